@@ -1,0 +1,45 @@
+// Package frame cuts a byte stream into messages, each behind a four-byte big-endian length.
+// A reader states the largest frame that it takes, so a peer cannot make it allocate more.
+package frame
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+)
+
+// Write sends the parts as one frame. Give it a buffered writer: it writes once for each part.
+func Write(w io.Writer, parts ...[]byte) error {
+	n := 0
+	for _, p := range parts {
+		n += len(p)
+	}
+	if _, err := w.Write(binary.BigEndian.AppendUint32(nil, uint32(n))); err != nil {
+		return err
+	}
+	for _, p := range parts {
+		if _, err := w.Write(p); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Read returns the next frame. It uses buf if the frame fits there, and new memory otherwise.
+func Read(r io.Reader, buf []byte, limit int) ([]byte, error) {
+	var header [4]byte
+	if _, err := io.ReadFull(r, header[:]); err != nil {
+		return nil, err
+	}
+	n := int(binary.BigEndian.Uint32(header[:]))
+	if n < 0 || n > limit {
+		return nil, fmt.Errorf("a frame of %d bytes is over the limit of %d", n, limit)
+	}
+	if n > cap(buf) {
+		buf = make([]byte, n)
+	}
+	if _, err := io.ReadFull(r, buf[:n]); err != nil {
+		return nil, err
+	}
+	return buf[:n], nil
+}
