@@ -1,0 +1,70 @@
+// Package disk is the seam between a node and the files in its data folder.
+//
+// Every such file is reached through an [FS]: [OS] in production, and [Mem], which
+// crashes, tears and fails on demand, in tests. Callers may rely on no more than this:
+// a file's bytes are durable after [File.Sync], and its name after [FS.SyncDir] of its
+// folder. A power cut keeps any subset of the sectors written since.
+package disk
+
+import (
+	"errors"
+	"io"
+	"syscall"
+)
+
+// ErrLocked means that another process holds the lock.
+var ErrLocked = errors.New("locked by another process")
+
+// FS is a file system. Errors wrap those of package io/fs, such as fs.ErrNotExist.
+type FS interface {
+	// OpenFile takes the os.O_* flags, except O_APPEND. New files are private to their owner.
+	OpenFile(name string, flag int) (File, error)
+	// Remove deletes a file or an empty folder.
+	Remove(name string) error
+	// Rename replaces to, atomically.
+	Rename(from, to string) error
+	// MkdirAll makes a folder and its parents, durably.
+	MkdirAll(dir string) error
+	// List returns the entries of a folder, ordered by name.
+	List(dir string) ([]Info, error)
+	// SyncDir makes the creations, renames and removals in a folder durable.
+	SyncDir(dir string) error
+	// Lock takes an exclusive lock on a file, creating it, or returns ErrLocked.
+	Lock(name string) (io.Closer, error)
+	// Space describes the file system that holds dir.
+	Space(dir string) (Space, error)
+}
+
+// File is an open file. It is safe for concurrent use.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	// Sync makes the file's bytes and size durable. After a failure, reads may return
+	// bytes that are not on the disk and that no later Sync will write.
+	Sync() error
+	Truncate(size int64) error
+	Size() (int64, error)
+	// WriteBack starts writing a range out, so that a later Sync has less to do. It promises nothing.
+	WriteBack(offset, length int64)
+	// Evict drops a range's clean pages from the cache, so that reads come from the disk.
+	// A length of zero means to the end of the file.
+	Evict(offset, length int64)
+}
+
+// Info is one entry of a folder.
+type Info struct {
+	Name  string
+	Size  int64
+	IsDir bool
+}
+
+// Space is a file system's room, in bytes.
+type Space struct {
+	Free, Total uint64
+}
+
+// IsFull reports whether err means that the disk or a quota is full.
+func IsFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}

@@ -1,0 +1,40 @@
+package disk
+
+import (
+	"errors"
+	"io/fs"
+
+	"golang.org/x/sys/unix"
+)
+
+// Sync leaves out the modification time, which would cost a journal commit each time.
+func (f osFile) Sync() error {
+	return f.control("sync", unix.Fdatasync)
+}
+
+func (f osFile) WriteBack(offset, length int64) {
+	_ = f.control("write back", func(fd int) error {
+		return unix.SyncFileRange(fd, offset, length, unix.SYNC_FILE_RANGE_WRITE)
+	})
+}
+
+func (f osFile) Evict(offset, length int64) {
+	_ = f.control("evict", func(fd int) error { return unix.Fadvise(fd, offset, length, unix.FADV_DONTNEED) })
+}
+
+// control keeps the descriptor alive during call, even if the file is closed meanwhile.
+func (f osFile) control(op string, call func(fd int) error) error {
+	raw, err := f.SyscallConn()
+	if err != nil {
+		return err
+	}
+	closed := raw.Control(func(fd uintptr) {
+		for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+			err = call(int(fd))
+		}
+	})
+	if err = errors.Join(closed, err); err != nil {
+		return &fs.PathError{Op: op, Path: f.Name(), Err: err}
+	}
+	return nil
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package disk
+
+func (osFile) WriteBack(_, _ int64) {}
+
+func (osFile) Evict(_, _ int64) {}
