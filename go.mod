@@ -10,7 +10,10 @@ require (
 
 require golang.org/x/sys v0.51.0
 
-require connectrpc.com/connect/v2 v2.2.0 // indirect
+require (
+	connectrpc.com/connect/v2 v2.2.0 // indirect
+	github.com/google/uuid v1.6.0 // indirect
+)
 
 tool (
 	connectrpc.com/connect/v2/cmd/protoc-gen-connect-go

@@ -1,0 +1,142 @@
+package verify
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+	"strconv"
+
+	"tally/internal/wire"
+)
+
+// Signature is one seat's Ed25519 signature of a tail's Text.
+type Signature struct {
+	Seat  uint8   // its place in the membership, from 0
+	KeyID [4]byte // as in a signed note
+	Bytes [ed25519.SignatureSize]byte
+}
+
+// SignerName is the name that a seat signs notes under: seat-1, seat-2 or seat-3.
+func SignerName(seat int) string { return "seat-" + strconv.Itoa(seat+1) }
+
+// noteAlgorithm marks an Ed25519 key in the signed-note format.
+const noteAlgorithm = "\x01"
+
+func keyID(seat int, key PublicKey) [4]byte {
+	sum := sha256.Sum256(append([]byte(SignerName(seat)+"\n"+noteAlgorithm), key[:]...))
+	return [4]byte(sum[:])
+}
+
+// NoteKey is a seat's key as signed-note tools read it.
+func (m Membership) NoteKey(seat int) string {
+	key := m.Seats[seat].Key
+	return fmt.Sprintf("%s+%x+%s", SignerName(seat), keyID(seat, key),
+		base64.StdEncoding.EncodeToString(append([]byte(noteAlgorithm), key[:]...)))
+}
+
+// Sign signs a tail for a seat.
+func Sign(t Tail, seat int, key ed25519.PrivateKey) Signature {
+	return Signature{uint8(seat), keyID(seat, PublicKeyOf(key)), [ed25519.SignatureSize]byte(ed25519.Sign(key, t.Text()))}
+}
+
+// Certificate is a tail with the signatures of two seats. As text it is a C2SP signed note.
+// It is comparable, and proves nothing until a History or a Trust has checked it.
+type Certificate struct {
+	Tail
+	Signatures [2]Signature
+}
+
+// CertificateSize is the length of a certificate's binary form.
+const CertificateSize = 1 + TailSize + 2*(1+4+ed25519.SignatureSize)
+
+// check is the quorum rule.
+func (c Certificate) check(cluster ClusterID, m Membership) error {
+	switch {
+	case c.Cluster != cluster:
+		return fmt.Errorf("%w: the certificate is of cluster %v, not %v", ErrCluster, c.Cluster, cluster)
+	case c.Epoch != m.Epoch:
+		return fmt.Errorf("%w: the certificate is of epoch %d where epoch %d must sign", ErrSignature, c.Epoch, m.Epoch)
+	case c.Signatures[0].Seat == c.Signatures[1].Seat:
+		return fmt.Errorf("%w: one seat signed twice", ErrSignature)
+	}
+	text := c.Text()
+	for _, s := range c.Signatures {
+		if s.Seat >= Seats {
+			return fmt.Errorf("%w: there is no seat %d", ErrSignature, int(s.Seat)+1)
+		}
+		seat := m.Seats[s.Seat]
+		if s.KeyID != keyID(int(s.Seat), seat.Key) || !ed25519.Verify(seat.Key[:], text, s.Bytes[:]) {
+			return fmt.Errorf("%w: the signature at size %d is not that of seat %q, generation %d", ErrSignature, c.Size, seat.Name, seat.Generation)
+		}
+	}
+	return nil
+}
+
+// Append appends the binary form.
+func (c Certificate) Append(dst []byte) []byte {
+	w := wire.Writer(c.Tail.Append(append(dst, 1)))
+	for _, s := range c.Signatures {
+		w.U8(s.Seat)
+		w.Raw(s.KeyID[:])
+		w.Raw(s.Bytes[:])
+	}
+	return w
+}
+
+// ParseCertificate decodes the binary form.
+func ParseCertificate(raw []byte) (Certificate, error) {
+	r := wire.NewReader(raw)
+	r.Version("a certificate", 1)
+	c := Certificate{Tail: readTail(r)}
+	for i := range c.Signatures {
+		s := &c.Signatures[i]
+		s.Seat = r.Below(Seats)
+		r.Fill(s.KeyID[:])
+		r.Fill(s.Bytes[:])
+	}
+	return c, r.Done()
+}
+
+// Note returns the certificate as a signed note.
+func (c Certificate) Note() []byte {
+	b := append(c.Text(), '\n')
+	for _, s := range c.Signatures {
+		b = append(b, "— "+SignerName(int(s.Seat))+" "...)
+		b = append(base64.StdEncoding.AppendEncode(b, append(s.KeyID[:], s.Bytes[:]...)), '\n')
+	}
+	return b
+}
+
+// ParseNote accepts only the exact bytes that Note gives.
+func ParseNote(note []byte) (Certificate, error) {
+	end := bytes.Index(note, []byte("\n\n")) + 1
+	tail, err := parseTailText(note[:end])
+	if err != nil {
+		return Certificate{}, err
+	}
+	c := Certificate{Tail: tail}
+	var seats [2]uint8
+	var blobs [2][]byte
+	_, err = fmt.Sscanf(string(note[end+1:]), "— seat-%d %s\n— seat-%d %s\n", &seats[0], &blobs[0], &seats[1], &blobs[1])
+	ok := err == nil
+	for i := range c.Signatures {
+		var blob [4 + ed25519.SignatureSize]byte
+		ok = ok && seats[i]-1 < Seats && decodeBase64(blob[:], blobs[i]) == nil
+		c.Signatures[i] = Signature{seats[i] - 1, [4]byte(blob[:]), [ed25519.SignatureSize]byte(blob[4:])}
+	}
+	if !ok || !bytes.Equal(c.Note(), note) {
+		return Certificate{}, fmt.Errorf("%w: a certificate ends with two signature lines", wire.ErrMalformed)
+	}
+	return c, nil
+}
+
+// MarshalText gives the signed note.
+func (c Certificate) MarshalText() ([]byte, error) { return c.Note(), nil }
+
+// UnmarshalText reads a signed note.
+func (c *Certificate) UnmarshalText(note []byte) (err error) {
+	*c, err = ParseNote(note)
+	return err
+}

@@ -1,0 +1,164 @@
+package verify
+
+import (
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+	"math/bits"
+	"slices"
+)
+
+// Hash is a SHA-256 value. As text it is standard base64.
+type Hash [sha256.Size]byte
+
+func (h Hash) String() string { return base64.StdEncoding.EncodeToString(h[:]) }
+
+// MarshalText gives the base64 form.
+func (h Hash) MarshalText() ([]byte, error) { return []byte(h.String()), nil }
+
+// UnmarshalText reads the base64 form.
+func (h *Hash) UnmarshalText(text []byte) error { return decodeBase64(h[:], text) }
+
+func decodeBase64(dst, text []byte) error {
+	b, err := base64.StdEncoding.Strict().DecodeString(string(text))
+	if err != nil || len(b) != len(dst) {
+		return fmt.Errorf("%.80q is not %d bytes in base64", text, len(dst))
+	}
+	copy(dst, b)
+	return nil
+}
+
+// LeafHash is RFC 6962's hash of one leaf.
+func LeafHash(data []byte) Hash {
+	var small [256]byte
+	return sha256.Sum256(append(small[:1], data...))
+}
+
+// NodeHash is RFC 6962's hash of two subtrees.
+func NodeHash(left, right Hash) Hash {
+	b := [1 + 2*sha256.Size]byte{1}
+	copy(b[1:], left[:])
+	copy(b[1+sha256.Size:], right[:])
+	return sha256.Sum256(b[:])
+}
+
+// Frontier is enough of a tree to give its root and to append to it: the roots of its
+// complete subtrees, largest first. The zero value is the empty tree.
+// Push changes memory that plain copies share, so Clone before pushing to a copy.
+type Frontier struct {
+	size  uint64
+	peaks []Hash
+}
+
+// NewFrontier rebuilds a frontier from its Size and Peaks.
+func NewFrontier(size uint64, peaks []Hash) (Frontier, error) {
+	if len(peaks) != bits.OnesCount64(size) {
+		return Frontier{}, fmt.Errorf("%d subtree roots for a tree of %d entries: %w", len(peaks), size, ErrProof)
+	}
+	return Frontier{size, slices.Clone(peaks)}, nil
+}
+
+// Size is the number of leaves.
+func (f Frontier) Size() uint64 { return f.size }
+
+// Peaks returns the roots of the complete subtrees, largest first.
+func (f Frontier) Peaks() []Hash { return slices.Clone(f.peaks) }
+
+// Clone returns a frontier that shares no memory with f.
+func (f Frontier) Clone() Frontier {
+	return Frontier{f.size, append(make([]Hash, 0, len(f.peaks)+8), f.peaks...)}
+}
+
+// Push appends one leaf hash.
+func (f *Frontier) Push(h Hash) {
+	for n := f.size; n&1 == 1; n >>= 1 {
+		last := len(f.peaks) - 1
+		h, f.peaks = NodeHash(f.peaks[last], h), f.peaks[:last]
+	}
+	f.peaks = append(f.peaks, h)
+	f.size++
+}
+
+// Root is the tree's RFC 6962 root.
+func (f Frontier) Root() Hash {
+	if f.size == 0 {
+		return sha256.Sum256(nil)
+	}
+	root := f.peaks[len(f.peaks)-1]
+	for _, peak := range slices.Backward(f.peaks[:len(f.peaks)-1]) {
+		root = NodeHash(peak, root)
+	}
+	return root
+}
+
+// ProveNext returns the inclusion proof that the next leaf will have while it is the last one.
+func (f Frontier) ProveNext() []Hash {
+	proof := f.Peaks()
+	slices.Reverse(proof)
+	return proof
+}
+
+// CheckInclusion checks an RFC 6962 proof that leaf is at index in the tree of size and root.
+func CheckInclusion(leaf Hash, index uint64, proof []Hash, size uint64, root Hash) error {
+	if index < size {
+		if _, got, ok := climb(leaf, index, size-1, proof); ok && got == root {
+			return nil
+		}
+	}
+	return fmt.Errorf("entry %d of %d %w", index, size, ErrProof)
+}
+
+// CheckConsistency checks an RFC 6962 proof that the old tree is a prefix of the new one.
+func CheckConsistency(oldSize uint64, oldRoot Hash, proof []Hash, size uint64, root Hash) error {
+	if !consistent(oldSize, oldRoot, proof, size, root) {
+		return fmt.Errorf("the prefix of %d entries out of %d %w", oldSize, size, ErrProof)
+	}
+	return nil
+}
+
+func consistent(oldSize uint64, oldRoot Hash, proof []Hash, size uint64, root Hash) bool {
+	switch {
+	case oldSize > size:
+		return false
+	case oldSize == 0:
+		return len(proof) == 0 && oldRoot == Frontier{}.Root() && (size > 0 || root == oldRoot)
+	case oldSize == size:
+		return len(proof) == 0 && oldRoot == root
+	}
+	// The proof starts at the old tree's last complete subtree, which it leaves out if that is the whole old tree.
+	level := bits.TrailingZeros64(oldSize)
+	start := oldRoot
+	if oldSize != 1<<level {
+		if len(proof) == 0 {
+			return false
+		}
+		start, proof = proof[0], proof[1:]
+	}
+	gotOld, gotNew, ok := climb(start, (oldSize-1)>>level, (size-1)>>level, proof)
+	return ok && gotOld == oldRoot && gotNew == root
+}
+
+// climb hashes upward from the node at position, in a level whose last position is last. It returns the root
+// of the tree that ends with that node and the root of the whole tree, if the proof has just the right length.
+func climb(node Hash, position, last uint64, proof []Hash) (prefix, whole Hash, ok bool) {
+	prefix, whole = node, node
+	for ; last > 0; position, last = position>>1, last>>1 {
+		if position&1 == 0 && position == last {
+			continue // a node with no sibling moves up as it is
+		}
+		if len(proof) == 0 {
+			return prefix, whole, false
+		}
+		switch sibling := proof[0]; {
+		case position&1 == 0:
+			whole = NodeHash(whole, sibling)
+		case prefix == whole:
+			whole = NodeHash(sibling, whole)
+			prefix = whole
+		default:
+			prefix, whole = NodeHash(sibling, prefix), NodeHash(sibling, whole)
+		}
+		proof = proof[1:]
+	}
+	return prefix, whole, len(proof) == 0
+}
