@@ -1,0 +1,42 @@
+// Package bucket stores named objects in a folder or on an S3-compatible server.
+//
+// An object is there whole or not at all, and is durable once Put or Holds has said so.
+// Nothing is ever deleted. The package knows nothing of what the objects mean, and does
+// not vouch for their bytes: callers verify what they read.
+package bucket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+)
+
+// ErrMissing means that the bucket answered, and has no such object.
+var ErrMissing = errors.New("no such object")
+
+// Bucket is a set of objects. Names are paths with slashes. It is safe for concurrent use,
+// also by several processes.
+type Bucket interface {
+	// Put stores data under name, replacing what was there.
+	Put(ctx context.Context, name string, data []byte) error
+	// Holds reports whether name durably holds exactly data.
+	Holds(ctx context.Context, name string, data []byte) (bool, error)
+	// Get reads length bytes from offset, or fewer if the object ends first.
+	Get(ctx context.Context, name string, offset, length int64) ([]byte, error)
+	// List names the objects and folders directly inside a folder, in ascending order.
+	List(ctx context.Context, folder string) ([]string, error)
+}
+
+// Open returns the bucket at a folder's path, or at
+// s3://BUCKET/PREFIX?region=REGION&endpoint=URL. It contacts nothing.
+func Open(location string) (Bucket, error) {
+	switch {
+	case strings.HasPrefix(location, "s3://"):
+		return openS3(location)
+	case location == "" || strings.Contains(location, "://"):
+		return nil, fmt.Errorf("%q is neither a folder nor s3://BUCKET/PREFIX", location)
+	default:
+		return folder(location), nil
+	}
+}
