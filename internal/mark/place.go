@@ -1,0 +1,123 @@
+package mark
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/url"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// Path is the file that holds the mark called name. Deleting it has the effect of a reboot.
+func Path(dir, name string) string {
+	if dir == "" {
+		dir = DefaultDir
+	}
+	return filepath.Join(dir, url.PathEscape(name)+".mark")
+}
+
+// CheckApart refuses a mark folder inside the data folder. Both may be in memory, and then
+// a copy of the data folder would bring its own mark back with it.
+func CheckApart(dir, dataDir string) error {
+	data, err := os.Stat(dataDir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	at, err := nearestExisting(filepath.Dir(Path(dir, "")))
+	if err != nil {
+		return err
+	}
+	for ; ; at = filepath.Dir(at) {
+		if info, err := os.Stat(at); err == nil && os.SameFile(info, data) {
+			return fmt.Errorf("%w outside the data folder, and %s is inside %s; use %s", ErrNotMemory, dir, dataDir, DefaultDir)
+		}
+		if at == filepath.Dir(at) {
+			return nil
+		}
+	}
+}
+
+// nearestExisting resolves dir, or its closest ancestor that exists.
+func nearestExisting(dir string) (string, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return "", err
+	}
+	for {
+		resolved, err := filepath.EvalSymlinks(dir)
+		if !errors.Is(err, fs.ErrNotExist) {
+			return resolved, err
+		}
+		dir = filepath.Dir(dir)
+	}
+}
+
+func openLocked(dir, name string) (*os.File, error) {
+	path := Path(dir, name)
+	if err := makeFolder(filepath.Dir(path)); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("open the continuity mark: %w", err)
+	}
+	if err := checkAndLock(file); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func makeFolder(dir string) error {
+	existing, err := nearestExisting(dir)
+	if err != nil {
+		return fmt.Errorf("find the folder for the continuity mark: %w", err)
+	}
+	if err := checkMemory(existing); err != nil {
+		return err
+	}
+	_, missing := os.Stat(dir)
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return fmt.Errorf("make the folder for the continuity mark: %w", err)
+	}
+	if missing != nil && dir == DefaultDir {
+		// Every user of the host shares the default folder, as they share /dev/shm itself.
+		return os.Chmod(dir, 0o777|fs.ModeSticky)
+	}
+	return nil
+}
+
+func checkMemory(path string) error {
+	var stat unix.Statfs_t
+	if err := unix.Statfs(path, &stat); err != nil {
+		return fmt.Errorf("inspect %s: %w", path, err)
+	}
+	if kind := uint32(stat.Type); kind != unix.TMPFS_MAGIC && kind != unix.RAMFS_MAGIC {
+		return fmt.Errorf("%w, and %s is on a file system that a backup or a reboot could keep; use a folder on tmpfs, such as %s",
+			ErrNotMemory, path, DefaultDir)
+	}
+	return nil
+}
+
+func checkAndLock(file *os.File) error {
+	// The file may be a mount of its own, on other storage than its folder.
+	if err := checkMemory(file.Name()); err != nil {
+		return err
+	}
+	var stat unix.Stat_t
+	if err := unix.Fstat(int(file.Fd()), &stat); err != nil {
+		return fmt.Errorf("inspect %s: %w", file.Name(), err)
+	}
+	if int(stat.Uid) != os.Geteuid() {
+		return fmt.Errorf("the continuity mark %s belongs to user %d; run as that user, or delete the file", file.Name(), stat.Uid)
+	}
+	err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		return fmt.Errorf("%w (%s); stop it first", ErrLocked, file.Name())
+	}
+	return err
+}

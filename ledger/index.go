@@ -1,0 +1,71 @@
+package ledger
+
+// groupSize is how many consecutive account numbers share one entry of the index.
+const groupSize = 256
+
+// index finds an account's slot. Accounts are mostly opened in order, so each group of numbers
+// keeps one run of consecutive numbers in consecutive slots, and only the others cost an entry
+// each. It is derived from the records, and its layout is no part of the state.
+type index struct {
+	groups map[uint64]group
+	strays map[uint64]slot
+}
+
+type group struct {
+	slot      slot // of the run's first account
+	length    uint16
+	start     uint8 // the run's first number, within the group
+	hasStrays bool
+}
+
+func newIndex() index { return index{groups: map[uint64]group{}, strays: map[uint64]slot{}} }
+
+func (x *index) find(number uint64) (slot, bool) {
+	g := x.groups[number/groupSize]
+	if offset := number%groupSize - uint64(g.start); offset < uint64(g.length) {
+		return g.slot + slot(offset), true
+	}
+	if !g.hasStrays {
+		return 0, false
+	}
+	at, found := x.strays[number]
+	return at, found
+}
+
+// overlaps says whether any number from first to last is taken.
+func (x *index) overlaps(first, last uint64) bool {
+	for key := first / groupSize; key <= last/groupSize; key++ {
+		if _, used := x.groups[key]; !used {
+			continue
+		}
+		from, to := max(first, key*groupSize), min(last, key*groupSize+groupSize-1)
+		for i := range to - from + 1 {
+			if _, found := x.find(from + i); found {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// add enters count free numbers from first, in the slots from at.
+func (x *index) add(first, count uint64, at slot) {
+	for count > 0 {
+		key, start := first/groupSize, first%groupSize
+		n := min(count, groupSize-start)
+		switch g, used := x.groups[key]; {
+		case !used:
+			x.groups[key] = group{slot: at, length: uint16(n), start: uint8(start)}
+		case uint64(g.start)+uint64(g.length) == start && g.slot+slot(g.length) == at:
+			g.length += uint16(n)
+			x.groups[key] = g
+		default:
+			g.hasStrays = true
+			x.groups[key] = g
+			for i := range n {
+				x.strays[first+i] = at + slot(i)
+			}
+		}
+		first, count, at = first+n, count-n, at+slot(n)
+	}
+}

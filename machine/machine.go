@@ -1,0 +1,57 @@
+// Package machine is the interface between Tally's log and an application's state.
+//
+// Every node runs its own Machine and gives it the same commands in the same order. The nodes
+// compare state hashes, so a machine must be deterministic: its results and its snapshot's bytes
+// may depend only on the commands so far, never on a clock, randomness, map order or the host.
+//
+// A small machine returns [Bytes] as its snapshot. A large one keeps its state in a [Memory],
+// whose snapshots cost in proportion to what has changed.
+package machine
+
+import (
+	"errors"
+	"io"
+)
+
+// MaxResult is the most bytes that one command's result may have. A longer one is cut short.
+const MaxResult = 4096
+
+// Machine is a deterministic state machine.
+//
+// A node never calls Apply, Snapshot or Restore at the same time as another method.
+// It calls Query from many goroutines at once. No method may keep or change its arguments.
+type Machine interface {
+	// Apply carries out the command at a log index, for the authenticated submitter. Any client
+	// can put any bytes in the log, so a bad command gets a result that says so, and must not panic.
+	// The result is stored beside the entry and goes back in the receipt.
+	Apply(index uint64, submitter string, command []byte) (result []byte)
+
+	// Query answers a read without changing the state. It decides what the caller may see.
+	// Its errors should wrap ErrDenied, ErrNotFound or ErrBadQuery.
+	Query(caller Caller, query []byte) ([]byte, error)
+
+	// Snapshot freezes the present state. Commands wait for this call, so it should be quick.
+	// The node reads the snapshot on another goroutine, while Apply goes on.
+	Snapshot() Snapshot
+
+	// Restore loads a snapshot's bytes into a machine that has applied nothing.
+	Restore(snapshot io.Reader) error
+}
+
+// Factory makes a machine in its first state. The issuer is the name that the genesis file
+// gives the cluster's privileged submitter.
+type Factory func(issuer string) Machine
+
+// Caller is the authenticated sender of a query.
+type Caller struct {
+	Name string
+	// ReadsAll is set for a role that may read everything. Any other caller may see only what is its own.
+	ReadsAll bool
+}
+
+// Errors of Query that the API turns into its own codes.
+var (
+	ErrDenied   = errors.New("permission denied")
+	ErrNotFound = errors.New("not found")
+	ErrBadQuery = errors.New("bad query")
+)

@@ -1,0 +1,214 @@
+package machine
+
+import (
+	"crypto/sha256"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// Memory is a growing array of bytes for a machine's state, with cheap snapshots.
+//
+// Taking a snapshot copies no state. While it is held, the first write to a page saves that page's
+// old bytes, and its digests need only the pages written since the snapshot before. The bytes hold
+// no pointers, so the garbage collector does not scan them.
+//
+// The zero value is empty. Its methods follow Machine's rule: many readers, or one writer.
+// No access may cross a multiple of PageSize.
+type Memory struct {
+	parts []*part
+	size  int64
+	held  []*frozen
+}
+
+// pageSet has one bit for each page of a part.
+type pageSet [pagesInPart / 64]uint64
+
+func (s *pageSet) add(page int)      { s[page/64] |= 1 << (page % 64) }
+func (s *pageSet) has(page int) bool { return s[page/64]&(1<<(page%64)) != 0 }
+
+type part struct {
+	data    *[PartSize]byte
+	written pageSet // since the last snapshot
+
+	// Only Digests touches these, one call at a time.
+	pageSums []byte
+	digest   Digest
+}
+
+// Size is the number of bytes.
+func (m *Memory) Size() int64 { return m.size }
+
+// Read gives n bytes at offset, to look at until the next write.
+func (m *Memory) Read(offset int64, n int) []byte {
+	if offset+int64(n) > m.size || int(offset%PageSize)+n > PageSize {
+		panic("machine: an access to Memory crosses a page or its end")
+	}
+	return m.parts[offset/PartSize].data[offset%PartSize:][:n:n]
+}
+
+// Write gives n bytes at offset, to change before the next snapshot.
+func (m *Memory) Write(offset int64, n int) []byte {
+	b := m.Read(offset, n)
+	m.parts[offset/PartSize].written.add(int(offset % PartSize / PageSize))
+	for _, f := range m.held {
+		f.preserve(offset / PageSize)
+	}
+	return b
+}
+
+// Append adds n zero bytes, and gives them as Write does.
+func (m *Memory) Append(n int) []byte {
+	if m.size == int64(len(m.parts))*PartSize {
+		m.parts = append(m.parts, &part{data: new([PartSize]byte)})
+	}
+	m.size += int64(n)
+	return m.Write(m.size-int64(n), n)
+}
+
+// Restore fills an empty Memory with all the bytes of r.
+func (m *Memory) Restore(r io.Reader) error {
+	for {
+		p := &part{data: new([PartSize]byte)}
+		n, err := fill(r, p.data[:])
+		if n > 0 {
+			for i := range p.written {
+				p.written[i] = ^uint64(0)
+			}
+			m.parts = append(m.parts, p)
+			m.size += int64(n)
+		}
+		if err == io.EOF { //nolint:errorlint // A wrapped EOF is a failure, not the end.
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+// fill is io.ReadFull, except that it keeps a clean end apart from a reader's own ErrUnexpectedEOF.
+func fill(r io.Reader, b []byte) (n int, err error) {
+	for n < len(b) && err == nil {
+		var got int
+		got, err = r.Read(b[n:])
+		n += got
+	}
+	return n, err
+}
+
+// Snapshot freezes the present bytes.
+func (m *Memory) Snapshot() Snapshot {
+	f := &frozen{
+		parts: slices.Clip(m.parts), size: m.size,
+		written: make([]pageSet, len(m.parts)), preserved: make([]pageSet, len(m.parts)),
+		old: map[int64]*[PageSize]byte{},
+	}
+	for i, p := range m.parts {
+		f.written[i], p.written = p.written, pageSet{}
+	}
+	m.held = append(slices.DeleteFunc(m.held, func(f *frozen) bool { return f.released.Load() }), f)
+	return f
+}
+
+// frozen is a Memory as it was. A page is read from old if it has been written since, and otherwise in place.
+type frozen struct {
+	parts    []*part
+	size     int64
+	written  []pageSet // between the snapshot before and this one
+	released atomic.Bool
+
+	mu        sync.Mutex
+	preserved []pageSet // the keys of old; only the writer changes it, so the writer reads it unlocked
+	old       map[int64]*[PageSize]byte
+}
+
+// pagesPerLock bounds how long a reader of a snapshot can keep the writer waiting.
+const pagesPerLock = 32
+
+func (f *frozen) preserve(page int64) {
+	if f.released.Load() || page*PageSize >= f.size || f.preserved[page/pagesInPart].has(int(page%pagesInPart)) {
+		return
+	}
+	saved := *f.live(page)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.old != nil {
+		f.old[page] = &saved
+		f.preserved[page/pagesInPart].add(int(page % pagesInPart))
+	}
+}
+
+func (f *frozen) live(page int64) *[PageSize]byte {
+	return (*[PageSize]byte)(f.parts[page/pagesInPart].data[page%pagesInPart*PageSize:])
+}
+
+// page needs f.mu, and its result is good only while that is held.
+func (f *frozen) page(page int64) []byte {
+	b := f.live(page)
+	if f.preserved[page/pagesInPart].has(int(page % pagesInPart)) {
+		b = f.old[page]
+	}
+	return b[:min(PageSize, f.size-page*PageSize)]
+}
+
+func (f *frozen) Size() int64 { return f.size }
+
+func (f *frozen) ReadAt(b []byte, offset int64) (int, error) {
+	if offset < 0 || f.released.Load() {
+		return 0, errors.New("read of a released snapshot, or at a negative offset")
+	}
+	n := 0
+	for n < len(b) && offset < f.size {
+		f.mu.Lock()
+		for i := 0; i < pagesPerLock && n < len(b) && offset < f.size; i++ {
+			copied := copy(b[n:], f.page(offset / PageSize)[offset%PageSize:])
+			n += copied
+			offset += int64(copied)
+		}
+		f.mu.Unlock()
+	}
+	if n < len(b) {
+		return n, io.EOF
+	}
+	return n, nil
+}
+
+func (f *frozen) Digests() []Digest {
+	digests := make([]Digest, len(f.parts))
+	for i, p := range f.parts {
+		if f.written[i] != (pageSet{}) {
+			f.rehash(i)
+		}
+		digests[i] = p.digest
+	}
+	return digests
+}
+
+func (f *frozen) rehash(i int) {
+	p, first := f.parts[i], int64(i)*pagesInPart
+	pages := int(min(pagesInPart, (f.size+PageSize-1)/PageSize-first))
+	if p.pageSums == nil {
+		p.pageSums = make([]byte, pagesInPart*sha256.Size)
+	}
+	var buf [PageSize]byte
+	for page := range pages {
+		if !f.written[i].has(page) {
+			continue
+		}
+		f.mu.Lock()
+		n := copy(buf[:], f.page(first+int64(page)))
+		f.mu.Unlock()
+		sum := sha256.Sum256(buf[:n])
+		copy(p.pageSums[page*sha256.Size:], sum[:])
+	}
+	p.digest = sha256.Sum256(p.pageSums[:pages*sha256.Size])
+}
+
+func (f *frozen) Release() {
+	f.released.Store(true)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.old = nil
+}
