@@ -1,0 +1,367 @@
+package pki
+
+import (
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/big"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"tally/internal/atomicfile"
+)
+
+// Files of an authority's folder.
+const (
+	// AuthorityFile holds the authority's keys and what it has issued. It stays with the operator.
+	AuthorityFile = "authority.json"
+	// CAFile is public, and goes to every node and client.
+	CAFile = "ca.pem"
+)
+
+const (
+	// DefaultLifetime is how long a certificate lasts unless the request says otherwise.
+	DefaultLifetime = 365 * 24 * time.Hour
+
+	authorityLifetime = 10 * DefaultLifetime
+	authorityVersion  = 1
+	// Certificates start in the past so that a host with a slow clock accepts them.
+	backdate = 24 * time.Hour
+)
+
+// Authority issues and revokes a cluster's certificates. Every change is saved before its method returns,
+// and rewrites the CA file beside it. Its folder is locked until Close. It is not safe for concurrent use.
+type Authority struct {
+	dir   string
+	lock  *os.File
+	state authorityState
+}
+
+type authorityState struct {
+	Version int    `json:"version"`
+	Cluster string `json:"cluster"`
+	// Signers holds one key pair, or the old and the new during a rotation. The last one issues.
+	Signers []signer `json:"signers"`
+	Issued  []Issued `json:"issued"`
+}
+
+type signer struct {
+	Number      int    `json:"number"`
+	Certificate []byte `json:"certificate"`
+	Key         []byte `json:"key"`
+}
+
+// Issued is the authority's record of one certificate.
+type Issued struct {
+	Name    string    `json:"name"`
+	Roles   []string  `json:"roles"`
+	Hosts   []string  `json:"hosts,omitempty"`
+	Serial  string    `json:"serial"`
+	CA      int       `json:"ca"`
+	Expires time.Time `json:"expires"`
+	Revoked time.Time `json:"revoked,omitzero"`
+}
+
+// Request asks for a certificate.
+type Request struct {
+	Identity
+	// Hosts are the DNS names and IP addresses of a node, for tools such as curl that check them.
+	// A node's certificate always covers the loopback names too.
+	Hosts    []string
+	Lifetime time.Duration // zero means DefaultLifetime
+}
+
+// CreateAuthority founds an authority in dir. The cluster id only labels it, for error messages.
+func CreateAuthority(dir, cluster string) (*Authority, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	return withLock(dir, func(a *Authority) error {
+		if _, err := os.Stat(filepath.Join(dir, AuthorityFile)); err == nil {
+			return fmt.Errorf("%s already holds an authority", dir)
+		}
+		a.state = authorityState{Version: authorityVersion, Cluster: cluster}
+		return a.addSigner(1)
+	})
+}
+
+// OpenAuthority opens the authority in dir, waiting for any other command that has it open.
+func OpenAuthority(dir string) (*Authority, error) {
+	return withLock(dir, func(a *Authority) error {
+		path := filepath.Join(dir, AuthorityFile)
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return fmt.Errorf("no authority here; name the folder that tally init made: %w", err)
+		}
+		if err := json.Unmarshal(data, &a.state); err != nil {
+			return fmt.Errorf("%s is damaged: %w", path, err)
+		}
+		if a.state.Version != authorityVersion || len(a.state.Signers) == 0 {
+			return fmt.Errorf("%s is not an authority of version %d", path, authorityVersion)
+		}
+		return nil
+	})
+}
+
+func withLock(dir string, load func(*Authority) error) (*Authority, error) {
+	lock, err := os.Open(dir)
+	if err != nil {
+		return nil, fmt.Errorf("no authority here; name the folder that tally init made: %w", err)
+	}
+	a := &Authority{dir: dir, lock: lock}
+	if err = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err == nil {
+		err = load(a)
+	}
+	if err != nil {
+		a.Close()
+		return nil, err
+	}
+	return a, nil
+}
+
+// Close unlocks the folder.
+func (a *Authority) Close() { _ = a.lock.Close() }
+
+// Issued lists the certificates of the authorities still trusted, oldest first.
+func (a *Authority) Issued() []Issued { return slices.Clone(a.state.Issued) }
+
+// Issue makes a key and a certificate, and writes both to the credential file at path.
+func (a *Authority) Issue(request Request, path string) (Issued, error) {
+	template, err := request.template()
+	if err != nil {
+		return Issued{}, err
+	}
+	issuer := a.state.Signers[len(a.state.Signers)-1]
+	parent, parentKey, err := issuer.parse()
+	if err != nil {
+		return Issued{}, err
+	}
+	if template.NotAfter.After(parent.NotAfter) {
+		template.NotAfter = parent.NotAfter
+	}
+	certificate, key, err := certify(template, parent, parentKey)
+	if err != nil {
+		return Issued{}, err
+	}
+	issued := Issued{Name: request.Name, Roles: request.Roles.Names(), Hosts: request.Hosts,
+		Serial: Serial(certificate), CA: issuer.Number, Expires: certificate.NotAfter}
+	// The record comes first: a crash must not leave a certificate that cannot be revoked.
+	a.state.Issued = append(a.state.Issued, issued)
+	if err := a.save(); err != nil {
+		return Issued{}, err
+	}
+	return issued, atomicfile.Write(path, append(encodePEM(blockCertificate, certificate.Raw), encodePEM(blockKey, key)...), 0o600)
+}
+
+func (r Request) template() (*x509.Certificate, error) {
+	if err := CheckName(r.Name); err != nil {
+		return nil, err
+	}
+	if r.Roles == 0 {
+		return nil, errors.New("a certificate needs at least one role")
+	}
+	if r.Lifetime == 0 {
+		r.Lifetime = DefaultLifetime
+	}
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: r.Name, OrganizationalUnit: r.Roles.Names()},
+		NotAfter:    time.Now().Add(r.Lifetime),
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	if !r.Roles.Has(Node) {
+		return template, nil
+	}
+	template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+	hosts := append([]string{"localhost", "127.0.0.1", "::1"}, r.Hosts...)
+	slices.Sort(hosts)
+	for _, host := range slices.Compact(hosts) {
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	return template, nil
+}
+
+// certify makes a P-256 key, which every browser and RPC library accepts. A nil parent means self-signed.
+func certify(template, parent *x509.Certificate, parentKey crypto.Signer) (*x509.Certificate, []byte, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, nil, err
+	}
+	if parent == nil {
+		parent, parentKey = template, key
+	}
+	template.NotBefore = time.Now().Add(-backdate)
+	der, err := x509.CreateCertificate(rand.Reader, template, parent, key.Public(), parentKey)
+	if err != nil {
+		return nil, nil, err
+	}
+	certificate, err := x509.ParseCertificate(der)
+	if err != nil {
+		return nil, nil, err
+	}
+	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
+	return certificate, keyDER, err
+}
+
+// Revoke revokes every certificate with this name, or the one with this serial number, and returns them.
+// It takes effect on each node when the new CA file reaches it.
+func (a *Authority) Revoke(nameOrSerial string) ([]Issued, error) {
+	var revoked []Issued
+	for i := range a.state.Issued {
+		issued := &a.state.Issued[i]
+		if issued.Name != nameOrSerial && issued.Serial != nameOrSerial {
+			continue
+		}
+		if issued.Revoked.IsZero() {
+			issued.Revoked = time.Now().UTC().Truncate(time.Second)
+		}
+		revoked = append(revoked, *issued)
+	}
+	if len(revoked) == 0 {
+		return nil, fmt.Errorf("no certificate has the name or serial %q; see: tally credentials list", nameOrSerial)
+	}
+	return revoked, a.save()
+}
+
+// Latest returns the newest unrevoked certificate of each name, in the order the names first appeared.
+func (a *Authority) Latest() []Issued {
+	var latest []Issued
+	position := map[string]int{}
+	for _, issued := range a.state.Issued {
+		if !issued.Revoked.IsZero() {
+			continue
+		}
+		if i, seen := position[issued.Name]; seen {
+			latest[i] = issued
+			continue
+		}
+		position[issued.Name] = len(latest)
+		latest = append(latest, issued)
+	}
+	return latest
+}
+
+// BeginRotation adds a new authority key, which issues from now on. The CA file trusts both until FinishRotation.
+func (a *Authority) BeginRotation() error {
+	if len(a.state.Signers) > 1 {
+		return errors.New("a rotation is already under way; renew every credential, then finish it")
+	}
+	return a.addSigner(a.state.Signers[0].Number + 1)
+}
+
+// FinishRotation stops trusting the old key. It refuses while that would lock out a holder.
+func (a *Authority) FinishRotation() error {
+	if len(a.state.Signers) < 2 {
+		return errors.New("no rotation is under way; begin one first")
+	}
+	old := a.state.Signers[0].Number
+	var behind []string
+	for _, issued := range a.Latest() {
+		if issued.CA == old && issued.Expires.After(time.Now()) {
+			behind = append(behind, issued.Name)
+		}
+	}
+	if len(behind) > 0 {
+		return fmt.Errorf("these names have a certificate only from the old CA; renew or revoke them first: %v", behind)
+	}
+	a.state.Signers = a.state.Signers[1:]
+	a.state.Issued = slices.DeleteFunc(a.state.Issued, func(issued Issued) bool { return issued.CA == old })
+	return a.save()
+}
+
+func (a *Authority) addSigner(number int) error {
+	certificate, key, err := certify(&x509.Certificate{
+		Subject:  pkix.Name{CommonName: fmt.Sprintf("Tally CA %d", number), Organization: []string{a.state.Cluster}},
+		NotAfter: time.Now().Add(authorityLifetime),
+		KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
+		IsCA:     true, BasicConstraintsValid: true, MaxPathLenZero: true,
+	}, nil, nil)
+	if err != nil {
+		return err
+	}
+	a.state.Signers = append(a.state.Signers, signer{Number: number, Certificate: certificate.Raw, Key: key})
+	return a.save()
+}
+
+func (s signer) parse() (*x509.Certificate, crypto.Signer, error) {
+	certificate, err := x509.ParseCertificate(s.Certificate)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s is damaged: %w", AuthorityFile, err)
+	}
+	parsed, err := x509.ParsePKCS8PrivateKey(s.Key)
+	key, ok := parsed.(crypto.Signer)
+	if err != nil || !ok {
+		return nil, nil, fmt.Errorf("%s is damaged: the key of CA %d cannot be read", AuthorityFile, s.Number)
+	}
+	return certificate, key, nil
+}
+
+func (a *Authority) save() error {
+	var public []byte
+	for _, s := range a.state.Signers {
+		list, err := a.revocationList(s)
+		if err != nil {
+			return err
+		}
+		public = slices.Concat(public, encodePEM(blockCertificate, s.Certificate), list)
+	}
+	private, err := json.MarshalIndent(a.state, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := atomicfile.Write(filepath.Join(a.dir, AuthorityFile), private, 0o600); err != nil {
+		return err
+	}
+	// Signatures are random, so rewriting an unchanged list would make every copy of the file look stale.
+	path := filepath.Join(a.dir, CAFile)
+	if sameTrust(path, public) {
+		return nil
+	}
+	return atomicfile.Write(path, public, 0o644)
+}
+
+func sameTrust(path string, public []byte) bool {
+	data, err := readPEM(path)
+	if err != nil {
+		return false
+	}
+	before, err := parseRoots(data)
+	after, _ := parseRoots(public)
+	return err == nil && after != nil && before.pool.Equal(after.pool) && len(before.revoked) == len(after.revoked)
+}
+
+// revocationList returns the PEM list of what s has revoked, or nothing if that is empty.
+func (a *Authority) revocationList(s signer) ([]byte, error) {
+	var entries []x509.RevocationListEntry
+	for _, issued := range a.state.Issued {
+		if serial, ok := new(big.Int).SetString(issued.Serial, 16); ok && issued.CA == s.Number && !issued.Revoked.IsZero() {
+			entries = append(entries, x509.RevocationListEntry{SerialNumber: serial, RevocationTime: issued.Revoked})
+		}
+	}
+	if len(entries) == 0 {
+		return nil, nil
+	}
+	certificate, key, err := s.parse()
+	if err != nil {
+		return nil, err
+	}
+	der, err := x509.CreateRevocationList(rand.Reader, &x509.RevocationList{
+		RevokedCertificateEntries: entries, Number: big.NewInt(int64(len(entries))),
+		ThisUpdate: time.Now(), NextUpdate: certificate.NotAfter,
+	}, certificate, key)
+	return encodePEM(blockRevocations, der), err
+}

@@ -1,0 +1,184 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tally/internal/pki"
+)
+
+// link is the raw connection under TLS. It counts bytes, remembers who is at the far end, and can gather
+// the records of one large write into one system call.
+type link struct {
+	net.Conn
+	transport *Transport
+
+	peer        pki.Identity
+	certificate atomic.Pointer[x509.Certificate] // the peer's; set after peer, once the handshake is done
+	lapsed      atomic.Pointer[time.Time]        // when the certificate was found to be no longer valid
+
+	writeMu  sync.Mutex
+	gathered *[]byte // non-nil while writes are held back
+}
+
+func (t *Transport) track(raw net.Conn) *link {
+	l := &link{Conn: raw, transport: t}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.links[l] = struct{}{}
+	return l
+}
+
+func (t *Transport) openLinks() []*link {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.Collect(maps.Keys(t.links))
+}
+
+func (l *link) handshake(ctx context.Context, secure *tls.Conn) (err error) {
+	if err := secure.HandshakeContext(ctx); err != nil {
+		return err
+	}
+	certificate := secure.ConnectionState().PeerCertificates[0]
+	l.peer, err = pki.IdentityOf(certificate)
+	l.certificate.Store(certificate)
+	return err
+}
+
+func (l *link) Read(p []byte) (int, error) {
+	n, err := l.Conn.Read(p)
+	l.transport.received.Add(uint64(n))
+	return n, err
+}
+
+func (l *link) Write(p []byte) (int, error) {
+	l.writeMu.Lock()
+	defer l.writeMu.Unlock()
+	if l.gathered != nil {
+		*l.gathered = append(*l.gathered, p...)
+		return len(p), nil
+	}
+	return l.send(p)
+}
+
+func (l *link) send(p []byte) (int, error) {
+	n, err := l.Conn.Write(p)
+	l.transport.sent.Add(uint64(n))
+	return n, err
+}
+
+func (l *link) Close() error {
+	l.transport.mu.Lock()
+	delete(l.transport.links, l)
+	l.transport.mu.Unlock()
+	return l.Conn.Close()
+}
+
+const (
+	recordSize = 16 << 10
+	gatherSize = 256 << 10
+)
+
+var gatherBuffers = sync.Pool{New: func() any { return new(make([]byte, 0, gatherSize+recordSize)) }}
+
+func (l *link) gather() {
+	l.writeMu.Lock()
+	defer l.writeMu.Unlock()
+	l.gathered = gatherBuffers.Get().(*[]byte)
+}
+
+func (l *link) flush() error {
+	l.writeMu.Lock()
+	defer l.writeMu.Unlock()
+	_, err := l.send(*l.gathered)
+	*l.gathered = (*l.gathered)[:0]
+	gatherBuffers.Put(l.gathered)
+	l.gathered = nil
+	return err
+}
+
+// stream is TLS over a link. Left alone, crypto/tls makes a system call for every 16 KiB record.
+type stream struct {
+	*tls.Conn
+	link *link
+
+	mu     sync.Mutex
+	broken error // a failed flush may have torn a record, so nothing can follow it
+}
+
+func newConn(secure *tls.Conn, l *link) *Conn {
+	return &Conn{Conn: &stream{Conn: secure, link: l}, Peer: l.peer}
+}
+
+func (s *stream) Write(p []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.broken == nil && len(p) <= recordSize {
+		return s.Conn.Write(p)
+	}
+	written := 0
+	for s.broken == nil && written < len(p) {
+		s.link.gather()
+		n, err := s.Conn.Write(p[written:min(len(p), written+gatherSize)])
+		if s.broken = errors.Join(err, s.link.flush()); s.broken == nil {
+			written += n
+		}
+	}
+	return written, s.broken
+}
+
+// Close skips TLS's closing alert, which blocks for seconds when the peer has stopped reading.
+// The protocols frame their messages, so they notice a cut without it.
+func (s *stream) Close() error { return s.link.Close() }
+
+// lapseGrace lets requests in flight finish when a certificate expires or its authority is retired.
+// A revoked certificate gets none.
+const lapseGrace = 10 * time.Second
+
+// police closes connections whose certificate is no longer valid, until ctx ends.
+func (t *Transport) police(ctx context.Context) {
+	ticker := time.NewTicker(pki.ReloadInterval / 2)
+	defer ticker.Stop()
+	checkedUnder := map[*link]string{} // verifying costs a signature, so redo it only when the CA file changes
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case now := <-ticker.C:
+			digest := t.config.Credentials.Status().CADigest
+			checked := make(map[*link]string, len(checkedUnder))
+			for _, l := range t.openLinks() {
+				certificate := l.certificate.Load()
+				if certificate == nil {
+					continue
+				}
+				if checkedUnder[l] != digest || l.lapsed.Load() != nil || now.After(certificate.NotAfter) {
+					t.recheck(l, now)
+				}
+				checked[l] = digest
+			}
+			checkedUnder = checked
+		}
+	}
+}
+
+func (t *Transport) recheck(l *link, now time.Time) {
+	_, err := t.config.Credentials.Verify(l.certificate.Load())
+	if err == nil {
+		l.lapsed.Store(nil)
+		return
+	}
+	l.lapsed.CompareAndSwap(nil, &now)
+	if errors.Is(err, pki.ErrRevoked) || now.Sub(*l.lapsed.Load()) >= lapseGrace {
+		t.config.Logger.Warn("closing a connection", "peer", l.peer.Name, "reason", err)
+		_ = l.Close()
+	}
+}
