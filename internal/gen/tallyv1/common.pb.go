@@ -216,6 +216,129 @@ func (x *Verified) GetRoot() []byte {
 	return nil
 }
 
+// Entry is one element of the log, with the state machine's result.
+type Entry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// A UUID.
+	Id   string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Kind Kind   `protobuf:"varint,3,opt,name=kind,proto3,enum=tally.v1.Kind" json:"kind,omitempty"`
+	// The authenticated name of its sender.
+	Submitter string `protobuf:"bytes,4,opt,name=submitter,proto3" json:"submitter,omitempty"`
+	Command   []byte `protobuf:"bytes,5,opt,name=command,proto3" json:"command,omitempty"`
+	// Left out unless the request asked for attachments.
+	Attachment []byte `protobuf:"bytes,6,opt,name=attachment,proto3" json:"attachment,omitempty"`
+	// The size and SHA-256 of an attachment that is left out.
+	AttachmentSize uint32 `protobuf:"varint,7,opt,name=attachment_size,json=attachmentSize,proto3" json:"attachment_size,omitempty"`
+	AttachmentHash []byte `protobuf:"bytes,8,opt,name=attachment_hash,json=attachmentHash,proto3" json:"attachment_hash,omitempty"`
+	// The answering node's word, until ProveResult has proved it.
+	Result []byte `protobuf:"bytes,9,opt,name=result,proto3" json:"result,omitempty"`
+	// The RFC 6962 inclusion proof under the answer's certificate, where the answer has one.
+	Proof         [][]byte `protobuf:"bytes,10,rep,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Entry) Reset() {
+	*x = Entry{}
+	mi := &file_tally_v1_common_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Entry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Entry) ProtoMessage() {}
+
+func (x *Entry) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_common_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Entry.ProtoReflect.Descriptor instead.
+func (*Entry) Descriptor() ([]byte, []int) {
+	return file_tally_v1_common_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Entry) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Entry) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Entry) GetKind() Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Kind_KIND_UNSPECIFIED
+}
+
+func (x *Entry) GetSubmitter() string {
+	if x != nil {
+		return x.Submitter
+	}
+	return ""
+}
+
+func (x *Entry) GetCommand() []byte {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
+func (x *Entry) GetAttachment() []byte {
+	if x != nil {
+		return x.Attachment
+	}
+	return nil
+}
+
+func (x *Entry) GetAttachmentSize() uint32 {
+	if x != nil {
+		return x.AttachmentSize
+	}
+	return 0
+}
+
+func (x *Entry) GetAttachmentHash() []byte {
+	if x != nil {
+		return x.AttachmentHash
+	}
+	return nil
+}
+
+func (x *Entry) GetResult() []byte {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *Entry) GetProof() [][]byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 var File_tally_v1_common_proto protoreflect.FileDescriptor
 
 const file_tally_v1_common_proto_rawDesc = "" +
@@ -228,7 +351,21 @@ const file_tally_v1_common_proto_rawDesc = "" +
 	"\bVerified\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
 	"\vlog_time_ms\x18\x02 \x01(\x03R\tlogTimeMs\x12\x12\n" +
-	"\x04root\x18\x03 \x01(\fR\x04root*\x90\x01\n" +
+	"\x04root\x18\x03 \x01(\fR\x04root\"\xa9\x02\n" +
+	"\x05Entry\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\"\n" +
+	"\x04kind\x18\x03 \x01(\x0e2\x0e.tally.v1.KindR\x04kind\x12\x1c\n" +
+	"\tsubmitter\x18\x04 \x01(\tR\tsubmitter\x12\x18\n" +
+	"\acommand\x18\x05 \x01(\fR\acommand\x12\x1e\n" +
+	"\n" +
+	"attachment\x18\x06 \x01(\fR\n" +
+	"attachment\x12'\n" +
+	"\x0fattachment_size\x18\a \x01(\rR\x0eattachmentSize\x12'\n" +
+	"\x0fattachment_hash\x18\b \x01(\fR\x0eattachmentHash\x12\x16\n" +
+	"\x06result\x18\t \x01(\fR\x06result\x12\x14\n" +
+	"\x05proof\x18\n" +
+	" \x03(\fR\x05proof*\x90\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_COMMAND\x10\x01\x12\x0f\n" +
@@ -251,18 +388,20 @@ func file_tally_v1_common_proto_rawDescGZIP() []byte {
 }
 
 var file_tally_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tally_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_tally_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_tally_v1_common_proto_goTypes = []any{
 	(Kind)(0),         // 0: tally.v1.Kind
 	(*Freshness)(nil), // 1: tally.v1.Freshness
 	(*Verified)(nil),  // 2: tally.v1.Verified
+	(*Entry)(nil),     // 3: tally.v1.Entry
 }
 var file_tally_v1_common_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	0, // 0: tally.v1.Entry.kind:type_name -> tally.v1.Kind
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_common_proto_init() }
@@ -276,7 +415,7 @@ func file_tally_v1_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_common_proto_rawDesc), len(file_tally_v1_common_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
