@@ -163,7 +163,7 @@ func (b *s3Bucket) Get(ctx context.Context, name string, offset, length int64) (
 }
 
 func (b *s3Bucket) List(ctx context.Context, folder string) ([]string, error) {
-	prefix := *b.key(folder) + "/"
+	prefix := strings.TrimPrefix(*b.key(folder)+"/", "/")
 	pages := s3.NewListObjectsV2Paginator(b.client,
 		&s3.ListObjectsV2Input{Bucket: b.bucket, Prefix: &prefix, Delimiter: aws.String("/")},
 		func(o *s3.ListObjectsV2PaginatorOptions) { o.StopOnDuplicateToken = true })

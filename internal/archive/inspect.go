@@ -1,0 +1,102 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"strconv"
+
+	"tally/verify"
+)
+
+// Sealed is a prefix of the archive that a seal proves from the genesis.
+type Sealed struct {
+	Anchor      Anchor // its Results are only the archive's claim, until they are replayed
+	Certificate verify.Certificate
+	History     *verify.History
+}
+
+// Seals yields every sealed prefix, shortest first. It is how a reader that has only the
+// genesis gets anchors. After an error it ends.
+func (a *Archive) Seals(ctx context.Context) iter.Seq2[Sealed, error] {
+	return func(yield func(Sealed, error) bool) {
+		root, sealed := a.origin.String()+"/seals", Sealed{History: a.history}
+		folders, err := a.objects.List(ctx, root)
+		if err == nil && len(folders) == 0 {
+			err = a.explainEmpty(ctx)
+		}
+		for ; err == nil && len(folders) > 0; folders = folders[1:] {
+			var names []string
+			for names, err = a.objects.List(ctx, root+"/"+folders[0]); err == nil && len(names) > 0; names = names[1:] {
+				if sealed, err = a.unseal(ctx, sealed.History, names[0]); err == nil && !yield(sealed, nil) {
+					return
+				}
+			}
+		}
+		if err != nil {
+			yield(Sealed{}, err)
+		}
+	}
+}
+
+func (a *Archive) explainEmpty(ctx context.Context) error {
+	names, err := a.objects.List(ctx, "")
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		var other verify.ClusterID
+		if other.UnmarshalText([]byte(name)) == nil && !slices.Contains(names, a.origin.String()) {
+			return fmt.Errorf("%w: the archive is of cluster %v, not %v", verify.ErrCluster, other, a.origin)
+		}
+	}
+	return fmt.Errorf("nothing of cluster %v has been archived here", a.origin)
+}
+
+func (a *Archive) unseal(ctx context.Context, known *verify.History, name string) (Sealed, error) {
+	size, err := strconv.ParseUint(name, 10, 64)
+	if err != nil || size == 0 || size%PackSize != 0 {
+		return Sealed{}, fmt.Errorf("the archive's seals include %q, which is not one; move it away", name)
+	}
+	pack := size/PackSize - 1
+	s, err := a.summary(ctx, pack)
+	if err != nil {
+		return Sealed{}, err
+	}
+	anchor := s.anchor(pack)
+	seal, history, err := a.readSeal(ctx, known, anchor.Entries)
+	return Sealed{anchor, seal.Certificate, history}, err
+}
+
+// Inspect passes on one pack's verified records, and then checks that its head is exactly
+// the one that they yield. That also covers the index of ids, which reads take on trust.
+func (a *Archive) Inspect(ctx context.Context, anchor Anchor, pack uint64, yield func([]Record) error) error {
+	ids := newIDIndex()
+	err := a.scan(ctx, anchor, pack*PackSize, (pack+1)*PackSize, func(records []Record) error {
+		for _, r := range records {
+			ids.add(r.Entry)
+		}
+		return yield(records)
+	})
+	if err != nil {
+		return err
+	}
+	t, err := a.table(ctx, pack)
+	if err != nil {
+		return err
+	}
+	var previous summary
+	if pack > 0 {
+		if previous, err = a.summary(ctx, pack-1); err != nil {
+			return err
+		}
+	}
+	_, head := encodeHead(pack, previous, ids, t)
+	stored, err := a.objects.Get(ctx, a.headName(pack), 0, int64(len(head))+1)
+	if err == nil && !slices.Equal(stored, head) {
+		return damaged(a.headName(pack), errors.New("it is not the head of its records"))
+	}
+	return err
+}

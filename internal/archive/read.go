@@ -1,0 +1,153 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"math/bits"
+
+	"tally/verify"
+)
+
+// Hash returns the verified root of leaves n<<level up to (n+1)<<level, all below the anchor.
+func (a *Archive) Hash(ctx context.Context, anchor Anchor, tree Tree, level int, n uint64) (verify.Hash, error) {
+	if level < 0 || n >= anchor.Size()>>level {
+		return verify.Hash{}, fmt.Errorf("subtree %d of level %d is not below size %d", n, level, anchor.Size())
+	}
+	if height, peak := anchor.peak(tree, n<<level); height == level {
+		return peak, nil
+	}
+	hash, err := a.claimedHash(ctx, tree, level, n)
+	if err == nil {
+		err = a.prove(ctx, anchor, tree, level, n, hash)
+	}
+	if err != nil {
+		return verify.Hash{}, err
+	}
+	return hash, nil
+}
+
+// peak returns the anchor's complete subtree that holds index.
+func (a Anchor) peak(tree Tree, index uint64) (level int, root verify.Hash) {
+	frontier := [trees]verify.Frontier{a.Entries, a.Results}[tree]
+	level = bits.Len64(a.Size()^index) - 1
+	return level, frontier.Peaks()[bits.OnesCount64(a.Size()>>level)-1]
+}
+
+func (a *Archive) claimedHash(ctx context.Context, tree Tree, level int, n uint64) (verify.Hash, error) {
+	if level >= packLevel {
+		subtree, err := a.claimedNode(ctx, level-packLevel, n)
+		return subtree.hashes[tree], err
+	}
+	t, err := a.table(ctx, n>>(packLevel-level))
+	if err != nil {
+		return verify.Hash{}, err
+	}
+	return t.hash(tree, level, n), nil
+}
+
+// claimedNode describes packs n<<height up to (n+1)<<height.
+func (a *Archive) claimedNode(ctx context.Context, height int, n uint64) (node, error) {
+	s, err := a.summary(ctx, (n+1)<<height-1)
+	if err != nil {
+		return node{}, err
+	}
+	return s.subtree(height), nil
+}
+
+// prove climbs from a subtree's hash to the anchor. Nothing leaves this package without passing here.
+func (a *Archive) prove(ctx context.Context, anchor Anchor, tree Tree, level int, n uint64, hash verify.Hash) error {
+	first := n << level
+	top, peak := anchor.peak(tree, first)
+	for ; level < top; level, n = level+1, n>>1 {
+		sibling, err := a.claimedHash(ctx, tree, level, n^1)
+		if err != nil {
+			return err
+		}
+		if n&1 == 0 {
+			hash = verify.NodeHash(hash, sibling)
+		} else {
+			hash = verify.NodeHash(sibling, hash)
+		}
+	}
+	if hash != peak {
+		a.forget()
+		return fmt.Errorf("the archive's hashes for index %d, in %s or a head on its path to the root, are %w",
+			first, a.headName(first/PackSize), ErrDamaged)
+	}
+	return nil
+}
+
+// forget empties the caches, so that a repaired object is read again.
+func (a *Archive) forget() {
+	a.summaries.Purge()
+	a.tables.Purge()
+}
+
+// Records returns verified records from an index below the anchor: at least one and at most
+// limit, as many as one request yields. With an error it returns the sound ones before the fault.
+func (a *Archive) Records(ctx context.Context, anchor Anchor, from uint64, limit int) ([]Record, error) {
+	if from >= anchor.Size() || limit < 1 {
+		return nil, fmt.Errorf("%d records from index %d are not below size %d", limit, from, anchor.Size())
+	}
+	pack, i := from/PackSize, int(from%PackSize)
+	t, err := a.table(ctx, pack)
+	if err != nil {
+		return nil, err
+	}
+	// One subtree's proof covers all the leaves that are read below.
+	top, _ := anchor.peak(EntryTree, from)
+	level := min(top, packLevel)
+	for tree := range trees {
+		if err := a.prove(ctx, anchor, tree, level, from>>level, t.hash(tree, level, from>>level)); err != nil {
+			return nil, err
+		}
+	}
+	proved := (i>>level + 1) << level
+	records, err := a.readPart(ctx, pack, t, i, i+min(limit, proved-i))
+	if lost(err) {
+		a.tables.Remove(pack) // its sizes and digests may be what is wrong
+	}
+	return records, err
+}
+
+// readPart reads the records from i up to j, or to the end of i's part, and checks them against the table.
+func (a *Archive) readPart(ctx context.Context, pack uint64, t *table, i, j int) ([]Record, error) {
+	start, parts := 0, t.parts
+	for start+parts[0].records <= i {
+		start, parts = start+parts[0].records, parts[1:]
+	}
+	j = min(j, start+parts[0].records)
+	name := a.partName(pack, parts[0].digest)
+	raw, err := a.objects.Get(ctx, name, t.length(start, i), t.length(i, j))
+	if err != nil {
+		return nil, err
+	}
+	records := make([]Record, 0, j-i)
+	for ; i < j; i++ {
+		size := min(int(t.sizes[i]), len(raw))
+		record, err := parseRecord(raw[:size])
+		if err == nil && record.leaves() != t.leaves(i) {
+			err = verify.ErrProof
+		}
+		if err != nil {
+			return records, damaged(name, fmt.Errorf("entry %d or its result: %w", pack*PackSize+uint64(i), err))
+		}
+		records, raw = append(records, record), raw[size:]
+	}
+	return records, nil
+}
+
+// scan passes on the verified records from one index up to another, and the sound ones before a fault.
+func (a *Archive) scan(ctx context.Context, anchor Anchor, from, to uint64, yield func([]Record) error) error {
+	for from < to {
+		records, readErr := a.Records(ctx, anchor, from, int(min(to-from, PackSize)))
+		if err := yield(records); err != nil {
+			return err
+		}
+		if readErr != nil {
+			return readErr
+		}
+		from += uint64(len(records))
+	}
+	return nil
+}

@@ -1,0 +1,172 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"tally/verify"
+)
+
+const (
+	// uploads bounds the objects in flight, and so a writer's memory: about one part each.
+	uploads = 8
+	// packsPerSeal bounds the work that a failure makes a writer repeat.
+	packsPerSeal = 64
+)
+
+// Source is a node's own verified log.
+type Source interface {
+	// Anchor returns both trees at a size.
+	Anchor(size uint64) (Anchor, error)
+	// Records yields the records from one index up to another. Their memory may be reused after each call.
+	Records(from, to uint64, yield func(Record) error) error
+	// Seal proves that the first size entries are certified.
+	Seal(size uint64) (Seal, error)
+}
+
+// Save makes sure that the archive durably holds every whole pack between from, where the
+// source begins or the last Save ended, and to. It writes what is missing or damaged, and
+// compares the rest. The caller may drop its records below held, also when there is an error.
+func (a *Archive) Save(ctx context.Context, source Source, from, to uint64) (held uint64, err error) {
+	pack, end := (from+PackSize-1)/PackSize, to/PackSize
+	if pack >= end {
+		return from, nil
+	}
+	previous, err := a.join(ctx, source, from, pack)
+	if err != nil {
+		return from, fmt.Errorf("the archive lacks the log before index %d, which a node that has it must save first: %w", from, err)
+	}
+	for held = from; pack < end; held = pack * PackSize {
+		next := min(end, pack+packsPerSeal)
+		if previous, err = a.savePacks(ctx, source, previous, pack, next); err == nil {
+			err = a.saveSeal(ctx, source, previous.anchor(next-1))
+		}
+		if err != nil {
+			return held, fmt.Errorf("archiving from index %d: %w", held, err)
+		}
+		pack = next
+	}
+	return held, nil
+}
+
+// join returns the summary of the pack before the first one that the source can write.
+func (a *Archive) join(ctx context.Context, source Source, from, pack uint64) (summary, error) {
+	if pack == 0 {
+		return nil, nil
+	}
+	anchor, err := source.Anchor(pack * PackSize)
+	if err != nil {
+		return nil, err
+	}
+	previous, err := a.confirm(ctx, anchor)
+	if err != nil {
+		return nil, err
+	}
+	// A source that began at a snapshot has the end of that pack, and is about to drop it.
+	return previous, a.scan(ctx, anchor, from, anchor.Size(), func([]Record) error { return nil })
+}
+
+// Confirm checks that the archive has reached an anchor at the end of a pack, with the same
+// history. It is for thin nodes, which cannot save, and whose copy is never the last one.
+func (a *Archive) Confirm(ctx context.Context, anchor Anchor) error {
+	if anchor.Size() == 0 || anchor.Size()%PackSize != 0 {
+		return fmt.Errorf("size %d is not the end of a pack", anchor.Size())
+	}
+	_, err := a.confirm(ctx, anchor)
+	return err
+}
+
+func (a *Archive) confirm(ctx context.Context, anchor Anchor) (summary, error) {
+	pack := anchor.Size()/PackSize - 1
+	a.summaries.Remove(pack) // The archive must have it now.
+	s, err := a.summary(ctx, pack)
+	if err == nil && !s.anchor(pack).equal(anchor) {
+		return nil, a.conflict(pack)
+	}
+	return s, err
+}
+
+func (a *Archive) conflict(pack uint64) error {
+	return fmt.Errorf("%w in %s; run tally audit on the archive, and move the false objects away", ErrConflict, a.headName(pack))
+}
+
+// savePacks builds packs in turn and uploads them side by side. It returns the last summary.
+func (a *Archive) savePacks(ctx context.Context, source Source, previous summary, pack, end uint64) (summary, error) {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(uploads)
+	var err error
+	for ; pack < end && err == nil; pack++ {
+		previous, err = a.savePack(ctx, group, source, previous, pack)
+	}
+	return previous, cmp.Or(group.Wait(), err)
+}
+
+func (a *Archive) savePack(ctx context.Context, group *errgroup.Group, source Source, previous summary, pack uint64) (summary, error) {
+	var parts []chan error
+	p := newPacker(pack, func(digest verify.Hash, part []byte) error {
+		done := make(chan error, 1)
+		parts = append(parts, done)
+		group.Go(func() error {
+			err := a.ensure(ctx, a.partName(pack, digest), part, nil)
+			done <- err
+			return err
+		})
+		return ctx.Err()
+	})
+	if err := source.Records(pack*PackSize, (pack+1)*PackSize, p.add); err != nil {
+		return nil, err
+	}
+	own, head, err := p.finish(previous)
+	if err != nil {
+		return nil, err
+	}
+	anchor, err := source.Anchor((pack + 1) * PackSize)
+	if err != nil {
+		return nil, err
+	}
+	if !own.anchor(pack).equal(anchor) {
+		return nil, fmt.Errorf("this node's records from index %d do not match its own tree; run tally audit on its data folder", pack*PackSize)
+	}
+	group.Go(func() error {
+		// The head goes last, so a crash leaves at most parts that nothing names yet.
+		for _, done := range parts {
+			if err := <-done; err != nil {
+				return err
+			}
+		}
+		return a.ensure(ctx, a.headName(pack), head, func() error { return a.mayReplace(ctx, pack, anchor) })
+	})
+	return own, nil
+}
+
+// ensure writes an object unless it is there already. Writers that race put the same bytes.
+func (a *Archive) ensure(ctx context.Context, name string, data []byte, mayReplace func() error) error {
+	held, err := a.objects.Holds(ctx, name, data)
+	if held || err != nil {
+		return err
+	}
+	if mayReplace != nil {
+		if err := mayReplace(); err != nil {
+			return err
+		}
+	}
+	return a.objects.Put(ctx, name, data)
+}
+
+// mayReplace refuses to overwrite an intact head of another history: it may be the only copy, or evidence.
+func (a *Archive) mayReplace(ctx context.Context, pack uint64, anchor Anchor) error {
+	p, err := a.readPreface(ctx, pack)
+	switch {
+	case errors.Is(err, errNewerFormat):
+		return err
+	case lost(err):
+		return nil
+	case err == nil && !p.own.anchor(pack).equal(anchor):
+		return a.conflict(pack)
+	}
+	return err
+}
