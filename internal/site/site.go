@@ -1,0 +1,218 @@
+// Package site makes and maintains the operator's folder of one cluster:
+//
+//	genesis.json     the trust anchor
+//	authority.json   the TLS authority's keys; it never leaves the operator
+//	ca.pem           the authorities and revocations that everyone must trust
+//	nodes/NAME/      all that one voter or learner needs; copy it to its host
+//	users/NAME/      all that one user needs
+//
+// Every change to the authority is written through to the folders under nodes and users.
+package site
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"tally/internal/atomicfile"
+	"tally/internal/config"
+	"tally/internal/jsonfile"
+	"tally/internal/pki"
+)
+
+// Site is an open operator's folder. It is locked until Close.
+type Site struct {
+	dir       string
+	authority *pki.Authority
+}
+
+// Holder describes a node or user to issue a credential to.
+type Holder struct {
+	pki.Identity
+	Address  string        // a node's host:port; empty for a user
+	Lifetime time.Duration // zero means a year
+}
+
+// Open opens the folder that Init made.
+func Open(dir string) (*Site, error) {
+	authority, err := pki.OpenAuthority(dir)
+	return &Site{dir: dir, authority: authority}, err
+}
+
+// Close unlocks the folder.
+func (s *Site) Close() { s.authority.Close() }
+
+// NodeDir is the folder of a voter or learner.
+func NodeDir(dir, name string) string { return filepath.Join(dir, "nodes", name) }
+
+// UserDir is the folder of a user.
+func UserDir(dir, name string) string { return filepath.Join(dir, "users", name) }
+
+func (s *Site) folder(id pki.Identity) string {
+	if id.Roles.Has(pki.Node) {
+		return NodeDir(s.dir, id.Name)
+	}
+	return UserDir(s.dir, id.Name)
+}
+
+func (h Holder) check() error {
+	switch {
+	case h.Lifetime < 0:
+		return errors.New("the lifetime must be positive")
+	case h.Roles == pki.Voter || h.Roles == pki.Learner:
+		if err := config.CheckAddress(h.Address); err != nil {
+			return fmt.Errorf("the address of %s: %w", h.Name, err)
+		}
+	case h.Roles.Has(pki.Node):
+		return fmt.Errorf("%s: a voter or learner holds no other role", h.Name)
+	case h.Address != "":
+		return fmt.Errorf("%s: only a voter or learner has an address", h.Name)
+	}
+	return pki.CheckName(h.Name)
+}
+
+// Issue makes the folder of a new node or user, and returns its path.
+// A name owns accounts and seats, so one that is in use is refused.
+func (s *Site) Issue(h Holder) (string, error) {
+	if err := h.check(); err != nil {
+		return "", err
+	}
+	if slices.ContainsFunc(s.authority.Latest(), func(issued pki.Issued) bool { return issued.Name == h.Name }) {
+		return "", fmt.Errorf("%[1]s already has a credential; replace it with: tally credentials renew %[1]s (or revoke it first, to change its roles)", h.Name)
+	}
+	folder := s.folder(h.Identity)
+	request := pki.Request{Identity: h.Identity, Lifetime: h.Lifetime}
+	if host, _, err := net.SplitHostPort(h.Address); err == nil {
+		request.Hosts = []string{host}
+	}
+	if err := s.writeSettings(h, folder); err != nil {
+		return "", err
+	}
+	return folder, s.certify(request)
+}
+
+// writeSettings keeps settings that are already there: the holder's last credential may have been revoked.
+func (s *Site) writeSettings(h Holder, folder string) error {
+	access := config.Access{Version: config.Version, Genesis: config.GenesisFile, Credential: config.CredentialFile, CA: pki.CAFile}
+	var settings any = config.Node{Access: access, Data: "data", Address: h.Address, Peers: s.peersFor(h)}
+	path := filepath.Join(folder, config.NodeFile)
+	if !h.Roles.Has(pki.Node) {
+		settings = config.Connection{Access: access, Voters: s.addresses(pki.Voter), Learners: s.addresses(pki.Learner)}
+		path = filepath.Join(folder, config.ConnectionFile)
+	}
+	if _, err := os.Stat(path); err == nil {
+		return nil
+	}
+	return jsonfile.Write(path, settings, 0o644)
+}
+
+// peersFor lists every voter made so far, since those in the genesis may all have been replaced.
+func (s *Site) peersFor(h Holder) []string {
+	return slices.DeleteFunc(s.addresses(pki.Voter), func(address string) bool { return address == h.Address })
+}
+
+// addresses returns those of the newest few nodes with a role, read from the folders that are still here.
+func (s *Site) addresses(role pki.Roles) []string {
+	const most = 8
+	var addresses []string
+	for _, issued := range slices.Backward(s.authority.Latest()) {
+		if len(addresses) == most || !slices.Equal(issued.Roles, role.Names()) {
+			continue
+		}
+		if node, err := config.ReadNode(NodeDir(s.dir, issued.Name)); err == nil {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	slices.Reverse(addresses)
+	return addresses
+}
+
+func (s *Site) certify(request pki.Request) error {
+	folder := s.folder(request.Identity)
+	if err := s.copyInto(folder, pki.CAFile); err != nil {
+		return err
+	}
+	// A folder's own genesis stays: moving a node to a successor cluster is the operator's explicit act.
+	if _, err := os.Stat(filepath.Join(folder, config.GenesisFile)); err != nil {
+		if err := s.copyInto(folder, config.GenesisFile); err != nil {
+			return err
+		}
+	}
+	_, err := s.authority.Issue(request, filepath.Join(folder, config.CredentialFile))
+	return err
+}
+
+func (s *Site) copyInto(folder, name string) error {
+	data, err := os.ReadFile(filepath.Join(s.dir, name))
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(folder, name)
+	if old, _ := os.ReadFile(path); bytes.Equal(old, data) {
+		return nil
+	}
+	return atomicfile.Write(path, data, 0o644)
+}
+
+// Issued lists the certificates of the authorities still trusted, oldest first.
+func (s *Site) Issued() []pki.Issued { return s.authority.Issued() }
+
+// Renew gives the named holders, or all if none is named, a new key and certificate. It returns their folders.
+// Their earlier certificates stay valid until they expire or are revoked.
+func (s *Site) Renew(lifetime time.Duration, names ...string) ([]string, error) {
+	latest := s.authority.Latest()
+	for _, name := range names {
+		if !slices.ContainsFunc(latest, func(issued pki.Issued) bool { return issued.Name == name }) {
+			return nil, fmt.Errorf("%q has no credential to renew; see: tally credentials list", name)
+		}
+	}
+	var folders []string
+	for _, issued := range latest {
+		if len(names) > 0 && !slices.Contains(names, issued.Name) {
+			continue
+		}
+		roles, err := pki.ParseRoles(issued.Roles...)
+		if err != nil {
+			return folders, err
+		}
+		id := pki.Identity{Name: issued.Name, Roles: roles}
+		if err := s.certify(pki.Request{Identity: id, Hosts: issued.Hosts, Lifetime: lifetime}); err != nil {
+			return folders, err
+		}
+		folders = append(folders, s.folder(id))
+	}
+	return folders, nil
+}
+
+// Revoke revokes every certificate of a name, or the one with a serial number.
+func (s *Site) Revoke(nameOrSerial string) ([]pki.Issued, error) {
+	revoked, err := s.authority.Revoke(nameOrSerial)
+	return revoked, s.spreadCA(err)
+}
+
+// BeginRotation makes a new authority key and has every folder trust both.
+func (s *Site) BeginRotation() error { return s.spreadCA(s.authority.BeginRotation()) }
+
+// FinishRotation has every folder trust only the new key.
+func (s *Site) FinishRotation() error { return s.spreadCA(s.authority.FinishRotation()) }
+
+// spreadCA copies the CA file into every holder's folder, unless the change to it failed.
+func (s *Site) spreadCA(err error) error {
+	if err != nil {
+		return err
+	}
+	for _, kind := range []string{NodeDir(s.dir, ""), UserDir(s.dir, "")} {
+		entries, _ := os.ReadDir(kind) // the operator may have moved the folders to their hosts
+		for _, entry := range entries {
+			if entry.IsDir() {
+				err = errors.Join(err, s.copyInto(filepath.Join(kind, entry.Name()), pki.CAFile))
+			}
+		}
+	}
+	return err
+}
