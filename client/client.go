@@ -1,0 +1,207 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"tally/internal/gen/tallyv1"
+	"tally/internal/pki"
+	"tally/internal/transport"
+	"tally/verify"
+)
+
+const defaultMaxPending = 16384
+
+// Client submits commands, and reads as a [Reader] does. It is safe for concurrent use.
+type Client struct {
+	*Reader
+	name      string
+	transport *transport.Transport
+	ctx       context.Context // ends at Close
+	cancel    context.CancelFunc
+	tasks     sync.WaitGroup
+	lookups   chan struct{} // bounds the look-ups of unknown outcomes
+
+	mu     sync.Mutex
+	router *router
+	conns  [verify.Seats]*conn
+	timer  *time.Timer
+	due    time.Time // when timer fires
+}
+
+// New returns a client and starts connecting to the voters. Commands may be submitted at once.
+func New(config Config) (*Client, error) {
+	reader, err := NewReader(config)
+	if err != nil {
+		return nil, err
+	}
+	identity := config.Credentials.Identity()
+	if err := identity.Require(pki.Client); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDenied, err)
+	}
+	c := &Client{
+		Reader:    reader,
+		name:      identity.Name,
+		transport: reader.transport,
+		lookups:   make(chan struct{}, maxLookups),
+		timer:     time.NewTimer(pingInterval),
+		due:       time.Now().Add(pingInterval),
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.router = newRouter(cmp.Or(config.MaxPending, defaultMaxPending), time.Now())
+	for seat := range verify.Seats {
+		c.tasks.Go(func() { c.keepConnected(seat) })
+	}
+	c.tasks.Go(c.keepTime)
+	c.tasks.Go(c.findVoters)
+	return c, nil
+}
+
+// Name is the submitter that voters stamp on this client's commands.
+func (c *Client) Name() string { return c.name }
+
+// Submit saves a command and returns its checked receipt. It tries until ctx ends, and waits for
+// room if the client is full. A command that the state machine refuses is saved too: see its Result.
+func (c *Client) Submit(ctx context.Context, command Command) (Receipt, error) {
+	type answer struct {
+		receipt Receipt
+		err     error
+	}
+	answered := make(chan answer, 1)
+	for {
+		err := c.SubmitAsync(ctx, command, func(r Receipt, err error) { answered <- answer{r, err} })
+		if err == nil {
+			break
+		}
+		if !errors.Is(err, ErrFull) || !sleep(ctx, fullPause) {
+			return Receipt{}, err
+		}
+	}
+	select {
+	case a := <-answered:
+		return a.receipt, a.err
+	case <-ctx.Done():
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return Receipt{}, c.router.unknown(command.ID, context.Cause(ctx))
+	}
+}
+
+// SubmitAsync is Submit without waiting. If it returns an error, such as [ErrFull], nothing was
+// sent and done is never called. Otherwise done is called once: with the receipt, or with an error
+// soon after ctx ends. It runs on one of the client's goroutines, and must not block or call Close.
+//
+// The client keeps the command's bytes, even after done: do not change them.
+func (c *Client) SubmitAsync(ctx context.Context, command Command, done func(Receipt, error)) error {
+	if err := cmp.Or(ctx.Err(), command.Check()); err != nil {
+		return err
+	}
+	k := &call{
+		ctx:  ctx,
+		id:   command.ID,
+		leaf: command.Entry(c.name).Leaf(),
+		done: done,
+		message: &tallyv1.Command{
+			Id: command.ID.String(), Data: command.Data, Attachment: command.Attachment, Opaque: command.Opaque,
+		},
+	}
+	var err error
+	c.update(func(now time.Time) { err = c.router.submit(k, now) })
+	return err
+}
+
+// update changes the router under the lock, then carries out what it asked for.
+func (c *Client) update(change func(now time.Time)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now()
+	change(now)
+	for seat, conn := range c.conns {
+		if conn != nil && c.router.routes[seat].hasOutput() {
+			conn.wakeWriter()
+		}
+	}
+	if due := c.router.nextTick(now); due.Before(c.due) {
+		c.due = due
+		c.timer.Reset(due.Sub(now))
+	}
+}
+
+// keepTime gives the router its ticks until the client closes.
+func (c *Client) keepTime() {
+	for {
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-c.timer.C:
+		}
+		var failed []failure
+		c.update(func(now time.Time) {
+			c.due = now.Add(time.Hour)
+			failed = c.router.tick(now)
+			seats := c.trust.History().Membership().Seats
+			for seat, conn := range c.conns {
+				switch {
+				case conn == nil:
+				case c.router.routes[seat].dead(now):
+					conn.end(errSilent)
+				case !conn.serves(seats[seat]):
+					conn.end(errReplaced)
+				}
+			}
+		})
+		report(failed)
+	}
+}
+
+// Close ends the connections. Commands that have no receipt yet end with [ErrUnknown].
+func (c *Client) Close() {
+	var failed []failure
+	c.update(func(time.Time) { failed = c.router.close() })
+	c.cancel()
+	c.tasks.Wait()
+	c.Reader.Close()
+	report(failed)
+}
+
+// Stats is what a client has seen and done.
+type Stats struct {
+	// Voter is the name of the seat that new commands go to, or empty if none is connected.
+	Voter string
+	// Connected is the number of voters with a working connection.
+	Connected int
+	Pending   int
+	// Hedged counts copies sent because a command was late or to try another voter, and Resent
+	// those sent after a refusal or a voter's failure.
+	Hedged, Resent uint64
+}
+
+// Stats describes the client now.
+func (c *Client) Stats() Stats {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s := Stats{Pending: c.router.pending, Hedged: c.router.hedged, Resent: c.router.resent}
+	for seat, route := range c.router.routes {
+		if route.up {
+			s.Connected++
+		}
+		if route.up && route == c.router.home {
+			s.Voter = c.trust.History().Membership().Seats[seat].Name
+		}
+	}
+	return s
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

@@ -1,0 +1,45 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net"
+
+	"tally/internal/pki"
+	"tally/internal/transport"
+)
+
+// Credentials is a TLS key and certificate with the authorities to trust. Its files are read again
+// when they change, so they rotate with no restart. Clients may share one.
+type Credentials = pki.Credentials
+
+// LoadCredentials reads a credential file and the cluster's CA file.
+func LoadCredentials(credentialPath, caPath string) (*Credentials, error) {
+	return pki.Load(credentialPath, caPath)
+}
+
+// Config says who a client is and where the cluster is.
+type Config struct {
+	// Trust is the cluster. Clients that share one check each certificate only once.
+	Trust       *Trust
+	Credentials *Credentials
+	// Nodes are the host:port addresses to read from, best first. Empty means the voters.
+	// A Client also asks them for the membership when it can reach no voter that it knows.
+	Nodes []string
+	// Dial opens every connection. Nil means plain TCP.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// MaxPending is the most commands that may wait for a receipt. Zero means 16,384.
+	// They may hold 64 MiB between them.
+	MaxPending int
+}
+
+func (c Config) transport() (*transport.Transport, error) {
+	if c.Trust == nil || c.Credentials == nil {
+		return nil, errors.New("a client's Config needs a Trust and Credentials")
+	}
+	return transport.New(transport.Config{
+		Credentials: c.Credentials,
+		Cluster:     c.Trust.History().Cluster().String(),
+		Dial:        c.Dial,
+	}), nil
+}

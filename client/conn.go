@@ -1,0 +1,148 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"tally/internal/gen/tallyv1"
+	"tally/verify"
+)
+
+const (
+	minRedial   = 20 * time.Millisecond
+	maxRedial   = 500 * time.Millisecond
+	dialTimeout = 5 * time.Second
+)
+
+var (
+	errSilent   = errors.New("it stopped answering")
+	errReplaced = errors.New("it no longer holds the seat")
+)
+
+// stream carries the messages of LogService.SubmitStream. It ends with the context it was opened with.
+type stream interface {
+	Send(*tallyv1.SubmitStreamRequest) error
+	Receive() (*tallyv1.SubmitStreamResponse, error)
+}
+
+// conn is a connection to one voter.
+type conn struct {
+	seat   verify.Seat
+	route  *route
+	stream stream
+	end    context.CancelCauseFunc
+	output chan struct{}
+
+	certificate verify.Certificate // the last one received, not yet checked
+}
+
+func (n *conn) wakeWriter() {
+	select {
+	case n.output <- struct{}{}:
+	default:
+	}
+}
+
+// serves reports whether the far end still holds the seat. A new signing key changes nothing.
+func (n *conn) serves(seat verify.Seat) bool {
+	return n.seat.Address == seat.Address && n.seat.Identity == seat.Identity
+}
+
+// keepConnected holds a connection to whoever has a seat, until the client closes.
+func (c *Client) keepConnected(place int) {
+	for pause := minRedial; ; pause = min(2*pause, maxRedial) {
+		seat, start := c.trust.History().Membership().Seats[place], time.Now()
+		err := c.converse(place, seat)
+		if c.ctx.Err() != nil {
+			return
+		}
+		c.update(func(now time.Time) {
+			c.conns[place] = nil
+			c.router.disconnected(c.router.routes[place], fmt.Errorf("voter %s at %s: %w", seat.Name, seat.Address, err), now)
+		})
+		if time.Since(start) > maxRedial {
+			pause = minRedial
+		}
+		if !sleep(c.ctx, pause/2+rand.N(pause/2)) { //nolint:gosec // only spreads out the dials
+			return
+		}
+	}
+}
+
+// converse runs one connection, and returns why it ended.
+func (c *Client) converse(place int, seat verify.Seat) error {
+	ctx, end := context.WithCancelCause(c.ctx)
+	defer end(nil)
+	patience := time.AfterFunc(dialTimeout, func() { end(errSilent) })
+	stream, err := c.openStream(ctx, seat)
+	patience.Stop()
+	if err != nil {
+		return err
+	}
+	n := &conn{seat: seat, route: c.router.routes[place], stream: stream, end: end, output: make(chan struct{}, 1)}
+	c.update(func(now time.Time) {
+		c.conns[place] = n
+		c.router.connected(n.route, now)
+	})
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		end(c.write(ctx, n))
+	}()
+	end(c.read(n))
+	<-written
+	return context.Cause(ctx)
+}
+
+func (c *Client) write(ctx context.Context, n *conn) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-n.output:
+		}
+		c.mu.Lock()
+		request := n.route.takeOutput()
+		if n.route.hasOutput() {
+			n.wakeWriter()
+		}
+		c.mu.Unlock()
+		if request == nil {
+			continue
+		}
+		request.Epoch = uint64(c.trust.epoch())
+		if err := n.stream.Send(request); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Client) read(n *conn) error {
+	for {
+		response, err := n.stream.Receive()
+		if err != nil {
+			return err
+		}
+		if err := c.receive(n, response); err != nil {
+			return unverified(err)
+		}
+		if !n.serves(c.trust.History().Membership().Seats[n.route.seat]) {
+			return errReplaced
+		}
+	}
+}
+
+// findVoters asks the read nodes for handovers while no known voter answers: all three may have
+// been replaced since this client's genesis file or last connection.
+func (c *Client) findVoters() {
+	for len(c.addresses) > 0 && sleep(c.ctx, maxRedial) {
+		if c.Stats().Connected == 0 {
+			ctx, cancel := context.WithTimeout(c.ctx, dialTimeout)
+			_ = c.Refresh(ctx) // the voters' own errors are the ones to report
+			cancel()
+		}
+	}
+}

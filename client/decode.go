@@ -1,0 +1,69 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+
+	"tally/internal/gen/tallyv1"
+	"tally/verify"
+)
+
+const hashSize = len(verify.Hash{})
+
+var errHashSize = errors.New("a hash has the wrong length")
+
+func toHash(raw []byte) (verify.Hash, error) {
+	if len(raw) != hashSize {
+		return verify.Hash{}, errHashSize
+	}
+	return verify.Hash(raw), nil
+}
+
+func toHashes(raw [][]byte) ([]verify.Hash, error) {
+	hashes := make([]verify.Hash, len(raw))
+	for i := range raw {
+		var err error
+		if hashes[i], err = toHash(raw[i]); err != nil {
+			return nil, err
+		}
+	}
+	return hashes, nil
+}
+
+func splitHashes(raw []byte) ([]verify.Hash, error) {
+	if len(raw)%hashSize != 0 {
+		return nil, errHashSize
+	}
+	hashes := make([]verify.Hash, len(raw)/hashSize)
+	for i := range hashes {
+		hashes[i] = verify.Hash(raw[i*hashSize:])
+	}
+	return hashes, nil
+}
+
+// Record is an entry with the checked proof that it is saved.
+type Record struct {
+	Entry verify.Entry
+	Receipt
+}
+
+// toRecord decodes an entry and checks its proof against a certificate that has been checked.
+func toRecord(m *tallyv1.Entry, certificate *verify.Certificate, attachment bool) (Record, error) {
+	e := verify.Entry{Kind: verify.Kind(m.GetKind()), Submitter: m.GetSubmitter(), Command: m.GetCommand(), Attachment: m.GetAttachment()}
+	if err := e.ID.UnmarshalText([]byte(m.GetId())); err != nil {
+		return Record{}, err
+	}
+	if size := m.GetAttachmentSize(); size > 0 {
+		hash, err := toHash(m.GetAttachmentHash())
+		if err != nil || attachment {
+			return Record{}, fmt.Errorf("the attachment of entry %d is missing", m.GetIndex())
+		}
+		e.Attachment, e.Withheld = nil, &verify.Digest{Size: size, Hash: hash}
+	}
+	proof, err := toHashes(m.GetProof())
+	if err = errors.Join(err, e.Check()); err != nil {
+		return Record{}, err
+	}
+	record := Record{e, Receipt{e.ID, m.GetIndex(), e.Leaf(), m.GetResult(), certificate, proof}}
+	return record, record.covers()
+}

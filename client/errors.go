@@ -1,0 +1,63 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect/v2"
+)
+
+// Test errors with [errors.Is].
+var (
+	// ErrUnknown means that the command may or may not be saved. Submit it again under the same id,
+	// or look the id up. After any other error, that call to submit has saved nothing.
+	ErrUnknown = errors.New("outcome unknown")
+	// ErrExpired means that the id is not in the log and is too old ever to get there.
+	ErrExpired = errors.New("id expired")
+	// ErrClash means that the id is in the log with other bytes or another submitter.
+	ErrClash = errors.New("id already used")
+	// ErrFull means that there is too much work in hand. Try again after a pause.
+	ErrFull = errors.New("too busy")
+	// ErrInvalid means that the request is malformed or too large.
+	ErrInvalid = errors.New("invalid request")
+	// ErrDenied means that the credential's roles do not allow the request.
+	ErrDenied = errors.New("permission denied")
+	// ErrNotFound means that the entry or account does not exist at the answer's verified index.
+	ErrNotFound = errors.New("not found")
+	// ErrUnavailable means that no node could answer, or none was fresh enough.
+	ErrUnavailable = errors.New("unavailable")
+	// ErrUnverified means that a node's answer failed verification.
+	ErrUnverified = errors.New("answer failed verification")
+	// ErrClosed means that the client has been closed.
+	ErrClosed = errors.New("client closed")
+)
+
+// explain turns the error of a call to a node into one of this package's.
+func explain(ctx context.Context, address string, err error) error {
+	if ctx.Err() != nil {
+		return fmt.Errorf("%w: no answer from %s: %w", ErrUnavailable, address, context.Cause(ctx))
+	}
+	remote, ok := errors.AsType[*connect.Error](err)
+	if !ok {
+		return fmt.Errorf("node %s: %w", address, err)
+	}
+	kind := ErrUnavailable
+	switch remote.Code() {
+	case connect.CodePermissionDenied:
+		kind = ErrDenied
+	case connect.CodeInvalidArgument:
+		kind = ErrInvalid
+	case connect.CodeResourceExhausted:
+		kind = ErrFull
+	default:
+	}
+	return fmt.Errorf("%w: node %s: %s", kind, address, remote.Message())
+}
+
+func unverified(err error) error {
+	if err == nil || errors.Is(err, ErrUnavailable) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrUnverified, err)
+}

@@ -1,0 +1,177 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"tally/internal/gen/tallyv1"
+	"tally/verify"
+)
+
+// Certificate returns a node's newest certificate, checked.
+func (r *Reader) Certificate(ctx context.Context, fresh Freshness) (*verify.Certificate, error) {
+	return ask(ctx, r, func(ctx context.Context, n *node) (*verify.Certificate, error) {
+		response, err := n.log.GetCertificate(ctx, &tallyv1.GetCertificateRequest{Freshness: fresh.message()})
+		if err != nil {
+			return nil, err
+		}
+		certificate, _, err := r.certify(ctx, n, response, fresh)
+		return certificate, err
+	})
+}
+
+// Found is the answer to a read of one entry.
+type Found struct {
+	Record
+	Verified Verified
+}
+
+// Entry returns the entry at an index, with its attachment. A client may read only its own.
+func (r *Reader) Entry(ctx context.Context, index uint64, fresh Freshness) (Found, error) {
+	return r.entry(ctx, index, fresh, true)
+}
+
+// ThinEntry is Entry without the attachment, which a thin learner would have to fetch.
+func (r *Reader) ThinEntry(ctx context.Context, index uint64, fresh Freshness) (Found, error) {
+	return r.entry(ctx, index, fresh, false)
+}
+
+func (r *Reader) entry(ctx context.Context, index uint64, fresh Freshness, attachment bool) (Found, error) {
+	return ask(ctx, r, func(ctx context.Context, n *node) (found Found, _ error) {
+		response, err := n.log.GetEntry(ctx, &tallyv1.GetEntryRequest{Freshness: fresh.message(), Index: index, Attachment: attachment})
+		if err != nil {
+			return found, err
+		}
+		certificate, verified, err := r.certify(ctx, n, response, fresh)
+		if err != nil {
+			return found, err
+		}
+		if index >= verified.Index {
+			return Found{Verified: verified}, pastEnd(index, verified)
+		}
+		record, err := toRecord(response.GetEntry(), certificate, attachment)
+		if err == nil && record.Index != index {
+			err = fmt.Errorf("it is entry %d, not %d", record.Index, index)
+		}
+		if err != nil {
+			return found, unverified(err)
+		}
+		return Found{record, verified}, nil
+	})
+}
+
+func pastEnd(index uint64, verified Verified) error {
+	return fmt.Errorf("%w: there is no entry %d among the %d verified so far", ErrNotFound, index, verified.Index)
+}
+
+// Lookup finds a command by its id, without its attachment. [ErrNotFound] may change while the
+// command is on its way. It is final, on the node's word, only if the error is also [ErrExpired].
+func (r *Reader) Lookup(ctx context.Context, id verify.ID, fresh Freshness) (Found, error) {
+	return ask(ctx, r, func(ctx context.Context, n *node) (found Found, _ error) {
+		response, err := n.log.Lookup(ctx, &tallyv1.LookupRequest{Freshness: fresh.message(), Id: id.String()})
+		if err != nil {
+			return found, err
+		}
+		certificate, verified, err := r.certify(ctx, n, response, fresh)
+		switch {
+		case err != nil:
+			return found, err
+		case response.GetEntry() != nil:
+		case response.GetFinal() && id.Time() <= certificate.Forgotten:
+			return Found{Verified: verified}, fmt.Errorf("%w, %w: command %v is not in the log and never will be", ErrNotFound, ErrExpired, id)
+		default:
+			return Found{Verified: verified}, fmt.Errorf("%w: command %v is not among the %d entries verified so far", ErrNotFound, id, verified.Index)
+		}
+		record, err := toRecord(response.GetEntry(), certificate, false)
+		if err == nil && record.ID != id {
+			err = fmt.Errorf("it is command %v, not %v", record.ID, id)
+		}
+		if err != nil {
+			return found, unverified(err)
+		}
+		return Found{record, verified}, nil
+	})
+}
+
+// Inclusion is a checked proof that a leaf is at an index.
+type Inclusion struct {
+	Index       uint64              `json:"index"`
+	Leaf        verify.Hash         `json:"leaf"`
+	Proof       []verify.Hash       `json:"proof"`
+	Certificate *verify.Certificate `json:"certificate"`
+	Verified    Verified            `json:"verified"`
+}
+
+// ProveInclusion returns the leaf hash at an index with its proof. A client may ask only about its own entries.
+func (r *Reader) ProveInclusion(ctx context.Context, index uint64, fresh Freshness) (Inclusion, error) {
+	return ask(ctx, r, func(ctx context.Context, n *node) (none Inclusion, _ error) {
+		response, err := n.log.ProveInclusion(ctx, &tallyv1.ProveInclusionRequest{Freshness: fresh.message(), Index: index})
+		if err != nil {
+			return none, err
+		}
+		c, verified, err := r.certify(ctx, n, response, fresh)
+		if err != nil {
+			return none, err
+		}
+		if index >= verified.Index {
+			return Inclusion{Verified: verified}, pastEnd(index, verified)
+		}
+		leaf, leafErr := toHash(response.GetLeaf())
+		proof, proofErr := toHashes(response.GetProof())
+		if err := errors.Join(leafErr, proofErr, verify.CheckInclusion(leaf, index, proof, c.Size, c.Root)); err != nil {
+			return none, unverified(err)
+		}
+		return Inclusion{index, leaf, proof, c, verified}, nil
+	})
+}
+
+// Consistency is a checked proof that the certified log starts with a log of OldSize entries and OldRoot.
+type Consistency struct {
+	OldSize     uint64              `json:"old_size"`
+	OldRoot     verify.Hash         `json:"old_root"`
+	Proof       []verify.Hash       `json:"proof"`
+	Certificate *verify.Certificate `json:"certificate"`
+	Verified    Verified            `json:"verified"`
+}
+
+// ProveConsistency proves which root the log had at an earlier size. Compare OldRoot with the one you hold.
+func (r *Reader) ProveConsistency(ctx context.Context, oldSize uint64, fresh Freshness) (Consistency, error) {
+	return ask(ctx, r, func(ctx context.Context, n *node) (none Consistency, _ error) {
+		response, err := n.log.ProveConsistency(ctx, &tallyv1.ProveConsistencyRequest{Freshness: fresh.message(), OldSize: oldSize})
+		if err != nil {
+			return none, err
+		}
+		c, verified, err := r.certify(ctx, n, response, fresh)
+		if err != nil {
+			return none, err
+		}
+		oldRoot, rootErr := toHash(response.GetOldRoot())
+		proof, proofErr := toHashes(response.GetProof())
+		if err := errors.Join(rootErr, proofErr, verify.CheckConsistency(oldSize, oldRoot, proof, c.Size, c.Root)); err != nil {
+			return none, unverified(err)
+		}
+		return Consistency{oldSize, oldRoot, proof, c, verified}, nil
+	})
+}
+
+// Answer is the state machine's answer to a query. It is the node's word.
+type Answer struct {
+	Data     []byte
+	Verified Verified
+}
+
+// Query asks the state machine, which decides what the caller may see.
+func (r *Reader) Query(ctx context.Context, query []byte, fresh Freshness) (Answer, error) {
+	return ask(ctx, r, func(ctx context.Context, n *node) (Answer, error) {
+		response, err := n.log.Query(ctx, &tallyv1.QueryRequest{Freshness: fresh.message(), Query: query})
+		if err != nil {
+			return Answer{}, err
+		}
+		verified, err := stated(response.GetVerified(), fresh)
+		if err == nil && !response.GetFound() {
+			err = fmt.Errorf("%w: the state machine has no answer at verified index %d", ErrNotFound, verified.Index)
+		}
+		return Answer{response.GetAnswer(), verified}, err
+	})
+}

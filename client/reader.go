@@ -1,0 +1,253 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+
+	"tally/internal/gen/tallyv1"
+	"tally/internal/gen/tallyv1/tallyv1connect"
+	"tally/internal/transport"
+	"tally/verify"
+)
+
+const (
+	// readHedgeDelay is how long a node may take before the next one is asked too.
+	readHedgeDelay = 250 * time.Millisecond
+	maxResponse    = 16 << 20
+)
+
+// Freshness says how new a read must be. The zero value takes whatever the node has verified.
+// A node that cannot meet it within five seconds answers [ErrUnavailable].
+type Freshness struct {
+	// MinIndex is the least verified index, which is a count of entries. See [Receipt.Fresh].
+	MinIndex uint64
+	// MaxStaleness is how far the node's log time may be behind its clock. Zero is no limit.
+	MaxStaleness time.Duration
+	// Barrier makes the read linearizable: it sees every command saved before it began.
+	Barrier bool
+}
+
+func (f Freshness) message() *tallyv1.Freshness {
+	if f == (Freshness{}) {
+		return nil
+	}
+	staleness := min(max(f.MaxStaleness+time.Millisecond-1, 0).Milliseconds(), 1<<31)
+	return &tallyv1.Freshness{MinIndex: f.MinIndex, MaxStalenessMs: uint32(staleness), Barrier: f.Barrier}
+}
+
+// Verified is the prefix of the log that an answer comes from. An answer has it even with [ErrNotFound].
+type Verified struct {
+	// Index is the verified index: the answer reflects exactly the entries below it.
+	Index   uint64      `json:"index"`
+	LogTime time.Time   `json:"log_time"`
+	Root    verify.Hash `json:"root"`
+}
+
+// Reader reads from the nodes of a [Config]. It stays with a node while that works, and asks each
+// of the others once when it fails or is slow. It is safe for concurrent use.
+type Reader struct {
+	trust     *Trust
+	addresses []string
+	transport *transport.Transport
+	http      *http.Client
+	nodes     sync.Map     // of address to *node
+	favourite atomic.Int32 // the place of the node that answered last
+}
+
+// node is the API of one node.
+type node struct {
+	address string
+	log     tallyv1connect.LogServiceClient
+	ledger  tallyv1connect.LedgerServiceClient
+}
+
+// NewReader returns a reader. It connects when it is first used.
+func NewReader(config Config) (*Reader, error) {
+	t, err := config.transport()
+	if err != nil {
+		return nil, err
+	}
+	return &Reader{trust: config.Trust, addresses: slices.Clone(config.Nodes), transport: t, http: t.HTTPClient()}, nil
+}
+
+// Close ends the reader's idle connections.
+func (r *Reader) Close() { r.http.CloseIdleConnections() }
+
+// Trust is the cluster that the reader checks answers against.
+func (r *Reader) Trust() *Trust { return r.trust }
+
+func (r *Reader) node(address string) *node {
+	if n, ok := r.nodes.Load(address); ok {
+		return n.(*node)
+	}
+	rpc := connect.NewClient(connecthttp.NewTransport(r.http, "https://"+address,
+		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(maxResponse)))
+	n := &node{address, tallyv1connect.NewLogServiceClient(rpc), tallyv1connect.NewLedgerServiceClient(rpc)}
+	r.nodes.Store(address, n)
+	return n
+}
+
+func (r *Reader) voters() []string {
+	var addresses []string
+	for _, seat := range r.trust.History().Membership().Seats {
+		addresses = append(addresses, seat.Address)
+	}
+	return addresses
+}
+
+func (r *Reader) candidates() []string {
+	if len(r.addresses) > 0 {
+		return r.addresses
+	}
+	return r.voters()
+}
+
+// settled reports whether another node would give the same answer, or an equally good one.
+func settled(err error) bool {
+	return err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrDenied) || errors.Is(err, ErrInvalid)
+}
+
+// ask runs a read against the reader's nodes, and returns the first settled answer.
+func ask[T any](ctx context.Context, r *Reader, read func(context.Context, *node) (T, error)) (T, error) {
+	value, place, err := race(ctx, r, r.candidates(), int(r.favourite.Load()), read)
+	r.favourite.Store(int32(place))
+	return value, err
+}
+
+// race asks the nodes in turn from the one at start, each when the one before has failed or is slow.
+func race[T any](ctx context.Context, r *Reader, addresses []string, start int,
+	read func(context.Context, *node) (T, error),
+) (value T, place int, err error) {
+	type result struct {
+		value T
+		place int
+		err   error
+	}
+	attempt := func(ctx context.Context, place int) result {
+		value, err := read(ctx, r.node(addresses[place]))
+		if err != nil && !errors.Is(err, ErrNotFound) {
+			err = explain(ctx, addresses[place], err)
+		}
+		return result{value, place, err}
+	}
+	if len(addresses) == 1 {
+		only := attempt(ctx, 0)
+		return only.value, 0, only.err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan result, len(addresses))
+	var failures []error
+	for asked := 0; len(failures) < len(addresses); {
+		var slow <-chan time.Time
+		if asked < len(addresses) {
+			go func(place int) { results <- attempt(ctx, place) }((start + asked) % len(addresses))
+			asked++
+			slow = time.After(readHedgeDelay)
+		}
+		select {
+		case <-slow:
+		case got := <-results:
+			if settled(got.err) {
+				return got.value, got.place, got.err
+			}
+			failures = append(failures, got.err)
+		}
+	}
+	return value, start, errors.Join(failures...)
+}
+
+// Refresh learns the membership changes that the nodes know of. Reads do so when they need to.
+func (r *Reader) Refresh(ctx context.Context) error {
+	_, err := ask(ctx, r, func(ctx context.Context, n *node) (struct{}, error) {
+		return struct{}{}, r.learnHandovers(ctx, n)
+	})
+	return err
+}
+
+func (r *Reader) learnHandovers(ctx context.Context, n *node) error {
+	for {
+		known := r.trust.epoch()
+		response, err := n.log.GetHandovers(ctx, &tallyv1.GetHandoversRequest{AfterEpoch: uint64(known)})
+		if err != nil {
+			return err
+		}
+		if err := r.trust.advanceEncoded(response.GetHandovers()); err != nil || r.trust.epoch() == known {
+			return unverified(err)
+		}
+	}
+}
+
+// stated reads the prefix that an answer claims, and holds it to the request.
+func stated(v *tallyv1.Verified, fresh Freshness) (Verified, error) {
+	if len(v.GetRoot()) != len(verify.Hash{}) || v.GetIndex() < fresh.MinIndex {
+		return Verified{}, fmt.Errorf("%w: it has no root, or its verified index %d is below %d", ErrUnverified, v.GetIndex(), fresh.MinIndex)
+	}
+	return Verified{v.GetIndex(), time.UnixMilli(v.GetLogTimeMs()).UTC(), verify.Hash(v.GetRoot())}, nil
+}
+
+// certified is an answer that carries a certificate.
+type certified interface {
+	GetCertificate() string
+}
+
+// certify checks an answer's certificate, and returns the prefix that it proves.
+func (r *Reader) certify(ctx context.Context, n *node, answer certified, fresh Freshness) (*verify.Certificate, Verified, error) {
+	parsed, err := verify.ParseNote([]byte(answer.GetCertificate()))
+	if err != nil {
+		return nil, Verified{}, unverified(err)
+	}
+	c, err := r.trust.check(parsed)
+	if errors.Is(err, verify.ErrUnknownEpoch) {
+		if err := r.learnHandovers(ctx, n); err != nil {
+			return nil, Verified{}, err
+		}
+		c, err = r.trust.check(parsed)
+	}
+	if errors.Is(err, verify.ErrOldEpoch) {
+		err = r.bridge(ctx, n, parsed)
+	}
+	if err == nil && c.Size < fresh.MinIndex {
+		err = fmt.Errorf("its verified index %d is below %d", c.Size, fresh.MinIndex)
+	}
+	return c, Verified{c.Size, time.UnixMilli(c.Time).UTC(), c.Root}, unverified(err)
+}
+
+// bridge accepts a lagging node's certificate of a retired membership, once some node has proved
+// that the present membership's log extends it (R8).
+func (r *Reader) bridge(ctx context.Context, lagging *node, old verify.Certificate) error {
+	addresses := append([]string{lagging.address}, r.voters()...)
+	_, _, err := race(ctx, r, addresses, 0, func(ctx context.Context, n *node) (none struct{}, _ error) {
+		response, err := n.log.ProveConsistency(ctx, &tallyv1.ProveConsistencyRequest{OldSize: old.Size})
+		if err != nil {
+			return none, err
+		}
+		later, err := verify.ParseNote([]byte(response.GetCertificate()))
+		if err != nil {
+			return none, unverified(err)
+		}
+		if later.Epoch > r.trust.epoch() {
+			if err := r.learnHandovers(ctx, n); err != nil {
+				return none, err
+			}
+		}
+		proof, err := toHashes(response.GetProof())
+		if err == nil {
+			err = r.trust.History().CheckPrefix(old, proof, later)
+		}
+		if errors.Is(err, verify.ErrOldEpoch) {
+			return none, fmt.Errorf("%w: it is behind a membership change", ErrUnavailable)
+		}
+		return none, unverified(err)
+	})
+	return err
+}

@@ -1,0 +1,173 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tally/internal/gen/tallyv1"
+	"tally/verify"
+)
+
+const maxLookups = 64
+
+// answer is one outcome of a response, matched to the copy that it answers.
+type answer struct {
+	outcome *tallyv1.Outcome
+	flight  *flight
+	receipt Receipt
+	err     error // why there is no receipt
+	first   bool  // this answer ends the call
+}
+
+// receive handles one response. An error means that the voter cannot be believed.
+func (c *Client) receive(n *conn, response *tallyv1.SubmitStreamResponse) (err error) {
+	if err := c.trust.advanceEncoded(response.GetHandovers()); err != nil {
+		return err
+	}
+	if raw := response.GetCertificate(); raw != nil {
+		if n.certificate, err = verify.ParseCertificate(raw); err != nil {
+			return err
+		}
+	}
+	answers, err := c.match(n, response.GetOutcomes())
+	if err != nil {
+		return err
+	}
+	if err := c.checkReceipts(n, answers); err != nil {
+		return err
+	}
+	c.update(func(now time.Time) {
+		n.route.heard = now
+		if response.GetPong() {
+			n.route.pong(now)
+		}
+		for i := range answers {
+			c.settle(n, &answers[i], now)
+		}
+		c.router.drain(now)
+	})
+	for _, a := range answers {
+		if a.first {
+			a.flight.call.done(a.receipt, a.err)
+		}
+	}
+	return nil
+}
+
+func (c *Client) match(n *conn, outcomes []*tallyv1.Outcome) ([]answer, error) {
+	answers := make([]answer, len(outcomes))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i, o := range outcomes {
+		f := n.route.flight(o.GetSequence())
+		if f == nil {
+			return nil, fmt.Errorf("an outcome is for command %d of the stream, which is not waiting for one", o.GetSequence())
+		}
+		answers[i] = answer{outcome: o, flight: f, receipt: Receipt{ID: f.call.id}}
+	}
+	return answers, nil
+}
+
+// checkReceipts verifies the answers that claim to be saved. It runs outside the lock.
+func (c *Client) checkReceipts(n *conn, answers []answer) error {
+	var certificate *verify.Certificate
+	var verdict error
+	for i := range answers {
+		a := &answers[i]
+		if a.outcome.GetRefusal() != tallyv1.Refusal_REFUSAL_UNSPECIFIED {
+			a.err = fmt.Errorf("voter %s: %s", n.seat.Name, a.outcome.GetDetail())
+			continue
+		}
+		if certificate == nil {
+			certificate, verdict = c.trust.check(n.certificate)
+		}
+		if errors.Is(verdict, verify.ErrOldEpoch) {
+			// An honest receipt can cross a handover on its way. A resend gets one from the new membership.
+			a.err = fmt.Errorf("voter %s: %w", n.seat.Name, verdict)
+			continue
+		}
+		if verdict != nil {
+			return verdict
+		}
+		proof, err := splitHashes(a.outcome.GetProof())
+		if err != nil {
+			return err
+		}
+		k := a.flight.call
+		a.receipt = Receipt{k.id, a.outcome.GetIndex(), k.leaf, a.outcome.GetResult(), certificate, proof}
+		if err := a.receipt.covers(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// settle tells the router of one answer.
+func (c *Client) settle(n *conn, a *answer, now time.Time) {
+	r, f := c.router, a.flight
+	if f.answered {
+		return // the response named it twice
+	}
+	giveUp := func(kind error) {
+		n.route.land(f)
+		a.first, a.err = r.finish(f.call), fmt.Errorf("%w: %w", kind, a.err)
+	}
+	switch a.outcome.GetRefusal() {
+	case tallyv1.Refusal_REFUSAL_UNSPECIFIED:
+		if a.err != nil {
+			r.retry(n.route, f, a.err, now)
+		} else {
+			a.first = r.saved(n.route, f, now)
+		}
+	case tallyv1.Refusal_REFUSAL_FULL:
+		r.refusedFull(n.route, f, a.err, now)
+	case tallyv1.Refusal_REFUSAL_UNKNOWN:
+		n.route.land(f)
+		if r.finish(f.call) {
+			c.startLookup(f.call, a.err)
+		}
+	case tallyv1.Refusal_REFUSAL_CLASH:
+		giveUp(ErrClash)
+	case tallyv1.Refusal_REFUSAL_INVALID:
+		giveUp(ErrInvalid)
+	case tallyv1.Refusal_REFUSAL_DENIED:
+		giveUp(ErrDenied)
+	default:
+		r.refused(n.route, f, a.err, now)
+	}
+}
+
+// startLookup ends a call whose id the voters no longer remember, by finding what became of it.
+// The call counts as pending until then, which bounds these goroutines.
+func (c *Client) startLookup(k *call, refusal error) {
+	c.router.pending++
+	c.tasks.Go(func() {
+		ctx, cancel := context.WithCancel(k.ctx)
+		defer cancel()
+		defer context.AfterFunc(c.ctx, cancel)()
+		c.lookups <- struct{}{}
+		receipt, err := c.lookUpOutcome(ctx, k, refusal)
+		<-c.lookups
+		c.update(func(time.Time) { c.router.pending-- })
+		k.done(receipt, err)
+	})
+}
+
+func (c *Client) lookUpOutcome(ctx context.Context, k *call, refusal error) (Receipt, error) {
+	found, err := c.Lookup(ctx, k.id, Freshness{})
+	if errors.Is(err, ErrNotFound) && !errors.Is(err, ErrExpired) {
+		found, err = c.Lookup(ctx, k.id, Freshness{Barrier: true}) // the node may have been behind
+	}
+	switch {
+	case err == nil && found.Leaf == k.leaf:
+		return found.Receipt, nil
+	case err == nil || errors.Is(err, ErrDenied):
+		return Receipt{ID: k.id}, fmt.Errorf("%w: the log holds another command under id %v", ErrClash, k.id)
+	case errors.Is(err, ErrExpired):
+		return Receipt{ID: k.id}, err
+	default:
+		return Receipt{ID: k.id}, fmt.Errorf("%w: %w; the look-up gave: %s", ErrUnknown, refusal, err.Error())
+	}
+}

@@ -1,0 +1,209 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"tally/internal/gen/tallyv1"
+	"tally/verify"
+)
+
+const (
+	pingInterval = time.Second
+	firstPingGap = 50 * time.Millisecond // pings start dense, so that one slow sample does not pick the voter
+	deadAfter    = 3 * time.Second       // a connection that ignores a ping for this long is dialled again
+
+	firstHedgeDelay = 50 * time.Millisecond // until a receipt has been timed
+	minHedgeMargin  = 10 * time.Millisecond
+
+	minPause = 5 * time.Millisecond // after a refusal; it doubles up to maxPause
+	maxPause = 200 * time.Millisecond
+)
+
+// call is one command that waits for its receipt.
+type call struct {
+	ctx     context.Context
+	id      verify.ID
+	leaf    verify.Hash
+	message *tallyv1.Command
+	done    func(Receipt, error)
+
+	copies   [verify.Seats]*flight // the unanswered copy at each voter
+	queued   time.Time             // zero unless it is in the router's queue
+	sent     bool
+	finished bool
+}
+
+func (k *call) size() int { return len(k.message.GetData()) + len(k.message.GetAttachment()) }
+
+// flight is one copy of a command, sent to one voter.
+type flight struct {
+	call     *call
+	sent     time.Time
+	answered bool
+	lost     time.Time // when another voter's receipt came first
+}
+
+// route is the router's knowledge of one voter.
+type route struct {
+	seat    int
+	up      bool
+	problem error // why the voter last failed or refused
+
+	flights  []*flight // from the oldest unanswered one on; flights[i] has sequence number first+i
+	first    uint64
+	inFlight int
+	checked  int // flights[:checked] need no more hedging
+
+	unsent  []*tallyv1.Command // for the connection's writer
+	pingDue bool
+
+	roundTrips [4]time.Duration // the latest pings
+	pings      int
+	pinged     time.Time // of the unanswered ping, or zero
+	ponged     time.Time // when the last answered ping was sent
+	heard      time.Time
+	nextPing   time.Time
+
+	latency, deviation time.Duration // from send to receipt, smoothed as TCP does
+	served             time.Time     // the last receipt
+
+	pause       time.Duration
+	pausedUntil time.Time
+
+	benched time.Time // since when the voter is used only if no other works; zero if it is in good standing
+	passes  int       // trials passed in a row while benched
+	trial   *flight
+
+	rival    *flight // a copy that another voter has answered,
+	rivalDue time.Time // and when this voter must have answered it too
+}
+
+func (r *route) send(k *call, now time.Time) *flight {
+	f := &flight{call: k, sent: now}
+	k.copies[r.seat], k.sent = f, true
+	r.flights = append(r.flights, f)
+	r.unsent = append(r.unsent, k.message)
+	r.inFlight++
+	return f
+}
+
+// flight returns the unanswered copy with this sequence number, or nil.
+func (r *route) flight(sequence uint64) *flight {
+	if i := sequence - r.first; i < uint64(len(r.flights)) && !r.flights[i].answered {
+		return r.flights[i]
+	}
+	return nil
+}
+
+func (r *route) land(f *flight) {
+	f.answered, f.call.copies[r.seat] = true, nil
+	if r.rival == f {
+		r.rival = nil
+	}
+	r.inFlight--
+	for len(r.flights) > 0 && r.flights[0].answered {
+		r.flights[0] = nil
+		r.flights, r.first, r.checked = r.flights[1:], r.first+1, max(r.checked-1, 0)
+	}
+}
+
+// oldestUnhedged returns the first copy that is still wanted and has not been hedged, or nil.
+func (r *route) oldestUnhedged() *flight {
+	for ; r.checked < len(r.flights); r.checked++ {
+		if f := r.flights[r.checked]; !f.answered && !f.call.finished {
+			return f
+		}
+	}
+	return nil
+}
+
+func (r *route) hasOutput() bool { return r.pingDue || len(r.unsent) > 0 }
+
+// maxRequest is the size at which the writer starts another request.
+const maxRequest = 256 << 10
+
+// takeOutput returns the next request to write, or nil.
+func (r *route) takeOutput() *tallyv1.SubmitStreamRequest {
+	if !r.hasOutput() {
+		return nil
+	}
+	const overhead = 64
+	n := 0
+	for size := 0; n < len(r.unsent) && size < maxRequest; n++ {
+		size += len(r.unsent[n].GetData()) + len(r.unsent[n].GetAttachment()) + overhead
+	}
+	request := &tallyv1.SubmitStreamRequest{Commands: r.unsent[:n:n], Ping: r.pingDue}
+	r.unsent, r.pingDue = r.unsent[n:], false
+	return request
+}
+
+func (r *route) ping(now time.Time) {
+	if r.up && r.pinged.IsZero() {
+		r.pinged, r.pingDue = now, true
+	}
+}
+
+func (r *route) pong(now time.Time) {
+	if r.pinged.IsZero() {
+		return
+	}
+	r.roundTrips[r.pings%len(r.roundTrips)] = now.Sub(r.pinged)
+	r.nextPing = now.Add(min(firstPingGap<<min(r.pings, 8), pingInterval))
+	r.pings++
+	r.ponged, r.pinged = r.pinged, time.Time{}
+}
+
+// distance is the least of the latest round trips, which leaves out queueing and pauses.
+func (r *route) distance() time.Duration {
+	if r.pings == 0 {
+		return firstHedgeDelay
+	}
+	return slices.Min(r.roundTrips[:min(r.pings, len(r.roundTrips))])
+}
+
+// nearer reports whether r is nearer than other by more than measurement noise.
+func (r *route) nearer(other *route) bool {
+	return r.distance()+2*time.Millisecond < other.distance()*3/4
+}
+
+// silence is how long the voter has sent nothing although it owes a pong.
+func (r *route) silence(now time.Time) time.Duration {
+	if r.pinged.IsZero() {
+		return 0
+	}
+	return min(now.Sub(r.pinged), now.Sub(r.heard))
+}
+
+func (r *route) dead(now time.Time) bool { return r.silence(now) > deadAfter }
+
+func (r *route) timeReceipt(took time.Duration, now time.Time) {
+	if r.latency == 0 {
+		r.latency, r.deviation = took, took/4
+	}
+	r.deviation += ((took - r.latency).Abs() - r.deviation) / 8
+	r.latency += (took - r.latency) / 8
+	r.served, r.pause = now, 0
+}
+
+// hedgeDelay is the age at which a copy sent to this voter is late. It follows the voter's
+// latency, so a cluster that is slow because it is busy is not given more work.
+func (r *route) hedgeDelay() time.Duration {
+	if r.latency == 0 {
+		return firstHedgeDelay + r.distance()
+	}
+	return r.latency + max(4*r.deviation, r.latency/2, minHedgeMargin)
+}
+
+func (r *route) paused(now time.Time) bool { return now.Before(r.pausedUntil) }
+
+// backOff stops sending for a while. The refusals of one burst count once.
+func (r *route) backOff(now time.Time) {
+	if !r.paused(now) {
+		r.pause = min(max(2*r.pause, minPause), maxPause)
+		r.pausedUntil = now.Add(r.pause)
+	}
+}
+
+func (r *route) isBenched() bool { return !r.benched.IsZero() }

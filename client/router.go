@@ -1,0 +1,281 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tally/verify"
+)
+
+const (
+	maxPendingBytes = 64 << 20
+
+	// While a voter says that it is full, new commands are refused once the queue is this old. That
+	// keeps the backlog to what the cluster clears in a moment when the overload ends.
+	maxQueueAge = 200 * time.Millisecond
+	fullMemory  = time.Second
+	fullPause   = 5 * time.Millisecond
+
+	minWindow    = 2
+	windowGrowth = 1.0 / 32 // for each receipt
+
+	busyTick   = 5 * time.Millisecond // between ticks while anything is late
+	sweepEvery = 100 * time.Millisecond
+)
+
+// router decides which voter gets which command, and when. It has no I/O, clock or lock: the
+// Client tells it what happened, and writes out what each route holds. hedge.go has its policy.
+type router struct {
+	routes [verify.Seats]*route
+	home   *route // where new commands go
+	queue  []*call
+
+	pending, maxPending, bytes int
+	closed                     bool
+
+	window float64   // the most copies in flight at home; it shrinks when the voter is full
+	full   time.Time // when it last shrank
+
+	budget    hedgeBudget
+	nextTrial time.Time
+	swept     time.Time
+
+	hedged, resent uint64
+}
+
+// failure is a call that ends with an error.
+type failure struct {
+	call *call
+	err  error
+}
+
+func report(failed []failure) {
+	for _, f := range failed {
+		f.call.done(Receipt{ID: f.call.id}, f.err)
+	}
+}
+
+func newRouter(maxPending int, now time.Time) *router {
+	r := &router{maxPending: maxPending, window: float64(maxPending), budget: newHedgeBudget(now)}
+	for seat := range r.routes {
+		r.routes[seat] = &route{seat: seat}
+	}
+	r.home = r.routes[0]
+	return r
+}
+
+func (r *router) submit(k *call, now time.Time) error {
+	switch {
+	case r.closed:
+		return ErrClosed
+	case r.pending >= r.maxPending || r.bytes+k.size() > maxPendingBytes:
+		return errBacklog
+	case len(r.queue) > 0 && now.Sub(r.full) < fullMemory && now.Sub(r.queue[0].queued) > maxQueueAge:
+		return errOverload
+	}
+	r.pending++
+	r.bytes += k.size()
+	r.enqueue(k, now)
+	r.drain(now)
+	return nil
+}
+
+var (
+	errBacklog  = fmt.Errorf("%w: this client has as many commands waiting as it may", ErrFull)
+	errOverload = fmt.Errorf("%w: the cluster is taking commands more slowly than they come", ErrFull)
+)
+
+func (r *router) enqueue(k *call, now time.Time) {
+	if !k.finished && k.queued.IsZero() {
+		k.queued = now
+		r.queue = append(r.queue, k)
+	}
+}
+
+// drain sends queued commands to the best voter, as far as its window allows.
+func (r *router) drain(now time.Time) {
+	if len(r.queue) == 0 {
+		return
+	}
+	r.chooseHome(now)
+	home := r.home
+	for len(r.queue) > 0 && home.up && !home.paused(now) && home.inFlight < int(r.window) {
+		k := r.queue[0]
+		r.queue[0], k.queued = nil, time.Time{}
+		r.queue = r.queue[1:]
+		if k.finished || k.copies[home.seat] != nil {
+			continue
+		}
+		if k.sent {
+			r.resent++
+		}
+		home.send(k, now)
+		r.tryAnother(k, now)
+	}
+}
+
+// finish takes a call off the books, and reports whether it was still on them.
+func (r *router) finish(k *call) bool {
+	if k.finished {
+		return false
+	}
+	k.finished = true
+	r.pending--
+	r.bytes -= k.size()
+	return true
+}
+
+// saved notes a checked receipt, and reports whether it is the call's first.
+func (r *router) saved(from *route, f *flight, now time.Time) bool {
+	from.land(f)
+	from.timeReceipt(now.Sub(f.sent), now)
+	r.judge(from, f, now)
+	r.budget.earn()
+	r.window = min(r.window+windowGrowth, float64(r.maxPending))
+	return r.finish(f.call)
+}
+
+// refusedFull notes that a voter had no room for a copy.
+func (r *router) refusedFull(from *route, f *flight, reason error, now time.Time) {
+	if from != r.home || from.pause >= maxPause {
+		// A voter that stays full and saves nothing is stuck rather than busy.
+		r.refused(from, f, reason, now)
+		return
+	}
+	if f.sent.After(r.full) {
+		r.window, r.full = max(min(r.window, float64(from.inFlight))*3/4, minWindow), now
+	}
+	r.retry(from, f, reason, now)
+}
+
+// refused notes that a voter cannot save commands for now.
+func (r *router) refused(from *route, f *flight, reason error, now time.Time) {
+	r.retry(from, f, reason, now)
+	r.bench(from, now)
+}
+
+// retry queues a command again, unless another voter is working on it.
+func (r *router) retry(from *route, f *flight, reason error, now time.Time) {
+	from.land(f)
+	from.backOff(now)
+	from.problem = reason
+	r.rescue(f.call, now)
+}
+
+// rescue queues a command that no voter in good standing has.
+func (r *router) rescue(k *call, now time.Time) {
+	for seat, f := range k.copies {
+		if f != nil && !r.routes[seat].isBenched() {
+			return
+		}
+	}
+	r.enqueue(k, now)
+}
+
+func (r *router) connected(to *route, now time.Time) {
+	to.up, to.heard, to.problem = true, now, nil
+	to.ping(now)
+	r.chooseHome(now)
+	r.drain(now)
+}
+
+// disconnected forgets a connection. The voter comes back benched: one that has just restarted
+// takes connections before it has caught up.
+func (r *router) disconnected(from *route, reason error, now time.Time) {
+	flights := from.flights
+	*from = route{seat: from.seat, problem: reason, benched: now}
+	for _, f := range flights {
+		if !f.answered {
+			f.call.copies[from.seat] = nil
+			r.rescue(f.call, now)
+		}
+	}
+	r.drain(now)
+}
+
+// tick does what is due, and returns the calls whose context has ended.
+func (r *router) tick(now time.Time) (failed []failure) {
+	for _, route := range r.routes {
+		if route.up {
+			r.watch(route, now)
+		}
+	}
+	r.chooseHome(now)
+	r.drain(now)
+	if now.Sub(r.swept) >= sweepEvery {
+		r.swept = now
+		failed = r.abandon(context.Cause)
+	}
+	return failed
+}
+
+// nextTick is when tick next has something to do.
+func (r *router) nextTick(now time.Time) time.Time {
+	wait := pingInterval
+	if r.pending > 0 {
+		wait = sweepEvery
+	}
+	for _, route := range r.routes {
+		if !route.up {
+			continue
+		}
+		if route.pinged.IsZero() {
+			wait = min(wait, route.nextPing.Sub(now))
+		} else if r.pending > 0 && route == r.home || route.rival != nil {
+			wait = min(wait, route.distance()+silenceMargin-now.Sub(route.pinged))
+		}
+		if f := route.oldestUnhedged(); f != nil {
+			wait = min(wait, route.hedgeDelay()-now.Sub(f.sent))
+		}
+		if route.rival != nil {
+			wait = min(wait, route.rivalDue.Sub(now))
+		}
+		if len(r.queue) > 0 && route.paused(now) {
+			wait = min(wait, route.pausedUntil.Sub(now))
+		}
+	}
+	return now.Add(max(wait, busyTick))
+}
+
+// abandon ends the calls for whose context cause gives an error.
+func (r *router) abandon(cause func(context.Context) error) (failed []failure) {
+	check := func(k *call) {
+		if k.finished {
+			return
+		}
+		if err := cause(k.ctx); err != nil {
+			r.finish(k)
+			failed = append(failed, failure{k, r.unknown(k.id, err)})
+		}
+	}
+	for _, route := range r.routes {
+		for _, f := range route.flights {
+			check(f.call)
+		}
+	}
+	r.queue = slices.DeleteFunc(r.queue, func(k *call) bool {
+		check(k)
+		return k.finished
+	})
+	return failed
+}
+
+func (r *router) close() []failure {
+	r.closed = true
+	return r.abandon(func(context.Context) error { return ErrClosed })
+}
+
+// unknown is the error of a command that was given up, with what is wrong at each voter.
+func (r *router) unknown(id verify.ID, cause error) error {
+	var problems strings.Builder
+	for _, route := range r.routes {
+		if route.problem != nil {
+			fmt.Fprintf(&problems, "; %v", route.problem)
+		}
+	}
+	return fmt.Errorf("%w: command %v has no receipt, so submit it again under the same id or look it up: %w%s",
+		ErrUnknown, id, cause, problems.String())
+}
