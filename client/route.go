@@ -76,7 +76,7 @@ type route struct {
 	passes  int       // trials passed in a row while benched
 	trial   *flight
 
-	rival    *flight // a copy that another voter has answered,
+	rival    *flight   // a copy that another voter has answered,
 	rivalDue time.Time // and when this voter must have answered it too
 }
 
