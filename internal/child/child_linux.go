@@ -1,0 +1,8 @@
+package child
+
+import "syscall"
+
+// A group of its own keeps the terminal's Ctrl-C from reaching the child before the parent has seen it.
+func attributes() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}
+}

@@ -1,0 +1,178 @@
+package pki
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+type fixture struct {
+	*testing.T
+	*Authority
+	ca string
+}
+
+func newFixture(t *testing.T) fixture {
+	dir := t.TempDir()
+	authority, err := CreateAuthority(dir, "one")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(authority.Close)
+	return fixture{t, authority, filepath.Join(dir, CAFile)}
+}
+
+func (f fixture) must(err error) {
+	f.Helper()
+	if err != nil {
+		f.Fatal(err)
+	}
+}
+
+func (f fixture) fails(err error, want string) {
+	f.Helper()
+	if err == nil || !strings.Contains(err.Error(), want) {
+		f.Errorf("got error %v, want one that says %q", err, want)
+	}
+}
+
+func (f fixture) issue(name string, lifetime time.Duration) string {
+	path := filepath.Join(f.dir, name+".pem")
+	_, err := f.Issue(Request{Identity: Identity{name, Client | Reader}, Lifetime: lifetime}, path)
+	f.must(err)
+	return path
+}
+
+func (f fixture) load(name string) *Credentials {
+	credentials, err := Load(f.issue(name, 0), f.ca)
+	f.must(err)
+	return credentials
+}
+
+func (f fixture) accepts(judge, holder *Credentials) error {
+	_ = judge.Reload()
+	_, err := judge.Verify(holder.own().Leaf)
+	return err
+}
+
+func TestACredentialCarriesItsNameAndRolesAndIsPrivate(t *testing.T) {
+	f := newFixture(t)
+	alice := f.load("alice")
+	if got := alice.Identity(); got != (Identity{"alice", Client | Reader}) {
+		t.Errorf("got %v", got)
+	}
+	for _, path := range []string{alice.credentialPath, filepath.Join(f.dir, AuthorityFile)} {
+		if info, err := os.Stat(path); err != nil || info.Mode().Perm() != 0o600 {
+			t.Errorf("%s: %v, %v", path, info, err)
+		}
+	}
+	for _, name := range []string{"", "../x", "a b", "\x1b[2J", strings.Repeat("x", 65)} {
+		_, err := f.Issue(Request{Identity: Identity{name, Client}}, filepath.Join(f.dir, "bad.pem"))
+		f.fails(err, "invalid name")
+	}
+}
+
+func TestAnExpiredCredentialSaysHowToRenew(t *testing.T) {
+	f := newFixture(t)
+	_, err := Load(f.issue("alice", -time.Minute), f.ca)
+	f.fails(err, "tally credentials renew alice")
+}
+
+func TestRevokingOneSerialLeavesTheRenewal(t *testing.T) {
+	f := newFixture(t)
+	node, old := f.load("node"), f.load("alice")
+	stolen := old.own().Leaf
+	renewed := f.load("alice")
+	_, err := f.Revoke(Serial(stolen))
+	f.must(err)
+	f.must(f.accepts(node, renewed))
+	if _, err := node.Verify(stolen); !errors.Is(err, ErrRevoked) {
+		t.Errorf("got %v for the revoked certificate", err)
+	}
+	_, err = f.Revoke("alice")
+	f.must(err)
+	f.fails(f.accepts(node, renewed), "revoked")
+	_, err = f.Revoke("nobody")
+	f.fails(err, "no certificate")
+}
+
+func TestRotationNeverLocksAHolderOut(t *testing.T) {
+	f := newFixture(t)
+	node, alice := f.load("node"), f.load("alice")
+	before := alice.own().Leaf
+	f.fails(f.FinishRotation(), "no rotation")
+	f.must(f.BeginRotation())
+	f.fails(f.BeginRotation(), "already under way")
+	f.issue("node", 0)
+	f.must(node.Reload())
+	f.must(errors.Join(f.accepts(node, alice), f.accepts(alice, node)))
+	f.fails(f.FinishRotation(), "[alice]")
+	f.issue("alice", 0)
+	f.must(f.FinishRotation())
+	f.must(errors.Join(f.accepts(alice, node), f.accepts(node, alice)))
+	_, err := node.Verify(before)
+	f.fails(err, "Tally CA 1")
+}
+
+func TestIssuingLeavesTheCAFileAlone(t *testing.T) {
+	f := newFixture(t)
+	f.issue("mallory", 0)
+	_, err := f.Revoke("mallory")
+	f.must(err)
+	if first, second := f.load("a").Status(), f.load("b").Status(); first.CADigest != second.CADigest {
+		t.Errorf("the digest moved from %s to %s", first.CADigest, second.CADigest)
+	}
+}
+
+func TestABadReplacementKeepsTheLastGoodFiles(t *testing.T) {
+	f := newFixture(t)
+	f.issue("mallory", 0)
+	_, err := f.Revoke("mallory")
+	f.must(err)
+	alice := f.load("alice")
+	good := alice.current
+	bob, _ := os.ReadFile(f.issue("bob", 0))
+	foreign, _ := os.ReadFile(newFixture(t).ca)
+	for want, files := range map[string][2][]byte{
+		"now names bob":        {bob, good.caPEM},
+		"its key":              {good.credentialPEM[:len(good.credentialPEM)-40], good.caPEM},
+		"cut short":            {good.credentialPEM, good.caPEM[:len(good.caPEM)-40]},
+		"no PEM certificate":   {good.credentialPEM, nil},
+		"not an authority's":   {good.credentialPEM, bob},
+		"this side trusts \"T": {good.credentialPEM, foreign},
+	} {
+		f.must(errors.Join(os.WriteFile(alice.credentialPath, files[0], 0o600), os.WriteFile(f.ca, files[1], 0o600)))
+		f.fails(alice.Reload(), want)
+		if alice.current != good || alice.Status().Problem == nil {
+			t.Errorf("%s: the bad files took effect, or went unreported", want)
+		}
+	}
+	windows := func(data []byte) []byte {
+		return append([]byte("\ufeff"), bytes.ReplaceAll(data, []byte("\n"), []byte("\r\n"))...)
+	}
+	f.must(errors.Join(os.WriteFile(alice.credentialPath, windows(good.credentialPEM), 0o600), os.WriteFile(f.ca, windows(good.caPEM), 0o600)))
+	f.must(alice.Reload())
+}
+
+func FuzzParseFiles(f *testing.F) {
+	dir := f.TempDir()
+	authority, err := CreateAuthority(dir, "one")
+	if err != nil {
+		f.Fatal(err)
+	}
+	authority.Close()
+	seed, _ := os.ReadFile(filepath.Join(dir, CAFile))
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if r, err := parseRoots(data); err == nil && len(r.authorities) == 0 {
+			t.Error("accepted a CA file with no authority")
+		}
+		if pair, err := parseCredential(data); err == nil && pair.Leaf == nil {
+			t.Error("accepted a credential with no certificate")
+		}
+	})
+}
