@@ -1,0 +1,103 @@
+// Package snapshot stores a state machine's snapshots, and moves them between nodes.
+//
+// A snapshot gets its name in the [Folder] only once two seats have agreed on its state hash.
+// Every part is checked against that hash whenever it is read, from a disk or from a peer, so
+// a source needs no trust and damage never spreads. A transfer that breaks keeps its parts.
+package snapshot
+
+import (
+	"errors"
+	"fmt"
+
+	"tally/machine"
+	"tally/verify"
+)
+
+// ErrDamaged means that a snapshot's bytes are not those that its state hash names.
+var ErrDamaged = errors.New("the snapshot does not match its state hash")
+
+// Manifest is all that a state hash commits to, short of the machine's bytes.
+type Manifest struct {
+	Size    uint64        `json:"size"`    // the checkpoint's index
+	Log     []verify.Hash `json:"log"`     // the peaks of the log's tree at Size
+	Results []verify.Hash `json:"results"` // and those of the results' tree
+	Bytes   int64         `json:"bytes"`
+	Parts   []verify.Hash `json:"parts"`
+	// Witnesses are the two state-hash entries, without proofs: those are made afresh for each peer.
+	Witnesses [2]verify.Witness `json:"witnesses"`
+}
+
+// NewManifest hashes a machine's snapshot, taken when the two trees had these frontiers.
+func NewManifest(log, results verify.Frontier, s machine.Snapshot) Manifest {
+	m := Manifest{Size: log.Size(), Log: log.Peaks(), Results: results.Peaks(), Bytes: s.Size()}
+	for _, d := range s.Digests() {
+		m.Parts = append(m.Parts, d)
+	}
+	return m
+}
+
+// Frontiers returns the two trees at Size.
+func (m Manifest) Frontiers() (log, results verify.Frontier, err error) {
+	if log, err = verify.NewFrontier(m.Size, m.Log); err != nil {
+		return log, results, err
+	}
+	results, err = verify.NewFrontier(m.Size, m.Results)
+	return log, results, err
+}
+
+// State is the state that the manifest describes.
+func (m Manifest) State() (verify.State, error) {
+	log, results, err := m.Frontiers()
+	if err != nil {
+		return verify.State{}, err
+	}
+	if m.Bytes < 0 || int64(len(m.Parts)) != (m.Bytes+machine.PartSize-1)/machine.PartSize {
+		return verify.State{}, fmt.Errorf("%w: %d parts cannot hold %d bytes", ErrDamaged, len(m.Parts), m.Bytes)
+	}
+	digests := make([]machine.Digest, len(m.Parts))
+	for i, p := range m.Parts {
+		digests[i] = p
+	}
+	return verify.State{Size: m.Size, Log: log.Root(), Results: results.Root(), Machine: verify.MachineHash(uint64(m.Bytes), digests)}, nil
+}
+
+// span is where a part lies in the machine's bytes.
+func (m Manifest) span(part int) (offset int64, length int) {
+	offset = int64(part) * machine.PartSize
+	return offset, int(min(machine.PartSize, m.Bytes-offset))
+}
+
+func (m Manifest) checkPart(part int, data []byte) error {
+	if _, length := m.span(part); len(data) != length || machine.PartDigest(data) != m.Parts[part] {
+		return fmt.Errorf("%w: part %d of the one at index %d", ErrDamaged, part, m.Size)
+	}
+	return nil
+}
+
+// Offer is a snapshot's manifest with the chain of proofs that leads to it from the genesis.
+type Offer struct {
+	Manifest  Manifest          `json:"manifest"`
+	Handovers []verify.Handover `json:"handovers"`
+	Proof     verify.StateProof `json:"proof"`
+	// Consistency leads from the log at the manifest's size to the proof's certificate.
+	Consistency []verify.Hash `json:"consistency"`
+}
+
+// Check follows the chain, and returns the prefix that ends at the snapshot.
+func (o Offer) Check(known *verify.History) (verify.Trust, error) {
+	history, err := known.Advance(o.Handovers...)
+	if err != nil {
+		return verify.Trust{}, err
+	}
+	if err := history.CheckState(o.Proof); err != nil {
+		return verify.Trust{}, err
+	}
+	if state, err := o.Manifest.State(); err != nil || state != o.Proof.State {
+		return verify.Trust{}, fmt.Errorf("%w: the manifest is not that of the state agreed at index %d", ErrDamaged, o.Proof.State.Size)
+	}
+	log, _, err := o.Manifest.Frontiers()
+	if err != nil {
+		return verify.Trust{}, err
+	}
+	return verify.Resume(history, log, o.Consistency, o.Proof.Certificate)
+}

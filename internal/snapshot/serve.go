@@ -1,0 +1,120 @@
+package snapshot
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"tally/internal/wire"
+	"tally/machine"
+)
+
+// resumeTimeout is how long a fetcher may take to find which parts it has already.
+const resumeTimeout = time.Minute
+
+// Source is the node behind a Server.
+type Source interface {
+	// Lend opens the newest snapshot with fresh proofs. The node keeps the log after it until
+	// giveBack is called, with the error that reading the file gave, if any.
+	Lend() (file *File, offer Offer, giveBack func(error), err error)
+	// RecentIDs lists the remembered ids before an index. It fails unless the node is a voter.
+	RecentIDs(before uint64, each func(RecentID)) error
+}
+
+// Server sends snapshots to peers, under one budget for all of them.
+type Server struct {
+	source Source
+	places chan struct{}
+	pace   *rate.Limiter
+}
+
+// NewServer serves that many transfers at once, and refuses more.
+func NewServer(source Source, transfers int, bytesPerSecond int64) *Server {
+	return &Server{source, make(chan struct{}, transfers), rate.NewLimiter(rate.Limit(bytesPerSecond), machine.PartSize)}
+}
+
+// Serve carries out one transfer. The caller closes conn.
+func (s *Server) Serve(conn net.Conn) error {
+	l := newLink(conn)
+	select {
+	case s.places <- struct{}{}:
+		defer func() { <-s.places }()
+	default:
+		return l.refuse(errors.New("it is busy with other transfers"))
+	}
+	file, offer, giveBack, err := s.source.Lend()
+	if err != nil {
+		return l.refuse(err)
+	}
+	var damage error
+	defer func() { giveBack(damage) }()
+	q, err := l.offer(offer)
+	if err != nil {
+		return err
+	}
+	buf := make([]byte, machine.PartSize)
+	for _, part := range q.parts {
+		var data []byte
+		if data, damage = readPart(file.file, file.Manifest, part, buf); damage != nil {
+			return l.refuse(damage)
+		}
+		if err := s.sendPaced(l, msgPart, data); err != nil {
+			return err
+		}
+	}
+	if q.ids {
+		return s.sendIDs(l, file.Manifest.Size)
+	}
+	return nil
+}
+
+func (l *link) refuse(why error) error {
+	return errors.Join(why, l.send(msgRefusal, []byte(why.Error())))
+}
+
+func (l *link) offer(o Offer) (want, error) {
+	text, err := json.Marshal(o)
+	if err != nil {
+		return want{}, err
+	}
+	if err := l.send(msgOffer, text); err != nil {
+		return want{}, err
+	}
+	parts := len(o.Manifest.Parts)
+	body, err := l.receive(msgWant, 5+4*parts, resumeTimeout)
+	if err != nil {
+		return want{}, err
+	}
+	return parseWant(body, parts)
+}
+
+func (s *Server) sendPaced(l *link, kind uint8, body []byte) error {
+	if err := s.pace.WaitN(context.Background(), len(body)); err != nil {
+		return err
+	}
+	return l.send(kind, body)
+}
+
+// sendIDs lists the ids before it sends any, so that a slow peer holds nothing of the store's.
+func (s *Server) sendIDs(l *link, before uint64) error {
+	var frames []wire.Writer
+	err := s.source.RecentIDs(before, func(id RecentID) {
+		if len(frames) == 0 || len(frames[len(frames)-1]) == idsPerFrame*recentIDSize {
+			frames = append(frames, make(wire.Writer, 0, idsPerFrame*recentIDSize))
+		}
+		id.append(&frames[len(frames)-1])
+	})
+	if err != nil {
+		return l.refuse(err)
+	}
+	for _, body := range append(frames, nil) {
+		if err := s.sendPaced(l, msgIDs, body); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,118 @@
+package ledger_test
+
+import (
+	"flag"
+	"io"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+
+	"tally/ledger"
+	"tally/machine"
+)
+
+var accounts = flag.Uint64("accounts", 10_000_000, "the number of accounts in the benchmarks")
+
+func funded(b *testing.B) *ledger.Ledger {
+	l := ledger.New(issuer)
+	apply(b, l, 0, issuer, ledger.Open{Issuing: true})
+	for first := uint64(1); first <= *accounts; first += ledger.MaxOpen {
+		apply(b, l, 1, issuer, ledger.Open{Account: first, Count: uint32(min(ledger.MaxOpen, *accounts+1-first)), Owner: "ann", Amount: 1e9})
+	}
+	return l
+}
+
+// skewed draws accounts by Zipf's law, with the popular ones scattered: the worst case for pages.
+func skewed() func() uint64 {
+	zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.1, 1, *accounts-1)
+	return func() uint64 { return 1 + zipf.Uint64()*2654435761%*accounts }
+}
+
+func transfers(n int) [][]byte {
+	next, commands := skewed(), make([][]byte, n)
+	for i := range commands {
+		commands[i] = ledger.Transfer{From: next(), To: next(), Amount: 1}.Encode()
+	}
+	return commands
+}
+
+func BenchmarkOpen(b *testing.B) {
+	var l *ledger.Ledger
+	for b.Loop() {
+		l = funded(b)
+	}
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	b.ReportMetric(float64(stats.HeapAlloc)/float64(l.Accounts()), "B/account")
+}
+
+func BenchmarkTransfer(b *testing.B) {
+	l, commands := funded(b), transfers(1<<20)
+	for i := 0; b.Loop(); i++ {
+		l.Apply(uint64(i), "ann", commands[i%len(commands)])
+	}
+}
+
+func BenchmarkQuery(b *testing.B) {
+	l, random := funded(b), rand.New(rand.NewPCG(1, 1))
+	for b.Loop() {
+		if _, err := l.Query(machine.Caller{Name: "ann"}, ledger.AccountQuery(1+random.Uint64N(*accounts))); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
+
+// afterASecond times what follows 40,000 transfers, and leaves out the rest.
+func afterASecond(b *testing.B, timed func(l *ledger.Ledger) (rest func())) {
+	l, commands := funded(b), transfers(40_000)
+	timed(l)()
+	b.ResetTimer()
+	for range b.N {
+		b.StopTimer()
+		for i, c := range commands {
+			l.Apply(uint64(i), "ann", c)
+		}
+		b.StartTimer()
+		rest := timed(l)
+		b.StopTimer()
+		rest()
+	}
+}
+
+// BenchmarkFreeze is the only part of a state hash or snapshot that commands wait for.
+func BenchmarkFreeze(b *testing.B) {
+	afterASecond(b, func(l *ledger.Ledger) func() {
+		s := l.Snapshot()
+		return func() { s.Digests(); s.Release() }
+	})
+}
+
+func BenchmarkStateHash(b *testing.B) {
+	afterASecond(b, func(l *ledger.Ledger) func() {
+		s := l.Snapshot()
+		s.Digests()
+		return s.Release
+	})
+}
+
+// BenchmarkCopyAndHash is what a state hash would cost without machine.Memory.
+func BenchmarkCopyAndHash(b *testing.B) {
+	s := funded(b).Snapshot()
+	for b.Loop() {
+		all := make([]byte, s.Size())
+		if _, err := s.ReadAt(all, 0); err != nil {
+			b.Fatal(err)
+		}
+		machine.Bytes(all).Digests()
+	}
+}
+
+func BenchmarkRestore(b *testing.B) {
+	s := funded(b).Snapshot()
+	for b.Loop() {
+		if err := ledger.New(issuer).Restore(io.NewSectionReader(s, 0, s.Size())); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

@@ -1,0 +1,96 @@
+package machine_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/iotest"
+
+	"tally/machine"
+)
+
+const record = 32
+
+// scribble makes the same random changes to a Memory and to its plain twin.
+func scribble(random *rand.Rand, m *machine.Memory, twin []byte, appends, writes int) []byte {
+	for range appends {
+		b := m.Append(record)
+		b[0] = byte(random.Uint32())
+		twin = append(twin, b...)
+	}
+	for range writes {
+		offset := random.Int64N(m.Size()/record) * record
+		b := m.Write(offset, record)
+		b[random.IntN(record)]++
+		copy(twin[offset:], b)
+	}
+	return twin
+}
+
+func checkBytes(t *testing.T, s machine.Snapshot, want []byte) {
+	t.Helper()
+	got, err := io.ReadAll(io.NewSectionReader(s, 0, s.Size()))
+	if err != nil || !bytes.Equal(got, want) {
+		t.Errorf("the snapshot of %d bytes differs from the state when it was taken (error %v)", len(want), err)
+	}
+}
+
+func TestSnapshotsStayFrozenWhileWritesGoOn(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var m machine.Memory
+	var readers sync.WaitGroup
+	twin := scribble(random, &m, nil, 1, 0)
+	for range 12 {
+		s, then, hashed := m.Snapshot(), slices.Clone(twin), make(chan struct{})
+		readers.Go(func() {
+			defer s.Release()
+			if !slices.Equal(s.Digests(), machine.Bytes(then).Digests()) {
+				t.Errorf("the digests at %d bytes differ from those of hashing everything", len(then))
+			}
+			close(hashed)
+			checkBytes(t, s, then) // overlaps the next snapshot
+		})
+		twin = scribble(random, &m, twin, random.IntN(15_000), random.IntN(3000))
+		<-hashed
+	}
+	readers.Wait()
+}
+
+func TestRestoreGivesTheSameDigests(t *testing.T) {
+	for _, size := range []int{0, record, machine.PageSize, machine.PartSize, machine.PartSize + record} {
+		state := bytes.Repeat([]byte{7}, size)
+		var m machine.Memory
+		if err := m.Restore(iotest.DataErrReader(bytes.NewReader(state))); err != nil {
+			t.Fatal(err)
+		}
+		state = append(state, m.Append(record)...)
+		s := m.Snapshot()
+		if !slices.Equal(s.Digests(), machine.Bytes(state).Digests()) {
+			t.Errorf("the digests differ after restoring %d bytes", size)
+		}
+		checkBytes(t, s, state)
+	}
+}
+
+func TestRestoreReportsAReaderThatBreaksOff(t *testing.T) {
+	var m machine.Memory
+	err := m.Restore(io.MultiReader(bytes.NewReader(make([]byte, record)), iotest.ErrReader(io.ErrUnexpectedEOF)))
+	if !errors.Is(err, io.ErrUnexpectedEOF) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestAccessAcrossAPagePanics(t *testing.T) {
+	var m machine.Memory
+	m.Append(machine.PageSize - 1)
+	defer func() {
+		if recover() == nil {
+			t.Error("a write that no snapshot would notice was allowed")
+		}
+	}()
+	m.Append(2)
+}
