@@ -75,6 +75,9 @@ type ReadCounts struct {
 	Answered int64 `json:"answered"`
 }
 
+// MaxProbes bounds the entries whose staleness a run measures, and so the size of a learner's Part.
+const MaxProbes = 10_000
+
 // ProgressUnit is the resolution of Progress.
 const ProgressUnit = 100 * time.Microsecond
 
