@@ -1,0 +1,151 @@
+package relay
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	reportInterval = 250 * time.Millisecond
+	// A fault shows in a whole subtree at once, and only its top should move. So a node
+	// waits this much longer when its parent says that the fault lies further up.
+	repairGrace = 350 * time.Millisecond
+	// A move that did not help points at this node's own link, so it waits longer before the next.
+	maxRest    = 30 * time.Second
+	settleTime = 10 * time.Second
+)
+
+// parent is the link that the log arrives on, and what is known of the nodes above.
+type parent struct {
+	link      Link
+	address   string
+	path      []Hop
+	rooted    bool
+	repairing bool
+	lightest  [classes]uint32
+
+	reported   Report
+	reportedAt time.Duration
+
+	rest    time.Duration // how long this parent is safe from being left for slowness
+	sinceAt time.Duration
+	owes    bool // it said that it was well ahead, so its first block should come at once
+}
+
+// Leave looks for another parent, and keeps this one meanwhile. The caller uses it when it
+// knows something that the watch cannot: the parent was retired, or drops barrier nonces.
+func (n *Node) Leave(now time.Duration) {
+	n.now = now
+	if n.parent.link != 0 && n.search.goal < displaced {
+		n.seek(displaced, nil)
+		n.search.fail(n.parent.address)
+		n.ask()
+	}
+}
+
+func (n *Node) judgeParent() {
+	p := &n.parent
+	if p.link == 0 {
+		if n.search.goal != orphaned {
+			n.seek(orphaned, nil)
+		}
+		return
+	}
+	limit := patience
+	if p.repairing {
+		limit += repairGrace
+	}
+	silent := n.now-max(n.watch.arrivedAt, p.sinceAt) > limit
+	if p.owes && n.watch.arrivedAt <= p.sinceAt {
+		silent = n.now-p.sinceAt > patience/2+p.rest
+	}
+	slow := n.watch.failing(n.now, limit) && n.now-p.sinceAt > max(p.rest, gainWindow)
+	failing := (silent || slow) && !n.watch.busy(n.now)
+	switch {
+	case failing && n.search.goal < late:
+		n.seek(late, nil)
+		n.search.fail(p.address)
+		n.search.suspects.add(p.address, n.now)
+	case !failing && n.search.goal == late:
+		n.endSearch()
+	}
+}
+
+// adopt makes the source that sent a Welcome the parent.
+func (n *Node) adopt(a attempt, m Welcome) {
+	old := n.parent
+	n.parent = parent{link: a.link, address: a.address, sinceAt: n.now}
+	n.parent.owes = n.search.goal == late && m.At.lead(n.watch.at) > usefulLead
+	trickled := n.search.goal == late && n.now-n.watch.arrivedAt < patience
+	if trickled && n.now-old.sinceAt < old.rest+settleTime {
+		n.parent.rest = min(maxRest, 2*old.rest+gainWindow/2)
+	}
+	if old.link != 0 {
+		n.do(Close, old.link)
+	}
+	n.endSearch()
+	n.search.learn(m.Peers)
+	n.do(Follow, a.link)
+	n.onBeat(m.Beat)
+}
+
+func (n *Node) onBeat(m Beat) {
+	// Two nodes that move at once can each land below the other. The path gives that away.
+	if len(m.Path) >= maxDepth || onPath(m.Path, n.cfg.ID) {
+		n.do(Close, n.parent.link)
+		n.loseParent(false)
+		return
+	}
+	p := &n.parent
+	p.path, p.rooted, p.repairing, p.lightest = slices.Clone(m.Path), m.Rooted, m.Repairing, m.Lightest
+	p.path[len(p.path)-1].Address = p.address // the one that is known to work
+}
+
+func (n *Node) onMove(m Move) {
+	switch {
+	case !m.Optional && n.search.goal < displaced:
+		n.seek(displaced, m.To)
+	case m.Optional && n.search.goal == content:
+		n.seek(climbing, m.To)
+	}
+}
+
+func (n *Node) loseParent(forged bool) {
+	address := n.parent.address
+	if forged {
+		n.search.banned.add(address, n.now)
+	}
+	if n.search.goal < displaced {
+		n.seek(orphaned, nil)
+	}
+	n.search.goal = orphaned
+	n.search.fail(address)
+	n.parent = parent{}
+}
+
+// report tells the parent at once of a change, and otherwise that this node is alive.
+func (n *Node) report() {
+	p := &n.parent
+	if p.link == 0 {
+		return
+	}
+	r := Report{Weight: n.weight(), Failing: n.failing(), Starved: n.watch.starved(n.now)}
+	if r == p.reported && n.now-p.reportedAt < reportInterval {
+		return
+	}
+	p.reported, p.reportedAt = r, n.now
+	r.At = n.watch.at
+	n.send(p.link, r)
+}
+
+// failing says that this node would make a bad parent now.
+func (n *Node) failing() bool {
+	if n.cfg.Root {
+		return n.now-n.watch.arrivedAt > patience
+	}
+	return !n.rooted() || n.watch.failing(n.now, patience) && n.now-n.parent.sinceAt > gainWindow
+}
+
+func onPath(path []Hop, id uint64) bool {
+	return slices.ContainsFunc(path, func(h Hop) bool { return h.ID == id })
+}

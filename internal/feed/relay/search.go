@@ -1,0 +1,268 @@
+package relay
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	hedgeDelay   = 150 * time.Millisecond // an ask that takes longer gets company
+	askTimeout   = 3 * time.Second
+	maxAttempts  = 3
+	maxAsks      = 64 // in one round, so that false redirects cannot lead a node on for ever
+	maxKnown     = 12
+	firstPause   = 100 * time.Millisecond
+	orphanPause  = 800 * time.Millisecond // the longest pause of a node with no parent
+	latePause    = 2 * time.Second
+	voterRespite = 3 * time.Second
+	grudgeTime   = 30 * time.Second
+)
+
+// goal is why a node is looking for a parent, in order of urgency.
+type goal uint8
+
+const (
+	content   goal = iota
+	climbing       // a slot higher up may be free
+	late           // the parent is failing, but may recover
+	displaced      // the parent wants its slot back
+	orphaned
+)
+
+type attempt struct {
+	link    Link
+	address string
+	at      time.Duration
+}
+
+// search is the hunt for a parent. It goes in rounds: each asks every address once.
+type search struct {
+	goal      goal
+	queue     []string
+	asked     []string
+	failed    []string
+	attempts  []attempt
+	nextAt    time.Duration
+	pause     time.Duration
+	startedAt time.Duration
+	rounds    int
+	outrun    bool // some source is known to be well ahead, so the fault is not the voters'
+
+	known    []string // learners heard of lately, newest last
+	banned   grudges  // they forged, and are not asked
+	suspects grudges  // they were slow, and are asked only when a whole round has failed
+}
+
+func (n *Node) seek(g goal, first []string) {
+	n.endSearch()
+	n.search.goal, n.search.startedAt = g, n.now
+	n.search.queue = slices.Clone(first)
+	if g != climbing {
+		n.search.queue = append(n.search.queue, n.candidates()...)
+	}
+}
+
+func (n *Node) endSearch() {
+	for _, a := range n.search.attempts {
+		n.do(Close, a.link)
+	}
+	n.search = search{known: n.search.known, banned: n.search.banned, suspects: n.search.suspects}
+}
+
+// candidates lists whom to ask: the nearest ancestors first, and the voters last.
+func (n *Node) candidates() (list []string) {
+	for i := len(n.parent.path) - 2; i > 0; i-- {
+		list = append(list, n.parent.path[i].Address)
+	}
+	list = list[:min(len(list), 3)]
+	if len(n.parent.path) == 2 {
+		list = append(list, n.parent.path[0].Address)
+	}
+	known := n.shuffled(n.search.known)
+	return slices.Concat(list, known[:min(len(known), 2)], n.shuffled(n.cfg.Seeds), n.shuffled(n.voters))
+}
+
+func (n *Node) shuffled(addresses []string) []string {
+	out := slices.Clone(addresses)
+	n.cfg.Random.Shuffle(len(out), func(i, j int) { out[i], out[j] = out[j], out[i] })
+	return out
+}
+
+// ask sends the next Join, if one is due.
+func (n *Node) ask() {
+	s := &n.search
+	if s.goal == content {
+		return
+	}
+	if len(s.attempts) > 0 && n.now-s.attempts[0].at > askTimeout {
+		n.do(Close, s.attempts[0].link)
+		s.fail(s.attempts[0].address)
+		s.attempts = s.attempts[1:]
+	}
+	waiting := len(s.attempts) > 0 && n.now-s.attempts[len(s.attempts)-1].at < hedgeDelay
+	if n.now < s.nextAt || waiting || len(s.attempts) == maxAttempts {
+		return
+	}
+	address, ok := n.nextAddress()
+	if !ok {
+		n.endRound()
+		return
+	}
+	link := n.Accept()
+	s.attempts = append(s.attempts, attempt{link: link, address: address, at: n.now})
+	join := Join{
+		Hop: Hop{n.cfg.ID, n.cfg.Address}, Class: n.cfg.Class, Weight: n.weight(), At: n.watch.at,
+		Late: s.goal == late && !s.outrun, Optional: s.goal == climbing, Failed: slices.Clone(s.failed),
+	}
+	if join.Optional {
+		join.Leaving = n.parent.address
+	}
+	n.effects = append(n.effects, Effect{Action: Dial, Link: link, Address: address, Message: join})
+}
+
+func (n *Node) nextAddress() (string, bool) {
+	s := &n.search
+	for len(s.queue) > 0 && len(s.asked) < maxAsks {
+		address := s.queue[0]
+		s.queue = s.queue[1:]
+		if n.worthAsking(address) {
+			s.asked = append(s.asked, address)
+			return address, true
+		}
+	}
+	return "", false
+}
+
+func (n *Node) worthAsking(address string) bool {
+	s := &n.search
+	pending := slices.ContainsFunc(s.attempts, func(a attempt) bool { return a.address == address })
+	switch {
+	case address == "", address == n.cfg.Address, pending, slices.Contains(s.asked, address), s.banned.has(address, n.now):
+		return false
+	case address == n.parent.address:
+		return s.goal == late && s.rounds > 0 // the connection alone may be at fault
+	case slices.Contains(n.voters, address):
+		// When the voters stall, every learner is late. Only the top ones need to ask them.
+		return s.goal != late || s.outrun || !n.parent.repairing || n.now-s.startedAt > voterRespite
+	}
+	return s.rounds > 0 || !s.suspects.has(address, n.now)
+}
+
+// endRound starts over. Whoever was asked in vain counts as having failed, which lets the
+// next round displace a relay that takes a slot and gives none.
+func (n *Node) endRound() {
+	s := &n.search
+	if s.goal == climbing {
+		if len(s.attempts) == 0 {
+			n.endSearch()
+		}
+		return
+	}
+	for _, address := range slices.Backward(s.asked) {
+		s.fail(address)
+	}
+	s.rounds++
+	s.asked, s.queue = nil, n.candidates()
+	n.backOff()
+}
+
+func (n *Node) backOff() {
+	s := &n.search
+	least, most := firstPause, orphanPause
+	if s.goal == late && !s.outrun {
+		least, most = 2*firstPause, latePause
+	}
+	s.pause = min(most, max(least, 2*s.pause))
+	s.nextAt = n.now + s.pause/2 + time.Duration(n.cfg.Random.Int64N(int64(s.pause)))
+}
+
+func (n *Node) onWelcome(link Link, m Welcome) {
+	if a, ok := n.search.take(link); ok {
+		n.adopt(a, m)
+	}
+}
+
+func (n *Node) onRedirect(link Link, m Redirect) {
+	s := &n.search
+	a, ok := s.take(link)
+	if !ok {
+		return
+	}
+	n.do(Close, link)
+	if s.goal == climbing {
+		return
+	}
+	s.learn(m.To)
+	if m.Reason == NoSlot {
+		s.outrun = true
+		s.queue = slices.Concat(m.To, s.queue, n.candidates())
+		s.queue = s.queue[:min(len(s.queue), 2*maxAsks)]
+		return
+	}
+	if s.goal != late || s.outrun {
+		s.queue = append(s.queue, m.To...)
+		return
+	}
+	// Only a voter's word counts: a relay could say this to keep its children quiet.
+	if m.Reason == NotAhead && slices.Contains(n.voters, a.address) {
+		n.watch.forgive(n.now)
+	}
+	// The fault may lie above that node too, or the voters may have stopped. Then everyone
+	// is asking, and should do so slowly. One refusal can be chance.
+	if len(s.asked) > 1 {
+		n.backOff()
+	}
+}
+
+func (s *search) take(link Link) (attempt, bool) {
+	i := slices.IndexFunc(s.attempts, func(a attempt) bool { return a.link == link })
+	if i < 0 {
+		return attempt{}, false
+	}
+	a := s.attempts[i]
+	s.attempts = slices.Delete(s.attempts, i, i+1)
+	return a, true
+}
+
+func (s *search) fail(address string) {
+	s.failed = remember(s.failed, address, maxAddresses)
+	s.known = slices.DeleteFunc(s.known, func(a string) bool { return a == address })
+}
+
+func (s *search) learn(addresses []string) {
+	for _, address := range addresses {
+		s.known = remember(s.known, address, maxKnown)
+	}
+}
+
+// remember moves address to the end of list, and drops the oldest beyond limit.
+func remember(list []string, address string, limit int) []string {
+	list = append(slices.DeleteFunc(list, func(a string) bool { return a == address }), address)
+	return list[max(0, len(list)-limit):]
+}
+
+// Peers lists other learners that this node has heard of lately, newest first.
+func (n *Node) Peers() (peers []string) {
+	for _, address := range slices.Backward(n.search.known) {
+		if address != n.cfg.Address && !n.search.banned.has(address, n.now) && !slices.Contains(n.voters, address) {
+			peers = append(peers, address)
+		}
+	}
+	return peers
+}
+
+// grudges holds the last few addresses that misbehaved, each for grudgeTime.
+type grudges []grudge
+
+type grudge struct {
+	address string
+	at      time.Duration
+}
+
+func (g *grudges) add(address string, now time.Duration) {
+	*g = append((*g)[max(0, len(*g)-maxAddresses):], grudge{address, now})
+}
+
+func (g *grudges) has(address string, now time.Duration) bool {
+	return slices.ContainsFunc(*g, func(x grudge) bool { return x.address == address && now-x.at < grudgeTime })
+}

@@ -1,0 +1,97 @@
+package relay
+
+import (
+	"slices"
+	"time"
+)
+
+// tendChildren does a parent's periodic work.
+func (n *Node) tendChildren() {
+	for i := len(n.children) - 1; i >= 0; i-- {
+		if c := n.children[i]; c.leaving && n.now > c.leaveBy || n.now-c.heardAt > dropTime {
+			n.drop(c)
+		}
+	}
+	if len(n.children) > 0 && n.rooted() && n.watch.behind(n.now) < patience {
+		n.shed()
+		n.lift()
+	}
+	if n.slots != n.cfg.Slots && n.now-n.shedAt > regainTime {
+		n.slots, n.shedAt = n.cfg.Slots, n.now
+	}
+}
+
+// shed gives up a slot when the log arrives here on time and yet starves every child:
+// then this node's uplink is the limit, and fewer children would all keep up.
+func (n *Node) shed() {
+	if n.now-n.shedAt < shedInterval || n.watch.lateness > strain/2 {
+		return
+	}
+	for class := range classes {
+		holders := n.holders(class)
+		if len(holders) > 1 && !slices.ContainsFunc(holders, func(c *child) bool { return !c.Starved || n.silent(c) }) {
+			n.slots[class], n.shedAt = len(holders)-1, n.now
+			n.displace(holders[0], "", "")
+			return
+		}
+	}
+}
+
+// lift tells the heaviest child of each class to move up a level, if a slot there is free or
+// held by a much lighter subtree. Below a voter, up is any other voter.
+func (n *Node) lift() {
+	if n.cfg.Root || n.now < n.liftAt || n.search.goal != content {
+		return
+	}
+	top := len(n.parent.path) == 1
+	interval := liftInterval
+	if top {
+		interval = rootInterval
+	}
+	n.liftAt = n.now + interval/2 + time.Duration(n.cfg.Random.Int64N(int64(interval)))
+	for class := range classes {
+		holders := n.holders(class)
+		if len(holders) == 0 {
+			continue
+		}
+		switch c := holders[len(holders)-1]; {
+		case c.Weight > 2*n.parent.lightest[class]:
+			n.send(c.link, Move{To: []string{n.parent.address}, Optional: true})
+		case top:
+			others := slices.DeleteFunc(n.shuffled(n.voters), func(a string) bool { return a == n.parent.address })
+			n.send(c.link, Move{To: others, Optional: true})
+		}
+	}
+}
+
+// beat tells the children at once of a change above them, and of a change in weights at leisure.
+func (n *Node) beat() {
+	rooted := n.rooted()
+	repairing := !n.cfg.Root && (!rooted || n.watch.behind(n.now) > unease && !n.watch.busy(n.now))
+	same := len(n.told.Path) > 0 && slices.Equal(n.told.Path[:len(n.told.Path)-1], n.parent.path) &&
+		rooted == n.told.Rooted && repairing == n.told.Repairing
+	if same && n.now-n.toldAt < liftInterval/2 {
+		return
+	}
+	lightest := [classes]uint32{n.lightest(Full), n.lightest(Thin)}
+	n.toldAt = n.now
+	if same && lightest == n.told.Lightest {
+		return
+	}
+	path := append(slices.Clone(n.parent.path), Hop{n.cfg.ID, n.cfg.Address})
+	n.told = Beat{Path: path, Rooted: rooted, Repairing: repairing, Lightest: lightest}
+	for _, c := range n.children {
+		n.send(c.link, n.told)
+	}
+}
+
+func (n *Node) lightest(class Class) uint32 {
+	holders := n.holders(class)
+	switch {
+	case n.slots[class] == 0:
+		return maxWeight
+	case len(holders) < n.slots[class] || slices.ContainsFunc(holders, n.silent):
+		return 0
+	}
+	return holders[0].Weight
+}

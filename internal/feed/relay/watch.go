@@ -1,0 +1,82 @@
+package relay
+
+import "time"
+
+const (
+	// patience is how much later than usual the log may arrive. An idle cluster certifies
+	// more often than that, and it leaves time to find another parent within a second.
+	patience = 350 * time.Millisecond
+	// unease is when a node warns its children, so that they know before their own patience ends.
+	unease = 250 * time.Millisecond
+	// A node that has made up gainStep within gainWindow is catching up, however late it is.
+	gainStep   = 40 * time.Millisecond
+	gainWindow = 300 * time.Millisecond
+	// strain is the lateness at which a child tells its parent that it is not getting enough.
+	strain = 150 * time.Millisecond
+	// driftDivisor forgives the 500 parts per million by which NTP lets two clocks part.
+	driftDivisor = 2000
+)
+
+// Position is how far a node has verified the log.
+type Position struct {
+	Size uint64
+	Time int64 // log time, in Unix milliseconds
+}
+
+// lead is how far p is ahead of q in log time.
+func (p Position) lead(q Position) time.Duration {
+	const limit = int64(1000 * time.Hour / time.Millisecond) // so that a peer's claim cannot overflow
+	return time.Duration(max(-limit, min(limit, p.Time-q.Time))) * time.Millisecond
+}
+
+// watch measures how late the log arrives, compared with the best that this node has seen.
+// It compares only intervals, so the local clock need not agree with the voters'.
+type watch struct {
+	at        Position
+	arrivedAt time.Duration
+	lateness  time.Duration // when at arrived
+	worst     time.Duration // the highest lateness since the last gain
+	gainedAt  time.Duration
+	busyAt    time.Duration
+	resumedAt time.Duration // when the last outage ended
+}
+
+func (w *watch) start(now time.Duration, at Position) {
+	*w = watch{at: at, arrivedAt: now, gainedAt: now, busyAt: now - gainWindow, resumedAt: now - gainWindow}
+}
+
+func (w *watch) progress(now time.Duration, at Position) {
+	waited, advance := now-w.arrivedAt, at.lead(w.at)
+	// Log time stands still after a voter's clock is set back. That is no relay's fault.
+	if advance > 0 {
+		w.lateness = max(0, w.lateness+waited-waited/driftDivisor-advance)
+	}
+	w.at, w.arrivedAt = at, now
+	w.worst = max(w.worst, w.lateness)
+	if waited > patience {
+		w.resumedAt = now
+	}
+	// The first block after an outage gives the parent a chance to show that it is gaining.
+	if w.lateness < w.worst-gainStep || waited > 2*patience {
+		w.worst, w.gainedAt = w.lateness, now
+	}
+}
+
+func (w *watch) behind(now time.Duration) time.Duration { return w.lateness + now - w.arrivedAt }
+
+// forgive takes the present lateness as the new normal.
+func (w *watch) forgive(now time.Duration) { w.lateness, w.worst, w.gainedAt = 0, 0, now }
+
+func (w *watch) gaining(now time.Duration) bool { return now-w.gainedAt < gainWindow }
+
+func (w *watch) busy(now time.Duration) bool { return now-w.busyAt < gainWindow }
+
+// failing says that the log is later than limit, and not catching up.
+func (w *watch) failing(now, limit time.Duration) bool {
+	return w.behind(now) > limit && !w.gaining(now)
+}
+
+// starved says that blocks arrive, but more slowly than the log grows.
+func (w *watch) starved(now time.Duration) bool {
+	return w.lateness > strain && now-w.arrivedAt < patience && !w.gaining(now) && !w.busy(now)
+}
