@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -115,9 +116,17 @@ func checkAndLock(file *os.File) error {
 	if int(stat.Uid) != os.Geteuid() {
 		return fmt.Errorf("the continuity mark %s belongs to user %d; run as that user, or delete the file", file.Name(), stat.Uid)
 	}
-	err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
-	if errors.Is(err, unix.EWOULDBLOCK) {
-		return fmt.Errorf("%w (%s); stop it first", ErrLocked, file.Name())
+	return lock(file)
+}
+
+// lockPatience covers a predecessor that is dead, but whose mapping the kernel has not yet torn down.
+const lockPatience = time.Second
+
+func lock(file *os.File) error {
+	for start := time.Now(); time.Since(start) < lockPatience; time.Sleep(5 * time.Millisecond) {
+		if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); !errors.Is(err, unix.EWOULDBLOCK) {
+			return err
+		}
 	}
-	return err
+	return fmt.Errorf("%w (%s); stop it first", ErrLocked, file.Name())
 }
