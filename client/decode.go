@@ -45,6 +45,9 @@ func splitHashes(raw []byte) ([]verify.Hash, error) {
 type Record struct {
 	Entry verify.Entry
 	Receipt
+	// State and ResultProof prove the Result. They are nil while it is only the node's word.
+	State       *verify.StateProof
+	ResultProof []verify.Hash
 }
 
 // toRecord decodes an entry and checks its proof against a certificate that has been checked.
@@ -64,6 +67,6 @@ func toRecord(m *tallyv1.Entry, certificate *verify.Certificate, attachment bool
 	if err = errors.Join(err, e.Check()); err != nil {
 		return Record{}, err
 	}
-	record := Record{e, Receipt{e.ID, m.GetIndex(), e.Leaf(), m.GetResult(), certificate, proof}}
+	record := Record{Entry: e, Receipt: Receipt{e.ID, m.GetIndex(), e.Leaf(), m.GetResult(), certificate, proof}}
 	return record, record.covers()
 }

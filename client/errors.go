@@ -27,11 +27,15 @@ var (
 	ErrNotFound = errors.New("not found")
 	// ErrUnavailable means that no node could answer, or none was fresh enough.
 	ErrUnavailable = errors.New("unavailable")
+	// ErrUnproved means that no state hash has passed the entry yet. Ask again later.
+	ErrUnproved = errors.New("result not provable yet")
 	// ErrUnverified means that a node's answer failed verification.
 	ErrUnverified = errors.New("answer failed verification")
 	// ErrClosed means that the client has been closed.
 	ErrClosed = errors.New("client closed")
 )
+
+var errBehind = fmt.Errorf("%w: it is behind a membership change", ErrUnavailable)
 
 // explain turns the error of a call to a node into one of this package's.
 func explain(ctx context.Context, address string, err error) error {

@@ -42,6 +42,8 @@ type HistoryQuery struct {
 	// Limit is the most entries to return: 100 if zero, and never over 1,000.
 	Limit int
 	Memos bool
+	// ProveResults proves the result of each entry that a state hash has passed.
+	ProveResults bool
 }
 
 // Movement is one entry of an account's history.
@@ -60,11 +62,11 @@ type History struct {
 }
 
 // History reads the entries that touched an account. Each is proved to be in the log and to follow
-// the back-link of the one before. The links are part of the results, which [Reader.ProveResult] proves.
+// the back-link of the one before. The links are part of the results: see ProveResults.
 func (r *Reader) History(ctx context.Context, query HistoryQuery, fresh Freshness) (History, error) {
 	request := &tallyv1.GetHistoryRequest{
 		Freshness: fresh.message(), Account: query.Account, Start: query.Start,
-		Limit: uint32(min(max(query.Limit, 0), 1<<31)), Attachments: query.Memos,
+		Limit: uint32(min(max(query.Limit, 0), 1<<31)), Attachments: query.Memos, ProveResults: query.ProveResults,
 	}
 	return ask(ctx, r, func(ctx context.Context, n *node) (none History, _ error) {
 		response, err := n.ledger.GetHistory(ctx, request)
@@ -82,7 +84,11 @@ func (r *Reader) History(ctx context.Context, query HistoryQuery, fresh Freshnes
 		page := History{Verified: verified, Account: ledger.Account{
 			Number: query.Account, Owner: a.GetOwner(), Issuing: a.GetIssuing(), Balance: a.GetBalance(), Last: a.GetLast(),
 		}}
-		if err := page.follow(query, response.GetEntries(), certificate); err != nil {
+		state, err := r.checkState(ctx, n, response.GetState())
+		if err != nil {
+			return none, err
+		}
+		if err := page.follow(query, response.GetEntries(), certificate, state); err != nil {
 			return none, unverified(err)
 		}
 		return page, nil
@@ -90,7 +96,7 @@ func (r *Reader) History(ctx context.Context, query HistoryQuery, fresh Freshnes
 }
 
 // follow fills the page with entries that form an unbroken chain of back-links.
-func (h *History) follow(query HistoryQuery, entries []*tallyv1.Entry, certificate *verify.Certificate) error {
+func (h *History) follow(query HistoryQuery, entries []*tallyv1.Entry, certificate *verify.Certificate, state *verify.StateProof) error {
 	if len(entries) == 0 {
 		return errors.New("a page of history is empty")
 	}
@@ -99,6 +105,9 @@ func (h *History) follow(query HistoryQuery, entries []*tallyv1.Entry, certifica
 	}
 	for _, m := range entries {
 		record, err := toRecord(m, certificate, query.Memos)
+		if err == nil {
+			err = record.proveResult(state, m.GetResultProof())
+		}
 		if err != nil {
 			return err
 		}

@@ -43,22 +43,31 @@ func (r *Reader) entry(ctx context.Context, index uint64, fresh Freshness, attac
 		if err != nil {
 			return found, err
 		}
-		certificate, verified, err := r.certify(ctx, n, response, fresh)
-		if err != nil {
-			return found, err
-		}
-		if index >= verified.Index {
-			return Found{Verified: verified}, pastEnd(index, verified)
-		}
-		record, err := toRecord(response.GetEntry(), certificate, attachment)
-		if err == nil && record.Index != index {
-			err = fmt.Errorf("it is entry %d, not %d", record.Index, index)
-		}
-		if err != nil {
-			return found, unverified(err)
-		}
-		return Found{record, verified}, nil
+		return r.checkEntry(ctx, n, response, index, fresh, attachment)
 	})
+}
+
+type entryAnswer interface {
+	certified
+	GetEntry() *tallyv1.Entry
+}
+
+func (r *Reader) checkEntry(ctx context.Context, n *node, answer entryAnswer, index uint64, fresh Freshness, attachment bool) (Found, error) {
+	certificate, verified, err := r.certify(ctx, n, answer, fresh)
+	if err != nil {
+		return Found{}, err
+	}
+	if index >= verified.Index {
+		return Found{Verified: verified}, pastEnd(index, verified)
+	}
+	record, err := toRecord(answer.GetEntry(), certificate, attachment)
+	if err == nil && record.Index != index {
+		err = fmt.Errorf("it is entry %d, not %d", record.Index, index)
+	}
+	if err != nil {
+		return Found{}, unverified(err)
+	}
+	return Found{record, verified}, nil
 }
 
 func pastEnd(index uint64, verified Verified) error {
@@ -68,7 +77,11 @@ func pastEnd(index uint64, verified Verified) error {
 // Lookup finds a command by its id, without its attachment. [ErrNotFound] may change while the
 // command is on its way. It is final, on the node's word, only if the error is also [ErrExpired].
 func (r *Reader) Lookup(ctx context.Context, id verify.ID, fresh Freshness) (Found, error) {
-	return ask(ctx, r, func(ctx context.Context, n *node) (found Found, _ error) {
+	return ask(ctx, r, r.lookup(id, fresh))
+}
+
+func (r *Reader) lookup(id verify.ID, fresh Freshness) func(context.Context, *node) (Found, error) {
+	return func(ctx context.Context, n *node) (found Found, _ error) {
 		response, err := n.log.Lookup(ctx, &tallyv1.LookupRequest{Freshness: fresh.message(), Id: id.String()})
 		if err != nil {
 			return found, err
@@ -91,7 +104,7 @@ func (r *Reader) Lookup(ctx context.Context, id verify.ID, fresh Freshness) (Fou
 			return found, unverified(err)
 		}
 		return Found{record, verified}, nil
-	})
+	}
 }
 
 // Inclusion is a checked proof that a leaf is at an index.

@@ -245,7 +245,7 @@ func (r *Reader) bridge(ctx context.Context, lagging *node, old verify.Certifica
 			err = r.trust.History().CheckPrefix(old, proof, later)
 		}
 		if errors.Is(err, verify.ErrOldEpoch) {
-			return none, fmt.Errorf("%w: it is behind a membership change", ErrUnavailable)
+			return none, errBehind
 		}
 		return none, unverified(err)
 	})

@@ -156,9 +156,10 @@ func (c *Client) startLookup(k *call, refusal error) {
 }
 
 func (c *Client) lookUpOutcome(ctx context.Context, k *call, refusal error) (Receipt, error) {
-	found, err := c.Lookup(ctx, k.id, Freshness{})
+	// Nothing proves that an id is absent, so that is taken only from a voter: learners may lie.
+	found, _, err := race(ctx, c.Reader, c.voters(), 0, c.lookup(k.id, Freshness{}))
 	if errors.Is(err, ErrNotFound) && !errors.Is(err, ErrExpired) {
-		found, err = c.Lookup(ctx, k.id, Freshness{Barrier: true}) // the node may have been behind
+		found, _, err = race(ctx, c.Reader, c.voters(), 0, c.lookup(k.id, Freshness{Barrier: true})) // it may have been behind
 	}
 	switch {
 	case err == nil && found.Leaf == k.leaf:

@@ -234,7 +234,9 @@ type Entry struct {
 	// The answering node's word, until ProveResult has proved it.
 	Result []byte `protobuf:"bytes,9,opt,name=result,proto3" json:"result,omitempty"`
 	// The RFC 6962 inclusion proof under the answer's certificate, where the answer has one.
-	Proof         [][]byte `protobuf:"bytes,10,rep,name=proof,proto3" json:"proof,omitempty"`
+	Proof [][]byte `protobuf:"bytes,10,rep,name=proof,proto3" json:"proof,omitempty"`
+	// The result's proof in the tree of results, where the answer has a state past this entry.
+	ResultProof   [][]byte `protobuf:"bytes,11,rep,name=result_proof,json=resultProof,proto3" json:"result_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +341,169 @@ func (x *Entry) GetProof() [][]byte {
 	return nil
 }
 
+func (x *Entry) GetResultProof() [][]byte {
+	if x != nil {
+		return x.ResultProof
+	}
+	return nil
+}
+
+// StateProof shows that two seats have logged the same state hash, which commits to the result
+// of every entry below size.
+type StateProof struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Size        uint64                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
+	LogRoot     []byte                 `protobuf:"bytes,2,opt,name=log_root,json=logRoot,proto3" json:"log_root,omitempty"`
+	ResultsRoot []byte                 `protobuf:"bytes,3,opt,name=results_root,json=resultsRoot,proto3" json:"results_root,omitempty"`
+	MachineHash []byte                 `protobuf:"bytes,4,opt,name=machine_hash,json=machineHash,proto3" json:"machine_hash,omitempty"`
+	// The two state-hash entries, proved under this message's own certificate.
+	Witnesses     []*Witness `protobuf:"bytes,5,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	Certificate   string     `protobuf:"bytes,6,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StateProof) Reset() {
+	*x = StateProof{}
+	mi := &file_tally_v1_common_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StateProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StateProof) ProtoMessage() {}
+
+func (x *StateProof) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_common_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StateProof.ProtoReflect.Descriptor instead.
+func (*StateProof) Descriptor() ([]byte, []int) {
+	return file_tally_v1_common_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StateProof) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *StateProof) GetLogRoot() []byte {
+	if x != nil {
+		return x.LogRoot
+	}
+	return nil
+}
+
+func (x *StateProof) GetResultsRoot() []byte {
+	if x != nil {
+		return x.ResultsRoot
+	}
+	return nil
+}
+
+func (x *StateProof) GetMachineHash() []byte {
+	if x != nil {
+		return x.MachineHash
+	}
+	return nil
+}
+
+func (x *StateProof) GetWitnesses() []*Witness {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
+func (x *StateProof) GetCertificate() string {
+	if x != nil {
+		return x.Certificate
+	}
+	return ""
+}
+
+// Witness places one seat's state-hash entry in the log.
+type Witness struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Seat          string                 `protobuf:"bytes,2,opt,name=seat,proto3" json:"seat,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Proof         [][]byte               `protobuf:"bytes,4,rep,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Witness) Reset() {
+	*x = Witness{}
+	mi := &file_tally_v1_common_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Witness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Witness) ProtoMessage() {}
+
+func (x *Witness) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_common_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Witness.ProtoReflect.Descriptor instead.
+func (*Witness) Descriptor() ([]byte, []int) {
+	return file_tally_v1_common_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Witness) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Witness) GetSeat() string {
+	if x != nil {
+		return x.Seat
+	}
+	return ""
+}
+
+func (x *Witness) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Witness) GetProof() [][]byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 var File_tally_v1_common_proto protoreflect.FileDescriptor
 
 const file_tally_v1_common_proto_rawDesc = "" +
@@ -351,7 +516,7 @@ const file_tally_v1_common_proto_rawDesc = "" +
 	"\bVerified\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
 	"\vlog_time_ms\x18\x02 \x01(\x03R\tlogTimeMs\x12\x12\n" +
-	"\x04root\x18\x03 \x01(\fR\x04root\"\xa9\x02\n" +
+	"\x04root\x18\x03 \x01(\fR\x04root\"\xcc\x02\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\"\n" +
@@ -365,7 +530,21 @@ const file_tally_v1_common_proto_rawDesc = "" +
 	"\x0fattachment_hash\x18\b \x01(\fR\x0eattachmentHash\x12\x16\n" +
 	"\x06result\x18\t \x01(\fR\x06result\x12\x14\n" +
 	"\x05proof\x18\n" +
-	" \x03(\fR\x05proof*\x90\x01\n" +
+	" \x03(\fR\x05proof\x12!\n" +
+	"\fresult_proof\x18\v \x03(\fR\vresultProof\"\xd4\x01\n" +
+	"\n" +
+	"StateProof\x12\x12\n" +
+	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x19\n" +
+	"\blog_root\x18\x02 \x01(\fR\alogRoot\x12!\n" +
+	"\fresults_root\x18\x03 \x01(\fR\vresultsRoot\x12!\n" +
+	"\fmachine_hash\x18\x04 \x01(\fR\vmachineHash\x12/\n" +
+	"\twitnesses\x18\x05 \x03(\v2\x11.tally.v1.WitnessR\twitnesses\x12 \n" +
+	"\vcertificate\x18\x06 \x01(\tR\vcertificate\"Y\n" +
+	"\aWitness\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04seat\x18\x02 \x01(\tR\x04seat\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x14\n" +
+	"\x05proof\x18\x04 \x03(\fR\x05proof*\x90\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_COMMAND\x10\x01\x12\x0f\n" +
@@ -388,20 +567,23 @@ func file_tally_v1_common_proto_rawDescGZIP() []byte {
 }
 
 var file_tally_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tally_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_tally_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_tally_v1_common_proto_goTypes = []any{
-	(Kind)(0),         // 0: tally.v1.Kind
-	(*Freshness)(nil), // 1: tally.v1.Freshness
-	(*Verified)(nil),  // 2: tally.v1.Verified
-	(*Entry)(nil),     // 3: tally.v1.Entry
+	(Kind)(0),          // 0: tally.v1.Kind
+	(*Freshness)(nil),  // 1: tally.v1.Freshness
+	(*Verified)(nil),   // 2: tally.v1.Verified
+	(*Entry)(nil),      // 3: tally.v1.Entry
+	(*StateProof)(nil), // 4: tally.v1.StateProof
+	(*Witness)(nil),    // 5: tally.v1.Witness
 }
 var file_tally_v1_common_proto_depIdxs = []int32{
 	0, // 0: tally.v1.Entry.kind:type_name -> tally.v1.Kind
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	5, // 1: tally.v1.StateProof.witnesses:type_name -> tally.v1.Witness
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_common_proto_init() }
@@ -415,7 +597,7 @@ func file_tally_v1_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_common_proto_rawDesc), len(file_tally_v1_common_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

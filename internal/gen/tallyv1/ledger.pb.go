@@ -515,7 +515,9 @@ type GetHistoryRequest struct {
 	// The most entries to return: 100 if zero, and never over 1,000 or about 2 MB.
 	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Send the memos too.
-	Attachments   bool `protobuf:"varint,5,opt,name=attachments,proto3" json:"attachments,omitempty"`
+	Attachments bool `protobuf:"varint,5,opt,name=attachments,proto3" json:"attachments,omitempty"`
+	// Prove the results, and so the back-links, of the entries that a state hash has passed.
+	ProveResults  bool `protobuf:"varint,6,opt,name=prove_results,json=proveResults,proto3" json:"prove_results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -585,6 +587,13 @@ func (x *GetHistoryRequest) GetAttachments() bool {
 	return false
 }
 
+func (x *GetHistoryRequest) GetProveResults() bool {
+	if x != nil {
+		return x.ProveResults
+	}
+	return false
+}
+
 type GetHistoryResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Verified    *Verified              `protobuf:"bytes,1,opt,name=verified,proto3" json:"verified,omitempty"`
@@ -593,7 +602,9 @@ type GetHistoryResponse struct {
 	Account *Account `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
 	Entries []*Entry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Where the next page starts. Left out once the entry that opened the account has been sent.
-	Next          *uint64 `protobuf:"varint,5,opt,name=next,proto3,oneof" json:"next,omitempty"`
+	Next *uint64 `protobuf:"varint,5,opt,name=next,proto3,oneof" json:"next,omitempty"`
+	// Left out unless it was asked for and there is one.
+	State         *StateProof `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -663,6 +674,13 @@ func (x *GetHistoryResponse) GetNext() uint64 {
 	return 0
 }
 
+func (x *GetHistoryResponse) GetState() *StateProof {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
 var File_tally_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_tally_v1_ledger_proto_rawDesc = "" +
@@ -702,20 +720,22 @@ const file_tally_v1_ledger_proto_rawDesc = "" +
 	"\aaccount\x18\x02 \x01(\x04R\aaccount\"q\n" +
 	"\x12GetBalanceResponse\x12.\n" +
 	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12+\n" +
-	"\aaccount\x18\x02 \x01(\v2\x11.tally.v1.AccountR\aaccount\"\xbd\x01\n" +
+	"\aaccount\x18\x02 \x01(\v2\x11.tally.v1.AccountR\aaccount\"\xe2\x01\n" +
 	"\x11GetHistoryRequest\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\x04R\aaccount\x12\x19\n" +
 	"\x05start\x18\x03 \x01(\x04H\x00R\x05start\x88\x01\x01\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12 \n" +
-	"\vattachments\x18\x05 \x01(\bR\vattachmentsB\b\n" +
-	"\x06_start\"\xe0\x01\n" +
+	"\vattachments\x18\x05 \x01(\bR\vattachments\x12#\n" +
+	"\rprove_results\x18\x06 \x01(\bR\fproveResultsB\b\n" +
+	"\x06_start\"\x8c\x02\n" +
 	"\x12GetHistoryResponse\x12.\n" +
 	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\tR\vcertificate\x12+\n" +
 	"\aaccount\x18\x03 \x01(\v2\x11.tally.v1.AccountR\aaccount\x12)\n" +
 	"\aentries\x18\x04 \x03(\v2\x0f.tally.v1.EntryR\aentries\x12\x17\n" +
-	"\x04next\x18\x05 \x01(\x04H\x00R\x04next\x88\x01\x01B\a\n" +
+	"\x04next\x18\x05 \x01(\x04H\x00R\x04next\x88\x01\x01\x12*\n" +
+	"\x05state\x18\x06 \x01(\v2\x14.tally.v1.StateProofR\x05stateB\a\n" +
 	"\x05_next2\x9b\x02\n" +
 	"\rLedgerService\x125\n" +
 	"\x04Open\x12\x15.tally.v1.OpenRequest\x1a\x16.tally.v1.OpenResponse\x12A\n" +
@@ -751,6 +771,7 @@ var file_tally_v1_ledger_proto_goTypes = []any{
 	(*Entry)(nil),              // 9: tally.v1.Entry
 	(*Freshness)(nil),          // 10: tally.v1.Freshness
 	(*Verified)(nil),           // 11: tally.v1.Verified
+	(*StateProof)(nil),         // 12: tally.v1.StateProof
 }
 var file_tally_v1_ledger_proto_depIdxs = []int32{
 	9,  // 0: tally.v1.OpenResponse.entry:type_name -> tally.v1.Entry
@@ -762,19 +783,20 @@ var file_tally_v1_ledger_proto_depIdxs = []int32{
 	11, // 6: tally.v1.GetHistoryResponse.verified:type_name -> tally.v1.Verified
 	4,  // 7: tally.v1.GetHistoryResponse.account:type_name -> tally.v1.Account
 	9,  // 8: tally.v1.GetHistoryResponse.entries:type_name -> tally.v1.Entry
-	0,  // 9: tally.v1.LedgerService.Open:input_type -> tally.v1.OpenRequest
-	2,  // 10: tally.v1.LedgerService.Transfer:input_type -> tally.v1.TransferRequest
-	5,  // 11: tally.v1.LedgerService.GetBalance:input_type -> tally.v1.GetBalanceRequest
-	7,  // 12: tally.v1.LedgerService.GetHistory:input_type -> tally.v1.GetHistoryRequest
-	1,  // 13: tally.v1.LedgerService.Open:output_type -> tally.v1.OpenResponse
-	3,  // 14: tally.v1.LedgerService.Transfer:output_type -> tally.v1.TransferResponse
-	6,  // 15: tally.v1.LedgerService.GetBalance:output_type -> tally.v1.GetBalanceResponse
-	8,  // 16: tally.v1.LedgerService.GetHistory:output_type -> tally.v1.GetHistoryResponse
-	13, // [13:17] is the sub-list for method output_type
-	9,  // [9:13] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	12, // 9: tally.v1.GetHistoryResponse.state:type_name -> tally.v1.StateProof
+	0,  // 10: tally.v1.LedgerService.Open:input_type -> tally.v1.OpenRequest
+	2,  // 11: tally.v1.LedgerService.Transfer:input_type -> tally.v1.TransferRequest
+	5,  // 12: tally.v1.LedgerService.GetBalance:input_type -> tally.v1.GetBalanceRequest
+	7,  // 13: tally.v1.LedgerService.GetHistory:input_type -> tally.v1.GetHistoryRequest
+	1,  // 14: tally.v1.LedgerService.Open:output_type -> tally.v1.OpenResponse
+	3,  // 15: tally.v1.LedgerService.Transfer:output_type -> tally.v1.TransferResponse
+	6,  // 16: tally.v1.LedgerService.GetBalance:output_type -> tally.v1.GetBalanceResponse
+	8,  // 17: tally.v1.LedgerService.GetHistory:output_type -> tally.v1.GetHistoryResponse
+	14, // [14:18] is the sub-list for method output_type
+	10, // [10:14] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_ledger_proto_init() }

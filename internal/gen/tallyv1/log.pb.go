@@ -1167,6 +1167,136 @@ func (x *ProveConsistencyResponse) GetProof() [][]byte {
 	return nil
 }
 
+type ProveResultRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Freshness     *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Attachment    bool                   `protobuf:"varint,3,opt,name=attachment,proto3" json:"attachment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProveResultRequest) Reset() {
+	*x = ProveResultRequest{}
+	mi := &file_tally_v1_log_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProveResultRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProveResultRequest) ProtoMessage() {}
+
+func (x *ProveResultRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_log_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProveResultRequest.ProtoReflect.Descriptor instead.
+func (*ProveResultRequest) Descriptor() ([]byte, []int) {
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ProveResultRequest) GetFreshness() *Freshness {
+	if x != nil {
+		return x.Freshness
+	}
+	return nil
+}
+
+func (x *ProveResultRequest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ProveResultRequest) GetAttachment() bool {
+	if x != nil {
+		return x.Attachment
+	}
+	return false
+}
+
+type ProveResultResponse struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Verified    *Verified              `protobuf:"bytes,1,opt,name=verified,proto3" json:"verified,omitempty"`
+	Certificate string                 `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// Left out if the index is not below the verified index.
+	Entry *Entry `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
+	// Left out if no state hash has passed the entry yet.
+	State         *StateProof `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProveResultResponse) Reset() {
+	*x = ProveResultResponse{}
+	mi := &file_tally_v1_log_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProveResultResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProveResultResponse) ProtoMessage() {}
+
+func (x *ProveResultResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_log_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProveResultResponse.ProtoReflect.Descriptor instead.
+func (*ProveResultResponse) Descriptor() ([]byte, []int) {
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ProveResultResponse) GetVerified() *Verified {
+	if x != nil {
+		return x.Verified
+	}
+	return nil
+}
+
+func (x *ProveResultResponse) GetCertificate() string {
+	if x != nil {
+		return x.Certificate
+	}
+	return ""
+}
+
+func (x *ProveResultResponse) GetEntry() *Entry {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+func (x *ProveResultResponse) GetState() *StateProof {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
 type TailRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first index to send.
@@ -1182,7 +1312,7 @@ type TailRequest struct {
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_tally_v1_log_proto_msgTypes[18]
+	mi := &file_tally_v1_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1324,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[18]
+	mi := &file_tally_v1_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1337,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{18}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TailRequest) GetFrom() uint64 {
@@ -1261,7 +1391,7 @@ type TailResponse struct {
 
 func (x *TailResponse) Reset() {
 	*x = TailResponse{}
-	mi := &file_tally_v1_log_proto_msgTypes[19]
+	mi := &file_tally_v1_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1403,7 @@ func (x *TailResponse) String() string {
 func (*TailResponse) ProtoMessage() {}
 
 func (x *TailResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[19]
+	mi := &file_tally_v1_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1416,7 @@ func (x *TailResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailResponse.ProtoReflect.Descriptor instead.
 func (*TailResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{19}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TailResponse) GetVerified() *Verified {
@@ -1355,7 +1485,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_tally_v1_log_proto_msgTypes[20]
+	mi := &file_tally_v1_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1497,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[20]
+	mi := &file_tally_v1_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1510,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{20}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *QueryRequest) GetFreshness() *Freshness {
@@ -1408,7 +1538,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_tally_v1_log_proto_msgTypes[21]
+	mi := &file_tally_v1_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1550,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[21]
+	mi := &file_tally_v1_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1563,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{21}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *QueryResponse) GetVerified() *Verified {
@@ -1537,7 +1667,18 @@ const file_tally_v1_log_proto_rawDesc = "" +
 	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\tR\vcertificate\x12\x19\n" +
 	"\bold_root\x18\x03 \x01(\fR\aoldRoot\x12\x14\n" +
-	"\x05proof\x18\x04 \x03(\fR\x05proof\"\x80\x01\n" +
+	"\x05proof\x18\x04 \x03(\fR\x05proof\"}\n" +
+	"\x12ProveResultRequest\x121\n" +
+	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1e\n" +
+	"\n" +
+	"attachment\x18\x03 \x01(\bR\n" +
+	"attachment\"\xba\x01\n" +
+	"\x13ProveResultResponse\x12.\n" +
+	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12 \n" +
+	"\vcertificate\x18\x02 \x01(\tR\vcertificate\x12%\n" +
+	"\x05entry\x18\x03 \x01(\v2\x0f.tally.v1.EntryR\x05entry\x12*\n" +
+	"\x05state\x18\x04 \x01(\v2\x14.tally.v1.StateProofR\x05state\"\x80\x01\n" +
 	"\vTailRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x19\n" +
 	"\x05until\x18\x02 \x01(\x04H\x00R\x05until\x88\x01\x01\x12 \n" +
@@ -1567,7 +1708,7 @@ const file_tally_v1_log_proto_rawDesc = "" +
 	"\x0fREFUSAL_UNKNOWN\x10\x03\x12\x11\n" +
 	"\rREFUSAL_CLASH\x10\x04\x12\x13\n" +
 	"\x0fREFUSAL_INVALID\x10\x05\x12\x12\n" +
-	"\x0eREFUSAL_DENIED\x10\x062\xe3\x05\n" +
+	"\x0eREFUSAL_DENIED\x10\x062\xaf\x06\n" +
 	"\n" +
 	"LogService\x12;\n" +
 	"\x06Submit\x12\x17.tally.v1.SubmitRequest\x1a\x18.tally.v1.SubmitResponse\x12Q\n" +
@@ -1577,7 +1718,8 @@ const file_tally_v1_log_proto_rawDesc = "" +
 	"\bGetEntry\x12\x19.tally.v1.GetEntryRequest\x1a\x1a.tally.v1.GetEntryResponse\x12;\n" +
 	"\x06Lookup\x12\x17.tally.v1.LookupRequest\x1a\x18.tally.v1.LookupResponse\x12S\n" +
 	"\x0eProveInclusion\x12\x1f.tally.v1.ProveInclusionRequest\x1a .tally.v1.ProveInclusionResponse\x12Y\n" +
-	"\x10ProveConsistency\x12!.tally.v1.ProveConsistencyRequest\x1a\".tally.v1.ProveConsistencyResponse\x127\n" +
+	"\x10ProveConsistency\x12!.tally.v1.ProveConsistencyRequest\x1a\".tally.v1.ProveConsistencyResponse\x12J\n" +
+	"\vProveResult\x12\x1c.tally.v1.ProveResultRequest\x1a\x1d.tally.v1.ProveResultResponse\x127\n" +
 	"\x04Tail\x12\x15.tally.v1.TailRequest\x1a\x16.tally.v1.TailResponse0\x01\x128\n" +
 	"\x05Query\x12\x16.tally.v1.QueryRequest\x1a\x17.tally.v1.QueryResponseB\x1cZ\x1atally/internal/gen/tallyv1b\x06proto3"
 
@@ -1594,7 +1736,7 @@ func file_tally_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_tally_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tally_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_tally_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_tally_v1_log_proto_goTypes = []any{
 	(Refusal)(0),                     // 0: tally.v1.Refusal
 	(*Command)(nil),                  // 1: tally.v1.Command
@@ -1615,62 +1757,71 @@ var file_tally_v1_log_proto_goTypes = []any{
 	(*ProveInclusionResponse)(nil),   // 16: tally.v1.ProveInclusionResponse
 	(*ProveConsistencyRequest)(nil),  // 17: tally.v1.ProveConsistencyRequest
 	(*ProveConsistencyResponse)(nil), // 18: tally.v1.ProveConsistencyResponse
-	(*TailRequest)(nil),              // 19: tally.v1.TailRequest
-	(*TailResponse)(nil),             // 20: tally.v1.TailResponse
-	(*QueryRequest)(nil),             // 21: tally.v1.QueryRequest
-	(*QueryResponse)(nil),            // 22: tally.v1.QueryResponse
-	(*Entry)(nil),                    // 23: tally.v1.Entry
-	(*Freshness)(nil),                // 24: tally.v1.Freshness
-	(*Verified)(nil),                 // 25: tally.v1.Verified
+	(*ProveResultRequest)(nil),       // 19: tally.v1.ProveResultRequest
+	(*ProveResultResponse)(nil),      // 20: tally.v1.ProveResultResponse
+	(*TailRequest)(nil),              // 21: tally.v1.TailRequest
+	(*TailResponse)(nil),             // 22: tally.v1.TailResponse
+	(*QueryRequest)(nil),             // 23: tally.v1.QueryRequest
+	(*QueryResponse)(nil),            // 24: tally.v1.QueryResponse
+	(*Entry)(nil),                    // 25: tally.v1.Entry
+	(*Freshness)(nil),                // 26: tally.v1.Freshness
+	(*Verified)(nil),                 // 27: tally.v1.Verified
+	(*StateProof)(nil),               // 28: tally.v1.StateProof
 }
 var file_tally_v1_log_proto_depIdxs = []int32{
 	1,  // 0: tally.v1.SubmitRequest.command:type_name -> tally.v1.Command
-	23, // 1: tally.v1.SubmitResponse.entry:type_name -> tally.v1.Entry
+	25, // 1: tally.v1.SubmitResponse.entry:type_name -> tally.v1.Entry
 	1,  // 2: tally.v1.SubmitStreamRequest.commands:type_name -> tally.v1.Command
 	6,  // 3: tally.v1.SubmitStreamResponse.outcomes:type_name -> tally.v1.Outcome
 	0,  // 4: tally.v1.Outcome.refusal:type_name -> tally.v1.Refusal
-	24, // 5: tally.v1.GetCertificateRequest.freshness:type_name -> tally.v1.Freshness
-	25, // 6: tally.v1.GetCertificateResponse.verified:type_name -> tally.v1.Verified
-	25, // 7: tally.v1.GetHandoversResponse.verified:type_name -> tally.v1.Verified
-	24, // 8: tally.v1.GetEntryRequest.freshness:type_name -> tally.v1.Freshness
-	25, // 9: tally.v1.GetEntryResponse.verified:type_name -> tally.v1.Verified
-	23, // 10: tally.v1.GetEntryResponse.entry:type_name -> tally.v1.Entry
-	24, // 11: tally.v1.LookupRequest.freshness:type_name -> tally.v1.Freshness
-	25, // 12: tally.v1.LookupResponse.verified:type_name -> tally.v1.Verified
-	23, // 13: tally.v1.LookupResponse.entry:type_name -> tally.v1.Entry
-	24, // 14: tally.v1.ProveInclusionRequest.freshness:type_name -> tally.v1.Freshness
-	25, // 15: tally.v1.ProveInclusionResponse.verified:type_name -> tally.v1.Verified
-	24, // 16: tally.v1.ProveConsistencyRequest.freshness:type_name -> tally.v1.Freshness
-	25, // 17: tally.v1.ProveConsistencyResponse.verified:type_name -> tally.v1.Verified
-	25, // 18: tally.v1.TailResponse.verified:type_name -> tally.v1.Verified
-	23, // 19: tally.v1.TailResponse.entries:type_name -> tally.v1.Entry
-	24, // 20: tally.v1.QueryRequest.freshness:type_name -> tally.v1.Freshness
-	25, // 21: tally.v1.QueryResponse.verified:type_name -> tally.v1.Verified
-	2,  // 22: tally.v1.LogService.Submit:input_type -> tally.v1.SubmitRequest
-	4,  // 23: tally.v1.LogService.SubmitStream:input_type -> tally.v1.SubmitStreamRequest
-	7,  // 24: tally.v1.LogService.GetCertificate:input_type -> tally.v1.GetCertificateRequest
-	9,  // 25: tally.v1.LogService.GetHandovers:input_type -> tally.v1.GetHandoversRequest
-	11, // 26: tally.v1.LogService.GetEntry:input_type -> tally.v1.GetEntryRequest
-	13, // 27: tally.v1.LogService.Lookup:input_type -> tally.v1.LookupRequest
-	15, // 28: tally.v1.LogService.ProveInclusion:input_type -> tally.v1.ProveInclusionRequest
-	17, // 29: tally.v1.LogService.ProveConsistency:input_type -> tally.v1.ProveConsistencyRequest
-	19, // 30: tally.v1.LogService.Tail:input_type -> tally.v1.TailRequest
-	21, // 31: tally.v1.LogService.Query:input_type -> tally.v1.QueryRequest
-	3,  // 32: tally.v1.LogService.Submit:output_type -> tally.v1.SubmitResponse
-	5,  // 33: tally.v1.LogService.SubmitStream:output_type -> tally.v1.SubmitStreamResponse
-	8,  // 34: tally.v1.LogService.GetCertificate:output_type -> tally.v1.GetCertificateResponse
-	10, // 35: tally.v1.LogService.GetHandovers:output_type -> tally.v1.GetHandoversResponse
-	12, // 36: tally.v1.LogService.GetEntry:output_type -> tally.v1.GetEntryResponse
-	14, // 37: tally.v1.LogService.Lookup:output_type -> tally.v1.LookupResponse
-	16, // 38: tally.v1.LogService.ProveInclusion:output_type -> tally.v1.ProveInclusionResponse
-	18, // 39: tally.v1.LogService.ProveConsistency:output_type -> tally.v1.ProveConsistencyResponse
-	20, // 40: tally.v1.LogService.Tail:output_type -> tally.v1.TailResponse
-	22, // 41: tally.v1.LogService.Query:output_type -> tally.v1.QueryResponse
-	32, // [32:42] is the sub-list for method output_type
-	22, // [22:32] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	26, // 5: tally.v1.GetCertificateRequest.freshness:type_name -> tally.v1.Freshness
+	27, // 6: tally.v1.GetCertificateResponse.verified:type_name -> tally.v1.Verified
+	27, // 7: tally.v1.GetHandoversResponse.verified:type_name -> tally.v1.Verified
+	26, // 8: tally.v1.GetEntryRequest.freshness:type_name -> tally.v1.Freshness
+	27, // 9: tally.v1.GetEntryResponse.verified:type_name -> tally.v1.Verified
+	25, // 10: tally.v1.GetEntryResponse.entry:type_name -> tally.v1.Entry
+	26, // 11: tally.v1.LookupRequest.freshness:type_name -> tally.v1.Freshness
+	27, // 12: tally.v1.LookupResponse.verified:type_name -> tally.v1.Verified
+	25, // 13: tally.v1.LookupResponse.entry:type_name -> tally.v1.Entry
+	26, // 14: tally.v1.ProveInclusionRequest.freshness:type_name -> tally.v1.Freshness
+	27, // 15: tally.v1.ProveInclusionResponse.verified:type_name -> tally.v1.Verified
+	26, // 16: tally.v1.ProveConsistencyRequest.freshness:type_name -> tally.v1.Freshness
+	27, // 17: tally.v1.ProveConsistencyResponse.verified:type_name -> tally.v1.Verified
+	26, // 18: tally.v1.ProveResultRequest.freshness:type_name -> tally.v1.Freshness
+	27, // 19: tally.v1.ProveResultResponse.verified:type_name -> tally.v1.Verified
+	25, // 20: tally.v1.ProveResultResponse.entry:type_name -> tally.v1.Entry
+	28, // 21: tally.v1.ProveResultResponse.state:type_name -> tally.v1.StateProof
+	27, // 22: tally.v1.TailResponse.verified:type_name -> tally.v1.Verified
+	25, // 23: tally.v1.TailResponse.entries:type_name -> tally.v1.Entry
+	26, // 24: tally.v1.QueryRequest.freshness:type_name -> tally.v1.Freshness
+	27, // 25: tally.v1.QueryResponse.verified:type_name -> tally.v1.Verified
+	2,  // 26: tally.v1.LogService.Submit:input_type -> tally.v1.SubmitRequest
+	4,  // 27: tally.v1.LogService.SubmitStream:input_type -> tally.v1.SubmitStreamRequest
+	7,  // 28: tally.v1.LogService.GetCertificate:input_type -> tally.v1.GetCertificateRequest
+	9,  // 29: tally.v1.LogService.GetHandovers:input_type -> tally.v1.GetHandoversRequest
+	11, // 30: tally.v1.LogService.GetEntry:input_type -> tally.v1.GetEntryRequest
+	13, // 31: tally.v1.LogService.Lookup:input_type -> tally.v1.LookupRequest
+	15, // 32: tally.v1.LogService.ProveInclusion:input_type -> tally.v1.ProveInclusionRequest
+	17, // 33: tally.v1.LogService.ProveConsistency:input_type -> tally.v1.ProveConsistencyRequest
+	19, // 34: tally.v1.LogService.ProveResult:input_type -> tally.v1.ProveResultRequest
+	21, // 35: tally.v1.LogService.Tail:input_type -> tally.v1.TailRequest
+	23, // 36: tally.v1.LogService.Query:input_type -> tally.v1.QueryRequest
+	3,  // 37: tally.v1.LogService.Submit:output_type -> tally.v1.SubmitResponse
+	5,  // 38: tally.v1.LogService.SubmitStream:output_type -> tally.v1.SubmitStreamResponse
+	8,  // 39: tally.v1.LogService.GetCertificate:output_type -> tally.v1.GetCertificateResponse
+	10, // 40: tally.v1.LogService.GetHandovers:output_type -> tally.v1.GetHandoversResponse
+	12, // 41: tally.v1.LogService.GetEntry:output_type -> tally.v1.GetEntryResponse
+	14, // 42: tally.v1.LogService.Lookup:output_type -> tally.v1.LookupResponse
+	16, // 43: tally.v1.LogService.ProveInclusion:output_type -> tally.v1.ProveInclusionResponse
+	18, // 44: tally.v1.LogService.ProveConsistency:output_type -> tally.v1.ProveConsistencyResponse
+	20, // 45: tally.v1.LogService.ProveResult:output_type -> tally.v1.ProveResultResponse
+	22, // 46: tally.v1.LogService.Tail:output_type -> tally.v1.TailResponse
+	24, // 47: tally.v1.LogService.Query:output_type -> tally.v1.QueryResponse
+	37, // [37:48] is the sub-list for method output_type
+	26, // [26:37] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_log_proto_init() }
@@ -1679,14 +1830,14 @@ func file_tally_v1_log_proto_init() {
 		return
 	}
 	file_tally_v1_common_proto_init()
-	file_tally_v1_log_proto_msgTypes[18].OneofWrappers = []any{}
+	file_tally_v1_log_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_log_proto_rawDesc), len(file_tally_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

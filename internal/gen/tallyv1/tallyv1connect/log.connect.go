@@ -41,6 +41,8 @@ const (
 	// LogServiceProveConsistencyProcedure is the procedure name of the LogService's ProveConsistency
 	// RPC.
 	LogServiceProveConsistencyProcedure = "/tally.v1.LogService/ProveConsistency"
+	// LogServiceProveResultProcedure is the procedure name of the LogService's ProveResult RPC.
+	LogServiceProveResultProcedure = "/tally.v1.LogService/ProveResult"
 	// LogServiceTailProcedure is the procedure name of the LogService's Tail RPC.
 	LogServiceTailProcedure = "/tally.v1.LogService/Tail"
 	// LogServiceQueryProcedure is the procedure name of the LogService's Query RPC.
@@ -104,6 +106,13 @@ var (
 			Procedure:  LogServiceProveConsistencyProcedure,
 		}
 	})
+	logServiceProveResultSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tallyv1.File_tally_v1_log_proto.Services().ByName("LogService").Methods().ByName("ProveResult"),
+			Procedure:  LogServiceProveResultProcedure,
+		}
+	})
 	logServiceTailSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeServer,
@@ -138,6 +147,8 @@ type LogServiceClient interface {
 	ProveInclusion(context.Context, *tallyv1.ProveInclusionRequest) (*tallyv1.ProveInclusionResponse, error)
 	// ProveConsistency proves that an earlier log is a prefix of the present one.
 	ProveConsistency(context.Context, *tallyv1.ProveConsistencyRequest) (*tallyv1.ProveConsistencyResponse, error)
+	// ProveResult is GetEntry that also proves the entry's result, once a state hash has passed it.
+	ProveResult(context.Context, *tallyv1.ProveResultRequest) (*tallyv1.ProveResultResponse, error)
 	// Tail streams the log from an index on. To resume, ask again from the next index.
 	Tail(context.Context, *tallyv1.TailRequest) (LogServiceTailClientStream, error)
 	// Query asks the state machine.
@@ -224,6 +235,8 @@ type LogServiceHandler interface {
 	ProveInclusion(context.Context, *tallyv1.ProveInclusionRequest) (*tallyv1.ProveInclusionResponse, error)
 	// ProveConsistency proves that an earlier log is a prefix of the present one.
 	ProveConsistency(context.Context, *tallyv1.ProveConsistencyRequest) (*tallyv1.ProveConsistencyResponse, error)
+	// ProveResult is GetEntry that also proves the entry's result, once a state hash has passed it.
+	ProveResult(context.Context, *tallyv1.ProveResultRequest) (*tallyv1.ProveResultResponse, error)
 	// Tail streams the log from an index on. To resume, ask again from the next index.
 	Tail(context.Context, *tallyv1.TailRequest, LogServiceTailServerStream) error
 	// Query asks the state machine.
@@ -242,6 +255,7 @@ func RegisterLogServiceHandler(server *connect.Server, svc LogServiceHandler) {
 		connect.Method{Spec: logServiceLookupSpec(), Handler: adapter.lookup},
 		connect.Method{Spec: logServiceProveInclusionSpec(), Handler: adapter.proveInclusion},
 		connect.Method{Spec: logServiceProveConsistencySpec(), Handler: adapter.proveConsistency},
+		connect.Method{Spec: logServiceProveResultSpec(), Handler: adapter.proveResult},
 		connect.Method{Spec: logServiceTailSpec(), Handler: adapter.tail},
 		connect.Method{Spec: logServiceQuerySpec(), Handler: adapter.query},
 	)
@@ -321,6 +335,10 @@ func (UnimplementedLogServiceHandler) ProveConsistency(context.Context, *tallyv1
 	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.LogService.ProveConsistency is not implemented")
 }
 
+func (UnimplementedLogServiceHandler) ProveResult(context.Context, *tallyv1.ProveResultRequest) (*tallyv1.ProveResultResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.LogService.ProveResult is not implemented")
+}
+
 func (UnimplementedLogServiceHandler) Tail(context.Context, *tallyv1.TailRequest, LogServiceTailServerStream) error {
 	return connect.NewError(connect.CodeUnimplemented, "tally.v1.LogService.Tail is not implemented")
 }
@@ -392,6 +410,14 @@ func (c *logServiceClient) ProveInclusion(ctx context.Context, req *tallyv1.Prov
 func (c *logServiceClient) ProveConsistency(ctx context.Context, req *tallyv1.ProveConsistencyRequest) (*tallyv1.ProveConsistencyResponse, error) {
 	var res tallyv1.ProveConsistencyResponse
 	if err := c.client.CallUnary(ctx, logServiceProveConsistencySpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *logServiceClient) ProveResult(ctx context.Context, req *tallyv1.ProveResultRequest) (*tallyv1.ProveResultResponse, error) {
+	var res tallyv1.ProveResultResponse
+	if err := c.client.CallUnary(ctx, logServiceProveResultSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -497,6 +523,18 @@ func (h logServiceHandler) proveConsistency(ctx context.Context, _ connect.Spec,
 		return err
 	}
 	res, err := h.svc.ProveConsistency(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h logServiceHandler) proveResult(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tallyv1.ProveResultRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ProveResult(ctx, &req)
 	if err != nil {
 		return err
 	}
