@@ -1,0 +1,220 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+
+	"tally/internal/wire"
+	"tally/verify"
+)
+
+// maxUnwritten is how much Append buffers before it waits for the disk.
+const maxUnwritten = 16 << 20
+
+// blockRecord is a block in the log stream. Its entries lie earlier in the stream.
+type blockRecord struct {
+	previous Position // the last block before it that has entries
+	first    uint64
+	ending   Ending
+	handover *verify.Handover
+	runs     []extent
+	results  [][]byte
+}
+
+func (e Ending) append(w wire.Writer) wire.Writer {
+	w = e.Certificate.Append(w)
+	w.Bytes(e.Order)
+	return w
+}
+
+func readEnding(r *wire.Reader) Ending {
+	c, err := verify.ParseCertificate(r.Raw(verify.CertificateSize))
+	if err != nil {
+		r.Fail("%v", err)
+	}
+	return Ending{c, bytes.Clone(r.Bytes())}
+}
+
+func readHandover(r *wire.Reader) verify.Handover {
+	h, err := verify.ParseHandover(r.Bytes())
+	if err != nil {
+		r.Fail("%v", err)
+	}
+	return h
+}
+
+const extentSize = 12
+
+func (e extent) append(w wire.Writer) wire.Writer {
+	w.U64(uint64(e.at))
+	w.U32(e.length)
+	return w
+}
+
+func readExtent(r *wire.Reader) extent { return extent{Position(r.U64()), r.U32()} }
+
+func appendResults(w wire.Writer, results [][]byte) wire.Writer {
+	w.U32(uint32(len(results)))
+	for _, result := range results {
+		w.Bytes(result)
+	}
+	return w
+}
+
+func readResults(r *wire.Reader) [][]byte {
+	results := make([][]byte, r.Count(4))
+	for i := range results {
+		results[i] = r.Bytes()
+	}
+	return results
+}
+
+func (b blockRecord) encode() []byte {
+	size := 64 + verify.CertificateSize + len(b.ending.Order) + extentSize*len(b.runs)
+	for _, result := range b.results {
+		size += 4 + len(result)
+	}
+	w := make(wire.Writer, 0, size)
+	w.U64(uint64(b.previous))
+	w.U64(b.first)
+	w = b.ending.append(w)
+	if w.Bool(b.handover != nil); b.handover != nil {
+		w.Bytes(b.handover.Append(nil))
+	}
+	w.U32(uint32(len(b.runs)))
+	for _, run := range b.runs {
+		w = run.append(w)
+	}
+	return appendResults(w, b.results)
+}
+
+// parseBlock decodes a block record. Its results share data's memory.
+func parseBlock(data []byte) (blockRecord, error) {
+	r := wire.NewReader(data)
+	b := blockRecord{previous: Position(r.U64()), first: r.U64(), ending: readEnding(r)}
+	if r.Bool() {
+		b.handover = new(readHandover(r))
+	}
+	b.runs = make([]extent, r.Count(extentSize))
+	for i := range b.runs {
+		b.runs[i] = readExtent(r)
+	}
+	if b.results = readResults(r); b.first+uint64(len(b.results)) != b.ending.Certificate.Size {
+		r.Fail("a block has %d results from index %d", len(b.results), b.first)
+	}
+	return b, r.Done()
+}
+
+func (r *reader) block(at Position) (blockRecord, error) {
+	kind, data, err := r.record(at)
+	if err != nil {
+		return blockRecord{}, err
+	}
+	if kind != kindBlock {
+		return blockRecord{}, fmt.Errorf("the block at byte %d is %w: another record is there", at, ErrDamaged)
+	}
+	return parseBlock(data)
+}
+
+// runsOf reads and hashes a block's entries. The caller checks the hashes.
+func (r *reader) runsOf(b blockRecord) ([]verify.Run, error) {
+	runs, count := make([]verify.Run, len(b.runs)), 0
+	for i, e := range b.runs {
+		raw, err := r.extent(e)
+		if err != nil {
+			return nil, err
+		}
+		if runs[i], err = verify.ParseRun(raw); err != nil {
+			return nil, fmt.Errorf("the entries at byte %d are %w: %w", e.at, ErrDamaged, err)
+		}
+		count += runs[i].Len()
+	}
+	if count != len(b.results) {
+		return nil, fmt.Errorf("the block at index %d is %w: it has %d entries of %d", b.first, ErrDamaged, count, len(b.results))
+	}
+	return runs, nil
+}
+
+func (r *reader) extent(e extent) ([]byte, error) {
+	if e.end() > r.stream.progress().end {
+		return nil, fmt.Errorf("%s is %w: it ends before byte %d", r.stream.dir, ErrDamaged, e.end())
+	}
+	data := make([]byte, e.length)
+	return data, r.read(data, e.at)
+}
+
+// Ready returns nil once Append would not wait. Call it before work that cannot be undone,
+// to get ErrFull in place of waiting for somebody to free space.
+func (s *Store) Ready() error { return s.log.awaitRoom(maxUnwritten, true) }
+
+// Append adds the next block, with one result for each entry (nil for all empty).
+// If at is not nil, at[i] is where a journal record already holds the bytes of the
+// block's Runs[i], or 0. The block can be read at once, and is durable after the next
+// Sync or about a second. Append waits only while the disk is far behind, or full.
+func (s *Store) Append(v verify.Verified, at []Position, results [][]byte) error {
+	b := v.Block()
+	if results == nil {
+		results = make([][]byte, b.Len())
+	}
+	if uint64(len(results)) != b.Len() || at != nil && len(at) != len(b.Runs) {
+		return fmt.Errorf("a block of %d entries in %d runs came with %d results and %d positions", b.Len(), len(b.Runs), len(results), len(at))
+	}
+	return s.appendBlock(blockRecord{first: b.First, ending: Ending{b.Certificate, b.Order}, handover: v.Handover(), results: results}, b.Runs, at)
+}
+
+func (s *Store) appendBlock(b blockRecord, runs []verify.Run, at []Position) error {
+	return s.change(func(next *view) error {
+		if b.first != next.size {
+			return fmt.Errorf("%w: a block from index %d cannot follow %d stored entries", verify.ErrGap, b.first, next.size)
+		}
+		if b.ending.Certificate.Cluster == s.cluster && (next.last == nil || next.last.Certificate.Cluster != s.cluster) {
+			s.head.adopt(s.cluster)
+		}
+		b.previous = next.lastBlock
+		b.runs, runs = s.place(runs, at)
+		data := b.encode()
+		stored, err := parseBlock(data) // So that the index points into data, not into the caller's memory.
+		if err != nil {
+			return err
+		}
+		s.journal.heard()
+		s.addBlock(next, s.log.appendRecord(kindBlock, data).at, stored, runs)
+		return nil
+	})
+}
+
+// place writes the runs that are not in the stream yet, and returns the nonempty ones with their extents.
+func (s *Store) place(runs []verify.Run, at []Position) (extents []extent, kept []verify.Run) {
+	extents, kept = make([]extent, 0, len(runs)), make([]verify.Run, 0, len(runs))
+	for i, run := range runs {
+		switch {
+		case run.Len() == 0:
+			continue
+		case at != nil && at[i] != 0:
+			extents = append(extents, extent{at[i], uint32(len(run.Bytes()))})
+		default:
+			extents = append(extents, s.log.appendRecord(kindEntries, run.Bytes()))
+		}
+		kept = append(kept, run)
+	}
+	return extents, kept
+}
+
+// change lets edit append records and change a copy of the view, which readers then get.
+func (s *Store) change(edit func(next *view) error) error {
+	if err := s.log.awaitRoom(maxUnwritten, false); err != nil {
+		return err
+	}
+	s.appending.Lock()
+	defer s.appending.Unlock()
+	next := *s.view.Load()
+	if err := edit(&next); err != nil {
+		return err
+	}
+	s.view.Store(&next)
+	if p := s.log.progress(); p.end-p.written >= maxChunk {
+		s.urgent.send()
+	}
+	s.dirty.send()
+	return nil
+}

@@ -1,0 +1,93 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"math"
+)
+
+// A record of the log stream is a header and its data:
+//
+//	kind u8 | length u32 | checksum u32 | data
+//
+// The checksum also covers the record's position, so a misplaced write cannot pass for a record.
+const headerSize = 9
+
+// recordKind says what a record's data is. Zero is none, so a hole is never a record.
+type recordKind uint8
+
+const (
+	kindJournal recordKind = 1 + iota // the voter's own bytes
+	kindRelease                       // the journal before a position is no longer needed
+	kindEntries                       // runs that no journal record holds
+	kindBlock                         // a blockRecord
+	kindInstall                       // a Base
+	kindIDs                           // ids from before the base
+	kindResults                       // replacements for wrong results
+	kindNotice                        // the folder was damaged or restored
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
+
+func encodeHeader(kind recordKind, e extent, dataSum uint32) (header [headerSize]byte) {
+	header[0] = byte(kind)
+	binary.BigEndian.PutUint32(header[1:], e.length)
+	covered := binary.BigEndian.AppendUint64(append(make([]byte, 0, 13), header[:5]...), uint64(e.at))
+	binary.BigEndian.PutUint32(header[5:], crc32.Update(dataSum, castagnoli, covered))
+	return header
+}
+
+// appendRecord appends one record made of parts, and returns where its data lies.
+func (s *stream) appendRecord(kind recordKind, parts ...[]byte) extent {
+	var sum uint32
+	length := 0
+	for _, p := range parts {
+		sum, length = crc32.Update(sum, castagnoli, p), length+len(p)
+	}
+	if length > math.MaxInt32 {
+		panic(fmt.Sprintf("store: a record of %d bytes", length))
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	e := extent{s.end + headerSize, uint32(length)}
+	header := encodeHeader(kind, e, sum)
+	s.put(header[:])
+	for _, p := range parts {
+		s.put(p)
+	}
+	return e
+}
+
+// record reads the record whose data is at a position.
+func (r *reader) record(at Position) (recordKind, []byte, error) {
+	var header [headerSize]byte
+	if err := r.read(header[:], at-headerSize); err != nil {
+		return 0, nil, err
+	}
+	kind, e := recordKind(header[0]), extent{at, binary.BigEndian.Uint32(header[1:])}
+	if kind != 0 && e.end() <= r.stream.progress().end {
+		data := make([]byte, e.length)
+		if err := r.read(data, at); err != nil {
+			return 0, nil, err
+		}
+		if header == encodeHeader(kind, e, checksum(data)) {
+			return kind, data, nil
+		}
+	}
+	return 0, nil, fmt.Errorf("the record at byte %d of %s is %w", at, r.stream.dir, ErrDamaged)
+}
+
+// seal appends a checksum to the contents of a small file.
+func seal(data []byte) []byte { return binary.BigEndian.AppendUint32(data, checksum(data)) }
+
+// unseal undoes seal, if the checksum holds.
+func unseal(sealed []byte) ([]byte, bool) {
+	n := len(sealed) - crc32.Size
+	if n < 1 || checksum(sealed[:n]) != binary.BigEndian.Uint32(sealed[n:]) {
+		return nil, false
+	}
+	return sealed[:n], true
+}

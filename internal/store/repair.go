@@ -1,0 +1,185 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tally/internal/alarm"
+	"tally/verify"
+)
+
+const (
+	fetchTimeout  = 5 * time.Second
+	fetchAttempts = 3
+	// maxRequests bounds the tiles that wait for repair. The scrub finds any others.
+	maxRequests = 1024
+)
+
+// repairs is the state of mending.
+type repairs struct {
+	mending  sync.Mutex  // one repair at a time
+	requests chan uint64 // tiles with a damaged entry
+
+	repaired, scrubbed atomic.Uint64
+}
+
+func (r *repairs) init() { r.requests = make(chan uint64, maxRequests) }
+
+func (r *repairs) request(index uint64) {
+	select {
+	case r.requests <- index / tileWidth:
+	default:
+	}
+}
+
+func (*repairs) reportLoss(alarms *alarm.Board, loss error, size uint64) {
+	alarms.Raise("disk-lost-data", fmt.Sprintf("Synced data was lost, so the log was cut back to %d entries: %v.", size, loss),
+		"The node copies the rest from its peers by itself. Check the disk; this alarm stands until the node restarts.")
+}
+
+// mendTile recovers the bytes of a damaged tile, and writes them back if it may.
+func (s *Store) mendTile(level int, n uint64, c *child) (data []byte, err error) {
+	if level == 0 {
+		data, err = s.rebuildTile(n, c)
+	} else {
+		data, err = s.tileBytes(extent{c.bytes.end(), c.bytes.length}, c.sum)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the index of the entries from %d on is damaged, and so is its other copy: %w", n<<((level+1)*tileHeight), err)
+	}
+	_ = s.patch(s.tiles, c.bytes.at, data) // The reader has its answer, and the scrub tries again.
+	return data, nil
+}
+
+// rebuildTile encodes tile n of level 0 again, from the block records that it came from.
+func (s *Store) rebuildTile(n uint64, c *child) ([]byte, error) {
+	r := s.log.reader()
+	defer r.close()
+	t := emptyTile(0)
+	for at := c.block; at != 0; {
+		b, err := r.block(at)
+		if err != nil {
+			return nil, err
+		}
+		runs, err := r.runsOf(b)
+		if err != nil {
+			return nil, err
+		}
+		eachSlot(at, b, runs, func(index uint64, entry slot, leaf verify.Hash) {
+			if index/tileWidth == n {
+				t.slots[index%tileWidth], t.nodes[EntryTree][tileWidth+index%tileWidth] = entry, leaf
+			}
+		})
+		if at = b.previous; b.first <= n*tileWidth {
+			break
+		}
+	}
+	if data := t.append(nil, tileWidth); checksum(data) == c.sum {
+		return data, nil
+	}
+	return nil, fmt.Errorf("an entry is %w", ErrDamaged)
+}
+
+func (s *Store) patch(in *stream, at Position, data []byte) error {
+	if err := s.Err(); err != nil {
+		return err
+	}
+	if at < in.progress().start {
+		return errOvertaken
+	}
+	if err := in.patch(at, data); err != nil {
+		return s.classify(err)
+	}
+	s.repairs.repaired.Add(1)
+	return nil
+}
+
+// mendEntries rewrites the damaged entries of tile n of level 0, from copies that have the same leaf hash.
+func (s *Store) mendEntries(n uint64) error {
+	s.repairs.mending.Lock()
+	defer s.repairs.mending.Unlock()
+	v := s.view.Load()
+	from, to := max(n*tileWidth, v.first()), min((n+1)*tileWidth, v.size)
+	err := s.eachTile(v, from, to, func(t *tile, first uint64, slots []slot) (err error) {
+		for attempt := 0; ; attempt++ {
+			damaged := s.damagedAmong(first, slots)
+			if len(damaged) == 0 {
+				return nil
+			}
+			if attempt == fetchAttempts || s.options.Fetch == nil || s.options.ReadOnly {
+				return errors.Join(fmt.Errorf("no good copy of entry %d could be had", damaged[0]), err)
+			}
+			err = s.fetchInto(t, damaged)
+		}
+	})
+	if err != nil {
+		s.repairs.request(from)
+	}
+	return err
+}
+
+func (s *Store) damagedAmong(first uint64, slots []slot) (damaged []uint64) {
+	r := s.log.reader()
+	defer r.close()
+	for i := range slots {
+		if _, err := r.entries(make([]byte, slots[i].bytes.length), first, slots[i:i+1]); errors.Is(err, ErrDamaged) {
+			damaged = append(damaged, first+uint64(i))
+		}
+	}
+	return damaged
+}
+
+// fetchInto replaces the damaged entries of a tile, until a peer gives a useless answer.
+func (s *Store) fetchInto(t *tile, damaged []uint64) error {
+	ctx, cancel := context.WithTimeout(s.ctx, fetchTimeout)
+	defer cancel()
+	var copies []verify.Entry
+	var from uint64
+	var good []byte // adjacent entries, which are written together
+	var at Position
+	flush := func() (err error) {
+		if len(good) > 0 {
+			err, good = s.patch(s.log, at, good), nil
+		}
+		return err
+	}
+	for _, index := range damaged {
+		if index-from >= uint64(len(copies)) {
+			var err error
+			if copies, err = s.options.Fetch(ctx, index, damaged[len(damaged)-1]+1); err != nil || len(copies) == 0 {
+				return errors.Join(err, flush())
+			}
+			from = index
+		}
+		entry := &t.slots[index%tileWidth]
+		raw, ok := entry.match(copies[index-from], t.leaf(index%tileWidth))
+		if !ok {
+			return errors.Join(fmt.Errorf("a peer's copy of entry %d is not the same", index), flush())
+		}
+		if entry.bytes.at != at+Position(len(good)) {
+			if err := flush(); err != nil {
+				return err
+			}
+			at = entry.bytes.at
+		}
+		good = append(good, raw...)
+	}
+	return flush()
+}
+
+// match returns the bytes that the slot stands for, if e is its entry and has them.
+func (s *slot) match(e verify.Entry, leaf verify.Hash) ([]byte, bool) {
+	if e.Check() != nil || e.Leaf() != leaf {
+		return nil, false
+	}
+	for _, raw := range [][]byte{e.Append(nil), e.Thin().Append(nil)} {
+		if len(raw) == int(s.bytes.length) && checksum(raw) == s.sum {
+			return raw, true
+		}
+	}
+	return nil, false
+}

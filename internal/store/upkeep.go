@@ -1,0 +1,131 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+const (
+	// writeDelay gathers small appends into one write.
+	writeDelay = 20 * time.Millisecond
+	// upkeepInterval is how often a store that nobody syncs is synced.
+	upkeepInterval = time.Second
+)
+
+// signal wakes one worker. Sending never blocks.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) send() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+func (s *Store) startUpkeep() {
+	s.workers.Go(s.keepWriting)
+	s.workers.Go(s.keepDurable)
+	s.workers.Go(s.keepIntact)
+}
+
+// pause waits for d or for early, and reports whether the store is still open.
+func (s *Store) pause(d time.Duration, early signal) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-early:
+	case <-s.ctx.Done():
+	}
+	return s.ctx.Err() == nil
+}
+
+// keepWriting moves appended bytes to the files. Its errors stay in the streams, where callers meet them.
+func (s *Store) keepWriting() {
+	for s.pause(upkeepInterval, s.dirty) && s.pause(writeDelay, s.urgent) {
+		if errors.Join(s.log.flush(true), s.tiles.flush(true)) != nil {
+			s.pause(writeDelay, nil)
+		}
+	}
+}
+
+func (s *Store) keepDurable() {
+	var space spaceWatch
+	for synced := s.log.progress().synced; s.pause(upkeepInterval, nil); synced = s.log.progress().synced {
+		// A voter syncs for itself, and a second syncer would only get in its way.
+		err := s.upkeep(s.log.progress().synced == synced)
+		space.check(s, err, time.Now())
+		if failed := s.Err(); failed != nil {
+			s.options.Alarms.Raise("disk-failed", failed.Error(), "Check the disk, then restart the node. It recovers from what the disk really holds.")
+			return
+		}
+	}
+}
+
+func (s *Store) upkeep(sync bool) error {
+	if sync {
+		if err := s.Sync(); err != nil {
+			return err
+		}
+	}
+	s.checkpointing.Lock()
+	saved, err := s.saved, s.classify(s.head.settle())
+	s.checkpointing.Unlock()
+	if err != nil {
+		return err
+	}
+	end := s.log.progress().end
+	if end%s.log.length >= s.log.length/4 { // So that no Sync waits for a new file's name to be durable.
+		if _, err := s.log.writable(end + s.log.length); err != nil {
+			return s.classify(err)
+		}
+	}
+	if saved.base == nil || end-saved.log >= checkpointBytes || s.Size()-saved.size >= checkpointEntries {
+		return s.checkpoint()
+	}
+	return nil
+}
+
+// The operator is warned when less than a twentieth of the disk is free, or when it would be full within warningTime.
+const (
+	warningTime = 30 * time.Minute
+	trendWindow = time.Minute
+)
+
+// spaceWatch follows the free space, whoever uses it up.
+type spaceWatch struct {
+	since    time.Time
+	freeThen uint64
+	rate     float64 // bytes a second that went in the last window
+}
+
+func (w *spaceWatch) check(s *Store, upkeepErr error, now time.Time) {
+	const action = "Free space or enlarge the disk, or turn retention on with an archive."
+	alarms := s.options.Alarms
+	if errors.Is(upkeepErr, ErrFull) || s.log.progress().full {
+		alarms.Raise("disk-full", "The disk of "+s.options.Dir+" is full, so this node saves nothing.", action+" The node then carries on by itself.")
+	} else {
+		alarms.Clear("disk-full")
+	}
+	space, err := s.options.FS.Space(s.options.Dir)
+	if err != nil {
+		return
+	}
+	if elapsed := now.Sub(w.since); elapsed >= trendWindow {
+		w.rate = (float64(w.freeThen) - float64(space.Free)) / elapsed.Seconds()
+		w.since, w.freeThen = now, space.Free
+	}
+	detail := fmt.Sprintf("The disk of %s has %d MiB free of %d MiB", s.options.Dir, space.Free>>20, space.Total>>20)
+	switch {
+	case w.rate*warningTime.Seconds() > float64(space.Free):
+		left := time.Duration(float64(space.Free)/w.rate) * time.Second
+		alarms.Raise("disk-filling", fmt.Sprintf("%s, and at this rate is full in %v.", detail, left), action)
+	case space.Free < space.Total/20:
+		alarms.Raise("disk-filling", detail+".", action)
+	default:
+		alarms.Clear("disk-filling")
+	}
+}
