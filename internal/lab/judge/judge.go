@@ -9,6 +9,7 @@ package judge
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"tally/internal/lab/record"
@@ -45,7 +46,10 @@ type judge struct {
 	// root is the tree's root, which is only worked out for the sizes that need it.
 	root     verify.Hash
 	rootSize uint64
-	roots    map[uint64]record.Digest
+	// roots is kept for other machines to compare with: one for every stride, and one at the end
+	// of each stretch of commands. The last of those stretches ends at commandsEnd.
+	roots       map[uint64]record.Digest
+	commandsEnd uint64
 
 	ledger       *reference
 	receipts     receipts
@@ -67,6 +71,11 @@ func newJudge(rec *record.Record) *judge {
 // entry judges everything that speaks of the log's next entry.
 func (j *judge) entry(e record.Entry) {
 	index, leaf := j.tree.Size(), e.Leaf()
+	if e.Kind == verify.KindCommand {
+		j.commandsEnd = index + 1
+	} else if j.commandsEnd == index {
+		j.roots[index] = record.Short(j.currentRoot())
+	}
 	j.tree.Push(leaf)
 	j.answers.entry(index, record.Short(leaf))
 	switch e.Kind {
@@ -126,9 +135,13 @@ func (j *judge) summarise() *record.Part {
 		return part
 	}
 	for size := range part.Roots {
-		if size+rootsKept*j.rec.Stride < part.LogSize {
+		if size > j.commandsEnd {
 			delete(part.Roots, size)
 		}
+	}
+	sizes := slices.Sorted(maps.Keys(part.Roots))
+	for _, size := range sizes[:max(0, len(sizes)-rootsKept)] {
+		delete(part.Roots, size)
 	}
 	return part
 }

@@ -54,9 +54,10 @@ func (z zipf) rank(random *rand.Rand) uint64 {
 	}
 }
 
-func (z zipf) draw(random *rand.Rand) uint64 {
-	return z.rank(random) * (scatter % z.n) % z.n
-}
+func (z zipf) draw(random *rand.Rand) uint64 { return z.account(z.rank(random)) }
+
+// account gives the account that has a rank.
+func (z zipf) account(rank uint64) uint64 { return rank * (scatter % z.n) % z.n }
 
 // pick draws one of n choices in proportion to their weights.
 func pick(random *rand.Rand, n int, weight func(int) float64) int {

@@ -21,6 +21,7 @@ const (
 	forArrivals purpose = iota + 1
 	forCommands
 	forReads
+	forOwnWrites
 	forChecks
 )
 

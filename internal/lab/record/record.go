@@ -66,17 +66,16 @@ type Resend struct {
 // Question is what a read asks for.
 type Question uint8
 
-// The questions. The first four are in the order of a scenario's mix.
+// The questions. They are in the order of a scenario's mix.
 const (
 	AskBalance Question = iota
 	AskEntry
 	AskHistory
 	AskProof
-	AskSize
 )
 
 func (q Question) String() string {
-	return [...]string{"balance", "entry", "history", "proof", "size"}[q]
+	return [...]string{"balance", "entry", "history", "proof"}[q]
 }
 
 // Reason is why a read was made.
