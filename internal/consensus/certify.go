@@ -1,0 +1,217 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"tally/verify"
+)
+
+// Commit is one step for the log to take. Any of its parts may be empty.
+type Commit struct {
+	Block   *verify.Block
+	Sources []Source // where each of the block's runs already is
+	Placed  []Placed // this voter's batches that the log now covers, oldest first
+	Release uint64   // journal records before this one are not needed once the blocks so far are durable
+}
+
+// Source is a place in a journaled batch's entries. Batch is nil for a run that is not journaled.
+type Source struct {
+	Batch  *Batch
+	Offset int
+}
+
+// Placed tells what became of a batch that was given to Submit.
+type Placed struct {
+	Batch *Batch
+	// Indexes holds each entry's index, or Unknown. It is nil if the lane was closed, and the commands must be sent again.
+	Indexes []uint64
+}
+
+// Unknown is the index of an id that is too old or too new to be appended (R7), and of an entry that is no client's.
+const Unknown = ^uint64(0)
+
+// signatures are those in hand for one slot. A seat may sign two tails there: a vote that lost, and the decision.
+type signatures struct {
+	list []Signature
+	at   time.Duration
+}
+
+const maxSignatures = 16
+
+func (c *Core) takeSignature(m Signature) {
+	if m.At.Before(c.base.order.next) || len(c.sigs) > 4*maxWaiting {
+		return
+	}
+	s := c.sigs[m.At]
+	if s == nil {
+		s = &signatures{}
+		c.sigs[m.At] = s
+	}
+	s.at = c.now.Mono
+	if !slices.Contains(s.list, m) && len(s.list) < maxSignatures {
+		s.list = append(s.list, m)
+	}
+}
+
+// sign is R5, and the second half of R10.
+func (c *Core) sign() {
+	if !c.voting() || !c.holdsKey(c.members.Seats[c.me].Key) {
+		return
+	}
+	for k, l := range c.chain {
+		s := c.slots[positionOf(l.tail)]
+		if k >= c.decided && (!c.proven() || s.decision == nil && s.Vote.none()) {
+			return
+		}
+		if l.signature == nil {
+			signature := c.cfg.Sign(l.tail, c.me, c.members.Seats[c.me].Key)
+			l.signature, l.signedAt = &signature, c.await()
+			c.offer(l)
+		}
+	}
+}
+
+func (c *Core) offer(l *link) {
+	c.tell(c.promise, Signature{positionOf(l.tail), l.tail.Chain, *l.signature})
+}
+
+// certificate returns a link's certificate, if two seats have signed it. This voter's own
+// signature counts only once the mark covers the vote behind it (R9).
+func (c *Core) certificate(l *link) (verify.Certificate, bool) {
+	cert, n := verify.Certificate{Tail: l.tail}, 0
+	s := c.sigs[positionOf(l.tail)]
+	if s == nil {
+		return cert, false
+	}
+	if l.signature != nil && l.signedAt <= c.journal.durable {
+		cert.Signatures[0], n = *l.signature, 1
+	}
+	for _, m := range s.list {
+		if n < 2 && m.Chain == l.tail.Chain && (n == 0 || cert.Signatures[0].Seat != m.Signature.Seat) {
+			cert.Signatures[n] = m.Signature
+			n++
+		}
+	}
+	if cert.Signatures[0].Seat > cert.Signatures[1].Seat {
+		slices.Reverse(cert.Signatures[:])
+	}
+	return cert, n == 2
+}
+
+// certifyBest certifies as much of the chain as it can, and reports whether that was anything.
+func (c *Core) certifyBest() bool {
+	for k, l := range slices.Backward(c.chain) {
+		if cert, ok := c.certificate(l); ok {
+			c.progress.selfReliant = true
+			c.certify(k+1, cert)
+			return true
+		}
+	}
+	return false
+}
+
+// certify commits the chain's first n links.
+func (c *Core) certify(n int, cert verify.Certificate) {
+	top, closed := c.chain[n-1], false
+	commit := Commit{Block: &verify.Block{First: c.base.tail.Size, Certificate: cert, Order: top.order.encode()}}
+	for k, l := range c.chain[:n] {
+		at := positionOf(l.tail)
+		// Later signatures vouch for this slot too, so its value must be on the disk (R5).
+		if s := c.slots[at]; s.decision == nil && s.Vote.none() {
+			c.write(Decided{at, l.value})
+		}
+		for i, boot := range c.linkAt(k).order.plan.Boots {
+			c.lane(boot).certified = l.cut[i]
+		}
+		commit.Block.Runs, commit.Sources = append(commit.Block.Runs, l.runs...), append(commit.Sources, l.sources...)
+		l.runs, l.sources, closed = nil, nil, closed || l.value.Closes
+		delete(c.slots, at)
+		delete(c.sigs, at)
+	}
+	if closed { // the third voter may have only one of the signatures, and cannot go on without both
+		for _, s := range cert.Signatures {
+			c.tell(c.send, Signature{positionOf(top.tail), top.tail.Chain, s})
+		}
+	}
+	c.chain, c.decided = slices.Delete(c.chain, 0, n), max(c.decided-n, 0)
+	c.counts.Certificates++
+	c.commit(top, cert, commit)
+}
+
+// Adopt takes a block that came by the feed, once the log has it.
+func (c *Core) Adopt(now Clock, v verify.Verified) error {
+	c.tick(now)
+	block := v.Block()
+	cert := block.Certificate
+	if cert.Size <= c.base.tail.Size && !cert.After(c.base.tail) && c.base.tail.Cluster != (verify.ClusterID{}) {
+		return nil
+	}
+	if k := c.linkOf(positionOf(cert.Tail)); k >= 0 && c.chain[k].tail == cert.Tail {
+		c.certify(k+1, cert)
+		return nil
+	}
+	base, err := baseOf(v.Trust(), block.Order)
+	if err != nil {
+		return err
+	}
+	c.truncate(0)
+	fresh := block.From(c.base.tail.Size)
+	eachClientID(fresh.Runs, fresh.First, func(id verify.ID, index uint64) { c.window.add(id, index) })
+	for at := range c.slots {
+		if at.Before(base.order.next) {
+			delete(c.slots, at)
+		}
+	}
+	for boot, l := range c.lanes {
+		if base.order.next.Term != c.term.number || !slices.Contains(base.order.plan.Boots[:], boot) {
+			l.named = l.certified
+		}
+	}
+	c.progress.selfReliant = false
+	c.commit(base, cert, Commit{})
+	return nil
+}
+
+// commit makes top the base.
+func (c *Core) commit(top *link, cert verify.Certificate, commit Commit) {
+	c.write(Certified{positionOf(cert.Tail), cert.Chain, cert.Signatures})
+	c.rebase(top)
+	commit.Placed = c.place()
+	c.window.forget(top.tail.Forgotten)
+	c.out.Commits = append(c.out.Commits, commit)
+	c.progress.at = c.now.Mono
+	if c.decided == 0 && (top.order.next.Term != c.term.number || top.order.plan != c.term.plan) {
+		c.enterTerm()
+	}
+}
+
+func (c *Core) rebase(top *link) {
+	c.base = top
+	for i, boot := range top.order.plan.Boots {
+		l := c.lane(boot)
+		l.certified, l.named = top.order.lanes[i], max(l.named, top.order.lanes[i])
+		l.holdThrough(l.certified)
+	}
+	if top.members != c.members {
+		c.takeMembership(top)
+	}
+}
+
+// place looks up what became of each of this voter's certified batches.
+func (c *Core) place() (placed []Placed) {
+	for len(c.pending) > 0 && c.pending[0].Number <= c.lane(c.boot).certified {
+		b := c.pending[0]
+		indexes := make([]uint64, b.Run.Len())
+		for i := range indexes {
+			index, ok := c.window.find(b.Run.ID(i))
+			if indexes[i] = index; !ok || index >= c.base.tail.Size {
+				indexes[i] = Unknown
+			}
+		}
+		c.progress.latency += (c.since(c.lane(c.boot).batches[b.Number].at) - c.progress.latency) / 32
+		c.pending[0], c.pending = nil, c.pending[1:]
+		placed = append(placed, Placed{b, indexes})
+	}
+	return placed
+}

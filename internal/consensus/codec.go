@@ -1,0 +1,230 @@
+package consensus
+
+import (
+	"fmt"
+	"time"
+
+	"tally/internal/wire"
+	"tally/verify"
+)
+
+// The first byte of an encoded message or record. A changed layout takes a new tag.
+const (
+	tagBatch = 1 + iota
+	tagNeed
+	tagLead
+	tagRequest
+	tagReply
+	tagDecided
+	tagSignature
+	tagStatus
+	tagRecorder
+	tagCertified
+	tagStamp
+)
+
+// Encode appends a message or a record to dst. Its encoding is head followed by payload,
+// which is a batch's entries, uncopied.
+func Encode(dst []byte, m Message) (head, payload []byte) {
+	w := wire.Writer(dst)
+	m.put(&w)
+	if b, ok := m.(*Batch); ok {
+		payload = b.Run.Bytes()
+	}
+	return w, payload
+}
+
+// Decode reads a message or a record. A batch keeps raw, and is hashed here.
+func Decode(raw []byte) (Message, error) {
+	r := wire.NewReader(raw)
+	var m Message
+	switch tag := r.U8(); tag {
+	case tagBatch:
+		return readBatch(r)
+	case tagNeed:
+		m = Need{Boot(r.U64()), r.U64(), r.U64()}
+	case tagLead:
+		m = Lead{readPosition(r), readValue(r)}
+	case tagRequest:
+		m = Request{readPosition(r), r.U64(), r.U32(), readProposal(r), readAnswer(r)}
+	case tagReply:
+		m = Reply{readPosition(r), r.U64(), r.U32(), readAnswer(r)}
+	case tagDecided:
+		m = Decided{readPosition(r), readValue(r)}
+	case tagSignature:
+		m = Signature{readPosition(r), readHash(r), readSignature(r)}
+	case tagStatus:
+		m = readStatus(r)
+	case tagRecorder:
+		m = readRecorder(r)
+	case tagCertified:
+		m = Certified{readPosition(r), readHash(r), [2]verify.Signature{readSignature(r), readSignature(r)}}
+	case tagStamp:
+		m = Stamp{readWrite(r), readWrite(r), r.Bool()}
+	default:
+		r.Fail("unknown tag %d", tag)
+	}
+	return m, r.Done()
+}
+
+// DecodeRecord reads a journal record.
+func DecodeRecord(raw []byte) (Record, error) {
+	m, err := Decode(raw)
+	if err != nil {
+		return nil, err
+	}
+	record, ok := m.(Record)
+	if !ok {
+		return nil, fmt.Errorf("%w: a %T is no journal record", wire.ErrMalformed, m)
+	}
+	return record, nil
+}
+
+func (b *Batch) put(w *wire.Writer) {
+	w.U8(tagBatch)
+	w.U64(uint64(b.Boot))
+	w.U64(b.Number)
+}
+
+func readBatch(r *wire.Reader) (Message, error) {
+	b := &Batch{Boot: Boot(r.U64()), Number: r.U64()}
+	run, err := verify.ParseRun(r.Rest())
+	if err != nil {
+		return nil, err
+	}
+	for i := range run.Len() {
+		if run.Kind(i) == verify.KindMembership {
+			r.Fail("a batch holds a membership entry")
+		}
+	}
+	b.Run = run
+	return b, r.Done()
+}
+
+func (m Need) put(w *wire.Writer) {
+	w.U8(tagNeed)
+	w.U64(uint64(m.Boot))
+	w.U64(m.From)
+	w.U64(m.Through)
+}
+
+func (m Lead) put(w *wire.Writer) {
+	w.U8(tagLead)
+	m.At.put(w)
+	m.Value.put(w)
+}
+
+func (m Request) put(w *wire.Writer) {
+	w.U8(tagRequest)
+	m.At.put(w)
+	w.U64(m.Proposer)
+	w.U32(m.Step)
+	m.Proposal.put(w)
+	m.Own.put(w)
+}
+
+func (m Reply) put(w *wire.Writer) {
+	w.U8(tagReply)
+	m.At.put(w)
+	w.U64(m.Proposer)
+	w.U32(m.Step)
+	m.Answer.put(w)
+}
+
+func (m Decided) put(w *wire.Writer) {
+	w.U8(tagDecided)
+	m.At.put(w)
+	m.Value.put(w)
+}
+
+func (m Signature) put(w *wire.Writer) {
+	w.U8(tagSignature)
+	m.At.put(w)
+	w.Raw(m.Chain[:])
+	putSignature(w, m.Signature)
+}
+
+func (m Certified) put(w *wire.Writer) {
+	w.U8(tagCertified)
+	m.At.put(w)
+	w.Raw(m.Chain[:])
+	putSignature(w, m.Signatures[0])
+	putSignature(w, m.Signatures[1])
+}
+
+func (m Stamp) put(w *wire.Writer) {
+	w.U8(tagStamp)
+	m.Write.put(w)
+	m.From.put(w)
+	w.Bool(m.Lost)
+}
+
+// A recorder mostly holds one proposal three times over, so repeats are written as a flag.
+func (m Recorder) put(w *wire.Writer) {
+	w.U8(tagRecorder)
+	m.At.put(w)
+	w.U32(m.Step)
+	m.First.put(w)
+	for _, p := range []Proposal{m.Best, m.Prior, m.Vote} {
+		if w.Bool(p == m.First); p != m.First {
+			p.put(w)
+		}
+	}
+}
+
+func readRecorder(r *wire.Reader) Recorder {
+	m := Recorder{At: readPosition(r), Step: r.U32(), First: readProposal(r)}
+	for _, p := range []*Proposal{&m.Best, &m.Prior, &m.Vote} {
+		if *p = m.First; !r.Bool() {
+			*p = readProposal(r)
+		}
+	}
+	return m
+}
+
+func (s *Status) put(w *wire.Writer) {
+	w.U8(tagStatus)
+	w.U64(s.Run)
+	w.I64(s.Wall)
+	w.Raw(s.Key[:])
+	w.U64(uint64(s.Generation))
+	w.U64(uint64(s.Boot))
+	w.U64(uint64(s.Replaces))
+	w.Bool(s.Ready)
+	w.Bool(s.Lost)
+	s.Certified.put(w)
+	for i := range seats {
+		w.U64(uint64(s.Lanes[i]))
+		w.U64(s.Have[i])
+		w.Bool(s.Relay[i])
+		w.I64(int64(s.RoundTrips[i]))
+	}
+	w.U64(s.EchoRun)
+	for _, d := range []time.Duration{s.Sent, s.Echo, s.Held, s.SyncTime} {
+		w.I64(int64(d))
+	}
+	if w.Bool(s.Swap != nil); s.Swap != nil {
+		for _, text := range []string{s.Swap.Seat, s.Swap.Outgoing, s.Swap.Identity, s.Swap.Address} {
+			w.Text(text)
+		}
+		w.Raw(s.Swap.Key[:])
+	}
+}
+
+func readStatus(r *wire.Reader) *Status {
+	s := &Status{
+		Run: r.U64(), Wall: r.I64(), Key: readKey(r), Generation: verify.Generation(r.U64()),
+		Boot: Boot(r.U64()), Replaces: Boot(r.U64()), Ready: r.Bool(), Lost: r.Bool(), Certified: readPosition(r),
+	}
+	for i := range seats {
+		s.Lanes[i], s.Have[i], s.Relay[i], s.RoundTrips[i] = Boot(r.U64()), r.U64(), r.Bool(), time.Duration(r.I64())
+	}
+	s.EchoRun = r.U64()
+	for _, d := range []*time.Duration{&s.Sent, &s.Echo, &s.Held, &s.SyncTime} {
+		*d = time.Duration(r.I64())
+	}
+	if r.Bool() {
+		s.Swap = &Swap{r.Text(), r.Text(), r.Text(), r.Text(), readKey(r)}
+	}
+	return s
+}

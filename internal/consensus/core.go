@@ -1,0 +1,256 @@
+// Package consensus is one voter's part of the protocol in docs/protocol.md, as a pure state
+// machine: events and time go in, and an Output comes out. It has no I/O, clock or goroutine,
+// and draws randomness only from its Config, so the server and the simulator run the same code.
+//
+// It guarantees that any two matching signatures that it and its peers ever release lie on one
+// history, whatever is lost, repeated, reordered or delayed. No timing bears on that.
+//
+// After any number of events the caller calls Flush, and with its Output:
+//
+//  1. appends Records to the journal, in order;
+//  2. if Sync is set: syncs the journal, then writes that continuity mark, then calls Synced;
+//  3. sends Messages, at once: the core has held back those that had to wait for the disk;
+//  4. hands Commits to the log, in order;
+//  5. follows the other voters' feed while Follow is set, storing each block before calling Adopt.
+//
+// The journal and the log must share one write order, so that a sync covers both.
+package consensus
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"tally/verify"
+)
+
+const seats = verify.Seats
+
+// Timing holds the delays that affect speed, and never safety.
+type Timing struct {
+	Cut      time.Duration // the least time between two batches, and between two cuts
+	Status   time.Duration // between two Status messages
+	Silence  time.Duration // a leader unheard for this long is hedged against
+	Idle     time.Duration // an idle cluster still certifies this often
+	Patience time.Duration // slack before anything is repeated or given up on
+	Settle   time.Duration // another seat must look better for this long to be handed the lead
+	Keep     time.Duration // how long unusable batches, messages and signatures are kept
+}
+
+// DefaultTiming suits links of up to a few hundred milliseconds.
+func DefaultTiming() Timing {
+	return Timing{
+		Cut:      time.Millisecond,
+		Status:   5 * time.Millisecond,
+		Silence:  18 * time.Millisecond,
+		Idle:     180 * time.Millisecond,
+		Patience: 100 * time.Millisecond,
+		Settle:   time.Second,
+		Keep:     time.Second,
+	}
+}
+
+// Bounds on the core's memory.
+const (
+	maxOpenSlots  = 1024      // a leader waits when this many of its slots are uncertified
+	maxAhead      = 128       // slots that a hedge proposes in beyond the open ones
+	maxWaiting    = 4096      // the oldest waiting message is dropped beyond this
+	maxUnsynced   = 64 << 20  // a voter stops voting while its disk is this far behind
+	maxChainBytes = 128 << 20 // uncertified entries; beyond this the feed must take over
+	maxLaneBytes  = 256 << 20 // a lane's batches are dropped on arrival beyond this
+	maxResend     = 8 << 20   // bytes of batches sent for one Need
+)
+
+// Config is what a voter starts with.
+type Config struct {
+	Identity string   // its transport identity
+	Standing Standing // from Assess, with Key set and durable
+	Keys     []verify.PublicKey
+	Sign     func(t verify.Tail, seat int, key verify.PublicKey) verify.Signature
+
+	Trust verify.Trust // the log as stored
+	Order []byte       // of its last block
+	// IDs lists the stored log's client entries whose ids are newer than a time.
+	IDs func(after int64, each func(id verify.ID, index uint64)) error
+
+	Rand       *rand.Rand
+	Timing     Timing
+	MaxIDs     int  // clients are pushed back while the window holds this many
+	NoFastPath bool // name no leaders, so that randomized rounds decide everything
+}
+
+// Clock is the time of an event.
+type Clock struct {
+	Mono time.Duration // since any fixed instant
+	Wall int64         // Unix milliseconds; it may be wrong
+}
+
+// Envelope is a message and the transport identity that it goes to or came from.
+type Envelope struct {
+	Peer    string
+	Message Message
+}
+
+// Output is what the caller must do. Its slices are valid until the next call of the core.
+type Output struct {
+	Records  []Record
+	Sync     *Mark
+	Messages []Envelope
+	Commits  []Commit
+	Follow   bool
+	Wake     time.Duration // call Flush by this time even if nothing happens
+}
+
+// Core is one voter.
+type Core struct {
+	cfg  Config
+	now  Clock
+	out  Output
+	wake time.Duration
+
+	role
+	journal journal
+	window  *window
+
+	base    *link   // the last certified slot
+	chain   []*link // the slots after it, as far as this voter has a value for each
+	decided int     // how many of the chain's links are known to be decided
+	sigs    map[Position]*signatures
+
+	term    term
+	slots   map[Position]*slot
+	waiting []waiting
+	lanes   map[Boot]*lane
+	pending []*Batch // this voter's own, until they are certified
+
+	peers    [seats]peer
+	progress progress
+	sweptAt  time.Duration
+	counts   Counts
+}
+
+// New restores a voter from its log and from the journal records that follow the last release.
+func New(cfg Config, records []Record, now Clock) (*Core, error) {
+	c := &Core{
+		cfg: cfg, now: now, window: newWindow(cfg.Trust.History().Genesis().HorizonMS),
+		sigs: map[Position]*signatures{}, slots: map[Position]*slot{}, lanes: map[Boot]*lane{},
+		role:     role{me: noSeat, key: cfg.Standing.Key, lost: cfg.Standing.Lost, used: map[string]bool{}},
+		journal:  journal{run: cfg.Rand.Uint64() | 1, from: cfg.Standing.From},
+		progress: progress{at: now.Mono, since: now.Mono, lagging: true},
+	}
+	base, err := baseOf(cfg.Trust, cfg.Order)
+	if err != nil {
+		return nil, err
+	}
+	if err := cfg.IDs(base.tail.Forgotten, func(id verify.ID, index uint64) { c.window.add(id, index) }); err != nil {
+		return nil, err
+	}
+	for _, era := range cfg.Trust.History().Eras() {
+		c.remember(era.Membership)
+	}
+	c.base = base
+	for _, r := range records {
+		c.replay(r)
+	}
+	c.rebase(base)
+	c.enterTerm()
+	c.journal.needed = c.journal.written + 1 // every start syncs and raises the mark before it speaks (R9)
+	return c, nil
+}
+
+// Receive takes a message from the holder of a transport identity.
+func (c *Core) Receive(now Clock, from string, m Message) {
+	c.tick(now)
+	if seat, ok := c.members.SeatOf(from); ok {
+		c.peers[seat].heard = now.Mono
+	}
+	switch m := m.(type) {
+	case *Batch:
+		c.takeBatch(m)
+	case Need:
+		c.resendBatches(from, m)
+	case Signature:
+		c.takeSignature(m)
+	case *Status:
+		c.takeStatus(from, m)
+	case slotMessage:
+		if !c.try(from, m) {
+			c.park(from, m)
+		}
+	}
+}
+
+// Flush does everything that the events so far and the time call for.
+func (c *Core) Flush(now Clock) Output {
+	c.tick(now)
+	c.wake = now.Mono + c.cfg.Timing.Status
+	for c.advance(); c.retryWaiting(); {
+		c.advance()
+	}
+	c.judgeProgress()
+	if c.voting() {
+		c.lead()
+		c.hedge()
+		c.advance()
+		c.repeat()
+		c.fetchBatches()
+	}
+	c.sendStatus()
+	c.sweep()
+	c.requestSync()
+
+	out := c.out
+	out.Follow, out.Wake = c.following(), c.wake
+	c.out = Output{Records: out.Records[:0], Messages: out.Messages[:0], Commits: out.Commits[:0]}
+	return out
+}
+
+func (c *Core) tick(now Clock) {
+	// A voter that was itself held up knows nothing of who else is silent.
+	if now.Mono-c.now.Mono > c.cfg.Timing.Status+c.cfg.Timing.Silence/2 {
+		c.progress.stalledAt = now.Mono
+	}
+	c.now = now
+}
+
+func (c *Core) since(t time.Duration) time.Duration { return c.now.Mono - t }
+
+func (c *Core) wakeBy(t time.Duration) { c.wake = min(c.wake, t) }
+
+// send is for messages that promise nothing about this voter's disk.
+func (c *Core) send(to string, m Message) {
+	if c.journal.started() && !c.displaced {
+		c.out.Messages = append(c.out.Messages, Envelope{to, m})
+	}
+}
+
+// tell gives m to each of the other seats, through send or promise.
+func (c *Core) tell(through func(string, Message), m Message) {
+	for i, s := range c.members.Seats {
+		if i != c.me {
+			through(s.Identity, m)
+		}
+	}
+}
+
+// sweep drops what has waited too long, and tells the caller how much of the journal is still needed.
+func (c *Core) sweep() {
+	if c.since(c.sweptAt) < c.cfg.Timing.Patience {
+		return
+	}
+	c.sweptAt = c.now.Mono
+	keep := min(c.journal.stamp, c.sweepLanes())
+	for _, s := range c.slots {
+		if s.record != 0 {
+			keep = min(keep, s.record)
+		}
+	}
+	for at, s := range c.sigs {
+		if c.since(s.at) > c.cfg.Timing.Keep {
+			delete(c.sigs, at)
+		}
+	}
+	if keep > c.journal.released {
+		c.journal.released = keep
+		c.out.Commits = append(c.out.Commits, Commit{Release: keep})
+	}
+}

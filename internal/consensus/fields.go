@@ -1,0 +1,110 @@
+package consensus
+
+import (
+	"tally/internal/wire"
+	"tally/verify"
+)
+
+// Encodings of the fields that messages, records and the ordering state share.
+
+func (p Position) put(w *wire.Writer) {
+	w.U64(uint64(p.Term))
+	w.U64(uint64(p.Slot))
+}
+
+func readPosition(r *wire.Reader) Position {
+	return Position{verify.Term(r.U64()), verify.Slot(r.U64())}
+}
+
+func putCounts[T ~uint64](w *wire.Writer, counts [seats]T) {
+	for _, n := range counts {
+		w.U64(uint64(n))
+	}
+}
+
+func readCounts(r *wire.Reader) [seats]uint64 { return [seats]uint64{r.U64(), r.U64(), r.U64()} }
+
+func (p Plan) put(w *wire.Writer) {
+	putCounts(w, p.Boots)
+	w.U8(uint8(p.Leader))
+}
+
+func readPlan(r *wire.Reader) Plan {
+	return Plan{[seats]Boot{Boot(r.U64()), Boot(r.U64()), Boot(r.U64())}, int(r.Below(NoLeader + 1))}
+}
+
+func (v Value) put(w *wire.Writer) {
+	putCounts(w, v.Cut)
+	w.I64(v.Now)
+	if w.Bool(v.Closes); v.Closes {
+		v.Next.put(w)
+		w.Text(v.Members)
+	}
+}
+
+func readValue(r *wire.Reader) Value {
+	v := Value{Cut: readCounts(r), Now: r.I64(), Closes: r.Bool()}
+	if v.Closes {
+		v.Next, v.Members = readPlan(r), r.Text()
+	}
+	if v.Members != "" {
+		if _, err := verify.ParseMembership([]byte(v.Members)); err != nil {
+			r.Fail("%v", err)
+		}
+	}
+	return v
+}
+
+func (p Proposal) put(w *wire.Writer) {
+	if w.U64(p.Priority); !p.none() {
+		w.U8(uint8(p.Proposer))
+		p.Value.put(w)
+	}
+}
+
+func readProposal(r *wire.Reader) Proposal {
+	p := Proposal{Priority: r.U64()}
+	if !p.none() {
+		p.Proposer, p.Value = int(r.Below(seats)), readValue(r)
+	}
+	return p
+}
+
+func (a Answer) put(w *wire.Writer) {
+	w.U32(a.Step)
+	a.First.put(w)
+	a.Prior.put(w)
+	w.Bool(a.Proven)
+	w.Bool(a.Lost)
+}
+
+func readAnswer(r *wire.Reader) Answer {
+	return Answer{r.U32(), readProposal(r), readProposal(r), r.Bool(), r.Bool()}
+}
+
+func putSignature(w *wire.Writer, s verify.Signature) {
+	w.U8(s.Seat)
+	w.Raw(s.KeyID[:])
+	w.Raw(s.Bytes[:])
+}
+
+func readSignature(r *wire.Reader) verify.Signature {
+	s := verify.Signature{Seat: r.Below(seats)}
+	r.Fill(s.KeyID[:])
+	r.Fill(s.Bytes[:])
+	return s
+}
+
+func (x Write) put(w *wire.Writer) {
+	w.U64(x.Run)
+	w.U64(x.Count)
+}
+
+func readWrite(r *wire.Reader) Write { return Write{r.U64(), r.U64()} }
+
+func readHash(r *wire.Reader) (h verify.Hash) {
+	r.Fill(h[:])
+	return h
+}
+
+func readKey(r *wire.Reader) verify.PublicKey { return verify.PublicKey(readHash(r)) }

@@ -1,0 +1,133 @@
+package consensus
+
+import (
+	"time"
+
+	"tally/verify"
+)
+
+// hedge proposes to close the term when the leader seems to fail. A needless hedge costs one change of term.
+func (c *Core) hedge() {
+	t, open := &c.term, c.open()
+	if open.Term != t.number || c.progress.lagging || c.clogged() || c.since(t.hedgedAt) < c.patience() {
+		return
+	}
+	suspect, due := c.hedgeDue()
+	if !due {
+		return
+	}
+	v, members := c.nextTerm()
+	v.Cut, v.Now, v.Next.Leader = c.cut(), c.currentTime(), c.bestLeader(v.Next, members, suspect)
+	if v.Now == 0 {
+		return
+	}
+	t.hedgedAt, t.closing = c.now.Mono, true
+	c.counts.Hedges++
+	c.journalBatches(t.plan.Boots, v.Cut)
+	end := max(t.end, open.Slot+1)
+	if !c.leaderless() {
+		// A slow but live leader wins the race for every slot that it has already sent.
+		end = min(t.end+c.slotsInFlight(), open.Slot+maxOpenSlots+maxAhead)
+	}
+	for at := open; at.Slot < end; at.Slot++ {
+		if s := c.slot(at); s.decision == nil && s.proposer == nil {
+			c.propose(s, v)
+		}
+	}
+}
+
+// hedgeDue says whether to hedge now, and which seat, if any, must not lead next.
+func (c *Core) hedgeDue() (suspect int, due bool) {
+	leader, timing := c.term.plan.Leader, c.cfg.Timing
+	quiet := c.since(max(c.progress.at, c.term.startedAt))
+	switch {
+	case c.leaderless():
+		return NoLeader, c.busy() || quiet > timing.Idle || c.termCanImprove()
+	case quiet > timing.Idle+c.patience() || c.lateness() > c.patience():
+		return NoLeader, true
+	case leader == c.me || c.since(c.progress.stalledAt) < timing.Silence:
+		return NoLeader, false
+	case c.since(c.peers[leader].heard) > timing.Silence:
+		// If the third voter is silent too, the fault is probably this voter's own.
+		return leader, c.busy() && c.since(c.peers[third(c.me, leader)].heard) < timing.Silence
+	case c.lateness() < c.margin():
+		return NoLeader, false
+	}
+	rival := c.bestLeader(c.term.plan, c.members, leader)
+	return leader, rival != NoLeader && c.lateness() > c.latency(rival, c.me)+c.margin() &&
+		c.latency(leader, c.me) > c.latency(rival, c.me)+c.margin() && c.clearlyBetter(rival, leader)
+}
+
+// leaderless reports that nobody will use the top priority in this term.
+func (c *Core) leaderless() bool {
+	leader := c.term.plan.Leader
+	if leader == NoLeader {
+		return true
+	}
+	s := c.statusOf(leader)
+	return s != nil && s.Replaces == c.term.plan.Boots[leader]
+}
+
+// busy reports that batches wait for a decision.
+func (c *Core) busy() bool {
+	done := c.linkAt(c.decided).order.lanes
+	return widest(c.cut(), done) != done
+}
+
+func (c *Core) termCanImprove() bool {
+	v, members := c.nextTerm()
+	v.Next.Leader = c.bestLeader(v.Next, members, NoLeader)
+	return v.Members != "" || v.Next != c.term.plan
+}
+
+// lateness is how long this voter's oldest batch has waited in this term.
+func (c *Core) lateness() time.Duration {
+	if len(c.pending) == 0 {
+		return 0
+	}
+	return c.since(max(c.term.startedAt, c.lane(c.boot).batches[c.pending[0].Number].at))
+}
+
+// patience is how long a step may take before it is taken as lost.
+func (c *Core) patience() time.Duration {
+	nearest := far
+	for i := range seats {
+		if i != c.me {
+			nearest = min(nearest, c.roundTrip(c.me, i))
+		}
+	}
+	return c.cfg.Timing.Patience + 2*nearest
+}
+
+// slotsInFlight is how many slots the leader proposes in one round trip between the other two.
+func (c *Core) slotsInFlight() verify.Slot {
+	leader := c.term.plan.Leader
+	trip := c.roundTrip((leader+1)%seats, (leader+2)%seats)
+	return verify.Slot(min(trip/c.cfg.Timing.Cut+2, maxAhead))
+}
+
+// repeat sends again whatever a peer may have missed, once nothing has been certified for a while.
+func (c *Core) repeat() {
+	wait := c.patience()
+	if c.since(max(c.progress.at, c.progress.repeatedAt)) < wait || c.clogged() {
+		return
+	}
+	c.progress.repeatedAt = c.now.Mono
+	for k, l := range c.chain {
+		if k < c.decided {
+			c.tell(c.promise, Decided{positionOf(l.tail), l.value})
+		}
+		if l.signature != nil {
+			c.offer(l)
+		}
+	}
+	for at := c.open(); at.Term == c.term.number && at.Slot < c.term.end; at.Slot++ {
+		switch s := c.slots[at]; {
+		case s == nil:
+		case s.decision != nil:
+			c.tell(c.promise, Decided{at, *s.decision})
+		case s.proposer != nil && c.since(s.proposer.askedAt) >= wait:
+			c.ask(s)
+		}
+	}
+}

@@ -1,0 +1,213 @@
+package consensus
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"tally/verify"
+)
+
+// Reasons why a voter takes no commands now. In both cases another try may succeed.
+var (
+	ErrUnavailable = errors.New("this voter cannot order commands now")
+	ErrFull        = errors.New("this voter has too many commands in hand")
+)
+
+// lane is what this voter holds of one boot's batches.
+type lane struct {
+	batches map[uint64]*held
+	bytes   int
+
+	certified uint64 // batches up to here are in the certified log
+	named     uint64 // up to here they are named by a value that this voter keeps, and so are journaled
+	have      uint64 // up to here none is missing
+
+	// A peer holds batches up to offered. The gap that ends at wanted has been open since wantedAt.
+	source            string
+	offered, wanted   uint64
+	wantedAt, askedAt time.Duration
+}
+
+type held struct {
+	*Batch
+	at     time.Duration
+	record uint64 // 0 while it is not in the journal
+}
+
+func (c *Core) lane(boot Boot) *lane {
+	l := c.lanes[boot]
+	if l == nil {
+		l = &lane{batches: map[uint64]*held{}, askedAt: longAgo}
+		c.lanes[boot] = l
+	}
+	return l
+}
+
+func (l *lane) put(b *Batch, now time.Duration) *held {
+	if l.batches[b.Number] == nil {
+		l.bytes += len(b.Run.Bytes())
+	}
+	h := &held{Batch: b, at: now}
+	l.batches[b.Number] = h
+	l.holdThrough(l.have)
+	return h
+}
+
+// holdThrough counts every batch up to n as held.
+func (l *lane) holdThrough(n uint64) {
+	for l.have = max(l.have, n); l.batches[l.have+1] != nil; {
+		l.have++
+	}
+}
+
+// Accepting says whether Submit would be of use now.
+func (c *Core) Accepting() error {
+	switch {
+	case !c.voting() || !c.admitted() || c.progress.lagging || c.clogged() || !c.inTouch():
+		return ErrUnavailable
+	case c.window.size >= c.cfg.MaxIDs:
+		return ErrFull
+	}
+	return nil
+}
+
+// BatchDue is the earliest time for the next Submit. A leader's batch goes out with its cut.
+func (c *Core) BatchDue() time.Duration {
+	if c.leading() {
+		return max(c.term.cutAt, c.term.batchAt) + c.cfg.Timing.Cut
+	}
+	return c.term.batchAt + c.cfg.Timing.Cut
+}
+
+// Submit makes run the next batch of this voter's lane, or returns nil if it has no lane.
+// A later Commit places the batch.
+func (c *Core) Submit(now Clock, run verify.Run) *Batch {
+	c.tick(now)
+	if !c.voting() || !c.admitted() {
+		return nil
+	}
+	l := c.lane(c.boot)
+	b := &Batch{c.boot, l.have + 1, run}
+	l.put(b, now.Mono)
+	c.pending, c.term.batchAt = append(c.pending, b), now.Mono
+	c.tell(c.send, b)
+	return b
+}
+
+func (c *Core) takeBatch(b *Batch) {
+	l := c.lane(b.Boot)
+	if b.Number <= l.have || l.batches[b.Number] != nil || l.bytes > maxLaneBytes {
+		return
+	}
+	l.put(b, c.now.Mono)
+	for owner, boot := range c.term.plan.Boots {
+		if boot == b.Boot && c.seated() && owner != c.me {
+			if to := third(c.me, owner); c.fresh(to) && c.peers[to].status.Relay[owner] {
+				c.send(c.members.Seats[to].Identity, b)
+			}
+		}
+	}
+}
+
+// have is how many batches of each of the term's lanes this voter holds.
+func (c *Core) have() (have [seats]uint64) {
+	for i, boot := range c.term.plan.Boots {
+		have[i] = c.lane(boot).have
+	}
+	return have
+}
+
+// holds is R1. It notes what is missing, so that it can be fetched from the peer that has it.
+func (c *Core) holds(lanes [seats]Boot, cut [seats]uint64, peer string) bool {
+	all := true
+	for i, boot := range lanes {
+		if l := c.lane(boot); cut[i] > l.have {
+			all = false
+			l.source, l.offered = peer, cut[i]
+			if l.wanted <= l.have {
+				l.wanted, l.wantedAt = cut[i], c.now.Mono
+			}
+		}
+	}
+	return all
+}
+
+// fetchBatches asks for batches that a peer has held for longer than they should take to arrive.
+func (c *Core) fetchBatches() {
+	for _, boot := range c.term.plan.Boots {
+		l := c.lane(boot)
+		seat, ok := c.members.SeatOf(l.source)
+		if ok && l.wanted > l.have && c.since(l.wantedAt) > c.cfg.Timing.Status &&
+			c.since(l.askedAt) > c.roundTrip(c.me, seat)+c.cfg.Timing.Silence {
+			l.askedAt = c.now.Mono
+			c.send(l.source, Need{boot, l.have + 1, l.offered})
+		}
+	}
+}
+
+func (c *Core) resendBatches(to string, m Need) {
+	l, bytes := c.lane(m.Boot), 0
+	for n := m.From; n <= m.Through && l.batches[n] != nil && bytes < maxResend; n++ {
+		bytes += len(l.batches[n].Run.Bytes())
+		c.send(to, l.batches[n].Batch)
+	}
+}
+
+// journalBatches writes the batches that a cut names, each once (R2, R5).
+func (c *Core) journalBatches(lanes [seats]Boot, cut [seats]uint64) {
+	for i, boot := range lanes {
+		for l := c.lane(boot); l.named < min(cut[i], l.have); l.named++ {
+			if h := l.batches[l.named+1]; h.record == 0 {
+				h.record = c.write(h.Batch)
+				c.journal.unsynced += len(h.Run.Bytes())
+			}
+		}
+	}
+}
+
+// sweepLanes drops old batches that no kept value names, and returns the oldest record of those that one does.
+func (c *Core) sweepLanes() uint64 {
+	oldest := uint64(math.MaxUint64)
+	for boot, l := range c.lanes {
+		for n, h := range l.batches {
+			if n > l.certified && n <= l.named {
+				oldest = min(oldest, h.record)
+				continue
+			}
+			h.record = 0
+			if c.keeps(l, h) {
+				continue
+			}
+			l.bytes -= len(h.Run.Bytes())
+			delete(l.batches, n)
+			if n > l.named {
+				l.have = min(l.have, n-1)
+			}
+		}
+		if len(l.batches) == 0 && !c.orders(boot) {
+			delete(c.lanes, boot)
+		}
+	}
+	return oldest
+}
+
+// keeps says whether a batch that no value names stays in memory. A certified one stays
+// briefly, for a peer that lacks it.
+func (c *Core) keeps(l *lane, h *held) bool {
+	if h.Number <= l.certified {
+		return c.since(h.at) < c.cfg.Timing.Keep/4
+	}
+	return h.Boot == c.boot || c.since(h.at) < c.cfg.Timing.Keep
+}
+
+// orders reports whether a lane belongs to the current term, or to one that is not wholly certified.
+func (c *Core) orders(boot Boot) bool {
+	for k := range c.decided + 1 {
+		if slices.Contains(c.linkAt(k).order.plan.Boots[:], boot) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,71 @@
+package consensus
+
+import "time"
+
+// leading reports whether this process may use the top priority (R3).
+func (c *Core) leading() bool { return c.term.plan.Leader == c.me && c.admitted() && !c.term.closing }
+
+// lead proposes the next cut, at once if the last one is old enough. It waits for no sync and no earlier slot.
+func (c *Core) lead() {
+	t := &c.term
+	if !c.leading() || t.number != c.open().Term || c.clogged() || len(c.chain) >= maxOpenSlots || t.nextCut >= c.open().Slot+maxOpenSlots {
+		return
+	}
+	// The term may rest on this voter's own unsynced answer, which a crash would take back.
+	if t.opened > c.journal.durable {
+		c.await()
+		return
+	}
+	if due := t.cutAt + c.cfg.Timing.Cut; c.now.Mono < due {
+		if c.cut() != t.lastCut {
+			c.wakeBy(due)
+		}
+		return
+	}
+	v := c.leaderValue()
+	if v.Now == 0 || !v.Closes && v.Cut == t.lastCut && c.since(t.cutAt) < c.cfg.Timing.Idle {
+		return
+	}
+	at := Position{t.number, max(t.nextCut, c.open().Slot)}
+	t.nextCut, t.lastCut, t.cutAt, t.closing = at.Slot+1, v.Cut, c.now.Mono, v.Closes
+	c.tell(c.send, Lead{at, v})
+	c.journalBatches(t.plan.Boots, v.Cut)
+	c.takeLead(c.slot(at), c.me, v)
+}
+
+// leaderValue is a plain cut, unless someone waits for admission or another seat has long looked the better leader.
+func (c *Core) leaderValue() Value {
+	v, members := c.nextTerm()
+	rival := c.bestLeader(v.Next, members, NoLeader)
+	if rival == c.me || !c.clearlyBetter(rival, c.me) {
+		c.term.bestLedAt = c.now.Mono
+	}
+	if c.since(c.term.bestLedAt) > c.cfg.Timing.Settle || !c.fitToLead(c.me, v.Next, members) && v.Members != "" {
+		v.Next.Leader = rival
+	}
+	if v.Members == "" && v.Next == c.term.plan {
+		v = Value{}
+	}
+	v.Cut, v.Now = c.cut(), c.currentTime()
+	return v
+}
+
+// cut takes in every batch in hand. Of a distant seat's lane it takes only what the near seat
+// holds too, since that one must be able to vote without waiting.
+func (c *Core) cut() [seats]uint64 {
+	cut := c.have()
+	for owner := range cut {
+		if owner == c.me {
+			continue
+		}
+		near := third(c.me, owner)
+		if s := c.peers[near].status; c.fresh(near) && s.Lanes[owner] == c.term.plan.Boots[owner] &&
+			c.roundTrip(near, owner) > c.roundTrip(c.me, near)+c.margin()*2 && c.roundTrip(c.me, owner) > c.roundTrip(c.me, near)+c.margin() {
+			cut[owner] = min(cut[owner], max(s.Have[owner], c.term.lastCut[owner]))
+		}
+	}
+	return cut
+}
+
+// margin is the delay beyond a measured one that is taken as a fault and not as noise.
+func (c *Core) margin() time.Duration { return c.cfg.Timing.Silence }

@@ -1,0 +1,129 @@
+package consensus
+
+import (
+	"time"
+
+	"tally/internal/wire"
+	"tally/verify"
+)
+
+// Message is what voters send each other. Nobody changes one after it is made.
+type Message interface {
+	put(w *wire.Writer)
+}
+
+// slotMessage is a message about one slot. It waits until the voter is in that slot's term (R4),
+// and holds the batches that its values name (R1).
+type slotMessage interface {
+	Message
+	position() Position
+	cut() [seats]uint64
+}
+
+// Batch is a numbered run of entries in one lane, counted from 1. It is a message and a journal record.
+type Batch struct {
+	Boot   Boot
+	Number uint64
+	Run    verify.Run
+}
+
+// Need asks for a lane's batches.
+type Need struct {
+	Boot          Boot
+	From, Through uint64
+}
+
+// Lead is the leader's proposal at the top priority. The answer to it is a Signature.
+type Lead struct {
+	At    Position
+	Value Value
+}
+
+// Request is QuePaxa's record(step, proposal).
+type Request struct {
+	At       Position
+	Proposer uint64 // matches answers to the proposer that asked
+	Step     uint32
+	Proposal Proposal
+	Own      Answer // the sender's own recorder's answer to this request
+}
+
+// Answer is a recorder's state, and how far it can be relied on (R10).
+type Answer struct {
+	Step         uint32
+	First, Prior Proposal
+	Proven, Lost bool
+}
+
+// Reply carries an Answer back.
+type Reply struct {
+	At       Position
+	Proposer uint64
+	Step     uint32 // of the request
+	Answer   Answer
+}
+
+// Decided tells a slot's value. It is a message and a journal record.
+type Decided struct {
+	At    Position
+	Value Value
+}
+
+// Signature is one seat's signature of the tail that has this chain hash. Only voters see it (R6).
+type Signature struct {
+	At        Position
+	Chain     verify.Hash
+	Signature verify.Signature
+}
+
+// Swap asks for a seat to be given to another machine.
+type Swap struct {
+	Seat     string
+	Outgoing string // the transport identity that holds the seat; the request is void once it does not
+	Identity string
+	Address  string
+	Key      verify.PublicKey
+}
+
+// Status is what each voter keeps telling the others.
+type Status struct {
+	Run  uint64 // names the process
+	Wall int64
+
+	Key        verify.PublicKey  // asks for the next generation, unless the membership lists it
+	Generation verify.Generation // the one that Key would replace
+	Boot       Boot              // asks for admission, unless the term names it
+	Replaces   Boot
+	Ready      bool // it has caught up
+	Lost       bool // it knows that it lost data
+	Swap       *Swap
+
+	Certified Position // the first slot that it holds no certificate for
+	Lanes     [seats]Boot
+	Have      [seats]uint64
+	Relay     [seats]bool // lanes that the receiver should pass on
+
+	Sent       time.Duration // by the sender's clock
+	EchoRun    uint64
+	Echo, Held time.Duration // the last Sent heard from the receiver, and how long ago
+	RoundTrips [seats]time.Duration
+	SyncTime   time.Duration
+}
+
+func (m Lead) position() Position    { return m.At }
+func (m Request) position() Position { return m.At }
+func (m Reply) position() Position   { return m.At }
+func (m Decided) position() Position { return m.At }
+
+func (m Lead) cut() [seats]uint64    { return m.Value.Cut }
+func (m Request) cut() [seats]uint64 { return widest(m.Proposal.Value.Cut, m.Own.cut()) }
+func (m Reply) cut() [seats]uint64   { return m.Answer.cut() }
+func (m Decided) cut() [seats]uint64 { return m.Value.Cut }
+func (a Answer) cut() [seats]uint64  { return widest(a.First.Value.Cut, a.Prior.Value.Cut) }
+
+func widest(a, b [seats]uint64) [seats]uint64 {
+	for i := range a {
+		a[i] = max(a[i], b[i])
+	}
+	return a
+}

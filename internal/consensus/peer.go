@@ -1,0 +1,132 @@
+package consensus
+
+import "time"
+
+const (
+	longAgo = -time.Hour
+	far     = 2 * time.Second // the round trip of a link that does not work
+)
+
+// peer is what this voter has heard from the holder of another seat.
+type peer struct {
+	status   *Status
+	statusAt time.Duration
+	heard    time.Duration // anything at all
+	holderAt time.Duration // from the process that has the listed key
+
+	echoed    time.Duration // when the newest Status that it has acknowledged was sent
+	roundTrip time.Duration
+}
+
+func newPeer() peer {
+	return peer{status: &Status{}, statusAt: longAgo, heard: longAgo, holderAt: longAgo, echoed: longAgo, roundTrip: far}
+}
+
+// third returns the seat that is neither i nor j.
+func third(i, j int) int { return 0 + 1 + 2 - i - j }
+
+// smooth follows an improvement at once and a worsening slowly, so that one slow sample changes little.
+func smooth(old, sample time.Duration) time.Duration { return min(sample, old+(sample-old)/16) }
+
+// fresh reports whether another seat's status is recent enough to act on.
+func (c *Core) fresh(seat int) bool {
+	return c.since(c.peers[seat].statusAt) < 3*c.cfg.Timing.Patience
+}
+
+func (c *Core) inTouch() bool { return c.fresh((c.me+1)%seats) || c.fresh((c.me+2)%seats) }
+
+// statusOf returns what a seat asks for, or nil if it has not been heard lately. For this voter's own seat
+// it fills in only the requests.
+func (c *Core) statusOf(seat int) *Status {
+	switch {
+	case seat == c.me:
+		c.progress.own = Status{
+			Key: c.key, Generation: c.members.Seats[seat].Generation, Boot: c.boot, Replaces: c.replaces,
+			Ready: !c.progress.lagging, Lost: c.lost, Swap: c.swap,
+		}
+		return &c.progress.own
+	case c.fresh(seat):
+		return c.peers[seat].status
+	}
+	return nil
+}
+
+// LinkDown says that the connection from a transport identity has ended, so that its silence need not be waited out.
+func (c *Core) LinkDown(identity string) {
+	if seat, ok := c.members.SeatOf(identity); ok {
+		c.peers[seat].heard = longAgo
+	}
+}
+
+func (c *Core) takeStatus(from string, s *Status) {
+	c.progress.see(s.Certified)
+	seat, ok := c.members.SeatOf(from)
+	if !ok || seat == c.me {
+		return
+	}
+	p := &c.peers[seat]
+	switch {
+	case s.Key == c.members.Seats[seat].Key:
+		p.holderAt = c.now.Mono
+	case c.since(p.holderAt) < 3*c.cfg.Timing.Patience:
+		return // a second process is not heard while the seat's holder answers
+	}
+	if s.Run == p.status.Run && s.Sent < p.status.Sent {
+		return
+	}
+	p.status, p.statusAt = s, c.now.Mono
+	if s.EchoRun == c.journal.run && s.Echo > p.echoed {
+		p.echoed, p.roundTrip = s.Echo, smooth(p.roundTrip, max(c.since(s.Echo)-s.Held, 0))
+	}
+	if s.Lanes == c.term.plan.Boots {
+		c.holds(s.Lanes, s.Have, from)
+	}
+}
+
+// sendStatus also goes out from a retired voter, which is how the others learn that it has a certificate that they lack.
+func (c *Core) sendStatus() {
+	if due := c.progress.statusAt + c.cfg.Timing.Status; c.now.Mono < due {
+		c.wakeBy(due)
+		return
+	}
+	c.progress.statusAt = c.now.Mono
+	var s Status
+	if c.seated() {
+		s = *c.statusOf(c.me)
+		for i := range seats {
+			s.RoundTrips[i] = c.roundTrip(c.me, i)
+		}
+	}
+	s.Run, s.Wall, s.Sent, s.SyncTime = c.journal.run, c.now.Wall, c.now.Mono, c.syncTime()
+	s.Certified, s.Lanes, s.Have = c.base.order.next, c.term.plan.Boots, c.have()
+	for i, seat := range c.members.Seats {
+		if i == c.me {
+			continue
+		}
+		own, p := s, c.peers[i]
+		own.EchoRun, own.Echo, own.Held = p.status.Run, p.status.Sent, c.since(p.statusAt)
+		if c.seated() {
+			owner := third(c.me, i)
+			own.Relay[owner] = c.roundTrip(c.me, owner) > c.roundTrip(c.me, i)+c.roundTrip(i, owner)+c.cfg.Timing.Status
+		}
+		c.send(seat.Identity, &own)
+	}
+}
+
+// roundTrip is the round trip between two seats now. It grows while an echo is overdue.
+func (c *Core) roundTrip(i, j int) time.Duration {
+	switch {
+	case i == j:
+		return 0
+	case i == c.me || j == c.me:
+		p := c.peers[i+j-c.me]
+		return min(max(p.roundTrip, c.since(p.echoed)-3*c.cfg.Timing.Status), far)
+	}
+	if c.roundTrip(c.me, j) < c.roundTrip(c.me, i) { // the nearer seat's report is the newer one
+		i, j = j, i
+	}
+	if !c.fresh(i) {
+		return far
+	}
+	return min(max(c.peers[i].status.RoundTrips[j], 0), far)
+}

@@ -1,0 +1,51 @@
+package consensus
+
+import "time"
+
+// progress judges whether this voter keeps up with the others. It sets itself the furthest slot that any
+// peer has certified as a target, and times how long it takes to get there.
+type progress struct {
+	furthest, target Position
+	since            time.Duration // when the target was set
+	heard            bool
+	lagging          bool // too far behind to take commands, hedge or be admitted
+	following        bool
+	selfReliant      bool // its last certificate did not come by the feed
+
+	at         time.Duration // of the last certificate
+	stalledAt  time.Duration // when this process was last held up
+	statusAt   time.Duration
+	repeatedAt time.Duration
+	latency    time.Duration // of its own batches, smoothed
+	own        Status
+}
+
+func (p *progress) see(certified Position) {
+	if p.heard = true; p.furthest.Before(certified) {
+		p.furthest = certified
+	}
+}
+
+func (c *Core) judgeProgress() {
+	p, timing := &c.progress, c.cfg.Timing
+	waited := c.since(p.since)
+	if c.base.order.next.Before(p.target) {
+		p.following = p.following || waited > 2*timing.Silence
+		p.lagging = p.lagging || waited > 2*timing.Patience
+		return
+	}
+	// A slow target says nothing of the next one, and a first one may be far off.
+	timed := p.target != Position{} || !c.base.order.next.Before(p.furthest)
+	if p.heard && timed && waited <= 2*timing.Patience {
+		p.lagging = false
+	}
+	p.following = p.following && !p.selfReliant
+	p.target, p.since = p.furthest, c.now.Mono
+}
+
+// following says whether to take the log from the feed. A voter that hears of no progress
+// tries it too: it may have been retired, and then nobody writes to it.
+func (c *Core) following() bool {
+	stuck := c.since(c.progress.at) > c.cfg.Timing.Idle+5*c.cfg.Timing.Patience
+	return c.journal.started() && (c.progress.following || !c.voting() || stuck)
+}

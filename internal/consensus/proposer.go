@@ -1,0 +1,128 @@
+package consensus
+
+import "time"
+
+// proposer is algorithm 4 of the QuePaxa paper, for one slot.
+type proposer struct {
+	id       uint64
+	step     uint32
+	proposal Proposal
+	answers  [seats]Answer // to this step's request; Step is 0 where there is none
+	askedAt  time.Duration
+}
+
+// The phases of a round: step = 4*round + phase.
+const (
+	phasePropose = 0
+	phaseDecide  = 2
+	phaseGather  = 3
+)
+
+func (c *Core) propose(s *slot, v Value) {
+	s.proposer = &proposer{id: c.cfg.Rand.Uint64(), step: firstStep, proposal: Proposal{Value: v}}
+	c.ask(s)
+}
+
+// ask sends the step's request to the recorders that have not answered. This voter's own
+// recorder goes first, so that each request can carry its answer.
+func (c *Core) ask(s *slot) {
+	p := s.proposer
+	p.askedAt = c.now.Mono
+	own := c.record(s, p.step, c.ranked(p))
+	if own.Step > p.step {
+		c.takeAnswer(s, c.me, own)
+		return
+	}
+	p.answers[c.me] = own
+	for i, seat := range c.members.Seats {
+		if p.answers[i].Step == 0 {
+			c.promise(seat.Identity, Request{s.At, p.id, p.step, c.ranked(p), own})
+		}
+	}
+}
+
+// ranked returns the proposal for one recorder: at the start of a round, with a fresh priority below the top one.
+func (c *Core) ranked(p *proposer) Proposal {
+	if p.step%4 != phasePropose {
+		return p.proposal
+	}
+	return Proposal{1 + c.cfg.Rand.Uint64N(topPriority-1), c.me, p.proposal.Value}
+}
+
+func (c *Core) takeRequest(s *slot, from int, m Request) {
+	own := c.record(s, m.Step, m.Proposal)
+	c.promise(c.members.Seats[from].Identity, Reply{m.At, m.Proposer, m.Step, own})
+
+	// The sender's answer and ours are a quorum for this request, so we can carry on as its
+	// proposer, and the step costs one trip instead of two.
+	if m.Own.Step == m.Step && own.Step == m.Step && m.Own.Proven && own.Proven && (s.proposer == nil || s.proposer.step <= m.Step) {
+		s.proposer = &proposer{id: c.cfg.Rand.Uint64(), step: m.Step, proposal: m.Proposal}
+		s.proposer.answers[from] = m.Own
+		c.takeAnswer(s, c.me, own)
+	}
+}
+
+func (c *Core) takeAnswer(s *slot, from int, a Answer) {
+	p := s.proposer
+	if a.Step > p.step {
+		c.moveTo(s, a.Step, a.First)
+		return
+	}
+	if p.answers[from] = a; !quorum(p.answers) {
+		return
+	}
+	next, decided := p.conclude()
+	if !decided {
+		c.moveTo(s, p.step+1, next)
+		return
+	}
+	c.counts.SlowDecisions++
+	c.decide(s, next.Value)
+	c.tell(c.promise, Decided{s.At, next.Value})
+}
+
+func (c *Core) moveTo(s *slot, step uint32, proposal Proposal) {
+	s.proposer.step, s.proposer.proposal, s.proposer.answers = step, proposal, [seats]Answer{}
+	c.ask(s)
+}
+
+// conclude returns the proposal to go on with after a quorum of answers, and whether it is decided.
+func (p *proposer) conclude() (next Proposal, decided bool) {
+	var first, prior Proposal
+	for _, a := range p.answers {
+		first, prior = best(first, a.First), best(prior, a.Prior)
+	}
+	switch p.step % 4 {
+	case phasePropose:
+		decided = first.Priority == topPriority
+		for _, a := range p.answers {
+			decided = decided && (a.Step == 0 || a.First == first)
+		}
+		return first, decided
+	case phaseDecide:
+		return p.proposal, p.proposal == prior
+	case phaseGather:
+		if !prior.none() {
+			return prior, false
+		}
+	}
+	return p.proposal, false
+}
+
+// quorum is R10: two proven voters, or all three unless two of them know that they lost data.
+func quorum(answers [seats]Answer) bool {
+	all, proven, lost := 0, 0, 0
+	for _, a := range answers {
+		all += count(a.Step > 0)
+		proven += count(a.Proven)
+		lost += count(a.Lost)
+	}
+	return proven >= 2 || all == seats && lost < 2
+}
+
+func count(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,94 @@
+package consensus
+
+import (
+	"time"
+
+	"tally/verify"
+)
+
+// State is what a voter is doing.
+type State string
+
+// The states of a voter.
+const (
+	StateVoting     State = "voting"
+	StateCatchingUp State = "catching-up"
+	StateUnproven   State = "unproven"  // it is current, and waits for a new generation
+	StateCandidate  State = "candidate" // it follows the log, and has never held a seat
+	StateRetired    State = "retired"
+	StateDisplaced  State = "displaced" // another process was admitted to its seat
+	StateStopped    State = "stopped"   // two voters lost data
+)
+
+// Counts are totals since the process started.
+type Counts struct {
+	Certificates, Terms, Hedges, SlowDecisions uint64
+}
+
+// SeatReport is what a voter knows of one seat's holder.
+type SeatReport struct {
+	Heard, Proven, Current, Lost bool
+	RoundTrip, SyncTime          time.Duration
+	ClockAhead                   time.Duration // of this voter's clock
+}
+
+// Report is a voter's view, for operators.
+type Report struct {
+	State      State
+	Membership verify.Membership
+	Seat       int // -1 if it holds none
+	Leader     int // or NoLeader
+	Key        verify.PublicKey
+	Admitted   bool // its lane is in the term
+	Term       verify.Term
+	Certified  verify.Tail
+	Quiet      time.Duration // since the last certificate
+	Latency    time.Duration // from batch to certificate, smoothed
+	IDs        int
+	Seats      [seats]SeatReport
+	Counts
+}
+
+// Membership is the one that certifies the next slot.
+func (c *Core) Membership() verify.Membership { return c.members }
+
+// Report describes the voter as it is now.
+func (c *Core) Report() Report {
+	r := Report{
+		Membership: c.members, Seat: c.me, Leader: c.term.plan.Leader, Key: c.key, Admitted: c.admitted(), Term: c.term.number,
+		Certified: c.base.tail, Quiet: c.since(c.progress.at), Latency: c.progress.latency, IDs: c.window.size, Counts: c.counts,
+	}
+	lost := 0
+	for i := range r.Seats {
+		s := c.statusOf(i)
+		if s == nil || !c.seated() {
+			continue
+		}
+		seat := SeatReport{Heard: true, Proven: s.Key == c.members.Seats[i].Key, Current: s.Ready, Lost: s.Lost, SyncTime: c.syncTime()}
+		if i != c.me {
+			seat.RoundTrip, seat.SyncTime = c.roundTrip(c.me, i), s.SyncTime
+			seat.ClockAhead = time.Duration(s.Wall-c.now.Wall)*time.Millisecond + c.since(c.peers[i].statusAt) + seat.RoundTrip/2
+		}
+		r.Seats[i], lost = seat, lost+count(s.Lost && !seat.Proven)
+	}
+	r.State = c.state(lost)
+	return r
+}
+
+func (c *Core) state(lost int) State {
+	switch {
+	case c.displaced:
+		return StateDisplaced
+	case !c.seated() && c.used[c.cfg.Identity] && c.base.cluster == c.cfg.Trust.History().Cluster():
+		return StateRetired
+	case !c.seated():
+		return StateCandidate
+	case lost >= 2:
+		return StateStopped
+	case c.progress.lagging && c.progress.heard:
+		return StateCatchingUp
+	case !c.proven():
+		return StateUnproven
+	}
+	return StateVoting
+}

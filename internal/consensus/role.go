@@ -1,0 +1,105 @@
+package consensus
+
+import (
+	"errors"
+	"slices"
+
+	"tally/verify"
+)
+
+// noSeat is the seat of a candidate or a retired voter.
+const noSeat = -1
+
+// role is this voter's place in the membership that certifies the slots after the base.
+type role struct {
+	members verify.Membership
+	me      int
+	used    map[string]bool // every transport identity that ever held a seat
+
+	key       verify.PublicKey
+	lost      bool
+	displaced bool // another process took this voter's seat
+
+	boot, replaces Boot
+	swap           *Swap
+}
+
+func (r *role) seated() bool { return r.me != noSeat }
+
+// proven is R9's: the membership lists a key for which this disk has been whole.
+func (r *role) proven() bool { return r.seated() && r.members.Seats[r.me].Key == r.key }
+
+func (r *role) remember(m verify.Membership) {
+	for _, s := range m.Seats {
+		r.used[s.Identity] = true
+	}
+}
+
+func (c *Core) voting() bool { return c.seated() && !c.displaced }
+
+func (c *Core) holdsKey(key verify.PublicKey) bool { return slices.Contains(c.cfg.Keys, key) }
+
+// takeMembership moves to the membership that follows the base.
+func (c *Core) takeMembership(base *link) {
+	old, wasProven := c.members, c.proven()
+	c.members, c.me = base.members, noSeat
+	c.remember(c.members)
+	for i, s := range c.members.Seats {
+		if s.Identity != old.Seats[i].Identity {
+			c.peers[i] = newPeer()
+		}
+		if s.Identity == c.cfg.Identity && base.cluster == c.cfg.Trust.History().Cluster() {
+			c.me = i
+		}
+	}
+	if wasProven && c.seated() && !c.proven() {
+		// Only after Vouch can a later key of this voter's own be listed: it had been asked for before.
+		if listed := c.members.Seats[c.me].Key; c.holdsKey(listed) {
+			c.useKey(listed)
+		} else {
+			c.displaced = true
+		}
+	}
+	c.lost = c.lost && !c.proven()
+}
+
+// useKey changes the key that the mark names. No promise leaves before the mark does.
+func (c *Core) useKey(key verify.PublicKey) {
+	c.key = key
+	c.journal.needed = c.journal.written + 1
+}
+
+// Vouch takes an operator's word that the disk was not restored, in place of the mark that a reboot lost.
+func (c *Core) Vouch() error {
+	switch {
+	case !c.voting():
+		return errors.New("this voter holds no seat")
+	case c.proven():
+		return nil
+	case c.lost || !c.holdsKey(c.members.Seats[c.me].Key):
+		return errors.New("this voter's disk is known to have lost data, so only the other two voters can readmit it")
+	}
+	c.useKey(c.members.Seats[c.me].Key)
+	return nil
+}
+
+// claimLane makes sure that this voter has a boot that is in the term, or one that can replace
+// the boot there. A boot asks to replace just one other, so none is ever admitted twice.
+func (c *Core) claimLane() {
+	if c.admitted() || c.seated() && c.boot != 0 && c.replaces == c.term.plan.Boots[c.me] {
+		return
+	}
+	for _, b := range c.pending {
+		c.out.Commits = append(c.out.Commits, Commit{Placed: []Placed{{Batch: b}}})
+	}
+	c.pending, c.boot = nil, 0
+	if c.seated() {
+		c.boot, c.replaces = c.newBoot(), c.term.plan.Boots[c.me]
+	}
+}
+
+func (c *Core) newBoot() Boot { return Boot(c.cfg.Rand.Uint64() | 1) }
+
+func (c *Core) admitted() bool {
+	return c.seated() && c.boot != 0 && c.term.plan.Boots[c.me] == c.boot
+}

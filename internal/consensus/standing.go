@@ -1,0 +1,117 @@
+package consensus
+
+import (
+	"slices"
+
+	"tally/internal/wire"
+	"tally/verify"
+)
+
+// Write names one sync of one process.
+type Write struct{ Run, Count uint64 }
+
+// Stamp is the last journal record of each sync.
+type Stamp struct {
+	Write
+	From Write // the marked write that the process found on this disk at its start, if it did
+	Lost bool  // the voter knows that it lost data, and has not been readmitted since
+}
+
+// Mark is the continuity mark (R9): the signing key, and the last write that a message may have relied on.
+type Mark struct {
+	Key verify.PublicKey
+	Write
+}
+
+const markVersion = 1
+
+// Encode gives the bytes to keep outside the data folder.
+func (m Mark) Encode() []byte {
+	w := wire.Writer{markVersion}
+	w.Raw(m.Key[:])
+	m.put(&w)
+	return w
+}
+
+// ParseMark reads what Encode gave. Anything else is no mark.
+func ParseMark(raw []byte) *Mark {
+	r := wire.NewReader(raw)
+	r.Version("a continuity mark", markVersion)
+	m := &Mark{readKey(r), readWrite(r)}
+	if r.Done() != nil {
+		return nil
+	}
+	return m
+}
+
+// Cause says why a start could not carry on with its key.
+type Cause string
+
+// The causes of an unproven start.
+const (
+	CauseNoMark   Cause = "it has no continuity mark: a first start, a reboot or a failed sync"
+	CauseNoKeys   Cause = "its data folder is new, wiped or restored"
+	CauseDamaged  Cause = "synced data in its data folder was damaged"
+	CauseRollback Cause = "its data folder is older than its continuity mark"
+	CauseReplaced Cause = "its signing key was replaced"
+)
+
+// Standing is what a start finds out about its disk.
+type Standing struct {
+	// Key is the signing key to go on with. If Cause is set there is none: the caller makes
+	// one, makes it durable and sets it here.
+	Key   verify.PublicKey
+	Cause Cause
+	From  Write
+	// Lost: the caller writes the zero Mark before anything else, so that a crash cannot hide the loss.
+	Lost bool
+}
+
+// Assess applies R9 to what a start finds: the mark or nil, the journal, the keys on the disk,
+// and whether synced data was damaged.
+//
+// A key is kept only if the disk has been whole ever since the key was made. The voter is
+// then proven in exactly the terms whose membership lists that key.
+func Assess(mark *Mark, records []Record, keys []verify.PublicKey, damaged bool, history *verify.History) Standing {
+	var last Stamp
+	for _, r := range records {
+		if s, ok := r.(Stamp); ok {
+			last = s
+		}
+	}
+	switch {
+	case damaged:
+		return Standing{Cause: CauseDamaged, Lost: true}
+	case len(keys) == 0:
+		return Standing{Cause: CauseNoKeys, Lost: true}
+	case mark == nil:
+		return Standing{Cause: CauseNoMark, Lost: last.Lost}
+	case !last.contains(mark.Write):
+		return Standing{Cause: CauseRollback, Lost: true}
+	case !slices.Contains(keys, mark.Key) || replaced(mark.Key, history):
+		return Standing{Cause: CauseReplaced, From: mark.Write, Lost: last.Lost}
+	}
+	return Standing{Key: mark.Key, From: mark.Write, Lost: last.Lost}
+}
+
+// contains reports whether a disk whose last stamp is s holds the write. A process that crashed
+// between its first sync and its first mark leaves the mark that it had found.
+func (s Stamp) contains(w Write) bool {
+	return w != Write{} && (s.Run == w.Run && s.Count >= w.Count || s.From == w)
+}
+
+func lists(m verify.Membership, key verify.PublicKey) bool {
+	return slices.ContainsFunc(m.Seats[:], func(s verify.Seat) bool { return s.Key == key })
+}
+
+func replaced(key verify.PublicKey, history *verify.History) bool {
+	return !lists(history.Membership(), key) &&
+		slices.ContainsFunc(history.Eras(), func(e verify.Era) bool { return lists(e.Membership, key) })
+}
+
+// KeysToKeep returns those of a voter's keys, oldest first, that no certificate has superseded (R8).
+// Every handover of the history must be durable on the voter's disk.
+func KeysToKeep(keys []verify.PublicKey, history *verify.History) []verify.PublicKey {
+	listed := slices.IndexFunc(keys, func(k verify.PublicKey) bool { return lists(history.Membership(), k) })
+	return slices.DeleteFunc(slices.Clone(keys[max(listed, 0):]), func(k verify.PublicKey) bool { return replaced(k, history) })
+}

@@ -1,0 +1,145 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tally/verify"
+)
+
+// term is the one that this voter takes part in: every slot before it is known to be decided (R4).
+type term struct {
+	number verify.Term
+	plan   Plan
+	end    verify.Slot // no slot from here on has been heard of
+	opened uint64      // the journal record that covers this voter's knowledge of the term
+
+	nextCut        verify.Slot // the leader's next slot; each is used once (R3)
+	lastCut        [seats]uint64
+	closing        bool // this voter has proposed to close the term
+	cutAt, batchAt time.Duration
+	startedAt      time.Duration
+	hedgedAt       time.Duration
+	bestLedAt      time.Duration // when no other seat last looked better than this leader
+}
+
+// enterTerm starts the term of the first open slot.
+func (c *Core) enterTerm() {
+	last := c.linkAt(c.decided).order
+	c.term = term{
+		number: last.next.Term, plan: last.plan, end: last.next.Slot, opened: c.journal.written, lastCut: last.lanes,
+		cutAt: longAgo, batchAt: c.term.batchAt, startedAt: c.now.Mono, hedgedAt: longAgo, bestLedAt: c.now.Mono,
+	}
+	// What the slots after the closing one named is void.
+	for k := range c.decided {
+		for i, boot := range c.linkAt(k).order.plan.Boots {
+			c.lane(boot).named = c.chain[k].cut[i]
+		}
+	}
+	if c.decided == 0 {
+		for _, l := range c.lanes {
+			l.named = l.certified
+		}
+	}
+	var named [seats]uint64
+	for at, s := range c.slots {
+		switch {
+		case at.Term == c.term.number:
+			named, c.term.end = widest(named, s.cut()), max(c.term.end, at.Slot+1)
+		case at.Term < c.term.number && c.linkOf(at) < 0:
+			delete(c.slots, at)
+		}
+	}
+	c.journalBatches(c.term.plan.Boots, named)
+	c.claimLane()
+	c.counts.Terms++
+}
+
+// nextTerm returns the closing value, less its cut and leader, that admits every boot, key and swap asked for.
+func (c *Core) nextTerm() (Value, verify.Membership) {
+	v, members := Value{Closes: true, Next: c.term.plan}, c.members
+	for i := range seats {
+		s, seat := c.statusOf(i), &members.Seats[i]
+		if s == nil || !s.Ready {
+			continue
+		}
+		// A request names the generation that it replaces, and is otherwise void (R8).
+		if s.Key != seat.Key && s.Generation == seat.Generation && !lists(members, s.Key) {
+			seat.Key, seat.Generation = s.Key, seat.Generation+1
+		}
+		if s.Key == seat.Key && s.Boot != 0 && s.Replaces == c.term.plan.Boots[i] {
+			v.Next.Boots[i] = s.Boot
+		}
+	}
+	for i := 0; i < seats && members == c.members; i++ {
+		if s := c.statusOf(i); s != nil && s.Swap != nil {
+			if seat, swapped, err := c.swapped(*s.Swap); err == nil {
+				members, v.Next.Boots[seat] = swapped, c.newBoot() // a lane that nobody fills, until the newcomer asks for its own
+			}
+		}
+	}
+	if members != c.members {
+		members.Epoch++
+		v.Members = string(members.Append(nil))
+	}
+	return v, members
+}
+
+// ErrQuorum refuses a swap for now, because a voter that would stay is not fit.
+var ErrQuorum = errors.New("the swap could lose the quorum")
+
+// swapped returns the seat that a swap changes, and the seats as they would be.
+func (c *Core) swapped(swap Swap) (int, verify.Membership, error) {
+	members := c.members
+	i, ok := members.SeatNamed(swap.Seat)
+	switch {
+	case !ok:
+		return 0, members, fmt.Errorf("there is no seat %q", swap.Seat)
+	case members.Seats[i].Identity != swap.Outgoing:
+		return 0, members, fmt.Errorf("seat %q is held by %q, not %q", swap.Seat, members.Seats[i].Identity, swap.Outgoing)
+	case c.used[swap.Identity]:
+		return 0, members, fmt.Errorf("%q has held a seat before; issue the newcomer a credential under a new name", swap.Identity)
+	case lists(members, swap.Key):
+		return 0, members, errors.New("the newcomer's signing key is already in use")
+	}
+	for j, seat := range members.Seats {
+		if s := c.statusOf(j); j != i && (s == nil || !s.Ready || s.Key != seat.Key) {
+			return 0, members, fmt.Errorf("%w: seat %q is unreachable, behind or unproven", ErrQuorum, seat.Name)
+		}
+	}
+	members.Seats[i] = verify.Seat{
+		Name: swap.Seat, Address: swap.Address, Identity: swap.Identity, Generation: members.Seats[i].Generation + 1, Key: swap.Key,
+	}
+	return i, members, members.Check()
+}
+
+// AskSwap has this voter ask for a swap until it is made, or another is asked for. Nil withdraws the request.
+func (c *Core) AskSwap(swap *Swap) error {
+	if swap != nil {
+		if !c.voting() {
+			return ErrUnavailable
+		}
+		if _, _, err := c.swapped(*swap); err != nil {
+			return err
+		}
+	}
+	c.swap = swap
+	return nil
+}
+
+// currentTime is the median of the three clocks, taking an unheard one as the earliest, so that one wrong
+// clock cannot move it ahead. It is 0 if no other voter is heard.
+func (c *Core) currentTime() int64 {
+	var clocks [seats]int64
+	for i := range clocks {
+		if i == c.me {
+			clocks[i] = c.now.Wall
+		} else if c.fresh(i) {
+			clocks[i] = c.peers[i].status.Wall
+		}
+	}
+	slices.Sort(clocks[:])
+	return clocks[1]
+}

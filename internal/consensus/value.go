@@ -1,0 +1,125 @@
+package consensus
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"math"
+
+	"tally/internal/wire"
+	"tally/verify"
+)
+
+// Boot names one lane, and with it one process's right to lead. It is admitted to at most one run of terms.
+type Boot uint64
+
+// Position names a slot.
+type Position struct {
+	Term verify.Term
+	Slot verify.Slot
+}
+
+// Before reports whether p comes before q.
+func (p Position) Before(q Position) bool {
+	return p.Term < q.Term || p.Term == q.Term && p.Slot < q.Slot
+}
+
+func (p Position) plus(n int) Position { return Position{p.Term, p.Slot + verify.Slot(n)} }
+
+func positionOf(t verify.Tail) Position { return Position{t.Term, t.Slot} }
+
+// NoLeader is the Leader of a term in which every slot takes randomized rounds.
+const NoLeader = seats
+
+// Plan is what a term fixes besides the membership.
+type Plan struct {
+	Boots  [seats]Boot
+	Leader int
+}
+
+// Value is what a slot decides.
+type Value struct {
+	Cut     [seats]uint64 // how many batches of each lane are in
+	Now     int64         // the current time as its proposer saw it
+	Closes  bool
+	Next    Plan   // the next term, if it closes
+	Members string // the next term's encoded membership, if that changes
+}
+
+// topPriority is H: only a term's leader has it, for one value in each slot (R3).
+const topPriority = math.MaxUint64
+
+// Proposal is a value with its rank. The zero Proposal is "none", and ranks below all others.
+type Proposal struct {
+	Priority uint64
+	Proposer int
+	Value    Value
+}
+
+func (p Proposal) none() bool { return p.Priority == 0 }
+
+func best(p, q Proposal) Proposal {
+	order := cmp.Or(cmp.Compare(p.Priority, q.Priority), cmp.Compare(p.Proposer, q.Proposer))
+	if order == 0 && p.Value != q.Value {
+		order = bytes.Compare(p.Value.encode(), q.Value.encode())
+	}
+	if order < 0 {
+		return q
+	}
+	return p
+}
+
+// order is the ordering state after a slot. A tail's Chain is its hash, so a voter may take it from any source.
+type order struct {
+	previous verify.Hash // the Chain of the slot before
+	value    verify.Hash
+	next     Position
+	plan     Plan          // of the next slot's term
+	lanes    [seats]uint64 // how many batches of each of the plan's lanes are in the log
+}
+
+const orderVersion = 1
+
+func (o order) encode() []byte {
+	w := make(wire.Writer, 0, 160)
+	w.U8(orderVersion)
+	w.Raw(o.previous[:])
+	w.Raw(o.value[:])
+	o.next.put(&w)
+	o.plan.put(&w)
+	putCounts(&w, o.lanes)
+	return w
+}
+
+func parseOrder(raw []byte) (o order, err error) {
+	r := wire.NewReader(raw)
+	r.Version("the ordering state", orderVersion)
+	r.Fill(o.previous[:])
+	r.Fill(o.value[:])
+	o.next, o.plan, o.lanes = readPosition(r), readPlan(r), readCounts(r)
+	return o, r.Done()
+}
+
+// after returns the ordering state once v has been decided in the next slot, and that slot's final cut.
+func (o order) after(chain verify.Hash, v Value) (order, [seats]uint64) {
+	n := order{previous: chain, value: sha256.Sum256(v.encode()), next: o.next.plus(1), plan: o.plan}
+	for i := range n.lanes {
+		n.lanes[i] = max(o.lanes[i], v.Cut[i])
+	}
+	cut := n.lanes
+	if v.Closes {
+		n.next, n.plan = Position{Term: o.next.Term + 1}, v.Next
+		for i, boot := range v.Next.Boots {
+			if boot != o.plan.Boots[i] {
+				n.lanes[i] = 0
+			}
+		}
+	}
+	return n, cut
+}
+
+func (v Value) encode() []byte {
+	w := make(wire.Writer, 0, 80)
+	v.put(&w)
+	return w
+}
