@@ -3,6 +3,7 @@ package verify
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"github.com/google/uuid"
@@ -92,6 +93,9 @@ const (
 
 // Check refuses an entry that the log cannot hold. Encode only entries that pass.
 func (e Entry) Check() error {
+	if e.Withheld != nil && !e.thin() || e.thin() && e.Withheld.Size == 0 {
+		return errors.New("an entry withholds an attachment that it has, or an empty one")
+	}
 	return checkShape(e.Kind, len(e.Submitter), len(e.Command), e.attachmentSize())
 }
 
@@ -107,8 +111,12 @@ func checkShape(kind Kind, submitter, command, attachment int) error {
 	return nil
 }
 
+// thin lets the attachment's bytes count wherever there are any, so that a true digest
+// cannot vouch for false bytes beside it.
+func (e Entry) thin() bool { return e.Withheld != nil && len(e.Attachment) == 0 }
+
 func (e Entry) attachmentSize() int {
-	if e.Withheld != nil {
+	if e.thin() {
 		return int(e.Withheld.Size)
 	}
 	return len(e.Attachment)
@@ -116,7 +124,7 @@ func (e Entry) attachmentSize() int {
 
 // Digest returns the size and hash of the attachment.
 func (e Entry) Digest() Digest {
-	if e.Withheld != nil {
+	if e.thin() {
 		return *e.Withheld
 	}
 	return Digest{uint32(len(e.Attachment)), sha256.Sum256(e.Attachment)}
@@ -135,7 +143,8 @@ func (e Entry) appendHead(dst []byte, form uint8) wire.Writer {
 	w.U8(form)
 	w.Raw(e.ID[:])
 	w.U8(uint8(e.Kind))
-	w.U8(uint8(len(e.Submitter)))
+	// A length that wrapped around would let a false entry share a true one's leaf. No true one has 255.
+	w.U8(uint8(min(len(e.Submitter), 255)))
 	w = append(w, e.Submitter...)
 	w.Bytes(e.Command)
 	w.U32(uint32(e.attachmentSize()))
@@ -144,7 +153,7 @@ func (e Entry) appendHead(dst []byte, form uint8) wire.Writer {
 
 // Append appends the entry as it is stored and sent. A Run is such encodings end to end.
 func (e Entry) Append(dst []byte) []byte {
-	if e.Withheld != nil {
+	if e.thin() {
 		return e.AppendLeaf(dst)
 	}
 	return append(e.appendHead(dst, formFull), e.Attachment...)

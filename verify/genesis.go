@@ -83,6 +83,9 @@ func (g Genesis) Check() error {
 	if c.Epoch >= g.Membership.Epoch {
 		return fmt.Errorf("%w: the genesis lacks epoch %d, which certified its base", ErrMembership, c.Epoch)
 	}
+	if end := eras[c.Epoch+1].Start; c.Size > end {
+		return fmt.Errorf("%w: the genesis has a base of size %d, certified by epoch %d, which ended at size %d", ErrMembership, c.Size, c.Epoch, end)
+	}
 	return c.check(eras[c.Epoch].Cluster, eras[c.Epoch].Membership)
 }
 

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"encoding/base64"
 	"fmt"
+	"unicode/utf8"
 
 	"tally/internal/wire"
 )
@@ -76,6 +77,9 @@ func (m Membership) Check() error {
 			return fmt.Errorf("%w: seat %d needs a name and an identity of 1 to %d bytes", ErrMembership, i+1, MaxName)
 		case s.Address == "" || len(s.Address) > maxAddress:
 			return fmt.Errorf("%w: seat %q needs an address of 1 to %d bytes", ErrMembership, s.Name, maxAddress)
+		case !utf8.ValidString(s.Name) || !utf8.ValidString(s.Address) || !utf8.ValidString(s.Identity):
+			// JSON would change such bytes, and a saved handover would no longer verify.
+			return fmt.Errorf("%w: seat %q has a name, address or identity that is not UTF-8", ErrMembership, s.Name)
 		case s.Key == PublicKey{}:
 			return fmt.Errorf("%w: seat %q has no key", ErrMembership, s.Name)
 		}

@@ -62,10 +62,21 @@ func (r Run) Bytes() []byte {
 }
 
 // Offset is where entry i starts in Bytes. Offset(Len()) is its length.
-func (r Run) Offset(i int) int { return int(r.starts[i] - r.starts[0]) }
+func (r Run) Offset(i int) int {
+	if i == 0 {
+		return 0
+	}
+	return int(r.starts[i] - r.starts[0])
+}
 
 // Slice returns entries i to j-1, sharing r's memory.
-func (r Run) Slice(i, j int) Run { return Run{r.raw, r.starts[i : j+1], r.leaves[i:j]} }
+func (r Run) Slice(i, j int) Run {
+	if j == 0 {
+		return Run{}
+	}
+	// The bound on leaves makes a slice past the end panic, where it would reach a neighbour's entries.
+	return Run{r.raw, r.starts[i : j+1], r.leaves[i:j:len(r.leaves)]}
+}
 
 // Raw is the encoding of entry i.
 func (r Run) Raw(i int) []byte { return r.raw[r.starts[i]:r.starts[i+1]] }

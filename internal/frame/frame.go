@@ -4,6 +4,7 @@ package frame
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 )
@@ -38,7 +39,9 @@ func Read(r io.Reader, buf []byte, limit int) ([]byte, error) {
 	if n > cap(buf) {
 		buf = make([]byte, n)
 	}
-	if _, err := io.ReadFull(r, buf[:n]); err != nil {
+	if _, err := io.ReadFull(r, buf[:n]); errors.Is(err, io.EOF) {
+		return nil, io.ErrUnexpectedEOF // only the gap between frames is a clean end
+	} else if err != nil {
 		return nil, err
 	}
 	return buf[:n], nil
