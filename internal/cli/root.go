@@ -134,6 +134,11 @@ Exit codes: 0 done, 1 failed, 2 bad command line, 3 unavailable (safe to retry),
 		a.credentialsCommand(),
 		a.useCommand(),
 	)
+	group("Operate",
+		a.statusCommand(),
+		a.healthCommand(),
+		a.replaceCommand(),
+	)
 	return root
 }
 

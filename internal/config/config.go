@@ -55,6 +55,18 @@ type Node struct {
 	Archive string   `json:"archive,omitempty"`  // a folder, or s3://bucket/prefix
 }
 
+// Local is the address at which the node is reached from its own host.
+func (n Node) Local() string {
+	host, port, err := net.SplitHostPort(n.Listen)
+	switch {
+	case err != nil:
+		return n.Address
+	case host == "" || net.ParseIP(host).IsUnspecified():
+		return net.JoinHostPort("127.0.0.1", port)
+	}
+	return n.Listen
+}
+
 // Connection is a user's saved settings.
 type Connection struct {
 	Access

@@ -1,0 +1,159 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"tally/internal/operator"
+)
+
+// operator returns the calling side of the admin service, under the settings in force.
+func (a *app) operator() (*operator.Operator, error) {
+	c, err := a.connection()
+	if err != nil {
+		return nil, err
+	}
+	return c.operator(), nil
+}
+
+func (c connection) operator() *operator.Operator {
+	return operator.New(c.Transport(nil), c.Genesis, c.Settings.Voters, c.Settings.Learners)
+}
+
+// orUnavailable gives an operator's error its exit code.
+func orUnavailable(err error, otherwise int) error {
+	if errors.Is(err, operator.ErrUnreachable) {
+		return withExit(exitUnavailable, err)
+	}
+	return withExit(otherwise, err)
+}
+
+func (a *app) statusCommand() *cobra.Command {
+	var all, wait bool
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show the voters, the learners and every alarm",
+		Long:  "Show the whole cluster. The exit code is 0 with no alarm, 6 with any, and 3 if no node answers.",
+		Example: `  tally status
+  tally status --wait --timeout 2m
+  tally status --json`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return a.status(command.Context(), all, wait) },
+	}
+	command.Flags().BoolVar(&all, "all", false, "list every learner, not only those furthest behind")
+	command.Flags().BoolVar(&wait, "wait", false, "wait, up to --timeout, until all three voters vote and every learner found serves")
+	return command
+}
+
+func (a *app) status(ctx context.Context, all, wait bool) error {
+	o, err := a.operator()
+	if err != nil {
+		return err
+	}
+	defer o.Close()
+	var unsettled error
+	if wait {
+		waiting, cancel := a.deadline(ctx)
+		defer cancel()
+		unsettled = o.AwaitSettled(waiting)
+	}
+	ctx, cancel := a.deadline(ctx)
+	defer cancel()
+	cluster, err := o.Survey(ctx)
+	if err != nil {
+		return orUnavailable(err, exitFailed)
+	}
+	if err := a.print(cluster, func(w io.Writer) { printCluster(w, cluster, all) }); err != nil {
+		return err
+	}
+	if !wait && len(cluster.Alarms) > 0 {
+		return withExit(exitUnhealthy, fmt.Errorf("alarms raised: %d", len(cluster.Alarms)))
+	}
+	return withExit(exitUnhealthy, unsettled)
+}
+
+func printCluster(w io.Writer, c operator.Cluster, all bool) {
+	fmt.Fprintf(w, "Cluster %.12s  epoch %d  leader %s  verified index %s\n\n", c.ID.String(), c.Epoch, plain(cmp.Or(c.Leader, "none")), count(c.VerifiedIndex))
+	learners := slices.Clone(c.Learners)
+	const most = 20
+	if !all && len(learners) > most {
+		slices.SortStableFunc(learners, func(a, b operator.Node) int { return cmp.Compare(b.Behind, a.Behind) })
+		learners = learners[:most]
+	}
+	t := newTable(w, "NODE", "ROLE", "ADDRESS", "STATE", "GENERATION", "VERIFIED", "LAG", "LINKS")
+	for _, node := range slices.Concat(c.Voters, c.Unseated, learners) {
+		generation, verified := "-", "-"
+		if node.Generation != nil {
+			generation = fmt.Sprint(*node.Generation)
+		}
+		if node.Status != nil || node.Parent != "" {
+			verified = count(node.VerifiedIndex)
+		}
+		t.row(node.Name, roleOf(node, c.Leader), node.Address, node.State, generation, verified, lagOf(node), linksOf(node))
+	}
+	t.flush()
+	if len(learners) < len(c.Learners) {
+		fmt.Fprintf(w, "These are the %d of %d learners that are furthest behind; --all lists every one.\n", len(learners), len(c.Learners))
+	}
+	if len(c.Alarms) == 0 {
+		fmt.Fprintln(w, "\nNo alarms.")
+	}
+	for _, alarm := range c.Alarms {
+		fmt.Fprintf(w, "\nALARM %s (%s): %s\n  What to do: %s\n", plain(alarm.Code), plain(cmp.Or(alarm.Node, "cluster")), plain(alarm.Detail), plain(alarm.Action))
+	}
+}
+
+func count(n uint64) string { return humanize.Comma(int64(n)) }
+
+func roleOf(node operator.Node, leader string) string {
+	switch {
+	case node.Seat != "" && node.Seat == leader:
+		return "seat " + node.Seat + ", leader"
+	case node.Seat != "":
+		return "seat " + node.Seat
+	case node.Status.GetVoter() != nil:
+		return "no seat"
+	case node.Thin:
+		return "thin learner"
+	}
+	return "learner"
+}
+
+func lagOf(node operator.Node) string {
+	staleness := time.Duration(node.StalenessMS) * time.Millisecond
+	switch {
+	case node.Status == nil && node.Parent == "":
+		return "-"
+	case staleness >= time.Second:
+		return fmt.Sprintf("%s entries, %s old", count(node.Behind), staleness.Round(100*time.Millisecond))
+	case node.Behind > 0:
+		return count(node.Behind) + " entries"
+	case node.Status != nil && node.Status.GetLogTimeMs() == 0:
+		return "nothing yet"
+	}
+	return "current"
+}
+
+func linksOf(node operator.Node) string {
+	var parts []string
+	for _, seat := range slices.Sorted(maps.Keys(node.RoundTripsMS)) {
+		parts = append(parts, fmt.Sprintf("%s %.1f ms", seat, node.RoundTripsMS[seat]))
+	}
+	if node.Parent != "" {
+		parts = append(parts, "fed by "+node.Parent)
+	}
+	if node.Children > 0 {
+		parts = append(parts, fmt.Sprintf("feeds %d", node.Children))
+	}
+	return cmp.Or(strings.Join(parts, ", "), "-")
+}

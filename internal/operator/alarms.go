@@ -1,0 +1,71 @@
+package operator
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+func (c *Cluster) raise(node, code, detail, action string) {
+	c.Alarms = append(c.Alarms, Alarm{Node: node, Code: code, Detail: detail, Action: action})
+}
+
+// collectAlarms lists what only shows from outside, then every node's own alarms.
+func (c *Cluster) collectAlarms() {
+	c.checkVoters()
+	for _, learner := range c.Learners {
+		if learner.State == Unreachable && learner.Parent == "" {
+			c.raise(learner.Name, "learner-unreachable", learner.Detail, "Start it, or take it out of the connection settings.")
+		}
+	}
+	byCA := map[string][]string{}
+	for _, node := range slices.Concat(c.Voters, c.Unseated, c.Learners) {
+		if node.Status == nil {
+			continue
+		}
+		if node.State != Retired {
+			digest := node.Status.GetCredential().GetCaDigest()
+			byCA[digest] = append(byCA[digest], node.Name)
+		}
+		for _, alarm := range node.Status.GetAlarms() {
+			c.raise(node.Name, alarm.GetCode(), alarm.GetDetail(), alarm.GetAction())
+		}
+	}
+	if len(byCA) > 1 {
+		var groups []string
+		for _, digest := range slices.Sorted(maps.Keys(byCA)) {
+			groups = append(groups, digest+" on "+someOf(byCA[digest]))
+		}
+		c.raise("", "ca-files-differ", "the nodes have different CA files: "+strings.Join(groups, "; "),
+			"Copy the current ca.pem to every node. Until then, some may accept a revoked credential.")
+	}
+}
+
+func (c *Cluster) checkVoters() {
+	voting := 0
+	for _, voter := range c.Voters {
+		switch {
+		case voter.State == Voting:
+			voting++
+		case voter.State == Unreachable:
+			c.raise(voter.Name, "voter-unreachable", voter.Detail,
+				fmt.Sprintf("Start it, or repair its network. If its machine is gone for good: tally replace %s --with ADDRESS", voter.Seat))
+		case len(voter.Status.GetAlarms()) == 0:
+			c.raise(voter.Name, "voter-not-voting", voter.Detail, "It rejoins by itself. If this lasts, read its log.")
+		}
+	}
+	if voting < 2 {
+		c.Leader = ""
+		c.raise("", "no-quorum", fmt.Sprintf("%d of %d voters can be seen voting, and saving a command takes 2", voting, len(c.Voters)),
+			`Bring the voters back. If two are lost for good, follow "Lose two voters" in docs/runbooks.md.`)
+	}
+}
+
+func someOf(names []string) string {
+	const most = 10
+	if len(names) <= most {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
+}

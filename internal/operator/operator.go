@@ -1,0 +1,159 @@
+// Package operator is the calling side of the admin service: it surveys a whole cluster and replaces a voter.
+//
+// What it learns is each node's own word. Only the node's name and role are authenticated, by TLS.
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+
+	"tally/internal/gen/tallyv1"
+	"tally/internal/gen/tallyv1/tallyv1connect"
+	"tally/internal/pki"
+	"tally/internal/transport"
+	"tally/verify"
+)
+
+// ErrUnreachable marks a failure that may pass: a node did not answer.
+var ErrUnreachable = errors.New("no answer")
+
+// answerTimeout is how long one node gets to describe itself.
+const answerTimeout = 3 * time.Second
+
+// Operator talks to the nodes of one cluster. It is safe for concurrent use.
+type Operator struct {
+	genesis  verify.Genesis
+	http     *http.Client
+	voters   []string
+	learners []string
+}
+
+// New returns an operator that starts from the voters in the genesis, and from any other addresses given.
+func New(via *transport.Transport, genesis verify.Genesis, voters, learners []string) *Operator {
+	voters = slices.Clone(voters)
+	for _, seat := range genesis.Membership.Seats {
+		voters = append(voters, seat.Address)
+	}
+	return &Operator{genesis: genesis, http: via.HTTPClient(), voters: voters, learners: learners}
+}
+
+// Close drops the operator's connections.
+func (o *Operator) Close() { o.http.CloseIdleConnections() }
+
+// witness is an HTTP client that notes who answered.
+type witness struct {
+	http *http.Client
+	peer pki.Identity
+}
+
+func (w *witness) Do(request *http.Request) (*http.Response, error) {
+	response, err := w.http.Do(request)
+	if err == nil {
+		w.peer, _ = pki.IdentityOf(response.TLS.PeerCertificates[0]) // the handshake has checked it
+	}
+	return response, err
+}
+
+func service(client connecthttp.HTTPClient, address string) tallyv1connect.AdminServiceClient {
+	return tallyv1connect.NewAdminServiceClient(connect.NewClient(connecthttp.NewTransport(client, "https://"+address)))
+}
+
+// Status asks one node to describe itself.
+func (o *Operator) Status(ctx context.Context, address string) (*tallyv1.NodeStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	client := &witness{http: o.http}
+	response, err := service(client, address).GetStatus(ctx, &tallyv1.GetStatusRequest{})
+	if err != nil {
+		return nil, explain(address, err)
+	}
+	status := response.GetNode()
+	if status.GetName() != client.peer.Name || (status.GetVoter() != nil) != client.peer.Roles.Has(pki.Voter) {
+		return nil, fmt.Errorf("the node at %s holds the certificate of %s, and describes itself as something else", address, client.peer)
+	}
+	return status, nil
+}
+
+// explain tells a node's refusal from its silence.
+func explain(address string, err error) error {
+	failure, ok := errors.AsType[*connect.Error](err)
+	switch {
+	case !ok:
+		return fmt.Errorf("%w from %s: %w", ErrUnreachable, address, err)
+	case !failure.IsRemote() && failure.Unwrap() != nil:
+		return fmt.Errorf("%w from %s: %w", ErrUnreachable, address, rootCause(failure.Unwrap()))
+	case !failure.IsRemote() || failure.Code() == connect.CodeUnavailable || failure.Code() == connect.CodeDeadlineExceeded:
+		return fmt.Errorf("%w from %s: %s", ErrUnreachable, address, failure.Message())
+	}
+	return fmt.Errorf("%s refused: %s", address, failure.Message())
+}
+
+// rootCause drops the method and URL that net/http puts in front.
+func rootCause(err error) error {
+	if wrapped, ok := errors.AsType[*url.Error](err); ok {
+		return wrapped.Err
+	}
+	return err
+}
+
+// The probes that Probe can make.
+const (
+	Live  = "/livez"
+	Ready = "/readyz"
+)
+
+// Probe returns nil if the node is live, or ready. Any role may call it.
+func (o *Operator) Probe(ctx context.Context, address, probe string) error {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+probe, nil)
+	if err != nil {
+		return err
+	}
+	response, err := o.http.Do(request)
+	if err != nil {
+		return explain(address, rootCause(err))
+	}
+	defer response.Body.Close()
+	reason, _ := io.ReadAll(io.LimitReader(response.Body, 4096))
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s is not ready: %s", address, strings.TrimSpace(string(reason)))
+	}
+	return nil
+}
+
+const pollInterval = 25 * time.Millisecond
+
+// Await calls check until it returns nil. If ctx ends first, it returns the last complete failure.
+func Await(ctx context.Context, check func() error) error {
+	var last error
+	for {
+		err := check()
+		if _, final := errors.AsType[finalError](err); err == nil || final {
+			return err
+		}
+		if ctx.Err() == nil || last == nil {
+			last = err
+		}
+		select {
+		case <-ctx.Done():
+			return last
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+// finalError ends an Await at once.
+type finalError struct{ error }
+
+func (e finalError) Unwrap() error { return e.error }

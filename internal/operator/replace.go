@@ -1,0 +1,218 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tally/internal/gen/tallyv1"
+)
+
+// Replacement asks to give a seat to the candidate at an address.
+type Replacement struct {
+	Seat    string
+	Address string
+	// Patience bounds each step but the catch-up, which goes on for as long as it makes progress.
+	Patience time.Duration
+	// Progress, if set, hears how far the candidate has copied the log.
+	Progress func(verified, target uint64)
+}
+
+// Replaced describes a finished replacement.
+type Replaced struct {
+	Seat     string `json:"seat"`
+	Identity string `json:"identity"`
+	Address  string `json:"address"`
+	Outgoing string `json:"outgoing"`
+	Epoch    uint64 `json:"epoch"` // the first that lists the newcomer
+	Index    uint64 `json:"index"` // of the membership entry
+}
+
+// closeEnough is how far a candidate's log time may trail the voters' when it takes the seat.
+const closeEnough = 500 * time.Millisecond
+
+// Replace lets the candidate catch up, swaps it in, and waits until it votes and both staying voters hold
+// the change. From then on the outgoing voter's disk is not needed. After any failure it is safe to run again.
+func (o *Operator) Replace(ctx context.Context, r Replacement) (Replaced, error) {
+	var view swapView
+	look := func(ctx context.Context) (err error) {
+		view, err = o.lookAt(ctx, r)
+		return err
+	}
+	if err := within(ctx, r.Patience, look); err != nil {
+		return Replaced{}, err
+	}
+	if !view.done() {
+		if err := o.catchUp(ctx, r, view); err != nil {
+			return Replaced{}, err
+		}
+		outgoing := view.holder.Name
+		if err := within(ctx, r.Patience, func(ctx context.Context) error { return o.swap(ctx, r, outgoing) }); err != nil {
+			return Replaced{}, err
+		}
+	}
+	err := within(ctx, r.Patience, func(ctx context.Context) error {
+		if err := look(ctx); err != nil {
+			return err
+		}
+		return view.settled()
+	})
+	if err != nil {
+		return Replaced{}, fmt.Errorf("the seat has changed hands, but keep the outgoing voter and its disk for now, and run this again: %w", err)
+	}
+	return view.result(), nil
+}
+
+func within(ctx context.Context, patience time.Duration, step func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return Await(ctx, func() error { return step(ctx) })
+}
+
+// swapView is the parties to a swap, as of one look.
+type swapView struct {
+	cluster   Cluster
+	holder    Node
+	staying   []Node
+	candidate *tallyv1.NodeStatus
+}
+
+func (o *Operator) lookAt(ctx context.Context, r Replacement) (v swapView, err error) {
+	if v.cluster, err = o.SurveyVoters(ctx, r.Address); err != nil {
+		return v, unlessSilent(err)
+	}
+	var seats []string
+	for _, voter := range v.cluster.Voters {
+		seats = append(seats, voter.Seat)
+		if voter.Seat == r.Seat {
+			v.holder = voter
+		} else {
+			v.staying = append(v.staying, voter)
+		}
+	}
+	if !slices.Contains(seats, r.Seat) {
+		return v, finalError{fmt.Errorf("there is no seat %q; the seats are %q", r.Seat, seats)}
+	}
+	if v.candidate, err = o.Status(ctx, r.Address); err != nil {
+		return v, unlessSilent(fmt.Errorf("the candidate must be running (tally voter --config ...): %w", err))
+	}
+	if err := v.checkCandidate(); err != nil {
+		return v, finalError{err}
+	}
+	return v, nil
+}
+
+func unlessSilent(err error) error {
+	if errors.Is(err, ErrUnreachable) {
+		return err
+	}
+	return finalError{err}
+}
+
+func (v swapView) done() bool { return v.holder.Name == v.candidate.GetName() }
+
+func (v swapView) checkCandidate() error {
+	const advice = "make a new one with: tally credentials issue NAME --role voter --address HOST:PORT"
+	name := v.candidate.GetName()
+	if v.candidate.GetVoter() == nil {
+		return fmt.Errorf("%s is a learner, and a candidate needs the voter role; %s", name, advice)
+	}
+	for _, membership := range v.cluster.Memberships {
+		for _, seat := range membership.GetSeats() {
+			if seat.GetIdentity() == name && !v.done() {
+				return fmt.Errorf("%s has held seat %s, and no identity is seated twice; %s", name, seat.GetName(), advice)
+			}
+		}
+	}
+	return nil
+}
+
+// catchUp waits until the candidate is close behind the voters.
+func (o *Operator) catchUp(ctx context.Context, r Replacement, v swapView) error {
+	verified, moved := v.candidate.GetVerifiedIndex(), time.Now()
+	return Await(ctx, func() error {
+		next, err := o.lookAt(ctx, r)
+		if err == nil {
+			if r.Progress != nil {
+				r.Progress(next.candidate.GetVerifiedIndex(), next.cluster.VerifiedIndex)
+			}
+			if next.candidate.GetVerifiedIndex() != verified {
+				verified, moved = next.candidate.GetVerifiedIndex(), time.Now()
+			}
+			err = next.caughtUp()
+		}
+		if err != nil && time.Since(moved) > r.Patience {
+			return finalError{fmt.Errorf("nothing was changed: %w", err)}
+		}
+		return err
+	})
+}
+
+func (v swapView) caughtUp() error {
+	newest := int64(0)
+	for _, voter := range v.cluster.Voters {
+		newest = max(newest, voter.Status.GetLogTimeMs())
+	}
+	if newest-v.candidate.GetLogTimeMs() > closeEnough.Milliseconds() || len(v.candidate.GetVoter().GetKey()) == 0 {
+		return fmt.Errorf("%w: %s has verified %d of %d entries and is not catching up; read its log",
+			ErrUnreachable, v.candidate.GetName(), v.candidate.GetVerifiedIndex(), v.cluster.VerifiedIndex)
+	}
+	return nil
+}
+
+// swap makes one attempt. A request whose answer was lost shows as done at the next look.
+func (o *Operator) swap(ctx context.Context, r Replacement, outgoing string) error {
+	v, err := o.lookAt(ctx, r)
+	switch {
+	case err != nil || v.done():
+		return err
+	case v.holder.Name != outgoing:
+		return finalError{fmt.Errorf("seat %s went from %s to %s meanwhile; nothing was changed", r.Seat, outgoing, v.holder.Name)}
+	}
+	for _, voter := range v.staying {
+		if voter.State != Voting {
+			return fmt.Errorf("%w: refused, since the swap could lose the quorum: voter %s must stay, and is %s (%s); bring it back or replace it first",
+				ErrUnreachable, voter.Seat, voter.State, voter.Detail)
+		}
+	}
+	if err := v.caughtUp(); err != nil {
+		return err
+	}
+	address := v.staying[0].Address
+	_, err = service(o.http, address).Swap(ctx, &tallyv1.SwapRequest{
+		Seat: r.Seat, Outgoing: outgoing, Identity: v.candidate.GetName(), Address: v.candidate.GetAddress(), Key: v.candidate.GetVoter().GetKey(),
+	})
+	if err != nil {
+		return unlessSilent(explain(address, err))
+	}
+	return nil
+}
+
+func (v swapView) settled() error {
+	if !v.done() || v.holder.State != Voting {
+		return fmt.Errorf("%w: %s does not vote yet: %s", ErrUnreachable, v.candidate.GetName(), v.candidate.GetNotReady())
+	}
+	for _, voter := range v.staying {
+		if voter.State != Voting || newestMembership(voter.Status).GetEpoch() < v.result().Epoch {
+			return fmt.Errorf("%w: voter %s is %s, and may not hold the change yet", ErrUnreachable, voter.Seat, voter.State)
+		}
+	}
+	return nil
+}
+
+// result finds the membership that first lists the newcomer.
+func (v swapView) result() Replaced {
+	done := Replaced{Seat: v.holder.Seat, Identity: v.holder.Name, Address: v.holder.Address}
+	for _, membership := range slices.Backward(v.cluster.Memberships) {
+		for _, seat := range membership.GetSeats() {
+			if seat.GetName() == done.Seat && seat.GetIdentity() != done.Identity {
+				done.Outgoing = seat.GetIdentity()
+				return done
+			}
+		}
+		done.Epoch, done.Index = membership.GetEpoch(), max(membership.GetStart(), 1)-1
+	}
+	return done
+}

@@ -1,0 +1,224 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"tally/internal/gen/tallyv1"
+	"tally/verify"
+)
+
+// The states of a Node.
+const (
+	Voting      = "voting"
+	Waiting     = "waiting"
+	Candidate   = "candidate"
+	Retired     = "retired"
+	Serving     = "serving" // a learner that is ready
+	Unreachable = "unreachable"
+)
+
+// Cluster is one look at every node that could be found.
+type Cluster struct {
+	ID            verify.ClusterID `json:"cluster"`
+	Epoch         uint64           `json:"epoch"`
+	Leader        string           `json:"leader"`
+	VerifiedIndex uint64           `json:"verified_index"`
+	Voters        []Node           `json:"voters"`   // one for each seat
+	Unseated      []Node           `json:"unseated"` // candidates and retired voters
+	Learners      []Node           `json:"learners"`
+	Alarms        []Alarm          `json:"alarms"`
+
+	Memberships []*tallyv1.Membership `json:"-"` // the newest ones, oldest first
+}
+
+// Node is one voter or learner.
+type Node struct {
+	Name          string             `json:"name"`
+	Address       string             `json:"address"`
+	Seat          string             `json:"seat,omitempty"`
+	Generation    *uint64            `json:"generation,omitempty"`
+	State         string             `json:"state"`
+	Detail        string             `json:"detail,omitempty"` // what it waits for, or why it is unreachable
+	Version       string             `json:"version,omitempty"`
+	VerifiedIndex uint64             `json:"verified_index"`
+	Behind        uint64             `json:"behind_entries"`
+	StalenessMS   int64              `json:"staleness_ms"`
+	RoundTripsMS  map[string]float64 `json:"round_trips_ms,omitempty"` // by seat, for links that are up
+	Parent        string             `json:"parent,omitempty"`         // the name of the node that feeds it
+	Children      int                `json:"children"`
+	Thin          bool               `json:"thin,omitempty"`
+
+	Status *tallyv1.NodeStatus `json:"-"` // nil if unreachable
+}
+
+// Alarm is a node's alarm, or one that only shows from outside.
+type Alarm struct {
+	Node   string `json:"node"` // empty for the whole cluster
+	Code   string `json:"code"`
+	Detail string `json:"detail"`
+	Action string `json:"action"`
+}
+
+// Survey finds the current voters and walks the relay graph below them. It fails only if no node answers.
+func (o *Operator) Survey(ctx context.Context) (Cluster, error) {
+	return o.describe(o.crawl(ctx, slices.Concat(o.voters, o.learners), neighbours))
+}
+
+// SurveyVoters is Survey without the walk. It also starts from any addresses given.
+func (o *Operator) SurveyVoters(ctx context.Context, also ...string) (Cluster, error) {
+	return o.describe(o.crawl(ctx, slices.Concat(o.voters, o.learners, also), seatAddresses))
+}
+
+func (o *Operator) describe(answers map[string]answer) (Cluster, error) {
+	c := Cluster{ID: o.genesis.ID(), Unseated: []Node{}, Learners: []Node{}, Alarms: []Alarm{}}
+	guide := bestInformed(answers)
+	if guide == nil {
+		return c, o.whyNoAnswer(answers)
+	}
+	membership := newestMembership(guide)
+	c.Epoch, c.VerifiedIndex, c.Memberships = membership.GetEpoch(), guide.GetVerifiedIndex(), guide.GetMemberships()
+	c.Leader = guide.GetVoter().GetLeader()
+
+	listed := map[string]bool{}
+	for _, seat := range membership.GetSeats() {
+		c.Voters = append(c.Voters, c.seated(seat, answers))
+		listed[seat.GetIdentity()] = true
+	}
+	for _, node := range c.others(answers, o.learners) {
+		if listed[node.Name] {
+			continue
+		}
+		listed[node.Name] = true
+		if node.Status.GetVoter() != nil {
+			c.Unseated = append(c.Unseated, node)
+		} else {
+			c.Learners = append(c.Learners, node)
+		}
+	}
+	slices.SortFunc(c.Learners, func(a, b Node) int { return cmp.Compare(a.Name, b.Name) })
+	c.collectAlarms()
+	return c, nil
+}
+
+// bestInformed picks the answer with the newest membership and the longest log. A learner's counts only
+// if no voter answered: voters do not lie.
+func bestInformed(answers map[string]answer) (best *tallyv1.NodeStatus) {
+	rank := func(s *tallyv1.NodeStatus) []uint64 {
+		isVoter := uint64(0)
+		if s.GetVoter() != nil {
+			isVoter = 1
+		}
+		return []uint64{isVoter, newestMembership(s).GetEpoch(), s.GetVoter().GetTerm(), s.GetVerifiedIndex()}
+	}
+	for _, a := range answers {
+		if newestMembership(a.status) != nil && (best == nil || slices.Compare(rank(a.status), rank(best)) > 0) {
+			best = a.status
+		}
+	}
+	return best
+}
+
+// whyNoAnswer prefers a refusal, which says more than silence does.
+func (o *Operator) whyNoAnswer(answers map[string]answer) error {
+	silent := []error{errors.New("no node could be reached; check that they run, or add a current address to the connection settings")}
+	for _, address := range slices.Sorted(maps.Keys(answers)) {
+		err := answers[address].err
+		if err != nil && !errors.Is(err, ErrUnreachable) {
+			return err
+		}
+		silent = append(silent, err)
+	}
+	return errors.Join(silent...)
+}
+
+func (c *Cluster) seated(seat *tallyv1.Seat, answers map[string]answer) Node {
+	a := answers[seat.GetAddress()]
+	if a.status != nil && a.status.GetName() != seat.GetIdentity() {
+		a = answer{err: fmt.Errorf("%s answers at this address instead", a.status.GetName())}
+	}
+	node := c.node(seat.GetAddress(), a, answers)
+	node.Name, node.Seat, node.Generation = seat.GetIdentity(), seat.GetName(), new(seat.GetGeneration())
+	return node
+}
+
+// others lists the nodes that answered, then those known only to their parent, then the expected learners
+// of which nothing is known.
+func (c *Cluster) others(answers map[string]answer, expected []string) []Node {
+	var answered, silent []Node
+	isChild := map[string]bool{}
+	for _, address := range slices.Sorted(maps.Keys(answers)) {
+		a := answers[address]
+		if a.status == nil {
+			continue
+		}
+		answered = append(answered, c.node(address, a, answers))
+		for _, child := range a.status.GetFeed().GetChildren() {
+			isChild[child.GetAddress()] = true
+			silent = append(silent, Node{
+				Name: child.GetName(), Address: child.GetAddress(), State: Unreachable, Parent: a.status.GetName(),
+				Detail: "known only through its parent", VerifiedIndex: child.GetVerifiedIndex(), Behind: c.behind(child.GetVerifiedIndex()),
+			})
+		}
+	}
+	for _, address := range expected {
+		if a := answers[address]; a.status == nil && !isChild[address] {
+			silent = append(silent, c.node(address, a, answers))
+		}
+	}
+	return append(answered, silent...)
+}
+
+func (c *Cluster) behind(index uint64) uint64 { return c.VerifiedIndex - min(index, c.VerifiedIndex) }
+
+func (c *Cluster) node(address string, a answer, answers map[string]answer) Node {
+	s := a.status
+	if s == nil {
+		return Node{Name: address, Address: address, State: Unreachable, Detail: fmt.Sprint(cmp.Or(a.err, ErrUnreachable))}
+	}
+	parent := s.GetFeed().GetParent()
+	node := Node{
+		Name: s.GetName(), Address: address, State: Serving, Detail: s.GetNotReady(), Version: s.GetVersion(),
+		VerifiedIndex: s.GetVerifiedIndex(), Behind: c.behind(s.GetVerifiedIndex()),
+		Parent: cmp.Or(answers[parent].status.GetName(), parent), Children: len(s.GetFeed().GetChildren()), Thin: s.GetFeed().GetThin(),
+		Status: s,
+	}
+	if s.GetLogTimeMs() > 0 {
+		node.StalenessMS = max(0, s.GetClockMs()-s.GetLogTimeMs())
+	}
+	if node.Detail != "" {
+		node.State = Waiting
+	}
+	if voter := s.GetVoter(); voter != nil {
+		node.State = strings.ToLower(strings.TrimPrefix(voter.GetState().String(), "VOTER_STATE_"))
+		node.RoundTripsMS = map[string]float64{}
+		for _, link := range voter.GetLinks() {
+			if link.GetUp() {
+				node.RoundTripsMS[link.GetSeat()] = link.GetRoundTripMs()
+			}
+		}
+	}
+	return node
+}
+
+// AwaitSettled waits until all three voters vote, and every learner that is expected or found serves.
+func (o *Operator) AwaitSettled(ctx context.Context) error {
+	return Await(ctx, func() error {
+		c, err := o.Survey(ctx)
+		if err != nil {
+			return unlessSilent(err)
+		}
+		for _, node := range slices.Concat(c.Voters, c.Learners) {
+			seenThroughParent := node.State == Unreachable && node.Parent != ""
+			if node.Detail != "" && !seenThroughParent {
+				return fmt.Errorf("%s is %s: %s", node.Name, node.State, node.Detail)
+			}
+		}
+		return nil
+	})
+}
