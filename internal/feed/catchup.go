@@ -1,0 +1,166 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tally/verify"
+)
+
+const (
+	// farBehind is the gap, in entries, beyond which a node fetches from several sources.
+	farBehind  = 100_000
+	maxSources = 4
+	// Sources take turns with stretches of about spanBytes. Each runs on to a certificate, so short
+	// ones waste bytes; long ones do not fit the inbox, and leave the other sources idle.
+	spanBytes = 12 << 20
+	firstSpan = 8192
+	// A pass is this many turns of each source. Then the span is fitted to the entries' size anew.
+	passTurns = 16
+	// stretchTime is how long one source may hold up the others.
+	stretchTime = time.Second
+)
+
+var errNoSource = errors.New("no source that answers has the next entries")
+
+// goneError says that the sources have moved on, and deleted the entries that come next here.
+type goneError struct {
+	from    uint64
+	sources []string
+}
+
+func (e goneError) Error() string {
+	return fmt.Sprintf("entry %d is no longer held by %s", e.from, listed(e.sources))
+}
+
+// catchUp fetches what the nodes at addresses hold beyond this node's log.
+func (n *Node) catchUp(ctx context.Context, addresses []string, accept func(verify.Block) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	from := n.cfg.Log.Head().Size
+	sources := n.openAll(ctx, addresses, func(o offer) bool { return o.holds(from, n.cfg.Thin) })
+	return n.fetchFrom(sources, accept)
+}
+
+// fetchFrom fetches side by side from the best of sources, and drops any that fails.
+func (n *Node) fetchFrom(sources []*source, accept func(verify.Block) error) error {
+	from := n.cfg.Log.Head().Size
+	f := fetch{node: n, accept: accept, at: from, span: firstSpan}
+	if err := f.choose(sources); err != nil {
+		return err
+	}
+	for len(f.lanes) > 0 {
+		to := uint64(forever)
+		for _, l := range f.lanes {
+			to = min(to, l.Size)
+		}
+		if f.at >= to {
+			return nil
+		}
+		culprit, err := f.pass(min(to, f.at+passTurns*f.span*uint64(len(f.lanes))))
+		if errors.Is(err, errLocal) {
+			return err
+		}
+		if err != nil {
+			if errors.Is(err, errForged) {
+				n.complain(culprit.address, err)
+			}
+			culprit.hangUp()
+			f.lanes = slices.DeleteFunc(f.lanes, func(l *lane) bool { return l == culprit })
+		}
+	}
+	return errNoSource
+}
+
+type fetch struct {
+	node   *Node
+	accept func(verify.Block) error
+	lanes  []*lane
+	at     uint64 // the log is verified this far
+	span   uint64
+	// What has been fetched, to tell the mean size of an entry.
+	bytes, count uint64
+}
+
+// lane is one source's part in a fetch.
+type lane struct {
+	*source
+	inbox *inbox
+}
+
+// choose keeps the sources that hold most of what the best one does.
+func (f *fetch) choose(sources []*source) error {
+	var best uint64
+	var pruned []string
+	for _, s := range sources {
+		if s.holds(f.at, f.node.cfg.Thin) {
+			best = max(best, s.Size)
+		} else if s.Oldest > f.at {
+			pruned = append(pruned, s.address)
+		}
+	}
+	if best == 0 && len(pruned) > 0 {
+		return goneError{f.at, pruned}
+	}
+	for _, s := range sources {
+		if len(f.lanes) < maxSources && s.holds(f.at, f.node.cfg.Thin) && s.Size-f.at >= (best-f.at)/4*3 {
+			l := &lane{s, newInbox()}
+			f.lanes = append(f.lanes, l)
+			go l.inbox.fill(s.ctx, s.conn, unexpected)
+		}
+	}
+	return nil
+}
+
+// pass fetches up to an index. If it fails, it names the source.
+func (f *fetch) pass(to uint64) (*lane, error) {
+	from, stride := f.at, f.span*uint64(len(f.lanes))
+	for i, l := range f.lanes {
+		r := request{From: min(to, from+uint64(i)*f.span), To: to, Span: uint32(f.span), Stride: uint32(stride), Thin: f.node.cfg.Thin}
+		if err := l.ask(r); err != nil {
+			return l, err
+		}
+	}
+	for turn := uint64(0); f.at < to; turn++ {
+		l := f.lanes[turn%uint64(len(f.lanes))]
+		if err := f.stretch(l, min(to, from+(turn+1)*f.span)); err != nil {
+			return l, err
+		}
+	}
+	f.span = max(16, min(1<<20, spanBytes*f.count/(f.bytes+1)))
+	f.bytes, f.count = 0, 0
+	return nil, nil
+}
+
+// stretch applies one source's blocks until the log has reached stop.
+func (f *fetch) stretch(l *lane, stop uint64) error {
+	allowed := stretchTime
+	if len(f.lanes) == 1 {
+		allowed = time.Minute
+	}
+	for f.at < stop {
+		began := time.Now()
+		a, err := l.inbox.take(time.After(allowed))
+		if allowed -= time.Since(began); err != nil {
+			return err
+		}
+		if a.Serial != l.serial || a.end == nil && a.Certificate.Size <= f.at {
+			continue
+		}
+		block, err := a.block(f.node.cfg.Thin)
+		if err != nil {
+			return err
+		}
+		if err = f.accept(block); err == nil {
+			f.at = block.Certificate.Size
+		} else if err = judged(err); err != nil {
+			return err
+		}
+		f.at = max(f.at, f.node.cfg.Log.Head().Size)
+		f.bytes, f.count = f.bytes+uint64(a.bytes), f.count+block.Len()
+	}
+	return nil
+}

@@ -1,0 +1,121 @@
+package feed
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"tally/internal/frame"
+	"tally/internal/transport"
+	"tally/verify"
+)
+
+// errForged marks what no honest source sends.
+var errForged = errors.New("the source sent something false")
+
+func forged(cause error) error { return fmt.Errorf("%w: %w", errForged, cause) }
+
+// writers lends out write buffers, so that a connection at rest holds none.
+var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 2*pieceBytes) }}
+
+// conn is a feed connection. One goroutine reads it, and any may write.
+type conn struct {
+	*transport.Conn
+	reader  *bufio.Reader
+	writing sync.Mutex
+	// patience bounds the wait for each frame. Zero waits for ever.
+	patience time.Duration
+}
+
+// newConn closes c when ctx ends.
+func newConn(ctx context.Context, c *transport.Conn) *conn {
+	context.AfterFunc(ctx, func() { _ = c.Close() })
+	return &conn{Conn: c, reader: bufio.NewReader(c)}
+}
+
+func (c *conn) read() (any, error) {
+	if c.patience > 0 {
+		if err := c.SetReadDeadline(time.Now().Add(c.patience)); err != nil {
+			return nil, err
+		}
+	}
+	raw, err := frame.Read(c.reader, nil, maxFrame)
+	if err != nil {
+		return nil, err
+	}
+	m, err := decode(raw)
+	if err != nil {
+		return nil, forged(err)
+	}
+	return m, nil
+}
+
+// write sends pieces of entries and then a message, with nothing else between them.
+func (c *conn) write(pieces [][]byte, m any) error {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	w := writers.Get().(*bufio.Writer)
+	defer writers.Put(w)
+	w.Reset(c.Conn)
+	defer w.Reset(nil)
+	if err := writeEntries(w, pieces); err != nil {
+		return err
+	}
+	if err := frame.Write(w, encode(m)); err != nil {
+		return err
+	}
+	return w.Flush()
+}
+
+// writeEntries regroups whole entries into frames of about pieceBytes.
+func writeEntries(w *bufio.Writer, pieces [][]byte) error {
+	parts, size := [][]byte{{tagEntries}}, 0
+	for _, rest := range pieces {
+		for len(rest) > 0 {
+			n, err := wholeEntries(rest, pieceBytes-size)
+			if err != nil {
+				return err
+			}
+			parts, size, rest = append(parts, rest[:n]), size+n, rest[n:]
+			if size >= pieceBytes {
+				if err := frame.Write(w, parts...); err != nil {
+					return err
+				}
+				parts, size = parts[:1], 0
+			}
+		}
+	}
+	if size == 0 {
+		return nil
+	}
+	return frame.Write(w, parts...)
+}
+
+// wholeEntries is the length of the fewest leading entries of raw that reach want bytes, or of all.
+func wholeEntries(raw []byte, want int) (n int, err error) {
+	if len(raw) <= want {
+		return len(raw), nil
+	}
+	for n < want {
+		size, err := verify.EntrySize(raw[n:])
+		if err != nil {
+			return 0, err
+		}
+		n += size
+	}
+	return n, nil
+}
+
+// sleep waits for d, and reports whether ctx is still alive.
+func sleep(ctx context.Context, d time.Duration) bool {
+	if d > 0 {
+		select {
+		case <-time.After(d):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}

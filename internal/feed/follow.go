@@ -1,0 +1,107 @@
+package feed
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"tally/verify"
+)
+
+const (
+	followPatience = 500 * time.Millisecond
+	followPause    = 50 * time.Millisecond
+)
+
+// Follow gives a voter the log from the other voters, starting where its own ends, until ctx ends.
+// It stops early only with an error from Config.Snapshot, or one from accept that is not the block's fault.
+func (n *Node) Follow(ctx context.Context, accept func(verify.Block) error) error {
+	var shunned string // the source that failed last
+	for {
+		err := n.followOnce(ctx, accept, &shunned)
+		var gone goneError
+		if errors.As(err, &gone) {
+			if err = n.takeSnapshot(ctx, gone); err != nil {
+				if n.cfg.Log.Head().Size == gone.from {
+					sleep(ctx, retryPause)
+				}
+				return err
+			}
+		}
+		if errors.Is(err, errLocal) {
+			return err
+		}
+		if err != nil {
+			sleep(ctx, followPause)
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+}
+
+// followOnce closes a wide gap from all sources at once, or else streams from the best one.
+func (n *Node) followOnce(ctx context.Context, accept func(verify.Block) error, shunned *string) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	head := n.cfg.Log.Head()
+	seeds, voters := n.knownSources()
+	sources := n.openAll(ctx, slices.Concat(voters, seeds), func(o offer) bool {
+		return o.Voter && o.Oldest <= head.Size && o.Size >= head.Size && o.Time >= head.Certificate.Time
+	})
+	// Only a voter streams to a voter, and only a source that holds the next entry is of use.
+	streams := slices.DeleteFunc(slices.Clone(sources), func(s *source) bool { return !s.Voter || s.Oldest > head.Size })
+	if len(streams) > 1 {
+		streams = slices.DeleteFunc(streams, func(s *source) bool { return s.address == *shunned })
+	}
+	if len(streams) == 0 {
+		return n.fetchFrom(sources, accept)
+	}
+	best := slices.MaxFunc(streams, func(a, b *source) int {
+		// The first to answer is the nearest, and wins unless another is well ahead.
+		if lead := a.Time - b.Time; max(lead, -lead) > 100 {
+			return cmp.Compare(a.Time, b.Time)
+		}
+		return 0
+	})
+	if best.Size > head.Size+farBehind/4 {
+		return n.fetchFrom(sources, accept)
+	}
+	for _, s := range sources {
+		if s != best {
+			s.hangUp()
+		}
+	}
+	err := n.stream(best, accept)
+	if errors.Is(err, errForged) {
+		n.complain(best.address, err)
+	}
+	*shunned = best.address
+	return err
+}
+
+// stream follows one source until it fails, or gets far ahead.
+func (n *Node) stream(s *source, accept func(verify.Block) error) error {
+	if err := s.ask(request{From: n.cfg.Log.Head().Size, To: forever}); err != nil {
+		return err
+	}
+	s.patience = followPatience
+	in := newInbox()
+	go in.fill(s.ctx, s.conn, unexpected)
+	for s.ctx.Err() == nil {
+		a, err := in.takeMerged()
+		if err != nil {
+			return err
+		}
+		block, err := a.block(false)
+		if err == nil {
+			err = judged(accept(block))
+		}
+		if err != nil || a.SourceSize > a.Certificate.Size+farBehind {
+			return err
+		}
+	}
+	return s.ctx.Err()
+}

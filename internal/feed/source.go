@@ -1,0 +1,111 @@
+package feed
+
+import (
+	"context"
+	"time"
+
+	"tally/internal/transport"
+)
+
+const (
+	maxAsked = 7
+	// offerTime is the longest wait for any offer, and offerGrace for better ones after a useful one.
+	offerTime  = 2 * time.Second
+	offerGrace = 25 * time.Millisecond
+	// sourcePatience is the longest wait for one frame of a range.
+	sourcePatience = 3 * time.Second
+)
+
+// source is a connection outside the graph, to a node that has said what it holds.
+type source struct {
+	*conn
+	offer
+	address string
+	ctx     context.Context
+	hangUp  context.CancelFunc
+	serial  uint32
+}
+
+// open connects to a node and reads its offer. The connection lasts until hangUp, or the end of ctx.
+func open(ctx context.Context, dial Dialer, address string) (*source, error) {
+	s := &source{address: address}
+	s.ctx, s.hangUp = context.WithCancel(ctx)
+	timeout := time.AfterFunc(offerTime, s.hangUp)
+	defer timeout.Stop()
+	if err := s.greet(dial); err != nil {
+		s.hangUp()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *source) greet(dial Dialer) error {
+	tc, err := dial(s.ctx, s.address, transport.Feed)
+	if err != nil {
+		return err
+	}
+	s.conn = newConn(s.ctx, tc)
+	s.patience = sourcePatience
+	if err := s.write(nil, ask{}); err != nil {
+		return err
+	}
+	m, err := s.read()
+	if err != nil {
+		return err
+	}
+	var ok bool
+	if s.offer, ok = m.(offer); !ok {
+		return unexpected(m)
+	}
+	return nil
+}
+
+// openAll asks several nodes at once. It returns soon after the first useful offer, or when all
+// have answered. The connections last until ctx ends, which the caller must see to.
+func (n *Node) openAll(ctx context.Context, addresses []string, useful func(offer) bool) (sources []*source) {
+	addresses = addresses[:min(len(addresses), maxAsked)]
+	answers := make(chan *source, len(addresses))
+	for _, address := range addresses {
+		go func() {
+			s, _ := open(ctx, n.cfg.Dial, address) // a node that does not answer is no source
+			answers <- s
+		}()
+	}
+	var enough <-chan time.Time
+	for range addresses {
+		select {
+		case s := <-answers:
+			if s == nil {
+				continue
+			}
+			n.hear(s.offer)
+			if sources = append(sources, s); enough == nil && useful(s.offer) {
+				enough = time.After(offerGrace)
+			}
+		case <-enough:
+			return sources
+		}
+	}
+	return sources
+}
+
+// hear keeps the voters' addresses from a node that is further on. They are only places to try.
+func (n *Node) hear(o offer) {
+	if o.Time > n.cfg.Log.Head().Certificate.Time {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.hearsay = o.Voters
+	}
+}
+
+// ask sends a request, and numbers it.
+func (s *source) ask(r request) error {
+	s.serial++
+	r.Serial = s.serial
+	return s.write(nil, r)
+}
+
+// holds reports whether the source can serve the entry at an index, in the form wanted.
+func (o offer) holds(index uint64, thin bool) bool {
+	return o.Oldest <= index && index < o.Size && (thin || !o.Thin)
+}

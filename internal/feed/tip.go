@@ -1,0 +1,158 @@
+package feed
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"tally/verify"
+)
+
+const (
+	tipBytes  = 8 << 20
+	tipChunks = 128
+	// A voter certifies every millisecond, and each certificate costs every learner two signature
+	// checks. So it gathers a piece's worth of entries under one, but waits no longer than maxGather.
+	// Relays pass chunks on at once, so the wait is paid once.
+	minGather = 4 * time.Millisecond
+	maxGather = 20 * time.Millisecond
+)
+
+// tip holds the newest chunks of the log, read once for all the children.
+type tip struct {
+	log    Log
+	wanted chan struct{} // wakes the pump for the first subscriber
+
+	mu          sync.Mutex
+	subscribers int
+	chunks      []*tipChunk // contiguous
+	bytes       int
+	grown       chan struct{}
+}
+
+type tipChunk struct {
+	Chunk
+	size int
+	thin func() [][]byte
+}
+
+func newTip(log Log) *tip {
+	return &tip{log: log, wanted: make(chan struct{}, 1), grown: make(chan struct{})}
+}
+
+// subscribe keeps the pump running until the function that it returns is called.
+func (t *tip) subscribe() func() {
+	count := func(change int) {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.subscribers += change
+	}
+	count(1)
+	select {
+	case t.wanted <- struct{}{}:
+	default:
+	}
+	return func() { count(-1) }
+}
+
+// pump copies the log's growth into the tip while anyone is subscribed.
+func (t *tip) pump(ctx context.Context, gather bool) {
+	var last verify.Tail
+	for readAt := time.Now(); ctx.Err() == nil; {
+		if t.releaseIfUnwanted() {
+			last = verify.Tail{}
+			waitFor(ctx, t.wanted)
+			continue
+		}
+		head := t.log.Head()
+		if !newer(head.Certificate.Tail, last) {
+			waitFor(ctx, head.Next)
+			continue
+		}
+		// An empty chunk at the head starts the tip afresh, and sends children behind it to the store.
+		chunk := Chunk{First: head.Size, Certificate: head.Certificate, Order: head.Order}
+		if last != (verify.Tail{}) && last.Size < head.Size {
+			if read, err := t.log.Read(last.Size, chunkBytes); err == nil {
+				chunk = read
+			}
+		}
+		size := t.add(chunk)
+		last = chunk.Certificate.Tail
+		if gather && last.Size >= head.Size {
+			took := min(time.Since(readAt), 2*maxGather)
+			readAt = time.Now()
+			sleep(ctx, max(minGather, min(maxGather, took*pieceBytes/time.Duration(size+1))))
+		}
+	}
+}
+
+func (t *tip) releaseIfUnwanted() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.subscribers == 0 {
+		t.chunks, t.bytes = nil, 0
+	}
+	return t.subscribers == 0
+}
+
+func (t *tip) add(c Chunk) (size int) {
+	added := &tipChunk{c, c.bytes(), sync.OnceValue(func() [][]byte { return thinned(c.Entries) })}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.chunks) > 0 && t.chunks[len(t.chunks)-1].Certificate.Size != c.First {
+		t.chunks, t.bytes = nil, 0
+	}
+	t.chunks, t.bytes = append(t.chunks, added), t.bytes+added.size
+	for len(t.chunks) > tipChunks || t.bytes > tipBytes && len(t.chunks) > 1 {
+		t.bytes -= t.chunks[0].size
+		t.chunks = slices.Delete(t.chunks, 0, 1)
+	}
+	close(t.grown)
+	t.grown = make(chan struct{})
+	return added.size
+}
+
+// next returns what follows from for a child that was last sent a given tail: a chunk, which may
+// start earlier, or a channel to wait on, or neither if the child is behind the tip.
+func (t *tip) next(from uint64, sent verify.Tail, thin bool) (chunk Chunk, wait <-chan struct{}, found bool) {
+	parts, wait := t.following(from, sent)
+	if len(parts) == 0 {
+		return Chunk{}, wait, false
+	}
+	last := parts[len(parts)-1]
+	chunk = Chunk{First: parts[0].First, Certificate: last.Certificate, Order: last.Order}
+	for _, part := range parts {
+		if thin {
+			chunk.Entries = append(chunk.Entries, part.thin()...)
+		} else {
+			chunk.Entries = append(chunk.Entries, part.Entries...)
+		}
+	}
+	return chunk, nil, true
+}
+
+func (t *tip) following(from uint64, sent verify.Tail) ([]*tipChunk, <-chan struct{}) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.chunks) > 0 && from < t.chunks[0].First {
+		return nil, nil
+	}
+	first := slices.IndexFunc(t.chunks, func(c *tipChunk) bool {
+		return c.Certificate.Size > from || c.First == from && newer(c.Certificate.Tail, sent)
+	})
+	if first < 0 {
+		return nil, t.grown
+	}
+	last, size := first, t.chunks[first].size
+	for last+1 < len(t.chunks) && size < chunkBytes && mergeable(t.chunks[last].Certificate, t.chunks[last+1].Certificate) {
+		last++
+		size += t.chunks[last].size
+	}
+	return slices.Clone(t.chunks[first : last+1]), nil
+}
+
+// mergeable reports whether the later certificate can stand for the earlier one too.
+func mergeable(earlier, later verify.Certificate) bool {
+	return earlier.Cluster == later.Cluster && earlier.Epoch == later.Epoch
+}

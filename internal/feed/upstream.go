@@ -1,0 +1,197 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"tally/internal/feed/relay"
+	"tally/internal/transport"
+	"tally/verify"
+)
+
+const (
+	// retryPause follows a failure that asking again at once would not mend.
+	retryPause = time.Second
+	// catchUpRest keeps a learner that gains nothing by fetching ranges from trying it all the time.
+	catchUpRest = 3 * time.Second
+)
+
+// dial asks a node for a slot, and takes the log from it if the graph makes it the parent.
+func (n *Node) dial(l *link) error {
+	tc, err := n.cfg.Dial(l.ctx, l.address, transport.Feed)
+	if err != nil {
+		return err
+	}
+	c := newConn(l.ctx, tc)
+	go l.drain(c)
+	answer, err := c.read()
+	if err != nil {
+		return err
+	}
+	m, ok := answer.(relay.Message)
+	if !ok {
+		return unexpected(answer)
+	}
+	var adopted bool
+	n.step(func(now time.Duration) {
+		l.name = c.Peer.Name
+		n.graph.Step(now, l.id, m)
+		adopted = n.graph.Status().Parent == l.id
+	})
+	welcome, ok := m.(relay.Welcome)
+	if !ok || !adopted {
+		return nil
+	}
+	u := upstream{node: n, link: l, inbox: newInbox()}
+	go u.inbox.fill(l.ctx, c, func(m any) error {
+		message, ok := m.(relay.Message)
+		if !ok {
+			return unexpected(m)
+		}
+		n.step(func(now time.Duration) { n.graph.Step(now, l.id, message) })
+		return nil
+	})
+	return u.follow(welcome.At.Size)
+}
+
+// upstream takes the log from a learner's parent.
+type upstream struct {
+	node      *Node
+	link      *link
+	inbox     *inbox
+	serial    uint32
+	fetchedAt time.Time
+}
+
+// follow applies the parent's blocks until the link fails. sourceSize is how many entries it has.
+func (u *upstream) follow(sourceSize uint64) error {
+	if u.farFrom(sourceSize) {
+		u.fetchElsewhere()
+	}
+	u.request(forever)
+	for {
+		a, err := u.inbox.takeMerged()
+		if err != nil {
+			return err
+		}
+		if a.Serial != u.serial {
+			continue
+		}
+		block, err := a.block(u.node.cfg.Thin)
+		if err == nil {
+			err = judged(u.node.accept(block))
+		}
+		switch {
+		case errors.Is(err, errForged):
+			return err
+		case errors.Is(err, errLocal): // the replica has raised its own alarm
+			u.request(0)
+			_ = u.node.work.during(func() error { sleep(u.link.ctx, retryPause); return nil })
+		case err != nil: // the parent lacks the next entries
+			if !u.fetchElsewhere() {
+				sleep(u.link.ctx, retryPause)
+			}
+		case u.farFrom(a.SourceSize):
+			u.request(0)
+			u.fetchElsewhere()
+		default:
+			continue
+		}
+		u.request(forever)
+	}
+}
+
+// request asks for the log from where it ends here, up to an index. Zero stops the stream.
+func (u *upstream) request(to uint64) {
+	u.serial++
+	u.link.send(request{Serial: u.serial, From: min(to, u.node.cfg.Log.Head().Size), To: to, Thin: u.node.cfg.Thin})
+}
+
+func (u *upstream) farFrom(size uint64) bool {
+	return size > u.node.cfg.Log.Head().Size+farBehind && time.Since(u.fetchedAt) > catchUpRest
+}
+
+// fetchElsewhere catches up outside the graph, and reports whether that got anywhere.
+func (u *upstream) fetchElsewhere() bool {
+	n, ctx := u.node, u.link.ctx
+	before := n.cfg.Log.Head().Size
+	learners, voters := n.knownSources()
+	// Voters are troubled only if no learner will do.
+	err := n.catchUp(ctx, learners, n.accept)
+	if err != nil && ctx.Err() == nil {
+		err = n.catchUp(ctx, slices.Concat(voters, learners), n.accept)
+	}
+	var gone goneError
+	if errors.As(err, &gone) {
+		// The parent may come and go while a snapshot is fetched, so that runs on the node's context.
+		_ = n.work.during(func() error { return n.takeSnapshot(n.ctx, gone) })
+	}
+	u.fetchedAt = time.Now()
+	return n.cfg.Log.Head().Size > before
+}
+
+// accept gives a block to a learner's log.
+func (n *Node) accept(b verify.Block) error {
+	err := n.work.during(func() error { return n.cfg.Log.Accept(b) })
+	if err == nil {
+		n.noteHead()
+	}
+	return err
+}
+
+// Sources lists the nodes that this one knows of, the nearest learners first and the voters last.
+func (n *Node) Sources() []string {
+	learners, voters := n.knownSources()
+	return slices.Concat(learners[:min(len(learners), maxAsked)], voters)
+}
+
+// knownSources lists the nodes that this one has heard of, the likeliest to be of use first.
+func (n *Node) knownSources() (learners, voters []string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	voters = slices.Concat(n.voters, n.hearsay)
+	for i, hop := range slices.Backward(n.graph.Status().Path) {
+		if i > 0 {
+			learners = append(learners, hop.Address)
+		} else {
+			voters = slices.Insert(voters, 0, hop.Address)
+		}
+	}
+	// The parent, then nodes at the same depth, and the busiest ones near the top last.
+	learners = slices.Insert(learners, min(1, len(learners)), n.graph.Peers()...)
+	learners = slices.DeleteFunc(append(learners, n.cfg.Seeds...), func(a string) bool { return slices.Contains(voters, a) })
+	return n.distinct(learners), n.distinct(voters)
+}
+
+func (n *Node) distinct(addresses []string) (out []string) {
+	for _, address := range addresses {
+		if address != n.cfg.Address && !slices.Contains(out, address) {
+			out = append(out, address)
+		}
+	}
+	return out
+}
+
+const goneAlarm = "feed-entries-gone"
+
+// takeSnapshot hands over to the snapshot, and says so plainly if that cannot be done.
+func (n *Node) takeSnapshot(ctx context.Context, gone goneError) error {
+	if !n.snapshotting.TryLock() {
+		return gone
+	}
+	defer n.snapshotting.Unlock()
+	err := error(gone)
+	if n.cfg.Snapshot != nil {
+		n.cfg.Logger.Info("taking a snapshot", "cause", gone)
+		err = n.cfg.Snapshot(ctx, gone.sources)
+	}
+	if n.cfg.Log.Head().Size > gone.from {
+		n.cfg.Alarms.Clear(goneAlarm)
+	} else if err != nil && ctx.Err() == nil {
+		n.cfg.Alarms.Raise(goneAlarm, gone.Error()+", and no snapshot could be taken: "+err.Error(),
+			"it keeps trying; check that a node with a recent snapshot can be reached, or restore a recent backup")
+	}
+	return err
+}
