@@ -111,11 +111,14 @@ func (w *Workload) watch(ctx context.Context, n *node) {
 	var previous int64
 	for ctx.Err() == nil {
 		read := w.ask(ctx, n, record.Read{Reason: record.Watch, Question: record.AskBalance, Subject: w.issuing(), MinSize: next + 1})
-		if !read.Answered {
+		size := read.Size
+		if ctx.Err() != nil {
+			size = n.size.Load() // the last wait was cut short, but other reads saw the learner catch up
+		} else if !read.Answered {
 			pause(ctx, retryPause)
 		}
 		// The bound only stops a learner that states an absurd size from exhausting memory.
-		for now := int64(read.Ended / record.ProgressUnit); next < read.Size && len(n.progress.Steps) < 100*record.MaxProbes; next += stride {
+		for now := int64(read.Ended / record.ProgressUnit); next < size && len(n.progress.Steps) < 100*record.MaxProbes; next += stride {
 			n.progress.Steps, previous = append(n.progress.Steps, now-previous), now
 		}
 	}

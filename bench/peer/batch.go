@@ -1,0 +1,119 @@
+package peer
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"tally/internal/lab/load"
+	"tally/internal/lab/record"
+)
+
+const (
+	// maxBatch is under every peer's default limit on a write.
+	maxBatch = 512 << 10
+	// maxWaiting bounds the bytes that a region has in flight; past it, commands are refused.
+	maxWaiting = 256 << 20
+	// A node that has not answered after suspectAfter gets no new batches, and after
+	// attemptTimeout the batch is sent again. Clients go back to their own node after stayAway.
+	suspectAfter   = 200 * time.Millisecond
+	attemptTimeout = 3 * time.Second
+	stayAway       = 2 * time.Second
+)
+
+// batcher is one region's clients: it gathers their commands, and finds a node that takes them.
+type batcher struct {
+	ctx    context.Context
+	system System
+	region int
+	every  time.Duration
+
+	mu      sync.Mutex
+	data    []byte
+	done    []func(record.Answer)
+	waiting int
+	node    int
+	moved   time.Time
+}
+
+func newBatchers(ctx context.Context, system System, every time.Duration) (all [regions]*batcher) {
+	for region := range all {
+		b := &batcher{ctx: ctx, system: system, region: region, every: every}
+		all[region] = b
+		go func() {
+			for tick := time.Tick(every); ctx.Err() == nil; <-tick {
+				b.mu.Lock()
+				b.flush()
+				b.mu.Unlock()
+			}
+		}()
+	}
+	return all
+}
+
+func (b *batcher) add(offer load.Offer, done func(record.Answer)) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.waiting > maxWaiting {
+		done(record.Answer{})
+		return
+	}
+	b.data = append(append(append(b.data, offer.ID[:]...), offer.Command...), offer.Attachment...)
+	if b.done = append(b.done, done); len(b.data) >= maxBatch {
+		b.flush()
+	}
+}
+
+// flush needs the lock.
+func (b *batcher) flush() {
+	if len(b.done) == 0 {
+		return
+	}
+	data, done := b.data, b.done
+	b.data, b.done, b.waiting = make([]byte, 0, len(data)*3/2), nil, b.waiting+len(data)
+	go func() {
+		saved := b.deliver(data)
+		for _, each := range done {
+			each(record.Answer{Saved: saved})
+		}
+		b.mu.Lock()
+		b.waiting -= len(data)
+		b.mu.Unlock()
+	}()
+}
+
+func (b *batcher) deliver(data []byte) bool {
+	for {
+		node := b.choose()
+		attempt, cancel := context.WithTimeout(b.ctx, attemptTimeout)
+		suspicion := time.AfterFunc(suspectAfter, func() { b.leave(node) })
+		err := b.system.send(attempt, b.region, node, data)
+		cancel()
+		if prompt := suspicion.Stop(); err == nil {
+			return true
+		} else if prompt {
+			b.leave(node)
+		}
+		if !sleep(b.ctx, 50*time.Millisecond) {
+			return false
+		}
+	}
+}
+
+func (b *batcher) choose() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.system.forwards() && time.Since(b.moved) > stayAway {
+		b.node = b.region
+	}
+	return b.node
+}
+
+// leave moves on from a node. The many batches that fail together move it once.
+func (b *batcher) leave(node int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.node == node && time.Since(b.moved) > 50*time.Millisecond {
+		b.node, b.moved = (node+1)%regions, time.Now()
+	}
+}

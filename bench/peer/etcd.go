@@ -1,0 +1,100 @@
+package peer
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials/insecure"
+)
+
+// Etcd puts each batch under a new, ascending key. Its election timing is the default.
+func Etcd(binary string) System { return &etcd{binary: binary} }
+
+type etcd struct {
+	binary string
+	conns  [regions][regions]*grpc.ClientConn // by the clients' region, then by node
+	keys   atomic.Uint64
+}
+
+func (e *etcd) forwards() bool { return true }
+
+func (e *etcd) command(c *cluster, node int) ([]string, error) {
+	var members []string
+	for i := range c.nodes {
+		members = append(members, fmt.Sprintf("n%d=http://%s", i, c.nodes[i].door.Addr()))
+	}
+	n := &c.nodes[node]
+	return []string{
+		e.binary, "--name", fmt.Sprint("n", node), "--data-dir", c.path(node, "data"), "--initial-cluster", strings.Join(members, ","),
+		"--listen-client-urls", "http://" + n.api.Address, "--advertise-client-urls", "http://" + n.api.Address,
+		"--listen-peer-urls", "http://" + n.link.Address, "--initial-advertise-peer-urls", "http://" + n.door.Addr().String(),
+		"--logger", "zap", "--log-level", "error", "--quota-backend-bytes", "34359738368",
+		// Short backend commits keep the tail low; the write-ahead log is synced regardless.
+		"--backend-batch-interval", "25ms", "--snapshot-count", "1000000",
+	}, nil
+}
+
+func (e *etcd) connect(ctx context.Context, c *cluster) (err error) {
+	for i := range regions * regions {
+		region, node := i/regions, i%regions
+		if e.conns[region][node] != nil {
+			continue
+		}
+		e.conns[region][node], err = grpc.NewClient("passthrough:///localhost", grpc.WithTransportCredentials(insecure.NewCredentials()),
+			grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1}, MinConnectTimeout: 5 * time.Second}),
+			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return c.dial(ctx, region, node) }))
+		if err != nil {
+			return err
+		}
+	}
+	for i := range regions * regions {
+		if err := e.send(ctx, i/regions, i%regions, nil); err != nil {
+			return err
+		}
+	}
+	leader, err := e.leader(ctx)
+	if err != nil || leader == 0 {
+		return err
+	}
+	a, err := e.admin(0).Status(ctx, &pb.StatusRequest{})
+	if err == nil {
+		_, err = e.admin(leader).MoveLeader(ctx, &pb.MoveLeaderRequest{TargetID: a.GetHeader().GetMemberId()})
+	}
+	return errors.Join(errLeaderElsewhere, err)
+}
+
+func (e *etcd) admin(node int) pb.MaintenanceClient {
+	return pb.NewMaintenanceClient(e.conns[node][node])
+}
+
+func (e *etcd) leader(ctx context.Context) (int, error) {
+	for node := range regions {
+		if status, err := e.admin(node).Status(ctx, &pb.StatusRequest{}); err == nil && status.GetLeader() == status.GetHeader().GetMemberId() {
+			return node, nil
+		}
+	}
+	return 0, errors.New("no node leads")
+}
+
+func (e *etcd) send(ctx context.Context, region, node int, batch []byte) error {
+	key := binary.BigEndian.AppendUint64(nil, e.keys.Add(1))
+	_, err := pb.NewKVClient(e.conns[region][node]).Put(ctx, &pb.PutRequest{Key: key, Value: batch})
+	return err
+}
+
+func (e *etcd) close() {
+	for i := range regions * regions {
+		if conn := e.conns[i/regions][i%regions]; conn != nil {
+			_ = conn.Close()
+		}
+	}
+}

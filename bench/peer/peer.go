@@ -1,0 +1,118 @@
+// Package peer runs another replicated log on a Tally scenario, with the lab's own load
+// generator, network and figures.
+//
+// Each peer has three nodes, one in each region, with its leader in region a at the start, and
+// syncs every write before it answers. Everything else favours the peer: it has no TLS, no
+// learners, no reads and no receipts to sign or check, and each region's clients share one
+// batch. The package needs Linux.
+package peer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"tally/internal/lab/load"
+	"tally/internal/lab/network"
+	"tally/internal/lab/record"
+	"tally/internal/lab/report"
+	"tally/internal/lab/scenario"
+)
+
+const regions = len(scenario.Regions)
+
+// System is one peer in one setting. A System serves one run.
+type System interface {
+	// command gives the program and arguments of a node.
+	command(c *cluster, node int) ([]string, error)
+	// connect makes the clients, and a leader in region a. It is called until it succeeds.
+	connect(ctx context.Context, c *cluster) error
+	// leader gives the node that leads.
+	leader(ctx context.Context) (int, error)
+	// send saves one batch from a region through a node.
+	send(ctx context.Context, region, node int, batch []byte) error
+	// forwards says that any node takes writes, so that clients use their own region's.
+	forwards() bool
+	close()
+}
+
+// Options says how to run a peer.
+type Options struct {
+	// Dir is an empty folder for the nodes' data and logs.
+	Dir string
+	// Batch is how long a region's commands are gathered into one write.
+	Batch time.Duration
+	// MemoryCap is the most that a node may allocate, in bytes; an overloaded peer queues without bound.
+	MemoryCap uint64
+}
+
+// Run offers a scenario's commands to a peer and carries out its events. The report has the
+// commands' figures and the nodes' processor time; Tally's checks do not apply.
+func Run(ctx context.Context, system System, sc *scenario.Scenario, options Options) (*report.Report, error) {
+	links, err := network.New(sc.Network)
+	if err != nil {
+		return nil, err
+	}
+	defer links.Close()
+	c := &cluster{system: system, options: options, network: links}
+	defer c.stop()
+	defer system.close()
+	if err := c.start(ctx); err != nil {
+		return nil, err
+	}
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	generator, batches := load.NewGenerator(sc), newBatchers(ctx, system, options.Batch)
+	before, start := c.cpuSeconds(), time.Now().Add(100*time.Millisecond)
+	timeline := sc.Timeline()
+	failures := make([]error, len(timeline))
+	var events sync.WaitGroup
+	for i, event := range timeline {
+		events.Go(func() { failures[i] = c.carryOut(ctx, event, start) })
+	}
+	commands, _ := generator.Run(ctx, start, func(offer load.Offer, done func(record.Answer)) { batches[offer.Region].add(offer, done) })
+	events.Wait()
+	if err := errors.Join(append(failures, ctx.Err())...); err != nil {
+		return nil, err
+	}
+	r := &report.Report{Name: sc.Name, OK: true, Voters: map[string]report.Resources{}}
+	for node, seconds := range c.cpuSeconds() {
+		r.Voters[string(scenario.Regions[node])] = report.Resources{CPUSeconds: seconds - before[node]}
+	}
+	r.Commands = report.Summarise(sc, record.Time(commands, sc.Warmup.D()))
+	return r, nil
+}
+
+// eventually tries until it works, for half a minute.
+func eventually(ctx context.Context, what string, try func(context.Context) error) (err error) {
+	for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); {
+		attempt, cancel := context.WithTimeout(ctx, 2*time.Second)
+		err = try(attempt)
+		cancel()
+		if err == nil {
+			return nil
+		}
+		if !sleep(ctx, 100*time.Millisecond) {
+			break
+		}
+	}
+	return fmt.Errorf("%s: %w", what, err)
+}
+
+// sleep reports false if ctx ended first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+func listen() (net.Listener, error) { return net.Listen("tcp", "127.0.0.1:0") }
+
+var errLeaderElsewhere = errors.New("the leader is not in region a yet")

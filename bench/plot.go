@@ -1,0 +1,83 @@
+package main
+
+import (
+	"errors"
+	"maps"
+	"math"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"gonum.org/v1/plot"
+	"gonum.org/v1/plot/plotter"
+	"gonum.org/v1/plot/plotutil"
+	"gonum.org/v1/plot/vg"
+)
+
+// ceiling is where a plot puts a p99 that is longer, or that landed on a lost command.
+const ceiling = 10_000
+
+// drawPlots draws p99 against the offered rate, and p99 through the failover scenario.
+func drawPlots(trials []trial, dir string) error {
+	return errors.Join(
+		draw(filepath.Join(dir, "rate.svg"), "p99 against the offered rate (median trial)", "thousand commands/s",
+			func(s system) plotter.XYs { return rateCurve(matching(trials, s.name, peak)) }),
+		draw(filepath.Join(dir, "failover.svg"), "p99 of each second: the leader is killed, paused, then slowed", "seconds",
+			func(s system) plotter.XYs { return timeline(matching(trials, s.name, failover)) }),
+	)
+}
+
+func rateCurve(trials []trial) (points plotter.XYs) {
+	byRate := map[float64][]float64{}
+	for _, t := range trials {
+		byRate[t.Rate] = append(byRate[t.Rate], math.Min(orNever(t.Report.Latency.P99), ceiling))
+	}
+	for _, rate := range slices.Sorted(maps.Keys(byRate)) {
+		slices.Sort(byRate[rate])
+		points = append(points, plotter.XY{X: rate / 1000, Y: byRate[rate][len(byRate[rate])/2]})
+	}
+	return points
+}
+
+// timeline follows the trial with the median longest gap.
+func timeline(trials []trial) (points plotter.XYs) {
+	if len(trials) == 0 {
+		return nil
+	}
+	slices.SortFunc(trials, func(x, y trial) int { return int(x.Report.LongestGap - y.Report.LongestGap) })
+	for at, second := range trials[len(trials)/2].Report.Seconds {
+		points = append(points, plotter.XY{X: float64(at), Y: math.Min(orNever(second.Latency.P99), ceiling)})
+	}
+	return points
+}
+
+func draw(path, title, across string, curve func(system) plotter.XYs) error {
+	p := plot.New()
+	p.Title.Text, p.X.Label.Text, p.Y.Label.Text = title, across, "p99, ms"
+	var ticks plot.ConstantTicks
+	for _, ms := range []int{10, 20, latencyBudget, 100, 300, 1000, 3000, ceiling} {
+		ticks = append(ticks, plot.Tick{Value: float64(ms), Label: strconv.Itoa(ms)})
+	}
+	p.Y.Scale, p.Y.Tick.Marker, p.Y.Min, p.Y.Max = plot.LogScale{}, ticks, 10, ceiling
+	p.Legend.Top, p.Legend.Left = true, true
+	p.Add(plotter.NewGrid())
+	drawn := false
+	for i, s := range systems {
+		points := curve(s)
+		if len(points) == 0 {
+			continue
+		}
+		line, marks, err := plotter.NewLinePoints(points)
+		if err != nil {
+			return err
+		}
+		line.Color, marks.Color, marks.Shape, marks.Radius = plotutil.DarkColors[i], plotutil.DarkColors[i], plotutil.Shape(i), 2
+		p.Add(line, marks)
+		p.Legend.Add(s.title, line, marks)
+		drawn = true
+	}
+	if !drawn {
+		return nil
+	}
+	return p.Save(24*vg.Centimeter, 10*vg.Centimeter, path)
+}

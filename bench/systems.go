@@ -1,0 +1,112 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"tally/bench/peer"
+	"tally/internal/lab/report"
+	"tally/internal/lab/scenario"
+)
+
+// system is one of the logs under comparison.
+type system struct {
+	name, title string
+	// source is the package of its program, and module the folder to build that in.
+	source, module string
+	// peer is nil for Tally. batch is the peer's best; see docs/performance.md.
+	peer  func(binary string) peer.System
+	batch time.Duration
+}
+
+var systems = []system{
+	{name: "tally", title: "Tally", source: "tally/cmd/tally-lab", module: ".."},
+	{"etcd", "etcd", "go.etcd.io/etcd/server/v3", ".", peer.Etcd, time.Millisecond},
+	{"nats", "NATS JetStream", "github.com/nats-io/nats-server/v2", ".", peer.JetStream, 5 * time.Millisecond},
+	{"raft", "hashicorp/raft", "tally/bench", ".", peer.Raft, time.Millisecond},
+}
+
+func systemNamed(name string) (system, bool) {
+	i := slices.IndexFunc(systems, func(s system) bool { return s.name == name })
+	return systems[max(i, 0)], i >= 0
+}
+
+// run carries out one scenario on fresh nodes, and deletes their data.
+func (b *bench) run(ctx context.Context, s system, sc *scenario.Scenario) (*report.Report, error) {
+	binary, err := b.build(ctx, s)
+	if err != nil {
+		return nil, err
+	}
+	dir, err := os.MkdirTemp(b.dir, s.name)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = os.RemoveAll(dir) }()
+	// What the last trial left in the page cache must not be written during this one.
+	syscall.Sync()
+	if s.peer == nil {
+		return runLab(ctx, binary, s.module, dir, sc)
+	}
+	return peer.Run(ctx, s.peer(binary), sc, peer.Options{Dir: dir, Batch: cmp.Or(b.batch, s.batch), MemoryCap: b.memoryGiB << 30})
+}
+
+func (b *bench) build(ctx context.Context, s system) (string, error) {
+	if s.name == "etcd" && b.etcd != "" {
+		return b.etcd, nil
+	}
+	binary, err := filepath.Abs(filepath.Join(b.dir, s.name+"-"+path.Base(s.source)))
+	if _, missing := os.Stat(binary); err != nil || missing == nil {
+		return binary, err
+	}
+	if output, err := exec.CommandContext(ctx, "go", "build", "-C", s.module, "-o", binary, s.source).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build %s (run this from the bench folder): %w\n%s", s.source, err, output)
+	}
+	return binary, nil
+}
+
+// runLab runs Tally as anyone would, through tally-lab, with all its checks.
+func runLab(ctx context.Context, lab, module, dir string, sc *scenario.Scenario) (*report.Report, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	input, output := filepath.Join(dir, "scenario.json"), filepath.Join(dir, "report.json")
+	if err := writeJSON(input, sc); err != nil {
+		return nil, err
+	}
+	command := exec.CommandContext(ctx, lab, "run", input, "--report", output)
+	command.Dir, command.Env = module, append(os.Environ(), "TMPDIR="+dir)
+	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
+	log, runErr := command.CombinedOutput()
+	var r report.Report
+	if err := readJSON(output, &r); err != nil {
+		return nil, fmt.Errorf("tally-lab: %w\n%s", errors.Join(runErr, err), log)
+	}
+	return &r, nil
+}
+
+func writeJSON(path string, value any) error {
+	data, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(data, '\n'), 0o600)
+}
+
+func readJSON(path string, value any) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(data, value)
+}
