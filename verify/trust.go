@@ -69,6 +69,13 @@ func Reopen(h *History, f Frontier, c Certificate) (Trust, error) {
 	return resume(h, f, nil, c)
 }
 
+// ReopenAt is Reopen for a prefix that Resume accepted before, and that no block has extended yet.
+// The next block's certificate checks the frontier again.
+func ReopenAt(h *History, f Frontier) (Trust, error) {
+	t := Trust{history: h, frontier: f.Clone()}
+	return t, t.checkBase()
+}
+
 func resume(h *History, f Frontier, proof []Hash, c Certificate) (Trust, error) {
 	if err := CheckConsistency(f.Size(), f.Root(), proof, c.Size, c.Root); err != nil {
 		return Trust{}, err

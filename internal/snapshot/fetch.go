@@ -11,11 +11,8 @@ import (
 	"tally/verify"
 )
 
-// Limits on what a source can make a fetcher hold.
-const (
-	maxOffer     = 64 << 20
-	maxRecentIDs = 1 << 26
-)
+// maxOffer bounds what a source can make a fetcher hold before anything is checked.
+const maxOffer = 64 << 20
 
 // Request says what a node needs of a snapshot.
 type Request struct {
@@ -23,9 +20,6 @@ type Request struct {
 	History *verify.History
 	// MinSize refuses a snapshot that is too old to help.
 	MinSize uint64
-	// IDsAbove, if the snapshot's index is past it, asks for the recent ids too. They carry
-	// no proof of being complete, so only a voter's word will do. Nil never asks.
-	IDsAbove *uint64
 	// Progress, if set, is told the bytes held and their total.
 	Progress func(held, total int64)
 }
@@ -34,16 +28,17 @@ type Request struct {
 type Fetched struct {
 	Offer
 	Trust verify.Trust
-	IDs   []RecentID
 	Draft *Draft
 }
 
 // Fetch takes the snapshot that the peer on conn offers, and closes conn. It asks only for the parts
 // that an earlier fetch has not left in the folder, whichever peer or snapshot they came from.
 func (f *Folder) Fetch(ctx context.Context, conn net.Conn, request Request) (*Fetched, error) {
-	defer func() { _ = conn.Close() }()
-	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	l := newLink(conn)
+	l, done, err := ask(ctx, conn, msgAskSnapshot, nil)
+	defer done()
+	if err != nil {
+		return nil, err
+	}
 	got, err := l.receiveOffer(request)
 	if err != nil {
 		return nil, err
@@ -86,19 +81,19 @@ func parseOffer(text []byte, request Request) (got *Fetched, err error) {
 
 func (got *Fetched) fill(l *link, request Request) error {
 	m := got.Manifest
-	q := want{ids: request.IDsAbove != nil && m.Size > *request.IDsAbove}
+	var lacking []int
 	buf, held := make([]byte, machine.PartSize), int64(0)
 	for part := range m.Parts {
 		if data, err := readPart(got.Draft.file, m, part, buf); err == nil {
 			held += int64(len(data))
 		} else {
-			q.parts = append(q.parts, part)
+			lacking = append(lacking, part)
 		}
 	}
-	if err := l.send(msgWant, q.encode()); err != nil {
+	if err := l.send(msgWant, encodeWant(lacking)); err != nil {
 		return err
 	}
-	for _, part := range q.parts {
+	for _, part := range lacking {
 		data, err := l.receive(msgPart, machine.PartSize, frameTimeout)
 		if err != nil {
 			return err
@@ -113,21 +108,5 @@ func (got *Fetched) fill(l *link, request Request) error {
 			request.Progress(held, m.Bytes)
 		}
 	}
-	if q.ids {
-		return got.receiveIDs(l)
-	}
 	return nil
-}
-
-func (got *Fetched) receiveIDs(l *link) error {
-	for len(got.IDs) <= maxRecentIDs {
-		body, err := l.receive(msgIDs, machine.PartSize, frameTimeout)
-		if err != nil || len(body) == 0 {
-			return err
-		}
-		if got.IDs, err = parseIDs(got.IDs, body); err != nil {
-			return err
-		}
-	}
-	return fmt.Errorf("the source lists over %d recent ids", maxRecentIDs)
 }

@@ -67,11 +67,11 @@ func (f *Folder) Open(size uint64) (*File, error) {
 	return OpenFile(f.fs, filepath.Join(f.dir, fileName(size)))
 }
 
-// KeepOnly removes every snapshot but the one at an index.
-func (f *Folder) KeepOnly(size uint64) error {
+// RemoveBefore removes the snapshots that are older than an index.
+func (f *Folder) RemoveBefore(size uint64) error {
 	sizes, err := f.List()
 	for _, other := range sizes {
-		if other != size {
+		if other < size {
 			err = errors.Join(err, f.remove(fileName(other)))
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"tally/internal/store"
 	"tally/internal/wire"
 	"tally/machine"
 )
@@ -22,7 +23,7 @@ type Source interface {
 	// giveBack is called, with the error that reading the file gave, if any.
 	Lend() (file *File, offer Offer, giveBack func(error), err error)
 	// RecentIDs lists the remembered ids before an index. It fails unless the node is a voter.
-	RecentIDs(before uint64, each func(RecentID)) error
+	RecentIDs(before uint64, each func(store.Known)) error
 }
 
 // Server sends snapshots to peers, under one budget for all of them.
@@ -40,24 +41,38 @@ func NewServer(source Source, transfers int, bytesPerSecond int64) *Server {
 // Serve carries out one transfer. The caller closes conn.
 func (s *Server) Serve(conn net.Conn) error {
 	l := newLink(conn)
+	kind, body, err := l.next(8, frameTimeout)
+	if err != nil {
+		return err
+	}
 	select {
 	case s.places <- struct{}{}:
 		defer func() { <-s.places }()
 	default:
 		return l.refuse(errors.New("it is busy with other transfers"))
 	}
+	switch {
+	case kind == msgAskSnapshot && len(body) == 0:
+		return s.sendSnapshot(l)
+	case kind == msgAskIDs && len(body) == 8:
+		return s.sendIDs(l, wire.NewReader(body).U64())
+	}
+	return l.refuse(errOutOfTurn)
+}
+
+func (s *Server) sendSnapshot(l *link) error {
 	file, offer, giveBack, err := s.source.Lend()
 	if err != nil {
 		return l.refuse(err)
 	}
 	var damage error
 	defer func() { giveBack(damage) }()
-	q, err := l.offer(offer)
+	parts, err := l.offer(offer)
 	if err != nil {
 		return err
 	}
 	buf := make([]byte, machine.PartSize)
-	for _, part := range q.parts {
+	for _, part := range parts {
 		var data []byte
 		if data, damage = readPart(file.file, file.Manifest, part, buf); damage != nil {
 			return l.refuse(damage)
@@ -66,9 +81,6 @@ func (s *Server) Serve(conn net.Conn) error {
 			return err
 		}
 	}
-	if q.ids {
-		return s.sendIDs(l, file.Manifest.Size)
-	}
 	return nil
 }
 
@@ -76,18 +88,18 @@ func (l *link) refuse(why error) error {
 	return errors.Join(why, l.send(msgRefusal, []byte(why.Error())))
 }
 
-func (l *link) offer(o Offer) (want, error) {
+func (l *link) offer(o Offer) ([]int, error) {
 	text, err := json.Marshal(o)
 	if err != nil {
-		return want{}, err
+		return nil, err
 	}
 	if err := l.send(msgOffer, text); err != nil {
-		return want{}, err
+		return nil, err
 	}
 	parts := len(o.Manifest.Parts)
-	body, err := l.receive(msgWant, 5+4*parts, resumeTimeout)
+	body, err := l.receive(msgWant, 4*parts, resumeTimeout)
 	if err != nil {
-		return want{}, err
+		return nil, err
 	}
 	return parseWant(body, parts)
 }
@@ -97,24 +109,4 @@ func (s *Server) sendPaced(l *link, kind uint8, body []byte) error {
 		return err
 	}
 	return l.send(kind, body)
-}
-
-// sendIDs lists the ids before it sends any, so that a slow peer holds nothing of the store's.
-func (s *Server) sendIDs(l *link, before uint64) error {
-	var frames []wire.Writer
-	err := s.source.RecentIDs(before, func(id RecentID) {
-		if len(frames) == 0 || len(frames[len(frames)-1]) == idsPerFrame*recentIDSize {
-			frames = append(frames, make(wire.Writer, 0, idsPerFrame*recentIDSize))
-		}
-		id.append(&frames[len(frames)-1])
-	})
-	if err != nil {
-		return l.refuse(err)
-	}
-	for _, body := range append(frames, nil) {
-		if err := s.sendPaced(l, msgIDs, body); err != nil {
-			return err
-		}
-	}
-	return nil
 }

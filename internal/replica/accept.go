@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"errors"
+
+	"tally/internal/store"
+	"tally/verify"
+)
+
+// Accept verifies a block, then applies, stores and shows it. The block may overlap the prefix;
+// one that adds nothing gives verify.ErrStale. at[i] is where the store already holds run i, or at is nil.
+//
+// It waits while the disk is full or the state is being rebuilt. ErrHalted is this node's own
+// trouble. Any other error is the block's fault, and has changed nothing.
+func (r *Replica) Accept(b verify.Block, at []store.Position) (verify.Verified, error) {
+	for {
+		verified, err := r.tryAccept(b, at)
+		if !errors.Is(err, errWait) {
+			return verified, err
+		}
+		if !sleep(r.life, dutyEvery) {
+			return verify.Verified{}, errClosing
+		}
+	}
+}
+
+var errWait = errors.New("no block can be taken now")
+
+func (r *Replica) tryAccept(b verify.Block, at []store.Position) (verify.Verified, error) {
+	// Any wait for the disk happens here, where it keeps no query out.
+	room := r.store.Ready()
+	r.writing.Lock()
+	defer r.writing.Unlock()
+	s, view := r.state.Load(), r.View()
+	switch {
+	case r.haltError() != nil:
+		return verify.Verified{}, r.haltError()
+	case s == nil || errors.Is(room, store.ErrFull):
+		return verify.Verified{}, errWait
+	case room != nil:
+		return verify.Verified{}, r.haltOn(room)
+	}
+	fresh, at := trim(b, at, view.Size)
+	_, verified, err := view.Trust.Extend(fresh)
+	if err != nil {
+		return verify.Verified{}, r.examine(b, err)
+	}
+	if err := r.commit(s, verified, at); err != nil {
+		return verify.Verified{}, err
+	}
+	r.checkSuspects()
+	return verified, nil
+}
+
+// trim drops the entries before index size.
+func trim(b verify.Block, at []store.Position, size uint64) (verify.Block, []store.Position) {
+	if b.First >= size {
+		return b, at
+	}
+	rest := b.From(size)
+	var moved []store.Position
+	for i, position := range at {
+		if position != 0 {
+			position += store.Position(len(b.Runs[i].Bytes()) - len(rest.Runs[i].Bytes()))
+		}
+		moved = append(moved, position)
+	}
+	return rest, moved
+}
+
+func (r *Replica) commit(s *state, v verify.Verified, at []store.Position) error {
+	b := v.Block()
+	r.reading.Lock()
+	defer r.reading.Unlock()
+	results, index := make([][]byte, 0, b.Len()), b.First
+	for _, run := range b.Runs {
+		for i := range run.Len() {
+			results = append(results, s.apply(index, run.Entry(i)))
+			index++
+		}
+	}
+	err := r.store.Append(v, at, results)
+	if err == nil {
+		err = r.checkFloor(b.First, v.Trust())
+	}
+	passed := s.takePassed()
+	if err == nil {
+		if len(passed) > 0 {
+			r.exposure.gate.PassBarrier() // Every nonce of this process was chosen after it started.
+		}
+		err = r.publish(newView(v.Trust(), b.Certificate, b.Order))
+	}
+	if err != nil {
+		s.retire() // It is ahead of the view for good.
+		return r.haltOn(err)
+	}
+	for _, p := range passed {
+		close(p.passed)
+	}
+	s.stored()
+	return nil
+}
+
+func (r *Replica) haltOn(err error) error {
+	if errors.Is(err, ErrDropsExposed) {
+		return r.halt("exposed_prefix_dropped", err, "Keep this data folder as evidence, and see docs/successor.md.")
+	}
+	return r.halt("replica_stopped", err, "Free space on the data disk or repair it, then restart the node.")
+}

@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"sync"
+	"time"
+
+	"tally/internal/replica/rules"
+	"tally/verify"
+)
+
+const (
+	// barrierEvery is the least time between nonces. Reads that arrive meanwhile share one.
+	barrierEvery = 2 * time.Millisecond
+	// barrierResend is how long the newest nonce may go unseen before it is sent again.
+	barrierResend = 200 * time.Millisecond
+	// maxBarriers bounds the nonces on their way. Further reads share the one after them.
+	maxBarriers = 256
+)
+
+type barrier struct {
+	nonce  rules.Nonce
+	passed chan struct{}
+}
+
+// barriers sends nonces through the log, and releases the reads that wait for them.
+type barriers struct {
+	mu     sync.Mutex
+	wanted chan struct{} // of reads whose nonce is not chosen yet
+	sent   []barrier     // oldest first
+	wake   chan struct{}
+}
+
+func newBarriers() *barriers { return &barriers{wake: make(chan struct{}, 1)} }
+
+// request returns a channel that is closed once a nonce chosen after this call has been seen.
+func (b *barriers) request() <-chan struct{} {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.wanted == nil {
+		b.wanted = make(chan struct{})
+		select {
+		case b.wake <- struct{}{}:
+		default:
+		}
+	}
+	return b.wanted
+}
+
+// newest chooses a nonce if one is wanted, and returns the last one that is still on its way.
+func (b *barriers) newest() (rules.Nonce, bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.wanted != nil && len(b.sent) < maxBarriers {
+		next := barrier{passed: b.wanted}
+		_, _ = rand.Read(next.nonce[:]) // It never fails.
+		b.sent, b.wanted = append(b.sent, next), nil
+	}
+	if len(b.sent) == 0 {
+		return rules.Nonce{}, false
+	}
+	return b.sent[len(b.sent)-1].nonce, true
+}
+
+func (b *barriers) send(ctx context.Context, log func(verify.Kind, []byte) error) {
+	for {
+		resend := barrierResend
+		if nonce, due := b.newest(); due {
+			if log(verify.KindBarrier, nonce[:]) != nil {
+				resend = dutyEvery // There is no way to the voters yet.
+			}
+			sleep(ctx, barrierEvery)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-b.wake:
+		case <-time.After(resend):
+		}
+	}
+}
+
+// take returns the barriers that a barrier entry passes. A nonce also passes those chosen before it.
+func (b *barriers) take(command []byte) (passed []barrier) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for ; len(b.sent) > 0 && len(command) >= len(rules.Nonce{}); command = command[len(rules.Nonce{}):] {
+		nonce := rules.Nonce(command)
+		n := 1 + slices.IndexFunc(b.sent, func(s barrier) bool { return s.nonce == nonce })
+		passed = append(passed, b.sent[:n]...)
+		b.sent = b.sent[n:]
+	}
+	return passed
+}

@@ -1,0 +1,155 @@
+package replica
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/bits"
+	"path/filepath"
+	"slices"
+
+	"tally/internal/disk"
+	"tally/internal/store"
+	"tally/verify"
+)
+
+// EvidenceFile is where a node keeps a verify.Conflict, inside its data folder. While it is there, the node does not advance.
+const EvidenceFile = "evidence/conflict.json"
+
+// maxSuspects bounds the certificates that wait for the log to reach them. The nearest are kept.
+const maxSuspects = 16
+
+// examine looks in a refused block for a certificate of another history (R11), and returns the error for Accept.
+func (r *Replica) examine(b verify.Block, refusal error) error {
+	view, c := r.View(), b.Certificate
+	switch {
+	case c.Size <= view.Size:
+		r.compare(c)
+	case errors.Is(refusal, verify.ErrProof) && view.Trust.History().CheckSignatures(c) == nil:
+		// Most likely a relay spoiled the entries of a good certificate. The log itself will tell, once it is that long.
+		if r.compareLonger(b); !slices.Contains(r.suspects, c) {
+			r.suspects = append(r.suspects, c)
+			slices.SortFunc(r.suspects, func(x, y verify.Certificate) int { return cmp.Compare(x.Size, y.Size) })
+			r.suspects = r.suspects[:min(len(r.suspects), maxSuspects)]
+		}
+	}
+	return cmp.Or(r.haltError(), refusal)
+}
+
+func (r *Replica) checkSuspects() {
+	for len(r.suspects) > 0 && r.suspects[0].Size <= r.View().Size {
+		r.compare(r.suspects[0])
+		r.suspects = r.suspects[1:]
+	}
+}
+
+// compare checks a certificate against the prefix, which is at least as long.
+func (r *Replica) compare(c verify.Certificate) {
+	view := r.View()
+	if c.Size == 0 || c.Size < r.store.First() {
+		return
+	}
+	root, err := r.store.Root(store.EntryTree, 0, c.Size)
+	if err != nil || root == c.Root {
+		return
+	}
+	if proof, err := r.store.ProveConsistency(store.EntryTree, c.Size, view.Size); err == nil {
+		r.convict(verify.Conflict{Shorter: c, Longer: view.Certificate, Root: root, Proof: proof})
+	}
+}
+
+// compareLonger checks a block that overlaps the prefix and runs past it. If the two part inside
+// the overlap, the block's own entries prove what its certificate says of the prefix's size.
+func (r *Replica) compareLonger(b verify.Block) {
+	view := r.View()
+	if b.First >= view.Size || b.First < r.store.First() || b.First+b.Len() != b.Certificate.Size {
+		return
+	}
+	theirs := graft{store: r.store, first: b.First}
+	for _, run := range b.Runs {
+		for i := range run.Len() {
+			theirs.leaves = append(theirs.leaves, run.Leaf(i))
+		}
+	}
+	r.convict(verify.Conflict{
+		Shorter: view.Certificate, Longer: b.Certificate,
+		Root: theirs.root(0, view.Size), Proof: theirs.consistency(0, view.Size, b.Certificate.Size),
+	})
+}
+
+// graft is the tree of the stored log up to first, and of other leaves from there.
+// A hash that it cannot read is zero, and only makes evidence that convict refuses.
+type graft struct {
+	store  *store.Store
+	first  uint64
+	leaves []verify.Hash
+}
+
+// split is where RFC 6962 divides a range of at least two leaves.
+func split(from, to uint64) uint64 { return from + 1<<(bits.Len64(to-from-1)-1) }
+
+func (g graft) root(from, to uint64) verify.Hash {
+	switch {
+	case to <= g.first:
+		root, _ := g.store.Root(store.EntryTree, from, to)
+		return root
+	case to-from == 1:
+		return g.leaves[from-g.first]
+	}
+	middle := split(from, to)
+	return verify.NodeHash(g.root(from, middle), g.root(middle, to))
+}
+
+func (g graft) consistency(from, old, to uint64) []verify.Hash {
+	switch {
+	case old == to && from == 0:
+		return nil
+	case old == to:
+		return []verify.Hash{g.root(from, to)}
+	}
+	middle := split(from, to)
+	if old <= middle {
+		return append(g.consistency(from, old, middle), g.root(middle, to))
+	}
+	return append(g.consistency(middle, old, to), g.root(from, middle))
+}
+
+// convict keeps the evidence and halts, if a third party would accept it.
+func (r *Replica) convict(c verify.Conflict) {
+	c.Version, c.Handovers = verify.ConflictVersion, r.Trust().History().Handovers()
+	if r.haltError() != nil || c.Check(r.cfg.Genesis) != nil {
+		return
+	}
+	path := filepath.Join(r.cfg.Dir, EvidenceFile)
+	text, err := json.MarshalIndent(c, "", "  ")
+	if err == nil {
+		err = r.cfg.FS.MkdirAll(filepath.Dir(path))
+	}
+	if err == nil {
+		err = disk.WriteFile(r.cfg.FS, path, append(text, '\n'))
+	}
+	if err != nil {
+		r.cfg.Logger.Error("the evidence of a conflict could not be saved, so it is logged here", "error", err, "evidence", string(text))
+	}
+	r.haltOnConflict(fmt.Sprintf("two valid certificates disagree on the first %d entries", c.Shorter.Size))
+}
+
+func (r *Replica) haltOnConflict(what string) {
+	path := filepath.Join(r.cfg.Dir, EvidenceFile)
+	_ = r.halt("conflict", fmt.Errorf("%s; the evidence is in %s", what, path),
+		"Two voters' keys have signed two histories. Stop submitting, and check the file with `tally evidence`. The node advances again once the file is moved away and it restarts.")
+}
+
+// recallConflict keeps a node halted across restarts.
+func (r *Replica) recallConflict() error {
+	file, err := disk.Open(r.cfg.FS, filepath.Join(r.cfg.Dir, EvidenceFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	r.haltOnConflict("an earlier run saw two valid certificates that disagree")
+	return file.Close()
+}

@@ -1,0 +1,160 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"time"
+
+	"tally/internal/snapshot"
+	"tally/internal/store"
+	"tally/verify"
+)
+
+const alarmOutrun = "catch_up_outrun"
+
+// A node that has needed outrunAfter snapshots within outrunWindow says that it cannot catch up.
+const (
+	outrunAfter  = 3
+	outrunWindow = 30 * time.Minute
+)
+
+// FetchSnapshot starts the replica anew from a peer's snapshot that is past its log, for when the
+// entries that it needs are gone. It tries each source once, and believes none. If it fails, the next
+// call goes on with the parts that this one got. A voter must call FetchIDs before it orders again.
+func (r *Replica) FetchSnapshot(ctx context.Context, sources []string) error {
+	s := r.snapshots
+	s.fetching.Lock()
+	defer s.fetching.Unlock()
+	defer s.want.Store(0)
+	if err := r.haltError(); err != nil {
+		return err
+	}
+	// Nodes take their snapshots at different indexes, so the parts held are of most use with their own source.
+	if i := slices.Index(sources, s.lastSource); i > 0 {
+		sources = slices.Concat(sources[i:], sources[:i])
+	}
+	failures := []error{errors.New("no peer gave a snapshot")}
+	for _, address := range sources {
+		got, err := r.fetchFrom(ctx, address)
+		if err == nil {
+			return r.install(got)
+		}
+		if failures = append(failures, fmt.Errorf("%s: %w", address, err)); ctx.Err() != nil {
+			break
+		}
+	}
+	return errors.Join(failures...)
+}
+
+func (r *Replica) fetchFrom(ctx context.Context, address string) (*snapshot.Fetched, error) {
+	s, view := r.snapshots, r.View()
+	request := snapshot.Request{History: view.Trust.History(), MinSize: view.Size + 1, Progress: func(held, total int64) {
+		s.lastSource = address
+		s.held.Store(held)
+		s.want.Store(total)
+	}}
+	if r.state.Load() == nil {
+		request.MinSize = r.store.First() // The log is whole, and only the state is lost.
+	}
+	conn, err := r.cfg.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return s.folder.Fetch(ctx, conn, request)
+}
+
+// install puts the snapshot on disk before the store moves to it. A crash between the two
+// leaves the old log with its old snapshot, and a newer file that the next start passes over.
+func (r *Replica) install(got *snapshot.Fetched) error {
+	r.writing.Lock()
+	defer r.writing.Unlock()
+	ahead := got.Manifest.Size > r.View().Size
+	if err := r.haltError(); err != nil || !ahead && r.state.Load() != nil {
+		return errors.Join(err, got.Draft.Discard())
+	}
+	if err := got.Draft.Commit(got.Manifest); err != nil {
+		return err
+	}
+	if old := r.state.Load(); old != nil {
+		old.retire()
+		runtime.GC() // So that the new state takes the old one's memory.
+	}
+	if ahead {
+		if err := r.jump(got); err != nil {
+			return r.haltOn(err)
+		}
+	}
+	if r.load(); r.state.Load() == nil {
+		return fmt.Errorf("%w: the snapshot at index %d did not load", ErrNotReady, got.Manifest.Size)
+	}
+	r.cfg.Logger.Info("snapshot installed", "index", got.Manifest.Size, "bytes", got.Manifest.Bytes)
+	r.snapshots.countInstall()
+	return nil
+}
+
+// jump drops the log, and starts it again at the snapshot.
+func (r *Replica) jump(got *snapshot.Fetched) error {
+	entries, results, err := got.Manifest.Frontiers()
+	if err != nil {
+		return err
+	}
+	// The log may have reached later memberships during the transfer than the offer holds.
+	history, err := got.Trust.History().Advance(r.Trust().History().Handovers()...)
+	if err != nil {
+		return err
+	}
+	trust, err := verify.ReopenAt(history, entries)
+	if err != nil {
+		return err
+	}
+	if err := r.store.Install(store.Anchor{Entries: entries, Results: results}, history.Handovers()); err != nil {
+		return err
+	}
+	r.reading.Lock()
+	defer r.reading.Unlock()
+	return r.publish(newView(trust, verify.Certificate{}, nil))
+}
+
+func (s *snapshots) countInstall() {
+	s.installs = append(slices.DeleteFunc(s.installs, func(at time.Time) bool { return time.Since(at) > outrunWindow }), time.Now())
+	if len(s.installs) >= outrunAfter {
+		s.r.cfg.Alarms.Raise(alarmOutrun, fmt.Sprintf("the node has started again from %d snapshots in %v, as its peers delete the log faster than it reads it", len(s.installs), outrunWindow),
+			"It cannot catch up as things are. Give it a faster link, make it a thin learner, or have its peers retain more.")
+	}
+}
+
+// FetchIDs gives a voter whose log starts at a snapshot the ids from before that which are still
+// remembered (R7). It returns once the store has them all, at once if it lacks none.
+func (r *Replica) FetchIDs(ctx context.Context) error {
+	for r.store.LacksIDs() {
+		var failures error
+		for _, address := range r.otherSeats() {
+			err := r.fetchIDsFrom(ctx, address)
+			if err == nil {
+				return nil
+			}
+			failures = errors.Join(failures, fmt.Errorf("%s: %w", address, err))
+		}
+		r.cfg.Logger.Debug("no voter has given the recent ids yet", "error", failures)
+		if !sleep(ctx, retryEvery) {
+			return errors.Join(context.Cause(ctx), failures)
+		}
+	}
+	return nil
+}
+
+func (r *Replica) fetchIDsFrom(ctx context.Context, address string) error {
+	r.snapshots.fetching.Lock() // The log's start must not move meanwhile.
+	defer r.snapshots.fetching.Unlock()
+	conn, err := r.cfg.Dial(ctx, address)
+	if err != nil {
+		return err
+	}
+	if _, seated := r.Trust().History().Membership().SeatOf(conn.Peer.Name); !seated {
+		return errors.Join(fmt.Errorf("%q answered there, and holds no seat", conn.Peer.Name), conn.Close())
+	}
+	return snapshot.FetchIDs(ctx, conn, r.store.First(), r.store.AddIDs)
+}

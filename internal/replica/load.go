@@ -1,0 +1,154 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tally/internal/snapshot"
+	"tally/internal/store"
+	"tally/verify"
+)
+
+const alarmNoState = "state_missing"
+
+// storedView is the prefix that the store holds.
+func (r *Replica) storedView() (View, error) {
+	history, err := verify.NewHistory(r.cfg.Genesis, r.store.Handovers()...)
+	if err != nil {
+		return View{}, err
+	}
+	trees, err := r.store.Anchor(r.store.Size())
+	if err != nil {
+		return View{}, err
+	}
+	var trust verify.Trust
+	last, ended := r.store.Last()
+	if base := r.cfg.Genesis.Base; ended && last.Certificate.Cluster != history.Cluster() && base != nil && last.Certificate.Size > base.Certificate.Size {
+		return View{}, dropsError(history, last.Certificate.Size, base.Certificate.Size)
+	} else if ended {
+		trust, err = verify.Reopen(history, trees.Entries, last.Certificate)
+	} else {
+		trust, err = verify.ReopenAt(history, trees.Entries)
+	}
+	if err != nil {
+		return View{}, fmt.Errorf("the log in %s: %w", r.cfg.Dir, err)
+	}
+	return newView(trust, last.Certificate, last.Order), nil
+}
+
+// load gives the replica a state, or raises an alarm and leaves it to Run. It needs r.writing.
+func (r *Replica) load() {
+	started := time.Now()
+	s, from, err := r.restore()
+	if err == nil {
+		err = s.replay(from, r.View().Size)
+	}
+	if err != nil {
+		if s != nil {
+			s.retired.Store(true)
+		}
+		r.cfg.Alarms.Raise(alarmNoState, err.Error(), "It is asking the voters for a snapshot. Check that it can reach them.")
+		return
+	}
+	r.cfg.Alarms.Clear(alarmNoState)
+	r.reading.Lock()
+	defer r.reading.Unlock()
+	if r.state.Store(s); s.retired.Load() {
+		s.retire() // A verdict went against it before it was in service.
+	}
+	r.cfg.Logger.Info("state loaded", "snapshot", from, "replayed", r.View().Size-from, "took", time.Since(started).Round(time.Millisecond))
+}
+
+func (r *Replica) newState() *state {
+	s := &state{r: r, machine: r.cfg.Machine(r.cfg.Genesis.Issuer)}
+	s.checkpointAt.Store(new(time.Now()))
+	return s
+}
+
+// restore returns the state of the newest snapshot that the stored log continues, or else of the empty log.
+func (r *Replica) restore() (_ *state, size uint64, _ error) {
+	sizes, err := r.snapshots.folder.List()
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, size := range sizes {
+		if size < r.store.First() || size > r.store.Size() {
+			continue
+		}
+		s := r.newState()
+		if err = s.restore(size); err == nil {
+			return s, size, r.snapshots.adopt(size)
+		}
+		r.cfg.Logger.Warn("a snapshot is unusable", "index", size, "error", err)
+	}
+	r.snapshots.forget()
+	if first := r.store.First(); first > 0 {
+		return nil, 0, errors.Join(fmt.Errorf("the log here starts at index %d, and there is no usable snapshot from there on", first), err)
+	}
+	return r.newState(), 0, nil
+}
+
+func (s *state) restore(size uint64) error {
+	file, err := s.r.snapshots.folder.Open(size)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+	agreed, err := file.Manifest.State()
+	if err != nil {
+		return err
+	}
+	if root, err := s.r.store.Root(store.EntryTree, 0, size); err != nil || agreed.Size != size || root != agreed.Log {
+		return errors.Join(fmt.Errorf("%w: it is not of this log", snapshot.ErrDamaged), err)
+	}
+	s.agreed = &verify.StateProof{State: agreed, Witnesses: file.Manifest.Witnesses}
+	return file.Restore(s.machine)
+}
+
+// maxCorrections bounds the results that a replay holds before it rewrites them.
+const maxCorrections = 1 << 18
+
+// replay applies stored entries, and corrects the stored results from the first that differs.
+func (s *state) replay(from, to uint64) error {
+	var corrected [][]byte
+	return s.r.store.Records(from, to, func(index uint64, record store.Record) error {
+		if result := s.apply(index, record.Entry); len(corrected) > 0 || !bytes.Equal(result, record.Result) {
+			corrected = append(corrected, result)
+		}
+		if n := uint64(len(corrected)); n > 0 && (n == maxCorrections || s.frozen != nil || index+1 == to) {
+			if err := s.r.store.ReplaceResults(index+1-n, corrected); err != nil {
+				return err
+			}
+			corrected = nil
+		}
+		s.stored()
+		return nil
+	})
+}
+
+// recoverState tries once to replace a lost state: from this node's disk, and then from a voter.
+func (r *Replica) recoverState(ctx context.Context) {
+	r.writing.Lock()
+	if r.state.Load() == nil && r.haltError() == nil {
+		r.load()
+	}
+	r.writing.Unlock()
+	if r.state.Load() != nil || r.haltError() != nil {
+		return
+	}
+	if err := r.FetchSnapshot(ctx, r.otherSeats()); err != nil && ctx.Err() == nil {
+		r.cfg.Logger.Debug("no snapshot yet", "error", err)
+	}
+}
+
+func (r *Replica) otherSeats() (addresses []string) {
+	for _, seat := range r.Trust().History().Membership().Seats {
+		if seat.Identity != r.cfg.Name {
+			addresses = append(addresses, seat.Address)
+		}
+	}
+	return addresses
+}

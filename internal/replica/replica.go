@@ -1,0 +1,221 @@
+// Package replica is one node's verified copy of the log, with the state machine applied to it.
+// Voters and learners hold the same one.
+//
+// Nothing is stored, applied or shown before it is verified (R11). Reads are refused until the
+// copy covers all that the node has ever exposed, through any crash, rollback or wipe (R12).
+// The state is compared with the hash that two seats have logged, and it starts again from a
+// snapshot that had such a hash.
+//
+// A replica needs a store that nobody else appends to, and a way into the log for its own few
+// entries. That way may lose them, since the replica repeats them until it sees them.
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tally/internal/alarm"
+	"tally/internal/disk"
+	"tally/internal/store"
+	"tally/internal/transport"
+	"tally/machine"
+	"tally/verify"
+)
+
+// Errors that callers tell apart.
+var (
+	// ErrHalted means that the replica advances no further, for a reason of its own. An alarm says what to do.
+	ErrHalted = errors.New("this node has stopped following the log")
+	// ErrNotReady means that the node must catch up before it answers. Try again, or ask another.
+	ErrNotReady = errors.New("this node is not ready")
+	// ErrTooStale means that the node's log time is older than the read allows.
+	ErrTooStale = errors.New("this node is too far behind")
+	// ErrNoStateHash means that the node has seen no state hash agreed yet.
+	ErrNoStateHash = errors.New("no state hash has been agreed yet; try again in a few seconds")
+
+	errClosing = fmt.Errorf("%w: it is shutting down", ErrHalted)
+)
+
+// Config is what a replica is made from.
+type Config struct {
+	Genesis verify.Genesis
+	Store   *store.Store
+	FS      disk.FS
+	Dir     string // the data folder
+	Machine machine.Factory
+
+	// Name is the node's transport identity.
+	Name string
+	// MarkDir holds the continuity mark. Empty means mark.DefaultDir.
+	MarkDir string
+	// Voter says that the node has the voter role. While it has a seat it logs checkpoints and state hashes.
+	Voter bool
+
+	// Log sends an entry toward the log without blocking. A learner logs only barriers.
+	Log func(kind verify.Kind, command []byte) error
+	// Dial opens a connection to a peer's ServeSnapshot.
+	Dial func(ctx context.Context, address string) (*transport.Conn, error)
+
+	// CheckpointEvery is the time between state hashes while commands arrive. Zero means a second.
+	CheckpointEvery time.Duration
+	// SnapshotEvery, unless zero, is the most bytes of log between snapshots. Set it below what is retained.
+	SnapshotEvery int64
+
+	Alarms *alarm.Board
+	Logger *slog.Logger
+}
+
+// Replica is safe for concurrent use.
+type Replica struct {
+	cfg       Config
+	store     *store.Store
+	barriers  *barriers
+	snapshots *snapshots
+
+	// writing is held by whoever changes the log or the state, and guards the fields below it.
+	writing  sync.Mutex
+	exposure *exposure
+	suspects []verify.Certificate
+	next     chan struct{} // the Next of the present view
+
+	// reading keeps queries out while the machine is ahead of the view.
+	reading sync.RWMutex
+	state   atomic.Pointer[state] // nil while there is none
+	view    atomic.Pointer[View]
+
+	halted   atomic.Pointer[error]
+	outvoted atomic.Uint64 // one more than the checkpoint that a rebuild has yet to get past
+	rebuilds atomic.Uint64
+	wake     chan struct{} // asks Run to look at its duties now
+
+	life       context.Context //nolint:containedctx // It ends the work that Accept starts in the background.
+	end        context.CancelFunc
+	background sync.WaitGroup
+}
+
+// Open loads the newest snapshot and applies the stored log after it.
+func Open(cfg Config) (*Replica, error) {
+	if cfg.CheckpointEvery == 0 {
+		cfg.CheckpointEvery = time.Second
+	}
+	r := &Replica{cfg: cfg, store: cfg.Store, barriers: newBarriers(), wake: make(chan struct{}, 1)}
+	r.life, r.end = context.WithCancel(context.Background())
+	view, err := r.storedView()
+	if err != nil {
+		return nil, err
+	}
+	if r.snapshots, err = openSnapshots(r); err != nil {
+		return nil, err
+	}
+	if r.exposure, err = openExposure(cfg, view.Trust.History()); err != nil {
+		return nil, err
+	}
+	if err := r.start(view); err != nil {
+		return nil, errors.Join(err, r.Close())
+	}
+	return r, nil
+}
+
+func (r *Replica) start(view View) error {
+	r.writing.Lock()
+	defer r.writing.Unlock()
+	if err := r.checkFloor(0, view.Trust); err != nil {
+		return err
+	}
+	if err := r.publish(view); err != nil {
+		return err
+	}
+	if r.exposure.gate.NeedsBarrier() {
+		r.barriers.request()
+	}
+	r.load()
+	return r.recallConflict()
+}
+
+// Close ends the background work and releases the mark. The caller closes the store afterwards.
+func (r *Replica) Close() error {
+	r.end()
+	r.writing.Lock()
+	r.halted.CompareAndSwap(nil, &errClosing)
+	r.writing.Unlock()
+	r.background.Wait()
+	return r.exposure.mark.Close()
+}
+
+// Store is where the entries and results are read. Read no further than a View's Size.
+func (r *Replica) Store() *store.Store { return r.store }
+
+// Trust is the verified prefix.
+func (r *Replica) Trust() verify.Trust { return r.View().Trust }
+
+const (
+	// dutyEvery is how often Run looks for something to log.
+	dutyEvery = 25 * time.Millisecond
+	// retryEvery is the pause after trying to get a state or ids from peers.
+	retryEvery = 250 * time.Millisecond
+)
+
+// sleep reports whether ctx outlasted the pause.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+// Run logs barriers, checkpoints and state hashes, and replaces a lost state, until ctx ends.
+func (r *Replica) Run(ctx context.Context) error {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer r.end() // Nobody is left to bring a state back, so Accept must not wait for one.
+	tasks.Go(func() { r.barriers.send(ctx, r.cfg.Log) })
+	tick := time.NewTicker(dutyEvery)
+	defer tick.Stop()
+	var duty seatDuty
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-tick.C:
+		case <-r.wake:
+		}
+		switch s := r.state.Load(); {
+		case r.haltError() != nil:
+		case s == nil:
+			r.recoverState(ctx)
+			sleep(ctx, retryEvery)
+		case r.cfg.Voter:
+			duty.perform(r, s)
+		}
+	}
+}
+
+func (r *Replica) nudge() {
+	select {
+	case r.wake <- struct{}{}:
+	default:
+	}
+}
+
+// halt stops the replica until the process starts again, and returns what Accept will from now on.
+func (r *Replica) halt(code string, cause error, action string) error {
+	err := fmt.Errorf("%w: %w", ErrHalted, cause)
+	if r.halted.CompareAndSwap(nil, &err) {
+		r.cfg.Alarms.Raise(code, cause.Error(), action)
+	}
+	return r.haltError()
+}
+
+func (r *Replica) haltError() error {
+	if err := r.halted.Load(); err != nil {
+		return *err
+	}
+	return nil
+}

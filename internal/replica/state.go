@@ -1,0 +1,115 @@
+package replica
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tally/internal/replica/rules"
+	"tally/machine"
+	"tally/verify"
+)
+
+// state is one machine with its checkpoints. A rebuild or a fetched snapshot replaces all of it,
+// so that work still under way for the old machine cannot touch the new one.
+type state struct {
+	r       *Replica
+	machine machine.Machine
+
+	// Guarded by Replica.writing. What apply finds waits here until its entries are stored.
+	passed []barrier
+	frozen *frozen
+	votes  []vote
+
+	retired      atomic.Bool
+	hashing      atomic.Bool
+	work         atomic.Int64              // since the last snapshot, by entryWork
+	unhashed     atomic.Bool               // there are clients' entries after the last checkpoint
+	checkpointAt atomic.Pointer[time.Time] // when that was applied
+
+	mu        sync.Mutex
+	agreement rules.Agreement
+	agreed    *verify.StateProof // the newest that matched, with no certificate or proofs yet
+	awaited   uint64             // the checkpoint whose snapshot waits to be written
+	verdicts  chan rules.Verdict // takes it the first verdict from there on
+}
+
+type frozen struct {
+	size     uint64
+	snapshot machine.Snapshot
+	work     int64
+}
+
+type vote struct {
+	size uint64
+	rules.Vote
+}
+
+// entryWork estimates what an entry costs to replay and to retain, in bytes.
+func entryWork(e verify.Entry) int64 { return int64(max(1024, len(e.Command)+len(e.Attachment))) }
+
+// apply returns the entry's result, which is empty unless it is a command.
+func (s *state) apply(index uint64, e verify.Entry) (result []byte) {
+	s.work.Add(entryWork(e))
+	switch e.Kind {
+	case verify.KindCommand:
+		result = s.machine.Apply(index, e.Submitter, e.Command)
+	case verify.KindBarrier:
+		s.passed = append(s.passed, s.r.barriers.take(e.Command)...)
+	case verify.KindCheckpoint:
+		s.checkpoint(index)
+	case verify.KindStateHash:
+		if claim, err := verify.ParseClaim(e.Command); err == nil {
+			s.votes = append(s.votes, vote{claim.Size, rules.Vote{ID: e.ID, Seat: e.Submitter, Index: index, Hash: claim.Hash}})
+		}
+	case verify.KindOpaque, verify.KindMembership:
+	}
+	if e.Kind.FromClient() && !s.unhashed.Load() {
+		s.unhashed.Store(true)
+	}
+	return result[:min(len(result), machine.MaxResult)]
+}
+
+// checkpoint freezes the machine, unless the last hash is still being taken. That happens while
+// catching up, and loses nothing: a later hash commits to all that an earlier one does.
+func (s *state) checkpoint(index uint64) {
+	s.unhashed.Store(false)
+	s.checkpointAt.Store(new(time.Now()))
+	if s.hashing.CompareAndSwap(false, true) {
+		s.frozen = &frozen{index, s.machine.Snapshot(), s.work.Load()}
+	}
+}
+
+func (s *state) takePassed() []barrier {
+	passed := s.passed
+	s.passed = nil
+	return passed
+}
+
+// stored acts on the checkpoint and the claims among the entries applied since the last call.
+func (s *state) stored() {
+	if s.frozen == nil && len(s.votes) == 0 {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if f := s.frozen; f != nil {
+		s.agreement.Checkpoint(f.size)
+		s.r.background.Go(func() { s.hash(f) })
+	}
+	for _, v := range s.votes {
+		// A claim counts only after its checkpoint, as it does for History.CheckState.
+		if v.Index > v.size {
+			s.settle(s.agreement.Vote(v.size, v.Vote))
+		}
+	}
+	s.reportDispute()
+	s.frozen, s.votes = nil, s.votes[:0]
+}
+
+// retire takes the state out of service.
+func (s *state) retire() {
+	s.retired.Store(true)
+	s.r.state.CompareAndSwap(s, nil)
+	s.r.nudge()
+}

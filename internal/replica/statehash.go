@@ -1,0 +1,145 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"tally/internal/replica/rules"
+	"tally/internal/snapshot"
+	"tally/internal/store"
+	"tally/verify"
+)
+
+const (
+	alarmMismatch = "state_mismatch"
+	alarmOutvoted = "state_outvoted"
+	alarmDisputed = "state_disputed"
+)
+
+// verdictTimeout ends the wait of a snapshot whose hash too few voters have logged.
+const verdictTimeout = 10 * time.Second
+
+// hash takes the state hash beside the log's work, and then perhaps writes the snapshot.
+func (s *state) hash(f *frozen) {
+	defer f.snapshot.Release()
+	manifest, own, err := s.describe(f)
+	if err != nil {
+		// hashing stays set: the machine's next digests would lack what changed before this one.
+		if !s.retired.Load() && s.r.life.Err() == nil {
+			_ = s.r.haltOn(fmt.Errorf("take the state hash at index %d: %w", f.size, err))
+		}
+		return
+	}
+	var verdicts chan rules.Verdict
+	keep := s.r.snapshots.reserve(f)
+	s.mu.Lock()
+	if keep {
+		defer s.r.snapshots.taking.Store(false)
+		verdicts = make(chan rules.Verdict, 1)
+		s.awaited, s.verdicts = f.size, verdicts
+	}
+	s.hashing.Store(false)
+	s.settle(s.agreement.Own(own))
+	s.mu.Unlock()
+	s.r.nudge()
+	if !keep {
+		return
+	}
+	select {
+	case v := <-verdicts:
+		if v.Own == own && v.Match() {
+			manifest.Witnesses = witnesses(v)
+			s.work.Add(-f.work)
+			s.r.snapshots.take(manifest, f.snapshot)
+		}
+	case <-time.After(verdictTimeout):
+	case <-s.r.life.Done():
+	}
+}
+
+func (s *state) describe(f *frozen) (m snapshot.Manifest, own verify.State, err error) {
+	trees, err := s.r.store.Anchor(f.size)
+	if err != nil {
+		return m, own, err
+	}
+	m = snapshot.NewManifest(trees.Entries, trees.Results, f.snapshot)
+	own, err = m.State()
+	return m, own, err
+}
+
+func witnesses(v rules.Verdict) (w [2]verify.Witness) {
+	for i, vote := range v.Votes {
+		w[i] = verify.Witness{ID: vote.ID, Seat: vote.Seat, Index: vote.Index}
+	}
+	return w
+}
+
+// settle acts on a verdict, if there is one. It needs s.mu.
+func (s *state) settle(v rules.Verdict, reached bool) {
+	if !reached || s.retired.Load() {
+		return
+	}
+	if s.verdicts != nil && v.Own.Size >= s.awaited {
+		s.verdicts <- v
+		s.verdicts = nil
+	}
+	r := s.r
+	if v.Match() {
+		s.agreed = &verify.StateProof{State: v.Own, Witnesses: witnesses(v)}
+		if r.outvoted.Load() <= v.Own.Size+1 {
+			r.outvoted.Store(0)
+			r.cfg.Alarms.Clear(alarmOutvoted)
+		}
+		r.cfg.Alarms.Clear(alarmDisputed)
+		return
+	}
+	cause := fmt.Errorf("this node's state hash at index %d is %v, but seats %q and %q logged %v",
+		v.Own.Size, v.Own.Hash(), v.Votes[0].Seat, v.Votes[1].Seat, v.Votes[0].Hash)
+	if r.cfg.Voter && r.outvoted.CompareAndSwap(0, v.Own.Size+1) {
+		r.rebuilds.Add(1)
+		r.cfg.Alarms.Raise(alarmOutvoted, cause.Error(), "It is rebuilding its state from the log. Check this machine's memory.")
+	} else {
+		_ = r.halt(alarmMismatch, cause, "Check that it runs the voters' version of the state machine, and check its memory. A restart rebuilds the state from the log.")
+	}
+	s.retire()
+}
+
+// reportDispute needs s.mu.
+func (s *state) reportDispute() {
+	if size, disputed := s.agreement.Disputed(); disputed {
+		s.r.cfg.Alarms.Raise(alarmDisputed, fmt.Sprintf("the voters logged three different state hashes at index %d", size),
+			"Results are not being proved. Check that the state machine is deterministic, and that all voters run one version of it.")
+	}
+}
+
+// StateProof proves the newest agreed state hash under the present certificate. With
+// store.ResultTree at its State.Size, that proves the result of every earlier entry.
+func (r *Replica) StateProof() (verify.StateProof, error) {
+	s := r.state.Load()
+	if s == nil {
+		return verify.StateProof{}, ErrNoStateHash
+	}
+	s.mu.Lock()
+	agreed := s.agreed
+	s.mu.Unlock()
+	if agreed == nil {
+		return verify.StateProof{}, ErrNoStateHash
+	}
+	return r.prove(r.View(), *agreed)
+}
+
+// prove completes a state and its witnesses with a view's certificate.
+func (r *Replica) prove(v *View, p verify.StateProof) (_ verify.StateProof, err error) {
+	p.Certificate = v.Certificate
+	// After a snapshot, the node may know of memberships that its log has yet to reach.
+	if era := v.Trust.Era(); era.Membership.Epoch != v.Trust.History().Membership().Epoch ||
+		max(p.Witnesses[0].Index, p.Witnesses[1].Index) >= v.Certificate.Size {
+		return verify.StateProof{}, ErrNoStateHash
+	}
+	for i, w := range p.Witnesses {
+		if p.Witnesses[i].Proof, err = r.store.ProveInclusion(store.EntryTree, w.Index, v.Size); err != nil {
+			return verify.StateProof{}, err
+		}
+	}
+	return p, nil
+}

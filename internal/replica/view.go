@@ -1,0 +1,136 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"tally/machine"
+	"tally/verify"
+)
+
+// View is the replica at one moment: everything in it is verified, stored and applied. It never changes.
+type View struct {
+	Trust verify.Trust
+	// Certificate and Order are those of the last block. They are zero in an empty log,
+	// and between a fetched snapshot and the first block after it.
+	Certificate verify.Certificate
+	Order       []byte
+	Size        uint64
+	Time        int64 // log time, in Unix milliseconds
+	// Next is closed when there is a later view.
+	Next <-chan struct{}
+
+	exposed bool // R12 lets reads see it
+}
+
+func newView(trust verify.Trust, c verify.Certificate, order []byte) View {
+	return View{Trust: trust, Certificate: c, Order: order, Size: trust.Size(), Time: c.Time}
+}
+
+// publish raises the mark, and only then lets anyone see the view.
+func (r *Replica) publish(v View) (err error) {
+	if v.Certificate.Size == v.Size {
+		if v.exposed, err = r.exposure.raise(v); err != nil {
+			return err
+		}
+	}
+	previous := r.next
+	r.next = make(chan struct{})
+	v.Next = r.next
+	r.view.Store(&v)
+	if previous != nil {
+		close(previous)
+	}
+	return nil
+}
+
+// View is the newest view, for receipts and the feed. A read calls Fresh instead.
+func (r *Replica) View() *View { return r.view.Load() }
+
+// Wait returns the first view with at least size entries.
+func (r *Replica) Wait(ctx context.Context, size uint64) (*View, error) {
+	for v := r.View(); ; v = r.View() {
+		if v.Size >= size {
+			return v, nil
+		}
+		if err := r.haltError(); err != nil {
+			return nil, err
+		}
+		select {
+		case <-v.Next:
+		case <-ctx.Done():
+			return nil, fmt.Errorf("this node has verified %d entries of the %d asked for: %w", v.Size, size, context.Cause(ctx))
+		}
+	}
+}
+
+// Freshness is what a read asks for. The zero value takes whatever the node may expose.
+type Freshness struct {
+	// MinSize waits for that many entries.
+	MinSize uint64
+	// MaxStaleness, unless zero, refuses a view whose log time is older, by this node's clock.
+	MaxStaleness time.Duration
+	// Barrier waits for a nonce that is chosen after the call began, which makes the read linearizable.
+	Barrier bool
+}
+
+// Fresh returns a view that a read may expose (R12), or refuses. Every read starts here.
+func (r *Replica) Fresh(ctx context.Context, f Freshness) (*View, error) {
+	if f.Barrier {
+		if err := r.awaitBarrier(ctx); err != nil {
+			return nil, err
+		}
+	}
+	v, err := r.Wait(ctx, f.MinSize)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.checkReadable(v); err != nil {
+		return nil, err
+	}
+	if f.MaxStaleness > 0 {
+		if age := time.Since(time.UnixMilli(v.Time)); age > f.MaxStaleness {
+			return nil, fmt.Errorf("%w: its log time is %v old, and the read allows %v", ErrTooStale, age.Round(time.Millisecond), f.MaxStaleness)
+		}
+	}
+	return v, nil
+}
+
+func (r *Replica) awaitBarrier(ctx context.Context) error {
+	if err := r.haltError(); err != nil {
+		return err
+	}
+	select {
+	case <-r.barriers.request():
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("the barrier has not come back through the log: %w", context.Cause(ctx))
+	}
+}
+
+func (r *Replica) checkReadable(v *View) error {
+	if v.exposed && r.state.Load() != nil {
+		return nil
+	}
+	if err := r.haltError(); err != nil {
+		return err
+	}
+	if v.exposed {
+		return fmt.Errorf("%w: it is rebuilding its state", ErrNotReady)
+	}
+	return fmt.Errorf("%w: it has verified %d entries, and must first show that it is past all that it served before", ErrNotReady, v.Size)
+}
+
+// Query asks the state machine, and returns the view that the answer is exactly of. That view is
+// no older than one that Fresh returned earlier, and comes with the machine's own errors too.
+func (r *Replica) Query(caller machine.Caller, query []byte) ([]byte, *View, error) {
+	r.reading.RLock()
+	defer r.reading.RUnlock()
+	v, s := r.View(), r.state.Load()
+	if err := r.checkReadable(v); err != nil {
+		return nil, nil, err
+	}
+	answer, err := s.machine.Query(caller, query)
+	return answer, v, err
+}
