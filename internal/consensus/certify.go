@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -56,7 +57,7 @@ func (c *Core) takeSignature(m Signature) {
 
 // sign is R5, and the second half of R10.
 func (c *Core) sign() {
-	if !c.voting() || !c.holdsKey(c.members.Seats[c.me].Key) {
+	if !c.voting() {
 		return
 	}
 	for k, l := range c.chain {
@@ -65,7 +66,10 @@ func (c *Core) sign() {
 			return
 		}
 		if l.signature == nil {
-			signature := c.cfg.Sign(l.tail, c.me, c.members.Seats[c.me].Key)
+			signature, held := c.cfg.Sign(l.tail, c.me, c.members.Seats[c.me].Key)
+			if !held {
+				return
+			}
 			l.signature, l.signedAt = &signature, c.await()
 			c.offer(l)
 		}
@@ -150,6 +154,9 @@ func (c *Core) Adopt(now Clock, v verify.Verified) error {
 	if k := c.linkOf(positionOf(cert.Tail)); k >= 0 && c.chain[k].tail == cert.Tail {
 		c.certify(k+1, cert)
 		return nil
+	}
+	if block.First > c.base.tail.Size {
+		return fmt.Errorf("%w: the log went from %d to %d entries unseen", verify.ErrGap, c.base.tail.Size, block.First)
 	}
 	base, err := baseOf(v.Trust(), block.Order)
 	if err != nil {

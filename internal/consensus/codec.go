@@ -60,7 +60,7 @@ func Decode(raw []byte) (Message, error) {
 	case tagCertified:
 		m = Certified{readPosition(r), readHash(r), [2]verify.Signature{readSignature(r), readSignature(r)}}
 	case tagStamp:
-		m = Stamp{readWrite(r), readWrite(r), r.Bool()}
+		m = Stamp{verify.ClusterID(readHash(r)), readWrite(r), readWrite(r), r.Bool()}
 	default:
 		r.Fail("unknown tag %d", tag)
 	}
@@ -154,6 +154,7 @@ func (m Certified) put(w *wire.Writer) {
 
 func (m Stamp) put(w *wire.Writer) {
 	w.U8(tagStamp)
+	w.Raw(m.Cluster[:])
 	m.Write.put(w)
 	m.From.put(w)
 	w.Bool(m.Lost)

@@ -65,7 +65,7 @@ type Config struct {
 	Identity string   // its transport identity
 	Standing Standing // from Assess, with Key set and durable
 	Keys     []verify.PublicKey
-	Sign     func(t verify.Tail, seat int, key verify.PublicKey) verify.Signature
+	Sign     func(t verify.Tail, seat int, key verify.PublicKey) (s verify.Signature, held bool)
 
 	Trust verify.Trust // the log as stored
 	Order []byte       // of its last block
@@ -102,10 +102,11 @@ type Output struct {
 
 // Core is one voter.
 type Core struct {
-	cfg  Config
-	now  Clock
-	out  Output
-	wake time.Duration
+	cfg     Config
+	cluster verify.ClusterID
+	now     Clock
+	out     Output
+	wake    time.Duration
 
 	role
 	journal journal
@@ -131,7 +132,7 @@ type Core struct {
 // New restores a voter from its log and from the journal records that follow the last release.
 func New(cfg Config, records []Record, now Clock) (*Core, error) {
 	c := &Core{
-		cfg: cfg, now: now, window: newWindow(cfg.Trust.History().Genesis().HorizonMS),
+		cfg: cfg, cluster: cfg.Trust.History().Cluster(), now: now, window: newWindow(cfg.Trust.History().Genesis().HorizonMS),
 		sigs: map[Position]*signatures{}, slots: map[Position]*slot{}, lanes: map[Boot]*lane{},
 		role:     role{me: noSeat, key: cfg.Standing.Key, lost: cfg.Standing.Lost, used: map[string]bool{}},
 		journal:  journal{run: cfg.Rand.Uint64() | 1, from: cfg.Standing.From},

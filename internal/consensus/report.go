@@ -79,7 +79,7 @@ func (c *Core) state(lost int) State {
 	switch {
 	case c.displaced:
 		return StateDisplaced
-	case !c.seated() && c.used[c.cfg.Identity] && c.base.cluster == c.cfg.Trust.History().Cluster():
+	case !c.seated() && c.used[c.cfg.Identity] && c.base.cluster == c.cluster:
 		return StateRetired
 	case !c.seated():
 		return StateCandidate

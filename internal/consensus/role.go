@@ -48,7 +48,7 @@ func (c *Core) takeMembership(base *link) {
 		if s.Identity != old.Seats[i].Identity {
 			c.peers[i] = newPeer()
 		}
-		if s.Identity == c.cfg.Identity && base.cluster == c.cfg.Trust.History().Cluster() {
+		if s.Identity == c.cfg.Identity && base.cluster == c.cluster {
 			c.me = i
 		}
 	}

@@ -12,6 +12,7 @@ type Write struct{ Run, Count uint64 }
 
 // Stamp is the last journal record of each sync.
 type Stamp struct {
+	Cluster verify.ClusterID
 	Write
 	From Write // the marked write that the process found on this disk at its start, if it did
 	Lost bool  // the voter knows that it lost data, and has not been readmitted since
@@ -73,12 +74,7 @@ type Standing struct {
 // A key is kept only if the disk has been whole ever since the key was made. The voter is
 // then proven in exactly the terms whose membership lists that key.
 func Assess(mark *Mark, records []Record, keys []verify.PublicKey, damaged bool, history *verify.History) Standing {
-	var last Stamp
-	for _, r := range records {
-		if s, ok := r.(Stamp); ok {
-			last = s
-		}
-	}
+	last := LastStamp(records)
 	switch {
 	case damaged:
 		return Standing{Cause: CauseDamaged, Lost: true}
@@ -92,6 +88,16 @@ func Assess(mark *Mark, records []Record, keys []verify.PublicKey, damaged bool,
 		return Standing{Cause: CauseReplaced, From: mark.Write, Lost: last.Lost}
 	}
 	return Standing{Key: mark.Key, From: mark.Write, Lost: last.Lost}
+}
+
+// LastStamp returns the journal's last stamp, or the zero one.
+func LastStamp(records []Record) Stamp {
+	for _, r := range slices.Backward(records) {
+		if s, ok := r.(Stamp); ok {
+			return s
+		}
+	}
+	return Stamp{}
 }
 
 // contains reports whether a disk whose last stamp is s holds the write. A process that crashed

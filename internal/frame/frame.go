@@ -3,6 +3,7 @@
 package frame
 
 import (
+	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -45,4 +46,13 @@ func Read(r io.Reader, buf []byte, limit int) ([]byte, error) {
 		return nil, err
 	}
 	return buf[:n], nil
+}
+
+// Buffered reports whether r holds a whole frame, so that Read would not wait.
+func Buffered(r *bufio.Reader) bool {
+	if r.Buffered() < 4 {
+		return false
+	}
+	header, _ := r.Peek(4) // it is buffered, so Peek cannot fail
+	return uint64(r.Buffered()-4) >= uint64(binary.BigEndian.Uint32(header))
 }

@@ -1,0 +1,74 @@
+package voter
+
+import (
+	"context"
+	"fmt"
+
+	"tally/internal/consensus"
+	"tally/verify"
+)
+
+// Swap asks for a seat to be given to a candidate.
+type Swap = consensus.Swap
+
+// Swap has the cluster make the swap, and returns the index of the membership entry. A swap that
+// is already made succeeds again. If ctx ends first, the swap may still be made.
+func (v *Voter) Swap(ctx context.Context, swap Swap) (uint64, error) {
+	if !v.swapping.TryLock() {
+		return 0, fmt.Errorf("%w: another swap is under way", ErrQuorum)
+	}
+	defer v.swapping.Unlock()
+	defer func() { _ = v.ask(func(c *consensus.Core) error { return c.AskSwap(nil) }) }() // withdrawing cannot be refused
+	for {
+		view := v.cfg.Replica.View()
+		if index, ok := seatedAt(view.Trust.History(), swap); ok {
+			return index, nil
+		}
+		err := v.ask(func(c *consensus.Core) error {
+			if c.Membership().Epoch != view.Trust.History().Membership().Epoch {
+				return nil // the replica is about to show a change
+			}
+			return c.AskSwap(&swap)
+		})
+		if err != nil {
+			return 0, err
+		}
+		select {
+		case <-view.Next:
+		case <-ctx.Done():
+			return 0, fmt.Errorf("the swap is not certified yet, and may still be: %w", ctx.Err())
+		}
+	}
+}
+
+// seatedAt returns the index of the entry that made a swap.
+func seatedAt(history *verify.History, swap Swap) (uint64, bool) {
+	var held string
+	for _, era := range history.Eras() {
+		if i, ok := era.Membership.SeatNamed(swap.Seat); ok {
+			if holder := era.Membership.Seats[i].Identity; holder == swap.Identity && held == swap.Outgoing && holder != held {
+				return era.Start - 1, true
+			}
+			held = era.Membership.Seats[i].Identity
+		}
+	}
+	return 0, false
+}
+
+// Vouch takes an operator's word that this voter was only rebooted, and its disk not restored.
+// It can then form a quorum with one other voter. A false word can fork the log.
+func (v *Voter) Vouch() error {
+	err := v.ask((*consensus.Core).Vouch)
+	if err == nil {
+		v.cfg.Logger.Warn("an operator vouched that this voter's disk was not restored")
+	}
+	return err
+}
+
+func (v *Voter) ask(question func(*consensus.Core) error) error {
+	err := ErrUnavailable
+	if s := v.session.Load(); s != nil {
+		s.step(func(consensus.Clock) { err = question(s.core) })
+	}
+	return err
+}

@@ -1,0 +1,181 @@
+package voter
+
+import (
+	"crypto/rand"
+	"fmt"
+	"sync"
+	"time"
+
+	"tally/internal/consensus"
+	"tally/verify"
+)
+
+// maxBacklog bounds the bytes that this voter has taken and not yet reported on. It is a quarter of
+// a second of 64,000 commands/s, and bounds both memory and the wait under overload.
+const maxBacklog = 16 << 20
+
+// entryCost is counted for each entry besides its bytes, so that tiny commands meet the bound too.
+const entryCost = 256
+
+// Outcome says where a submitted id stands.
+type Outcome struct {
+	// Index is where the id is in the log. The entry there is this one only if it has the same Leaf.
+	Index uint64
+	Leaf  verify.Hash
+	Err   error // ErrUnknown or ErrUnavailable
+}
+
+// submission is one call of Submit.
+type submission struct {
+	entries, cost int
+	done          func([]Outcome)
+}
+
+// intake gathers submitted entries until the core takes them as a batch.
+type intake struct {
+	mu          sync.Mutex
+	raw         []byte
+	submissions []submission
+	backlog     int
+	lastSize    int
+
+	refusal error
+	due     time.Duration   // when the next batch may go
+	nudge   chan<- struct{} // has the core look at the intake
+	nudged  bool            // the core knows of what waits here
+}
+
+// Submit adds clients' entries to this voter's lane. It never blocks, and keeps no reference to entries.
+// After an error nothing was taken. Otherwise done is called once, with an outcome for each entry; it must not block.
+func (v *Voter) Submit(entries []verify.Entry, done func([]Outcome)) error {
+	for _, e := range entries {
+		if !e.Kind.FromClient() {
+			return fmt.Errorf("a client cannot submit a %v entry", e.Kind)
+		}
+	}
+	return v.take(entries, done, maxBacklog)
+}
+
+// Log adds a barrier, checkpoint or state hash to the lane, under the seat's name. It may be lost.
+func (v *Voter) Log(kind verify.Kind, command []byte) error {
+	members := v.cfg.Replica.Trust().History().Membership()
+	seat, ok := members.SeatOf(v.identity)
+	switch {
+	case kind.FromClient() || kind == verify.KindMembership:
+		return fmt.Errorf("a voter does not log a %v entry this way", kind)
+	case !ok:
+		return ErrUnavailable
+	}
+	var random [10]byte
+	_, _ = rand.Read(random[:]) // it never fails
+	e := verify.Entry{ID: verify.NewID(time.Now().UnixMilli(), random), Kind: kind, Submitter: members.Seats[seat].Name, Command: command}
+	return v.take([]verify.Entry{e}, func([]Outcome) {}, maxBacklog+verify.MaxPayload) // clients cannot crowd these out
+}
+
+func (v *Voter) take(entries []verify.Entry, done func([]Outcome), limit int) error {
+	cost := 0
+	for _, e := range entries {
+		if err := e.Check(); err != nil {
+			return err
+		}
+		if e.Withheld != nil {
+			return fmt.Errorf("entry %v lacks its attachment", e.ID)
+		}
+		cost += entryCost + len(e.Command) + len(e.Attachment)
+	}
+	if len(entries) == 0 || cost > maxBacklog {
+		return fmt.Errorf("one submission holds 1 entry to %d bytes of them", maxBacklog)
+	}
+	in := &v.intake
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.refusal != nil {
+		return in.refusal
+	}
+	if in.backlog+cost > limit {
+		return ErrFull
+	}
+	if in.raw == nil {
+		in.raw = make([]byte, 0, in.lastSize+in.lastSize/4)
+	}
+	for _, e := range entries {
+		in.raw = e.Append(in.raw)
+	}
+	in.submissions, in.backlog = append(in.submissions, submission{len(entries), cost, done}), in.backlog+cost
+	// Timers are coarser than the time between batches, so under load it is a command that finds the batch due.
+	if !in.nudged || time.Since(v.started) >= in.due {
+		in.nudged = true
+		signal(in.nudge)
+	}
+	return nil
+}
+
+// set tells the intake how the core stands, and reports whether entries wait.
+func (in *intake) set(refusal error, due time.Duration, nudge chan<- struct{}) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.refusal, in.due, in.nudge, in.nudged = refusal, due, nudge, len(in.submissions) > 0
+	return in.nudged
+}
+
+func (in *intake) take() ([]byte, []submission) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	raw, submissions := in.raw, in.submissions
+	if raw != nil {
+		in.raw, in.submissions, in.lastSize = nil, nil, min(len(raw), 1<<20)
+	}
+	return raw, submissions
+}
+
+// seal makes a batch of what waits in the intake.
+func (s *session) seal(now consensus.Clock) {
+	raw, submissions := s.voter.intake.take()
+	if len(submissions) == 0 {
+		return
+	}
+	run, err := verify.ParseRun(raw)
+	if err != nil {
+		panic(err) // every entry was checked as it came in
+	}
+	if b := s.core.Submit(now, run); b != nil {
+		s.batches[b] = submissions
+	} else {
+		s.commits.push(commit{placed: []placed{{submissions: submissions}}})
+	}
+}
+
+func (in *intake) report(p placed) {
+	if p.Indexes == nil {
+		in.fail(p.submissions)
+		return
+	}
+	outcomes := make([]Outcome, len(p.Indexes))
+	for i, index := range p.Indexes {
+		if outcomes[i] = (Outcome{Index: index, Leaf: p.Batch.Run.Leaf(i)}); index == consensus.Unknown {
+			outcomes[i] = Outcome{Err: ErrUnknown}
+		}
+	}
+	in.finish(p.submissions, outcomes)
+}
+
+func (in *intake) fail(submissions []submission) {
+	var outcomes []Outcome
+	for _, s := range submissions {
+		for range s.entries {
+			outcomes = append(outcomes, Outcome{Err: ErrUnavailable})
+		}
+	}
+	in.finish(submissions, outcomes)
+}
+
+func (in *intake) finish(submissions []submission, outcomes []Outcome) {
+	cost := 0
+	for _, s := range submissions {
+		s.done(outcomes[:s.entries:s.entries])
+		outcomes, cost = outcomes[s.entries:], cost+s.cost
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.backlog -= cost
+}

@@ -1,0 +1,121 @@
+package voter
+
+import (
+	"context"
+
+	"tally/internal/consensus"
+	"tally/internal/store"
+	"tally/verify"
+)
+
+// journal knows where the core's unreleased records lie in the store.
+type journal struct {
+	first   uint64 // the number of records[0]
+	records []staged
+	at      map[*consensus.Batch]store.Position // of each batch's entries
+	head    []byte
+}
+
+type staged struct {
+	start, entries store.Position
+	batch          *consensus.Batch
+}
+
+func (j *journal) add(r consensus.Record, start store.Position, head int) {
+	b, _ := r.(*consensus.Batch)
+	j.records = append(j.records, staged{start, start + store.Position(head), b})
+	if b != nil {
+		j.at[b] = start + store.Position(head)
+	}
+}
+
+func (j *journal) stage(s *store.Store, r consensus.Record) {
+	var payload []byte
+	j.head, payload = consensus.Encode(j.head[:0], r)
+	j.add(r, s.Stage(j.head, payload), len(j.head))
+}
+
+// release forgets the records before a number, and returns where that one starts.
+func (j *journal) release(number uint64) store.Position {
+	n := number - j.first
+	for _, r := range j.records[:n] {
+		if r.batch != nil && j.at[r.batch] == r.entries { // it may have been written again since
+			delete(j.at, r.batch)
+		}
+	}
+	clear(j.records[:n])
+	j.first, j.records = number, j.records[n:]
+	return j.records[0].start
+}
+
+// locate returns where the store already holds each source, or 0.
+func (j *journal) locate(sources []consensus.Source) []store.Position {
+	at := make([]store.Position, len(sources))
+	for i, s := range sources {
+		if start, ok := j.at[s.Batch]; ok {
+			at[i] = start + store.Position(s.Offset)
+		}
+	}
+	return at
+}
+
+// readJournal returns the stored records. Those of a cluster that this one succeeded are given up:
+// their terms are not this cluster's.
+func (s *session) readJournal(cluster verify.ClusterID) (records []consensus.Record, err error) {
+	var end store.Position
+	err = s.store.Replay(func(at store.Position, raw []byte) error {
+		r, err := consensus.DecodeRecord(raw)
+		if err != nil {
+			return err
+		}
+		head, _ := consensus.Encode(nil, r)
+		s.journal.add(r, at, len(head))
+		records, end = append(records, r), at+store.Position(len(raw))
+		return nil
+	})
+	if err != nil || len(records) == 0 || consensus.LastStamp(records).Cluster == cluster {
+		return records, err
+	}
+	s.store.Release(end)
+	s.journal.records = nil
+	clear(s.journal.at)
+	return nil, nil
+}
+
+// keepSyncing is R9's order: sync, mark, and only then let the core speak.
+func (s *session) keepSyncing(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case mark := <-s.syncs:
+			if err := s.sync(ctx); err != nil {
+				return err
+			}
+			if err := s.voter.mark.Write(mark.Encode()); err != nil {
+				return err
+			}
+			s.step(s.core.Synced)
+		}
+	}
+}
+
+func (s *session) sync(ctx context.Context) error { return s.voter.whileFull(ctx, s.store.Sync) }
+
+// keepPruning erases each signing key once the certificate that replaces it is durable (R8).
+func (s *session) keepPruning(ctx context.Context) error {
+	for {
+		history := s.voter.cfg.Replica.Trust().History()
+		if err := s.sync(ctx); err != nil {
+			return err
+		}
+		if err := s.voter.whileFull(ctx, func() error { return s.voter.keys.prune(history) }); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-s.prunes:
+		}
+	}
+}

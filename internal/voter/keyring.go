@@ -1,0 +1,119 @@
+package voter
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"tally/internal/consensus"
+	"tally/internal/disk"
+	"tally/internal/wire"
+	"tally/verify"
+)
+
+const keyringVersion = 1
+
+// keyring is the voter's signing keys, oldest first. They live in keys/, which no backup holds.
+type keyring struct {
+	fs      disk.FS
+	path    string
+	damaged bool // the file failed its checksum, so its keys are lost
+
+	mu   sync.Mutex
+	keys []ed25519.PrivateKey
+}
+
+func newKeyring(fsys disk.FS, dataDir string) *keyring {
+	return &keyring{fs: fsys, path: filepath.Join(dataDir, "keys", "signing")}
+}
+
+// SeedKey makes key the only signing key of a data folder, as a new cluster's voter needs.
+func SeedKey(fsys disk.FS, dataDir string, key ed25519.PrivateKey) error {
+	return newKeyring(fsys, dataDir).save([]ed25519.PrivateKey{key})
+}
+
+func openKeyring(fsys disk.FS, dataDir string) (*keyring, error) {
+	k := newKeyring(fsys, dataDir)
+	raw, err := disk.ReadFile(fsys, k.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return k, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	body := len(raw) - sha256.Size
+	if k.damaged = body < 0 || sha256.Sum256(raw[:body]) != [sha256.Size]byte(raw[body:]); k.damaged {
+		return k, nil
+	}
+	r := wire.NewReader(raw[:body])
+	r.Version(k.path, keyringVersion)
+	for range r.Count(ed25519.SeedSize) {
+		k.keys = append(k.keys, ed25519.NewKeyFromSeed(r.Raw(ed25519.SeedSize)))
+	}
+	return k, r.Done()
+}
+
+func (k *keyring) save(keys []ed25519.PrivateKey) error {
+	w := wire.Writer{keyringVersion}
+	w.U32(uint32(len(keys)))
+	for _, key := range keys {
+		w.Raw(key.Seed())
+	}
+	sum := sha256.Sum256(w)
+	if err := k.fs.MkdirAll(filepath.Dir(k.path)); err != nil {
+		return err
+	}
+	if err := disk.WriteFile(k.fs, k.path, append(w, sum[:]...)); err != nil {
+		return err
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.keys, k.damaged = keys, false
+	return nil
+}
+
+func (k *keyring) private() []ed25519.PrivateKey {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return slices.Clone(k.keys)
+}
+
+func (k *keyring) public() (keys []verify.PublicKey) {
+	for _, key := range k.private() {
+		keys = append(keys, verify.PublicKeyOf(key))
+	}
+	return keys
+}
+
+// add makes a new key durable, as it must be before it is asked for (R8).
+func (k *keyring) add() (verify.PublicKey, error) {
+	_, key, err := ed25519.GenerateKey(rand.Reader)
+	if err != nil {
+		return verify.PublicKey{}, err
+	}
+	return verify.PublicKeyOf(key), k.save(append(k.private(), key))
+}
+
+// prune erases the keys that a durable history has superseded (R8).
+func (k *keyring) prune(history *verify.History) error {
+	keys, keep := k.private(), consensus.KeysToKeep(k.public(), history)
+	if len(keep) == len(keys) {
+		return nil
+	}
+	return k.save(slices.DeleteFunc(keys, func(key ed25519.PrivateKey) bool { return !slices.Contains(keep, verify.PublicKeyOf(key)) }))
+}
+
+// sign fails for a key that has been erased.
+func (k *keyring) sign(t verify.Tail, seat int, public verify.PublicKey) (verify.Signature, bool) {
+	for _, key := range k.private() {
+		if verify.PublicKeyOf(key) == public {
+			return verify.Sign(t, seat, key), true
+		}
+	}
+	return verify.Signature{}, false
+}

@@ -1,0 +1,80 @@
+package voter
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"tally/internal/consensus"
+	"tally/internal/disk"
+	"tally/internal/store"
+	"tally/verify"
+)
+
+// newSession judges the disk by R9, and starts a core on what it holds.
+func (v *Voter) newSession(ctx context.Context) (*session, error) {
+	s := &session{
+		voter: v, store: v.cfg.Replica.Store(), batches: map[*consensus.Batch][]submission{},
+		syncs: make(chan consensus.Mark, 1), prunes: make(chan struct{}, 1), nudges: make(chan struct{}, 1), follows: make(chan struct{}, 1),
+		commits: newCommitQueue(), journal: journal{first: 1, at: map[*consensus.Batch]store.Position{}},
+	}
+	damaged := s.store.Damaged() || v.keys.damaged
+	view := v.cfg.Replica.View()
+	history := view.Trust.History()
+	records, err := s.readJournal(history.Cluster())
+	if err != nil {
+		return nil, fmt.Errorf("reading the voter's journal: %w", err)
+	}
+	standing := consensus.Assess(consensus.ParseMark(v.mark.Read()), records, v.keys.public(), damaged, history)
+	if err := v.renewKey(ctx, &standing); err != nil {
+		return nil, err
+	}
+	s.cause = standing.Cause
+
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // it never fails
+	s.core, err = consensus.New(consensus.Config{
+		Identity: v.identity, Standing: standing, Keys: v.keys.public(), Sign: v.keys.sign,
+		Trust: view.Trust, Order: view.Order, IDs: s.storedIDs,
+		Rand: rand.New(rand.NewChaCha8(seed)), Timing: consensus.DefaultTiming(), MaxIDs: maxIDs, NoFastPath: v.cfg.NoFastPath,
+	}, records, v.clock())
+	return s, err
+}
+
+func (v *Voter) renewKey(ctx context.Context, standing *consensus.Standing) (err error) {
+	if standing.Cause == "" {
+		return nil
+	}
+	v.cfg.Logger.Warn("this voter is unproven, and will ask for a new generation once it has caught up", "cause", standing.Cause)
+	if standing.Lost {
+		if err := v.mark.Write(consensus.Mark{}.Encode()); err != nil {
+			return err
+		}
+	}
+	return v.whileFull(ctx, func() error {
+		standing.Key, err = v.keys.add()
+		return err
+	})
+}
+
+// whileFull repeats a write until the disk has room for it.
+func (v *Voter) whileFull(ctx context.Context, write func() error) error {
+	defer v.cfg.Alarms.Clear("voter_disk_full")
+	for {
+		err := write()
+		if err == nil || !disk.IsFull(err) && !errors.Is(err, store.ErrFull) || ctx.Err() != nil {
+			return err
+		}
+		v.cfg.Alarms.Raise("voter_disk_full", "this voter's disk is full, so it does not vote", "Free space on the data disk. The voter then resumes by itself.")
+		sleep(ctx, 2*retryEvery)
+	}
+}
+
+func (s *session) storedIDs(after int64, each func(verify.ID, uint64)) error {
+	return s.store.IDsAfter(after, func(k store.Known) error {
+		each(k.ID, k.Index)
+		return nil
+	})
+}

@@ -1,0 +1,162 @@
+package voter
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"tally/internal/consensus"
+)
+
+// Status is a voter's view of the cluster.
+type Status struct {
+	consensus.Report
+	Accepting bool // it takes clients' commands
+	Backlog   int  // bytes taken and not yet reported on
+}
+
+// Status describes the voter now. Whatever it waits for is on the alarm board.
+func (v *Voter) Status() Status {
+	status := Status{Report: consensus.Report{State: consensus.StateCatchingUp, Seat: -1, Leader: consensus.NoLeader}}
+	if s := v.session.Load(); s != nil {
+		s.mu.Lock()
+		status.Report = s.core.Report()
+		s.mu.Unlock()
+	} else {
+		status.Membership = v.cfg.Replica.Trust().History().Membership()
+	}
+	v.intake.mu.Lock()
+	defer v.intake.mu.Unlock()
+	status.Accepting, status.Backlog = v.intake.refusal == nil, v.intake.backlog
+	return status
+}
+
+// Thresholds of the alarms.
+const (
+	watchEvery = 50 * time.Millisecond
+	alarmAfter = time.Second
+	slowSync   = 100 * time.Millisecond
+	clockApart = time.Second
+)
+
+type condition struct{ code, detail, action string }
+
+// keepWatch logs each change of state or leader, and raises an alarm for each condition that lasts.
+func (s *session) keepWatch(ctx context.Context) error {
+	v, since := s.voter, map[string]time.Time{}
+	var last consensus.Report
+	for ; ctx.Err() == nil; sleep(ctx, watchEvery) {
+		r := v.Status().Report
+		v.latency.Store(int64(r.Latency))
+		if r.State != last.State || r.Leader != last.Leader || r.Membership.Epoch != last.Membership.Epoch {
+			v.cfg.Logger.Info("voter", "state", r.State, "leader", leaderName(r), "epoch", r.Membership.Epoch, "term", r.Term, "size", r.Certified.Size, "hedges", r.Hedges)
+		}
+		last = r
+		holding := map[string]time.Time{}
+		for _, c := range append(ownConditions(r, s.cause), seatConditions(r)...) {
+			if holding[c.code] = since[c.code]; since[c.code].IsZero() {
+				holding[c.code] = time.Now()
+			}
+			if time.Since(holding[c.code]) >= alarmAfter {
+				v.cfg.Alarms.Raise(c.code, c.detail, c.action)
+			}
+		}
+		clearEnded(v, since, holding)
+		since = holding
+	}
+	clearEnded(v, since, nil)
+	return nil
+}
+
+func clearEnded(v *Voter, before, now map[string]time.Time) {
+	for code := range before {
+		if _, holds := now[code]; !holds {
+			v.cfg.Alarms.Clear(code)
+		}
+	}
+}
+
+func leaderName(r consensus.Report) string {
+	if r.Leader == consensus.NoLeader {
+		return "none"
+	}
+	return r.Membership.Seats[r.Leader].Name
+}
+
+func ownConditions(r consensus.Report, cause consensus.Cause) []condition {
+	switch r.State {
+	case consensus.StateCatchingUp:
+		return []condition{{"voter_catching_up", fmt.Sprintf("this voter is behind, at %d entries", r.Certified.Size), "None. It votes again once it has caught up."}}
+	case consensus.StateRetired:
+		return []condition{{"voter_retired", "this voter's seat has gone to another machine", "Stop this node. Keep its disk until both staying voters are current."}}
+	case consensus.StateDisplaced:
+		return []condition{{"voter_displaced", "another process was admitted to this voter's seat, so this one has stopped voting",
+			"Find the second process that uses this credential, and stop one of the two."}}
+	case consensus.StateStopped:
+		return []condition{{"two_voters_lost", "two voters have lost data, so the cluster has stopped",
+			"Put back either voter's current disk, or found a successor cluster with `tally successor`."}}
+	case consensus.StateUnproven:
+		return []condition{unprovenCondition(r, cause)}
+	case consensus.StateVoting:
+		if r.Quiet > alarmAfter {
+			return []condition{{"no_quorum", fmt.Sprintf("nothing has been certified for %v; waiting for %s", r.Quiet.Round(time.Second), unfit(r)),
+				"Bring back another voter. A quorum is two proven voters, or all three."}}
+		}
+	case consensus.StateCandidate:
+	}
+	return nil
+}
+
+func unprovenCondition(r consensus.Report, cause consensus.Cause) condition {
+	c := condition{"voter_unproven", "this voter needs a new generation from both other voters", "Bring back both other voters. They readmit this one by themselves."}
+	if cause != "" {
+		c.detail = fmt.Sprintf("%s, because %s; waiting for %s", c.detail, cause, unfit(r))
+	}
+	if !r.Seats[r.Seat].Lost && r.Membership.Seats[r.Seat].Generation > 0 {
+		c.action += " If one cannot come back, and you are certain that this disk was never restored or rolled back, run `tally vouch`."
+	}
+	return c
+}
+
+// unfit names the other seats that cannot help to form a quorum of two.
+func unfit(r consensus.Report) string {
+	var list []string
+	for i, seat := range r.Seats {
+		switch name := r.Membership.Seats[i].Name; {
+		case i == r.Seat:
+		case !seat.Heard:
+			list = append(list, name+" (unreachable)")
+		case !seat.Current:
+			list = append(list, name+" (catching up)")
+		case !seat.Proven:
+			list = append(list, name+" (unproven)")
+		}
+	}
+	if list == nil {
+		return "the other voters' disks"
+	}
+	return "seat " + strings.Join(list, " and ")
+}
+
+func seatConditions(r consensus.Report) (list []condition) {
+	if r.Seat < 0 {
+		return nil
+	}
+	for i, seat := range r.Seats {
+		name := r.Membership.Seats[i].Name
+		if !seat.Heard {
+			list = append(list, condition{"voter_unreachable_" + name, fmt.Sprintf("seat %s at %s does not answer", name, r.Membership.Seats[i].Address),
+				"Restart that voter or mend its network. If it is gone for good, run `tally replace`."})
+		}
+		if seat.SyncTime > slowSync {
+			list = append(list, condition{"voter_slow_disk_" + name, fmt.Sprintf("seat %s takes %v to sync", name, seat.SyncTime.Round(time.Millisecond)),
+				"Check that voter's disk. The other two carry the cluster meanwhile."})
+		}
+		if seat.ClockAhead.Abs() > clockApart+seat.RoundTrip {
+			list = append(list, condition{"clock_apart_" + name, fmt.Sprintf("the clock of seat %s differs from this one's by %v", name, seat.ClockAhead.Round(time.Millisecond)),
+				"Set the wrong clock. Log time follows the median clock, or the earlier of two."})
+		}
+	}
+	return list
+}

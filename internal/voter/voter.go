@@ -1,0 +1,178 @@
+// Package voter runs the consensus core on a real disk, network and clock.
+//
+// It guarantees the order that the core asks for: sync, then mark, then speak. A command's
+// outcome is reported only once the replica has verified and applied the block that holds it.
+// Every queue here is bounded, and a client meets the bound as ErrFull.
+//
+// It needs a replica and a store that nobody else journals to, and a way to follow the other
+// voters' feed. The core is kept under one mutex, and whichever goroutine has an event runs it.
+package voter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tally/internal/alarm"
+	"tally/internal/consensus"
+	"tally/internal/disk"
+	"tally/internal/mark"
+	"tally/internal/replica"
+	"tally/internal/transport"
+	"tally/verify"
+)
+
+// Errors that callers tell apart.
+var (
+	// ErrFull: nothing was taken. Try again shortly.
+	ErrFull = consensus.ErrFull
+	// ErrUnavailable: send the command again, under the same id, to this or another voter.
+	ErrUnavailable = consensus.ErrUnavailable
+	// ErrRetired: this node no longer holds a seat. The membership names the one that does.
+	ErrRetired = errors.New("this voter has been retired")
+	// ErrUnknown: the id is too old or too far in the future to be appended (R7).
+	ErrUnknown = errors.New("outcome unknown: the id's timestamp is outside the window that voters remember; look the id up")
+	// ErrQuorum: the swap is refused for now, because a voter that would stay is not fit.
+	ErrQuorum = consensus.ErrQuorum
+	// ErrReload is what Follow returns after it has replaced the log by a snapshot.
+	ErrReload = errors.New("the log was replaced")
+)
+
+// maxIDs bounds the id window: at about 45 bytes an id, a gigabyte.
+const maxIDs = 24 << 20
+
+// Config is what a voter is made from.
+type Config struct {
+	Replica   *replica.Replica
+	Transport *transport.Transport // its identity is the voter's
+	FS        disk.FS
+	Dir       string // the data folder
+	MarkDir   string // empty means mark.DefaultDir
+
+	// Follow gives accept the blocks after the replica's end, from other voters, until ctx ends.
+	// If the store lacks ids after a snapshot, it fetches them and returns ErrReload.
+	Follow func(ctx context.Context, accept func(verify.Block) error) error
+	// NoFastPath has randomized rounds decide every slot. It is for measurements.
+	NoFastPath bool
+
+	Alarms *alarm.Board
+	Logger *slog.Logger
+}
+
+// Voter is safe for concurrent use.
+type Voter struct {
+	cfg      Config
+	identity string
+	started  time.Time
+	mark     *mark.Mark
+	keys     *keyring
+	links    *links
+	intake   intake
+	swapping sync.Mutex
+
+	session atomic.Pointer[session] // nil while no core runs
+	latency atomic.Int64
+}
+
+// Open locks the voter's continuity mark and reads its keys. It starts nothing.
+func Open(cfg Config) (*Voter, error) {
+	v := &Voter{cfg: cfg, identity: cfg.Transport.Identity().Name, started: time.Now()}
+	v.links = newLinks(cfg)
+	v.intake.refusal = ErrUnavailable
+	var err error
+	if v.keys, err = openKeyring(cfg.FS, cfg.Dir); err != nil {
+		return nil, err
+	}
+	cluster := cfg.Replica.Trust().History().Cluster()
+	if v.mark, err = mark.Open(cfg.MarkDir, fmt.Sprintf("%.16s-%s.votes", cluster, v.identity)); err != nil {
+		return nil, err
+	}
+	return v, nil
+}
+
+// Close releases the mark, once Run has returned.
+func (v *Voter) Close() error { return v.mark.Close() }
+
+// Run votes until ctx ends. An error means that the disk failed, and that the process must start again.
+func (v *Voter) Run(ctx context.Context) error {
+	defer v.links.close()
+	for {
+		err := v.awaitLog(ctx)
+		if err == nil {
+			err = v.runSession(ctx)
+		}
+		switch store := v.cfg.Replica.Store(); {
+		case store.Err() != nil && ctx.Err() == nil:
+			v.mark.Erase() // nobody knows what the failed sync left on the disk (R9)
+			return fmt.Errorf("the voter stops, because its disk failed: %w", store.Err())
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, replica.ErrHalted):
+			<-ctx.Done() // an alarm says why, and the node stays up to show it
+			return nil
+		case errors.Is(err, ErrReload), errors.Is(err, replica.ErrNotReady), errors.Is(err, verify.ErrGap):
+			v.cfg.Logger.Info("the voter starts again from its stored log", "cause", err)
+			sleep(ctx, retryEvery)
+		default:
+			return err
+		}
+	}
+}
+
+// retryEvery paces the retries of work that failed for a reason that may pass.
+const retryEvery = 50 * time.Millisecond
+
+// awaitLog follows the feed while the log starts at a snapshot and lacks what a core starts from.
+func (v *Voter) awaitLog(ctx context.Context) error {
+	usable := func() bool {
+		store := v.cfg.Replica.Store()
+		_, ended := store.Last()
+		return !store.LacksIDs() && (ended || store.Size() == 0)
+	}
+	for ctx.Err() == nil && !usable() {
+		following, stop := context.WithCancel(ctx)
+		err := v.cfg.Follow(following, func(b verify.Block) error {
+			_, err := v.cfg.Replica.Accept(b, nil)
+			if usable() {
+				stop()
+			}
+			return err
+		})
+		if stop(); errors.Is(err, replica.ErrHalted) {
+			return err
+		}
+		sleep(ctx, retryEvery)
+	}
+	return ctx.Err()
+}
+
+// Latency is the recent time from one of this voter's batches to its certificate.
+func (v *Voter) Latency() time.Duration { return time.Duration(v.latency.Load()) }
+
+// Peers returns the addresses that other voters have lately given as the membership's. They help a
+// voter whose own log is too old to name a live one. Nothing vouches for them.
+func (v *Voter) Peers() []string { return v.links.hinted() }
+
+func (v *Voter) clock() consensus.Clock {
+	now := time.Now()
+	return consensus.Clock{Mono: now.Sub(v.started), Wall: now.UnixMilli()}
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}
+
+// signal wakes the goroutine that waits on a channel of capacity one.
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
