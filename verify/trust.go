@@ -154,7 +154,7 @@ func (t Trust) checkPlace(b Block) error {
 		return fmt.Errorf("the block that ends at size %d is %w", c.Size, ErrStale)
 	case b.First != t.Size() || b.First+b.Len() != c.Size:
 		return fmt.Errorf("%w: %d entries from index %d, certified at size %d, cannot follow %d entries", ErrGap, b.Len(), b.First, c.Size, t.Size())
-	case c.Time < t.last.Time || c.Forgotten < t.last.Forgotten:
+	case c.Cluster == t.last.Cluster && (c.Time < t.last.Time || c.Forgotten < t.last.Forgotten):
 		return fmt.Errorf("%w: time goes back at size %d", ErrGap, c.Size)
 	}
 	return nil
