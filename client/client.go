@@ -85,10 +85,12 @@ func (c *Client) Submit(ctx context.Context, command Command) (Receipt, error) {
 	case a := <-answered:
 		return a.receipt, a.err
 	case <-ctx.Done():
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		return Receipt{}, c.router.unknown(command.ID, context.Cause(ctx))
 	}
+	var failed []failure
+	c.update(func(time.Time) { failed = c.router.abandon(context.Cause) })
+	report(failed)
+	a := <-answered
+	return a.receipt, a.err
 }
 
 // SubmitAsync is Submit without waiting. If it returns an error, such as [ErrFull], nothing was
@@ -158,7 +160,7 @@ func (c *Client) keepTime() {
 	}
 }
 
-// Close ends the connections. Commands that have no receipt yet end with [ErrUnknown].
+// Close ends the connections. Commands that have no receipt yet end with an error.
 func (c *Client) Close() {
 	var failed []failure
 	c.update(func(time.Time) { failed = c.router.close() })

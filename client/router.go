@@ -248,7 +248,7 @@ func (r *router) abandon(cause func(context.Context) error) (failed []failure) {
 		}
 		if err := cause(k.ctx); err != nil {
 			r.finish(k)
-			failed = append(failed, failure{k, r.unknown(k.id, err)})
+			failed = append(failed, failure{k, r.giveUp(k, err)})
 		}
 	}
 	for _, route := range r.routes {
@@ -268,14 +268,17 @@ func (r *router) close() []failure {
 	return r.abandon(func(context.Context) error { return ErrClosed })
 }
 
-// unknown is the error of a command that was given up, with what is wrong at each voter.
-func (r *router) unknown(id verify.ID, cause error) error {
+// giveUp is the error of a command that ends without a receipt, with what is wrong at each voter.
+func (r *router) giveUp(k *call, cause error) error {
 	var problems strings.Builder
 	for _, route := range r.routes {
 		if route.problem != nil {
 			fmt.Fprintf(&problems, "; %v", route.problem)
 		}
 	}
+	if !k.sent {
+		return fmt.Errorf("%w: command %v reached no voter: %w%s", ErrUnavailable, k.id, cause, problems.String())
+	}
 	return fmt.Errorf("%w: command %v has no receipt, so submit it again under the same id or look it up: %w%s",
-		ErrUnknown, id, cause, problems.String())
+		ErrUnknown, k.id, cause, problems.String())
 }

@@ -1,0 +1,150 @@
+package bulk
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/gofrs/flock"
+
+	"tally/verify"
+)
+
+const progressVersion = 1
+
+// header is the first line of a progress file. Each later line is a chunk, which replaces any
+// earlier line of the same Place.
+type header struct {
+	Version   int              `json:"version"`
+	Cluster   verify.ClusterID `json:"cluster"`
+	Submitter string           `json:"submitter"`
+}
+
+// chunk is the state of some consecutive commands: sent under IDs, or Done.
+type chunk struct {
+	Place   int         `json:"chunk"`
+	Count   int         `json:"count"`
+	Digest  verify.Hash `json:"digest"`
+	IDs     []verify.ID `json:"ids,omitempty"`
+	Done    bool        `json:"done,omitempty"`
+	Refused []Refusal   `json:"refused,omitempty"`
+}
+
+type progressFile struct {
+	file   *os.File
+	lock   *flock.Flock
+	header header
+	empty  bool
+	chunks []chunk
+}
+
+// openProgress locks and reads a progress file, which it creates if there is none.
+func openProgress(path string, want header) (*progressFile, error) {
+	p := &progressFile{lock: flock.New(path), header: want}
+	locked, err := p.lock.TryLock()
+	if err != nil {
+		return nil, fmt.Errorf("the progress file: %w", err)
+	}
+	if !locked {
+		return nil, fmt.Errorf("another run is using the progress file %s", path)
+	}
+	if p.file, err = os.OpenFile(path, os.O_RDWR|os.O_APPEND, 0); err == nil {
+		err = p.read()
+	}
+	if err != nil {
+		p.empty = false
+		p.close()
+		return nil, fmt.Errorf("the progress file %s: %w", path, err)
+	}
+	return p, nil
+}
+
+func (p *progressFile) read() error {
+	in := bufio.NewReader(p.file)
+	for size := int64(0); ; {
+		text, err := in.ReadBytes('\n')
+		if errors.Is(err, io.EOF) {
+			if p.empty = size == 0; p.empty && len(text) > 0 && !p.tornHeader(text) {
+				return errors.New("it is some other file")
+			}
+			// A line with no end was never synced, so nothing was sent under its ids.
+			return p.file.Truncate(size)
+		}
+		if err == nil && size == 0 {
+			err = p.checkHeader(text)
+		} else if err == nil {
+			err = p.replay(text)
+		}
+		if err != nil {
+			return err
+		}
+		size += int64(len(text))
+	}
+}
+
+func (p *progressFile) tornHeader(text []byte) bool {
+	whole, err := json.Marshal(p.header)
+	return err == nil && len(text) <= len(whole) && string(text) == string(whole[:len(text)])
+}
+
+func (p *progressFile) checkHeader(text []byte) error {
+	var got header
+	if err := json.Unmarshal(text, &got); err != nil || got.Version != progressVersion {
+		return fmt.Errorf("it is not a progress file of version %d", progressVersion)
+	}
+	if got != p.header {
+		return fmt.Errorf("it belongs to a run by %q on cluster %v, and this is %q on cluster %v",
+			got.Submitter, got.Cluster, p.header.Submitter, p.header.Cluster)
+	}
+	return nil
+}
+
+func (p *progressFile) replay(text []byte) error {
+	var c chunk
+	err := json.Unmarshal(text, &c)
+	if err != nil || c.Place < 0 || c.Place > len(p.chunks) || c.Count < 1 || c.Count > maxChunkLines || !c.Done && len(c.IDs) != c.Count {
+		return fmt.Errorf("it is damaged after chunk %d", len(p.chunks))
+	}
+	p.note(c)
+	return nil
+}
+
+func (p *progressFile) note(c chunk) {
+	p.chunks = append(p.chunks[:c.Place], c)
+}
+
+// write makes a chunk's state durable.
+func (p *progressFile) write(c chunk) error {
+	encoder := json.NewEncoder(p.file)
+	var err error
+	if p.empty {
+		p.empty = false
+		err = errors.Join(encoder.Encode(p.header), syncFolder(filepath.Dir(p.file.Name())))
+	}
+	if err = errors.Join(err, encoder.Encode(c), p.file.Sync()); err != nil {
+		return fmt.Errorf("the progress file: %w", err)
+	}
+	p.note(c)
+	return nil
+}
+
+func syncFolder(path string) error {
+	folder, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
+
+// close leaves no file behind if nothing was sent.
+func (p *progressFile) close() {
+	if p.empty {
+		_ = os.Remove(p.file.Name())
+	}
+	_ = p.file.Close()
+	_ = p.lock.Unlock()
+}

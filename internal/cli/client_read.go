@@ -1,0 +1,217 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"tally/client"
+	"tally/verify"
+)
+
+// readByNumber completes a command that reads by one numeric argument.
+func (a *app) readByNumber(command *cobra.Command, what string, get func(uint64) readFunc) *cobra.Command {
+	f := new(readFlags)
+	command.Args = cobra.ExactArgs(1)
+	command.RunE = func(command *cobra.Command, args []string) error {
+		number, err := parseNumber(what, args[0])
+		if err != nil {
+			return err
+		}
+		return a.read(command, f, get(number))
+	}
+	return f.add(command)
+}
+
+func (a *app) balanceCommand() *cobra.Command {
+	return a.readByNumber(&cobra.Command{
+		Use:   "balance ACCOUNT",
+		Short: "Show an account's balance",
+		Example: `  tally balance 100
+  tally balance 100 --max-staleness 1s --json`,
+	}, "ACCOUNT", func(account uint64) readFunc {
+		return func(ctx context.Context, r *client.Reader, fresh client.Freshness) error {
+			b, err := r.Balance(ctx, account, fresh)
+			if err != nil {
+				return err
+			}
+			return a.print(map[string]any{
+				"account": b.Number, "owner": b.Owner, "issuing": b.Issuing, "balance": b.Balance, "last": b.Last, "verified": b.Verified,
+			}, func(w io.Writer) {
+				t := newTable(w, "ACCOUNT", "OWNER", "BALANCE", "ISSUING", "LAST ENTRY")
+				t.row(b.Number, b.Owner, b.Balance, b.Issuing, b.Last)
+				t.flush()
+				writeVerified(w, b.Verified)
+			})
+		}
+	})
+}
+
+func (a *app) historyCommand() *cobra.Command {
+	query := client.HistoryQuery{Memos: true}
+	var start uint64
+	command := &cobra.Command{
+		Use:   "history ACCOUNT",
+		Short: "List the entries that touched an account, newest first",
+		Example: `  tally history 100
+  tally history 100 --limit 500 --json`,
+	}
+	command.Flags().IntVar(&query.Limit, "limit", 20, "the most entries to list, up to 1000")
+	command.Flags().Uint64Var(&start, "start", 0, "the `index` to start at, as the page before gives it")
+	return a.readByNumber(command, "ACCOUNT", func(account uint64) readFunc {
+		return func(ctx context.Context, r *client.Reader, fresh client.Freshness) error {
+			if query.Account = account; command.Flags().Changed("start") {
+				query.Start = &start
+			}
+			page, err := r.History(ctx, query, fresh)
+			if err != nil {
+				return err
+			}
+			return a.printHistory(r.Trust().History().Genesis(), page)
+		}
+	})
+}
+
+func (a *app) printHistory(genesis verify.Genesis, page client.History) error {
+	type movement struct {
+		entryView
+		Change int64 `json:"change"`
+	}
+	movements := make([]movement, len(page.Movements))
+	for i, m := range page.Movements {
+		movements[i] = movement{viewRecord(genesis, m.Record), m.Step.Change}
+	}
+	return a.print(map[string]any{
+		"account": page.Account.Number, "balance": page.Account.Balance, "entries": movements, "next": page.Next, "verified": page.Verified,
+	}, func(w io.Writer) {
+		t := newTable(w, "INDEX", "CHANGE", "COMMAND", "SUBMITTER", "MEMO")
+		for _, m := range movements {
+			t.row(m.Index, fmt.Sprintf("%+d", m.Change), m.Summary, m.Submitter, m.note())
+		}
+		t.flush()
+		writeVerified(w, page.Verified)
+		if page.Next != nil {
+			fmt.Fprintf(w, "Older entries: tally history %d --start %d\n", page.Account.Number, *page.Next)
+		}
+	})
+}
+
+func (a *app) entryCommand() *cobra.Command {
+	var receipt string
+	command := a.readByNumber(&cobra.Command{
+		Use:   "entry INDEX",
+		Short: "Show and verify the entry at an index",
+		Example: `  tally entry 7
+  tally entry 7 --receipt entry-7.json`,
+	}, "INDEX", func(index uint64) readFunc {
+		return func(ctx context.Context, r *client.Reader, fresh client.Freshness) error {
+			found, err := r.Entry(ctx, index, fresh)
+			if err == nil {
+				_, err = a.showRecord(r.Trust(), found.Record, &found.Verified, receipt)
+			}
+			return err
+		}
+	})
+	addReceiptFlag(command, &receipt)
+	return command
+}
+
+func (a *app) lookupCommand() *cobra.Command {
+	var f readFlags
+	var receipt string
+	command := f.add(&cobra.Command{
+		Use:   "lookup ID",
+		Short: "Find a command by its id",
+		Long: `Find a command by its id. "Not found" may change while the command is on its way,
+unless the message says that it never will be in the log.`,
+		Example: "  tally lookup 01943b2e-7c10-7a55-9d0e-3f6f1c2b8a41",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			id, err := parseID(args[0])
+			if err != nil {
+				return err
+			}
+			return a.read(command, &f, func(ctx context.Context, r *client.Reader, fresh client.Freshness) error {
+				found, err := r.Lookup(ctx, id, fresh)
+				if err == nil {
+					_, err = a.showRecord(r.Trust(), found.Record, &found.Verified, receipt)
+				}
+				return err
+			})
+		},
+	})
+	addReceiptFlag(command, &receipt)
+	return command
+}
+
+func (a *app) tailCommand() *cobra.Command {
+	var f readFlags
+	var query client.TailQuery
+	var until uint64
+	command := &cobra.Command{
+		Use:   "tail",
+		Short: "Follow the log, verifying every entry",
+		Long: `Print each entry on a line, as text or as JSON Lines. It needs the reader role.
+It carries on at another node when one fails. To resume later, give --from the next index.`,
+		Example: `  tally tail
+  tally tail --from 0 --until 1000 --json`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if command.Flags().Changed("until") {
+				query.Until = &until
+			}
+			return a.withReader(f.node, func(r *client.Reader) error {
+				if !command.Flags().Changed("from") {
+					ctx, cancel := a.deadline(command.Context())
+					defer cancel()
+					c, err := r.Certificate(ctx, client.Freshness{})
+					if err != nil {
+						return err
+					}
+					end := c.Size
+					if query.Until != nil {
+						end = min(end, until)
+					}
+					query.From = end - min(end, 10)
+				}
+				return a.tail(command.Context(), r, query)
+			})
+		},
+	}
+	f.addNode(command)
+	command.Flags().Uint64Var(&query.From, "from", 0, "the first `index` (default the tenth from the end)")
+	command.Flags().Uint64Var(&until, "until", 0, "stop before this `index` (default never)")
+	command.Flags().BoolVar(&query.Attachments, "memos", false, "fetch the attachments too")
+	return command
+}
+
+func (a *app) tail(ctx context.Context, r *client.Reader, query client.TailQuery) error {
+	genesis := r.Trust().History().Genesis()
+	out := bufio.NewWriter(a.stdout)
+	encoder := json.NewEncoder(out)
+	encoder.SetEscapeHTML(false)
+	for batch, err := range r.Tail(ctx, query) {
+		if ctx.Err() != nil {
+			break // being interrupted is how a tail ends
+		}
+		if err != nil {
+			return err
+		}
+		for i, result := range batch.Results {
+			v := viewEntry(genesis, batch.First+uint64(i), batch.Entries.Entry(i), result)
+			if a.json {
+				_ = encoder.Encode(v) // Flush reports a failed write
+			} else {
+				fmt.Fprintln(out, plain(fmt.Sprintf("%d  %v  %s  %s  %s  %s", v.Index, v.ID, v.Submitter, v.Summary, v.Outcome, v.note())))
+			}
+		}
+		if err := out.Flush(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
