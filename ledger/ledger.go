@@ -125,3 +125,6 @@ func (l *Ledger) checkOpen(submitter string, o Open) Code {
 	}
 	return OK
 }
+
+// Name is what a genesis file calls this state machine.
+const Name = "ledger"

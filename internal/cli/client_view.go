@@ -10,7 +10,6 @@ import (
 
 	"tally/client"
 	"tally/internal/jsonfile"
-	"tally/internal/site"
 	"tally/ledger"
 	"tally/verify"
 )
@@ -50,7 +49,7 @@ func viewEntry(genesis verify.Genesis, index uint64, e verify.Entry, result []by
 	if !e.Kind.FromClient() {
 		v.Summary = v.Kind
 	}
-	if e.Kind == verify.KindCommand && genesis.Machine == site.DefaultMachine {
+	if e.Kind == verify.KindCommand && genesis.Machine == ledger.Name {
 		if command, err := ledger.ParseCommand(e.Command); err == nil {
 			v.Summary = summarize(command)
 		}

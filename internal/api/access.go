@@ -1,0 +1,105 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"tally/internal/gen/tallyv1"
+	"tally/internal/pki"
+	"tally/internal/replica"
+	"tally/internal/store"
+	"tally/machine"
+	"tally/verify"
+)
+
+// Who may call what.
+const (
+	submitters = pki.Client
+	// readsAll see every entry and account. Nodes hold the whole log anyway.
+	readsAll = pki.Reader | pki.Node
+	// readsOwn are let in, and then a client sees only its own commands and accounts.
+	readsOwn = readsAll | pki.Client
+	// readsHeads see certificates and memberships, which say nothing of any command.
+	readsHeads = readsOwn | pki.Admin
+)
+
+// maxWait is how long a read may wait to be as fresh as it asks.
+const maxWait = 5 * time.Second
+
+// reading is one read that has been let in.
+type reading struct {
+	*Server
+	caller machine.Caller
+	view   *replica.View
+}
+
+func admit(ctx context.Context, roles pki.Roles) (machine.Caller, error) {
+	id := pki.IdentityFrom(ctx)
+	if err := id.Require(roles); err != nil {
+		return machine.Caller{}, connect.NewError(connect.CodePermissionDenied, err.Error())
+	}
+	return machine.Caller{Name: id.Name, ReadsAll: id.Roles.Has(readsAll)}, nil
+}
+
+// begin checks the caller's role, and waits for a view that is fresh enough.
+func (s *Server) begin(ctx context.Context, roles pki.Roles, fresh replica.Freshness) (r reading, err error) {
+	if r.caller, err = admit(ctx, roles); err != nil {
+		return r, err
+	}
+	s.reads.Add(1)
+	ctx, cancel := context.WithTimeout(ctx, maxWait)
+	defer cancel()
+	r.Server = s
+	if r.view, err = s.Replica.Fresh(ctx, fresh); err != nil {
+		return r, connect.Errorf(connect.CodeUnavailable, "no answer fresh enough, at verified index %d: %v", s.Replica.View().Size, err)
+	}
+	return r, nil
+}
+
+// beginProof is begin for a read whose answer needs a certificate.
+func (s *Server) beginProof(ctx context.Context, roles pki.Roles, fresh replica.Freshness) (reading, error) {
+	r, err := s.begin(ctx, roles, fresh)
+	if err == nil && r.view.Certificate.Cluster == (verify.ClusterID{}) {
+		err = connect.NewError(connect.CodeUnavailable, "this node holds no certificate yet; try again, or ask another")
+	}
+	return r, err
+}
+
+func freshness(m *tallyv1.Freshness) replica.Freshness {
+	return replica.Freshness{
+		MinSize:      m.GetMinIndex(),
+		MaxStaleness: time.Duration(m.GetMaxStalenessMs()) * time.Millisecond,
+		Barrier:      m.GetBarrier(),
+	}
+}
+
+// record returns the entry at an index below the view's size, if the caller may see it.
+func (r reading) record(index uint64) (store.Record, error) {
+	record, err := r.store.Record(index)
+	if err != nil {
+		return record, failure(err)
+	}
+	// The voters' own entries carry a seat's name, which a client could share.
+	if e := record.Entry; !r.caller.ReadsAll && (e.Submitter != r.caller.Name || !e.Kind.FromClient()) {
+		return record, connect.Errorf(connect.CodePermissionDenied, "%q did not submit that entry, and lacks the reader role", r.caller.Name)
+	}
+	return record, nil
+}
+
+// failure gives an error of the layers below its code. What is not the caller's fault is
+// unavailable, since another node may be able to answer.
+func failure(err error) error {
+	code := connect.CodeUnavailable
+	switch _, coded := errors.AsType[*connect.Error](err); {
+	case err == nil || coded:
+		return err
+	case errors.Is(err, machine.ErrDenied):
+		code = connect.CodePermissionDenied
+	case errors.Is(err, machine.ErrBadQuery):
+		code = connect.CodeInvalidArgument
+	}
+	return connect.NewError(code, err.Error())
+}

@@ -1,0 +1,91 @@
+// Package api answers clients: LogService and LedgerService over gRPC and JSON, and the same
+// submit stream over plain frames.
+//
+// Every call checks the caller's role first (access.go). Every read starts from a view that the
+// replica may expose, answers exactly for that view, and states its verified index. A receipt is
+// built only from what the replica has verified. Messages, queues and waits are bounded.
+//
+// It needs the authenticated caller in each request's context, as package transport puts it there.
+package api
+
+import (
+	"net/http"
+	"sync/atomic"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+	"connectrpc.com/connect/v2/connectproto"
+	"connectrpc.com/grpcreflect/v2"
+
+	"tally/internal/gen/tallyv1/tallyv1connect"
+	"tally/internal/replica"
+	"tally/internal/store"
+	"tally/internal/voter"
+	"tally/ledger"
+	"tally/verify"
+)
+
+// maxRequest holds the largest command in base64, with room to spare.
+const maxRequest = 4 << 20
+
+// Voter takes commands, as [voter.Voter.Submit] does.
+type Voter interface {
+	Submit(entries []verify.Entry, done func([]voter.Outcome)) error
+}
+
+// Config is the parts of a node that the API uses.
+type Config struct {
+	Replica *replica.Replica
+	// Voter is nil on a learner.
+	Voter Voter
+	// Fetch gets whole entries from other nodes, for the attachments that a thin learner lacks.
+	Fetch store.Fetch
+}
+
+// Server is one node's API.
+type Server struct {
+	Config
+	store *store.Store
+
+	streams, tails           atomic.Int64
+	receipts, refused, reads atomic.Uint64
+}
+
+// New returns the API of a node. It starts nothing.
+func New(config Config) *Server {
+	return &Server{Config: config, store: config.Replica.Store()}
+}
+
+// Register adds LogService to rpc, and LedgerService if the cluster runs the ledger.
+func (s *Server) Register(rpc *connect.Server) {
+	tallyv1connect.RegisterLogServiceHandler(rpc, s)
+	if s.Replica.Trust().History().Genesis().Machine == ledger.Name {
+		tallyv1connect.RegisterLedgerServiceHandler(rpc, s)
+	}
+}
+
+// Mount serves the services of rpc, and reflection on them, as gRPC, Connect and JSON.
+func Mount(mux *http.ServeMux, rpc *connect.Server) {
+	grpcreflect.Register(rpc)
+	json := connectproto.NewJSONCodec()
+	json.UnmarshalOptions.DiscardUnknown = false // a misspelt "amount" must not become zero
+	json.MarshalOptions.EmitDefaultValues = true // nor a balance or index of zero be left out
+	connecthttp.Mount(mux, rpc,
+		connecthttp.WithCodecs(connectproto.NewBinaryCodec(), json),
+		connecthttp.WithReadMaxBytes(maxRequest),
+		connecthttp.WithCompressors(), // hashes and attachments do not compress
+	)
+}
+
+// Status counts the API's work since the node started.
+type Status struct {
+	Streams, Tails int // open now
+	Receipts       uint64
+	Refused        uint64 // commands answered with a refusal
+	Reads          uint64
+}
+
+// Status describes the API now.
+func (s *Server) Status() Status {
+	return Status{int(s.streams.Load()), int(s.tails.Load()), s.receipts.Load(), s.refused.Load(), s.reads.Load()}
+}

@@ -1,0 +1,140 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"tally/internal/gen/tallyv1"
+	"tally/internal/replica"
+	"tally/internal/store"
+	"tally/verify"
+)
+
+func (r reading) verified() *tallyv1.Verified {
+	root := r.view.Certificate.Root
+	if root == (verify.Hash{}) {
+		root = r.view.Trust.Frontier().Root()
+	}
+	return &tallyv1.Verified{Index: r.view.Size, LogTimeMs: r.view.Time, Root: root[:]}
+}
+
+func (r reading) note() string { return string(r.view.Certificate.Note()) }
+
+func hashes(list []verify.Hash) [][]byte {
+	out := make([][]byte, len(list))
+	for i := range list {
+		out[i] = list[i][:]
+	}
+	return out
+}
+
+// entryMessage describes an entry, with its attachment if that is wanted and at hand.
+func entryMessage(index uint64, record store.Record, attachment bool) *tallyv1.Entry {
+	e := record.Entry
+	if !attachment {
+		e = e.Thin()
+	}
+	m := &tallyv1.Entry{
+		Index: index, Id: e.ID.String(), Kind: tallyv1.Kind(e.Kind), Submitter: e.Submitter,
+		Command: e.Command, Attachment: e.Attachment, Result: record.Result,
+	}
+	if e.Withheld != nil {
+		m.AttachmentSize, m.AttachmentHash = e.Withheld.Size, e.Withheld.Hash[:]
+	}
+	return m
+}
+
+// provedEntry is entryMessage with the inclusion proof under the view's certificate.
+func (r reading) provedEntry(ctx context.Context, index uint64, record store.Record, attachment bool) (*tallyv1.Entry, error) {
+	records := []store.Record{record}
+	if attachment {
+		if err := r.fetchAttachments(ctx, index, records); err != nil {
+			return nil, err
+		}
+	}
+	proof, err := r.store.ProveInclusion(store.EntryTree, index, r.view.Size)
+	m := entryMessage(index, records[0], attachment)
+	m.Proof = hashes(proof)
+	return m, failure(err)
+}
+
+// fetchAttachments fills in what a thin learner left out of consecutive records. It takes only
+// bytes that match the verified entry.
+func (s *Server) fetchAttachments(ctx context.Context, first uint64, records []store.Record) error {
+	ctx, cancel := context.WithTimeout(ctx, maxWait)
+	defer cancel()
+	const attempts = 3 // Fetch tries another peer each time
+	var fetched []verify.Entry
+	for i, failures := 0, 0; i < len(records); {
+		index, entry := first+uint64(i), &records[i].Entry
+		var err error
+		if entry.Withheld != nil {
+			if fetched, err = s.fetchOne(ctx, entry, fetched, index, first+uint64(len(records))); err != nil {
+				if failures++; failures == attempts {
+					return failure(fmt.Errorf("this node lacks the attachment of entry %d, and could not fetch it: %w", index, err))
+				}
+				continue
+			}
+		}
+		fetched, i = fetched[min(1, len(fetched)):], i+1
+	}
+	return nil
+}
+
+// fetchOne fills one entry from fetched, which starts at its index, and fetches more if that is empty.
+func (s *Server) fetchOne(ctx context.Context, entry *verify.Entry, fetched []verify.Entry, index, end uint64) (_ []verify.Entry, err error) {
+	if len(fetched) == 0 && s.Fetch != nil {
+		if fetched, err = s.Fetch(ctx, index, end); err != nil {
+			return nil, err
+		}
+	}
+	if len(fetched) == 0 || fetched[0].Withheld != nil || fetched[0].Digest() != *entry.Withheld {
+		return nil, errors.New("no peer sent the right bytes")
+	}
+	entry.Attachment, entry.Withheld = fetched[0].Attachment, nil
+	return fetched, nil
+}
+
+// state returns the newest agreed state hash, or nil if there is none yet.
+func (r reading) state() (*tallyv1.StateProof, error) {
+	p, err := r.Replica.StateProof()
+	if errors.Is(err, replica.ErrNoStateHash) {
+		return nil, nil //nolint:nilnil // having no state is not a failure
+	}
+	if err != nil {
+		return nil, failure(err)
+	}
+	m := &tallyv1.StateProof{
+		Size: p.State.Size, LogRoot: p.State.Log[:], ResultsRoot: p.State.Results[:], MachineHash: p.State.Machine[:],
+		Certificate: string(p.Certificate.Note()),
+	}
+	for _, w := range p.Witnesses {
+		m.Witnesses = append(m.Witnesses, &tallyv1.Witness{Id: w.ID.String(), Seat: w.Seat, Index: w.Index, Proof: hashes(w.Proof)})
+	}
+	return m, nil
+}
+
+// proveResult adds the result's proof to an entry that the state has passed.
+func (r reading) proveResult(entry *tallyv1.Entry, state *tallyv1.StateProof) error {
+	if entry.GetIndex() >= state.GetSize() {
+		return nil
+	}
+	proof, err := r.store.ProveInclusion(store.ResultTree, entry.GetIndex(), state.GetSize())
+	entry.ResultProof = hashes(proof)
+	return failure(err)
+}
+
+// handoversAfter encodes the next membership changes that follow an epoch.
+func handoversAfter(history *verify.History, epoch uint64) (encoded [][]byte) {
+	const most = 1000
+	if epoch >= uint64(history.Membership().Epoch) {
+		return nil
+	}
+	for _, h := range history.Handovers() {
+		if uint64(h.Membership.Epoch) > epoch && len(encoded) < most {
+			encoded = append(encoded, h.Append(nil))
+		}
+	}
+	return encoded
+}

@@ -1,0 +1,153 @@
+package api
+
+import (
+	"context"
+	"errors"
+
+	"connectrpc.com/connect/v2"
+
+	"tally/internal/gen/tallyv1"
+	"tally/internal/replica"
+	"tally/internal/store"
+	"tally/machine"
+)
+
+// GetCertificate implements LogService.
+func (s *Server) GetCertificate(ctx context.Context, request *tallyv1.GetCertificateRequest) (*tallyv1.GetCertificateResponse, error) {
+	r, err := s.beginProof(ctx, readsHeads, freshness(request.GetFreshness()))
+	if err != nil {
+		return nil, err
+	}
+	return &tallyv1.GetCertificateResponse{Verified: r.verified(), Certificate: r.note()}, nil
+}
+
+// GetHandovers implements LogService.
+func (s *Server) GetHandovers(ctx context.Context, request *tallyv1.GetHandoversRequest) (*tallyv1.GetHandoversResponse, error) {
+	r, err := s.begin(ctx, readsHeads, replica.Freshness{})
+	if err != nil {
+		return nil, err
+	}
+	return &tallyv1.GetHandoversResponse{Verified: r.verified(), Handovers: handoversAfter(r.view.Trust.History(), request.GetAfterEpoch())}, nil
+}
+
+// GetEntry implements LogService.
+func (s *Server) GetEntry(ctx context.Context, request *tallyv1.GetEntryRequest) (*tallyv1.GetEntryResponse, error) {
+	r, err := s.beginProof(ctx, readsOwn, freshness(request.GetFreshness()))
+	if err != nil {
+		return nil, err
+	}
+	entry, err := r.entry(ctx, request.GetIndex(), request.GetAttachment())
+	return &tallyv1.GetEntryResponse{Verified: r.verified(), Certificate: r.note(), Entry: entry}, err
+}
+
+// entry returns the entry at an index with its proof, or nil if the view does not reach it.
+func (r reading) entry(ctx context.Context, index uint64, attachment bool) (*tallyv1.Entry, error) {
+	if index >= r.view.Size {
+		return nil, nil //nolint:nilnil // the answer still states its verified index
+	}
+	record, err := r.record(index)
+	if err != nil {
+		return nil, err
+	}
+	return r.provedEntry(ctx, index, record, attachment)
+}
+
+// Lookup implements LogService.
+func (s *Server) Lookup(ctx context.Context, request *tallyv1.LookupRequest) (*tallyv1.LookupResponse, error) {
+	r, err := s.beginProof(ctx, readsOwn, freshness(request.GetFreshness()))
+	if err != nil {
+		return nil, err
+	}
+	id, err := parseID(request.GetId())
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
+	}
+	index, found, err := s.store.Lookup(id)
+	if err != nil {
+		return nil, failure(err)
+	}
+	response := &tallyv1.LookupResponse{Verified: r.verified(), Certificate: r.note()}
+	if found {
+		response.Entry, err = r.entry(ctx, index, request.GetAttachment())
+	} else {
+		// R7. An archive's index of ids is not certified, so only the node's own whole log counts.
+		response.Final = s.store.First() == 0 && id.Time() <= r.view.Certificate.Forgotten
+	}
+	return response, err
+}
+
+// ProveInclusion implements LogService.
+func (s *Server) ProveInclusion(ctx context.Context, request *tallyv1.ProveInclusionRequest) (*tallyv1.ProveInclusionResponse, error) {
+	r, err := s.beginProof(ctx, readsOwn, freshness(request.GetFreshness()))
+	if err != nil {
+		return nil, err
+	}
+	response, index := &tallyv1.ProveInclusionResponse{Verified: r.verified(), Certificate: r.note()}, request.GetIndex()
+	if index >= r.view.Size {
+		return response, nil
+	}
+	if !r.caller.ReadsAll {
+		if _, err := r.record(index); err != nil {
+			return nil, err
+		}
+	}
+	leaf, leafErr := s.store.Leaf(index)
+	proof, proofErr := s.store.ProveInclusion(store.EntryTree, index, r.view.Size)
+	response.Leaf, response.Proof = leaf[:], hashes(proof)
+	return response, failure(errors.Join(leafErr, proofErr))
+}
+
+// ProveConsistency implements LogService.
+func (s *Server) ProveConsistency(ctx context.Context, request *tallyv1.ProveConsistencyRequest) (*tallyv1.ProveConsistencyResponse, error) {
+	fresh, old := freshness(request.GetFreshness()), request.GetOldSize()
+	fresh.MinSize = max(fresh.MinSize, old)
+	r, err := s.beginProof(ctx, readsHeads, fresh)
+	if err != nil {
+		return nil, err
+	}
+	root, rootErr := s.store.Root(store.EntryTree, 0, old)
+	proof, proofErr := s.store.ProveConsistency(store.EntryTree, old, r.view.Size)
+	return &tallyv1.ProveConsistencyResponse{Verified: r.verified(), Certificate: r.note(), OldRoot: root[:], Proof: hashes(proof)},
+		failure(errors.Join(rootErr, proofErr))
+}
+
+// ProveResult implements LogService.
+func (s *Server) ProveResult(ctx context.Context, request *tallyv1.ProveResultRequest) (*tallyv1.ProveResultResponse, error) {
+	r, err := s.beginProof(ctx, readsOwn, freshness(request.GetFreshness()))
+	if err != nil {
+		return nil, err
+	}
+	response := &tallyv1.ProveResultResponse{Verified: r.verified(), Certificate: r.note()}
+	if response.Entry, err = r.entry(ctx, request.GetIndex(), request.GetAttachment()); response.Entry == nil || err != nil {
+		return response, err
+	}
+	state, err := r.state()
+	if err != nil || request.GetIndex() >= state.GetSize() {
+		return response, err
+	}
+	response.State = state
+	return response, r.proveResult(response.GetEntry(), state)
+}
+
+// Query implements LogService.
+func (s *Server) Query(ctx context.Context, request *tallyv1.QueryRequest) (*tallyv1.QueryResponse, error) {
+	r, err := s.begin(ctx, readsOwn, freshness(request.GetFreshness()))
+	if err != nil {
+		return nil, err
+	}
+	answer, found, err := r.query(request.GetQuery())
+	if err != nil {
+		return nil, err
+	}
+	return &tallyv1.QueryResponse{Verified: r.verified(), Found: found, Answer: answer}, nil
+}
+
+// query asks the state machine, and moves the reading on to the view that answered.
+func (r *reading) query(query []byte) (answer []byte, found bool, err error) {
+	answer, view, err := r.Replica.Query(r.caller, query)
+	if err != nil && !errors.Is(err, machine.ErrNotFound) {
+		return nil, false, failure(err)
+	}
+	r.view = view
+	return answer, err == nil, nil
+}

@@ -1,0 +1,129 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect/v2"
+
+	"tally/internal/gen/tallyv1"
+	"tally/internal/replica"
+	"tally/internal/store"
+	"tally/internal/voter"
+	"tally/verify"
+)
+
+var (
+	errInvalid = errors.New("invalid command")
+	errClash   = errors.New("that id is in the log with other bytes or another submitter")
+	errLearner = errors.New("this node is a learner; submit to a voter")
+)
+
+func parseID(text string) (id verify.ID, err error) {
+	if id.UnmarshalText([]byte(text)) != nil || !id.Valid() {
+		return id, fmt.Errorf("the id must be a UUID of version 7, such as tally id prints, not %.64q", text)
+	}
+	return id, nil
+}
+
+// toEntry stamps a command with its authenticated submitter.
+func toEntry(m *tallyv1.Command, submitter string) (verify.Entry, error) {
+	id, err := parseID(m.GetId())
+	e := verify.Entry{ID: id, Kind: verify.KindCommand, Submitter: submitter, Command: m.GetData(), Attachment: m.GetAttachment()}
+	if m.GetOpaque() {
+		e.Kind = verify.KindOpaque
+	}
+	if err == nil {
+		err = e.Check()
+	}
+	if err != nil {
+		return e, fmt.Errorf("%w: %w", errInvalid, err)
+	}
+	return e, nil
+}
+
+func (s *Server) submit(entries []verify.Entry, done func([]voter.Outcome)) error {
+	if s.Voter == nil {
+		return errLearner
+	}
+	return s.Voter.Submit(entries, done)
+}
+
+// receipt returns the result and the proof, in a view, of a command that the voter has answered.
+func (s *Server) receipt(view *replica.View, o voter.Outcome) (result []byte, proof []verify.Hash, err error) {
+	if o.Err != nil {
+		return nil, nil, o.Err
+	}
+	leaf, err := s.store.Leaf(o.Index)
+	if err != nil {
+		return nil, nil, err
+	}
+	if leaf != o.Leaf {
+		return nil, nil, errClash
+	}
+	result, resultErr := s.store.Result(o.Index)
+	proof, proofErr := s.store.ProveInclusion(store.EntryTree, o.Index, view.Size)
+	if err = errors.Join(resultErr, proofErr); err == nil {
+		s.receipts.Add(1)
+	}
+	return result, proof, err
+}
+
+// refuse says what a client should do about an error, as a stream and a single call put it.
+func (s *Server) refuse(err error) (tallyv1.Refusal, connect.Code) {
+	s.refused.Add(1)
+	switch {
+	case errors.Is(err, voter.ErrFull):
+		return tallyv1.Refusal_REFUSAL_FULL, connect.CodeResourceExhausted
+	case errors.Is(err, voter.ErrUnknown):
+		return tallyv1.Refusal_REFUSAL_UNKNOWN, connect.CodeOutOfRange
+	case errors.Is(err, errClash):
+		return tallyv1.Refusal_REFUSAL_CLASH, connect.CodeAlreadyExists
+	case errors.Is(err, errInvalid):
+		return tallyv1.Refusal_REFUSAL_INVALID, connect.CodeInvalidArgument
+	default:
+		return tallyv1.Refusal_REFUSAL_UNAVAILABLE, connect.CodeUnavailable
+	}
+}
+
+// Submit implements LogService.
+func (s *Server) Submit(ctx context.Context, request *tallyv1.SubmitRequest) (*tallyv1.SubmitResponse, error) {
+	caller, err := admit(ctx, submitters)
+	if err != nil {
+		return nil, err
+	}
+	response, err := s.submitOne(ctx, request.GetCommand(), caller.Name)
+	if err != nil {
+		_, code := s.refuse(err)
+		return nil, connect.NewError(code, err.Error())
+	}
+	return response, nil
+}
+
+func (s *Server) submitOne(ctx context.Context, command *tallyv1.Command, submitter string) (*tallyv1.SubmitResponse, error) {
+	entry, err := toEntry(command, submitter)
+	if err != nil {
+		return nil, err
+	}
+	answered := make(chan voter.Outcome, 1)
+	if err := s.submit([]verify.Entry{entry}, func(o []voter.Outcome) { answered <- o[0] }); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxWait)
+	defer cancel()
+	var outcome voter.Outcome
+	select {
+	case outcome = <-answered:
+	case <-ctx.Done():
+		return nil, errors.New("the command has no receipt yet and may still be saved; send it again under the same id, to any voter")
+	}
+	view := s.Replica.View()
+	result, proof, err := s.receipt(view, outcome)
+	if err != nil {
+		return nil, err
+	}
+	saved := entryMessage(outcome.Index, store.Record{Entry: entry, Result: result}, false)
+	saved.Proof = hashes(proof)
+	return &tallyv1.SubmitResponse{Entry: saved, Certificate: string(view.Certificate.Note())}, nil
+}
