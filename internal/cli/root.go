@@ -156,6 +156,9 @@ Exit codes: 0 done, 1 failed, 2 bad command line, 3 unavailable (safe to retry),
 		a.healthCommand(),
 		a.replaceCommand(),
 	)
+	group("Audit",
+		a.auditCommand(),
+	)
 	return root
 }
 

@@ -50,6 +50,11 @@ func (f *Folder) remove(name string) error {
 	return nil
 }
 
+// ReadFolder is for List and Open in a data folder that must stay as it is.
+func ReadFolder(fsys disk.FS, dataDir string) *Folder {
+	return &Folder{fs: fsys, dir: filepath.Join(dataDir, Dir)}
+}
+
 // List returns the snapshots' indexes, newest first.
 func (f *Folder) List() ([]uint64, error) {
 	files, err := f.fs.List(f.dir)
