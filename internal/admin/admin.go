@@ -23,8 +23,14 @@ type Service struct {
 	Status func() *tallyv1.NodeStatus
 	// NotReady says why the node should get no traffic, or returns "".
 	NotReady func() string
-	// SwapSeat carries out a swap. It is nil on a learner.
-	SwapSeat func(context.Context, *tallyv1.SwapRequest) (index uint64, err error)
+	// Voter is nil on a learner.
+	Voter Voter
+}
+
+// Voter carries out an admin's requests. Its errors are of type [*connect.Error].
+type Voter interface {
+	Swap(context.Context, *tallyv1.SwapRequest) (index uint64, err error)
+	Vouch(context.Context) error
 }
 
 // Register adds the admin service to rpc, and /metrics, /livez and /readyz to mux.
@@ -67,17 +73,27 @@ func (s *Service) GetStatus(ctx context.Context, _ *tallyv1.GetStatusRequest) (*
 	return &tallyv1.GetStatusResponse{Node: s.Status()}, nil
 }
 
+func (s *Service) requireAdminAndVoter(ctx context.Context) error {
+	err := require(ctx, pki.Admin)
+	if err == nil && s.Voter == nil {
+		return connect.NewError(connect.CodeFailedPrecondition, "this node is a learner; ask a voter")
+	}
+	return err
+}
+
 // Swap implements the admin service.
 func (s *Service) Swap(ctx context.Context, request *tallyv1.SwapRequest) (*tallyv1.SwapResponse, error) {
-	if err := require(ctx, pki.Admin); err != nil {
+	if err := s.requireAdminAndVoter(ctx); err != nil {
 		return nil, err
 	}
-	if s.SwapSeat == nil {
-		return nil, connect.NewError(connect.CodeFailedPrecondition, "this node is a learner; send the swap to a voter")
-	}
-	index, err := s.SwapSeat(ctx, request)
-	if err != nil {
+	index, err := s.Voter.Swap(ctx, request)
+	return &tallyv1.SwapResponse{Index: index}, err
+}
+
+// Vouch implements the admin service.
+func (s *Service) Vouch(ctx context.Context, _ *tallyv1.VouchRequest) (*tallyv1.VouchResponse, error) {
+	if err := s.requireAdminAndVoter(ctx); err != nil {
 		return nil, err
 	}
-	return &tallyv1.SwapResponse{Index: index}, nil
+	return &tallyv1.VouchResponse{}, s.Voter.Vouch(ctx)
 }

@@ -47,8 +47,6 @@ func (a *app) findConnection() (string, error) {
 	return "", usageError("no connection settings; start a local cluster with tally dev, pass --connection, or save a choice with: tally use DIR/users/NAME")
 }
 
-const devDir = "tally-dev"
-
 // connection is the settings in force, with the genesis and credentials loaded.
 type connection struct {
 	Settings config.Connection

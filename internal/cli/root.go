@@ -10,7 +10,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -55,6 +58,13 @@ type app struct {
 	json           bool
 	connectionPath string
 	timeout        time.Duration
+}
+
+// Process runs the command line of this process, and returns its exit code.
+func Process() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // a second signal ends the process at once
+	return Main(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
 }
 
 // Main runs one command line and returns its exit code. Ending ctx asks the command to stop.
@@ -129,6 +139,11 @@ Exit codes: 0 done, 1 failed, 2 bad command line, 3 unavailable (safe to retry),
 			root.AddCommand(command)
 		}
 	}
+	group("Run",
+		a.devCommand(),
+		a.voterCommand(),
+		a.learnerCommand(),
+	)
 	group("Set up",
 		a.initCommand(),
 		a.credentialsCommand(),
@@ -155,6 +170,7 @@ Exit codes: 0 done, 1 failed, 2 bad command line, 3 unavailable (safe to retry),
 		a.statusCommand(),
 		a.healthCommand(),
 		a.replaceCommand(),
+		a.vouchCommand(),
 	)
 	group("Audit",
 		a.auditCommand(),

@@ -96,7 +96,7 @@ func printCluster(w io.Writer, c operator.Cluster, all bool) {
 		if node.Generation != nil {
 			generation = fmt.Sprint(*node.Generation)
 		}
-		if node.Status != nil || node.Parent != "" {
+		if node.State != operator.Unreachable {
 			verified = count(node.VerifiedIndex)
 		}
 		t.row(node.Name, roleOf(node, c.Leader), node.Address, node.State, generation, verified, lagOf(node), linksOf(node))
@@ -132,7 +132,7 @@ func roleOf(node operator.Node, leader string) string {
 func lagOf(node operator.Node) string {
 	staleness := time.Duration(node.StalenessMS) * time.Millisecond
 	switch {
-	case node.Status == nil && node.Parent == "":
+	case node.State == operator.Unreachable:
 		return "-"
 	case staleness >= time.Second:
 		return fmt.Sprintf("%s entries, %s old", count(node.Behind), staleness.Round(100*time.Millisecond))

@@ -216,7 +216,8 @@ func (s *Size) Set(text string) error {
 	return nil
 }
 
-func (s Size) String() string { return humanize.IBytes(uint64(s)) }
+// String is the exact number of bytes.
+func (s Size) String() string { return strconv.FormatUint(uint64(s), 10) }
 
 // Type names the flag's kind in help text.
 func (Size) Type() string { return "size" }
@@ -225,4 +226,4 @@ func (Size) Type() string { return "size" }
 func (s *Size) UnmarshalText(text []byte) error { return s.Set(string(text)) }
 
 // MarshalText writes the exact number of bytes.
-func (s Size) MarshalText() ([]byte, error) { return fmt.Appendf(nil, "%dB", uint64(s)), nil }
+func (s Size) MarshalText() ([]byte, error) { return []byte(s.String()), nil }

@@ -15,7 +15,7 @@ func (c *Cluster) raise(node, code, detail, action string) {
 func (c *Cluster) collectAlarms() {
 	c.checkVoters()
 	for _, learner := range c.Learners {
-		if learner.State == Unreachable && learner.Parent == "" {
+		if learner.State == Unreachable {
 			c.raise(learner.Name, "learner-unreachable", learner.Detail, "Start it, or take it out of the connection settings.")
 		}
 	}

@@ -2,13 +2,14 @@ package operator
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"tally/internal/config"
 	"tally/internal/gen/tallyv1"
 )
 
-// A learner names its own children, so these bounds are all that limits what a bad one can make a survey do.
+// A learner names those below it, so these bounds are all that limits what a bad one can make a survey do.
 const (
 	maxNodes = 20_000
 	parallel = 64
@@ -68,10 +69,14 @@ func seatAddresses(status *tallyv1.NodeStatus) []string {
 	return addresses
 }
 
+func followers(status *tallyv1.NodeStatus) []*tallyv1.Follower {
+	return slices.Concat(status.GetFeed().GetChildren(), status.GetFeed().GetDescendants())
+}
+
 func neighbours(status *tallyv1.NodeStatus) []string {
 	addresses := append(seatAddresses(status), status.GetFeed().GetParent())
-	for _, child := range status.GetFeed().GetChildren() {
-		addresses = append(addresses, child.GetAddress())
+	for _, follower := range followers(status) {
+		addresses = append(addresses, follower.GetAddress())
 	}
 	return addresses
 }

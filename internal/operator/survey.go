@@ -19,7 +19,8 @@ const (
 	Waiting     = "waiting"
 	Candidate   = "candidate"
 	Retired     = "retired"
-	Serving     = "serving" // a learner that is ready
+	Serving     = "serving"  // a learner that is ready
+	Reported    = "reported" // a learner known only through the relay graph
 	Unreachable = "unreachable"
 )
 
@@ -151,23 +152,23 @@ func (c *Cluster) seated(seat *tallyv1.Seat, answers map[string]answer) Node {
 // of which nothing is known.
 func (c *Cluster) others(answers map[string]answer, expected []string) []Node {
 	var answered, silent []Node
-	isChild := map[string]bool{}
+	isFed := map[string]bool{}
 	for _, address := range slices.Sorted(maps.Keys(answers)) {
 		a := answers[address]
 		if a.status == nil {
 			continue
 		}
 		answered = append(answered, c.node(address, a, answers))
-		for _, child := range a.status.GetFeed().GetChildren() {
-			isChild[child.GetAddress()] = true
+		for _, f := range followers(a.status) {
+			isFed[f.GetAddress()] = true
 			silent = append(silent, Node{
-				Name: child.GetName(), Address: child.GetAddress(), State: Unreachable, Parent: a.status.GetName(),
-				Detail: "known only through its parent", VerifiedIndex: child.GetVerifiedIndex(), Behind: c.behind(child.GetVerifiedIndex()),
+				Name: f.GetName(), Address: f.GetAddress(), State: Reported, Parent: f.GetParent(), Thin: f.GetThin(),
+				VerifiedIndex: f.GetVerifiedIndex(), Behind: c.behind(f.GetVerifiedIndex()), StalenessMS: f.GetStalenessMs(),
 			})
 		}
 	}
 	for _, address := range expected {
-		if a := answers[address]; a.status == nil && !isChild[address] {
+		if a := answers[address]; a.status == nil && !isFed[address] {
 			silent = append(silent, c.node(address, a, answers))
 		}
 	}
@@ -214,8 +215,7 @@ func (o *Operator) AwaitSettled(ctx context.Context) error {
 			return unlessSilent(err)
 		}
 		for _, node := range slices.Concat(c.Voters, c.Learners) {
-			seenThroughParent := node.State == Unreachable && node.Parent != ""
-			if node.Detail != "" && !seenThroughParent {
+			if node.Detail != "" {
 				return fmt.Errorf("%s is %s: %s", node.Name, node.State, node.Detail)
 			}
 		}

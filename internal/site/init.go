@@ -12,8 +12,10 @@ import (
 	"time"
 
 	"tally/internal/config"
+	"tally/internal/disk"
 	"tally/internal/jsonfile"
 	"tally/internal/pki"
+	"tally/internal/voter"
 	"tally/verify"
 )
 
@@ -73,6 +75,11 @@ func (s *Site) populate(genesis verify.Genesis, keys []ed25519.PrivateKey, holde
 	}
 	for _, holder := range holders {
 		if _, err := s.Issue(holder); err != nil {
+			return err
+		}
+	}
+	for i, seat := range genesis.Membership.Seats {
+		if err := voter.SeedKey(disk.OS{}, filepath.Join(NodeDir(s.dir, seat.Identity), "data"), keys[i]); err != nil {
 			return err
 		}
 	}

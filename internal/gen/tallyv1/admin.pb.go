@@ -284,6 +284,78 @@ func (x *SwapResponse) GetIndex() uint64 {
 	return 0
 }
 
+type VouchRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchRequest) Reset() {
+	*x = VouchRequest{}
+	mi := &file_tally_v1_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchRequest) ProtoMessage() {}
+
+func (x *VouchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
+func (*VouchRequest) Descriptor() ([]byte, []int) {
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{4}
+}
+
+type VouchResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchResponse) Reset() {
+	*x = VouchResponse{}
+	mi := &file_tally_v1_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchResponse) ProtoMessage() {}
+
+func (x *VouchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
+func (*VouchResponse) Descriptor() ([]byte, []int) {
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{5}
+}
+
 // NodeStatus describes one voter or learner.
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -313,7 +385,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_tally_v1_admin_proto_msgTypes[4]
+	mi := &file_tally_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -325,7 +397,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[4]
+	mi := &file_tally_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -338,7 +410,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -458,7 +530,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_tally_v1_admin_proto_msgTypes[5]
+	mi := &file_tally_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +542,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[5]
+	mi := &file_tally_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +555,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Membership) GetEpoch() uint64 {
@@ -519,7 +591,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_tally_v1_admin_proto_msgTypes[6]
+	mi := &file_tally_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +603,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[6]
+	mi := &file_tally_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +616,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Seat) GetName() string {
@@ -589,7 +661,7 @@ type Alarm struct {
 
 func (x *Alarm) Reset() {
 	*x = Alarm{}
-	mi := &file_tally_v1_admin_proto_msgTypes[7]
+	mi := &file_tally_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +673,7 @@ func (x *Alarm) String() string {
 func (*Alarm) ProtoMessage() {}
 
 func (x *Alarm) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[7]
+	mi := &file_tally_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +686,7 @@ func (x *Alarm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Alarm.ProtoReflect.Descriptor instead.
 func (*Alarm) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Alarm) GetCode() string {
@@ -667,7 +739,7 @@ type VoterStatus struct {
 
 func (x *VoterStatus) Reset() {
 	*x = VoterStatus{}
-	mi := &file_tally_v1_admin_proto_msgTypes[8]
+	mi := &file_tally_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -679,7 +751,7 @@ func (x *VoterStatus) String() string {
 func (*VoterStatus) ProtoMessage() {}
 
 func (x *VoterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[8]
+	mi := &file_tally_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -692,7 +764,7 @@ func (x *VoterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterStatus.ProtoReflect.Descriptor instead.
 func (*VoterStatus) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *VoterStatus) GetState() VoterState {
@@ -770,7 +842,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_tally_v1_admin_proto_msgTypes[9]
+	mi := &file_tally_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +854,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[9]
+	mi := &file_tally_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +867,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Link) GetSeat() string {
@@ -833,7 +905,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_tally_v1_admin_proto_msgTypes[10]
+	mi := &file_tally_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +917,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[10]
+	mi := &file_tally_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +930,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Histogram) GetBoundsMs() []float64 {
@@ -886,16 +958,19 @@ func (x *Histogram) GetSumMs() float64 {
 type FeedStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The address of the node that feeds this one, if any.
-	Parent        string   `protobuf:"bytes,1,opt,name=parent,proto3" json:"parent,omitempty"`
-	Thin          bool     `protobuf:"varint,2,opt,name=thin,proto3" json:"thin,omitempty"`
-	Children      []*Child `protobuf:"bytes,3,rep,name=children,proto3" json:"children,omitempty"`
+	Parent string `protobuf:"bytes,1,opt,name=parent,proto3" json:"parent,omitempty"`
+	Thin   bool   `protobuf:"varint,2,opt,name=thin,proto3" json:"thin,omitempty"`
+	// The learners that this node feeds.
+	Children []*Follower `protobuf:"bytes,3,rep,name=children,proto3" json:"children,omitempty"`
+	// The learners further below it.
+	Descendants   []*Follower `protobuf:"bytes,4,rep,name=descendants,proto3" json:"descendants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedStatus) Reset() {
 	*x = FeedStatus{}
-	mi := &file_tally_v1_admin_proto_msgTypes[11]
+	mi := &file_tally_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +982,7 @@ func (x *FeedStatus) String() string {
 func (*FeedStatus) ProtoMessage() {}
 
 func (x *FeedStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[11]
+	mi := &file_tally_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +995,7 @@ func (x *FeedStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedStatus.ProtoReflect.Descriptor instead.
 func (*FeedStatus) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FeedStatus) GetParent() string {
@@ -937,39 +1012,49 @@ func (x *FeedStatus) GetThin() bool {
 	return false
 }
 
-func (x *FeedStatus) GetChildren() []*Child {
+func (x *FeedStatus) GetChildren() []*Follower {
 	if x != nil {
 		return x.Children
 	}
 	return nil
 }
 
-// Child is a node that this one feeds.
-type Child struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	// As the child last reported.
-	VerifiedIndex uint64 `protobuf:"varint,3,opt,name=verified_index,json=verifiedIndex,proto3" json:"verified_index,omitempty"`
+func (x *FeedStatus) GetDescendants() []*Follower {
+	if x != nil {
+		return x.Descendants
+	}
+	return nil
+}
+
+// Follower is what a learner last reported up the relay graph.
+type Follower struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	VerifiedIndex uint64                 `protobuf:"varint,3,opt,name=verified_index,json=verifiedIndex,proto3" json:"verified_index,omitempty"`
+	StalenessMs   int64                  `protobuf:"varint,4,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
+	// The name of the node that feeds it.
+	Parent        string `protobuf:"bytes,5,opt,name=parent,proto3" json:"parent,omitempty"`
+	Thin          bool   `protobuf:"varint,6,opt,name=thin,proto3" json:"thin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Child) Reset() {
-	*x = Child{}
-	mi := &file_tally_v1_admin_proto_msgTypes[12]
+func (x *Follower) Reset() {
+	*x = Follower{}
+	mi := &file_tally_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Child) String() string {
+func (x *Follower) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Child) ProtoMessage() {}
+func (*Follower) ProtoMessage() {}
 
-func (x *Child) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[12]
+func (x *Follower) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,30 +1065,51 @@ func (x *Child) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Child.ProtoReflect.Descriptor instead.
-func (*Child) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{12}
+// Deprecated: Use Follower.ProtoReflect.Descriptor instead.
+func (*Follower) Descriptor() ([]byte, []int) {
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *Child) GetName() string {
+func (x *Follower) GetName() string {
 	if x != nil {
 		return x.Name
 	}
 	return ""
 }
 
-func (x *Child) GetAddress() string {
+func (x *Follower) GetAddress() string {
 	if x != nil {
 		return x.Address
 	}
 	return ""
 }
 
-func (x *Child) GetVerifiedIndex() uint64 {
+func (x *Follower) GetVerifiedIndex() uint64 {
 	if x != nil {
 		return x.VerifiedIndex
 	}
 	return 0
+}
+
+func (x *Follower) GetStalenessMs() int64 {
+	if x != nil {
+		return x.StalenessMs
+	}
+	return 0
+}
+
+func (x *Follower) GetParent() string {
+	if x != nil {
+		return x.Parent
+	}
+	return ""
+}
+
+func (x *Follower) GetThin() bool {
+	if x != nil {
+		return x.Thin
+	}
+	return false
 }
 
 type StorageStatus struct {
@@ -1019,7 +1125,7 @@ type StorageStatus struct {
 
 func (x *StorageStatus) Reset() {
 	*x = StorageStatus{}
-	mi := &file_tally_v1_admin_proto_msgTypes[13]
+	mi := &file_tally_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1137,7 @@ func (x *StorageStatus) String() string {
 func (*StorageStatus) ProtoMessage() {}
 
 func (x *StorageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[13]
+	mi := &file_tally_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1150,7 @@ func (x *StorageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageStatus.ProtoReflect.Descriptor instead.
 func (*StorageStatus) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StorageStatus) GetFirstIndex() uint64 {
@@ -1088,7 +1194,7 @@ type CredentialStatus struct {
 
 func (x *CredentialStatus) Reset() {
 	*x = CredentialStatus{}
-	mi := &file_tally_v1_admin_proto_msgTypes[14]
+	mi := &file_tally_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1206,7 @@ func (x *CredentialStatus) String() string {
 func (*CredentialStatus) ProtoMessage() {}
 
 func (x *CredentialStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[14]
+	mi := &file_tally_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1219,7 @@ func (x *CredentialStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CredentialStatus.ProtoReflect.Descriptor instead.
 func (*CredentialStatus) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CredentialStatus) GetSerial() string {
@@ -1157,7 +1263,7 @@ type TrafficStatus struct {
 
 func (x *TrafficStatus) Reset() {
 	*x = TrafficStatus{}
-	mi := &file_tally_v1_admin_proto_msgTypes[15]
+	mi := &file_tally_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1275,7 @@ func (x *TrafficStatus) String() string {
 func (*TrafficStatus) ProtoMessage() {}
 
 func (x *TrafficStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[15]
+	mi := &file_tally_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1288,7 @@ func (x *TrafficStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficStatus.ProtoReflect.Descriptor instead.
 func (*TrafficStatus) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TrafficStatus) GetConnections() uint32 {
@@ -1228,7 +1334,9 @@ const file_tally_v1_admin_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03key\x18\x05 \x01(\fR\x03key\"$\n" +
 	"\fSwapResponse\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\"\xcc\x04\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"\x0e\n" +
+	"\fVouchRequest\"\x0f\n" +
+	"\rVouchResponse\"\xcc\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -1285,16 +1393,20 @@ const file_tally_v1_admin_proto_rawDesc = "" +
 	"\tHistogram\x12\x1b\n" +
 	"\tbounds_ms\x18\x01 \x03(\x01R\bboundsMs\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\x12\x15\n" +
-	"\x06sum_ms\x18\x03 \x01(\x01R\x05sumMs\"e\n" +
+	"\x06sum_ms\x18\x03 \x01(\x01R\x05sumMs\"\x9e\x01\n" +
 	"\n" +
 	"FeedStatus\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\tR\x06parent\x12\x12\n" +
-	"\x04thin\x18\x02 \x01(\bR\x04thin\x12+\n" +
-	"\bchildren\x18\x03 \x03(\v2\x0f.tally.v1.ChildR\bchildren\"\\\n" +
-	"\x05Child\x12\x12\n" +
+	"\x04thin\x18\x02 \x01(\bR\x04thin\x12.\n" +
+	"\bchildren\x18\x03 \x03(\v2\x12.tally.v1.FollowerR\bchildren\x124\n" +
+	"\vdescendants\x18\x04 \x03(\v2\x12.tally.v1.FollowerR\vdescendants\"\xae\x01\n" +
+	"\bFollower\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
-	"\x0everified_index\x18\x03 \x01(\x04R\rverifiedIndex\"\x9f\x01\n" +
+	"\x0everified_index\x18\x03 \x01(\x04R\rverifiedIndex\x12!\n" +
+	"\fstaleness_ms\x18\x04 \x01(\x03R\vstalenessMs\x12\x16\n" +
+	"\x06parent\x18\x05 \x01(\tR\x06parent\x12\x12\n" +
+	"\x04thin\x18\x06 \x01(\bR\x04thin\"\x9f\x01\n" +
 	"\rStorageStatus\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x1b\n" +
@@ -1319,10 +1431,11 @@ const file_tally_v1_admin_proto_rawDesc = "" +
 	"\x12VOTER_STATE_VOTING\x10\x01\x12\x17\n" +
 	"\x13VOTER_STATE_WAITING\x10\x02\x12\x19\n" +
 	"\x15VOTER_STATE_CANDIDATE\x10\x03\x12\x17\n" +
-	"\x13VOTER_STATE_RETIRED\x10\x042\x90\x01\n" +
+	"\x13VOTER_STATE_RETIRED\x10\x042\xca\x01\n" +
 	"\fAdminService\x12I\n" +
 	"\tGetStatus\x12\x1a.tally.v1.GetStatusRequest\x1a\x1b.tally.v1.GetStatusResponse\"\x03\x90\x02\x01\x125\n" +
-	"\x04Swap\x12\x15.tally.v1.SwapRequest\x1a\x16.tally.v1.SwapResponseB\x1cZ\x1atally/internal/gen/tallyv1b\x06proto3"
+	"\x04Swap\x12\x15.tally.v1.SwapRequest\x1a\x16.tally.v1.SwapResponse\x128\n" +
+	"\x05Vouch\x12\x16.tally.v1.VouchRequest\x1a\x17.tally.v1.VouchResponseB\x1cZ\x1atally/internal/gen/tallyv1b\x06proto3"
 
 var (
 	file_tally_v1_admin_proto_rawDescOnce sync.Once
@@ -1337,49 +1450,54 @@ func file_tally_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tally_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tally_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_tally_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_tally_v1_admin_proto_goTypes = []any{
 	(VoterState)(0),           // 0: tally.v1.VoterState
 	(*GetStatusRequest)(nil),  // 1: tally.v1.GetStatusRequest
 	(*GetStatusResponse)(nil), // 2: tally.v1.GetStatusResponse
 	(*SwapRequest)(nil),       // 3: tally.v1.SwapRequest
 	(*SwapResponse)(nil),      // 4: tally.v1.SwapResponse
-	(*NodeStatus)(nil),        // 5: tally.v1.NodeStatus
-	(*Membership)(nil),        // 6: tally.v1.Membership
-	(*Seat)(nil),              // 7: tally.v1.Seat
-	(*Alarm)(nil),             // 8: tally.v1.Alarm
-	(*VoterStatus)(nil),       // 9: tally.v1.VoterStatus
-	(*Link)(nil),              // 10: tally.v1.Link
-	(*Histogram)(nil),         // 11: tally.v1.Histogram
-	(*FeedStatus)(nil),        // 12: tally.v1.FeedStatus
-	(*Child)(nil),             // 13: tally.v1.Child
-	(*StorageStatus)(nil),     // 14: tally.v1.StorageStatus
-	(*CredentialStatus)(nil),  // 15: tally.v1.CredentialStatus
-	(*TrafficStatus)(nil),     // 16: tally.v1.TrafficStatus
+	(*VouchRequest)(nil),      // 5: tally.v1.VouchRequest
+	(*VouchResponse)(nil),     // 6: tally.v1.VouchResponse
+	(*NodeStatus)(nil),        // 7: tally.v1.NodeStatus
+	(*Membership)(nil),        // 8: tally.v1.Membership
+	(*Seat)(nil),              // 9: tally.v1.Seat
+	(*Alarm)(nil),             // 10: tally.v1.Alarm
+	(*VoterStatus)(nil),       // 11: tally.v1.VoterStatus
+	(*Link)(nil),              // 12: tally.v1.Link
+	(*Histogram)(nil),         // 13: tally.v1.Histogram
+	(*FeedStatus)(nil),        // 14: tally.v1.FeedStatus
+	(*Follower)(nil),          // 15: tally.v1.Follower
+	(*StorageStatus)(nil),     // 16: tally.v1.StorageStatus
+	(*CredentialStatus)(nil),  // 17: tally.v1.CredentialStatus
+	(*TrafficStatus)(nil),     // 18: tally.v1.TrafficStatus
 }
 var file_tally_v1_admin_proto_depIdxs = []int32{
-	5,  // 0: tally.v1.GetStatusResponse.node:type_name -> tally.v1.NodeStatus
-	6,  // 1: tally.v1.NodeStatus.memberships:type_name -> tally.v1.Membership
-	8,  // 2: tally.v1.NodeStatus.alarms:type_name -> tally.v1.Alarm
-	9,  // 3: tally.v1.NodeStatus.voter:type_name -> tally.v1.VoterStatus
-	12, // 4: tally.v1.NodeStatus.feed:type_name -> tally.v1.FeedStatus
-	14, // 5: tally.v1.NodeStatus.storage:type_name -> tally.v1.StorageStatus
-	15, // 6: tally.v1.NodeStatus.credential:type_name -> tally.v1.CredentialStatus
-	16, // 7: tally.v1.NodeStatus.traffic:type_name -> tally.v1.TrafficStatus
-	7,  // 8: tally.v1.Membership.seats:type_name -> tally.v1.Seat
+	7,  // 0: tally.v1.GetStatusResponse.node:type_name -> tally.v1.NodeStatus
+	8,  // 1: tally.v1.NodeStatus.memberships:type_name -> tally.v1.Membership
+	10, // 2: tally.v1.NodeStatus.alarms:type_name -> tally.v1.Alarm
+	11, // 3: tally.v1.NodeStatus.voter:type_name -> tally.v1.VoterStatus
+	14, // 4: tally.v1.NodeStatus.feed:type_name -> tally.v1.FeedStatus
+	16, // 5: tally.v1.NodeStatus.storage:type_name -> tally.v1.StorageStatus
+	17, // 6: tally.v1.NodeStatus.credential:type_name -> tally.v1.CredentialStatus
+	18, // 7: tally.v1.NodeStatus.traffic:type_name -> tally.v1.TrafficStatus
+	9,  // 8: tally.v1.Membership.seats:type_name -> tally.v1.Seat
 	0,  // 9: tally.v1.VoterStatus.state:type_name -> tally.v1.VoterState
-	10, // 10: tally.v1.VoterStatus.links:type_name -> tally.v1.Link
-	11, // 11: tally.v1.VoterStatus.commit_latency:type_name -> tally.v1.Histogram
-	13, // 12: tally.v1.FeedStatus.children:type_name -> tally.v1.Child
-	1,  // 13: tally.v1.AdminService.GetStatus:input_type -> tally.v1.GetStatusRequest
-	3,  // 14: tally.v1.AdminService.Swap:input_type -> tally.v1.SwapRequest
-	2,  // 15: tally.v1.AdminService.GetStatus:output_type -> tally.v1.GetStatusResponse
-	4,  // 16: tally.v1.AdminService.Swap:output_type -> tally.v1.SwapResponse
-	15, // [15:17] is the sub-list for method output_type
-	13, // [13:15] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	12, // 10: tally.v1.VoterStatus.links:type_name -> tally.v1.Link
+	13, // 11: tally.v1.VoterStatus.commit_latency:type_name -> tally.v1.Histogram
+	15, // 12: tally.v1.FeedStatus.children:type_name -> tally.v1.Follower
+	15, // 13: tally.v1.FeedStatus.descendants:type_name -> tally.v1.Follower
+	1,  // 14: tally.v1.AdminService.GetStatus:input_type -> tally.v1.GetStatusRequest
+	3,  // 15: tally.v1.AdminService.Swap:input_type -> tally.v1.SwapRequest
+	5,  // 16: tally.v1.AdminService.Vouch:input_type -> tally.v1.VouchRequest
+	2,  // 17: tally.v1.AdminService.GetStatus:output_type -> tally.v1.GetStatusResponse
+	4,  // 18: tally.v1.AdminService.Swap:output_type -> tally.v1.SwapResponse
+	6,  // 19: tally.v1.AdminService.Vouch:output_type -> tally.v1.VouchResponse
+	17, // [17:20] is the sub-list for method output_type
+	14, // [14:17] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_admin_proto_init() }
@@ -1393,7 +1511,7 @@ func file_tally_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_admin_proto_rawDesc), len(file_tally_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,6 +28,8 @@ const (
 	AdminServiceGetStatusProcedure = "/tally.v1.AdminService/GetStatus"
 	// AdminServiceSwapProcedure is the procedure name of the AdminService's Swap RPC.
 	AdminServiceSwapProcedure = "/tally.v1.AdminService/Swap"
+	// AdminServiceVouchProcedure is the procedure name of the AdminService's Vouch RPC.
+	AdminServiceVouchProcedure = "/tally.v1.AdminService/Vouch"
 )
 
 var (
@@ -46,6 +48,13 @@ var (
 			Procedure:  AdminServiceSwapProcedure,
 		}
 	})
+	adminServiceVouchSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tallyv1.File_tally_v1_admin_proto.Services().ByName("AdminService").Methods().ByName("Vouch"),
+			Procedure:  AdminServiceVouchProcedure,
+		}
+	})
 )
 
 // AdminServiceClient is a client for the tally.v1.AdminService service.
@@ -55,6 +64,9 @@ type AdminServiceClient interface {
 	// Swap gives a seat to a candidate, and answers once the change is certified. It takes the role
 	// admin, and a sitting voter serves it. Use tally replace, which first lets the candidate catch up.
 	Swap(context.Context, *tallyv1.SwapRequest) (*tallyv1.SwapResponse, error)
+	// Vouch states that this voter was only rebooted, and that its disk was not restored. A false
+	// statement can fork the log. It takes the role admin.
+	Vouch(context.Context, *tallyv1.VouchRequest) (*tallyv1.VouchResponse, error)
 }
 
 // NewAdminServiceClient constructs a client for the tally.v1.AdminService service. Multiple service
@@ -70,6 +82,9 @@ type AdminServiceHandler interface {
 	// Swap gives a seat to a candidate, and answers once the change is certified. It takes the role
 	// admin, and a sitting voter serves it. Use tally replace, which first lets the candidate catch up.
 	Swap(context.Context, *tallyv1.SwapRequest) (*tallyv1.SwapResponse, error)
+	// Vouch states that this voter was only rebooted, and that its disk was not restored. A false
+	// statement can fork the log. It takes the role admin.
+	Vouch(context.Context, *tallyv1.VouchRequest) (*tallyv1.VouchResponse, error)
 }
 
 // RegisterAdminServiceHandler registers svc as the tally.v1.AdminService implementation on server.
@@ -78,6 +93,7 @@ func RegisterAdminServiceHandler(server *connect.Server, svc AdminServiceHandler
 	server.Register(
 		connect.Method{Spec: adminServiceGetStatusSpec(), Handler: adapter.getStatus},
 		connect.Method{Spec: adminServiceSwapSpec(), Handler: adapter.swap},
+		connect.Method{Spec: adminServiceVouchSpec(), Handler: adapter.vouch},
 	)
 }
 
@@ -90,6 +106,10 @@ func (UnimplementedAdminServiceHandler) GetStatus(context.Context, *tallyv1.GetS
 
 func (UnimplementedAdminServiceHandler) Swap(context.Context, *tallyv1.SwapRequest) (*tallyv1.SwapResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.AdminService.Swap is not implemented")
+}
+
+func (UnimplementedAdminServiceHandler) Vouch(context.Context, *tallyv1.VouchRequest) (*tallyv1.VouchResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.AdminService.Vouch is not implemented")
 }
 
 type adminServiceClient struct {
@@ -107,6 +127,14 @@ func (c *adminServiceClient) GetStatus(ctx context.Context, req *tallyv1.GetStat
 func (c *adminServiceClient) Swap(ctx context.Context, req *tallyv1.SwapRequest) (*tallyv1.SwapResponse, error) {
 	var res tallyv1.SwapResponse
 	if err := c.client.CallUnary(ctx, adminServiceSwapSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *adminServiceClient) Vouch(ctx context.Context, req *tallyv1.VouchRequest) (*tallyv1.VouchResponse, error) {
+	var res tallyv1.VouchResponse
+	if err := c.client.CallUnary(ctx, adminServiceVouchSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -132,6 +160,18 @@ func (h adminServiceHandler) swap(ctx context.Context, _ connect.Spec, stream co
 		return err
 	}
 	res, err := h.svc.Swap(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h adminServiceHandler) vouch(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tallyv1.VouchRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Vouch(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,49 @@
+package node
+
+import (
+	"context"
+	"errors"
+
+	"connectrpc.com/connect/v2"
+
+	"tally/internal/config"
+	"tally/internal/gen/tallyv1"
+	"tally/internal/pki"
+	"tally/internal/voter"
+	"tally/verify"
+)
+
+// voterControl carries out an admin's requests on a voter.
+type voterControl struct{ *node }
+
+func (c voterControl) Swap(ctx context.Context, request *tallyv1.SwapRequest) (uint64, error) {
+	err := errors.Join(pki.CheckName(request.GetIdentity()), config.CheckAddress(request.GetAddress()))
+	if len(request.GetKey()) != len(verify.PublicKey{}) {
+		err = errors.Join(err, errors.New("the key must be the 32 bytes that the candidate's status gives"))
+	}
+	if err != nil {
+		return 0, connect.NewError(connect.CodeInvalidArgument, err.Error())
+	}
+	c.Logger.Info("asked to swap a seat", "by", pki.IdentityFrom(ctx).Name, "seat", request.GetSeat(), "to", request.GetIdentity())
+	index, err := c.voter.Swap(ctx, voter.Swap{
+		Seat: request.GetSeat(), Outgoing: request.GetOutgoing(),
+		Identity: request.GetIdentity(), Address: request.GetAddress(), Key: verify.PublicKey(request.GetKey()),
+	})
+	return index, refusal(ctx, err)
+}
+
+func (c voterControl) Vouch(ctx context.Context) error {
+	c.Logger.Info("asked to take the disk as current", "by", pki.IdentityFrom(ctx).Name)
+	return refusal(ctx, c.voter.Vouch())
+}
+
+// refusal tells the caller whether asking again can help.
+func refusal(ctx context.Context, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, voter.ErrQuorum), errors.Is(err, voter.ErrUnavailable), ctx.Err() != nil:
+		return connect.NewError(connect.CodeUnavailable, err.Error())
+	}
+	return connect.NewError(connect.CodeFailedPrecondition, err.Error())
+}

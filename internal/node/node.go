@@ -1,0 +1,157 @@
+// Package node assembles a voter or a learner from its parts, runs them, and describes them to operators.
+//
+// Both kinds hold a store, a replica, a feed and the API. A voter adds consensus:
+//
+//	client -> api -> voter -> replica -> store      on a voter
+//	parent -> feed -> replica -> store              on a learner, and on a voter that is catching up
+//
+// The first part to fail stops all the others, and Run returns its error.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+	"golang.org/x/sync/errgroup"
+
+	"tally/internal/admin"
+	"tally/internal/alarm"
+	"tally/internal/config"
+	"tally/internal/disk"
+	"tally/internal/feed"
+	"tally/internal/pki"
+	"tally/internal/replica"
+	"tally/internal/store"
+	"tally/internal/transport"
+	"tally/internal/version"
+	"tally/internal/voter"
+	"tally/machine"
+)
+
+// Config describes one node.
+type Config struct {
+	Settings    config.Node
+	Role        pki.Roles // the role that the credential must have; zero takes either
+	MachineName string
+	Machine     machine.Factory
+	Logger      *slog.Logger
+
+	FS         disk.FS // nil means the real disk
+	NoFastPath bool
+}
+
+type node struct {
+	Config
+	config.Party
+	name    string
+	started time.Time
+
+	alarms    *alarm.Board
+	transport *transport.Transport
+	store     *store.Store
+	replica   *replica.Replica
+	feed      *feed.Node
+	voter     *voter.Voter // nil on a learner
+	opened    atomic.Bool  // set once all of the above are
+}
+
+func (n *node) isVoter() bool { return n.Role == pki.Voter }
+
+// Run serves until ctx ends or a part fails.
+func Run(ctx context.Context, c Config) (err error) {
+	n, err := load(c)
+	if err != nil {
+		return err
+	}
+	// Binding comes first, so that a second copy of a node stops before it touches any data.
+	listener, err := net.Listen("tcp", cmp.Or(n.Settings.Listen, n.Settings.Address))
+	if err != nil {
+		return fmt.Errorf(`%w; is this node running already? If the address is not one of this host's, set "listen"`, err)
+	}
+	defer listener.Close()
+	defer func() { err = errors.Join(err, n.close()) }()
+	if err := n.open(); err != nil {
+		return err
+	}
+	n.Logger.Info("started", "role", n.Role.String(), "address", n.Settings.Address, "cluster", n.Genesis.ID().String(),
+		"verified_index", n.replica.View().Size, "version", version.String())
+	return n.run(ctx, listener)
+}
+
+// load reads and checks all that can be checked without changing anything.
+func load(c Config) (*node, error) {
+	if err := c.Settings.Check(); err != nil {
+		return nil, fmt.Errorf("the node's settings: %w", err)
+	}
+	party, err := c.Settings.Load()
+	if err != nil {
+		return nil, err
+	}
+	id := party.Credentials.Identity()
+	if id.Roles != pki.Voter && id.Roles != pki.Learner || c.Role != 0 && c.Role != id.Roles {
+		return nil, fmt.Errorf("the credential %s is that of %s, which cannot run as a %s", c.Settings.Credential, id, cmp.Or(c.Role.String(), "node"))
+	}
+	switch {
+	case c.Machine == nil || party.Genesis.Machine != c.MachineName:
+		return nil, fmt.Errorf("the cluster runs the state machine %q, and this program has %q", party.Genesis.Machine, c.MachineName)
+	case c.Settings.Thin && id.Roles == pki.Voter:
+		return nil, errors.New(`a voter holds every attachment; only a learner can be "thin"`)
+	}
+	c.Role, c.Logger = id.Roles, cmp.Or(c.Logger, slog.Default()).With("node", id.Name)
+	c.FS = cmp.Or[disk.FS](c.FS, disk.OS{})
+	return &node{
+		Config: c, Party: party, name: id.Name, started: time.Now(),
+		alarms: alarm.NewBoard(c.Logger), transport: party.Transport(c.Logger),
+	}, nil
+}
+
+func (n *node) run(ctx context.Context, listener net.Listener) error {
+	group, ctx := errgroup.WithContext(ctx)
+	start := func(part string, run func(context.Context) error) {
+		group.Go(func() error {
+			if err := run(ctx); err != nil && !errors.Is(err, context.Canceled) {
+				return fmt.Errorf("%s: %w", part, err)
+			}
+			return nil
+		})
+	}
+	web := n.routes()
+	start("listener", func(ctx context.Context) error { return n.transport.Serve(ctx, listener, web) })
+	start("replica", n.replica.Run)
+	start("feed", n.feed.Run)
+	start("watch", n.watch)
+	if n.voter != nil {
+		start("voter", n.voter.Run)
+	}
+	err := group.Wait()
+	if failure := n.store.Err(); failure != nil {
+		return fmt.Errorf("the disk failed, so this node stops without acknowledging what it was writing; "+
+			"check the disk and start the node again, and it recovers from what is really there: %w", failure)
+	}
+	n.Logger.Info("stopping")
+	return err
+}
+
+// routes connects each protocol of the port to its part, and returns the handler of HTTP.
+func (n *node) routes() http.Handler {
+	n.transport.Handle(transport.Feed, n.feed.Serve)
+	n.transport.Handle(transport.Snapshot, func(conn *transport.Conn) { n.replica.ServeSnapshot(conn) })
+	operations := &admin.Service{Status: n.status, NotReady: n.notReady}
+	if n.voter != nil {
+		n.transport.Handle(transport.Peer, n.voter.ServePeer)
+		operations.Voter = voterControl{n}
+	}
+	mux, rpc := http.NewServeMux(), connect.NewServer()
+	operations.Register(rpc, mux)
+	connecthttp.Mount(mux, rpc)
+	return mux
+}

@@ -1,0 +1,50 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"tally/internal/alarm"
+	"tally/internal/pki"
+)
+
+// How long before an expiry its alarm is raised. Replacing the CA reaches every user, so it takes longer.
+const (
+	certificateWarning = 30 * 24 * time.Hour
+	caWarning          = 180 * 24 * time.Hour
+)
+
+// watch keeps the credential's alarms current, and ends the node when its store fails.
+func (n *node) watch(ctx context.Context) error {
+	ticker := time.NewTicker(pki.ReloadInterval)
+	defer ticker.Stop()
+	for {
+		checkCredential(n.alarms, n.name, n.Credentials.Status(), time.Now())
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-n.store.Failed():
+			return n.store.Err()
+		case <-ticker.C:
+		}
+	}
+}
+
+func checkCredential(alarms *alarm.Board, name string, status pki.Status, now time.Time) {
+	set := func(code string, raised bool, detail, action string) {
+		if raised {
+			alarms.Raise(code, detail, action)
+		} else {
+			alarms.Clear(code)
+		}
+	}
+	set("credential-unusable", status.Problem != nil, fmt.Sprint(status.Problem),
+		"Copy a valid credential.pem and ca.pem to this node. It needs no restart.")
+	set("certificate-expiring", status.Expires.Sub(now) < certificateWarning,
+		"this node's TLS certificate is valid until "+status.Expires.UTC().Format(time.RFC3339),
+		"Run tally credentials renew "+name+", and copy credential.pem to this node. It needs no restart.")
+	set("ca-expiring", status.CAExpires.Sub(now) < caWarning,
+		"the CA is valid until "+status.CAExpires.UTC().Format(time.RFC3339),
+		`Follow "Rotate the CA" in docs/runbooks.md.`)
+}
