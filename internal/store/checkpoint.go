@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"os"
 
 	"tally/internal/disk"
 	"tally/internal/wire"
@@ -17,6 +18,9 @@ const (
 	checkpointEntries = 256 << 10
 )
 
+// checkpointSlack lets retention rewrite a checkpoint on a full disk, which is how it frees space.
+const checkpointSlack = 8 << 10
+
 // checkpoint is the store as of one position of the log stream.
 type checkpoint struct {
 	label   label    // its synced is that position
@@ -26,22 +30,16 @@ type checkpoint struct {
 	view    *view
 }
 
-// checkpointMark is what the store remembers of its last checkpoint.
-type checkpointMark struct {
-	log, journal Position
-	size         uint64
-	base         *base
-}
-
-func (c checkpoint) mark() checkpointMark {
-	return checkpointMark{c.label.synced, c.journal, c.view.size, c.view.base}
+// covers reports whether c leaves nothing for a checkpoint of later to add.
+func (c checkpoint) covers(later checkpoint) bool {
+	return c.view != nil && c.label.synced == later.label.synced && c.view.first() == later.view.first()
 }
 
 func (s *Store) checkpoint() error {
 	s.checkpointing.Lock()
 	defer s.checkpointing.Unlock()
 	c := s.capture()
-	if c.mark() == s.saved {
+	if s.saved.covers(c) {
 		return s.Err()
 	}
 	if _, err := s.tiles.sync(c.tiles); err != nil {
@@ -50,18 +48,49 @@ func (s *Store) checkpoint() error {
 	if err := s.syncTo(c.label.synced); err != nil {
 		return err
 	}
-	// A crash between the two files leaves two checkpoints, and all that either needs.
-	data := seal(c.encode())
-	for _, name := range checkpointNames {
-		if err := disk.WriteFile(s.options.FS, s.path(name), data); err != nil {
-			return s.classify(err)
-		}
-	}
-	s.saved = c.mark()
 	if err := s.head.settle(); err != nil {
 		return s.classify(err)
 	}
+	return s.save(c, checkpointSlack)
+}
+
+// save overwrites the two files in turn, the doubtful one first, so that a crash leaves an intact
+// checkpoint and all that it needs. Each is made at least slack bytes longer than its contents.
+func (s *Store) save(c checkpoint, slack int) error {
+	if err := s.Err(); err != nil {
+		return err
+	}
+	var data wire.Writer
+	data.Bytes(seal(c.encode()))
+	data.Raw(make([]byte, slack))
+	for range checkpointNames {
+		if err := s.overwrite(checkpointNames[s.doubtful], data); err != nil {
+			return s.classify(err)
+		}
+		s.doubtful = 1 - s.doubtful
+	}
+	s.saved = c
 	return s.dropUnneeded(c)
+}
+
+func (s *Store) overwrite(name string, data []byte) error {
+	f, err := s.options.FS.OpenFile(s.path(name), os.O_RDWR|os.O_CREATE)
+	if err != nil {
+		return err
+	}
+	if _, err = f.WriteAt(data, 0); err == nil {
+		err = f.Sync()
+	}
+	if err == nil && s.saved.view == nil {
+		err = s.options.FS.SyncDir(s.options.Dir)
+	}
+	return errors.Join(err, f.Close())
+}
+
+func (s *Store) lastSaved() checkpoint {
+	s.checkpointing.Lock()
+	defer s.checkpointing.Unlock()
+	return s.saved
 }
 
 func (s *Store) capture() checkpoint {
@@ -77,57 +106,6 @@ func (s *Store) capture() checkpoint {
 	return c
 }
 
-// dropUnneeded deletes the segments that a durable checkpoint has no use for.
-func (s *Store) dropUnneeded(c checkpoint) error {
-	v := c.view
-	if v.first() == 0 {
-		return nil
-	}
-	log, err := s.lowestFrom(v, v.first())
-	if err != nil {
-		return err
-	}
-	for _, batch := range v.imported {
-		log = min(log, batch.at-headerSize)
-	}
-	tiles := c.tiles
-	if n := v.indexed / tileWidth; n < v.size/tileWidth {
-		oldest, err := s.child(v, 0, n)
-		if err != nil {
-			return err
-		}
-		tiles = oldest.bytes.at
-	}
-	return errors.Join(s.log.dropBefore(min(log, c.journal)), s.tiles.dropBefore(tiles))
-}
-
-// lowestFrom returns the lowest position of any entry from index on. A voter's entries lie out of order.
-func (s *Store) lowestFrom(v *view, index uint64) (Position, error) {
-	lowest := ^Position(0)
-	for level := 0; level < tileLevels; level++ {
-		place, end := index, v.size>>(level*tileHeight)
-		index = (index + tileWidth - 1) / tileWidth
-		// Whole tiles are left to the level above, so this looks at the two ragged ends only.
-		for place < end {
-			if place%tileWidth == 0 && end-place >= tileWidth {
-				place = end - end%tileWidth
-				continue
-			}
-			t, err := s.tile(v, level, place/tileWidth)
-			if err != nil {
-				return 0, err
-			}
-			if level == 0 {
-				lowest = min(lowest, t.slots[place%tileWidth].bytes.at)
-			} else {
-				lowest = min(lowest, t.children[place%tileWidth].lowest)
-			}
-			place++
-		}
-	}
-	return lowest, nil
-}
-
 func (c checkpoint) encode() []byte {
 	w, v := c.label.append(nil), c.view
 	w.U64(uint64(c.journal))
@@ -137,7 +115,7 @@ func (c checkpoint) encode() []byte {
 	w.U64(v.indexed)
 	w.U64(uint64(v.lastBlock))
 	w.Bool(v.lacksIDs)
-	w = appendHandovers(v.base.append(w), v.handovers)
+	w = appendHandovers(appendAnchor(w, v.base.Anchor), v.handovers)
 	if w.Bool(v.last != nil); v.last != nil {
 		w = v.last.append(w)
 	}
@@ -190,23 +168,22 @@ func parseCheckpoint(data []byte) (checkpoint, error) {
 
 // loadCheckpoint returns the newest intact checkpoint, if any, and how many copies equal it.
 func (s *Store) loadCheckpoint() (newest checkpoint, copies int, err error) {
-	for _, name := range checkpointNames {
-		sealed, err := disk.ReadFile(s.options.FS, s.path(name))
+	for i, name := range checkpointNames {
+		file, err := disk.ReadFile(s.options.FS, s.path(name))
 		if err != nil && !lost(err) {
 			return newest, 0, err
 		}
-		data, ok := unseal(sealed)
+		data, ok := unseal(wire.NewReader(file).Bytes())
 		if !ok {
 			continue
 		}
-		c, err := parseCheckpoint(data)
-		if err != nil {
+		switch c, err := parseCheckpoint(data); {
+		case err != nil:
 			return newest, 0, fmt.Errorf("%s: %w", name, err)
-		}
-		if copies == 0 {
-			newest, copies = c, 1
-		} else if c.label == newest.label && c.view.first() == newest.view.first() {
+		case newest.covers(c):
 			copies++
+		case copies == 0 || c.label.synced >= newest.label.synced && c.view.first() >= newest.view.first():
+			newest, copies, s.doubtful = c, 1, 1-i
 		}
 	}
 	return newest, copies, nil

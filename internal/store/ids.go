@@ -17,7 +17,7 @@ type Known struct {
 }
 
 // Lookup finds the command or opaque entry that has an id.
-// Not finding it says nothing of the entries before First.
+// Not finding it is final only if First is 0: the archive proves what it finds, but not what it lacks.
 func (s *Store) Lookup(id verify.ID) (index uint64, found bool, err error) {
 	places := idBits(id)
 	index, err = current(s, func(v *view) (index uint64, err error) {

@@ -5,25 +5,24 @@ import (
 	"math/bits"
 	"sync/atomic"
 
+	"tally/internal/archive"
 	"tally/verify"
 )
 
 // Tree names one of the log's two Merkle trees.
-type Tree int
+type Tree = archive.Tree
 
 // The trees have one leaf for each entry.
 const (
-	EntryTree  Tree = iota // certified by the voters
-	ResultTree             // the RFC 6962 leaf hashes of the results
-	trees
+	EntryTree  = archive.EntryTree  // certified by the voters
+	ResultTree = archive.ResultTree // the RFC 6962 leaf hashes of the results
+	trees      = ResultTree + 1
 )
 
 // Anchor is both trees at one size.
-type Anchor struct {
-	Entries, Results verify.Frontier
-}
+type Anchor = archive.Anchor
 
-func (a Anchor) frontier(tree Tree) verify.Frontier {
+func frontierOf(a Anchor, tree Tree) verify.Frontier {
 	if tree == EntryTree {
 		return a.Entries
 	}
@@ -52,7 +51,7 @@ func (s *Store) subtree(v *view, tree Tree, level int, n uint64) (verify.Hash, e
 	case (n+1)<<level > first:
 		return s.straddler(v, tree, level, n)
 	case n == first>>level-1 && n%2 == 0:
-		return v.base.frontier(tree).Peaks()[bits.OnesCount64(n)], nil
+		return frontierOf(v.base.Anchor, tree).Peaks()[bits.OnesCount64(n)], nil
 	}
 	return s.oldSubtree(v, tree, level, n)
 }

@@ -4,14 +4,12 @@ import (
 	"errors"
 	"fmt"
 
+	"tally/internal/archive"
 	"tally/verify"
 )
 
 // Record is an entry with the state machine's result.
-type Record struct {
-	Entry  verify.Entry
-	Result []byte
-}
+type Record = archive.Record
 
 // Span is a block as it is stored: nothing in it has been parsed or hashed.
 type Span struct {

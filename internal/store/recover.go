@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"tally/internal/disk"
 	"tally/internal/wire"
@@ -24,14 +23,12 @@ type recovery struct {
 // recover reads the folder, and changes it only once it has turned out to be this cluster's.
 func (s *Store) recover() (err error) {
 	if !s.options.ReadOnly {
-		if err := s.options.FS.MkdirAll(s.options.Dir); err != nil {
+		if s.lock, err = Lock(s.options.FS, s.options.Dir); err != nil {
 			return err
 		}
-		if s.lock, err = s.options.FS.Lock(s.path("lock")); errors.Is(err, disk.ErrLocked) {
-			return fmt.Errorf("another node is running in it; stop that one or choose another folder: %w", err)
-		} else if err != nil {
-			return err
-		}
+	}
+	if _, err := disk.ReadFile(s.options.FS, s.path(RestoringName)); err == nil {
+		return errors.New("a restore into it did not finish; run tally restore again")
 	}
 	r, err := s.survey()
 	if err != nil {
@@ -54,21 +51,20 @@ func (s *Store) recover() (err error) {
 // survey reads the head and the checkpoint, and lists the segments.
 func (s *Store) survey() (r *recovery, err error) {
 	fsys, r := s.options.FS, &recovery{}
-	data, err := disk.ReadFile(fsys, s.path(headName))
-	if err != nil && !lost(err) {
-		return nil, err
-	}
-	found, labelled, err := parseHead(data)
+	found, labelled, err := loadHead(fsys, s.options.Dir)
 	if err != nil {
 		return nil, err
 	}
-	if r.checkpoint, r.copies, err = s.loadCheckpoint(); err != nil {
+	// A second look is for a reader that met a running node in the middle of both files.
+	for try := 0; try < 2 && r.copies == 0; try++ {
+		if r.checkpoint, r.copies, err = s.loadCheckpoint(); err != nil {
+			return nil, err
+		}
+	}
+	if r.log, err = listSegments(fsys, s.path(logDir)); err != nil {
 		return nil, err
 	}
-	if r.log, err = listSegments(fsys, s.path("log")); err != nil {
-		return nil, err
-	}
-	if r.tiles, err = listSegments(fsys, s.path("index")); err != nil {
+	if r.tiles, err = listSegments(fsys, s.path(indexDir)); err != nil {
 		return nil, err
 	}
 	if r.copies == 0 {
@@ -82,7 +78,7 @@ func (s *Store) survey() (r *recovery, err error) {
 	} else if !labelled && !isNew {
 		r.loss = fmt.Errorf("the file %q is %w, so the log's length is unknown", headName, ErrDamaged)
 	}
-	return r, s.checkCluster(r.found.cluster)
+	return r, checkCluster(s.options.Genesis, s.cluster, r.found.cluster)
 }
 
 // guessSegmentSize matters only if the head and both checkpoints are gone.
@@ -91,15 +87,6 @@ func (s *Store) guessSegmentSize(files []extent) uint64 {
 		return uint64(files[1].at - files[0].at)
 	}
 	return s.options.SegmentSize
-}
-
-func (s *Store) checkCluster(id verify.ClusterID) error {
-	base := s.options.Genesis.Base
-	if id == s.cluster || base != nil && slices.ContainsFunc(base.Eras, func(e verify.Era) bool { return e.Cluster == id }) {
-		return nil
-	}
-	return fmt.Errorf("it holds %w: it belongs to cluster %v, and the genesis file to cluster %v; check the folder and the genesis file",
-		verify.ErrCluster, id, s.cluster)
 }
 
 // bounds returns the first and the last position that any of the files holds.
@@ -118,8 +105,8 @@ func bounds(files []extent) (start, end Position) {
 func (s *Store) openStreams(r *recovery) {
 	length, failed := Position(r.found.segmentSize), newFailure()
 	s.head = &head{label: r.found}
-	s.log = newStream(newSegments(s.options.FS, s.path("log"), length), failed)
-	s.tiles = newStream(newSegments(s.options.FS, s.path("index"), length/4), failed)
+	s.log = newStream(newSegments(s.options.FS, s.path(logDir), length), failed)
+	s.tiles = newStream(newSegments(s.options.FS, s.path(indexDir), length/4), failed)
 	start, end := bounds(r.log)
 	s.log.resume(start, end, end)
 	if !s.options.ReadOnly {
@@ -222,7 +209,7 @@ func (s *Store) replayBlock(r *recovery, in *reader, v *view, at Position, data 
 		return err
 	}
 	c := b.ending.Certificate
-	if err := s.checkCluster(c.Cluster); err != nil {
+	if err := checkCluster(s.options.Genesis, s.cluster, c.Cluster); err != nil {
 		return err
 	}
 	runs, err := in.runsOf(b)
@@ -286,7 +273,7 @@ func (s *Store) settle(r *recovery) error {
 		return err
 	}
 	if r.copies == len(checkpointNames) {
-		s.saved = r.mark()
+		s.saved = r.checkpoint
 	}
 	if r.loss != nil { // Or the next Open would meet the same damage.
 		return s.checkpoint()

@@ -14,7 +14,7 @@ func (s *Store) Install(a Anchor, handovers []verify.Handover) error {
 	if a.Entries.Size() != a.Results.Size() {
 		return fmt.Errorf("a snapshot has %d entries and %d results", a.Entries.Size(), a.Results.Size())
 	}
-	data := appendHandovers(a.append(nil), handovers)
+	data := appendHandovers(appendAnchor(nil, a), handovers)
 	err := s.change(func(next *view) error {
 		s.log.appendRecord(kindInstall, data)
 		return next.install(data)
@@ -33,10 +33,10 @@ func (v *view) install(data []byte) error {
 	return r.Done()
 }
 
-func (a Anchor) append(w wire.Writer) wire.Writer {
+func appendAnchor(w wire.Writer, a Anchor) wire.Writer {
 	w.U64(a.Entries.Size())
 	for tree := range trees {
-		for _, peak := range a.frontier(tree).Peaks() {
+		for _, peak := range frontierOf(a, tree).Peaks() {
 			w.Raw(peak[:])
 		}
 	}
@@ -56,7 +56,7 @@ func readAnchor(r *wire.Reader) Anchor {
 		f, _ := verify.NewFrontier(size, peaks) // It checks only the number of peaks.
 		return f
 	}
-	return Anchor{read(), read()}
+	return Anchor{Entries: read(), Results: read()}
 }
 
 func appendHandovers(w wire.Writer, handovers []verify.Handover) wire.Writer {

@@ -29,6 +29,7 @@ import (
 	"sync/atomic"
 
 	"tally/internal/alarm"
+	"tally/internal/archive"
 	"tally/internal/disk"
 	"tally/verify"
 )
@@ -66,6 +67,14 @@ type Options struct {
 	// Fetch gets copies of damaged entries from peers.
 	Fetch Fetch
 
+	// Archive answers reads from before First.
+	Archive *archive.Archive
+	// Retain, which needs Archive, is how many bytes of log to keep. Older entries go once the
+	// archive holds them and SetFloor allows it. Zero keeps all, and saves nothing to the archive.
+	Retain uint64
+	// Thin says that entries may lack their attachments, so other nodes must fill the archive.
+	Thin bool
+
 	manual bool // tests do the background work themselves
 }
 
@@ -89,10 +98,13 @@ type Store struct {
 	view      atomic.Pointer[view]
 
 	checkpointing sync.Mutex
-	saved         checkpointMark // guarded by checkpointing
+	saved         checkpoint // what both files hold, if they agree; guarded by checkpointing
+	doubtful      int        // the file that may be older or torn
 
-	floor   atomic.Uint64
-	repairs repairs
+	floor    atomic.Uint64
+	archived atomic.Uint64 // the archive holds all before this index
+	growth   atomic.Uint64 // of the log stream, in bytes a second
+	repairs  repairs
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
@@ -106,7 +118,10 @@ type Store struct {
 func Open(o Options) (*Store, error) {
 	o.FS = cmp.Or[disk.FS](o.FS, disk.OS{})
 	o.Alarms = cmp.Or(o.Alarms, alarm.NewBoard(slog.New(slog.DiscardHandler)))
-	o.SegmentSize = cmp.Or(o.SegmentSize, DefaultSegmentSize)
+	o.SegmentSize = cmp.Or(o.SegmentSize, segmentSizeFor(o.Retain))
+	if o.Retain > 0 && o.Archive == nil {
+		return nil, errors.New("retention needs an archive: a node deletes only what the archive holds")
+	}
 	if !validSegmentSize(o.SegmentSize) {
 		return nil, fmt.Errorf("a segment size of %d is not a power of two from 4 KiB to 1 GiB", o.SegmentSize)
 	}
@@ -191,6 +206,7 @@ func (s *Store) SetFloor(index uint64) { s.floor.Store(index) }
 // Status is a store's state, for operators.
 type Status struct {
 	First, Size uint64
+	Archived    uint64 // entries that this node has found safe in the archive
 	Bytes       uint64 // held in both streams
 	Written     uint64 // bytes written since Open
 	Unsynced    uint64 // bytes of the log stream that are not durable yet
@@ -205,7 +221,7 @@ func (s *Store) Status() Status {
 	v, log, tiles := s.view.Load(), s.log.progress(), s.tiles.progress()
 	space, _ := s.options.FS.Space(s.options.Dir) // Zero shows that it is unknown.
 	return Status{
-		First: v.first(), Size: v.size,
+		First: v.first(), Size: v.size, Archived: s.archived.Load(),
 		Bytes:    uint64(log.end - log.start + tiles.end - tiles.start),
 		Written:  uint64(log.written - log.opened + tiles.written - tiles.opened),
 		Unsynced: uint64(log.end - log.synced),

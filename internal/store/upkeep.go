@@ -29,6 +29,9 @@ func (s *Store) startUpkeep() {
 	s.workers.Go(s.keepWriting)
 	s.workers.Go(s.keepDurable)
 	s.workers.Go(s.keepIntact)
+	if s.options.Retain > 0 {
+		s.workers.Go(s.keepBounded)
+	}
 }
 
 // pause waits for d or for early, and reports whether the store is still open.
@@ -54,9 +57,11 @@ func (s *Store) keepWriting() {
 
 func (s *Store) keepDurable() {
 	var space spaceWatch
-	for synced := s.log.progress().synced; s.pause(upkeepInterval, nil); synced = s.log.progress().synced {
+	for before := s.log.progress(); s.pause(upkeepInterval, nil); before = s.log.progress() {
+		now := s.log.progress()
+		s.growth.Store(uint64(float64(now.end-before.end) / upkeepInterval.Seconds()))
 		// A voter syncs for itself, and a second syncer would only get in its way.
-		err := s.upkeep(s.log.progress().synced == synced)
+		err := s.upkeep(now.synced == before.synced)
 		space.check(s, err, time.Now())
 		if failed := s.Err(); failed != nil {
 			s.options.Alarms.Raise("disk-failed", failed.Error(), "Check the disk, then restart the node. It recovers from what the disk really holds.")
@@ -83,7 +88,7 @@ func (s *Store) upkeep(sync bool) error {
 			return s.classify(err)
 		}
 	}
-	if saved.base == nil || end-saved.log >= checkpointBytes || s.Size()-saved.size >= checkpointEntries {
+	if saved.view == nil || end-saved.label.synced >= checkpointBytes || s.Size()-saved.view.size >= checkpointEntries {
 		return s.checkpoint()
 	}
 	return nil
