@@ -87,6 +87,8 @@ type Config struct {
 	// Latency is how long a voter's commands have taken to be saved of late. Serving old entries
 	// slows down when it rises. It may be nil.
 	Latency func() time.Duration
+	// Hints names more voters for Follow to try. It may be nil.
+	Hints func() []string
 	// Snapshot replaces the node's state with a later one from sources, when none of them holds
 	// the entries that it needs next. It may be nil.
 	Snapshot func(ctx context.Context, sources []string) error

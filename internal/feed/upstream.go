@@ -149,9 +149,12 @@ func (n *Node) Sources() []string {
 
 // knownSources lists the nodes that this one has heard of, the likeliest to be of use first.
 func (n *Node) knownSources() (learners, voters []string) {
+	if n.cfg.Hints != nil {
+		voters = n.cfg.Hints()
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	voters = slices.Concat(n.voters, n.hearsay)
+	voters = slices.Concat(n.voters, voters, n.hearsay)
 	for i, hop := range slices.Backward(n.graph.Status().Path) {
 		if i > 0 {
 			learners = append(learners, hop.Address)

@@ -127,9 +127,11 @@ func (n *Node) refuse(link Link, m Redirect) {
 func (n *Node) unfit(m Join) (Reason, bool) {
 	lead := n.watch.at.lead(m.At)
 	switch {
-	case n.failing(), m.Class < n.cfg.Class, lead < -tolerance, len(n.parent.path) >= maxDepth-2,
-		m.ID == n.cfg.ID, onPath(n.parent.path, m.ID):
+	case m.Class < n.cfg.Class, lead < -tolerance, len(n.parent.path) >= maxDepth-2, m.ID == n.cfg.ID, onPath(n.parent.path, m.ID):
 		return Unfit, true
+	case n.failing():
+		// While the voters are stopped, the log so far should still reach those who lack it.
+		return Unfit, !n.rooted() || n.watch.at.Size <= m.At.Size || !n.cfg.Root && lead < tolerance
 	case m.Late && n.now-n.watch.resumedAt < gainWindow:
 		return Unfit, true // the outage was this node's too, and the log is on its way down
 	case m.Late && lead < usefulLead:
