@@ -1,29 +1,29 @@
 package network
 
 import (
-	"container/heap"
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// tick is the grid that wake-ups are rounded up to, so that a busy network shares each one among many.
-const tick = 50 * time.Microsecond
+// tick is the grid that reminders are rounded up to, so that a busy network shares each one among many.
+const tick = 100 * time.Microsecond
 
-// clock wakes goroutines at precise times. Go's own timers fire up to a millisecond late in a
-// process that is not busy, which would be a tenth of the round trips being measured.
+// clock makes Go's timers precise. An idle runtime waits for them in whole milliseconds, which
+// would add a tenth to the round trips being measured; a timerfd that fires in time ends that wait.
 type clock struct {
 	start time.Time
 	timer *os.File
 	fd    int
 
-	mu     sync.Mutex
-	alarms alarms
-	closed bool
+	mu        sync.Mutex
+	reminders []time.Duration // ascending
+	closed    bool
 }
 
 func newClock() (*clock, error) {
@@ -47,75 +47,60 @@ func (c *clock) close() {
 
 func (c *clock) run() {
 	var expirations [8]byte
-	var due []chan struct{}
 	for {
 		if _, err := c.timer.Read(expirations[:]); err != nil {
 			return
 		}
 		c.mu.Lock()
-		for now := c.now(); len(c.alarms) > 0 && c.alarms[0].at <= now; {
-			due = append(due, heap.Pop(&c.alarms).(*sleeper).wake)
-		}
+		passed, _ := slices.BinarySearch(c.reminders, c.now())
+		c.reminders = c.reminders[passed:]
 		c.arm()
 		c.mu.Unlock()
-		for _, wake := range due {
-			wake <- struct{}{}
-		}
-		due = due[:0]
 	}
 }
 
-// arm sets the timer for the earliest alarm. The caller holds the lock.
+// arm sets the timer for the earliest reminder. The caller holds the lock.
 func (c *clock) arm() {
-	if c.closed || len(c.alarms) == 0 {
+	if c.closed || len(c.reminders) == 0 {
 		return
 	}
-	wait := max(c.alarms[0].at-c.now(), 1) // zero would disarm it
+	wait := max(c.reminders[0]-c.now(), 1) // zero would disarm it
 	if err := unix.TimerfdSettime(c.fd, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(wait))}, nil); err != nil {
 		panic(fmt.Sprintf("set the network's open timer: %v", err))
 	}
 }
 
-// sleeper is one goroutine's reusable alarm. It must not be used again after an error.
-type sleeper struct {
-	clock *clock
-	at    time.Duration
-	wake  chan struct{}
+// remind makes sure that the runtime looks at its timers soon after the given time.
+func (c *clock) remind(at time.Duration) {
+	at = (at + tick).Truncate(tick)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if i, known := slices.BinarySearch(c.reminders, at); !known {
+		if c.reminders = slices.Insert(c.reminders, i, at); i == 0 {
+			c.arm()
+		}
+	}
 }
 
-func (c *clock) newSleeper() *sleeper { return &sleeper{clock: c, wake: make(chan struct{}, 1)} }
+// sleeper is one goroutine's reusable timer.
+type sleeper struct {
+	clock *clock
+	timer *time.Timer
+}
 
-func (s *sleeper) sleepUntil(ctx context.Context, at time.Duration) error {
-	c := s.clock
-	if at <= c.now() {
+func (c *clock) newSleeper() sleeper { return sleeper{c, time.NewTimer(0)} }
+
+func (s sleeper) sleepUntil(ctx context.Context, at time.Duration) error {
+	wait := at - s.clock.now()
+	if wait <= 0 {
 		return nil
 	}
-	s.at = (at + tick - 1).Truncate(tick)
-	c.mu.Lock()
-	earliest := len(c.alarms) == 0 || s.at < c.alarms[0].at
-	heap.Push(&c.alarms, s)
-	if earliest {
-		c.arm()
-	}
-	c.mu.Unlock()
+	s.timer.Reset(wait)
+	s.clock.remind(at)
 	select {
-	case <-s.wake:
+	case <-s.timer.C:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-}
-
-// alarms is a heap of sleepers, earliest first.
-type alarms []*sleeper
-
-func (a alarms) Len() int           { return len(a) }
-func (a alarms) Less(i, j int) bool { return a[i].at < a[j].at }
-func (a alarms) Swap(i, j int)      { a[i], a[j] = a[j], a[i] }
-func (a *alarms) Push(x any)        { *a = append(*a, x.(*sleeper)) }
-
-func (a *alarms) Pop() any {
-	last := (*a)[len(*a)-1]
-	*a = (*a)[:len(*a)-1]
-	return last
 }

@@ -1,14 +1,12 @@
 package scenario
 
 import (
-	"encoding/json"
 	"fmt"
-	"math"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
+	"tally/internal/config"
 )
 
 // Duration is a non-negative time.Duration written as a Go duration string.
@@ -33,25 +31,14 @@ func (d *Duration) UnmarshalText(text []byte) error {
 }
 
 // Size is a number of bytes, written as a number or with a unit, such as "2GiB".
-type Size int64
+type Size uint64
 
 // UnmarshalJSON implements json.Unmarshaler.
 func (s *Size) UnmarshalJSON(data []byte) error {
-	text := string(data)
-	if text == "null" {
+	if string(data) == "null" {
 		return nil
 	}
-	if strings.HasPrefix(text, `"`) {
-		if err := json.Unmarshal(data, &text); err != nil {
-			return err
-		}
-	}
-	bytes, err := humanize.ParseBytes(text)
-	if err != nil || bytes > math.MaxInt64 {
-		return fmt.Errorf(`%q is not a size: write one such as "512MiB" or "2GiB"`, text)
-	}
-	*s = Size(bytes)
-	return nil
+	return (*config.Size)(s).Set(strings.Trim(string(data), `"`))
 }
 
 // TargetKind is the way in which a Target picks nodes.

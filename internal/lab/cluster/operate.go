@@ -1,0 +1,47 @@
+package cluster
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+
+	"tally/internal/lab/process"
+	"tally/internal/lab/scenario"
+	"tally/internal/site"
+)
+
+// Backup runs "tally backup" on a node, into a new folder.
+func (n *Node) Backup(ctx context.Context, to string) error {
+	if err := os.RemoveAll(to); err != nil { // what an earlier attempt left
+		return err
+	}
+	_, err := process.Output(ctx, n.cluster.Program, "backup", to, "--config", n.dir)
+	return err
+}
+
+// Restore runs "tally restore" on a node that is down.
+func (n *Node) Restore(ctx context.Context, backup string) error {
+	n.folder.Lock()
+	defer n.folder.Unlock()
+	if _, err := process.Output(ctx, n.cluster.Program, "restore", backup, "--config", n.dir, "--overwrite"); err != nil {
+		return err
+	}
+	return n.disk.Reset()
+}
+
+// TakeSeat runs "tally replace" for a spare, and returns the index of the membership entry.
+func (n *Node) TakeSeat(ctx context.Context, seat scenario.Region) (uint64, error) {
+	output, err := process.Output(ctx, n.cluster.Program, "replace", string(seat), "--with", n.Address,
+		"--connection", site.UserDir(n.cluster.Site, site.Admin), "--json")
+	if err != nil {
+		return 0, err
+	}
+	var answer struct {
+		Index uint64 `json:"index"`
+	}
+	if err := json.Unmarshal(output, &answer); err != nil {
+		return 0, fmt.Errorf("tally replace printed %q: %w", output, err)
+	}
+	return answer.Index, nil
+}

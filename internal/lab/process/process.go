@@ -1,0 +1,178 @@
+// Package process keeps the lab's child processes and scratch folders in hand.
+//
+// A child never outlives the lab, however the lab ends. A [Service] runs exactly when nothing holds
+// it down, so faults may overlap, and it reports any exit that the lab did not cause. A [Workspace]
+// is private to one run and is deleted with it, or by the next run if the lab was killed.
+// The package needs Linux.
+package process
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	stopGrace      = 10 * time.Second
+	logTailBytes   = 2000
+	logSearchBytes = 1 << 20
+)
+
+// Command is exec.CommandContext for a child that dies with the lab and does not get the terminal's signals.
+func Command(ctx context.Context, program string, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, program, args...)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+	return cmd
+}
+
+// Output runs a command to its end. An error includes what the command said on standard error.
+func Output(ctx context.Context, program string, args ...string) ([]byte, error) {
+	var complaint strings.Builder
+	cmd := Command(ctx, program, args...)
+	cmd.Stderr = &complaint
+	output, err := cmd.Output()
+	if err != nil {
+		return output, fmt.Errorf("%s %s: %w: %s", program, args[0], err, strings.TrimSpace(complaint.String()))
+	}
+	return output, nil
+}
+
+// Service is a program that the lab starts, stops and pauses. It begins held down once.
+type Service struct {
+	Program string
+	Args    []string
+	Env     []string // on top of the lab's own
+	Nice    int
+	// Log is the file that the output of every run is appended to.
+	Log string
+	// Crashed is told of an exit that the lab did not ask for.
+	Crashed func(error)
+
+	mu       sync.Mutex
+	released int // the service runs when this is one
+	pauses   int
+	closed   bool
+	current  *child
+	past     Usage // of the runs that have ended
+}
+
+type child struct {
+	*os.Process
+	exited   chan struct{}
+	stopping chan struct{}
+	last     Usage
+}
+
+// Release undoes one Hold, and starts the program if none is left.
+func (s *Service) Release() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.released++; s.released < 1 || s.closed {
+		return nil
+	}
+	log, err := os.OpenFile(s.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd := Command(context.Background(), s.Program, s.Args...)
+	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), s.Env...), log, log
+	if err := cmd.Start(); err != nil {
+		return fmt.Errorf("start %s: %w", s.Program, err)
+	}
+	c := &child{Process: cmd.Process, exited: make(chan struct{}), stopping: make(chan struct{})}
+	s.current = c
+	if s.Nice != 0 {
+		// The group covers the threads that exist already. It fails only if the lab is nicer still.
+		_ = syscall.Setpriority(syscall.PRIO_PGRP, c.Pid, s.Nice)
+	}
+	if s.pauses > 0 {
+		_ = c.Signal(syscall.SIGSTOP)
+	}
+	go s.await(cmd, c)
+	return nil
+}
+
+func (s *Service) await(cmd *exec.Cmd, c *child) {
+	defer close(c.exited)
+	_ = cmd.Wait()
+	select {
+	case <-c.stopping:
+	default:
+		s.Crashed(fmt.Errorf("it ended by itself (%s); its log says:\n%s", cmd.ProcessState, s.logTail()))
+	}
+}
+
+// Hold ends the program with a signal and keeps it down until Release. It returns once the process is gone.
+func (s *Service) Hold(signal syscall.Signal) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.released--
+	s.end(signal)
+}
+
+// Close ends the program for good.
+func (s *Service) Close(signal syscall.Signal) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closed = true
+	s.end(signal)
+}
+
+func (s *Service) end(signal syscall.Signal) {
+	c := s.current
+	if c == nil {
+		return
+	}
+	s.past = s.usage()
+	s.past.Memory = 0
+	close(c.stopping)
+	_, _ = c.Signal(signal), c.Signal(syscall.SIGCONT)
+	overdue := time.AfterFunc(stopGrace, func() { _ = c.Kill() })
+	<-c.exited
+	overdue.Stop()
+	s.current = nil
+}
+
+// Pause freezes the program, and any later run of it, until resume is called.
+func (s *Service) Pause() (resume func()) {
+	s.countPause(1)
+	return func() { s.countPause(-1) }
+}
+
+func (s *Service) countPause(change int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	signal := syscall.SIGCONT
+	if s.pauses += change; s.pauses > 0 {
+		signal = syscall.SIGSTOP
+	}
+	if s.current != nil {
+		_ = s.current.Signal(signal)
+	}
+}
+
+var lastWords = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)`)
+
+// logTail is the start of the Go runtime's report of a crash, or else the end of the log.
+func (s *Service) logTail() string {
+	log, err := os.Open(s.Log)
+	if err != nil {
+		return err.Error()
+	}
+	defer log.Close()
+	_, _ = log.Seek(-logSearchBytes, io.SeekEnd) // a shorter log is read from its start
+	tail, _ := io.ReadAll(log)
+	from := max(0, len(tail)-logTailBytes)
+	if found := lastWords.FindAllIndex(tail, -1); len(found) > 0 {
+		from = found[len(found)-1][0]
+	}
+	return strings.TrimSpace(string(tail[from:min(from+logTailBytes, len(tail))]))
+}
