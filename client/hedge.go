@@ -167,7 +167,8 @@ func (r *router) judge(from *route, f *flight, now time.Time) {
 			continue
 		}
 		other.lost = now
-		if loser := r.routes[seat]; loser.rival == nil && !loser.isBenched() {
+		// Losing to a head start says nothing: the cluster may have stalled in between.
+		if loser := r.routes[seat]; loser.rival == nil && !loser.isBenched() && !other.sent.After(f.sent) {
 			twiceAsLong := other.sent.Add(2 * now.Sub(f.sent))
 			loser.rival, loser.rivalDue = other, now.Add(max(twiceAsLong.Sub(now), 0)+rivalMargin)
 		}

@@ -26,7 +26,7 @@ const (
 )
 
 // Freshness says how new a read must be. The zero value takes whatever the node has verified.
-// A node that cannot meet it within five seconds answers [ErrUnavailable].
+// A node that is too stale, or cannot reach the index or barrier in five seconds, answers [ErrUnavailable].
 type Freshness struct {
 	// MinIndex is the least verified index, which is a count of entries. See [Receipt.Fresh].
 	MinIndex uint64

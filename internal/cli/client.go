@@ -93,7 +93,7 @@ func (f *readFlags) add(command *cobra.Command) *cobra.Command {
 	flags := command.Flags()
 	flags.BoolVar(&f.stale, "stale", false, "take what the node has now, without the barrier that makes a read see every saved command")
 	flags.Uint64Var(&f.limit.MinIndex, "min-index", 0, "in place of the barrier, wait until the node has verified this many entries")
-	flags.DurationVar(&f.limit.MaxStaleness, "max-staleness", 0, "in place of the barrier, wait until the node is at most this far behind")
+	flags.DurationVar(&f.limit.MaxStaleness, "max-staleness", 0, "in place of the barrier, refuse a node that is further behind than this")
 	return command
 }
 

@@ -93,7 +93,7 @@ type Freshness struct {
 	// Wait until the node has verified this many entries. To read your own write, give the
 	// index of its receipt plus one.
 	MinIndex uint64 `protobuf:"varint,1,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
-	// Wait until the node's log time is at most this far behind its clock. Zero is no limit.
+	// Refuse if the node's log time is further than this behind its clock. Zero is no limit.
 	MaxStalenessMs uint32 `protobuf:"varint,2,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
 	// Wait for a barrier chosen after this read arrived, which makes the read linearizable.
 	Barrier       bool `protobuf:"varint,3,opt,name=barrier,proto3" json:"barrier,omitempty"`

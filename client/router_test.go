@@ -1,0 +1,159 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"tally/internal/gen/tallyv1"
+)
+
+// atRates runs a test for a quiet client, one of a crowd, and one that carries heavy traffic alone.
+func atRates(t *testing.T, test func(w *world, perSecond int)) {
+	for _, perSecond := range []int{10, 133, 5000} {
+		t.Run(fmt.Sprint(perSecond, " a second"), func(t *testing.T) {
+			w := newWorld(t)
+			w.load(perSecond, 5*time.Second)
+			test(w, perSecond)
+			w.run(time.Second)
+			if w.router.pending != 0 {
+				t.Errorf("%d commands never got a receipt", w.router.pending)
+			}
+		})
+	}
+}
+
+func TestHealthyClusterUsesOnlyTheNearestVoter(t *testing.T) {
+	atRates(t, func(w *world, perSecond int) {
+		w.load(perSecond, 3*time.Second)
+		w.wantHomes(near)
+		w.wantWorstUnder(15 * ms)
+		if w.router.hedged+w.router.resent > 0 {
+			w.t.Errorf("%d hedges and %d resends", w.router.hedged, w.router.resent)
+		}
+	})
+}
+
+func TestMovesAwayFromAFailedVoterAndBack(t *testing.T) {
+	const lasts = 2 * time.Second
+	faults := map[string]func(w *world, v *modelVoter){
+		"killed": func(w *world, _ *modelVoter) { w.kill(near, lasts) },
+		"paused": func(w *world, v *modelVoter) { v.pausedUntil = w.now.Add(lasts) },
+		"slow links": func(w *world, v *modelVoter) {
+			v.roundTrip += time.Second
+			w.after(lasts, func() { v.roundTrip -= time.Second })
+		},
+		"slow disk": func(w *world, v *modelVoter) {
+			v.commit += 300 * ms
+			w.after(lasts, func() { v.commit -= 300 * ms })
+		},
+		"cut off from the other voters": func(w *world, v *modelVoter) { v.stalledUntil = w.now.Add(lasts) },
+		"refusing": func(w *world, v *modelVoter) {
+			v.unavailable = true
+			w.after(lasts, func() { v.unavailable = false })
+		},
+	}
+	for name, fault := range faults {
+		t.Run(name, func(t *testing.T) {
+			atRates(t, func(w *world, perSecond int) {
+				w.stall(85 * ms) // it led, so the others need this long to take over
+				fault(w, w.voters[near])
+				w.load(perSecond, lasts)
+				if w.homes[0] == near {
+					w.homes = w.homes[1:]
+				}
+				w.wantHomes(second)
+				w.wantWorstUnder(150 * ms)
+
+				w.load(perSecond, 3*time.Second)
+				w.wantHomes(second, near)
+				w.wantWorstUnder(150 * ms)
+			})
+		})
+	}
+}
+
+func TestStaysWhenTheWholeClusterStalls(t *testing.T) {
+	atRates(t, func(w *world, perSecond int) {
+		w.stall(400 * ms)
+		w.load(perSecond, 2*time.Second)
+		w.wantHomes(near)
+		if most := uint64(20 + perSecond/4); w.router.hedged > most || w.router.resent > 0 {
+			w.t.Errorf("%d hedges and %d resends, want %d at most and none", w.router.hedged, w.router.resent, most)
+		}
+	})
+}
+
+func TestLeavesAVoterThatSlowsGradually(t *testing.T) {
+	atRates(t, func(w *world, perSecond int) {
+		for i := range 500 {
+			w.after(time.Duration(i)*20*ms, func() { w.voters[near].commit += ms / 4 })
+		}
+		w.load(perSecond, 10*time.Second)
+		w.wantHomes(near, second)
+		w.wantWorstUnder(100 * ms)
+	})
+}
+
+func TestOverloadCausesNoStormAndEndsQuickly(t *testing.T) {
+	const capacity = 1000
+	w := newWorld(t)
+	for _, v := range w.voters {
+		v.perCommand = time.Second / capacity
+	}
+	// Other clients keep the other voters just as busy.
+	for i := range 5000 {
+		w.after(time.Duration(i)*ms, func() {
+			w.voters[far].busyUntil, w.voters[second].busyUntil = w.voters[near].busyUntil, w.voters[near].busyUntil
+		})
+	}
+	w.load(2*capacity, 5*time.Second)
+	saved, sent := len(w.latencies), w.voters[near].received+w.voters[second].received+w.voters[far].received
+	if saved < 5*capacity*9/10 || sent > saved*115/100 || w.router.pending > capacity {
+		t.Errorf("saved %d with %d copies and %d left waiting; want 90%% of %d, 15%% extra copies at most, and under a second's backlog",
+			saved, sent, w.router.pending, 5*capacity)
+	}
+	w.load(capacity/2, 2*time.Second)
+	w.load(capacity/2, time.Second)
+	w.wantHomes(near)
+	w.wantWorstUnder(20 * ms)
+}
+
+func TestSurvivesEveryVoterRefusing(t *testing.T) {
+	atRates(t, func(w *world, perSecond int) {
+		for _, v := range w.voters {
+			v.unavailable = true
+			w.after(time.Second, func() { v.unavailable = false })
+		}
+		w.load(perSecond, 4*time.Second)
+		w.wantWorstUnder(time.Second + 2*maxPause)
+		if w.router.home.seat != near {
+			w.t.Errorf("it ends at seat %d", w.router.home.seat)
+		}
+	})
+}
+
+func TestGivingUpSaysWhetherTheCommandWasSent(t *testing.T) {
+	w := newWorld(t)
+	submit := func() *error {
+		ctx, cancel := context.WithCancel(context.Background())
+		outcome := new(error)
+		k := &call{ctx: ctx, message: &tallyv1.Command{}, done: func(_ Receipt, err error) { *outcome = err }}
+		w.after(0, func() { *outcome = w.router.submit(k, w.now) })
+		w.after(100*ms, cancel)
+		w.run(time.Second)
+		return outcome
+	}
+	w.stall(time.Hour)
+	if err := *submit(); !errors.Is(err, ErrUnknown) || !errors.Is(err, context.Canceled) {
+		t.Errorf("a command that was sent ends with: %v", err)
+	}
+	for seat := range w.voters {
+		w.kill(seat, time.Hour)
+	}
+	if err := *submit(); !errors.Is(err, ErrUnavailable) || errors.Is(err, ErrUnknown) {
+		t.Errorf("a command that was never sent ends with: %v", err)
+	}
+}

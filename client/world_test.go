@@ -1,0 +1,198 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sort"
+	"testing"
+	"time"
+
+	"tally/internal/gen/tallyv1"
+	"tally/verify"
+)
+
+const ms = time.Millisecond
+
+// world drives a router against modelled voters, on a clock of its own.
+type world struct {
+	t      *testing.T
+	start  time.Time
+	now    time.Time
+	events []event
+	router *router
+	voters [verify.Seats]*modelVoter
+	due    time.Time
+
+	latencies []time.Duration
+	rejected  int // by the router, as ErrFull
+	homes     []int
+}
+
+type event struct {
+	at time.Time
+	do func()
+}
+
+// modelVoter answers after its commit time, unless a fault says otherwise.
+type modelVoter struct {
+	roundTrip, commit time.Duration
+	stalledUntil      time.Time // it commits nothing before this
+	pausedUntil       time.Time // it sends nothing before this
+	unavailable       bool
+	perCommand        time.Duration // if set, it works through a queue, and is full when that is 80 ms long
+	busyUntil         time.Time
+
+	connection int
+	sequence   uint64
+	received   int
+}
+
+// newWorld is a client in region a of the reference triangle.
+func newWorld(t *testing.T) *world {
+	start := time.Unix(1_800_000_000, 0)
+	w := &world{t: t, start: start, now: start, router: newRouter(defaultMaxPending, start), due: start.Add(time.Hour)}
+	w.voters = [verify.Seats]*modelVoter{{roundTrip: 22 * ms, commit: 24 * ms}, {roundTrip: ms / 4, commit: 14 * ms}, {roundTrip: 12 * ms, commit: 14 * ms}}
+	for seat, v := range w.voters {
+		w.after(2*v.roundTrip, func() { w.router.connected(w.router.routes[seat], w.now) })
+	}
+	w.run(time.Second)
+	return w
+}
+
+const far, near, second = 0, 1, 2 // the seats
+
+func (w *world) at(at time.Time, do func()) {
+	i := sort.Search(len(w.events), func(i int) bool { return w.events[i].at.After(at) })
+	w.events = slices.Insert(w.events, i, event{at, do})
+}
+
+func (w *world) after(d time.Duration, do func()) { w.at(w.now.Add(d), do) }
+
+func (w *world) run(d time.Duration) {
+	end := w.now.Add(d)
+	for len(w.events) > 0 && !w.events[0].at.After(end) {
+		e := w.events[0]
+		w.events, w.now = w.events[1:], e.at
+		e.do()
+		w.carryOut()
+	}
+	w.now = end
+}
+
+// carryOut does what Client.update does.
+func (w *world) carryOut() {
+	for seat, route := range w.router.routes {
+		for request := route.takeOutput(); request != nil; request = route.takeOutput() {
+			w.deliver(seat, request)
+		}
+	}
+	if home := w.router.home.seat; len(w.homes) == 0 || w.homes[len(w.homes)-1] != home {
+		w.homes = append(w.homes, home)
+	}
+	if due := w.router.nextTick(w.now); due.Before(w.due) {
+		w.due = due
+		w.at(due, func() {
+			if w.due.Equal(due) {
+				w.due = due.Add(time.Hour)
+				report(w.router.tick(w.now))
+			}
+		})
+	}
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+func (w *world) deliver(seat int, request *tallyv1.SubmitStreamRequest) {
+	v, route := w.voters[seat], w.router.routes[seat]
+	connection, arrival := v.connection, later(w.now.Add(v.roundTrip/2), v.pausedUntil)
+	reply := func(at time.Time, do func()) {
+		arrive := func() {
+			if v.connection == connection {
+				route.heard = w.now
+				do()
+				w.router.drain(w.now)
+			}
+		}
+		w.at(at, func() { w.at(later(w.now, v.pausedUntil).Add(v.roundTrip/2), arrive) })
+	}
+	if request.GetPing() {
+		reply(arrival, func() { route.pong(w.now) })
+	}
+	for range request.GetCommands() {
+		sequence := v.sequence
+		v.sequence++
+		v.received++
+		switch {
+		case v.unavailable:
+			reply(arrival, func() { w.router.refused(route, route.flight(sequence), ErrUnavailable, w.now) })
+		case v.busyUntil.Sub(arrival) > 80*ms:
+			reply(arrival, func() { w.router.refusedFull(route, route.flight(sequence), ErrFull, w.now) })
+		default:
+			v.busyUntil = later(v.busyUntil, arrival).Add(v.perCommand)
+			reply(later(v.busyUntil, v.stalledUntil).Add(v.commit), func() {
+				if f := route.flight(sequence); w.router.saved(route, f, w.now) {
+					f.call.done(Receipt{}, nil)
+				}
+			})
+		}
+	}
+}
+
+func (w *world) kill(seat int, downtime time.Duration) {
+	v, route := w.voters[seat], w.router.routes[seat]
+	w.after(0, func() {
+		v.connection, v.sequence = v.connection+1, 0
+		w.router.disconnected(route, errSilent, w.now)
+	})
+	w.after(downtime, func() { w.router.connected(route, w.now) })
+}
+
+// stall stops every voter's commits, as the loss of a leader does.
+func (w *world) stall(d time.Duration) {
+	for _, v := range w.voters {
+		v.stalledUntil = w.now.Add(d)
+	}
+}
+
+// load submits evenly for a while. It starts the counts afresh.
+func (w *world) load(perSecond int, d time.Duration) {
+	w.latencies, w.rejected, w.homes = nil, 0, nil
+	w.router.hedged, w.router.resent = 0, 0
+	for _, v := range w.voters {
+		v.received = 0
+	}
+	gap := time.Second / time.Duration(perSecond)
+	for end := w.now.Add(d); w.now.Before(end); w.run(gap) {
+		began := w.now
+		k := &call{ctx: context.Background(), message: &tallyv1.Command{}, done: func(_ Receipt, err error) {
+			if err != nil {
+				w.t.Errorf("a command failed: %v", err)
+			}
+			w.latencies = append(w.latencies, w.now.Sub(began))
+		}}
+		if err := w.router.submit(k, w.now); errors.Is(err, ErrFull) {
+			w.rejected++
+		}
+		w.carryOut()
+	}
+}
+
+func (w *world) wantHomes(want ...int) {
+	w.t.Helper()
+	if !slices.Equal(w.homes, want) {
+		w.t.Errorf("new commands went to seats %v in turn, want %v", w.homes, want)
+	}
+}
+
+func (w *world) wantWorstUnder(limit time.Duration) {
+	w.t.Helper()
+	if worst := slices.Max(w.latencies); worst > limit || w.rejected > 0 {
+		w.t.Errorf("the slowest command took %v and %d were rejected, want %v at most and none", worst, w.rejected, limit)
+	}
+}
