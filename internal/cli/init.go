@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tally/internal/site"
+	"tally/ledger"
 )
 
 func (a *app) initCommand() *cobra.Command {
@@ -36,7 +37,7 @@ Copy DIR/nodes/NAME to that node's host. Keep DIR/authority.json to yourself: it
 	flags.StringSliceVar(&learners, "learner", nil, "a learner, as NAME=HOST:PORT; more can be added later")
 	flags.StringSliceVar(&plan.Clients, "client", nil, "the name of a client; more can be added later")
 	flags.StringVar(&plan.Issuer, "issuer", site.Admin, "the one client that may open issuing accounts; it cannot be changed")
-	flags.StringVar(&plan.Machine, "machine", site.DefaultMachine, "the state machine's name, for servers that you build yourself")
+	flags.StringVar(&plan.Machine, "machine", ledger.Name, "the state machine's name, for servers that you build yourself")
 	flags.DurationVar(&plan.Horizon, "horizon", site.DefaultHorizon, "how long a resent command is still recognized; it cannot be changed")
 	_ = command.MarkFlagRequired("voter")
 	return command

@@ -14,7 +14,6 @@ import (
 	"tally/internal/lab/tracedisk"
 	"tally/internal/node"
 	"tally/internal/pki"
-	"tally/internal/site"
 	"tally/ledger"
 )
 
@@ -110,7 +109,7 @@ func override(settings, given *pflag.FlagSet) (err error) {
 
 func (a *app) runNode(ctx context.Context, role pki.Roles, settings config.Node, options nodeOptions) (err error) {
 	c := node.Config{
-		Settings: settings, Role: role, MachineName: site.DefaultMachine, Machine: ledger.Factory,
+		Settings: settings, Role: role, MachineName: ledger.Name, Machine: ledger.Factory,
 		Logger: a.logger(options.verbose), NoFastPath: options.noFastPath,
 	}
 	if options.labDisk != "" {

@@ -20,11 +20,11 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
-	"connectrpc.com/connect/v2/connecthttp"
 	"golang.org/x/sync/errgroup"
 
 	"tally/internal/admin"
 	"tally/internal/alarm"
+	"tally/internal/api"
 	"tally/internal/config"
 	"tally/internal/disk"
 	"tally/internal/feed"
@@ -54,6 +54,7 @@ type node struct {
 	config.Party
 	name    string
 	started time.Time
+	timed   timedVoter
 
 	alarms    *alarm.Board
 	transport *transport.Transport
@@ -61,7 +62,8 @@ type node struct {
 	replica   *replica.Replica
 	feed      *feed.Node
 	voter     *voter.Voter // nil on a learner
-	opened    atomic.Bool  // set once all of the above are
+	api       *api.Server
+	opened    atomic.Bool // set once all of the above are
 }
 
 func (n *node) isVoter() bool { return n.Role == pki.Voter }
@@ -152,6 +154,7 @@ func (n *node) routes() http.Handler {
 	}
 	mux, rpc := http.NewServeMux(), connect.NewServer()
 	operations.Register(rpc, mux)
-	connecthttp.Mount(mux, rpc)
+	n.api.Register(rpc)
+	api.Mount(mux, rpc)
 	return mux
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"tally/internal/api"
 	"tally/internal/feed"
 	"tally/internal/mark"
 	"tally/internal/replica"
@@ -16,10 +17,10 @@ import (
 
 // open makes the parts, each from those before it. They call back into later ones only once they run.
 func (n *node) open() (err error) {
-	s := n.Settings
+	s, fetch := n.Settings, feed.NewFetcher(n.transport.Dial, n.sources).Unchecked
 	if n.store, err = store.Open(store.Options{
 		FS: n.FS, Dir: s.Data, Genesis: n.Genesis, Alarms: n.alarms,
-		Fetch: feed.NewFetcher(n.transport.Dial, n.sources).Unchecked,
+		Fetch: fetch,
 	}); err != nil {
 		return err
 	}
@@ -40,6 +41,7 @@ func (n *node) open() (err error) {
 		Log: feedLog{n.replica}, Dial: n.transport.Dial, Name: n.name, Address: s.Address, Seeds: s.Peers,
 		Voter: n.isVoter(), Thin: s.Thin, Snapshot: n.replica.FetchSnapshot, Alarms: n.alarms, Logger: n.Logger,
 	}
+	serving := api.Config{Replica: n.replica, Fetch: fetch}
 	if n.isVoter() {
 		if n.voter, err = voter.Open(voter.Config{
 			Replica: n.replica, Transport: n.transport, FS: n.FS, Dir: s.Data, MarkDir: s.MarkDir,
@@ -49,8 +51,9 @@ func (n *node) open() (err error) {
 		}
 		feeding.Barrier = func(nonces []byte) error { return n.voter.Log(verify.KindBarrier, nonces) }
 		feeding.Latency, feeding.Snapshot = n.voter.Latency, n.reloadFromSnapshot
+		n.timed.voter, serving.Voter = n.voter, &n.timed
 	}
-	n.feed = feed.New(feeding)
+	n.feed, n.api = feed.New(feeding), api.New(serving)
 	n.opened.Store(true)
 	return nil
 }

@@ -15,19 +15,22 @@ const maxMemberships = 64
 
 // status gathers what every part says of itself.
 func (n *node) status() *tallyv1.NodeStatus {
-	view, stored, credential, traffic := n.replica.View(), n.store.Status(), n.Credentials.Status(), n.transport.Status()
+	view, stored, credential := n.replica.View(), n.store.Status(), n.Credentials.Status()
+	traffic, requests := n.transport.Status(), n.api.Status()
 	s := &tallyv1.NodeStatus{
 		Name: n.name, Address: n.Settings.Address, Version: version.String(),
 		StartedMs: n.started.UnixMilli(), ClockMs: time.Now().UnixMilli(), NotReady: n.notReady(),
 		VerifiedIndex: view.Size, LogTimeMs: view.Time, Memberships: memberships(view.Trust.History()), Feed: n.feedStatus(),
 		Storage: &tallyv1.StorageStatus{
 			FirstIndex: stored.First, LogBytes: stored.Bytes, DiskFreeBytes: stored.Space.Free, DiskTotalBytes: stored.Space.Total,
+			WrittenBytes: stored.Written, Repairs: stored.Repaired,
 		},
 		Credential: &tallyv1.CredentialStatus{
 			Serial: credential.Serial, ExpiresMs: credential.Expires.UnixMilli(), CaExpiresMs: credential.CAExpires.UnixMilli(), CaDigest: credential.CADigest,
 		},
 		Traffic: &tallyv1.TrafficStatus{
 			Connections: uint32(traffic.Connections), BytesSent: traffic.BytesSent, BytesReceived: traffic.BytesReceived, RefusedConnections: traffic.Refused,
+			Reads: requests.Reads, RefusedCommands: requests.Refused,
 		},
 	}
 	for _, alarm := range n.alarms.List() {
@@ -35,6 +38,7 @@ func (n *node) status() *tallyv1.NodeStatus {
 	}
 	if n.voter != nil {
 		s.Voter = voterStatus(n.voter.Status())
+		s.Voter.CommitLatency = n.timed.histogram()
 	}
 	return s
 }
@@ -75,7 +79,10 @@ func waitingFor(s voter.Status) string {
 }
 
 func voterStatus(s voter.Status) *tallyv1.VoterStatus {
-	v := &tallyv1.VoterStatus{State: tallyv1.VoterState_VOTER_STATE_WAITING, WaitingFor: waitingFor(s), Term: uint64(s.Term)}
+	v := &tallyv1.VoterStatus{
+		State: tallyv1.VoterState_VOTER_STATE_WAITING, WaitingFor: waitingFor(s), Term: uint64(s.Term),
+		Certificates: s.Certificates, Hedges: s.Hedges, SlowDecisions: s.SlowDecisions, BacklogBytes: uint64(s.Backlog),
+	}
 	switch {
 	case v.WaitingFor == "":
 		v.State = tallyv1.VoterState_VOTER_STATE_VOTING
@@ -91,17 +98,19 @@ func voterStatus(s voter.Status) *tallyv1.VoterStatus {
 		return v
 	}
 	seats := s.Membership.Seats
-	v.Seat, v.Proven = seats[s.Seat].Name, s.Seats[s.Seat].Proven
+	v.Seat, v.Proven, v.SyncMs = seats[s.Seat].Name, s.Seats[s.Seat].Proven, milliseconds(s.Seats[s.Seat].SyncTime)
 	if s.Leader != consensus.NoLeader {
 		v.Leader = seats[s.Leader].Name
 	}
 	for i, seat := range s.Seats {
 		if i != s.Seat {
-			v.Links = append(v.Links, &tallyv1.Link{Seat: seats[i].Name, Up: seat.Heard, RoundTripMs: float64(seat.RoundTrip.Microseconds()) / 1000})
+			v.Links = append(v.Links, &tallyv1.Link{Seat: seats[i].Name, Up: seat.Heard, RoundTripMs: milliseconds(seat.RoundTrip)})
 		}
 	}
 	return v
 }
+
+func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
 
 func memberships(history *verify.History) []*tallyv1.Membership {
 	var list []*tallyv1.Membership

@@ -16,17 +16,15 @@ import (
 	"tally/internal/jsonfile"
 	"tally/internal/pki"
 	"tally/internal/voter"
+	"tally/ledger"
 	"tally/verify"
 )
 
 // Admin is the user that every new cluster has.
 const Admin = "admin"
 
-// Defaults of a Plan.
-const (
-	DefaultMachine = "ledger"
-	DefaultHorizon = time.Minute
-)
+// DefaultHorizon is how long command ids are remembered unless a Plan says otherwise.
+const DefaultHorizon = time.Minute
 
 // Node names a voter or learner and says where it is reached.
 type Node struct{ Name, Address string }
@@ -36,7 +34,7 @@ type Plan struct {
 	Voters   []Node // exactly three
 	Learners []Node
 	Clients  []string
-	Machine  string        // the state machine's name; default DefaultMachine
+	Machine  string        // the state machine's name; default the ledger
 	Issuer   string        // whom the state machine trusts from the start; default Admin
 	Horizon  time.Duration // how long command ids are remembered; default DefaultHorizon
 }
@@ -126,7 +124,7 @@ func (p Plan) holders() ([]Holder, error) {
 func (p Plan) genesis() (verify.Genesis, []ed25519.PrivateKey) {
 	genesis := verify.Genesis{
 		Version:   verify.GenesisVersion,
-		Machine:   cmp.Or(p.Machine, DefaultMachine),
+		Machine:   cmp.Or(p.Machine, ledger.Name),
 		Issuer:    cmp.Or(p.Issuer, Admin),
 		HorizonMS: cmp.Or(p.Horizon, DefaultHorizon).Milliseconds(),
 	}

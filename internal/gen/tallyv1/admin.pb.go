@@ -733,6 +733,14 @@ type VoterStatus struct {
 	Links []*Link `protobuf:"bytes,8,rep,name=links,proto3" json:"links,omitempty"`
 	// From taking a command until its receipt is ready, for every command since the start.
 	CommitLatency *Histogram `protobuf:"bytes,9,opt,name=commit_latency,json=commitLatency,proto3" json:"commit_latency,omitempty"`
+	// Counts since the start: certificates made, hedges begun, and slots decided by randomized rounds.
+	Certificates  uint64 `protobuf:"varint,10,opt,name=certificates,proto3" json:"certificates,omitempty"`
+	Hedges        uint64 `protobuf:"varint,11,opt,name=hedges,proto3" json:"hedges,omitempty"`
+	SlowDecisions uint64 `protobuf:"varint,12,opt,name=slow_decisions,json=slowDecisions,proto3" json:"slow_decisions,omitempty"`
+	// How long its syncs have taken of late.
+	SyncMs float64 `protobuf:"fixed64,13,opt,name=sync_ms,json=syncMs,proto3" json:"sync_ms,omitempty"`
+	// Bytes of commands taken and not yet answered.
+	BacklogBytes  uint64 `protobuf:"varint,14,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -828,6 +836,41 @@ func (x *VoterStatus) GetCommitLatency() *Histogram {
 		return x.CommitLatency
 	}
 	return nil
+}
+
+func (x *VoterStatus) GetCertificates() uint64 {
+	if x != nil {
+		return x.Certificates
+	}
+	return 0
+}
+
+func (x *VoterStatus) GetHedges() uint64 {
+	if x != nil {
+		return x.Hedges
+	}
+	return 0
+}
+
+func (x *VoterStatus) GetSlowDecisions() uint64 {
+	if x != nil {
+		return x.SlowDecisions
+	}
+	return 0
+}
+
+func (x *VoterStatus) GetSyncMs() float64 {
+	if x != nil {
+		return x.SyncMs
+	}
+	return 0
+}
+
+func (x *VoterStatus) GetBacklogBytes() uint64 {
+	if x != nil {
+		return x.BacklogBytes
+	}
+	return 0
 }
 
 // Link is a voter's connection to another seat.
@@ -1119,8 +1162,11 @@ type StorageStatus struct {
 	LogBytes       uint64 `protobuf:"varint,2,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
 	DiskFreeBytes  uint64 `protobuf:"varint,3,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
 	DiskTotalBytes uint64 `protobuf:"varint,4,opt,name=disk_total_bytes,json=diskTotalBytes,proto3" json:"disk_total_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Counts since the start.
+	WrittenBytes  uint64 `protobuf:"varint,5,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
+	Repairs       uint64 `protobuf:"varint,6,opt,name=repairs,proto3" json:"repairs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StorageStatus) Reset() {
@@ -1177,6 +1223,20 @@ func (x *StorageStatus) GetDiskFreeBytes() uint64 {
 func (x *StorageStatus) GetDiskTotalBytes() uint64 {
 	if x != nil {
 		return x.DiskTotalBytes
+	}
+	return 0
+}
+
+func (x *StorageStatus) GetWrittenBytes() uint64 {
+	if x != nil {
+		return x.WrittenBytes
+	}
+	return 0
+}
+
+func (x *StorageStatus) GetRepairs() uint64 {
+	if x != nil {
+		return x.Repairs
 	}
 	return 0
 }
@@ -1257,6 +1317,8 @@ type TrafficStatus struct {
 	BytesSent          uint64                 `protobuf:"varint,2,opt,name=bytes_sent,json=bytesSent,proto3" json:"bytes_sent,omitempty"`
 	BytesReceived      uint64                 `protobuf:"varint,3,opt,name=bytes_received,json=bytesReceived,proto3" json:"bytes_received,omitempty"`
 	RefusedConnections uint64                 `protobuf:"varint,4,opt,name=refused_connections,json=refusedConnections,proto3" json:"refused_connections,omitempty"`
+	Reads              uint64                 `protobuf:"varint,5,opt,name=reads,proto3" json:"reads,omitempty"`
+	RefusedCommands    uint64                 `protobuf:"varint,6,opt,name=refused_commands,json=refusedCommands,proto3" json:"refused_commands,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1319,6 +1381,20 @@ func (x *TrafficStatus) GetRefusedConnections() uint64 {
 	return 0
 }
 
+func (x *TrafficStatus) GetReads() uint64 {
+	if x != nil {
+		return x.Reads
+	}
+	return 0
+}
+
+func (x *TrafficStatus) GetRefusedCommands() uint64 {
+	if x != nil {
+		return x.RefusedCommands
+	}
+	return 0
+}
+
 var File_tally_v1_admin_proto protoreflect.FileDescriptor
 
 const file_tally_v1_admin_proto_rawDesc = "" +
@@ -1374,7 +1450,7 @@ const file_tally_v1_admin_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x16\n" +
 	"\x06action\x18\x03 \x01(\tR\x06action\x12\x19\n" +
-	"\bsince_ms\x18\x04 \x01(\x03R\asinceMs\"\xa6\x02\n" +
+	"\bsince_ms\x18\x04 \x01(\x03R\asinceMs\"\xc7\x03\n" +
 	"\vVoterStatus\x12*\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x14.tally.v1.VoterStateR\x05state\x12\x1f\n" +
 	"\vwaiting_for\x18\x02 \x01(\tR\n" +
@@ -1385,7 +1461,13 @@ const file_tally_v1_admin_proto_rawDesc = "" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x12\x10\n" +
 	"\x03key\x18\a \x01(\fR\x03key\x12$\n" +
 	"\x05links\x18\b \x03(\v2\x0e.tally.v1.LinkR\x05links\x12:\n" +
-	"\x0ecommit_latency\x18\t \x01(\v2\x13.tally.v1.HistogramR\rcommitLatency\"N\n" +
+	"\x0ecommit_latency\x18\t \x01(\v2\x13.tally.v1.HistogramR\rcommitLatency\x12\"\n" +
+	"\fcertificates\x18\n" +
+	" \x01(\x04R\fcertificates\x12\x16\n" +
+	"\x06hedges\x18\v \x01(\x04R\x06hedges\x12%\n" +
+	"\x0eslow_decisions\x18\f \x01(\x04R\rslowDecisions\x12\x17\n" +
+	"\async_ms\x18\r \x01(\x01R\x06syncMs\x12#\n" +
+	"\rbacklog_bytes\x18\x0e \x01(\x04R\fbacklogBytes\"N\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\tR\x04seat\x12\x0e\n" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x12\"\n" +
@@ -1406,25 +1488,29 @@ const file_tally_v1_admin_proto_rawDesc = "" +
 	"\x0everified_index\x18\x03 \x01(\x04R\rverifiedIndex\x12!\n" +
 	"\fstaleness_ms\x18\x04 \x01(\x03R\vstalenessMs\x12\x16\n" +
 	"\x06parent\x18\x05 \x01(\tR\x06parent\x12\x12\n" +
-	"\x04thin\x18\x06 \x01(\bR\x04thin\"\x9f\x01\n" +
+	"\x04thin\x18\x06 \x01(\bR\x04thin\"\xde\x01\n" +
 	"\rStorageStatus\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x1b\n" +
 	"\tlog_bytes\x18\x02 \x01(\x04R\blogBytes\x12&\n" +
 	"\x0fdisk_free_bytes\x18\x03 \x01(\x04R\rdiskFreeBytes\x12(\n" +
-	"\x10disk_total_bytes\x18\x04 \x01(\x04R\x0ediskTotalBytes\"\x8a\x01\n" +
+	"\x10disk_total_bytes\x18\x04 \x01(\x04R\x0ediskTotalBytes\x12#\n" +
+	"\rwritten_bytes\x18\x05 \x01(\x04R\fwrittenBytes\x12\x18\n" +
+	"\arepairs\x18\x06 \x01(\x04R\arepairs\"\x8a\x01\n" +
 	"\x10CredentialStatus\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x1d\n" +
 	"\n" +
 	"expires_ms\x18\x02 \x01(\x03R\texpiresMs\x12\"\n" +
 	"\rca_expires_ms\x18\x03 \x01(\x03R\vcaExpiresMs\x12\x1b\n" +
-	"\tca_digest\x18\x04 \x01(\tR\bcaDigest\"\xa8\x01\n" +
+	"\tca_digest\x18\x04 \x01(\tR\bcaDigest\"\xe9\x01\n" +
 	"\rTrafficStatus\x12 \n" +
 	"\vconnections\x18\x01 \x01(\rR\vconnections\x12\x1d\n" +
 	"\n" +
 	"bytes_sent\x18\x02 \x01(\x04R\tbytesSent\x12%\n" +
 	"\x0ebytes_received\x18\x03 \x01(\x04R\rbytesReceived\x12/\n" +
-	"\x13refused_connections\x18\x04 \x01(\x04R\x12refusedConnections*\x8e\x01\n" +
+	"\x13refused_connections\x18\x04 \x01(\x04R\x12refusedConnections\x12\x14\n" +
+	"\x05reads\x18\x05 \x01(\x04R\x05reads\x12)\n" +
+	"\x10refused_commands\x18\x06 \x01(\x04R\x0frefusedCommands*\x8e\x01\n" +
 	"\n" +
 	"VoterState\x12\x1b\n" +
 	"\x17VOTER_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
