@@ -11,6 +11,8 @@ func (c *Client) openStream(ctx context.Context, seat verify.Seat) (stream, erro
 	if err != nil {
 		return nil, err
 	}
+	// HTTP/2 does not notice the end of ctx while it waits for more of the request.
+	context.AfterFunc(ctx, func() { _ = s.Close() })
 	if err := s.SendHeaders(); err != nil {
 		return nil, err
 	}

@@ -87,6 +87,7 @@ func settingFlags(role pki.Roles, s *config.Node) *pflag.FlagSet {
 	flags.Var(&s.Retain, "retain", "keep about this much log, such as 500GiB, and leave the rest to the archive (default: keep all)")
 	if role == pki.Learner {
 		flags.BoolVar(&s.Thin, "thin", s.Thin, "leave attachments out, and fetch them when asked")
+		flags.IntVar(&s.FanOut, "fan-out", s.FanOut, "the most full learners that this one feeds (default: by its number of cores)")
 	}
 	return flags
 }

@@ -27,7 +27,7 @@ import (
 	"tally/internal/api"
 	"tally/internal/config"
 	"tally/internal/disk"
-	"tally/internal/feed"
+	"tally/internal/learner"
 	"tally/internal/pki"
 	"tally/internal/replica"
 	"tally/internal/store"
@@ -60,7 +60,7 @@ type node struct {
 	transport *transport.Transport
 	store     *store.Store
 	replica   *replica.Replica
-	feed      *feed.Node
+	feed      *learner.Learner
 	voter     *voter.Voter // nil on a learner
 	api       *api.Server
 	opened    atomic.Bool // set once all of the above are
@@ -145,7 +145,6 @@ func (n *node) run(ctx context.Context, listener net.Listener) error {
 
 // routes connects each protocol of the port to its part, and returns the handler of HTTP.
 func (n *node) routes() http.Handler {
-	n.transport.Handle(transport.Feed, n.feed.Serve)
 	n.transport.Handle(transport.Snapshot, func(conn *transport.Conn) { n.replica.ServeSnapshot(conn) })
 	operations := &admin.Service{Status: n.status, NotReady: n.notReady}
 	if n.voter != nil {

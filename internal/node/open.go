@@ -6,7 +6,9 @@ import (
 	"slices"
 
 	"tally/internal/api"
+	"tally/internal/archive"
 	"tally/internal/feed"
+	"tally/internal/learner"
 	"tally/internal/mark"
 	"tally/internal/replica"
 	"tally/internal/store"
@@ -18,18 +20,13 @@ import (
 // open makes the parts, each from those before it. They call back into later ones only once they run.
 func (n *node) open() (err error) {
 	s, fetch := n.Settings, feed.NewFetcher(n.transport.Dial, n.sources).Unchecked
-	if n.store, err = store.Open(store.Options{
-		FS: n.FS, Dir: s.Data, Genesis: n.Genesis, Alarms: n.alarms,
-		Fetch: fetch,
-	}); err != nil {
-		return err
-	}
-	if err := mark.CheckApart(s.MarkDir, s.Data); err != nil {
+	if err := n.openStore(fetch); err != nil {
 		return err
 	}
 	if n.replica, err = replica.Open(replica.Config{
 		Genesis: n.Genesis, Store: n.store, FS: n.FS, Dir: s.Data, Machine: n.Machine,
-		Name: n.name, MarkDir: s.MarkDir, Voter: n.isVoter(), Log: n.log, SnapshotEvery: int64(s.Retain / 2),
+		Name: n.name, MarkDir: s.MarkDir, Voter: n.isVoter(), SnapshotEvery: int64(s.Retain / 2),
+		Log: func(kind verify.Kind, command []byte) error { return n.feed.Log(kind, command) },
 		Dial: func(ctx context.Context, address string) (*transport.Conn, error) {
 			return n.transport.Dial(ctx, address, transport.Snapshot)
 		},
@@ -37,25 +34,38 @@ func (n *node) open() (err error) {
 	}); err != nil {
 		return err
 	}
-	feeding := feed.Config{
-		Log: feedLog{n.replica}, Dial: n.transport.Dial, Name: n.name, Address: s.Address, Seeds: s.Peers,
-		Voter: n.isVoter(), Thin: s.Thin, Snapshot: n.replica.FetchSnapshot, Alarms: n.alarms, Logger: n.Logger,
-	}
 	serving := api.Config{Replica: n.replica, Fetch: fetch}
 	if n.isVoter() {
 		if n.voter, err = voter.Open(voter.Config{
-			Replica: n.replica, Transport: n.transport, FS: n.FS, Dir: s.Data, MarkDir: s.MarkDir,
-			Follow: n.follow, NoFastPath: n.NoFastPath, Alarms: n.alarms, Logger: n.Logger,
+			Replica: n.replica, Transport: n.transport, FS: n.FS, Dir: s.Data, MarkDir: s.MarkDir, NoFastPath: n.NoFastPath,
+			Follow: func(ctx context.Context, accept func(verify.Block) error) error { return n.feed.Follow(ctx, accept) },
+			Alarms: n.alarms, Logger: n.Logger,
 		}); err != nil {
 			return err
 		}
-		feeding.Barrier = func(nonces []byte) error { return n.voter.Log(verify.KindBarrier, nonces) }
-		feeding.Latency, feeding.Snapshot = n.voter.Latency, n.reloadFromSnapshot
 		n.timed.voter, serving.Voter = n.voter, &n.timed
 	}
-	n.feed, n.api = feed.New(feeding), api.New(serving)
+	n.feed = learner.New(learner.Config{
+		Replica: n.replica, Transport: n.transport, Address: s.Address, Seeds: s.Peers, Thin: s.Thin, FanOut: s.FanOut,
+		Voter: n.voter, Alarms: n.alarms, Logger: n.Logger,
+	})
+	n.api = api.New(serving)
 	n.opened.Store(true)
 	return nil
+}
+
+func (n *node) openStore(fetch store.Fetch) (err error) {
+	s := n.Settings
+	options := store.Options{FS: n.FS, Dir: s.Data, Genesis: n.Genesis, Alarms: n.alarms, Fetch: fetch, Retain: uint64(s.Retain), Thin: s.Thin}
+	if s.Archive != "" {
+		if options.Archive, err = archive.Open(s.Archive, n.Genesis); err != nil {
+			return err
+		}
+	}
+	if n.store, err = store.Open(options); err != nil {
+		return err
+	}
+	return mark.CheckApart(s.MarkDir, s.Data)
 }
 
 // close undoes as much of open as was done.
@@ -82,31 +92,4 @@ func (n *node) sources() []string {
 		addresses = append(addresses, seat.Address)
 	}
 	return slices.DeleteFunc(addresses, func(address string) bool { return address == n.Settings.Address })
-}
-
-// log sends one of the replica's own entries toward the log.
-func (n *node) log(kind verify.Kind, command []byte) error {
-	if n.voter != nil {
-		return n.voter.Log(kind, command)
-	}
-	n.feed.Barrier(command)
-	return nil
-}
-
-// follow catches a voter up. A snapshot leaves out the ids that a voter must remember, so it fetches those too.
-func (n *node) follow(ctx context.Context, accept func(verify.Block) error) error {
-	if !n.store.LacksIDs() {
-		return n.feed.Follow(ctx, accept)
-	}
-	if err := n.replica.FetchIDs(ctx); err != nil {
-		return err
-	}
-	return voter.ErrReload
-}
-
-func (n *node) reloadFromSnapshot(ctx context.Context, sources []string) error {
-	if err := n.replica.FetchSnapshot(ctx, sources); err != nil {
-		return err
-	}
-	return voter.ErrReload
 }
