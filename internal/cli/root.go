@@ -171,6 +171,8 @@ Exit codes: 0 done, 1 failed, 2 bad command line, 3 unavailable (safe to retry),
 		a.healthCommand(),
 		a.replaceCommand(),
 		a.vouchCommand(),
+		a.backupCommand(),
+		a.restoreCommand(),
 	)
 	group("Audit",
 		a.auditCommand(),

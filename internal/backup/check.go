@@ -1,0 +1,105 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+
+	"tally/internal/disk"
+	"tally/internal/snapshot"
+	"tally/internal/store"
+	"tally/verify"
+)
+
+// Check reads the whole of a backup, with no node or network. It compares every file with the manifest,
+// and verifies every entry and certificate from the genesis: the one given, or else the backup's own.
+func Check(ctx context.Context, fsys disk.FS, dir string, genesis *verify.Genesis, progress Progress) (Manifest, error) {
+	m, err := readManifest(fsys, dir)
+	if err != nil {
+		return m, err
+	}
+	if genesis != nil {
+		history, err := verify.NewHistory(*genesis)
+		if err != nil {
+			return m, err
+		}
+		if id := m.Genesis.ID(); id != history.Cluster() && !history.Descends(id) {
+			return m, fmt.Errorf("%s holds %w: it is of cluster %v, and the genesis file of cluster %v", dir, verify.ErrCluster, id, history.Cluster())
+		}
+	}
+	if err = checkFiles(ctx, fsys, dir, m); err == nil {
+		err = checkLog(ctx, fsys, dir, m, progress)
+	}
+	if err != nil && ctx.Err() == nil {
+		err = fmt.Errorf("%w; use another backup: %w", ErrDamaged, err)
+	}
+	return m, err
+}
+
+func checkFiles(ctx context.Context, fsys disk.FS, dir string, m Manifest) error {
+	found, err := listFiles(fsys, dir)
+	if err != nil {
+		return err
+	}
+	listed := map[string]bool{}
+	for _, f := range m.Files {
+		listed[f.Name] = true
+		if sum, err := pourFile(ctx, io.Discard, fsys, filepath.Join(dir, f.Name)); err != nil {
+			return err
+		} else if sum != f.SHA256 {
+			return fmt.Errorf("%s has changed", f.Name)
+		}
+	}
+	for _, f := range found {
+		if !listed[f.Name] {
+			return fmt.Errorf("%s is not in the manifest", f.Name)
+		}
+	}
+	return nil
+}
+
+func checkLog(ctx context.Context, fsys disk.FS, dir string, m Manifest, progress Progress) error {
+	s, err := store.Open(store.Options{FS: fsys, Dir: dir, Genesis: m.Genesis, ReadOnly: true})
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	if s.Damaged() || !s.Restored() || s.First() != m.First || s.Size() != m.Size {
+		return fmt.Errorf("its log is not the copy of entries %d to %d that the manifest describes", m.First, m.Size)
+	}
+	err = walk(ctx, s, m.Genesis, func(v verify.Verified, _ [][]byte) error {
+		progress.report(v.Trust().Size()-m.First, m.Size-m.First)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return checkSnapshot(fsys, dir, m, s)
+}
+
+// checkSnapshot makes sure that the state can be rebuilt: from the whole log, or from a sound snapshot of it.
+func checkSnapshot(fsys disk.FS, dir string, m Manifest, s *store.Store) error {
+	i := slices.IndexFunc(m.Files, func(f File) bool { return isSnapshot(f.Name) })
+	if i < 0 && m.First > 0 {
+		return errors.New("the log does not start at index 0, and there is no snapshot")
+	} else if i < 0 {
+		return nil
+	}
+	file, err := snapshot.OpenFile(fsys, filepath.Join(dir, m.Files[i].Name))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	anchor, err := s.Anchor(file.Manifest.Size)
+	if err != nil {
+		return fmt.Errorf("the snapshot lies outside the log: %w", err)
+	}
+	if file.Manifest.Size < m.First || !slices.Equal(anchor.Entries.Peaks(), file.Manifest.Log) {
+		return fmt.Errorf("the snapshot at index %d is not of this log", file.Manifest.Size)
+	}
+	_, err = file.WriteTo(io.Discard)
+	return err
+}

@@ -1,0 +1,116 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path"
+	"path/filepath"
+	"slices"
+
+	"tally/internal/disk"
+	"tally/internal/store"
+	"tally/verify"
+)
+
+// ErrNotEmpty means that a restore would replace a log, and was not allowed to.
+var ErrNotEmpty = errors.New("already holds a log")
+
+// Target is the stopped node that a backup is restored to.
+type Target struct {
+	FS        disk.FS
+	Data      string
+	Genesis   verify.Genesis
+	Overwrite bool // replace the log that is there
+	DryRun    bool // make every check, and change nothing
+}
+
+// Restored is what a restore did, or would do.
+type Restored struct {
+	Manifest
+	ReplacedBytes int64
+}
+
+// Restore checks a backup, and then makes it the node's log. The node's keys and evidence stay.
+// After an interruption the node refuses to start, until Restore has been run again.
+func Restore(ctx context.Context, dir string, to Target, progress Progress) (r Restored, err error) {
+	if err := checkApart(to.FS, dir, to.Data); err != nil {
+		return r, err
+	}
+	existing, err := listFiles(to.FS, to.Data)
+	if err != nil {
+		return r, err
+	}
+	if !to.DryRun || len(existing) > 0 {
+		lock, err := store.Lock(to.FS, to.Data)
+		if err != nil {
+			return r, fmt.Errorf("data folder %s: %w", to.Data, err)
+		}
+		defer lock.Close()
+	}
+	if r.ReplacedBytes, err = to.admit(existing); err != nil {
+		return r, fmt.Errorf("data folder %s: %w", to.Data, err)
+	}
+	if r.Manifest, err = Check(ctx, to.FS, dir, &to.Genesis, progress); err != nil {
+		return r, err
+	}
+	if space, err := to.FS.Space(to.Data); err == nil && int64(space.Free)+r.ReplacedBytes < r.Bytes() {
+		return r, fmt.Errorf("the backup needs %d MiB, and the disk of %s has room for %d MiB", r.Bytes()>>20, to.Data, (int64(space.Free)+r.ReplacedBytes)>>20)
+	}
+	if to.DryRun {
+		return r, nil
+	}
+	return r, to.replace(ctx, dir, r.Manifest, existing)
+}
+
+// checkApart refuses a data folder that is a backup, under whatever path: the restore would delete it.
+func checkApart(fsys disk.FS, dir, data string) error {
+	if _, err := disk.ReadFile(fsys, filepath.Join(data, manifestName)); !errors.Is(err, fs.ErrNotExist) {
+		return errors.Join(fmt.Errorf("the data folder %s is itself a backup; restore %s into another folder", data, dir), err)
+	}
+	return nil
+}
+
+// admit decides whether the folder may be replaced, and returns how many bytes of it would be.
+func (to Target) admit(existing []File) (replacedBytes int64, err error) {
+	if err := store.CheckOwner(to.FS, to.Data, to.Genesis); err != nil {
+		return 0, err
+	}
+	for _, f := range existing {
+		if path.Dir(f.Name) != evidenceDir {
+			replacedBytes += f.Bytes
+		}
+	}
+	_, err = disk.ReadFile(to.FS, filepath.Join(to.Data, store.RestoringName))
+	if unfinished := err == nil; replacedBytes > 0 && !to.Overwrite && !unfinished {
+		return replacedBytes, fmt.Errorf("it %w of %d MiB", ErrNotEmpty, replacedBytes>>20)
+	}
+	return replacedBytes, nil
+}
+
+func (to Target) replace(ctx context.Context, dir string, m Manifest, existing []File) error {
+	if err := disk.WriteFile(to.FS, filepath.Join(to.Data, store.RestoringName), nil); err != nil {
+		return err
+	}
+	if err := remove(to.FS, to.Data, replaced()); err != nil {
+		return err
+	}
+	for _, f := range m.Files {
+		if path.Dir(f.Name) == evidenceDir && slices.ContainsFunc(existing, func(e File) bool { return e.Name == f.Name }) {
+			continue
+		}
+		err := writeFile(to.FS, filepath.Join(to.Data, f.Name), func(w io.Writer) error {
+			sum, err := pourFile(ctx, w, to.FS, filepath.Join(dir, f.Name))
+			if err == nil && sum != f.SHA256 {
+				err = fmt.Errorf("%w: %s changed during the restore", ErrDamaged, f.Name)
+			}
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("the restore is unfinished, and must be run again before the node starts: %w", err)
+		}
+	}
+	return remove(to.FS, to.Data, []string{store.RestoringName})
+}

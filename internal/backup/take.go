@@ -1,0 +1,245 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"tally/internal/disk"
+	"tally/internal/snapshot"
+	"tally/internal/store"
+	"tally/verify"
+)
+
+// DefaultRate, in bytes a second, is three times the reference load: a backup gains on retention, and leaves the node its disk.
+const DefaultRate = 128 << 20
+
+// attempts bounds how often a backup starts again because retention dropped what it was reading.
+const attempts = 10
+
+var errOvertaken = errors.New("retention drops the log faster than the backup copies it; raise the rate")
+
+// Source is the node that a backup is taken of. It may be running.
+type Source struct {
+	FS      disk.FS
+	Data    string
+	Genesis verify.Genesis
+	Rate    int64 // bytes a second
+}
+
+// Take writes a backup into dir, which must be new or empty. If it fails, it deletes what it wrote.
+func Take(ctx context.Context, from Source, dir string, progress Progress) (Manifest, error) {
+	if existing, err := from.FS.List(dir); len(existing) > 0 {
+		return Manifest{}, fmt.Errorf("%s is not empty; a backup goes into a new folder", dir)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return Manifest{}, err
+	}
+	t := taking{from, ctx, dir, progress, rate.NewLimiter(rate.Limit(from.Rate), spanBytes)}
+	for attempt := 1; ; attempt++ {
+		m, err := t.attempt()
+		if err == nil {
+			return m, nil
+		}
+		cleanup := remove(t.FS, dir, append(replaced(), evidenceDir, manifestName, store.LockName))
+		if !errors.Is(err, errOvertaken) || attempt == attempts || cleanup != nil {
+			return Manifest{}, errors.Join(err, cleanup)
+		}
+	}
+}
+
+type taking struct {
+	Source
+	ctx      context.Context
+	dir      string
+	progress Progress
+	pace     *rate.Limiter
+}
+
+// wait takes n bytes from the budget.
+func (t taking) wait(n int) (err error) {
+	for ; n > 0 && err == nil; n -= spanBytes {
+		err = t.pace.WaitN(t.ctx, min(n, spanBytes))
+	}
+	return err
+}
+
+type pacedWriter struct {
+	io.Writer
+	taking taking
+}
+
+func (w pacedWriter) Write(p []byte) (int, error) {
+	if err := w.taking.wait(len(p)); err != nil {
+		return 0, err
+	}
+	return w.Writer.Write(p)
+}
+
+func (t taking) openSource() (*store.Store, error) {
+	return store.Open(store.Options{FS: t.FS, Dir: t.Data, Genesis: t.Genesis, ReadOnly: true})
+}
+
+func (t taking) attempt() (Manifest, error) {
+	// These are opened first, so the log reaches the snapshot. An open file outlives its removal.
+	extras, err := t.openExtras()
+	defer func() {
+		for _, f := range extras {
+			_ = f.Close()
+		}
+	}()
+	if err != nil {
+		return Manifest{}, err
+	}
+	source, err := t.openSource()
+	if err != nil {
+		return Manifest{}, err
+	}
+	defer source.Close()
+	if err := t.copyLog(source); err != nil {
+		return Manifest{}, t.explain(source, err)
+	}
+	for name, f := range extras {
+		err := writeFile(t.FS, filepath.Join(t.dir, name), func(w io.Writer) error {
+			_, err := pour(t.ctx, pacedWriter{w, t}, f)
+			return err
+		})
+		if err != nil {
+			return Manifest{}, err
+		}
+	}
+	return t.finish(source)
+}
+
+// openExtras opens the newest snapshot and any evidence of a conflict, by their names in the backup.
+func (t taking) openExtras() (map[string]disk.File, error) {
+	files, err := listFiles(t.FS, t.Data)
+	extras, hasSnapshot := map[string]disk.File{}, false
+	for _, f := range slices.Backward(files) {
+		newest := isSnapshot(f.Name) && !hasSnapshot
+		if newest || path.Dir(f.Name) == evidenceDir {
+			file, err := disk.Open(t.FS, filepath.Join(t.Data, f.Name))
+			if errors.Is(err, fs.ErrNotExist) {
+				return extras, errOvertaken
+			} else if err != nil {
+				return extras, err
+			}
+			extras[f.Name], hasSnapshot = file, hasSnapshot || newest
+		}
+	}
+	return extras, err
+}
+
+func isSnapshot(name string) bool { return path.Dir(name) == snapshot.Dir && path.Ext(name) == ".snap" }
+
+func (t taking) copyLog(source *store.Store) (err error) {
+	if source.Damaged() {
+		return fmt.Errorf("the log after index %d is %w", source.Size(), store.ErrDamaged)
+	}
+	target, err := store.Open(store.Options{FS: t.FS, Dir: t.dir, Genesis: t.Genesis})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, target.Close()) }()
+	if source.First() > 0 {
+		if err := copyBase(source, target); err != nil {
+			return err
+		}
+	}
+	err = walk(t.ctx, source, t.Genesis, func(v verify.Verified, results [][]byte) error {
+		t.progress.report(v.Trust().Size()-source.First(), source.Size()-source.First())
+		if err := errors.Join(t.wait(len(v.Block().Runs[0].Bytes())), target.Ready()); err != nil {
+			return err
+		}
+		return target.Append(v, nil, results)
+	})
+	if err != nil {
+		return err
+	}
+	return target.MarkRestored()
+}
+
+// copyBase copies what stands for the entries that the node has dropped.
+func copyBase(source, target *store.Store) error {
+	base, err := source.Anchor(source.First())
+	if err != nil {
+		return err
+	}
+	last, _ := source.Last()
+	var ids []store.Known
+	err = source.IDsAfter(last.Certificate.Forgotten, func(k store.Known) error {
+		if k.Index < base.Size() {
+			ids = append(ids, k)
+		}
+		return nil
+	})
+	if err == nil {
+		err = target.Install(base, source.Handovers())
+	}
+	if err != nil {
+		return err
+	}
+	return target.AddIDs(ids, !source.LacksIDs())
+}
+
+// explain tells damage from files that the node has dropped since source was opened.
+func (t taking) explain(source *store.Store, err error) error {
+	if !errors.Is(err, store.ErrDamaged) {
+		return err
+	}
+	if now, openErr := t.openSource(); openErr == nil {
+		defer now.Close()
+		if now.First() != source.First() {
+			return errOvertaken
+		}
+	}
+	return fmt.Errorf("%w; back up another node, or this one once it has repaired itself", err)
+}
+
+func (t taking) finish(source *store.Store) (m Manifest, err error) {
+	m = Manifest{Version: version, Genesis: t.Genesis, Taken: time.Now().UTC().Truncate(time.Second), First: source.First(), Size: source.Size()}
+	if m.Files, err = listFiles(t.FS, t.dir); err != nil {
+		return m, err
+	}
+	if err := checkSnapshot(t.FS, t.dir, m, source); errors.Is(err, store.ErrPruned) {
+		return m, errOvertaken
+	} else if err != nil {
+		return m, t.explain(source, err)
+	}
+	for i, f := range m.Files {
+		if m.Files[i].SHA256, err = pourFile(t.ctx, io.Discard, t.FS, filepath.Join(t.dir, f.Name)); err != nil {
+			return m, err
+		}
+	}
+	text, err := json.MarshalIndent(m, "", "  ")
+	if err = errors.Join(err, remove(t.FS, t.dir, []string{store.LockName})); err != nil {
+		return m, err
+	}
+	return m, disk.WriteFile(t.FS, filepath.Join(t.dir, manifestName), append(text, '\n'))
+}
+
+// remove deletes the named files and folders of dir, if they are there.
+func remove(fsys disk.FS, dir string, names []string) error {
+	entries, err := fsys.List(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, e := range entries {
+		switch name := filepath.Join(dir, e.Name); {
+		case !slices.Contains(names, e.Name):
+		case e.IsDir:
+			err = errors.Join(err, disk.RemoveAll(fsys, name))
+		default:
+			err = errors.Join(err, fsys.Remove(name))
+		}
+	}
+	return errors.Join(err, fsys.SyncDir(dir))
+}
