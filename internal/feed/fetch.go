@@ -22,7 +22,7 @@ type Fetcher struct {
 	addresses func() []string
 
 	mu    sync.Mutex
-	turn  int
+	asked []uint64
 	kept  *source // saves a thin learner a handshake for each attachment
 	timer *time.Timer
 }
@@ -32,79 +32,64 @@ func NewFetcher(dial Dialer, addresses func() []string) *Fetcher {
 	return &Fetcher{dial: dial, addresses: addresses}
 }
 
-// Fetch gets the entries from index from up to index to, with their attachments. check sees them in
-// order, and must compare their leaves with what was verified: when it refuses a run, the rest is
-// asked of the next node.
-func (f *Fetcher) Fetch(ctx context.Context, from, to uint64, check func(first uint64, run verify.Run) error) error {
-	want := &wanted{from, to, check}
-	if s := f.keep(nil); s != nil && f.try(ctx, s, want) == nil {
-		return nil
+// Fetch returns entries from index from on, with their attachments: up to index to, or about 16 MiB.
+// The caller must compare them with the leaves that it has verified. If they differ it asks for
+// the same index again, and that goes to another node.
+func (f *Fetcher) Fetch(ctx context.Context, from, to uint64) ([]verify.Entry, error) {
+	if from >= to {
+		return nil, nil
 	}
-	return f.tryEach(ctx, f.addresses(), want)
-}
-
-// Unchecked returns some entries from index from on, for a caller that checks them itself.
-// Each call starts with another node, so calling again gets past one that lies.
-func (f *Fetcher) Unchecked(ctx context.Context, from, to uint64) (list []verify.Entry, err error) {
-	const maxBytes = 16 << 20
-	addresses := f.addresses()
-	f.mu.Lock()
-	turn := f.turn % max(1, len(addresses))
-	f.turn++
-	f.mu.Unlock()
-	ctx, enough := context.WithCancel(ctx)
-	defer enough()
-	bytes := 0
-	err = f.tryEach(ctx, slices.Concat(addresses[turn:], addresses[:turn]), &wanted{from, to, func(_ uint64, run verify.Run) error {
-		for i := range run.Len() {
-			list = append(list, run.Entry(i))
+	addresses, kept := f.addresses(), f.keep(nil)
+	turn := f.turnFor(from) % max(1, len(addresses))
+	if kept != nil && turn > 0 {
+		kept.hangUp()
+	} else if kept != nil {
+		if list, _ := f.try(ctx, kept, from, to); len(list) > 0 {
+			return list, nil
 		}
-		if bytes += len(run.Bytes()); bytes > maxBytes {
-			enough()
-		}
-		return nil
-	}})
-	if len(list) > 0 {
-		return list, nil
 	}
-	return nil, err
-}
-
-// wanted is what is left of a fetch.
-type wanted struct {
-	from, to uint64
-	check    func(first uint64, run verify.Run) error
-}
-
-func (f *Fetcher) tryEach(ctx context.Context, addresses []string, want *wanted) error {
 	failures := []error{errNoSource}
-	for _, address := range addresses {
+	for _, address := range slices.Concat(addresses[turn:], addresses[:turn]) {
 		if ctx.Err() != nil {
-			return ctx.Err()
+			return nil, ctx.Err()
 		}
 		s, err := open(context.WithoutCancel(ctx), f.dial, address)
 		if err == nil {
-			err = f.try(ctx, s, want)
-		}
-		if err == nil {
-			return nil
+			var list []verify.Entry
+			if list, err = f.try(ctx, s, from, to); len(list) > 0 {
+				return list, nil
+			}
 		}
 		failures = append(failures, fmt.Errorf("%s: %w", address, err))
 	}
-	return fmt.Errorf("fetching entry %d: %w", want.from, errors.Join(failures...))
+	return nil, fmt.Errorf("fetching entry %d: %w", from, errors.Join(failures...))
+}
+
+// turnFor counts how often an index has been asked for of late.
+func (f *Fetcher) turnFor(index uint64) int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	turn := 0
+	for _, asked := range f.asked {
+		if asked == index {
+			turn++
+		}
+	}
+	f.asked = append(f.asked[max(0, len(f.asked)-255):], index)
+	return turn
 }
 
 // try keeps the source if it served everything, and hangs up otherwise.
-func (f *Fetcher) try(ctx context.Context, s *source, want *wanted) error {
+func (f *Fetcher) try(ctx context.Context, s *source, from, to uint64) ([]verify.Entry, error) {
 	stop := context.AfterFunc(ctx, s.hangUp)
-	err := want.takeFrom(s)
+	list, err := s.bare(from, to)
 	if stop() && err == nil {
 		s = f.keep(s)
 	}
 	if s != nil {
 		s.hangUp()
 	}
-	return err
+	return list, err
 }
 
 // keep puts s aside for a while, and returns the source that was there.
@@ -121,33 +106,33 @@ func (f *Fetcher) keep(s *source) *source {
 	return old
 }
 
-func (w *wanted) takeFrom(s *source) error {
-	if w.from >= w.to {
-		return nil
+// bare reads a range without certificates. With an error it returns the entries before that.
+func (s *source) bare(from, to uint64) (list []verify.Entry, err error) {
+	if err := s.ask(request{From: from, To: to, Bare: true}); err != nil {
+		return nil, err
 	}
-	if err := s.ask(request{From: w.from, To: w.to, Bare: true}); err != nil {
-		return err
-	}
-	for {
+	for bytes := 0; bytes < inboxBytes; {
 		a, err := readArrival(s.conn, unexpected)
 		if err != nil {
-			return err
+			return list, err
 		}
-		if a.end != nil && w.from == w.to {
-			return nil
+		left := to - from - uint64(len(list))
+		if a.end != nil && left == 0 {
+			return list, nil
 		}
 		block, err := a.block(false)
 		if err != nil {
-			return err
+			return list, err
 		}
-		if count := block.Len(); count == 0 || count > w.to-w.from {
-			return forged(fmt.Errorf("%d entries where %d were asked for", count, w.to-w.from))
+		if count := block.Len(); count == 0 || count > left {
+			return nil, forged(fmt.Errorf("%d entries where %d were asked for", count, left))
 		}
 		for _, run := range block.Runs {
-			if err := w.check(w.from, run); err != nil {
-				return err
+			for i := range run.Len() {
+				list = append(list, run.Entry(i))
 			}
-			w.from += uint64(run.Len())
 		}
+		bytes += a.bytes
 	}
+	return list, errors.New("that is enough for one call")
 }

@@ -19,7 +19,7 @@ import (
 
 // open makes the parts, each from those before it. They call back into later ones only once they run.
 func (n *node) open() (err error) {
-	s, fetch := n.Settings, feed.NewFetcher(n.transport.Dial, n.sources).Unchecked
+	s, fetch := n.Settings, feed.NewFetcher(n.transport.Dial, n.sources).Fetch
 	if err := n.openStore(fetch); err != nil {
 		return err
 	}

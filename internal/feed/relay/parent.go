@@ -27,9 +27,10 @@ type parent struct {
 	reported   Report
 	reportedAt time.Duration
 
-	rest    time.Duration // how long this parent is safe from being left for slowness
-	sinceAt time.Duration
-	owes    bool // it said that it was well ahead, so its first block should come at once
+	rest     time.Duration // how long this parent is safe from being left for slowness
+	sinceAt  time.Duration
+	heldSize uint64 // what it held then; a node that lacks some of that should catch up here, not higher up
+	owes     bool   // it said that it was well ahead, so its first block should come at once
 }
 
 // Leave looks for another parent, and keeps this one meanwhile. The caller uses it when it
@@ -74,7 +75,7 @@ func (n *Node) judgeParent() {
 // adopt makes the source that sent a Welcome the parent.
 func (n *Node) adopt(a attempt, m Welcome) {
 	old := n.parent
-	n.parent = parent{link: a.link, address: a.address, sinceAt: n.now}
+	n.parent = parent{link: a.link, address: a.address, sinceAt: n.now, heldSize: m.At.Size}
 	n.parent.owes = n.search.goal == late && m.At.lead(n.watch.at) > usefulLead
 	trickled := n.search.goal == late && n.now-n.watch.arrivedAt < patience
 	if trickled && n.now-old.sinceAt < old.rest+settleTime {
@@ -105,7 +106,7 @@ func (n *Node) onMove(m Move) {
 	switch {
 	case !m.Optional && n.search.goal < displaced:
 		n.seek(displaced, m.To)
-	case m.Optional && n.search.goal == content:
+	case m.Optional && n.search.goal == content && n.watch.at.Size >= n.parent.heldSize:
 		n.seek(climbing, m.To)
 	}
 }
