@@ -24,7 +24,8 @@ func SignerName(seat int) string { return "seat-" + strconv.Itoa(seat+1) }
 // noteAlgorithm marks an Ed25519 key in the signed-note format.
 const noteAlgorithm = "\x01"
 
-func keyID(seat int, key PublicKey) [4]byte {
+// KeyID is the short hash by which a signed note names a seat's key.
+func KeyID(seat int, key PublicKey) [4]byte {
 	sum := sha256.Sum256(append([]byte(SignerName(seat)+"\n"+noteAlgorithm), key[:]...))
 	return [4]byte(sum[:])
 }
@@ -32,13 +33,13 @@ func keyID(seat int, key PublicKey) [4]byte {
 // NoteKey is a seat's key as signed-note tools read it.
 func (m Membership) NoteKey(seat int) string {
 	key := m.Seats[seat].Key
-	return fmt.Sprintf("%s+%x+%s", SignerName(seat), keyID(seat, key),
+	return fmt.Sprintf("%s+%x+%s", SignerName(seat), KeyID(seat, key),
 		base64.StdEncoding.EncodeToString(append([]byte(noteAlgorithm), key[:]...)))
 }
 
 // Sign signs a tail for a seat.
 func Sign(t Tail, seat int, key ed25519.PrivateKey) Signature {
-	return Signature{uint8(seat), keyID(seat, PublicKeyOf(key)), [ed25519.SignatureSize]byte(ed25519.Sign(key, t.Text()))}
+	return Signature{uint8(seat), KeyID(seat, PublicKeyOf(key)), [ed25519.SignatureSize]byte(ed25519.Sign(key, t.Text()))}
 }
 
 // Certificate is a tail with the signatures of two seats. As text it is a C2SP signed note.
@@ -67,7 +68,7 @@ func (c Certificate) check(cluster ClusterID, m Membership) error {
 			return fmt.Errorf("%w: there is no seat %d", ErrSignature, int(s.Seat)+1)
 		}
 		seat := m.Seats[s.Seat]
-		if s.KeyID != keyID(int(s.Seat), seat.Key) || !ed25519.Verify(seat.Key[:], text, s.Bytes[:]) {
+		if s.KeyID != KeyID(int(s.Seat), seat.Key) || !ed25519.Verify(seat.Key[:], text, s.Bytes[:]) {
 			return fmt.Errorf("%w: the signature at size %d is not that of seat %q, generation %d", ErrSignature, c.Size, seat.Name, seat.Generation)
 		}
 	}

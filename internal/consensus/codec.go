@@ -60,7 +60,7 @@ func Decode(raw []byte) (Message, error) {
 	case tagCertified:
 		m = Certified{readPosition(r), readHash(r), [2]verify.Signature{readSignature(r), readSignature(r)}}
 	case tagStamp:
-		m = Stamp{verify.ClusterID(readHash(r)), readWrite(r), readWrite(r), r.Bool()}
+		m = Stamp{verify.ClusterID(readHash(r)), readWrite(r), readWrite(r), readKey(r)}
 	default:
 		r.Fail("unknown tag %d", tag)
 	}
@@ -157,7 +157,7 @@ func (m Stamp) put(w *wire.Writer) {
 	w.Raw(m.Cluster[:])
 	m.Write.put(w)
 	m.From.put(w)
-	w.Bool(m.Lost)
+	w.Raw(m.AfterLoss[:])
 }
 
 // A recorder mostly holds one proposal three times over, so repeats are written as a flag.

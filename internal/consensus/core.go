@@ -134,9 +134,12 @@ func New(cfg Config, records []Record, now Clock) (*Core, error) {
 	c := &Core{
 		cfg: cfg, cluster: cfg.Trust.History().Cluster(), now: now, window: newWindow(cfg.Trust.History().Genesis().HorizonMS),
 		sigs: map[Position]*signatures{}, slots: map[Position]*slot{}, lanes: map[Boot]*lane{},
-		role:     role{me: noSeat, key: cfg.Standing.Key, lost: cfg.Standing.Lost, used: map[string]bool{}},
+		role:     role{me: noSeat, key: cfg.Standing.Key, afterLoss: cfg.Standing.AfterLoss, used: map[string]bool{}},
 		journal:  journal{run: cfg.Rand.Uint64() | 1, from: cfg.Standing.From},
 		progress: progress{at: now.Mono, since: now.Mono, lagging: true},
+	}
+	if cfg.Standing.Lost {
+		c.afterLoss = c.key
 	}
 	base, err := baseOf(cfg.Trust, cfg.Order)
 	if err != nil {

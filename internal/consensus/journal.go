@@ -77,7 +77,7 @@ func (c *Core) requestSync() {
 		return
 	}
 	write := Write{j.run, j.written + 1}
-	j.stamp = c.write(Stamp{c.cluster, write, j.from, c.lost})
+	j.stamp = c.write(Stamp{c.cluster, write, j.from, c.afterLoss})
 	j.syncing, j.syncingBytes, j.askedAt = j.stamp, j.unsynced, c.now.Mono
 	c.out.Sync = &Mark{c.key, write}
 }

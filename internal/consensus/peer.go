@@ -42,7 +42,7 @@ func (c *Core) statusOf(seat int) *Status {
 	case seat == c.me:
 		c.progress.own = Status{
 			Key: c.key, Generation: c.members.Seats[seat].Generation, Boot: c.boot, Replaces: c.replaces,
-			Ready: !c.progress.lagging, Lost: c.lost, Swap: c.swap,
+			Ready: !c.progress.lagging, Lost: c.lost(), Swap: c.swap,
 		}
 		return &c.progress.own
 	case c.fresh(seat):

@@ -17,8 +17,8 @@ type role struct {
 	used    map[string]bool // every transport identity that ever held a seat
 
 	key       verify.PublicKey
-	lost      bool
-	displaced bool // another process took this voter's seat
+	afterLoss verify.PublicKey // as in Stamp
+	displaced bool             // another process took this voter's seat
 
 	boot, replaces Boot
 	swap           *Swap
@@ -28,6 +28,8 @@ func (r *role) seated() bool { return r.me != noSeat }
 
 // proven is R9's: the membership lists a key for which this disk has been whole.
 func (r *role) proven() bool { return r.seated() && r.members.Seats[r.me].Key == r.key }
+
+func (r *role) lost() bool { return r.afterLoss != verify.PublicKey{} }
 
 func (r *role) remember(m verify.Membership) {
 	for _, s := range m.Seats {
@@ -60,7 +62,10 @@ func (c *Core) takeMembership(base *link) {
 			c.displaced = true
 		}
 	}
-	c.lost = c.lost && !c.proven()
+	// A key made after the loss is listed only at a point of the log that this disk has now reached.
+	if c.seated() && slices.Index(c.cfg.Keys, c.members.Seats[c.me].Key) >= max(slices.Index(c.cfg.Keys, c.afterLoss), 0) {
+		c.afterLoss = verify.PublicKey{}
+	}
 }
 
 // useKey changes the key that the mark names. No promise leaves before the mark does.
@@ -76,7 +81,7 @@ func (c *Core) Vouch() error {
 		return errors.New("this voter holds no seat")
 	case c.proven():
 		return nil
-	case c.lost || !c.holdsKey(c.members.Seats[c.me].Key):
+	case c.lost() || !c.holdsKey(c.members.Seats[c.me].Key):
 		return errors.New("this voter's disk is known to have lost data, so only the other two voters can readmit it")
 	}
 	c.useKey(c.members.Seats[c.me].Key)

@@ -15,7 +15,8 @@ type Stamp struct {
 	Cluster verify.ClusterID
 	Write
 	From Write // the marked write that the process found on this disk at its start, if it did
-	Lost bool  // the voter knows that it lost data, and has not been readmitted since
+	// AfterLoss is set while the voter knows that it lost data: it is the first key that it made afterwards.
+	AfterLoss verify.PublicKey
 }
 
 // Mark is the continuity mark (R9): the signing key, and the last write that a message may have relied on.
@@ -64,8 +65,10 @@ type Standing struct {
 	Key   verify.PublicKey
 	Cause Cause
 	From  Write
-	// Lost: the caller writes the zero Mark before anything else, so that a crash cannot hide the loss.
+	// Lost: this start found a loss. The caller writes the zero Mark before anything else, so that a crash cannot hide it.
 	Lost bool
+	// AfterLoss carries over a loss that an earlier start found.
+	AfterLoss verify.PublicKey
 }
 
 // Assess applies R9 to what a start finds: the mark or nil, the journal, the keys on the disk,
@@ -81,13 +84,13 @@ func Assess(mark *Mark, records []Record, keys []verify.PublicKey, damaged bool,
 	case len(keys) == 0:
 		return Standing{Cause: CauseNoKeys, Lost: true}
 	case mark == nil:
-		return Standing{Cause: CauseNoMark, Lost: last.Lost}
+		return Standing{Cause: CauseNoMark, AfterLoss: last.AfterLoss}
 	case !last.contains(mark.Write):
 		return Standing{Cause: CauseRollback, Lost: true}
 	case !slices.Contains(keys, mark.Key) || replaced(mark.Key, history):
-		return Standing{Cause: CauseReplaced, From: mark.Write, Lost: last.Lost}
+		return Standing{Cause: CauseReplaced, From: mark.Write, AfterLoss: last.AfterLoss}
 	}
-	return Standing{Key: mark.Key, From: mark.Write, Lost: last.Lost}
+	return Standing{Key: mark.Key, From: mark.Write, AfterLoss: last.AfterLoss}
 }
 
 // LastStamp returns the journal's last stamp, or the zero one.

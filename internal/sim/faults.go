@@ -1,0 +1,184 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tally/internal/consensus"
+)
+
+// startFaults gives each run its own mix, since some bugs hide when every kind of fault is on.
+func (w *world) startFaults() {
+	var mix []func(*machine)
+	for _, fault := range []func(*machine){
+		w.kill, w.kill, w.killInSync, w.pause, w.reboot, w.cutPower, w.loseData, w.loseData, w.loseData,
+		w.slowDisk, w.swap, w.swap, w.vouch, w.startTwin,
+	} {
+		if w.oneIn(2) {
+			mix = append(mix, fault)
+		}
+	}
+	odd := pick(w, w.machines...)
+	w.whileFaulty(pick(w, 15*ms, 40*ms, 100*ms), func() {
+		if len(mix) > 0 {
+			pick(w, mix...)(pick(w, w.machines...))
+		}
+	})
+	w.whileFaulty(pick(w, 15*ms, 40*ms, 150*ms), func() { w.net.rewire(w) })
+	w.whileFaulty(200*ms, func() { odd.skew = pick[int64](w, 0, 0, -1e9, -700, 700, 1e9) })
+	w.whileFaulty(15*ms, func() {
+		m := pick(w, w.machines...)
+		m.backups = append(m.backups, m.disk.torn(w))
+	})
+}
+
+func (w *world) whileFaulty(mean time.Duration, do func()) {
+	w.every(mean, func() bool {
+		if !w.calm {
+			do()
+		}
+		return !w.calm
+	})
+}
+
+func (w *world) kill(m *machine) {
+	w.note("kills", m.identity)
+	m.crash()
+}
+
+func (w *world) killInSync(m *machine) { m.crashAfter = 1 + w.rand.IntN(3) }
+
+func (w *world) pause(m *machine) {
+	if m.process != nil {
+		w.note("pauses", m.identity)
+		m.pausedUntil = w.now + pick(w, 10*ms, 50*ms, 200*ms)
+	}
+}
+
+func (w *world) reboot(m *machine) {
+	w.note("reboots", m.identity)
+	m.crash()
+	m.mark = nil
+}
+
+func (w *world) cutPower(*machine) {
+	for _, m := range w.machines {
+		w.reboot(m)
+	}
+}
+
+func (w *world) slowDisk(m *machine) { m.syncTime = pick(w, 0, ms, 20*ms, 150*ms) }
+
+// mayLose applies the fault model: one seat at a time may lose data. It counts the seat as losing from now on.
+func (w *world) mayLose(m *machine) bool {
+	if w.losing != "" && w.settled(w.losing) {
+		w.losing = ""
+	}
+	if seat := m.identity[:1]; w.losing == "" || w.losing == seat {
+		w.losing = seat
+		return true
+	}
+	return false
+}
+
+// settled reports that a seat has one holder, which is proven in the newest membership.
+func (w *world) settled(seat string) bool {
+	holders := 0
+	for _, m := range w.machines {
+		if _, seated := w.truth.members().SeatOf(m.identity); seated && m.identity[:1] == seat && !m.off {
+			if holders++; !w.fit(m) {
+				return false
+			}
+		}
+	}
+	return holders == 1
+}
+
+func (w *world) fit(m *machine) bool {
+	if m.process == nil {
+		return false
+	}
+	r := m.core.Report()
+	return r.State == consensus.StateVoting && r.Membership == w.truth.members() && m.mark != nil && m.mark.Key == r.Key &&
+		r.Key == r.Membership.Seats[r.Seat].Key && m.syncedEpoch()
+}
+
+// syncedEpoch reports that the disk durably holds the certificate that began the newest membership.
+func (m *machine) syncedEpoch() bool {
+	blocks, _, _ := disk{writes: m.disk.writes[:m.disk.synced]}.read()
+	return m.w.truth.history(last(blocks).Size).Membership() == m.w.truth.members()
+}
+
+func (w *world) loseData(m *machine) {
+	if m.twin || !w.mayLose(m) {
+		return
+	}
+	m.crash()
+	keys, n := m.disk.keys, len(m.backups)
+	switch how := w.rand.IntN(8); {
+	case n == 0 || how == 0:
+		w.note("wipes", m.identity)
+		m.disk = disk{}
+	case how == 1:
+		w.note("damaged disks", m.identity)
+		m.disk = m.disk.damage(w)
+	default:
+		w.note("rollbacks", m.identity)
+		m.disk = m.backups[max(0, n-pick(w, 1, 1, 2, 3, 1+w.rand.IntN(n)))].copy()
+		m.disk.keys = pick(w, m.disk.keys, m.disk.keys, nil, slices.Clip(keys))
+	}
+	if w.oneIn(2) {
+		m.mark = nil
+	}
+	if w.oneIn(2) {
+		w.net.rewire(w)
+	}
+}
+
+// startTwin starts a copy of a voter's backup on another host, and later turns it off.
+func (w *world) startTwin(m *machine) {
+	if len(w.machines) == maxMachines || len(m.backups) == 0 || m.twin || !w.oneIn(3) || !w.mayLose(m) {
+		return
+	}
+	w.note("second processes", m.identity)
+	twin := w.addMachine(m.identity)
+	twin.twin, twin.disk = true, pick(w, m.backups...).copy()
+	twin.start()
+}
+
+// vouch is an operator's true word: the disk was not restored.
+func (w *world) vouch(m *machine) {
+	if m.running() && w.losing != m.identity[:1] && !m.twin && m.core.Report().State == consensus.StateUnproven {
+		m.step(func(consensus.Clock) {
+			if m.core.Vouch() == nil {
+				w.note("vouches", m.identity)
+			}
+		})
+	}
+}
+
+// swap starts a candidate for the seat that m has or had, and keeps asking for the swap for a while.
+func (w *world) swap(m *machine) {
+	seat, _ := w.truth.members().SeatNamed(m.identity[:1])
+	outgoing := w.truth.members().Seats[seat]
+	candidate := m
+	if m.identity == outgoing.Identity || w.oneIn(2) { // otherwise the operator names a machine that may have had the seat
+		if len(w.machines) == maxMachines {
+			return
+		}
+		candidate = w.addMachine(fmt.Sprint(outgoing.Name, len(w.machines)))
+		candidate.start()
+	}
+	tries := 12
+	w.every(15*ms, func() bool {
+		if asked := pick(w, w.machines...); asked.running() && candidate.process != nil {
+			swap := consensus.Swap{Seat: outgoing.Name, Outgoing: outgoing.Identity, Identity: candidate.identity, Address: "new", Key: candidate.core.Report().Key}
+			asked.step(func(consensus.Clock) {
+				w.say("%s is asked to swap in %s: %v", asked.identity, swap.Identity, asked.core.AskSwap(&swap))
+			})
+		}
+		tries--
+		return tries > 0 && !w.calm
+	})
+}

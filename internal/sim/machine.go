@@ -1,0 +1,226 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tally/internal/consensus"
+	"tally/verify"
+)
+
+// machine is a voter's host. It does for the core what package voter does.
+type machine struct {
+	w        *world
+	place    int
+	identity string
+	twin     bool // a second machine under a credential that is in use
+
+	disk       disk
+	mark       *consensus.Mark
+	backups    []disk
+	skew       int64
+	syncTime   time.Duration
+	crashAfter int // the process dies between the sync and the mark, this many syncs from now
+	off        bool
+
+	*process // nil while it is down
+}
+
+// process is what a crash loses.
+type process struct {
+	core        *consensus.Core
+	blocks      []ending
+	places      []int // of the journal's records on the disk, by number
+	commits     []consensus.Commit
+	wake        time.Duration
+	pausedUntil time.Duration
+	following   bool
+	fetching    bool
+	placedAt    time.Duration // when the newest command that it has placed was submitted
+}
+
+func (w *world) addMachine(identity string) *machine {
+	m := &machine{w: w, place: len(w.machines), identity: identity, syncTime: pick(w, 0, ms, 4*ms)}
+	w.machines = append(w.machines, m)
+	return m
+}
+
+func (m *machine) clock() consensus.Clock {
+	return consensus.Clock{Mono: m.w.now, Wall: m.w.trueTime() + m.skew}
+}
+
+func (m *machine) start() {
+	if m.process != nil || m.off {
+		return
+	}
+	w, t := m.w, m.w.truth
+	blocks, records, places := m.disk.read()
+	trust := t.trust(last(blocks))
+	standing := consensus.Assess(m.mark, records, m.disk.keys, m.disk.damaged, trust.History())
+	if standing.Lost {
+		m.mark = &consensus.Mark{}
+	}
+	if standing.Cause != "" {
+		standing.Key = t.newKey()
+		m.disk.keys = append(m.disk.keys, standing.Key)
+	}
+	m.disk.damaged = false
+	w.say("%s starts: %s", m.identity, standing.Cause)
+	core := must(consensus.New(consensus.Config{
+		Identity: m.identity, Standing: standing, Keys: m.disk.keys, Sign: m.sign,
+		Trust: trust, Order: last(blocks).order, IDs: t.idsBefore(trust.Size()),
+		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 2)), Timing: w.timing, MaxIDs: 1000, NoFastPath: w.noFastPath,
+	}, records, m.clock()))
+	m.process = &process{core: core, blocks: blocks, places: places}
+	m.step(func(consensus.Clock) {})
+}
+
+func (t *truth) idsBefore(size uint64) func(int64, func(verify.ID, uint64)) error {
+	return func(after int64, each func(verify.ID, uint64)) error {
+		for i, entry := range t.log[:size] {
+			if entry.Kind(0).FromClient() && entry.ID(0).Time() > after {
+				each(entry.ID(0), uint64(i))
+			}
+		}
+		return nil
+	}
+}
+
+func (m *machine) sign(tail verify.Tail, seat int, key verify.PublicKey) (verify.Signature, bool) {
+	if !slices.Contains(m.disk.keys, key) {
+		return verify.Signature{}, false
+	}
+	return m.w.truth.sign(tail, seat, key), true
+}
+
+func (m *machine) crash() {
+	if m.process == nil {
+		return
+	}
+	m.w.result.Stats["slow decisions"] += int(m.core.Report().SlowDecisions)
+	m.process, m.disk = nil, m.disk.torn(m.w)
+	m.w.after(pick(m.w, ms, 3*ms, 10*ms, 40*ms, 150*ms), m.start)
+}
+
+// later runs do after a delay, unless the process has ended by then. A pause puts it off.
+func (m *machine) later(d time.Duration, do func()) {
+	p := m.process
+	m.w.after(d, func() {
+		switch {
+		case m.process != p:
+		case p.pausedUntil > m.w.now:
+			m.later(p.pausedUntil-m.w.now, do)
+		default:
+			do()
+		}
+	})
+}
+
+func (m *machine) running() bool { return m.process != nil && m.pausedUntil <= m.w.now }
+
+func (m *machine) deliver(from string, message consensus.Message) {
+	if m.running() {
+		m.step(func(now consensus.Clock) { m.core.Receive(now, from, message) })
+	} else if m.process != nil {
+		m.later(0, func() { m.deliver(from, message) })
+	}
+}
+
+func (m *machine) step(event func(consensus.Clock)) {
+	w, now := m.w, m.clock()
+	event(now)
+	out := m.core.Flush(now)
+	for _, r := range out.Records {
+		m.places, m.disk.writes = append(m.places, len(m.disk.writes)), append(m.disk.writes, write{record: r})
+	}
+	if out.Sync != nil {
+		m.sync(*out.Sync)
+	}
+	for _, e := range out.Messages {
+		w.post(m, e)
+	}
+	for _, c := range out.Commits {
+		if c.Block != nil {
+			w.say("%s certifies %d.%d, size %d", m.identity, c.Block.Certificate.Term, c.Block.Certificate.Slot, c.Block.Certificate.Size)
+			w.truth.commit(*c.Block)
+		}
+		if m.commits = append(m.commits, c); len(m.commits) == 1 {
+			m.later(pick(w, 0, 0, 0, 6*ms), m.apply)
+		}
+	}
+	if m.following = out.Follow; m.following && !m.fetching {
+		m.fetching = true
+		m.later(ms+w.upTo(10*ms), m.fetch)
+	}
+	if wake := out.Wake; m.wake <= w.now || wake < m.wake {
+		m.wake = wake
+		m.later(wake-w.now, func() {
+			if m.wake == wake {
+				m.step(func(consensus.Clock) {})
+			}
+		})
+	}
+}
+
+func (m *machine) sync(mark consensus.Mark) {
+	through, size := len(m.disk.writes), last(m.blocks).Size
+	m.later(m.w.upTo(m.syncTime), func() {
+		m.disk.synced = through
+		if m.crashAfter--; m.crashAfter == 0 {
+			m.w.note("crashes between sync and mark", m.identity)
+			m.backups = append(m.backups, m.disk.copy())
+			m.crash()
+			return
+		}
+		m.mark = &mark
+		m.disk.keys = consensus.KeysToKeep(m.disk.keys, m.w.truth.history(size))
+		m.step(m.core.Synced)
+	})
+}
+
+func (m *machine) apply() {
+	commits := m.commits
+	m.commits = nil
+	for _, c := range commits {
+		if c.Block != nil {
+			m.store(ending{c.Block.Certificate, c.Block.Order})
+		}
+		for _, p := range c.Placed {
+			m.w.placed(m, p)
+		}
+		if c.Release != 0 {
+			m.disk.writes = append(m.disk.writes, write{release: m.places[c.Release-1]})
+		}
+	}
+}
+
+func (m *machine) store(e ending) {
+	if len(m.blocks) == 0 || e.After(last(m.blocks).Tail) {
+		m.blocks, m.disk.writes = append(m.blocks, e), append(m.disk.writes, write{block: &e})
+	}
+}
+
+// fetch takes one block from the feed of another voter that it can reach.
+func (m *machine) fetch() {
+	m.fetching = false
+	w, from := m.w, last(m.blocks)
+	for _, i := range w.rand.Perm(len(w.machines)) {
+		source := w.machines[i]
+		if !m.following || source == m || !source.running() || !w.net.joins(m, source) {
+			continue
+		}
+		if e, ok := ahead(w, source.blocks, from); ok {
+			trust, verified, err := w.truth.trust(from).Extend(w.truth.block(from.Size, e))
+			if err != nil {
+				w.fail("P2", "%s cannot follow %s: %v", m.identity, source.identity, err)
+				return
+			}
+			w.truth.trusts[e.Chain] = trust
+			w.note("blocks adopted", m.identity, e.Term, e.Slot)
+			m.store(e)
+			m.step(func(now consensus.Clock) { must(0, m.core.Adopt(now, verified)) })
+			return
+		}
+	}
+}

@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"time"
+
+	"tally/internal/consensus"
+)
+
+const (
+	maxMachines = 8
+	cut         = time.Duration(-1)
+)
+
+// network loses, repeats, delays and reorders messages.
+type network struct {
+	delay                [maxMachines][maxMachines]time.Duration
+	jitter               time.Duration
+	loss, repeat, strays int // percent
+	encodes              bool
+}
+
+func (n *network) reset(w *world) {
+	n.jitter, n.loss, n.repeat, n.strays = pick(w, 0, 0, 2*ms, 8*ms), pick(w, 0, 0, 0, 3, 20), pick(w, 0, 5), pick(w, 0, 0, 2, 10)
+	n.encodes = w.oneIn(8)
+	n.rewire(w)
+}
+
+// rewire draws new links: all good, one machine cut off or slow, one link cut, or each direction on its own.
+func (n *network) rewire(w *world) {
+	mode, odd, other := w.rand.IntN(7), w.rand.IntN(len(w.machines)), w.rand.IntN(len(w.machines))
+	w.say("links: mode %d around %d and %d", mode, odd, other)
+	for i := range n.delay {
+		for j := range n.delay {
+			d := ms + w.upTo(2*ms)
+			switch {
+			case mode == 1 && (i == odd || j == odd), mode == 2 && i+j == odd+other && (i == odd || j == odd):
+				d = cut
+			case mode == 3:
+				d = pick(w, cut, ms, ms, 2*ms, 10*ms, 40*ms)
+			case mode == 4 && i == odd:
+				d = pick(w, 10*ms, 30*ms, 80*ms)
+			}
+			n.delay[i][j] = d
+		}
+	}
+}
+
+func (n *network) heal(w *world) {
+	*n = network{jitter: pick(w, 0, ms)}
+	for i := range n.delay {
+		for j := range n.delay {
+			n.delay[i][j] = time.Duration(1+(i+j)%3) * ms
+		}
+	}
+}
+
+func (n *network) joins(a, b *machine) bool {
+	return n.delay[a.place][b.place] != cut && n.delay[b.place][a.place] != cut
+}
+
+func (w *world) post(from *machine, e consensus.Envelope) {
+	if s, ok := e.Message.(consensus.Signature); ok {
+		w.truth.released(s.Chain, s.Signature)
+	}
+	if _, quiet := e.Message.(*consensus.Status); !quiet && w.trace != nil {
+		w.say("  %s -> %s %s", from.identity, e.Peer, brief(e.Message))
+	}
+	n, m := &w.net, e.Message
+	if n.encodes {
+		head, payload := consensus.Encode(nil, m)
+		m = must(consensus.Decode(append(head, payload...)))
+	}
+	for _, to := range w.machines {
+		delay := n.delay[from.place][to.place]
+		if to.identity != e.Peer || delay == cut {
+			continue
+		}
+		for copies := 1 + count(w.rand.IntN(100) < n.repeat) - count(w.rand.IntN(100) < n.loss); copies > 0; copies-- {
+			d := delay + w.upTo(n.jitter)
+			if w.rand.IntN(100) < n.strays {
+				d += w.upTo(300 * ms)
+			}
+			w.after(d, func() { to.deliver(from.identity, m) })
+		}
+	}
+}
+
+func count(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,100 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tally/internal/consensus"
+)
+
+// heal ends the faults, and returns the seats that must serve again. Two fit voters must get by alone.
+func (w *world) heal() []string {
+	w.calm = true
+	w.say("faults end")
+	w.net.heal(w)
+	for _, m := range w.machines {
+		m.syncTime, m.crashAfter, m.skew, m.off = ms, 0, 0, m.twin
+		if m.process != nil {
+			m.pausedUntil = 0
+		}
+		if m.twin {
+			m.crash()
+		}
+	}
+	seats := []string{"a", "b", "c"}
+	if down := pick(w, seats...); w.oneIn(2) && w.quiet() {
+		w.note("recoveries with two voters", down)
+		for _, m := range w.machines {
+			if m.identity[:1] == down {
+				m.off = true
+				m.crash()
+			}
+		}
+		return slices.DeleteFunc(seats, func(seat string) bool { return seat == down })
+	}
+	return seats
+}
+
+// quiet reports that every seat is settled, and that no change of membership can be under way.
+func (w *world) quiet() bool {
+	return len(w.machines) == len(w.truth.members().Seats) && w.settled("a") && w.settled("b") && w.settled("c") && w.result.Stats["vouches"] == 0
+}
+
+// recovered demands of each live seat a proven holder that has saved a command submitted after the
+// faults, and of each learner that it exposes that command.
+func (w *world) recovered(seats []string, healed time.Duration) bool {
+	for _, m := range w.machines {
+		if m.process != nil && m.core.Report().State == consensus.StateDisplaced {
+			m.crash() // the alarm tells the operator to
+		}
+	}
+	for _, seat := range seats {
+		if !slices.ContainsFunc(w.machines, func(m *machine) bool {
+			return m.identity[:1] == seat && m.process != nil && m.placedAt > healed && w.fit(m)
+		}) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(w.learners, func(l *learner) bool { return !l.gate.Open() || l.at.Time <= epochMS+healed.Milliseconds() })
+}
+
+func (w *world) describe() string {
+	var b strings.Builder
+	for _, m := range w.machines {
+		if m.process == nil {
+			fmt.Fprintf(&b, "%s: down\n", m.identity)
+			continue
+		}
+		r := m.core.Report()
+		fmt.Fprintf(&b, "%s: %s, epoch %d, term %d, leader %d, admitted %v, certified %d.%d, %d keys, %+v\n",
+			m.identity, r.State, r.Membership.Epoch, r.Term, r.Leader, r.Admitted, r.Certified.Term, r.Certified.Slot, len(m.disk.keys), r.Seats)
+	}
+	return b.String()
+}
+
+// brief prints a message so that a trace reads like a story.
+func brief(m consensus.Message) string {
+	value := func(v consensus.Value) string {
+		if !v.Closes {
+			return fmt.Sprint(v.Cut)
+		}
+		return fmt.Sprintf("%v closing, leader %d, new members %v", v.Cut, v.Next.Leader, v.Members != "")
+	}
+	switch m := m.(type) {
+	case *consensus.Batch:
+		return fmt.Sprintf("batch %d of %.4x", m.Number, uint16(m.Boot))
+	case consensus.Lead:
+		return fmt.Sprintf("lead %v %s", m.At, value(m.Value))
+	case consensus.Request:
+		return fmt.Sprintf("request %v step %d %s", m.At, m.Step, value(m.Proposal.Value))
+	case consensus.Reply:
+		return fmt.Sprintf("reply %v step %d, at %d, proven %v", m.At, m.Step, m.Answer.Step, m.Answer.Proven)
+	case consensus.Decided:
+		return fmt.Sprintf("decided %v %s", m.At, value(m.Value))
+	case consensus.Signature:
+		return fmt.Sprintf("signature %v %.4s by %d", m.At, m.Chain.String(), m.Signature.Seat)
+	}
+	return fmt.Sprintf("%T%+v", m, m)
+}

@@ -1,0 +1,190 @@
+// Package sim runs the product's own consensus core, verifier and read gate on a simulated
+// network, disks and clocks. It injects the faults of the fault model, checks the promises from
+// outside the nodes, and demands progress once the faults stop.
+//
+// A run depends on its seed alone, so a seed and a commit replay it exactly.
+package sim
+
+import (
+	"container/heap"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"tally/internal/consensus"
+	"tally/verify"
+)
+
+const (
+	ms         = time.Millisecond
+	epochMS    = 1_800_000_000_000 // true time when a run starts
+	faultsFor  = 700 * ms
+	recoverFor = 10 * time.Second
+)
+
+// Stats counts what a run reached, so that a batch of runs can show that it tested something.
+type Stats map[string]int
+
+// Result is the outcome of one run.
+type Result struct {
+	// Promise names the check that failed, or is empty. "liveness" is a stall, and "panic" a broken invariant.
+	Promise string
+	Detail  string
+	Stats   Stats
+	Digest  verify.Hash // of the final log
+}
+
+type event struct {
+	at  time.Duration
+	seq int
+	do  func()
+}
+
+type events []event
+
+func (q events) Len() int { return len(q) }
+func (q events) Less(i, j int) bool {
+	return q[i].at < q[j].at || q[i].at == q[j].at && q[i].seq < q[j].seq
+}
+func (q events) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
+func (q *events) Push(any)     { panic("use after") }
+func (q *events) Pop() any {
+	*q = (*q)[:len(*q)-1]
+	return nil
+}
+
+// world is one run.
+type world struct {
+	rand   *rand.Rand
+	trace  io.Writer
+	now    time.Duration
+	queue  events
+	seq    int
+	result Result
+	calm   bool
+
+	timing     consensus.Timing
+	noFastPath bool
+	net        network
+	truth      *truth
+	machines   []*machine
+	learners   []*learner
+	clients    clients
+	losing     string // the seat whose recovery from data loss is unfinished
+}
+
+// Run plays the schedule of a seed. If trace is not nil, it tells the story there.
+func Run(seed uint64, trace io.Writer) (result Result) {
+	w := &world{rand: rand.New(rand.NewPCG(seed, 1)), trace: trace, result: Result{Stats: Stats{}}}
+	defer func() {
+		if p := recover(); p != nil {
+			w.fail("panic", "%v\n%s", p, debug.Stack())
+		}
+		result = w.result
+	}()
+	w.setUp()
+	w.runUntil(faultsFor, nil)
+	live := w.heal()
+	healed := w.now
+	if !w.runUntil(healed+recoverFor, func() bool { return w.recovered(live, healed) }) {
+		w.fail("liveness", "no recovery %v after the last fault:\n%s", recoverFor, w.describe())
+	}
+	w.truth.checkCertificates()
+	w.result.Digest = w.truth.frontier(uint64(len(w.truth.log))).Root()
+	return w.result
+}
+
+func (w *world) setUp() {
+	w.timing = consensus.Timing{
+		Cut: pick(w, 2*ms, 5*ms), Status: pick(w, 8*ms, 15*ms), Silence: pick(w, 10*ms, 25*ms, 60*ms), Idle: 60 * ms,
+		Patience: pick(w, 15*ms, 30*ms), Settle: pick(w, 10*ms, 200*ms), Keep: pick(w, 100*ms, 400*ms),
+	}
+	w.noFastPath = w.oneIn(10)
+	w.truth = newTruth(w)
+	for _, seat := range w.truth.genesis.Membership.Seats {
+		w.addMachine(seat.Identity).disk.keys = []verify.PublicKey{seat.Key}
+	}
+	w.net.reset(w)
+	for _, m := range w.machines {
+		m.start()
+	}
+	for range w.rand.IntN(2) {
+		w.addLearner()
+	}
+	w.startClients()
+	w.startFaults()
+}
+
+// runUntil handles events up to a time, and reports whether done came true first.
+func (w *world) runUntil(end time.Duration, done func() bool) bool {
+	for checked := w.now; w.result.Promise == "" && len(w.queue) > 0 && w.queue[0].at <= end; {
+		e := w.queue[0]
+		heap.Pop(&w.queue)
+		w.now = e.at
+		e.do()
+		if done != nil && w.now > checked+5*ms {
+			if checked = w.now; done() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (w *world) after(d time.Duration, do func()) {
+	w.seq++
+	w.queue = append(w.queue, event{w.now + max(d, 0), w.seq, do})
+	heap.Fix(&w.queue, len(w.queue)-1)
+}
+
+// every repeats do at random gaps of about mean, until it returns false.
+func (w *world) every(mean time.Duration, do func() bool) {
+	w.after(w.upTo(2*mean), func() {
+		if do() {
+			w.every(mean, do)
+		}
+	})
+}
+
+func (w *world) fail(promise, format string, args ...any) {
+	if w.result.Promise == "" {
+		w.result.Promise, w.result.Detail = promise, fmt.Sprintf("at %v: ", w.now)+fmt.Sprintf(format, args...)
+	}
+}
+
+// note counts an event, and tells it in the trace.
+func (w *world) note(what string, who ...any) {
+	w.result.Stats[what]++
+	w.say("%s %v", what, who)
+}
+
+func (w *world) say(format string, args ...any) {
+	if w.trace != nil {
+		_, _ = fmt.Fprintf(w.trace, "%9.3f %s\n", w.now.Seconds()*1000, fmt.Sprintf(format, args...)) // a trace is only an aid
+	}
+}
+
+func (w *world) trueTime() int64 { return epochMS + w.now.Milliseconds() }
+
+func (w *world) oneIn(n int) bool { return w.rand.IntN(n) == 0 }
+
+func (w *world) upTo(d time.Duration) time.Duration {
+	return time.Duration(w.rand.Int64N(int64(d) + 1))
+}
+
+func (w *world) fill(b []byte) {
+	for i := range b {
+		b[i] = byte(w.rand.Uint32())
+	}
+}
+
+func pick[T any](w *world, from ...T) T { return from[w.rand.IntN(len(from))] }
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
