@@ -119,7 +119,7 @@ type Core struct {
 
 	term    term
 	slots   map[Position]*slot
-	waiting []waiting
+	waiting waitingRoom
 	lanes   map[Boot]*lane
 	pending []*Batch // this voter's own, until they are certified
 
@@ -242,6 +242,7 @@ func (c *Core) sweep() {
 		return
 	}
 	c.sweptAt = c.now.Mono
+	c.sweepWaiting()
 	keep := min(c.journal.stamp, c.sweepLanes())
 	for _, s := range c.slots {
 		if s.record != 0 {

@@ -1,10 +1,5 @@
 package consensus
 
-import (
-	"slices"
-	"time"
-)
-
 // firstStep is round 1, phase 0.
 const firstStep = 4
 
@@ -104,29 +99,6 @@ func (c *Core) decide(s *slot, v Value) {
 	if k := c.linkOf(s.At); k >= 0 && c.chain[k].value != v {
 		c.truncate(k)
 	}
-}
-
-// waiting is a message that came before its term or its batches.
-type waiting struct {
-	from string
-	m    slotMessage
-	at   time.Duration
-}
-
-func (c *Core) park(from string, m slotMessage) {
-	if len(c.waiting) == maxWaiting {
-		c.waiting = c.waiting[1:]
-	}
-	c.waiting = append(c.waiting, waiting{from, m, c.now.Mono})
-}
-
-// retryWaiting reports whether any waiting message could be handled.
-func (c *Core) retryWaiting() bool {
-	before := len(c.waiting)
-	c.waiting = slices.DeleteFunc(c.waiting, func(w waiting) bool {
-		return c.try(w.from, w.m) || c.since(w.at) > c.cfg.Timing.Keep
-	})
-	return len(c.waiting) < before
 }
 
 // try handles a message about a slot, or reports that it must wait.

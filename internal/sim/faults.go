@@ -92,7 +92,19 @@ func (w *world) settled(seat string) bool {
 			}
 		}
 	}
-	return holders == 1
+	return holders == 1 && !slices.ContainsFunc(w.asked, func(s askedSwap) bool { return s.Seat == seat && w.orphaned(s) })
+}
+
+type askedSwap struct {
+	consensus.Swap
+	candidate *machine
+}
+
+// orphaned reports that a swap may still be made, although its candidate has since lost its disk.
+// That loss then falls on the seat.
+func (w *world) orphaned(s askedSwap) bool {
+	_, open := w.truth.members().SeatOf(s.Outgoing)
+	return open && s.candidate == nil
 }
 
 func (w *world) fit(m *machine) bool {
@@ -115,6 +127,11 @@ func (w *world) loseData(m *machine) {
 		return
 	}
 	m.crash()
+	for i, s := range w.asked {
+		if s.candidate == m {
+			w.asked[i].candidate = nil
+		}
+	}
 	keys, n := m.disk.keys, len(m.backups)
 	switch how := w.rand.IntN(8); {
 	case n == 0 || how == 0:
@@ -174,6 +191,7 @@ func (w *world) swap(m *machine) {
 	w.every(15*ms, func() bool {
 		if asked := pick(w, w.machines...); asked.running() && candidate.process != nil {
 			swap := consensus.Swap{Seat: outgoing.Name, Outgoing: outgoing.Identity, Identity: candidate.identity, Address: "new", Key: candidate.core.Report().Key}
+			w.asked = append(w.asked, askedSwap{swap, candidate})
 			asked.step(func(consensus.Clock) {
 				w.say("%s is asked to swap in %s: %v", asked.identity, swap.Identity, asked.core.AskSwap(&swap))
 			})

@@ -72,6 +72,7 @@ type world struct {
 	machines   []*machine
 	learners   []*learner
 	clients    clients
+	asked      []askedSwap
 	losing     string // the seat whose recovery from data loss is unfinished
 }
 
