@@ -9,6 +9,7 @@
 package api
 
 import (
+	"io"
 	"net/http"
 	"sync/atomic"
 
@@ -70,11 +71,24 @@ func Mount(mux *http.ServeMux, rpc *connect.Server) {
 	json := connectproto.NewJSONCodec()
 	json.UnmarshalOptions.DiscardUnknown = false // a misspelt "amount" must not become zero
 	json.MarshalOptions.EmitDefaultValues = true // nor a balance or index of zero be left out
-	connecthttp.Mount(mux, rpc,
+	connecthttp.Mount(patientMux{mux}, rpc,
 		connecthttp.WithCodecs(connectproto.NewBinaryCodec(), json),
 		connecthttp.WithReadMaxBytes(maxRequest),
 		connecthttp.WithCompressors(), // hashes and attachments do not compress
 	)
+}
+
+// patientMux reads what is left of an oversized request before it refuses it. An HTTP/2 stream
+// that is answered in mid-upload is reset, and curl then shows a broken transfer and not the reason.
+type patientMux struct{ mux *http.ServeMux }
+
+func (p patientMux) Handle(pattern string, handler http.Handler) {
+	p.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		handler.ServeHTTP(w, r)
+		if r.ContentLength > maxRequest {
+			_, _ = io.CopyN(io.Discard, r.Body, 16*maxRequest)
+		}
+	})
 }
 
 // Status counts the API's work since the node started.

@@ -1,0 +1,165 @@
+package api_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"path/filepath"
+	"testing"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+	"google.golang.org/protobuf/types/dynamicpb"
+
+	"tally/client"
+	"tally/internal/config"
+	"tally/internal/pki"
+	"tally/internal/transport"
+	"tally/internal/testcluster"
+	"tally/ledger"
+)
+
+const (
+	writers = pki.Client
+	all     = pki.Reader | pki.Voter | pki.Learner
+	owners  = all | pki.Client
+	heads   = owners | pki.Admin
+)
+
+// allowed is who may call each method. A method that is missing here fails the test.
+var allowed = map[protoreflect.Name]pki.Roles{
+	"Submit": writers, "SubmitStream": writers, "Open": writers, "Transfer": writers,
+	"GetCertificate": heads, "GetHandovers": heads, "ProveConsistency": heads,
+	"GetEntry": owners, "Lookup": owners, "ProveInclusion": owners, "ProveResult": owners,
+	"Query": owners, "GetBalance": owners, "GetHistory": owners,
+	"Tail":      all,
+	"GetStatus": pki.Admin | pki.Reader | pki.Monitor, "Swap": pki.Admin, "Vouch": pki.Admin,
+}
+
+func methods() (list []protoreflect.MethodDescriptor) {
+	protoregistry.GlobalFiles.RangeFilesByPackage("tally.v1", func(file protoreflect.FileDescriptor) bool {
+		for s := range file.Services().Len() {
+			for m := range file.Services().Get(s).Methods().Len() {
+				list = append(list, file.Services().Get(s).Methods().Get(m))
+			}
+		}
+		return true
+	})
+	return list
+}
+
+// callEmpty sends a method one empty request, and returns the error that comes in place of its first response.
+func callEmpty(ctx context.Context, rpc *connect.Client, method protoreflect.MethodDescriptor) error {
+	spec := connect.Spec{Procedure: "/" + string(method.Parent().FullName()) + "/" + string(method.Name()), StreamType: connect.StreamTypeBidi}
+	stream, err := rpc.CallClientStream(ctx, spec)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = stream.Close() }()
+	request := dynamicpb.NewMessage(method.Input())
+	if index := method.Input().Fields().ByName("index"); index != nil {
+		request.Set(index, protoreflect.ValueOfUint64(1<<40)) // nobody's entry, so that only the role counts
+	}
+	_, _ = stream.Send(request), stream.CloseSend() // Receive says why they failed
+	if err := stream.Receive(dynamicpb.NewMessage(method.Output())); !errors.Is(err, io.EOF) {
+		return err
+	}
+	return nil
+}
+
+// issue makes a credential of any role, a node's too.
+func issue(t *testing.T, c *testcluster.Cluster, name string, role pki.Roles) *pki.Credentials {
+	t.Helper()
+	dir := c.UserDir(name)
+	if role.Has(pki.Node) {
+		dir = c.AddNode(name, role).Dir
+	} else {
+		c.AddUser(name, role)
+	}
+	credentials, err := pki.Load(filepath.Join(dir, config.CredentialFile), filepath.Join(dir, pki.CAFile))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return credentials
+}
+
+func TestEveryRoleIsRefusedWhatItMayNotDo(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Learners: 1})
+	for _, role := range []pki.Roles{pki.Voter, pki.Learner, pki.Client, pki.Reader, pki.Admin, pki.Monitor} {
+		name := "only-" + role.String()
+		web := transport.New(transport.Config{Credentials: issue(t, c, name, role)}).HTTPClient()
+		defer web.CloseIdleConnections()
+		for _, node := range []*testcluster.Node{c.Voters[0], c.Learners[0]} {
+			rpc := connect.NewClient(connecthttp.NewTransport(web, "https://"+node.Address, connecthttp.WithGRPC()))
+			for _, method := range methods() {
+				roles, listed := allowed[method.Name()]
+				if !listed {
+					t.Fatalf("nobody has said who may call %s", method.FullName())
+				}
+				err := callEmpty(c.Context(), rpc, method)
+				if denied := connect.CodeOf(err) == connect.CodePermissionDenied; denied == roles.Has(role) {
+					t.Errorf("%s calls %s on %s: %v", name, method.Name(), node.Name, err)
+				}
+			}
+		}
+	}
+}
+
+func TestAClientReadsOnlyItsOwn(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Clients: []string{"alice", "bob"}})
+	ctx, admin, alice, bob := c.Context(), c.Client("admin"), c.Client("alice"), c.Client("bob")
+	submit := func(by *client.Client, command ledger.Command) client.Receipt {
+		t.Helper()
+		receipt, err := by.Submit(ctx, client.LedgerCommand(command, "private"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return receipt
+	}
+	issuing := submit(admin, ledger.Open{Account: 1, Issuing: true})
+	submit(admin, ledger.Open{Account: 2, Owner: "alice", Amount: 50, From: 1})
+	submit(bob, ledger.Open{Account: 3})
+	paid := submit(alice, ledger.Transfer{From: 2, To: 3, Amount: 5})
+	fresh := paid.Fresh()
+
+	reads := map[string]func(*client.Client) error{
+		"balance": func(by *client.Client) error { return second(by.Balance(ctx, 2, fresh)) },
+		"query":   func(by *client.Client) error { return second(by.Query(ctx, ledger.AccountQuery(2), fresh)) },
+		"history": func(by *client.Client) error { return second(by.History(ctx, client.HistoryQuery{Account: 2}, fresh)) },
+		"entry":   func(by *client.Client) error { return second(by.Entry(ctx, paid.Index, fresh)) },
+		"lookup":  func(by *client.Client) error { return second(by.Lookup(ctx, paid.ID, fresh)) },
+		"proof":   func(by *client.Client) error { return second(by.ProveInclusion(ctx, paid.Index, fresh)) },
+		"result": func(by *client.Client) error {
+			if _, err := by.ProveResult(ctx, paid.Index); !errors.Is(err, client.ErrUnproved) {
+				return err
+			}
+			return nil
+		},
+	}
+	for name, read := range reads {
+		if err := errors.Join(read(alice), read(admin)); err != nil {
+			t.Errorf("the owner and a reader read the %s: %v", name, err)
+		}
+		if err := read(bob); !errors.Is(err, client.ErrDenied) {
+			t.Errorf("another client reads the %s: %v", name, err)
+		}
+	}
+
+	// A payee sees the payment in its own history, and cannot start that history at somebody else's entry.
+	page, err := bob.History(ctx, client.HistoryQuery{Account: 3, Memos: true}, fresh)
+	if err != nil || len(page.Movements) != 2 || page.Movements[0].ID != paid.ID {
+		t.Errorf("the payee's history: %+v, %v", page, err)
+	}
+	if _, err := bob.History(ctx, client.HistoryQuery{Account: 3, Start: &issuing.Index}, fresh); !errors.Is(err, client.ErrInvalid) {
+		t.Errorf("a history that starts at another account's entry: %v", err)
+	}
+	if result, _ := ledger.ParseResult(submit(bob, ledger.Transfer{From: 2, To: 3, Amount: 5}).Result); result.Code != ledger.Denied {
+		t.Errorf("a debit of another's account gives %v", result.Code)
+	}
+}
+
+func second[T any](_ T, err error) error { return err }
