@@ -29,8 +29,6 @@ func (r *role) seated() bool { return r.me != noSeat }
 // proven is R9's: the membership lists a key for which this disk has been whole.
 func (r *role) proven() bool { return r.seated() && r.members.Seats[r.me].Key == r.key }
 
-func (r *role) lost() bool { return r.afterLoss != verify.PublicKey{} }
-
 func (r *role) remember(m verify.Membership) {
 	for _, s := range m.Seats {
 		r.used[s.Identity] = true
@@ -38,6 +36,11 @@ func (r *role) remember(m verify.Membership) {
 }
 
 func (c *Core) voting() bool { return c.seated() && !c.displaced }
+
+// lost reports that this disk is known not to hold all that the seat has promised.
+func (c *Core) lost() bool {
+	return c.afterLoss != verify.PublicKey{} || c.seated() && !c.proven() && !c.holdsKey(c.members.Seats[c.me].Key)
+}
 
 func (c *Core) holdsKey(key verify.PublicKey) bool { return slices.Contains(c.cfg.Keys, key) }
 
@@ -81,7 +84,7 @@ func (c *Core) Vouch() error {
 		return errors.New("this voter holds no seat")
 	case c.proven():
 		return nil
-	case c.lost() || !c.holdsKey(c.members.Seats[c.me].Key):
+	case c.lost():
 		return errors.New("this voter's disk is known to have lost data, so only the other two voters can readmit it")
 	}
 	c.useKey(c.members.Seats[c.me].Key)

@@ -86,6 +86,9 @@ func (w *world) mayLose(m *machine) bool {
 func (w *world) settled(seat string) bool {
 	holders := 0
 	for _, m := range w.machines {
+		if m.twin && !m.off && m.identity[:1] == seat {
+			return false // it may yet be given the seat, and its disk is then lost with it
+		}
 		if _, seated := w.truth.members().SeatOf(m.identity); seated && m.identity[:1] == seat && !m.off {
 			if holders++; !w.fit(m) {
 				return false

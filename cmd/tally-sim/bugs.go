@@ -1,0 +1,65 @@
+package main
+
+// bug is an edit of the product's source that breaks one rule of docs/protocol.md.
+type bug struct {
+	rule, what string
+	edits      []edit
+}
+
+type edit struct{ file, old, new string }
+
+const core = "internal/consensus/"
+
+var bugs = []bug{
+	{"R1", "vote without holding the batches", []edit{
+		{core + "slot.go", "if !c.holds(c.term.plan.Boots, m.cut(), from) {", "if !c.holds(c.term.plan.Boots, m.cut(), from) && false {"}}},
+	{"R2", "answer before the sync", []edit{
+		{core + "journal.go", "record > c.journal.durable {", "record > c.journal.durable && false {"}}},
+	{"R2", "leave the batches out of the journal", []edit{
+		{core + "lane.go", "h.record = c.write(h.Batch)", "h.record = c.journal.written"}}},
+	{"R3", "lead again after a restart", []edit{
+		{core + "lead.go", "c.term.plan.Leader == c.me && c.admitted()", "c.term.plan.Leader == c.me"}}},
+	{"R4", "count the slots after a closing value", []edit{
+		{core + "chain.go", "v := c.slots[top.order.next].likely()", "v := c.slots[top.order.next].likely()\n" +
+			"if s := c.slots[top.order.next.plus(1)]; s != nil && s.decision != nil && s.decision.Closes && v != nil && v.Closes { v = s.decision }"}}},
+	{"R4", "take part in a term before knowing what opened it", []edit{
+		{core + "slot.go", "if at.Term != c.term.number || c.clogged() {", "if at.Term < c.term.number || c.clogged() {"},
+		{core + "chain.go", "c.slots[c.open()].decision != nil {", "(c.slots[c.open()].decision != nil || c.chain[c.decided].value.Closes) {"}}},
+	{"R5", "sign the leader's value although it came second", []edit{
+		{core + "certify.go", "s.decision == nil && s.Vote.none()) {\n\t\t\treturn", "s.likely() == nil) {\n\t\t\treturn"}}},
+	{"R5", "sign past a slot that was not voted for", []edit{
+		{core + "certify.go", "s.decision == nil && s.Vote.none()) {\n\t\t\treturn", "s.decision == nil && s.Vote.none()) {\n\t\t\tcontinue"}}},
+	{"R6", "commit on a lone signature", []edit{
+		{core + "certify.go", "	return cert, n == 2", "	if n == 1 { cert.Signatures[1] = cert.Signatures[0] }\n	return cert, n >= 1"}}},
+	{"R7", "append a forgotten id", []edit{
+		{core + "window.go", "id.Time() > forgotten && ", ""}}},
+	{"R7", "forget ids before the horizon", []edit{
+		{core + "window.go", "(now-w.horizon)>>bucketShift", "(now+w.horizon)>>bucketShift"}}},
+	{"R8", "erase a key as soon as a later one is asked for", []edit{
+		{core + "standing.go", "keys[max(listed, 0):]", "keys[max(listed, len(keys)-1, 0):]"}}},
+	{"R8", "give a retired identity its seat back", []edit{
+		{core + "term.go", "case c.used[swap.Identity]:", "case false:"}}},
+	{"R8", "cross a membership entry without its own certificate", []edit{
+		{"verify/trust.go", "c, era := b.Certificate, t.Era()", "c, era := b.Certificate, t.Era()\n" +
+			"if c.Epoch > era.Membership.Epoch && b.First == t.Size() { return t, Verified{}, nil }"}}},
+	{"R9", "trust a disk without checking the mark", []edit{
+		{core + "standing.go", "case !last.contains(mark.Write):", "case false:"}}},
+	{"R9", "trust a disk that has no mark", []edit{
+		{core + "standing.go", "return Standing{Cause: CauseNoMark,", "return Standing{Key: keys[len(keys)-1],"}}},
+	{"R10", "take any two voters as a quorum", []edit{
+		{core + "proposer.go", "return proven >= 2 ||", "return all >= 2 ||"}}},
+	{"R10", "sign votes while unproven", []edit{
+		{core + "certify.go", "(!c.proven() || s.decision == nil", "(s.decision == nil"}}},
+	{"R10", "refuse a quorum of all three", []edit{
+		{core + "proposer.go", "all == seats && lost < 2", "all > seats && lost < 2"}}},
+	{"R11", "take entries without checking the root", []edit{
+		{"verify/trust.go", "if next.frontier.Root() != c.Root {", "if false {"}}},
+	{"R11", "count one signer twice", []edit{
+		{"verify/certificate.go", "case c.Signatures[0].Seat == c.Signatures[1].Seat:", "case false:"}}},
+	{"R12", "expose a prefix below the mark", []edit{
+		{"internal/replica/rules/gate.go", "g.open = size >= g.floor.Size", "g.open = true"}}},
+	{"R12", "expose without a mark or a barrier", []edit{
+		{"internal/replica/rules/gate.go", "g := Gate{boot: boot}", "g := Gate{boot: boot, bounded: true}"}}},
+	{"time", "follow the proposer's own clock", []edit{
+		{core + "term.go", "return clocks[1]", "return c.now.Wall"}}},
+}
