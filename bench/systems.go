@@ -33,7 +33,7 @@ var systems = []system{
 	{name: "tally", title: "Tally", source: "tally/cmd/tally-lab", module: ".."},
 	{"etcd", "etcd", "go.etcd.io/etcd/server/v3", ".", peer.Etcd, time.Millisecond},
 	{"nats", "NATS JetStream", "github.com/nats-io/nats-server/v2", ".", peer.JetStream, 5 * time.Millisecond},
-	{"raft", "hashicorp/raft", "tally/bench", ".", peer.Raft, time.Millisecond},
+	{"raft", "hashicorp/raft", "tally/bench", ".", peer.Raft, 4 * time.Millisecond},
 }
 
 func systemNamed(name string) (system, bool) {

@@ -39,7 +39,7 @@ func (e *etcd) command(c *cluster, node int) ([]string, error) {
 		"--listen-peer-urls", "http://" + n.link.Address, "--initial-advertise-peer-urls", "http://" + n.door.Addr().String(),
 		"--logger", "zap", "--log-level", "error", "--quota-backend-bytes", "34359738368",
 		// Short backend commits keep the tail low; the write-ahead log is synced regardless.
-		"--backend-batch-interval", "25ms", "--snapshot-count", "1000000",
+		"--backend-batch-interval", "10ms", "--snapshot-count", "1000000",
 	}, nil
 }
 
