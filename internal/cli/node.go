@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
 	"os"
+	"os/signal"
 	"runtime/pprof"
+	"syscall"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -54,7 +57,7 @@ func (a *app) nodeCommand(role pki.Roles, command *cobra.Command) *cobra.Command
 	flags.AddFlagSet(settingFlags(role, new(config.Node)))
 	flags.BoolVar(&options.noFastPath, "no-fast-path", false, "decide every slot by randomized rounds")
 	flags.StringVar(&options.labDisk, "lab-disk", "", "let the lab's controller in this folder trace and slow the disk")
-	flags.StringVar(&options.cpuProfile, "cpu-profile", "", "write a CPU profile to this file on exit")
+	flags.StringVar(&options.cpuProfile, "cpu-profile", "", "write a CPU profile, from one SIGUSR1 to the next, to this file")
 	for _, name := range []string{"no-fast-path", "lab-disk", "cpu-profile"} {
 		_ = flags.MarkHidden(name)
 	}
@@ -119,17 +122,23 @@ func (a *app) runNode(ctx context.Context, role pki.Roles, settings config.Node,
 		}
 	}
 	if options.cpuProfile != "" {
-		file, err := os.Create(options.cpuProfile)
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		if err := pprof.StartCPUProfile(file); err != nil {
-			return err
-		}
-		defer pprof.StopCPUProfile()
+		go profileOnSignal(options.cpuProfile, c.Logger)
 	}
 	return node.Run(ctx, c)
+}
+
+// profileOnSignal profiles from one SIGUSR1 to the next, so that the lab can leave out start-up and its checks.
+func profileOnSignal(path string, logger *slog.Logger) {
+	signals := make(chan os.Signal, 2)
+	signal.Notify(signals, syscall.SIGUSR1)
+	<-signals
+	var profile bytes.Buffer
+	err := pprof.StartCPUProfile(&profile)
+	<-signals
+	pprof.StopCPUProfile()
+	if err = errors.Join(err, os.WriteFile(path, profile.Bytes(), 0o600)); err != nil {
+		logger.Warn("no CPU profile was written", "error", err)
+	}
 }
 
 func (a *app) logger(verbose bool) *slog.Logger {

@@ -41,8 +41,8 @@ type Config struct {
 	// Archive is where nodes put old segments if the scenario has retention. It may be empty.
 	Archive    string
 	NoFastPath bool
-	// Profiled makes the voters and the first learner serve profiles.
-	Profiled bool
+	// Profiles is the folder for CPU profiles of the voters and the first learner, or empty.
+	Profiles string
 	// Crashed is told of a node that ended by itself.
 	Crashed func(*Node, error)
 }

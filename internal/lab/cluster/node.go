@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"tally/internal/config"
@@ -31,8 +32,6 @@ const learnerNice = 10
 type Node struct {
 	Member
 	Host *network.Host
-	// Profiles is the address at which it serves /debug/pprof, if it does.
-	Profiles string
 
 	cluster  *Cluster
 	service  *process.Service
@@ -64,6 +63,9 @@ func (n *Node) Crashed() bool { return n.crashed.Load() }
 
 // Usage is what the node's processes have used so far.
 func (n *Node) Usage() process.Usage { return n.service.Usage() }
+
+// ToggleProfile starts the node's CPU profile, if it is to have one, or ends it.
+func (n *Node) ToggleProfile() { n.service.Signal(syscall.SIGUSR1) }
 
 func (n *Node) launch() error {
 	c := n.cluster
@@ -133,14 +135,8 @@ func (n *Node) arguments() ([]string, error) {
 	if n.disk.Traced || n.mayMeet(scenario.SlowDisk) {
 		args = append(args, "--lab-disk", n.disk.Dir)
 	}
-	if c.Profiled && (n.Role != Learner || n == Local(c.Learners)[0]) {
-		spare, err := new(net.ListenConfig).Listen(context.Background(), "tcp", "127.0.0.1:0")
-		if err != nil {
-			return nil, err
-		}
-		n.Profiles = spare.Addr().String()
-		_ = spare.Close()
-		args = append(args, "--pprof", n.Profiles)
+	if c.Profiles != "" && (n.Role != Learner || n == Local(c.Learners)[0]) {
+		args = append(args, "--cpu-profile", filepath.Join(c.Profiles, n.Name+".pprof"))
 	}
 	return args, n.disk.Reset()
 }

@@ -159,6 +159,15 @@ func (s *Service) countPause(change int) {
 	}
 }
 
+// Signal sends a signal that does not end the program, if it is running.
+func (s *Service) Signal(signal syscall.Signal) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.current != nil {
+		_ = s.current.Signal(signal)
+	}
+}
+
 var lastWords = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)`)
 
 // logTail is the start of the Go runtime's report of a crash, or else the end of the log.

@@ -81,7 +81,7 @@ func (m *machine) startCluster(ctx context.Context) error {
 	}
 	m.cluster, err = cluster.Start(cluster.Config{
 		Scenario: m.sc, Layout: m.layout, Machine: m.place, Site: m.site, Program: program, Workspace: m.workspace,
-		Logs: logs, Archive: m.Archive, NoFastPath: m.NoFastPath, Profiled: m.Profiles != "", Crashed: m.crashed,
+		Logs: logs, Archive: m.Archive, NoFastPath: m.NoFastPath, Profiles: m.Profiles, Crashed: m.crashed,
 	})
 	if err != nil {
 		return err

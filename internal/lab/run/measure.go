@@ -1,21 +1,18 @@
 package run
 
 import (
+	"bytes"
 	"context"
-	"errors"
-	"fmt"
-	"io"
-	"net/http"
 	"os"
 	"path/filepath"
 	"runtime/pprof"
-	"sync"
 	"time"
 
 	"tally/internal/lab/cluster"
 	"tally/internal/lab/network"
 	"tally/internal/lab/process"
 	"tally/internal/lab/report"
+	"tally/internal/lab/scenario"
 )
 
 const footprintSamples = 30
@@ -85,49 +82,23 @@ func since(before, now process.Usage) report.Resources {
 }
 
 // profile takes CPU profiles from the end of the warm-up to the end of the load.
+// A node that restarts in between yields none.
 func (m *machine) profile(ctx context.Context, start time.Time) error {
 	if err := os.MkdirAll(m.Profiles, 0o700); err != nil {
 		return err
 	}
-	cluster.Sleep(ctx, time.Until(start.Add(m.sc.Warmup.D())))
-	length := max((m.sc.Duration - m.sc.Warmup).D().Truncate(time.Second), time.Second)
-	var fetching sync.WaitGroup
-	defer fetching.Wait()
-	for _, node := range m.cluster.Nodes {
-		if node.Profiles == "" {
-			continue
+	toggleAt := func(at scenario.Duration) {
+		cluster.Sleep(ctx, time.Until(start.Add(at.D())))
+		for _, node := range cluster.Local(m.cluster.Nodes) {
+			node.ToggleProfile()
 		}
-		fetching.Go(func() {
-			url := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%.0f", node.Profiles, length.Seconds())
-			if err := download(ctx, url, filepath.Join(m.Profiles, node.Name+".pprof")); err != nil {
-				m.say("no profile of %s, which must run throughout for one: %v", node.Name, err)
-			}
-		})
 	}
-	file, err := os.Create(filepath.Join(m.Profiles, "lab.pprof"))
-	if err != nil {
+	toggleAt(m.sc.Warmup)
+	var own bytes.Buffer
+	if err := pprof.StartCPUProfile(&own); err != nil {
 		return err
 	}
-	if err = pprof.StartCPUProfile(file); err == nil {
-		cluster.Sleep(ctx, length)
-		pprof.StopCPUProfile()
-	}
-	return errors.Join(err, file.Close())
-}
-
-func download(ctx context.Context, url, path string) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if err != nil || response.StatusCode != http.StatusOK {
-		return errors.Join(err, errors.New(response.Status))
-	}
-	return os.WriteFile(path, body, 0o600)
+	toggleAt(m.sc.Duration)
+	pprof.StopCPUProfile()
+	return os.WriteFile(filepath.Join(m.Profiles, "lab.pprof"), own.Bytes(), 0o600)
 }
