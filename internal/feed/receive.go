@@ -73,6 +73,16 @@ func (a *arrival) block(thin bool) (verify.Block, error) {
 	return b, nil
 }
 
+// closesEpoch waits for the hashes, and reports whether the block ends with a membership entry.
+func (a *arrival) closesEpoch() bool {
+	a.hashing.Wait()
+	if len(a.pieces) == 0 {
+		return false
+	}
+	run := a.pieces[len(a.pieces)-1].run
+	return run.Len() > 0 && run.Kind(run.Len()-1) == verify.KindMembership
+}
+
 // inbox carries blocks from the goroutine that reads a connection to the one that applies them.
 type inbox struct {
 	arrivals chan *arrival
@@ -155,11 +165,10 @@ func (in *inbox) takeMerged() (*arrival, error) {
 	a, err := in.take(nil)
 	for err == nil && a.end == nil && a.bytes < pieceBytes && len(in.arrivals) > 0 {
 		b, _ := in.take(nil) // one is waiting
-		if b.end != nil || b.Serial != a.Serial || b.First != a.Certificate.Size || !mergeable(a.Certificate, b.Certificate) {
+		if b.end != nil || b.Serial != a.Serial || b.First != a.Certificate.Size || !mergeable(a.Certificate, b.Certificate) || a.closesEpoch() {
 			in.held = b
 			break
 		}
-		a.hashing.Wait()
 		b.First, b.pieces, b.bytes = a.First, append(a.pieces, b.pieces...), a.bytes+b.bytes
 		a = b
 	}

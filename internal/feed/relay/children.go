@@ -103,6 +103,10 @@ func (n *Node) onJoin(link Link, m Join) {
 			c.accusedUntil = n.now + accusedTime
 		}
 	}
+	// A relay that starves its children still reports their weight. It must not rise by that.
+	if len(m.Failed) > 0 && m.Weight > 1 {
+		n.search.suspects.add(m.Failed[0], n.now)
+	}
 	below := n.sourcesFor(m)
 	if len(n.holders(m.Class)) >= n.slots[m.Class] && !n.makeRoom(m, below) {
 		if len(below) > 0 && !m.Optional {
@@ -160,7 +164,7 @@ func (n *Node) makeRoom(m Join, below []*child) bool {
 		return true
 	}
 	leaving := len(n.children) - len(n.holders(Full)) - len(n.holders(Thin))
-	if len(holders) == 0 || leaving >= maxLeaving || n.barred.has(m.Address, n.now) {
+	if len(holders) == 0 || leaving >= maxLeaving || n.search.suspects.has(m.Address, n.now) {
 		return false
 	}
 	out := holders[0]
@@ -169,9 +173,6 @@ func (n *Node) makeRoom(m Join, below []*child) bool {
 		// Heavy subtrees go up and light ones down, which keeps the graph shallow.
 	case len(below) == 0 && !m.Optional && leaving == 0:
 		// Nobody below is of use to the asker, so the slots are in the wrong hands.
-		if slices.Contains(m.Failed, out.Address) {
-			n.barred.add(out.Address, n.now)
-		}
 	default:
 		return false
 	}

@@ -60,6 +60,7 @@ type Beat struct {
 	Path      []Hop // from the top down to the sender
 	Rooted    bool
 	Repairing bool            // the log is late at the sender too
+	Culprit   string          // with Repairing: the relay that the fault is laid to
 	Lightest  [classes]uint32 // the weight of the sender's lightest child, or 0 if a slot is free
 }
 
@@ -162,6 +163,7 @@ func writeBeat(w *wire.Writer, b Beat) {
 	}
 	w.Bool(b.Rooted)
 	w.Bool(b.Repairing)
+	w.Text(b.Culprit)
 	for _, weight := range b.Lightest {
 		w.U32(weight)
 	}
@@ -174,7 +176,7 @@ func readBeat(r *wire.Reader) (b Beat) {
 	if len(b.Path) == 0 {
 		r.Fail("a path must name its sender")
 	}
-	b.Rooted, b.Repairing = r.Bool(), r.Bool()
+	b.Rooted, b.Repairing, b.Culprit = r.Bool(), r.Bool(), readAddress(r)
 	for class := range b.Lightest {
 		b.Lightest[class] = readWeight(r)
 	}

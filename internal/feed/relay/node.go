@@ -77,8 +77,7 @@ type Node struct {
 	children []*child
 	slots    [classes]int // cfg.Slots, less what the uplink turned out not to carry
 	shedAt   time.Duration
-	barred   grudges // children that were put out on a complaint
-	told     Beat    // what the children last heard
+	told     Beat // what the children last heard
 	toldAt   time.Duration
 	liftAt   time.Duration
 }

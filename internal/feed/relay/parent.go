@@ -22,6 +22,7 @@ type parent struct {
 	path      []Hop
 	rooted    bool
 	repairing bool
+	culprit   string
 	lightest  [classes]uint32
 
 	reported   Report
@@ -99,6 +100,9 @@ func (n *Node) onBeat(m Beat) {
 	}
 	p := &n.parent
 	p.path, p.rooted, p.repairing, p.lightest = slices.Clone(m.Path), m.Rooted, m.Repairing, m.Lightest
+	if p.culprit = m.Culprit; m.Culprit != "" {
+		n.search.suspects.add(m.Culprit, n.now)
+	}
 	p.path[len(p.path)-1].Address = p.address // the one that is known to work
 }
 

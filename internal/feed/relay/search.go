@@ -50,7 +50,7 @@ type search struct {
 
 	known    []string // learners heard of lately, newest last
 	banned   grudges  // they forged, and are not asked
-	suspects grudges  // they were slow, and are asked only when a whole round has failed
+	suspects grudges  // they were slow, so they are asked last, and may displace nobody
 }
 
 func (n *Node) seek(g goal, first []string) {

@@ -12,7 +12,7 @@ func (n *Node) tendChildren() {
 			n.drop(c)
 		}
 	}
-	if len(n.children) > 0 && n.rooted() && n.watch.behind(n.now) < patience {
+	if len(n.children) > 0 && n.rooted() && n.watch.behind(n.now) < unease {
 		n.shed()
 		n.lift()
 	}
@@ -68,8 +68,14 @@ func (n *Node) lift() {
 func (n *Node) beat() {
 	rooted := n.rooted()
 	repairing := !n.cfg.Root && (!rooted || n.watch.behind(n.now) > unease && !n.watch.busy(n.now))
+	var culprit string
+	if repairing && n.parent.repairing {
+		culprit = n.parent.culprit
+	} else if repairing && n.search.goal == late {
+		culprit = n.parent.address
+	}
 	same := len(n.told.Path) > 0 && slices.Equal(n.told.Path[:len(n.told.Path)-1], n.parent.path) &&
-		rooted == n.told.Rooted && repairing == n.told.Repairing
+		rooted == n.told.Rooted && repairing == n.told.Repairing && culprit == n.told.Culprit
 	if same && n.now-n.toldAt < liftInterval/2 {
 		return
 	}
@@ -79,7 +85,7 @@ func (n *Node) beat() {
 		return
 	}
 	path := append(slices.Clone(n.parent.path), Hop{n.cfg.ID, n.cfg.Address})
-	n.told = Beat{Path: path, Rooted: rooted, Repairing: repairing, Lightest: lightest}
+	n.told = Beat{Path: path, Rooted: rooted, Repairing: repairing, Culprit: culprit, Lightest: lightest}
 	for _, c := range n.children {
 		n.send(c.link, n.told)
 	}
