@@ -165,7 +165,7 @@ func New(cfg Config, records []Record, now Clock) (*Core, error) {
 func (c *Core) Receive(now Clock, from string, m Message) {
 	c.tick(now)
 	if seat, ok := c.members.SeatOf(from); ok {
-		c.peers[seat].heard = now.Mono
+		c.hear(seat)
 	}
 	switch m := m.(type) {
 	case *Batch:

@@ -47,7 +47,7 @@ func (c *Core) hedgeDue() (suspect int, due bool) {
 		return NoLeader, true
 	case leader == c.me || c.since(c.progress.stalledAt) < timing.Silence:
 		return NoLeader, false
-	case c.since(c.peers[leader].heard) > timing.Silence:
+	case c.since(c.peers[leader].heard) > c.margin():
 		// If the third voter is silent too, the fault is probably this voter's own.
 		return leader, c.busy() && c.since(c.peers[third(c.me, leader)].heard) < timing.Silence
 	case c.lateness() < c.margin():

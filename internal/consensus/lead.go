@@ -1,7 +1,5 @@
 package consensus
 
-import "time"
-
 // leading reports whether this process may use the top priority (R3).
 func (c *Core) leading() bool { return c.term.plan.Leader == c.me && c.admitted() && !c.term.closing }
 
@@ -66,6 +64,3 @@ func (c *Core) cut() [seats]uint64 {
 	}
 	return cut
 }
-
-// margin is the delay beyond a measured one that is taken as a fault and not as noise.
-func (c *Core) margin() time.Duration { return c.cfg.Timing.Silence }

@@ -51,6 +51,24 @@ func (c *Core) statusOf(seat int) *Status {
 	return nil
 }
 
+// hear notes a message from a seat, and learns from each short silence that ended by itself.
+func (c *Core) hear(seat int) {
+	p := &c.peers[seat]
+	if gap := c.since(p.heard); gap < c.cfg.Timing.Patience && gap > c.noise() {
+		c.progress.noise, c.progress.noiseAt = gap, c.now.Mono
+	}
+	p.heard = c.now.Mono
+}
+
+// noise is the longest harmless silence of late. It fades in a few seconds.
+func (c *Core) noise() time.Duration {
+	return c.progress.noise >> min(c.since(c.progress.noiseAt)/(2*c.cfg.Timing.Settle), 63)
+}
+
+// margin is the silence or extra delay that is taken as a fault. On a starved host or a jittery link it
+// grows, since hedging there would only move the lead in circles.
+func (c *Core) margin() time.Duration { return max(c.cfg.Timing.Silence, c.noise()*3/2) }
+
 // LinkDown says that the connection from a transport identity has ended, so that its silence need not be waited out.
 func (c *Core) LinkDown(identity string) {
 	if seat, ok := c.members.SeatOf(identity); ok {

@@ -12,12 +12,13 @@ type progress struct {
 	following        bool
 	selfReliant      bool // its last certificate did not come by the feed
 
-	at         time.Duration // of the last certificate
-	stalledAt  time.Duration // when this process was last held up
-	statusAt   time.Duration
-	repeatedAt time.Duration
-	latency    time.Duration // of its own batches, smoothed
-	own        Status
+	at             time.Duration // of the last certificate
+	stalledAt      time.Duration // when this process was last held up
+	statusAt       time.Duration
+	repeatedAt     time.Duration
+	latency        time.Duration // of its own batches, smoothed
+	noise, noiseAt time.Duration
+	own            Status
 }
 
 func (p *progress) see(certified Position) {
