@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"tally/internal/archive"
+	"tally/verify"
 )
 
 // Archive audits the archive at a folder or S3 location, up to its last seal.
@@ -35,10 +36,9 @@ func readPack(ctx context.Context, a *archive.Archive, anchor archive.Anchor, pa
 	return func(yield func([]record, error) bool) {
 		sound := uint64(0)
 		err := a.Inspect(ctx, anchor, pack, func(stored []archive.Record) error {
-			records := make([]record, len(stored))
-			for i, s := range stored {
-				records[i] = newRecord(s.Entry, s.Entry.Leaf(), s.Result)
-			}
+			records := newRecords(len(stored), func(i int) (verify.Entry, verify.Hash, []byte) {
+				return stored[i].Entry, stored[i].Entry.Leaf(), stored[i].Result
+			})
 			if sound += uint64(len(records)); !yield(records, nil) {
 				return context.Canceled
 			}

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"slices"
 
 	"tally/internal/replica/rules"
 	"tally/internal/snapshot"
@@ -9,23 +10,11 @@ import (
 	"tally/verify"
 )
 
-// record is a certified entry with its stored result. Readers hash it, since they work side by side.
-type record struct {
-	entry            verify.Entry
-	result           []byte
-	leaf, resultLeaf verify.Hash
-	repeat           bool // an earlier record has its id
-}
-
-func newRecord(entry verify.Entry, leaf verify.Hash, result []byte) record {
-	return record{entry, result, leaf, verify.LeafHash(result), false}
-}
-
 // replay takes a log's records in order.
 type replay struct {
-	options          Options
-	report           Report
-	entries, results verify.Frontier
+	options Options
+	report  Report
+	trees
 
 	machine   machine.Machine
 	applyFrom uint64 // the machine has applied the entries before this index
@@ -41,30 +30,58 @@ func newReplay(o Options) *replay {
 	return r
 }
 
+// take replays records in stretches that start at checkpoints, where the trees must be up to date.
 func (r *replay) take(records []record) error {
-	before := r.report.Bytes
+	for len(records) > 0 {
+		n := 1 + slices.IndexFunc(records[1:], func(r record) bool { return r.entry.Kind == verify.KindCheckpoint })
+		if n == 0 {
+			n = len(records)
+		}
+		if err := r.takeStretch(records[:n]); err != nil {
+			return err
+		}
+		records = records[n:]
+	}
+	return nil
+}
+
+// takeStretch grows the trees beside the state machine, since neither can be split up any further.
+func (r *replay) takeStretch(records []record) error {
+	grown := make(chan trees, 1)
+	go func() { grown <- r.trees.with(records) }()
+	sound, err := r.applyAll(records)
+	next := <-grown
+	if records = records[:sound]; err != nil {
+		next = r.trees.with(records)
+	}
+	r.trees = next
+	size := int64(0)
 	for i := range records {
-		record, index := &records[i], r.entries.Size()
-		if record.repeat {
-			return faultAt(index, "the id %v is in the log twice", record.entry.ID)
-		}
-		if r.machine != nil && index >= r.applyFrom {
-			if err := r.apply(index, record); err != nil {
-				return err
-			}
-			r.report.Replayed++
-		}
-		r.entries.Push(record.leaf)
-		r.results.Push(record.resultLeaf)
-		r.report.Bytes += int64(len(record.entry.Command) + len(record.entry.Attachment))
-		if record.entry.Withheld != nil {
+		e := &records[i].entry
+		if size += int64(len(e.Command) + len(e.Attachment)); e.Withheld != nil {
 			r.report.Withheld++
 		}
 	}
-	if r.options.Progress != nil {
-		r.options.Progress(r.report.Bytes - before)
+	if r.report.Bytes += size; r.options.Progress != nil {
+		r.options.Progress(size)
 	}
-	return nil
+	return err
+}
+
+func (r *replay) applyAll(records []record) (sound int, err error) {
+	for i := range records {
+		record, index := &records[i], r.entries.Size()+uint64(i)
+		if record.repeat {
+			return i, faultAt(index, "the id %v is in the log twice", record.entry.ID)
+		}
+		if r.machine != nil && index >= r.applyFrom {
+			if err := r.apply(index, record); err != nil {
+				return i, err
+			}
+			r.report.Replayed++
+		}
+	}
+	return len(records), nil
 }
 
 func (r *replay) apply(index uint64, record *record) (err error) {
@@ -111,12 +128,4 @@ func (r *replay) judge(v rules.Verdict, settled bool) error {
 			v.Votes[0].Seat, v.Votes[1].Seat, v.Votes[0].Hash, v.Own.Hash())
 	}
 	return nil
-}
-
-func recordsOf(run verify.Run, results [][]byte) []record {
-	records := make([]record, run.Len())
-	for i := range records {
-		records[i] = newRecord(run.Entry(i), run.Leaf(i), results[i])
-	}
-	return records
 }

@@ -53,13 +53,14 @@ The exit code is 0 if the copy is sound, 6 if it is not, and 1 or 3 if it could 
 }
 
 func (a *app) audit(ctx context.Context, location string, flags auditFlags) error {
-	genesis, err := a.auditorsGenesis(flags.genesis)
+	// Never the genesis inside what is being audited: a forger would have replaced that too.
+	genesis, err := a.genesisFrom(flags.genesis)
 	if err != nil {
 		return err
 	}
 	bar, started := a.progress("auditing", -1, true), time.Now()
 	options := audit.Options{Genesis: genesis, Progress: func(n int64) { _ = bar.Add64(n) }}
-	if genesis.Machine == "ledger" {
+	if genesis.Machine == ledger.Name {
 		options.Machine = ledger.Factory
 	}
 	var report audit.Report
@@ -78,18 +79,6 @@ func (a *app) audit(ctx context.Context, location string, flags auditFlags) erro
 		return err
 	}
 	return withExit(exitUnhealthy, report.Fault)
-}
-
-// auditorsGenesis never looks in what is being audited: a forger would have replaced that copy too.
-func (a *app) auditorsGenesis(path string) (verify.Genesis, error) {
-	if path != "" {
-		return config.ReadGenesis(path)
-	}
-	c, err := a.connection()
-	if err != nil {
-		return c.Genesis, usageError("pass --genesis FILE, or have connection settings: %v", err)
-	}
-	return c.Genesis, nil
 }
 
 // isArchive knows an archive's folder by the cluster id that it holds.
@@ -137,7 +126,7 @@ func printAudit(w io.Writer, r audit.Report, genesis verify.Genesis, took time.D
 	t.row("Cluster", r.Cluster)
 	t.row("Certified", fmt.Sprintf("%s entries from index %d (%s in %s)", count(r.Size-r.First), r.First, humanize.Bytes(uint64(r.Bytes)), took.Round(time.Millisecond)))
 	t.row("Root", fmt.Sprintf("%v at size %d", r.Root, r.Size))
-	if genesis.Machine == "ledger" {
+	if genesis.Machine == ledger.Name {
 		t.row("Replayed", fmt.Sprintf("%s entries, matching %s agreed state hashes", count(r.Replayed), count(r.StateHashes)))
 	} else {
 		t.row("Not checked", fmt.Sprintf("results and state hashes: this build has no state machine %q", genesis.Machine))

@@ -13,6 +13,7 @@ import (
 	"tally/client"
 	"tally/internal/dev"
 	"tally/internal/site"
+	"tally/internal/statuspage"
 )
 
 const devDir = "tally-dev"
@@ -88,6 +89,11 @@ func (a *app) dev(ctx context.Context, options devOptions) (err error) {
 		if report.Transfers, err = demonstrate(starting, c); err != nil {
 			return err
 		}
+		if !options.once {
+			if report.Page, err = statuspage.Serve(ctx, 0, o.Survey); err != nil {
+				return err
+			}
+		}
 		ready()
 		if err := a.print(report, func(w io.Writer) { a.printDev(w, report, options.once) }); err != nil || options.once {
 			return err
@@ -125,6 +131,7 @@ func (a *app) printDev(w io.Writer, report devReport, once bool) {
 	if once {
 		return
 	}
+	fmt.Fprintln(w, "\nStatus page:", report.Page)
 	fmt.Fprintln(w, "\nThe cluster is running; Ctrl-C stops it. In another terminal, in this folder:")
 	if found, err := a.findConnection(); err != nil || !sameFile(found, report.Connection) {
 		fmt.Fprintf(w, "  tally use %s\n", plain(report.Connection))

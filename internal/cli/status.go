@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tally/internal/operator"
+	"tally/internal/statuspage"
 )
 
 // operator returns the calling side of the admin service, under the settings in force.
@@ -39,19 +40,29 @@ func orUnavailable(err error, otherwise int) error {
 }
 
 func (a *app) statusCommand() *cobra.Command {
-	var all, wait bool
+	var all, wait, web bool
+	var port uint16
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show the voters, the learners and every alarm",
 		Long:  "Show the whole cluster. The exit code is 0 with no alarm, 6 with any, and 3 if no node answers.",
 		Example: `  tally status
   tally status --wait --timeout 2m
+  tally status --web
   tally status --json`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return a.status(command.Context(), all, wait) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			if web {
+				return a.statusPage(command.Context(), port)
+			}
+			return a.status(command.Context(), all, wait)
+		},
 	}
 	command.Flags().BoolVar(&all, "all", false, "list every learner, not only those furthest behind")
 	command.Flags().BoolVar(&wait, "wait", false, "wait, up to --timeout, until all three voters vote and every learner found serves")
+	command.Flags().BoolVar(&web, "web", false, "serve a live page to a browser on this machine, until Ctrl-C")
+	command.Flags().Uint16Var(&port, "port", 0, "the page's port on 127.0.0.1 (default any free one)")
+	command.MarkFlagsMutuallyExclusive("web", "wait")
 	return command
 }
 
@@ -80,6 +91,25 @@ func (a *app) status(ctx context.Context, all, wait bool) error {
 		return withExit(exitUnhealthy, fmt.Errorf("alarms raised: %d", len(cluster.Alarms)))
 	}
 	return withExit(exitUnhealthy, unsettled)
+}
+
+func (a *app) statusPage(ctx context.Context, port uint16) error {
+	o, err := a.operator()
+	if err != nil {
+		return err
+	}
+	defer o.Close()
+	link, err := statuspage.Serve(ctx, port, o.Survey)
+	if err != nil {
+		return err
+	}
+	if err := a.print(map[string]string{"page": link}, func(w io.Writer) {
+		fmt.Fprintf(w, "Status page: %s\nThe link is the page's password, and works until Ctrl-C.\n", link)
+	}); err != nil {
+		return err
+	}
+	<-ctx.Done()
+	return nil
 }
 
 func printCluster(w io.Writer, c operator.Cluster, all bool) {

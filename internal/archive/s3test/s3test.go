@@ -14,6 +14,8 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"tally/internal/testprogram"
 )
 
 // Bucket is the one bucket that the server has.
@@ -29,14 +31,10 @@ func SetKeys(t testing.TB) {
 	t.Setenv("AWS_SESSION_TOKEN", "")
 }
 
-// Start returns the location of an empty archive on a new server. It skips the test if
-// SeaweedFS's program, weed, is not on PATH.
+// Start returns the location of an empty archive on a new server.
 func Start(t testing.TB) string {
 	t.Helper()
-	weed, err := exec.LookPath("weed")
-	if err != nil {
-		t.Skip("SeaweedFS (weed) is not on PATH")
-	}
+	weed := testprogram.Find(t, "weed")
 	SetKeys(t) // The server takes its admin's keys from the same variables.
 	dir, ports := t.TempDir(), freePorts(t, 8)
 	args := []string{
