@@ -14,8 +14,8 @@ import (
 	"tally/machine"
 )
 
-// resumeTimeout is how long a fetcher may take to find which parts it has already.
-const resumeTimeout = time.Minute
+// recheckPart is how long a fetcher may take, for each part, to find whether it has that one already.
+const recheckPart = 20 * time.Millisecond
 
 // Source is the node behind a Server.
 type Source interface {
@@ -97,7 +97,7 @@ func (l *link) offer(o Offer) ([]int, error) {
 		return nil, err
 	}
 	parts := len(o.Manifest.Parts)
-	body, err := l.receive(msgWant, 4*parts, resumeTimeout)
+	body, err := l.receive(msgWant, 4*parts, frameTimeout+time.Duration(parts)*recheckPart)
 	if err != nil {
 		return nil, err
 	}
