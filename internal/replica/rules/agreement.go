@@ -95,9 +95,6 @@ func (a *Agreement) Disputed() (size uint64, found bool) {
 	return 0, false
 }
 
-// Follows reports whether the checkpoint at index size may still get a verdict.
-func (a *Agreement) Follows(size uint64) bool { return a.find(size) >= 0 }
-
 func (a *Agreement) find(size uint64) int {
 	return slices.IndexFunc(a.open, func(c checkpoint) bool { return c.size == size })
 }
