@@ -39,12 +39,12 @@ func checkCredential(alarms *alarm.Board, name string, status pki.Status, now ti
 			alarms.Clear(code)
 		}
 	}
-	set("credential-unusable", status.Problem != nil, fmt.Sprint(status.Problem),
+	set("credential_unusable", status.Problem != nil, fmt.Sprint(status.Problem),
 		"Copy a valid credential.pem and ca.pem to this node. It needs no restart.")
-	set("certificate-expiring", status.Expires.Sub(now) < certificateWarning,
+	set("certificate_expiring", status.Expires.Sub(now) < certificateWarning,
 		"this node's TLS certificate is valid until "+status.Expires.UTC().Format(time.RFC3339),
 		"Run tally credentials renew "+name+", and copy credential.pem to this node. It needs no restart.")
-	set("ca-expiring", status.CAExpires.Sub(now) < caWarning,
+	set("ca_expiring", status.CAExpires.Sub(now) < caWarning,
 		"the CA is valid until "+status.CAExpires.UTC().Format(time.RFC3339),
 		`Follow "Rotate the CA" in docs/runbooks.md.`)
 }

@@ -16,7 +16,7 @@ func (c *Cluster) collectAlarms() {
 	c.checkVoters()
 	for _, learner := range c.Learners {
 		if learner.State == Unreachable {
-			c.raise(learner.Name, "learner-unreachable", learner.Detail, "Start it, or take it out of the connection settings.")
+			c.raise(learner.Name, "learner_unreachable", learner.Detail, "Start it, or take it out of the connection settings.")
 		}
 	}
 	byCA := map[string][]string{}
@@ -37,7 +37,7 @@ func (c *Cluster) collectAlarms() {
 		for _, digest := range slices.Sorted(maps.Keys(byCA)) {
 			groups = append(groups, digest+" on "+someOf(byCA[digest]))
 		}
-		c.raise("", "ca-files-differ", "the nodes have different CA files: "+strings.Join(groups, "; "),
+		c.raise("", "ca_files_differ", "the nodes have different CA files: "+strings.Join(groups, "; "),
 			"Copy the current ca.pem to every node. Until then, some may accept a revoked credential.")
 	}
 }
@@ -49,15 +49,15 @@ func (c *Cluster) checkVoters() {
 		case voter.State == Voting:
 			voting++
 		case voter.State == Unreachable:
-			c.raise(voter.Name, "voter-unreachable", voter.Detail,
+			c.raise(voter.Name, "voter_unreachable", voter.Detail,
 				fmt.Sprintf("Start it, or repair its network. If its machine is gone for good: tally replace %s --with ADDRESS", voter.Seat))
 		case len(voter.Status.GetAlarms()) == 0:
-			c.raise(voter.Name, "voter-not-voting", voter.Detail, "It rejoins by itself. If this lasts, read its log.")
+			c.raise(voter.Name, "voter_not_voting", voter.Detail, "It rejoins by itself. If this lasts, read its log.")
 		}
 	}
 	if voting < 2 {
 		c.Leader = ""
-		c.raise("", "no-quorum", fmt.Sprintf("%d of %d voters can be seen voting, and saving a command takes 2", voting, len(c.Voters)),
+		c.raise("", "no_quorum", fmt.Sprintf("%d of %d voters can be seen voting, and saving a command takes 2", voting, len(c.Voters)),
 			`Bring the voters back. If two are lost for good, follow "Lose two voters" in docs/runbooks.md.`)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"tally/internal/config"
 	"tally/internal/gen/tallyv1"
@@ -21,37 +22,67 @@ type answer struct {
 	err    error
 }
 
-// crawl asks the seeds, then every address that next finds in an answer, each once.
+// silentGrace is how long a voter's address still gets once another voter says that it does not hear it.
+// Without it, every survey would wait out the addresses of dead and long-replaced voters.
+const silentGrace = 500 * time.Millisecond
+
+// crawler asks each address once.
+type crawler struct {
+	*Operator
+	next  func(*tallyv1.NodeStatus) []string
+	tasks sync.WaitGroup
+	slots chan struct{}
+
+	mu      sync.Mutex
+	answers map[string]answer
+	giveUp  map[string]context.CancelFunc
+}
+
+// crawl asks the seeds, then every address that next finds in an answer.
 func (o *Operator) crawl(ctx context.Context, seeds []string, next func(*tallyv1.NodeStatus) []string) map[string]answer {
-	var (
-		mu      sync.Mutex
-		answers = map[string]answer{}
-		tasks   sync.WaitGroup
-		slots   = make(chan struct{}, parallel)
-		visit   func(addresses []string)
-	)
-	visit = func(addresses []string) {
-		mu.Lock()
-		defer mu.Unlock()
-		for _, address := range addresses {
-			if _, seen := answers[address]; seen || len(answers) >= maxNodes || config.CheckAddress(address) != nil {
-				continue
-			}
-			answers[address] = answer{}
-			tasks.Go(func() {
-				slots <- struct{}{}
-				status, err := o.Status(ctx, address)
-				<-slots
-				mu.Lock()
-				answers[address] = answer{status, err}
-				mu.Unlock()
-				visit(next(status))
-			})
+	c := &crawler{Operator: o, next: next, slots: make(chan struct{}, parallel), answers: map[string]answer{}, giveUp: map[string]context.CancelFunc{}}
+	c.visit(ctx, seeds)
+	c.tasks.Wait()
+	return c.answers
+}
+
+func (c *crawler) visit(ctx context.Context, addresses []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, address := range addresses {
+		if c.giveUp[address] != nil || len(c.giveUp) >= maxNodes || config.CheckAddress(address) != nil {
+			continue
+		}
+		asking, cancel := context.WithCancel(ctx)
+		c.giveUp[address] = cancel
+		c.tasks.Go(func() {
+			c.slots <- struct{}{}
+			status, err := c.Status(asking, address)
+			<-c.slots
+			cancel()
+			c.visit(ctx, c.next(status))
+			c.record(address, answer{status, err})
+		})
+	}
+}
+
+func (c *crawler) record(address string, a answer) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.answers[address] = a
+	voter := a.status.GetVoter()
+	if voter.GetState() != tallyv1.VoterState_VOTER_STATE_VOTING {
+		return
+	}
+	heard := map[string]bool{}
+	for _, seat := range newestMembership(a.status).GetSeats() {
+		heard[seat.GetAddress()] = slices.ContainsFunc(voter.GetLinks(), func(l *tallyv1.Link) bool { return l.GetSeat() == seat.GetName() && l.GetUp() })
+	}
+	for _, other := range slices.Concat(c.voters, seatAddresses(a.status)) {
+		if cancel := c.giveUp[other]; cancel != nil && !heard[other] && other != address {
+			time.AfterFunc(silentGrace, cancel)
 		}
 	}
-	visit(seeds)
-	tasks.Wait()
-	return answers
 }
 
 func newestMembership(status *tallyv1.NodeStatus) *tallyv1.Membership {

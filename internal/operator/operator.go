@@ -96,6 +96,8 @@ func (o *Operator) Vouch(ctx context.Context, address string) error {
 func explain(address string, err error) error {
 	failure, ok := errors.AsType[*connect.Error](err)
 	switch {
+	case errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded):
+		return fmt.Errorf("%w from %s in time", ErrUnreachable, address)
 	case !ok:
 		return fmt.Errorf("%w from %s: %w", ErrUnreachable, address, err)
 	case !failure.IsRemote() && failure.Unwrap() != nil:

@@ -21,7 +21,6 @@ import (
 
 	"tally/internal/atomicfile"
 	"tally/internal/config"
-	"tally/internal/jsonfile"
 	"tally/internal/pki"
 )
 
@@ -93,43 +92,14 @@ func (s *Site) Issue(h Holder) (string, error) {
 	if err := s.writeSettings(h, folder); err != nil {
 		return "", err
 	}
-	return folder, s.certify(request)
-}
-
-// writeSettings keeps settings that are already there: the holder's last credential may have been revoked.
-func (s *Site) writeSettings(h Holder, folder string) error {
-	access := config.Access{Version: config.Version, Genesis: config.GenesisFile, Credential: config.CredentialFile, CA: pki.CAFile}
-	var settings any = config.Node{Access: access, Data: "data", Address: h.Address, Peers: s.peersFor(h)}
-	path := filepath.Join(folder, config.NodeFile)
-	if !h.Roles.Has(pki.Node) {
-		settings = config.Connection{Access: access, Voters: s.addresses(pki.Voter), Learners: s.addresses(pki.Learner)}
-		path = filepath.Join(folder, config.ConnectionFile)
+	if err := s.certify(request); err != nil || h.Address == "" {
+		return folder, err
 	}
-	if _, err := os.Stat(path); err == nil {
-		return nil
-	}
-	return jsonfile.Write(path, settings, 0o644)
-}
-
-// peersFor lists every voter made so far, since those in the genesis may all have been replaced.
-func (s *Site) peersFor(h Holder) []string {
-	return slices.DeleteFunc(s.addresses(pki.Voter), func(address string) bool { return address == h.Address })
-}
-
-// addresses returns those of the newest few nodes with a role, read from the folders that are still here.
-func (s *Site) addresses(role pki.Roles) []string {
-	const most = 8
-	var addresses []string
-	for _, issued := range slices.Backward(s.authority.Latest()) {
-		if len(addresses) == most || !slices.Equal(issued.Roles, role.Names()) {
-			continue
+	return folder, s.editConnections(func(c *config.Connection) {
+		if list := addressesIn(c, h.Roles); (h.Roles == pki.Voter || len(*list) < maxAddresses) && !slices.Contains(*list, h.Address) {
+			*list = append(*list, h.Address)
 		}
-		if node, err := config.ReadNode(NodeDir(s.dir, issued.Name)); err == nil {
-			addresses = append(addresses, node.Address)
-		}
-	}
-	slices.Reverse(addresses)
-	return addresses
+	})
 }
 
 func (s *Site) certify(request pki.Request) error {
@@ -192,7 +162,18 @@ func (s *Site) Renew(lifetime time.Duration, names ...string) ([]string, error) 
 // Revoke revokes every certificate of a name, or the one with a serial number.
 func (s *Site) Revoke(nameOrSerial string) ([]pki.Issued, error) {
 	revoked, err := s.authority.Revoke(nameOrSerial)
-	return revoked, s.spreadCA(err)
+	if err := s.spreadCA(err); err != nil {
+		return nil, err
+	}
+	name := revoked[0].Name
+	node, err := config.ReadNode(NodeDir(s.dir, name))
+	if err != nil || slices.ContainsFunc(s.authority.Latest(), func(issued pki.Issued) bool { return issued.Name == name }) {
+		return revoked, nil // it is no node, or it still has a credential
+	}
+	return revoked, s.editConnections(func(c *config.Connection) {
+		gone := func(address string) bool { return address == node.Address }
+		c.Voters, c.Learners = slices.DeleteFunc(c.Voters, gone), slices.DeleteFunc(c.Learners, gone)
+	})
 }
 
 // BeginRotation makes a new authority key and has every folder trust both.
@@ -206,13 +187,8 @@ func (s *Site) spreadCA(err error) error {
 	if err != nil {
 		return err
 	}
-	for _, kind := range []string{NodeDir(s.dir, ""), UserDir(s.dir, "")} {
-		entries, _ := os.ReadDir(kind) // the operator may have moved the folders to their hosts
-		for _, entry := range entries {
-			if entry.IsDir() {
-				err = errors.Join(err, s.copyInto(filepath.Join(kind, entry.Name()), pki.CAFile))
-			}
-		}
+	for _, folder := range slices.Concat(subfolders(NodeDir(s.dir, "")), subfolders(UserDir(s.dir, ""))) {
+		err = errors.Join(err, s.copyInto(folder, pki.CAFile))
 	}
 	return err
 }

@@ -8,11 +8,13 @@ package testcluster
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -232,4 +234,26 @@ func (c *Cluster) MustRun(args ...string) string {
 		c.t.Fatalf("tally %s: exit code %d\n%s%s", strings.Join(args, " "), out.Code, out.Stdout, out.Stderr)
 	}
 	return out.Stdout
+}
+
+// MustFail is Run for a command that must end with this exit code, and print all of these texts.
+func (c *Cluster) MustFail(code int, args []string, texts ...string) {
+	c.t.Helper()
+	out := c.Run(args...)
+	missing := slices.ContainsFunc(texts, func(text string) bool { return !strings.Contains(out.Stdout+out.Stderr, text) })
+	if out.Code != code || missing {
+		c.t.Errorf("tally %s: exit code %d, want %d and %q\n%s%s", strings.Join(args, " "), out.Code, code, texts, out.Stdout, out.Stderr)
+	}
+}
+
+// AwaitAlarm waits until tally status would show an alarm for a node, or for the cluster if the name is empty.
+func (c *Cluster) AwaitAlarm(node, code string) {
+	c.t.Helper()
+	c.Await(func() error {
+		survey, err := c.Operator.Survey(c.t.Context())
+		if !slices.ContainsFunc(survey.Alarms, func(a operator.Alarm) bool { return a.Node == node && a.Code == code }) {
+			return errors.Join(fmt.Errorf("no alarm %s for %q among %v", code, node, survey.Alarms), err)
+		}
+		return nil
+	})
 }

@@ -1,0 +1,143 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"tally/internal/operator"
+	"tally/internal/pki"
+	"tally/internal/testcluster"
+)
+
+// keepCalling makes plain HTTP calls with no retry, on one lasting connection to each node and on a new one
+// each time. The function that it returns stops it, and returns every failure.
+func keepCalling(t *testing.T, c *testcluster.Cluster, targets []*testcluster.Node) func() error {
+	_, party := c.Party("admin")
+	running, stop := context.WithCancel(t.Context())
+	failures := make([]error, 2)
+	var callers sync.WaitGroup
+	for i := range failures {
+		callers.Go(func() {
+			o := operator.New(party.Transport(nil), c.Genesis, nil, nil)
+			defer o.Close()
+			for call := 0; running.Err() == nil && failures[i] == nil; call++ {
+				if failures[i] = o.Probe(t.Context(), targets[call%len(targets)].Address, operator.Live); i == 1 {
+					o.Close()
+				}
+			}
+		})
+	}
+	return func() error {
+		stop()
+		callers.Wait()
+		return errors.Join(failures...)
+	}
+}
+
+// awaitFiles waits until every node uses the files that are in its folder now.
+func awaitFiles(t *testing.T, c *testcluster.Cluster, all []*testcluster.Node) {
+	for _, n := range all {
+		files, err := pki.Load(filepath.Join(n.Dir, "credential.pem"), filepath.Join(n.Dir, "ca.pem"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.Await(func() error {
+			if got, want := n.Status().GetCredential(), files.Status(); got.GetSerial() != want.Serial || got.GetCaDigest() != want.CADigest {
+				return fmt.Errorf("%s uses %v, and its files are %+v", n.Name, got, want)
+			}
+			return nil
+		})
+	}
+}
+
+func TestCertificatesAndTheCARotateUnderLoad(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Learners: 2})
+	all := append(c.Learners, c.Voters...)
+	started := map[string]int64{}
+	for _, n := range all {
+		started[n.Name] = n.Status().GetStartedMs()
+	}
+	receipt := filepath.Join(t.TempDir(), "receipt.json")
+	c.MustRun("submit", "before the rotation", "--receipt", receipt)
+	load, stopCalling := c.StartLoad(), keepCalling(t, c, all)
+
+	for _, step := range []string{"renew --all", "rotate-ca begin", "renew --all", "rotate-ca finish"} {
+		c.MustRun(append([]string{"credentials", "--dir", c.Dir}, strings.Fields(step)...)...)
+		awaitFiles(t, c, all)
+		load.AwaitProgress()
+	}
+	for _, n := range all {
+		c.Await(func() error {
+			if !strings.Contains(n.Log(), "closing a connection") {
+				return fmt.Errorf("%s still has its connections from under the old CA", n.Name)
+			}
+			return nil
+		})
+	}
+	load.Finish(all...)
+	if err := stopCalling(); err != nil {
+		t.Errorf("a request failed: %v", err)
+	}
+	c.MustRun("verify", receipt)
+	for _, n := range all {
+		if n.Status().GetStartedMs() != started[n.Name] {
+			t.Errorf("%s restarted", n.Name)
+		}
+	}
+}
+
+func TestARevokedClientIsShutOutOfEveryNode(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Learners: 1, Clients: []string{"mallory"}})
+	all, kept := append(c.Learners, c.Voters...), t.TempDir()
+	if err := os.CopyFS(kept, os.DirFS(c.UserDir("mallory"))); err != nil {
+		t.Fatal(err)
+	}
+	c.MustRun("--connection", kept, "submit", "still welcome")
+	c.MustRun("credentials", "--dir", c.Dir, "revoke", "mallory")
+	awaitFiles(t, c, all)
+	for _, n := range all {
+		if out := c.Run("--connection", kept, "health", n.Address); out.Code == 0 {
+			t.Errorf("%s still answers", n.Name)
+		}
+		c.Await(func() error {
+			if !strings.Contains(n.Log(), "is revoked") {
+				return errors.New("the log does not say why")
+			}
+			return nil
+		})
+	}
+	c.MustFail(exitFailed, []string{"--connection", c.UserDir("mallory"), "submit", "x"}, "revoked")
+	c.MustRun("submit", "others carry on")
+}
+
+func TestCredentialTroubleRaisesAlarms(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Clients: []string{"alice"}})
+	ca := filepath.Join(c.Voters[2].Dir, "ca.pem")
+	stale, _ := os.ReadFile(ca)
+	c.MustRun("credentials", "--dir", c.Dir, "renew", "a", "--lifetime", "48h")
+	c.MustRun("credentials", "--dir", c.Dir, "revoke", "alice")
+	if err := errors.Join(os.WriteFile(ca, stale, 0o600), os.WriteFile(filepath.Join(c.Voters[1].Dir, "credential.pem"), nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	c.AwaitAlarm("a", "certificate_expiring")
+	c.AwaitAlarm("b", "credential_unusable")
+	c.AwaitAlarm("", "ca_files_differ")
+	c.MustRun("submit", "the last good files stay in force")
+
+	c.MustRun("credentials", "--dir", c.Dir, "renew", "a", "b", "c")
+	c.Await(func() error {
+		if out := c.Run("status"); out.Code != 0 {
+			return errors.New(out.Stdout)
+		}
+		return nil
+	})
+}

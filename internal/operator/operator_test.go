@@ -1,0 +1,114 @@
+package operator_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"testing"
+
+	"tally/internal/operator"
+	"tally/internal/pki"
+	"tally/internal/testcluster"
+)
+
+const exitFailed, exitUnavailable, exitUnhealthy = 1, 3, 6
+
+func decode[T any](t *testing.T, text string) (value T) {
+	t.Helper()
+	if err := json.Unmarshal([]byte(text), &value); err != nil {
+		t.Fatalf("%v in %s", err, text)
+	}
+	return value
+}
+
+func candidate(c *testcluster.Cluster, name string) *testcluster.Node {
+	n := c.AddNode(name, pki.Voter)
+	n.Start()
+	return n
+}
+
+func TestStatusFindsLearnersThatNoSettingsName(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Learners: 3})
+	_, party := c.Party("admin")
+	bare := operator.New(party.Transport(nil), c.Genesis, nil, nil)
+	defer bare.Close()
+	c.Await(func() error {
+		survey, err := bare.Survey(t.Context())
+		unplaced := slices.ContainsFunc(survey.Learners, func(n operator.Node) bool { return n.State != operator.Serving || n.Parent == "" })
+		if err != nil || len(survey.Learners) != 3 || unplaced || survey.Leader == "" || len(survey.Voters[0].RoundTripsMS) != 2 {
+			return fmt.Errorf("got %+v: %w", survey, err)
+		}
+		return nil
+	})
+
+	c.Voters[1].Pause()
+	c.Learners[2].Kill()
+	c.AwaitAlarm(c.Learners[2].Address, "learner_unreachable")
+	c.MustFail(exitUnhealthy, []string{"status"}, "voter_unreachable (b)", "tally replace b")
+	c.MustFail(exitFailed, []string{"status", "--connection", addUser(c, "alice", pki.Client)}, "takes the role")
+
+	for _, n := range append(c.Learners[:2], c.Voters...) {
+		n.Kill()
+	}
+	c.MustFail(exitUnavailable, []string{"status"}, "no node could be reached", c.Voters[0].Address)
+}
+
+func addUser(c *testcluster.Cluster, name string, roles pki.Roles) string {
+	c.AddUser(name, roles)
+	return c.UserDir(name)
+}
+
+func TestEveryVoterIsReplacedUnderLoad(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Learners: 1})
+	load := c.StartLoad()
+	var newcomers []*testcluster.Node
+	for i, old := range c.Voters {
+		[]func(){func() {}, old.Kill, old.Pause}[i]()
+		newcomer := candidate(c, old.Name+"2")
+		command := []string{"replace", old.Name, "--with", newcomer.Address, "--json"}
+		done := decode[operator.Replaced](t, c.MustRun(command...))
+		if done.Identity != newcomer.Name || done.Outgoing != old.Name || done.Index == 0 {
+			t.Errorf("got %+v", done)
+		}
+		if again := decode[operator.Replaced](t, c.MustRun(command...)); again != done {
+			t.Errorf("a second run gave %+v, and the first %+v", again, done)
+		}
+		newcomers = append(newcomers, newcomer)
+		load.AwaitProgress()
+	}
+	c.Voters[2].Resume()
+	for _, retired := range []string{"a", "c"} {
+		c.AwaitAlarm(retired, "voter_retired")
+	}
+	c.MustFail(exitFailed, []string{"replace", "a", "--with", c.Voters[0].Address}, "no identity is seated twice")
+	c.Voters[0].Stop()
+	c.Voters[2].Stop()
+
+	late := c.AddNode("late", pki.Learner)
+	late.Start()
+	load.Finish(append(newcomers, c.Learners[0], late)...)
+	c.MustRun("status", "--wait")
+}
+
+func TestReplaceRefusesWhatWouldDoHarm(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Learners: 1})
+	newcomer := candidate(c, "d")
+	replace := func(seat string, with *testcluster.Node, more ...string) []string {
+		return append([]string{"replace", seat, "--with", with.Address}, more...)
+	}
+	c.MustFail(exitFailed, replace("x", newcomer), `no seat "x"`)
+	c.MustFail(exitFailed, replace("a", c.Learners[0]), "is a learner")
+	c.MustFail(exitFailed, replace("a", c.Voters[1]), "has held seat b")
+	c.MustFail(exitFailed, replace("a", newcomer, "--connection", addUser(c, "watcher", pki.Reader)), "takes the role admin")
+	c.MustFail(exitUnavailable, replace("a", c.AddNode("idle", pki.Voter), "--timeout", "2s"), "the candidate must be running")
+
+	c.Voters[1].Kill()
+	c.MustFail(exitUnavailable, replace("a", newcomer, "--timeout", "3s"), "could lose the quorum", "voter b")
+	if survey, err := c.Operator.Survey(t.Context()); err != nil || survey.Voters[0].Name != "a" {
+		t.Errorf("seat a is now held by %+v (%v)", survey.Voters, err)
+	}
+	c.MustRun(replace("b", newcomer)...)
+}
