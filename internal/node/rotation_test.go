@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -75,11 +76,14 @@ func TestCertificatesAndTheCARotateUnderLoad(t *testing.T) {
 	}
 	for _, n := range all {
 		c.Await(func() error {
-			if !strings.Contains(n.Log(), "closing a connection") {
-				return fmt.Errorf("%s still has its connections from under the old CA", n.Name)
+			if lapsed := n.Status().GetCredential().GetLapsedConnections(); lapsed > 0 {
+				return fmt.Errorf("%s still has %d connections from under the old CA", n.Name, lapsed)
 			}
 			return nil
 		})
+	}
+	if !slices.ContainsFunc(c.Voters, func(n *testcluster.Node) bool { return strings.Contains(n.Log(), "closing a connection") }) {
+		t.Error("no voter closed a connection from under the old CA")
 	}
 	load.Finish(all...)
 	if err := stopCalling(); err != nil {

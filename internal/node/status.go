@@ -27,6 +27,7 @@ func (n *node) status() *tallyv1.NodeStatus {
 		},
 		Credential: &tallyv1.CredentialStatus{
 			Serial: credential.Serial, ExpiresMs: credential.Expires.UnixMilli(), CaExpiresMs: credential.CAExpires.UnixMilli(), CaDigest: credential.CADigest,
+			LapsedConnections: uint32(traffic.Lapsed),
 		},
 		Traffic: &tallyv1.TrafficStatus{
 			Connections: uint32(traffic.Connections), BytesSent: traffic.BytesSent, BytesReceived: traffic.BytesReceived, RefusedConnections: traffic.Refused,

@@ -23,7 +23,8 @@ type link struct {
 
 	peer        pki.Identity
 	certificate atomic.Pointer[x509.Certificate] // the peer's; set after peer, once the handshake is done
-	lapsed      atomic.Pointer[time.Time]        // when the certificate was found to be no longer valid
+	validUnder  atomic.Pointer[string]           // the digest of the CA file that last accepted the certificate
+	closeAt     atomic.Pointer[time.Time]        // set once the certificate is found to be no longer valid
 
 	writeMu  sync.Mutex
 	gathered *[]byte // non-nil while writes are held back
@@ -37,6 +38,12 @@ func (t *Transport) track(raw net.Conn) *link {
 	return l
 }
 
+func (t *Transport) connections() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.links)
+}
+
 func (t *Transport) openLinks() []*link {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -44,6 +51,7 @@ func (t *Transport) openLinks() []*link {
 }
 
 func (l *link) handshake(ctx context.Context, secure *tls.Conn) (err error) {
+	l.validUnder.Store(new(l.transport.config.Credentials.Status().CADigest))
 	if err := secure.HandshakeContext(ctx); err != nil {
 		return err
 	}
@@ -138,47 +146,3 @@ func (s *stream) Write(p []byte) (int, error) {
 // Close skips TLS's closing alert, which blocks for seconds when the peer has stopped reading.
 // The protocols frame their messages, so they notice a cut without it.
 func (s *stream) Close() error { return s.link.Close() }
-
-// lapseGrace lets requests in flight finish when a certificate expires or its authority is retired.
-// A revoked certificate gets none.
-const lapseGrace = 10 * time.Second
-
-// police closes connections whose certificate is no longer valid, until ctx ends.
-func (t *Transport) police(ctx context.Context) {
-	ticker := time.NewTicker(pki.ReloadInterval / 2)
-	defer ticker.Stop()
-	checkedUnder := map[*link]string{} // verifying costs a signature, so redo it only when the CA file changes
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case now := <-ticker.C:
-			digest := t.config.Credentials.Status().CADigest
-			checked := make(map[*link]string, len(checkedUnder))
-			for _, l := range t.openLinks() {
-				certificate := l.certificate.Load()
-				if certificate == nil {
-					continue
-				}
-				if checkedUnder[l] != digest || l.lapsed.Load() != nil || now.After(certificate.NotAfter) {
-					t.recheck(l, now)
-				}
-				checked[l] = digest
-			}
-			checkedUnder = checked
-		}
-	}
-}
-
-func (t *Transport) recheck(l *link, now time.Time) {
-	_, err := t.config.Credentials.Verify(l.certificate.Load())
-	if err == nil {
-		l.lapsed.Store(nil)
-		return
-	}
-	l.lapsed.CompareAndSwap(nil, &now)
-	if errors.Is(err, pki.ErrRevoked) || now.Sub(*l.lapsed.Load()) >= lapseGrace {
-		t.config.Logger.Warn("closing a connection", "peer", l.peer.Name, "reason", err)
-		_ = l.Close()
-	}
-}

@@ -105,7 +105,7 @@ func (s *server) accept(ctx context.Context, listener net.Listener) error {
 }
 
 func (s *server) admit(ctx context.Context, raw net.Conn) {
-	if len(s.handshakes) == maxHandshakes || s.Status().Connections >= maxConnections {
+	if len(s.handshakes) == maxHandshakes || s.connections() >= maxConnections {
 		s.noteRefusal(raw.RemoteAddr(), errors.New("too many connections"))
 		_ = raw.Close()
 		return
@@ -196,7 +196,7 @@ func (t *Transport) httpServer(web http.Handler) *http.Server {
 		},
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set(ClusterHeader, t.config.Cluster)
-			if r.Context().Value(linkKey{}).(*link).lapsed.Load() != nil {
+			if r.Context().Value(linkKey{}).(*link).closeAt.Load() != nil {
 				// The caller finishes this request, then reconnects with its current certificate.
 				w.Header().Set("Connection", "close")
 			}

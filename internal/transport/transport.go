@@ -185,6 +185,7 @@ func (s clusterStamp) RoundTrip(request *http.Request) (*http.Response, error) {
 // Status counts a transport's traffic since it was made.
 type Status struct {
 	Connections   int
+	Lapsed        int // of those, the ones whose certificate the present CA file has not accepted
 	BytesSent     uint64
 	BytesReceived uint64
 	Refused       uint64 // incoming connections turned away
@@ -192,7 +193,12 @@ type Status struct {
 
 // Status counts the transport's traffic, TLS overhead included.
 func (t *Transport) Status() Status {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return Status{Connections: len(t.links), BytesSent: t.sent.Load(), BytesReceived: t.received.Load(), Refused: t.refused.Load()}
+	links, digest, now := t.openLinks(), t.config.Credentials.Status().CADigest, time.Now()
+	status := Status{Connections: len(links), BytesSent: t.sent.Load(), BytesReceived: t.received.Load(), Refused: t.refused.Load()}
+	for _, l := range links {
+		if l.inDoubt(digest, now) {
+			status.Lapsed++
+		}
+	}
+	return status
 }

@@ -106,7 +106,7 @@ func (v *Voter) Run(ctx context.Context) error {
 			err = v.runSession(ctx)
 		}
 		switch store := v.cfg.Replica.Store(); {
-		case store.Err() != nil && ctx.Err() == nil:
+		case store.Err() != nil: // also when ctx has ended, since the same failure may be what ended it
 			v.mark.Erase() // nobody knows what the failed sync left on the disk (R9)
 			return fmt.Errorf("the voter stops, because its disk failed: %w", store.Err())
 		case ctx.Err() != nil:

@@ -1247,9 +1247,11 @@ type CredentialStatus struct {
 	ExpiresMs   int64                  `protobuf:"varint,2,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
 	CaExpiresMs int64                  `protobuf:"varint,3,opt,name=ca_expires_ms,json=caExpiresMs,proto3" json:"ca_expires_ms,omitempty"`
 	// Equal on all nodes that have the same CA file.
-	CaDigest      string `protobuf:"bytes,4,opt,name=ca_digest,json=caDigest,proto3" json:"ca_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CaDigest string `protobuf:"bytes,4,opt,name=ca_digest,json=caDigest,proto3" json:"ca_digest,omitempty"`
+	// Open connections whose certificate that CA file has not accepted. They close within 15 s.
+	LapsedConnections uint32 `protobuf:"varint,5,opt,name=lapsed_connections,json=lapsedConnections,proto3" json:"lapsed_connections,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CredentialStatus) Reset() {
@@ -1308,6 +1310,13 @@ func (x *CredentialStatus) GetCaDigest() string {
 		return x.CaDigest
 	}
 	return ""
+}
+
+func (x *CredentialStatus) GetLapsedConnections() uint32 {
+	if x != nil {
+		return x.LapsedConnections
+	}
+	return 0
 }
 
 // TrafficStatus counts since the start.
@@ -1496,13 +1505,14 @@ const file_tally_v1_admin_proto_rawDesc = "" +
 	"\x0fdisk_free_bytes\x18\x03 \x01(\x04R\rdiskFreeBytes\x12(\n" +
 	"\x10disk_total_bytes\x18\x04 \x01(\x04R\x0ediskTotalBytes\x12#\n" +
 	"\rwritten_bytes\x18\x05 \x01(\x04R\fwrittenBytes\x12\x18\n" +
-	"\arepairs\x18\x06 \x01(\x04R\arepairs\"\x8a\x01\n" +
+	"\arepairs\x18\x06 \x01(\x04R\arepairs\"\xb9\x01\n" +
 	"\x10CredentialStatus\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x1d\n" +
 	"\n" +
 	"expires_ms\x18\x02 \x01(\x03R\texpiresMs\x12\"\n" +
 	"\rca_expires_ms\x18\x03 \x01(\x03R\vcaExpiresMs\x12\x1b\n" +
-	"\tca_digest\x18\x04 \x01(\tR\bcaDigest\"\xe9\x01\n" +
+	"\tca_digest\x18\x04 \x01(\tR\bcaDigest\x12-\n" +
+	"\x12lapsed_connections\x18\x05 \x01(\rR\x11lapsedConnections\"\xe9\x01\n" +
 	"\rTrafficStatus\x12 \n" +
 	"\vconnections\x18\x01 \x01(\rR\vconnections\x12\x1d\n" +
 	"\n" +
