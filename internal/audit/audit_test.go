@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"tally/internal/archive"
@@ -223,6 +224,24 @@ func TestAFolderThatStartsAtASnapshot(t *testing.T) {
 	taken.write(t, dir)
 	flipIn([]byte(logtest.Issuer))(t, filepath.Join(dir, "snapshots"))
 	faultAt(taken.Size, "snapshot")(t, logtest.Must(audit.Folder(t.Context(), dir, b.options())))
+}
+
+// The node deletes its oldest segments and snapshot under an audit that has just begun.
+func TestRetentionIsNotTakenForDamage(t *testing.T) {
+	b := newBank(20)
+	b.memoSize = 100_000
+	b.transfers(1500, 10)
+	taken := b.checkpoint("a", "b")
+	dir, pruned := b.folder(t, 0), b.folder(t, taken.Size)
+	taken.write(t, pruned)
+	options := b.options()
+	prune := sync.OnceValue(func() error {
+		return errors.Join(os.RemoveAll(dir), os.Rename(pruned, dir))
+	})
+	options.Progress = func(int64) { _ = prune() }
+	if r, err := audit.Folder(t.Context(), dir, options); errors.Join(err, prune()) != nil || r.Fault != nil || r.Size != b.Tree.Size() {
+		t.Fatalf("got %+v, %v: %v", r, r.Fault, err)
+	}
 }
 
 func TestACancelledAuditGivesNoVerdict(t *testing.T) {

@@ -16,6 +16,31 @@ const spanBytes = 4 << 20
 // Folder audits a data folder or a backup. A node may be running in it.
 // If it no longer starts at index 0, the replay starts at its snapshot.
 func Folder(ctx context.Context, dir string, o Options) (Report, error) {
+	var before Fault
+	for range maxOvertaken {
+		report, err := auditFolder(ctx, dir, o)
+		if err != nil || report.Fault == nil || *report.Fault == before || !droppedSince(dir, o, report.Fault.Index) {
+			return report, err
+		}
+		before = *report.Fault
+	}
+	return Report{}, errors.New("the node drops old entries faster than they can be audited; audit a backup or the archive")
+}
+
+// maxOvertaken bounds the fresh starts after retention has deleted what an audit was about to read.
+const maxOvertaken = 5
+
+// droppedSince reports whether a running node's retention may explain a fault at an index.
+func droppedSince(dir string, o Options, index uint64) bool {
+	s, err := store.Open(store.Options{Dir: dir, Genesis: o.Genesis, ReadOnly: true})
+	if err != nil {
+		return false
+	}
+	defer func() { _ = s.Close() }()
+	return s.First() > 0 && index <= s.First()
+}
+
+func auditFolder(ctx context.Context, dir string, o Options) (Report, error) {
 	snapshots, err := openSnapshots(dir) // First, so that the log holds the claims of every one.
 	defer snapshots.close()
 	r := newReplay(o)
@@ -101,7 +126,7 @@ func (f *folder) batches(ctx context.Context) iter.Seq2[[]record, error] {
 				return
 			}
 		}
-		if ctx.Err() == nil && !errors.Is(err, store.ErrPruned) {
+		if ctx.Err() == nil {
 			err = f.locate(err)
 		}
 		yield(nil, err)

@@ -39,7 +39,7 @@ func Start(t testing.TB) string {
 	dir, ports := t.TempDir(), freePorts(t, 8)
 	args := []string{
 		"server", "-dir=" + dir, "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-s3", "-s3.ip.bind=127.0.0.1",
-		"-s3.port.iceberg=0", "-master.telemetry=false", "-master.peers=none", "-master.volumeSizeLimitMB=256",
+		"-s3.port.iceberg=0", "-master.telemetry=false", "-master.peers=none", "-master.volumeSizeLimitMB=2048",
 		"-volume.max=32", "-volume.minFreeSpace=0",
 	}
 	for i, service := range []string{"s3", "master", "volume", "filer"} {
@@ -51,6 +51,8 @@ func Start(t testing.TB) string {
 	}
 	server := exec.CommandContext(t.Context(), weed, args...)
 	server.Dir, server.Stderr = dir, log
+	// A new server makes its first volume at once, and any more only after 15 seconds.
+	server.Env = append(os.Environ(), "WEED_MASTER_VOLUME_GROWTH_COPY_1=1")
 	if err := server.Start(); err != nil {
 		t.Fatal(err)
 	}

@@ -1,0 +1,158 @@
+// Checks Tally's receipts as docs/formats.md describes them. Every check throws when it fails.
+import { createHash, createPublicKey, verify } from 'node:crypto';
+
+function require(condition, problem) {
+  if (!condition) throw new Error(problem);
+}
+
+const join = (...parts) => Buffer.concat(parts.map((part) => Buffer.from(part)));
+const sha256 = (...parts) => createHash('sha256').update(join(...parts)).digest();
+const integer = (size) => (n) => Buffer.from(BigInt.asUintN(8 * size, BigInt(n)).toString(16).padStart(2 * size, '0'), 'hex');
+const [u32, u64] = [integer(4), integer(8)];
+const bytes = (value) => join(u32(Buffer.byteLength(value)), value);
+export const base64 = (text) => Buffer.from(text, 'base64');
+
+function reader(buffer) {
+  const take = (n) => {
+    require(n <= buffer.length, 'an encoding ends early');
+    const taken = buffer.subarray(0, n);
+    buffer = buffer.subarray(n);
+    return taken;
+  };
+  const u32 = () => take(4).readUInt32BE();
+  return {
+    take, u32,
+    u64: () => take(8).readBigUInt64BE(),
+    i64: () => take(8).readBigInt64BE(),
+    bytes: () => take(u32()),
+    version: () => require(take(1)[0] === 1, 'an unknown version'),
+    end: () => require(buffer.length === 0, 'bytes follow an encoding'),
+  };
+}
+
+export function leafHash({ id, kind, submitter, command, attachment }) {
+  const name = Buffer.from(submitter);
+  const idBytes = Buffer.from(id.replaceAll('-', ''), 'hex');
+  require(idBytes.length === 16 && name.length <= 64 && command.length + attachment.length <= 2 ** 20, 'an invalid entry');
+  return sha256([0, 1], idBytes, [kind, name.length], name, bytes(command), u32(attachment.length), sha256(attachment));
+}
+
+function checkInclusion(hash, index, proof, { size, root }) {
+  require(0n <= index && index < size && proof.every((sibling) => sibling.length === 32), 'a malformed proof');
+  const rest = [...proof];
+  const next = () => (require(rest.length > 0, 'the proof is too short'), rest.shift());
+  for (let last = size - 1n; last > 0n; index /= 2n, last /= 2n) {
+    if (index % 2n === 1n) hash = sha256([1], next(), hash);
+    else if (index < last) hash = sha256([1], hash, next());
+  }
+  require(rest.length === 0 && hash.equals(root), 'the proof does not lead to the certified root');
+}
+
+const encodeSeat = (s) => join(bytes(s.name), bytes(s.address), bytes(s.identity), u64(s.generation), base64(s.key));
+const encodeMembership = (m) => join([1], u64(m.epoch), ...m.seats.map(encodeSeat));
+
+function parseMembership(raw) {
+  const r = reader(raw);
+  r.version();
+  const epoch = r.u64();
+  const seats = [0, 1, 2].map(() => ({
+    name: `${r.bytes()}`, address: `${r.bytes()}`, identity: `${r.bytes()}`, generation: r.u64(), key: r.take(32).toString('base64'),
+  }));
+  r.end();
+  return { epoch, seats };
+}
+
+function checkFollows(old, next) {
+  require(next.epoch === BigInt(old.epoch) + 1n, 'a handover skips an epoch');
+  for (const [i, seat] of next.seats.entries()) {
+    const was = old.seats[i];
+    const renewed = seat.name === was.name && seat.generation === BigInt(was.generation) + 1n && seat.key !== was.key;
+    require(renewed || encodeSeat(seat).equals(encodeSeat(was)), 'a seat changes without a new generation');
+  }
+  for (const field of ['name', 'identity', 'key']) {
+    require(new Set(next.seats.map((seat) => seat[field])).size === 3, `two seats share a ${field}`);
+  }
+}
+
+const signedText = (c) =>
+  `tally/v1/${c.cluster}\n${c.size}\n${c.root.toString('base64')}\nepoch ${c.epoch}\nterm ${c.term}\nslot ${c.slot}\n` +
+  `chain ${c.chain.toString('base64')}\ntime ${c.time}\nforgotten ${c.forgotten}\n`;
+
+export function parseNote(note) {
+  const signature = '— seat-([1-3]) (\\S{92})\n';
+  const tail = 'tally/v1/([0-9a-f]{64})\n(\\d+)\n(\\S{44})\nepoch (\\d+)\nterm (\\d+)\nslot (\\d+)\nchain (\\S{44})\ntime (-?\\d+)\nforgotten (-?\\d+)\n';
+  const m = note.match(new RegExp(`^${tail}\n${signature}${signature}$`));
+  require(m, 'not a certificate');
+  const [size, epoch, term, slot, time, forgotten] = [2, 4, 5, 6, 8, 9].map((i) => BigInt(m[i]));
+  const signatures = [10, 12].map((i) => ({ seat: m[i] - 1, blob: base64(m[i + 1]) }));
+  const c = { cluster: m[1], size, root: base64(m[3]), epoch, term, slot, chain: base64(m[7]), time, forgotten, signatures };
+  require(note.startsWith(signedText(c)), 'not a certificate');
+  return c;
+}
+
+function readCertificate(r) {
+  r.version();
+  return {
+    cluster: r.take(32).toString('hex'), epoch: r.u64(), term: r.u64(), slot: r.u64(), chain: r.take(32),
+    time: r.i64(), forgotten: r.i64(), size: r.u64(), root: r.take(32),
+    signatures: [0, 1].map(() => ({ seat: r.take(1)[0], blob: r.take(68) })),
+  };
+}
+
+export function clusterID({ version, nonce, machine, issuer, horizon_ms: horizon, membership, base }) {
+  require(version === 1, 'an unknown version of the genesis');
+  const parts = ['tally genesis\n', u32(version), base64(nonce), bytes(machine), bytes(issuer), u64(horizon), bytes(encodeMembership(membership)), [base ? 1 : 0]];
+  if (base) {
+    const c = parseNote(base.certificate);
+    parts.push(u32(base.eras.length));
+    for (const era of base.eras) parts.push(Buffer.from(era.cluster, 'hex'), u64(era.start), bytes(encodeMembership(era.membership)));
+    parts.push(Buffer.from(c.cluster, 'hex'), ...[c.epoch, c.term, c.slot].map(u64), c.chain, ...[c.time, c.forgotten, c.size].map(u64), c.root);
+  }
+  return sha256(...parts).toString('hex');
+}
+
+// Trust is the newest era that has been reached from a genesis.
+export class Trust {
+  constructor(genesis) {
+    this.cluster = clusterID(genesis);
+    this.membership = genesis.membership;
+    this.boundary = genesis.base && parseNote(genesis.base.certificate); // the tail that this era continues from
+  }
+
+  get epoch() { return BigInt(this.membership.epoch); }
+
+  get #start() { return this.boundary?.size ?? 0n; }
+
+  #checkSigned(c) {
+    require(c.cluster === this.cluster, `the certificate is of cluster ${c.cluster}, not ${this.cluster}`);
+    require(c.epoch === this.epoch && c.size >= this.#start, `the certificate is not of epoch ${this.epoch}`);
+    require(c.signatures[0].seat !== c.signatures[1].seat, 'one seat signed twice');
+    for (const { seat, blob } of c.signatures) {
+      require(seat < 3, 'there is no such seat');
+      const raw = base64(this.membership.seats[seat].key);
+      const key = createPublicKey({ format: 'jwk', key: { kty: 'OKP', crv: 'Ed25519', x: raw.toString('base64url') } });
+      const keyID = sha256(`seat-${seat + 1}\n`, [1], raw).subarray(0, 4);
+      require(keyID.equals(blob.subarray(0, 4)) && verify(null, Buffer.from(signedText(c)), key, blob.subarray(4)), 'a false signature');
+    }
+  }
+
+  follow(handover) {
+    const r = reader(handover);
+    const certificate = readCertificate(r);
+    const command = r.bytes();
+    const proof = Array.from({ length: r.u32() }, () => r.take(32));
+    r.end();
+    const next = parseMembership(command);
+    checkFollows(this.membership, next);
+    this.#checkSigned(certificate);
+    require(certificate.size > this.#start, 'a handover lies before its era');
+    const entry = { id: '0'.repeat(32), kind: 3, submitter: '', command, attachment: Buffer.alloc(0) };
+    checkInclusion(leafHash(entry), certificate.size - 1n, proof, certificate);
+    [this.membership, this.boundary] = [next, certificate];
+  }
+
+  checkReceipt(entry, index, certificate, proof) {
+    if (!this.boundary || signedText(certificate) !== signedText(this.boundary)) this.#checkSigned(certificate);
+    checkInclusion(leafHash(entry), index, proof, certificate);
+  }
+}
