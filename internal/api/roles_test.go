@@ -16,8 +16,8 @@ import (
 	"tally/client"
 	"tally/internal/config"
 	"tally/internal/pki"
-	"tally/internal/transport"
 	"tally/internal/testcluster"
+	"tally/internal/transport"
 	"tally/ledger"
 )
 

@@ -115,7 +115,9 @@ func TestBadRequestsGetClearErrors(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Learners: 1})
 	call, voter, id := curl(t, c), c.Voters[0], client.NewID()
-	command := func(id any, data string) string { return fmt.Sprintf(`{"command": {"id": "%v", "data": %q}}`, id, data) }
+	command := func(id any, data string) string {
+		return fmt.Sprintf(`{"command": {"id": "%v", "data": %q}}`, id, data)
+	}
 	call.must(t, voter, "LogService/Submit", "%s", command(id, "aGk="))
 	future := id
 	future[0] = 0x7f

@@ -114,7 +114,10 @@ func (p *progressFile) replay(text []byte) error {
 }
 
 func (p *progressFile) note(c chunk) {
-	p.chunks = append(p.chunks[:c.Place], c)
+	if c.Place == len(p.chunks) {
+		p.chunks = append(p.chunks, c)
+	}
+	p.chunks[c.Place] = c
 }
 
 // write makes a chunk's state durable.

@@ -1,0 +1,174 @@
+package bulk
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"tally/client"
+	"tally/ledger"
+	"tally/verify"
+)
+
+func parseFile(t *testing.T, text string) (lines []line, _ error) {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "in.jsonl")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for l, err := range readLines(path) {
+		if err != nil {
+			return nil, err
+		}
+		lines = append(lines, l)
+	}
+	return lines, nil
+}
+
+const sample = `{"open": {"account": 0}}
+
+  {"transfer": {"from": 0, "to": 2, "amount": 3}, "memo": "café"}
+{"opaque": "note"}
+`
+
+func TestFilesAsPeopleSaveThem(t *testing.T) {
+	want, err := parseFile(t, sample)
+	if err != nil || len(want) != 3 {
+		t.Fatal(want, err)
+	}
+	utf16 := []byte{0xff, 0xfe}
+	for _, r := range sample {
+		utf16 = append(utf16, byte(r), byte(r>>8))
+	}
+	for name, text := range map[string]string{
+		"BOM": "\ufeff" + sample, "UTF-16": string(utf16), "no last newline": strings.TrimSpace(sample),
+		"CRLF": strings.ReplaceAll(sample, "\n", "\r\n"), "CR": strings.ReplaceAll(sample, "\n", "\r"),
+	} {
+		if got, err := parseFile(t, text); err != nil || digest(got) != digest(want) || got[2].number != 4 {
+			t.Errorf("%s: %v, %v", name, got, err)
+		}
+	}
+}
+
+func TestABadLineIsNamed(t *testing.T) {
+	for text, want := range map[string]string{
+		`{"transfer": {"from": 1, "to": 2, "amonut": 3}}`:    "amonut",
+		`{"transfer": {"to": 2, "amount": 3}}`:               `"from"`,
+		`{"transfer": {"from": 1, "to": 2, "amount": 2.5}}`:  "amount",
+		`{"transfer": {"from": 1, "to": 2, "amount": -2}}`:   "positive",
+		`{"open": {"account": 1, "amount": 5}}`:              `"from"`,
+		`{"open": {"account": 1}, "opaque": "x"}`:            "exactly one",
+		`{"opaque": "x", "opaque": "y"}`:                     "opaque",
+		`{"memo": "alone"}`:                                  "exactly one",
+		`{"opaque": "x"} {"opaque": "y"}`:                    "",
+		`{"opaque": "x"`:                                     "",
+		"{\"opaque\": \"caf\xe9\"}":                          "UTF-8",
+		`{"opaque": "` + strings.Repeat("x", 1<<20+1) + `"}`: "over the limit",
+		strings.Repeat("x", maxLine+1):                       "over the limit",
+
+		`{"opaque": "x", "id": "7d444840-9dc0-41d1-b245-5ffdce74fad2"}`: "version 7",
+	} {
+		if _, err := parseFile(t, sample+text+"\n"+sample); err == nil || !strings.Contains(err.Error(), "line 5: ") || !strings.Contains(err.Error(), want) {
+			t.Errorf("%.60s: %v, want line 5 and %q", text, err, want)
+		}
+	}
+}
+
+func FuzzParseLine(f *testing.F) {
+	for text := range strings.Lines(sample) {
+		f.Add([]byte(text))
+	}
+	f.Fuzz(func(t *testing.T, text []byte) {
+		if l, err := parseLine(text); err == nil {
+			if l.command.ID = l.id(); l.command.Check() != nil {
+				t.Errorf("accepted a command that no voter takes: %v", l.command.Check())
+			}
+		}
+	})
+}
+
+// Within a wave only the debits of one account keep their order, as they do on one stream.
+func TestWavesKeepTheMeaningOfTheFile(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		commands := []ledger.Command{ledger.Open{Account: 0, Issuing: true}}
+		for range 80 {
+			from, to, amount := random.Uint64N(10), random.Uint64N(10), random.Int64N(5)
+			commands = append(commands, []ledger.Command{
+				ledger.Open{Account: to, From: from, Amount: amount, Count: uint32(1 + random.IntN(12)/11)},
+				ledger.Transfer{From: from, To: to, Amount: amount}, ledger.Transfer{From: 0, To: to, Amount: amount},
+			}[random.IntN(3)])
+		}
+		lines := make([]line, len(commands))
+		for i, command := range commands {
+			lines[i] = line{ledger: command}
+		}
+		codes := func(grouped [][]int) []ledger.Code {
+			book, codes := ledger.New("issuer"), make([]ledger.Code, len(lines))
+			for index, i := range slices.Concat(grouped...) {
+				result, _ := ledger.ParseResult(book.Apply(uint64(index), "issuer", commands[i].Encode()))
+				codes[i] = result.Code
+			}
+			return codes
+		}
+		shuffled := waves(lines, false)
+		for _, wave := range shuffled {
+			rank := random.Perm(10)
+			slices.SortStableFunc(wave, func(a, b int) int { return rank[debited(commands[a])] - rank[debited(commands[b])] })
+		}
+		if got, want := codes(shuffled), codes(waves(lines, true)); !slices.Equal(got, want) || len(shuffled) == len(lines) {
+			t.Fatalf("seed %d: %d waves give %v, and the file's order %v", seed, len(shuffled), got, want)
+		}
+	}
+}
+
+func debited(command ledger.Command) uint64 {
+	if open, ok := command.(ledger.Open); ok {
+		return open.From
+	}
+	return command.(ledger.Transfer).From
+}
+
+func TestAProgressFileSurvivesBeingCutAnywhere(t *testing.T) {
+	path, head := filepath.Join(t.TempDir(), "progress"), header{progressVersion, verify.ClusterID{1}, "alice"}
+	open := func() *progressFile {
+		p, err := openProgress(path, head)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return p
+	}
+	p := open()
+	states := []string{fmt.Sprint(p.chunks)}
+	for _, c := range []chunk{{Count: 1, IDs: []verify.ID{client.NewID()}}, {Count: 1, Done: true}, {Place: 1, Count: 1, IDs: []verify.ID{client.NewID()}}} {
+		if err := p.write(c); err != nil {
+			t.Fatal(err)
+		}
+		states = append(states, fmt.Sprint(p.chunks))
+	}
+	if _, err := openProgress(path, head); err == nil {
+		t.Error("two runs share the file")
+	}
+	p.close()
+	if _, err := openProgress(path, header{progressVersion, head.Cluster, "bob"}); err == nil {
+		t.Error("another submitter may use the file")
+	}
+	whole, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for size := range len(whole) + 1 {
+		if err := os.WriteFile(path, whole[:size], 0o600); err != nil {
+			t.Fatal(err)
+		}
+		p := open()
+		if want := states[max(strings.Count(string(whole[:size]), "\n")-1, 0)]; fmt.Sprint(p.chunks) != want {
+			t.Errorf("cut at %d: %v, want %v", size, p.chunks, want)
+		}
+		p.close()
+	}
+}
