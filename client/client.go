@@ -10,7 +10,6 @@ import (
 
 	"tally/internal/gen/tallyv1"
 	"tally/internal/pki"
-	"tally/internal/transport"
 	"tally/verify"
 )
 
@@ -19,12 +18,11 @@ const defaultMaxPending = 16384
 // Client submits commands, and reads as a [Reader] does. It is safe for concurrent use.
 type Client struct {
 	*Reader
-	name      string
-	transport *transport.Transport
-	ctx       context.Context // ends at Close
-	cancel    context.CancelFunc
-	tasks     sync.WaitGroup
-	lookups   chan struct{} // bounds the look-ups of unknown outcomes
+	name    string
+	ctx     context.Context // ends at Close
+	cancel  context.CancelFunc
+	tasks   sync.WaitGroup
+	lookups chan struct{} // bounds the look-ups of unknown outcomes
 
 	mu     sync.Mutex
 	router *router
@@ -44,12 +42,11 @@ func New(config Config) (*Client, error) {
 		return nil, fmt.Errorf("%w: %w", ErrDenied, err)
 	}
 	c := &Client{
-		Reader:    reader,
-		name:      identity.Name,
-		transport: reader.transport,
-		lookups:   make(chan struct{}, maxLookups),
-		timer:     time.NewTimer(pingInterval),
-		due:       time.Now().Add(pingInterval),
+		Reader:  reader,
+		name:    identity.Name,
+		lookups: make(chan struct{}, maxLookups),
+		timer:   time.NewTimer(pingInterval),
+		due:     time.Now().Add(pingInterval),
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.router = newRouter(cmp.Or(config.MaxPending, defaultMaxPending), time.Now())

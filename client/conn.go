@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"tally/internal/gen/tallyv1"
 	"tally/verify"
 )
 
@@ -22,17 +21,11 @@ var (
 	errReplaced = errors.New("it no longer holds the seat")
 )
 
-// stream carries the messages of LogService.SubmitStream. It ends with the context it was opened with.
-type stream interface {
-	Send(*tallyv1.SubmitStreamRequest) error
-	Receive() (*tallyv1.SubmitStreamResponse, error)
-}
-
 // conn is a connection to one voter.
 type conn struct {
 	seat   verify.Seat
 	route  *route
-	stream stream
+	stream *stream
 	end    context.CancelCauseFunc
 	output chan struct{}
 

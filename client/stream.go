@@ -2,19 +2,30 @@ package client
 
 import (
 	"context"
+	"fmt"
 
+	"tally/internal/frame/protoframe"
+	"tally/internal/gen/tallyv1"
+	"tally/internal/transport"
 	"tally/verify"
 )
 
-func (c *Client) openStream(ctx context.Context, seat verify.Seat) (stream, error) {
-	s, err := c.node(seat.Address).log.SubmitStream(ctx)
+// stream carries the messages of LogService.SubmitStream in plain frames, which cost a voter far
+// less than HTTP/2 does.
+type stream = protoframe.Messages[*tallyv1.SubmitStreamRequest, tallyv1.SubmitStreamResponse, *tallyv1.SubmitStreamResponse]
+
+// openStream connects to the holder of a seat. The connection ends with ctx.
+func (c *Client) openStream(ctx context.Context, seat verify.Seat) (*stream, error) {
+	conn, err := c.transport.Dial(ctx, seat.Address, transport.Submit)
 	if err != nil {
 		return nil, err
 	}
-	// HTTP/2 does not notice the end of ctx while it waits for more of the request.
-	context.AfterFunc(ctx, func() { _ = s.Close() })
-	if err := s.SendHeaders(); err != nil {
-		return nil, err
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	if conn.Peer.Name != seat.Identity {
+		// Results are taken on a voter's word, so no other node will do. But a new holder of the
+		// seat may have the old address, and it can prove that.
+		_ = c.learnHandovers(ctx, c.node(seat.Address))
+		return nil, fmt.Errorf("%q answers there, not %q", conn.Peer.Name, seat.Identity)
 	}
-	return s, nil
+	return &stream{Conn: conn, Limit: maxResponse}, nil
 }

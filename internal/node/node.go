@@ -149,6 +149,7 @@ func (n *node) routes() http.Handler {
 	operations := &admin.Service{Status: n.status, NotReady: n.notReady}
 	if n.voter != nil {
 		n.transport.Handle(transport.Peer, n.voter.ServePeer)
+		n.transport.Handle(transport.Submit, n.api.ServeSubmit)
 		operations.Voter = voterControl{n}
 	}
 	mux, rpc := http.NewServeMux(), connect.NewServer()
