@@ -18,7 +18,7 @@ func BenchmarkSeaweedFS(b *testing.B) { benchmark(b, s3test.Start(b)) }
 func benchmark(b *testing.B, location string) {
 	b.Helper()
 	const size = 64 * pack
-	log, random := logtest.New("archive"), rand.NewChaCha8([32]byte{})
+	log, random := logtest.New("benchmark"), rand.NewChaCha8([32]byte{})
 	for range size / pack {
 		entries := make([]verify.Entry, pack)
 		for i := range entries {
@@ -30,6 +30,8 @@ func benchmark(b *testing.B, location string) {
 	}
 	source := sourceOf(log)
 	open := func() *archive.Archive { return logtest.Must(archive.Open(location, log.Genesis)) }
+	// A new SeaweedFS stalls for its first 15 seconds, so let it take another log first.
+	save(b, logtest.Must(archive.Open(location, sample().Genesis)), sample(), 0, 5*pack)
 	if !b.Run("save", func(b *testing.B) {
 		if b.N > 1 {
 			b.Fatal("only the first save writes, so run with -benchtime 1x")

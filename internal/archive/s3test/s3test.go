@@ -51,8 +51,6 @@ func Start(t testing.TB) string {
 	}
 	server := exec.CommandContext(t.Context(), weed, args...)
 	server.Dir, server.Stderr = dir, log
-	// A new server makes its first volume at once, and any more only after 15 seconds.
-	server.Env = append(os.Environ(), "WEED_MASTER_VOLUME_GROWTH_COPY_1=1")
 	if err := server.Start(); err != nil {
 		t.Fatal(err)
 	}
