@@ -15,10 +15,11 @@ const (
 	// maxWaiting bounds the bytes that a region has in flight; past it, commands are refused.
 	maxWaiting = 256 << 20
 	// A node that has not answered after suspectAfter gets no new batches, and after
-	// attemptTimeout the batch is sent again. Clients go back to their own node after stayAway.
-	suspectAfter   = 200 * time.Millisecond
-	attemptTimeout = 3 * time.Second
-	stayAway       = 2 * time.Second
+	// resendAfter the batch is sent again. Clients go back to their own node after stayAway.
+	suspectAfter = 200 * time.Millisecond
+	resendAfter  = 3 * time.Second
+	retryPause   = 50 * time.Millisecond
+	stayAway     = 2 * time.Second
 )
 
 // batcher is one region's clients: it gathers their commands, and finds a node that takes them.
@@ -82,22 +83,37 @@ func (b *batcher) flush() {
 	}()
 }
 
+// deliver tries until the batch is saved or the run ends. An attempt that is overtaken by
+// another still counts if it succeeds, or a slow peer would look like a dead one.
 func (b *batcher) deliver(data []byte) bool {
-	for {
-		node := b.choose()
-		attempt, cancel := context.WithTimeout(b.ctx, attemptTimeout)
-		suspicion := time.AfterFunc(suspectAfter, func() { b.leave(node) })
-		err := b.system.send(attempt, b.region, node, data)
-		cancel()
-		if prompt := suspicion.Stop(); err == nil {
-			return true
-		} else if prompt {
-			b.leave(node)
-		}
-		if !sleep(b.ctx, 50*time.Millisecond) {
-			return false
+	ctx, cancel := context.WithCancel(b.ctx)
+	defer cancel()
+	for ctx.Err() == nil {
+		failed := make(chan struct{})
+		go func() {
+			if b.attempt(ctx, data) {
+				cancel()
+			} else if sleep(ctx, retryPause) {
+				close(failed)
+			}
+		}()
+		select {
+		case <-ctx.Done():
+		case <-failed:
+		case <-time.After(resendAfter):
 		}
 	}
+	return b.ctx.Err() == nil
+}
+
+func (b *batcher) attempt(ctx context.Context, data []byte) bool {
+	node := b.choose()
+	suspicion := time.AfterFunc(suspectAfter, func() { b.leave(node) })
+	err := b.system.send(ctx, b.region, node, data)
+	if suspicion.Stop() && err != nil && ctx.Err() == nil {
+		b.leave(node)
+	}
+	return err == nil
 }
 
 func (b *batcher) choose() int {
@@ -113,7 +129,7 @@ func (b *batcher) choose() int {
 func (b *batcher) leave(node int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.node == node && time.Since(b.moved) > 50*time.Millisecond {
+	if b.node == node && time.Since(b.moved) > retryPause {
 		b.node, b.moved = (node+1)%regions, time.Now()
 	}
 }
