@@ -77,7 +77,7 @@ func (c *Core) LinkDown(identity string) {
 }
 
 func (c *Core) takeStatus(from string, s *Status) {
-	c.progress.see(s.Certified)
+	c.see(s.Certified)
 	seat, ok := c.members.SeatOf(from)
 	if !ok || seat == c.me {
 		return

@@ -7,6 +7,7 @@ import "time"
 type progress struct {
 	furthest, target Position
 	since            time.Duration // when the target was set
+	furthestAt       time.Duration
 	heard            bool
 	lagging          bool // too far behind to take commands, hedge or be admitted
 	following        bool
@@ -21,9 +22,16 @@ type progress struct {
 	own            Status
 }
 
-func (p *progress) see(certified Position) {
-	if p.heard = true; p.furthest.Before(certified) {
-		p.furthest = certified
+// see notes how far a peer is. A claim that nobody repeats is dropped: a crash can take back a
+// certificate that was not yet synced, and then nobody can supply it.
+func (c *Core) see(certified Position) {
+	p := &c.progress
+	if p.heard = true; certified.Before(p.furthest) && c.since(p.furthestAt) < 3*c.cfg.Timing.Patience {
+		return
+	}
+	p.furthest, p.furthestAt = certified, c.now.Mono
+	if certified.Before(p.target) {
+		p.target = certified
 	}
 }
 
