@@ -52,6 +52,14 @@ func (c *Core) ranked(p *proposer) Proposal {
 func (c *Core) takeRequest(s *slot, from int, m Request) {
 	own := c.record(s, m.Step, m.Proposal)
 	c.promise(c.members.Seats[from].Identity, Reply{m.At, m.Proposer, m.Step, own})
+
+	// The sender's answer and ours are a quorum for this request, so we can carry on as its
+	// proposer, and the step costs one trip instead of two.
+	if m.Own.Step == m.Step && own.Step == m.Step && m.Own.Proven && own.Proven && (s.proposer == nil || s.proposer.step <= m.Step) {
+		s.proposer = &proposer{id: c.cfg.Rand.Uint64(), step: m.Step, proposal: m.Proposal}
+		s.proposer.answers[from] = m.Own
+		c.takeAnswer(s, c.me, own)
+	}
 }
 
 func (c *Core) takeAnswer(s *slot, from int, a Answer) {
