@@ -224,7 +224,7 @@ func (n *Node) noteHead() {
 	})
 }
 
-const noSourceAlarm = "feed-no-source"
+const noSourceAlarm = "feed_no_source"
 
 // checkSource raises an alarm on a learner that has had no way to a voter for some seconds.
 func (n *Node) checkSource() {

@@ -177,7 +177,7 @@ func (n *Node) distinct(addresses []string) (out []string) {
 	return out
 }
 
-const goneAlarm = "feed-entries-gone"
+const goneAlarm = "feed_entries_gone"
 
 // takeSnapshot hands over to the snapshot, and says so plainly if that cannot be done.
 func (n *Node) takeSnapshot(ctx context.Context, gone goneError) error {
