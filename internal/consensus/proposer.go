@@ -23,8 +23,8 @@ func (c *Core) propose(s *slot, v Value) {
 	c.ask(s)
 }
 
-// ask sends the step's request to the recorders that have not answered. This voter's own
-// recorder goes first, so that each request can carry its answer.
+// ask sends the step's request, or sends it again: a recorder that has answered may since have become
+// proven. This voter's own recorder goes first, so that each request can carry its answer.
 func (c *Core) ask(s *slot) {
 	p := s.proposer
 	p.askedAt = c.now.Mono
@@ -35,7 +35,7 @@ func (c *Core) ask(s *slot) {
 	}
 	p.answers[c.me] = own
 	for i, seat := range c.members.Seats {
-		if p.answers[i].Step == 0 {
+		if i != c.me {
 			c.promise(seat.Identity, Request{s.At, p.id, p.step, c.ranked(p), own})
 		}
 	}

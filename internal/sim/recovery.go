@@ -23,18 +23,37 @@ func (w *world) heal() []string {
 			m.crash()
 		}
 	}
-	seats := []string{"a", "b", "c"}
-	if down := pick(w, seats...); w.oneIn(2) && w.quiet() {
-		w.note("recoveries with two voters", down)
-		for _, m := range w.machines {
-			if m.identity[:1] == down {
-				m.off = true
-				m.crash()
-			}
-		}
-		return slices.DeleteFunc(seats, func(seat string) bool { return seat == down })
+	if w.oneIn(2) && w.quiet() {
+		return w.leaveTwo()
 	}
-	return seats
+	return []string{"a", "b", "c"}
+}
+
+// leaveTwo turns one voter off for good. Another may restart, or be rebooted and vouched for.
+func (w *world) leaveTwo() []string {
+	order := w.rand.Perm(len(w.machines))
+	down, other, third := w.machines[order[0]], w.machines[order[1]], w.machines[order[2]]
+	w.note("recoveries with two voters", down.identity)
+	w.losing, down.off = "", true
+	down.crash()
+	switch w.rand.IntN(3) {
+	case 0:
+		w.kill(other)
+	case 1:
+		w.reboot(other)
+		w.every(100*ms, func() bool {
+			w.vouch(other)
+			return true
+		})
+	}
+	return []string{other.identity, third.identity}
+}
+
+func (w *world) demandProgress(seats []string) {
+	from := w.now
+	if !w.runUntil(from+recoverFor, func() bool { return w.recovered(seats, from) }) {
+		w.fail("liveness", "no recovery %v after the last fault:\n%s", recoverFor, w.describe())
+	}
 }
 
 // quiet reports that every seat is settled, and that no change of membership can be under way.

@@ -87,10 +87,9 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	}()
 	w.setUp()
 	w.runUntil(faultsFor, nil)
-	live := w.heal()
-	healed := w.now
-	if !w.runUntil(healed+recoverFor, func() bool { return w.recovered(live, healed) }) {
-		w.fail("liveness", "no recovery %v after the last fault:\n%s", recoverFor, w.describe())
+	w.demandProgress(w.heal())
+	if len(w.machines) == verify.Seats && w.oneIn(2) && w.quiet() {
+		w.demandProgress(w.leaveTwo())
 	}
 	w.truth.checkCertificates()
 	w.result.Digest = w.truth.frontier(uint64(len(w.truth.log))).Root()
