@@ -89,6 +89,14 @@ func (g Genesis) Check() error {
 	return c.check(eras[c.Epoch].Cluster, eras[c.Epoch].Membership)
 }
 
+// Inherited is the number of entries that the cluster starts with: zero, unless it is a successor.
+func (g Genesis) Inherited() uint64 {
+	if g.Base == nil {
+		return 0
+	}
+	return g.Base.Certificate.Size
+}
+
 func (g Genesis) eras() []Era {
 	own := Era{Cluster: g.ID(), Membership: g.Membership}
 	if g.Base == nil {

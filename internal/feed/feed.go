@@ -45,6 +45,7 @@ type Head struct {
 	Certificate verify.Certificate // zero until a block has ended at Size
 	Order       []byte
 	Membership  verify.Membership // the newest known
+	Inherited   uint64            // the size of a successor cluster's base, which perhaps only a learner holds
 	Next        <-chan struct{}   // closed when there is a newer head
 }
 

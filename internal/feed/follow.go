@@ -49,10 +49,10 @@ func (n *Node) followOnce(ctx context.Context, accept func(verify.Block) error, 
 	head := n.cfg.Log.Head()
 	seeds, voters := n.knownSources()
 	sources := n.openAll(ctx, slices.Concat(voters, seeds), func(o offer) bool {
-		return o.Voter && o.Oldest <= head.Size && o.Size >= head.Size && o.Time >= head.Certificate.Time
+		return o.Voter && o.Oldest <= head.Size && o.Size >= max(head.Size, head.Inherited) && o.Time >= head.Certificate.Time
 	})
 	// Only a voter streams to a voter, and only a source that holds the next entry is of use.
-	streams := slices.DeleteFunc(slices.Clone(sources), func(s *source) bool { return !s.Voter || s.Oldest > head.Size })
+	streams := slices.DeleteFunc(slices.Clone(sources), func(s *source) bool { return !s.Voter || s.Oldest > head.Size || s.Size < head.Inherited })
 	if len(streams) > 1 {
 		streams = slices.DeleteFunc(streams, func(s *source) bool { return s.address == *shunned })
 	}

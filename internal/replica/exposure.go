@@ -15,9 +15,6 @@ import (
 	"tally/verify"
 )
 
-// ErrDropsExposed means that the genesis is of a successor cluster which may lack entries that this node has served.
-var ErrDropsExposed = errors.New("the cluster may not extend what this node has served")
-
 // bootName is the file that ties a data folder to the mark of one run.
 const bootName = "boot"
 
@@ -67,68 +64,45 @@ type exposure struct {
 	buf    []byte
 }
 
-// findExposure locks the mark and reads what earlier runs left. It changes nothing.
-func findExposure(cfg Config, boot rules.BootID) (e *exposure, err error) {
+func openMark(cfg Config) (*mark.Mark, error) {
 	if err := mark.CheckApart(cfg.MarkDir, cfg.Dir); err != nil {
 		return nil, err
 	}
+	return mark.Open(cfg.MarkDir, MarkName(cfg.Genesis, cfg.Name))
+}
+
+// findExposure locks the mark, and checks what earlier runs left against the genesis. It changes nothing.
+func findExposure(cfg Config, history *verify.History, boot rules.BootID) (e *exposure, err error) {
 	e = &exposure{}
 	if e.synced, err = readBoot(cfg.FS, cfg.Dir); err != nil {
 		return nil, err
 	}
-	if e.mark, err = mark.Open(cfg.MarkDir, MarkName(cfg.Genesis, cfg.Name)); err != nil {
+	if e.mark, err = openMark(cfg); err != nil {
 		return nil, err
 	}
 	e.gate = rules.NewGate(rules.ParseMark(e.mark.Read()), e.synced.id, boot)
-	return e, nil
-}
-
-func openExposure(cfg Config, history *verify.History) (*exposure, error) {
-	boot := bootRecord{cluster: history.Cluster()}
-	_, _ = rand.Read(boot.id[:]) // It never fails.
-	e, err := findExposure(cfg, boot.id)
-	if err != nil {
-		return nil, err
-	}
-	if err = e.checkSuccession(history); err == nil {
-		// A crash from here until the mark names this boot costs the next start a barrier, and no more.
-		err = boot.write(cfg.FS, cfg.Dir)
-	}
-	if err != nil {
+	if err := e.checkSuccession(cfg, history); err != nil {
 		return nil, errors.Join(err, e.mark.Close())
 	}
 	return e, nil
 }
 
-// checkSuccession refuses a cluster that took over from the one this node served, unless the mark
-// shows that all it served was inherited. checkFloor compares the roots once the log is there.
-func (e *exposure) checkSuccession(h *verify.History) error {
-	if floor := e.gate.Floor(); floor.Size > 0 && floor.Cluster != h.Cluster() {
-		if kept := inheritedFrom(h, floor.Cluster); floor.Size > kept {
-			return dropsError(h, floor.Size, kept)
-		}
+func openExposure(cfg Config) (*exposure, error) {
+	history, err := verify.NewHistory(cfg.Genesis)
+	if err != nil {
+		return nil, err
 	}
-	if was := e.synced.cluster; was != h.Cluster() && h.Descends(was) && e.gate.NeedsBarrier() {
-		return fmt.Errorf("%w: it followed cluster %v, and has lost the mark of how far (by a reboot or a restore); %s", ErrDropsExposed, was, overrideHint)
+	boot := bootRecord{cluster: history.Cluster()}
+	_, _ = rand.Read(boot.id[:]) // It never fails.
+	e, err := findExposure(cfg, history, boot.id)
+	if err != nil {
+		return nil, err
 	}
-	return nil
-}
-
-const overrideHint = "to follow the successor regardless, run `tally successor join --override`"
-
-func dropsError(h *verify.History, served, kept uint64) error {
-	return fmt.Errorf("%w: the node has verified %d entries, and cluster %v inherits %d of them; %s", ErrDropsExposed, served, h.Cluster(), kept, overrideHint)
-}
-
-// inheritedFrom is how many entries of an ancestor's log are in this cluster's.
-func inheritedFrom(h *verify.History, ancestor verify.ClusterID) (size uint64) {
-	eras := h.Eras()
-	for i, era := range eras[:len(eras)-1] {
-		if era.Cluster == ancestor {
-			size = eras[i+1].Start
-		}
+	// A crash from here until the mark names this boot costs the next start a barrier, and no more.
+	if err := boot.write(cfg.FS, cfg.Dir); err != nil {
+		return nil, errors.Join(err, e.mark.Close())
 	}
-	return size
+	return e, nil
 }
 
 // raise writes the mark for a view, and reports whether reads may see the view.

@@ -26,9 +26,7 @@ func (r *Replica) storedView() (View, error) {
 	}
 	var trust verify.Trust
 	last, ended := r.store.Last()
-	if base := r.cfg.Genesis.Base; ended && last.Certificate.Cluster != history.Cluster() && base != nil && last.Certificate.Size > base.Certificate.Size {
-		return View{}, dropsError(history, last.Certificate.Size, base.Certificate.Size)
-	} else if ended {
+	if ended {
 		trust, err = verify.Reopen(history, trees.Entries, last.Certificate)
 	} else {
 		trust, err = verify.ReopenAt(history, trees.Entries)

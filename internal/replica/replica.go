@@ -105,25 +105,26 @@ func Open(cfg Config) (*Replica, error) {
 	}
 	r := &Replica{cfg: cfg, store: cfg.Store, barriers: newBarriers(), wake: make(chan struct{}, 1)}
 	r.life, r.end = context.WithCancel(context.Background())
-	view, err := r.storedView()
-	if err != nil {
-		return nil, err
-	}
+	var err error
 	if r.snapshots, err = openSnapshots(r); err != nil {
 		return nil, err
 	}
-	if r.exposure, err = openExposure(cfg, view.Trust.History()); err != nil {
+	if r.exposure, err = openExposure(cfg); err != nil {
 		return nil, err
 	}
-	if err := r.start(view); err != nil {
+	if err := r.start(); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
 	return r, nil
 }
 
-func (r *Replica) start(view View) error {
+func (r *Replica) start() error {
 	r.writing.Lock()
 	defer r.writing.Unlock()
+	view, err := r.storedView()
+	if err != nil {
+		return err
+	}
 	if err := r.checkFloor(0, view.Trust); err != nil {
 		return err
 	}

@@ -86,11 +86,9 @@ func New(t testing.TB, options Options) *Cluster {
 		n := c.newNode(fmt.Sprintf("learner-%d", i+1), pki.Learner)
 		c.Learners, plan.Learners = append(c.Learners, n), append(plan.Learners, site.Node{Name: n.Name, Address: n.Address})
 	}
-	var err error
-	c.Genesis, err = site.Init(c.Dir, plan)
+	_, err := site.Init(c.Dir, plan)
 	c.must(err)
-	settings, admin := c.Party(site.Admin)
-	c.Operator = operator.New(admin.Transport(nil), c.Genesis, settings.Voters, settings.Learners)
+	c.Reload()
 	t.Cleanup(c.end)
 	return c
 }
@@ -145,6 +143,19 @@ func (c *Cluster) AddNode(name string, role pki.Roles) *Node {
 	n := c.newNode(name, role)
 	c.issue(site.Holder{Identity: pki.Identity{Name: name, Roles: role}, Address: n.Address})
 	return n
+}
+
+// PlanVoter returns a voter whose folder some command is going to make.
+func (c *Cluster) PlanVoter(name string) *Node { return c.newNode(name, pki.Voter) }
+
+// Reload takes up a new genesis in the admin's folder.
+func (c *Cluster) Reload() {
+	c.t.Helper()
+	if c.Operator != nil {
+		c.Operator.Close()
+	}
+	settings, admin := c.Party(site.Admin)
+	c.Genesis, c.Operator = admin.Genesis, operator.New(admin.Transport(nil), admin.Genesis, settings.Voters, settings.Learners)
 }
 
 // AddUser issues a user's folder.

@@ -126,12 +126,14 @@ func (v *Voter) Run(ctx context.Context) error {
 // retryEvery paces the retries of work that failed for a reason that may pass.
 const retryEvery = 50 * time.Millisecond
 
-// awaitLog follows the feed while the log starts at a snapshot and lacks what a core starts from.
+// awaitLog follows the feed while the log lacks what a core starts from: the ids and the first
+// block after a snapshot, or the prefix that a successor inherits.
 func (v *Voter) awaitLog(ctx context.Context) error {
 	usable := func() bool {
 		store := v.cfg.Replica.Store()
 		_, ended := store.Last()
-		return !store.LacksIDs() && (ended || store.Size() == 0)
+		inherited := v.cfg.Replica.Trust().History().Genesis().Inherited()
+		return !store.LacksIDs() && (ended || store.Size() == 0) && store.Size() >= inherited
 	}
 	for ctx.Err() == nil && !usable() {
 		following, stop := context.WithCancel(ctx)

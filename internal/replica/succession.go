@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"tally/internal/replica/rules"
+	"tally/verify"
+)
+
+// ErrDropsExposed means that the genesis is of a successor cluster which may lack entries that this node has served.
+var ErrDropsExposed = errors.New("the cluster may not extend what this node has served")
+
+const overrideHint = "to follow the successor regardless, run `tally successor join` with --override"
+
+// Inherits reports whether a tail of this cluster, or of an ancestor, lies inside this cluster's log.
+func Inherits(h *verify.History, t verify.Tail) bool {
+	return t.Cluster == h.Cluster() || t.Size <= inheritedFrom(h, t.Cluster)
+}
+
+// inheritedFrom is how many entries of an ancestor's log are in this cluster's.
+func inheritedFrom(h *verify.History, ancestor verify.ClusterID) (size uint64) {
+	eras := h.Eras()
+	for i, era := range eras[:len(eras)-1] {
+		if era.Cluster == ancestor {
+			size = eras[i+1].Start
+		}
+	}
+	return size
+}
+
+// CheckSuccessor says whether Open would refuse cfg.Genesis with ErrDropsExposed. It changes nothing.
+func CheckSuccessor(cfg Config) error {
+	history, err := verify.NewHistory(cfg.Genesis)
+	if err != nil {
+		return err
+	}
+	e, err := findExposure(cfg, history, rules.BootID{})
+	if err != nil {
+		return err
+	}
+	return e.mark.Close()
+}
+
+// ForgetExposed is the operator's override: it lets a stopped node follow cfg.Genesis whatever it has served.
+func ForgetExposed(cfg Config) error {
+	m, err := openMark(cfg)
+	if err != nil {
+		return err
+	}
+	m.Erase()
+	return errors.Join(bootRecord{cluster: cfg.Genesis.ID()}.write(cfg.FS, cfg.Dir), m.Close())
+}
+
+// checkSuccession refuses a cluster that took over from the one this node served, unless the mark
+// shows that all it served was inherited. checkFloor compares the roots once the log is there.
+func (e *exposure) checkSuccession(cfg Config, h *verify.History) error {
+	last, _ := cfg.Store.Last()
+	floor := e.gate.Floor()
+	for _, tail := range []verify.Tail{last.Certificate.Tail, {Cluster: floor.Cluster, Size: floor.Size}} {
+		if !Inherits(h, tail) {
+			return fmt.Errorf("%w: the node has verified %d entries of cluster %v, and cluster %v inherits %d of them; %s",
+				ErrDropsExposed, tail.Size, tail.Cluster, h.Cluster(), inheritedFrom(h, tail.Cluster), overrideHint)
+		}
+	}
+	if was := e.synced.cluster; was != h.Cluster() && h.Descends(was) && e.gate.NeedsBarrier() {
+		return fmt.Errorf("%w: it followed cluster %v, and has lost the mark of how far, as a reboot does; %s", ErrDropsExposed, was, overrideHint)
+	}
+	return nil
+}

@@ -1,0 +1,76 @@
+package snapshot_test
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"tally/client"
+	"tally/internal/pki"
+	"tally/internal/testcluster"
+	"tally/ledger"
+)
+
+func TestNodesReturnFromSnapshotsOnceTheLogIsGone(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Learners: 1, Horizon: time.Hour, Args: []string{"--retain", "1MiB", "--archive", t.TempDir()}})
+	admin, wiped, held := c.Client("admin"), c.Voters[2], c.Learners[0]
+	submit := func(command client.Command) client.Receipt {
+		receipt, err := admin.Submit(c.Context(), command)
+		if err != nil {
+			t.Error(err)
+		}
+		return receipt
+	}
+	pay := func() client.Command {
+		return client.LedgerCommand(ledger.Transfer{To: 1, Amount: 1}, strings.Repeat("x", 1000))
+	}
+	submit(client.LedgerCommand(ledger.Open{Issuing: true}, ""))
+	submit(client.LedgerCommand(ledger.Open{Account: 1, Count: 50_000}, ""))
+	early := pay()
+	first, paid := submit(early), int64(1)
+	held.Kill()
+	heldAt := submit(client.LedgerCommand(ledger.Open{Account: 1}, "")).Index
+	wiped.Kill()
+	wiped.Wipe()
+
+	c.Await(func() error {
+		var sent sync.WaitGroup
+		for range 500 {
+			paid++
+			sent.Go(func() { submit(pay()) })
+		}
+		sent.Wait()
+		if oldest := min(c.Voters[0].Status().GetStorage().GetFirstIndex(), c.Voters[1].Status().GetStorage().GetFirstIndex()); oldest <= heldAt+100 {
+			return fmt.Errorf("a voter still holds index %d", oldest)
+		}
+		return nil
+	})
+	nodes := []*testcluster.Node{wiped, held, c.AddNode("new", pki.Learner)}
+	for _, n := range nodes {
+		n.Start()
+	}
+	for _, n := range nodes {
+		if n.AwaitReady(); !strings.Contains(n.Log(), "snapshot installed") {
+			t.Errorf("%s took no snapshot", n.Name)
+		}
+	}
+
+	// Now no certificate is made unless the wiped voter, too, knows the early command's id.
+	c.Voters[0].Kill()
+	if again := submit(early); again.Index != first.Index {
+		t.Errorf("a resend of the entry at index %d got index %d", first.Index, again.Index)
+	}
+	last := submit(pay())
+	for _, n := range nodes {
+		reader := c.Client("admin", n)
+		c.Await(func() error {
+			got, err := reader.Balance(c.Context(), 1, last.Fresh())
+			if err == nil && got.Balance != paid+1 {
+				t.Errorf("%s has the balance %d after %d payments", n.Name, got.Balance, paid+1)
+			}
+			return err
+		})
+	}
+}
