@@ -102,7 +102,9 @@ func (h *History) Advance(handovers ...Handover) (*History, error) {
 func (h *History) add(o Handover) error {
 	c := o.Certificate
 	if o.Membership.Epoch <= h.Membership().Epoch {
-		if known := h.eras[o.Membership.Epoch]; known.Membership != o.Membership || known.Start != c.Size {
+		known := h.eras[o.Membership.Epoch]
+		own := int(o.Membership.Epoch) - (len(h.eras) - len(h.handovers)) // negative if the genesis lists the epoch
+		if known.Membership != o.Membership || known.Start != c.Size || own >= 0 && h.handovers[own].Certificate.Root != c.Root {
 			return fmt.Errorf("%w: it differs from the known one", ErrMembership)
 		}
 		return nil

@@ -125,6 +125,11 @@ func TestAKnownChangeCannotBeLeftOutOrReplaced(t *testing.T) {
 		_, _, err := trust.Extend(c.block)
 		expect(t, name, err, c.want)
 	}
+	forged := logtest.New("vectors")
+	forged.Append(logtest.Entry(7), logtest.Entry(8), logtest.Entry(9))
+	forged.Readmit(0)
+	_, _, err := verify.NewTrust(log.History()).Extend(merge(forged.Blocks...))
+	expect(t, "the same change after other entries", err, verify.ErrMembership)
 }
 
 func TestResume(t *testing.T) {

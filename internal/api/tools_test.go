@@ -10,6 +10,7 @@ import (
 
 	"tally/client"
 	"tally/internal/testcluster"
+	"tally/internal/testprogram"
 )
 
 // tool calls a method with JSON through an outside program, and returns all that it prints.
@@ -17,9 +18,7 @@ type tool func(node *testcluster.Node, method, request string) string
 
 func program(t *testing.T, c *testcluster.Cluster, name string, args func(address, method string) []string) tool {
 	t.Helper()
-	if _, err := exec.LookPath(name); err != nil {
-		t.Skipf("%s is not on PATH", name)
-	}
+	testprogram.Find(t, name)
 	return func(node *testcluster.Node, method, request string) string {
 		command := exec.CommandContext(c.Context(), name, args(node.Address, "tally.v1."+method)...)
 		command.Dir, command.Stdin = c.UserDir("admin"), strings.NewReader(request)

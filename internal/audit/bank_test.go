@@ -119,7 +119,7 @@ func (b *bank) folder(t testing.TB, first uint64) string {
 	if first > 0 {
 		anchor := logtest.Must(archivetest.NewSource(b.Log, b.results).Anchor(first))
 		trust = logtest.Must(verify.Resume(b.History(), anchor.Entries, b.Tree.Consistency(first, b.Tree.Size()), b.Certificate()))
-		err = s.Install(store.Anchor(anchor), b.Handovers)
+		err = s.Install(anchor, b.Handovers)
 	}
 	for _, block := range b.Blocks {
 		if block = block.From(first); err == nil && block.Len() > 0 {

@@ -48,11 +48,11 @@ func (r *replay) take(records []record) error {
 // takeStretch grows the trees beside the state machine, since neither can be split up any further.
 func (r *replay) takeStretch(records []record) error {
 	grown := make(chan trees, 1)
-	go func() { grown <- r.trees.with(records) }()
+	go func() { grown <- r.with(records) }()
 	sound, err := r.applyAll(records)
 	next := <-grown
 	if records = records[:sound]; err != nil {
-		next = r.trees.with(records)
+		next = r.with(records)
 	}
 	r.trees = next
 	size := int64(0)

@@ -83,8 +83,11 @@ func (s *stranger) call(address, method string, request map[string]any) answer {
 	s.t.Helper()
 	for deadline := time.Now().Add(testcluster.Patience); ; time.Sleep(50 * time.Millisecond) {
 		var a answer
-		response := must(s.http.Post("https://"+address+"/tally.v1.LogService/"+method, "application/json", bytes.NewReader(must(json.Marshal(request)))))
-		err := json.NewDecoder(response.Body).Decode(&a)
+		response, err := s.http.Post("https://"+address+"/tally.v1.LogService/"+method, "application/json", bytes.NewReader(must(json.Marshal(request))))
+		if err != nil {
+			s.t.Fatal(err)
+		}
+		err = json.NewDecoder(response.Body).Decode(&a)
 		if _ = response.Body.Close(); err == nil && response.StatusCode == http.StatusOK {
 			return a
 		}

@@ -17,6 +17,8 @@ import (
 
 // The tests here play answers that S3 documents and a healthy server does not give on demand.
 
+const checksumOfABC = "ungWv48Bz+pBQUDeXa4iI7ADYaOWF3qctBD/YfIAFa0="
+
 func mockS3(t *testing.T, handler http.HandlerFunc) bucket.Bucket {
 	t.Helper()
 	server := httptest.NewServer(handler)
@@ -34,7 +36,7 @@ func TestPutIsSentWholeAgainAfterSlowDown(t *testing.T) {
 	var calls atomic.Int32
 	b := mockS3(t, func(w http.ResponseWriter, r *http.Request) {
 		body, err := io.ReadAll(r.Body)
-		if err != nil || string(body) != "abc" || r.Header.Get("X-Amz-Checksum-Sha256") != "ungWv48Bz+pBQUDeXa4iI7ADYaOWF3qctBD/YfIAFa0=" {
+		if err != nil || string(body) != "abc" || r.Header.Get("X-Amz-Checksum-Sha256") != checksumOfABC {
 			t.Errorf("got %q with %v: %v", body, r.Header, err)
 		}
 		switch calls.Add(1) {
@@ -88,5 +90,18 @@ func TestHoldsComparesBytesWhenTheServerKeepsNoChecksum(t *testing.T) {
 		if held, err := b.Holds(t.Context(), "a", []byte(text)); held != want || err != nil {
 			t.Errorf("Holds(%s) = %v, %v", text, held, err)
 		}
+	}
+}
+
+func TestHoldsDownloadsNothingWhenTheChecksumMatches(t *testing.T) {
+	b := mockS3(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodHead || r.Header.Get("X-Amz-Checksum-Mode") != "ENABLED" {
+			t.Errorf("got %s with %v", r.Method, r.Header)
+		}
+		w.Header().Set("Content-Length", "3")
+		w.Header().Set("X-Amz-Checksum-Sha256", checksumOfABC)
+	})
+	if held, err := b.Holds(t.Context(), "a", []byte("abc")); !held || err != nil {
+		t.Fatalf("got %v, %v", held, err)
 	}
 }
