@@ -22,7 +22,7 @@ type Options struct {
 	Progress func(bytes int64)
 }
 
-// Report is what an audit found. The entries from First up to Size are sound.
+// Report is what an audit found. The entries from First up to Size are certified.
 type Report struct {
 	Cluster verify.ClusterID `json:"cluster"`
 	First   uint64           `json:"first"`

@@ -1,14 +1,18 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"runtime"
 	"sync"
 )
 
-// maxJobs bounds the jobs in flight, and so the memory: a few megabytes each.
-const maxJobs = 12
+// These bound the memory: the jobs in flight, and the values of a few megabytes that each may be ahead.
+const (
+	maxJobs = 12
+	depth   = 4
+)
 
 // A job yields values, and perhaps an error last.
 type job[T any] = iter.Seq2[T, error]
@@ -29,7 +33,7 @@ func inOrder[T any](ctx context.Context, jobs iter.Seq[job[T]]) iter.Seq2[T, err
 		running.Go(func() {
 			defer close(queue)
 			for job := range jobs {
-				items := make(chan item, 1)
+				items := make(chan item, depth)
 				if !send(ctx, queue, items) {
 					return
 				}
@@ -63,7 +67,7 @@ func send[T any](ctx context.Context, to chan<- T, value T) bool {
 	}
 }
 
-// ahead runs a sequence on a goroutine of its own, a step ahead of the caller.
+// ahead runs a sequence on a goroutine of its own, a few steps ahead of the caller.
 func ahead[T any](ctx context.Context, values iter.Seq2[T, error]) iter.Seq2[T, error] {
 	return inOrder(ctx, func(yield func(job[T]) bool) { yield(values) })
 }
@@ -83,8 +87,8 @@ func (r *replay) run(ctx context.Context, batches iter.Seq2[[]record, error]) er
 			err = r.take(records)
 		}
 		if err != nil {
-			return err
+			return cmp.Or(r.settle(), err) // The checkpoint came first.
 		}
 	}
-	return nil
+	return r.settle()
 }

@@ -19,7 +19,8 @@ type replay struct {
 	machine   machine.Machine
 	applyFrom uint64 // the machine has applied the entries before this index
 	agreement rules.Agreement
-	snapshots map[uint64]verify.State // what the copy's snapshots claim, by index
+	hashing   <-chan snapshot.Manifest // of the last checkpoint, until it is settled
+	snapshots map[uint64]verify.State  // what the copy's snapshots claim, by index
 }
 
 func newReplay(o Options) *replay {
@@ -104,17 +105,33 @@ func (r *replay) apply(index uint64, record *record) (err error) {
 	return err
 }
 
+// checkpoint starts to hash the state, while the replay goes on.
 func (r *replay) checkpoint(index uint64) error {
-	frozen := r.machine.Snapshot()
-	defer frozen.Release()
-	own, err := snapshot.NewManifest(r.entries, r.results, frozen).State()
-	if err != nil {
+	if err := r.settle(); err != nil {
 		return err
 	}
-	if claimed, ok := r.snapshots[index]; ok && claimed != own {
-		return faultAt(index, "the snapshot taken here is not the state that the replay gives")
-	}
+	frozen, at, hashed := r.machine.Snapshot(), r.trees, make(chan snapshot.Manifest, 1)
+	go func() {
+		defer frozen.Release()
+		hashed <- snapshot.NewManifest(at.entries, at.results, frozen)
+	}()
 	r.agreement.Checkpoint(index)
+	r.hashing = hashed
+	return nil
+}
+
+// settle waits for the last checkpoint's hash, and compares it.
+func (r *replay) settle() error {
+	if r.hashing == nil {
+		return nil
+	}
+	own, err := (<-r.hashing).State()
+	if r.hashing = nil; err != nil {
+		return err
+	}
+	if claimed, ok := r.snapshots[own.Size]; ok && claimed != own {
+		return faultAt(own.Size, "the snapshot taken here is not the state that the replay gives")
+	}
 	return r.judge(r.agreement.Own(own))
 }
 
