@@ -30,9 +30,14 @@ var errNoSource = errors.New("no source that answers has the next entries")
 type goneError struct {
 	from    uint64
 	sources []string
+	// far says that they do hold the entries, but so many that a snapshot is worth a try.
+	far bool
 }
 
 func (e goneError) Error() string {
+	if e.far {
+		return fmt.Sprintf("entry %d is far behind %s", e.from, listed(e.sources))
+	}
 	return fmt.Sprintf("entry %d is no longer held by %s", e.from, listed(e.sources))
 }
 
@@ -49,6 +54,9 @@ func (n *Node) catchUp(ctx context.Context, addresses []string, accept func(veri
 func (n *Node) fetchFrom(sources []*source, accept func(verify.Block) error) error {
 	from := n.cfg.Log.Head().Size
 	f := fetch{node: n, accept: accept, at: from, span: firstSpan}
+	if far := n.farAhead(sources, from); len(far) > 0 {
+		return goneError{from: from, sources: far, far: true}
+	}
 	if err := f.choose(sources); err != nil {
 		return err
 	}
@@ -73,6 +81,23 @@ func (n *Node) fetchFrom(sources []*source, accept func(verify.Block) error) err
 		}
 	}
 	return errNoSource
+}
+
+// skipRest is how long a node copies entries, in seconds, before it tries again to skip them.
+const skipRest = 60
+
+// farAhead lists the sources whose snapshots are worth a try.
+func (n *Node) farAhead(sources []*source, from uint64) (far []string) {
+	now := time.Now().Unix()
+	for _, s := range sources {
+		if n.cfg.SkipBeyond > 0 && s.Size > from+n.cfg.SkipBeyond && now-n.skippedAt.Load() > skipRest {
+			far = append(far, s.address)
+		}
+	}
+	if len(far) > 0 {
+		n.skippedAt.Store(now)
+	}
+	return far
 }
 
 type fetch struct {
@@ -103,7 +128,7 @@ func (f *fetch) choose(sources []*source) error {
 		}
 	}
 	if best == 0 && len(pruned) > 0 {
-		return goneError{f.at, pruned}
+		return goneError{from: f.at, sources: pruned}
 	}
 	for _, s := range sources {
 		if len(f.lanes) < maxSources && s.holds(f.at, f.node.cfg.Thin) && s.Size-f.at >= (best-f.at)/4*3 {

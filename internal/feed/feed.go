@@ -16,6 +16,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -93,6 +94,9 @@ type Config struct {
 	// Snapshot replaces the node's state with a later one from sources, when none of them holds
 	// the entries that it needs next. It may be nil.
 	Snapshot func(ctx context.Context, sources []string) error
+	// SkipBeyond, unless zero, has a node that is more entries behind than this try a snapshot even
+	// though its sources hold them. Set it only if something else serves the entries that are skipped.
+	SkipBeyond uint64
 
 	Alarms *alarm.Board
 	Logger *slog.Logger
@@ -112,6 +116,7 @@ type Node struct {
 	rangeSlots    *semaphore.Weighted
 	nonces        nonceQueue
 	work          workMeter
+	skippedAt     atomic.Int64 // when SkipBeyond was last acted on, in Unix seconds
 	snapshotting  sync.Mutex
 
 	mu       sync.Mutex

@@ -192,6 +192,8 @@ func (n *Node) takeSnapshot(ctx context.Context, gone goneError) error {
 	}
 	if n.cfg.Log.Head().Size > gone.from {
 		n.cfg.Alarms.Clear(goneAlarm)
+	} else if gone.far {
+		return nil // The entries are still there to copy.
 	} else if err != nil && ctx.Err() == nil {
 		n.cfg.Alarms.Raise(goneAlarm, gone.Error()+", and no snapshot could be taken: "+err.Error(),
 			"it keeps trying; check that a node with a recent snapshot can be reached, or restore a recent backup")

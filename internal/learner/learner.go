@@ -26,6 +26,7 @@ type Config struct {
 	Address   string   // where other nodes reach this one
 	Seeds     []string // nodes to ask besides the voters that the log names
 	Thin      bool
+	Archived  bool         // an archive serves the entries that this node lacks
 	FanOut    int          // as in feed.Config
 	Voter     *voter.Voter // nil on a learner
 
@@ -39,6 +40,10 @@ type Learner struct {
 	cfg Config
 }
 
+// skipBeyond is about ten seconds of catching up. With no archive a node never skips what it can
+// copy, or replacing nodes one by one would lose the old entries for good.
+const skipBeyond = 4_000_000
+
 // New registers the feed on the transport. Call Run to take part in the relay graph.
 func New(cfg Config) *Learner {
 	l := &Learner{cfg: cfg}
@@ -46,6 +51,9 @@ func New(cfg Config) *Learner {
 		Log: replicaLog{cfg.Replica}, Dial: cfg.Transport.Dial, Name: cfg.Transport.Identity().Name,
 		Address: cfg.Address, Seeds: cfg.Seeds, Thin: cfg.Thin, FanOut: cfg.FanOut,
 		Snapshot: cfg.Replica.FetchSnapshot, Alarms: cfg.Alarms, Logger: cfg.Logger,
+	}
+	if cfg.Archived {
+		fc.SkipBeyond = skipBeyond
 	}
 	if v := cfg.Voter; v != nil {
 		fc.Voter, fc.Latency, fc.Hints, fc.Snapshot = true, v.Latency, l.otherVoters, l.replaceVotersLog

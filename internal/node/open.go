@@ -46,7 +46,7 @@ func (n *node) open() (err error) {
 		n.timed.voter, serving.Voter = n.voter, &n.timed
 	}
 	n.feed = learner.New(learner.Config{
-		Replica: n.replica, Transport: n.transport, Address: s.Address, Seeds: s.Peers, Thin: s.Thin, FanOut: s.FanOut,
+		Replica: n.replica, Transport: n.transport, Address: s.Address, Seeds: s.Peers, Thin: s.Thin, FanOut: s.FanOut, Archived: s.Archive != "",
 		Voter: n.voter, Alarms: n.alarms, Logger: n.Logger,
 	})
 	n.api = api.New(serving)
