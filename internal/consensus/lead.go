@@ -48,7 +48,7 @@ func (c *Core) leaderValue() Value {
 	return v
 }
 
-// cut takes in every batch in hand. Of a distant seat's lane it takes only what the near seat
+// cut takes in every batch in hand. Of a very distant seat's lane it takes only what the near seat
 // holds too, since that one must be able to vote without waiting.
 func (c *Core) cut() [seats]uint64 {
 	cut := c.have()
@@ -58,7 +58,7 @@ func (c *Core) cut() [seats]uint64 {
 		}
 		near := third(c.me, owner)
 		if s := c.peers[near].status; c.fresh(near) && s.Lanes[owner] == c.term.plan.Boots[owner] &&
-			c.roundTrip(near, owner) > c.roundTrip(c.me, near)+c.margin()*2 && c.roundTrip(c.me, owner) > c.roundTrip(c.me, near)+c.margin() {
+			c.roundTrip(c.me, owner) > 2*c.roundTrip(c.me, near)+c.cfg.Timing.Patience {
 			cut[owner] = min(cut[owner], max(s.Have[owner], c.term.lastCut[owner]))
 		}
 	}

@@ -12,17 +12,21 @@ import (
 func (c *Core) latency(leader, seat int) time.Duration {
 	var signed [seats]time.Duration
 	for v := range signed {
-		sync := c.peers[v].status.SyncTime
-		if v == c.me {
-			sync = c.syncTime()
-		}
-		signed[v] = (c.roundTrip(leader, v)+c.roundTrip(v, seat))/2 + min(max(sync, 0), far)
-		if s := c.statusOf(v); s == nil || !s.Ready {
+		signed[v] = (c.roundTrip(leader, v)+c.roundTrip(v, seat))/2 + c.syncTimeOf(v)
+		if s := c.statusOf(v); s != nil && !s.Ready {
 			signed[v] = far
 		}
 	}
 	slices.Sort(signed[:])
-	return c.roundTrip(seat, leader)/2 + signed[1]
+	// The followers can certify without the leader's signature, but a term starts only after its sync.
+	return c.roundTrip(seat, leader)/2 + signed[1] + max(c.syncTimeOf(leader)-c.margin(), 0)
+}
+
+func (c *Core) syncTimeOf(seat int) time.Duration {
+	if seat == c.me {
+		return min(c.syncTime(), far)
+	}
+	return min(max(c.peers[seat].status.SyncTime, 0), far)
 }
 
 // cost sums the latencies under a leader. A seat that is very slow counts the same however slow

@@ -9,18 +9,18 @@ import (
 
 // clients send new commands, and old ones again, to any voter.
 type clients struct {
-	sent []verify.Entry
-	at   map[*consensus.Batch]time.Duration
+	sent    []verify.Entry
+	at      map[*consensus.Batch]time.Duration
+	receipt func(from *machine, submitted time.Duration)
 }
 
 func (w *world) startClients() {
-	w.clients.at = map[*consensus.Batch]time.Duration{}
 	w.every(pick(w, 3*ms, 6*ms, 20*ms), func() bool {
 		entries := []verify.Entry{w.command()}
 		for w.oneIn(3) {
 			entries = append(entries, w.command())
 		}
-		w.submit(entries...)
+		w.submit(pick(w, w.machines...), entries...)
 		return true
 	})
 }
@@ -40,8 +40,7 @@ func (w *world) command() verify.Entry {
 	return c.sent[len(c.sent)-1]
 }
 
-func (w *world) submit(entries ...verify.Entry) {
-	m := pick(w, w.machines...)
+func (w *world) submit(m *machine, entries ...verify.Entry) {
 	if !m.running() || m.core.Accepting() != nil {
 		return
 	}
@@ -61,6 +60,7 @@ func (w *world) placed(m *machine, p consensus.Placed) {
 		default:
 			w.result.Stats["receipts"]++
 			m.placedAt = w.clients.at[p.Batch]
+			w.clients.receipt(m, m.placedAt)
 		}
 	}
 }

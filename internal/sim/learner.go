@@ -68,7 +68,7 @@ func (l *learner) suffer() {
 func (l *learner) follow() {
 	w := l.w
 	if l.gate.NeedsBarrier() {
-		w.submit(verify.Entry{Kind: verify.KindBarrier, Command: l.nonce[:]})
+		w.submit(pick(w, w.machines...), verify.Entry{Kind: verify.KindBarrier, Command: l.nonce[:]})
 	}
 	source := pick(w, w.machines...)
 	if source.process == nil {

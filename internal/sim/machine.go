@@ -70,7 +70,7 @@ func (m *machine) start() {
 	core := must(consensus.New(consensus.Config{
 		Identity: m.identity, Standing: standing, Keys: m.disk.keys, Sign: m.sign,
 		Trust: trust, Order: last(blocks).order, IDs: t.idsBefore(trust.Size()),
-		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 2)), Timing: w.timing, MaxIDs: 1000, NoFastPath: w.noFastPath,
+		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 2)), Timing: w.timing, MaxIDs: 10000, NoFastPath: w.noFastPath,
 	}, records, m.clock()))
 	m.process = &process{core: core, blocks: blocks, places: places}
 	m.step(func(consensus.Clock) {})
@@ -146,7 +146,7 @@ func (m *machine) step(event func(consensus.Clock)) {
 			w.truth.commit(*c.Block)
 		}
 		if m.commits = append(m.commits, c); len(m.commits) == 1 {
-			m.later(pick(w, 0, 0, 0, 6*ms), m.apply)
+			m.later(pick(w, 0, 0, 0, 6*ms)*time.Duration(count(!w.calm)), m.apply)
 		}
 	}
 	if m.following = out.Follow; m.following && !m.fetching {

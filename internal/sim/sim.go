@@ -78,7 +78,7 @@ type world struct {
 
 // Run plays the schedule of a seed. If trace is not nil, it tells the story there.
 func Run(seed uint64, trace io.Writer) (result Result) {
-	w := &world{rand: rand.New(rand.NewPCG(seed, 1)), trace: trace, result: Result{Stats: Stats{}}}
+	w := newWorld(seed, trace)
 	defer func() {
 		if p := recover(); p != nil {
 			w.fail("panic", "%v\n%s", p, debug.Stack())
@@ -96,16 +96,23 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	return w.result
 }
 
+// newWorld returns a new cluster's three machines, not yet started.
+func newWorld(seed uint64, trace io.Writer) *world {
+	w := &world{rand: rand.New(rand.NewPCG(seed, 1)), trace: trace, result: Result{Stats: Stats{}}}
+	w.clients = clients{at: map[*consensus.Batch]time.Duration{}, receipt: func(*machine, time.Duration) {}}
+	w.truth = newTruth(w)
+	for _, seat := range w.truth.genesis.Membership.Seats {
+		w.addMachine(seat.Identity).disk.keys = []verify.PublicKey{seat.Key}
+	}
+	return w
+}
+
 func (w *world) setUp() {
 	w.timing = consensus.Timing{
 		Cut: pick(w, 2*ms, 5*ms), Status: pick(w, 8*ms, 15*ms), Silence: pick(w, 10*ms, 25*ms, 60*ms), Idle: 60 * ms,
 		Patience: pick(w, 15*ms, 30*ms), Settle: pick(w, 10*ms, 200*ms), Keep: pick(w, 100*ms, 400*ms),
 	}
 	w.noFastPath = w.oneIn(10)
-	w.truth = newTruth(w)
-	for _, seat := range w.truth.genesis.Membership.Seats {
-		w.addMachine(seat.Identity).disk.keys = []verify.PublicKey{seat.Key}
-	}
 	w.net.reset(w)
 	for _, m := range w.machines {
 		m.start()

@@ -1,0 +1,153 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"tally/internal/consensus"
+	"tally/verify"
+)
+
+// These tests use simulated time, so they pin how many trips the protocol takes, whatever the machine.
+
+const a, b, c = 0, 1, 2
+
+type bench struct {
+	*world
+	t     *testing.T
+	worst [verify.Seats]time.Duration // latency at each voter
+	gap   time.Duration               // between receipts anywhere
+	last  time.Duration
+}
+
+// newBench returns a settled cluster in which each voter takes a command every millisecond.
+func newBench(t *testing.T, ab, ac, bc time.Duration) *bench {
+	t.Helper()
+	s := &bench{world: newWorld(1, nil), t: t}
+	s.timing, s.calm = consensus.DefaultTiming(), true
+	s.link(a, b, ab)
+	s.link(a, c, ac)
+	s.link(b, c, bc)
+	s.clients.receipt = func(m *machine, submitted time.Duration) {
+		s.worst[m.place], s.gap, s.last = max(s.worst[m.place], s.now-submitted), max(s.gap, s.now-s.last), s.now
+	}
+	for _, m := range s.machines {
+		m.syncTime = ms / 4
+		m.start()
+		s.feed(m)
+	}
+	s.measure(3 * time.Second)
+	return s
+}
+
+func (s *bench) feed(m *machine) {
+	var random [10]byte
+	s.fill(random[:])
+	s.submit(m, verify.Entry{ID: verify.NewID(s.trueTime(), random), Kind: verify.KindOpaque})
+	s.after(ms, func() { s.feed(m) })
+}
+
+func (s *bench) link(i, j int, roundTrip time.Duration) {
+	if roundTrip != cut {
+		roundTrip /= 2
+	}
+	s.net.delay[i][j], s.net.delay[j][i] = roundTrip, roundTrip
+}
+
+func (s *bench) measure(d time.Duration) {
+	s.t.Helper()
+	s.worst, s.gap = [verify.Seats]time.Duration{}, 0
+	if s.runUntil(s.now+d, nil); s.result.Promise != "" {
+		s.t.Fatal(s.result.Promise, s.result.Detail)
+	}
+	s.t.Logf("worst latencies %v, longest gap %v, term %d, leader %d", s.worst, s.gap, s.report(c).Term, s.report(c).Leader)
+}
+
+func (s *bench) report(seat int) consensus.Report { return s.machines[seat].core.Report() }
+
+// wantSteady demands these latencies, or none where one is zero, with no change of term.
+func (s *bench) wantSteady(floors ...time.Duration) {
+	s.t.Helper()
+	term := s.report(c).Term
+	s.measure(2 * time.Second)
+	for seat, floor := range floors {
+		if got := s.worst[seat]; floor != 0 && (got < floor || got > floor+2*ms) {
+			s.t.Errorf("seat %d waits up to %v, and its floor is %v", seat, got, floor)
+		}
+	}
+	if now := s.report(c).Term; now != term {
+		s.t.Errorf("the term went from %d to %d with no fault", term, now)
+	}
+}
+
+func TestEveryRegionIsAtItsFloor(t *testing.T) {
+	newBench(t, 12*ms, 22*ms, 28*ms).wantSteady(12*ms, 12*ms, 22*ms)
+	newBench(t, 28*ms, 12*ms, 22*ms).wantSteady(12*ms, 22*ms, 12*ms)
+	newBench(t, 20*ms, 20*ms, 20*ms).wantSteady(20*ms, 20*ms, 20*ms)
+	newBench(t, 140*ms, 70*ms, 90*ms).wantSteady(70*ms, 90*ms, 70*ms)
+}
+
+func TestFaultsOfTheLeaderAreBrief(t *testing.T) {
+	for name, fault := range map[string]func(*bench){
+		"killed":    func(s *bench) { s.machines[a].off = true; s.machines[a].crash() },
+		"paused":    func(s *bench) { s.machines[a].pausedUntil = s.now + time.Hour },
+		"slow link": func(s *bench) { s.link(a, b, 1012*ms); s.link(a, c, 1022*ms) },
+		"slow disk": func(s *bench) { s.machines[a].syncTime = time.Minute },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newBench(t, 12*ms, 22*ms, 28*ms)
+			fault(s)
+			s.measure(3 * time.Second)
+			if s.gap > 75*ms || max(s.worst[b], s.worst[c]) > 110*ms {
+				t.Errorf("the longest gap is %v and the worst latencies %v", s.gap, s.worst)
+			}
+			s.wantSteady(0, 28*ms, 28*ms)
+		})
+	}
+}
+
+func TestOneCutLinkCostsOnlyTheDetour(t *testing.T) {
+	for name, want := range map[string]struct {
+		i, j   int
+		floors []time.Duration
+	}{
+		"between the followers": {b, c, []time.Duration{12 * ms, 12 * ms, 22 * ms}},
+		"leader to far seat":    {a, c, []time.Duration{12 * ms, 12 * ms, 28 * ms}},
+		"leader to near seat":   {a, b, []time.Duration{22 * ms, 28 * ms, 22 * ms}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newBench(t, 12*ms, 22*ms, 28*ms)
+			s.link(want.i, want.j, cut)
+			s.measure(3 * time.Second)
+			if s.gap > 75*ms {
+				t.Errorf("the longest gap is %v", s.gap)
+			}
+			s.wantSteady(want.floors...)
+		})
+	}
+}
+
+func TestTheLeadReturnsToTheBestSeat(t *testing.T) {
+	s := newBench(t, 12*ms, 22*ms, 28*ms)
+	s.machines[a].off = true
+	s.machines[a].crash()
+	s.measure(2 * time.Second)
+	s.machines[a].off = false
+	s.machines[a].start()
+	s.measure(3 * time.Second)
+	if s.gap > 40*ms || max(s.worst[b], s.worst[c]) > 60*ms {
+		t.Errorf("the return left a gap of %v and latencies of %v", s.gap, s.worst)
+	}
+	s.wantSteady(12*ms, 12*ms, 22*ms)
+}
+
+func TestASlowFollowerDisturbsNobody(t *testing.T) {
+	s := newBench(t, 12*ms, 22*ms, 28*ms)
+	s.link(a, c, 1022*ms)
+	s.link(b, c, 1028*ms)
+	s.measure(3 * time.Second)
+	if max(s.worst[a], s.worst[b]) > 50*ms {
+		t.Errorf("the worst latencies are %v", s.worst)
+	}
+	s.wantSteady(12*ms, 12*ms, 0)
+}
