@@ -76,7 +76,7 @@ func (c *Core) Accepting() error {
 // BatchDue is the earliest time for the next Submit. A leader's batch goes out with its cut.
 func (c *Core) BatchDue() time.Duration {
 	if c.leading() {
-		return max(c.term.cutAt, c.term.batchAt).Truncate(c.cfg.Timing.Cut) + c.cfg.Timing.Cut
+		return max(c.term.cutAt, c.term.batchAt) + c.cfg.Timing.Cut
 	}
 	return c.term.batchAt + c.cfg.Timing.Cut
 }

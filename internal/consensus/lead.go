@@ -14,12 +14,14 @@ func (c *Core) lead() {
 		c.await()
 		return
 	}
-	c.wakeBy(c.now.Mono.Truncate(c.cfg.Timing.Cut) + c.cfg.Timing.Cut)
-	if c.now.Mono < t.cutAt.Truncate(c.cfg.Timing.Cut)+c.cfg.Timing.Cut {
+	if due := t.cutAt + c.cfg.Timing.Cut; c.now.Mono < due {
+		if c.cut() != t.lastCut {
+			c.wakeBy(due)
+		}
 		return
 	}
 	v := c.leaderValue()
-	if v.Now == 0 {
+	if v.Now == 0 || !v.Closes && v.Cut == t.lastCut && c.since(t.cutAt) < c.cfg.Timing.Idle {
 		return
 	}
 	at := Position{t.number, max(t.nextCut, c.open().Slot)}
