@@ -118,7 +118,7 @@ func (r *reader) block(at Position) (blockRecord, error) {
 
 // runsOf reads and hashes a block's entries. The caller checks the hashes.
 func (r *reader) runsOf(b blockRecord) ([]verify.Run, error) {
-	runs, count := make([]verify.Run, len(b.runs)), 0
+	runs := make([]verify.Run, len(b.runs))
 	for i, e := range b.runs {
 		raw, err := r.extent(e)
 		if err != nil {
@@ -127,12 +127,15 @@ func (r *reader) runsOf(b blockRecord) ([]verify.Run, error) {
 		if runs[i], err = verify.ParseRun(raw); err != nil {
 			return nil, fmt.Errorf("the entries at byte %d are %w: %w", e.at, ErrDamaged, err)
 		}
-		count += runs[i].Len()
 	}
-	if count != len(b.results) {
-		return nil, fmt.Errorf("the block at index %d is %w: it has %d entries of %d", b.first, ErrDamaged, count, len(b.results))
+	return runs, b.checkCount(runs)
+}
+
+func (b blockRecord) checkCount(runs []verify.Run) error {
+	if count := (verify.Block{Runs: runs}).Len(); count != uint64(len(b.results)) {
+		return fmt.Errorf("the block at index %d is %w: it has %d entries of %d", b.first, ErrDamaged, count, len(b.results))
 	}
-	return runs, nil
+	return nil
 }
 
 func (r *reader) extent(e extent) ([]byte, error) {

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 
 	"tally/internal/disk"
@@ -85,6 +86,15 @@ func (s *Store) overwrite(name string, data []byte) error {
 		err = s.options.FS.SyncDir(s.options.Dir)
 	}
 	return errors.Join(err, f.Close())
+}
+
+func (s *Store) removeCheckpoints() error {
+	for _, name := range checkpointNames {
+		if err := s.options.FS.Remove(s.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return s.options.FS.SyncDir(s.options.Dir)
 }
 
 func (s *Store) lastSaved() checkpoint {

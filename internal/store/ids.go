@@ -59,13 +59,20 @@ type idQuery struct {
 
 func (q idQuery) wants(id verify.ID) bool { return q.times.meets(timeRange{id.Time(), id.Time()}) }
 
-func (s *Store) search(v *view, q idQuery) error {
+func (s *Store) searchImported(v *view, q idQuery) error {
 	for _, batch := range v.imported {
 		if batch.times.meets(q.times) {
 			if err := s.searchBatch(v, batch, q); err != nil {
 				return err
 			}
 		}
+	}
+	return nil
+}
+
+func (s *Store) search(v *view, q idQuery) error {
+	if err := s.searchImported(v, q); err != nil {
+		return err
 	}
 	for level := tileLevels - 1; level >= 0; level-- {
 		if v.edge[level] != nil {
@@ -172,6 +179,30 @@ func (s *Store) searchBatch(v *view, batch idBatch, q idQuery) error {
 		if q.wants(ids[i].ID) {
 			err = q.yield(ids[i])
 		}
+	}
+	return err
+}
+
+// checkOldIDs gives up the ids from before the base if any that still counts is damaged. They
+// cannot be rebuilt here, and a store that lacks them gets them from a voter.
+func (s *Store) checkOldIDs(v *view) error {
+	if v.first() == 0 || s.options.ReadOnly {
+		return nil
+	}
+	q := idQuery{timeRange{math.MinInt64, math.MaxInt64}, nil, func(Known) error { return nil }}
+	if v.last != nil {
+		q.times.oldest = v.last.Certificate.Forgotten + 1
+	}
+	err := s.searchImported(v, q)
+	for n := v.indexed / tileWidth; n < v.first()/tileWidth && err == nil; n++ {
+		var c *child
+		if c, err = s.child(v, 0, n); err == nil {
+			_, err = s.tileBytes(c.bytes, c.sum)
+		}
+	}
+	if errors.Is(err, ErrDamaged) {
+		v.indexed, v.imported, v.lacksIDs = v.first(), nil, true
+		return nil
 	}
 	return err
 }

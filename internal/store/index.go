@@ -33,7 +33,9 @@ func (v *view) filled(level int) int { return int(v.size >> (level * tileHeight)
 
 func (v *view) edgeTile(level int) *tile {
 	if v.edge[level] == nil {
-		v.edge[level] = newTile(level)
+		// Hashing the zeros before the base gives the tile the root that it has when it is read back.
+		v.edge[level] = emptyTile(level)
+		v.edge[level].hashAll(v.filled(level))
 	}
 	return v.edge[level]
 }
@@ -136,9 +138,9 @@ func (s *Store) tile(v *view, level int, n uint64) (*tile, error) {
 			return t, nil
 		}
 	}
-	t, err := s.loadTile(level, n, c)
+	t, err := s.loadTile(v, level, n, c)
 	if err != nil {
-		return nil, s.overtaken(v, err)
+		return nil, s.reportIndex(s.overtaken(v, err))
 	}
 	s.cache.place(level, n, false).Store(t)
 	return t, nil
@@ -153,10 +155,10 @@ func (s *Store) child(v *view, level int, n uint64) (*child, error) {
 	return &parent.children[n%tileWidth], nil
 }
 
-func (s *Store) loadTile(level int, n uint64, c *child) (*tile, error) {
+func (s *Store) loadTile(v *view, level int, n uint64, c *child) (*tile, error) {
 	data, err := s.tileBytes(c.bytes, c.sum)
 	if errors.Is(err, ErrDamaged) {
-		data, err = s.mendTile(level, n, c)
+		data, err = s.mendTile(v, level, n, c)
 	}
 	if err != nil {
 		return nil, err

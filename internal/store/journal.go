@@ -24,9 +24,16 @@ type journal struct {
 	mu      sync.Mutex
 	records []extent
 	unheard notice // stands until the node, having read it, writes something
+	found   notice // by Open; stands until the voter stages something
 }
 
-func (j *journal) add(e extent) { j.records, j.unheard = append(j.records, e), 0 }
+func (j *journal) add(e extent) { j.records, j.unheard, j.found = append(j.records, e), 0, 0 }
+
+func (j *journal) tells(n notice) bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.found&n != 0
+}
 
 // release forgets the records that lie wholly before at, and reports whether there were any.
 func (j *journal) release(at Position) bool {

@@ -38,8 +38,8 @@ func (s *Store) recover() (err error) {
 	if err := s.replay(r); err != nil {
 		return err
 	}
-	if s.opened = s.journal.unheard; r.loss != nil {
-		s.opened |= noticeDamaged
+	if s.journal.found = s.journal.unheard; r.loss != nil {
+		s.journal.found |= noticeDamaged
 	}
 	if s.options.ReadOnly {
 		_ = s.log.failure.set(errReadOnly)
@@ -78,7 +78,22 @@ func (s *Store) survey() (r *recovery, err error) {
 	} else if !labelled && !isNew {
 		r.loss = fmt.Errorf("the file %q is %w, so the log's length is unknown", headName, ErrDamaged)
 	}
+	if r.view.first() == 0 && !unbroken(r.tiles, r.checkpoint.tiles) && !s.options.ReadOnly {
+		// Both copies of a high tile may be gone, and the log stream can give them all again.
+		r.checkpoint, r.copies = checkpoint{view: emptyView()}, 0
+	}
 	return r, checkCluster(s.options.Genesis, s.cluster, r.found.cluster)
+}
+
+// unbroken reports whether the files cover a stream from its start to end.
+func unbroken(files []extent, end Position) bool {
+	var covered Position
+	for _, f := range files {
+		if f.at == covered {
+			covered = f.end()
+		}
+	}
+	return covered >= end
 }
 
 // guessSegmentSize matters only if the head and both checkpoints are gone.
@@ -133,6 +148,9 @@ func (s *Store) replay(r *recovery) (err error) {
 		return err
 	}
 	s.journal.unheard = r.unheard
+	if err := s.checkOldIDs(r.view); err != nil {
+		return err
+	}
 	if r.frontier, err = s.frontier(r.view, EntryTree, r.view.size); err != nil {
 		return err
 	}
@@ -248,6 +266,11 @@ func (s *Store) settle(r *recovery) error {
 	fsys := s.options.FS
 	for _, dir := range []string{s.log.dir, s.tiles.dir} {
 		if err := fsys.MkdirAll(dir); err != nil {
+			return err
+		}
+	}
+	if r.copies == 0 { // Any that is left may describe bytes that are about to go.
+		if err := s.removeCheckpoints(); err != nil {
 			return err
 		}
 	}

@@ -42,21 +42,23 @@ func (*repairs) reportLoss(alarms *alarm.Board, loss error, size uint64) {
 }
 
 // mendTile recovers the bytes of a damaged tile, and writes them back if it may.
-func (s *Store) mendTile(level int, n uint64, c *child) (data []byte, err error) {
-	if level == 0 {
-		data, err = s.rebuildTile(n, c)
-	} else {
+func (s *Store) mendTile(v *view, level int, n uint64, c *child) (data []byte, err error) {
+	if level > 0 {
 		data, err = s.tileBytes(extent{c.bytes.end(), c.bytes.length}, c.sum)
+	} else if data, err = s.rebuildTile(v, n, c, (*reader).runsOf); errors.Is(s.overtaken(v, err), ErrDamaged) {
+		for attempt := 0; attempt < fetchAttempts && err != nil && s.options.Fetch != nil; attempt++ {
+			data, err = s.rebuildTile(v, n, c, s.fetchRuns)
+		}
 	}
 	if err != nil {
-		return nil, fmt.Errorf("the index of the entries from %d on is damaged, and so is its other copy: %w", n<<((level+1)*tileHeight), err)
+		return nil, fmt.Errorf("the index of the entries from %d on, and what it can be rebuilt from, are %w: %w", n<<((level+1)*tileHeight), ErrDamaged, err)
 	}
 	_ = s.patch(s.tiles, c.bytes.at, data) // The reader has its answer, and the scrub tries again.
 	return data, nil
 }
 
 // rebuildTile encodes tile n of level 0 again, from the block records that it came from.
-func (s *Store) rebuildTile(n uint64, c *child) ([]byte, error) {
+func (s *Store) rebuildTile(v *view, n uint64, c *child, runsOf func(*reader, blockRecord) ([]verify.Run, error)) ([]byte, error) {
 	r := s.log.reader()
 	defer r.close()
 	t := emptyTile(0)
@@ -65,7 +67,7 @@ func (s *Store) rebuildTile(n uint64, c *child) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		runs, err := r.runsOf(b)
+		runs, err := runsOf(r, b)
 		if err != nil {
 			return nil, err
 		}
@@ -78,19 +80,52 @@ func (s *Store) rebuildTile(n uint64, c *child) ([]byte, error) {
 			break
 		}
 	}
-	if data := t.append(nil, tileWidth); checksum(data) == c.sum {
+	parent, err := s.tile(v, 1, n/tileWidth)
+	if err != nil {
+		return nil, err
+	}
+	if data := t.append(nil, tileWidth); checksum(data) == c.sum && t.node(EntryTree, tileHeight, 0) == parent.leaf(n%tileWidth) {
 		return data, nil
 	}
 	return nil, fmt.Errorf("an entry is %w", ErrDamaged)
+}
+
+// fetchRuns is runsOf with a peer's entries.
+func (s *Store) fetchRuns(_ *reader, b blockRecord) ([]verify.Run, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, fetchTimeout)
+	defer cancel()
+	var entries []verify.Entry
+	for len(entries) < len(b.results) {
+		more, err := s.options.Fetch(ctx, b.first+uint64(len(entries)), b.ending.Certificate.Size)
+		if err != nil || len(more) == 0 {
+			return nil, errors.Join(errors.New("no peer gave a copy"), err)
+		}
+		entries = append(entries, more...)
+	}
+	entries = entries[:len(b.results)]
+	runs := make([]verify.Run, len(b.runs))
+	for i, e := range b.runs {
+		var raw []byte
+		for ; len(raw) < int(e.length) && len(entries) > 0; entries = entries[1:] {
+			if s.options.Thin {
+				raw = entries[0].Thin().Append(raw)
+			} else {
+				raw = entries[0].Append(raw)
+			}
+		}
+		var err error
+		if runs[i], err = verify.ParseRun(raw); err != nil {
+			return nil, err
+		}
+	}
+	return runs, b.checkCount(runs)
 }
 
 func (s *Store) patch(in *stream, at Position, data []byte) error {
 	if err := s.Err(); err != nil {
 		return err
 	}
-	if at < in.progress().start {
-		return errOvertaken
-	}
+	defer in.reachBack(at)
 	if err := in.patch(at, data); err != nil {
 		return s.classify(err)
 	}
@@ -125,6 +160,11 @@ func (s *Store) mendEntries(n uint64) error {
 func (s *Store) damagedAmong(first uint64, slots []slot) (damaged []uint64) {
 	r := s.log.reader()
 	defer r.close()
+	if all, size := leading(slots, tileWidth); len(all) == len(slots) {
+		if _, err := r.entries(make([]byte, size), first, slots); err == nil {
+			return nil
+		}
+	}
 	for i := range slots {
 		if _, err := r.entries(make([]byte, slots[i].bytes.length), first, slots[i:i+1]); errors.Is(err, ErrDamaged) {
 			damaged = append(damaged, first+uint64(i))

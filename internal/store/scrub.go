@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"math/rand/v2"
 	"time"
 )
 
@@ -9,17 +10,29 @@ const (
 	// scrubRate, in bytes a second, is a fifth of the reference load, so the disk hardly notices.
 	scrubRate = 8 << 20
 	// scrubDelay leaves the disk to a node that is catching up after its start.
-	scrubDelay = time.Minute
+	scrubDelay = 5 * time.Second
 	scrubRest  = 24 * time.Hour
 	retryDelay = time.Second
 )
 
+// pass is one scrub of the entries that there were when it began.
+type pass struct {
+	next, end uint64
+	then      uint64 // the end of the part before where it began, which comes last
+}
+
+// newPass begins anywhere, so that a node that restarts often still checks all of a long log.
+func (s *Store) newPass() pass {
+	v := s.view.Load()
+	begin := v.first() + rand.Uint64N(v.size-v.first()+1)
+	return pass{begin, v.size, begin}
+}
+
 // keepIntact repairs the damage that readers have met, and otherwise looks for more.
-func (s *Store) keepIntact() {
-	var next uint64
+func (s *Store) keepIntact(p pass) {
 	timer := time.NewTimer(scrubDelay)
 	defer timer.Stop()
-	for {
+	for resting := false; ; {
 		select {
 		case <-s.ctx.Done():
 			return
@@ -28,12 +41,14 @@ func (s *Store) keepIntact() {
 				s.pause(retryDelay, nil)
 			}
 		case <-timer.C:
-			var bytes int
-			if next, bytes = s.scrub(next); bytes > 0 {
-				timer.Reset(time.Duration(bytes) * time.Second / scrubRate)
-			} else {
-				next = 0
+			if resting {
+				p = s.newPass()
+			}
+			bytes := s.scrub(&p)
+			if resting = bytes == 0; resting {
 				timer.Reset(scrubRest)
+			} else {
+				timer.Reset(time.Duration(bytes) * time.Second / scrubRate)
 			}
 		}
 	}
@@ -49,43 +64,55 @@ func (s *Store) reportRepair(err error) error {
 	return err
 }
 
-// scrub checks one tile and its entries on the disk itself, from index on. It returns
-// the next index and how many bytes it read, which is none at the end of the log.
-func (s *Store) scrub(index uint64) (next uint64, bytes int) {
+func (s *Store) reportIndex(err error) error {
+	if errors.Is(err, ErrDamaged) {
+		s.options.Alarms.Raise("index-damaged", err.Error(), "If this lasts while peers can be reached, stop the node, delete the two checkpoint "+
+			"files in its data folder, and start it. It rebuilds the index, and copies what it lacks from its peers.")
+	}
+	return err
+}
+
+// scrub checks the next tile of a pass with its entries. It returns how many bytes it read, which is none at the end.
+func (s *Store) scrub(p *pass) (bytes int) {
 	v := s.view.Load()
-	if index = max(index, v.first()); index/tileWidth >= v.size/tileWidth {
-		return index, 0
+	if max(p.next, v.first()) >= p.end {
+		*p = pass{end: p.then}
 	}
-	n := index / tileWidth
-	next = (n + 1) * tileWidth
-	t, err := s.scrubTiles(v, n)
+	index := max(p.next, v.first())
+	if index >= min(p.end, v.size) {
+		return 0
+	}
+	p.next = min((index/tileWidth+1)*tileWidth, p.end, v.size)
+	t, err := s.scrubTiles(v, index/tileWidth)
 	if err != nil {
-		if errors.Is(s.overtaken(v, err), ErrDamaged) {
-			s.options.Alarms.Raise("index-damaged", err.Error(),
-				"Stop the node, delete the two checkpoint files in its data folder, and start it. It rebuilds the index, and copies what it lacks from its peers.")
-		}
-		return next, tileWidth << 10
+		_ = s.reportIndex(s.overtaken(v, err))
+		return tileWidth << 10
 	}
-	slots := t.slots[index%tileWidth:]
+	slots := t.slots[index%tileWidth:][:p.next-index]
 	for i := range slots {
 		bytes += int(slots[i].bytes.length)
 	}
 	if len(s.damagedAmong(index, slots)) > 0 {
 		s.repairs.request(index)
 	}
+	// Old entries should not crowd the cache, and the next pass should read the disk itself.
+	s.log.evict(slots[0].bytes.at, slots[len(slots)-1].bytes.end())
 	s.repairs.scrubbed.Add(uint64(len(slots)))
-	return next, bytes
+	return bytes
 }
 
 // scrubTiles reads tile n of level 0 past the cache, and both copies of each ancestor that ends with it.
 func (s *Store) scrubTiles(v *view, n uint64) (*tile, error) {
+	if n == v.size/tileWidth {
+		return v.edge[0], nil
+	}
 	for level, m := 1, n; m%tileWidth == tileWidth-1; level++ {
 		m /= tileWidth
 		c, err := s.child(v, level, m)
 		if err != nil {
 			return nil, err
 		}
-		t, err := s.loadTile(level, m, c)
+		t, err := s.loadTile(v, level, m, c)
 		if err != nil {
 			return nil, err
 		}
@@ -97,5 +124,5 @@ func (s *Store) scrubTiles(v *view, n uint64) (*tile, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.loadTile(0, n, c)
+	return s.loadTile(v, 0, n, c)
 }

@@ -92,7 +92,6 @@ type Store struct {
 	tiles   *stream
 	cache   tileCache
 	journal journal
-	opened  notice // what Open found
 
 	appending sync.Mutex // held to change the view
 	view      atomic.Pointer[view]
@@ -170,12 +169,12 @@ func (s *Store) Failed() <-chan struct{} { return s.log.failure.happened }
 // Err is the reason why the store takes no more writes, or nil.
 func (s *Store) Err() error { return s.log.failure.get() }
 
-// Damaged reports that Open found synced data lost. The store then holds a verified prefix
-// of the log and an empty journal. Later Opens say so too, until something is staged or appended.
-func (s *Store) Damaged() bool { return s.opened&noticeDamaged != 0 }
+// Damaged reports that Open found synced data lost. The store then holds a verified prefix of the log
+// and an empty journal. It is so until something is staged; later Opens say so until that, or an Append, is durable.
+func (s *Store) Damaged() bool { return s.journal.tells(noticeDamaged) }
 
 // Restored reports that the folder came from a backup. It lasts as Damaged does.
-func (s *Store) Restored() bool { return s.opened&noticeRestored != 0 }
+func (s *Store) Restored() bool { return s.journal.tells(noticeRestored) }
 
 // Size is the number of entries in the log, counting those before First.
 func (s *Store) Size() uint64 { return s.view.Load().size }

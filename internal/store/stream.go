@@ -187,6 +187,13 @@ func (s *stream) refuseWaiters() {
 	s.drained.Broadcast()
 }
 
+// reachBack notes that a repair may have made the segment of at again, so that dropBefore finds it.
+func (s *stream) reachBack(at Position) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.start = min(s.start, at-at%s.length)
+}
+
 // dropBefore deletes the segments that end at or before at.
 func (s *stream) dropBefore(at Position) error {
 	start := s.progress().start

@@ -57,13 +57,6 @@ func emptyTile(level int) *tile {
 	return &tile{level: level, children: make([]child, tileWidth)}
 }
 
-// newTile returns a tile to append to.
-func newTile(level int) *tile {
-	t := emptyTile(level)
-	t.hashAll(0)
-	return t
-}
-
 // Nodes are numbered as in a heap: 1 is the root, and the leaves start at tileWidth.
 func (t *tile) node(tree Tree, row int, i uint64) verify.Hash {
 	if row > 0 || tree == ResultTree {

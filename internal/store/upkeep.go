@@ -28,7 +28,8 @@ func (s signal) send() {
 func (s *Store) startUpkeep() {
 	s.workers.Go(s.keepWriting)
 	s.workers.Go(s.keepDurable)
-	s.workers.Go(s.keepIntact)
+	first := s.newPass() // What this run writes can wait for the next pass.
+	s.workers.Go(func() { s.keepIntact(first) })
 	if s.options.Retain > 0 {
 		s.workers.Go(s.keepBounded)
 	}
