@@ -1,6 +1,7 @@
 package network
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -17,9 +18,7 @@ func (n *Network) Dialer(from *Host) DialFunc {
 		if err != nil {
 			return nil, err
 		}
-		outer, inner := net.Pipe()
-		go n.relay(from, inner, to, far)
-		return outer, nil
+		return n.newClientConn(from, to, far), nil
 	}
 }
 
@@ -54,11 +53,8 @@ func (n *Network) connect(ctx context.Context, from *Host, address string) (*Hos
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(n.ctx, cancel)()
-	if err := n.cross(ctx, from, to); err != nil {
-		return nil, nil, fmt.Errorf("dial %s: %w", address, err)
-	}
-	if err := n.cross(ctx, to, from); err != nil {
-		return nil, nil, fmt.Errorf("dial %s: %w", address, err)
+	if err := cmp.Or(n.cross(ctx, from, to), n.cross(ctx, to, from)); err != nil {
+		return nil, nil, &net.OpError{Op: "dial", Net: "tcp", Err: err}
 	}
 	far, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	return to, far, err

@@ -2,6 +2,7 @@ package network
 
 import (
 	"context"
+	"io"
 	"net"
 	"sync"
 	"time"
@@ -35,7 +36,8 @@ type packet struct {
 type line struct {
 	network  *Network
 	from, to *Host
-	src, dst net.Conn
+	src      io.Reader
+	dst      net.Conn
 	// finished is called once: when the end of the stream is delivered, or dst refuses a write.
 	finished func()
 
@@ -46,18 +48,27 @@ type line struct {
 	drained chan struct{}
 }
 
+func (n *Network) newLine(from *Host, src io.Reader, to *Host, dst net.Conn, finished func()) *line {
+	return &line{
+		network: n, from: from, to: to, src: src, dst: dst, finished: sync.OnceFunc(finished),
+		arrived: make(chan struct{}, 1), drained: make(chan struct{}, 1),
+	}
+}
+
+func (l *line) start(ctx context.Context) {
+	go l.read(ctx)
+	go l.deliver(ctx)
+}
+
 // relay joins two connections until both directions have finished, and then closes them.
 func (n *Network) relay(dialer *Host, near net.Conn, listener *Host, far net.Conn) {
 	ctx, cancel := context.WithCancel(n.ctx)
 	context.AfterFunc(ctx, func() { _, _ = near.Close(), far.Close() })
 	defer cancel()
 	finished := make(chan struct{}, 2)
-	for _, l := range []*line{{from: dialer, src: near, to: listener, dst: far}, {from: listener, src: far, to: dialer, dst: near}} {
-		l.network, l.finished = n, sync.OnceFunc(func() { finished <- struct{}{} })
-		l.arrived, l.drained = make(chan struct{}, 1), make(chan struct{}, 1)
-		go l.read(ctx)
-		go l.deliver(ctx)
-	}
+	finish := func() { finished <- struct{}{} }
+	n.newLine(dialer, near, listener, far, finish).start(ctx)
+	n.newLine(listener, far, dialer, near, finish).start(ctx)
 	for range 2 {
 		select {
 		case <-finished:
@@ -74,6 +85,11 @@ func (l *line) refresh(view *link) {
 }
 
 func (l *line) capped() bool { return l.from.Mbit > 0 || l.to.Mbit > 0 }
+
+// isClear reports whether the link does nothing at all to what crosses it.
+func (l *line) isClear(view link) bool {
+	return view.delay+view.jitter == 0 && !view.dropped && !l.capped()
+}
 
 func (l *line) read(ctx context.Context) {
 	var (
@@ -97,7 +113,7 @@ func (l *line) read(ctx context.Context) {
 		n, _ := l.src.Read(room) // a socket gives data or an error, and any error ends the stream
 		l.from.sent.Add(int64(n))
 		l.refresh(&view)
-		if n > 0 && view.delay+view.jitter == 0 && !view.dropped && !l.capped() && l.holding() == 0 {
+		if n > 0 && l.isClear(view) && l.holding() == 0 {
 			l.write(net.Buffers{room[:n]})
 			continue
 		}

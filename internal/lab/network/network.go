@@ -37,7 +37,7 @@ func (h *Host) Region() scenario.Region {
 	return region
 }
 
-// BytesSent counts what the host has sent over the connections that this network relays.
+// BytesSent counts what a node has sent over the connections that were dialled through this network.
 func (h *Host) BytesSent() int64 { return h.sent.Load() }
 
 // Fault delays or drops the traffic on the directed links that it matches.

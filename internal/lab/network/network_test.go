@@ -125,6 +125,10 @@ func TestStreamSurvivesFlappingInsideOneRegion(t *testing.T) {
 	r := newRig(t, 0)
 	r.Place(r.server, "a")
 	near, far := r.pair(r.socks())
+	reader, readerFar := r.pair(r.Dialer(r.client))
+	writer, writerFar := r.pair(r.Dialer(r.client))
+	r.pass(readerFar, reader)
+	r.pass(writer, writerFar)
 	go func() {
 		for i := 0; t.Context().Err() == nil; i++ {
 			lift := r.Impose(Fault{Links: everyLink, Drop: i%2 == 0, Delay: time.Millisecond})
@@ -133,12 +137,42 @@ func TestStreamSurvivesFlappingInsideOneRegion(t *testing.T) {
 			time.Sleep(3 * time.Millisecond)
 		}
 	}()
-	r.stream(far, near, 32<<20)
+	r.stream(far, near, 16<<20)
+	r.stream(readerFar, reader, 16<<20)
+	r.stream(writer, writerFar, 16<<20)
 }
 
 func TestOneWayDropIsSilentAndHeals(t *testing.T) {
+	t.Run("node", func(t *testing.T) {
+		r := newRig(t, 0)
+		r.checkOneWayDrop(r.socks())
+	})
+	t.Run("client in the same region", func(t *testing.T) {
+		r := newRig(t, 0)
+		r.Place(r.server, "a")
+		r.checkOneWayDrop(r.Dialer(r.client))
+	})
+}
+
+func TestClientHearsNoCloseAcrossADrop(t *testing.T) {
 	r := newRig(t, 0)
-	dial := r.socks()
+	r.Place(r.server, "a")
+	near, far := r.pair(r.Dialer(r.client))
+	r.ok(near.SetReadDeadline(time.Now().Add(5 * testRTT)))
+	lift := r.Impose(Fault{Links: everyLink, Drop: true})
+	r.ok(far.Close())
+	if _, err := near.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("a read across the drop gave %v, want silence", err)
+	}
+	r.ok(near.SetReadDeadline(time.Time{}))
+	lift()
+	if _, err := near.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+		t.Errorf("after healing got %v, want the end of the stream", err)
+	}
+}
+
+func (r rig) checkOneWayDrop(dial DialFunc) {
+	t := r.T
 	near, far := r.pair(dial)
 	lift := r.Impose(Fault{Links: func(from, _ *Host) bool { return from == r.client }, Drop: true})
 	r.pass(far, near)
