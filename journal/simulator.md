@@ -1,0 +1,35 @@
+# The simulator
+
+## Problem
+The brief's model left out learners, R7, log time and swaps, and shares no code with the product. The simulator has to drive
+the real core, and be cheap enough for a million seeds.
+
+## Decisions
+- **Judge signatures, not commits.** Any two matching signatures that ever left their voters count as a certificate, and all
+  must lie on the final log. A check of commits alone misses the case that R9 exists for: a certificate that only a client saw.
+- **Tokens for signatures.** Cores sign with a token. A real Ed25519 signature is made only when the verifier is about to see
+  it, and only for a token that was released. Even so, the verifier's checks are 31% of a run's time.
+- **A disk is a list of writes.** It has the store's contract (one order, a crash keeps a prefix). The store's own tests crash
+  the real files at every write, so the simulator need not.
+- **Bugs are planted through a build overlay.** Flags in the core would put 24 wrong branches into the product. `tally-sim plant`
+  edits a copy of one file and builds with `-overlay`; a test fails if an edit no longer fits the source.
+
+## What it found
+| finding | how |
+|---|---|
+| All three voters waited for a certificate that a crash had taken back | 2 stalls in 60,000 seeds |
+| Going through every waiting message after every event | 54% of the profile; a seed took 77 ms, and 32 ms afterwards |
+| A voter whose listed key it does not hold did not count itself as lost, so a stop was not reported as one | seed 5952 |
+| A leader with a hung disk was chosen again and again: the followers can certify without it, so it looked best | simulated time: 256 ms latency against 28 |
+| The rule that holds back a distant seat's lane fired on a healthy 140/70/90 ms triangle | simulated time: 155 ms against a floor of 90 |
+
+## What it missed
+A voter that an operator vouched for never formed a quorum with its one peer, because a proposer kept the answer that it gave
+while unproven and never asked again. A test on real processes found that. The simulator always healed all three voters
+after a vouch. Half of its quiet runs now end with two voters, one of them restarted or vouched for, and it found the bug at once (seed 152).
+
+## Wrong guesses about the fault model
+Two early stalls were right answers. In seed 563 a candidate lost its disk after its swap was asked for, and another voter was
+rolled back before the swap landed. In seed 5952 the seat went to a second process that was then turned off. Both are two
+overlapping losses, where the brief says to stop. The schedule's "one loss at a time" now counts those two cases as unfinished losses.
+The checks were not changed.
