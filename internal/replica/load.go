@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tally/internal/snapshot"
 	"tally/internal/store"
 	"tally/verify"
@@ -112,7 +114,7 @@ const maxCorrections = 1 << 18
 // replay applies stored entries, and corrects the stored results from the first that differs.
 func (s *state) replay(from, to uint64) error {
 	var corrected [][]byte
-	return s.r.store.Records(from, to, func(index uint64, record store.Record) error {
+	return readAhead(s.r.store, from, to, func(index uint64, record store.Record) error {
 		if result := s.apply(index, record.Entry); len(corrected) > 0 || !bytes.Equal(result, record.Result) {
 			corrected = append(corrected, result)
 		}
@@ -125,6 +127,45 @@ func (s *state) replay(from, to uint64) error {
 		s.stored()
 		return nil
 	})
+}
+
+// readAheadWork is how much readAhead passes on at a time, by entryWork.
+const readAheadWork = 4 << 20
+
+// readAhead is st.Records with the reading on a goroutine of its own. It costs about as much as applying does.
+func readAhead(st *store.Store, from, to uint64, yield func(uint64, store.Record) error) error {
+	reading, ctx := errgroup.WithContext(context.Background())
+	batches := make(chan []store.Record, 2)
+	reading.Go(func() error {
+		defer close(batches)
+		var batch []store.Record
+		var work int64
+		return st.Records(from, to, func(index uint64, record store.Record) error {
+			batch = append(batch, record)
+			if work += entryWork(record.Entry); work < readAheadWork && index+1 < to {
+				return nil
+			}
+			select {
+			case batches <- batch:
+				batch, work = make([]store.Record, 0, len(batch)), 0
+			case <-ctx.Done():
+			}
+			return ctx.Err()
+		})
+	})
+	reading.Go(func() error {
+		index := from
+		for batch := range batches {
+			for _, record := range batch {
+				if err := yield(index, record); err != nil {
+					return err
+				}
+				index++
+			}
+		}
+		return nil
+	})
+	return reading.Wait()
 }
 
 // recoverState tries once to replace a lost state: from this node's disk, and then from a voter.
