@@ -81,6 +81,9 @@ func Run(ctx context.Context, c Config) (err error) {
 	}
 	defer listener.Close()
 	defer func() { err = errors.Join(err, n.close()) }()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go boundHeap(ctx)
 	if err := n.open(); err != nil {
 		return err
 	}
