@@ -46,7 +46,8 @@ type Config struct {
 // Server is one node's API.
 type Server struct {
 	Config
-	store *store.Store
+	store   *store.Store
+	writers writers
 
 	streams, tails           atomic.Int64
 	receipts, refused, reads atomic.Uint64

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"net"
 	"time"
 
 	"tally/internal/frame/protoframe"
@@ -23,7 +24,12 @@ type framed struct {
 // Receive moves the deadline only for pings, which keeps timers off the path of commands.
 func (f *framed) Receive() (*tallyv1.SubmitStreamRequest, error) {
 	request, err := f.frames.Receive()
-	if err == nil && request.GetPing() {
+	if err != nil {
+		// There is no half-closed framed stream, so nobody is left to answer.
+		_ = f.conn.Close()
+		return nil, net.ErrClosed
+	}
+	if request.GetPing() {
 		err = f.conn.SetDeadline(time.Now().Add(framedIdle))
 	}
 	return request, err

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -39,20 +40,21 @@ func (s *Server) SubmitStream(ctx context.Context, stream tallyv1connect.LogServ
 	return s.serveStream(ctx, caller.Name, stream)
 }
 
-// session is one stream. One goroutine reads commands and one writes outcomes, so that neither
-// the voter nor the reading ever waits for the client.
+// session is one stream. Its own goroutine reads commands and the server's writers send outcomes,
+// so that neither the voter nor the reading ever waits for the client.
 type session struct {
 	*Server
 	submitter string
 	stream    submitStream
+	sent      verify.Certificate // the last that flush sent
 
 	mu         sync.Mutex
-	work, room sync.Cond // wake the writer and the reader
+	flushed    sync.Cond
+	flushing   bool // it is with the writers
 	ready      []answer
 	pong       bool
 	epoch      uint64 // the newest that the client has, or has been sent
 	unanswered int
-	ended      bool  // the client has sent its last command
 	err        error // the stream is broken
 }
 
@@ -62,28 +64,29 @@ type answer struct {
 	voter.Outcome
 }
 
-// serveStream returns once every command is answered or the stream breaks. The caller then
-// closes the stream, which ends the reader.
+// serveStream returns once every command is answered or the stream breaks, and nothing is being sent.
 func (s *Server) serveStream(ctx context.Context, submitter string, stream submitStream) error {
 	s.streams.Add(1)
 	defer s.streams.Add(-1)
 	n := &session{Server: s, submitter: submitter, stream: stream}
-	n.work.L, n.room.L = &n.mu, &n.mu
-	defer context.AfterFunc(ctx, func() { n.stop(ctx.Err()) })()
-	go func() { n.stop(n.read()) }()
-	err := n.write()
-	n.stop(err)
-	return err
-}
-
-func (n *session) stop(err error) {
+	n.flushed.L = &n.mu
+	defer context.AfterFunc(ctx, func() { n.fail(ctx.Err()) })()
+	if err := n.read(); !errors.Is(err, io.EOF) {
+		n.fail(err)
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.ended = true; n.err == nil && !errors.Is(err, io.EOF) {
-		n.err = err
+	for n.flushing || n.unanswered > 0 && n.err == nil {
+		n.flushed.Wait()
 	}
-	n.work.Signal()
-	n.room.Signal()
+	return n.err
+}
+
+func (n *session) fail(err error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.err = cmp.Or(n.err, err)
+	n.flushed.Signal()
 }
 
 func (n *session) read() error {
@@ -119,13 +122,13 @@ func (n *session) admitRequest(request *tallyv1.SubmitStreamRequest) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for n.unanswered >= maxUnanswered && n.err == nil {
-		n.room.Wait()
+		n.flushed.Wait()
 	}
 	n.unanswered += len(request.GetCommands())
 	n.epoch = max(n.epoch, request.GetEpoch())
 	if request.GetPing() {
 		n.pong = true
-		n.work.Signal()
+		n.schedule()
 	}
 	return n.err
 }
@@ -147,58 +150,57 @@ func (n *session) forward(first uint64, entries []verify.Entry) uint64 {
 
 func (n *session) answer(first uint64, outcomes []voter.Outcome) {
 	n.mu.Lock()
+	defer n.mu.Unlock()
 	for i, o := range outcomes {
 		n.ready = append(n.ready, answer{first + uint64(i), o})
 	}
-	n.mu.Unlock()
-	n.work.Signal()
+	n.schedule()
 }
 
-func (n *session) write() error {
-	var sent verify.Certificate
-	for {
-		answers, response, err := n.take()
-		if response == nil {
-			return err
-		}
-		view := n.Replica.View()
-		n.addHandovers(response, view.Trust.History())
-		response.Outcomes = make([]*tallyv1.Outcome, len(answers))
-		for i, a := range answers {
-			o := &tallyv1.Outcome{Sequence: a.sequence}
-			response.Outcomes[i] = o
-			result, proof, err := n.receipt(view, a.Outcome)
-			if err != nil {
-				o.Refusal, _ = n.refuse(err)
-				o.Detail = err.Error()
-				continue
-			}
-			o.Index, o.Result, o.Proof = a.Index, result, joinHashes(proof)
-			if view.Certificate != sent {
-				sent, response.Certificate = view.Certificate, view.Certificate.Append(make([]byte, 0, verify.CertificateSize))
-			}
-		}
-		if err := n.stream.Send(response); err != nil {
-			return err
-		}
+// schedule hands the session to the writers if it has something to send. The caller holds mu.
+func (n *session) schedule() {
+	if !n.flushing && n.err == nil && (n.pong || len(n.ready) > 0) {
+		n.flushing = true
+		n.writers.add(n)
 	}
 }
 
-// take waits for something to send. It returns no response once the stream is over.
-func (n *session) take() ([]answer, *tallyv1.SubmitStreamResponse, error) {
+// flush sends one response.
+func (n *session) flush() {
+	n.mu.Lock()
+	count := min(len(n.ready), maxOutcomes)
+	answers, pong := n.ready[:count:count], n.pong
+	n.ready, n.pong = n.ready[count:], false
+	n.mu.Unlock()
+
+	err := n.stream.Send(n.respond(answers, pong))
+
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for n.err != nil || len(n.ready) == 0 && !n.pong {
-		if n.err != nil || n.ended && n.unanswered == 0 {
-			return nil, nil, n.err
+	n.flushing, n.unanswered, n.err = false, n.unanswered-count, cmp.Or(n.err, err)
+	n.schedule()
+	n.flushed.Signal()
+}
+
+func (n *session) respond(answers []answer, pong bool) *tallyv1.SubmitStreamResponse {
+	view := n.Replica.View()
+	response := &tallyv1.SubmitStreamResponse{Pong: pong, Outcomes: make([]*tallyv1.Outcome, len(answers))}
+	n.addHandovers(response, view.Trust.History())
+	for i, a := range answers {
+		o := &tallyv1.Outcome{Sequence: a.sequence}
+		response.Outcomes[i] = o
+		result, proof, err := n.receipt(view, a.Outcome)
+		if err != nil {
+			o.Refusal, _ = n.refuse(err)
+			o.Detail = err.Error()
+			continue
 		}
-		n.work.Wait()
+		o.Index, o.Result, o.Proof = a.Index, result, joinHashes(proof)
+		if view.Certificate != n.sent {
+			n.sent, response.Certificate = view.Certificate, view.Certificate.Append(make([]byte, 0, verify.CertificateSize))
+		}
 	}
-	count := min(len(n.ready), maxOutcomes)
-	answers, response := n.ready[:count:count], &tallyv1.SubmitStreamResponse{Pong: n.pong}
-	n.ready, n.pong, n.unanswered = n.ready[count:], false, n.unanswered-count
-	n.room.Signal()
-	return answers, response, nil
+	return response
 }
 
 func (n *session) addHandovers(response *tallyv1.SubmitStreamResponse, history *verify.History) {
