@@ -1,63 +1,72 @@
 package client_test
 
 import (
-	"bytes"
+	"context"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"reflect"
-	"strings"
 	"sync"
 	"testing"
 
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
-	"google.golang.org/protobuf/reflect/protoregistry"
 	"google.golang.org/protobuf/types/dynamicpb"
 
 	"tally/client"
 	"tally/internal/config"
+	"tally/internal/framedrpc"
+	"tally/internal/gen/tallyv1"
 	"tally/internal/pki"
 	"tally/internal/pki/pkitest"
 	"tally/internal/testcluster"
+	"tally/internal/transport"
 	"tally/ledger"
 )
 
 // liar is a learner that passes on a real node's answers with one field changed.
 type liar struct {
-	upstream *http.Client
-	address  string
+	upstream *connect.Client
 
 	mu      sync.Mutex
-	honest  map[string][]byte // by request, so that every lie starts from the same answer
-	target  int               // which field to change, in the order of a walk; negative for none
+	honest  map[string]proto.Message // by request, so that every lie starts from the same answer
+	target  int                      // which field to change, in the order of a walk; negative for none
 	changed string
 }
 
-func (l *liar) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (l *liar) server() *connect.Server {
+	rpc := connect.NewServer()
+	for _, file := range []protoreflect.FileDescriptor{tallyv1.File_tally_v1_log_proto, tallyv1.File_tally_v1_ledger_proto} {
+		service := file.Services().Get(0)
+		for i := range service.Methods().Len() {
+			method := service.Methods().Get(i)
+			rpc.Register(connect.Method{Handler: l.answer, Spec: connect.Spec{
+				Procedure: fmt.Sprintf("/%s/%s", service.FullName(), method.Name()), StreamType: connect.StreamTypeUnary, Schema: method,
+			}})
+		}
+	}
+	return rpc
+}
+
+func (l *liar) answer(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	request := must(io.ReadAll(r.Body))
-	key := r.URL.Path + string(request)
+	method := spec.Schema.(protoreflect.MethodDescriptor)
+	request := dynamicpb.NewMessage(method.Input())
+	if err := stream.Receive(request); err != nil {
+		return err
+	}
+	key := spec.Procedure + string(must(proto.MarshalOptions{Deterministic: true}.Marshal(request)))
 	if l.honest[key] == nil {
-		forward := must(http.NewRequestWithContext(r.Context(), http.MethodPost, "https://"+l.address+r.URL.Path, bytes.NewReader(request)))
-		forward.Header.Set("Content-Type", "application/proto")
-		response, err := l.upstream.Do(forward)
-		if err != nil {
-			panic(err)
+		l.honest[key] = dynamicpb.NewMessage(method.Output())
+		if err := l.upstream.CallUnary(ctx, spec, request, l.honest[key]); err != nil {
+			return err
 		}
-		defer func() { _ = response.Body.Close() }()
-		l.honest[key] = must(io.ReadAll(response.Body))
 	}
-	name := protoreflect.FullName(strings.ReplaceAll(r.URL.Path[1:], "/", "."))
-	message := dynamicpb.NewMessage(must(protoregistry.GlobalFiles.FindDescriptorByName(name)).(protoreflect.MethodDescriptor).Output())
-	if err := proto.Unmarshal(l.honest[key], message); err != nil {
-		panic(err)
-	}
-	l.walk(message, "")
-	w.Header().Set("Content-Type", "application/proto")
-	_, _ = w.Write(must(proto.Marshal(message)))
+	response := proto.Clone(l.honest[key])
+	l.walk(response.ProtoReflect(), "")
+	return stream.Send(response)
 }
 
 func (l *liar) walk(m protoreflect.Message, path string) {
@@ -123,10 +132,13 @@ func TestNoChangeToAnAnswerGetsPastTheReader(t *testing.T) {
 		return err
 	})
 	party := must(must(config.ReadNode(c.AddNode("liar", pki.Learner).Dir)).Load())
-	l := &liar{upstream: party.Transport(nil).HTTPClient(), address: c.Voters[0].Address, honest: map[string][]byte{}}
-	defer l.upstream.CloseIdleConnections()
+	node := party.Transport(nil)
+	web := node.HTTPClient()
+	defer web.CloseIdleConnections()
+	l := &liar{upstream: connect.NewClient(connecthttp.NewTransport(web, "https://"+c.Voters[0].Address)), honest: map[string]proto.Message{}}
+	node.Handle(transport.Read, func(conn *transport.Conn) { framedrpc.Serve(ctx, conn, l.server()) })
 	r := must(client.NewReader(client.Config{
-		Trust: admin.Trust(), Credentials: c.ClientConfig("admin").Credentials, Nodes: []string{pkitest.Serve(t, party.Transport(nil), l)},
+		Trust: admin.Trust(), Credentials: c.ClientConfig("admin").Credentials, Nodes: []string{pkitest.Serve(t, node, nil)},
 	}))
 	defer r.Close()
 

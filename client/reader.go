@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -13,8 +14,10 @@ import (
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
 
+	"tally/internal/framedrpc"
 	"tally/internal/gen/tallyv1"
 	"tally/internal/gen/tallyv1/tallyv1connect"
+	"tally/internal/pki"
 	"tally/internal/transport"
 	"tally/verify"
 )
@@ -68,6 +71,8 @@ type node struct {
 	address string
 	log     tallyv1connect.LogServiceClient
 	ledger  tallyv1connect.LedgerServiceClient
+	frames  *framedrpc.Transport            // carries log and ledger
+	streams tallyv1connect.LogServiceClient // over HTTP/2, for its flow control
 }
 
 // NewReader returns a reader. It connects when it is first used.
@@ -76,11 +81,19 @@ func NewReader(config Config) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := t.Identity().Require(pki.Client | pki.Reader | pki.Node | pki.Admin); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDenied, err)
+	}
 	return &Reader{trust: config.Trust, addresses: slices.Clone(config.Nodes), transport: t, http: t.HTTPClient()}, nil
 }
 
-// Close ends the reader's idle connections.
-func (r *Reader) Close() { r.http.CloseIdleConnections() }
+// Close ends the reader's connections. A tail that is running ends with its own context.
+func (r *Reader) Close() {
+	for _, n := range r.nodes.Range {
+		n.(*node).frames.Close()
+	}
+	r.http.CloseIdleConnections()
+}
 
 // Trust is the cluster that the reader checks answers against.
 func (r *Reader) Trust() *Trust { return r.trust }
@@ -89,11 +102,17 @@ func (r *Reader) node(address string) *node {
 	if n, ok := r.nodes.Load(address); ok {
 		return n.(*node)
 	}
-	rpc := connect.NewClient(connecthttp.NewTransport(r.http, "https://"+address,
+	frames := framedrpc.NewTransport(func(ctx context.Context) (net.Conn, error) {
+		return r.transport.Dial(ctx, address, transport.Read)
+	})
+	unary := connect.NewClient(frames)
+	streams := connect.NewClient(connecthttp.NewTransport(r.http, "https://"+address,
 		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(maxResponse)))
-	n := &node{address, tallyv1connect.NewLogServiceClient(rpc), tallyv1connect.NewLedgerServiceClient(rpc)}
-	r.nodes.Store(address, n)
-	return n
+	n, _ := r.nodes.LoadOrStore(address, &node{
+		address: address, frames: frames, streams: tallyv1connect.NewLogServiceClient(streams),
+		log: tallyv1connect.NewLogServiceClient(unary), ledger: tallyv1connect.NewLedgerServiceClient(unary),
+	})
+	return n.(*node)
 }
 
 func (r *Reader) voters() []string {

@@ -77,7 +77,7 @@ func (t *tail) follow(ctx context.Context, n *node) error {
 	watchdog := time.AfterFunc(tailSilence, cancel)
 	defer watchdog.Stop()
 	q := t.query
-	stream, err := n.log.Tail(ctx, &tallyv1.TailRequest{From: q.From, Until: q.Until, Attachments: q.Attachments, Packed: true})
+	stream, err := n.streams.Tail(ctx, &tallyv1.TailRequest{From: q.From, Until: q.Until, Attachments: q.Attachments, Packed: true})
 	if err != nil {
 		return err
 	}

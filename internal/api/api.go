@@ -1,5 +1,5 @@
 // Package api answers clients: LogService and LedgerService over gRPC and JSON, and the same
-// submit stream over plain frames.
+// calls over plain frames, which the Go client uses (framed.go).
 //
 // Every call checks the caller's role first (access.go). Every read starts from a view that the
 // replica may expose, answers exactly for that view, and states its verified index. A receipt is
@@ -47,6 +47,7 @@ type Config struct {
 type Server struct {
 	Config
 	store   *store.Store
+	unary   *connect.Server // behind ServeReads
 	writers writers
 
 	streams, tails           atomic.Int64
@@ -55,7 +56,9 @@ type Server struct {
 
 // New returns the API of a node. It starts nothing.
 func New(config Config) *Server {
-	return &Server{Config: config, store: config.Replica.Store()}
+	s := &Server{Config: config, store: config.Replica.Store(), unary: connect.NewServer()}
+	s.Register(s.unary)
+	return s
 }
 
 // Register adds LogService to rpc, and LedgerService if the cluster runs the ledger.

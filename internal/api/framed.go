@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"tally/internal/frame/protoframe"
+	"tally/internal/framedrpc"
 	"tally/internal/gen/tallyv1"
+	"tally/internal/pki"
 	"tally/internal/transport"
 )
 
@@ -42,4 +44,10 @@ func (s *Server) ServeSubmit(conn *transport.Conn) {
 		// The client learns of any error from the closed connection, and sends its commands again.
 		_ = s.serveStream(context.Background(), conn.Peer.Name, &framed{frames{Conn: conn, Limit: maxRequest}, conn})
 	}
+}
+
+// ServeReads serves the protocol tally-read/1 until the connection fails: the API's unary calls,
+// with the same handlers and so the same role checks as over HTTP.
+func (s *Server) ServeReads(conn *transport.Conn) {
+	framedrpc.Serve(pki.WithIdentity(context.Background(), conn.Peer), conn, s.unary)
 }

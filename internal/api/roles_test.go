@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"path/filepath"
 	"testing"
 
@@ -15,6 +16,7 @@ import (
 
 	"tally/client"
 	"tally/internal/config"
+	"tally/internal/framedrpc"
 	"tally/internal/pki"
 	"tally/internal/testcluster"
 	"tally/internal/transport"
@@ -69,6 +71,10 @@ func callEmpty(ctx context.Context, rpc *connect.Client, method protoreflect.Met
 	return nil
 }
 
+func denied(err error) bool {
+	return connect.CodeOf(err) == connect.CodePermissionDenied || errors.Is(err, transport.ErrRefused)
+}
+
 // issue makes a credential of any role, a node's too.
 func issue(t *testing.T, c *testcluster.Cluster, name string, role pki.Roles) *pki.Credentials {
 	t.Helper()
@@ -90,18 +96,32 @@ func TestEveryRoleIsRefusedWhatItMayNotDo(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Learners: 1})
 	for _, role := range []pki.Roles{pki.Voter, pki.Learner, pki.Client, pki.Reader, pki.Admin, pki.Monitor} {
 		name := "only-" + role.String()
-		web := transport.New(transport.Config{Credentials: issue(t, c, name, role)}).HTTPClient()
+		dialer := transport.New(transport.Config{Credentials: issue(t, c, name, role), Cluster: c.Genesis.ID().String()})
+		web := dialer.HTTPClient()
 		defer web.CloseIdleConnections()
+		conn, err := dialer.Dial(c.Context(), c.Voters[0].Address, transport.Submit)
+		if errors.Is(err, transport.ErrRefused) == role.Has(writers) {
+			t.Errorf("%s opens the framed submit stream: %v", name, err)
+		} else if err == nil {
+			_ = conn.Close()
+		}
 		for _, node := range []*testcluster.Node{c.Voters[0], c.Learners[0]} {
 			rpc := connect.NewClient(connecthttp.NewTransport(web, "https://"+node.Address, connecthttp.WithGRPC()))
+			frames := framedrpc.NewTransport(func(ctx context.Context) (net.Conn, error) { return dialer.Dial(ctx, node.Address, transport.Read) })
+			defer frames.Close()
 			for _, method := range methods() {
 				roles, listed := allowed[method.Name()]
 				if !listed {
 					t.Fatalf("nobody has said who may call %s", method.FullName())
 				}
-				err := callEmpty(c.Context(), rpc, method)
-				if denied := connect.CodeOf(err) == connect.CodePermissionDenied; denied == roles.Has(role) {
+				if err := callEmpty(c.Context(), rpc, method); denied(err) == roles.Has(role) {
 					t.Errorf("%s calls %s on %s: %v", name, method.Name(), node.Name, err)
+				}
+				// Frames carry no streams and nothing of the admin service.
+				want := roles.Has(role) && !method.IsStreamingServer() && method.Parent().Name() != "AdminService"
+				err := callEmpty(c.Context(), connect.NewClient(frames), method)
+				if reached := !denied(err) && connect.CodeOf(err) != connect.CodeUnimplemented; reached != want {
+					t.Errorf("%s calls %s on %s over frames: %v", name, method.Name(), node.Name, err)
 				}
 			}
 		}

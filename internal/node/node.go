@@ -149,6 +149,7 @@ func (n *node) run(ctx context.Context, listener net.Listener) error {
 // routes connects each protocol of the port to its part, and returns the handler of HTTP.
 func (n *node) routes() http.Handler {
 	n.transport.Handle(transport.Snapshot, func(conn *transport.Conn) { n.replica.ServeSnapshot(conn) })
+	n.transport.Handle(transport.Read, n.api.ServeReads)
 	operations := &admin.Service{Status: n.status, NotReady: n.notReady}
 	if n.voter != nil {
 		n.transport.Handle(transport.Peer, n.voter.ServePeer)

@@ -30,6 +30,7 @@ const (
 	Peer     = "tally-peer/1"
 	Feed     = "tally-feed/1"
 	Submit   = "tally-submit/1"
+	Read     = "tally-read/1"
 	Snapshot = "tally-snapshot/1"
 )
 
@@ -39,6 +40,7 @@ var callers = map[string]pki.Roles{
 	Feed:     pki.Node | pki.Reader,
 	Snapshot: pki.Node,
 	Submit:   pki.Client,
+	Read:     pki.Node | pki.Client | pki.Reader | pki.Admin,
 }
 
 const handshakeTimeout = 10 * time.Second

@@ -1,0 +1,120 @@
+package framedrpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+)
+
+// echo answers with its request, after as many seconds as that has dots, and refuses "no".
+func echo() *connect.Server {
+	rpc := connect.NewServer()
+	rpc.Register(connect.Method{Spec: echoSpec, Handler: func(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+		var text wrapperspb.StringValue
+		if err := stream.Receive(&text); err != nil {
+			return err
+		}
+		if text.GetValue() == "no" {
+			return connect.NewError(connect.CodePermissionDenied, "not you")
+		}
+		select {
+		case <-time.After(time.Duration(strings.Count(text.GetValue(), ".")) * time.Second):
+		case <-ctx.Done():
+		}
+		return stream.Send(&text)
+	}})
+	return rpc
+}
+
+var echoSpec = connect.Spec{Procedure: "/test/Echo", StreamType: connect.StreamTypeUnary}
+
+func connectTo(t *testing.T, serve func(net.Conn)) func(string) error {
+	t.Helper()
+	transport := NewTransport(func(context.Context) (net.Conn, error) {
+		near, far := net.Pipe()
+		go serve(far)
+		return near, nil
+	})
+	t.Cleanup(transport.Close)
+	return func(text string) error {
+		var got wrapperspb.StringValue
+		err := connect.NewClient(transport).CallUnary(t.Context(), echoSpec, wrapperspb.String(text), &got)
+		if err == nil && got.GetValue() != text {
+			err = fmt.Errorf("%q came back as %q", text, got.GetValue())
+		}
+		return err
+	}
+}
+
+func TestCallsShareAConnectionUpToTheBound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		call := connectTo(t, func(conn net.Conn) { Serve(t.Context(), conn, echo()) })
+		if err := call("no"); connect.CodeOf(err) != connect.CodePermissionDenied || !strings.Contains(err.Error(), "not you") {
+			t.Errorf("a refusal: %v", err)
+		}
+		if err := call(strings.Repeat("x", maxRequest)); connect.CodeOf(err) != connect.CodeInvalidArgument {
+			t.Errorf("an oversized request: %v", err)
+		}
+		var calls sync.WaitGroup
+		for i := range maxCalls {
+			calls.Go(func() { // the slowest outlast maxIdle, so pings must keep both ends patient
+				if err := call(fmt.Sprint(i, strings.Repeat(".", 10+i%200))); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		synctest.Wait()
+		if err := call("one more"); connect.CodeOf(err) != connect.CodeResourceExhausted {
+			t.Errorf("a call past the bound: %v", err)
+		}
+		calls.Wait()
+	})
+}
+
+func TestASilentConnectionIsNoticed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		err := connectTo(t, func(conn net.Conn) { _, _ = io.Copy(io.Discard, conn) })("hello")
+		if !errors.Is(err, errSilent) || time.Since(start) > 5*time.Second {
+			t.Errorf("after %v: %v", time.Since(start), err)
+		}
+	})
+}
+
+func TestACallSurvivesItsConnectionClosing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		call := connectTo(t, func(conn net.Conn) {
+			defer time.AfterFunc(2500*time.Millisecond, func() { _ = conn.Close() }).Stop()
+			Serve(t.Context(), conn, echo())
+		})
+		if err := errors.Join(call(".."), call("..")); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func FuzzServe(f *testing.F) {
+	f.Add([]byte("\x00\x00\x00\x19" + "\x00\x00\x00\x00\x00\x00\x00\x01" + "\x00\x00\x00\x0a/test/Echo" + "\x0a\x01a"))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		near, far := net.Pipe()
+		go func() { _, _ = io.Copy(io.Discard, near) }()
+		go func() {
+			_, _ = near.Write(input)
+			_ = near.Close()
+		}()
+		Serve(t.Context(), far, echo())
+		if _, err := far.Write([]byte{0}); err == nil {
+			t.Error("the connection is still open")
+		}
+	})
+}
