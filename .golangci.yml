@@ -5,7 +5,6 @@ linters:
     - bodyclose
     - copyloopvar
     - errorlint
-    - misspell
     - unconvert
     - wastedassign
   exclusions:

@@ -9,11 +9,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"tally/internal/config"
+	"tally/internal/dev"
 	"tally/internal/jsonfile"
+	"tally/internal/site"
 )
 
 const connectionVariable = "TALLY_CONNECTION"
@@ -34,17 +37,31 @@ func (a *app) findConnection() (string, error) {
 	if path := cmp.Or(a.connectionPath, os.Getenv(connectionVariable)); path != "" {
 		return path, nil
 	}
+	var saved savedChoice
 	if path, err := savedChoicePath(); err == nil {
-		var saved savedChoice
-		if err := jsonfile.Read(path, &saved); !errors.Is(err, fs.ErrNotExist) {
-			return saved.Connection, err
+		if err := jsonfile.Read(path, &saved); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return "", err
 		}
 	}
-	dev := filepath.Join(devDir, "users", "admin")
-	if _, err := os.Stat(dev); err == nil {
-		return dev, nil
+	local := site.UserDir(devDir, site.Admin)
+	if saved.Connection == "" {
+		if _, err := os.Stat(local); err != nil {
+			return "", usageError("no connection settings; start a local cluster with tally dev, pass --connection, or save a choice with: tally use DIR/users/NAME")
+		}
+		return local, nil
 	}
-	return "", usageError("no connection settings; start a local cluster with tally dev, pass --connection, or save a choice with: tally use DIR/users/NAME")
+	// Whoever tries the README's transfer must not send it to the real cluster that they chose last month.
+	if dev.Running(devDir) && !inside(saved.Connection, devDir) {
+		return "", usageError("tally dev is running in this folder, but tally use chose %s; say which is meant with --connection or $%s (the local one is %s)",
+			saved.Connection, connectionVariable, local)
+	}
+	return saved.Connection, nil
+}
+
+func inside(path, dir string) bool {
+	path, _ = filepath.Abs(path)
+	dir, _ = filepath.Abs(dir)
+	return strings.HasPrefix(path, dir+string(filepath.Separator))
 }
 
 // connection is the settings in force, with the genesis and credentials loaded.

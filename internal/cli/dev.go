@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
-	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -68,6 +67,11 @@ type devReport struct {
 
 func (a *app) dev(ctx context.Context, options devOptions) (err error) {
 	report := devReport{Connection: site.UserDir(options.dir, site.Admin)}
+	lock, err := dev.Lock(options.dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	if report.Nodes, err = dev.Nodes(options.dir); err != nil {
 		return err
 	}
@@ -95,7 +99,7 @@ func (a *app) dev(ctx context.Context, options devOptions) (err error) {
 			}
 		}
 		ready()
-		if err := a.print(report, func(w io.Writer) { a.printDev(w, report, options.once) }); err != nil || options.once {
+		if err := a.print(report, func(w io.Writer) { a.printDev(w, report, options) }); err != nil || options.once {
 			return err
 		}
 		<-ctx.Done()
@@ -116,7 +120,7 @@ func demonstrate(ctx context.Context, c connection) ([]dev.Transfer, error) {
 	return dev.Demonstrate(ctx, user)
 }
 
-func (a *app) printDev(w io.Writer, report devReport, once bool) {
+func (a *app) printDev(w io.Writer, report devReport, options devOptions) {
 	t := newTable(w, "NODE", "ROLE", "ADDRESS", "PID", "LOG")
 	for _, n := range report.Nodes {
 		t.row(n.Name, n.Role, n.Address, n.PID, n.Log)
@@ -128,19 +132,13 @@ func (a *app) printDev(w io.Writer, report devReport, once bool) {
 			transfer.Amount, transfer.From, transfer.To, transfer.Index, transfer.Result, transfer.SavedMS)
 		fmt.Fprintf(w, "  Read back from a learner, with its proof: memo %q. Account %d now holds %d.\n", transfer.Memo, transfer.To, transfer.Balance)
 	}
-	if once {
+	if options.once {
 		return
 	}
 	fmt.Fprintln(w, "\nStatus page:", report.Page)
 	fmt.Fprintln(w, "\nThe cluster is running; Ctrl-C stops it. In another terminal, in this folder:")
-	if found, err := a.findConnection(); err != nil || !sameFile(found, report.Connection) {
-		fmt.Fprintf(w, "  tally use %s\n", plain(report.Connection))
+	if found, err := a.findConnection(); err != nil || !inside(found, options.dir) {
+		fmt.Fprintf(w, "  export %s=%s\n", connectionVariable, plain(report.Connection))
 	}
 	fmt.Fprintln(w, "  tally status")
-}
-
-func sameFile(x, y string) bool {
-	x, _ = filepath.Abs(x)
-	y, _ = filepath.Abs(y)
-	return x == y
 }

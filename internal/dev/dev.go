@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/netip"
 	"os"
@@ -15,6 +16,7 @@ import (
 
 	"tally/internal/child"
 	"tally/internal/config"
+	"tally/internal/disk"
 	"tally/internal/pki"
 	"tally/internal/site"
 )
@@ -54,6 +56,30 @@ func checkFree(address string) error {
 	return listener.Close()
 }
 
+const lockFile = "dev.lock"
+
+// Lock claims the cluster in dir for this process.
+func Lock(dir string) (io.Closer, error) {
+	lock, err := disk.OS{}.Lock(filepath.Join(dir, lockFile))
+	if errors.Is(err, disk.ErrLocked) {
+		return nil, fmt.Errorf("tally dev is running already in %s", dir)
+	}
+	return lock, err
+}
+
+// Running reports whether some process has claimed the cluster in dir.
+func Running(dir string) bool {
+	path := filepath.Join(dir, lockFile)
+	if _, err := os.Stat(path); err != nil {
+		return false
+	}
+	lock, err := disk.OS{}.Lock(path)
+	if err == nil {
+		_ = lock.Close()
+	}
+	return errors.Is(err, disk.ErrLocked)
+}
+
 // Node is one node of the cluster.
 type Node struct {
 	Name    string `json:"name"`
@@ -89,7 +115,7 @@ func Nodes(dir string) ([]Node, error) {
 			return nil, err
 		}
 		if err := checkFree(settings.Local()); err != nil {
-			return nil, fmt.Errorf("node %s: %w; is this cluster running already?", entry.Name(), err)
+			return nil, fmt.Errorf("node %s: %w; stop whatever uses that port", entry.Name(), err)
 		}
 		nodes = append(nodes, Node{Name: entry.Name(), Role: credentials.Identity().Roles.String(), Address: settings.Address,
 			Log: filepath.Join(folder, "node.log"), folder: folder})

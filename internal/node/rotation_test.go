@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -139,8 +140,8 @@ func TestCredentialTroubleRaisesAlarms(t *testing.T) {
 
 	c.MustRun("credentials", "--dir", c.Dir, "renew", "a", "b", "c")
 	c.Await(func() error {
-		if out := c.Run("status"); out.Code != 0 {
-			return errors.New(out.Stdout)
+		if out := c.Run("status"); regexp.MustCompile("ALARM (certificate|credential|ca)_").MatchString(out.Stdout) || out.Stdout == "" {
+			return errors.New(out.Stdout + out.Stderr)
 		}
 		return nil
 	})

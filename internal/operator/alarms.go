@@ -7,6 +7,8 @@ import (
 	"strings"
 )
 
+const alarmCAFilesDiffer = "ca_files_differ"
+
 func (c *Cluster) raise(node, code, detail, action string) {
 	c.Alarms = append(c.Alarms, Alarm{Node: node, Code: code, Detail: detail, Action: action})
 }
@@ -37,7 +39,7 @@ func (c *Cluster) collectAlarms() {
 		for _, digest := range slices.Sorted(maps.Keys(byCA)) {
 			groups = append(groups, digest+" on "+someOf(byCA[digest]))
 		}
-		c.raise("", "ca_files_differ", "the nodes have different CA files: "+strings.Join(groups, "; "),
+		c.raise("", alarmCAFilesDiffer, "the nodes have different CA files: "+strings.Join(groups, "; "),
 			"Copy the current ca.pem to every node. Until then, some may accept a revoked credential.")
 	}
 }

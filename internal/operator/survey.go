@@ -207,7 +207,8 @@ func (c *Cluster) node(address string, a answer, answers map[string]answer) Node
 	return node
 }
 
-// AwaitSettled waits until all three voters vote, and every learner that is expected or found serves.
+// AwaitSettled waits until all three voters vote, every learner that is expected or found serves, and all of
+// them have the same CA file.
 func (o *Operator) AwaitSettled(ctx context.Context) error {
 	return Await(ctx, func() error {
 		c, err := o.Survey(ctx)
@@ -217,6 +218,11 @@ func (o *Operator) AwaitSettled(ctx context.Context) error {
 		for _, node := range slices.Concat(c.Voters, c.Learners) {
 			if node.Detail != "" {
 				return fmt.Errorf("%s is %s: %s", node.Name, node.State, node.Detail)
+			}
+		}
+		for _, alarm := range c.Alarms {
+			if alarm.Code == alarmCAFilesDiffer {
+				return errors.New(alarm.Detail)
 			}
 		}
 		return nil

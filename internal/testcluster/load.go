@@ -6,28 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
-	"os/exec"
 	"slices"
 	"sync"
-	"testing"
 
 	"tally/client"
 	"tally/verify"
 )
-
-// Program returns the path of an outside program. Without it the test is skipped, or fails when CI is true.
-func Program(t testing.TB, name string) string {
-	t.Helper()
-	path, err := exec.LookPath(name)
-	if err != nil && os.Getenv("CI") == "true" {
-		t.Fatalf("%v; tools/install-test-programs.sh installs it", err)
-	}
-	if err != nil {
-		t.Skip(err)
-	}
-	return path
-}
 
 // Load is a few writers that submit as the admin, each one command at a time.
 type Load struct {

@@ -1,0 +1,149 @@
+package deploy
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"tally/internal/pki"
+	"tally/internal/testcluster"
+	"tally/internal/testprogram"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func read(t *testing.T, path string) string {
+	t.Helper()
+	data, err := os.ReadFile(path)
+	must(t, err)
+	return string(data)
+}
+
+func run(t *testing.T, stdin io.Reader, program string, args ...string) []byte {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), testprogram.Find(t, program), args...)
+	command.Stdin = stdin
+	output, err := command.CombinedOutput()
+	if err != nil {
+		t.Errorf("%s %s: %v\n%s", program, strings.Join(args, " "), err, output)
+	}
+	return output
+}
+
+func get(client *http.Client, url string) ([]byte, error) {
+	response, err := client.Get(url)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	return io.ReadAll(response.Body)
+}
+
+func TestEachAlertFiresOnItsFaultAndOnlyThen(t *testing.T) {
+	run(t, nil, "promtool", "check", "rules", "prometheus/alerts.yml")
+	run(t, nil, "promtool", "test", "rules", "prometheus/alerts_test.yml")
+	cases := read(t, "prometheus/alerts_test.yml")
+	for _, alert := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(read(t, "prometheus/alerts.yml"), -1) {
+		if !strings.Contains(cases, alert[1]) {
+			t.Errorf("%s has no case in alerts_test.yml", alert[1])
+		}
+	}
+}
+
+// monitored returns a cluster that has saved a command and has an alarm, so that every metric is there.
+func monitored(t *testing.T) *testcluster.Cluster {
+	c := testcluster.Start(t, testcluster.Options{Learners: 1})
+	c.AddUser("prometheus", pki.Monitor)
+	c.MustRun("submit", "one")
+	c.MustRun("credentials", "renew", "a", "--lifetime", "1h", "--dir", c.Dir)
+	c.AwaitAlarm("a", "certificate_expiring")
+	return c
+}
+
+func TestMetricsAreDocumentedAndAllThatIsUsedExists(t *testing.T) {
+	t.Parallel()
+	c := monitored(t)
+	_, party := c.Party("prometheus")
+	metrics, err := get(party.Transport(nil).HTTPClient(), "https://"+c.Voters[0].Address+"/metrics")
+	must(t, err)
+	for _, name := range regexp.MustCompile(`\btally_\w+`).FindAllString(read(t, "prometheus/alerts.yml")+read(t, "grafana/dashboard.json"), -1) {
+		if !regexp.MustCompile(`(?m)^` + name + `\b`).Match(metrics) {
+			t.Errorf("no voter exports %s", name)
+		}
+	}
+	manual := read(t, "../docs/operations.md")
+	for _, match := range regexp.MustCompile(`# TYPE (tally_\w+)`).FindAllSubmatch(metrics, -1) {
+		if !regexp.MustCompile("`" + string(match[1]) + `\b`).MatchString(manual) {
+			t.Errorf("docs/operations.md lacks %s", match[1])
+		}
+	}
+	run(t, bytes.NewReader(metrics), "promtool", "check", "metrics")
+}
+
+// startPrometheus runs the shipped configuration against a cluster, and returns the address of its API.
+func startPrometheus(t *testing.T, program string, c *testcluster.Cluster) string {
+	dir := c.UserDir("prometheus")
+	targets := fmt.Sprintf("targets: [%q, %q, %q, %q]", c.Voters[0].Address, c.Voters[1].Address, c.Voters[2].Address, c.Learners[0].Address)
+	config := regexp.MustCompile(`targets: .*`).ReplaceAllString(read(t, "prometheus/prometheus.yml"), targets)
+	must(t, os.WriteFile(filepath.Join(dir, "prometheus.yml"), []byte(strings.ReplaceAll(config, "10s", "1s")), 0o600))
+	must(t, os.WriteFile(filepath.Join(dir, "alerts.yml"), []byte(read(t, "prometheus/alerts.yml")), 0o600))
+	address := testcluster.Loopback() + ":9090"
+	server := exec.CommandContext(t.Context(), program, "--config.file", filepath.Join(dir, "prometheus.yml"),
+		"--storage.tsdb.path", filepath.Join(dir, "data"), "--web.listen-address", address)
+	must(t, server.Start())
+	t.Cleanup(func() { _ = server.Wait() })
+	return address
+}
+
+func TestPrometheusScrapesAClusterAndEveryPanelHasData(t *testing.T) {
+	t.Parallel()
+	program := testprogram.Find(t, "prometheus")
+	c := monitored(t)
+	address := startPrometheus(t, program, c)
+	var dashboard struct {
+		Panels []struct{ Targets []struct{ Expr string } }
+	}
+	must(t, json.Unmarshal([]byte(read(t, "grafana/dashboard.json")), &dashboard))
+	queries := []string{`sum(up{job="tally"}) == 4`, `ALERTS{alertname="TallyCertificateExpiring"}`}
+	for _, panel := range dashboard.Panels {
+		for _, target := range panel.Targets {
+			queries = append(queries, strings.ReplaceAll(target.Expr, "$cluster", "bank"))
+		}
+	}
+	for _, query := range queries {
+		c.Await(func() error {
+			answer, err := get(http.DefaultClient, "http://"+address+"/api/v1/query?query="+url.QueryEscape(query))
+			if err == nil && !bytes.Contains(answer, []byte(`"value":`)) {
+				err = fmt.Errorf("%s gives %s", query, answer)
+			}
+			return err
+		})
+	}
+}
+
+func TestSystemdAcceptsTheUnits(t *testing.T) {
+	self, err := os.Executable()
+	must(t, err)
+	for _, name := range []string{"tally-voter.service", "tally-learner.service"} {
+		path := filepath.Join(t.TempDir(), name)
+		must(t, os.WriteFile(path, []byte(strings.ReplaceAll(read(t, "systemd/"+name), "/usr/local/bin/tally", self)), 0o644))
+		// An unknown setting is only a warning, which names the unit.
+		if output := run(t, nil, "systemd-analyze", "verify", path); bytes.Contains(output, []byte(name)) {
+			t.Errorf("%s", output)
+		}
+	}
+}

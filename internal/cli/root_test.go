@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"encoding/json"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+)
+
+func walk(command *cobra.Command, visit func(*cobra.Command)) {
+	visit(command)
+	for _, child := range command.Commands() {
+		walk(child, visit)
+	}
+}
+
+func TestEveryCommandHasExamplesWithRealFlags(t *testing.T) {
+	root := new(app).rootCommand()
+	walk(root, func(command *cobra.Command) {
+		if command.Short == "" || !strings.Contains(command.Example, command.CommandPath()) {
+			t.Errorf("%s lacks a summary or an example of itself", command.CommandPath())
+		}
+		for _, example := range regexp.MustCompile(`[ (]tally `).Split(command.Example, -1)[1:] {
+			words := strings.Fields(example)
+			target, _, err := root.Find(words)
+			if err != nil || strings.Contains(example, `)"`) { // the rest of the line belongs to an outer command
+				continue
+			}
+			for _, word := range words {
+				if name, isFlag := strings.CutPrefix(word, "--"); isFlag && target.Flag(name) == nil {
+					t.Errorf("an example of %s uses %s, which %s lacks", command.CommandPath(), word, target.CommandPath())
+				}
+			}
+		}
+	})
+}
+
+func TestMistakesOnTheCommandLineAreExplained(t *testing.T) {
+	t.Chdir(t.TempDir())
+	t.Setenv("XDG_CONFIG_HOME", t.TempDir())
+	t.Setenv(connectionVariable, "")
+	const voters = " --voter a=h:1,b=h:2,c=h:3"
+	for _, c := range []struct {
+		line string
+		code int
+		want string
+	}{
+		{"stauts", exitUsage, "Did you mean this?"},
+		{"status --jsno", exitUsage, "unknown flag"},
+		{"status", exitUsage, "tally dev"},
+		{"status --connection nowhere", exitFailed, "nowhere"},
+		{"credentials isue", exitUsage, `unknown command "isue"`},
+		{"replace b --with lyon", exitUsage, "HOST:PORT"},
+		{"voter", exitUsage, `"config" not set`},
+		{"init x --voter h:1", exitUsage, "NAME=HOST:PORT"},
+		{"init x --voter a=h:1", exitFailed, "exactly 3 voters"},
+		{"init x --voter a=h:1,b=h:1,c=h:3", exitFailed, "h:1 is used twice"},
+		{"init x --client ../y" + voters, exitFailed, "invalid name"},
+		{"init x" + voters, 0, filepath.Join("x", "nodes", "a")},
+		{"init x" + voters, exitFailed, "is not empty"},
+		{"credentials list", exitFailed, "the folder that tally init made"},
+		{"credentials issue admin --role client --dir x", exitFailed, "already has a credential"},
+		{"credentials issue y --role root --dir x", exitUsage, `unknown role "root"`},
+		{"credentials issue y --role learner --dir x", exitFailed, "HOST:PORT"},
+		{"credentials issue y --role voter,admin --address h:4 --dir x", exitFailed, "holds no other role"},
+		{"credentials renew --dir x", exitUsage, "--all"},
+		{"credentials rotate-ca finish --dir x", exitFailed, "no rotation"},
+	} {
+		var out strings.Builder
+		if code := Main(t.Context(), strings.Fields(c.line), nil, &out, &out); code != c.code || !strings.Contains(out.String(), c.want) {
+			t.Errorf("tally %s: exit code %d, want %d and %q in:\n%s", c.line, code, c.code, c.want, out.String())
+		}
+	}
+}
+
+func TestAFailureIsJSONWhenJSONWasAskedFor(t *testing.T) {
+	var stdout, stderr strings.Builder
+	code := Main(t.Context(), []string{"use", t.TempDir(), "--json"}, nil, &stdout, &stderr)
+	var failure struct {
+		Error string
+		Code  int `json:"exit_code"`
+	}
+	if err := json.Unmarshal([]byte(stderr.String()), &failure); err != nil || failure.Code != code || !strings.Contains(failure.Error, "connection.json") || stdout.Len() > 0 {
+		t.Errorf("exit code %d, output %q, errors %q", code, stdout.String(), stderr.String())
+	}
+}
+
+func TestTextCannotActOnTheTerminal(t *testing.T) {
+	for text, want := range map[string]string{
+		"Zoë \"paid\" 5 €": `Zoë "paid" 5 €`,
+		"\x1b[2J\r\n\t":    `\x1b[2J\r\n\t`,
+		"a\u202eb\u009b":   `a\u202eb\u009b`,
+		"\xff\ufffd":       "\\xff\ufffd",
+	} {
+		if got := plain(text); got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+}

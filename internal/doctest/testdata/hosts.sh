@@ -1,0 +1,105 @@
+# Stand-ins for ssh, scp and systemd. A host is a folder under $HOSTS, and a loopback address.
+# A unit is started from the ExecStart line of the file that the runbook installed.
+
+# rooted HOST TEXT moves the paths in TEXT into the host's folder.
+rooted() {
+  local text=$2 path
+  for path in /var/lib /usr/local /etc/systemd /backups /mnt; do text=${text//$path/$HOSTS/$1$path}; done
+  printf %s "$text"
+}
+
+ssh() (
+  HOST=${1#root@}
+  shift
+  eval "$(rooted "$HOST" "$*")"
+)
+
+scp() {
+  local args=() arg host
+  for arg; do
+    if [[ $arg == root@* ]]; then
+      host=${arg%%:*} host=${host#root@}
+      mkdir -p "$HOSTS/$host"/{var/lib,usr/local/bin,etc/systemd/system}
+      arg=$(rooted "$host" "${arg#*:}")
+    fi
+    args+=("$arg")
+  done
+  cp --no-dereference "${args[@]}"
+}
+
+useradd() { :; }
+chown() { :; }
+runuser() { "${@:4}"; }
+
+systemctl() {
+  case $1 in
+  enable | start) start_unit ;;
+  disable | stop) stop_unit ;;
+  restart | try-restart) stop_unit && start_unit ;;
+  *) return 1 ;;
+  esac
+}
+
+start_unit() {
+  local root=$HOSTS/$HOST command
+  command=$(rooted "$HOST" "$(sed -n 's/^ExecStart=//p' "$root"/etc/systemd/system/tally-*.service)")
+  grep -q mark_dir "$root/var/lib/tally/node.json" || sed -i "1a \"mark_dir\": \"$MARKS/$HOST\"," "$root/var/lib/tally/node.json"
+  # timeout ends the node even if the test is killed.
+  timeout 900 $command >>"$root/log" 2>&1 </dev/null &
+  echo $! >"$root/pid"
+}
+
+stop_unit() {
+  local pid
+  pid=$(cat "$HOSTS/$HOST/pid")
+  rm "$HOSTS/$HOST/pid"
+  kill "$pid"
+  while grep -qs '^State:\s*[^Z[:space:]]' "/proc/$pid/status"; do sleep 0.02; done
+}
+
+stop_all() {
+  local file
+  rm -f loading
+  for file in "$HOSTS"/*/pid; do
+    if [[ -e $file ]]; then ssh "$(basename "$(dirname "$file")")" stop_unit || true; fi
+  done
+}
+trap stop_all EXIT
+
+# The test calls before_SECTION where there is one, and after_each after every section.
+
+after_each() {
+  tally submit "after $1" --timeout 2m --receipt "receipt-$1.json"
+}
+
+# These sections promise that the log keeps saving, so no command may fail while they run.
+before_add_a_learner() {
+  touch loading
+  while [[ -e loading ]]; do
+    tally submit load --timeout 2m >/dev/null
+    sleep 0.05
+  done &
+  load=$!
+}
+
+lose() { ssh "${host[$1]}" systemctl stop && rm -r "$HOSTS/${host[$1]}/var/lib/tally"; }
+
+before_lose_a_region() { lose c; }
+
+before_a_rebooted_voter_waits() {
+  rm loading
+  wait $load
+  ssh "${host[b2]}" systemctl stop
+  ssh "${host[c2]}" "systemctl stop && rm -r $MARKS/${host[c2]} && systemctl start"
+  until { tally status || true; } | grep 'voter_unproven (c2)'; do sleep 0.1; done
+}
+
+before_lose_two_voters() { lose c2; }
+
+at_the_end() {
+  local receipt
+  tally verify receipt-lose_two_voters.json
+  rm receipt-lose_two_voters.json
+  for receipt in receipt-*.json; do tally verify "$receipt" --genesis genesis-before.json; done
+  tally audit "$HOSTS/${host[d]}/var/lib/tally/data"
+}
