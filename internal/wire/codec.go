@@ -83,26 +83,24 @@ func (r *Reader) Raw(n int) []byte {
 // Fill reads len(dst) bytes into dst.
 func (r *Reader) Fill(dst []byte) { copy(dst, r.Raw(len(dst))) }
 
-// U8 reads one byte.
-func (r *Reader) U8() uint8 {
-	var b [1]byte
-	r.Fill(b[:])
-	return b[0]
+var zeros [8]byte
+
+// integer is Raw for the bytes of an integer, which are zeros after an error.
+func (r *Reader) integer(n int) []byte {
+	if b := r.Raw(n); b != nil {
+		return b
+	}
+	return zeros[:n]
 }
+
+// U8 reads one byte.
+func (r *Reader) U8() uint8 { return r.integer(1)[0] }
 
 // U32 reads four bytes.
-func (r *Reader) U32() uint32 {
-	var b [4]byte
-	r.Fill(b[:])
-	return binary.BigEndian.Uint32(b[:])
-}
+func (r *Reader) U32() uint32 { return binary.BigEndian.Uint32(r.integer(4)) }
 
 // U64 reads eight bytes.
-func (r *Reader) U64() uint64 {
-	var b [8]byte
-	r.Fill(b[:])
-	return binary.BigEndian.Uint64(b[:])
-}
+func (r *Reader) U64() uint64 { return binary.BigEndian.Uint64(r.integer(8)) }
 
 // I64 reads eight bytes in two's complement.
 func (r *Reader) I64() int64 { return int64(r.U64()) }
