@@ -9,6 +9,13 @@ import (
 // claimResend is how long a state hash may go unseen before it is logged again.
 const claimResend = 500 * time.Millisecond
 
+// A hash of a large state costs every learner more, so checkpoints come one interval later
+// for each bytesPerStretch of it.
+const (
+	bytesPerStretch = 100 << 20
+	maxStretch      = 10
+)
+
 // seatDuty is what a seated voter logs for the state machine: checkpoints, and its hash at each.
 type seatDuty struct {
 	checkpointAt time.Time
@@ -21,8 +28,9 @@ func (d *seatDuty) perform(r *Replica, s *state) {
 	if !seated {
 		return
 	}
+	stretch := min(1+s.bytes.Load()/bytesPerStretch, maxStretch)
 	// Each seat waits longer than the one before, so that normally only one logs the checkpoint.
-	wait := r.cfg.CheckpointEvery * time.Duration(4+seat) / 4
+	wait := r.cfg.CheckpointEvery * time.Duration(stretch*int64(4+seat)) / 4
 	if s.unhashed.Load() && min(time.Since(d.checkpointAt), time.Since(*s.checkpointAt.Load())) >= wait &&
 		r.cfg.Log(verify.KindCheckpoint, nil) == nil {
 		d.checkpointAt = time.Now()

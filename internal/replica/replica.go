@@ -61,7 +61,7 @@ type Config struct {
 	// Dial opens a connection to a peer's ServeSnapshot.
 	Dial func(ctx context.Context, address string) (*transport.Conn, error)
 
-	// CheckpointEvery is the time between state hashes while commands arrive. Zero means a second.
+	// CheckpointEvery is the time between hashes of a small state while commands arrive. Zero means a second.
 	CheckpointEvery time.Duration
 	// SnapshotEvery, unless zero, is the most bytes of log between snapshots. Set it below what is retained.
 	SnapshotEvery int64

@@ -24,6 +24,7 @@ type state struct {
 	retired      atomic.Bool
 	hashing      atomic.Bool
 	work         atomic.Int64              // since the last snapshot, by entryWork
+	bytes        atomic.Int64              // of the machine at the last checkpoint
 	unhashed     atomic.Bool               // there are clients' entries after the last checkpoint
 	checkpointAt atomic.Pointer[time.Time] // when that was applied
 
@@ -77,6 +78,7 @@ func (s *state) checkpoint(index uint64) {
 	s.checkpointAt.Store(new(time.Now()))
 	if s.hashing.CompareAndSwap(false, true) {
 		s.frozen = &frozen{index, s.machine.Snapshot(), s.work.Load()}
+		s.bytes.Store(s.frozen.snapshot.Size())
 	}
 }
 
