@@ -86,6 +86,10 @@ func (e Evidence) Check(genesis verify.Genesis) ([]Record, error) {
 		return nil, fmt.Errorf("the evidence has version %d, and this build reads version %d", e.Version, EvidenceVersion)
 	}
 	if e.Cluster != genesis.ID() {
+		if h, err := verify.NewHistory(genesis); err == nil && h.Descends(e.Cluster) {
+			return nil, fmt.Errorf("%w: the evidence is of cluster %v, which this one succeeded; "+
+				"check it against that cluster's genesis, or fetch the entry again", verify.ErrCluster, e.Cluster)
+		}
 		return nil, fmt.Errorf("%w: the evidence is of cluster %v, and the genesis of cluster %v", verify.ErrCluster, e.Cluster, genesis.ID())
 	}
 	history, err := verify.NewHistory(genesis, e.Handovers...)

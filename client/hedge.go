@@ -73,7 +73,8 @@ func (r *router) chooseHome(now time.Time) {
 // spare returns the best voter that has no copy of a command, or nil.
 func (r *router) spare(k *call, now time.Time) (best *route) {
 	for _, route := range r.routes {
-		if route.up && !route.paused(now) && k.copies[route.seat] == nil && (best == nil || better(route, best, now)) {
+		usable := route.up && !route.paused(now) && route.inFlight < r.maxPending
+		if usable && k.copies[route.seat] == nil && (best == nil || better(route, best, now)) {
 			best = route
 		}
 	}
@@ -91,7 +92,7 @@ func (r *router) watch(route *route, now time.Time) {
 		r.bench(route, now)
 	}
 	switch {
-	case r.ignoresPing(route, now):
+	case r.ignoresPing(route, now), route == r.home && len(r.queue) > 0 && route.stuck(now):
 		r.bench(route, now)
 	case route.isBenched() && route != r.home && !route.nearer(r.home) && now.Sub(route.benched) > benchTime &&
 		route.ponged.After(route.benched):

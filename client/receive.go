@@ -132,8 +132,6 @@ func (c *Client) settle(n *conn, a *answer, now time.Time) {
 		giveUp(ErrClash)
 	case tallyv1.Refusal_REFUSAL_INVALID:
 		giveUp(ErrInvalid)
-	case tallyv1.Refusal_REFUSAL_DENIED:
-		giveUp(ErrDenied)
 	default:
 		r.refused(n.route, f, a.err, now)
 	}

@@ -178,6 +178,11 @@ func (r *route) silence(now time.Time) time.Duration {
 
 func (r *route) dead(now time.Time) bool { return r.silence(now) > deadAfter }
 
+// stuck reports a voter that sits on its copies. If their callers have given up, nothing races it.
+func (r *route) stuck(now time.Time) bool {
+	return len(r.flights) > 0 && now.Sub(r.flights[0].sent) > deadAfter && now.Sub(r.served) > deadAfter
+}
+
 func (r *route) timeReceipt(took time.Duration, now time.Time) {
 	if r.latency == 0 {
 		r.latency, r.deviation = took, took/4

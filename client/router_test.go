@@ -157,3 +157,18 @@ func TestGivingUpSaysWhetherTheCommandWasSent(t *testing.T) {
 		t.Errorf("a command that was never sent ends with: %v", err)
 	}
 }
+
+func TestAbandonedCommandsDoNotHoldTheWindow(t *testing.T) {
+	w := newWorld(t)
+	w.router.window = minWindow
+	w.voters[near].stalledUntil = w.now.Add(time.Hour)
+	for range minWindow {
+		k := &call{ctx: context.Background(), message: &tallyv1.Command{}}
+		if err := w.router.submit(k, w.now); err != nil || !w.router.finish(k) {
+			t.Fatal(err)
+		}
+	}
+	w.load(10, 2*deadAfter)
+	w.wantHomes(near, second)
+	w.wantWorstUnder(deadAfter + 200*ms)
+}

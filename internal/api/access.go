@@ -62,10 +62,17 @@ func (s *Server) begin(ctx context.Context, roles pki.Roles, fresh replica.Fresh
 // beginProof is begin for a read whose answer needs a certificate.
 func (s *Server) beginProof(ctx context.Context, roles pki.Roles, fresh replica.Freshness) (reading, error) {
 	r, err := s.begin(ctx, roles, fresh)
-	if err == nil && r.view.Certificate.Cluster == (verify.ClusterID{}) {
-		err = connect.NewError(connect.CodeUnavailable, "this node holds no certificate yet; try again, or ask another")
+	if err != nil {
+		return r, err
 	}
-	return r, err
+	return r, r.certified()
+}
+
+func (r reading) certified() error {
+	if r.view.Certificate.Cluster == (verify.ClusterID{}) {
+		return connect.NewError(connect.CodeUnavailable, "this node holds no certificate yet; try again, or ask another")
+	}
+	return nil
 }
 
 func freshness(m *tallyv1.Freshness) replica.Freshness {

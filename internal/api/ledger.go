@@ -65,12 +65,12 @@ func (r *reading) account(number uint64) (*tallyv1.Account, error) {
 
 // GetHistory implements LedgerService. An account's owner sees every entry that touched it, whoever sent that.
 func (s *Server) GetHistory(ctx context.Context, request *tallyv1.GetHistoryRequest) (*tallyv1.GetHistoryResponse, error) {
-	r, err := s.beginProof(ctx, readsOwn, freshness(request.GetFreshness()))
+	r, err := s.begin(ctx, readsOwn, freshness(request.GetFreshness()))
 	if err != nil {
 		return nil, err
 	}
 	account, err := r.account(request.GetAccount())
-	if err != nil {
+	if err = cmp.Or(err, r.certified()); err != nil {
 		return nil, err
 	}
 	page := &tallyv1.GetHistoryResponse{Verified: r.verified(), Certificate: r.note(), Account: account}

@@ -36,8 +36,6 @@ const (
 	Refusal_REFUSAL_CLASH Refusal = 4
 	// The command is malformed or too large.
 	Refusal_REFUSAL_INVALID Refusal = 5
-	// The caller lacks the client role.
-	Refusal_REFUSAL_DENIED Refusal = 6
 )
 
 // Enum value maps for Refusal.
@@ -49,7 +47,6 @@ var (
 		3: "REFUSAL_UNKNOWN",
 		4: "REFUSAL_CLASH",
 		5: "REFUSAL_INVALID",
-		6: "REFUSAL_DENIED",
 	}
 	Refusal_value = map[string]int32{
 		"REFUSAL_UNSPECIFIED": 0,
@@ -58,7 +55,6 @@ var (
 		"REFUSAL_UNKNOWN":     3,
 		"REFUSAL_CLASH":       4,
 		"REFUSAL_INVALID":     5,
-		"REFUSAL_DENIED":      6,
 	}
 )
 
@@ -1700,15 +1696,14 @@ const file_tally_v1_log_proto_rawDesc = "" +
 	"\rQueryResponse\x12.\n" +
 	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\bR\x05found\x12\x16\n" +
-	"\x06answer\x18\x03 \x01(\fR\x06answer*\x9e\x01\n" +
+	"\x06answer\x18\x03 \x01(\fR\x06answer*\x8a\x01\n" +
 	"\aRefusal\x12\x17\n" +
 	"\x13REFUSAL_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fREFUSAL_FULL\x10\x01\x12\x17\n" +
 	"\x13REFUSAL_UNAVAILABLE\x10\x02\x12\x13\n" +
 	"\x0fREFUSAL_UNKNOWN\x10\x03\x12\x11\n" +
 	"\rREFUSAL_CLASH\x10\x04\x12\x13\n" +
-	"\x0fREFUSAL_INVALID\x10\x05\x12\x12\n" +
-	"\x0eREFUSAL_DENIED\x10\x062\xaf\x06\n" +
+	"\x0fREFUSAL_INVALID\x10\x052\xaf\x06\n" +
 	"\n" +
 	"LogService\x12;\n" +
 	"\x06Submit\x12\x17.tally.v1.SubmitRequest\x1a\x18.tally.v1.SubmitResponse\x12Q\n" +
