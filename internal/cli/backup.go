@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"tally/internal/backup"
@@ -139,7 +140,7 @@ func (a *app) restore(command *cobra.Command, dir string, target backup.Target) 
 		if target.DryRun {
 			format = "Would restore %s to %s, in place of %v. Nothing was changed.\n"
 		}
-		fmt.Fprintf(w, format, describeBackup(r.Manifest), plain(target.Data), config.Size(r.ReplacedBytes))
+		fmt.Fprintf(w, format, describeBackup(r.Manifest), plain(target.Data), humanize.IBytes(uint64(r.ReplacedBytes)))
 	})
 }
 
@@ -158,5 +159,5 @@ func backupSummary(dir string, m backup.Manifest) map[string]any {
 }
 
 func describeBackup(m backup.Manifest) string {
-	return fmt.Sprintf("%d entries from index %d (%v)", m.Size-m.First, m.First, config.Size(m.Bytes()))
+	return fmt.Sprintf("%d entries from index %d (%v)", m.Size-m.First, m.First, humanize.IBytes(uint64(m.Bytes())))
 }

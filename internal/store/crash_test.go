@@ -90,6 +90,7 @@ func TestCrashAtEveryWriteAndSync(t *testing.T) {
 	}
 	for _, c := range crashes {
 		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
 			s := h.checkRecovery(t, c.left, c.promised)
 			// All that Open shows must be durable, and the store must carry on from it.
 			last, _ := s.Last()
@@ -204,14 +205,14 @@ func TestFullDiskRecoversWhenSpaceIsFreed(t *testing.T) {
 		wantError(t, err, ErrFull)
 		wantError(t, s.Ready(), ErrFull)
 		var watch spaceWatch
-		if watch.check(s, err, noon); !hasAlarm(s.options, "disk-full") {
+		if watch.check(s, err, noon); !hasAlarm(s.options, "disk_full") {
 			t.Fatal("no alarm")
 		}
 
 		fsys.SetCapacity(1 << 30)
 		must(t, s.upkeep(true))
 		must(t, s.Ready())
-		if watch.check(s, nil, noon); hasAlarm(s.options, "disk-full") {
+		if watch.check(s, nil, noon); hasAlarm(s.options, "disk_full") {
 			t.Fatal("the alarm stays")
 		}
 		h.checkRecovery(t, fsys.Crash(nil), promised{tail: h.Tail})

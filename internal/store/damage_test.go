@@ -54,7 +54,7 @@ func TestEveryFlipInSyncedRecordsIsDamage(t *testing.T) {
 			edit(t, left, s.log.name(0), harm)
 			o := h.options(left)
 			damaged := open(t, o)
-			if !damaged.Damaged() || len(journalOf(t, damaged)) > 0 || !hasAlarm(o, "disk-lost-data") {
+			if !damaged.Damaged() || len(journalOf(t, damaged)) > 0 || !hasAlarm(o, "disk_lost_data") {
 				t.Fatalf("harm at byte %d of %d passed for a torn tail", at, end)
 			}
 			h.check(t, damaged, 0)
@@ -193,7 +193,7 @@ func TestDamageToATileAndItsBlockRaisesAnAlarm(t *testing.T) {
 	o := h.options(fsys)
 	o.Fetch = h.fetch
 	s = open(t, o)
-	if _, err := s.Result(300); !errors.Is(err, ErrDamaged) || !hasAlarm(o, "index-damaged") {
+	if _, err := s.Result(300); !errors.Is(err, ErrDamaged) || !hasAlarm(o, "index_damaged") {
 		t.Fatalf("got %v, and alarms %v", err, o.Alarms.List())
 	}
 	// What the alarm says to do.
@@ -287,11 +287,11 @@ func TestScrubFindsAndRepairsDamageThatNobodyReads(t *testing.T) {
 			return h.fetch(ctx, from, to)
 		}
 		s := open(t, o)
-		if time.Sleep(time.Minute); !hasAlarm(o, "disk-damaged") {
+		if time.Sleep(time.Minute); !hasAlarm(o, "disk_damaged") {
 			t.Fatalf("no alarm; %+v", s.Status())
 		}
 		reachable.Store(true)
-		if time.Sleep(time.Minute); hasAlarm(o, "disk-damaged") || s.Status().Repaired != 3 {
+		if time.Sleep(time.Minute); hasAlarm(o, "disk_damaged") || s.Status().Repaired != 3 {
 			t.Fatalf("%v; %+v", o.Alarms.List(), s.Status())
 		}
 		h.checkFeed(t, open(t, h.options(fsys.Crash(nil))), 1)

@@ -37,7 +37,7 @@ func (r *repairs) request(index uint64) {
 }
 
 func (*repairs) reportLoss(alarms *alarm.Board, loss error, size uint64) {
-	alarms.Raise("disk-lost-data", fmt.Sprintf("Synced data was lost, so the log was cut back to %d entries: %v.", size, loss),
+	alarms.Raise("disk_lost_data", fmt.Sprintf("Synced data was lost, so the log was cut back to %d entries: %v.", size, loss),
 		"The node copies the rest from its peers by itself. Check the disk; this alarm stands until the node restarts.")
 }
 

@@ -41,9 +41,9 @@ func (s *Store) keepBounded() {
 		switch {
 		case err == nil:
 			lastGood = time.Now()
-			s.options.Alarms.Clear("archive-failing")
+			s.options.Alarms.Clear("archive_failing")
 		case s.ctx.Err() == nil && (!errors.Is(err, archive.ErrMissing) || time.Since(lastGood) > archiveGrace):
-			s.options.Alarms.Raise("archive-failing", "This node keeps its whole log, since it cannot archive it: "+err.Error(),
+			s.options.Alarms.Raise("archive_failing", "This node keeps its whole log, since it cannot archive it: "+err.Error(),
 				"Bring the archive back before the disk fills. The node then catches up by itself.")
 		}
 	}
@@ -121,7 +121,7 @@ func fromArchive[T any](s *Store, v *view, index uint64, ask func(context.Contex
 	defer cancel()
 	answer, err = ask(ctx, s.options.Archive, v.base.Anchor)
 	if errors.Is(err, archive.ErrDamaged) || errors.Is(err, archive.ErrConflict) {
-		s.options.Alarms.Raise("archive-damaged", "The archive gave a false answer, which was not served: "+err.Error(),
+		s.options.Alarms.Raise("archive_damaged", "The archive gave a false answer, which was not served: "+err.Error(),
 			"Run tally audit on the archive, and put the damaged objects back from a copy. This alarm stands until the node restarts.")
 	}
 	if err != nil {

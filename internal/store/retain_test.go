@@ -131,11 +131,11 @@ func TestNothingIsDroppedWhileTheArchiveIsDown(t *testing.T) {
 		s := open(t, o)
 		h.fill(t, s)
 		s.SetFloor(s.Size())
-		if time.Sleep(5 * time.Second); s.First() != 0 || !hasAlarm(o, "archive-failing") {
+		if time.Sleep(5 * time.Second); s.First() != 0 || !hasAlarm(o, "archive_failing") {
 			t.Fatalf("%+v; %v", s.Status(), o.Alarms.List())
 		}
 		objects.down.Store(false)
-		if time.Sleep(5 * time.Second); s.First() != 4*pack || hasAlarm(o, "archive-failing") {
+		if time.Sleep(5 * time.Second); s.First() != 4*pack || hasAlarm(o, "archive_failing") {
 			t.Fatalf("%+v; %v", s.Status(), o.Alarms.List())
 		}
 	})
@@ -220,7 +220,7 @@ func TestTamperedArchiveIsNotServed(t *testing.T) {
 		}
 		return os.WriteFile(name, bytes.ReplaceAll(logtest.Must(os.ReadFile(name)), old, forged.Append(nil)), 0o600)
 	}))
-	if _, err := s.Record(77); !errors.Is(err, archive.ErrDamaged) || !hasAlarm(o, "archive-damaged") {
+	if _, err := s.Record(77); !errors.Is(err, archive.ErrDamaged) || !hasAlarm(o, "archive_damaged") {
 		t.Fatalf("got %v, and alarms %v", err, o.Alarms.List())
 	}
 }

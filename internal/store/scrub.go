@@ -56,17 +56,17 @@ func (s *Store) keepIntact(p pass) {
 
 func (s *Store) reportRepair(err error) error {
 	if err != nil && !errors.Is(err, ErrPruned) {
-		s.options.Alarms.Raise("disk-damaged", "Part of the log is damaged, and is not served: "+err.Error(),
+		s.options.Alarms.Raise("disk_damaged", "Part of the log is damaged, and is not served: "+err.Error(),
 			"Check the disk. The node repairs itself once a peer that holds these entries can be reached.")
 	} else if len(s.repairs.requests) == 0 {
-		s.options.Alarms.Clear("disk-damaged")
+		s.options.Alarms.Clear("disk_damaged")
 	}
 	return err
 }
 
 func (s *Store) reportIndex(err error) error {
 	if errors.Is(err, ErrDamaged) {
-		s.options.Alarms.Raise("index-damaged", err.Error(), "If this lasts while peers can be reached, stop the node, delete the two checkpoint "+
+		s.options.Alarms.Raise("index_damaged", err.Error(), "If this lasts while peers can be reached, stop the node, delete the two checkpoint "+
 			"files in its data folder, and start it. It rebuilds the index, and copies what it lacks from its peers.")
 	}
 	return err

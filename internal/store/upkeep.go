@@ -65,7 +65,7 @@ func (s *Store) keepDurable() {
 		err := s.upkeep(now.synced == before.synced)
 		space.check(s, err, time.Now())
 		if failed := s.Err(); failed != nil {
-			s.options.Alarms.Raise("disk-failed", failed.Error(), "Check the disk, then restart the node. It recovers from what the disk really holds.")
+			s.options.Alarms.Raise("disk_failed", failed.Error(), "Check the disk, then restart the node. It recovers from what the disk really holds.")
 			return
 		}
 	}
@@ -112,9 +112,9 @@ func (w *spaceWatch) check(s *Store, upkeepErr error, now time.Time) {
 	const action = "Free space or enlarge the disk, or turn retention on with an archive."
 	alarms := s.options.Alarms
 	if errors.Is(upkeepErr, ErrFull) || s.log.progress().full {
-		alarms.Raise("disk-full", "The disk of "+s.options.Dir+" is full, so this node saves nothing.", action+" The node then carries on by itself.")
+		alarms.Raise("disk_full", "The disk of "+s.options.Dir+" is full, so this node saves nothing.", action+" The node then carries on by itself.")
 	} else {
-		alarms.Clear("disk-full")
+		alarms.Clear("disk_full")
 	}
 	space, err := s.options.FS.Space(s.options.Dir)
 	if err != nil {
@@ -128,10 +128,10 @@ func (w *spaceWatch) check(s *Store, upkeepErr error, now time.Time) {
 	switch {
 	case w.rate*warningTime.Seconds() > float64(space.Free):
 		left := time.Duration(float64(space.Free)/w.rate) * time.Second
-		alarms.Raise("disk-filling", fmt.Sprintf("%s, and at this rate is full in %v.", detail, left), action)
+		alarms.Raise("disk_filling", fmt.Sprintf("%s, and at this rate is full in %v.", detail, left), action)
 	case space.Free < space.Total/20:
-		alarms.Raise("disk-filling", detail+".", action)
+		alarms.Raise("disk_filling", detail+".", action)
 	default:
-		alarms.Clear("disk-filling")
+		alarms.Clear("disk_filling")
 	}
 }

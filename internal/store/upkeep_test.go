@@ -33,7 +33,7 @@ func TestAppendWaitsForAFullDisk(t *testing.T) {
 		s.Stage(make([]byte, maxUnwritten+1))
 		appended := make(chan error, 1)
 		go func() { appended <- h.add(s, 0) }()
-		if time.Sleep(time.Minute); len(appended) > 0 || !hasAlarm(o, "disk-full") {
+		if time.Sleep(time.Minute); len(appended) > 0 || !hasAlarm(o, "disk_full") {
 			t.Fatalf("with full buffers, %d appends returned; alarms: %v", len(appended), o.Alarms.List())
 		}
 		fsys.SetCapacity(1 << 30)
@@ -54,7 +54,7 @@ func TestWarningBeforeTheDiskFills(t *testing.T) {
 		must(t, disk.RemoveAll(fsys, "/other"))
 		must(t, fsys.MkdirAll("/other"))
 		must(t, disk.WriteFile(fsys, "/other/file", make([]byte, step.used)))
-		if watch.check(s, nil, noon.Add(time.Duration(minute)*time.Minute)); hasAlarm(o, "disk-filling") != step.warns {
+		if watch.check(s, nil, noon.Add(time.Duration(minute)*time.Minute)); hasAlarm(o, "disk_filling") != step.warns {
 			t.Fatalf("minute %d: %v", minute, o.Alarms.List())
 		}
 	}

@@ -1,0 +1,303 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tally/internal/disk"
+	"tally/internal/logtest"
+	"tally/internal/snapshot"
+	"tally/internal/store"
+	"tally/machine"
+	"tally/verify"
+)
+
+const (
+	data   = "/data"
+	copied = "/backup"
+	secret = "a signing key, or a vote"
+)
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func wantError(t testing.TB, err, want error) {
+	t.Helper()
+	if !errors.Is(err, want) {
+		t.Fatalf("got %v, want %v", err, want)
+	}
+}
+
+// node is a running voter's data folder.
+type node struct {
+	*logtest.Log
+	t     testing.TB
+	fs    *disk.Mem
+	store *store.Store
+	trust verify.Trust
+}
+
+func newNode(t testing.TB) *node {
+	n := &node{Log: logtest.New("backup"), t: t, fs: disk.NewMem()}
+	n.store, n.trust = n.open(n.fs, data), verify.NewTrust(n.History())
+	must(t, errors.Join(n.fs.MkdirAll(data+"/keys"), disk.WriteFile(n.fs, data+"/keys/signing", []byte(secret))))
+	n.grow()
+	return n
+}
+
+func (n *node) open(fsys disk.FS, dir string) *store.Store {
+	s := logtest.Must(store.Open(store.Options{FS: fsys, Dir: dir, Genesis: n.Genesis, SegmentSize: 16 << 10}))
+	n.t.Cleanup(func() { _ = s.Close() })
+	return s
+}
+
+// grow adds entries, a change of membership and an empty block.
+func (n *node) grow() {
+	for _, b := range []verify.Block{n.Fill(300), n.Readmit(1), n.Fill(200), n.Fill(0)} {
+		next, v, err := n.trust.Extend(b)
+		n.trust = next
+		n.store.Release(n.store.Stage([]byte(secret)))
+		must(n.t, errors.Join(err, n.store.Append(v, nil, slices.Repeat([][]byte{[]byte("ok")}, int(b.Len())))))
+	}
+	must(n.t, n.store.Sync())
+}
+
+// snapshot takes one of the whole log, and with prune drops all before it.
+func (n *node) snapshot(prune bool) {
+	a, state := logtest.Must(n.store.Anchor(n.store.Size())), machine.Bytes([]byte("the state"))
+	m, folder := snapshot.NewManifest(a.Entries, a.Results, state), logtest.Must(snapshot.OpenFolder(n.fs, data))
+	must(n.t, logtest.Must(folder.Take(context.Background(), m, state, 1<<30)).Commit(m))
+	if prune {
+		e := n.Entries[a.Size()-1]
+		must(n.t, errors.Join(n.store.Install(a, n.Handovers), n.store.AddIDs([]store.Known{{ID: e.ID, Index: a.Size() - 1, Leaf: e.Leaf()}}, true)))
+	}
+}
+
+func (n *node) take(progress Progress) (Manifest, error) {
+	return Take(context.Background(), Source{n.fs, data, n.Genesis, DefaultRate}, copied, progress)
+}
+
+func (n *node) restore(to Target) error {
+	to.Genesis = n.Genesis
+	_, err := Restore(context.Background(), copied, to, nil)
+	return err
+}
+
+func (n *node) expectRestored(fsys disk.FS, dir string, m Manifest) *store.Store {
+	n.t.Helper()
+	s := n.open(fsys, dir)
+	if !s.Restored() || s.Damaged() || s.First() != m.First || s.Size() != m.Size {
+		n.t.Fatalf("restored: %v; damaged: %v; %+v", s.Restored(), s.Damaged(), s.Status())
+	}
+	must(n.t, s.Records(m.First, m.Size, func(index uint64, r store.Record) error {
+		if r.Entry.Leaf() != n.Entries[index].Leaf() || string(r.Result) != "ok" {
+			n.t.Fatalf("record %d is %+v", index, r)
+		}
+		return nil
+	}))
+	return s
+}
+
+func contents(fsys disk.FS, dir string) map[string]string {
+	all := map[string]string{}
+	for _, e := range logtest.Must(fsys.List(dir)) {
+		if name := filepath.Join(dir, e.Name); e.IsDir {
+			maps.Copy(all, contents(fsys, name))
+		} else {
+			all[name] = string(logtest.Must(disk.ReadFile(fsys, name)))
+		}
+	}
+	return all
+}
+
+func TestBackupOfARunningNodeHoldsNoKeyOrVote(t *testing.T) {
+	n := newNode(t)
+	n.snapshot(false)
+	size, grown := n.store.Size(), false
+	m, err := n.take(func(_, _ uint64) {
+		if !grown {
+			n.grow()
+		}
+		grown = true
+	})
+	if err != nil || m.Size != size {
+		t.Fatalf("backed up %d of %d entries: %v", m.Size, size, err)
+	}
+	for name, text := range contents(n.fs, copied) {
+		if strings.Contains(text, secret) {
+			t.Errorf("%s holds a secret", name)
+		}
+	}
+	if _, err := n.take(nil); err == nil {
+		t.Fatal("a backup overwrote another")
+	}
+	after := n.fs.Crash(nil)
+	must(t, n.restore(Target{FS: after, Data: "/new"}))
+	if s := n.expectRestored(after.Crash(nil), "/new", m); len(s.Handovers()) != 1 {
+		t.Fatalf("%d handovers", len(s.Handovers()))
+	}
+}
+
+func TestBackupStartsAgainWhenRetentionOvertakesIt(t *testing.T) {
+	n := newNode(t)
+	n.grow()
+	must(t, n.store.Close())
+	n.store = n.open(n.fs, data)
+	pruned := false
+	m, err := n.take(func(_, _ uint64) {
+		if !pruned {
+			n.snapshot(true)
+			n.grow()
+		}
+		pruned = true
+	})
+	if err != nil || m.First != n.store.First() || m.Size != n.store.Size() {
+		t.Fatalf("backed up entries %d to %d: %v", m.First, m.Size, err)
+	}
+	must(t, n.restore(Target{FS: n.fs, Data: "/new"}))
+	s := n.expectRestored(n.fs, "/new", m)
+	if index, found, err := s.Lookup(n.Entries[m.First-1].ID); !found || index != m.First-1 || s.LacksIDs() {
+		t.Fatalf("a remembered id is at %d, %v: %v", index, found, err)
+	}
+}
+
+func TestBackupIsPaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNode(t)
+		for range 6 {
+			b := n.Append(verify.Entry{Kind: verify.KindOpaque, Attachment: make([]byte, verify.MaxPayload)})
+			next, v, err := n.trust.Extend(b)
+			n.trust = next
+			must(t, errors.Join(err, n.store.Append(v, nil, nil), n.store.Sync()))
+		}
+		start := time.Now() // The clock is a fake one.
+		_, err := Take(t.Context(), Source{n.fs, data, n.Genesis, 1 << 20}, copied, nil)
+		if took := time.Since(start); err != nil || took < 5*time.Second || took > 6*time.Second {
+			t.Fatalf("6 MiB at 1 MiB/s took %v: %v", took, err)
+		}
+	})
+}
+
+func TestDamageIsNotCopied(t *testing.T) {
+	n := newNode(t)
+	must(t, n.store.Close())
+	for name, text := range contents(n.fs, data+"/log") {
+		must(t, disk.WriteFile(n.fs, name, []byte(strings.Replace(text, "memo 77", "memo 78", 1))))
+	}
+	_, err := n.take(nil)
+	if wantError(t, err, store.ErrDamaged); len(contents(n.fs, copied)) > 0 {
+		t.Fatal("a failed backup left files behind")
+	}
+}
+
+func TestCheckFindsAnyChange(t *testing.T) {
+	n := newNode(t)
+	n.snapshot(false)
+	m := logtest.Must(n.take(nil))
+	check := func(fsys disk.FS) error {
+		_, err := Check(t.Context(), fsys, copied, &n.Genesis, nil)
+		return err
+	}
+	must(t, check(n.fs))
+	for _, f := range m.Files {
+		name, changed := filepath.Join(copied, f.Name), n.fs.Clone()
+		must(t, disk.WriteFile(changed, name, append(logtest.Must(disk.ReadFile(n.fs, name)), 0)))
+		wantError(t, check(changed), ErrDamaged)
+		must(t, changed.Remove(name))
+		wantError(t, check(changed), ErrDamaged)
+	}
+
+	// Whoever changes an entry or the snapshot can change the manifest too.
+	for _, word := range []string{"memo 77", "the state"} {
+		forged := n.fs.Clone()
+		for i, f := range m.Files {
+			name := filepath.Join(copied, f.Name)
+			must(t, disk.WriteFile(forged, name, bytes.Replace(logtest.Must(disk.ReadFile(n.fs, name)), []byte(word), bytes.ToUpper([]byte(word)), 1)))
+			m.Files[i].SHA256 = logtest.Must(pourFile(t.Context(), io.Discard, forged, name))
+		}
+		must(t, disk.WriteFile(forged, copied+"/"+manifestName, logtest.Must(json.Marshal(m))))
+		wantError(t, check(forged), ErrDamaged)
+	}
+}
+
+func TestRestoreRefusals(t *testing.T) {
+	n := newNode(t)
+	m := logtest.Must(n.take(nil))
+	n.grow()
+	wantError(t, n.restore(Target{FS: n.fs, Data: data, Overwrite: true}), disk.ErrLocked)
+	must(t, n.store.Close())
+	other := &node{Log: logtest.New("other"), t: t}
+	must(t, other.open(n.fs, "/other").Close())
+	before := contents(n.fs, "/")
+
+	wantError(t, n.restore(Target{FS: n.fs, Data: data}), ErrNotEmpty)
+	wantError(t, n.restore(Target{FS: n.fs, Data: data, DryRun: true}), ErrNotEmpty)
+	must(t, n.restore(Target{FS: n.fs, Data: data, Overwrite: true, DryRun: true}))
+	must(t, n.restore(Target{FS: n.fs, Data: "/new", DryRun: true}))
+	wantError(t, n.restore(Target{FS: n.fs, Data: "/other", Overwrite: true}), verify.ErrCluster)
+	wantError(t, other.restore(Target{FS: n.fs, Data: "/other", Overwrite: true}), verify.ErrCluster)
+	if err := n.restore(Target{FS: n.fs, Data: copied, Overwrite: true}); err == nil {
+		t.Fatal("restored a backup onto itself")
+	}
+	if !maps.Equal(contents(n.fs, "/"), before) {
+		t.Fatal("a refusal or a dry run changed a file")
+	}
+
+	must(t, n.restore(Target{FS: n.fs, Data: data, Overwrite: true}))
+	if n.expectRestored(n.fs, data, m); contents(n.fs, data)[data+"/keys/signing"] != secret {
+		t.Fatal("the node's key is gone")
+	}
+}
+
+func TestCrashAtEveryStepOfARestore(t *testing.T) {
+	n, random := newNode(t), rand.New(rand.NewPCG(1, 2))
+	m := logtest.Must(n.take(nil))
+	n.grow()
+	must(t, n.store.Close())
+	unfinished := 0
+	n.fs.SetHook(func(op disk.Op, name string) error {
+		left := n.fs.Crash(random)
+		s, err := store.Open(store.Options{FS: left, Dir: data, Genesis: n.Genesis})
+		if err != nil {
+			unfinished++
+			must(t, n.restore(Target{FS: left, Data: data}))
+		} else if must(t, s.Close()); s.Size() == n.Tree.Size() && !s.Damaged() {
+			return nil // Not begun.
+		}
+		n.expectRestored(left, data, m)
+		return nil
+	})
+	must(t, n.restore(Target{FS: n.fs, Data: data, Overwrite: true}))
+	if n.fs.SetHook(nil); unfinished == 0 {
+		t.Fatal("no crash interrupted the restore")
+	}
+}
+
+func FuzzParseManifest(f *testing.F) {
+	for _, name := range []string{"log/0000000000000000.seg", "keys/signing", "log/../../etc", "/head"} {
+		f.Add(logtest.Must(json.Marshal(Manifest{Version: version, Genesis: logtest.New("fuzz").Genesis, Files: []File{{Name: name}}})))
+	}
+	f.Fuzz(func(t *testing.T, text []byte) {
+		m, err := parseManifest(text)
+		for _, file := range m.Files {
+			if err == nil && (!filepath.IsLocal(file.Name) || strings.HasPrefix(filepath.Clean(file.Name), "keys")) {
+				t.Fatalf("a manifest may name %q", file.Name)
+			}
+		}
+	})
+}

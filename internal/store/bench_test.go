@@ -1,0 +1,141 @@
+package store
+
+import (
+	"crypto/rand"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"tally/internal/logtest"
+	"tally/verify"
+)
+
+// source appends blocks of 1 KB entries, without the hashing and signing that the store never does.
+type source struct {
+	run     verify.Run
+	results [][]byte
+}
+
+func newSource(entries int) source {
+	list, results := make([]verify.Entry, entries), make([][]byte, entries)
+	for i := range list {
+		list[i], results[i] = logtest.Entry(i), make([]byte, 24)
+		list[i].Attachment = make([]byte, 980)
+		_, _ = rand.Read(list[i].Attachment)
+	}
+	return source{logtest.Must(verify.NewRun(list...)), results}
+}
+
+func (src source) append(s *Store, entries int, at []Position) error {
+	b := blockRecord{first: s.Size(), ending: Ending{Order: make([]byte, 200)}, results: src.results[:entries]}
+	b.ending.Certificate.Size = b.first + uint64(entries)
+	return s.appendBlock(b, []verify.Run{src.run.Slice(0, entries)}, at)
+}
+
+func benchOptions(b *testing.B) Options {
+	return Options{Dir: b.TempDir(), Genesis: logtest.New("bench").Genesis}
+}
+
+// BenchmarkAppend is a learner catching up.
+func BenchmarkAppend(b *testing.B) {
+	s, src := open(b, benchOptions(b)), newSource(1000)
+	for range b.N {
+		must(b, src.append(s, 1000, nil))
+	}
+	must(b, s.Sync())
+	b.ReportMetric(float64(s.Size())/b.Elapsed().Seconds(), "entries/s")
+}
+
+// BenchmarkSharedDisk times the syncs of three voters that share a disk with eight learners,
+// all at 40,000 entries/s. One iteration is a millisecond of that.
+func BenchmarkSharedDisk(b *testing.B) {
+	const perMillisecond = 40
+	src := newSource(100 * perMillisecond)
+	var group sync.WaitGroup
+	waits := make([][]time.Duration, 3)
+	start := time.Now()
+	for node := range len(waits) + 8 {
+		s := open(b, benchOptions(b))
+		group.Go(func() {
+			for done := 0; done < b.N; {
+				time.Sleep(time.Until(start.Add(time.Duration(done+1) * time.Millisecond)))
+				due := min(int(time.Since(start)/time.Millisecond)-done, 100)
+				var at []Position
+				if done += due; node < len(waits) {
+					began := time.Now()
+					at = []Position{s.Stage(src.run.Slice(0, due*perMillisecond).Bytes())}
+					must(b, s.Sync())
+					waits[node] = append(waits[node], slices.Repeat([]time.Duration{time.Since(began)}, due)...)
+					s.Release(at[0])
+				}
+				must(b, src.append(s, due*perMillisecond, at))
+			}
+		})
+	}
+	group.Wait()
+	all := slices.Concat(waits...)
+	slices.Sort(all)
+	for name, share := range map[string]float64{"p50-ms": 0.5, "p99-ms": 0.99, "p999-ms": 0.999} {
+		b.ReportMetric(all[int(share*float64(len(all)))].Seconds()*1000, name)
+	}
+}
+
+// filled returns a closed folder that holds a number of entries.
+func filled(b *testing.B, entries int) Options {
+	o, src := benchOptions(b), newSource(1000)
+	s := open(b, o)
+	for range entries / 1000 {
+		must(b, src.append(s, 1000, nil))
+	}
+	must(b, s.Close())
+	return o
+}
+
+func heapInUse() float64 {
+	runtime.GC()
+	var m runtime.MemStats
+	runtime.ReadMemStats(&m)
+	return float64(m.HeapAlloc)
+}
+
+// BenchmarkLogLength shows what depends on the length of the log. It writes 11 GB.
+func BenchmarkLogLength(b *testing.B) {
+	for _, length := range []struct {
+		name    string
+		entries int
+	}{{"1M", 1_000_000}, {"10M", 10_000_000}} {
+		o := filled(b, length.entries)
+		b.Run(length.name+"/open", func(b *testing.B) {
+			for b.Loop() {
+				must(b, logtest.Must(Open(o)).Close())
+			}
+		})
+		before := heapInUse()
+		s := open(b, o)
+		read := func(name string, one func(index uint64) error) {
+			b.Run(length.name+"/"+name, func(b *testing.B) {
+				for index := uint64(0); b.Loop(); index += 1_000_003 * tileWidth / 7 {
+					must(b, one(index%s.Size()))
+				}
+				b.ReportMetric((heapInUse()-before)/(1<<20), "heap-MiB")
+			})
+		}
+		read("entry", func(index uint64) error { _, err := s.Record(index); return err })
+		read("proof", func(index uint64) error { _, err := s.ProveInclusion(EntryTree, index, s.Size()); return err })
+		read("feed-1MiB", func(index uint64) error { _, err := s.Read(index, 1<<20); return err })
+		must(b, s.Close())
+	}
+}
+
+// BenchmarkReceipt builds the proof of a recent entry.
+func BenchmarkReceipt(b *testing.B) {
+	s := open(b, filled(b, 300_000))
+	must(b, newSource(1000).append(s, 1000, nil))
+	for i := uint64(0); b.Loop(); i++ {
+		if _, err := s.ProveInclusion(EntryTree, s.Size()-1-i%1000, s.Size()); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
