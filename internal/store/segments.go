@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"tally/internal/disk"
@@ -27,6 +28,7 @@ type segments struct {
 	dir    string
 	length Position
 
+	voter   atomic.Bool
 	filesMu sync.Mutex
 	files   map[Position]disk.File // open for writing, by first position
 }
@@ -86,7 +88,7 @@ func (s *segments) writable(at Position) (disk.File, error) {
 }
 
 func (s *segments) create(start Position) (disk.File, error) {
-	f, err := s.fs.OpenFile(s.name(start), os.O_RDWR|os.O_CREATE)
+	f, err := s.fs.OpenFile(s.name(start), os.O_RDWR|os.O_CREATE|s.prepare(s.name(start)))
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +108,7 @@ func (s *segments) write(at Position, data []byte, eager bool) error {
 	if _, err := f.WriteAt(data, offset); err != nil {
 		return err
 	}
-	if end := offset + int64(len(data)); eager && end%maxChunk == 0 {
+	if end := offset + int64(len(data)); eager && !trying("lazy") && end%maxChunk == 0 {
 		f.WriteBack(end-maxChunk, maxChunk)
 	}
 	return nil
@@ -121,6 +123,9 @@ func (s *segments) syncRange(from, to Position) error {
 		if err != nil {
 			return err
 		}
+	}
+	if old := to - to%s.length; trying("evict") && old > from && old >= 2*s.length {
+		go s.evict(old-2*s.length, old-s.length)
 	}
 	return s.closeBefore(to)
 }
