@@ -53,7 +53,6 @@ func (j *journal) heard() {
 func (s *Store) Stage(parts ...[]byte) Position {
 	s.journal.mu.Lock()
 	defer s.journal.mu.Unlock()
-	s.log.voter.Store(true)
 	e := s.log.appendRecord(kindJournal, parts...)
 	s.journal.add(e)
 	return e.at

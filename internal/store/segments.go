@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 
 	"tally/internal/disk"
@@ -28,7 +27,6 @@ type segments struct {
 	dir    string
 	length Position
 
-	voter   atomic.Bool
 	filesMu sync.Mutex
 	files   map[Position]disk.File // open for writing, by first position
 }
@@ -88,7 +86,7 @@ func (s *segments) writable(at Position) (disk.File, error) {
 }
 
 func (s *segments) create(start Position) (disk.File, error) {
-	f, err := s.fs.OpenFile(s.name(start), os.O_RDWR|os.O_CREATE|s.prepare(s.name(start)))
+	f, err := s.fs.OpenFile(s.name(start), os.O_RDWR|os.O_CREATE)
 	if err != nil {
 		return nil, err
 	}
@@ -108,7 +106,7 @@ func (s *segments) write(at Position, data []byte, eager bool) error {
 	if _, err := f.WriteAt(data, offset); err != nil {
 		return err
 	}
-	if end := offset + int64(len(data)); eager && !trying("lazy") && end%maxChunk == 0 {
+	if end := offset + int64(len(data)); eager && end%maxChunk == 0 {
 		f.WriteBack(end-maxChunk, maxChunk)
 	}
 	return nil
@@ -123,9 +121,6 @@ func (s *segments) syncRange(from, to Position) error {
 		if err != nil {
 			return err
 		}
-	}
-	if old := to - to%s.length; trying("evict") && old > from && old >= 2*s.length {
-		go s.evict(old-2*s.length, old-s.length)
 	}
 	return s.closeBefore(to)
 }

@@ -102,14 +102,7 @@ func (s *stream) flush(eager bool) error {
 		if len(data) == 0 {
 			return nil
 		}
-		n := len(data)
-		if trying("direct") && s.voter.Load() {
-			const page = 4096
-			s.mu.Lock()
-			at, data = at-at%page, s.chunkAt(at - at%page)[:(int(at%page)+n+page-1)/page*page]
-			s.mu.Unlock()
-		}
-		if err := s.wrote(n, s.write(at, data, eager)); err != nil {
+		if err := s.wrote(len(data), s.write(at, data, eager)); err != nil {
 			return err
 		}
 	}

@@ -84,7 +84,7 @@ func (s *Store) upkeep(sync bool) error {
 		return err
 	}
 	end := s.log.progress().end
-	if end > 0 { // So that no Sync waits for a new file's name to be durable.
+	if end%s.log.length >= s.log.length/4 { // So that no Sync waits for a new file's name to be durable.
 		if _, err := s.log.writable(end + s.log.length); err != nil {
 			return s.classify(err)
 		}
