@@ -23,7 +23,7 @@ const MaxResult = 4096
 type Machine interface {
 	// Apply carries out the command at a log index, for the authenticated submitter. Any client
 	// can put any bytes in the log, so a bad command gets a result that says so, and must not panic.
-	// The result is stored beside the entry and goes back in the receipt.
+	// The result is stored beside the entry and goes back in the receipt, so its memory must not be reused.
 	Apply(index uint64, submitter string, command []byte) (result []byte)
 
 	// Query answers a read without changing the state. It decides what the caller may see.

@@ -192,8 +192,10 @@ func (r *Replica) Run(ctx context.Context) error {
 		case s == nil:
 			r.recoverState(ctx)
 			sleep(ctx, retryEvery)
-		case r.cfg.Voter:
-			duty.perform(r, s)
+		default:
+			if s.freezeLate(); r.cfg.Voter {
+				duty.perform(r, s)
+			}
 		}
 	}
 }

@@ -86,6 +86,10 @@ func (s *snapshots) take(m snapshot.Manifest, state machine.Snapshot) {
 			err = s.adopt(m.Size)
 		}
 	}
+	if err == nil && s.fetching.TryLock() { // A node that takes its own snapshots has caught up without the rest of a peer's.
+		err = s.folder.DropFetched()
+		s.fetching.Unlock()
+	}
 	switch {
 	case err == nil:
 		r.cfg.Alarms.Clear(alarmSnapshot)

@@ -39,8 +39,9 @@ func withSnapshot(w *world) []*node {
 
 func offline(n *node) { n.cutOff = true }
 
-// fetch returns once the sources have finished too, so that the next one does not find them busy.
+// fetch lets the sources finish before and after, so that it never finds them busy.
 func (n *node) fetch(sources ...string) error {
+	n.w.transfers.Wait()
 	defer n.w.transfers.Wait()
 	return n.FetchSnapshot(n.w.t.Context(), sources)
 }

@@ -17,14 +17,16 @@ type state struct {
 	machine machine.Machine
 
 	// Guarded by Replica.writing. What apply finds waits here until its entries are stored.
-	passed []barrier
-	frozen *frozen
-	votes  []vote
+	passed      []barrier
+	checkpoints []uint64
+	frozen      *frozen
+	votes       []vote
 
 	retired      atomic.Bool
 	hashing      atomic.Bool
 	work         atomic.Int64              // since the last snapshot, by entryWork
 	bytes        atomic.Int64              // of the machine at the last checkpoint
+	deferred     atomic.Uint64             // one more than a checkpoint that is not frozen yet, and that no command has followed
 	unhashed     atomic.Bool               // there are clients' entries after the last checkpoint
 	checkpointAt atomic.Pointer[time.Time] // when that was applied
 
@@ -55,6 +57,7 @@ func (s *state) apply(index uint64, e verify.Entry) (result []byte) {
 	switch e.Kind {
 	case verify.KindCommand:
 		result = s.machine.Apply(index, e.Submitter, e.Command)
+		s.deferred.Store(0)
 	case verify.KindBarrier:
 		s.passed = append(s.passed, s.r.barriers.take(e.Command)...)
 	case verify.KindCheckpoint:
@@ -71,14 +74,36 @@ func (s *state) apply(index uint64, e verify.Entry) (result []byte) {
 	return result[:min(len(result), machine.MaxResult)]
 }
 
-// checkpoint freezes the machine, unless the last hash is still being taken. That happens while
-// catching up, and loses nothing: a later hash commits to all that an earlier one does.
 func (s *state) checkpoint(index uint64) {
 	s.unhashed.Store(false)
 	s.checkpointAt.Store(new(time.Now()))
-	if s.hashing.CompareAndSwap(false, true) {
-		s.frozen = &frozen{index, s.machine.Snapshot(), s.work.Load()}
+	s.checkpoints = append(s.checkpoints, index)
+	s.deferred.Store(index + 1)
+	s.freeze()
+}
+
+// freeze takes the deferred checkpoint's snapshot, unless the last hash is still being taken. So a node
+// that is catching up passes over checkpoints, which loses nothing: a later hash commits to all that an earlier one does.
+func (s *state) freeze() {
+	if s.deferred.Load() != 0 && s.hashing.CompareAndSwap(false, true) {
+		s.frozen = &frozen{s.deferred.Swap(0) - 1, s.machine.Snapshot(), s.work.Load()}
 		s.bytes.Store(s.frozen.snapshot.Size())
+	}
+}
+
+// freezeLate hashes a checkpoint that came at a busy time, if the machine is still as it was there.
+// In an idle log no later one would come, and the last results would stay unproved.
+func (s *state) freezeLate() {
+	if s.deferred.Load() == 0 || s.hashing.Load() {
+		return
+	}
+	s.r.writing.Lock()
+	defer s.r.writing.Unlock()
+	s.r.reading.Lock()
+	defer s.r.reading.Unlock()
+	if !s.retired.Load() && s.r.haltError() == nil {
+		s.freeze()
+		s.stored()
 	}
 }
 
@@ -90,13 +115,15 @@ func (s *state) takePassed() []barrier {
 
 // stored acts on the checkpoint and the claims among the entries applied since the last call.
 func (s *state) stored() {
-	if s.frozen == nil && len(s.votes) == 0 {
+	if s.frozen == nil && len(s.checkpoints) == 0 && len(s.votes) == 0 {
 		return
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	for _, size := range s.checkpoints {
+		s.agreement.Checkpoint(size)
+	}
 	if f := s.frozen; f != nil {
-		s.agreement.Checkpoint(f.size)
 		s.r.background.Go(func() { s.hash(f) })
 	}
 	for _, v := range s.votes {
@@ -106,7 +133,7 @@ func (s *state) stored() {
 		}
 	}
 	s.reportDispute()
-	s.frozen, s.votes = nil, s.votes[:0]
+	s.frozen, s.checkpoints, s.votes = nil, s.checkpoints[:0], s.votes[:0]
 }
 
 // retire takes the state out of service.

@@ -140,3 +140,35 @@ func TestThreeDifferentHashesRaiseAnAlarm(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 }
+
+// slow is a ledger whose hashes wait for a channel to close.
+type slow struct {
+	machine.Machine
+	resume chan struct{}
+}
+
+type slowSnapshot struct {
+	machine.Snapshot
+	resume chan struct{}
+}
+
+func (m slow) Snapshot() machine.Snapshot { return slowSnapshot{m.Machine.Snapshot(), m.resume} }
+
+func (s slowSnapshot) Digests() []machine.Digest {
+	<-s.resume
+	return s.Snapshot.Digests()
+}
+
+func TestLastCheckpointOfAnIdleLogIsHashedByANodeThatWasBusy(t *testing.T) {
+	w := newWorld(t)
+	voters, resume := w.voters(), make(chan struct{})
+	n := w.add("learner", func(n *node) {
+		n.cfg.Machine = func(issuer string) machine.Machine { return slow{ledger.New(issuer), resume} }
+	})
+	w.openAccounts(2)
+	for range 3 {
+		w.agree(voters...)
+	}
+	close(resume)
+	w.until("the learner can prove the last result", func() bool { return n.Status().StateHash == voters[0].Status().StateHash })
+}

@@ -83,6 +83,9 @@ func (f *Folder) RemoveBefore(size uint64) error {
 	return err
 }
 
+// DropFetched deletes the parts that an unfinished fetch has left.
+func (f *Folder) DropFetched() error { return f.remove(fetchingName) }
+
 // Draft is a snapshot's bytes on disk, with no name yet. A folder has at most one that
 // is being taken and one that is being fetched.
 type Draft struct {
