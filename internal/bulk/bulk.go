@@ -94,6 +94,8 @@ func (j Job) check(progress *progressFile) (commands int, err error) {
 	})
 	if err == nil && chunks < len(progress.chunks) {
 		err = changed("at its end")
+	} else if err == nil && commands == 0 {
+		err = fmt.Errorf("%s holds no command", j.Path)
 	}
 	return commands, err
 }

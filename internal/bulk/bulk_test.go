@@ -63,6 +63,7 @@ func TestABadLineIsNamed(t *testing.T) {
 		`{"open": {"account": 1, "amount": 5}}`:              `"from"`,
 		`{"open": {"account": 1}, "opaque": "x"}`:            "exactly one",
 		`{"opaque": "x", "opaque": "y"}`:                     "opaque",
+		`[{"opaque": "x"},`:                                  "no array",
 		`{"memo": "alone"}`:                                  "exactly one",
 		`{"opaque": "x"} {"opaque": "y"}`:                    "",
 		`{"opaque": "x"`:                                     "",

@@ -85,6 +85,9 @@ func parseLine(text []byte) (l line, err error) {
 	if !utf8.Valid(text) || bytes.ContainsRune(text, utf8.RuneError) {
 		return l, errors.New("it is not valid UTF-8; save the file as UTF-8")
 	}
+	if bytes.HasPrefix(text, []byte("[")) || string(text) == "{" {
+		return l, errors.New("JSON Lines has one whole object on each line, with no array around them")
+	}
 	var f fields
 	if err := jsonfile.Decode(text, &f); err != nil {
 		if fault, ok := errors.AsType[*jsonfile.Error](err); ok {
