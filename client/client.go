@@ -140,8 +140,8 @@ func (c *Client) keepTime() {
 		}
 		var failed []failure
 		c.update(func(now time.Time) {
+			failed = c.router.tick(now, now.Sub(c.due))
 			c.due = now.Add(time.Hour)
-			failed = c.router.tick(now)
 			seats := c.trust.History().Membership().Seats
 			for seat, conn := range c.conns {
 				switch {

@@ -17,13 +17,16 @@ const (
 	silenceMargin = 15 * time.Millisecond
 	rivalMargin   = 15 * time.Millisecond
 
+	maxWakeGrace = 30 * time.Millisecond
+	wakeInterval = 250 * time.Millisecond
+
 	trialInterval = 200 * time.Millisecond
 	trialMargin   = 5 * time.Millisecond
 	trialsToPass  = 3
 	benchTime     = 2 * time.Second // for a voter that is not worth a trial
 )
 
-// hedgeBudget lets hedges be a twentieth of the receipts plus a few a second. Unspent budget
+// hedgeBudget lets hedges be a twentieth of the receipts plus one a second. Unspent budget
 // fades, so that at most about a fifth of a second's traffic is hedged in one burst.
 type hedgeBudget struct {
 	tokens float64
@@ -32,7 +35,7 @@ type hedgeBudget struct {
 
 const (
 	hedgeShare      = 0.05
-	hedgesPerSecond = 4
+	hedgesPerSecond = 1
 	hedgeFade       = 4.0 // seconds
 )
 
@@ -81,6 +84,16 @@ func (r *router) spare(k *call, now time.Time) (best *route) {
 	return best
 }
 
+// justWoke reports that this process has been standing still, as in a long garbage collection.
+// Receipts are then waiting to be read, and every command only looks late. A process that is always
+// behind must still leave a dead voter, so this excuse is rationed.
+func (r *router) justWoke(now time.Time, lateBy time.Duration) bool {
+	if lateBy > minHedgeMargin && now.Sub(r.awake) > wakeInterval {
+		r.awake = now.Add(min(lateBy, maxWakeGrace))
+	}
+	return now.Before(r.awake)
+}
+
 // watch does what is due for one connected voter.
 func (r *router) watch(route *route, now time.Time) {
 	if !now.Before(route.nextPing) {
@@ -124,7 +137,7 @@ func (r *router) hedge(late *route, now time.Time) {
 func (r *router) ignoresPing(suspect *route, now time.Time) bool {
 	for _, other := range r.routes {
 		if other.up && other != suspect && !other.ponged.Before(suspect.pinged) &&
-			suspect.silence(now) > 2*max(suspect.distance(), other.distance())+silenceMargin {
+			suspect.silence(now) > 2*max(suspect.slowestPing(), other.slowestPing())+silenceMargin {
 			return true
 		}
 	}

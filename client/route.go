@@ -163,6 +163,9 @@ func (r *route) distance() time.Duration {
 	return slices.Min(r.roundTrips[:min(r.pings, len(r.roundTrips))])
 }
 
+// slowestPing is the most of the latest round trips, which shows how busy both ends are.
+func (r *route) slowestPing() time.Duration { return slices.Max(r.roundTrips[:]) }
+
 // nearer reports whether r is nearer than other by more than measurement noise.
 func (r *route) nearer(other *route) bool {
 	return r.distance()+2*time.Millisecond < other.distance()*3/4

@@ -42,6 +42,7 @@ type router struct {
 	budget    hedgeBudget
 	nextTrial time.Time
 	swept     time.Time
+	awake     time.Time // no voter is judged before this
 
 	hedged, resent uint64
 }
@@ -196,10 +197,12 @@ func (r *router) disconnected(from *route, reason error, now time.Time) {
 	r.drain(now)
 }
 
-// tick does what is due, and returns the calls whose context has ended.
-func (r *router) tick(now time.Time) (failed []failure) {
+// tick does what is due, and returns the calls whose context has ended. lateBy is how long after
+// nextTick's time it comes.
+func (r *router) tick(now time.Time, lateBy time.Duration) (failed []failure) {
+	dazed := r.justWoke(now, lateBy)
 	for _, route := range r.routes {
-		if route.up {
+		if route.up && !dazed {
 			r.watch(route, now)
 		}
 	}

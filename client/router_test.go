@@ -172,3 +172,14 @@ func TestAbandonedCommandsDoNotHoldTheWindow(t *testing.T) {
 	w.wantHomes(near, second)
 	w.wantWorstUnder(deadAfter + 200*ms)
 }
+
+func TestItsOwnPauseIsNotHeldAgainstTheVoter(t *testing.T) {
+	w := newWorld(t)
+	w.load(1000, time.Second)
+	w.freeze(80 * ms)
+	w.run(time.Second)
+	w.wantHomes(near)
+	if w.router.hedged+w.router.resent > 0 {
+		t.Errorf("%d hedges and %d resends", w.router.hedged, w.router.resent)
+	}
+}

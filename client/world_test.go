@@ -95,7 +95,7 @@ func (w *world) carryOut() {
 		w.at(due, func() {
 			if w.due.Equal(due) {
 				w.due = due.Add(time.Hour)
-				report(w.router.tick(w.now))
+				report(w.router.tick(w.now, w.now.Sub(due)))
 			}
 		})
 	}
@@ -151,6 +151,19 @@ func (w *world) kill(seat int, downtime time.Duration) {
 		w.router.disconnected(route, errSilent, w.now)
 	})
 	w.after(downtime, func() { w.router.connected(route, w.now) })
+}
+
+// freeze stops the client's process. On waking, its timer runs before it reads its connections.
+func (w *world) freeze(d time.Duration) {
+	w.now = w.now.Add(d)
+	overdue := w.events
+	w.events = nil
+	for _, e := range overdue {
+		w.at(later(e.at, w.now.Add(5*ms)), e.do)
+	}
+	report(w.router.tick(w.now, w.now.Sub(w.due)))
+	w.due = w.now.Add(time.Hour)
+	w.carryOut()
 }
 
 // stall stops every voter's commits, as the loss of a leader does.
