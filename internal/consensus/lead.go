@@ -35,10 +35,13 @@ func (c *Core) lead() {
 func (c *Core) leaderValue() Value {
 	v, members := c.nextTerm()
 	rival := c.bestLeader(v.Next, members, NoLeader)
+	// Time counts for the rival and against it, so that one noisy measurement does not start the wait again.
+	t, passed := &c.term, min(c.since(c.term.judgedAt), c.cfg.Timing.Idle)
 	if rival == c.me || !c.clearlyBetter(rival, c.me) {
-		c.term.bestLedAt = c.now.Mono
+		passed = -passed
 	}
-	if c.since(c.term.bestLedAt) > c.cfg.Timing.Settle || !c.fitToLead(c.me, v.Next, members) && v.Members != "" {
+	t.outdone, t.judgedAt = max(t.outdone+passed, 0), c.now.Mono
+	if t.outdone > c.cfg.Timing.Settle || !c.fitToLead(c.me, v.Next, members) && v.Members != "" {
 		v.Next.Leader = rival
 	}
 	if v.Members == "" && v.Next == c.term.plan {

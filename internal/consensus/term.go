@@ -22,7 +22,8 @@ type term struct {
 	cutAt, batchAt time.Duration
 	startedAt      time.Duration
 	hedgedAt       time.Duration
-	bestLedAt      time.Duration // when no other seat last looked better than this leader
+	outdone        time.Duration // for how much longer another seat has looked better than this leader than not
+	judgedAt       time.Duration
 }
 
 // enterTerm starts the term of the first open slot.
@@ -30,7 +31,7 @@ func (c *Core) enterTerm() {
 	last := c.linkAt(c.decided).order
 	c.term = term{
 		number: last.next.Term, plan: last.plan, end: last.next.Slot, opened: c.journal.written, lastCut: last.lanes,
-		cutAt: longAgo, batchAt: c.term.batchAt, startedAt: c.now.Mono, hedgedAt: longAgo, bestLedAt: c.now.Mono,
+		cutAt: longAgo, batchAt: c.term.batchAt, startedAt: c.now.Mono, hedgedAt: longAgo, judgedAt: c.now.Mono,
 	}
 	// What the slots after the closing one named is void.
 	for k := range c.decided {
