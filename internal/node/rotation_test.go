@@ -109,9 +109,7 @@ func TestARevokedClientIsShutOutOfEveryNode(t *testing.T) {
 	c.MustRun("credentials", "--dir", c.Dir, "revoke", "mallory")
 	awaitFiles(t, c, all)
 	for _, n := range all {
-		if out := c.Run("--connection", kept, "health", n.Address); out.Code == 0 {
-			t.Errorf("%s still answers", n.Name)
-		}
+		c.MustFail(exitUnhealthy, []string{"--connection", kept, "health", n.Address}, "refused this credential")
 		c.Await(func() error {
 			if !strings.Contains(n.Log(), "is revoked") {
 				return errors.New("the log does not say why")
@@ -121,6 +119,25 @@ func TestARevokedClientIsShutOutOfEveryNode(t *testing.T) {
 	}
 	c.MustFail(exitFailed, []string{"--connection", c.UserDir("mallory"), "submit", "x"}, "revoked")
 	c.MustRun("submit", "others carry on")
+}
+
+func TestAVoterWhoseCertificateExpiredReturnsOnceItIsRenewed(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	load, a := c.StartLoad(), c.Voters[0]
+	// The short certificate must come into force before it ends, however slow this machine is.
+	c.Await(func() error {
+		c.MustRun("credentials", "--dir", c.Dir, "renew", "a", "--lifetime", "4s")
+		if status := a.Status(); status.GetCredential().GetExpiresMs()-status.GetClockMs() > 4000 {
+			return errors.New("the short certificate is not in force")
+		}
+		return nil
+	})
+	c.AwaitAlarm("a", "voter_unreachable")
+	c.MustFail(exitUnhealthy, []string{"status"}, "expired on", "tally credentials renew a")
+	load.AwaitProgress()
+	c.MustRun("credentials", "--dir", c.Dir, "renew", "a")
+	load.Finish(c.Voters...)
 }
 
 func TestCredentialTroubleRaisesAlarms(t *testing.T) {

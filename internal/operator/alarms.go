@@ -31,7 +31,9 @@ func (c *Cluster) collectAlarms() {
 			byCA[digest] = append(byCA[digest], node.Name)
 		}
 		for _, alarm := range node.Status.GetAlarms() {
-			c.raise(node.Name, alarm.GetCode(), alarm.GetDetail(), alarm.GetAction())
+			if !c.repeats(alarm.GetCode()) {
+				c.raise(node.Name, alarm.GetCode(), alarm.GetDetail(), alarm.GetAction())
+			}
 		}
 	}
 	if len(byCA) > 1 {
@@ -42,6 +44,11 @@ func (c *Cluster) collectAlarms() {
 		c.raise("", alarmCAFilesDiffer, "the nodes have different CA files: "+strings.Join(groups, "; "),
 			"Copy the current ca.pem to every node. Until then, some may accept a revoked credential.")
 	}
+}
+
+// repeats reports whether a node's alarm only says again that a voter is down.
+func (c *Cluster) repeats(code string) bool {
+	return slices.ContainsFunc(c.Voters, func(voter Node) bool { return voter.State == Unreachable && code == "voter_unreachable_"+voter.Seat })
 }
 
 func (c *Cluster) checkVoters() {

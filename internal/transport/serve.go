@@ -132,6 +132,9 @@ func (s *server) serve(ctx context.Context, l *link) error {
 	secure := tls.Server(l, s.tls)
 	_ = l.SetDeadline(time.Now().Add(handshakeTimeout))
 	err := l.handshake(context.Background(), secure)
+	if err != nil {
+		linger(l)
+	}
 	<-s.handshakes
 	if err != nil {
 		return err
@@ -154,6 +157,13 @@ func (s *server) serve(ctx context.Context, l *link) error {
 	handler(newConn(secure, l))
 	_ = l.Close()
 	return nil
+}
+
+// linger lets a refused caller read why. In TLS 1.3 it is already sending, and closing on unread bytes would
+// reset the connection and lose the alert.
+func linger(l *link) {
+	_ = l.SetDeadline(time.Now().Add(time.Second))
+	_, _ = io.CopyN(io.Discard, l, 64<<10)
 }
 
 func (s *server) answerGreeting(conn net.Conn, caller pki.Identity, protocol string) (func(*Conn), error) {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -163,5 +164,29 @@ func TestProxyMustBeSOCKS5(t *testing.T) {
 	for _, address := range []string{"http://127.0.0.1:1", "127.0.0.1:1", "socks5://127.0.0.1"} {
 		_, err := transport.Proxy(address)
 		wantError(t, err, "socks5://host:port")
+	}
+}
+
+// BenchmarkWrite sends 256 KiB one record at a time, as crypto/tls would by itself, and gathered.
+func BenchmarkWrite(b *testing.B) {
+	network := pkitest.New(b, "one")
+	node := network.Transport("node", pki.Voter)
+	node.Handle(transport.Peer, func(conn *transport.Conn) { _, _ = io.Copy(io.Discard, conn) })
+	conn, err := network.Transport("b", pki.Voter).Dial(b.Context(), pkitest.Serve(b, node, nil), transport.Peer)
+	if err != nil {
+		b.Fatal(err)
+	}
+	data := make([]byte, 256<<10)
+	for name, size := range map[string]int{"records": 16 << 10, "gathered": len(data)} {
+		b.Run(name, func(b *testing.B) {
+			b.SetBytes(int64(len(data)))
+			for b.Loop() {
+				for part := range slices.Chunk(data, size) {
+					if _, err := conn.Write(part); err != nil {
+						b.Fatal(err)
+					}
+				}
+			}
+		})
 	}
 }
