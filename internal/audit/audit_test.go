@@ -15,6 +15,7 @@ import (
 	"tally/internal/archive"
 	"tally/internal/audit"
 	"tally/internal/logtest"
+	"tally/internal/store"
 	"tally/ledger"
 	"tally/verify"
 )
@@ -120,6 +121,22 @@ func TestAFlippedBitIsNamedByItsIndex(t *testing.T) {
 	for _, index := range []uint64{5, pack - 1, 2*pack + 777} {
 		eachCopy(t, b, flipIn(b.Entries[index].Attachment), faultAt(index, "damaged"))
 	}
+}
+
+// Every checksum and signature in this folder is good, and its last block is of another history.
+func TestASplicedFolderIsNamedByItsBlock(t *testing.T) {
+	b := newBank(20)
+	b.transfers(1000, 100)
+	dir, at := b.folder(t, 0), b.Tree.Size()
+	other := logtest.New("bank")
+	other.Tail.Time = b.Tail.Time
+	trust, _, err := verify.NewTrust(other.History()).Extend(other.Fill(int(at)))
+	_, spliced, splicedErr := trust.Extend(other.Append(logtest.Entry(-1)))
+	s := logtest.Must(store.Open(store.Options{Dir: dir, Genesis: b.Genesis}))
+	if err := errors.Join(err, splicedErr, s.Append(spliced, nil, nil), s.Sync(), s.Close()); err != nil {
+		t.Fatal(err)
+	}
+	faultAt(at, "certified root")(t, logtest.Must(audit.Folder(t.Context(), dir, b.options())))
 }
 
 func TestAFalseResultIsNamedByItsIndex(t *testing.T) {

@@ -51,25 +51,37 @@ func transferMany(c *testcluster.Cluster, user *client.Client, n int) (uint64, e
 	return indexes[n-1], err
 }
 
-// auditRealCluster lets a learner drop the start of the log, and audits every kind of copy.
-func auditRealCluster(t *testing.T, archive string) *testcluster.Cluster {
+// openAccounts starts a cluster with an issuing account 1 and an ordinary account 2.
+func openAccounts(t *testing.T) *testcluster.Cluster {
 	t.Helper()
 	c := testcluster.Start(t, testcluster.Options{})
-	learner := c.AddNode("pruned", pki.Learner)
+	c.MustRun("open", "1", "--issuing")
+	c.MustRun("open", "2")
+	return c
+}
+
+// prune adds a learner with retention, and saves transfers until it has dropped the start of the log.
+func prune(c *testcluster.Cluster, archive string, transfers int) (learner *testcluster.Node, last uint64) {
+	learner = c.AddNode("pruned", pki.Learner)
 	learner.Start("--archive", archive, "--retain", "1MiB")
 	learner.AwaitReady()
 	user := c.Client("admin")
-	for _, open := range []ledger.Open{{Account: 1, Issuing: true}, {Account: 2}} {
-		logtest.Must(user.Submit(c.Context(), client.LedgerCommand(open, "")))
-	}
-	last := logtest.Must(transferMany(c, user, 2*pack))
+	last = logtest.Must(transferMany(c, user, transfers))
 	c.Await(func() error {
 		if learner.Status().GetStorage().GetFirstIndex() > 0 {
 			return nil
 		}
-		_, err := transferMany(c, user, 256)
+		_, err := transferMany(c, user, 8)
 		return errors.Join(err, errors.New("the learner has dropped nothing"))
 	})
+	return learner, last
+}
+
+// auditRealCluster audits every kind of copy.
+func auditRealCluster(t *testing.T, archive string) *testcluster.Cluster {
+	t.Helper()
+	c := openAccounts(t)
+	learner, last := prune(c, archive, 2*pack)
 	for _, node := range []*testcluster.Node{c.Voters[0], c.Voters[1], learner} {
 		logtest.Must(c.Client("admin", node).Certificate(c.Context(), client.Freshness{MinIndex: last + 1}))
 	}
