@@ -133,11 +133,18 @@ func TestAVoterWhoseCertificateExpiredReturnsOnceItIsRenewed(t *testing.T) {
 		}
 		return nil
 	})
-	c.AwaitAlarm("a", "voter_unreachable")
-	c.MustFail(exitUnhealthy, []string{"status"}, "expired on", "tally credentials renew a")
+	c.AwaitAlarm("a", "credential_unusable")
+	c.MustFail(exitUnhealthy, []string{"status"}, "voter_unreachable (a)", "expired on", "tally credentials renew a")
+	// Open links were made under the earlier certificate, which is still valid. A restart of b needs new ones.
+	b := c.Voters[1]
+	b.Stop()
+	b.Start()
+	c.AwaitAlarm("b", "voter_unreachable_a")
 	load.AwaitProgress()
+
 	c.MustRun("credentials", "--dir", c.Dir, "renew", "a")
-	load.Finish(c.Voters...)
+	c.Voters[2].Stop()
+	load.Finish(a, b)
 }
 
 func TestCredentialTroubleRaisesAlarms(t *testing.T) {
