@@ -9,7 +9,7 @@ import (
 
 // Bytes a second that a voter reads from its store for others, beyond the rate at which the log grows.
 const (
-	leastForLearners = 25e6 // 50,000 entries of 1 KB in two seconds
+	leastForLearners = 40e6 // 50,000 entries of 1 KB in little over a second
 	leastForVoters   = 60e6 // a million of them, from two voters, in under ten
 	mostForAnyone    = 1e9
 	budgetBurst      = 2 * chunkBytes
@@ -21,29 +21,26 @@ type budget struct {
 	least   float64
 	limiter *rate.Limiter
 
-	mu     sync.Mutex
-	size   uint64 // of the log at the last adjustment
-	credit uint64 // entries that the log has just grown by, which are free
-	spent  bool
-	rests  int           // adjustments since it was last spent
-	calm   time.Duration // the latency without catch-up traffic
+	mu    sync.Mutex
+	size  uint64 // of the log at the last adjustment
+	spent bool
+	rests int           // adjustments since it was last spent
+	calm  time.Duration // the latency without catch-up traffic
 }
 
 func newBudget(least float64) *budget {
 	return &budget{least: least, limiter: rate.NewLimiter(rate.Limit(least), budgetBurst)}
 }
 
-// spend books count entries of a mean size, and returns how long to wait before sending them.
-func (b *budget) spend(count, entrySize uint64) (wait time.Duration) {
+// spend books some bytes, and returns how long to wait before sending them.
+func (b *budget) spend(bytes int) (wait time.Duration) {
 	if b == nil {
 		return 0
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	free := min(count, b.credit)
-	b.credit -= free
 	now := time.Now()
-	for owed := int((count - free) * entrySize); owed > 0; owed -= budgetBurst {
+	for owed := bytes; owed > 0; owed -= budgetBurst {
 		wait = b.limiter.ReserveN(now, min(owed, budgetBurst)).DelayFrom(now)
 	}
 	b.spent = b.spent || wait > 0
@@ -55,11 +52,8 @@ func (b *budget) adjust(latency time.Duration, size uint64) {
 	const restTicks = 20
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	grown := size - min(size, b.size)
-	if b.size == 0 {
-		grown = 0
-	}
-	b.size, b.credit = size, min(b.credit, grown)+grown
+	idle := size == b.size
+	b.size = size
 	limit := float64(b.limiter.Limit())
 	switch {
 	case !b.spent:
@@ -67,10 +61,10 @@ func (b *budget) adjust(latency time.Duration, size uint64) {
 			limit = b.least
 			b.calm += (latency - b.calm) / 8
 		}
-	case grown > 0 && latency > b.calm+b.calm/8+time.Millisecond:
-		b.rests, limit = 0, max(b.least, limit*0.7)
-	case grown == 0: // nothing to yield to
+	case idle: // nothing to yield to
 		b.rests, limit = 0, min(mostForAnyone, limit*2)
+	case latency > b.calm+b.calm/8+time.Millisecond:
+		b.rests, limit = 0, max(b.least, limit*0.7)
 	default:
 		b.rests, limit = 0, min(mostForAnyone, limit*1.1)
 	}

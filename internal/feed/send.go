@@ -12,6 +12,8 @@ const (
 	// chunkBytes is about the most that is sent under one certificate. Larger chunks save
 	// signature checks, but each relay holds a chunk until it has all of it.
 	chunkBytes = 1 << 20
+	// maxCredit is the longest pause in which the log's growth still counts as free.
+	maxCredit = 250 * time.Millisecond
 	// voterInterval is the least time between blocks to a voter that has caught up.
 	voterInterval = 2 * time.Millisecond
 )
@@ -29,6 +31,9 @@ type sender struct {
 
 	sent      verify.Tail // the last certificate sent
 	entrySize uint64      // the mean in the last chunk read
+
+	credit, chargedSize uint64
+	chargedAt           time.Time
 }
 
 // answer runs send, and tells the peer how it ended. It fails only if the connection did.
@@ -157,13 +162,27 @@ func (s *sender) read(ctx context.Context, from uint64, maxBytes int) (Chunk, er
 	}
 	count := chunk.Certificate.Size - from
 	s.entrySize = uint64(chunk.bytes()) / count
-	if !sleep(ctx, s.budget.spend(count, s.entrySize)) {
+	if !sleep(ctx, s.budget.spend(int(s.charge(count)*s.entrySize))) {
 		return Chunk{}, ctx.Err()
 	}
 	if s.Thin && !s.node.cfg.Thin {
 		chunk.Entries = thinned(chunk.Entries)
 	}
 	return chunk, nil
+}
+
+// charge is how many of count entries the budget pays for. As many as the log has grown by are
+// free, so that the budget limits only how fast the receiver gains.
+func (s *sender) charge(count uint64) uint64 {
+	size := s.node.cfg.Log.Head().Size
+	if time.Since(s.chargedAt) < maxCredit {
+		s.credit += size - s.chargedSize
+	} else {
+		s.credit = 0
+	}
+	free := min(count, s.credit)
+	s.credit, s.chargedSize, s.chargedAt = min(s.credit-free, count), size, time.Now()
+	return count - free
 }
 
 func (s *sender) send(c Chunk) error {

@@ -10,6 +10,7 @@ const (
 	// A silent child loses its slot only if another node wants it. So a short outage,
 	// even of every learner at once, leaves the graph as it was.
 	silenceTime = time.Second
+	outageTime  = 3 * reportInterval
 	dropTime    = time.Minute
 	// A displaced child is fed until it has a new parent, for at most leaveTime.
 	leaveTime  = 2 * time.Second
@@ -35,6 +36,7 @@ type child struct {
 	leaveBy  time.Duration
 
 	accusedUntil time.Duration
+	excusedUntil time.Duration // it has just come back from an outage
 }
 
 func (n *Node) child(link Link) *child {
@@ -82,6 +84,9 @@ func (n *Node) onReport(link Link, m Report) {
 	if c := n.child(link); c != nil {
 		// The report may have crossed nodes that were on their way there, so they fade out slowly.
 		c.expected = min(c.expected/2, c.expected-min(c.expected, m.Weight-min(m.Weight, c.Weight)))
+		if n.now-c.heardAt > outageTime {
+			c.excusedUntil = n.now + outageTime
+		}
 		c.Report, c.heardAt = m, n.now
 	}
 }
@@ -130,6 +135,7 @@ func (n *Node) refuse(link Link, m Redirect) {
 
 func (n *Node) unfit(m Join) (Reason, bool) {
 	lead := n.watch.at.lead(m.At)
+	excused := func(c *child) bool { return n.now < c.excusedUntil && slices.Contains(m.Failed, c.Address) }
 	switch {
 	case m.Class < n.cfg.Class, lead < -tolerance, len(n.parent.path) >= maxDepth-2, m.ID == n.cfg.ID, onPath(n.parent.path, m.ID):
 		return Unfit, true
@@ -138,6 +144,8 @@ func (n *Node) unfit(m Join) (Reason, bool) {
 		return Unfit, !n.rooted() || n.watch.at.Size <= m.At.Size || !n.cfg.Root && lead < tolerance
 	case m.Late && n.now-n.watch.resumedAt < gainWindow:
 		return Unfit, true // the outage was this node's too, and the log is on its way down
+	case m.Late && slices.ContainsFunc(n.children, excused):
+		return Unfit, true // likewise for the asker's parent
 	case m.Late && lead < usefulLead:
 		return NotAhead, true
 	}
