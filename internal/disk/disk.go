@@ -50,6 +50,8 @@ type File interface {
 	// Evict drops a range's clean pages from the cache, so that reads come from the disk.
 	// A length of zero means to the end of the file.
 	Evict(offset, length int64)
+	// Punch frees the room of a range, which then reads as zeros, if the file system can.
+	Punch(offset, length int64)
 }
 
 // Info is one entry of a folder.

@@ -175,6 +175,15 @@ func (f *memFile) Evict(offset, length int64) {
 	}
 }
 
+// Punch is durable at once, which is the worst that a crash can make of it.
+func (f *memFile) Punch(offset, length int64) {
+	f.fs.mu.Lock()
+	defer f.fs.mu.Unlock()
+	for _, data := range [][]byte{f.node.cache, f.node.disk} {
+		clear(data[min(int(offset), len(data)):min(int(offset+length), len(data))])
+	}
+}
+
 func (f *memFile) Close() error {
 	f.fs.mu.Lock()
 	defer f.fs.mu.Unlock()

@@ -22,6 +22,12 @@ func (f osFile) Evict(offset, length int64) {
 	_ = f.control("evict", func(fd int) error { return unix.Fadvise(fd, offset, length, unix.FADV_DONTNEED) })
 }
 
+func (f osFile) Punch(offset, length int64) {
+	_ = f.control("punch", func(fd int) error {
+		return unix.Fallocate(fd, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+	})
+}
+
 // control keeps the descriptor alive during call, even if the file is closed meanwhile.
 func (f osFile) control(op string, call func(fd int) error) error {
 	raw, err := f.SyscallConn()

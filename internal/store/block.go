@@ -106,7 +106,7 @@ func parseBlock(data []byte) (blockRecord, error) {
 }
 
 func (r *reader) block(at Position) (blockRecord, error) {
-	kind, data, err := r.record(at)
+	kind, _, data, err := r.record(at)
 	if err != nil {
 		return blockRecord{}, err
 	}
@@ -181,7 +181,10 @@ func (s *Store) appendBlock(b blockRecord, runs []verify.Run, at []Position) err
 			return err
 		}
 		s.journal.heard()
-		s.addBlock(next, s.log.appendRecord(kindBlock, data).at, stored, runs)
+		at := s.log.appendRecord(kindBlock, data).at
+		if s.addBlock(next, at, stored, runs); len(runs) == 0 {
+			next.quiet.lastEmpty = at - headerSize
+		}
 		return nil
 	})
 }
@@ -211,11 +214,16 @@ func (s *Store) change(edit func(next *view) error) error {
 	s.appending.Lock()
 	defer s.appending.Unlock()
 	next := *s.view.Load()
+	next.quiet.lastEmpty = 0
 	if err := edit(&next); err != nil {
 		return err
 	}
+	p := s.log.progress()
+	if next.quiet.lastEmpty == 0 || next.quiet.from == 0 {
+		next.quiet.from = p.end
+	}
 	s.view.Store(&next)
-	if p := s.log.progress(); p.end-p.written >= maxChunk {
+	if p.end-p.written >= maxChunk {
 		s.urgent.send()
 	}
 	s.dirty.send()

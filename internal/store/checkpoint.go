@@ -71,7 +71,7 @@ func (s *Store) save(c checkpoint, slack int) error {
 		s.doubtful = 1 - s.doubtful
 	}
 	s.saved = c
-	return s.dropUnneeded(c)
+	return errors.Join(s.dropUnneeded(c), s.sweep(c))
 }
 
 func (s *Store) overwrite(name string, data []byte) error {

@@ -30,12 +30,17 @@ func (s *Store) Lookup(id verify.ID) (index uint64, found bool, err error) {
 		}}
 		if err = s.search(v, q); errors.Is(err, errEnough) {
 			return index, nil
-		} else if err == nil && v.indexed > 0 {
+		} else if err == nil && !v.knows(id) {
 			index, found, err = s.oldLookup(v, id)
 		}
 		return index, err
 	})
 	return index, found, err
+}
+
+// knows reports whether v would hold the id, if it were in the log.
+func (v *view) knows(id verify.ID) bool {
+	return v.indexed == 0 || !v.lacksIDs && v.last != nil && id.Time() > v.last.Certificate.Forgotten
 }
 
 // IDsAfter calls yield for every id of a command or opaque entry whose timestamp is after ms,
@@ -45,8 +50,8 @@ func (s *Store) IDsAfter(ms int64, yield func(Known) error) error {
 	if ms == math.MaxInt64 {
 		return nil
 	}
-	s.checkpointing.Lock() // Holds retention off.
-	defer s.checkpointing.Unlock()
+	s.pruning.RLock() // Starting again, as other reads do, would repeat ids.
+	defer s.pruning.RUnlock()
 	return s.search(s.view.Load(), idQuery{timeRange{ms + 1, math.MaxInt64}, nil, yield})
 }
 
@@ -170,7 +175,7 @@ func (v *view) addIDs(at Position, data []byte) error {
 func (s *Store) searchBatch(v *view, batch idBatch, q idQuery) error {
 	r := s.log.reader()
 	defer r.close()
-	_, data, err := r.record(batch.at)
+	_, _, data, err := r.record(batch.at)
 	if err != nil {
 		return s.overtaken(v, err)
 	}

@@ -21,6 +21,7 @@ type view struct {
 	handovers []verify.Handover
 	closings  []Ending // a second copy of each handover's ending, which no read can do without
 	imported  []idBatch
+	quiet     quiet
 	lacksIDs  bool // ids from before an installed base are still to come
 }
 

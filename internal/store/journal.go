@@ -91,7 +91,7 @@ func (s *Store) Replay(yield func(Position, []byte) error) error {
 	r := s.log.reader()
 	defer r.close()
 	for _, e := range records {
-		_, data, err := r.record(e.at)
+		_, _, data, err := r.record(e.at)
 		if err == nil {
 			err = yield(e.at, data)
 		}

@@ -21,6 +21,8 @@ func (s *Store) prune(limit uint64) error {
 			return err
 		}
 	}
+	s.pruning.Lock()
+	defer s.pruning.Unlock()
 	s.checkpointing.Lock()
 	defer s.checkpointing.Unlock()
 	c := s.saved

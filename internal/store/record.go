@@ -26,6 +26,7 @@ const (
 	kindIDs                           // ids from before the base
 	kindResults                       // replacements for wrong results
 	kindNotice                        // the folder was damaged or restored
+	kindGap                           // its data, which the checksum leaves out, was empty blocks and released journal records
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -61,23 +62,22 @@ func (s *stream) appendRecord(kind recordKind, parts ...[]byte) extent {
 	return e
 }
 
-// record reads the record whose data is at a position.
-func (r *reader) record(at Position) (recordKind, []byte, error) {
+// record reads the record whose data is at a position. Of a gap it gives only the extent.
+func (r *reader) record(at Position) (kind recordKind, e extent, data []byte, err error) {
 	var header [headerSize]byte
 	if err := r.read(header[:], at-headerSize); err != nil {
-		return 0, nil, err
+		return 0, e, nil, err
 	}
-	kind, e := recordKind(header[0]), extent{at, binary.BigEndian.Uint32(header[1:])}
-	if kind != 0 && e.end() <= r.stream.progress().end {
-		data := make([]byte, e.length)
-		if err := r.read(data, at); err != nil {
-			return 0, nil, err
-		}
-		if header == encodeHeader(kind, e, checksum(data)) {
-			return kind, data, nil
+	kind, e = recordKind(header[0]), extent{at, binary.BigEndian.Uint32(header[1:])}
+	if kind != 0 && kind != kindGap {
+		if data, err = r.extent(e); err != nil {
+			return 0, e, nil, err
 		}
 	}
-	return 0, nil, fmt.Errorf("the record at byte %d of %s is %w", at, r.stream.dir, ErrDamaged)
+	if kind == 0 || header != encodeHeader(kind, e, checksum(data)) || e.end() > r.stream.progress().end {
+		return 0, e, nil, fmt.Errorf("the record at byte %d of %s is %w", at, r.stream.dir, ErrDamaged)
+	}
+	return kind, e, data, nil
 }
 
 // seal appends a checksum to the contents of a small file.

@@ -175,8 +175,7 @@ func (s *Store) replay(r *recovery) (err error) {
 // scan calls yield for the records between two positions, and returns where the last good one ends.
 func scan(in *reader, from, to Position, yield func(recordKind, extent, []byte) error) (Position, error) {
 	for from < to {
-		kind, data, err := in.record(from + headerSize)
-		e := extent{from + headerSize, uint32(len(data))}
+		kind, e, data, err := in.record(from + headerSize)
 		if err == nil {
 			err = yield(kind, e, data)
 		}
@@ -196,6 +195,8 @@ func (s *Store) replayJournal(kind recordKind, e extent, data []byte) {
 		j.release(Position(wire.NewReader(data).U64()))
 	case kindNotice:
 		j.records, j.unheard = nil, j.unheard|notice(wire.NewReader(data).U8())
+	case kindGap:
+		j.release(e.at)
 	case kindBlock:
 		j.unheard = 0
 	default:
@@ -214,7 +215,7 @@ func (s *Store) replayRecord(r *recovery, in *reader, v *view, kind recordKind, 
 		return v.addIDs(e.at, data)
 	case kindResults:
 		return s.replaceResults(v, data)
-	case kindJournal, kindRelease, kindNotice, kindEntries:
+	case kindJournal, kindRelease, kindNotice, kindEntries, kindGap:
 		return nil
 	}
 	return fmt.Errorf("the record at byte %d is of the unknown kind %d", e.at, kind)

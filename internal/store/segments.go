@@ -189,12 +189,21 @@ func (s *segments) remove(start Position) error {
 }
 
 // evict drops a range from the page cache, so that it is next read from the disk itself.
-func (s *segments) evict(from, to Position) {
-	for ; from < to; from += s.length - from%s.length {
-		if f, err := disk.Open(s.fs, s.name(from-from%s.length)); err == nil {
-			f.Evict(int64(from%s.length), int64(min(to-from, s.length)))
+func (s *segments) evict(from, to Position) { s.advise(from, to, os.O_RDONLY, disk.File.Evict) }
+
+// punch gives a range's room back to the file system.
+func (s *segments) punch(from, to Position) { s.advise(from, to, os.O_RDWR, disk.File.Punch) }
+
+// advise applies a call that promises nothing to each file's share of a range.
+func (s *segments) advise(from, to Position, flag int, call func(f disk.File, offset, length int64)) {
+	for from < to {
+		offset := from % s.length
+		n := min(to-from, s.length-offset)
+		if f, err := s.fs.OpenFile(s.name(from-offset), flag); err == nil {
+			call(f, int64(offset), int64(n))
 			_ = f.Close()
 		}
+		from += n
 	}
 }
 

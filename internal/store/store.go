@@ -96,9 +96,11 @@ type Store struct {
 	appending sync.Mutex // held to change the view
 	view      atomic.Pointer[view]
 
+	pruning       sync.RWMutex // taken before checkpointing
 	checkpointing sync.Mutex
 	saved         checkpoint // what both files hold, if they agree; guarded by checkpointing
 	doubtful      int        // the file that may be older or torn
+	gap           extent     // the last that sweep made
 
 	floor    atomic.Uint64
 	archived atomic.Uint64 // the archive holds all before this index
@@ -115,6 +117,16 @@ type Store struct {
 
 // Open opens or makes the store in a folder. All that it then holds is durable.
 func Open(o Options) (*Store, error) {
+	s, err := openOnce(o)
+	if o.ReadOnly && err == nil && s.Damaged() {
+		// A running node may have dropped records between this reader's look at the checkpoint and at them.
+		_ = s.Close()
+		return openOnce(o)
+	}
+	return s, err
+}
+
+func openOnce(o Options) (*Store, error) {
 	o.FS = cmp.Or[disk.FS](o.FS, disk.OS{})
 	o.Alarms = cmp.Or(o.Alarms, alarm.NewBoard(slog.New(slog.DiscardHandler)))
 	o.SegmentSize = cmp.Or(o.SegmentSize, segmentSizeFor(o.Retain))
@@ -206,7 +218,7 @@ func (s *Store) SetFloor(index uint64) { s.floor.Store(index) }
 type Status struct {
 	First, Size uint64
 	Archived    uint64 // entries that this node has found safe in the archive
-	Bytes       uint64 // held in both streams
+	Bytes       uint64 // held in both streams, counting holes
 	Written     uint64 // bytes written since Open
 	Unsynced    uint64 // bytes of the log stream that are not durable yet
 	Syncs       uint64

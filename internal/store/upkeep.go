@@ -89,7 +89,7 @@ func (s *Store) upkeep(sync bool) error {
 			return s.classify(err)
 		}
 	}
-	if saved.view == nil || end-saved.label.synced >= checkpointBytes || s.Size()-saved.view.size >= checkpointEntries {
+	if saved.view == nil || end-saved.label.synced >= checkpointBytes || s.Size()-saved.view.size >= checkpointEntries || s.sweepDue(saved) {
 		return s.checkpoint()
 	}
 	return nil
