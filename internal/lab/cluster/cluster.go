@@ -110,8 +110,8 @@ func Names(nodes []*Node) []string {
 	return names
 }
 
-// HasClients reports whether this machine sends the commands.
-func (c *Cluster) HasClients() bool { return c.Machine == c.Layout.Clients }
+// HasClients reports whether this machine sends commands.
+func (c *Cluster) HasClients() bool { return slices.Contains(c.Layout.Clients, c.Machine) }
 
 // Clients is the host that stands for all the clients of a region.
 func (c *Cluster) Clients(region scenario.Region) *network.Host { return c.clients[region] }

@@ -44,7 +44,7 @@ func TestNodesAreDealtToHostsInTurn(t *testing.T) {
 		"a 0 one:7400 a false 0", "b 1 two:9000 b false 0", "c 0 one:7401 c false 0", "spare-1 1 two:9001 b false 1",
 		"learner-1 2 three:7400  false 0", "learner-2 3 four:7400  false 0", "learner-3 2 three:7401  true 0",
 	}
-	if !slices.Equal(got, want) || layout.Clients != 2 || layout.Machines != 4 {
+	if !slices.Equal(got, want) || layout.Clients[0] != 2 || layout.Machines != 4 {
 		t.Errorf("got %q, with the clients on %d of %d", got, layout.Clients, layout.Machines)
 	}
 }

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -43,8 +42,8 @@ type Member struct {
 type Layout struct {
 	Members  []Member
 	Machines int
-	// Clients is the machine that sends the commands.
-	Clients int
+	// Clients lists the machines that send the commands, in equal shares.
+	Clients []int
 }
 
 // members lists a scenario's nodes: the three voters, then the spares, then the learners.
@@ -82,7 +81,7 @@ func OnOneMachine(ctx context.Context, sc *scenario.Scenario) (_ Layout, claim i
 		if claim, err = listen(firstPort + 999); err != nil {
 			continue
 		}
-		layout := Layout{Members: members(sc), Machines: 1}
+		layout := Layout{Members: members(sc), Machines: 1, Clients: []int{0}}
 		for i := 0; i < len(layout.Members) && port < 1<<16; port++ {
 			if probe, err := listen(port); err == nil { // some other program may listen on all addresses
 				layout.Members[i].Address = probe.Addr().String()
@@ -103,10 +102,10 @@ func OnHosts(sc *scenario.Scenario, hosts []Host) (Layout, error) {
 			byRole[role] = append(byRole[role], machine)
 		}
 	}
-	if len(byRole[clients]) != 1 {
-		return Layout{}, errors.New(`exactly one host must have the role "clients"`)
+	if n := len(byRole[clients]); n == 0 || n > sc.Load.Clients {
+		return Layout{}, fmt.Errorf(`from 1 to %d hosts must have the role "clients"`, sc.Load.Clients)
 	}
-	layout := Layout{Members: members(sc), Machines: len(hosts), Clients: byRole[clients][0]}
+	layout := Layout{Members: members(sc), Machines: len(hosts), Clients: byRole[clients]}
 	dealt, used := map[Role]int{}, make([]int, len(hosts))
 	for i := range layout.Members {
 		member := &layout.Members[i]

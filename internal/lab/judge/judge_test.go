@@ -48,7 +48,7 @@ var broken = []struct {
 	{record.Saved, "index 6 ", func(r *run) { r.log[5], r.log[6] = r.log[6], r.log[5] }},
 	{record.Saved, "voter:a has verified", func(r *run) { r.last(record.AskEntry, record.Audit).Found = false }},
 	{record.Saved, "could not be read back", func(r *run) { r.readBackErr = errors.New("no route") }},
-	{record.Saved, "and got 0", func(r *run) { r.rec.Driver, r.rec.Commands = false, nil }},
+	{record.Saved, "no record of a machine that sent commands", func(r *run) { r.rec.Driver, r.rec.Commands = false, nil }},
 	{record.Saved, "seen at the time", func(r *run) { r.rec.Findings.Fail(record.Saved, "seen at the time") }},
 
 	{record.OneHistory, "another entry at index", func(r *run) { r.last(record.AskEntry, record.Traffic).Value++ }},

@@ -28,7 +28,7 @@ type receipts struct {
 func newReceipts(f *record.Findings, rec *record.Record) receipts {
 	r := receipts{
 		Findings: f, rec: rec, resends: map[uint64][]record.Answer{}, funding: map[verify.ID]bool{},
-		logged: make([]bool, len(rec.Commands)), honoured: make([]bool, len(rec.Commands)),
+		logged: make([]bool, rec.Before+uint64(len(rec.Commands))+rec.After), honoured: make([]bool, len(rec.Commands)),
 	}
 	for _, resend := range rec.Resends {
 		if resend.Saved {
@@ -54,7 +54,9 @@ func (r *receipts) entry(index uint64, id verify.ID, leaf record.Digest, result 
 		r.Fail(record.OneHistory, "entry %d is command %s, which no client sent", index, id)
 	default:
 		r.logged[number] = true
-		r.command(number, record.Answer{Index: index, Leaf: leaf, Result: record.DigestOf(result), Saved: true})
+		if own := number - r.rec.Before; number >= r.rec.Before && own < uint64(len(r.rec.Commands)) {
+			r.command(own, record.Answer{Index: index, Leaf: leaf, Result: record.DigestOf(result), Saved: true})
+		}
 	}
 }
 

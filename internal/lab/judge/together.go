@@ -14,25 +14,21 @@ func Together(sc *scenario.Scenario, parts []*record.Part, events []record.Event
 	for _, check := range record.Checks {
 		f.Count(check, 0)
 	}
-	var drivers []*record.Part
 	for _, part := range parts {
 		f.Merge(part.Findings)
-		if part.Driver != nil {
-			drivers = append(drivers, part)
-		}
 	}
-	if len(drivers) != 1 {
-		f.Fail(record.Saved, "the checks could not run: they need the record of the one machine that sent the commands, and got %d", len(drivers))
+	driver := record.JoinDrivers(parts)
+	if driver == nil {
+		f.Fail(record.Saved, "the checks could not run: there is no record of a machine that sent commands")
 		return f
 	}
-	driver := drivers[0]
-	checkSameLog(&f, driver, parts)
-	checkCatchUp(&f, sc, driver.Driver, parts)
+	checkSameLog(&f, parts[slices.IndexFunc(parts, func(p *record.Part) bool { return p.Driver != nil })], parts)
+	checkCatchUp(&f, sc, driver, parts)
 	for _, event := range events {
-		checkSeatChange(&f, driver.Driver.Epochs, event)
+		checkSeatChange(&f, driver.Epochs, event)
 	}
 	for _, check := range record.Checks {
-		if f.Cases[check] == 0 && exercises(sc, driver.Driver, events, check) {
+		if f.Cases[check] == 0 && exercises(sc, driver, events, check) {
 			f.Fail(check, "the scenario exercises this promise, but the check judged no case")
 		}
 	}
@@ -42,10 +38,13 @@ func Together(sc *scenario.Scenario, parts []*record.Part, events []record.Event
 // checkSameLog makes sure that all machines judged their records against one history.
 func checkSameLog(f *record.Findings, driver *record.Part, parts []*record.Part) {
 	for _, part := range parts {
-		if part == driver || len(part.Learners) == 0 {
+		if part == driver || len(part.Learners) == 0 && part.Driver == nil {
 			continue
 		}
-		name, compared := part.Learners[0].Learner, int64(0)
+		name, compared := "a machine with clients", int64(0)
+		if len(part.Learners) > 0 {
+			name = part.Learners[0].Learner
+		}
 		for size, root := range part.Roots {
 			if want, common := driver.Roots[size]; common {
 				compared++

@@ -54,8 +54,10 @@ type Generator struct {
 	accounts zipf
 	senders  []*sender
 	commands []record.Command
-	clock    clock
-	submit   Submit
+	// before and after count the commands of other machines, numbered below and above these.
+	before, after uint64
+	clock         clock
+	submit        Submit
 }
 
 // sender offers one share of the commands.
@@ -74,11 +76,23 @@ type sender struct {
 }
 
 // NewGenerator sets aside the memory for a scenario's whole record.
-func NewGenerator(sc *scenario.Scenario) *Generator {
-	g := &Generator{sc: sc, regions: clientRegions(sc.Load), accounts: newZipf(sc.Load.Accounts, sc.Load.Zipf)}
-	shares, total := min(max(int(math.Ceil(peakRate(sc)/senderRate)), 1), 16), 0
-	for share := range shares {
-		s := &sender{Generator: g, schedule: schedule{sc, share, shares}, first: uint64(total), random: stream(sc.Seed, forCommands, share)}
+func NewGenerator(sc *scenario.Scenario) *Generator { return newGenerator(sc, record.Share{}) }
+
+// newGenerator offers one machine's share. Commands are numbered through all machines' shares.
+func newGenerator(sc *scenario.Scenario, own record.Share) *Generator {
+	g := &Generator{sc: sc, accounts: newZipf(sc.Load.Accounts, sc.Load.Zipf)}
+	machines, regions := max(own.Of, 1), clientRegions(sc.Load)
+	g.regions = regions[len(regions)*own.Index/machines : len(regions)*(own.Index+1)/machines]
+	each, total := min(max(int(math.Ceil(peakRate(sc)/float64(machines)/senderRate)), 1), 16), 0
+	for share := range each * machines {
+		s := &sender{Generator: g, schedule: schedule{sc, share, each * machines}, first: uint64(total), random: stream(sc.Seed, forCommands, share)}
+		if machine := share / each; machine < own.Index {
+			g.before += uint64(s.schedule.count())
+			continue
+		} else if machine > own.Index {
+			g.after += uint64(s.schedule.count())
+			continue
+		}
 		// Attachments do not follow the seed: no run may gain from what an earlier one stored.
 		var key [32]byte
 		for i := 0; i < len(key); i += 8 {
@@ -204,7 +218,7 @@ func (s *sender) draw(number uint64, at time.Duration) Offer {
 	}
 	client := s.random.IntN(len(s.regions))
 	offer := Offer{
-		ID:      record.NewID(s.clock.start.Add(at).UnixMilli(), s.noise.Uint64(), number),
+		ID:      record.NewID(s.clock.start.Add(at).UnixMilli(), s.noise.Uint64(), s.before+number),
 		Command: transfer.Encode(), Client: client, Region: int(s.regions[client]), From: transfer.From,
 	}
 	offer.Attachment = make([]byte, max(0, drawSize(s.random, traffic.SizeBytes)-len(offer.Command)))

@@ -71,8 +71,8 @@ func (w *Workload) paceOwnWriteReads(ctx context.Context) {
 	if len(w.learners) == 0 {
 		return
 	}
-	perSecond := w.sc.Reads.PerSecond * w.sc.Reads.AfterOwnWriteFraction
-	for range w.readTimes(ctx, stream(w.sc.Seed, forOwnWrites, 0), perSecond) {
+	perSecond := w.sc.Reads.PerSecond * w.sc.Reads.AfterOwnWriteFraction / float64(max(w.config.Share.Of, 1))
+	for range w.readTimes(ctx, stream(w.sc.Seed, forOwnWrites, w.config.Share.Index), perSecond) {
 		// While nothing is saved there is no write to read, and no backlog of reads should grow.
 		if float64(w.ownWriteDue.Load()) <= perSecond/10 {
 			w.ownWriteDue.Add(1)

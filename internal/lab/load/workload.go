@@ -31,8 +31,10 @@ type Config struct {
 	// Learners names all learners, and Beside those whose readers run here.
 	Learners, Beside []string
 	// Client sets up a submitting client of a region, whose name must be the genesis's issuer.
-	// It is nil on all machines but the one that sends the commands.
+	// It is nil on a machine that sends no commands.
 	Client func(region scenario.Region) client.Config
+	// Share is this machine's, if several send commands. The first one opens the accounts.
+	Share record.Share
 	// Node sets up a reader of one node alone: a learner by its name, or the present holder
 	// of a seat as "voter:a". Neither function needs to fill in Trust.
 	Node func(name string) client.Config
@@ -92,7 +94,8 @@ func (w *Workload) open() error {
 	if err != nil {
 		return err
 	}
-	w.generator = NewGenerator(w.sc)
+	w.generator = newGenerator(w.sc, w.config.Share)
+	w.rec.Before, w.rec.After = w.generator.before, w.generator.after
 	for _, region := range w.generator.Regions() {
 		config := w.config.Client(scenario.Regions[region])
 		config.Trust = trust
@@ -135,6 +138,36 @@ func (w *Workload) Fund(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 5*patience)
 	defer cancel()
+	fund := w.openAll
+	if w.config.Share.Index > 0 {
+		fund = w.awaitFunds
+	}
+	if err := fund(ctx); err != nil {
+		return err
+	}
+	w.rec.Funded = w.Highest()
+	for _, n := range w.beside {
+		if err := n.reach(ctx, client.Freshness{MinIndex: w.rec.Funded}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// awaitFunds waits until another machine has drawn all the money from the issuing account.
+func (w *Workload) awaitFunds(ctx context.Context) error {
+	for ctx.Err() == nil {
+		issuer, err := w.clients[0].Balance(ctx, w.issuing(), client.Freshness{})
+		if err == nil && issuer.Balance == -funds*int64(w.issuing()) {
+			raise(&w.highest, issuer.Verified.Index)
+			return nil
+		}
+		pause(ctx, 100*time.Millisecond)
+	}
+	return fmt.Errorf("the first machine with clients did not fund the accounts: %w", ctx.Err())
+}
+
+func (w *Workload) openAll(ctx context.Context) error {
 	if err := w.openAccounts(ctx, ledger.Open{Account: w.issuing(), Issuing: true}); err != nil {
 		return err
 	}
@@ -146,16 +179,7 @@ func (w *Workload) Fund(ctx context.Context) error {
 			return w.openAccounts(ctx, ledger.Open{Account: first, Count: count, Amount: funds, From: w.issuing()})
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	w.rec.Funded = w.Highest()
-	for _, n := range w.beside {
-		if err := n.reach(ctx, client.Freshness{MinIndex: w.rec.Funded}); err != nil {
-			return err
-		}
-	}
-	return nil
+	return group.Wait()
 }
 
 func (w *Workload) openAccounts(ctx context.Context, open ledger.Open) error {

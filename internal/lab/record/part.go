@@ -30,7 +30,7 @@ type Part struct {
 	Reads       ReadCounts `json:"reads"`
 	ReadLatency Histogram  `json:"read_latency"`
 
-	// Driver is set on the one machine that sent the commands.
+	// Driver is set on each machine that sent commands.
 	Driver *Driver `json:"driver,omitempty"`
 }
 

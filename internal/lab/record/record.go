@@ -20,10 +20,12 @@ type Record struct {
 	// Stride is the distance between the entries whose staleness is measured.
 	Stride uint64
 
-	// Driver says that this machine sent the commands: every client's entry from index Funded on.
+	// Driver says that this machine sent commands, which are in the log from index Funded on.
 	Driver bool
 	Funded uint64
-	// Commands is indexed by the number in each command's id.
+	// Before and After count other machines' commands, numbered below and above this one's.
+	Before, After uint64
+	// Commands is indexed by the number in each command's id, less Before.
 	Commands []Command
 	Resends  []Resend
 

@@ -112,11 +112,10 @@ func Build(sc *scenario.Scenario, parts []*record.Part, events []record.Event, u
 		Violations: append([]record.Violation{}, findings.Violations...),
 		Events:     []Event{}, Voters: usage.Voters, Learners: summariseLearners(usage.Learners),
 	}
-	driver := &record.Driver{Timing: &record.Timing{}}
+	driver := cmp.Or(record.JoinDrivers(parts), &record.Driver{Timing: &record.Timing{}})
 	var readLatency record.Histogram
 	var learners []record.Progress
 	for _, part := range parts {
-		driver = cmp.Or(part.Driver, driver)
 		readLatency.Merge(part.ReadLatency)
 		r.Reads.Offered += part.Reads.Offered
 		r.Reads.Answered += part.Reads.Answered

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"tally/internal/lab/judge"
 	"tally/internal/lab/load"
 	"tally/internal/lab/process"
+	"tally/internal/lab/record"
 	"tally/internal/lab/scenario"
 )
 
@@ -148,6 +150,7 @@ func (m *machine) newWorkload() (*load.Workload, error) {
 	}
 	if c.HasClients() {
 		config.Client = c.Client
+		config.Share = record.Share{Index: slices.Index(m.layout.Clients, m.place), Of: len(m.layout.Clients)}
 	}
 	return load.New(config)
 }
