@@ -164,12 +164,10 @@ func lagOf(node operator.Node) string {
 	switch {
 	case node.State == operator.Unreachable:
 		return "-"
-	case staleness >= time.Second:
-		return fmt.Sprintf("%s entries, %s old", count(node.Behind), staleness.Round(100*time.Millisecond))
-	case node.Behind > 0:
-		return count(node.Behind) + " entries"
 	case node.Status != nil && node.Status.GetLogTimeMs() == 0:
 		return "nothing yet"
+	case node.Behind > 0 || staleness >= time.Second:
+		return fmt.Sprintf("%s, %s entries", staleness, count(node.Behind))
 	}
 	return "current"
 }
