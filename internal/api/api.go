@@ -82,16 +82,19 @@ func Mount(mux *http.ServeMux, rpc *connect.Server) {
 	)
 }
 
-// patientMux reads what is left of an oversized request before it refuses it. An HTTP/2 stream
+// patientMux reads an oversized request before it refuses it. An HTTP/2 stream
 // that is answered in mid-upload is reset, and curl then shows a broken transfer and not the reason.
 type patientMux struct{ mux *http.ServeMux }
 
 func (p patientMux) Handle(pattern string, handler http.Handler) {
 	p.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-		handler.ServeHTTP(w, r)
-		if r.ContentLength > maxRequest {
-			_, _ = io.CopyN(io.Discard, r.Body, 16*maxRequest)
+		if r.ContentLength <= maxRequest {
+			handler.ServeHTTP(w, r)
+			return
 		}
+		_, _ = io.CopyN(io.Discard, r.Body, 16*maxRequest)
+		_ = connecthttp.NewErrorWriter().Write(w, r, connect.Errorf(connect.CodeResourceExhausted,
+			"a request of %d bytes is larger than the limit of %d", r.ContentLength, maxRequest))
 	})
 }
 

@@ -140,7 +140,7 @@ func readLines(path string) iter.Seq2[line, error] {
 		defer func() { _ = file.Close() }()
 		scanner := bufio.NewScanner(jsonfile.Text(file))
 		scanner.Buffer(make([]byte, 64<<10), maxLine)
-		scanner.Split(scanLines)
+		scanner.Split(scanLines())
 		number := 1
 		for ; err == nil && scanner.Scan(); number++ {
 			if text := bytes.TrimSpace(scanner.Bytes()); len(text) > 0 {
@@ -165,9 +165,21 @@ func readLines(path string) iter.Seq2[line, error] {
 }
 
 // scanLines is bufio.ScanLines for files whose lines may also end with a bare carriage return.
-func scanLines(data []byte, atEOF bool) (advance int, token []byte, err error) {
-	if i := bytes.IndexAny(data, "\r\n"); i >= 0 && i+1 < len(data) && data[i] == '\r' && data[i+1] != '\n' {
-		return i + 1, data[:i], nil
+// It searches each byte once, however many reads a long line takes.
+func scanLines() bufio.SplitFunc {
+	searched := 0
+	return func(data []byte, atEOF bool) (advance int, token []byte, err error) {
+		end := len(data)
+		if i := bytes.IndexAny(data[searched:], "\r\n"); i >= 0 {
+			end = searched + i
+		}
+		if len(data) == 0 || !atEOF && end+1 >= len(data) { // the byte after the line's end decides how long that is
+			searched = end
+			return 0, nil, nil
+		}
+		if searched, advance = 0, min(end+1, len(data)); bytes.HasPrefix(data[end:], []byte("\r\n")) {
+			advance++
+		}
+		return advance, data[:end], nil
 	}
-	return bufio.ScanLines(data, atEOF)
 }
