@@ -256,6 +256,18 @@ func TestVoterFollowsTheOthers(t *testing.T) {
 	}
 }
 
+func TestVoterLooksPastANeighbourThatLagsToo(t *testing.T) {
+	c := newCluster(t)
+	seats := c.log.Membership.Seats
+	c.far.Store(seats[0].Address, true)
+	c.voter(seats[0])
+	size := c.ticking().fill(10)
+	c.start(Config{Name: seats[1].Identity, Address: seats[1].Address, Voter: true})
+	lagging := c.start(Config{Name: seats[2].Identity, Address: seats[2].Address, Voter: true})
+	go func() { _ = lagging.Follow(t.Context(), lagging.log.Accept) }()
+	c.awaitSize(size, lagging)
+}
+
 func TestPrunedRangeHandsOverToASnapshot(t *testing.T) {
 	c := newCluster(t)
 	c.fill(100)

@@ -113,6 +113,7 @@ type cluster struct {
 	*testing.T
 	network *pkitest.Network
 	ports   sync.Map // from the address that a node goes by to the one it listens on
+	far     sync.Map // addresses that are slow to connect to
 
 	mu     sync.Mutex
 	log    *logtest.Log
@@ -220,6 +221,9 @@ func (c *cluster) dialer(t *transport.Transport) Dialer {
 		port, ok := c.ports.Load(address)
 		if !ok {
 			return nil, errors.New("nobody listens there")
+		}
+		if _, far := c.far.Load(address); far {
+			sleep(ctx, 8*offerGrace)
 		}
 		return t.Dial(ctx, port.(string), protocol)
 	}

@@ -158,12 +158,12 @@ func (c *Cluster) AwaitReady(ctx context.Context) error {
 	return err
 }
 
-// Close kills this machine's nodes and ends the network.
-func (c *Cluster) Close() {
+// Close ends this machine's nodes and the network. After SIGQUIT, each log ends with the node's stacks.
+func (c *Cluster) Close(signal syscall.Signal) {
 	var stopping sync.WaitGroup
 	for _, node := range c.Nodes {
 		if node.service != nil {
-			stopping.Go(func() { node.service.Close(syscall.SIGKILL) })
+			stopping.Go(func() { node.service.Close(signal) })
 		}
 	}
 	stopping.Wait()

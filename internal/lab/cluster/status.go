@@ -51,7 +51,7 @@ func (n *Node) Serving(ctx context.Context, size uint64) error {
 	case n.Role == Learner && status.GetNotReady() != "":
 		return errors.New(status.GetNotReady())
 	case n.cluster.SeatOf(n) != "" && (voter.GetState() != tallyv1.VoterState_VOTER_STATE_VOTING || !voter.GetProven()):
-		return fmt.Errorf("it is in %s (proven: %t) and waits for: %s", voter.GetState(), voter.GetProven(), voter.GetWaitingFor())
+		return fmt.Errorf("it is in %s at size %d (proven: %t): %s", voter.GetState(), status.GetVerifiedIndex(), voter.GetProven(), voter.GetWaitingFor())
 	case status.GetVerifiedIndex() < size:
 		return fmt.Errorf("it has verified only %d of %d entries", status.GetVerifiedIndex(), size)
 	}

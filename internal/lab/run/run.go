@@ -13,6 +13,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"tally/internal/lab/cluster"
@@ -114,8 +115,10 @@ func (m *machine) run(ctx context.Context, conclude func(context.Context, *Recor
 }
 
 func (m *machine) cleanUp(ok bool) error {
-	if m.cluster != nil {
-		m.cluster.Close()
+	if m.cluster != nil && ok {
+		m.cluster.Close(syscall.SIGKILL)
+	} else if m.cluster != nil {
+		m.cluster.Close(syscall.SIGQUIT)
 	}
 	if m.Keep {
 		m.say("the run's folder is %s", m.workspace.Dir)
