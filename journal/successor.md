@@ -13,7 +13,7 @@ where it will be used.
 
 ## The voters copy the base through the feed
 
-The first version had the operator back up the longest node and restore it into a voter. Letting the voters follow the feed up to the base is
+The first plan had the operator back up the longest node and restore it into a voter. Letting the voters follow the feed up to the base is
 less to get wrong. The first drill stalled: a voter prefers other voters as sources, so all three waited on each other one entry short of the
 base, which only a learner held. A voter that lacks the base is now no source for another.
 
