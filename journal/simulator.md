@@ -11,12 +11,13 @@ the real core, and be cheap enough for a million seeds.
   it, and only for a token that was released. Even so, the verifier's checks are 31% of a run's time.
 - **A disk is a list of writes.** It has the store's contract (one order, a crash keeps a prefix). The store's own tests crash
   the real files at every write, so the simulator need not.
-- **Bugs are planted through a build overlay.** Flags in the core would put 24 wrong branches into the product. `tally-sim plant`
+- **Bugs are planted through a build overlay.** Flags in the core would put 25 wrong branches into the product. `tally-sim plant`
   edits a copy of one file and builds with `-overlay`; a test fails if an edit no longer fits the source.
 
 ## What it found
 | finding | how |
 |---|---|
+| **Two tails certified for one slot.** A second process, started from a raw copy of a voter's folder, held a key that the original had asked for. When that key was listed it took it up, through a shortcut meant for vouched voters, and two proven processes voted for one seat | seed 29602, the one failure in the first 50,000 of the long run |
 | All three voters waited for a certificate that a crash had taken back | 2 stalls in 60,000 seeds |
 | Going through every waiting message after every event | 54% of the profile; a seed took 77 ms, and 32 ms afterwards |
 | A voter whose listed key it does not hold did not count itself as lost, so a stop was not reported as one | seed 5952 |

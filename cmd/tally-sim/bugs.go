@@ -46,6 +46,8 @@ var bugs = []bug{
 		{core + "standing.go", "case !last.contains(mark.Write):", "case false:"}}},
 	{"R9", "trust a disk that has no mark", []edit{
 		{core + "standing.go", "return Standing{Cause: CauseNoMark,", "return Standing{Key: keys[len(keys)-1],"}}},
+	{"R9", "take up a listed key that came with a copied disk", []edit{
+		{core + "role.go", "listed == c.cfg.Standing.Key {", "c.holdsKey(listed) {"}}},
 	{"R10", "take any two voters as a quorum", []edit{
 		{core + "proposer.go", "return proven >= 2 ||", "return all >= 2 ||"}}},
 	{"R10", "sign votes while unproven", []edit{

@@ -58,8 +58,9 @@ func (c *Core) takeMembership(base *link) {
 		}
 	}
 	if wasProven && c.seated() && !c.proven() {
-		// Only after Vouch can a later key of this voter's own be listed: it had been asked for before.
-		if listed := c.members.Seats[c.me].Key; c.holdsKey(listed) {
+		// After Vouch, the key that this process had asked for may still be listed. Any other key on
+		// the disk may have been copied there, and be in use by the process that made it.
+		if listed := c.members.Seats[c.me].Key; listed == c.cfg.Standing.Key {
 			c.useKey(listed)
 		} else {
 			c.displaced = true
