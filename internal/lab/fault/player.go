@@ -20,8 +20,6 @@ import (
 )
 
 const (
-	// patience is how long after the load the voters have to recover.
-	patience = 60 * time.Second
 	// lookahead is how early machines pick an event's target, so that none sees another's fault first.
 	lookahead = 250 * time.Millisecond
 	pollEvery = 10 * time.Millisecond
@@ -74,7 +72,7 @@ type play struct {
 // An error means that the lab itself could not do something.
 func Play(ctx context.Context, c *cluster.Cluster, progress Progress, start time.Time, say func(string, ...any)) (Outcome, error) {
 	end := start.Add(c.Scenario.Duration.D())
-	ctx, cancel := context.WithDeadline(ctx, end.Add(patience))
+	ctx, cancel := context.WithDeadline(ctx, end.Add(c.Scenario.Patience.D()))
 	defer cancel()
 	load, cancelLoad := context.WithDeadline(ctx, end)
 	defer cancelLoad()

@@ -71,22 +71,28 @@ func (w *Workload) awaitCurrent(ctx context.Context) []*node {
 	return reached
 }
 
-// catchUp waits for as long as the node makes progress.
+// catchUp waits for as long as the node makes good progress.
 func (w *Workload) catchUp(ctx context.Context, n *node) bool {
 	for {
 		before := n.size.Load()
-		try, cancel := context.WithTimeout(ctx, patience/2)
+		try, cancel := context.WithTimeout(ctx, w.sc.Patience.D()/2)
 		err := w.reachEnd(try, n)
 		cancel()
 		if err == nil {
 			return true
 		}
-		w.ask(ctx, n, record.Read{Reason: record.Watch})
-		if n.size.Load() == before || ctx.Err() != nil {
+		try, cancel = context.WithTimeout(ctx, w.lastTry())
+		w.ask(try, n, record.Read{Reason: record.Watch})
+		cancel()
+		// A cluster that lost its log still creeps forward with entries of its own.
+		if gap := max(w.Highest(), before) - before; n.size.Load() <= before+gap/10 || ctx.Err() != nil {
 			return false
 		}
 	}
 }
+
+// lastTry bounds a read from a node that has had its time to recover.
+func (w *Workload) lastTry() time.Duration { return min(readTimeout, w.sc.Patience.D()/4) }
 
 // reachEnd waits until the node holds every receipted entry. A machine that has no receipts
 // uses barriers, until two in a row find that little but other machines' barriers came between.
@@ -222,7 +228,7 @@ func (w *Workload) findEnd(ctx context.Context, sources []*node) (end uint64, er
 	}
 	for _, fresh := range []client.Freshness{{MinIndex: wanted}, {}} {
 		for _, n := range sources {
-			try, cancel := context.WithTimeout(ctx, readTimeout)
+			try, cancel := context.WithTimeout(ctx, w.lastTry())
 			certificate, failure := n.reader.Certificate(try, fresh)
 			cancel()
 			if err = failure; err == nil {

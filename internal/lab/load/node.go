@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// patience is how long a healthy cluster gets to connect or to catch up.
+	// patience is how long a healthy cluster gets to connect or to answer the last reads.
 	patience = time.Minute
 	// readTimeout is a little longer than a node waits for a read's minimum index.
 	readTimeout = 6 * time.Second

@@ -28,7 +28,7 @@ const (
 	readyWithin = 2 * time.Minute
 	// startDelay lets the load's goroutines get going before the first command is due.
 	startDelay = 200 * time.Millisecond
-	// overtime and three times its duration are what a run may take from the start of load.
+	// overtime and three times its duration and patience are what a run may take from the start of load.
 	overtime = 10 * time.Minute
 )
 
@@ -126,7 +126,7 @@ func (m *machine) play(ctx context.Context) (*Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	limit := 3*m.sc.Duration.D() + overtime
+	limit := 3*(m.sc.Duration+m.sc.Patience).D() + overtime
 	defer time.AfterFunc(limit, func() { m.abort(fmt.Errorf("the run is not over %s after its start", limit)) }).Stop()
 
 	own := &Record{Version: recordVersion, Scenario: digest(m.sc), Start: start, Machine: m.place, Machines: m.layout.Machines}
@@ -134,6 +134,7 @@ func (m *machine) play(ctx context.Context) (*Record, error) {
 		return nil, err
 	}
 	restoreThreads()
+	own.Failures = append(own.Failures, m.checkRetention(ctx)...)
 	m.say("judging the record")
 	own.Part = judge.Run(ctx, workload)
 	m.mu.Lock()

@@ -3,6 +3,7 @@ package run
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"runtime/pprof"
@@ -101,4 +102,20 @@ func (m *machine) profile(ctx context.Context, start time.Time) error {
 	toggleAt(m.sc.Duration)
 	pprof.StopCPUProfile()
 	return os.WriteFile(filepath.Join(m.Profiles, "lab.pprof"), own.Bytes(), 0o600)
+}
+
+// checkRetention finds nodes that hold their whole log although it is far longer than they were to keep.
+// Their archive does not work, so the run has not tested what its scenario says.
+func (m *machine) checkRetention(ctx context.Context) (failures []Failure) {
+	const slack = 512 << 20 // segments go whole, and only once a snapshot covers them
+	if m.sc.Retain == 0 {
+		return nil
+	}
+	for _, node := range cluster.Local(m.cluster.Nodes) {
+		status, _ := node.Status(ctx) // a node that does not answer fails other checks
+		if stored := status.GetStorage(); stored.GetFirstIndex() == 0 && stored.GetLogBytes() > 2*uint64(m.sc.Retain)+slack {
+			failures = append(failures, Failure{"retention", fmt.Sprintf("%s has dropped none of its %d bytes of log", node.Name, stored.GetLogBytes())})
+		}
+	}
+	return failures
 }

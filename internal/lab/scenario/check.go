@@ -20,6 +20,7 @@ const (
 )
 
 func (s *Scenario) fillDefaults() {
+	s.Patience = cmp.Or(s.Patience, Duration(time.Minute))
 	load := &s.Load
 	load.Arrivals = cmp.Or(load.Arrivals, Poisson)
 	load.Clients = cmp.Or(load.Clients, 30)
@@ -38,8 +39,8 @@ func (s *Scenario) fillDefaults() {
 
 func (s *Scenario) check() error {
 	switch {
-	case s.Duration == 0 || s.Duration.D() > maxDuration:
-		return fmt.Errorf("duration must be above zero and at most %s", maxDuration)
+	case s.Duration == 0 || max(s.Duration, s.Patience).D() > maxDuration:
+		return fmt.Errorf("duration must be above zero, and neither it nor patience above %s", maxDuration)
 	case s.Warmup >= s.Duration:
 		return fmt.Errorf("warmup %s is part of the duration %s, so it must be shorter", s.Warmup, s.Duration)
 	}

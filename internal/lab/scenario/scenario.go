@@ -15,7 +15,9 @@ type Scenario struct {
 	Seed        int64    `json:"seed"`
 	Duration    Duration `json:"duration"`
 	// Warmup is the first part of Duration; latency figures leave it out.
-	Warmup       Duration `json:"warmup"`
+	Warmup Duration `json:"warmup"`
+	// Patience is how long after the load the cluster has to recover; a minute by default.
+	Patience     Duration `json:"patience,omitempty"`
 	Network      Network  `json:"network"`
 	Learners     int      `json:"learners"`
 	ThinLearners int      `json:"thin_learners,omitempty"`

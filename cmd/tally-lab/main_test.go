@@ -1,0 +1,172 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"tally/internal/lab/cluster"
+	"tally/internal/lab/record"
+	"tally/internal/lab/run"
+	"tally/internal/lab/scenario"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func write(t *testing.T, name, content string) string {
+	path := filepath.Join(t.TempDir(), name)
+	must(0, os.WriteFile(path, []byte(content), 0o600))
+	return path
+}
+
+func lightScenario(t *testing.T, events string) string {
+	return write(t, "scenario.json", `{"name": "test", "seed": 1, "duration": "5s", "warmup": "500ms",
+		"network": {"rtt": {"a-b": "12ms", "a-c": "22ms", "b-c": "28ms"}, "jitter": "1ms", "learner_rtt": "10ms"},
+		"learners": 2,
+		"load": {"rate": [{"at": "0s", "per_second": 200}], "clients": 6, "accounts": 500, "zipf": 1.1,
+			"resend_fraction": 0.05, "overdraft_fraction": 0.05},
+		"reads": {"per_second": 100, "mix": {"balance": 4, "entry": 1, "history": 1, "proof": 1}, "after_own_write_fraction": 0.2},
+		"events": [`+events+`]}`)
+}
+
+// lab runs a command and demands an exit status.
+func lab(t *testing.T, want int, args ...string) string {
+	t.Helper()
+	var stdout, stderr strings.Builder
+	if got := execute(t.Context(), args, &stdout, &stderr); got != want {
+		t.Errorf("tally-lab %s: exit status %d, want %d\n%s%s", args[0], got, want, &stderr, &stdout)
+	}
+	return stderr.String() + stdout.String()
+}
+
+// reportOf runs a command that writes a report.
+func reportOf(t *testing.T, want int, args ...string) (report run.Report) {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "report.json")
+	if lab(t, want, append(args, "--report", path)...); t.Failed() {
+		t.FailNow()
+	}
+	must(0, json.Unmarshal(must(os.ReadFile(path)), &report))
+	return report
+}
+
+func build(t *testing.T, flags ...string) string {
+	binary := filepath.Join(t.TempDir(), "tally")
+	args := append(append([]string{"build", "-buildvcs=false", "-o", binary}, flags...), "tally/cmd/tally")
+	if output, err := exec.CommandContext(t.Context(), "go", args...).CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	return binary
+}
+
+func TestRunWithFaults(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	report := reportOf(t, 0, "run", "--dir", dir, lightScenario(t, `
+		{"at": "0.2s", "do": "backup", "target": "voter:a", "name": "old"},
+		{"at": "0.5s", "do": "kill", "target": "voter:fastest", "for": "300ms"},
+		{"at": "0.5s", "do": "hold", "target": "learners:50%", "behind": 100},
+		{"at": "1.5s", "do": "cut", "between": ["b", "c"], "for": "500ms"},
+		{"at": "2s", "do": "restore", "target": "voter:a", "name": "old"},
+		{"at": "2s", "do": "wipe", "target": "voter:c"},
+		{"at": "3s", "do": "replace", "target": "voter:b"},
+		{"at": "4s", "do": "power_cut", "target": "voters"}`))
+	if report.Saved == 0 || report.Saved != report.Submitted || len(report.Events) != 8 {
+		t.Fatalf("saved %d of %d, with %d events", report.Saved, report.Submitted, len(report.Events))
+	}
+	if far := report.LatencyByRegion["c"].P50; *far < 22 {
+		t.Errorf("region c has a p50 of %.1f ms, less than its round trip to any other voter", *far)
+	}
+	hold, wipe, replace := report.Events[2], report.Events[5], report.Events[6]
+	if hold.HeldTo == nil || wipe.Delayed == 0 || wipe.RecoveredAfter == nil || replace.Index == nil {
+		t.Errorf("events lack their figures: %+v", report.Events)
+	}
+	if used := report.Voters["a"]; used.CPUSeconds == 0 || used.PeakMemoryBytes == 0 || used.BytesSent == 0 {
+		t.Errorf("voter a used %+v", used)
+	}
+	if left := must(os.ReadDir(dir)); len(left) > 0 {
+		t.Errorf("the run left %v behind", left)
+	}
+}
+
+func TestBuildThatSkipsItsSyncsFailsAPowerCut(t *testing.T) {
+	t.Parallel()
+	source := must(filepath.Abs("../../internal/lab/tracedisk/file.go"))
+	honest := string(must(os.ReadFile(source)))
+	planted := strings.Replace(honest, "Sync() error {", "Sync() error {\n\treturn nil", 1)
+	overlay := write(t, "overlay.json", fmt.Sprintf(`{"Replace": {%q: %q}}`, source, write(t, "file.go", planted)))
+	file := write(t, "scenario.json", `{"duration": "2s", "patience": "4s", "load": {"rate": [{"at": "0s", "per_second": 200}], "clients": 3},
+		"events": [{"at": "2s", "do": "power_cut", "target": "voters"}]}`)
+	report := reportOf(t, 1, "run", file, "--dir", t.TempDir(), "--tally", build(t, "-overlay", overlay))
+	if !slices.ContainsFunc(report.Violations, func(v record.Violation) bool { return v.Promise == record.Saved }) {
+		t.Errorf("no receipted command was found lost: %v", report.Violations)
+	}
+}
+
+func TestRunAcrossMachines(t *testing.T) {
+	t.Parallel()
+	file := lightScenario(t, `
+		{"at": "0.5s", "do": "hold", "target": "learners:100%", "behind": 200},
+		{"at": "1s", "do": "replace", "target": "voter:b"},
+		{"at": "3s", "do": "kill", "target": "voter:fastest", "for": "500ms"}`)
+	free, claim, err := cluster.OnOneMachine(t.Context(), must(scenario.Load(file)))
+	must(0, err)
+	defer claim.Close()
+	var lines []string
+	for _, member := range free.Members {
+		lines = append(lines, member.Address+" "+string(member.Role))
+	}
+	lines = append(lines, "127.0.0.1 clients", "127.0.0.1 clients")
+	dir := t.TempDir()
+	shared := []string{file, "--hosts", write(t, "hosts", strings.Join(lines, "\n")), "--site", filepath.Join(dir, "site")}
+	lab(t, 0, append([]string{"prepare"}, shared...)...)
+
+	shared = append(shared, "--tally", build(t), "--dir", dir)
+	start := time.Now().Add(15 * time.Second).Format(time.RFC3339)
+	records := make([]string, len(lines))
+	var machines sync.WaitGroup
+	for place := range lines {
+		records[place] = filepath.Join(dir, strconv.Itoa(place))
+		machines.Go(func() {
+			lab(t, 0, append([]string{"play", "--place", strconv.Itoa(place), "--start", start, "--record", records[place], "--linger", "12s"}, shared...)...)
+		})
+	}
+	machines.Wait()
+
+	report := reportOf(t, 0, append([]string{"judge", file}, records...)...)
+	if kill := report.Events[2]; report.Saved != report.Submitted || len(kill.Seats) != 1 || kill.RecoveredAfter == nil {
+		t.Errorf("saved %d of %d; the kill was %+v", report.Saved, report.Submitted, kill)
+	}
+	if size := must(os.Stat(records[5])).Size(); size > 50_000 {
+		t.Errorf("a learner's record has %d bytes", size)
+	}
+	lab(t, 1, append([]string{"judge", file}, records[1:]...)...)
+	lab(t, 2, append([]string{"judge", lightScenario(t, "")}, records...)...)
+}
+
+func TestRunThatCannotBeCarriedOut(t *testing.T) {
+	for want, args := range map[string][]string{
+		`unknown action "melt"`: {"run", lightScenario(t, `{"at": "1s", "do": "melt", "target": "voters"}`)},
+		"no such file":          {"run", filepath.Join(t.TempDir(), "missing.json")},
+		"ended by itself":       {"run", lightScenario(t, ""), "--dir", t.TempDir(), "--tally", must(exec.LookPath("false"))},
+		"is a directory":        {"run", lightScenario(t, ""), "--report", t.TempDir()},
+		"not a record":          {"judge", lightScenario(t, ""), write(t, "record", "text")},
+	} {
+		if output := lab(t, 2, args...); !strings.Contains(output, want) {
+			t.Errorf("got %q, want %q", output, want)
+		}
+	}
+}
