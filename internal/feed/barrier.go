@@ -59,14 +59,7 @@ func (q *nonceQueue) add(batch []byte) {
 		q.waiting = append(q.waiting, batch...)
 	}
 	q.mu.Unlock()
-	q.wake()
-}
-
-func (q *nonceQueue) wake() {
-	select {
-	case q.ready <- struct{}{}:
-	default:
-	}
+	nudge(q.ready)
 }
 
 func (q *nonceQueue) take() []byte {

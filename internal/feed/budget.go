@@ -5,69 +5,110 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"tally/internal/feed/relay"
 )
 
-// Bytes a second that a voter reads from its store for others, beyond the rate at which the log grows.
 const (
-	leastForLearners = 40e6 // 50,000 entries of 1 KB in little over a second
-	leastForVoters   = 60e6 // a million of them, from two voters, in under ten
-	mostForAnyone    = 1e9
-	budgetBurst      = 2 * chunkBytes
+	mostForAnyone = 1e9 // bytes a second
+	budgetBurst   = pieceBytes
+	// restTicks without use return a budget to its floor.
+	restTicks = 20
 )
 
-// budget paces a voter's catch-up traffic. It starts low, grows while the voter's commands are
-// saved as quickly as before, and shrinks when they are not. A nil budget has no limit.
+// budgets pace what a voter reads from its store for others, beyond the rate at which the log grows.
+// A learner has none.
+type budgets struct{ voters, ranges, children *budget }
+
+func newBudgets() budgets {
+	return budgets{
+		voters: newBudget(60e6, 1.1), // a million entries of 1 KB, from two voters, in under ten seconds
+		ranges: newBudget(40e6, 1.1),
+		// What a child gets goes on to a whole herd, which may share switches or hosts with the voters.
+		// So this one starts at the log's own rate, and gives the latency time to show the effect.
+		children: newBudget(256e3, 1.03),
+	}
+}
+
+func (b budgets) adjust(latency time.Duration, size uint64) {
+	b.voters.adjust(latency, size)
+	b.ranges.adjust(latency, size)
+	b.children.adjust(latency, size)
+}
+
+// budget starts at a floor, grows while the voter's commands are saved as quickly as before, and
+// shrinks when they are not. The floor is never below the log's own rate, so a receiver that was
+// cut off for some time is current again after at most as long. A nil budget has no limit.
 type budget struct {
-	least   float64
-	limiter *rate.Limiter
+	least, growth float64 // bytes a second, and the factor for each tick
+	limiter       *rate.Limiter
 
-	mu    sync.Mutex
-	size  uint64 // of the log at the last adjustment
-	spent bool
-	rests int           // adjustments since it was last spent
-	calm  time.Duration // the latency without catch-up traffic
+	mu        sync.Mutex
+	size      uint64  // of the log at the last tick
+	entryRate float64 // at which the log grows
+	entrySize uint64
+	spent     bool
+	rests     int           // ticks since it was last spent
+	calm      time.Duration // the latency without catch-up traffic
 }
 
-func newBudget(least float64) *budget {
-	return &budget{least: least, limiter: rate.NewLimiter(rate.Limit(least), budgetBurst)}
+func newBudget(least, growth float64) *budget {
+	return &budget{least: least, growth: growth, rests: restTicks, limiter: rate.NewLimiter(rate.Limit(least), budgetBurst)}
 }
 
-// spend books some bytes, and returns how long to wait before sending them.
-func (b *budget) spend(bytes int) (wait time.Duration) {
+// chunkBytes is how much to read at once, so that a low budget is spent evenly.
+func (b *budget) chunkBytes() int {
+	if b == nil {
+		return chunkBytes
+	}
+	return int(min(chunkBytes, max(32<<10, float64(b.limiter.Limit())/20)))
+}
+
+// spend books count entries of a mean size, and returns how long to wait before sending them.
+func (b *budget) spend(count, entrySize uint64) (wait time.Duration) {
 	if b == nil {
 		return 0
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.entrySize = entrySize
+	b.setLimit(float64(b.limiter.Limit()))
 	now := time.Now()
-	for owed := bytes; owed > 0; owed -= budgetBurst {
+	for owed := int(count * entrySize); owed > 0; owed -= budgetBurst {
 		wait = b.limiter.ReserveN(now, min(owed, budgetBurst)).DelayFrom(now)
 	}
 	b.spent = b.spent || wait > 0
 	return wait
 }
 
+func (b *budget) setLimit(limit float64) {
+	b.limiter.SetLimit(rate.Limit(min(mostForAnyone, max(limit, b.least, b.entryRate*float64(b.entrySize)))))
+}
+
 // adjust is called at every tick, with the voter's latency and the size of its log.
 func (b *budget) adjust(latency time.Duration, size uint64) {
-	const restTicks = 20
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	idle := size == b.size
+	grown := size - min(size, b.size)
+	if b.size > 0 {
+		b.entryRate += (float64(grown)/relay.TickInterval.Seconds() - b.entryRate) / 16
+	}
 	b.size = size
 	limit := float64(b.limiter.Limit())
+	inUse := b.spent || b.limiter.Tokens() < 0
 	switch {
-	case !b.spent:
-		if b.rests++; b.rests > restTicks {
-			limit = b.least
-			b.calm += (latency - b.calm) / 8
-		}
-	case idle: // nothing to yield to
-		b.rests, limit = 0, min(mostForAnyone, limit*2)
+	case !inUse && b.rests >= restTicks:
+		limit = 0
+		b.calm += (latency - b.calm) / 8
+	case !inUse:
+		b.rests++
+	case grown == 0 && b.entryRate < 100: // nothing to yield to
+		b.rests, limit = 0, limit*2
 	case latency > b.calm+b.calm/8+time.Millisecond:
-		b.rests, limit = 0, max(b.least, limit*0.7)
+		b.rests, limit = 0, limit*0.7
 	default:
-		b.rests, limit = 0, min(mostForAnyone, limit*1.1)
+		b.rests, limit = 0, limit*b.growth
 	}
 	b.spent = false
-	b.limiter.SetLimit(rate.Limit(limit))
+	b.setLimit(limit)
 }

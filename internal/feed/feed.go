@@ -62,6 +62,14 @@ type Chunk struct {
 	Order       []byte
 }
 
+func chunkOf(b verify.Block) Chunk {
+	c := Chunk{First: b.First, Certificate: b.Certificate, Order: b.Order}
+	for _, run := range b.Runs {
+		c.Entries = append(c.Entries, run.Bytes())
+	}
+	return c
+}
+
 func (c Chunk) bytes() (n int) {
 	for _, e := range c.Entries {
 		n += len(e)
@@ -110,14 +118,14 @@ type Node struct {
 	stop    context.CancelFunc
 	tasks   sync.WaitGroup
 
-	tip           *tip
-	voterBudget   *budget
-	learnerBudget *budget
-	rangeSlots    *semaphore.Weighted
-	nonces        nonceQueue
-	work          workMeter
-	skippedAt     atomic.Int64 // when SkipBeyond was last acted on, in Unix seconds
-	snapshotting  sync.Mutex
+	tip          *tip
+	budgets      budgets
+	rangeSlots   *semaphore.Weighted
+	nonces       nonceQueue
+	work         workMeter
+	skippedAt    atomic.Int64 // when SkipBeyond was last acted on, in Unix seconds
+	accepting    sync.Mutex
+	snapshotting sync.Mutex
 
 	mu       sync.Mutex
 	graph    *relay.Node
@@ -137,7 +145,7 @@ func New(cfg Config) *Node {
 	n.nonces.ready = make(chan struct{}, 1)
 	n.rangeSlots = semaphore.NewWeighted(rangeStreams)
 	if cfg.Voter {
-		n.voterBudget, n.learnerBudget = newBudget(leastForVoters), newBudget(leastForLearners)
+		n.budgets = newBudgets()
 	}
 	graph := relay.Config{
 		ID: rand.Uint64(), Address: cfg.Address, Root: cfg.Voter, Slots: cfg.slots(), Seeds: cfg.Seeds,
@@ -169,7 +177,9 @@ func (c Config) slots() [2]int {
 // Run keeps the node in the relay graph until ctx ends. When it returns, the feed no longer
 // calls Log.Accept.
 func (n *Node) Run(ctx context.Context) error {
-	n.tasks.Go(func() { n.tip.pump(n.ctx, n.cfg.Voter) })
+	if n.cfg.Voter {
+		n.tasks.Go(func() { n.tip.pump(n.ctx) })
+	}
 	n.tasks.Go(n.passNonces)
 	ticker := time.NewTicker(relay.TickInterval)
 	defer ticker.Stop()
@@ -200,9 +210,7 @@ func (n *Node) tick() {
 		if n.cfg.Latency != nil {
 			latency = n.cfg.Latency()
 		}
-		size := n.cfg.Log.Head().Size
-		n.voterBudget.adjust(latency, size)
-		n.learnerBudget.adjust(latency, size)
+		n.budgets.adjust(latency, n.cfg.Log.Head().Size)
 	}
 }
 

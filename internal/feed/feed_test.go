@@ -69,20 +69,20 @@ func TestNoncesReachAVoter(t *testing.T) {
 }
 
 func TestDescendantsGetPastABadRelay(t *testing.T) {
-	faults := map[string]func(*cluster, *testNode){
-		"dies": func(_ *cluster, n *testNode) { n.stop() },
-		"withholds": func(c *cluster, n *testNode) {
-			n.log.spoil.Store(new(func(*Chunk) { <-c.Context().Done() }))
+	faults := map[string]func(out *conn, pieces [][]byte, s seal) error{
+		"hangs up":  func(out *conn, _ [][]byte, _ seal) error { return out.Close() },
+		"withholds": func(*conn, [][]byte, seal) error { return nil },
+		"stalls inside a block": func(out *conn, _ [][]byte, _ seal) error {
+			_, err := out.Write([]byte{0, 1, 0, 0, tagEntries})
+			return err
 		},
-		"forges": func(_ *cluster, n *testNode) { n.log.spoil.Store(new(flipBit)) },
-		"strips attachments": func(_ *cluster, n *testNode) {
-			n.log.spoil.Store(new(func(c *Chunk) { c.Entries = thinned(c.Entries) }))
+		"forges": func(out *conn, pieces [][]byte, s seal) error {
+			chunk := Chunk{Entries: pieces}
+			flipBit(&chunk)
+			return out.write(chunk.Entries, s)
 		},
-		"claims to have pruned": func(_ *cluster, n *testNode) {
-			n.log.mu.Lock()
-			defer n.log.mu.Unlock()
-			n.log.oldest = forever
-		},
+		"strips attachments":    func(out *conn, pieces [][]byte, s seal) error { return out.write(thinned(pieces), s) },
+		"claims to have pruned": func(out *conn, _ [][]byte, s seal) error { return out.write(nil, end{s.Serial, endMissing}) },
 	}
 	for name, fault := range faults {
 		t.Run(name, func(t *testing.T) {
@@ -90,8 +90,15 @@ func TestDescendantsGetPastABadRelay(t *testing.T) {
 			nodes := c.learners(12)
 			c.awaitSize(c.fill(10), nodes...)
 			bad, rest := c.busiestRelay(nodes)
-			fault(c, bad)
-			c.awaitSize(c.fill(10), rest...)
+			var struck atomic.Bool
+			bad.tamper.Store(new(func(out *conn, pieces [][]byte, s seal) error {
+				struck.Store(true)
+				return fault(out, pieces, s)
+			}))
+			c.await("the relay has misbehaved", func() bool {
+				c.awaitSize(c.fill(10), rest...)
+				return struck.Load()
+			})
 			for _, n := range rest {
 				if got := n.log.entry(19); !bytes.Equal(got.Attachment, logtest.Entry(19).Attachment) {
 					t.Errorf("%s holds the attachment %q", n.cfg.Name, got.Attachment)

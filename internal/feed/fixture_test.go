@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -125,6 +126,8 @@ type testNode struct {
 	*Node
 	log  *memLog
 	stop func()
+	// tamper, once set, sends something else in place of each block.
+	tamper atomic.Pointer[func(out *conn, pieces [][]byte, s seal) error]
 }
 
 func newCluster(t *testing.T) *cluster {
@@ -206,7 +209,7 @@ func (c *cluster) start(cfg Config) *testNode {
 		return nil
 	}
 	n := &testNode{Node: New(cfg), log: cfg.Log.(*memLog)}
-	t.Handle(transport.Feed, n.Serve)
+	t.Handle(transport.Feed, n.serve)
 	c.ports.Store(cfg.Address, pkitest.Serve(c, t, nil))
 	ctx, cancel := context.WithCancel(c.Context())
 	var done sync.WaitGroup
@@ -214,6 +217,42 @@ func (c *cluster) start(cfg Config) *testNode {
 	n.stop = func() { cancel(); done.Wait() }
 	c.Cleanup(n.stop)
 	return n
+}
+
+// tapped is a connection whose writes go elsewhere.
+type tapped struct {
+	net.Conn
+	tap net.Conn
+}
+
+func (t tapped) Write(p []byte) (int, error) { return t.tap.Write(p) }
+
+// serve is Serve, with the node's answers passing through tamper.
+func (n *testNode) serve(tc *transport.Conn) {
+	near, far := net.Pipe()
+	defer far.Close()
+	go func() {
+		defer near.Close()
+		n.Serve(&transport.Conn{Conn: tapped{tc, near}, Peer: tc.Peer})
+	}()
+	in, out := newConn(n.ctx, &transport.Conn{Conn: far}), newConn(n.ctx, tc)
+	for err := error(nil); err == nil; {
+		var pieces [][]byte
+		var m any
+		for m, err = in.read(); err == nil; m, err = in.read() {
+			piece, more := m.(entries)
+			if !more {
+				break
+			}
+			pieces = append(pieces, piece)
+		}
+		s, sealed := m.(seal)
+		if tamper := n.tamper.Load(); sealed && tamper != nil && len(pieces) > 0 {
+			err = (*tamper)(out, pieces, s)
+		} else if err == nil {
+			err = out.write(pieces, m)
+		}
+	}
 }
 
 func (c *cluster) dialer(t *transport.Transport) Dialer {

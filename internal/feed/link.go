@@ -3,6 +3,7 @@ package feed
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -12,7 +13,9 @@ import (
 )
 
 const (
-	linkQueue = 256         // a peer that leaves this many small messages unread is dropped
+	linkQueue = 256 // a peer that leaves this many small messages unread is dropped
+	// A child reports four times a second. One that has not for quietTime is sent nothing.
+	quietTime = 750 * time.Millisecond
 	lastWords = time.Second // how long a closing link may take to send what is queued
 )
 
@@ -24,6 +27,9 @@ type link struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	queue   chan any // nil asks to close
+
+	heardAt atomic.Pointer[time.Time]
+	heard   chan struct{}
 
 	// Guarded by Node.mu.
 	name       string
@@ -61,7 +67,7 @@ func (n *Node) carryOut(l *link, effect relay.Effect) {
 	case relay.Follow:
 		n.parent = l
 		n.cfg.Logger.Info("following a new source", "name", l.name, "address", l.address)
-		n.nonces.wake()
+		nudge(n.nonces.ready)
 	case relay.Close:
 		n.forget(l)
 		if l.address != "" { // this end dialled, and owes no answer
@@ -74,7 +80,7 @@ func (n *Node) carryOut(l *link, effect relay.Effect) {
 }
 
 func (n *Node) newLink(id relay.Link, address string) *link {
-	l := &link{id: id, address: address, queue: make(chan any, linkQueue)}
+	l := &link{id: id, address: address, queue: make(chan any, linkQueue), heard: make(chan struct{}, 1)}
 	l.ctx, l.cancel = context.WithCancel(n.ctx)
 	n.links[id] = l
 	return l
@@ -111,6 +117,13 @@ var complaints = rate.Sometimes{First: 20, Interval: 5 * time.Second}
 func (n *Node) complain(address string, cause error) {
 	complaints.Do(func() { n.cfg.Logger.Warn("dropped a source", "address", address, "cause", cause) })
 }
+
+func (l *link) hear() {
+	l.heardAt.Store(new(time.Now()))
+	nudge(l.heard)
+}
+
+func (l *link) quiet() bool { return time.Since(*l.heardAt.Load()) > quietTime }
 
 func (l *link) send(m any) {
 	select {

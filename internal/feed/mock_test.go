@@ -13,14 +13,6 @@ import (
 	"tally/verify"
 )
 
-func chunkOf(b verify.Block) Chunk {
-	c := Chunk{First: b.First, Certificate: b.Certificate, Order: b.Order}
-	for _, run := range b.Runs {
-		c.Entries = append(c.Entries, run.Bytes())
-	}
-	return c
-}
-
 // mock serves the given chunks to whoever joins it, and then nothing.
 func (c *cluster) mock(chunks ...Chunk) (address string) {
 	t := c.network.Transport("mock", pki.Learner)

@@ -27,6 +27,7 @@ type sender struct {
 	conn *conn
 	request
 	budget  *budget
+	child   *link         // nil outside the graph
 	timeout time.Duration // for each write; zero leaves a stalled peer to the graph
 
 	sent      verify.Tail // the last certificate sent
@@ -62,7 +63,12 @@ func (s *sender) answer(ctx context.Context, send func(context.Context) error) e
 func (s *sender) feedChild(ctx context.Context) error {
 	defer s.node.tip.subscribe()()
 	for from := s.From; ctx.Err() == nil; {
-		chunk, wait, found := s.node.tip.next(from, s.sent, s.Thin)
+		// Otherwise an outage fills the buffers on the way, and its end empties them past any budget.
+		if s.child.quiet() {
+			waitFor(ctx, s.child.heard)
+			continue
+		}
+		chunk, wait, found := s.node.tip.next(from, s.sent, s.Thin && !s.node.cfg.Thin)
 		var err error
 		if wait != nil {
 			waitFor(ctx, wait)
@@ -155,14 +161,14 @@ func (s *sender) bytesFor(count uint64) int {
 
 // read takes a chunk from the store, within the budget.
 func (s *sender) read(ctx context.Context, from uint64, maxBytes int) (Chunk, error) {
-	chunk, err := s.node.cfg.Log.Read(from, maxBytes)
+	chunk, err := s.node.cfg.Log.Read(from, min(maxBytes, s.budget.chunkBytes()))
 	if err != nil || chunk.Certificate.Size <= from {
 		s.node.cfg.Logger.Debug("cannot serve entries", "from", from, "cause", err)
 		return Chunk{}, errMissing
 	}
 	count := chunk.Certificate.Size - from
 	s.entrySize = uint64(chunk.bytes()) / count
-	if !sleep(ctx, s.budget.spend(int(s.charge(count)*s.entrySize))) {
+	if !sleep(ctx, s.budget.spend(s.charge(count), s.entrySize)) {
 		return Chunk{}, ctx.Err()
 	}
 	if s.Thin && !s.node.cfg.Thin {
@@ -202,6 +208,14 @@ func (s *sender) write(pieces [][]byte, m any) error {
 // newer reports whether t is a tail, and a later one than sent.
 func newer(t, sent verify.Tail) bool {
 	return t != verify.Tail{} && (sent == verify.Tail{} || t.Size > sent.Size || t.After(sent))
+}
+
+// nudge wakes whoever waits on a channel with room for one.
+func nudge(signal chan struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
 }
 
 func waitFor(ctx context.Context, signal <-chan struct{}) {

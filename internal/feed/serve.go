@@ -70,6 +70,7 @@ func (n *Node) readChild(l *link, c *conn, thin bool, current *stream) error {
 		if err != nil {
 			return err
 		}
+		l.hear()
 		n.mu.Lock()
 		child := l.child
 		n.mu.Unlock()
@@ -88,7 +89,7 @@ func (n *Node) readChild(l *link, c *conn, thin bool, current *stream) error {
 		case request:
 			m.Thin = thin // a slot is good for one kind of stream
 			current.replace(l.ctx, func(ctx context.Context) {
-				s := sender{node: n, conn: c, request: m, budget: n.learnerBudget}
+				s := sender{node: n, conn: c, request: m, budget: n.budgets.children, child: l}
 				if s.answer(ctx, s.feedChild) != nil {
 					l.cancel()
 				}
@@ -116,9 +117,9 @@ func (n *Node) serveRanges(ctx context.Context, c *conn) {
 
 // serveRange always serves a voter. Anyone else needs a free slot, and gets only what is already there.
 func (n *Node) serveRange(ctx context.Context, c *conn, r request) error {
-	s := sender{node: n, conn: c, request: r, budget: n.voterBudget, timeout: idleTime}
+	s := sender{node: n, conn: c, request: r, budget: n.budgets.voters, timeout: idleTime}
 	if !c.Peer.Roles.Has(pki.Voter) {
-		s.budget = n.learnerBudget
+		s.budget = n.budgets.ranges
 		if small := r.Bare && r.To-r.From == 1; !small {
 			if !n.rangeSlots.TryAcquire(1) {
 				return c.write(nil, end{r.Serial, endBusy})

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	tipBytes  = 8 << 20
+	tipBytes  = 16 << 20
 	tipChunks = 128
 	// A voter certifies every millisecond, and each certificate costs every learner two signature
 	// checks. So it gathers a piece's worth of entries under one, but waits no longer than maxGather.
@@ -19,7 +19,7 @@ const (
 	maxGather = 20 * time.Millisecond
 )
 
-// tip holds the newest chunks of the log, read once for all the children.
+// tip holds the newest chunks of the log, in memory for all the children.
 type tip struct {
 	log    Log
 	wanted chan struct{} // wakes the pump for the first subscriber
@@ -41,68 +41,85 @@ func newTip(log Log) *tip {
 	return &tip{log: log, wanted: make(chan struct{}, 1), grown: make(chan struct{})}
 }
 
-// subscribe keeps the pump running until the function that it returns is called.
+// subscribe keeps the tip filled until the function that it returns is called.
 func (t *tip) subscribe() func() {
-	count := func(change int) {
+	t.mu.Lock()
+	t.subscribers++
+	t.mu.Unlock()
+	if _, started := t.last(); !started {
+		t.add(emptyChunk(t.log.Head()))
+	}
+	nudge(t.wanted)
+	return func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		t.subscribers += change
+		if t.subscribers--; t.subscribers == 0 {
+			t.chunks, t.bytes = nil, 0
+		}
 	}
-	count(1)
-	select {
-	case t.wanted <- struct{}{}:
-	default:
-	}
-	return func() { count(-1) }
 }
 
-// pump copies the log's growth into the tip while anyone is subscribed.
-func (t *tip) pump(ctx context.Context, gather bool) {
-	var last verify.Tail
+// emptyChunk starts the tip afresh at the head, and so sends children behind that to the store.
+func emptyChunk(head Head) Chunk {
+	return Chunk{First: head.Size, Certificate: head.Certificate, Order: head.Order}
+}
+
+func (t *tip) last() (tail verify.Tail, started bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.chunks) == 0 {
+		return verify.Tail{}, false
+	}
+	return t.chunks[len(t.chunks)-1].Certificate.Tail, true
+}
+
+func (t *tip) unwanted() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.subscribers == 0
+}
+
+// pump fills a voter's tip from its store. A learner adds the blocks that it accepts instead.
+func (t *tip) pump(ctx context.Context) {
 	for readAt := time.Now(); ctx.Err() == nil; {
-		if t.releaseIfUnwanted() {
-			last = verify.Tail{}
+		head := t.log.Head()
+		last, started := t.last()
+		if t.unwanted() {
 			waitFor(ctx, t.wanted)
 			continue
-		}
-		head := t.log.Head()
-		if !newer(head.Certificate.Tail, last) {
+		} else if !newer(head.Certificate.Tail, last) {
 			waitFor(ctx, head.Next)
 			continue
 		}
-		// An empty chunk at the head starts the tip afresh, and sends children behind it to the store.
-		chunk := Chunk{First: head.Size, Certificate: head.Certificate, Order: head.Order}
-		if last != (verify.Tail{}) && last.Size < head.Size {
+		chunk := emptyChunk(head)
+		if started && last.Size < head.Size {
 			if read, err := t.log.Read(last.Size, chunkBytes); err == nil {
 				chunk = read
 			}
 		}
-		size := t.add(chunk)
-		last = chunk.Certificate.Tail
-		if gather && last.Size >= head.Size {
+		if t.add(chunk); chunk.Certificate.Size >= head.Size {
 			took := min(time.Since(readAt), 2*maxGather)
 			readAt = time.Now()
-			sleep(ctx, max(minGather, min(maxGather, took*pieceBytes/time.Duration(size+1))))
+			sleep(ctx, max(minGather, min(maxGather, took*pieceBytes/time.Duration(chunk.bytes()+1))))
 		}
 	}
 }
 
-func (t *tip) releaseIfUnwanted() bool {
+// add appends a verified chunk, if anyone wants it and it is news.
+func (t *tip) add(c Chunk) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.subscribers == 0 {
+	var last verify.Tail
+	if len(t.chunks) > 0 {
+		last = t.chunks[len(t.chunks)-1].Certificate.Tail
+	}
+	if t.subscribers == 0 || !newer(c.Certificate.Tail, last) {
+		return
+	}
+	if last.Size != c.First {
 		t.chunks, t.bytes = nil, 0
 	}
-	return t.subscribers == 0
-}
-
-func (t *tip) add(c Chunk) (size int) {
 	added := &tipChunk{c, c.bytes(), sync.OnceValue(func() [][]byte { return thinned(c.Entries) })}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if len(t.chunks) > 0 && t.chunks[len(t.chunks)-1].Certificate.Size != c.First {
-		t.chunks, t.bytes = nil, 0
-	}
 	t.chunks, t.bytes = append(t.chunks, added), t.bytes+added.size
 	for len(t.chunks) > tipChunks || t.bytes > tipBytes && len(t.chunks) > 1 {
 		t.bytes -= t.chunks[0].size
@@ -110,7 +127,6 @@ func (t *tip) add(c Chunk) (size int) {
 	}
 	close(t.grown)
 	t.grown = make(chan struct{})
-	return added.size
 }
 
 // next returns what follows from for a child that was last sent a given tail: a chunk, which may

@@ -132,10 +132,14 @@ func (u *upstream) fetchElsewhere() bool {
 	return n.cfg.Log.Head().Size > before
 }
 
-// accept gives a block to a learner's log.
+// accept gives a block to a learner's log, and then to its children.
 func (n *Node) accept(b verify.Block) error {
+	n.accepting.Lock() // an old parent's last block may meet a new one's first
+	defer n.accepting.Unlock()
+	before := n.cfg.Log.Head().Size
 	err := n.work.during(func() error { return n.cfg.Log.Accept(b) })
 	if err == nil {
+		n.tip.add(chunkOf(b.From(before))) // the overlap was not checked
 		n.noteHead()
 	}
 	return err

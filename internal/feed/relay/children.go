@@ -22,7 +22,7 @@ const (
 	rootInterval = 4 * time.Second // between tries at another voter's slot
 	shedInterval = 500 * time.Millisecond
 	accusedTime  = time.Second // for which nobody is sent to a child that failed someone
-	regainTime   = time.Minute
+	regainTime   = 30 * time.Second
 )
 
 type child struct {
@@ -32,6 +32,7 @@ type child struct {
 	Report
 	expected uint32 // the weight that was sent its way since its last report
 	heardAt  time.Duration
+	trails   time.Duration // how far behind this node it was then
 	leaving  bool
 	leaveBy  time.Duration
 
@@ -87,7 +88,7 @@ func (n *Node) onReport(link Link, m Report) {
 		if n.now-c.heardAt > outageTime {
 			c.excusedUntil = n.now + outageTime
 		}
-		c.Report, c.heardAt = m, n.now
+		c.Report, c.heardAt, c.trails = m, n.now, n.watch.at.lead(m.At)
 	}
 }
 

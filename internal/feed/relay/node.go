@@ -71,15 +71,16 @@ type Node struct {
 	effects  []Effect
 	voters   []string
 
-	watch    watch
-	parent   parent
-	search   search
-	children []*child
-	slots    [classes]int // cfg.Slots, less what the uplink turned out not to carry
-	shedAt   time.Duration
-	told     Beat // what the children last heard
-	toldAt   time.Duration
-	liftAt   time.Duration
+	watch                 watch
+	parent                parent
+	search                search
+	children              []*child
+	slots                 [classes]int // cfg.Slots, less what the uplink turned out not to carry
+	shedAt                time.Duration
+	regainAt, regainAfter time.Duration
+	told                  Beat // what the children last heard
+	toldAt                time.Duration
+	liftAt                time.Duration
 }
 
 // New returns a node that holds the log up to at. Times are readings of a monotonic clock.

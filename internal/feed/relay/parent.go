@@ -17,13 +17,14 @@ const (
 
 // parent is the link that the log arrives on, and what is known of the nodes above.
 type parent struct {
-	link      Link
-	address   string
-	path      []Hop
-	rooted    bool
-	repairing bool
-	culprit   string
-	lightest  [classes]uint32
+	link       Link
+	address    string
+	path       []Hop
+	rooted     bool
+	repairing  bool
+	repairedAt time.Duration
+	culprit    string
+	lightest   [classes]uint32
 
 	reported   Report
 	reportedAt time.Duration
@@ -53,15 +54,15 @@ func (n *Node) judgeParent() {
 		}
 		return
 	}
-	limit := patience
-	if p.repairing {
-		limit += repairGrace
+	limit, stuck := patience, stuckTime
+	if p.repairing || n.now < p.repairedAt+gainWindow {
+		limit, stuck = limit+repairGrace, 4*stuck
 	}
 	silent := n.now-max(n.watch.arrivedAt, p.sinceAt) > limit
 	if p.owes && n.watch.arrivedAt <= p.sinceAt {
 		silent = n.now-p.sinceAt > patience/2+p.rest
 	}
-	slow := n.watch.failing(n.now, limit) && n.now-p.sinceAt > max(p.rest, gainWindow)
+	slow := n.watch.failing(n.now, limit, stuck) && n.now-p.sinceAt > max(p.rest, gainWindow)
 	failing := (silent || slow) && !n.watch.busy(n.now)
 	switch {
 	case failing && n.search.goal < late:
@@ -82,6 +83,7 @@ func (n *Node) adopt(a attempt, m Welcome) {
 	if trickled && n.now-old.sinceAt < old.rest+settleTime {
 		n.parent.rest = min(maxRest, 2*old.rest+gainWindow/2)
 	}
+	n.watch.best = n.watch.lateness
 	if old.link != 0 {
 		n.do(Close, old.link)
 	}
@@ -99,6 +101,9 @@ func (n *Node) onBeat(m Beat) {
 		return
 	}
 	p := &n.parent
+	if p.repairing && !m.Repairing {
+		p.repairedAt = n.now
+	}
 	p.path, p.rooted, p.repairing, p.lightest = slices.Clone(m.Path), m.Rooted, m.Repairing, m.Lightest
 	if p.culprit = m.Culprit; m.Culprit != "" {
 		n.search.suspects.add(m.Culprit, n.now)
@@ -148,7 +153,7 @@ func (n *Node) failing() bool {
 	if n.cfg.Root {
 		return n.now-n.watch.arrivedAt > patience
 	}
-	return !n.rooted() || n.watch.failing(n.now, patience) && n.now-n.parent.sinceAt > gainWindow
+	return !n.rooted() || n.watch.failing(n.now, patience, stuckTime) && n.now-n.parent.sinceAt > gainWindow
 }
 
 func onPath(path []Hop, id uint64) bool {

@@ -35,7 +35,8 @@ type end struct {
 	far    *end
 	closed bool
 	lastAt time.Duration // of the newest delivery, so that a connection keeps its order
-	sent   int64         // log time that a child was given
+	sentAt time.Duration
+	sent   int64 // log time that a child was given
 }
 
 type node struct {
@@ -261,7 +262,8 @@ func (w *world) advance(n *node, logTime int64) {
 		case n.conduct == trickling:
 			e.sent = min(logTime, e.sent+step/2)
 		case n.uplink > 0 && e.sent > 0:
-			e.sent = min(logTime, e.sent+int64(float64(step)*n.uplink/float64(len(n.fed))))
+			elapsed := min(w.now-e.sentAt, 2*blockInterval).Milliseconds()
+			e.sent, e.sentAt = min(logTime, e.sent+int64(float64(elapsed)*n.uplink/float64(len(n.fed)))), w.now
 		default:
 			e.sent = logTime
 		}

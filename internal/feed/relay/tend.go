@@ -12,25 +12,31 @@ func (n *Node) tendChildren() {
 			n.drop(c)
 		}
 	}
+	n.shed()
 	if len(n.children) > 0 && n.rooted() && n.watch.behind(n.now) < unease {
-		n.shed()
 		n.lift()
 	}
-	if n.slots != n.cfg.Slots && n.now-n.shedAt > regainTime {
-		n.slots, n.shedAt = n.cfg.Slots, n.now
+	if n.slots != n.cfg.Slots && n.now > n.regainAt {
+		n.slots = n.cfg.Slots
 	}
 }
 
-// shed gives up a slot when the log arrives here on time and yet starves every child:
+// shed gives up a slot when every child is starved of a log that has long been here:
 // then this node's uplink is the limit, and fewer children would all keep up.
 func (n *Node) shed() {
-	if n.now-n.shedAt < shedInterval || n.watch.lateness > strain/2 {
+	if n.now-n.shedAt < shedInterval {
 		return
 	}
 	for class := range classes {
 		holders := n.holders(class)
-		if len(holders) > 1 && !slices.ContainsFunc(holders, func(c *child) bool { return !c.Starved || n.silent(c) }) {
+		if len(holders) > 1 && !slices.ContainsFunc(holders, func(c *child) bool { return !c.Starved || c.trails < strain || n.silent(c) }) {
 			n.slots[class], n.shedAt = len(holders)-1, n.now
+			// A busy moment should cost the slot for a moment, and a narrow link for good.
+			if n.now > n.regainAt+regainTime {
+				n.regainAfter = 0
+			}
+			n.regainAfter = min(time.Hour, max(regainTime, 4*n.regainAfter))
+			n.regainAt = n.now + n.regainAfter + time.Duration(n.cfg.Random.Int64N(int64(2*n.regainAfter)))
 			n.displace(holders[0], "", "")
 			return
 		}
@@ -67,7 +73,7 @@ func (n *Node) lift() {
 // beat tells the children at once of a change above them, and of a change in weights at leisure.
 func (n *Node) beat() {
 	rooted := n.rooted()
-	repairing := !n.cfg.Root && (!rooted || n.watch.behind(n.now) > unease && !n.watch.busy(n.now))
+	repairing := !n.cfg.Root && (!rooted || n.watch.failing(n.now, unease, stuckTime/2) && !n.watch.busy(n.now))
 	var culprit string
 	if repairing && n.parent.repairing {
 		culprit = n.parent.culprit

@@ -11,6 +11,8 @@ const (
 	// A node that has made up gainStep within gainWindow is catching up, however late it is.
 	gainStep   = 40 * time.Millisecond
 	gainWindow = 300 * time.Millisecond
+	// stuckTime without a gain is too long for a node that is late, even if it gets no later.
+	stuckTime = 700 * time.Millisecond
 	// strain is the lateness at which a child tells its parent that it is not getting enough.
 	strain = 150 * time.Millisecond
 	// driftDivisor forgives the 500 parts per million by which NTP lets two clocks part.
@@ -36,6 +38,7 @@ type watch struct {
 	arrivedAt time.Duration
 	lateness  time.Duration // when at arrived
 	worst     time.Duration // the highest lateness since the last gain
+	best      time.Duration // the lowest, since the last outage or move
 	gainedAt  time.Duration
 	busyAt    time.Duration
 	resumedAt time.Duration // when the last outage ended
@@ -52,9 +55,12 @@ func (w *watch) progress(now time.Duration, at Position) {
 		w.lateness = max(0, w.lateness+waited-waited/driftDivisor-advance)
 	}
 	w.at, w.arrivedAt = at, now
-	w.worst = max(w.worst, w.lateness)
+	w.worst, w.best = max(w.worst, w.lateness), min(w.best, w.lateness)
 	if waited > patience {
 		w.resumedAt = now
+	}
+	if waited > 2*patience {
+		w.best = w.lateness
 	}
 	// The first block after an outage gives the parent a chance to show that it is gaining.
 	if w.lateness < w.worst-gainStep || waited > 2*patience {
@@ -65,18 +71,19 @@ func (w *watch) progress(now time.Duration, at Position) {
 func (w *watch) behind(now time.Duration) time.Duration { return w.lateness + now - w.arrivedAt }
 
 // forgive takes the present lateness as the new normal.
-func (w *watch) forgive(now time.Duration) { w.lateness, w.worst, w.gainedAt = 0, 0, now }
+func (w *watch) forgive(now time.Duration) { w.lateness, w.worst, w.best, w.gainedAt = 0, 0, 0, now }
 
 func (w *watch) gaining(now time.Duration) bool { return now-w.gainedAt < gainWindow }
 
 func (w *watch) busy(now time.Duration) bool { return now-w.busyAt < gainWindow }
 
-// failing says that the log is later than limit, and not catching up.
-func (w *watch) failing(now, limit time.Duration) bool {
-	return w.behind(now) > limit && !w.gaining(now)
+// failing says that the log has slipped by limit, or is that late and has not gained for stuck.
+func (w *watch) failing(now, limit, stuck time.Duration) bool {
+	behind := w.behind(now)
+	return behind > w.best+limit && !w.gaining(now) || behind > limit && now-w.gainedAt > stuck
 }
 
 // starved says that blocks arrive, but more slowly than the log grows.
 func (w *watch) starved(now time.Duration) bool {
-	return w.lateness > strain && now-w.arrivedAt < patience && !w.gaining(now) && !w.busy(now)
+	return w.lateness > w.best+strain && now-w.arrivedAt < patience && !w.gaining(now) && !w.busy(now)
 }
