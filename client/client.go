@@ -84,7 +84,7 @@ func (c *Client) Submit(ctx context.Context, command Command) (Receipt, error) {
 	case <-ctx.Done():
 	}
 	var failed []failure
-	c.update(func(time.Time) { failed = c.router.abandon(context.Cause) })
+	c.update(func(time.Time) { failed = c.router.abandon(ended) })
 	report(failed)
 	a := <-answered
 	return a.receipt, a.err

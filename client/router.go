@@ -13,11 +13,15 @@ import (
 const (
 	maxPendingBytes = 64 << 20
 
-	// While a voter says that it is full, new commands are refused once the queue is this old. That
-	// keeps the backlog to what the cluster clears in a moment when the overload ends.
-	maxQueueAge = 200 * time.Millisecond
-	fullMemory  = time.Second
-	fullPause   = 5 * time.Millisecond
+	// Once the queue is this old although receipts keep coming, two receipts pay for one new command.
+	// An overload so leaves a backlog that clears in a moment, and the backlog of an outage drains
+	// without a refusal unless the load is over half of what the cluster can take.
+	maxQueueAge   = 200 * time.Millisecond
+	receiptCredit = 0.5
+	minCredit     = 32 // that can be saved up
+
+	fullMemory = time.Second
+	fullPause  = 5 * time.Millisecond
 
 	minWindow    = 2
 	windowGrowth = 1.0 / 32 // for each receipt
@@ -38,6 +42,7 @@ type router struct {
 
 	window float64   // the most copies in flight at home; it shrinks when the voter is full
 	full   time.Time // when it last shrank
+	credit float64   // new commands that may join an old queue
 
 	budget    hedgeBudget
 	nextTrial time.Time
@@ -60,7 +65,7 @@ func report(failed []failure) {
 }
 
 func newRouter(maxPending int, now time.Time) *router {
-	r := &router{maxPending: maxPending, window: float64(maxPending), budget: newHedgeBudget(now)}
+	r := &router{maxPending: maxPending, window: float64(maxPending), credit: minCredit, budget: newHedgeBudget(now)}
 	for seat := range r.routes {
 		r.routes[seat] = &route{seat: seat}
 	}
@@ -74,14 +79,22 @@ func (r *router) submit(k *call, now time.Time) error {
 		return ErrClosed
 	case r.pending >= r.maxPending || r.bytes+k.size() > maxPendingBytes:
 		return errBacklog
-	case len(r.queue) > 0 && now.Sub(r.full) < fullMemory && now.Sub(r.queue[0].queued) > maxQueueAge:
-		return errOverload
+	case r.overloaded(now):
+		if r.credit < 1 {
+			return errOverload
+		}
+		r.credit--
 	}
 	r.pending++
 	r.bytes += k.size()
 	r.enqueue(k, now)
 	r.drain(now)
 	return nil
+}
+
+func (r *router) overloaded(now time.Time) bool {
+	serving := now.Sub(r.home.served) < max(maxQueueAge*3/4, r.home.latency)
+	return serving && len(r.queue) > 0 && now.Sub(r.queue[0].queued) > maxQueueAge
 }
 
 var (
@@ -135,6 +148,7 @@ func (r *router) saved(from *route, f *flight, now time.Time) bool {
 	from.timeReceipt(now.Sub(f.sent), now)
 	r.judge(from, f, now)
 	r.budget.earn()
+	r.credit = min(r.credit+receiptCredit, float64(max(minCredit, r.pending/8)))
 	r.window = min(r.window+windowGrowth, float64(r.maxPending))
 	return r.finish(f.call)
 }
@@ -210,7 +224,7 @@ func (r *router) tick(now time.Time, lateBy time.Duration) (failed []failure) {
 	r.drain(now)
 	if now.Sub(r.swept) >= sweepEvery {
 		r.swept = now
-		failed = r.abandon(context.Cause)
+		failed = r.abandon(ended)
 	}
 	return failed
 }
@@ -264,6 +278,14 @@ func (r *router) abandon(cause func(context.Context) error) (failed []failure) {
 		return k.finished
 	})
 	return failed
+}
+
+// ended is context.Cause, and much quicker for a context that has not ended.
+func ended(ctx context.Context) error {
+	if ctx.Err() == nil {
+		return nil
+	}
+	return context.Cause(ctx)
 }
 
 func (r *router) close() []failure {

@@ -98,10 +98,17 @@ func TestLeavesAVoterThatSlowsGradually(t *testing.T) {
 }
 
 func TestOverloadCausesNoStormAndEndsQuickly(t *testing.T) {
+	for _, longestQueue := range []time.Duration{80 * ms, 300 * ms} {
+		t.Run(longestQueue.String(), func(t *testing.T) { testOverload(t, longestQueue) })
+	}
+}
+
+func testOverload(t *testing.T, longestQueue time.Duration) {
+	t.Helper()
 	const capacity = 1000
 	w := newWorld(t)
 	for _, v := range w.voters {
-		v.perCommand = time.Second / capacity
+		v.perCommand, v.longestQueue = time.Second/capacity, longestQueue
 	}
 	// Other clients keep the other voters just as busy.
 	for i := range 5000 {
@@ -182,4 +189,14 @@ func TestItsOwnPauseIsNotHeldAgainstTheVoter(t *testing.T) {
 	if w.router.hedged+w.router.resent > 0 {
 		t.Errorf("%d hedges and %d resends", w.router.hedged, w.router.resent)
 	}
+}
+
+func TestTheBacklogOfAnOutageCostsNoCommand(t *testing.T) {
+	w := newWorld(t)
+	for seat, v := range w.voters {
+		v.perCommand, v.longestQueue = ms, 100*ms
+		w.kill(seat, 3*time.Second)
+	}
+	w.load(300, 10*time.Second)
+	w.wantWorstUnder(6 * time.Second)
 }

@@ -40,7 +40,8 @@ type modelVoter struct {
 	stalledUntil      time.Time // it commits nothing before this
 	pausedUntil       time.Time // it sends nothing before this
 	unavailable       bool
-	perCommand        time.Duration // if set, it works through a queue, and is full when that is 80 ms long
+	perCommand        time.Duration // if set, it works through a queue, and is full when that reaches longestQueue
+	longestQueue      time.Duration
 	busyUntil         time.Time
 
 	connection int
@@ -131,7 +132,7 @@ func (w *world) deliver(seat int, request *tallyv1.SubmitStreamRequest) {
 		switch {
 		case v.unavailable:
 			reply(arrival, func() { w.router.refused(route, route.flight(sequence), ErrUnavailable, w.now) })
-		case v.busyUntil.Sub(arrival) > 80*ms:
+		case v.perCommand > 0 && v.busyUntil.Sub(arrival) > v.longestQueue:
 			reply(arrival, func() { w.router.refusedFull(route, route.flight(sequence), ErrFull, w.now) })
 		default:
 			v.busyUntil = later(v.busyUntil, arrival).Add(v.perCommand)
