@@ -101,7 +101,7 @@ func startPrometheus(t *testing.T, program string, c *testcluster.Cluster) strin
 	config := regexp.MustCompile(`targets: .*`).ReplaceAllString(read(t, "prometheus/prometheus.yml"), targets)
 	must(t, os.WriteFile(filepath.Join(dir, "prometheus.yml"), []byte(strings.ReplaceAll(config, "10s", "1s")), 0o600))
 	must(t, os.WriteFile(filepath.Join(dir, "alerts.yml"), []byte(read(t, "prometheus/alerts.yml")), 0o600))
-	address := testcluster.Loopback() + ":9090"
+	address := testcluster.Loopback() + ":19090"
 	server := exec.CommandContext(t.Context(), program, "--config.file", filepath.Join(dir, "prometheus.yml"),
 		"--storage.tsdb.path", filepath.Join(dir, "data"), "--web.listen-address", address)
 	must(t, server.Start())

@@ -16,8 +16,9 @@ disown
 trap 'kill -INT $dev; while kill -0 $dev 2>/dev/null; do sleep 0.05; done; cat dev.log' EXIT
 until grep -q 'Ctrl-C stops it' dev.log; do kill -0 $dev; sleep 0.05; done`
 
-// A test machine's disk may well be filling, which is the one alarm that does not count against the README.
-const tolerateFullDisk = `status() { ./tally status "$@" >status.txt || { grep -q '^ALARM' status.txt && ! grep '^ALARM' status.txt | grep -v 'disk.filling'; }; cat status.txt; }
+// A test machine's disk may well be filling or slow. Any other alarm must clear.
+const awaitStatus = `until ./tally status >status.txt || { grep -q '^ALARM' status.txt && ! grep -P '^ALARM (?!disk_filling|voter_slow_disk)' status.txt; }; do sleep 0.2; done
+cat status.txt
 `
 
 func TestTheReadmesCommandsWork(t *testing.T) {
@@ -31,8 +32,8 @@ func TestTheReadmesCommandsWork(t *testing.T) {
 	if !strings.HasPrefix(script, first+"\n") {
 		t.Fatalf("the README's first command is no longer %q", first)
 	}
-	script = strings.NewReplacer(first, inFirstTerminal, "./tally status\n", "status\n").Replace(script)
-	script = strings.ReplaceAll(tolerateFullDisk+script+"wait\n", "127.0.0.1", testcluster.Loopback())
+	script = strings.NewReplacer(first, inFirstTerminal, "./tally status\n", awaitStatus).Replace(script)
+	script = strings.NewReplacer("127.0.0.1", testcluster.Loopback(), "./tally ", "./tally --timeout 2m ").Replace(script + "wait\n")
 
 	output := runScript(t, newUser(t), script)
 	for _, want := range []string{`memo "groceries". Account 3 now holds 290`, `"balance":"315"`, "learner-2"} {

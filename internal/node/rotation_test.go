@@ -12,6 +12,7 @@ import (
 	"sync"
 	"testing"
 
+	"tally/internal/config"
 	"tally/internal/operator"
 	"tally/internal/pki"
 	"tally/internal/testcluster"
@@ -19,8 +20,7 @@ import (
 
 // keepCalling makes plain HTTP calls with no retry, on one lasting connection to each node and on a new one
 // each time. The function that it returns stops it, and returns every failure.
-func keepCalling(t *testing.T, c *testcluster.Cluster, targets []*testcluster.Node) func() error {
-	_, party := c.Party("admin")
+func keepCalling(t *testing.T, c *testcluster.Cluster, party config.Party, targets []*testcluster.Node) func() error {
 	running, stop := context.WithCancel(t.Context())
 	failures := make([]error, 2)
 	var callers sync.WaitGroup
@@ -68,11 +68,15 @@ func TestCertificatesAndTheCARotateUnderLoad(t *testing.T) {
 	}
 	receipt := filepath.Join(t.TempDir(), "receipt.json")
 	c.MustRun("submit", "before the rotation", "--receipt", receipt)
-	load, stopCalling := c.StartLoad(), keepCalling(t, c, all)
+	_, user := c.Party("admin")
+	load, stopCalling := c.StartLoad(), keepCalling(t, c, user, all)
 
 	for _, step := range []string{"renew --all", "rotate-ca begin", "renew --all", "rotate-ca finish"} {
 		c.MustRun(append([]string{"credentials", "--dir", c.Dir}, strings.Fields(step)...)...)
 		awaitFiles(t, c, all)
+		if err := user.Credentials.Reload(); err != nil { // each step must reach the users too before the next
+			t.Fatal(err)
+		}
 		load.AwaitProgress()
 	}
 	for _, n := range all {

@@ -27,8 +27,11 @@ import (
 // ErrUnreachable marks a failure that may pass: a node did not answer.
 var ErrUnreachable = errors.New("no answer")
 
-// answerTimeout is how long one node gets to describe itself.
-const answerTimeout = 3 * time.Second
+// answerTimeout is how long one node gets to describe itself: a third of the caller's time, within bounds.
+func answerTimeout(ctx context.Context) time.Duration {
+	deadline, _ := ctx.Deadline()
+	return min(max(time.Until(deadline)/3, 3*time.Second), 10*time.Second)
+}
 
 // Operator talks to the nodes of one cluster. It is safe for concurrent use.
 type Operator struct {
@@ -70,7 +73,7 @@ func service(client connecthttp.HTTPClient, address string) tallyv1connect.Admin
 
 // Status asks one node to describe itself.
 func (o *Operator) Status(ctx context.Context, address string) (*tallyv1.NodeStatus, error) {
-	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout(ctx))
 	defer cancel()
 	client := &witness{http: o.http}
 	response, err := service(client, address).GetStatus(ctx, &tallyv1.GetStatusRequest{})
@@ -126,8 +129,6 @@ const (
 
 // Probe returns nil if the node is live, or ready. Any role may call it.
 func (o *Operator) Probe(ctx context.Context, address, probe string) error {
-	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
-	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+probe, nil)
 	if err != nil {
 		return err

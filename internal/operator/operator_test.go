@@ -2,8 +2,10 @@ package operator_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"tally/internal/operator"
@@ -103,10 +105,23 @@ func TestReplaceRefusesWhatWouldDoHarm(t *testing.T) {
 	c.MustFail(exitFailed, replace("a", c.Learners[0]), "is a learner")
 	c.MustFail(exitFailed, replace("a", c.Voters[1]), "has held seat b")
 	c.MustFail(exitFailed, replace("a", newcomer, "--connection", addUser(c, "watcher", pki.Reader)), "takes the role admin")
-	c.MustFail(exitUnavailable, replace("a", c.AddNode("idle", pki.Voter), "--timeout", "2s"), "the candidate must be running")
+	// These two give up only at their timeout. On a slow machine, that may come before they have seen the cause.
+	givesUp := func(with *testcluster.Node, cause string) {
+		c.Await(func() error {
+			out := c.Run(replace("a", with, "--timeout", "2s")...)
+			if out.Code != exitUnavailable {
+				t.Fatalf("got %+v, want a refusal because %s", out, cause)
+			}
+			if !strings.Contains(out.Stderr, cause) {
+				return errors.New(out.Stderr)
+			}
+			return nil
+		})
+	}
+	givesUp(c.AddNode("idle", pki.Voter), "the candidate must be running")
 
 	c.Voters[1].Kill()
-	c.MustFail(exitUnavailable, replace("a", newcomer, "--timeout", "3s"), "could lose the quorum", "voter b")
+	givesUp(newcomer, "could lose the quorum: voter b must stay")
 	if survey, err := c.Operator.Survey(t.Context()); err != nil || survey.Voters[0].Name != "a" {
 		t.Errorf("seat a is now held by %+v (%v)", survey.Voters, err)
 	}

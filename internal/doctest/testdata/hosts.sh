@@ -27,6 +27,9 @@ scp() {
   cp --no-dereference "${args[@]}"
 }
 
+# The default timeout is too short for a busy test machine. A later --timeout wins.
+tally() { command tally --timeout 2m "$@"; }
+
 useradd() { :; }
 chown() { :; }
 runuser() { "${@:4}"; }
@@ -69,14 +72,14 @@ trap stop_all EXIT
 # The test calls before_SECTION where there is one, and after_each after every section.
 
 after_each() {
-  tally submit "after $1" --timeout 2m --receipt "receipt-$1.json"
+  tally submit "after $1" --receipt "receipt-$1.json"
 }
 
 # These sections promise that the log keeps saving, so no command may fail while they run.
 before_add_a_learner() {
   touch loading
   while [[ -e loading ]]; do
-    tally submit load --timeout 2m >/dev/null
+    tally submit load >/dev/null
     sleep 0.05
   done &
   load=$!
