@@ -14,11 +14,10 @@ import (
 	"tally/internal/jsonfile"
 )
 
-const (
-	// clients is a role of hosts only.
-	clients  Role = "clients"
-	maxHosts      = 20_000
-)
+// clients is a role of hosts only.
+const clients Role = "clients"
+
+const maxHosts = 20_000
 
 // Host is one machine of a run across several.
 type Host struct {
