@@ -54,7 +54,7 @@ func WriteWith(fsys FS, name string, fill func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
-	if err = fill(io.NewOffsetWriter(f, 0)); err == nil {
+	if err = fill(&eagerWriter{file: f}); err == nil {
 		err = f.Sync()
 	}
 	if err = errors.Join(err, f.Close()); err == nil {
@@ -65,6 +65,24 @@ func WriteWith(fsys FS, name string, fill func(io.Writer) error) error {
 		return err
 	}
 	return fsys.SyncDir(filepath.Dir(name))
+}
+
+// eagerWriter starts the disk on each piece at once. Left to the final sync, a large
+// file would reach the disk in one burst, and a voter's syncs would queue behind it.
+type eagerWriter struct {
+	file         File
+	started, end int64
+}
+
+func (w *eagerWriter) Write(p []byte) (int, error) {
+	const piece = 256 << 10
+	n, err := w.file.WriteAt(p, w.end)
+	w.end += int64(n)
+	if whole := w.end - w.end%piece; whole > w.started {
+		w.file.WriteBack(w.started, whole-w.started)
+		w.started = whole
+	}
+	return n, err
 }
 
 // RemoveAll durably deletes a folder and all that it holds. A missing folder is no error.

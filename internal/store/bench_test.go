@@ -2,6 +2,7 @@ package store
 
 import (
 	"crypto/rand"
+	"errors"
 	"runtime"
 	"slices"
 	"sync"
@@ -14,8 +15,9 @@ import (
 
 // source appends blocks of 1 KB entries, without the hashing and signing that the store never does.
 type source struct {
-	run     verify.Run
-	results [][]byte
+	run      verify.Run
+	results  [][]byte
+	frontier *verify.Frontier // if set, blocks get their true root, which a replay checks
 }
 
 func newSource(entries int) source {
@@ -25,13 +27,18 @@ func newSource(entries int) source {
 		list[i].Attachment = make([]byte, 980)
 		_, _ = rand.Read(list[i].Attachment)
 	}
-	return source{logtest.Must(verify.NewRun(list...)), results}
+	return source{run: logtest.Must(verify.NewRun(list...)), results: results}
 }
 
 func (src source) append(s *Store, entries int, at []Position) error {
 	b := blockRecord{first: s.Size(), ending: Ending{Order: make([]byte, 200)}, results: src.results[:entries]}
 	b.ending.Certificate.Size = b.first + uint64(entries)
-	return s.appendBlock(b, []verify.Run{src.run.Slice(0, entries)}, at)
+	runs := []verify.Run{src.run.Slice(0, entries)}
+	if src.frontier != nil {
+		eachLeaf(runs, src.frontier.Push)
+		b.ending.Certificate.Cluster, b.ending.Certificate.Root = s.cluster, src.frontier.Root()
+	}
+	return s.appendBlock(b, runs, at)
 }
 
 func benchOptions(b *testing.B) Options {
@@ -95,6 +102,7 @@ func filled(b *testing.B, entries int) Options {
 
 func heapInUse() float64 {
 	runtime.GC()
+	runtime.GC() // The second empties the pools.
 	var m runtime.MemStats
 	runtime.ReadMemStats(&m)
 	return float64(m.HeapAlloc)
@@ -112,6 +120,7 @@ func BenchmarkLogLength(b *testing.B) {
 				must(b, logtest.Must(Open(o)).Close())
 			}
 		})
+		b.Run(length.name+"/replay", func(b *testing.B) { benchReplay(b, o) })
 		before := heapInUse()
 		s := open(b, o)
 		read := func(name string, one func(index uint64) error) {
@@ -126,6 +135,22 @@ func BenchmarkLogLength(b *testing.B) {
 		read("proof", func(index uint64) error { _, err := s.ProveInclusion(EntryTree, index, s.Size()); return err })
 		read("feed-1MiB", func(index uint64) error { _, err := s.Read(index, 1<<20); return err })
 		must(b, s.Close())
+	}
+}
+
+// benchReplay times what Open does after a crash just before a checkpoint was due.
+func benchReplay(b *testing.B, o Options) {
+	o.manual = true
+	s, src := open(b, o), newSource(1000)
+	for src.frontier = new(logtest.Must(s.Anchor(s.Size())).Entries); s.log.progress().end-s.saved.label.synced < checkpointBytes; {
+		must(b, errors.Join(src.append(s, 1000, nil), s.Sync()))
+	}
+	o.ReadOnly = true
+	for b.Loop() {
+		replayed := logtest.Must(Open(o))
+		if must(b, replayed.Close()); replayed.Size() != s.Size() {
+			b.Fatalf("replayed to %d of %d", replayed.Size(), s.Size())
+		}
 	}
 }
 
