@@ -234,6 +234,7 @@ func (n *Node) noteHead() {
 			}
 			n.voters = voters
 			n.graph.SetVoters(voters)
+			n.graph.SetSeated(len(voters) < verify.Seats)
 		}
 	})
 }

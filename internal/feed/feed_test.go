@@ -329,6 +329,9 @@ func TestLearnersFollowVotersToNewAddresses(t *testing.T) {
 
 	fromGenesis := c.learner("knows-only-retired-voters")
 	c.awaitSize(c.fill(10), fromGenesis)
+	for _, v := range retired {
+		c.await("a retired voter feeds nobody", func() bool { return v.Status().Children == 0 })
+	}
 
 	for _, v := range retired {
 		v.stop()

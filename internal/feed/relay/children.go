@@ -96,6 +96,10 @@ func (n *Node) onJoin(link Link, m Join) {
 	if n.child(link) != nil || link == n.parent.link {
 		return
 	}
+	if n.unseated {
+		n.refuse(link, Redirect{Reason: NoSlot, To: n.voters})
+		return
+	}
 	if reason, unfit := n.unfit(m); unfit {
 		n.refuse(link, Redirect{Reason: reason, To: n.voters})
 		return

@@ -70,6 +70,7 @@ type Node struct {
 	lastLink Link
 	effects  []Effect
 	voters   []string
+	unseated bool
 
 	watch                 watch
 	parent                parent
@@ -99,6 +100,10 @@ func (n *Node) Effects() []Effect {
 
 // SetVoters gives the addresses of the newest membership that the node has verified.
 func (n *Node) SetVoters(addresses []string) { n.voters = addresses }
+
+// SetSeated tells a root whether it holds a seat. One that does not cannot log a child's barrier,
+// so it sends whoever asks for a slot on to the voters.
+func (n *Node) SetSeated(seated bool) { n.unseated = n.cfg.Root && !seated }
 
 // Accept names a connection that a peer opened. Its first message should be a Join.
 func (n *Node) Accept() Link {
