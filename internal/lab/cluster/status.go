@@ -21,11 +21,12 @@ const (
 type Seats struct {
 	Holders [3]*Node
 	Leader  scenario.Region
+	// Term is the one that Leader leads.
+	Term uint64
 	// Size is the largest verified size of the log.
 	Size uint64
 
-	epoch                   uint64
-	leaderEpoch, leaderTerm uint64
+	epoch, leaderEpoch uint64
 }
 
 // Status asks the node directly, past every fault of the lab's network.
@@ -78,8 +79,8 @@ func (c *Cluster) learn(status *tallyv1.NodeStatus) {
 	}
 	voter := status.GetVoter()
 	leader := scenario.Region(voter.GetLeader())
-	if leader.Index() >= 0 && cmp.Or(cmp.Compare(epoch, s.leaderEpoch), cmp.Compare(voter.GetTerm(), s.leaderTerm)) >= 0 {
-		s.Leader, s.leaderEpoch, s.leaderTerm = leader, epoch, voter.GetTerm()
+	if leader.Index() >= 0 && cmp.Or(cmp.Compare(epoch, s.leaderEpoch), cmp.Compare(voter.GetTerm(), s.Term)) >= 0 {
+		s.Leader, s.leaderEpoch, s.Term = leader, epoch, voter.GetTerm()
 	}
 }
 

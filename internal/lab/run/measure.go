@@ -25,6 +25,15 @@ type Measurements struct {
 	Sent     map[string]int64 `json:"sent"`
 	Lab      report.Resources `json:"lab"`
 	Lateness network.Lateness `json:"lateness"`
+	// Leaders is sampled by the machines that have clients.
+	Leaders []Leader `json:"leaders,omitempty"`
+}
+
+// Leader is who led, and in which term, at a sample that found a new term. Terms far apart show a lead that flaps.
+type Leader struct {
+	At   float64         `json:"at_s"`
+	Seat scenario.Region `json:"seat"`
+	Term uint64          `json:"term"`
 }
 
 // NodeUse is one node's resources, except for the bytes that it sent.
@@ -59,6 +68,11 @@ func (m *machine) measure(ctx context.Context, start time.Time) Measurements {
 	for at := time.Duration(0); at < duration; {
 		at = min(at+max(duration/footprintSamples, time.Second), duration)
 		cluster.Sleep(ctx, time.Until(start.Add(at)))
+		if m.cluster.HasClients() {
+			if seats, n := m.cluster.Survey(ctx), len(result.Leaders); n == 0 || result.Leaders[n-1].Term != seats.Term {
+				result.Leaders = append(result.Leaders, Leader{at.Seconds(), seats.Leader, seats.Term})
+			}
+		}
 		for _, node := range local {
 			now, use := node.Usage(), result.Nodes[node.Name]
 			use.Resources = since(before[node.Name], now)

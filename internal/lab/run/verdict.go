@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"tally/internal/lab/cluster"
@@ -19,12 +21,15 @@ import (
 // Report is the verdict on a run, with what the lab knows of its own effect on the figures.
 type Report struct {
 	*report.Report
-	Machines int `json:"machines"`
+	Machines int      `json:"machines"`
+	Leaders  []Leader `json:"leaders"`
 	// Footprints follow each voter over time, and under "learners" the worst learner at each time.
 	Footprints map[string][]Footprint `json:"footprints"`
 	// Lateness and Lab are those of the machine on which each was worst.
 	Lateness network.Lateness `json:"network_lateness_ms"`
 	Lab      report.Resources `json:"lab"`
+
+	retains bool
 }
 
 // Judge makes the report of a run from the records of its machines. A missing record is a failure.
@@ -33,10 +38,13 @@ func Judge(sc *scenario.Scenario, records []*Record) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Report{Machines: records[0].Machines, Footprints: map[string][]Footprint{}}
+	r := &Report{Machines: records[0].Machines, Footprints: map[string][]Footprint{}, retains: sc.Retain > 0}
 	var parts []*record.Part
 	for _, own := range records {
 		parts = append(parts, own.Part)
+		if r.Leaders == nil {
+			r.Leaders = own.Leaders
+		}
 		if own.Lateness.P99 >= r.Lateness.P99 {
 			r.Lateness = own.Lateness
 		}
@@ -128,7 +136,27 @@ func worstOf(worst, other []Footprint) []Footprint {
 
 // Print writes the report for a person, with the verdict last.
 func (r *Report) Print(w io.Writer) error {
-	_, err := fmt.Fprintf(w, "\nThe lab used %.1f CPU s. Its network was late by %.2f ms at p50 and %.2f ms at p99.\n",
+	var text strings.Builder
+	fmt.Fprintf(&text, "\nThe lab used %.1f CPU s. Its network was late by %.2f ms at p50 and %.2f ms at p99.\n",
 		r.Lab.CPUSeconds, r.Lateness.P50, r.Lateness.P99)
+	if n := len(r.Leaders); n > 0 {
+		fmt.Fprintf(&text, "Seat %s led at the end, after %d changes of term.\n", r.Leaders[n-1].Seat, r.Leaders[n-1].Term-r.Leaders[0].Term)
+	}
+	if r.retains {
+		r.printFootprints(&text)
+	}
+	_, err := io.WriteString(w, text.String())
 	return cmp.Or(err, r.Report.Print(w))
+}
+
+// printFootprints shows whether memory and disk stay flat.
+func (r *Report) printFootprints(w io.Writer) {
+	for _, name := range slices.Sorted(maps.Keys(r.Footprints)) {
+		var memory, disk [4]int64
+		for i, sample := range r.Footprints[name] {
+			quarter := i * len(memory) / len(r.Footprints[name])
+			memory[quarter], disk[quarter] = max(memory[quarter], sample.MemoryBytes/1e6), max(disk[quarter], sample.DiskBytes/1e6)
+		}
+		fmt.Fprintf(w, "Most MB in each quarter of the run, %s: memory %v, disk %v\n", name, memory, disk)
+	}
 }
