@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"sync"
 
 	"tally/internal/disk"
 	"tally/internal/wire"
@@ -93,18 +95,36 @@ func readPart(file io.ReaderAt, m Manifest, part int, buf []byte) ([]byte, error
 	return buf[:length], m.checkPart(part, buf[:length])
 }
 
+// partsAhead is how many parts are read and checked side by side, ahead of the one being written.
+const partsAhead = 4
+
 // WriteTo writes the machine's bytes, each part only after it has been checked.
 func (f *File) WriteTo(w io.Writer) (total int64, err error) {
-	buf := make([]byte, machine.PartSize)
-	for part := range f.Manifest.Parts {
-		data, err := readPart(f.file, f.Manifest, part, buf)
-		if err != nil {
-			return total, err
+	var ahead [partsAhead]struct {
+		done sync.WaitGroup
+		data []byte
+		err  error
+	}
+	count := len(f.Manifest.Parts)
+	start := func(part int) {
+		if a := &ahead[part%partsAhead]; part < count {
+			a.done.Go(func() { a.data, a.err = readPart(f.file, f.Manifest, part, slices.Grow(a.data[:0], machine.PartSize)) })
 		}
-		n, err := w.Write(data)
+	}
+	for part := range partsAhead {
+		start(part)
+		defer ahead[part].done.Wait()
+	}
+	for part := range count {
+		a := &ahead[part%partsAhead]
+		if a.done.Wait(); a.err != nil {
+			return total, a.err
+		}
+		n, err := w.Write(a.data)
 		if total += int64(n); err != nil {
 			return total, err
 		}
+		start(part + partsAhead)
 	}
 	return total, nil
 }
