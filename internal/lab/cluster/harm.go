@@ -51,7 +51,7 @@ func (n *Node) Wipe() error {
 
 // CopyData makes a raw copy of the data folder, keys and all, as cp would while the node runs.
 func (n *Node) CopyData(ctx context.Context, to string) error {
-	return copyFolder(ctx, n.settings.Data, to)
+	return errors.Join(os.RemoveAll(to), copyFolder(ctx, n.settings.Data, to))
 }
 
 // RollBack gives a node that is down a raw copy for its data folder. It uses the copy up unless told to keep it.

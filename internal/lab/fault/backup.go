@@ -58,16 +58,15 @@ func (p *player) rollbacks(name string) (count int) {
 func (p *player) backUp(ctx context.Context, b *blow) {
 	defer close(b.backup.over)
 	// Another fault may take the data folder away meanwhile; an operator would try again.
-	if err := cluster.Poll(ctx, retryWait, func() error { return b.node.Backup(ctx, b.backup.proper()) }); err != nil {
-		p.fail("%s: %v", b.Event, err)
-		return
-	}
-	// A raw copy that no event swaps in would only fill the disk.
-	if p.rollbacks(b.Name) > 0 {
-		if err := b.node.CopyData(ctx, b.backup.raw()); err != nil {
+	if p.rollbacks(b.Name) > 0 { // a raw copy that no event swaps in would only fill the disk
+		if err := cluster.Poll(ctx, retryWait, func() error { return b.node.CopyData(ctx, b.backup.raw()) }); err != nil {
 			p.check(b.play, err)
 			return
 		}
+	}
+	if err := cluster.Poll(ctx, retryWait, func() error { return b.node.Backup(ctx, b.backup.proper()) }); err != nil {
+		p.fail("%s: %v", b.Event, err)
+		return
 	}
 	b.backup.success = true
 }

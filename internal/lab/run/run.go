@@ -95,8 +95,8 @@ func (m *machine) run(ctx context.Context, conclude func(context.Context, *Recor
 	if m.workspace, err = process.NewWorkspace(m.Dir); err != nil {
 		return err
 	}
-	ok := false
-	defer func() { err = errors.Join(err, m.cleanUp(ok)) }()
+	ok, caller := false, ctx
+	defer func() { err = errors.Join(err, m.cleanUp(ok || caller.Err() != nil)) }() // an interrupt leaves nothing to look into
 	ctx, m.abort = context.WithCancelCause(ctx)
 	defer m.abort(nil)
 	go m.guard(ctx)

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"tally/verify"
 )
 
 // Limits keep a mistyped figure from taking the machine down.
@@ -110,7 +112,8 @@ func (t Traffic) check() error {
 	var sizeWeights []float64
 	for _, class := range t.SizeBytes {
 		sizeWeights = append(sizeWeights, class.Weight)
-		problems = append(problems, within("load.size_bytes min", class.Min, 0, class.Max))
+		problems = append(problems, within("load.size_bytes min", class.Min, 0, class.Max),
+			within("load.size_bytes max", class.Max, 0, verify.MaxPayload))
 	}
 	return cmp.Or(append(problems,
 		checkWeights("load.regions", t.Regions["a"], t.Regions["b"], t.Regions["c"]),
