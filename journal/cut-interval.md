@@ -1,0 +1,28 @@
+# When the leader cuts
+
+## Problem
+Every cut costs each voter a signature, two checks, a sync and several wake-ups. Every wait for a cut adds to latency.
+
+## Options
+1. Fixed: a cut at every millisecond, whatever the load (commit e48e3fc).
+2. Adaptive: a cut as soon as there are new batches and the last cut is a millisecond old, and one every 180 ms when idle (commit adbeaad).
+   Under load that is the same rate. Below it a command waits for nothing.
+
+Three alternating 8 s runs of each on an idle 32-core VM with one learner, before any tuning of the runtime. Times in ms.
+
+| | fixed | adaptive |
+|---|---|---|
+| 100/s: p50 in a | 15.7, 15.6, 16.0 | 15.0, 15.1, 15.8 |
+| 100/s: CPU seconds of voter a | 6.9, 6.7, 7.3 | 1.8, 1.9, 2.4 |
+| 100/s: bytes written by a voter | 41 MB | 5 MB |
+| 40,000/s: p50 | 20.1, 18.6, 18.6 | 19.1, 19.4, 19.7 |
+| 40,000/s: p99 | 37.9, 34.4, 34.3 | 36.7, 37.8, 41.8 |
+
+## Choice
+Adaptive. At low load it takes under a third of the CPU and an eighth of the disk, and it is about half a millisecond faster.
+At full load the two do the same thing. Adaptive had the worse p99 in two of three pairs there, and we have no explanation but noise.
+
+## Wrong guess
+We expected cuts to be cheap, about 0.1 ms of CPU each. The fixed variant shows 0.6 ms a cut on each voter, nearly all of it
+wake-ups and the sync. A longer interval is therefore the simplest way to save CPU, and each added millisecond costs a follower's
+clients about one more. We kept 1 ms, because latency is the main job.
