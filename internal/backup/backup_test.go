@@ -264,6 +264,17 @@ func TestRestoreRefusals(t *testing.T) {
 	}
 }
 
+func TestAThinBackupRestoresOnlyAThinNode(t *testing.T) {
+	n := newNode(t)
+	_, v, err := n.trust.Extend(n.Append(logtest.Entry(999).Thin()))
+	must(t, errors.Join(err, n.store.Append(v, nil, nil), n.store.Sync()))
+	logtest.Must(n.take(nil))
+	if err := n.restore(Target{FS: n.fs, Data: "/new"}); err == nil || !strings.Contains(err.Error(), "lacks attachments") {
+		t.Fatalf("a full node took a thin backup: %v", err)
+	}
+	must(t, n.restore(Target{FS: n.fs, Data: "/new", Thin: true}))
+}
+
 func TestCrashAtEveryStepOfARestore(t *testing.T) {
 	n, random := newNode(t), rand.New(rand.NewPCG(1, 2))
 	m := logtest.Must(n.take(nil))

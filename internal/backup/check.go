@@ -72,6 +72,9 @@ func checkLog(ctx context.Context, fsys disk.FS, dir string, m Manifest, progres
 	}
 	err = walk(ctx, s, m.Genesis, func(v verify.Verified, _ [][]byte) error {
 		progress.report(v.Trust().Size()-m.First, m.Size-m.First)
+		if !m.Thin && v.Block().Runs[0].Thin() {
+			return fmt.Errorf("attachments are missing before index %d", v.Trust().Size())
+		}
 		return nil
 	})
 	if err != nil {

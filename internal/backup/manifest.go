@@ -41,8 +41,9 @@ type Manifest struct {
 	Version int            `json:"version"`
 	Genesis verify.Genesis `json:"genesis"`
 	Taken   time.Time      `json:"taken"`
-	First   uint64         `json:"first"` // the oldest index that it holds
-	Size    uint64         `json:"size"`  // the number of entries in the log
+	First   uint64         `json:"first"`          // the oldest index that it holds
+	Size    uint64         `json:"size"`           // the number of entries in the log
+	Thin    bool           `json:"thin,omitempty"` // attachments are left out
 	Files   []File         `json:"files"`
 }
 

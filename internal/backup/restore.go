@@ -23,6 +23,7 @@ type Target struct {
 	FS        disk.FS
 	Data      string
 	Genesis   verify.Genesis
+	Thin      bool // the node does without attachments
 	Overwrite bool // replace the log that is there
 	DryRun    bool // make every check, and change nothing
 }
@@ -55,6 +56,9 @@ func Restore(ctx context.Context, dir string, to Target, progress Progress) (r R
 	}
 	if r.Manifest, err = Check(ctx, to.FS, dir, &to.Genesis, progress); err != nil {
 		return r, err
+	}
+	if r.Thin && !to.Thin {
+		return r, errors.New(`the backup is of a thin learner, so it lacks attachments; it restores only a node whose settings have "thin": true`)
 	}
 	if space, err := to.FS.Space(to.Data); err == nil && int64(space.Free)+r.ReplacedBytes < r.Bytes() {
 		return r, fmt.Errorf("the backup needs %d MiB, and the disk of %s has room for %d MiB", r.Bytes()>>20, to.Data, (int64(space.Free)+r.ReplacedBytes)>>20)

@@ -104,7 +104,8 @@ func (t taking) attempt() (Manifest, error) {
 		return Manifest{}, err
 	}
 	defer source.Close()
-	if err := t.copyLog(source); err != nil {
+	thin, err := t.copyLog(source)
+	if err != nil {
 		return Manifest{}, t.explain(source, err)
 	}
 	for name, f := range extras {
@@ -116,7 +117,7 @@ func (t taking) attempt() (Manifest, error) {
 			return Manifest{}, err
 		}
 	}
-	return t.finish(source)
+	return t.finish(source, thin)
 }
 
 // openExtras opens the newest snapshot and any evidence of a conflict, by their names in the backup.
@@ -140,18 +141,19 @@ func (t taking) openExtras() (map[string]disk.File, error) {
 
 func isSnapshot(name string) bool { return path.Dir(name) == snapshot.Dir && path.Ext(name) == ".snap" }
 
-func (t taking) copyLog(source *store.Store) (err error) {
+// copyLog also reports whether any entry lacks its attachment.
+func (t taking) copyLog(source *store.Store) (thin bool, err error) {
 	if source.Damaged() {
-		return fmt.Errorf("the log after index %d is %w", source.Size(), store.ErrDamaged)
+		return false, fmt.Errorf("the log after index %d is %w", source.Size(), store.ErrDamaged)
 	}
 	target, err := store.Open(store.Options{FS: t.FS, Dir: t.dir, Genesis: t.Genesis})
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer func() { err = errors.Join(err, target.Close()) }()
 	if source.First() > 0 {
 		if err := copyBase(source, target); err != nil {
-			return err
+			return false, err
 		}
 	}
 	err = walk(t.ctx, source, t.Genesis, func(v verify.Verified, results [][]byte) error {
@@ -159,12 +161,13 @@ func (t taking) copyLog(source *store.Store) (err error) {
 		if err := errors.Join(t.wait(len(v.Block().Runs[0].Bytes())), target.Ready()); err != nil {
 			return err
 		}
+		thin = thin || v.Block().Runs[0].Thin()
 		return target.Append(v, nil, results)
 	})
 	if err != nil {
-		return err
+		return false, err
 	}
-	return target.MarkRestored()
+	return thin, target.MarkRestored()
 }
 
 // copyBase copies what stands for the entries that the node has dropped.
@@ -204,8 +207,8 @@ func (t taking) explain(source *store.Store, err error) error {
 	return fmt.Errorf("%w; back up another node, or this one once it has repaired itself", err)
 }
 
-func (t taking) finish(source *store.Store) (m Manifest, err error) {
-	m = Manifest{Version: version, Genesis: t.Genesis, Taken: time.Now().UTC().Truncate(time.Second), First: source.First(), Size: source.Size()}
+func (t taking) finish(source *store.Store, thin bool) (m Manifest, err error) {
+	m = Manifest{Version: version, Genesis: t.Genesis, Taken: time.Now().UTC().Truncate(time.Second), First: source.First(), Size: source.Size(), Thin: thin}
 	if m.Files, err = listFiles(t.FS, t.dir); err != nil {
 		return m, err
 	}

@@ -49,16 +49,16 @@ With --check, read a backup to its end and verify it. That needs no node and no 
 	return command
 }
 
-func dataFolderOf(node string) (string, verify.Genesis, error) {
+func readNodeAndGenesis(node string) (config.Node, verify.Genesis, error) {
 	settings, err := config.ReadNode(node)
 	if err == nil && settings.Data == "" {
 		err = fmt.Errorf(`%s: the field "data" is missing`, node)
 	}
 	if err != nil {
-		return "", verify.Genesis{}, err
+		return settings, verify.Genesis{}, err
 	}
 	genesis, err := config.ReadGenesis(settings.Genesis)
-	return settings.Data, genesis, err
+	return settings, genesis, err
 }
 
 // entryProgress shows how many entries a backup or restore has been through.
@@ -71,12 +71,12 @@ func (a *app) entryProgress(description string) (progress backup.Progress, finis
 }
 
 func (a *app) takeBackup(command *cobra.Command, dir, node string, rate int64) error {
-	data, genesis, err := dataFolderOf(node)
+	settings, genesis, err := readNodeAndGenesis(node)
 	if err != nil {
 		return err
 	}
 	progress, finish := a.entryProgress("copying")
-	m, err := backup.Take(command.Context(), backup.Source{FS: disk.OS{}, Data: data, Genesis: genesis, Rate: rate}, dir, progress)
+	m, err := backup.Take(command.Context(), backup.Source{FS: disk.OS{}, Data: settings.Data, Genesis: genesis, Rate: rate}, dir, progress)
 	if _ = finish(); err != nil {
 		return err
 	}
@@ -113,10 +113,12 @@ from its peers, and a voter is readmitted under a new generation. A backup of an
 		Example: `  tally restore /backups/monday --config bank/nodes/a --overwrite --dry-run
   tally restore /backups/monday --config bank/nodes/a --overwrite`,
 		Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, args []string) (err error) {
-			if target.Data, target.Genesis, err = dataFolderOf(node); err != nil {
+		RunE: func(command *cobra.Command, args []string) error {
+			settings, genesis, err := readNodeAndGenesis(node)
+			if err != nil {
 				return err
 			}
+			target.Data, target.Thin, target.Genesis = settings.Data, settings.Thin, genesis
 			return a.restore(command, args[0], target)
 		},
 	}

@@ -67,6 +67,22 @@ func WriteWith(fsys FS, name string, fill func(io.Writer) error) error {
 	return fsys.SyncDir(filepath.Dir(name))
 }
 
+// Overwrite durably writes data over the start of a file, making it if need be. Unlike WriteFile it
+// needs no free space once the file is long enough, but a crash may leave old and new sectors mixed.
+func Overwrite(fsys FS, name string, data []byte) error {
+	f, err := fsys.OpenFile(name, os.O_RDWR|os.O_CREATE)
+	if err != nil {
+		return err
+	}
+	if _, err = f.WriteAt(data, 0); err == nil {
+		err = f.Sync()
+	}
+	if err = errors.Join(err, f.Close()); err != nil {
+		return err
+	}
+	return fsys.SyncDir(filepath.Dir(name))
+}
+
 // eagerWriter starts the disk on each piece at once. Left to the final sync, a large
 // file would reach the disk in one burst, and a voter's syncs would queue behind it.
 type eagerWriter struct {

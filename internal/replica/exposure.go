@@ -33,7 +33,7 @@ func readBoot(fsys disk.FS, dir string) (b bootRecord, err error) {
 	r.Version("the boot record", 1)
 	r.Fill(b.id[:])
 	r.Fill(b.cluster[:])
-	if r.Done() != nil {
+	if r.Err() != nil {
 		b = bootRecord{}
 	}
 	return b, nil
@@ -43,7 +43,8 @@ func (b bootRecord) write(fsys disk.FS, dir string) error {
 	w := wire.Writer{1}
 	w.Raw(b.id[:])
 	w.Raw(b.cluster[:])
-	return disk.WriteFile(fsys, filepath.Join(dir, bootName), w)
+	// In place, so that a node can start on a full disk. A torn id matches no mark.
+	return disk.Overwrite(fsys, filepath.Join(dir, bootName), w)
 }
 
 // MarkName names the mark of what a node has exposed. It is the same in a cluster's successors,

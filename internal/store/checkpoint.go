@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 
 	"tally/internal/disk"
 	"tally/internal/wire"
@@ -65,27 +64,17 @@ func (s *Store) save(c checkpoint, slack int) error {
 	data.Bytes(seal(c.encode()))
 	data.Raw(make([]byte, slack))
 	for range checkpointNames {
-		if err := s.overwrite(checkpointNames[s.doubtful], data); err != nil {
+		if err := disk.Overwrite(s.options.FS, s.path(checkpointNames[s.doubtful]), data); err != nil {
 			return s.classify(err)
 		}
 		s.doubtful = 1 - s.doubtful
 	}
 	s.saved = c
-	return errors.Join(s.dropUnneeded(c), s.sweep(c))
-}
-
-func (s *Store) overwrite(name string, data []byte) error {
-	f, err := s.options.FS.OpenFile(s.path(name), os.O_RDWR|os.O_CREATE)
-	if err != nil {
+	// A damaged tile has raised its alarm, and only keeps old segments a while longer.
+	if err := s.dropUnneeded(c); err != nil && !errors.Is(err, ErrDamaged) {
 		return err
 	}
-	if _, err = f.WriteAt(data, 0); err == nil {
-		err = f.Sync()
-	}
-	if err == nil && s.saved.view == nil {
-		err = s.options.FS.SyncDir(s.options.Dir)
-	}
-	return errors.Join(err, f.Close())
+	return s.sweep(c)
 }
 
 func (s *Store) removeCheckpoints() error {
@@ -176,25 +165,24 @@ func parseCheckpoint(data []byte) (checkpoint, error) {
 	return c, r.Done()
 }
 
-// loadCheckpoint returns the newest intact checkpoint, if any, and how many copies equal it.
-func (s *Store) loadCheckpoint() (newest checkpoint, copies int, err error) {
+// loadCheckpoint returns the newest intact checkpoint, if there is any.
+func (s *Store) loadCheckpoint() (newest checkpoint, found bool, err error) {
 	for i, name := range checkpointNames {
 		file, err := disk.ReadFile(s.options.FS, s.path(name))
 		if err != nil && !lost(err) {
-			return newest, 0, err
+			return newest, false, err
 		}
 		data, ok := unseal(wire.NewReader(file).Bytes())
 		if !ok {
 			continue
 		}
-		switch c, err := parseCheckpoint(data); {
-		case err != nil:
-			return newest, 0, fmt.Errorf("%s: %w", name, err)
-		case newest.covers(c):
-			copies++
-		case copies == 0 || c.label.synced >= newest.label.synced && c.view.first() >= newest.view.first():
-			newest, copies, s.doubtful = c, 1, 1-i
+		c, err := parseCheckpoint(data)
+		if err != nil {
+			return newest, false, fmt.Errorf("%s: %w", name, err)
+		}
+		if !found || c.label.synced >= newest.label.synced && c.view.first() >= newest.view.first() {
+			newest, found, s.doubtful = c, true, 1-i
 		}
 	}
-	return newest, copies, nil
+	return newest, found, nil
 }

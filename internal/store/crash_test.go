@@ -187,6 +187,19 @@ func TestHungSyncBlocksNobodyElse(t *testing.T) {
 	must(t, <-synced)
 }
 
+func TestInstallOnAFullDiskFinishesLater(t *testing.T) {
+	h := newHistory(900, 40)
+	fsys, _ := h.stopped(t)
+	s := open(t, h.options(fsys))
+	fsys.SetCapacity(0)
+	must(t, s.Install(h.anchor(800), h.Handovers))
+	fsys.SetCapacity(1 << 30)
+	must(t, s.upkeep(false))
+	if s = open(t, h.options(fsys.Crash(nil))); s.First() != 800 || s.Status().Bytes > 20<<10 {
+		t.Fatalf("%+v", s.Status())
+	}
+}
+
 func TestFullDiskRecoversWhenSpaceIsFreed(t *testing.T) {
 	h := newHistory(900, 40)
 	for capacity := int64(2000); capacity < 180_000; capacity += 7001 {

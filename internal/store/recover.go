@@ -12,7 +12,7 @@ import (
 // recovery is what Open learns of a folder.
 type recovery struct {
 	checkpoint
-	copies     int      // of the checkpoint
+	intact     bool     // a checkpoint was found
 	found      label    // whose synced is how far the log must be intact
 	log, tiles []extent // the files
 	end        Position // of the records replayed
@@ -56,8 +56,8 @@ func (s *Store) survey() (r *recovery, err error) {
 		return nil, err
 	}
 	// A second look is for a reader that met a running node in the middle of both files.
-	for try := 0; try < 2 && r.copies == 0; try++ {
-		if r.checkpoint, r.copies, err = s.loadCheckpoint(); err != nil {
+	for try := 0; try < 2 && !r.intact; try++ {
+		if r.checkpoint, r.intact, err = s.loadCheckpoint(); err != nil {
 			return nil, err
 		}
 	}
@@ -67,20 +67,20 @@ func (s *Store) survey() (r *recovery, err error) {
 	if r.tiles, err = listSegments(fsys, s.path(indexDir)); err != nil {
 		return nil, err
 	}
-	if r.copies == 0 {
+	if !r.intact {
 		r.checkpoint = checkpoint{label: label{cluster: s.cluster, segmentSize: s.guessSegmentSize(r.log)}, view: emptyView()}
 	}
 	if r.found = r.label; labelled && found.synced >= r.label.synced {
 		r.found = found
 	}
-	if isNew := !labelled && r.copies == 0 && len(r.log) == 0; isNew && s.options.ReadOnly {
+	if isNew := !labelled && !r.intact && len(r.log) == 0; isNew && s.options.ReadOnly {
 		return nil, errors.New("it holds no log")
 	} else if !labelled && !isNew {
 		r.loss = fmt.Errorf("the file %q is %w, so the log's length is unknown", headName, ErrDamaged)
 	}
 	if r.view.first() == 0 && !unbroken(r.tiles, r.checkpoint.tiles) && !s.options.ReadOnly {
 		// Both copies of a high tile may be gone, and the log stream can give them all again.
-		r.checkpoint, r.copies = checkpoint{view: emptyView()}, 0
+		r.checkpoint, r.intact = checkpoint{view: emptyView()}, false
 	}
 	return r, checkCluster(s.options.Genesis, s.cluster, r.found.cluster)
 }
@@ -270,7 +270,7 @@ func (s *Store) settle(r *recovery) error {
 			return err
 		}
 	}
-	if r.copies == 0 { // Any that is left may describe bytes that are about to go.
+	if !r.intact { // Any that is left may describe bytes that are about to go.
 		if err := s.removeCheckpoints(); err != nil {
 			return err
 		}
@@ -296,8 +296,11 @@ func (s *Store) settle(r *recovery) error {
 	if err := errors.Join(s.head.open(fsys, s.path(headName), r.found), fsys.SyncDir(s.options.Dir)); err != nil {
 		return err
 	}
-	if r.copies == len(checkpointNames) {
-		s.saved = r.checkpoint
+	// Writing the checkpoint again mends a damaged copy, and one that only the page cache holds.
+	if r.intact {
+		if err := s.save(r.checkpoint, 0); err != nil && !errors.Is(err, ErrFull) {
+			return err
+		}
 	}
 	if r.loss != nil { // Or the next Open would meet the same damage.
 		return s.checkpoint()

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"math/bits"
 
@@ -9,7 +10,8 @@ import (
 )
 
 // Install drops every entry, and starts the log anew at a snapshot's size, which may lie inside a block.
-// The caller has verified the anchor and the handovers. The journal stays. It is durable on return.
+// The caller has verified the anchor and the handovers. The journal stays.
+// It is durable on return, or on a full disk once there is room.
 func (s *Store) Install(a Anchor, handovers []verify.Handover) error {
 	if a.Entries.Size() != a.Results.Size() {
 		return fmt.Errorf("a snapshot has %d entries and %d results", a.Entries.Size(), a.Results.Size())
@@ -19,10 +21,13 @@ func (s *Store) Install(a Anchor, handovers []verify.Handover) error {
 		s.log.appendRecord(kindInstall, data)
 		return next.install(data)
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		err = s.checkpoint()
 	}
-	return s.checkpoint()
+	if errors.Is(err, ErrFull) {
+		return nil
+	}
+	return err
 }
 
 func (v *view) install(data []byte) error {

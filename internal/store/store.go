@@ -98,7 +98,7 @@ type Store struct {
 
 	pruning       sync.RWMutex // taken before checkpointing
 	checkpointing sync.Mutex
-	saved         checkpoint // what both files hold, if they agree; guarded by checkpointing
+	saved         checkpoint // the last that both files held; guarded by checkpointing
 	doubtful      int        // the file that may be older or torn
 	gap           extent     // the last that sweep made
 

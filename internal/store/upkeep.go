@@ -89,10 +89,15 @@ func (s *Store) upkeep(sync bool) error {
 			return s.classify(err)
 		}
 	}
-	if saved.view == nil || end-saved.label.synced >= checkpointBytes || s.Size()-saved.view.size >= checkpointEntries || s.sweepDue(saved) {
+	if s.checkpointDue(saved, end) {
 		return s.checkpoint()
 	}
 	return nil
+}
+
+func (s *Store) checkpointDue(saved checkpoint, end Position) bool {
+	return saved.view == nil || saved.view.first() != s.First() || s.sweepDue(saved) ||
+		end-saved.label.synced >= checkpointBytes || s.Size()-saved.view.size >= checkpointEntries
 }
 
 // The operator is warned when less than a twentieth of the disk is free, or when it would be full within warningTime.
