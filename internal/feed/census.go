@@ -56,6 +56,12 @@ func (n *Node) Status() Status {
 	return s
 }
 
+func (n *Node) learnersBelow() int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.graph.Status().Weight - 1
+}
+
 func (n *Node) self() Learner {
 	head := n.cfg.Log.Head()
 	lag := time.Since(n.started)

@@ -178,7 +178,7 @@ func (c Config) slots() [2]int {
 // calls Log.Accept.
 func (n *Node) Run(ctx context.Context) error {
 	if n.cfg.Voter {
-		n.tasks.Go(func() { n.tip.pump(n.ctx) })
+		n.tasks.Go(func() { n.tip.pump(n.ctx, n.learnersBelow) })
 	}
 	n.tasks.Go(n.passNonces)
 	ticker := time.NewTicker(relay.TickInterval)

@@ -13,10 +13,12 @@ const (
 	tipBytes  = 16 << 20
 	tipChunks = 128
 	// A voter certifies every millisecond, and each certificate costs every learner two signature
-	// checks. So it gathers a piece's worth of entries under one, but waits no longer than maxGather.
-	// Relays pass chunks on at once, so the wait is paid once.
-	minGather = 4 * time.Millisecond
-	maxGather = 20 * time.Millisecond
+	// checks. So it gathers a piece's worth of entries under one, and under a light load waits the longer
+	// the more learners that saves work for. Relays pass chunks on at once, so the wait is paid once.
+	minGather     = 4 * time.Millisecond
+	gatherForFew  = 10 * time.Millisecond
+	gatherForEach = 500 * time.Microsecond
+	maxGather     = 70 * time.Millisecond
 )
 
 // tip holds the newest chunks of the log, in memory for all the children.
@@ -80,7 +82,7 @@ func (t *tip) unwanted() bool {
 }
 
 // pump fills a voter's tip from its store. A learner adds the blocks that it accepts instead.
-func (t *tip) pump(ctx context.Context) {
+func (t *tip) pump(ctx context.Context, learners func() int) {
 	for readAt := time.Now(); ctx.Err() == nil; {
 		head := t.log.Head()
 		last, started := t.last()
@@ -100,7 +102,8 @@ func (t *tip) pump(ctx context.Context) {
 		if t.add(chunk); chunk.Certificate.Size >= head.Size {
 			took := min(time.Since(readAt), 2*maxGather)
 			readAt = time.Now()
-			sleep(ctx, max(minGather, min(maxGather, took*pieceBytes/time.Duration(chunk.bytes()+1))))
+			limit := min(maxGather, gatherForFew+gatherForEach*time.Duration(learners()))
+			sleep(ctx, max(minGather, min(limit, took*pieceBytes/time.Duration(chunk.bytes()+1))))
 		}
 	}
 }

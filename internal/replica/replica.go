@@ -179,6 +179,9 @@ func (r *Replica) Run(ctx context.Context) error {
 	tasks.Go(func() { r.barriers.send(ctx, r.cfg.Log) })
 	tick := time.NewTicker(dutyEvery)
 	defer tick.Stop()
+	if !r.cfg.Voter {
+		tick.Reset(retryEvery) // A learner logs nothing here, and hundreds may share a machine.
+	}
 	var duty seatDuty
 	for {
 		select {
