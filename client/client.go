@@ -69,23 +69,21 @@ func (c *Client) Submit(ctx context.Context, command Command) (Receipt, error) {
 		err     error
 	}
 	answered := make(chan answer, 1)
-	for {
-		err := c.SubmitAsync(ctx, command, func(r Receipt, err error) { answered <- answer{r, err} })
-		if err == nil {
-			break
-		}
-		if !errors.Is(err, ErrFull) || !sleep(ctx, fullPause) {
-			return Receipt{}, err
-		}
+	done := func(r Receipt, err error) { answered <- answer{r, err} }
+	k, err := c.start(ctx, command, done)
+	for errors.Is(err, ErrFull) && sleep(ctx, fullPause) {
+		k, err = c.start(ctx, command, done)
 	}
-	select {
-	case a := <-answered:
-		return a.receipt, a.err
-	case <-ctx.Done():
+	if err != nil {
+		return Receipt{}, err
 	}
-	var failed []failure
-	c.update(func(time.Time) { failed = c.router.abandon(ended) })
-	report(failed)
+	defer context.AfterFunc(ctx, func() {
+		c.update(func(time.Time) {
+			if c.router.finish(k) {
+				done(Receipt{ID: k.id}, c.router.giveUp(k, context.Cause(ctx)))
+			}
+		})
+	})()
 	a := <-answered
 	return a.receipt, a.err
 }
@@ -96,8 +94,13 @@ func (c *Client) Submit(ctx context.Context, command Command) (Receipt, error) {
 //
 // The client keeps the command's bytes, even after done: do not change them.
 func (c *Client) SubmitAsync(ctx context.Context, command Command, done func(Receipt, error)) error {
+	_, err := c.start(ctx, command, done)
+	return err
+}
+
+func (c *Client) start(ctx context.Context, command Command, done func(Receipt, error)) (*call, error) {
 	if err := cmp.Or(ctx.Err(), command.Check()); err != nil {
-		return err
+		return nil, err
 	}
 	k := &call{
 		ctx:  ctx,
@@ -110,7 +113,7 @@ func (c *Client) SubmitAsync(ctx context.Context, command Command, done func(Rec
 	}
 	var err error
 	c.update(func(now time.Time) { err = c.router.submit(k, now) })
-	return err
+	return k, err
 }
 
 // update changes the router under the lock, then carries out what it asked for.
