@@ -27,7 +27,8 @@ held, and the longest gap between receipts was 86 ms. Latency from so busy a mac
 - Connections from a retired CA first closed after a fixed 10 s. A test's log showed a voter dropping all its links in the
   same millisecond, and the lead changing hands. Each connection now gets a random time from 5 to 15 s.
 - A revoked user saw only "connection reset by peer". In TLS 1.3 the caller is already sending when the node refuses it, and
-  closing on unread bytes discards the alert. The node now reads on for up to a second.
+  closing on unread bytes discards the alert. The node now reads on for up to a second. That was not enough: Go's
+  HTTP/2 client still lost the alert now and then, so the caller now asks the failed connection for it.
 - Two tests were wrong, and were replaced. One expected both ends of a connection to log its closing; it now waits until no
   node counts a connection from the old CA. The other expected an expiry to cut links that were made under an earlier, still
   valid certificate; it now restarts a peer, so that new links are needed.

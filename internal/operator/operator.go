@@ -101,8 +101,8 @@ func explain(address string, err error) error {
 	switch {
 	case errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded):
 		return fmt.Errorf("%w from %s in time", ErrUnreachable, address)
-	case strings.Contains(err.Error(), "tls: bad certificate"): // crypto/tls does not export a received alert
-		return fmt.Errorf("%s refused this credential: it is revoked, expired or from a CA that the node does not trust; the node's log says which", address)
+	case errors.Is(err, transport.ErrCredential):
+		return fmt.Errorf("%s: %w", address, transport.ErrCredential)
 	case !ok:
 		return fmt.Errorf("%w from %s: %w", ErrUnreachable, address, err)
 	case !failure.IsRemote() && failure.Unwrap() != nil:

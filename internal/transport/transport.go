@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"net/url"
 	"sync"
 	"sync/atomic"
@@ -143,45 +142,6 @@ func (t *Transport) dialTLS(ctx context.Context, address, protocol string) (*tls
 		return nil, nil, fmt.Errorf("TLS with %s: %w", address, err)
 	}
 	return secure, l, nil
-}
-
-// ClusterHeader carries the caller's cluster id in HTTP requests, and the node's in answers. A node refuses a
-// request that names another cluster. Tools such as curl may leave it out.
-const ClusterHeader = "Tally-Cluster"
-
-// HTTPClient returns an HTTP/2 client with its own connections, for https://ADDRESS/ of any node.
-// It drops a connection that stays silent for a few seconds. Call CloseIdleConnections when done.
-func (t *Transport) HTTPClient() *http.Client {
-	protocols := new(http.Protocols)
-	protocols.SetHTTP2(true)
-	return &http.Client{Transport: clusterStamp{cluster: t.config.Cluster, Transport: &http.Transport{
-		Protocols:          protocols,
-		DisableCompression: true,
-		IdleConnTimeout:    time.Minute,
-		HTTP2:              &http.HTTP2Config{SendPingTimeout: 2 * time.Second, PingTimeout: 3 * time.Second},
-		DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-			ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-			defer cancel()
-			secure, _, err := t.dialTLS(ctx, address, "h2")
-			if err != nil {
-				return nil, err
-			}
-			return secure, nil
-		},
-	}}}
-}
-
-type clusterStamp struct {
-	*http.Transport
-	cluster string
-}
-
-func (s clusterStamp) RoundTrip(request *http.Request) (*http.Response, error) {
-	if s.cluster != "" {
-		request = request.Clone(request.Context())
-		request.Header.Set(ClusterHeader, s.cluster)
-	}
-	return s.Transport.RoundTrip(request)
 }
 
 // Status counts a transport's traffic since it was made.

@@ -158,6 +158,11 @@ func TestRevocationClosesOpenConnections(t *testing.T) {
 	}
 	_, err = caller.Dial(t.Context(), address, transport.Feed)
 	wantError(t, err, "revoked")
+	for range 200 { // where HTTP/2 meets the refusal is a race
+		if _, err := get(t.Context(), caller.HTTPClient(), address); !errors.Is(err, transport.ErrCredential) {
+			t.Fatalf("over HTTP: %v", err)
+		}
+	}
 }
 
 func TestProxyMustBeSOCKS5(t *testing.T) {
