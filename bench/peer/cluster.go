@@ -192,7 +192,7 @@ func (c *cluster) dialler(conn net.Conn) *node {
 	if err != nil {
 		return nil
 	}
-	sockets, _ := proc.NetTCP()
+	sockets, _ := proc.NetTCP() //nolint:staticcheck // its replacement is a raw netlink library, too much for one table
 	for _, socket := range sockets {
 		if int(socket.LocalPort) != conn.RemoteAddr().(*net.TCPAddr).Port || int(socket.RemPort) != conn.LocalAddr().(*net.TCPAddr).Port {
 			continue
