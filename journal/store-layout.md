@@ -40,5 +40,7 @@ A bad last record may be a write that a crash tore, or a synced one that rotted.
   since it had to write a checkpoint first. Now two files are overwritten in turn.
 - A missing first segment was taken for a pruned one, so its repair was refused and the read retried for ever.
   The test that harms each file in turn found it.
+- With retention on, a learner found damage in entries that every peer had already dropped. It could neither repair nor
+  archive them, so it would have kept its log for ever. The scenario passed, and only the node's alarms showed it. Repair now asks the archive too.
 - An idle voter's log grew by 4.7 KB/s and a learner's by 2.5 KB/s, measured over 10 s of `tally dev`. That is
   400 MB a day, which retention could not drop because no pack of entries ever filled. Quiet stretches now become holes.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,13 +42,31 @@ func (*repairs) reportLoss(alarms *alarm.Board, loss error, size uint64) {
 		"The node copies the rest from its peers by itself. Check the disk; this alarm stands until the node restarts.")
 }
 
+// copies lists where to ask for entries, in order. Peers may have dropped what the archive holds.
+func (s *Store) copies(withArchive bool) (sources []Fetch) {
+	if s.options.ReadOnly {
+		return nil
+	}
+	if s.options.Fetch != nil {
+		sources = slices.Repeat([]Fetch{s.options.Fetch}, fetchAttempts)
+	}
+	if s.options.Archive != nil && withArchive {
+		sources = slices.Insert(sources, min(1, len(sources)), s.fetchArchived)
+	}
+	return sources
+}
+
 // mendTile recovers the bytes of a damaged tile, and writes them back if it may.
 func (s *Store) mendTile(v *view, level int, n uint64, c *child) (data []byte, err error) {
 	if level > 0 {
 		data, err = s.tileBytes(extent{c.bytes.end(), c.bytes.length}, c.sum)
 	} else if data, err = s.rebuildTile(v, n, c, (*reader).runsOf); errors.Is(s.overtaken(v, err), ErrDamaged) {
-		for attempt := 0; attempt < fetchAttempts && err != nil && s.options.Fetch != nil; attempt++ {
-			data, err = s.rebuildTile(v, n, c, s.fetchRuns)
+		// Asking the archive takes an anchor, which may need the tile that the base lies in.
+		for _, fetch := range s.copies(n*tileWidth >= v.first()) {
+			fetchRuns := func(_ *reader, b blockRecord) ([]verify.Run, error) { return s.fetchRuns(fetch, b) }
+			if data, err = s.rebuildTile(v, n, c, fetchRuns); err == nil {
+				break
+			}
 		}
 	}
 	if err != nil {
@@ -91,12 +110,12 @@ func (s *Store) rebuildTile(v *view, n uint64, c *child, runsOf func(*reader, bl
 }
 
 // fetchRuns is runsOf with a peer's entries.
-func (s *Store) fetchRuns(_ *reader, b blockRecord) ([]verify.Run, error) {
+func (s *Store) fetchRuns(fetch Fetch, b blockRecord) ([]verify.Run, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, fetchTimeout)
 	defer cancel()
 	var entries []verify.Entry
 	for len(entries) < len(b.results) {
-		more, err := s.options.Fetch(ctx, b.first+uint64(len(entries)), b.ending.Certificate.Size)
+		more, err := fetch(ctx, b.first+uint64(len(entries)), b.ending.Certificate.Size)
 		if err != nil || len(more) == 0 {
 			return nil, errors.Join(errors.New("no peer gave a copy"), err)
 		}
@@ -140,15 +159,14 @@ func (s *Store) mendEntries(n uint64) error {
 	v := s.view.Load()
 	from, to := max(n*tileWidth, v.first()), min((n+1)*tileWidth, v.size)
 	err := s.eachTile(v, from, to, func(t *tile, first uint64, slots []slot) (err error) {
-		for attempt := 0; ; attempt++ {
+		for copies := s.copies(true); ; copies = copies[1:] {
 			damaged := s.damagedAmong(first, slots)
 			if len(damaged) == 0 {
 				return nil
-			}
-			if attempt == fetchAttempts || s.options.Fetch == nil || s.options.ReadOnly {
+			} else if len(copies) == 0 {
 				return errors.Join(fmt.Errorf("no good copy of entry %d could be had", damaged[0]), err)
 			}
-			err = s.fetchInto(t, damaged)
+			err = s.fetchInto(copies[0], t, damaged)
 		}
 	})
 	if err != nil {
@@ -174,7 +192,7 @@ func (s *Store) damagedAmong(first uint64, slots []slot) (damaged []uint64) {
 }
 
 // fetchInto replaces the damaged entries of a tile, until a peer gives a useless answer.
-func (s *Store) fetchInto(t *tile, damaged []uint64) error {
+func (s *Store) fetchInto(fetch Fetch, t *tile, damaged []uint64) error {
 	ctx, cancel := context.WithTimeout(s.ctx, fetchTimeout)
 	defer cancel()
 	var copies []verify.Entry
@@ -190,7 +208,7 @@ func (s *Store) fetchInto(t *tile, damaged []uint64) error {
 	for _, index := range damaged {
 		if index-from >= uint64(len(copies)) {
 			var err error
-			if copies, err = s.options.Fetch(ctx, index, damaged[len(damaged)-1]+1); err != nil || len(copies) == 0 {
+			if copies, err = fetch(ctx, index, damaged[len(damaged)-1]+1); err != nil || len(copies) == 0 {
 				return errors.Join(err, flush())
 			}
 			from = index

@@ -142,6 +142,21 @@ func (s *Store) oldRecords(v *view, from, to uint64) ([]Record, error) {
 	})
 }
 
+// fetchArchived is a Fetch for entries after the base, which another node may have archived.
+func (s *Store) fetchArchived(ctx context.Context, from, to uint64) ([]verify.Entry, error) {
+	packEnd := from - from%archive.PackSize + archive.PackSize
+	anchor, err := s.Anchor(packEnd)
+	if err != nil {
+		return nil, err
+	}
+	records, err := s.options.Archive.Records(ctx, anchor, from, int(min(to, packEnd)-from))
+	entries := make([]verify.Entry, len(records))
+	for i, r := range records {
+		entries[i] = r.Entry
+	}
+	return entries, err
+}
+
 // oldLookup takes an archive that has not reached the base yet as not having the id, which is never a final answer.
 func (s *Store) oldLookup(v *view, id verify.ID) (index uint64, found bool, err error) {
 	if s.options.Archive == nil {

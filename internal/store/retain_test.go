@@ -18,6 +18,7 @@ import (
 	"tally/internal/archive/bucket"
 	"tally/internal/disk"
 	"tally/internal/logtest"
+	"tally/verify"
 )
 
 const pack = archive.PackSize
@@ -202,6 +203,26 @@ func TestThinAndInstalledNodesWaitForOthersToArchive(t *testing.T) {
 			t.Fatalf("%+v", s.Status())
 		}
 		h.check(t, s, 0)
+	}
+}
+
+func TestDamageThatPeersHaveDroppedIsRepairedFromTheArchive(t *testing.T) {
+	h, objects := forgetfulHistory(100), newBucket(t)
+	peer := open(t, h.retaining(disk.NewMem(), objects))
+	h.fill(t, peer)
+	peer.SetFloor(peer.Size())
+	must(t, retainAll(peer))
+
+	fsys, s := h.stopped(t)
+	flip(t, s.log, slotOf(t, s, 10).bytes.at+30)
+	flip(t, s.log, slotOf(t, s, pack+10).bytes.at+30)
+	flip(t, s.tiles, tileOf(t, s, 0, pack/tileWidth).at)
+	o := h.retaining(fsys, objects)
+	o.Fetch = func(context.Context, uint64, uint64) ([]verify.Entry, error) { return nil, ErrPruned }
+	s = open(t, o)
+	s.SetFloor(s.Size())
+	if must(t, retainAll(s)); s.First() != 4*pack || s.Status().Repaired != 3 {
+		t.Fatalf("%+v", s.Status())
 	}
 }
 
