@@ -1,0 +1,85 @@
+// Command tally-check tests Tally's promises from outside, on real clusters under load and faults.
+// docs/checker.md describes it.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"tally/internal/check"
+	"tally/internal/check/record"
+)
+
+func main() {
+	var run check.Run
+	flag.DurationVar(&run.Time, "time", time.Minute, "start new schedules for this long")
+	flag.IntVar(&run.Clusters, "clusters", 2, "clusters side by side, up to 32")
+	flag.DurationVar(&run.First.Length, "length", 30*time.Second, "how long each schedule starts faults, up to 5m")
+	flag.IntVar(&run.First.Rate, "rate", 500, "new commands a second in each cluster, up to 5000")
+	flag.Uint64Var(&run.First.Seed, "seed", 0, "the first schedule's seed (default: a fresh one)")
+	flag.StringVar(&run.First.Binary, "tally", "", "the binary to check (default: build this checkout's)")
+	flag.StringVar(&run.Dir, "dir", "tally-check-runs", "where clusters run, and failed schedules stay")
+	flag.BoolVar(&run.Keep, "keep", false, "keep the schedules that pass too")
+	saved := flag.String("judge", "", "run nothing, and judge this saved record.json.gz again")
+	flag.Parse()
+	s := run.First
+	if flag.NArg() > 0 || run.Clusters < 1 || run.Clusters > 32 || s.Rate < 1 || s.Rate > 5000 || s.Length <= 0 || s.Length > 5*time.Minute {
+		fmt.Fprintln(os.Stderr, "tally-check takes only these flags, within their limits:")
+		flag.PrintDefaults()
+		os.Exit(2)
+	}
+	var err error
+	if *saved != "" {
+		err = judgeAgain(*saved)
+	} else {
+		err = start(run)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "\nFAILED:", err)
+		os.Exit(1)
+	}
+	fmt.Println("\nEvery promise that was checked held.")
+}
+
+func start(run check.Run) (err error) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if run.Dir, err = filepath.Abs(run.Dir); err != nil {
+		return err
+	}
+	if run.First.Seed == 0 {
+		run.First.Seed = 1 + rand.Uint64N(1e12)
+	}
+	if run.First.Binary == "" {
+		dir, err := os.MkdirTemp("", "tally-check-")
+		if err != nil {
+			return err
+		}
+		defer os.RemoveAll(dir)
+		run.First.Binary = filepath.Join(dir, "tally")
+		if output, err := exec.CommandContext(ctx, "go", "build", "-o", run.First.Binary, "tally/cmd/tally").CombinedOutput(); err != nil {
+			return fmt.Errorf("cannot build tally: run this in the checkout, or give --tally: %w: %s", err, output)
+		}
+	}
+	fmt.Printf("Clusters side by side: %d, for %v, with seeds from %d.\n", run.Clusters, run.Time, run.First.Seed)
+	return run.Do(ctx, os.Stdout)
+}
+
+func judgeAgain(path string) error {
+	rec, err := record.Load(path)
+	if err != nil {
+		return err
+	}
+	totals := check.Totals{Out: os.Stdout}
+	_, err = totals.Add(rec, 0, path)
+	return errors.Join(err, totals.Conclude())
+}

@@ -1,0 +1,149 @@
+package record
+
+// These types are the JSON of docs/api.md. One request and one answer serve every method.
+
+// The methods that are recorded.
+const (
+	Submit           = "LogService/Submit"
+	GetCertificate   = "LogService/GetCertificate"
+	GetHandovers     = "LogService/GetHandovers"
+	GetEntry         = "LogService/GetEntry"
+	Lookup           = "LogService/Lookup"
+	ProveConsistency = "LogService/ProveConsistency"
+	ProveResult      = "LogService/ProveResult"
+	Tail             = "LogService/Tail"
+	GetBalance       = "LedgerService/GetBalance"
+	GetHistory       = "LedgerService/GetHistory"
+	GetStatus        = "AdminService/GetStatus"
+)
+
+// The kinds of entry.
+const (
+	KindCommand    = "KIND_COMMAND"
+	KindOpaque     = "KIND_OPAQUE"
+	KindMembership = "KIND_MEMBERSHIP"
+	KindBarrier    = "KIND_BARRIER"
+	KindCheckpoint = "KIND_CHECKPOINT"
+	KindStateHash  = "KIND_STATE_HASH"
+)
+
+// Request holds the fields of any request.
+type Request struct {
+	Command     *Command  `json:"command,omitempty"`
+	Freshness   Freshness `json:"freshness,omitzero"`
+	ID          string    `json:"id,omitempty"`
+	Index       uint64    `json:"index,omitempty"`
+	Account     uint64    `json:"account,omitempty"`
+	Limit       int       `json:"limit,omitempty"`
+	OldSize     uint64    `json:"oldSize,omitempty"`
+	AfterEpoch  uint64    `json:"afterEpoch,omitempty"`
+	From        uint64    `json:"from,omitempty"`
+	Until       uint64    `json:"until,omitempty"`
+	Attachment  bool      `json:"attachment,omitempty"`
+	Attachments bool      `json:"attachments,omitempty"`
+}
+
+// Command is what a client submits.
+type Command struct {
+	ID         string `json:"id"`
+	Data       []byte `json:"data"`
+	Attachment []byte `json:"attachment,omitempty"`
+	Opaque     bool   `json:"opaque,omitempty"`
+}
+
+// Entry is the entry that the command becomes.
+func (c Command) Entry(submitter string) Entry {
+	e := Entry{ID: c.ID, Kind: KindCommand, Submitter: submitter, Command: c.Data, Attachment: c.Attachment}
+	if c.Opaque {
+		e.Kind = KindOpaque
+	}
+	return e
+}
+
+// Freshness says how new a read must be.
+type Freshness struct {
+	MinIndex       uint64 `json:"minIndex,omitempty"`
+	MaxStalenessMs int64  `json:"maxStalenessMs,omitempty"`
+	Barrier        bool   `json:"barrier,omitempty"`
+}
+
+// Answer holds the fields of any answer.
+type Answer struct {
+	Verified    *Verified `json:"verified,omitempty"`
+	Certificate string    `json:"certificate,omitempty"`
+	Entry       *Entry    `json:"entry,omitempty"`
+	Entries     []Entry   `json:"entries,omitempty"`
+	First       uint64    `json:"first,string,omitempty"`
+	Final       bool      `json:"final,omitempty"`
+	OldRoot     []byte    `json:"oldRoot,omitempty"`
+	Proof       [][]byte  `json:"proof,omitempty"`
+	Handovers   [][]byte  `json:"handovers,omitempty"`
+	Account     *Account  `json:"account,omitempty"`
+	State       *State    `json:"state,omitempty"`
+	Node        *Status   `json:"node,omitempty"`
+}
+
+// Verified is the prefix that an answer comes from.
+type Verified struct {
+	Index     uint64 `json:"index,string"`
+	LogTimeMs int64  `json:"logTimeMs,string"`
+	Root      []byte `json:"root"`
+}
+
+// Entry is one element of the log.
+type Entry struct {
+	Index          uint64   `json:"index,string"`
+	ID             string   `json:"id"`
+	Kind           string   `json:"kind"`
+	Submitter      string   `json:"submitter,omitempty"`
+	Command        []byte   `json:"command,omitempty"`
+	Attachment     []byte   `json:"attachment,omitempty"`
+	AttachmentSize uint32   `json:"attachmentSize,omitempty"`
+	AttachmentHash []byte   `json:"attachmentHash,omitempty"`
+	Result         []byte   `json:"result,omitempty"`
+	Proof          [][]byte `json:"proof,omitempty"`
+	ResultProof    [][]byte `json:"resultProof,omitempty"`
+}
+
+// Account is an account of the ledger.
+type Account struct {
+	Number  uint64 `json:"number,string"`
+	Owner   string `json:"owner"`
+	Issuing bool   `json:"issuing"`
+	Balance int64  `json:"balance,string"`
+	Last    uint64 `json:"last,string"`
+}
+
+// State is a state proof.
+type State struct {
+	Size        uint64 `json:"size,string"`
+	LogRoot     []byte `json:"logRoot"`
+	ResultsRoot []byte `json:"resultsRoot"`
+	MachineHash []byte `json:"machineHash"`
+	Witnesses   []struct {
+		Seat  string `json:"seat"`
+		Index uint64 `json:"index,string"`
+	} `json:"witnesses"`
+}
+
+// Status is the part of a node's status that the checker reads.
+type Status struct {
+	NotReady      string `json:"notReady"`
+	VerifiedIndex uint64 `json:"verifiedIndex,string"`
+	Alarms        []struct {
+		Code   string `json:"code"`
+		Detail string `json:"detail"`
+	} `json:"alarms"`
+	Voter struct {
+		State      string `json:"state"`
+		WaitingFor string `json:"waitingFor"`
+		Proven     bool   `json:"proven"`
+		Key        []byte `json:"key"`
+	} `json:"voter"`
+	Storage struct {
+		FirstIndex uint64 `json:"firstIndex,string"`
+	} `json:"storage"`
+}
+
+// Voting reports whether the node holds a seat under a key that has been admitted.
+func (s *Status) Voting() bool { return s.Voter.State == "VOTER_STATE_VOTING" && s.Voter.Proven }

@@ -1,0 +1,136 @@
+// Package record holds what clients sent and got back during one schedule, and the client that asks.
+// It judges nothing, so that a saved record can be judged again.
+package record
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+)
+
+const version = 1
+
+var began = time.Now()
+
+// Now is Unix nanoseconds from a monotonic clock, so that it orders calls.
+func Now() int64 { return began.UnixNano() + int64(time.Since(began)) }
+
+// Target is a node that can be called.
+type Target struct {
+	Name    string
+	Address string `json:"-"`
+	Learner bool   `json:",omitempty"`
+	Thin    bool   `json:",omitempty"`
+}
+
+// Call is one request with its answer. Each message of a tail is a call of its own, which
+// started when the stream did, and whose From is the index that was due next.
+type Call struct {
+	Node       Target
+	Caller     string
+	Method     string
+	Start, End int64
+	Request    Request
+	Answer     Answer `json:",omitzero"`
+	Code       string `json:",omitempty"` // the API's error code, or NoAnswer; empty for a success
+	Message    string `json:",omitempty"`
+}
+
+// NoAnswer is the code of a call that timed out or lost its connection.
+const NoAnswer = "no_answer"
+
+// Err is nil if the call succeeded.
+func (c *Call) Err() error {
+	if c.Code == "" {
+		return nil
+	}
+	return fmt.Errorf("%s on %s: %s: %s", c.Method, c.Node.Name, c.Code, c.Message)
+}
+
+// Return is a voter that voted again after it had lost its data or its mark.
+type Return struct {
+	Node  string
+	Place int // of its seat
+	Fault string
+	At    int64  // when it was dead
+	Copy  int64  // when the disk that it came back with was copied; zero if nothing could excuse it
+	Key   []byte // that it voted with afterwards
+}
+
+// Record is one schedule. Its methods are safe for several goroutines.
+type Record struct {
+	Version   int
+	Seed      uint64
+	Retention bool
+	Genesis   json.RawMessage
+	Calls     []*Call
+	Faults    map[string]int
+	Returns   []Return
+	Story     []string // what was done to the nodes
+	Starts    int      // of processes
+	Crashes   []string // processes that ended by themselves, and commands that should have worked
+	Stuck     string   // why the cluster did not recover, if it did not
+
+	// The log after the recovery, with the certificate for exactly these entries.
+	Log         []Entry
+	Certificate string
+	Handovers   [][]byte
+
+	mu sync.Mutex
+}
+
+// New returns an empty record.
+func New(seed uint64, retention bool) *Record {
+	return &Record{Version: version, Seed: seed, Retention: retention, Faults: map[string]int{}}
+}
+
+// Update runs change under the record's lock.
+func (r *Record) Update(change func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change()
+}
+
+// Add records a call.
+func (r *Record) Add(c *Call) { r.Update(func() { r.Calls = append(r.Calls, c) }) }
+
+// Tell adds a line to the story, with the time as nodes log it.
+func (r *Record) Tell(format string, args ...any) {
+	line := time.Now().UTC().Format("15:04:05.000 ") + fmt.Sprintf(format, args...)
+	r.Update(func() { r.Story = append(r.Story, line) })
+}
+
+// Save writes the record as gzipped JSON.
+func (r *Record) Save(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	zip := gzip.NewWriter(file)
+	return errors.Join(json.NewEncoder(zip).Encode(r), zip.Close(), file.Close())
+}
+
+// Load reads what Save wrote.
+func Load(path string) (*Record, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	r := new(Record)
+	zip, err := gzip.NewReader(file)
+	if err == nil {
+		err = json.NewDecoder(zip).Decode(r)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a record that tally-check saved: %w", path, err)
+	}
+	if r.Version != version {
+		return nil, fmt.Errorf("%s is a record of version %d, and this build reads version %d", path, r.Version, version)
+	}
+	return r, nil
+}

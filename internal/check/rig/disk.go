@@ -1,0 +1,193 @@
+package rig
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"tally/internal/check/record"
+)
+
+// keepCopies now and then takes a backup or a raw copy of a running node, for later faults to go back to.
+func (s step) keepCopies() {
+	n := s.pick()
+	if !claim(n) {
+		return
+	}
+	defer release(n)
+	if s.random.IntN(4) > 0 || n.Thin {
+		if n.copyDir == "" || s.coin() {
+			s.copyDisk(n)
+		}
+		return
+	}
+	dir, err := os.MkdirTemp(s.bank(), "backup-")
+	if !s.must(err) {
+		return
+	}
+	dir = filepath.Join(dir, n.Name)
+	// A backup may be refused: the node can be empty, damaged or still starting.
+	err = s.tally(s.ctx, "backup", dir, "--config", n.folder)
+	s.record.Tell("back up %s: %v", n.Name, err)
+	if err == nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.backups = append(s.backups, dir)
+	}
+}
+
+// copyDisk is a snapshot of the volume, keys included.
+func (s step) copyDisk(n *node) {
+	defer s.freeze(n)()
+	if _, err := os.Stat(n.data()); err != nil {
+		return
+	}
+	n.copyDir = filepath.Join(n.folder, "copy")
+	s.must(copyTree(n.copyDir, n.data()))
+	n.copyAt = record.Now()
+	s.record.Tell("copy the disk of %s", n.Name)
+}
+
+func copyTree(to, from string) error {
+	return errors.Join(os.RemoveAll(to), os.CopyFS(to, os.DirFS(from)))
+}
+
+// harm changes a dead node's disk. It returns what the voter's return must show, or nil if it may keep its key.
+type harm func(s step, n *node, loss record.Return) *record.Return
+
+// loseData harms one node's disk, with or without a reboot. A voter is next only once the last one votes again.
+func (s step) loseData(do harm) bool {
+	n := s.pick()
+	if !n.Learner {
+		if !s.loss.TryLock() {
+			return false
+		}
+		defer s.loss.Unlock()
+	}
+	if !claim(n) {
+		return false
+	}
+	if s.kind == "restore" && (n.Thin || s.anyBackup() == "") || s.kind == "roll back" && n.copyDir == "" {
+		release(n)
+		return false
+	}
+	s.begin(n)
+	s.kill(n)
+	loss := s.harmDisk(n, do)
+	sleep(s.ctx, s.hold/2)
+	s.start(n)
+	release(n)
+	if !n.Learner {
+		s.awaitReturn(n, loss)
+	}
+	return true
+}
+
+func (s step) harmDisk(n *node, do harm) *record.Return {
+	loss := s.lossOf(n)
+	owed := do(s, n, loss)
+	if s.coin() {
+		s.record.Tell("%s is rebooted too", n.Name)
+		s.must(os.RemoveAll(n.marks))
+		return &loss
+	}
+	return owed
+}
+
+func (s step) anyBackup() string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.backups) == 0 {
+		return ""
+	}
+	return s.backups[s.random.IntN(len(s.backups))]
+}
+
+func (s step) restore(n *node, loss record.Return) *record.Return {
+	backup := s.anyBackup()
+	s.record.Tell("%s gets %s", n.Name, backup)
+	s.must(s.tally(s.ctx, "restore", backup, "--config", n.folder, "--overwrite"))
+	return &loss
+}
+
+func (s step) rollBack(n *node, loss record.Return) *record.Return {
+	s.must(copyTree(n.data(), n.copyDir))
+	loss.Copy = n.copyAt
+	return &loss
+}
+
+func (s step) wipe(n *node, loss record.Return) *record.Return {
+	s.must(os.RemoveAll(n.data()))
+	return &loss
+}
+
+// corrupt flips a bit in one file, or cuts it short. Half of the time that file is a segment of the log.
+func (s step) corrupt(n *node, _ record.Return) *record.Return {
+	var files []string
+	_ = filepath.WalkDir(n.data(), func(path string, entry fs.DirEntry, err error) error { // a wiped node may have no folder yet
+		if err == nil && entry.Type().IsRegular() {
+			files = append(files, path)
+		}
+		return err
+	})
+	if s.coin() {
+		files = slices.DeleteFunc(files, func(path string) bool { return filepath.Ext(path) != ".seg" })
+	}
+	s.random.Shuffle(len(files), func(i, j int) { files[i], files[j] = files[j], files[i] })
+	for _, path := range files {
+		content, err := os.ReadFile(path)
+		if !s.must(err) || len(content) == 0 {
+			continue
+		}
+		at, size := s.random.IntN(len(content)), len(content)
+		if s.coin() {
+			at = size - 1 - at%4096 // the newest records
+		}
+		if s.random.IntN(3) == 0 {
+			content = content[:at]
+		} else {
+			content[at] ^= 1 << s.random.IntN(8)
+		}
+		n.damaged, n.exits = true, 0
+		s.must(os.WriteFile(path, content, 0o600))
+		s.record.Tell("%s is damaged at byte %d of %d, and has %d left", path, at, size, len(content))
+		break
+	}
+	return nil
+}
+
+// ambush is the classic way to lose an entry: two voters save while the third is cut off, one of them
+// forgets, and the other is down when the third returns.
+func (s step) ambush() bool {
+	if !s.loss.TryLock() {
+		return false
+	}
+	defer s.loss.Unlock()
+	v := s.shuffled(s.ofRole(false))
+	witness, forgetter, absent := v[0], v[1], v[2]
+	if !claim(witness, forgetter) {
+		return false
+	}
+	s.begin(witness, forgetter, absent)
+	s.copyDisk(forgetter)
+	heal := s.network.cut(s.linksOf(absent, true, true))
+	sleep(s.ctx, 700*time.Millisecond)
+	s.kill(witness)
+	s.kill(forgetter)
+	forget := step.rollBack
+	if forgetter.copyDir == "" || s.random.IntN(4) == 0 {
+		forget = step.wipe
+	}
+	loss := s.harmDisk(forgetter, forget)
+	heal(true)
+	s.start(forgetter)
+	release(forgetter)
+	sleep(s.ctx, 700*time.Millisecond+s.hold/2)
+	s.start(witness)
+	release(witness)
+	s.awaitReturn(forgetter, loss)
+	return true
+}

@@ -1,0 +1,123 @@
+package rig
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+const meanGap = 1300 * time.Millisecond
+
+// step is one fault in progress, with its own random numbers.
+type step struct {
+	*Rig
+	ctx    context.Context
+	random *rand.Rand
+	hold   time.Duration
+	kind   string
+}
+
+// A fault returns false, having done nothing, if its node is in another fault or the fault model forbids it now.
+var faults = []struct {
+	kind   string
+	weight int
+	do     func(step) bool
+}{
+	{"kill", 5, step.killOne},
+	{"pause", 4, step.pause},
+	{"reboot", 3, step.rebootOne},
+	{"kill all voters", 1, func(s step) bool { return s.stopAll(s.ofRole(false), false) }},
+	{"reboot all nodes", 1, func(s step) bool { return s.stopAll(s.present(), true) }},
+	{"cut off", 3, step.isolate},
+	{"cut pair", 2, step.cutPair},
+	{"cut one way", 2, step.cutOneWay},
+	{"slow", 2, step.slow},
+	{"restore", 3, func(s step) bool { return s.loseData(step.restore) }},
+	{"roll back", 3, func(s step) bool { return s.loseData(step.rollBack) }},
+	{"wipe", 3, func(s step) bool { return s.loseData(step.wipe) }},
+	{"corrupt", 3, func(s step) bool { return s.loseData(step.corrupt) }},
+	{"ambush", 2, step.ambush},
+	{"swap", 2, step.swap},
+}
+
+// Harm starts overlapping faults for the given time, as the record's seed draws them. It returns once each
+// has been undone and every voter that lost something votes again, or when ctx ends.
+func (r *Rig) Harm(ctx context.Context, length time.Duration) {
+	random := rand.New(rand.NewPCG(r.record.Seed, 1))
+	for _, n := range r.ofRole(false) {
+		r.network.slow(r.linksOf(n, true, true), time.Duration(random.IntN(4))*time.Millisecond)
+	}
+	var running sync.WaitGroup
+	defer running.Wait()
+	end := time.Now().Add(length)
+	for ctx.Err() == nil && time.Now().Before(end) {
+		s := step{Rig: r, ctx: ctx, random: rand.New(rand.NewPCG(random.Uint64(), 2))}
+		running.Go(func() {
+			s.keepCopies()
+			s.run()
+		})
+		sleep(ctx, min(time.Duration(random.ExpFloat64()*float64(meanGap)), time.Until(end)))
+	}
+}
+
+func (s step) run() {
+	var deck []int
+	for i, f := range faults {
+		for range f.weight {
+			deck = append(deck, i)
+		}
+	}
+	s.hold = time.Duration(s.random.Float64() * s.random.Float64() * float64(5*time.Second))
+	for s.ctx.Err() == nil {
+		f := faults[deck[s.random.IntN(len(deck))]]
+		if s.kind = f.kind; f.do(s) {
+			return
+		}
+	}
+}
+
+// begin counts the fault.
+func (s step) begin(nodes ...*node) {
+	var names []string
+	for _, n := range nodes {
+		names = append(names, n.Name)
+	}
+	kind := s.kind
+	if len(nodes) == 1 && nodes[0].Learner {
+		kind += " (learner)"
+	}
+	s.record.Update(func() { s.record.Faults[kind]++ })
+	s.record.Tell("%s %v for %v", s.kind, names, s.hold.Round(time.Millisecond))
+}
+
+func (s step) coin() bool { return s.random.IntN(2) == 0 }
+
+func (s step) shuffled(nodes []*node) []*node {
+	s.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes
+}
+
+// pick draws a voter two times in three.
+func (s step) pick() *node { return s.shuffled(s.ofRole(s.random.IntN(3) == 0))[0] }
+
+// claim takes all the nodes or none.
+func claim(nodes ...*node) bool {
+	for i, n := range nodes {
+		if !n.busy.TryLock() {
+			release(nodes[:i]...)
+			return false
+		}
+		if n.gone.Load() {
+			release(nodes[:i+1]...)
+			return false
+		}
+	}
+	return true
+}
+
+func release(nodes ...*node) {
+	for _, n := range nodes {
+		n.busy.Unlock()
+	}
+}
