@@ -12,6 +12,8 @@ const (
 	// offerTime is the longest wait for any offer, and offerGrace for better ones after a useful one.
 	offerTime  = 2 * time.Second
 	offerGrace = 25 * time.Millisecond
+	// A wide gap is worth a longer wait, so that sources in other regions can share the work.
+	wideGrace = 200 * time.Millisecond
 	// sourcePatience is the longest wait for one frame of a range.
 	sourcePatience = 3 * time.Second
 )
@@ -81,6 +83,9 @@ func (n *Node) openAll(ctx context.Context, addresses []string, useful func(offe
 			n.hear(s.offer)
 			if sources = append(sources, s); enough == nil && useful(s.offer) {
 				enough = time.After(offerGrace)
+				if s.Size > n.cfg.Log.Head().Size+farBehind/4 {
+					enough = time.After(wideGrace)
+				}
 			}
 		case <-enough:
 			return sources
