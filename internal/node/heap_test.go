@@ -12,3 +12,11 @@ func TestOnlyLargeHeapsWithoutPointersAreCollectedSooner(t *testing.T) {
 		}
 	}
 }
+
+func TestAVoterWithASmallHeapCollectsLessOften(t *testing.T) {
+	for live, want := range map[uint64]int{0: 800, 64 << 20: 400, 1 << 30: 25} {
+		if got := voterGCPercent(live, 0); got != want {
+			t.Errorf("%d live bytes: got %d, want %d", live, got, want)
+		}
+	}
+}

@@ -83,7 +83,12 @@ func Run(ctx context.Context, c Config) (err error) {
 	defer func() { err = errors.Join(err, n.close()) }()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go boundHeap(ctx)
+	if n.isVoter() {
+		limitThreads()
+		go boundHeap(ctx, voterGCPercent)
+	} else {
+		go boundHeap(ctx, gcPercent)
+	}
 	if err := n.open(); err != nil {
 		return err
 	}

@@ -124,8 +124,8 @@ const rootsKept = 64
 
 func (j *judge) summarise() *record.Part {
 	part := &record.Part{
-		Version: record.PartVersion, Findings: j.Findings,
-		LogSize: j.tree.Size(), Roots: j.roots, Learners: j.rec.Learners,
+		Findings: j.Findings,
+		LogSize:  j.tree.Size(), Roots: j.roots, Learners: j.rec.Learners,
 	}
 	part.Roots[part.LogSize] = record.Short(j.currentRoot())
 	part.Reads, part.ReadLatency = timeReads(j.rec)

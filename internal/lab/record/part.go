@@ -1,23 +1,14 @@
 package record
 
 import (
-	"bytes"
-	"compress/gzip"
-	"encoding/json"
-	"fmt"
-	"os"
 	"time"
 
 	"tally/internal/lab/scenario"
 )
 
-// PartVersion names the layout of a saved Part.
-const PartVersion = 1
-
 // Part is what is left of one machine's Record once it has been judged there: the findings,
 // and the little that must be compared with other machines' parts or with the run's events.
 type Part struct {
-	Version int `json:"version"`
 	Findings
 
 	// LogSize is the size of the log that this machine read back, and Roots are that log's
@@ -124,45 +115,4 @@ type Event struct {
 	HeldFrom *uint64       `json:"held_from,omitempty"`
 	HeldTo   *uint64       `json:"held_to,omitempty"`
 	Index    *uint64       `json:"index,omitempty"`
-}
-
-// Save writes the part as compressed JSON.
-func (p *Part) Save(path string) error {
-	var packed bytes.Buffer
-	packer := gzip.NewWriter(&packed)
-	if err := json.NewEncoder(packer).Encode(p); err != nil {
-		return fmt.Errorf("encode the record for %s: %w", path, err)
-	}
-	if err := packer.Close(); err != nil {
-		return fmt.Errorf("compress the record for %s: %w", path, err)
-	}
-	return os.WriteFile(path, packed.Bytes(), 0o600)
-}
-
-// LoadPart reads what Save wrote.
-func LoadPart(path string) (*Part, error) {
-	packed, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	part, err := parsePart(packed)
-	if err != nil {
-		return nil, fmt.Errorf("%s is not a record that this tally-lab can read: %w", path, err)
-	}
-	return part, nil
-}
-
-func parsePart(packed []byte) (*Part, error) {
-	unpacker, err := gzip.NewReader(bytes.NewReader(packed))
-	if err != nil {
-		return nil, err
-	}
-	var part Part
-	if err := json.NewDecoder(unpacker).Decode(&part); err != nil {
-		return nil, err
-	}
-	if part.Version != PartVersion {
-		return nil, fmt.Errorf("it has version %d, not %d", part.Version, PartVersion)
-	}
-	return &part, nil
 }

@@ -1,10 +1,11 @@
 package record
 
 import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
-	"reflect"
 	"testing"
 	"time"
 	"unsafe"
@@ -78,8 +79,8 @@ func TestMergedFindingsKeepTheCountAndBoundTheDetails(t *testing.T) {
 	}
 }
 
-func TestALearnersPartIsUnder50KBAndSurvivesAFile(t *testing.T) {
-	part := &Part{Version: PartVersion, Roots: map[uint64]Digest{}, Learners: []Progress{{Learner: "learner-1", Stride: 400}}}
+func TestALearnersPartIsUnder50KBAtItsLargest(t *testing.T) {
+	part := &Part{Roots: map[uint64]Digest{}, Learners: []Progress{{Learner: "learner-1", Stride: 400}}}
 	for range MaxProbes {
 		part.Learners[0].Steps = append(part.Learners[0].Steps, rand.Int64N(5000))
 	}
@@ -87,28 +88,9 @@ func TestALearnersPartIsUnder50KBAndSurvivesAFile(t *testing.T) {
 		part.ReadLatency.Add(rand.N(time.Duration(1) << (10 + i%24)))
 		part.Roots[i%65] = Digest(rand.Uint64())
 	}
-	path := filepath.Join(t.TempDir(), "part")
-	if err := part.Save(path); err != nil {
-		t.Fatal(err)
+	var packed bytes.Buffer
+	packer := gzip.NewWriter(&packed)
+	if err := errors.Join(json.NewEncoder(packer).Encode(part), packer.Close()); err != nil || packed.Len() >= 50_000 {
+		t.Errorf("the part takes %d bytes (%v)", packed.Len(), err)
 	}
-	if info, err := os.Stat(path); err != nil || info.Size() >= 50_000 {
-		t.Errorf("the part takes %d bytes (%v)", info.Size(), err)
-	}
-	if loaded, err := LoadPart(path); err != nil || !reflect.DeepEqual(loaded, part) {
-		t.Errorf("the part changed on the way (%v)", err)
-	}
-}
-
-func FuzzParsePart(f *testing.F) {
-	path := filepath.Join(f.TempDir(), "part")
-	if err := (&Part{Version: PartVersion}).Save(path); err != nil {
-		f.Fatal(err)
-	}
-	saved, _ := os.ReadFile(path)
-	f.Add(saved)
-	f.Fuzz(func(t *testing.T, packed []byte) {
-		if part, err := parsePart(packed); err == nil && part.Version != PartVersion {
-			t.Errorf("accepted version %d", part.Version)
-		}
-	})
 }
