@@ -50,7 +50,7 @@ func (r *Replica) load() {
 		if s != nil {
 			s.retired.Store(true)
 		}
-		r.cfg.Alarms.Raise(alarmNoState, err.Error(), "It is asking the voters for a snapshot. Check that it can reach them.")
+		r.cfg.Alarms.Raise(alarmNoState, err.Error(), "It keeps trying, with the voters' help. Check that it can reach them. If this lasts, restore a backup or empty the data folder.")
 		return
 	}
 	r.cfg.Alarms.Clear(alarmNoState)
@@ -175,7 +175,8 @@ func (r *Replica) recoverState(ctx context.Context) {
 		r.load()
 	}
 	r.writing.Unlock()
-	if r.state.Load() != nil || r.haltError() != nil {
+	// A log that is whole waits for the store's repair. A snapshot would take its place, and there may be no archive.
+	if r.state.Load() != nil || r.haltError() != nil || r.store.First() == 0 {
 		return
 	}
 	if err := r.FetchSnapshot(ctx, r.otherSeats()); err != nil && ctx.Err() == nil {
