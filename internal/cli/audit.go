@@ -43,6 +43,9 @@ The exit code is 0 if the copy is sound, 6 if it is not, and 1 or 3 if it could 
 			if (len(args) == 1) == (flags.node != "") {
 				return usageError("name one thing to audit: a folder, an S3 location, or --node")
 			}
+			if flags.thin && flags.node == "" {
+				return usageError("--thin goes with --node; a folder or an archive is checked with all that it holds")
+			}
 			return a.audit(command.Context(), strings.Join(args, ""), flags)
 		},
 	}

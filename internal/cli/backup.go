@@ -42,7 +42,7 @@ With --check, read a backup to its end and verify it. That needs no node and no 
 	flags.StringVar(&node, "config", "", "the node's folder, or its node.json")
 	flags.Var(&rate, "rate", "the most bytes to copy in a second")
 	flags.BoolVar(&check, "check", false, "check the backup in FOLDER")
-	flags.StringVar(&genesisFile, "genesis", "", "with --check: the genesis file that the backup must belong to")
+	flags.StringVar(&genesisFile, "genesis", "", "with --check: the genesis `file` that the backup must belong to (default that of the connection settings)")
 	command.MarkFlagsOneRequired("config", "check")
 	command.MarkFlagsMutuallyExclusive("config", "check")
 	command.MarkFlagsMutuallyExclusive("config", "genesis")
@@ -84,16 +84,13 @@ func (a *app) takeBackup(command *cobra.Command, dir, node string, rate int64) e
 }
 
 func (a *app) checkBackup(command *cobra.Command, dir, genesisFile string) error {
-	var genesis *verify.Genesis
-	if genesisFile != "" {
-		given, err := config.ReadGenesis(genesisFile)
-		if err != nil {
-			return err
-		}
-		genesis = &given
+	// Never the genesis inside the backup: a forger would have replaced that too.
+	genesis, err := a.genesisFrom(genesisFile)
+	if err != nil {
+		return err
 	}
 	progress, finish := a.entryProgress("checking")
-	m, err := backup.Check(command.Context(), disk.OS{}, dir, genesis, progress)
+	m, err := backup.Check(command.Context(), disk.OS{}, dir, &genesis, progress)
 	if _ = finish(); err != nil {
 		return backupError(err)
 	}

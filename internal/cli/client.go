@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tally/client"
+	"tally/internal/config"
 	"tally/verify"
 )
 
@@ -26,6 +27,9 @@ func (a *app) clientConfig(node string) (client.Config, error) {
 		}
 	}
 	if node != "" {
+		if err := config.CheckAddress(node); err != nil {
+			return client.Config{}, usageError("--node: %v", err)
+		}
 		nodes = []string{node}
 	}
 	trust, err := client.NewTrust(c.Genesis)
@@ -34,11 +38,11 @@ func (a *app) clientConfig(node string) (client.Config, error) {
 
 // withClient runs use with a client, and gives its error the exit code that fits.
 func (a *app) withClient(use func(*client.Client) error) error {
-	config, err := a.clientConfig("")
+	settings, err := a.clientConfig("")
 	if err != nil {
 		return err
 	}
-	c, err := client.New(config)
+	c, err := client.New(settings)
 	if err != nil {
 		return err
 	}
@@ -47,11 +51,11 @@ func (a *app) withClient(use func(*client.Client) error) error {
 }
 
 func (a *app) withReader(node string, use func(*client.Reader) error) error {
-	config, err := a.clientConfig(node)
+	settings, err := a.clientConfig(node)
 	if err != nil {
 		return err
 	}
-	r, err := client.NewReader(config)
+	r, err := client.NewReader(settings)
 	if err != nil {
 		return err
 	}
@@ -112,7 +116,7 @@ func (a *app) read(command *cobra.Command, f *readFlags, get readFunc) error {
 		defer cancel()
 		err := get(ctx, r, f.freshness())
 		if errors.Is(err, client.ErrUnavailable) && f.freshness().Barrier {
-			return fmt.Errorf("%w\nA barrier needs two voters. To read what a node has without them, add --stale", err)
+			return fmt.Errorf("%w\nIf two voters are down, no barrier can pass; --stale reads what a node has", err)
 		}
 		return err
 	})

@@ -107,6 +107,29 @@ func TestSubmitAndReadCommands(t *testing.T) {
 	s.want(0, "70", "balance", "2", "--stale")
 }
 
+func TestPaddedNumbersAreDecimal(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "010", "--issuing")
+	s.want(0, "open 20 to 29 with 100 from 10", "open", "020", "--count", "010", "--amount", "0100", "--from", "010")
+}
+
+func TestAReceiptReplacesOnlyItsOwn(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	receipt, notes := filepath.Join(s.dir, "receipt.json"), s.write("notes", "keep me")
+	first := []string{"open", "2", "--id", client.NewID().String(), "--receipt", receipt}
+	index := s.field("index", first...)
+	s.MustRun(first...)
+	s.MustRun("entry", index, "--receipt", receipt)
+	kept := s.read(receipt)
+	for _, path := range []string{receipt, notes, s.dir} {
+		s.want(1, "nothing was sent", "transfer", "1", "2", "5", "--receipt", path)
+		s.want(1, "not this entry's receipt", "entry", "0", "--receipt", path)
+	}
+	if s.read(receipt) != kept || s.read(notes) != "keep me" || s.field("balance", "balance", "2") != "0" {
+		t.Error("a refused command changed a file or a balance")
+	}
+}
+
 func (s session) next(index string) string {
 	var n uint64
 	_, _ = fmt.Sscan(index, &n)

@@ -2,8 +2,11 @@ package cli
 
 import (
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
@@ -68,6 +71,18 @@ func viewRecord(genesis verify.Genesis, r client.Record) entryView {
 
 func (v entryView) refused() bool { return v.Outcome != "" && v.Outcome != ledger.OK.String() }
 
+// refusals explains the ledger's codes.
+var refusals = map[string]string{
+	"malformed":  "it is not a ledger command",
+	"invalid":    "the amount, the count or the owner is out of range, or both accounts are the same",
+	"denied":     "only its owner may debit an account, and only the issuer may use --issuing, --owner and --count",
+	"no_account": "one of the accounts is not open",
+	"exists":     "an account with that number is open already",
+	"overdraft":  "the debited account holds too little",
+	"overflow":   "a balance would not fit in 64 bits",
+	"full":       "the ledger has no room for more accounts",
+}
+
 // note is the attachment in a few words.
 func (v entryView) note() string {
 	if v.Memo == "" && v.AttachmentSize > 0 {
@@ -116,7 +131,11 @@ func (v entryView) write(w io.Writer, c *verify.Certificate) {
 	t.row("index", v.Index)
 	t.row("id", v.ID)
 	t.row("submitter", v.Submitter)
-	t.row(v.Kind, v.Summary)
+	if v.Summary == v.Kind {
+		t.row("kind", v.Kind)
+	} else {
+		t.row(v.Kind, v.Summary)
+	}
 	if v.AttachmentSize > 0 {
 		t.row("memo", v.note())
 	}
@@ -138,6 +157,25 @@ func addReceiptFlag(command *cobra.Command, path *string) {
 	command.Flags().StringVar(path, "receipt", "", "save the receipt to this `file`, for tally verify")
 }
 
+// checkReceiptPath lets a receipt replace only an earlier one of the same entry. Another entry's may be
+// its holder's only proof, and any other file is there by a slip.
+func checkReceiptPath(path string, same func(client.SavedEntry) bool) error {
+	info, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if info.Mode().IsRegular() {
+		old, err := readEvidence(path)
+		one := err == nil && old.Statement == nil && len(old.Pages) == 1 && len(old.Pages[0].Entries) == 1
+		if info.Size() == 0 || one && same(old.Pages[0].Entries[0]) {
+			return nil
+		}
+	}
+	return fmt.Errorf("%s exists, and is not this entry's receipt; give --receipt a new file", path)
+}
+
 // showRecord prints an entry, and saves its receipt if a path is given.
 func (a *app) showRecord(trust *client.Trust, r client.Record, verified *client.Verified, receiptPath string) (entryView, error) {
 	v := viewRecord(trust.History().Genesis(), r)
@@ -146,6 +184,9 @@ func (a *app) showRecord(trust *client.Trust, r client.Record, verified *client.
 		return v, err
 	}
 	evidence, err := trust.Evidence(r)
+	if err == nil {
+		err = checkReceiptPath(receiptPath, func(e client.SavedEntry) bool { return e.ID == r.Entry.ID && e.Index == r.Index })
+	}
 	if err == nil {
 		err = jsonfile.Write(receiptPath, evidence, 0o600)
 	}

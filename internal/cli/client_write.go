@@ -149,10 +149,13 @@ func (a *app) readPayload(path string) ([]byte, error) {
 // submit completes a command from the flags, saves it and prints its receipt.
 func (a *app) submit(command *cobra.Command, f writeFlags, c client.Command) (err error) {
 	c.ID, c.Attachment = client.NewID(), []byte(f.memo)
-	if command.Flags().Changed("id") { // an empty variable in a script must not pass for "make one"
+	if f.id != "" {
 		if c.ID, err = parseID(f.id); err != nil {
 			return err
 		}
+	}
+	if err := checkReceiptPath(f.receipt, func(e client.SavedEntry) bool { return e.ID == c.ID }); err != nil {
+		return fmt.Errorf("nothing was sent: %w", err)
 	}
 	if f.attach != "" {
 		if c.Attachment, err = a.readPayload(f.attach); err != nil {
@@ -171,7 +174,7 @@ func (a *app) submit(command *cobra.Command, f writeFlags, c client.Command) (er
 		}
 		view, err := a.showRecord(cl.Trust(), client.Record{Entry: c.Entry(cl.Name()), Receipt: receipt}, nil, f.receipt)
 		if err == nil && view.refused() {
-			return withExit(exitRefused, fmt.Errorf("the ledger refused entry %d: %s", view.Index, view.Outcome))
+			return withExit(exitRefused, fmt.Errorf("the ledger refused entry %d: %s (%s)", view.Index, view.Outcome, refusals[view.Outcome]))
 		}
 		return err
 	})

@@ -23,6 +23,9 @@ Copy DIR/nodes/NAME to that node's host. Keep DIR/authority.json to yourself: it
     --learner branch-1=branch-1.example:7400 --client alice`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) (err error) {
+			if plan.Horizon <= 0 {
+				return usageError("--horizon must be more than zero")
+			}
 			if plan.Voters, err = parseNodes("voter", voters); err != nil {
 				return err
 			}

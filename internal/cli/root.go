@@ -76,7 +76,10 @@ func Main(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io
 	root.SetOut(stdout)
 	root.SetErr(stderr)
 	started := false
-	beforeRun(root, func() { started = true })
+	walk(root, func(command *cobra.Command) {
+		checkArguments(command)
+		beforeRun(command, func() { started = true })
+	})
 
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
@@ -90,16 +93,13 @@ func Main(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io
 	return exit.code
 }
 
-// beforeRun calls f when any command's own code starts. Errors before that are the command line's.
+// beforeRun calls f when a command's own code starts. Errors before that are the command line's.
 func beforeRun(command *cobra.Command, f func()) {
 	if run := command.RunE; run != nil {
 		command.RunE = func(command *cobra.Command, args []string) error {
 			f()
 			return run(command, args)
 		}
-	}
-	for _, child := range command.Commands() {
-		beforeRun(child, f)
 	}
 }
 
@@ -126,6 +126,12 @@ Exit codes: 0 done, 1 failed, 2 bad command line, 3 unavailable (safe to retry),
 		Version:       version.String(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
+		PersistentPreRunE: func(*cobra.Command, []string) error {
+			if a.timeout <= 0 {
+				return errors.New("--timeout must be more than zero")
+			}
+			return nil
+		},
 	}
 	flags := root.PersistentFlags()
 	flags.BoolVar(&a.json, "json", false, "print JSON")

@@ -10,13 +10,6 @@ import (
 	"github.com/spf13/cobra"
 )
 
-func walk(command *cobra.Command, visit func(*cobra.Command)) {
-	visit(command)
-	for _, child := range command.Commands() {
-		walk(child, visit)
-	}
-}
-
 func TestEveryCommandHasExamplesWithRealFlags(t *testing.T) {
 	root := new(app).rootCommand()
 	walk(root, func(command *cobra.Command) {
@@ -54,6 +47,15 @@ func TestMistakesOnTheCommandLineAreExplained(t *testing.T) {
 		{"status --connection nowhere", exitFailed, "nowhere"},
 		{"credentials isue", exitUsage, `unknown command "isue"`},
 		{"replace b --with lyon", exitUsage, "HOST:PORT"},
+		{"transfer 1 2", exitUsage, "tally transfer FROM TO AMOUNT"},
+		{"transfer 1 2 3 --connection=", exitUsage, "leave the flag out"},
+		{"prove consistency 5 --root=", exitUsage, "give a hash"},
+		{"open 1 --amount 0x10 --from 2", exitUsage, "digits only"},
+		{"open 1 --count 4294967296", exitUsage, "out of range"},
+		{"status --timeout 0", exitUsage, "more than zero"},
+		{"audit x --thin", exitUsage, "--node"},
+		{"backup x --check", exitUsage, "--genesis"},
+		{"init x --horizon 0" + voters, exitUsage, "more than zero"},
 		{"voter", exitUsage, `"config" not set`},
 		{"init x --voter h:1", exitUsage, "NAME=HOST:PORT"},
 		{"init x --voter a=h:1", exitFailed, "exactly 3 voters"},

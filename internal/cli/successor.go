@@ -165,14 +165,14 @@ that the node has served. If it does not, or a reboot has taken the mark, only -
 func (a *app) evidenceCommand() *cobra.Command {
 	var genesisFile string
 	command := &cobra.Command{
-		Use:   "evidence FILE --genesis GENESIS",
+		Use:   "evidence FILE",
 		Short: "Check a node's evidence that two histories were certified",
 		Long: `Check the file that a node keeps when it has seen two valid certificates that cannot both be of one log.
 It needs only the genesis file. It exits with 0 if the evidence holds, and with 6 if it does not.`,
 		Example: "  tally evidence bank/nodes/branch-1/data/evidence/conflict.json --genesis bank/genesis.json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			genesis, err := config.ReadGenesis(genesisFile)
+			genesis, err := a.genesisFrom(genesisFile)
 			if err != nil {
 				return err
 			}
@@ -188,7 +188,6 @@ It needs only the genesis file. It exits with 0 if the evidence holds, and with 
 			})
 		},
 	}
-	command.Flags().StringVar(&genesisFile, "genesis", "", "the cluster's genesis file")
-	_ = command.MarkFlagRequired("genesis")
+	command.Flags().StringVar(&genesisFile, "genesis", "", "the genesis `file` (default that of the connection settings)")
 	return command
 }

@@ -13,6 +13,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/dustin/go-humanize"
 
@@ -210,18 +211,27 @@ func (p Party) Transport(logger *slog.Logger) *transport.Transport {
 // Size is a number of bytes, written like "2GiB" or "500MB". It is also a command-line flag.
 type Size uint64
 
-// Set parses a size. A comma is refused, since "1,5GiB" could mean either of two things.
+// Set parses a size. It refuses a comma and a missing unit, since "1,5GiB" and "500" could each mean several things.
 func (s *Size) Set(text string) error {
 	n, err := humanize.ParseBytes(text)
-	if err != nil || strings.Contains(text, ",") || n > math.MaxInt64 {
+	if err != nil || strings.Contains(text, ",") || n > 0 && !strings.ContainsFunc(text, unicode.IsLetter) || n > math.MaxInt64 {
 		return fmt.Errorf("%q is not a size; write one like 2GiB or 1.5TB", text)
 	}
 	*s = Size(n)
 	return nil
 }
 
-// String is the exact number of bytes.
-func (s Size) String() string { return strconv.FormatUint(uint64(s), 10) }
+// String is exact, so that Set reads it back.
+func (s Size) String() string {
+	if s == 0 {
+		return "0"
+	}
+	rounded := humanize.IBytes(uint64(s))
+	if n, err := humanize.ParseBytes(rounded); err == nil && Size(n) == s {
+		return rounded
+	}
+	return strconv.FormatUint(uint64(s), 10) + " B"
+}
 
 // Type names the flag's kind in help text.
 func (Size) Type() string { return "size" }
@@ -229,5 +239,5 @@ func (Size) Type() string { return "size" }
 // UnmarshalText parses a size.
 func (s *Size) UnmarshalText(text []byte) error { return s.Set(string(text)) }
 
-// MarshalText writes the exact number of bytes.
+// MarshalText is String.
 func (s Size) MarshalText() ([]byte, error) { return []byte(s.String()), nil }

@@ -40,6 +40,7 @@ func TestBadSettingsNameTheirField(t *testing.T) {
 		{`h:1`, `https://h:1`, `HOST:PORT`},
 		{`h:1`, `h:70000`, `HOST:PORT`},
 		{`1.5GiB`, `1,5GiB`, `line 2: retain: "1,5GiB" is not a size`},
+		{`1.5GiB`, `500`, `"500" is not a size`},
 		{`"archive": "old"`, `"thin": true`, `needs "archive"`},
 		{`"archive"`, `"proxy"`, `socks5://`},
 	} {
@@ -53,6 +54,15 @@ func TestLocalPrefersTheBoundAddress(t *testing.T) {
 	for listen, want := range map[string]string{"": "h:1", ":2": "127.0.0.1:2", "[::]:2": "127.0.0.1:2", "127.0.0.9:2": "127.0.0.9:2"} {
 		if got := (Node{Address: "h:1", Listen: listen}).Local(); got != want {
 			t.Errorf("listening on %q: got %s, want %s", listen, got, want)
+		}
+	}
+}
+
+func TestASizeIsWrittenExactly(t *testing.T) {
+	for _, size := range []Size{0, 1, 1025, 128 << 20, 3 << 29, 1<<40 + 1} {
+		var read Size
+		if err := read.Set(size.String()); err != nil || read != size {
+			t.Errorf("%d is written as %q, and read as %d: %v", size, size, read, err)
 		}
 	}
 }

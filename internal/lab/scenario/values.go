@@ -1,7 +1,9 @@
 package scenario
 
 import (
+	"encoding/json"
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 	"time"
@@ -35,7 +37,7 @@ type Size uint64
 
 // UnmarshalJSON implements json.Unmarshaler.
 func (s *Size) UnmarshalJSON(data []byte) error {
-	if string(data) == "null" {
+	if json.Unmarshal(data, (*uint64)(s)) == nil && *s <= math.MaxInt64 {
 		return nil
 	}
 	return (*config.Size)(s).Set(strings.Trim(string(data), `"`))
