@@ -47,11 +47,16 @@ func benchOptions(b *testing.B) Options {
 
 // BenchmarkAppend is a learner catching up.
 func BenchmarkAppend(b *testing.B) {
-	s, src := open(b, benchOptions(b)), newSource(1000)
+	s, src := open(b, benchOptions(b)), newSource(4000)
+	var appending time.Duration
 	for range b.N {
-		must(b, src.append(s, 1000, nil))
+		must(b, s.Ready())
+		began := time.Now()
+		must(b, src.append(s, 4000, nil))
+		appending += time.Since(began)
 	}
 	must(b, s.Sync())
+	b.ReportMetric(float64(appending)/float64(s.Size()), "caller-ns/entry")
 	b.ReportMetric(float64(s.Size())/b.Elapsed().Seconds(), "entries/s")
 }
 

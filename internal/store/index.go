@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 
 	"tally/internal/wire"
@@ -41,77 +40,12 @@ func (v *view) edgeTile(level int) *tile {
 	return v.edge[level]
 }
 
-// addBlock indexes a block whose record is at a position.
-func (s *Store) addBlock(v *view, at Position, b blockRecord, runs []verify.Run) {
-	eachSlot(at, b, runs, func(_ uint64, entry slot, leaf verify.Hash) { s.push(v, entry, leaf, at) })
-	if v.last = &b.ending; len(runs) > 0 {
-		v.lastBlock = at
-	}
-	if h := b.handover; h != nil {
-		v.closings = append(slices.Clip(v.closings), b.ending)
-		if n := len(v.handovers); n == 0 || v.handovers[n-1].Membership.Epoch < h.Membership.Epoch {
-			v.handovers = append(slices.Clip(v.handovers), *h)
-		}
-	}
-}
-
-// eachSlot describes the entries of a block whose record is at a position.
-func eachSlot(at Position, b blockRecord, runs []verify.Run, yield func(index uint64, entry slot, leaf verify.Hash)) {
-	n := 0
-	for i, run := range runs {
-		for j := range run.Len() {
-			raw := run.Raw(j)
-			entry := slot{
-				id: run.ID(j), client: run.Kind(j).FromClient(), result: b.results[n],
-				bytes: extent{b.runs[i].at + Position(run.Offset(j)), uint32(len(raw))}, sum: checksum(raw),
-			}
-			if n == len(b.results)-1 {
-				entry.ends, entry.epoch = at, b.ending.Certificate.Epoch
-			}
-			yield(b.first+uint64(n), entry, run.Leaf(j))
-			n++
-		}
-	}
-}
-
-// push indexes one entry of the block at a position, and writes out each tile that it fills.
-func (s *Store) push(v *view, entry slot, leaf verify.Hash, block Position) {
-	t, i := v.edgeTile(0), v.filled(0)
-	t.slots[i] = entry
-	t.setLeaf(EntryTree, i, leaf)
-	t.setLeaf(ResultTree, i, verify.LeafHash(entry.result))
-	for level := 0; i == tileWidth-1; level++ {
-		full := t
-		t, i = v.edgeTile(level+1), v.filled(level+1)
-		t.children[i] = s.writeTile(full, block)
-		for tree := range trees {
-			t.setLeaf(tree, i, full.nodes[tree][1])
-		}
-		s.cache.place(level, v.size>>((level+1)*tileHeight), true).Store(full)
-		v.edge[level] = nil
-	}
-	v.size++
-}
-
-// writeTile appends a full tile to the index stream. One of level 0 can be rebuilt from
-// the log stream. The others are rare, and are written twice instead.
-func (s *Store) writeTile(t *tile, block Position) child {
-	s.cache.scratch = t.append(s.cache.scratch[:0], tileWidth)
-	data := s.cache.scratch
-	if t.at = s.tiles.append(data); t.level > 0 {
-		s.tiles.append(data)
-	}
-	c := t.summary()
-	c.bytes, c.sum, c.block = extent{t.at, uint32(len(data))}, checksum(data), block
-	return c
-}
-
 // tileCache holds full tiles, each in the one place that its number gives it.
 // The newest have places of their own, so that reading old entries never slows a receipt.
 type tileCache struct {
 	newest  [64]atomic.Pointer[tile]
 	read    [32]atomic.Pointer[tile]
-	upper   [61]atomic.Pointer[tile]
+	upper   [19]atomic.Pointer[tile]
 	scratch []byte // guarded by Store.appending
 }
 

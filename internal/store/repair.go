@@ -72,6 +72,7 @@ func (s *Store) mendTile(v *view, level int, n uint64, c *child) (data []byte, e
 	if err != nil {
 		return nil, fmt.Errorf("the index of the entries from %d on, and what it can be rebuilt from, are %w: %w", n<<((level+1)*tileHeight), ErrDamaged, err)
 	}
+	s.options.Alarms.Clear("index_damaged")
 	_ = s.patch(s.tiles, c.bytes.at, data) // The reader has its answer, and the scrub tries again.
 	return data, nil
 }
@@ -90,10 +91,13 @@ func (s *Store) rebuildTile(v *view, n uint64, c *child, runsOf func(*reader, bl
 		if err != nil {
 			return nil, err
 		}
-		eachSlot(at, b, runs, func(index uint64, entry slot, leaf verify.Hash) {
+		index := b.first
+		eachSlot(at, b, runs, func(entry slot, leaf verify.Hash, raw []byte) {
 			if index/tileWidth == n {
+				entry.sum = checksum(raw)
 				t.slots[index%tileWidth], t.nodes[EntryTree][tileWidth+index%tileWidth] = entry, leaf
 			}
+			index++
 		})
 		if at = b.previous; b.first <= n*tileWidth {
 			break

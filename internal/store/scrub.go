@@ -85,7 +85,9 @@ func (s *Store) scrub(p *pass) (bytes int) {
 	p.next = min((index/tileWidth+1)*tileWidth, p.end, v.size)
 	t, err := s.scrubTiles(v, index/tileWidth)
 	if err != nil {
-		_ = s.reportIndex(s.overtaken(v, err))
+		if errors.Is(s.reportIndex(s.overtaken(v, err)), ErrDamaged) {
+			s.repairs.request(index)
+		}
 		return tileWidth << 10
 	}
 	slots := t.slots[index%tileWidth:][:p.next-index]
