@@ -94,13 +94,16 @@ func (s schedule) count() (n int) {
 	return n
 }
 
-// peakRate is the most commands that a scenario offers in a second.
+// burstLength is what a burst counts as lasting, so that enough senders share it to get it out in a few milliseconds.
+const burstLength = 30 * time.Millisecond
+
+// peakRate is the highest rate, in commands a second, at which a scenario offers them.
 func peakRate(sc *scenario.Scenario) (peak float64) {
 	for _, step := range sc.Load.Rate {
 		peak = max(peak, step.PerSecond)
 	}
 	if sc.Load.Arrivals == scenario.Bursts {
-		peak += float64(sc.Load.Burst.Size) / sc.Load.Burst.Every.D().Seconds()
+		peak += float64(sc.Load.Burst.Size) / min(sc.Load.Burst.Every.D(), burstLength).Seconds()
 	}
 	return peak
 }
