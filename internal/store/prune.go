@@ -99,8 +99,9 @@ func (s *Store) dropUnneeded(c checkpoint) error {
 	if err != nil {
 		return err
 	}
+	var ids []extent
 	for _, batch := range v.imported {
-		log = min(log, batch.at-headerSize)
+		ids = append(ids, extent{batch.at - headerSize, headerSize + 1 + idsPerBatch*knownSize})
 	}
 	tiles := c.tiles
 	if n := v.indexed / tileWidth; n < v.size/tileWidth {
@@ -110,7 +111,7 @@ func (s *Store) dropUnneeded(c checkpoint) error {
 		}
 		tiles = oldest.bytes.at
 	}
-	return errors.Join(s.log.dropBefore(min(log, c.journal)), s.tiles.dropBefore(tiles))
+	return errors.Join(s.log.dropBefore(min(log, c.journal), ids), s.tiles.dropBefore(tiles, nil))
 }
 
 // lowestFrom returns the lowest position of any entry from index on. A voter's entries lie out of order.

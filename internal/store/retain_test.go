@@ -123,6 +123,25 @@ func TestRetentionKeepsRememberedIDsAndTheJournal(t *testing.T) {
 	}
 }
 
+func TestAddedIDsDoNotHoldTheLogAfterThemBack(t *testing.T) {
+	h, fsys, objects := forgetfulHistory(6*pack), disk.NewMem(), newBucket(t)
+	peer, s := open(t, h.retaining(disk.NewMem(), objects)), open(t, h.retaining(fsys, objects))
+	old := Known{h.Entries[99].ID, 99, h.Entries[99].Leaf()}
+	must(t, errors.Join(s.Install(h.anchor(100), h.Handovers), s.AddIDs([]Known{old}, true)))
+	for _, s := range []*Store{peer, s} {
+		h.fill(t, s)
+		s.SetFloor(s.Size())
+		must(t, retainAll(s))
+	}
+	if _, held := files(t, fsys, logPath); held > 700<<10 || s.Status().Written < 1200<<10 {
+		t.Fatalf("%d bytes of log are held; %+v", held, s.Status())
+	}
+	s = open(t, h.options(fsys.Crash(nil)))
+	if index, found, err := s.Lookup(old.ID); !found || index != old.Index || s.LacksIDs() {
+		t.Fatalf("the id is at %d, %v: %v", index, found, err)
+	}
+}
+
 func TestNothingIsDroppedWhileTheArchiveIsDown(t *testing.T) {
 	h, objects := forgetfulHistory(100), newBucket(t)
 	objects.down.Store(true)

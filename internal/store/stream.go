@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"tally/internal/disk"
@@ -39,6 +40,7 @@ type stream struct {
 type streamProgress struct {
 	start, synced, written, end Position
 	opened                      Position // end, when appending began
+	oldest                      Position // no segment lies before this; only spared ones lie between it and start
 	syncs                       uint64
 	full                        bool // the last flush found no room
 }
@@ -56,6 +58,7 @@ func newStream(files *segments, f *failure) *stream {
 // resume makes appends continue from end. The segments hold all before it, durably up to synced.
 func (s *stream) resume(start, synced, end Position) {
 	s.streamProgress = streamProgress{start: min(start, synced), synced: synced, written: end, end: end, opened: end}
+	s.oldest = s.start - s.start%s.length
 	s.chunks, s.chunked = nil, end-end%s.unit
 }
 
@@ -191,20 +194,23 @@ func (s *stream) refuseWaiters() {
 func (s *stream) reachBack(at Position) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.start = min(s.start, at-at%s.length)
+	s.oldest = min(s.oldest, at-at%s.length)
 }
 
-// dropBefore deletes the segments that end at or before at.
-func (s *stream) dropBefore(at Position) error {
-	start := s.progress().start
-	for start -= start % s.length; start+s.length <= at; start += s.length {
-		if err := s.remove(start); err != nil {
+// dropBefore deletes the segments that end at or before at, but for those that hold part of a spared extent.
+func (s *stream) dropBefore(at Position, spared []extent) error {
+	at -= at % s.length
+	oldest := at
+	for start := s.progress().oldest; start < at; start += s.length {
+		if slices.ContainsFunc(spared, func(e extent) bool { return e.at < start+s.length && e.end() > start }) {
+			oldest = min(oldest, start)
+		} else if err := s.remove(start); err != nil {
 			return err
 		}
-		s.mu.Lock()
-		s.start = start + s.length
-		s.mu.Unlock()
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.start, s.oldest = max(s.start, at), oldest
 	return nil
 }
 

@@ -80,6 +80,9 @@ func (n *Node) Wait() error {
 	return process.Wait()
 }
 
+// PID is the id of the node's running process.
+func (n *Node) PID() int { return n.process.PID() }
+
 // Pause freezes the node.
 func (n *Node) Pause() { n.process.Signal(syscall.SIGSTOP) }
 
