@@ -38,7 +38,7 @@ type Batch struct {
 }
 
 // Tail yields the log in order, with no gap and no repeat. It needs the reader role. When a node
-// fails it resumes at the next, and it ends with an error only if none has worked for ten seconds.
+// fails it resumes at the next, and it ends with an error if none has worked for ten seconds, or its only node lies.
 func (r *Reader) Tail(ctx context.Context, query TailQuery) iter.Seq2[Batch, error] {
 	return func(yield func(Batch, error) bool) {
 		t := &tail{Reader: r, query: query, yield: yield, worked: time.Now()}
@@ -50,7 +50,8 @@ func (r *Reader) Tail(ctx context.Context, query TailQuery) iter.Seq2[Batch, err
 				return
 			}
 			err = explain(ctx, n.address, err)
-			if settled(err) || time.Since(t.worked) > tailPatience || !sleep(ctx, 5*minRedial) {
+			lied := errors.Is(err, ErrUnverified) && len(addresses) == 1 // and there is nobody else to ask
+			if settled(err) || lied || time.Since(t.worked) > tailPatience || !sleep(ctx, 5*minRedial) {
 				yield(Batch{}, err)
 				return
 			}

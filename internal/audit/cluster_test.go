@@ -110,7 +110,7 @@ func auditRealCluster(t *testing.T, archive string) *testcluster.Cluster {
 
 	// Under another issuer, the ledger refuses the first command that the cluster accepted.
 	otherIssuer := audit.Options{Genesis: c.Genesis, Machine: func(string) machine.Machine { return ledger.New("nobody") }}
-	r := logtest.Must(audit.Node(c.Context(), c.Client("admin", learner).Reader, true, otherIssuer))
+	r := logtest.Must(audit.Node(c.Context(), audit.Live{Reader: c.Client("admin", learner).Reader, Patience: testcluster.Patience}, otherIssuer))
 	if r.Fault == nil || r.Fault.Index > 100 {
 		t.Errorf("a replay that differs gave %+v", r)
 	}

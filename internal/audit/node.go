@@ -3,25 +3,44 @@ package audit
 import (
 	"context"
 	"errors"
+	"fmt"
+	"time"
 
 	"tally/client"
 )
 
+// Live is a running node to audit.
+type Live struct {
+	// Reader must trust the auditor's genesis, and ask that one node only.
+	Reader *client.Reader
+	// Thin leaves the attachments on the node.
+	Thin bool
+	// Patience is the longest wait for more entries. Without it, a node could hide a bad one by never sending it.
+	Patience time.Duration
+}
+
 // Node audits what a running node serves, from index 0 up to its present certificate.
-// The reader must trust the same genesis, and ask that one node only.
-func Node(ctx context.Context, reader *client.Reader, attachments bool, o Options) (Report, error) {
+func Node(ctx context.Context, node Live, o Options) (Report, error) {
+	asking, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	watchdog := time.AfterFunc(node.Patience, func() { giveUp(fmt.Errorf("it sent no entries for %v", node.Patience)) })
+	defer watchdog.Stop()
+
 	r := newReplay(o)
-	certificate, err := reader.Certificate(ctx, client.Freshness{})
+	certificate, err := node.Reader.Certificate(asking, client.Freshness{})
 	if err != nil {
 		return r.finish(nodeFault(0, err))
 	}
 	return r.finish(r.run(ctx, func(yield func([]record, error) bool) {
 		next := uint64(0)
-		for batch, err := range ahead(ctx, reader.Tail(ctx, client.TailQuery{Until: &certificate.Size, Attachments: attachments})) {
+		for batch, err := range ahead(ctx, node.Reader.Tail(asking, client.TailQuery{Until: &certificate.Size, Attachments: !node.Thin})) {
+			watchdog.Stop() // The replay's own time is not the node's.
 			if !yield(recordsOf(batch.Entries, batch.Results), nodeFault(next, err)) {
+				giveUp(nil)
 				return
 			}
 			next += uint64(batch.Entries.Len())
+			watchdog.Reset(node.Patience)
 		}
 	}))
 }

@@ -117,7 +117,7 @@ func (a *app) auditNode(ctx context.Context, flags auditFlags, options audit.Opt
 		return audit.Report{}, err
 	}
 	defer reader.Close()
-	report, err := audit.Node(ctx, reader, !flags.thin, options)
+	report, err := audit.Node(ctx, audit.Live{Reader: reader, Thin: flags.thin, Patience: a.timeout}, options)
 	if errors.Is(err, client.ErrUnavailable) {
 		err = withExit(exitUnavailable, err)
 	}
