@@ -10,6 +10,7 @@ import (
 
 	"tally/internal/gen/tallyv1"
 	"tally/internal/pki"
+	"tally/internal/wait"
 	"tally/verify"
 )
 
@@ -71,7 +72,7 @@ func (c *Client) Submit(ctx context.Context, command Command) (Receipt, error) {
 	answered := make(chan answer, 1)
 	done := func(r Receipt, err error) { answered <- answer{r, err} }
 	k, err := c.start(ctx, command, done)
-	for errors.Is(err, ErrFull) && sleep(ctx, fullPause) {
+	for errors.Is(err, ErrFull) && wait.Sleep(ctx, fullPause) {
 		k, err = c.start(ctx, command, done)
 	}
 	if err != nil {
@@ -196,14 +197,4 @@ func (c *Client) Stats() Stats {
 		}
 	}
 	return s
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

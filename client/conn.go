@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"tally/internal/wait"
 	"tally/verify"
 )
 
@@ -33,10 +34,7 @@ type conn struct {
 }
 
 func (n *conn) wakeWriter() {
-	select {
-	case n.output <- struct{}{}:
-	default:
-	}
+	wait.Nudge(n.output)
 }
 
 // serves reports whether the far end still holds the seat. A new signing key changes nothing.
@@ -59,7 +57,7 @@ func (c *Client) keepConnected(place int) {
 		if time.Since(start) > maxRedial {
 			pause = minRedial
 		}
-		if !sleep(c.ctx, pause/2+rand.N(pause/2)) { //nolint:gosec // only spreads out the dials
+		if !wait.Sleep(c.ctx, pause/2+rand.N(pause/2)) { //nolint:gosec // only spreads out the dials
 			return
 		}
 	}
@@ -131,7 +129,7 @@ func (c *Client) read(n *conn) error {
 // findVoters asks the read nodes for handovers while no known voter answers: all three may have
 // been replaced since this client's genesis file or last connection.
 func (c *Client) findVoters() {
-	for len(c.addresses) > 0 && sleep(c.ctx, maxRedial) {
+	for len(c.addresses) > 0 && wait.Sleep(c.ctx, maxRedial) {
 		if c.Stats().Connected == 0 {
 			ctx, cancel := context.WithTimeout(c.ctx, dialTimeout)
 			_ = c.Refresh(ctx) // the voters' own errors are the ones to report

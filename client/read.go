@@ -29,21 +29,12 @@ type Found struct {
 
 // Entry returns the entry at an index, with its attachment. A client may read only its own.
 func (r *Reader) Entry(ctx context.Context, index uint64, fresh Freshness) (Found, error) {
-	return r.entry(ctx, index, fresh, true)
-}
-
-// ThinEntry is Entry without the attachment, which a thin learner would have to fetch.
-func (r *Reader) ThinEntry(ctx context.Context, index uint64, fresh Freshness) (Found, error) {
-	return r.entry(ctx, index, fresh, false)
-}
-
-func (r *Reader) entry(ctx context.Context, index uint64, fresh Freshness, attachment bool) (Found, error) {
 	return ask(ctx, r, func(ctx context.Context, n *node) (found Found, _ error) {
-		response, err := n.log.GetEntry(ctx, &tallyv1.GetEntryRequest{Freshness: fresh.message(), Index: index, Attachment: attachment})
+		response, err := n.log.GetEntry(ctx, &tallyv1.GetEntryRequest{Freshness: fresh.message(), Index: index, Attachment: true})
 		if err != nil {
 			return found, err
 		}
-		return r.checkEntry(ctx, n, response, index, fresh, attachment)
+		return r.checkEntry(ctx, n, response, index, fresh)
 	})
 }
 
@@ -52,7 +43,7 @@ type entryAnswer interface {
 	GetEntry() *tallyv1.Entry
 }
 
-func (r *Reader) checkEntry(ctx context.Context, n *node, answer entryAnswer, index uint64, fresh Freshness, attachment bool) (Found, error) {
+func (r *Reader) checkEntry(ctx context.Context, n *node, answer entryAnswer, index uint64, fresh Freshness) (Found, error) {
 	certificate, verified, err := r.certify(ctx, n, answer, fresh)
 	if err != nil {
 		return Found{}, err
@@ -60,7 +51,7 @@ func (r *Reader) checkEntry(ctx context.Context, n *node, answer entryAnswer, in
 	if index >= verified.Index {
 		return Found{Verified: verified}, pastEnd(index, verified)
 	}
-	record, err := toRecord(answer.GetEntry(), certificate, attachment)
+	record, err := toRecord(answer.GetEntry(), certificate, true)
 	if err == nil && record.Index != index {
 		err = fmt.Errorf("it is entry %d, not %d", record.Index, index)
 	}

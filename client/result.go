@@ -18,7 +18,7 @@ func (r *Reader) ProveResult(ctx context.Context, index uint64) (Found, error) {
 		if err != nil {
 			return Found{}, err
 		}
-		found, err := r.checkEntry(ctx, n, response, index, fresh, true)
+		found, err := r.checkEntry(ctx, n, response, index, fresh)
 		if err != nil {
 			return Found{}, err
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tally/internal/gen/tallyv1"
+	"tally/internal/wait"
 	"tally/internal/wire"
 	"tally/verify"
 )
@@ -51,7 +52,7 @@ func (r *Reader) Tail(ctx context.Context, query TailQuery) iter.Seq2[Batch, err
 			}
 			err = explain(ctx, n.address, err)
 			lied := errors.Is(err, ErrUnverified) && len(addresses) == 1 // and there is nobody else to ask
-			if settled(err) || lied || time.Since(t.worked) > tailPatience || !sleep(ctx, 5*minRedial) {
+			if settled(err) || lied || time.Since(t.worked) > tailPatience || !wait.Sleep(ctx, 5*minRedial) {
 				yield(Batch{}, err)
 				return
 			}

@@ -7,6 +7,7 @@ import (
 
 	"tally/internal/lab/load"
 	"tally/internal/lab/record"
+	"tally/internal/wait"
 )
 
 const (
@@ -93,7 +94,7 @@ func (b *batcher) deliver(data []byte) bool {
 		go func() {
 			if b.attempt(ctx, data) {
 				cancel()
-			} else if sleep(ctx, retryPause) {
+			} else if wait.Sleep(ctx, retryPause) {
 				close(failed)
 			}
 		}()

@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"time"
 
+	"tally/internal/wait"
+
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
@@ -210,7 +212,7 @@ func (c *cluster) dialler(conn net.Conn) *node {
 
 // carryOut waits for an event's time, and returns when it is over.
 func (c *cluster) carryOut(ctx context.Context, event scenario.Event, start time.Time) error {
-	if !sleep(ctx, time.Until(start.Add(event.At.D()))) {
+	if !wait.Sleep(ctx, time.Until(start.Add(event.At.D()))) {
 		return ctx.Err()
 	}
 	target := event.Target.Region.Index()
@@ -229,7 +231,7 @@ func (c *cluster) carryOut(ctx context.Context, event scenario.Event, start time
 	switch event.Do {
 	case scenario.Kill:
 		n.signal(syscall.SIGKILL)
-		sleep(ctx, event.For.D())
+		wait.Sleep(ctx, event.For.D())
 		return c.launch(target)
 	case scenario.Pause:
 		n.signal(syscall.SIGSTOP)
@@ -242,6 +244,6 @@ func (c *cluster) carryOut(ctx context.Context, event scenario.Event, start time
 	default:
 		return fmt.Errorf("%s: on a peer, the action must be kill, pause or slow", event)
 	}
-	sleep(ctx, event.For.D())
+	wait.Sleep(ctx, event.For.D())
 	return nil
 }

@@ -20,6 +20,7 @@ import (
 	"tally/internal/lab/record"
 	"tally/internal/lab/report"
 	"tally/internal/lab/scenario"
+	"tally/internal/wait"
 )
 
 const regions = len(scenario.Regions)
@@ -96,21 +97,11 @@ func eventually(ctx context.Context, what string, try func(context.Context) erro
 		if err == nil {
 			return nil
 		}
-		if !sleep(ctx, 100*time.Millisecond) {
+		if !wait.Sleep(ctx, 100*time.Millisecond) {
 			break
 		}
 	}
 	return fmt.Errorf("%s: %w", what, err)
-}
-
-// sleep reports false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }
 
 func listen() (net.Listener, error) { return net.Listen("tcp", "127.0.0.1:0") }

@@ -19,6 +19,7 @@ import (
 	"tally/internal/disk"
 	"tally/internal/pki"
 	"tally/internal/site"
+	"tally/internal/wait"
 )
 
 // MaxLearners keeps a slip of the finger from starting thousands of processes.
@@ -176,12 +177,10 @@ func (s supervisor) keep(ctx context.Context, n Node, process *child.Process) (e
 		default:
 			return errors.Join(errors.New("it exited while starting"), process.Wait())
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, restartDelay) {
 			return nil
-		case <-time.After(restartDelay):
-			process, err = n.start()
 		}
+		process, err = n.start()
 	}
 	return err
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"tally/internal/wait"
 )
 
 const (
@@ -59,7 +61,7 @@ func (q *nonceQueue) add(batch []byte) {
 		q.waiting = append(q.waiting, batch...)
 	}
 	q.mu.Unlock()
-	nudge(q.ready)
+	wait.Nudge(q.ready)
 }
 
 func (q *nonceQueue) take() []byte {
@@ -72,7 +74,7 @@ func (q *nonceQueue) take() []byte {
 
 // passNonces sends the queue on in batches: to the parent, or on a voter into the log.
 func (n *Node) passNonces() {
-	for sleep(n.ctx, nonceInterval) {
+	for wait.Sleep(n.ctx, nonceInterval) {
 		waitFor(n.ctx, n.nonces.ready)
 		n.mu.Lock()
 		parent := n.parent

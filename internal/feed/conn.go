@@ -108,14 +108,3 @@ func wholeEntries(raw []byte, want int) (n int, err error) {
 	}
 	return n, nil
 }
-
-// sleep waits for d, and reports whether ctx is still alive.
-func sleep(ctx context.Context, d time.Duration) bool {
-	if d > 0 {
-		select {
-		case <-time.After(d):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
-}

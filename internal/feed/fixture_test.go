@@ -16,6 +16,7 @@ import (
 	"tally/internal/pki"
 	"tally/internal/pki/pkitest"
 	"tally/internal/transport"
+	"tally/internal/wait"
 	"tally/verify"
 )
 
@@ -147,7 +148,7 @@ func (c *cluster) withVoters() *cluster {
 func (c *cluster) ticking() *cluster {
 	var done sync.WaitGroup
 	done.Go(func() {
-		for sleep(c.Context(), 40*time.Millisecond) {
+		for wait.Sleep(c.Context(), 40*time.Millisecond) {
 			c.certify(func(l *logtest.Log) { l.Tail.Time += 40; l.Append() })
 		}
 	})
@@ -262,7 +263,7 @@ func (c *cluster) dialer(t *transport.Transport) Dialer {
 			return nil, errors.New("nobody listens there")
 		}
 		if _, far := c.far.Load(address); far {
-			sleep(ctx, 8*offerGrace)
+			wait.Sleep(ctx, 8*offerGrace)
 		}
 		return t.Dial(ctx, port.(string), protocol)
 	}

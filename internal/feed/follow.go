@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tally/internal/wait"
 	"tally/verify"
 )
 
@@ -25,7 +26,7 @@ func (n *Node) Follow(ctx context.Context, accept func(verify.Block) error) erro
 		if errors.As(err, &gone) {
 			if err = n.takeSnapshot(ctx, gone); err != nil {
 				if n.cfg.Log.Head().Size == gone.from {
-					sleep(ctx, retryPause)
+					wait.Sleep(ctx, retryPause)
 				}
 				return err
 			}
@@ -34,7 +35,7 @@ func (n *Node) Follow(ctx context.Context, accept func(verify.Block) error) erro
 			return err
 		}
 		if err != nil {
-			sleep(ctx, followPause)
+			wait.Sleep(ctx, followPause)
 		}
 		if ctx.Err() != nil {
 			return ctx.Err()

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tally/internal/wait"
+
 	"golang.org/x/time/rate"
 
 	"tally/internal/feed/relay"
@@ -67,7 +69,7 @@ func (n *Node) carryOut(l *link, effect relay.Effect) {
 	case relay.Follow:
 		n.parent = l
 		n.cfg.Logger.Info("following a new source", "name", l.name, "address", l.address)
-		nudge(n.nonces.ready)
+		wait.Nudge(n.nonces.ready)
 	case relay.Close:
 		n.forget(l)
 		if l.address != "" { // this end dialled, and owes no answer
@@ -120,7 +122,7 @@ func (n *Node) complain(address string, cause error) {
 
 func (l *link) hear() {
 	l.heardAt.Store(new(time.Now()))
-	nudge(l.heard)
+	wait.Nudge(l.heard)
 }
 
 func (l *link) quiet() bool { return time.Since(*l.heardAt.Load()) > quietTime }

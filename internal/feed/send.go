@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"tally/internal/wait"
 	"tally/verify"
 )
 
@@ -106,7 +107,7 @@ func (s *sender) feedVoter(ctx context.Context) error {
 			return err
 		}
 		if from = chunk.Certificate.Size; from >= head.Size {
-			sleep(ctx, voterInterval)
+			wait.Sleep(ctx, voterInterval)
 		}
 	}
 	return nil
@@ -168,7 +169,7 @@ func (s *sender) read(ctx context.Context, from uint64, maxBytes int) (Chunk, er
 	}
 	count := chunk.Certificate.Size - from
 	s.entrySize = uint64(chunk.bytes()) / count
-	if !sleep(ctx, s.budget.spend(s.charge(count), s.entrySize)) {
+	if !wait.Sleep(ctx, s.budget.spend(s.charge(count), s.entrySize)) {
 		return Chunk{}, ctx.Err()
 	}
 	if s.Thin && !s.node.cfg.Thin {
@@ -208,14 +209,6 @@ func (s *sender) write(pieces [][]byte, m any) error {
 // newer reports whether t is a tail, and a later one than sent.
 func newer(t, sent verify.Tail) bool {
 	return t != verify.Tail{} && (sent == verify.Tail{} || t.Size > sent.Size || t.After(sent))
-}
-
-// nudge wakes whoever waits on a channel with room for one.
-func nudge(signal chan struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
 }
 
 func waitFor(ctx context.Context, signal <-chan struct{}) {

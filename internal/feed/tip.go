@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"tally/internal/wait"
 	"tally/verify"
 )
 
@@ -51,7 +52,7 @@ func (t *tip) subscribe() func() {
 	if _, started := t.last(); !started {
 		t.add(emptyChunk(t.log.Head()))
 	}
-	nudge(t.wanted)
+	wait.Nudge(t.wanted)
 	return func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
@@ -103,7 +104,7 @@ func (t *tip) pump(ctx context.Context, learners func() int) {
 			took := min(time.Since(readAt), 2*maxGather)
 			readAt = time.Now()
 			limit := min(maxGather, gatherForFew+gatherForEach*time.Duration(learners()))
-			sleep(ctx, max(minGather, min(limit, took*pieceBytes/time.Duration(chunk.bytes()+1))))
+			wait.Sleep(ctx, max(minGather, min(limit, took*pieceBytes/time.Duration(chunk.bytes()+1))))
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"tally/internal/feed/relay"
 	"tally/internal/transport"
+	"tally/internal/wait"
 	"tally/verify"
 )
 
@@ -88,10 +89,10 @@ func (u *upstream) follow(sourceSize uint64) error {
 			return err
 		case errors.Is(err, errLocal): // the replica has raised its own alarm
 			u.request(0)
-			_ = u.node.work.during(func() error { sleep(u.link.ctx, retryPause); return nil })
+			_ = u.node.work.during(func() error { wait.Sleep(u.link.ctx, retryPause); return nil })
 		case err != nil: // the parent lacks the next entries
 			if !u.fetchElsewhere() {
-				sleep(u.link.ctx, retryPause)
+				wait.Sleep(u.link.ctx, retryPause)
 			}
 		case u.farFrom(a.SourceSize):
 			u.request(0)

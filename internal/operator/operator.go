@@ -14,6 +14,8 @@ import (
 	"strings"
 	"time"
 
+	"tally/internal/wait"
+
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
 
@@ -158,10 +160,8 @@ func Await(ctx context.Context, check func() error) error {
 		if ctx.Err() == nil || last == nil {
 			last = err
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, pollInterval) {
 			return last
-		case <-time.After(pollInterval):
 		}
 	}
 }

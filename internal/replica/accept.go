@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"tally/internal/store"
+	"tally/internal/wait"
 	"tally/verify"
 )
 
@@ -18,7 +19,7 @@ func (r *Replica) Accept(b verify.Block, at []store.Position) (verify.Verified, 
 		if !errors.Is(err, errWait) {
 			return verified, err
 		}
-		if !sleep(r.life, dutyEvery) {
+		if !wait.Sleep(r.life, dutyEvery) {
 			return verify.Verified{}, errClosing
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tally/internal/replica/rules"
+	"tally/internal/wait"
 	"tally/verify"
 )
 
@@ -41,10 +42,7 @@ func (b *barriers) request() <-chan struct{} {
 	defer b.mu.Unlock()
 	if b.wanted == nil {
 		b.wanted = make(chan struct{})
-		select {
-		case b.wake <- struct{}{}:
-		default:
-		}
+		wait.Nudge(b.wake)
 	}
 	return b.wanted
 }
@@ -71,7 +69,7 @@ func (b *barriers) send(ctx context.Context, log func(verify.Kind, []byte) error
 			if log(verify.KindBarrier, nonce[:]) != nil {
 				resend = dutyEvery // There is no way to the voters yet.
 			}
-			sleep(ctx, barrierEvery)
+			wait.Sleep(ctx, barrierEvery)
 		}
 		select {
 		case <-ctx.Done():

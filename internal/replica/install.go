@@ -10,6 +10,7 @@ import (
 
 	"tally/internal/snapshot"
 	"tally/internal/store"
+	"tally/internal/wait"
 	"tally/verify"
 )
 
@@ -139,7 +140,7 @@ func (r *Replica) FetchIDs(ctx context.Context) error {
 			failures = errors.Join(failures, fmt.Errorf("%s: %w", address, err))
 		}
 		r.cfg.Logger.Debug("no voter has given the recent ids yet", "error", failures)
-		if !sleep(ctx, retryEvery) {
+		if !wait.Sleep(ctx, retryEvery) {
 			return errors.Join(context.Cause(ctx), failures)
 		}
 	}

@@ -23,6 +23,7 @@ import (
 	"tally/internal/disk"
 	"tally/internal/store"
 	"tally/internal/transport"
+	"tally/internal/wait"
 	"tally/machine"
 	"tally/verify"
 )
@@ -161,16 +162,6 @@ const (
 	retryEvery = 250 * time.Millisecond
 )
 
-// sleep reports whether ctx outlasted the pause.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}
-
 // Run logs barriers, checkpoints and state hashes, and replaces a lost state, until ctx ends.
 func (r *Replica) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
@@ -194,7 +185,7 @@ func (r *Replica) Run(ctx context.Context) error {
 		case r.haltError() != nil:
 		case s == nil:
 			r.recoverState(ctx)
-			sleep(ctx, retryEvery)
+			wait.Sleep(ctx, retryEvery)
 		default:
 			if s.freezeLate(); r.cfg.Voter {
 				duty.perform(r, s)
@@ -204,10 +195,7 @@ func (r *Replica) Run(ctx context.Context) error {
 }
 
 func (r *Replica) nudge() {
-	select {
-	case r.wake <- struct{}{}:
-	default:
-	}
+	wait.Nudge(r.wake)
 }
 
 // halt stops the replica until the process starts again, and returns what Accept will from now on.

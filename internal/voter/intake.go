@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tally/internal/consensus"
+	"tally/internal/wait"
 	"tally/verify"
 )
 
@@ -105,7 +106,7 @@ func (v *Voter) take(entries []verify.Entry, done func([]Outcome), limit int) er
 	// Timers are coarser than the time between batches, so under load it is a command that finds the batch due.
 	if !in.nudged || time.Since(v.started) >= in.due {
 		in.nudged = true
-		signal(in.nudge)
+		wait.Nudge(in.nudge)
 	}
 	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"tally/internal/consensus"
 	"tally/internal/frame"
 	"tally/internal/transport"
+	"tally/internal/wait"
 	"tally/verify"
 )
 
@@ -127,7 +128,7 @@ func (l *link) enqueue(identity string, messages []consensus.Envelope) {
 		l.hangUp = nil
 	}
 	if len(l.queue) > 0 {
-		signal(l.filled)
+		wait.Nudge(l.filled)
 	}
 }
 
@@ -161,9 +162,9 @@ func (l *link) run(ctx context.Context) {
 			attempt = -1
 		case errors.Is(err, transport.ErrRefused):
 			l.cfg.Alarms.Raise(code, fmt.Sprintf("seat %s at %s: %v", l.seat.Name, l.seat.Address, err), "Check that node's address, genesis file and credentials.")
-			sleep(ctx, 10*retryEvery)
+			wait.Sleep(ctx, 10*retryEvery)
 		}
-		sleep(ctx, retryEvery)
+		wait.Sleep(ctx, retryEvery)
 	}
 }
 

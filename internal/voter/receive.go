@@ -9,6 +9,7 @@ import (
 	"tally/internal/consensus"
 	"tally/internal/frame"
 	"tally/internal/transport"
+	"tally/internal/wait"
 	"tally/internal/wire"
 )
 
@@ -31,7 +32,7 @@ func (v *Voter) ServePeer(conn *transport.Conn) {
 }
 
 func acknowledge(ctx context.Context, conn *transport.Conn) {
-	for ; ctx.Err() == nil; sleep(ctx, ackEvery) {
+	for ; ctx.Err() == nil; wait.Sleep(ctx, ackEvery) {
 		if _, err := conn.Write([]byte{0}); err != nil {
 			return
 		}

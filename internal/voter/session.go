@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tally/internal/wait"
+
 	"golang.org/x/sync/errgroup"
 
 	"tally/internal/consensus"
@@ -104,7 +106,7 @@ func (s *session) perform(now consensus.Clock, out consensus.Output) {
 		s.commits.push(s.locate(c))
 	}
 	if s.following.Swap(out.Follow) != out.Follow {
-		signal(s.follows)
+		wait.Nudge(s.follows)
 	}
 	refusal := s.core.Accepting()
 	if refusal != nil && s.core.Report().State == consensus.StateRetired {
@@ -168,7 +170,7 @@ func (s *session) follow(ctx context.Context) error {
 	for {
 		select {
 		case err := <-ended:
-			sleep(following, retryEvery)
+			wait.Sleep(following, retryEvery)
 			return errors.Join(err, context.Cause(following))
 		case <-s.follows:
 			if !s.following.Load() {
@@ -193,7 +195,7 @@ func (s *session) adopt(b verify.Block) error {
 func (s *session) accept(b verify.Block, at []store.Position) (verify.Verified, error) {
 	verified, err := s.voter.cfg.Replica.Accept(b, at)
 	if verified.Handover() != nil {
-		signal(s.prunes)
+		wait.Nudge(s.prunes)
 	}
 	return verified, err
 }

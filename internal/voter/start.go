@@ -10,6 +10,7 @@ import (
 	"tally/internal/consensus"
 	"tally/internal/disk"
 	"tally/internal/store"
+	"tally/internal/wait"
 	"tally/verify"
 )
 
@@ -68,7 +69,7 @@ func (v *Voter) whileFull(ctx context.Context, write func() error) error {
 			return err
 		}
 		v.cfg.Alarms.Raise("voter_disk_full", "this voter's disk is full, so it does not vote", "Free space on the data disk. The voter then resumes by itself.")
-		sleep(ctx, 2*retryEvery)
+		wait.Sleep(ctx, 2*retryEvery)
 	}
 }
 

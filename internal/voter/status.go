@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tally/internal/consensus"
+	"tally/internal/wait"
 )
 
 // Status is a voter's view of the cluster.
@@ -46,7 +47,7 @@ type condition struct{ code, detail, action string }
 func (s *session) keepWatch(ctx context.Context) error {
 	v, since := s.voter, map[string]time.Time{}
 	var last consensus.Report
-	for ; ctx.Err() == nil; sleep(ctx, watchEvery) {
+	for ; ctx.Err() == nil; wait.Sleep(ctx, watchEvery) {
 		r := v.Status().Report
 		v.latency.Store(int64(r.Latency))
 		if r.State != last.State || r.Leader != last.Leader || r.Membership.Epoch != last.Membership.Epoch {

@@ -23,6 +23,7 @@ import (
 	"tally/internal/mark"
 	"tally/internal/replica"
 	"tally/internal/transport"
+	"tally/internal/wait"
 	"tally/verify"
 )
 
@@ -116,7 +117,7 @@ func (v *Voter) Run(ctx context.Context) error {
 			return nil
 		case errors.Is(err, ErrReload), errors.Is(err, replica.ErrNotReady), errors.Is(err, verify.ErrGap):
 			v.cfg.Logger.Info("the voter starts again from its stored log", "cause", err)
-			sleep(ctx, retryEvery)
+			wait.Sleep(ctx, retryEvery)
 		default:
 			return err
 		}
@@ -147,7 +148,7 @@ func (v *Voter) awaitLog(ctx context.Context) error {
 		if stop(); errors.Is(err, replica.ErrHalted) {
 			return err
 		}
-		sleep(ctx, retryEvery)
+		wait.Sleep(ctx, retryEvery)
 	}
 	return ctx.Err()
 }
@@ -162,19 +163,4 @@ func (v *Voter) Peers() []string { return v.links.hinted() }
 func (v *Voter) clock() consensus.Clock {
 	now := time.Now()
 	return consensus.Clock{Mono: now.Sub(v.started), Wall: now.UnixMilli()}
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-}
-
-// signal wakes the goroutine that waits on a channel of capacity one.
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
 }

@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"time"
 
+	"tally/internal/wait"
+
 	"golang.org/x/sync/errgroup"
 
 	"tally/client"
@@ -185,16 +187,8 @@ func Poll(ctx context.Context, every time.Duration, try func() error) error {
 		if failure == nil || ctx.Err() == nil {
 			failure = err
 		}
-		if Sleep(ctx, every); ctx.Err() != nil {
+		if wait.Sleep(ctx, every); ctx.Err() != nil {
 			return failure
 		}
-	}
-}
-
-// Sleep waits for a time, or until ctx ends.
-func Sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
 	}
 }

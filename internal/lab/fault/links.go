@@ -7,6 +7,7 @@ import (
 	"tally/internal/lab/cluster"
 	"tally/internal/lab/network"
 	"tally/internal/lab/scenario"
+	"tally/internal/wait"
 )
 
 // disturbLinks carries out isolate, cut and slow.
@@ -63,10 +64,10 @@ func (p *player) hold(_ context.Context, e *play) {
 		until = began + e.For.D()
 	}
 	if p.Layout.Machines > 1 {
-		cluster.Sleep(p.load, min(until, whenOffered(p.Scenario, e.At.D(), e.Behind))-p.now())
+		wait.Sleep(p.load, min(until, whenOffered(p.Scenario, e.At.D(), e.Behind))-p.now())
 	} else {
 		for p.load.Err() == nil && p.now() < until && (p.progress.Highest() < from+e.Behind || p.progress.Highest() < ahead()+e.Behind) {
-			cluster.Sleep(p.load, time.Millisecond)
+			wait.Sleep(p.load, time.Millisecond)
 		}
 	}
 	from, to := ahead(), p.progress.Highest()

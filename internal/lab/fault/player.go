@@ -17,6 +17,7 @@ import (
 	"tally/internal/lab/cluster"
 	"tally/internal/lab/record"
 	"tally/internal/lab/scenario"
+	"tally/internal/wait"
 )
 
 const (
@@ -83,9 +84,9 @@ func Play(ctx context.Context, c *cluster.Cluster, progress Progress, start time
 	for i, event := range p.timeline {
 		due := start.Add(event.At.D())
 		if c.Layout.Machines > 1 {
-			cluster.Sleep(ctx, time.Until(due)-lookahead)
+			wait.Sleep(ctx, time.Until(due)-lookahead)
 		} else {
-			cluster.Sleep(ctx, time.Until(due))
+			wait.Sleep(ctx, time.Until(due))
 		}
 		if ctx.Err() != nil {
 			break
@@ -95,7 +96,7 @@ func Play(ctx context.Context, c *cluster.Cluster, progress Progress, start time
 		e.targets = p.resolve(ctx, e)
 		act := p.prepare(e)
 		playing.Go(func() {
-			cluster.Sleep(ctx, time.Until(due))
+			wait.Sleep(ctx, time.Until(due))
 			act(ctx)
 		})
 	}
@@ -138,7 +139,7 @@ func (p *player) lasts(e *play, began time.Duration) {
 		<-p.load.Done()
 		return
 	}
-	cluster.Sleep(p.load, began+e.For.D()-p.now())
+	wait.Sleep(p.load, began+e.For.D()-p.now())
 }
 
 // began notes that the event takes effect now, and returns the time.

@@ -28,11 +28,3 @@ func (c clock) waitUntil(ctx context.Context, at time.Duration) bool {
 	}
 	return ctx.Err() == nil
 }
-
-// pause waits for d or the end of ctx.
-func pause(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-}

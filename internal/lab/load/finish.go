@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"tally/internal/wait"
+
 	"golang.org/x/sync/errgroup"
 
 	"tally/client"
@@ -102,7 +104,7 @@ func (w *Workload) reachEnd(ctx context.Context, n *node) error {
 	}
 	for {
 		before := n.size.Load()
-		pause(ctx, 2*time.Second)
+		wait.Sleep(ctx, 2*time.Second)
 		if err := n.reach(ctx, client.Freshness{Barrier: true}); err != nil || n.size.Load()-before <= uint64(2*len(w.config.Learners)+8) {
 			return err
 		}

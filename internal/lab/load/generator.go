@@ -11,6 +11,7 @@ import (
 
 	"tally/internal/lab/record"
 	"tally/internal/lab/scenario"
+	"tally/internal/wait"
 	"tally/ledger"
 	"tally/verify"
 )
@@ -135,7 +136,7 @@ func (g *Generator) drain(ctx context.Context) {
 		if waiting < fewest {
 			fewest, progressed = waiting, g.clock.now()
 		}
-		pause(ctx, 5*time.Millisecond)
+		wait.Sleep(ctx, 5*time.Millisecond)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"tally/client"
 	"tally/internal/lab/record"
+	"tally/internal/wait"
 )
 
 const (
@@ -64,7 +65,7 @@ func (n *node) reach(ctx context.Context, fresh client.Freshness) error {
 			raise(&n.size, balance.Verified.Index)
 			return nil
 		}
-		if pause(ctx, retryPause); ctx.Err() != nil {
+		if wait.Sleep(ctx, retryPause); ctx.Err() != nil {
 			return fmt.Errorf("%s does not answer from size %d or more: %w", n.name, fresh.MinIndex, err)
 		}
 	}

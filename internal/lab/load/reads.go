@@ -10,6 +10,7 @@ import (
 
 	"tally/internal/lab/record"
 	"tally/internal/lab/scenario"
+	"tally/internal/wait"
 )
 
 // maxReadsInFlight bounds what a stalled learner can pile up. A read past it counts as timed out.
@@ -115,7 +116,7 @@ func (w *Workload) watch(ctx context.Context, n *node) {
 		if ctx.Err() != nil {
 			size = n.size.Load() // the last wait was cut short, but other reads saw the learner catch up
 		} else if !read.Answered {
-			pause(ctx, retryPause)
+			wait.Sleep(ctx, retryPause)
 		}
 		// The bound only stops a learner that states an absurd size from exhausting memory.
 		for now := int64(read.Ended / record.ProgressUnit); next < size && len(n.progress.Steps) < 100*record.MaxProbes; next += stride {

@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tally/internal/wait"
+
 	"golang.org/x/sync/errgroup"
 
 	"tally/client"
@@ -114,7 +116,7 @@ func (w *Workload) Connect(ctx context.Context) error {
 	defer cancel()
 	for i, c := range w.clients {
 		for c.Stats().Connected < verify.Seats {
-			if pause(ctx, 10*time.Millisecond); ctx.Err() != nil {
+			if wait.Sleep(ctx, 10*time.Millisecond); ctx.Err() != nil {
 				return fmt.Errorf("client %d reaches only %d voters: %w", i, c.Stats().Connected, ctx.Err())
 			}
 		}
@@ -124,7 +126,7 @@ func (w *Workload) Connect(ctx context.Context) error {
 		group.Go(func() error { return n.reach(ctx, client.Freshness{}) })
 	}
 	// Clients choose their voter by its pings, and need a few.
-	pause(ctx, 300*time.Millisecond)
+	wait.Sleep(ctx, 300*time.Millisecond)
 	return group.Wait()
 }
 
@@ -162,7 +164,7 @@ func (w *Workload) awaitFunds(ctx context.Context) error {
 			raise(&w.highest, issuer.Verified.Index)
 			return nil
 		}
-		pause(ctx, 100*time.Millisecond)
+		wait.Sleep(ctx, 100*time.Millisecond)
 	}
 	return fmt.Errorf("the first machine with clients did not fund the accounts: %w", ctx.Err())
 }

@@ -60,16 +60,6 @@ func (n *Network) connect(ctx context.Context, from *Host, address string) (*Hos
 	return to, far, err
 }
 
-// Forward serves a plain TCP port on the loopback address that leads from one host to another,
-// for programs that cannot use a proxy. It returns the port's address.
-func (n *Network) Forward(from, to *Host) (string, error) {
-	return n.listen(func(near net.Conn) {
-		if _, far, err := n.connect(n.ctx, from, to.Address); err == nil {
-			n.relay(from, near, to, far)
-		}
-	})
-}
-
 func (n *Network) listen(serve func(net.Conn)) (string, error) {
 	listener, err := new(net.ListenConfig).Listen(n.ctx, "tcp", "127.0.0.1:0")
 	if err != nil {

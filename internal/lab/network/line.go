@@ -6,6 +6,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"tally/internal/wait"
 )
 
 const (
@@ -142,7 +144,7 @@ func (l *line) enqueue(p packet) {
 	first := len(l.queue) == 1
 	l.mu.Unlock()
 	if first {
-		nudge(l.arrived)
+		wait.Nudge(l.arrived)
 	}
 }
 
@@ -250,7 +252,7 @@ func (l *line) release(delivered []packet) {
 	l.mu.Lock()
 	l.held -= bytes
 	l.mu.Unlock()
-	nudge(l.drained)
+	wait.Nudge(l.drained)
 }
 
 // write tells the sender nothing when dst is gone: that news travels back on the opposite line,
@@ -268,11 +270,4 @@ func (l *line) endStream() {
 		_ = l.dst.Close()
 	}
 	l.finished()
-}
-
-func nudge(signal chan struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
 }

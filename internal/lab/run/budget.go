@@ -8,6 +8,7 @@ import (
 
 	"tally/internal/lab/cluster"
 	"tally/internal/lab/scenario"
+	"tally/internal/wait"
 )
 
 // guard ends the run before it exhausts the machine's memory or disk.
@@ -16,7 +17,7 @@ func (m *machine) guard(ctx context.Context) {
 		if err := m.workspace.CheckRoom(0); err != nil {
 			m.abort(err)
 		}
-		cluster.Sleep(ctx, 200*time.Millisecond)
+		wait.Sleep(ctx, 200*time.Millisecond)
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 	"tally/internal/lab/process"
 	"tally/internal/lab/record"
 	"tally/internal/lab/scenario"
+	"tally/internal/wait"
 )
 
 const (
@@ -157,16 +158,16 @@ func (m *machine) newWorkload() (*load.Workload, error) {
 }
 
 func (m *machine) awaitStart(ctx context.Context) (time.Time, error) {
-	wait := startDelay
+	left := startDelay
 	if !m.start.IsZero() {
-		wait = time.Until(m.start)
+		left = time.Until(m.start)
 	}
-	if wait < 0 {
-		return time.Time{}, fmt.Errorf("this machine was ready %s after the start time: choose a later one", -wait)
+	if left < 0 {
+		return time.Time{}, fmt.Errorf("this machine was ready %s after the start time: choose a later one", -left)
 	}
-	start := time.Now().Add(wait) // on the monotonic clock from here on
-	m.say("ready; %s of load begins in %s", m.sc.Duration, wait.Round(time.Millisecond))
-	cluster.Sleep(ctx, wait-startDelay)
+	start := time.Now().Add(left) // on the monotonic clock from here on
+	m.say("ready; %s of load begins in %s", m.sc.Duration, left.Round(time.Millisecond))
+	wait.Sleep(ctx, left-startDelay)
 	m.loadStart.Store(&start)
 	return start, ctx.Err()
 }

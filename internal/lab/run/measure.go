@@ -14,6 +14,7 @@ import (
 	"tally/internal/lab/process"
 	"tally/internal/lab/report"
 	"tally/internal/lab/scenario"
+	"tally/internal/wait"
 )
 
 const footprintSamples = 30
@@ -67,7 +68,7 @@ func (m *machine) measure(ctx context.Context, start time.Time) Measurements {
 	duration := m.sc.Duration.D()
 	for at := time.Duration(0); at < duration; {
 		at = min(at+max(duration/footprintSamples, time.Second), duration)
-		cluster.Sleep(ctx, time.Until(start.Add(at)))
+		wait.Sleep(ctx, time.Until(start.Add(at)))
 		if m.cluster.HasClients() {
 			if seats, n := m.cluster.Survey(ctx), len(result.Leaders); n == 0 || result.Leaders[n-1].Term != seats.Term {
 				result.Leaders = append(result.Leaders, Leader{at.Seconds(), seats.Leader, seats.Term})
@@ -103,7 +104,7 @@ func (m *machine) profile(ctx context.Context, start time.Time) error {
 		return err
 	}
 	toggleAt := func(at scenario.Duration) {
-		cluster.Sleep(ctx, time.Until(start.Add(at.D())))
+		wait.Sleep(ctx, time.Until(start.Add(at.D())))
 		for _, node := range cluster.Local(m.cluster.Nodes) {
 			node.ToggleProfile()
 		}

@@ -19,6 +19,7 @@ import (
 	"tally/internal/lab/cluster"
 	"tally/internal/lab/process"
 	"tally/internal/lab/scenario"
+	"tally/internal/wait"
 )
 
 // Options are the choices that are not the scenario's. The zero value is the standard run.
@@ -84,7 +85,7 @@ func Play(ctx context.Context, sc *scenario.Scenario, part Part, options Options
 		}
 		m.say("wrote %s", part.RecordFile)
 		if len(cluster.Local(m.cluster.Nodes)) > 0 {
-			cluster.Sleep(ctx, time.Until(part.Start.Add(sc.Duration.D()+part.Linger)))
+			wait.Sleep(ctx, time.Until(part.Start.Add(sc.Duration.D()+part.Linger)))
 		}
 		return len(own.Failures)+len(own.Part.Violations) == 0, nil
 	})

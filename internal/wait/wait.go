@@ -1,0 +1,27 @@
+// Package wait holds the two ways in which Tally's goroutines pause and wake each other.
+package wait
+
+import (
+	"context"
+	"time"
+)
+
+// Sleep waits for d or the end of ctx, and reports whether ctx is still alive.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	if d > 0 {
+		select {
+		case <-time.After(d):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// Nudge wakes the goroutine that receives from a channel of capacity one. It never blocks:
+// nudges that come before that goroutine looks count as one.
+func Nudge(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
