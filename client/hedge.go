@@ -15,6 +15,7 @@ import (
 //     It returns when it has kept up with the present voter several times in a row.
 const (
 	silenceMargin = 15 * time.Millisecond
+	doubtInterval = 250 * time.Millisecond // between the extra pings to a voter whose commands are late
 	rivalMargin   = 15 * time.Millisecond
 
 	maxWakeGrace = 30 * time.Millisecond
@@ -108,19 +109,18 @@ func (r *router) watch(route *route, now time.Time) {
 	case r.ignoresPing(route, now), route == r.home && len(r.queue) > 0 && route.stuck(now):
 		r.bench(route, now)
 	case route.isBenched() && route != r.home && !route.nearer(r.home) && now.Sub(route.benched) > benchTime &&
-		route.ponged.After(route.benched):
+		route.ponged.After(route.benched) && route.silence(now) == 0:
 		route.benched = time.Time{}
 	}
 }
 
-// hedge sends copies of a voter's late commands elsewhere, and asks every voter whether it is there.
+// hedge sends copies of a voter's late commands elsewhere, and asks it whether it is there.
 func (r *router) hedge(late *route, now time.Time) {
 	r.budget.age(now)
 	for f := late.oldestUnhedged(); f != nil && now.Sub(f.sent) >= late.hedgeDelay(); f = late.oldestUnhedged() {
-		if now.Sub(late.heard) >= silenceMargin {
-			for _, route := range r.routes {
-				route.ping(now)
-			}
+		if late == r.home && now.Sub(late.heard) >= silenceMargin && now.Sub(late.doubted) >= doubtInterval {
+			late.doubted = now
+			late.ping(now)
 		}
 		spare := r.spare(f.call, now)
 		if spare == nil || r.budget.tokens < 1 {
@@ -133,11 +133,18 @@ func (r *router) hedge(late *route, now time.Time) {
 	}
 }
 
-// ignoresPing reports whether a voter owes a pong although another has answered a ping that was no earlier.
+// ignoresPing reports whether a voter owes a pong although another has answered a ping that was no
+// earlier. The others are pinged only once the pong is overdue, which in a mere stall it never is.
 func (r *router) ignoresPing(suspect *route, now time.Time) bool {
+	if suspect.isBenched() && suspect != r.home || suspect.silence(now) <= suspect.patience() {
+		return false
+	}
 	for _, other := range r.routes {
-		if other.up && other != suspect && !other.ponged.Before(suspect.pinged) &&
-			suspect.silence(now) > 2*max(suspect.slowestPing(), other.slowestPing())+silenceMargin {
+		switch {
+		case !other.up || other == suspect:
+		case other.ponged.Before(suspect.pinged):
+			other.ping(now)
+		case suspect.silence(now) > other.patience():
 			return true
 		}
 	}

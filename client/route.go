@@ -64,6 +64,7 @@ type route struct {
 	pinged     time.Time // of the unanswered ping, or zero
 	ponged     time.Time // when the last answered ping was sent
 	heard      time.Time
+	doubted    time.Time // when a late command last caused a ping
 	nextPing   time.Time
 
 	latency, deviation time.Duration // from send to receipt, smoothed as TCP does
@@ -163,8 +164,8 @@ func (r *route) distance() time.Duration {
 	return slices.Min(r.roundTrips[:min(r.pings, len(r.roundTrips))])
 }
 
-// slowestPing is the most of the latest round trips, which shows how busy both ends are.
-func (r *route) slowestPing() time.Duration { return slices.Max(r.roundTrips[:]) }
+// patience is how long a pong may take. The slowest of the latest shows how busy both ends are.
+func (r *route) patience() time.Duration { return 2*slices.Max(r.roundTrips[:]) + silenceMargin }
 
 // nearer reports whether r is nearer than other by more than measurement noise.
 func (r *route) nearer(other *route) bool {

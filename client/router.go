@@ -26,7 +26,7 @@ const (
 	minWindow    = 2
 	windowGrowth = 1.0 / 32 // for each receipt
 
-	busyTick   = 5 * time.Millisecond // between ticks while anything is late
+	minTick    = 5 * time.Millisecond
 	sweepEvery = 100 * time.Millisecond
 )
 
@@ -235,26 +235,28 @@ func (r *router) nextTick(now time.Time) time.Time {
 	if r.pending > 0 {
 		wait = sweepEvery
 	}
+	// What stays overdue is looked at less and less often, or a crowd of clients would spin through a stall.
+	by := func(due time.Time) { wait = min(wait, max(due.Sub(now), now.Sub(due)/2)) }
 	for _, route := range r.routes {
 		if !route.up {
 			continue
 		}
 		if route.pinged.IsZero() {
-			wait = min(wait, route.nextPing.Sub(now))
-		} else if r.pending > 0 && route == r.home || route.rival != nil {
-			wait = min(wait, route.distance()+silenceMargin-now.Sub(route.pinged))
+			by(route.nextPing)
+		} else if r.pending > 0 && route == r.home {
+			by(route.pinged.Add(route.patience()))
 		}
 		if f := route.oldestUnhedged(); f != nil {
-			wait = min(wait, route.hedgeDelay()-now.Sub(f.sent))
+			by(f.sent.Add(route.hedgeDelay()))
 		}
 		if route.rival != nil {
-			wait = min(wait, route.rivalDue.Sub(now))
+			by(route.rivalDue)
 		}
 		if len(r.queue) > 0 && route.paused(now) {
-			wait = min(wait, route.pausedUntil.Sub(now))
+			by(route.pausedUntil)
 		}
 	}
-	return now.Add(max(wait, busyTick))
+	return now.Add(max(wait, minTick))
 }
 
 // abandon ends the calls for whose context cause gives an error.

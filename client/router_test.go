@@ -200,3 +200,14 @@ func TestTheBacklogOfAnOutageCostsNoCommand(t *testing.T) {
 	w.load(300, 10*time.Second)
 	w.wantWorstUnder(6 * time.Second)
 }
+
+// Thousands of quiet clients meet a stall together, so what each adds to it counts.
+func TestAQuietClientAddsLittleToAStall(t *testing.T) {
+	w := newWorld(t)
+	w.load(10, 5*time.Second)
+	w.stall(time.Second)
+	w.load(10, time.Second)
+	if pings := w.voters[near].pings + w.voters[second].pings + w.voters[far].pings; pings > 8 || w.router.hedged > 6 || w.ticks > 50 {
+		t.Errorf("%d pings, %d hedges and %d ticks for 10 commands", pings, w.router.hedged, w.ticks)
+	}
+}

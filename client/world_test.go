@@ -27,6 +27,7 @@ type world struct {
 	latencies []time.Duration
 	rejected  int // by the router, as ErrFull
 	homes     []int
+	ticks     int
 }
 
 type event struct {
@@ -47,6 +48,7 @@ type modelVoter struct {
 	connection int
 	sequence   uint64
 	received   int
+	pings      int
 }
 
 // newWorld is a client in region a of the reference triangle.
@@ -96,6 +98,7 @@ func (w *world) carryOut() {
 		w.at(due, func() {
 			if w.due.Equal(due) {
 				w.due = due.Add(time.Hour)
+				w.ticks++
 				report(w.router.tick(w.now, w.now.Sub(due)))
 			}
 		})
@@ -123,6 +126,7 @@ func (w *world) deliver(seat int, request *tallyv1.SubmitStreamRequest) {
 		w.at(at, func() { w.at(later(w.now, v.pausedUntil).Add(v.roundTrip/2), arrive) })
 	}
 	if request.GetPing() {
+		v.pings++
 		reply(arrival, func() { route.pong(w.now) })
 	}
 	for range request.GetCommands() {
@@ -176,10 +180,10 @@ func (w *world) stall(d time.Duration) {
 
 // load submits evenly for a while. It starts the counts afresh.
 func (w *world) load(perSecond int, d time.Duration) {
-	w.latencies, w.rejected, w.homes = nil, 0, nil
+	w.latencies, w.rejected, w.homes, w.ticks = nil, 0, nil, 0
 	w.router.hedged, w.router.resent = 0, 0
 	for _, v := range w.voters {
-		v.received = 0
+		v.received, v.pings = 0, 0
 	}
 	gap := time.Second / time.Duration(perSecond)
 	for end := w.now.Add(d); w.now.Before(end); w.run(gap) {
