@@ -80,18 +80,25 @@ func checkLog(ctx context.Context, fsys disk.FS, dir string, m Manifest, progres
 	if err != nil {
 		return err
 	}
-	return checkSnapshot(fsys, dir, m, s)
+	return checkSnapshots(fsys, dir, m, s)
 }
 
-// checkSnapshot makes sure that the state can be rebuilt: from the whole log, or from a sound snapshot of it.
-func checkSnapshot(fsys disk.FS, dir string, m Manifest, s *store.Store) error {
-	i := slices.IndexFunc(m.Files, func(f File) bool { return isSnapshot(f.Name) })
-	if i < 0 && m.First > 0 {
+// checkSnapshots makes sure that the state can be rebuilt: from the whole log, or from sound snapshots of it.
+func checkSnapshots(fsys disk.FS, dir string, m Manifest, s *store.Store) error {
+	snapshots := slices.DeleteFunc(slices.Clone(m.Files), func(f File) bool { return !isSnapshot(f.Name) })
+	if len(snapshots) == 0 && m.First > 0 {
 		return errors.New("the log does not start at index 0, and there is no snapshot")
-	} else if i < 0 {
-		return nil
 	}
-	file, err := snapshot.OpenFile(fsys, filepath.Join(dir, m.Files[i].Name))
+	for _, f := range snapshots {
+		if err := checkSnapshot(fsys, filepath.Join(dir, f.Name), m, s); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkSnapshot(fsys disk.FS, path string, m Manifest, s *store.Store) error {
+	file, err := snapshot.OpenFile(fsys, path)
 	if err != nil {
 		return err
 	}

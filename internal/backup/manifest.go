@@ -1,6 +1,6 @@
 // Package backup copies a node's log while the node runs, and puts a copy back.
 //
-// A backup is a folder: a store that was written anew from verified blocks, the newest snapshot,
+// A backup is a folder: a store that was written anew from verified blocks, the node's snapshots,
 // the genesis, and a manifest of them all. It never holds a signing key or the voter's journal,
 // and a node that starts from one knows it (see store.Store.Restored). The manifest is written
 // last, so a folder that has one is complete.

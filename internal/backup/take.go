@@ -120,20 +120,19 @@ func (t taking) attempt() (Manifest, error) {
 	return t.finish(source, thin)
 }
 
-// openExtras opens the newest snapshot and any evidence of a conflict, by their names in the backup.
+// openExtras opens the snapshots and any evidence of a conflict, by their names in the backup.
 func (t taking) openExtras() (map[string]disk.File, error) {
 	files, err := listFiles(t.FS, t.Data)
-	extras, hasSnapshot := map[string]disk.File{}, false
-	for _, f := range slices.Backward(files) {
-		newest := isSnapshot(f.Name) && !hasSnapshot
-		if newest || path.Dir(f.Name) == evidenceDir {
+	extras := map[string]disk.File{}
+	for _, f := range files {
+		if isSnapshot(f.Name) || path.Dir(f.Name) == evidenceDir {
 			file, err := disk.Open(t.FS, filepath.Join(t.Data, f.Name))
 			if errors.Is(err, fs.ErrNotExist) {
 				return extras, errOvertaken
 			} else if err != nil {
 				return extras, err
 			}
-			extras[f.Name], hasSnapshot = file, hasSnapshot || newest
+			extras[f.Name] = file
 		}
 	}
 	return extras, err
@@ -212,7 +211,7 @@ func (t taking) finish(source *store.Store, thin bool) (m Manifest, err error) {
 	if m.Files, err = listFiles(t.FS, t.dir); err != nil {
 		return m, err
 	}
-	if err := checkSnapshot(t.FS, t.dir, m, source); errors.Is(err, store.ErrPruned) {
+	if err := checkSnapshots(t.FS, t.dir, m, source); errors.Is(err, store.ErrPruned) {
 		return m, errOvertaken
 	} else if err != nil {
 		return m, t.explain(source, err)

@@ -21,7 +21,7 @@ func (a *app) backupCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "backup FOLDER {--config NODE | --check}",
 		Short: "Back up a node while it runs, or check a backup",
-		Long: `Copy a node's log and newest snapshot into a new folder, verifying every entry on the way.
+		Long: `Copy a node's log and snapshots into a new folder, verifying every entry on the way.
 Run it on the node's machine. A backup holds no keys, but it does hold every command.
 
 With --check, read a backup to its end and verify it. That needs no node and no network.`,

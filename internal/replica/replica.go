@@ -187,6 +187,7 @@ func (r *Replica) Run(ctx context.Context) error {
 			r.recoverState(ctx)
 			wait.Sleep(ctx, retryEvery)
 		default:
+			r.snapshots.followArchive()
 			if s.freezeLate(); r.cfg.Voter {
 				duty.perform(r, s)
 			}

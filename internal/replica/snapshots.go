@@ -32,7 +32,7 @@ const (
 	loanGrace = 15 * time.Second
 )
 
-// snapshots decides when to take one, lends the newest to peers, and keeps the log after it.
+// snapshots decides when to take one, lends one to peers, and keeps the log after it.
 type snapshots struct {
 	r      *Replica
 	folder *snapshot.Folder
@@ -46,6 +46,10 @@ type snapshots struct {
 
 	mu    sync.Mutex
 	loans []uint64 // indexes that peers are reading from
+	// lendable is the newest snapshot whose earlier entries are all in the archive, or zero. A peer that starts at a
+	// snapshot never holds those, so with a later one, replacing the nodes in turn would leave them nowhere.
+	lendable  uint64
+	skippable atomic.Uint64 // what the store said when lendable was chosen
 
 	fetching   sync.Mutex
 	lastSource string      // guarded by fetching
@@ -101,16 +105,53 @@ func (s *snapshots) take(m snapshot.Manifest, state machine.Snapshot) {
 	}
 }
 
-// adopt makes a snapshot the newest, unless there is a later one, and deletes the older ones.
+// adopt makes a snapshot the newest, unless there is a later one.
 func (s *snapshots) adopt(size uint64) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if size >= s.newest.Load() {
 		s.newest.Store(size)
 		s.damaged.Store(false)
-		s.setFloor()
+		s.r.store.SetAgreed(size)
 	}
-	return s.folder.RemoveBefore(s.newest.Load())
+	return s.settle()
+}
+
+// settle chooses the snapshot to lend. Of the older ones it keeps only that, and the one that the archive reaches next. It needs mu.
+func (s *snapshots) settle() error {
+	sizes, err := s.folder.List()
+	if err != nil {
+		return err
+	}
+	newest := s.newest.Load()
+	now, soon := s.r.store.Skippable()
+	newestUpTo := func(limit uint64) uint64 {
+		if i := slices.IndexFunc(sizes, func(size uint64) bool { return size <= min(limit, newest) }); i >= 0 && sizes[i] >= s.r.store.First() {
+			return sizes[i]
+		}
+		return 0
+	}
+	s.lendable = newestUpTo(now)
+	s.skippable.Store(now)
+	s.setFloor()
+	for _, size := range sizes {
+		if size < newest && size != s.lendable && size != newestUpTo(soon) {
+			err = errors.Join(err, s.folder.Remove(size))
+		}
+	}
+	return err
+}
+
+// followArchive settles again once the archive has moved on.
+func (s *snapshots) followArchive() {
+	if now, _ := s.r.store.Skippable(); now == s.skippable.Load() {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.settle(); err != nil {
+		s.r.cfg.Logger.Debug("old snapshots are left for the next try", "error", err)
+	}
 }
 
 // forget says that no snapshot in the folder is usable.
@@ -118,11 +159,12 @@ func (s *snapshots) forget() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.newest.Store(0)
+	s.lendable = 0
 	s.setFloor()
 }
 
 func (s *snapshots) setFloor() {
-	s.r.store.SetFloor(slices.Min(append(slices.Clip(s.loans), s.newest.Load())))
+	s.r.store.SetFloor(slices.Min(append(slices.Clip(s.loans), s.lendable)))
 }
 
 // ServeSnapshot answers one peer's request for a snapshot, or for the ids before one. The caller closes conn.
@@ -135,10 +177,10 @@ func (r *Replica) ServeSnapshot(conn net.Conn) {
 // Lend implements snapshot.Source.
 func (s *snapshots) Lend() (*snapshot.File, snapshot.Offer, func(error), error) {
 	s.mu.Lock()
-	size := s.newest.Load()
-	if size == 0 || s.damaged.Load() {
+	size := s.lendable
+	if size == 0 || size == s.newest.Load() && s.damaged.Load() {
 		s.mu.Unlock()
-		return nil, snapshot.Offer{}, nil, errors.New("it has no snapshot yet")
+		return nil, snapshot.Offer{}, nil, errors.New("it has no snapshot to lend yet")
 	}
 	file, err := s.folder.Open(size)
 	s.loans = append(s.loans, size)
@@ -176,6 +218,11 @@ func (s *snapshots) giveBack(size uint64, damage error, grace time.Duration) {
 	if damage != nil && size == s.newest.Load() {
 		s.damaged.Store(true)
 		s.r.cfg.Alarms.Raise(alarmSnapshot, damage.Error(), "The node replaces it at the next checkpoint. Check the data disk.")
+	} else if damage != nil {
+		s.mu.Lock()
+		err := errors.Join(s.folder.Remove(size), s.settle())
+		s.mu.Unlock()
+		s.r.cfg.Logger.Warn("dropped an older snapshot that is damaged", "index", size, "error", errors.Join(damage, err))
 	}
 	time.AfterFunc(grace, func() {
 		s.mu.Lock()

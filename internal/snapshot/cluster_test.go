@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"tally/client"
+	"tally/internal/archive"
 	"tally/internal/pki"
 	"tally/internal/testcluster"
 	"tally/ledger"
@@ -72,5 +74,45 @@ func TestNodesReturnFromSnapshotsOnceTheLogIsGone(t *testing.T) {
 			}
 			return err
 		})
+	}
+}
+
+func TestEveryEntryOutlivesWipingEachVoterInTurn(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Args: []string{"--retain", "256KiB", "--archive", t.TempDir()}})
+	admin := c.Client("admin")
+	var last atomic.Uint64
+	c.Await(func() error {
+		var sent sync.WaitGroup
+		for range 500 {
+			sent.Go(func() {
+				receipt, err := admin.Submit(c.Context(), client.LedgerCommand(ledger.Open{Account: 1}, strings.Repeat("x", 1000)))
+				if err != nil {
+					t.Error(err)
+				}
+				last.Store(receipt.Index)
+			})
+		}
+		sent.Wait()
+		for _, n := range c.Voters {
+			if n.Status().GetStorage().GetFirstIndex() == 0 {
+				return fmt.Errorf("%s still holds the whole log", n.Name)
+			}
+		}
+		return nil
+	})
+
+	// The log is quiet now, so its last pack stays unfinished and never reaches the archive.
+	for _, n := range c.Voters {
+		n.Kill()
+		n.Wipe()
+		n.Start()
+		if n.AwaitReady(); !strings.Contains(n.Log(), "snapshot installed") {
+			t.Errorf("%s took no snapshot", n.Name)
+		}
+	}
+	for index := uint64(0); index <= last.Load(); index += archive.PackSize {
+		if _, err := admin.Entry(c.Context(), index, client.Freshness{MinIndex: index + 1}); err != nil {
+			t.Errorf("entry %d: %v", index, err)
+		}
 	}
 }

@@ -72,16 +72,8 @@ func (f *Folder) Open(size uint64) (*File, error) {
 	return OpenFile(f.fs, filepath.Join(f.dir, fileName(size)))
 }
 
-// RemoveBefore removes the snapshots that are older than an index.
-func (f *Folder) RemoveBefore(size uint64) error {
-	sizes, err := f.List()
-	for _, other := range sizes {
-		if other < size {
-			err = errors.Join(err, f.remove(fileName(other)))
-		}
-	}
-	return err
-}
+// Remove removes the snapshot at an index.
+func (f *Folder) Remove(size uint64) error { return f.remove(fileName(size)) }
 
 // DropFetched deletes the parts that an unfinished fetch has left.
 func (f *Folder) DropFetched() error { return f.remove(fetchingName) }

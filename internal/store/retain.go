@@ -30,7 +30,7 @@ func segmentSizeFor(retain uint64) uint64 {
 	return min(DefaultSegmentSize, uint64(1)<<bits.Len64(max(retain/16, 32<<10)))
 }
 
-// keepBounded archives the log up to the floor, and drops what is both archived and surplus.
+// keepBounded archives the log up to its limit, and drops what is both archived and surplus.
 func (s *Store) keepBounded() {
 	lastGood := time.Now()
 	for wait := upkeepInterval; s.pause(wait, nil); {
@@ -49,12 +49,16 @@ func (s *Store) keepBounded() {
 	}
 }
 
+// archiveLimit ends the last whole pack on whose results two seats have agreed.
+func (s *Store) archiveLimit() uint64 {
+	limit := min(max(s.floor.Load(), s.agreed.Load()), s.Size())
+	return limit - limit%archive.PackSize
+}
+
 // retain takes one step, and reports whether another is due at once.
-// Only entries below the floor are archived: two seats have agreed on their results.
 func (s *Store) retain() (more bool, err error) {
 	v := s.view.Load()
-	from, limit := max(s.archived.Load(), v.first()), min(s.floor.Load(), v.size)
-	limit -= limit % archive.PackSize
+	from, limit := max(s.archived.Load(), v.first()), min(s.archiveLimit(), v.size-v.size%archive.PackSize)
 	held, to := from, min(limit, from-from%archive.PackSize+archiveStep)
 	if to > from {
 		if held, err = s.archive(from, to); held > from {
@@ -64,7 +68,7 @@ func (s *Store) retain() (more bool, err error) {
 	if errors.Is(err, ErrPruned) && s.First() != v.first() {
 		return true, nil // A snapshot was installed meanwhile.
 	}
-	err = errors.Join(err, s.prune(min(held, limit)))
+	err = errors.Join(err, s.prune(min(held, limit, s.floor.Load())))
 	return err == nil && held > from && held < limit, err
 }
 

@@ -23,6 +23,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -103,6 +104,7 @@ type Store struct {
 	gap           extent     // the last that sweep made
 
 	floor    atomic.Uint64
+	agreed   atomic.Uint64
 	archived atomic.Uint64 // the archive holds all before this index
 	growth   atomic.Uint64 // of the log stream, in bytes a second
 	repairs  repairs
@@ -213,6 +215,19 @@ func (s *Store) Handovers() []verify.Handover { return slices.Clone(s.view.Load(
 
 // SetFloor keeps retention from dropping entries at index or above. It is 0 after Open.
 func (s *Store) SetFloor(index uint64) { s.floor.Store(index) }
+
+// SetAgreed lets the entries before index go to the archive even if they lie above the floor.
+func (s *Store) SetAgreed(index uint64) { s.agreed.Store(index) }
+
+// Skippable returns the index before which another node may do without the entries, since the archive has them:
+// now, and once the archive has caught up. With no archive there is nothing to wait for.
+func (s *Store) Skippable() (now, soon uint64) {
+	if s.options.Archive == nil {
+		return math.MaxUint64, math.MaxUint64
+	}
+	now = max(s.archived.Load(), s.First())
+	return now, max(now, s.archiveLimit())
+}
 
 // Status is a store's state, for operators.
 type Status struct {
