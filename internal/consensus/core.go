@@ -115,6 +115,7 @@ type Core struct {
 	base    *link   // the last certified slot
 	chain   []*link // the slots after it, as far as this voter has a value for each
 	decided int     // how many of the chain's links are known to be decided
+	recent  recent
 	sigs    map[Position]*signatures
 
 	term    term
@@ -243,6 +244,7 @@ func (c *Core) sweep() {
 	}
 	c.sweptAt = c.now.Mono
 	c.sweepWaiting()
+	c.sweepRecent()
 	keep := min(c.journal.stamp, c.sweepLanes())
 	for _, s := range c.slots {
 		if s.record != 0 {

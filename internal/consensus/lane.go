@@ -171,13 +171,14 @@ func (c *Core) journalBatches(lanes [seats]Boot, cut [seats]uint64) {
 func (c *Core) sweepLanes() uint64 {
 	oldest := uint64(math.MaxUint64)
 	for boot, l := range c.lanes {
+		roomy := l.bytes < maxLaneBytes/4
 		for n, h := range l.batches {
 			if n > l.certified && n <= l.named {
 				oldest = min(oldest, h.record)
 				continue
 			}
 			h.record = 0
-			if c.keeps(l, h) {
+			if c.keeps(l, h, roomy) {
 				continue
 			}
 			l.bytes -= len(h.Run.Bytes())
@@ -194,12 +195,12 @@ func (c *Core) sweepLanes() uint64 {
 }
 
 // keeps says whether a batch that no value names stays in memory. A certified one stays
-// briefly, for a peer that lacks it.
-func (c *Core) keeps(l *lane, h *held) bool {
-	if h.Number <= l.certified {
+// for a peer that lacks it, and only briefly if its lane is large.
+func (c *Core) keeps(l *lane, h *held, roomy bool) bool {
+	if h.Number <= l.certified && !roomy {
 		return c.since(h.at) < c.cfg.Timing.Keep/4
 	}
-	return h.Boot == c.boot || c.since(h.at) < c.cfg.Timing.Keep
+	return h.Boot == c.boot && h.Number > l.certified || c.since(h.at) < c.cfg.Timing.Keep
 }
 
 // orders reports whether a lane belongs to the current term, or to one that is not wholly certified.

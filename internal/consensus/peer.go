@@ -14,12 +14,13 @@ type peer struct {
 	heard    time.Duration // anything at all
 	holderAt time.Duration // from the process that has the listed key
 
+	retoldAt  time.Duration
 	echoed    time.Duration // when the newest Status that it has acknowledged was sent
 	roundTrip time.Duration
 }
 
 func newPeer() peer {
-	return peer{status: &Status{}, statusAt: longAgo, heard: longAgo, holderAt: longAgo, echoed: longAgo, roundTrip: far}
+	return peer{status: &Status{}, statusAt: longAgo, heard: longAgo, holderAt: longAgo, retoldAt: longAgo, echoed: longAgo, roundTrip: far}
 }
 
 // third returns the seat that is neither i nor j.
@@ -98,6 +99,9 @@ func (c *Core) takeStatus(from string, s *Status) {
 	}
 	if s.Lanes == c.term.plan.Boots {
 		c.holds(s.Lanes, s.Have, from)
+	}
+	if c.voting() {
+		c.retell(seat)
 	}
 }
 

@@ -149,7 +149,7 @@ func (m *machine) step(event func(consensus.Clock)) {
 			m.later(pick(w, 0, 0, 0, 6*ms)*time.Duration(count(!w.calm)), m.apply)
 		}
 	}
-	if m.following = out.Follow; m.following && !m.fetching {
+	if m.following = out.Follow; m.following && !m.fetching && !w.noFeed {
 		m.fetching = true
 		m.later(ms+w.upTo(10*ms), m.fetch)
 	}

@@ -67,6 +67,7 @@ type world struct {
 
 	timing     consensus.Timing
 	noFastPath bool
+	noFeed     bool
 	net        network
 	truth      *truth
 	machines   []*machine

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -150,4 +152,22 @@ func TestASlowFollowerDisturbsNobody(t *testing.T) {
 		t.Errorf("the worst latencies are %v", s.worst)
 	}
 	s.wantSteady(12*ms, 12*ms, 0)
+}
+
+// The voter that has just been healed lacks the last half second of the one that is now slow, and only the third can give it.
+func TestWhoeverLeadsIsSlowedAnewEverySecond(t *testing.T) {
+	s := newBench(t, 12*ms, 22*ms, 28*ms)
+	healthy := s.net.delay
+	s.noFeed = true // a real one starts with a handshake, and may try the slow voter first
+	for range 8 {
+		newest := slices.MaxFunc(s.machines, func(x, y *machine) int { return cmp.Compare(x.core.Report().Term, y.core.Report().Term) })
+		leader := newest.core.Report().Leader
+		s.net.delay = healthy
+		for other := range verify.Seats {
+			s.link(leader, other, 2*healthy[leader][other]+time.Second)
+		}
+		if s.measure(time.Second); s.gap > 200*ms {
+			t.Errorf("with seat %d slowed the longest gap is %v", leader, s.gap)
+		}
+	}
 }
