@@ -19,6 +19,7 @@ the real core, and be cheap enough for a million seeds.
 |---|---|
 | **Two tails certified for one slot.** A second process, started from a raw copy of a voter's folder, held a key that the original had asked for. When that key was listed it took it up, through a shortcut meant for vouched voters, and two proven processes voted for one seat | seed 29602, the one failure in the first 50,000 of the long run |
 | All three voters waited for a certificate that a crash had taken back | 2 stalls in 60,000 seeds |
+| A candidate showed its key before its first mark. Swapped in under that key, it crashed, and counted as a second loss beside a wiped voter | one stall in 200,000 seeds (188173) |
 | Going through every waiting message after every event | 54% of the profile; a seed took 77 ms, and 32 ms afterwards |
 | A voter whose listed key it does not hold did not count itself as lost, so a stop was not reported as one | seed 5952 |
 | A leader with a hung disk was chosen again and again: the followers can certify without it, so it looked best | simulated time: 256 ms latency against 28 |

@@ -36,10 +36,10 @@ type SeatReport struct {
 type Report struct {
 	State      State
 	Membership verify.Membership
-	Seat       int // -1 if it holds none
-	Leader     int // or NoLeader
-	Key        verify.PublicKey
-	Admitted   bool // its lane is in the term
+	Seat       int              // -1 if it holds none
+	Leader     int              // or NoLeader
+	Key        verify.PublicKey // zero until the mark names it, since a swap may ask for it
+	Admitted   bool             // its lane is in the term
 	Term       verify.Term
 	Certified  verify.Tail
 	Quiet      time.Duration // since the last certificate
@@ -55,8 +55,11 @@ func (c *Core) Membership() verify.Membership { return c.members }
 // Report describes the voter as it is now.
 func (c *Core) Report() Report {
 	r := Report{
-		Membership: c.members, Seat: c.me, Leader: c.term.plan.Leader, Key: c.key, Admitted: c.admitted(), Term: c.term.number,
+		Membership: c.members, Seat: c.me, Leader: c.term.plan.Leader, Admitted: c.admitted(), Term: c.term.number,
 		Certified: c.base.tail, Quiet: c.since(c.progress.at), Latency: c.progress.latency, IDs: c.window.size, Counts: c.counts,
+	}
+	if c.journal.started() {
+		r.Key = c.key
 	}
 	lost := 0
 	for i := range r.Seats {
