@@ -199,7 +199,17 @@ func (a *app) printEvidence(genesis verify.Genesis, statement *client.Statement,
 			proved++
 		}
 	}
-	return a.print(map[string]any{"cluster": genesis.ID(), "statement": statement, "entries": views}, func(w io.Writer) {
+	summary := map[string]any{"cluster": genesis.ID(), "statement": statement, "entries": views}
+	openingProved := false
+	if statement != nil {
+		lines, err := statement.Lines(records)
+		if err != nil {
+			return err
+		}
+		openingProved = lines[0].Step.Opened
+		summary["opening_proved"] = openingProved
+	}
+	return a.print(summary, func(w io.Writer) {
 		if statement == nil {
 			for i, v := range views {
 				v.write(w, records[i].Certificate)
@@ -209,6 +219,9 @@ func (a *app) printEvidence(genesis verify.Genesis, statement *client.Statement,
 		fmt.Fprintf(w, "Verified: entries %d to %d change account %d by %+d in %d steps, and each links to the one before.\n",
 			records[0].Index, records[len(records)-1].Index, statement.Account, statement.Closing-statement.Opening, len(records))
 		fmt.Fprintf(w, "From an opening balance of %d, that leaves %d.\n", statement.Opening, statement.Closing)
+		if !openingProved {
+			fmt.Fprintln(w, "Nothing proves those two balances, since the statement starts after the account was opened.")
+		}
 		fmt.Fprintf(w, "A state hash proves %d of the %d results and links. Any others are one node's word.\n", proved, len(records))
 	})
 }

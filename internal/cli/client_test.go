@@ -113,6 +113,16 @@ func TestPaddedNumbersAreDecimal(t *testing.T) {
 	s.want(0, "open 20 to 29 with 100 from 10", "open", "020", "--count", "010", "--amount", "0100", "--from", "010")
 }
 
+func TestOnlyAWholeStatementProvesItsBalances(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2", "--amount", "7", "--from", "1")
+	last, path := s.field("index", "transfer", "1", "2", "5"), filepath.Join(s.dir, "statement.json")
+	s.MustRun("statement", "2", "--output", path)
+	s.want(0, `"opening_proved": true`, "verify", path, "--json")
+	s.MustRun("statement", "2", "--output", path, "--since", last)
+	s.want(0, "Nothing proves those two balances", "verify", path)
+}
+
 func TestAReceiptReplacesOnlyItsOwn(t *testing.T) {
 	s := startSession(t, testcluster.Options{})
 	receipt, notes := filepath.Join(s.dir, "receipt.json"), s.write("notes", "keep me")

@@ -89,6 +89,8 @@ lose() { ssh "${host[$1]}" systemctl stop && rm -r "$HOSTS/${host[$1]}/var/lib/t
 
 before_lose_a_region() { lose c; }
 
+before_a_full_disk() { ssh "${host[a]}" mkdir -p /mnt/tally-archive; }
+
 before_a_rebooted_voter_waits() {
   rm loading
   wait $load
@@ -103,6 +105,6 @@ at_the_end() {
   local receipt
   tally verify receipt-lose_two_voters.json
   rm receipt-lose_two_voters.json
-  for receipt in receipt-*.json; do tally verify "$receipt" --genesis genesis-before.json; done
+  for receipt in receipt-*.json; do tally verify "$receipt" --genesis bank/genesis-*.json; done
   tally audit "$HOSTS/${host[d]}/var/lib/tally/data"
 }
