@@ -1,6 +1,6 @@
 # Boots, keys and what counts as lost
 
-Three places where the rules of the brief needed to be made exact. None weakens a promise.
+Three places where the rules of the first design needed to be made exact. None weakens a promise.
 
 ## A boot replaces one named boot
 A term names each lane by a boot id. A proposer with old news could admit a boot that had already been replaced. The lane
@@ -12,7 +12,7 @@ whenever the one to replace changes. By induction none is admitted twice. The pr
 lane is in the term; its clients use another voter for those few round trips.
 
 ## A key is kept whenever the disk was whole
-The brief makes every start that is not proven draw a new key. Take a voter that has just been readmitted under key k, and
+The first design makes every start that is not proven draw a new key. Take a voter that has just been readmitted under key k, and
 is killed before its log holds the certificate. Read literally, it restarts unproven, discards k, and needs both peers again,
 although "an ordinary restart needs one peer". A candidate would change its key at every restart, under a swap that names it.
 

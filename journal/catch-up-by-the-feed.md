@@ -2,7 +2,7 @@
 
 ## Problem
 A voter can fall behind in many ways: one lost message, a pause, a restart, a wiped disk, or being a newcomer. The
-brief's model has a separate message that carries decided values and batches, and the brief has a joining voter "take the
+first design's model has a separate message that carries decided values and batches, and the first design has a joining voter "take the
 ordering state from a voter". That is two or three catch-up paths, each needing its own bounds, pacing and tests.
 
 ## Options

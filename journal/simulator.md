@@ -1,7 +1,7 @@
 # The simulator
 
 ## Problem
-The brief's model left out learners, R7, log time and swaps, and shares no code with the product. The simulator has to drive
+The first design's model left out learners, R7, log time and swaps, and shares no code with the product. The simulator has to drive
 the real core, and be cheap enough for a million seeds.
 
 ## Decisions
@@ -33,5 +33,5 @@ after a vouch. Half of its quiet runs now end with two voters, one of them resta
 ## Wrong guesses about the fault model
 Two early stalls were right answers. In seed 563 a candidate lost its disk after its swap was asked for, and another voter was
 rolled back before the swap landed. In seed 5952 the seat went to a second process that was then turned off. Both are two
-overlapping losses, where the brief says to stop. The schedule's "one loss at a time" now counts those two cases as unfinished losses.
+overlapping losses, where the first design says to stop. The schedule's "one loss at a time" now counts those two cases as unfinished losses.
 The checks were not changed.

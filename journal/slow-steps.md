@@ -23,7 +23,7 @@ the leader killed and later paused. Times in ms.
 Both saved the full rate with the fast path off. The second option is six lines, and it won everywhere.
 
 ## No stagger
-The brief staggers the hedge delays. We do not, for a dead leader. If both followers hedge at once, each receives the other's
+The first design staggers the hedge delays. We do not, for a dead leader. If both followers hedge at once, each receives the other's
 first request, both see the same two first proposals, and both decide after three trips. The next leader then need not wait a fourth
 trip to hear of it. With three live proposers a second round is sometimes needed, which costs time and nothing else.
 
