@@ -28,10 +28,10 @@ type Schedule struct {
 func (s Schedule) Run(ctx context.Context, dir string) (*record.Record, error) {
 	rec := record.New(s.Seed, s.Seed%3 == 0)
 	cluster, err := rig.Start(ctx, s.Binary, dir, rec)
-	defer cluster.Close()
 	if err != nil {
 		return nil, err
 	}
+	defer cluster.Close()
 	alice, err := cluster.User("alice")
 	bob, failed := cluster.User("bob")
 	if err := errors.Join(err, failed); err != nil {
@@ -56,7 +56,7 @@ func (s Schedule) drive(ctx context.Context, cluster *rig.Rig, clients *traffic.
 	if err != nil {
 		return err
 	}
-	// The load goes on until the cluster is healthy again, so it must recover under load.
+	// The load goes on until the cluster is healthy again, so it must recover, and then do without one voter, under load.
 	err = within(ctx, s.Length+recoveryLimit, "the recovery", func(limited context.Context) error {
 		loaded, stop := context.WithCancel(limited)
 		done := make(chan struct{})
@@ -68,7 +68,10 @@ func (s Schedule) drive(ctx context.Context, cluster *rig.Rig, clients *traffic.
 		if cluster.Harm(limited, s.Length); limited.Err() != nil {
 			return errors.Join(errors.New("a voter did not come back"), cluster.Healthy(ctx))
 		}
-		return healthy(limited)
+		if err := healthy(limited); err != nil {
+			return err
+		}
+		return cluster.WithTwo(func(two []record.Target) error { return clients.SaveThrough(limited, two) })
 	})
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package rig
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"sync"
 	"time"
@@ -152,4 +153,32 @@ func (s step) swap() bool {
 	s.record.Tell("%s is switched off", outgoing.Name)
 	s.awaitReturn(newcomer, nil)
 	return true
+}
+
+// WithTwo hinders one voter of a healthy cluster for as long as do takes, and gives do the other two.
+func (r *Rig) WithTwo(do func(two []record.Target) error) error {
+	s := step{Rig: r, random: rand.New(rand.NewPCG(r.record.Seed, 3))}
+	v := s.shuffled(s.ofRole(false))
+	third := v[2]
+	third.busy.Lock()
+	defer release(third)
+	switch how := s.random.IntN(6); how {
+	case 0:
+		s.kind = "killed"
+		s.kill(third)
+	case 1:
+		s.kind = "paused"
+		defer s.freeze(third)()
+	case 2:
+		s.kind = "cut from " + v[0].Name
+		defer s.network.cut([]link{{third.Address, v[0].Address}, {v[0].Address, third.Address}})(false)
+	default:
+		s.kind = []string{"mute", "deaf", "cut off"}[how-3]
+		defer s.network.cut(s.linksOf(third, how != 4, how != 3))(false)
+	}
+	s.record.Tell("%s is %s until the others have saved", third.Name, s.kind)
+	if err := do(targets(v[:2])); err != nil {
+		return fmt.Errorf("%s is %s: %w", third.Name, s.kind, err)
+	}
+	return nil
 }

@@ -46,12 +46,13 @@ type Rig struct {
 	nodes   []*node // all that there ever were
 }
 
-// Start makes a cluster in dir and starts its nodes. Close must follow, even after an error.
+// Start makes a cluster in dir and starts its nodes.
 func Start(ctx context.Context, binary, dir string, rec *record.Record) (*Rig, error) {
 	r := &Rig{Dir: dir, binary: binary, record: rec, network: newNetwork()}
 	ctx, r.stop = context.WithCancel(ctx)
 	if err := r.create(ctx); err != nil {
-		return r, err
+		r.Close()
+		return nil, err
 	}
 	r.background.Go(func() {
 		for ctx.Err() == nil {

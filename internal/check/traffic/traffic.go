@@ -83,15 +83,23 @@ func (t *Traffic) Run(ctx context.Context, rate int) {
 	}
 }
 
-// Finish demands of a healed cluster that every voter saves a command, and every node serves the whole log.
-// Last of all it takes the log that the record is judged against.
-func (t *Traffic) Finish(ctx context.Context) error {
-	for _, voter := range t.Nodes.Voters() {
+// SaveThrough demands that each of the voters saves a new command.
+func (t *Traffic) SaveThrough(ctx context.Context, voters []record.Target) error {
+	for _, voter := range voters {
 		if err := Until(ctx, func() error {
 			return t.call(ctx, t.Alice, voter, record.Submit, record.Request{Command: t.command(spec.Transfer(ofAlice, ofBob, 1), 0)}).Err()
 		}); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// Finish demands of a healed cluster that every voter saves a command, and every node serves the whole log.
+// Last of all it takes the log that the record is judged against.
+func (t *Traffic) Finish(ctx context.Context) error {
+	if err := t.SaveThrough(ctx, t.Nodes.Voters()); err != nil {
+		return err
 	}
 	for _, node := range append(t.Nodes.Voters(), t.Nodes.Learners()...) {
 		newest, err := t.newest(ctx, node)
