@@ -3,6 +3,7 @@ package voter
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -62,7 +63,7 @@ func (s *session) end() {
 	s.ended = true
 	s.timer.Stop()
 	s.voter.intake.set(ErrUnavailable, 0, nil)
-	_, waiting := s.voter.intake.take()
+	_, waiting := s.voter.intake.take(math.MaxInt)
 	for _, submissions := range s.batches {
 		waiting = append(waiting, submissions...)
 	}
