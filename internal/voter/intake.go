@@ -15,10 +15,6 @@ import (
 // a second of 64,000 commands/s, and bounds both memory and the wait under overload.
 const maxBacklog = 16 << 20
 
-// batchGoal is the size at which a batch takes no more submissions. A backlog then passes through
-// hashing, syncing and applying in pieces that overlap, and no step holds the core for long.
-const batchGoal = 192 << 10
-
 // entryCost is counted for each entry besides its bytes, so that tiny commands meet the bound too.
 const entryCost = 256
 
@@ -32,8 +28,8 @@ type Outcome struct {
 
 // submission is one call of Submit.
 type submission struct {
-	entries, bytes, cost int
-	done                 func([]Outcome)
+	entries, cost int
+	done          func([]Outcome)
 }
 
 // intake gathers submitted entries until the core takes them as a batch.
@@ -103,11 +99,10 @@ func (v *Voter) take(entries []verify.Entry, done func([]Outcome), limit int) er
 	if in.raw == nil {
 		in.raw = make([]byte, 0, in.lastSize+in.lastSize/4)
 	}
-	start := len(in.raw)
 	for _, e := range entries {
 		in.raw = e.Append(in.raw)
 	}
-	in.submissions, in.backlog = append(in.submissions, submission{len(entries), len(in.raw) - start, cost, done}), in.backlog+cost
+	in.submissions, in.backlog = append(in.submissions, submission{len(entries), cost, done}), in.backlog+cost
 	// Timers are coarser than the time between batches, so under load it is a command that finds the batch due.
 	if !in.nudged || time.Since(v.started) >= in.due {
 		in.nudged = true
@@ -124,25 +119,19 @@ func (in *intake) set(refusal error, due time.Duration, nudge chan<- struct{}) b
 	return in.nudged
 }
 
-// take removes the oldest submissions, until they have goal bytes.
-func (in *intake) take(goal int) ([]byte, []submission) {
+func (in *intake) take() ([]byte, []submission) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	var n, size int
-	for ; n < len(in.submissions) && size < goal; n++ {
-		size += in.submissions[n].bytes
-	}
-	raw, submissions := in.raw[:size:size], in.submissions[:n:n]
-	in.raw, in.submissions = in.raw[size:], in.submissions[n:]
-	if n > 0 && len(in.submissions) == 0 {
-		in.raw, in.submissions, in.lastSize = nil, nil, min(size, batchGoal)
+	raw, submissions := in.raw, in.submissions
+	if raw != nil {
+		in.raw, in.submissions, in.lastSize = nil, nil, min(len(raw), 1<<20)
 	}
 	return raw, submissions
 }
 
 // seal makes a batch of what waits in the intake.
 func (s *session) seal(now consensus.Clock) {
-	raw, submissions := s.voter.intake.take(batchGoal)
+	raw, submissions := s.voter.intake.take()
 	if len(submissions) == 0 {
 		return
 	}

@@ -3,7 +3,6 @@ package voter
 import (
 	"context"
 	"errors"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,7 +62,7 @@ func (s *session) end() {
 	s.ended = true
 	s.timer.Stop()
 	s.voter.intake.set(ErrUnavailable, 0, nil)
-	_, waiting := s.voter.intake.take(math.MaxInt)
+	_, waiting := s.voter.intake.take()
 	for _, submissions := range s.batches {
 		waiting = append(waiting, submissions...)
 	}
