@@ -15,6 +15,9 @@ const (
 	maxBatch = 512 << 10
 	// maxWaiting bounds the bytes that a region has in flight; past it, commands are refused.
 	maxWaiting = 256 << 20
+	// With this much time's worth of batches in flight, only full ones are sent. A peer that is
+	// behind then gets few large writes, which it clears far sooner than many small ones.
+	window = 100 * time.Millisecond
 	// A node that has not answered after suspectAfter gets no new batches, and after
 	// resendAfter the batch is sent again. Clients go back to their own node after stayAway.
 	suspectAfter = 200 * time.Millisecond
@@ -30,12 +33,13 @@ type batcher struct {
 	region int
 	every  time.Duration
 
-	mu      sync.Mutex
-	data    []byte
-	done    []func(record.Answer)
-	waiting int
-	node    int
-	moved   time.Time
+	mu       sync.Mutex
+	data     []byte
+	done     []func(record.Answer)
+	waiting  int
+	inFlight int
+	node     int
+	moved    time.Time
 }
 
 func newBatchers(ctx context.Context, system System, every time.Duration) (all [regions]*batcher) {
@@ -45,7 +49,9 @@ func newBatchers(ctx context.Context, system System, every time.Duration) (all [
 		go func() {
 			for tick := time.Tick(every); ctx.Err() == nil; <-tick {
 				b.mu.Lock()
-				b.flush()
+				if time.Duration(b.inFlight)*every < window {
+					b.flush()
+				}
 				b.mu.Unlock()
 			}
 		}()
@@ -73,6 +79,7 @@ func (b *batcher) flush() {
 	}
 	data, done := b.data, b.done
 	b.data, b.done, b.waiting = make([]byte, 0, len(data)*3/2), nil, b.waiting+len(data)
+	b.inFlight++
 	go func() {
 		saved := b.deliver(data)
 		for _, each := range done {
@@ -80,6 +87,7 @@ func (b *batcher) flush() {
 		}
 		b.mu.Lock()
 		b.waiting -= len(data)
+		b.inFlight--
 		b.mu.Unlock()
 	}()
 }
