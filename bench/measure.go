@@ -47,6 +47,13 @@ func (t trial) cpu() (seconds float64) {
 	return seconds / float64(t.Report.Saved) * 100_000
 }
 
+func (t trial) String() string {
+	r, ms := t.Report, report.Figure
+	return fmt.Sprintf("%s %s %.0f/s: ok %t, saved %d of %d, p50 %s, p99 %s (%s / %s / %s), p99.9 %s, gap %.0f ms, CPU %.1f s per 100,000",
+		t.System, t.Measure, t.Rate, r.OK, r.Saved, r.Submitted, ms(r.Latency.P50), ms(r.Latency.P99),
+		ms(r.LatencyByRegion["a"].P99), ms(r.LatencyByRegion["b"].P99), ms(r.LatencyByRegion["c"].P99), ms(r.Latency.P999), r.LongestGap, t.cpu())
+}
+
 func loadScenario(name string) (*scenario.Scenario, error) {
 	return scenario.Load(filepath.Join("..", "scenarios", name+".json"))
 }
@@ -119,8 +126,7 @@ func (b *bench) try(ctx context.Context, s system, measure string, sc *scenario.
 		return trial{}, err
 	}
 	t := trial{s.name, measure, sc.Load.Rate[0].PerSecond, r}
-	fmt.Fprintf(os.Stderr, "%s %s %.0f/s: ok %t, saved %d of %d, p50 %s, p99 %s, gap %.0f ms, CPU %.1f s per 100,000\n", s.name, measure, t.Rate,
-		r.OK, r.Saved, r.Submitted, report.Figure(r.Latency.P50), report.Figure(r.Latency.P99), r.LongestGap, t.cpu())
+	fmt.Fprintln(os.Stderr, t)
 	return t, writeJSON(filepath.Join(b.out, fmt.Sprintf("%s-%s-%d.json", s.name, measure, time.Now().UnixMilli())), t)
 }
 

@@ -24,7 +24,7 @@ type system struct {
 	name, title string
 	// source is the package of its program, and module the folder to build that in.
 	source, module string
-	// peer is nil for Tally. batch is the peer's best; see docs/performance.md.
+	// peer is nil for Tally. batch is the peer's best; see journal/peer-settings.md.
 	peer  func(binary string) peer.System
 	batch time.Duration
 }
