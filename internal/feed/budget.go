@@ -26,7 +26,7 @@ func newBudgets() budgets {
 		ranges: newBudget(40e6, 1.1),
 		// What a child gets goes on to a whole herd, which may share switches or hosts with the voters.
 		// So this one starts at the log's own rate, and gives the latency time to show the effect.
-		children: newBudget(256e3, 1.03),
+		children: newBudget(128e3, 1.03),
 	}
 }
 
@@ -37,8 +37,8 @@ func (b budgets) adjust(latency time.Duration, size uint64) {
 }
 
 // budget starts at a floor, grows while the voter's commands are saved as quickly as before, and
-// shrinks when they are not. The floor is never below the log's own rate, so a receiver that was
-// cut off for some time is current again after at most as long. A nil budget has no limit.
+// shrinks when they are not. The floor is at least the log's own rate, so a receiver that was
+// cut off for some time is current again after about as long. A nil budget has no limit.
 type budget struct {
 	least, growth float64 // bytes a second, and the factor for each tick
 	limiter       *rate.Limiter
@@ -47,13 +47,14 @@ type budget struct {
 	size      uint64  // of the log at the last tick
 	entryRate float64 // at which the log grows
 	entrySize uint64
+	share     float64 // of that rate, which the floor is never below
 	spent     bool
 	rests     int           // ticks since it was last spent
 	calm      time.Duration // the latency without catch-up traffic
 }
 
 func newBudget(least, growth float64) *budget {
-	return &budget{least: least, growth: growth, rests: restTicks, limiter: rate.NewLimiter(rate.Limit(least), budgetBurst)}
+	return &budget{least: least, growth: growth, share: 1, rests: restTicks, limiter: rate.NewLimiter(rate.Limit(least), budgetBurst)}
 }
 
 // chunkBytes is how much to read at once, so that a low budget is spent evenly.
@@ -61,7 +62,7 @@ func (b *budget) chunkBytes() int {
 	if b == nil {
 		return chunkBytes
 	}
-	return int(min(chunkBytes, max(32<<10, float64(b.limiter.Limit())/20)))
+	return int(min(chunkBytes, max(32<<10, float64(b.limiter.Limit())/5)))
 }
 
 // spend books count entries of a mean size, and returns how long to wait before sending them.
@@ -82,7 +83,7 @@ func (b *budget) spend(count, entrySize uint64) (wait time.Duration) {
 }
 
 func (b *budget) setLimit(limit float64) {
-	b.limiter.SetLimit(rate.Limit(min(mostForAnyone, max(limit, b.least, b.entryRate*float64(b.entrySize)))))
+	b.limiter.SetLimit(rate.Limit(min(mostForAnyone, max(limit, b.least, b.share*b.entryRate*float64(b.entrySize)))))
 }
 
 // adjust is called at every tick, with the voter's latency and the size of its log.
@@ -96,6 +97,10 @@ func (b *budget) adjust(latency time.Duration, size uint64) {
 	b.size = size
 	limit := float64(b.limiter.Limit())
 	inUse := b.spent || b.limiter.Tokens() < 0
+	// Latency that has doubled is no longer noise, and then even the floor gives way.
+	if b.share = min(1, b.share*1.02); inUse && latency > 2*b.calm+time.Millisecond {
+		b.share = 0.3
+	}
 	switch {
 	case !inUse && b.rests >= restTicks:
 		limit = 0

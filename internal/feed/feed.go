@@ -117,6 +117,7 @@ type Node struct {
 	ctx     context.Context // ends with Run, and takes every link with it
 	stop    context.CancelFunc
 	tasks   sync.WaitGroup
+	ticker  *time.Timer // set to the graph's next tick
 
 	tip          *tip
 	budgets      budgets
@@ -135,12 +136,14 @@ type Node struct {
 	voters   []string // as the log names them
 	hearsay  []string // voters' addresses as other nodes name them
 	rootedAt time.Time
+	tickedAt time.Duration
 }
 
 // New returns a node that serves at once, and follows the log once Run is called.
 func New(cfg Config) *Node {
 	n := &Node{cfg: cfg, started: time.Now(), rootedAt: time.Now(), links: map[relay.Link]*link{}}
 	n.ctx, n.stop = context.WithCancel(context.Background())
+	n.ticker = time.NewTimer(0)
 	n.tip = newTip(cfg.Log)
 	n.nonces.ready = make(chan struct{}, 1)
 	n.rangeSlots = semaphore.NewWeighted(rangeStreams)
@@ -181,16 +184,10 @@ func (n *Node) Run(ctx context.Context) error {
 		n.tasks.Go(func() { n.tip.pump(n.ctx, n.learnersBelow) })
 	}
 	n.tasks.Go(n.passNonces)
-	ticker := time.NewTicker(relay.TickInterval)
-	defer ticker.Stop()
-	for ticks := 0; ctx.Err() == nil; ticks++ {
-		n.tick()
-		if ticks%int(censusInterval/relay.TickInterval) == 0 {
-			n.sendCensus()
-			n.checkSource()
-		}
+	for ctx.Err() == nil {
 		select {
-		case <-ticker.C:
+		case <-n.ticker.C:
+			n.tick()
 		case <-ctx.Done():
 		}
 	}
@@ -201,10 +198,21 @@ func (n *Node) Run(ctx context.Context) error {
 	return nil
 }
 
+// tick lets time pass. The timer calls it, and so does each block that a learner accepts.
 func (n *Node) tick() {
 	n.noteHead()
-	busy := n.work.busy()
-	n.step(func(now time.Duration) { n.graph.Tick(now, busy) })
+	var census bool
+	n.step(func(now time.Duration) {
+		if now-n.tickedAt < relay.TickInterval && now < n.graph.NextTick() {
+			return
+		}
+		census, n.tickedAt = now/censusInterval != n.tickedAt/censusInterval, now
+		n.graph.Tick(now, n.work.busy())
+	})
+	if census {
+		n.sendCensus()
+		n.checkSource()
+	}
 	if n.cfg.Voter {
 		var latency time.Duration
 		if n.cfg.Latency != nil {

@@ -48,7 +48,9 @@ func (n *Node) step(f func(now time.Duration)) {
 	if n.ctx.Err() != nil {
 		return
 	}
-	f(time.Since(n.started))
+	now := time.Since(n.started)
+	f(now)
+	n.ticker.Reset(n.graph.NextTick() - now)
 	for _, effect := range n.graph.Effects() {
 		if effect.Action == relay.Dial {
 			l := n.newLink(effect.Link, effect.Address)

@@ -141,7 +141,7 @@ func (n *Node) accept(b verify.Block) error {
 	err := n.work.during(func() error { return n.cfg.Log.Accept(b) })
 	if err == nil {
 		n.tip.add(chunkOf(b.From(before))) // the overlap was not checked
-		n.noteHead()
+		n.tick()
 	}
 	return err
 }

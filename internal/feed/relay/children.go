@@ -140,7 +140,9 @@ func (n *Node) refuse(link Link, m Redirect) {
 
 func (n *Node) unfit(m Join) (Reason, bool) {
 	lead := n.watch.at.lead(m.At)
-	excused := func(c *child) bool { return n.now < c.excusedUntil && slices.Contains(m.Failed, c.Address) }
+	excused := func(c *child) bool {
+		return n.now < c.excusedUntil && (c.Failing || slices.Contains(m.Failed, c.Address))
+	}
 	switch {
 	case m.Class < n.cfg.Class, lead < -tolerance, len(n.parent.path) >= maxDepth-2, m.ID == n.cfg.ID, onPath(n.parent.path, m.ID):
 		return Unfit, true
@@ -150,7 +152,7 @@ func (n *Node) unfit(m Join) (Reason, bool) {
 	case m.Late && n.now-n.watch.resumedAt < gainWindow:
 		return Unfit, true // the outage was this node's too, and the log is on its way down
 	case m.Late && slices.ContainsFunc(n.children, excused):
-		return Unfit, true // likewise for the asker's parent
+		return Unfit, true // likewise for the child that it hangs from
 	case m.Late && lead < usefulLead:
 		return NotAhead, true
 	}

@@ -15,7 +15,7 @@ import (
 	"time"
 )
 
-// TickInterval is how often the caller should call Tick.
+// TickInterval is the shortest time between ticks.
 const TickInterval = 50 * time.Millisecond
 
 // Link names one connection. The Node hands the numbers out, and zero is none.
@@ -66,7 +66,7 @@ type Effect struct {
 type Node struct {
 	cfg      Config
 	now      time.Duration
-	tickedAt time.Duration
+	tickAt   time.Duration
 	lastLink Link
 	effects  []Effect
 	voters   []string
@@ -86,7 +86,7 @@ type Node struct {
 
 // New returns a node that holds the log up to at. Times are readings of a monotonic clock.
 func New(cfg Config, now time.Duration, at Position) *Node {
-	n := &Node{cfg: cfg, now: now, tickedAt: now, slots: cfg.Slots}
+	n := &Node{cfg: cfg, now: now, tickAt: now, slots: cfg.Slots}
 	n.watch.start(now, at)
 	return n
 }
@@ -123,9 +123,8 @@ func (n *Node) Progress(now time.Duration, at Position) {
 // Tick lets time pass. busy says that the node's own work on the log, and not its parent,
 // has been the limit since the last tick.
 func (n *Node) Tick(now time.Duration, busy bool) {
-	paused := now-n.tickedAt > patience/2
-	n.now, n.tickedAt = now, now
-	if busy || paused {
+	n.now = now
+	if paused := now > n.tickAt+patience/3; busy || paused {
 		n.watch.busyAt = now
 	}
 	if !n.cfg.Root {
@@ -135,6 +134,24 @@ func (n *Node) Tick(now time.Duration, busy bool) {
 	}
 	n.tendChildren()
 	n.beat()
+	n.tickAt = now + n.calm()
+}
+
+// NextTick is the time by which Tick must be called again. An earlier call does no harm, and saves
+// a wake-up if the caller is awake anyway: that is most of a quiet learner's work.
+func (n *Node) NextTick() time.Duration { return n.tickAt }
+
+// calm is how long nothing will need doing, unless a message comes.
+func (n *Node) calm() time.Duration {
+	switch {
+	case n.cfg.Root:
+		return TickInterval
+	case n.search.goal == content:
+		return max(TickInterval, min(reportInterval, unease-n.watch.slip(n.now)))
+	case n.now-n.search.startedAt > voterRespite:
+		return reportInterval
+	}
+	return TickInterval
 }
 
 // Step handles a message that arrived on a link. One that is out of place is ignored.
@@ -158,8 +175,7 @@ func (n *Node) Step(now time.Duration, link Link, m Message) {
 			n.onMove(m)
 		}
 	}
-	n.ask()
-	n.beat()
+	n.settle()
 }
 
 // Closed reports that a link failed, or that the caller gave it up. If the peer sent something
@@ -176,8 +192,19 @@ func (n *Node) Closed(now time.Duration, link Link, forged bool) {
 			n.search.fail(a.address)
 		}
 	}
+	n.settle()
+}
+
+// settle passes on whatever an event has changed.
+func (n *Node) settle() {
 	n.ask()
 	n.beat()
+	if n.weight() != n.parent.reported.Weight && n.now-n.parent.reportedAt < TickInterval {
+		n.tickAt = min(n.tickAt, n.now+TickInterval)
+	} else if n.weight() != n.parent.reported.Weight {
+		n.report()
+	}
+	n.tickAt = min(n.tickAt, n.now+n.calm())
 }
 
 // Status is a node's place in the graph.

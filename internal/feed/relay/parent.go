@@ -42,7 +42,7 @@ func (n *Node) Leave(now time.Duration) {
 	if n.parent.link != 0 && n.search.goal < displaced {
 		n.seek(displaced, nil)
 		n.search.fail(n.parent.address)
-		n.ask()
+		n.settle()
 	}
 }
 

@@ -124,7 +124,7 @@ func (w *world) start(cfg relay.Config) *node {
 	w.byName[n.address] = n
 	w.after(w.upTo(relay.TickInterval), func() {
 		w.every(relay.TickInterval, func() bool {
-			if n.conduct != frozen && n.conduct != dead {
+			if n.conduct != frozen && n.conduct != dead && w.now+relay.TickInterval/2 >= n.NextTick() {
 				n.Tick(w.now, false)
 				w.apply(n)
 			}
@@ -248,6 +248,8 @@ func (w *world) advance(n *node, logTime int64) {
 	step := logTime - n.at.Time
 	n.at = relay.Position{Size: uint64(logTime), Time: logTime}
 	n.Progress(w.now, n.at)
+	n.Tick(w.now, false)
+	defer w.apply(n)
 	open := n.fed[:0]
 	for _, e := range n.fed {
 		if !e.closed {

@@ -70,6 +70,9 @@ func (w *watch) progress(now time.Duration, at Position) {
 
 func (w *watch) behind(now time.Duration) time.Duration { return w.lateness + now - w.arrivedAt }
 
+// slip is how much later the log is than at its best since the last outage or move.
+func (w *watch) slip(now time.Duration) time.Duration { return w.behind(now) - w.best }
+
 // forgive takes the present lateness as the new normal.
 func (w *watch) forgive(now time.Duration) { w.lateness, w.worst, w.best, w.gainedAt = 0, 0, 0, now }
 
@@ -79,8 +82,7 @@ func (w *watch) busy(now time.Duration) bool { return now-w.busyAt < gainWindow 
 
 // failing says that the log has slipped by limit, or is that late and has not gained for stuck.
 func (w *watch) failing(now, limit, stuck time.Duration) bool {
-	behind := w.behind(now)
-	return behind > w.best+limit && !w.gaining(now) || behind > limit && now-w.gainedAt > stuck
+	return w.slip(now) > limit && !w.gaining(now) || w.behind(now) > limit && now-w.gainedAt > stuck
 }
 
 // starved says that blocks arrive, but more slowly than the log grows.
