@@ -60,6 +60,7 @@ type route struct {
 	pingDue bool
 
 	roundTrips [4]time.Duration // the latest pings
+	usual      [4]time.Duration // the latest while it was in good standing
 	pings      int
 	pinged     time.Time // of the unanswered ping, or zero
 	ponged     time.Time // when the last answered ping was sent
@@ -151,6 +152,9 @@ func (r *route) pong(now time.Time) {
 		return
 	}
 	r.roundTrips[r.pings%len(r.roundTrips)] = now.Sub(r.pinged)
+	if !r.isBenched() {
+		r.usual[r.pings%len(r.usual)] = now.Sub(r.pinged)
+	}
 	r.nextPing = now.Add(min(firstPingGap<<min(r.pings, 8), pingInterval))
 	r.pings++
 	r.ponged, r.pinged = r.pinged, time.Time{}
@@ -165,7 +169,8 @@ func (r *route) distance() time.Duration {
 }
 
 // patience is how long a pong may take. The slowest of the latest shows how busy both ends are.
-func (r *route) patience() time.Duration { return 2*slices.Max(r.roundTrips[:]) + silenceMargin }
+// One from a known fault does not, and would hide the next fault for seconds.
+func (r *route) patience() time.Duration { return 2*slices.Max(r.usual[:]) + silenceMargin }
 
 // nearer reports whether r is nearer than other by more than measurement noise.
 func (r *route) nearer(other *route) bool {
@@ -187,13 +192,16 @@ func (r *route) stuck(now time.Time) bool {
 	return len(r.flights) > 0 && now.Sub(r.flights[0].sent) > deadAfter && now.Sub(r.served) > deadAfter
 }
 
-func (r *route) timeReceipt(took time.Duration, now time.Time) {
+// timeReceipt learns nothing from a straggler: a benched voter's answer that another gave first.
+func (r *route) timeReceipt(took time.Duration, now time.Time, straggler bool) {
+	if r.served, r.pause = now, 0; straggler {
+		return
+	}
 	if r.latency == 0 {
 		r.latency, r.deviation = took, took/4
 	}
 	r.deviation += ((took - r.latency).Abs() - r.deviation) / 8
 	r.latency += (took - r.latency) / 8
-	r.served, r.pause = now, 0
 }
 
 // hedgeDelay is the age at which a copy sent to this voter is late. It follows the voter's

@@ -145,7 +145,7 @@ func (r *router) finish(k *call) bool {
 // saved notes a checked receipt, and reports whether it is the call's first.
 func (r *router) saved(from *route, f *flight, now time.Time) bool {
 	from.land(f)
-	from.timeReceipt(now.Sub(f.sent), now)
+	from.timeReceipt(now.Sub(f.sent), now, from.isBenched() && from != r.home && f.call.finished)
 	r.judge(from, f, now)
 	r.budget.earn()
 	r.credit = min(r.credit+receiptCredit, float64(max(minCredit, r.pending/8)))

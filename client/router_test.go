@@ -75,6 +75,20 @@ func TestMovesAwayFromAFailedVoterAndBack(t *testing.T) {
 	}
 }
 
+func TestKeepsAheadOfAFaultThatMovesEverySecond(t *testing.T) {
+	atRates(t, func(w *world, perSecond int) {
+		for _, seat := range []int{near, second, near, far, second, near, second, far, near, second} {
+			v := w.voters[seat]
+			w.stall(100 * ms)
+			v.roundTrip += time.Second
+			w.after(time.Second, func() { v.roundTrip -= time.Second })
+			w.load(perSecond, time.Second)
+		}
+		w.run(time.Second)
+		w.wantWorstUnder(250 * ms)
+	})
+}
+
 func TestStaysWhenTheWholeClusterStalls(t *testing.T) {
 	atRates(t, func(w *world, perSecond int) {
 		w.stall(400 * ms)
