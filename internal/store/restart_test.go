@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -19,30 +18,33 @@ import (
 )
 
 // BenchmarkNodeAge kills and restarts real nodes that retain 256 MiB, with a log of one length and of ten times that.
+// What a start replays depends on how long ago the last checkpoint and snapshot were, so it takes the mean of several moments.
 func BenchmarkNodeAge(b *testing.B) {
-	c := testcluster.Start(b, testcluster.Options{Learners: 1, Horizon: 2 * time.Second, Args: []string{"--retain", "256MiB", "--archive", b.TempDir()}})
+	const moments, apart, step = 12, 20_000, 4000
+	c := testcluster.Start(b, testcluster.Options{Learners: 1, Horizon: time.Second, Args: []string{"--retain", "256MiB", "--archive", b.TempDir()}})
 	admin, saved := c.Client("admin"), 0
 	for _, entries := range []int{400_000, 4_000_000} {
-		for ; saved < entries; saved += 4000 {
-			submitMany(b, admin, 4000)
+		means := map[string]float64{}
+		for moment := range moments {
+			for ; saved < entries+(moment-moments/2)*apart; saved += step {
+				submitMany(b, admin, step)
+			}
+			time.Sleep(2 * time.Second) // For retention to catch up, and ids to be forgotten.
+			for role, n := range map[string]*testcluster.Node{"voter": c.Voters[2], "learner": c.Learners[0]} {
+				n.Kill()
+				began := time.Now()
+				n.Start()
+				n.AwaitReady()
+				means[role+"-start-ms"] += time.Since(began).Seconds() * 1000 / moments
+				means[role+"-memory-MiB"] += residentMiB(n) / moments
+				means[role+"-disk-MiB"] += folderMiB(n.DataDir) / moments
+			}
 		}
-		time.Sleep(10 * time.Second) // For retention to catch up, and ids to be forgotten.
-		for _, n := range []*testcluster.Node{c.Voters[2], c.Learners[0]} {
-			b.Run(fmt.Sprint(entries, "/", n.Name), func(b *testing.B) {
-				var starts []time.Duration
-				for b.Loop() {
-					n.Kill()
-					began := time.Now()
-					n.Start()
-					n.AwaitReady()
-					starts = append(starts, time.Since(began))
-				}
-				slices.Sort(starts)
-				b.ReportMetric(starts[len(starts)/2].Seconds()*1000, "start-ms")
-				b.ReportMetric(residentMiB(n), "memory-MiB")
-				b.ReportMetric(folderMiB(n.DataDir), "disk-MiB")
-			})
-		}
+		b.Run(fmt.Sprint(entries), func(b *testing.B) {
+			for unit, mean := range means {
+				b.ReportMetric(mean, unit)
+			}
+		})
 	}
 }
 
