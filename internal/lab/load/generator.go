@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"math"
@@ -20,7 +21,8 @@ const (
 	// senderRate is the most that one sending goroutine offers in a second. It then idles most
 	// of the time, so that a command rarely waits behind another.
 	senderRate = 40_000
-	// drainPatience is how long the end of a run waits for the next receipt before it gives up the rest.
+	// drainPatience is how long the end of a run waits for the next receipt before it gives up the rest,
+	// unless the scenario has a patience of its own.
 	drainPatience = 30 * time.Second
 	// latestResend bounds the delay of a resend. Delays are spread evenly over the orders of
 	// magnitude below it, so that some race the first try and some come after a fault.
@@ -125,7 +127,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time, submit Submit) ([]
 
 func (g *Generator) drain(ctx context.Context) {
 	fewest, progressed := int64(math.MaxInt64), g.clock.now()
-	for ctx.Err() == nil && g.clock.now()-progressed < drainPatience {
+	for ctx.Err() == nil && g.clock.now()-progressed < cmp.Or(g.sc.Patience.D()/2, drainPatience) {
 		var waiting int64
 		for _, s := range g.senders {
 			waiting += s.waiting.Load()

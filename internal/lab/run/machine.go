@@ -92,7 +92,10 @@ func (m *machine) startCluster(ctx context.Context) error {
 	m.say("started %d nodes", len(cluster.Local(m.cluster.Nodes)))
 	ctx, cancel := context.WithDeadline(ctx, cmp.Or(m.start, time.Now().Add(readyWithin)))
 	defer cancel()
-	return m.cluster.AwaitReady(ctx)
+	if err = m.cluster.AwaitReady(ctx); err != nil && !m.start.IsZero() {
+		return fmt.Errorf("by the start time, %w", err)
+	}
+	return err
 }
 
 // crashed ends a run that has not begun. Later, a crash is a finding, and the run goes on without the node.
