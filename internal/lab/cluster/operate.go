@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 
+	"tally/internal/gen/tallyv1"
 	"tally/internal/lab/process"
 	"tally/internal/lab/scenario"
 	"tally/internal/site"
@@ -35,6 +37,9 @@ func (n *Node) TakeSeat(ctx context.Context, seat scenario.Region) (uint64, erro
 	output, err := process.Output(ctx, n.cluster.Program, "replace", string(seat), "--with", n.Address,
 		"--connection", site.UserDir(n.cluster.Site, site.Admin), "--json")
 	if err != nil {
+		if index, retired := n.retiredSeating(ctx); retired {
+			return index, nil
+		}
 		return 0, err
 	}
 	var answer struct {
@@ -44,4 +49,19 @@ func (n *Node) TakeSeat(ctx context.Context, seat scenario.Region) (uint64, erro
 		return 0, fmt.Errorf("tally replace printed %q: %w", output, err)
 	}
 	return answer.Index, nil
+}
+
+// retiredSeating finds the entry that seated a spare which a later swap has retired already.
+// The command waits for the spare to vote, and so fails if the second swap came first.
+func (n *Node) retiredSeating(ctx context.Context) (index uint64, retired bool) {
+	status, _ := n.Status(ctx)
+	if status.GetVoter().GetState() != tallyv1.VoterState_VOTER_STATE_RETIRED {
+		return 0, false
+	}
+	for _, membership := range status.GetMemberships() {
+		if slices.ContainsFunc(membership.GetSeats(), func(s *tallyv1.Seat) bool { return s.GetIdentity() == n.Name }) {
+			return membership.GetStart() - 1, true
+		}
+	}
+	return 0, false
 }
