@@ -150,6 +150,13 @@ func TestStalledVotersAreNotMobbed(t *testing.T) {
 	}
 }
 
+func TestLearnerOnASlowLinkStaysLongEnoughToGetABlock(t *testing.T) {
+	w := settled(t, 1, 60, 3)
+	w.addLearner(relay.Full).firstBlock = 3 * time.Second
+	w.run(20 * time.Second)
+	requireWhole(t, w)
+}
+
 func TestNarrowUplinksShedChildren(t *testing.T) {
 	w := newWorld(1, 3)
 	for i := range 40 {

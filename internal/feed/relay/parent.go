@@ -29,7 +29,7 @@ type parent struct {
 	reported   Report
 	reportedAt time.Duration
 
-	rest     time.Duration // how long this parent is safe from being left for slowness
+	rest     time.Duration // how long this parent is safe from being left, so that even a slow block gets through
 	sinceAt  time.Duration
 	heldSize uint64 // what it held then; a node that lacks some of that should catch up here, not higher up
 	owes     bool   // it said that it was well ahead, so its first block should come at once
@@ -60,10 +60,10 @@ func (n *Node) judgeParent() {
 	}
 	silent := n.now-max(n.watch.arrivedAt, p.sinceAt) > limit
 	if p.owes && n.watch.arrivedAt <= p.sinceAt {
-		silent = n.now-p.sinceAt > patience/2+p.rest
+		silent = n.now-p.sinceAt > patience/2
 	}
-	slow := n.watch.failing(n.now, limit, stuck) && n.now-p.sinceAt > max(p.rest, gainWindow)
-	failing := (silent || slow) && !n.watch.busy(n.now)
+	slow := n.watch.failing(n.now, limit, stuck) && n.now-p.sinceAt > gainWindow
+	failing := (silent || slow) && n.now-p.sinceAt > p.rest && !n.watch.busy(n.now)
 	switch {
 	case failing && n.search.goal < late:
 		n.seek(late, nil)
@@ -79,8 +79,7 @@ func (n *Node) adopt(a attempt, m Welcome) {
 	old := n.parent
 	n.parent = parent{link: a.link, address: a.address, sinceAt: n.now, heldSize: m.At.Size}
 	n.parent.owes = n.search.goal == late && m.At.lead(n.watch.at) > usefulLead
-	trickled := n.search.goal == late && n.now-n.watch.arrivedAt < patience
-	if trickled && n.now-old.sinceAt < old.rest+settleTime {
+	if n.search.goal == late && n.now-old.sinceAt < old.rest+settleTime {
 		n.parent.rest = min(maxRest, 2*old.rest+gainWindow/2)
 	}
 	n.watch.best = n.watch.lateness

@@ -30,28 +30,30 @@ const (
 
 // end is one end of a connection.
 type end struct {
-	node   *node
-	link   relay.Link
-	far    *end
-	closed bool
-	lastAt time.Duration // of the newest delivery, so that a connection keeps its order
-	sentAt time.Duration
-	sent   int64 // log time that a child was given
+	node    *node
+	link    relay.Link
+	far     *end
+	closed  bool
+	lastAt  time.Duration // of the newest delivery, so that a connection keeps its order
+	readyAt time.Duration
+	sentAt  time.Duration
+	sent    int64 // log time that a child was given
 }
 
 type node struct {
 	*relay.Node
-	address  string
-	class    relay.Class
-	root     bool
-	conduct  conduct
-	uplink   float64 // in streams; zero is no limit
-	ends     map[relay.Link]*end
-	fed      []*end
-	parent   *end
-	at       relay.Position
-	backlog  []func() // what arrived while it was frozen
-	accepted int
+	address    string
+	class      relay.Class
+	root       bool
+	conduct    conduct
+	firstBlock time.Duration // how long it needs for the first block from any parent
+	uplink     float64       // in streams; zero is no limit
+	ends       map[relay.Link]*end
+	fed        []*end
+	parent     *end
+	at         relay.Position
+	backlog    []func() // what arrived while it was frozen
+	accepted   int
 }
 
 type event struct {
@@ -201,6 +203,7 @@ func (w *world) apply(n *node) {
 			w.hangUp(e)
 		case effect.Action == relay.Feed:
 			e.sent = e.far.node.at.Time
+			e.readyAt = w.now + e.far.node.firstBlock
 			n.fed = append(n.fed, e)
 		case effect.Action == relay.Follow:
 			n.parent = e
@@ -259,7 +262,7 @@ func (w *world) advance(n *node, logTime int64) {
 	n.fed = open
 	for _, e := range n.fed {
 		switch {
-		case n.conduct == withholding:
+		case n.conduct == withholding, w.now < e.readyAt:
 			continue
 		case n.conduct == trickling:
 			e.sent = min(logTime, e.sent+step/2)
