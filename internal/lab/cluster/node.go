@@ -25,8 +25,12 @@ import (
 )
 
 // learnerNice makes learners yield to the voters and clients that they share a machine with,
-// which in a real cluster they would not share.
-const learnerNice = 10
+// which in a real cluster they would not share. A few cannot crowd anyone out, and on a
+// machine that is busy with other work they would only starve.
+const (
+	learnerNice = 10
+	fewLearners = 2
+)
 
 // Node is one voter or learner. Only a local one can be acted on.
 type Node struct {
@@ -87,7 +91,7 @@ func (n *Node) launch() error {
 	if n.service.Args, err = n.arguments(); err != nil {
 		return err
 	}
-	if sharers := len(Local(c.Learners)); n.Role == Learner && (len(Local(c.Nodes)) > 1 || c.HasClients()) {
+	if sharers := len(Local(c.Learners)); n.Role == Learner && sharers > fewLearners {
 		n.service.Nice = learnerNice
 		// Hundreds of runtimes that each think the whole machine theirs spend it on waking threads.
 		if threads := max(2, runtime.NumCPU()/sharers); threads < min(8, runtime.NumCPU()) {
