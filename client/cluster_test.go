@@ -11,18 +11,12 @@ import (
 	"time"
 
 	"tally/client"
+	"tally/internal/logtest"
 	"tally/internal/pki"
-	"tally/internal/testcluster"
+	"tally/internal/testkit/testcluster"
 	"tally/ledger"
 	"tally/verify"
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 func note(text string) client.Command {
 	return client.Command{ID: client.NewID(), Data: []byte(text), Attachment: []byte("memo of " + text), Opaque: true}
@@ -33,7 +27,7 @@ func TestResendsClashesAndLimits(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Clients: []string{"alice"}})
 	ctx, admin, alice := c.Context(), c.Client("admin"), c.Client("alice")
 	command := client.LedgerCommand(ledger.Open{Account: 1}, "")
-	first, again := must(admin.Submit(ctx, command)), must(c.Client("admin").Submit(ctx, command))
+	first, again := logtest.Must(admin.Submit(ctx, command)), logtest.Must(c.Client("admin").Submit(ctx, command))
 	if again.Index != first.Index || !bytes.Equal(again.Result, first.Result) {
 		t.Errorf("a resend gives %+v, and the first %+v", again, first)
 	}
@@ -46,8 +40,8 @@ func TestResendsClashesAndLimits(t *testing.T) {
 	}
 
 	largest := client.NewCommand([]byte("x"), bytes.Repeat([]byte("y"), verify.MaxPayload-1))
-	receipt := must(admin.Submit(ctx, largest))
-	if found := must(admin.Entry(ctx, receipt.Index, receipt.Fresh())); !bytes.Equal(found.Entry.Attachment, largest.Attachment) {
+	receipt := logtest.Must(admin.Submit(ctx, largest))
+	if found := logtest.Must(admin.Entry(ctx, receipt.Index, receipt.Fresh())); !bytes.Equal(found.Entry.Attachment, largest.Attachment) {
 		t.Error("the largest command comes back changed")
 	}
 	for _, bad := range []client.Command{{Data: []byte("no id")}, client.NewCommand([]byte("xx"), largest.Attachment)} {
@@ -69,12 +63,12 @@ func TestAForgottenIDIsLookedUpAndNeverReissued(t *testing.T) {
 		return err
 	})
 	c.Await(func() error {
-		if forgotten := must(admin.Certificate(ctx, client.Freshness{})).Forgotten; forgotten < saved.ID.Time() {
+		if forgotten := logtest.Must(admin.Certificate(ctx, client.Freshness{})).Forgotten; forgotten < saved.ID.Time() {
 			return errors.New("the id is still remembered")
 		}
 		return nil
 	})
-	if again := must(admin.Submit(ctx, saved)); again.Index != first.Index {
+	if again := logtest.Must(admin.Submit(ctx, saved)); again.Index != first.Index {
 		t.Errorf("a late resend is at index %d, and the first at %d", again.Index, first.Index)
 	}
 	if _, err := admin.Submit(ctx, unsent); !errors.Is(err, client.ErrExpired) {
@@ -92,7 +86,7 @@ func TestAForgottenIDIsLookedUpAndNeverReissued(t *testing.T) {
 // clientEntries reads the whole log, and fails the test if an id is there twice.
 func clientEntries(ctx context.Context, t *testing.T, r *client.Reader) map[verify.ID]uint64 {
 	t.Helper()
-	ids, end, next := map[verify.ID]uint64{}, must(r.Certificate(ctx, client.Freshness{Barrier: true})).Size, uint64(0)
+	ids, end, next := map[verify.ID]uint64{}, logtest.Must(r.Certificate(ctx, client.Freshness{Barrier: true})).Size, uint64(0)
 	for batch, err := range r.Tail(ctx, client.TailQuery{Until: &end}) {
 		if err != nil || batch.First != next {
 			t.Fatalf("a batch from %d where %d is next: %v", batch.First, next, err)
@@ -166,8 +160,8 @@ func TestFollowsEveryVoterBeingReplaced(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Learners: 1})
 	ctx, admin := c.Context(), c.Client("admin")
-	early := must(admin.Submit(ctx, note("before")))
-	files := [][]byte{must(json.Marshal(must(admin.Trust().Evidence(must(admin.Entry(ctx, early.Index, early.Fresh())).Record))))}
+	early := logtest.Must(admin.Submit(ctx, note("before")))
+	files := [][]byte{logtest.Must(json.Marshal(logtest.Must(admin.Trust().Evidence(logtest.Must(admin.Entry(ctx, early.Index, early.Fresh())).Record))))}
 	load := startLoad(ctx, t, admin)
 	for _, old := range c.Voters {
 		next := c.AddNode(old.Name+"2", pki.Voter)
@@ -182,7 +176,7 @@ func TestFollowsEveryVoterBeingReplaced(t *testing.T) {
 
 	// This client knows only the genesis, whose voters are all gone, and a learner.
 	newcomer := c.Client("admin")
-	late := must(newcomer.Submit(ctx, note("after")))
+	late := logtest.Must(newcomer.Submit(ctx, note("after")))
 	logged := clientEntries(ctx, t, newcomer.Reader)
 	for id, index := range load.receipts {
 		if at, ok := logged[id]; !ok || at != index {
@@ -192,7 +186,7 @@ func TestFollowsEveryVoterBeingReplaced(t *testing.T) {
 	c.Await(func() error {
 		found, err := newcomer.ProveResult(ctx, late.Index)
 		if err == nil {
-			files = append(files, must(json.Marshal(must(newcomer.Trust().Evidence(found.Record)))))
+			files = append(files, logtest.Must(json.Marshal(logtest.Must(newcomer.Trust().Evidence(found.Record)))))
 		}
 		return err
 	})
@@ -231,7 +225,7 @@ func TestFreshnessWithoutAQuorum(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Learners: 1})
 	ctx, admin := c.Context(), c.Client("admin")
-	receipt := must(admin.Submit(ctx, client.LedgerCommand(ledger.Open{Account: 1}, "")))
+	receipt := logtest.Must(admin.Submit(ctx, client.LedgerCommand(ledger.Open{Account: 1}, "")))
 	if b, err := admin.Balance(ctx, 2, receipt.Fresh()); !errors.Is(err, client.ErrNotFound) || b.Verified.Index <= receipt.Index {
 		t.Errorf("an account that is not open: %+v, %v", b, err)
 	}
@@ -243,7 +237,7 @@ func TestFreshnessWithoutAQuorum(t *testing.T) {
 		}
 		return nil
 	})
-	stale := must(admin.Balance(ctx, 1, client.Freshness{}))
+	stale := logtest.Must(admin.Balance(ctx, 1, client.Freshness{}))
 	for _, fresh := range []client.Freshness{{Barrier: true}, {MinIndex: stale.Verified.Index + 1000}} {
 		short, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
 		if _, err := admin.Balance(short, 1, fresh); !errors.Is(err, client.ErrUnavailable) {
@@ -260,8 +254,8 @@ func TestAThinLearnerFetchesAttachments(t *testing.T) {
 	thin.Start("--thin")
 	thin.AwaitReady()
 	ctx, admin, command := c.Context(), c.Client("admin", thin), note("document")
-	receipt := must(admin.Submit(ctx, command))
-	if found := must(admin.Entry(ctx, receipt.Index, receipt.Fresh())); !bytes.Equal(found.Entry.Attachment, command.Attachment) {
+	receipt := logtest.Must(admin.Submit(ctx, command))
+	if found := logtest.Must(admin.Entry(ctx, receipt.Index, receipt.Fresh())); !bytes.Equal(found.Entry.Attachment, command.Attachment) {
 		t.Errorf("the attachment is %q", found.Entry.Attachment)
 	}
 	for _, err := range admin.Tail(ctx, client.TailQuery{Attachments: true, Until: new(receipt.Index + 1)}) {

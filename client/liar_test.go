@@ -18,9 +18,10 @@ import (
 	"tally/internal/config"
 	"tally/internal/framedrpc"
 	"tally/internal/gen/tallyv1"
+	"tally/internal/logtest"
 	"tally/internal/pki"
 	"tally/internal/pki/pkitest"
-	"tally/internal/testcluster"
+	"tally/internal/testkit/testcluster"
 	"tally/internal/transport"
 	"tally/ledger"
 )
@@ -57,7 +58,7 @@ func (l *liar) answer(ctx context.Context, spec connect.Spec, stream connect.Ser
 	if err := stream.Receive(request); err != nil {
 		return err
 	}
-	key := spec.Procedure + string(must(proto.MarshalOptions{Deterministic: true}.Marshal(request)))
+	key := spec.Procedure + string(logtest.Must(proto.MarshalOptions{Deterministic: true}.Marshal(request)))
 	if l.honest[key] == nil {
 		l.honest[key] = dynamicpb.NewMessage(method.Output())
 		if err := l.upstream.CallUnary(ctx, spec, request, l.honest[key]); err != nil {
@@ -124,20 +125,20 @@ func TestNoChangeToAnAnswerGetsPastTheReader(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{})
 	ctx, admin := c.Context(), c.Client("admin", c.Voters[0])
-	must(admin.Submit(ctx, client.LedgerCommand(ledger.Open{Account: 1, Issuing: true}, "")))
-	must(admin.Submit(ctx, client.LedgerCommand(ledger.Open{Account: 2}, "")))
-	paid := must(admin.Submit(ctx, client.LedgerCommand(ledger.Transfer{From: 1, To: 2, Amount: 5}, "memo")))
+	logtest.Must(admin.Submit(ctx, client.LedgerCommand(ledger.Open{Account: 1, Issuing: true}, "")))
+	logtest.Must(admin.Submit(ctx, client.LedgerCommand(ledger.Open{Account: 2}, "")))
+	paid := logtest.Must(admin.Submit(ctx, client.LedgerCommand(ledger.Transfer{From: 1, To: 2, Amount: 5}, "memo")))
 	c.Await(func() error {
 		_, err := admin.ProveResult(ctx, paid.Index)
 		return err
 	})
-	party := must(must(config.ReadNode(c.AddNode("liar", pki.Learner).Dir)).Load())
+	party := logtest.Must(logtest.Must(config.ReadNode(c.AddNode("liar", pki.Learner).Dir)).Load())
 	node := party.Transport(nil)
 	web := node.HTTPClient()
 	defer web.CloseIdleConnections()
 	l := &liar{upstream: connect.NewClient(connecthttp.NewTransport(web, "https://"+c.Voters[0].Address)), honest: map[string]proto.Message{}}
 	node.Handle(transport.Read, func(conn *transport.Conn) { framedrpc.Serve(ctx, conn, l.server()) })
-	r := must(client.NewReader(client.Config{
+	r := logtest.Must(client.NewReader(client.Config{
 		Trust: admin.Trust(), Credentials: c.ClientConfig("admin").Credentials, Nodes: []string{pkitest.Serve(t, node, nil)},
 	}))
 	defer r.Close()
@@ -156,7 +157,7 @@ func TestNoChangeToAnAnswerGetsPastTheReader(t *testing.T) {
 		"statement":   {read: func() (any, error) { return r.Statement(ctx, client.StatementQuery{Account: 2}, fresh) }},
 	} {
 		l.aim(-1)
-		truth, refused := must(test.read()), 0
+		truth, refused := logtest.Must(test.read()), 0
 		for target := 0; ; target++ {
 			l.aim(target)
 			got, err := test.read()

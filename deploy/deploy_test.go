@@ -15,21 +15,15 @@ import (
 	"testing"
 
 	"tally/internal/pki"
-	"tally/internal/testcluster"
-	"tally/internal/testprogram"
+	"tally/internal/testkit"
+	"tally/internal/testkit/testcluster"
+	"tally/internal/testkit/testprogram"
 )
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func read(t *testing.T, path string) string {
 	t.Helper()
 	data, err := os.ReadFile(path)
-	must(t, err)
+	testkit.Must(t, err)
 	return string(data)
 }
 
@@ -79,7 +73,7 @@ func TestMetricsAreDocumentedAndAllThatIsUsedExists(t *testing.T) {
 	c := monitored(t)
 	_, party := c.Party("prometheus")
 	metrics, err := get(party.Transport(nil).HTTPClient(), "https://"+c.Voters[0].Address+"/metrics")
-	must(t, err)
+	testkit.Must(t, err)
 	for _, name := range regexp.MustCompile(`\btally_\w+`).FindAllString(read(t, "prometheus/alerts.yml")+read(t, "grafana/dashboard.json"), -1) {
 		if !regexp.MustCompile(`(?m)^` + name + `\b`).Match(metrics) {
 			t.Errorf("no voter exports %s", name)
@@ -99,12 +93,12 @@ func startPrometheus(t *testing.T, program string, c *testcluster.Cluster) strin
 	dir := c.UserDir("prometheus")
 	targets := fmt.Sprintf("targets: [%q, %q, %q, %q]", c.Voters[0].Address, c.Voters[1].Address, c.Voters[2].Address, c.Learners[0].Address)
 	config := regexp.MustCompile(`targets: .*`).ReplaceAllString(read(t, "prometheus/prometheus.yml"), targets)
-	must(t, os.WriteFile(filepath.Join(dir, "prometheus.yml"), []byte(strings.ReplaceAll(config, "10s", "1s")), 0o600))
-	must(t, os.WriteFile(filepath.Join(dir, "alerts.yml"), []byte(read(t, "prometheus/alerts.yml")), 0o600))
+	testkit.Must(t, os.WriteFile(filepath.Join(dir, "prometheus.yml"), []byte(strings.ReplaceAll(config, "10s", "1s")), 0o600))
+	testkit.Must(t, os.WriteFile(filepath.Join(dir, "alerts.yml"), []byte(read(t, "prometheus/alerts.yml")), 0o600))
 	address := testcluster.Loopback() + ":19090"
 	server := exec.CommandContext(t.Context(), program, "--config.file", filepath.Join(dir, "prometheus.yml"),
 		"--storage.tsdb.path", filepath.Join(dir, "data"), "--web.listen-address", address)
-	must(t, server.Start())
+	testkit.Must(t, server.Start())
 	t.Cleanup(func() { _ = server.Wait() })
 	return address
 }
@@ -117,7 +111,7 @@ func TestPrometheusScrapesAClusterAndEveryPanelHasData(t *testing.T) {
 	var dashboard struct {
 		Panels []struct{ Targets []struct{ Expr string } }
 	}
-	must(t, json.Unmarshal([]byte(read(t, "grafana/dashboard.json")), &dashboard))
+	testkit.Must(t, json.Unmarshal([]byte(read(t, "grafana/dashboard.json")), &dashboard))
 	queries := []string{`sum(up{job="tally"}) == 4`, `ALERTS{alertname="TallyCertificateExpiring"}`}
 	for _, panel := range dashboard.Panels {
 		for _, target := range panel.Targets {
@@ -137,10 +131,10 @@ func TestPrometheusScrapesAClusterAndEveryPanelHasData(t *testing.T) {
 
 func TestSystemdAcceptsTheUnits(t *testing.T) {
 	self, err := os.Executable()
-	must(t, err)
+	testkit.Must(t, err)
 	for _, name := range []string{"tally-voter.service", "tally-learner.service"} {
 		path := filepath.Join(t.TempDir(), name)
-		must(t, os.WriteFile(path, []byte(strings.ReplaceAll(read(t, "systemd/"+name), "/usr/local/bin/tally", self)), 0o644))
+		testkit.Must(t, os.WriteFile(path, []byte(strings.ReplaceAll(read(t, "systemd/"+name), "/usr/local/bin/tally", self)), 0o644))
 		// An unknown setting is only a warning, which names the unit.
 		if output := run(t, nil, "systemd-analyze", "verify", path); bytes.Contains(output, []byte(name)) {
 			t.Errorf("%s", output)

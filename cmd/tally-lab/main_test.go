@@ -18,18 +18,12 @@ import (
 	"tally/internal/lab/record"
 	"tally/internal/lab/run"
 	"tally/internal/lab/scenario"
+	"tally/internal/logtest"
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 func write(t *testing.T, name, content string) string {
 	path := filepath.Join(t.TempDir(), name)
-	must(0, os.WriteFile(path, []byte(content), 0o600))
+	logtest.Must(0, os.WriteFile(path, []byte(content), 0o600))
 	return path
 }
 
@@ -60,7 +54,7 @@ func reportOf(t *testing.T, want int, args ...string) (report run.Report) {
 	if lab(t, want, append(args, "--report", path)...); t.Failed() {
 		t.FailNow()
 	}
-	must(0, json.Unmarshal(must(os.ReadFile(path)), &report))
+	logtest.Must(0, json.Unmarshal(logtest.Must(os.ReadFile(path)), &report))
 	return report
 }
 
@@ -98,15 +92,15 @@ func TestRunWithFaults(t *testing.T) {
 	if used := report.Voters["a"]; used.CPUSeconds == 0 || used.PeakMemoryBytes == 0 || used.BytesSent == 0 {
 		t.Errorf("voter a used %+v", used)
 	}
-	if left := must(os.ReadDir(dir)); len(left) > 0 {
+	if left := logtest.Must(os.ReadDir(dir)); len(left) > 0 {
 		t.Errorf("the run left %v behind", left)
 	}
 }
 
 func TestBuildThatSkipsItsSyncsFailsAPowerCut(t *testing.T) {
 	t.Parallel()
-	source := must(filepath.Abs("../../internal/lab/tracedisk/file.go"))
-	honest := string(must(os.ReadFile(source)))
+	source := logtest.Must(filepath.Abs("../../internal/lab/tracedisk/file.go"))
+	honest := string(logtest.Must(os.ReadFile(source)))
 	planted := strings.Replace(honest, "Sync() error {", "Sync() error {\n\treturn nil", 1)
 	overlay := write(t, "overlay.json", fmt.Sprintf(`{"Replace": {%q: %q}}`, source, write(t, "file.go", planted)))
 	file := write(t, "scenario.json", `{"duration": "2s", "patience": "4s", "load": {"rate": [{"at": "0s", "per_second": 200}], "clients": 3},
@@ -123,8 +117,8 @@ func TestRunAcrossMachines(t *testing.T) {
 		{"at": "0.5s", "do": "hold", "target": "learners:100%", "behind": 200},
 		{"at": "1s", "do": "replace", "target": "voter:b"},
 		{"at": "3s", "do": "kill", "target": "voter:fastest", "for": "500ms"}`)
-	free, claim, err := cluster.OnOneMachine(t.Context(), must(scenario.Load(file)))
-	must(0, err)
+	free, claim, err := cluster.OnOneMachine(t.Context(), logtest.Must(scenario.Load(file)))
+	logtest.Must(0, err)
 	defer claim.Close()
 	var lines []string
 	for _, member := range free.Members {
@@ -149,7 +143,7 @@ func TestRunAcrossMachines(t *testing.T) {
 	if kill := report.Events[2]; report.Saved == 0 || len(kill.Seats) != 1 || kill.RecoveredAfter == nil {
 		t.Errorf("saved %d of %d; the kill was %+v", report.Saved, report.Submitted, kill)
 	}
-	if size := must(os.Stat(records[5])).Size(); size > 50_000 {
+	if size := logtest.Must(os.Stat(records[5])).Size(); size > 50_000 {
 		t.Errorf("a learner's record has %d bytes", size)
 	}
 	lab(t, 1, append([]string{"judge", file}, records[1:]...)...)
@@ -191,7 +185,7 @@ func TestRunThatCannotBeCarriedOut(t *testing.T) {
 	for want, args := range map[string][]string{
 		`unknown action "melt"`: {"run", lightScenario(t, `{"at": "1s", "do": "melt", "target": "voters"}`)},
 		"no such file":          {"run", filepath.Join(t.TempDir(), "missing.json")},
-		"ended by itself":       {"run", lightScenario(t, ""), "--dir", t.TempDir(), "--tally", must(exec.LookPath("false"))},
+		"ended by itself":       {"run", lightScenario(t, ""), "--dir", t.TempDir(), "--tally", logtest.Must(exec.LookPath("false"))},
 		"is a directory":        {"run", lightScenario(t, ""), "--report", t.TempDir()},
 		"not a record":          {"judge", lightScenario(t, ""), write(t, "record", "text")},
 	} {

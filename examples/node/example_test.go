@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"tally/client"
-	"tally/internal/testcluster"
-	"tally/internal/testprogram"
+	"tally/internal/testkit/testcluster"
+	"tally/internal/testkit/testprogram"
 )
 
 func node(t *testing.T, args ...string) string {

@@ -14,8 +14,8 @@ import (
 
 	"tally/internal/config"
 	"tally/internal/jsonfile"
-	"tally/internal/site"
-	"tally/internal/testcluster"
+	"tally/internal/ops/site"
+	"tally/internal/testkit/testcluster"
 )
 
 func must(t *testing.T, err error) {

@@ -16,7 +16,7 @@ import (
 	"tally/client"
 	"tally/internal/gen/tallyv1"
 	"tally/internal/gen/tallyv1/tallyv1connect"
-	"tally/internal/testcluster"
+	"tally/internal/testkit/testcluster"
 	"tally/ledger"
 )
 

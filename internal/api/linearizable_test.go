@@ -13,7 +13,7 @@ import (
 	"github.com/anishathalye/porcupine"
 
 	"tally/client"
-	"tally/internal/testcluster"
+	"tally/internal/testkit/testcluster"
 	"tally/ledger"
 )
 

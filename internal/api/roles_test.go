@@ -18,7 +18,7 @@ import (
 	"tally/internal/config"
 	"tally/internal/framedrpc"
 	"tally/internal/pki"
-	"tally/internal/testcluster"
+	"tally/internal/testkit/testcluster"
 	"tally/internal/transport"
 	"tally/ledger"
 )

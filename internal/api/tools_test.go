@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"tally/client"
-	"tally/internal/testcluster"
-	"tally/internal/testprogram"
+	"tally/internal/testkit/testcluster"
+	"tally/internal/testkit/testprogram"
 )
 
 // tool calls a method with JSON through an outside program, and returns all that it prints.

@@ -15,7 +15,7 @@ import (
 	"tally/internal/audit"
 	"tally/internal/logtest"
 	"tally/internal/pki"
-	"tally/internal/testcluster"
+	"tally/internal/testkit/testcluster"
 	"tally/ledger"
 	"tally/machine"
 )

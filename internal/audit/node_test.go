@@ -21,7 +21,7 @@ import (
 	"tally/internal/logtest"
 	"tally/internal/pki"
 	"tally/internal/pki/pkitest"
-	"tally/internal/testcluster"
+	"tally/internal/testkit/testcluster"
 	"tally/internal/transport"
 	"tally/ledger"
 	"tally/verify"

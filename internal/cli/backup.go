@@ -8,9 +8,9 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"tally/internal/backup"
 	"tally/internal/config"
 	"tally/internal/disk"
+	"tally/internal/ops/backup"
 	"tally/verify"
 )
 

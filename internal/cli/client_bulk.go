@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tally/client"
-	"tally/internal/bulk"
+	"tally/internal/ops/bulk"
 )
 
 func (a *app) bulkCommand() *cobra.Command {

@@ -16,7 +16,7 @@ import (
 
 	"tally/client"
 	"tally/internal/cli"
-	"tally/internal/testcluster"
+	"tally/internal/testkit/testcluster"
 	"tally/verify"
 )
 

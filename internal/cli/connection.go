@@ -14,9 +14,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"tally/internal/config"
-	"tally/internal/dev"
 	"tally/internal/jsonfile"
-	"tally/internal/site"
+	"tally/internal/ops/dev"
+	"tally/internal/ops/site"
 )
 
 const connectionVariable = "TALLY_CONNECTION"

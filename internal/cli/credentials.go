@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tally/internal/ops/site"
 	"tally/internal/pki"
-	"tally/internal/site"
 )
 
 func (a *app) credentialsCommand() *cobra.Command {

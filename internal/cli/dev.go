@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"tally/client"
-	"tally/internal/dev"
-	"tally/internal/site"
-	"tally/internal/statuspage"
+	"tally/internal/ops/dev"
+	"tally/internal/ops/site"
+	"tally/internal/ops/statuspage"
 )
 
 const devDir = "tally-dev"

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tally/internal/config"
-	"tally/internal/operator"
+	"tally/internal/ops/operator"
 )
 
 type healthCheck struct {

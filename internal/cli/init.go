@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tally/internal/site"
+	"tally/internal/ops/site"
 	"tally/ledger"
 )
 

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tally/internal/config"
-	"tally/internal/operator"
+	"tally/internal/ops/operator"
 )
 
 func (a *app) replaceCommand() *cobra.Command {

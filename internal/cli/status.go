@@ -14,8 +14,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"tally/internal/operator"
-	"tally/internal/statuspage"
+	"tally/internal/ops/operator"
+	"tally/internal/ops/statuspage"
 )
 
 // operator returns the calling side of the admin service, under the settings in force.

@@ -11,9 +11,9 @@ import (
 
 	"tally/internal/config"
 	"tally/internal/jsonfile"
+	"tally/internal/ops/site"
+	"tally/internal/ops/successor"
 	"tally/internal/replica"
-	"tally/internal/site"
-	"tally/internal/successor"
 	"tally/verify"
 )
 

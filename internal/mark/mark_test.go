@@ -12,6 +12,7 @@ import (
 
 	"tally/internal/mark"
 	"tally/internal/mark/marktest"
+	"tally/internal/testkit"
 )
 
 const childEnv = "MARK_TEST_CHILD"
@@ -42,16 +43,9 @@ func TestMain(m *testing.M) {
 func open(t testing.TB, dir string) *mark.Mark {
 	t.Helper()
 	m, err := mark.Open(dir, "node")
-	must(t, err)
-	t.Cleanup(func() { must(t, m.Close()) })
+	testkit.Must(t, err)
+	t.Cleanup(func() { testkit.Must(t, m.Close()) })
 	return m
-}
-
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func TestMarkOutlivesItsHolderUntilErased(t *testing.T) {
@@ -60,20 +54,20 @@ func TestMarkOutlivesItsHolderUntilErased(t *testing.T) {
 	if got := m.Read(); got != nil {
 		t.Fatalf("a new mark holds %q", got)
 	}
-	must(t, m.Write([]byte("the first")))
-	must(t, m.Write([]byte("second")))
+	testkit.Must(t, m.Write([]byte("the first")))
+	testkit.Must(t, m.Write([]byte("second")))
 	if m.Write(make([]byte, mark.MaxSize+1)) == nil {
 		t.Error("an oversized mark was written")
 	}
 	if _, err := mark.Open(dir, "node"); !errors.Is(err, mark.ErrLocked) {
 		t.Fatalf("a second holder got %v", err)
 	}
-	must(t, m.Close())
+	testkit.Must(t, m.Close())
 	if m = open(t, dir); string(m.Read()) != "second" {
 		t.Fatalf("got %q", m.Read())
 	}
 	m.Erase()
-	must(t, m.Close())
+	testkit.Must(t, m.Close())
 	if got := open(t, dir).Read(); got != nil {
 		t.Fatalf("an erased mark holds %q", got)
 	}
@@ -82,21 +76,21 @@ func TestMarkOutlivesItsHolderUntilErased(t *testing.T) {
 func TestDamageNeverBringsBackAnOlderMark(t *testing.T) {
 	dir := marktest.Dir(t)
 	m := open(t, dir)
-	must(t, m.Write([]byte("older")))
-	must(t, m.Write([]byte("newer")))
-	must(t, m.Close())
+	testkit.Must(t, m.Write([]byte("older")))
+	testkit.Must(t, m.Write([]byte("newer")))
+	testkit.Must(t, m.Close())
 	whole, err := os.ReadFile(mark.Path(dir, "node"))
-	must(t, err)
+	testkit.Must(t, err)
 	for at := range whole {
 		for _, flip := range []byte{0x01, 0xff} {
 			damaged := bytes.Clone(whole)
 			damaged[at] ^= flip
-			must(t, os.WriteFile(mark.Path(dir, "node"), damaged, 0o600))
+			testkit.Must(t, os.WriteFile(mark.Path(dir, "node"), damaged, 0o600))
 			m := open(t, dir)
 			if got := m.Read(); got != nil && string(got) != "newer" {
 				t.Fatalf("with byte %d damaged the mark reads %q", at, got)
 			}
-			must(t, m.Close())
+			testkit.Must(t, m.Close())
 		}
 	}
 }
@@ -107,28 +101,28 @@ func TestKilledWriterLeavesAWholeMarkAndNoLock(t *testing.T) {
 		child := exec.CommandContext(t.Context(), os.Args[0])
 		child.Env = append(os.Environ(), childEnv+"=loop", "MARK_TEST_DIR="+dir)
 		out, err := child.StdoutPipe()
-		must(t, err)
-		must(t, child.Start())
+		testkit.Must(t, err)
+		testkit.Must(t, child.Start())
 		line, _ := bufio.NewReader(out).ReadString('\n')
-		must(t, child.Process.Kill())
+		testkit.Must(t, child.Process.Kill())
 		_ = child.Wait()
 		m := open(t, dir)
 		if got := m.Read(); line != "writing\n" || len(got) != mark.MaxSize || bytes.Count(got, got[:1]) != len(got) {
 			t.Fatalf("the child said %q, and left %x", line, got)
 		}
-		must(t, m.Close())
+		testkit.Must(t, m.Close())
 	}
 }
 
 func TestMarkInsideTheDataFolderIsRefused(t *testing.T) {
 	data, elsewhere := marktest.Dir(t), marktest.Dir(t)
-	must(t, os.Symlink(data, filepath.Join(elsewhere, "link")))
+	testkit.Must(t, os.Symlink(data, filepath.Join(elsewhere, "link")))
 	for _, dir := range []string{data, filepath.Join(data, "not", "yet"), filepath.Join(elsewhere, "link", "marks")} {
 		if err := mark.CheckApart(dir, data); !errors.Is(err, mark.ErrNotMemory) {
 			t.Errorf("%s: got %v", dir, err)
 		}
 	}
-	must(t, mark.CheckApart(elsewhere, data))
+	testkit.Must(t, mark.CheckApart(elsewhere, data))
 }
 
 // Each script runs in a mount namespace of its own, whose /dev/shm stands for the host's.
@@ -166,8 +160,8 @@ func TestDefaultSettingsInMountNamespaces(t *testing.T) {
 // diskDir is a new folder under /var/tmp, which by its definition outlives a reboot.
 func diskDir(t *testing.T) string {
 	dir, err := os.MkdirTemp("/var/tmp", "tally-test-") //nolint:usetesting // t.TempDir may be in memory.
-	must(t, err)
-	t.Cleanup(func() { must(t, os.RemoveAll(dir)) })
+	testkit.Must(t, err)
+	t.Cleanup(func() { testkit.Must(t, os.RemoveAll(dir)) })
 	return dir
 }
 

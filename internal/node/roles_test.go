@@ -13,7 +13,7 @@ import (
 
 	"tally/internal/config"
 	"tally/internal/pki"
-	"tally/internal/testcluster"
+	"tally/internal/testkit/testcluster"
 )
 
 const (

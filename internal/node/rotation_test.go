@@ -13,9 +13,9 @@ import (
 	"testing"
 
 	"tally/internal/config"
-	"tally/internal/operator"
+	"tally/internal/ops/operator"
 	"tally/internal/pki"
-	"tally/internal/testcluster"
+	"tally/internal/testkit/testcluster"
 )
 
 // keepCalling makes plain HTTP calls with no retry, on one lasting connection to each node and on a new one

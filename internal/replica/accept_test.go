@@ -13,6 +13,7 @@ import (
 	"tally/internal/logtest"
 	"tally/internal/replica"
 	"tally/internal/store"
+	"tally/internal/testkit"
 	"tally/ledger"
 	"tally/machine"
 	"tally/verify"
@@ -66,11 +67,11 @@ func TestOverlapIsTrimmedAlsoInStagedBytes(t *testing.T) {
 	n := w.add("learner")
 	first, second := w.log.Fill(3), w.log.Fill(4)
 	_, err := n.Accept(first, nil)
-	must(t, err)
+	testkit.Must(t, err)
 	whole := second
 	whole.First, whole.Runs = 0, []verify.Run{logtest.Must(verify.NewRun(w.log.Entries...))}
 	_, err = n.Accept(whole, []store.Position{n.Store().Stage(whole.Runs[0].Bytes())})
-	must(t, err)
+	testkit.Must(t, err)
 	for i, want := range w.log.Entries {
 		if got, err := n.Store().Record(uint64(i)); err != nil || got.Entry.Leaf() != want.Leaf() {
 			t.Errorf("entry %d is %+v, %v", i, got, err)
@@ -133,7 +134,7 @@ func TestConflictIsKeptAsEvidence(t *testing.T) {
 
 			var evidence verify.Conflict
 			text, err := disk.ReadFile(n.fs, filepath.Join(dataDir, replica.EvidenceFile))
-			must(t, errors.Join(err, json.Unmarshal(text, &evidence), evidence.Check(w.log.Genesis)))
+			testkit.Must(t, errors.Join(err, json.Unmarshal(text, &evidence), evidence.Check(w.log.Genesis)))
 			if evidence.Check(logtest.New("other").Genesis) == nil {
 				t.Error("the evidence also convicts another cluster")
 			}

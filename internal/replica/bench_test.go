@@ -11,6 +11,7 @@ import (
 	"tally/internal/mark/marktest"
 	"tally/internal/replica"
 	"tally/internal/store"
+	"tally/internal/testkit"
 	"tally/ledger"
 	"tally/verify"
 )
@@ -24,7 +25,7 @@ func BenchmarkReplay(b *testing.B) {
 		MarkDir: marktest.Dir(b), Logger: slog.New(slog.DiscardHandler),
 	}
 	cfg.Alarms, cfg.Store = alarm.NewBoard(cfg.Logger), logtest.Must(store.Open(store.Options{Dir: cfg.Dir, Genesis: log.Genesis}))
-	defer func() { must(b, cfg.Store.Close()) }()
+	defer func() { testkit.Must(b, cfg.Store.Close()) }()
 	r, memo := logtest.Must(replica.Open(cfg)), make([]byte, 950)
 	save := func(n int, command func(i uint64) ledger.Command) {
 		entries := make([]verify.Entry, n)
@@ -42,8 +43,8 @@ func BenchmarkReplay(b *testing.B) {
 	for range blocks {
 		save(perBlock, func(uint64) ledger.Command { return ledger.Transfer{From: next(), To: next(), Amount: 1} })
 	}
-	must(b, r.Close())
+	testkit.Must(b, r.Close())
 	for b.Loop() {
-		must(b, logtest.Must(replica.Open(cfg)).Close())
+		testkit.Must(b, logtest.Must(replica.Open(cfg)).Close())
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"tally/internal/disk"
 	"tally/internal/replica"
+	"tally/internal/testkit"
 )
 
 // served returns a learner that has exposed the whole log, and a copy of its disk from earlier in the same run.
@@ -15,7 +16,7 @@ func served(w *world) (n *node, earlier *disk.Mem) {
 	n = w.add("learner")
 	w.openAccounts(2)
 	n.awaitReady()
-	must(w.t, n.Store().Sync())
+	testkit.Must(w.t, n.Store().Sync())
 	earlier = n.fs.Clone()
 	w.transfer()
 	w.transfer()
@@ -38,7 +39,7 @@ func TestRestartNeedsNoUpstream(t *testing.T) {
 	n, _ := served(w)
 	n.cut(true)
 	n.restart()
-	must(t, n.readErr())
+	testkit.Must(t, n.readErr())
 	n.checkLedger()
 }
 
@@ -52,7 +53,7 @@ func TestLostWritesAreRefusedUntilTheMarkIsReached(t *testing.T) {
 	n.restart()
 	n.refuses("one entry behind its mark, after a second crash")
 	n.follow(w.size())
-	must(t, n.readErr())
+	testkit.Must(t, n.readErr())
 }
 
 func TestUntrustedMarkNeedsABarrier(t *testing.T) {
@@ -82,7 +83,7 @@ func TestLogThatDiffersFromTheMarkIsNeverExposed(t *testing.T) {
 	w := newWorld(t)
 	n := w.add("learner")
 	n.awaitReady()
-	must(t, n.Store().Sync())
+	testkit.Must(t, n.Store().Sync())
 	earlier, fork := n.fs.Clone(), w.log.Fork()
 	w.openAccounts(2)
 	w.step()
@@ -100,7 +101,7 @@ func TestFreshness(t *testing.T) {
 		t.Errorf("an hour-old view gave %v", err)
 	}
 	_, err := n.Fresh(t.Context(), replica.Freshness{MaxStaleness: 2 * time.Hour, MinSize: w.size()})
-	must(t, err)
+	testkit.Must(t, err)
 
 	w.transfer()
 	for _, f := range []replica.Freshness{{MinSize: w.size()}, {Barrier: true}} {
@@ -145,13 +146,13 @@ func TestSuccessorIsFollowedOnlyIfItKeepsWhatWasExposed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
 			n, _ := served(w)
-			must(t, n.Store().Sync())
+			testkit.Must(t, n.Store().Sync())
 			successor, earlier := w.log.Successor(), n.fs.Clone()
 			if c.drops {
 				w.transfer()
 				w.step()
 			}
-			must(t, n.Store().Sync())
+			testkit.Must(t, n.Store().Sync())
 			n.kill()
 			if c.losesWrites {
 				n.fs = earlier

@@ -20,6 +20,7 @@ import (
 	"tally/internal/pki"
 	"tally/internal/replica"
 	"tally/internal/store"
+	"tally/internal/testkit"
 	"tally/internal/transport"
 	"tally/ledger"
 	"tally/machine"
@@ -27,13 +28,6 @@ import (
 )
 
 const dataDir = "/data"
-
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // world is a certified log and the replicas that follow it. The test plays the voters' part.
 type world struct {
@@ -78,7 +72,7 @@ func (w *world) add(name string, change ...func(*node)) *node {
 	w.nodes = append(w.nodes, n)
 	w.mu.Unlock()
 	w.t.Cleanup(n.kill)
-	must(w.t, n.start())
+	testkit.Must(w.t, n.start())
 	return n
 }
 
@@ -105,7 +99,7 @@ func (n *node) start() (err error) {
 	n.Replica, n.running = r, func() {
 		cancel()
 		run.Wait()
-		must(n.w.t, r.Close())
+		testkit.Must(n.w.t, r.Close())
 		_ = r.Store().Close() // Some tests break its disk.
 	}
 	return nil
@@ -124,16 +118,16 @@ func (n *node) kill() {
 
 func (n *node) restart(whileDown ...func()) {
 	n.w.t.Helper()
-	must(n.w.t, n.Store().Sync())
+	testkit.Must(n.w.t, n.Store().Sync())
 	n.kill()
 	for _, f := range whileDown {
 		f()
 	}
-	must(n.w.t, n.start())
+	testkit.Must(n.w.t, n.start())
 }
 
 func (n *node) reboot() {
-	must(n.w.t, os.Remove(mark.Path(n.cfg.MarkDir, replica.MarkName(n.cfg.Genesis, n.cfg.Name))))
+	testkit.Must(n.w.t, os.Remove(mark.Path(n.cfg.MarkDir, replica.MarkName(n.cfg.Genesis, n.cfg.Name))))
 }
 
 func (n *node) log(kind verify.Kind, command []byte) error {
@@ -193,7 +187,7 @@ func (n *node) follow(size uint64) {
 			if _, err := n.Accept(b, nil); errors.Is(err, replica.ErrHalted) {
 				return
 			} else if !errors.Is(err, verify.ErrStale) {
-				must(n.w.t, err)
+				testkit.Must(n.w.t, err)
 			}
 		}
 	}
@@ -304,7 +298,7 @@ func (n *node) checkLedger() {
 	t.Helper()
 	n.awaitReady()
 	answer, view, err := n.Query(machine.Caller{ReadsAll: true}, ledger.AccountQuery(1))
-	must(t, err)
+	testkit.Must(t, err)
 	reference := ledger.New(logtest.Issuer)
 	for i, e := range n.w.log.Entries[:view.Size] {
 		var want []byte

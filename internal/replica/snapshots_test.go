@@ -20,6 +20,7 @@ import (
 	"tally/internal/logtest"
 	"tally/internal/snapshot"
 	"tally/internal/store"
+	"tally/internal/testkit"
 	"tally/ledger"
 	"tally/machine"
 	"tally/verify"
@@ -56,7 +57,7 @@ func (n *node) snapshotFile() string {
 func (n *node) damageSnapshot(at int) {
 	data := logtest.Must(disk.ReadFile(n.fs, n.snapshotFile()))
 	data[(at+len(data))%len(data)] ^= 1
-	must(n.w.t, disk.WriteFile(n.fs, n.snapshotFile(), data))
+	testkit.Must(n.w.t, disk.WriteFile(n.fs, n.snapshotFile(), data))
 }
 
 // relay is a mock source that passes on a real one's frames, after edit. A nil frame ends the transfer.
@@ -157,7 +158,7 @@ func TestNewLearnerStartsFromAPeersSnapshotAndPassesItOn(t *testing.T) {
 	w.step()
 	for _, name := range []string{"first", "second"} {
 		n := w.add(name, offline)
-		must(t, n.fetch("nobody", source.address()))
+		testkit.Must(t, n.fetch("nobody", source.address()))
 		if first := n.Store().First(); first == 0 || first != source.Status().Snapshot {
 			t.Fatalf("its log starts at %d", first)
 		}
@@ -209,7 +210,7 @@ func TestFalseSnapshotIsRefused(t *testing.T) {
 			t.Errorf("%s: got %v at size %d", name, err, n.View().Size)
 		}
 	}
-	must(t, n.fetch("liar", source.address()))
+	testkit.Must(t, n.fetch("liar", source.address()))
 	n.cut(false)
 	n.checkLedger()
 	if err := n.fetch(source.address()); err == nil || n.View().Size != w.size() {
@@ -255,13 +256,13 @@ func TestPowerCutAtEveryWriteOfAnInstall(t *testing.T) {
 		crashes = append(crashes, live.Crash(random))
 		return nil
 	})
-	must(t, n.fetch(source.address()))
+	testkit.Must(t, n.fetch(source.address()))
 	n.kill()
 	for _, crashed := range append(crashes, live.Crash(nil)) {
 		n.fs = crashed
 		n.reboot()
 		n.cut(false)
-		must(t, n.start())
+		testkit.Must(t, n.start())
 		n.checkLedger()
 		n.kill()
 	}
@@ -271,7 +272,7 @@ func TestDamagedSnapshotIsNeitherLoadedNorSpread(t *testing.T) {
 	w := newWorld(t)
 	source := withSnapshot(w)[0]
 	n := w.add("learner", offline)
-	must(t, n.fetch(source.address()))
+	testkit.Must(t, n.fetch(source.address()))
 	n.cut(false)
 	for _, at := range []int{100, -100, -1} { // With no log before the snapshot, it must ask a voter.
 		n.checkLedger()
@@ -285,7 +286,7 @@ func TestDamagedSnapshotIsNeitherLoadedNorSpread(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 	w.snapshot(source)
-	must(t, late.fetch(source.address()))
+	testkit.Must(t, late.fetch(source.address()))
 
 	source.restart(func() { source.damageSnapshot(100) }) // With the whole log, it needs nobody.
 	source.checkLedger()
@@ -299,7 +300,7 @@ func TestVoterGetsItsIDWindowWithASnapshot(t *testing.T) {
 	n := voters[2]
 	n.cut(true)
 	n.restart(func() { n.fs = disk.NewMem() })
-	must(t, n.fetch(voters[0].address()))
+	testkit.Must(t, n.fetch(voters[0].address()))
 	n.restart()
 	if !n.Store().LacksIDs() {
 		t.Fatal("it would order commands with no ids")
@@ -309,12 +310,12 @@ func TestVoterGetsItsIDWindowWithASnapshot(t *testing.T) {
 		_, _ = frame.Read(conn, nil, 100)
 		_ = frame.Write(conn, []byte{6})
 	})
-	must(t, n.FetchIDs(t.Context()))
+	testkit.Must(t, n.FetchIDs(t.Context()))
 	n.cut(false)
 	n.restart()
 	w.step()
 	window := func(n *node) (ids []byte) {
-		must(t, n.Store().IDsAfter(w.log.Tail.Forgotten, func(k store.Known) error {
+		testkit.Must(t, n.Store().IDsAfter(w.log.Tail.Forgotten, func(k store.Known) error {
 			ids = append(append(append(ids, k.ID[:]...), k.Leaf[:]...), byte(k.Index))
 			return nil
 		}))

@@ -7,6 +7,7 @@ import (
 
 	"tally/internal/replica"
 	"tally/internal/store"
+	"tally/internal/testkit"
 	"tally/ledger"
 	"tally/machine"
 	"tally/verify"
@@ -45,11 +46,11 @@ func TestStateHashProvesResults(t *testing.T) {
 	w.log.Readmit(1)
 	w.step()
 	proof, err := n.StateProof()
-	must(t, errors.Join(err, w.log.History().CheckState(proof)))
+	testkit.Must(t, errors.Join(err, w.log.History().CheckState(proof)))
 	for index := range proof.State.Size {
 		result, err := n.Store().Result(index)
 		path, pathErr := n.Store().ProveInclusion(store.ResultTree, index, proof.State.Size)
-		must(t, errors.Join(err, pathErr, proof.State.CheckResult(index, result, path)))
+		testkit.Must(t, errors.Join(err, pathErr, proof.State.CheckResult(index, result, path)))
 		if proof.State.CheckResult(index, ledger.Result{Code: ledger.Overdraft}.Encode(), path) == nil {
 			t.Fatalf("a false result was proved at index %d", index)
 		}

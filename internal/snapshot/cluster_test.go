@@ -11,7 +11,7 @@ import (
 	"tally/client"
 	"tally/internal/archive"
 	"tally/internal/pki"
-	"tally/internal/testcluster"
+	"tally/internal/testkit/testcluster"
 	"tally/ledger"
 )
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tally/internal/logtest"
+	"tally/internal/testkit"
 	"tally/verify"
 )
 
@@ -50,12 +51,12 @@ func BenchmarkAppend(b *testing.B) {
 	s, src := open(b, benchOptions(b)), newSource(4000)
 	var appending time.Duration
 	for range b.N {
-		must(b, s.Ready())
+		testkit.Must(b, s.Ready())
 		began := time.Now()
-		must(b, src.append(s, 4000, nil))
+		testkit.Must(b, src.append(s, 4000, nil))
 		appending += time.Since(began)
 	}
-	must(b, s.Sync())
+	testkit.Must(b, s.Sync())
 	b.ReportMetric(float64(appending)/float64(s.Size()), "caller-ns/entry")
 	b.ReportMetric(float64(s.Size())/b.Elapsed().Seconds(), "entries/s")
 }
@@ -78,11 +79,11 @@ func BenchmarkSharedDisk(b *testing.B) {
 				if done += due; node < len(waits) {
 					began := time.Now()
 					at = []Position{s.Stage(src.run.Slice(0, due*perMillisecond).Bytes())}
-					must(b, s.Sync())
+					testkit.Must(b, s.Sync())
 					waits[node] = append(waits[node], slices.Repeat([]time.Duration{time.Since(began)}, due)...)
 					s.Release(at[0])
 				}
-				must(b, src.append(s, due*perMillisecond, at))
+				testkit.Must(b, src.append(s, due*perMillisecond, at))
 			}
 		})
 	}
@@ -99,9 +100,9 @@ func filled(b *testing.B, entries int) Options {
 	o, src := benchOptions(b), newSource(1000)
 	s := open(b, o)
 	for range entries / 1000 {
-		must(b, src.append(s, 1000, nil))
+		testkit.Must(b, src.append(s, 1000, nil))
 	}
-	must(b, s.Close())
+	testkit.Must(b, s.Close())
 	return o
 }
 
@@ -122,7 +123,7 @@ func BenchmarkLogLength(b *testing.B) {
 		o := filled(b, length.entries)
 		b.Run(length.name+"/open", func(b *testing.B) {
 			for b.Loop() {
-				must(b, logtest.Must(Open(o)).Close())
+				testkit.Must(b, logtest.Must(Open(o)).Close())
 			}
 		})
 		b.Run(length.name+"/replay", func(b *testing.B) { benchReplay(b, o) })
@@ -131,7 +132,7 @@ func BenchmarkLogLength(b *testing.B) {
 		read := func(name string, one func(index uint64) error) {
 			b.Run(length.name+"/"+name, func(b *testing.B) {
 				for index := uint64(0); b.Loop(); index += 1_000_003 * tileWidth / 7 {
-					must(b, one(index%s.Size()))
+					testkit.Must(b, one(index%s.Size()))
 				}
 				b.ReportMetric((heapInUse()-before)/(1<<20), "heap-MiB")
 			})
@@ -139,7 +140,7 @@ func BenchmarkLogLength(b *testing.B) {
 		read("entry", func(index uint64) error { _, err := s.Record(index); return err })
 		read("proof", func(index uint64) error { _, err := s.ProveInclusion(EntryTree, index, s.Size()); return err })
 		read("feed-1MiB", func(index uint64) error { _, err := s.Read(index, 1<<20); return err })
-		must(b, s.Close())
+		testkit.Must(b, s.Close())
 	}
 }
 
@@ -148,12 +149,12 @@ func benchReplay(b *testing.B, o Options) {
 	o.manual = true
 	s, src := open(b, o), newSource(1000)
 	for src.frontier = new(logtest.Must(s.Anchor(s.Size())).Entries); s.log.progress().end-s.saved.label.synced < checkpointBytes; {
-		must(b, errors.Join(src.append(s, 1000, nil), s.Sync()))
+		testkit.Must(b, errors.Join(src.append(s, 1000, nil), s.Sync()))
 	}
 	o.ReadOnly = true
 	for b.Loop() {
 		replayed := logtest.Must(Open(o))
-		if must(b, replayed.Close()); replayed.Size() != s.Size() {
+		if testkit.Must(b, replayed.Close()); replayed.Size() != s.Size() {
 			b.Fatalf("replayed to %d of %d", replayed.Size(), s.Size())
 		}
 	}
@@ -162,7 +163,7 @@ func benchReplay(b *testing.B, o Options) {
 // BenchmarkReceipt builds the proof of a recent entry.
 func BenchmarkReceipt(b *testing.B) {
 	s := open(b, filled(b, 300_000))
-	must(b, newSource(1000).append(s, 1000, nil))
+	testkit.Must(b, newSource(1000).append(s, 1000, nil))
 	for i := uint64(0); b.Loop(); i++ {
 		if _, err := s.ProveInclusion(EntryTree, s.Size()-1-i%1000, s.Size()); err != nil {
 			b.Fatal(err)

@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"tally/client"
-	"tally/internal/testcluster"
+	"tally/internal/testkit/testcluster"
 	"tally/ledger"
 )
 

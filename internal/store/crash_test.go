@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tally/internal/disk"
+	"tally/internal/testkit"
 	"tally/verify"
 )
 
@@ -84,7 +85,7 @@ func TestCrashAtEveryWriteAndSync(t *testing.T) {
 		}
 		return nil
 	})
-	must(t, h.vote(h.options(fsys), &p))
+	testkit.Must(t, h.vote(h.options(fsys), &p))
 	if len(crashes) < 500 {
 		t.Fatalf("only %d crashes", len(crashes))
 	}
@@ -96,7 +97,7 @@ func TestCrashAtEveryWriteAndSync(t *testing.T) {
 			last, _ := s.Last()
 			h.checkRecovery(t, c.left.Crash(nil), promised{tail: last.Certificate.Tail})
 			h.fill(t, s)
-			must(t, s.Sync())
+			testkit.Must(t, s.Sync())
 			h.checkRecovery(t, c.left.Crash(nil), promised{tail: h.Tail})
 		})
 	}
@@ -120,7 +121,7 @@ func TestCrashDuringRecovery(t *testing.T) {
 		}
 		return nil
 	})
-	must(t, h.vote(h.options(fsys), &p))
+	testkit.Must(t, h.vote(h.options(fsys), &p))
 }
 
 func TestEveryOperationFailsOnce(t *testing.T) {
@@ -150,7 +151,7 @@ func TestFailedSyncIsFinal(t *testing.T) {
 	h, fsys := newHistory(100, 20), disk.NewMem()
 	s := open(t, h.options(fsys))
 	s.Stage([]byte("vote"))
-	must(t, s.log.flush(false))
+	testkit.Must(t, s.log.flush(false))
 	fsys.SetHook(func(disk.Op, string) error { return syscall.EIO })
 	wantError(t, s.Sync(), syscall.EIO)
 	fsys.SetHook(func(op disk.Op, name string) error {
@@ -184,7 +185,7 @@ func TestHungSyncBlocksNobodyElse(t *testing.T) {
 		t.Error("status shows nothing waiting")
 	}
 	close(resume)
-	must(t, <-synced)
+	testkit.Must(t, <-synced)
 }
 
 func TestInstallOnAFullDiskFinishesLater(t *testing.T) {
@@ -192,9 +193,9 @@ func TestInstallOnAFullDiskFinishesLater(t *testing.T) {
 	fsys, _ := h.stopped(t)
 	s := open(t, h.options(fsys))
 	fsys.SetCapacity(0)
-	must(t, s.Install(h.anchor(800), h.Handovers))
+	testkit.Must(t, s.Install(h.anchor(800), h.Handovers))
 	fsys.SetCapacity(1 << 30)
-	must(t, s.upkeep(false))
+	testkit.Must(t, s.upkeep(false))
 	if s = open(t, h.options(fsys.Crash(nil))); s.First() != 800 || s.Status().Bytes > 20<<10 {
 		t.Fatalf("%+v", s.Status())
 	}
@@ -210,7 +211,7 @@ func TestFullDiskRecoversWhenSpaceIsFreed(t *testing.T) {
 
 		// It restarts while the disk is full, promises nothing, and needs no second restart.
 		_, used := files(t, fsys, testDir)
-		must(t, disk.WriteFile(fsys, "/other", make([]byte, capacity-used)))
+		testkit.Must(t, disk.WriteFile(fsys, "/other", make([]byte, capacity-used)))
 		s := h.checkRecovery(t, fsys, p)
 		s.Stage(make([]byte, 5000))
 		h.fill(t, s)
@@ -223,8 +224,8 @@ func TestFullDiskRecoversWhenSpaceIsFreed(t *testing.T) {
 		}
 
 		fsys.SetCapacity(1 << 30)
-		must(t, s.upkeep(true))
-		must(t, s.Ready())
+		testkit.Must(t, s.upkeep(true))
+		testkit.Must(t, s.Ready())
 		if watch.check(s, nil, noon); hasAlarm(s.options, "disk_full") {
 			t.Fatal("the alarm stays")
 		}

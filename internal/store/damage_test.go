@@ -14,6 +14,7 @@ import (
 
 	"tally/internal/disk"
 	"tally/internal/logtest"
+	"tally/internal/testkit"
 	"tally/verify"
 )
 
@@ -24,7 +25,7 @@ func (h *history) stopped(t testing.TB) (*disk.Mem, *Store) {
 	s := open(t, h.options(fsys))
 	h.fill(t, s)
 	s.Release(^Position(0))
-	must(t, s.Close())
+	testkit.Must(t, s.Close())
 	return fsys, s
 }
 
@@ -43,7 +44,7 @@ func TestEveryFlipInSyncedRecordsIsDamage(t *testing.T) {
 	s := open(t, h.options(fsys))
 	h.fill(t, s)
 	s.Stage([]byte("the last record"))
-	must(t, s.Sync())
+	testkit.Must(t, s.Sync())
 	end := s.log.progress().end
 	for at := range end {
 		for _, harm := range []func([]byte) []byte{
@@ -66,8 +67,8 @@ func TestDamageIsReportedUntilItIsHeard(t *testing.T) {
 	h, fsys := newHistory(300, 20), disk.NewMem()
 	s := open(t, h.options(fsys))
 	h.fill(t, s)
-	must(t, s.Sync())
-	must(t, s.head.settle())
+	testkit.Must(t, s.Sync())
+	testkit.Must(t, s.head.settle())
 	flip(t, s.log, slotOf(t, s, 200).bytes.at)
 
 	left, random := fsys.Crash(nil), rand.New(rand.NewPCG(3, 4))
@@ -78,13 +79,13 @@ func TestDamageIsReportedUntilItIsHeard(t *testing.T) {
 		return nil
 	})
 	s = open(t, h.options(left))
-	must(t, s.Close())
+	testkit.Must(t, s.Close())
 	left.SetHook(nil)
 	if s = open(t, h.options(left)); !s.Damaged() || s.Size() > 200 {
 		t.Fatalf("a clean restart hides the damage, at size %d", s.Size())
 	}
 	s.Stage([]byte("I lost data"))
-	must(t, s.Sync())
+	testkit.Must(t, s.Sync())
 	if s.Damaged() || open(t, h.options(left.Crash(nil))).Damaged() {
 		t.Fatal("the damage is still reported")
 	}
@@ -95,7 +96,7 @@ func TestDamagedJournalBeforeTheCheckpoint(t *testing.T) {
 	s := open(t, h.options(fsys))
 	h.fill(t, s)
 	vote := s.Stage([]byte("vote"))
-	must(t, s.Close())
+	testkit.Must(t, s.Close())
 	flip(t, s.log, vote)
 	if s = open(t, h.options(fsys)); !s.Damaged() || s.Size() != h.Tree.Size() || len(journalOf(t, s)) > 0 {
 		t.Fatalf("damaged: %v, with %d entries", s.Damaged(), s.Size())
@@ -142,10 +143,10 @@ func TestThinEntriesAreRepairedFromFullOnes(t *testing.T) {
 	for _, b := range h.Blocks {
 		b.Runs = []verify.Run{logtest.Must(verify.ParseRun(b.Runs[0].AppendThin(nil)))}
 		next, v, err := trust.Extend(b)
-		must(t, errors.Join(err, s.Append(v, nil, nil)))
+		testkit.Must(t, errors.Join(err, s.Append(v, nil, nil)))
 		trust = next
 	}
-	must(t, s.Close())
+	testkit.Must(t, s.Close())
 	flip(t, s.log, slotOf(t, s, 30).bytes.at+3)
 	flip(t, s.tiles, tileOf(t, s, 0, 0).at)
 	if r, err := open(t, o).Record(30); err != nil || r.Entry.Withheld == nil || r.Entry.Leaf() != h.Entries[30].Leaf() {
@@ -197,7 +198,7 @@ func TestDamageToATileAndItsBlockRaisesAnAlarm(t *testing.T) {
 		t.Fatalf("got %v, and alarms %v", err, o.Alarms.List())
 	}
 	// What the alarm says to do.
-	must(t, errors.Join(s.Close(), s.removeCheckpoints()))
+	testkit.Must(t, errors.Join(s.Close(), s.removeCheckpoints()))
 	s = open(t, o)
 	h.fill(t, s)
 	h.check(t, s, 0)
@@ -221,7 +222,7 @@ func TestAnyOneFileIsHarmed(t *testing.T) {
 			t.Run(fmt.Sprint(filepath.Base(filepath.Dir(name)), " ", filepath.Base(name), " ", how), func(t *testing.T) {
 				left := fsys.Clone()
 				if how == "removed" {
-					must(t, left.Remove(name))
+					testkit.Must(t, left.Remove(name))
 				} else {
 					edit(t, left, name, harms[how])
 				}
@@ -232,7 +233,7 @@ func TestAnyOneFileIsHarmed(t *testing.T) {
 					t.Fatalf("%d entries; damaged: %v", s.Size(), s.Damaged())
 				}
 				h.check(t, s, 0)
-				must(t, s.Close())
+				testkit.Must(t, s.Close())
 				s = open(t, h.options(left))
 				h.check(t, s, 0)
 				h.checkFeed(t, s, 1)
@@ -256,14 +257,14 @@ func TestBothCheckpointsLost(t *testing.T) {
 func TestDamagedOldIDsAreAskedForAgain(t *testing.T) {
 	h, fsys := newHistory(900, 30), disk.NewMem()
 	s := open(t, h.options(fsys))
-	must(t, s.Install(h.anchor(500), h.Handovers))
+	testkit.Must(t, s.Install(h.anchor(500), h.Handovers))
 	ids := []Known{{h.Entries[499].ID, 499, h.Entries[499].Leaf()}}
-	must(t, errors.Join(s.AddIDs(ids, true), s.Close()))
+	testkit.Must(t, errors.Join(s.AddIDs(ids, true), s.Close()))
 	flip(t, s.log, s.view.Load().imported[0].at+5)
 	if s = open(t, h.options(fsys)); !s.LacksIDs() {
 		t.Fatal("damaged ids count as held")
 	}
-	must(t, errors.Join(s.AddIDs(ids, true), s.Sync()))
+	testkit.Must(t, errors.Join(s.AddIDs(ids, true), s.Sync()))
 	s = open(t, h.options(fsys.Crash(nil)))
 	if index, found, err := s.Lookup(ids[0].ID); s.LacksIDs() || !found || index != 499 {
 		t.Fatalf("the id is at %d, %v: %v", index, found, err)

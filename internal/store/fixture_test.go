@@ -15,17 +15,11 @@ import (
 	"tally/internal/alarm"
 	"tally/internal/disk"
 	"tally/internal/logtest"
+	"tally/internal/testkit"
 	"tally/verify"
 )
 
 const testDir = "/data"
-
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // history is a certified log with what a store should make of it.
 type history struct {
@@ -93,7 +87,7 @@ func (h *history) fetch(_ context.Context, from, to uint64) ([]verify.Entry, err
 func open(t testing.TB, o Options) *Store {
 	t.Helper()
 	s, err := Open(o)
-	must(t, err)
+	testkit.Must(t, err)
 	t.Cleanup(func() { _ = s.Close() })
 	return s
 }
@@ -128,10 +122,10 @@ func (h *history) fill(t testing.TB, s *Store) {
 			b = b.From(s.Size())
 			trust := logtest.Must(verify.Resume(h.History(), h.Tree.Frontier(b.First), h.Tree.Consistency(b.First, h.Tree.Size()), h.Certificate()))
 			_, trimmed, err := trust.Extend(b)
-			must(t, err)
-			must(t, s.Append(trimmed, nil, resultsOf(b)))
+			testkit.Must(t, err)
+			testkit.Must(t, s.Append(trimmed, nil, resultsOf(b)))
 		default:
-			must(t, h.add(s, n))
+			testkit.Must(t, h.add(s, n))
 		}
 	}
 }
@@ -140,7 +134,7 @@ func (h *history) fill(t testing.TB, s *Store) {
 func (h *history) check(t testing.TB, s *Store, from uint64) {
 	t.Helper()
 	size, seen := s.Size(), from
-	must(t, s.Records(from, size, func(index uint64, r Record) error {
+	testkit.Must(t, s.Records(from, size, func(index uint64, r Record) error {
 		if index != seen || !bytes.Equal(r.Entry.Append(nil), h.Entries[index].Append(nil)) || !bytes.Equal(r.Result, resultOf(index)) {
 			return fmt.Errorf("record %d is %+v at index %d", seen, r, index)
 		}
@@ -187,9 +181,9 @@ func (h *history) checkFeed(t testing.TB, s *Store, maxBytes int) {
 	trust := verify.NewTrust(logtest.Must(verify.NewHistory(h.Genesis)))
 	for last, ok := s.Last(); ok && trust.Tail() != last.Certificate.Tail; {
 		span, err := s.Read(trust.Size(), maxBytes)
-		must(t, err)
+		testkit.Must(t, err)
 		trust, _, err = trust.Extend(logtest.Must(span.Block()))
-		must(t, err)
+		testkit.Must(t, err)
 	}
 }
 
@@ -224,7 +218,7 @@ func edit(t testing.TB, fsys disk.FS, name string, change func([]byte) []byte) {
 	data := change(logtest.Must(disk.ReadFile(fsys, name)))
 	f := logtest.Must(fsys.OpenFile(name, os.O_RDWR|os.O_TRUNC))
 	_, err := f.WriteAt(data, 0)
-	must(t, errors.Join(err, f.Sync(), f.Close()))
+	testkit.Must(t, errors.Join(err, f.Sync(), f.Close()))
 }
 
 func flip(t testing.TB, in *stream, at Position) {

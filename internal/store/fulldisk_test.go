@@ -10,8 +10,8 @@ import (
 	"tally/internal/config"
 	"tally/internal/disk"
 	"tally/internal/node"
-	"tally/internal/operator"
-	"tally/internal/testcluster"
+	"tally/internal/ops/operator"
+	"tally/internal/testkit/testcluster"
 	"tally/ledger"
 )
 

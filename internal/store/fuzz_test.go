@@ -6,6 +6,7 @@ import (
 
 	"tally/internal/disk"
 	"tally/internal/logtest"
+	"tally/internal/testkit"
 	"tally/internal/wire"
 )
 
@@ -67,10 +68,10 @@ func FuzzRecord(f *testing.F) {
 		left := fsys.Clone()
 		s := open(t, h.options(left))
 		s.log.appendRecord(recordKind(kind), data)
-		must(t, s.Sync())
+		testkit.Must(t, s.Sync())
 		if s, err := Open(h.options(left.Clone())); err == nil {
 			h.checkEntries(t, s)
-			must(t, s.Close())
+			testkit.Must(t, s.Close())
 		}
 	})
 }
@@ -80,11 +81,11 @@ func FuzzFolder(f *testing.F) {
 	h, fsys := newHistory(300, 40), disk.NewMem()
 	s := open(f, h.options(fsys))
 	for n := range h.verified {
-		if must(f, h.add(s, n)); n == len(h.verified)-3 {
-			must(f, s.checkpoint())
+		if testkit.Must(f, h.add(s, n)); n == len(h.verified)-3 {
+			testkit.Must(f, s.checkpoint())
 		}
 	}
-	must(f, s.Sync())
+	testkit.Must(f, s.Sync())
 	names, _ := files(f, fsys, testDir)
 	for i := range names {
 		f.Add(uint8(i), uint16(40), []byte{0xff, 0})

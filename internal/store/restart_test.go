@@ -14,7 +14,7 @@ import (
 
 	"tally/client"
 	"tally/internal/logtest"
-	"tally/internal/testcluster"
+	"tally/internal/testkit/testcluster"
 )
 
 // BenchmarkNodeAge kills and restarts real nodes that retain 256 MiB, with a log of one length and of ten times that.

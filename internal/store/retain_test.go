@@ -18,6 +18,7 @@ import (
 	"tally/internal/archive/bucket"
 	"tally/internal/disk"
 	"tally/internal/logtest"
+	"tally/internal/testkit"
 	"tally/verify"
 )
 
@@ -75,11 +76,11 @@ func TestOldEntriesMoveToTheArchiveAndAreStillAnswered(t *testing.T) {
 	h, fsys, objects := forgetfulHistory(100), disk.NewMem(), newBucket(t)
 	s := open(t, h.retaining(fsys, objects))
 	h.fill(t, s)
-	must(t, s.Sync())
+	testkit.Must(t, s.Sync())
 	_, before := files(t, fsys, logPath)
 	for _, step := range []struct{ floor, first uint64 }{{0, 0}, {2*pack - 1, pack}, {s.Size(), 4 * pack}} {
 		s.SetFloor(step.floor)
-		if must(t, retainAll(s)); s.First() != step.first {
+		if testkit.Must(t, retainAll(s)); s.First() != step.first {
 			t.Fatalf("with the floor at %d the log starts at %d, want %d", step.floor, s.First(), step.first)
 		}
 		h.check(t, s, 0)
@@ -104,14 +105,14 @@ func TestRetentionKeepsRememberedIDsAndTheJournal(t *testing.T) {
 		if n == 30 {
 			s.Stage([]byte("an old vote"))
 		}
-		must(t, s.Append(v, nil, resultsOf(v.Block())))
+		testkit.Must(t, s.Append(v, nil, resultsOf(v.Block())))
 	}
 	s.SetFloor(s.Size())
-	must(t, retainAll(s))
+	testkit.Must(t, retainAll(s))
 
 	s = open(t, h.options(fsys.Crash(nil))) // With no archive to fall back on.
 	next := uint64(h.Tail.Forgotten - logtest.Start + 1)
-	must(t, s.IDsAfter(h.Tail.Forgotten, func(k Known) error {
+	testkit.Must(t, s.IDsAfter(h.Tail.Forgotten, func(k Known) error {
 		if leaf, err := s.Leaf(next); k != (Known{h.Entries[next].ID, next, leaf}) || leaf != h.Entries[next].Leaf() {
 			t.Fatalf("got %+v at index %d: %v", k, next, err)
 		}
@@ -127,11 +128,11 @@ func TestAddedIDsDoNotHoldTheLogAfterThemBack(t *testing.T) {
 	h, fsys, objects := forgetfulHistory(6*pack), disk.NewMem(), newBucket(t)
 	peer, s := open(t, h.retaining(disk.NewMem(), objects)), open(t, h.retaining(fsys, objects))
 	old := Known{h.Entries[99].ID, 99, h.Entries[99].Leaf()}
-	must(t, errors.Join(s.Install(h.anchor(100), h.Handovers), s.AddIDs([]Known{old}, true)))
+	testkit.Must(t, errors.Join(s.Install(h.anchor(100), h.Handovers), s.AddIDs([]Known{old}, true)))
 	for _, s := range []*Store{peer, s} {
 		h.fill(t, s)
 		s.SetFloor(s.Size())
-		must(t, retainAll(s))
+		testkit.Must(t, retainAll(s))
 	}
 	if _, held := files(t, fsys, logPath); held > 700<<10 || s.Status().Written < 1200<<10 {
 		t.Fatalf("%d bytes of log are held; %+v", held, s.Status())
@@ -165,15 +166,15 @@ func TestRetentionFreesAFullDisk(t *testing.T) {
 	h, fsys := forgetfulHistory(100), disk.NewMem()
 	s := open(t, h.retaining(fsys, newBucket(t)))
 	for n := range 40 {
-		must(t, h.add(s, n))
+		testkit.Must(t, h.add(s, n))
 	}
-	must(t, s.checkpoint())
+	testkit.Must(t, s.checkpoint())
 	_, used := files(t, fsys, testDir)
 	fsys.SetCapacity(used)
 	h.fill(t, s)
 	wantError(t, s.Sync(), ErrFull)
 	s.SetFloor(s.Size())
-	must(t, errors.Join(retainAll(s), s.Sync()))
+	testkit.Must(t, errors.Join(retainAll(s), s.Sync()))
 	h.check(t, s, 0)
 }
 
@@ -183,9 +184,9 @@ func TestCrashAtEveryStepOfPruningAndInstalling(t *testing.T) {
 	o.SegmentSize = 256 << 10
 	s := open(t, o)
 	for n := range 40 {
-		must(t, h.add(s, n))
+		testkit.Must(t, h.add(s, n))
 	}
-	must(t, s.Sync())
+	testkit.Must(t, s.Sync())
 	size, firsts := s.Size(), map[uint64]bool{}
 	fsys.SetHook(func(op disk.Op, name string) error {
 		left := open(t, h.options(fsys.Crash(random)))
@@ -196,7 +197,7 @@ func TestCrashAtEveryStepOfPruningAndInstalling(t *testing.T) {
 		return nil
 	})
 	s.SetFloor(size)
-	must(t, errors.Join(retainAll(s), s.Install(h.anchor(4*pack+7), h.Handovers)))
+	testkit.Must(t, errors.Join(retainAll(s), s.Install(h.anchor(4*pack+7), h.Handovers)))
 	if fsys.SetHook(nil); len(firsts) != 3 {
 		t.Fatalf("the crashes left the log starting at %v", firsts)
 	}
@@ -207,7 +208,7 @@ func TestThinAndInstalledNodesWaitForOthersToArchive(t *testing.T) {
 	thinOptions := h.retaining(disk.NewMem(), objects)
 	thinOptions.Thin = true
 	thin, installed, full := open(t, thinOptions), open(t, h.retaining(disk.NewMem(), objects)), open(t, h.retaining(disk.NewMem(), objects))
-	must(t, installed.Install(h.anchor(pack+100), h.Handovers))
+	testkit.Must(t, installed.Install(h.anchor(pack+100), h.Handovers))
 	for _, s := range []*Store{thin, installed, full} {
 		h.fill(t, s)
 		s.SetFloor(s.Size())
@@ -218,7 +219,7 @@ func TestThinAndInstalledNodesWaitForOthersToArchive(t *testing.T) {
 		}
 	}
 	for _, s := range []*Store{full, thin, installed} {
-		if must(t, retainAll(s)); s.First() != 4*pack {
+		if testkit.Must(t, retainAll(s)); s.First() != 4*pack {
 			t.Fatalf("%+v", s.Status())
 		}
 		h.check(t, s, 0)
@@ -230,7 +231,7 @@ func TestDamageThatPeersHaveDroppedIsRepairedFromTheArchive(t *testing.T) {
 	peer := open(t, h.retaining(disk.NewMem(), objects))
 	h.fill(t, peer)
 	peer.SetFloor(peer.Size())
-	must(t, retainAll(peer))
+	testkit.Must(t, retainAll(peer))
 
 	fsys, s := h.stopped(t)
 	flip(t, s.log, slotOf(t, s, 10).bytes.at+30)
@@ -240,7 +241,7 @@ func TestDamageThatPeersHaveDroppedIsRepairedFromTheArchive(t *testing.T) {
 	o.Fetch = func(context.Context, uint64, uint64) ([]verify.Entry, error) { return nil, ErrPruned }
 	s = open(t, o)
 	s.SetFloor(s.Size())
-	if must(t, retainAll(s)); s.First() != 4*pack || s.Status().Repaired != 3 {
+	if testkit.Must(t, retainAll(s)); s.First() != 4*pack || s.Status().Repaired != 3 {
 		t.Fatalf("%+v", s.Status())
 	}
 }
@@ -251,10 +252,10 @@ func TestTamperedArchiveIsNotServed(t *testing.T) {
 	s := open(t, o)
 	h.fill(t, s)
 	s.SetFloor(s.Size())
-	must(t, retainAll(s))
+	testkit.Must(t, retainAll(s))
 	old, forged := h.Entries[77].Append(nil), h.Entries[77]
 	forged.Attachment = []byte("memo 99")
-	must(t, filepath.WalkDir(objects.dir, func(name string, e fs.DirEntry, err error) error {
+	testkit.Must(t, filepath.WalkDir(objects.dir, func(name string, e fs.DirEntry, err error) error {
 		if err != nil || e.IsDir() {
 			return err
 		}
@@ -285,7 +286,7 @@ func TestReadsGoOnWhileRetentionDropsTheirData(t *testing.T) {
 		}
 		select {
 		case err := <-done:
-			must(t, err)
+			testkit.Must(t, err)
 			return
 		default:
 		}

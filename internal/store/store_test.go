@@ -11,6 +11,7 @@ import (
 
 	"tally/internal/disk"
 	"tally/internal/logtest"
+	"tally/internal/testkit"
 	"tally/verify"
 )
 
@@ -22,10 +23,10 @@ func TestReadsMatchTheLog(t *testing.T) {
 		o.SegmentSize = 1 << 20
 		s := open(t, o)
 		h.fill(t, s)
-		must(t, s.Sync())
+		testkit.Must(t, s.Sync())
 		killed := fsys.Clone()
 		h.check(t, s, 0)
-		must(t, s.Close())
+		testkit.Must(t, s.Close())
 
 		for _, o.FS = range []disk.FS{fsys, killed} {
 			s = open(t, o)
@@ -83,7 +84,7 @@ func TestReadStartsAnywhereAndKeepsToItsLimit(t *testing.T) {
 
 func journalOf(t testing.TB, s *Store) (records []string) {
 	t.Helper()
-	must(t, s.Replay(func(_ Position, data []byte) error {
+	testkit.Must(t, s.Replay(func(_ Position, data []byte) error {
 		records = append(records, string(data))
 		return nil
 	}))
@@ -95,9 +96,9 @@ func TestJournalSurvivesUntilReleased(t *testing.T) {
 	s := open(t, h.options(fsys))
 	s.Stage([]byte("one"))
 	second := s.Stage([]byte("t"), []byte("wo"))
-	must(t, s.checkpoint())
+	testkit.Must(t, s.checkpoint())
 	s.Stage([]byte("three"))
-	must(t, s.Sync())
+	testkit.Must(t, s.Sync())
 	s.Release(second + 1)
 	s.Stage([]byte("four"))
 	expect := func(s *Store, want ...string) {
@@ -107,9 +108,9 @@ func TestJournalSurvivesUntilReleased(t *testing.T) {
 		}
 	}
 	expect(open(t, h.options(fsys.Crash(nil))), "one", "two", "three")
-	must(t, s.Sync())
+	testkit.Must(t, s.Sync())
 	expect(open(t, h.options(fsys.Crash(nil))), "two", "three", "four")
-	must(t, s.Close())
+	testkit.Must(t, s.Close())
 	expect(open(t, h.options(fsys)), "two", "three", "four")
 }
 
@@ -120,7 +121,7 @@ func TestPayloadIsWrittenOnce(t *testing.T) {
 	h.catchUp()
 	s := open(t, h.options(disk.NewMem()))
 	h.fill(t, s)
-	must(t, s.Sync())
+	testkit.Must(t, s.Sync())
 	if written := s.Status().Written; written < 100_000 || written > 102_000 {
 		t.Fatalf("wrote %d bytes for an entry of 100,000", written)
 	}
@@ -142,7 +143,7 @@ func TestIDsAfter(t *testing.T) {
 				want = append(want, Known{e.ID, uint64(i), e.Leaf()})
 			}
 		}
-		must(t, s.IDsAfter(ms, func(k Known) error { got = append(got, k); return nil }))
+		testkit.Must(t, s.IDsAfter(ms, func(k Known) error { got = append(got, k); return nil }))
 		if !slices.Equal(got, want) {
 			t.Fatalf("%d ids after %d, want %d", len(got), ms, len(want))
 		}
@@ -162,22 +163,22 @@ func TestInstallStartsTheLogAtASnapshot(t *testing.T) {
 		o.SegmentSize = 256 << 10
 		s := open(t, o)
 		for n := range 30 {
-			must(t, h.add(s, n))
+			testkit.Must(t, h.add(s, n))
 		}
 		s.Release(s.Stage([]byte("vote")))
-		must(t, s.Install(h.anchor(base), h.Handovers))
+		testkit.Must(t, s.Install(h.anchor(base), h.Handovers))
 		if _, ok := s.Last(); ok || !s.LacksIDs() || s.First() != base || s.Size() != base || s.Status().Bytes > 400<<10 {
 			t.Fatalf("after installing at %d: %+v", base, s.Status())
 		}
 		old := Known{h.Entries[base-1].ID, base - 1, h.Entries[base-1].Leaf()}
-		must(t, s.AddIDs([]Known{old}, true))
+		testkit.Must(t, s.AddIDs([]Known{old}, true))
 		if journal := journalOf(t, s); !slices.Equal(journal, []string{"vote"}) {
 			t.Fatalf("the journal is %q", journal)
 		}
 		h.fill(t, s)
-		must(t, s.Sync())
+		testkit.Must(t, s.Sync())
 		killed := fsys.Clone()
-		must(t, s.Close())
+		testkit.Must(t, s.Close())
 		for _, o.FS = range []disk.FS{fsys, killed} {
 			s = open(t, o)
 			h.check(t, s, base)
@@ -203,14 +204,14 @@ func TestReplaceResults(t *testing.T) {
 				results[i] = []byte("wrong")
 			}
 		}
-		must(t, s.Append(v, nil, results))
+		testkit.Must(t, s.Append(v, nil, results))
 	}
 	var right [][]byte
 	for index := uint64(300); index < 900; index++ {
 		right = append(right, resultOf(index))
 	}
-	must(t, s.ReplaceResults(300, right))
-	must(t, s.Sync())
+	testkit.Must(t, s.ReplaceResults(300, right))
+	testkit.Must(t, s.Sync())
 	h.check(t, s, 0)
 	h.check(t, open(t, h.options(fsys.Crash(nil))), 0)
 	wantError(t, s.ReplaceResults(s.Size()-1, right), ErrAhead)
@@ -222,9 +223,9 @@ func TestAnotherClustersFolderIsRefusedUntouched(t *testing.T) {
 		fsys := disk.NewMem()
 		s := open(t, h.options(fsys))
 		h.fill(t, s)
-		must(t, s.Close())
+		testkit.Must(t, s.Close())
 		for _, name := range remove {
-			must(t, fsys.Remove(s.path(name)))
+			testkit.Must(t, fsys.Remove(s.path(name)))
 		}
 		fsys.SetHook(func(op disk.Op, name string) error {
 			t.Errorf("%s %s in a foreign folder", op, name)
@@ -242,14 +243,14 @@ func TestSuccessorTakesTheFolderOver(t *testing.T) {
 	h, fsys := newHistory(300, 20), disk.NewMem()
 	s := open(t, h.options(fsys))
 	h.fill(t, s)
-	must(t, s.Close())
+	testkit.Must(t, s.Close())
 
 	next := &history{Log: h.Successor()}
 	next.Fill(5)
 	next.catchUp()
 	s = open(t, next.options(fsys))
 	next.fill(t, s)
-	must(t, s.Sync())
+	testkit.Must(t, s.Sync())
 	next.check(t, s, 0)
 	next.checkFeed(t, s, 1<<20)
 	_, err := Open(h.options(fsys.Crash(nil)))
@@ -262,7 +263,7 @@ func TestOneWriterAndAnyReaders(t *testing.T) {
 	o.Dir = t.TempDir()
 	s := open(t, o)
 	h.fill(t, s)
-	must(t, s.Sync())
+	testkit.Must(t, s.Sync())
 	_, err := Open(o)
 	wantError(t, err, disk.ErrLocked)
 
@@ -320,6 +321,6 @@ func TestConcurrentUse(t *testing.T) {
 	h.fill(t, s)
 	close(done)
 	group.Wait()
-	must(t, s.Close())
+	testkit.Must(t, s.Close())
 	h.check(t, open(t, o), 0)
 }

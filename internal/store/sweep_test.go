@@ -9,6 +9,7 @@ import (
 
 	"tally/internal/disk"
 	"tally/internal/logtest"
+	"tally/internal/testkit"
 )
 
 func TestIdleBlocksGiveTheirRoomBack(t *testing.T) {
@@ -37,16 +38,16 @@ func TestIdleBlocksGiveTheirRoomBack(t *testing.T) {
 		} else if b.Len() > 0 {
 			at, early = []Position{0, early}, 0
 		}
-		must(t, s.Append(v, at, resultsOf(v.Block())))
+		testkit.Must(t, s.Append(v, at, resultsOf(v.Block())))
 		if vote := s.Stage(bytes.Repeat([]byte{'#'}, 10_000)); early == 0 {
 			s.Release(vote)
 		}
-		must(t, s.upkeep(true))
+		testkit.Must(t, s.upkeep(true))
 		p.tail = v.Block().Certificate.Tail
 	}
 	fsys.SetHook(nil)
 	journal, held := journalOf(t, s), 0
-	must(t, s.Close())
+	testkit.Must(t, s.Close())
 	names, _ := files(t, fsys, logPath)
 	for _, name := range names {
 		held += bytes.Count(logtest.Must(disk.ReadFile(fsys, name)), []byte{'#'})
@@ -60,6 +61,6 @@ func TestIdleBlocksGiveTheirRoomBack(t *testing.T) {
 		if h.checkFeed(t, s, 1); !slices.Equal(journalOf(t, s), journal) {
 			t.Fatal("the journal has changed")
 		}
-		must(t, errors.Join(s.Close(), s.removeCheckpoints()))
+		testkit.Must(t, errors.Join(s.Close(), s.removeCheckpoints()))
 	}
 }

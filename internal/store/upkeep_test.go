@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tally/internal/disk"
+	"tally/internal/testkit"
 )
 
 var noon = time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
@@ -37,7 +38,7 @@ func TestAppendWaitsForAFullDisk(t *testing.T) {
 			t.Fatalf("with full buffers, %d appends returned; alarms: %v", len(appended), o.Alarms.List())
 		}
 		fsys.SetCapacity(1 << 30)
-		must(t, <-appended)
+		testkit.Must(t, <-appended)
 	})
 }
 
@@ -51,9 +52,9 @@ func TestWarningBeforeTheDiskFills(t *testing.T) {
 		used  int
 		warns bool
 	}{{0, false}, {100 << 10, false}, {1 << 20, true}, {1 << 20, false}, {9800 << 10, true}, {9800 << 10, true}, {0, false}} {
-		must(t, disk.RemoveAll(fsys, "/other"))
-		must(t, fsys.MkdirAll("/other"))
-		must(t, disk.WriteFile(fsys, "/other/file", make([]byte, step.used)))
+		testkit.Must(t, disk.RemoveAll(fsys, "/other"))
+		testkit.Must(t, fsys.MkdirAll("/other"))
+		testkit.Must(t, disk.WriteFile(fsys, "/other/file", make([]byte, step.used)))
 		if watch.check(s, nil, noon.Add(time.Duration(minute)*time.Minute)); hasAlarm(o, "disk_filling") != step.warns {
 			t.Fatalf("minute %d: %v", minute, o.Alarms.List())
 		}

@@ -15,7 +15,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
-	"tally/internal/testprogram"
+	"tally/internal/testkit/testprogram"
 )
 
 // Bucket is the one bucket that the server has.

@@ -23,8 +23,8 @@ import (
 	"tally/internal/lab/network"
 	"tally/internal/lab/process"
 	"tally/internal/lab/scenario"
-	"tally/internal/operator"
-	"tally/internal/site"
+	"tally/internal/ops/operator"
+	"tally/internal/ops/site"
 	"tally/verify"
 )
 

@@ -11,17 +11,11 @@ import (
 	"testing"
 
 	"tally/internal/lab/scenario"
+	"tally/internal/logtest"
 )
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func swapScenario() *scenario.Scenario {
-	return must(scenario.Parse([]byte(`{"duration": "9s", "learners": 2, "thin_learners": 1,
+	return logtest.Must(scenario.Parse([]byte(`{"duration": "9s", "learners": 2, "thin_learners": 1,
 		"load": {"rate": [{"at": "0s", "per_second": 1}]},
 		"events": [{"at": "2s", "do": "replace", "target": "voter:b"}, {"at": "1s", "do": "kill", "target": "voters"}]}`)))
 }
@@ -35,7 +29,7 @@ func layoutOf(hosts string) (Layout, error) {
 }
 
 func TestNodesAreDealtToHostsInTurn(t *testing.T) {
-	layout := must(layoutOf("\ufeffone voter  # two seats\r\n\r\ntwo:9000 voter,spare\r\nthree clients learner\nfour learner"))
+	layout := logtest.Must(layoutOf("\ufeffone voter  # two seats\r\n\r\ntwo:9000 voter,spare\r\nthree clients learner\nfour learner"))
 	var got []string
 	for _, m := range layout.Members {
 		got = append(got, fmt.Sprint(m.Name, " ", m.Machine, " ", m.Address, " ", m.Region, " ", m.Thin, " ", m.Event))
@@ -86,15 +80,15 @@ func TestCorruptionHitsDataAndSparesTheCopy(t *testing.T) {
 	for seed := range uint64(5) {
 		dir, rawCopy := t.TempDir(), filepath.Join(t.TempDir(), "raw")
 		err := os.Mkdir(filepath.Join(dir, "log"), 0o700)
-		must(0, err)
-		must(0, os.WriteFile(filepath.Join(dir, "log", "segment"), data, 0o600))
-		must(0, copyFolder(t.Context(), dir, rawCopy))
-		must(corruptFolder(dir, rand.New(rand.NewPCG(seed, 0))))
-		damaged := must(os.ReadFile(filepath.Join(dir, "log", "segment")))
+		logtest.Must(0, err)
+		logtest.Must(0, os.WriteFile(filepath.Join(dir, "log", "segment"), data, 0o600))
+		logtest.Must(0, copyFolder(t.Context(), dir, rawCopy))
+		logtest.Must(corruptFolder(dir, rand.New(rand.NewPCG(seed, 0))))
+		damaged := logtest.Must(os.ReadFile(filepath.Join(dir, "log", "segment")))
 		if bytes.Equal(damaged[:3000], data[:3000]) || !bytes.Equal(damaged[3000:], data[3000:]) {
 			t.Errorf("seed %d: the flips missed the data", seed)
 		}
-		if !bytes.Equal(must(os.ReadFile(filepath.Join(rawCopy, "log", "segment"))), data) {
+		if !bytes.Equal(logtest.Must(os.ReadFile(filepath.Join(rawCopy, "log", "segment"))), data) {
 			t.Errorf("seed %d: the copy differs", seed)
 		}
 	}

@@ -21,7 +21,7 @@ import (
 	"tally/internal/lab/process"
 	"tally/internal/lab/scenario"
 	"tally/internal/lab/tracedisk"
-	"tally/internal/site"
+	"tally/internal/ops/site"
 )
 
 // learnerNice makes learners yield to the voters and clients that they share a machine with,

@@ -10,7 +10,7 @@ import (
 	"tally/internal/gen/tallyv1"
 	"tally/internal/lab/process"
 	"tally/internal/lab/scenario"
-	"tally/internal/site"
+	"tally/internal/ops/site"
 )
 
 // Backup runs "tally backup" on a node, into a new folder.

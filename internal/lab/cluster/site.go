@@ -2,8 +2,8 @@ package cluster
 
 import (
 	"tally/internal/config"
+	"tally/internal/ops/site"
 	"tally/internal/pki"
-	"tally/internal/site"
 )
 
 // payer is the name that all submitting clients share. It has no role but client.

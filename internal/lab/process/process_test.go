@@ -6,20 +6,15 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-)
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+	"tally/internal/testkit"
+)
 
 func shell(t *testing.T, script string) (*Service, chan error) {
 	crashes := make(chan error, 1)
 	s := &Service{Program: "sh", Args: []string{"-c", script}, Log: filepath.Join(t.TempDir(), "log"), Crashed: func(err error) { crashes <- err }}
 	t.Cleanup(func() { s.Close(syscall.SIGKILL) })
-	must(t, s.Release())
+	testkit.Must(t, s.Release())
 	return s, crashes
 }
 
@@ -28,11 +23,11 @@ func TestOverlappingHoldsKeepAServiceDown(t *testing.T) {
 	s.Pause()
 	s.Hold(syscall.SIGTERM)
 	s.Hold(syscall.SIGKILL)
-	must(t, s.Release())
+	testkit.Must(t, s.Release())
 	if s.current != nil {
 		t.Fatal("the service runs while one hold is left")
 	}
-	must(t, s.Release())
+	testkit.Must(t, s.Release())
 	if s.current == nil || len(crashes) > 0 {
 		t.Fatal("the service did not start again, or a hold was taken for a crash")
 	}
@@ -49,14 +44,14 @@ func TestOnlyAbandonedWorkspacesAreSwept(t *testing.T) {
 	parent := t.TempDir()
 	open := func() *Workspace {
 		w, err := NewWorkspace(parent)
-		must(t, err)
-		t.Cleanup(func() { must(t, w.Remove()) })
+		testkit.Must(t, err)
+		t.Cleanup(func() { testkit.Must(t, w.Remove()) })
 		return w
 	}
 	live, kept, abandoned := open(), open(), open()
 	survives := map[string]bool{live.Dir: true, kept.Dir: true, abandoned.Dir: false}
-	must(t, kept.Keep())
-	must(t, abandoned.locks[0].Close())
+	testkit.Must(t, kept.Keep())
+	testkit.Must(t, abandoned.locks[0].Close())
 	open()
 	for dir, want := range survives {
 		if _, err := os.Stat(dir); (err == nil) != want {

@@ -22,9 +22,9 @@ import (
 	"tally/client"
 	"tally/internal/cli"
 	"tally/internal/config"
-	"tally/internal/operator"
+	"tally/internal/ops/operator"
+	"tally/internal/ops/site"
 	"tally/internal/pki"
-	"tally/internal/site"
 	"tally/verify"
 )
 

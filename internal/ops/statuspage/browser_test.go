@@ -19,10 +19,10 @@ import (
 	"tally/client"
 	"tally/internal/cli"
 	"tally/internal/gen/tallyv1"
-	"tally/internal/operator"
-	"tally/internal/statuspage"
-	"tally/internal/testcluster"
-	"tally/internal/testprogram"
+	"tally/internal/ops/operator"
+	"tally/internal/ops/statuspage"
+	"tally/internal/testkit/testcluster"
+	"tally/internal/testkit/testprogram"
 )
 
 var screenshots = flag.String("screenshots", "", "a folder to save screenshots in")

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"tally/internal/testcluster"
+	"tally/internal/testkit/testcluster"
 )
 
 func TestAVoterAndALearnerAreRestoredUnderLoad(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 	"strconv"
 	"time"
 
-	"tally/internal/operator"
+	"tally/internal/ops/operator"
 )
 
 //go:embed assets

@@ -9,21 +9,15 @@ import (
 
 	"tally/internal/config"
 	"tally/internal/pki"
+	"tally/internal/testkit"
 )
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func newSite(t *testing.T) *Site {
 	dir := t.TempDir()
 	_, err := Init(dir, Plan{Voters: []Node{{"a", "h:1"}, {"b", "h:2"}, {"c", "h:3"}}, Issuer: "treasury"})
-	must(t, err)
+	testkit.Must(t, err)
 	s, err := Open(dir)
-	must(t, err)
+	testkit.Must(t, err)
 	t.Cleanup(s.Close)
 	return s
 }
@@ -31,18 +25,18 @@ func newSite(t *testing.T) *Site {
 func TestAFolderWorksWhereverItIsMoved(t *testing.T) {
 	s := newSite(t)
 	moved := filepath.Join(t.TempDir(), "elsewhere")
-	must(t, os.Rename(UserDir(s.dir, "treasury"), moved))
+	testkit.Must(t, os.Rename(UserDir(s.dir, "treasury"), moved))
 	settings, err := config.ReadConnection(moved)
-	must(t, err)
+	testkit.Must(t, err)
 	party, err := settings.Load()
-	must(t, err)
+	testkit.Must(t, err)
 	if id := party.Credentials.Identity(); id != (pki.Identity{Name: party.Genesis.Issuer, Roles: pki.Client}) {
 		t.Errorf("the issuer's folder is that of %v", id)
 	}
 	_, err = s.Renew(0, "treasury")
-	must(t, err)
+	testkit.Must(t, err)
 	_, err = pki.Load(filepath.Join(UserDir(s.dir, "treasury"), config.CredentialFile), settings.CA)
-	must(t, err)
+	testkit.Must(t, err)
 }
 
 func TestUsersFoldersFollowTheNodesAndTheCA(t *testing.T) {
@@ -52,12 +46,12 @@ func TestUsersFoldersFollowTheNodesAndTheCA(t *testing.T) {
 		{Identity: pki.Identity{Name: "branch", Roles: pki.Learner}, Address: "h:5"},
 	} {
 		_, err := s.Issue(holder)
-		must(t, err)
+		testkit.Must(t, err)
 	}
 	_, err := s.Revoke("b")
-	must(t, err)
+	testkit.Must(t, err)
 	settings, err := config.ReadConnection(UserDir(s.dir, Admin))
-	must(t, err)
+	testkit.Must(t, err)
 	if !slices.Equal(settings.Voters, []string{"h:1", "h:3", "h:4"}) || !slices.Equal(settings.Learners, []string{"h:5"}) {
 		t.Errorf("got %+v", settings)
 	}

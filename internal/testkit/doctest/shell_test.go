@@ -12,11 +12,12 @@ import (
 	"time"
 
 	"tally/internal/child"
-	"tally/internal/testcluster"
-	"tally/internal/testprogram"
+	"tally/internal/testkit"
+	"tally/internal/testkit/testcluster"
+	"tally/internal/testkit/testprogram"
 )
 
-const repository = "../.."
+const repository = "../../.."
 
 type block struct{ section, text string }
 
@@ -28,7 +29,7 @@ var (
 // blocksOf returns a page's commands, each with its section's heading as a shell name.
 func blocksOf(t *testing.T, page string) (blocks []block) {
 	text, err := os.ReadFile(filepath.Join(repository, page))
-	must(t, err)
+	testkit.Must(t, err)
 	section := ""
 	for _, match := range headingOrBlock.FindAllStringSubmatch(string(text), -1) {
 		if match[1] != "" {
@@ -43,20 +44,13 @@ func blocksOf(t *testing.T, page string) (blocks []block) {
 	return blocks
 }
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // newUser returns a folder like an unpacked release. Its tally is this test binary; see package testcluster.
 func newUser(t *testing.T) string {
 	dir := t.TempDir()
 	self, err := os.Executable()
-	must(t, err)
-	must(t, os.Symlink(self, filepath.Join(dir, "tally")))
-	must(t, os.CopyFS(filepath.Join(dir, "deploy"), os.DirFS(filepath.Join(repository, "deploy"))))
+	testkit.Must(t, err)
+	testkit.Must(t, os.Symlink(self, filepath.Join(dir, "tally")))
+	testkit.Must(t, os.CopyFS(filepath.Join(dir, "deploy"), os.DirFS(filepath.Join(repository, "deploy"))))
 	return dir
 }
 
@@ -66,7 +60,7 @@ func runScript(t *testing.T, dir, script string, env ...string) string {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*testcluster.Patience)
 	defer cancel()
 	log, err := os.Create(filepath.Join(dir, "transcript"))
-	must(t, err)
+	testkit.Must(t, err)
 	defer log.Close()
 	shell := exec.CommandContext(ctx, testprogram.Find(t, "bash"), "-euo", "pipefail", "-c", `trap 'echo "FAILED: $BASH_COMMAND"' ERR; set -E`+"\n"+script)
 	shell.Dir, shell.Stdout, shell.Stderr = dir, log, log
@@ -77,6 +71,6 @@ func runScript(t *testing.T, dir, script string, env ...string) string {
 		t.Errorf("%v; the output ends:\n%s", err, child.LogTail(log.Name(), 50))
 	}
 	output, err := os.ReadFile(log.Name())
-	must(t, err)
+	testkit.Must(t, err)
 	return string(output)
 }

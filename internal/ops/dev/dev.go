@@ -17,8 +17,8 @@ import (
 	"tally/internal/child"
 	"tally/internal/config"
 	"tally/internal/disk"
+	"tally/internal/ops/site"
 	"tally/internal/pki"
-	"tally/internal/site"
 	"tally/internal/wait"
 )
 

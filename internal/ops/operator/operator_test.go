@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"tally/internal/operator"
+	"tally/internal/ops/operator"
 	"tally/internal/pki"
-	"tally/internal/testcluster"
+	"tally/internal/testkit/testcluster"
 )
 
 const exitFailed, exitUnavailable, exitUnhealthy = 1, 3, 6

@@ -12,8 +12,8 @@ import (
 	"tally/internal/config"
 	"tally/internal/disk"
 	"tally/internal/jsonfile"
+	"tally/internal/ops/site"
 	"tally/internal/pki"
-	"tally/internal/site"
 	"tally/internal/voter"
 	"tally/verify"
 )

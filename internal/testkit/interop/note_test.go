@@ -23,7 +23,7 @@ import (
 	"golang.org/x/mod/sumdb/note"
 	"golang.org/x/mod/sumdb/tlog"
 
-	"tally/internal/testcluster"
+	"tally/internal/testkit/testcluster"
 )
 
 func must[T any](v T, err error) T {

@@ -10,7 +10,7 @@ import (
 
 	"tally/internal/child"
 	"tally/internal/gen/tallyv1"
-	"tally/internal/operator"
+	"tally/internal/ops/operator"
 	"tally/internal/pki"
 )
 

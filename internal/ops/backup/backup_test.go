@@ -19,6 +19,7 @@ import (
 	"tally/internal/logtest"
 	"tally/internal/snapshot"
 	"tally/internal/store"
+	"tally/internal/testkit"
 	"tally/machine"
 	"tally/verify"
 )
@@ -28,13 +29,6 @@ const (
 	copied = "/backup"
 	secret = "a signing key, or a vote"
 )
-
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func wantError(t testing.TB, err, want error) {
 	t.Helper()
@@ -55,7 +49,7 @@ type node struct {
 func newNode(t testing.TB) *node {
 	n := &node{Log: logtest.New("backup"), t: t, fs: disk.NewMem()}
 	n.store, n.trust = n.open(n.fs, data), verify.NewTrust(n.History())
-	must(t, errors.Join(n.fs.MkdirAll(data+"/keys"), disk.WriteFile(n.fs, data+"/keys/signing", []byte(secret))))
+	testkit.Must(t, errors.Join(n.fs.MkdirAll(data+"/keys"), disk.WriteFile(n.fs, data+"/keys/signing", []byte(secret))))
 	n.grow()
 	return n
 }
@@ -72,19 +66,19 @@ func (n *node) grow() {
 		next, v, err := n.trust.Extend(b)
 		n.trust = next
 		n.store.Release(n.store.Stage([]byte(secret)))
-		must(n.t, errors.Join(err, n.store.Append(v, nil, slices.Repeat([][]byte{[]byte("ok")}, int(b.Len())))))
+		testkit.Must(n.t, errors.Join(err, n.store.Append(v, nil, slices.Repeat([][]byte{[]byte("ok")}, int(b.Len())))))
 	}
-	must(n.t, n.store.Sync())
+	testkit.Must(n.t, n.store.Sync())
 }
 
 // snapshot takes one of the whole log, and with prune drops all before it.
 func (n *node) snapshot(prune bool) {
 	a, state := logtest.Must(n.store.Anchor(n.store.Size())), machine.Bytes([]byte("the state"))
 	m, folder := snapshot.NewManifest(a.Entries, a.Results, state), logtest.Must(snapshot.OpenFolder(n.fs, data))
-	must(n.t, logtest.Must(folder.Take(context.Background(), m, state, 1<<30)).Commit(m))
+	testkit.Must(n.t, logtest.Must(folder.Take(context.Background(), m, state, 1<<30)).Commit(m))
 	if prune {
 		e := n.Entries[a.Size()-1]
-		must(n.t, errors.Join(n.store.Install(a, n.Handovers), n.store.AddIDs([]store.Known{{ID: e.ID, Index: a.Size() - 1, Leaf: e.Leaf()}}, true)))
+		testkit.Must(n.t, errors.Join(n.store.Install(a, n.Handovers), n.store.AddIDs([]store.Known{{ID: e.ID, Index: a.Size() - 1, Leaf: e.Leaf()}}, true)))
 	}
 }
 
@@ -104,7 +98,7 @@ func (n *node) expectRestored(fsys disk.FS, dir string, m Manifest) *store.Store
 	if !s.Restored() || s.Damaged() || s.First() != m.First || s.Size() != m.Size {
 		n.t.Fatalf("restored: %v; damaged: %v; %+v", s.Restored(), s.Damaged(), s.Status())
 	}
-	must(n.t, s.Records(m.First, m.Size, func(index uint64, r store.Record) error {
+	testkit.Must(n.t, s.Records(m.First, m.Size, func(index uint64, r store.Record) error {
 		if r.Entry.Leaf() != n.Entries[index].Leaf() || string(r.Result) != "ok" {
 			n.t.Fatalf("record %d is %+v", index, r)
 		}
@@ -147,7 +141,7 @@ func TestBackupOfARunningNodeHoldsNoKeyOrVote(t *testing.T) {
 		t.Fatal("a backup overwrote another")
 	}
 	after := n.fs.Crash(nil)
-	must(t, n.restore(Target{FS: after, Data: "/new"}))
+	testkit.Must(t, n.restore(Target{FS: after, Data: "/new"}))
 	if s := n.expectRestored(after.Crash(nil), "/new", m); len(s.Handovers()) != 1 {
 		t.Fatalf("%d handovers", len(s.Handovers()))
 	}
@@ -156,7 +150,7 @@ func TestBackupOfARunningNodeHoldsNoKeyOrVote(t *testing.T) {
 func TestBackupStartsAgainWhenRetentionOvertakesIt(t *testing.T) {
 	n := newNode(t)
 	n.grow()
-	must(t, n.store.Close())
+	testkit.Must(t, n.store.Close())
 	n.store = n.open(n.fs, data)
 	pruned := false
 	m, err := n.take(func(_, _ uint64) {
@@ -169,7 +163,7 @@ func TestBackupStartsAgainWhenRetentionOvertakesIt(t *testing.T) {
 	if err != nil || m.First != n.store.First() || m.Size != n.store.Size() {
 		t.Fatalf("backed up entries %d to %d: %v", m.First, m.Size, err)
 	}
-	must(t, n.restore(Target{FS: n.fs, Data: "/new"}))
+	testkit.Must(t, n.restore(Target{FS: n.fs, Data: "/new"}))
 	s := n.expectRestored(n.fs, "/new", m)
 	if index, found, err := s.Lookup(n.Entries[m.First-1].ID); !found || index != m.First-1 || s.LacksIDs() {
 		t.Fatalf("a remembered id is at %d, %v: %v", index, found, err)
@@ -183,7 +177,7 @@ func TestBackupIsPaced(t *testing.T) {
 			b := n.Append(verify.Entry{Kind: verify.KindOpaque, Attachment: make([]byte, verify.MaxPayload)})
 			next, v, err := n.trust.Extend(b)
 			n.trust = next
-			must(t, errors.Join(err, n.store.Append(v, nil, nil), n.store.Sync()))
+			testkit.Must(t, errors.Join(err, n.store.Append(v, nil, nil), n.store.Sync()))
 		}
 		start := time.Now() // The clock is a fake one.
 		_, err := Take(t.Context(), Source{n.fs, data, n.Genesis, 1 << 20}, copied, nil)
@@ -195,9 +189,9 @@ func TestBackupIsPaced(t *testing.T) {
 
 func TestDamageIsNotCopied(t *testing.T) {
 	n := newNode(t)
-	must(t, n.store.Close())
+	testkit.Must(t, n.store.Close())
 	for name, text := range contents(n.fs, data+"/log") {
-		must(t, disk.WriteFile(n.fs, name, []byte(strings.Replace(text, "memo 77", "memo 78", 1))))
+		testkit.Must(t, disk.WriteFile(n.fs, name, []byte(strings.Replace(text, "memo 77", "memo 78", 1))))
 	}
 	_, err := n.take(nil)
 	if wantError(t, err, store.ErrDamaged); len(contents(n.fs, copied)) > 0 {
@@ -213,12 +207,12 @@ func TestCheckFindsAnyChange(t *testing.T) {
 		_, err := Check(t.Context(), fsys, copied, &n.Genesis, nil)
 		return err
 	}
-	must(t, check(n.fs))
+	testkit.Must(t, check(n.fs))
 	for _, f := range m.Files {
 		name, changed := filepath.Join(copied, f.Name), n.fs.Clone()
-		must(t, disk.WriteFile(changed, name, append(logtest.Must(disk.ReadFile(n.fs, name)), 0)))
+		testkit.Must(t, disk.WriteFile(changed, name, append(logtest.Must(disk.ReadFile(n.fs, name)), 0)))
 		wantError(t, check(changed), ErrDamaged)
-		must(t, changed.Remove(name))
+		testkit.Must(t, changed.Remove(name))
 		wantError(t, check(changed), ErrDamaged)
 	}
 
@@ -227,10 +221,10 @@ func TestCheckFindsAnyChange(t *testing.T) {
 		forged := n.fs.Clone()
 		for i, f := range m.Files {
 			name := filepath.Join(copied, f.Name)
-			must(t, disk.WriteFile(forged, name, bytes.Replace(logtest.Must(disk.ReadFile(n.fs, name)), []byte(word), bytes.ToUpper([]byte(word)), 1)))
+			testkit.Must(t, disk.WriteFile(forged, name, bytes.Replace(logtest.Must(disk.ReadFile(n.fs, name)), []byte(word), bytes.ToUpper([]byte(word)), 1)))
 			m.Files[i].SHA256 = logtest.Must(pourFile(t.Context(), io.Discard, forged, name))
 		}
-		must(t, disk.WriteFile(forged, copied+"/"+manifestName, logtest.Must(json.Marshal(m))))
+		testkit.Must(t, disk.WriteFile(forged, copied+"/"+manifestName, logtest.Must(json.Marshal(m))))
 		wantError(t, check(forged), ErrDamaged)
 	}
 }
@@ -240,15 +234,15 @@ func TestRestoreRefusals(t *testing.T) {
 	m := logtest.Must(n.take(nil))
 	n.grow()
 	wantError(t, n.restore(Target{FS: n.fs, Data: data, Overwrite: true}), disk.ErrLocked)
-	must(t, n.store.Close())
+	testkit.Must(t, n.store.Close())
 	other := &node{Log: logtest.New("other"), t: t}
-	must(t, other.open(n.fs, "/other").Close())
+	testkit.Must(t, other.open(n.fs, "/other").Close())
 	before := contents(n.fs, "/")
 
 	wantError(t, n.restore(Target{FS: n.fs, Data: data}), ErrNotEmpty)
 	wantError(t, n.restore(Target{FS: n.fs, Data: data, DryRun: true}), ErrNotEmpty)
-	must(t, n.restore(Target{FS: n.fs, Data: data, Overwrite: true, DryRun: true}))
-	must(t, n.restore(Target{FS: n.fs, Data: "/new", DryRun: true}))
+	testkit.Must(t, n.restore(Target{FS: n.fs, Data: data, Overwrite: true, DryRun: true}))
+	testkit.Must(t, n.restore(Target{FS: n.fs, Data: "/new", DryRun: true}))
 	wantError(t, n.restore(Target{FS: n.fs, Data: "/other", Overwrite: true}), verify.ErrCluster)
 	wantError(t, other.restore(Target{FS: n.fs, Data: "/other", Overwrite: true}), verify.ErrCluster)
 	if err := n.restore(Target{FS: n.fs, Data: copied, Overwrite: true}); err == nil {
@@ -258,7 +252,7 @@ func TestRestoreRefusals(t *testing.T) {
 		t.Fatal("a refusal or a dry run changed a file")
 	}
 
-	must(t, n.restore(Target{FS: n.fs, Data: data, Overwrite: true}))
+	testkit.Must(t, n.restore(Target{FS: n.fs, Data: data, Overwrite: true}))
 	if n.expectRestored(n.fs, data, m); contents(n.fs, data)[data+"/keys/signing"] != secret {
 		t.Fatal("the node's key is gone")
 	}
@@ -267,33 +261,33 @@ func TestRestoreRefusals(t *testing.T) {
 func TestAThinBackupRestoresOnlyAThinNode(t *testing.T) {
 	n := newNode(t)
 	_, v, err := n.trust.Extend(n.Append(logtest.Entry(999).Thin()))
-	must(t, errors.Join(err, n.store.Append(v, nil, nil), n.store.Sync()))
+	testkit.Must(t, errors.Join(err, n.store.Append(v, nil, nil), n.store.Sync()))
 	logtest.Must(n.take(nil))
 	if err := n.restore(Target{FS: n.fs, Data: "/new"}); err == nil || !strings.Contains(err.Error(), "lacks attachments") {
 		t.Fatalf("a full node took a thin backup: %v", err)
 	}
-	must(t, n.restore(Target{FS: n.fs, Data: "/new", Thin: true}))
+	testkit.Must(t, n.restore(Target{FS: n.fs, Data: "/new", Thin: true}))
 }
 
 func TestCrashAtEveryStepOfARestore(t *testing.T) {
 	n, random := newNode(t), rand.New(rand.NewPCG(1, 2))
 	m := logtest.Must(n.take(nil))
 	n.grow()
-	must(t, n.store.Close())
+	testkit.Must(t, n.store.Close())
 	unfinished := 0
 	n.fs.SetHook(func(op disk.Op, name string) error {
 		left := n.fs.Crash(random)
 		s, err := store.Open(store.Options{FS: left, Dir: data, Genesis: n.Genesis})
 		if err != nil {
 			unfinished++
-			must(t, n.restore(Target{FS: left, Data: data}))
-		} else if must(t, s.Close()); s.Size() == n.Tree.Size() && !s.Damaged() {
+			testkit.Must(t, n.restore(Target{FS: left, Data: data}))
+		} else if testkit.Must(t, s.Close()); s.Size() == n.Tree.Size() && !s.Damaged() {
 			return nil // Not begun.
 		}
 		n.expectRestored(left, data, m)
 		return nil
 	})
-	must(t, n.restore(Target{FS: n.fs, Data: data, Overwrite: true}))
+	testkit.Must(t, n.restore(Target{FS: n.fs, Data: data, Overwrite: true}))
 	if n.fs.SetHook(nil); unfinished == 0 {
 		t.Fatal("no crash interrupted the restore")
 	}

@@ -9,8 +9,8 @@ import (
 	"tally/internal/config"
 	"tally/internal/jsonfile"
 	"tally/internal/logtest"
-	"tally/internal/successor"
-	"tally/internal/testcluster"
+	"tally/internal/ops/successor"
+	"tally/internal/testkit/testcluster"
 	"tally/ledger"
 	"tally/verify"
 )

@@ -9,7 +9,8 @@ import (
 	"testing"
 
 	"tally/internal/child"
-	"tally/internal/testcluster"
+	"tally/internal/testkit"
+	"tally/internal/testkit/testcluster"
 )
 
 var exampleHost = regexp.MustCompile(`[a-z0-9-]+\.example`)
@@ -17,7 +18,7 @@ var exampleHost = regexp.MustCompile(`[a-z0-9-]+\.example`)
 func TestTheRunbooksWorkInOrder(t *testing.T) {
 	t.Parallel()
 	standIns, err := os.ReadFile("testdata/hosts.sh")
-	must(t, err)
+	testkit.Must(t, err)
 	script, blocks := string(standIns), blocksOf(t, "docs/runbooks.md")
 	for i, b := range blocks {
 		if hook := "before_" + b.section; (i == 0 || blocks[i-1].section != b.section) && strings.Contains(string(standIns), hook+"()") {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tally/internal/gen/tallyv1"
-	"tally/internal/operator"
+	"tally/internal/ops/operator"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"tally/internal/testcluster"
-	"tally/internal/testprogram"
+	"tally/internal/testkit/testcluster"
+	"tally/internal/testkit/testprogram"
 )
 
 // inFirstTerminal keeps tally dev running beside the later commands, on an address of its own, and presses Ctrl-C

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"tally/internal/gen/tallyv1"
-	"tally/internal/operator"
+	"tally/internal/ops/operator"
 )
 
 func voter(seat string, startedMS int64, counts ...uint64) operator.Node {

@@ -13,9 +13,9 @@ import (
 	"testing"
 
 	"tally/internal/cli"
-	"tally/internal/dev"
-	"tally/internal/operator"
-	"tally/internal/testcluster"
+	"tally/internal/ops/dev"
+	"tally/internal/ops/operator"
+	"tally/internal/testkit/testcluster"
 )
 
 type report struct {
