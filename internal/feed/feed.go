@@ -167,8 +167,6 @@ func (c Config) slots() [2]int {
 	switch {
 	case c.Voter:
 		return [2]int{1, 4}
-	case c.FanOut < 0: // a leaf in this stripe
-		return [2]int{}
 	case c.Thin:
 		return [2]int{0, 2}
 	case c.FanOut > 0:

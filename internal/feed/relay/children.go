@@ -29,7 +29,6 @@ type child struct {
 	link Link
 	Hop
 	class Class
-	leaf  bool
 	Report
 	expected uint32 // the weight that was sent its way since its last report
 	heardAt  time.Duration
@@ -129,7 +128,7 @@ func (n *Node) onJoin(link Link, m Join) {
 	n.beat()
 	n.send(link, Welcome{Beat: n.told, At: n.watch.at, Peers: addresses(n.sourcesFor(m))})
 	n.children = append(n.children, &child{
-		link: link, Hop: m.Hop, class: m.Class, leaf: m.Leaf, Report: Report{Weight: m.Weight, At: m.At}, heardAt: n.now,
+		link: link, Hop: m.Hop, class: m.Class, Report: Report{Weight: m.Weight, At: m.At}, heardAt: n.now,
 	})
 	n.do(Feed, link)
 }
@@ -164,7 +163,7 @@ func (n *Node) unfit(m Join) (Reason, bool) {
 func (n *Node) sourcesFor(m Join) (list []*child) {
 	for class := Full; class <= m.Class; class++ {
 		for _, c := range n.holders(class) {
-			if !c.leaf && !n.silent(c) && !c.Failing && c.At.lead(m.At) > -tolerance && n.now >= c.accusedUntil {
+			if !n.silent(c) && !c.Failing && c.At.lead(m.At) > -tolerance && n.now >= c.accusedUntil {
 				list = append(list, c)
 			}
 		}
@@ -184,12 +183,7 @@ func (n *Node) makeRoom(m Join, below []*child) bool {
 		return false
 	}
 	out := holders[0]
-	leaf := slices.IndexFunc(holders, func(c *child) bool { return c.leaf })
 	switch {
-	case m.Leaf:
-		return false
-	case leaf >= 0: // relays go above leaves
-		out = holders[leaf]
 	case m.Weight > 2*out.Weight && n.watch.at.lead(m.At) < 2*tolerance:
 		// Heavy subtrees go up and light ones down, which keeps the graph shallow.
 	case len(below) == 0 && !m.Optional && leaving == 0:

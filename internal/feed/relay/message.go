@@ -25,7 +25,6 @@ type Join struct {
 	Class    Class
 	Weight   uint32 // the asker and all below it
 	At       Position
-	Leaf     bool     // it relays nothing in this stripe
 	Late     bool     // it has a parent that is failing it, so only a source well ahead is of use
 	Optional bool     // it has a good parent, and wants only a slot here
 	Leaving  string   // with Optional: where its move frees a slot
@@ -98,7 +97,7 @@ func Decode(r *wire.Reader) Message {
 	case tagJoin:
 		return Join{
 			Hop: readHop(r), Class: Class(r.Below(uint8(classes))), Weight: readWeight(r), At: readPosition(r),
-			Leaf: r.Bool(), Late: r.Bool(), Optional: r.Bool(), Leaving: readAddress(r), Failed: readAddresses(r),
+			Late: r.Bool(), Optional: r.Bool(), Leaving: readAddress(r), Failed: readAddresses(r),
 		}
 	case tagWelcome:
 		return Welcome{Beat: readBeat(r), At: readPosition(r), Peers: readAddresses(r)}
@@ -119,7 +118,6 @@ func (m Join) encode(w *wire.Writer) {
 	w.U8(uint8(m.Class))
 	w.U32(m.Weight)
 	writePosition(w, m.At)
-	w.Bool(m.Leaf)
 	w.Bool(m.Late)
 	w.Bool(m.Optional)
 	w.Text(m.Leaving)

@@ -112,7 +112,7 @@ func (n *Node) ask() {
 	s.attempts = append(s.attempts, attempt{link: link, address: address, at: n.now})
 	join := Join{
 		Hop: Hop{n.cfg.ID, n.cfg.Address}, Class: n.cfg.Class, Weight: n.weight(), At: n.watch.at,
-		Leaf: n.cfg.Slots == [classes]int{}, Late: s.goal == late && !s.outrun, Optional: s.goal == climbing, Failed: slices.Clone(s.failed),
+		Late: s.goal == late && !s.outrun, Optional: s.goal == climbing, Failed: slices.Clone(s.failed),
 	}
 	if join.Optional {
 		join.Leaving = n.parent.address

@@ -61,7 +61,6 @@ func (n *Node) lift() {
 			continue
 		}
 		switch c := holders[len(holders)-1]; {
-		case c.leaf && top:
 		case c.Weight > 2*n.parent.lightest[class]:
 			n.send(c.link, Move{To: []string{n.parent.address}, Optional: true})
 		case top:
