@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/dustin/go-humanize"
+
 	"tally/internal/disk"
 	"tally/internal/store"
 	"tally/verify"
@@ -61,7 +63,8 @@ func Restore(ctx context.Context, dir string, to Target, progress Progress) (r R
 		return r, errors.New(`the backup is of a thin learner, so it lacks attachments; it restores only a node whose settings have "thin": true`)
 	}
 	if space, err := to.FS.Space(to.Data); err == nil && int64(space.Free)+r.ReplacedBytes < r.Bytes() {
-		return r, fmt.Errorf("the backup needs %d MiB, and the disk of %s has room for %d MiB", r.Bytes()>>20, to.Data, (int64(space.Free)+r.ReplacedBytes)>>20)
+		return r, fmt.Errorf("the backup needs %s, and the disk of %s has room for %s",
+			humanize.IBytes(uint64(r.Bytes())), to.Data, humanize.IBytes(space.Free+uint64(r.ReplacedBytes)))
 	}
 	if to.DryRun {
 		return r, nil
@@ -89,7 +92,7 @@ func (to Target) admit(existing []File) (replacedBytes int64, err error) {
 	}
 	_, err = disk.ReadFile(to.FS, filepath.Join(to.Data, store.RestoringName))
 	if unfinished := err == nil; replacedBytes > 0 && !to.Overwrite && !unfinished {
-		return replacedBytes, fmt.Errorf("it %w of %d MiB", ErrNotEmpty, replacedBytes>>20)
+		return replacedBytes, fmt.Errorf("it %w of %s", ErrNotEmpty, humanize.IBytes(uint64(replacedBytes)))
 	}
 	return replacedBytes, nil
 }
