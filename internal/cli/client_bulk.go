@@ -2,6 +2,8 @@ package cli
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -66,6 +68,8 @@ func (a *app) printBulk(s bulk.Summary, failure error) error {
 		fmt.Fprintf(w, "%d of %d commands are saved, %d of them by an earlier run. The ledger refused %d.\n", s.Done, s.Commands, s.Earlier, len(s.Refused))
 	})
 	switch {
+	case errors.Is(failure, context.Canceled):
+		return withExit(exitUnavailable, errors.New("interrupted. Run the same command again to carry on: nothing is booked twice"))
 	case failure != nil:
 		return fmt.Errorf("%w\nMore may be saved. Run the same command again to carry on: nothing is booked twice", failure)
 	case err == nil && len(s.Refused) > 0:

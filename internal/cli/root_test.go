@@ -1,11 +1,17 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+
+	"tally/internal/ops/bulk"
 
 	"github.com/spf13/cobra"
 )
@@ -100,5 +106,13 @@ func TestTextCannotActOnTheTerminal(t *testing.T) {
 		if got := plain(text); got != want {
 			t.Errorf("got %s, want %s", got, want)
 		}
+	}
+}
+
+func TestAnInterruptedBulkRunMayBeRetried(t *testing.T) {
+	a := &app{stdout: io.Discard}
+	err := clientExit(a.printBulk(bulk.Summary{Commands: 2, Done: 1}, fmt.Errorf("line 2: %w", context.Canceled)))
+	if exit, _ := errors.AsType[exitError](err); exit.code != exitUnavailable {
+		t.Errorf("exit code %d: %v", exit.code, err)
 	}
 }
