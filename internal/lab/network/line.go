@@ -20,8 +20,6 @@ const (
 	windowRate  = 200 // bytes a microsecond
 	// capBacklog is how far ahead of a capped wire a sender may run.
 	capBacklog = 2 * time.Millisecond
-	// shortWait is the longest wait that does not watch for a change of conditions, whose channel all lines share.
-	shortWait = 20 * time.Millisecond
 )
 
 type slab [slabBytes]byte
@@ -30,8 +28,8 @@ var slabs = sync.Pool{New: func() any { return new(slab) }}
 
 // packet is what one read returned. With no data it stands for the end of the stream.
 type packet struct {
-	data      []byte
-	sent, due time.Duration
+	data []byte
+	due  time.Duration
 	// spent is a slab that nothing refers to once the packets before this one are delivered.
 	spent *slab
 }
@@ -123,7 +121,7 @@ func (l *line) read(ctx context.Context) {
 		}
 		now := clock.now()
 		sent := max(l.from.up.occupy(now, n, l.from.Mbit), l.to.down.occupy(now, n, l.to.Mbit))
-		l.enqueue(packet{data: room[:n], sent: sent, due: sent + view.transit(), spent: spent})
+		l.enqueue(packet{data: room[:n], due: sent + view.transit(), spent: spent})
 		spent, used = nil, used+n
 		if n == 0 || sleeper.sleepUntil(ctx, sent-capBacklog) != nil || l.awaitRoom(ctx, view) != nil {
 			return
@@ -169,7 +167,7 @@ func (l *line) deliver(ctx context.Context) {
 		sleeper = clock.newSleeper()
 	)
 	for {
-		due, err := l.awaitPacket(ctx, &view)
+		due, err := l.awaitPacket(ctx)
 		if err != nil || sleeper.sleepUntil(ctx, due) != nil {
 			return
 		}
@@ -182,10 +180,7 @@ func (l *line) deliver(ctx context.Context) {
 		}
 		now := clock.now()
 		l.network.lateness.add(now - max(due, free))
-		batch, buffers = l.takeDue(batch[:0], view, now), buffers[:0]
-		if len(batch) == 0 {
-			continue // the conditions changed during the wait
-		}
+		batch, buffers = l.takeDue(batch[:0], now), buffers[:0]
 		for _, p := range batch {
 			if len(p.data) > 0 {
 				buffers = append(buffers, p.data)
@@ -201,39 +196,28 @@ func (l *line) deliver(ctx context.Context) {
 	}
 }
 
-// awaitPacket returns when the first packet in the queue is due, once that is soon.
-func (l *line) awaitPacket(ctx context.Context, view *link) (time.Duration, error) {
-	for ctx.Err() == nil {
+// awaitPacket returns when the first packet in the queue is due.
+func (l *line) awaitPacket(ctx context.Context) (time.Duration, error) {
+	for {
 		l.mu.Lock()
 		queue := l.queue
 		l.mu.Unlock()
-		if len(queue) == 0 {
-			select {
-			case <-l.arrived:
-			case <-ctx.Done():
-			}
-			continue
-		}
-		l.refresh(view)
-		due := view.due(queue[0])
-		wait := due - l.network.clock.now()
-		if wait <= shortWait {
-			return due, nil
+		if len(queue) > 0 {
+			return queue[0].due, nil
 		}
 		select {
-		case <-time.After(wait - shortWait/2):
-		case <-view.under.replaced:
+		case <-l.arrived:
 		case <-ctx.Done():
+			return 0, ctx.Err()
 		}
 	}
-	return 0, ctx.Err()
 }
 
 // takeDue stops at the first packet that is not due, so jitter never reorders the stream.
-func (l *line) takeDue(batch []packet, view link, now time.Duration) []packet {
+func (l *line) takeDue(batch []packet, now time.Duration) []packet {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for len(l.queue) > 0 && view.due(l.queue[0]) <= now {
+	for len(l.queue) > 0 && l.queue[0].due <= now {
 		batch = append(batch, l.queue[0])
 		l.queue[0] = packet{}
 		l.queue = l.queue[1:]

@@ -50,7 +50,6 @@ type Fault struct {
 // conditions is an immutable set of faults. Its channel closes when a newer set replaces it.
 type conditions struct {
 	faults   []*Fault
-	since    time.Duration // on the network's clock
 	replaced chan struct{}
 }
 
@@ -110,7 +109,7 @@ func (n *Network) change(edit func([]*Fault) []*Fault) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	old := n.current.Load()
-	n.current.Store(&conditions{faults: edit(slices.Clone(old.faults)), since: n.clock.now(), replaced: make(chan struct{})})
+	n.current.Store(&conditions{faults: edit(slices.Clone(old.faults)), replaced: make(chan struct{})})
 	close(old.replaced)
 }
 
@@ -150,13 +149,6 @@ func (l link) transit() time.Duration {
 		return l.delay
 	}
 	return l.delay + rand.N(l.jitter)
-}
-
-// due is when a packet arrives. One that is still on its way when a slow link recovers is overtaken, so TCP
-// sends it again: a later packet goes out, its acknowledgement comes back, and the copy goes out. Otherwise
-// the fault would outlast its end by its whole delay.
-func (l link) due(p packet) time.Duration {
-	return min(p.due, max(p.sent, l.under.since)+3*(l.delay+l.jitter))
 }
 
 // cross waits as long as a packet from one host takes to reach another, however often it must be resent.

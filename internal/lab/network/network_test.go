@@ -121,14 +121,6 @@ func TestBytesArriveWholeAndNeverEarly(t *testing.T) {
 	}
 }
 
-func TestSlownessEndsWhenItIsLifted(t *testing.T) {
-	r := newRig(t, 0)
-	near, far := r.pair(r.socks())
-	time.AfterFunc(5*testRTT, r.Impose(Fault{Links: everyLink, Delay: time.Hour}))
-	r.ok(far.SetReadDeadline(time.Now().Add(time.Minute)))
-	r.pass(near, far)
-}
-
 func TestStreamSurvivesFlappingInsideOneRegion(t *testing.T) {
 	r := newRig(t, 0)
 	r.Place(r.server, "a")
