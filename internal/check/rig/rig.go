@@ -41,6 +41,7 @@ type Rig struct {
 	stop                context.CancelFunc
 
 	loss    sync.Mutex // held from a voter's loss of data, or the start of a swap, until the seat votes again
+	outage  sync.Mutex // held while the archive is down
 	backups []string   // under mu
 	mu      sync.Mutex
 	nodes   []*node // all that there ever were
@@ -82,7 +83,7 @@ func (r *Rig) create(ctx context.Context) (err error) {
 		}
 		args = append(args, role, name+"="+r.address(i))
 	}
-	if err := errors.Join(r.tally(ctx, args...), os.Mkdir(r.bank("archive"), 0o700)); err != nil {
+	if err := errors.Join(r.tally(ctx, args...), os.Mkdir(r.bank("packs"), 0o700), r.mountArchive("packs")); err != nil {
 		return err
 	}
 	for i, name := range names {

@@ -39,6 +39,7 @@ var faults = []struct {
 	{"corrupt", 3, func(s step) bool { return s.loseData(step.corrupt) }},
 	{"ambush", 2, step.ambush},
 	{"swap", 2, step.swap},
+	{"archive down", 2, step.archiveDown},
 }
 
 // Harm starts overlapping faults for the given time, as the record's seed draws them. It returns once each

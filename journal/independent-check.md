@@ -1,0 +1,80 @@
+# Checking the promises from outside
+
+The lab and the simulator both lean on `verify`, and the lab on `client`, so a mistake there could pass for agreement.
+[`tally-check`](../docs/checker.md) was written from the design, the README and `docs/`, apart from the code that it checks.
+
+## The approach
+
+It records first and judges afterwards, against the log that the cluster ends with. That log must hash to a certificate that
+follows from the genesis. Each answer names its verified index, so it is compared with a naive ledger at exactly that index,
+and linearizability needs no search. A general linearizability checker was only reasoned about: it would have ignored those indexes.
+
+Many 30 s clusters were chosen over one long one, since each ends in a demand for recovery and a whole judgement, and a record
+stays small. The price is that nothing here ages for longer than about a minute.
+
+## Each promise, and its check
+
+| promise | where it is made | how it is checked |
+|---|---|---|
+| P1 Saved | design | The leaf of what was sent is at its receipt's index in the final log. |
+| P2 One history | design | Every certificate's root, every answer's root and every entry served, attachment included, is the final log's. |
+| P3 Prefix | design | No read of a learner shows less than one that ended before it began, across kills, reboots and lost disks. Tails resume with no gap. |
+| P4 Membership | design | The handovers chain from the genesis and match the log's membership entries. Every certificate has two seats of its epoch, and a size inside it. No key or identity returns. |
+| P5 Stale, never wrong | design | An answer's certificate is for its verified index, it holds an entry exactly if that is below the index, its proofs verify, and balances and histories are the naive ledger's there. |
+| P6 Restore | design, catalogue | After a restore, wipe, reboot or real rollback, a voter votes only with a key admitted past everything shown before the loss. P1 and P2 cover conflicts, with the ambush to provoke them. |
+| P7 Once | design | No id is in the log twice, and nothing that nobody sent. Resends get the same index and result. `already_exists` only for a real clash. |
+| R7, the horizon | design, api.md | No id is refused inside the horizon or appended behind the forgotten boundary. A final "not found" is never in the log. |
+| Freshness | api.md | A barrier read reflects all that anyone was shown before it began. `minIndex` and `maxStalenessMs` hold. |
+| Log time | formats.md | Time, size and the forgotten boundary never fall from slot to slot, and a slot has one tail. |
+| The ledger | ledger.md | Every result and back-link is the naive ledger's, whose balances sum to zero by construction. |
+| State hashes | state-machines.md | Two different seats logged the claim, both roots are right, and the result's proof verifies. |
+| Roles | security.md | A client is shown only its own accounts and commands. |
+| Recovery with no operator | catalogue, runbooks.md | Every node is ready within a minute, every voter saves, and every node serves the whole log, from the archive if need be. |
+| Any two voters suffice | catalogue | With the third dead, paused, mute, deaf or half cut, both others save. |
+| Damage is never served | catalogue | P2 and P5 under corruption. Only a damaged node may exit, and none may panic or raise a conflict or state alarm. |
+
+[docs/checker.md](../docs/checker.md#what-it-leaves-to-the-others) lists what it cannot check.
+
+## Does it catch anything?
+
+Each check has a test that breaks a real record in its way. Four bugs were also planted in the real binary:
+
+| planted | schedules that failed | check |
+|---|---|---|
+| A learner exposes a prefix below its mark | 2 of 2 | P3 |
+| A voter trusts its disk without checking the mark | 5 of 9 | P6 |
+| A forgotten id is appended | 1 of 1 | voters exited, and no recovery |
+| Any two voters are a quorum, proven or not | 0 of 2 | none; this one is left to the simulator |
+
+## Bugs found
+
+**With retention, saved entries could be lost for good (P1).** Three of eight schedules with retention ended with a
+node that could not serve the entries just before its snapshot. The archive takes whole packs of 4,096, and a node lent its newest
+snapshot, which lies inside a pack. Only nodes that had not started from it held that stretch. Wiping the three voters in turn on a
+quiet log, which the fault model allows, left it nowhere: `TestEveryEntryOutlivesWipingEachVoterInTurn` failed that way. An archive
+that was down would have widened the stretch to everything not yet archived.
+
+Since 7f2d37a a node lends only a snapshot whose earlier entries are all archived, and prunes no further than that one. It costs up to
+two more snapshots on disk, and a newcomer replays about one more snapshot interval. Archiving part of a pack, or sending the stretch
+with the snapshot, were only reasoned about: the first changes a stored format, and neither helps while the archive is down.
+
+## Runs
+
+RUNS
+
+## Fault tests that were changed
+
+| commit | change | as strict? |
+|---|---|---|
+| c208c2b, 3f2b8cb | The simulator counts a candidate's lost disk, and a second process, as an unfinished loss | Yes. Both only put off a second seat's loss, as the fault model does. With both undone, 8,000 seeds broke no safety check and stalled twice, each time with voters that had stopped over two lost seats, as R10 demands. |
+| 3128cdb | The simulator's id window is ten times larger, and applying is not delayed once faults end | Slightly milder, for its latency tests. With both undone, 8,000 seeds pass, so it hid nothing. |
+| e115a08 | The simulator also ends with two voters, one restarted or vouched for | Stricter |
+| 44b07a3 | `many-accounts-restarts` is shorter and retains less | The same load and faults, closer together, and its wipes now need a snapshot. Its kills come after 28 s of load and not 40 s. |
+| 7ae312f | When the lab lifts a `slow`, bytes on their way arrive within 1.5 round trips | **No.** It is a fair model of TCP, but in `slow-leader` half of the slowed bytes now get less than the 500 ms, and two voters are no longer slow at once. A figure must say which model it is from. |
+| 22e3b8b | The expiry test restarts a peer to force a new connection | Yes. The old test contradicted security.md, and the new one also needs the renewed voter for a quorum. |
+| 2f695f2, 1a9fe11 | The rotation test counts lapsed connections, and reloads the user's files between steps | Yes. The count is the promise, where the log line was a proxy for it. The reload is the runbook's step, though a client's own noticing is then not tested there. |
+| 1a9fe11 | The refusal test of `tally replace` retries until the cause is named | For safety yes: every try must be refused. It no longer shows that one 2 s try names the cause. |
+| 0cb509c | The README's test tolerates `disk_filling` and `voter_slow_disk`, and the credentials test waits only for its own alarms | Yes. Those alarms are true of a test machine, and every other still fails the README's test. |
+| 1cc8a03 | The bad-relay test tampers with the connection | Stricter: one more fault, and each must strike. |
+| bffebed | The lab counts a swap as done if a later swap has retired its spare | Yes. It needs the membership that seated the spare. |
+| ec1dddb | The lab's own short tests no longer demand that every submitted command was saved | **No.** That was the one check there that a cluster keeps up after its faults. P1 to P7 and recovery are still judged. |
