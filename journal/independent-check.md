@@ -58,6 +58,9 @@ Since 7f2d37a a node lends only a snapshot whose earlier entries are all archive
 two more snapshots on disk, and a newcomer replays about one more snapshot interval. Archiving part of a pack, or sending the stretch
 with the snapshot, were only reasoned about: the first changes a stored format, and neither helps while the archive is down.
 
+The first form of that fix asked the store how far the archive reached, which it knows after a start only once it has compared its whole
+log. A restarted node then lent nothing for that long, or for as long as the archive was down. It now lends its oldest snapshot at once.
+
 ## Runs
 
 RUNS

@@ -123,16 +123,26 @@ func (s *snapshots) settle() error {
 	if err != nil {
 		return err
 	}
-	newest := s.newest.Load()
+	newest, first := s.newest.Load(), s.r.store.First()
 	now, soon := s.r.store.Skippable()
+	s.skippable.Store(now)
+	if first > 0 {
+		// A log is only ever cut at or before a lendable snapshot, and that is then the oldest one kept. So after a
+		// start there is one to lend at once, though the store takes hours to compare a long log with the archive.
+		for _, size := range slices.Backward(sizes) {
+			if size >= first {
+				now = max(now, size)
+				break
+			}
+		}
+	}
 	newestUpTo := func(limit uint64) uint64 {
-		if i := slices.IndexFunc(sizes, func(size uint64) bool { return size <= min(limit, newest) }); i >= 0 && sizes[i] >= s.r.store.First() {
+		if i := slices.IndexFunc(sizes, func(size uint64) bool { return size <= min(limit, newest) }); i >= 0 && sizes[i] >= first {
 			return sizes[i]
 		}
 		return 0
 	}
 	s.lendable = newestUpTo(now)
-	s.skippable.Store(now)
 	s.setFloor()
 	for _, size := range sizes {
 		if size < newest && size != s.lendable && size != newestUpTo(soon) {
@@ -219,10 +229,7 @@ func (s *snapshots) giveBack(size uint64, damage error, grace time.Duration) {
 		s.damaged.Store(true)
 		s.r.cfg.Alarms.Raise(alarmSnapshot, damage.Error(), "The node replaces it at the next checkpoint. Check the data disk.")
 	} else if damage != nil {
-		s.mu.Lock()
-		err := errors.Join(s.folder.Remove(size), s.settle())
-		s.mu.Unlock()
-		s.r.cfg.Logger.Warn("dropped an older snapshot that is damaged", "index", size, "error", errors.Join(damage, err))
+		s.r.cfg.Logger.Warn("peers must ask other nodes until the archive reaches a later snapshot", "index", size, "error", damage)
 	}
 	time.AfterFunc(grace, func() {
 		s.mu.Lock()

@@ -2,6 +2,8 @@ package snapshot_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -78,7 +80,8 @@ func TestNodesReturnFromSnapshotsOnceTheLogIsGone(t *testing.T) {
 }
 
 func TestEveryEntryOutlivesWipingEachVoterInTurn(t *testing.T) {
-	c := testcluster.Start(t, testcluster.Options{Args: []string{"--retain", "256KiB", "--archive", t.TempDir()}})
+	packs, away := t.TempDir(), filepath.Join(t.TempDir(), "away")
+	c := testcluster.Start(t, testcluster.Options{Args: []string{"--retain", "256KiB", "--archive", packs}})
 	admin := c.Client("admin")
 	var last atomic.Uint64
 	c.Await(func() error {
@@ -102,6 +105,19 @@ func TestEveryEntryOutlivesWipingEachVoterInTurn(t *testing.T) {
 	})
 
 	// The log is quiet now, so its last pack stays unfinished and never reaches the archive.
+	// The voters start again with the archive down, and must still know which snapshot to lend.
+	for _, n := range c.Voters {
+		n.Kill()
+	}
+	if err := os.Rename(packs, away); err != nil {
+		t.Fatal(err)
+	}
+	for _, n := range c.Voters {
+		n.Start()
+	}
+	for _, n := range c.Voters {
+		n.AwaitReady()
+	}
 	for _, n := range c.Voters {
 		n.Kill()
 		n.Wipe()
@@ -109,6 +125,9 @@ func TestEveryEntryOutlivesWipingEachVoterInTurn(t *testing.T) {
 		if n.AwaitReady(); !strings.Contains(n.Log(), "snapshot installed") {
 			t.Errorf("%s took no snapshot", n.Name)
 		}
+	}
+	if err := os.Rename(away, packs); err != nil {
+		t.Fatal(err)
 	}
 	for index := uint64(0); index <= last.Load(); index += archive.PackSize {
 		if _, err := admin.Entry(c.Context(), index, client.Freshness{MinIndex: index + 1}); err != nil {
