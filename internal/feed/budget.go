@@ -14,6 +14,8 @@ const (
 	budgetBurst   = pieceBytes
 	// restTicks without use return a budget to its floor.
 	restTicks = 20
+	// A log that has not grown for idleTicks has no commands to delay.
+	idleTicks = 6
 )
 
 // budgets pace what a voter reads from its store for others, beyond the rate at which the log grows.
@@ -22,11 +24,12 @@ type budgets struct{ voters, ranges, children *budget }
 
 func newBudgets() budgets {
 	return budgets{
-		voters: newBudget(60e6, 1.1), // a million entries of 1 KB, from two voters, in under ten seconds
-		ranges: newBudget(40e6, 1.1),
+		voters: newBudget(60e6, mostForAnyone, 1.1), // a million entries of 1 KB, from two voters, in under ten seconds
+		ranges: newBudget(40e6, mostForAnyone, 1.1),
 		// What a child gets goes on to a whole herd, which may share switches or hosts with the voters.
 		// So this one starts at the log's own rate, and gives the latency time to show the effect.
-		children: newBudget(128e3, 1.03),
+		// Under a heavy load it does not probe for more: that would find the link's limit by queueing.
+		children: newBudget(128e3, 20e6, 1.03),
 	}
 }
 
@@ -40,11 +43,13 @@ func (b budgets) adjust(latency time.Duration, size uint64) {
 // shrinks when they are not. The floor is at least the log's own rate, so a receiver that was
 // cut off for some time is current again after about as long. A nil budget has no limit.
 type budget struct {
-	least, growth float64 // bytes a second, and the factor for each tick
-	limiter       *rate.Limiter
+	least, most float64 // bytes a second; the floor and an idle log overrule most
+	growth      float64 // the factor for each tick
+	limiter     *rate.Limiter
 
 	mu        sync.Mutex
 	size      uint64  // of the log at the last tick
+	idle      int     // ticks since it grew
 	entryRate float64 // at which the log grows
 	entrySize uint64
 	share     float64 // of that rate, which the floor is never below
@@ -53,16 +58,17 @@ type budget struct {
 	calm      time.Duration // the latency without catch-up traffic
 }
 
-func newBudget(least, growth float64) *budget {
-	return &budget{least: least, growth: growth, share: 1, rests: restTicks, limiter: rate.NewLimiter(rate.Limit(least), budgetBurst)}
+func newBudget(least, most, growth float64) *budget {
+	return &budget{least: least, most: most, growth: growth, share: 1, rests: restTicks, limiter: rate.NewLimiter(rate.Limit(least), budgetBurst)}
 }
 
-// chunkBytes is how much to read at once, so that a low budget is spent evenly.
+// chunkBytes is how much to read at once, so that a low budget is spent evenly and a link is not filled in bursts.
 func (b *budget) chunkBytes() int {
 	if b == nil {
 		return chunkBytes
 	}
-	return int(min(chunkBytes, max(32<<10, float64(b.limiter.Limit())/5)))
+	limit := float64(b.limiter.Limit())
+	return int(max(32<<10, min(budgetBurst, limit/5), min(chunkBytes, limit/200)))
 }
 
 // spend books count entries of a mean size, and returns how long to wait before sending them.
@@ -94,7 +100,9 @@ func (b *budget) adjust(latency time.Duration, size uint64) {
 	if b.size > 0 {
 		b.entryRate += (float64(grown)/relay.TickInterval.Seconds() - b.entryRate) / 16
 	}
-	b.size = size
+	if b.size, b.idle = size, b.idle+1; grown > 0 {
+		b.idle = 0
+	}
 	limit := float64(b.limiter.Limit())
 	inUse := b.spent || b.limiter.Tokens() < 0
 	// Latency that has doubled is no longer noise, and then even the floor gives way.
@@ -107,12 +115,12 @@ func (b *budget) adjust(latency time.Duration, size uint64) {
 		b.calm += (latency - b.calm) / 8
 	case !inUse:
 		b.rests++
-	case grown == 0 && b.entryRate < 100: // nothing to yield to
+	case b.idle >= idleTicks: // nothing to yield to
 		b.rests, limit = 0, limit*2
 	case latency > b.calm+b.calm/8+time.Millisecond:
 		b.rests, limit = 0, limit*0.7
 	default:
-		b.rests, limit = 0, limit*b.growth
+		b.rests, limit = 0, min(b.most, limit*b.growth)
 	}
 	b.spent = false
 	b.setLimit(limit)
