@@ -1,0 +1,30 @@
+# How the relay graph notices and repairs a fault
+
+## Judging a parent
+A relay may lie about anything but certificates. So a child uses only those: it compares how far log time has advanced with its own
+monotonic clock. Heartbeats would catch a dead parent and miss one that withholds. A standby connection would save a handshake of about
+30 ms, for twice the connections. Both were only reasoned about.
+
+## What went wrong on the way
+Each of these was found in the simulation or on real machines, and has a test or a figure.
+
+| symptom | cause | cure |
+|---|---|---|
+| A withholding relay cost its subtree 1.9 s. | The whole subtree timed out together, and grandchildren moved to their grandparent: the culprit. | A node warns its children 100 ms before its patience ends, and they wait longer. |
+| Still 1.1 to 1.9 s in 6 of 200 schedules. | The displaced culprit kept its reported weight, and displaced honest nodes onto itself. | The culprit's address is passed down, and an accused node displaces nobody. 600 schedules then stayed under 0.85 s. |
+| Voters were asked 817 times in a stall of 2 s, with 1,000 learners. | Everyone was late, and everyone ended up at the top. | Only nodes whose parent is on time ask voters. Now 21. |
+| 157 of 400 learners moved after an outage of all. | The first nodes to hear again took in the others. | A node that has just come back, or whose child has, turns late callers away. |
+| A learner on a slow link never advanced. | It left each parent before the first block was whole. | Each move that does not help doubles the stay. |
+| On 50 machines the graph was deeper after a catch-up. | Nodes that gained slowly counted as failing. | Failing means slipping further, or no gain for 700 ms. Doubling the gain required changed nothing in the simulation. |
+
+## One slot for each voter
+Two would save less than one hop, and cost a voter another 40 MB/s. One is safe because its holder is displaced when its children
+complain. In the simulation, withholding relays in all three slots cost under a second.
+
+## Pacing a herd
+We began with a floor of 25 MB/s for catch-up, and thought that the learners' number could not matter to a voter. It does when they share
+its machine. With 400 there, a backlog of 13 MB had already been written into socket buffers during the outage, arrived at once, and
+stalled the voters' syncs for 3.9 s. Now a silent child is sent nothing, and the floor is the log's own rate.
+
+Letting the budget grow until latency rose was a mistake on a busy voter. With links capped at 1,200 Mbit/s it found the cap by queueing:
+p99 after a release was 93 ms, and the herd was current in 1.7 s. Without the growth, and in smaller bursts, it is 55 ms and 4.4 s.

@@ -1,0 +1,40 @@
+# One relay tree or striped trees
+
+## The problem
+A thousand learners take 40 GB/s, so they must feed each other. In one tree half of them send the log twice and the rest send
+nothing. With stripes each sends about what it receives, but waits for its slowest stripe.
+
+## What was built
+Commit 86809fe runs the real feed and relay graph once for each stripe, with entries in memory and no ledger. Blocks are dealt to
+four stripes in turn. A learner relays one stripe to at most six children, and is a leaf in the others. The same command with one
+stripe and two children is the single tree.
+
+It gives each stripe certificates of its own. That is the best case for stripes, and one that the product cannot offer.
+
+## Figures
+45 learners on 2-core VMs, 10 ms between any two machines, 40 MB/s, one run of each. Staleness is given for the median learner and
+the worst. After 18 s every seventh learner stopped relaying. The machines' clocks were not aligned for these runs, and on a later set they
+differed by up to 75 ms, so only large differences mean anything.
+
+| | one tree | four stripes |
+|---|---|---|
+| staleness p50, ms | 43 / 59 | 33 / 44 |
+| staleness p99, ms | 124 / 200 | 52 / 539 |
+| the busiest relay sends | 80 MB/s | 60 MB/s |
+| and uses | 0.58 core | 0.43 core |
+| worst staleness after the relays stop, ms | 151 / 1,154 | 618 / 987 |
+| links capped at 550 Mbit/s: staleness p99, ms | 8,126 / 11,660 | 99 / 131 |
+| and after the relays stop | 8,521 / 8,997 | 1,743 / 4,689 |
+
+## The decision
+Stripes were better on load and far better on narrow links. The single tree was better at confining a fault: a bad relay touched only
+its own subtree, while with stripes it reached the median learner.
+
+We ship the single tree, because a stripe cannot be verified in the product. A certificate covers the whole prefix, so a relay would have
+to pass on its stripe unchecked, which R11 forbids, or wait for the other stripes, which reach it through nodes that are waiting for it. A
+way round, reasoned about only: send the tree's frontier with each block. That needs all three voters to cut blocks at the same indexes, and
+a relay to know the membership of a block before it has the entries that lead there.
+
+The price is the capped rows. When no uplink carries the log twice, the tree must become three chains. In the simulation 8 such learners
+got there within seconds, 45 at 1.7 times the log's rate took about a minute, and 45 at 1.25 times never did. If many learners sit on such
+links, stripes are worth that work.
