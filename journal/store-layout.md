@@ -23,6 +23,10 @@ Tiles have their own stream, and are not mixed into the log, so that the loss of
 copies. The index knows each entry's position and leaf, so a peer's copy can be checked and put back in place. The
 log's block records can give each tile again.
 
+A learner that catches up is limited by the one goroutine that applies and appends, and the store took 44% of its
+time. Hashing a large block's tiles on four goroutines took `Append`'s caller from 1.37 to 1.09 µs an entry
+(`BenchmarkAppend`, medians of three on a busy 32-core VM; the serial version is `sharesToSpread` set out of reach).
+
 ## A torn tail or damage
 
 A bad last record may be a write that a crash tore, or a synced one that rotted.
@@ -42,5 +46,9 @@ A bad last record may be a write that a crash tore, or a synced one that rotted.
   The test that harms each file in turn found it.
 - With retention on, a learner found damage in entries that every peer had already dropped. It could neither repair nor
   archive them, so it would have kept its log for ever. The scenario passed, and only the node's alarms showed it. Repair now asks the archive too.
+- A node could not start on a full disk, because it replaced its boot record through a new file. The store's own tests
+  passed; a test with a whole voter found it.
+- One restart at each length made start-up look 2.4 times slower for a longer log. It depended on how long ago the last
+  checkpoint and snapshot were, so `BenchmarkNodeAge` now takes the mean of twelve moments.
 - An idle voter's log grew by 4.7 KB/s and a learner's by 2.5 KB/s, measured over 10 s of `tally dev`. That is
   400 MB a day, which retention could not drop because no pack of entries ever filled. Quiet stretches now become holes.
