@@ -16,6 +16,7 @@ import (
 
 	"tally/internal/lab/cluster"
 	"tally/internal/lab/record"
+	labreport "tally/internal/lab/report"
 	"tally/internal/lab/run"
 	"tally/internal/lab/scenario"
 	"tally/internal/logtest"
@@ -79,11 +80,11 @@ func TestRunWithFaults(t *testing.T) {
 		{"at": "2s", "do": "wipe", "target": "voter:c"},
 		{"at": "3s", "do": "replace", "target": "voter:b"},
 		{"at": "4s", "do": "power_cut", "target": "voters"}`))
-	if report.Saved == 0 || len(report.Events) != 8 {
+	if report.Saved == 0 || report.Saved != report.Submitted || len(report.Events) != 8 {
 		t.Fatalf("saved %d of %d, with %d events", report.Saved, report.Submitted, len(report.Events))
 	}
-	if far := report.LatencyByRegion["c"].P50; far != nil && *far < 22 {
-		t.Errorf("region c has a p50 of %.1f ms, less than its round trip to any other voter", *far)
+	if far := report.LatencyByRegion["c"].P50; far == nil || *far < 22 {
+		t.Errorf("region c has no p50, or one below its round trip to any other voter: %s", labreport.Figure(far))
 	}
 	hold, wipe, replace := report.Events[2], report.Events[5], report.Events[6]
 	if hold.HeldTo == nil || wipe.Delayed == 0 || wipe.RecoveredAfter == nil || replace.Index == nil {
@@ -140,7 +141,7 @@ func TestRunAcrossMachines(t *testing.T) {
 	}
 
 	report := reportOf(t, 0, append([]string{"judge", file}, records...)...)
-	if kill := report.Events[2]; report.Saved == 0 || len(kill.Seats) != 1 || kill.RecoveredAfter == nil {
+	if kill := report.Events[2]; report.Saved != report.Submitted || len(kill.Seats) != 1 || kill.RecoveredAfter == nil {
 		t.Errorf("saved %d of %d; the kill was %+v", report.Saved, report.Submitted, kill)
 	}
 	if size := logtest.Must(os.Stat(records[5])).Size(); size > 50_000 {
