@@ -1,19 +1,30 @@
 # Whoever leads is slowed, anew every second
 
-`slow-leader.json` first saved 87% of its 40,000 commands a second, with a p50 of 879 ms (commit fab9174, a quiet 32-core
-VM). There were three causes. The later figures are single runs at 4,000 commands/s on a 32-core VM with a load average
-near 90; the two of each pair ran at the same time.
+The target is the full 40,000 commands a second with a p99 under 250 ms. **It is missed.** `slow-leader.json`, one run each
+on a 32-core VM; every check held in both:
 
-## The lab was wrong
-When a `slow` ended, the lab still held the bytes on their way for their whole delay, and everything behind them. A fault
-of one second so lasted one and a half, and half of the time two voters were slow, which no quorum survives. TCP resends
-overtaken packets within a round trip, and since 7ae312f the lab does too. `"for": "1500ms"` brings back the overlap.
+| commit | saved | p50 | p99 | longest gap |
+|---|---|---|---|---|
+| fab9174, machine quiet | 87% | 879 ms | none | 510 ms |
+| 0046162, with both changes below, load average near 100 | 94% | 554 ms | none | 782 ms |
+
+The unsaved commands are why there is no p99.
+
+## Half of the time, two voters are slow
+When a `slow` ends, the bytes that are on their way keep their whole delay, and the stream behind them waits. The last
+victim is so out of reach for 500 ms into the next victim's second, and no quorum exists meanwhile.
+
+Commit 7ae312f changed the lab so that such bytes arrive within one and a half round trips, as TCP's fast retransmit would
+have them. It came after the miss, an independent review found it less strict than what it replaced, and 0046162 reverts it.
+**All figures below were taken under that more lenient model.** They show what each change to Tally did, and are not results
+of the scenario. At 40,000 commands/s that model gave every command saved, a p50 of 55 ms and a p99 of 426 ms (062af31), which
+misses the target too. The pairs are single runs at 4,000 commands/s, side by side, with a load average near 90.
 
 ## The next quorum needs the voter that was just slow
 It lacks the last 500 ms of the old leader's lane, whose link is now the slow one. It got them from the third voter's
-feed, after four round trips of dialling, and could pick the slow voter as its source. The gap was up to 500 ms.
+feed, after four round trips of dialling, and could pick the slow voter as its source.
 
-| option | p99 | longest gap |
+| option (lenient model) | p99 | longest gap |
 |---|---|---|
 | Dial the feed when behind (83d9b57) | 761 ms | 531 ms |
 | Keep feed connections ready, and stream from both voters at first (not committed) | 586 ms | 459 ms |
@@ -25,7 +36,7 @@ over the voters' own link. With it the longest gap was 199 and 246 ms in the pai
 A client leaves a voter that owes a pong for twice its slowest recent one. After one slow second that was up to two
 seconds, so the voter's next fault went unnoticed, and its late receipts had raised the delay of hedges as well.
 
-| option | p99 | slowest |
+| option (lenient model) | p99 | slowest |
 |---|---|---|
 | Learn from every pong and receipt | 379 ms | 512 ms |
 | **Learn nothing from a voter while it is benched** | 261 ms | 351 ms |
