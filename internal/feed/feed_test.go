@@ -118,7 +118,7 @@ func large(l *logtest.Log, count, attachment int) {
 }
 
 func TestStuckLearnerHoldsBackNobody(t *testing.T) {
-	c := newCluster(t).withVoters()
+	c := newLoneCluster(t).withVoters()
 	nodes := c.learners(9)
 	c.awaitSize(c.fill(10), nodes...)
 	stuck, rest := c.busiestRelay(nodes)
@@ -186,7 +186,7 @@ func (c *cluster) longLog() uint64 {
 }
 
 func TestFarBehindLearnerFetchesFromSeveralLearners(t *testing.T) {
-	c := newCluster(t)
+	c := newLoneCluster(t)
 	size := c.longLog()
 	var sources []*testNode
 	var addresses []string
@@ -217,7 +217,7 @@ func TestFarBehindLearnerFetchesFromSeveralLearners(t *testing.T) {
 }
 
 func TestFarBehindLearnerSparesTheVoters(t *testing.T) {
-	c := newCluster(t).withVoters()
+	c := newLoneCluster(t).withVoters()
 	first := c.learner("first")
 	size := c.longLog()
 	c.awaitSize(size, first)
@@ -236,7 +236,7 @@ func TestFarBehindLearnerSparesTheVoters(t *testing.T) {
 }
 
 func TestVoterFollowsTheOthers(t *testing.T) {
-	c := newCluster(t)
+	c := newLoneCluster(t)
 	seats := c.log.Membership.Seats
 	c.voter(seats[0])
 	c.voter(seats[1])

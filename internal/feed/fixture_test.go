@@ -133,6 +133,12 @@ type testNode struct {
 
 func newCluster(t *testing.T) *cluster {
 	t.Parallel()
+	return newLoneCluster(t)
+}
+
+// newLoneCluster is for tests with long logs. Side by side on two cores they would starve each
+// other, and the feed would rightly give up sources that the test expects it to keep.
+func newLoneCluster(t *testing.T) *cluster {
 	log := logtest.New("feed")
 	return &cluster{T: t, log: log, network: pkitest.New(t, log.Genesis.ID().String())}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 func TestFarBehindNodeTriesASnapshotOnceAndThenCopies(t *testing.T) {
-	c := newCluster(t)
+	c := newLoneCluster(t)
 	size := c.fill(farBehind + 1)
 	c.withVoters()
 	var tries atomic.Int64
