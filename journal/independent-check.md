@@ -63,7 +63,18 @@ log. A restarted node then lent nothing for that long, or for as long as the arc
 
 ## Runs
 
-RUNS
+All on a 32-core VM that was busy with other work, with fresh seeds.
+
+| code | commands/s | schedules | cluster-minutes | faults | failed |
+|---|---|---|---|---|---|
+| before the fix | 500 | 22 | 11 | 500 | 3, the bug above |
+| its first form | 500 | 37 | 18.5 | 847 | 0 |
+| its first form | 2,000 | 7 | 3.5 | 162 | 0 |
+| its first form, all with retention | 1,000 | 12 | 6 | 346 | 0 |
+| 9b1946e | 500 | 52 | 26 | 1,270 | 0 |
+| b3f724a | 500 | 20 | 10 | 501 | 0 |
+
+The run on 9b1946e judged 814,294 receipts, 680,705 learners' answers, 458,844 certificates, 75,909 resends and 312 readmissions.
 
 ## Fault tests that were changed
 
@@ -73,11 +84,14 @@ RUNS
 | 3128cdb | The simulator's id window is ten times larger, and applying is not delayed once faults end | Slightly milder, for its latency tests. With both undone, 8,000 seeds pass, so it hid nothing. |
 | e115a08 | The simulator also ends with two voters, one restarted or vouched for | Stricter |
 | 44b07a3 | `many-accounts-restarts` is shorter and retains less | The same load and faults, closer together, and its wipes now need a snapshot. Its kills come after 28 s of load and not 40 s. |
-| 7ae312f | When the lab lifts a `slow`, bytes on their way arrive within 1.5 round trips | **No.** It is a fair model of TCP, but in `slow-leader` half of the slowed bytes now get less than the 500 ms, and two voters are no longer slow at once. A figure must say which model it is from. |
+| 7ae312f | When the lab lifts a `slow`, bytes on their way arrive within 1.5 round trips | **No.** It is a fair model of TCP, but in `slow-leader` half of the slowed bytes now get less than the 500 ms, and two voters are no longer slow at once. Reverted in 0046162. |
 | 22e3b8b | The expiry test restarts a peer to force a new connection | Yes. The old test contradicted security.md, and the new one also needs the renewed voter for a quorum. |
 | 2f695f2, 1a9fe11 | The rotation test counts lapsed connections, and reloads the user's files between steps | Yes. The count is the promise, where the log line was a proxy for it. The reload is the runbook's step, though a client's own noticing is then not tested there. |
 | 1a9fe11 | The refusal test of `tally replace` retries until the cause is named | For safety yes: every try must be refused. It no longer shows that one 2 s try names the cause. |
 | 0cb509c | The README's test tolerates `disk_filling` and `voter_slow_disk`, and the credentials test waits only for its own alarms | Yes. Those alarms are true of a test machine, and every other still fails the README's test. |
 | 1cc8a03 | The bad-relay test tampers with the connection | Stricter: one more fault, and each must strike. |
 | bffebed | The lab counts a swap as done if a later swap has retired its spare | Yes. It needs the membership that seated the spare. |
-| ec1dddb | The lab's own short tests no longer demand that every submitted command was saved | **No.** That was the one check there that a cluster keeps up after its faults. P1 to P7 and recovery are still judged. |
+| ec1dddb | The lab's own short tests no longer demand that every submitted command was saved | **No.** That was the one check there that a cluster keeps up after its faults. Put back in dc2102d. |
+
+A few tests were corrected before their first commit, so only their present form could be read. The replica's mock snapshot source passes
+on a close, as a real connection does. The API's role test still demands both the grant and the refusal for each role and method.
