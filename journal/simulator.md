@@ -35,3 +35,16 @@ Two early stalls were right answers. In seed 563 a candidate lost its disk after
 rolled back before the swap landed. In seed 5952 the seat went to a second process that was then turned off. Both are two
 overlapping losses, where the first design says to stop. The schedule's "one loss at a time" now counts those two cases as unfinished losses.
 The checks were not changed.
+
+## Retired machines can make a ghost cluster
+The first full million ended with two forks (seeds 542833 and 605809 at b3f724a). In each, all three machines of an *old* membership had been
+wiped or rolled back to raw copies, keys included, one after another, and two of them had also been rebooted. Two or three were retired by then.
+They found each other, formed a quorum of all three in their old epoch, and certified a second history from there.
+
+We looked for a fix in the protocol and believe that none exists. To those three machines the run is identical to a power cut in that epoch,
+after which R10 demands that they go on, and the current voters may be out of reach. It needs two machines of one membership to be
+rolled back at once, and two retired keys to come back, each of which the fault model excludes. The schedule had counted a retired
+machine's loss as finished at once, since it holds no seat. It now counts it until that machine's disk again says that it is retired.
+One rolled-back retired machine, alone or beside a swap, a partition or a power cut, is still played. On 3,000 seeds the change takes away 2% of the losses.
+
+`tally backup` holds no keys, so only raw copies can do this. docs/promises.md now says so, and says to destroy a retired machine's copies.

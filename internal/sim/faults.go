@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tally/internal/consensus"
+	"tally/verify"
 )
 
 // startFaults gives each run its own mix, since some bugs hide when every kind of fault is on.
@@ -89,6 +90,9 @@ func (w *world) settled(seat string) bool {
 		if m.twin && !m.off && m.identity[:1] == seat {
 			return false // it may yet be given the seat, and its disk is then lost with it
 		}
+		if m.identity[:1] == seat && !m.off && m.forgotRetirement() {
+			return false
+		}
 		if _, seated := w.truth.members().SeatOf(m.identity); seated && m.identity[:1] == seat && !m.off {
 			if holders++; !w.fit(m) {
 				return false
@@ -96,6 +100,20 @@ func (w *world) settled(seat string) bool {
 		}
 	}
 	return holders == 1 && !slices.ContainsFunc(w.asked, func(s askedSwap) bool { return s.Seat == seat && w.orphaned(s) })
+}
+
+// forgotRetirement reports a machine that lost data and has been swapped out, while its disk does
+// not say so. To the old membership that loss is unfinished.
+func (m *machine) forgotRetirement() bool {
+	_, seated := m.w.truth.members().SeatOf(m.identity)
+	if !m.lostData || seated {
+		return false
+	}
+	known := m.syncedMembers().Epoch
+	return slices.ContainsFunc(m.w.truth.histories[known:], func(h *verify.History) bool {
+		_, held := h.Membership().SeatOf(m.identity)
+		return held
+	})
 }
 
 type askedSwap struct {
@@ -116,13 +134,13 @@ func (w *world) fit(m *machine) bool {
 	}
 	r := m.core.Report()
 	return r.State == consensus.StateVoting && r.Membership == w.truth.members() && m.mark != nil && m.mark.Key == r.Key &&
-		r.Key == r.Membership.Seats[r.Seat].Key && m.syncedEpoch()
+		r.Key == r.Membership.Seats[r.Seat].Key && m.syncedMembers() == r.Membership
 }
 
-// syncedEpoch reports that the disk durably holds the certificate that began the newest membership.
-func (m *machine) syncedEpoch() bool {
+// syncedMembers is the newest membership whose first certificate the disk durably holds.
+func (m *machine) syncedMembers() verify.Membership {
 	blocks, _, _ := disk{writes: m.disk.writes[:m.disk.synced]}.read()
-	return m.w.truth.history(last(blocks).Size).Membership() == m.w.truth.members()
+	return m.w.truth.history(last(blocks).Size).Membership()
 }
 
 func (w *world) loseData(m *machine) {
@@ -130,6 +148,7 @@ func (w *world) loseData(m *machine) {
 		return
 	}
 	m.crash()
+	m.lostData = true
 	for i, s := range w.asked {
 		if s.candidate == m {
 			w.asked[i].candidate = nil

@@ -23,6 +23,7 @@ type machine struct {
 	syncTime   time.Duration
 	crashAfter int // the process dies between the sync and the mark, this many syncs from now
 	off        bool
+	lostData   bool // at any time
 
 	*process // nil while it is down
 }
