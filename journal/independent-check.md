@@ -92,6 +92,7 @@ The run on 9b1946e judged 814,294 receipts, 680,705 learners' answers, 458,844 c
 | 1cc8a03 | The bad-relay test tampers with the connection | Stricter: one more fault, and each must strike. |
 | bffebed | The lab counts a swap as done if a later swap has retired its spare | Yes. It needs the membership that seated the spare. |
 | ec1dddb | The lab's own short tests no longer demand that every submitted command was saved | **No.** That was the one check there that a cluster keeps up after its faults. Put back in dc2102d. |
+| 2d52724 | The simulator counts a retired machine's loss as unfinished until its disk says that it is retired | **Milder, and it narrows the fault model.** In seeds 542833 and 605809 at most one *sitting* voter had lost data at a time, and the model did not mention retired machines. The narrowing is justified: the three old machines see only reboots and one loss, after which R10 must go on. One restored retired machine is still played, and the flag that outlives a readmission costs 1 loss in 4,700. But its advice falls short, since no retired machine's raw copy is needed. A scripted run forked with one retired machine cut off, one wiped, and a sitting voter rolled back to a raw copy and rebooted. What prevents that is to switch off and revoke each retired machine, as the runbook does. |
 
 A few tests were corrected before their first commit, so only their present form could be read. The replica's mock snapshot source passes
 on a close, as a real connection does. The API's role test still demands both the grant and the refusal for each role and method.
