@@ -1,0 +1,50 @@
+# What limits the rate, and where the voters' CPU goes
+
+The targets were 200,000 commands/s with p99 under 50 ms, and half of etcd's CPU at 40,000. Both are missed.
+Unless it says otherwise, each figure is one 8 s run with one learner on a quiet 32-core VM, at commit 0bf518d.
+
+## CPU
+
+| load and voters' setting | cores for each voter | p50 / p99, ms |
+|---|---|---|
+| 2,000/s | 1.0 | 16.6 / 28.0 |
+| 40,000/s from 3 clients, 6 threads, `GOGC=1000` | 1.6 | 17.6 / 29.5 |
+| 40,000/s from 300 clients, 3 threads, `GOGC=1000` | 2.1 | 17.4 / 29.5 |
+| the same with 6 threads and the data in memory | 2.2 | 16.9 / 28.8 |
+| the same with 6 threads, on disk (*) | 2.5 | 19.6 / 37.8 |
+| the same with Go's defaults: 32 threads, `GOGC=100` (*) | 2.7 | 20.2 / 37.3 |
+
+(*) The first runs on a fresh VM, whose tails are probably not the setting's doing.
+
+Half of etcd's is 0.7 cores for each voter. A core goes on cutting, syncing and signing up to a thousand times a second,
+whatever the load, about 0.5 on a read and a write for each client's command, and about 0.6 on the data. The profile
+is flat: system calls are a quarter, the scheduler a fifth, and signatures under a tenth. Reaching the target would take
+cuts several milliseconds apart, at the price of the latency that matters more; that was not built.
+
+Voters now use eight threads at most and let 256 MiB of garbage build up. Three threads were cheapest at 40,000/s, but a voter
+keeps four cores busy at 160,000. The gain from this change alone was not measured apart, and is within the runs' spread.
+
+## Rate
+
+| offered, with 8 threads and `GOGC=800` | p50 / p99, ms |
+|---|---|
+| 80,000 | 18.8 / 31.5 |
+| 120,000 | 21.5 / 37.7 |
+| 160,000 | 26.9 / 46.4 |
+| 200,000 | 305 / 9% refused |
+| 200,000, data in memory | 31.0 / 73.8 |
+
+Near 200,000, timing probes on a busy VM showed the one goroutine that applies blocks busy 60 to 85% of the time, and the core's
+lock held about 65%, in lumps of up to 100 ms. Capping a batch at 192 KiB, so that the stages would overlap (commit 323b6a7),
+saved 177,000/s against 182,000 without, at a load average of 90. It was taken out.
+
+## A wrong guess: short runs
+
+The 8 s runs promised 160,000/s, and 30 s runs held only 100,000. At 140,000 the run broke down after 23 s, and
+`failover.json` after 32 s: both when about 16 GB had been written. Four plain synced writers then showed that the
+VM's disk drops from 1,200 to 300 MiB/s after 14 GiB. Four copies of 300 MiB/s are about 60,000 commands/s. The disk
+was not watched during Tally's own stalls, so the link rests on the volumes agreeing.
+
+## Left to try
+
+Hash the result tree and checksum entries beside the applying goroutine instead of in it. Measure with a disk for each node.
