@@ -43,8 +43,13 @@ They found each other, formed a quorum of all three in their old epoch, and cert
 
 We looked for a fix in the protocol and believe that none exists. To those three machines the run is identical to a power cut in that epoch,
 after which R10 demands that they go on, and the current voters may be out of reach. It needs two machines of one membership to be
-rolled back at once, and two retired keys to come back, each of which the fault model excludes. The schedule had counted a retired
+without their data at once, which the fault model excludes if retired machines count. The schedule had counted a retired
 machine's loss as finished at once, since it holds no seat. It now counts it until that machine's disk again says that it is retired.
 One rolled-back retired machine, alone or beside a swap, a partition or a power cut, is still played. On 3,000 seeds the change takes away 2% of the losses.
 
-`tally backup` holds no keys, so only raw copies can do this. docs/promises.md now says so, and says to destroy a retired machine's copies.
+We first wrote that only retired machines' raw copies can do this. An independent check scripted a fork without one: one retired machine cut off,
+one wiped, and a sitting voter rolled back to a raw copy and rebooted. It also judged the change a narrowing of the fault model, since at most one
+*sitting* voter had lost data. So this is a limit and no fix: docs/promises.md states it, and the runbook switches off and revokes a retired machine.
+Refusing a quorum of all three whenever one has lost data would stop that script, but not the two seeds' kind, and a power cut during a restore would then need an operator.
+
+With the new schedule, seeds 0 to 999,999 all pass (commit 2d52724).

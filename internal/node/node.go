@@ -151,9 +151,17 @@ func (n *node) run(ctx context.Context, listener net.Listener) error {
 	return err
 }
 
+// serveSnapshot keeps a learner with no archive from lending to a voter. Its snapshot may lie past the
+// archive's end, and voters that started from it in turn would leave the entries between on no voter.
+func (n *node) serveSnapshot(conn *transport.Conn) {
+	if n.isVoter() || n.Settings.Archive != "" || !conn.Peer.Roles.Has(pki.Voter) {
+		n.replica.ServeSnapshot(conn)
+	}
+}
+
 // routes connects each protocol of the port to its part, and returns the handler of HTTP.
 func (n *node) routes() http.Handler {
-	n.transport.Handle(transport.Snapshot, func(conn *transport.Conn) { n.replica.ServeSnapshot(conn) })
+	n.transport.Handle(transport.Snapshot, n.serveSnapshot)
 	n.transport.Handle(transport.Read, n.api.ServeReads)
 	operations := &admin.Service{Status: n.status, NotReady: n.notReady}
 	if n.voter != nil {
