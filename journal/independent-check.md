@@ -73,8 +73,15 @@ All on a 32-core VM that was busy with other work, with fresh seeds.
 | its first form, all with retention | 1,000 | 12 | 6 | 346 | 0 |
 | 9b1946e | 500 | 52 | 26 | 1,270 | 0 |
 | b3f724a | 500 | 20 | 10 | 501 | 0 |
+| 80123f3, the released code; 12 clusters at once and nothing else | 500 | 143 | 71.5 | 3,484 | 0 |
 
-The run on 9b1946e judged 814,294 receipts, 680,705 learners' answers, 458,844 certificates, 75,909 resends and 312 readmissions.
+The last run judged 2,334,344 receipts, 1,741,845 learners' answers, 863,663 certificates, 221,283 resends and 817 readmissions.
+
+A second reading of the fix above found that a learner with no archive could still lend a voter such a snapshot. Since 80123f3 it lends only to learners.
+That reading left three weaknesses open, none of which was run:
+- While the archive is far behind, snapshots between the lent one and the newest are dropped, so retention frees nothing until the archive has nearly caught up.
+- After a start, the oldest snapshot is taken to be covered. If someone deletes that file, a later one is lent in its place.
+- A damaged older snapshot is only logged. On an idle log it is not replaced, so that node cannot lend, and its backups fail.
 
 ## Fault tests that were changed
 

@@ -42,8 +42,12 @@ saved 177,000/s against 182,000 without, at a load average of 90. It was taken o
 
 The 8 s runs promised 160,000/s, and 30 s runs held only 100,000. At 140,000 the run broke down after 23 s, and
 `failover.json` after 32 s: both when about 16 GB had been written. Four plain synced writers then showed that the
-VM's disk drops from 1,200 to 300 MiB/s after 14 GiB. Four copies of 300 MiB/s are about 60,000 commands/s. The disk
-was not watched during Tally's own stalls, so the link rests on the volumes agreeing.
+VM's disk drops from 1,200 to 300 MiB/s after 14 GiB. Four copies of 300 MiB/s are about 60,000 commands/s. With the data in
+memory the stalls vanish: the longest gap of `failover.json` goes from 530 and 702 ms to 82, and the p99 of `herd-one-machine.json` from 790 ms to 38.
+
+We tried to keep the learners from filling the slowed disk's queue, by having each wait for its last 256 KiB to be written before it starts
+the next (`SYNC_FILE_RANGE_WAIT_AFTER`; not committed). The gap was still 635 ms in one run. At 100 MiB/s the disk is too slow for the three
+voters alone. That call can also take a write error that the next sync should have reported.
 
 ## Left to try
 
