@@ -25,15 +25,6 @@ func follow(t *testing.T, log *logtest.Log) verify.Trust {
 	return extend(t, verify.NewTrust(logtest.Must(verify.NewHistory(log.Genesis))), log.Blocks...)
 }
 
-func merge(blocks ...verify.Block) verify.Block {
-	merged := blocks[len(blocks)-1]
-	merged.First, merged.Runs = blocks[0].First, nil
-	for _, b := range blocks {
-		merged.Runs = append(merged.Runs, b.Runs...)
-	}
-	return merged
-}
-
 func TestALogVerifiesFromItsGenesis(t *testing.T) {
 	log := twoChanges()
 	log.Append()
@@ -47,11 +38,11 @@ func TestALogVerifiesFromItsGenesis(t *testing.T) {
 		}
 	}
 	// A node that was told the handovers first still takes the old blocks, and merged and thin ones.
-	extend(t, verify.NewTrust(log.History()), merge(log.Blocks[:2]...), merge(log.Blocks[2:4]...), merge(log.Blocks[4:]...))
+	extend(t, verify.NewTrust(log.History()), logtest.Merge(log.Blocks[:2]...), logtest.Merge(log.Blocks[2:4]...), logtest.Merge(log.Blocks[4:]...))
 	thin := log.Fill(3)
 	thin.Runs = []verify.Run{{}, logtest.Must(verify.ParseRun(thin.Runs[0].AppendThin(nil)))}
 	extend(t, trust, thin)
-	overlapping := merge(log.Blocks[4:]...)
+	overlapping := logtest.Merge(log.Blocks[4:]...)
 	extend(t, trust, overlapping.From(trust.Size()))
 }
 
@@ -91,7 +82,7 @@ func TestBlockNearMisses(t *testing.T) {
 		"a garbled membership":       {func(b *verify.Block) { *b = log.Fork().Append(verify.Entry{Kind: verify.KindMembership}) }, verify.ErrMembership},
 		"a skipped change": {func(b *verify.Block) {
 			later := log.Fork()
-			*b = merge(later.Readmit(0), later.Fill(1))
+			*b = logtest.Merge(later.Readmit(0), later.Fill(1))
 		}, verify.ErrSignature},
 		"another cluster":      {func(b *verify.Block) { b.Certificate.Cluster[0]++; resign(b) }, verify.ErrCluster},
 		"an old block":         {func(b *verify.Block) { *b = log.Blocks[0] }, verify.ErrStale},
@@ -128,7 +119,7 @@ func TestAKnownChangeCannotBeLeftOutOrReplaced(t *testing.T) {
 	forged := logtest.New("vectors")
 	forged.Append(logtest.Entry(7), logtest.Entry(8), logtest.Entry(9))
 	forged.Readmit(0)
-	_, _, err := verify.NewTrust(log.History()).Extend(merge(forged.Blocks...))
+	_, _, err := verify.NewTrust(log.History()).Extend(logtest.Merge(forged.Blocks...))
 	expect(t, "the same change after other entries", err, verify.ErrMembership)
 }
 

@@ -219,3 +219,13 @@ func convert(proof []tlog.Hash) []verify.Hash {
 	}
 	return hashes
 }
+
+// Merge joins consecutive blocks under the last one's certificate. It checks nothing, so it can also make a bad block.
+func Merge(blocks ...verify.Block) verify.Block {
+	merged := blocks[len(blocks)-1]
+	merged.First, merged.Runs = blocks[0].First, nil
+	for _, b := range blocks {
+		merged.Runs = append(merged.Runs, b.Runs...)
+	}
+	return merged
+}

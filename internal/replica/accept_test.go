@@ -19,15 +19,6 @@ import (
 	"tally/verify"
 )
 
-func merge(blocks ...verify.Block) verify.Block {
-	merged := blocks[len(blocks)-1]
-	merged.First, merged.Runs = blocks[0].First, nil
-	for _, b := range blocks {
-		merged.Runs = append(merged.Runs, b.Runs...)
-	}
-	return merged
-}
-
 func TestBadBlocksChangeNothing(t *testing.T) {
 	w := newWorld(t)
 	n := w.add("learner")
@@ -112,7 +103,7 @@ func TestConflictIsKeptAsEvidence(t *testing.T) {
 		"same size": func(_ *world, n *node, fork *logtest.Log) { _, _ = n.Accept(fork.Fill(3), nil) },
 		"longer": func(_ *world, n *node, fork *logtest.Log) {
 			fork.Fill(30)
-			_, _ = n.Accept(merge(fork.Blocks[1:]...), nil)
+			_, _ = n.Accept(logtest.Merge(fork.Blocks[1:]...), nil)
 		},
 		"longer, with no overlap": func(w *world, n *node, fork *logtest.Log) {
 			fork.Fill(3)
