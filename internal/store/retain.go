@@ -20,6 +20,8 @@ const (
 	archiveGrace       = time.Minute
 	archiveSaveTimeout = 5 * time.Minute
 	archiveReadTimeout = 30 * time.Second
+	// archiveReadEntries bounds one request. Callers stop after about a MiB, and the rest would be fetched and hashed for nothing.
+	archiveReadEntries = 1024
 )
 
 // segmentSizeFor keeps what retention cannot free, the rest of a segment, small beside what it keeps.
@@ -142,7 +144,7 @@ func (s *Store) oldSubtree(v *view, tree Tree, level int, n uint64) (verify.Hash
 
 func (s *Store) oldRecords(v *view, from, to uint64) ([]Record, error) {
 	return fromArchive(s, v, from, func(ctx context.Context, a *archive.Archive, base Anchor) ([]Record, error) {
-		return a.Records(ctx, base, from, int(min(to-from, archive.PackSize)))
+		return a.Records(ctx, base, from, int(min(to-from, archiveReadEntries)))
 	})
 }
 

@@ -112,7 +112,7 @@ func (a *answers) prefix(size uint64, root func() verify.Hash) {
 
 func (a *answers) checkAccount(read *record.Read) {
 	node := a.nodes[read.Node]
-	account, open := a.ledger.accounts[read.Subject]
+	account, open := a.ledger.accounts.get(read.Subject)
 	a.Count(record.Ledger, 1)
 	switch {
 	case read.Found != open:
@@ -120,7 +120,7 @@ func (a *answers) checkAccount(read *record.Read) {
 	case !open:
 	case read.Question == record.AskBalance && int64(read.Value) != account.balance:
 		a.Fail(record.Ledger, "%s at size %d gives account %d a balance of %d, and the reference ledger %d", node, read.Size, read.Subject, int64(read.Value), account.balance)
-	case read.Question == record.AskHistory && read.Value != record.HistoryDigest(a.ledger.histories[read.Subject]):
+	case read.Question == record.AskHistory && read.Value != record.HistoryDigest(a.ledger.histories[read.Subject].newestFirst()):
 		a.Fail(record.Ledger, "%s at size %d gives account %d another history than the reference ledger", node, read.Size, read.Subject)
 	}
 	if read.Reason == record.Audit && read.Question == record.AskBalance {

@@ -159,7 +159,7 @@ func (r *run) Finish(context.Context) *record.Record { return r.rec }
 
 func (r *run) ReadBack(_ context.Context, each func(record.Entry)) error {
 	for _, e := range r.log {
-		each(e)
+		each(record.NewEntry(e.Entry, e.Result))
 	}
 	return r.readBackErr
 }

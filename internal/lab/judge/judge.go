@@ -70,7 +70,7 @@ func newJudge(rec *record.Record) *judge {
 
 // entry judges everything that speaks of the log's next entry.
 func (j *judge) entry(e record.Entry) {
-	index, leaf := j.tree.Size(), e.Leaf()
+	index, leaf := j.tree.Size(), e.Hash
 	if e.Kind == verify.KindCommand {
 		j.commandsEnd = index + 1
 	} else if j.commandsEnd == index {

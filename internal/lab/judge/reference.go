@@ -2,7 +2,6 @@ package judge
 
 import (
 	"math"
-	"slices"
 
 	"tally/internal/lab/record"
 	"tally/ledger"
@@ -12,11 +11,11 @@ import (
 // encodings of commands and results with the product's ledger.
 type reference struct {
 	issuer   string
-	accounts map[uint64]account
+	accounts accountTable
 	// owners numbers the owners' names from one, which keeps ten million accounts small.
 	owners map[string]uint32
-	// histories holds the newest entries, newest first, of the accounts that remember was given.
-	histories map[uint64][]record.Step
+	// histories holds the newest entries of the accounts that remember was given.
+	histories map[uint64]*history
 }
 
 type account struct {
@@ -26,11 +25,46 @@ type account struct {
 	issuing bool
 }
 
-func newReference(issuer string) *reference {
-	return &reference{issuer: issuer, accounts: map[uint64]account{}, owners: map[string]uint32{}, histories: map[uint64][]record.Step{}}
+// accountsPerPage keeps the table of pages in the processor's cache. A map of single accounts takes minutes to fill with 100 million.
+const accountsPerPage = 1024
+
+// accountTable holds neighbouring numbers together. An account with no owner is not open.
+type accountTable map[uint64]*[accountsPerPage]account
+
+func (all accountTable) get(number uint64) (a account, open bool) {
+	if page := all[number/accountsPerPage]; page != nil {
+		a = page[number%accountsPerPage]
+	}
+	return a, a.owner != 0
 }
 
-func (r *reference) remember(number uint64) { r.histories[number] = nil }
+func (all accountTable) set(number uint64, a account) {
+	page := all[number/accountsPerPage]
+	if page == nil {
+		page = new([accountsPerPage]account)
+		all[number/accountsPerPage] = page
+	}
+	page[number%accountsPerPage] = a
+}
+
+func newReference(issuer string) *reference {
+	return &reference{issuer: issuer, accounts: accountTable{}, owners: map[string]uint32{}, histories: map[uint64]*history{}}
+}
+
+// history is a ring of an account's newest entries.
+type history struct {
+	count uint64
+	steps [record.HistoryDepth]record.Step
+}
+
+func (h *history) newestFirst() (steps []record.Step) {
+	for age := range min(h.count, record.HistoryDepth) {
+		steps = append(steps, h.steps[(h.count-1-age)%record.HistoryDepth])
+	}
+	return steps
+}
+
+func (r *reference) remember(number uint64) { r.histories[number] = new(history) }
 
 // apply gives the encoded result of the command in one entry.
 func (r *reference) apply(entry record.Step, submitter string, command []byte) []byte {
@@ -46,7 +80,7 @@ func (r *reference) apply(entry record.Step, submitter string, command []byte) [
 }
 
 func (r *reference) transfer(entry record.Step, submitter string, t ledger.Transfer) ledger.Result {
-	to, open := r.accounts[t.To]
+	to, open := r.accounts.get(t.To)
 	switch refusal := r.refuseDebit(submitter, t.From, t.Amount); {
 	case t.Amount <= 0 || t.From == t.To:
 		return ledger.Result{Code: ledger.Invalid}
@@ -72,7 +106,7 @@ func (r *reference) open(entry record.Step, submitter string, o ledger.Open) (re
 		return ledger.Result{Code: ledger.Denied}
 	}
 	for i := range count {
-		if _, exists := r.accounts[o.Account+i]; exists {
+		if _, exists := r.accounts.get(o.Account+i); exists {
 			return ledger.Result{Code: ledger.Exists}
 		}
 	}
@@ -90,14 +124,14 @@ func (r *reference) open(entry record.Step, submitter string, o ledger.Open) (re
 	}
 	opened := account{balance: o.Amount, last: entry.Index, owner: r.owners[owner], issuing: o.Issuing}
 	for i := range count {
-		r.accounts[o.Account+i] = opened
+		r.accounts.set(o.Account+i, opened)
 		r.note(entry, o.Account+i)
 	}
 	return result
 }
 
 func (r *reference) refuseDebit(submitter string, number uint64, amount int64) ledger.Code {
-	from, open := r.accounts[number]
+	from, open := r.accounts.get(number)
 	switch {
 	case !open:
 		return ledger.NoAccount
@@ -113,22 +147,25 @@ func (r *reference) refuseDebit(submitter string, number uint64, amount int64) l
 
 // post changes a balance, and gives the entry that touched the account before.
 func (r *reference) post(entry record.Step, number uint64, amount int64) (previous uint64) {
-	a := r.accounts[number]
+	a, _ := r.accounts.get(number)
 	previous, a.last, a.balance = a.last, entry.Index, a.balance+amount
-	r.accounts[number] = a
+	r.accounts.set(number, a)
 	r.note(entry, number)
 	return previous
 }
 
 func (r *reference) note(entry record.Step, number uint64) {
-	if history, wanted := r.histories[number]; wanted {
-		r.histories[number] = slices.Insert(history[:min(len(history), record.HistoryDepth-1)], 0, entry)
+	if h := r.histories[number]; h != nil {
+		h.steps[h.count%record.HistoryDepth] = entry
+		h.count++
 	}
 }
 
 func (r *reference) total() (sum int64) {
-	for _, a := range r.accounts {
-		sum += a.balance
+	for _, page := range r.accounts {
+		for _, a := range page {
+			sum += a.balance
+		}
 	}
 	return sum
 }

@@ -2,8 +2,6 @@ package load
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -181,67 +179,4 @@ func (w *Workload) collectHandovers(ctx context.Context, n *node) {
 		return
 	}
 	w.rec.Handovers[n.name] = n.reader.Trust().History().Handovers()
-}
-
-// ReadBack passes on the whole log, without attachments. The machine that sent the commands
-// reads it from the voters, and any other from its own learner; each turns to the other nodes
-// for what those cannot give.
-func (w *Workload) ReadBack(ctx context.Context, each func(record.Entry)) error {
-	sources := slices.Concat(w.beside, w.voters)
-	if w.rec.Driver {
-		sources = slices.Concat(w.voters, w.beside[:min(len(w.beside), 3)])
-	}
-	end, err := w.findEnd(ctx, sources)
-	if err != nil {
-		return err
-	}
-	var next uint64
-	var failures []error
-	for _, n := range sources {
-		for batch, err := range n.reader.Tail(ctx, client.TailQuery{From: next, Until: &end}) {
-			if err != nil {
-				failures = append(failures, fmt.Errorf("%s: %w", n.name, err))
-				break
-			}
-			for i, result := range batch.Results {
-				each(record.Entry{Entry: batch.Entries.Entry(i), Result: result})
-			}
-			next += uint64(len(batch.Results))
-		}
-		if next == end {
-			return nil
-		}
-	}
-	return errors.Join(failures...)
-}
-
-// findEnd gives a size of the log that covers everything in the record or, if no node has so
-// much, the largest there is: the checks then say what was lost.
-func (w *Workload) findEnd(ctx context.Context, sources []*node) (end uint64, err error) {
-	var wanted uint64
-	for _, n := range w.nodes {
-		wanted = max(wanted, n.size.Load())
-		for _, handover := range w.rec.Handovers[n.name] {
-			wanted = max(wanted, handover.Certificate.Size)
-		}
-	}
-	for certificate := range w.rec.Certificates {
-		wanted = max(wanted, certificate.Size)
-	}
-	for _, fresh := range []client.Freshness{{MinIndex: wanted}, {}} {
-		for _, n := range sources {
-			try, cancel := context.WithTimeout(ctx, w.lastTry())
-			certificate, failure := n.reader.Certificate(try, fresh)
-			cancel()
-			if err = failure; err == nil {
-				if end = max(end, certificate.Size); end >= wanted {
-					return end, nil
-				}
-			}
-		}
-	}
-	if end > 0 {
-		return end, nil
-	}
-	return 0, fmt.Errorf("no node says how long the log is: %w", err)
 }

@@ -123,7 +123,12 @@ type Read struct {
 type Entry struct {
 	verify.Entry
 	Result []byte
+	// Hash is Entry.Leaf(), which the readers work out side by side.
+	Hash verify.Hash
 }
+
+// NewEntry hashes an entry.
+func NewEntry(e verify.Entry, result []byte) Entry { return Entry{e, result, e.Leaf()} }
 
 // Digest is 64 bits that stand for a longer value. The checks look for bugs and not for
 // forgeries, so that is enough.
