@@ -20,6 +20,8 @@ const (
 const (
 	opOpen     = 1
 	opTransfer = 2
+
+	transferSize = 2 + 3*8
 )
 
 // Command is an Open or a Transfer. A memo is not part of it: that is the entry's attachment.
@@ -68,7 +70,7 @@ func (o Open) Encode() []byte {
 
 // Encode implements Command.
 func (t Transfer) Encode() []byte {
-	w := append(make(wire.Writer, 0, 26), version, opTransfer)
+	w := append(make(wire.Writer, 0, transferSize), version, opTransfer)
 	w.U64(t.From)
 	w.U64(t.To)
 	w.I64(t.Amount)

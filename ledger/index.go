@@ -3,10 +3,14 @@ package ledger
 // groupSize is how many consecutive account numbers share one entry of the index.
 const groupSize = 256
 
+// wideSize is the same for accounts that were opened in bulk. Their entries are few enough to stay in the processor's cache.
+const wideSize = 4096
+
 // index finds an account's slot. Accounts are mostly opened in order, so each group of numbers
 // keeps one run of consecutive numbers in consecutive slots, and only the others cost an entry
 // each. It is derived from the records, and its layout is no part of the state.
 type index struct {
+	wide   map[uint64]slot // of the first of wideSize accounts in consecutive slots, which are in groups too
 	groups map[uint64]group
 	strays map[uint64]slot
 }
@@ -18,9 +22,14 @@ type group struct {
 	hasStrays bool
 }
 
-func newIndex() index { return index{groups: map[uint64]group{}, strays: map[uint64]slot{}} }
+func newIndex() index {
+	return index{wide: map[uint64]slot{}, groups: map[uint64]group{}, strays: map[uint64]slot{}}
+}
 
 func (x *index) find(number uint64) (slot, bool) {
+	if at, found := x.wide[number/wideSize]; found {
+		return at + slot(number%wideSize), true
+	}
 	g := x.groups[number/groupSize]
 	if offset := number%groupSize - uint64(g.start); offset < uint64(g.length) {
 		return g.slot + slot(offset), true
@@ -50,6 +59,9 @@ func (x *index) overlaps(first, last uint64) bool {
 
 // add enters count free numbers from first, in the slots from at.
 func (x *index) add(first, count uint64, at slot) {
+	for skip := -first % wideSize; skip+wideSize <= count; skip += wideSize {
+		x.wide[(first+skip)/wideSize] = at + slot(skip)
+	}
 	for count > 0 {
 		key, start := first/groupSize, first%groupSize
 		n := min(count, groupSize-start)

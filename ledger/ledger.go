@@ -17,8 +17,9 @@ import (
 
 // Ledger implements machine.Machine.
 type Ledger struct {
-	issuer string
-	table  table
+	issuer     string
+	table      table
+	prefetched byte // keeps the compiler from dropping Prefetch's reads
 }
 
 // New returns an empty ledger.

@@ -239,11 +239,38 @@ func checkAccounts(t *testing.T, l *ledger.Ledger, w twin, log []logged) {
 	}
 }
 
+func TestAccountsOpenedInBulkAreFoundAndTheirNeighboursAreNot(t *testing.T) {
+	const count = 3 * 4096
+	l, restored, firsts := sample(t), ledger.New(issuer), []uint64{1 << 20, 2<<20 + 1, 3<<20 - 1, math.MaxUint64 - count + 1}
+	for _, first := range firsts {
+		apply(t, l, 2, issuer, ledger.Open{Account: first, Count: count})
+	}
+	if err := restored.Restore(bytes.NewReader(stateOf(t, l))); err != nil {
+		t.Fatal(err)
+	}
+	for _, l := range []*ledger.Ledger{l, restored} {
+		for _, first := range firsts {
+			for number := first - 1; number != first+count+1; number++ {
+				answer, err := l.Query(machine.Caller{ReadsAll: true}, ledger.AccountQuery(number))
+				a, _ := ledger.ParseAccount(answer)
+				if open := number-first < count; open != (err == nil) || open && a.Number != number {
+					t.Fatalf("account %d gave %+v, %v", number, a, err)
+				}
+			}
+		}
+	}
+}
+
 func FuzzApply(f *testing.F) {
 	f.Add(ledger.Transfer{From: 1, To: 10, Amount: 5}.Encode())
+	f.Add(ledger.Transfer{From: 99, To: 1 << 63, Amount: 5}.Encode())
 	f.Add(ledger.Open{Account: 20, Count: 2, Owner: "bob", Amount: 3, From: 1}.Encode())
 	f.Fuzz(func(t *testing.T, raw []byte) {
-		result, err := ledger.ParseResult(sample(t).Apply(2, issuer, raw))
+		l := sample(t)
+		if l.Prefetch(slices.Repeat([][]byte{raw, nil}, 100)); !bytes.Equal(stateOf(t, l), stateOf(t, sample(t))) {
+			t.Fatalf("prefetching for %x changed the state", raw)
+		}
+		result, err := ledger.ParseResult(l.Apply(2, issuer, raw))
 		c, parseErr := ledger.ParseCommand(raw)
 		if err != nil || (result.Code == ledger.Malformed) != (parseErr != nil) || c != nil && !bytes.Equal(c.Encode(), raw) {
 			t.Fatalf("result %v, %v for the command %+v, %v", result, err, c, parseErr)

@@ -38,6 +38,14 @@ type Machine interface {
 	Restore(snapshot io.Reader) error
 }
 
+// Prefetcher is a Machine whose state outgrows the processor's cache. Apply waits for one miss after
+// another, while a short loop over many commands lets the processor wait for them all at once.
+type Prefetcher interface {
+	// Prefetch is shown a few dozen commands that Apply will probably get next, and reads what they will touch.
+	// It must not change the state. It is called under the same rules as Apply, and on bytes as arbitrary.
+	Prefetch(commands [][]byte)
+}
+
 // Factory makes a machine in its first state. The issuer is the name that the genesis file
 // gives the cluster's privileged submitter.
 type Factory func(issuer string) Machine

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"tally/internal/hugepage"
 )
 
 // Memory is a growing array of bytes for a machine's state, with cheap snapshots.
@@ -21,6 +23,7 @@ type Memory struct {
 	parts []*part
 	size  int64
 	held  []*frozen
+	spare []byte // for the next parts
 }
 
 // pageSet has one bit for each page of a part.
@@ -62,16 +65,32 @@ func (m *Memory) Write(offset int64, n int) []byte {
 // Append adds n zero bytes, and gives them as Write does.
 func (m *Memory) Append(n int) []byte {
 	if m.size == int64(len(m.parts))*PartSize {
-		m.parts = append(m.parts, &part{data: new([PartSize]byte)})
+		m.parts = append(m.parts, m.newPart())
 	}
 	m.size += int64(n)
 	return m.Write(m.size-int64(n), n)
 }
 
+// newPart cuts the parts of a large state from slabs of huge pages. With small pages, a random
+// access to it would miss the processor's cache of addresses too.
+func (m *Memory) newPart() *part {
+	if len(m.spare) == 0 {
+		if len(m.parts) < slabParts/4 {
+			return &part{data: new([PartSize]byte)}
+		}
+		m.spare = hugepage.Make[byte](slabParts * PartSize)
+	}
+	p := &part{data: (*[PartSize]byte)(m.spare)}
+	m.spare = m.spare[PartSize:]
+	return p
+}
+
+const slabParts = 32
+
 // Restore fills an empty Memory with all the bytes of r.
 func (m *Memory) Restore(r io.Reader) error {
 	for {
-		p := &part{data: new([PartSize]byte)}
+		p := m.newPart()
 		n, err := fill(r, p.data[:])
 		if n > 0 {
 			for i := range p.written {

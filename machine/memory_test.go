@@ -61,7 +61,7 @@ func TestSnapshotsStayFrozenWhileWritesGoOn(t *testing.T) {
 }
 
 func TestRestoreGivesTheSameDigests(t *testing.T) {
-	for _, size := range []int{0, record, machine.PageSize, machine.PartSize, machine.PartSize + record} {
+	for _, size := range []int{0, record, machine.PageSize, machine.PartSize, machine.PartSize + record, 41 * machine.PartSize} {
 		state := bytes.Repeat([]byte{7}, size)
 		var m machine.Memory
 		if err := m.Restore(iotest.DataErrReader(bytes.NewReader(state))); err != nil {

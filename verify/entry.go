@@ -180,7 +180,7 @@ func ParseEntry(raw []byte) (Entry, error) {
 	if l.end != len(raw) {
 		return Entry{}, fmt.Errorf("%w: %d bytes follow the entry", wire.ErrMalformed, len(raw)-l.end)
 	}
-	return l.entry(raw), nil
+	return l.entry(ID(raw[idAt:]), Kind(raw[kindAt]), raw), nil
 }
 
 // EntrySize returns the length of the encoded entry that raw starts with. It hashes nothing.
@@ -227,10 +227,10 @@ func measure(raw []byte) (layout, error) {
 	return l, r.Err()
 }
 
-func (l layout) entry(raw []byte) Entry {
+func (l layout) entry(id ID, kind Kind, raw []byte) Entry {
 	e := Entry{
-		ID:        ID(raw[idAt:]),
-		Kind:      Kind(raw[kindAt]),
+		ID:        id,
+		Kind:      kind,
 		Submitter: string(raw[submitterAt : l.command-4]),
 		Command:   raw[l.command : l.head-4 : l.head-4],
 	}

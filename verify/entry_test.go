@@ -103,7 +103,7 @@ func FuzzParseRun(f *testing.F) {
 		for i := range run.Len() {
 			e := run.Entry(i)
 			if e.Check() != nil || e.Leaf() != run.Leaf(i) || thin.Leaf(i) != run.Leaf(i) || len(thin.Entry(i).Attachment) > 0 ||
-				e.ID != run.ID(i) || e.Kind != run.Kind(i) || run.Offset(i) != len(again) ||
+				e.ID != run.ID(i) || e.Kind != run.Kind(i) || !bytes.Equal(e.Command, run.Command(i)) || run.Offset(i) != len(again) ||
 				logtest.Must(verify.EntrySize(raw[len(again):])) != len(run.Slice(i, i+1).Bytes()) {
 				t.Fatalf("entry %d is %+v", i, e)
 			}

@@ -14,7 +14,17 @@ const MaxBlock = 256 << 20
 type Run struct {
 	raw    []byte
 	starts []uint32 // one for each entry, and one for the end
-	leaves []Hash
+	briefs []brief
+}
+
+// brief is what is asked of every entry. Read from between the attachments, it would cost a miss in the cache each time.
+type brief struct {
+	leaf                Hash
+	id                  ID
+	command, attachment uint32 // lengths
+	submitter           uint8
+	kind                Kind
+	thin                bool
 }
 
 // ParseRun checks and hashes encoded entries. The run keeps raw.
@@ -22,18 +32,22 @@ func ParseRun(raw []byte) (Run, error) {
 	if len(raw) > MaxBlock {
 		return Run{}, fmt.Errorf("%d bytes of entries are over the limit of %d", len(raw), MaxBlock)
 	}
-	guess := len(raw)/512 + 1
-	r := Run{raw, make([]uint32, 1, guess+1), make([]Hash, 0, guess)}
+	guess := len(raw)/896 + 1
+	r := Run{raw, make([]uint32, 1, guess+1), make([]brief, 0, guess)}
 	var small [256]byte
 	leaf := small[:1] // starts with RFC 6962's zero byte
 	for at := 0; at < len(raw); {
 		l, err := measure(raw[at:])
 		if err != nil {
-			return Run{}, fmt.Errorf("entry %d of a run: %w", len(r.leaves), err)
+			return Run{}, fmt.Errorf("entry %d of a run: %w", r.Len(), err)
 		}
-		leaf = l.appendLeaf(leaf[:1], raw[at:])
+		entry := raw[at:]
+		leaf = l.appendLeaf(leaf[:1], entry)
 		at += l.end
-		r.starts, r.leaves = append(r.starts, uint32(at)), append(r.leaves, sha256.Sum256(leaf))
+		r.starts = append(r.starts, uint32(at))
+		r.briefs = append(r.briefs, brief{
+			sha256.Sum256(leaf), ID(entry[idAt:]), uint32(l.head - 4 - l.command), l.attachment, entry[submitterAt-1], Kind(entry[kindAt]), l.thin,
+		})
 	}
 	return r, nil
 }
@@ -51,7 +65,7 @@ func NewRun(entries ...Entry) (Run, error) {
 }
 
 // Len is the number of entries.
-func (r Run) Len() int { return len(r.leaves) }
+func (r Run) Len() int { return len(r.briefs) }
 
 // Bytes is the entries' encoding. Do not change it.
 func (r Run) Bytes() []byte {
@@ -74,34 +88,41 @@ func (r Run) Slice(i, j int) Run {
 	if j == 0 {
 		return Run{}
 	}
-	// The bound on leaves makes a slice past the end panic, where it would reach a neighbour's entries.
-	return Run{r.raw, r.starts[i : j+1], r.leaves[i:j:len(r.leaves)]}
+	// The bound on briefs makes a slice past the end panic, where it would reach a neighbour's entries.
+	return Run{r.raw, r.starts[i : j+1], r.briefs[i:j:len(r.briefs)]}
 }
 
 // Raw is the encoding of entry i.
 func (r Run) Raw(i int) []byte { return r.raw[r.starts[i]:r.starts[i+1]] }
 
 // ID is the id of entry i.
-func (r Run) ID(i int) ID { return ID(r.Raw(i)[idAt:]) }
+func (r Run) ID(i int) ID { return r.briefs[i].id }
 
 // Kind is the kind of entry i.
-func (r Run) Kind(i int) Kind { return Kind(r.Raw(i)[kindAt]) }
+func (r Run) Kind(i int) Kind { return r.briefs[i].kind }
 
 // Leaf is the leaf hash of entry i.
-func (r Run) Leaf(i int) Hash { return r.leaves[i] }
+func (r Run) Leaf(i int) Hash { return r.briefs[i].leaf }
+
+// Command is the command of entry i. It shares r's memory.
+func (r Run) Command(i int) []byte {
+	l := r.layout(i)
+	return r.Raw(i)[l.command : l.head-4 : l.head-4]
+}
 
 // Entry decodes entry i. It shares r's memory.
-func (r Run) Entry(i int) Entry { return r.layout(i).entry(r.Raw(i)) }
+func (r Run) Entry(i int) Entry { return r.layout(i).entry(r.ID(i), r.Kind(i), r.Raw(i)) }
 
 func (r Run) layout(i int) layout {
-	l, _ := measure(r.Raw(i)) // ParseRun has checked it
-	return l
+	b := &r.briefs[i]
+	command := submitterAt + int(b.submitter) + 4
+	return layout{command, command + int(b.command) + 4, int(r.starts[i+1] - r.starts[i]), b.attachment, b.thin}
 }
 
 // Thin reports whether any entry's attachment is withheld.
 func (r Run) Thin() bool {
 	for i := range r.Len() {
-		if r.Raw(i)[0] == formThin {
+		if r.briefs[i].thin {
 			return true
 		}
 	}

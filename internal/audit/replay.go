@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"tally/internal/prefetch"
 	"tally/internal/replica/rules"
 	"tally/internal/snapshot"
 	"tally/machine"
@@ -17,6 +18,7 @@ type replay struct {
 	trees
 
 	machine   machine.Machine
+	window    prefetch.Window
 	applyFrom uint64 // the machine has applied the entries before this index
 	agreement rules.Agreement
 	hashing   <-chan snapshot.Manifest // of the last checkpoint, until it is settled
@@ -70,7 +72,8 @@ func (r *replay) takeStretch(records []record) error {
 }
 
 func (r *replay) applyAll(records []record) (sound int, err error) {
-	for i := range records {
+	command := func(i int) (verify.Kind, []byte) { return records[i].entry.Kind, records[i].entry.Command }
+	for i := range r.window.Over(r.machine, len(records), command) {
 		record, index := &records[i], r.entries.Size()+uint64(i)
 		if record.repeat {
 			return i, faultAt(index, "the id %v is in the log twice", record.entry.ID)

@@ -75,7 +75,8 @@ func (r *Replica) commit(s *state, v verify.Verified, at []store.Position) error
 	defer r.reading.Unlock()
 	results, index := make([][]byte, 0, b.Len()), b.First
 	for _, run := range b.Runs {
-		for i := range run.Len() {
+		command := func(i int) (verify.Kind, []byte) { return run.Kind(i), run.Command(i) }
+		for i := range s.window.Over(s.machine, run.Len(), command) {
 			results = append(results, s.apply(index, run.Entry(i)))
 			index++
 		}

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"testing"
@@ -16,35 +17,73 @@ import (
 	"tally/verify"
 )
 
-// BenchmarkReplay is the longest part of a restart: a million stored transfers of 1 KB, among ten million accounts.
-func BenchmarkReplay(b *testing.B) {
-	const accounts, blocks, perBlock = 10_000_000, 2000, 500
-	log := logtest.New("replay")
-	cfg := replica.Config{
-		Genesis: log.Genesis, FS: disk.OS{}, Dir: b.TempDir(), Machine: ledger.Factory,
+// bank is a replica with ten million accounts, and a maker of transfers of 1 KB among them.
+type bank struct {
+	cfg     replica.Config
+	replica *replica.Replica
+	log     *logtest.Log
+	zipf    *rand.Zipf
+}
+
+const bankAccounts = 10_000_000
+
+func newBank(b *testing.B) *bank {
+	k := &bank{log: logtest.New("bank"), zipf: rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.1, 1, bankAccounts-1)}
+	k.cfg = replica.Config{
+		Genesis: k.log.Genesis, FS: disk.OS{}, Dir: b.TempDir(), Machine: ledger.Factory,
 		MarkDir: marktest.Dir(b), Logger: slog.New(slog.DiscardHandler),
 	}
-	cfg.Alarms, cfg.Store = alarm.NewBoard(cfg.Logger), logtest.Must(store.Open(store.Options{Dir: cfg.Dir, Genesis: log.Genesis}))
-	defer func() { testkit.Must(b, cfg.Store.Close()) }()
-	r, memo := logtest.Must(replica.Open(cfg)), make([]byte, 950)
-	save := func(n int, command func(i uint64) ledger.Command) {
-		entries := make([]verify.Entry, n)
-		for i := range entries {
-			entries[i] = verify.Entry{Kind: verify.KindCommand, Submitter: logtest.Issuer, Command: command(uint64(i)).Encode(), Attachment: memo}
-		}
-		logtest.Must(r.Accept(log.Append(entries...), nil))
-		log.Entries, log.Blocks = nil, nil
-	}
-	save(accounts/ledger.MaxOpen, func(i uint64) ledger.Command {
+	k.cfg.Alarms, k.cfg.Store = alarm.NewBoard(k.cfg.Logger), logtest.Must(store.Open(store.Options{Dir: k.cfg.Dir, Genesis: k.log.Genesis}))
+	b.Cleanup(func() { testkit.Must(b, k.cfg.Store.Close()) })
+	k.replica = logtest.Must(replica.Open(k.cfg))
+	logtest.Must(k.replica.Accept(k.block(bankAccounts/ledger.MaxOpen, func(i uint64) ledger.Command {
 		return ledger.Open{Account: i * ledger.MaxOpen, Count: ledger.MaxOpen, Issuing: true}
-	})
-	zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.1, 1, accounts-1)
-	next := func() uint64 { return zipf.Uint64() * 2654435761 % accounts }
-	for range blocks {
-		save(perBlock, func(uint64) ledger.Command { return ledger.Transfer{From: next(), To: next(), Amount: 1} })
+	}), nil))
+	return k
+}
+
+func (k *bank) block(n int, command func(i uint64) ledger.Command) verify.Block {
+	entries, memo := make([]verify.Entry, n), make([]byte, 950)
+	for i := range entries {
+		entries[i] = verify.Entry{Kind: verify.KindCommand, Submitter: logtest.Issuer, Command: command(uint64(i)).Encode(), Attachment: memo}
 	}
-	testkit.Must(b, r.Close())
+	k.log.Entries, k.log.Blocks = nil, nil
+	return k.log.Append(entries...)
+}
+
+func (k *bank) transfers(n int) verify.Block {
+	next := func() uint64 { return k.zipf.Uint64() * 2654435761 % bankAccounts }
+	return k.block(n, func(uint64) ledger.Command { return ledger.Transfer{From: next(), To: next(), Amount: 1} })
+}
+
+// BenchmarkAccept is the serial work for one entry, whose bytes have left the cache. Run it with -benchtime 400000x.
+func BenchmarkAccept(b *testing.B) {
+	for _, perBlock := range []int{40, 200, 1000} {
+		b.Run(fmt.Sprintf("blocks of %d", perBlock), func(b *testing.B) {
+			k := newBank(b)
+			blocks := make([]verify.Block, (b.N+perBlock-1)/perBlock)
+			for i := range blocks {
+				blocks[i] = k.transfers(perBlock)
+			}
+			b.ReportAllocs()
+			b.ResetTimer()
+			for _, block := range blocks {
+				logtest.Must(k.replica.Accept(block, nil))
+			}
+			b.StopTimer()
+			testkit.Must(b, k.replica.Close())
+		})
+	}
+}
+
+// BenchmarkReplay is the longest part of a restart: a million stored transfers.
+func BenchmarkReplay(b *testing.B) {
+	k := newBank(b)
+	for range 2000 {
+		logtest.Must(k.replica.Accept(k.transfers(500), nil))
+	}
+	testkit.Must(b, k.replica.Close())
 	for b.Loop() {
-		testkit.Must(b, logtest.Must(replica.Open(cfg)).Close())
+		testkit.Must(b, logtest.Must(replica.Open(k.cfg)).Close())
 	}
 }

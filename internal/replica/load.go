@@ -114,7 +114,7 @@ const maxCorrections = 1 << 18
 // replay applies stored entries, and corrects the stored results from the first that differs.
 func (s *state) replay(from, to uint64) error {
 	var corrected [][]byte
-	return readAhead(s.r.store, from, to, func(index uint64, record store.Record) error {
+	return s.readAhead(from, to, func(index uint64, record store.Record) error {
 		if result := s.apply(index, record.Entry); len(corrected) > 0 || !bytes.Equal(result, record.Result) {
 			corrected = append(corrected, result)
 		}
@@ -132,15 +132,15 @@ func (s *state) replay(from, to uint64) error {
 // readAheadWork is how much readAhead passes on at a time, by entryWork.
 const readAheadWork = 4 << 20
 
-// readAhead is st.Records with the reading on a goroutine of its own. It costs about as much as applying does.
-func readAhead(st *store.Store, from, to uint64, yield func(uint64, store.Record) error) error {
+// readAhead is the store's Records with the reading on a goroutine of its own. It costs about as much as applying does.
+func (s *state) readAhead(from, to uint64, yield func(uint64, store.Record) error) error {
 	reading, ctx := errgroup.WithContext(context.Background())
 	batches := make(chan []store.Record, 2)
 	reading.Go(func() error {
 		defer close(batches)
 		var batch []store.Record
 		var work int64
-		return st.Records(from, to, func(index uint64, record store.Record) error {
+		return s.r.store.Records(from, to, func(index uint64, record store.Record) error {
 			batch = append(batch, record)
 			if work += entryWork(record.Entry); work < readAheadWork && index+1 < to {
 				return nil
@@ -156,8 +156,9 @@ func readAhead(st *store.Store, from, to uint64, yield func(uint64, store.Record
 	reading.Go(func() error {
 		index := from
 		for batch := range batches {
-			for _, record := range batch {
-				if err := yield(index, record); err != nil {
+			command := func(i int) (verify.Kind, []byte) { return batch[i].Entry.Kind, batch[i].Entry.Command }
+			for i := range s.window.Over(s.machine, len(batch), command) {
+				if err := yield(index, batch[i]); err != nil {
 					return err
 				}
 				index++

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tally/internal/prefetch"
 	"tally/internal/replica/rules"
 	"tally/machine"
 	"tally/verify"
@@ -15,12 +16,14 @@ import (
 type state struct {
 	r       *Replica
 	machine machine.Machine
+	window  prefetch.Window
 
 	// Guarded by Replica.writing. What apply finds waits here until its entries are stored.
 	passed      []barrier
 	checkpoints []uint64
 	frozen      *frozen
 	votes       []vote
+	unreported  int64 // work; an atomic addition for each entry would wait for the machine's writes
 
 	retired      atomic.Bool
 	hashing      atomic.Bool
@@ -53,11 +56,13 @@ func entryWork(e verify.Entry) int64 { return int64(max(1024, len(e.Command)+len
 
 // apply returns the entry's result, which is empty unless it is a command.
 func (s *state) apply(index uint64, e verify.Entry) (result []byte) {
-	s.work.Add(entryWork(e))
+	s.unreported += entryWork(e)
 	switch e.Kind {
 	case verify.KindCommand:
 		result = s.machine.Apply(index, e.Submitter, e.Command)
-		s.deferred.Store(0)
+		if s.deferred.Load() != 0 {
+			s.deferred.Store(0)
+		}
 	case verify.KindBarrier:
 		s.passed = append(s.passed, s.r.barriers.take(e.Command)...)
 	case verify.KindCheckpoint:
@@ -86,9 +91,15 @@ func (s *state) checkpoint(index uint64) {
 // that is catching up passes over checkpoints, which loses nothing: a later hash commits to all that an earlier one does.
 func (s *state) freeze() {
 	if s.deferred.Load() != 0 && s.hashing.CompareAndSwap(false, true) {
-		s.frozen = &frozen{s.deferred.Swap(0) - 1, s.machine.Snapshot(), s.work.Load()}
+		s.frozen = &frozen{s.deferred.Swap(0) - 1, s.machine.Snapshot(), s.reportWork()}
 		s.bytes.Store(s.frozen.snapshot.Size())
 	}
+}
+
+func (s *state) reportWork() int64 {
+	total := s.work.Add(s.unreported)
+	s.unreported = 0
+	return total
 }
 
 // freezeLate hashes a checkpoint that came at a busy time, if the machine is still as it was there.
@@ -115,6 +126,7 @@ func (s *state) takePassed() []barrier {
 
 // stored acts on the checkpoint and the claims among the entries applied since the last call.
 func (s *state) stored() {
+	s.reportWork()
 	if s.frozen == nil && len(s.checkpoints) == 0 && len(s.votes) == 0 {
 		return
 	}

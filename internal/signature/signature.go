@@ -42,16 +42,22 @@ func newTable(p *edwards25519.Point) *table {
 func (t *table) addTimes(sum *edwards25519.Point, s *edwards25519.Scalar) {
 	var b [34]byte // little-endian, with room to read two bytes at the last digit
 	copy(b[:], s.Bytes())
+	// All terms are copied out first, so that their misses in the cache overlap.
+	var terms [digits]edwards25519.Point
+	var signed [digits]int
 	carry := 0
 	for i := range t {
 		at := i * digitBits
 		d := (int(b[at/8])|int(b[at/8+1])<<8)>>(at%8)%(2*half) + carry
 		carry = (d + half) >> digitBits
-		switch d -= carry << digitBits; {
-		case d > 0:
-			sum.Add(sum, &t[i][d-1])
-		case d < 0:
-			sum.Subtract(sum, &t[i][-d-1])
+		d -= carry << digitBits
+		terms[i], signed[i] = t[i][max(d, -d, 1)-1], d
+	}
+	for i, d := range signed {
+		if d > 0 {
+			sum.Add(sum, &terms[i])
+		} else if d < 0 {
+			sum.Subtract(sum, &terms[i])
 		}
 	}
 }

@@ -1,0 +1,15 @@
+// Package hugepage makes large tables that are read at random cheaper to reach.
+package hugepage
+
+import "unsafe"
+
+// Make is make([]T, n) in huge pages, where the system has them. The collector frees it as any other slice.
+func Make[T any](n int) []T {
+	table := make([]T, n)
+	if size := n * int(unsafe.Sizeof(*new(T))); size >= pageSize {
+		advise(unsafe.Slice((*byte)(unsafe.Pointer(&table[0])), size))
+	}
+	return table
+}
+
+const pageSize = 2 << 20

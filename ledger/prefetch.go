@@ -1,0 +1,28 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// Prefetch implements machine.Prefetcher. Each loop needs what the one before has read, and is
+// short, so that many of its reads are under way at once.
+func (l *Ledger) Prefetch(commands [][]byte) {
+	const batch = 64
+	for commands := range slices.Chunk(commands, batch) {
+		numbers := make([]uint64, 0, 2*batch)
+		for _, c := range commands {
+			if len(c) == transferSize && c[1] == opTransfer {
+				numbers = append(numbers, binary.BigEndian.Uint64(c[2:]), binary.BigEndian.Uint64(c[10:]))
+			}
+		}
+		slots := make([]slot, 0, 2*batch)
+		for _, number := range numbers {
+			at, _ := l.table.find(number) // The header stands in for an account that is not open.
+			slots = append(slots, at)
+		}
+		for _, at := range slots {
+			l.prefetched += l.table.read(at)[0]
+		}
+	}
+}
