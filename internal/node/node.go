@@ -31,6 +31,7 @@ import (
 	"tally/internal/pki"
 	"tally/internal/replica"
 	"tally/internal/store"
+	"tally/internal/tcp"
 	"tally/internal/transport"
 	"tally/internal/version"
 	"tally/internal/voter"
@@ -75,7 +76,7 @@ func Run(ctx context.Context, c Config) (err error) {
 		return err
 	}
 	// Binding comes first, so that a second copy of a node stops before it touches any data.
-	listener, err := net.Listen("tcp", cmp.Or(n.Settings.Listen, n.Settings.Address))
+	listener, err := tcp.Listen(ctx, cmp.Or(n.Settings.Listen, n.Settings.Address))
 	if err != nil {
 		return fmt.Errorf(`%w; is this node running already? If the address is not one of this host's, set "listen"`, err)
 	}

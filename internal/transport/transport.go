@@ -22,6 +22,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"tally/internal/pki"
+	"tally/internal/tcp"
 )
 
 // The protocols that share a node's port with HTTP.
@@ -71,7 +72,7 @@ type Transport struct {
 // New returns a transport. It starts nothing.
 func New(config Config) *Transport {
 	if config.Dial == nil {
-		config.Dial = new(net.Dialer).DialContext
+		config.Dial = tcp.Dialer().DialContext
 	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
@@ -93,7 +94,7 @@ func Proxy(address string) (DialFunc, error) {
 	if err != nil || parsed.Scheme != "socks5" || parsed.Port() == "" {
 		return nil, fmt.Errorf("the proxy must look like socks5://host:port")
 	}
-	dialer, err := proxy.FromURL(parsed, new(net.Dialer))
+	dialer, err := proxy.FromURL(parsed, tcp.Dialer())
 	if err != nil {
 		return nil, err
 	}

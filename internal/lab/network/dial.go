@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net"
 	"time"
+
+	"tally/internal/tcp"
 )
 
 // DialFunc opens a connection, as net.Dialer.DialContext does.
@@ -25,7 +27,7 @@ func (n *Network) Dialer(from *Host) DialFunc {
 // Beside connects a reader that sits beside a host: no delay, cap or fault comes between them.
 func Beside(host *Host) DialFunc {
 	return func(ctx context.Context, network, _ string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, network, host.Address)
+		conn, err := tcp.Dialer().DialContext(ctx, network, host.Address)
 		if err != nil {
 			return nil, err
 		}
@@ -56,12 +58,12 @@ func (n *Network) connect(ctx context.Context, from *Host, address string) (*Hos
 	if err := cmp.Or(n.cross(ctx, from, to), n.cross(ctx, to, from)); err != nil {
 		return nil, nil, &net.OpError{Op: "dial", Net: "tcp", Err: err}
 	}
-	far, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	far, err := tcp.Dialer().DialContext(ctx, "tcp", address)
 	return to, far, err
 }
 
 func (n *Network) listen(serve func(net.Conn)) (string, error) {
-	listener, err := new(net.ListenConfig).Listen(n.ctx, "tcp", "127.0.0.1:0")
+	listener, err := tcp.Listen(n.ctx, "127.0.0.1:0")
 	if err != nil {
 		return "", fmt.Errorf("open a port for the lab's network: %w", err)
 	}

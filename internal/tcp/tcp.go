@@ -1,0 +1,15 @@
+// Package tcp opens the sockets of nodes, clients and the lab, all with the same options.
+package tcp
+
+import (
+	"context"
+	"net"
+)
+
+// Dialer returns a dialer for TCP.
+func Dialer() *net.Dialer { return &net.Dialer{Control: configure} }
+
+// Listen listens on a TCP address. The connections that it accepts inherit its options.
+func Listen(ctx context.Context, address string) (net.Listener, error) {
+	return (&net.ListenConfig{Control: configure}).Listen(ctx, "tcp", address)
+}
