@@ -161,14 +161,7 @@ func (w *Workload) collect(ctx context.Context, current []*node) {
 		}
 		n.reads = nil
 	}
-	w.rec.Certificates = map[verify.Certificate]time.Duration{}
-	for key, value := range w.certificates.Range {
-		certificate, seen := *key.(*verify.Certificate), value.(time.Duration)
-		if earlier, known := w.rec.Certificates[certificate]; !known || seen < earlier {
-			w.rec.Certificates[certificate] = seen
-		}
-	}
-	w.certificates.Clear()
+	w.rec.Certificates = w.certificates.take()
 }
 
 func (w *Workload) collectHandovers(ctx context.Context, n *node) {

@@ -61,6 +61,7 @@ type Generator struct {
 	before, after uint64
 	clock         clock
 	submit        Submit
+	ballast       []byte // see MakeRoom
 }
 
 // sender offers one share of the commands.
@@ -122,6 +123,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time, submit Submit) ([]
 	sending.Wait()
 	g.clock.waitUntil(ctx, g.sc.Duration.D())
 	g.drain(ctx)
+	g.ballast = nil
 	return g.commands, g.close()
 }
 

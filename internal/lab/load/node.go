@@ -20,8 +20,6 @@ const (
 	readTimeout = 6 * time.Second
 	// retryPause spaces the tries at a node that is down.
 	retryPause = 20 * time.Millisecond
-	// readChunk is how many reads are stored together; one growing slice would stall its readers when copied.
-	readChunk = 1024
 )
 
 // node is one learner or voter and everything that it answered.
@@ -36,7 +34,7 @@ type node struct {
 	progress record.Progress
 
 	mu    sync.Mutex
-	reads [][]record.Read
+	reads chunks[record.Read]
 }
 
 // addNode gives the node's reader a trust of its own, so that it learns each membership from that node.
@@ -74,11 +72,7 @@ func (n *node) reach(ctx context.Context, fresh client.Freshness) error {
 func (n *node) keep(read record.Read) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if len(n.reads) == 0 || len(n.reads[len(n.reads)-1]) == readChunk {
-		n.reads = append(n.reads, make([]record.Read, 0, readChunk))
-	}
-	last := &n.reads[len(n.reads)-1]
-	*last = append(*last, read)
+	n.reads.add(read)
 }
 
 // ask makes one read and records it.
@@ -109,7 +103,7 @@ func (w *Workload) fetch(ctx context.Context, reader *client.Reader, read record
 	case record.AskProof:
 		proof, err := reader.ProveInclusion(ctx, read.Subject, fresh)
 		if err == nil {
-			w.noteCertificate(proof.Certificate)
+			w.certificates.note(proof.Certificate, w.clock)
 		}
 		return record.Short(proof.Leaf), proof.Verified, err
 	case record.AskHistory:

@@ -42,7 +42,7 @@ type Config struct {
 	Node func(name string) client.Config
 }
 
-// Workload is one machine's clients. Call Connect, Fund, Run, Finish, ReadBack and Close in that order.
+// Workload is one machine's clients. Call Connect, Fund, MakeRoom, Run, Finish, ReadBack and Close in that order.
 type Workload struct {
 	config Config
 	sc     *scenario.Scenario
@@ -56,7 +56,7 @@ type Workload struct {
 
 	highest      atomic.Uint64
 	ownWriteDue  atomic.Int64
-	certificates sync.Map // of *verify.Certificate to the time it was first seen
+	certificates sightings
 	stopWatching context.CancelFunc
 	watching     sync.WaitGroup
 
@@ -196,6 +196,13 @@ func (w *Workload) openAccounts(ctx context.Context, open ledger.Open) error {
 	return nil
 }
 
+// MakeRoom is [Generator.MakeRoom], on a machine that sends commands.
+func (w *Workload) MakeRoom() {
+	if w.rec.Driver {
+		w.generator.MakeRoom()
+	}
+}
+
 // Run offers the commands and reads from start until the scenario's duration has passed, and
 // then waits for the receipts that are still to come.
 func (w *Workload) Run(ctx context.Context, start time.Time) error {
@@ -229,7 +236,7 @@ func (w *Workload) submit(ctx context.Context, offer Offer, done func(record.Ans
 			return
 		}
 		done(record.Answer{Index: receipt.Index, Leaf: record.Short(receipt.Leaf), Result: record.DigestOf(receipt.Result), Saved: true})
-		w.noteCertificate(receipt.Certificate)
+		w.certificates.note(receipt.Certificate, w.clock)
 		raise(&w.highest, receipt.Index+1)
 		w.readOwnWrite(ctx, from, receipt.Index)
 	}
@@ -252,12 +259,6 @@ func (w *Workload) fail(check record.Check, format string, args ...any) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.rec.Findings.Fail(check, format, args...)
-}
-
-func (w *Workload) noteCertificate(c *verify.Certificate) {
-	if _, known := w.certificates.Load(c); !known {
-		w.certificates.LoadOrStore(c, w.clock.now())
-	}
 }
 
 // Highest is the size of the log according to the receipts so far.

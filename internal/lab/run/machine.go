@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -125,7 +124,7 @@ func (m *machine) play(ctx context.Context) (*Record, error) {
 	if err := workload.Fund(ctx); err != nil {
 		return nil, err
 	}
-	runtime.GC()
+	workload.MakeRoom()
 	start, err := m.awaitStart(ctx)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,63 @@
+package load
+
+import (
+	"os"
+	"runtime"
+	"sync"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// garbagePerCommand is about what a command leaves behind in this process, besides its own bytes.
+	garbagePerCommand = 4 << 10
+	maxRoom           = 4 << 30
+	// roomShare is the part of the machine's free memory that the room may take.
+	roomShare = 8
+)
+
+// MakeRoom lets the garbage of Run pile up, so that the collector runs seldom or never. A collection
+// holds up all the clients and delay lines of this process at once, which no real ones would share.
+// Call it last before Run: it takes up to a few seconds, and the runtime gives idle memory back.
+func (g *Generator) MakeRoom() {
+	var size, weights float64
+	for _, class := range g.sc.Load.SizeBytes {
+		size += class.Weight * float64(class.Min+class.Max) / 2
+		weights += class.Weight
+	}
+	garbage := float64(len(g.commands)) * (size/weights + garbagePerCommand)
+	room := int(min(uint64(garbage), maxRoom, freeMemory()/roomShare))
+	// The heap may grow by as much as is live, and the ballast counts as live though it is never touched.
+	g.ballast = make([]byte, room)
+	touch(make([]byte, room))
+	runtime.GC()
+}
+
+// touch has the kernel provide memory now. On a VM, the first use of a page can take a millisecond.
+func touch(memory []byte) {
+	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // only advice
+	var threads sync.WaitGroup
+	page, shares := os.Getpagesize(), runtime.GOMAXPROCS(0)
+	for share := range shares {
+		threads.Go(func() {
+			for i := len(memory) * share / shares; i < len(memory)*(share+1)/shares; i += page {
+				memory[i] = 1
+			}
+		})
+	}
+	threads.Wait()
+}
+
+// freeMemory is zero if the kernel does not say.
+func freeMemory() uint64 {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	memory, err := proc.Meminfo()
+	if err != nil || memory.MemAvailableBytes == nil {
+		return 0
+	}
+	return *memory.MemAvailableBytes
+}
