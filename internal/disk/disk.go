@@ -9,6 +9,7 @@ package disk
 import (
 	"errors"
 	"io"
+	"io/fs"
 	"syscall"
 )
 
@@ -69,4 +70,9 @@ type Space struct {
 // IsFull reports whether err means that the disk or a quota is full.
 func IsFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// IsLost tells data that is gone from a passing problem, such as too many open files.
+func IsLost(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
 }

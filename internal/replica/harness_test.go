@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tally/internal/alarm"
+	"tally/internal/archive"
 	"tally/internal/disk"
 	"tally/internal/logtest"
 	"tally/internal/mark"
@@ -51,7 +52,8 @@ type node struct {
 	w       *world
 	cfg     replica.Config
 	fs      *disk.Mem
-	seat    string // if it is a voter
+	archive *archive.Archive // if set, the node retains as little as it can
+	seat    string           // if it is a voter
 	cutOff  bool
 	running func() // stops it; nil while it is down
 }
@@ -84,7 +86,11 @@ func snapshotOften(n *node) { n.cfg.SnapshotEvery = 1 }
 
 func (n *node) start() (err error) {
 	n.cfg.FS, n.cfg.Alarms = n.fs, alarm.NewBoard(n.cfg.Logger)
-	if n.cfg.Store, err = store.Open(store.Options{FS: n.fs, Dir: dataDir, Genesis: n.cfg.Genesis}); err != nil {
+	options := store.Options{FS: n.fs, Dir: dataDir, Genesis: n.cfg.Genesis}
+	if n.archive != nil {
+		options.Archive, options.Retain = n.archive, 1
+	}
+	if n.cfg.Store, err = store.Open(options); err != nil {
 		return err
 	}
 	r, err := replica.Open(n.cfg)

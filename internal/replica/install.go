@@ -39,7 +39,7 @@ func (r *Replica) FetchSnapshot(ctx context.Context, sources []string) error {
 	}
 	failures := []error{errors.New("no peer gave a snapshot")}
 	for _, address := range sources {
-		got, err := r.fetchFrom(ctx, address)
+		got, err := r.fetchFrom(ctx, address, r.startRequest(address))
 		if err == nil {
 			return r.install(got)
 		}
@@ -50,9 +50,10 @@ func (r *Replica) FetchSnapshot(ctx context.Context, sources []string) error {
 	return errors.Join(failures...)
 }
 
-func (r *Replica) fetchFrom(ctx context.Context, address string) (*snapshot.Fetched, error) {
-	s, view := r.snapshots, r.View()
-	request := snapshot.Request{History: view.Trust.History(), MinSize: view.Size + 1, Progress: func(held, total int64) {
+// startRequest asks a source for a snapshot to start anew from.
+func (r *Replica) startRequest(address string) snapshot.Request {
+	s := r.snapshots
+	request := snapshot.Request{MinSize: r.View().Size + 1, Progress: func(held, total int64) {
 		s.lastSource = address
 		s.held.Store(held)
 		s.want.Store(total)
@@ -60,11 +61,16 @@ func (r *Replica) fetchFrom(ctx context.Context, address string) (*snapshot.Fetc
 	if r.state.Load() == nil {
 		request.MinSize = r.store.First() // The log is whole, and only the state is lost.
 	}
+	return request
+}
+
+func (r *Replica) fetchFrom(ctx context.Context, address string, request snapshot.Request) (*snapshot.Fetched, error) {
 	conn, err := r.cfg.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	return s.folder.Fetch(ctx, conn, request)
+	request.History = r.Trust().History()
+	return r.snapshots.folder.Fetch(ctx, conn, request)
 }
 
 // install puts the snapshot on disk before the store moves to it. A crash between the two

@@ -168,6 +168,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	defer tasks.Wait()
 	defer r.end() // Nobody is left to bring a state back, so Accept must not wait for one.
 	tasks.Go(func() { r.barriers.send(ctx, r.cfg.Log) })
+	tasks.Go(func() { r.snapshots.tend(ctx) })
 	tick := time.NewTicker(dutyEvery)
 	defer tick.Stop()
 	if !r.cfg.Voter {
@@ -187,7 +188,6 @@ func (r *Replica) Run(ctx context.Context) error {
 			r.recoverState(ctx)
 			wait.Sleep(ctx, retryEvery)
 		default:
-			r.snapshots.followArchive()
 			if s.freezeLate(); r.cfg.Voter {
 				duty.perform(r, s)
 			}

@@ -3,17 +3,15 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"tally/internal/snapshot"
-	"tally/internal/store"
 	"tally/machine"
-	"tally/verify"
 )
 
 const alarmSnapshot = "snapshot_failed"
@@ -28,19 +26,19 @@ const (
 	takeRate    = 64 << 20
 	takeSeconds = 10
 
-	// loanGrace is how long a peer has, after a transfer, to start on the log that follows the snapshot.
-	loanGrace = 15 * time.Second
+	// maxWaiting bounds the snapshots between the lendable one and the newest.
+	maxWaiting = 4
 )
 
-// snapshots decides when to take one, lends one to peers, and keeps the log after it.
+// snapshots decides when to take one, which to lend to peers, and how much log must stay for that.
 type snapshots struct {
 	r      *Replica
 	folder *snapshot.Folder
 	server *snapshot.Server
 
-	taking  atomic.Bool
-	damaged atomic.Bool   // the newest must be replaced
-	newest  atomic.Uint64 // its index, or zero; changed only under mu
+	taking atomic.Bool
+	lost   atomic.Bool   // the newest was damaged or deleted, so the next is due at once
+	newest atomic.Uint64 // its index, or zero; changed only under mu
 	// stagger shortens this node's interval, so that the nodes of a cluster do not all write at once.
 	stagger float64
 
@@ -49,7 +47,8 @@ type snapshots struct {
 	// lendable is the newest snapshot whose earlier entries are all in the archive, or zero. A peer that starts at a
 	// snapshot never holds those, so with a later one, replacing the nodes in turn would leave them nowhere.
 	lendable  uint64
-	skippable atomic.Uint64 // what the store said when lendable was chosen
+	covered   uint64 // what the folder has noted of the archive's reach
+	skippable uint64 // what the store said when lendable was chosen
 
 	fetching   sync.Mutex
 	lastSource string      // guarded by fetching
@@ -64,7 +63,10 @@ func openSnapshots(r *Replica) (s *snapshots, err error) {
 	} else {
 		s.server = snapshot.NewServer(s, 4, 400<<20)
 	}
-	s.folder, err = snapshot.OpenFolder(r.cfg.FS, r.cfg.Dir)
+	if s.folder, err = snapshot.OpenFolder(r.cfg.FS, r.cfg.Dir); err != nil {
+		return nil, err
+	}
+	s.covered, err = s.folder.Covered()
 	return s, err
 }
 
@@ -74,7 +76,7 @@ func (s *snapshots) reserve(f *frozen) bool {
 	if limit := s.r.cfg.SnapshotEvery; limit > 0 {
 		every = min(every, limit)
 	}
-	due := float64(f.work) >= s.stagger*float64(every) || s.damaged.Load()
+	due := float64(f.work) >= s.stagger*float64(every) || s.lost.Load()
 	return due && f.size > s.newest.Load() && s.taking.CompareAndSwap(false, true)
 }
 
@@ -111,57 +113,82 @@ func (s *snapshots) adopt(size uint64) error {
 	defer s.mu.Unlock()
 	if size >= s.newest.Load() {
 		s.newest.Store(size)
-		s.damaged.Store(false)
+		s.lost.Store(false)
 		s.r.store.SetAgreed(size)
 	}
 	return s.settle()
 }
 
-// settle chooses the snapshot to lend. Of the older ones it keeps only that, and the one that the archive reaches next. It needs mu.
+// settle chooses the snapshot to lend, and deletes those that are of no more use. It needs mu.
 func (s *snapshots) settle() error {
 	sizes, err := s.folder.List()
 	if err != nil {
 		return err
 	}
-	newest, first := s.newest.Load(), s.r.store.First()
-	now, soon := s.r.store.Skippable()
-	s.skippable.Store(now)
-	if first > 0 {
-		// A log is only ever cut at or before a lendable snapshot, and that is then the oldest one kept. So after a
-		// start there is one to lend at once, though the store takes hours to compare a long log with the archive.
-		for _, size := range slices.Backward(sizes) {
-			if size >= first {
-				now = max(now, size)
-				break
-			}
-		}
+	usable := s.usable(sizes)
+	reach, archiving := s.r.store.Skippable()
+	s.skippable, s.lendable = reach, 0
+	if s.r.store.First() > 0 { // After a start the store takes hours to compare a long log with the archive again.
+		reach = max(reach, s.covered)
 	}
-	newestUpTo := func(limit uint64) uint64 {
-		if i := slices.IndexFunc(sizes, func(size uint64) bool { return size <= min(limit, newest) }); i >= 0 && sizes[i] >= first {
-			return sizes[i]
-		}
-		return 0
+	waiting := usable
+	for ; len(waiting) > 0 && waiting[0] <= reach; waiting = waiting[1:] {
+		s.lendable = waiting[0]
 	}
-	s.lendable = newestUpTo(now)
+	if s.lendable > 0 && reach < math.MaxUint64 {
+		err = s.cover(s.lendable) // Retention goes on if this fails, since the disk may be full.
+	}
 	s.setFloor()
+	if !archiving {
+		waiting = nil
+	}
+	waiting = spread(max(s.lendable, s.r.store.First()), waiting)
 	for _, size := range sizes {
-		if size < newest && size != s.lendable && size != newestUpTo(soon) {
+		if size < s.newest.Load() && size != s.lendable && !slices.Contains(waiting, size) {
 			err = errors.Join(err, s.folder.Remove(size))
 		}
 	}
 	return err
 }
 
-// followArchive settles again once the archive has moved on.
-func (s *snapshots) followArchive() {
-	if now, _ := s.r.store.Skippable(); now == s.skippable.Load() {
-		return
+// usable gives those of the folder's snapshots that the log continues, oldest first. It notices if the newest is gone.
+func (s *snapshots) usable(newestFirst []uint64) (sizes []uint64) {
+	last := uint64(0)
+	for _, size := range slices.Backward(newestFirst) {
+		if size >= s.r.store.First() && size <= s.newest.Load() {
+			sizes, last = append(sizes, size), size
+		}
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if err := s.settle(); err != nil {
-		s.r.cfg.Logger.Debug("old snapshots are left for the next try", "error", err)
+	if s.newest.Swap(last) != last {
+		s.lost.Store(true)
 	}
+	return sizes
+}
+
+// spread thins out the snapshots that wait for the archive, so that they divide the log after from about evenly.
+// An archive that is far behind then lets retention free the log in steps. The last one always stays.
+func spread(from uint64, waiting []uint64) []uint64 {
+	marks := append([]uint64{from}, waiting...)
+	for len(marks) > maxWaiting+2 {
+		least := 1
+		for i := 2; i < len(marks)-1; i++ {
+			if marks[i+1]-marks[i-1] < marks[least+1]-marks[least-1] {
+				least = i
+			}
+		}
+		marks = slices.Delete(marks, least, least+1)
+	}
+	return marks[1:]
+}
+
+// cover notes durably that the archive holds every entry before an index. It needs mu.
+func (s *snapshots) cover(size uint64) (err error) {
+	if size != s.covered {
+		if err = s.folder.Cover(size); err == nil {
+			s.covered = size
+		}
+	}
+	return err
 }
 
 // forget says that no snapshot in the folder is usable.
@@ -175,81 +202,4 @@ func (s *snapshots) forget() {
 
 func (s *snapshots) setFloor() {
 	s.r.store.SetFloor(slices.Min(append(slices.Clip(s.loans), s.lendable)))
-}
-
-// ServeSnapshot answers one peer's request for a snapshot, or for the ids before one. The caller closes conn.
-func (r *Replica) ServeSnapshot(conn net.Conn) {
-	if err := r.snapshots.server.Serve(conn); err != nil {
-		r.cfg.Logger.Debug("a snapshot transfer ended early", "peer", conn.RemoteAddr(), "error", err)
-	}
-}
-
-// Lend implements snapshot.Source.
-func (s *snapshots) Lend() (*snapshot.File, snapshot.Offer, func(error), error) {
-	s.mu.Lock()
-	size := s.lendable
-	if size == 0 || size == s.newest.Load() && s.damaged.Load() {
-		s.mu.Unlock()
-		return nil, snapshot.Offer{}, nil, errors.New("it has no snapshot to lend yet")
-	}
-	file, err := s.folder.Open(size)
-	s.loans = append(s.loans, size)
-	s.mu.Unlock()
-	if err != nil {
-		s.giveBack(size, err, 0)
-		return nil, snapshot.Offer{}, nil, err
-	}
-	offer, err := s.offer(file.Manifest)
-	if err != nil {
-		s.giveBack(size, nil, 0)
-		return nil, snapshot.Offer{}, nil, errors.Join(err, file.Close())
-	}
-	return file, offer, func(damage error) {
-		_ = file.Close() // It was only read.
-		s.giveBack(size, damage, loanGrace)
-	}, nil
-}
-
-func (s *snapshots) offer(m snapshot.Manifest) (snapshot.Offer, error) {
-	view := s.r.View()
-	o := snapshot.Offer{Manifest: m, Handovers: view.Trust.History().Handovers()}
-	state, err := m.State()
-	if err != nil {
-		return o, err
-	}
-	if o.Proof, err = s.r.prove(view, verify.StateProof{State: state, Witnesses: m.Witnesses}); err != nil {
-		return o, err
-	}
-	o.Consistency, err = s.r.store.ProveConsistency(store.EntryTree, m.Size, view.Size)
-	return o, err
-}
-
-func (s *snapshots) giveBack(size uint64, damage error, grace time.Duration) {
-	if damage != nil && size == s.newest.Load() {
-		s.damaged.Store(true)
-		s.r.cfg.Alarms.Raise(alarmSnapshot, damage.Error(), "The node replaces it at the next checkpoint. Check the data disk.")
-	} else if damage != nil {
-		s.r.cfg.Logger.Warn("peers must ask other nodes until the archive reaches a later snapshot", "index", size, "error", damage)
-	}
-	time.AfterFunc(grace, func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		i := slices.Index(s.loans, size)
-		s.loans = slices.Delete(s.loans, i, i+1)
-		s.setFloor()
-	})
-}
-
-// RecentIDs implements snapshot.Source.
-func (s *snapshots) RecentIDs(before uint64, each func(store.Known)) error {
-	r, view := s.r, s.r.View()
-	if !r.cfg.Voter || r.store.LacksIDs() || view.Certificate.Size < before {
-		return fmt.Errorf("it is not a voter that knows all recent ids before index %d", before)
-	}
-	return r.store.IDsAfter(view.Certificate.Forgotten, func(k store.Known) error {
-		if k.Index < before {
-			each(k)
-		}
-		return nil
-	})
 }

@@ -86,6 +86,7 @@ func (s *state) settle(v rules.Verdict, reached bool) {
 	r := s.r
 	if v.Match() {
 		s.agreed = &verify.StateProof{State: v.Own, Witnesses: witnesses(v)}
+		r.store.SetAgreed(v.Own.Size)
 		if r.outvoted.Load() <= v.Own.Size+1 {
 			r.outvoted.Store(0)
 			r.cfg.Alarms.Clear(alarmOutvoted)

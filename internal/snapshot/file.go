@@ -23,6 +23,9 @@ const (
 	maxManifest = 16 << 20
 )
 
+// Lost tells a snapshot that is damaged or gone from a passing problem, such as too many open files.
+func Lost(err error) bool { return errors.Is(err, ErrDamaged) || disk.IsLost(err) }
+
 // File is an open snapshot. It stays readable after it has been removed from its folder.
 type File struct {
 	Manifest Manifest

@@ -21,9 +21,11 @@ import (
 const Dir = "snapshots"
 
 const (
-	suffix       = ".snap"
-	takingName   = "taking" + disk.TempSuffix
-	fetchingName = "fetching" + disk.TempSuffix
+	suffix = ".snap"
+	// CoveredSuffix ends the name of an empty file, which says that the archive holds every entry before the index in its name.
+	CoveredSuffix = ".covered"
+	takingName    = "taking" + disk.TempSuffix
+	fetchingName  = "fetching" + disk.TempSuffix
 )
 
 // Folder holds a node's snapshots, each named for its index.
@@ -41,7 +43,9 @@ func OpenFolder(fsys disk.FS, dataDir string) (*Folder, error) {
 	return f, f.remove(takingName)
 }
 
-func fileName(size uint64) string { return fmt.Sprintf("%020d%s", size, suffix) }
+func indexedName(size uint64, suffix string) string { return fmt.Sprintf("%020d%s", size, suffix) }
+
+func fileName(size uint64) string { return indexedName(size, suffix) }
 
 func (f *Folder) remove(name string) error {
 	if err := f.fs.Remove(filepath.Join(f.dir, name)); !errors.Is(err, fs.ErrNotExist) {
@@ -56,15 +60,39 @@ func ReadFolder(fsys disk.FS, dataDir string) *Folder {
 }
 
 // List returns the snapshots' indexes, newest first.
-func (f *Folder) List() ([]uint64, error) {
+func (f *Folder) List() ([]uint64, error) { return f.list(suffix) }
+
+func (f *Folder) list(suffix string) ([]uint64, error) {
 	files, err := f.fs.List(f.dir)
 	var sizes []uint64
 	for _, file := range slices.Backward(files) {
-		if size, err := strconv.ParseUint(strings.TrimSuffix(file.Name, suffix), 10, 64); err == nil && file.Name == fileName(size) {
+		if size, err := strconv.ParseUint(strings.TrimSuffix(file.Name, suffix), 10, 64); err == nil && file.Name == indexedName(size, suffix) {
 			sizes = append(sizes, size)
 		}
 	}
 	return sizes, err
+}
+
+// Covered returns what Cover last noted, or zero.
+func (f *Folder) Covered() (uint64, error) {
+	sizes, err := f.list(CoveredSuffix)
+	return slices.Max(append(sizes, 0)), err
+}
+
+// Cover notes that the archive holds every entry before an index. It renames the last note, which needs no room on the disk.
+func (f *Folder) Cover(size uint64) error {
+	path := func(size uint64) string { return filepath.Join(f.dir, indexedName(size, CoveredSuffix)) }
+	last, err := f.Covered()
+	switch {
+	case err != nil || last == size:
+		return err
+	case last == 0:
+		return disk.WriteFile(f.fs, path(size), nil)
+	}
+	if err := f.fs.Rename(path(last), path(size)); err != nil {
+		return err
+	}
+	return f.fs.SyncDir(f.dir)
 }
 
 // Open opens the snapshot at an index.

@@ -169,7 +169,7 @@ func parseCheckpoint(data []byte) (checkpoint, error) {
 func (s *Store) loadCheckpoint() (newest checkpoint, found bool, err error) {
 	for i, name := range checkpointNames {
 		file, err := disk.ReadFile(s.options.FS, s.path(name))
-		if err != nil && !lost(err) {
+		if err != nil && !disk.IsLost(err) {
 			return newest, false, err
 		}
 		data, ok := unseal(wire.NewReader(file).Bytes())

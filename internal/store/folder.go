@@ -47,7 +47,7 @@ func CheckOwner(fsys disk.FS, dir string, genesis verify.Genesis) error {
 
 func loadHead(fsys disk.FS, dir string) (label, bool, error) {
 	data, err := disk.ReadFile(fsys, filepath.Join(dir, headName))
-	if err != nil && !lost(err) {
+	if err != nil && !disk.IsLost(err) {
 		return label{}, false, err
 	}
 	return parseHead(data)

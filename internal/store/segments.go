@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -11,7 +10,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"syscall"
 
 	"tally/internal/disk"
 )
@@ -222,7 +220,7 @@ func (r *segmentReader) read(p []byte, at Position) error {
 		if err == nil {
 			_, err = r.file.ReadAt(p[:n], int64(offset))
 		}
-		if lost(err) {
+		if disk.IsLost(err) {
 			return fmt.Errorf("%s at byte %d is %w: %v", r.segments.name(at-offset), offset, ErrDamaged, err.Error())
 		} else if err != nil {
 			return err
@@ -230,11 +228,6 @@ func (r *segmentReader) read(p []byte, at Position) error {
 		at, p = at+n, p[n:]
 	}
 	return nil
-}
-
-// lost tells data that is gone from a passing problem, such as too many open files.
-func lost(err error) bool {
-	return errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
 }
 
 func (r *segmentReader) seek(start Position) (err error) {

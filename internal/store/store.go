@@ -216,17 +216,20 @@ func (s *Store) Handovers() []verify.Handover { return slices.Clone(s.view.Load(
 // SetFloor keeps retention from dropping entries at index or above. It is 0 after Open.
 func (s *Store) SetFloor(index uint64) { s.floor.Store(index) }
 
-// SetAgreed lets the entries before index go to the archive even if they lie above the floor.
-func (s *Store) SetAgreed(index uint64) { s.agreed.Store(index) }
-
-// Skippable returns the index before which another node may do without the entries, since the archive has them:
-// now, and once the archive has caught up. With no archive there is nothing to wait for.
-func (s *Store) Skippable() (now, soon uint64) {
-	if s.options.Archive == nil {
-		return math.MaxUint64, math.MaxUint64
+// SetAgreed lets the entries before index go to the archive even if they lie above the floor. It never takes that back.
+func (s *Store) SetAgreed(index uint64) {
+	for old := s.agreed.Load(); old < index && !s.agreed.CompareAndSwap(old, index); {
+		old = s.agreed.Load()
 	}
-	now = max(s.archived.Load(), s.First())
-	return now, max(now, s.archiveLimit())
+}
+
+// Skippable returns the index before which another node may do without the entries, since the archive has them,
+// and whether the store works on raising it. With no archive there is nothing to wait for.
+func (s *Store) Skippable() (index uint64, archiving bool) {
+	if s.options.Archive == nil {
+		return math.MaxUint64, false
+	}
+	return max(s.archived.Load(), s.First()), s.options.Retain > 0
 }
 
 // Status is a store's state, for operators.

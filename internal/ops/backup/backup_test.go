@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"math/rand/v2"
@@ -196,6 +197,31 @@ func TestDamageIsNotCopied(t *testing.T) {
 	_, err := n.take(nil)
 	if wantError(t, err, store.ErrDamaged); len(contents(n.fs, copied)) > 0 {
 		t.Fatal("a failed backup left files behind")
+	}
+}
+
+func TestADamagedSnapshotIsLeftOutIfAnotherWillDo(t *testing.T) {
+	n := newNode(t)
+	n.snapshot(true)
+	older := n.store.Size()
+	n.grow()
+	n.snapshot(false)
+	folder := snapshot.ReadFolder(n.fs, data)
+	testkit.Must(t, folder.Cover(older))
+	damage := func(size uint64) {
+		name := fmt.Sprintf("%s/%s/%020d.snap", data, snapshot.Dir, size)
+		testkit.Must(t, disk.WriteFile(n.fs, name, bytes.Replace(logtest.Must(disk.ReadFile(n.fs, name)), []byte("the state"), []byte("the slate"), 1)))
+	}
+	damage(older)
+	logtest.Must(n.take(nil))
+	testkit.Must(t, n.restore(Target{FS: n.fs, Data: "/new"}))
+	restored := snapshot.ReadFolder(n.fs, "/new")
+	if sizes, covered := logtest.Must(restored.List()), logtest.Must(restored.Covered()); !slices.Equal(sizes, []uint64{n.store.Size()}) || covered != older {
+		t.Fatalf("restored the snapshots %v, with the archive at index %d", sizes, covered)
+	}
+	damage(n.store.Size())
+	if _, err := Take(t.Context(), Source{n.fs, data, n.Genesis, DefaultRate}, "/second", nil); err == nil {
+		t.Fatal("a cut log was backed up with no sound snapshot")
 	}
 }
 

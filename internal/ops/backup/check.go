@@ -87,7 +87,7 @@ func checkLog(ctx context.Context, fsys disk.FS, dir string, m Manifest, progres
 func checkSnapshots(fsys disk.FS, dir string, m Manifest, s *store.Store) error {
 	snapshots := slices.DeleteFunc(slices.Clone(m.Files), func(f File) bool { return !isSnapshot(f.Name) })
 	if len(snapshots) == 0 && m.First > 0 {
-		return errors.New("the log does not start at index 0, and there is no snapshot")
+		return errors.New("the log does not start at index 0, and there is no sound snapshot")
 	}
 	for _, f := range snapshots {
 		if err := checkSnapshot(fsys, filepath.Join(dir, f.Name), m, s); err != nil {

@@ -116,16 +116,35 @@ func (t taking) attempt() (Manifest, error) {
 		if err != nil {
 			return Manifest{}, err
 		}
+		if err := t.dropIfDamaged(name); err != nil {
+			return Manifest{}, err
+		}
 	}
 	return t.finish(source, thin)
 }
 
-// openExtras opens the snapshots and any evidence of a conflict, by their names in the backup.
+// dropIfDamaged leaves out a snapshot that cannot be read. Another one or the whole log stands in for it, or else finish fails.
+func (t taking) dropIfDamaged(name string) error {
+	if !isSnapshot(name) {
+		return nil
+	}
+	file, err := snapshot.OpenFile(t.FS, filepath.Join(t.dir, name))
+	if err == nil {
+		_, err = file.WriteTo(io.Discard)
+		err = errors.Join(err, file.Close())
+	}
+	if errors.Is(err, snapshot.ErrDamaged) {
+		return remove(t.FS, filepath.Join(t.dir, snapshot.Dir), []string{path.Base(name)})
+	}
+	return err
+}
+
+// openExtras opens the snapshots, the note of which may be lent, and any evidence of a conflict, by their names in the backup.
 func (t taking) openExtras() (map[string]disk.File, error) {
 	files, err := listFiles(t.FS, t.Data)
 	extras := map[string]disk.File{}
 	for _, f := range files {
-		if isSnapshot(f.Name) || path.Dir(f.Name) == evidenceDir {
+		if isSnapshot(f.Name) || path.Ext(f.Name) == snapshot.CoveredSuffix || path.Dir(f.Name) == evidenceDir {
 			file, err := disk.Open(t.FS, filepath.Join(t.Data, f.Name))
 			if errors.Is(err, fs.ErrNotExist) {
 				return extras, errOvertaken

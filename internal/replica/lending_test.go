@@ -1,0 +1,148 @@
+package replica_test
+
+import (
+	"context"
+	"errors"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tally/internal/archive"
+	"tally/internal/archive/bucket"
+	"tally/internal/logtest"
+	"tally/internal/snapshot"
+	"tally/internal/testkit"
+	"tally/internal/wait"
+)
+
+const pack = archive.PackSize
+
+// gated is an archive's folder that is down, or that keeps writers of the packs from an index on waiting.
+type gated struct {
+	bucket.Bucket
+	down    atomic.Bool
+	closed  atomic.Uint64
+	waiting atomic.Bool
+}
+
+func newGated(t *testing.T) *gated {
+	g := &gated{Bucket: logtest.Must(bucket.Open(t.TempDir()))}
+	g.closed.Store(1 << 60)
+	return g
+}
+
+func (g *gated) Holds(ctx context.Context, name string, data []byte) (bool, error) {
+	digits, _, _ := strings.Cut(path.Base(name), ".")
+	for index := logtest.Must(strconv.ParseUint(digits, 10, 64)); !g.down.Load(); {
+		if index < g.closed.Load() || !strings.Contains(name, "/packs/") {
+			return g.Bucket.Holds(ctx, name, data)
+		}
+		if g.waiting.Store(true); !wait.Sleep(ctx, time.Millisecond) {
+			return false, ctx.Err()
+		}
+	}
+	return false, errors.New("the archive is down")
+}
+
+func (g *gated) retaining(n *node) {
+	n.archive = logtest.Must(archive.New(g, n.cfg.Genesis))
+	snapshotOften(n)
+}
+
+// snapshotAfterPack finishes a pack, and has the nodes take a snapshot in the next.
+func (w *world) snapshotAfterPack(nodes ...*node) {
+	w.log.Fill(pack - int(w.size()%pack))
+	w.snapshot(nodes...)
+}
+
+func (n *node) snapshotSizes() []uint64 {
+	return logtest.Must(snapshot.ReadFolder(n.fs, dataDir).List())
+}
+
+// borrow gives the index of the snapshot that a new learner gets from a node, or zero.
+func (w *world) borrow(source *node) uint64 {
+	n := w.add("borrower", offline)
+	defer n.kill()
+	_ = n.fetch(source.address())
+	return n.Store().First()
+}
+
+// prunedAndIdle returns voters that have dropped the first pack. Each lends a snapshot in
+// the second, and has a newer one in the third, which will never be finished.
+func prunedAndIdle(w *world, objects *gated) []*node {
+	voters := w.voters(objects.retaining)
+	w.openAccounts(2)
+	w.snapshotAfterPack(voters...)
+	w.snapshotAfterPack(voters...)
+	w.until("the first pack is dropped", func() bool {
+		return !slices.ContainsFunc(voters, func(n *node) bool { return n.Store().First() != pack })
+	})
+	return voters
+}
+
+func TestRetentionFreesTheLogWhileTheArchiveIsStillFarBehind(t *testing.T) {
+	w, objects := newWorld(t), newGated(t)
+	objects.down.Store(true)
+	w.voters()
+	n := w.add("learner", objects.retaining)
+	w.openAccounts(2)
+	for range 6 {
+		w.snapshotAfterPack(n)
+	}
+	objects.closed.Store(0)
+	objects.down.Store(false)
+	w.until("the archive has begun on six packs", objects.waiting.Load)
+	for range 4 {
+		w.snapshotAfterPack(n)
+	}
+	w.until("no more than six snapshots are kept", func() bool { return len(n.snapshotSizes()) <= 6 })
+	objects.closed.Store(6 * pack)
+	w.until("they are archived", func() bool { return n.Store().Status().Archived == 6*pack })
+	objects.down.Store(true)
+	w.until("some of the six packs are dropped", func() bool { return n.Store().First() >= 2*pack })
+	if lent := w.borrow(n); lent < n.Store().First() || lent > 6*pack {
+		t.Fatalf("with the log from index %d and six packs archived, it lends the snapshot at %d", n.Store().First(), lent)
+	}
+}
+
+func TestDamagedSnapshotIsReplacedOnAnIdleLog(t *testing.T) {
+	w := newWorld(t)
+	source := prunedAndIdle(w, newGated(t))[0]
+	source.damageSnapshot(10)
+	if lent := w.borrow(source); lent != 0 {
+		t.Fatalf("the damaged snapshot at index %d was installed", lent)
+	}
+	var lent uint64
+	w.until("it lends again", func() bool { lent = w.borrow(source); return lent > 0 })
+	if lent > 2*pack {
+		t.Fatalf("it lends the snapshot at index %d, in a pack that is not archived", lent)
+	}
+	w.until("the alarm ends", func() bool { return !source.alarmed("snapshot_failed") })
+}
+
+func TestLosingTheLentSnapshotNeverOffersOneThatTheArchiveLacks(t *testing.T) {
+	w, objects := newWorld(t), newGated(t)
+	voters := prunedAndIdle(w, objects)
+	objects.down.Store(true)
+	n := voters[0]
+	n.restart()
+	if lent := w.borrow(n); lent < pack || lent > 2*pack {
+		t.Fatalf("after a restart with the archive down, it lends the snapshot at index %d", lent)
+	}
+	voters[1].kill()
+	voters[2].kill()
+	n.restart(func() {
+		for _, size := range n.snapshotSizes() {
+			if size <= 2*pack {
+				testkit.Must(t, snapshot.ReadFolder(n.fs, dataDir).Remove(size))
+			}
+		}
+	})
+	if lent := w.borrow(n); lent != 0 {
+		t.Fatalf("it lends the snapshot at index %d, in a pack that is not archived", lent)
+	}
+}
