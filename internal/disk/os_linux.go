@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"io/fs"
+	"os"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,6 +19,13 @@ func (f osFile) WriteBack(offset, length int64) {
 	})
 }
 
+// WriteOut waits until a range has gone to the disk. Only a Sync makes it durable, and none does after an error here.
+func WriteOut(f *os.File, offset, length int64) error {
+	return osFile{f}.control("write out", func(fd int) error {
+		return unix.SyncFileRange(fd, offset, length, unix.SYNC_FILE_RANGE_WRITE|unix.SYNC_FILE_RANGE_WAIT_AFTER)
+	})
+}
+
 func (f osFile) Evict(offset, length int64) {
 	_ = f.control("evict", func(fd int) error { return unix.Fadvise(fd, offset, length, unix.FADV_DONTNEED) })
 }
@@ -26,6 +34,19 @@ func (f osFile) Punch(offset, length int64) {
 	_ = f.control("punch", func(fd int) error {
 		return unix.Fallocate(fd, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
 	})
+}
+
+// isLastUser reports whether the file has no name, and is open nowhere else. Only then is a write lease granted.
+func (f osFile) isLastUser() bool {
+	var stat unix.Stat_t
+	lease := func(kind int) error {
+		return f.control("lease", func(fd int) error {
+			_, err := unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, kind)
+			return err
+		})
+	}
+	return f.control("stat", func(fd int) error { return unix.Fstat(fd, &stat) }) == nil && stat.Nlink == 0 &&
+		lease(unix.F_WRLCK) == nil && lease(unix.F_UNLCK) == nil
 }
 
 // control keeps the descriptor alive during call, even if the file is closed meanwhile.

@@ -118,7 +118,7 @@ func load(c Config) (*node, error) {
 		return nil, errors.New(`a voter holds every attachment; only a learner can be "thin"`)
 	}
 	c.Role, c.Logger = id.Roles, cmp.Or(c.Logger, slog.Default()).With("node", id.Name)
-	c.FS = cmp.Or[disk.FS](c.FS, disk.OS{})
+	c.FS = cmp.Or[disk.FS](c.FS, disk.NewShedding())
 	return &node{
 		Config: c, Party: party, name: id.Name, started: time.Now(),
 		alarms: alarm.NewBoard(c.Logger), transport: party.Transport(c.Logger),

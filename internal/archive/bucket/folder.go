@@ -10,7 +10,10 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
+
+	"tally/internal/disk"
 )
 
 // folder keeps each object as a file. The root must exist already: when a volume is not
@@ -19,6 +22,8 @@ type folder string
 
 // unfinished starts the name of a file that is still being written, or whose writer died.
 const unfinished = ".unfinished-"
+
+const pieceSize = 512 << 10
 
 func (f folder) path(name string) string { return filepath.Join(string(f), filepath.FromSlash(name)) }
 
@@ -52,8 +57,7 @@ func (f folder) Put(ctx context.Context, name string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
-	err = errors.Join(err, file.Chmod(0o640), file.Sync(), file.Close())
+	err = errors.Join(writeInPieces(file, data), file.Chmod(0o640), file.Sync(), file.Close())
 	if err == nil {
 		// A crash before this leaves only an unfinished file, which nothing reads.
 		err = os.Rename(file.Name(), f.path(name))
@@ -62,6 +66,21 @@ func (f folder) Put(ctx context.Context, name string, data []byte) error {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
 	return f.syncParents(name)
+}
+
+// writeInPieces waits for the disk after each piece, so that a log on the same disk never has to wait behind a whole object.
+func writeInPieces(file *os.File, data []byte) error {
+	offset := int64(0)
+	for piece := range slices.Chunk(data, pieceSize) {
+		if _, err := file.Write(piece); err != nil {
+			return err
+		}
+		if err := disk.WriteOut(file, offset, int64(len(piece))); err != nil && !errors.Is(err, errors.ErrUnsupported) {
+			return err
+		}
+		offset += int64(len(piece))
+	}
+	return nil
 }
 
 func (f folder) Holds(ctx context.Context, name string, data []byte) (bool, error) {

@@ -30,7 +30,7 @@ type FS struct {
 }
 
 // Open returns the file system for a node under the [Control] in the given folder.
-func Open(control string) (*FS, error) { return open(disk.OS{}, control) }
+func Open(control string) (*FS, error) { return open(disk.NewShedding(), control) }
 
 func open(inner disk.FS, control string) (*FS, error) {
 	if _, err := os.Stat(control); err != nil {
