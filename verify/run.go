@@ -15,6 +15,11 @@ type Run struct {
 	raw    []byte
 	starts []uint32 // one for each entry, and one for the end
 	briefs []brief
+
+	// After At: the index of the first entry, and the root of each complete subtree
+	// of two entries or more, at the place of the entry that starts its right half.
+	first uint64
+	nodes []Hash
 }
 
 // brief is what is asked of every entry. Read from between the attachments, it would cost a miss in the cache each time.
@@ -33,7 +38,7 @@ func ParseRun(raw []byte) (Run, error) {
 		return Run{}, fmt.Errorf("%d bytes of entries are over the limit of %d", len(raw), MaxBlock)
 	}
 	guess := len(raw)/896 + 1
-	r := Run{raw, make([]uint32, 1, guess+1), make([]brief, 0, guess)}
+	r := Run{raw: raw, starts: make([]uint32, 1, guess+1), briefs: make([]brief, 0, guess)}
 	var small [256]byte
 	leaf := small[:1] // starts with RFC 6962's zero byte
 	for at := 0; at < len(raw); {
@@ -89,7 +94,35 @@ func (r Run) Slice(i, j int) Run {
 		return Run{}
 	}
 	// The bound on briefs makes a slice past the end panic, where it would reach a neighbour's entries.
-	return Run{r.raw, r.starts[i : j+1], r.briefs[i:j:len(r.briefs)]}
+	r.starts, r.briefs = r.starts[i:j+1], r.briefs[i:j:len(r.briefs)]
+	if r.nodes != nil {
+		r.first, r.nodes = r.first+uint64(i), r.nodes[i:j]
+	}
+	return r
+}
+
+// At returns the run with the nodes of the tree that it fills if it starts at an index.
+// They are hashed only once, however many trees the result is then pushed to.
+func (r Run) At(index uint64) Run {
+	if r.nodes != nil && r.first == index {
+		return r
+	}
+	r.first, r.nodes = index, make([]Hash, r.Len())
+	for end := 2; end <= r.Len(); end++ {
+		for height := 1; 1<<height <= end && (index+uint64(end))%(1<<height) == 0; height++ {
+			middle := end - 1<<(height-1)
+			r.nodes[middle] = NodeHash(r.Subtree(height-1, middle), r.Subtree(height-1, end))
+		}
+	}
+	return r
+}
+
+// Subtree is the root of the 2^height entries before entry end, in a run from At. They must be a subtree there.
+func (r Run) Subtree(height, end int) Hash {
+	if height == 0 {
+		return r.Leaf(end - 1)
+	}
+	return r.nodes[end-1<<(height-1)]
 }
 
 // Raw is the encoding of entry i.

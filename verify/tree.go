@@ -70,13 +70,26 @@ func (f Frontier) Clone() Frontier {
 }
 
 // Push appends one leaf hash.
-func (f *Frontier) Push(h Hash) {
-	for n := f.size; n&1 == 1; n >>= 1 {
+func (f *Frontier) Push(h Hash) { f.pushSubtree(0, h) }
+
+// PushRun appends a run's leaves, and returns the run At its index.
+func (f *Frontier) PushRun(r Run) Run {
+	r = r.At(f.size)
+	for end := 0; end < r.Len(); {
+		height := min(bits.TrailingZeros64(f.size), bits.Len(uint(r.Len()-end))-1)
+		end += 1 << height
+		f.pushSubtree(height, r.Subtree(height, end))
+	}
+	return r
+}
+
+func (f *Frontier) pushSubtree(height int, h Hash) {
+	for n := f.size >> height; n&1 == 1; n >>= 1 {
 		last := len(f.peaks) - 1
 		h, f.peaks = NodeHash(f.peaks[last], h), f.peaks[:last]
 	}
 	f.peaks = append(f.peaks, h)
-	f.size++
+	f.size += 1 << height
 }
 
 // Root is the tree's RFC 6962 root.

@@ -139,3 +139,28 @@ func FuzzProofsAgreeWithTlog(f *testing.F) {
 		}
 	})
 }
+
+func TestARunPushesAsItsLeavesDoWhereverItWasPlaced(t *testing.T) {
+	entries := make([]verify.Entry, 37)
+	for i := range entries {
+		entries[i] = logtest.Entry(i)
+	}
+	tree, _ := smallTree()
+	whole := logtest.Must(verify.NewRun(entries...))
+	for size := range tree.Size() {
+		for from := range 4 {
+			want := tree.Frontier(size)
+			for to := from + 1; to <= whole.Len(); to++ {
+				want.Push(whole.Leaf(to - 1))
+				for name, run := range map[string]verify.Run{
+					"nowhere": whole, "here": whole.At(size - uint64(from)), "elsewhere": whole.At(size + 1),
+				} {
+					got := tree.Frontier(size)
+					if got.PushRun(run.Slice(from, to)); got.Size() != want.Size() || !slices.Equal(got.Peaks(), want.Peaks()) {
+						t.Fatalf("entries %d to %d, placed %s, give another tree after %d leaves", from, to, name, size)
+					}
+				}
+			}
+		}
+	}
+}

@@ -3,6 +3,7 @@ package verify
 import (
 	"crypto/sha256"
 	"fmt"
+	"slices"
 )
 
 // MaxOrder is the longest Order, in bytes.
@@ -132,6 +133,7 @@ func (t Trust) Extend(b Block) (Trust, Verified, error) {
 		return t, Verified{}, fmt.Errorf("the ordering state at size %d %w", c.Size, ErrProof)
 	}
 	next := Trust{t.history, t.frontier.Clone(), c.Tail}
+	b.Runs = slices.Clone(b.Runs)
 	handover, err := next.push(b)
 	if err != nil {
 		return t, Verified{}, err
@@ -160,20 +162,23 @@ func (t Trust) checkPlace(b Block) error {
 	return nil
 }
 
-// push appends the block's leaves, and returns the membership change that it ends with.
+// push appends the block's leaves, puts its runs At their indexes, and returns the membership change that it ends with.
 func (t *Trust) push(b Block) (*Handover, error) {
 	var handover *Handover
-	for _, run := range b.Runs {
+	for n, run := range b.Runs {
 		for i := range run.Len() {
-			if run.Kind(i) == KindMembership {
-				m, err := ParseMembership(run.Entry(i).Command)
-				if err != nil || t.Size()+1 != b.Certificate.Size || run.Leaf(i) != m.Entry().Leaf() {
-					return nil, fmt.Errorf("%w: entry %d is not a membership with a certificate of its own", ErrMembership, t.Size())
-				}
-				handover = &Handover{m, b.Certificate, t.frontier.ProveNext()}
+			if run.Kind(i) != KindMembership {
+				continue
 			}
-			t.frontier.Push(run.Leaf(i))
+			before := t.Frontier()
+			before.PushRun(run.Slice(0, i))
+			m, err := ParseMembership(run.Command(i))
+			if err != nil || before.Size()+1 != b.Certificate.Size || run.Leaf(i) != m.Entry().Leaf() {
+				return nil, fmt.Errorf("%w: entry %d is not a membership with a certificate of its own", ErrMembership, before.Size())
+			}
+			handover = &Handover{m, b.Certificate, before.ProveNext()}
 		}
+		b.Runs[n] = t.frontier.PushRun(run)
 	}
 	return handover, nil
 }

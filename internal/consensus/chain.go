@@ -107,7 +107,6 @@ func (c *Core) expand(top *link, v Value) *link {
 	if v.Members != "" {
 		l.members = must(verify.ParseMembership([]byte(v.Members)))
 		l.append(must(verify.NewRun(l.members.Entry())), Source{})
-		l.frontier.Push(l.members.Entry().Leaf())
 	}
 	l.tail.Size, l.tail.Root = l.frontier.Size(), l.frontier.Root()
 	return l
@@ -116,8 +115,7 @@ func (c *Core) expand(top *link, v Value) *link {
 func (c *Core) expandBatch(l *link, b *Batch) {
 	run, from := b.Run, 0
 	for i := range run.Len() + 1 {
-		if i < run.Len() && (!run.Kind(i).FromClient() || c.window.admit(run.ID(i), l.frontier.Size(), l.tail.Forgotten, l.value.Now)) {
-			l.frontier.Push(run.Leaf(i))
+		if i < run.Len() && (!run.Kind(i).FromClient() || c.window.admit(run.ID(i), l.frontier.Size()+uint64(i-from), l.tail.Forgotten, l.value.Now)) {
 			continue
 		}
 		if from < i {
@@ -128,7 +126,7 @@ func (c *Core) expandBatch(l *link, b *Batch) {
 }
 
 func (l *link) append(run verify.Run, source Source) {
-	l.runs, l.sources, l.bytes = append(l.runs, run), append(l.sources, source), l.bytes+len(run.Bytes())
+	l.runs, l.sources, l.bytes = append(l.runs, l.frontier.PushRun(run)), append(l.sources, source), l.bytes+len(run.Bytes())
 }
 
 // truncate undoes the chain from its link k on.

@@ -31,6 +31,7 @@ type arrival struct {
 	pieces  []*piece
 	bytes   int
 	hashing sync.WaitGroup
+	placing sync.WaitGroup
 	end     *end
 }
 
@@ -54,12 +55,28 @@ func (a *arrival) add(raw []byte) error {
 	return nil
 }
 
+// place hashes a large block's part of the tree, so that the goroutine that applies blocks need not.
+func (a *arrival) place() {
+	if a.bytes <= 2*pieceBytes {
+		return
+	}
+	pieces, index := a.pieces, a.First
+	a.placing.Go(func() {
+		a.hashing.Wait()
+		for _, p := range pieces {
+			p.run = p.run.At(index)
+			index += uint64(p.run.Len())
+		}
+	})
+}
+
 // block waits for the hashes. A thin entry hashes like a full one, so only here can it be refused.
 func (a *arrival) block(thin bool) (verify.Block, error) {
 	if a.end != nil {
 		return verify.Block{}, *a.end
 	}
 	a.hashing.Wait()
+	a.placing.Wait()
 	b := verify.Block{First: a.First, Certificate: a.Certificate, Order: a.Order}
 	for _, p := range a.pieces {
 		if p.err != nil {
@@ -124,6 +141,7 @@ func readArrival(c *conn, other func(any) error) (*arrival, error) {
 			err = a.add(m)
 		case seal:
 			a.seal = m
+			a.place()
 			return a, nil
 		case end:
 			a.Serial, a.end = m.Serial, &m

@@ -73,15 +73,7 @@ func (r *Replica) commit(s *state, v verify.Verified, at []store.Position) error
 	b := v.Block()
 	r.reading.Lock()
 	defer r.reading.Unlock()
-	results, index := make([][]byte, 0, b.Len()), b.First
-	for _, run := range b.Runs {
-		command := func(i int) (verify.Kind, []byte) { return run.Kind(i), run.Command(i) }
-		for i := range s.window.Over(s.machine, run.Len(), command) {
-			results = append(results, s.apply(index, run.Entry(i)))
-			index++
-		}
-	}
-	err := r.store.Append(v, at, results)
+	err := r.store.AppendApplying(v, at, func() [][]byte { return s.applyBlock(b) })
 	if err == nil {
 		err = r.checkFloor(b.First, v.Trust())
 	}

@@ -54,6 +54,17 @@ type vote struct {
 // entryWork estimates what an entry costs to replay and to retain, in bytes.
 func entryWork(e verify.Entry) int64 { return int64(max(1024, len(e.Command)+len(e.Attachment))) }
 
+func (s *state) applyBlock(b verify.Block) [][]byte {
+	results := make([][]byte, 0, b.Len())
+	for _, run := range b.Runs {
+		command := func(i int) (verify.Kind, []byte) { return run.Kind(i), run.Command(i) }
+		for i := range s.window.Over(s.machine, run.Len(), command) {
+			results = append(results, s.apply(b.First+uint64(len(results)), run.Entry(i)))
+		}
+	}
+	return results
+}
+
 // apply returns the entry's result, which is empty unless it is a command.
 func (s *state) apply(index uint64, e verify.Entry) (result []byte) {
 	s.unreported += entryWork(e)

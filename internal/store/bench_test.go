@@ -36,10 +36,10 @@ func (src source) append(s *Store, entries int, at []Position) error {
 	b.ending.Certificate.Size = b.first + uint64(entries)
 	runs := []verify.Run{src.run.Slice(0, entries)}
 	if src.frontier != nil {
-		eachLeaf(runs, src.frontier.Push)
+		runs[0] = src.frontier.PushRun(runs[0])
 		b.ending.Certificate.Cluster, b.ending.Certificate.Root = s.cluster, src.frontier.Root()
 	}
-	return s.appendBlock(b, runs, at)
+	return s.appendBlock(b, runs, at, func() [][]byte { return b.results })
 }
 
 func benchOptions(b *testing.B) Options {

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"sync"
 
 	"tally/internal/wire"
 	"tally/verify"
@@ -155,17 +156,30 @@ func (s *Store) Ready() error { return s.log.awaitRoom(maxUnwritten, true) }
 // block's Runs[i], or 0. The block can be read at once, and is durable after the next
 // Sync or about a second. Append waits only while the disk is far behind, or full.
 func (s *Store) Append(v verify.Verified, at []Position, results [][]byte) error {
-	b := v.Block()
+	entries := v.Block().Len()
 	if results == nil {
-		results = make([][]byte, b.Len())
+		results = make([][]byte, entries)
 	}
-	if uint64(len(results)) != b.Len() || at != nil && len(at) != len(b.Runs) {
-		return fmt.Errorf("a block of %d entries in %d runs came with %d results and %d positions", b.Len(), len(b.Runs), len(results), len(at))
+	if uint64(len(results)) != entries {
+		return fmt.Errorf("a block of %d entries came with %d results", entries, len(results))
 	}
-	return s.appendBlock(blockRecord{first: b.First, ending: Ending{b.Certificate, b.Order}, handover: v.Handover(), results: results}, b.Runs, at)
+	return s.AppendApplying(v, at, func() [][]byte { return results })
 }
 
-func (s *Store) appendBlock(b blockRecord, runs []verify.Run, at []Position) error {
+// AppendApplying is Append with the results from apply, which must not call the store.
+// It writes and indexes a large block's entries while apply runs.
+func (s *Store) AppendApplying(v verify.Verified, at []Position, apply func() [][]byte) error {
+	b := v.Block()
+	if at != nil && len(at) != len(b.Runs) {
+		return fmt.Errorf("a block of %d runs came with %d positions", len(b.Runs), len(at))
+	}
+	return s.appendBlock(blockRecord{first: b.First, ending: Ending{b.Certificate, b.Order}, handover: v.Handover()}, b.Runs, at, apply)
+}
+
+// overlapFrom is the number of entries from which a second goroutine saves more than waking it costs.
+const overlapFrom = 256
+
+func (s *Store) appendBlock(b blockRecord, runs []verify.Run, at []Position, apply func() [][]byte) error {
 	return s.change(func(next *view) error {
 		if b.first != next.size {
 			return fmt.Errorf("%w: a block from index %d cannot follow %d stored entries", verify.ErrGap, b.first, next.size)
@@ -173,8 +187,15 @@ func (s *Store) appendBlock(b blockRecord, runs []verify.Run, at []Position) err
 		if b.ending.Certificate.Cluster == s.cluster && (next.last == nil || next.last.Certificate.Cluster != s.cluster) {
 			s.head.adopt(s.cluster)
 		}
-		b.previous = next.lastBlock
-		b.runs, runs = s.place(runs, at)
+		x, entries := indexer{store: s, view: next}, verify.Block{Runs: runs}.Len()
+		var placing sync.WaitGroup
+		if place := func() { b.runs = s.place(&x, runs, at) }; entries >= overlapFrom {
+			placing.Go(place)
+		} else {
+			place()
+		}
+		b.previous, b.results = next.lastBlock, apply()
+		placing.Wait()
 		data := b.encode()
 		stored, err := parseBlock(data) // So that the index points into data, not into the caller's memory.
 		if err != nil {
@@ -182,28 +203,30 @@ func (s *Store) appendBlock(b blockRecord, runs []verify.Run, at []Position) err
 		}
 		s.journal.heard()
 		at := s.log.appendRecord(kindBlock, data).at
-		if s.addBlock(next, at, stored, runs); len(runs) == 0 {
+		if x.addBlock(at, stored); entries == 0 {
 			next.quiet.lastEmpty = at - headerSize
 		}
 		return nil
 	})
 }
 
-// place writes the runs that are not in the stream yet, and returns the nonempty ones with their extents.
-func (s *Store) place(runs []verify.Run, at []Position) (extents []extent, kept []verify.Run) {
-	extents, kept = make([]extent, 0, len(runs)), make([]verify.Run, 0, len(runs))
+// place writes the runs that are not in the stream yet, adds them all to x, and returns the extents of the nonempty ones.
+func (s *Store) place(x *indexer, runs []verify.Run, at []Position) []extent {
+	extents := make([]extent, 0, len(runs))
 	for i, run := range runs {
+		var e extent
 		switch {
 		case run.Len() == 0:
 			continue
 		case at != nil && at[i] != 0:
-			extents = append(extents, extent{at[i], uint32(len(run.Bytes()))})
+			e = extent{at[i], uint32(len(run.Bytes()))}
 		default:
-			extents = append(extents, s.log.appendRecord(kindEntries, run.Bytes()))
+			e = s.log.appendRecord(kindEntries, run.Bytes())
 		}
-		kept = append(kept, run)
+		x.addRun(run, e.at)
+		extents = append(extents, e)
 	}
-	return extents, kept
+	return extents
 }
 
 // change lets edit append records and change a copy of the view, which readers then get.

@@ -7,12 +7,11 @@ import (
 	"tally/verify"
 )
 
-// addBlock indexes a block whose record is at a position.
-func (s *Store) addBlock(v *view, at Position, b blockRecord, runs []verify.Run) {
-	x := s.newIndexer(v, len(b.results))
-	eachSlot(at, b, runs, x.add)
-	x.finish(at)
-	if v.last = &b.ending; len(runs) > 0 {
+// addBlock finishes the indexing of a block whose record is at a position. x has its entries.
+func (x *indexer) addBlock(at Position, b blockRecord) {
+	x.finish(at, func(n int, entry *slot) { b.completeSlot(at, n, entry) })
+	v := x.view
+	if v.last = &b.ending; len(b.results) > 0 {
 		v.lastBlock = at
 	}
 	if h := b.handover; h != nil {
@@ -23,75 +22,86 @@ func (s *Store) addBlock(v *view, at Position, b blockRecord, runs []verify.Run)
 	}
 }
 
-// eachSlot describes the entries of a block whose record is at a position, but for their checksums.
-func eachSlot(at Position, b blockRecord, runs []verify.Run, yield func(entry slot, leaf verify.Hash, raw []byte)) {
-	n := 0
-	for i, run := range runs {
-		for j := range run.Len() {
-			raw := run.Raw(j)
-			entry := slot{
-				id: run.ID(j), client: run.Kind(j).FromClient(), result: b.results[n],
-				bytes: extent{b.runs[i].at + Position(run.Offset(j)), uint32(len(raw))},
-			}
-			if n == len(b.results)-1 {
-				entry.ends, entry.epoch = at, b.ending.Certificate.Epoch
-			}
-			yield(entry, run.Leaf(j), raw)
-			n++
-		}
+// newSlot describes entry i of a run that lies at a position, as far as it can without the block's record.
+func newSlot(run verify.Run, at Position, i int) slot {
+	raw := run.Raw(i)
+	return slot{id: run.ID(i), client: run.Kind(i).FromClient(), bytes: extent{at + Position(run.Offset(i)), uint32(len(raw))}, sum: checksum(raw)}
+}
+
+// completeSlot adds the rest, for entry n of a block whose record is at a position.
+func (b *blockRecord) completeSlot(at Position, n int, entry *slot) {
+	if entry.result = b.results[n]; n == len(b.results)-1 {
+		entry.ends, entry.epoch = at, b.ending.Certificate.Epoch
 	}
 }
 
-// A node that catches up is limited by the goroutine that appends, so the hashing of a large block is shared out.
+// A node that catches up is limited by the goroutine that appends, so the hashing of a large block's results is shared out.
 const (
 	hashers        = 4
 	sharesToSpread = 4
 )
 
-// indexer adds consecutive entries to a view.
+// indexer adds consecutive entries to a view. Readers see none of its work before finish.
 type indexer struct {
 	store  *Store
 	view   *view
 	shares []share
-	raws   [][]byte
+	added  int
 }
 
 // share is the places of one tile that an indexer has filled.
 type share struct {
 	tile     *tile
 	from, to int
-	raws     [][]byte // the entries' bytes; nil for one whose slot has its checksum
+	before   int // the entries in earlier shares
 }
 
-func (s *Store) newIndexer(v *view, entries int) *indexer {
-	return &indexer{store: s, view: v, raws: make([][]byte, 0, entries)}
-}
-
-// add takes one of the entries that newIndexer was told of.
-func (x *indexer) add(entry slot, leaf verify.Hash, raw []byte) {
+// next returns the place of the next entry.
+func (x *indexer) next() (*tile, int) {
 	if n := len(x.shares); n == 0 {
 		filled := x.view.filled(0)
-		x.shares = append(x.shares, share{x.view.edgeTile(0), filled, filled, nil})
+		x.shares = append(x.shares, share{x.view.edgeTile(0), filled, filled, 0})
 	} else if x.shares[n-1].to == tileWidth {
-		x.shares = append(x.shares, share{tile: emptyTile(0)})
+		x.shares = append(x.shares, share{tile: emptyTile(0), before: x.added})
 		x.shares[n].tile.hashAll(0)
 	}
 	last := &x.shares[len(x.shares)-1]
-	last.tile.slots[last.to], last.tile.nodes[EntryTree][tileWidth+last.to] = entry, leaf
 	last.to++
-	x.raws = append(x.raws, raw)
-	last.raws = x.raws[len(x.raws)-(last.to-last.from):]
+	x.added++
+	return last.tile, last.to - 1
 }
 
-// finish makes the entries, which are of the block at a position, part of the view.
-func (x *indexer) finish(block Position) {
+func (x *indexer) add(entry slot, leaf verify.Hash) {
+	t, i := x.next()
+	t.slots[i] = entry
+	t.setLeaf(EntryTree, i, leaf)
+}
+
+// addRun is add for a run that lies at a position. It hashes only the nodes that reach back before the run.
+func (x *indexer) addRun(run verify.Run, at Position) {
+	run = run.At(x.view.size + uint64(x.added))
+	for j := range run.Len() {
+		t, i := x.next()
+		t.slots[i] = newSlot(run, at, j)
+		n := tileWidth + i
+		t.nodes[EntryTree][n] = run.Leaf(j)
+		for height := 1; n > 1 && n&1 == 1 && 1<<height <= j+1; height++ {
+			n >>= 1
+			t.nodes[EntryTree][n] = run.Subtree(height, j+1)
+		}
+		t.complete(EntryTree, n)
+	}
+}
+
+// finish makes the entries, which are of the block at a position, part of the view. complete gives each its result.
+func (x *indexer) finish(block Position, complete func(n int, entry *slot)) {
 	workers := 1
 	if len(x.shares) >= sharesToSpread {
 		workers = hashers
 	}
 	work := func(worker int) {
 		for i := worker; i < len(x.shares); i += workers {
-			x.shares[i].hash()
+			x.shares[i].hashResults(complete)
 		}
 	}
 	var others sync.WaitGroup
@@ -108,13 +118,10 @@ func (x *indexer) finish(block Position) {
 	}
 }
 
-func (sh share) hash() {
+func (sh share) hashResults(complete func(n int, entry *slot)) {
 	for i := sh.from; i < sh.to; i++ {
 		entry := &sh.tile.slots[i]
-		if raw := sh.raws[i-sh.from]; raw != nil {
-			entry.sum = checksum(raw)
-		}
-		sh.tile.complete(EntryTree, i)
+		complete(sh.before+i-sh.from, entry)
 		sh.tile.setLeaf(ResultTree, i, verify.LeafHash(entry.result))
 	}
 }

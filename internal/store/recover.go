@@ -235,14 +235,20 @@ func (s *Store) replayBlock(r *recovery, in *reader, v *view, at Position, data 
 	if err != nil {
 		return err
 	}
-	eachLeaf(runs, r.frontier.Push)
+	for i, run := range runs {
+		runs[i] = r.frontier.PushRun(run)
+	}
 	if r.frontier.Size() != c.Size || r.frontier.Root() != c.Root {
 		return fmt.Errorf("entries %d to %d are %w: they do not give the certified root", b.first, c.Size, ErrDamaged)
 	}
 	if c.Cluster == s.cluster {
 		r.found.cluster = s.cluster
 	}
-	s.addBlock(v, at, b, runs)
+	x := indexer{store: s, view: v}
+	for i, run := range runs {
+		x.addRun(run, b.runs[i].at)
+	}
+	x.addBlock(at, b)
 	if p := s.tiles.progress(); p.end-p.written < maxUnwritten || s.options.ReadOnly {
 		return nil
 	}
@@ -252,14 +258,6 @@ func (s *Store) replayBlock(r *recovery, in *reader, v *view, at Position, data 
 	}
 	_, err = s.tiles.sync(s.tiles.progress().end)
 	return err
-}
-
-func eachLeaf(runs []verify.Run, yield func(verify.Hash)) {
-	for _, run := range runs {
-		for i := range run.Len() {
-			yield(run.Leaf(i))
-		}
-	}
 }
 
 // settle makes the folder hold, durably, just what was replayed. It needs no free space unless data was lost.

@@ -92,13 +92,15 @@ func (s *Store) rebuildTile(v *view, n uint64, c *child, runsOf func(*reader, bl
 			return nil, err
 		}
 		index := b.first
-		eachSlot(at, b, runs, func(entry slot, leaf verify.Hash, raw []byte) {
-			if index/tileWidth == n {
-				entry.sum = checksum(raw)
-				t.slots[index%tileWidth], t.nodes[EntryTree][tileWidth+index%tileWidth] = entry, leaf
+		for i, run := range runs {
+			for j := range run.Len() {
+				if place := index % tileWidth; index/tileWidth == n {
+					t.slots[place], t.nodes[EntryTree][tileWidth+place] = newSlot(run, b.runs[i].at, j), run.Leaf(j)
+					b.completeSlot(at, int(index-b.first), &t.slots[place])
+				}
+				index++
 			}
-			index++
-		})
+		}
 		if at = b.previous; b.first <= n*tileWidth {
 			break
 		}

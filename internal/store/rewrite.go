@@ -112,14 +112,14 @@ func (s *Store) replaceResults(v *view, data []byte) error {
 	}
 	v.base = newBase(v.base.Anchor)
 	return s.eachTile(&old, from, old.size, func(t *tile, first uint64, slots []slot) error {
-		x := s.newIndexer(v, len(slots))
+		x := indexer{store: s, view: v}
 		for i, entry := range slots {
 			if len(results) > 0 {
 				entry.result, results = results[0], results[1:]
 			}
-			x.add(entry, t.leaf((first+uint64(i))%tileWidth), nil)
+			x.add(entry, t.leaf((first+uint64(i))%tileWidth))
 		}
-		x.finish(0) // These tiles no longer follow from the block records, so they name none to be rebuilt from.
+		x.finish(0, func(int, *slot) {}) // These tiles no longer follow from the block records, so they name none to be rebuilt from.
 		return nil
 	})
 }

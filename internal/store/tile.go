@@ -70,12 +70,13 @@ func (t *tile) leaf(i uint64) verify.Hash { return t.nodes[EntryTree][tileWidth+
 // setLeaf also computes the nodes that leaf i completes.
 func (t *tile) setLeaf(tree Tree, i int, h verify.Hash) {
 	t.nodes[tree][tileWidth+i] = h
-	t.complete(tree, i)
+	t.complete(tree, tileWidth+i)
 }
 
-func (t *tile) complete(tree Tree, i int) {
+// complete computes the nodes above node n that it completes.
+func (t *tile) complete(tree Tree, n int) {
 	nodes := &t.nodes[tree]
-	for n := tileWidth + i; n > 1 && n&1 == 1; n >>= 1 {
+	for ; n > 1 && n&1 == 1; n >>= 1 {
 		nodes[n>>1] = verify.NodeHash(nodes[n-1], nodes[n])
 	}
 }
@@ -85,7 +86,7 @@ func (t *tile) hash(tree Tree, count int) {
 		if t.level == 0 && tree == ResultTree {
 			t.nodes[tree][tileWidth+i] = verify.LeafHash(t.slots[i].result)
 		}
-		t.complete(tree, i)
+		t.complete(tree, tileWidth+i)
 	}
 }
 
