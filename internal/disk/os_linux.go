@@ -65,3 +65,10 @@ func (f osFile) control(op string, call func(fd int) error) error {
 	}
 	return nil
 }
+
+// Memory is the size of the machine's memory, or 0 if it is unknown.
+func Memory() uint64 {
+	var info unix.Sysinfo_t
+	_ = unix.Sysinfo(&info)                          // It fails only on a bad pointer.
+	return uint64(info.Totalram) * uint64(info.Unit) //nolint:unconvert // The field is narrower on 32-bit machines.
+}

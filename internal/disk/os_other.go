@@ -14,3 +14,6 @@ func (osFile) Evict(_, _ int64) {}
 func (osFile) Punch(_, _ int64) {}
 
 func (osFile) isLastUser() bool { return false }
+
+// Memory is the size of the machine's memory, or 0 if it is unknown.
+func Memory() uint64 { return 0 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"tally/internal/disk"
 )
 
 const (
@@ -11,6 +13,14 @@ const (
 	writeDelay = 20 * time.Millisecond
 	// upkeepInterval is how often a store that nobody syncs is synced.
 	upkeepInterval = time.Second
+)
+
+// Only the newest part of the log stays in the page cache: a share of the machine's memory. New writes then reuse the
+// pages of old ones. Left alone they would take every free page, each costly at first on a VM, and then wait for reclaim.
+const (
+	cacheShare = 32
+	minCached  = 256 << 20
+	evictStep  = 2 << 20 // the kernel drops only whole folios, which are at most this large
 )
 
 // signal wakes one worker. Sending never blocks.
@@ -49,9 +59,15 @@ func (s *Store) pause(d time.Duration, early signal) bool {
 
 // keepWriting moves appended bytes to the files. Its errors stay in the streams, where callers meet them.
 func (s *Store) keepWriting() {
+	cached, share := s.log.progress().end, Position(max(minCached, disk.Memory()/cacheShare))
 	for s.pause(upkeepInterval, s.dirty) && s.pause(writeDelay, s.urgent) {
 		if errors.Join(s.log.flush(true), s.tiles.flush(true)) != nil {
 			s.pause(writeDelay, nil)
+		}
+		if written := s.log.progress().written; written >= cached+share+evictStep {
+			next := (written - share) &^ (evictStep - 1)
+			s.log.evict(cached, next)
+			cached = next
 		}
 	}
 }
