@@ -13,6 +13,8 @@
 //  4. hands Commits to the log, in order;
 //  5. follows the other voters' feed while Follow is set, storing each block before calling Adopt.
 //
+// It may call Hasten first, and do steps 1 to 4 with that Output too.
+//
 // The journal and the log must share one write order, so that a sync covers both.
 package consensus
 
@@ -184,6 +186,17 @@ func (c *Core) Receive(now Clock, from string, m Message) {
 	}
 }
 
+// Hasten does the cheap part of Flush that others wait for: a certificate, a cut, and the sync behind a vote.
+// The hashing and signing that Flush adds then overlap the network and the disk.
+func (c *Core) Hasten(now Clock) Output {
+	c.tick(now)
+	c.certifyBest()
+	if c.voting() {
+		c.lead()
+	}
+	return c.output()
+}
+
 // Flush does everything that the events so far and the time call for.
 func (c *Core) Flush(now Clock) Output {
 	c.tick(now)
@@ -201,10 +214,14 @@ func (c *Core) Flush(now Clock) Output {
 	}
 	c.sendStatus()
 	c.sweep()
-	c.requestSync()
-
-	out := c.out
+	out := c.output()
 	out.Follow, out.Wake = c.following(), c.wake
+	return out
+}
+
+func (c *Core) output() Output {
+	c.requestSync()
+	out := c.out
 	c.out = Output{Records: out.Records[:0], Messages: out.Messages[:0], Commits: out.Commits[:0]}
 	return out
 }

@@ -52,6 +52,11 @@ type Report struct {
 // Membership is the one that certifies the next slot.
 func (c *Core) Membership() verify.Membership { return c.members }
 
+// Retired reports whether this voter's identity has been swapped out.
+func (c *Core) Retired() bool {
+	return !c.displaced && !c.seated() && c.used[c.cfg.Identity] && c.base.cluster == c.cluster
+}
+
 // Report describes the voter as it is now.
 func (c *Core) Report() Report {
 	r := Report{
@@ -82,7 +87,7 @@ func (c *Core) state(lost int) State {
 	switch {
 	case c.displaced:
 		return StateDisplaced
-	case !c.seated() && c.used[c.cfg.Identity] && c.base.cluster == c.cluster:
+	case c.Retired():
 		return StateRetired
 	case !c.seated():
 		return StateCandidate

@@ -140,4 +140,5 @@ func (c *Core) try(from string, m slotMessage) bool {
 func (c *Core) takeLead(s *slot, leader int, v Value) {
 	s.led = &v
 	c.record(s, firstStep, Proposal{topPriority, leader, v})
+	c.await() // for the signature that follows
 }

@@ -131,7 +131,25 @@ func (m *machine) deliver(from string, message consensus.Message) {
 func (m *machine) step(event func(consensus.Clock)) {
 	w, now := m.w, m.clock()
 	event(now)
+	m.dispatch(m.core.Hasten(now))
 	out := m.core.Flush(now)
+	m.dispatch(out)
+	if m.following = out.Follow; m.following && !m.fetching && !w.noFeed {
+		m.fetching = true
+		m.later(ms+w.upTo(10*ms), m.fetch)
+	}
+	if wake := out.Wake; m.wake <= w.now || wake < m.wake {
+		m.wake = wake
+		m.later(wake-w.now, func() {
+			if m.wake == wake {
+				m.step(func(consensus.Clock) {})
+			}
+		})
+	}
+}
+
+func (m *machine) dispatch(out consensus.Output) {
+	w := m.w
 	for _, r := range out.Records {
 		m.places, m.disk.writes = append(m.places, len(m.disk.writes)), append(m.disk.writes, write{record: r})
 	}
@@ -149,18 +167,6 @@ func (m *machine) step(event func(consensus.Clock)) {
 		if m.commits = append(m.commits, c); len(m.commits) == 1 {
 			m.later(pick(w, 0, 0, 0, 6*ms)*time.Duration(count(!w.calm)), m.apply)
 		}
-	}
-	if m.following = out.Follow; m.following && !m.fetching && !w.noFeed {
-		m.fetching = true
-		m.later(ms+w.upTo(10*ms), m.fetch)
-	}
-	if wake := out.Wake; m.wake <= w.now || wake < m.wake {
-		m.wake = wake
-		m.later(wake-w.now, func() {
-			if m.wake == wake {
-				m.step(func(consensus.Clock) {})
-			}
-		})
 	}
 }
 

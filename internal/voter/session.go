@@ -75,6 +75,10 @@ func (s *session) end() {
 // step gives the core an event, and does what the core then asks for.
 func (s *session) step(event func(consensus.Clock)) {
 	s.commits.awaitRoom()
+	s.stepNow(event)
+}
+
+func (s *session) stepNow(event func(consensus.Clock)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.ended {
@@ -87,10 +91,14 @@ func (s *session) step(event func(consensus.Clock)) {
 	if now.Mono >= s.core.BatchDue() {
 		s.seal(now)
 	}
-	s.perform(now, s.core.Flush(now))
+	s.dispatch(s.core.Hasten(now))
+	out := s.core.Flush(now)
+	s.dispatch(out)
+	s.prepare(out)
 }
 
-func (s *session) perform(now consensus.Clock, out consensus.Output) {
+// dispatch passes the core's work to the network, the disk and the log.
+func (s *session) dispatch(out consensus.Output) {
 	if members := s.core.Membership(); members != s.members {
 		s.members = members
 		s.voter.links.connect(members, s.voter.identity)
@@ -105,11 +113,15 @@ func (s *session) perform(now consensus.Clock, out consensus.Output) {
 	for _, c := range out.Commits {
 		s.commits.push(s.locate(c))
 	}
+}
+
+// prepare arranges for the next step.
+func (s *session) prepare(out consensus.Output) {
 	if s.following.Swap(out.Follow) != out.Follow {
 		wait.Nudge(s.follows)
 	}
 	refusal := s.core.Accepting()
-	if refusal != nil && s.core.Report().State == consensus.StateRetired {
+	if refusal != nil && s.core.Retired() {
 		refusal = ErrRetired
 	}
 	wake := out.Wake
@@ -118,7 +130,7 @@ func (s *session) perform(now consensus.Clock, out consensus.Output) {
 	}
 	if wake != s.wake {
 		s.wake = wake
-		s.timer.Reset(wake - now.Mono)
+		s.timer.Reset(wake - time.Since(s.voter.started))
 	}
 }
 
