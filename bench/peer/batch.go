@@ -128,7 +128,7 @@ func (b *batcher) attempt(ctx context.Context, data []byte) bool {
 func (b *batcher) choose() int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.system.forwards() && time.Since(b.moved) > stayAway {
+	if b.system.viaHome() && time.Since(b.moved) > stayAway {
 		b.node = b.region
 	}
 	return b.node

@@ -25,7 +25,8 @@ type etcd struct {
 	keys   atomic.Uint64
 }
 
-func (e *etcd) forwards() bool { return true }
+// A follower would forward the put, but the tail is far shorter when clients go to the leader.
+func (e *etcd) viaHome() bool { return false }
 
 func (e *etcd) command(c *cluster, node int) ([]string, error) {
 	var members []string

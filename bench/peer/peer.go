@@ -20,6 +20,7 @@ import (
 	"tally/internal/lab/record"
 	"tally/internal/lab/report"
 	"tally/internal/lab/scenario"
+	"tally/internal/tcp"
 	"tally/internal/wait"
 )
 
@@ -35,8 +36,8 @@ type System interface {
 	leader(ctx context.Context) (int, error)
 	// send saves one batch from a region through a node.
 	send(ctx context.Context, region, node int, batch []byte) error
-	// forwards says that any node takes writes, so that clients use their own region's.
-	forwards() bool
+	// viaHome says that clients do best to write through their own region's node.
+	viaHome() bool
 	close()
 }
 
@@ -68,6 +69,7 @@ func Run(ctx context.Context, system System, sc *scenario.Scenario, options Opti
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	generator, batches := load.NewGenerator(sc), newBatchers(ctx, system, options.Batch)
+	generator.MakeRoom()
 	before, start := c.cpuSeconds(), time.Now().Add(100*time.Millisecond)
 	timeline := sc.Timeline()
 	failures := make([]error, len(timeline))
@@ -104,6 +106,6 @@ func eventually(ctx context.Context, what string, try func(context.Context) erro
 	return fmt.Errorf("%s: %w", what, err)
 }
 
-func listen() (net.Listener, error) { return net.Listen("tcp", "127.0.0.1:0") }
+func listen() (net.Listener, error) { return tcp.Listen(context.Background(), "127.0.0.1:0") }
 
 var errLeaderElsewhere = errors.New("the leader is not in region a yet")

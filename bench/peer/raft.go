@@ -33,7 +33,7 @@ type raftConn struct {
 	client *rpc.Client
 }
 
-func (r *raftClients) forwards() bool { return false }
+func (r *raftClients) viaHome() bool { return false }
 
 func (r *raftClients) command(c *cluster, node int) ([]string, error) {
 	argv := []string{r.binary, RaftNodeCommand, strconv.Itoa(node), c.path(node, "data"), c.nodes[node].api.Address, c.nodes[node].link.Address}
