@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -101,12 +102,15 @@ func (a *app) checkBackup(command *cobra.Command, dir, genesisFile string) error
 
 func (a *app) restoreCommand() *cobra.Command {
 	var node string
+	var risk bool
 	target := backup.Target{FS: disk.OS{}}
 	command := &cobra.Command{
 		Use:   "restore FOLDER --config NODE",
 		Short: "Put a backup into a stopped node's data folder",
 		Long: `Check the backup in FOLDER, and make it the node's log. Then start the node as usual: it copies the rest
-from its peers, and a voter is readmitted under a new generation. A backup of any full node will do.`,
+from its peers, and a voter is readmitted under a new generation. A backup of any full node will do.
+
+A voter's log is replaced only while both other voters vote, since it may otherwise hold the only copy of a command.`,
 		Example: `  tally restore /backups/monday --config bank/nodes/a --overwrite --dry-run
   tally restore /backups/monday --config bank/nodes/a --overwrite`,
 		Args: cobra.ExactArgs(1),
@@ -116,11 +120,15 @@ from its peers, and a voter is readmitted under a new generation. A backup of an
 				return err
 			}
 			target.Data, target.Thin, target.Genesis = settings.Data, settings.Thin, genesis
+			if !risk {
+				target.MayReplace = func(ctx context.Context, m verify.Membership) error { return a.checkOtherVoters(ctx, settings, m) }
+			}
 			return a.restore(command, args[0], target)
 		},
 	}
 	command.Flags().StringVar(&node, "config", "", "the node's folder, or its node.json")
 	command.Flags().BoolVar(&target.Overwrite, "overwrite", false, "delete the log that the node has now")
+	command.Flags().BoolVar(&risk, "risk-data-loss", false, "with --overwrite: delete a voter's log even if the other two voters do not both vote")
 	command.Flags().BoolVar(&target.DryRun, "dry-run", false, "make every check, say what would happen, and change nothing")
 	_ = command.MarkFlagRequired("config")
 	return command

@@ -12,6 +12,7 @@ import (
 
 	"tally/client"
 	"tally/internal/ops/bulk"
+	"tally/ledger"
 )
 
 func (a *app) bulkCommand() *cobra.Command {
@@ -26,7 +27,10 @@ func (a *app) bulkCommand() *cobra.Command {
   {"opaque": "end of day"}
 
 If any line is bad, it is named and nothing is sent. After an interruption, run the same command
-again: FILE.progress holds the ids that were sent, so nothing is booked twice.`,
+again: FILE.progress holds the ids that were sent, so nothing is booked twice.
+
+Without that file, commands that you have submitted before are refused, from whatever machine. The ledger
+remembers each file by an empty account. To pay the same file a second time, give --again.`,
 		Example: "  tally bulk payments.jsonl",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
@@ -36,6 +40,11 @@ again: FILE.progress holds the ids that were sent, so nothing is booked twice.`,
 			} else if !info.Mode().IsRegular() {
 				return usageError("%s must be a regular file, because it is checked whole before it is sent", job.Path)
 			}
+			settings, err := a.connection()
+			if err != nil {
+				return err
+			}
+			job.Ledger = settings.Genesis.Machine == ledger.Name
 			return a.withClient(func(c *client.Client) error {
 				bar := a.progress("submitting", -1, false)
 				job.Client, job.Report = c, func(done, total int) {
@@ -49,11 +58,15 @@ again: FILE.progress holds the ids that were sent, so nothing is booked twice.`,
 		},
 	}
 	command.Flags().StringVar(&job.Progress, "progress", "", "the `file` that remembers what was sent (default FILE.progress)")
+	command.Flags().BoolVar(&job.Again, "again", false, "book the lines although the same file was submitted before")
 	command.Flags().BoolVar(&job.InOrder, "in-order", false, "send each line only once the line before is saved")
 	return command
 }
 
 func (a *app) printBulk(s bulk.Summary, failure error) error {
+	if errors.Is(failure, bulk.ErrSentBefore) {
+		return withExit(exitRefused, fmt.Errorf("%w\nTo finish the earlier run, give its progress file with --progress. To book every line a second time, add --again", failure))
+	}
 	if failure != nil && s.Commands == 0 {
 		return failure
 	}

@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -213,7 +214,7 @@ func payments(pairs int) string {
 func (s session) interrupt(path string) {
 	lines := func() int {
 		text, _ := os.ReadFile(path + ".progress")
-		return bytes.Count(text, []byte("\n"))
+		return bytes.Count(text, []byte(`"chunk"`))
 	}
 	ctx, cancel := context.WithCancel(s.Context())
 	before, ended := lines(), make(chan struct{})
@@ -222,7 +223,7 @@ func (s session) interrupt(path string) {
 		cli.Main(ctx, []string{"bulk", path, "--connection", s.UserDir("admin"), "--timeout", "1m"}, nil, io.Discard, io.Discard)
 		cancel()
 	}()
-	for ctx.Err() == nil && lines() < before+2 {
+	for ctx.Err() == nil && lines() <= before+min(before, 1) {
 		time.Sleep(time.Millisecond)
 	}
 	cancel()
@@ -252,6 +253,29 @@ func TestBulkBooksEachLineOnce(t *testing.T) {
 	s.want(4, "line 202", "bulk", s.write("payments.jsonl", payments(100)+`{"transfer": {"from": 2, "to": 1, "amount": 101}}`))
 	if balance := s.field("balance", "balance", "2"); balance != "100" {
 		t.Errorf("the balance is %s, want 100", balance)
+	}
+}
+
+func TestBulkRefusesACopyWithoutItsProgressUnlessToldToPayAgain(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.want(0, "", "open", "2")
+	text := strings.Repeat(`{"transfer": {"from": 1, "to": 2, "amount": 5}}`+"\n", 2)
+	first, copied := s.write("march.jsonl", text), s.write("copy.jsonl", "\ufeff"+strings.ReplaceAll(text, "\n", "\r\n"))
+	s.want(0, "2 of 2", "bulk", first)
+	for range 2 {
+		s.want(4, "--again", "bulk", copied)
+	}
+	s.want(0, "2 of them by an earlier run", "bulk", copied, "--progress", first+".progress")
+	s.want(0, "0 of them by an earlier run", "bulk", copied, "--again")
+	s.want(0, "2 of them by an earlier run", "bulk", copied, "--again")
+
+	// A run that ended just after its claim knows the claim for its own.
+	other := s.write("april.jsonl", `{"transfer": {"from": 2, "to": 1, "amount": 1000}}`)
+	s.want(4, "overdraft", "bulk", other)
+	s.write("april.jsonl.progress", strings.Join(slices.Collect(strings.Lines(s.read(other + ".progress")))[:2], ""))
+	s.want(4, "overdraft", "bulk", other)
+	if balance := s.field("balance", "balance", "2"); balance != "20" {
+		t.Errorf("the balance is %s, want 20", balance)
 	}
 }
 

@@ -109,7 +109,7 @@ func (s step) anyBackup() string {
 func (s step) restore(n *node, loss record.Return) *record.Return {
 	backup := s.anyBackup()
 	s.record.Tell("%s gets %s", n.Name, backup)
-	s.must(s.tally(s.ctx, "restore", backup, "--config", n.folder, "--overwrite"))
+	s.must(s.tally(s.ctx, "restore", backup, "--config", n.folder, "--overwrite", "--risk-data-loss"))
 	return &loss
 }
 

@@ -22,11 +22,11 @@ func (n *Node) Backup(ctx context.Context, to string) error {
 	return err
 }
 
-// Restore runs "tally restore" on a node that is down.
+// Restore runs "tally restore" on a node that is down, whatever other faults do to the other voters just then.
 func (n *Node) Restore(ctx context.Context, backup string) error {
 	n.folder.Lock()
 	defer n.folder.Unlock()
-	if _, err := process.Output(ctx, n.cluster.Program, "restore", backup, "--config", n.dir, "--overwrite"); err != nil {
+	if _, err := process.Output(ctx, n.cluster.Program, "restore", backup, "--config", n.dir, "--overwrite", "--risk-data-loss"); err != nil {
 		return err
 	}
 	return n.disk.Reset()

@@ -6,7 +6,11 @@ import (
 	"strings"
 	"testing"
 
+	"tally/client"
+	"tally/internal/ops/operator"
+	"tally/internal/testkit"
 	"tally/internal/testkit/testcluster"
+	"tally/ledger"
 )
 
 func TestAVoterAndALearnerAreRestoredUnderLoad(t *testing.T) {
@@ -40,4 +44,37 @@ func TestAVoterAndALearnerAreRestoredUnderLoad(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.MustFail(6, []string{"backup", dir, "--check"}, "head has changed")
+}
+
+func TestTheOnlyCopyOfASavedCommandIsNotOverwritten(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{})
+	holder, wiped, behind := c.Voters[0], c.Voters[1], c.Voters[2]
+	dir := filepath.Join(t.TempDir(), "monday")
+	c.MustRun("backup", dir, "--config", holder.Dir)
+	behind.Kill()
+	admin := c.Client("admin")
+	receipt, err := admin.Submit(c.Context(), client.LedgerCommand(ledger.Open{Account: 7}, ""))
+	testkit.Must(t, err)
+	holder.Kill()
+	wiped.Kill()
+	wiped.Wipe()
+
+	restore := []string{"restore", dir, "--config", holder.Dir, "--overwrite", "--timeout", "1s"}
+	c.MustFail(3, restore, "only copy")
+	c.MustRun(append(restore, "--risk-data-loss", "--dry-run")...)
+	for _, n := range []*testcluster.Node{wiped, behind} {
+		n.Start()
+		c.Await(func() error { return c.Operator.Probe(c.Context(), n.Address, operator.Live) })
+	}
+	if out := c.Run(restore...); out.Code == 0 || !strings.Contains(out.Stderr, "only copy") {
+		t.Fatalf("with another voter unproven, the restore gave %+v", out)
+	}
+	holder.Start()
+	for _, n := range c.Voters {
+		n.AwaitReady()
+	}
+	holder.Kill()
+	c.MustRun("restore", dir, "--config", holder.Dir, "--overwrite", "--timeout", "1m")
+	_, err = c.Client("admin", wiped).Balance(c.Context(), 7, receipt.Fresh())
+	testkit.Must(t, err)
 }

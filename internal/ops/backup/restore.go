@@ -28,6 +28,8 @@ type Target struct {
 	Thin      bool // the node does without attachments
 	Overwrite bool // replace the log that is there
 	DryRun    bool // make every check, and change nothing
+	// MayReplace, unless nil, has the last word before a log is deleted. It is given the newest membership known.
+	MayReplace func(context.Context, verify.Membership) error
 }
 
 // Restored is what a restore did, or would do.
@@ -66,6 +68,11 @@ func Restore(ctx context.Context, dir string, to Target, progress Progress) (r R
 		return r, fmt.Errorf("the backup needs %s, and the disk of %s has room for %s",
 			humanize.IBytes(uint64(r.Bytes())), to.Data, humanize.IBytes(space.Free+uint64(r.ReplacedBytes)))
 	}
+	if r.ReplacedBytes > 0 && to.MayReplace != nil && !to.unfinished() {
+		if err := to.MayReplace(ctx, to.newestMembership(dir, to.Data)); err != nil {
+			return r, err
+		}
+	}
 	if to.DryRun {
 		return r, nil
 	}
@@ -90,11 +97,32 @@ func (to Target) admit(existing []File) (replacedBytes int64, err error) {
 			replacedBytes += f.Bytes
 		}
 	}
-	_, err = disk.ReadFile(to.FS, filepath.Join(to.Data, store.RestoringName))
-	if unfinished := err == nil; replacedBytes > 0 && !to.Overwrite && !unfinished {
+	if replacedBytes > 0 && !to.Overwrite && !to.unfinished() {
 		return replacedBytes, fmt.Errorf("it %w of %s", ErrNotEmpty, humanize.IBytes(uint64(replacedBytes)))
 	}
 	return replacedBytes, nil
+}
+
+// unfinished reports whether an earlier restore has given up the folder's own log already.
+func (to Target) unfinished() bool {
+	_, err := disk.ReadFile(to.FS, filepath.Join(to.Data, store.RestoringName))
+	return err == nil
+}
+
+// newestMembership passes over a folder that cannot be read, since damage is a reason to restore.
+func (to Target) newestMembership(dirs ...string) verify.Membership {
+	newest := to.Genesis.Membership
+	for _, dir := range dirs {
+		s, err := store.Open(store.Options{FS: to.FS, Dir: dir, Genesis: to.Genesis, ReadOnly: true})
+		if err != nil {
+			continue
+		}
+		if history, err := verify.NewHistory(to.Genesis, s.Handovers()...); err == nil && history.Membership().Epoch > newest.Epoch {
+			newest = history.Membership()
+		}
+		_ = s.Close() // It was only read.
+	}
+	return newest
 }
 
 func (to Target) replace(ctx context.Context, dir string, m Manifest, existing []File) error {

@@ -7,17 +7,21 @@
 // account travel together, and a voter's failure may reorder them.
 //
 // The progress file is the only memory of those ids. Callers must keep it until the run has finished.
+// Without it the same commands are refused, since each run first claims its file in the ledger.
 package bulk
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"tally/client"
 	"tally/ledger"
+	"tally/verify"
 )
 
 // Job is one file to submit.
@@ -27,6 +31,10 @@ type Job struct {
 	Progress string // the path of the progress file
 	// InOrder sends each line only after the one before has its receipt.
 	InOrder bool
+	// Ledger says that the cluster runs the ledger. No other machine can hold a claim.
+	Ledger bool
+	// Again books the commands even if another run has claimed them.
+	Again bool
 	// Patience is how long a line may wait for its receipt.
 	Patience time.Duration
 	// Report, unless it is nil, is told how many lines are done.
@@ -57,11 +65,16 @@ func (j Job) Run(ctx context.Context) (summary Summary, err error) {
 		return summary, err
 	}
 	defer progress.close()
-	commands, err := j.check(progress)
+	found, err := j.check(progress)
 	if err != nil {
 		return summary, err
 	}
-	summary.Commands = commands
+	summary.Commands = found.commands
+	if j.Ledger && found.needsIDs {
+		if err := j.claim(ctx, progress, found.digest); err != nil {
+			return summary, err
+		}
+	}
 	err = eachChunk(j.Path, progress.chunks, j.InOrder, func(place int, lines []line) error {
 		if place < len(progress.chunks) && progress.chunks[place].Done {
 			summary.Earlier += len(lines)
@@ -78,9 +91,16 @@ func (j Job) Run(ctx context.Context) (summary Summary, err error) {
 	return summary, err
 }
 
-// check reads the whole file, compares it with what earlier runs sent, and counts its commands.
-func (j Job) check(progress *progressFile) (commands int, err error) {
-	chunks := 0
+// contents describes a whole file.
+type contents struct {
+	commands int
+	digest   verify.Hash // of its commands, however they are cut into chunks
+	needsIDs bool        // a line that is not done has no id of its own, so the log would take it twice
+}
+
+// check reads the whole file, and compares it with what earlier runs sent.
+func (j Job) check(progress *progressFile) (found contents, err error) {
+	chunks, sum := 0, sha256.New()
 	changed := func(where string) error {
 		return fmt.Errorf("%s has changed %s since an earlier run sent it, and this run has sent nothing; "+
 			"to resume, put it back as it was; if it is a new batch, delete %s", j.Path, where, j.Progress)
@@ -89,15 +109,19 @@ func (j Job) check(progress *progressFile) (commands int, err error) {
 		if place < len(progress.chunks) && progress.chunks[place].Digest != digest(lines) {
 			return changed(span(lines))
 		}
-		commands, chunks = commands+len(lines), place+1
+		done := place < len(progress.chunks) && progress.chunks[place].Done
+		found.needsIDs = found.needsIDs || !done && slices.ContainsFunc(lines, func(l line) bool { return !l.ownID })
+		found.commands, chunks = found.commands+len(lines), place+1
+		hashLines(sum, lines)
 		return nil
 	})
+	found.digest = verify.Hash(sum.Sum(nil))
 	if err == nil && chunks < len(progress.chunks) {
 		err = changed("at its end")
-	} else if err == nil && commands == 0 {
+	} else if err == nil && found.commands == 0 {
 		err = fmt.Errorf("%s holds no command", j.Path)
 	}
-	return commands, err
+	return found, err
 }
 
 func span(lines []line) string {

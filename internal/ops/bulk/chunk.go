@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"crypto/sha256"
+	"hash"
 
 	"tally/internal/wire"
 	"tally/ledger"
@@ -46,12 +47,16 @@ func eachChunk(path string, earlier []chunk, inOrder bool, visit func(place int,
 // digest identifies the commands of a chunk, whatever the layout of their text.
 func digest(lines []line) verify.Hash {
 	sum := sha256.New()
+	hashLines(sum, lines)
+	return verify.Hash(sum.Sum(nil))
+}
+
+func hashLines(sum hash.Hash, lines []line) {
 	var w wire.Writer
 	for _, l := range lines {
 		w = l.command.Entry("").Append(w[:0])
 		sum.Write(w)
 	}
-	return verify.Hash(sum.Sum(nil))
 }
 
 // waves groups a chunk's lines, by their place in it, so that no line depends on one in its own or a later wave.

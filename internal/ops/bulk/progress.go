@@ -17,7 +17,7 @@ import (
 const progressVersion = 1
 
 // header is the first line of a progress file. Each later line is a chunk, which replaces any
-// earlier line of the same Place.
+// earlier line of the same Place, or the token.
 type header struct {
 	Version   int              `json:"version"`
 	Cluster   verify.ClusterID `json:"cluster"`
@@ -34,11 +34,17 @@ type chunk struct {
 	Refused []Refusal   `json:"refused,omitempty"`
 }
 
+// tokenLine names the run, for its claim.
+type tokenLine struct {
+	Token string `json:"token"`
+}
+
 type progressFile struct {
 	file   *os.File
 	lock   *flock.Flock
 	header header
 	empty  bool
+	token  string
 	chunks []chunk
 }
 
@@ -104,8 +110,16 @@ func (p *progressFile) checkHeader(text []byte) error {
 }
 
 func (p *progressFile) replay(text []byte) error {
-	var c chunk
-	err := json.Unmarshal(text, &c)
+	var read struct {
+		chunk
+		tokenLine
+	}
+	err := json.Unmarshal(text, &read)
+	if err == nil && read.Token != "" {
+		p.token = read.Token
+		return nil
+	}
+	c := read.chunk
 	if err != nil || c.Place < 0 || c.Place > len(p.chunks) || c.Count < 1 || c.Count > maxChunkLines || !c.Done && len(c.IDs) != c.Count {
 		return fmt.Errorf("it is damaged after chunk %d", len(p.chunks))
 	}
@@ -122,16 +136,31 @@ func (p *progressFile) note(c chunk) {
 
 // write makes a chunk's state durable.
 func (p *progressFile) write(c chunk) error {
+	err := p.append(c)
+	if err == nil {
+		p.note(c)
+	}
+	return err
+}
+
+func (p *progressFile) writeToken(token string) error {
+	p.token = token
+	return p.append(tokenLine{token})
+}
+
+// abandon has close delete the file, unless a line was sent under it.
+func (p *progressFile) abandon() { p.empty = len(p.chunks) == 0 }
+
+func (p *progressFile) append(line any) error {
 	encoder := json.NewEncoder(p.file)
 	var err error
 	if p.empty {
 		p.empty = false
 		err = errors.Join(encoder.Encode(p.header), syncFolder(filepath.Dir(p.file.Name())))
 	}
-	if err = errors.Join(err, encoder.Encode(c), p.file.Sync()); err != nil {
+	if err = errors.Join(err, encoder.Encode(line), p.file.Sync()); err != nil {
 		return fmt.Errorf("the progress file: %w", err)
 	}
-	p.note(c)
 	return nil
 }
 

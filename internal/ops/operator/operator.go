@@ -147,6 +147,24 @@ func (o *Operator) Probe(ctx context.Context, address, probe string) error {
 	return nil
 }
 
+// AwaitOthersVoting waits until two seats vote that the named voter does not hold. Any role may call it.
+func (o *Operator) AwaitOthersVoting(ctx context.Context, membership verify.Membership, voter string) error {
+	return Await(ctx, func() (failures error) {
+		voting := 0
+		for _, seat := range membership.Seats {
+			if seat.Identity == voter {
+				continue
+			}
+			if err := o.Probe(ctx, seat.Address, Ready); err != nil {
+				failures = errors.Join(failures, err)
+			} else if voting++; voting == 2 {
+				return nil
+			}
+		}
+		return failures
+	})
+}
+
 const pollInterval = 25 * time.Millisecond
 
 // Await calls check until it returns nil. If ctx ends first, it returns the last complete failure.
