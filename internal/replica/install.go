@@ -58,6 +58,13 @@ func (r *Replica) startRequest(address string) snapshot.Request {
 		s.held.Store(held)
 		s.want.Store(total)
 	}}
+	// Voters that skipped such entries in turn would leave them nowhere, and a node with an archive would lend the snapshot on as archived.
+	request.Refuse = func(o snapshot.Offer) error {
+		if o.Unarchived && o.Manifest.Size > r.View().Size && (r.cfg.Voter || s.hasArchive()) {
+			return errUnarchived
+		}
+		return nil
+	}
 	if r.state.Load() == nil {
 		request.MinSize = r.store.First() // The log is whole, and only the state is lost.
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"slices"
 	"time"
@@ -20,6 +21,13 @@ const (
 	// replaceEvery is the pause after no voter has given a snapshot to lend.
 	replaceEvery = 5 * time.Second
 )
+
+var errUnarchived = errors.New("it has no archive, so the entries before its snapshot may be in none")
+
+func (s *snapshots) hasArchive() bool {
+	reach, _ := s.r.store.Skippable()
+	return reach < math.MaxUint64
+}
 
 // ServeSnapshot answers one peer's request for a snapshot, or for the ids before one. The caller closes conn.
 func (r *Replica) ServeSnapshot(conn net.Conn) {
@@ -56,7 +64,7 @@ func (s *snapshots) Lend() (*snapshot.File, snapshot.Offer, func(error), error) 
 
 func (s *snapshots) offer(m snapshot.Manifest) (snapshot.Offer, error) {
 	view := s.r.View()
-	o := snapshot.Offer{Manifest: m, Handovers: view.Trust.History().Handovers()}
+	o := snapshot.Offer{Manifest: m, Handovers: view.Trust.History().Handovers(), Unarchived: !s.hasArchive()}
 	state, err := m.State()
 	if err != nil {
 		return o, err
@@ -120,13 +128,22 @@ func (s *snapshots) replace(ctx context.Context) (failures error) {
 	s.fetching.Lock()
 	defer s.fetching.Unlock()
 	for _, address := range s.r.otherSeats() {
-		got, err := s.r.fetchFrom(ctx, address, snapshot.Request{MinSize: s.r.store.First(), MaxSize: s.r.View().Size})
+		got, err := s.r.fetchFrom(ctx, address, snapshot.Request{MinSize: s.r.store.First(), Refuse: s.refuseReplacement})
 		if err == nil {
 			return s.keep(got)
 		}
 		failures = errors.Join(failures, fmt.Errorf("%s: %w", address, err))
 	}
 	return failures
+}
+
+func (s *snapshots) refuseReplacement(o snapshot.Offer) error {
+	if size := s.r.View().Size; o.Manifest.Size > size {
+		return fmt.Errorf("its snapshot at index %d is past this node's %d entries", o.Manifest.Size, size)
+	} else if o.Unarchived && s.hasArchive() {
+		return errUnarchived
+	}
+	return nil
 }
 
 // keep adds a snapshot from within the node's log. A voter lends only what the archive has reached.

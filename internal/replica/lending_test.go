@@ -13,6 +13,7 @@ import (
 
 	"tally/internal/archive"
 	"tally/internal/archive/bucket"
+	"tally/internal/disk"
 	"tally/internal/logtest"
 	"tally/internal/snapshot"
 	"tally/internal/testkit"
@@ -144,5 +145,21 @@ func TestLosingTheLentSnapshotNeverOffersOneThatTheArchiveLacks(t *testing.T) {
 	})
 	if lent := w.borrow(n); lent != 0 {
 		t.Fatalf("it lends the snapshot at index %d, in a pack that is not archived", lent)
+	}
+}
+
+func TestOnlyAPlainLearnerSkipsEntriesThatMayBeInNoArchive(t *testing.T) {
+	w := newWorld(t)
+	voters := withSnapshot(w)
+	wiped := voters[2]
+	wiped.cut(true)
+	wiped.restart(func() { wiped.fs = disk.NewMem() })
+	for _, n := range []*node{wiped, w.add("archiving", offline, newGated(t).retaining)} {
+		if err := n.fetch(voters[0].address()); err == nil || !strings.Contains(err.Error(), "no archive") || n.Store().First() > 0 {
+			t.Errorf("%s starts at index %d: %v", n.cfg.Name, n.Store().First(), err)
+		}
+	}
+	if w.borrow(voters[0]) == 0 {
+		t.Error("a plain learner got no snapshot")
 	}
 }

@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -135,7 +134,7 @@ func (s *snapshots) settle() error {
 	for ; len(waiting) > 0 && waiting[0] <= reach; waiting = waiting[1:] {
 		s.lendable = waiting[0]
 	}
-	if s.lendable > 0 && reach < math.MaxUint64 {
+	if s.lendable > 0 {
 		err = s.cover(s.lendable) // Retention goes on if this fails, since the disk may be full.
 	}
 	s.setFloor()
@@ -183,7 +182,7 @@ func spread(from uint64, waiting []uint64) []uint64 {
 
 // cover notes durably that the archive holds every entry before an index. It needs mu.
 func (s *snapshots) cover(size uint64) (err error) {
-	if size != s.covered {
+	if size != s.covered && s.hasArchive() {
 		if err = s.folder.Cover(size); err == nil {
 			s.covered = size
 		}

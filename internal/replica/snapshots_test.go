@@ -299,9 +299,9 @@ func TestVoterGetsItsIDWindowWithASnapshot(t *testing.T) {
 	voters := withSnapshot(w)
 	n := voters[2]
 	n.cut(true)
-	n.restart(func() { n.fs = disk.NewMem() })
+	n.restart(func() { n.fs, n.cfg.Voter = disk.NewMem(), false }) // As a voter it would want a source with an archive.
 	testkit.Must(t, n.fetch(voters[0].address()))
-	n.restart()
+	n.restart(func() { n.cfg.Voter = true })
 	if !n.Store().LacksIDs() {
 		t.Fatal("it would order commands with no ids")
 	}

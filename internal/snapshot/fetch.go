@@ -20,8 +20,8 @@ type Request struct {
 	History *verify.History
 	// MinSize refuses a snapshot that is too old to help.
 	MinSize uint64
-	// MaxSize, unless zero, refuses one that is too new.
-	MaxSize uint64
+	// Refuse, if set, may turn a true offer down before any part is sent.
+	Refuse func(Offer) error
 	// Progress, if set, is told the bytes held and their total.
 	Progress func(held, total int64)
 }
@@ -73,8 +73,10 @@ func parseOffer(text []byte, request Request) (got *Fetched, err error) {
 	if got.Manifest.Size < request.MinSize {
 		return nil, fmt.Errorf("its snapshot at index %d is too old: this node needs one from index %d on", got.Manifest.Size, request.MinSize)
 	}
-	if request.MaxSize > 0 && got.Manifest.Size > request.MaxSize {
-		return nil, fmt.Errorf("its snapshot at index %d is too new: this node needs one up to index %d", got.Manifest.Size, request.MaxSize)
+	if request.Refuse != nil {
+		if err := request.Refuse(got.Offer); err != nil {
+			return nil, err
+		}
 	}
 	// The source's copy of the witnesses is under no hash, so take the ones that were proved.
 	for i, w := range got.Proof.Witnesses {

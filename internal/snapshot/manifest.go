@@ -81,6 +81,8 @@ type Offer struct {
 	Proof     verify.StateProof `json:"proof"`
 	// Consistency leads from the log at the manifest's size to the proof's certificate.
 	Consistency []verify.Hash `json:"consistency"`
+	// Unarchived says that the source has no archive, so the entries before the snapshot may be in none.
+	Unarchived bool `json:"unarchived,omitempty"`
 }
 
 // Check follows the chain, and returns the prefix that ends at the snapshot.
