@@ -171,7 +171,7 @@ func (c Config) slots() [2]int {
 		return [2]int{0, 2}
 	case c.FanOut > 0:
 		return [2]int{c.FanOut, 4}
-	case runtime.GOMAXPROCS(0) <= 2:
+	case runtime.GOMAXPROCS(0) == 1:
 		return [2]int{2, 4}
 	}
 	return [2]int{3, 4}
@@ -237,14 +237,20 @@ func (n *Node) noteHead() {
 			}
 		}
 		if !slices.Equal(voters, n.voters) {
-			if p := n.parent; p != nil && slices.Contains(n.voters, p.address) && !slices.Contains(voters, p.address) {
-				n.graph.Leave(now)
-			}
-			n.voters = voters
-			n.graph.SetVoters(voters)
-			n.graph.SetSeated(len(voters) < verify.Seats)
+			n.changeVoters(now, voters)
 		}
 	})
+}
+
+func (n *Node) changeVoters(now time.Duration, voters []string) {
+	old := n.voters
+	n.voters = voters
+	n.graph.SetVoters(voters)
+	n.graph.SetSeated(len(voters) < verify.Seats)
+	if p := n.parent; p != nil && slices.Contains(old, p.address) && !slices.Contains(voters, p.address) {
+		// The seat's new holder has a free slot, so the whole tree moves in one step.
+		n.graph.Leave(now, slices.DeleteFunc(slices.Clone(voters), func(a string) bool { return slices.Contains(old, a) })...)
+	}
 }
 
 const noSourceAlarm = "feed_no_source"

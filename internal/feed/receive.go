@@ -21,8 +21,9 @@ const (
 	maxChunk = verify.MaxBlock + 4*chunkBytes
 	// maxPieces refuses a block cut into crumbs, which would cost more memory than its bytes.
 	maxPieces = 2 * maxChunk / pieceBytes
-	// inlineBytes of entries are hashed on the spot, since a goroutine would cost more.
-	inlineBytes = 32 << 10
+	// inlineBytes of a block are hashed on the spot, while they are in the cache. That is all of a block
+	// for a node that keeps up, which then wakes no other thread for it.
+	inlineBytes = 3 * pieceBytes / 2
 )
 
 // arrival is a block that has been received, and may still be being hashed, or the end of a request.
@@ -47,7 +48,7 @@ func (a *arrival) add(raw []byte) error {
 	p := new(piece)
 	a.pieces = append(a.pieces, p)
 	hash := func() { p.run, p.err = verify.ParseRun(raw) }
-	if len(raw) <= inlineBytes {
+	if a.bytes <= inlineBytes {
 		hash()
 	} else {
 		a.hashing.Go(hash)

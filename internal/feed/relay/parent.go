@@ -35,12 +35,12 @@ type parent struct {
 	owes     bool   // it said that it was well ahead, so its first block should come at once
 }
 
-// Leave looks for another parent, and keeps this one meanwhile. The caller uses it when it
-// knows something that the watch cannot: the parent was retired, or drops barrier nonces.
-func (n *Node) Leave(now time.Duration) {
+// Leave looks for another parent, starting at first, and keeps this one meanwhile. The caller uses it
+// when it knows something that the watch cannot: the parent was retired, or drops barrier nonces.
+func (n *Node) Leave(now time.Duration, first ...string) {
 	n.now = now
 	if n.parent.link != 0 && n.search.goal < displaced {
-		n.seek(displaced, nil)
+		n.seek(displaced, first)
 		n.search.fail(n.parent.address)
 		n.settle()
 	}

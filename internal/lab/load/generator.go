@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -86,6 +87,9 @@ func NewGenerator(sc *scenario.Scenario) *Generator { return newGenerator(sc, re
 func newGenerator(sc *scenario.Scenario, own record.Share) *Generator {
 	g := &Generator{sc: sc, accounts: newZipf(sc.Load.Accounts, sc.Load.Zipf)}
 	machines, regions := max(own.Of, 1), clientRegions(sc.Load)
+	if machines > 1 {
+		slices.Sort(regions) // so that a machine can stand in a real region
+	}
 	g.regions = regions[len(regions)*own.Index/machines : len(regions)*(own.Index+1)/machines]
 	each, total := min(max(int(math.Ceil(peakRate(sc)/float64(machines)/senderRate)), 1), 16), 0
 	for share := range each * machines {
