@@ -64,6 +64,7 @@ func (a *app) issueCommand() *cobra.Command {
 	}
 	command.Flags().StringSliceVar(&roles, "role", nil, "voter or learner; or any of client, reader, monitor and admin")
 	command.Flags().StringVar(&holder.Address, "address", "", "HOST:PORT of a voter or learner")
+	command.Flags().BoolVar(&holder.SameHolder, "same-holder", false, "give a revoked client's name, and so its accounts, to this credential")
 	lifetimeFlag(command, &holder.Lifetime)
 	_ = command.MarkFlagRequired("role")
 	return command

@@ -53,6 +53,8 @@ type authorityState struct {
 	// Signers holds one key pair, or the old and the new during a rotation. The last one issues.
 	Signers []signer `json:"signers"`
 	Issued  []Issued `json:"issued"`
+	// Former holds the names whose records went with a retired authority.
+	Former []string `json:"former,omitempty"`
 }
 
 type signer struct {
@@ -134,6 +136,11 @@ func (a *Authority) Close() { _ = a.lock.Close() }
 
 // Issued lists the certificates of the authorities still trusted, oldest first.
 func (a *Authority) Issued() []Issued { return slices.Clone(a.state.Issued) }
+
+// EverIssued reports whether a name has had a certificate, valid or not.
+func (a *Authority) EverIssued(name string) bool {
+	return slices.Contains(a.state.Former, name) || slices.ContainsFunc(a.state.Issued, func(issued Issued) bool { return issued.Name == name })
+}
 
 // Issue makes a key and a certificate, and writes both to the credential file at path.
 func (a *Authority) Issue(request Request, path string) (Issued, error) {
@@ -279,7 +286,13 @@ func (a *Authority) FinishRotation() error {
 		return fmt.Errorf("these names have a certificate only from the old CA; renew or revoke them first: %v", behind)
 	}
 	a.state.Signers = a.state.Signers[1:]
+	before := slices.Clone(a.state.Issued)
 	a.state.Issued = slices.DeleteFunc(a.state.Issued, func(issued Issued) bool { return issued.CA == old })
+	for _, issued := range before {
+		if !a.EverIssued(issued.Name) {
+			a.state.Former = append(a.state.Former, issued.Name)
+		}
+	}
 	return a.save()
 }
 

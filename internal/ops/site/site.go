@@ -35,6 +35,8 @@ type Holder struct {
 	pki.Identity
 	Address  string        // a node's host:port; empty for a user
 	Lifetime time.Duration // zero means a year
+	// SameHolder lets a client take a name that was revoked, with its accounts.
+	SameHolder bool
 }
 
 // Open opens the folder that Init made.
@@ -83,6 +85,10 @@ func (s *Site) Issue(h Holder) (string, error) {
 	}
 	if slices.ContainsFunc(s.authority.Latest(), func(issued pki.Issued) bool { return issued.Name == h.Name }) {
 		return "", fmt.Errorf("%[1]s already has a credential; replace it with: tally credentials renew %[1]s (or revoke it first, to change its roles)", h.Name)
+	}
+	if h.Roles.Has(pki.Client) && !h.SameHolder && s.authority.EverIssued(h.Name) {
+		return "", fmt.Errorf("%s had a credential before, and a new one would own that holder's accounts and read their commands; "+
+			"choose another name, or add --same-holder if it is for the same user", h.Name)
 	}
 	folder := s.folder(h.Identity)
 	request := pki.Request{Identity: h.Identity, Lifetime: h.Lifetime}

@@ -2,9 +2,11 @@ package site
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"tally/internal/config"
@@ -60,4 +62,23 @@ func TestUsersFoldersFollowTheNodesAndTheCA(t *testing.T) {
 	if !bytes.Equal(theirs, ours) || !bytes.Contains(ours, []byte("X509 CRL")) {
 		t.Error("the revocation did not reach the user's folder")
 	}
+}
+
+func TestARevokedNamesAccountsGoOnlyToTheSameHolder(t *testing.T) {
+	s, holder := newSite(t), Holder{Identity: pki.Identity{Name: "treasury", Roles: pki.Client}}
+	refused := func(when string) {
+		if _, err := s.Issue(holder); err == nil || !strings.Contains(err.Error(), "--same-holder") {
+			t.Fatalf("%s, issuing the name again gave %v", when, err)
+		}
+	}
+	_, err := s.Revoke(holder.Name)
+	testkit.Must(t, err)
+	refused("after the revocation")
+	testkit.Must(t, s.BeginRotation())
+	_, err = s.Renew(0)
+	testkit.Must(t, errors.Join(err, s.FinishRotation()))
+	refused("after a rotation")
+	holder.SameHolder = true
+	_, err = s.Issue(holder)
+	testkit.Must(t, err)
 }
