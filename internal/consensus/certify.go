@@ -130,14 +130,13 @@ func (c *Core) certify(n int, cert verify.Certificate) {
 		}
 		commit.Block.Runs, commit.Sources = append(commit.Block.Runs, l.runs...), append(commit.Sources, l.sources...)
 		l.runs, l.sources, closed = nil, nil, closed || l.value.Closes
-		c.recent.slots = append(c.recent.slots, recentSlot{Decided{at, l.value}, c.now.Mono})
+		c.recent = append(c.recent, recentSlot{Decided: Decided{at, l.value}, at: c.now.Mono})
 		delete(c.slots, at)
 		delete(c.sigs, at)
 	}
-	for i, s := range cert.Signatures {
-		c.recent.signatures[i] = Signature{positionOf(top.tail), top.tail.Chain, s}
+	for _, s := range c.recent.seal(cert) {
 		if closed { // the third voter may have only one of the signatures, and cannot go on without both
-			c.tell(c.send, c.recent.signatures[i])
+			c.tell(c.send, s)
 		}
 	}
 	c.chain, c.decided = slices.Delete(c.chain, 0, n), max(c.decided-n, 0)
@@ -177,7 +176,7 @@ func (c *Core) Adopt(now Clock, v verify.Verified) error {
 			l.named = l.certified
 		}
 	}
-	c.progress.selfReliant, c.recent = false, recent{}
+	c.progress.selfReliant, c.recent = false, nil
 	c.commit(base, cert, Commit{})
 	return nil
 }

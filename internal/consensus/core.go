@@ -9,7 +9,8 @@
 //
 //  1. appends Records to the journal, in order;
 //  2. if Sync is set: syncs the journal, then writes that continuity mark, then calls Synced;
-//  3. sends Messages, at once: the core has held back those that had to wait for the disk;
+//  3. moves to another connection for each peer in Reroute, if it has one, and then sends Messages, at once:
+//     the core has held back those that had to wait for the disk;
 //  4. hands Commits to the log, in order;
 //  5. follows the other voters' feed while Follow is set, storing each block before calling Adopt.
 //
@@ -60,6 +61,7 @@ const (
 	maxChainBytes = 128 << 20 // uncertified entries; beyond this the feed must take over
 	maxLaneBytes  = 256 << 20 // a lane's batches are dropped on arrival beyond this
 	maxResend     = 8 << 20   // bytes of batches sent for one Need
+	maxRetold     = 48 << 20  // bytes of batches sent unasked to a peer that holds up the quorum
 )
 
 // Config is what a voter starts with.
@@ -96,6 +98,7 @@ type Envelope struct {
 type Output struct {
 	Records  []Record
 	Sync     *Mark
+	Reroute  []string // transport identities
 	Messages []Envelope
 	Commits  []Commit
 	Follow   bool
@@ -167,14 +170,17 @@ func New(cfg Config, records []Record, now Clock) (*Core, error) {
 // Receive takes a message from the holder of a transport identity.
 func (c *Core) Receive(now Clock, from string, m Message) {
 	c.tick(now)
-	if seat, ok := c.members.SeatOf(from); ok {
+	seat, member := c.members.SeatOf(from)
+	if member {
 		c.hear(seat)
 	}
 	switch m := m.(type) {
 	case *Batch:
 		c.takeBatch(m)
 	case Need:
-		c.resendBatches(from, m)
+		if member {
+			c.resendBatches(seat, m, maxResend)
+		}
 	case Signature:
 		c.takeSignature(m)
 	case *Status:
@@ -211,6 +217,7 @@ func (c *Core) Flush(now Clock) Output {
 		c.advance()
 		c.repeat()
 		c.fetchBatches()
+		c.reroute()
 	}
 	c.sendStatus()
 	c.sweep()
@@ -227,9 +234,8 @@ func (c *Core) output() Output {
 }
 
 func (c *Core) tick(now Clock) {
-	// A voter that was itself held up knows nothing of who else is silent.
-	if now.Mono-c.now.Mono > c.cfg.Timing.Status+c.cfg.Timing.Silence/2 {
-		c.progress.stalledAt = now.Mono
+	if now.Mono-c.now.Mono > c.heldUp() {
+		c.progress.deafAt = now.Mono
 	}
 	c.now = now
 }

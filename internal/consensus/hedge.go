@@ -17,7 +17,7 @@ func (c *Core) hedge() {
 		return
 	}
 	v, members := c.nextTerm()
-	v.Cut, v.Now, v.Next.Leader = c.cut(), c.currentTime(), c.bestLeader(v.Next, members, suspect)
+	v.Cut, v.Now, v.Next.Leader = c.cut(), c.currentTime(), c.successor(v.Next, members, suspect)
 	if v.Now == 0 {
 		return
 	}
@@ -45,9 +45,9 @@ func (c *Core) hedgeDue() (suspect int, due bool) {
 		return NoLeader, c.busy() || quiet > timing.Idle || c.termCanImprove()
 	case quiet > timing.Idle+c.patience() || c.lateness() > c.patience():
 		return NoLeader, true
-	case leader == c.me || c.since(c.progress.stalledAt) < timing.Silence:
+	case leader == c.me || c.since(c.progress.deafAt) < timing.Silence:
 		return NoLeader, false
-	case c.since(c.peers[leader].heard) > c.margin():
+	case c.silent(leader):
 		// If the third voter is silent too, the fault is probably this voter's own.
 		return leader, c.busy() && c.since(c.peers[third(c.me, leader)].heard) < timing.Silence
 	case c.lateness() < c.margin():
@@ -85,18 +85,21 @@ func (c *Core) lateness() time.Duration {
 	if len(c.pending) == 0 {
 		return 0
 	}
-	return c.since(max(c.term.startedAt, c.lane(c.boot).batches[c.pending[0].Number].at))
+	return c.since(max(c.term.startedAt, c.progress.excusedAt, c.lane(c.boot).batches[c.pending[0].Number].at))
 }
 
 // patience is how long a step may take before it is taken as lost.
-func (c *Core) patience() time.Duration {
+func (c *Core) patience() time.Duration { return c.cfg.Timing.Patience + 2*c.nearest() }
+
+// nearest is the round trip to the nearest other voter.
+func (c *Core) nearest() time.Duration {
 	nearest := far
 	for i := range seats {
-		if i != c.me {
+		if c.seated() && i != c.me {
 			nearest = min(nearest, c.roundTrip(c.me, i))
 		}
 	}
-	return c.cfg.Timing.Patience + 2*nearest
+	return nearest
 }
 
 // slotsInFlight is how many slots the leader proposes in one round trip between the other two.

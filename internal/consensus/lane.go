@@ -34,6 +34,8 @@ type held struct {
 	*Batch
 	at     time.Duration
 	record uint64 // 0 while it is not in the journal
+
+	resendAt [seats]time.Duration // not before
 }
 
 func (c *Core) lane(boot Boot) *lane {
@@ -135,7 +137,11 @@ func (c *Core) holds(lanes [seats]Boot, cut [seats]uint64, peer string) bool {
 }
 
 // fetchBatches asks for batches that a peer has held for longer than they should take to arrive.
+// A voter that is far behind gets them by the feed, and would only have its peers send them twice.
 func (c *Core) fetchBatches() {
+	if c.progress.lagging && c.progress.following {
+		return
+	}
 	for _, boot := range c.term.plan.Boots {
 		l := c.lane(boot)
 		seat, ok := c.members.SeatOf(l.source)
@@ -147,12 +153,16 @@ func (c *Core) fetchBatches() {
 	}
 }
 
-func (c *Core) resendBatches(to string, m Need) {
-	l, bytes := c.lane(m.Boot), 0
-	for n := m.From; n <= m.Through && l.batches[n] != nil && bytes < maxResend; n++ {
-		bytes += len(l.batches[n].Run.Bytes())
-		c.send(to, l.batches[n].Batch)
+// resendBatches leaves out those that may still be on their way. It stops once it has sent limit bytes, and returns how many it sent.
+func (c *Core) resendBatches(seat int, m Need, limit int) (bytes int) {
+	l := c.lane(m.Boot)
+	for n := m.From; n <= m.Through && l.batches[n] != nil && bytes < limit; n++ {
+		if h := l.batches[n]; c.now.Mono >= h.resendAt[seat] {
+			h.resendAt[seat], bytes = c.now.Mono+c.cfg.Timing.Patience+c.peers[seat].roundTrip, bytes+len(h.Run.Bytes())
+			c.send(c.members.Seats[seat].Identity, h.Batch)
+		}
 	}
+	return bytes
 }
 
 // journalBatches writes the batches that a cut names, each once (R2, R5).
@@ -171,14 +181,14 @@ func (c *Core) journalBatches(lanes [seats]Boot, cut [seats]uint64) {
 func (c *Core) sweepLanes() uint64 {
 	oldest := uint64(math.MaxUint64)
 	for boot, l := range c.lanes {
-		roomy := l.bytes < maxLaneBytes/4
+		keep := c.keepCertified(l)
 		for n, h := range l.batches {
 			if n > l.certified && n <= l.named {
 				oldest = min(oldest, h.record)
 				continue
 			}
 			h.record = 0
-			if c.keeps(l, h, roomy) {
+			if c.keeps(l, h, keep) {
 				continue
 			}
 			l.bytes -= len(h.Run.Bytes())
@@ -194,13 +204,17 @@ func (c *Core) sweepLanes() uint64 {
 	return oldest
 }
 
-// keeps says whether a batch that no value names stays in memory. A certified one stays
-// for a peer that lacks it, and only briefly if its lane is large.
-func (c *Core) keeps(l *lane, h *held, roomy bool) bool {
-	if h.Number <= l.certified && !roomy {
-		return c.since(h.at) < c.cfg.Timing.Keep/4
+// keepCertified is how long a lane's certified batches stay for a peer that lacks them. The larger the lane, the shorter.
+func (c *Core) keepCertified(l *lane) time.Duration {
+	return max(c.cfg.Timing.Keep*maxRetold/time.Duration(max(l.bytes, maxRetold)), c.cfg.Timing.Keep/4)
+}
+
+// keeps says whether a batch that no value names stays in memory.
+func (c *Core) keeps(l *lane, h *held, certified time.Duration) bool {
+	if h.Number <= l.certified {
+		return c.since(h.at) < certified
 	}
-	return h.Boot == c.boot && h.Number > l.certified || c.since(h.at) < c.cfg.Timing.Keep
+	return h.Boot == c.boot || c.since(h.at) < c.cfg.Timing.Keep
 }
 
 // orders reports whether a lane belongs to the current term, or to one that is not wholly certified.

@@ -17,10 +17,20 @@ type peer struct {
 	retoldAt  time.Duration
 	echoed    time.Duration // when the newest Status that it has acknowledged was sent
 	roundTrip time.Duration
+	quickest  time.Duration // of all round trips
+
+	hiccup, noise fading // its longest harmless silence, and the longest that it has repeated
+
+	reroutedAt time.Duration
+	clearAt    [Paths - 1]time.Duration // when each idle connection should be empty, the next one first
+	overtook   bool                     // its last Status travelled much faster than the one before: the peer has found a clear way
 }
 
 func newPeer() peer {
-	return peer{status: &Status{}, statusAt: longAgo, heard: longAgo, holderAt: longAgo, retoldAt: longAgo, echoed: longAgo, roundTrip: far}
+	return peer{
+		status: &Status{}, statusAt: longAgo, heard: longAgo, holderAt: longAgo, retoldAt: longAgo, echoed: longAgo,
+		roundTrip: far, quickest: far, reroutedAt: longAgo,
+	}
 }
 
 // third returns the seat that is neither i nor j.
@@ -52,31 +62,6 @@ func (c *Core) statusOf(seat int) *Status {
 	return nil
 }
 
-// hear notes a message from a seat, and learns from each short silence that ended by itself.
-func (c *Core) hear(seat int) {
-	p := &c.peers[seat]
-	if gap := c.since(p.heard); gap < c.cfg.Timing.Patience && gap > c.noise() {
-		c.progress.noise, c.progress.noiseAt = gap, c.now.Mono
-	}
-	p.heard = c.now.Mono
-}
-
-// noise is the longest harmless silence of late. It fades in a few seconds.
-func (c *Core) noise() time.Duration {
-	return c.progress.noise >> min(c.since(c.progress.noiseAt)/(2*c.cfg.Timing.Settle), 63)
-}
-
-// margin is the silence or extra delay that is taken as a fault. On a starved host or a jittery link it
-// grows, since hedging there would only move the lead in circles.
-func (c *Core) margin() time.Duration { return max(c.cfg.Timing.Silence, c.noise()*3/2) }
-
-// LinkDown says that the connection from a transport identity has ended, so that its silence need not be waited out.
-func (c *Core) LinkDown(identity string) {
-	if seat, ok := c.members.SeatOf(identity); ok {
-		c.peers[seat].heard = longAgo
-	}
-}
-
 func (c *Core) takeStatus(from string, s *Status) {
 	c.see(s.Certified)
 	seat, ok := c.members.SeatOf(from)
@@ -93,9 +78,13 @@ func (c *Core) takeStatus(from string, s *Status) {
 	if s.Run == p.status.Run && s.Sent < p.status.Sent {
 		return
 	}
+	if s.Run == p.status.Run && s.Sent-p.status.Sent > c.since(p.statusAt)+c.cfg.Timing.Patience/2 {
+		p.overtook = true
+	}
 	p.status, p.statusAt = s, c.now.Mono
 	if s.EchoRun == c.journal.run && s.Echo > p.echoed {
 		p.echoed, p.roundTrip = s.Echo, smooth(p.roundTrip, max(c.since(s.Echo)-s.Held, 0))
+		p.quickest = min(p.quickest, p.roundTrip)
 	}
 	if s.Lanes == c.term.plan.Boots {
 		c.holds(s.Lanes, s.Have, from)

@@ -13,13 +13,14 @@ type progress struct {
 	following        bool
 	selfReliant      bool // its last certificate did not come by the feed
 
-	at             time.Duration // of the last certificate
-	stalledAt      time.Duration // when this process was last held up
-	statusAt       time.Duration
-	repeatedAt     time.Duration
-	latency        time.Duration // of its own batches, smoothed
-	noise, noiseAt time.Duration
-	own            Status
+	at         time.Duration // of the last certificate
+	deafAt     time.Duration // when this process was last held up, or heard nobody
+	excusedAt  time.Duration // until when its own batches were late through its own fault
+	detour     time.Duration // the longest round trip to its nearest peer since then
+	statusAt   time.Duration
+	repeatedAt time.Duration
+	latency    time.Duration // of its own batches, smoothed
+	own        Status
 }
 
 // see notes how far a peer is. A claim that nobody repeats is dropped: a crash can take back a
@@ -38,8 +39,10 @@ func (c *Core) see(certified Position) {
 func (c *Core) judgeProgress() {
 	p, timing := &c.progress, c.cfg.Timing
 	waited := c.since(p.since)
+	c.excuse(c.base.order.next.Before(p.target) && waited > 2*timing.Silence)
 	if c.base.order.next.Before(p.target) {
-		p.following = p.following || waited > 2*timing.Silence
+		// While its peers' messages carry it forward, the feed would only bring the same bytes again.
+		p.following = p.following || waited > 2*timing.Patience || min(waited, c.since(p.at)) > 2*timing.Silence
 		p.lagging = p.lagging || waited > 2*timing.Patience
 		return
 	}
@@ -50,6 +53,15 @@ func (c *Core) judgeProgress() {
 	}
 	p.following = p.following && !p.selfReliant
 	p.target, p.since = p.furthest, c.now.Mono
+}
+
+// excuse starts the wait for this voter's batches afresh while it is behind, and when its links recover.
+// A voter that comes back from a fault would otherwise blame the leader for what it missed.
+func (c *Core) excuse(behind bool) {
+	p, nearest := &c.progress, c.nearest()
+	if p.detour = max(p.detour, nearest); behind || nearest < p.detour-c.cfg.Timing.Patience/2 {
+		p.excusedAt, p.detour = c.now.Mono, nearest
+	}
 }
 
 // following says whether to take the log from the feed. A voter that hears of no progress

@@ -1,43 +1,70 @@
 package consensus
 
-import "time"
+import (
+	"time"
+
+	"tally/verify"
+)
 
 // recent is the last second of certified slots, up to the base. The feed serves any laggard in the
 // end, but it starts with a handshake, and a voter that needs the laggard for its quorum cannot wait for that.
-type recent struct {
-	slots      []recentSlot
-	signatures [2]Signature // of the last slot
-}
+type recent []recentSlot
 
 type recentSlot struct {
 	Decided
-	at time.Duration
+	at         time.Duration
+	signatures []Signature // of its certificate, if it has its own
 }
 
-// retell gives a near peer the certified slots that it lacks, while this voter is stalled. The peer
-// fetches their batches as it would any others.
+// retell gives a near peer the certified slots that it lacks, while this voter is stalled. If the quorum waits
+// for that peer, each slot's batches go ahead of it. Otherwise the peer fetches them as it would any others.
 func (c *Core) retell(seat int) {
-	p, slots := &c.peers[seat], c.recent.slots
+	p, slots := &c.peers[seat], c.recent
 	from := p.status.Certified
 	if len(slots) == 0 || from.Before(slots[0].At) || !from.Before(c.base.order.next) ||
-		c.since(c.progress.at) < c.margin() || c.since(p.retoldAt) < c.patience() || c.roundTrip(c.me, seat) > c.patience() {
+		c.since(c.progress.at) < c.margin() || c.since(p.retoldAt) < c.patience() || c.late(seat) {
 		return
 	}
 	p.retoldAt = c.now.Mono
-	to := c.members.Seats[seat].Identity
-	for _, s := range c.recent.signatures { // first, so that the peer need sign none of the slots
-		c.send(to, s)
+	to, room := c.members.Seats[seat].Identity, 0
+	if c.waitsFor(seat) {
+		room = maxRetold
 	}
 	for _, s := range slots {
-		if !s.At.Before(from) {
-			c.send(to, s.Decided)
+		if s.At.Before(from) {
+			continue
+		}
+		if s.At.Term == c.term.number {
+			room -= c.pushBatches(seat, s.Value.Cut, room)
+		}
+		for _, signature := range s.signatures { // first, so that the peer need not sign the slot
+			c.send(to, signature)
+		}
+		c.send(to, s.Decided)
+	}
+	c.pushBatches(seat, c.have(), room)
+}
+
+// pushBatches sends a peer what its status shows it to lack of a cut, and returns the bytes.
+func (c *Core) pushBatches(seat int, cut [seats]uint64, limit int) (bytes int) {
+	s := c.peers[seat].status
+	for i, boot := range s.Lanes {
+		if boot == c.term.plan.Boots[i] {
+			bytes += c.resendBatches(seat, Need{boot, s.Have[i] + 1, cut[i]}, limit-bytes)
 		}
 	}
+	return bytes
+}
+
+// seal notes the certificate of the last slot, and returns its signatures as messages.
+func (r recent) seal(cert verify.Certificate) []Signature {
+	last := &r[len(r)-1]
+	last.signatures = []Signature{{last.At, cert.Chain, cert.Signatures[0]}, {last.At, cert.Chain, cert.Signatures[1]}}
+	return last.signatures
 }
 
 func (c *Core) sweepRecent() {
-	r := &c.recent
-	for len(r.slots) > 0 && c.since(r.slots[0].at) > c.cfg.Timing.Keep {
-		r.slots = r.slots[1:]
+	for len(c.recent) > 0 && c.since(c.recent[0].at) > c.cfg.Timing.Keep {
+		c.recent = c.recent[1:]
 	}
 }

@@ -59,6 +59,22 @@ func (c *Core) fitToLead(seat int, plan Plan, members verify.Membership) bool {
 	return s != nil && s.Ready && s.Boot == plan.Boots[seat] && s.Key == members.Seats[seat].Key
 }
 
+// successor is the next leader that a hedge names. The two voters that a silent leader leaves serve alike, so it is
+// the one that will know the decision first: the one whose peer found the silence first, and so proposed first.
+func (c *Core) successor(plan Plan, members verify.Membership, suspect int) int {
+	if suspect == NoLeader || !c.silent(suspect) {
+		return c.bestLeader(plan, members, suspect)
+	}
+	first := third(c.me, suspect)
+	if !c.late(first) && c.peers[first].status.RoundTrips[suspect] < c.peers[suspect].quickest {
+		first = c.me
+	}
+	if c.fitToLead(first, plan, members) && c.syncTimeOf(first) < c.margin() {
+		return first
+	}
+	return c.bestLeader(plan, members, suspect)
+}
+
 // bestLeader returns the fit seat that would serve best, leaving out a suspect, or NoLeader.
 func (c *Core) bestLeader(plan Plan, members verify.Membership, suspect int) int {
 	leader, lowest := NoLeader, time.Duration(0)

@@ -156,6 +156,7 @@ func (m *machine) dispatch(out consensus.Output) {
 	if out.Sync != nil {
 		m.sync(*out.Sync)
 	}
+	w.reroute(m, out.Reroute)
 	for _, e := range out.Messages {
 		w.post(m, e)
 	}

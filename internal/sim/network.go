@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"tally/internal/consensus"
@@ -17,6 +18,22 @@ type network struct {
 	jitter               time.Duration
 	loss, repeat, strays int // percent
 	encodes              bool
+	streams              *[maxMachines][maxMachines]streams // if set, a message waits for those before it on its connection
+}
+
+// streams are the connections from one machine to another.
+type streams struct {
+	current int
+	busy    [consensus.Paths]time.Duration // until when
+}
+
+func (w *world) reroute(from *machine, identities []string) {
+	for _, to := range w.machines {
+		if w.net.streams != nil && slices.Contains(identities, to.identity) {
+			s := &w.net.streams[from.place][to.place]
+			s.current = (s.current + 1) % len(s.busy)
+		}
+	}
 }
 
 func (n *network) reset(w *world) {
@@ -79,6 +96,11 @@ func (w *world) post(from *machine, e consensus.Envelope) {
 			d := delay + w.upTo(n.jitter)
 			if w.rand.IntN(100) < n.strays {
 				d += w.upTo(300 * ms)
+			}
+			if n.streams != nil {
+				s := &n.streams[from.place][to.place]
+				d = max(d, s.busy[s.current]-w.now)
+				s.busy[s.current] = w.now + d
 			}
 			w.after(d, func() { to.deliver(from.identity, m) })
 		}

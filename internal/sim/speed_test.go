@@ -27,6 +27,7 @@ func newBench(t *testing.T, ab, ac, bc time.Duration) *bench {
 	t.Helper()
 	s := &bench{world: newWorld(1, nil), t: t}
 	s.timing, s.calm = consensus.DefaultTiming(), true
+	s.net.streams = new([maxMachines][maxMachines]streams)
 	s.link(a, b, ab)
 	s.link(a, c, ac)
 	s.link(b, c, bc)

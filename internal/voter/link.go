@@ -1,10 +1,7 @@
 package voter
 
 import (
-	"bufio"
 	"context"
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -12,18 +9,17 @@ import (
 	"time"
 
 	"tally/internal/consensus"
-	"tally/internal/frame"
-	"tally/internal/transport"
-	"tally/internal/wait"
 	"tally/verify"
 )
 
-// Each voter sends on a connection that it dialled itself. The first frame lists the addresses of its
-// membership, and the others are messages. The receiver sends back only a byte now and then, to show that it reads.
+// Each voter sends on connections that it dialled itself. The first frame lists the addresses of its membership,
+// and the others are messages, or empty to keep an idle connection open.
+// The receiver sends back only a byte now and then, to show that it reads.
 const (
+	keepAlive    = time.Minute // rare, since even one frame can get stuck in a spare connection
 	ackEvery     = 200 * time.Millisecond
-	linkSilence  = 2500 * time.Millisecond // a connection that is silent this long is given up
-	maxQueued    = 32 << 20                // a peer that is this far behind is cut off, and catches up by the feed
+	linkSilence  = 2500 * time.Millisecond // a connection whose receiver is silent this long is given up
+	maxQueued    = 64 << 20                // a peer that is this far behind is cut off, and catches up by the feed
 	messageCost  = 512
 	maxPeerFrame = 2 * maxBacklog
 	linkBuffer   = 256 << 10
@@ -35,12 +31,13 @@ type links struct {
 	running sync.WaitGroup
 	out     map[string]*link // by transport identity; only the session's step touches it
 
-	mu    sync.Mutex
-	hints map[string][]string // by transport identity
+	mu       sync.Mutex
+	hints    map[string][]string // by transport identity
+	incoming map[string]int
 }
 
 func newLinks(cfg Config) *links {
-	return &links{cfg: cfg, out: map[string]*link{}, hints: map[string][]string{}}
+	return &links{cfg: cfg, out: map[string]*link{}, hints: map[string][]string{}, incoming: map[string]int{}}
 }
 
 // connect keeps links to just the membership's other seats.
@@ -57,10 +54,7 @@ func (ls *links) connect(members verify.Membership, self string) {
 	}
 	for _, seat := range members.Seats {
 		if seat.Identity != self && ls.out[seat.Identity] == nil {
-			ctx, stop := context.WithCancel(context.Background())
-			l := &link{cfg: ls.cfg, seat: seat, hello: []byte(strings.Join(addresses, "\n")), stop: stop, filled: make(chan struct{}, 1)}
-			ls.out[seat.Identity] = l
-			ls.running.Go(func() { l.run(ctx) })
+			ls.out[seat.Identity] = ls.open(seat, []byte(strings.Join(addresses, "\n")))
 		}
 	}
 }
@@ -72,12 +66,17 @@ func (ls *links) close() {
 	ls.running.Wait()
 }
 
-func (ls *links) send(messages []consensus.Envelope) {
+func (ls *links) send(reroute []string, messages []consensus.Envelope) {
+	for _, identity := range reroute {
+		if l := ls.out[identity]; l != nil {
+			l.reroute()
+		}
+	}
 	if len(messages) == 0 {
 		return
 	}
-	for identity, l := range ls.out {
-		l.enqueue(identity, messages)
+	for _, l := range ls.out {
+		l.send(messages)
 	}
 }
 
@@ -95,127 +94,36 @@ func (ls *links) hinted() []string {
 	return slices.Compact(addresses)
 }
 
-// link sends to one peer. It drops what it cannot send, which the protocol allows.
+// countIncoming notes a connection from a peer that begins or ends, and returns how many there are.
+func (ls *links) countIncoming(identity string, change int) int {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	ls.incoming[identity] += change
+	return ls.incoming[identity]
+}
+
+// link sends to one peer on one of its paths, and keeps the others idle, so that nothing is stuck in them.
 type link struct {
-	cfg    Config
-	seat   verify.Seat
-	hello  []byte
-	stop   context.CancelFunc
-	filled chan struct{}
-
-	mu     sync.Mutex
-	hangUp context.CancelFunc // nil while there is no connection
-	queue  []consensus.Message
-	bytes  int
+	paths   [consensus.Paths]*path
+	current int
+	stop    context.CancelFunc
 }
 
-func (l *link) enqueue(identity string, messages []consensus.Envelope) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.hangUp == nil {
-		return
+func (ls *links) open(seat verify.Seat, hello []byte) *link {
+	ctx, stop := context.WithCancel(context.Background())
+	l := &link{stop: stop}
+	for i := range l.paths {
+		l.paths[i] = &path{cfg: ls.cfg, seat: seat, hello: hello, filled: make(chan struct{}, 1)}
+		ls.running.Go(func() { l.paths[i].run(ctx) })
 	}
-	for _, e := range messages {
-		if e.Peer == identity {
-			l.queue, l.bytes = append(l.queue, e.Message), l.bytes+messageCost
-			if b, ok := e.Message.(*consensus.Batch); ok {
-				l.bytes += len(b.Run.Bytes())
-			}
-		}
-	}
-	if l.bytes > maxQueued {
-		l.hangUp()
-		l.hangUp = nil
-	}
-	if len(l.queue) > 0 {
-		wait.Nudge(l.filled)
-	}
+	return l
 }
 
-// exchange gives the queued messages for an emptied slice.
-func (l *link) exchange(spare []consensus.Message) []consensus.Message {
-	clear(spare)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	queue := l.queue
-	l.queue, l.bytes = spare[:0], 0
-	return queue
-}
+// reroute moves to the path that has been idle for longest.
+func (l *link) reroute() { l.current = (l.current + 1) % consensus.Paths }
 
-func (l *link) setHangUp(hangUp context.CancelFunc) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.hangUp, l.queue, l.bytes = hangUp, nil, 0
-}
-
-func (l *link) run(ctx context.Context) {
-	code := "peer_refuses_" + l.seat.Name
-	defer l.cfg.Alarms.Clear(code)
-	// A short limit soon finds a link that has healed, and a long one gets through a slow link.
-	limits := []time.Duration{time.Second, time.Second, 5 * time.Second}
-	for attempt := 0; ctx.Err() == nil; attempt++ {
-		conn, err := l.dial(ctx, limits[attempt%len(limits)])
-		switch {
-		case err == nil:
-			l.cfg.Alarms.Clear(code)
-			l.cfg.Logger.Debug("a voter link ended", "seat", l.seat.Name, "cause", l.serve(ctx, conn))
-			attempt = -1
-		case errors.Is(err, transport.ErrRefused):
-			l.cfg.Alarms.Raise(code, fmt.Sprintf("seat %s at %s: %v", l.seat.Name, l.seat.Address, err), "Check that node's address, genesis file and credentials.")
-			wait.Sleep(ctx, 10*retryEvery)
-		}
-		wait.Sleep(ctx, retryEvery)
+func (l *link) send(messages []consensus.Envelope) {
+	for tried := 0; tried < consensus.Paths && !l.paths[l.current].enqueue(messages); tried++ {
+		l.reroute()
 	}
-}
-
-func (l *link) dial(ctx context.Context, limit time.Duration) (*transport.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
-	conn, err := l.cfg.Transport.Dial(ctx, l.seat.Address, transport.Peer)
-	if err == nil && conn.Peer.Name != l.seat.Identity {
-		return nil, errors.Join(fmt.Errorf("%w: %q answers there, not %q", transport.ErrRefused, conn.Peer.Name, l.seat.Identity), conn.Close())
-	}
-	return conn, err
-}
-
-func (l *link) serve(ctx context.Context, conn *transport.Conn) error {
-	ctx, hangUp := context.WithCancel(ctx)
-	defer hangUp()
-	context.AfterFunc(ctx, func() {
-		_ = conn.SetDeadline(time.Now()) // the connection is being thrown away
-		_ = conn.Close()
-	})
-	go func() {
-		defer hangUp()
-		for acks := make([]byte, 64); conn.SetReadDeadline(time.Now().Add(linkSilence)) == nil; {
-			if _, err := conn.Read(acks); err != nil {
-				return
-			}
-		}
-	}()
-	l.setHangUp(hangUp)
-	defer l.setHangUp(nil)
-	return l.write(ctx, bufio.NewWriterSize(conn, linkBuffer))
-}
-
-func (l *link) write(ctx context.Context, w *bufio.Writer) error {
-	err := frame.Write(w, l.hello)
-	var queue []consensus.Message
-	var head, payload []byte
-	for err == nil {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-l.filled:
-		}
-		queue = l.exchange(queue)
-		for _, m := range queue {
-			head, payload = consensus.Encode(head[:0], m)
-			if err := frame.Write(w, head, payload); err != nil {
-				return err
-			}
-		}
-		err = w.Flush()
-	}
-	return err
 }

@@ -2,9 +2,12 @@ package voter
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"tally/internal/consensus"
 	"tally/internal/frame"
@@ -13,8 +16,10 @@ import (
 	"tally/internal/wire"
 )
 
-// maxGathered is the most messages that the core takes in one step.
-const maxGathered = 64
+const (
+	maxGathered = 64 // messages that the core takes in one step
+	maxHelpers  = 4  // steps of one connection's backlog that are prepared at once
+)
 
 // ServePeer reads another voter's messages until its connection fails.
 func (v *Voter) ServePeer(conn *transport.Conn) {
@@ -22,11 +27,12 @@ func (v *Voter) ServePeer(conn *transport.Conn) {
 	defer stop()
 	go acknowledge(ctx, conn)
 	from := conn.Peer.Name
+	v.links.countIncoming(from, 1)
 	err := v.receive(conn, from)
 	if errors.Is(err, wire.ErrMalformed) {
 		v.cfg.Logger.Warn("a voter sent a message that this build cannot read", "peer", from, "cause", err)
 	}
-	if s := v.session.Load(); s != nil {
+	if s := v.session.Load(); v.links.countIncoming(from, -1) == 0 && s != nil {
 		s.step(func(consensus.Clock) { s.core.LinkDown(from) })
 	}
 }
@@ -40,42 +46,89 @@ func acknowledge(ctx context.Context, conn *transport.Conn) {
 }
 
 func (v *Voter) receive(conn *transport.Conn, from string) error {
-	r := bufio.NewReaderSize(conn, linkBuffer)
-	var renewed time.Time
-	read := func(limit int) ([]byte, error) {
-		if now := time.Now(); now.Sub(renewed) > ackEvery {
-			renewed = now
-			if err := conn.SetReadDeadline(now.Add(2 * linkSilence)); err != nil {
-				return nil, err
-			}
-		}
-		return frame.Read(r, nil, limit)
-	}
-	hello, err := read(1024)
+	in := &inbound{conn: conn, r: bufio.NewReaderSize(conn, linkBuffer)}
+	hello, err := in.frame(1024)
 	if err != nil {
 		return err
 	}
 	v.links.hint(from, hello)
-	for messages := []consensus.Message(nil); ; messages = messages[:0] {
-		// Batches are hashed here, outside the core's lock.
-		for len(messages) == 0 || len(messages) < maxGathered && frame.Buffered(r) {
-			raw, err := read(maxPeerFrame)
-			if err != nil {
-				return err
-			}
-			m, err := consensus.Decode(raw)
-			if err != nil {
-				return err
-			}
-			messages = append(messages, m)
+	// A backlog is read, hashed and given to the core on several goroutines, in order. Anything less stays on this one.
+	helpers, failed := errgroup.WithContext(context.Background())
+	helpers.SetLimit(maxHelpers)
+	var turn chan struct{}
+	for err == nil && failed.Err() == nil {
+		var frames [][]byte
+		if frames, err = in.gather(); !in.backlogged() {
+			err = cmp.Or(v.deliver(from, frames, turn), err)
+			continue
 		}
-		if s := v.session.Load(); s != nil {
-			s.step(func(now consensus.Clock) {
-				for _, m := range messages {
-					s.core.Receive(now, from, m)
-				}
-			})
-		}
-		clear(messages)
+		mine, next := turn, make(chan struct{})
+		turn = next
+		helpers.Go(func() error {
+			defer close(next)
+			return v.deliver(from, frames, mine)
+		})
 	}
+	return errors.Join(err, helpers.Wait())
+}
+
+// deliver gives frames to the core once turn is closed, or at once if it is nil. Batches are hashed here, outside the core's lock.
+func (v *Voter) deliver(from string, frames [][]byte, turn <-chan struct{}) (err error) {
+	messages := make([]consensus.Message, len(frames))
+	for i, raw := range frames {
+		if messages[i], err = consensus.Decode(raw); err != nil {
+			return err
+		}
+	}
+	if turn != nil {
+		<-turn
+	}
+	if s := v.session.Load(); s != nil && len(messages) > 0 {
+		s.step(func(now consensus.Clock) {
+			for _, m := range messages {
+				s.core.Receive(now, from, m)
+			}
+		})
+	}
+	return nil
+}
+
+// inbound reads a peer's frames.
+type inbound struct {
+	conn    *transport.Conn
+	r       *bufio.Reader
+	renewed time.Time // the deadline
+	burst   int       // bytes read since the buffer was last empty
+}
+
+func (in *inbound) frame(limit int) ([]byte, error) {
+	if now := time.Now(); now.Sub(in.renewed) > ackEvery {
+		in.renewed = now
+		if err := in.conn.SetReadDeadline(now.Add(2 * keepAlive)); err != nil {
+			return nil, err
+		}
+	}
+	return frame.Read(in.r, nil, limit)
+}
+
+func (in *inbound) backlogged() bool { return in.burst > linkBuffer }
+
+// gather waits for a frame, and returns it with those that are here too. Of a backlog it takes a buffer's worth.
+func (in *inbound) gather() (frames [][]byte, err error) {
+	for bytes := 0; len(frames) < maxGathered && bytes < linkBuffer; {
+		raw, err := in.frame(maxPeerFrame)
+		if err != nil {
+			return frames, err
+		}
+		if len(raw) > 0 {
+			frames = append(frames, raw)
+		}
+		if bytes, in.burst = bytes+len(raw), in.burst+len(raw); in.r.Buffered() == 0 {
+			in.burst = 0
+		}
+		if !in.backlogged() && !frame.Buffered(in.r) {
+			break
+		}
+	}
+	return frames, nil
 }

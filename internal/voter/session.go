@@ -103,7 +103,7 @@ func (s *session) dispatch(out consensus.Output) {
 		s.members = members
 		s.voter.links.connect(members, s.voter.identity)
 	}
-	s.voter.links.send(out.Messages)
+	s.voter.links.send(out.Reroute, out.Messages)
 	for _, r := range out.Records {
 		s.journal.stage(s.store, r)
 	}

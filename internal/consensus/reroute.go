@@ -1,0 +1,48 @@
+package consensus
+
+import "time"
+
+// A connection delivers in order, so everything on it waits behind bytes that met a full buffer, a bad
+// route or a lost packet, even once the trouble is over. The caller keeps idle connections to each peer,
+// and the core says when to try one. Trying costs nothing, since messages may arrive in any order.
+
+// Paths is how many connections to each peer the caller takes in turn.
+const Paths = 3
+
+// late reports that the link to a seat takes far longer than it has been seen to.
+func (c *Core) late(seat int) bool {
+	return c.roundTrip(c.me, seat) > c.peers[seat].quickest+c.cfg.Timing.Patience/2
+}
+
+// waitsFor reports that nothing will be decided soon without a seat, because the third voter has fallen silent.
+func (c *Core) waitsFor(seat int) bool {
+	return (c.term.closing || c.since(c.progress.at) > c.margin()) && c.silent(third(c.me, seat)) && !c.silent(seat) && c.busy()
+}
+
+// reroute moves each late link to another connection, if one is worth trying.
+func (c *Core) reroute() {
+	for seat := range seats {
+		if seat == c.me {
+			continue
+		}
+		p := &c.peers[seat]
+		if c.late(seat) && c.since(p.reroutedAt) >= c.rerouteAfter(seat) && c.now.Mono >= p.clearAt[0] {
+			c.out.Reroute = append(c.out.Reroute, c.members.Seats[seat].Identity)
+			p.reroutedAt, c.progress.statusAt = c.now.Mono, longAgo
+			p.clearAt = [...]time.Duration{p.clearAt[1], c.now.Mono + c.roundTrip(c.me, seat)/2 + c.cfg.Timing.Patience}
+		}
+		p.overtook = false
+	}
+}
+
+// rerouteAfter spaces the tries, because one made while the trouble lasts clogs that connection too.
+func (c *Core) rerouteAfter(seat int) time.Duration {
+	switch timing := c.cfg.Timing; {
+	case c.peers[seat].overtook:
+		return 0
+	case c.waitsFor(seat):
+		return max(timing.Patience, c.since(c.progress.at)/2)
+	default:
+		return 5 * timing.Settle
+	}
+}
