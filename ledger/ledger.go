@@ -19,7 +19,8 @@ import (
 type Ledger struct {
 	issuer     string
 	table      table
-	prefetched byte // keeps the compiler from dropping Prefetch's reads
+	room       []byte // for the next results
+	prefetched byte   // keeps the compiler from dropping Prefetch's reads
 }
 
 // New returns an empty ledger.
@@ -43,7 +44,17 @@ func (l *Ledger) Apply(index uint64, submitter string, command []byte) []byte {
 			result = l.open(index, submitter, o)
 		}
 	}
-	return result.Encode()
+	return l.encode(result)
+}
+
+// encode is Result.Encode with one allocation for many results.
+func (l *Ledger) encode(r Result) []byte {
+	if len(l.room) == 0 {
+		l.room = make([]byte, 256*maxResultSize)
+	}
+	place := l.room[:0:maxResultSize]
+	l.room = l.room[maxResultSize:]
+	return r.append(place)
 }
 
 // Snapshot implements machine.Machine.

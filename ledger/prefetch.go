@@ -21,8 +21,14 @@ func (l *Ledger) Prefetch(commands [][]byte) {
 			at, _ := l.table.find(number) // The header stands in for an account that is not open.
 			slots = append(slots, at)
 		}
+		records := make([]*byte, 0, 2*batch)
 		for _, at := range slots {
-			l.prefetched += l.table.read(at)[0]
+			records = append(records, &l.table.read(at)[0])
 		}
+		var sum byte
+		for _, r := range records {
+			sum += *r
+		}
+		l.prefetched = sum
 	}
 }

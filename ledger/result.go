@@ -50,13 +50,15 @@ type Result struct {
 }
 
 // Encode gives the stored form. A refusal has no links.
-func (r Result) Encode() []byte {
-	if r.Code != OK {
-		return []byte{version, byte(r.Code)}
+func (r Result) Encode() []byte { return r.append(make([]byte, 0, maxResultSize)) }
+
+const maxResultSize = 2 + 2*8
+
+func (r Result) append(w wire.Writer) []byte {
+	if w = append(w, version, byte(r.Code)); r.Code == OK {
+		w.U64(r.Debited)
+		w.U64(r.Credited)
 	}
-	w := append(make(wire.Writer, 0, 18), version, byte(OK))
-	w.U64(r.Debited)
-	w.U64(r.Credited)
 	return w
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tally/internal/wait"
 	"tally/verify"
 )
 
@@ -20,8 +21,13 @@ const (
 	firstSpan = 8192
 	// A pass is this many turns of each source. Then the span is fitted to the entries' size anew.
 	passTurns = 16
+	// shortestLap is the fewest entries that are worth a round trip.
+	shortestLap = 256
 	// stretchTime is how long one source may hold up the others.
 	stretchTime = time.Second
+	// A fetch is brisk if it gains briskEntries in each briskTime.
+	briskTime    = 100 * time.Millisecond
+	briskEntries = 25_000
 )
 
 var errNoSource = errors.New("no source that answers has the next entries")
@@ -41,6 +47,25 @@ func (e goneError) Error() string {
 	return fmt.Sprintf("entry %d is no longer held by %s", e.from, listed(e.sources))
 }
 
+// beginCatchUp waits for this node's turn to fetch, while link lasts. The context that it returns outlives
+// link for as long as the fetch is brisk, since a node that is far behind often changes its parent.
+func (n *Node) beginCatchUp(link context.Context) (ctx context.Context, release func(), err error) {
+	if err := n.catchingUp.Acquire(link, 1); err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithCancel(n.ctx)
+	stop := context.AfterFunc(link, func() {
+		defer cancel()
+		for {
+			before := n.cfg.Log.Head().Size
+			if !wait.Sleep(ctx, briskTime) || n.cfg.Log.Head().Size < before+briskEntries {
+				return
+			}
+		}
+	})
+	return ctx, func() { stop(); cancel(); n.catchingUp.Release(1) }, nil
+}
+
 // catchUp fetches what the nodes at addresses hold beyond this node's log.
 func (n *Node) catchUp(ctx context.Context, addresses []string, accept func(verify.Block) error) error {
 	ctx, cancel := context.WithCancel(ctx)
@@ -53,7 +78,7 @@ func (n *Node) catchUp(ctx context.Context, addresses []string, accept func(veri
 // fetchFrom fetches side by side from the best of sources, and drops any that fails.
 func (n *Node) fetchFrom(sources []*source, accept func(verify.Block) error) error {
 	from := n.cfg.Log.Head().Size
-	f := fetch{node: n, accept: accept, at: from, span: firstSpan}
+	f := fetch{node: n, accept: accept, at: from, lapFrom: from, span: firstSpan}
 	if far := n.farAhead(sources, from); len(far) > 0 {
 		return goneError{from: from, sources: far, far: true}
 	}
@@ -61,10 +86,7 @@ func (n *Node) fetchFrom(sources []*source, accept func(verify.Block) error) err
 		return err
 	}
 	for len(f.lanes) > 0 {
-		to := uint64(forever)
-		for _, l := range f.lanes {
-			to = min(to, l.Size)
-		}
+		to := f.goal()
 		if f.at >= to {
 			return nil
 		}
@@ -101,11 +123,12 @@ func (n *Node) farAhead(sources []*source, from uint64) (far []string) {
 }
 
 type fetch struct {
-	node   *Node
-	accept func(verify.Block) error
-	lanes  []*lane
-	at     uint64 // the log is verified this far
-	span   uint64
+	node    *Node
+	accept  func(verify.Block) error
+	lanes   []*lane
+	at      uint64 // the log is verified this far
+	lapFrom uint64 // where it was when the goal was last set
+	span    uint64
 	// What has been fetched, to tell the mean size of an entry.
 	bytes, count uint64
 }
@@ -113,7 +136,8 @@ type fetch struct {
 // lane is one source's part in a fetch.
 type lane struct {
 	*source
-	inbox *inbox
+	inbox  *inbox
+	latest uint64 // the size of its log when it last sent a block
 }
 
 // choose keeps the sources that hold most of what the best one does.
@@ -132,12 +156,29 @@ func (f *fetch) choose(sources []*source) error {
 	}
 	for _, s := range sources {
 		if len(f.lanes) < maxSources && s.holds(f.at, f.node.cfg.Thin) && s.Size-f.at >= (best-f.at)/4*3 {
-			l := &lane{s, newInbox()}
+			l := &lane{s, newInbox(), s.Size}
 			f.lanes = append(f.lanes, l)
 			go l.inbox.fill(s.ctx, s.conn, unexpected)
 		}
 	}
 	return nil
+}
+
+// goal is the size that all sources hold. Once that is reached, it moves on to what they have gained
+// meanwhile, while each such lap is much shorter than the last. A parent may send the rest far more slowly.
+func (f *fetch) goal() uint64 {
+	offered, latest := uint64(forever), uint64(forever)
+	for _, l := range f.lanes {
+		offered, latest = min(offered, l.Size), min(latest, l.latest)
+	}
+	if f.at < offered || latest < f.at+shortestLap || latest-f.at > (f.at-f.lapFrom)/2 {
+		return offered
+	}
+	for _, l := range f.lanes {
+		l.Size = latest
+	}
+	f.lapFrom = f.at
+	return latest
 }
 
 // pass fetches up to an index. If it fails, it names the source.
@@ -172,7 +213,7 @@ func (f *fetch) stretch(l *lane, stop uint64) error {
 		if allowed -= time.Since(began); err != nil {
 			return err
 		}
-		if a.Serial != l.serial || a.end == nil && a.Certificate.Size <= f.at {
+		if l.latest = max(l.latest, a.SourceSize); a.Serial != l.serial || a.end == nil && a.Certificate.Size <= f.at {
 			continue
 		}
 		block, err := a.block(f.node.cfg.Thin)

@@ -122,6 +122,7 @@ type Node struct {
 	tip          *tip
 	budgets      budgets
 	rangeSlots   *semaphore.Weighted
+	catchingUp   *semaphore.Weighted
 	nonces       nonceQueue
 	work         workMeter
 	skippedAt    atomic.Int64 // when SkipBeyond was last acted on, in Unix seconds
@@ -146,7 +147,7 @@ func New(cfg Config) *Node {
 	n.ticker = time.NewTimer(0)
 	n.tip = newTip(cfg.Log)
 	n.nonces.ready = make(chan struct{}, 1)
-	n.rangeSlots = semaphore.NewWeighted(rangeStreams)
+	n.rangeSlots, n.catchingUp = semaphore.NewWeighted(rangeStreams), semaphore.NewWeighted(1)
 	if cfg.Voter {
 		n.budgets = newBudgets()
 	}

@@ -116,11 +116,19 @@ func (u *upstream) farFrom(size uint64) bool {
 
 // fetchElsewhere catches up outside the graph, and reports whether that got anywhere.
 func (u *upstream) fetchElsewhere() bool {
-	n, ctx := u.node, u.link.ctx
+	n := u.node
 	before := n.cfg.Log.Head().Size
+	ctx, release, err := n.beginCatchUp(u.link.ctx)
+	if err != nil {
+		return false
+	}
+	defer release()
+	if n.cfg.Log.Head().Size > before { // The last parent's fetch has just ended.
+		return true
+	}
 	learners, voters := n.knownSources()
 	// Voters are troubled only if no learner will do.
-	err := n.catchUp(ctx, learners, n.accept)
+	err = n.catchUp(ctx, learners, n.accept)
 	if err != nil && ctx.Err() == nil {
 		err = n.catchUp(ctx, slices.Concat(voters, learners), n.accept)
 	}

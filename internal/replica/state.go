@@ -22,6 +22,7 @@ type state struct {
 	passed      []barrier
 	checkpoints []uint64
 	frozen      *frozen
+	frozenAt    time.Time
 	votes       []vote
 	unreported  int64 // work; an atomic addition for each entry would wait for the machine's writes
 
@@ -95,7 +96,10 @@ func (s *state) checkpoint(index uint64) {
 	s.checkpointAt.Store(new(time.Now()))
 	s.checkpoints = append(s.checkpoints, index)
 	s.deferred.Store(index + 1)
-	s.freeze()
+	// Checkpoints come this close together only to a node that is catching up, and a frozen state slows its commands.
+	if time.Since(s.frozenAt) >= s.r.cfg.CheckpointEvery/2 {
+		s.freeze()
+	}
 }
 
 // freeze takes the deferred checkpoint's snapshot, unless the last hash is still being taken. So a node
@@ -103,6 +107,7 @@ func (s *state) checkpoint(index uint64) {
 func (s *state) freeze() {
 	if s.deferred.Load() != 0 && s.hashing.CompareAndSwap(false, true) {
 		s.frozen = &frozen{s.deferred.Swap(0) - 1, s.machine.Snapshot(), s.reportWork()}
+		s.frozenAt = time.Now()
 		s.bytes.Store(s.frozen.snapshot.Size())
 	}
 }

@@ -43,10 +43,9 @@ func (v *view) edgeTile(level int) *tile {
 // tileCache holds full tiles, each in the one place that its number gives it.
 // The newest have places of their own, so that reading old entries never slows a receipt.
 type tileCache struct {
-	newest  [64]atomic.Pointer[tile]
-	read    [32]atomic.Pointer[tile]
-	upper   [19]atomic.Pointer[tile]
-	scratch []byte // guarded by Store.appending
+	newest [64]atomic.Pointer[tile]
+	read   [32]atomic.Pointer[tile]
+	upper  [19]atomic.Pointer[tile]
 }
 
 func (c *tileCache) place(level int, n uint64, newest bool) *atomic.Pointer[tile] {

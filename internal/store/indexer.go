@@ -53,14 +53,15 @@ type indexer struct {
 type share struct {
 	tile     *tile
 	from, to int
-	before   int // the entries in earlier shares
+	full     *encodedTile // if the share fills its tile
+	before   int          // the entries in earlier shares
 }
 
 // next returns the place of the next entry.
 func (x *indexer) next() (*tile, int) {
 	if n := len(x.shares); n == 0 {
 		filled := x.view.filled(0)
-		x.shares = append(x.shares, share{x.view.edgeTile(0), filled, filled, 0})
+		x.shares = append(x.shares, share{tile: x.view.edgeTile(0), from: filled, to: filled})
 	} else if x.shares[n-1].to == tileWidth {
 		x.shares = append(x.shares, share{tile: emptyTile(0), before: x.added})
 		x.shares[n].tile.hashAll(0)
@@ -101,7 +102,7 @@ func (x *indexer) finish(block Position, complete func(n int, entry *slot)) {
 	}
 	work := func(worker int) {
 		for i := worker; i < len(x.shares); i += workers {
-			x.shares[i].hashResults(complete)
+			x.shares[i].finish(complete)
 		}
 	}
 	var others sync.WaitGroup
@@ -113,24 +114,45 @@ func (x *indexer) finish(block Position, complete func(n int, entry *slot)) {
 	for _, sh := range x.shares {
 		x.view.edge[0] = sh.tile
 		x.view.size += uint64(sh.to-sh.from) - 1
-		x.store.closeTiles(x.view, block)
+		x.store.closeTiles(x.view, block, sh.full)
 		x.view.size++
 	}
 }
 
-func (sh share) hashResults(complete func(n int, entry *slot)) {
+func (sh *share) finish(complete func(n int, entry *slot)) {
 	for i := sh.from; i < sh.to; i++ {
 		entry := &sh.tile.slots[i]
 		complete(sh.before+i-sh.from, entry)
 		sh.tile.setLeaf(ResultTree, i, verify.LeafHash(entry.result))
 	}
+	if sh.to == tileWidth {
+		sh.full = encodeTile(sh.tile)
+	}
 }
 
-// closeTiles writes out each tile that the entry at index v.size has filled.
-func (s *Store) closeTiles(v *view, block Position) {
+// encodedTile is a full tile as it is stored, and what its parent keeps of it, but for its place.
+type encodedTile struct {
+	data []byte
+	child
+}
+
+var encodedTiles = sync.Pool{New: func() any { return new(encodedTile) }}
+
+func encodeTile(t *tile) *encodedTile {
+	e := encodedTiles.Get().(*encodedTile)
+	e.data, e.child = t.append(e.data[:0], tileWidth), t.summary()
+	e.sum = checksum(e.data)
+	return e
+}
+
+// closeTiles writes out each tile that the entry at index v.size has filled. That of level 0 comes encoded.
+func (s *Store) closeTiles(v *view, block Position, encoded *encodedTile) {
 	for level := 0; v.filled(level) == tileWidth-1; level++ {
 		full, parent, i := v.edge[level], v.edgeTile(level+1), v.filled(level+1)
-		parent.children[i] = s.writeTile(full, block)
+		if level > 0 {
+			encoded = encodeTile(full)
+		}
+		parent.children[i] = s.writeTile(full, encoded, block)
 		for tree := range trees {
 			parent.setLeaf(tree, i, full.nodes[tree][1])
 		}
@@ -141,13 +163,11 @@ func (s *Store) closeTiles(v *view, block Position) {
 
 // writeTile appends a full tile to the index stream. One of level 0 can be rebuilt from
 // the log stream. The others are rare, and are written twice instead.
-func (s *Store) writeTile(t *tile, block Position) child {
-	s.cache.scratch = t.append(s.cache.scratch[:0], tileWidth)
-	data := s.cache.scratch
-	if t.at = s.tiles.append(data); t.level > 0 {
-		s.tiles.append(data)
+func (s *Store) writeTile(t *tile, e *encodedTile, block Position) child {
+	defer encodedTiles.Put(e)
+	if t.at = s.tiles.append(e.data); t.level > 0 {
+		s.tiles.append(e.data)
 	}
-	c := t.summary()
-	c.bytes, c.sum, c.block = extent{t.at, uint32(len(data))}, checksum(data), block
-	return c
+	e.bytes, e.block = extent{t.at, uint32(len(e.data))}, block
+	return e.child
 }
