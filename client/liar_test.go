@@ -137,7 +137,9 @@ func TestNoChangeToAnAnswerGetsPastTheReader(t *testing.T) {
 	web := node.HTTPClient()
 	defer web.CloseIdleConnections()
 	l := &liar{upstream: connect.NewClient(connecthttp.NewTransport(web, "https://"+c.Voters[0].Address)), honest: map[string]proto.Message{}}
-	node.Handle(transport.Read, func(conn *transport.Conn) { framedrpc.Serve(ctx, conn, l.server()) })
+	node.Handle(transport.Read, func(conn *transport.Conn) {
+		framedrpc.Serve(ctx, conn, l.server(), func(string, []byte) bool { return false })
+	})
 	r := logtest.Must(client.NewReader(client.Config{
 		Trust: admin.Trust(), Credentials: c.ClientConfig("admin").Credentials, Nodes: []string{pkitest.Serve(t, node, nil)},
 	}))

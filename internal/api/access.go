@@ -50,8 +50,11 @@ func (s *Server) begin(ctx context.Context, roles pki.Roles, fresh replica.Fresh
 		return r, err
 	}
 	s.reads.Add(1)
-	ctx, cancel := context.WithTimeout(ctx, maxWait)
-	defer cancel()
+	if fresh.Barrier || fresh.MinSize > s.Replica.View().Size { // no other read waits
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, maxWait)
+		defer cancel()
+	}
 	r.Server = s
 	if r.view, err = s.Replica.Fresh(ctx, fresh); err != nil {
 		return r, connect.Errorf(connect.CodeUnavailable, "no answer fresh enough, at verified index %d: %v", s.Replica.View().Size, err)

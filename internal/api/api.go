@@ -46,9 +46,11 @@ type Config struct {
 // Server is one node's API.
 type Server struct {
 	Config
-	store   *store.Store
-	unary   *connect.Server // behind ServeReads
-	writers writers
+	store      *store.Store
+	unary      *connect.Server // behind ServeReads
+	runsLedger bool
+	sweeper    *sweeper
+	writers    writers
 
 	streams, tails           atomic.Int64
 	receipts, refused, reads atomic.Uint64
@@ -57,6 +59,8 @@ type Server struct {
 // New returns the API of a node. It starts nothing.
 func New(config Config) *Server {
 	s := &Server{Config: config, store: config.Replica.Store(), unary: connect.NewServer()}
+	s.runsLedger = config.Replica.Trust().History().Genesis().Machine == ledger.Name
+	s.sweeper = newSweeper(s)
 	s.Register(s.unary)
 	return s
 }
@@ -64,7 +68,7 @@ func New(config Config) *Server {
 // Register adds LogService to rpc, and LedgerService if the cluster runs the ledger.
 func (s *Server) Register(rpc *connect.Server) {
 	tallyv1connect.RegisterLogServiceHandler(rpc, s)
-	if s.Replica.Trust().History().Genesis().Machine == ledger.Name {
+	if s.runsLedger {
 		tallyv1connect.RegisterLedgerServiceHandler(rpc, s)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"tally/internal/frame/protoframe"
 	"tally/internal/framedrpc"
 	"tally/internal/gen/tallyv1"
+	"tally/internal/gen/tallyv1/tallyv1connect"
 	"tally/internal/pki"
 	"tally/internal/transport"
 )
@@ -15,39 +16,74 @@ import (
 // framedIdle is how long a framed stream may go without a ping. Clients send one every second.
 const framedIdle = time.Minute
 
-type frames = protoframe.Messages[*tallyv1.SubmitStreamResponse, tallyv1.SubmitStreamRequest, *tallyv1.SubmitStreamRequest]
-
 // framed is SubmitStream without HTTP/2.
 type framed struct {
-	frames
-	conn *transport.Conn
+	protoframe.Messages[*tallyv1.SubmitStreamResponse, tallyv1.SubmitStreamRequest, *tallyv1.SubmitStreamRequest]
+	idle *time.Timer // closes the connection
 }
 
-// Receive moves the deadline only for pings, which keeps timers off the path of commands.
-func (f *framed) Receive() (*tallyv1.SubmitStreamRequest, error) {
-	request, err := f.frames.Receive()
-	if err != nil {
-		// There is no half-closed framed stream, so nobody is left to answer.
-		_ = f.conn.Close()
-		return nil, net.ErrClosed
-	}
+// notePing moves the deadline only for pings, which keeps timers off the path of commands.
+func (f *framed) notePing(request *tallyv1.SubmitStreamRequest) {
 	if request.GetPing() {
-		err = f.conn.SetDeadline(time.Now().Add(framedIdle))
+		f.idle.Reset(framedIdle)
 	}
-	return request, err
 }
 
 // ServeSubmit serves the protocol tally-submit/1 until the connection fails. The transport has
-// checked that the caller has the client role.
+// checked that the caller has the client role. The client learns of any error from the closed
+// connection, and sends its commands again.
 func (s *Server) ServeSubmit(conn *transport.Conn) {
-	if conn.SetDeadline(time.Now().Add(framedIdle)) == nil {
-		// The client learns of any error from the closed connection, and sends its commands again.
-		_ = s.serveStream(context.Background(), conn.Peer.Name, &framed{frames{Conn: conn, Limit: maxRequest}, conn})
+	stream := &framed{idle: time.AfterFunc(framedIdle, func() { _ = conn.Close() })}
+	defer stream.idle.Stop()
+	stream.Conn, stream.Limit = conn, maxRequest
+	socket, err := transport.Replace(conn, s.sweeper.set.Adopt)
+	if err != nil {
+		_ = s.serveStream(context.Background(), conn.Peer.Name, unswept{stream, conn})
+		return
 	}
+	w := &swept{framed: stream, socket: socket}
+	w.session = s.newSession(conn.Peer.Name, w)
+	w.session.hold = socket.Hold
+	if socket.Start(func() { s.sweeper.read(w) }) == nil {
+		<-socket.Closed()
+	}
+	w.session.fail(net.ErrClosed)
+	_ = w.session.finish()
+}
+
+// unswept is a framed stream with a goroutine of its own, on a system that has no sweeps.
+type unswept struct {
+	*framed
+	conn net.Conn
+}
+
+func (u unswept) Receive() (*tallyv1.SubmitStreamRequest, error) {
+	request, err := u.framed.Receive()
+	if err != nil {
+		// There is no half-closed framed stream, so nobody is left to answer.
+		_ = u.conn.Close()
+		return nil, net.ErrClosed
+	}
+	u.notePing(request)
+	return request, nil
 }
 
 // ServeReads serves the protocol tally-read/1 until the connection fails: the API's unary calls,
 // with the same handlers and so the same role checks as over HTTP.
 func (s *Server) ServeReads(conn *transport.Conn) {
-	framedrpc.Serve(pki.WithIdentity(context.Background(), conn.Peer), conn, s.unary)
+	framedrpc.Serve(pki.WithIdentity(context.Background(), conn.Peer), conn, s.unary, s.quick)
+}
+
+// quick is true of a read of a balance that asks for no freshness, and so waits for nothing.
+// Another state machine's queries may be slow.
+func (s *Server) quick(procedure string, request []byte) bool {
+	if !s.runsLedger || procedure != tallyv1connect.LogServiceQueryProcedure && procedure != tallyv1connect.LedgerServiceGetBalanceProcedure {
+		return false
+	}
+	plain := true
+	err := eachField(request, func(f field, _ uint64, _ []byte) error {
+		plain = plain && f != readFreshness
+		return nil
+	})
+	return plain && err == nil
 }

@@ -20,12 +20,20 @@ const (
 	maxUnanswered = 1 << 15
 	maxCommands   = 1 << 14 // in one request
 	maxOutcomes   = 512     // in one response: under 4 MiB even with the longest results
+	keptAnswers   = 64      // the most that an idle stream keeps memory for
 )
+
+var errTooManyCommands = connect.Errorf(connect.CodeInvalidArgument, "a request may hold %d commands at most", maxCommands)
+
+// responder is the sending half of a stream of commands. It keeps no reference to a response.
+type responder interface {
+	Send(*tallyv1.SubmitStreamResponse) error
+}
 
 // submitStream is the server's end of a stream of commands.
 type submitStream interface {
+	responder
 	Receive() (*tallyv1.SubmitStreamRequest, error)
-	Send(*tallyv1.SubmitStreamResponse) error
 }
 
 // SubmitStream implements LogService.
@@ -40,20 +48,23 @@ func (s *Server) SubmitStream(ctx context.Context, stream tallyv1connect.LogServ
 	return s.serveStream(ctx, caller.Name, stream)
 }
 
-// session is one stream. Its own goroutine reads commands and the server's writers send outcomes,
-// so that neither the voter nor the reading ever waits for the client.
+// session is one stream. The sweeper or its own goroutine reads commands and the server's writers
+// send outcomes, so that neither the voter nor the reading ever waits for the client.
 type session struct {
 	*Server
 	submitter string
-	stream    submitStream
+	stream    responder
 	sent      verify.Certificate // the last that flush sent
+	hold      func(bool)         // stops and resumes the sweeper's reading
 
 	mu         sync.Mutex
 	flushed    sync.Cond
 	flushing   bool // it is with the writers
 	ready      []answer
+	spare      []answer // the memory of the last answers that were sent
 	pong       bool
 	epoch      uint64 // the newest that the client has, or has been sent
+	next       uint64 // the sequence number of the next command
 	unanswered int
 	err        error // the stream is broken
 }
@@ -66,14 +77,24 @@ type answer struct {
 
 // serveStream returns once every command is answered or the stream breaks, and nothing is being sent.
 func (s *Server) serveStream(ctx context.Context, submitter string, stream submitStream) error {
-	s.streams.Add(1)
-	defer s.streams.Add(-1)
-	n := &session{Server: s, submitter: submitter, stream: stream}
-	n.flushed.L = &n.mu
+	n := s.newSession(submitter, stream)
 	defer context.AfterFunc(ctx, func() { n.fail(ctx.Err()) })()
-	if err := n.read(); !errors.Is(err, io.EOF) {
+	if err := n.read(stream); !errors.Is(err, io.EOF) {
 		n.fail(err)
 	}
+	return n.finish()
+}
+
+func (s *Server) newSession(submitter string, stream responder) *session {
+	s.streams.Add(1)
+	n := &session{Server: s, submitter: submitter, stream: stream, hold: func(bool) {}}
+	n.flushed.L = &n.mu
+	return n
+}
+
+// finish waits until every command is answered or the stream is broken, and nothing is being sent.
+func (n *session) finish() error {
+	defer n.streams.Add(-1)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for n.flushing || n.unanswered > 0 && n.err == nil {
@@ -89,63 +110,54 @@ func (n *session) fail(err error) {
 	n.flushed.Signal()
 }
 
-func (n *session) read() error {
-	var entries []verify.Entry
-	for sequence := uint64(0); ; {
-		request, err := n.stream.Receive()
+func (n *session) read(stream submitStream) error {
+	gathered := gathering{Server: n.Server}
+	for {
+		request, err := stream.Receive()
 		if err != nil {
 			return err
 		}
-		if err := n.admitRequest(request); err != nil {
+		n.awaitRoom()
+		if err := gathered.add(n, request); err != nil {
 			return err
 		}
-		entries = entries[:0]
-		for _, command := range request.GetCommands() {
-			entry, err := toEntry(command, n.submitter)
-			if err == nil {
-				entries = append(entries, entry)
-				continue
-			}
-			sequence, entries = n.forward(sequence, entries), entries[:0]
-			n.answer(sequence, []voter.Outcome{{Err: err}})
-			sequence++
-		}
-		sequence = n.forward(sequence, entries)
+		gathered.forward()
 	}
 }
 
-// admitRequest waits until the stream has room for a request's commands, and notes its ping.
-func (n *session) admitRequest(request *tallyv1.SubmitStreamRequest) error {
-	if len(request.GetCommands()) > maxCommands {
-		return connect.Errorf(connect.CodeInvalidArgument, "a request may hold %d commands at most", maxCommands)
-	}
+func (n *session) awaitRoom() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for n.unanswered >= maxUnanswered && n.err == nil {
 		n.flushed.Wait()
 	}
-	n.unanswered += len(request.GetCommands())
+}
+
+// admitRequest counts a request's commands and notes its ping. It returns the first one's sequence number.
+func (n *session) admitRequest(request *tallyv1.SubmitStreamRequest) (uint64, error) {
+	count := len(request.GetCommands())
+	if count > maxCommands {
+		return 0, errTooManyCommands
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.addUnanswered(count)
+	n.next += uint64(count)
 	n.epoch = max(n.epoch, request.GetEpoch())
 	if request.GetPing() {
 		n.pong = true
 		n.schedule()
 	}
-	return n.err
+	return n.next - uint64(count), n.err
 }
 
-// forward gives the voter consecutive commands, and returns the sequence number after them.
-func (n *session) forward(first uint64, entries []verify.Entry) uint64 {
-	if len(entries) == 0 {
-		return first
+// addUnanswered holds the stream while too many of its commands are unanswered. The caller holds mu.
+func (n *session) addUnanswered(count int) {
+	wasFull := n.unanswered >= maxUnanswered
+	n.unanswered += count
+	if full := n.unanswered >= maxUnanswered; full != wasFull {
+		n.hold(full)
 	}
-	if err := n.submit(entries, func(outcomes []voter.Outcome) { n.answer(first, outcomes) }); err != nil {
-		outcomes := make([]voter.Outcome, len(entries))
-		for i := range outcomes {
-			outcomes[i].Err = err
-		}
-		n.answer(first, outcomes)
-	}
-	return first + uint64(len(entries))
 }
 
 func (n *session) answer(first uint64, outcomes []voter.Outcome) {
@@ -167,37 +179,71 @@ func (n *session) schedule() {
 
 // flush sends one response.
 func (n *session) flush() {
-	n.mu.Lock()
-	count := min(len(n.ready), maxOutcomes)
-	answers, pong := n.ready[:count:count], n.pong
-	n.ready, n.pong = n.ready[count:], false
-	n.mu.Unlock()
-
-	err := n.stream.Send(n.respond(answers, pong))
+	answers, pong := n.takeReady()
+	r := replies.Get().(*reply)
+	err := n.stream.Send(n.respond(r, answers, pong))
+	replies.Put(r)
 
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.flushing, n.unanswered, n.err = false, n.unanswered-count, cmp.Or(n.err, err)
+	if cap(answers) <= keptAnswers {
+		n.spare = answers[:0]
+	}
+	n.addUnanswered(-len(answers))
+	n.flushing, n.err = false, cmp.Or(n.err, err)
 	n.schedule()
 	n.flushed.Signal()
 }
 
-func (n *session) respond(answers []answer, pong bool) *tallyv1.SubmitStreamResponse {
-	view := n.Replica.View()
-	response := &tallyv1.SubmitStreamResponse{Pong: pong, Outcomes: make([]*tallyv1.Outcome, len(answers))}
+func (n *session) takeReady() (answers []answer, pong bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	pong, n.pong = n.pong, false
+	if len(n.ready) > maxOutcomes {
+		answers, n.ready = n.ready[:maxOutcomes:maxOutcomes], n.ready[maxOutcomes:]
+	} else {
+		answers, n.ready, n.spare = n.ready, n.spare, nil
+	}
+	return answers, pong
+}
+
+// reply is the memory of one response, which is used again for another stream's.
+type reply struct {
+	response    tallyv1.SubmitStreamResponse
+	outcomes    []*tallyv1.Outcome
+	certificate []byte
+}
+
+var replies = sync.Pool{New: func() any { return new(reply) }}
+
+func (r *reply) reset(outcomes int) *tallyv1.SubmitStreamResponse {
+	for len(r.outcomes) < outcomes {
+		r.outcomes = append(r.outcomes, new(tallyv1.Outcome))
+	}
+	r.response = tallyv1.SubmitStreamResponse{Outcomes: r.outcomes[:outcomes]}
+	return &r.response
+}
+
+func (n *session) respond(r *reply, answers []answer, pong bool) *tallyv1.SubmitStreamResponse {
+	view, response := n.Replica.View(), r.reset(len(answers))
+	response.Pong = pong
 	n.addHandovers(response, view.Trust.History())
 	for i, a := range answers {
-		o := &tallyv1.Outcome{Sequence: a.sequence}
-		response.Outcomes[i] = o
+		o := response.GetOutcomes()[i]
+		*o = tallyv1.Outcome{Sequence: a.sequence, Proof: o.GetProof()[:0]}
 		result, proof, err := n.receipt(view, a.Outcome)
 		if err != nil {
 			o.Refusal, _ = n.refuse(err)
 			o.Detail = err.Error()
 			continue
 		}
-		o.Index, o.Result, o.Proof = a.Index, result, joinHashes(proof)
+		o.Index, o.Result = a.Index, result
+		for i := range proof {
+			o.Proof = append(o.Proof, proof[i][:]...)
+		}
 		if view.Certificate != n.sent {
-			n.sent, response.Certificate = view.Certificate, view.Certificate.Append(make([]byte, 0, verify.CertificateSize))
+			n.sent, r.certificate = view.Certificate, view.Certificate.Append(r.certificate[:0])
+			response.Certificate = r.certificate
 		}
 	}
 	return response
@@ -210,12 +256,4 @@ func (n *session) addHandovers(response *tallyv1.SubmitStreamResponse, history *
 	if len(response.GetHandovers()) > 0 {
 		n.epoch = max(n.epoch, uint64(history.Genesis().Membership.Epoch)) + uint64(len(response.GetHandovers()))
 	}
-}
-
-func joinHashes(proof []verify.Hash) []byte {
-	joined := make([]byte, 0, len(proof)*len(verify.Hash{}))
-	for i := range proof {
-		joined = append(joined, proof[i][:]...)
-	}
-	return joined
 }

@@ -33,9 +33,9 @@ func Read(r io.Reader, buf []byte, limit int) ([]byte, error) {
 	if _, err := io.ReadFull(r, header[:]); err != nil {
 		return nil, err
 	}
-	n := int(binary.BigEndian.Uint32(header[:]))
-	if n < 0 || n > limit {
-		return nil, fmt.Errorf("a frame of %d bytes is over the limit of %d", n, limit)
+	n, err := length(header[:], limit)
+	if err != nil {
+		return nil, err
 	}
 	if n > cap(buf) {
 		buf = make([]byte, n)
@@ -46,6 +46,26 @@ func Read(r io.Reader, buf []byte, limit int) ([]byte, error) {
 		return nil, err
 	}
 	return buf[:n], nil
+}
+
+// Cut returns the first frame of bytes that have been received, and what follows it, if it is whole.
+func Cut(received []byte, limit int) (frame, rest []byte, whole bool, err error) {
+	if len(received) < 4 {
+		return nil, nil, false, nil
+	}
+	n, err := length(received, limit)
+	if err != nil || n > len(received)-4 {
+		return nil, nil, false, err
+	}
+	return received[4 : 4+n], received[4+n:], true, nil
+}
+
+func length(header []byte, limit int) (int, error) {
+	n := int(binary.BigEndian.Uint32(header))
+	if n < 0 || n > limit {
+		return 0, fmt.Errorf("a frame of %d bytes is over the limit of %d", n, limit)
+	}
+	return n, nil
 }
 
 // Buffered reports whether r holds a whole frame, so that Read would not wait.

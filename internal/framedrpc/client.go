@@ -1,6 +1,7 @@
 package framedrpc
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"net"
@@ -178,8 +179,8 @@ func (l *link) forget(tag uint64) chan<- response {
 }
 
 func (l *link) read(conn net.Conn) error {
-	for {
-		raw, err := frame.Read(conn, nil, maxResponse)
+	for in := bufio.NewReader(conn); ; {
+		raw, err := frame.Read(in, nil, maxResponse)
 		if err != nil {
 			return err
 		}

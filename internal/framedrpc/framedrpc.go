@@ -37,17 +37,28 @@ func newOutbox(conn net.Conn) *outbox {
 	return o
 }
 
-// send writes a frame of a tag and what fill appends. A failed write closes the connection, which
-// its reader then reports.
+// send writes a frame of a tag and what fill appends.
 func (o *outbox) send(tag uint64, fill func(*wire.Writer)) {
+	o.add(tag, fill)
+	o.flush()
+}
+
+// add is send that leaves the frame for the next flush.
+func (o *outbox) add(tag uint64, fill func(*wire.Writer)) {
 	o.mu.Lock()
+	defer o.mu.Unlock()
 	start := len(o.waiting)
 	o.waiting.U32(0)
 	o.waiting.U64(tag)
 	fill(&o.waiting)
 	binary.BigEndian.PutUint32(o.waiting[start:], uint32(len(o.waiting)-start-4))
-	first := !o.writing
-	o.writing = true
+}
+
+// flush has the waiting frames written. A failed write closes the connection, which its reader then reports.
+func (o *outbox) flush() {
+	o.mu.Lock()
+	first := !o.writing && len(o.waiting) > 0
+	o.writing = o.writing || first
 	o.mu.Unlock()
 	// The first write is this goroutine's, which saves a wake-up. It does not stay for other people's.
 	if first && o.writeWaiting() {

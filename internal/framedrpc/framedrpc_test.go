@@ -36,6 +36,9 @@ func echo() *connect.Server {
 	return rpc
 }
 
+// saysNo picks the calls that are quick.
+func saysNo(_ string, request []byte) bool { return strings.Contains(string(request), "no") }
+
 var echoSpec = connect.Spec{Procedure: "/test/Echo", StreamType: connect.StreamTypeUnary}
 
 func connectTo(t *testing.T, serve func(net.Conn)) func(string) error {
@@ -58,7 +61,7 @@ func connectTo(t *testing.T, serve func(net.Conn)) func(string) error {
 
 func TestCallsShareAConnectionUpToTheBound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		call := connectTo(t, func(conn net.Conn) { Serve(t.Context(), conn, echo()) })
+		call := connectTo(t, func(conn net.Conn) { Serve(t.Context(), conn, echo(), saysNo) })
 		if err := call("no"); connect.CodeOf(err) != connect.CodePermissionDenied || !strings.Contains(err.Error(), "not you") {
 			t.Errorf("a refusal: %v", err)
 		}
@@ -76,6 +79,9 @@ func TestCallsShareAConnectionUpToTheBound(t *testing.T) {
 		synctest.Wait()
 		if err := call("one more"); connect.CodeOf(err) != connect.CodeResourceExhausted {
 			t.Errorf("a call past the bound: %v", err)
+		}
+		if err := call("now"); err != nil {
+			t.Errorf("a quick call past the bound: %v", err)
 		}
 		calls.Wait()
 	})
@@ -95,7 +101,7 @@ func TestACallSurvivesItsConnectionClosing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		call := connectTo(t, func(conn net.Conn) {
 			defer time.AfterFunc(2500*time.Millisecond, func() { _ = conn.Close() }).Stop()
-			Serve(t.Context(), conn, echo())
+			Serve(t.Context(), conn, echo(), saysNo)
 		})
 		if err := errors.Join(call(".."), call("..")); err != nil {
 			t.Error(err)
@@ -112,7 +118,7 @@ func FuzzServe(f *testing.F) {
 			_, _ = near.Write(input)
 			_ = near.Close()
 		}()
-		Serve(t.Context(), far, echo())
+		Serve(t.Context(), far, echo(), saysNo)
 		if _, err := far.Write([]byte{0}); err == nil {
 			t.Error("the connection is still open")
 		}

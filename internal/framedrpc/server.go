@@ -1,16 +1,18 @@
 package framedrpc
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"net"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
 	"tally/internal/frame"
+	"tally/internal/wait"
 	"tally/internal/wire"
 )
 
@@ -21,50 +23,79 @@ const (
 	maxIdle    = time.Minute
 )
 
+// Quick reports whether a call is sure to be answered in a moment. Such calls run one after another
+// on the goroutine that reads them, and those that arrived together are answered in one write.
+type Quick func(procedure string, request []byte) bool
+
+// server is the answering end of one connection.
+type server struct {
+	ctx      context.Context
+	rpc      *connect.Server
+	quick    Quick
+	unary    map[string]bool
+	out      *outbox
+	handlers *wait.Crew
+	calls    atomic.Int32 // in progress
+}
+
 // Serve answers calls to the unary methods of rpc, until the connection fails.
 // The handlers' contexts derive from ctx.
-func Serve(ctx context.Context, conn net.Conn, rpc *connect.Server) {
-	unary := map[string]bool{}
-	for spec := range rpc.Specs() {
-		unary[spec.Procedure] = spec.StreamType == connect.StreamTypeUnary
-	}
+func Serve(ctx context.Context, conn net.Conn, rpc *connect.Server, quick Quick) {
 	ctx, cancel := context.WithCancel(ctx)
-	var handlers sync.WaitGroup
+	s := &server{ctx: ctx, rpc: rpc, quick: quick, unary: map[string]bool{}, out: newOutbox(conn), handlers: wait.NewCrew(ctx)}
+	for spec := range rpc.Specs() {
+		s.unary[spec.Procedure] = spec.StreamType == connect.StreamTypeUnary
+	}
 	defer func() {
 		cancel()
 		_ = conn.Close()
-		handlers.Wait()
+		s.handlers.Wait()
 	}()
-	out, slots := newOutbox(conn), make(chan struct{}, maxCalls)
-	for renewed := (time.Time{}); ; out.awaitRoom(maxUnsent) {
+	in := bufio.NewReader(conn)
+	for renewed := (time.Time{}); ; {
+		if !frame.Buffered(in) {
+			s.out.flush()
+			s.out.awaitRoom(maxUnsent)
+		}
 		if time.Since(renewed) > maxIdle/2 {
 			renewed = time.Now()
 			_ = conn.SetDeadline(renewed.Add(maxIdle)) // if it fails, so does the read
 		}
-		raw, err := frame.Read(conn, nil, maxRequest)
+		raw, err := frame.Read(in, nil, maxRequest)
 		r := wire.NewReader(raw)
-		tag, procedure, call := r.U64(), r.Text(), &serverCall{request: r.Rest()}
-		switch {
-		case err != nil || r.Err() != nil:
+		tag, procedure, request := r.U64(), r.Text(), r.Rest()
+		if err != nil || r.Err() != nil {
 			return
-		case procedure == "":
-			respond(out, tag, nil, nil)
-		case !unary[procedure]:
-			respond(out, tag, nil, connect.Errorf(connect.CodeUnimplemented, "this node has no call %.100q", procedure))
-		case len(slots) == maxCalls:
-			respond(out, tag, nil, connect.Errorf(connect.CodeResourceExhausted, "%d calls are in progress on this connection", maxCalls))
-		default:
-			slots <- struct{}{}
-			handlers.Go(func() {
-				err := rpc.Call(ctx, procedure, nil, call)
-				<-slots
-				respond(out, tag, call.response, err)
-			})
 		}
+		s.start(tag, procedure, request)
 	}
 }
 
-func respond(out *outbox, tag uint64, body []byte, err error) {
+// start answers a call, or has another goroutine answer it. The caller flushes.
+func (s *server) start(tag uint64, procedure string, request []byte) {
+	call := &serverCall{request: request}
+	switch {
+	case procedure == "":
+		s.respond(tag, nil, nil)
+	case !s.unary[procedure]:
+		s.respond(tag, nil, connect.Errorf(connect.CodeUnimplemented, "this node has no call %.100q", procedure))
+	case s.quick(procedure, request):
+		err := s.rpc.Call(s.ctx, procedure, nil, call)
+		s.respond(tag, call.response, err)
+	case s.calls.Load() == maxCalls:
+		s.respond(tag, nil, connect.Errorf(connect.CodeResourceExhausted, "%d calls are in progress on this connection", maxCalls))
+	default:
+		s.calls.Add(1)
+		s.handlers.Go(func() {
+			err := s.rpc.Call(s.ctx, procedure, nil, call)
+			s.calls.Add(-1)
+			s.respond(tag, call.response, err)
+			s.out.flush()
+		})
+	}
+}
+
+func (s *server) respond(tag uint64, body []byte, err error) {
 	var code connect.Code
 	if err != nil {
 		code, body = connect.CodeOf(err), nil
@@ -72,7 +103,7 @@ func respond(out *outbox, tag uint64, body []byte, err error) {
 			body = []byte(coded.Message())
 		}
 	}
-	out.send(tag, func(w *wire.Writer) {
+	s.out.add(tag, func(w *wire.Writer) {
 		w.U32(uint32(code))
 		w.Raw(body)
 	})

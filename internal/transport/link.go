@@ -86,8 +86,22 @@ func (l *link) send(p []byte) (int, error) {
 func (l *link) Close() error {
 	l.transport.mu.Lock()
 	delete(l.transport.links, l)
+	raw := l.Conn // see Replace
 	l.transport.mu.Unlock()
-	return l.Conn.Close()
+	return raw.Close()
+}
+
+// Replace runs conn's TLS over what replace makes of the raw connection under it, unless that
+// fails. Nothing may be reading or writing conn meanwhile.
+func Replace[Raw net.Conn](conn *Conn, replace func(net.Conn) (Raw, error)) (Raw, error) {
+	l := conn.link
+	l.transport.mu.Lock()
+	defer l.transport.mu.Unlock()
+	raw, err := replace(l.Conn)
+	if err == nil {
+		l.Conn = raw
+	}
+	return raw, err
 }
 
 const (
@@ -123,7 +137,7 @@ type stream struct {
 }
 
 func newConn(secure *tls.Conn, l *link) *Conn {
-	return &Conn{Conn: &stream{Conn: secure, link: l}, Peer: l.peer}
+	return &Conn{Conn: &stream{Conn: secure, link: l}, Peer: l.peer, link: l}
 }
 
 func (s *stream) Write(p []byte) (int, error) {

@@ -108,6 +108,8 @@ func (t *Transport) Identity() pki.Identity { return t.config.Credentials.Identi
 type Conn struct {
 	net.Conn
 	Peer pki.Identity
+
+	link *link
 }
 
 // Dial connects to the node at address. The context bounds the dial only, and so does a 10 s limit.

@@ -1,4 +1,4 @@
-// Package wait holds the two ways in which Tally's goroutines pause and wake each other.
+// Package wait holds the ways in which Tally's goroutines pause, and wake each other.
 package wait
 
 import (

@@ -106,7 +106,7 @@ func (r *reference) open(entry record.Step, submitter string, o ledger.Open) (re
 		return ledger.Result{Code: ledger.Denied}
 	}
 	for i := range count {
-		if _, exists := r.accounts.get(o.Account+i); exists {
+		if _, exists := r.accounts.get(o.Account + i); exists {
 			return ledger.Result{Code: ledger.Exists}
 		}
 	}

@@ -60,10 +60,10 @@ func (w *Workload) startRead(ctx context.Context, n *node, read record.Read) {
 		n.inFlight.Add(-1)
 		return
 	}
-	go func() {
+	w.readers.Go(func() {
 		defer n.inFlight.Add(-1)
 		w.ask(ctx, n, read)
-	}()
+	})
 }
 
 // paceOwnWriteReads marks reads as due, and the next receipts take them up. Such reads are made

@@ -1,0 +1,26 @@
+//go:build !linux
+
+package sweep
+
+import (
+	"errors"
+	"iter"
+	"net"
+	"time"
+)
+
+// Since duplicate fails, there is never a Socket, and nothing else here is called.
+func duplicate(net.Conn) (int, error) { return 0, errors.ErrUnsupported }
+
+type poller struct{}
+
+func newPoller() (*poller, error)                       { return nil, errors.ErrUnsupported }
+func (*poller) close()                                  {}
+func (*poller) add(int) error                           { return errors.ErrUnsupported }
+func (*poller) remove(int)                              {}
+func (*poller) watch(int, bool, bool) error             { return errors.ErrUnsupported }
+func (*poller) wait(time.Duration) iter.Seq2[int, bool] { return nil }
+func sleep(time.Duration)                               {}
+func read(int, []byte) (int, error)                     { return 0, errors.ErrUnsupported }
+func write(int, []byte) (int, error)                    { return 0, errors.ErrUnsupported }
+func closeSocket(int)                                   {}
