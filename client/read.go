@@ -109,24 +109,16 @@ type Inclusion struct {
 
 // ProveInclusion returns the leaf hash at an index with its proof. A client may ask only about its own entries.
 func (r *Reader) ProveInclusion(ctx context.Context, index uint64, fresh Freshness) (Inclusion, error) {
-	return ask(ctx, r, func(ctx context.Context, n *node) (none Inclusion, _ error) {
+	call := func(ctx context.Context, n *node) (pathAnswer, []byte, error) {
 		response, err := n.log.ProveInclusion(ctx, &tallyv1.ProveInclusionRequest{Freshness: fresh.message(), Index: index})
-		if err != nil {
-			return none, err
+		return response, response.GetLeaf(), err
+	}
+	return provePath(ctx, r, fresh, call, func(p path) (Inclusion, error) {
+		if index >= p.verified.Index {
+			return Inclusion{Verified: p.verified}, pastEnd(index, p.verified)
 		}
-		c, verified, err := r.certify(ctx, n, response, fresh)
-		if err != nil {
-			return none, err
-		}
-		if index >= verified.Index {
-			return Inclusion{Verified: verified}, pastEnd(index, verified)
-		}
-		leaf, leafErr := toHash(response.GetLeaf())
-		proof, proofErr := toHashes(response.GetProof())
-		if err := errors.Join(leafErr, proofErr, verify.CheckInclusion(leaf, index, proof, c.Size, c.Root)); err != nil {
-			return none, unverified(err)
-		}
-		return Inclusion{index, leaf, proof, c, verified}, nil
+		return unless(Inclusion{index, p.start, p.proof, p.certificate, p.verified},
+			p.malformed, verify.CheckInclusion(p.start, index, p.proof, p.certificate.Size, p.certificate.Root))
 	})
 }
 
@@ -141,22 +133,55 @@ type Consistency struct {
 
 // ProveConsistency proves which root the log had at an earlier size. Compare OldRoot with the one you hold.
 func (r *Reader) ProveConsistency(ctx context.Context, oldSize uint64, fresh Freshness) (Consistency, error) {
-	return ask(ctx, r, func(ctx context.Context, n *node) (none Consistency, _ error) {
+	call := func(ctx context.Context, n *node) (pathAnswer, []byte, error) {
 		response, err := n.log.ProveConsistency(ctx, &tallyv1.ProveConsistencyRequest{Freshness: fresh.message(), OldSize: oldSize})
-		if err != nil {
-			return none, err
-		}
-		c, verified, err := r.certify(ctx, n, response, fresh)
-		if err != nil {
-			return none, err
-		}
-		oldRoot, rootErr := toHash(response.GetOldRoot())
-		proof, proofErr := toHashes(response.GetProof())
-		if err := errors.Join(rootErr, proofErr, verify.CheckConsistency(oldSize, oldRoot, proof, c.Size, c.Root)); err != nil {
-			return none, unverified(err)
-		}
-		return Consistency{oldSize, oldRoot, proof, c, verified}, nil
+		return response, response.GetOldRoot(), err
+	}
+	return provePath(ctx, r, fresh, call, func(p path) (Consistency, error) {
+		return unless(Consistency{oldSize, p.start, p.proof, p.certificate, p.verified},
+			p.malformed, verify.CheckConsistency(oldSize, p.start, p.proof, p.certificate.Size, p.certificate.Root))
 	})
+}
+
+// path is a proof that leads from a hash to the root of a checked certificate, if the node is honest.
+type path struct {
+	start       verify.Hash
+	proof       []verify.Hash
+	malformed   error // of those two
+	certificate *verify.Certificate
+	verified    Verified
+}
+
+type pathAnswer interface {
+	certified
+	GetProof() [][]byte
+}
+
+// provePath asks for a path with call, which also gives its start, and has check judge it.
+func provePath[T any](ctx context.Context, r *Reader, fresh Freshness,
+	call func(context.Context, *node) (pathAnswer, []byte, error), check func(path) (T, error),
+) (T, error) {
+	return ask(ctx, r, func(ctx context.Context, n *node) (none T, _ error) {
+		answer, rawStart, err := call(ctx, n)
+		if err != nil {
+			return none, err
+		}
+		certificate, verified, err := r.certify(ctx, n, answer, fresh)
+		if err != nil {
+			return none, err
+		}
+		start, startErr := toHash(rawStart)
+		proof, proofErr := toHashes(answer.GetProof())
+		return check(path{start, proof, errors.Join(startErr, proofErr), certificate, verified})
+	})
+}
+
+// unless gives a value only if nothing is wrong with it.
+func unless[T any](value T, wrong ...error) (none T, _ error) {
+	if err := errors.Join(wrong...); err != nil {
+		return none, unverified(err)
+	}
+	return value, nil
 }
 
 // Answer is the state machine's answer to a query. It is the node's word.
