@@ -162,13 +162,13 @@ func checkAddresses(field string, addresses ...string) error {
 func CheckAddress(address string) error {
 	host, port, err := net.SplitHostPort(address)
 	number, _ := strconv.ParseUint(port, 10, 32)
-	if err != nil || host == "" || net.ParseIP(host).IsUnspecified() || number < 1 || number > 65535 || !hostPattern.MatchString(host) {
+	if err != nil || host == "" || net.ParseIP(host).IsUnspecified() || number < 1 || number > 65535 || len(host) > 253 || !hostPattern.MatchString(host) {
 		return fmt.Errorf("%q is not an address that others can dial; write HOST:PORT, such as tally-a.example:7400", address)
 	}
 	return nil
 }
 
-var hostPattern = regexp.MustCompile(`^[A-Za-z0-9._:%-]{1,253}$`)
+var hostPattern = regexp.MustCompile(`^[A-Za-z0-9._:%-]+$`)
 
 func isURL(location string) bool { return strings.Contains(location, "://") }
 

@@ -80,11 +80,11 @@ func (id Identity) Require(wanted Roles) error {
 }
 
 // Names end up in file names, logs, terminals and metric labels, so they are plain.
-var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]*$`)
 
 // CheckName refuses a name that a certificate cannot carry.
 func CheckName(name string) error {
-	if !namePattern.MatchString(name) {
+	if len(name) > 64 || !namePattern.MatchString(name) {
 		return fmt.Errorf("invalid name %q: use 1 to 64 letters, digits and . _ @ -, starting with a letter or digit", name)
 	}
 	return nil
