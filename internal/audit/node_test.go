@@ -76,7 +76,9 @@ func (l liar) serve(t *testing.T, learner config.Party, upstream string) string 
 	l.upstream = tallyv1connect.NewLogServiceClient(connect.NewClient(connecthttp.NewTransport(web, "https://"+upstream)))
 	tallyv1connect.RegisterLogServiceHandler(rpc, l)
 	connecthttp.Mount(mux, rpc)
-	node.Handle(transport.Read, func(conn *transport.Conn) { framedrpc.Serve(t.Context(), conn, rpc) })
+	node.Handle(transport.Read, func(conn *transport.Conn) {
+		framedrpc.Serve(t.Context(), conn, rpc, func(string, []byte) bool { return false })
+	})
 	return pkitest.Serve(t, node, mux)
 }
 
