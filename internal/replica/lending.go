@@ -150,7 +150,7 @@ func (s *snapshots) refuseReplacement(o snapshot.Offer) error {
 func (s *snapshots) keep(got *snapshot.Fetched) error {
 	m := got.Manifest
 	own, err := s.r.store.Anchor(m.Size)
-	if err == nil && !(slices.Equal(own.Entries.Peaks(), m.Log) && slices.Equal(own.Results.Peaks(), m.Results)) {
+	if err == nil && (!slices.Equal(own.Entries.Peaks(), m.Log) || !slices.Equal(own.Results.Peaks(), m.Results)) {
 		err = fmt.Errorf("the snapshot at index %d is not of this node's log and results", m.Size)
 	}
 	if err = errors.Join(err, s.r.store.Sync()); err != nil {

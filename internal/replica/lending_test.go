@@ -91,22 +91,22 @@ func TestRetentionFreesTheLogWhileTheArchiveIsStillFarBehind(t *testing.T) {
 	w.voters()
 	n := w.add("learner", objects.retaining)
 	w.openAccounts(2)
-	for range 6 {
+	for range 4 {
 		w.snapshotAfterPack(n)
 	}
 	objects.closed.Store(0)
 	objects.down.Store(false)
-	w.until("the archive has begun on six packs", objects.waiting.Load)
-	for range 4 {
+	w.until("the archive has begun on four packs", objects.waiting.Load)
+	for range 3 {
 		w.snapshotAfterPack(n)
 	}
 	w.until("no more than six snapshots are kept", func() bool { return len(n.snapshotSizes()) <= 6 })
-	objects.closed.Store(6 * pack)
-	w.until("they are archived", func() bool { return n.Store().Status().Archived == 6*pack })
+	objects.closed.Store(4 * pack)
+	w.until("they are archived", func() bool { return n.Store().Status().Archived == 4*pack })
 	objects.down.Store(true)
-	w.until("some of the six packs are dropped", func() bool { return n.Store().First() >= 2*pack })
-	if lent := w.borrow(n); lent < n.Store().First() || lent > 6*pack {
-		t.Fatalf("with the log from index %d and six packs archived, it lends the snapshot at %d", n.Store().First(), lent)
+	w.until("some of the four packs are dropped", func() bool { return n.Store().First() >= pack })
+	if lent := w.borrow(n); lent < n.Store().First() || lent > 4*pack {
+		t.Fatalf("with the log from index %d and four packs archived, it lends the snapshot at %d", n.Store().First(), lent)
 	}
 }
 

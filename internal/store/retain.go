@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// archiveStep is how many entries are archived between two chances to prune.
-	archiveStep = 32 * archive.PackSize
+	// A step is the entries that are archived between two chances to prune. Steps start small, so that a node
+	// that is restarted every few seconds still frees its disk, and double, so that many uploads are in flight.
+	firstArchiveStep = 4 * archive.PackSize
+	maxArchiveStep   = 32 * archive.PackSize
 	// minArchiveRate, in bytes a second, drains a backlog even when the log is idle.
 	minArchiveRate = 32 << 20
 	// archiveGrace is how long another node may take to save what this one cannot.
@@ -61,10 +63,12 @@ func (s *Store) archiveLimit() uint64 {
 func (s *Store) retain() (more bool, err error) {
 	v := s.view.Load()
 	from, limit := max(s.archived.Load(), v.first()), min(s.archiveLimit(), v.size-v.size%archive.PackSize)
-	held, to := from, min(limit, from-from%archive.PackSize+archiveStep)
+	step := min(max(firstArchiveStep, 2*s.stepped), maxArchiveStep)
+	held, to := from, min(limit, from-from%archive.PackSize+step)
 	if to > from {
 		if held, err = s.archive(from, to); held > from {
 			s.archived.Store(held)
+			s.stepped = step
 		}
 	}
 	if errors.Is(err, ErrPruned) && s.First() != v.first() {

@@ -106,6 +106,7 @@ type Store struct {
 	floor    atomic.Uint64
 	agreed   atomic.Uint64
 	archived atomic.Uint64 // the archive holds all before this index
+	stepped  uint64        // retention's last step
 	growth   atomic.Uint64 // of the log stream, in bytes a second
 	repairs  repairs
 
