@@ -1,12 +1,15 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"tally/internal/disk"
 	"tally/internal/snapshot"
@@ -30,13 +33,35 @@ func Check(ctx context.Context, fsys disk.FS, dir string, genesis *verify.Genesi
 			return m, fmt.Errorf("%s holds %w: it is of cluster %v, and the genesis file of cluster %v", dir, verify.ErrCluster, id, history.Cluster())
 		}
 	}
-	if err = checkFiles(ctx, fsys, dir, m); err == nil {
-		err = checkLog(ctx, fsys, dir, m, progress)
-	}
-	if err != nil && ctx.Err() == nil {
+	if err = checkContents(ctx, fsys, dir, m, progress); err != nil && ctx.Err() == nil {
 		err = fmt.Errorf("%w; use another backup: %w", ErrDamaged, err)
 	}
 	return m, err
+}
+
+// checkContents makes both checks side by side, since a voter is out of service while it is restored.
+// A changed file is the plainer finding, so that comes first.
+func checkContents(ctx context.Context, fsys disk.FS, dir string, m Manifest, progress Progress) error {
+	files, ctx := errgroup.WithContext(ctx)
+	files.Go(func() error { return checkFiles(ctx, fsys, dir, m) })
+	err := checkLog(ctx, fsys, dir, m, progress)
+	return cmp.Or(files.Wait(), err)
+}
+
+// eachFile calls work for a few files at a time, until it fails for one.
+func eachFile(ctx context.Context, files []File, work func(context.Context, File) error) error {
+	const atOnce = 4
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(atOnce)
+	for _, f := range files {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return work(ctx, f)
+		})
+	}
+	return group.Wait()
 }
 
 func checkFiles(ctx context.Context, fsys disk.FS, dir string, m Manifest) error {
@@ -47,18 +72,19 @@ func checkFiles(ctx context.Context, fsys disk.FS, dir string, m Manifest) error
 	listed := map[string]bool{}
 	for _, f := range m.Files {
 		listed[f.Name] = true
-		if sum, err := pourFile(ctx, io.Discard, fsys, filepath.Join(dir, f.Name)); err != nil {
-			return err
-		} else if sum != f.SHA256 {
-			return fmt.Errorf("%s has changed", f.Name)
-		}
 	}
 	for _, f := range found {
 		if !listed[f.Name] {
 			return fmt.Errorf("%s is not in the manifest", f.Name)
 		}
 	}
-	return nil
+	return eachFile(ctx, m.Files, func(ctx context.Context, f File) error {
+		sum, err := pourFile(ctx, io.Discard, fsys, filepath.Join(dir, f.Name))
+		if err == nil && sum != f.SHA256 {
+			err = fmt.Errorf("%s has changed", f.Name)
+		}
+		return err
+	})
 }
 
 func checkLog(ctx context.Context, fsys disk.FS, dir string, m Manifest, progress Progress) error {

@@ -132,20 +132,20 @@ func (to Target) replace(ctx context.Context, dir string, m Manifest, existing [
 	if err := remove(to.FS, to.Data, replaced()); err != nil {
 		return err
 	}
-	for _, f := range m.Files {
+	err := eachFile(ctx, m.Files, func(ctx context.Context, f File) error {
 		if path.Dir(f.Name) == evidenceDir && slices.ContainsFunc(existing, func(e File) bool { return e.Name == f.Name }) {
-			continue
+			return nil
 		}
-		err := writeFile(to.FS, filepath.Join(to.Data, f.Name), func(w io.Writer) error {
+		return writeFile(to.FS, filepath.Join(to.Data, f.Name), func(w io.Writer) error {
 			sum, err := pourFile(ctx, w, to.FS, filepath.Join(dir, f.Name))
 			if err == nil && sum != f.SHA256 {
 				err = fmt.Errorf("%w: %s changed during the restore", ErrDamaged, f.Name)
 			}
 			return err
 		})
-		if err != nil {
-			return fmt.Errorf("the restore is unfinished, and must be run again before the node starts: %w", err)
-		}
+	})
+	if err != nil {
+		return fmt.Errorf("the restore is unfinished, and must be run again before the node starts: %w", err)
 	}
 	return remove(to.FS, to.Data, []string{store.RestoringName})
 }
