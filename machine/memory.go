@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -194,14 +195,21 @@ func (f *frozen) ReadAt(b []byte, offset int64) (int, error) {
 	return n, nil
 }
 
+// Digests takes an eighth of the processors at most, so that it leaves a node's other work alone.
 func (f *frozen) Digests() []Digest {
-	digests := make([]Digest, len(f.parts))
-	for i, p := range f.parts {
-		if f.written[i] != (pageSet{}) {
-			f.rehash(i)
-		}
-		digests[i] = p.digest
+	digests, workers := make([]Digest, len(f.parts)), max(1, runtime.GOMAXPROCS(0)/8)
+	var hashing sync.WaitGroup
+	for worker := range workers {
+		hashing.Go(func() {
+			for i := worker; i < len(f.parts); i += workers {
+				if f.written[i] != (pageSet{}) {
+					f.rehash(i)
+				}
+				digests[i] = f.parts[i].digest
+			}
+		})
 	}
+	hashing.Wait()
 	return digests
 }
 
@@ -211,16 +219,25 @@ func (f *frozen) rehash(i int) {
 	if p.pageSums == nil {
 		p.pageSums = make([]byte, pagesInPart*sha256.Size)
 	}
-	var buf [PageSize]byte
+	written := make([]int, 0, pagesInPart)
 	for page := range pages {
-		if !f.written[i].has(page) {
-			continue
+		if f.written[i].has(page) {
+			written = append(written, page)
 		}
+	}
+	// Pages are copied out together, so that their misses in the cache overlap.
+	var room [pagesPerLock][PageSize]byte
+	var lengths [pagesPerLock]int
+	for batch := range slices.Chunk(written, pagesPerLock) {
 		f.mu.Lock()
-		n := copy(buf[:], f.page(first+int64(page)))
+		for n, page := range batch {
+			lengths[n] = copy(room[n][:], f.page(first+int64(page)))
+		}
 		f.mu.Unlock()
-		sum := sha256.Sum256(buf[:n])
-		copy(p.pageSums[page*sha256.Size:], sum[:])
+		for n, page := range batch {
+			sum := sha256.Sum256(room[n][:lengths[n]])
+			copy(p.pageSums[page*sha256.Size:], sum[:])
+		}
 	}
 	p.digest = sha256.Sum256(p.pageSums[:pages*sha256.Size])
 }

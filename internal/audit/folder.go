@@ -136,8 +136,8 @@ func (f *folder) batches(ctx context.Context) iter.Seq2[[]record, error] {
 func (f *folder) jobs(from uint64, maxBytes int) iter.Seq[job[stretch]] {
 	return func(yield func(job[stretch]) bool) {
 		for from < f.store.Size() {
-			span, err := f.store.Read(from, maxBytes)
-			if !yield(func(yield func(stretch, error) bool) { yield(f.hash(span, err)) }) || err != nil {
+			span, err := f.store.Locate(from, maxBytes)
+			if !yield(func(yield func(stretch, error) bool) { yield(hashSpan(span, err)) }) || err != nil {
 				return
 			}
 			from += span.Count
@@ -145,18 +145,17 @@ func (f *folder) jobs(from uint64, maxBytes int) iter.Seq[job[stretch]] {
 	}
 }
 
-func (f *folder) hash(span store.Span, readErr error) (stretch, error) {
+func hashSpan(located store.Located, err error) (stretch, error) {
+	if err != nil {
+		return stretch{}, err
+	}
+	span, readErr := located.Read()
 	block, err := span.Block()
 	if err = errors.Join(readErr, err); err != nil {
 		return stretch{}, err
 	}
-	results := make([][]byte, block.Len())
-	for i := range results {
-		if results[i], err = f.store.Result(span.First + uint64(i)); err != nil {
-			return stretch{}, err
-		}
-	}
-	return stretch{block, recordsOf(block.Runs[0], results)}, nil
+	block.Runs[0] = block.Runs[0].At(block.First)
+	return stretch{block, recordsOf(block.Runs[0], located.Results())}, nil
 }
 
 // locateWithin bounds the search for the bad entry of a block.

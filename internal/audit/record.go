@@ -1,6 +1,10 @@
 package audit
 
-import "tally/verify"
+import (
+	"sync"
+
+	"tally/verify"
+)
 
 // record is a certified entry with its stored result. Readers hash it, since they work side by side.
 type record struct {
@@ -40,10 +44,18 @@ func recordsOf(run verify.Run, results [][]byte) []record {
 type trees struct{ entries, results verify.Frontier }
 
 func (t trees) with(records []record) trees {
-	next := trees{t.entries.Clone(), t.results.Clone()}
-	for i := range records {
-		next.entries.Push(records[i].leaf)
-		next.results.Push(records[i].resultLeaf)
-	}
+	var next trees
+	var growing sync.WaitGroup
+	growing.Go(func() { next.entries = pushed(t.entries, records, func(r *record) verify.Hash { return r.leaf }) })
+	next.results = pushed(t.results, records, func(r *record) verify.Hash { return r.resultLeaf })
+	growing.Wait()
 	return next
+}
+
+func pushed(tree verify.Frontier, records []record, leaf func(*record) verify.Hash) verify.Frontier {
+	tree = tree.Clone()
+	for i := range records {
+		tree.Push(leaf(&records[i]))
+	}
+	return tree
 }

@@ -31,34 +31,85 @@ var errEnough = errors.New("enough")
 // epoch if that takes no more than maxBytes. From Size, it is the last block's ending alone, or ErrAhead
 // if there is none. It serves peers, so it neither asks the archive nor waits for a repair.
 func (s *Store) Read(from uint64, maxBytes int) (Span, error) {
-	return current(s, func(v *view) (Span, error) { return s.read(v, from, maxBytes) })
+	return current(s, func(v *view) (Span, error) {
+		l, err := s.locate(v, from, maxBytes)
+		if err != nil {
+			return Span{}, err
+		}
+		return l.Read()
+	})
 }
 
-func (s *Store) read(v *view, from uint64, maxBytes int) (Span, error) {
+// Located is a span whose entries are still to be read.
+type Located struct {
+	Span
+	store *Store
+	view  *view
+	bytes int
+	slots [][]slot
+}
+
+// Locate is the first and lesser part of Read, for a caller that reads consecutive spans side by side.
+func (s *Store) Locate(from uint64, maxBytes int) (Located, error) {
+	return current(s, func(v *view) (Located, error) { return s.locate(v, from, maxBytes) })
+}
+
+func (s *Store) locate(v *view, from uint64, maxBytes int) (Located, error) {
+	l := Located{Span: Span{First: from}, store: s, view: v}
 	switch {
 	case from < v.first():
-		return Span{}, v.pruned(from)
+		return l, v.pruned(from)
 	case from > v.size || v.last == nil:
-		return Span{}, v.ahead(from)
+		return l, v.ahead(from)
 	case from == v.size:
-		return Span{First: from, Ending: *v.last}, nil
+		l.Ending = *v.last
+		return l, nil
 	}
 	r := s.log.reader()
 	defer r.close()
 	end, ending, err := s.findEnding(v, r, from, maxBytes)
 	if err != nil {
-		return Span{}, s.overtaken(v, err)
+		return l, s.overtaken(v, err)
 	}
-	span := Span{First: from, Count: end.size - from, Entries: make([]byte, end.bytes), Ending: ending}
-	rest := span.Entries
-	err = s.eachTile(v, from, end.size, func(_ *tile, first uint64, slots []slot) error {
-		n, err := r.entries(rest, first, slots)
-		if rest = rest[n:]; errors.Is(err, ErrDamaged) {
-			s.repairs.request(first)
-		}
-		return s.overtaken(v, err)
+	l.Count, l.Ending, l.bytes = end.size-from, ending, end.bytes
+	err = s.eachTile(v, from, end.size, func(_ *tile, _ uint64, slots []slot) error {
+		l.slots = append(l.slots, slots)
+		return nil
 	})
-	return span, err
+	return l, err
+}
+
+// Read gives the span with its entries, or ErrPruned if retention has dropped them since.
+func (l Located) Read() (Span, error) {
+	if l.Count == 0 {
+		return l.Span, nil
+	}
+	r := l.store.log.reader()
+	defer r.close()
+	l.Entries = make([]byte, l.bytes)
+	rest, first := l.Entries, l.First
+	for _, slots := range l.slots {
+		n, err := r.entries(rest, first, slots)
+		if errors.Is(err, ErrDamaged) {
+			l.store.repairs.request(first)
+		}
+		if err != nil {
+			return Span{}, l.store.overtaken(l.view, err)
+		}
+		rest, first = rest[n:], first+uint64(len(slots))
+	}
+	return l.Span, nil
+}
+
+// Results returns the result of each of the span's entries.
+func (l Located) Results() [][]byte {
+	results := make([][]byte, 0, l.Count)
+	for _, slots := range l.slots {
+		for i := range slots {
+			results = append(results, slots[i].result)
+		}
+	}
+	return results
 }
 
 // boundary is a place where a read can end.
