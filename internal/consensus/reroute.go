@@ -10,9 +10,10 @@ import "time"
 const Paths = 3
 
 // late reports that the link to a seat takes far longer than it has been seen to.
-func (c *Core) late(seat int) bool {
-	return c.roundTrip(c.me, seat) > c.peers[seat].quickest+c.cfg.Timing.Patience/2
-}
+func (c *Core) late(seat int) bool { return c.roundTrip(c.me, seat) > c.usual(seat) }
+
+// usual is the longest round trip to a seat that is not late.
+func (c *Core) usual(seat int) time.Duration { return c.peers[seat].quickest + c.cfg.Timing.Patience/2 }
 
 // waitsFor reports that nothing will be decided soon without a seat, because the third voter has fallen silent.
 func (c *Core) waitsFor(seat int) bool {
@@ -37,10 +38,10 @@ func (c *Core) reroute() {
 
 // rerouteAfter spaces the tries, because one made while the trouble lasts clogs that connection too.
 func (c *Core) rerouteAfter(seat int) time.Duration {
-	switch timing := c.cfg.Timing; {
+	switch timing, other := c.cfg.Timing, third(c.me, seat); {
 	case c.peers[seat].overtook:
 		return 0
-	case c.waitsFor(seat):
+	case c.waitsFor(seat) && c.peers[other].roundTrip <= c.usual(other): // if both were late, the trouble is here
 		return max(timing.Patience, c.since(c.progress.at)/2)
 	default:
 		return 5 * timing.Settle

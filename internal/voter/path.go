@@ -120,10 +120,10 @@ func (p *path) serve(ctx context.Context, conn *transport.Conn) error {
 }
 
 func (p *path) write(ctx context.Context, w *bufio.Writer) error {
-	err := frame.Write(w, p.hello)
+	err := errors.Join(frame.Write(w, p.hello), w.Flush())
 	var queue []consensus.Message
 	var head, payload []byte
-	idle := time.NewTimer(0) // the first flush carries the hello
+	idle := time.NewTimer(keepAlive)
 	defer idle.Stop()
 	for ; err == nil; idle.Reset(keepAlive) {
 		select {
