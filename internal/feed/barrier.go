@@ -88,6 +88,7 @@ func (n *Node) passNonces() {
 		case !n.cfg.Voter:
 			parent.send(nonces(batch))
 		default:
+			n.tip.barrierAt.Store(new(time.Now()))
 			if err := n.cfg.Barrier(batch); err != nil {
 				n.cfg.Logger.Debug("dropped barrier nonces", "cause", err)
 			}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tally/internal/wait"
@@ -20,12 +21,15 @@ const (
 	gatherForFew  = 10 * time.Millisecond
 	gatherForEach = 500 * time.Microsecond
 	maxGather     = 70 * time.Millisecond
+	// A read waits for each barrier. For this long after one, only the number of learners justifies a wait.
+	barrierHurry = 100 * time.Millisecond
 )
 
 // tip holds the newest chunks of the log, in memory for all the children.
 type tip struct {
-	log    Log
-	wanted chan struct{} // wakes the pump for the first subscriber
+	log       Log
+	wanted    chan struct{}             // wakes the pump for the first subscriber
+	barrierAt atomic.Pointer[time.Time] // when this voter last logged one
 
 	mu          sync.Mutex
 	subscribers int
@@ -104,7 +108,11 @@ func (t *tip) pump(ctx context.Context, learners func() int) {
 			took := min(time.Since(readAt), 2*maxGather)
 			readAt = time.Now()
 			limit := min(maxGather, gatherForFew+gatherForEach*time.Duration(learners()))
-			wait.Sleep(ctx, max(minGather, min(limit, took*pieceBytes/time.Duration(chunk.bytes()+1))))
+			gather := max(minGather, min(limit, took*pieceBytes/time.Duration(chunk.bytes()+1)))
+			if at := t.barrierAt.Load(); at != nil && time.Since(*at) < barrierHurry {
+				gather = min(gather, gatherForEach*time.Duration(learners()))
+			}
+			wait.Sleep(ctx, gather)
 		}
 	}
 }
