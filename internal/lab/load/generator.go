@@ -3,7 +3,9 @@ package load
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
+	"crypto/aes"
+	"crypto/cipher"
+	cryptorand "crypto/rand"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -71,7 +73,7 @@ type sender struct {
 	schedule schedule
 	first    uint64 // the number of its first command
 	random   *rand.Rand
-	noise    *rand.ChaCha8
+	noise    cipher.Stream
 	// waiting counts the commands and resends that have no outcome yet.
 	waiting atomic.Int64
 
@@ -101,17 +103,20 @@ func newGenerator(sc *scenario.Scenario, own record.Share) *Generator {
 			g.after += uint64(s.schedule.count())
 			continue
 		}
-		// Attachments do not follow the seed: no run may gain from what an earlier one stored.
-		var key [32]byte
-		for i := 0; i < len(key); i += 8 {
-			binary.LittleEndian.PutUint64(key[i:], rand.Uint64())
-		}
-		s.noise = rand.NewChaCha8(key)
+		s.noise = newNoise()
 		total += s.schedule.count()
 		g.senders = append(g.senders, s)
 	}
 	g.commands = make([]record.Command, total)
 	return g
+}
+
+// newNoise does not follow the seed: no run may gain from what an earlier one stored.
+func newNoise() cipher.Stream {
+	var key [aes.BlockSize]byte
+	_, _ = cryptorand.Read(key[:])    // it never fails
+	block, _ := aes.NewCipher(key[:]) // nor does this, with a key of that size
+	return cipher.NewCTR(block, make([]byte, aes.BlockSize))
 }
 
 // Regions gives each client's region, in seat order.
@@ -227,10 +232,10 @@ func (s *sender) draw(number uint64, at time.Duration) Offer {
 	}
 	client := s.random.IntN(len(s.regions))
 	offer := Offer{
-		ID:      record.NewID(s.clock.start.Add(at).UnixMilli(), s.noise.Uint64(), s.before+number),
+		ID:      record.NewID(s.clock.start.Add(at).UnixMilli(), rand.Uint64(), s.before+number),
 		Command: transfer.Encode(), Client: client, Region: int(s.regions[client]), From: transfer.From,
 	}
 	offer.Attachment = make([]byte, max(0, drawSize(s.random, traffic.SizeBytes)-len(offer.Command)))
-	_, _ = s.noise.Read(offer.Attachment) // it never fails
+	s.noise.XORKeyStream(offer.Attachment, offer.Attachment)
 	return offer
 }

@@ -12,6 +12,7 @@ import (
 const (
 	// garbagePerCommand is about what a command leaves behind in this process, besides its own bytes.
 	garbagePerCommand = 4 << 10
+	garbagePerRead    = 6 << 10
 	maxRoom           = 4 << 30
 	// roomShare is the part of the machine's free memory that the room may take.
 	roomShare = 8
@@ -26,7 +27,7 @@ func (g *Generator) MakeRoom() {
 		size += class.Weight * float64(class.Min+class.Max) / 2
 		weights += class.Weight
 	}
-	garbage := float64(len(g.commands)) * (size/weights + garbagePerCommand)
+	garbage := float64(len(g.commands))*(size/weights+garbagePerCommand) + g.sc.Reads.PerSecond*g.sc.Duration.D().Seconds()*garbagePerRead
 	room := int(min(uint64(garbage), maxRoom, freeMemory()/roomShare))
 	// The heap may grow by as much as is live, and the ballast counts as live though it is never touched.
 	g.ballast = make([]byte, room)

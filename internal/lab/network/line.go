@@ -101,6 +101,7 @@ func (l *line) read(ctx context.Context) {
 		current = slabs.Get().(*slab)
 		clock   = l.network.clock
 		sleeper = clock.newSleeper()
+		receive = receiver(l.src)
 	)
 	for {
 		if l.holding() == 0 {
@@ -112,7 +113,7 @@ func (l *line) read(ctx context.Context) {
 		if l.capped() {
 			room = room[:leastRead] // connections that share a wire take short turns
 		}
-		n, _ := l.src.Read(room) // a socket gives data or an error, and any error ends the stream
+		n, waited := receive(room)
 		l.from.sent.Add(int64(n))
 		l.refresh(&view)
 		if n > 0 && l.isClear(view) && l.holding() == 0 {
@@ -120,7 +121,10 @@ func (l *line) read(ctx context.Context) {
 			continue
 		}
 		now := clock.now()
-		sent := max(l.from.up.occupy(now, n, l.from.Mbit), l.to.down.occupy(now, n, l.to.Mbit))
+		sent := now - waited
+		if l.capped() {
+			sent = max(l.from.up.occupy(now, n, l.from.Mbit), l.to.down.occupy(now, n, l.to.Mbit))
+		}
 		l.enqueue(packet{data: room[:n], due: sent + view.transit(), spent: spent})
 		spent, used = nil, used+n
 		if n == 0 || sleeper.sleepUntil(ctx, sent-capBacklog) != nil || l.awaitRoom(ctx, view) != nil {

@@ -68,6 +68,7 @@ func (m *machine) limitThreads() (restore func()) {
 	var peak float64
 	eachStep(m.sc, func(perSecond float64, _ time.Duration) { peak = max(peak, perSecond) })
 	needed := 10 + int((peak+m.sc.Reads.PerSecond)/16_000) + m.sc.Load.Clients/500 + len(cluster.Local(m.cluster.Learners))/50
+	needed += m.sc.Load.Burst.Size / 1000
 	runtime.GOMAXPROCS(min(needed, runtime.GOMAXPROCS(0)))
 	return runtime.SetDefaultGOMAXPROCS
 }
