@@ -89,11 +89,10 @@ func (c *Client) converse(place int, seat verify.Seat) error {
 }
 
 func (c *Client) write(ctx context.Context, n *conn) error {
+	defer context.AfterFunc(ctx, n.wakeWriter)() // a select would cost each command more
 	for {
-		select {
-		case <-ctx.Done():
+		if <-n.output; ctx.Err() != nil {
 			return nil
-		case <-n.output:
 		}
 		c.mu.Lock()
 		request := n.route.takeOutput()
@@ -113,11 +112,11 @@ func (c *Client) write(ctx context.Context, n *conn) error {
 
 func (c *Client) read(n *conn) error {
 	for {
-		response, err := n.stream.Receive()
+		raw, err := n.stream.ReceiveRaw()
 		if err != nil {
 			return err
 		}
-		if err := c.receive(n, response); err != nil {
+		if err := c.receiveRaw(n, raw); err != nil {
 			return unverified(err)
 		}
 		if !n.serves(c.trust.History().Membership().Seats[n.route.seat]) {

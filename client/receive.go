@@ -1,9 +1,11 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tally/internal/gen/tallyv1"
@@ -21,7 +23,17 @@ type answer struct {
 	first   bool  // this answer ends the call
 }
 
-// receive handles one response. An error means that the voter cannot be believed.
+func (c *Client) receiveRaw(n *conn, raw []byte) error {
+	parser := responseParsers.Get().(*responseParser)
+	defer responseParsers.Put(parser)
+	response, err := parser.parse(raw)
+	if err != nil {
+		return err
+	}
+	return c.receive(n, response)
+}
+
+// receive handles one response, and keeps none of its bytes. An error means that the voter cannot be believed.
 func (c *Client) receive(n *conn, response *tallyv1.SubmitStreamResponse) (err error) {
 	if err := c.trust.advanceEncoded(response.GetHandovers()); err != nil {
 		return err
@@ -31,7 +43,8 @@ func (c *Client) receive(n *conn, response *tallyv1.SubmitStreamResponse) (err e
 			return err
 		}
 	}
-	answers, err := c.match(n, response.GetOutcomes())
+	var few [4]answer // most responses then need no new memory
+	answers, err := c.match(n, response.GetOutcomes(), few[:0])
 	if err != nil {
 		return err
 	}
@@ -56,16 +69,16 @@ func (c *Client) receive(n *conn, response *tallyv1.SubmitStreamResponse) (err e
 	return nil
 }
 
-func (c *Client) match(n *conn, outcomes []*tallyv1.Outcome) ([]answer, error) {
-	answers := make([]answer, len(outcomes))
+func (c *Client) match(n *conn, outcomes []*tallyv1.Outcome, answers []answer) ([]answer, error) {
+	answers = slices.Grow(answers, len(outcomes))
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for i, o := range outcomes {
+	for _, o := range outcomes {
 		f := n.route.flight(o.GetSequence())
 		if f == nil {
 			return nil, fmt.Errorf("an outcome is for command %d of the stream, which is not waiting for one", o.GetSequence())
 		}
-		answers[i] = answer{outcome: o, flight: f, receipt: Receipt{ID: f.call.id}}
+		answers = append(answers, answer{outcome: o, flight: f, receipt: Receipt{ID: f.call.id}})
 	}
 	return answers, nil
 }
@@ -96,7 +109,7 @@ func (c *Client) checkReceipts(n *conn, answers []answer) error {
 			return err
 		}
 		k := a.flight.call
-		a.receipt = Receipt{k.id, a.outcome.GetIndex(), k.leaf, a.outcome.GetResult(), certificate, proof}
+		a.receipt = Receipt{k.id, a.outcome.GetIndex(), k.leaf, bytes.Clone(a.outcome.GetResult()), certificate, proof}
 		if err := a.receipt.covers(); err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"encoding/binary"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -9,22 +10,22 @@ import (
 	"tally/verify"
 )
 
-// checkedCertificates is how many certificates each of a Trust's two generations holds: about a
-// second's worth on a busy cluster.
-const checkedCertificates = 2048
+// checkedCertificates is how many verdicts a Trust holds: about a second's worth on a busy cluster.
+const checkedCertificates = 4096
 
 // Trust is what a process knows about one cluster: its genesis, its memberships so far, and the
 // certificates checked lately. It is safe for concurrent use.
 type Trust struct {
 	history atomic.Pointer[verify.History]
 
-	mu            sync.Mutex
-	recent, older map[verify.Certificate]*checked
+	mu      sync.Mutex // orders changes of history
+	checked [checkedCertificates]atomic.Pointer[checked]
 }
 
 // checked is one certificate's verdict. Every client that meets the certificate waits for the same check.
 type checked struct {
 	once        sync.Once
+	history     *verify.History // a retired membership vouches for nothing new, so a verdict holds only under this
 	certificate verify.Certificate
 	err         error
 }
@@ -35,7 +36,7 @@ func NewTrust(genesis verify.Genesis) (*Trust, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Trust{recent: map[verify.Certificate]*checked{}}
+	t := new(Trust)
 	t.history.Store(history)
 	return t, nil
 }
@@ -67,8 +68,6 @@ func (t *Trust) Advance(handovers ...verify.Handover) error {
 		return err
 	}
 	t.history.Store(next)
-	// Verdicts were reached under the old membership, which no longer vouches for anything new.
-	t.recent, t.older = map[verify.Certificate]*checked{}, nil
 	return nil
 }
 
@@ -88,24 +87,22 @@ func (t *Trust) advanceEncoded(encoded [][]byte) error {
 
 // check is History.Check, done once for each certificate. It returns a copy that callers share.
 func (t *Trust) check(c verify.Certificate) (*verify.Certificate, error) {
-	verdict := t.verdictOf(c)
-	verdict.once.Do(func() { verdict.err = t.History().Check(c) })
+	verdict := t.verdictOf(&c)
+	verdict.once.Do(func() { verdict.err = verdict.history.Check(verdict.certificate) })
 	return &verdict.certificate, verdict.err
 }
 
-func (t *Trust) verdictOf(c verify.Certificate) *checked {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if verdict := t.recent[c]; verdict != nil {
-		return verdict
+// verdictOf takes no lock, since all the clients of a process come here at the same moment.
+func (t *Trust) verdictOf(c *verify.Certificate) *checked {
+	random := binary.LittleEndian.Uint16(c.Signatures[0].Bytes[:]) ^ binary.LittleEndian.Uint16(c.Signatures[1].Bytes[2:])
+	place := &t.checked[random%checkedCertificates]
+	for {
+		history, known := t.History(), place.Load()
+		if known != nil && known.history == history && known.certificate == *c {
+			return known
+		}
+		if verdict := (&checked{history: history, certificate: *c}); place.CompareAndSwap(known, verdict) {
+			return verdict
+		}
 	}
-	verdict := t.older[c]
-	if verdict == nil {
-		verdict = &checked{certificate: c}
-	}
-	if len(t.recent) >= checkedCertificates {
-		t.recent, t.older = make(map[verify.Certificate]*checked, checkedCertificates), t.recent
-	}
-	t.recent[c] = verdict
-	return verdict
 }

@@ -81,7 +81,7 @@ func (s *Server) quick(procedure string, request []byte) bool {
 		return false
 	}
 	plain := true
-	err := eachField(request, func(f field, _ uint64, _ []byte) error {
+	err := protoframe.EachField(request, func(f protoframe.Field, _ uint64, _ []byte) error {
 		plain = plain && f != readFreshness
 		return nil
 	})

@@ -43,13 +43,19 @@ func (m *Messages[Out, In, InPointer]) Send(message Out) error {
 
 // Receive reads the next message. It gives io.EOF if the stream ends between two.
 func (m *Messages[Out, In, InPointer]) Receive() (*In, error) {
-	raw, err := frame.Read(m.Conn, m.in, m.Limit)
+	raw, err := m.ReceiveRaw()
 	if err != nil {
 		return nil, err
 	}
-	if cap(raw) <= keptBuffer {
-		m.in = raw
-	}
 	message := new(In)
 	return message, proto.Unmarshal(raw, InPointer(message))
+}
+
+// ReceiveRaw is Receive without the decoding. Its bytes are good until the next call of either.
+func (m *Messages[Out, In, InPointer]) ReceiveRaw() ([]byte, error) {
+	raw, err := frame.Read(m.Conn, m.in, m.Limit)
+	if err == nil && cap(raw) <= keptBuffer {
+		m.in = raw
+	}
+	return raw, err
 }
