@@ -131,8 +131,8 @@ func (l *link) append(run verify.Run, source Source) {
 
 // truncate undoes the chain from its link k on.
 func (c *Core) truncate(k int) {
-	for _, l := range c.chain[k:] {
-		eachClientID(l.runs, 0, func(id verify.ID, _ uint64) { c.window.remove(id) })
+	if k < len(c.chain) {
+		c.window.truncate(c.linkAt(k).tail.Size)
 	}
 	c.chain, c.decided = slices.Delete(c.chain, k, len(c.chain)), min(c.decided, k)
 }

@@ -14,19 +14,21 @@ const bucketShift = 8
 type window struct {
 	horizon int64
 	keys    []int64 // of the buckets, ascending
-	buckets map[int64]map[verify.ID]uint64
+	buckets map[int64]*bucket
 	size    int
 }
 
 func newWindow(horizonMS int64) *window {
-	return &window{horizon: horizonMS, buckets: map[int64]map[verify.ID]uint64{}}
+	return &window{horizon: horizonMS, buckets: map[int64]*bucket{}}
 }
 
 func bucketEnd(key int64) int64 { return (key+1)<<bucketShift - 1 }
 
 func (w *window) find(id verify.ID) (index uint64, ok bool) {
-	index, ok = w.buckets[id.Time()>>bucketShift][id]
-	return index, ok
+	if b := w.buckets[id.Time()>>bucketShift]; b != nil {
+		return b.find(id)
+	}
+	return 0, false
 }
 
 // add remembers an id, and reports whether it was new.
@@ -34,15 +36,18 @@ func (w *window) add(id verify.ID, index uint64) bool {
 	key := id.Time() >> bucketShift
 	b := w.buckets[key]
 	if b == nil {
-		b = make(map[verify.ID]uint64, len(w.buckets[key-1]))
+		expected := 0
+		if before := w.buckets[key-1]; before != nil {
+			expected = len(before.known) * 9 / 8
+		}
+		b = newBucket(expected)
 		w.buckets[key] = b
 		at, _ := slices.BinarySearch(w.keys, key)
 		w.keys = slices.Insert(w.keys, at, key)
 	}
-	if _, known := b[id]; known {
+	if !b.add(id, index) {
 		return false
 	}
-	b[id] = index
 	w.size++
 	return true
 }
@@ -52,10 +57,11 @@ func (w *window) admit(id verify.ID, index uint64, forgotten, now int64) bool {
 	return id.Time() > forgotten && id.Time() <= now+w.horizon && w.add(id, index)
 }
 
-// remove undoes an add.
-func (w *window) remove(id verify.ID) {
-	delete(w.buckets[id.Time()>>bucketShift], id)
-	w.size--
+// truncate undoes the adds at index size and after.
+func (w *window) truncate(size uint64) {
+	for _, b := range w.buckets {
+		w.size -= b.truncate(size)
+	}
 }
 
 // boundary returns the forgotten boundary at a current time. It moves only past ids that are in
@@ -63,7 +69,7 @@ func (w *window) remove(id verify.ID) {
 func (w *window) boundary(forgotten, now int64) int64 {
 	expired, _ := slices.BinarySearch(w.keys, (now-w.horizon)>>bucketShift)
 	for _, key := range slices.Backward(w.keys[:expired]) {
-		if len(w.buckets[key]) > 0 {
+		if len(w.buckets[key].known) > 0 {
 			return max(forgotten, bucketEnd(key))
 		}
 	}
@@ -73,7 +79,7 @@ func (w *window) boundary(forgotten, now int64) int64 {
 // forget frees the ids up to a certified boundary.
 func (w *window) forget(boundary int64) {
 	for len(w.keys) > 0 && bucketEnd(w.keys[0]) <= boundary {
-		w.size -= len(w.buckets[w.keys[0]])
+		w.size -= len(w.buckets[w.keys[0]].known)
 		delete(w.buckets, w.keys[0])
 		w.keys = w.keys[1:]
 	}

@@ -96,10 +96,18 @@ func (q *commitQueue) push(c commit) {
 func (q *commitQueue) awaitRoom() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for !q.closed && (q.bytes > maxCommitBytes || len(q.queue) > maxCommits) {
+	for !q.closed && q.full() {
 		q.room.Wait()
 	}
 }
+
+func (q *commitQueue) hasRoom() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return !q.full()
+}
+
+func (q *commitQueue) full() bool { return q.bytes > maxCommitBytes || len(q.queue) > maxCommits }
 
 // pop returns the oldest commits, merged, or false once the queue is closed.
 func (q *commitQueue) pop() (commit, bool) {

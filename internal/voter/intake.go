@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"bytes"
 	"crypto/rand"
 	"fmt"
 	"sync"
@@ -35,15 +36,13 @@ type submission struct {
 // intake gathers submitted entries until the core takes them as a batch.
 type intake struct {
 	mu          sync.Mutex
-	raw         []byte
+	raw         []byte // reused: a batch gets a copy of just its size
 	submissions []submission
 	backlog     int
-	lastSize    int
 
 	refusal error
-	due     time.Duration   // when the next batch may go
-	nudge   chan<- struct{} // has the core look at the intake
-	nudged  bool            // the core knows of what waits here
+	due     time.Duration // when the next batch may go
+	nudged  bool          // the core knows of what waits here
 }
 
 // Submit adds clients' entries to this voter's lane. It never blocks, and keeps no reference to entries.
@@ -87,45 +86,62 @@ func (v *Voter) take(entries []verify.Entry, done func([]Outcome), limit int) er
 	if len(entries) == 0 || cost > maxBacklog {
 		return fmt.Errorf("one submission holds 1 entry to %d bytes of them", maxBacklog)
 	}
-	in := &v.intake
+	next, err := v.intake.add(submission{len(entries), cost, done}, entries, limit, time.Since(v.started))
+	if s := v.session.Load(); s != nil && (next == nudge || next == sealHere && !s.tryStep()) {
+		wait.Nudge(s.nudges)
+	}
+	return err
+}
+
+// followUp is what the caller of add does to get its entries on their way.
+type followUp int
+
+const (
+	nothing followUp = iota // the core knows that entries wait
+	nudge
+	sealHere // waking another thread takes as long as sealing a small batch
+)
+
+const smallBatch = 64 << 10
+
+func (in *intake) add(s submission, entries []verify.Entry, limit int, now time.Duration) (followUp, error) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.refusal != nil {
-		return in.refusal
+		return nothing, in.refusal
 	}
-	if in.backlog+cost > limit {
-		return ErrFull
-	}
-	if in.raw == nil {
-		in.raw = make([]byte, 0, in.lastSize+in.lastSize/4)
+	if in.backlog+s.cost > limit {
+		return nothing, ErrFull
 	}
 	for _, e := range entries {
 		in.raw = e.Append(in.raw)
 	}
-	in.submissions, in.backlog = append(in.submissions, submission{len(entries), cost, done}), in.backlog+cost
+	in.submissions, in.backlog = append(in.submissions, s), in.backlog+s.cost
+	told := in.nudged
+	in.nudged = true
 	// Timers are coarser than the time between batches, so under load it is a command that finds the batch due.
-	if !in.nudged || time.Since(v.started) >= in.due {
-		in.nudged = true
-		wait.Nudge(in.nudge)
+	switch {
+	case now >= in.due && len(in.raw) <= smallBatch && entries[0].Kind.FromClient(): // Log's callers may hold the replica's locks
+		return sealHere, nil
+	case now >= in.due || !told:
+		return nudge, nil
 	}
-	return nil
+	return nothing, nil
 }
 
 // set tells the intake how the core stands, and reports whether entries wait.
-func (in *intake) set(refusal error, due time.Duration, nudge chan<- struct{}) bool {
+func (in *intake) set(refusal error, due time.Duration) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.refusal, in.due, in.nudge, in.nudged = refusal, due, nudge, len(in.submissions) > 0
+	in.refusal, in.due, in.nudged = refusal, due, len(in.submissions) > 0
 	return in.nudged
 }
 
 func (in *intake) take() ([]byte, []submission) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	raw, submissions := in.raw, in.submissions
-	if raw != nil {
-		in.raw, in.submissions, in.lastSize = nil, nil, min(len(raw), 1<<20)
-	}
+	raw, submissions := bytes.Clone(in.raw), in.submissions
+	in.raw, in.submissions = in.raw[:0], nil
 	return raw, submissions
 }
 

@@ -61,7 +61,7 @@ func (s *session) end() {
 	defer s.mu.Unlock()
 	s.ended = true
 	s.timer.Stop()
-	s.voter.intake.set(ErrUnavailable, 0, nil)
+	s.voter.intake.set(ErrUnavailable, 0)
 	_, waiting := s.voter.intake.take()
 	for _, submissions := range s.batches {
 		waiting = append(waiting, submissions...)
@@ -75,12 +75,22 @@ func (s *session) end() {
 // step gives the core an event, and does what the core then asks for.
 func (s *session) step(event func(consensus.Clock)) {
 	s.commits.awaitRoom()
-	s.stepNow(event)
-}
-
-func (s *session) stepNow(event func(consensus.Clock)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.stepLocked(event)
+}
+
+// tryStep is step for a caller that must not wait. It reports whether it took one.
+func (s *session) tryStep() bool {
+	if !s.commits.hasRoom() || !s.mu.TryLock() {
+		return false
+	}
+	defer s.mu.Unlock()
+	s.stepLocked(nil)
+	return true
+}
+
+func (s *session) stepLocked(event func(consensus.Clock)) {
 	if s.ended {
 		return
 	}
@@ -125,7 +135,7 @@ func (s *session) prepare(out consensus.Output) {
 		refusal = ErrRetired
 	}
 	wake := out.Wake
-	if s.voter.intake.set(refusal, s.core.BatchDue(), s.nudges) {
+	if s.voter.intake.set(refusal, s.core.BatchDue()) {
 		wake = min(wake, s.core.BatchDue())
 	}
 	if wake != s.wake {

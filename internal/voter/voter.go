@@ -43,7 +43,7 @@ var (
 	ErrReload = errors.New("the log was replaced")
 )
 
-// maxIDs bounds the id window: at about 45 bytes an id, a gigabyte.
+// maxIDs bounds the id window: at about 40 bytes an id, a gigabyte.
 const maxIDs = 24 << 20
 
 // Config is what a voter is made from.

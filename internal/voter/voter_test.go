@@ -62,7 +62,7 @@ func FuzzKeyring(f *testing.F) {
 
 func TestAFullIntakeRefusesClientsUntilItHasAnswered(t *testing.T) {
 	v := &Voter{}
-	v.intake.set(nil, 0, nil)
+	v.intake.set(nil, 0)
 	big := []verify.Entry{{Kind: verify.KindOpaque, Attachment: make([]byte, verify.MaxPayload)}}
 	taken, answered := 0, 0
 	done := func(o []Outcome) {
