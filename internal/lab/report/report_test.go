@@ -101,6 +101,13 @@ func TestALearnerThatNeverCatchesUpHasNoRecovery(t *testing.T) {
 	}
 }
 
+func TestALearnerWipedBetweenTwoProbesIsNotCurrentAtOnce(t *testing.T) {
+	l := lags{"l": {{100 * ms, 105 * ms}, {600 * ms, 3000 * ms}, {3500 * ms, 3505 * ms}}}
+	if at := l.current("l", 400*ms); at != 3000*ms {
+		t.Errorf("current at %v", at)
+	}
+}
+
 func TestPrintEndsWithTheVerdictAndEscapesDetails(t *testing.T) {
 	r := heldRun(func([]record.Command) {})
 	r.Fail("recovery", "voter a said \x1b[2J")

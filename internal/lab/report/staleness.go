@@ -43,11 +43,11 @@ func newLags(probes []record.Probe, learners []record.Progress) lags {
 func (l lags) current(learner string, since time.Duration) time.Duration {
 	entries := l[learner]
 	for i, entry := range entries {
-		switch {
+		switch prompt := entry.readable-entry.receipt <= currentWithin; {
 		case entry.readable < since:
-		case entry.receipt > since && (i == 0 || entries[i-1].readable < since):
-			return since // it lacked nothing then
-		case entry.readable-entry.receipt <= currentWithin, i+1 == len(entries), entries[i+1].receipt > entry.readable:
+		case prompt && entry.receipt > since && (i == 0 || entries[i-1].readable < since):
+			return since // it lacked nothing then, and had lost nothing either
+		case prompt, i+1 == len(entries), entries[i+1].receipt > entry.readable:
 			return entry.readable
 		}
 	}
