@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"math/rand/v2"
 	"time"
 
 	"tally/internal/archive"
@@ -37,9 +38,9 @@ func segmentSizeFor(retain uint64) uint64 {
 // keepBounded archives the log up to its limit, and drops what is both archived and surplus.
 func (s *Store) keepBounded() {
 	lastGood := time.Now()
-	for wait := upkeepInterval; s.pause(wait, nil); {
+	for wait := retainPause(); s.pause(wait, nil); {
 		more, err := s.retain()
-		if wait = upkeepInterval; more {
+		if wait = retainPause(); more {
 			wait = 0
 		}
 		switch {
@@ -51,6 +52,11 @@ func (s *Store) keepBounded() {
 				"Bring the archive back before the disk fills. The node then catches up by itself.")
 		}
 	}
+}
+
+// retainPause varies, so that one node writes a pack and the others find it there. Nodes in step would all write it.
+func retainPause() time.Duration {
+	return upkeepInterval/2 + rand.N(upkeepInterval) //nolint:gosec // It only spreads load.
 }
 
 // archiveLimit ends the last whole pack on whose results two seats have agreed.
