@@ -4,7 +4,9 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"tally/internal/logtest"
 	"tally/internal/replica"
 	"tally/internal/store"
 	"tally/internal/testkit"
@@ -172,4 +174,46 @@ func TestLastCheckpointOfAnIdleLogIsHashedByANodeThatWasBusy(t *testing.T) {
 	}
 	close(resume)
 	w.until("the learner can prove the last result", func() bool { return n.Status().StateHash == voters[0].Status().StateHash })
+}
+
+func TestACheckpointThatComesTooSoonIsHashedOnlyIfNoCommandFollows(t *testing.T) {
+	w := newWorld(t)
+	freezes := make(chan int64, 10)
+	n := w.add("learner", func(n *node) {
+		n.cfg.CheckpointEvery = time.Hour
+		n.cfg.Machine = func(issuer string) machine.Machine { return reporting{ledger.New(issuer), freezes} }
+	})
+	checkpoint := verify.Entry{Kind: verify.KindCheckpoint}
+	open := func(account uint64) verify.Entry {
+		return verify.Entry{Kind: verify.KindCommand, Submitter: logtest.Issuer, Command: ledger.Open{Account: account}.Encode()}
+	}
+	var sizes []int64
+	for _, entries := range [][]verify.Entry{{open(0), checkpoint}, {open(1), checkpoint, open(2), checkpoint}} {
+		w.log.Append(entries...)
+		n.follow(w.size())
+		sizes = append(sizes, <-freezes)
+	}
+	if sizes[1]-sizes[0] != 2*32 {
+		t.Errorf("it froze states of %v bytes, which are not two accounts apart", sizes)
+	}
+}
+
+// reporting is a ledger that tells the size of each snapshot that the node has finished with.
+type reporting struct {
+	machine.Machine
+	sizes chan<- int64
+}
+
+type reportingSnapshot struct {
+	machine.Snapshot
+	sizes chan<- int64
+}
+
+func (m reporting) Snapshot() machine.Snapshot {
+	return reportingSnapshot{m.Machine.Snapshot(), m.sizes}
+}
+
+func (s reportingSnapshot) Release() {
+	s.Snapshot.Release()
+	s.sizes <- s.Size()
 }
