@@ -67,7 +67,7 @@ func (l *lane) holdThrough(n uint64) {
 // Accepting says whether Submit would be of use now.
 func (c *Core) Accepting() error {
 	switch {
-	case !c.voting() || !c.admitted() || c.progress.lagging || c.clogged() || !c.inTouch():
+	case !c.voting() || !c.admitted() || !c.ready() || c.clogged() || !c.inTouch():
 		return ErrUnavailable
 	case c.window.size >= c.cfg.MaxIDs:
 		return ErrFull
@@ -127,7 +127,10 @@ func (c *Core) holds(lanes [seats]Boot, cut [seats]uint64, peer string) bool {
 	for i, boot := range lanes {
 		if l := c.lane(boot); cut[i] > l.have {
 			all = false
-			l.source, l.offered = peer, cut[i]
+			if peer != l.source {
+				l.offered = 0
+			}
+			l.source, l.offered = peer, max(l.offered, cut[i])
 			if l.wanted <= l.have {
 				l.wanted, l.wantedAt = cut[i], c.now.Mono
 			}

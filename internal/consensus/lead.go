@@ -41,7 +41,7 @@ func (c *Core) leaderValue() Value {
 		passed = -passed
 	}
 	t.outdone, t.judgedAt = max(t.outdone+passed, 0), c.now.Mono
-	if t.outdone > c.cfg.Timing.Settle || !c.fitToLead(c.me, v.Next, members) && v.Members != "" {
+	if t.outdone > c.cfg.Timing.Settle || c.leaving && rival != NoLeader || !c.fitToLead(c.me, v.Next, members) && v.Members != "" {
 		v.Next.Leader = rival
 	}
 	if v.Members == "" && v.Next == c.term.plan {

@@ -53,7 +53,7 @@ func (c *Core) statusOf(seat int) *Status {
 	case seat == c.me:
 		c.progress.own = Status{
 			Key: c.key, Generation: c.members.Seats[seat].Generation, Boot: c.boot, Replaces: c.replaces,
-			Ready: !c.progress.lagging, Lost: c.lost(), Swap: c.swap,
+			Ready: c.ready(), Lost: c.lost(), Swap: c.swap,
 		}
 		return &c.progress.own
 	case c.fresh(seat):
@@ -81,6 +81,7 @@ func (c *Core) takeStatus(from string, s *Status) {
 	if s.Run == p.status.Run && s.Sent-p.status.Sent > c.since(p.statusAt)+c.cfg.Timing.Patience/2 {
 		p.overtook = true
 	}
+	relayed := p.status.Relay
 	p.status, p.statusAt = s, c.now.Mono
 	if s.EchoRun == c.journal.run && s.Echo > p.echoed {
 		p.echoed, p.roundTrip = s.Echo, smooth(p.roundTrip, max(c.since(s.Echo)-s.Held, 0))
@@ -91,6 +92,7 @@ func (c *Core) takeStatus(from string, s *Status) {
 	}
 	if c.voting() {
 		c.retell(seat)
+		c.startRelay(seat, relayed)
 	}
 }
 
@@ -118,7 +120,7 @@ func (c *Core) sendStatus() {
 		own.EchoRun, own.Echo, own.Held = p.status.Run, p.status.Sent, c.since(p.statusAt)
 		if c.seated() {
 			owner := third(c.me, i)
-			own.Relay[owner] = c.roundTrip(c.me, owner) > c.roundTrip(c.me, i)+c.roundTrip(i, owner)+c.cfg.Timing.Status
+			own.Relay[owner] = c.silent(owner) || c.roundTrip(c.me, owner) > c.roundTrip(c.me, i)+c.roundTrip(i, owner)+c.cfg.Timing.Status
 		}
 		c.send(seat.Identity, &own)
 	}

@@ -45,6 +45,15 @@ func (c *Core) retell(seat int) {
 	c.pushBatches(seat, c.have(), room)
 }
 
+// startRelay sends a peer the part of a lane that came before it asked for the lane to be passed on.
+func (c *Core) startRelay(seat int, before [seats]bool) {
+	if owner := third(c.me, seat); c.peers[seat].status.Relay[owner] && !before[owner] && !c.late(seat) {
+		var cut [seats]uint64
+		cut[owner] = c.have()[owner]
+		c.pushBatches(seat, cut, maxResend)
+	}
+}
+
 // pushBatches sends a peer what its status shows it to lack of a cut, and returns the bytes.
 func (c *Core) pushBatches(seat int, cut [seats]uint64, limit int) (bytes int) {
 	s := c.peers[seat].status

@@ -18,6 +18,7 @@ type role struct {
 
 	key       verify.PublicKey
 	afterLoss verify.PublicKey // as in Stamp
+	leaving   bool             // it is about to be stopped
 	displaced bool             // another process took this voter's seat
 
 	boot, replaces Boot

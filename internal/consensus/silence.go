@@ -9,8 +9,9 @@ func (f fading) left(now, life time.Duration) time.Duration {
 	return f.length >> min((now-f.at)/life, 63)
 }
 
+// raise takes a length that is longer, or so nearly as long that it confirms the old one.
 func (f *fading) raise(length, now, life time.Duration) {
-	if length > f.left(now, life) {
+	if length > f.left(now, life)*3/4 {
 		*f = fading{length, now}
 	}
 }
@@ -31,7 +32,7 @@ func (c *Core) hear(seat int) {
 	if min(gap, c.since(c.peers[third(c.me, seat)].heard)) > c.heldUp() {
 		c.progress.deafAt = now
 	}
-	if gap < c.cfg.Timing.Patience && c.progress.deafAt <= p.heard {
+	if gap < c.cfg.Timing.Patience && c.progress.deafAt <= p.heard && p.status.Ready {
 		p.noise.raise(min(gap, p.hiccup.left(now, c.noiseLife())), now, c.noiseLife())
 		p.hiccup.raise(gap, now, c.noiseLife())
 	}

@@ -126,6 +126,8 @@ func load(c Config) (*node, error) {
 }
 
 func (n *node) run(ctx context.Context, listener net.Listener) error {
+	ctx, stop := n.afterLeaving(ctx)
+	defer stop()
 	group, ctx := errgroup.WithContext(ctx)
 	start := func(part string, run func(context.Context) error) {
 		group.Go(func() error {
@@ -150,6 +152,22 @@ func (n *node) run(ctx context.Context, listener net.Listener) error {
 	}
 	n.Logger.Info("stopping")
 	return err
+}
+
+// leaveTime is enough for a few round trips between continents.
+const leaveTime = time.Second
+
+// afterLeaving returns a context that ends with asked, but on a voter only once the others have taken over its work.
+func (n *node) afterLeaving(asked context.Context) (context.Context, context.CancelFunc) {
+	ctx, stop := context.WithCancel(context.WithoutCancel(asked))
+	context.AfterFunc(asked, func() {
+		if n.voter != nil {
+			defer time.AfterFunc(leaveTime, stop).Stop() // this also frees a voter whose disk hangs
+			n.voter.Leave(ctx)
+		}
+		stop()
+	})
+	return ctx, stop
 }
 
 // serveSnapshot keeps a learner with no archive from lending to a voter. Its snapshot may lie past the

@@ -122,8 +122,8 @@ func TestOneCutLinkCostsOnlyTheDetour(t *testing.T) {
 			s := newBench(t, 12*ms, 22*ms, 28*ms)
 			s.link(want.i, want.j, cut)
 			s.measure(3 * time.Second)
-			if s.gap > 75*ms {
-				t.Errorf("the longest gap is %v", s.gap)
+			if s.gap > 75*ms || slices.Max(s.worst[:]) > 100*ms {
+				t.Errorf("the longest gap is %v and the worst latencies %v", s.gap, s.worst)
 			}
 			s.wantSteady(want.floors...)
 		})
@@ -142,6 +142,65 @@ func TestTheLeadReturnsToTheBestSeat(t *testing.T) {
 		t.Errorf("the return left a gap of %v and latencies of %v", s.gap, s.worst)
 	}
 	s.wantSteady(12*ms, 12*ms, 22*ms)
+}
+
+func TestOneHiccupDoesNotDelayTheNextTakeover(t *testing.T) {
+	s := newBench(t, 12*ms, 22*ms, 28*ms)
+	for _, m := range s.machines {
+		m.pausedUntil = s.now + 60*ms
+	}
+	s.measure(200 * ms)
+	s.machines[c].pausedUntil = s.now + 60*ms
+	s.measure(200 * ms)
+	s.machines[a].pausedUntil = s.now + time.Hour
+	if s.measure(time.Second); s.gap > 75*ms {
+		t.Errorf("the longest gap is %v", s.gap)
+	}
+}
+
+func TestALeaderThatKeepsPausingBrieflyKeepsTheLead(t *testing.T) {
+	s := newBench(t, 12*ms, 22*ms, 28*ms)
+	stutter := func(times int) {
+		for range times {
+			s.machines[a].pausedUntil = s.now + 30*ms
+			s.measure(400 * ms)
+		}
+	}
+	stutter(6)
+	before := s.report(c)
+	if stutter(6); s.report(c).Term != before.Term || before.Leader != a {
+		t.Errorf("the term went from %d, under seat %d, to %d", before.Term, before.Leader, s.report(c).Term)
+	}
+}
+
+func TestAVoterThatComesBackBlamesNobody(t *testing.T) {
+	s := newBench(t, 12*ms, 22*ms, 28*ms)
+	before, healthy := s.report(c), s.net.delay
+	s.link(a, c, 1022*ms)
+	s.link(b, c, 1028*ms)
+	s.measure(1500 * ms)
+	hedges := s.report(c).Hedges
+	s.net.delay = healthy
+	if s.measure(1500 * ms); s.report(c).Hedges != hedges || s.report(c).Term != before.Term {
+		t.Errorf("it hedged %d times, and the term went from %d to %d", s.report(c).Hedges-hedges, before.Term, s.report(c).Term)
+	}
+}
+
+func TestALeaderThatLeavesIsHardlyMissed(t *testing.T) {
+	s := newBench(t, 12*ms, 22*ms, 28*ms)
+	s.measure(0)
+	leader, hedges := s.machines[a], s.report(b).Hedges+s.report(c).Hedges
+	leader.core.Leave()
+	if !s.runUntil(s.now+100*ms, leader.core.Left) {
+		t.Fatal("it has not left")
+	}
+	leader.off = true
+	leader.crash()
+	s.runUntil(s.now+time.Second, nil)
+	if s.gap > 30*ms || slices.Max(s.worst[:]) > 50*ms || s.report(b).Hedges+s.report(c).Hedges != hedges {
+		t.Errorf("the longest gap is %v and the worst latencies %v, or somebody hedged", s.gap, s.worst)
+	}
+	s.wantSteady(0, 28*ms, 28*ms)
 }
 
 func TestASlowFollowerDisturbsNobody(t *testing.T) {
@@ -167,7 +226,7 @@ func TestWhoeverLeadsIsSlowedAnewEverySecond(t *testing.T) {
 		for other := range verify.Seats {
 			s.link(leader, other, 2*healthy[leader][other]+time.Second)
 		}
-		if s.measure(time.Second); s.gap > 200*ms {
+		if s.measure(time.Second); s.gap > 110*ms {
 			t.Errorf("with seat %d slowed the longest gap is %v", leader, s.gap)
 		}
 	}

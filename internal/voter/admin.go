@@ -3,8 +3,10 @@ package voter
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"tally/internal/consensus"
+	"tally/internal/wait"
 	"tally/verify"
 )
 
@@ -63,6 +65,16 @@ func (v *Voter) Vouch() error {
 		v.cfg.Logger.Warn("an operator vouched that this voter's disk was not restored")
 	}
 	return err
+}
+
+// Leave hands over the lead and finishes the commands in hand, so that stopping this voter stalls nobody.
+// It returns when that is done, or ctx ends. The voter takes no commands afterwards.
+func (v *Voter) Leave(ctx context.Context) {
+	for left := false; !left && wait.Sleep(ctx, time.Millisecond); {
+		if v.ask(func(c *consensus.Core) error { c.Leave(); left = c.Left(); return nil }) != nil {
+			return
+		}
+	}
 }
 
 func (v *Voter) ask(question func(*consensus.Core) error) error {
