@@ -138,6 +138,8 @@ type Node struct {
 	hearsay  []string // voters' addresses as other nodes name them
 	rootedAt time.Time
 	tickedAt time.Duration
+
+	searches atomic.Uint32 // for a source, since one was last found
 }
 
 // New returns a node that serves at once, and follows the log once Run is called.

@@ -263,10 +263,28 @@ func TestVoterFollowsTheOthers(t *testing.T) {
 	}
 }
 
+func TestVoterFollowsThroughAVerySlowHandshake(t *testing.T) {
+	t.Parallel()
+	c := newLoneCluster(t)
+	seats := c.log.Membership.Seats
+	c.voter(seats[0])
+	size := c.fill(10)
+	lagging := c.start(Config{Name: seats[2].Identity, Address: seats[2].Address, Voter: true})
+	c.far.Store(seats[0].Address, offerTime+offerGrace)
+	ctx, stop := context.WithCancel(t.Context())
+	ended := make(chan error)
+	go func() { ended <- lagging.Follow(ctx, lagging.log.Accept) }()
+	c.awaitSize(size, lagging)
+	stop()
+	if err := <-ended; !errors.Is(err, context.Canceled) {
+		t.Errorf("Follow ended with %v", err)
+	}
+}
+
 func TestVoterLooksPastANeighbourThatLagsToo(t *testing.T) {
 	c := newCluster(t)
 	seats := c.log.Membership.Seats
-	c.far.Store(seats[0].Address, true)
+	c.far.Store(seats[0].Address, 8*offerGrace)
 	c.voter(seats[0])
 	size := c.ticking().fill(10)
 	c.start(Config{Name: seats[1].Identity, Address: seats[1].Address, Voter: true})

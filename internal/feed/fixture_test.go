@@ -268,8 +268,8 @@ func (c *cluster) dialer(t *transport.Transport) Dialer {
 		if !ok {
 			return nil, errors.New("nobody listens there")
 		}
-		if _, far := c.far.Load(address); far {
-			wait.Sleep(ctx, 8*offerGrace)
+		if delay, far := c.far.Load(address); far {
+			wait.Sleep(ctx, delay.(time.Duration))
 		}
 		return t.Dial(ctx, port.(string), protocol)
 	}

@@ -92,7 +92,7 @@ func (n *Node) stream(s *source, accept func(verify.Block) error) error {
 	if err := s.ask(request{From: n.cfg.Log.Head().Size, To: forever}); err != nil {
 		return err
 	}
-	s.patience = followPatience
+	s.patience = followPatience + s.took
 	in := newInbox()
 	go in.fill(s.ctx, s.conn, unexpected)
 	for s.ctx.Err() == nil {

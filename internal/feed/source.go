@@ -12,6 +12,8 @@ const (
 	// offerTime is the longest wait for any offer, and offerGrace for better ones after a useful one.
 	offerTime  = 2 * time.Second
 	offerGrace = 25 * time.Millisecond
+	// Every third search in a row that finds nothing waits this long, which gets through a very slow link or host.
+	longOfferTime = 8 * time.Second
 	// A wide gap is worth a longer wait, so that sources in other regions can share the work.
 	wideGrace = 200 * time.Millisecond
 	// sourcePatience is the longest wait for one frame of a range.
@@ -26,18 +28,24 @@ type source struct {
 	ctx     context.Context
 	hangUp  context.CancelFunc
 	serial  uint32
+	took    time.Duration // to open it, which is a few round trips
 }
 
 // open connects to a node and reads its offer. The connection lasts until hangUp, or the end of ctx.
 func open(ctx context.Context, dial Dialer, address string) (*source, error) {
-	s := &source{address: address}
+	return openWithin(ctx, dial, address, offerTime)
+}
+
+func openWithin(ctx context.Context, dial Dialer, address string, limit time.Duration) (*source, error) {
+	s, began := &source{address: address}, time.Now()
 	s.ctx, s.hangUp = context.WithCancel(ctx)
-	timeout := time.AfterFunc(offerTime, s.hangUp)
+	timeout := time.AfterFunc(limit, s.hangUp)
 	defer timeout.Stop()
 	if err := s.greet(dial); err != nil {
 		s.hangUp()
 		return nil, err
 	}
+	s.took = time.Since(began)
 	return s, nil
 }
 
@@ -67,9 +75,13 @@ func (s *source) greet(dial Dialer) error {
 func (n *Node) openAll(ctx context.Context, addresses []string, useful func(offer) bool) (sources []*source) {
 	addresses = addresses[:min(len(addresses), maxAsked)]
 	answers := make(chan *source, len(addresses))
+	limit := offerTime
+	if n.searches.Add(1)%3 == 0 {
+		limit = longOfferTime
+	}
 	for _, address := range addresses {
 		go func() {
-			s, _ := open(ctx, n.cfg.Dial, address) // a node that does not answer is no source
+			s, _ := openWithin(ctx, n.cfg.Dial, address, limit) // a node that does not answer is no source
 			answers <- s
 		}()
 	}
@@ -82,6 +94,7 @@ func (n *Node) openAll(ctx context.Context, addresses []string, useful func(offe
 			}
 			n.hear(s.offer)
 			if sources = append(sources, s); enough == nil && useful(s.offer) {
+				n.searches.Store(0)
 				enough = time.After(offerGrace)
 				if s.Size > n.cfg.Log.Head().Size+farBehind/4 {
 					enough = time.After(wideGrace)
