@@ -138,17 +138,13 @@ func (e Entry) Thin() Entry {
 	return e
 }
 
-func (e Entry) appendHead(dst []byte, form uint8) wire.Writer {
-	w := wire.Writer(dst)
-	w.U8(form)
-	w.Raw(e.ID[:])
-	w.U8(uint8(e.Kind))
+// appendHead does without a wire.Writer, which would move Leaf's buffer to the heap.
+func (e Entry) appendHead(dst []byte, form uint8) []byte {
+	dst = append(append(dst, form), e.ID[:]...)
 	// A length that wrapped around would let a false entry share a true one's leaf. No true one has 255.
-	w.U8(uint8(min(len(e.Submitter), 255)))
-	w = append(w, e.Submitter...)
-	w.Bytes(e.Command)
-	w.U32(uint32(e.attachmentSize()))
-	return w
+	dst = append(append(dst, uint8(e.Kind), uint8(min(len(e.Submitter), 255))), e.Submitter...)
+	dst = append(binary.BigEndian.AppendUint32(dst, uint32(len(e.Command))), e.Command...)
+	return binary.BigEndian.AppendUint32(dst, uint32(e.attachmentSize()))
 }
 
 // Append appends the entry as it is stored and sent. A Run is such encodings end to end.
