@@ -3,6 +3,7 @@ package load
 import (
 	"os"
 	"runtime"
+	"runtime/metrics"
 	"sync"
 
 	"github.com/prometheus/procfs"
@@ -30,7 +31,11 @@ func (g *Generator) MakeRoom() {
 	garbage := float64(len(g.commands))*(size/weights+garbagePerCommand) + g.sc.Reads.PerSecond*g.sc.Duration.D().Seconds()*garbagePerRead
 	room := int(min(uint64(garbage), maxRoom, freeMemory()/roomShare))
 	// The heap may grow by as much as is live, and the ballast counts as live though it is never touched.
-	g.ballast = make([]byte, room)
+	// Past the room, the heap would grow into memory that is slow at first.
+	runtime.GC()
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	g.ballast = make([]byte, max(0, room*7/8-int(live[0].Value.Uint64())))
 	touch(make([]byte, room))
 	runtime.GC()
 }

@@ -12,6 +12,8 @@ import (
 
 const (
 	slabBytes = 256 << 10
+	// firstBytes is all that a line has until it is busy. Most lines of clients carry only pings.
+	firstBytes = 8 << 10
 	// leastRead is the smallest rest of a slab that is still read into.
 	leastRead = 16 << 10
 	// A line holds windowBytes, as a TCP send buffer does, and on top of that what
@@ -25,6 +27,27 @@ const (
 type slab [slabBytes]byte
 
 var slabs = sync.Pool{New: func() any { return new(slab) }}
+
+// readMemory is where a line's reader puts what it reads.
+type readMemory struct {
+	current []byte
+	used    int
+	spent   *slab // for the next packet
+}
+
+// room returns memory for the next read. If the line is empty, nothing refers to any of it.
+func (m *readMemory) room(empty bool) []byte {
+	small := len(m.current) == firstBytes
+	switch {
+	case small && m.used > firstBytes/2:
+		m.current, m.used = slabs.Get().(*slab)[:], 0
+	case empty:
+		m.used = 0 // a quiet line keeps to the same few pages
+	case !small && slabBytes-m.used < leastRead:
+		m.spent, m.current, m.used = (*slab)(m.current), slabs.Get().(*slab)[:], 0
+	}
+	return m.current[m.used:]
+}
 
 // packet is what one read returned. With no data it stands for the end of the stream.
 type packet struct {
@@ -96,24 +119,18 @@ func (l *line) isClear(view link) bool {
 func (l *line) read(ctx context.Context) {
 	var (
 		view    link
-		spent   *slab
-		used    int
-		current = slabs.Get().(*slab)
+		memory  = readMemory{current: make([]byte, firstBytes)}
 		clock   = l.network.clock
 		sleeper = clock.newSleeper()
 		receive = receiver(l.src)
 	)
 	for {
-		if l.holding() == 0 {
-			used = 0 // a quiet line keeps to the same few pages
-		} else if slabBytes-used < leastRead {
-			spent, current, used = current, slabs.Get().(*slab), 0
-		}
-		room := current[used:]
+		room := memory.room(l.holding() == 0)
 		if l.capped() {
-			room = room[:leastRead] // connections that share a wire take short turns
+			room = room[:min(len(room), leastRead)] // connections that share a wire take short turns
 		}
 		n, waited := receive(room)
+		memory.used += n
 		l.from.sent.Add(int64(n))
 		l.refresh(&view)
 		if n > 0 && l.isClear(view) && l.holding() == 0 {
@@ -125,8 +142,8 @@ func (l *line) read(ctx context.Context) {
 		if l.capped() {
 			sent = max(l.from.up.occupy(now, n, l.from.Mbit), l.to.down.occupy(now, n, l.to.Mbit))
 		}
-		l.enqueue(packet{data: room[:n], due: sent + view.transit(), spent: spent})
-		spent, used = nil, used+n
+		l.enqueue(packet{data: room[:n], due: sent + view.transit(), spent: memory.spent})
+		memory.spent = nil
 		if n == 0 || sleeper.sleepUntil(ctx, sent-capBacklog) != nil || l.awaitRoom(ctx, view) != nil {
 			return
 		}
