@@ -12,13 +12,23 @@ import (
 // maxHeadroom bounds the garbage between collections, beyond the part of the heap that holds pointers.
 const maxHeadroom = 192 << 20
 
-// A voter's collections show in every client's latency, so it lets voterHeadroom of garbage build up
-// however small its heap is. It runs on voterThreads at most: it keeps about four busy at its highest
-// rate, and each idle one is woken for a moment's work, which costs more than the work.
+// A voter's collections show in every client's latency, so however small its heap is, it lets
+// voterRest of garbage build up, within two bounds.
 const (
-	voterHeadroom = 256 << 20
-	voterThreads  = 8
+	voterRest        = 3 * time.Second
+	minVoterHeadroom = 256 << 20
+	maxVoterHeadroom = 1 << 30
 )
+
+// A voter runs on voterThreads at most: it keeps about four busy at its highest rate,
+// and each idle one is woken for a moment's work, which costs more than the work.
+const voterThreads = 8
+
+// heap is in bytes.
+type heap struct {
+	live, scanned uint64
+	perSecond     uint64 // allocated of late
+}
 
 // limitThreads applies voterThreads, unless the operator has set GOMAXPROCS.
 func limitThreads() {
@@ -28,31 +38,37 @@ func limitThreads() {
 }
 
 // voterGCPercent is at most 800, which bounds the harm if the heap grows between two looks at it.
-func voterGCPercent(live, scanned uint64) int {
-	return max(gcPercent(live, scanned), int(min(800, 100*voterHeadroom/max(live, 1))))
+func voterGCPercent(h heap) int {
+	headroom := min(max(h.perSecond*uint64(voterRest/time.Second), minVoterHeadroom), maxVoterHeadroom)
+	return max(gcPercent(h), int(min(800, 100*headroom/max(h.live, 1))))
 }
 
 // gcPercent is Go's default for a small heap, and less for a large one without pointers. The ledger and the
 // id window are such heaps: the default would double them, to spare collections that do not even read them.
-func gcPercent(live, scanned uint64) int {
-	return int(min(100, max(1, 100*(maxHeadroom+scanned)/max(live, 1))))
+func gcPercent(h heap) int {
+	return int(min(100, max(1, 100*(maxHeadroom+h.scanned)/max(h.live, 1))))
 }
 
 // boundHeap follows the heap's size with percentFor until ctx ends, unless the operator has set GOGC.
-func boundHeap(ctx context.Context, percentFor func(live, scanned uint64) int) {
+func boundHeap(ctx context.Context, percentFor func(heap) int) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	const looksPerSecond = 10
+	metrics.Read(samples)
+	var h heap
 	for current := 100; ; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(100 * time.Millisecond):
+		case <-time.After(time.Second / looksPerSecond):
 		}
+		before := samples[2].Value.Uint64()
 		metrics.Read(samples)
+		h = heap{samples[0].Value.Uint64(), samples[1].Value.Uint64(), h.perSecond - h.perSecond/looksPerSecond + samples[2].Value.Uint64() - before}
 		// Setting it stops the world, so small changes are not worth making.
-		if percent := percentFor(samples[0].Value.Uint64(), samples[1].Value.Uint64()); 10*max(percent-current, current-percent) > current {
+		if percent := percentFor(h); 10*max(percent-current, current-percent) > current {
 			debug.SetGCPercent(percent)
 			current = percent
 		}
