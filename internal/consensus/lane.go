@@ -75,12 +75,13 @@ func (c *Core) Accepting() error {
 	return nil
 }
 
-// BatchDue is the earliest time for the next Submit. A leader's batch goes out with its cut.
+// BatchDue is the earliest time for the next Submit. A leader's batch goes out with its cut. Any other
+// waits again at the leader, for the next cut, so two of those go out for each.
 func (c *Core) BatchDue() time.Duration {
 	if c.leading() {
 		return max(c.term.cutAt, c.term.batchAt) + c.cfg.Timing.Cut
 	}
-	return c.term.batchAt + c.cfg.Timing.Cut
+	return c.term.batchAt + c.cfg.Timing.Cut*2/5
 }
 
 // Submit makes run the next batch of this voter's lane, or returns nil if it has no lane.
