@@ -28,7 +28,7 @@ import (
 // The protocols that share a node's port with HTTP.
 const (
 	Peer     = "tally-peer/1"
-	Feed     = "tally-feed/2"
+	Feed     = "tally-feed/1"
 	Submit   = "tally-submit/1"
 	Read     = "tally-read/1"
 	Snapshot = "tally-snapshot/1"

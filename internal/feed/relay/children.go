@@ -128,7 +128,7 @@ func (n *Node) onJoin(link Link, m Join) {
 	n.beat()
 	n.send(link, Welcome{Beat: n.told, At: n.watch.at, Peers: addresses(n.sourcesFor(m))})
 	n.children = append(n.children, &child{
-		link: link, Hop: m.Hop, class: m.Class, Report: Report{Rank: m.Rank, At: m.At}, heardAt: n.now,
+		link: link, Hop: m.Hop, class: m.Class, Report: Report{Weight: m.Weight, At: m.At}, heardAt: n.now,
 	})
 	n.do(Feed, link)
 }
@@ -182,9 +182,10 @@ func (n *Node) makeRoom(m Join, below []*child) bool {
 	if len(holders) == 0 || leaving >= maxLeaving || n.search.suspects.has(m.Address, n.now) {
 		return false
 	}
-	out := slices.MinFunc(holders, byRank)
+	out := holders[0]
 	switch {
-	case m.outranks(out.Rank) && n.watch.at.lead(m.At) < 2*tolerance:
+	case m.Weight > 2*out.Weight && n.watch.at.lead(m.At) < 2*tolerance:
+		// Heavy subtrees go up and light ones down, which keeps the graph shallow.
 	case len(below) == 0 && !m.Optional && leaving == 0:
 		// Nobody below is of use to the asker, so the slots are in the wrong hands.
 	default:

@@ -173,20 +173,6 @@ func TestNarrowUplinksShedChildren(t *testing.T) {
 	}
 }
 
-func TestLargeMachinesRiseAboveSmallOnes(t *testing.T) {
-	w := settled(t, 1, 300, 2)
-	w.fanOut = 6
-	for range 100 {
-		w.addLearner(relay.Full)
-	}
-	w.run(20 * time.Second)
-	s := requireWhole(t, w)
-	t.Logf("%+v after %d moves", s, w.moves)
-	if s.depth > 6 {
-		t.Errorf("depth %d, though the large machines alone can feed all within four hops", s.depth)
-	}
-}
-
 func TestThinLearnersNeverFeedFullOnes(t *testing.T) {
 	for _, full := range []int{0, 30} {
 		w := newWorld(1, 3)

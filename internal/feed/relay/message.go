@@ -8,7 +8,6 @@ const (
 	maxAddresses = 16
 	maxAddress   = 300
 	maxWeight    = 1 << 24
-	maxSlots     = 255
 )
 
 // Message is one of Join, Welcome, Redirect, Beat, Move and Report.
@@ -23,8 +22,8 @@ type Hop struct {
 // Join asks for a slot.
 type Join struct {
 	Hop
-	Rank
 	Class    Class
+	Weight   uint32 // the asker and all below it
 	At       Position
 	Late     bool     // it has a parent that is failing it, so only a source well ahead is of use
 	Optional bool     // it has a good parent, and wants only a slot here
@@ -60,9 +59,9 @@ type Redirect struct {
 type Beat struct {
 	Path      []Hop // from the top down to the sender
 	Rooted    bool
-	Repairing bool          // the log is late at the sender too
-	Culprit   string        // with Repairing: the relay that the fault is laid to
-	Weakest   [classes]Rank // of the sender's children, or zero if a slot is free
+	Repairing bool            // the log is late at the sender too
+	Culprit   string          // with Repairing: the relay that the fault is laid to
+	Lightest  [classes]uint32 // the weight of the sender's lightest child, or 0 if a slot is free
 }
 
 // Move sends a child elsewhere. The parent feeds it meanwhile.
@@ -73,7 +72,7 @@ type Move struct {
 
 // Report tells a parent about the child and the nodes below it.
 type Report struct {
-	Rank
+	Weight  uint32
 	At      Position
 	Failing bool
 	Starved bool
@@ -97,7 +96,7 @@ func Decode(r *wire.Reader) Message {
 	switch r.Below(tags) {
 	case tagJoin:
 		return Join{
-			Hop: readHop(r), Class: Class(r.Below(uint8(classes))), Rank: readRank(r), At: readPosition(r),
+			Hop: readHop(r), Class: Class(r.Below(uint8(classes))), Weight: readWeight(r), At: readPosition(r),
 			Late: r.Bool(), Optional: r.Bool(), Leaving: readAddress(r), Failed: readAddresses(r),
 		}
 	case tagWelcome:
@@ -109,7 +108,7 @@ func Decode(r *wire.Reader) Message {
 	case tagMove:
 		return Move{To: readAddresses(r), Optional: r.Bool()}
 	default:
-		return Report{Rank: readRank(r), At: readPosition(r), Failing: r.Bool(), Starved: r.Bool()}
+		return Report{Weight: readWeight(r), At: readPosition(r), Failing: r.Bool(), Starved: r.Bool()}
 	}
 }
 
@@ -117,7 +116,7 @@ func (m Join) encode(w *wire.Writer) {
 	w.U8(tagJoin)
 	writeHop(w, m.Hop)
 	w.U8(uint8(m.Class))
-	writeRank(w, m.Rank)
+	w.U32(m.Weight)
 	writePosition(w, m.At)
 	w.Bool(m.Late)
 	w.Bool(m.Optional)
@@ -151,7 +150,7 @@ func (m Move) encode(w *wire.Writer) {
 
 func (m Report) encode(w *wire.Writer) {
 	w.U8(tagReport)
-	writeRank(w, m.Rank)
+	w.U32(m.Weight)
 	writePosition(w, m.At)
 	w.Bool(m.Failing)
 	w.Bool(m.Starved)
@@ -165,8 +164,8 @@ func writeBeat(w *wire.Writer, b Beat) {
 	w.Bool(b.Rooted)
 	w.Bool(b.Repairing)
 	w.Text(b.Culprit)
-	for _, rank := range b.Weakest {
-		writeRank(w, rank)
+	for _, weight := range b.Lightest {
+		w.U32(weight)
 	}
 }
 
@@ -178,8 +177,8 @@ func readBeat(r *wire.Reader) (b Beat) {
 		r.Fail("a path must name its sender")
 	}
 	b.Rooted, b.Repairing, b.Culprit = r.Bool(), r.Bool(), readAddress(r)
-	for class := range classes {
-		b.Weakest[class] = readRank(r)
+	for class := range b.Lightest {
+		b.Lightest[class] = readWeight(r)
 	}
 	return b
 }
@@ -198,17 +197,12 @@ func writePosition(w *wire.Writer, p Position) {
 
 func readPosition(r *wire.Reader) Position { return Position{Size: r.U64(), Time: r.I64()} }
 
-func writeRank(w *wire.Writer, rank Rank) {
-	w.U8(rank.Slots)
-	w.U32(rank.Weight)
-}
-
-func readRank(r *wire.Reader) Rank {
-	rank := Rank{Slots: r.U8(), Weight: r.U32()}
-	if rank.Weight > maxWeight {
-		r.Fail("a subtree of %d nodes is over the limit of %d", rank.Weight, maxWeight)
+func readWeight(r *wire.Reader) uint32 {
+	weight := r.U32()
+	if weight > maxWeight {
+		r.Fail("a subtree of %d nodes is over the limit of %d", weight, maxWeight)
 	}
-	return rank
+	return weight
 }
 
 func readAddress(r *wire.Reader) string {

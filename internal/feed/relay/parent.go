@@ -24,7 +24,7 @@ type parent struct {
 	repairing  bool
 	repairedAt time.Duration
 	culprit    string
-	weakest    [classes]Rank
+	lightest   [classes]uint32
 
 	reported   Report
 	reportedAt time.Duration
@@ -103,7 +103,7 @@ func (n *Node) onBeat(m Beat) {
 	if p.repairing && !m.Repairing {
 		p.repairedAt = n.now
 	}
-	p.path, p.rooted, p.repairing, p.weakest = slices.Clone(m.Path), m.Rooted, m.Repairing, m.Weakest
+	p.path, p.rooted, p.repairing, p.lightest = slices.Clone(m.Path), m.Rooted, m.Repairing, m.Lightest
 	if p.culprit = m.Culprit; m.Culprit != "" {
 		n.search.suspects.add(m.Culprit, n.now)
 	}
@@ -138,7 +138,7 @@ func (n *Node) report() {
 	if p.link == 0 {
 		return
 	}
-	r := Report{Rank: n.rank(), Failing: n.failing(), Starved: n.watch.starved(n.now)}
+	r := Report{Weight: n.weight(), Failing: n.failing(), Starved: n.watch.starved(n.now)}
 	if r == p.reported && n.now-p.reportedAt < reportInterval {
 		return
 	}

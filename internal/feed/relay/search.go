@@ -111,7 +111,7 @@ func (n *Node) ask() {
 	link := n.Accept()
 	s.attempts = append(s.attempts, attempt{link: link, address: address, at: n.now})
 	join := Join{
-		Hop: Hop{n.cfg.ID, n.cfg.Address}, Class: n.cfg.Class, Rank: n.rank(), At: n.watch.at,
+		Hop: Hop{n.cfg.ID, n.cfg.Address}, Class: n.cfg.Class, Weight: n.weight(), At: n.watch.at,
 		Late: s.goal == late && !s.outrun, Optional: s.goal == climbing, Failed: slices.Clone(s.failed),
 	}
 	if join.Optional {

@@ -37,14 +37,14 @@ func (n *Node) shed() {
 			}
 			n.regainAfter = min(time.Hour, max(regainTime, 4*n.regainAfter))
 			n.regainAt = n.now + n.regainAfter + time.Duration(n.cfg.Random.Int64N(int64(2*n.regainAfter)))
-			n.displace(slices.MinFunc(holders, byRank), "", "")
+			n.displace(holders[0], "", "")
 			return
 		}
 	}
 }
 
-// lift tells the best child of each class to move up a level, if a slot there is free or
-// held by a node that it outranks. Below a voter, up is any other voter.
+// lift tells the heaviest child of each class to move up a level, if a slot there is free or
+// held by a much lighter subtree. Below a voter, up is any other voter.
 func (n *Node) lift() {
 	if n.cfg.Root || n.now < n.liftAt || n.search.goal != content {
 		return
@@ -60,8 +60,8 @@ func (n *Node) lift() {
 		if len(holders) == 0 {
 			continue
 		}
-		switch c := slices.MaxFunc(holders, byRank); {
-		case c.outranks(n.parent.weakest[class]):
+		switch c := holders[len(holders)-1]; {
+		case c.Weight > 2*n.parent.lightest[class]:
 			n.send(c.link, Move{To: []string{n.parent.address}, Optional: true})
 		case top:
 			others := slices.DeleteFunc(n.shuffled(n.voters), func(a string) bool { return a == n.parent.address })
@@ -85,29 +85,25 @@ func (n *Node) beat() {
 	if same && n.now-n.toldAt < liftInterval/2 {
 		return
 	}
-	var weakest [classes]Rank
-	for class := range classes {
-		weakest[class] = n.rankToBeat(class)
-	}
+	lightest := [classes]uint32{n.lightest(Full), n.lightest(Thin)}
 	n.toldAt = n.now
-	if same && weakest == n.told.Weakest {
+	if same && lightest == n.told.Lightest {
 		return
 	}
 	path := append(slices.Clone(n.parent.path), Hop{n.cfg.ID, n.cfg.Address})
-	n.told = Beat{Path: path, Rooted: rooted, Repairing: repairing, Culprit: culprit, Weakest: weakest}
+	n.told = Beat{Path: path, Rooted: rooted, Repairing: repairing, Culprit: culprit, Lightest: lightest}
 	for _, c := range n.children {
 		n.send(c.link, n.told)
 	}
 }
 
-// rankToBeat is what a node must outrank to get a slot here.
-func (n *Node) rankToBeat(class Class) Rank {
+func (n *Node) lightest(class Class) uint32 {
 	holders := n.holders(class)
 	switch {
 	case n.slots[class] == 0:
-		return Rank{maxSlots, maxWeight}
+		return maxWeight
 	case len(holders) < n.slots[class] || slices.ContainsFunc(holders, n.silent):
-		return Rank{}
+		return 0
 	}
-	return slices.MinFunc(holders, byRank).Rank
+	return holders[0].Weight
 }
