@@ -14,10 +14,13 @@ import (
 const (
 	tipBytes  = 16 << 20
 	tipChunks = 128
+	// liveBytes is the size of a chunk at the tip. Each hop waits for a whole chunk, so they stay this
+	// small even when a stall has queued many: merged, they would delay every hop below it further.
+	liveBytes = 128 << 10
 	// A voter certifies every millisecond, and each certificate costs every learner two signature
-	// checks. So it gathers a piece's worth of entries under one, and under a light load waits the longer
+	// checks. So it gathers liveBytes of entries under one, and under a light load waits the longer
 	// the more learners that saves work for. Relays pass chunks on at once, so the wait is paid once.
-	minGather     = 4 * time.Millisecond
+	minGather     = 2 * time.Millisecond
 	gatherForFew  = 10 * time.Millisecond
 	gatherForEach = 500 * time.Microsecond
 	maxGather     = 70 * time.Millisecond
@@ -100,7 +103,7 @@ func (t *tip) pump(ctx context.Context, learners func() int) {
 		}
 		chunk := emptyChunk(head)
 		if started && last.Size < head.Size {
-			if read, err := t.log.Read(last.Size, chunkBytes); err == nil {
+			if read, err := t.log.Read(last.Size, liveBytes*5/4); err == nil {
 				chunk = read
 			}
 		}
@@ -108,7 +111,7 @@ func (t *tip) pump(ctx context.Context, learners func() int) {
 			took := min(time.Since(readAt), 2*maxGather)
 			readAt = time.Now()
 			limit := min(maxGather, gatherForFew+gatherForEach*time.Duration(learners()))
-			gather := max(minGather, min(limit, took*pieceBytes/time.Duration(chunk.bytes()+1)))
+			gather := max(minGather, min(limit, took*liveBytes/time.Duration(chunk.bytes()+1)))
 			if at := t.barrierAt.Load(); at != nil && time.Since(*at) < barrierHurry {
 				gather = min(gather, gatherForEach*time.Duration(learners()))
 			}
@@ -173,7 +176,7 @@ func (t *tip) following(from uint64, sent verify.Tail) ([]*tipChunk, <-chan stru
 		return nil, t.grown
 	}
 	last, size := first, t.chunks[first].size
-	for last+1 < len(t.chunks) && size < chunkBytes && mergeable(t.chunks[last].Certificate, t.chunks[last+1].Certificate) {
+	for last+1 < len(t.chunks) && size < liveBytes/2 && mergeable(t.chunks[last].Certificate, t.chunks[last+1].Certificate) {
 		last++
 		size += t.chunks[last].size
 	}

@@ -22,7 +22,7 @@ const (
 	auditedAccounts = 50_000
 	// auditedEntries is how many receipted entries each voter must show, attachments and all.
 	auditedEntries = 1000
-	auditReaders   = 32
+	auditReaders   = 256
 )
 
 // Finish waits for the nodes to catch up, makes the reads that only the checks need, and gives
