@@ -136,6 +136,30 @@ func TestOutageOfAllLearnersKeepsTheGraph(t *testing.T) {
 	}
 }
 
+func TestLongOutageLeavesFewAsksPending(t *testing.T) {
+	w := settled(t, 1, 400, 3)
+	for _, n := range w.learners {
+		w.set(n, cutOff)
+	}
+	w.run(25 * time.Second)
+	pending := 0
+	for _, n := range w.learners {
+		for _, e := range n.ends {
+			if e.dialled && e != n.parent {
+				pending++
+			}
+		}
+	}
+	if t.Logf("%d asks are pending", pending); pending > len(w.learners) {
+		t.Errorf("%d learners have %d asks pending", len(w.learners), pending)
+	}
+	for _, n := range w.learners {
+		w.set(n, honest)
+	}
+	w.run(2 * time.Second)
+	requireWhole(t, w)
+}
+
 func TestStalledVotersAreNotMobbed(t *testing.T) {
 	w := settled(t, 1, 1000, 3)
 	asked, moves := w.askedVoters(), w.moves

@@ -46,6 +46,7 @@ type search struct {
 	pause     time.Duration
 	startedAt time.Duration
 	rounds    int
+	answered  bool // someone has, since the search began
 	outrun    bool // some source is known to be well ahead, so the fault is not the voters'
 
 	known    []string // learners heard of lately, newest last
@@ -98,9 +99,12 @@ func (n *Node) ask() {
 		n.do(Close, s.attempts[0].link)
 		s.fail(s.attempts[0].address)
 		s.attempts = s.attempts[1:]
+		if n.cutOff() {
+			n.backOff()
+		}
 	}
 	waiting := len(s.attempts) > 0 && n.now-s.attempts[len(s.attempts)-1].at < hedgeDelay
-	if n.now < s.nextAt || waiting || len(s.attempts) == maxAttempts {
+	if n.now < s.nextAt || waiting || len(s.attempts) == maxAttempts || n.cutOff() && len(s.attempts) > 0 {
 		return
 	}
 	address, ok := n.nextAddress()
@@ -118,6 +122,13 @@ func (n *Node) ask() {
 		join.Leaving = n.parent.address
 	}
 	n.effects = append(n.effects, Effect{Action: Dial, Link: link, Address: address, Message: join})
+}
+
+// cutOff says that the node has asked everyone and heard nothing, not even from its parent, so its own
+// link is down. It then asks one at a time and rests between, for what a herd leaves pending
+// all arrives in the moment that the outage ends.
+func (n *Node) cutOff() bool {
+	return n.search.goal == late && n.search.rounds > 0 && !n.search.answered && n.now-n.watch.arrivedAt > askTimeout
 }
 
 func (n *Node) nextAddress() (string, bool) {
@@ -220,7 +231,7 @@ func (s *search) take(link Link) (attempt, bool) {
 		return attempt{}, false
 	}
 	a := s.attempts[i]
-	s.attempts = slices.Delete(s.attempts, i, i+1)
+	s.attempts, s.answered = slices.Delete(s.attempts, i, i+1), true
 	return a, true
 }
 

@@ -33,6 +33,7 @@ type end struct {
 	node    *node
 	link    relay.Link
 	far     *end
+	dialled bool
 	closed  bool
 	lastAt  time.Duration // of the newest delivery, so that a connection keeps its order
 	readyAt time.Duration
@@ -214,7 +215,7 @@ func (w *world) apply(n *node) {
 
 func (w *world) dial(n *node, effect relay.Effect) {
 	target := w.byName[effect.Address]
-	near := &end{node: n, link: effect.Link}
+	near := &end{node: n, link: effect.Link, dialled: true}
 	near.far = &end{node: target, link: target.Accept(), far: near}
 	n.ends[near.link], target.ends[near.far.link] = near, near.far
 	if target.conduct == dead {
