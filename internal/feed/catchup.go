@@ -21,6 +21,9 @@ const (
 	firstSpan = 8192
 	// A pass is this many turns of each source. Then the span is fitted to the entries' size anew.
 	passTurns = 16
+	// A learner merges waiting blocks up to mergedBytes, to spread a block's fixed cost. A voter does not:
+	// it would later have to serve each whole, in a burst beside its votes.
+	mergedBytes = 3 * chunkBytes
 	// shortestLap is the fewest entries that are worth a round trip.
 	shortestLap = 256
 	// stretchTime is how long one source may hold up the others.
@@ -215,6 +218,9 @@ func (f *fetch) stretch(l *lane, stop uint64) error {
 		}
 		if l.latest = max(l.latest, a.SourceSize); a.Serial != l.serial || a.end == nil && a.Certificate.Size <= f.at {
 			continue
+		}
+		if !f.node.cfg.Voter {
+			a = l.inbox.mergeWaiting(a, mergedBytes)
 		}
 		block, err := a.block(f.node.cfg.Thin)
 		if err != nil {

@@ -94,6 +94,7 @@ func (a *arrival) block(thin bool) (verify.Block, error) {
 // closesEpoch waits for the hashes, and reports whether the block ends with a membership entry.
 func (a *arrival) closesEpoch() bool {
 	a.hashing.Wait()
+	a.placing.Wait()
 	if len(a.pieces) == 0 {
 		return false
 	}
@@ -182,7 +183,14 @@ func (in *inbox) take(timeout <-chan time.Time) (*arrival, error) {
 // that is short of CPU checks fewer signatures.
 func (in *inbox) takeMerged() (*arrival, error) {
 	a, err := in.take(nil)
-	for err == nil && a.end == nil && a.bytes < pieceBytes && len(in.arrivals) > 0 {
+	if err != nil {
+		return nil, err
+	}
+	return in.mergeWaiting(a, pieceBytes), nil
+}
+
+func (in *inbox) mergeWaiting(a *arrival, bytes int) *arrival {
+	for a.end == nil && a.bytes < bytes && len(in.arrivals) > 0 {
 		b, _ := in.take(nil) // one is waiting
 		if b.end != nil || b.Serial != a.Serial || b.First != a.Certificate.Size || !mergeable(a.Certificate, b.Certificate) || a.closesEpoch() {
 			in.held = b
@@ -191,7 +199,7 @@ func (in *inbox) takeMerged() (*arrival, error) {
 		b.First, b.pieces, b.bytes = a.First, append(a.pieces, b.pieces...), a.bytes+b.bytes
 		a = b
 	}
-	return a, err
+	return a
 }
 
 // judged turns the result of accepting a block into what it says about the source.

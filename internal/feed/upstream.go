@@ -127,10 +127,10 @@ func (u *upstream) fetchElsewhere() bool {
 		return true
 	}
 	learners, voters := n.knownSources()
-	// Voters are troubled only if no learner will do.
+	// Voters are troubled only if no learner will do, and only until a new parent, who may know of one.
 	err = n.catchUp(ctx, learners, n.accept)
-	if err != nil && ctx.Err() == nil {
-		err = n.catchUp(ctx, slices.Concat(voters, learners), n.accept)
+	if err != nil && u.link.ctx.Err() == nil {
+		err = n.catchUp(u.link.ctx, slices.Concat(voters, learners), n.accept)
 	}
 	var gone goneError
 	if errors.As(err, &gone) {
