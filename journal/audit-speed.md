@@ -15,3 +15,17 @@ hashes, and yet moving them off changed nothing measurable: 1.85 s before and 1.
 Timing each stage then gave 0.35 s to open the folder, and side by side 1.5 s in the replay, 1.1 s reading, 0.7 s
 in the set of ids and 0.5 s checking certificates. A larger `GOGC` did not help. The likely cause is the ledger's
 cache misses, which the state machine's interface gives no way to overlap.
+
+## A million accounts
+
+That guess was only part of it. Prefetching the accounts ([cost-of-an-entry.md](cost-of-an-entry.md)) moved a learner's folder of
+1.2 GB, with 18 checkpoints, from 1.47 s to 1.40 s: the replay was then waiting for the one goroutine that read the spans. Each
+further step uncovered the next serial stage. One run or the mean of three for each row, on a busy VM:
+
+| Step | Time |
+|---|---|
+| Spans are located in order, and read side by side | 1.25 s |
+| The set of ids is in four shards, and a state hash takes an eighth of the processors | 1.09 s |
+| Each tree grows on its own goroutine | 1.00 s |
+
+`GOGC=400` still changed nothing (1.08 s against 1.09).

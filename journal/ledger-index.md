@@ -18,6 +18,9 @@ six-line stand-in for `ledger/index.go`, run once.
 The map alone would have used most of the restart's budget. Runs won because banks number accounts in order. Numbers that are
 scattered at random fall back to a map entry each, so they cost about what the first row does.
 
+With ten million accounts the runs' map still outgrew the cache, so whole stretches of 4,096 accounts have a second, small map
+in front of it. See [cost-of-an-entry.md](cost-of-an-entry.md).
+
 ## The collector
 
 The first whole run peaked at 1.2 GB on a learner, although the ledger is 340 MB with its hashes. Go lets the heap double between
