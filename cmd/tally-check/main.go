@@ -27,6 +27,7 @@ func main() {
 	flag.IntVar(&run.First.Rate, "rate", 500, "new commands a second in each cluster, up to 5000")
 	flag.Uint64Var(&run.First.Seed, "seed", 0, "the first schedule's seed (default: a fresh one)")
 	flag.StringVar(&run.First.Binary, "tally", "", "the binary to check (default: build this checkout's)")
+	flag.StringVar(&run.First.Earlier, "upgrade-from", "", "an earlier release's binary, which each node runs until one of its restarts")
 	flag.StringVar(&run.Dir, "dir", "tally-check-runs", "where clusters run, and failed schedules stay")
 	flag.BoolVar(&run.Keep, "keep", false, "keep the schedules that pass too")
 	saved := flag.String("judge", "", "run nothing, and judge this saved record.json.gz again")

@@ -18,7 +18,7 @@ const recoveryLimit = 60 * time.Second
 
 // Schedule is one cluster's life.
 type Schedule struct {
-	Binary string
+	rig.Binaries
 	Seed   uint64
 	Length time.Duration // of the faults
 	Rate   int           // new commands a second
@@ -27,19 +27,22 @@ type Schedule struct {
 // Run runs the schedule in dir, which it leaves behind. An error means that the cluster could not be set up.
 func (s Schedule) Run(ctx context.Context, dir string) (*record.Record, error) {
 	rec := record.New(s.Seed, s.Seed%3 == 0)
-	cluster, err := rig.Start(ctx, s.Binary, dir, rec)
+	cluster, err := rig.Start(ctx, s.Binaries, dir, rec)
 	if err != nil {
 		return nil, err
 	}
 	defer cluster.Close()
-	alice, err := cluster.User("alice")
-	bob, failed := cluster.User("bob")
-	if err := errors.Join(err, failed); err != nil {
-		return nil, err
+	clients := &traffic.Traffic{Record: rec, Nodes: cluster, Horizon: rig.Horizon}
+	for name, user := range map[string]**traffic.User{"admin": &clients.Admin, "alice": &clients.Alice, "bob": &clients.Bob} {
+		client, err := cluster.User(name)
+		if err == nil {
+			*user, err = traffic.NewUser(client, rec)
+		}
+		if err != nil {
+			return nil, err
+		}
+		defer (*user).Close()
 	}
-	defer alice.Close()
-	defer bob.Close()
-	clients := &traffic.Traffic{Record: rec, Nodes: cluster, Admin: cluster.Admin, Alice: alice, Bob: bob, Horizon: rig.Horizon}
 	if err := s.drive(ctx, cluster, clients); err != nil {
 		rec.Stuck = err.Error()
 	}

@@ -116,14 +116,17 @@ type Account struct {
 
 // State is a state proof.
 type State struct {
-	Size        uint64 `json:"size,string"`
-	LogRoot     []byte `json:"logRoot"`
-	ResultsRoot []byte `json:"resultsRoot"`
-	MachineHash []byte `json:"machineHash"`
-	Witnesses   []struct {
-		Seat  string `json:"seat"`
-		Index uint64 `json:"index,string"`
-	} `json:"witnesses"`
+	Size        uint64    `json:"size,string"`
+	LogRoot     []byte    `json:"logRoot"`
+	ResultsRoot []byte    `json:"resultsRoot"`
+	MachineHash []byte    `json:"machineHash"`
+	Witnesses   []Witness `json:"witnesses"`
+}
+
+// Witness is where a seat logged a state hash.
+type Witness struct {
+	Seat  string `json:"seat"`
+	Index uint64 `json:"index,string"`
 }
 
 // Status is the part of a node's status that the checker reads.

@@ -21,6 +21,7 @@ const maxMessage = 64 << 20
 // Client speaks JSON over mutual TLS as one user. It verifies nothing and never retries.
 type Client struct {
 	Name string
+	TLS  *tls.Config
 	http *http.Client
 }
 
@@ -37,8 +38,9 @@ func NewClient(folder string) (*Client, error) {
 	}
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(authority)
-	return &Client{Name: pair.Leaf.Subject.CommonName, http: &http.Client{Transport: &http.Transport{
-		TLSClientConfig:     &tls.Config{Certificates: []tls.Certificate{pair}, RootCAs: roots, MinVersion: tls.VersionTLS13},
+	config := &tls.Config{Certificates: []tls.Certificate{pair}, RootCAs: roots, MinVersion: tls.VersionTLS13}
+	return &Client{Name: pair.Leaf.Subject.CommonName, TLS: config, http: &http.Client{Transport: &http.Transport{
+		TLSClientConfig:     config.Clone(),
 		TLSHandshakeTimeout: 5 * time.Second,
 		ForceAttemptHTTP2:   true,
 		MaxConnsPerHost:     4,

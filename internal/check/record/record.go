@@ -33,6 +33,7 @@ type Call struct {
 	Node       Target
 	Caller     string
 	Method     string
+	Framed     bool `json:",omitempty"` // by the Go client's framing, and not JSON
 	Start, End int64
 	Request    Request
 	Answer     Answer `json:",omitzero"`
@@ -72,7 +73,7 @@ type Record struct {
 	Returns   []Return
 	Story     []string // what was done to the nodes
 	Starts    int      // of processes
-	Crashes   []string // processes that ended by themselves, and commands that should have worked
+	Crashes   []string // processes that ended by themselves, commands that should have worked, and broken protocols
 	Stuck     string   // why the cluster did not recover, if it did not
 
 	// The log after the recovery, with the certificate for exactly these entries.
@@ -97,6 +98,9 @@ func (r *Record) Update(change func()) {
 
 // Add records a call.
 func (r *Record) Add(c *Call) { r.Update(func() { r.Calls = append(r.Calls, c) }) }
+
+// Fail notes an error that no fault excuses.
+func (r *Record) Fail(err error) { r.Update(func() { r.Crashes = append(r.Crashes, err.Error()) }) }
 
 // Tell adds a line to the story, with the time as nodes log it.
 func (r *Record) Tell(format string, args ...any) {

@@ -1,11 +1,14 @@
 package rig
 
 import (
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"tally/internal/check/record"
@@ -30,7 +33,7 @@ func (s step) keepCopies() {
 	}
 	dir = filepath.Join(dir, n.Name)
 	// A backup may be refused: the node can be empty, damaged or still starting.
-	err = s.tally(s.ctx, "backup", dir, "--config", n.folder)
+	err = run(s.ctx, n.binary, "backup", dir, "--config", n.folder)
 	s.record.Tell("back up %s: %v", n.Name, err)
 	if err == nil {
 		s.mu.Lock()
@@ -109,9 +112,24 @@ func (s step) anyBackup() string {
 func (s step) restore(n *node, loss record.Return) *record.Return {
 	backup := s.anyBackup()
 	s.record.Tell("%s gets %s", n.Name, backup)
-	s.must(s.tally(s.ctx, "restore", backup, "--config", n.folder, "--overwrite", "--risk-data-loss"))
+	s.upgrade(n) // the backup may be of the newer build
+	// Another voter may be in a fault of its own, and the fault model allows this loss even then.
+	err := s.tryRestore(n, backup)
+	if refused(err) && !n.Learner {
+		err = s.tryRestore(n, backup, riskFlag)
+	}
+	s.must(err)
 	return &loss
 }
+
+const riskFlag = "--risk-data-loss"
+
+func (s step) tryRestore(n *node, backup string, flags ...string) error {
+	return s.tally(s.ctx, append([]string{"restore", backup, "--config", n.folder, "--overwrite", "--timeout", "200ms"}, flags...)...)
+}
+
+// refused reports whether a restore failed only because the other voters do not both vote.
+func refused(err error) bool { return err != nil && strings.Contains(err.Error(), riskFlag) }
 
 func (s step) rollBack(n *node, loss record.Return) *record.Return {
 	s.must(copyTree(n.data(), n.copyDir))
@@ -177,6 +195,7 @@ func (s step) ambush() bool {
 	sleep(s.ctx, 700*time.Millisecond)
 	s.kill(witness)
 	s.kill(forgetter)
+	s.refusedRestore(forgetter)
 	forget := step.rollBack
 	if forgetter.copyDir == "" || s.random.IntN(4) == 0 {
 		forget = step.wipe
@@ -190,6 +209,31 @@ func (s step) ambush() bool {
 	release(witness)
 	s.awaitReturn(forgetter, loss)
 	return true
+}
+
+// refusedRestore demands that a voter's log is left alone while another voter is down.
+func (s step) refusedRestore(n *node) {
+	backup := s.anyBackup()
+	if backup == "" {
+		return
+	}
+	before := digestTree(n.data())
+	err := s.tryRestore(n, backup)
+	s.record.Tell("a restore of %s must be refused: %q", n.Name, fmt.Sprint(err))
+	if s.ctx.Err() == nil && (!refused(err) || digestTree(n.data()) != before) {
+		s.must(errors.Join(fmt.Errorf("a restore of %s was not refused untouched while another voter was down", n.Name), err))
+	}
+}
+
+// digestTree covers the names and contents of a folder's files.
+func digestTree(dir string) string {
+	sum := sha256.New()
+	_ = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error { // an error changes the digest
+		content, _ := os.ReadFile(path) // a folder has none
+		fmt.Fprintln(sum, path, err, sha256.Sum256(content))
+		return nil
+	})
+	return string(sum.Sum(nil))
 }
 
 // mountArchive points the nodes' archive location at a folder.

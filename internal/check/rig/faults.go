@@ -21,11 +21,15 @@ func (s step) stopAll(nodes []*node, reboot bool) bool {
 	s.begin(nodes...)
 	var each sync.WaitGroup
 	for i, n := range s.shuffled(nodes) {
+		upgraded := s.coin()
 		each.Go(func() {
 			s.kill(n)
 			loss := s.lossOf(n)
 			if reboot {
 				s.must(os.RemoveAll(n.marks))
+			}
+			if upgraded {
+				s.upgrade(n)
 			}
 			sleep(s.ctx, s.hold/time.Duration(i+1))
 			s.start(n)

@@ -21,6 +21,7 @@ type node struct {
 	folder, marks string
 
 	busy    sync.Mutex
+	binary  string
 	process *os.Process // nil while it is down
 	ended   chan struct{}
 	damaged bool // its files were corrupted, so it may refuse to run
@@ -49,7 +50,7 @@ func (r *Rig) start(n *node) {
 		return
 	}
 	defer log.Close()
-	command := exec.Command(r.binary, args...)
+	command := exec.Command(n.binary, args...)
 	command.Stdout, command.Stderr, command.SysProcAttr = log, log, dieWithParent()
 	if !r.must(command.Start()) {
 		return
@@ -62,6 +63,15 @@ func (r *Rig) start(n *node) {
 	n.process, n.ended = command.Process, ended
 	r.record.Update(func() { r.record.Starts++ })
 	r.record.Tell("%s starts", n.Name)
+}
+
+// upgrade takes effect at the node's next start.
+func (r *Rig) upgrade(n *node) {
+	if n.binary != r.binaries.Binary {
+		n.binary = r.binaries.Binary
+		r.record.Update(func() { r.record.Faults["upgrade"]++ })
+		r.record.Tell("%s is upgraded", n.Name)
+	}
 }
 
 func (r *Rig) kill(n *node) {

@@ -3,6 +3,7 @@
 package rig
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -28,17 +29,25 @@ const (
 	retain    = "1MiB"
 )
 
+// Binaries is the builds of tally that a cluster runs.
+type Binaries struct {
+	Binary string
+	// Earlier, unless it is empty, makes the cluster and runs each node until that is upgraded, at one of its restarts.
+	Earlier string
+}
+
 // Rig is one cluster: three voters, three full learners and a thin one.
 type Rig struct {
 	Dir   string // holds the nodes' logs
 	Admin *record.Client
 
-	binary, host, marks string
-	record              *record.Record
-	network             *network
-	reservation         net.Listener
-	background          sync.WaitGroup
-	stop                context.CancelFunc
+	binaries    Binaries
+	host, marks string
+	record      *record.Record
+	network     *network
+	reservation net.Listener
+	background  sync.WaitGroup
+	stop        context.CancelFunc
 
 	loss    sync.Mutex // held from a voter's loss of data, or the start of a swap, until the seat votes again
 	outage  sync.Mutex // held while the archive is down
@@ -48,8 +57,8 @@ type Rig struct {
 }
 
 // Start makes a cluster in dir and starts its nodes.
-func Start(ctx context.Context, binary, dir string, rec *record.Record) (*Rig, error) {
-	r := &Rig{Dir: dir, binary: binary, record: rec, network: newNetwork()}
+func Start(ctx context.Context, binaries Binaries, dir string, rec *record.Record) (*Rig, error) {
+	r := &Rig{Dir: dir, binaries: binaries, record: rec, network: newNetwork()}
 	ctx, r.stop = context.WithCancel(ctx)
 	if err := r.create(ctx); err != nil {
 		r.Close()
@@ -83,7 +92,7 @@ func (r *Rig) create(ctx context.Context) (err error) {
 		}
 		args = append(args, role, name+"="+r.address(i))
 	}
-	if err := errors.Join(r.tally(ctx, args...), os.Mkdir(r.bank("packs"), 0o700), r.mountArchive("packs")); err != nil {
+	if err := errors.Join(run(ctx, r.firstBinary(), args...), os.Mkdir(r.bank("packs"), 0o700), r.mountArchive("packs")); err != nil {
 		return err
 	}
 	for i, name := range names {
@@ -100,7 +109,7 @@ func (r *Rig) create(ctx context.Context) (err error) {
 
 // add completes the settings of a node whose folder exists. The supervisor then starts it.
 func (r *Rig) add(target record.Target, place int) (*node, error) {
-	n := &node{Target: target, place: place, folder: r.bank("nodes", target.Name), marks: filepath.Join(r.marks, target.Name)}
+	n := &node{Target: target, binary: r.firstBinary(), place: place, folder: r.bank("nodes", target.Name), marks: filepath.Join(r.marks, target.Name)}
 	proxy, err := r.network.join(r.host, n.Address)
 	if err != nil {
 		return nil, err
@@ -175,8 +184,14 @@ func (r *Rig) bank(path ...string) string {
 	return filepath.Join(r.Dir, "bank", filepath.Join(path...))
 }
 
+func (r *Rig) firstBinary() string { return cmp.Or(r.binaries.Earlier, r.binaries.Binary) }
+
 func (r *Rig) tally(ctx context.Context, args ...string) error {
-	command := exec.CommandContext(ctx, r.binary, args...)
+	return run(ctx, r.binaries.Binary, args...)
+}
+
+func run(ctx context.Context, binary string, args ...string) error {
+	command := exec.CommandContext(ctx, binary, args...)
 	command.SysProcAttr = dieWithParent()
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("tally %s: %w: %s", strings.Join(args, " "), err, output)
@@ -187,7 +202,7 @@ func (r *Rig) tally(ctx context.Context, args ...string) error {
 // must fails the schedule on an error, and reports whether there was none.
 func (r *Rig) must(err error) bool {
 	if err != nil {
-		r.record.Update(func() { r.record.Crashes = append(r.record.Crashes, err.Error()) })
+		r.record.Fail(err)
 	}
 	return err == nil
 }

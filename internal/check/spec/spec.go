@@ -42,6 +42,14 @@ func (c *cursor) whole() bool   { return !c.short && len(c.rest) == 0 }
 
 var kinds = []string{"", record.KindCommand, record.KindOpaque, record.KindMembership, record.KindBarrier, record.KindCheckpoint, record.KindStateHash}
 
+// Kind names a kind's number.
+func Kind(number uint64) string {
+	if number >= uint64(len(kinds)) {
+		return ""
+	}
+	return kinds[number]
+}
+
 // Leaf is the entry's leaf hash. An attachment that is present is hashed, whatever hash came with it.
 func Leaf(e record.Entry) tlog.Hash {
 	size, hash := e.AttachmentSize, e.AttachmentHash

@@ -192,7 +192,9 @@ func (t *Trust) Take(handover []byte) (string, error) {
 	return certificate, nil
 }
 
-// readCertificate turns the binary form into the note.
+// Note turns a certificate's binary form into the note.
+func Note(certificate []byte) string { return readCertificate(&cursor{rest: certificate}) }
+
 func readCertificate(c *cursor) string {
 	if c.u8() != 1 {
 		return ""

@@ -3,6 +3,7 @@ package traffic
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"tally/internal/check/record"
@@ -23,9 +24,24 @@ func (t *Traffic) startReaders(ctx context.Context, node func() record.Target) {
 	poll(50*time.Millisecond, func() record.Freshness {
 		return anyOf(record.Freshness{Barrier: true}, record.Freshness{MinIndex: t.saved.Load()}, record.Freshness{MaxStalenessMs: 400})
 	})
+	t.running.Go(func() {
+		for pause(ctx, 200*time.Millisecond) {
+			t.readBalances(ctx, node())
+		}
+	})
 }
 
-func (t *Traffic) drawRead() (*record.Client, string, record.Request) {
+// readBalances asks for several at once on one connection, where a node answers some in line and lets others wait.
+func (t *Traffic) readBalances(ctx context.Context, node record.Target) {
+	var reads sync.WaitGroup
+	for range 6 {
+		request := record.Request{Account: anyAccount(), Freshness: record.Freshness{Barrier: rand.IntN(6) == 0}}
+		reads.Go(func() { t.callBy(ctx, t.Admin.framed, node, record.GetBalance, request) })
+	}
+	reads.Wait()
+}
+
+func (t *Traffic) drawRead() (*User, string, record.Request) {
 	saved := t.saved.Load()
 	index := anyOf(rand.Uint64N(saved+1), saved-min(saved, rand.Uint64N(30)))
 	switch rand.IntN(10) {

@@ -17,7 +17,11 @@ func (t *Traffic) command(data []byte, age time.Duration) *record.Command {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.ids = append(t.ids, id)
-	return &record.Command{ID: id, Data: data, Attachment: bytes.Repeat([]byte(id), rand.IntN(16))}
+	copies := rand.IntN(16)
+	if rand.IntN(400) == 0 {
+		copies = rand.IntN(2500) // several TLS records, and sometimes more than a small batch
+	}
+	return &record.Command{ID: id, Data: data, Attachment: bytes.Repeat([]byte(id), copies)}
 }
 
 func anyAccount() uint64 {
@@ -28,7 +32,7 @@ func anyAccount() uint64 {
 }
 
 // draw makes a command. Balances are small, so that the order of transfers decides which are overdrafts.
-func (t *Traffic) draw() (*record.Client, *record.Command) {
+func (t *Traffic) draw() (*User, *record.Command) {
 	client, from := t.Alice, ofAlice+rand.Uint64N(accountsEach)
 	if rand.IntN(2) == 0 {
 		client, from = t.Bob, from-ofAlice+ofBob
@@ -58,7 +62,7 @@ func (t *Traffic) draw() (*record.Client, *record.Command) {
 // submitOne saves a command, and sometimes sends it twice at once, again later, or with a clash.
 func (t *Traffic) submitOne(ctx context.Context) {
 	client, command := t.draw()
-	again := func(after time.Duration, client *record.Client, command *record.Command) {
+	again := func(after time.Duration, client *User, command *record.Command) {
 		t.running.Go(func() {
 			if pause(ctx, after) {
 				t.save(ctx, client, command)
@@ -83,7 +87,7 @@ func (t *Traffic) submitOne(ctx context.Context) {
 }
 
 // save sends a command to one voter after another until it has a final answer, as docs/formats.md tells a client to.
-func (t *Traffic) save(ctx context.Context, client *record.Client, command *record.Command) *record.Call {
+func (t *Traffic) save(ctx context.Context, client *User, command *record.Command) *record.Call {
 	for backoff := 5 * time.Millisecond; ; backoff = min(2*backoff, time.Second) {
 		call := t.call(ctx, client, t.anyVoter(), record.Submit, record.Request{Command: command})
 		switch call.Code {

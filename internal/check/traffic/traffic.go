@@ -3,6 +3,7 @@ package traffic
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -10,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tally/internal/check/framed"
 	"tally/internal/check/record"
 	"tally/internal/check/spec"
 )
@@ -20,12 +22,40 @@ type Nodes interface {
 	Learners() []record.Target
 }
 
+// User is one credential, which makes each call either as JSON or by the Go client's framing.
+type User struct {
+	*record.Client
+	framed *framed.Client
+}
+
+// NewUser takes over a client of the record's cluster.
+func NewUser(client *record.Client, rec *record.Record) (*User, error) {
+	trust, err := spec.NewTrust(rec.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	return &User{client, &framed.Client{Name: client.Name, TLS: client.TLS, Cluster: hex.EncodeToString(trust.Cluster[:]), Breach: rec.Fail}}, nil
+}
+
+// Close drops the user's connections.
+func (u *User) Close() {
+	u.Client.Close()
+	u.framed.Close()
+}
+
+// caller is one way for a user to make a call.
+type caller interface {
+	Call(ctx context.Context, wait time.Duration, node record.Target, method string, request record.Request) *record.Call
+}
+
+func (u *User) ways() []caller { return []caller{u.Client, u.framed} }
+
 // Traffic is the clients. Its choices are not seeded, since their timing could not be replayed anyway.
 type Traffic struct {
 	Record     *record.Record
 	Nodes      Nodes
-	Admin      *record.Client
-	Alice, Bob *record.Client
+	Admin      *User
+	Alice, Bob *User
 	Horizon    time.Duration
 
 	saved   atomic.Uint64 // the size that a recent receipt showed
@@ -83,23 +113,30 @@ func (t *Traffic) Run(ctx context.Context, rate int) {
 	}
 }
 
-// SaveThrough demands that each of the voters saves a new command.
+// SaveThrough demands that each of the voters saves a new command, in each way.
 func (t *Traffic) SaveThrough(ctx context.Context, voters []record.Target) error {
 	for _, voter := range voters {
-		if err := Until(ctx, func() error {
-			return t.call(ctx, t.Alice, voter, record.Submit, record.Request{Command: t.command(spec.Transfer(ofAlice, ofBob, 1), 0)}).Err()
-		}); err != nil {
-			return err
+		for _, way := range t.Alice.ways() {
+			if err := Until(ctx, func() error {
+				return t.callBy(ctx, way, voter, record.Submit, record.Request{Command: t.command(spec.Transfer(ofAlice, ofBob, 1), 0)}).Err()
+			}); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-// Finish demands of a healed cluster that every voter saves a command, and every node serves the whole log.
+// Finish demands of a healed cluster that every voter saves a command, no connection owes an answer, and every node serves the whole log.
 // Last of all it takes the log that the record is judged against.
 func (t *Traffic) Finish(ctx context.Context) error {
 	if err := t.SaveThrough(ctx, t.Nodes.Voters()); err != nil {
 		return err
+	}
+	for _, user := range []*User{t.Admin, t.Alice, t.Bob} {
+		if err := Until(ctx, user.framed.Unanswered); err != nil {
+			return err
+		}
 	}
 	for _, node := range append(t.Nodes.Voters(), t.Nodes.Learners()...) {
 		newest, err := t.newest(ctx, node)
@@ -127,7 +164,7 @@ func (t *Traffic) Finish(ctx context.Context) error {
 
 func (t *Traffic) newest(ctx context.Context, node record.Target) (answer record.Answer, err error) {
 	err = Until(ctx, func() error {
-		call := t.call(ctx, t.Admin, node, record.GetCertificate, record.Request{Freshness: record.Freshness{Barrier: true}})
+		call := t.callBy(ctx, t.Admin.framed, node, record.GetCertificate, record.Request{Freshness: record.Freshness{Barrier: true}})
 		answer = call.Answer
 		return call.Err()
 	})
@@ -155,8 +192,12 @@ func Until(ctx context.Context, try func() error) error {
 	return err
 }
 
-func (t *Traffic) call(ctx context.Context, client *record.Client, node record.Target, method string, request record.Request) *record.Call {
-	call := client.Call(ctx, patience, node, method, request)
+func (t *Traffic) call(ctx context.Context, user *User, node record.Target, method string, request record.Request) *record.Call {
+	return t.callBy(ctx, anyOf(user.ways()...), node, method, request)
+}
+
+func (t *Traffic) callBy(ctx context.Context, way caller, node record.Target, method string, request record.Request) *record.Call {
+	call := way.Call(ctx, patience, node, method, request)
 	t.Record.Add(call)
 	return call
 }
