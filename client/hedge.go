@@ -68,10 +68,14 @@ func better(a, b *route, now time.Time) bool {
 
 func (r *router) chooseHome(now time.Time) {
 	for _, route := range r.routes {
+		if route.untried && !route.isBenched() && r.home.up && !r.home.isBenched() && route.nearer(r.home) {
+			route.benched, route.passes = now, 0 // its first pongs were slow; it is worth a trial after all
+		}
 		if better(route, r.home, now) {
 			r.home = route
 		}
 	}
+	r.home.untried = false
 }
 
 // spare returns the best voter that has no copy of a command, or nil.
@@ -110,7 +114,7 @@ func (r *router) watch(route *route, now time.Time) {
 		r.bench(route, now)
 	case route.isBenched() && route != r.home && !route.nearer(r.home) && now.Sub(route.benched) > benchTime &&
 		route.ponged.After(route.benched) && route.silence(now) == 0:
-		route.benched = time.Time{}
+		route.benched, route.untried = time.Time{}, true
 	}
 }
 
@@ -177,7 +181,7 @@ func (r *router) judge(from *route, f *flight, now time.Time) {
 			from.passes = 0
 		}
 		if from.passes >= trialsToPass {
-			from.benched = time.Time{}
+			from.benched, from.untried = time.Time{}, false
 		}
 	}
 	if f.call.finished {

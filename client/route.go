@@ -77,6 +77,7 @@ type route struct {
 	benched time.Time // since when the voter is used only if no other works; zero if it is in good standing
 	passes  int       // trials passed in a row while benched
 	trial   *flight
+	untried bool // it left the bench with no trial, because it seemed no nearer than home
 
 	rival    *flight   // a copy that another voter has answered,
 	rivalDue time.Time // and when this voter must have answered it too

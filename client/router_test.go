@@ -89,6 +89,20 @@ func TestKeepsAheadOfAFaultThatMovesEverySecond(t *testing.T) {
 	})
 }
 
+// A voter that wakes up answers its first ping slowly, and is far from able to save anything.
+func TestAVoterThatWakesUpMustPassItsTrials(t *testing.T) {
+	atRates(t, func(w *world, perSecond int) {
+		v := w.voters[near]
+		w.kill(near, 3*time.Second)
+		v.pausedUntil, v.stalledUntil = w.now.Add(3*time.Second+40*ms), w.now.Add(5*time.Second)
+		w.load(perSecond, time.Second)
+		w.load(perSecond, 4*time.Second)
+		w.wantHomes(second)
+		w.load(perSecond, 2*time.Second)
+		w.wantHomes(second, near)
+	})
+}
+
 func TestStaysWhenTheWholeClusterStalls(t *testing.T) {
 	atRates(t, func(w *world, perSecond int) {
 		w.stall(400 * ms)

@@ -237,6 +237,9 @@ func (c *Core) tick(now Clock) {
 	if now.Mono-c.now.Mono > c.heldUp() {
 		c.progress.deafAt = now.Mono
 	}
+	if now.Mono-c.now.Mono > c.cfg.Timing.Keep {
+		c.progress.wake(now.Mono)
+	}
 	c.now = now
 }
 

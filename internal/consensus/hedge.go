@@ -50,13 +50,17 @@ func (c *Core) hedgeDue() (suspect int, due bool) {
 	case c.silent(leader):
 		// If the third voter is silent too, the fault is probably this voter's own.
 		return leader, c.busy() && c.since(c.peers[third(c.me, leader)].heard) < timing.Silence
-	case c.lateness() < c.margin():
+	case c.lateness() < c.margin() || !c.ailing(leader) || c.since(c.progress.excusedAt) < timing.Patience:
 		return NoLeader, false
 	}
 	rival := c.bestLeader(c.term.plan, c.members, leader)
 	return leader, rival != NoLeader && c.lateness() > c.latency(rival, c.me)+c.margin() &&
 		c.latency(leader, c.me) > c.latency(rival, c.me)+c.margin() && c.clearlyBetter(rival, leader)
 }
+
+// ailing reports that a leader's link or disk has got much slower. One that is merely outdone hands over by
+// itself, which costs far less than a hedge that races its proposals.
+func (c *Core) ailing(leader int) bool { return c.late(leader) || c.syncTimeOf(leader) > 2*c.margin() }
 
 // leaderless reports that nobody will use the top priority in this term.
 func (c *Core) leaderless() bool {

@@ -143,7 +143,7 @@ func (c *Core) holds(lanes [seats]Boot, cut [seats]uint64, peer string) bool {
 // fetchBatches asks for batches that a peer has held for longer than they should take to arrive.
 // A voter that is far behind gets them by the feed, and would only have its peers send them twice.
 func (c *Core) fetchBatches() {
-	if c.progress.lagging && c.progress.following {
+	if c.progress.lagging && (c.progress.following || !c.progress.heard) {
 		return
 	}
 	for _, boot := range c.term.plan.Boots {

@@ -63,7 +63,7 @@ func (c *Core) statusOf(seat int) *Status {
 }
 
 func (c *Core) takeStatus(from string, s *Status) {
-	c.see(s.Certified)
+	c.see(s)
 	seat, ok := c.members.SeatOf(from)
 	if !ok || seat == c.me {
 		return

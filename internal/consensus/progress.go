@@ -17,16 +17,25 @@ type progress struct {
 	deafAt     time.Duration // when this process was last held up, or heard nobody
 	excusedAt  time.Duration // until when its own batches were late through its own fault
 	detour     time.Duration // the longest round trip to its nearest peer since then
+	wokeAt     time.Duration
 	statusAt   time.Duration
 	repeatedAt time.Duration
 	latency    time.Duration // of its own batches, smoothed
 	own        Status
 }
 
+// wake forgets how far the peers are, after a long pause of this process. What waited in its sockets is old news.
+func (p *progress) wake(now time.Duration) {
+	p.wokeAt, p.lagging, p.heard, p.furthest, p.target = now, true, false, Position{}, Position{}
+}
+
 // see notes how far a peer is. A claim that nobody repeats is dropped: a crash can take back a
 // certificate that was not yet synced, and then nobody can supply it.
-func (c *Core) see(certified Position) {
-	p := &c.progress
+func (c *Core) see(s *Status) {
+	p, certified := &c.progress, s.Certified
+	if !p.heard && p.wokeAt > 0 && c.seated() && (s.EchoRun != c.journal.run || s.Echo < p.wokeAt) {
+		return
+	}
 	if p.heard = true; certified.Before(p.furthest) && c.since(p.furthestAt) < 3*c.cfg.Timing.Patience {
 		return
 	}

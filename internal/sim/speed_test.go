@@ -186,6 +186,18 @@ func TestAVoterThatComesBackBlamesNobody(t *testing.T) {
 	}
 }
 
+func TestAVoterThatWakesUpTakesNoCommandsUntilItIsCurrent(t *testing.T) {
+	s := newBench(t, 12*ms, 22*ms, 28*ms)
+	sleeper := s.machines[c]
+	sleeper.pausedUntil = s.now + 1500*ms
+	s.runUntil(sleeper.pausedUntil+ms, nil)
+	if sleeper.core.Accepting() == nil {
+		t.Error("it takes commands on the word of messages that waited for it")
+	}
+	s.measure(time.Second)
+	s.wantSteady(12*ms, 12*ms, 22*ms)
+}
+
 func TestALeaderThatLeavesIsHardlyMissed(t *testing.T) {
 	s := newBench(t, 12*ms, 22*ms, 28*ms)
 	s.measure(0)
