@@ -30,7 +30,7 @@ trip to hear of it. With three live proposers a second round is sometimes needed
 ## The hedge delay
 A fixed 18 ms was our first choice. On a machine with a load average near 50, the lead then moved 65 times in 22 s, as every scheduling
 pause looked like a death. The delay now also covers 1.5 times the longest recent silence that ended by itself. Silences over 100 ms
-do not count, so a real fault does not make the next one slower to find.
+do not count, so a real fault does not make the next one slower to find. [failover.md](failover.md) narrows what counts further.
 
 The handover to a better seat first needed one unbroken second of evidence. With noisy round trips that took 5 to 6 s, because one
 contrary sample started the wait again. Time now counts for and against the rival.
