@@ -14,7 +14,7 @@ import (
 
 const (
 	// readSize is the most that one socket gives in one sweep, so that none can starve the others.
-	readSize = 256 << 10
+	readSize = 64 << 10
 	// linger is how long the goroutine outlives its last socket.
 	linger = time.Second
 )
