@@ -13,6 +13,17 @@ every run.
 An id that was recorded and never sent may have expired by the next run. The line gets a new id only after a voter with the whole
 log says that the old one is absent and can no longer be appended. A learner's word is not taken, since nothing proves absence.
 
+## A copy without its progress file
+That booked everything again, and the manual only warned of it. Something other than the progress file has to remember the run.
+
+1. A list in the user's settings folder knows nothing on another machine, which is where a copy usually goes.
+2. Searching the debited account's history for the first lines has no bound, and refuses two payrolls that merely begin alike.
+3. Demanding a flag for every first run ends with that flag in every script.
+4. A claim in the ledger: opening an account succeeds once, so the run opens an empty one whose number is a hash of the submitter and the commands.
+   It is exact, holds for good, and settles two runs that race. It costs one entry and 32 bytes of state for each file, and only the ledger can hold it. Built.
+
+The claim's memo holds a token from the progress file. A run that died just after its claim therefore knows it for its own, even once the id is forgotten.
+
 ## Order
 One line at a time is about 80 lines a second at a round trip of 12 ms. Sending everything at once lets a resend overtake the line
 that opens or funds its account. So lines are grouped into waves by the accounts that they touch, and a test checks against the

@@ -14,6 +14,10 @@ survey its 3 s limit, also for voters replaced long ago, so one that a voting vo
 **`tally replace` keeps no state.** Each step looks at the cluster again, so running it again is the only recovery needed. It
 ends only when the newcomer votes and both staying voters hold the change, which is when the old disk may go.
 
+**`tally restore` asks the other voters before it deletes a voter's log.** If another voter has lost its disk, this one may hold the only
+copy of a command. Moving the log aside would need twice the disk, and an operator who knows to put it back. The readiness probe takes the
+node's own credential, so the check needs no admin's on the host. It comes after the backup's check, which can take hours.
+
 **Probes use TLS like everything else.** A plain health port would be the one link without it. `tally health --config` runs on
 the node's host with the node's own credential. A `monitor` role was added, so that Prometheus need not be able to read the log.
 

@@ -35,3 +35,22 @@ the nodes one by one would then delete history that nothing was allowed to delet
 
 Putting the remembered ids under the state hash would let any peer supply them, and would have every learner keep and hash millions of ids that
 only voters use. Voters do not lie in the fault model, so a voter asks a seated one.
+
+## Which snapshots a node keeps
+
+A node lends only a snapshot whose earlier entries are all in the archive, and keeps the log from there. Three faults in that were found by
+reading, and each has a test in `internal/replica/lending_test.go` that failed first.
+
+**A lagging archive freed nothing.** Only the lent snapshot and the newest two were kept, so the archive had to cross the whole backlog before
+the floor moved. Keeping also the oldest after the lent one was the first idea, but after an outage that one lies next to the lent one, and the
+same gap follows it. Pruning past the lent snapshot would leave nothing to lend for as long. So up to four wait in between, and the one whose
+loss leaves the smallest gap goes first. This was reasoned, and only the last was built.
+
+**The oldest file was taken for the lendable one** after a start, since comparing a long log with the archive again takes hours. Deleting that
+file made the node lend the next. Asking the archive would fail while it is down, and a field in the checkpoint would change a released format.
+An empty file now carries the index in its name, where no bit can flip and a full disk can still rename it.
+
+**A damaged one stayed for good on an idle log,** whose last pack is never archived. A state cannot be wound back, so the voter takes another voter's.
+
+Reading the documents' warnings turned up a fourth. A voter with no archive lent its newest snapshot to other voters, so with an archive on only
+one of them, as the runbook for a full disk leaves it, one outage and then wiping each in turn could lose history. An offer now says if its source has no archive.
