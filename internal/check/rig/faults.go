@@ -13,6 +13,27 @@ import (
 func (s step) killOne() bool   { return s.stopAll([]*node{s.pick()}, false) }
 func (s step) rebootOne() bool { return s.stopAll([]*node{s.pick()}, true) }
 
+// stopLimit is far more than a node needs to hand over its work and end.
+const stopLimit = 20 * time.Second
+
+// stopOne asks a node to end, as systemd does in a rolling upgrade.
+func (s step) stopOne() bool {
+	n := s.pick()
+	if !claim(n) {
+		return false
+	}
+	defer release(n)
+	if n.process == nil || s.noteExit(n) {
+		return false
+	}
+	s.begin(n)
+	s.must(s.terminate(n))
+	s.upgrade(n)
+	sleep(s.ctx, s.hold/2)
+	s.start(n)
+	return true
+}
+
 // stopAll kills the nodes together and starts each in its own time. A reboot also loses the marks.
 func (s step) stopAll(nodes []*node, reboot bool) bool {
 	if !claim(nodes...) {

@@ -83,6 +83,25 @@ func (r *Rig) kill(n *node) {
 	n.process = nil
 }
 
+// terminate demands that SIGTERM ends the process, and not by a panic.
+func (r *Rig) terminate(n *node) error {
+	_ = n.process.Signal(syscall.SIGTERM) // it may have just ended
+	select {
+	case <-n.ended:
+		n.process = nil
+	case <-time.After(stopLimit):
+		r.kill(n)
+		return fmt.Errorf("%s still ran %v after SIGTERM", n.Name, stopLimit)
+	}
+	log, err := os.ReadFile(r.logPath(n))
+	if panicked(log) {
+		return fmt.Errorf("%s panicked", n.Name)
+	}
+	return err
+}
+
+func panicked(log []byte) bool { return bytes.Contains(log, []byte("\ngoroutine ")) }
+
 // noteExit reports whether the process has ended by itself. Only a damaged node may, and never by a panic.
 func (r *Rig) noteExit(n *node) bool {
 	select {
@@ -96,7 +115,7 @@ func (r *Rig) noteExit(n *node) bool {
 	r.must(err)
 	last := bytes.TrimSpace(log[max(0, len(log)-400):])
 	r.record.Tell("%s ended by itself: %q", n.Name, last)
-	if !n.damaged || bytes.Contains(log, []byte("\ngoroutine ")) {
+	if !n.damaged || panicked(log) {
 		r.must(fmt.Errorf("%s ended by itself: %q", n.Name, last))
 	}
 	return true

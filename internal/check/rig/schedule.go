@@ -25,6 +25,7 @@ var faults = []struct {
 	do     func(step) bool
 }{
 	{"kill", 5, step.killOne},
+	{"stop", 3, step.stopOne},
 	{"pause", 4, step.pause},
 	{"reboot", 3, step.rebootOne},
 	{"kill all voters", 1, func(s step) bool { return s.stopAll(s.ofRole(false), false) }},
