@@ -26,9 +26,36 @@ func TestTheSearchBracketsTheLimit(t *testing.T) {
 	}
 }
 
+func TestATrialIsSavedAsOneLine(t *testing.T) {
+	r := &report.Report{Voters: map[string]report.Resources{"a": {CPUSeconds: 1.5}, "b": {CPUSeconds: 2}}}
+	r.Submitted, r.Saved, r.LongestGap = 1000, 990, 81.26
+	r.Latency = report.Spread{P50: new(20.0), P99: new(30.0), P999: new(40.0)}
+	r.LatencyByRegion = map[string]report.Spread{"a": {P99: new(21.0)}, "b": {P99: new(22.0)}, "c": {P99: new(23.0)}}
+	r.Seconds = []report.Second{{Latency: report.Spread{P99: new(25.0)}}, {}}
+	const want = "baseline,failover,false,40000,1000,990,20,30,40,+Inf,21,22,23,81.3,3.5,25,+Inf\n"
+	if got := new(newTrial(baseline, failover, 40_000, r)).line(); got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+	if read, err := parseTrial(strings.TrimSpace(want)); err != nil || read.line() != want {
+		t.Errorf("read back as %q (%v)", read.line(), err)
+	}
+}
+
+func TestABadLineIsRefused(t *testing.T) {
+	const numbers = "1,2,3,4,5,6,7,8,9,10,11"
+	for _, line := range []string{
+		"etcd,steady,true," + numbers, "etcd,steady,true," + numbers + ",x", "etcd,steady,maybe," + numbers + ",12",
+		"other,steady,true," + numbers + ",12", "etcd,other,true," + numbers + ",12",
+	} {
+		if _, err := parseTrial(line); err == nil {
+			t.Errorf("%q was taken for a trial", line)
+		}
+	}
+}
+
 func TestTheTableGivesMediansAndWorstCases(t *testing.T) {
 	dir := t.TempDir()
-	for i, each := range []struct {
+	for _, each := range []struct {
 		measure string
 		rate    float64
 		p99     *float64
@@ -38,7 +65,7 @@ func TestTheTableGivesMediansAndWorstCases(t *testing.T) {
 	} {
 		r := &report.Report{OK: true}
 		r.Latency.P99 = each.p99
-		if err := writeJSON(filepath.Join(dir, string(rune('a'+i))+".json"), trial{"etcd", each.measure, each.rate, r}); err != nil {
+		if err := new(newTrial("etcd", each.measure, each.rate, r)).save(dir); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -46,7 +73,7 @@ func TestTheTableGivesMediansAndWorstCases(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, want := range []string{"| steady: p99, ms | not run | 30.0 (never) |", "ms | not run | 90,000 (80,000) |"} {
+	for _, want := range []string{"| steady: p99, ms | 30.0 (never) |", "| failover: p99, ms | not run |", "ms | 90,000 (80,000) |"} {
 		if got := table(trials); !strings.Contains(got, want) {
 			t.Errorf("the table lacks %q:\n%s", want, got)
 		}

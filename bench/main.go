@@ -11,6 +11,8 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -21,9 +23,10 @@ import (
 type options struct {
 	systems, measures []string
 	runs              int
-	rate              float64
+	rates             []float64
 	hold, batch       time.Duration
-	out, work, etcd   string
+	out, work         string
+	etcd, baseline    string
 	memoryGiB         uint64
 }
 
@@ -44,17 +47,29 @@ func parseFlags() (o options) {
 	systems := flag.String("systems", "tally,etcd,nats,raft", "the systems to run")
 	measures := flag.String("measures", "steady,failover,peak", "what to measure; empty only prints the trials already in -out")
 	flag.IntVar(&o.runs, "runs", 3, "trials behind each figure")
-	flag.Float64Var(&o.rate, "rate", 0, "for peak: try only this many commands/s, in place of a search")
+	flag.Func("rate", "for peak: try these commands/s, such as 80000,100000, in place of a search", o.setRates)
 	flag.DurationVar(&o.hold, "hold", 30*time.Second, "for peak: how long a rate must be held")
 	flag.DurationVar(&o.batch, "batch", 0, "how long a peer's commands are gathered into one write (default: each peer's best)")
-	flag.StringVar(&o.out, "out", "results", "the folder for trials and plots; the table covers every trial in it")
+	flag.StringVar(&o.out, "out", "results", "the folder for trials.csv and the plots; new trials are added to those in it")
 	flag.StringVar(&o.work, "work", os.TempDir(), "a folder on the disk to be measured; a trial needs up to 50 GB")
 	flag.StringVar(&o.etcd, "etcd", "", "an etcd binary to use in place of the version in go.mod")
+	flag.StringVar(&o.baseline, "baseline", "", "a checkout of an older Tally, which -systems calls baseline")
 	flag.Uint64Var(&o.memoryGiB, "memory", 12, "the hard cap on each peer node's memory, in GiB")
 	flag.Parse()
 	comma := func(r rune) bool { return r == ',' }
 	o.systems, o.measures = strings.FieldsFunc(*systems, comma), strings.FieldsFunc(*measures, comma)
 	return o
+}
+
+func (o *options) setRates(list string) error {
+	for text := range strings.SplitSeq(list, ",") {
+		rate, err := strconv.ParseUint(text, 10, 32)
+		if err != nil || rate == 0 {
+			return fmt.Errorf("%q is not a positive whole number", text)
+		}
+		o.rates = append(o.rates, float64(rate))
+	}
+	return nil
 }
 
 func compare(o options) error {
@@ -70,10 +85,8 @@ func compare(o options) error {
 	defer func() { _ = os.RemoveAll(work) }()
 	b := &bench{options: o, dir: work}
 	for _, measure := range o.measures {
-		for _, system := range o.systems {
-			if err := b.measure(ctx, system, measure); err != nil {
-				return fmt.Errorf("%s, %s: %w", system, measure, err)
-			}
+		if err := b.measure(ctx, measure); err != nil {
+			return err
 		}
 	}
 	trials, err := loadTrials(o.out)
@@ -86,17 +99,20 @@ func compare(o options) error {
 
 func (o options) check() error {
 	for _, name := range o.systems {
-		if _, known := systemNamed(name); !known {
-			return fmt.Errorf("unknown system %q: use tally, etcd, nats or raft", name)
+		if err := checkSystem(name); err != nil {
+			return err
 		}
 	}
 	for _, name := range o.measures {
-		if name != steady && name != failover && name != peak {
-			return fmt.Errorf("unknown measure %q: use %s, %s or %s", name, steady, failover, peak)
+		if err := checkMeasure(name); err != nil {
+			return err
 		}
 	}
-	if o.runs < 1 || o.rate < 0 || o.hold <= 0 || o.batch < 0 || o.memoryGiB == 0 || flag.NArg() > 0 {
-		return errors.New("-runs, -hold and -memory must be positive, -rate and -batch not negative, and there are no other arguments")
+	if slices.Contains(o.systems, baseline) && o.baseline == "" {
+		return errors.New("the baseline needs its source: give a checkout of it with -baseline")
+	}
+	if o.runs < 1 || o.hold <= 0 || o.batch < 0 || o.memoryGiB == 0 || flag.NArg() > 0 {
+		return errors.New("-runs, -hold and -memory must be positive, -batch not negative, and there are no other arguments")
 	}
 	return nil
 }

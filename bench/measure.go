@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"tally/internal/lab/report"
 	"tally/internal/lab/scenario"
 )
 
@@ -22,83 +21,100 @@ const (
 // latencyBudget is the p99, in milliseconds, under which a rate counts as held.
 const latencyBudget = 50
 
+// firstRate is where the search for the highest rate starts.
+const firstRate = 40_000
+
 type bench struct {
 	options
 	dir string
 }
 
-// trial is one run of one system.
-type trial struct {
-	System  string         `json:"system"`
-	Measure string         `json:"measure"`
-	Rate    float64        `json:"rate"`
-	Report  *report.Report `json:"report"`
-}
-
-func (t trial) held() bool {
-	return t.Report.OK && t.Report.Latency.P99 != nil && *t.Report.Latency.P99 < latencyBudget
-}
-
-// cpu is the three nodes' processor seconds for each 100,000 commands saved.
-func (t trial) cpu() (seconds float64) {
-	for _, voter := range t.Report.Voters {
-		seconds += voter.CPUSeconds
+func checkMeasure(name string) error {
+	if name != steady && name != failover && name != peak {
+		return fmt.Errorf("unknown measure %q: use %s, %s or %s", name, steady, failover, peak)
 	}
-	return seconds / float64(t.Report.Saved) * 100_000
+	return nil
 }
 
-func (t trial) String() string {
-	r, ms := t.Report, report.Figure
-	return fmt.Sprintf("%s %s %.0f/s: ok %t, saved %d of %d, p50 %s, p99 %s (%s / %s / %s), p99.9 %s, gap %.0f ms, CPU %.1f s per 100,000",
-		t.System, t.Measure, t.Rate, r.OK, r.Saved, r.Submitted, ms(r.Latency.P50), ms(r.Latency.P99),
-		ms(r.LatencyByRegion["a"].P99), ms(r.LatencyByRegion["b"].P99), ms(r.LatencyByRegion["c"].P99), ms(r.Latency.P999), r.LongestGap, t.cpu())
+func (b *bench) measure(ctx context.Context, measure string) error {
+	switch {
+	case measure != peak:
+		sc, err := loadScenario(measure)
+		if err != nil {
+			return err
+		}
+		return b.takeTurns(ctx, sc)
+	case len(b.rates) == 0:
+		return b.findPeaks(ctx)
+	}
+	for _, rate := range b.rates {
+		sc, err := b.peakScenario(rate)
+		if err == nil {
+			err = b.takeTurns(ctx, sc)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func loadScenario(name string) (*scenario.Scenario, error) {
 	return scenario.Load(filepath.Join("..", "scenarios", name+".json"))
 }
 
-func (b *bench) measure(ctx context.Context, name, measure string) error {
-	s, _ := systemNamed(name)
-	if measure == peak {
-		return b.findPeak(ctx, s)
-	}
-	sc, err := loadScenario(measure)
-	for run := 0; run < b.runs && err == nil; run++ {
-		_, err = b.try(ctx, s, measure, sc)
-	}
-	return err
-}
-
-// findPeak tries the steady scenario, with one learner, at other rates.
-func (b *bench) findPeak(ctx context.Context, s system) error {
+// peakScenario is the steady scenario, with one learner, at another rate.
+func (b *bench) peakScenario(rate float64) (*scenario.Scenario, error) {
 	sc, err := loadScenario(steady)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	sc.Name, sc.Learners, sc.Warmup = peak, 1, scenario.Duration(2*time.Second)
 	sc.Duration = sc.Warmup + scenario.Duration(b.hold)
-	holds := func(rate float64) (bool, error) {
-		sc.Load.Rate = []scenario.RateStep{{PerSecond: rate}}
-		var held, failed int
-		for held <= b.runs/2 && failed < (b.runs+1)/2 {
-			t, err := b.try(ctx, s, peak, sc)
-			if err != nil {
-				return false, err
-			}
-			if t.held() {
-				held++
-			} else {
-				failed++
+	sc.Load.Rate = []scenario.RateStep{{PerSecond: rate}}
+	return sc, nil
+}
+
+// takeTurns alternates the systems, so that a slow spell of the machine does not fall on one alone.
+func (b *bench) takeTurns(ctx context.Context, sc *scenario.Scenario) error {
+	for range b.runs {
+		for _, name := range b.systems {
+			if _, err := b.try(ctx, name, sc); err != nil {
+				return err
 			}
 		}
-		return held > failed, nil
 	}
-	if b.rate > 0 {
-		_, err = holds(b.rate)
-		return err
+	return nil
+}
+
+func (b *bench) findPeaks(ctx context.Context) error {
+	for _, name := range b.systems {
+		if err := search(firstRate, func(rate float64) (bool, error) { return b.holds(ctx, name, rate) }); err != nil {
+			return err
+		}
 	}
-	return search(sc.Load.Rate[0].PerSecond, holds)
+	return nil
+}
+
+// holds tries a rate until most of the runs agree.
+func (b *bench) holds(ctx context.Context, name string, rate float64) (bool, error) {
+	sc, err := b.peakScenario(rate)
+	if err != nil {
+		return false, err
+	}
+	var held, failed int
+	for held <= b.runs/2 && failed < (b.runs+1)/2 {
+		t, err := b.try(ctx, name, sc)
+		if err != nil {
+			return false, err
+		}
+		if t.held() {
+			held++
+		} else {
+			failed++
+		}
+	}
+	return held > failed, nil
 }
 
 // search doubles the rate until it fails, and then narrows the limit down to a tenth.
@@ -119,32 +135,16 @@ func search(rate float64, holds func(rate float64) (bool, error)) error {
 	return nil
 }
 
-// try runs a trial and saves it.
-func (b *bench) try(ctx context.Context, s system, measure string, sc *scenario.Scenario) (trial, error) {
-	r, err := b.run(ctx, s, sc)
+// try runs a trial and saves it. The scenario's name is the measure.
+func (b *bench) try(ctx context.Context, name string, sc *scenario.Scenario) (trial, error) {
+	r, err := b.run(ctx, name, sc)
 	if err != nil {
-		return trial{}, err
+		return trial{}, fmt.Errorf("%s, %s: %w", name, sc.Name, err)
 	}
-	t := trial{s.name, measure, sc.Load.Rate[0].PerSecond, r}
-	fmt.Fprintln(os.Stderr, t)
-	return t, writeJSON(filepath.Join(b.out, fmt.Sprintf("%s-%s-%d.json", s.name, measure, time.Now().UnixMilli())), t)
-}
-
-func loadTrials(dir string) ([]trial, error) {
-	files, err := os.ReadDir(dir)
-	if err != nil {
-		return nil, err
+	t := newTrial(name, sc.Name, sc.Load.Rate[0].PerSecond, r)
+	fmt.Fprint(os.Stderr, t.line())
+	for _, violation := range r.Violations {
+		fmt.Fprintf(os.Stderr, "# failed %s: %q\n", violation.Promise, violation.Detail)
 	}
-	var trials []trial
-	for _, file := range files {
-		if filepath.Ext(file.Name()) != ".json" {
-			continue
-		}
-		var t trial
-		if err := readJSON(filepath.Join(dir, file.Name()), &t); err != nil || t.Report == nil {
-			return nil, fmt.Errorf("%s is not a saved trial; move it out of %s", file.Name(), dir)
-		}
-		trials = append(trials, t)
-	}
-	return trials, nil
+	return t, t.save(b.out)
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"math"
@@ -21,16 +22,24 @@ const ceiling = 10_000
 func drawPlots(trials []trial, dir string) error {
 	return errors.Join(
 		draw(filepath.Join(dir, "rate.svg"), "p99 against the offered rate (median trial)", "thousand commands/s",
-			func(s system) plotter.XYs { return rateCurve(matching(trials, s.name, peak)) }),
+			func(s system) plotter.XYs { return rateCurve(atRates(trials, s)) }),
 		draw(filepath.Join(dir, "failover.svg"), "p99 of each second: the leader is killed, paused, then slowed", "seconds",
 			func(s system) plotter.XYs { return timeline(matching(trials, s.name, failover)) }),
 	)
 }
 
+// atRates counts a peer's steady trials too: with no learners, they differ from its peak trials only in length.
+func atRates(trials []trial, s system) []trial {
+	if s.peer == nil {
+		return matching(trials, s.name, peak)
+	}
+	return append(matching(trials, s.name, peak), matching(trials, s.name, steady)...)
+}
+
 func rateCurve(trials []trial) (points plotter.XYs) {
 	byRate := map[float64][]float64{}
 	for _, t := range trials {
-		byRate[t.Rate] = append(byRate[t.Rate], math.Min(orNever(t.Report.Latency.P99), ceiling))
+		byRate[t.rate] = append(byRate[t.rate], math.Min(t.p99, ceiling))
 	}
 	for _, rate := range slices.Sorted(maps.Keys(byRate)) {
 		slices.Sort(byRate[rate])
@@ -44,9 +53,9 @@ func timeline(trials []trial) (points plotter.XYs) {
 	if len(trials) == 0 {
 		return nil
 	}
-	slices.SortFunc(trials, func(x, y trial) int { return int(x.Report.LongestGap - y.Report.LongestGap) })
-	for at, second := range trials[len(trials)/2].Report.Seconds {
-		points = append(points, plotter.XY{X: float64(at), Y: math.Min(orNever(second.Latency.P99), ceiling)})
+	slices.SortFunc(trials, func(x, y trial) int { return cmp.Compare(x.longestGap, y.longestGap) })
+	for at, p99 := range trials[len(trials)/2].secondP99 {
+		points = append(points, plotter.XY{X: float64(at), Y: math.Min(p99, ceiling)})
 	}
 	return points
 }

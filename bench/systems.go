@@ -29,8 +29,12 @@ type system struct {
 	batch time.Duration
 }
 
+// baseline is an older Tally, built and run from a checkout of its own.
+const baseline = "baseline"
+
 var systems = []system{
 	{name: "tally", title: "Tally", source: "tally/cmd/tally-lab", module: ".."},
+	{name: baseline, title: "Tally's baseline", source: "tally/cmd/tally-lab"},
 	{"etcd", "etcd", "go.etcd.io/etcd/server/v3", ".", peer.Etcd, time.Millisecond},
 	{"nats", "NATS JetStream", "github.com/nats-io/nats-server/v2", ".", peer.JetStream, 5 * time.Millisecond},
 	{"raft", "hashicorp/raft", "tally/bench", ".", peer.Raft, 4 * time.Millisecond},
@@ -41,8 +45,21 @@ func systemNamed(name string) (system, bool) {
 	return systems[max(i, 0)], i >= 0
 }
 
+func checkSystem(name string) error {
+	if _, known := systemNamed(name); !known {
+		return fmt.Errorf("unknown system %q: use tally, baseline, etcd, nats or raft", name)
+	}
+	return nil
+}
+
 // run carries out one scenario on fresh nodes, and deletes their data.
-func (b *bench) run(ctx context.Context, s system, sc *scenario.Scenario) (*report.Report, error) {
+func (b *bench) run(ctx context.Context, name string, sc *scenario.Scenario) (*report.Report, error) {
+	s, _ := systemNamed(name)
+	if name == baseline {
+		// An older lab refuses this field, and has the same default.
+		s.module, sc = b.baseline, new(*sc)
+		sc.Patience = 0
+	}
 	binary, err := b.build(ctx, s)
 	if err != nil {
 		return nil, err

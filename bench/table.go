@@ -15,32 +15,21 @@ type figure struct {
 	of             func(trial) float64
 }
 
-// orNever makes a percentile that landed on a lost command worse than any other.
-func orNever(ms *float64) float64 {
-	if ms == nil {
-		return math.Inf(1)
-	}
-	return *ms
-}
-
-func regionP99(region string) figure {
-	return figure{"p99 in " + region + ", ms", steady, func(t trial) float64 { return orNever(t.Report.LatencyByRegion[region].P99) }}
-}
-
 var figures = []figure{
-	{"p50, ms", steady, func(t trial) float64 { return orNever(t.Report.Latency.P50) }},
-	{"p99, ms", steady, func(t trial) float64 { return orNever(t.Report.Latency.P99) }},
-	regionP99("a"),
-	regionP99("b"),
-	regionP99("c"),
-	{"p99.9, ms", steady, func(t trial) float64 { return orNever(t.Report.Latency.P999) }},
-	{"CPU s per 100,000", steady, trial.cpu},
-	{"longest gap, ms", failover, func(t trial) float64 { return t.Report.LongestGap }},
-	{"p99, ms", failover, func(t trial) float64 { return orNever(t.Report.Latency.P99) }},
+	{"p50, ms", steady, func(t trial) float64 { return t.p50 }},
+	{"p99, ms", steady, func(t trial) float64 { return t.p99 }},
+	{"p99 in a, ms", steady, func(t trial) float64 { return t.regionP99[0] }},
+	{"p99 in b, ms", steady, func(t trial) float64 { return t.regionP99[1] }},
+	{"p99 in c, ms", steady, func(t trial) float64 { return t.regionP99[2] }},
+	{"p99.9, ms", steady, func(t trial) float64 { return t.p999 }},
+	{"CPU s per 100,000", steady, func(t trial) float64 { return t.cpuSeconds / t.saved * 100_000 }},
+	{"longest gap, ms", failover, func(t trial) float64 { return t.longestGap }},
+	{"p99, ms", failover, func(t trial) float64 { return t.p99 }},
+	{"slowest command, ms", failover, func(t trial) float64 { return t.slowest }},
 }
 
 func matching(trials []trial, system, measure string) []trial {
-	return slices.DeleteFunc(slices.Clone(trials), func(t trial) bool { return t.System != system || t.Measure != measure })
+	return slices.DeleteFunc(slices.Clone(trials), func(t trial) bool { return t.system != system || t.measure != measure })
 }
 
 // values gives a system's figures, best first.
@@ -56,8 +45,8 @@ func (f figure) values(trials []trial, system string) (values []float64) {
 func highestHeld(trials []trial, system string) (most, all float64) {
 	held, tried := map[float64]int{}, map[float64]int{}
 	for _, t := range matching(trials, system, peak) {
-		if tried[t.Rate]++; t.held() {
-			held[t.Rate]++
+		if tried[t.rate]++; t.held() {
+			held[t.rate]++
 		}
 	}
 	for rate, n := range held {
@@ -71,37 +60,60 @@ func highestHeld(trials []trial, system string) (most, all float64) {
 	return most, all
 }
 
-// table gives the comparison as Markdown: the median trial, and the worst in brackets.
+// cell gives the median trial, and the worst in brackets.
+func (f figure) cell(trials []trial, system string) string {
+	values := f.values(trials, system)
+	if len(values) == 0 {
+		return "not run"
+	}
+	return fmt.Sprintf("%s (%s)", rounded(values[len(values)/2]), rounded(values[len(values)-1]))
+}
+
+func rounded(value float64) string {
+	switch {
+	case math.IsInf(value, 1):
+		return "never"
+	case value < 100:
+		return fmt.Sprintf("%.1f", value)
+	}
+	return humanize.Commaf(math.Round(value))
+}
+
+func rateCell(trials []trial, system string) string {
+	if len(matching(trials, system, peak)) == 0 {
+		return "not run"
+	}
+	orNone := func(rate float64) string {
+		if rate == 0 {
+			return "none"
+		}
+		return humanize.Commaf(rate)
+	}
+	most, all := highestHeld(trials, system)
+	return fmt.Sprintf("%s (%s)", orNone(most), orNone(all))
+}
+
+// table gives the comparison as Markdown, with a column for each system that has trials.
 func table(trials []trial) string {
 	var text strings.Builder
 	row := func(title string, cell func(system) string) {
 		text.WriteString("| " + title + " |")
 		for _, s := range systems {
-			text.WriteString(" " + cell(s) + " |")
+			if slices.ContainsFunc(trials, func(t trial) bool { return t.system == s.name }) {
+				text.WriteString(" " + cell(s) + " |")
+			}
 		}
 		text.WriteString("\n")
 	}
 	row("median (worst)", func(s system) string { return s.title })
 	row("---", func(system) string { return "---" })
 	for _, f := range figures {
-		row(f.measure+": "+f.title, func(s system) string {
-			values := f.values(trials, s.name)
-			if len(values) == 0 {
-				return "not run"
-			}
-			return strings.ReplaceAll(fmt.Sprintf("%.1f (%.1f)", values[len(values)/2], values[len(values)-1]), "+Inf", "never")
-		})
+		row(f.measure+": "+f.title, func(s system) string { return f.cell(trials, s.name) })
 	}
-	row(fmt.Sprintf("highest rate with p99 under %d ms", latencyBudget), func(s system) string {
-		if len(matching(trials, s.name, peak)) == 0 {
-			return "not run"
-		}
-		most, all := highestHeld(trials, s.name)
-		return fmt.Sprintf("%s (%s)", humanize.Commaf(most), humanize.Commaf(all))
-	})
+	row(fmt.Sprintf("highest rate with p99 under %d ms", latencyBudget), func(s system) string { return rateCell(trials, s.name) })
 	for _, t := range trials {
-		if !t.Report.OK {
-			fmt.Fprintf(&text, "\nA %s trial of %s at %.0f/s failed its checks: %q\n", t.Measure, t.System, t.Rate, t.Report.Violations)
+		if !t.ok {
+			fmt.Fprintf(&text, "\nA %s trial of %s at %.0f/s failed the lab's checks.\n", t.measure, t.system, t.rate)
 		}
 	}
 	return text.String()

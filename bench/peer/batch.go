@@ -19,7 +19,7 @@ const (
 	// behind then gets few large writes, which it clears far sooner than many small ones.
 	window = 100 * time.Millisecond
 	// A node that has not answered after suspectAfter gets no new batches, and after
-	// resendAfter the batch is sent again. Clients go back to their own node after stayAway.
+	// resendAfter the batch is sent again. Clients go back to the best node after stayAway.
 	suspectAfter = 200 * time.Millisecond
 	resendAfter  = 3 * time.Second
 	retryPause   = 50 * time.Millisecond
@@ -128,8 +128,8 @@ func (b *batcher) attempt(ctx context.Context, data []byte) bool {
 func (b *batcher) choose() int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.system.viaHome() && time.Since(b.moved) > stayAway {
-		b.node = b.region
+	if time.Since(b.moved) > stayAway {
+		b.node = b.system.prefers(b.region, b.node)
 	}
 	return b.node
 }

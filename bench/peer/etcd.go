@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials/insecure"
 )
 
@@ -23,10 +25,37 @@ type etcd struct {
 	binary string
 	conns  [regions][regions]*grpc.ClientConn // by the clients' region, then by node
 	keys   atomic.Uint64
+
+	mu sync.Mutex
+	// leading is the leader of term, the latest that was seen.
+	leading int
+	term    uint64
 }
 
 // A follower would forward the put, but the tail is far shorter when clients go to the leader.
-func (e *etcd) viaHome() bool { return false }
+func (e *etcd) prefers(int, int) int {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.leading
+}
+
+// watch notes whenever a node leads a new term, until its connection is closed.
+func (e *etcd) watch(node int) {
+	for ; e.conns[node][node].GetState() != connectivity.Shutdown; time.Sleep(retryPause) {
+		if term, leads := e.leads(context.Background(), node); leads {
+			e.mu.Lock()
+			if term > e.term {
+				e.leading, e.term = node, term
+			}
+			e.mu.Unlock()
+		}
+	}
+}
+
+func (e *etcd) leads(ctx context.Context, node int) (term uint64, leads bool) {
+	status, err := e.admin(node).Status(ctx, &pb.StatusRequest{})
+	return status.GetRaftTerm(), err == nil && status.GetLeader() == status.GetHeader().GetMemberId()
+}
 
 func (e *etcd) command(c *cluster, node int) ([]string, error) {
 	var members []string
@@ -56,6 +85,9 @@ func (e *etcd) connect(ctx context.Context, c *cluster) (err error) {
 		if err != nil {
 			return err
 		}
+		if region == node {
+			go e.watch(node)
+		}
 	}
 	for i := range regions * regions {
 		if err := e.send(ctx, i/regions, i%regions, nil); err != nil {
@@ -79,7 +111,7 @@ func (e *etcd) admin(node int) pb.MaintenanceClient {
 
 func (e *etcd) leader(ctx context.Context) (int, error) {
 	for node := range regions {
-		if status, err := e.admin(node).Status(ctx, &pb.StatusRequest{}); err == nil && status.GetLeader() == status.GetHeader().GetMemberId() {
+		if _, leads := e.leads(ctx, node); leads {
 			return node, nil
 		}
 	}

@@ -23,7 +23,7 @@ type jetStream struct {
 	streams [regions][regions]jetstream.JetStream // by the clients' region, then by node
 }
 
-func (j *jetStream) viaHome() bool { return true }
+func (j *jetStream) prefers(region, _ int) int { return region }
 
 func (j *jetStream) command(c *cluster, node int) ([]string, error) {
 	n := &c.nodes[node]

@@ -36,8 +36,8 @@ type System interface {
 	leader(ctx context.Context) (int, error)
 	// send saves one batch from a region through a node.
 	send(ctx context.Context, region, node int, batch []byte) error
-	// viaHome says that clients do best to write through their own region's node.
-	viaHome() bool
+	// prefers gives the node that a region's clients, now at current, go back to when all is well.
+	prefers(region, current int) int
 	close()
 }
 

@@ -33,7 +33,8 @@ type raftConn struct {
 	client *rpc.Client
 }
 
-func (r *raftClients) viaHome() bool { return false }
+// Followers refuse writes, so the clients come to rest at the leader.
+func (r *raftClients) prefers(_, current int) int { return current }
 
 func (r *raftClients) command(c *cluster, node int) ([]string, error) {
 	argv := []string{r.binary, RaftNodeCommand, strconv.Itoa(node), c.path(node, "data"), c.nodes[node].api.Address, c.nodes[node].link.Address}
