@@ -24,7 +24,8 @@ type budgets struct{ voters, ranges, children *budget }
 
 func newBudgets() budgets {
 	return budgets{
-		voters: newBudget(60e6, mostForAnyone, 1.1), // a million entries of 1 KB, from two voters, in under ten seconds
+		// The two voters that serve a third are a bare quorum, so a queue on either delays every command.
+		voters: newBudget(20e6, mostForAnyone, 1.1),
 		ranges: newBudget(40e6, mostForAnyone, 1.1),
 		// What a child gets goes on to a whole herd, which may share switches or hosts with the voters.
 		// So this one starts at the log's own rate, and gives the latency time to show the effect.

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -301,7 +302,10 @@ func TestCrashAtEveryStepOfARestore(t *testing.T) {
 	n.grow()
 	testkit.Must(t, n.store.Close())
 	unfinished := 0
+	var crashing sync.Mutex // several files are copied at once
 	n.fs.SetHook(func(op disk.Op, name string) error {
+		crashing.Lock()
+		defer crashing.Unlock()
 		left := n.fs.Crash(random)
 		s, err := store.Open(store.Options{FS: left, Dir: data, Genesis: n.Genesis})
 		if err != nil {

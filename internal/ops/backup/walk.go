@@ -4,13 +4,16 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"tally/internal/store"
 	"tally/verify"
 )
 
-// spanBytes is how much of the log is read and verified at a time.
-const spanBytes = 1 << 20
+const (
+	spanBytes  = 1 << 20 // of the log are read and verified at a time
+	spansAhead = 4
+)
 
 // start proves from the genesis that the store's base is a prefix of the certified log.
 func start(s *store.Store, genesis verify.Genesis) (verify.Trust, error) {
@@ -39,35 +42,63 @@ func walk(ctx context.Context, s *store.Store, genesis verify.Genesis, yield fun
 	if err != nil {
 		return err
 	}
-	for last, ok := s.Last(); ok && trust.Tail() != last.Certificate.Tail; {
-		if err := ctx.Err(); err != nil {
-			return err
+	reading, stop := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer stop()
+	stretches := make(chan *stretch, spansAhead)
+	from, tail := trust.Size(), trust.Tail()
+	tasks.Go(func() {
+		defer close(stretches)
+		readAhead(reading, s, from, tail, &tasks, stretches)
+	})
+	for next := range stretches {
+		if <-next.ready; next.err != nil {
+			return next.err
 		}
-		v, results, err := next(s, trust)
-		if err == nil {
-			err = yield(v, results)
+		var v verify.Verified
+		if trust, v, err = trust.Extend(next.block); err == nil {
+			err = yield(v, next.results)
 		}
 		if err != nil {
 			return err
 		}
-		trust = v.Trust()
 	}
-	return nil
+	return ctx.Err()
 }
 
-func next(s *store.Store, trust verify.Trust) (v verify.Verified, results [][]byte, err error) {
-	span, err := s.Read(trust.Size(), spanBytes)
-	if err != nil {
-		return v, nil, err
+// stretch is one span of the log, which is hashed while earlier ones are verified.
+type stretch struct {
+	block   verify.Block
+	results [][]byte
+	err     error
+	ready   chan struct{}
+}
+
+// readAhead sends the spans after a tail in order, up to the store's last one or the first that cannot be read.
+func readAhead(ctx context.Context, s *store.Store, from uint64, tail verify.Tail, tasks *sync.WaitGroup, out chan<- *stretch) {
+	for last, ok := s.Last(); ok && tail != last.Certificate.Tail && ctx.Err() == nil; {
+		span, err := s.Read(from, spanBytes)
+		next := &stretch{err: err, ready: make(chan struct{})}
+		tasks.Go(func() {
+			defer close(next.ready)
+			if next.err == nil {
+				next.block, next.results, next.err = parse(s, span)
+			}
+		})
+		select {
+		case out <- next:
+		case <-ctx.Done():
+		}
+		from, tail, ok = span.Certificate.Size, span.Certificate.Tail, err == nil
 	}
-	block, err := span.Block()
-	if err != nil {
-		return v, nil, err
-	}
-	_, v, err = trust.Extend(block)
+}
+
+func parse(s *store.Store, span store.Span) (block verify.Block, results [][]byte, err error) {
+	block, err = span.Block()
 	results = make([][]byte, span.Count)
 	for i := 0; i < len(results) && err == nil; i++ {
 		results[i], err = s.Result(span.First + uint64(i))
 	}
-	return v, results, err
+	return block, results, err
 }
