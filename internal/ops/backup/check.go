@@ -96,7 +96,7 @@ func checkLog(ctx context.Context, fsys disk.FS, dir string, m Manifest, progres
 	if s.Damaged() || !s.Restored() || s.First() != m.First || s.Size() != m.Size {
 		return fmt.Errorf("its log is not the copy of entries %d to %d that the manifest describes", m.First, m.Size)
 	}
-	err = walk(ctx, s, m.Genesis, func(v verify.Verified, _ [][]byte) error {
+	err = walk(ctx, s, m.Genesis, spansAhead, func(v verify.Verified, _ [][]byte) error {
 		progress.report(v.Trust().Size()-m.First, m.Size-m.First)
 		if !m.Thin && v.Block().Runs[0].Thin() {
 			return fmt.Errorf("attachments are missing before index %d", v.Trust().Size())

@@ -174,7 +174,7 @@ func (t taking) copyLog(source *store.Store) (thin bool, err error) {
 			return false, err
 		}
 	}
-	err = walk(t.ctx, source, t.Genesis, func(v verify.Verified, results [][]byte) error {
+	err = walk(t.ctx, source, t.Genesis, 0, func(v verify.Verified, results [][]byte) error {
 		t.progress.report(v.Trust().Size()-source.First(), source.Size()-source.First())
 		if err := errors.Join(t.wait(len(v.Block().Runs[0].Bytes())), target.Ready()); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -12,7 +13,7 @@ import (
 
 const (
 	spanBytes  = 1 << 20 // of the log are read and verified at a time
-	spansAhead = 4
+	spansAhead = 4       // in a check, which nothing paces
 )
 
 // start proves from the genesis that the store's base is a prefix of the certified log.
@@ -37,68 +38,60 @@ func start(s *store.Store, genesis verify.Genesis) (verify.Trust, error) {
 }
 
 // walk verifies all of the store's blocks, and gives each to yield with its results.
-func walk(ctx context.Context, s *store.Store, genesis verify.Genesis, yield func(verify.Verified, [][]byte) error) error {
+// Up to ahead further blocks are read and hashed meanwhile.
+func walk(ctx context.Context, s *store.Store, genesis verify.Genesis, ahead int, yield func(verify.Verified, [][]byte) error) error {
 	trust, err := start(s, genesis)
 	if err != nil {
 		return err
 	}
-	reading, stop := context.WithCancel(ctx)
-	var tasks sync.WaitGroup
-	defer tasks.Wait()
-	defer stop()
-	stretches := make(chan *stretch, spansAhead)
-	from, tail := trust.Size(), trust.Tail()
-	tasks.Go(func() {
-		defer close(stretches)
-		readAhead(reading, s, from, tail, &tasks, stretches)
-	})
-	for next := range stretches {
-		if <-next.ready; next.err != nil {
-			return next.err
+	var queue []*stretch
+	defer func() {
+		for _, left := range queue {
+			left.parsing.Wait()
 		}
-		var v verify.Verified
-		if trust, v, err = trust.Extend(next.block); err == nil {
-			err = yield(v, next.results)
+	}()
+	size, tail := trust.Size(), trust.Tail() // of what has been read
+	for last, ok := s.Last(); ok && trust.Tail() != last.Certificate.Tail; queue = queue[1:] {
+		for len(queue) <= ahead && tail != last.Certificate.Tail {
+			span, err := s.Read(size, spanBytes)
+			if err = cmp.Or(ctx.Err(), err); err != nil {
+				return err
+			}
+			queue, size, tail = append(queue, startParsing(s, span)), span.Certificate.Size, span.Certificate.Tail
 		}
-		if err != nil {
+		if trust, err = queue[0].extend(trust, yield); err != nil {
 			return err
 		}
 	}
-	return ctx.Err()
+	return nil
 }
 
 // stretch is one span of the log, which is hashed while earlier ones are verified.
 type stretch struct {
+	parsing sync.WaitGroup
 	block   verify.Block
 	results [][]byte
 	err     error
-	ready   chan struct{}
 }
 
-// readAhead sends the spans after a tail in order, up to the store's last one or the first that cannot be read.
-func readAhead(ctx context.Context, s *store.Store, from uint64, tail verify.Tail, tasks *sync.WaitGroup, out chan<- *stretch) {
-	for last, ok := s.Last(); ok && tail != last.Certificate.Tail && ctx.Err() == nil; {
-		span, err := s.Read(from, spanBytes)
-		next := &stretch{err: err, ready: make(chan struct{})}
-		tasks.Go(func() {
-			defer close(next.ready)
-			if next.err == nil {
-				next.block, next.results, next.err = parse(s, span)
-			}
-		})
-		select {
-		case out <- next:
-		case <-ctx.Done():
+func startParsing(s *store.Store, span store.Span) *stretch {
+	st := &stretch{results: make([][]byte, span.Count)}
+	st.parsing.Go(func() {
+		st.block, st.err = span.Block()
+		for i := 0; i < len(st.results) && st.err == nil; i++ {
+			st.results[i], st.err = s.Result(span.First + uint64(i))
 		}
-		from, tail, ok = span.Certificate.Size, span.Certificate.Tail, err == nil
-	}
+	})
+	return st
 }
 
-func parse(s *store.Store, span store.Span) (block verify.Block, results [][]byte, err error) {
-	block, err = span.Block()
-	results = make([][]byte, span.Count)
-	for i := 0; i < len(results) && err == nil; i++ {
-		results[i], err = s.Result(span.First + uint64(i))
+func (st *stretch) extend(trust verify.Trust, yield func(verify.Verified, [][]byte) error) (verify.Trust, error) {
+	if st.parsing.Wait(); st.err != nil {
+		return trust, st.err
 	}
-	return block, results, err
+	trust, v, err := trust.Extend(st.block)
+	if err != nil {
+		return trust, err
+	}
+	return trust, yield(v, st.results)
 }
