@@ -40,12 +40,16 @@ func (c *Core) hear(seat int) {
 }
 
 // margin is the silence or extra delay that is taken as the leader's fault. It grows for a leader on a starved
-// host or a jittery link, since hedging there would only move the lead in circles.
+// host or a jittery link, since hedging there would only move the lead in circles. It also grows with the
+// map, since a takeover costs two round trips however soon it starts.
 func (c *Core) margin() time.Duration {
+	timing := c.cfg.Timing
+	quickest := min(c.peers[0].quickest, c.peers[1].quickest, c.peers[2].quickest)
+	margin := max(timing.Silence, min(quickest/2, timing.Patience))
 	if leader := c.term.plan.Leader; leader != NoLeader {
-		return max(c.cfg.Timing.Silence, c.peers[leader].noise.left(c.now.Mono, c.noiseLife())*3/2)
+		return max(margin, c.peers[leader].noise.left(c.now.Mono, c.noiseLife())*3/2)
 	}
-	return c.cfg.Timing.Silence
+	return margin
 }
 
 func (c *Core) silent(seat int) bool { return c.since(c.peers[seat].heard) > c.margin() }

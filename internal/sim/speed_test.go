@@ -173,6 +173,15 @@ func TestALeaderThatKeepsPausingBrieflyKeepsTheLead(t *testing.T) {
 	}
 }
 
+func TestOnAWideMapAHiccupMovesNoLead(t *testing.T) {
+	s := newBench(t, 140*ms, 70*ms, 90*ms)
+	before := s.report(c)
+	s.machines[before.Leader].pausedUntil = s.now + 30*ms
+	if s.measure(time.Second); s.report(c).Term != before.Term {
+		t.Errorf("the term went from %d to %d", before.Term, s.report(c).Term)
+	}
+}
+
 func TestAVoterThatComesBackBlamesNobody(t *testing.T) {
 	s := newBench(t, 12*ms, 22*ms, 28*ms)
 	before, healthy := s.report(c), s.net.delay
