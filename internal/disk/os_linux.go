@@ -26,6 +26,8 @@ func WriteOut(f *os.File, offset, length int64) error {
 	})
 }
 
+func (f osFile) Drain(offset, length int64) { _ = WriteOut(f.File, offset, length) }
+
 func (f osFile) Evict(offset, length int64) {
 	_ = f.control("evict", func(fd int) error { return unix.Fadvise(fd, offset, length, unix.FADV_DONTNEED) })
 }
@@ -69,6 +71,8 @@ func (f osFile) control(op string, call func(fd int) error) error {
 // Memory is the size of the machine's memory, or 0 if it is unknown.
 func Memory() uint64 {
 	var info unix.Sysinfo_t
-	_ = unix.Sysinfo(&info)                          // It fails only on a bad pointer.
+	if unix.Sysinfo(&info) != nil {
+		return 0
+	}
 	return uint64(info.Totalram) * uint64(info.Unit) //nolint:unconvert // The field is narrower on 32-bit machines.
 }

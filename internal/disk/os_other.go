@@ -9,6 +9,8 @@ func WriteOut(*os.File, int64, int64) error { return nil }
 
 func (osFile) WriteBack(_, _ int64) {}
 
+func (osFile) Drain(_, _ int64) {}
+
 func (osFile) Evict(_, _ int64) {}
 
 func (osFile) Punch(_, _ int64) {}

@@ -76,7 +76,7 @@ func (s *snapshots) reserve(f *frozen) bool {
 		every = min(every, limit)
 	}
 	due := float64(f.work) >= s.stagger*float64(every) || s.lost.Load()
-	return due && f.size > s.newest.Load() && s.taking.CompareAndSwap(false, true)
+	return due && !s.r.store.Yielding() && f.size > s.newest.Load() && s.taking.CompareAndSwap(false, true)
 }
 
 // take writes a snapshot whose hash has been agreed.

@@ -108,6 +108,7 @@ type Store struct {
 	archived atomic.Uint64 // the archive holds all before this index
 	stepped  uint64        // retention's last step
 	growth   atomic.Uint64 // of the log stream, in bytes a second
+	yielding atomic.Bool
 	repairs  repairs
 
 	ctx     context.Context // ends at Close
@@ -115,6 +116,7 @@ type Store struct {
 	workers sync.WaitGroup
 	dirty   signal // something was appended
 	urgent  signal // a buffer's worth was
+	flushed signal // something was written
 	closed  func() error
 }
 
@@ -139,7 +141,7 @@ func openOnce(o Options) (*Store, error) {
 	if !validSegmentSize(o.SegmentSize) {
 		return nil, fmt.Errorf("a segment size of %d is not a power of two from 4 KiB to 1 GiB", o.SegmentSize)
 	}
-	s := &Store{options: o, cluster: o.Genesis.ID(), dirty: newSignal(), urgent: newSignal()}
+	s := &Store{options: o, cluster: o.Genesis.ID(), dirty: newSignal(), urgent: newSignal(), flushed: newSignal()}
 	s.repairs.init()
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.closed = sync.OnceValue(s.close)

@@ -23,6 +23,8 @@ const (
 	evictStep  = 2 << 20 // the kernel drops only whole folios, which are at most this large
 )
 
+func cachedBytes() Position { return Position(max(minCached, disk.Memory()/cacheShare)) }
+
 // signal wakes one worker. Sending never blocks.
 type signal chan struct{}
 
@@ -37,6 +39,7 @@ func (s signal) send() {
 
 func (s *Store) startUpkeep() {
 	s.workers.Go(s.keepWriting)
+	s.workers.Go(s.keepWritingOut)
 	s.workers.Go(s.keepDurable)
 	first := s.newPass() // What this run writes can wait for the next pass.
 	s.workers.Go(func() { s.keepIntact(first) })
@@ -59,11 +62,12 @@ func (s *Store) pause(d time.Duration, early signal) bool {
 
 // keepWriting moves appended bytes to the files. Its errors stay in the streams, where callers meet them.
 func (s *Store) keepWriting() {
-	cached, share := s.log.progress().end, Position(max(minCached, disk.Memory()/cacheShare))
+	cached, share := s.log.progress().end, cachedBytes()
 	for s.pause(upkeepInterval, s.dirty) && s.pause(writeDelay, s.urgent) {
-		if errors.Join(s.log.flush(true), s.tiles.flush(true)) != nil {
+		if errors.Join(s.log.flush(false), s.tiles.flush(true)) != nil {
 			s.pause(writeDelay, nil)
 		}
+		s.flushed.send()
 		if written := s.log.progress().written; written >= cached+share+evictStep {
 			next := (written - share) &^ (evictStep - 1)
 			s.log.evict(cached, next)
@@ -88,6 +92,9 @@ func (s *Store) keepDurable() {
 }
 
 func (s *Store) upkeep(sync bool) error {
+	if s.Yielding() {
+		return nil
+	}
 	if sync {
 		if err := s.Sync(); err != nil {
 			return err

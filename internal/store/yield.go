@@ -1,0 +1,90 @@
+package store
+
+import (
+	"math"
+	"os"
+	"time"
+
+	"tally/internal/disk"
+)
+
+// A store that nobody syncs, which is a learner's, gives way on a disk that is congested: a voter's syncs may be
+// in the same queue. Its bytes wait in the page cache meanwhile, and it puts off its own syncs and checkpoints.
+const (
+	// fairDelay is the queueing that is worth a rest of the same length. The rest grows with the square of it.
+	fairDelay = 4 * time.Millisecond
+	maxRest   = 500 * time.Millisecond
+	// restHalfLife is long, since a disk that has stalled once stalls again if all its writers return at once.
+	restHalfLife = time.Second
+	// maxYield is how long a store stays behind by choice. Linux would not keep the bytes waiting much longer.
+	maxYield = 30 * time.Second
+	// behindBytes is more than a sync can take to the disk without holding up its neighbours.
+	behindBytes = 4 << 20
+)
+
+// yielder decides how long to rest between two pieces, from how much longer than usual they take.
+type yielder struct {
+	limit Position // the most that may wait in the cache
+
+	usual, rest time.Duration
+	at          time.Time
+	behindSince time.Time // zero unless resting has left a backlog
+}
+
+// after takes the time that a piece took and the bytes that still wait, and returns the rest before the next.
+func (y *yielder) after(now time.Time, took time.Duration, backlog Position) time.Duration {
+	switch {
+	case y.at.IsZero():
+		y.usual = took
+	case took < y.usual:
+		y.usual += (took - y.usual) / 16
+	default:
+		y.usual += min(took-y.usual, y.usual+fairDelay) / 1024
+	}
+	queued := float64(max(took-y.usual, 0))
+	faded := float64(y.rest) * math.Exp2(-float64(now.Sub(y.at))/float64(restHalfLife))
+	y.rest, y.at = time.Duration(min(max(faded, queued*queued/float64(fairDelay)), float64(maxRest))), now
+
+	switch {
+	case backlog < behindBytes || backlog > y.limit:
+		y.behindSince = time.Time{}
+	case y.rest > fairDelay && !y.behind():
+		y.behindSince = now
+	}
+	if backlog > y.limit/2 || y.behind() && now.Sub(y.behindSince) > maxYield || y.rest < time.Millisecond {
+		return 0
+	}
+	return y.rest
+}
+
+func (y *yielder) behind() bool { return !y.behindSince.IsZero() }
+
+// Yielding reports that the store is giving way to others on its disk. A Sync would undo that, so work that
+// needs one and can wait should do so.
+func (s *Store) Yielding() bool { return s.yielding.Load() }
+
+// keepWritingOut moves the log from the page cache to the disk, a piece at a time. Left to the next
+// sync, a second of it would reach the disk in one burst.
+func (s *Store) keepWritingOut() {
+	y, piece := yielder{limit: cachedBytes()}, Position(maxChunk)
+	var next Position
+	backlog := func() Position {
+		p := s.log.progress()
+		next = max(next, p.synced-p.synced%piece)
+		return p.written - next
+	}
+	for s.pause(upkeepInterval, s.flushed) {
+		for backlog() >= piece {
+			began := time.Now()
+			// The file is opened anew, so that a write error that this wait meets is still reported to the next sync.
+			s.log.advise(next, next+piece, os.O_RDONLY, disk.File.Drain)
+			next += piece
+			rest := y.after(time.Now(), time.Since(began), backlog())
+			if s.yielding.Store(y.behind()); !s.pause(rest, nil) {
+				return
+			}
+		}
+		y.behindSince = time.Time{}
+		s.yielding.Store(false)
+	}
+}
