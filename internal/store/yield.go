@@ -20,6 +20,8 @@ const (
 	maxYield = 30 * time.Second
 	// behindBytes is more than a sync can take to the disk without holding up its neighbours.
 	behindBytes = 4 << 20
+	// minCatchUp, in bytes a second, applies to a log that has almost stopped growing.
+	minCatchUp = 32 << 20
 )
 
 // yielder decides how long to rest between two pieces, from how much longer than usual they take.
@@ -31,8 +33,9 @@ type yielder struct {
 	behindSince time.Time // zero unless resting has left a backlog
 }
 
-// after takes the time that a piece took and the bytes that still wait, and returns the rest before the next.
-func (y *yielder) after(now time.Time, took time.Duration, backlog Position) time.Duration {
+// after takes the time that a piece took, the bytes that still wait and the log's growth in a second.
+// It returns the rest before the next piece.
+func (y *yielder) after(now time.Time, took time.Duration, backlog Position, growth uint64) time.Duration {
 	switch {
 	case y.at.IsZero():
 		y.usual = took
@@ -51,10 +54,18 @@ func (y *yielder) after(now time.Time, took time.Duration, backlog Position) tim
 	case y.rest > fairDelay && !y.behind():
 		y.behindSince = now
 	}
-	if backlog > y.limit/2 || y.behind() && now.Sub(y.behindSince) > maxYield || y.rest < time.Millisecond {
+	switch {
+	case backlog > y.limit/2:
 		return 0
+	case !y.behind():
+		return y.rest.Truncate(time.Millisecond)
 	}
-	return y.rest
+	// Catching up at full speed would congest the disk again.
+	gentle := max(maxChunk*time.Second/time.Duration(max(growth+growth/3, minCatchUp))-took, 0)
+	if now.Sub(y.behindSince) > maxYield {
+		return gentle
+	}
+	return max(y.rest, gentle)
 }
 
 func (y *yielder) behind() bool { return !y.behindSince.IsZero() }
@@ -79,7 +90,7 @@ func (s *Store) keepWritingOut() {
 			// The file is opened anew, so that a write error that this wait meets is still reported to the next sync.
 			s.log.advise(next, next+piece, os.O_RDONLY, disk.File.Drain)
 			next += piece
-			rest := y.after(time.Now(), time.Since(began), backlog())
+			rest := y.after(time.Now(), time.Since(began), backlog(), s.growth.Load())
 			if s.yielding.Store(y.behind()); !s.pause(rest, nil) {
 				return
 			}
