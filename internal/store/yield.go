@@ -1,7 +1,6 @@
 package store
 
 import (
-	"math"
 	"os"
 	"time"
 
@@ -11,11 +10,9 @@ import (
 // A store that nobody syncs, which is a learner's, gives way on a disk that is congested: a voter's syncs may be
 // in the same queue. Its bytes wait in the page cache meanwhile, and it puts off its own syncs and checkpoints.
 const (
-	// fairDelay is the queueing that is worth a rest of the same length. The rest grows with the square of it.
-	fairDelay = 4 * time.Millisecond
+	// fairDelay is the queueing that about a third of the pieces may meet. Rests grow while more do, and shrink while fewer do.
+	fairDelay = 2 * time.Millisecond
 	maxRest   = 500 * time.Millisecond
-	// restHalfLife is long, since a disk that has stalled once stalls again if all its writers return at once.
-	restHalfLife = time.Second
 	// maxYield is how long a store stays behind by choice. Linux would not keep the bytes waiting much longer.
 	maxYield = 30 * time.Second
 	// behindBytes is more than a sync can take to the disk without holding up its neighbours.
@@ -29,7 +26,6 @@ type yielder struct {
 	limit Position // the most that may wait in the cache
 
 	usual, rest time.Duration
-	at          time.Time
 	behindSince time.Time // zero unless resting has left a backlog
 }
 
@@ -37,16 +33,18 @@ type yielder struct {
 // It returns the rest before the next piece.
 func (y *yielder) after(now time.Time, took time.Duration, backlog Position, growth uint64) time.Duration {
 	switch {
-	case y.at.IsZero():
+	case y.usual == 0:
 		y.usual = took
 	case took < y.usual:
 		y.usual += (took - y.usual) / 16
 	default:
-		y.usual += min(took-y.usual, y.usual+fairDelay) / 1024
+		y.usual += min(took-y.usual, fairDelay) / 1024
 	}
-	queued := float64(max(took-y.usual, 0))
-	faded := float64(y.rest) * math.Exp2(-float64(now.Sub(y.at))/float64(restHalfLife))
-	y.rest, y.at = time.Duration(min(max(faded, queued*queued/float64(fairDelay)), float64(maxRest))), now
+	if queued := took - y.usual; queued > fairDelay {
+		y.rest = min(max(y.rest*5/4, queued), maxRest)
+	} else {
+		y.rest = y.rest * 9 / 10
+	}
 
 	switch {
 	case backlog < behindBytes || backlog > y.limit:

@@ -21,7 +21,7 @@ func newPacing(usual time.Duration) *pacing {
 func (p *pacing) run(length, took time.Duration, backlog Position) (rest time.Duration) {
 	for end := p.now.Add(length); p.now.Before(end); p.now = p.now.Add(rest) {
 		p.now = p.now.Add(took)
-		rest = p.after(p.now, took, backlog)
+		rest = p.after(p.now, took, backlog, 40<<20)
 	}
 	return rest
 }
@@ -40,8 +40,8 @@ func TestACongestedDiskIsYieldedToUntilItClears(t *testing.T) {
 	if rest := p.run(time.Second, 21*time.Millisecond, 2*behindBytes); rest < 90*time.Millisecond || !p.behind() {
 		t.Fatalf("while congested: rests %v, behind %v", rest, p.behind())
 	}
-	if rest := p.run(10*time.Second, time.Millisecond, 2*behindBytes); rest != 0 || !p.behind() {
-		t.Fatalf("afterwards, with a backlog that a sync would send at once: rests %v, behind %v", rest, p.behind())
+	if rest := p.run(10*time.Second, time.Millisecond, 2*behindBytes); rest < 3*time.Millisecond || rest > 5*time.Millisecond || !p.behind() {
+		t.Fatalf("afterwards, catching up a third faster than the log grows: rests %v, behind %v", rest, p.behind())
 	}
 	if p.run(time.Second, time.Millisecond, 0); p.behind() {
 		t.Fatal("still behind with no backlog")
