@@ -13,7 +13,7 @@ const (
 	// fairDelay is the queueing that about a third of the pieces may meet. Rests grow while more do, and shrink while fewer do.
 	fairDelay = 2 * time.Millisecond
 	maxRest   = 500 * time.Millisecond
-	// maxYield is how long a store stays behind by choice. Linux would not keep the bytes waiting much longer.
+	// maxYield is how long a store stays behind by choice, and how long it then has to catch up before it syncs anyway.
 	maxYield = 30 * time.Second
 	// behindBytes is more than a sync can take to the disk without holding up its neighbours.
 	behindBytes = 4 << 20
@@ -27,6 +27,7 @@ type yielder struct {
 
 	usual, rest time.Duration
 	behindSince time.Time // zero unless resting has left a backlog
+	gaveUp      bool      // on that backlog, which the next sync takes to the disk
 }
 
 // after takes the time that a piece took, the bytes that still wait and the log's growth in a second.
@@ -47,16 +48,22 @@ func (y *yielder) after(now time.Time, took time.Duration, backlog Position, gro
 	}
 
 	switch {
-	case backlog < behindBytes || backlog > y.limit:
-		y.behindSince = time.Time{}
-	case y.rest > fairDelay && !y.behind():
+	case backlog < behindBytes:
+		y.caughtUp()
+	case y.behindSince.IsZero() && y.rest > fairDelay:
 		y.behindSince = now
+	case y.behind() && (backlog > y.limit || now.Sub(y.behindSince) > 2*maxYield):
+		y.gaveUp = true
 	}
+	return y.pace(now, took, backlog, growth).Truncate(time.Millisecond) // a timer fires up to a millisecond late
+}
+
+func (y *yielder) pace(now time.Time, took time.Duration, backlog Position, growth uint64) time.Duration {
 	switch {
-	case backlog > y.limit/2:
+	case y.gaveUp || backlog > y.limit/2:
 		return 0
 	case !y.behind():
-		return y.rest.Truncate(time.Millisecond)
+		return y.rest
 	}
 	// Catching up at full speed would congest the disk again.
 	gentle := max(maxChunk*time.Second/time.Duration(max(growth+growth/3, minCatchUp))-took, 0)
@@ -66,7 +73,9 @@ func (y *yielder) after(now time.Time, took time.Duration, backlog Position, gro
 	return max(y.rest, gentle)
 }
 
-func (y *yielder) behind() bool { return !y.behindSince.IsZero() }
+func (y *yielder) behind() bool { return !y.behindSince.IsZero() && !y.gaveUp }
+
+func (y *yielder) caughtUp() { y.behindSince, y.gaveUp = time.Time{}, false }
 
 // Yielding reports that the store is giving way to others on its disk. A Sync would undo that, so work that
 // needs one and can wait should do so.
@@ -93,7 +102,7 @@ func (s *Store) keepWritingOut() {
 				return
 			}
 		}
-		y.behindSince = time.Time{}
+		y.caughtUp()
 		s.yielding.Store(false)
 	}
 }

@@ -50,15 +50,20 @@ func TestACongestedDiskIsYieldedToUntilItClears(t *testing.T) {
 
 func TestYieldingIsBoundedInTimeAndBytes(t *testing.T) {
 	const congested = 21 * time.Millisecond
-	if rest := newPacing(time.Millisecond).run(maxYield+time.Second, congested, 2*behindBytes); rest != 0 {
+	p := newPacing(time.Millisecond)
+	if rest := p.run(maxYield+time.Second, congested, 2*behindBytes); rest != 0 {
 		t.Errorf("rests %v after the longest yield", rest)
 	}
-	p := newPacing(time.Millisecond)
+	if p.run(maxYield, congested, 2*behindBytes); p.behind() {
+		t.Error("puts off its syncs although it cannot catch up")
+	}
+	p = newPacing(time.Millisecond)
 	p.run(time.Second, congested, 2*behindBytes)
 	if rest := p.run(time.Second, congested, p.limit*3/4); rest != 0 {
 		t.Errorf("rests %v with most of its room used", rest)
 	}
-	if p.run(time.Second, congested, p.limit+1); p.behind() {
-		t.Error("puts off its syncs past its limit")
+	p.run(time.Second, congested, p.limit+1)
+	if p.run(time.Second, congested, p.limit-1); p.behind() {
+		t.Error("puts off its syncs after reaching its limit")
 	}
 }
