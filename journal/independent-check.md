@@ -9,6 +9,10 @@ It records first and judges afterwards, against the log that the cluster ends wi
 follows from the genesis. Each answer names its verified index, so it is compared with a naive ledger at exactly that index,
 and linearizability needs no search. A general linearizability checker was only reasoned about: it would have ignored those indexes.
 
+At first it spoke only JSON. When nodes began to read framed streams in sweeps and to answer some reads in line, none of that code
+was reached, so half of its calls now use a second implementation of the framing. Using the Go client would have been shorter, but
+that client verifies and retries, and so would hide the very answers that are to be judged.
+
 Many 30 s clusters were chosen over one long one, since each ends in a demand for recovery and a whole judgement, and a record
 stays small. The price is that nothing here ages for longer than about a minute.
 
@@ -32,12 +36,16 @@ stays small. The price is that nothing here ages for longer than about a minute.
 | Recovery with no operator | catalogue, runbooks.md | Every node is ready within a minute, every voter saves, and every node serves the whole log, from the archive if need be. |
 | Any two voters suffice | catalogue | With the third dead, paused, mute, deaf or half cut, both others save. |
 | Damage is never served | catalogue | P2 and P5 under corruption. Only a damaged node may exit, and none may panic or raise a conflict or state alarm. |
+| A stream answers each command once | api.md | No outcome is for a command that is not waiting, and after the recovery no open connection owes one. Framed answers get every check above. |
+| SIGTERM ends a node | CHANGELOG.md | It ends within 20 s under any other fault, and with no panic. How long the hand-over stalls clients is left to the lab. |
+| A restore spares the only copy | storage.md | With another voter dead, `tally restore --overwrite` is refused and no byte of the folder changes. |
+| A rolling upgrade | runbooks.md | With `--upgrade-from`, an earlier release makes the cluster, and nodes are upgraded one by one among the faults. Every check above applies. |
 
 [docs/checker.md](../docs/checker.md#what-it-leaves-to-the-others) lists what it cannot check.
 
 ## Does it catch anything?
 
-Each check has a test that breaks a real record in its way. Four bugs were also planted in the real binary:
+Each check has a test that breaks a real record in its way. These bugs were also planted in the real binary:
 
 | planted | schedules that failed | check |
 |---|---|---|
@@ -45,6 +53,10 @@ Each check has a test that breaks a real record in its way. Four bugs were also 
 | A voter trusts its disk without checking the mark | 5 of 9 | P6 |
 | A forgotten id is appended | 1 of 1 | voters exited, and no recovery |
 | Any two voters are a quorum, proven or not | 0 of 2 | none; this one is left to the simulator |
+| A sweep hands one stream's outcomes to another | 1 of 1 | an answer to a command that was not waiting |
+| A sweep keeps the start of a frame in memory that it reuses | 1 of 1 | P1 |
+| A stream drops one answer | 3 of 3 | the recovery. The first two failed only as time ran out, since an idle connection closes after a minute. The wait for answers is now 30 s. |
+| `tally restore` does not ask the other voters | 3 of 7 | the refused restore, in each of the last three schedules' five ambushes. The other four probably drew no ambush, or had no backup yet. An ambush now takes one. |
 
 ## Bugs found
 
@@ -103,3 +115,19 @@ That reading left three weaknesses open, none of which was run:
 
 A few tests were corrected before their first commit, so only their present form could be read. The replica's mock snapshot source passes
 on a close, as a real connection does. The API's role test still demands both the grant and the refusal for each role and method.
+
+### Since the first release, 824ca7d
+
+No scenario file changed. Tests that were only added, or that follow a changed signature, are left out.
+
+| commit | change | as strict? |
+|---|---|---|
+| 0708276 | The lab and the checker pass `--risk-data-loss` to `tally restore` | Yes. It plays the same losses as before, which the new refusal would have skipped. The checker now tries without it first, and demands the refusal in each ambush. |
+| 0708276 | The bulk test counts chunk lines, and not all lines, before it interrupts a run | Yes. It stops at the same chunk. |
+| e923358 | `TestVoterGetsItsIDWindowWithASnapshot` fetches as a learner, and restarts as a voter | Yes, for the id window: every assertion stands. A voter's own fetch from a node with no archive is now refused, and a new test demands that. |
+| 7f51d6e | The lab reads the log back side by side, and its ledger keeps accounts in pages | Yes. Entries still reach the judge in order with no gap, each is hashed by the lab, and a failed stretch fails the run. |
+| 90e0fb9 | The lab makes room so that its own collector seldom runs, and draws attachments from AES | The load and the checks are the same. But latency no longer includes collections in the clients' process, so part of any gain is the lab's. |
+| 120422b, cd558c5 | The lab's links use CUBIC, and a delay runs from the kernel's stamp of arrival | No byte crosses in less than the scenario's delay. The proxy's own wake-up is no longer added, so figures from before and after do not compare exactly. A saturated link gains up to 20 ms of queueing. |
+| c7a113a | A learner that was wiped between two probes counts as behind | Stricter |
+| 38726b4 and later | The simulator's latency tests keep each connection in order, and allow a gap of 110 ms where it was 200 | Stricter |
+| 0607587 | `TestCrashAtEveryStepOfARestore` takes a lock around each crash | Yes. A restore now copies files side by side, and every step is still crashed. |

@@ -27,6 +27,10 @@ func (s step) keepCopies() {
 		}
 		return
 	}
+	s.backUp(n)
+}
+
+func (s step) backUp(n *node) {
 	dir, err := os.MkdirTemp(s.bank(), "backup-")
 	if !s.must(err) {
 		return
@@ -213,6 +217,7 @@ func (s step) ambush() bool {
 
 // refusedRestore demands that a voter's log is left alone while another voter is down.
 func (s step) refusedRestore(n *node) {
+	s.backUp(n)
 	backup := s.anyBackup()
 	if backup == "" {
 		return

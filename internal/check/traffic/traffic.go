@@ -133,10 +133,8 @@ func (t *Traffic) Finish(ctx context.Context) error {
 	if err := t.SaveThrough(ctx, t.Nodes.Voters()); err != nil {
 		return err
 	}
-	for _, user := range []*User{t.Admin, t.Alice, t.Bob} {
-		if err := Until(ctx, user.framed.Unanswered); err != nil {
-			return err
-		}
+	if err := t.awaitAnswers(ctx); err != nil {
+		return err
 	}
 	for _, node := range append(t.Nodes.Voters(), t.Nodes.Learners()...) {
 		newest, err := t.newest(ctx, node)
@@ -160,6 +158,15 @@ func (t *Traffic) Finish(ctx context.Context) error {
 			t.Record.Handovers = call.Answer.Handovers
 			return call.Err()
 		}))
+}
+
+// awaitAnswers gives up before a node would close an idle connection, and so be rid of what it owes.
+func (t *Traffic) awaitAnswers(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	return Until(ctx, func() error {
+		return errors.Join(t.Admin.framed.Unanswered(), t.Alice.framed.Unanswered(), t.Bob.framed.Unanswered())
+	})
 }
 
 func (t *Traffic) newest(ctx context.Context, node record.Target) (answer record.Answer, err error) {
