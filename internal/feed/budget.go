@@ -25,7 +25,7 @@ type budgets struct{ voters, ranges, children *budget }
 func newBudgets() budgets {
 	return budgets{
 		// The two voters that serve a third are a bare quorum, so a queue on either delays every command.
-		voters: newBudget(20e6, mostForAnyone, 1.1),
+		voters: newBudget(20e6, mostForAnyone, 1.03),
 		ranges: newBudget(40e6, mostForAnyone, 1.1),
 		// What a child gets goes on to a whole herd, which may share switches or hosts with the voters.
 		// So this one starts at the log's own rate, and gives the latency time to show the effect.

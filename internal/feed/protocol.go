@@ -57,6 +57,14 @@ type request struct {
 	Bare         bool // exactly these entries, and no certificate
 }
 
+// shareOf is how many of count entries fall to this source.
+func (m request) shareOf(count uint64) uint64 {
+	if m.Stride == 0 {
+		return count
+	}
+	return count * uint64(m.Span) / uint64(m.Stride)
+}
+
 // entries is one piece of a block.
 type entries []byte
 

@@ -178,12 +178,12 @@ func (s *sender) read(ctx context.Context, from uint64, maxBytes int) (Chunk, er
 	return chunk, nil
 }
 
-// charge is how many of count entries the budget pays for. As many as the log has grown by are
-// free, so that the budget limits only how fast the receiver gains.
+// charge is how many of count entries the budget pays for. This source's share of what the log
+// has grown by is free, so that the budget limits only how fast the receiver gains.
 func (s *sender) charge(count uint64) uint64 {
 	size := s.node.cfg.Log.Head().Size
 	if time.Since(s.chargedAt) < maxCredit {
-		s.credit += size - s.chargedSize
+		s.credit += s.shareOf(size - s.chargedSize)
 	} else {
 		s.credit = 0
 	}
