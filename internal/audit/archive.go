@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"tally/internal/archive"
+	"tally/internal/pipeline"
 	"tally/verify"
 )
 
@@ -15,7 +16,7 @@ func Archive(ctx context.Context, location string, o Options) (Report, error) {
 		return Report{}, err
 	}
 	r := newReplay(o)
-	return r.finish(r.run(ctx, inOrder(ctx, func(yield func(job[[]record]) bool) {
+	return r.finish(r.run(ctx, sideBySide(ctx, func(yield func(pipeline.Job[[]record]) bool) {
 		pack := uint64(0)
 		for sealed, err := range a.Seals(ctx) {
 			if err != nil {
@@ -32,7 +33,7 @@ func Archive(ctx context.Context, location string, o Options) (Report, error) {
 	})))
 }
 
-func readPack(ctx context.Context, a *archive.Archive, anchor archive.Anchor, pack uint64) job[[]record] {
+func readPack(ctx context.Context, a *archive.Archive, anchor archive.Anchor, pack uint64) pipeline.Job[[]record] {
 	return func(yield func([]record, error) bool) {
 		sound := uint64(0)
 		err := a.Inspect(ctx, anchor, pack, func(stored []archive.Record) error {

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 
+	"tally/internal/pipeline"
 	"tally/internal/store"
 	"tally/verify"
 )
@@ -111,7 +112,7 @@ func (f *folder) batches(ctx context.Context) iter.Seq2[[]record, error] {
 		var err error
 		for _, maxBytes := range []int{spanBytes, 0} {
 			var s stretch
-			for s, err = range inOrder(ctx, f.jobs(f.trust.Size(), maxBytes)) {
+			for s, err = range sideBySide(ctx, f.jobs(f.trust.Size(), maxBytes)) {
 				if err == nil {
 					f.trust, _, err = f.trust.Extend(s.block)
 				}
@@ -133,11 +134,11 @@ func (f *folder) batches(ctx context.Context) iter.Seq2[[]record, error] {
 	}
 }
 
-func (f *folder) jobs(from uint64, maxBytes int) iter.Seq[job[stretch]] {
-	return func(yield func(job[stretch]) bool) {
+func (f *folder) jobs(from uint64, maxBytes int) iter.Seq[pipeline.Job[stretch]] {
+	return func(yield func(pipeline.Job[stretch]) bool) {
 		for from < f.store.Size() {
 			span, err := f.store.Locate(from, maxBytes)
-			if !yield(func(yield func(stretch, error) bool) { yield(hashSpan(span, err)) }) || err != nil {
+			if !yield(pipeline.Task(func() (stretch, error) { return hashSpan(span, err) })) || err != nil {
 				return
 			}
 			from += span.Count
@@ -149,9 +150,8 @@ func hashSpan(located store.Located, err error) (stretch, error) {
 	if err != nil {
 		return stretch{}, err
 	}
-	span, readErr := located.Read()
-	block, err := span.Block()
-	if err = errors.Join(readErr, err); err != nil {
+	block, err := located.Hash()
+	if err != nil {
 		return stretch{}, err
 	}
 	block.Runs[0] = block.Runs[0].At(block.First)

@@ -7,8 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"tally/internal/pipeline"
 	"tally/internal/snapshot"
 	"tally/internal/store"
 	"tally/verify"
@@ -134,39 +133,43 @@ const readAheadWork = 4 << 20
 
 // readAhead is the store's Records with the reading on a goroutine of its own. It costs about as much as applying does.
 func (s *state) readAhead(from, to uint64, yield func(uint64, store.Record) error) error {
-	reading, ctx := errgroup.WithContext(context.Background())
-	batches := make(chan []store.Record, 2)
-	reading.Go(func() error {
-		defer close(batches)
+	index := from
+	for batch, err := range pipeline.Ahead(context.Background(), s.batches(from, to)) {
+		if err != nil {
+			return err
+		}
+		command := func(i int) (verify.Kind, []byte) { return batch[i].Entry.Kind, batch[i].Entry.Command }
+		for i := range s.window.Over(s.machine, len(batch), command) {
+			if err := yield(index, batch[i]); err != nil {
+				return err
+			}
+			index++
+		}
+	}
+	return nil
+}
+
+var errUnwanted = errors.New("the replay has ended")
+
+func (s *state) batches(from, to uint64) pipeline.Job[[]store.Record] {
+	return func(yield func([]store.Record, error) bool) {
 		var batch []store.Record
 		var work int64
-		return s.r.store.Records(from, to, func(index uint64, record store.Record) error {
+		err := s.r.store.Records(from, to, func(index uint64, record store.Record) error {
 			batch = append(batch, record)
 			if work += entryWork(record.Entry); work < readAheadWork && index+1 < to {
 				return nil
 			}
-			select {
-			case batches <- batch:
-				batch, work = make([]store.Record, 0, len(batch)), 0
-			case <-ctx.Done():
+			if !yield(batch, nil) {
+				return errUnwanted
 			}
-			return ctx.Err()
+			batch, work = make([]store.Record, 0, len(batch)), 0
+			return nil
 		})
-	})
-	reading.Go(func() error {
-		index := from
-		for batch := range batches {
-			command := func(i int) (verify.Kind, []byte) { return batch[i].Entry.Kind, batch[i].Entry.Command }
-			for i := range s.window.Over(s.machine, len(batch), command) {
-				if err := yield(index, batch[i]); err != nil {
-					return err
-				}
-				index++
-			}
+		if err != nil && !errors.Is(err, errUnwanted) {
+			yield(nil, err)
 		}
-		return nil
-	})
-	return reading.Wait()
+	}
 }
 
 // recoverState tries once to replace a lost state: from this node's disk, and then from a voter.

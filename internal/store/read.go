@@ -101,6 +101,15 @@ func (l Located) Read() (Span, error) {
 	return l.Span, nil
 }
 
+// Hash reads the span and makes a block of it, for a verifier.
+func (l Located) Hash() (verify.Block, error) {
+	span, err := l.Read()
+	if err != nil {
+		return verify.Block{}, err
+	}
+	return span.Block()
+}
+
 // Results returns the result of each of the span's entries.
 func (l Located) Results() [][]byte {
 	results := make([][]byte, 0, l.Count)

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"tally/client"
 	"tally/internal/lab/record"
+	"tally/internal/pipeline"
 )
 
 const (
@@ -39,30 +39,22 @@ type readStretch func(ctx context.Context, from, to uint64) ([]record.Entry, err
 
 // readInOrder passes on the entries up to end or the first failure, while it reads that many stretches ahead.
 func readInOrder(ctx context.Context, end uint64, ahead int, read readStretch, each func(record.Entry)) error {
-	type stretch struct {
-		entries []record.Entry
-		err     error
-	}
-	var reading sync.WaitGroup
-	defer reading.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var pending []chan stretch
-	for next := uint64(0); next < end || len(pending) > 0; pending = pending[1:] {
-		for ; next < end && len(pending) < ahead; next += stretchLength {
-			from, done := next, make(chan stretch, 1)
-			pending = append(pending, done)
-			reading.Go(func() {
-				entries, err := read(ctx, from, min(from+stretchLength, end))
-				done <- stretch{entries, err}
-			})
+	jobs := func(yield func(pipeline.Job[[]record.Entry]) bool) {
+		for from := uint64(0); from < end; from += stretchLength {
+			if !yield(pipeline.Task(func() ([]record.Entry, error) { return read(ctx, from, min(from+stretchLength, end)) })) {
+				return
+			}
 		}
-		s := <-pending[0]
-		for _, entry := range s.entries {
+	}
+	for entries, err := range pipeline.InOrder(ctx, ahead-1, jobs) {
+		for _, entry := range entries {
 			each(entry)
 		}
-		if s.err != nil {
-			return s.err
+		if err != nil {
+			cancel() // Leaving the loop waits for the later stretches.
+			return err
 		}
 	}
 	return nil

@@ -1,12 +1,12 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"slices"
-	"sync"
 
+	"tally/internal/pipeline"
 	"tally/internal/store"
 	"tally/verify"
 )
@@ -44,54 +44,45 @@ func walk(ctx context.Context, s *store.Store, genesis verify.Genesis, ahead int
 	if err != nil {
 		return err
 	}
-	var queue []*stretch
-	defer func() {
-		for _, left := range queue {
-			left.parsing.Wait()
+	for st, err := range pipeline.InOrder(ctx, ahead, stretches(s, trust)) {
+		if err != nil {
+			return err
 		}
-	}()
-	size, tail := trust.Size(), trust.Tail() // of what has been read
-	for last, ok := s.Last(); ok && trust.Tail() != last.Certificate.Tail; queue = queue[1:] {
-		for len(queue) <= ahead && tail != last.Certificate.Tail {
-			span, err := s.Read(size, spanBytes)
-			if err = cmp.Or(ctx.Err(), err); err != nil {
-				return err
-			}
-			queue, size, tail = append(queue, startParsing(s, span)), span.Certificate.Size, span.Certificate.Tail
+		var v verify.Verified
+		if trust, v, err = trust.Extend(st.block); err != nil {
+			return err
 		}
-		if trust, err = queue[0].extend(trust, yield); err != nil {
+		if err := yield(v, st.results); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// stretch is one span of the log, which is hashed while earlier ones are verified.
+// stretch is one span of the log, hashed and not yet verified.
 type stretch struct {
-	parsing sync.WaitGroup
 	block   verify.Block
 	results [][]byte
-	err     error
 }
 
-func startParsing(s *store.Store, span store.Span) *stretch {
-	st := &stretch{results: make([][]byte, span.Count)}
-	st.parsing.Go(func() {
-		st.block, st.err = span.Block()
-		for i := 0; i < len(st.results) && st.err == nil; i++ {
-			st.results[i], st.err = s.Result(span.First + uint64(i))
+// stretches gives a job for each span of the store that follows what is trusted.
+func stretches(s *store.Store, trusted verify.Trust) iter.Seq[pipeline.Job[stretch]] {
+	return func(yield func(pipeline.Job[stretch]) bool) {
+		size, tail := trusted.Size(), trusted.Tail()
+		for last, ok := s.Last(); ok && tail != last.Certificate.Tail; {
+			span, err := s.Locate(size, spanBytes)
+			if !yield(pipeline.Task(func() (stretch, error) { return hashSpan(span, err) })) || err != nil {
+				return
+			}
+			size, tail = span.Certificate.Size, span.Certificate.Tail
 		}
-	})
-	return st
+	}
 }
 
-func (st *stretch) extend(trust verify.Trust, yield func(verify.Verified, [][]byte) error) (verify.Trust, error) {
-	if st.parsing.Wait(); st.err != nil {
-		return trust, st.err
-	}
-	trust, v, err := trust.Extend(st.block)
+func hashSpan(span store.Located, err error) (stretch, error) {
 	if err != nil {
-		return trust, err
+		return stretch{}, err
 	}
-	return trust, yield(v, st.results)
+	block, err := span.Hash()
+	return stretch{block, span.Results()}, err
 }
