@@ -2,16 +2,12 @@ package pki
 
 import (
 	"crypto"
-	"crypto/ecdsa"
-	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"math/big"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -72,15 +68,6 @@ type Issued struct {
 	CA      int       `json:"ca"`
 	Expires time.Time `json:"expires"`
 	Revoked time.Time `json:"revoked,omitzero"`
-}
-
-// Request asks for a certificate.
-type Request struct {
-	Identity
-	// Hosts are the DNS names and IP addresses of a node, for tools such as curl that check them.
-	// A node's certificate always covers the loopback names too.
-	Hosts    []string
-	Lifetime time.Duration // zero means DefaultLifetime
 }
 
 // CreateAuthority founds an authority in dir. The cluster id only labels it, for error messages.
@@ -170,60 +157,6 @@ func (a *Authority) Issue(request Request, path string) (Issued, error) {
 	return issued, atomicfile.Write(path, append(encodePEM(blockCertificate, certificate.Raw), encodePEM(blockKey, key)...), 0o600)
 }
 
-func (r Request) template() (*x509.Certificate, error) {
-	if err := CheckName(r.Name); err != nil {
-		return nil, err
-	}
-	if r.Roles == 0 {
-		return nil, errors.New("a certificate needs at least one role")
-	}
-	if r.Lifetime == 0 {
-		r.Lifetime = DefaultLifetime
-	}
-	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: r.Name, OrganizationalUnit: r.Roles.Names()},
-		NotAfter:    time.Now().Add(r.Lifetime),
-		KeyUsage:    x509.KeyUsageDigitalSignature,
-		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
-	}
-	if !r.Roles.Has(Node) {
-		return template, nil
-	}
-	template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
-	hosts := append([]string{"localhost", "127.0.0.1", "::1"}, r.Hosts...)
-	slices.Sort(hosts)
-	for _, host := range slices.Compact(hosts) {
-		if ip := net.ParseIP(host); ip != nil {
-			template.IPAddresses = append(template.IPAddresses, ip)
-		} else {
-			template.DNSNames = append(template.DNSNames, host)
-		}
-	}
-	return template, nil
-}
-
-// certify makes a P-256 key, which every browser and RPC library accepts. A nil parent means self-signed.
-func certify(template, parent *x509.Certificate, parentKey crypto.Signer) (*x509.Certificate, []byte, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		return nil, nil, err
-	}
-	if parent == nil {
-		parent, parentKey = template, key
-	}
-	template.NotBefore = time.Now().Add(-backdate)
-	der, err := x509.CreateCertificate(rand.Reader, template, parent, key.Public(), parentKey)
-	if err != nil {
-		return nil, nil, err
-	}
-	certificate, err := x509.ParseCertificate(der)
-	if err != nil {
-		return nil, nil, err
-	}
-	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
-	return certificate, keyDER, err
-}
-
 // Revoke revokes every certificate with this name, or the one with this serial number, and returns them.
 // It takes effect on each node when the new CA file reaches it.
 func (a *Authority) Revoke(nameOrSerial string) ([]Issued, error) {
@@ -260,40 +193,6 @@ func (a *Authority) Latest() []Issued {
 		latest = append(latest, issued)
 	}
 	return latest
-}
-
-// BeginRotation adds a new authority key, which issues from now on. The CA file trusts both until FinishRotation.
-func (a *Authority) BeginRotation() error {
-	if len(a.state.Signers) > 1 {
-		return errors.New("a rotation is already under way; renew every credential, then finish it")
-	}
-	return a.addSigner(a.state.Signers[0].Number + 1)
-}
-
-// FinishRotation stops trusting the old key. It refuses while that would lock out a holder.
-func (a *Authority) FinishRotation() error {
-	if len(a.state.Signers) < 2 {
-		return errors.New("no rotation is under way; begin one first")
-	}
-	old := a.state.Signers[0].Number
-	var behind []string
-	for _, issued := range a.Latest() {
-		if issued.CA == old && issued.Expires.After(time.Now()) {
-			behind = append(behind, issued.Name)
-		}
-	}
-	if len(behind) > 0 {
-		return fmt.Errorf("these names have a certificate only from the old CA; renew or revoke them first: %v", behind)
-	}
-	a.state.Signers = a.state.Signers[1:]
-	before := slices.Clone(a.state.Issued)
-	a.state.Issued = slices.DeleteFunc(a.state.Issued, func(issued Issued) bool { return issued.CA == old })
-	for _, issued := range before {
-		if !a.EverIssued(issued.Name) {
-			a.state.Former = append(a.state.Former, issued.Name)
-		}
-	}
-	return a.save()
 }
 
 func (a *Authority) addSigner(number int) error {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -11,16 +10,11 @@ import (
 
 	"tally/internal/snapshot"
 	"tally/internal/store"
-	"tally/internal/wait"
 	"tally/verify"
 )
 
-const (
-	// loanGrace is how long a peer has, after a transfer, to start on the log that follows the snapshot.
-	loanGrace = 15 * time.Second
-	// replaceEvery is the pause after no voter has given a snapshot to lend.
-	replaceEvery = 5 * time.Second
-)
+// loanGrace is how long a peer has, after a transfer, to start on the log that follows the snapshot.
+const loanGrace = 15 * time.Second
 
 var errUnarchived = errors.New("it has no archive, so the entries before its snapshot may be in none")
 
@@ -95,78 +89,6 @@ func (s *snapshots) discard(size uint64, damage error) {
 	defer s.mu.Unlock()
 	damage = errors.Join(damage, s.folder.Remove(size), s.settle())
 	s.r.cfg.Alarms.Raise(alarmSnapshot, damage.Error(), "The node replaces it by itself. Check the data disk.")
-}
-
-// tend keeps a snapshot ready to lend, until ctx ends.
-func (s *snapshots) tend(ctx context.Context) {
-	for wait.Sleep(ctx, retryEvery) {
-		if s.r.state.Load() == nil || s.r.haltError() != nil || !s.followArchive() {
-			continue
-		}
-		if err := s.replace(ctx); err != nil {
-			s.r.cfg.Logger.Debug("no snapshot to lend yet", "error", err)
-			wait.Sleep(ctx, replaceEvery)
-		}
-	}
-}
-
-// followArchive settles again once the archive has moved on. It reports whether the node needs a peer's snapshot.
-// One whose log is cut does if it has none, and a voter also if it has none to lend: on an idle log none would come.
-func (s *snapshots) followArchive() (lacking bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if reach, _ := s.r.store.Skippable(); reach != s.skippable {
-		if err := s.settle(); err != nil {
-			s.r.cfg.Logger.Debug("old snapshots are left for the next try", "error", err)
-		}
-	}
-	return s.r.store.First() > 0 && (s.newest.Load() == 0 || s.r.cfg.Voter && s.lendable == 0)
-}
-
-// replace takes the snapshot that another voter lends, and leaves the log and the state as they are.
-func (s *snapshots) replace(ctx context.Context) (failures error) {
-	s.fetching.Lock()
-	defer s.fetching.Unlock()
-	for _, address := range s.r.otherSeats() {
-		got, err := s.r.fetchFrom(ctx, address, snapshot.Request{MinSize: s.r.store.First(), Refuse: s.refuseReplacement})
-		if err == nil {
-			return s.keep(got)
-		}
-		failures = errors.Join(failures, fmt.Errorf("%s: %w", address, err))
-	}
-	return failures
-}
-
-func (s *snapshots) refuseReplacement(o snapshot.Offer) error {
-	if size := s.r.View().Size; o.Manifest.Size > size {
-		return fmt.Errorf("its snapshot at index %d is past this node's %d entries", o.Manifest.Size, size)
-	} else if o.Unarchived && s.hasArchive() {
-		return errUnarchived
-	}
-	return nil
-}
-
-// keep adds a snapshot from within the node's log. A voter lends only what the archive has reached.
-func (s *snapshots) keep(got *snapshot.Fetched) error {
-	m := got.Manifest
-	own, err := s.r.store.Anchor(m.Size)
-	if err == nil && (!slices.Equal(own.Entries.Peaks(), m.Log) || !slices.Equal(own.Results.Peaks(), m.Results)) {
-		err = fmt.Errorf("the snapshot at index %d is not of this node's log and results", m.Size)
-	}
-	if err = errors.Join(err, s.r.store.Sync()); err != nil {
-		return errors.Join(err, got.Draft.Discard())
-	}
-	if err := got.Draft.Commit(m); err != nil {
-		return err
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.newest.Store(max(s.newest.Load(), m.Size))
-	if err := errors.Join(s.cover(m.Size), s.settle()); err != nil {
-		return err
-	}
-	s.r.cfg.Alarms.Clear(alarmSnapshot)
-	return nil
 }
 
 // RecentIDs implements snapshot.Source.

@@ -1,0 +1,59 @@
+package api
+
+import (
+	"sync"
+
+	"tally/internal/gen/tallyv1"
+	"tally/verify"
+)
+
+// reply is the memory of one response, which is used again for another stream's.
+type reply struct {
+	response    tallyv1.SubmitStreamResponse
+	outcomes    []*tallyv1.Outcome
+	certificate []byte
+}
+
+var replies = sync.Pool{New: func() any { return new(reply) }}
+
+func (r *reply) reset(outcomes int) *tallyv1.SubmitStreamResponse {
+	for len(r.outcomes) < outcomes {
+		r.outcomes = append(r.outcomes, new(tallyv1.Outcome))
+	}
+	r.response = tallyv1.SubmitStreamResponse{Outcomes: r.outcomes[:outcomes]}
+	return &r.response
+}
+
+func (n *session) respond(r *reply, answers []answer, pong bool) *tallyv1.SubmitStreamResponse {
+	view, response := n.Replica.View(), r.reset(len(answers))
+	response.Pong = pong
+	n.addHandovers(response, view.Trust.History())
+	for i, a := range answers {
+		o := response.GetOutcomes()[i]
+		*o = tallyv1.Outcome{Sequence: a.sequence, Proof: o.GetProof()[:0]}
+		result, proof, err := n.receipt(view, a.Outcome)
+		if err != nil {
+			o.Refusal, _ = n.refuse(err)
+			o.Detail = err.Error()
+			continue
+		}
+		o.Index, o.Result = a.Index, result
+		for i := range proof {
+			o.Proof = append(o.Proof, proof[i][:]...)
+		}
+		if view.Certificate != n.sent {
+			n.sent, r.certificate = view.Certificate, view.Certificate.Append(r.certificate[:0])
+			response.Certificate = r.certificate
+		}
+	}
+	return response
+}
+
+func (n *session) addHandovers(response *tallyv1.SubmitStreamResponse, history *verify.History) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	response.Handovers = handoversAfter(history, n.epoch)
+	if len(response.GetHandovers()) > 0 {
+		n.epoch = max(n.epoch, uint64(history.Genesis().Membership.Epoch)) + uint64(len(response.GetHandovers()))
+	}
+}

@@ -1,0 +1,42 @@
+package pki
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// BeginRotation adds a new authority key, which issues from now on. The CA file trusts both until FinishRotation.
+func (a *Authority) BeginRotation() error {
+	if len(a.state.Signers) > 1 {
+		return errors.New("a rotation is already under way; renew every credential, then finish it")
+	}
+	return a.addSigner(a.state.Signers[0].Number + 1)
+}
+
+// FinishRotation stops trusting the old key. It refuses while that would lock out a holder.
+func (a *Authority) FinishRotation() error {
+	if len(a.state.Signers) < 2 {
+		return errors.New("no rotation is under way; begin one first")
+	}
+	old := a.state.Signers[0].Number
+	var behind []string
+	for _, issued := range a.Latest() {
+		if issued.CA == old && issued.Expires.After(time.Now()) {
+			behind = append(behind, issued.Name)
+		}
+	}
+	if len(behind) > 0 {
+		return fmt.Errorf("these names have a certificate only from the old CA; renew or revoke them first: %v", behind)
+	}
+	a.state.Signers = a.state.Signers[1:]
+	before := slices.Clone(a.state.Issued)
+	a.state.Issued = slices.DeleteFunc(a.state.Issued, func(issued Issued) bool { return issued.CA == old })
+	for _, issued := range before {
+		if !a.EverIssued(issued.Name) {
+			a.state.Former = append(a.state.Former, issued.Name)
+		}
+	}
+	return a.save()
+}
