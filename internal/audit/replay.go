@@ -18,7 +18,7 @@ type replay struct {
 	trees
 
 	machine   machine.Machine
-	window    prefetch.Window
+	lookahead prefetch.Lookahead
 	applyFrom uint64 // the machine has applied the entries before this index
 	agreement rules.Agreement
 	hashing   <-chan snapshot.Manifest // of the last checkpoint, until it is settled
@@ -73,7 +73,7 @@ func (r *replay) takeStretch(records []record) error {
 
 func (r *replay) applyAll(records []record) (sound int, err error) {
 	command := func(i int) (verify.Kind, []byte) { return records[i].entry.Kind, records[i].entry.Command }
-	for i := range r.window.Over(r.machine, len(records), command) {
+	for i := range r.lookahead.Over(r.machine, len(records), command) {
 		record, index := &records[i], r.entries.Size()+uint64(i)
 		if record.repeat {
 			return i, faultAt(index, "the id %v is in the log twice", record.entry.ID)

@@ -1,6 +1,6 @@
 // Package disk is the seam between a node and the files in its data folder.
 //
-// Every such file is reached through an [FS]: [OS] in production, and [Mem], which
+// Every such file is reached through an [FS]: [OS] in production ([Shedding] on a running node), and [Mem], which
 // crashes, tears and fails on demand, in tests. Callers may rely on no more than this:
 // a file's bytes are durable after [File.Sync], and its name after [FS.SyncDir] of its
 // folder. A power cut keeps any subset of the sectors written since.

@@ -1,4 +1,5 @@
 // Package hugepage makes large tables that are read at random cheaper to reach.
+// It only advises the system, so a table behaves the same whether or not it gets huge pages.
 package hugepage
 
 import "unsafe"

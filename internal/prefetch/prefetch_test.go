@@ -26,7 +26,7 @@ func everyThirdOpaque(i int) (verify.Kind, []byte) {
 }
 
 func TestEachCommandIsShownOnceBeforeItsTurn(t *testing.T) {
-	var w prefetch.Window
+	var w prefetch.Lookahead
 	for _, n := range []int{0, 1, len(w), len(w) + 1, 200} {
 		m, next := new(shown), 0
 		var want []byte
@@ -46,7 +46,7 @@ func TestEachCommandIsShownOnceBeforeItsTurn(t *testing.T) {
 }
 
 func TestOtherMachinesAreShownNothing(t *testing.T) {
-	var w prefetch.Window
+	var w prefetch.Lookahead
 	if got := slices.Collect(w.Over(nil, 3, nil)); !slices.Equal(got, []int{0, 1, 2}) {
 		t.Errorf("the turns were %v", got)
 	}

@@ -139,7 +139,7 @@ func (s *state) readAhead(from, to uint64, yield func(uint64, store.Record) erro
 			return err
 		}
 		command := func(i int) (verify.Kind, []byte) { return batch[i].Entry.Kind, batch[i].Entry.Command }
-		for i := range s.window.Over(s.machine, len(batch), command) {
+		for i := range s.lookahead.Over(s.machine, len(batch), command) {
 			if err := yield(index, batch[i]); err != nil {
 				return err
 			}

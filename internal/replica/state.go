@@ -14,9 +14,9 @@ import (
 // state is one machine with its checkpoints. A rebuild or a fetched snapshot replaces all of it,
 // so that work still under way for the old machine cannot touch the new one.
 type state struct {
-	r       *Replica
-	machine machine.Machine
-	window  prefetch.Window
+	r         *Replica
+	machine   machine.Machine
+	lookahead prefetch.Lookahead
 
 	// Guarded by Replica.writing. What apply finds waits here until its entries are stored.
 	passed      []barrier
@@ -59,7 +59,7 @@ func (s *state) applyBlock(b verify.Block) [][]byte {
 	results := make([][]byte, 0, b.Len())
 	for _, run := range b.Runs {
 		command := func(i int) (verify.Kind, []byte) { return run.Kind(i), run.Command(i) }
-		for i := range s.window.Over(s.machine, run.Len(), command) {
+		for i := range s.lookahead.Over(s.machine, run.Len(), command) {
 			results = append(results, s.apply(b.First+uint64(len(results)), run.Entry(i)))
 		}
 	}

@@ -1,4 +1,5 @@
 // Package tcp opens the sockets of nodes, clients and the lab, all with the same options.
+// On Linux they use CUBIC in place of BBR, which stalls a busy connection now and then, if the host allows that.
 package tcp
 
 import (
