@@ -60,7 +60,7 @@ func (r *Replica) startRequest(address string) snapshot.Request {
 	}}
 	// Voters that skipped such entries in turn would leave them nowhere, and a node with an archive would lend the snapshot on as archived.
 	request.Refuse = func(o snapshot.Offer) error {
-		if o.Unarchived && o.Manifest.Size > r.View().Size && (r.cfg.Voter || s.hasArchive()) {
+		if o.Unarchived && o.Manifest.Size > r.View().Size && (r.cfg.Voter || r.store.HasArchive()) {
 			return errUnarchived
 		}
 		return nil

@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"math"
 	"net"
 	"slices"
 	"time"
@@ -17,11 +16,6 @@ import (
 const loanGrace = 15 * time.Second
 
 var errUnarchived = errors.New("it has no archive, so the entries before its snapshot may be in none")
-
-func (s *snapshots) hasArchive() bool {
-	reach, _ := s.r.store.Skippable()
-	return reach < math.MaxUint64
-}
 
 // ServeSnapshot answers one peer's request for a snapshot, or for the ids before one. The caller closes conn.
 func (r *Replica) ServeSnapshot(conn net.Conn) {
@@ -58,7 +52,7 @@ func (s *snapshots) Lend() (*snapshot.File, snapshot.Offer, func(error), error) 
 
 func (s *snapshots) offer(m snapshot.Manifest) (snapshot.Offer, error) {
 	view := s.r.View()
-	o := snapshot.Offer{Manifest: m, Handovers: view.Trust.History().Handovers(), Unarchived: !s.hasArchive()}
+	o := snapshot.Offer{Manifest: m, Handovers: view.Trust.History().Handovers(), Unarchived: !s.r.store.HasArchive()}
 	state, err := m.State()
 	if err != nil {
 		return o, err

@@ -57,7 +57,7 @@ func (s *snapshots) replace(ctx context.Context) (failures error) {
 func (s *snapshots) refuseReplacement(o snapshot.Offer) error {
 	if size := s.r.View().Size; o.Manifest.Size > size {
 		return fmt.Errorf("its snapshot at index %d is past this node's %d entries", o.Manifest.Size, size)
-	} else if o.Unarchived && s.hasArchive() {
+	} else if o.Unarchived && s.r.store.HasArchive() {
 		return errUnarchived
 	}
 	return nil

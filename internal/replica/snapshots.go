@@ -182,7 +182,7 @@ func spread(from uint64, waiting []uint64) []uint64 {
 
 // cover notes durably that the archive holds every entry before an index. It needs mu.
 func (s *snapshots) cover(size uint64) (err error) {
-	if size != s.covered && s.hasArchive() {
+	if size != s.covered && s.r.store.HasArchive() {
 		if err = s.folder.Cover(size); err == nil {
 			s.covered = size
 		}

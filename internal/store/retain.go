@@ -35,6 +35,9 @@ func segmentSizeFor(retain uint64) uint64 {
 	return min(DefaultSegmentSize, uint64(1)<<bits.Len64(max(retain/16, 32<<10)))
 }
 
+// HasArchive reports whether an archive is set, whether or not this store writes to it.
+func (s *Store) HasArchive() bool { return s.options.Archive != nil }
+
 // keepBounded archives the log up to its limit, and drops what is both archived and surplus.
 func (s *Store) keepBounded() {
 	lastGood := time.Now()

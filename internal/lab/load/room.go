@@ -6,8 +6,9 @@ import (
 	"runtime/metrics"
 	"sync"
 
+	"tally/internal/hugepage"
+
 	"github.com/prometheus/procfs"
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -36,13 +37,12 @@ func (g *Generator) MakeRoom() {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
 	g.ballast = make([]byte, max(0, room*7/8-int(live[0].Value.Uint64())))
-	touch(make([]byte, room))
+	touch(hugepage.Make[byte](room))
 	runtime.GC()
 }
 
 // touch has the kernel provide memory now. On a VM, the first use of a page can take a millisecond.
 func touch(memory []byte) {
-	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // only advice
 	var threads sync.WaitGroup
 	page, shares := os.Getpagesize(), runtime.GOMAXPROCS(0)
 	for share := range shares {

@@ -1,0 +1,167 @@
+package store
+
+import (
+	"errors"
+
+	"tally/verify"
+)
+
+// Span is a block as it is stored: nothing in it has been parsed or hashed.
+type Span struct {
+	First, Count uint64
+	Entries      []byte // their encodings end to end, full or thin
+	Ending
+}
+
+// Block parses and hashes the span.
+func (s Span) Block() (verify.Block, error) {
+	run, err := verify.ParseRun(s.Entries)
+	return verify.Block{First: s.First, Runs: []verify.Run{run}, Certificate: s.Certificate, Order: s.Order}, err
+}
+
+// errEnough ends a walk early.
+var errEnough = errors.New("enough")
+
+// Read returns the log from any index to a certificate: the first one, or a later one of the same
+// epoch if that takes no more than maxBytes. From Size, it is the last block's ending alone, or ErrAhead
+// if there is none. It serves peers, so it neither asks the archive nor waits for a repair.
+func (s *Store) Read(from uint64, maxBytes int) (Span, error) {
+	return current(s, func(v *view) (Span, error) {
+		l, err := s.locate(v, from, maxBytes)
+		if err != nil {
+			return Span{}, err
+		}
+		return l.Read()
+	})
+}
+
+// Located is a span whose entries are still to be read.
+type Located struct {
+	Span
+	store *Store
+	view  *view
+	bytes int
+	slots [][]slot
+}
+
+// Locate is the first and lesser part of Read, for a caller that reads consecutive spans side by side.
+func (s *Store) Locate(from uint64, maxBytes int) (Located, error) {
+	return current(s, func(v *view) (Located, error) { return s.locate(v, from, maxBytes) })
+}
+
+func (s *Store) locate(v *view, from uint64, maxBytes int) (Located, error) {
+	l := Located{Span: Span{First: from}, store: s, view: v}
+	switch {
+	case from < v.first():
+		return l, v.pruned(from)
+	case from > v.size || v.last == nil:
+		return l, v.ahead(from)
+	case from == v.size:
+		l.Ending = *v.last
+		return l, nil
+	}
+	r := s.log.reader()
+	defer r.close()
+	end, ending, err := s.findEnding(v, r, from, maxBytes)
+	if err != nil {
+		return l, s.overtaken(v, err)
+	}
+	l.Count, l.Ending, l.bytes = end.size-from, ending, end.bytes
+	err = s.eachTile(v, from, end.size, func(_ *tile, _ uint64, slots []slot) error {
+		l.slots = append(l.slots, slots)
+		return nil
+	})
+	return l, err
+}
+
+// Read gives the span with its entries, or ErrPruned if retention has dropped them since.
+func (l Located) Read() (Span, error) {
+	if l.Count == 0 {
+		return l.Span, nil
+	}
+	r := l.store.log.reader()
+	defer r.close()
+	l.Entries = make([]byte, l.bytes)
+	rest, first := l.Entries, l.First
+	for _, slots := range l.slots {
+		n, err := r.entries(rest, first, slots)
+		if errors.Is(err, ErrDamaged) {
+			l.store.repairs.request(first)
+		}
+		if err != nil {
+			return Span{}, l.store.overtaken(l.view, err)
+		}
+		rest, first = rest[n:], first+uint64(len(slots))
+	}
+	return l.Span, nil
+}
+
+// Hash reads the span and makes a block of it, for a verifier.
+func (l Located) Hash() (verify.Block, error) {
+	span, err := l.Read()
+	if err != nil {
+		return verify.Block{}, err
+	}
+	return span.Block()
+}
+
+// Results returns the result of each of the span's entries.
+func (l Located) Results() [][]byte {
+	results := make([][]byte, 0, l.Count)
+	for _, slots := range l.slots {
+		for i := range slots {
+			results = append(results, slots[i].result)
+		}
+	}
+	return results
+}
+
+// boundary is a place where a read can end.
+type boundary struct {
+	size  uint64
+	bytes int // from the start of the read
+	block Position
+	epoch verify.Epoch
+}
+
+// findEnding chooses where a read ends. If the certificate there is damaged, the next of its epoch does as well.
+func (s *Store) findEnding(v *view, r *reader, from uint64, maxBytes int) (end boundary, ending Ending, err error) {
+	bytes := 0
+	err = s.eachTile(v, from, v.size, func(_ *tile, first uint64, slots []slot) error {
+		for i := range slots {
+			entry := &slots[i]
+			bytes += int(entry.bytes.length)
+			if entry.ends == 0 {
+				continue
+			}
+			if crossing := entry.epoch != end.epoch; end.block != 0 && (crossing || bytes > maxBytes) {
+				if ending, err = v.endingAt(r, end); err == nil {
+					return errEnough
+				} else if crossing || !errors.Is(err, ErrDamaged) {
+					return err
+				}
+			}
+			end = boundary{first + uint64(i) + 1, bytes, entry.ends, entry.epoch}
+		}
+		return nil
+	})
+	if errors.Is(err, errEnough) {
+		return end, ending, nil
+	} else if err == nil {
+		ending, err = v.endingAt(r, end)
+	}
+	return end, ending, err
+}
+
+func (v *view) endingAt(r *reader, end boundary) (Ending, error) {
+	if end.size == v.size && end.epoch == v.last.Certificate.Epoch {
+		return *v.last, nil // Perhaps of a later, empty block.
+	}
+	for _, closing := range v.closings {
+		if closing.Certificate.Size == end.size {
+			return closing, nil
+		}
+	}
+	b, err := r.block(end.block)
+	return b.ending, err
+}
