@@ -58,7 +58,7 @@ func (m *Memory) Write(offset int64, n int) []byte {
 	b := m.Read(offset, n)
 	m.parts[offset/PartSize].written.add(int(offset % PartSize / PageSize))
 	for _, f := range m.held {
-		f.preserve(offset / PageSize)
+		f.preserve(offset - offset%PageSize)
 	}
 	return b
 }
@@ -120,13 +120,10 @@ func fill(r io.Reader, b []byte) (n int, err error) {
 
 // Snapshot freezes the present bytes.
 func (m *Memory) Snapshot() Snapshot {
-	f := &frozen{
-		parts: slices.Clip(m.parts), size: m.size,
-		written: make([]pageSet, len(m.parts)), preserved: make([]pageSet, len(m.parts)),
-		old: map[int64]*[PageSize]byte{},
-	}
+	f := &frozen{parts: make([]frozenPart, len(m.parts)), size: m.size}
 	for i, p := range m.parts {
-		f.written[i], p.written = p.written, pageSet{}
+		f.parts[i].part = p
+		f.parts[i].changed, p.written = p.written, pageSet{}
 	}
 	m.held = append(slices.DeleteFunc(m.held, func(f *frozen) bool { return f.released.Load() }), f)
 	return f
@@ -134,43 +131,53 @@ func (m *Memory) Snapshot() Snapshot {
 
 // frozen is a Memory as it was. A page is read from old if it has been written since, and otherwise in place.
 type frozen struct {
-	parts    []*part
+	parts    []frozenPart
 	size     int64
-	written  []pageSet // between the snapshot before and this one
 	released atomic.Bool
+}
+
+// frozenPart has a lock of its own, so that the writer seldom meets a reader.
+type frozenPart struct {
+	*part
+	changed pageSet // between the snapshot before and this one
 
 	mu        sync.Mutex
-	preserved []pageSet // the keys of old; only the writer changes it, so the writer reads it unlocked
-	old       map[int64]*[PageSize]byte
+	preserved pageSet // the keys of old; only the writer changes it, so the writer reads it unlocked
+	old       map[int]*[PageSize]byte
 }
 
 // pagesPerLock bounds how long a reader of a snapshot can keep the writer waiting.
 const pagesPerLock = 32
 
-func (f *frozen) preserve(page int64) {
-	if f.released.Load() || page*PageSize >= f.size || f.preserved[page/pagesInPart].has(int(page%pagesInPart)) {
+// preserve saves the page that starts at an offset, before its first change.
+func (f *frozen) preserve(offset int64) {
+	if f.released.Load() || offset >= f.size {
 		return
 	}
-	saved := *f.live(page)
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.old != nil {
-		f.old[page] = &saved
-		f.preserved[page/pagesInPart].add(int(page % pagesInPart))
+	p, page := &f.parts[offset/PartSize], int(offset%PartSize/PageSize)
+	if p.preserved.has(page) {
+		return
 	}
+	saved := *p.live(page)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.old == nil {
+		p.old = map[int]*[PageSize]byte{}
+	}
+	p.old[page] = &saved
+	p.preserved.add(page)
 }
 
-func (f *frozen) live(page int64) *[PageSize]byte {
-	return (*[PageSize]byte)(f.parts[page/pagesInPart].data[page%pagesInPart*PageSize:])
-}
+func (p *part) live(page int) *[PageSize]byte { return (*[PageSize]byte)(p.data[page*PageSize:]) }
 
-// page needs f.mu, and its result is good only while that is held.
-func (f *frozen) page(page int64) []byte {
-	b := f.live(page)
-	if f.preserved[page/pagesInPart].has(int(page % pagesInPart)) {
-		b = f.old[page]
+// page gives a page of part i. It needs that part's lock, and its result is good only while that is held.
+func (f *frozen) page(i, page int) []byte {
+	p := &f.parts[i]
+	b := p.live(page)
+	if p.preserved.has(page) {
+		b = p.old[page]
 	}
-	return b[:min(PageSize, f.size-page*PageSize)]
+	return b[:min(PageSize, f.size-int64(i)*PartSize-int64(page)*PageSize)]
 }
 
 func (f *frozen) Size() int64 { return f.size }
@@ -179,15 +186,17 @@ func (f *frozen) ReadAt(b []byte, offset int64) (int, error) {
 	if offset < 0 || f.released.Load() {
 		return 0, errors.New("read of a released snapshot, or at a negative offset")
 	}
+	const stretch = pagesPerLock * PageSize // It divides PartSize.
 	n := 0
 	for n < len(b) && offset < f.size {
-		f.mu.Lock()
-		for i := 0; i < pagesPerLock && n < len(b) && offset < f.size; i++ {
-			copied := copy(b[n:], f.page(offset / PageSize)[offset%PageSize:])
+		i, end := int(offset/PartSize), min(f.size, offset-offset%stretch+stretch)
+		f.parts[i].mu.Lock()
+		for n < len(b) && offset < end {
+			copied := copy(b[n:], f.page(i, int(offset%PartSize/PageSize))[offset%PageSize:])
 			n += copied
 			offset += int64(copied)
 		}
-		f.mu.Unlock()
+		f.parts[i].mu.Unlock()
 	}
 	if n < len(b) {
 		return n, io.EOF
@@ -202,7 +211,7 @@ func (f *frozen) Digests() []Digest {
 	for worker := range workers {
 		hashing.Go(func() {
 			for i := worker; i < len(f.parts); i += workers {
-				if f.written[i] != (pageSet{}) {
+				if f.parts[i].changed != (pageSet{}) {
 					f.rehash(i)
 				}
 				digests[i] = f.parts[i].digest
@@ -214,14 +223,14 @@ func (f *frozen) Digests() []Digest {
 }
 
 func (f *frozen) rehash(i int) {
-	p, first := f.parts[i], int64(i)*pagesInPart
+	p, first := &f.parts[i], int64(i)*pagesInPart
 	pages := int(min(pagesInPart, (f.size+PageSize-1)/PageSize-first))
 	if p.pageSums == nil {
 		p.pageSums = make([]byte, pagesInPart*sha256.Size)
 	}
 	written := make([]int, 0, pagesInPart)
 	for page := range pages {
-		if f.written[i].has(page) {
+		if p.changed.has(page) {
 			written = append(written, page)
 		}
 	}
@@ -229,11 +238,11 @@ func (f *frozen) rehash(i int) {
 	var room [pagesPerLock][PageSize]byte
 	var lengths [pagesPerLock]int
 	for batch := range slices.Chunk(written, pagesPerLock) {
-		f.mu.Lock()
+		p.mu.Lock()
 		for n, page := range batch {
-			lengths[n] = copy(room[n][:], f.page(first+int64(page)))
+			lengths[n] = copy(room[n][:], f.page(i, page))
 		}
-		f.mu.Unlock()
+		p.mu.Unlock()
 		for n, page := range batch {
 			sum := sha256.Sum256(room[n][:lengths[n]])
 			copy(p.pageSums[page*sha256.Size:], sum[:])
@@ -244,7 +253,10 @@ func (f *frozen) rehash(i int) {
 
 func (f *frozen) Release() {
 	f.released.Store(true)
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.old = nil
+	for i := range f.parts {
+		p := &f.parts[i]
+		p.mu.Lock()
+		p.old = nil
+		p.mu.Unlock()
+	}
 }
