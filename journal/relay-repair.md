@@ -16,6 +16,8 @@ Each of these was found in the simulation or on real machines, and has a test or
 | 157 of 400 learners moved after an outage of all. | The first nodes to hear again took in the others. | A node that has just come back, or whose child has, turns late callers away. |
 | A learner on a slow link never advanced. | It left each parent before the first block was whole. | Each move that does not help doubles the stay. |
 | On 50 machines the graph was deeper after a catch-up. | Nodes that gained slowly counted as failing. | Failing means slipping further, or no gain for 700 ms. Doubling the gain required changed nothing in the simulation. |
+| After a swap, the herd took 3.4 s to catch up, with 8 learners. | The retired voter's child asked a voter at random, and displaced its way down in mid catch-up. | It asks the new holder first. One learner of 43 then moved, and all were current after 2.0 s. |
+| On one machine, p99 was 98 to 205 ms after a hold of 25 s. | In the simulation 400 cut-off learners had 1,137 handshakes pending, which all arrive at the release. | A node that nobody answers asks one at a time: 184 pending, and p99 40 ms in the next run. |
 
 ## One slot for each voter
 Two would save less than one hop, and cost a voter another 40 MB/s. One is safe because its holder is displaced when its children
@@ -28,3 +30,8 @@ stalled the voters' syncs for 3.9 s. Now a silent child is sent nothing, and the
 
 Letting the budget grow until latency rose was a mistake on a busy voter. With links capped at 1,200 Mbit/s it found the cap by queueing:
 p99 after a release was 93 ms, and the herd was current in 1.7 s. Without the growth, and in smaller bursts, it is 55 ms and 4.4 s.
+
+A voter that catches up asks up to three sources, and each counted all of the log's growth as free, on top of a floor of 60 MB/s. The two
+that matter are then a bare quorum. On slow hosts that filled a voter's link, and p99 was over 800 ms for seconds. Each source now counts its own
+share, from a floor of 20 MB/s that grows a third as fast. In one pair of runs on calmer hosts, 117,000 commands took over 50 ms
+before and 89,000 after, and the catch-up took 6.5 and 7.4 s.

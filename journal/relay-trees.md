@@ -38,3 +38,25 @@ a relay to know the membership of a block before it has the entries that lead th
 The price is the capped rows. When no uplink carries the log twice, the tree must become three chains. In the simulation 8 such learners
 got there within seconds, 45 at 1.7 times the log's rate took about a minute, and 45 at 1.25 times never did. If many learners sit on such
 links, stripes are worth that work.
+
+## The size of a block
+Each hop waits for a whole block. Blocks used to be 256 KiB, and a relay merged those that had queued into up to 1 MiB, so one stall
+cost every hop below it more. We timed each block through 12 learners on 2-core VMs, 10 ms apart, in two alternating runs of each build.
+
+| blocks, and the most merged | one relay's hop in ms, p50 / p90 / p99 |
+|---|---|
+| 256 KiB, 1 MiB | 10.5 / 16.5 / 51 and 12.8 / 20.1 / 46 |
+| 256 KiB, not merged | 10.4 / 13.9 / 41 and 10.7 / 18.1 / 37 |
+| 128 KiB, not merged (shipped) | 9.3 / 15.0 / 58 and 9.2 / 13.7 / 27 |
+
+The median learner used 15.3 CPU seconds with each, within 0.4. Verifying, applying and storing were about 1 ms of a hop, and the network
+was the rest, its tail too. So depth matters most, and a 2-core learner now feeds three: with them its machine is 0.9 to 1.3 cores busy.
+
+## Larger machines first: built, and taken out
+Commit 65da021 lets a learner with more slots take the place of one with fewer. In the simulation, 100 learners with six slots that
+joined 300 with two were above them within 20 s, at a depth of six. It needs a new field in three messages. A restarted voter catches up
+over the same protocol, so a new version of it would end rolling upgrades, and we would rather keep those.
+
+Ranking by the slots left after shedding, to sink narrow uplinks, made things worse. A node whose uplink had never been tried outranked
+one that had learnt its limit. 400 learners at 2.5 times the log's rate settled in 45 to 64 s without it, and in three of four seeds not
+within two minutes with it. Choosing parents by distance was only reasoned about: it needs a steadier measure than one handshake in a herd.
