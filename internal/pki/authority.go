@@ -11,8 +11,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"time"
+
+	"github.com/gofrs/flock"
 
 	"tally/internal/atomicfile"
 )
@@ -39,7 +40,7 @@ const (
 // and rewrites the CA file beside it. Its folder is locked until Close. It is not safe for concurrent use.
 type Authority struct {
 	dir   string
-	lock  *os.File
+	lock  *flock.Flock
 	state authorityState
 }
 
@@ -103,15 +104,11 @@ func OpenAuthority(dir string) (*Authority, error) {
 }
 
 func withLock(dir string, load func(*Authority) error) (*Authority, error) {
-	lock, err := os.Open(dir)
-	if err != nil {
+	a := &Authority{dir: dir, lock: flock.New(dir, flock.SetFlag(os.O_RDONLY))}
+	if err := a.lock.Lock(); err != nil {
 		return nil, fmt.Errorf("no authority here; name the folder that tally init made: %w", err)
 	}
-	a := &Authority{dir: dir, lock: lock}
-	if err = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err == nil {
-		err = load(a)
-	}
-	if err != nil {
+	if err := load(a); err != nil {
 		a.Close()
 		return nil, err
 	}
