@@ -16,7 +16,7 @@ last eight cores did other work. Times are p50 / p99 in milliseconds.
 | with the lab's collector kept out ([lab-network.md](lab-network.md)) | 0.31 / 1.3 | 0.32 / 1.0 | 0.65 / 1.9 |
 | with sweeps too | 0.48 / 1.2 | 0.33 / 0.9 | 0.82 / 1.8 |
 
-So the tail outside the voter was the lab's garbage collector, and the median is a chain of about seven wake-ups of threads.
+So the tail outside the voter was the lab's garbage collector, and the median is a chain of several wake-ups of threads.
 
 ## Options
 Three alternating runs each at commit d1613d1. The first row is that commit with `sweep.Adopt` made to fail, which is also
@@ -31,7 +31,22 @@ Sweeps save 0.3 core for each voter, and cost about 0.2 ms at the median. The so
 are in it, each arrival wakes a thread even if no goroutine waits. `crypto/tls` carries on after a temporary error, so it runs
 over a socket that never waits. Writes never wait either, since TLS may write an alert while it reads.
 
-PERIODS
+Periods of 130, 250 and 400 µs took a command to `Submit` in 0.45, 0.49 to 0.55 and 0.64 to 0.66 ms at p50 (two runs each). Their
+end-to-end latencies differed less than two runs of one did. A command waits for its batch anyway, so the time until it is sealed matters more.
+For region c that was 0.66 and 0.72 ms without sweeps, and 0.84 twice with them. With a period of 300 µs and a batch due at every sweep it was 0.72 and 0.75.
+
+Requests and responses are also parsed in place now, and checked against the protobuf library by fuzz tests. That was not timed apart.
+
+## Reads
+A balance read that asks for no freshness now runs on the goroutine that read it, answers that are ready together share a write, and other reads
+reuse goroutines whose stacks have grown. Three alternating runs of 2,000 balance reads a second, each build with its own lab:
+
+| | p50 | p99 |
+|---|---|---|
+| commit 824ca7d | 0.69, 0.63, 0.69 | 3.74, 2.26, 2.79 |
+| commit eb9de01 | 0.56, 0.59, 0.57 | 2.11, 2.49, 2.61 |
+
+One run at a quieter moment had a p99 of 1.5. A learner holds its readers' lock for about 6% of the time, while it applies blocks.
 
 ## What did not help
 - Starting a writer of receipts for each 4 streams and not each 16: the way back fell from 0.33 to 0.30 ms, for 0.4 more CPU s (one run each).
@@ -42,7 +57,7 @@ PERIODS
 - [An earlier trial](client-transport.md) found little gain in an epoll loop. It ran on a busy machine, where threads were awake anyway,
   and that is the likely reason.
 - A barrier read's 11 ms were blamed on the pauses between nonces. They were the voter's feed gathering entries for 10 ms.
-- A burst of 10,000 commands was thought to wait for the lab. Its last commands reach the voters after 20 ms, but region a has its last
+- A burst of 10,000 commands was thought to wait for the lab. Its last commands reach the voters after about 20 ms, but region a has its last
   receipts only after 48: the voters work a burst off at about 300,000 commands a second.
 
 ## Known limit

@@ -43,7 +43,8 @@ millisecond. One run each on the busy machine; the program was not kept.
 | that, and our own epoll loop that reads every 0.8 ms | 46 µs | 45 µs |
 | our own epoll loop that wakes a goroutine for each connection | 86 µs | 80 µs |
 
-We had expected the event loop to be the large gain. It is the shared writer, which is 70 portable lines, so only that was built.
+We had expected the event loop to be the large gain. It was the shared writer, which is 70 portable lines, so that was built first.
+The loop [came later](client-sweeps.md), and did gain on a quieter machine.
 The table also bounds the target of 52 µs for all three voters: on this VM, one read and one write for each of 300 separate
 clients take nearly all of it.
 

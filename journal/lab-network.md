@@ -25,6 +25,24 @@ not justify a core's worth of heat in every run.
 What is left is the wake-ups of the threads on the way. It is not subtracted: bytes are never early, so every figure errs
 against Tally.
 
+## Stamping on arrival
+A crossing's delay first ran from when the relay had woken and read the bytes. It now runs from the kernel's stamp of their arrival, so
+that wake-up falls inside the delay. A read gives the stamp of its last bytes, so none is early. One `calibrate --each 1s` of each:
+
+| p50 / p99 | idle | one stream, 40 MB/s | one stream, 200 MB/s |
+|---|---|---|---|
+| from the read | 0.90 / 2.97 | 0.47 / 0.96 | 0.63 / 1.07 |
+| from the kernel's stamp | 0.66 / 0.95 | 0.36 / 0.72 | 0.49 / 0.81 |
+
+## The collector
+The lab collected its garbage every two seconds, for 15 ms. All clients and delay lines stood still together, which real ones would
+not, and that was about 1% of the time: just enough to be the p99. The lab now makes up to 4 GiB of room before the load, and touches
+it, since fresh memory costs up to 10 µs a page on these VMs. In `steady.json` cut to 7 s, the p99 in region a went from 23.6 to 20.3 ms
+(one run each). The peers' trials get the same room. Tally's figures from before commit 90e0fb9 include those pauses.
+
+A longer or faster run still collects: about every eight seconds at 200,000 commands/s. We tried starting each collection early, far from the
+runtime's limit, so that no goroutine would have to help it (not committed). They helped just as much: 56 to 71 ms of CPU, against 61 to 96.
+
 ## Threads
 The clients' column has a p99 of milliseconds even on a bare socket. The cause is the runtime, not the lab's code:
 
