@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"tally/internal/disk"
 )
@@ -188,6 +189,14 @@ func (s *segments) remove(start Position) error {
 
 // evict drops a range from the page cache, so that it is next read from the disk itself.
 func (s *segments) evict(from, to Position) { s.advise(from, to, os.O_RDONLY, disk.File.Evict) }
+
+// drain takes a range to the disk, and returns how long that took. The file is opened anew for it,
+// so that a write error that the wait meets is still reported to the next sync.
+func (s *segments) drain(at, length Position) time.Duration {
+	began := time.Now()
+	s.advise(at, at+length, os.O_RDONLY, disk.File.Drain)
+	return time.Since(began)
+}
 
 // punch gives a range's room back to the file system.
 func (s *segments) punch(from, to Position) { s.advise(from, to, os.O_RDWR, disk.File.Punch) }

@@ -108,6 +108,7 @@ type Store struct {
 	archived atomic.Uint64 // the archive holds all before this index
 	stepped  uint64        // retention's last step
 	growth   atomic.Uint64 // of the log stream, in bytes a second
+	busy     atomic.Bool   // it is synced often
 	yielding atomic.Bool
 	repairs  repairs
 

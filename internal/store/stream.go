@@ -27,6 +27,8 @@ type stream struct {
 
 	syncing sync.Mutex // taken before writing
 	writing sync.Mutex // taken before mu; a flush can overlap a sync
+	// entering is held while zeros go into a segment that the stream had not reached.
+	entering sync.Mutex
 
 	mu      sync.Mutex // never held during I/O
 	drained *sync.Cond
@@ -104,6 +106,9 @@ func (s *stream) flush(eager bool) error {
 		at, data := s.unwritten(goal)
 		if len(data) == 0 {
 			return nil
+		}
+		if at%s.length == 0 {
+			s.awaitBlank()
 		}
 		if err := s.wrote(len(data), s.write(at, data, eager)); err != nil {
 			return err

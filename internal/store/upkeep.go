@@ -41,6 +41,7 @@ func (s *Store) startUpkeep() {
 	s.workers.Go(s.keepWriting)
 	s.workers.Go(s.keepWritingOut)
 	s.workers.Go(s.keepDurable)
+	s.workers.Go(s.keepBlanking)
 	first := s.newPass() // What this run writes can wait for the next pass.
 	s.workers.Go(func() { s.keepIntact(first) })
 	if s.options.Retain > 0 {
@@ -81,6 +82,7 @@ func (s *Store) keepDurable() {
 	for before := s.log.progress(); s.pause(upkeepInterval, nil); before = s.log.progress() {
 		now := s.log.progress()
 		s.growth.Store(uint64(float64(now.end-before.end) / upkeepInterval.Seconds()))
+		s.busy.Store(now.syncs-before.syncs >= oftenSynced)
 		// A voter syncs for itself, and a second syncer would only get in its way.
 		err := s.upkeep(now.synced == before.synced)
 		space.check(s, err, time.Now())

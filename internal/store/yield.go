@@ -1,10 +1,7 @@
 package store
 
 import (
-	"os"
 	"time"
-
-	"tally/internal/disk"
 )
 
 // A store that nobody syncs, which is a learner's, gives way on a disk that is congested: a voter's syncs may be
@@ -21,11 +18,36 @@ const (
 	minCatchUp = 32 << 20
 )
 
-// yielder decides how long to rest between two pieces, from how much longer than usual they take.
-type yielder struct {
-	limit Position // the most that may wait in the cache
+// queueGauge decides how long to rest between two pieces, from how much longer than usual they take.
+type queueGauge struct{ usual, rest time.Duration }
 
-	usual, rest time.Duration
+// note takes the time that a piece took, and returns the rest before the next.
+func (g *queueGauge) note(took time.Duration) time.Duration {
+	switch {
+	case g.usual == 0:
+		g.usual = took
+	case took < g.usual:
+		g.usual += (took - g.usual) / 16
+	default:
+		g.usual += min(took-g.usual, fairDelay) / 1024
+	}
+	if queued := took - g.usual; queued > fairDelay {
+		g.rest = min(max(g.rest*5/4, queued), maxRest)
+	} else {
+		g.rest = g.rest * 9 / 10
+	}
+	return g.rest
+}
+
+// gently is the rest that makes pieces go out a third faster than the log grows in a second.
+func gently(took time.Duration, growth uint64) time.Duration {
+	return max(maxChunk*time.Second/time.Duration(max(growth+growth/3, minCatchUp))-took, 0)
+}
+
+// yielder bounds the backlog that a gauge's rests leave.
+type yielder struct {
+	queueGauge
+	limit       Position  // the most that may wait in the cache
 	behindSince time.Time // zero unless resting has left a backlog
 	gaveUp      bool      // on that backlog, which the next sync takes to the disk
 }
@@ -33,20 +55,7 @@ type yielder struct {
 // after takes the time that a piece took, the bytes that still wait and the log's growth in a second.
 // It returns the rest before the next piece.
 func (y *yielder) after(now time.Time, took time.Duration, backlog Position, growth uint64) time.Duration {
-	switch {
-	case y.usual == 0:
-		y.usual = took
-	case took < y.usual:
-		y.usual += (took - y.usual) / 16
-	default:
-		y.usual += min(took-y.usual, fairDelay) / 1024
-	}
-	if queued := took - y.usual; queued > fairDelay {
-		y.rest = min(max(y.rest*5/4, queued), maxRest)
-	} else {
-		y.rest = y.rest * 9 / 10
-	}
-
+	y.note(took)
 	switch {
 	case backlog < behindBytes:
 		y.caughtUp()
@@ -64,13 +73,10 @@ func (y *yielder) pace(now time.Time, took time.Duration, backlog Position, grow
 		return 0
 	case !y.behind():
 		return y.rest
+	case now.Sub(y.behindSince) > maxYield:
+		return gently(took, growth)
 	}
-	// Catching up at full speed would congest the disk again.
-	gentle := max(maxChunk*time.Second/time.Duration(max(growth+growth/3, minCatchUp))-took, 0)
-	if now.Sub(y.behindSince) > maxYield {
-		return gentle
-	}
-	return max(y.rest, gentle)
+	return max(y.rest, gently(took, growth)) // catching up at full speed would congest the disk again
 }
 
 func (y *yielder) behind() bool { return !y.behindSince.IsZero() && !y.gaveUp }
@@ -93,11 +99,9 @@ func (s *Store) keepWritingOut() {
 	}
 	for s.pause(upkeepInterval, s.flushed) {
 		for backlog() >= piece {
-			began := time.Now()
-			// The file is opened anew, so that a write error that this wait meets is still reported to the next sync.
-			s.log.advise(next, next+piece, os.O_RDONLY, disk.File.Drain)
+			took := s.log.drain(next, piece)
 			next += piece
-			rest := y.after(time.Now(), time.Since(began), backlog(), s.growth.Load())
+			rest := y.after(time.Now(), took, backlog(), s.growth.Load())
 			if s.yielding.Store(y.behind()); !s.pause(rest, nil) {
 				return
 			}
