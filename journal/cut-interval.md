@@ -26,3 +26,8 @@ At full load the two do the same thing. Adaptive had the worse p99 in two of thr
 We expected cuts to be cheap, about 0.1 ms of CPU each. The fixed variant shows 0.6 ms a cut on each voter, nearly all of it
 wake-ups and the sync. A longer interval is therefore the simplest way to save CPU, and each added millisecond costs a follower's
 clients about one more. We kept 1 ms, because latency is the main job.
+
+## A follower's batches
+A follower's command waits twice: for its batch, and at the leader for the next cut. Sending batches twice as often as cuts (6117175)
+took 0.55 ms off the p50 in b and c, and 0.5 to 0.7 off their p99, for 8% more CPU (one 8 s run of each on disk). We took it, for the same reason.
+Cuts every 0.5 ms gave 0.5 ms more at p50 and nothing at p99, with the data in memory. On a disk they would only queue for the sync.

@@ -25,5 +25,22 @@ buffers, and a page cache that the feed reads from. Plain appends won. This ext4
 a journal preallocation may gain more, which was not measured.
 
 The very first run on the fresh VM was the worst for plain appends (p50 0.95, p99 4.1, and three times the system
-time). The likely cause is the first use of each page of the VM's memory. Eviction would avoid that, but sends
-catch-up and history reads to the disk.
+time). The likely cause is the first use of each page of the VM's memory. [Eviction](a-shared-disk.md#the-page-cache) now avoids that.
+
+## Zeros ahead of the log
+That benchmark misled. In `steady.json` a voter's sync took 1.1 to 1.5 ms, and the syncing goroutine was busy 89% of the time, so each
+vote also waited for the sync before it. `fallocate` had gained nothing because a write to its blocks still changes the file's extents.
+Only an overwrite spares the second trip to the disk. We first ruled zeros out on paper: 120 MB/s more on a disk that was already the limit,
+for a guessed 0.3 ms. A twenty-line trial showed that to be wrong.
+
+Alternating 10 s runs of `steady.json` on a busy 32-core VM. The first two pairs are of the trial, and the others of the code as it is. Times in ms.
+
+| | append | zeros first |
+|---|---|---|
+| voter a's sync, p50 | 1.40, 1.46, 1.49, 1.14 | 0.74, 0.84, 0.66, 0.71 |
+| its p99 | 7.0, 7.0, 6.3, 5.0 | 3.7, 3.6, 3.4, 3.1 |
+| a command, p50 | 23.3, 22.4, 21.8, 20.3 | 19.9, 20.2, 19.3, 18.7 |
+| its p99 | 50.7, 39.0, 36.8, 34.4 | 34.7, 35.1, 32.9, 32.6 |
+
+The price is twice the bytes written, which wears a disk, and 4% more CPU. So only a voter that syncs 20 times a second does it, only below
+80 MiB/s, and it gives way on a congested disk. The zeros go into the next segment, so that they never grow the file that is being synced.
