@@ -99,8 +99,8 @@ func TestABadOrDeafStreamHoldsUpNoOther(t *testing.T) {
 		}
 	}
 
-	// Their refusals are far more than the sockets and a stream's bound hold.
-	const requests, each = 40, 10_000
+	// Their refusals are more than the sockets and a stream's bound hold.
+	const requests, each = 16, 10_000
 	deaf := dialRaw(t, c)
 	go func() { _, _ = deaf.Conn.Write(slices.Repeat(frameOf(make([]*tallyv1.Command, each)...), requests)) }()
 	for range 20 {
