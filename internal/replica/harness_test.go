@@ -32,14 +32,15 @@ const dataDir = "/data"
 
 // world is a certified log and the replicas that follow it. The test plays the voters' part.
 type world struct {
-	t         *testing.T
-	log       *logtest.Log
-	transfers sync.WaitGroup
+	t   *testing.T
+	log *logtest.Log
 
 	mu      sync.Mutex
 	nodes   []*node
 	pending []verify.Entry
 	sources map[string]func(net.Conn) // mock sources, by address
+	// transfers are closed as each ends. A WaitGroup will not do, since a voter may dial during a wait.
+	transfers []chan struct{}
 }
 
 func newWorld(t *testing.T) *world {
@@ -172,11 +173,24 @@ func (w *world) dial(_ context.Context, address string) (*transport.Conn, error)
 		return nil, fmt.Errorf("nobody is at %s", address)
 	}
 	near, far := net.Pipe()
-	w.transfers.Go(func() {
+	ended := make(chan struct{})
+	w.transfers = append(w.transfers, ended)
+	go func() {
+		defer close(ended)
 		serve(far)
 		_ = far.Close()
-	})
+	}()
 	return &transport.Conn{Conn: near, Peer: pki.Identity{Name: peer}}, nil
+}
+
+// awaitTransfers waits for all that have begun.
+func (w *world) awaitTransfers() {
+	w.mu.Lock()
+	begun := w.transfers
+	w.mu.Unlock()
+	for _, ended := range begun {
+		<-ended
+	}
 }
 
 func (w *world) mock(address string, serve func(net.Conn)) {

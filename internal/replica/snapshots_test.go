@@ -42,8 +42,8 @@ func offline(n *node) { n.cutOff = true }
 
 // fetch lets the sources finish before and after, so that it never finds them busy.
 func (n *node) fetch(sources ...string) error {
-	n.w.transfers.Wait()
-	defer n.w.transfers.Wait()
+	n.w.awaitTransfers()
+	defer n.w.awaitTransfers()
 	return n.FetchSnapshot(n.w.t.Context(), sources)
 }
 
