@@ -48,9 +48,9 @@ type File interface {
 	Size() (int64, error)
 	// WriteBack starts writing a range out, so that a later Sync has less to do. It promises nothing.
 	WriteBack(offset, length int64)
-	// Drain is WriteBack that waits for the disk. It may take an error from this File that a later Sync
+	// WriteOut is WriteBack that waits for the disk. It may take an error from this File that a later Sync
 	// of it should report, so it is for one that was opened for the purpose.
-	Drain(offset, length int64)
+	WriteOut(offset, length int64)
 	// Evict drops a range's clean pages from the cache, so that reads come from the disk.
 	// A length of zero means to the end of the file.
 	Evict(offset, length int64)

@@ -160,7 +160,7 @@ func (f *memFile) Size() (int64, error) {
 
 func (*memFile) WriteBack(_, _ int64) {}
 
-func (*memFile) Drain(_, _ int64) {}
+func (*memFile) WriteOut(_, _ int64) {}
 
 func (f *memFile) Evict(offset, length int64) {
 	f.fs.mu.Lock()

@@ -26,7 +26,7 @@ func WriteOut(f *os.File, offset, length int64) error {
 	})
 }
 
-func (f osFile) Drain(offset, length int64) { _ = WriteOut(f.File, offset, length) }
+func (f osFile) WriteOut(offset, length int64) { _ = WriteOut(f.File, offset, length) }
 
 func (f osFile) Evict(offset, length int64) {
 	_ = f.control("evict", func(fd int) error { return unix.Fadvise(fd, offset, length, unix.FADV_DONTNEED) })

@@ -9,7 +9,7 @@ func WriteOut(*os.File, int64, int64) error { return nil }
 
 func (osFile) WriteBack(_, _ int64) {}
 
-func (osFile) Drain(_, _ int64) {}
+func (osFile) WriteOut(_, _ int64) {}
 
 func (osFile) Evict(_, _ int64) {}
 

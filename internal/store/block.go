@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 
+	"tally/internal/wait"
 	"tally/internal/wire"
 	"tally/verify"
 )
@@ -247,8 +248,8 @@ func (s *Store) change(edit func(next *view) error) error {
 	}
 	s.view.Store(&next)
 	if p.end-p.written >= maxChunk {
-		s.urgent.send()
+		wait.Nudge(s.urgent)
 	}
-	s.dirty.send()
+	wait.Nudge(s.dirty)
 	return nil
 }

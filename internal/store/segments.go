@@ -194,7 +194,7 @@ func (s *segments) evict(from, to Position) { s.advise(from, to, os.O_RDONLY, di
 // so that a write error that the wait meets is still reported to the next sync.
 func (s *segments) drain(at, length Position) time.Duration {
 	began := time.Now()
-	s.advise(at, at+length, os.O_RDONLY, disk.File.Drain)
+	s.advise(at, at+length, os.O_RDONLY, disk.File.WriteOut)
 	return time.Since(began)
 }
 

@@ -115,9 +115,9 @@ type Store struct {
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
-	dirty   signal // something was appended
-	urgent  signal // a buffer's worth was
-	flushed signal // something was written
+	dirty   chan struct{} // something was appended
+	urgent  chan struct{} // a buffer's worth was
+	flushed chan struct{} // something was written
 	closed  func() error
 }
 
@@ -142,7 +142,7 @@ func openOnce(o Options) (*Store, error) {
 	if !validSegmentSize(o.SegmentSize) {
 		return nil, fmt.Errorf("a segment size of %d is not a power of two from 4 KiB to 1 GiB", o.SegmentSize)
 	}
-	s := &Store{options: o, cluster: o.Genesis.ID(), dirty: newSignal(), urgent: newSignal(), flushed: newSignal()}
+	s := &Store{options: o, cluster: o.Genesis.ID(), dirty: make(chan struct{}, 1), urgent: make(chan struct{}, 1), flushed: make(chan struct{}, 1)}
 	s.repairs.init()
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.closed = sync.OnceValue(s.close)

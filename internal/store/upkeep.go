@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tally/internal/disk"
+	"tally/internal/wait"
 )
 
 const (
@@ -25,18 +26,6 @@ const (
 
 func cachedBytes() Position { return Position(max(minCached, disk.Memory()/cacheShare)) }
 
-// signal wakes one worker. Sending never blocks.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) send() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
 func (s *Store) startUpkeep() {
 	s.workers.Go(s.keepWriting)
 	s.workers.Go(s.keepWritingOut)
@@ -50,7 +39,7 @@ func (s *Store) startUpkeep() {
 }
 
 // pause waits for d or for early, and reports whether the store is still open.
-func (s *Store) pause(d time.Duration, early signal) bool {
+func (s *Store) pause(d time.Duration, early <-chan struct{}) bool {
 	timer := time.NewTimer(d)
 	defer timer.Stop()
 	select {
@@ -68,7 +57,7 @@ func (s *Store) keepWriting() {
 		if errors.Join(s.log.flush(false), s.tiles.flush(true)) != nil {
 			s.pause(writeDelay, nil)
 		}
-		s.flushed.send()
+		wait.Nudge(s.flushed)
 		if written := s.log.progress().written; written >= cached+share+evictStep {
 			next := (written - share) &^ (evictStep - 1)
 			s.log.evict(cached, next)
