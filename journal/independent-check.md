@@ -131,3 +131,6 @@ No scenario file changed. Tests that were only added, or that follow a changed s
 | c7a113a | A learner that was wiped between two probes counts as behind | Stricter |
 | 38726b4 and later | The simulator's latency tests keep each connection in order, and allow a gap of 110 ms where it was 200 | Stricter |
 | 0607587 | `TestCrashAtEveryStepOfARestore` takes a lock around each crash | Yes. A restore now copies files side by side, and every step is still crashed. |
+| 4e1be06 | The replica's harness waits on a channel for each transfer, and not on one `WaitGroup` | Yes. The race was the harness's own. It still waits for every transfer that has begun, and no assertion changed. |
+| c6babc4 | The test of a deaf stream sends 160,000 bad commands, and not 400,000 | Yes. That is still about five times a stream's bound, and every one must be answered. |
+| ac8f95f | A busy voter's segments now end in zeros, where most of the checker's flips would have landed | That made the checker milder, until it was changed to aim seven times in eight before the zeros. |

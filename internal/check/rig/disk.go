@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -161,10 +162,14 @@ func (s step) corrupt(n *node, _ record.Return) *record.Return {
 	s.random.Shuffle(len(files), func(i, j int) { files[i], files[j] = files[j], files[i] })
 	for _, path := range files {
 		content, err := os.ReadFile(path)
-		if !s.must(err) || len(content) == 0 {
+		size := len(content)
+		if s.random.IntN(8) > 0 {
+			size = len(bytes.TrimRight(content, "\x00")) // most of a voter's newest segments is zeros that wait for records
+		}
+		if !s.must(err) || size == 0 {
 			continue
 		}
-		at, size := s.random.IntN(len(content)), len(content)
+		at := s.random.IntN(size)
 		if s.coin() {
 			at = size - 1 - at%4096 // the newest records
 		}
