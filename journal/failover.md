@@ -15,10 +15,22 @@ The takeover itself was already at the protocol's floor: 18 ms of silence, three
 | With the link from a to b cut, b fetched a's lane through c one slot for each round trip: the first waiting message lowered what it asked for | 226 ms | It asks for all that c has offered, and for the lane to be passed on as soon as a is silent | 88 ms |
 | SIGTERM was as bad as a kill | 99 ms | The voter hands over the lead, refuses new commands and finishes its own | 50 ms |
 
+## A return that shakes a shared disk
+On disk, a voter's return cost as much as its death. Its catch-up is paced, but when the feed reached the oldest of the batches that had
+come directly, it journaled a second's worth, 41 MB, in one sync of 162 ms. The other voters' syncs on that disk took 35 ms meanwhile.
+One run each of 24 s, with a kill and a pause of 6 s:
+
+| | p99 | slowest command at the return after the kill, and after the pause |
+|---|---|---|
+| before | 58.9 | 110, 62 |
+| a voter that is far behind keeps only the last moment's batches | 58.0 | 124, 89 |
+| **and it syncs what the feed brings as it comes** | 53.7 | 85, 59 |
+
 ## Wrong guesses
 - We expected a kill to be noticed at once, by the closed connections. In each trace the 18 ms of silence ran out first.
 - The margin first faded in steps and was raised only by a longer silence. A leader that paused for 30 ms every 400 ms then lost the
   lead every two seconds or so. The simulator found that; a silence nearly as long now confirms the old one.
+- Keeping waiting messages for longer on very slow links did not speed up the recovery described last, and was taken out.
 
 ## Not built
 While a is down, its clients could have their receipts from c, which holds the certificate first: 31 ms against 40. That needs either

@@ -178,6 +178,7 @@ func (c *Core) Adopt(now Clock, v verify.Verified) error {
 	}
 	c.progress.selfReliant, c.recent = false, nil
 	c.commit(base, cert, Commit{})
+	c.await() // nothing rests on it, but a catch-up that is synced only at its end holds up the first votes
 	return nil
 }
 
