@@ -1,7 +1,7 @@
 # What limits the rate, and where the voters' CPU goes
 
-The targets were 200,000 commands/s with p99 under 50 ms, and half of etcd's CPU at 40,000. Both are missed.
-Unless it says otherwise, each figure is one 8 s run with one learner on a quiet 32-core VM, at commit 0bf518d.
+The targets were 200,000 commands/s with p99 under 50 ms, and half of etcd's CPU at 40,000. [docs/performance.md](../docs/performance.md) says where they stand.
+Up to "The second pass", each figure is one 8 s run with one learner on a quiet 32-core VM, at commit 0bf518d, unless it says otherwise.
 
 ## CPU
 
@@ -49,6 +49,42 @@ We tried to keep the learners from filling the slowed disk's queue, by having ea
 the next (`SYNC_FILE_RANGE_WAIT_AFTER`; not committed). The gap was still 635 ms in one run. At 100 MiB/s the disk is too slow for the three
 voters alone. That call can also take a write error that the next sync should have reported.
 
-## Left to try
+## The second pass
 
-Hash the result tree and checksum entries beside the applying goroutine instead of in it. Measure with a disk for each node.
+Each figure is one run of 8 to 10 s on a 32-core VM that was busy with other work, so small differences mean little.
+[cost-of-an-entry.md](cost-of-an-entry.md) has the applying side, [client-transport.md](client-transport.md) the clients', and
+[a-shared-disk.md](a-shared-disk.md) the disk's.
+
+### Rate, at 200,000 commands/s with the data in memory
+
+| step | the core's lock is held | p50 / p99, ms |
+|---|---|---|
+| after the cheaper applying (b911bbf) | 80% | 123 / 306 |
+| the id window in flat tables, batches copied once at their size, and clients read in sweeps (e359c1a) | 52% | 28.7 / 78.6 |
+| the same code in a quieter minute | | 24.5 / 48.0 |
+| that with 16 threads | | 24.9 / 43.3 |
+| that with `GOGC=400`, which became three seconds of garbage (4c8b3d4) | | 22.1 / 38.6 |
+
+A Go map cost 0.55 µs for each id, nearly all of it misses in the cache, since the core runs on whichever thread has a message.
+The intake's growing buffer allocated three times the commands' bytes. At 260,000/s, 3% were refused.
+
+### Latency
+A voter used to hash and sign a cut, for 0.2 ms, before it sent it or began its sync. `Hasten` sends and syncs first. A small batch is now
+sealed by the goroutine that brings its last command, which spares waking a thread. Neither was timed apart from the changes around it.
+
+### CPU at 40,000 commands/s
+
+| voters' setting | CPU s for 100,000 | p99 in a / b / c, ms |
+|---|---|---|
+| 8 threads, data in memory | 14.6 | 16.5 / 17.4 / 27.5 |
+| 4 threads | 14.3 | 18.1 / 18.6 / 28.8 |
+| 3 threads | 13.7 | 17.0 / 17.6 / 28.1 |
+| 2 threads | 12.2 | 24.1 / 26.8 / 34.7 |
+| 3 threads, pinned to 3 cores | 11.5 | 20.3 / 20.6 / 30.3 |
+| 8 threads, on disk (two runs) | 17.8, 17.7 | 24.2 / 25.6 / 35.9 |
+| that with a cut every 4 ms and a sweep every 1 ms (two runs; not committed) | 12.4, 12.7 | 25.0 / 26.0 / 36.4, and 2.7 more at p50 |
+
+Half of etcd's is about 5. Even at a quarter of the cuts Tally uses 12, so the earlier guess that longer cuts would reach the target was wrong.
+At 200,000/s it uses 5.0 to 5.3, because each read, write and wake-up then serves five times the commands. What remains at 40,000 is a
+TLS read and write for nearly every command of 300 clients, where the peers are handed one batch for each region, and work that takes about
+four times as long as in a benchmark, because it starts on a cold core. We kept the setting with the best latency.
