@@ -29,3 +29,6 @@ further step uncovered the next serial stage. One run or the mean of three for e
 | Each tree grows on its own goroutine | 1.00 s |
 
 `GOGC=400` still changed nothing (1.08 s against 1.09).
+
+A folder from `steady.json` itself has 32 checkpoints, and took 1.14 to 1.24 s. A profile of waits showed the ledger queueing for the
+snapshot's one lock, behind the hash's readers. With a lock for each part it took 0.89 to 0.95 s, against 1.46 to 1.59 s at 824ca7d in the same alternating runs.

@@ -15,6 +15,17 @@ nodes (`tally-lab run --profiles`) showed cache misses and signatures. All figur
 
 Each column is one 5 s profile, with a million accounts and the data in memory. Other changes to the voter landed between the two.
 
+`BenchmarkAccept` at 824ca7d and after the changes, in µs for an entry, over three alternating runs:
+
+| Entries in a block | Before | After |
+|---|---|---|
+| 40 | 7.5 to 7.7 | 4.1 to 4.4 |
+| 200 | 4.0 to 4.5 | 2.9 |
+| 1,000 | 3.1 to 3.4 | 1.7 to 1.9 |
+
+The store's `BenchmarkAppend` fell from 820,000 entries/s, in an earlier run, to 620,000. It hands over runs without their nodes,
+which the store then hashes on one goroutine and not four. In a node the verifier has always hashed them first.
+
 ## What was changed
 
 | Cost | Change |
@@ -47,6 +58,8 @@ About a second was lost outside `Accept`, which only a log of each fetch's start
 - A fetch ended at the size that its sources had offered. The 5,000 entries logged meanwhile took another 0.7 s, for the same reason. It now goes on in shrinking laps.
 
 Letting a fetch from the voters outlive the parent too (in 6f1384b) kept one learner on the voters although its next parent had the entries. That was undone.
+`catch-up.json` took 2.57 s before blocks were merged, and 2.69 s in that run. A learner whose first parent is a voter with no other child
+still knows of no learner, and starts on the voters' budget.
 
 ## Not built
 
