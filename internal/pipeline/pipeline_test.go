@@ -74,11 +74,15 @@ func TestACancelledRunEndsWithAnErrorAndNoGap(t *testing.T) {
 
 func TestLeavingTheLoopEndsTheJob(t *testing.T) {
 	ended := false
-	for range Ahead(t.Context(), func(yield func(int, error) bool) {
+	endless := func(yield func(int, error) bool) {
 		for yield(0, nil) {
 		}
 		ended = true
-	}) {
+	}
+	for _, err := range Ahead(t.Context(), endless) {
+		if err != nil {
+			t.Error(err)
+		}
 		break
 	}
 	if !ended {
