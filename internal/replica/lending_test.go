@@ -94,6 +94,7 @@ func TestRetentionFreesTheLogWhileTheArchiveIsStillFarBehind(t *testing.T) {
 	for range 4 {
 		w.snapshotAfterPack(n)
 	}
+	n.restart() // So that no attempt on fewer packs is still under way.
 	objects.closed.Store(0)
 	objects.down.Store(false)
 	w.until("the archive has begun on four packs", objects.waiting.Load)
