@@ -218,7 +218,7 @@ func (c *Core) keeps(l *lane, h *held, certified time.Duration) bool {
 	if h.Number <= l.certified {
 		return c.since(h.at) < certified
 	}
-	if c.progress.lagging && c.progress.following {
+	if c.progress.lagging && c.progress.following && !c.progress.selfReliant {
 		// The feed brings these too, at a pace. Kept, they would all go to the disk at once when it reached the oldest.
 		return h.Boot == c.boot || c.since(h.at) < c.cfg.Timing.Patience/2
 	}
