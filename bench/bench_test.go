@@ -53,6 +53,13 @@ func TestABadLineIsRefused(t *testing.T) {
 	}
 }
 
+func TestARateThatWasNotHeldIsOnlyABound(t *testing.T) {
+	trials := []trial{{system: "raft", measure: peak, ok: true, rate: 140_000, p99: 60}, {system: "raft", measure: peak, rate: 120_000, p99: 40}}
+	if got, want := rateCell(trials, "raft"), "under 120,000 (under 120,000)"; got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
 func TestTheTableGivesMediansAndWorstCases(t *testing.T) {
 	dir := t.TempDir()
 	for _, each := range []struct {

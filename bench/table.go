@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -80,17 +81,19 @@ func rounded(value float64) string {
 }
 
 func rateCell(trials []trial, system string) string {
-	if len(matching(trials, system, peak)) == 0 {
+	tried := matching(trials, system, peak)
+	if len(tried) == 0 {
 		return "not run"
 	}
-	orNone := func(rate float64) string {
+	lowest := slices.MinFunc(tried, func(x, y trial) int { return cmp.Compare(x.rate, y.rate) }).rate
+	held := func(rate float64) string {
 		if rate == 0 {
-			return "none"
+			return "under " + humanize.Commaf(lowest)
 		}
 		return humanize.Commaf(rate)
 	}
 	most, all := highestHeld(trials, system)
-	return fmt.Sprintf("%s (%s)", orNone(most), orNone(all))
+	return fmt.Sprintf("%s (%s)", held(most), held(all))
 }
 
 // table gives the comparison as Markdown, with a column for each system that has trials.

@@ -68,7 +68,7 @@ latency. The likely cause is that a follower syncs each request by itself, so re
 
 A further search (NATS at 6 and 7 ms, hashicorp/raft with 6 and 16 in flight) fell on a VM whose speed changed from
 minute to minute, and decided nothing: there hashicorp/raft in one setting had a p99 of 174 at 120,000/s and then 51.1 at 140,000.
-That is why the systems take turns, and why a highest rate is good to about a fifth.
+That is why the systems take turns, and why a rate found on one VM is only a guide to another.
 
 ## Faults of our own clients
 
@@ -78,7 +78,11 @@ if it succeeds.
 
 The first client that sent etcd's puts to the leader moved to the next node after one answer slower than 200 ms, and never
 came back. That is the likely reason why region c had a p99 of 67.6 ms in one steady trial, against 46.6 and 47.6 in the others, and why
-80,000/s failed three times (54.1, 56.5 and 67.0), twice after a slow first second. The clients now follow the leader, and all of etcd's trials were run again.
+80,000/s failed three times (54.1, 56.5 and 67.0), twice after a first second with a p99 over 200. The clients now follow the leader.
+
+The trials that were to replace etcd's, and to settle the highest rates, fell on a VM that its host kept waiting for 29 to 343 CPU seconds
+in five of six pairs of trials. In the sixth, hashicorp/raft stalled at 100,000/s (p99 626), though it had run 120,000/s at 48 to 52 on another VM.
+They are in `docs/comparison/trials.csv` as comments. Counting them would have flattered Tally, so the table keeps the earlier trials.
 
 ## What is not equal
 
