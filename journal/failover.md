@@ -11,7 +11,7 @@ The takeover itself was already at the protocol's floor: 18 ms of silence, three
 |---|---|---|---|
 | The margin of silence had grown to 33 to 65 ms before each fault. It learnt from any one silence: a follower's, a returning voter's, or the observer's own pause | slowest command 177 ms | It is kept for each seat, and counts only a repeated silence during which the third voter was heard | 117 ms |
 | A voter that came back from a pause or a slow link found its own batches late, and hedged against a healthy leader | a needless change of term | Lateness starts afresh while it is behind, and when its links recover | none |
-| A voter that woke up took the old messages in its sockets for proof that it was current. Its first pong was slow, so clients took it off the bench as "no nearer", and the second pong made it their home with no trial. Its return also made another seat look better, and b hedged twice | 202 ms in the full scenario | It waits for an echo of something that it sent after waking. Such a voter goes back on the client's bench. Only a leader whose link or disk got worse is hedged against | see docs/performance.md |
+| A voter that woke up took the old messages in its sockets for proof that it was current. Its first pong was slow, so clients took it off the bench as "no nearer", and the second pong made it their home with no trial. Its return also made another seat look better, and b hedged twice | 202 ms in the full scenario | It waits for an echo of something that it sent after waking. Such a voter goes back on the client's bench. Only a leader whose link or disk got worse is hedged against | 77 ms |
 | With the link from a to b cut, b fetched a's lane through c one slot for each round trip: the first waiting message lowered what it asked for | 226 ms | It asks for all that c has offered, and for the lane to be passed on as soon as a is silent | 88 ms |
 | SIGTERM was as bad as a kill | 99 ms | The voter hands over the lead, refuses new commands and finishes its own | 50 ms |
 
@@ -25,6 +25,12 @@ One run each of 24 s, with a kill and a pause of 6 s:
 | before | 58.9 | 110, 62 |
 | a voter that is far behind keeps only the last moment's batches | 58.0 | 124, 89 |
 | **and it syncs what the feed brings as it comes** | 53.7 | 85, 59 |
+
+At first any laggard that had asked for the feed dropped its batches. One behind a slow link gets nothing from the feed in time, and a run of
+`slow-leader.json` then had a p99 of 594. With two slowdowns made to overlap by 10 ms, p99 was 353, and 192 once only a voter that the feed really supplies drops them.
+
+On a disk that all eleven nodes share the target is still missed. One full run had a p99 of 129: 49 to 59 in most seconds while a was away,
+and up to 331 in the last seven, with no fault in force. That run had 13 changes of term, where its faults call for 7.
 
 ## Wrong guesses
 - We expected a kill to be noticed at once, by the closed connections. In each trace the 18 ms of silence ran out first.
