@@ -85,15 +85,26 @@ All on a 32-core VM that was busy with other work, with fresh seeds.
 | its first form, all with retention | 1,000 | 12 | 6 | 346 | 0 |
 | 9b1946e | 500 | 52 | 26 | 1,270 | 0 |
 | b3f724a | 500 | 20 | 10 | 501 | 0 |
-| 80123f3, the released code; 12 clusters at once and nothing else | 500 | 143 | 71.5 | 3,484 | 0 |
+| 80123f3, the first release's code; 12 clusters at once and nothing else | 500 | 143 | 71.5 | 3,484 | 0 |
+| many commits of the work on speed, 01632f3 to 9ff83f4, some upgraded from 824ca7d | 500 or 2,500 | 193 | 96.5 | 4,778, upgrades included | 0 |
+| **9ff83f4, today's code**; 16 clusters at once, with data in memory | 500 | 138 | 69 | 3,288 | 0 |
+| 9ff83f4, with data on the disk | 4,000 | 6 | 3 | 149 | 0 |
+| 9ff83f4, built with the race detector, which reported nothing | 500 | 5 | 2.5 | 126 | 0 |
+| 9ff83f4, upgraded from 824ca7d | 500 | 10 | 5 | 225, and 47 upgrades | 0 |
 
-The last run judged 2,334,344 receipts, 1,741,845 learners' answers, 863,663 certificates, 221,283 resends and 817 readmissions.
+The run of 138 schedules judged 2,210,080 receipts, 1,924,102 learners' answers, 630,095 certificates, 207,527 resends and 687 readmissions.
+The simulator also passed 15,000 fresh seeds on that code, from 8,000,000.
 
-A second reading of the fix above found that a learner with no archive could still lend a voter such a snapshot. Since 80123f3 it lends only to learners.
-That reading left three weaknesses open, none of which was run:
-- While the archive is far behind, snapshots between the lent one and the newest are dropped, so retention frees nothing until the archive has nearly caught up.
-- After a start, the oldest snapshot is taken to be covered. If someone deletes that file, a later one is lent in its place.
-- A damaged older snapshot is only logged. On an idle log it is not replaced, so that node cannot lend, and its backups fail.
+The two releases were also run side by side by hand. A data folder, a backup and an archive that 824ca7d made under retention audit
+to the same roots with both, and its backup restores. Its `tally bulk` ran through a rolling upgrade with no error and the exact balance.
+
+Neither those runs nor a reading of the changes since 824ca7d found a bug in the product. The checker's load is far below 40,000 commands/s
+and its disks never fail, so a learner that gives way on a congested disk, a torn write among a voter's zeros, and a catch-up
+of millions of entries were read here but not provoked.
+
+A second reading of the fix under [Bugs found](#bugs-found) showed that a learner with no archive could still lend a voter such a snapshot. Since 80123f3 it lends only to learners.
+It left three weaknesses open: retention freed nothing while the archive lagged, a deleted snapshot let an uncovered one be lent, and a damaged
+one was never replaced. e1698af closed them, each with a test in `internal/replica`; see [snapshots.md](snapshots.md).
 
 ## Fault tests that were changed
 
@@ -134,3 +145,4 @@ No scenario file changed. Tests that were only added, or that follow a changed s
 | 4e1be06 | The replica's harness waits on a channel for each transfer, and not on one `WaitGroup` | Yes. The race was the harness's own. It still waits for every transfer that has begun, and no assertion changed. |
 | c6babc4 | The test of a deaf stream sends 160,000 bad commands, and not 400,000 | Yes. That is still about five times a stream's bound, and every one must be answered. |
 | ac8f95f | A busy voter's segments now end in zeros, where most of the checker's flips would have landed | That made the checker milder, until it was changed to aim seven times in eight before the zeros. |
+| 96eace4 | The lagging-archive test restarts its node before the archive returns | Yes. It had waited for a step that an earlier attempt could split. Every assertion and bound stands. |
