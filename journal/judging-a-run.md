@@ -16,6 +16,13 @@ and on a pool of VMs a learner's machine may hand in only 50 KB, though it makes
 
 The price is time after the load, and that nothing is reported until the end.
 
+## Reading 36 million commands back
+
+The first 15-minute run had no verdict five minutes after its load. One stream was served from the archive on one core, and for each MiB of it the
+node fetched and hashed the rest of a 4 MiB pack. Twelve stretches are now read side by side and judged in order, and the archive is read 1,024 entries at a time.
+Judging then took 8.2 s for 1.8 million commands, 5.3 of them in the one goroutine that runs the reference ledger, much of it on cache misses. With the leaves hashed by
+the readers and histories kept in rings, the whole run takes 100 s. Splitting the log among judges was not tried: each needs the ledger as the one before leaves it.
+
 ## Keeping the record small
 
 A command's id carries its number, masked so that it looks random to the cluster. The record is then one array with

@@ -41,3 +41,10 @@ Leaving out the syncs of a node that only compares showed no gain beyond the noi
 `BenchmarkNodeAge` showed a voter's folder 25% larger for a log ten times as long. Another run showed it for the learner and not the voter. Printing
 the first index gave the cause: it never moved while the benchmark killed the nodes, every 2 to 3 s. After a start, a node compared 32 packs with
 the archive before it pruned, which takes 4 s on an idle log. Each folder simply grew from wherever it had been. The first step is now four packs.
+With that, the longer log's folder was 25% smaller for the learner and still 18% larger for the voter. A life of two seconds leaves little more time
+to compare than the benchmark's growth needs, which probably explains the voter; that was not confirmed.
+
+## The whole scenario
+
+Two runs of `retention.json` on a VM of its own had a p99 of 72.8 and then 35.3 ms. The first had its worst spell around the held learner's release, so
+the release was suspected. Played on its own, it gave a p99 of 36. That run stalled five seconds later instead, while the disk's rate fell from 450 to 270 MiB/s.
