@@ -95,7 +95,7 @@ All on a 32-core VM that was busy with other work, with fresh seeds.
 The run of 138 schedules judged 2,210,080 receipts, 1,924,102 learners' answers, 630,095 certificates, 207,527 resends and 687 readmissions.
 The simulator also passed 15,000 fresh seeds on that code, from 8,000,000.
 
-The two releases were also run side by side by hand. A data folder, a backup and an archive that 824ca7d made under retention audit
+The two releases were also run side by side, outside the checker. A data folder, a backup and an archive that 824ca7d made under retention audit
 to the same roots with both, and its backup restores. Its `tally bulk` ran through a rolling upgrade with no error and the exact balance.
 
 Neither those runs nor a reading of the changes since 824ca7d found a bug in the product. The checker's load is far below 40,000 commands/s
