@@ -1,9 +1,56 @@
 # Runs on a pool of VMs
 
-**400 learners and 1,000 machines have not been run.** Full size was to follow a clean run on 50 machines. On 50 every promise held, but
-the latency targets did not. The reports are in [pool/](pool).
+**400 learners and 1,000 machines have not been run.** Full size was to follow a clean run on 50 machines. On 50 every promise held, and
+staleness, recovery and a learner's cost now meet their targets on 8-core voters. Latency does not, and not all of that miss is the pool's.
+The reports are in [pool/](pool).
 
-## The machines
+## The latest runs
+AMD EPYC VMs, with 43 learners of 2 cores unless stated, and 100 reads a second for each. The pool's network made the scenario's delays, and
+each region's clients had a machine in that region. Clocks were set before each run. We replaced voters' and clients' machines that were losing much CPU time
+before a run, but that changed within minutes. "Steal" is the cores that the hosts withheld from a, c and the spare (b, in a herd run).
+A herd run is the first 40 s of `kestrel.json` with no swap. Every check held in each row.
+
+| report | commit | cores: voters, clients | steal | p99 | after the first release | staleness p99 | last learner current, s |
+|---|---|---|---|---|---|---|---|
+| kestrel-calm-hosts | near cb02954 | 8, 4 | 0.1, 0.1, 0.1 | 54 | 46 | 144 | 2.0, 2.0 |
+| kestrel-12-learners-busy-hosts | 4a6326d | 8, 8 | 0.5, 0.9, 0.5 | 625 | 117 | 272 | 3.1, 1.2 |
+| kestrel-full-link | b96523d | 8, 8 | 0.1, 0.2, 0.1 | 486 | 62 | 3,530 | 4.7, 5.0 |
+| kestrel-6-core-voters | 9ff83f4 | 6, 6 | 0.2, 0.0, 0.3, and 1.1 from a's clients | 194 | 162 | 4,440 | 27.1, 11.1 |
+| kestrel-4-core-voters | 9ff83f4 | 4, 4 | 0.1, 0.1, 0.2 | 355 | 347 | 1,220 | 6.4, 3.1 |
+| kestrel-no-zeros | 9ff83f4 * † | 8, 4 | 0.2, 0.3, 0.2, and 1.0 from b's clients | 85 | 91 | 192 | 2.5, 3.0 |
+| **kestrel-final** | 9ff83f4 | 8, 4 | 0.7, 0.5, 0.7 | 105 | 75 | 164 | 3.2, 2.2 |
+| kestrel-saved-credit | 9ff83f4 * | 8, 4 | 0.4, 0.5, 0.3 | 65 | 48 | 144 | 2.0, 2.3 |
+| herd-final-43-learners | 9ff83f4 | 8, 4 | 0.7, 0.4, 0.5 | 36.5 | 37.0 | 128 | 2.2 |
+| herd-final-8-learners | 9ff83f4 | 8, 4 | 1.0, 0.6, 0.4 | 68 | 35.6 | 84 | 1.5 |
+| herd-final-capped (1,200 Mbit/s, 150 MiB/s) | 9ff83f4 | 8, 4 | 2.1, 0.3, 0.5 | 96 | 163 | 133 | 1.7 |
+
+\* With a change that lets a held-up sender save up to 8 MiB of its free credit. Its effect cannot be told from the hosts', so it was left out.
+† Also without filling segments with zeros.
+
+The last six rows are the same machines. Left out are runs for diagnosis, most with 12 learners or fewer; the worst, with 2.6 and 3.0 cores taken from two
+voters, had a p99 of 423 and a staleness p99 of 5.8 s. Several were void because machines started too late, and in several more the nodes
+were stopped before the checks had finished.
+
+To rehearse full size, 993 learners ran on the 43 machines at 500 commands/s for 30 s, with the hold and the swap. Every check held, p99 was
+37 ms, staleness p99 125 ms, and the last learner was current after 1.4 s.
+
+### What they show
+- **The time that voter a is out decides p99.** Its clients' floor is then 40 ms, and each second's p99 is mostly 49 to 70. On calm hosts the other seconds'
+  were mostly 31 to 37. On the better hosts it is out for 14 to 20 s: the scenario's 5 s, about 2 s to load its state, and 6 to 13 s to catch up.
+- **The restore comes late.** It waits for the backup, which is paced and takes 19 to 33 s. So it landed 2 to 17 s after its time, and only in the
+  first row's run while the second herd might still have been catching up.
+- **`tally restore` is no longer the slow part.** Checking and copying side by side took it from about 8.5 s to within the scenario's 5.
+- **Starved voters upset the relay graph, and that is ours.** As we read the logs, when their latency rises by over 350 ms, every learner finds its parent late. Learners then displace each
+  other at the voters, and the graph grows to nine hops. On 6-core voters one such second at the start of load cost 40 s. A voter's `NotAhead`
+  reaches only those who ask it; telling its whole tree that the log itself is late would be the next thing to try.
+- **Voters need 8 cores here.** Tally uses 1.5 of them, but with the tunnels and the lab the machine is 3 to 4 busy. On 4 the term changed 74 times.
+  In one sample of five VMs of each size, four with 8 cores lost 0.2 to 1.9 cores, and those with 4 almost none.
+- **Staleness grows by about 11 ms a hop at the median, and 40 at p99.** Learners five hops down had a p99 of 260 to 280 ms. 1,000 machines are
+  six or seven deep, so we expect them to miss 200 ms on this network.
+- **A voter's cost does not depend on the herd,** from 8 learners to 43. The comparison of p99 is again lost in the hosts' noise: the run with 8 was the slower.
+- **A retired voter goes on following the log,** which costs a sitting one 40 MB/s until it is switched off.
+
+## The first runs
 AMD EPYC VMs. Their traffic goes through tunnels that use their own cores (0.6 to 1.2 of them on a voter) and add 2 to 3 ms to a round trip,
 on top of the scenario's delays. Unless stated, voters had 8 cores, and the clients three machines of 8 cores with `GOGC=400`. Reads were
 scaled to 100 a second for each learner. "Steal" is the share of CPU time that the hosts withheld from voters a, b and c.
@@ -32,14 +79,12 @@ From b49a339 on they were set before a run, and drifted about 2 ms in two minute
 Three short runs for diagnosis are left out, and two herd runs that were void: in one the machines got different start times, and
 in the other eight records were collected too early.
 
-## What they show
-- **A relay needs three cores here.** On two, it and its tunnel and the lab use about 1.3, which leaves too little to gain on the log.
+### What they showed
+- **A relay needed three cores.** On two, it and its tunnel and the lab used about 1.3, which left too little to gain on the log.
 - **A voter's cost does not grow with the herd.** It sent 2.4 GB with 8 learners and with 43, and used 55 to 66 CPU seconds against 55 to 64.
 - **In a calm second p99 is 40 to 47 ms,** so there is little room. While voter a is down it is 57 to 78 ms; the floor for a's clients is
   then 40 ms, plus the tunnels.
-- **Stalls of 100 to 200 ms, every 5 to 20 s, are not explained,** and they alone put p99 over 50 ms. A probe beside each voter saw no slow
-  sync and no late timer at those times. One fell outside any snapshot. Collecting garbage less often did not help. The tunnels are the
-  next suspect; the product is not ruled out.
+- **Stalls of 100 to 200 ms came every 5 to 20 s.** [Their causes](congestion-control.md) were found later.
 - **The comparison with 8 learners is spoilt by steal,** which was high whenever 43 learners ran, so they probably shared the voters' hosts.
 - **One clients' machine cannot carry 1,000 clients.** It sent 443 ms late at p99, which is why the lab now shares them among several.
 - **A restored voter was slow:** it had recovered after 30 s, of which about 13 went on `tally restore` and the start. Before b49a339 it

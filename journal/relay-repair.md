@@ -32,6 +32,6 @@ Letting the budget grow until latency rose was a mistake on a busy voter. With l
 p99 after a release was 93 ms, and the herd was current in 1.7 s. Without the growth, and in smaller bursts, it is 55 ms and 4.4 s.
 
 A voter that catches up asks up to three sources, and each counted all of the log's growth as free, on top of a floor of 60 MB/s. The two
-that matter are then a bare quorum. On slow hosts that filled a voter's link, and p99 was over 800 ms for seconds. Each source now counts its own
+that matter are then a bare quorum. On slow hosts p99 was then over 800 ms for seconds, probably because a voter's link was full. Each source now counts its own
 share, from a floor of 20 MB/s that grows a third as fast. In one pair of runs on calmer hosts, 117,000 commands took over 50 ms
 before and 89,000 after, and the catch-up took 6.5 and 7.4 s.

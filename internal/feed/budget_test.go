@@ -36,3 +36,21 @@ func TestBudgetYieldsToConsensus(t *testing.T) {
 		}
 	}
 }
+
+// grownLog is a Log that only has a size.
+type grownLog struct {
+	Log
+	size uint64
+}
+
+func (l grownLog) Head() Head { return Head{Size: l.size} }
+
+func TestSourcesShareTheLogsGrowth(t *testing.T) {
+	for r, want := range map[request]uint64{{}: 400, {Span: 100, Stride: 100}: 400, {Span: 100, Stride: 300}: 800} {
+		// A charge in the future is no pause, however slowly the test runs.
+		s := sender{node: &Node{cfg: Config{Log: grownLog{size: 600}}}, request: r, chargedAt: time.Now().Add(time.Hour)}
+		if got := s.charge(1000); got != want {
+			t.Errorf("sending %d of every %d entries: %d of 1000 were charged after the log grew by 600, want %d", r.Span, r.Stride, got, want)
+		}
+	}
+}
