@@ -53,3 +53,4 @@ one wiped, and a sitting voter rolled back to a raw copy and rebooted. It also j
 Refusing a quorum of all three whenever one has lost data would stop that script, but not the two seeds' kind, and a power cut during a restore would then need an operator.
 
 With the new schedule, seeds 0 to 999,999 all pass (commit 2d52724).
+They held 3.4 million kills, 9.6 million reboots, 2.3 million lost disks and 715,000 swaps. After the work on speed, seeds 1,000,000 to 2,000,089 all pass (commit 9ff83f4).
