@@ -63,17 +63,32 @@ func Start(t testing.TB) string {
 	return "s3://" + Bucket + "/archive?endpoint=" + endpoint
 }
 
+// freePorts returns n ports from below the range that the kernel hands out, where another test's connection
+// could take one before the server does. It holds the port before them, which keeps other callers away.
 func freePorts(t testing.TB, n int) (ports []int) {
 	t.Helper()
-	for range n {
-		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer func() { _ = listener.Close() }()
-		ports = append(ports, listener.Addr().(*net.TCPAddr).Port)
+	const low, high = 20_000, 32_000
+	listen := func(port int) (net.Listener, error) {
+		return new(net.ListenConfig).Listen(t.Context(), "tcp", fmt.Sprintf("127.0.0.1:%d", port))
 	}
-	return ports
+	for first := low; first+n < high; first += n + 1 {
+		claim, err := listen(first)
+		if err != nil {
+			continue
+		}
+		t.Cleanup(func() { _ = claim.Close() })
+		ports = nil
+		for port := first + 1; port <= first+n; port++ {
+			if probe, err := listen(port); err == nil && probe.Close() == nil {
+				ports = append(ports, port)
+			}
+		}
+		if len(ports) == n {
+			return ports
+		}
+	}
+	t.Fatalf("no %d free ports in a row between %d and %d", n, low, high)
+	return nil
 }
 
 func createBucket(ctx context.Context, endpoint string) error {
