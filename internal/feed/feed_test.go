@@ -89,23 +89,41 @@ func TestDescendantsGetPastABadRelay(t *testing.T) {
 			c := newCluster(t).withVoters()
 			nodes := c.learners(12)
 			c.awaitSize(c.fill(10), nodes...)
-			bad, rest := c.busiestRelay(nodes)
-			var struck atomic.Bool
-			bad.tamper.Store(new(func(out *conn, pieces [][]byte, s seal) error {
-				struck.Store(true)
-				return fault(out, pieces, s)
-			}))
-			c.await("the relay has misbehaved", func() bool {
-				c.awaitSize(c.fill(10), rest...)
-				return struck.Load()
-			})
+			rest, size := c.fillPastBadRelay(nodes, fault)
 			for _, n := range rest {
-				if got := n.log.entry(19); !bytes.Equal(got.Attachment, logtest.Entry(19).Attachment) {
-					t.Errorf("%s holds the attachment %q", n.cfg.Name, got.Attachment)
+				for _, index := range []uint64{19, size - 1} {
+					if got := n.log.entry(index); !bytes.Equal(got.Attachment, logtest.Entry(int(index)).Attachment) {
+						t.Errorf("%s holds the attachment %q", n.cfg.Name, got.Attachment)
+					}
 				}
 			}
 		})
 	}
+}
+
+// fillPastBadRelay gives the busiest relay a fault, and adds entries until it has struck and the rest hold them all.
+// The graph may still be settling, so a relay whose children all leave before it strikes passes the fault on to another.
+func (c *cluster) fillPastBadRelay(nodes []*testNode, fault func(*conn, [][]byte, seal) error) (rest []*testNode, size uint64) {
+	c.Helper()
+	var struck atomic.Bool
+	strike := func(out *conn, pieces [][]byte, s seal) error {
+		struck.Store(true)
+		return fault(out, pieces, s)
+	}
+	bad, rest := c.busiestRelay(nodes)
+	bad.tamper.Store(&strike)
+	c.await("the relay has misbehaved", func() bool {
+		if bad.Status().Children == 0 && !struck.Load() {
+			c.Logf("%s lost its children before it could misbehave", bad.cfg.Name)
+			bad.tamper.Store(nil)
+			bad, rest = c.busiestRelay(nodes)
+			bad.tamper.Store(&strike)
+		}
+		size = c.fill(10)
+		c.awaitSize(size, rest...)
+		return struck.Load()
+	})
+	return rest, size
 }
 
 func large(l *logtest.Log, count, attachment int) {
