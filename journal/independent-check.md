@@ -146,3 +146,5 @@ No scenario file changed. Tests that were only added, or that follow a changed s
 | c6babc4 | The test of a deaf stream sends 160,000 bad commands, and not 400,000 | Yes. That is still about five times a stream's bound, and every one must be answered. |
 | ac8f95f | A busy voter's segments now end in zeros, where most of the checker's flips would have landed | That made the checker milder, until it was changed to aim seven times in eight before the zeros. |
 | 96eace4 | The lagging-archive test restarts its node before the archive returns | Yes. It had waited for a step that an earlier attempt could split. Every assertion and bound stands. |
+| 37002d9 | The bad-relay test chooses another relay if the first loses its children before its fault strikes, and also checks the last attachment | Yes. The old test once waited in vain for the strike, while every learner kept up; the new one chose again in 4 of 2,651 runs. It no longer notices, by chance, a relay that is left for not forwarding. |
+| b915de5 | The test S3 server takes ports from below the kernel's range | Yes. Another test's connection had taken one. |

@@ -105,19 +105,23 @@ func TestDescendantsGetPastABadRelay(t *testing.T) {
 // The graph may still be settling, so a relay whose children all leave before it strikes passes the fault on to another.
 func (c *cluster) fillPastBadRelay(nodes []*testNode, fault func(*conn, [][]byte, seal) error) (rest []*testNode, size uint64) {
 	c.Helper()
-	var struck atomic.Bool
-	strike := func(out *conn, pieces [][]byte, s seal) error {
-		struck.Store(true)
-		return fault(out, pieces, s)
+	var bad *testNode
+	var struck *atomic.Bool
+	choose := func() {
+		own := new(atomic.Bool)
+		struck = own
+		bad, rest = c.busiestRelay(nodes)
+		bad.tamper.Store(new(func(out *conn, pieces [][]byte, s seal) error {
+			own.Store(true)
+			return fault(out, pieces, s)
+		}))
 	}
-	bad, rest := c.busiestRelay(nodes)
-	bad.tamper.Store(&strike)
+	choose()
 	c.await("the relay has misbehaved", func() bool {
 		if bad.Status().Children == 0 && !struck.Load() {
 			c.Logf("%s lost its children before it could misbehave", bad.cfg.Name)
 			bad.tamper.Store(nil)
-			bad, rest = c.busiestRelay(nodes)
-			bad.tamper.Store(&strike)
+			choose()
 		}
 		size = c.fill(10)
 		c.awaitSize(size, rest...)
