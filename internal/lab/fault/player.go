@@ -23,6 +23,9 @@ import (
 const (
 	// lookahead is how early machines pick an event's target, so that none sees another's fault first.
 	lookahead = 250 * time.Millisecond
+	// Machines look for the leader this often and this far apart, ending at lookahead.
+	leaderLooks = 5
+	lookEvery   = 50 * time.Millisecond
 	pollEvery = 10 * time.Millisecond
 	retryWait = 250 * time.Millisecond
 )
@@ -84,7 +87,7 @@ func Play(ctx context.Context, c *cluster.Cluster, progress Progress, start time
 	for i, event := range p.timeline {
 		due := start.Add(event.At.D())
 		if c.Layout.Machines > 1 {
-			wait.Sleep(ctx, time.Until(due)-lookahead)
+			wait.Sleep(ctx, time.Until(due)-lookahead-(leaderLooks-1)*lookEvery)
 		} else {
 			wait.Sleep(ctx, time.Until(due))
 		}

@@ -6,9 +6,11 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"tally/internal/lab/cluster"
 	"tally/internal/lab/scenario"
+	"tally/internal/wait"
 )
 
 // targets is what an event's target came to.
@@ -27,6 +29,10 @@ func (t targets) String() string {
 }
 
 func (p *player) resolve(ctx context.Context, e *play) targets {
+	due, byLeader := p.start.Add(e.At.D()), e.Target.Kind == scenario.Fastest || e.Target.Kind == scenario.Follower
+	if p.Layout.Machines > 1 && !byLeader {
+		wait.Sleep(ctx, time.Until(due)-lookahead)
+	}
 	switch {
 	case len(e.Between) > 0:
 		return targets{seats: e.Between}
@@ -37,11 +43,12 @@ func (p *player) resolve(ctx context.Context, e *play) targets {
 	case !p.watchesVoters() && e.Do != scenario.Isolate && e.Do != scenario.Slow:
 		return targets{} // it does not concern this machine, and a thousand such must not ask the voters
 	}
-	known := p.Seats()
-	if len(p.Voters) > len(known.Holders) || e.Target.Kind == scenario.Fastest || e.Target.Kind == scenario.Follower {
-		known = p.Survey(ctx)
+	leader := 0
+	if byLeader {
+		leader = p.leader(ctx, due)
+	} else if len(p.Voters) > len(p.Seats().Holders) {
+		p.Survey(ctx)
 	}
-	leader := max(known.Leader.Index(), 0)
 	switch e.Target.Kind {
 	case scenario.Voters:
 		return targets{seats: scenario.Regions[:]}
@@ -52,6 +59,29 @@ func (p *player) resolve(ctx context.Context, e *play) targets {
 	default:
 		return targets{seats: []scenario.Region{e.Target.Region}}
 	}
+}
+
+// leader returns the seat that leads for an event. Machines cannot confer, so each takes the seat that most of its looks
+// show, and leaves out a late answer, which may already show another machine's fault.
+func (p *player) leader(ctx context.Context, due time.Time) int {
+	if p.Layout.Machines == 1 {
+		return max(p.Survey(ctx).Leader.Index(), 0)
+	}
+	var seen [len(scenario.Regions)]int
+	leader := max(p.Seats().Leader.Index(), 0)
+	for left := leaderLooks - 1; left >= 0; left-- {
+		wait.Sleep(ctx, time.Until(due)-lookahead-time.Duration(left)*lookEvery)
+		seat := p.Survey(ctx).Leader.Index()
+		if seat >= 0 && (time.Now().Before(due) || seen == [len(seen)]int{}) {
+			if seen[seat]++; seen[seat] >= seen[leader] {
+				leader = seat
+			}
+		}
+		if time.Until(due) < lookahead {
+			break
+		}
+	}
+	return leader
 }
 
 // watchesVoters reports whether this machine has the clients, a voter or a spare.
