@@ -26,8 +26,8 @@ const (
 	// Machines look for the leader this often and this far apart, ending at lookahead.
 	leaderLooks = 5
 	lookEvery   = 50 * time.Millisecond
-	pollEvery = 10 * time.Millisecond
-	retryWait = 250 * time.Millisecond
+	pollEvery   = 10 * time.Millisecond
+	retryWait   = 250 * time.Millisecond
 )
 
 // Progress is how far the log has come, as this machine's clients see it.
