@@ -23,11 +23,10 @@ import (
 const (
 	// lookahead is how early machines pick an event's target, so that none sees another's fault first.
 	lookahead = 250 * time.Millisecond
-	// Machines look for the leader this often and this far apart, ending at lookahead.
-	leaderLooks = 5
-	lookEvery   = 50 * time.Millisecond
-	pollEvery   = 10 * time.Millisecond
-	retryWait   = 250 * time.Millisecond
+	// firstLook is how early they also look for the leader.
+	firstLook = 450 * time.Millisecond
+	pollEvery = 10 * time.Millisecond
+	retryWait = 250 * time.Millisecond
 )
 
 // Progress is how far the log has come, as this machine's clients see it.
@@ -87,7 +86,7 @@ func Play(ctx context.Context, c *cluster.Cluster, progress Progress, start time
 	for i, event := range p.timeline {
 		due := start.Add(event.At.D())
 		if c.Layout.Machines > 1 {
-			wait.Sleep(ctx, time.Until(due)-lookahead-(leaderLooks-1)*lookEvery)
+			wait.Sleep(ctx, time.Until(due)-firstLook)
 		} else {
 			wait.Sleep(ctx, time.Until(due))
 		}

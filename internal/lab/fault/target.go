@@ -61,27 +61,17 @@ func (p *player) resolve(ctx context.Context, e *play) targets {
 	}
 }
 
-// leader returns the seat that leads for an event. Machines cannot confer, so each takes the seat that most of its looks
-// show, and leaves out a late answer, which may already show another machine's fault.
+// leader returns the seat that leads for an event. Machines cannot confer, so each also looks a little earlier, and goes
+// by that if its last look finds no leader or ends late, when it may already show another machine's fault.
 func (p *player) leader(ctx context.Context, due time.Time) int {
-	if p.Layout.Machines == 1 {
-		return max(p.Survey(ctx).Leader.Index(), 0)
-	}
-	var seen [len(scenario.Regions)]int
-	leader := max(p.Seats().Leader.Index(), 0)
-	for left := leaderLooks - 1; left >= 0; left-- {
-		wait.Sleep(ctx, time.Until(due)-lookahead-time.Duration(left)*lookEvery)
-		seat := p.Survey(ctx).Leader.Index()
-		if seat >= 0 && (time.Now().Before(due) || seen == [len(seen)]int{}) {
-			if seen[seat]++; seen[seat] >= seen[leader] {
-				leader = seat
-			}
-		}
-		if time.Until(due) < lookahead {
-			break
+	leader := p.Survey(ctx).Leader.Index()
+	if p.Layout.Machines > 1 {
+		wait.Sleep(ctx, time.Until(due)-lookahead)
+		if last := p.Survey(ctx).Leader.Index(); last >= 0 && (leader < 0 || time.Now().Before(due)) {
+			leader = last
 		}
 	}
-	return leader
+	return max(leader, 0)
 }
 
 // watchesVoters reports whether this machine has the clients, a voter or a spare.
