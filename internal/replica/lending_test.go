@@ -129,8 +129,14 @@ func TestDamagedSnapshotIsReplacedOnAnIdleLog(t *testing.T) {
 func TestLosingTheLentSnapshotNeverOffersOneThatTheArchiveLacks(t *testing.T) {
 	w, objects := newWorld(t), newGated(t)
 	voters := prunedAndIdle(w, objects)
-	objects.down.Store(true)
 	n := voters[0]
+	w.until("the drop outlasts a kill", func() bool { // It shows a moment before its checkpoint is saved.
+		if n.Store().First() == pack {
+			n.restart()
+		}
+		return n.Store().First() == pack
+	})
+	objects.down.Store(true)
 	n.restart()
 	if lent := w.borrow(n); lent < pack || lent > 2*pack {
 		t.Fatalf("after a restart with the archive down, it lends the snapshot at index %d", lent)
