@@ -148,4 +148,5 @@ No scenario file changed. Tests that were only added, or that follow a changed s
 | 96eace4 | The lagging-archive test restarts its node before the archive returns | Yes. It had waited for a step that an earlier attempt could split. Every assertion and bound stands. |
 | 37002d9 | The bad-relay test chooses another relay if the first loses its children before its fault strikes, and also checks the last attachment | Yes. The old test once waited in vain for the strike, while every learner kept up; the new one chose again in 4 of 2,651 runs. It no longer notices, by chance, a relay that is left for not forwarding. |
 | b915de5 | The test S3 server takes ports from below the kernel's range | Yes. Another test's connection had taken one. |
-| d941160 | Across machines, the lab picks the leader by the majority of five looks, after two machines killed different voters for one event | **No.** It favours a leader that has just been deposed. It was replaced, unreviewed, by the single look as before, with an earlier one to go by if that is late or finds no leader. A change of lead at that moment can still split the machines. |
+| d941160 | Across machines, the lab picks the leader by the majority of five looks, after two machines killed different voters for one event | **No.** It favours a leader that has just been deposed. It was replaced by the single look as before (83243d7), with an earlier one to go by if that is late or finds no leader. That is as strict but for the fallback, which may name a deposed leader. A change of lead at that moment can still split the machines. |
+| 31c4ab5 | A lending test waits until the first drop outlasts a kill | Yes. In 51 of 536 runs on a starved VM the node had restarted with its whole log, and safely lent nothing; afterwards in none of 411. No test covers a kill at that moment by design. |
