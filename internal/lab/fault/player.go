@@ -85,11 +85,7 @@ func Play(ctx context.Context, c *cluster.Cluster, progress Progress, start time
 	var playing sync.WaitGroup
 	for i, event := range p.timeline {
 		due := start.Add(event.At.D())
-		if c.Layout.Machines > 1 {
-			wait.Sleep(ctx, time.Until(due)-firstLook)
-		} else {
-			wait.Sleep(ctx, time.Until(due))
-		}
+		wait.Sleep(ctx, time.Until(due)-p.headStart(event.Target))
 		if ctx.Err() != nil {
 			break
 		}

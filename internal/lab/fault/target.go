@@ -28,11 +28,22 @@ func (t targets) String() string {
 	return fmt.Sprint(" ", t.seats)
 }
 
-func (p *player) resolve(ctx context.Context, e *play) targets {
-	due, byLeader := p.start.Add(e.At.D()), e.Target.Kind == scenario.Fastest || e.Target.Kind == scenario.Follower
-	if p.Layout.Machines > 1 && !byLeader {
-		wait.Sleep(ctx, time.Until(due)-lookahead)
+func byLeader(t scenario.Target) bool {
+	return t.Kind == scenario.Fastest || t.Kind == scenario.Follower
+}
+
+// headStart is how long before an event its target is resolved.
+func (p *player) headStart(t scenario.Target) time.Duration {
+	switch {
+	case p.Layout.Machines <= 1:
+		return 0
+	case byLeader(t):
+		return firstLook
 	}
+	return lookahead
+}
+
+func (p *player) resolve(ctx context.Context, e *play) targets {
 	switch {
 	case len(e.Between) > 0:
 		return targets{seats: e.Between}
@@ -44,8 +55,8 @@ func (p *player) resolve(ctx context.Context, e *play) targets {
 		return targets{} // it does not concern this machine, and a thousand such must not ask the voters
 	}
 	leader := 0
-	if byLeader {
-		leader = p.leader(ctx, due)
+	if byLeader(e.Target) {
+		leader = p.leader(ctx, p.start.Add(e.At.D()))
 	} else if len(p.Voters) > len(p.Seats().Holders) {
 		p.Survey(ctx)
 	}
