@@ -75,6 +75,7 @@ func (r *router) chooseHome(now time.Time) {
 			r.home = route
 		}
 	}
+	r.chooseDetour()
 	r.home.untried = false
 }
 

@@ -14,10 +14,11 @@ import (
 
 const maxLookups = 64
 
-// answer is one outcome of a response, matched to the copy that it answers.
+// answer is one outcome of a response, matched to the command that it answers.
 type answer struct {
 	outcome *tallyv1.Outcome
-	flight  *flight
+	call    *call
+	flight  *flight // nil if the voter only expected the command
 	receipt Receipt
 	err     error // why there is no receipt
 	first   bool  // this answer ends the call
@@ -52,7 +53,7 @@ func (c *Client) receive(n *conn, response *tallyv1.SubmitStreamResponse) (err e
 		return err
 	}
 	c.update(func(now time.Time) {
-		n.route.heard = now
+		n.route.heard, n.route.leader = now, response.GetLeader()
 		if response.GetPong() {
 			n.route.pong(now)
 		}
@@ -63,7 +64,7 @@ func (c *Client) receive(n *conn, response *tallyv1.SubmitStreamResponse) (err e
 	})
 	for _, a := range answers {
 		if a.first {
-			a.flight.call.done(a.receipt, a.err)
+			a.call.done(a.receipt, a.err)
 		}
 	}
 	return nil
@@ -74,11 +75,17 @@ func (c *Client) match(n *conn, outcomes []*tallyv1.Outcome, answers []answer) (
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, o := range outcomes {
+		if o.GetExpected() {
+			if k := n.route.expected.call(o.GetSequence()); k != nil {
+				answers = append(answers, answer{outcome: o, call: k})
+			}
+			continue
+		}
 		f := n.route.flight(o.GetSequence())
 		if f == nil {
 			return nil, fmt.Errorf("an outcome is for command %d of the stream, which is not waiting for one", o.GetSequence())
 		}
-		answers = append(answers, answer{outcome: o, flight: f, receipt: Receipt{ID: f.call.id}})
+		answers = append(answers, answer{outcome: o, call: f.call, flight: f, receipt: Receipt{ID: f.call.id}})
 	}
 	return answers, nil
 }
@@ -108,7 +115,7 @@ func (c *Client) checkReceipts(n *conn, answers []answer) error {
 		if err != nil {
 			return err
 		}
-		k := a.flight.call
+		k := a.call
 		a.receipt = Receipt{k.id, a.outcome.GetIndex(), k.leaf, bytes.Clone(a.outcome.GetResult()), certificate, proof}
 		if err := a.receipt.covers(); err != nil {
 			return err
@@ -120,6 +127,10 @@ func (c *Client) checkReceipts(n *conn, answers []answer) error {
 // settle tells the router of one answer.
 func (c *Client) settle(n *conn, a *answer, now time.Time) {
 	r, f := c.router, a.flight
+	if f == nil {
+		a.first = a.err == nil && r.collected(a.call, now)
+		return
+	}
 	if f.answered {
 		return // the response named it twice
 	}

@@ -23,12 +23,14 @@ const (
 	responseCertificate = protoframe.Field(2<<3 | protowire.BytesType)
 	responsePong        = protoframe.Field(3<<3 | protowire.VarintType)
 	responseHandovers   = protoframe.Field(4<<3 | protowire.BytesType)
+	responseLeader      = protoframe.Field(5<<3 | protowire.VarintType)
 	outcomeSequence     = protoframe.Field(1<<3 | protowire.VarintType)
 	outcomeRefusal      = protoframe.Field(2<<3 | protowire.VarintType)
 	outcomeDetail       = protoframe.Field(3<<3 | protowire.BytesType)
 	outcomeIndex        = protoframe.Field(4<<3 | protowire.VarintType)
 	outcomeResult       = protoframe.Field(5<<3 | protowire.BytesType)
 	outcomeProof        = protoframe.Field(6<<3 | protowire.BytesType)
+	outcomeExpected     = protoframe.Field(7<<3 | protowire.VarintType)
 )
 
 // parse returns a response that points into raw, and is good until the next call.
@@ -43,6 +45,8 @@ func (p *responseParser) parse(raw []byte) (*tallyv1.SubmitStreamResponse, error
 			r.Certificate = bytes
 		case responsePong:
 			r.Pong = number != 0
+		case responseLeader:
+			r.Leader = uint32(number)
 		case responseHandovers:
 			r.Handovers = append(r.Handovers, append([]byte{}, bytes...))
 		default:
@@ -72,6 +76,8 @@ func (p *responseParser) addOutcome(raw []byte) error {
 			o.Result = bytes
 		case outcomeProof:
 			o.Proof = bytes
+		case outcomeExpected:
+			o.Expected = number != 0
 		default:
 		}
 		return nil

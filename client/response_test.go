@@ -11,8 +11,8 @@ import (
 
 func FuzzResponsesParseAsTheLibraryDoes(f *testing.F) {
 	full := &tallyv1.SubmitStreamResponse{
-		Certificate: []byte("certificate"), Pong: true, Handovers: [][]byte{{1}, {}},
-		Outcomes: []*tallyv1.Outcome{{Sequence: 1, Refusal: 2, Detail: "why", Index: 300, Result: []byte{4}, Proof: []byte{5}}, {}},
+		Certificate: []byte("certificate"), Pong: true, Leader: 2, Handovers: [][]byte{{1}, {}},
+		Outcomes: []*tallyv1.Outcome{{Sequence: 1, Refusal: 2, Detail: "why", Index: 300, Result: []byte{4}, Proof: []byte{5}, Expected: true}, {}},
 	}
 	for _, m := range []proto.Message{full, full.GetOutcomes()[0]} {
 		fields := m.ProtoReflect().Descriptor().Fields()

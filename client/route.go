@@ -56,8 +56,10 @@ type route struct {
 	inFlight int
 	checked  int // flights[:checked] need no more hedging
 
-	unsent  []*tallyv1.Command // for the connection's writer
-	pingDue bool
+	unsent   []*tallyv1.Command // for the connection's writer
+	pingDue  bool
+	expected expected
+	leader   uint32 // as the voter last said: a seat plus one, or zero
 
 	roundTrips [4]time.Duration // the latest pings
 	usual      [4]time.Duration // the latest while it was in good standing
@@ -122,7 +124,7 @@ func (r *route) oldestUnhedged() *flight {
 	return nil
 }
 
-func (r *route) hasOutput() bool { return r.pingDue || len(r.unsent) > 0 }
+func (r *route) hasOutput() bool { return r.pingDue || len(r.unsent) > 0 || len(r.expected.unsent) > 0 }
 
 // maxRequest is the size at which the writer starts another request.
 const maxRequest = 256 << 10
@@ -137,7 +139,7 @@ func (r *route) takeOutput() *tallyv1.SubmitStreamRequest {
 	for size := 0; n < len(r.unsent) && size < maxRequest; n++ {
 		size += len(r.unsent[n].GetData()) + len(r.unsent[n].GetAttachment()) + overhead
 	}
-	request := &tallyv1.SubmitStreamRequest{Commands: r.unsent[:n:n], Ping: r.pingDue}
+	request := &tallyv1.SubmitStreamRequest{Commands: r.unsent[:n:n], Ping: r.pingDue, Expect: r.expected.takeUnsent()}
 	r.unsent, r.pingDue = r.unsent[n:], false
 	return request
 }

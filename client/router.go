@@ -35,6 +35,7 @@ const (
 type router struct {
 	routes [verify.Seats]*route
 	home   *route // where new commands go
+	pickup *route // if set, it is asked for their receipts too: see detour.go
 	queue  []*call
 
 	pending, maxPending, bytes int
@@ -127,6 +128,9 @@ func (r *router) drain(now time.Time) {
 			r.resent++
 		}
 		home.send(k, now)
+		if r.pickup != nil {
+			r.pickup.expected.add(k)
+		}
 		r.tryAnother(k, now)
 	}
 }
@@ -216,7 +220,7 @@ func (r *router) disconnected(from *route, reason error, now time.Time) {
 func (r *router) tick(now time.Time, lateBy time.Duration) (failed []failure) {
 	dazed := r.justWoke(now, lateBy)
 	for _, route := range r.routes {
-		if route.up && !dazed {
+		if route.expected.trim(); route.up && !dazed {
 			r.watch(route, now)
 		}
 	}

@@ -23,6 +23,7 @@ type world struct {
 	router *router
 	voters [verify.Seats]*modelVoter
 	due    time.Time
+	leader int // a seat, or -1 if the voters name none
 
 	latencies []time.Duration
 	rejected  int // by the router, as ErrFull
@@ -44,9 +45,11 @@ type modelVoter struct {
 	perCommand        time.Duration // if set, it works through a queue, and is full when that reaches longestQueue
 	longestQueue      time.Duration
 	busyUntil         time.Time
+	expectsNothing    bool
 
 	connection int
 	sequence   uint64
+	expected   uint64
 	received   int
 	pings      int
 }
@@ -54,7 +57,7 @@ type modelVoter struct {
 // newWorld is a client in region a of the reference triangle.
 func newWorld(t *testing.T) *world {
 	start := time.Unix(1_800_000_000, 0)
-	w := &world{t: t, start: start, now: start, router: newRouter(defaultMaxPending, start), due: start.Add(time.Hour)}
+	w := &world{t: t, start: start, now: start, router: newRouter(defaultMaxPending, start), due: start.Add(time.Hour), leader: -1}
 	w.voters = [verify.Seats]*modelVoter{{roundTrip: 22 * ms, commit: 24 * ms}, {roundTrip: ms / 4, commit: 14 * ms}, {roundTrip: 12 * ms, commit: 14 * ms}}
 	for seat, v := range w.voters {
 		w.after(2*v.roundTrip, func() { w.router.connected(w.router.routes[seat], w.now) })
@@ -118,7 +121,7 @@ func (w *world) deliver(seat int, request *tallyv1.SubmitStreamRequest) {
 	reply := func(at time.Time, do func()) {
 		arrive := func() {
 			if v.connection == connection {
-				route.heard = w.now
+				route.heard, route.leader = w.now, uint32(w.leader+1)
 				do()
 				w.router.drain(w.now)
 			}
@@ -128,6 +131,19 @@ func (w *world) deliver(seat int, request *tallyv1.SubmitStreamRequest) {
 	if request.GetPing() {
 		v.pings++
 		reply(arrival, func() { route.pong(w.now) })
+	}
+	for range request.GetExpect() {
+		sequence := v.expected
+		if v.expected++; v.expectsNothing {
+			continue
+		}
+		// The follower has the certificate half way through the leader's commit.
+		leader := w.voters[w.leader]
+		reply(w.now.Add((leader.roundTrip+leader.commit)/2), func() {
+			if k := route.expected.call(sequence); k != nil && w.router.collected(k, w.now) {
+				k.done(Receipt{}, nil)
+			}
+		})
 	}
 	for range request.GetCommands() {
 		sequence := v.sequence
@@ -152,7 +168,7 @@ func (w *world) deliver(seat int, request *tallyv1.SubmitStreamRequest) {
 func (w *world) kill(seat int, downtime time.Duration) {
 	v, route := w.voters[seat], w.router.routes[seat]
 	w.after(0, func() {
-		v.connection, v.sequence = v.connection+1, 0
+		v.connection, v.sequence, v.expected = v.connection+1, 0, 0
 		w.router.disconnected(route, errSilent, w.now)
 	})
 	w.after(downtime, func() { w.router.connected(route, w.now) })

@@ -29,9 +29,11 @@ import (
 // maxRequest holds the largest command in base64, with room to spare.
 const maxRequest = 4 << 20
 
-// Voter takes commands, as [voter.Voter.Submit] does.
+// Voter is what clients use of a [voter.Voter].
 type Voter interface {
 	Submit(entries []verify.Entry, done func([]voter.Outcome)) error
+	Expect(leaf verify.Hash, submitter string, done func(voter.Outcome))
+	Leader() (seat int, ok bool)
 }
 
 // Config is the parts of a node that the API uses.

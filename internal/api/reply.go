@@ -26,11 +26,11 @@ func (r *reply) reset(outcomes int) *tallyv1.SubmitStreamResponse {
 
 func (n *session) respond(r *reply, answers []answer, pong bool) *tallyv1.SubmitStreamResponse {
 	view, response := n.Replica.View(), r.reset(len(answers))
-	response.Pong = pong
+	response.Pong, response.Leader = pong, n.leader()
 	n.addHandovers(response, view.Trust.History())
 	for i, a := range answers {
 		o := response.GetOutcomes()[i]
-		*o = tallyv1.Outcome{Sequence: a.sequence, Proof: o.GetProof()[:0]}
+		*o = tallyv1.Outcome{Sequence: a.sequence, Expected: a.expected, Proof: o.GetProof()[:0]}
 		result, proof, err := n.receipt(view, a.Outcome)
 		if err != nil {
 			o.Refusal, _ = n.refuse(err)
@@ -47,6 +47,15 @@ func (n *session) respond(r *reply, answers []answer, pong bool) *tallyv1.Submit
 		}
 	}
 	return response
+}
+
+func (s *Server) leader() uint32 {
+	if s.Voter != nil {
+		if seat, ok := s.Voter.Leader(); ok {
+			return uint32(seat) + 1
+		}
+	}
+	return 0
 }
 
 func (n *session) addHandovers(response *tallyv1.SubmitStreamResponse, history *verify.History) {

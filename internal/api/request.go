@@ -18,6 +18,7 @@ const (
 	requestCommands   = protoframe.Field(1<<3 | protowire.BytesType)
 	requestPing       = protoframe.Field(2<<3 | protowire.VarintType)
 	requestEpoch      = protoframe.Field(3<<3 | protowire.VarintType)
+	requestExpect     = protoframe.Field(4<<3 | protowire.BytesType)
 	commandID         = protoframe.Field(1<<3 | protowire.BytesType)
 	commandData       = protoframe.Field(2<<3 | protowire.BytesType)
 	commandAttachment = protoframe.Field(3<<3 | protowire.BytesType)
@@ -28,7 +29,7 @@ const (
 // parse returns a request that points into raw, and is good until the next call.
 func (p *requestParser) parse(raw []byte) (*tallyv1.SubmitStreamRequest, error) {
 	r := &p.request
-	r.Commands, r.Ping, r.Epoch = nil, false, 0
+	r.Commands, r.Ping, r.Epoch, r.Expect = nil, false, 0, r.GetExpect()[:0]
 	return r, protoframe.EachField(raw, func(f protoframe.Field, number uint64, bytes []byte) error {
 		switch f {
 		case requestCommands:
@@ -37,6 +38,10 @@ func (p *requestParser) parse(raw []byte) (*tallyv1.SubmitStreamRequest, error) 
 			r.Ping = number != 0
 		case requestEpoch:
 			r.Epoch = number
+		case requestExpect:
+			if r.Expect = append(r.Expect, bytes); len(r.GetExpect()) > maxCommands {
+				return errTooManyCommands
+			}
 		default:
 		}
 		return nil

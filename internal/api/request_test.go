@@ -9,7 +9,7 @@ import (
 )
 
 func FuzzRequestsParseAsTheLibraryDoes(f *testing.F) {
-	full := &tallyv1.SubmitStreamRequest{Ping: true, Epoch: 300, Commands: []*tallyv1.Command{
+	full := &tallyv1.SubmitStreamRequest{Ping: true, Epoch: 300, Expect: [][]byte{{1}, {}}, Commands: []*tallyv1.Command{
 		{Id: "one", Data: []byte("data"), Attachment: make([]byte, 200), Opaque: true}, {}, {Id: "three"},
 	}}
 	whole, err := proto.Marshal(full)
@@ -26,7 +26,7 @@ func FuzzRequestsParseAsTheLibraryDoes(f *testing.F) {
 		}
 		got, err := parser.parse(raw) // nothing of the first request may show in this one
 		var want tallyv1.SubmitStreamRequest
-		if (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(raw, &want) != nil || len(want.GetCommands()) > maxCommands {
+		if (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(raw, &want) != nil || max(len(want.GetCommands()), len(want.GetExpect())) > maxCommands {
 			return // an id that is not UTF-8 is refused later, as any bad id is
 		}
 		if err != nil || !proto.Equal(got, &want) {
@@ -36,7 +36,7 @@ func FuzzRequestsParseAsTheLibraryDoes(f *testing.F) {
 }
 
 func TestTheRequestParserKnowsEveryField(t *testing.T) {
-	for message, known := range map[proto.Message]int{&tallyv1.SubmitStreamRequest{}: 3, &tallyv1.Command{}: 4} {
+	for message, known := range map[proto.Message]int{&tallyv1.SubmitStreamRequest{}: 4, &tallyv1.Command{}: 4} {
 		if d := message.ProtoReflect().Descriptor(); d.Fields().Len() != known {
 			t.Errorf("%s has %d fields, and requestParser reads %d", d.Name(), d.Fields().Len(), known)
 		}

@@ -23,7 +23,10 @@ const (
 	keptAnswers   = 64      // the most that an idle stream keeps memory for
 )
 
-var errTooManyCommands = connect.Errorf(connect.CodeInvalidArgument, "a request may hold %d commands at most", maxCommands)
+var (
+	errTooManyCommands = connect.Errorf(connect.CodeInvalidArgument, "a request may hold %d commands at most, and as many expected leaves", maxCommands)
+	errLeaf            = connect.Errorf(connect.CodeInvalidArgument, "an expected leaf is a hash of %d bytes", len(verify.Hash{}))
+)
 
 // responder is the sending half of a stream of commands. It keeps no reference to a response.
 type responder interface {
@@ -56,6 +59,7 @@ type session struct {
 	stream    responder
 	sent      verify.Certificate // the last that flush sent
 	hold      func(bool)         // stops and resumes the sweeper's reading
+	expected  uint64             // the reader's count of expected leaves
 
 	mu         sync.Mutex
 	flushed    sync.Cond
@@ -72,6 +76,7 @@ type session struct {
 // answer is the voter's outcome for one command of the stream.
 type answer struct {
 	sequence uint64
+	expected bool
 	voter.Outcome
 }
 
@@ -100,7 +105,9 @@ func (n *session) finish() error {
 	for n.flushing || n.unanswered > 0 && n.err == nil {
 		n.flushed.Wait()
 	}
-	return n.err
+	err := n.err
+	n.err = cmp.Or(err, io.EOF) // an expected leaf may yet turn up
+	return err
 }
 
 func (n *session) fail(err error) {
@@ -136,8 +143,11 @@ func (n *session) awaitRoom() {
 // admitRequest counts a request's commands and notes its ping. It returns the first one's sequence number.
 func (n *session) admitRequest(request *tallyv1.SubmitStreamRequest) (uint64, error) {
 	count := len(request.GetCommands())
-	if count > maxCommands {
+	if max(count, len(request.GetExpect())) > maxCommands {
 		return 0, errTooManyCommands
+	}
+	if err := n.expect(request.GetExpect()); err != nil {
+		return 0, err
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -164,9 +174,32 @@ func (n *session) answer(first uint64, outcomes []voter.Outcome) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for i, o := range outcomes {
-		n.ready = append(n.ready, answer{first + uint64(i), o})
+		n.ready = append(n.ready, answer{sequence: first + uint64(i), Outcome: o})
 	}
 	n.schedule()
+}
+
+// expect has the voter answer for commands that the client gives to another. Nothing is owed for them.
+func (n *session) expect(leaves [][]byte) error {
+	for _, leaf := range leaves {
+		if len(leaf) != len(verify.Hash{}) {
+			return errLeaf
+		}
+		sequence := n.expected
+		if n.expected++; n.Voter == nil {
+			continue
+		}
+		n.Voter.Expect(verify.Hash(leaf), n.submitter, func(o voter.Outcome) {
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			if n.err == nil {
+				n.addUnanswered(1)
+				n.ready = append(n.ready, answer{sequence, true, o})
+				n.schedule()
+			}
+		})
+	}
+	return nil
 }
 
 // schedule hands the session to the writers if it has something to send. The caller holds mu.

@@ -52,6 +52,9 @@ type Report struct {
 // Membership is the one that certifies the next slot.
 func (c *Core) Membership() verify.Membership { return c.members }
 
+// Leader is the seat that leads the present term, or NoLeader.
+func (c *Core) Leader() int { return c.term.plan.Leader }
+
 // Retired reports whether this voter's identity has been swapped out.
 func (c *Core) Retired() bool {
 	return !c.displaced && !c.seated() && c.used[c.cfg.Identity] && c.base.cluster == c.cluster

@@ -15,14 +15,14 @@ var latencyBoundsMS = [...]float64{1, 2, 3, 5, 7.5, 10, 12.5, 15, 17.5, 20, 25, 
 
 // timedVoter measures how long a voter's commands take. It costs one clock reading a batch.
 type timedVoter struct {
-	voter  *voter.Voter
+	*voter.Voter
 	counts [len(latencyBoundsMS) + 1]atomic.Uint64
 	sumUS  atomic.Uint64
 }
 
 func (t *timedVoter) Submit(entries []verify.Entry, done func([]voter.Outcome)) error {
 	start := time.Now()
-	return t.voter.Submit(entries, func(outcomes []voter.Outcome) {
+	return t.Voter.Submit(entries, func(outcomes []voter.Outcome) {
 		took, saved := uint64(time.Since(start).Microseconds()), uint64(0)
 		for i := range outcomes {
 			if outcomes[i].Err == nil {

@@ -43,7 +43,7 @@ func (n *node) open() (err error) {
 		}); err != nil {
 			return err
 		}
-		n.timed.voter, serving.Voter = n.voter, &n.timed
+		n.timed.Voter, serving.Voter = n.voter, &n.timed
 	}
 	n.feed = learner.New(learner.Config{
 		Replica: n.replica, Transport: n.transport, Address: s.Address, Seeds: s.Peers, Thin: s.Thin, FanOut: s.FanOut, Archived: s.Archive != "",

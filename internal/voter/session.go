@@ -130,6 +130,7 @@ func (s *session) prepare(out consensus.Output) {
 	if s.following.Swap(out.Follow) != out.Follow {
 		wait.Nudge(s.follows)
 	}
+	s.voter.leader.Store(int32(s.core.Leader()))
 	refusal := s.core.Accepting()
 	if refusal != nil && s.core.Retired() {
 		refusal = ErrRetired
@@ -218,6 +219,9 @@ func (s *session) accept(b verify.Block, at []store.Position) (verify.Verified, 
 	verified, err := s.voter.cfg.Replica.Accept(b, at)
 	if verified.Handover() != nil {
 		wait.Nudge(s.prunes)
+	}
+	if err == nil {
+		s.voter.expected.meet(verified.Block(), time.Since(s.voter.started))
 	}
 	return verified, err
 }

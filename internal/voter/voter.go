@@ -73,10 +73,12 @@ type Voter struct {
 	keys     *keyring
 	links    *links
 	intake   intake
+	expected expectations
 	swapping sync.Mutex
 
 	session atomic.Pointer[session] // nil while no core runs
 	latency atomic.Int64
+	leader  atomic.Int32
 }
 
 // Open locks the voter's continuity mark and reads its keys. It starts nothing.
@@ -84,6 +86,7 @@ func Open(cfg Config) (*Voter, error) {
 	v := &Voter{cfg: cfg, identity: cfg.Transport.Identity().Name, started: time.Now()}
 	v.links = newLinks(cfg)
 	v.intake.refusal = ErrUnavailable
+	v.leader.Store(consensus.NoLeader)
 	var err error
 	if v.keys, err = openKeyring(cfg.FS, cfg.Dir); err != nil {
 		return nil, err
@@ -155,6 +158,12 @@ func (v *Voter) awaitLog(ctx context.Context) error {
 
 // Latency is the recent time from one of this voter's batches to its certificate.
 func (v *Voter) Latency() time.Duration { return time.Duration(v.latency.Load()) }
+
+// Leader is the seat that led when the core last ran.
+func (v *Voter) Leader() (seat int, ok bool) {
+	seat = int(v.leader.Load())
+	return seat, seat != consensus.NoLeader
+}
 
 // Peers returns the addresses that other voters have lately given as the membership's. They help a
 // voter whose own log is too old to name a live one. Nothing vouches for them.

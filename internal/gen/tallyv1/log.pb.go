@@ -261,7 +261,10 @@ type SubmitStreamRequest struct {
 	// Asks for a response with pong set, at once.
 	Ping bool `protobuf:"varint,2,opt,name=ping,proto3" json:"ping,omitempty"`
 	// The newest membership epoch that the client knows. The voter sends every later handover, once.
-	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The leaf hashes of this client's commands that it is sending to another voter. If this voter
+	// certifies one within a second, it sends the receipt too. They are numbered from 0, apart from commands.
+	Expect        [][]byte `protobuf:"bytes,4,rep,name=expect,proto3" json:"expect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -317,6 +320,13 @@ func (x *SubmitStreamRequest) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *SubmitStreamRequest) GetExpect() [][]byte {
+	if x != nil {
+		return x.Expect
+	}
+	return nil
+}
+
 type SubmitStreamResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Outcomes []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
@@ -324,7 +334,9 @@ type SubmitStreamResponse struct {
 	Certificate []byte `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	Pong        bool   `protobuf:"varint,3,opt,name=pong,proto3" json:"pong,omitempty"`
 	// Membership changes in binary form, oldest first.
-	Handovers     [][]byte `protobuf:"bytes,4,rep,name=handovers,proto3" json:"handovers,omitempty"`
+	Handovers [][]byte `protobuf:"bytes,4,rep,name=handovers,proto3" json:"handovers,omitempty"`
+	// The leader's place in the membership, counting from 1, or 0 if this voter knows of none.
+	Leader        uint32 `protobuf:"varint,5,opt,name=leader,proto3" json:"leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -387,6 +399,13 @@ func (x *SubmitStreamResponse) GetHandovers() [][]byte {
 	return nil
 }
 
+func (x *SubmitStreamResponse) GetLeader() uint32 {
+	if x != nil {
+		return x.Leader
+	}
+	return 0
+}
+
 // Outcome is the answer to one command of a stream.
 type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -399,7 +418,9 @@ type Outcome struct {
 	Index  uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
 	Result []byte `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
 	// The inclusion proof's hashes, end to end.
-	Proof         []byte `protobuf:"bytes,6,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof []byte `protobuf:"bytes,6,opt,name=proof,proto3" json:"proof,omitempty"`
+	// The sequence counts the stream's expected leaves, and not its commands.
+	Expected      bool `protobuf:"varint,7,opt,name=expected,proto3" json:"expected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -474,6 +495,13 @@ func (x *Outcome) GetProof() []byte {
 		return x.Proof
 	}
 	return nil
+}
+
+func (x *Outcome) GetExpected() bool {
+	if x != nil {
+		return x.Expected
+	}
+	return false
 }
 
 type GetCertificateRequest struct {
@@ -1599,23 +1627,26 @@ const file_tally_v1_log_proto_rawDesc = "" +
 	"\acommand\x18\x01 \x01(\v2\x11.tally.v1.CommandR\acommand\"Y\n" +
 	"\x0eSubmitResponse\x12%\n" +
 	"\x05entry\x18\x01 \x01(\v2\x0f.tally.v1.EntryR\x05entry\x12 \n" +
-	"\vcertificate\x18\x02 \x01(\tR\vcertificate\"n\n" +
+	"\vcertificate\x18\x02 \x01(\tR\vcertificate\"\x86\x01\n" +
 	"\x13SubmitStreamRequest\x12-\n" +
 	"\bcommands\x18\x01 \x03(\v2\x11.tally.v1.CommandR\bcommands\x12\x12\n" +
 	"\x04ping\x18\x02 \x01(\bR\x04ping\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x99\x01\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06expect\x18\x04 \x03(\fR\x06expect\"\xb1\x01\n" +
 	"\x14SubmitStreamResponse\x12-\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x11.tally.v1.OutcomeR\boutcomes\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\fR\vcertificate\x12\x12\n" +
 	"\x04pong\x18\x03 \x01(\bR\x04pong\x12\x1c\n" +
-	"\thandovers\x18\x04 \x03(\fR\thandovers\"\xae\x01\n" +
+	"\thandovers\x18\x04 \x03(\fR\thandovers\x12\x16\n" +
+	"\x06leader\x18\x05 \x01(\rR\x06leader\"\xca\x01\n" +
 	"\aOutcome\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12+\n" +
 	"\arefusal\x18\x02 \x01(\x0e2\x11.tally.v1.RefusalR\arefusal\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06result\x18\x05 \x01(\fR\x06result\x12\x14\n" +
-	"\x05proof\x18\x06 \x01(\fR\x05proof\"J\n" +
+	"\x05proof\x18\x06 \x01(\fR\x05proof\x12\x1a\n" +
+	"\bexpected\x18\a \x01(\bR\bexpected\"J\n" +
 	"\x15GetCertificateRequest\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\"j\n" +
 	"\x16GetCertificateResponse\x12.\n" +

@@ -1,0 +1,93 @@
+package client
+
+import "time"
+
+// While one voter is out, the follower holds each certificate first, and the leader half a round
+// trip later. So a client that is near neither sends its commands to the leader, and has the
+// follower expect them and send their receipts. The command then goes once round a triangle, where
+// it would go there and back along two of its sides.
+const (
+	// minDetour is the distance to the nearest voter below which the gain, which is at most that distance, is not worth a second receipt.
+	minDetour = 4 * time.Millisecond
+	// maxExpected bounds the commands that a voter is told of, counted from the oldest without a receipt.
+	maxExpected = 4096
+)
+
+// chooseDetour sets pickup, and may move home to the leader.
+func (r *router) chooseDetour() {
+	r.pickup = nil
+	next, last := r.routes[(r.home.seat+1)%len(r.routes)], r.routes[(r.home.seat+2)%len(r.routes)]
+	if !r.home.fit() || next.fit() == last.fit() {
+		return
+	}
+	other := next
+	if last.fit() {
+		other = last
+	}
+	if min(r.home.distance(), other.distance()) < minDetour {
+		return
+	}
+	switch newestWord(r.home, other) {
+	case r.home.seat:
+		r.pickup = other
+	case other.seat:
+		r.home, r.pickup = other, r.home
+	}
+}
+
+func (r *route) fit() bool { return r.up && !r.isBenched() }
+
+// newestWord is the seat that leads, by the word of the voter that spoke last. It is -1 for none.
+func newestWord(a, b *route) int {
+	if b.heard.After(a.heard) {
+		a = b
+	}
+	return int(a.leader) - 1
+}
+
+// collected notes a checked receipt from a voter that only expected the command, and reports whether it is the call's first.
+func (r *router) collected(k *call, now time.Time) bool {
+	if !r.finish(k) {
+		return false
+	}
+	for _, f := range k.copies {
+		if f != nil {
+			f.lost = now
+		}
+	}
+	return true
+}
+
+// expected is the commands that one voter has been told to expect. It owes no answer for them.
+type expected struct {
+	calls  []*call // from the oldest without a receipt on; calls[i] has sequence number first+i
+	first  uint64
+	unsent [][]byte
+}
+
+func (e *expected) add(k *call) {
+	e.trim()
+	if len(e.calls) < maxExpected && len(e.unsent) < maxExpected {
+		e.calls, e.unsent = append(e.calls, k), append(e.unsent, k.leaf[:])
+	}
+}
+
+func (e *expected) trim() {
+	for len(e.calls) > 0 && e.calls[0].finished {
+		e.calls[0] = nil
+		e.calls, e.first = e.calls[1:], e.first+1
+	}
+}
+
+func (e *expected) takeUnsent() (leaves [][]byte) {
+	leaves, e.unsent = e.unsent, nil
+	return leaves
+}
+
+// call returns the command with this sequence number if it still waits for a receipt, or nil.
+func (e *expected) call(sequence uint64) *call {
+	if i := sequence - e.first; i < uint64(len(e.calls)) && !e.calls[i].finished {
+		return e.calls[i]
+	}
+	return nil
+}

@@ -1,0 +1,58 @@
+package client
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestAClientWhoseVoterIsOutGoesRoundTheTriangle(t *testing.T) {
+	for name, seats := range map[string][2]int{"the nearer leads": {second, far}, "the farther leads": {far, second}} {
+		t.Run(name, func(t *testing.T) {
+			atRates(t, func(w *world, perSecond int) {
+				leader, follower := seats[0], seats[1]
+				w.kill(near, 3*time.Second)
+				w.leader, w.voters[second].commit, w.voters[far].commit = leader, 28*ms, 28*ms
+				w.load(perSecond, time.Second)
+				w.run(200 * ms)
+				w.load(perSecond, time.Second)
+				w.wantHomes(leader)
+				w.wantWorstUnder(31 * ms) // there and back takes 40 at best
+				if copies := w.voters[follower].received; copies > 0 {
+					w.t.Errorf("the follower got %d commands", copies)
+				}
+
+				w.load(perSecond, 3*time.Second)
+				if w.router.home.seat != near || w.router.pickup != nil {
+					w.t.Errorf("with all three back, home is %d and pickup %v", w.router.home.seat, w.router.pickup)
+				}
+			})
+		})
+	}
+}
+
+func TestAClientBesideAVoterTakesNoDetour(t *testing.T) {
+	atRates(t, func(w *world, perSecond int) {
+		w.kill(far, time.Hour)
+		w.leader = second
+		w.load(perSecond, 2*time.Second)
+		w.wantHomes(near)
+		if told := w.voters[near].expected + w.voters[second].expected; told > 0 {
+			w.t.Errorf("voters were told to expect %d commands", told)
+		}
+	})
+}
+
+func TestACommandNeedsNoAnswerFromTheVoterThatExpectsIt(t *testing.T) {
+	atRates(t, func(w *world, perSecond int) {
+		w.kill(near, time.Hour)
+		w.leader, w.voters[far].expectsNothing = second, true // as an earlier release does
+		w.run(time.Second)
+		w.load(perSecond, 3*time.Second)
+		w.wantWorstUnder(27 * ms)
+		w.run(2 * time.Second)
+		if kept := slices.Concat(w.router.routes[far].expected.calls, w.router.routes[second].expected.calls); len(kept) > 0 {
+			w.t.Errorf("%d finished commands are kept", len(kept))
+		}
+	})
+}

@@ -1,0 +1,40 @@
+package voter
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tally/internal/logtest"
+)
+
+func TestAnExpectationIsMetOnceForItsSubmitterWhileItIsFresh(t *testing.T) {
+	log := logtest.New("expect")
+	log.Fill(3)
+	block := log.Append(logtest.Entry(10), logtest.Entry(11), logtest.Entry(12), logtest.Entry(13))
+	var e expectations
+	var met []uint64
+	expect := func(n int, submitter string, at time.Duration) {
+		e.add(logtest.Entry(n).Leaf(), expectation{submitter, func(o Outcome) { met = append(met, o.Index) }}, at)
+	}
+	expect(10, "alice", 0)
+	expect(11, "alice", expectGeneration)
+	expect(12, "mallory", expectGeneration)
+	expect(13, "alice", 2*expectGeneration)
+	expect(14, "alice", 2*expectGeneration)
+	e.meet(block, 2*expectGeneration)
+	e.meet(block, 2*expectGeneration)
+	if slices.Sort(met); !slices.Equal(met, []uint64{4, 6}) {
+		t.Errorf("the entries at %v were reported, want 4 and 6", met)
+	}
+}
+
+func TestExpectationsAreBounded(t *testing.T) {
+	var e expectations
+	for n := range maxExpectations + 10 {
+		e.add([32]byte{byte(n), byte(n >> 8), byte(n >> 16)}, expectation{}, 0)
+	}
+	if len(e.young) != maxExpectations {
+		t.Errorf("%d are kept", len(e.young))
+	}
+}
