@@ -20,7 +20,7 @@ const (
 	// A voter certifies every millisecond, and each certificate costs every learner two signature
 	// checks. So it gathers liveBytes of entries under one, and under a light load waits the longer
 	// the more learners that saves work for. Relays pass chunks on at once, so the wait is paid once.
-	minGather     = 2 * time.Millisecond
+	gatherStep    = 2 * time.Millisecond
 	gatherForFew  = 10 * time.Millisecond
 	gatherForEach = 500 * time.Microsecond
 	maxGather     = 70 * time.Millisecond
@@ -89,9 +89,9 @@ func (t *tip) unwanted() bool {
 	return t.subscribers == 0
 }
 
-// pump fills a voter's tip from its store. A learner adds the blocks that it accepts instead.
+// pump fills a voter's tip from its store. A learner adds the blocks that it verifies instead.
 func (t *tip) pump(ctx context.Context, learners func() int) {
-	for readAt := time.Now(); ctx.Err() == nil; {
+	for entrySize := uint64(liveBytes); ctx.Err() == nil; {
 		head := t.log.Head()
 		last, started := t.last()
 		if t.unwanted() {
@@ -104,18 +104,26 @@ func (t *tip) pump(ctx context.Context, learners func() int) {
 		chunk := emptyChunk(head)
 		if started && last.Size < head.Size {
 			if read, err := t.log.Read(last.Size, liveBytes*5/4); err == nil {
-				chunk = read
+				chunk, entrySize = read, max(1, uint64(read.bytes())/max(1, read.Certificate.Size-read.First))
 			}
 		}
 		if t.add(chunk); chunk.Certificate.Size >= head.Size {
-			took := min(time.Since(readAt), 2*maxGather)
-			readAt = time.Now()
-			limit := min(maxGather, gatherForFew+gatherForEach*time.Duration(learners()))
-			gather := max(minGather, min(limit, took*liveBytes/time.Duration(chunk.bytes()+1)))
-			if at := t.barrierAt.Load(); at != nil && time.Since(*at) < barrierHurry {
-				gather = min(gather, gatherForEach*time.Duration(learners()))
-			}
-			wait.Sleep(ctx, gather)
+			t.gather(ctx, chunk.Certificate.Size+liveBytes*3/4/entrySize, gatherForEach*time.Duration(learners()))
+		}
+	}
+}
+
+// gather waits until the log has reached a size, or for as long as is justified. forAll is the learners' part of that.
+func (t *tip) gather(ctx context.Context, size uint64, forAll time.Duration) {
+	began := time.Now()
+	for {
+		limit := min(maxGather, gatherForFew+forAll)
+		if at := t.barrierAt.Load(); at != nil && time.Since(*at) < barrierHurry {
+			limit = min(limit, forAll)
+		}
+		left := limit - time.Since(began)
+		if left <= 0 || !wait.Sleep(ctx, min(left, gatherStep)) || t.log.Head().Size >= size {
+			return
 		}
 	}
 }
