@@ -4,7 +4,7 @@
 // along the graph that package relay builds. Certificates and entries flow down that graph;
 // barrier nonces and reports on lag flow up.
 //
-// No source is trusted. A block is passed on only after the local Log has verified and stored it,
+// No source is trusted. A block is passed on only once it is verified against the local Log,
 // and a source that sends a bad one is dropped. Each child is served by its own goroutine from
 // its own place in the log, so a slow one delays nobody and costs one block of memory.
 package feed
@@ -45,10 +45,15 @@ type Head struct {
 	Size        uint64
 	Certificate verify.Certificate // zero until a block has ended at Size
 	Order       []byte
-	Membership  verify.Membership // the newest known
-	Inherited   uint64            // the size of a successor cluster's base, which perhaps only a learner holds
-	Next        <-chan struct{}   // closed when there is a newer head
+	Trust       verify.Trust
+	Next        <-chan struct{} // closed when there is a newer head
 }
+
+// seats are those of the newest membership known.
+func (h Head) seats() [verify.Seats]verify.Seat { return h.Trust.History().Membership().Seats }
+
+// inherited is the size of a successor cluster's base, which perhaps only a learner holds.
+func (h Head) inherited() uint64 { return h.Trust.History().Genesis().Inherited() }
 
 func (h Head) position() relay.Position {
 	return relay.Position{Size: h.Size, Time: h.Certificate.Time}
@@ -234,7 +239,7 @@ func (n *Node) noteHead() {
 			n.graph.Progress(now, head.position())
 		}
 		var voters []string
-		for _, seat := range head.Membership.Seats {
+		for _, seat := range head.seats() {
 			if seat.Identity != n.cfg.Name {
 				voters = append(voters, seat.Address)
 			}

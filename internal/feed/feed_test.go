@@ -392,3 +392,34 @@ func TestLearnerGetsTheLogFromStoppedVoters(t *testing.T) {
 	})
 	c.awaitSize(size, c.learners(3)...)
 }
+
+func TestRelayPassesOnWhatItHasVerifiedAndNotYetStored(t *testing.T) {
+	c := newCluster(t)
+	blocks := []verify.Block{c.log.Fill(10), c.log.Fill(10), c.log.Fill(10)}
+	n := c.learner("relay")
+	defer n.tip.subscribe()()
+	f := forwarder{node: n.Node}
+	passedOn := func(c Chunk) uint64 {
+		a := &arrival{seal: seal{First: c.First, Certificate: c.Certificate, Order: c.Order}}
+		if err := a.add(slices.Concat(c.Entries...)); err != nil {
+			t.Fatal(err)
+		}
+		f.forward(a)
+		last, _ := n.tip.last()
+		return last.Size
+	}
+	if got := passedOn(chunkOf(blocks[0])); got != 0 {
+		t.Errorf("a node whose log takes no blocks passed on %d entries", got)
+	}
+	f.allowed.Store(true)
+	if got := passedOn(chunkOf(blocks[1])); got != 0 {
+		t.Errorf("%d entries were passed on across a gap", got)
+	}
+	if passedOn(chunkOf(blocks[0])); passedOn(chunkOf(blocks[1])) != 20 || n.log.Head().Size != 0 {
+		t.Error("two true blocks were not passed on ahead of the log")
+	}
+	spoilt := chunkOf(blocks[2])
+	if flipBit(&spoilt); passedOn(spoilt) != 20 || passedOn(chunkOf(blocks[2])) != 20 {
+		t.Error("a false block, or one after it, was passed on")
+	}
+}

@@ -40,7 +40,7 @@ func newMemLog(g verify.Genesis) *memLog {
 func (m *memLog) Head() Head {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	h := Head{Size: m.trust.Size(), Membership: m.trust.History().Membership(), Next: m.next}
+	h := Head{Size: m.trust.Size(), Trust: m.trust, Next: m.next}
 	if len(m.blocks) > 0 {
 		last := m.blocks[len(m.blocks)-1]
 		h.Certificate, h.Order = last.Certificate, last.Order

@@ -53,11 +53,11 @@ func (n *Node) followOnce(ctx context.Context, accept func(verify.Block) error, 
 		// Once a stream has run dry, only a source that is ahead will do. Otherwise two neighbours that lag
 		// equally, such as a seat's old and new holder, answer each other first and follow each other for ever.
 		ahead := o.Size > head.Size || o.Time > head.Certificate.Time
-		return o.Voter && o.Oldest <= head.Size && o.Size >= max(head.Size, head.Inherited) && o.Time >= head.Certificate.Time &&
+		return o.Voter && o.Oldest <= head.Size && o.Size >= max(head.Size, head.inherited()) && o.Time >= head.Certificate.Time &&
 			(ahead || *shunned == "")
 	})
 	// Only a voter streams to a voter, and only a source that holds the next entry is of use.
-	streams := slices.DeleteFunc(slices.Clone(sources), func(s *source) bool { return !s.Voter || s.Oldest > head.Size || s.Size < head.Inherited })
+	streams := slices.DeleteFunc(slices.Clone(sources), func(s *source) bool { return !s.Voter || s.Oldest > head.Size || s.Size < head.inherited() })
 	if len(streams) > 1 {
 		streams = slices.DeleteFunc(streams, func(s *source) bool { return s.address == *shunned })
 	}

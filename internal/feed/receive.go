@@ -108,6 +108,8 @@ type inbox struct {
 	room     *semaphore.Weighted
 	held     *arrival // taken out, and not merged
 	err      error    // why arrivals was closed
+	// preview, unless nil, sees each arrival first, on the goroutine that reads.
+	preview func(*arrival)
 }
 
 func newInbox() *inbox {
@@ -121,6 +123,9 @@ func (in *inbox) fill(ctx context.Context, c *conn, other func(any) error) {
 		var a *arrival
 		if a, in.err = readArrival(c, other); in.err != nil {
 			return
+		}
+		if in.preview != nil {
+			in.preview(a)
 		}
 		if in.err = in.room.Acquire(ctx, int64(min(a.bytes, inboxBytes))); in.err != nil {
 			return

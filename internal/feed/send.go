@@ -75,6 +75,10 @@ func (s *sender) feedChild(ctx context.Context) error {
 			waitFor(ctx, wait)
 			continue
 		} else if !found {
+			if head := s.node.cfg.Log.Head(); head.Size <= from { // The tip has run ahead of the store.
+				waitFor(ctx, head.Next)
+				continue
+			}
 			chunk, err = s.read(ctx, from, chunkBytes)
 		}
 		if err == nil {

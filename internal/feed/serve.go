@@ -141,7 +141,7 @@ func (n *Node) serveRange(ctx context.Context, c *conn, r request) error {
 func (n *Node) offer() offer {
 	head := n.cfg.Log.Head()
 	o := offer{Oldest: n.cfg.Log.Oldest(), Size: head.Size, Time: head.Certificate.Time, Thin: n.cfg.Thin, Voter: n.cfg.Voter}
-	for _, seat := range head.Membership.Seats {
+	for _, seat := range head.seats() {
 		o.Voters = append(o.Voters, seat.Address)
 	}
 	return o

@@ -45,7 +45,8 @@ func (n *Node) dial(l *link) error {
 	if !ok || !adopted {
 		return nil
 	}
-	u := upstream{node: n, link: l, inbox: newInbox()}
+	u := upstream{node: n, link: l, inbox: newInbox(), forwarder: forwarder{node: n}}
+	u.inbox.preview = u.forwarder.forward
 	go u.inbox.fill(l.ctx, c, func(m any) error {
 		message, ok := m.(relay.Message)
 		if !ok {
@@ -62,6 +63,7 @@ type upstream struct {
 	node      *Node
 	link      *link
 	inbox     *inbox
+	forwarder forwarder
 	serial    uint32
 	fetchedAt time.Time
 }
@@ -84,6 +86,7 @@ func (u *upstream) follow(sourceSize uint64) error {
 		if err == nil {
 			err = judged(u.node.accept(block))
 		}
+		u.forwarder.allowed.Store(err == nil)
 		switch {
 		case errors.Is(err, errForged):
 			return err
@@ -141,7 +144,7 @@ func (u *upstream) fetchElsewhere() bool {
 	return n.cfg.Log.Head().Size > before
 }
 
-// accept gives a block to a learner's log, and then to its children.
+// accept gives a block to a learner's log, and then to its children if they do not have it yet.
 func (n *Node) accept(b verify.Block) error {
 	n.accepting.Lock() // an old parent's last block may meet a new one's first
 	defer n.accepting.Unlock()

@@ -112,8 +112,7 @@ type replicaLog struct{ replica *replica.Replica }
 
 func (r replicaLog) Head() feed.Head {
 	v := r.replica.View()
-	history := v.Trust.History()
-	return feed.Head{Size: v.Size, Certificate: v.Certificate, Order: v.Order, Membership: history.Membership(), Inherited: history.Genesis().Inherited(), Next: v.Next}
+	return feed.Head{Size: v.Size, Certificate: v.Certificate, Order: v.Order, Trust: v.Trust, Next: v.Next}
 }
 
 func (r replicaLog) Oldest() uint64 { return r.replica.Store().First() }
