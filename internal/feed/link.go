@@ -54,7 +54,6 @@ func (n *Node) step(f func(now time.Duration)) {
 	for _, effect := range n.graph.Effects() {
 		if effect.Action == relay.Dial {
 			l := n.newLink(effect.Link, effect.Address)
-			l.send(effect.Message)
 			n.tasks.Go(func() { n.endLink(l, n.dial(l)) })
 		} else if l := n.links[effect.Link]; l != nil {
 			n.carryOut(l, effect)

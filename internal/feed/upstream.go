@@ -27,6 +27,7 @@ func (n *Node) dial(l *link) error {
 	}
 	c := newConn(l.ctx, tc)
 	go l.drain(c)
+	n.step(func(now time.Duration) { n.graph.Connected(now, l.id) })
 	answer, err := c.read()
 	if err != nil {
 		return err

@@ -17,10 +17,10 @@ const (
 	maxLeaving = 2
 	// tolerance is how far a source may be behind the node that joins it: depth, plus a report's age.
 	tolerance    = time.Second
-	usefulLead   = 150 * time.Millisecond
 	liftInterval = time.Second
 	rootInterval = 4 * time.Second // between tries at another voter's slot
 	shedInterval = 500 * time.Millisecond
+	mendTime     = 3 * time.Second
 	accusedTime  = time.Second // for which nobody is sent to a child that failed someone
 	regainTime   = 30 * time.Second
 )
@@ -32,7 +32,8 @@ type child struct {
 	Report
 	expected uint32 // the weight that was sent its way since its last report
 	heardAt  time.Duration
-	trails   time.Duration // how far behind this node it was then
+	trails   bool     // this node was ahead of it then
+	starving sighting // its first report since it has been starved of what is here, or zero
 	leaving  bool
 	leaveBy  time.Duration
 
@@ -88,7 +89,12 @@ func (n *Node) onReport(link Link, m Report) {
 		if n.now-c.heardAt > outageTime {
 			c.excusedUntil = n.now + outageTime
 		}
-		c.Report, c.heardAt, c.trails = m, n.now, n.watch.at.lead(m.At)
+		c.Report, c.heardAt, c.trails = m, n.now, n.watch.ahead(n.now, m.At)
+		if !c.Starved || !c.trails {
+			c.starving = sighting{}
+		} else if c.starving == (sighting{}) {
+			c.starving = sighting{m.At, n.now}
+		}
 	}
 }
 
@@ -146,14 +152,17 @@ func (n *Node) unfit(m Join) (Reason, bool) {
 	switch {
 	case m.Class < n.cfg.Class, lead < -tolerance, len(n.parent.path) >= maxDepth-2, m.ID == n.cfg.ID, onPath(n.parent.path, m.ID):
 		return Unfit, true
-	case n.failing():
-		// While the voters are stopped, the log so far should still reach those who lack it.
-		return Unfit, !n.rooted() || n.watch.at.Size <= m.At.Size || !n.cfg.Root && lead < tolerance
+	case !n.rooted(), n.failing() && lead < -usefulLead:
+		// Being late is not enough: when the voters are slow, everyone is, and still needs a parent.
+		return Unfit, true
 	case m.Late && n.now-n.watch.resumedAt < gainWindow:
 		return Unfit, true // the outage was this node's too, and the log is on its way down
 	case m.Late && slices.ContainsFunc(n.children, excused):
 		return Unfit, true // likewise for the child that it hangs from
-	case m.Late && lead < usefulLead:
+	case m.Late && !n.watch.ahead(n.now, m.At):
+		if !n.watch.arriving(n.now) {
+			return Unfit, true
+		}
 		return NotAhead, true
 	}
 	return 0, false
@@ -163,7 +172,8 @@ func (n *Node) unfit(m Join) (Reason, bool) {
 func (n *Node) sourcesFor(m Join) (list []*child) {
 	for class := Full; class <= m.Class; class++ {
 		for _, c := range n.holders(class) {
-			if !n.silent(c) && !c.Failing && c.At.lead(m.At) > -tolerance && n.now >= c.accusedUntil {
+			failing := c.Failing && c.trails // If it has all that is here, the fault is not below this node.
+			if !n.silent(c) && !failing && c.At.lead(m.At) > -tolerance && n.now >= c.accusedUntil {
 				list = append(list, c)
 			}
 		}
@@ -184,7 +194,7 @@ func (n *Node) makeRoom(m Join, below []*child) bool {
 	}
 	out := holders[0]
 	switch {
-	case m.Weight > 2*out.Weight && n.watch.at.lead(m.At) < 2*tolerance:
+	case m.Weight > 2*out.Weight && !n.failing() && n.watch.at.lead(m.At) < 2*tolerance:
 		// Heavy subtrees go up and light ones down, which keeps the graph shallow.
 	case len(below) == 0 && !m.Optional && leaving == 0:
 		// Nobody below is of use to the asker, so the slots are in the wrong hands.

@@ -77,7 +77,7 @@ func TestHerdBuildsAShallowGraph(t *testing.T) {
 }
 
 func TestBadRelayCostsUnderASecond(t *testing.T) {
-	conducts := map[string]conduct{"dies": dead, "stalls": frozen, "withholds": withholding, "trickles": trickling, "forges": forging}
+	conducts := map[string]conduct{"dies": dead, "stalls": frozen, "withholds": withholding, "trickles": trickling, "forges": forging, "makes excuses": excusing}
 	for name, c := range conducts {
 		t.Run(name, func(t *testing.T) {
 			var stalest time.Duration

@@ -47,7 +47,7 @@ type Action uint8
 
 // The actions.
 const (
-	Dial   Action = iota // connect Link to Address, then send Message
+	Dial   Action = iota // connect Link to Address, then call Connected
 	Send                 // send Message on Link
 	Close                // close Link, once what was sent on it has left
 	Feed                 // Link is a child now: serve it the log

@@ -9,7 +9,7 @@ const (
 	reportInterval = 250 * time.Millisecond
 	// A fault shows in a whole subtree at once, and only its top should move. So a node
 	// waits this much longer when its parent says that the fault lies further up.
-	repairGrace = 350 * time.Millisecond
+	repairGrace = 250 * time.Millisecond
 	// A move that did not help points at this node's own link, so it waits longer before the next.
 	maxRest    = 30 * time.Second
 	settleTime = 10 * time.Second
@@ -24,6 +24,7 @@ type parent struct {
 	repairing  bool
 	repairedAt time.Duration
 	culprit    string
+	eviction   *Move // put off until the log is on time
 	lightest   [classes]uint32
 
 	reported   Report
@@ -69,6 +70,11 @@ func (n *Node) judgeParent() {
 		n.seek(late, nil)
 		n.search.fail(p.address)
 		n.search.suspects.add(p.address, n.now)
+		if n.watch.doubtAt == 0 {
+			n.watch.doubtAt = n.now + voterRespite + n.upTo(doubtSpread/time.Duration(n.weight()))
+		}
+	case !failing && !p.repairing && p.eviction != nil && n.search.goal < displaced:
+		n.seek(displaced, p.eviction.To)
 	case !failing && n.search.goal == late:
 		n.endSearch()
 	}
@@ -112,6 +118,8 @@ func (n *Node) onBeat(m Beat) {
 
 func (n *Node) onMove(m Move) {
 	switch {
+	case !m.Optional && (n.search.goal == late || n.parent.repairing): // A parent that is failing its child does not steer it.
+		n.parent.eviction = &m
 	case !m.Optional && n.search.goal < displaced:
 		n.seek(displaced, m.To)
 	case m.Optional && n.search.goal == content && n.watch.at.Size >= n.parent.heldSize:
@@ -147,10 +155,10 @@ func (n *Node) report() {
 	n.send(p.link, r)
 }
 
-// failing says that this node would make a bad parent now.
+// failing says that the log is late here, whoever is at fault.
 func (n *Node) failing() bool {
 	if n.cfg.Root {
-		return n.now-n.watch.arrivedAt > patience
+		return !n.watch.arriving(n.now)
 	}
 	return !n.rooted() || n.watch.failing(n.now, patience, stuckTime) && n.now-n.parent.sinceAt > gainWindow
 }

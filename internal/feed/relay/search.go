@@ -15,7 +15,9 @@ const (
 	orphanPause  = 800 * time.Millisecond // the longest pause of a node with no parent
 	latePause    = 2 * time.Second
 	voterRespite = 3 * time.Second
-	grudgeTime   = 30 * time.Second
+	// When the log is late everywhere, the learners take about this long to hear it from a voter, the heaviest first.
+	doubtSpread = 30 * time.Second
+	grudgeTime  = 30 * time.Second
 )
 
 // goal is why a node is looking for a parent, in order of urgency.
@@ -46,6 +48,7 @@ type search struct {
 	pause     time.Duration
 	startedAt time.Duration
 	rounds    int
+	witnesses int  // the relays that were found to have no more than this node
 	answered  bool // someone has, since the search began
 	outrun    bool // some source is known to be well ahead, so the fault is not the voters'
 
@@ -79,7 +82,7 @@ func (n *Node) candidates() (list []string) {
 	if len(n.parent.path) == 2 {
 		list = append(list, n.parent.path[0].Address)
 	}
-	known := n.shuffled(n.search.known)
+	known := n.shuffled(n.Peers())
 	return slices.Concat(list, known[:min(len(known), 2)], n.shuffled(n.cfg.Seeds), n.shuffled(n.voters))
 }
 
@@ -89,7 +92,7 @@ func (n *Node) shuffled(addresses []string) []string {
 	return out
 }
 
-// ask sends the next Join, if one is due.
+// ask dials the next address, if one is due.
 func (n *Node) ask() {
 	s := &n.search
 	if s.goal == content {
@@ -114,6 +117,17 @@ func (n *Node) ask() {
 	}
 	link := n.Accept()
 	s.attempts = append(s.attempts, attempt{link: link, address: address, at: n.now})
+	n.effects = append(n.effects, Effect{Action: Dial, Link: link, Address: address})
+}
+
+// Connected reports that a dialled link is open. Only now is the Join made: after a slow handshake,
+// an old position would make any source seem to be ahead.
+func (n *Node) Connected(now time.Duration, link Link) {
+	n.now = now
+	s := &n.search
+	if !slices.ContainsFunc(s.attempts, func(a attempt) bool { return a.link == link }) {
+		return
+	}
 	join := Join{
 		Hop: Hop{n.cfg.ID, n.cfg.Address}, Class: n.cfg.Class, Weight: n.weight(), At: n.watch.at,
 		Late: s.goal == late && !s.outrun, Optional: s.goal == climbing, Failed: slices.Clone(s.failed),
@@ -121,7 +135,7 @@ func (n *Node) ask() {
 	if join.Optional {
 		join.Leaving = n.parent.address
 	}
-	n.effects = append(n.effects, Effect{Action: Dial, Link: link, Address: address, Message: join})
+	n.send(link, join)
 }
 
 // cutOff says that the node has asked everyone and heard nothing, not even from its parent, so its own
@@ -154,7 +168,8 @@ func (n *Node) worthAsking(address string) bool {
 		return s.goal == late && s.rounds > 0 // the connection alone may be at fault
 	case slices.Contains(n.voters, address):
 		// When the voters stall, every learner is late. Only the top ones need to ask them.
-		return s.goal != late || s.outrun || !n.parent.repairing || n.now-s.startedAt > voterRespite
+		everywhere := n.parent.repairing || s.witnesses > 0
+		return s.goal != late || s.outrun || !everywhere || len(n.parent.path) <= 2 || n.now > n.watch.doubtAt
 	}
 	return s.rounds > 0 || !s.suspects.has(address, n.now)
 }
@@ -184,13 +199,41 @@ func (n *Node) backOff() {
 		least, most = 2*firstPause, latePause
 	}
 	s.pause = min(most, max(least, 2*s.pause))
-	s.nextAt = n.now + s.pause/2 + time.Duration(n.cfg.Random.Int64N(int64(s.pause)))
+	s.nextAt = n.now + s.pause/2 + n.upTo(s.pause)
+}
+
+func (n *Node) upTo(d time.Duration) time.Duration {
+	return time.Duration(n.cfg.Random.Int64N(int64(d) + 1))
 }
 
 func (n *Node) onWelcome(link Link, m Welcome) {
-	if a, ok := n.search.take(link); ok {
+	s := &n.search
+	a, ok := s.take(link)
+	switch {
+	case !ok:
+	case n.improves(a.address, m):
 		n.adopt(a, m)
+	default:
+		n.do(Close, link)
+		if s.goal == late {
+			s.queue = append(s.queue, m.Peers...)
+		}
 	}
+}
+
+// improves reports whether a slot that was granted is better than staying.
+func (n *Node) improves(address string, m Welcome) bool {
+	p := &n.parent
+	switch n.search.goal {
+	case climbing:
+		return !n.watch.ahead(n.now, m.At)
+	case late:
+		// If the fault was said to be further up and was not mended, any relay above may have said so falsely.
+		above := slices.IndexFunc(p.path, func(h Hop) bool { return h.Address == address }) > 0
+		doubted := above && p.repairing && n.search.rounds == 0
+		return m.At.after(n.watch.at) && !m.Repairing && !doubted
+	}
+	return true
 }
 
 func (n *Node) onRedirect(link Link, m Redirect) {
@@ -214,9 +257,13 @@ func (n *Node) onRedirect(link Link, m Redirect) {
 		s.queue = append(s.queue, m.To...)
 		return
 	}
-	// Only a voter's word counts: a relay could say this to keep its children quiet.
+	// Only a voter's word is final: a relay could say this to keep those below it quiet.
 	if m.Reason == NotAhead && slices.Contains(n.voters, a.address) {
 		n.watch.forgive(n.now)
+	} else if m.Reason == NotAhead && a.address != n.parent.address && n.watch.arriving(n.now) {
+		if s.witnesses++; s.witnesses > 1 {
+			n.watch.excuse(n.now)
+		}
 	}
 	// The fault may lie above that node too, or the voters may have stopped. Then everyone
 	// is asking, and should do so slowly. One refusal can be chance.

@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"tally/internal/feed/relay"
@@ -11,7 +12,7 @@ import (
 
 const (
 	oneWay        = 5 * time.Millisecond
-	handshake     = 5 * oneWay // TCP, TLS, and the Join behind them
+	handshake     = 3 * oneWay // TCP, and the first half of TLS
 	blockInterval = 50 * time.Millisecond
 )
 
@@ -26,6 +27,7 @@ const (
 	withholding         // it keeps its place in the graph, and passes no block on
 	trickling           // it passes blocks on at half the speed of the log
 	forging             // its children reject what it sends
+	excusing            // it withholds, says that the fault is further up, and that it has no more than anyone who asks
 )
 
 // end is one end of a connection.
@@ -43,12 +45,15 @@ type end struct {
 
 type node struct {
 	*relay.Node
+	id         uint64
 	address    string
 	class      relay.Class
 	root       bool
 	conduct    conduct
 	firstBlock time.Duration // how long it needs for the first block from any parent
 	uplink     float64       // in streams; zero is no limit
+	slowed     time.Duration // added each way to all its traffic
+	region     int
 	ends       map[relay.Link]*end
 	fed        []*end
 	parent     *end
@@ -90,7 +95,10 @@ type world struct {
 	byName   map[string]*node
 	fanOut   int
 	moves    int
-	stalled  bool // the voters certify nothing
+	stalled  bool          // the voters certify nothing
+	latency  time.Duration // from a block's log time to its certificate
+	apart    time.Duration // added each way between regions
+	contact  time.Duration // the most that is added to a handshake
 }
 
 func newWorld(seed uint64, fanOut int) *world {
@@ -101,7 +109,7 @@ func newWorld(seed uint64, fanOut int) *world {
 	w.every(blockInterval, func() bool {
 		for _, v := range w.voters {
 			if !w.stalled && v.conduct == honest {
-				w.advance(v, w.now.Milliseconds())
+				w.advance(v, (w.now - w.latency).Milliseconds())
 			}
 		}
 		return true
@@ -121,7 +129,7 @@ func (w *world) addLearner(class relay.Class) *node {
 
 func (w *world) start(cfg relay.Config) *node {
 	cfg.ID, cfg.Random = w.random.Uint64(), w.random
-	n := &node{address: cfg.Address, class: cfg.Class, root: cfg.Root, ends: map[relay.Link]*end{}}
+	n := &node{id: cfg.ID, address: cfg.Address, class: cfg.Class, root: cfg.Root, ends: map[relay.Link]*end{}}
 	n.Node = relay.New(cfg, w.now, n.at)
 	n.SetVoters([]string{"a", "b", "c"})
 	w.byName[n.address] = n
@@ -130,6 +138,9 @@ func (w *world) start(cfg relay.Config) *node {
 			if n.conduct != frozen && n.conduct != dead && w.now+relay.TickInterval/2 >= n.NextTick() {
 				n.Tick(w.now, false)
 				w.apply(n)
+			}
+			if n.uplink > 0 && n.conduct == honest { // a backlog drains also while the log stands still
+				w.pass(n, 0)
 			}
 			return n.conduct != dead
 		})
@@ -180,8 +191,8 @@ func (w *world) deliver(e *end, delay time.Duration, f func(far *end)) {
 		n.backlog = append(n.backlog, func() { w.deliver(e, delay, f) })
 		return
 	}
-	e.lastAt = max(e.lastAt, w.now+delay+w.upTo(time.Millisecond))
 	far := e.far
+	e.lastAt = max(e.lastAt, w.now+delay+w.distance(e.node, far.node)+w.upTo(time.Millisecond))
 	w.after(e.lastAt-w.now, func() {
 		w.reach(far.node, func() {
 			if !far.closed {
@@ -189,6 +200,29 @@ func (w *world) deliver(e *end, delay time.Duration, f func(far *end)) {
 			}
 		})
 	})
+}
+
+// distance is what a message between two nodes takes beyond the usual.
+func (w *world) distance(a, b *node) time.Duration {
+	if a.region != b.region {
+		return a.slowed + b.slowed + w.apart
+	}
+	return a.slowed + b.slowed
+}
+
+// words is what n makes of a message that it should send.
+func (n *node) words(m relay.Message) relay.Message {
+	if n.conduct != excusing {
+		return m
+	}
+	switch m := m.(type) {
+	case relay.Beat:
+		m.Repairing = true
+		return m
+	case relay.Redirect:
+		return relay.Redirect{Reason: relay.NotAhead}
+	}
+	return m
 }
 
 func (w *world) apply(n *node) {
@@ -199,7 +233,8 @@ func (w *world) apply(n *node) {
 			w.dial(n, effect)
 		case e == nil:
 		case effect.Action == relay.Send:
-			w.deliver(e, oneWay, func(far *end) { far.node.Step(w.now, far.link, effect.Message) })
+			m := n.words(effect.Message)
+			w.deliver(e, oneWay, func(far *end) { far.node.Step(w.now, far.link, m) })
 		case effect.Action == relay.Close:
 			w.hangUp(e)
 		case effect.Action == relay.Feed:
@@ -222,9 +257,13 @@ func (w *world) dial(n *node, effect relay.Effect) {
 		w.after(oneWay, func() { w.hangUp(near.far) })
 		return
 	}
-	w.deliver(near, handshake, func(far *end) {
+	delay := handshake + 2*w.distance(n, target)
+	if w.contact > 0 {
+		delay += w.upTo(w.contact)
+	}
+	w.deliver(near, delay, func(far *end) {
 		target.accepted++
-		target.Step(w.now, far.link, effect.Message)
+		w.deliver(far, oneWay, func(near *end) { n.Connected(w.now, near.link) })
 	})
 }
 
@@ -253,7 +292,13 @@ func (w *world) advance(n *node, logTime int64) {
 	n.at = relay.Position{Size: uint64(logTime), Time: logTime}
 	n.Progress(w.now, n.at)
 	n.Tick(w.now, false)
-	defer w.apply(n)
+	w.pass(n, step)
+	w.apply(n)
+}
+
+// pass sends n's children what they lack. step is the log time that n has just gained.
+func (w *world) pass(n *node, step int64) {
+	logTime := n.at.Time
 	open := n.fed[:0]
 	for _, e := range n.fed {
 		if !e.closed {
@@ -263,13 +308,16 @@ func (w *world) advance(n *node, logTime int64) {
 	n.fed = open
 	for _, e := range n.fed {
 		switch {
-		case n.conduct == withholding, w.now < e.readyAt:
+		case n.conduct == withholding, n.conduct == excusing, w.now < e.readyAt, e.sent >= logTime && step == 0:
+			continue
+		case n.uplink > 0 && (e.far.node.conduct == cutOff || e.far.node.conduct == frozen): // no buffer hides the backlog
 			continue
 		case n.conduct == trickling:
 			e.sent = min(logTime, e.sent+step/2)
 		case n.uplink > 0 && e.sent > 0:
-			elapsed := min(w.now-e.sentAt, 2*blockInterval).Milliseconds()
-			e.sent, e.sentAt = min(logTime, e.sent+int64(float64(elapsed)*n.uplink/float64(len(n.fed)))), w.now
+			from, share := max(e.sentAt, w.now-2*blockInterval), n.uplink/float64(len(n.fed))
+			sent := min(logTime-e.sent, int64(float64((w.now-from).Milliseconds())*share))
+			e.sent, e.sentAt = e.sent+sent, from+time.Duration(float64(sent)/share*float64(time.Millisecond))
 		default:
 			e.sent = logTime
 		}
@@ -292,7 +340,9 @@ func (w *world) set(n *node, c conduct) {
 	if n.conduct == dead {
 		return
 	}
-	n.conduct = c
+	if n.conduct = c; c == excusing {
+		n.excuse(w)
+	}
 	if c == dead {
 		for link, left := relay.Link(0), len(n.ends); left > 0; link++ { // in order, so that a seed replays
 			if e := n.ends[link]; e != nil {
@@ -305,6 +355,14 @@ func (w *world) set(n *node, c conduct) {
 	n.backlog = nil
 	for _, f := range backlog {
 		w.reach(n, f)
+	}
+}
+
+// excuse has n tell its children that the log is late here too.
+func (n *node) excuse(w *world) {
+	beat := relay.Beat{Path: append(slices.Clone(n.Status().Path), relay.Hop{ID: n.id, Address: n.address}), Rooted: true, Repairing: true}
+	for _, e := range n.fed {
+		w.deliver(e, oneWay, func(far *end) { far.node.Step(w.now, far.link, beat) })
 	}
 }
 

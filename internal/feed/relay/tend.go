@@ -29,18 +29,31 @@ func (n *Node) shed() {
 	}
 	for class := range classes {
 		holders := n.holders(class)
-		if len(holders) > 1 && !slices.ContainsFunc(holders, func(c *child) bool { return !c.Starved || c.trails < strain || n.silent(c) }) {
+		if len(holders) > 1 && !slices.ContainsFunc(holders, func(c *child) bool { return !n.starves(c, len(holders)) }) {
 			n.slots[class], n.shedAt = len(holders)-1, n.now
 			// A busy moment should cost the slot for a moment, and a narrow link for good.
 			if n.now > n.regainAt+regainTime {
 				n.regainAfter = 0
 			}
 			n.regainAfter = min(time.Hour, max(regainTime, 4*n.regainAfter))
-			n.regainAt = n.now + n.regainAfter + time.Duration(n.cfg.Random.Int64N(int64(2*n.regainAfter)))
+			n.regainAt = n.now + n.regainAfter + n.upTo(2*n.regainAfter)
 			n.displace(holders[0], "", "")
 			return
 		}
 	}
+}
+
+// starves says that c, one of some children, gets the log too slowly. Two need only keep up, since
+// a chain is a high price. More must also gain fast enough to be current within mendTime.
+func (n *Node) starves(c *child, children int) bool {
+	span := c.heardAt - c.starving.at
+	if c.starving == (sighting{}) || span < reportInterval-TickInterval || n.silent(c) {
+		return false
+	}
+	gained := c.At.lead(c.starving.Position) - span
+	backlog := n.watch.behind(n.now) + n.watch.at.lead(c.At)
+	slow := gained.Seconds()/span.Seconds() < min(backlog, mendTime/2).Seconds()/mendTime.Seconds()
+	return gained < -gainStep || children > 2 && backlog > patience && slow
 }
 
 // lift tells the heaviest child of each class to move up a level, if a slot there is free or
@@ -54,7 +67,7 @@ func (n *Node) lift() {
 	if top {
 		interval = rootInterval
 	}
-	n.liftAt = n.now + interval/2 + time.Duration(n.cfg.Random.Int64N(int64(interval)))
+	n.liftAt = n.now + interval/2 + n.upTo(interval)
 	for class := range classes {
 		holders := n.holders(class)
 		if len(holders) == 0 {
@@ -77,7 +90,8 @@ func (n *Node) beat() {
 	var culprit string
 	if repairing && n.parent.repairing {
 		culprit = n.parent.culprit
-	} else if repairing && n.search.goal == late {
+	}
+	if repairing && culprit == "" && n.search.goal == late {
 		culprit = n.parent.address
 	}
 	same := len(n.told.Path) > 0 && slices.Equal(n.told.Path[:len(n.told.Path)-1], n.parent.path) &&
