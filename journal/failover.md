@@ -38,9 +38,9 @@ and up to 331 in the last seven, with no fault in force. That run had 13 changes
   lead every two seconds or so. The simulator found that; a silence nearly as long now confirms the old one.
 - Keeping waiting messages for longer on very slow links did not speed up the recovery described last, and was taken out.
 
-## Not built
-While a is down, its clients could have their receipts from c, which holds the certificate first: 31 ms against 40. That needs either
-a second copy of each command or a way to watch for an id, and the target is met without it.
+## Receipts from the follower
+While a is down, its clients can have their receipts from c, which holds the certificate first: 31 ms against 40. We first left that out, since the
+target seemed within reach without it. It was not: see [the detour](the-detour.md).
 
 ## A voter that could never catch up
 The lab's own test once failed on an overloaded machine, with no voter admitted a minute after a power cut. Seven labs on one core
