@@ -57,6 +57,8 @@ type Second struct {
 	Submitted int64  `json:"submitted"`
 	Receipts  int64  `json:"receipts"`
 	Latency   Spread `json:"latency_ms"`
+	// Staleness is left out if no learner's staleness was measured in this second.
+	Staleness *Spread `json:"staleness_ms,omitempty"`
 }
 
 // Event is what one of the scenario's events cost.
@@ -124,7 +126,13 @@ func Build(sc *scenario.Scenario, parts []*record.Part, events []record.Event, u
 	lags := newLags(driver.Probes, learners)
 	r.Commands = Summarise(sc, driver.Timing)
 	r.ReadLatency = SpreadOf(readLatency)
-	r.Staleness = SpreadOf(lags.staleness(sc.Warmup.D(), events))
+	staleness, bySecond := lags.staleness(sc.Warmup.D(), events)
+	r.Staleness = SpreadOf(staleness)
+	for i := range r.Seconds {
+		if h := bySecond[i]; h != nil {
+			r.Seconds[i].Staleness = new(SpreadOf(*h))
+		}
+	}
 	for _, event := range events {
 		r.Events = append(r.Events, measure(event, driver.Timing, lags))
 	}
@@ -154,7 +162,7 @@ func Summarise(sc *scenario.Scenario, timing *record.Timing) Commands {
 	c.Latency = SpreadOf(everywhere)
 	for at := time.Duration(0); at < sc.Duration.D(); at += time.Second {
 		second := timing.Between(at, at+time.Second)
-		c.Seconds = append(c.Seconds, Second{second.Latency.Total(), second.Receipts, SpreadOf(second.Latency)})
+		c.Seconds = append(c.Seconds, Second{Submitted: second.Latency.Total(), Receipts: second.Receipts, Latency: SpreadOf(second.Latency)})
 	}
 	return c
 }

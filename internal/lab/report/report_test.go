@@ -61,6 +61,7 @@ func TestFigures(t *testing.T) {
 		"latency after the kill":            {r.Events[1].Latency.Max, 10},
 		"recovery from the restart":         {r.Events[1].RecoveredAfter, 90},
 		"staleness outside the hold":        {r.Staleness.Max, 5},
+		"staleness in the third second":     {r.Seconds[2].Staleness.Max, 5},
 		"the median learner's processor":    {&r.Learners.Median.CPUSeconds, 2},
 		"the worst learner's processor use": {&r.Learners.Worst.CPUSeconds, 9},
 	} {
@@ -96,7 +97,7 @@ func TestALearnerThatNeverCatchesUpHasNoRecovery(t *testing.T) {
 	if at := l.allCurrent([]string{"l"}, time.Second); at != nil {
 		t.Errorf("current at %v", *at)
 	}
-	if h := l.staleness(0, nil); h.Never != 1 || h.Total() != 2 {
+	if h, _ := l.staleness(0, nil); h.Never != 1 || h.Total() != 2 {
 		t.Errorf("staleness is %+v", h)
 	}
 }

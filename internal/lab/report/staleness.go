@@ -1,6 +1,7 @@
 package report
 
 import (
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -69,8 +70,8 @@ func (l lags) allCurrent(learners []string, since time.Duration) *time.Duration 
 	return &last
 }
 
-// staleness counts every probed entry on every learner, except while an event held the learner back.
-func (l lags) staleness(warmup time.Duration, events []record.Event) (h record.Histogram) {
+// counted yields every probed entry on every learner, except while an event held the learner back.
+func (l lags) counted(events []record.Event) iter.Seq[lag] {
 	type span struct{ from, to time.Duration }
 	held := map[string][]span{}
 	for _, event := range events {
@@ -78,17 +79,37 @@ func (l lags) staleness(warmup time.Duration, events []record.Event) (h record.H
 			held[learner] = append(held[learner], span{event.At, l.current(learner, max(event.At, event.Ended))})
 		}
 	}
-	for learner, entries := range l {
-		for _, entry := range entries {
-			excused := slices.ContainsFunc(held[learner], func(s span) bool { return s.from <= entry.readable && entry.readable <= s.to })
-			switch {
-			case excused || entry.receipt < warmup:
-			case entry.readable == never:
-				h.Never++
-			default:
-				h.Add(entry.readable - entry.receipt)
+	return func(yield func(lag) bool) {
+		for learner, entries := range l {
+			for _, entry := range entries {
+				excused := slices.ContainsFunc(held[learner], func(s span) bool { return s.from <= entry.readable && entry.readable <= s.to })
+				if !excused && !yield(entry) {
+					return
+				}
 			}
 		}
 	}
-	return h
+}
+
+// staleness gives that of the run after its warm-up, and that of the receipts of each second.
+func (l lags) staleness(warmup time.Duration, events []record.Event) (whole record.Histogram, seconds map[int]*record.Histogram) {
+	seconds = map[int]*record.Histogram{}
+	for entry := range l.counted(events) {
+		second := int(entry.receipt / time.Second)
+		if seconds[second] == nil {
+			seconds[second] = new(record.Histogram)
+		}
+		if entry.addTo(seconds[second]); entry.receipt >= warmup {
+			entry.addTo(&whole)
+		}
+	}
+	return whole, seconds
+}
+
+func (entry lag) addTo(h *record.Histogram) {
+	if entry.readable == never {
+		h.Never++
+	} else {
+		h.Add(entry.readable - entry.receipt)
+	}
 }
