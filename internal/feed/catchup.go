@@ -143,6 +143,13 @@ type lane struct {
 	latest uint64 // the size of its log when it last sent a block
 }
 
+// newLane starts reading from s.
+func newLane(s *source) *lane {
+	l := &lane{s, newInbox(), s.Size}
+	go l.inbox.fill(s.ctx, s.conn, unexpected)
+	return l
+}
+
 // choose keeps the sources that hold most of what the best one does.
 func (f *fetch) choose(sources []*source) error {
 	var best uint64
@@ -159,9 +166,7 @@ func (f *fetch) choose(sources []*source) error {
 	}
 	for _, s := range sources {
 		if len(f.lanes) < maxSources && s.holds(f.at, f.node.cfg.Thin) && s.Size-f.at >= (best-f.at)/4*3 {
-			l := &lane{s, newInbox(), s.Size}
-			f.lanes = append(f.lanes, l)
-			go l.inbox.fill(s.ctx, s.conn, unexpected)
+			f.lanes = append(f.lanes, newLane(s))
 		}
 	}
 	return nil

@@ -46,8 +46,14 @@ func (n *Node) dial(l *link) error {
 	if !ok || !adopted {
 		return nil
 	}
-	u := upstream{node: n, link: l, inbox: newInbox(), forwarder: forwarder{node: n}}
-	u.inbox.preview = u.forwarder.forward
+	u := upstream{node: n, link: l, inbox: newInbox(), forwarder: forwarder{node: n}, standby: standby{node: n}}
+	u.inbox.preview = func(a *arrival) {
+		u.standby.hear(a)
+		u.forwarder.forward(a)
+	}
+	if !n.cfg.Thin { // its link has no room for a second stream
+		n.tasks.Go(func() { u.standby.run(l.ctx, func() bool { return len(u.inbox.arrivals) > 0 }) })
+	}
 	go u.inbox.fill(l.ctx, c, func(m any) error {
 		message, ok := m.(relay.Message)
 		if !ok {
@@ -65,6 +71,8 @@ type upstream struct {
 	link      *link
 	inbox     *inbox
 	forwarder forwarder
+	standby   standby
+	trail     trail
 	serial    uint32
 	fetchedAt time.Time
 }
@@ -72,7 +80,7 @@ type upstream struct {
 // follow applies the parent's blocks until the link fails. sourceSize is how many entries it has.
 func (u *upstream) follow(sourceSize uint64) error {
 	if u.farFrom(sourceSize) {
-		u.fetchElsewhere()
+		u.fetchElsewhere(true)
 	}
 	u.request(forever)
 	for {
@@ -95,12 +103,16 @@ func (u *upstream) follow(sourceSize uint64) error {
 			u.request(0)
 			_ = u.node.work.during(func() error { wait.Sleep(u.link.ctx, retryPause); return nil })
 		case err != nil: // the parent lacks the next entries
-			if !u.fetchElsewhere() {
+			if !u.fetchElsewhere(true) {
 				wait.Sleep(u.link.ctx, retryPause)
 			}
 		case u.farFrom(a.SourceSize):
 			u.request(0)
-			u.fetchElsewhere()
+			u.fetchElsewhere(true)
+		case u.trail.trails(gapAfter(a), time.Now()) && time.Since(u.fetchedAt) > catchUpRest:
+			u.request(0)
+			u.fetchElsewhere(false)
+		case u.standby.overtook.Swap(false): // the parent need not send what its stall has queued
 		default:
 			continue
 		}
@@ -118,8 +130,9 @@ func (u *upstream) farFrom(size uint64) bool {
 	return size > u.node.cfg.Log.Head().Size+farBehind && time.Since(u.fetchedAt) > catchUpRest
 }
 
-// fetchElsewhere catches up outside the graph, and reports whether that got anywhere.
-func (u *upstream) fetchElsewhere() bool {
+// fetchElsewhere catches up outside the graph, and reports whether that got anywhere. Without
+// orVoters it tries only learners' logs, since the parent's stream will do if they fail.
+func (u *upstream) fetchElsewhere(orVoters bool) bool {
 	n := u.node
 	before := n.cfg.Log.Head().Size
 	ctx, release, err := n.beginCatchUp(u.link.ctx)
@@ -133,11 +146,11 @@ func (u *upstream) fetchElsewhere() bool {
 	learners, voters := n.knownSources()
 	// Voters are troubled only if no learner will do, and only until a new parent, who may know of one.
 	err = n.catchUp(ctx, learners, n.accept)
-	if err != nil && u.link.ctx.Err() == nil {
+	if err != nil && orVoters && u.link.ctx.Err() == nil {
 		err = n.catchUp(u.link.ctx, slices.Concat(voters, learners), n.accept)
 	}
 	var gone goneError
-	if errors.As(err, &gone) {
+	if errors.As(err, &gone) && orVoters {
 		// The parent may come and go while a snapshot is fetched, so that runs on the node's context.
 		_ = n.work.during(func() error { return n.takeSnapshot(n.ctx, gone) })
 	}
