@@ -16,12 +16,12 @@ const (
 	followPause    = 50 * time.Millisecond
 )
 
-// Follow gives a voter the log from the other voters, starting where its own ends, until ctx ends.
+// Follow gives a voter the log from the other voters, and the bulk of a wide gap from learners, until ctx ends.
 // It stops early only with an error from Config.Snapshot, or one from accept that is not the block's fault.
 func (n *Node) Follow(ctx context.Context, accept func(verify.Block) error) error {
-	var shunned string // the source that failed last
+	f := follower{Node: n, accept: accept}
 	for {
-		err := n.followOnce(ctx, accept, &shunned)
+		err := f.followOnce(ctx)
 		var gone goneError
 		if errors.As(err, &gone) {
 			if err = n.takeSnapshot(ctx, gone); err != nil {
@@ -43,26 +43,34 @@ func (n *Node) Follow(ctx context.Context, accept func(verify.Block) error) erro
 	}
 }
 
+// follower is the state of one call of Follow.
+type follower struct {
+	*Node
+	accept         func(verify.Block) error
+	shunned        string    // the source that failed last
+	learnersLeftAt time.Time // when they last failed it
+}
+
 // followOnce closes a wide gap from all sources at once, or else streams from the best one.
-func (n *Node) followOnce(ctx context.Context, accept func(verify.Block) error, shunned *string) error {
+func (f *follower) followOnce(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	head := n.cfg.Log.Head()
-	seeds, voters := n.knownSources()
-	sources := n.openAll(ctx, slices.Concat(voters, seeds), func(o offer) bool {
+	head := f.cfg.Log.Head()
+	seeds, voters := f.knownSources()
+	sources := f.openAll(ctx, slices.Concat(voters, seeds), func(o offer) bool {
 		// Once a stream has run dry, only a source that is ahead will do. Otherwise two neighbours that lag
 		// equally, such as a seat's old and new holder, answer each other first and follow each other for ever.
 		ahead := o.Size > head.Size || o.Time > head.Certificate.Time
 		return o.Voter && o.Oldest <= head.Size && o.Size >= max(head.Size, head.inherited()) && o.Time >= head.Certificate.Time &&
-			(ahead || *shunned == "")
+			(ahead || f.shunned == "")
 	})
 	// Only a voter streams to a voter, and only a source that holds the next entry is of use.
 	streams := slices.DeleteFunc(slices.Clone(sources), func(s *source) bool { return !s.Voter || s.Oldest > head.Size || s.Size < head.inherited() })
 	if len(streams) > 1 {
-		streams = slices.DeleteFunc(streams, func(s *source) bool { return s.address == *shunned })
+		streams = slices.DeleteFunc(streams, func(s *source) bool { return s.address == f.shunned })
 	}
 	if len(streams) == 0 {
-		return n.fetchFrom(sources, accept)
+		return f.fetchFrom(sources, f.accept)
 	}
 	best := slices.MaxFunc(streams, func(a, b *source) int {
 		// The first to answer is the nearest, and wins unless another is well ahead.
@@ -72,18 +80,18 @@ func (n *Node) followOnce(ctx context.Context, accept func(verify.Block) error, 
 		return 0
 	})
 	if best.Size > head.Size+farBehind/4 {
-		return n.fetchFrom(sources, accept)
+		return f.closeGap(ctx, sources, best.Size)
 	}
 	for _, s := range sources {
 		if s != best {
 			s.hangUp()
 		}
 	}
-	err := n.stream(best, accept)
+	err := f.stream(best, f.accept)
 	if errors.Is(err, errForged) {
-		n.complain(best.address, err)
+		f.complain(best.address, err)
 	}
-	*shunned = best.address
+	f.shunned = best.address
 	return err
 }
 

@@ -132,7 +132,7 @@ func FuzzDecode(f *testing.F) {
 	block := logtest.New("fuzz").Fill(2)
 	beat := relay.Beat{Path: []relay.Hop{{ID: 7, Address: "a:1"}}, Rooted: true, Lightest: [2]uint32{3, 0}}
 	for _, m := range []any{
-		ask{}, offer{Size: 9, Voters: []string{"a:1"}}, request{Serial: 1, From: 2, To: 9, Span: 1, Stride: 4, Thin: true},
+		ask{}, survey{}, offer{Size: 9, Voters: []string{"a:1"}}, request{Serial: 1, From: 2, To: 9, Span: 1, Stride: 4, Thin: true},
 		seal{1, 0, block.Certificate, block.Order, 2}, end{1, endBusy}, nonces(make([]byte, 32)), census{{Name: "l", Size: 4}},
 		relay.Join{Weight: 4, Failed: []string{"b:2"}}, relay.Welcome{Beat: beat, Peers: []string{"c:3"}}, beat,
 		relay.Redirect{Reason: relay.Unfit, To: []string{"d:4"}}, relay.Move{Optional: true}, relay.Report{Weight: 2, Starved: true},

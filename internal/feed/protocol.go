@@ -23,6 +23,7 @@ const (
 	tagEnd
 	tagNonces
 	tagCensus
+	tagSurvey
 	tags
 )
 
@@ -37,6 +38,9 @@ const (
 
 // ask opens a connection outside the graph. It is answered by an offer.
 type ask struct{}
+
+// survey follows an offer, and asks for learners to fetch from. It is answered by a census of a few.
+type survey struct{}
 
 // offer says what a source holds.
 type offer struct {
@@ -111,6 +115,8 @@ func encode(m any) []byte {
 		relay.Encode(&w, m)
 	case ask:
 		w.U8(tagAsk)
+	case survey:
+		w.U8(tagSurvey)
 	case offer:
 		m.encode(&w)
 	case request:
@@ -140,6 +146,8 @@ func decode(frame []byte) (m any, err error) {
 		m = relay.Decode(r)
 	case tagAsk:
 		m = ask{}
+	case tagSurvey:
+		m = survey{}
 	case tagOffer:
 		m = readOffer(r)
 	case tagRequest:

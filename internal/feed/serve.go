@@ -108,8 +108,18 @@ func (n *Node) serveRanges(ctx context.Context, c *conn) {
 	}
 	for {
 		m, err := c.read()
-		r, ok := m.(request)
-		if err != nil || !ok || n.serveRange(ctx, c, r) != nil {
+		switch m := m.(type) {
+		case request:
+			err = n.serveRange(ctx, c, m)
+		case survey:
+			if !c.Peer.Roles.Has(pki.Voter) {
+				return
+			}
+			err = c.write(nil, n.spares())
+		default:
+			return
+		}
+		if err != nil {
 			return
 		}
 	}

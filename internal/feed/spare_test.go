@@ -1,0 +1,74 @@
+package feed
+
+import (
+	"context"
+	"slices"
+	"testing"
+)
+
+// laggingVoter has two voters and two learners with a long log. It returns the learners, and a function
+// that starts the third voter empty and waits until that has caught up.
+func (c *cluster) laggingVoter() (learners []*testNode, catchUp func()) {
+	seats := c.log.Membership.Seats
+	c.voter(seats[0])
+	c.voter(seats[1])
+	learners = c.ticking().learners(2)
+	size := c.longLog()
+	c.awaitSize(size, learners...)
+	c.await("the voters know of both learners", func() bool {
+		return len(c.voters[0].Status().Learners)+len(c.voters[1].Status().Learners) == len(learners)
+	})
+	return learners, func() {
+		lagging := c.start(Config{Name: seats[2].Identity, Address: seats[2].Address, Voter: true})
+		go func() { _ = lagging.Follow(c.Context(), lagging.log.Accept) }()
+		c.awaitSize(size, lagging)
+	}
+}
+
+// holdOldEntries keeps the nodes from serving the start of the log until ctx ends.
+func holdOldEntries(ctx context.Context, nodes []*testNode, asked func()) {
+	for _, n := range nodes {
+		n.log.spoil.Store(new(func(c *Chunk) {
+			if c.First < farBehind/2 {
+				asked()
+				<-ctx.Done()
+			}
+		}))
+	}
+}
+
+func TestVoterFetchesAWideGapFromLearners(t *testing.T) {
+	c := newLoneCluster(t)
+	_, catchUp := c.laggingVoter()
+	holdOldEntries(t.Context(), c.voters, func() {})
+	catchUp()
+}
+
+func TestBadLearnersCannotKeepAVoterOut(t *testing.T) {
+	for _, forges := range []bool{false, true} {
+		c := newLoneCluster(t)
+		learners, catchUp := c.laggingVoter()
+		untried, tried := context.WithCancel(t.Context())
+		holdOldEntries(untried, c.voters, func() {})
+		holdOldEntries(t.Context(), learners, tried)
+		for _, n := range learners {
+			if forges {
+				n.log.spoil.Store(new(func(c *Chunk) { tried(); flipBit(c) }))
+			}
+		}
+		catchUp()
+	}
+}
+
+func TestSparesAreFullLearnersThatFeedNoFullOne(t *testing.T) {
+	c := newCluster(t)
+	v := c.voter(c.log.Membership.Seats[0])
+	v.mu.Lock()
+	l := v.newLink(1000, "")
+	v.mu.Unlock()
+	l.name = "relay"
+	v.takeCensus(l, census{{}, {Name: "leaf", Parent: "relay"}, {Name: "thin", Parent: "leaf", Thin: true}})
+	if got := v.spares(); !slices.EqualFunc(got, []string{"leaf"}, func(l Learner, name string) bool { return l.Name == name }) {
+		t.Errorf("got %+v, want the leaf alone", got)
+	}
+}
