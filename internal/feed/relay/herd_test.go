@@ -93,3 +93,24 @@ func TestHeldHerdCatchesUpPastItsSlowRelays(t *testing.T) {
 	w.run(5 * time.Second)
 	requireWhole(t, w)
 }
+
+func TestLearnersPreferParentsInTheirOwnRegion(t *testing.T) {
+	w := newWorld(1, 3)
+	w.apart, w.contact = 10*time.Millisecond, 5*time.Millisecond
+	for i, v := range w.voters {
+		v.region = i
+	}
+	for range 400 {
+		w.after(w.upTo(10*time.Second), func() { w.addLearner(relay.Full).region = w.random.IntN(len(w.voters)) })
+	}
+	w.run(20 * time.Second)
+	depth, across := requireWhole(t, w).depth, 0
+	for _, n := range w.learners {
+		if n.region != n.parent.far.node.region {
+			across++
+		}
+	}
+	if t.Logf("%d learners are fed from another region, at a depth of %d", across, depth); across > len(w.learners)/5 || depth > 7 {
+		t.Error("want at most a fifth, where chance gives two thirds, and at most one hop more")
+	}
+}

@@ -19,6 +19,7 @@ const (
 type parent struct {
 	link       Link
 	address    string
+	took       time.Duration // to connect to it
 	path       []Hop
 	rooted     bool
 	repairing  bool
@@ -83,7 +84,7 @@ func (n *Node) judgeParent() {
 // adopt makes the source that sent a Welcome the parent.
 func (n *Node) adopt(a attempt, m Welcome) {
 	old := n.parent
-	n.parent = parent{link: a.link, address: a.address, sinceAt: n.now, heldSize: m.At.Size}
+	n.parent = parent{link: a.link, address: a.address, took: a.took, sinceAt: n.now, heldSize: m.At.Size}
 	n.parent.owes = n.search.goal == late && m.At.lead(n.watch.at) > usefulLead
 	if n.search.goal == late && n.now-old.sinceAt < old.rest+settleTime {
 		n.parent.rest = min(maxRest, 2*old.rest+gainWindow/2)

@@ -35,6 +35,9 @@ type attempt struct {
 	link    Link
 	address string
 	at      time.Duration
+	open    bool
+	took    time.Duration // to open
+	racing  bool          // no Join is sent unless it wins
 }
 
 // search is the hunt for a parent. It goes in rounds: each asks every address once.
@@ -106,28 +109,48 @@ func (n *Node) ask() {
 			n.backOff()
 		}
 	}
+	n.settleRace()
 	waiting := len(s.attempts) > 0 && n.now-s.attempts[len(s.attempts)-1].at < hedgeDelay
 	if n.now < s.nextAt || waiting || len(s.attempts) == maxAttempts || n.cutOff() && len(s.attempts) > 0 {
 		return
 	}
-	address, ok := n.nextAddress()
-	if !ok {
+	if !n.dialNext() {
 		n.endRound()
-		return
 	}
-	link := n.Accept()
-	s.attempts = append(s.attempts, attempt{link: link, address: address, at: n.now})
-	n.effects = append(n.effects, Effect{Action: Dial, Link: link, Address: address})
+}
+
+func (n *Node) dialNext() bool {
+	address, ok := n.nextAddress()
+	if ok {
+		link := n.Accept()
+		n.search.attempts = append(n.search.attempts, attempt{link: link, address: address, at: n.now})
+		n.effects = append(n.effects, Effect{Action: Dial, Link: link, Address: address})
+	}
+	return ok
 }
 
 // Connected reports that a dialled link is open. Only now is the Join made: after a slow handshake,
 // an old position would make any source seem to be ahead.
 func (n *Node) Connected(now time.Duration, link Link) {
 	n.now = now
-	s := &n.search
-	if !slices.ContainsFunc(s.attempts, func(a attempt) bool { return a.link == link }) {
+	a := n.search.attempt(link)
+	if a == nil {
 		return
 	}
+	a.open, a.took = true, now-a.at
+	switch {
+	case a.racing:
+		n.settleRace()
+	case n.search.goal == climbing && farther(a.took, n.parent.took) && !slices.Contains(n.voters, a.address):
+		n.search.take(link)
+		n.do(Close, link)
+	default:
+		n.join(link)
+	}
+}
+
+func (n *Node) join(link Link) {
+	s := &n.search
 	join := Join{
 		Hop: Hop{n.cfg.ID, n.cfg.Address}, Class: n.cfg.Class, Weight: n.weight(), At: n.watch.at,
 		Late: s.goal == late && !s.outrun, Optional: s.goal == climbing, Failed: slices.Clone(s.failed),
@@ -251,6 +274,9 @@ func (n *Node) onRedirect(link Link, m Redirect) {
 		s.outrun = true
 		s.queue = slices.Concat(m.To, s.queue, n.candidates())
 		s.queue = s.queue[:min(len(s.queue), 2*maxAsks)]
+		if s.goal != late && !slices.ContainsFunc(m.To, func(a string) bool { return slices.Contains(n.voters, a) }) {
+			n.race(len(m.To))
+		}
 		return
 	}
 	if s.goal != late || s.outrun {
@@ -270,6 +296,13 @@ func (n *Node) onRedirect(link Link, m Redirect) {
 	if len(s.asked) > 1 {
 		n.backOff()
 	}
+}
+
+func (s *search) attempt(link Link) *attempt {
+	if i := slices.IndexFunc(s.attempts, func(a attempt) bool { return a.link == link }); i >= 0 {
+		return &s.attempts[i]
+	}
+	return nil
 }
 
 func (s *search) take(link Link) (attempt, bool) {
