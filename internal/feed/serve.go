@@ -108,6 +108,9 @@ func (n *Node) serveRanges(ctx context.Context, c *conn) {
 	}
 	for {
 		m, err := c.read()
+		if err != nil {
+			return
+		}
 		switch m := m.(type) {
 		case request:
 			err = n.serveRange(ctx, c, m)
