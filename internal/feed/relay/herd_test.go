@@ -114,3 +114,28 @@ func TestLearnersPreferParentsInTheirOwnRegion(t *testing.T) {
 		t.Error("want at most a fifth, where chance gives two thirds, and at most one hop more")
 	}
 }
+
+// Each handshake takes up to four seconds, which is longer than a learner would otherwise wait.
+func TestHerdOnACrowdedNetworkDisplacesNobody(t *testing.T) {
+	w := newWorld(1, 3)
+	w.contact = 4 * time.Second
+	for range 1000 {
+		w.addLearner(relay.Full)
+	}
+	w.run(30 * time.Second)
+	if s := requireWhole(t, w); s.depth > 7 || w.moves > 1020 {
+		t.Errorf("depth %d after %d moves", s.depth, w.moves)
+	}
+}
+
+func TestUnreachableLearnersGiveUpTheVotersSlots(t *testing.T) {
+	w := settled(t, 1, 3, 3)
+	for _, n := range w.learners {
+		n.hidden = true
+	}
+	for range 20 {
+		w.addLearner(relay.Full)
+	}
+	w.run(15 * time.Second)
+	requireWhole(t, w)
+}

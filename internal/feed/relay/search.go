@@ -51,9 +51,11 @@ type search struct {
 	pause     time.Duration
 	startedAt time.Duration
 	rounds    int
-	witnesses int  // the relays that were found to have no more than this node
-	answered  bool // someone has, since the search began
-	outrun    bool // some source is known to be well ahead, so the fault is not the voters'
+	timeouts  int
+	slowest   time.Duration // of its handshakes, up to askTimeout; the longer it is, the longer others get
+	witnesses int           // the relays that were found to have no more than this node
+	answered  bool          // someone has, since the search began
+	outrun    bool          // some source is known to be well ahead, so the fault is not the voters'
 
 	known    []string // learners heard of lately, newest last
 	banned   grudges  // they forged, and are not asked
@@ -101,9 +103,11 @@ func (n *Node) ask() {
 	if s.goal == content {
 		return
 	}
-	if len(s.attempts) > 0 && n.now-s.attempts[0].at > askTimeout {
+	if len(s.attempts) > 0 && n.now-s.attempts[0].at > max(askTimeout, 3*s.slowest) {
 		n.do(Close, s.attempts[0].link)
-		s.fail(s.attempts[0].address)
+		if s.timeouts++; !n.lenient() {
+			s.fail(s.attempts[0].address)
+		}
 		s.attempts = s.attempts[1:]
 		if n.cutOff() {
 			n.backOff()
@@ -138,6 +142,7 @@ func (n *Node) Connected(now time.Duration, link Link) {
 		return
 	}
 	a.open, a.took = true, now-a.at
+	n.search.slowest = min(askTimeout, max(n.search.slowest, a.took))
 	switch {
 	case a.racing:
 		n.settleRace()
@@ -207,12 +212,22 @@ func (n *Node) endRound() {
 		}
 		return
 	}
-	for _, address := range slices.Backward(s.asked) {
-		s.fail(address)
+	if unanswered := len(s.attempts) > 0 || s.timeouts > 0; !unanswered || !n.lenient() {
+		for _, address := range slices.Backward(s.asked) {
+			s.fail(address)
+		}
 	}
 	s.rounds++
 	s.asked, s.queue = nil, n.candidates()
 	n.backOff()
+}
+
+// lenient says that a slow network may be why some do not answer, as when a herd starts. Naming them as
+// failed would have this node displace them, with all below them.
+func (n *Node) lenient() bool {
+	s := &n.search
+	slow := s.timeouts <= maxAttempts || s.slowest > askTimeout/3
+	return s.goal != late && slow && n.now-s.startedAt < grudgeTime
 }
 
 func (n *Node) backOff() {

@@ -54,6 +54,7 @@ type node struct {
 	uplink     float64       // in streams; zero is no limit
 	slowed     time.Duration // added each way to all its traffic
 	region     int
+	hidden     bool // a firewall drops every call to it
 	ends       map[relay.Link]*end
 	fed        []*end
 	parent     *end
@@ -255,6 +256,9 @@ func (w *world) dial(n *node, effect relay.Effect) {
 	n.ends[near.link], target.ends[near.far.link] = near, near.far
 	if target.conduct == dead {
 		w.after(oneWay, func() { w.hangUp(near.far) })
+		return
+	}
+	if target.hidden {
 		return
 	}
 	delay := handshake + 2*w.distance(n, target)
