@@ -12,6 +12,7 @@ import (
 	"io"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
@@ -22,6 +23,7 @@ import (
 	"tally/internal/replica"
 	"tally/internal/store"
 	"tally/internal/voter"
+	"tally/internal/wait"
 	"tally/ledger"
 	"tally/verify"
 )
@@ -34,6 +36,8 @@ type Voter interface {
 	Submit(entries []verify.Entry, done func([]voter.Outcome)) error
 	Expect(leaf verify.Hash, submitter string, done func(voter.Outcome))
 	Leader() (seat int, ok bool)
+	UntilBatch() time.Duration
+	Room() int
 }
 
 // Config is the parts of a node that the API uses.
@@ -62,7 +66,7 @@ type Server struct {
 func New(config Config) *Server {
 	s := &Server{Config: config, store: config.Replica.Store(), unary: connect.NewServer()}
 	s.runsLedger = config.Replica.Trust().History().Genesis().Machine == ledger.Name
-	s.sweeper = newSweeper(s)
+	s.sweeper, s.writers.bell = newSweeper(s), wait.NewBell()
 	s.Register(s.unary)
 	return s
 }

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// sweepPeriod is a fraction of the time between a voter's batches, for which commands wait anyway.
+	// sweepPeriod is the least time between sweeps. They usually wait for the voter's next batch, as their commands would.
 	sweepPeriod = 250 * time.Microsecond
 	// sweepBytes is how much of the commands is held before the voter gets them, if a sweep brings more.
 	sweepBytes = 1 << 20
@@ -45,8 +45,16 @@ type sweeper struct {
 
 func newSweeper(s *Server) *sweeper {
 	p := &sweeper{gathered: gathering{Server: s}}
-	p.set = sweep.NewSet(sweepPeriod, p.forward)
+	p.set = sweep.NewSet(sweepPeriod, p.finish)
 	return p
+}
+
+// finish ends a sweep, and returns the time until the voter can use another.
+func (p *sweeper) finish() time.Duration {
+	if p.forward(); p.gathered.Voter == nil {
+		return 0
+	}
+	return p.gathered.Voter.UntilBatch()
 }
 
 func (p *sweeper) forward() {

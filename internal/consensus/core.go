@@ -30,7 +30,7 @@ const seats = verify.Seats
 
 // Timing holds the delays that affect speed, and never safety.
 type Timing struct {
-	Cut      time.Duration // the least time between two cuts
+	Cut      time.Duration // the usual time between two cuts under load
 	Status   time.Duration // between two Status messages
 	Silence  time.Duration // a leader unheard for this long is hedged against
 	Idle     time.Duration // an idle cluster still certifies this often

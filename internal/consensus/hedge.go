@@ -110,7 +110,7 @@ func (c *Core) nearest() time.Duration {
 func (c *Core) slotsInFlight() verify.Slot {
 	leader := c.term.plan.Leader
 	trip := c.roundTrip((leader+1)%seats, (leader+2)%seats)
-	return verify.Slot(min(trip/c.cfg.Timing.Cut+2, maxAhead))
+	return verify.Slot(min(trip/c.leastCut()+2, maxAhead))
 }
 
 // repeat sends again whatever a peer may have missed, once nothing has been certified for a while.

@@ -75,13 +75,14 @@ func (c *Core) Accepting() error {
 	return nil
 }
 
-// BatchDue is the earliest time for the next Submit. A leader's batch goes out with its cut. Any other
-// waits again at the leader, for the next cut, so two of those go out for each.
-func (c *Core) BatchDue() time.Duration {
+// BatchDue says from when the next Submit is welcome, and by when commands that wait should be in one. A leader's
+// batch goes out with its cut. Any other waits again at the leader, for the next cut, so two of those go out for each.
+func (c *Core) BatchDue() (from, by time.Duration) {
 	if c.leading() {
-		return max(c.term.cutAt, c.term.batchAt) + c.cfg.Timing.Cut
+		from = max(c.term.cutAt, c.term.batchAt) + c.leastCut()
+		return from, max(from, c.cutDue())
 	}
-	return c.term.batchAt + c.cfg.Timing.Cut*2/5
+	return c.term.batchAt + c.cfg.Timing.Cut*2/5, c.term.batchAt + c.cfg.Timing.Cut
 }
 
 // Submit makes run the next batch of this voter's lane, or returns nil if it has no lane.

@@ -1,5 +1,7 @@
 package consensus
 
+import "time"
+
 // leading reports whether this process may use the top priority (R3).
 func (c *Core) leading() bool { return c.term.plan.Leader == c.me && c.admitted() && !c.term.closing }
 
@@ -14,7 +16,7 @@ func (c *Core) lead() {
 		c.await()
 		return
 	}
-	if due := t.cutAt + c.cfg.Timing.Cut; c.now.Mono < due {
+	if due := c.cutDue(); c.now.Mono < due {
 		if c.cut() != t.lastCut {
 			c.wakeBy(due)
 		}
@@ -25,10 +27,25 @@ func (c *Core) lead() {
 		return
 	}
 	at := Position{t.number, max(t.nextCut, c.open().Slot)}
+	t.carried = v.Cut[c.me] > t.lastCut[c.me]
 	t.nextCut, t.lastCut, t.cutAt, t.closing = at.Slot+1, v.Cut, c.now.Mono, v.Closes
 	c.tell(c.send, Lead{at, v})
 	c.journalBatches(t.plan.Boots, v.Cut)
 	c.takeLead(c.slot(at), c.me, v)
+}
+
+func (c *Core) leastCut() time.Duration { return c.cfg.Timing.Cut * 4 / 5 }
+
+// cutDue lets the leader's own batches set the pace while they keep coming, since one that just misses a cut waits a whole one more.
+func (c *Core) cutDue() time.Duration {
+	switch t := &c.term; {
+	case c.lane(c.boot).have > t.lastCut[c.me]:
+		return t.cutAt + c.leastCut()
+	case t.carried:
+		return t.cutAt + c.cfg.Timing.Cut*13/10
+	default:
+		return t.cutAt + c.cfg.Timing.Cut
+	}
 }
 
 // leaderValue is a plain cut, unless someone waits for admission or another seat has long looked the better leader.

@@ -18,6 +18,7 @@ type term struct {
 
 	nextCut        verify.Slot // the leader's next slot; each is used once (R3)
 	lastCut        [seats]uint64
+	carried        bool // the last cut took in a batch of the leader's
 	closing        bool // this voter has proposed to close the term
 	cutAt, batchAt time.Duration
 	startedAt      time.Duration

@@ -7,6 +7,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"tally/internal/wait"
 )
 
 // maxHeadroom bounds the garbage between collections, beyond the part of the heap that holds pointers.
@@ -20,9 +22,9 @@ const (
 	maxVoterHeadroom = 1 << 30
 )
 
-// A voter runs on voterThreads at most: it keeps about four busy at its highest rate,
-// and each idle one is woken for a moment's work, which costs more than the work.
-const voterThreads = 8
+// A voter keeps about four threads busy at its highest rate, and each idle one is woken for a moment's work, which
+// costs more than the work. But several sleep in the kernel, however few cores there are.
+const voterThreads = wait.KernelThreads
 
 // heap is in bytes.
 type heap struct {
@@ -30,9 +32,9 @@ type heap struct {
 	perSecond     uint64 // allocated of late
 }
 
-// limitThreads applies voterThreads, unless the operator has set GOMAXPROCS.
-func limitThreads() {
-	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > voterThreads {
+// setThreads applies voterThreads, unless the operator has set GOMAXPROCS.
+func setThreads() {
+	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(voterThreads)
 	}
 }

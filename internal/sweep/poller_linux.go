@@ -1,13 +1,10 @@
 package sweep
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
-	"net"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -61,19 +58,6 @@ func (p *poller) wait(timeout time.Duration) iter.Seq2[int, bool] {
 // sleep asks the kernel directly, since Go's timers can be a millisecond late.
 func sleep(d time.Duration) {
 	_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(d))), nil) // a signal only ends it early
-}
-
-func duplicate(conn net.Conn) (fd int, err error) {
-	socket, ok := conn.(syscall.Conn)
-	if !ok {
-		return 0, errors.ErrUnsupported
-	}
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return 0, err
-	}
-	controlErr := raw.Control(func(original uintptr) { fd, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
-	return fd, cmp.Or(controlErr, err)
 }
 
 func read(fd int, p []byte) (int, error) {

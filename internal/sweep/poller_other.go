@@ -5,13 +5,10 @@ package sweep
 import (
 	"errors"
 	"iter"
-	"net"
 	"time"
 )
 
-// Since duplicate fails, there is never a Socket, and nothing else here is called.
-func duplicate(net.Conn) (int, error) { return 0, errors.ErrUnsupported }
-
+// Since tcp.Detach fails, there is never a Socket, and nothing here is called.
 type poller struct{}
 
 func newPoller() (*poller, error)                       { return nil, errors.ErrUnsupported }

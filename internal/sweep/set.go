@@ -22,15 +22,16 @@ const (
 // Set is the sockets that one goroutine reads. That goroutine runs only while there are any.
 type Set struct {
 	period time.Duration
-	swept  func()
+	swept  func() time.Duration
 
 	mu      sync.Mutex
 	poller  *poller // nil while the goroutine is not running
 	sockets map[int]*Socket
 }
 
-// NewSet returns an empty set. Sweeps start a period apart unless they fall behind, and each ends with a call of swept.
-func NewSet(period time.Duration, swept func()) *Set {
+// NewSet returns an empty set. Each sweep ends with a call of swept, which says for how long another would be of no use.
+// Sweeps start at least a period apart, unless they fall behind.
+func NewSet(period time.Duration, swept func() time.Duration) *Set {
 	return &Set{period: period, swept: swept, sockets: map[int]*Socket{}}
 }
 
@@ -81,8 +82,7 @@ func (s *Set) run(p *poller) {
 			}
 			continue
 		}
-		s.swept()
-		if pause := s.period - time.Since(start); pause > 0 && !behind {
+		if pause := max(s.swept(), s.period-time.Since(start)); pause > 0 && !behind {
 			sleep(pause)
 		}
 	}

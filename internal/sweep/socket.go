@@ -5,6 +5,8 @@ import (
 	"net"
 	"os"
 	"sync"
+
+	"tally/internal/tcp"
 )
 
 // maxBacklog bounds what a socket holds for a peer that does not read. A writer that waits for
@@ -36,11 +38,10 @@ type Socket struct {
 
 // Adopt takes conn's socket away from Go's poller, and closes conn unless it fails.
 func (s *Set) Adopt(conn net.Conn) (*Socket, error) {
-	fd, err := duplicate(conn)
+	fd, err := tcp.Detach(conn)
 	if err != nil {
 		return nil, err
 	}
-	_ = conn.Close() // the duplicate keeps the socket open
 	socket := &Socket{Conn: conn, set: s, fd: fd, closed: make(chan struct{})}
 	socket.drained.L = &socket.mu
 	return socket, nil

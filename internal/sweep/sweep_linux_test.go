@@ -40,7 +40,7 @@ func connect(t *testing.T, set *Set, got func(*Socket, []byte)) (net.Conn, *Sock
 
 func echo(socket *Socket, p []byte) { _, _ = socket.Write(p) }
 
-func newSet() *Set { return NewSet(100*time.Microsecond, func() {}) }
+func newSet() *Set { return NewSet(100*time.Microsecond, func() time.Duration { return 0 }) }
 
 func roundTrip(t *testing.T, peer net.Conn, size int) {
 	t.Helper()

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tally/internal/pki"
+	"tally/internal/tcp"
 )
 
 // link is the raw connection under TLS. It counts bytes, remembers who is at the far end, and can gather
@@ -94,7 +95,7 @@ func (l *link) Close() error {
 // Replace runs conn's TLS over what replace makes of the raw connection under it, unless that
 // fails. Nothing may be reading or writing conn meanwhile.
 func Replace[Raw net.Conn](conn *Conn, replace func(net.Conn) (Raw, error)) (Raw, error) {
-	l := conn.link
+	l := conn.stream.link
 	l.transport.mu.Lock()
 	defer l.transport.mu.Unlock()
 	raw, err := replace(l.Conn)
@@ -114,17 +115,31 @@ var gatherBuffers = sync.Pool{New: func() any { return new(make([]byte, 0, gathe
 func (l *link) gather() {
 	l.writeMu.Lock()
 	defer l.writeMu.Unlock()
-	l.gathered = gatherBuffers.Get().(*[]byte)
+	if l.gathered == nil {
+		l.gathered = gatherBuffers.Get().(*[]byte)
+	}
 }
 
-func (l *link) flush() error {
+// flush sends what was gathered, and reports whether that is all gone. Unless it is patient, it leaves what would have to wait.
+func (l *link) flush(patient bool) (done bool, err error) {
 	l.writeMu.Lock()
 	defer l.writeMu.Unlock()
-	_, err := l.send(*l.gathered)
+	if l.gathered == nil {
+		return true, nil
+	}
+	if all := *l.gathered; patient {
+		_, err = l.send(all)
+	} else {
+		n := tcp.Offer(l.Conn, all)
+		if l.transport.sent.Add(uint64(n)); n < len(all) {
+			*l.gathered = append(all[:0], all[n:]...)
+			return false, nil
+		}
+	}
 	*l.gathered = (*l.gathered)[:0]
 	gatherBuffers.Put(l.gathered)
 	l.gathered = nil
-	return err
+	return true, err
 }
 
 // stream is TLS over a link. Left alone, crypto/tls makes a system call for every 16 KiB record.
@@ -133,28 +148,53 @@ type stream struct {
 	link *link
 
 	mu     sync.Mutex
+	behind bool  // the link holds the rest of an Offer
 	broken error // a failed flush may have torn a record, so nothing can follow it
 }
 
 func newConn(secure *tls.Conn, l *link) *Conn {
-	return &Conn{Conn: &stream{Conn: secure, link: l}, Peer: l.peer, link: l}
+	s := &stream{Conn: secure, link: l}
+	return &Conn{Conn: s, Peer: l.peer, stream: s}
 }
 
 func (s *stream) Write(p []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.behind {
+		s.behind = false
+		_, err := s.link.flush(true)
+		s.broken = errors.Join(s.broken, err)
+	}
 	if s.broken == nil && len(p) <= recordSize {
 		return s.Conn.Write(p)
 	}
 	written := 0
 	for s.broken == nil && written < len(p) {
-		s.link.gather()
-		n, err := s.Conn.Write(p[written:min(len(p), written+gatherSize)])
-		if s.broken = errors.Join(err, s.link.flush()); s.broken == nil {
-			written += n
+		part := p[written:min(len(p), written+gatherSize)]
+		if s.writeGathered(part, true); s.broken == nil {
+			written += len(part)
 		}
 	}
 	return written, s.broken
+}
+
+func (s *stream) writeGathered(p []byte, patient bool) {
+	s.link.gather()
+	_, err := s.Conn.Write(p)
+	done, flushErr := s.link.flush(patient)
+	s.behind, s.broken = !done, errors.Join(err, flushErr)
+}
+
+// Offer is a Write that does not wait for the peer. It takes all of p, and reports whether that has gone.
+// If not, the next Write, which may be empty, sends the rest or returns the error.
+func (c *Conn) Offer(p []byte) bool {
+	s := c.stream
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.broken == nil {
+		s.writeGathered(p, false)
+	}
+	return s.broken == nil && !s.behind
 }
 
 // Close skips TLS's closing alert, which blocks for seconds when the peer has stopped reading.

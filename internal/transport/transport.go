@@ -94,11 +94,25 @@ func Proxy(address string) (DialFunc, error) {
 	if err != nil || parsed.Scheme != "socks5" || parsed.Port() == "" {
 		return nil, fmt.Errorf("the proxy must look like socks5://host:port")
 	}
-	dialer, err := proxy.FromURL(parsed, tcp.Dialer())
+	dialer, err := proxy.FromURL(parsed, nil)
 	if err != nil {
 		return nil, err
 	}
-	return dialer.(proxy.ContextDialer).DialContext, nil
+	// The library's own dialer would wrap the socket, and so hide it from Offer.
+	socks := dialer.(interface {
+		DialWithConn(ctx context.Context, c net.Conn, network, address string) (net.Addr, error)
+	})
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := tcp.Dialer().DialContext(ctx, "tcp", parsed.Host)
+		if err != nil {
+			return nil, err
+		}
+		if _, err := socks.DialWithConn(ctx, conn, network, address); err != nil {
+			_ = conn.Close()
+			return nil, err
+		}
+		return conn, nil
+	}, nil
 }
 
 // Identity returns this end's name and roles.
@@ -109,7 +123,7 @@ type Conn struct {
 	net.Conn
 	Peer pki.Identity
 
-	link *link
+	stream *stream
 }
 
 // Dial connects to the node at address. The context bounds the dial only, and so does a 10 s limit.

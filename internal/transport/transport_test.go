@@ -73,6 +73,38 @@ func TestWritesOfEverySizeArriveWhole(t *testing.T) {
 	}
 }
 
+func TestOffersNeverWaitAndKeepTheirOrder(t *testing.T) {
+	network := pkitest.New(t, "one")
+	conn, err := network.Transport("b", pki.Voter).Dial(t.Context(), echoNode(t, network, pki.Voter), transport.Peer)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var sent []byte
+	offer := func() bool {
+		p := make([]byte, 100_000)
+		_, _ = rand.Read(p)
+		sent = append(sent, p...)
+		return conn.Offer(p)
+	}
+	for offer() { // nobody reads the echo yet, so the sockets fill
+	}
+	offer()
+	written := make(chan error)
+	go func() {
+		_, err := conn.Write([]byte("end"))
+		written <- err
+	}()
+	got := make([]byte, len(sent)+3)
+	if _, err := io.ReadFull(conn, got); errors.Join(err, <-written) != nil || !bytes.Equal(got, append(sent, "end"...)) {
+		t.Fatalf("%d bytes came back changed (error %v)", len(sent), err)
+	}
+	_ = conn.Close()
+	gone := offer()
+	if _, err := conn.Write(nil); gone || err == nil {
+		t.Errorf("on a closed connection an offer gave %v, and the next write %v", gone, err)
+	}
+}
+
 func TestEachRoleOpensOnlyItsProtocols(t *testing.T) {
 	network := pkitest.New(t, "one")
 	address := echoNode(t, network, pki.Voter)

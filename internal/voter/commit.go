@@ -8,6 +8,7 @@ import (
 
 	"tally/internal/consensus"
 	"tally/internal/store"
+	"tally/internal/wait"
 	"tally/verify"
 )
 
@@ -73,24 +74,26 @@ func (c *commit) merge(next commit) bool {
 
 // commitQueue passes commits from the core to the goroutine that applies them, off the decision path.
 type commitQueue struct {
-	mu           sync.Mutex
-	filled, room sync.Cond
-	queue        []commit
-	bytes        int
-	closed       bool
+	filled *wait.Bell
+
+	mu     sync.Mutex
+	room   sync.Cond
+	queue  []commit
+	bytes  int
+	closed bool
 }
 
 func newCommitQueue() *commitQueue {
-	q := &commitQueue{}
-	q.filled.L, q.room.L = &q.mu, &q.mu
+	q := &commitQueue{filled: wait.NewBell()}
+	q.room.L = &q.mu
 	return q
 }
 
+// push leaves it to the caller to ring filled.
 func (q *commitQueue) push(c commit) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.queue, q.bytes = append(q.queue, c), q.bytes+c.bytes
-	q.filled.Signal()
 }
 
 func (q *commitQueue) awaitRoom() {
@@ -114,7 +117,9 @@ func (q *commitQueue) pop() (commit, bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for !q.closed && len(q.queue) == 0 {
-		q.filled.Wait()
+		q.mu.Unlock()
+		q.filled.Wait(0)
+		q.mu.Lock()
 	}
 	if q.closed {
 		return commit{}, false
@@ -133,7 +138,7 @@ func (q *commitQueue) close() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.closed = true
-	q.filled.Broadcast()
+	q.filled.Ring()
 	q.room.Broadcast()
 }
 

@@ -19,6 +19,9 @@ const maxBacklog = 16 << 20
 // entryCost is counted for each entry besides its bytes, so that tiny commands meet the bound too.
 const entryCost = 256
 
+// Cost is what an entry takes of a voter's room until its outcome is reported.
+func Cost(e verify.Entry) int { return entryCost + len(e.Command) + len(e.Attachment) }
+
 // Outcome says where a submitted id stands.
 type Outcome struct {
 	// Index is where the id is in the log. The entry there is this one only if it has the same Leaf.
@@ -45,7 +48,7 @@ type intake struct {
 	nudged  bool          // the core knows of what waits here
 }
 
-// Submit adds clients' entries to this voter's lane. It never blocks, and keeps no reference to entries.
+// Submit adds clients' entries to this voter's lane. It waits for no disk or peer, and keeps no reference to entries.
 // After an error nothing was taken. Otherwise done is called once, with an outcome for each entry; it must not block.
 func (v *Voter) Submit(entries []verify.Entry, done func([]Outcome)) error {
 	for _, e := range entries {
@@ -81,16 +84,34 @@ func (v *Voter) take(entries []verify.Entry, done func([]Outcome), limit int) er
 		if e.Withheld != nil {
 			return fmt.Errorf("entry %v lacks its attachment", e.ID)
 		}
-		cost += entryCost + len(e.Command) + len(e.Attachment)
+		cost += Cost(e)
 	}
 	if len(entries) == 0 || cost > maxBacklog {
 		return fmt.Errorf("one submission holds 1 entry to %d bytes of them", maxBacklog)
 	}
 	next, err := v.intake.add(submission{len(entries), cost, done}, entries, limit, time.Since(v.started))
-	if s := v.session.Load(); s != nil && (next == nudge || next == sealHere && !s.tryStep()) {
+	switch s := v.session.Load(); {
+	case s == nil || next == nothing:
+	case next == stepHere && s.commits.hasRoom():
+		s.post(s.sealIfDue)
+	default:
 		wait.Nudge(s.nudges)
 	}
 	return err
+}
+
+// Room is the Cost that Submit would still take.
+func (v *Voter) Room() int {
+	v.intake.mu.Lock()
+	defer v.intake.mu.Unlock()
+	return maxBacklog - v.intake.backlog
+}
+
+// UntilBatch is how long entries that were submitted now would only wait for others.
+func (v *Voter) UntilBatch() time.Duration {
+	v.intake.mu.Lock()
+	defer v.intake.mu.Unlock()
+	return v.intake.due - time.Since(v.started)
 }
 
 // followUp is what the caller of add does to get its entries on their way.
@@ -99,7 +120,7 @@ type followUp int
 const (
 	nothing followUp = iota // the core knows that entries wait
 	nudge
-	sealHere // waking another thread takes as long as sealing a small batch
+	stepHere // waking another thread takes as long as sealing a small batch
 )
 
 const smallBatch = 64 << 10
@@ -119,14 +140,13 @@ func (in *intake) add(s submission, entries []verify.Entry, limit int, now time.
 	in.submissions, in.backlog = append(in.submissions, s), in.backlog+s.cost
 	told := in.nudged
 	in.nudged = true
-	// Timers are coarser than the time between batches, so under load it is a command that finds the batch due.
 	switch {
-	case now >= in.due && len(in.raw) <= smallBatch && entries[0].Kind.FromClient(): // Log's callers may hold the replica's locks
-		return sealHere, nil
-	case now >= in.due || !told:
-		return nudge, nil
+	case told && now < in.due:
+		return nothing, nil
+	case len(in.raw) <= smallBatch && entries[0].Kind.FromClient(): // Log's callers may hold the replica's locks
+		return stepHere, nil
 	}
-	return nothing, nil
+	return nudge, nil
 }
 
 // set tells the intake how the core stands, and reports whether entries wait.
@@ -145,6 +165,13 @@ func (in *intake) take() ([]byte, []submission) {
 	return raw, submissions
 }
 
+// sealIfDue is the event of entries that have just come.
+func (s *session) sealIfDue(now consensus.Clock) {
+	if from, _ := s.core.BatchDue(); now.Mono >= from {
+		s.seal(now)
+	}
+}
+
 // seal makes a batch of what waits in the intake.
 func (s *session) seal(now consensus.Clock) {
 	raw, submissions := s.voter.intake.take()
@@ -159,6 +186,7 @@ func (s *session) seal(now consensus.Clock) {
 		s.batches[b] = submissions
 	} else {
 		s.commits.push(commit{placed: []placed{{submissions: submissions}}})
+		s.commits.filled.Ring()
 	}
 }
 

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -23,6 +24,7 @@ const (
 	messageCost  = 512
 	maxPeerFrame = 2 * maxBacklog
 	linkBuffer   = 256 << 10
+	maxPushed    = 128 << 10 // more than this is left to the connection's own goroutine
 )
 
 // links holds a link to each of the other seats.
@@ -66,18 +68,23 @@ func (ls *links) close() {
 	ls.running.Wait()
 }
 
-func (ls *links) send(reroute []string, messages []consensus.Envelope) {
+// send queues messages, and adds to touched the paths that must now be pushed.
+func (ls *links) send(reroute []string, messages []consensus.Envelope, touched []*path) []*path {
 	for _, identity := range reroute {
 		if l := ls.out[identity]; l != nil {
 			l.reroute()
 		}
 	}
 	if len(messages) == 0 {
-		return
+		return touched
 	}
 	for _, l := range ls.out {
 		l.send(messages)
+		touched = append(touched, l.paths[l.current])
 	}
+	// A quorum is made with the nearest peer, so that one's write goes first.
+	slices.SortFunc(touched, func(p, q *path) int { return cmp.Compare(p.distance.Load(), q.distance.Load()) })
+	return touched
 }
 
 func (ls *links) hint(identity string, hello []byte) {

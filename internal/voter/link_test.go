@@ -17,10 +17,10 @@ func TestALinkUsesOnePathAndSkipsThoseThatAreDown(t *testing.T) {
 	messages := []consensus.Envelope{{Peer: "b", Message: consensus.Need{}}, {Peer: "c", Message: consensus.Need{}}}
 	wantQueued := func(reroute []string, want ...int) {
 		t.Helper()
-		ls.send(reroute, messages)
+		ls.send(reroute, messages, nil)
 		var got []int
 		for _, p := range l.paths {
-			got = append(got, len(p.exchange(nil)))
+			got = append(got, len(p.exchange(nil, maxPushed)))
 		}
 		if !slices.Equal(got, want) {
 			t.Errorf("the paths got %v messages, want %v", got, want)

@@ -2,10 +2,15 @@ package voter
 
 import (
 	"bufio"
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tally/internal/consensus"
@@ -21,6 +26,14 @@ type path struct {
 	seat   verify.Seat
 	hello  []byte
 	filled chan struct{}
+
+	distance atomic.Int64 // how long the last dial took
+
+	writing sync.Mutex      // taken before mu
+	idle    *transport.Conn // nil unless it has sent all that it was given
+	spare   []consensus.Message
+	head    []byte
+	pushed  bytes.Buffer
 
 	mu     sync.Mutex
 	hangUp context.CancelFunc // nil while there is no connection
@@ -47,17 +60,60 @@ func (p *path) enqueue(messages []consensus.Envelope) bool {
 		p.hangUp()
 		p.hangUp = nil
 	}
-	if len(p.queue) > 0 {
-		wait.Nudge(p.filled)
-	}
 	return true
 }
 
-// exchange gives the queued messages for an emptied slice.
-func (p *path) exchange(spare []consensus.Message) []consensus.Message {
+// push gets the queue on its way, and never waits. Writing a little takes no longer than waking another thread to do it.
+func (p *path) push() {
+	if p.queued() > 0 {
+		if sent := p.offer(); !sent || p.queued() > maxPushed {
+			wait.Nudge(p.filled)
+		}
+	}
+}
+
+func (p *path) queued() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.bytes
+}
+
+// offer sends the queue unless that is long. It reports whether the connection took all that it was given.
+func (p *path) offer() bool {
+	if !p.writing.TryLock() {
+		return false
+	}
+	defer p.writing.Unlock()
+	if p.idle != nil {
+		p.pushed.Reset()
+		if p.drain(&p.pushed, maxPushed) != nil || p.pushed.Len() > 0 && !p.idle.Offer(p.pushed.Bytes()) {
+			p.idle = nil
+		}
+	}
+	return p.idle != nil
+}
+
+// drain frames the queued messages, unless they are over a limit. The caller holds writing.
+func (p *path) drain(w io.Writer, limit int) error {
+	p.spare = p.exchange(p.spare, limit)
+	for _, m := range p.spare {
+		var payload []byte
+		p.head, payload = consensus.Encode(p.head[:0], m)
+		if err := frame.Write(w, p.head, payload); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// exchange gives the queued messages for an emptied slice, or none if they are over a limit.
+func (p *path) exchange(spare []consensus.Message, limit int) []consensus.Message {
 	clear(spare)
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.bytes > limit {
+		return spare[:0]
+	}
 	queue := p.queue
 	p.queue, p.bytes = spare[:0], 0
 	return queue
@@ -75,9 +131,11 @@ func (p *path) run(ctx context.Context) {
 	// A short limit soon finds a link that has healed, and a long one gets through a slow link.
 	limits := []time.Duration{time.Second, time.Second, 5 * time.Second}
 	for attempt := 0; ctx.Err() == nil; attempt++ {
+		start := time.Now()
 		conn, err := p.dial(ctx, limits[attempt%len(limits)])
 		switch {
 		case err == nil:
+			p.distance.Store(int64(time.Since(start)))
 			p.cfg.Alarms.Clear(code)
 			p.cfg.Logger.Debug("a voter link ended", "seat", p.seat.Name, "cause", p.serve(ctx, conn))
 			attempt = -1
@@ -116,31 +174,40 @@ func (p *path) serve(ctx context.Context, conn *transport.Conn) error {
 	}()
 	p.setHangUp(hangUp)
 	defer p.setHangUp(nil)
-	return p.write(ctx, bufio.NewWriterSize(conn, linkBuffer))
+	return p.keepWriting(ctx, conn)
 }
 
-func (p *path) write(ctx context.Context, w *bufio.Writer) error {
-	err := errors.Join(frame.Write(w, p.hello), w.Flush())
-	var queue []consensus.Message
-	var head, payload []byte
-	idle := time.NewTimer(keepAlive)
-	defer idle.Stop()
-	for ; err == nil; idle.Reset(keepAlive) {
+// keepWriting sends what push leaves.
+func (p *path) keepWriting(ctx context.Context, conn *transport.Conn) error {
+	defer func() {
+		p.writing.Lock()
+		defer p.writing.Unlock()
+		p.idle = nil
+	}()
+	w := bufio.NewWriterSize(conn, linkBuffer)
+	_ = frame.Write(w, p.hello) // Flush reports the error
+	ticker := time.NewTicker(keepAlive)
+	defer ticker.Stop()
+	for {
+		if err := p.write(conn, w); err != nil {
+			return err
+		}
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-p.filled:
-		case <-idle.C:
-			_ = frame.Write(w) // Flush reports the error
+		case <-ticker.C:
+			_ = frame.Write(w)
 		}
-		queue = p.exchange(queue)
-		for _, m := range queue {
-			head, payload = consensus.Encode(head[:0], m)
-			if err := frame.Write(w, head, payload); err != nil {
-				return err
-			}
-		}
-		err = w.Flush()
+	}
+}
+
+func (p *path) write(conn *transport.Conn, w *bufio.Writer) error {
+	p.writing.Lock()
+	defer p.writing.Unlock()
+	_, err := conn.Write(nil) // the rest of an Offer
+	if err = cmp.Or(err, p.drain(w, math.MaxInt), w.Flush()); err == nil {
+		p.idle = conn
 	}
 	return err
 }

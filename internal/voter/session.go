@@ -23,19 +23,24 @@ type session struct {
 	store *store.Store
 	cause consensus.Cause // why it started unproven
 
-	syncs                   chan consensus.Mark
+	syncs                   *wait.Bell
+	wanted                  atomic.Pointer[consensus.Mark] // the core asks for one sync at a time
 	prunes, nudges, follows chan struct{}
 	commits                 *commitQueue
 	following               atomic.Bool
 
-	mu      sync.Mutex
-	core    *consensus.Core
-	ended   bool
-	journal journal
-	batches map[*consensus.Batch][]submission // this voter's own, until they are placed
-	members verify.Membership
-	timer   *time.Timer
-	wake    time.Duration // when the timer fires
+	events chan event  // for whoever runs the core next
+	posted atomic.Bool // the core must run again
+
+	mu       sync.Mutex
+	hastened bool // the last turn put off its Flush
+	core     *consensus.Core
+	ended    bool
+	journal  journal
+	batches  map[*consensus.Batch][]submission // this voter's own, until they are placed
+	members  verify.Membership
+	timer    *wait.Timer
+	wake     time.Duration // when the timer fires
 }
 
 func (v *Voter) runSession(ctx context.Context) error {
@@ -43,12 +48,15 @@ func (v *Voter) runSession(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s.timer = time.NewTimer(0)
+	if s.timer, err = wait.NewTimer(func() { s.step(func(consensus.Clock) {}) }); err != nil {
+		return err
+	}
+	wait.Nudge(s.nudges)
 	v.session.Store(s)
 	defer s.end()
 	tasks, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, s.commits.close)
-	for _, task := range []func(context.Context) error{s.keepTime, s.keepSyncing, s.keepCommitting, s.keepFollowing, s.keepPruning, s.keepWatch} {
+	for _, task := range []func(context.Context) error{s.keepStepping, s.keepSyncing, s.keepCommitting, s.keepFollowing, s.keepPruning, s.keepWatch} {
 		tasks.Go(func() error { return task(ctx) })
 	}
 	return tasks.Wait()
@@ -60,7 +68,7 @@ func (s *session) end() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.ended = true
-	s.timer.Stop()
+	s.timer.Close()
 	s.voter.intake.set(ErrUnavailable, 0)
 	_, waiting := s.voter.intake.take()
 	for _, submissions := range s.batches {
@@ -72,90 +80,18 @@ func (s *session) end() {
 	}
 }
 
-// step gives the core an event, and does what the core then asks for.
-func (s *session) step(event func(consensus.Clock)) {
-	s.commits.awaitRoom()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.stepLocked(event)
-}
-
-// tryStep is step for a caller that must not wait. It reports whether it took one.
-func (s *session) tryStep() bool {
-	if !s.commits.hasRoom() || !s.mu.TryLock() {
-		return false
-	}
-	defer s.mu.Unlock()
-	s.stepLocked(nil)
-	return true
-}
-
-func (s *session) stepLocked(event func(consensus.Clock)) {
-	if s.ended {
-		return
-	}
-	now := s.voter.clock()
-	if event != nil {
-		event(now)
-	}
-	if now.Mono >= s.core.BatchDue() {
-		s.seal(now)
-	}
-	s.dispatch(s.core.Hasten(now))
-	out := s.core.Flush(now)
-	s.dispatch(out)
-	s.prepare(out)
-}
-
-// dispatch passes the core's work to the network, the disk and the log.
-func (s *session) dispatch(out consensus.Output) {
-	if members := s.core.Membership(); members != s.members {
-		s.members = members
-		s.voter.links.connect(members, s.voter.identity)
-	}
-	s.voter.links.send(out.Reroute, out.Messages)
-	for _, r := range out.Records {
-		s.journal.stage(s.store, r)
-	}
-	if out.Sync != nil {
-		s.syncs <- *out.Sync // the core asks for one at a time
-	}
-	for _, c := range out.Commits {
-		s.commits.push(s.locate(c))
-	}
-}
-
-// prepare arranges for the next step.
-func (s *session) prepare(out consensus.Output) {
-	if s.following.Swap(out.Follow) != out.Follow {
-		wait.Nudge(s.follows)
-	}
-	s.voter.leader.Store(int32(s.core.Leader()))
-	refusal := s.core.Accepting()
-	if refusal != nil && s.core.Retired() {
-		refusal = ErrRetired
-	}
-	wake := out.Wake
-	if s.voter.intake.set(refusal, s.core.BatchDue()) {
-		wake = min(wake, s.core.BatchDue())
-	}
-	if wake != s.wake {
-		s.wake = wake
-		s.timer.Reset(wake - time.Since(s.voter.started))
-	}
-}
-
-func (s *session) keepTime(ctx context.Context) error {
+// keepStepping makes the batches that their submitters could not, and takes the turns that others had no time for.
+// It also ends the session when the disk fails.
+func (s *session) keepStepping(ctx context.Context) error {
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-s.store.Failed():
 			return s.store.Err()
-		case <-s.timer.C:
 		case <-s.nudges:
 		}
-		s.step(nil)
+		s.step(s.sealIfDue)
 	}
 }
 
@@ -208,7 +144,7 @@ func (s *session) adopt(b verify.Block) error {
 	if err != nil {
 		return err
 	}
-	s.step(func(now consensus.Clock) { err = s.core.Adopt(now, verified) })
+	s.await(func(now consensus.Clock) { err = s.core.Adopt(now, verified) })
 	if err != nil {
 		return errors.Join(ErrReload, err)
 	}

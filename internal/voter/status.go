@@ -23,7 +23,7 @@ func (v *Voter) Status() Status {
 	if s := v.session.Load(); s != nil {
 		s.mu.Lock()
 		status.Report = s.core.Report()
-		s.mu.Unlock()
+		s.unlock()
 	} else {
 		status.Membership = v.cfg.Replica.Trust().History().Membership()
 	}

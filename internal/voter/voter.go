@@ -5,7 +5,7 @@
 // Every queue here is bounded, and a client meets the bound as ErrFull.
 //
 // It needs a replica and a store that nobody else journals to, and a way to follow the other
-// voters' feed. The core is kept under one mutex, and whichever goroutine has an event runs it.
+// voters' feed. The core is kept under one mutex, and whichever goroutine has an event runs it (step.go).
 package voter
 
 import (
