@@ -1,6 +1,8 @@
 package api
 
 import (
+	"math"
+
 	"tally/internal/gen/tallyv1"
 	"tally/internal/voter"
 	"tally/verify"
@@ -10,22 +12,22 @@ import (
 // than the voter takes at once.
 const (
 	gatherEntries = 4096
-	gatherBytes   = 1 << 20
+	gatherCost    = 1 << 20
 )
 
 // gathering is the commands, of one stream or many, that the voter is about to get in one call.
 type gathering struct {
 	*Server
 	entries []verify.Entry
-	bytes   int
+	cost    int
 	origins []origin
 }
 
 // origin is a stretch of a gathering's entries that were consecutive in one stream.
 type origin struct {
-	session *session
-	first   uint64 // the sequence number
-	count   int
+	session     *session
+	first       uint64 // the sequence number
+	count, cost int
 }
 
 // add takes a request's commands, whose bytes must stay as they are until forward has been called.
@@ -34,29 +36,47 @@ func (g *gathering) add(from *session, request *tallyv1.SubmitStreamRequest) err
 	if err != nil {
 		return err
 	}
+	room := g.room()
 	for _, command := range request.GetCommands() {
-		if entry, err := toEntry(command, from.submitter); err != nil {
+		entry, err := toEntry(command, from.submitter)
+		if err == nil && overShare(int(from.taken.Load()), room-g.cost, voter.Cost(entry)) {
+			err = voter.ErrFull
+		}
+		if err != nil {
 			from.answer(sequence, []voter.Outcome{{Err: err}})
 		} else {
 			g.addEntry(from, sequence, entry)
 		}
 		sequence++
 	}
-	if len(g.entries) >= gatherEntries || g.bytes >= gatherBytes {
+	if len(g.entries) >= gatherEntries || g.cost >= gatherCost {
 		g.forward()
 	}
 	return nil
 }
 
+func (g *gathering) room() int {
+	if g.Voter == nil {
+		return math.MaxInt32 // forward says why a learner takes nothing
+	}
+	return g.Voter.Room()
+}
+
+// overShare keeps a stream from taking more of the voter's room than twice what it leaves free. One that floods
+// so gets two thirds, many get equal parts, and there is still room for a stream that has little in hand.
+func overShare(taken, free, cost int) bool { return taken+cost > 2*(free-cost) }
+
 func (g *gathering) addEntry(from *session, sequence uint64, entry verify.Entry) {
-	g.entries, g.bytes = append(g.entries, entry), g.bytes+len(entry.Command)+len(entry.Attachment)
+	cost := voter.Cost(entry)
+	from.taken.Add(int64(cost))
+	g.entries, g.cost = append(g.entries, entry), g.cost+cost
 	if n := len(g.origins); n > 0 {
 		if last := &g.origins[n-1]; last.session == from && last.first+uint64(last.count) == sequence {
-			last.count++
+			last.count, last.cost = last.count+1, last.cost+cost
 			return
 		}
 	}
-	g.origins = append(g.origins, origin{from, sequence, 1})
+	g.origins = append(g.origins, origin{from, sequence, 1, cost})
 }
 
 // forward gives the voter what has been gathered. Each outcome goes back to its stream.
@@ -67,6 +87,7 @@ func (g *gathering) forward() {
 	origins := append([]origin(nil), g.origins...)
 	answer := func(outcomes []voter.Outcome) {
 		for _, o := range origins {
+			o.session.taken.Add(int64(-o.cost))
 			o.session.answer(o.first, outcomes[:o.count])
 			outcomes = outcomes[o.count:]
 		}
@@ -80,5 +101,5 @@ func (g *gathering) forward() {
 	}
 	clear(g.entries)
 	clear(g.origins)
-	g.entries, g.origins, g.bytes = g.entries[:0], g.origins[:0], 0
+	g.entries, g.origins, g.cost = g.entries[:0], g.origins[:0], 0
 }

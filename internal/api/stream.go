@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"connectrpc.com/connect/v2"
 
@@ -60,6 +61,7 @@ type session struct {
 	sent      verify.Certificate // the last that flush sent
 	hold      func(bool)         // stops and resumes the sweeper's reading
 	expected  uint64             // the reader's count of expected leaves
+	taken     atomic.Int64       // of the voter's room
 
 	mu         sync.Mutex
 	flushed    sync.Cond

@@ -18,10 +18,10 @@ import (
 // rawStream is a framed stream whose bytes the test writes itself.
 type rawStream struct {
 	protoframe.Messages[*tallyv1.SubmitStreamRequest, tallyv1.SubmitStreamResponse, *tallyv1.SubmitStreamResponse]
-	t *testing.T
+	t testing.TB
 }
 
-func dialRaw(t *testing.T, c *testcluster.Cluster) *rawStream {
+func dialRaw(t testing.TB, c *testcluster.Cluster) *rawStream {
 	t.Helper()
 	config := c.ClientConfig("admin")
 	dialer := transport.New(transport.Config{Credentials: config.Credentials, Cluster: config.Trust.History().Cluster().String()})
