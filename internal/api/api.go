@@ -23,7 +23,6 @@ import (
 	"tally/internal/replica"
 	"tally/internal/store"
 	"tally/internal/voter"
-	"tally/internal/wait"
 	"tally/ledger"
 	"tally/verify"
 )
@@ -66,7 +65,7 @@ type Server struct {
 func New(config Config) *Server {
 	s := &Server{Config: config, store: config.Replica.Store(), unary: connect.NewServer()}
 	s.runsLedger = config.Replica.Trust().History().Genesis().Machine == ledger.Name
-	s.sweeper, s.writers.bell = newSweeper(s), wait.NewBell()
+	s.sweeper = newSweeper(s)
 	s.Register(s.unary)
 	return s
 }

@@ -7,8 +7,6 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
-
-	"tally/internal/wait"
 )
 
 // maxHeadroom bounds the garbage between collections, beyond the part of the heap that holds pointers.
@@ -22,9 +20,9 @@ const (
 	maxVoterHeadroom = 1 << 30
 )
 
-// A voter keeps about four threads busy at its highest rate, and each idle one is woken for a moment's work, which
-// costs more than the work. But several sleep in the kernel, however few cores there are.
-const voterThreads = wait.KernelThreads
+// A voter runs on voterThreads at most: it keeps about four busy at its highest rate,
+// and each idle one is woken for a moment's work, which costs more than the work.
+const voterThreads = 8
 
 // heap is in bytes.
 type heap struct {
@@ -32,9 +30,9 @@ type heap struct {
 	perSecond     uint64 // allocated of late
 }
 
-// setThreads applies voterThreads, unless the operator has set GOMAXPROCS.
-func setThreads() {
-	if os.Getenv("GOMAXPROCS") == "" {
+// limitThreads applies voterThreads, unless the operator has set GOMAXPROCS.
+func limitThreads() {
+	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > voterThreads {
 		runtime.GOMAXPROCS(voterThreads)
 	}
 }

@@ -85,7 +85,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if n.isVoter() {
-		setThreads()
+		limitThreads()
 		go boundHeap(ctx, voterGCPercent)
 	} else {
 		go boundHeap(ctx, gcPercent)

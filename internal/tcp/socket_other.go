@@ -10,8 +10,5 @@ import (
 // Detach needs Linux.
 func Detach(net.Conn) (int, error) { return 0, errors.ErrUnsupported }
 
-// Block needs Linux.
-func Block(net.Conn) (net.Conn, error) { return nil, errors.ErrUnsupported }
-
 // Offer leaves all of its bytes for a Write.
 func Offer(net.Conn, []byte) int { return 0 }

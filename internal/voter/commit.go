@@ -8,7 +8,6 @@ import (
 
 	"tally/internal/consensus"
 	"tally/internal/store"
-	"tally/internal/wait"
 	"tally/verify"
 )
 
@@ -74,22 +73,20 @@ func (c *commit) merge(next commit) bool {
 
 // commitQueue passes commits from the core to the goroutine that applies them, off the decision path.
 type commitQueue struct {
-	filled *wait.Bell
-
-	mu     sync.Mutex
-	room   sync.Cond
-	queue  []commit
-	bytes  int
-	closed bool
+	mu           sync.Mutex
+	filled, room sync.Cond
+	queue        []commit
+	bytes        int
+	closed       bool
 }
 
 func newCommitQueue() *commitQueue {
-	q := &commitQueue{filled: wait.NewBell()}
-	q.room.L = &q.mu
+	q := &commitQueue{}
+	q.filled.L, q.room.L = &q.mu, &q.mu
 	return q
 }
 
-// push leaves it to the caller to ring filled.
+// push leaves it to the caller to signal filled.
 func (q *commitQueue) push(c commit) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -117,9 +114,7 @@ func (q *commitQueue) pop() (commit, bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for !q.closed && len(q.queue) == 0 {
-		q.mu.Unlock()
-		q.filled.Wait(0)
-		q.mu.Lock()
+		q.filled.Wait()
 	}
 	if q.closed {
 		return commit{}, false
@@ -138,7 +133,7 @@ func (q *commitQueue) close() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.closed = true
-	q.filled.Ring()
+	q.filled.Broadcast()
 	q.room.Broadcast()
 }
 

@@ -123,7 +123,7 @@ const (
 	stepHere // waking another thread takes as long as sealing a small batch
 )
 
-const smallBatch = 64 << 10
+const smallBatch = 32 << 10
 
 func (in *intake) add(s submission, entries []verify.Entry, limit int, now time.Duration) (followUp, error) {
 	in.mu.Lock()
@@ -186,7 +186,7 @@ func (s *session) seal(now consensus.Clock) {
 		s.batches[b] = submissions
 	} else {
 		s.commits.push(commit{placed: []placed{{submissions: submissions}}})
-		s.commits.filled.Ring()
+		s.commits.filled.Signal()
 	}
 }
 

@@ -84,18 +84,20 @@ func (s *session) readJournal(cluster verify.ClusterID) (records []consensus.Rec
 
 // keepSyncing is R9's order: sync, mark, and only then let the core speak.
 func (s *session) keepSyncing(ctx context.Context) error {
-	defer context.AfterFunc(ctx, s.syncs.Ring)()
-	for s.syncs.Wait(0) && ctx.Err() == nil {
-		mark := s.wanted.Swap(nil)
-		if err := s.sync(ctx); err != nil {
-			return err
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case mark := <-s.syncs:
+			if err := s.sync(ctx); err != nil {
+				return err
+			}
+			if err := s.voter.mark.Write(mark.Encode()); err != nil {
+				return err
+			}
+			s.step(s.core.Synced)
 		}
-		if err := s.voter.mark.Write(mark.Encode()); err != nil {
-			return err
-		}
-		s.step(s.core.Synced)
 	}
-	return nil
 }
 
 func (s *session) sync(ctx context.Context) error { return s.voter.whileFull(ctx, s.store.Sync) }

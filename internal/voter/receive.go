@@ -11,7 +11,6 @@ import (
 
 	"tally/internal/consensus"
 	"tally/internal/frame"
-	"tally/internal/tcp"
 	"tally/internal/transport"
 	"tally/internal/wait"
 	"tally/internal/wire"
@@ -24,9 +23,6 @@ const (
 
 // ServePeer reads another voter's messages until its connection fails.
 func (v *Voter) ServePeer(conn *transport.Conn) {
-	if wait.InKernel() {
-		_, _ = transport.Replace(conn, tcp.Block) // otherwise Go's poller serves
-	}
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
 	go acknowledge(ctx, conn)

@@ -23,8 +23,7 @@ type session struct {
 	store *store.Store
 	cause consensus.Cause // why it started unproven
 
-	syncs                   *wait.Bell
-	wanted                  atomic.Pointer[consensus.Mark] // the core asks for one sync at a time
+	syncs                   chan consensus.Mark
 	prunes, nudges, follows chan struct{}
 	commits                 *commitQueue
 	following               atomic.Bool

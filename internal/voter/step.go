@@ -88,7 +88,7 @@ func (s *session) turn(e event, todo errands) errands {
 	}
 	// What others wait for leaves first, and the hashing and signing of the next turn overlap its trip.
 	todo = s.dispatch(s.core.Hasten(now), todo)
-	if s.hastened = !s.hastened && (len(todo.paths) > 0 || todo.sync || todo.commit); s.hastened {
+	if s.hastened = !s.hastened && (len(todo.paths) > 0 || todo.sync != nil || todo.commit); s.hastened {
 		s.posted.Store(true)
 		s.admit()
 		return todo
@@ -101,16 +101,17 @@ func (s *session) turn(e event, todo errands) errands {
 
 // errands are the system calls that get dispatched work going. They are made outside the core's lock.
 type errands struct {
-	paths        []*path
-	sync, commit bool
+	paths  []*path
+	sync   *consensus.Mark
+	commit bool
 }
 
 func (s *session) start(todo errands) {
 	if todo.commit {
-		s.commits.filled.Ring()
+		s.commits.filled.Signal()
 	}
-	if todo.sync {
-		s.syncs.Ring()
+	if todo.sync != nil {
+		s.syncs <- *todo.sync // the core asks for one at a time
 	}
 	for _, p := range todo.paths {
 		p.push()
@@ -128,8 +129,7 @@ func (s *session) dispatch(out consensus.Output, todo errands) errands {
 		s.journal.stage(s.store, r)
 	}
 	if out.Sync != nil {
-		s.wanted.Store(out.Sync)
-		todo.sync = true
+		todo.sync = out.Sync
 	}
 	for _, c := range out.Commits {
 		s.commits.push(s.locate(c))

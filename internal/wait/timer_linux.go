@@ -4,32 +4,10 @@ import (
 	"fmt"
 	"os"
 	"sync"
-	"sync/atomic"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
-
-// The operations of futex(2), on a word that only this process uses.
-const (
-	futexWait = 128
-	futexWake = 129
-)
-
-// sleepWhile may return early. It returns false only if a limit that is not zero has passed.
-func sleepWhile(word *atomic.Uint32, value uintptr, limit time.Duration) bool {
-	var timeout *unix.Timespec
-	if limit > 0 {
-		timeout = new(unix.NsecToTimespec(int64(limit)))
-	}
-	_, _, err := unix.Syscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(word)), futexWait, value, uintptr(unsafe.Pointer(timeout)), 0, 0)
-	return err != unix.ETIMEDOUT
-}
-
-func wakeSleeper(word *atomic.Uint32) {
-	_, _, _ = unix.RawSyscall(unix.SYS_FUTEX, uintptr(unsafe.Pointer(word)), futexWake, 1)
-}
 
 // Timer calls a function when it is due. Go's own timers can be a millisecond late, and wake a thread when they are moved forward.
 type Timer struct {

@@ -2,14 +2,7 @@
 
 package wait
 
-import (
-	"sync/atomic"
-	"time"
-)
-
-// InKernel is false here, so no Bell calls these.
-func sleepWhile(*atomic.Uint32, uintptr, time.Duration) bool { return false }
-func wakeSleeper(*atomic.Uint32)                             {}
+import "time"
 
 // Timer calls a function when it is due.
 type Timer struct{ timer *time.Timer }
