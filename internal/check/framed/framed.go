@@ -21,6 +21,8 @@ const (
 	maxFrame = 64 << 20
 	// streams is how many connections a user has to each voter, so that one sweep finds several.
 	streams = 3
+	// expected is added to the numbers of expected leaves, which a stream counts apart from its commands.
+	expected = 1 << 63
 )
 
 var be = binary.BigEndian
@@ -64,7 +66,7 @@ type conn struct {
 	waiting map[uint64]*pending
 }
 
-// Call is record.Client's, for Submit and the unary reads.
+// Call is record.Client's, for Submit, Expect and the unary reads.
 func (c *Client) Call(ctx context.Context, wait time.Duration, node record.Target, method string, request record.Request) *record.Call {
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
@@ -90,13 +92,22 @@ func (c *Client) Unanswered() (err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for to, k := range c.conns {
-		k.mu.Lock()
-		if len(k.waiting) > 0 && k.ctx.Err() == nil {
-			err = errors.Join(err, fmt.Errorf("%s owes %s %d answers by %s", to.address, c.Name, len(k.waiting), to.protocol))
+		if owed := k.owed(); owed > 0 && k.ctx.Err() == nil {
+			err = errors.Join(err, fmt.Errorf("%s owes %s %d answers by %s", to.address, c.Name, owed, to.protocol))
 		}
-		k.mu.Unlock()
 	}
 	return err
+}
+
+func (k *conn) owed() (count int) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for number := range k.waiting {
+		if number < expected {
+			count++
+		}
+	}
+	return count
 }
 
 // Close drops the client's connections.
@@ -110,7 +121,7 @@ func (c *Client) Close() {
 
 func (c *Client) connTo(address, method string) *conn {
 	to, speak := route{address, "tally-read/1", 0}, protocol(reads{})
-	if method == record.Submit {
+	if method == record.Submit || method == record.Expect {
 		to, speak = route{address, "tally-submit/1", rand.IntN(streams)}, &submits{}
 	}
 	c.mu.Lock()
@@ -172,7 +183,7 @@ func greet(out io.Writer, in io.Reader, cluster string) error {
 
 // write sends the calls that have gathered. It often cuts them at a random byte, so that the node must join the pieces.
 func (k *conn) write(out io.Writer, speak protocol) error {
-	var next uint64
+	next, nextExpected := uint64(0), uint64(expected)
 	for {
 		var gathered []*pending
 		select {
@@ -185,13 +196,18 @@ func (k *conn) write(out io.Writer, speak protocol) error {
 			gathered = append(gathered, <-k.queue)
 		}
 		var calls []*record.Call
+		first := next
 		k.mu.Lock()
-		for i, p := range gathered {
-			k.waiting[next+uint64(i)], calls = p, append(calls, &p.call)
+		for _, p := range gathered {
+			number := &next
+			if p.call.Method == record.Expect {
+				number = &nextExpected
+			}
+			k.waiting[*number], calls = p, append(calls, &p.call)
+			*number++
 		}
-		frames := speak.encode(next, calls)
+		frames := speak.encode(first, calls)
 		k.mu.Unlock()
-		next += uint64(len(calls))
 		for len(frames) > 0 {
 			n, err := out.Write(frames[:min(len(frames), 1+rand.IntN(2*len(frames)))])
 			if err != nil {

@@ -31,6 +31,27 @@ func TestEachOutcomeGoesToItsCommand(t *testing.T) {
 	}
 }
 
+func TestAnExpectedLeafIsNumberedApartAndOwedNoAnswer(t *testing.T) {
+	k := waitingFor(1, expected+1, expected+2)
+	told := k.waiting[expected+1]
+	frame := message{}.withBytes(1, message{}.withNumber(1, 1).withNumber(4, 70).withFlag(7, true)).withNumber(5, seats)
+	if err := k.take(frame, &submits{}); err != nil {
+		t.Fatal(err)
+	}
+	if e := told.call.Answer.Entry; e == nil || e.Index != 70 || k.waiting[1] == nil || k.owed() != 1 {
+		t.Errorf("got %+v, with %d owed", told.call, k.owed())
+	}
+	if k.take(frame, &submits{}) == nil {
+		t.Error("a second answer for one leaf went unnoticed")
+	}
+}
+
+func TestALeaderWithNoSeatIsABreach(t *testing.T) {
+	if waitingFor().take(message{}.withNumber(5, seats+1), &submits{}) == nil {
+		t.Error("it went unnoticed")
+	}
+}
+
 func TestASecondAnswerIsABreach(t *testing.T) {
 	for speak, frame := range map[protocol][]byte{
 		&submits{}: message{}.withBytes(1, message{}.withNumber(1, 5)),

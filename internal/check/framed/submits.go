@@ -9,6 +9,8 @@ import (
 	"tally/internal/check/spec"
 )
 
+const seats = 3
+
 // submits is tally-submit/1.
 type submits struct {
 	certificate string // the last that came
@@ -21,6 +23,11 @@ func (*submits) encode(_ uint64, calls []*record.Call) (frames []byte) {
 	for calls := range slices.Chunk(calls, 1+rand.IntN(8)) {
 		var request message
 		for _, call := range calls {
+			if call.Method == record.Expect {
+				leaf := spec.Leaf(call.Entry())
+				request = request.withBytes(4, leaf[:])
+				continue
+			}
 			c := call.Request.Command
 			request = request.withBytes(1, message{}.withBytes(1, []byte(c.ID)).withBytes(2, c.Data).withBytes(3, c.Attachment).withFlag(4, c.Opaque))
 		}
@@ -34,18 +41,25 @@ func (s *submits) decode(frame []byte, claim func(uint64) *record.Call) error {
 	if certificate := response.bytes(2); certificate != nil {
 		s.certificate = spec.Note(certificate)
 	}
+	if leader := response.number(5); leader > seats {
+		return fmt.Errorf("there is no seat %d to lead", leader)
+	}
 	for _, raw := range response.list(1) {
 		outcome := message(raw)
-		call, refusal := claim(outcome.number(1)), outcome.number(2)
+		what, number := "command", outcome.number(1)
+		if outcome.number(7) != 0 {
+			what, number = "expected leaf", number+expected
+		}
+		call, refusal := claim(number), outcome.number(2)
 		switch {
 		case call == nil:
-			return fmt.Errorf("command %d was not sent, or has been answered before", outcome.number(1))
+			return fmt.Errorf("%s %d was not sent, or has been answered before", what, outcome.number(1))
 		case refusal >= uint64(len(refusals)):
 			return fmt.Errorf("there is no refusal %d", refusal)
 		case refusal > 0:
 			call.Code, call.Message = refusals[refusal], outcome.text(3)
 		default:
-			e := call.Request.Command.Entry(call.Caller)
+			e := call.Entry()
 			e.Index, e.Result, e.Proof = outcome.number(4), outcome.bytes(5), slices.Collect(slices.Chunk([]byte(outcome.bytes(6)), 32))
 			call.Answer = record.Answer{Entry: &e, Certificate: s.certificate}
 		}

@@ -43,6 +43,17 @@ func (f *facts) resends(v *Verdict) {
 	}
 }
 
+// expectations demands silence about another submitter's command, even to a reader, and no verdict on an id that
+// the voter was not sent. An expected receipt meets the checks of any other too.
+func (f *facts) expectations(v *Verdict) {
+	for _, c := range f.Calls {
+		if c.Method == record.Expect && c.Code != record.NoAnswer {
+			own := c.Request.Submitter == c.Caller
+			v.of(c, own && (c.Code == "" || c.Code == "unavailable"), "%s was told of %s's %s, with the code %q", c.Caller, c.Request.Submitter, c.Request.Command.ID, c.Code)
+		}
+	}
+}
+
 func (f *facts) clashes(v *Verdict) {
 	for _, c := range f.Calls {
 		if c.Method == record.Submit && c.Code == "already_exists" {

@@ -72,6 +72,7 @@ var checks = []struct {
 	{"results follow the ledger", true, (*facts).ledgerResults},
 	{"state hashes prove results", true, (*facts).stateHashes},
 	{"clients read only their own", false, (*facts).privacy},
+	{"expected receipts are one's own", false, (*facts).expectations},
 }
 
 // Judge gives one verdict for each check, always in the same order.
@@ -94,7 +95,7 @@ func Judge(r *record.Record) ([]Verdict, error) {
 type facts struct {
 	*record.Record
 	answered    []*record.Call // the calls that succeeded
-	receipts    []*record.Call
+	receipts    []*record.Call // of commands that were submitted or expected
 	reads       []*record.Call
 	trust       *spec.Trust
 	badHandover error
@@ -146,7 +147,7 @@ func (f *facts) sort(c *record.Call) {
 	if c.Answer.Certificate != "" {
 		f.see(c.Answer.Certificate)
 	}
-	if c.Method == record.Submit {
+	if c.Method == record.Submit || c.Method == record.Expect {
 		c.Answer.Entry = cmp.Or(c.Answer.Entry, &record.Entry{})
 		f.receipts = append(f.receipts, c)
 	} else {
@@ -169,7 +170,7 @@ func (f *facts) holds(index uint64, leaf tlog.Hash) bool {
 	return index < uint64(len(f.leaves)) && f.leaves[index] == leaf
 }
 
-func sentLeaf(c *record.Call) tlog.Hash { return spec.Leaf(c.Request.Command.Entry(c.Caller)) }
+func sentLeaf(c *record.Call) tlog.Hash { return spec.Leaf(c.Entry()) }
 
 func entriesOf(c *record.Call) []record.Entry {
 	if c.Answer.Entry != nil {

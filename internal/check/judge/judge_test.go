@@ -45,10 +45,12 @@ func (s sample) last(method string, conditions ...func(*record.Call) bool) *reco
 func hasEntry(c *record.Call) bool   { return len(entriesOf(c)) > 0 }
 func hasAccount(c *record.Call) bool { return c.Answer.Account != nil }
 func hasState(c *record.Call) bool   { return c.Answer.State != nil }
+func ofAlice(c *record.Call) bool    { return c.Caller == "alice" }
 func onLearner(c *record.Call) bool  { return c.Node.Learner }
 
-func (s sample) receipt() *record.Call { return s.last(record.Submit) }
-func (s sample) balance() *record.Call { return s.last(record.GetBalance, hasAccount, onLearner) }
+func (s sample) receipt() *record.Call  { return s.last(record.Submit) }
+func (s sample) expected() *record.Call { return s.last(record.Expect, booked) }
+func (s sample) balance() *record.Call  { return s.last(record.GetBalance, hasAccount, onLearner) }
 
 // repeat adds a copy of the call that began after it ended.
 func (s sample) repeat(c *record.Call) *record.Call {
@@ -146,6 +148,14 @@ var breaches = []struct {
 	}},
 	{"state hashes", "another result", func(s sample) { s.last(record.ProveResult, hasState).Answer.Entry.Result = []byte{9} }},
 	{"clients read", "another's account", func(s sample) { s.balance().Caller = "eve" }},
+	{"expected", "another's receipt", func(s sample) { s.expected().Caller = "eve" }},
+	{"expected", "another's receipt for a reader", func(s sample) { s.last(record.Expect, ofAlice).Caller = "admin" }},
+	{"expected", "a clash", func(s sample) { s.expected().Code = "already_exists" }},
+	{"P1", "an expected receipt for other bytes", func(s sample) { s.expected().Request.Command.Attachment = []byte("x") }},
+	{"P4 two seats", "an expected receipt with no certificate", func(s sample) { s.expected().Answer.Certificate = "x" }},
+	{"P5 proofs", "of an expected receipt", func(s sample) { s.expected().Answer.Entry.Proof[0][0] ^= 1 }},
+	{"P7 a resend", "a second index from the voter that expected it", func(s sample) { s.repeat(s.expected()).Answer.Entry.Index++ }},
+	{"results", "another result in an expected receipt", func(s sample) { s.expected().Answer.Entry.Result[9] ^= 1 }},
 }
 
 func booked(c *record.Call) bool { return len(c.Answer.Entry.Result) > 2 }

@@ -5,6 +5,7 @@ package record
 // The methods that are recorded.
 const (
 	Submit           = "LogService/Submit"
+	Expect           = "LogService/SubmitStream expect" // one expected leaf, which only a stream can name
 	GetCertificate   = "LogService/GetCertificate"
 	GetHandovers     = "LogService/GetHandovers"
 	GetEntry         = "LogService/GetEntry"
@@ -30,6 +31,7 @@ const (
 // Request holds the fields of any request.
 type Request struct {
 	Command     *Command  `json:"command,omitempty"`
+	Submitter   string    `json:"submitter,omitempty"` // of an expected command, who need not be the caller
 	Freshness   Freshness `json:"freshness,omitzero"`
 	ID          string    `json:"id,omitempty"`
 	Index       uint64    `json:"index,omitempty"`

@@ -3,6 +3,7 @@
 package record
 
 import (
+	"cmp"
 	"compress/gzip"
 	"encoding/json"
 	"errors"
@@ -51,6 +52,9 @@ func (c *Call) Err() error {
 	}
 	return fmt.Errorf("%s on %s: %s: %s", c.Method, c.Node.Name, c.Code, c.Message)
 }
+
+// Entry is what the command that a call submits or expects would become.
+func (c *Call) Entry() Entry { return c.Request.Command.Entry(cmp.Or(c.Request.Submitter, c.Caller)) }
 
 // Return is a voter that voted again after it had lost its data or its mark.
 type Return struct {

@@ -65,6 +65,7 @@ func (t *Traffic) submitOne(ctx context.Context) {
 	again := func(after time.Duration, client *User, command *record.Command) {
 		t.running.Go(func() {
 			if pause(ctx, after) {
+				t.mayExpect(ctx, client, command)
 				t.save(ctx, client, command)
 			}
 		})
@@ -83,7 +84,20 @@ func (t *Traffic) submitOne(ctx context.Context) {
 	case 7:
 		again(anyOf(0, rand.N(t.Horizon)), anyOf(t.Alice, t.Bob), command)
 	}
+	t.mayExpect(ctx, client, command)
 	t.save(ctx, client, command)
+}
+
+// mayExpect sometimes has a voter expect a command that is about to be sent, now and then for a user whose command it is not.
+func (t *Traffic) mayExpect(ctx context.Context, submitter *User, command *record.Command) {
+	if rand.IntN(3) > 0 {
+		return
+	}
+	caller := anyOf(submitter, anyOf(t.Alice, t.Bob, t.Admin))
+	t.running.Go(func() {
+		// A voter forgets an expectation within two seconds.
+		t.Record.Add(caller.framed.Call(ctx, 2*patience, t.anyVoter(), record.Expect, record.Request{Command: command, Submitter: submitter.Name}))
+	})
 }
 
 // save sends a command to one voter after another until it has a final answer, as docs/formats.md tells a client to.
