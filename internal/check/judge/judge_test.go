@@ -117,7 +117,7 @@ var breaches = []struct {
 	{"P5 balances", "a wrong balance", func(s sample) { s.balance().Answer.Account.Balance++ }},
 	{"P5 balances", "a skipped line", func(s sample) { s.last(record.GetHistory, hasEntry).Answer.Entries = nil }},
 	{"P6", "an old key after a restore", func(s sample) { s.keepKey("restore") }},
-	{"P6", "an old key after a reboot", func(s sample) { s.keepKey("reboot all nodes") }},
+	{"P6", "an old key after a reboot", func(s sample) { s.keepKey("reboot") }},
 	{"P7 once", "a duplicate", func(s sample) { s.Log = append(s.Log, s.Log[s.receipt().Answer.Entry.Index]) }},
 	{"P7 once", "an invented entry", func(s sample) { s.Log[s.receipt().Answer.Entry.Index].Submitter = "eve" }},
 	{"P7 a resend", "a second index", func(s sample) { s.repeat(s.receipt()).Answer.Entry.Index++ }},
