@@ -40,6 +40,11 @@ stays small. The price is that nothing here ages for longer than about a minute.
 | SIGTERM ends a node | CHANGELOG.md | It ends within 20 s under any other fault, and with no panic. How long the hand-over stalls clients is left to the lab. |
 | A restore spares the only copy | storage.md | With another voter dead, `tally restore --overwrite` is refused and no byte of the folder changes. |
 | A rolling upgrade | runbooks.md | With `--upgrade-from`, an earlier release makes the cluster, and nodes are upgraded one by one among the faults. Every check above applies. |
+| The detour | api.md | An `expected` outcome gets every check of a receipt. It names a leaf that the stream named, comes at most once, is never for another submitter's command, even to a reader, and is never a verdict on the id. None is owed. `leader` is a seat or zero. The client's choice of route is left to `client`. |
+| A relay passes on only what it has verified, though before it stores it | design (R11), learners.md | P2, P3 and P5 at its children, while relays are killed and lose their disks. These relays do not lie. |
+| Standby feeds and trailing fetches change only where blocks come from | learners.md | The same, under pauses, cuts and slow links. A coverage build showed bridges at 4,000 commands/s. |
+| A lagging voter fetches from learners, and no learner can keep it out | learners.md, `internal/feed` | P1, P2, P6 and the recovery at 4,000 commands/s, where a coverage build showed such fetches. A lying learner was tried apart, and breaks it: see below. |
+| A stream that floods leaves room for others | `internal/api` | Not here: the load never fills a voter. Read, and left to `TestStreamsThatFloodLeaveRoomForOthers`. |
 
 [docs/checker.md](../docs/checker.md#what-it-leaves-to-the-others) lists what it cannot check.
 
@@ -57,6 +62,8 @@ Each check has a test that breaks a real record in its way. These bugs were also
 | A sweep keeps the start of a frame in memory that it reuses | 1 of 1 | P1 |
 | A stream drops one answer | 3 of 3 | the recovery. The first two failed only as time ran out, since an idle connection closes after a minute. The wait for answers is now 30 s. |
 | `tally restore` does not ask the other voters | 3 of 7 | the refused restore, in each of the last three schedules' five ambushes. The other four probably drew no ambush, or had no backup yet. An ambush now takes one. |
+| A voter answers an expected leaf for any user | 1 of 1 | expected receipts, and roles |
+| An expected receipt's index leaves out the block's earlier runs | 1 of 1 | expected receipts: the voter called it a clash |
 
 ## Bugs found
 
@@ -73,6 +80,19 @@ with the snapshot, were only reasoned about: the first changes a stored format, 
 The first form of that fix asked the store how far the archive reached, which it knows after a start only once it has compared its whole
 log. A restarted node then lent nothing for that long, or for as long as the archive was down. It now lends its oldest snapshot at once.
 
+**A voter that starts from a snapshot can order with an incomplete id window (R7, recovery).** Found at ef6db4d, in code that 448965f has too:
+seed 186792583002, with retention, at 4,000 commands/s. A restored voter took a snapshot at 84,956, and then the ids newer than the *lender's*
+forgotten boundary. Its own log's boundary was 512 ms older, so it lacked 1,974 ids that still counted; the two stores were compared afterwards.
+The feed usually carries such a voter past the difference. Here the leader had just been rebooted, so the third voter was stalled, and a stalled voter retells its last
+slots. The restored voter expanded them to a size that no slot of the log has, which fits a resend of an id that it lacked. It paired that tail with the
+others' signatures, which are matched by the chain hash alone. Its verifier refused the block and it exited, again at every start, and the cluster
+stayed down for the rest of the minute. Nothing wrong was certified, since that would take two voters with the same gap.
+
+**A lying learner can keep a lagging voter out (recovery).** Found by reading d22bd9b. A voter now calls learners, keeps the voters' addresses that
+any offer names, and believes an offer's claim to be from a voter. A mock learner that names itself, claims a longer log and then sends nothing of use
+became the only source: the voter had 38,000 of 130,001 entries after 130 s. At 448965f the same test took 0.2 s. When a voter took such addresses only
+from peers with the voter role, it took 1.2 to 1.3 s in three runs.
+
 ## Runs
 
 All on a 32-core VM that was busy with other work, with fresh seeds.
@@ -87,10 +107,16 @@ All on a 32-core VM that was busy with other work, with fresh seeds.
 | b3f724a | 500 | 20 | 10 | 501 | 0 |
 | 80123f3, the first release's code; 12 clusters at once and nothing else | 500 | 143 | 71.5 | 3,484 | 0 |
 | many commits of the work on speed, 01632f3 to 9ff83f4, some upgraded from 824ca7d | 500 or 2,500 | 193 | 96.5 | 4,778, upgrades included | 0 |
-| **9ff83f4, today's code**; 16 clusters at once, with data in memory | 500 | 138 | 69 | 3,288 | 0 |
+| 9ff83f4; 16 clusters at once, with data in memory | 500 | 138 | 69 | 3,288 | 0 |
 | 9ff83f4, with data on the disk | 4,000 | 6 | 3 | 149 | 0 |
 | 9ff83f4, built with the race detector, which reported nothing | 500 | 5 | 2.5 | 126 | 0 |
 | 9ff83f4, upgraded from 824ca7d | 500 | 10 | 5 | 225, and 47 upgrades | 0 |
+| ef6db4d, with expected leaves; seeds from 559461740938 | 500 | 30 | 15 | 718 | 0 |
+| ef6db4d, upgraded from 448965f | 500 | 30 | 15 | 726, and 127 upgrades | 0 |
+| ef6db4d | 20 | 16 | 5.9 | 311 | 0 |
+| ef6db4d, built for coverage; seeds from 186792583000 | 4,000 | 7 | 3.5 | 177 | **1**, the id window above |
+
+The four runs of ef6db4d judged 271,133 answers to expected leaves.
 
 The run of 138 schedules judged 2,210,080 receipts, 1,924,102 learners' answers, 630,095 certificates, 207,527 resends and 687 readmissions.
 The simulator also passed 15,000 fresh seeds on that code, from 8,000,000.
@@ -98,7 +124,7 @@ The simulator also passed 15,000 fresh seeds on that code, from 8,000,000.
 The two releases were also run side by side, outside the checker. A data folder, a backup and an archive that 824ca7d made under retention audit
 to the same roots with both, and its backup restores. Its `tally bulk` ran through a rolling upgrade with no error and the exact balance.
 
-Neither those runs nor a reading of the changes since 824ca7d found a bug in the product. The checker's load is far below 40,000 commands/s
+Neither the runs up to 9ff83f4 nor a reading of the changes from 824ca7d to there found a bug in the product. The checker's load is far below 40,000 commands/s
 and its disks never fail, so a learner that gives way on a congested disk, a torn write among a voter's zeros, and a catch-up
 of millions of entries were read here but not provoked.
 
@@ -150,3 +176,16 @@ No scenario file changed. Tests that were only added, or that follow a changed s
 | b915de5 | The test S3 server takes ports from below the kernel's range | Yes. Another test's connection had taken one. |
 | d941160 | Across machines, the lab picks the leader by the majority of five looks, after two machines killed different voters for one event | **No.** It favours a leader that has just been deposed. It was replaced by the single look as before (83243d7), with an earlier one to go by if that is late or finds no leader. That is as strict but for the fallback, which may name a deposed leader. A change of lead at that moment can still split the machines. |
 | 31c4ab5 | A lending test waits until the first drop outlasts a kill | Yes. In 51 of 536 runs on a starved VM the node had restarted with its whole log, and safely lent nothing; afterwards in none of 411. No test covers a kill at that moment by design. |
+
+### Since 448965f, up to ef6db4d
+
+No scenario file changed, and no limit or seed of an existing test.
+
+| test | change | as strict? |
+|---|---|---|
+| The request and response parsers' fuzz tests | They know the new fields, and skip a request with too many leaves as they do one with too many commands | Yes |
+| `TestBadRelayCostsUnderASecond`, `FuzzDecode`, `TestFigures` | One more conduct, message and figure | Stricter |
+| The client's model voters | They can name a leader and expect commands | Yes. They name none unless a test asks, so the older tests never take the detour. |
+| The relay graph's simulated network | A handshake is three steps that add up to the old one. A narrow uplink drains while the log stands still, and keeps unused capacity for 100 ms. | The uplink is slightly milder. With the old one put back, every test of 448965f passes, so it hid nothing. |
+| `TestACommandNeedsNoAnswerFromTheVoterThatExpectsIt`, new | It waits a second after the kill, since it first failed | The wait is sound: without it the test fails at the same 33.5 and 40.2 ms with the detour taken out, so that was the failover. It catches a client that keeps finished commands. But it also passes with the detour taken out, since it never demands that the follower was told anything. |
+| The checker's own sample record | A new one, with expected leaves | Yes. Every planted breach stands. The old key after a reboot is now planted after one voter's reboot, and not that of all nodes. |
