@@ -32,6 +32,9 @@ type FS interface {
 	SyncDir(dir string) error
 	// Lock takes an exclusive lock on a file, creating it, or returns ErrLocked.
 	Lock(name string) (io.Closer, error)
+	// AwaitTurn waits, for as long as it takes, until no other caller in any process has a turn on the
+	// file system that holds dir. It is for [Pacer].
+	AwaitTurn(dir string) (io.Closer, error)
 	// Space describes the file system that holds dir.
 	Space(dir string) (Space, error)
 }
@@ -46,10 +49,8 @@ type File interface {
 	Sync() error
 	Truncate(size int64) error
 	Size() (int64, error)
-	// WriteBack starts writing a range out, so that a later Sync has less to do. It promises nothing.
-	WriteBack(offset, length int64)
-	// WriteOut is WriteBack that waits for the disk. It may take an error from this File that a later Sync
-	// of it should report, so it is for one that was opened for the purpose.
+	// WriteOut takes a range to the disk, so that a later Sync has less to do. It promises nothing, and may take an
+	// error from this File that a later Sync of it should report, so it is for one that was opened for the purpose.
 	WriteOut(offset, length int64)
 	// Evict drops a range's clean pages from the cache, so that reads come from the disk.
 	// A length of zero means to the end of the file.

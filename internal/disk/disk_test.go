@@ -45,7 +45,7 @@ func TestMemBehavesLikeOS(t *testing.T) {
 			f := must(fsys.OpenFile(file, os.O_RDWR))
 			check(f.Truncate(2))
 			must(f.WriteAt([]byte("y"), 4))
-			f.WriteBack(0, 5)
+			f.WriteOut(0, 5)
 			f.Evict(0, 0)
 			check(errors.Join(f.Sync(), f.Close()))
 			if got := must(disk.ReadFile(fsys, file)); string(got) != "he\x00\x00y" {

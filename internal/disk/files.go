@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"context"
 	"errors"
 	"io"
 	"io/fs"
@@ -54,7 +55,7 @@ func WriteWith(fsys FS, name string, fill func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
-	if err = fill(&eagerWriter{file: f}); err == nil {
+	if err = fill(&pacedWriter{file: f, name: temp, pacer: NewPacer(fsys, BriefRest)}); err == nil {
 		err = f.Sync()
 	}
 	if err = errors.Join(err, f.Close()); err == nil {
@@ -83,20 +84,21 @@ func Overwrite(fsys FS, name string, data []byte) error {
 	return fsys.SyncDir(filepath.Dir(name))
 }
 
-// eagerWriter starts the disk on each piece at once. Left to the final sync, a large
+// pacedWriter takes each piece to the disk as it is written. Left to the final sync, a large
 // file would reach the disk in one burst, and a voter's syncs would queue behind it.
-type eagerWriter struct {
-	file         File
-	started, end int64
+type pacedWriter struct {
+	file     File
+	name     string
+	pacer    *Pacer
+	out, end int64
 }
 
-func (w *eagerWriter) Write(p []byte) (int, error) {
-	const piece = 256 << 10
+func (w *pacedWriter) Write(p []byte) (int, error) {
 	n, err := w.file.WriteAt(p, w.end)
 	w.end += int64(n)
-	if whole := w.end - w.end%piece; whole > w.started {
-		w.file.WriteBack(w.started, whole-w.started)
-		w.started = whole
+	if whole := w.end - w.end%Piece; whole > w.out {
+		w.pacer.WriteOut(context.Background(), w.name, w.out, whole-w.out)
+		w.out = whole
 	}
 	return n, err
 }

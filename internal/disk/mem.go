@@ -298,6 +298,9 @@ func (l memLock) Close() error {
 	return nil
 }
 
+// AwaitTurn implements FS. Memory has no queue to share.
+func (*Mem) AwaitTurn(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+
 // Space implements FS.
 func (m *Mem) Space(string) (Space, error) {
 	m.mu.Lock()

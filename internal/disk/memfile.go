@@ -158,8 +158,6 @@ func (f *memFile) Size() (int64, error) {
 	return int64(len(f.node.cache)), f.usable("stat")
 }
 
-func (*memFile) WriteBack(_, _ int64) {}
-
 func (*memFile) WriteOut(_, _ int64) {}
 
 func (f *memFile) Evict(offset, length int64) {

@@ -76,11 +76,18 @@ func (OS) SyncDir(dir string) error {
 
 // Lock implements FS.
 func (OS) Lock(name string) (io.Closer, error) {
-	f, err := os.OpenFile(filepath.Clean(name), os.O_RDWR|os.O_CREATE, 0o600)
+	return flock(name, os.O_RDWR|os.O_CREATE, unix.LOCK_EX|unix.LOCK_NB)
+}
+
+func flock(name string, flag, how int) (io.Closer, error) {
+	f, err := os.OpenFile(filepath.Clean(name), flag, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+		err = unix.Flock(int(f.Fd()), how)
+	}
+	if err != nil {
 		_ = f.Close()
 		if errors.Is(err, unix.EWOULDBLOCK) {
 			err = ErrLocked
@@ -88,6 +95,35 @@ func (OS) Lock(name string) (io.Closer, error) {
 		return nil, &fs.PathError{Op: "lock", Path: name, Err: err}
 	}
 	return f, nil
+}
+
+// AwaitTurn implements FS. The turn is an advisory lock on the file system's top folder, which every process finds
+// without being told, and which the kernel takes back from one that dies.
+func (OS) AwaitTurn(dir string) (io.Closer, error) {
+	top, err := topFolder(dir)
+	if err != nil {
+		return nil, err
+	}
+	return flock(top, os.O_RDONLY, unix.LOCK_EX)
+}
+
+// topFolder returns the highest folder on the way from dir to the root that is on the same device.
+func topFolder(dir string) (string, error) {
+	dir, err := filepath.Abs(dir)
+	if err == nil {
+		dir, err = filepath.EvalSymlinks(dir)
+	}
+	if err != nil {
+		return "", err
+	}
+	var own, above unix.Stat_t
+	if err := unix.Stat(dir, &own); err != nil {
+		return "", &fs.PathError{Op: "stat", Path: dir, Err: err}
+	}
+	for parent := filepath.Dir(dir); parent != dir && unix.Stat(parent, &above) == nil && above.Dev == own.Dev; parent = filepath.Dir(dir) {
+		dir = parent
+	}
+	return dir, nil
 }
 
 // Space implements FS.

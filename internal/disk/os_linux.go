@@ -13,12 +13,6 @@ func (f osFile) Sync() error {
 	return f.control("sync", unix.Fdatasync)
 }
 
-func (f osFile) WriteBack(offset, length int64) {
-	_ = f.control("write back", func(fd int) error {
-		return unix.SyncFileRange(fd, offset, length, unix.SYNC_FILE_RANGE_WRITE)
-	})
-}
-
 // WriteOut waits until a range has gone to the disk. Only a Sync makes it durable, and none does after an error here.
 func WriteOut(f *os.File, offset, length int64) error {
 	return osFile{f}.control("write out", func(fd int) error {

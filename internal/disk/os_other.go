@@ -7,8 +7,6 @@ import "os"
 // WriteOut leaves the work to a later Sync.
 func WriteOut(*os.File, int64, int64) error { return nil }
 
-func (osFile) WriteBack(_, _ int64) {}
-
 func (osFile) WriteOut(_, _ int64) {}
 
 func (osFile) Evict(_, _ int64) {}

@@ -76,7 +76,7 @@ func (s *snapshots) reserve(f *frozen) bool {
 		every = min(every, limit)
 	}
 	due := float64(f.work) >= s.stagger*float64(every) || s.lost.Load()
-	return due && !s.r.store.Yielding() && f.size > s.newest.Load() && s.taking.CompareAndSwap(false, true)
+	return due && f.size > s.newest.Load() && s.taking.CompareAndSwap(false, true)
 }
 
 // take writes a snapshot whose hash has been agreed.
@@ -85,7 +85,7 @@ func (s *snapshots) take(m snapshot.Manifest, state machine.Snapshot) {
 	draft, err := s.folder.Take(r.life, m, state, max(takeRate, m.Bytes/takeSeconds))
 	if err == nil {
 		// The log must be durable up to the snapshot, or a restart could not use it.
-		if err = r.store.Sync(); err != nil {
+		if err = r.store.SyncGently(r.life); err != nil {
 			err = errors.Join(err, draft.Discard())
 		} else if err = draft.Commit(m); err == nil {
 			err = s.adopt(m.Size)

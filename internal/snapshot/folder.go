@@ -112,6 +112,7 @@ type Draft struct {
 	folder *Folder
 	name   string
 	file   disk.File
+	pacer  *disk.Pacer
 }
 
 func (f *Folder) draft(name string) (*Draft, error) {
@@ -119,7 +120,7 @@ func (f *Folder) draft(name string) (*Draft, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Draft{f, name, file}, nil
+	return &Draft{f, name, file, disk.NewPacer(f.fs, disk.BriefRest)}, nil
 }
 
 // Take writes a machine's snapshot at no more than the given bytes a second, so that the log's syncs
@@ -136,7 +137,7 @@ func (f *Folder) Take(ctx context.Context, m Manifest, s machine.Snapshot, bytes
 			err = pace.WaitN(ctx, len(data))
 		}
 		if err == nil {
-			err = d.writePart(m, part, data)
+			err = d.writePart(ctx, m, part, data)
 		}
 		if err != nil {
 			return nil, errors.Join(err, d.Discard())
@@ -145,10 +146,10 @@ func (f *Folder) Take(ctx context.Context, m Manifest, s machine.Snapshot, bytes
 	return d, nil
 }
 
-func (d *Draft) writePart(m Manifest, part int, data []byte) error {
+func (d *Draft) writePart(ctx context.Context, m Manifest, part int, data []byte) error {
 	offset, _ := m.span(part)
 	_, err := d.file.WriteAt(data, offset)
-	d.file.WriteBack(offset, int64(len(data)))
+	d.pacer.WriteOut(ctx, filepath.Join(d.folder.dir, d.name), offset, int64(len(data)))
 	return err
 }
 

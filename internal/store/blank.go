@@ -2,6 +2,8 @@ package store
 
 import (
 	"time"
+
+	"tally/internal/disk"
 )
 
 // A sync that only overwrites has no new length or blocks to record, and takes about half as long. So a store that is
@@ -18,26 +20,24 @@ var zeros [maxChunk]byte
 
 // keepBlanking leaves a segment unfinished if the disk is congested or full. The log then appends to it as to any other.
 func (s *Store) keepBlanking() {
-	var queue queueGauge
+	pacer := disk.NewPacer(s.options.FS, maxRest)
 	var next Position
-	for rest := time.Duration(0); s.pause(rest, nil); {
-		end, growth := s.log.progress().end, s.growth.Load()
-		start := end - end%s.log.length + s.log.length
-		if next = max(next, start); !s.busy.Load() || growth > maxBlankGrowth {
-			rest = upkeepInterval / 4
-			continue
+	for s.pause(time.Hour, s.quickened) {
+		for rest := time.Duration(0); s.pause(rest, nil) && s.busy.Load() && s.growth.Load() <= maxBlankGrowth; {
+			start := s.log.segmentEnd(s.log.progress().end + 1)
+			if next = max(next, start); next >= start+s.log.length {
+				rest = writeDelay
+				continue
+			}
+			began := time.Now()
+			if s.log.blank(next, zeros[:s.log.unit]) != nil {
+				break
+			}
+			s.log.pace(s.ctx, pacer, next, next+s.log.unit)
+			next += s.log.unit
+			growth := s.growth.Load()
+			rest = (maxChunk*time.Second/time.Duration(max(growth+growth/3, 32<<20)) - time.Since(began)).Truncate(time.Millisecond)
 		}
-		if next >= start+s.log.length {
-			rest = writeDelay
-			continue
-		}
-		if s.log.blank(next, zeros[:s.log.unit]) != nil {
-			rest = upkeepInterval
-			continue
-		}
-		took := s.log.drain(next, s.log.unit)
-		next += s.log.unit
-		rest = max(queue.note(took), gently(took, growth)).Truncate(time.Millisecond)
 	}
 }
 
@@ -51,7 +51,7 @@ func (s *stream) blank(at Position, zeros []byte) error {
 	if err := s.failure.get(); err != nil {
 		return err
 	}
-	return s.write(at, zeros, false)
+	return s.write(at, zeros)
 }
 
 // awaitBlank comes before the first write to a segment. No later call of blank touches that segment.

@@ -22,7 +22,7 @@ func TestACrashAmongZerosLosesNothingAndAlarmsNobody(t *testing.T) {
 	for n, v := range h.verified {
 		testkit.Must(t, blankNext(s))
 		testkit.Must(t, h.add(s, n))
-		testkit.Must(t, s.log.flush(false))
+		testkit.Must(t, s.log.flush())
 		for _, left := range []*disk.Mem{fsys.Clone(), fsys.Crash(random)} {
 			h.fill(t, h.checkRecovery(t, left, p))
 		}

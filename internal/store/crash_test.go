@@ -42,7 +42,7 @@ func (h *history) vote(o Options, p *promised) (err error) {
 		case n%5 == 0:
 			err = s.upkeep(false)
 		default:
-			err = s.log.flush(true)
+			err = s.log.flush()
 		}
 		if err != nil {
 			return err
@@ -151,7 +151,7 @@ func TestFailedSyncIsFinal(t *testing.T) {
 	h, fsys := newHistory(100, 20), disk.NewMem()
 	s := open(t, h.options(fsys))
 	s.Stage([]byte("vote"))
-	testkit.Must(t, s.log.flush(false))
+	testkit.Must(t, s.log.flush())
 	fsys.SetHook(func(disk.Op, string) error { return syscall.EIO })
 	wantError(t, s.Sync(), syscall.EIO)
 	fsys.SetHook(func(op disk.Op, name string) error {

@@ -125,6 +125,10 @@ func (s *Store) openStreams(r *recovery) {
 	start, end := bounds(r.log)
 	s.log.resume(start, end, end)
 	if !s.options.ReadOnly {
+		// Evicting what a killed node left in the cache would send it to the disk in one burst.
+		for at := r.found.synced; at < end; at += hurriedPiece {
+			s.log.drain(at, at+hurriedPiece)
+		}
 		// After a failed sync, the cache can show bytes that the disk never got.
 		s.log.evict(r.found.synced, end)
 	}
@@ -314,7 +318,7 @@ func (s *Store) rewriteUnsynced() error {
 	for at := p.synced; at < p.end; {
 		data, err := in.extent(extent{at, uint32(min(p.end-at, s.log.unit-at%s.log.unit))})
 		if err == nil {
-			err = s.log.write(at, data, false)
+			err = s.log.write(at, data)
 		}
 		if err != nil {
 			return err

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,7 +11,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"time"
 
 	"tally/internal/disk"
 )
@@ -96,19 +96,12 @@ func (s *segments) create(start Position) (disk.File, error) {
 }
 
 // write stores data, which lies within one segment.
-func (s *segments) write(at Position, data []byte, eager bool) error {
+func (s *segments) write(at Position, data []byte) error {
 	f, err := s.writable(at)
-	if err != nil {
-		return err
+	if err == nil {
+		_, err = f.WriteAt(data, int64(at%s.length))
 	}
-	offset := int64(at % s.length)
-	if _, err := f.WriteAt(data, offset); err != nil {
-		return err
-	}
-	if end := offset + int64(len(data)); eager && end%maxChunk == 0 {
-		f.WriteBack(end-maxChunk, maxChunk)
-	}
-	return nil
+	return err
 }
 
 func (s *segments) syncRange(from, to Position) error {
@@ -190,12 +183,13 @@ func (s *segments) remove(start Position) error {
 // evict drops a range from the page cache, so that it is next read from the disk itself.
 func (s *segments) evict(from, to Position) { s.advise(from, to, os.O_RDONLY, disk.File.Evict) }
 
-// drain takes a range to the disk, and returns how long that took. The file is opened anew for it,
+// drain takes a range to the disk. The file is opened anew for it,
 // so that a write error that the wait meets is still reported to the next sync.
-func (s *segments) drain(at, length Position) time.Duration {
-	began := time.Now()
-	s.advise(at, at+length, os.O_RDONLY, disk.File.WriteOut)
-	return time.Since(began)
+func (s *segments) drain(from, to Position) { s.advise(from, to, os.O_RDONLY, disk.File.WriteOut) }
+
+// pace is drain that gives way to others.
+func (s *segments) pace(ctx context.Context, pacer *disk.Pacer, from, to Position) {
+	s.eachFile(from, to, func(name string, offset, length int64) { pacer.WriteOut(ctx, name, offset, length) })
 }
 
 // punch gives a range's room back to the file system.
@@ -203,13 +197,19 @@ func (s *segments) punch(from, to Position) { s.advise(from, to, os.O_RDWR, disk
 
 // advise applies a call that promises nothing to each file's share of a range.
 func (s *segments) advise(from, to Position, flag int, call func(f disk.File, offset, length int64)) {
+	s.eachFile(from, to, func(name string, offset, length int64) {
+		if f, err := s.fs.OpenFile(name, flag); err == nil {
+			call(f, offset, length)
+			_ = f.Close()
+		}
+	})
+}
+
+func (s *segments) eachFile(from, to Position, call func(name string, offset, length int64)) {
 	for from < to {
 		offset := from % s.length
 		n := min(to-from, s.length-offset)
-		if f, err := s.fs.OpenFile(s.name(from-offset), flag); err == nil {
-			call(f, int64(offset), int64(n))
-			_ = f.Close()
-		}
+		call(s.name(from-offset), int64(offset), int64(n))
 		from += n
 	}
 }

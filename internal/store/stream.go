@@ -24,6 +24,8 @@ type stream struct {
 	failure *failure
 	unit    Position // the length of a chunk, which divides that of a segment
 	pool    sync.Pool
+	// maxBacklog is the most that may wait in the page cache for its turn on the disk.
+	maxBacklog Position
 
 	syncing sync.Mutex // taken before writing
 	writing sync.Mutex // taken before mu; a flush can overlap a sync
@@ -35,6 +37,7 @@ type stream struct {
 	streamProgress
 	chunks  []*[]byte // the last one holds end
 	chunked Position  // where chunks[0] starts
+	claimed Position  // all before this has been, or is being, written out
 	closing bool
 }
 
@@ -48,7 +51,7 @@ type streamProgress struct {
 }
 
 func newStream(files *segments, f *failure) *stream {
-	s := &stream{segments: files, failure: f, unit: min(files.length, maxChunk)}
+	s := &stream{segments: files, failure: f, unit: min(files.length, maxChunk), maxBacklog: cachedBytes()}
 	s.drained = sync.NewCond(&s.mu)
 	s.pool.New = func() any {
 		chunk := make([]byte, s.unit)
@@ -61,7 +64,7 @@ func newStream(files *segments, f *failure) *stream {
 func (s *stream) resume(start, synced, end Position) {
 	s.streamProgress = streamProgress{start: min(start, synced), synced: synced, written: end, end: end, opened: end}
 	s.oldest = s.start - s.start%s.length
-	s.chunks, s.chunked = nil, end-end%s.unit
+	s.chunks, s.chunked, s.claimed = nil, end-end%s.unit, 0
 }
 
 func (s *stream) progress() streamProgress {
@@ -95,8 +98,8 @@ func (s *stream) chunkAt(at Position) []byte {
 	return (*s.chunks[(at-s.chunked)/s.unit])[at%s.unit:]
 }
 
-// flush writes what was appended before the call. With eager it also starts the disk on it.
-func (s *stream) flush(eager bool) error {
+// flush writes what was appended before the call.
+func (s *stream) flush() error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	for goal := s.progress().end; ; {
@@ -110,7 +113,7 @@ func (s *stream) flush(eager bool) error {
 		if at%s.length == 0 {
 			s.awaitBlank()
 		}
-		if err := s.wrote(len(data), s.write(at, data, eager)); err != nil {
+		if err := s.wrote(len(data), s.write(at, data)); err != nil {
 			return err
 		}
 	}
@@ -145,26 +148,27 @@ func (s *stream) wrote(n int, err error) error {
 	return nil
 }
 
-// sync makes the stream durable at least up to goal, and returns how far it is.
+// sync makes the stream durable up to goal, and returns how far it is. The goal must have been the stream's end at some time:
+// a synced position inside a record would make Open take the loss of that record's unsynced rest for damage.
 func (s *stream) sync(goal Position) (Position, error) {
 	s.syncing.Lock()
 	defer s.syncing.Unlock()
 	if synced := s.progress().synced; synced >= goal {
 		return synced, s.failure.get()
 	}
-	if err := s.flush(false); err != nil {
+	if err := s.flush(); err != nil {
 		return 0, err
 	}
-	p := s.progress()
+	s.hurry(s.segmentEnd(goal), burstBytes)
 	// A failed sync may have dropped pages that a second one would not write, so it is never retried.
-	if err := s.syncRange(p.synced, p.written); err != nil {
+	if err := s.syncRange(s.progress().synced, goal); err != nil {
 		err = s.failure.set(err)
 		s.refuseWaiters()
 		return 0, err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.synced = p.written
+	s.synced = goal
 	s.syncs++
 	return s.synced, nil
 }
@@ -225,7 +229,7 @@ func (s *stream) close() error {
 	defer s.syncing.Unlock()
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	return s.closeBefore(^Position(0))
+	return s.closeBefore(endless)
 }
 
 // reader reads a stream from memory or from its segments. It is for one goroutine.

@@ -27,9 +27,11 @@ const (
 func cachedBytes() Position { return Position(max(minCached, disk.Memory()/cacheShare)) }
 
 func (s *Store) startUpkeep() {
+	s.upkept.Store(new(error))
 	s.workers.Go(s.keepWriting)
 	s.workers.Go(s.keepWritingOut)
 	s.workers.Go(s.keepDurable)
+	s.workers.Go(s.keepWatch)
 	s.workers.Go(s.keepBlanking)
 	first := s.newPass() // What this run writes can wait for the next pass.
 	s.workers.Go(func() { s.keepIntact(first) })
@@ -54,7 +56,7 @@ func (s *Store) pause(d time.Duration, early <-chan struct{}) bool {
 func (s *Store) keepWriting() {
 	cached, share := s.log.progress().end, cachedBytes()
 	for s.pause(upkeepInterval, s.dirty) && s.pause(writeDelay, s.urgent) {
-		if errors.Join(s.log.flush(false), s.tiles.flush(true)) != nil {
+		if errors.Join(s.log.flush(), s.tiles.flush()) != nil {
 			s.pause(writeDelay, nil)
 		}
 		wait.Nudge(s.flushed)
@@ -66,28 +68,34 @@ func (s *Store) keepWriting() {
 	}
 }
 
+// keepDurable may wait long for a congested disk, so it leaves the alarms to keepWatch.
 func (s *Store) keepDurable() {
-	var space spaceWatch
-	for before := s.log.progress(); s.pause(upkeepInterval, nil); before = s.log.progress() {
-		now := s.log.progress()
-		s.growth.Store(uint64(float64(now.end-before.end) / upkeepInterval.Seconds()))
-		s.busy.Store(now.syncs-before.syncs >= oftenSynced)
+	for before := s.log.progress(); s.pause(upkeepInterval, nil) && s.Err() == nil; before = s.log.progress() {
 		// A voter syncs for itself, and a second syncer would only get in its way.
-		err := s.upkeep(now.synced == before.synced)
-		space.check(s, err, time.Now())
+		s.upkept.Store(new(s.upkeep(s.log.progress().synced == before.synced)))
+	}
+}
+
+func (s *Store) keepWatch() {
+	var space spaceWatch
+	for before := s.log.progress(); s.pause(upkeepInterval, s.Failed()); {
 		if failed := s.Err(); failed != nil {
 			s.options.Alarms.Raise("disk_failed", failed.Error(), "Check the disk, then restart the node. It recovers from what the disk really holds.")
 			return
 		}
+		now := s.log.progress()
+		s.growth.Store(uint64(float64(now.end-before.end) / upkeepInterval.Seconds()))
+		if s.busy.Store(now.syncs-before.syncs >= oftenSynced); s.busy.Load() {
+			wait.Nudge(s.quickened)
+		}
+		space.check(s, *s.upkept.Load(), time.Now())
+		before = now
 	}
 }
 
 func (s *Store) upkeep(sync bool) error {
-	if s.Yielding() {
-		return nil
-	}
 	if sync {
-		if err := s.Sync(); err != nil {
+		if err := s.SyncGently(s.ctx); err != nil {
 			return err
 		}
 	}
@@ -104,7 +112,7 @@ func (s *Store) upkeep(sync bool) error {
 		}
 	}
 	if s.checkpointDue(saved, end) {
-		return s.checkpoint()
+		return s.checkpointGently()
 	}
 	return nil
 }
