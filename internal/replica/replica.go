@@ -64,7 +64,7 @@ type Config struct {
 
 	// CheckpointEvery is the time between hashes of a small state while commands arrive. Zero means a second.
 	CheckpointEvery time.Duration
-	// SnapshotEvery, unless zero, is the most bytes of log between snapshots. Set it below what is retained.
+	// SnapshotEvery, unless zero, is the most bytes of log between snapshots of a small state. Set it below what is retained.
 	SnapshotEvery int64
 
 	Alarms *alarm.Board

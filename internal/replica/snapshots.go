@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -20,6 +21,8 @@ const (
 	// So it adds at most a third to what the disk writes, and a restart replays a bounded stretch.
 	minSnapshotEvery = 256 << 20
 	logPerSnapshot   = 3
+	// smallSnapshot costs the disk little even at every checkpoint, which is once a second.
+	smallSnapshot = 8 << 20
 
 	// takeRate is the bytes a second that a snapshot is written at, unless it would take over takeSeconds.
 	takeRate    = 64 << 20
@@ -69,13 +72,18 @@ func openSnapshots(r *Replica) (s *snapshots, err error) {
 	return s, err
 }
 
+// snapshotEvery is the bytes of log between snapshots of a size. A limit, unless zero, brings them closer only as far as is cheap.
+func snapshotEvery(size, limit int64) int64 {
+	every := min(minSnapshotEvery, cmp.Or(limit, minSnapshotEvery))
+	if size <= smallSnapshot {
+		return every
+	}
+	return max(every, logPerSnapshot*size)
+}
+
 // reserve reports whether to keep this checkpoint's snapshot. If so, the caller clears taking when it has finished.
 func (s *snapshots) reserve(f *frozen) bool {
-	every := max(minSnapshotEvery, logPerSnapshot*f.snapshot.Size())
-	if limit := s.r.cfg.SnapshotEvery; limit > 0 {
-		every = min(every, limit)
-	}
-	due := float64(f.work) >= s.stagger*float64(every) || s.lost.Load()
+	due := float64(f.work) >= s.stagger*float64(snapshotEvery(f.snapshot.Size(), s.r.cfg.SnapshotEvery)) || s.lost.Load()
 	return due && f.size > s.newest.Load() && s.taking.CompareAndSwap(false, true)
 }
 
