@@ -18,7 +18,7 @@ import (
 func (a *app) backupCommand() *cobra.Command {
 	var node, genesisFile string
 	var check bool
-	rate := config.Size(backup.DefaultRate)
+	var rate config.Size
 	command := &cobra.Command{
 		Use:   "backup FOLDER {--config NODE | --check}",
 		Short: "Back up a node while it runs, or check a backup",
@@ -33,7 +33,7 @@ With --check, read a backup to its end and verify it. That needs no node and no 
 			if check {
 				return a.checkBackup(command, args[0], genesisFile)
 			}
-			if rate == 0 {
+			if rate == 0 && command.Flags().Changed("rate") {
 				return usageError("--rate must be more than zero")
 			}
 			return a.takeBackup(command, args[0], node, int64(rate))
@@ -41,7 +41,7 @@ With --check, read a backup to its end and verify it. That needs no node and no 
 	}
 	flags := command.Flags()
 	flags.StringVar(&node, "config", "", "the node's folder, or its node.json")
-	flags.Var(&rate, "rate", "the most bytes to copy in a second")
+	flags.Var(&rate, "rate", "the most bytes to copy in a second (default: as many as the machine has to spare)")
 	flags.BoolVar(&check, "check", false, "check the backup in FOLDER")
 	flags.StringVar(&genesisFile, "genesis", "", "with --check: the genesis `file` that the backup must belong to (default that of the connection settings)")
 	command.MarkFlagsOneRequired("config", "check")

@@ -12,8 +12,6 @@ import (
 const Piece = 256 << 10
 
 const (
-	// fairDelay is the queueing that about a third of the pieces may meet. Rests grow while more do, and shrink while fewer do.
-	fairDelay = 2 * time.Millisecond
 	// BriefRest suits work that somebody waits for. Rests alone never take it below 30 MiB/s.
 	BriefRest = 8 * time.Millisecond
 	// maxTurnWait is when a turn's holder is taken to be frozen.
@@ -28,14 +26,14 @@ const (
 type Pacer struct {
 	fs    FS
 	using chan struct{} // holds a token while the fields below are in use
-	gauge queueGauge
+	gauge Gauge
 	due   time.Time     // the end of the present rest
 	late  chan struct{} // closed once the last turn that was given up on has come and gone
 }
 
 // NewPacer returns a pacer that rests for at most maxRest after a piece.
 func NewPacer(fsys FS, maxRest time.Duration) *Pacer {
-	return &Pacer{fs: fsys, using: make(chan struct{}, 1), gauge: queueGauge{maxRest: maxRest}}
+	return &Pacer{fs: fsys, using: make(chan struct{}, 1), gauge: Gauge{MaxRest: maxRest}}
 }
 
 // WriteOut returns once the disk has been given a range of a file, or ctx has ended.
@@ -57,7 +55,7 @@ func (p *Pacer) WriteOut(ctx context.Context, name string, offset, length int64)
 		p.inTurn(ctx, filepath.Dir(name), func() {
 			began := time.Now()
 			f.WriteOut(offset, min(Piece, end-offset))
-			p.due = time.Now().Add(p.gauge.note(time.Since(began)))
+			p.due = time.Now().Add(p.gauge.Note(time.Since(began)))
 		})
 	}
 }
@@ -93,25 +91,4 @@ func (p *Pacer) inTurn(ctx context.Context, dir string, write func()) {
 		return
 	}
 	write()
-}
-
-// queueGauge decides how long to rest between two pieces, from how much longer than usual they take.
-type queueGauge struct{ usual, rest, maxRest time.Duration }
-
-// note takes the time that a piece took, and returns the rest before the next.
-func (g *queueGauge) note(took time.Duration) time.Duration {
-	switch {
-	case g.usual == 0:
-		g.usual = took
-	case took < g.usual:
-		g.usual += (took - g.usual) / 16
-	default:
-		g.usual += min(took-g.usual, fairDelay) / 1024
-	}
-	if queued := took - g.usual; queued > fairDelay {
-		g.rest = min(max(g.rest*5/4, queued), g.maxRest)
-	} else {
-		g.rest = g.rest * 9 / 10
-	}
-	return g.rest
 }

@@ -35,6 +35,13 @@ func (s *Store) SyncGently(ctx context.Context) error {
 	return s.syncTo(goal)
 }
 
+// Behind reports that the log is written faster than a congested disk takes it.
+func (s *Store) Behind() bool {
+	s.log.mu.Lock()
+	defer s.log.mu.Unlock()
+	return s.log.unclaimed()+burstBytes < s.log.written
+}
+
 // yieldBefore gently writes out what a sync of the log and one of the tiles, up to these positions, would write.
 func (s *Store) yieldBefore(ctx context.Context, log, tiles Position) {
 	ctx, cancel := context.WithTimeout(ctx, maxYield)
@@ -67,11 +74,14 @@ func (s *stream) hurry(limit, backlog Position) {
 	}
 }
 
+// unclaimed is where the backlog starts. The caller holds mu.
+func (s *stream) unclaimed() Position { return max(s.claimed, s.synced-s.synced%disk.Piece) }
+
 // claim makes the next length bytes the caller's to write out, if at least backlog bytes are waiting before limit.
 func (s *stream) claim(limit, backlog, length Position) (at Position, ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if at = max(s.claimed, s.synced-s.synced%disk.Piece); at+backlog > min(s.written, limit) {
+	if at = s.unclaimed(); at+backlog > min(s.written, limit) {
 		return 0, false
 	}
 	s.claimed = at + length

@@ -85,7 +85,7 @@ func (n *node) snapshot(prune bool) {
 }
 
 func (n *node) take(progress Progress) (Manifest, error) {
-	return Take(context.Background(), Source{n.fs, data, n.Genesis, DefaultRate}, copied, progress)
+	return Take(context.Background(), Source{n.fs, data, n.Genesis, 0}, copied, progress)
 }
 
 func (n *node) restore(to Target) error {
@@ -221,7 +221,7 @@ func TestADamagedSnapshotIsLeftOutIfAnotherWillDo(t *testing.T) {
 		t.Fatalf("restored the snapshots %v, with the archive at index %d", sizes, covered)
 	}
 	damage(n.store.Size())
-	if _, err := Take(t.Context(), Source{n.fs, data, n.Genesis, DefaultRate}, "/second", nil); err == nil {
+	if _, err := Take(t.Context(), Source{n.fs, data, n.Genesis, 0}, "/second", nil); err == nil {
 		t.Fatal("a cut log was backed up with no sound snapshot")
 	}
 }

@@ -12,28 +12,24 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"tally/internal/disk"
 	"tally/internal/snapshot"
 	"tally/internal/store"
+	"tally/internal/wait"
 	"tally/verify"
 )
-
-// DefaultRate, in bytes a second, is three times the reference load: a backup gains on retention, and leaves the node its disk.
-const DefaultRate = 128 << 20
 
 // attempts bounds how often a backup starts again because retention dropped what it was reading.
 const attempts = 10
 
-var errOvertaken = errors.New("retention drops the log faster than the backup copies it; raise the rate")
+var errOvertaken = errors.New("retention drops the log faster than the backup copies it; raise --rate, or back up a node that retains more")
 
 // Source is the node that a backup is taken of. It may be running.
 type Source struct {
 	FS      disk.FS
 	Data    string
 	Genesis verify.Genesis
-	Rate    int64 // bytes a second
+	Rate    int64 // the most bytes a second, or zero for as many as do no harm
 }
 
 // Take writes a backup into dir, which must be new or empty. If it fails, it deletes what it wrote.
@@ -43,7 +39,7 @@ func Take(ctx context.Context, from Source, dir string, progress Progress) (Mani
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return Manifest{}, err
 	}
-	t := taking{from, ctx, dir, progress, rate.NewLimiter(rate.Limit(from.Rate), spanBytes)}
+	t := taking{from, ctx, dir, progress, newLimit(from.Rate)}
 	for attempt := 1; ; attempt++ {
 		m, err := t.attempt()
 		if err == nil {
@@ -61,27 +57,7 @@ type taking struct {
 	ctx      context.Context
 	dir      string
 	progress Progress
-	pace     *rate.Limiter
-}
-
-// wait takes n bytes from the budget.
-func (t taking) wait(n int) (err error) {
-	for ; n > 0 && err == nil; n -= spanBytes {
-		err = t.pace.WaitN(t.ctx, min(n, spanBytes))
-	}
-	return err
-}
-
-type pacedWriter struct {
-	io.Writer
-	taking taking
-}
-
-func (w pacedWriter) Write(p []byte) (int, error) {
-	if err := w.taking.wait(len(p)); err != nil {
-		return 0, err
-	}
-	return w.Writer.Write(p)
+	limit    limit
 }
 
 func (t taking) openSource() (*store.Store, error) {
@@ -110,7 +86,7 @@ func (t taking) attempt() (Manifest, error) {
 	}
 	for name, f := range extras {
 		err := writeFile(t.FS, filepath.Join(t.dir, name), func(w io.Writer) error {
-			_, err := pour(t.ctx, pacedWriter{w, t}, f)
+			_, err := pour(t.ctx, limitedWriter{w, t}, f)
 			return err
 		})
 		if err != nil {
@@ -174,9 +150,14 @@ func (t taking) copyLog(source *store.Store) (thin bool, err error) {
 			return false, err
 		}
 	}
+	pace, began := newPace(), time.Now()
 	err = walk(t.ctx, source, t.Genesis, 0, func(v verify.Verified, results [][]byte) error {
 		t.progress.report(v.Trust().Size()-source.First(), source.Size()-source.First())
-		if err := errors.Join(t.wait(len(v.Block().Runs[0].Bytes())), target.Ready()); err != nil {
+		bytes := len(v.Block().Runs[0].Bytes())
+		wait.Sleep(t.ctx, pace.rest(time.Since(began), bytes, target.Behind()))
+		err := t.limit.wait(t.ctx, bytes)
+		began = time.Now()
+		if err := errors.Join(err, target.Ready()); err != nil {
 			return err
 		}
 		thin = thin || v.Block().Runs[0].Thin()
