@@ -35,6 +35,9 @@ type FS interface {
 	// AwaitTurn waits, for as long as it takes, until no other caller in any process has a turn on the
 	// file system that holds dir. It is for [Pacer].
 	AwaitTurn(dir string) (io.Closer, error)
+	// Unwritten is what waits in the machine's page cache, as a share of the amount at which the kernel
+	// starts to write it all out. It is zero if that is unknown.
+	Unwritten() float64
 	// Space describes the file system that holds dir.
 	Space(dir string) (Space, error)
 }

@@ -96,7 +96,7 @@ type pacedWriter struct {
 func (w *pacedWriter) Write(p []byte) (int, error) {
 	n, err := w.file.WriteAt(p, w.end)
 	w.end += int64(n)
-	if whole := w.end - w.end%Piece; whole > w.out {
+	if whole := w.end - w.end%MinPiece; whole > w.out {
 		w.pacer.WriteOut(context.Background(), w.name, w.out, whole-w.out)
 		w.out = whole
 	}

@@ -2,10 +2,12 @@ package disk
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -124,6 +126,24 @@ func topFolder(dir string) (string, error) {
 		dir = parent
 	}
 	return dir, nil
+}
+
+// Unwritten implements FS.
+func (OS) Unwritten() float64 {
+	counters, _ := os.ReadFile("/proc/vmstat") // Only Linux has it.
+	return unwrittenShare(string(counters))
+}
+
+func unwrittenShare(counters string) float64 {
+	pages := func(name string) (n float64) {
+		_, rest, _ := strings.Cut(counters, "\n"+name+" ")
+		_, _ = fmt.Sscan(rest, &n)
+		return n
+	}
+	if limit := pages("nr_dirty_background_threshold"); limit > 0 {
+		return pages("nr_dirty") / limit
+	}
+	return 0
 }
 
 // Space implements FS.

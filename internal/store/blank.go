@@ -14,6 +14,8 @@ const (
 	oftenSynced = 20
 	// maxBlankGrowth, in bytes a second, is where the disk's bandwidth becomes dearer than its latency.
 	maxBlankGrowth = 80 << 20
+	// calmCache is the share of the page cache's limit beyond which others need the disk more than zeros do.
+	calmCache = 0.25
 )
 
 var zeros [maxChunk]byte
@@ -28,6 +30,9 @@ func (s *Store) keepBlanking() {
 			if next = max(next, start); next >= start+s.log.length {
 				rest = writeDelay
 				continue
+			}
+			if next%burstBytes == 0 && s.options.FS.Unwritten() > calmCache {
+				break
 			}
 			began := time.Now()
 			if s.log.blank(next, zeros[:s.log.unit]) != nil {

@@ -39,7 +39,10 @@ func (s *Store) checkpoint() error { return s.checkpointAfter(func(checkpoint) {
 
 // checkpointGently is checkpoint for work that can wait.
 func (s *Store) checkpointGently() error {
-	return s.checkpointAfter(func(c checkpoint) { s.yieldBefore(s.ctx, c.label.synced, c.tiles) })
+	return s.checkpointAfter(func(c checkpoint) {
+		s.tiles.giveWay(s.ctx, s.tiles.segmentEnd(c.tiles))
+		s.log.giveWay(s.ctx, s.log.segmentEnd(c.label.synced))
+	})
 }
 
 func (s *Store) checkpointAfter(prepare func(checkpoint)) error {

@@ -110,7 +110,6 @@ type Store struct {
 	growth   atomic.Uint64         // of the log stream, in bytes a second
 	busy     atomic.Bool           // it is synced often
 	upkept   atomic.Pointer[error] // how upkeep last ended
-	pacer    *disk.Pacer
 	repairs  repairs
 
 	ctx       context.Context // ends at Close
@@ -145,7 +144,7 @@ func openOnce(o Options) (*Store, error) {
 		return nil, fmt.Errorf("a segment size of %d is not a power of two from 4 KiB to 1 GiB", o.SegmentSize)
 	}
 	s := &Store{options: o, cluster: o.Genesis.ID(), dirty: make(chan struct{}, 1), urgent: make(chan struct{}, 1), flushed: make(chan struct{}, 1)}
-	s.pacer, s.quickened = disk.NewPacer(o.FS, maxRest), make(chan struct{}, 1)
+	s.quickened = make(chan struct{}, 1)
 	s.repairs.init()
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.closed = sync.OnceValue(s.close)

@@ -24,8 +24,7 @@ type stream struct {
 	failure *failure
 	unit    Position // the length of a chunk, which divides that of a segment
 	pool    sync.Pool
-	// maxBacklog is the most that may wait in the page cache for its turn on the disk.
-	maxBacklog Position
+	yielder chan *yielder
 
 	syncing sync.Mutex // taken before writing
 	writing sync.Mutex // taken before mu; a flush can overlap a sync
@@ -37,7 +36,6 @@ type stream struct {
 	streamProgress
 	chunks  []*[]byte // the last one holds end
 	chunked Position  // where chunks[0] starts
-	claimed Position  // all before this has been, or is being, written out
 	closing bool
 }
 
@@ -46,12 +44,14 @@ type streamProgress struct {
 	start, synced, written, end Position
 	opened                      Position // end, when appending began
 	oldest                      Position // no segment lies before this; only spared ones lie between it and start
+	claimed                     Position // all before this has been, or is being, written out
 	syncs                       uint64
 	full                        bool // the last flush found no room
 }
 
 func newStream(files *segments, f *failure) *stream {
-	s := &stream{segments: files, failure: f, unit: min(files.length, maxChunk), maxBacklog: cachedBytes()}
+	s := &stream{segments: files, failure: f, unit: min(files.length, maxChunk), yielder: make(chan *yielder, 1)}
+	s.yielder <- &yielder{pacer: disk.NewPacer(files.fs, maxRest)}
 	s.drained = sync.NewCond(&s.mu)
 	s.pool.New = func() any {
 		chunk := make([]byte, s.unit)
@@ -64,7 +64,7 @@ func newStream(files *segments, f *failure) *stream {
 func (s *stream) resume(start, synced, end Position) {
 	s.streamProgress = streamProgress{start: min(start, synced), synced: synced, written: end, end: end, opened: end}
 	s.oldest = s.start - s.start%s.length
-	s.chunks, s.chunked, s.claimed = nil, end-end%s.unit, 0
+	s.chunks, s.chunked = nil, end-end%s.unit
 }
 
 func (s *stream) progress() streamProgress {
@@ -159,7 +159,7 @@ func (s *stream) sync(goal Position) (Position, error) {
 	if err := s.flush(); err != nil {
 		return 0, err
 	}
-	s.hurry(s.segmentEnd(goal), burstBytes)
+	s.hurry(s.segmentEnd(goal))
 	// A failed sync may have dropped pages that a second one would not write, so it is never retried.
 	if err := s.syncRange(s.progress().synced, goal); err != nil {
 		err = s.failure.set(err)

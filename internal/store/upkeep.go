@@ -56,12 +56,16 @@ func (s *Store) pause(d time.Duration, early <-chan struct{}) bool {
 func (s *Store) keepWriting() {
 	cached, share := s.log.progress().end, cachedBytes()
 	for s.pause(upkeepInterval, s.dirty) && s.pause(writeDelay, s.urgent) {
+		for s.log.crowded() && s.pause(writeDelay, nil) {
+			wait.Nudge(s.flushed) // Append waits once its buffer is full. A Sync writes for itself.
+		}
 		if errors.Join(s.log.flush(), s.tiles.flush()) != nil {
 			s.pause(writeDelay, nil)
 		}
 		wait.Nudge(s.flushed)
-		if written := s.log.progress().written; written >= cached+share+evictStep {
-			next := (written - share) &^ (evictStep - 1)
+		// Evicting the backlog would send it to the disk out of turn.
+		p := s.log.progress()
+		if next := min(max(p.written, share)-share, max(p.claimed, p.synced)) &^ (evictStep - 1); next > cached {
 			s.log.evict(cached, next)
 			cached = next
 		}
