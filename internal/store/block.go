@@ -155,7 +155,7 @@ func (s *Store) Ready() error { return s.log.awaitRoom(maxUnwritten, true) }
 // Append adds the next block, with one result for each entry (nil for all empty).
 // If at is not nil, at[i] is where a journal record already holds the bytes of the
 // block's Runs[i], or 0. The block can be read at once, and is durable after the next
-// Sync or about a second. Append waits only while the disk is far behind, or full.
+// Sync, or about a second on a disk that keeps up. Append waits only while the disk is far behind, or full.
 func (s *Store) Append(v verify.Verified, at []Position, results [][]byte) error {
 	entries := v.Block().Len()
 	if results == nil {
