@@ -12,8 +12,18 @@ func TestSnapshotsAreSpacedByTheirSizeWhateverIsRetained(t *testing.T) {
 		{3200 * MiB, 0, 9600 * MiB},
 		{3200 * MiB, 768 * MiB, 9600 * MiB},
 	} {
-		if got := snapshotEvery(c.size, c.limit); got != c.want {
+		if got := snapshotEvery(c.size, c.limit, 1<<40); got != c.want {
 			t.Errorf("%+v: due after %d", c, got)
 		}
+	}
+}
+
+func TestADiskThatRunsShortGetsItsSnapshotWhileOneStillFits(t *testing.T) {
+	const size, limit = 3200 << 20, 768 << 20
+	if got := snapshotEvery(size, limit, 2*size); got != limit {
+		t.Errorf("with retention, due after %d", got)
+	}
+	if got := snapshotEvery(size, 0, 2*size); got != logPerSnapshot*size {
+		t.Errorf("with no retention, where a snapshot frees nothing, due after %d", got)
 	}
 }

@@ -23,6 +23,8 @@ const (
 	logPerSnapshot   = 3
 	// smallSnapshot costs the disk little even at every checkpoint, which is once a second.
 	smallSnapshot = 8 << 20
+	// shortRoom, in snapshots, holds the next one and the log that comes until that is written and archived.
+	shortRoom = 3
 
 	// takeRate is the bytes a second that a snapshot is written at, unless it would take over takeSeconds.
 	takeRate    = 64 << 20
@@ -72,18 +74,23 @@ func openSnapshots(r *Replica) (s *snapshots, err error) {
 	return s, err
 }
 
-// snapshotEvery is the bytes of log between snapshots of a size. A limit, unless zero, brings them closer only as far as is cheap.
-func snapshotEvery(size, limit int64) int64 {
+// snapshotEvery is the bytes of log between snapshots of a size. A limit, unless zero, brings them closer only as
+// far as is cheap, unless the disk's free bytes run short: retention frees nothing until the next one is written.
+func snapshotEvery(size, limit int64, free uint64) int64 {
 	every := min(minSnapshotEvery, cmp.Or(limit, minSnapshotEvery))
 	if size <= smallSnapshot {
 		return every
 	}
-	return max(every, logPerSnapshot*size)
+	if every = max(every, logPerSnapshot*size); limit > 0 && free < uint64(shortRoom*size) {
+		return min(every, limit)
+	}
+	return every
 }
 
 // reserve reports whether to keep this checkpoint's snapshot. If so, the caller clears taking when it has finished.
 func (s *snapshots) reserve(f *frozen) bool {
-	due := float64(f.work) >= s.stagger*float64(snapshotEvery(f.snapshot.Size(), s.r.cfg.SnapshotEvery)) || s.lost.Load()
+	every := snapshotEvery(f.snapshot.Size(), s.r.cfg.SnapshotEvery, s.r.store.Status().Space.Free)
+	due := float64(f.work) >= s.stagger*float64(every) || s.lost.Load()
 	return due && f.size > s.newest.Load() && s.taking.CompareAndSwap(false, true)
 }
 
