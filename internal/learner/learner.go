@@ -7,9 +7,12 @@
 package learner
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"tally/internal/alarm"
 	"tally/internal/feed"
@@ -75,24 +78,18 @@ func (l *Learner) Log(kind verify.Kind, command []byte) error {
 
 // Follow is voter.Config.Follow.
 func (l *Learner) Follow(ctx context.Context, accept func(verify.Block) error) error {
-	if l.cfg.Replica.Store().LacksIDs() {
-		return l.fetchIDs(ctx)
+	if !l.cfg.Replica.Store().LacksIDs() {
+		return l.Node.Follow(ctx, accept)
 	}
-	return l.Node.Follow(ctx, accept)
+	// The ids are whole only once the log has come as far as their lender's.
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return l.Node.Follow(ctx, accept) })
+	tasks.Go(func() error { return cmp.Or(l.cfg.Replica.FetchIDs(ctx), voter.ErrReload) })
+	return tasks.Wait()
 }
 
 func (l *Learner) replaceVotersLog(ctx context.Context, sources []string) error {
-	if err := l.cfg.Replica.FetchSnapshot(ctx, sources); err != nil {
-		return err
-	}
-	return l.fetchIDs(ctx)
-}
-
-func (l *Learner) fetchIDs(ctx context.Context) error {
-	if err := l.cfg.Replica.FetchIDs(ctx); err != nil {
-		return err
-	}
-	return voter.ErrReload
+	return cmp.Or(l.cfg.Replica.FetchSnapshot(ctx, sources), voter.ErrReload)
 }
 
 // otherVoters lists voters beyond the newest membership here: the ones that peers name, and the

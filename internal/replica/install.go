@@ -10,7 +10,6 @@ import (
 
 	"tally/internal/snapshot"
 	"tally/internal/store"
-	"tally/internal/wait"
 	"tally/verify"
 )
 
@@ -138,37 +137,4 @@ func (s *snapshots) countInstall() {
 		s.r.cfg.Alarms.Raise(alarmOutrun, fmt.Sprintf("the node has started again from %d snapshots in %v, as its peers delete the log faster than it reads it", len(s.installs), outrunWindow),
 			"It cannot catch up as things are. Give it a faster link, make it a thin learner, or have its peers retain more.")
 	}
-}
-
-// FetchIDs gives a voter whose log starts at a snapshot the ids from before that which are still
-// remembered (R7). It returns once the store has them all, at once if it lacks none.
-func (r *Replica) FetchIDs(ctx context.Context) error {
-	for r.store.LacksIDs() {
-		var failures error
-		for _, address := range r.otherSeats() {
-			err := r.fetchIDsFrom(ctx, address)
-			if err == nil {
-				return nil
-			}
-			failures = errors.Join(failures, fmt.Errorf("%s: %w", address, err))
-		}
-		r.cfg.Logger.Debug("no voter has given the recent ids yet", "error", failures)
-		if !wait.Sleep(ctx, retryEvery) {
-			return errors.Join(context.Cause(ctx), failures)
-		}
-	}
-	return nil
-}
-
-func (r *Replica) fetchIDsFrom(ctx context.Context, address string) error {
-	r.snapshots.fetching.Lock() // The log's start must not move meanwhile.
-	defer r.snapshots.fetching.Unlock()
-	conn, err := r.cfg.Dial(ctx, address)
-	if err != nil {
-		return err
-	}
-	if _, seated := r.Trust().History().Membership().SeatOf(conn.Peer.Name); !seated {
-		return errors.Join(fmt.Errorf("%q answered there, and holds no seat", conn.Peer.Name), conn.Close())
-	}
-	return snapshot.FetchIDs(ctx, conn, r.store.First(), r.store.AddIDs)
 }

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"fmt"
 	"net"
 	"slices"
 	"time"
@@ -83,18 +82,4 @@ func (s *snapshots) discard(size uint64, damage error) {
 	defer s.mu.Unlock()
 	damage = errors.Join(damage, s.folder.Remove(size), s.settle())
 	s.r.cfg.Alarms.Raise(alarmSnapshot, damage.Error(), "The node replaces it by itself. Check the data disk.")
-}
-
-// RecentIDs implements snapshot.Source.
-func (s *snapshots) RecentIDs(before uint64, each func(store.Known)) error {
-	r, view := s.r, s.r.View()
-	if !r.cfg.Voter || r.store.LacksIDs() || view.Certificate.Size < before {
-		return fmt.Errorf("it is not a voter that knows all recent ids before index %d", before)
-	}
-	return r.store.IDsAfter(view.Certificate.Forgotten, func(k store.Known) error {
-		if k.Index < before {
-			each(k)
-		}
-		return nil
-	})
 }

@@ -310,6 +310,7 @@ func TestVoterGetsItsIDWindowWithASnapshot(t *testing.T) {
 		_, _ = frame.Read(conn, nil, 100)
 		_ = frame.Write(conn, []byte{6})
 	})
+	n.follow(w.size())
 	testkit.Must(t, n.FetchIDs(t.Context()))
 	n.cut(false)
 	n.restart()

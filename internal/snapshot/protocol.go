@@ -18,6 +18,7 @@ import (
 //	fetcher  msgWant   the parts that it lacks
 //	source   msgPart   for each, in order
 //
+// The last id is a stand-in, which gives the source's forgotten boundary (see boundaryIndex).
 // The source may send msgRefusal, with a sentence, in place of any of its frames.
 // The version of all this is in the name of the transport's protocol.
 const (

@@ -22,8 +22,9 @@ type Source interface {
 	// Lend opens the newest snapshot with fresh proofs. The node keeps the log after it until
 	// giveBack is called, with the error that reading the file gave, if any.
 	Lend() (file *File, offer Offer, giveBack func(error), err error)
-	// RecentIDs lists the remembered ids before an index. It fails unless the node is a voter.
-	RecentIDs(before uint64, each func(store.Known)) error
+	// RecentIDs lists the ids before an index: all that are newer than the boundary that it returns.
+	// It fails unless the node is a voter.
+	RecentIDs(before uint64, each func(store.Known)) (forgotten int64, err error)
 }
 
 // Server sends snapshots to peers, under one budget for all of them.

@@ -55,7 +55,7 @@ type Config struct {
 	MarkDir   string // empty means mark.DefaultDir
 
 	// Follow gives accept the blocks after the replica's end, from other voters, until ctx ends.
-	// If the store lacks ids after a snapshot, it fetches them and returns ErrReload.
+	// If the store lacks ids after a snapshot, it also fetches them, and then returns ErrReload.
 	Follow func(ctx context.Context, accept func(verify.Block) error) error
 	// NoFastPath has randomized rounds decide every slot. It is for measurements.
 	NoFastPath bool

@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tally/internal/snapshot"
+	"tally/internal/store"
+	"tally/internal/transport"
+	"tally/internal/wait"
+)
+
+// idPatience is how long borrowed ids wait for a log that stands still.
+// Their lender may be gone with its last certificates, while the third voter waits for this one.
+const idPatience = time.Second
+
+// RecentIDs implements snapshot.Source.
+func (s *snapshots) RecentIDs(before uint64, each func(store.Known)) (forgotten int64, err error) {
+	r, view := s.r, s.r.View()
+	unfit := fmt.Errorf("it is not a voter that knows all recent ids before index %d", before)
+	if !r.cfg.Voter || r.store.LacksIDs() || view.Certificate.Size < before {
+		return 0, unfit
+	}
+	err = r.store.IDsAfter(view.Certificate.Forgotten, func(k store.Known) error {
+		if k.Index < before {
+			each(k)
+		}
+		return nil
+	})
+	// Since the view was taken, retention may have dropped more ids, or a snapshot all of them.
+	if r.store.LacksIDs() {
+		return 0, unfit
+	}
+	last, ok := r.store.Last()
+	if !ok {
+		return 0, unfit
+	}
+	return last.Certificate.Forgotten, err
+}
+
+// FetchIDs gives a voter whose log starts at a snapshot the ids from before that which are still
+// remembered (R7). It returns once the store has them all, at once if it lacks none.
+//
+// A lender has only the ids after its own forgotten boundary. They are stored once this log has
+// forgotten as much, so the caller must go on giving the replica blocks.
+func (r *Replica) FetchIDs(ctx context.Context) error {
+	for r.store.LacksIDs() {
+		var failures error
+		for _, address := range r.otherSeats() {
+			err := r.fetchIDsFrom(ctx, address)
+			if err == nil {
+				return nil
+			}
+			failures = errors.Join(failures, fmt.Errorf("%s: %w", address, err))
+		}
+		r.cfg.Logger.Debug("no voter has given the recent ids yet", "error", failures)
+		if !wait.Sleep(ctx, retryEvery) {
+			return errors.Join(context.Cause(ctx), failures)
+		}
+	}
+	return nil
+}
+
+func (r *Replica) fetchIDsFrom(ctx context.Context, address string) error {
+	r.snapshots.fetching.Lock() // No other snapshot may be installed meanwhile.
+	defer r.snapshots.fetching.Unlock()
+	window, err := r.borrowIDs(ctx, address)
+	if err != nil {
+		return err
+	}
+	if err := r.awaitBoundary(ctx, window.Forgotten); err != nil {
+		return err
+	}
+	// This record follows the blocks on the disk, so no crash can leave it with an older boundary.
+	return r.store.AddIDs(window.IDs, true)
+}
+
+func (r *Replica) borrowIDs(ctx context.Context, address string) (window snapshot.Window, err error) {
+	conn, err := r.dialSeat(ctx, address)
+	if err != nil {
+		return window, err
+	}
+	if window, err = snapshot.FetchIDs(ctx, conn, r.store.First()); err != nil || window.Forgotten != snapshot.NoBoundary {
+		return window, err
+	}
+	// The lender runs an earlier release. Its boundary now is no older than that of the list.
+	if conn, err = r.dialSeat(ctx, address); err != nil {
+		return window, err
+	}
+	window.Forgotten, err = snapshot.FetchBoundary(ctx, conn, r.Trust().History())
+	return window, err
+}
+
+func (r *Replica) dialSeat(ctx context.Context, address string) (*transport.Conn, error) {
+	conn, err := r.cfg.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	if _, seated := r.Trust().History().Membership().SeatOf(conn.Peer.Name); !seated {
+		return nil, errors.Join(fmt.Errorf("%q answered there, and holds no seat", conn.Peer.Name), conn.Close())
+	}
+	return conn, nil
+}
+
+// awaitBoundary returns once the log has forgotten the ids up to a time.
+func (r *Replica) awaitBoundary(ctx context.Context, forgotten int64) error {
+	for view := r.View(); view.Certificate.Forgotten < forgotten; view = r.View() {
+		select {
+		case <-view.Next:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(idPatience):
+			return fmt.Errorf("it has forgotten the ids up to %d, and the log here stands at %d", forgotten, view.Certificate.Forgotten)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,167 @@
+package replica_test
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tally/internal/disk"
+	"tally/internal/frame"
+	"tally/internal/logtest"
+	"tally/internal/store"
+	"tally/internal/testkit"
+	"tally/internal/transport"
+	"tally/machine"
+)
+
+// borrower is a voter that has started from a snapshot, and asks the other two for the ids before it.
+type borrower struct {
+	*node
+	lenders []*node
+	asked   atomic.Int64
+	ended   chan error
+	stop    func()
+}
+
+// newBorrower leaves all three voters at the end of the log, which has forgotten 100 of its ids.
+func newBorrower(w *world) *borrower {
+	w.log.Fill(1000)
+	w.log.Tail.Forgotten = logtest.Entry(99).ID.Time()
+	voters := withSnapshot(w)
+	n := voters[2]
+	n.restart(func() { n.fs, n.cfg.Voter = disk.NewMem(), false }) // As a voter it would want a source with an archive.
+	testkit.Must(w.t, n.fetch(voters[0].address()))
+	b, dial := &borrower{node: n, lenders: voters[:2]}, n.cfg.Dial
+	n.restart(func() {
+		n.cfg.Voter, n.cfg.Dial = true, func(ctx context.Context, address string) (*transport.Conn, error) {
+			b.asked.Add(1)
+			conn, err := dial(ctx, address)
+			if err == nil && address == voters[0].address() {
+				conn.Peer.Name = voters[0].cfg.Name // also behind a mock
+			}
+			return conn, err
+		}
+	})
+	n.follow(w.size())
+	return b
+}
+
+// forget certifies a block that forgets 500 more ids, and gives it to these nodes alone.
+func (w *world) forget(nodes ...*node) {
+	w.log.Tail.Forgotten += 500
+	w.transfer()
+	for _, n := range nodes {
+		n.follow(w.size())
+	}
+}
+
+// borrow runs FetchIDs until it ends, or has dialled that often.
+func (b *borrower) borrow(dials int64) {
+	ctx, cancel := context.WithCancel(b.w.t.Context())
+	ended, before := make(chan error, 1), b.asked.Load()
+	b.ended, b.stop = ended, cancel
+	go func() { ended <- b.FetchIDs(ctx) }()
+	for len(ended) == 0 && b.asked.Load() < before+dials {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// checkWindow demands every id that the voter's own log has not forgotten, unless the store says that it lacks some.
+func (b *borrower) checkWindow() {
+	t := b.w.t
+	t.Helper()
+	if b.Store().LacksIDs() {
+		return
+	}
+	view := b.View()
+	var got, want []store.Known
+	for i, e := range b.w.log.Entries[:view.Size] {
+		if e.Kind.FromClient() && e.ID.Time() > view.Certificate.Forgotten {
+			want = append(want, store.Known{ID: e.ID, Index: uint64(i), Leaf: e.Leaf()})
+		}
+	}
+	testkit.Must(t, b.Store().IDsAfter(view.Certificate.Forgotten, func(k store.Known) error {
+		got = append(got, k)
+		return nil
+	}))
+	if len(want) == 0 || !slices.Equal(got, want) {
+		t.Fatalf("the voter would order with %d of the %d ids that its log remembers", len(got), len(want))
+	}
+}
+
+func (b *borrower) awaitWindow() {
+	b.w.t.Helper()
+	testkit.Must(b.w.t, <-b.ended)
+	if b.checkWindow(); b.Store().LacksIDs() {
+		b.w.t.Fatal("the voter still lacks ids")
+	}
+}
+
+func TestVoterLacksIDsUntilItsLogHasForgottenWhatTheLenderHas(t *testing.T) {
+	w := newWorld(t)
+	b := newBorrower(w)
+	w.forget(b.lenders...)
+	b.borrow(2)
+	b.checkWindow()
+	b.stop()
+	<-b.ended
+	b.restart()
+	b.checkWindow()
+
+	b.borrow(1)
+	b.follow(w.size())
+	b.awaitWindow()
+	b.restart()
+	b.awaitReady()
+	b.checkWindow()
+}
+
+// The two voters that are left need each other, so the log goes no further until this one votes.
+func TestVoterBorrowsAgainIfTheLendersLogIsOutOfReach(t *testing.T) {
+	w := newWorld(t)
+	b := newBorrower(w)
+	w.forget(b.lenders[0])
+	b.borrow(1)
+	b.awaitWindow()
+}
+
+// lendAsBefore has a voter name no boundary with its ids, as earlier releases do.
+func (n *node) lendAsBefore() {
+	const msgIDs, idSize = 6, 56
+	n.w.mock(n.address(), func(conn net.Conn) {
+		near, far := net.Pipe()
+		go func() { n.ServeSnapshot(far); _ = far.Close() }()
+		defer func() { _ = near.Close() }()
+		request, err := frame.Read(conn, nil, 100)
+		if err != nil || frame.Write(near, request) != nil {
+			return
+		}
+		for {
+			data, err := frame.Read(near, nil, 2*machine.PartSize)
+			if err != nil {
+				return
+			}
+			if data[0] == msgIDs && len(data) > idSize && data[len(data)-idSize+16] == 0xff {
+				data = data[:len(data)-idSize]
+			}
+			if frame.Write(conn, data) != nil || data[0] != msgIDs {
+				return
+			}
+		}
+	})
+}
+
+func TestVoterFindsTheBoundaryOfALenderThatNamesNone(t *testing.T) {
+	w := newWorld(t)
+	b := newBorrower(w)
+	w.forget(b.lenders...)
+	b.lenders[0].lendAsBefore()
+	b.lenders[1].kill()
+	b.borrow(3)
+	b.checkWindow()
+	b.follow(w.size())
+	b.awaitWindow()
+}
