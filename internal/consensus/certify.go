@@ -97,10 +97,25 @@ func (c *Core) certificate(l *link) (verify.Certificate, bool) {
 			n++
 		}
 	}
+	if n == 2 && c.dropFalse(s, l.tail) {
+		return c.certificate(l)
+	}
 	if cert.Signatures[0].Seat > cert.Signatures[1].Seat {
 		slices.Reverse(cert.Signatures[:])
 	}
 	return cert, n == 2
+}
+
+// dropFalse drops the signatures that name a tail's chain and are not of that tail, and reports whether there were any.
+func (c *Core) dropFalse(s *signatures, tail verify.Tail) bool {
+	if c.cfg.Verify == nil {
+		return false
+	}
+	had := len(s.list)
+	s.list = slices.DeleteFunc(s.list, func(m Signature) bool {
+		return m.Chain == tail.Chain && !c.cfg.Verify(tail, m.Signature, c.members.Seats[m.Signature.Seat].Key)
+	})
+	return len(s.list) < had
 }
 
 // certifyBest certifies as much of the chain as it can, and reports whether that was anything.

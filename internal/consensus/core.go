@@ -70,6 +70,8 @@ type Config struct {
 	Standing Standing // from Assess, with Key set and durable
 	Keys     []verify.PublicKey
 	Sign     func(t verify.Tail, seat int, key verify.PublicKey) (s verify.Signature, held bool)
+	// Verify, if set, keeps a signature of another tail for the same chain of values out of a certificate.
+	Verify func(t verify.Tail, s verify.Signature, key verify.PublicKey) bool
 
 	Trust verify.Trust // the log as stored
 	Order []byte       // of its last block

@@ -9,6 +9,7 @@ import (
 
 	"tally/internal/consensus"
 	"tally/internal/disk"
+	"tally/internal/signature"
 	"tally/internal/store"
 	"tally/internal/wait"
 	"tally/verify"
@@ -36,12 +37,20 @@ func (v *Voter) newSession(ctx context.Context) (*session, error) {
 
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // it never fails
-	s.core, err = consensus.New(consensus.Config{
+	cfg := consensus.Config{
 		Identity: v.identity, Standing: standing, Keys: v.keys.public(), Sign: v.keys.sign,
 		Trust: view.Trust, Order: view.Order, IDs: s.storedIDs,
 		Rand: rand.New(rand.NewChaCha8(seed)), Timing: consensus.DefaultTiming(), MaxIDs: maxIDs, NoFastPath: v.cfg.NoFastPath,
-	}, records, v.clock())
+	}
+	if v.wary {
+		cfg.Verify = isSigned
+	}
+	s.core, err = consensus.New(cfg, records, v.clock())
 	return s, err
+}
+
+func isSigned(t verify.Tail, s verify.Signature, key verify.PublicKey) bool {
+	return signature.Verify(key, t.Text(), s.Bytes)
 }
 
 func (v *Voter) renewKey(ctx context.Context, standing *consensus.Standing) (err error) {

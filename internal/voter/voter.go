@@ -75,6 +75,7 @@ type Voter struct {
 	intake   intake
 	expected expectations
 	swapping sync.Mutex
+	wary     bool // a certificate of its own making was refused, so its cores verify each signature
 
 	session atomic.Pointer[session] // nil while no core runs
 	latency atomic.Int64
@@ -118,6 +119,9 @@ func (v *Voter) Run(ctx context.Context) error {
 		case errors.Is(err, replica.ErrHalted):
 			<-ctx.Done() // an alarm says why, and the node stays up to show it
 			return nil
+		case errors.Is(err, verify.ErrSignature) && !v.wary:
+			v.wary = true
+			v.cfg.Logger.Error("another voter signed a different tail for the same slot; this one starts again from its stored log, and takes the tail that two agree on", "cause", err)
 		case errors.Is(err, ErrReload), errors.Is(err, replica.ErrNotReady), errors.Is(err, verify.ErrGap):
 			v.cfg.Logger.Info("the voter starts again from its stored log", "cause", err)
 			wait.Sleep(ctx, retryEvery)
