@@ -29,12 +29,15 @@ func TestAnExpectationIsMetOnceForItsSubmitterWhileItIsFresh(t *testing.T) {
 	}
 }
 
-func TestExpectationsAreBounded(t *testing.T) {
+func TestExpectationsAreBoundedAndAFloodLeavesOthersTheirShare(t *testing.T) {
 	var e expectations
-	for n := range maxExpectations + 10 {
-		e.add([32]byte{byte(n), byte(n >> 8), byte(n >> 16)}, expectation{}, 0)
-	}
-	if len(e.young) != maxExpectations {
-		t.Errorf("%d are kept", len(e.young))
+	want := 0
+	for i, submitter := range []string{"mallory", "alice", "bob"} {
+		for n := range maxExpectations + 10 {
+			e.add([32]byte{byte(n), byte(n >> 8), byte(n >> 16), byte(i)}, expectation{submitter: submitter}, 0)
+		}
+		if want += maxExpectations / (i + 1); len(e.young.leaves) != want {
+			t.Errorf("after %s, %d are kept, not %d", submitter, len(e.young.leaves), want)
+		}
 	}
 }
