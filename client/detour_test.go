@@ -50,6 +50,9 @@ func TestACommandNeedsNoAnswerFromTheVoterThatExpectsIt(t *testing.T) {
 		w.run(time.Second)
 		w.load(perSecond, 3*time.Second)
 		w.wantWorstUnder(27 * ms)
+		if w.voters[far].expected == 0 {
+			w.t.Error("the follower was told to expect nothing, so no command took the detour")
+		}
 		w.run(2 * time.Second)
 		if kept := slices.Concat(w.router.routes[far].expected.calls, w.router.routes[second].expected.calls); len(kept) > 0 {
 			w.t.Errorf("%d finished commands are kept", len(kept))
