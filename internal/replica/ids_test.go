@@ -107,7 +107,9 @@ func TestVoterLacksIDsUntilItsLogHasForgottenWhatTheLenderHas(t *testing.T) {
 	b.borrow(2)
 	b.checkWindow()
 	b.stop()
-	<-b.ended
+	if <-b.ended == nil {
+		t.Fatal("it took the ids with its log behind the lender's")
+	}
 	b.restart()
 	b.checkWindow()
 
