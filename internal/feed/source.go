@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"tally/internal/pki"
 	"tally/internal/transport"
 )
 
@@ -67,6 +68,7 @@ func (s *source) greet(dial Dialer) error {
 	if s.offer, ok = m.(offer); !ok {
 		return unexpected(m)
 	}
+	s.Voter = s.Voter && tc.Peer.Roles.Has(pki.Voter)
 	return nil
 }
 
@@ -107,9 +109,10 @@ func (n *Node) openAll(ctx context.Context, addresses []string, useful func(offe
 	return sources
 }
 
-// hear keeps the voters' addresses from a node that is further on. They are only places to try.
+// hear keeps the voters' addresses from a node that is further on. They are only places to try,
+// but a voter waits for whatever it tries, and so takes no learner's word.
 func (n *Node) hear(o offer) {
-	if o.Time > n.cfg.Log.Head().Certificate.Time {
+	if o.Time > n.cfg.Log.Head().Certificate.Time && (o.Voter || !n.cfg.Voter) {
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		n.hearsay = o.Voters

@@ -4,6 +4,12 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"time"
+
+	"tally/internal/pki"
+	"tally/internal/pki/pkitest"
+	"tally/internal/transport"
+	"tally/internal/wait"
 )
 
 // laggingVoter has two voters and two learners with a long log. It returns the learners, and a function
@@ -70,5 +76,48 @@ func TestSparesAreFullLearnersThatFeedNoFullOne(t *testing.T) {
 	v.takeCensus(l, census{{}, {Name: "leaf", Parent: "relay"}, {Name: "thin", Parent: "leaf", Thin: true}})
 	if got := v.spares(); !slices.EqualFunc(got, []string{"leaf"}, func(l Learner, name string) bool { return l.Name == name }) {
 		t.Errorf("got %+v, want the leaf alone", got)
+	}
+}
+
+func TestALearnerThatCallsItselfAVoterCannotKeepAVoterOut(t *testing.T) {
+	c := newLoneCluster(t)
+	seats := c.log.Membership.Seats
+	c.voter(seats[0])
+	c.voter(seats[1])
+	size := c.ticking().longLog()
+
+	const address = "liar.example:1"
+	untried, tried := context.WithCancel(t.Context())
+	holdOldEntries(untried, c.voters, func() {})
+	liar := c.network.Transport("liar", pki.Learner)
+	liar.Handle(transport.Feed, func(tc *transport.Conn) {
+		conn := newConn(c.Context(), tc)
+		if _, err := conn.read(); err != nil {
+			return
+		}
+		wait.Sleep(c.Context(), 50*time.Millisecond) // so that its word is heard last
+		err := conn.write(nil, offer{Size: 10 * size, Time: 1 << 60, Voter: true, Voters: []string{address}})
+		for tried(); err == nil && wait.Sleep(c.Context(), time.Second); {
+			err = conn.write(nil, end{})
+		}
+	})
+	c.ports.Store(address, pkitest.Serve(c, liar, nil))
+	for _, v := range c.voters {
+		v.mu.Lock()
+		l := v.newLink(1000, "")
+		l.name, l.advertised, l.child = "liar", address, true
+		v.mu.Unlock()
+		go func() {
+			for ok := true; ok; ok = wait.Sleep(c.Context(), 200*time.Millisecond) {
+				v.takeCensus(l, census{{Address: address}})
+			}
+		}()
+	}
+
+	lagging := c.start(Config{Name: seats[2].Identity, Address: seats[2].Address, Voter: true})
+	go func() { _ = lagging.Follow(c.Context(), lagging.log.Accept) }()
+	c.awaitSize(size, lagging)
+	if _, voters := lagging.knownSources(); slices.Contains(voters, address) {
+		t.Errorf("the voter takes the liar for one of the voters %v", voters)
 	}
 }
