@@ -37,10 +37,12 @@ func newConn(ctx context.Context, c *transport.Conn) *conn {
 }
 
 func (c *conn) read() (any, error) {
+	var deadline time.Time
 	if c.patience > 0 {
-		if err := c.SetReadDeadline(time.Now().Add(c.patience)); err != nil {
-			return nil, err
-		}
+		deadline = time.Now().Add(c.patience)
+	}
+	if err := c.SetReadDeadline(deadline); err != nil {
+		return nil, err
 	}
 	raw, err := frame.Read(c.reader, nil, maxFrame)
 	if err != nil {

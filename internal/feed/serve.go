@@ -30,7 +30,7 @@ func (n *Node) Serve(tc *transport.Conn) {
 	c.patience = firstWordTime
 	first, err := c.read()
 	c.patience = 0
-	if err != nil || c.SetReadDeadline(time.Time{}) != nil {
+	if err != nil {
 		return
 	}
 	switch m := first.(type) {

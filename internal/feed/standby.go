@@ -105,8 +105,9 @@ func (s *standby) watch(l *lane, waiting func() bool) error {
 				pause = 0
 			}
 		}
-		if !wait.Sleep(l.ctx, pause) {
-			return nil
+		// Only the ends of earlier requests arrive here, but so a connection that fails is replaced before it is needed.
+		if _, err := l.inbox.take(time.After(pause)); err != nil && !errors.Is(err, errSlow) {
+			return err
 		}
 		if time.Since(spokeAt) > standbyRest {
 			// An empty request keeps the connection open.

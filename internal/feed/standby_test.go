@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -63,6 +64,22 @@ func TestAShortStallIsBridgedFromAboveTheParent(t *testing.T) {
 	c.awaitSize(stop(), child, parent)
 	if refused := child.log.refusals(); len(refused) > 0 {
 		t.Errorf("the child was sent bad blocks: %v", refused)
+	}
+}
+
+func TestAConnectionWithoutPatienceOutlastsItsLastDeadline(t *testing.T) {
+	c := newCluster(t)
+	seat := c.log.Membership.Seats[0]
+	s, err := open(t.Context(), c.voter(seat).cfg.Dial, seat.Address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(s.SetReadDeadline(time.Now()), s.ask(request{To: 1 << 40})); err != nil {
+		t.Fatal(err)
+	}
+	s.patience = 0
+	if m, err := s.read(); err != nil {
+		t.Errorf("got %v, %v", m, err)
 	}
 }
 
