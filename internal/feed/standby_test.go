@@ -25,8 +25,10 @@ func (c *cluster) belowARelay() (child, parent *testNode, stop func() (size uint
 	})
 	stopped, size := new(atomic.Bool), make(chan uint64, 1)
 	go func() {
-		for wait.Sleep(c.Context(), time.Millisecond) && !stopped.Load() {
-			c.certify(func(l *logtest.Log) { large(l, 1, 20<<10) })
+		for last := time.Now(); wait.Sleep(c.Context(), time.Millisecond) && !stopped.Load(); {
+			passed := time.Since(last).Truncate(time.Millisecond)
+			last = last.Add(passed)
+			c.certify(func(l *logtest.Log) { l.Tail.Time += passed.Milliseconds() - 1; large(l, 1, 20<<10) })
 		}
 		size <- c.fill(1)
 	}()
