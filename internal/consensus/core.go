@@ -218,6 +218,8 @@ func (c *Core) Flush(now Clock) Output {
 		c.hedge()
 		c.advance()
 		c.repeat()
+		c.relaySlots((c.me + 1) % seats)
+		c.relaySlots((c.me + 2) % seats)
 		c.fetchBatches()
 		c.reroute()
 	}

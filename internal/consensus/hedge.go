@@ -24,17 +24,29 @@ func (c *Core) hedge() {
 	t.hedgedAt, t.closing = c.now.Mono, true
 	c.counts.Hedges++
 	c.journalBatches(t.plan.Boots, v.Cut)
-	end := max(t.end, open.Slot+1)
-	if !c.leaderless() {
-		// A slow but live leader wins the race for every slot that it has already sent.
-		end = min(t.end+c.slotsInFlight(), open.Slot+maxOpenSlots+maxAhead)
-	}
+	end := min(max(t.end+c.reach(suspect), open.Slot+1), open.Slot+maxOpenSlots+maxAhead)
 	for at := open; at.Slot < end; at.Slot++ {
 		if s := c.slot(at); s.decision == nil && s.proposer == nil {
 			c.propose(s, v)
 		}
 	}
 }
+
+// reach is how many slots a hedge proposes in beyond those that it has heard of. A live leader wins every slot that
+// it has already sent, so a slow one must be outrun. One that has just fallen silent need not be: if the third voter
+// still hears it, only a connection has stalled, and the hedge had better lose.
+func (c *Core) reach(suspect int) verify.Slot {
+	switch {
+	case c.leaderless():
+		return 0
+	case suspect != NoLeader && c.silent(suspect) && c.fresh(suspect):
+		return min(c.slotsInFlight(), silentReach)
+	}
+	return c.slotsInFlight()
+}
+
+// silentReach covers the last cuts of a leader that failed between sending them to one follower and to the other.
+const silentReach = 4
 
 // hedgeDue says whether to hedge now, and which seat, if any, must not lead next.
 func (c *Core) hedgeDue() (suspect int, due bool) {

@@ -15,6 +15,7 @@ type peer struct {
 	holderAt time.Duration // from the process that has the listed key
 
 	retoldAt  time.Duration
+	relayed   Position      // the slots before this one need not be passed on
 	echoed    time.Duration // when the newest Status that it has acknowledged was sent
 	roundTrip time.Duration
 	quickest  time.Duration // of all round trips

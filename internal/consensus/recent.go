@@ -37,12 +37,34 @@ func (c *Core) retell(seat int) {
 		if s.At.Term == c.term.number {
 			room -= c.pushBatches(seat, s.Value.Cut, room)
 		}
-		for _, signature := range s.signatures { // first, so that the peer need not sign the slot
-			c.send(to, signature)
-		}
-		c.send(to, s.Decided)
+		c.sendSlot(to, s)
 	}
 	c.pushBatches(seat, c.have(), room)
+}
+
+func (c *Core) sendSlot(to string, s recentSlot) {
+	for _, signature := range s.signatures { // first, so that the peer need not sign the slot
+		c.send(to, signature)
+	}
+	c.send(to, s.Decided)
+}
+
+// relaySlots passes each certified slot, once, to a peer that has asked for the leader's lane, since it misses the leader's
+// cuts too. That goes on until the peer has the end of that leader's term.
+func (c *Core) relaySlots(seat int) {
+	p, owner := &c.peers[seat], third(c.me, seat)
+	misses := p.status.Relay[owner] && (owner == c.term.plan.Leader || p.status.Certified.Term < c.term.number)
+	if !misses || !c.fresh(seat) || c.late(seat) || len(c.recent) == 0 || p.status.Certified.Before(c.recent[0].At) {
+		return
+	}
+	first := len(c.recent)
+	for first > 0 && !c.recent[first-1].At.Before(p.relayed) && !c.recent[first-1].At.Before(p.status.Certified) {
+		first--
+	}
+	for _, s := range c.recent[first:] {
+		c.sendSlot(c.members.Seats[seat].Identity, s)
+	}
+	p.relayed = c.base.order.next
 }
 
 // startRelay sends a peer the part of a lane that came before it asked for the lane to be passed on.

@@ -20,12 +20,13 @@ type bench struct {
 	worst [verify.Seats]time.Duration // latency at each voter
 	gap   time.Duration               // between receipts anywhere
 	last  time.Duration
+	pace  time.Duration // between the commands at each voter
 }
 
 // newBench returns a settled cluster in which each voter takes a command every millisecond.
 func newBench(t *testing.T, ab, ac, bc time.Duration) *bench {
 	t.Helper()
-	s := &bench{world: newWorld(1, nil), t: t}
+	s := &bench{world: newWorld(1, nil), t: t, pace: ms}
 	s.timing, s.calm = consensus.DefaultTiming(), true
 	s.net.streams = new([maxMachines][maxMachines]streams)
 	s.link(a, b, ab)
@@ -47,7 +48,7 @@ func (s *bench) feed(m *machine) {
 	var random [10]byte
 	s.fill(random[:])
 	s.submit(m, verify.Entry{ID: verify.NewID(s.trueTime(), random), Kind: verify.KindOpaque})
-	s.after(ms, func() { s.feed(m) })
+	s.after(s.pace, func() { s.feed(m) })
 }
 
 func (s *bench) link(i, j int, roundTrip time.Duration) {
@@ -128,6 +129,30 @@ func TestOneCutLinkCostsOnlyTheDetour(t *testing.T) {
 			s.wantSteady(want.floors...)
 		})
 	}
+}
+
+// A hedge is likeliest to overtake a live leader whose cuts are far apart.
+func TestOneStalledConnectionMovesNoLead(t *testing.T) {
+	for name, follower := range map[string]int{"to the near seat": b, "to the far seat": c} {
+		t.Run(name, func(t *testing.T) {
+			s := newBench(t, 12*ms, 22*ms, 28*ms)
+			s.pace, s.noFeed = 2*ms, true
+			s.measure(100 * ms)
+			term, stalled := s.report(c).Term, &s.net.streams[a][follower]
+			stalled.busy[stalled.current] = s.now + 200*ms
+			s.measure(2 * time.Second)
+			if s.report(c).Term != term || s.gap > 5*ms || s.worst[a] > 25*ms || s.worst[follower] > 75*ms {
+				t.Errorf("the term went from %d to %d, with a gap of %v and latencies of %v", term, s.report(c).Term, s.gap, s.worst)
+			}
+		})
+	}
+}
+
+func TestALinkThatStaysHalfCutMovesTheLeadSoon(t *testing.T) {
+	s := newBench(t, 12*ms, 22*ms, 28*ms)
+	s.noFeed, s.net.delay[a][b] = true, cut
+	s.measure(600 * ms)
+	s.wantSteady(22*ms, 28*ms, 22*ms)
 }
 
 func TestTheLeadReturnsToTheBestSeat(t *testing.T) {
