@@ -50,3 +50,12 @@ On a copy of `a7`'s folder, the old build exited within 20 ms and the new one ke
 Three tests in `internal/replica/ids_test.go` failed before, each with 404 of 904 ids. `TestAVoterOutlivesJournaledSignaturesThatAreNotOfItsTail` failed with the
 same exit as `a7`. `TestVoterGetsItsIDWindowWithASnapshot` hung after the fix, since it demanded the ids with no block after the snapshot, which is the bug's own state.
 It now gives the voter the log first, and every assertion stands.
+
+`tally-check` then ran at 4,000 commands/s with retention and fresh seeds. The bug had shown in one schedule of seven, by timing, so these runs show more that the fix broke nothing than that it works.
+
+| run | schedules | faults | snapshots that voters took | failed |
+|---|---|---|---|---|
+| the fix | 12 | 302 | 24 | 0 |
+| upgraded from 448965f | 12 | 332 | 16 | 0 |
+
+The simulator passed 6,000 fresh seeds from 1,089,652,166. It plays neither snapshots nor the verifying core.
