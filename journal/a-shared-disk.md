@@ -30,8 +30,45 @@ marked * the host kept the VM waiting for 460 to 490 CPU seconds, and in the oth
 
 The 407 came from the three seconds after the paused voter resumed, which is also when the disk slows.
 
+## Hundreds of learners take turns
+Option 4 leaves one piece for each learner in the queue, and `herd-one-machine.json` has 400 of them: its p99 was 515 and 2,020 ms. Now all
+processes on a file system take turns under one `flock`, so one piece is in the queue however many there are. A sync that somebody
+waits for takes no turn.
+
+Alternating runs of ef6db4d and of that commit with turns, on a 32-core VM that had other work, and whose disk never slowed.
+Each is p99 in ms, with the longest gap in brackets. Every check held.
+
+| | each rests by itself | turns |
+|---|---|---|
+| `steady.json` | 26.3 (14), 26.2 (14) | 26.1 (15), 26.1 (15) |
+| `failover.json` | 42.9 (75), 43.4 (75) | 43.0 (77), 43.3 (75) |
+| `catch-up.json`, and the wiped learner's recovery | 25.8, 1.0 s | 25.9, 1.4 s |
+| `herd-one-machine.json` | 90.0 (112) | 94.0 (96) |
+| its p99.9 | 318 | 161 |
+| its worst second, from 10 s after the release | 72 | 43 |
+
+So turns cost nothing with eight learners, and quieten the run once 400 have caught up. They did nothing for the ten seconds after the release.
+
+## What was left was not the disk
+We blamed the voters' syncs again, and tried five remedies on a 14 s cut of the scenario, one run each on a VM of its own. The p99 of the
+5 s after the release was 497 and 638 ms with no change, and:
+
+| Trial | p99 |
+|---|---|
+| short scheduler slices for the voters' threads | 349 |
+| learners wait at a backlog of 5 MiB | 617 |
+| voters' segments of 8 MiB, so that zeros lie ahead sooner | 545 |
+| learners never sync | 555 |
+| the first, third and fourth together | 417 |
+| the data in memory | 72 |
+
+The last row seems to convict the disk. But on the busy VM, in the seconds with a p99 of 79 to 172 ms, a small program that appended and
+synced beside the voters took 0.6 ms on average and 5 at most, and the processors were 2 to 11% idle. With 27% or more idle, p99 was at most 33, while the disk took
+up to 1,280 MiB/s. In the trials the lab's own clients sent 29 to 129 ms late at p99. The herd wants more processors than there are, and holding back
+its writes cannot help, since the feed reads and relays 16 MiB ahead of the store. Why memory did so much better is not known.
+
 ## The price
-A learner's log can wait in the page cache for up to a minute, with no checkpoint or snapshot. A kill then means a longer replay.
+A learner's log can wait in the page cache for 20 s, and longer if the disk is slower than the log, and its checkpoints and snapshots wait for it. A kill then means a longer replay.
 The first version had no hard bound: at 200,000 commands/s its timers were too coarse to catch up, so by our reading it could have
 put off snapshots, and with them retention, for good.
 

@@ -14,6 +14,21 @@ snapshot's size in log. Writing one took 1.2 s of a learner's CPU. Rarer ones wo
 
 Writing only the changed parts was reasoned about and dropped: with scattered hot accounts every 1 MiB part changes within a second.
 
+## A small `retain` does not bring large snapshots closer
+
+A snapshot used to be due after half of `retain` at the latest, since retention frees nothing past the one that is lent. With 100 million accounts
+and 1,536 MiB retained, four nodes on one disk each wrote 3.2 GB for every 768 MB of log. A learner was killed meanwhile, and commands stalled for 14 s.
+
+| Option | Price |
+|---|---|
+| Warn the operator to retain more, as before | The default stalls. |
+| Always three times the snapshot's size | A disk that was sized for the closer spacing can fill, and then no snapshot fits. |
+| **That, until the disk has room for under three snapshots** | The log can outgrow `retain`, but only into room that is free. |
+
+One run of the same 48 s on a busy 32-core VM then had a p99 of 25.9 ms and a longest gap of 15, and saved every command. The learner had
+recovered after 7.5 s, against 16.6. No snapshot falls due in so short a run any more: the first comes after 6.7 to 9.6 GB of log.
+Latency while one of that size is written, and the restart just before it, were not measured.
+
 ## Only agreed snapshots are written
 
 The first plan wrote a snapshot at its checkpoint and marked it good later. That needs two files, a rule for a crash between them, and
