@@ -47,12 +47,14 @@ func (n *Node) dial(l *link) error {
 		return nil
 	}
 	u := upstream{node: n, link: l, inbox: newInbox(), forwarder: forwarder{node: n}, standby: standby{node: n}}
+	u.courtesy.overloaded = machineOverloaded
 	u.inbox.preview = func(a *arrival) {
 		u.standby.hear(a)
+		u.courtesy.admit(l.ctx, a, &n.work, n.cfg.Log.Head().Certificate.Time)
 		u.forwarder.forward(a)
 	}
 	if !n.cfg.Thin { // its link has no room for a second stream
-		n.tasks.Go(func() { u.standby.run(l.ctx, func() bool { return len(u.inbox.arrivals) > 0 }) })
+		n.tasks.Go(func() { u.standby.run(l.ctx, func() bool { return len(u.inbox.arrivals) > 0 || u.courtesy.recent() }) })
 	}
 	go u.inbox.fill(l.ctx, c, func(m any) error {
 		message, ok := m.(relay.Message)
@@ -73,6 +75,7 @@ type upstream struct {
 	forwarder forwarder
 	standby   standby
 	trail     trail
+	courtesy  courtesy
 	serial    uint32
 	fetchedAt time.Time
 }
@@ -109,7 +112,7 @@ func (u *upstream) follow(sourceSize uint64) error {
 		case u.farFrom(a.SourceSize):
 			u.request(0)
 			u.fetchElsewhere(true)
-		case u.trail.trails(gapAfter(a), time.Now()) && time.Since(u.fetchedAt) > catchUpRest:
+		case u.trail.trails(gapAfter(a), time.Now()) && !u.courtesy.recent() && time.Since(u.fetchedAt) > catchUpRest:
 			u.request(0)
 			u.fetchElsewhere(false)
 		case u.standby.overtook.Swap(false): // the parent need not send what its stall has queued
