@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -12,11 +11,6 @@ import (
 )
 
 const (
-	// A stream is dense if its blocks come this close together on average. Only then is a short silence a sign of anything.
-	denseGap = 15 * time.Millisecond
-	// A dense stream has stalled after minStall, or after stallGaps of its usual gaps if that is longer.
-	minStall  = 30 * time.Millisecond
-	stallGaps = 4
 	// maxBridge covers a TCP sender's shortest timeout and the queue behind it. Whatever lasts longer must
 	// show as lateness, or the graph would never leave a dead parent.
 	maxBridge = 500 * time.Millisecond
@@ -26,34 +20,9 @@ const (
 	standbyShun = 30 * time.Second
 )
 
-// pulse is when a parent last sent something new, and how often it does.
-type pulse struct {
-	mu  sync.Mutex
-	at  time.Time
-	gap time.Duration // smoothed
-}
-
-func (p *pulse) beat(now time.Time) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.at.IsZero() {
-		p.gap = 2 * denseGap
-	} else {
-		p.gap += (min(now.Sub(p.at), 4*denseGap) - p.gap) / 16
-	}
-	p.at = now
-}
-
-// due is when the stream will count as stalled, if it is dense.
-func (p *pulse) due() (at time.Time, dense bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.at.Add(max(minStall, stallGaps*p.gap)), !p.at.IsZero() && p.gap <= denseGap
-}
-
 // standby bridges short stalls of the link from the parent, which would otherwise add up along a path.
-// It keeps an idle connection to the node above the parent, and fetches from there while the parent is silent.
-// If the stall is further up, that node has nothing new either, and the question costs a few bytes.
+// It keeps an idle connection to the node above the parent, and fetches from there while the parent is late.
+// If the stall is further up, that node is as late, and the question costs a few bytes.
 type standby struct {
 	node  *Node
 	pulse pulse
@@ -63,8 +32,8 @@ type standby struct {
 
 // hear notes a block from the parent as it arrives.
 func (s *standby) hear(a *arrival) {
-	if a.end == nil && a.Certificate.Size >= s.node.cfg.Log.Head().Size {
-		s.pulse.beat(time.Now())
+	if tail := a.Certificate.Tail; a.end == nil && tail.Size >= max(a.First, s.node.cfg.Log.Head().Size) {
+		s.pulse.beat(time.Now(), time.UnixMilli(tail.Time), tail.Size-a.First)
 	}
 }
 
@@ -119,23 +88,26 @@ func (s *standby) watch(l *lane, waiting func() bool) error {
 	}
 }
 
-// bridge fetches whatever is new at the source, in laps, until the parent sends something new again.
+// bridge fetches whatever is new at the source, in laps, until the parent is on time again.
 func (s *standby) bridge(l *lane) error {
 	n, stalled := s.node, func() bool { due, _ := s.pulse.due(); return time.Now().After(due) }
-	for began := time.Now(); stalled(); {
+	for began, first := time.Now(), true; stalled(); {
 		if time.Since(began) > maxBridge {
 			return errSlow
 		}
 		f := fetch{node: n, accept: n.accept, at: n.cfg.Log.Head().Size}
 		// Laps stay short, so that a source that is far ahead cannot stretch one past maxBridge.
+		// The first asks for enough to be refused if the source is hardly ahead.
 		to := min(max(l.latest, f.at+1), f.at+firstSpan)
+		if first {
+			to = f.at + min(s.pulse.stallEntries(), firstSpan)
+		}
 		err := l.ask(request{From: f.at, To: to})
 		if err == nil {
 			err = f.stretch(l, to)
 		}
-		switch {
-		case errors.As(err, new(end)): // it has nothing new, or is busy
-			l.latest = 0
+		switch first = errors.As(err, new(end)); {
+		case first: // it has too little, or is busy
 			wait.Sleep(l.ctx, minStall/2)
 		case err != nil:
 			return err
