@@ -54,3 +54,4 @@ Refusing a quorum of all three whenever one has lost data would stop that script
 
 With the new schedule, seeds 0 to 999,999 all pass (commit 2d52724).
 They held 3.4 million kills, 9.6 million reboots, 2.3 million lost disks and 715,000 swaps. After the work on speed, seeds 1,000,000 to 2,000,089 all pass (commit 9ff83f4).
+At commit 9ba316e, seeds 5,200,000 to 5,219,999 pass, and all 25 planted bugs are caught.
