@@ -2,7 +2,9 @@ package rig
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -101,6 +103,18 @@ func (r *Rig) terminate(n *node) error {
 }
 
 func panicked(log []byte) bool { return bytes.Contains(log, []byte("\ngoroutine ")) }
+
+// agreed demands that a voter never found another tail than its own for the same slot. It outlives that, and no answer shows it.
+func (r *Rig) agreed(n *node) error {
+	log, err := os.ReadFile(r.logPath(n))
+	if bytes.Contains(log, []byte("signed a different tail")) {
+		return fmt.Errorf("%s and another voter signed different tails for one slot", n.Name)
+	}
+	if errors.Is(err, fs.ErrNotExist) { // it never started
+		return nil
+	}
+	return err
+}
 
 // noteExit reports whether the process has ended by itself. Only a damaged node may, and never by a panic.
 func (r *Rig) noteExit(n *node) bool {

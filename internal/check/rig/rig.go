@@ -133,12 +133,13 @@ func (r *Rig) add(target record.Target, place int) (*node, error) {
 	return n, nil
 }
 
-// Close ends every process, and removes the marks. It leaves Dir.
+// Close ends every process, reads its log, and removes the marks. It leaves Dir.
 func (r *Rig) Close() {
 	r.stop()
 	r.background.Wait()
 	for _, n := range r.nodes {
 		r.kill(n)
+		r.must(r.agreed(n))
 	}
 	r.network.close()
 	if r.Admin != nil {
