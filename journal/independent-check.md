@@ -43,7 +43,9 @@ stays small. The price is that nothing here ages for longer than about a minute.
 | The detour | api.md | An `expected` outcome gets every check of a receipt. It names a leaf that the stream named, comes at most once, is never for another submitter's command, even to a reader, and is never a verdict on the id. None is owed. `leader` is a seat or zero. The client's choice of route is left to `client`. |
 | A relay passes on only what it has verified, though before it stores it | design (R11), learners.md | P2, P3 and P5 at its children, while relays are killed and lose their disks. These relays do not lie. |
 | Standby feeds and trailing fetches change only where blocks come from | learners.md | The same, under pauses, cuts and slow links. A coverage build showed bridges at 4,000 commands/s. |
-| A lagging voter fetches from learners, and no learner can keep it out | learners.md, `internal/feed` | P1, P2, P6 and the recovery at 4,000 commands/s, where a coverage build showed such fetches. A lying learner was tried apart, and breaks it: see below. |
+| A lagging voter fetches from learners, and no learner can keep it out | learners.md, `internal/feed` | P1, P2, P6 and the recovery at 4,000 commands/s, where a coverage build showed such fetches. A lying learner is left to `TestALearnerThatCallsItselfAVoterCannotKeepAVoterOut`. |
+| A voter with borrowed ids orders as the others do | protocol.md, state-machines.md | P7 and R7 where voters take snapshots. No voter may log that another signed a different tail. |
+| Giving way on a disk, or to a busy machine, costs only time | storage.md, learners.md | P1, P3 and the recovery, with every cluster's nodes sharing one disk's turns while some are paused. The page cache was never near its limit, so that rule is left to `internal/store`. |
 | A stream that floods leaves room for others | `internal/api` | Not here: the load never fills a voter. Read, and left to `TestStreamsThatFloodLeaveRoomForOthers`. |
 
 [docs/checker.md](../docs/checker.md#what-it-leaves-to-the-others) lists what it cannot check.
@@ -64,6 +66,7 @@ Each check has a test that breaks a real record in its way. These bugs were also
 | `tally restore` does not ask the other voters | 3 of 7 | the refused restore, in each of the last three schedules' five ambushes. The other four probably drew no ambush, or had no backup yet. An ambush now takes one. |
 | A voter answers an expected leaf for any user | 1 of 1 | expected receipts, and roles |
 | An expected receipt's index leaves out the block's earlier runs | 1 of 1 | expected receipts: the voter called it a clash |
+| One voter starts its core with no ids | 3 of 4 | different tails, each time. No voter exited. R7 in two; the third stalled after a reboot of all, when a quorum is all three. |
 
 ## Bugs found
 
@@ -80,18 +83,26 @@ with the snapshot, were only reasoned about: the first changes a stored format, 
 The first form of that fix asked the store how far the archive reached, which it knows after a start only once it has compared its whole
 log. A restarted node then lent nothing for that long, or for as long as the archive was down. It now lends its oldest snapshot at once.
 
-**A voter that starts from a snapshot can order with an incomplete id window (R7, recovery).** Found at ef6db4d, in code that 448965f has too:
+**A voter that started from a snapshot could order with an incomplete id window (R7, recovery).** Found at ef6db4d, in code that 448965f has too:
 seed 186792583002, with retention, at 4,000 commands/s. A restored voter took a snapshot at 84,956, and then the ids newer than the *lender's*
 forgotten boundary. Its own log's boundary was 512 ms older, so it lacked 1,974 ids that still counted; the two stores were compared afterwards.
 The feed usually carries such a voter past the difference. Here the leader had just been rebooted, so the third voter was stalled, and a stalled voter retells its last
 slots. The restored voter expanded them to a size that no slot of the log has, which fits a resend of an id that it lacked. It paired that tail with the
 others' signatures, which are matched by the chain hash alone. Its verifier refused the block and it exited, again at every start, and the cluster
 stayed down for the rest of the minute. Nothing wrong was certified, since that would take two voters with the same gap.
+5693e1f and 29c1eb7 fixed both halves; see [the-lent-id-window.md](the-lent-id-window.md).
 
-**A lying learner can keep a lagging voter out (recovery).** Found by reading d22bd9b. A voter now calls learners, keeps the voters' addresses that
-any offer names, and believes an offer's claim to be from a voter. A mock learner that names itself, claims a longer log and then sends nothing of use
+It showed once more, in a voter that still ran 448965f: seed 904598368641, upgraded from that release, at 4,000 commands/s. Voter `b` took a snapshot at 17,607
+and borrowed ids from a lender whose boundary was 256 ms past the one that `b` then stood at. A client resent an id from that gap, at index 8,704, and `b` expanded a slot
+to 30,701 entries where the log has 30,700. It exited 34 times in four seconds. Then a restart upgraded it: it logged the different tail once, voted 0.2 s after its start, and every other check held.
+So a cluster is open to this bug until its last voter is upgraded, and an upgrade cures a voter that it has struck.
+
+Since a voter now outlives a different tail, the exit that first showed the bug no longer comes. The checker now fails a schedule on the voter's log line too.
+
+**A lying learner could keep a lagging voter out (recovery).** Found by reading d22bd9b. A voter called learners, kept the voters' addresses that
+any offer named, and believed an offer's claim to be from a voter. A mock learner that names itself, claims a longer log and then sends nothing of use
 became the only source: the voter had 38,000 of 130,001 entries after 130 s. At 448965f the same test took 0.2 s. When a voter took such addresses only
-from peers with the voter role, it took 1.2 to 1.3 s in three runs.
+from peers with the voter role, it took 1.2 to 1.3 s in three runs. 24b0dc4 made that change, and its test hangs if the role is not checked.
 
 ## Runs
 
@@ -115,8 +126,20 @@ All on a 32-core VM that was busy with other work, with fresh seeds.
 | ef6db4d, upgraded from 448965f | 500 | 30 | 15 | 726, and 127 upgrades | 0 |
 | ef6db4d | 20 | 16 | 5.9 | 311 | 0 |
 | ef6db4d, built for coverage; seeds from 186792583000 | 4,000 | 7 | 3.5 | 177 | **1**, the id window above |
+| 9c3ce39; 12 clusters at once; seeds from 228930362488 | 500 | 144 | 72 | 3,496 | 0 |
+| 9c3ce39, likewise; from 304354339403 | 500 | 127 | 63.5 | 2,981 | 0 |
+| 9c3ce39; from 555076642253 | 4,000 | 43 | 21.5 | 1,009 | 0 |
+| 9c3ce39; from 270218059076 | 4,000 | 42 | 21 | 994 | 0 |
+| 9c3ce39, upgraded from 448965f; from 459275050629 | 500 | 48 | 24 | 1,194, and 230 upgrades | 0 |
+| 9c3ce39, upgraded from 448965f; from 904598368637 | 4,000 | 28 | 14 | 654, and 119 upgrades | **1**, the id window in a voter not yet upgraded |
 
 The four runs of ef6db4d judged 271,133 answers to expected leaves.
+
+The logs of 9c3ce39 were searched for different tails, but for the first run's and two schedules of the third. In those logs voters took 115 snapshots.
+The simulator passed 30,000 fresh seeds on that code, from 2,060,927,049.
+
+A reading of the changes from ef6db4d to 9c3ce39 found no way to break P1 to P7. It left two weaknesses, neither of them provoked. A process that holds the disk's turn for just under 5 s at a time
+is never taken for frozen, and slows every learner's sync and every snapshot on that file system to its pace. And a voter that borrows ids from 448965f waits while no lender has a snapshot to offer.
 
 The run of 138 schedules judged 2,210,080 receipts, 1,924,102 learners' answers, 630,095 certificates, 207,527 resends and 687 readmissions.
 The simulator also passed 15,000 fresh seeds on that code, from 8,000,000.
@@ -189,3 +212,18 @@ No scenario file changed, and no limit or seed of an existing test.
 | The relay graph's simulated network | A handshake is three steps that add up to the old one. A narrow uplink drains while the log stands still, and keeps unused capacity for 100 ms. | The uplink is slightly milder. With the old one put back, every test of 448965f passes, so it hid nothing. |
 | `TestACommandNeedsNoAnswerFromTheVoterThatExpectsIt`, new | It waits a second after the kill, since it first failed | The wait is sound: without it the test fails at the same 33.5 and 40.2 ms with the detour taken out, so that was the failover. It catches a client that keeps finished commands. But it also passes with the detour taken out, since it never demands that the follower was told anything. |
 | The checker's own sample record | A new one, with expected leaves | Yes. Every planted breach stands. The old key after a reboot is now planted after one voter's reboot, and not that of all nodes. |
+
+### Since ef6db4d, up to 9c3ce39
+
+No scenario file changed, and no seed. Where a verdict says that a break is caught, the product was broken that way and the test was run.
+
+| test | change | as strict? |
+|---|---|---|
+| `TestVoterGetsItsIDWindowWithASnapshot` | The voter gets the log before the ids | The new line is sound, since the test demanded the bug's own state. **But the test is milder.** Its impostor sends no boundary, so it is now refused for that, and no test of `internal/replica` or `internal/snapshot` fails without the check that a lender holds a seat. At 448965f this one did. An impostor that first sends a boundary of zero catches it again. |
+| `TestExpectationsAreBounded` | Replaced by one with three submitters | Yes. One submitter has the same exact bound. The total may now pass it, by design. A missing bound and a missing share are both caught. |
+| `internal/store/yield_test.go` | Rewritten with the pacer; two tests moved to `internal/disk` | Yes for rests, their end, and syncs, and it now drives a real store. Five breaks were caught. **Milder in two bounds that the product gave up:** a learner's sync no longer comes within a minute, and its backlog is bounded by the machine's cache and not by its own share. No promise rests on either (R12). |
+| The standby tests | Log time follows the wall clock | Yes. Both also pass with the old log time. Two weaknesses are older, and show at ef6db4d too: the stall's test can pass with no standby at all, and the dead parent's passes with `maxBridge` a thousand times longer. |
+| The checker's sample record | The old key is planted after one voter's reboot | Yes. The judge uses the fault's name only in its message, and real schedules still reboot all nodes. |
+| `TestACommandNeedsNoAnswerFromTheVoterThatExpectsIt` | It demands that the follower was told something | Stricter |
+| The backup tests | They pass no rate, which is the new default | Yes |
+| The store's crash tests, `TestMemBehavesLikeOS`, the simulator's bench | They follow changed signatures, and the bench's pace is a field with its old value | Yes |
