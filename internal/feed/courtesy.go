@@ -20,6 +20,8 @@ const (
 	maxCourtesy   = time.Second
 	// courtesyPoll is the mean time between two looks at the machine.
 	courtesyPoll = 20 * time.Millisecond
+	// A wait accounts for a slow stream for this many times its length, so a few stray ones do not.
+	courtesyWeight = 10
 )
 
 // courtesy holds a parent's backlog back while other programs queue for the machine's processors. Learners that share
@@ -27,7 +29,7 @@ const (
 type courtesy struct {
 	overloaded func() bool
 	last       int64        // log time at the end of the last arrival; only the goroutine that reads uses it
-	waitedAt   atomic.Int64 // in Unix milliseconds
+	slowUntil  atomic.Int64 // in Unix milliseconds
 }
 
 // admit waits before the work on an arrival. held is the log time that the node has reached.
@@ -43,15 +45,16 @@ func (c *courtesy) admit(ctx context.Context, a *arrival, work *workMeter, held 
 	work.mark(1) // The wait is no fault of the parent.
 	defer work.mark(-1)
 	for until := time.Now().Add(min(covered/courtesyShare, maxCourtesy)); time.Now().Before(until) && c.overloaded(); {
-		c.waitedAt.Store(time.Now().UnixMilli())
-		if !wait.Sleep(ctx, min(rand.N(2*courtesyPoll), time.Until(until))) { //nolint:gosec // It only spreads load.
+		pause, now := min(rand.N(2*courtesyPoll), time.Until(until)), time.Now().UnixMilli() //nolint:gosec // It only spreads load.
+		c.slowUntil.Store(min(max(c.slowUntil.Load(), now)+(courtesyWeight*pause).Milliseconds(), now+trailTime.Milliseconds()))
+		if !wait.Sleep(ctx, pause) {
 			return
 		}
 	}
 }
 
 // recent reports that the node has lately waited by choice, so that a slow stream is not the link's fault.
-func (c *courtesy) recent() bool { return time.Since(time.UnixMilli(c.waitedAt.Load())) < trailTime }
+func (c *courtesy) recent() bool { return time.Now().UnixMilli() < c.slowUntil.Load() }
 
 // machineOverloaded reports that more threads want to run than the processors and this process account for.
 func machineOverloaded() bool {

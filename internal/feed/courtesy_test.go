@@ -35,6 +35,9 @@ func TestABacklogWaitsOnlyForABusyMachineAndStillGainsOnTheLog(t *testing.T) {
 			if own := waited > 0; polite.recent() != own || work.busy() != own {
 				t.Errorf("%s: a wait of %v is put down to the wrong node", c.name, waited)
 			}
+			if time.Sleep(min(courtesyWeight*waited, trailTime)); polite.recent() {
+				t.Errorf("%s: a wait of %v still accounts for a slow stream", c.name, waited)
+			}
 		})
 	}
 }

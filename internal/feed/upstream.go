@@ -112,9 +112,12 @@ func (u *upstream) follow(sourceSize uint64) error {
 		case u.farFrom(a.SourceSize):
 			u.request(0)
 			u.fetchElsewhere(true)
-		case u.trail.trails(gapAfter(a), time.Now()) && !u.courtesy.recent() && time.Since(u.fetchedAt) > catchUpRest:
+		case u.trail.trails(gapAfter(a), time.Now()) && !u.courtesy.recent() && time.Since(u.fetchedAt) > trailTime:
 			u.request(0)
+			began, from := time.Now(), u.node.cfg.Log.Head().Size
 			u.fetchElsewhere(false)
+			u.node.cfg.Logger.Info("fetched from other learners, as the parent's link is slow",
+				"entries", u.node.cfg.Log.Head().Size-from, "took", time.Since(began).Round(time.Millisecond))
 		case u.standby.overtook.Swap(false): // the parent need not send what its stall has queued
 		default:
 			continue
