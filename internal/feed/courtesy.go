@@ -22,6 +22,8 @@ const (
 	courtesyPoll = 20 * time.Millisecond
 	// A wait accounts for a slow stream for this many times its length, so a few stray ones do not.
 	courtesyWeight = 10
+	// strayThreads may be woken by a large block itself, in the kernel and in proxies or tunnels.
+	strayThreads = 8
 )
 
 // courtesy holds a parent's backlog back while other programs queue for the machine's processors. Learners that share
@@ -59,7 +61,7 @@ func (c *courtesy) recent() bool { return time.Now().UnixMilli() < c.slowUntil.L
 // machineOverloaded reports that more threads want to run than the processors and this process account for.
 func machineOverloaded() bool {
 	load, _ := os.ReadFile("/proc/loadavg") // Only Linux has it.
-	return runnable(string(load)) > processors()+runtime.GOMAXPROCS(0)
+	return runnable(string(load)) > processors()+runtime.GOMAXPROCS(0)+strayThreads
 }
 
 // runnable reads the threads that want to run now from /proc/loadavg, or gives zero.
