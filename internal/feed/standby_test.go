@@ -35,12 +35,12 @@ func (c *cluster) belowARelay() (child, parent *testNode, stop func() (size uint
 	return child, parent, func() uint64 { stopped.Store(true); return <-size }
 }
 
-// stallOnce holds up the parent's next block until the child has got past it or some time has passed,
+// stallOnce holds up the parent's next block that the child lacks, until the child has got past it or some time has passed,
 // and reports whether the child did so without leaving.
 func stallOnce(child, parent *testNode) bool {
 	passed, struck := make(chan bool, 1), new(atomic.Bool)
 	parent.tamper.Store(new(func(out *conn, pieces [][]byte, s seal) error {
-		if !struck.Swap(true) {
+		if child.log.Head().Size < s.Certificate.Size && !struck.Swap(true) {
 			for began := time.Now(); child.log.Head().Size <= s.Certificate.Size && time.Since(began) < 250*time.Millisecond; {
 				time.Sleep(time.Millisecond)
 			}
@@ -66,6 +66,34 @@ func TestAShortStallIsBridgedFromAboveTheParent(t *testing.T) {
 	c.awaitSize(stop(), child, parent)
 	if refused := child.log.refusals(); len(refused) > 0 {
 		t.Errorf("the child was sent bad blocks: %v", refused)
+	}
+}
+
+func TestABridgeFetchesWhatIsNewAndThenGivesUp(t *testing.T) {
+	c := newLoneCluster(t)
+	seats := c.log.Membership.Seats
+	c.voter(seats[0])
+	size := c.fill(100)
+	n := c.start(Config{Name: seats[1].Identity, Address: seats[1].Address, Voter: true}) // which follows nobody by itself
+	source, err := open(t.Context(), n.cfg.Dial, seats[0].Address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	source.patience = 0
+	s, l := standby{node: n.Node}, newLane(source) // Its parent has never been heard.
+	c.await("the bridge has fetched the log, and ended", func() bool {
+		ended := make(chan error, 1)
+		go func() { ended <- s.bridge(l) }()
+		select {
+		case err := <-ended:
+			return errors.Is(err, errSlow) && n.log.Head().Size == size
+		case <-time.After(time.Minute):
+			t.Fatal("the bridge goes on for ever, and would hide a dead parent")
+			return false
+		}
+	})
+	if !s.overtook.Load() {
+		t.Error("the parent would not be told to skip what the bridge fetched")
 	}
 }
 

@@ -308,6 +308,8 @@ func TestVoterGetsItsIDWindowWithASnapshot(t *testing.T) {
 	// Whoever answers at a seat's address without holding it could leave ids out.
 	w.mock(voters[0].address(), func(conn net.Conn) {
 		_, _ = frame.Read(conn, nil, 100)
+		boundary := slices.Concat([]byte{6}, make([]byte, 16), bytes.Repeat([]byte{0xff}, 8), make([]byte, 32))
+		_ = frame.Write(conn, boundary)
 		_ = frame.Write(conn, []byte{6})
 	})
 	n.follow(w.size())
