@@ -25,3 +25,6 @@ Three alternating runs on a 32-core VM of their own, of 448965f and of option 4 
 That misses the target of 50. The right column also has the other changes since 448965f. On a faster VM, one run each gave a p99 of 94.0 with turns alone
 and 30.0 with option 4, with 135 and 36.4 after the release, and the last learner was current after 9.8 and 8.7 s.
 Why the slower VM still misses was not found. A likely cause is that its learners reach the bound on their wait.
+
+We were wrong that a learner with a machine to itself never waits: see [a link that is only just wide enough](bridging-a-stall.md#a-link-that-is-only-just-wide-enough).
+The figures above are from before that was corrected.

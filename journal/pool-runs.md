@@ -1,10 +1,53 @@
 # Runs on a pool of VMs
 
-**400 learners and 1,000 machines have not been run.** Full size was to follow a clean run on 50 machines. On 50 every promise held, and
-staleness, recovery and a learner's cost now meet their targets on 8-core voters. Latency does not, and not all of that miss is the pool's.
-The reports are in [pool/](pool).
+`kestrel.json` has run with 400 learners and with 1,000 machines in all, and every check held. At 400 the latency target is met, and at 1,000 it is not.
+Staleness and the last learner's recovery miss at both. The reports are in [pool/](pool), and the newest runs come first here.
 
-## The latest runs
+## Full size
+AMD EPYC VMs: three voters and a spare of 8 cores, three clients' machines of 4, and learners of 2. The pool's network made the delays. One cluster grew from 50 machines
+to 1,000, so all four runs had the same voters. Reads were 100 a second for each learner, and at most 40,000 in all. Times are in ms unless stated.
+
+| report | commit | learners | p99 | after each release | staleness p99 | last learner current, s | CPU s: a, c, spare | GB sent: a, c, spare |
+|---|---|---|---|---|---|---|---|---|
+| kestrel-50-machines | 9c3ce39 | 43 | 33.8 | 25.8, 36.5 | 145 | 2.6, 2.1 | 116, 107, 99 | 9.2, 8.2, 8.6 |
+| kestrel-400-learners-first | 9c3ce39 | 400 | 36.6 | 28.1, 38.2 | 206 | 23.2, 12.1 | 144, 105, 117 | 9.0, 8.1, 8.4 |
+| kestrel-400-learners | e59e02a | 400 | 44.7 | 28.7, 50.5 | 249 | 6.2, 7.5 | 142, 107, 100 | 8.9, 8.7, 8.1 |
+| kestrel-1000-machines | 64e353e | 993 | 101 | 160, 112 | 409 | 8.3, 8.9 | 205, 113, 103 | 9.5, 9.4, 8.3 |
+
+- **At 1,000 the latency was high from the first second, before any herd or fault.** p50 was 28 against 16 to 19, and the lead moved 21 times. Voter a's machine
+  was 4.5 cores busy against 3.0 to 3.4, in user and in system time alike, while c's and the spare's did not change. No CPU time was withheld from it.
+  We suspect that new learners shared its host or its host's link, since the cluster then moved 40 GB/s. We did not show that, and a cost that
+  grows with the learners and falls on the leader alone is not ruled out. The run could not be repeated within the pool's budget.
+- **The graph held still.** 400 learners were at most seven hops deep and moved about 20 times in a run. 993 were at most eight deep and moved about 140 times.
+- **Most learners recover in time.** Half were current within 2.4 s of each release. In the second run with 400, one and two took over 5 s, and with 993, 53 and 6.
+  [The slow ones](bridging-a-stall.md#a-link-that-is-only-just-wide-enough) that we looked at had narrow links or busy hosts.
+- **The restore still waits for the backup.** It came 0 to 2.4 s late, and 9.7 s with 1,000 machines, by when that herd had caught up.
+- **Growing costs more than running.** Going from 407 machines to 1,000 took ten minutes and 390 core-hours, where we had reckoned on 260. The run itself took 175.
+  So 400 learners were not run again on the last commit, which differs by one constant. Three machines were stopped while lingering, after they had written their records.
+
+## Fifty machines, and why the voters' machines matter
+The pool's own round trip between two VMs is 0.5 to 2.9 ms. On the longer ones its tunnels carry under 50 MB/s, and slow to a trickle for 200 ms every 10 to 20 s.
+On two sets of machines as they came, with a voter about 2 ms from the others, `kestrel.json` had a p99 of 68 (kestrel-50-machines-far-voters). Seventeen herd runs
+there had 35 to 210, with a median of 54: code from before and after this work varied alike, and 8 learners did no better than 43. Every check held in each.
+We then replaced two voters' machines and a clients' machine once, which left the voters within 1.3 ms of each other by a plain UDP echo. **All other figures here are from those.**
+
+| report | p99 | after the release | staleness p99 | last learner current, s |
+|---|---|---|---|---|
+| `kestrel.json` at 629bda3, with the earlier standby | 34.7 | 82.5, in a stall just after the swap | 176 | 4.0, 4.0 |
+| a herd, 43 learners, two runs (the second is herd-near-43-learners) | 25.5, 25.9 | 25.4, 25.8 | 135, 136 | 6.1, 3.1 |
+| herd-near-8-learners | 25.7 | 26.1 | 120 | 1.7 |
+| herd-near-capped: voters at 1,200 Mbit/s and 150 MiB/s | 45.0 | 43.7 | 137 | 3.2 |
+| thin-16-learners-near: 16 of 43 thin, on 50 Mbit/s, no hold | 26.1 | | 18 for the thin ones | |
+
+Three herd runs were void, because a run began while the last one's voters still lingered. A third set of machines, earlier, gave `kestrel.json` a p99 of 38.7 and a staleness p99 of 212 at 7b2992f.
+
+In power-cuts-43-learners, at 9c3ce39, the real power was cut to voter a and later to all three, and the marks were deleted. The first cut's worst second had a p99 of 95.
+The second stopped receipts for 3.3 s. All 2,000,614 commands with a receipt were in the log afterwards, and 175 others got none. The backlog then reached the log faster than the narrow
+links could carry it, and the slowest learners were 6 s behind, and still 4 s when the load ended. The voters ran outside the lab, so the report's one violation is that their machines gave no record.
+
+The first second of load after an idle spell has a p99 of 80 to 490 in every run. It lies in the warm-up. We suspect TCP's slow start, and have not tested that.
+
+## Before the detour and the standby
 AMD EPYC VMs, with 43 learners of 2 cores unless stated, and 100 reads a second for each. The pool's network made the scenario's delays, and
 each region's clients had a machine in that region. Clocks were set before each run. We replaced voters' and clients' machines that were losing much CPU time
 before a run, but that changed within minutes. "Steal" is the cores that the hosts withheld from a, c and the spare (b, in a herd run).
@@ -90,7 +133,7 @@ in the other eight records were collected too early.
 - **A restored voter was slow:** it had recovered after 30 s, of which about 13 went on `tally restore` and the start. Before b49a339 it
   fetched from one peer only, at 45,000 to 85,000 entries/s, and took 39 s.
 
-## Real power cuts
+## The first real power cuts
 At d979a2c, with no added delay, 40,000 commands/s, 300 clients and four learners, the power was cut to voter a and then to all three. Unsynced
 writes were dropped, and the marks deleted. Cutting a left p99 under 30 ms. Cutting all stopped receipts for 4.1 s. All 1,998,510
 commands with a receipt were in the log afterwards, and 2,279 others got none. The voters ran outside the lab, which a power cut would

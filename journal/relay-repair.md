@@ -35,3 +35,17 @@ A voter that catches up asks up to three sources, and each counted all of the lo
 that matter are then a bare quorum. On slow hosts p99 was then over 800 ms for seconds, probably because a voter's link was full. Each source now counts its own
 share, from a floor of 20 MB/s that grows a third as fast. In one pair of runs on calmer hosts, 117,000 commands took over 50 ms
 before and 89,000 after, and the catch-up took 6.5 and 7.4 s.
+
+## What a deep graph needed
+These came before the full-size runs. Each has a test, but none was timed alone.
+
+| problem | change |
+|---|---|
+| When the voters were slow, every learner blamed its parent, and the graph grew to nine hops. Log time leaps when slow voters certify again, so every node seemed far ahead of the next. | A source counts as ahead only if it has held more for 150 ms, and lateness alone disqualifies nobody (c739368). |
+| After one stall a voter misjudged the log's rate, and gathered for its longest, 70 ms, for good. | It gathers by size (ef9e187). |
+| Each relay stored and applied a block before passing it on, so pauses that all learners take at one entry added up along a path. | It relays once the block is verified (7f0ea8f). |
+| Parents were chosen without regard to distance. | A learner dials all that it is sent on to, and passes over one whose handshake takes twice as long as another's (87e52f9). |
+| The two voters that served a third were a bare quorum, so they paced it, and it stayed out for 15 s. | It fetches the bulk from learners that they recommend (d22bd9b). On the pool it has since recovered in 6 to 11 s. |
+
+The last opened a hole that the independent check found: a learner that called itself a voter and claimed a long log became the only source,
+and the voter had 38,000 of 130,001 entries after 130 s. The role now comes from the peer's credential.
