@@ -35,4 +35,4 @@ We kept it, because CPU is the target that is missed.
 
 ## Wrong guesses
 - Futexes and blocking sockets. Their runs lie among those without them, and they took about 280 more lines.
-- That these runs show a gain over the last release's p99 of 17.6 / 18.0 / 28.0. That was another VM: on this one 0d29e7e already meets the target.
+- That these runs show a gain over 9ff83f4's p99 of 17.6 / 18.0 / 28.0. That was another VM: on this one 0d29e7e already meets the target.

@@ -18,9 +18,9 @@ to 1,000, so all four runs had the same voters. Reads were 100 a second for each
   was 4.5 cores busy against 3.0 to 3.4, in user and in system time alike, while c's and the spare's did not change. No CPU time was withheld from it.
   We suspect that new learners shared its host or its host's link, since the cluster then moved 40 GB/s. We did not show that, and a cost that
   grows with the learners and falls on the leader alone is not ruled out. The run could not be repeated within the pool's budget.
-- **The graph held still.** 400 learners were at most seven hops deep and moved about 20 times in a run. 993 were at most eight deep and moved about 140 times.
+- **The graph held still.** 400 learners were at most seven hops deep and moved about 20 times in a run. 993 were at most eight deep and moved about 135 times.
 - **Most learners recover in time.** Half were current within 2.4 s of each release. In the second run with 400, one and two took over 5 s, and with 993, 53 and 6.
-  [The slow ones](bridging-a-stall.md#a-link-that-is-only-just-wide-enough) that we looked at had narrow links or busy hosts.
+  [The slow ones](bridging-a-stall.md#a-link-that-is-only-just-wide-enough) that we looked at seemed to have narrow links, or had busy hosts.
 - **The restore still waits for the backup.** It came 0 to 2.4 s late, and 9.7 s with 1,000 machines, by when that herd had caught up.
 - **Growing costs more than running.** Going from 407 machines to 1,000 took ten minutes and 390 core-hours, where we had reckoned on 260. The run itself took 175.
   So 400 learners were not run again on the last commit, which differs by one constant. Three machines were stopped while lingering, after they had written their records.
@@ -45,7 +45,7 @@ In power-cuts-43-learners, at 9c3ce39, the real power was cut to voter a and lat
 The second stopped receipts for 3.3 s. All 2,000,614 commands with a receipt were in the log afterwards, and 175 others got none. The backlog then reached the log faster than the narrow
 links could carry it, and the slowest learners were 6 s behind, and still 4 s when the load ended. The voters ran outside the lab, so the report's one violation is that their machines gave no record.
 
-The first second of load after an idle spell has a p99 of 80 to 490 in every run. It lies in the warm-up. We suspect TCP's slow start, and have not tested that.
+The first second of load after an idle spell has a p99 of 75 to 490 in every run. It lies in the warm-up. We suspect TCP's slow start, and have not tested that.
 
 ## Before the detour and the standby
 AMD EPYC VMs, with 43 learners of 2 cores unless stated, and 100 reads a second for each. The pool's network made the scenario's delays, and
