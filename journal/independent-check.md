@@ -132,11 +132,21 @@ All on a 32-core VM that was busy with other work, with fresh seeds.
 | 9c3ce39; from 270218059076 | 4,000 | 42 | 21 | 994 | 0 |
 | 9c3ce39, upgraded from 448965f; from 459275050629 | 500 | 48 | 24 | 1,194, and 230 upgrades | 0 |
 | 9c3ce39, upgraded from 448965f; from 904598368637 | 4,000 | 28 | 14 | 654, and 119 upgrades | **1**, the id window in a voter not yet upgraded |
+| 64e353e, the final code; 16 clusters at once; from 272274317568 | 500 | 157 | 78.5 | 3,807 | 0 |
+| 64e353e; 8 at once; from 454960067816 | 4,000 | 22 | 10.5 | 501 | **1**, before its first fault; see below |
 
 The four runs of ef6db4d judged 271,133 answers to expected leaves.
 
 The logs of 9c3ce39 were searched for different tails, but for the first run's and two schedules of the third. In those logs voters took 115 snapshots.
 The simulator passed 30,000 fresh seeds on that code, from 2,060,927,049.
+
+Seed 454960067824 failed at its first start, and was not run again. Its first command had no answer for 10.3 s, which is past the checker's 6 s horizon, so the last try got `out_of_range`.
+A look-up found the command in the log, and no promise was broken. The stall was very probably the checker's own. Four other new clusters waited too, and all five went on within 2 ms of each other.
+Meanwhile this one's voters certified a tail every 180 ms, and their logs hold four copies of the command, one for each framed try and none for the JSON tries that timed out.
+That fits TLS handshakes that hung in the checker: Go's cache of certificates reads a weak pointer, which waits while a collection is ending, and the checker was judging three large records.
+That cause was read in Go's source, and not provoked.
+
+The two changes to the feed after 9c3ce39 alter only when a learner waits or fetches from other learners, and what it fetches is verified as before. The logs at 4,000 commands/s show two such fetches.
 
 A reading of the changes from ef6db4d to 9c3ce39 found no way to break P1 to P7. It left two weaknesses, neither of them provoked. A process that holds the disk's turn for just under 5 s at a time
 is never taken for frozen, and slows every learner's sync and every snapshot on that file system to its pace. And a voter that borrows ids from 448965f waits while no lender has a snapshot to offer.
@@ -227,3 +237,15 @@ No scenario file changed, and no seed. Where a verdict says that a break is caug
 | `TestACommandNeedsNoAnswerFromTheVoterThatExpectsIt` | It demands that the follower was told something | Stricter |
 | The backup tests | They pass no rate, which is the new default | Yes |
 | The store's crash tests, `TestMemBehavesLikeOS`, the simulator's bench | They follow changed signatures, and the bench's pace is a field with its old value | Yes |
+
+### Since 9c3ce39, up to 1f98974
+
+No scenario file changed, and no seed.
+
+| test | change | as strict? |
+|---|---|---|
+| The checker (e1a050c) | A logged different tail fails the schedule | Stricter. It reads the log of every node, retired ones too, across restarts. But no test ties its words to the voter's, so a reworded line would switch it off. |
+| `TestVoterGetsItsIDWindowWithASnapshot` | The impostor sends a boundary | Stricter. Without the seat check it failed 5 runs of 5. |
+| `TestABridgeFetchesWhatIsNewAndThenGivesUp`, new | | It failed its one run with `maxBridge` a thousand times longer. |
+| `TestAShortStallIsBridgedFromAboveTheParent` | It holds up only a block that the child lacks | Stricter, **but with no standby it still passed 10 runs of 42** within 4 s, since the block may be on its way to another child. Holding up only the child's own connection, it passed none of 60, and 20 of 20 with the standby. |
+| `TestABacklogWaitsOnlyForABusyMachineAndStillGainsOnTheLog` | A wait's excuse must end | Stricter. With a second's excuse for any wait, as before, it failed 10 runs of 10. |
