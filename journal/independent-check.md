@@ -244,8 +244,8 @@ No scenario file changed, and no seed.
 
 | test | change | as strict? |
 |---|---|---|
-| The checker (e1a050c) | A logged different tail fails the schedule | Stricter. It reads the log of every node, retired ones too, across restarts. But no test ties its words to the voter's, so a reworded line would switch it off. |
+| The checker (e1a050c) | A logged different tail fails the schedule | Stricter. It reads the log of every node, retired ones too, across restarts. A test has since tied its words to the voter's. |
 | `TestVoterGetsItsIDWindowWithASnapshot` | The impostor sends a boundary | Stricter. Without the seat check it failed 5 runs of 5. |
 | `TestABridgeFetchesWhatIsNewAndThenGivesUp`, new | | It failed its one run with `maxBridge` a thousand times longer. |
-| `TestAShortStallIsBridgedFromAboveTheParent` | It holds up only a block that the child lacks | Stricter, **but with no standby it still passed 10 runs of 42** within 4 s, since the block may be on its way to another child. Holding up only the child's own connection, it passed none of 60, and 20 of 20 with the standby. |
+| `TestAShortStallIsBridgedFromAboveTheParent` | It holds up only a block that the child lacks | Stricter, **but with no standby it still passed 10 runs of 42** within 4 s, since the block may be on its way to another child. It now holds up only the child's own connection, and so passed none of 60 without the standby, and 20 of 20 with it. |
 | `TestABacklogWaitsOnlyForABusyMachineAndStillGainsOnTheLog` | A wait's excuse must end | Stricter. With a second's excuse for any wait, as before, it failed 10 runs of 10. |

@@ -40,7 +40,7 @@ func (c *cluster) belowARelay() (child, parent *testNode, stop func() (size uint
 func stallOnce(child, parent *testNode) bool {
 	passed, struck := make(chan bool, 1), new(atomic.Bool)
 	parent.tamper.Store(new(func(out *conn, pieces [][]byte, s seal) error {
-		if child.log.Head().Size < s.Certificate.Size && !struck.Swap(true) {
+		if out.Peer.Name == child.cfg.Name && child.log.Head().Size < s.Certificate.Size && !struck.Swap(true) {
 			for began := time.Now(); child.log.Head().Size <= s.Certificate.Size && time.Since(began) < 250*time.Millisecond; {
 				time.Sleep(time.Millisecond)
 			}

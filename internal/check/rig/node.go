@@ -104,10 +104,13 @@ func (r *Rig) terminate(n *node) error {
 
 func panicked(log []byte) bool { return bytes.Contains(log, []byte("\ngoroutine ")) }
 
+// differentTail is part of what a voter logs when another has signed a different tail.
+const differentTail = "signed a different tail"
+
 // agreed demands that a voter never found another tail than its own for the same slot. It outlives that, and no answer shows it.
 func (r *Rig) agreed(n *node) error {
 	log, err := os.ReadFile(r.logPath(n))
-	if bytes.Contains(log, []byte("signed a different tail")) {
+	if bytes.Contains(log, []byte(differentTail)) {
 		return fmt.Errorf("%s and another voter signed different tails for one slot", n.Name)
 	}
 	if errors.Is(err, fs.ErrNotExist) { // it never started
