@@ -1,6 +1,6 @@
 # The second round of speed, measured
 
-Did the work between 448965f (old) and 64e353e (new) make Tally faster? Two gains lie outside the spread, and so does one loss.
+Did the work between 448965f (old) and 64e353e (new) make Tally faster? Two gains lie outside the spread. So did one loss, which did not come back when tried alone.
 Latency in `steady.json` did not measurably change, and no rate was held.
 
 ## Method
@@ -78,3 +78,15 @@ Turns 1, 2 and 3, with the median in bold. Times are in milliseconds. "Never" is
   These trials start after the turn has stored about 50 GB, when the disk is usually [throttled](a-shared-disk.md). The next step is to alternate this trial alone, on a rested disk and in memory.
 - **`steady` follows the host, not the commit.** In the quiet pair the old commit was slightly ahead, at p50 and at p99.
 - No rate under 150,000/s was tried, so Tally's highest rate on this disk is not known. hashicorp/raft held 140,000/s in two trials of three.
+
+## The trial at 150,000/s, alone
+
+`steady.json` with one learner at that rate, alternating on another VM, each after a `sync` and a rest of 40 s.
+
+| | Old | New |
+|---|---|---|
+| saved, % | 83.3, 91.2, 89.2 | 90.8, 91.2, 87.1 |
+| the host's waits, CPU s | 26, 15, 72 | 6, 45, 114 |
+
+The ranges overlap, so no regression shows. In five of the six runs the refusals began in second 20 or 21, by when four nodes have stored 12 GB,
+which is where this disk is known to slow down. Before that, each second's p99 was mostly 33 to 47 ms in the three quieter ones.
