@@ -88,5 +88,5 @@ Turns 1, 2 and 3, with the median in bold. Times are in milliseconds. "Never" is
 | saved, % | 83.3, 91.2, 89.2 | 90.8, 91.2, 87.1 |
 | the host's waits, CPU s | 26, 15, 72 | 6, 45, 114 |
 
-The ranges overlap, so no regression shows. In five of the six runs the refusals began in second 20 or 21, by when four nodes have stored 12 GB,
-which is where this disk is known to slow down. Before that, each second's p99 was mostly 33 to 47 ms in the three quieter ones.
+The ranges overlap, so no regression shows. In five of the six runs lasting refusals began in second 20 or 21, by when four nodes have stored 12 GB,
+which is where this disk is known to slow down. Before that, each second's p99 was mostly 33 to 47 ms in the two quietest.
