@@ -96,18 +96,20 @@ func (s *standby) bridge(l *lane) error {
 			return errSlow
 		}
 		f := fetch{node: n, accept: n.accept, at: n.cfg.Log.Head().Size}
-		// Laps stay short, so that a source that is far ahead cannot stretch one past maxBridge.
-		// The first asks for enough to be refused if the source is hardly ahead.
-		to := min(max(l.latest, f.at+1), f.at+firstSpan)
-		if first {
-			to = f.at + min(s.pulse.stallEntries(), firstSpan)
+		to := max(l.latest, f.at+1)
+		if first { // Ask for enough to be refused if the source is hardly ahead.
+			to = f.at + s.pulse.stallEntries()
 		}
+		// Laps stay short, so that a source that is far ahead cannot stretch one past maxBridge.
+		to = min(to, f.at+firstSpan)
 		err := l.ask(request{From: f.at, To: to})
 		if err == nil {
 			err = f.stretch(l, to)
 		}
-		switch first = errors.As(err, new(end)); {
-		case first: // it has too little, or is busy
+		refused := errors.As(err, new(end)) // it has too little, or is busy
+		first = refused
+		switch {
+		case refused:
 			wait.Sleep(l.ctx, minStall/2)
 		case err != nil:
 			return err

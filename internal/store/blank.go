@@ -14,6 +14,8 @@ const (
 	oftenSynced = 20
 	// maxBlankGrowth, in bytes a second, is where the disk's bandwidth becomes dearer than its latency.
 	maxBlankGrowth = 80 << 20
+	// minBlankRate, in bytes a second, applies to a log that grows slowly.
+	minBlankRate = 32 << 20
 	// calmCache is the share of the page cache's limit beyond which others need the disk more than zeros do.
 	calmCache = 0.25
 )
@@ -40,10 +42,14 @@ func (s *Store) keepBlanking() {
 			}
 			s.log.pace(s.ctx, pacer, next, next+s.log.unit)
 			next += s.log.unit
-			growth := s.growth.Load()
-			rest = (maxChunk*time.Second/time.Duration(max(growth+growth/3, 32<<20)) - time.Since(began)).Truncate(time.Millisecond)
+			rest = (blankInterval(s.growth.Load()) - time.Since(began)).Truncate(time.Millisecond)
 		}
 	}
+}
+
+// blankInterval is the time for each chunk of zeros that has them go out a third faster than the log grows.
+func blankInterval(growth uint64) time.Duration {
+	return maxChunk * time.Second / time.Duration(max(growth+growth/3, minBlankRate))
 }
 
 // blank writes zeros into a segment, unless the stream has reached that segment.
