@@ -263,7 +263,7 @@ func TestVoterFollowsTheOthers(t *testing.T) {
 	c.voter(seats[0])
 	c.voter(seats[1])
 	c.ticking().longLog()
-	lagging := c.start(Config{Name: seats[2].Identity, Address: seats[2].Address, Voter: true})
+	lagging := c.emptyVoter(seats[2])
 	ctx, stop := context.WithCancel(t.Context())
 	ended := make(chan error)
 	go func() { ended <- lagging.Follow(ctx, lagging.log.Accept) }()
@@ -291,7 +291,7 @@ func TestVoterFollowsThroughAVerySlowHandshake(t *testing.T) {
 	seats := c.log.Membership.Seats
 	c.voter(seats[0])
 	size := c.fill(10)
-	lagging := c.start(Config{Name: seats[2].Identity, Address: seats[2].Address, Voter: true})
+	lagging := c.emptyVoter(seats[2])
 	c.far.Store(seats[0].Address, offerTime+offerGrace)
 	ctx, stop := context.WithCancel(t.Context())
 	ended := make(chan error)
@@ -309,8 +309,8 @@ func TestVoterLooksPastANeighbourThatLagsToo(t *testing.T) {
 	c.far.Store(seats[0].Address, 8*offerGrace)
 	c.voter(seats[0])
 	size := c.ticking().fill(10)
-	c.start(Config{Name: seats[1].Identity, Address: seats[1].Address, Voter: true})
-	lagging := c.start(Config{Name: seats[2].Identity, Address: seats[2].Address, Voter: true})
+	c.emptyVoter(seats[1])
+	lagging := c.emptyVoter(seats[2])
 	go func() { _ = lagging.Follow(t.Context(), lagging.log.Accept) }()
 	c.awaitSize(size, lagging)
 }

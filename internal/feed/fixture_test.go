@@ -185,7 +185,7 @@ func (c *cluster) copyInto(log *memLog, blocks []verify.Block) {
 }
 
 func (c *cluster) voter(seat verify.Seat) *testNode {
-	v := c.start(Config{Name: seat.Identity, Address: seat.Address, Voter: true})
+	v := c.emptyVoter(seat)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.copyInto(v.log, c.log.Blocks)
@@ -296,4 +296,9 @@ func (c *cluster) awaitSize(size uint64, nodes ...*testNode) {
 			return head.Size == size && head.Certificate.Root == root
 		})
 	}
+}
+
+// emptyVoter starts a voter that is given no blocks, and follows nobody by itself.
+func (c *cluster) emptyVoter(seat verify.Seat) *testNode {
+	return c.start(Config{Name: seat.Identity, Address: seat.Address, Voter: true})
 }

@@ -25,7 +25,7 @@ func (c *cluster) laggingVoter() (learners []*testNode, catchUp func()) {
 		return len(c.voters[0].Status().Learners)+len(c.voters[1].Status().Learners) == len(learners)
 	})
 	return learners, func() {
-		lagging := c.start(Config{Name: seats[2].Identity, Address: seats[2].Address, Voter: true})
+		lagging := c.emptyVoter(seats[2])
 		go func() { _ = lagging.Follow(c.Context(), lagging.log.Accept) }()
 		c.awaitSize(size, lagging)
 	}
@@ -114,7 +114,7 @@ func TestALearnerThatCallsItselfAVoterCannotKeepAVoterOut(t *testing.T) {
 		}()
 	}
 
-	lagging := c.start(Config{Name: seats[2].Identity, Address: seats[2].Address, Voter: true})
+	lagging := c.emptyVoter(seats[2])
 	go func() { _ = lagging.Follow(c.Context(), lagging.log.Accept) }()
 	c.awaitSize(size, lagging)
 	if _, voters := lagging.knownSources(); slices.Contains(voters, address) {

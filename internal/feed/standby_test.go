@@ -74,7 +74,7 @@ func TestABridgeFetchesWhatIsNewAndThenGivesUp(t *testing.T) {
 	seats := c.log.Membership.Seats
 	c.voter(seats[0])
 	size := c.fill(100)
-	n := c.start(Config{Name: seats[1].Identity, Address: seats[1].Address, Voter: true}) // which follows nobody by itself
+	n := c.emptyVoter(seats[1])
 	source, err := open(t.Context(), n.cfg.Dial, seats[0].Address)
 	if err != nil {
 		t.Fatal(err)
