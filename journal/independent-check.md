@@ -132,9 +132,10 @@ All on a 32-core VM that was busy with other work, with fresh seeds.
 | 9c3ce39; from 270218059076 | 4,000 | 42 | 21 | 994 | 0 |
 | 9c3ce39, upgraded from 448965f; from 459275050629 | 500 | 48 | 24 | 1,194, and 230 upgrades | 0 |
 | 9c3ce39, upgraded from 448965f; from 904598368637 | 4,000 | 28 | 14 | 654, and 119 upgrades | **1**, the id window in a voter not yet upgraded |
-| 64e353e, the final code; 16 clusters at once; from 272274317568 | 500 | 157 | 78.5 | 3,807 | 0 |
+| 64e353e; 16 clusters at once; from 272274317568 | 500 | 157 | 78.5 | 3,807 | 0 |
 | 64e353e, upgraded from 824ca7d, run by its author; from 701343770223 | 2,000 | 33 | 16.5 | 921, with 156 upgrades | 0 |
 | 64e353e; 8 at once; from 454960067816 | 4,000 | 22 | 10.5 | 501 | **1**, before its first fault; see below |
+| 3f731ec, which only tidies two functions; run by its author; from 701934361174 | 500 | 128 | 64 | 3,146 | 0 |
 
 The four runs of ef6db4d judged 271,133 answers to expected leaves.
 
