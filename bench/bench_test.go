@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"tally/internal/lab/report"
+	"tally/internal/testing/lab/report"
 )
 
 func TestTheSearchBracketsTheLimit(t *testing.T) {

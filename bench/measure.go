@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"tally/internal/lab/scenario"
+	"tally/internal/testing/lab/scenario"
 )
 
 // The measures. The first two are the scenarios of those names.

@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"tally/bench/peer"
-	"tally/internal/lab/report"
-	"tally/internal/lab/scenario"
+	"tally/internal/testing/lab/report"
+	"tally/internal/testing/lab/scenario"
 )
 
 // system is one of the logs under comparison.

@@ -10,8 +10,8 @@ import (
 	"strconv"
 	"strings"
 
-	"tally/internal/lab/report"
-	"tally/internal/lab/scenario"
+	"tally/internal/testing/lab/report"
+	"tally/internal/testing/lab/scenario"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"tally/internal/gen/tallyv1"
-	"tally/internal/pki"
-	"tally/internal/wait"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/base/wait"
+	"tally/internal/net/pki"
 	"tally/verify"
 )
 

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"tally/client"
-	"tally/internal/logtest"
-	"tally/internal/pki"
-	"tally/internal/testkit/testcluster"
+	"tally/internal/net/pki"
+	"tally/internal/testing/kit/logtest"
+	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"
 	"tally/verify"
 )

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"net"
 
-	"tally/internal/pki"
-	"tally/internal/transport"
+	"tally/internal/net/pki"
+	"tally/internal/net/transport"
 )
 
 // Credentials is a TLS key and certificate with the authorities to trust. Its files are read again

@@ -7,7 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"tally/internal/wait"
+	"tally/internal/base/wait"
 	"tally/verify"
 )
 

@@ -8,9 +8,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"tally/internal/gen/tallyv1"
-	"tally/internal/logtest"
-	"tally/internal/wire"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/base/wire"
+	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )
 

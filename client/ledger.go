@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"tally/internal/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1"
 	"tally/ledger"
 	"tally/verify"
 )

@@ -15,14 +15,14 @@ import (
 	"google.golang.org/protobuf/types/dynamicpb"
 
 	"tally/client"
-	"tally/internal/config"
-	"tally/internal/framedrpc"
-	"tally/internal/gen/tallyv1"
-	"tally/internal/logtest"
-	"tally/internal/pki"
-	"tally/internal/pki/pkitest"
-	"tally/internal/testkit/testcluster"
-	"tally/internal/transport"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/net/framedrpc"
+	"tally/internal/net/pki"
+	"tally/internal/net/pki/pkitest"
+	"tally/internal/net/transport"
+	"tally/internal/node/config"
+	"tally/internal/testing/kit/logtest"
+	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"
 )
 

@@ -14,11 +14,11 @@ import (
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
 
-	"tally/internal/framedrpc"
-	"tally/internal/gen/tallyv1"
-	"tally/internal/gen/tallyv1/tallyv1connect"
-	"tally/internal/pki"
-	"tally/internal/transport"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1/tallyv1connect"
+	"tally/internal/net/framedrpc"
+	"tally/internal/net/pki"
+	"tally/internal/net/transport"
 	"tally/verify"
 )
 

@@ -5,8 +5,8 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"tally/internal/frame/protoframe"
-	"tally/internal/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/net/frame/protoframe"
 )
 
 // responseParser decodes a stream's responses in place. With the protobuf library, a third of a

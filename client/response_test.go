@@ -5,8 +5,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"tally/internal/gen/tallyv1"
-	"tally/internal/logtest"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/testing/kit/logtest"
 )
 
 func FuzzResponsesParseAsTheLibraryDoes(f *testing.F) {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"tally/internal/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1"
 	"tally/verify"
 )
 

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"tally/internal/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1"
 )
 
 // atRates runs a test for a quiet client, one of a crowd, and one that carries heavy traffic alone.

@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 
-	"tally/internal/frame/protoframe"
-	"tally/internal/gen/tallyv1"
-	"tally/internal/transport"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/net/frame/protoframe"
+	"tally/internal/net/transport"
 	"tally/verify"
 )
 

@@ -7,9 +7,9 @@ import (
 	"iter"
 	"time"
 
-	"tally/internal/gen/tallyv1"
-	"tally/internal/wait"
-	"tally/internal/wire"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/base/wait"
+	"tally/internal/base/wire"
 	"tally/verify"
 )
 

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"tally/internal/jsonfile"
+	"tally/internal/base/jsonfile"
 	"tally/verify"
 )
 

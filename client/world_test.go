@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"tally/internal/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1"
 	"tally/verify"
 )
 

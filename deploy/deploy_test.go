@@ -14,10 +14,10 @@ import (
 	"strings"
 	"testing"
 
-	"tally/internal/pki"
-	"tally/internal/testkit"
-	"tally/internal/testkit/testcluster"
-	"tally/internal/testkit/testprogram"
+	"tally/internal/net/pki"
+	"tally/internal/testing/kit"
+	"tally/internal/testing/kit/testcluster"
+	"tally/internal/testing/kit/testprogram"
 )
 
 func read(t *testing.T, path string) string {

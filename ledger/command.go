@@ -3,7 +3,7 @@ package ledger
 import (
 	"fmt"
 
-	"tally/internal/wire"
+	"tally/internal/base/wire"
 )
 
 // version is the first byte of every command, result, query and answer.

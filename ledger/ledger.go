@@ -11,7 +11,7 @@ import (
 	"math"
 	"unicode/utf8"
 
-	"tally/internal/wire"
+	"tally/internal/base/wire"
 	"tally/machine"
 )
 

@@ -3,7 +3,7 @@ package ledger
 import (
 	"fmt"
 
-	"tally/internal/wire"
+	"tally/internal/base/wire"
 )
 
 // Code says whether the ledger accepted a command, or why not. A refused command changes nothing.

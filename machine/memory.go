@@ -9,7 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"tally/internal/hugepage"
+	"tally/internal/base/hugepage"
 )
 
 // Memory is a growing array of bytes for a machine's state, with cheap snapshots.

@@ -12,8 +12,8 @@ import (
 	"context"
 	"log/slog"
 
-	"tally/internal/config"
 	"tally/internal/node"
+	"tally/internal/node/config"
 	"tally/machine"
 )
 

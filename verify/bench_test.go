@@ -3,7 +3,7 @@ package verify_test
 import (
 	"testing"
 
-	"tally/internal/logtest"
+	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )
 

@@ -8,8 +8,8 @@ import (
 	"fmt"
 	"strconv"
 
-	"tally/internal/signature"
-	"tally/internal/wire"
+	"tally/internal/base/signature"
+	"tally/internal/base/wire"
 )
 
 // Signature is one seat's Ed25519 signature of a tail's Text.

@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 	"testing"
 
-	"tally/internal/logtest"
+	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"github.com/google/uuid"
 
-	"tally/internal/wire"
+	"tally/internal/base/wire"
 )
 
 // Limits of one entry, in bytes.

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"tally/internal/wire"
+	"tally/internal/base/wire"
 )
 
 // GenesisVersion is the format of the genesis file.

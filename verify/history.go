@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sort"
 
-	"tally/internal/wire"
+	"tally/internal/base/wire"
 )
 
 // Handover proves one membership change: the old membership's certificate of the tail

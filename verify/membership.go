@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"unicode/utf8"
 
-	"tally/internal/wire"
+	"tally/internal/base/wire"
 )
 
 // Seats is the number of voters.

@@ -4,7 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 
-	"tally/internal/wire"
+	"tally/internal/base/wire"
 )
 
 // State is what a node holds after applying the entries before a checkpoint entry.

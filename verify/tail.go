@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"strconv"
 
-	"tally/internal/wire"
+	"tally/internal/base/wire"
 )
 
 // ClusterID is the SHA-256 of a cluster's genesis. As text it is hex.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"tally/internal/logtest"
+	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )
 

@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"tally/internal/lab/load"
-	"tally/internal/lab/record"
-	"tally/internal/wait"
+	"tally/internal/base/wait"
+	"tally/internal/testing/lab/load"
+	"tally/internal/testing/lab/record"
 )
 
 const (

@@ -13,13 +13,13 @@ import (
 	"syscall"
 	"time"
 
-	"tally/internal/wait"
+	"tally/internal/base/wait"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
-	"tally/internal/lab/network"
-	"tally/internal/lab/scenario"
+	"tally/internal/testing/lab/network"
+	"tally/internal/testing/lab/scenario"
 )
 
 // cluster is a peer's three processes on the lab's network.

@@ -15,13 +15,13 @@ import (
 	"sync"
 	"time"
 
-	"tally/internal/lab/load"
-	"tally/internal/lab/network"
-	"tally/internal/lab/record"
-	"tally/internal/lab/report"
-	"tally/internal/lab/scenario"
-	"tally/internal/tcp"
-	"tally/internal/wait"
+	"tally/internal/base/wait"
+	"tally/internal/net/tcp"
+	"tally/internal/testing/lab/load"
+	"tally/internal/testing/lab/network"
+	"tally/internal/testing/lab/record"
+	"tally/internal/testing/lab/report"
+	"tally/internal/testing/lab/scenario"
 )
 
 const regions = len(scenario.Regions)

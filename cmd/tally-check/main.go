@@ -15,8 +15,8 @@ import (
 	"syscall"
 	"time"
 
-	"tally/internal/check"
-	"tally/internal/check/record"
+	"tally/internal/testing/check"
+	"tally/internal/testing/check/record"
 )
 
 func main() {

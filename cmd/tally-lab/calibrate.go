@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tally/internal/lab/calibrate"
+	"tally/internal/testing/lab/calibrate"
 )
 
 func calibrateCommand() *cobra.Command {

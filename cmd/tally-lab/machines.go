@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tally/internal/lab/cluster"
-	"tally/internal/lab/run"
-	"tally/internal/lab/scenario"
+	"tally/internal/testing/lab/cluster"
+	"tally/internal/testing/lab/run"
+	"tally/internal/testing/lab/scenario"
 )
 
 func prepareCommand() *cobra.Command {

@@ -14,12 +14,12 @@ import (
 	"testing"
 	"time"
 
-	"tally/internal/lab/cluster"
-	"tally/internal/lab/record"
-	labreport "tally/internal/lab/report"
-	"tally/internal/lab/run"
-	"tally/internal/lab/scenario"
-	"tally/internal/logtest"
+	"tally/internal/testing/kit/logtest"
+	"tally/internal/testing/lab/cluster"
+	"tally/internal/testing/lab/record"
+	labreport "tally/internal/testing/lab/report"
+	"tally/internal/testing/lab/run"
+	"tally/internal/testing/lab/scenario"
 )
 
 func write(t *testing.T, name, content string) string {
@@ -100,7 +100,7 @@ func TestRunWithFaults(t *testing.T) {
 
 func TestBuildThatSkipsItsSyncsFailsAPowerCut(t *testing.T) {
 	t.Parallel()
-	source := logtest.Must(filepath.Abs("../../internal/lab/tracedisk/file.go"))
+	source := logtest.Must(filepath.Abs("../../internal/testing/lab/tracedisk/file.go"))
 	honest := string(logtest.Must(os.ReadFile(source)))
 	planted := strings.Replace(honest, "Sync() error {", "Sync() error {\n\treturn nil", 1)
 	overlay := write(t, "overlay.json", fmt.Sprintf(`{"Replace": {%q: %q}}`, source, write(t, "file.go", planted)))

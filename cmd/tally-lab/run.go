@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tally/internal/lab/run"
-	"tally/internal/lab/scenario"
+	"tally/internal/testing/lab/run"
+	"tally/internal/testing/lab/scenario"
 )
 
 // withScenario is the body of a command whose first argument is a scenario file.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tally/internal/sim"
+	"tally/internal/testing/sim"
 )
 
 func main() {

@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"tally/internal/cli"
+	"tally/internal/ops/cli"
 )
 
 func main() { os.Exit(cli.Process()) }

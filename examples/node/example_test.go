@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"tally/client"
-	"tally/internal/testkit/testcluster"
-	"tally/internal/testkit/testprogram"
+	"tally/internal/testing/kit/testcluster"
+	"tally/internal/testing/kit/testprogram"
 )
 
 func node(t *testing.T, args ...string) string {

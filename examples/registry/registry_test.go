@@ -12,10 +12,10 @@ import (
 	"strings"
 	"testing"
 
-	"tally/internal/config"
-	"tally/internal/jsonfile"
+	"tally/internal/base/jsonfile"
+	"tally/internal/node/config"
 	"tally/internal/ops/site"
-	"tally/internal/testkit/testcluster"
+	"tally/internal/testing/kit/testcluster"
 )
 
 func must(t *testing.T, err error) {

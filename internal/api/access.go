@@ -7,10 +7,10 @@ import (
 
 	"connectrpc.com/connect/v2"
 
-	"tally/internal/gen/tallyv1"
-	"tally/internal/pki"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/net/pki"
 	"tally/internal/replica"
-	"tally/internal/store"
+	"tally/internal/storage/store"
 	"tally/machine"
 	"tally/verify"
 )

@@ -19,9 +19,9 @@ import (
 	"connectrpc.com/connect/v2/connectproto"
 	"connectrpc.com/grpcreflect/v2"
 
-	"tally/internal/gen/tallyv1/tallyv1connect"
+	"tally/internal/api/gen/tallyv1/tallyv1connect"
 	"tally/internal/replica"
-	"tally/internal/store"
+	"tally/internal/storage/store"
 	"tally/internal/voter"
 	"tally/ledger"
 	"tally/verify"

@@ -14,9 +14,9 @@ import (
 	"connectrpc.com/connect/v2/connecthttp"
 
 	"tally/client"
-	"tally/internal/gen/tallyv1"
-	"tally/internal/gen/tallyv1/tallyv1connect"
-	"tally/internal/testkit/testcluster"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1/tallyv1connect"
+	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"
 )
 

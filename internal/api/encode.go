@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 
-	"tally/internal/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1"
 	"tally/internal/replica"
-	"tally/internal/store"
+	"tally/internal/storage/store"
 	"tally/verify"
 )
 

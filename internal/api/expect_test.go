@@ -4,9 +4,9 @@ import (
 	"testing"
 
 	"tally/client"
-	"tally/internal/gen/tallyv1"
-	"tally/internal/logtest"
-	"tally/internal/testkit/testcluster"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/testing/kit/logtest"
+	"tally/internal/testing/kit/testcluster"
 	"tally/verify"
 )
 

@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"tally/client"
-	"tally/internal/gen/tallyv1"
-	"tally/internal/lab/network"
-	"tally/internal/lab/scenario"
-	"tally/internal/logtest"
-	"tally/internal/testkit/testcluster"
-	"tally/internal/wait"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/base/wait"
+	"tally/internal/testing/kit/logtest"
+	"tally/internal/testing/kit/testcluster"
+	"tally/internal/testing/lab/network"
+	"tally/internal/testing/lab/scenario"
 )
 
 // startFarApart starts voters that are 70 ms from each other, so that one client can fill a voter.

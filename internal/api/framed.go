@@ -5,12 +5,12 @@ import (
 	"net"
 	"time"
 
-	"tally/internal/frame/protoframe"
-	"tally/internal/framedrpc"
-	"tally/internal/gen/tallyv1"
-	"tally/internal/gen/tallyv1/tallyv1connect"
-	"tally/internal/pki"
-	"tally/internal/transport"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1/tallyv1connect"
+	"tally/internal/net/frame/protoframe"
+	"tally/internal/net/framedrpc"
+	"tally/internal/net/pki"
+	"tally/internal/net/transport"
 )
 
 // framedIdle is how long a framed stream may go without a ping. Clients send one every second.

@@ -3,7 +3,7 @@ package api
 import (
 	"math"
 
-	"tally/internal/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1"
 	"tally/internal/voter"
 	"tally/verify"
 )

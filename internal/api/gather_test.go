@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"tally/internal/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1"
 	"tally/internal/voter"
 	"tally/verify"
 )

@@ -6,8 +6,8 @@ import (
 
 	"connectrpc.com/connect/v2"
 
-	"tally/internal/gen/tallyv1"
-	"tally/internal/store"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/storage/store"
 	"tally/ledger"
 	"tally/verify"
 )

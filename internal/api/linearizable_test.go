@@ -13,7 +13,7 @@ import (
 	"github.com/anishathalye/porcupine"
 
 	"tally/client"
-	"tally/internal/testkit/testcluster"
+	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"
 )
 

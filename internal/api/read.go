@@ -6,9 +6,9 @@ import (
 
 	"connectrpc.com/connect/v2"
 
-	"tally/internal/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1"
 	"tally/internal/replica"
-	"tally/internal/store"
+	"tally/internal/storage/store"
 	"tally/machine"
 )
 

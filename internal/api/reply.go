@@ -3,7 +3,7 @@ package api
 import (
 	"sync"
 
-	"tally/internal/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1"
 	"tally/verify"
 )
 

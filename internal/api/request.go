@@ -3,8 +3,8 @@ package api
 import (
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"tally/internal/frame/protoframe"
-	"tally/internal/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/net/frame/protoframe"
 )
 
 // requestParser decodes the requests of framed streams. Unlike the protobuf library it copies no

@@ -5,7 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"tally/internal/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1"
 )
 
 func FuzzRequestsParseAsTheLibraryDoes(f *testing.F) {

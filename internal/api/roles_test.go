@@ -15,11 +15,11 @@ import (
 	"google.golang.org/protobuf/types/dynamicpb"
 
 	"tally/client"
-	"tally/internal/config"
-	"tally/internal/framedrpc"
-	"tally/internal/pki"
-	"tally/internal/testkit/testcluster"
-	"tally/internal/transport"
+	"tally/internal/net/framedrpc"
+	"tally/internal/net/pki"
+	"tally/internal/net/transport"
+	"tally/internal/node/config"
+	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"
 )
 

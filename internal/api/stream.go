@@ -10,8 +10,8 @@ import (
 
 	"connectrpc.com/connect/v2"
 
-	"tally/internal/gen/tallyv1"
-	"tally/internal/gen/tallyv1/tallyv1connect"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1/tallyv1connect"
 	"tally/internal/voter"
 	"tally/verify"
 )

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"time"
 
-	"tally/internal/frame"
-	"tally/internal/gen/tallyv1"
-	"tally/internal/sweep"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/sweep"
+	"tally/internal/net/frame"
 )
 
 const (

@@ -8,10 +8,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tally/client"
-	"tally/internal/frame/protoframe"
-	"tally/internal/gen/tallyv1"
-	"tally/internal/testkit/testcluster"
-	"tally/internal/transport"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/net/frame/protoframe"
+	"tally/internal/net/transport"
+	"tally/internal/testing/kit/testcluster"
 	"tally/verify"
 )
 

@@ -8,11 +8,11 @@ import (
 
 	"connectrpc.com/connect/v2"
 
-	"tally/internal/gen/tallyv1"
-	"tally/internal/gen/tallyv1/tallyv1connect"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1/tallyv1connect"
+	"tally/internal/base/wire"
 	"tally/internal/replica"
-	"tally/internal/store"
-	"tally/internal/wire"
+	"tally/internal/storage/store"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"tally/client"
-	"tally/internal/testkit/testcluster"
-	"tally/internal/testkit/testprogram"
+	"tally/internal/testing/kit/testcluster"
+	"tally/internal/testing/kit/testprogram"
 )
 
 // tool calls a method with JSON through an outside program, and returns all that it prints.

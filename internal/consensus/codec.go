@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"tally/internal/wire"
+	"tally/internal/base/wire"
 	"tally/verify"
 )
 

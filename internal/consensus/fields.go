@@ -1,7 +1,7 @@
 package consensus
 
 import (
-	"tally/internal/wire"
+	"tally/internal/base/wire"
 	"tally/verify"
 )
 

@@ -3,7 +3,7 @@ package consensus
 import (
 	"time"
 
-	"tally/internal/wire"
+	"tally/internal/base/wire"
 	"tally/verify"
 )
 

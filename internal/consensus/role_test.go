@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"tally/internal/logtest"
+	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )
 

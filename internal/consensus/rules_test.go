@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"tally/internal/logtest"
+	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )
 

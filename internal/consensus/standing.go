@@ -3,7 +3,7 @@ package consensus
 import (
 	"slices"
 
-	"tally/internal/wire"
+	"tally/internal/base/wire"
 	"tally/verify"
 )
 

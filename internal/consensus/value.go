@@ -6,7 +6,7 @@ import (
 	"crypto/sha256"
 	"math"
 
-	"tally/internal/wire"
+	"tally/internal/base/wire"
 	"tally/verify"
 )
 

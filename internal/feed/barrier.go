@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"tally/internal/wait"
+	"tally/internal/base/wait"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"context"
 	"testing"
 
-	"tally/internal/logtest"
+	"tally/internal/testing/kit/logtest"
 )
 
 func TestFetchGoesOnToWhatItsSourceGainedUnlessThatIsNearlyAsMuchAgain(t *testing.T) {

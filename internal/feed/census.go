@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"tally/internal/wire"
+	"tally/internal/base/wire"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"tally/internal/frame"
-	"tally/internal/transport"
+	"tally/internal/net/frame"
+	"tally/internal/net/transport"
 	"tally/verify"
 )
 

@@ -21,9 +21,9 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"tally/internal/alarm"
+	"tally/internal/base/alarm"
 	"tally/internal/feed/relay"
-	"tally/internal/transport"
+	"tally/internal/net/transport"
 	"tally/verify"
 )
 

@@ -11,12 +11,12 @@ import (
 	"testing"
 	"time"
 
-	"tally/internal/alarm"
-	"tally/internal/logtest"
-	"tally/internal/pki"
-	"tally/internal/pki/pkitest"
-	"tally/internal/transport"
-	"tally/internal/wait"
+	"tally/internal/base/alarm"
+	"tally/internal/base/wait"
+	"tally/internal/net/pki"
+	"tally/internal/net/pki/pkitest"
+	"tally/internal/net/transport"
+	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )
 

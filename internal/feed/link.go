@@ -6,12 +6,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tally/internal/wait"
+	"tally/internal/base/wait"
 
 	"golang.org/x/time/rate"
 
 	"tally/internal/feed/relay"
-	"tally/internal/transport"
+	"tally/internal/net/transport"
 )
 
 const (

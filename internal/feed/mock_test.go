@@ -6,10 +6,10 @@ import (
 	"testing"
 
 	"tally/internal/feed/relay"
-	"tally/internal/logtest"
-	"tally/internal/pki"
-	"tally/internal/pki/pkitest"
-	"tally/internal/transport"
+	"tally/internal/net/pki"
+	"tally/internal/net/pki/pkitest"
+	"tally/internal/net/transport"
+	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )
 

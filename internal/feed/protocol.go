@@ -5,8 +5,8 @@ import (
 	"math"
 	"strings"
 
+	"tally/internal/base/wire"
 	"tally/internal/feed/relay"
-	"tally/internal/wire"
 	"tally/verify"
 )
 

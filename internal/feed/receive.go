@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"tally/internal/wire"
+	"tally/internal/base/wire"
 	"tally/verify"
 )
 

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"tally/internal/wait"
+	"tally/internal/base/wait"
 	"tally/verify"
 )
 

@@ -10,8 +10,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"tally/internal/feed/relay"
-	"tally/internal/pki"
-	"tally/internal/transport"
+	"tally/internal/net/pki"
+	"tally/internal/net/transport"
 )
 
 const (

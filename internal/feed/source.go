@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"tally/internal/pki"
-	"tally/internal/transport"
+	"tally/internal/net/pki"
+	"tally/internal/net/transport"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"tally/internal/wait"
+	"tally/internal/base/wait"
 )
 
 const (

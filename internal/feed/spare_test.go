@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"tally/internal/pki"
-	"tally/internal/pki/pkitest"
-	"tally/internal/transport"
-	"tally/internal/wait"
+	"tally/internal/base/wait"
+	"tally/internal/net/pki"
+	"tally/internal/net/pki/pkitest"
+	"tally/internal/net/transport"
 )
 
 // laggingVoter has two voters and two learners with a long log. It returns the learners, and a function

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tally/internal/wait"
+	"tally/internal/base/wait"
 )
 
 const (

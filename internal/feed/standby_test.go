@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"tally/internal/logtest"
-	"tally/internal/wait"
+	"tally/internal/base/wait"
+	"tally/internal/testing/kit/logtest"
 )
 
 // belowARelay gives a learner whose parent is a learner, with the log flowing densely until stop is called.

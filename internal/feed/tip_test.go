@@ -5,7 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tally/internal/logtest"
+	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )
 

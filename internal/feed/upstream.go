@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"tally/internal/base/wait"
 	"tally/internal/feed/relay"
-	"tally/internal/transport"
-	"tally/internal/wait"
+	"tally/internal/net/transport"
 	"tally/verify"
 )
 

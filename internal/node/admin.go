@@ -6,9 +6,9 @@ import (
 
 	"connectrpc.com/connect/v2"
 
-	"tally/internal/config"
-	"tally/internal/gen/tallyv1"
-	"tally/internal/pki"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/net/pki"
+	"tally/internal/node/config"
 	"tally/internal/voter"
 	"tally/verify"
 )

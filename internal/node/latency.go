@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tally/internal/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1"
 	"tally/internal/voter"
 	"tally/verify"
 )

@@ -10,11 +10,11 @@ import (
 	"syscall"
 	"testing"
 
-	"tally/internal/config"
-	"tally/internal/disk"
 	"tally/internal/node"
+	"tally/internal/node/config"
 	"tally/internal/ops/operator"
-	"tally/internal/testkit/testcluster"
+	"tally/internal/storage/disk"
+	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"
 )
 

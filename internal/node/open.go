@@ -6,13 +6,13 @@ import (
 	"slices"
 
 	"tally/internal/api"
-	"tally/internal/archive"
 	"tally/internal/feed"
-	"tally/internal/learner"
-	"tally/internal/mark"
+	"tally/internal/net/transport"
+	"tally/internal/node/learner"
 	"tally/internal/replica"
-	"tally/internal/store"
-	"tally/internal/transport"
+	"tally/internal/storage/archive"
+	"tally/internal/storage/mark"
+	"tally/internal/storage/store"
 	"tally/internal/voter"
 	"tally/verify"
 )

@@ -11,9 +11,9 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 
-	"tally/internal/config"
-	"tally/internal/pki"
-	"tally/internal/testkit/testcluster"
+	"tally/internal/net/pki"
+	"tally/internal/node/config"
+	"tally/internal/testing/kit/testcluster"
 )
 
 const (

@@ -12,10 +12,10 @@ import (
 	"sync"
 	"testing"
 
-	"tally/internal/config"
+	"tally/internal/net/pki"
+	"tally/internal/node/config"
 	"tally/internal/ops/operator"
-	"tally/internal/pki"
-	"tally/internal/testkit/testcluster"
+	"tally/internal/testing/kit/testcluster"
 )
 
 // keepCalling makes plain HTTP calls with no retry, on one lasting connection to each node and on a new one

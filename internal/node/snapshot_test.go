@@ -4,12 +4,12 @@ import (
 	"strings"
 	"testing"
 
-	"tally/internal/config"
-	"tally/internal/disk"
-	"tally/internal/snapshot"
-	"tally/internal/testkit"
-	"tally/internal/testkit/testcluster"
-	"tally/internal/transport"
+	"tally/internal/net/transport"
+	"tally/internal/node/config"
+	"tally/internal/replica/snapshot"
+	"tally/internal/storage/disk"
+	"tally/internal/testing/kit"
+	"tally/internal/testing/kit/testcluster"
 	"tally/verify"
 )
 

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"time"
 
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/base/version"
 	"tally/internal/consensus"
-	"tally/internal/gen/tallyv1"
-	"tally/internal/version"
 	"tally/internal/voter"
 	"tally/verify"
 )

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"tally/internal/consensus"
-	"tally/internal/logtest"
-	"tally/internal/store"
-	"tally/internal/testkit"
-	"tally/internal/testkit/testcluster"
+	"tally/internal/storage/store"
+	"tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
+	"tally/internal/testing/kit/testcluster"
 	"tally/verify"
 )
 

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"tally/internal/alarm"
-	"tally/internal/pki"
+	"tally/internal/base/alarm"
+	"tally/internal/net/pki"
 )
 
 // How long before an expiry its alarm is raised. Replacing the CA reaches every user, so it takes longer.

@@ -3,8 +3,8 @@ package replica
 import (
 	"errors"
 
-	"tally/internal/store"
-	"tally/internal/wait"
+	"tally/internal/base/wait"
+	"tally/internal/storage/store"
 	"tally/verify"
 )
 

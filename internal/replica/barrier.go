@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"tally/internal/base/wait"
 	"tally/internal/replica/rules"
-	"tally/internal/wait"
 	"tally/verify"
 )
 

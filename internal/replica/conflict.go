@@ -10,8 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"tally/internal/disk"
-	"tally/internal/store"
+	"tally/internal/storage/disk"
+	"tally/internal/storage/store"
 	"tally/verify"
 )
 

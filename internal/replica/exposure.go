@@ -7,11 +7,11 @@ import (
 	"io/fs"
 	"path/filepath"
 
-	"tally/internal/disk"
-	"tally/internal/mark"
+	"tally/internal/base/wire"
 	"tally/internal/replica/rules"
-	"tally/internal/store"
-	"tally/internal/wire"
+	"tally/internal/storage/disk"
+	"tally/internal/storage/mark"
+	"tally/internal/storage/store"
 	"tally/verify"
 )
 

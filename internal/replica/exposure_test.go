@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"tally/internal/disk"
 	"tally/internal/replica"
-	"tally/internal/testkit"
+	"tally/internal/storage/disk"
+	"tally/internal/testing/kit"
 )
 
 // served returns a learner that has exposed the whole log, and a copy of its disk from earlier in the same run.

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"tally/internal/snapshot"
-	"tally/internal/store"
-	"tally/internal/transport"
-	"tally/internal/wait"
+	"tally/internal/base/wait"
+	"tally/internal/net/transport"
+	"tally/internal/replica/snapshot"
+	"tally/internal/storage/store"
 )
 
 // idPatience is how long borrowed ids wait for a log that stands still.

@@ -8,12 +8,12 @@ import (
 	"testing"
 	"time"
 
-	"tally/internal/disk"
-	"tally/internal/frame"
-	"tally/internal/logtest"
-	"tally/internal/store"
-	"tally/internal/testkit"
-	"tally/internal/transport"
+	"tally/internal/net/frame"
+	"tally/internal/net/transport"
+	"tally/internal/storage/disk"
+	"tally/internal/storage/store"
+	"tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
 	"tally/machine"
 )
 

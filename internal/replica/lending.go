@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"tally/internal/snapshot"
-	"tally/internal/store"
+	"tally/internal/replica/snapshot"
+	"tally/internal/storage/store"
 	"tally/verify"
 )
 

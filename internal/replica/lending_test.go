@@ -11,13 +11,13 @@ import (
 	"testing"
 	"time"
 
-	"tally/internal/archive"
-	"tally/internal/archive/bucket"
-	"tally/internal/disk"
-	"tally/internal/logtest"
-	"tally/internal/snapshot"
-	"tally/internal/testkit"
-	"tally/internal/wait"
+	"tally/internal/base/wait"
+	"tally/internal/replica/snapshot"
+	"tally/internal/storage/archive"
+	"tally/internal/storage/archive/bucket"
+	"tally/internal/storage/disk"
+	"tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
 )
 
 const pack = archive.PackSize

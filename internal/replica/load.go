@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"time"
 
-	"tally/internal/pipeline"
-	"tally/internal/snapshot"
-	"tally/internal/store"
+	"tally/internal/base/pipeline"
+	"tally/internal/replica/snapshot"
+	"tally/internal/storage/store"
 	"tally/verify"
 )
 

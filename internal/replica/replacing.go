@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"tally/internal/snapshot"
-	"tally/internal/wait"
+	"tally/internal/base/wait"
+	"tally/internal/replica/snapshot"
 )
 
 // replaceEvery is the pause after no voter has given a snapshot to lend.

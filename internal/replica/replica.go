@@ -19,11 +19,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tally/internal/alarm"
-	"tally/internal/disk"
-	"tally/internal/store"
-	"tally/internal/transport"
-	"tally/internal/wait"
+	"tally/internal/base/alarm"
+	"tally/internal/base/wait"
+	"tally/internal/net/transport"
+	"tally/internal/storage/disk"
+	"tally/internal/storage/store"
 	"tally/machine"
 	"tally/verify"
 )

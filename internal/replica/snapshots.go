@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tally/internal/snapshot"
+	"tally/internal/replica/snapshot"
 	"tally/machine"
 )
 

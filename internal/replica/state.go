@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tally/internal/prefetch"
+	"tally/internal/replica/prefetch"
 	"tally/internal/replica/rules"
 	"tally/machine"
 	"tally/verify"

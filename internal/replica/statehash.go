@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"tally/internal/replica/rules"
-	"tally/internal/snapshot"
-	"tally/internal/store"
+	"tally/internal/replica/snapshot"
+	"tally/internal/storage/store"
 	"tally/verify"
 )
 

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"tally/internal/logtest"
 	"tally/internal/replica"
-	"tally/internal/store"
-	"tally/internal/testkit"
+	"tally/internal/storage/store"
+	"tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
 	"tally/ledger"
 	"tally/machine"
 	"tally/verify"

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"tally/internal/base/wait"
 	"tally/internal/consensus"
-	"tally/internal/wait"
 	"tally/verify"
 )
 

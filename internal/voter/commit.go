@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"tally/internal/consensus"
-	"tally/internal/store"
+	"tally/internal/storage/store"
 	"tally/verify"
 )
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"tally/internal/logtest"
+	"tally/internal/testing/kit/logtest"
 )
 
 func TestAnExpectationIsMetOnceForItsSubmitterWhileItIsFresh(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"tally/internal/base/wait"
 	"tally/internal/consensus"
-	"tally/internal/wait"
 	"tally/verify"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"tally/internal/consensus"
-	"tally/internal/store"
+	"tally/internal/storage/store"
 	"tally/verify"
 )
 

@@ -10,9 +10,9 @@ import (
 	"slices"
 	"sync"
 
+	"tally/internal/base/wire"
 	"tally/internal/consensus"
-	"tally/internal/disk"
-	"tally/internal/wire"
+	"tally/internal/storage/disk"
 	"tally/verify"
 )
 

@@ -13,10 +13,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tally/internal/base/wait"
 	"tally/internal/consensus"
-	"tally/internal/frame"
-	"tally/internal/transport"
-	"tally/internal/wait"
+	"tally/internal/net/frame"
+	"tally/internal/net/transport"
 	"tally/verify"
 )
 

@@ -9,11 +9,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tally/internal/base/wait"
+	"tally/internal/base/wire"
 	"tally/internal/consensus"
-	"tally/internal/frame"
-	"tally/internal/transport"
-	"tally/internal/wait"
-	"tally/internal/wire"
+	"tally/internal/net/frame"
+	"tally/internal/net/transport"
 )
 
 const (

@@ -7,13 +7,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tally/internal/wait"
+	"tally/internal/base/wait"
 
 	"golang.org/x/sync/errgroup"
 
 	"tally/internal/consensus"
 	"tally/internal/replica"
-	"tally/internal/store"
+	"tally/internal/storage/store"
 	"tally/verify"
 )
 

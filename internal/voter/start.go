@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 
+	"tally/internal/base/signature"
+	"tally/internal/base/wait"
 	"tally/internal/consensus"
-	"tally/internal/disk"
-	"tally/internal/signature"
-	"tally/internal/store"
-	"tally/internal/wait"
+	"tally/internal/storage/disk"
+	"tally/internal/storage/store"
 	"tally/verify"
 )
 

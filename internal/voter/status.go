@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"tally/internal/base/wait"
 	"tally/internal/consensus"
-	"tally/internal/wait"
 )
 
 // Status is a voter's view of the cluster.

@@ -3,8 +3,8 @@ package voter
 import (
 	"time"
 
+	"tally/internal/base/wait"
 	"tally/internal/consensus"
-	"tally/internal/wait"
 	"tally/verify"
 )
 

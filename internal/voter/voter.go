@@ -17,13 +17,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tally/internal/alarm"
+	"tally/internal/base/alarm"
+	"tally/internal/base/wait"
 	"tally/internal/consensus"
-	"tally/internal/disk"
-	"tally/internal/mark"
+	"tally/internal/net/transport"
 	"tally/internal/replica"
-	"tally/internal/transport"
-	"tally/internal/wait"
+	"tally/internal/storage/disk"
+	"tally/internal/storage/mark"
 	"tally/verify"
 )
 

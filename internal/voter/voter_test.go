@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"tally/internal/consensus"
-	"tally/internal/disk"
-	"tally/internal/logtest"
-	"tally/internal/store"
+	"tally/internal/storage/disk"
+	"tally/internal/storage/store"
+	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )
 

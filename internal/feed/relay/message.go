@@ -1,6 +1,6 @@
 package relay
 
-import "tally/internal/wire"
+import "tally/internal/base/wire"
 
 // Bounds on what a peer may send.
 const (

@@ -17,11 +17,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tally/internal/disk"
-	"tally/internal/logtest"
-	"tally/internal/snapshot"
-	"tally/internal/store"
-	"tally/internal/testkit"
+	"tally/internal/replica/snapshot"
+	"tally/internal/storage/disk"
+	"tally/internal/storage/store"
+	"tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
 	"tally/machine"
 	"tally/verify"
 )

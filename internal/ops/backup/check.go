@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tally/internal/disk"
-	"tally/internal/snapshot"
-	"tally/internal/store"
+	"tally/internal/replica/snapshot"
+	"tally/internal/storage/disk"
+	"tally/internal/storage/store"
 	"tally/verify"
 )
 

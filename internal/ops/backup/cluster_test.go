@@ -8,8 +8,8 @@ import (
 
 	"tally/client"
 	"tally/internal/ops/operator"
-	"tally/internal/testkit"
-	"tally/internal/testkit/testcluster"
+	"tally/internal/testing/kit"
+	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"
 )
 

@@ -20,10 +20,10 @@ import (
 	"strings"
 	"time"
 
-	"tally/internal/disk"
-	"tally/internal/jsonfile"
-	"tally/internal/snapshot"
-	"tally/internal/store"
+	"tally/internal/base/jsonfile"
+	"tally/internal/replica/snapshot"
+	"tally/internal/storage/disk"
+	"tally/internal/storage/store"
 	"tally/verify"
 )
 

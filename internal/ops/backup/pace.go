@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"tally/internal/disk"
+	"tally/internal/storage/disk"
 )
 
 // busyRate, in bytes a second, is what a backup slows to on a busy machine. At three times the reference load it still gains on retention.

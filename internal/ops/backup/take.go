@@ -12,10 +12,10 @@ import (
 	"slices"
 	"time"
 
-	"tally/internal/disk"
-	"tally/internal/snapshot"
-	"tally/internal/store"
-	"tally/internal/wait"
+	"tally/internal/base/wait"
+	"tally/internal/replica/snapshot"
+	"tally/internal/storage/disk"
+	"tally/internal/storage/store"
 	"tally/verify"
 )
 

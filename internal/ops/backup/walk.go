@@ -6,8 +6,8 @@ import (
 	"iter"
 	"slices"
 
-	"tally/internal/pipeline"
-	"tally/internal/store"
+	"tally/internal/base/pipeline"
+	"tally/internal/storage/store"
 	"tally/verify"
 )
 

@@ -4,7 +4,7 @@ import (
 	"crypto/sha256"
 	"hash"
 
-	"tally/internal/wire"
+	"tally/internal/base/wire"
 	"tally/ledger"
 	"tally/verify"
 )

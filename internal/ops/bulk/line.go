@@ -10,7 +10,7 @@ import (
 	"unicode/utf8"
 
 	"tally/client"
-	"tally/internal/jsonfile"
+	"tally/internal/base/jsonfile"
 	"tally/ledger"
 	"tally/verify"
 )

@@ -14,12 +14,12 @@ import (
 	"sync"
 	"time"
 
-	"tally/internal/child"
-	"tally/internal/config"
-	"tally/internal/disk"
+	"tally/internal/base/child"
+	"tally/internal/base/wait"
+	"tally/internal/net/pki"
+	"tally/internal/node/config"
 	"tally/internal/ops/site"
-	"tally/internal/pki"
-	"tally/internal/wait"
+	"tally/internal/storage/disk"
 )
 
 // MaxLearners keeps a slip of the finger from starting thousands of processes.

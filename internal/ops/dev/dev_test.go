@@ -12,10 +12,10 @@ import (
 	"syscall"
 	"testing"
 
-	"tally/internal/cli"
+	"tally/internal/ops/cli"
 	"tally/internal/ops/dev"
 	"tally/internal/ops/operator"
-	"tally/internal/testkit/testcluster"
+	"tally/internal/testing/kit/testcluster"
 )
 
 type report struct {

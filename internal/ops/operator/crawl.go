@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"tally/internal/config"
-	"tally/internal/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/node/config"
 )
 
 // A learner names those below it, so these bounds are all that limits what a bad one can make a survey do.

@@ -14,15 +14,15 @@ import (
 	"strings"
 	"time"
 
-	"tally/internal/wait"
+	"tally/internal/base/wait"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
 
-	"tally/internal/gen/tallyv1"
-	"tally/internal/gen/tallyv1/tallyv1connect"
-	"tally/internal/pki"
-	"tally/internal/transport"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1/tallyv1connect"
+	"tally/internal/net/pki"
+	"tally/internal/net/transport"
 	"tally/verify"
 )
 

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
+	"tally/internal/net/pki"
 	"tally/internal/ops/operator"
-	"tally/internal/pki"
-	"tally/internal/testkit/testcluster"
+	"tally/internal/testing/kit/testcluster"
 )
 
 const exitFailed, exitUnavailable, exitUnhealthy = 1, 3, 6

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"tally/internal/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1"
 )
 
 // Replacement asks to give a seat to the candidate at an address.

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"tally/internal/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1"
 	"tally/verify"
 )
 

@@ -6,9 +6,9 @@ import (
 	"path/filepath"
 	"slices"
 
-	"tally/internal/config"
-	"tally/internal/jsonfile"
-	"tally/internal/pki"
+	"tally/internal/base/jsonfile"
+	"tally/internal/net/pki"
+	"tally/internal/node/config"
 )
 
 // maxAddresses is how many nodes of a kind new settings name. Any one that answers leads to the rest.

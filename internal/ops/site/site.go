@@ -19,9 +19,9 @@ import (
 	"slices"
 	"time"
 
-	"tally/internal/atomicfile"
-	"tally/internal/config"
-	"tally/internal/pki"
+	"tally/internal/base/atomicfile"
+	"tally/internal/net/pki"
+	"tally/internal/node/config"
 )
 
 // Site is an open operator's folder. It is locked until Close.

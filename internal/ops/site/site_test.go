@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
-	"tally/internal/config"
-	"tally/internal/pki"
-	"tally/internal/testkit"
+	"tally/internal/net/pki"
+	"tally/internal/node/config"
+	"tally/internal/testing/kit"
 )
 
 func newSite(t *testing.T) *Site {

@@ -17,12 +17,12 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"tally/client"
-	"tally/internal/cli"
-	"tally/internal/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/ops/cli"
 	"tally/internal/ops/operator"
 	"tally/internal/ops/statuspage"
-	"tally/internal/testkit/testcluster"
-	"tally/internal/testkit/testprogram"
+	"tally/internal/testing/kit/testcluster"
+	"tally/internal/testing/kit/testprogram"
 )
 
 var screenshots = flag.String("screenshots", "", "a folder to save screenshots in")

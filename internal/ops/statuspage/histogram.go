@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"tally/internal/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1"
 )
 
 // histogram is buckets in any order. Several may have the same bounds.

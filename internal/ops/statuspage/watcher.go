@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"tally/internal/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1"
 	"tally/internal/ops/operator"
 )
 

@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tally/internal/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1"
 	"tally/internal/ops/operator"
 )
 

@@ -9,11 +9,11 @@ import (
 	"path/filepath"
 	"slices"
 
-	"tally/internal/config"
-	"tally/internal/disk"
-	"tally/internal/jsonfile"
+	"tally/internal/base/jsonfile"
+	"tally/internal/net/pki"
+	"tally/internal/node/config"
 	"tally/internal/ops/site"
-	"tally/internal/pki"
+	"tally/internal/storage/disk"
 	"tally/internal/voter"
 	"tally/verify"
 )

@@ -6,11 +6,11 @@ import (
 	"testing"
 
 	"tally/client"
-	"tally/internal/config"
-	"tally/internal/jsonfile"
-	"tally/internal/logtest"
+	"tally/internal/base/jsonfile"
+	"tally/internal/node/config"
 	"tally/internal/ops/successor"
-	"tally/internal/testkit/testcluster"
+	"tally/internal/testing/kit/logtest"
+	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"
 	"tally/verify"
 )

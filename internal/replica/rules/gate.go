@@ -4,7 +4,7 @@
 package rules
 
 import (
-	"tally/internal/wire"
+	"tally/internal/base/wire"
 	"tally/verify"
 )
 

@@ -1,0 +1,99 @@
+// Package admin is what a node offers its operators: the admin service, Prometheus metrics, and liveness and
+// readiness. All of it derives from one description of the node, so the views cannot disagree.
+package admin
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"connectrpc.com/connect/v2"
+
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1/tallyv1connect"
+	"tally/internal/net/pki"
+)
+
+// Watchers are the roles that may read status and metrics.
+const Watchers = pki.Admin | pki.Reader | pki.Monitor
+
+// Service serves one node.
+type Service struct {
+	// Status describes the node. It must not wait for the disk or for other nodes.
+	Status func() *tallyv1.NodeStatus
+	// NotReady says why the node should get no traffic, or returns "".
+	NotReady func() string
+	// Voter is nil on a learner.
+	Voter Voter
+}
+
+// Voter carries out an admin's requests. Its errors are of type [*connect.Error].
+type Voter interface {
+	Swap(context.Context, *tallyv1.SwapRequest) (index uint64, err error)
+	Vouch(context.Context) error
+}
+
+// Register adds the admin service to rpc, and /metrics, /livez and /readyz to mux.
+func (s *Service) Register(rpc *connect.Server, mux *http.ServeMux) {
+	tallyv1connect.RegisterAdminServiceHandler(rpc, s)
+	mux.Handle("GET /metrics", Restrict(Watchers, metricsHandler(s.Status)))
+	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if reason := s.NotReady(); reason != "" {
+			http.Error(w, reason, http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ready")
+	})
+}
+
+// Restrict serves only callers that hold one of the roles.
+func Restrict(roles pki.Roles, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := pki.IdentityFrom(r.Context()).Require(roles); err != nil {
+			http.Error(w, err.Error(), http.StatusForbidden)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+func require(ctx context.Context, roles pki.Roles) error {
+	if err := pki.IdentityFrom(ctx).Require(roles); err != nil {
+		return connect.NewError(connect.CodePermissionDenied, err.Error())
+	}
+	return nil
+}
+
+// GetStatus implements the admin service.
+func (s *Service) GetStatus(ctx context.Context, _ *tallyv1.GetStatusRequest) (*tallyv1.GetStatusResponse, error) {
+	if err := require(ctx, Watchers); err != nil {
+		return nil, err
+	}
+	return &tallyv1.GetStatusResponse{Node: s.Status()}, nil
+}
+
+func (s *Service) requireAdminAndVoter(ctx context.Context) error {
+	err := require(ctx, pki.Admin)
+	if err == nil && s.Voter == nil {
+		return connect.NewError(connect.CodeFailedPrecondition, "this node is a learner; ask a voter")
+	}
+	return err
+}
+
+// Swap implements the admin service.
+func (s *Service) Swap(ctx context.Context, request *tallyv1.SwapRequest) (*tallyv1.SwapResponse, error) {
+	if err := s.requireAdminAndVoter(ctx); err != nil {
+		return nil, err
+	}
+	index, err := s.Voter.Swap(ctx, request)
+	return &tallyv1.SwapResponse{Index: index}, err
+}
+
+// Vouch implements the admin service.
+func (s *Service) Vouch(ctx context.Context, _ *tallyv1.VouchRequest) (*tallyv1.VouchResponse, error) {
+	if err := s.requireAdminAndVoter(ctx); err != nil {
+		return nil, err
+	}
+	return &tallyv1.VouchResponse{}, s.Voter.Vouch(ctx)
+}

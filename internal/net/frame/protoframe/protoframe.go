@@ -1,0 +1,61 @@
+// Package protoframe carries protobuf messages over a connection, one in each frame of package frame.
+// It bounds what it receives, and leaves deadlines and heartbeats to its callers.
+package protoframe
+
+import (
+	"encoding/binary"
+	"io"
+
+	"google.golang.org/protobuf/proto"
+
+	"tally/internal/net/frame"
+)
+
+// keptBuffer is the most memory that an idle direction of a Messages holds on to.
+const keptBuffer = 64 << 10
+
+// Messages is one end of a connection. One goroutine may send while another receives.
+type Messages[Out proto.Message, In any, InPointer interface {
+	*In
+	proto.Message
+}] struct {
+	Conn io.ReadWriter
+	// Limit is the largest frame to receive.
+	Limit int
+
+	out, in []byte
+}
+
+// Send writes a message with one call to Write.
+func (m *Messages[Out, In, InPointer]) Send(message Out) error {
+	const header = 4
+	framed, err := proto.MarshalOptions{}.MarshalAppend(append(m.out[:0], make([]byte, header)...), message)
+	if err != nil {
+		return err
+	}
+	if cap(framed) <= keptBuffer {
+		m.out = framed
+	}
+	binary.BigEndian.PutUint32(framed, uint32(len(framed)-header))
+	_, err = m.Conn.Write(framed)
+	return err
+}
+
+// Receive reads the next message. It gives io.EOF if the stream ends between two.
+func (m *Messages[Out, In, InPointer]) Receive() (*In, error) {
+	raw, err := m.ReceiveRaw()
+	if err != nil {
+		return nil, err
+	}
+	message := new(In)
+	return message, proto.Unmarshal(raw, InPointer(message))
+}
+
+// ReceiveRaw is Receive without the decoding. Its bytes are good until the next call of either.
+func (m *Messages[Out, In, InPointer]) ReceiveRaw() ([]byte, error) {
+	raw, err := frame.Read(m.Conn, m.in, m.Limit)
+	if err == nil && cap(raw) <= keptBuffer {
+		m.in = raw
+	}
+	return raw, err
+}

@@ -1,0 +1,215 @@
+package framedrpc
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"golang.org/x/sync/singleflight"
+	"google.golang.org/protobuf/proto"
+
+	"tally/internal/base/wire"
+	"tally/internal/net/frame"
+)
+
+const (
+	maxResponse = 16 << 20
+	// A connection is pinged this often, and closed after silentPings that bring nothing.
+	pingInterval = time.Second
+	silentPings  = 3
+)
+
+var errSilent = errors.New("the connection went silent")
+
+// Transport is a [connect.Transport] for unary calls to one server. It is safe for concurrent use.
+type Transport struct {
+	dial    func(context.Context) (net.Conn, error)
+	dialing singleflight.Group
+	link    atomic.Pointer[link]
+	ctx     context.Context
+	close   context.CancelFunc
+}
+
+// NewTransport returns a transport that dials when it has a call and no connection.
+// dial must give up by itself in bounded time.
+func NewTransport(dial func(context.Context) (net.Conn, error)) *Transport {
+	t := &Transport{dial: dial}
+	t.ctx, t.close = context.WithCancel(context.Background())
+	return t
+}
+
+// Close ends the connection, and fails every later call.
+func (t *Transport) Close() { t.close() }
+
+// NewClientStream implements [connect.Transport].
+func (t *Transport) NewClientStream(ctx context.Context, spec connect.Spec) (connect.ClientStream, error) {
+	return &clientCall{ctx: ctx, transport: t, procedure: spec.Procedure}, nil
+}
+
+// connect returns a working link, and whether it is new.
+func (t *Transport) connect(ctx context.Context) (_ *link, fresh bool, _ error) {
+	if l := t.link.Load(); l != nil && l.ctx.Err() == nil {
+		return l, false, nil
+	}
+	dialed := t.dialing.DoChan("", func() (any, error) {
+		if l := t.link.Load(); l != nil && l.ctx.Err() == nil {
+			return l, nil
+		}
+		conn, err := t.dial(t.ctx) // other calls share it, so it outlives this one
+		if err != nil {
+			return nil, err
+		}
+		l := newLink(t.ctx, conn)
+		t.link.Store(l)
+		return l, nil
+	})
+	select {
+	case <-ctx.Done():
+		return nil, true, ctx.Err()
+	case result := <-dialed:
+		l, _ := result.Val.(*link)
+		return l, true, result.Err
+	}
+}
+
+func (t *Transport) call(ctx context.Context, procedure string, request []byte) (response, error) {
+	for repeated := false; ; repeated = true {
+		l, fresh, err := t.connect(ctx)
+		if err != nil {
+			return response{}, err
+		}
+		r, err := l.call(ctx, procedure, request)
+		if err == nil || fresh || repeated || ctx.Err() != nil || errors.Is(err, errSilent) {
+			return r, err
+		}
+	}
+}
+
+// clientCall is the caller's view of one call.
+type clientCall struct {
+	ctx       context.Context
+	transport *Transport
+	procedure string
+	request   []byte
+}
+
+func (c *clientCall) SendHeaders() error { return nil }
+func (c *clientCall) CloseSend() error   { return nil }
+func (c *clientCall) Close() error       { return nil }
+
+func (c *clientCall) Send(message any) (err error) {
+	const header = 12
+	if c.request, err = proto.Marshal(message.(proto.Message)); header+len(c.procedure)+len(c.request) > maxRequest {
+		return connect.Errorf(connect.CodeInvalidArgument, "a request of %d bytes is over the limit of %d", len(c.request), maxRequest)
+	}
+	return err
+}
+
+func (c *clientCall) Receive(message any) error {
+	r, err := c.transport.call(c.ctx, c.procedure, c.request)
+	switch {
+	case err != nil:
+		return connect.NewError(connect.CodeUnavailable, err.Error()).WithCause(err)
+	case r.code != 0:
+		return connect.NewError(r.code, string(r.body)).WithRemote()
+	default:
+		return proto.Unmarshal(r.body, message.(proto.Message))
+	}
+}
+
+type response struct {
+	code connect.Code
+	body []byte
+}
+
+// link is one connection.
+type link struct {
+	ctx   context.Context // ends with it
+	end   context.CancelCauseFunc
+	out   *outbox
+	heard atomic.Bool
+
+	mu      sync.Mutex
+	lastTag uint64
+	calls   map[uint64]chan<- response
+}
+
+func newLink(ctx context.Context, conn net.Conn) *link {
+	l := &link{out: newOutbox(conn), calls: map[uint64]chan<- response{}}
+	l.ctx, l.end = context.WithCancelCause(ctx)
+	context.AfterFunc(l.ctx, func() { _ = conn.Close() })
+	go func() { l.end(l.read(conn)) }()
+	go l.watch()
+	return l
+}
+
+func (l *link) call(ctx context.Context, procedure string, request []byte) (response, error) {
+	answered := make(chan response, 1)
+	l.mu.Lock()
+	l.lastTag++
+	tag := l.lastTag
+	l.calls[tag] = answered
+	l.mu.Unlock()
+	l.out.send(tag, func(w *wire.Writer) {
+		w.Text(procedure)
+		w.Raw(request)
+	})
+	select {
+	case r := <-answered:
+		return r, nil
+	case <-l.ctx.Done():
+		return response{}, context.Cause(l.ctx)
+	case <-ctx.Done():
+		l.forget(tag)
+		return response{}, ctx.Err()
+	}
+}
+
+func (l *link) forget(tag uint64) chan<- response {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	answered := l.calls[tag]
+	delete(l.calls, tag)
+	return answered
+}
+
+func (l *link) read(conn net.Conn) error {
+	for in := bufio.NewReader(conn); ; {
+		raw, err := frame.Read(in, nil, maxResponse)
+		if err != nil {
+			return err
+		}
+		r := wire.NewReader(raw)
+		tag, got := r.U64(), response{connect.Code(r.U32()), r.Rest()}
+		if err := r.Err(); err != nil {
+			return err
+		}
+		l.heard.Store(true)
+		if answered := l.forget(tag); answered != nil {
+			answered <- got
+		}
+	}
+}
+
+// watch closes a connection that goes silent without closing.
+func (l *link) watch() {
+	ticker := time.NewTicker(pingInterval)
+	defer ticker.Stop()
+	for silent := 0; silent <= silentPings; {
+		select {
+		case <-l.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if silent++; l.heard.Swap(false) {
+			silent = 0
+		}
+		go l.out.send(0, func(w *wire.Writer) { w.Text("") }) // the write may block
+	}
+	l.end(errSilent)
+}

@@ -1,0 +1,98 @@
+// Package framedrpc carries unary RPCs over one connection of plain frames, at a fraction of the
+// cost of HTTP/2. It is a transport for the RPC library, so the same generated clients and
+// handlers run over it.
+//
+// A request is a tag of eight bytes, the procedure behind its length, and the message. A response
+// is that tag, a code of four bytes, and the message or the error's text. Responses come in any
+// order. A request with no procedure is a ping.
+//
+// Calls must be safe to repeat: one that meets a broken connection is sent once more.
+package framedrpc
+
+import (
+	"encoding/binary"
+	"net"
+	"sync"
+
+	"tally/internal/base/wire"
+)
+
+// keptBuffer is the most memory that an idle outbox holds on to.
+const keptBuffer = 64 << 10
+
+// outbox writes frames for many goroutines. Frames that come during a write share the next one.
+type outbox struct {
+	conn net.Conn
+
+	mu      sync.Mutex
+	drained sync.Cond
+	waiting wire.Writer
+	spare   []byte
+	writing bool
+}
+
+func newOutbox(conn net.Conn) *outbox {
+	o := &outbox{conn: conn}
+	o.drained.L = &o.mu
+	return o
+}
+
+// send writes a frame of a tag and what fill appends.
+func (o *outbox) send(tag uint64, fill func(*wire.Writer)) {
+	o.add(tag, fill)
+	o.flush()
+}
+
+// add is send that leaves the frame for the next flush.
+func (o *outbox) add(tag uint64, fill func(*wire.Writer)) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	start := len(o.waiting)
+	o.waiting.U32(0)
+	o.waiting.U64(tag)
+	fill(&o.waiting)
+	binary.BigEndian.PutUint32(o.waiting[start:], uint32(len(o.waiting)-start-4))
+}
+
+// flush has the waiting frames written. A failed write closes the connection, which its reader then reports.
+func (o *outbox) flush() {
+	o.mu.Lock()
+	first := !o.writing && len(o.waiting) > 0
+	o.writing = o.writing || first
+	o.mu.Unlock()
+	// The first write is this goroutine's, which saves a wake-up. It does not stay for other people's.
+	if first && o.writeWaiting() {
+		go func() {
+			for more := true; more; {
+				more = o.writeWaiting()
+			}
+		}()
+	}
+}
+
+func (o *outbox) writeWaiting() (more bool) {
+	o.mu.Lock()
+	frames := o.waiting
+	o.waiting, o.spare = o.spare, nil
+	o.mu.Unlock()
+	if _, err := o.conn.Write(frames); err != nil {
+		_ = o.conn.Close()
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if cap(frames) <= keptBuffer {
+		o.spare = frames[:0]
+	}
+	o.writing = len(o.waiting) > 0
+	o.drained.Signal()
+	return o.writing
+}
+
+// awaitRoom returns once no more than limit bytes wait to be written.
+func (o *outbox) awaitRoom(limit int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for len(o.waiting) > limit {
+		o.drained.Wait()
+	}
+}

@@ -1,0 +1,127 @@
+package framedrpc
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	"tally/internal/base/wait"
+	"tally/internal/base/wire"
+	"tally/internal/net/frame"
+)
+
+const (
+	maxRequest = 64 << 10
+	maxCalls   = 1024    // in progress on one connection; more are refused
+	maxUnsent  = 4 << 20 // past this, a caller that does not read is not read from
+	maxIdle    = time.Minute
+)
+
+// Quick reports whether a call is sure to be answered in a moment. Such calls run one after another
+// on the goroutine that reads them, and those that arrived together are answered in one write.
+type Quick func(procedure string, request []byte) bool
+
+// server is the answering end of one connection.
+type server struct {
+	ctx      context.Context
+	rpc      *connect.Server
+	quick    Quick
+	unary    map[string]bool
+	out      *outbox
+	handlers *wait.Crew
+	calls    atomic.Int32 // in progress
+}
+
+// Serve answers calls to the unary methods of rpc, until the connection fails.
+// The handlers' contexts derive from ctx.
+func Serve(ctx context.Context, conn net.Conn, rpc *connect.Server, quick Quick) {
+	ctx, cancel := context.WithCancel(ctx)
+	s := &server{ctx: ctx, rpc: rpc, quick: quick, unary: map[string]bool{}, out: newOutbox(conn), handlers: wait.NewCrew(ctx)}
+	for spec := range rpc.Specs() {
+		s.unary[spec.Procedure] = spec.StreamType == connect.StreamTypeUnary
+	}
+	defer func() {
+		cancel()
+		_ = conn.Close()
+		s.handlers.Wait()
+	}()
+	in := bufio.NewReader(conn)
+	for renewed := (time.Time{}); ; {
+		if !frame.Buffered(in) {
+			s.out.flush()
+			s.out.awaitRoom(maxUnsent)
+		}
+		if time.Since(renewed) > maxIdle/2 {
+			renewed = time.Now()
+			_ = conn.SetDeadline(renewed.Add(maxIdle)) // if it fails, so does the read
+		}
+		raw, err := frame.Read(in, nil, maxRequest)
+		r := wire.NewReader(raw)
+		tag, procedure, request := r.U64(), r.Text(), r.Rest()
+		if err != nil || r.Err() != nil {
+			return
+		}
+		s.start(tag, procedure, request)
+	}
+}
+
+// start answers a call, or has another goroutine answer it. The caller flushes.
+func (s *server) start(tag uint64, procedure string, request []byte) {
+	call := &serverCall{request: request}
+	switch {
+	case procedure == "":
+		s.respond(tag, nil, nil)
+	case !s.unary[procedure]:
+		s.respond(tag, nil, connect.Errorf(connect.CodeUnimplemented, "this node has no call %.100q", procedure))
+	case s.quick(procedure, request):
+		err := s.rpc.Call(s.ctx, procedure, nil, call)
+		s.respond(tag, call.response, err)
+	case s.calls.Load() == maxCalls:
+		s.respond(tag, nil, connect.Errorf(connect.CodeResourceExhausted, "%d calls are in progress on this connection", maxCalls))
+	default:
+		s.calls.Add(1)
+		s.handlers.Go(func() {
+			err := s.rpc.Call(s.ctx, procedure, nil, call)
+			s.calls.Add(-1)
+			s.respond(tag, call.response, err)
+			s.out.flush()
+		})
+	}
+}
+
+func (s *server) respond(tag uint64, body []byte, err error) {
+	var code connect.Code
+	if err != nil {
+		code, body = connect.CodeOf(err), nil
+		if coded, ok := errors.AsType[*connect.Error](err); ok {
+			body = []byte(coded.Message())
+		}
+	}
+	s.out.add(tag, func(w *wire.Writer) {
+		w.U32(uint32(code))
+		w.Raw(body)
+	})
+}
+
+// serverCall is the handler's view of one call.
+type serverCall struct{ request, response []byte }
+
+func (c *serverCall) Receive(message any) error {
+	if err := proto.Unmarshal(c.request, message.(proto.Message)); err != nil {
+		return connect.NewError(connect.CodeInvalidArgument, err.Error())
+	}
+	return nil
+}
+
+func (c *serverCall) SendHeaders() error { return nil }
+
+func (c *serverCall) Send(message any) (err error) {
+	c.response, err = proto.Marshal(message.(proto.Message))
+	return err
+}

@@ -1,0 +1,276 @@
+package pki
+
+import (
+	"crypto"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/json"
+	"fmt"
+	"math/big"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"tally/internal/base/atomicfile"
+)
+
+// Files of an authority's folder.
+const (
+	// AuthorityFile holds the authority's keys and what it has issued. It stays with the operator.
+	AuthorityFile = "authority.json"
+	// CAFile is public, and goes to every node and client.
+	CAFile = "ca.pem"
+)
+
+const (
+	// DefaultLifetime is how long a certificate lasts unless the request says otherwise.
+	DefaultLifetime = 365 * 24 * time.Hour
+
+	authorityLifetime = 10 * DefaultLifetime
+	authorityVersion  = 1
+	// Certificates start in the past so that a host with a slow clock accepts them.
+	backdate = 24 * time.Hour
+)
+
+// Authority issues and revokes a cluster's certificates. Every change is saved before its method returns,
+// and rewrites the CA file beside it. Its folder is locked until Close. It is not safe for concurrent use.
+type Authority struct {
+	dir   string
+	lock  *flock.Flock
+	state authorityState
+}
+
+type authorityState struct {
+	Version int    `json:"version"`
+	Cluster string `json:"cluster"`
+	// Signers holds one key pair, or the old and the new during a rotation. The last one issues.
+	Signers []signer `json:"signers"`
+	Issued  []Issued `json:"issued"`
+	// Former holds the names whose records went with a retired authority.
+	Former []string `json:"former,omitempty"`
+}
+
+type signer struct {
+	Number      int    `json:"number"`
+	Certificate []byte `json:"certificate"`
+	Key         []byte `json:"key"`
+}
+
+// Issued is the authority's record of one certificate.
+type Issued struct {
+	Name    string    `json:"name"`
+	Roles   []string  `json:"roles"`
+	Hosts   []string  `json:"hosts,omitempty"`
+	Serial  string    `json:"serial"`
+	CA      int       `json:"ca"`
+	Expires time.Time `json:"expires"`
+	Revoked time.Time `json:"revoked,omitzero"`
+}
+
+// CreateAuthority founds an authority in dir. The cluster id only labels it, for error messages.
+func CreateAuthority(dir, cluster string) (*Authority, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	return withLock(dir, func(a *Authority) error {
+		if _, err := os.Stat(filepath.Join(dir, AuthorityFile)); err == nil {
+			return fmt.Errorf("%s already holds an authority", dir)
+		}
+		a.state = authorityState{Version: authorityVersion, Cluster: cluster}
+		return a.addSigner(1)
+	})
+}
+
+// OpenAuthority opens the authority in dir, waiting for any other command that has it open.
+func OpenAuthority(dir string) (*Authority, error) {
+	return withLock(dir, func(a *Authority) error {
+		path := filepath.Join(dir, AuthorityFile)
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return fmt.Errorf("no authority here; name the folder that tally init made: %w", err)
+		}
+		if err := json.Unmarshal(data, &a.state); err != nil {
+			return fmt.Errorf("%s is damaged: %w", path, err)
+		}
+		if a.state.Version != authorityVersion || len(a.state.Signers) == 0 {
+			return fmt.Errorf("%s is not an authority of version %d", path, authorityVersion)
+		}
+		return nil
+	})
+}
+
+func withLock(dir string, load func(*Authority) error) (*Authority, error) {
+	a := &Authority{dir: dir, lock: flock.New(dir, flock.SetFlag(os.O_RDONLY))}
+	if err := a.lock.Lock(); err != nil {
+		return nil, fmt.Errorf("no authority here; name the folder that tally init made: %w", err)
+	}
+	if err := load(a); err != nil {
+		a.Close()
+		return nil, err
+	}
+	return a, nil
+}
+
+// Close unlocks the folder.
+func (a *Authority) Close() { _ = a.lock.Close() }
+
+// Issued lists the certificates of the authorities still trusted, oldest first.
+func (a *Authority) Issued() []Issued { return slices.Clone(a.state.Issued) }
+
+// EverIssued reports whether a name has had a certificate, valid or not.
+func (a *Authority) EverIssued(name string) bool {
+	return slices.Contains(a.state.Former, name) || slices.ContainsFunc(a.state.Issued, func(issued Issued) bool { return issued.Name == name })
+}
+
+// Issue makes a key and a certificate, and writes both to the credential file at path.
+func (a *Authority) Issue(request Request, path string) (Issued, error) {
+	template, err := request.template()
+	if err != nil {
+		return Issued{}, err
+	}
+	issuer := a.state.Signers[len(a.state.Signers)-1]
+	parent, parentKey, err := issuer.parse()
+	if err != nil {
+		return Issued{}, err
+	}
+	if template.NotAfter.After(parent.NotAfter) {
+		template.NotAfter = parent.NotAfter
+	}
+	certificate, key, err := certify(template, parent, parentKey)
+	if err != nil {
+		return Issued{}, err
+	}
+	issued := Issued{Name: request.Name, Roles: request.Roles.Names(), Hosts: request.Hosts,
+		Serial: Serial(certificate), CA: issuer.Number, Expires: certificate.NotAfter}
+	// The record comes first: a crash must not leave a certificate that cannot be revoked.
+	a.state.Issued = append(a.state.Issued, issued)
+	if err := a.save(); err != nil {
+		return Issued{}, err
+	}
+	return issued, atomicfile.Write(path, append(encodePEM(blockCertificate, certificate.Raw), encodePEM(blockKey, key)...), 0o600)
+}
+
+// Revoke revokes every certificate with this name, or the one with this serial number, and returns them.
+// It takes effect on each node when the new CA file reaches it.
+func (a *Authority) Revoke(nameOrSerial string) ([]Issued, error) {
+	var revoked []Issued
+	for i := range a.state.Issued {
+		issued := &a.state.Issued[i]
+		if issued.Name != nameOrSerial && issued.Serial != nameOrSerial {
+			continue
+		}
+		if issued.Revoked.IsZero() {
+			issued.Revoked = time.Now().UTC().Truncate(time.Second)
+		}
+		revoked = append(revoked, *issued)
+	}
+	if len(revoked) == 0 {
+		return nil, fmt.Errorf("no certificate has the name or serial %q; see: tally credentials list", nameOrSerial)
+	}
+	return revoked, a.save()
+}
+
+// Latest returns the newest unrevoked certificate of each name, in the order the names first appeared.
+func (a *Authority) Latest() []Issued {
+	var latest []Issued
+	position := map[string]int{}
+	for _, issued := range a.state.Issued {
+		if !issued.Revoked.IsZero() {
+			continue
+		}
+		if i, seen := position[issued.Name]; seen {
+			latest[i] = issued
+			continue
+		}
+		position[issued.Name] = len(latest)
+		latest = append(latest, issued)
+	}
+	return latest
+}
+
+func (a *Authority) addSigner(number int) error {
+	certificate, key, err := certify(&x509.Certificate{
+		Subject:  pkix.Name{CommonName: fmt.Sprintf("Tally CA %d", number), Organization: []string{a.state.Cluster}},
+		NotAfter: time.Now().Add(authorityLifetime),
+		KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
+		IsCA:     true, BasicConstraintsValid: true, MaxPathLenZero: true,
+	}, nil, nil)
+	if err != nil {
+		return err
+	}
+	a.state.Signers = append(a.state.Signers, signer{Number: number, Certificate: certificate.Raw, Key: key})
+	return a.save()
+}
+
+func (s signer) parse() (*x509.Certificate, crypto.Signer, error) {
+	certificate, err := x509.ParseCertificate(s.Certificate)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s is damaged: %w", AuthorityFile, err)
+	}
+	parsed, err := x509.ParsePKCS8PrivateKey(s.Key)
+	key, ok := parsed.(crypto.Signer)
+	if err != nil || !ok {
+		return nil, nil, fmt.Errorf("%s is damaged: the key of CA %d cannot be read", AuthorityFile, s.Number)
+	}
+	return certificate, key, nil
+}
+
+func (a *Authority) save() error {
+	var public []byte
+	for _, s := range a.state.Signers {
+		list, err := a.revocationList(s)
+		if err != nil {
+			return err
+		}
+		public = slices.Concat(public, encodePEM(blockCertificate, s.Certificate), list)
+	}
+	private, err := json.MarshalIndent(a.state, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := atomicfile.Write(filepath.Join(a.dir, AuthorityFile), private, 0o600); err != nil {
+		return err
+	}
+	// Signatures are random, so rewriting an unchanged list would make every copy of the file look stale.
+	path := filepath.Join(a.dir, CAFile)
+	if sameTrust(path, public) {
+		return nil
+	}
+	return atomicfile.Write(path, public, 0o644)
+}
+
+func sameTrust(path string, public []byte) bool {
+	data, err := readPEM(path)
+	if err != nil {
+		return false
+	}
+	before, err := parseRoots(data)
+	after, _ := parseRoots(public)
+	return err == nil && after != nil && before.pool.Equal(after.pool) && len(before.revoked) == len(after.revoked)
+}
+
+// revocationList returns the PEM list of what s has revoked, or nothing if that is empty.
+func (a *Authority) revocationList(s signer) ([]byte, error) {
+	var entries []x509.RevocationListEntry
+	for _, issued := range a.state.Issued {
+		if serial, ok := new(big.Int).SetString(issued.Serial, 16); ok && issued.CA == s.Number && !issued.Revoked.IsZero() {
+			entries = append(entries, x509.RevocationListEntry{SerialNumber: serial, RevocationTime: issued.Revoked})
+		}
+	}
+	if len(entries) == 0 {
+		return nil, nil
+	}
+	certificate, key, err := s.parse()
+	if err != nil {
+		return nil, err
+	}
+	der, err := x509.CreateRevocationList(rand.Reader, &x509.RevocationList{
+		RevokedCertificateEntries: entries, Number: big.NewInt(int64(len(entries))),
+		ThisUpdate: time.Now(), NextUpdate: certificate.NotAfter,
+	}, certificate, key)
+	return encodePEM(blockRevocations, der), err
+}

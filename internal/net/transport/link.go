@@ -1,0 +1,202 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tally/internal/net/pki"
+	"tally/internal/net/tcp"
+)
+
+// link is the raw connection under TLS. It counts bytes, remembers who is at the far end, and can gather
+// the records of one large write into one system call.
+type link struct {
+	net.Conn
+	transport *Transport
+
+	peer        pki.Identity
+	certificate atomic.Pointer[x509.Certificate] // the peer's; set after peer, once the handshake is done
+	validUnder  atomic.Pointer[string]           // the digest of the CA file that last accepted the certificate
+	closeAt     atomic.Pointer[time.Time]        // set once the certificate is found to be no longer valid
+
+	writeMu  sync.Mutex
+	gathered *[]byte // non-nil while writes are held back
+}
+
+func (t *Transport) track(raw net.Conn) *link {
+	l := &link{Conn: raw, transport: t}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.links[l] = struct{}{}
+	return l
+}
+
+func (t *Transport) connections() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.links)
+}
+
+func (t *Transport) openLinks() []*link {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.Collect(maps.Keys(t.links))
+}
+
+func (l *link) handshake(ctx context.Context, secure *tls.Conn) (err error) {
+	l.validUnder.Store(new(l.transport.config.Credentials.Status().CADigest))
+	if err := secure.HandshakeContext(ctx); err != nil {
+		return err
+	}
+	certificate := secure.ConnectionState().PeerCertificates[0]
+	l.peer, err = pki.IdentityOf(certificate)
+	l.certificate.Store(certificate)
+	return err
+}
+
+func (l *link) Read(p []byte) (int, error) {
+	n, err := l.Conn.Read(p)
+	l.transport.received.Add(uint64(n))
+	return n, err
+}
+
+func (l *link) Write(p []byte) (int, error) {
+	l.writeMu.Lock()
+	defer l.writeMu.Unlock()
+	if l.gathered != nil {
+		*l.gathered = append(*l.gathered, p...)
+		return len(p), nil
+	}
+	return l.send(p)
+}
+
+func (l *link) send(p []byte) (int, error) {
+	n, err := l.Conn.Write(p)
+	l.transport.sent.Add(uint64(n))
+	return n, err
+}
+
+func (l *link) Close() error {
+	l.transport.mu.Lock()
+	delete(l.transport.links, l)
+	raw := l.Conn // see Replace
+	l.transport.mu.Unlock()
+	return raw.Close()
+}
+
+// Replace runs conn's TLS over what replace makes of the raw connection under it, unless that
+// fails. Nothing may be reading or writing conn meanwhile.
+func Replace[Raw net.Conn](conn *Conn, replace func(net.Conn) (Raw, error)) (Raw, error) {
+	l := conn.stream.link
+	l.transport.mu.Lock()
+	defer l.transport.mu.Unlock()
+	raw, err := replace(l.Conn)
+	if err == nil {
+		l.Conn = raw
+	}
+	return raw, err
+}
+
+const (
+	recordSize = 16 << 10
+	gatherSize = 256 << 10
+)
+
+var gatherBuffers = sync.Pool{New: func() any { return new(make([]byte, 0, gatherSize+recordSize)) }}
+
+func (l *link) gather() {
+	l.writeMu.Lock()
+	defer l.writeMu.Unlock()
+	if l.gathered == nil {
+		l.gathered = gatherBuffers.Get().(*[]byte)
+	}
+}
+
+// flush sends what was gathered, and reports whether that is all gone. Unless it is patient, it leaves what would have to wait.
+func (l *link) flush(patient bool) (done bool, err error) {
+	l.writeMu.Lock()
+	defer l.writeMu.Unlock()
+	if l.gathered == nil {
+		return true, nil
+	}
+	if all := *l.gathered; patient {
+		_, err = l.send(all)
+	} else {
+		n := tcp.Offer(l.Conn, all)
+		if l.transport.sent.Add(uint64(n)); n < len(all) {
+			*l.gathered = append(all[:0], all[n:]...)
+			return false, nil
+		}
+	}
+	*l.gathered = (*l.gathered)[:0]
+	gatherBuffers.Put(l.gathered)
+	l.gathered = nil
+	return true, err
+}
+
+// stream is TLS over a link. Left alone, crypto/tls makes a system call for every 16 KiB record.
+type stream struct {
+	*tls.Conn
+	link *link
+
+	mu     sync.Mutex
+	behind bool  // the link holds the rest of an Offer
+	broken error // a failed flush may have torn a record, so nothing can follow it
+}
+
+func newConn(secure *tls.Conn, l *link) *Conn {
+	s := &stream{Conn: secure, link: l}
+	return &Conn{Conn: s, Peer: l.peer, stream: s}
+}
+
+func (s *stream) Write(p []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.behind {
+		s.behind = false
+		_, err := s.link.flush(true)
+		s.broken = errors.Join(s.broken, err)
+	}
+	if s.broken == nil && len(p) <= recordSize {
+		return s.Conn.Write(p)
+	}
+	written := 0
+	for s.broken == nil && written < len(p) {
+		part := p[written:min(len(p), written+gatherSize)]
+		if s.writeGathered(part, true); s.broken == nil {
+			written += len(part)
+		}
+	}
+	return written, s.broken
+}
+
+func (s *stream) writeGathered(p []byte, patient bool) {
+	s.link.gather()
+	_, err := s.Conn.Write(p)
+	done, flushErr := s.link.flush(patient)
+	s.behind, s.broken = !done, errors.Join(err, flushErr)
+}
+
+// Offer is a Write that does not wait for the peer. It takes all of p, and reports whether that has gone.
+// If not, the next Write, which may be empty, sends the rest or returns the error.
+func (c *Conn) Offer(p []byte) bool {
+	s := c.stream
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.broken == nil {
+		s.writeGathered(p, false)
+	}
+	return s.broken == nil && !s.behind
+}
+
+// Close skips TLS's closing alert, which blocks for seconds when the peer has stopped reading.
+// The protocols frame their messages, so they notice a cut without it.
+func (s *stream) Close() error { return s.link.Close() }

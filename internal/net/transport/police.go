@@ -1,0 +1,54 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"tally/internal/net/pki"
+)
+
+// When a certificate expires or its authority is retired, its connection lasts for lapseGrace, so that requests
+// in flight finish, plus a random part of lapseSpread, so that a node's links do not all drop at once.
+// A revoked certificate gets neither.
+const lapseGrace, lapseSpread = 5 * time.Second, 10 * time.Second
+
+// police closes connections whose certificate is no longer valid, until ctx ends.
+func (t *Transport) police(ctx context.Context) {
+	ticker := time.NewTicker(pki.ReloadInterval / 4)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case now := <-ticker.C:
+			digest := t.config.Credentials.Status().CADigest
+			for _, l := range t.openLinks() {
+				if l.inDoubt(digest, now) {
+					t.recheck(l, digest, now)
+				}
+			}
+		}
+	}
+}
+
+// inDoubt is cheap, unlike verifying the certificate again.
+func (l *link) inDoubt(digest string, now time.Time) bool {
+	certificate := l.certificate.Load()
+	return certificate != nil && (*l.validUnder.Load() != digest || now.After(certificate.NotAfter))
+}
+
+func (t *Transport) recheck(l *link, digest string, now time.Time) {
+	_, err := t.config.Credentials.Verify(l.certificate.Load())
+	if err == nil {
+		l.validUnder.Store(&digest)
+		l.closeAt.Store(nil)
+		return
+	}
+	l.closeAt.CompareAndSwap(nil, new(now.Add(lapseGrace+rand.N(lapseSpread))))
+	if errors.Is(err, pki.ErrRevoked) || now.After(*l.closeAt.Load()) {
+		t.config.Logger.Warn("closing a connection", "peer", l.peer.Name, "reason", err)
+		_ = l.Close()
+	}
+}

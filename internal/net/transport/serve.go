@@ -1,0 +1,242 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"tally/internal/net/pki"
+)
+
+// Past these bounds a new connection is closed at once. Handshakes have their own bound so that strangers,
+// who cannot finish one, cannot use up the connections of those who can.
+const (
+	maxHandshakes  = 4096
+	maxConnections = 32768
+)
+
+// Handle sets the function that serves one protocol. It runs in a goroutine of its own for each connection,
+// which is closed when it returns. It must return once the connection fails.
+func (t *Transport) Handle(protocol string, handler func(*Conn)) {
+	if _, known := callers[protocol]; !known {
+		panic("transport: no roles are listed for protocol " + protocol)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.handlers[protocol] = handler
+}
+
+// Serve accepts connections until ctx ends, then closes the listener and every connection, and waits for the
+// protocol handlers. HTTP requests go to web (nil answers 404) with the caller in [pki.IdentityFrom].
+func (t *Transport) Serve(ctx context.Context, listener net.Listener, web http.Handler) error {
+	ctx, cancel := context.WithCancel(ctx)
+	s := &server{
+		Transport:  t,
+		tls:        t.config.Credentials.ServerConfig(append(slices.Sorted(maps.Keys(callers)), "h2", "http/1.1")...),
+		web:        &handoff{conns: make(chan net.Conn), done: ctx.Done(), addr: listener.Addr()},
+		handshakes: make(chan struct{}, maxHandshakes),
+	}
+	s.tls.GetConfigForClient = paceFeed(ctx)
+	httpServer := t.httpServer(web)
+	s.tasks.Go(func() { _ = httpServer.Serve(s.web) })
+	s.tasks.Go(func() { t.police(ctx) })
+	s.tasks.Go(func() {
+		<-ctx.Done()
+		_ = listener.Close()
+	})
+	err := s.accept(ctx, listener)
+	cancel()
+	for _, l := range t.openLinks() {
+		_ = l.Close()
+	}
+	_ = httpServer.Close()
+	s.tasks.Wait()
+	return err
+}
+
+// paceFeed delays learners' handshakes before their costly part, so that a herd takes a fraction of one core
+// and never stands in the way of a voter or a client.
+func paceFeed(ctx context.Context) func(*tls.ClientHelloInfo) (*tls.Config, error) {
+	const perSecond, burst = 500, 32
+	limiter := rate.NewLimiter(perSecond, burst)
+	return func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if !slices.Contains(hello.SupportedProtos, Feed) {
+			return nil, nil
+		}
+		return nil, limiter.Wait(ctx)
+	}
+}
+
+type server struct {
+	*Transport
+	tls        *tls.Config
+	web        *handoff
+	handshakes chan struct{}
+	tasks      sync.WaitGroup
+}
+
+func (s *server) accept(ctx context.Context, listener net.Listener) error {
+	for {
+		raw, err := listener.Accept()
+		switch {
+		case err == nil:
+			s.admit(ctx, raw)
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default: // most likely out of file descriptors, which passes
+			s.noteRefusal(listener.Addr(), err)
+			time.Sleep(50 * time.Millisecond)
+		}
+	}
+}
+
+func (s *server) admit(ctx context.Context, raw net.Conn) {
+	if len(s.handshakes) == maxHandshakes || s.connections() >= maxConnections {
+		s.noteRefusal(raw.RemoteAddr(), errors.New("too many connections"))
+		_ = raw.Close()
+		return
+	}
+	s.handshakes <- struct{}{}
+	l := s.track(raw)
+	s.tasks.Go(func() {
+		if err := s.serve(ctx, l); err != nil {
+			_ = l.Close()
+			// A caller that hangs up before the handshake is a port probe or a cancelled dial.
+			if ctx.Err() == nil && !errors.Is(err, io.EOF) {
+				s.noteRefusal(raw.RemoteAddr(), err)
+			}
+		}
+	})
+}
+
+func (t *Transport) noteRefusal(from net.Addr, reason error) {
+	t.refused.Add(1)
+	t.refusals.Do(func() { t.config.Logger.Warn("refused a connection", "from", from.String(), "reason", reason) })
+}
+
+func (s *server) serve(ctx context.Context, l *link) error {
+	secure := tls.Server(l, s.tls)
+	_ = l.SetDeadline(time.Now().Add(handshakeTimeout))
+	err := l.handshake(context.Background(), secure)
+	if err != nil {
+		linger(l)
+	}
+	<-s.handshakes
+	if err != nil {
+		return err
+	}
+	protocol := secure.ConnectionState().NegotiatedProtocol
+	if _, own := callers[protocol]; !own {
+		_ = l.SetDeadline(time.Time{})
+		select {
+		case s.web.conns <- secure:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	handler, err := s.answerGreeting(secure, l.peer, protocol)
+	if err != nil {
+		return err
+	}
+	_ = l.SetDeadline(time.Time{})
+	handler(newConn(secure, l))
+	_ = l.Close()
+	return nil
+}
+
+// linger lets a refused caller read why. In TLS 1.3 it is already sending, and closing on unread bytes would
+// reset the connection and lose the alert.
+func linger(l *link) {
+	_ = l.SetDeadline(time.Now().Add(time.Second))
+	_, _ = io.CopyN(io.Discard, l, 64<<10)
+}
+
+func (s *server) answerGreeting(conn net.Conn, caller pki.Identity, protocol string) (func(*Conn), error) {
+	cluster, err := readText(conn)
+	if err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	handler := s.handlers[protocol]
+	s.mu.Unlock()
+	err = caller.Require(callers[protocol])
+	switch {
+	case cluster != s.config.Cluster:
+		err = otherCluster(s.config.Cluster, cluster)
+	case err == nil && handler == nil:
+		err = fmt.Errorf("%s does not serve %s", s.Identity(), protocol)
+	}
+	if err != nil {
+		_ = writeText(conn, err.Error())
+		return nil, err
+	}
+	return handler, writeText(conn, "")
+}
+
+type linkKey struct{}
+
+func (t *Transport) httpServer(web http.Handler) *http.Server {
+	if web == nil {
+		web = http.NotFoundHandler()
+	}
+	return &http.Server{
+		ReadHeaderTimeout: handshakeTimeout,
+		IdleTimeout:       5 * time.Minute,
+		MaxHeaderBytes:    32 << 10,
+		ErrorLog:          slog.NewLogLogger(t.config.Logger.Handler(), slog.LevelDebug),
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 1024, SendPingTimeout: 30 * time.Second, WriteByteTimeout: time.Minute},
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			l := conn.(*tls.Conn).NetConn().(*link)
+			return context.WithValue(pki.WithIdentity(ctx, l.peer), linkKey{}, l)
+		},
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set(ClusterHeader, t.config.Cluster)
+			if r.Context().Value(linkKey{}).(*link).closeAt.Load() != nil {
+				// The caller finishes this request, then reconnects with its current certificate.
+				w.Header().Set("Connection", "close")
+			}
+			if theirs := r.Header.Get(ClusterHeader); theirs != "" && theirs != t.config.Cluster {
+				w.Header().Set("Content-Type", "application/json")
+				w.WriteHeader(http.StatusBadRequest)
+				// This is the shape of the API's own errors, so its clients show the message.
+				_ = json.NewEncoder(w).Encode(map[string]string{"code": "failed_precondition", "message": otherCluster(t.config.Cluster, theirs).Error()})
+				return
+			}
+			web.ServeHTTP(w, r)
+		}),
+	}
+}
+
+// handoff is the listener through which net/http receives connections that have finished their handshake.
+type handoff struct {
+	conns chan net.Conn
+	done  <-chan struct{}
+	addr  net.Addr
+}
+
+func (h *handoff) Accept() (net.Conn, error) {
+	select {
+	case conn := <-h.conns:
+		return conn, nil
+	case <-h.done:
+		return nil, net.ErrClosed
+	}
+}
+
+func (h *handoff) Close() error   { return nil }
+func (h *handoff) Addr() net.Addr { return h.addr }

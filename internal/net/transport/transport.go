@@ -1,0 +1,183 @@
+// Package transport connects nodes and clients over one TLS 1.3 port a node.
+//
+// Both ends of every connection hold a valid certificate. ALPN splits the port between HTTP and Tally's own
+// protocols. A [Conn] exists only once both ends have agreed on the cluster id and the caller's role may use
+// the protocol. A connection whose certificate is later revoked, expires or loses its authority is closed.
+//
+// Callers bring their own framing, deadlines and heartbeats.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/url"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/proxy"
+	"golang.org/x/time/rate"
+
+	"tally/internal/net/pki"
+	"tally/internal/net/tcp"
+)
+
+// The protocols that share a node's port with HTTP.
+const (
+	Peer     = "tally-peer/1"
+	Feed     = "tally-feed/1"
+	Submit   = "tally-submit/1"
+	Read     = "tally-read/1"
+	Snapshot = "tally-snapshot/1"
+)
+
+// callers says which roles may open each protocol. Handlers may be stricter.
+var callers = map[string]pki.Roles{
+	Peer:     pki.Voter,
+	Feed:     pki.Node | pki.Reader,
+	Snapshot: pki.Node,
+	Submit:   pki.Client,
+	Read:     pki.Node | pki.Client | pki.Reader | pki.Admin,
+}
+
+const handshakeTimeout = 10 * time.Second
+
+// DialFunc opens a raw connection, as [net.Dialer.DialContext] does.
+type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
+// Config describes one end of all its connections.
+type Config struct {
+	Credentials *pki.Credentials
+	Cluster     string       // the cluster id, as text
+	Dial        DialFunc     // opens every outgoing connection; nil means plain TCP
+	Logger      *slog.Logger // nil discards
+}
+
+// Transport dials for a node or client and, once Serve runs, accepts for a node.
+type Transport struct {
+	config   Config
+	refusals rate.Sometimes // keeps a flood of bad callers out of the log
+	sent     atomic.Uint64
+	received atomic.Uint64
+	refused  atomic.Uint64
+
+	mu       sync.Mutex
+	handlers map[string]func(*Conn)
+	links    map[*link]struct{}
+}
+
+// New returns a transport. It starts nothing.
+func New(config Config) *Transport {
+	if config.Dial == nil {
+		config.Dial = tcp.Dialer().DialContext
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	return &Transport{
+		config:   config,
+		refusals: rate.Sometimes{First: 10, Interval: time.Second},
+		handlers: map[string]func(*Conn){},
+		links:    map[*link]struct{}{},
+	}
+}
+
+// Proxy returns a dialer that goes through socks5://[user:password@]host:port. For "" it returns nil.
+func Proxy(address string) (DialFunc, error) {
+	if address == "" {
+		return nil, nil
+	}
+	parsed, err := url.Parse(address)
+	if err != nil || parsed.Scheme != "socks5" || parsed.Port() == "" {
+		return nil, fmt.Errorf("the proxy must look like socks5://host:port")
+	}
+	dialer, err := proxy.FromURL(parsed, nil)
+	if err != nil {
+		return nil, err
+	}
+	// The library's own dialer would wrap the socket, and so hide it from Offer.
+	socks := dialer.(interface {
+		DialWithConn(ctx context.Context, c net.Conn, network, address string) (net.Addr, error)
+	})
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := tcp.Dialer().DialContext(ctx, "tcp", parsed.Host)
+		if err != nil {
+			return nil, err
+		}
+		if _, err := socks.DialWithConn(ctx, conn, network, address); err != nil {
+			_ = conn.Close()
+			return nil, err
+		}
+		return conn, nil
+	}, nil
+}
+
+// Identity returns this end's name and roles.
+func (t *Transport) Identity() pki.Identity { return t.config.Credentials.Identity() }
+
+// Conn is an authenticated connection.
+type Conn struct {
+	net.Conn
+	Peer pki.Identity
+
+	stream *stream
+}
+
+// Dial connects to the node at address. The context bounds the dial only, and so does a 10 s limit.
+// The far end is some voter or learner of this cluster: check Peer if it matters which.
+func (t *Transport) Dial(ctx context.Context, address, protocol string) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	secure, l, err := t.dialTLS(ctx, address, protocol)
+	if err != nil {
+		return nil, err
+	}
+	stop := context.AfterFunc(ctx, func() { _ = l.Close() })
+	err = greet(secure, t.config.Cluster)
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		_ = l.Close()
+		return nil, fmt.Errorf("%s at %s: %w", l.peer.Name, address, err)
+	}
+	return newConn(secure, l), nil
+}
+
+func (t *Transport) dialTLS(ctx context.Context, address, protocol string) (*tls.Conn, *link, error) {
+	raw, err := t.config.Dial(ctx, "tcp", address)
+	if err != nil {
+		return nil, nil, err
+	}
+	l := t.track(raw)
+	secure := tls.Client(l, t.config.Credentials.ClientConfig(protocol))
+	if err := l.handshake(ctx, secure); err != nil {
+		_ = l.Close()
+		return nil, nil, fmt.Errorf("TLS with %s: %w", address, err)
+	}
+	return secure, l, nil
+}
+
+// Status counts a transport's traffic since it was made.
+type Status struct {
+	Connections   int
+	Lapsed        int // of those, the ones whose certificate the present CA file has not accepted
+	BytesSent     uint64
+	BytesReceived uint64
+	Refused       uint64 // incoming connections turned away
+}
+
+// Status counts the transport's traffic, TLS overhead included.
+func (t *Transport) Status() Status {
+	links, digest, now := t.openLinks(), t.config.Credentials.Status().CADigest, time.Now()
+	status := Status{Connections: len(links), BytesSent: t.sent.Load(), BytesReceived: t.received.Load(), Refused: t.refused.Load()}
+	for _, l := range links {
+		if l.inDoubt(digest, now) {
+			status.Lapsed++
+		}
+	}
+	return status
+}

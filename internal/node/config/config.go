@@ -1,0 +1,243 @@
+// Package config defines the files that people edit or copy: a node's settings, a user's connection settings,
+// and the genesis. Reading is strict, and a relative path in a file is relative to that file.
+package config
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"github.com/dustin/go-humanize"
+
+	"tally/internal/base/jsonfile"
+	"tally/internal/net/pki"
+	"tally/internal/net/transport"
+	"tally/verify"
+)
+
+// Version is the format of both kinds of settings file.
+const Version = 1
+
+// The names that tally init gives its files.
+const (
+	NodeFile       = "node.json"
+	ConnectionFile = "connection.json"
+	GenesisFile    = "genesis.json"
+	CredentialFile = "credential.pem"
+)
+
+// Access is what any party needs to talk to a cluster.
+type Access struct {
+	Version    int    `json:"version"`
+	Genesis    string `json:"genesis"`         // the trust anchor of the log
+	Credential string `json:"credential"`      // this party's TLS key and certificate
+	CA         string `json:"ca"`              // trusted authorities and their revocation lists
+	Proxy      string `json:"proxy,omitempty"` // socks5://host:port, for every outgoing connection
+}
+
+// Node is the settings of a voter or learner.
+type Node struct {
+	Access
+	Data    string   `json:"data"`               // the data folder
+	Address string   `json:"address"`            // host:port at which others reach this node
+	Listen  string   `json:"listen,omitempty"`   // host:port to bind, if that is not Address
+	MarkDir string   `json:"mark_dir,omitempty"` // memory-backed folder for the continuity mark
+	Peers   []string `json:"peers,omitempty"`    // nodes to ask first, besides the voters in the genesis
+	Thin    bool     `json:"thin,omitempty"`     // a learner leaves attachments out
+	FanOut  int      `json:"fan_out,omitempty"`  // the most full learners that a learner feeds; zero goes by its cores
+	Retain  Size     `json:"retain,omitzero"`    // bytes of log to keep; zero keeps all
+	Archive string   `json:"archive,omitempty"`  // a folder, or s3://bucket/prefix
+}
+
+// Local is the address at which the node is reached from its own host.
+func (n Node) Local() string {
+	host, port, err := net.SplitHostPort(n.Listen)
+	switch {
+	case err != nil:
+		return n.Address
+	case host == "" || net.ParseIP(host).IsUnspecified():
+		return net.JoinHostPort("127.0.0.1", port)
+	}
+	return n.Listen
+}
+
+// Connection is a user's saved settings.
+type Connection struct {
+	Access
+	Voters   []string `json:"voters,omitempty"`   // voters to try besides those in the genesis
+	Learners []string `json:"learners,omitempty"` // where reads go
+}
+
+// ReadNode reads a node's settings from a file, or from node.json in a folder.
+func ReadNode(path string) (Node, error) {
+	var n Node
+	dir, err := read(path, NodeFile, &n, &n.Access)
+	resolve(dir, &n.Data, &n.MarkDir)
+	if !isURL(n.Archive) {
+		resolve(dir, &n.Archive)
+	}
+	return n, err
+}
+
+// ReadConnection reads connection settings from a file, or from connection.json in a folder.
+func ReadConnection(path string) (Connection, error) {
+	var c Connection
+	if _, err := read(path, ConnectionFile, &c, &c.Access); err != nil {
+		return c, err
+	}
+	if err := errors.Join(checkAddresses("voters", c.Voters...), checkAddresses("learners", c.Learners...)); err != nil {
+		return c, fmt.Errorf("%s: %w", path, err)
+	}
+	return c, nil
+}
+
+func read(path, usualName string, v any, access *Access) (dir string, err error) {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		path = filepath.Join(path, usualName)
+	}
+	if err := jsonfile.Read(path, v); err != nil {
+		return "", err
+	}
+	if access.Version != Version {
+		return "", fmt.Errorf(`%s: this build reads files with "version": %d, and this one has %d`, path, Version, access.Version)
+	}
+	if err := access.check(); err != nil {
+		return "", fmt.Errorf("%s: %w", path, err)
+	}
+	dir, err = filepath.Abs(filepath.Dir(path))
+	resolve(dir, &access.Genesis, &access.Credential, &access.CA)
+	return dir, err
+}
+
+func resolve(dir string, paths ...*string) {
+	for _, path := range paths {
+		if *path != "" && !filepath.IsAbs(*path) {
+			*path = filepath.Join(dir, *path)
+		}
+	}
+}
+
+func (a Access) check() error {
+	_, err := transport.Proxy(a.Proxy)
+	return errors.Join(required("genesis", a.Genesis), required("credential", a.Credential), required("ca", a.CA), err)
+}
+
+// Check refuses settings that are incomplete or contradict each other.
+func (n Node) Check() error {
+	err := errors.Join(n.check(), required("data", n.Data), checkAddresses("address", n.Address), checkAddresses("peers", n.Peers...))
+	if n.FanOut < 0 || n.FanOut > 64 {
+		err = errors.Join(err, errors.New(`"fan_out" must be from 1 to 64, or left out`))
+	}
+	if n.Retain > 0 && n.Archive == "" {
+		err = errors.Join(err, errors.New(`"retain" needs "archive": a node deletes only what the archive holds`))
+	}
+	return err
+}
+
+func required(field, value string) error {
+	if value == "" {
+		return fmt.Errorf("the field %q is missing", field)
+	}
+	return nil
+}
+
+func checkAddresses(field string, addresses ...string) error {
+	for _, address := range addresses {
+		if err := CheckAddress(address); err != nil {
+			return fmt.Errorf("%s: %w", field, err)
+		}
+	}
+	return nil
+}
+
+// CheckAddress refuses anything but a host and port that others can dial.
+func CheckAddress(address string) error {
+	host, port, err := net.SplitHostPort(address)
+	number, _ := strconv.ParseUint(port, 10, 32)
+	if err != nil || host == "" || net.ParseIP(host).IsUnspecified() || number < 1 || number > 65535 || len(host) > 253 || !hostPattern.MatchString(host) {
+		return fmt.Errorf("%q is not an address that others can dial; write HOST:PORT, such as tally-a.example:7400", address)
+	}
+	return nil
+}
+
+var hostPattern = regexp.MustCompile(`^[A-Za-z0-9._:%-]+$`)
+
+func isURL(location string) bool { return strings.Contains(location, "://") }
+
+// ReadGenesis reads and checks a genesis file.
+func ReadGenesis(path string) (verify.Genesis, error) {
+	var genesis verify.Genesis
+	if err := jsonfile.Read(path, &genesis); err != nil {
+		return genesis, fmt.Errorf("genesis file: %w", err)
+	}
+	if err := genesis.Check(); err != nil {
+		return genesis, fmt.Errorf("genesis file %s: %w", path, err)
+	}
+	return genesis, nil
+}
+
+// Party is an Access with its files loaded.
+type Party struct {
+	Genesis     verify.Genesis
+	Credentials *pki.Credentials
+	Dial        transport.DialFunc // nil without a proxy
+}
+
+// Load reads the files that a names.
+func (a Access) Load() (p Party, err error) {
+	if p.Genesis, err = ReadGenesis(a.Genesis); err != nil {
+		return p, err
+	}
+	if p.Credentials, err = pki.Load(a.Credential, a.CA); err != nil {
+		return p, err
+	}
+	p.Dial, err = transport.Proxy(a.Proxy)
+	return p, err
+}
+
+// Transport returns a new transport that acts as p. The logger may be nil.
+func (p Party) Transport(logger *slog.Logger) *transport.Transport {
+	return transport.New(transport.Config{Credentials: p.Credentials, Cluster: p.Genesis.ID().String(), Dial: p.Dial, Logger: logger})
+}
+
+// Size is a number of bytes, written like "2GiB" or "500MB". It is also a command-line flag.
+type Size uint64
+
+// Set parses a size. It refuses a comma and a missing unit, since "1,5GiB" and "500" could each mean several things.
+func (s *Size) Set(text string) error {
+	n, err := humanize.ParseBytes(text)
+	if err != nil || strings.Contains(text, ",") || n > 0 && !strings.ContainsFunc(text, unicode.IsLetter) || n > math.MaxInt64 {
+		return fmt.Errorf("%q is not a size; write one like 2GiB or 1.5TB", text)
+	}
+	*s = Size(n)
+	return nil
+}
+
+// String is exact, so that Set reads it back.
+func (s Size) String() string {
+	if s == 0 {
+		return "0"
+	}
+	rounded := humanize.IBytes(uint64(s))
+	if n, err := humanize.ParseBytes(rounded); err == nil && Size(n) == s {
+		return rounded
+	}
+	return strconv.FormatUint(uint64(s), 10) + " B"
+}
+
+// Type names the flag's kind in help text.
+func (Size) Type() string { return "size" }
+
+// UnmarshalText parses a size.
+func (s *Size) UnmarshalText(text []byte) error { return s.Set(string(text)) }
+
+// MarshalText is String.
+func (s Size) MarshalText() ([]byte, error) { return []byte(s.String()), nil }

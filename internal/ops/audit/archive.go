@@ -1,0 +1,60 @@
+package audit
+
+import (
+	"context"
+	"errors"
+
+	"tally/internal/base/pipeline"
+	"tally/internal/storage/archive"
+	"tally/verify"
+)
+
+// Archive audits the archive at a folder or S3 location, up to its last seal.
+func Archive(ctx context.Context, location string, o Options) (Report, error) {
+	a, err := archive.Open(location, o.Genesis)
+	if err != nil {
+		return Report{}, err
+	}
+	r := newReplay(o)
+	return r.finish(r.run(ctx, sideBySide(ctx, func(yield func(pipeline.Job[[]record]) bool) {
+		pack := uint64(0)
+		for sealed, err := range a.Seals(ctx) {
+			if err != nil {
+				err = archiveFault(pack*archive.PackSize, err)
+				yield(func(yield func([]record, error) bool) { yield(nil, err) })
+				return
+			}
+			for ; pack < sealed.Anchor.Size()/archive.PackSize; pack++ {
+				if !yield(readPack(ctx, a, sealed.Anchor, pack)) {
+					return
+				}
+			}
+		}
+	})))
+}
+
+func readPack(ctx context.Context, a *archive.Archive, anchor archive.Anchor, pack uint64) pipeline.Job[[]record] {
+	return func(yield func([]record, error) bool) {
+		sound := uint64(0)
+		err := a.Inspect(ctx, anchor, pack, func(stored []archive.Record) error {
+			records := newRecords(len(stored), func(i int) (verify.Entry, verify.Hash, []byte) {
+				return stored[i].Entry, stored[i].Entry.Leaf(), stored[i].Result
+			})
+			if sound += uint64(len(records)); !yield(records, nil) {
+				return context.Canceled
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, context.Canceled) {
+			// A fault after the last record is the head's, and so the whole pack's.
+			yield(nil, archiveFault(pack*archive.PackSize+sound%archive.PackSize, err))
+		}
+	}
+}
+
+func archiveFault(index uint64, err error) error {
+	if errors.Is(err, archive.ErrDamaged) || errors.Is(err, archive.ErrMissing) {
+		return faultAt(index, "%v", err)
+	}
+	return err
+}

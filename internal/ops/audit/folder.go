@@ -1,0 +1,199 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+
+	"tally/internal/base/pipeline"
+	"tally/internal/storage/store"
+	"tally/verify"
+)
+
+// spanBytes is how much of a folder one job hashes.
+const spanBytes = 4 << 20
+
+// Folder audits a data folder or a backup. A node may be running in it.
+// If it no longer starts at index 0, the replay starts at its snapshot.
+func Folder(ctx context.Context, dir string, o Options) (Report, error) {
+	var before Fault
+	for range maxOvertaken {
+		report, err := auditFolder(ctx, dir, o)
+		if err != nil || report.Fault == nil || *report.Fault == before || !droppedSince(dir, o, report.Fault.Index) {
+			return report, err
+		}
+		before = *report.Fault
+	}
+	return Report{}, errors.New("the node drops old entries faster than they can be audited; audit a backup or the archive")
+}
+
+// maxOvertaken bounds the fresh starts after retention has deleted what an audit was about to read.
+const maxOvertaken = 5
+
+// droppedSince reports whether a running node's retention may explain a fault at an index.
+func droppedSince(dir string, o Options, index uint64) bool {
+	s, err := store.Open(store.Options{Dir: dir, Genesis: o.Genesis, ReadOnly: true})
+	if err != nil {
+		return false
+	}
+	defer func() { _ = s.Close() }()
+	return s.First() > 0 && index <= s.First()
+}
+
+func auditFolder(ctx context.Context, dir string, o Options) (Report, error) {
+	snapshots, err := openSnapshots(dir) // First, so that the log holds the claims of every one.
+	defer snapshots.close()
+	r := newReplay(o)
+	if err != nil {
+		return r.finish(err)
+	}
+	s, err := store.Open(store.Options{Dir: dir, Genesis: o.Genesis, ReadOnly: true})
+	if err != nil {
+		return Report{}, err
+	}
+	defer func() { _ = s.Close() }()
+	f := &folder{store: s}
+	if err = f.start(r); err == nil {
+		err = snapshots.prepare(r)
+	}
+	if err == nil {
+		err = r.run(ctx, f.batches(ctx))
+	}
+	if err == nil {
+		err = f.checkEnd(r)
+	}
+	if err == nil {
+		err = snapshots.checkEnd(r)
+	}
+	return r.finish(err)
+}
+
+// folder reads a store. It believes nothing there that it has not proved from the genesis.
+type folder struct {
+	store *store.Store
+	trust verify.Trust
+}
+
+// start proves the frontier that the folder begins with.
+func (f *folder) start(r *replay) error {
+	history, err := verify.NewHistory(r.options.Genesis)
+	first := f.store.First()
+	if f.trust = verify.NewTrust(history); err != nil || first == 0 {
+		return err
+	}
+	last, ok := f.store.Last()
+	if !ok {
+		return errors.New("the folder holds a snapshot and no certificate yet; audit it once its node has caught up")
+	}
+	anchor, anchorErr := f.store.Anchor(first)
+	proof, proofErr := f.store.ProveConsistency(store.EntryTree, first, last.Certificate.Size)
+	later := func(h verify.Handover) bool { return h.Membership.Epoch > last.Certificate.Epoch }
+	history, err = history.Advance(slices.DeleteFunc(slices.Clone(f.store.Handovers()), later)...)
+	if err = errors.Join(anchorErr, proofErr, err); err == nil {
+		f.trust, err = verify.Resume(history, anchor.Entries, proof, last.Certificate)
+	}
+	if err != nil {
+		return faultAt(first, "the start of the folder's log: %v", err)
+	}
+	r.report.First, r.entries, r.results = first, anchor.Entries.Clone(), anchor.Results.Clone()
+	return nil
+}
+
+// stretch is a span that has been hashed, and not yet checked.
+type stretch struct {
+	block   verify.Block
+	records []record
+}
+
+func (f *folder) batches(ctx context.Context) iter.Seq2[[]record, error] {
+	return func(yield func([]record, error) bool) {
+		// Long spans are quick. Where one fails, single blocks narrow the place down.
+		var err error
+		for _, maxBytes := range []int{spanBytes, 0} {
+			var s stretch
+			for s, err = range sideBySide(ctx, f.jobs(f.trust.Size(), maxBytes)) {
+				if err == nil {
+					f.trust, _, err = f.trust.Extend(s.block)
+				}
+				if err != nil {
+					break
+				}
+				if !yield(s.records, nil) {
+					return
+				}
+			}
+			if err == nil {
+				return
+			}
+		}
+		if ctx.Err() == nil {
+			err = f.locate(err)
+		}
+		yield(nil, err)
+	}
+}
+
+func (f *folder) jobs(from uint64, maxBytes int) iter.Seq[pipeline.Job[stretch]] {
+	return func(yield func(pipeline.Job[stretch]) bool) {
+		for from < f.store.Size() {
+			span, err := f.store.Locate(from, maxBytes)
+			if !yield(pipeline.Task(func() (stretch, error) { return hashSpan(span, err) })) || err != nil {
+				return
+			}
+			from += span.Count
+		}
+	}
+}
+
+func hashSpan(located store.Located, err error) (stretch, error) {
+	if err != nil {
+		return stretch{}, err
+	}
+	block, err := located.Hash()
+	if err != nil {
+		return stretch{}, err
+	}
+	block.Runs[0] = block.Runs[0].At(block.First)
+	return stretch{block, recordsOf(block.Runs[0], located.Results())}, nil
+}
+
+// locateWithin bounds the search for the bad entry of a block.
+const locateWithin = 1 << 20
+
+// locate names the bad entry in the block after the verified prefix: the first that cannot be
+// read, or that differs from its leaf in the folder's index. Failing that it names the block.
+func (f *folder) locate(cause error) *Fault {
+	first := f.trust.Size()
+	end := min(f.store.Size(), first+locateWithin)
+	if span, err := f.store.Read(first, 0); err == nil {
+		end = first + span.Count
+	}
+	for index := first; index < end; index++ {
+		record, recordErr := f.store.Record(index)
+		leaf, leafErr := f.store.Leaf(index)
+		if err := errors.Join(recordErr, leafErr); err != nil {
+			return faultAt(index, "%v", err)
+		}
+		if record.Entry.Leaf() != leaf {
+			return faultAt(index, "the entry has been changed: %v", cause)
+		}
+	}
+	return faultAt(first, "%v", cause)
+}
+
+func (f *folder) checkEnd(r *replay) error {
+	size := r.entries.Size()
+	if f.store.Damaged() {
+		return faultAt(size, "data that had been synced is lost from here on")
+	}
+	// The node builds its proofs from these.
+	anchor, err := f.store.Anchor(size)
+	if err != nil {
+		return faultAt(r.report.First, "the folder's index: %v", err)
+	}
+	if anchor.Entries.Root() != r.entries.Root() || anchor.Results.Root() != r.results.Root() {
+		return faultAt(r.report.First, "the folder's index is not that of its entries")
+	}
+	return nil
+}

@@ -1,0 +1,54 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tally/client"
+	"tally/internal/base/pipeline"
+)
+
+// Live is a running node to audit.
+type Live struct {
+	// Reader must trust the auditor's genesis, and ask that one node only.
+	Reader *client.Reader
+	// Thin leaves the attachments on the node.
+	Thin bool
+	// Patience is the longest wait for more entries. Without it, a node could hide a bad one by never sending it.
+	Patience time.Duration
+}
+
+// Node audits what a running node serves, from index 0 up to its present certificate.
+func Node(ctx context.Context, node Live, o Options) (Report, error) {
+	asking, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	watchdog := time.AfterFunc(node.Patience, func() { giveUp(fmt.Errorf("it sent no entries for %v", node.Patience)) })
+	defer watchdog.Stop()
+
+	r := newReplay(o)
+	certificate, err := node.Reader.Certificate(asking, client.Freshness{})
+	if err != nil {
+		return r.finish(nodeFault(0, err))
+	}
+	return r.finish(r.run(ctx, func(yield func([]record, error) bool) {
+		next := uint64(0)
+		for batch, err := range pipeline.Ahead(ctx, node.Reader.Tail(asking, client.TailQuery{Until: &certificate.Size, Attachments: !node.Thin})) {
+			watchdog.Stop() // The replay's own time is not the node's.
+			if !yield(recordsOf(batch.Entries, batch.Results), nodeFault(next, err)) {
+				giveUp(nil)
+				return
+			}
+			next += uint64(batch.Entries.Len())
+			watchdog.Reset(node.Patience)
+		}
+	}))
+}
+
+func nodeFault(index uint64, err error) error {
+	if errors.Is(err, client.ErrUnverified) {
+		return faultAt(index, "%v", err)
+	}
+	return err
+}

@@ -1,0 +1,151 @@
+package audit
+
+import (
+	"bytes"
+	"slices"
+
+	"tally/internal/replica/prefetch"
+	"tally/internal/replica/rules"
+	"tally/internal/replica/snapshot"
+	"tally/machine"
+	"tally/verify"
+)
+
+// replay takes a log's records in order.
+type replay struct {
+	options Options
+	report  Report
+	trees
+
+	machine   machine.Machine
+	lookahead prefetch.Lookahead
+	applyFrom uint64 // the machine has applied the entries before this index
+	agreement rules.Agreement
+	hashing   <-chan snapshot.Manifest // of the last checkpoint, until it is settled
+	snapshots map[uint64]verify.State  // what the copy's snapshots claim, by index
+}
+
+func newReplay(o Options) *replay {
+	r := &replay{options: o, report: Report{Cluster: o.Genesis.ID()}}
+	if o.Machine != nil {
+		r.machine = o.Machine(o.Genesis.Issuer)
+	}
+	return r
+}
+
+// take replays records in stretches that start at checkpoints, where the trees must be up to date.
+func (r *replay) take(records []record) error {
+	for len(records) > 0 {
+		n := 1 + slices.IndexFunc(records[1:], func(r record) bool { return r.entry.Kind == verify.KindCheckpoint })
+		if n == 0 {
+			n = len(records)
+		}
+		if err := r.takeStretch(records[:n]); err != nil {
+			return err
+		}
+		records = records[n:]
+	}
+	return nil
+}
+
+// takeStretch grows the trees beside the state machine, since neither can be split up any further.
+func (r *replay) takeStretch(records []record) error {
+	grown := make(chan trees, 1)
+	go func() { grown <- r.with(records) }()
+	sound, err := r.applyAll(records)
+	next := <-grown
+	if records = records[:sound]; err != nil {
+		next = r.with(records)
+	}
+	r.trees = next
+	size := int64(0)
+	for i := range records {
+		e := &records[i].entry
+		if size += int64(len(e.Command) + len(e.Attachment)); e.Withheld != nil {
+			r.report.Withheld++
+		}
+	}
+	if r.report.Bytes += size; r.options.Progress != nil {
+		r.options.Progress(size)
+	}
+	return err
+}
+
+func (r *replay) applyAll(records []record) (sound int, err error) {
+	command := func(i int) (verify.Kind, []byte) { return records[i].entry.Kind, records[i].entry.Command }
+	for i := range r.lookahead.Over(r.machine, len(records), command) {
+		record, index := &records[i], r.entries.Size()+uint64(i)
+		if record.repeat {
+			return i, faultAt(index, "the id %v is in the log twice", record.entry.ID)
+		}
+		if r.machine != nil && index >= r.applyFrom {
+			if err := r.apply(index, record); err != nil {
+				return i, err
+			}
+			r.report.Replayed++
+		}
+	}
+	return len(records), nil
+}
+
+func (r *replay) apply(index uint64, record *record) (err error) {
+	var result []byte
+	switch e := &record.entry; e.Kind {
+	case verify.KindCommand:
+		result = r.machine.Apply(index, e.Submitter, e.Command)
+		result = result[:min(len(result), machine.MaxResult)]
+	case verify.KindCheckpoint:
+		err = r.checkpoint(index)
+	case verify.KindStateHash:
+		if claim, malformed := verify.ParseClaim(e.Command); malformed == nil {
+			err = r.judge(r.agreement.Vote(claim.Size, rules.Vote{ID: e.ID, Seat: e.Submitter, Index: index, Hash: claim.Hash}))
+		}
+	default:
+	}
+	if err == nil && !bytes.Equal(result, record.result) {
+		return faultAt(index, "the stored result is %.64x, and the replay gives %.64x", record.result, result)
+	}
+	return err
+}
+
+// checkpoint starts to hash the state, while the replay goes on.
+func (r *replay) checkpoint(index uint64) error {
+	if err := r.settle(); err != nil {
+		return err
+	}
+	frozen, at, hashed := r.machine.Snapshot(), r.trees, make(chan snapshot.Manifest, 1)
+	go func() {
+		defer frozen.Release()
+		hashed <- snapshot.NewManifest(at.entries, at.results, frozen)
+	}()
+	r.agreement.Checkpoint(index)
+	r.hashing = hashed
+	return nil
+}
+
+// settle waits for the last checkpoint's hash, and compares it.
+func (r *replay) settle() error {
+	if r.hashing == nil {
+		return nil
+	}
+	own, err := (<-r.hashing).State()
+	if r.hashing = nil; err != nil {
+		return err
+	}
+	if claimed, ok := r.snapshots[own.Size]; ok && claimed != own {
+		return faultAt(own.Size, "the snapshot taken here is not the state that the replay gives")
+	}
+	return r.judge(r.agreement.Own(own))
+}
+
+func (r *replay) judge(v rules.Verdict, settled bool) error {
+	switch {
+	case !settled:
+	case v.Match():
+		r.report.StateHashes++
+	default:
+		return faultAt(v.Own.Size, "seats %q and %q logged the state hash %v, and the replay gives %v",
+			v.Votes[0].Seat, v.Votes[1].Seat, v.Votes[0].Hash, v.Own.Hash())
+	}
+	return nil
+}

@@ -1,0 +1,75 @@
+package audit
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"slices"
+
+	"tally/internal/replica/snapshot"
+	"tally/internal/storage/disk"
+	"tally/verify"
+)
+
+// snapshots are a folder's snapshots, oldest first. They are kept open, since a running node deletes old ones.
+type snapshots []*snapshot.File
+
+func openSnapshots(dir string) (files snapshots, err error) {
+	folder := snapshot.ReadFolder(disk.OS{}, dir)
+	sizes, err := folder.List()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, size := range slices.Backward(sizes) {
+		switch file, err := folder.Open(size); {
+		case err == nil:
+			files = append(files, file)
+		case errors.Is(err, fs.ErrPermission):
+			return files, err
+		case !errors.Is(err, fs.ErrNotExist):
+			return files, faultAt(size, "the snapshot taken here: %v", err)
+		}
+	}
+	return files, nil
+}
+
+func (files snapshots) close() {
+	for _, file := range files {
+		_ = file.Close()
+	}
+}
+
+// prepare tells the replay what the snapshots claim, and starts it at one if the log's start is gone.
+func (files snapshots) prepare(r *replay) (err error) {
+	r.snapshots = map[uint64]verify.State{}
+	for _, file := range files {
+		if r.snapshots[file.Manifest.Size], err = file.Manifest.State(); err != nil {
+			return faultAt(file.Manifest.Size, "the snapshot taken here: %v", err)
+		}
+	}
+	if r.report.First == 0 || r.machine == nil {
+		return nil
+	}
+	i := slices.IndexFunc(files, func(f *snapshot.File) bool { return f.Manifest.Size >= r.report.First })
+	if i < 0 {
+		return faultAt(r.report.First, "the log starts here, and there is no snapshot to replay it from")
+	}
+	r.applyFrom = files[i].Manifest.Size
+	if err := files[i].Restore(r.machine); err != nil {
+		return faultAt(r.applyFrom, "the snapshot taken here: %v", err)
+	}
+	return nil
+}
+
+// checkEnd checks the snapshots' bytes, and that the log has vouched for one that the replay started from.
+func (files snapshots) checkEnd(r *replay) error {
+	if r.applyFrom > 0 && r.report.StateHashes == 0 {
+		return faultAt(r.applyFrom, "no two seats in this log vouch for the snapshot taken here")
+	}
+	for _, file := range files {
+		if _, err := file.WriteTo(io.Discard); err != nil {
+			return faultAt(file.Manifest.Size, "the snapshot taken here: %v", err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,149 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"tally/client"
+	"tally/internal/node/config"
+	"tally/internal/ops/audit"
+	"tally/ledger"
+	"tally/verify"
+)
+
+type auditFlags struct {
+	genesis, node string
+	thin          bool
+}
+
+func (a *app) auditCommand() *cobra.Command {
+	var flags auditFlags
+	command := &cobra.Command{
+		Use:   "audit {FOLDER | s3://BUCKET/PREFIX | --node HOST:PORT}",
+		Short: "Check a data folder, backup, archive or running node against the genesis file",
+		Long: `Check every entry of a copy of the log against the genesis file alone, replay the ledger, and name the
+first bad index. Nothing is changed, so a node may be running in the folder.
+
+The exit code is 0 if the copy is sound, 6 if it is not, and 1 or 3 if it could not be read.`,
+		Example: `  tally audit --genesis genesis.json /backups/monday
+  tally audit --genesis genesis.json 's3://bank-log/tally?region=eu-central-1'
+  tally audit --node learner-1.example:7400`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			if (len(args) == 1) == (flags.node != "") {
+				return usageError("name one thing to audit: a folder, an S3 location, or --node")
+			}
+			if flags.thin && flags.node == "" {
+				return usageError("--thin goes with --node; a folder or an archive is checked with all that it holds")
+			}
+			return a.audit(command.Context(), strings.Join(args, ""), flags)
+		},
+	}
+	command.Flags().StringVar(&flags.genesis, "genesis", "", "your own copy of the genesis file (default: that of the connection settings)")
+	command.Flags().StringVar(&flags.node, "node", "", "audit what the node at this address serves; it takes the reader role")
+	command.Flags().BoolVar(&flags.thin, "thin", false, "with --node, check attachments by their hashes only, as a thin learner holds them")
+	return command
+}
+
+func (a *app) audit(ctx context.Context, location string, flags auditFlags) error {
+	// Never the genesis inside what is being audited: a forger would have replaced that too.
+	genesis, err := a.genesisFrom(flags.genesis)
+	if err != nil {
+		return err
+	}
+	bar, started := a.progress("auditing", -1, true), time.Now()
+	options := audit.Options{Genesis: genesis, Progress: func(n int64) { _ = bar.Add64(n) }}
+	if genesis.Machine == ledger.Name {
+		options.Machine = ledger.Factory
+	}
+	var report audit.Report
+	switch {
+	case flags.node != "":
+		report, err = a.auditNode(ctx, flags, options)
+	case isArchive(location):
+		report, err = audit.Archive(ctx, location, options)
+	default:
+		report, err = audit.Folder(ctx, dataFolderIn(location), options)
+	}
+	if _ = bar.Finish(); err != nil {
+		return err
+	}
+	if err := a.print(report, func(w io.Writer) { printAudit(w, report, genesis, time.Since(started)) }); err != nil || report.Fault == nil {
+		return err
+	}
+	return withExit(exitUnhealthy, report.Fault)
+}
+
+// isArchive knows an archive's folder by the cluster id that it holds.
+func isArchive(location string) bool {
+	files, _ := os.ReadDir(location)
+	return strings.Contains(location, "://") || slices.ContainsFunc(files, func(f os.DirEntry) bool {
+		return new(verify.ClusterID).UnmarshalText([]byte(f.Name())) == nil
+	})
+}
+
+// dataFolderIn also takes the folder of a node's settings.
+func dataFolderIn(dir string) string {
+	if node, err := config.ReadNode(filepath.Join(dir, config.NodeFile)); err == nil && node.Data != "" {
+		return node.Data
+	}
+	return dir
+}
+
+func (a *app) auditNode(ctx context.Context, flags auditFlags, options audit.Options) (audit.Report, error) {
+	if err := config.CheckAddress(flags.node); err != nil {
+		return audit.Report{}, usageError("--node: %v", err)
+	}
+	c, err := a.connection()
+	if err != nil {
+		return audit.Report{}, err
+	}
+	trust, err := client.NewTrust(options.Genesis)
+	if err != nil {
+		return audit.Report{}, err
+	}
+	reader, err := client.NewReader(client.Config{Trust: trust, Credentials: c.Credentials, Dial: c.Dial, Nodes: []string{flags.node}})
+	if err != nil {
+		return audit.Report{}, err
+	}
+	defer reader.Close()
+	report, err := audit.Node(ctx, audit.Live{Reader: reader, Thin: flags.thin, Patience: a.timeout}, options)
+	if errors.Is(err, client.ErrUnavailable) {
+		err = withExit(exitUnavailable, err)
+	}
+	return report, err
+}
+
+func printAudit(w io.Writer, r audit.Report, genesis verify.Genesis, took time.Duration) {
+	t := newTable(w)
+	t.row("Cluster", r.Cluster)
+	t.row("Certified", fmt.Sprintf("%s entries from index %d (%s in %s)", count(r.Size-r.First), r.First, humanize.Bytes(uint64(r.Bytes)), took.Round(time.Millisecond)))
+	t.row("Root", fmt.Sprintf("%v at size %d", r.Root, r.Size))
+	if genesis.Machine == ledger.Name {
+		t.row("Replayed", fmt.Sprintf("%s entries, matching %s agreed state hashes", count(r.Replayed), count(r.StateHashes)))
+	} else {
+		t.row("Not checked", fmt.Sprintf("results and state hashes: this build has no state machine %q", genesis.Machine))
+	}
+	if r.First > 0 {
+		t.row("Not checked", fmt.Sprintf("the %s entries before this copy starts; audit the archive for those", count(r.First)))
+	}
+	if r.Withheld > 0 {
+		t.row("Not checked", fmt.Sprintf("%s attachments that this copy holds only as hashes", count(r.Withheld)))
+	}
+	if r.Fault == nil {
+		t.row("Verdict", "sound")
+	} else {
+		t.row("Verdict", fmt.Sprintf("BAD from index %d", r.Fault.Index))
+	}
+	t.flush()
+}

@@ -1,0 +1,170 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"tally/internal/node/config"
+	"tally/internal/ops/backup"
+	"tally/internal/storage/disk"
+	"tally/verify"
+)
+
+func (a *app) backupCommand() *cobra.Command {
+	var node, genesisFile string
+	var check bool
+	var rate config.Size
+	command := &cobra.Command{
+		Use:   "backup FOLDER {--config NODE | --check}",
+		Short: "Back up a node while it runs, or check a backup",
+		Long: `Copy a node's log and snapshots into a new folder, verifying every entry on the way.
+Run it on the node's machine. A backup holds no keys, but it does hold every command.
+
+With --check, read a backup to its end and verify it. That needs no node and no network.`,
+		Example: `  tally backup /backups/monday --config bank/nodes/a
+  tally backup /backups/monday --check --genesis bank/genesis.json`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			if check {
+				return a.checkBackup(command, args[0], genesisFile)
+			}
+			if rate == 0 && command.Flags().Changed("rate") {
+				return usageError("--rate must be more than zero")
+			}
+			return a.takeBackup(command, args[0], node, int64(rate))
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&node, "config", "", "the node's folder, or its node.json")
+	flags.Var(&rate, "rate", "the most bytes to copy in a second (default: as many as the machine has to spare)")
+	flags.BoolVar(&check, "check", false, "check the backup in FOLDER")
+	flags.StringVar(&genesisFile, "genesis", "", "with --check: the genesis `file` that the backup must belong to (default that of the connection settings)")
+	command.MarkFlagsOneRequired("config", "check")
+	command.MarkFlagsMutuallyExclusive("config", "check")
+	command.MarkFlagsMutuallyExclusive("config", "genesis")
+	return command
+}
+
+func readNodeAndGenesis(node string) (config.Node, verify.Genesis, error) {
+	settings, err := config.ReadNode(node)
+	if err == nil && settings.Data == "" {
+		err = fmt.Errorf(`%s: the field "data" is missing`, node)
+	}
+	if err != nil {
+		return settings, verify.Genesis{}, err
+	}
+	genesis, err := config.ReadGenesis(settings.Genesis)
+	return settings, genesis, err
+}
+
+// entryProgress shows how many entries a backup or restore has been through.
+func (a *app) entryProgress(description string) (progress backup.Progress, finish func() error) {
+	bar := a.progress(description, 0, false)
+	return func(done, total uint64) {
+		bar.ChangeMax64(int64(max(total, 1)))
+		_ = bar.Set64(int64(done))
+	}, bar.Finish
+}
+
+func (a *app) takeBackup(command *cobra.Command, dir, node string, rate int64) error {
+	settings, genesis, err := readNodeAndGenesis(node)
+	if err != nil {
+		return err
+	}
+	progress, finish := a.entryProgress("copying")
+	m, err := backup.Take(command.Context(), backup.Source{FS: disk.OS{}, Data: settings.Data, Genesis: genesis, Rate: rate}, dir, progress)
+	if _ = finish(); err != nil {
+		return err
+	}
+	return a.print(backupSummary(dir, m), func(w io.Writer) { fmt.Fprintf(w, "Backed up %s to %s.\n", describeBackup(m), plain(dir)) })
+}
+
+func (a *app) checkBackup(command *cobra.Command, dir, genesisFile string) error {
+	// Never the genesis inside the backup: a forger would have replaced that too.
+	genesis, err := a.genesisFrom(genesisFile)
+	if err != nil {
+		return err
+	}
+	progress, finish := a.entryProgress("checking")
+	m, err := backup.Check(command.Context(), disk.OS{}, dir, &genesis, progress)
+	if _ = finish(); err != nil {
+		return backupError(err)
+	}
+	return a.print(backupSummary(dir, m), func(w io.Writer) {
+		fmt.Fprintf(w, "The backup is sound: %s, taken %v from cluster %v.\n", describeBackup(m), m.Taken, m.Genesis.ID())
+	})
+}
+
+func (a *app) restoreCommand() *cobra.Command {
+	var node string
+	var risk bool
+	target := backup.Target{FS: disk.OS{}}
+	command := &cobra.Command{
+		Use:   "restore FOLDER --config NODE",
+		Short: "Put a backup into a stopped node's data folder",
+		Long: `Check the backup in FOLDER, and make it the node's log. Then start the node as usual: it copies the rest
+from its peers, and a voter is readmitted under a new generation. A backup of any full node will do.
+
+A voter's log is replaced only while both other voters vote, since it may otherwise hold the only copy of a command.`,
+		Example: `  tally restore /backups/monday --config bank/nodes/a --overwrite --dry-run
+  tally restore /backups/monday --config bank/nodes/a --overwrite`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			settings, genesis, err := readNodeAndGenesis(node)
+			if err != nil {
+				return err
+			}
+			target.Data, target.Thin, target.Genesis = settings.Data, settings.Thin, genesis
+			if !risk {
+				target.MayReplace = func(ctx context.Context, m verify.Membership) error { return a.checkOtherVoters(ctx, settings, m) }
+			}
+			return a.restore(command, args[0], target)
+		},
+	}
+	command.Flags().StringVar(&node, "config", "", "the node's folder, or its node.json")
+	command.Flags().BoolVar(&target.Overwrite, "overwrite", false, "delete the log that the node has now")
+	command.Flags().BoolVar(&risk, "risk-data-loss", false, "with --overwrite: delete a voter's log even if the other two voters do not both vote")
+	command.Flags().BoolVar(&target.DryRun, "dry-run", false, "make every check, say what would happen, and change nothing")
+	_ = command.MarkFlagRequired("config")
+	return command
+}
+
+func (a *app) restore(command *cobra.Command, dir string, target backup.Target) error {
+	progress, finish := a.entryProgress("checking")
+	r, err := backup.Restore(command.Context(), dir, target, progress)
+	if _ = finish(); err != nil {
+		return backupError(err)
+	}
+	summary := backupSummary(dir, r.Manifest)
+	summary["data"], summary["replaced_bytes"], summary["dry_run"] = target.Data, r.ReplacedBytes, target.DryRun
+	return a.print(summary, func(w io.Writer) {
+		format := "Restored %s to %s, in place of %v. Start the node: it catches up by itself.\n"
+		if target.DryRun {
+			format = "Would restore %s to %s, in place of %v. Nothing was changed.\n"
+		}
+		fmt.Fprintf(w, format, describeBackup(r.Manifest), plain(target.Data), humanize.IBytes(uint64(r.ReplacedBytes)))
+	})
+}
+
+func backupError(err error) error {
+	switch {
+	case errors.Is(err, backup.ErrNotEmpty):
+		return fmt.Errorf("%w; add --overwrite to delete it", err)
+	case errors.Is(err, backup.ErrDamaged):
+		return withExit(exitUnhealthy, err)
+	}
+	return err
+}
+
+func backupSummary(dir string, m backup.Manifest) map[string]any {
+	return map[string]any{"backup": dir, "cluster": m.Genesis.ID(), "taken": m.Taken, "first": m.First, "size": m.Size, "bytes": m.Bytes()}
+}
+
+func describeBackup(m backup.Manifest) string {
+	return fmt.Sprintf("%d entries from index %d (%v)", m.Size-m.First, m.First, humanize.IBytes(uint64(m.Bytes())))
+}

@@ -1,0 +1,138 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"tally/client"
+	"tally/internal/node/config"
+	"tally/verify"
+)
+
+// clientConfig reads from node if it is given, and otherwise from the learners and then the voters.
+func (a *app) clientConfig(node string) (client.Config, error) {
+	c, err := a.connection()
+	if err != nil {
+		return client.Config{}, err
+	}
+	nodes := slices.Concat(c.Settings.Learners, c.Settings.Voters)
+	for _, seat := range c.Genesis.Membership.Seats {
+		if !slices.Contains(nodes, seat.Address) {
+			nodes = append(nodes, seat.Address)
+		}
+	}
+	if node != "" {
+		if err := config.CheckAddress(node); err != nil {
+			return client.Config{}, usageError("--node: %v", err)
+		}
+		nodes = []string{node}
+	}
+	trust, err := client.NewTrust(c.Genesis)
+	return client.Config{Trust: trust, Credentials: c.Credentials, Nodes: nodes, Dial: c.Dial}, err
+}
+
+// withClient runs use with a client, and gives its error the exit code that fits.
+func (a *app) withClient(use func(*client.Client) error) error {
+	settings, err := a.clientConfig("")
+	if err != nil {
+		return err
+	}
+	c, err := client.New(settings)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	return clientExit(use(c))
+}
+
+func (a *app) withReader(node string, use func(*client.Reader) error) error {
+	settings, err := a.clientConfig(node)
+	if err != nil {
+		return err
+	}
+	r, err := client.NewReader(settings)
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	return clientExit(use(r))
+}
+
+func clientExit(err error) error {
+	is := func(kinds ...error) bool {
+		return slices.ContainsFunc(kinds, func(kind error) bool { return errors.Is(err, kind) })
+	}
+	switch {
+	case is(client.ErrUnknown):
+		return withExit(exitUnknown, err)
+	case is(client.ErrNotFound):
+		return withExit(exitRefused, err)
+	case is(client.ErrUnverified):
+		return withExit(exitUnhealthy, err)
+	case is(client.ErrUnavailable, client.ErrFull, client.ErrUnproved):
+		return withExit(exitUnavailable, err)
+	default:
+		return err
+	}
+}
+
+// readFlags say where a read goes and how new it must be.
+type readFlags struct {
+	node  string
+	stale bool
+	limit client.Freshness
+}
+
+func (f *readFlags) addNode(command *cobra.Command) {
+	command.Flags().StringVar(&f.node, "node", "", "ask only the node at this `host:port`")
+}
+
+func (f *readFlags) add(command *cobra.Command) *cobra.Command {
+	f.addNode(command)
+	flags := command.Flags()
+	flags.BoolVar(&f.stale, "stale", false, "take what the node has now, without the barrier that makes a read see every saved command")
+	flags.Uint64Var(&f.limit.MinIndex, "min-index", 0, "in place of the barrier, wait until the node has verified this many entries")
+	flags.DurationVar(&f.limit.MaxStaleness, "max-staleness", 0, "in place of the barrier, refuse a node that is further behind than this")
+	return command
+}
+
+func (f *readFlags) freshness() client.Freshness {
+	fresh := f.limit
+	fresh.Barrier = !f.stale && fresh == client.Freshness{}
+	return fresh
+}
+
+type readFunc func(context.Context, *client.Reader, client.Freshness) error
+
+// read runs one read within the timeout, and prints its answer.
+func (a *app) read(command *cobra.Command, f *readFlags, get readFunc) error {
+	return a.withReader(f.node, func(r *client.Reader) error {
+		ctx, cancel := a.deadline(command.Context())
+		defer cancel()
+		err := get(ctx, r, f.freshness())
+		if errors.Is(err, client.ErrUnavailable) && f.freshness().Barrier {
+			return fmt.Errorf("%w\nIf two voters are down, no barrier can pass; --stale reads what a node has", err)
+		}
+		return err
+	})
+}
+
+func parseNumber(what, text string) (uint64, error) {
+	n, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return 0, usageError("%s must be a whole number from 0, not %q", what, text)
+	}
+	return n, nil
+}
+
+func parseID(text string) (id verify.ID, err error) {
+	if id.UnmarshalText([]byte(text)) != nil || !id.Valid() {
+		return id, usageError("a command's id is a UUID of version 7, such as tally id prints, not %q", text)
+	}
+	return id, nil
+}

@@ -1,0 +1,300 @@
+package cli_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/csv"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tally/client"
+	"tally/internal/ops/cli"
+	"tally/internal/testing/kit/testcluster"
+	"tally/verify"
+)
+
+// session runs client commands against one cluster.
+type session struct {
+	*testcluster.Cluster
+	t   *testing.T
+	dir string
+}
+
+func startSession(t *testing.T, options testcluster.Options) session {
+	t.Helper()
+	t.Parallel()
+	s := session{testcluster.Start(t, options), t, t.TempDir()}
+	s.MustRun("open", "1", "--issuing")
+	return s
+}
+
+// want runs a command, and checks its exit code and that it prints some text.
+func (s session) want(code int, text string, args ...string) string {
+	s.t.Helper()
+	out := s.Run(args...)
+	if all := out.Stdout + out.Stderr; out.Code != code || !strings.Contains(all, text) {
+		s.t.Fatalf("tally %q: exit code %d, want %d and %q in:\n%s", args, out.Code, code, text, all)
+	}
+	return out.Stdout
+}
+
+func (s session) field(name string, args ...string) string {
+	s.t.Helper()
+	var fields map[string]json.RawMessage
+	if err := json.Unmarshal([]byte(s.want(0, "", append(args, "--json")...)), &fields); err != nil {
+		s.t.Fatal(err)
+	}
+	return strings.Trim(string(fields[name]), `"`)
+}
+
+func (s session) write(name, text string) string {
+	s.t.Helper()
+	path := filepath.Join(s.dir, name)
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		s.t.Fatal(err)
+	}
+	return path
+}
+
+func (s session) read(path string) string {
+	s.t.Helper()
+	text, err := os.ReadFile(path)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return string(text)
+}
+
+func TestSubmitAndReadCommands(t *testing.T) {
+	s := startSession(t, testcluster.Options{Learners: 1, Clients: []string{"alice"}})
+	s.want(0, "open 2 for alice with 100 from 1", "open", "2", "--owner", "alice", "--amount", "100", "--from", "1")
+	id := strings.TrimSpace(s.MustRun("id"))
+	pay := []string{"transfer", "2", "1", "30", "--id", id, "--memo", "rent", "--connection", s.UserDir("alice")}
+	index := s.field("index", pay...)
+	if again, found := s.field("index", pay...), s.field("index", "lookup", id); again != index || found != index || s.field("balance", "balance", "2") != "70" {
+		t.Errorf("index %s, %s on a second run and %s by id", index, again, found)
+	}
+	s.want(0, "rent", "entry", index)
+	s.want(0, "tally history 2 --start", "history", "2", "--limit", "1")
+	s.want(0, "transfer 30 from 2 to 1", "tail", "--from", index, "--until", s.next(index))
+	s.want(0, "Verified", "prove", "inclusion", index)
+	s.want(0, "Verified", "prove", "consistency", "2", "--root", s.field("old_root", "prove", "consistency", "2"))
+	s.want(0, "end of day", "submit", "end of day")
+
+	s.want(1, "already used", "transfer", "2", "1", "31", "--id", id)
+	s.want(1, "permission denied", "balance", "1", "--connection", s.UserDir("alice"))
+	s.want(1, "over the limit", "submit", "--file", s.write("large", strings.Repeat("x", verify.MaxPayload+1)))
+	s.want(2, "AMOUNT", "transfer", "2", "1", "1.50")
+	s.want(2, "UUID", "transfer", "2", "1", "1", "--id", "")
+	s.want(4, "overdraft", "transfer", "2", "1", "71", "--connection", s.UserDir("alice"))
+	s.want(4, "not open", "balance", "9")
+	s.want(4, "not found", "lookup", client.NewID().String())
+	s.want(6, "have root", "prove", "consistency", "2", "--root", verify.Hash{}.String())
+	s.want(5, "tally lookup", "submit", "early", "--id", verify.NewID(time.Now().Add(time.Hour).UnixMilli(), [10]byte{}).String())
+
+	for _, voter := range s.Voters {
+		voter.Kill()
+	}
+	s.want(3, "reached no voter", "submit", "lost", "--timeout", "300ms")
+	s.want(3, "--stale", "balance", "2", "--timeout", "300ms")
+	s.want(0, "70", "balance", "2", "--stale")
+}
+
+func TestPaddedNumbersAreDecimal(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "010", "--issuing")
+	s.want(0, "open 20 to 29 with 100 from 10", "open", "020", "--count", "010", "--amount", "0100", "--from", "010")
+}
+
+func TestOnlyAWholeStatementProvesItsBalances(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2", "--amount", "7", "--from", "1")
+	last, path := s.field("index", "transfer", "1", "2", "5"), filepath.Join(s.dir, "statement.json")
+	s.MustRun("statement", "2", "--output", path)
+	s.want(0, `"opening_proved": true`, "verify", path, "--json")
+	s.MustRun("statement", "2", "--output", path, "--since", last)
+	s.want(0, "Nothing proves those two balances", "verify", path)
+}
+
+func TestAReceiptReplacesOnlyItsOwn(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	receipt, notes := filepath.Join(s.dir, "receipt.json"), s.write("notes", "keep me")
+	first := []string{"open", "2", "--id", client.NewID().String(), "--receipt", receipt}
+	index := s.field("index", first...)
+	s.MustRun(first...)
+	s.MustRun("entry", index, "--receipt", receipt)
+	kept := s.read(receipt)
+	for _, path := range []string{receipt, notes, s.dir} {
+		s.want(1, "nothing was sent", "transfer", "1", "2", "5", "--receipt", path)
+		s.want(1, "not this entry's receipt", "entry", "0", "--receipt", path)
+	}
+	if s.read(receipt) != kept || s.read(notes) != "keep me" || s.field("balance", "balance", "2") != "0" {
+		t.Error("a refused command changed a file or a balance")
+	}
+}
+
+func (s session) next(index string) string {
+	var n uint64
+	_, _ = fmt.Sscan(index, &n)
+	return fmt.Sprint(n + 1)
+}
+
+func TestReceiptsAndStatementsVerifyOffline(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	const memo = "=cmd|' /c calc'!A0\x1b[2J\r\n,\"x\""
+	receipt, proved, statement := s.write("receipt.json", ""), s.write("proved.json", ""), s.write("statement.json", "")
+	s.MustRun("open", "2")
+	s.MustRun("transfer", "1", "2", "40", "--memo", memo, "--receipt", receipt)
+	index := s.field("index", "transfer", "2", "1", "15")
+
+	// The membership moves on, and then the cluster goes away.
+	s.Voters[0].Kill()
+	s.Voters[0].LoseMark()
+	s.Voters[0].Start()
+	s.Voters[0].AwaitReady()
+	s.MustRun("prove", "result", index, "--receipt", proved)
+	s.MustRun("statement", "2", "--output", statement)
+	rows, err := csv.NewReader(strings.NewReader(s.MustRun("statement", "2"))).ReadAll()
+	if err != nil || len(rows) != 4 || !strings.HasPrefix(rows[2][6], `'=cmd`) || rows[3][4] != "-15" || rows[3][5] != "25" {
+		t.Errorf("the CSV: %.60q, %v", rows, err)
+	}
+	for _, text := range []string{fmt.Sprint(rows), s.MustRun("history", "2"), s.MustRun("tail", "--memos", "--from", "0", "--until", index), s.MustRun("verify", receipt)} {
+		if strings.ContainsAny(text, "\x1b\r") || !strings.Contains(text, "calc") {
+			t.Errorf("the memo is not shown as text: %.500q", text)
+		}
+	}
+	for _, voter := range s.Voters {
+		voter.Kill()
+	}
+
+	genesis := filepath.Join(s.UserDir("admin"), "genesis.json")
+	s.want(0, "one node's word", "verify", receipt, "--genesis", genesis)
+	s.want(0, "proved by a state hash", "verify", proved)
+	s.want(0, "proves 3 of the 3", "verify", statement)
+	s.want(0, "verified", "verify", s.write("resaved", "\ufeff"+strings.ReplaceAll(s.read(receipt), "\n", "\r\n")))
+	s.want(6, "another cluster", "verify", receipt, "--genesis", filepath.Join(testcluster.New(t, testcluster.Options{}).UserDir("admin"), "genesis.json"))
+	s.want(1, "not a receipt", "verify", s.write("cut", s.read(receipt)[:200]))
+	for name, change := range map[string]func(*client.Evidence){
+		"memo":      func(e *client.Evidence) { e.Pages[0].Entries[1].Attachment[0] ^= 1 },
+		"amount":    func(e *client.Evidence) { c := e.Pages[0].Entries[1].Command; c[len(c)-1] ^= 1 },
+		"result":    func(e *client.Evidence) { r := e.Pages[0].Entries[0].Result; r[len(r)-1] ^= 1 },
+		"balance":   func(e *client.Evidence) { e.Statement.Opening, e.Statement.Closing = 1, e.Statement.Closing+1 },
+		"handovers": func(e *client.Evidence) { e.Handovers = e.Handovers[:len(e.Handovers)-1] },
+		"left out": func(e *client.Evidence) {
+			entries := e.Pages[0].Entries
+			e.Pages[0].Entries, e.Statement.Closing = []client.SavedEntry{entries[0], entries[2]}, -15
+		},
+	} {
+		var evidence client.Evidence
+		err := json.Unmarshal([]byte(s.read(statement)), &evidence)
+		change(&evidence)
+		changed, marshalErr := json.Marshal(evidence)
+		if err = errors.Join(err, marshalErr); err != nil {
+			t.Fatal(err)
+		}
+		s.want(6, "does not verify", "verify", s.write(name, string(changed)))
+	}
+}
+
+// payments alternates between two accounts, so that it takes many waves and chunks.
+func payments(pairs int) string {
+	return `{"open": {"account": 2}}` + "\n" + strings.Repeat(`{"transfer": {"from": 1, "to": 2, "amount": 3}}`+"\n"+
+		`{"transfer": {"from": 2, "to": 1, "amount": 2}, "memo": "change"}`+"\n", pairs)
+}
+
+// interrupt starts a bulk run, and ends it once its progress file has grown by a few lines.
+func (s session) interrupt(path string) {
+	lines := func() int {
+		text, _ := os.ReadFile(path + ".progress")
+		return bytes.Count(text, []byte(`"chunk"`))
+	}
+	ctx, cancel := context.WithCancel(s.Context())
+	before, ended := lines(), make(chan struct{})
+	go func() {
+		defer close(ended)
+		cli.Main(ctx, []string{"bulk", path, "--connection", s.UserDir("admin"), "--timeout", "1m"}, nil, io.Discard, io.Discard)
+		cancel()
+	}()
+	for ctx.Err() == nil && lines() <= before+min(before, 1) {
+		time.Sleep(time.Millisecond)
+	}
+	cancel()
+	<-ended
+}
+
+func TestBulkBooksEachLineOnce(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.want(1, "line 202: ", "bulk", s.write("payments.jsonl", payments(100)+`{"transfer": {"form": 1}}`))
+	s.want(4, "not open", "balance", "2")
+
+	path := s.write("payments.jsonl", payments(100))
+	s.interrupt(path)
+	s.interrupt(path)
+	s.want(0, "201 of 201", "bulk", path)
+	// Losing every record of completion only makes it send the same ids again.
+	var sentOnly []string
+	for line := range strings.Lines(s.read(path + ".progress")) {
+		if !strings.Contains(line, `"done"`) {
+			sentOnly = append(sentOnly, line)
+		}
+	}
+	s.write("payments.jsonl.progress", strings.Join(sentOnly, ""))
+	s.want(0, "0 of them by an earlier run", "bulk", path)
+	s.want(0, "201 of them by an earlier run", "bulk", path)
+	s.want(1, "has changed", "bulk", s.write("payments.jsonl", strings.Replace(payments(100), `"amount": 3`, `"amount": 4`, 1)))
+	s.want(4, "line 202", "bulk", s.write("payments.jsonl", payments(100)+`{"transfer": {"from": 2, "to": 1, "amount": 101}}`))
+	if balance := s.field("balance", "balance", "2"); balance != "100" {
+		t.Errorf("the balance is %s, want 100", balance)
+	}
+}
+
+func TestBulkRefusesACopyWithoutItsProgressUnlessToldToPayAgain(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.want(0, "", "open", "2")
+	text := strings.Repeat(`{"transfer": {"from": 1, "to": 2, "amount": 5}}`+"\n", 2)
+	first, copied := s.write("march.jsonl", text), s.write("copy.jsonl", "\ufeff"+strings.ReplaceAll(text, "\n", "\r\n"))
+	s.want(0, "2 of 2", "bulk", first)
+	for range 2 {
+		s.want(4, "--again", "bulk", copied)
+	}
+	s.want(0, "2 of them by an earlier run", "bulk", copied, "--progress", first+".progress")
+	s.want(0, "0 of them by an earlier run", "bulk", copied, "--again")
+	s.want(0, "2 of them by an earlier run", "bulk", copied, "--again")
+
+	// A run that ended just after its claim knows the claim for its own.
+	other := s.write("april.jsonl", `{"transfer": {"from": 2, "to": 1, "amount": 1000}}`)
+	s.want(4, "overdraft", "bulk", other)
+	s.write("april.jsonl.progress", strings.Join(slices.Collect(strings.Lines(s.read(other + ".progress")))[:2], ""))
+	s.want(4, "overdraft", "bulk", other)
+	if balance := s.field("balance", "balance", "2"); balance != "20" {
+		t.Errorf("the balance is %s, want 20", balance)
+	}
+}
+
+func TestBulkResumesAfterItsIDsAreForgotten(t *testing.T) {
+	s := startSession(t, testcluster.Options{Horizon: 2 * time.Second})
+	path := s.write("payments.jsonl", payments(60))
+	s.interrupt(path)
+	later := client.NewID()
+	admin := s.Client("admin")
+	s.Await(func() error {
+		s.Run("submit", "the boundary moves only past ids in the log")
+		c, err := admin.Certificate(s.Context(), client.Freshness{})
+		if err == nil && c.Forgotten < later.Time() {
+			err = errors.New("the ids are still remembered")
+		}
+		return err
+	})
+	s.want(0, "121 of 121", "bulk", path)
+	if balance := s.field("balance", "balance", "2"); balance != "60" {
+		t.Errorf("the balance is %s, want 60", balance)
+	}
+}

@@ -1,0 +1,80 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"tally/internal/node/config"
+	"tally/internal/ops/operator"
+)
+
+type healthCheck struct {
+	address, node string
+	live, wait    bool
+}
+
+func (a *app) healthCommand() *cobra.Command {
+	var check healthCheck
+	command := &cobra.Command{
+		Use:   "health ADDRESS | --config NODE",
+		Short: "Check that one node is ready for traffic, or alive",
+		Long:  "Check one node. The exit code is 0 if it is ready, 6 if it runs but is not, and 3 if it does not answer.",
+		Example: `  tally health fra.example:7400
+  tally health --config /etc/tally --live`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			if len(args) == 1 {
+				check.address = args[0]
+			}
+			return a.health(command.Context(), check)
+		},
+	}
+	command.Flags().StringVar(&check.node, "config", "", "a node's folder: check that node, with its own credential")
+	command.Flags().BoolVar(&check.live, "live", false, "only check that the process answers")
+	command.Flags().BoolVar(&check.wait, "wait", false, "keep checking, up to --timeout")
+	return command
+}
+
+func (a *app) health(ctx context.Context, check healthCheck) error {
+	c, address, err := a.healthTarget(check)
+	if err != nil {
+		return err
+	}
+	o := c.operator()
+	defer o.Close()
+	probe, verdict := operator.Ready, "ready"
+	if check.live {
+		probe, verdict = operator.Live, "alive"
+	}
+	ctx, cancel := a.deadline(ctx)
+	defer cancel()
+	if err = o.Probe(ctx, address, probe); err != nil && check.wait {
+		err = operator.Await(ctx, func() error { return o.Probe(ctx, address, probe) })
+	}
+	if err != nil {
+		return orUnavailable(err, exitUnhealthy)
+	}
+	return a.print(map[string]any{"address": address, verdict: true}, func(w io.Writer) { fmt.Fprintln(w, address, "is", verdict) })
+}
+
+func (a *app) healthTarget(check healthCheck) (c connection, address string, err error) {
+	if check.node == "" {
+		if err := config.CheckAddress(check.address); err != nil {
+			return c, "", withExit(exitUsage, errors.Join(errors.New("give a node's address, or --config"), err))
+		}
+		c, err = a.connection()
+		return c, check.address, err
+	}
+	node, err := config.ReadNode(check.node)
+	if err != nil {
+		return c, "", err
+	}
+	node.Proxy = "" // the node is on this host
+	c.Party, err = node.Load()
+	return c, cmp.Or(check.address, node.Local()), err
+}

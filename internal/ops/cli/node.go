@@ -1,0 +1,153 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"os/signal"
+	"runtime/pprof"
+	"syscall"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"tally/internal/net/pki"
+	"tally/internal/node"
+	"tally/internal/node/config"
+	"tally/internal/testing/lab/tracedisk"
+	"tally/ledger"
+)
+
+func (a *app) voterCommand() *cobra.Command {
+	return a.nodeCommand(pki.Voter, &cobra.Command{
+		Short: "Run a voter",
+		Long: `Run a voter until SIGTERM or Ctrl-C. One whose name holds no seat is a candidate for tally replace.
+A voter exits with an error when its disk fails a write, so run it under a supervisor that restarts it.`,
+		Example: `  tally voter --config bank/nodes/a
+  tally voter --config /var/lib/tally --listen :7400 --archive s3://bank-log --retain 500GiB`,
+	})
+}
+
+func (a *app) learnerCommand() *cobra.Command {
+	return a.nodeCommand(pki.Learner, &cobra.Command{
+		Short: "Run a learner",
+		Long:  "Run a learner until SIGTERM or Ctrl-C. It copies and verifies the log, answers reads, and feeds other learners.",
+		Example: `  tally learner --config bank/nodes/branch-1
+  tally learner --config bank/nodes/branch-2 --thin --peer branch-1.example:7400`,
+	})
+}
+
+// nodeOptions are the flags of a node that are not in its settings file.
+type nodeOptions struct {
+	path    string
+	verbose bool
+
+	// The lab's switches.
+	noFastPath          bool
+	labDisk, cpuProfile string
+}
+
+func (a *app) nodeCommand(role pki.Roles, command *cobra.Command) *cobra.Command {
+	var options nodeOptions
+	flags := command.Flags()
+	flags.StringVar(&options.path, "config", "", "the node's folder, or its node.json; other flags override that file")
+	flags.BoolVar(&options.verbose, "verbose", false, "log details too")
+	flags.AddFlagSet(settingFlags(role, new(config.Node)))
+	flags.BoolVar(&options.noFastPath, "no-fast-path", false, "decide every slot by randomized rounds")
+	flags.StringVar(&options.labDisk, "lab-disk", "", "let the lab's controller in this folder trace and slow the disk")
+	flags.StringVar(&options.cpuProfile, "cpu-profile", "", "write a CPU profile, from one SIGUSR1 to the next, to this file")
+	for _, name := range []string{"no-fast-path", "lab-disk", "cpu-profile"} {
+		_ = flags.MarkHidden(name)
+	}
+	_ = command.MarkFlagRequired("config")
+
+	command.Use, command.Args = role.String()+" --config NODE", cobra.NoArgs
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		settings, err := config.ReadNode(options.path)
+		if err != nil {
+			return err
+		}
+		if err := override(settingFlags(role, &settings), command.Flags()); err != nil {
+			return err
+		}
+		return a.runNode(command.Context(), role, settings, options)
+	}
+	return command
+}
+
+// settingFlags binds a flag to each setting, and leaves their values alone.
+func settingFlags(role pki.Roles, s *config.Node) *pflag.FlagSet {
+	flags := pflag.NewFlagSet("settings", pflag.ContinueOnError)
+	flags.StringVar(&s.Data, "data", s.Data, "the data folder")
+	flags.StringVar(&s.Address, "address", s.Address, "HOST:PORT at which others reach this node")
+	flags.StringVar(&s.Listen, "listen", s.Listen, "HOST:PORT to bind (default: the address)")
+	flags.StringVar(&s.Proxy, "proxy", s.Proxy, "socks5://HOST:PORT for every outgoing connection")
+	flags.StringVar(&s.MarkDir, "mark-dir", s.MarkDir, "memory-backed folder for the continuity mark (default /dev/shm/tally)")
+	flags.StringSliceVar(&s.Peers, "peer", s.Peers, "HOST:PORT of a node to ask first")
+	flags.StringVar(&s.Archive, "archive", s.Archive, "a folder or s3://BUCKET/PREFIX that keeps the whole log")
+	flags.Var(&s.Retain, "retain", "keep about this much log, such as 500GiB, and leave the rest to the archive (default: keep all)")
+	if role == pki.Learner {
+		flags.BoolVar(&s.Thin, "thin", s.Thin, "leave attachments out, and fetch them when asked")
+		flags.IntVar(&s.FanOut, "fan-out", s.FanOut, "the most full learners that this one feeds (default: by its number of cores)")
+	}
+	return flags
+}
+
+// override copies the flags that were given onto the settings.
+func override(settings, given *pflag.FlagSet) (err error) {
+	given.Visit(func(flag *pflag.Flag) {
+		setting := settings.Lookup(flag.Name)
+		if setting == nil {
+			return
+		}
+		if list, ok := flag.Value.(pflag.SliceValue); ok {
+			err = errors.Join(err, setting.Value.(pflag.SliceValue).Replace(list.GetSlice()))
+		} else {
+			err = errors.Join(err, setting.Value.Set(flag.Value.String()))
+		}
+	})
+	return err
+}
+
+func (a *app) runNode(ctx context.Context, role pki.Roles, settings config.Node, options nodeOptions) (err error) {
+	c := node.Config{
+		Settings: settings, Role: role, MachineName: ledger.Name, Machine: ledger.Factory,
+		Logger: a.logger(options.verbose), NoFastPath: options.noFastPath,
+	}
+	if options.labDisk != "" {
+		if c.FS, err = tracedisk.Open(options.labDisk); err != nil {
+			return err
+		}
+	}
+	if options.cpuProfile != "" {
+		go profileOnSignal(options.cpuProfile, c.Logger)
+	}
+	return node.Run(ctx, c)
+}
+
+// profileOnSignal profiles from one SIGUSR1 to the next, so that the lab can leave out start-up and its checks.
+func profileOnSignal(path string, logger *slog.Logger) {
+	signals := make(chan os.Signal, 2)
+	signal.Notify(signals, syscall.SIGUSR1)
+	<-signals
+	var profile bytes.Buffer
+	err := pprof.StartCPUProfile(&profile)
+	<-signals
+	pprof.StopCPUProfile()
+	if err = errors.Join(err, os.WriteFile(path, profile.Bytes(), 0o600)); err != nil {
+		logger.Warn("no CPU profile was written", "error", err)
+	}
+}
+
+func (a *app) logger(verbose bool) *slog.Logger {
+	options := &slog.HandlerOptions{}
+	if verbose {
+		options.Level = slog.LevelDebug
+	}
+	if a.json {
+		return slog.New(slog.NewJSONHandler(a.stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(a.stderr, options))
+}

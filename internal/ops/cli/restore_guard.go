@@ -1,0 +1,31 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"tally/internal/net/pki"
+	"tally/internal/node/config"
+	"tally/verify"
+)
+
+// checkOtherVoters allows a voter's log to be deleted only while two other seats vote, since they then hold all that was saved.
+func (a *app) checkOtherVoters(ctx context.Context, node config.Node, membership verify.Membership) error {
+	party, err := node.Load()
+	if err != nil {
+		return fmt.Errorf("the other voters cannot be asked: %w", err)
+	}
+	own := party.Credentials.Identity()
+	if !own.Roles.Has(pki.Voter) {
+		return nil
+	}
+	o := connection{Party: party}.operator()
+	defer o.Close()
+	ctx, cancel := a.deadline(ctx)
+	defer cancel()
+	if err = o.AwaitOthersVoting(ctx, membership, own.Name); err == nil {
+		return nil
+	}
+	return orUnavailable(fmt.Errorf("this voter's log may hold the only copy of saved commands, so nothing was changed: %w\n"+
+		"Start this voter as it is, and restore it once both others vote. If its log is beyond use, add --risk-data-loss", err), exitUnhealthy)
+}

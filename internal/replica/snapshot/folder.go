@@ -1,0 +1,183 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/time/rate"
+
+	"tally/internal/storage/disk"
+	"tally/machine"
+)
+
+// Dir is the folder of snapshots, inside a data folder.
+const Dir = "snapshots"
+
+const (
+	suffix = ".snap"
+	// CoveredSuffix ends the name of an empty file, which says that the archive holds every entry before the index in its name.
+	CoveredSuffix = ".covered"
+	takingName    = "taking" + disk.TempSuffix
+	fetchingName  = "fetching" + disk.TempSuffix
+)
+
+// Folder holds a node's snapshots, each named for its index.
+type Folder struct {
+	fs  disk.FS
+	dir string
+}
+
+// OpenFolder makes the folder if need be, and drops a snapshot that was being taken.
+func OpenFolder(fsys disk.FS, dataDir string) (*Folder, error) {
+	f := &Folder{fsys, filepath.Join(dataDir, Dir)}
+	if err := fsys.MkdirAll(f.dir); err != nil {
+		return nil, err
+	}
+	return f, f.remove(takingName)
+}
+
+func indexedName(size uint64, suffix string) string { return fmt.Sprintf("%020d%s", size, suffix) }
+
+func fileName(size uint64) string { return indexedName(size, suffix) }
+
+func (f *Folder) remove(name string) error {
+	if err := f.fs.Remove(filepath.Join(f.dir, name)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// ReadFolder is for List and Open in a data folder that must stay as it is.
+func ReadFolder(fsys disk.FS, dataDir string) *Folder {
+	return &Folder{fs: fsys, dir: filepath.Join(dataDir, Dir)}
+}
+
+// List returns the snapshots' indexes, newest first.
+func (f *Folder) List() ([]uint64, error) { return f.list(suffix) }
+
+func (f *Folder) list(suffix string) ([]uint64, error) {
+	files, err := f.fs.List(f.dir)
+	var sizes []uint64
+	for _, file := range slices.Backward(files) {
+		if size, err := strconv.ParseUint(strings.TrimSuffix(file.Name, suffix), 10, 64); err == nil && file.Name == indexedName(size, suffix) {
+			sizes = append(sizes, size)
+		}
+	}
+	return sizes, err
+}
+
+// Covered returns what Cover last noted, or zero.
+func (f *Folder) Covered() (uint64, error) {
+	sizes, err := f.list(CoveredSuffix)
+	return slices.Max(append(sizes, 0)), err
+}
+
+// Cover notes that the archive holds every entry before an index. It renames the last note, which needs no room on the disk.
+func (f *Folder) Cover(size uint64) error {
+	path := func(size uint64) string { return filepath.Join(f.dir, indexedName(size, CoveredSuffix)) }
+	last, err := f.Covered()
+	switch {
+	case err != nil || last == size:
+		return err
+	case last == 0:
+		return disk.WriteFile(f.fs, path(size), nil)
+	}
+	if err := f.fs.Rename(path(last), path(size)); err != nil {
+		return err
+	}
+	return f.fs.SyncDir(f.dir)
+}
+
+// Open opens the snapshot at an index.
+func (f *Folder) Open(size uint64) (*File, error) {
+	return OpenFile(f.fs, filepath.Join(f.dir, fileName(size)))
+}
+
+// Remove removes the snapshot at an index.
+func (f *Folder) Remove(size uint64) error { return f.remove(fileName(size)) }
+
+// DropFetched deletes the parts that an unfinished fetch has left.
+func (f *Folder) DropFetched() error { return f.remove(fetchingName) }
+
+// Draft is a snapshot's bytes on disk, with no name yet. A folder has at most one that
+// is being taken and one that is being fetched.
+type Draft struct {
+	folder *Folder
+	name   string
+	file   disk.File
+	pacer  *disk.Pacer
+}
+
+func (f *Folder) draft(name string) (*Draft, error) {
+	file, err := f.fs.OpenFile(filepath.Join(f.dir, name), os.O_RDWR|os.O_CREATE)
+	if err != nil {
+		return nil, err
+	}
+	return &Draft{f, name, file, disk.NewPacer(f.fs, disk.BriefRest)}, nil
+}
+
+// Take writes a machine's snapshot at no more than the given bytes a second, so that the log's syncs
+// never queue behind much of it. It checks each part against the manifest on the way.
+func (f *Folder) Take(ctx context.Context, m Manifest, s machine.Snapshot, bytesPerSecond int64) (*Draft, error) {
+	d, err := f.draft(takingName)
+	if err != nil {
+		return nil, err
+	}
+	pace, buf := rate.NewLimiter(rate.Limit(bytesPerSecond), machine.PartSize), make([]byte, machine.PartSize)
+	for part := range m.Parts {
+		data, err := readPart(s, m, part, buf)
+		if err == nil {
+			err = pace.WaitN(ctx, len(data))
+		}
+		if err == nil {
+			err = d.writePart(ctx, m, part, data)
+		}
+		if err != nil {
+			return nil, errors.Join(err, d.Discard())
+		}
+	}
+	return d, nil
+}
+
+func (d *Draft) writePart(ctx context.Context, m Manifest, part int, data []byte) error {
+	offset, _ := m.span(part)
+	_, err := d.file.WriteAt(data, offset)
+	d.pacer.WriteOut(ctx, filepath.Join(d.folder.dir, d.name), offset, int64(len(data)))
+	return err
+}
+
+// Commit makes the draft a snapshot, given its manifest with the witnesses.
+// A crash leaves the whole snapshot or none, and a failure leaves nothing.
+func (d *Draft) Commit(m Manifest) error {
+	fsys, dir := d.folder.fs, d.folder.dir
+	trailer, err := appendTrailer(m)
+	if err == nil {
+		_, err = d.file.WriteAt(trailer, m.Bytes)
+	}
+	if err == nil {
+		err = d.file.Truncate(m.Bytes + int64(len(trailer)))
+	}
+	if err == nil {
+		err = d.file.Sync()
+	}
+	if err == nil {
+		err = fsys.Rename(filepath.Join(dir, d.name), filepath.Join(dir, fileName(m.Size)))
+	}
+	if err != nil {
+		return errors.Join(err, d.Discard())
+	}
+	return errors.Join(d.file.Close(), fsys.SyncDir(dir))
+}
+
+// Discard deletes the draft.
+func (d *Draft) Discard() error { return errors.Join(d.file.Close(), d.folder.remove(d.name)) }
+
+// Suspend closes a fetched draft, and leaves its parts for the next fetch.
+func (d *Draft) Suspend() error { return d.file.Close() }

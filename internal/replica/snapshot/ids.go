@@ -1,0 +1,111 @@
+package snapshot
+
+import (
+	"context"
+	"math"
+	"net"
+
+	"tally/internal/base/wire"
+	"tally/internal/storage/store"
+	"tally/machine"
+	"tally/verify"
+)
+
+const (
+	idSize      = 16 + 8 + 32
+	idFrameSize = machine.PartSize / idSize * idSize
+)
+
+// boundaryIndex marks a stand-in whose timestamp is the source's forgotten boundary.
+// Earlier releases send none, and skip it as they do any id past their snapshot.
+const boundaryIndex = math.MaxUint64
+
+// NoBoundary is the Forgotten of a source that names none.
+const NoBoundary = math.MaxInt64
+
+// Window is every id before some index that is newer than the source's forgotten boundary (R7).
+type Window struct {
+	IDs       []store.Known
+	Forgotten int64
+}
+
+// FetchIDs takes the ids before an index that a voter still remembers, and closes conn.
+// A voter that starts from a snapshot needs them to refuse a resent command. Nothing proves
+// the list complete, so the peer must be a voter.
+func FetchIDs(ctx context.Context, conn net.Conn, before uint64) (Window, error) {
+	var index wire.Writer
+	index.U64(before)
+	l, done, err := ask(ctx, conn, msgAskIDs, index)
+	defer done()
+	if err != nil {
+		return Window{}, err
+	}
+	ids, err := l.receiveIDs()
+	if last := len(ids) - 1; last >= 0 && ids[last].Index == boundaryIndex {
+		return Window{ids[:last], ids[last].ID.Time()}, err
+	}
+	return Window{ids, NoBoundary}, err
+}
+
+// FetchBoundary reads a source's forgotten boundary off the certificate in its offer, and closes conn.
+func FetchBoundary(ctx context.Context, conn net.Conn, history *verify.History) (int64, error) {
+	l, done, err := ask(ctx, conn, msgAskSnapshot, nil)
+	defer done()
+	if err != nil {
+		return NoBoundary, err
+	}
+	got, err := l.receiveOffer(Request{History: history})
+	if err != nil {
+		return NoBoundary, err
+	}
+	return got.Proof.Certificate.Forgotten, nil
+}
+
+func (l *link) receiveIDs() (all []store.Known, err error) {
+	for {
+		body, err := l.receive(msgIDs, idFrameSize, frameTimeout)
+		if err != nil {
+			return nil, err
+		}
+		ids, err := parseIDs(body)
+		if err != nil || len(ids) == 0 {
+			return all, err
+		}
+		all = append(all, ids...)
+	}
+}
+
+func parseIDs(body []byte) ([]store.Known, error) {
+	r, ids := wire.NewReader(body), make([]store.Known, len(body)/idSize)
+	for i := range ids {
+		r.Fill(ids[i].ID[:])
+		ids[i].Index = r.U64()
+		r.Fill(ids[i].Leaf[:])
+	}
+	return ids, r.Done()
+}
+
+// sendIDs lists the ids before it sends any, so that a slow peer holds up nothing in the store.
+func (s *Server) sendIDs(l *link, before uint64) error {
+	var frames []wire.Writer
+	add := func(k store.Known) {
+		if len(frames) == 0 || len(frames[len(frames)-1]) == idFrameSize {
+			frames = append(frames, make(wire.Writer, 0, idFrameSize))
+		}
+		w := &frames[len(frames)-1]
+		w.Raw(k.ID[:])
+		w.U64(k.Index)
+		w.Raw(k.Leaf[:])
+	}
+	forgotten, err := s.source.RecentIDs(before, add)
+	if err != nil {
+		return l.refuse(err)
+	}
+	add(store.Known{ID: verify.NewID(forgotten, [10]byte{}), Index: boundaryIndex})
+	for _, body := range append(frames, nil) {
+		if err := s.sendPaced(l, msgIDs, body); err != nil {
+			return err
+		}
+	}
+	return nil
+}

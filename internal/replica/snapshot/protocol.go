@@ -1,0 +1,108 @@
+package snapshot
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"net"
+	"time"
+
+	"tally/internal/base/wire"
+	"tally/internal/net/frame"
+)
+
+// A connection carries one transfer, in frames that start with one of these bytes:
+//
+//	fetcher  msgAskSnapshot                     or   fetcher  msgAskIDs  an index
+//	source   msgOffer  the Offer as JSON             source   msgIDs     any number, then an empty one
+//	fetcher  msgWant   the parts that it lacks
+//	source   msgPart   for each, in order
+//
+// The last id is a stand-in, which gives the source's forgotten boundary (see boundaryIndex).
+// The source may send msgRefusal, with a sentence, in place of any of its frames.
+// The version of all this is in the name of the transport's protocol.
+const (
+	msgAskSnapshot = 1 + iota
+	msgOffer
+	msgWant
+	msgPart
+	msgAskIDs
+	msgIDs
+	msgRefusal
+)
+
+// frameTimeout drops a peer that stalls or trickles. It allows a link of 1 Mbit/s.
+const frameTimeout = 10 * time.Second
+
+func encodeWant(parts []int) []byte {
+	var w wire.Writer
+	for _, part := range parts {
+		w.U32(uint32(part))
+	}
+	return w
+}
+
+// parseWant takes only rising numbers, so that one request costs at most one snapshot.
+func parseWant(body []byte, count int) (parts []int, err error) {
+	r := wire.NewReader(body)
+	for r.Len() > 0 {
+		part := int(r.U32())
+		if part < 0 || part >= count || len(parts) > 0 && part <= parts[len(parts)-1] {
+			r.Fail("part %d is out of order or range", part)
+		}
+		parts = append(parts, part)
+	}
+	return parts, r.Done()
+}
+
+// link is one end of a transfer.
+type link struct {
+	conn net.Conn
+	w    *bufio.Writer
+	buf  []byte
+}
+
+func newLink(conn net.Conn) *link { return &link{conn: conn, w: bufio.NewWriter(conn)} }
+
+func (l *link) send(kind uint8, body []byte) error {
+	if err := l.conn.SetWriteDeadline(time.Now().Add(frameTimeout)); err != nil {
+		return err
+	}
+	if err := frame.Write(l.w, []byte{kind}, body); err != nil {
+		return err
+	}
+	return l.w.Flush()
+}
+
+// next returns a frame, whose body is good until the next call.
+func (l *link) next(limit int, timeout time.Duration) (kind uint8, body []byte, err error) {
+	if err := l.conn.SetReadDeadline(time.Now().Add(timeout)); err != nil {
+		return 0, nil, err
+	}
+	switch l.buf, err = frame.Read(l.conn, l.buf, 1+limit); {
+	case err != nil:
+		return 0, nil, err
+	case len(l.buf) == 0:
+		return 0, nil, errOutOfTurn
+	case l.buf[0] == msgRefusal:
+		return 0, nil, fmt.Errorf("the source refuses: %.200q", l.buf[1:])
+	}
+	return l.buf[0], l.buf[1:], nil
+}
+
+var errOutOfTurn = fmt.Errorf("%w: a frame is out of turn", wire.ErrMalformed)
+
+func (l *link) receive(want uint8, limit int, timeout time.Duration) ([]byte, error) {
+	kind, body, err := l.next(limit, timeout)
+	if err == nil && kind != want {
+		return nil, errOutOfTurn
+	}
+	return body, err
+}
+
+// ask starts a transfer. The caller calls done when it is over, which closes conn, as the end of ctx does.
+func ask(ctx context.Context, conn net.Conn, kind uint8, body []byte) (l *link, done func(), err error) {
+	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	l = newLink(conn)
+	return l, func() { stop(); _ = conn.Close() }, l.send(kind, body)
+}

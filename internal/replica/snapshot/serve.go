@@ -1,0 +1,113 @@
+package snapshot
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"tally/internal/base/wire"
+	"tally/internal/storage/store"
+	"tally/machine"
+)
+
+// recheckPart is how long a fetcher may take, for each part, to find whether it has that one already.
+const recheckPart = 20 * time.Millisecond
+
+// Source is the node behind a Server.
+type Source interface {
+	// Lend opens the newest snapshot with fresh proofs. The node keeps the log after it until
+	// giveBack is called, with the error that reading the file gave, if any.
+	Lend() (file *File, offer Offer, giveBack func(error), err error)
+	// RecentIDs lists the ids before an index: all that are newer than the boundary that it returns.
+	// It fails unless the node is a voter.
+	RecentIDs(before uint64, each func(store.Known)) (forgotten int64, err error)
+}
+
+// Server sends snapshots to peers, under one budget for all of them.
+type Server struct {
+	source Source
+	places chan struct{}
+	pace   *rate.Limiter
+}
+
+// NewServer serves that many transfers at once, and refuses more.
+func NewServer(source Source, transfers int, bytesPerSecond int64) *Server {
+	return &Server{source, make(chan struct{}, transfers), rate.NewLimiter(rate.Limit(bytesPerSecond), machine.PartSize)}
+}
+
+// Serve carries out one transfer. The caller closes conn.
+func (s *Server) Serve(conn net.Conn) error {
+	l := newLink(conn)
+	kind, body, err := l.next(8, frameTimeout)
+	if err != nil {
+		return err
+	}
+	select {
+	case s.places <- struct{}{}:
+		defer func() { <-s.places }()
+	default:
+		return l.refuse(errors.New("it is busy with other transfers"))
+	}
+	switch {
+	case kind == msgAskSnapshot && len(body) == 0:
+		return s.sendSnapshot(l)
+	case kind == msgAskIDs && len(body) == 8:
+		return s.sendIDs(l, wire.NewReader(body).U64())
+	}
+	return l.refuse(errOutOfTurn)
+}
+
+func (s *Server) sendSnapshot(l *link) error {
+	file, offer, giveBack, err := s.source.Lend()
+	if err != nil {
+		return l.refuse(err)
+	}
+	var damage error
+	defer func() { giveBack(damage) }()
+	parts, err := l.offer(offer)
+	if err != nil {
+		return err
+	}
+	buf := make([]byte, machine.PartSize)
+	for _, part := range parts {
+		var data []byte
+		if data, damage = readPart(file.file, file.Manifest, part, buf); damage != nil {
+			return l.refuse(damage)
+		}
+		if err := s.sendPaced(l, msgPart, data); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *link) refuse(why error) error {
+	return errors.Join(why, l.send(msgRefusal, []byte(why.Error())))
+}
+
+func (l *link) offer(o Offer) ([]int, error) {
+	text, err := json.Marshal(o)
+	if err != nil {
+		return nil, err
+	}
+	if err := l.send(msgOffer, text); err != nil {
+		return nil, err
+	}
+	parts := len(o.Manifest.Parts)
+	body, err := l.receive(msgWant, 4*parts, frameTimeout+time.Duration(parts)*recheckPart)
+	if err != nil {
+		return nil, err
+	}
+	return parseWant(body, parts)
+}
+
+func (s *Server) sendPaced(l *link, kind uint8, body []byte) error {
+	if err := s.pace.WaitN(context.Background(), len(body)); err != nil {
+		return err
+	}
+	return l.send(kind, body)
+}

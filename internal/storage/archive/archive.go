@@ -1,0 +1,119 @@
+// Package archive keeps the old part of the log in a folder or on S3, and reads it back verified.
+//
+// The log is cut into packs of PackSize entries. A pack's objects hold its entries, their
+// results, the hashes of both Merkle trees and an index of ids. They depend on the log alone,
+// so any number of nodes may save the same packs at once. Seals add the certificates that let
+// an auditor check the archive against the genesis file.
+//
+// The archive is not trusted. A reader brings an [Anchor] that it trusts, and gets nothing
+// that does not hash to it. docs/archive.md gives the layout of the objects.
+package archive
+
+import (
+	"errors"
+	"fmt"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"tally/internal/storage/archive/bucket"
+	"tally/verify"
+)
+
+// PackSize is the number of entries in a pack, which makes it one subtree of the log.
+const PackSize = 1 << packLevel
+
+const (
+	packLevel   = 12
+	folderLevel = 24 // a folder holds the objects of 4,096 packs
+
+	cachedSummaries = 2048 // up to 8 KB each
+	cachedTables    = 16   // 560 KB each
+)
+
+var (
+	// ErrMissing means that the archive answered, and lacks an object.
+	ErrMissing = bucket.ErrMissing
+	// ErrDamaged means that an object is not what was saved.
+	ErrDamaged = errors.New("damaged or tampered with")
+	// ErrConflict means that the archive holds other entries at the same indexes.
+	ErrConflict = errors.New("the archive holds another history")
+)
+
+// Tree names one of the log's two Merkle trees.
+type Tree int
+
+// A leaf of EntryTree is an entry's leaf, and a leaf of ResultTree is the bytes of its result.
+const (
+	EntryTree Tree = iota
+	ResultTree
+	trees
+)
+
+// Record is an entry with the result of applying it.
+type Record struct {
+	Entry  verify.Entry
+	Result []byte
+}
+
+func (r Record) leaves() [trees]verify.Hash {
+	return [trees]verify.Hash{r.Entry.Leaf(), verify.LeafHash(r.Result)}
+}
+
+// Anchor is both trees at one size. It vouches for every record below that size.
+type Anchor struct {
+	Entries, Results verify.Frontier
+}
+
+// Size is the number of records that the anchor vouches for.
+func (a Anchor) Size() uint64 { return a.Entries.Size() }
+
+// Archive is one log's archive. It is safe for concurrent use.
+type Archive struct {
+	objects   bucket.Bucket
+	history   *verify.History // of the genesis alone
+	origin    verify.ClusterID
+	summaries *lru.Cache[uint64, summary]
+	tables    *lru.Cache[uint64, *table]
+}
+
+// Open returns the archive at a folder or at s3://BUCKET/PREFIX?region=REGION&endpoint=URL.
+// It contacts nothing, so a node can start while its archive is down.
+func Open(location string, genesis verify.Genesis) (*Archive, error) {
+	objects, err := bucket.Open(location)
+	if err != nil {
+		return nil, err
+	}
+	return New(objects, genesis)
+}
+
+// New returns the archive in a bucket.
+func New(objects bucket.Bucket, genesis verify.Genesis) (*Archive, error) {
+	history, err := verify.NewHistory(genesis)
+	if err != nil {
+		return nil, err
+	}
+	a := &Archive{objects: objects, history: history, origin: history.Eras()[0].Cluster}
+	if a.summaries, err = lru.New[uint64, summary](cachedSummaries); err != nil {
+		return nil, err
+	}
+	a.tables, err = lru.New[uint64, *table](cachedTables)
+	return a, err
+}
+
+// name places an object under the id of the log's first cluster. Unrelated clusters that are
+// given one location therefore never touch each other's objects, and a successor carries on
+// where its ancestor stopped.
+func (a *Archive) name(kind string, index uint64) string {
+	return fmt.Sprintf("%v/%s/%020d/%020d", a.origin, kind, index>>folderLevel<<folderLevel, index)
+}
+
+func (a *Archive) headName(pack uint64) string { return a.name("packs", pack*PackSize) + ".head" }
+
+// partName includes the hash of the bytes, so other bytes under that name are always damage.
+func (a *Archive) partName(pack uint64, digest verify.Hash) string {
+	return fmt.Sprintf("%s.%x", a.name("packs", pack*PackSize), digest[:16])
+}
+
+func damaged(name string, cause error) error {
+	return fmt.Errorf("archive object %s is %w: %w", name, ErrDamaged, cause)
+}

@@ -1,0 +1,153 @@
+package bucket
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"tally/internal/storage/disk"
+)
+
+// folder keeps each object as a file. The root must exist already: when a volume is not
+// mounted, creating its path would put the only copy of the log on the wrong disk.
+type folder string
+
+// unfinished starts the name of a file that is still being written, or whose writer died.
+const unfinished = ".unfinished-"
+
+const pieceSize = 512 << 10
+
+func (f folder) path(name string) string { return filepath.Join(string(f), filepath.FromSlash(name)) }
+
+func (f folder) checkRoot() error {
+	if _, err := os.Stat(string(f)); err != nil {
+		return fmt.Errorf("the archive's folder is not there, so create or mount it: %w", err)
+	}
+	return nil
+}
+
+// explain tells a missing object from a missing root.
+func (f folder) explain(name string, err error) error {
+	if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := f.checkRoot(); err != nil {
+		return err
+	}
+	return fmt.Errorf("%s: %w", name, ErrMissing)
+}
+
+func (f folder) Put(ctx context.Context, name string, data []byte) error {
+	if err := errors.Join(ctx.Err(), f.checkRoot()); err != nil {
+		return err
+	}
+	dir := f.path(path.Dir(name))
+	if err := os.MkdirAll(dir, 0o750); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(dir, unfinished)
+	if err != nil {
+		return err
+	}
+	err = errors.Join(writeInPieces(file, data), file.Chmod(0o640), file.Sync(), file.Close())
+	if err == nil {
+		// A crash before this leaves only an unfinished file, which nothing reads.
+		err = os.Rename(file.Name(), f.path(name))
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return f.syncParents(name)
+}
+
+// writeInPieces waits for the disk after each piece, so that a log on the same disk never has to wait behind a whole object.
+func writeInPieces(file *os.File, data []byte) error {
+	offset := int64(0)
+	for piece := range slices.Chunk(data, pieceSize) {
+		if _, err := file.Write(piece); err != nil {
+			return err
+		}
+		if err := disk.WriteOut(file, offset, int64(len(piece))); err != nil && !errors.Is(err, errors.ErrUnsupported) {
+			return err
+		}
+		offset += int64(len(piece))
+	}
+	return nil
+}
+
+func (f folder) Holds(ctx context.Context, name string, data []byte) (bool, error) {
+	stored, err := f.Get(ctx, name, 0, int64(len(data))+1)
+	if errors.Is(err, ErrMissing) {
+		return false, nil
+	}
+	if err != nil || !bytes.Equal(stored, data) {
+		return false, err
+	}
+	// Whoever put the file there may not have synced it, or its name, yet.
+	if err := syncPath(f.path(name)); err != nil {
+		return false, err
+	}
+	err = f.syncParents(name)
+	return err == nil, err
+}
+
+func (f folder) syncParents(name string) error {
+	for name != "." {
+		name = path.Dir(name)
+		if err := syncPath(f.path(name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func syncPath(name string) error {
+	file, err := os.Open(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+func (f folder) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	file, err := os.Open(f.path(name))
+	if err != nil {
+		return nil, f.explain(name, err)
+	}
+	defer func() { _ = file.Close() }()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, max(0, min(length, info.Size()-offset)))
+	n, err := file.ReadAt(data, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	return data[:n], nil
+}
+
+func (f folder) List(_ context.Context, dir string) ([]string, error) {
+	files, err := os.ReadDir(f.path(dir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, f.checkRoot()
+	}
+	var names []string
+	for _, file := range files {
+		if !strings.HasPrefix(file.Name(), unfinished) {
+			names = append(names, file.Name())
+		}
+	}
+	return names, err
+}

@@ -1,0 +1,101 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+
+	"tally/internal/base/wire"
+	"tally/verify"
+)
+
+const (
+	sealMagic   = "tally seal\n"
+	maxSealSize = 64 << 20
+)
+
+// Seal proves from the genesis that a prefix of the log is certified. Nodes hold different
+// certificates, so their seals of one size differ, and any of them will do.
+type Seal struct {
+	Certificate verify.Certificate
+	Consistency []verify.Hash     // from the prefix to the certificate
+	Handovers   []verify.Handover // from the genesis to the certificate's epoch
+}
+
+// check proves the prefix, starting from what is known of the memberships, and returns what is known then.
+func (s Seal) check(known *verify.History, prefix verify.Frontier) (*verify.History, error) {
+	history, err := known.Advance(s.Handovers...)
+	if err != nil {
+		return nil, err
+	}
+	// Seals written before a membership change stay valid within their own epoch.
+	if err := history.CheckSignatures(s.Certificate); err != nil {
+		return nil, err
+	}
+	return history, verify.CheckConsistency(prefix.Size(), prefix.Root(), s.Consistency, s.Certificate.Size, s.Certificate.Root)
+}
+
+func (s Seal) encode() []byte {
+	w := wire.Writer(sealMagic)
+	w.U8(formatVersion)
+	w = s.Certificate.Append(w)
+	w.U32(uint32(len(s.Consistency)))
+	for _, hash := range s.Consistency {
+		w.Raw(hash[:])
+	}
+	for _, h := range s.Handovers {
+		w.Bytes(h.Append(nil))
+	}
+	return closeSection(w)
+}
+
+func parseSeal(raw []byte) (s Seal, err error) {
+	r := openSection(raw)
+	readMagic(r, sealMagic)
+	if s.Certificate, err = verify.ParseCertificate(r.Raw(verify.CertificateSize)); err != nil {
+		r.Fail("%v", err)
+	}
+	for range r.Count(len(verify.Hash{})) {
+		s.Consistency = append(s.Consistency, verify.Hash(r.Raw(len(verify.Hash{}))))
+	}
+	for r.Len() > 0 {
+		h, err := verify.ParseHandover(r.Bytes())
+		if err != nil {
+			r.Fail("%v", err)
+		}
+		s.Handovers = append(s.Handovers, h)
+	}
+	return s, r.Done()
+}
+
+// readSeal returns the seal of a prefix, checked.
+func (a *Archive) readSeal(ctx context.Context, known *verify.History, prefix verify.Frontier) (Seal, *verify.History, error) {
+	name := a.name("seals", prefix.Size())
+	raw, err := a.objects.Get(ctx, name, 0, maxSealSize)
+	if err != nil {
+		return Seal{}, nil, err
+	}
+	s, err := parseSeal(raw)
+	if err == nil {
+		known, err = s.check(known, prefix)
+	}
+	if err != nil {
+		return Seal{}, nil, damaged(name, err)
+	}
+	return s, known, nil
+}
+
+func (a *Archive) saveSeal(ctx context.Context, source Source, anchor Anchor) error {
+	s, _, err := a.readSeal(ctx, a.history, anchor.Entries)
+	if lost(err) {
+		if s, err = source.Seal(anchor.Size()); err != nil {
+			return err
+		}
+		if _, err = s.check(a.history, anchor.Entries); err != nil {
+			return fmt.Errorf("this node's own seal of size %d: %w", anchor.Size(), err)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return a.ensure(ctx, a.name("seals", anchor.Size()), s.encode(), nil)
+}

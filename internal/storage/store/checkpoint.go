@@ -1,0 +1,199 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"tally/internal/base/wire"
+	"tally/internal/storage/disk"
+)
+
+// A checkpoint is kept twice, since a node whose log is pruned cannot rebuild it.
+var checkpointNames = [...]string{"checkpoint.1", "checkpoint.2"}
+
+// Open replays at most about this much.
+const (
+	checkpointBytes   = 128 << 20
+	checkpointEntries = 256 << 10
+)
+
+// checkpointSlack lets retention rewrite a checkpoint on a full disk, which is how it frees space.
+const checkpointSlack = 8 << 10
+
+// checkpoint is the store as of one position of the log stream.
+type checkpoint struct {
+	label   label    // its synced is that position
+	journal Position // where the oldest unreleased journal record starts, or that position
+	tiles   Position // the end of the index stream
+	unheard notice
+	view    *view
+}
+
+// covers reports whether c leaves nothing for a checkpoint of later to add.
+func (c checkpoint) covers(later checkpoint) bool {
+	return c.view != nil && c.label.synced == later.label.synced && c.view.first() == later.view.first()
+}
+
+func (s *Store) checkpoint() error { return s.checkpointAfter(func(checkpoint) {}) }
+
+// checkpointGently is checkpoint for work that can wait.
+func (s *Store) checkpointGently() error {
+	return s.checkpointAfter(func(c checkpoint) {
+		s.tiles.giveWay(s.ctx, s.tiles.segmentEnd(c.tiles))
+		s.log.giveWay(s.ctx, s.log.segmentEnd(c.label.synced))
+	})
+}
+
+func (s *Store) checkpointAfter(prepare func(checkpoint)) error {
+	s.checkpointing.Lock()
+	defer s.checkpointing.Unlock()
+	c := s.capture()
+	if s.saved.covers(c) {
+		return s.Err()
+	}
+	prepare(c)
+	if _, err := s.tiles.sync(c.tiles); err != nil {
+		return err
+	}
+	if err := s.syncTo(c.label.synced); err != nil {
+		return err
+	}
+	if err := s.head.settle(); err != nil {
+		return s.classify(err)
+	}
+	return s.save(c, checkpointSlack)
+}
+
+// save overwrites the two files in turn, the doubtful one first, so that a crash leaves an intact
+// checkpoint and all that it needs. Each is made at least slack bytes longer than its contents.
+func (s *Store) save(c checkpoint, slack int) error {
+	if err := s.Err(); err != nil {
+		return err
+	}
+	var data wire.Writer
+	data.Bytes(seal(c.encode()))
+	data.Raw(make([]byte, slack))
+	for range checkpointNames {
+		if err := disk.Overwrite(s.options.FS, s.path(checkpointNames[s.doubtful]), data); err != nil {
+			return s.classify(err)
+		}
+		s.doubtful = 1 - s.doubtful
+	}
+	s.saved = c
+	// A damaged tile has raised its alarm, and only keeps old segments a while longer.
+	if err := s.dropUnneeded(c); err != nil && !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	return s.sweep(c)
+}
+
+func (s *Store) removeCheckpoints() error {
+	for _, name := range checkpointNames {
+		if err := s.options.FS.Remove(s.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return s.options.FS.SyncDir(s.options.Dir)
+}
+
+func (s *Store) lastSaved() checkpoint {
+	s.checkpointing.Lock()
+	defer s.checkpointing.Unlock()
+	return s.saved
+}
+
+func (s *Store) capture() checkpoint {
+	s.appending.Lock()
+	defer s.appending.Unlock()
+	c := checkpoint{label: s.head.current(), tiles: s.tiles.progress().end, view: s.view.Load()}
+	s.journal.mu.Lock()
+	defer s.journal.mu.Unlock()
+	c.label.synced, c.unheard = s.log.progress().end, s.journal.unheard
+	if c.journal = c.label.synced; len(s.journal.records) > 0 {
+		c.journal = s.journal.records[0].at - headerSize
+	}
+	return c
+}
+
+func (c checkpoint) encode() []byte {
+	w, v := c.label.append(nil), c.view
+	w.U64(uint64(c.journal))
+	w.U64(uint64(c.tiles))
+	w.U8(uint8(c.unheard))
+	w.U64(v.size)
+	w.U64(v.indexed)
+	w.U64(uint64(v.lastBlock))
+	w.Bool(v.lacksIDs)
+	w = appendHandovers(appendAnchor(w, v.base.Anchor), v.handovers)
+	if w.Bool(v.last != nil); v.last != nil {
+		w = v.last.append(w)
+	}
+	w.U32(uint32(len(v.closings)))
+	for _, closing := range v.closings {
+		w = closing.append(w)
+	}
+	w.U32(uint32(len(v.imported)))
+	for _, batch := range v.imported {
+		w.U64(uint64(batch.at))
+		w = batch.times.append(w)
+		w.U64(batch.lowest)
+		w.U64(batch.highest)
+	}
+	for level, t := range v.edge {
+		if w.Bool(t != nil); t != nil {
+			w = t.append(w, v.filled(level))
+		}
+	}
+	return w
+}
+
+func parseCheckpoint(data []byte) (checkpoint, error) {
+	r := wire.NewReader(data)
+	c := checkpoint{label: readLabel(r), journal: Position(r.U64()), tiles: Position(r.U64()), unheard: notice(r.U8())}
+	v := &view{size: r.U64(), indexed: r.U64(), lastBlock: Position(r.U64()), lacksIDs: r.Bool()}
+	v.base, v.handovers = newBase(readAnchor(r)), readHandovers(r)
+	if r.Bool() {
+		v.last = new(readEnding(r))
+	}
+	v.closings = make([]Ending, r.Count(64))
+	for i := range v.closings {
+		v.closings[i] = readEnding(r)
+	}
+	v.imported = make([]idBatch, r.Count(40))
+	for i := range v.imported {
+		v.imported[i] = idBatch{Position(r.U64()), readTimes(r), r.U64(), r.U64()}
+	}
+	for level := range v.edge {
+		if r.Bool() {
+			v.edge[level] = readTile(r, level, v.filled(level))
+			v.edge[level].hashAll(v.filled(level))
+		}
+	}
+	if c.view = v; v.indexed > v.first() || v.first() > v.size || c.journal > c.label.synced {
+		r.Fail("a checkpoint's positions are out of order")
+	}
+	return c, r.Done()
+}
+
+// loadCheckpoint returns the newest intact checkpoint, if there is any.
+func (s *Store) loadCheckpoint() (newest checkpoint, found bool, err error) {
+	for i, name := range checkpointNames {
+		file, err := disk.ReadFile(s.options.FS, s.path(name))
+		if err != nil && !disk.IsLost(err) {
+			return newest, false, err
+		}
+		data, ok := unseal(wire.NewReader(file).Bytes())
+		if !ok {
+			continue
+		}
+		c, err := parseCheckpoint(data)
+		if err != nil {
+			return newest, false, fmt.Errorf("%s: %w", name, err)
+		}
+		if !found || c.label.synced >= newest.label.synced && c.view.first() >= newest.view.first() {
+			newest, found, s.doubtful = c, true, 1-i
+		}
+	}
+	return newest, found, nil
+}

@@ -1,0 +1,69 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+
+	"tally/internal/storage/disk"
+	"tally/verify"
+)
+
+const (
+	logDir   = "log"
+	indexDir = "index"
+
+	// LockName is the file that a running node locks.
+	LockName = "lock"
+	// RestoringName is a file that stands for as long as a restore is unfinished. Open refuses such a folder.
+	RestoringName = "restoring"
+)
+
+// Names returns the files and folders of a data folder that hold the store.
+func Names() []string { return append([]string{headName, logDir, indexDir}, checkpointNames[:]...) }
+
+// Lock makes a data folder if need be, and keeps every node out of it.
+func Lock(fsys disk.FS, dir string) (io.Closer, error) {
+	if err := fsys.MkdirAll(dir); err != nil {
+		return nil, err
+	}
+	lock, err := fsys.Lock(filepath.Join(dir, LockName))
+	if errors.Is(err, disk.ErrLocked) {
+		err = fmt.Errorf("a node is running in it; stop that node first: %w", err)
+	}
+	return lock, err
+}
+
+// CheckOwner refuses a data folder whose head names another cluster. It accepts an empty or unreadable one.
+func CheckOwner(fsys disk.FS, dir string, genesis verify.Genesis) error {
+	l, found, err := loadHead(fsys, dir)
+	if err != nil || !found {
+		return err
+	}
+	return checkCluster(genesis, genesis.ID(), l.cluster)
+}
+
+func loadHead(fsys disk.FS, dir string) (label, bool, error) {
+	data, err := disk.ReadFile(fsys, filepath.Join(dir, headName))
+	if err != nil && !disk.IsLost(err) {
+		return label{}, false, err
+	}
+	return parseHead(data)
+}
+
+// checkCluster accepts the genesis's own id and those of its ancestors.
+func checkCluster(genesis verify.Genesis, own, id verify.ClusterID) error {
+	if id == own || genesis.Base != nil && slices.ContainsFunc(genesis.Base.Eras, func(e verify.Era) bool { return e.Cluster == id }) {
+		return nil
+	}
+	return fmt.Errorf("it holds %w: it belongs to cluster %v, and the genesis file to cluster %v; check the folder and the genesis file",
+		verify.ErrCluster, id, own)
+}
+
+// MarkRestored gives up the journal, and makes later Opens report Restored. It is the last step of writing a backup.
+func (s *Store) MarkRestored() error {
+	s.announce(noticeRestored)
+	return s.Sync()
+}

@@ -1,0 +1,144 @@
+package store
+
+import (
+	"fmt"
+	"os"
+	"sync"
+
+	"tally/internal/base/wire"
+	"tally/internal/storage/disk"
+	"tally/verify"
+)
+
+const (
+	headName = "head"
+	// formatVersion covers every file of the store.
+	formatVersion = 1
+	headCopies    = 3
+)
+
+// label says whose folder this is, and how far its log stream was synced. A bad record
+// before that point is damage; one after it is a write that a crash tore.
+type label struct {
+	cluster     verify.ClusterID
+	segmentSize uint64
+	synced      Position
+}
+
+func (l label) append(w wire.Writer) wire.Writer {
+	w.U8(formatVersion)
+	w.Raw(l.cluster[:])
+	w.U64(l.segmentSize)
+	w.U64(uint64(l.synced))
+	return w
+}
+
+func readLabel(r *wire.Reader) (l label) {
+	r.Version("the data folder", formatVersion)
+	r.Fill(l.cluster[:])
+	l.segmentSize, l.synced = r.U64(), Position(r.U64())
+	if !validSegmentSize(l.segmentSize) {
+		r.Fail("a segment size of %d", l.segmentSize)
+	}
+	return l
+}
+
+func (l label) sector() []byte {
+	return seal(l.append(make([]byte, 0, disk.SectorSize))[:disk.SectorSize-4])
+}
+
+// parseHead returns the newest intact label of a head file.
+func parseHead(data []byte) (newest label, found bool, err error) {
+	for ; len(data) >= disk.SectorSize; data = data[disk.SectorSize:] {
+		if body, ok := unseal(data[:disk.SectorSize]); ok {
+			r := wire.NewReader(body)
+			l := readLabel(r)
+			if r.Err() != nil {
+				return label{}, false, fmt.Errorf("%s: %w", headName, r.Err())
+			}
+			if !found || l.synced > newest.synced {
+				newest, found = l, true
+			}
+		}
+	}
+	return newest, found, nil
+}
+
+// head is the file that holds the label, in three sectors. The first is overwritten after every
+// sync of the log and costs no sync of its own. The other two take turns at being synced, about
+// once a second, so that a power cut always leaves one of them whole.
+type head struct {
+	file disk.File
+
+	mu      sync.Mutex
+	label   label
+	settled Position // the newest synced position that is itself durable
+	turn    int64
+}
+
+// open rewrites all three sectors, which heals them, and may lower the synced position.
+func (h *head) open(fsys disk.FS, name string, l label) (err error) {
+	h.label, h.settled = l, l.synced
+	if h.file, err = fsys.OpenFile(name, os.O_RDWR|os.O_CREATE); err != nil {
+		return err
+	}
+	for i := range int64(headCopies) {
+		if _, err := h.file.WriteAt(l.sector(), i*disk.SectorSize); err != nil {
+			return err
+		}
+		if i > 0 { // In two steps, so that a crash cannot tear all three.
+			if err := h.file.Sync(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (h *head) current() label {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.label
+}
+
+// adopt passes the folder on to a successor cluster, from the next sync on.
+func (h *head) adopt(cluster verify.ClusterID) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.label.cluster = cluster
+}
+
+// raise records that the log is durable up to synced.
+func (h *head) raise(synced Position) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if synced <= h.label.synced {
+		return nil
+	}
+	h.label.synced = synced
+	_, err := h.file.WriteAt(h.label.sector(), 0)
+	return err
+}
+
+// settle makes the label durable. Calls must not overlap.
+func (h *head) settle() error {
+	l := h.current()
+	if l.synced == h.settled {
+		return nil
+	}
+	if _, err := h.file.WriteAt(l.sector(), (1+h.turn)*disk.SectorSize); err != nil {
+		return err
+	}
+	if err := h.file.Sync(); err != nil {
+		return err
+	}
+	h.settled, h.turn = l.synced, 1-h.turn
+	return nil
+}
+
+func (h *head) close() error {
+	if h.file == nil {
+		return nil
+	}
+	return h.file.Close()
+}

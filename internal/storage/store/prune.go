@@ -1,0 +1,142 @@
+package store
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"sort"
+
+	"tally/internal/storage/archive"
+)
+
+// prune moves the base towards index limit, as far as leaves Retain bytes. It changes the last
+// checkpoint in place and syncs neither stream, so it also works on a full disk.
+func (s *Store) prune(limit uint64) error {
+	first, err := s.surplus(s.view.Load(), limit)
+	if err != nil || first <= s.First() {
+		return err
+	}
+	if saved := s.lastSaved().view; saved == nil || saved.size < first {
+		if err := s.checkpointGently(); err != nil && !errors.Is(err, ErrFull) {
+			return err
+		}
+	}
+	s.pruning.Lock()
+	defer s.pruning.Unlock()
+	s.checkpointing.Lock()
+	defer s.checkpointing.Unlock()
+	c := s.saved
+	if c.view == nil {
+		return nil
+	}
+	if first = min(first, c.view.size-c.view.size%archive.PackSize); first <= c.view.first() {
+		return nil
+	}
+	pruned, err := s.from(c.view, first)
+	if err != nil || !s.rebase(c.view.base, pruned) {
+		return err
+	}
+	c.view = pruned
+	return s.save(c, 0)
+}
+
+// surplus returns the start of the last pack, up to index limit, that leaves at least Retain bytes.
+func (s *Store) surplus(v *view, limit uint64) (index uint64, err error) {
+	end := s.log.progress().end
+	oldest, newest := v.first()/archive.PackSize, min(limit, max(v.size, tileWidth)-tileWidth)/archive.PackSize
+	packs := sort.Search(int(max(newest, oldest)-oldest), func(i int) bool {
+		c, failed := s.child(v, 0, (oldest+uint64(i)+1)*archive.PackSize/tileWidth)
+		err = errors.Join(err, failed)
+		return failed != nil || uint64(end-c.lowest) < s.options.Retain
+	})
+	return (oldest + uint64(packs)) * archive.PackSize, err
+}
+
+// from returns v without its entries before index first. It keeps the ids that voters still need.
+func (s *Store) from(v *view, first uint64) (*view, error) {
+	a, err := s.anchor(v, first)
+	if err != nil {
+		return nil, err
+	}
+	pruned, forgotten := *v, v.last.Certificate.Forgotten
+	pruned.imported = nil
+	err = s.search(&pruned, idQuery{timeRange{forgotten + 1, math.MaxInt64}, nil, func(k Known) error {
+		first = min(first, k.Index)
+		return errEnough
+	}})
+	if err != nil && !errors.Is(err, errEnough) {
+		return nil, err
+	}
+	pruned.base, pruned.indexed, pruned.imported = newBase(a), first, newerThan(forgotten, v.imported)
+	return &pruned, nil
+}
+
+// rebase gives the newest view the base of pruned, unless its own has changed meanwhile.
+func (s *Store) rebase(was *base, pruned *view) bool {
+	s.appending.Lock()
+	defer s.appending.Unlock()
+	next := *s.view.Load()
+	if next.base != was {
+		return false
+	}
+	forgotten := pruned.last.Certificate.Forgotten
+	next.base, next.indexed, next.imported = pruned.base, pruned.indexed, newerThan(forgotten, next.imported)
+	s.view.Store(&next)
+	return true
+}
+
+func newerThan(ms int64, batches []idBatch) []idBatch {
+	return slices.DeleteFunc(slices.Clone(batches), func(b idBatch) bool { return b.times.newest <= ms })
+}
+
+// dropUnneeded deletes the segments that a durable checkpoint has no use for.
+func (s *Store) dropUnneeded(c checkpoint) error {
+	v := c.view
+	if v.first() == 0 {
+		return nil
+	}
+	log, err := s.lowestFrom(v, v.first())
+	if err != nil {
+		return err
+	}
+	var ids []extent
+	for _, batch := range v.imported {
+		ids = append(ids, extent{batch.at - headerSize, headerSize + 1 + idsPerBatch*knownSize})
+	}
+	tiles := c.tiles
+	if n := v.indexed / tileWidth; n < v.size/tileWidth {
+		oldest, err := s.child(v, 0, n)
+		if err != nil {
+			return err
+		}
+		tiles = oldest.bytes.at
+	}
+	return errors.Join(s.log.dropBefore(min(log, c.journal), ids), s.tiles.dropBefore(tiles, nil))
+}
+
+// lowestFrom returns the lowest position of any entry from index on. A voter's entries lie out of order.
+func (s *Store) lowestFrom(v *view, index uint64) (Position, error) {
+	lowest := ^Position(0)
+	for level := 0; level < tileLevels; level++ {
+		place, end := index, v.size>>(level*tileHeight)
+		index = (index + tileWidth - 1) / tileWidth
+		// Whole tiles are left to the level above, so this looks at the two ragged ends only.
+		for place < end {
+			if place%tileWidth == 0 && end-place >= tileWidth {
+				place = end - end%tileWidth
+				continue
+			}
+			t, err := s.tile(v, level, place/tileWidth)
+			if err != nil {
+				return 0, err
+			}
+			if level == 0 {
+				lowest = min(lowest, t.slots[place%tileWidth].bytes.at)
+			} else {
+				lowest = min(lowest, t.children[place%tileWidth].lowest)
+			}
+			place++
+		}
+	}
+	return lowest, nil
+}

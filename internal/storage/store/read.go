@@ -1,0 +1,152 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"tally/internal/storage/archive"
+	"tally/verify"
+)
+
+// Record is an entry with the state machine's result.
+type Record = archive.Record
+
+// entries reads and checks the entries of slots into buffer, and returns their length.
+func (r *reader) entries(buffer []byte, first uint64, slots []slot) (n int, err error) {
+	for i := 0; i < len(slots); {
+		whole, j := slots[i].bytes, i+1
+		for ; j < len(slots) && slots[j].bytes.at == whole.end(); j++ {
+			whole.length += slots[j].bytes.length
+		}
+		if err := r.read(buffer[n:][:whole.length], whole.at); err != nil {
+			return n, fmt.Errorf("entry %d: %w", first+uint64(i), err)
+		}
+		for ; i < j; i++ {
+			raw := buffer[n:][:slots[i].bytes.length]
+			if n += len(raw); checksum(raw) != slots[i].sum {
+				return n, fmt.Errorf("entry %d is %w", first+uint64(i), ErrDamaged)
+			}
+		}
+	}
+	return n, nil
+}
+
+// batchBytes bounds what Records holds at once.
+const batchBytes = 4 << 20
+
+// Records calls yield for the entries from index from up to index to, without hashing them.
+// yield may keep them. It takes old ones from the archive, and repairs damaged ones first.
+func (s *Store) Records(from, to uint64, yield func(index uint64, r Record) error) error {
+	for from < to {
+		batch, err := current(s, func(v *view) ([]Record, error) { return s.batch(v, from, to) })
+		if err != nil {
+			return err
+		}
+		for _, record := range batch {
+			if err := yield(from, record); err != nil {
+				return err
+			}
+			from++
+		}
+	}
+	return nil
+}
+
+// Record returns the entry at index, as Records does.
+func (s *Store) Record(index uint64) (Record, error) {
+	batch, err := current(s, func(v *view) ([]Record, error) { return s.batch(v, index, index+1) })
+	if err != nil {
+		return Record{}, err
+	}
+	return batch[0], nil
+}
+
+// batch returns at least one of the records from index from up to index to.
+func (s *Store) batch(v *view, from, to uint64) ([]Record, error) {
+	if from >= v.size {
+		return nil, v.ahead(from)
+	} else if from < v.first() {
+		return s.oldRecords(v, from, to)
+	}
+	t, err := s.tile(v, 0, from/tileWidth)
+	if err != nil {
+		return nil, err
+	}
+	slots, size := leading(t.slots[from%tileWidth:], min(to, v.size)-from)
+	buffer := make([]byte, size)
+	if err := s.readMending(v, buffer, from, slots); err != nil {
+		return nil, err
+	}
+	records := make([]Record, len(slots))
+	for i := range slots {
+		n := slots[i].bytes.length
+		if records[i].Entry, err = verify.ParseEntry(buffer[:n:n]); err != nil {
+			return nil, err
+		}
+		records[i].Result, buffer = slots[i].result, buffer[n:]
+	}
+	return records, nil
+}
+
+// leading returns up to count slots, fewer once they pass batchBytes, and the length of their entries.
+func leading(slots []slot, count uint64) (_ []slot, size int) {
+	n := 0
+	for ; n < len(slots) && uint64(n) < count && size < batchBytes; n++ {
+		size += int(slots[n].bytes.length)
+	}
+	return slots[:n], size
+}
+
+func (s *Store) readMending(v *view, buffer []byte, first uint64, slots []slot) error {
+	r := s.log.reader()
+	defer r.close()
+	_, err := r.entries(buffer, first, slots)
+	if err = s.overtaken(v, err); !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	if why := s.mendEntries(first / tileWidth); why != nil {
+		return fmt.Errorf("%w: %w", err, why)
+	}
+	r.close()
+	_, err = r.entries(buffer, first, slots)
+	return s.overtaken(v, err)
+}
+
+// Result returns the result of the entry at index.
+func (s *Store) Result(index uint64) ([]byte, error) {
+	return current(s, func(v *view) ([]byte, error) {
+		if index >= v.size || index < v.indexed {
+			record, err := s.Record(index)
+			return record.Result, err
+		}
+		t, err := s.tile(v, 0, index/tileWidth)
+		if err != nil {
+			return nil, err
+		}
+		return t.slots[index%tileWidth].result, nil
+	})
+}
+
+// Leaf returns the leaf hash of the entry at index. It knows that of every id that IDsAfter gives.
+func (s *Store) Leaf(index uint64) (verify.Hash, error) {
+	return current(s, func(v *view) (verify.Hash, error) {
+		if index >= v.size {
+			return verify.Hash{}, v.ahead(index)
+		} else if index < v.indexed {
+			return s.oldLeaf(v, index)
+		}
+		t, err := s.tile(v, 0, index/tileWidth)
+		if err != nil {
+			return verify.Hash{}, err
+		}
+		return t.leaf(index % tileWidth), nil
+	})
+}
+
+func (v *view) ahead(index uint64) error {
+	return fmt.Errorf("index %d is %w, which has %d entries", index, ErrAhead, v.size)
+}
+
+func (v *view) pruned(index uint64) error {
+	return fmt.Errorf("index %d is %w, which starts at %d", index, ErrPruned, v.first())
+}

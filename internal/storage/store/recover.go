@@ -1,0 +1,329 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"tally/internal/base/wire"
+	"tally/internal/storage/disk"
+	"tally/verify"
+)
+
+// recovery is what Open learns of a folder.
+type recovery struct {
+	checkpoint
+	intact     bool     // a checkpoint was found
+	found      label    // whose synced is how far the log must be intact
+	log, tiles []extent // the files
+	end        Position // of the records replayed
+	frontier   verify.Frontier
+	loss       error // the first sign that synced data is gone
+}
+
+// recover reads the folder, and changes it only once it has turned out to be this cluster's.
+func (s *Store) recover() (err error) {
+	if !s.options.ReadOnly {
+		if s.lock, err = Lock(s.options.FS, s.options.Dir); err != nil {
+			return err
+		}
+	}
+	if _, err := disk.ReadFile(s.options.FS, s.path(RestoringName)); err == nil {
+		return errors.New("a restore into it did not finish; run tally restore again")
+	}
+	r, err := s.survey()
+	if err != nil {
+		return err
+	}
+	s.openStreams(r)
+	if err := s.replay(r); err != nil {
+		return err
+	}
+	if s.journal.found = s.journal.unheard; r.loss != nil {
+		s.journal.found |= noticeDamaged
+	}
+	if s.options.ReadOnly {
+		_ = s.log.failure.set(errReadOnly)
+		return nil
+	}
+	return s.settle(r)
+}
+
+// survey reads the head and the checkpoint, and lists the segments.
+func (s *Store) survey() (r *recovery, err error) {
+	fsys, r := s.options.FS, &recovery{}
+	found, labelled, err := loadHead(fsys, s.options.Dir)
+	if err != nil {
+		return nil, err
+	}
+	// A second look is for a reader that met a running node in the middle of both files.
+	for try := 0; try < 2 && !r.intact; try++ {
+		if r.checkpoint, r.intact, err = s.loadCheckpoint(); err != nil {
+			return nil, err
+		}
+	}
+	if r.log, err = listSegments(fsys, s.path(logDir)); err != nil {
+		return nil, err
+	}
+	if r.tiles, err = listSegments(fsys, s.path(indexDir)); err != nil {
+		return nil, err
+	}
+	if !r.intact {
+		r.checkpoint = checkpoint{label: label{cluster: s.cluster, segmentSize: s.guessSegmentSize(r.log)}, view: emptyView()}
+	}
+	if r.found = r.label; labelled && found.synced >= r.label.synced {
+		r.found = found
+	}
+	if isNew := !labelled && !r.intact && len(r.log) == 0; isNew && s.options.ReadOnly {
+		return nil, errors.New("it holds no log")
+	} else if !labelled && !isNew {
+		r.loss = fmt.Errorf("the file %q is %w, so the log's length is unknown", headName, ErrDamaged)
+	}
+	if r.view.first() == 0 && !unbroken(r.tiles, r.checkpoint.tiles) && !s.options.ReadOnly {
+		// Both copies of a high tile may be gone, and the log stream can give them all again.
+		r.checkpoint, r.intact = checkpoint{view: emptyView()}, false
+	}
+	return r, checkCluster(s.options.Genesis, s.cluster, r.found.cluster)
+}
+
+// unbroken reports whether the files cover a stream from its start to end.
+func unbroken(files []extent, end Position) bool {
+	var covered Position
+	for _, f := range files {
+		if f.at == covered {
+			covered = f.end()
+		}
+	}
+	return covered >= end
+}
+
+// guessSegmentSize matters only if the head and both checkpoints are gone.
+func (s *Store) guessSegmentSize(files []extent) uint64 {
+	if len(files) > 1 && validSegmentSize(uint64(files[1].at-files[0].at)) {
+		return uint64(files[1].at - files[0].at)
+	}
+	return s.options.SegmentSize
+}
+
+// bounds returns the first and the last position that any of the files holds.
+func bounds(files []extent) (start, end Position) {
+	for _, f := range files {
+		if f.length > 0 {
+			end = f.end()
+		}
+	}
+	if len(files) > 0 {
+		start = files[0].at
+	}
+	return start, end
+}
+
+func (s *Store) openStreams(r *recovery) {
+	length, failed := Position(r.found.segmentSize), newFailure()
+	s.head = &head{label: r.found}
+	s.log = newStream(newSegments(s.options.FS, s.path(logDir), length), failed)
+	s.tiles = newStream(newSegments(s.options.FS, s.path(indexDir), length/4), failed)
+	start, end := bounds(r.log)
+	s.log.resume(start, end, end)
+	if !s.options.ReadOnly {
+		// Evicting what a killed node left in the cache would send it to the disk in one burst.
+		for at := r.found.synced; at < end; at += hurriedPiece {
+			s.log.drain(at, at+hurriedPiece)
+		}
+		// After a failed sync, the cache can show bytes that the disk never got.
+		s.log.evict(r.found.synced, end)
+	}
+	start, _ = bounds(r.tiles)
+	s.tiles.resume(start, r.checkpoint.tiles, r.checkpoint.tiles)
+	s.view.Store(r.view)
+}
+
+// replay applies the records after the checkpoint, up to the first bad one.
+func (s *Store) replay(r *recovery) (err error) {
+	in := s.log.reader()
+	defer in.close()
+	resume := r.label.synced
+	_, err = scan(in, r.journal, resume, func(kind recordKind, e extent, data []byte) error {
+		s.replayJournal(kind, e, data)
+		return nil
+	})
+	if errors.Is(err, ErrDamaged) {
+		r.loss = err
+	} else if err != nil {
+		return err
+	}
+	s.journal.unheard = r.unheard
+	if err := s.checkOldIDs(r.view); err != nil {
+		return err
+	}
+	if r.frontier, err = s.frontier(r.view, EntryTree, r.view.size); err != nil {
+		return err
+	}
+	r.end, err = scan(in, resume, max(s.log.progress().end, r.found.synced), func(kind recordKind, e extent, data []byte) error {
+		next := *s.view.Load()
+		if err := s.replayRecord(r, in, &next, kind, e, data); err != nil {
+			return err
+		}
+		s.replayJournal(kind, e, data)
+		s.view.Store(&next)
+		return nil
+	})
+	if !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	if r.end < r.found.synced {
+		r.loss = err
+	}
+	return nil
+}
+
+// scan calls yield for the records between two positions, and returns where the last good one ends.
+func scan(in *reader, from, to Position, yield func(recordKind, extent, []byte) error) (Position, error) {
+	for from < to {
+		kind, e, data, err := in.record(from + headerSize)
+		if err == nil {
+			err = yield(kind, e, data)
+		}
+		if err != nil {
+			return from, err
+		}
+		from = e.end()
+	}
+	return from, nil
+}
+
+func (s *Store) replayJournal(kind recordKind, e extent, data []byte) {
+	switch j := &s.journal; kind {
+	case kindJournal:
+		j.add(e)
+	case kindRelease:
+		j.release(Position(wire.NewReader(data).U64()))
+	case kindNotice:
+		j.records, j.unheard = nil, j.unheard|notice(wire.NewReader(data).U8())
+	case kindGap:
+		j.release(e.at)
+	case kindBlock:
+		j.unheard = 0
+	default:
+	}
+}
+
+func (s *Store) replayRecord(r *recovery, in *reader, v *view, kind recordKind, e extent, data []byte) error {
+	switch kind {
+	case kindBlock:
+		return s.replayBlock(r, in, v, e.at, data)
+	case kindInstall:
+		err := v.install(data)
+		r.frontier = v.base.Entries.Clone()
+		return err
+	case kindIDs:
+		return v.addIDs(e.at, data)
+	case kindResults:
+		return s.replaceResults(v, data)
+	case kindJournal, kindRelease, kindNotice, kindEntries, kindGap:
+		return nil
+	}
+	return fmt.Errorf("the record at byte %d is of the unknown kind %d", e.at, kind)
+}
+
+// replayBlock checks the block's entries against its certified root, since some may lie before the checkpoint.
+func (s *Store) replayBlock(r *recovery, in *reader, v *view, at Position, data []byte) error {
+	b, err := parseBlock(data)
+	if err != nil {
+		return err
+	}
+	c := b.ending.Certificate
+	if err := checkCluster(s.options.Genesis, s.cluster, c.Cluster); err != nil {
+		return err
+	}
+	runs, err := in.runsOf(b)
+	if err != nil {
+		return err
+	}
+	for i, run := range runs {
+		runs[i] = r.frontier.PushRun(run)
+	}
+	if r.frontier.Size() != c.Size || r.frontier.Root() != c.Root {
+		return fmt.Errorf("entries %d to %d are %w: they do not give the certified root", b.first, c.Size, ErrDamaged)
+	}
+	if c.Cluster == s.cluster {
+		r.found.cluster = s.cluster
+	}
+	x := indexer{store: s, view: v}
+	for i, run := range runs {
+		x.addRun(run, b.runs[i].at)
+	}
+	x.addBlock(at, b)
+	if p := s.tiles.progress(); p.end-p.written < maxUnwritten || s.options.ReadOnly {
+		return nil
+	}
+	// Only a rebuild of the whole index gets here.
+	if err := s.options.FS.MkdirAll(s.tiles.dir); err != nil {
+		return err
+	}
+	_, err = s.tiles.sync(s.tiles.progress().end)
+	return err
+}
+
+// settle makes the folder hold, durably, just what was replayed. It needs no free space unless data was lost.
+func (s *Store) settle(r *recovery) error {
+	fsys := s.options.FS
+	for _, dir := range []string{s.log.dir, s.tiles.dir} {
+		if err := fsys.MkdirAll(dir); err != nil {
+			return err
+		}
+	}
+	if !r.intact { // Any that is left may describe bytes that are about to go.
+		if err := s.removeCheckpoints(); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(s.log.truncate(r.log, r.end), s.tiles.truncate(r.tiles, s.tiles.progress().written)); err != nil {
+		return err
+	}
+	start, _ := bounds(r.log)
+	s.log.resume(start, min(r.found.synced, r.end), r.end)
+	if err := s.rewriteUnsynced(); err != nil {
+		return err
+	}
+	if r.loss != nil {
+		// The head goes on claiming the lost bytes until the notice is durable, so a crash cannot hide the loss.
+		s.announce(noticeDamaged)
+		s.repairs.reportLoss(s.options.Alarms, r.loss, s.Size())
+	}
+	synced, err := s.log.sync(s.log.progress().end)
+	if err != nil {
+		return err
+	}
+	r.found.synced = synced
+	if err := errors.Join(s.head.open(fsys, s.path(headName), r.found), fsys.SyncDir(s.options.Dir)); err != nil {
+		return err
+	}
+	// Writing the checkpoint again mends a damaged copy, and one that only the page cache holds.
+	if r.intact {
+		if err := s.save(r.checkpoint, 0); err != nil && !errors.Is(err, ErrFull) {
+			return err
+		}
+	}
+	if r.loss != nil { // Or the next Open would meet the same damage.
+		return s.checkpoint()
+	}
+	return nil
+}
+
+// rewriteUnsynced writes the tail again, since a sync skips pages that an earlier one failed on.
+func (s *Store) rewriteUnsynced() error {
+	in := s.log.reader()
+	defer in.close()
+	p := s.log.progress()
+	for at := p.synced; at < p.end; {
+		data, err := in.extent(extent{at, uint32(min(p.end-at, s.log.unit-at%s.log.unit))})
+		if err == nil {
+			err = s.log.write(at, data)
+		}
+		if err != nil {
+			return err
+		}
+		at += Position(len(data))
+	}
+	return nil
+}

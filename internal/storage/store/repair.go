@@ -1,0 +1,249 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tally/internal/base/alarm"
+	"tally/verify"
+)
+
+const (
+	fetchTimeout  = 5 * time.Second
+	fetchAttempts = 3
+	// maxRequests bounds the tiles that wait for repair. The scrub finds any others.
+	maxRequests = 1024
+)
+
+// repairs is the state of mending.
+type repairs struct {
+	mending  sync.Mutex  // one repair at a time
+	requests chan uint64 // tiles with a damaged entry
+
+	repaired, scrubbed atomic.Uint64
+}
+
+func (r *repairs) init() { r.requests = make(chan uint64, maxRequests) }
+
+func (r *repairs) request(index uint64) {
+	select {
+	case r.requests <- index / tileWidth:
+	default:
+	}
+}
+
+func (*repairs) reportLoss(alarms *alarm.Board, loss error, size uint64) {
+	alarms.Raise("disk_lost_data", fmt.Sprintf("Synced data was lost, so the log was cut back to %d entries: %v.", size, loss),
+		"The node copies the rest from its peers by itself. Check the disk; this alarm stands until the node restarts.")
+}
+
+// copies lists where to ask for entries, in order. Peers may have dropped what the archive holds.
+func (s *Store) copies(withArchive bool) (sources []Fetch) {
+	if s.options.ReadOnly {
+		return nil
+	}
+	if s.options.Fetch != nil {
+		sources = slices.Repeat([]Fetch{s.options.Fetch}, fetchAttempts)
+	}
+	if s.options.Archive != nil && withArchive {
+		sources = slices.Insert(sources, min(1, len(sources)), s.fetchArchived)
+	}
+	return sources
+}
+
+// mendTile recovers the bytes of a damaged tile, and writes them back if it may.
+func (s *Store) mendTile(v *view, level int, n uint64, c *child) (data []byte, err error) {
+	if level > 0 {
+		data, err = s.tileBytes(extent{c.bytes.end(), c.bytes.length}, c.sum)
+	} else if data, err = s.rebuildTile(v, n, c, (*reader).runsOf); errors.Is(s.overtaken(v, err), ErrDamaged) {
+		// Asking the archive takes an anchor, which may need the tile that the base lies in.
+		for _, fetch := range s.copies(n*tileWidth >= v.first()) {
+			fetchRuns := func(_ *reader, b blockRecord) ([]verify.Run, error) { return s.fetchRuns(fetch, b) }
+			if data, err = s.rebuildTile(v, n, c, fetchRuns); err == nil {
+				break
+			}
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the index of the entries from %d on, and what it can be rebuilt from, are %w: %w", n<<((level+1)*tileHeight), ErrDamaged, err)
+	}
+	s.options.Alarms.Clear("index_damaged")
+	_ = s.patch(s.tiles, c.bytes.at, data) // The reader has its answer, and the scrub tries again.
+	return data, nil
+}
+
+// rebuildTile encodes tile n of level 0 again, from the block records that it came from.
+func (s *Store) rebuildTile(v *view, n uint64, c *child, runsOf func(*reader, blockRecord) ([]verify.Run, error)) ([]byte, error) {
+	r := s.log.reader()
+	defer r.close()
+	t := emptyTile(0)
+	for at := c.block; at != 0; {
+		b, err := r.block(at)
+		if err != nil {
+			return nil, err
+		}
+		runs, err := runsOf(r, b)
+		if err != nil {
+			return nil, err
+		}
+		index := b.first
+		for i, run := range runs {
+			for j := range run.Len() {
+				if place := index % tileWidth; index/tileWidth == n {
+					t.slots[place], t.nodes[EntryTree][tileWidth+place] = newSlot(run, b.runs[i].at, j), run.Leaf(j)
+					b.completeSlot(at, int(index-b.first), &t.slots[place])
+				}
+				index++
+			}
+		}
+		if at = b.previous; b.first <= n*tileWidth {
+			break
+		}
+	}
+	parent, err := s.tile(v, 1, n/tileWidth)
+	if err != nil {
+		return nil, err
+	}
+	if data := t.append(nil, tileWidth); checksum(data) == c.sum && t.node(EntryTree, tileHeight, 0) == parent.leaf(n%tileWidth) {
+		return data, nil
+	}
+	return nil, fmt.Errorf("an entry is %w", ErrDamaged)
+}
+
+// fetchRuns is runsOf with a peer's entries.
+func (s *Store) fetchRuns(fetch Fetch, b blockRecord) ([]verify.Run, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, fetchTimeout)
+	defer cancel()
+	var entries []verify.Entry
+	for len(entries) < len(b.results) {
+		more, err := fetch(ctx, b.first+uint64(len(entries)), b.ending.Certificate.Size)
+		if err != nil || len(more) == 0 {
+			return nil, errors.Join(errors.New("no peer gave a copy"), err)
+		}
+		entries = append(entries, more...)
+	}
+	entries = entries[:len(b.results)]
+	runs := make([]verify.Run, len(b.runs))
+	for i, e := range b.runs {
+		var raw []byte
+		for ; len(raw) < int(e.length) && len(entries) > 0; entries = entries[1:] {
+			if s.options.Thin {
+				raw = entries[0].Thin().Append(raw)
+			} else {
+				raw = entries[0].Append(raw)
+			}
+		}
+		var err error
+		if runs[i], err = verify.ParseRun(raw); err != nil {
+			return nil, err
+		}
+	}
+	return runs, b.checkCount(runs)
+}
+
+func (s *Store) patch(in *stream, at Position, data []byte) error {
+	if err := s.Err(); err != nil {
+		return err
+	}
+	defer in.reachBack(at)
+	if err := in.patch(at, data); err != nil {
+		return s.classify(err)
+	}
+	s.repairs.repaired.Add(1)
+	return nil
+}
+
+// mendEntries rewrites the damaged entries of tile n of level 0, from copies that have the same leaf hash.
+func (s *Store) mendEntries(n uint64) error {
+	s.repairs.mending.Lock()
+	defer s.repairs.mending.Unlock()
+	v := s.view.Load()
+	from, to := max(n*tileWidth, v.first()), min((n+1)*tileWidth, v.size)
+	err := s.eachTile(v, from, to, func(t *tile, first uint64, slots []slot) (err error) {
+		for copies := s.copies(true); ; copies = copies[1:] {
+			damaged := s.damagedAmong(first, slots)
+			if len(damaged) == 0 {
+				return nil
+			} else if len(copies) == 0 {
+				return errors.Join(fmt.Errorf("no good copy of entry %d could be had", damaged[0]), err)
+			}
+			err = s.fetchInto(copies[0], t, damaged)
+		}
+	})
+	if err != nil {
+		s.repairs.request(from)
+	}
+	return err
+}
+
+func (s *Store) damagedAmong(first uint64, slots []slot) (damaged []uint64) {
+	r := s.log.reader()
+	defer r.close()
+	if all, size := leading(slots, tileWidth); len(all) == len(slots) {
+		if _, err := r.entries(make([]byte, size), first, slots); err == nil {
+			return nil
+		}
+	}
+	for i := range slots {
+		if _, err := r.entries(make([]byte, slots[i].bytes.length), first, slots[i:i+1]); errors.Is(err, ErrDamaged) {
+			damaged = append(damaged, first+uint64(i))
+		}
+	}
+	return damaged
+}
+
+// fetchInto replaces the damaged entries of a tile, until a peer gives a useless answer.
+func (s *Store) fetchInto(fetch Fetch, t *tile, damaged []uint64) error {
+	ctx, cancel := context.WithTimeout(s.ctx, fetchTimeout)
+	defer cancel()
+	var copies []verify.Entry
+	var from uint64
+	var good []byte // adjacent entries, which are written together
+	var at Position
+	flush := func() (err error) {
+		if len(good) > 0 {
+			err, good = s.patch(s.log, at, good), nil
+		}
+		return err
+	}
+	for _, index := range damaged {
+		if index-from >= uint64(len(copies)) {
+			var err error
+			if copies, err = fetch(ctx, index, damaged[len(damaged)-1]+1); err != nil || len(copies) == 0 {
+				return errors.Join(err, flush())
+			}
+			from = index
+		}
+		entry := &t.slots[index%tileWidth]
+		raw, ok := entry.match(copies[index-from], t.leaf(index%tileWidth))
+		if !ok {
+			return errors.Join(fmt.Errorf("a peer's copy of entry %d is not the same", index), flush())
+		}
+		if entry.bytes.at != at+Position(len(good)) {
+			if err := flush(); err != nil {
+				return err
+			}
+			at = entry.bytes.at
+		}
+		good = append(good, raw...)
+	}
+	return flush()
+}
+
+// match returns the bytes that the slot stands for, if e is its entry and has them.
+func (s *slot) match(e verify.Entry, leaf verify.Hash) ([]byte, bool) {
+	if e.Check() != nil || e.Leaf() != leaf {
+		return nil, false
+	}
+	for _, raw := range [][]byte{e.Append(nil), e.Thin().Append(nil)} {
+		if len(raw) == int(s.bytes.length) && checksum(raw) == s.sum {
+			return raw, true
+		}
+	}
+	return nil, false
+}

@@ -1,0 +1,256 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"tally/internal/storage/disk"
+)
+
+const segmentSuffix = ".seg"
+
+func validSegmentSize(n uint64) bool { return n >= 4<<10 && n <= 1<<30 && n&(n-1) == 0 }
+
+// segments is the files of a stream. All but the last have the same length, and each is named
+// after its first position, so finding a byte takes no table.
+type segments struct {
+	fs     disk.FS
+	dir    string
+	length Position
+
+	filesMu sync.Mutex
+	files   map[Position]disk.File // open for writing, by first position
+}
+
+func newSegments(fsys disk.FS, dir string, length Position) *segments {
+	return &segments{fs: fsys, dir: dir, length: length, files: map[Position]disk.File{}}
+}
+
+func (s *segments) name(start Position) string {
+	return filepath.Join(s.dir, fmt.Sprintf("%016x%s", uint64(start), segmentSuffix))
+}
+
+// extent is a range of a stream.
+type extent struct {
+	at     Position
+	length uint32
+}
+
+func (e extent) end() Position { return e.at + Position(e.length) }
+
+// listSegments returns what each file in dir covers, in order.
+func listSegments(fsys disk.FS, dir string) ([]extent, error) {
+	files, err := fsys.List(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	var found []extent
+	for _, f := range files {
+		digits, ok := strings.CutSuffix(f.Name, segmentSuffix)
+		if start, err := strconv.ParseUint(digits, 16, 63); ok && err == nil && len(digits) == 16 {
+			found = append(found, extent{Position(start), uint32(min(f.Size, 1<<31))})
+		}
+	}
+	return found, err
+}
+
+// writable returns the file that holds at, with a durable name.
+func (s *segments) writable(at Position) (disk.File, error) {
+	start := at - at%s.length
+	s.filesMu.Lock()
+	f := s.files[start]
+	s.filesMu.Unlock()
+	if f != nil {
+		return f, nil
+	}
+	f, err := s.create(start)
+	if err != nil {
+		return nil, err
+	}
+	s.filesMu.Lock()
+	defer s.filesMu.Unlock()
+	if other := s.files[start]; other != nil {
+		return other, f.Close()
+	}
+	s.files[start] = f
+	return f, nil
+}
+
+func (s *segments) create(start Position) (disk.File, error) {
+	f, err := s.fs.OpenFile(s.name(start), os.O_RDWR|os.O_CREATE)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.fs.SyncDir(s.dir); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
+}
+
+// write stores data, which lies within one segment.
+func (s *segments) write(at Position, data []byte) error {
+	f, err := s.writable(at)
+	if err == nil {
+		_, err = f.WriteAt(data, int64(at%s.length))
+	}
+	return err
+}
+
+func (s *segments) syncRange(from, to Position) error {
+	for start := from - from%s.length; start < to; start += s.length {
+		f, err := s.writable(start)
+		if err == nil {
+			err = f.Sync()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return s.closeBefore(to)
+}
+
+// closeBefore closes the files that end at or before at.
+func (s *segments) closeBefore(at Position) (err error) {
+	s.filesMu.Lock()
+	defer s.filesMu.Unlock()
+	for start, f := range s.files {
+		if start+s.length <= at {
+			err = errors.Join(err, f.Close())
+			delete(s.files, start)
+		}
+	}
+	return err
+}
+
+// patch durably overwrites damaged bytes with what they were.
+func (s *segments) patch(at Position, data []byte) error {
+	for len(data) > 0 {
+		offset := at % s.length
+		n := min(Position(len(data)), s.length-offset)
+		f, err := s.create(at - offset)
+		if err != nil {
+			return err
+		}
+		if _, err = f.WriteAt(data[:n], int64(offset)); err == nil {
+			err = f.Sync()
+		}
+		if err := errors.Join(err, f.Close()); err != nil {
+			return err
+		}
+		at, data = at+n, data[n:]
+	}
+	return nil
+}
+
+// truncate durably removes all from end on, so that no old record can follow a new one.
+func (s *segments) truncate(existing []extent, end Position) error {
+	for _, e := range slices.Backward(existing) {
+		if e.at >= end {
+			if err := s.remove(e.at); err != nil {
+				return err
+			}
+		} else if e.end() > end {
+			f, err := s.writable(e.at)
+			if err == nil {
+				err = f.Truncate(int64(end - e.at))
+			}
+			if err == nil {
+				err = f.Sync()
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return s.fs.SyncDir(s.dir)
+}
+
+func (s *segments) remove(start Position) error {
+	if err := s.fs.Remove(s.name(start)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// evict drops a range from the page cache, so that it is next read from the disk itself.
+func (s *segments) evict(from, to Position) { s.advise(from, to, os.O_RDONLY, disk.File.Evict) }
+
+// drain takes a range to the disk. The file is opened anew for it,
+// so that a write error that the wait meets is still reported to the next sync.
+func (s *segments) drain(from, to Position) { s.advise(from, to, os.O_RDONLY, disk.File.WriteOut) }
+
+// pace is drain that gives way to others.
+func (s *segments) pace(ctx context.Context, pacer *disk.Pacer, from, to Position) {
+	s.eachFile(from, to, func(name string, offset, length int64) { pacer.WriteOut(ctx, name, offset, length) })
+}
+
+// punch gives a range's room back to the file system.
+func (s *segments) punch(from, to Position) { s.advise(from, to, os.O_RDWR, disk.File.Punch) }
+
+// advise applies a call that promises nothing to each file's share of a range.
+func (s *segments) advise(from, to Position, flag int, call func(f disk.File, offset, length int64)) {
+	s.eachFile(from, to, func(name string, offset, length int64) {
+		if f, err := s.fs.OpenFile(name, flag); err == nil {
+			call(f, offset, length)
+			_ = f.Close()
+		}
+	})
+}
+
+func (s *segments) eachFile(from, to Position, call func(name string, offset, length int64)) {
+	for from < to {
+		offset := from % s.length
+		n := min(to-from, s.length-offset)
+		call(s.name(from-offset), int64(offset), int64(n))
+		from += n
+	}
+}
+
+// segmentReader keeps the file that it last read open. It is for one goroutine.
+type segmentReader struct {
+	segments *segments
+	file     disk.File
+	start    Position
+}
+
+func (r *segmentReader) read(p []byte, at Position) error {
+	for len(p) > 0 {
+		offset := at % r.segments.length
+		n := min(Position(len(p)), r.segments.length-offset)
+		err := r.seek(at - offset)
+		if err == nil {
+			_, err = r.file.ReadAt(p[:n], int64(offset))
+		}
+		if disk.IsLost(err) {
+			return fmt.Errorf("%s at byte %d is %w: %v", r.segments.name(at-offset), offset, ErrDamaged, err.Error())
+		} else if err != nil {
+			return err
+		}
+		at, p = at+n, p[n:]
+	}
+	return nil
+}
+
+func (r *segmentReader) seek(start Position) (err error) {
+	if r.file == nil || r.start != start {
+		r.close()
+		r.start = start
+		r.file, err = disk.Open(r.segments.fs, r.segments.name(start))
+	}
+	return err
+}
+
+func (r *segmentReader) close() {
+	if r.file != nil {
+		_ = r.file.Close() // Nothing was written.
+		r.file = nil
+	}
+}

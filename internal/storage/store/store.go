@@ -1,0 +1,269 @@
+// Package store keeps one node's copy of the log, and a voter's journal, in a data folder.
+//
+// It guarantees that:
+//
+//   - what was staged or appended before a successful Sync survives any crash, and that a
+//     crash otherwise leaves a prefix of the calls made, each whole or not at all;
+//   - every byte it returns has passed a checksum, and that the loss of synced data is told
+//     apart from a torn tail (see [Store.Damaged]);
+//   - its memory and the work of Open do not grow with the log.
+//
+// Journal records, entry bytes and block records share one checksummed stream (log/), so one
+// sync covers them in order. A second stream (index/) holds tiles of 256 entries: where each
+// lies, its id, leaf and result. Tiles are derived, so they are synced only for a checkpoint.
+// Each stream can repair the other. docs/storage.md describes the files.
+//
+// All methods are safe for concurrent use. Callers must not change the bytes they are given.
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"tally/internal/base/alarm"
+	"tally/internal/storage/archive"
+	"tally/internal/storage/disk"
+	"tally/verify"
+)
+
+// Errors that callers can act on.
+var (
+	// ErrFull: the disk has no room. Nothing is lost, and the call succeeds once space is freed.
+	ErrFull = errors.New("the disk is full")
+	// ErrDamaged: stored bytes failed their checksum, and could not be repaired yet.
+	ErrDamaged = errors.New("damaged on disk")
+	// ErrPruned: the answer lies before First, and no archive can give it.
+	ErrPruned = errors.New("older than this node's log")
+	// ErrAhead: the answer lies past Size.
+	ErrAhead = errors.New("past the end of this node's log")
+	// ErrClosed: the store has been closed.
+	ErrClosed = errors.New("the store is closed")
+
+	errReadOnly = errors.New("the store is open for reading only")
+)
+
+// DefaultSegmentSize is the length of a file of the log stream.
+const DefaultSegmentSize = 64 << 20
+
+// Options says which store to open, and who helps it. Dir and Genesis are required.
+type Options struct {
+	FS      disk.FS // disk.OS by default
+	Dir     string
+	Genesis verify.Genesis // a folder of any other cluster, but its ancestors, is refused
+	Alarms  *alarm.Board
+
+	// ReadOnly opens the folder as it is now, with no lock, write or repair. A node may be running in it.
+	ReadOnly bool
+	// SegmentSize, a power of two of at least 4 KiB, applies to a new folder only.
+	SegmentSize uint64
+	// Fetch gets copies of damaged entries from peers.
+	Fetch Fetch
+
+	// Archive answers reads from before First.
+	Archive *archive.Archive
+	// Retain, which needs Archive, is how many bytes of log to keep. Older entries go once the
+	// archive holds them and SetFloor allows it. Zero keeps all, and saves nothing to the archive.
+	Retain uint64
+	// Thin says that entries may lack their attachments, so other nodes must fill the archive.
+	Thin bool
+
+	manual bool // tests do the background work themselves
+}
+
+// Fetch returns entries from index from on: at least one, and up to index to if it can.
+// They need not be verified. After a useless answer it is called again, and should try another peer.
+type Fetch func(ctx context.Context, from, to uint64) ([]verify.Entry, error)
+
+// Store is an open data folder.
+type Store struct {
+	options Options
+	cluster verify.ClusterID
+	lock    io.Closer
+	head    *head
+	log     *stream
+	tiles   *stream
+	cache   tileCache
+	journal journal
+
+	appending sync.Mutex // held to change the view
+	view      atomic.Pointer[view]
+
+	pruning       sync.RWMutex // taken before checkpointing
+	checkpointing sync.Mutex
+	saved         checkpoint // the last that both files held; guarded by checkpointing
+	doubtful      int        // the file that may be older or torn
+	gap           extent     // the last that sweep made
+
+	floor    atomic.Uint64
+	agreed   atomic.Uint64
+	archived atomic.Uint64         // the archive holds all before this index
+	stepped  uint64                // retention's last step
+	growth   atomic.Uint64         // of the log stream, in bytes a second
+	busy     atomic.Bool           // it is synced often
+	upkept   atomic.Pointer[error] // how upkeep last ended
+	repairs  repairs
+
+	ctx       context.Context // ends at Close
+	cancel    context.CancelFunc
+	workers   sync.WaitGroup
+	dirty     chan struct{} // something was appended
+	urgent    chan struct{} // a buffer's worth was
+	flushed   chan struct{} // something was written
+	quickened chan struct{} // the log is synced often
+	closed    func() error
+}
+
+// Open opens or makes the store in a folder. All that it then holds is durable.
+func Open(o Options) (*Store, error) {
+	s, err := openOnce(o)
+	if o.ReadOnly && err == nil && s.Damaged() {
+		// A running node may have dropped records between this reader's look at the checkpoint and at them.
+		_ = s.Close()
+		return openOnce(o)
+	}
+	return s, err
+}
+
+func openOnce(o Options) (*Store, error) {
+	o.FS = cmp.Or[disk.FS](o.FS, disk.OS{})
+	o.Alarms = cmp.Or(o.Alarms, alarm.NewBoard(slog.New(slog.DiscardHandler)))
+	o.SegmentSize = cmp.Or(o.SegmentSize, segmentSizeFor(o.Retain))
+	if o.Retain > 0 && o.Archive == nil {
+		return nil, errors.New("retention needs an archive: a node deletes only what the archive holds")
+	}
+	if !validSegmentSize(o.SegmentSize) {
+		return nil, fmt.Errorf("a segment size of %d is not a power of two from 4 KiB to 1 GiB", o.SegmentSize)
+	}
+	s := &Store{options: o, cluster: o.Genesis.ID(), dirty: make(chan struct{}, 1), urgent: make(chan struct{}, 1), flushed: make(chan struct{}, 1)}
+	s.quickened = make(chan struct{}, 1)
+	s.repairs.init()
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.closed = sync.OnceValue(s.close)
+	if err := s.recover(); err != nil {
+		s.cancel()
+		return nil, errors.Join(fmt.Errorf("data folder %s: %w", o.Dir, err), s.release())
+	}
+	if !o.ReadOnly && !o.manual {
+		s.startUpkeep()
+	}
+	return s, nil
+}
+
+// Close syncs, writes a checkpoint so that the next Open has nothing to replay, and unlocks the folder.
+func (s *Store) Close() error { return s.closed() }
+
+func (s *Store) close() (err error) {
+	s.cancel()
+	s.log.refuseWaiters()
+	s.workers.Wait()
+	if !s.options.ReadOnly {
+		err = s.checkpoint()
+	}
+	return errors.Join(err, s.release())
+}
+
+// release closes whatever Open got as far as opening.
+func (s *Store) release() (err error) {
+	if s.log != nil {
+		err = errors.Join(s.log.close(), s.tiles.close(), s.head.close())
+	}
+	if s.lock != nil {
+		err = errors.Join(err, s.lock.Close())
+	}
+	return err
+}
+
+// Failed is closed when a write or sync has failed for good. The node must then stop:
+// only a new Open can tell what is really on the disk.
+func (s *Store) Failed() <-chan struct{} { return s.log.failure.happened }
+
+// Err is the reason why the store takes no more writes, or nil.
+func (s *Store) Err() error { return s.log.failure.get() }
+
+// Damaged reports that Open found synced data lost. The store then holds a verified prefix of the log
+// and an empty journal. It is so until something is staged; later Opens say so until that, or an Append, is durable.
+func (s *Store) Damaged() bool { return s.journal.tells(noticeDamaged) }
+
+// Restored reports that the folder came from a backup. It lasts as Damaged does.
+func (s *Store) Restored() bool { return s.journal.tells(noticeRestored) }
+
+// Size is the number of entries in the log, counting those before First.
+func (s *Store) Size() uint64 { return s.view.Load().size }
+
+// First is the index of the oldest entry held locally, or Size if there is none.
+func (s *Store) First() uint64 { return s.view.Load().first() }
+
+// Ending is what a block ends with.
+type Ending struct {
+	Certificate verify.Certificate
+	Order       []byte
+}
+
+// Last returns the ending of the last block. There is none in a new store, nor after Install.
+func (s *Store) Last() (Ending, bool) {
+	if last := s.view.Load().last; last != nil {
+		return *last, true
+	}
+	return Ending{}, false
+}
+
+// Handovers returns every change of membership in the log, and any later ones given to Install.
+func (s *Store) Handovers() []verify.Handover { return slices.Clone(s.view.Load().handovers) }
+
+// SetFloor keeps retention from dropping entries at index or above. It is 0 after Open.
+func (s *Store) SetFloor(index uint64) { s.floor.Store(index) }
+
+// SetAgreed lets the entries before index go to the archive even if they lie above the floor. It never takes that back.
+func (s *Store) SetAgreed(index uint64) {
+	for old := s.agreed.Load(); old < index && !s.agreed.CompareAndSwap(old, index); {
+		old = s.agreed.Load()
+	}
+}
+
+// Skippable returns the index before which another node may do without the entries, since the archive has them,
+// and whether the store works on raising it. With no archive there is nothing to wait for.
+func (s *Store) Skippable() (index uint64, archiving bool) {
+	if s.options.Archive == nil {
+		return math.MaxUint64, false
+	}
+	return max(s.archived.Load(), s.First()), s.options.Retain > 0
+}
+
+// Status is a store's state, for operators.
+type Status struct {
+	First, Size uint64
+	Archived    uint64 // entries that this node has found safe in the archive
+	Bytes       uint64 // held in both streams, counting holes
+	Written     uint64 // bytes written since Open
+	Unsynced    uint64 // bytes of the log stream that are not durable yet
+	Syncs       uint64
+	Space       disk.Space
+	Repaired    uint64 // entries and tiles rewritten since Open
+	Scrubbed    uint64 // entries checked in the background since Open
+}
+
+// Status describes the store now.
+func (s *Store) Status() Status {
+	v, log, tiles := s.view.Load(), s.log.progress(), s.tiles.progress()
+	space, _ := s.options.FS.Space(s.options.Dir) // Zero shows that it is unknown.
+	return Status{
+		First: v.first(), Size: v.size, Archived: s.archived.Load(),
+		Bytes:    uint64(log.end - log.start + tiles.end - tiles.start),
+		Written:  uint64(log.written - log.opened + tiles.written - tiles.opened),
+		Unsynced: uint64(log.end - log.synced),
+		Syncs:    log.syncs,
+		Space:    space,
+		Repaired: s.repairs.repaired.Load(), Scrubbed: s.repairs.scrubbed.Load(),
+	}
+}
+
+func (s *Store) path(name string) string { return filepath.Join(s.options.Dir, name) }

@@ -1,0 +1,291 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"tally/internal/storage/disk"
+)
+
+// Position is the offset of a byte in a stream. No record's data is at position 0.
+type Position uint64
+
+const (
+	maxChunk = 256 << 10
+	// keptChunks stay in memory once written, since the feed reads the newest bytes most.
+	keptChunks = 4
+)
+
+// stream is an append-only run of bytes. Appends go to memory; flush and sync move them on to the segments.
+type stream struct {
+	*segments
+	failure *failure
+	unit    Position // the length of a chunk, which divides that of a segment
+	pool    sync.Pool
+	yielder chan *yielder
+
+	syncing sync.Mutex // taken before writing
+	writing sync.Mutex // taken before mu; a flush can overlap a sync
+	// entering is held while zeros go into a segment that the stream had not reached.
+	entering sync.Mutex
+
+	mu      sync.Mutex // never held during I/O
+	drained *sync.Cond
+	streamProgress
+	chunks  []*[]byte // the last one holds end
+	chunked Position  // where chunks[0] starts
+	closing bool
+}
+
+// streamProgress has start <= synced <= written <= end.
+type streamProgress struct {
+	start, synced, written, end Position
+	opened                      Position // end, when appending began
+	oldest                      Position // no segment lies before this; only spared ones lie between it and start
+	claimed                     Position // all before this has been, or is being, written out
+	syncs                       uint64
+	full                        bool // the last flush found no room
+}
+
+func newStream(files *segments, f *failure) *stream {
+	s := &stream{segments: files, failure: f, unit: min(files.length, maxChunk), yielder: make(chan *yielder, 1)}
+	s.yielder <- &yielder{pacer: disk.NewPacer(files.fs, maxRest)}
+	s.drained = sync.NewCond(&s.mu)
+	s.pool.New = func() any {
+		chunk := make([]byte, s.unit)
+		return &chunk
+	}
+	return s
+}
+
+// resume makes appends continue from end. The segments hold all before it, durably up to synced.
+func (s *stream) resume(start, synced, end Position) {
+	s.streamProgress = streamProgress{start: min(start, synced), synced: synced, written: end, end: end, opened: end}
+	s.oldest = s.start - s.start%s.length
+	s.chunks, s.chunked = nil, end-end%s.unit
+}
+
+func (s *stream) progress() streamProgress {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.streamProgress
+}
+
+// append copies data to the end of the stream, and returns where it starts.
+func (s *stream) append(data []byte) Position {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	at := s.end
+	s.put(data)
+	return at
+}
+
+// put is append for a caller that holds mu.
+func (s *stream) put(data []byte) {
+	for len(data) > 0 {
+		if int((s.end-s.chunked)/s.unit) == len(s.chunks) {
+			s.chunks = append(s.chunks, s.pool.Get().(*[]byte))
+		}
+		n := copy(s.chunkAt(s.end), data)
+		s.end, data = s.end+Position(n), data[n:]
+	}
+}
+
+// chunkAt returns the buffer from at to the end of its chunk. The caller holds mu.
+func (s *stream) chunkAt(at Position) []byte {
+	return (*s.chunks[(at-s.chunked)/s.unit])[at%s.unit:]
+}
+
+// flush writes what was appended before the call.
+func (s *stream) flush() error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	for goal := s.progress().end; ; {
+		if err := s.failure.get(); err != nil {
+			return err
+		}
+		at, data := s.unwritten(goal)
+		if len(data) == 0 {
+			return nil
+		}
+		if at%s.length == 0 {
+			s.awaitBlank()
+		}
+		if err := s.wrote(len(data), s.write(at, data)); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *stream) unwritten(goal Position) (Position, []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.written >= goal {
+		return 0, nil
+	}
+	data := s.chunkAt(s.written)
+	return s.written, data[:min(Position(len(data)), goal-s.written)]
+}
+
+// wrote records the outcome of a write. One that found no room is tried again later, from memory.
+func (s *stream) wrote(n int, err error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	defer s.drained.Broadcast()
+	if s.full = disk.IsFull(err); s.full {
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	} else if err != nil {
+		return s.failure.set(err)
+	}
+	s.written += Position(n)
+	for s.written-s.chunked >= (keptChunks+1)*s.unit {
+		s.pool.Put(s.chunks[0])
+		s.chunks[0] = nil
+		s.chunks, s.chunked = s.chunks[1:], s.chunked+s.unit
+	}
+	return nil
+}
+
+// sync makes the stream durable up to goal, and returns how far it is. The goal must have been the stream's end at some time:
+// a synced position inside a record would make Open take the loss of that record's unsynced rest for damage.
+func (s *stream) sync(goal Position) (Position, error) {
+	s.syncing.Lock()
+	defer s.syncing.Unlock()
+	if synced := s.progress().synced; synced >= goal {
+		return synced, s.failure.get()
+	}
+	if err := s.flush(); err != nil {
+		return 0, err
+	}
+	s.hurry(s.segmentEnd(goal))
+	// A failed sync may have dropped pages that a second one would not write, so it is never retried.
+	if err := s.syncRange(s.progress().synced, goal); err != nil {
+		err = s.failure.set(err)
+		s.refuseWaiters()
+		return 0, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.synced = goal
+	s.syncs++
+	return s.synced, nil
+}
+
+// awaitRoom waits until at most limit bytes are unwritten. An impatient caller gets ErrFull in place of a long wait.
+func (s *stream) awaitRoom(limit Position, impatient bool) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for {
+		switch err := s.failure.get(); {
+		case err != nil:
+			return err
+		case s.closing:
+			return ErrClosed
+		case s.full && impatient:
+			return ErrFull
+		case s.end-s.written <= limit:
+			return nil
+		}
+		s.drained.Wait()
+	}
+}
+
+func (s *stream) refuseWaiters() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closing = true
+	s.drained.Broadcast()
+}
+
+// reachBack notes that a repair may have made the segment of at again, so that dropBefore finds it.
+func (s *stream) reachBack(at Position) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.oldest = min(s.oldest, at-at%s.length)
+}
+
+// dropBefore deletes the segments that end at or before at, but for those that hold part of a spared extent.
+func (s *stream) dropBefore(at Position, spared []extent) error {
+	at -= at % s.length
+	oldest := at
+	for start := s.progress().oldest; start < at; start += s.length {
+		if slices.ContainsFunc(spared, func(e extent) bool { return e.at < start+s.length && e.end() > start }) {
+			oldest = min(oldest, start)
+		} else if err := s.remove(start); err != nil {
+			return err
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.start, s.oldest = max(s.start, at), oldest
+	return nil
+}
+
+func (s *stream) close() error {
+	_ = s.failure.set(ErrClosed)
+	s.syncing.Lock()
+	defer s.syncing.Unlock()
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	return s.closeBefore(endless)
+}
+
+// reader reads a stream from memory or from its segments. It is for one goroutine.
+type reader struct {
+	stream *stream
+	segmentReader
+}
+
+func (s *stream) reader() *reader { return &reader{s, segmentReader{segments: s.segments}} }
+
+// read fills p from position at. Bytes that the stream should have and lacks are ErrDamaged.
+func (r *reader) read(p []byte, at Position) error {
+	s := r.stream
+	s.mu.Lock()
+	if at > s.end || Position(len(p)) > s.end-at {
+		s.mu.Unlock()
+		return fmt.Errorf("%s at byte %d is %w: it ends early", s.dir, at, ErrDamaged)
+	}
+	onDisk := min(max(s.chunked, s.opened, at)-at, Position(len(p)))
+	for done := onDisk; done < Position(len(p)); {
+		done += Position(copy(p[done:], s.chunkAt(at+done)))
+	}
+	s.mu.Unlock()
+	return r.segmentReader.read(p[:onDisk], at)
+}
+
+// failure is the first error after which nothing more may be written.
+type failure struct {
+	once     sync.Once
+	err      error
+	happened chan struct{}
+	stopped  chan struct{} // closed by Close too
+}
+
+func newFailure() *failure {
+	return &failure{happened: make(chan struct{}), stopped: make(chan struct{})}
+}
+
+func (f *failure) set(err error) error {
+	f.once.Do(func() {
+		defer close(f.stopped)
+		if f.err = err; !errors.Is(err, ErrClosed) && !errors.Is(err, errReadOnly) {
+			f.err = fmt.Errorf("the disk failed, so this node writes no more; check the disk and restart the node: %w", err)
+			defer close(f.happened)
+		}
+	})
+	return f.err
+}
+
+func (f *failure) get() error {
+	select {
+	case <-f.stopped:
+		return f.err
+	case <-f.happened:
+		return f.err
+	default:
+		return nil
+	}
+}

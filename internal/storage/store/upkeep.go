@@ -1,0 +1,168 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"tally/internal/base/wait"
+	"tally/internal/storage/disk"
+)
+
+const (
+	// writeDelay gathers small appends into one write.
+	writeDelay = 20 * time.Millisecond
+	// upkeepInterval is how often a store that nobody syncs is synced.
+	upkeepInterval = time.Second
+)
+
+// Only the newest part of the log stays in the page cache: a share of the machine's memory. New writes then reuse the
+// pages of old ones. Left alone they would take every free page, each costly at first on a VM, and then wait for reclaim.
+const (
+	cacheShare = 32
+	minCached  = 256 << 20
+	evictStep  = 2 << 20 // the kernel drops only whole folios, which are at most this large
+)
+
+func cachedBytes() Position { return Position(max(minCached, disk.Memory()/cacheShare)) }
+
+func (s *Store) startUpkeep() {
+	s.upkept.Store(new(error))
+	s.workers.Go(s.keepWriting)
+	s.workers.Go(s.keepWritingOut)
+	s.workers.Go(s.keepDurable)
+	s.workers.Go(s.keepWatch)
+	s.workers.Go(s.keepBlanking)
+	first := s.newPass() // What this run writes can wait for the next pass.
+	s.workers.Go(func() { s.keepIntact(first) })
+	if s.options.Retain > 0 {
+		s.workers.Go(s.keepBounded)
+	}
+}
+
+// pause waits for d or for early, and reports whether the store is still open.
+func (s *Store) pause(d time.Duration, early <-chan struct{}) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-early:
+	case <-s.ctx.Done():
+	}
+	return s.ctx.Err() == nil
+}
+
+// keepWriting moves appended bytes to the files. Its errors stay in the streams, where callers meet them.
+func (s *Store) keepWriting() {
+	cached, share := s.log.progress().end, cachedBytes()
+	for s.pause(upkeepInterval, s.dirty) && s.pause(writeDelay, s.urgent) {
+		for s.log.crowded() && s.pause(writeDelay, nil) {
+			wait.Nudge(s.flushed) // Append waits once its buffer is full. A Sync writes for itself.
+		}
+		if errors.Join(s.log.flush(), s.tiles.flush()) != nil {
+			s.pause(writeDelay, nil)
+		}
+		wait.Nudge(s.flushed)
+		// Evicting the backlog would send it to the disk out of turn.
+		p := s.log.progress()
+		if next := min(max(p.written, share)-share, max(p.claimed, p.synced)) &^ (evictStep - 1); next > cached {
+			s.log.evict(cached, next)
+			cached = next
+		}
+	}
+}
+
+// keepDurable may wait long for a congested disk, so it leaves the alarms to keepWatch.
+func (s *Store) keepDurable() {
+	for before := s.log.progress(); s.pause(upkeepInterval, nil) && s.Err() == nil; before = s.log.progress() {
+		// A voter syncs for itself, and a second syncer would only get in its way.
+		s.upkept.Store(new(s.upkeep(s.log.progress().synced == before.synced)))
+	}
+}
+
+func (s *Store) keepWatch() {
+	var space spaceWatch
+	for before := s.log.progress(); s.pause(upkeepInterval, s.Failed()); {
+		if failed := s.Err(); failed != nil {
+			s.options.Alarms.Raise("disk_failed", failed.Error(), "Check the disk, then restart the node. It recovers from what the disk really holds.")
+			return
+		}
+		now := s.log.progress()
+		s.growth.Store(uint64(float64(now.end-before.end) / upkeepInterval.Seconds()))
+		if s.busy.Store(now.syncs-before.syncs >= oftenSynced); s.busy.Load() {
+			wait.Nudge(s.quickened)
+		}
+		space.check(s, *s.upkept.Load(), time.Now())
+		before = now
+	}
+}
+
+func (s *Store) upkeep(sync bool) error {
+	if sync {
+		if err := s.SyncGently(s.ctx); err != nil {
+			return err
+		}
+	}
+	s.checkpointing.Lock()
+	saved, err := s.saved, s.classify(s.head.settle())
+	s.checkpointing.Unlock()
+	if err != nil {
+		return err
+	}
+	end := s.log.progress().end
+	if end%s.log.length >= s.log.length/4 { // So that no Sync waits for a new file's name to be durable.
+		if _, err := s.log.writable(end + s.log.length); err != nil {
+			return s.classify(err)
+		}
+	}
+	if s.checkpointDue(saved, end) {
+		return s.checkpointGently()
+	}
+	return nil
+}
+
+func (s *Store) checkpointDue(saved checkpoint, end Position) bool {
+	return saved.view == nil || saved.view.first() != s.First() || s.sweepDue(saved) ||
+		end-saved.label.synced >= checkpointBytes || s.Size()-saved.view.size >= checkpointEntries
+}
+
+// The operator is warned when less than a twentieth of the disk is free, or when it would be full within warningTime.
+const (
+	warningTime = 30 * time.Minute
+	trendWindow = time.Minute
+)
+
+// spaceWatch follows the free space, whoever uses it up.
+type spaceWatch struct {
+	since    time.Time
+	freeThen uint64
+	rate     float64 // bytes a second that went in the last window
+}
+
+func (w *spaceWatch) check(s *Store, upkeepErr error, now time.Time) {
+	const action = "Free space or enlarge the disk, or turn retention on with an archive."
+	alarms := s.options.Alarms
+	if errors.Is(upkeepErr, ErrFull) || s.log.progress().full {
+		alarms.Raise("disk_full", "The disk of "+s.options.Dir+" is full, so this node saves nothing.", action+" The node then carries on by itself.")
+	} else {
+		alarms.Clear("disk_full")
+	}
+	space, err := s.options.FS.Space(s.options.Dir)
+	if err != nil {
+		return
+	}
+	if elapsed := now.Sub(w.since); elapsed >= trendWindow {
+		w.rate = (float64(w.freeThen) - float64(space.Free)) / elapsed.Seconds()
+		w.since, w.freeThen = now, space.Free
+	}
+	detail := fmt.Sprintf("The disk of %s has %d MiB free of %d MiB", s.options.Dir, space.Free>>20, space.Total>>20)
+	switch {
+	case w.rate*warningTime.Seconds() > float64(space.Free):
+		left := time.Duration(float64(space.Free)/w.rate) * time.Second
+		alarms.Raise("disk_filling", fmt.Sprintf("%s, and at this rate is full in %v.", detail, left), action)
+	case space.Free < space.Total/20:
+		alarms.Raise("disk_filling", detail+".", action)
+	default:
+		alarms.Clear("disk_filling")
+	}
+}

@@ -1,0 +1,45 @@
+package check_test
+
+import (
+	"io"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"tally/internal/testing/check"
+	"tally/internal/testing/check/record"
+)
+
+func TestTheCheckerSharesNoCodeWithWhatItChecks(t *testing.T) {
+	output, err := exec.Command("go", "list", "-deps", "tally/cmd/tally-check").Output()
+	if err != nil || !strings.Contains(string(output), "tally/internal/testing/check/judge") {
+		t.Fatalf("%v: %s", err, output)
+	}
+	for path := range strings.FieldsSeq(string(output)) {
+		own := path == "tally/cmd/tally-check" || strings.HasPrefix(path+"/", "tally/internal/testing/check/")
+		if strings.HasPrefix(path, "tally/") && !own {
+			t.Errorf("it depends on %s", path)
+		}
+	}
+}
+
+func TestARunFailsOnAViolationAndOnACheckWithNoCase(t *testing.T) {
+	for want, change := range map[string]func(*record.Record){
+		"":               func(*record.Record) {},
+		"judged no case": func(r *record.Record) { r.Returns = nil },
+		"was violated":   func(r *record.Record) { r.Log[20].Submitter = "eve" },
+	} {
+		rec, err := record.Load("judge/testdata/record.json.gz")
+		if err != nil {
+			t.Fatal(err)
+		}
+		change(rec)
+		totals := check.Totals{Out: io.Discard}
+		if passed, err := totals.Add(rec, 0, ""); err != nil || passed == (want == "was violated") {
+			t.Errorf("%q: passed is %t, with %v", want, passed, err)
+		}
+		if err := totals.Conclude(); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}

@@ -1,0 +1,102 @@
+package judge
+
+import (
+	"slices"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"tally/internal/testing/check/record"
+	"tally/internal/testing/check/spec"
+)
+
+// fitsIndex demands that an answer's certificate is for its verified index, and that it holds an entry exactly if that is below it.
+func (f *facts) fitsIndex(v *Verdict) {
+	for _, c := range f.reads {
+		at := c.Answer.Verified
+		fits := !slices.ContainsFunc(entriesOf(c), func(e record.Entry) bool { return e.Index >= at.Index })
+		if c.Method != record.GetBalance {
+			tail := f.tails[c.Answer.Certificate]
+			fits = fits && tail.Size == at.Index && tail.Time == at.LogTimeMs
+		}
+		if e := c.Answer.Entry; c.Method == record.GetEntry || c.Method == record.ProveResult {
+			fits = fits && (e == nil && c.Request.Index >= at.Index || e != nil && e.Index == c.Request.Index)
+		}
+		v.of(c, fits, "the answer to %+v does not fit its verified index %d", c.Request, at.Index)
+	}
+}
+
+func (f *facts) proofs(v *Verdict) {
+	for _, c := range f.answered {
+		tail := f.tails[c.Answer.Certificate]
+		consistent := func(size uint64, root tlog.Hash) {
+			err := tlog.CheckTree(spec.Hashes(c.Answer.Proof), int64(tail.Size), tail.Root, int64(size), root)
+			v.of(c, err == nil, "from %d to %d: %v", size, tail.Size, err)
+		}
+		switch end := c.Request.From + uint64(len(c.Answer.Entries)); c.Method {
+		case record.ProveConsistency:
+			consistent(c.Request.OldSize, spec.Hash(c.Answer.OldRoot))
+		case record.Tail:
+			if end > c.Request.From && end <= uint64(len(f.Log)) {
+				root, _ := tlog.TreeHash(int64(end), &f.tree) // a tree in memory cannot fail
+				consistent(end, root)
+			}
+		default:
+			for _, e := range entriesOf(c) {
+				err := tlog.CheckRecord(spec.Hashes(e.Proof), int64(tail.Size), tail.Root, int64(e.Index), spec.Leaf(e))
+				v.of(c, err == nil, "entry %d of %d: %v", e.Index, tail.Size, err)
+			}
+		}
+	}
+}
+
+func (f *facts) accounts(v *Verdict) {
+	for _, c := range f.reads {
+		if c.Method != record.GetBalance && c.Method != record.GetHistory {
+			continue
+		}
+		size := c.Answer.Verified.Index
+		got, want := c.Answer.Account, f.ledger.Account(c.Request.Account, size)
+		v.of(c, got == want || got != nil && want != nil && *got == *want, "at %d it gave %+v, and not %+v", size, got, want)
+		if c.Method == record.GetHistory {
+			states := f.ledger.History(c.Request.Account, size)
+			page := slices.Clone(states[max(0, len(states)-c.Request.Limit):])
+			slices.Reverse(page)
+			same := slices.EqualFunc(c.Answer.Entries, page, func(e record.Entry, a record.Account) bool { return e.Index == a.Last })
+			v.of(c, same, "at %d the history is not %+v", size, page)
+		}
+	}
+}
+
+// barriers demands that a barrier read reflects all that any node had shown anyone before it began.
+// With one history, and answers that fit their index, that makes it linearizable.
+func (f *facts) barriers(v *Verdict) {
+	exposed := f.exposedBefore(f.answered)
+	for _, c := range f.reads {
+		if c.Request.Freshness.Barrier {
+			v.of(c, c.Answer.Verified.Index >= exposed(c.Start), "it answered at %d after %d had been shown", c.Answer.Verified.Index, exposed(c.Start))
+		}
+	}
+}
+
+func (f *facts) freshness(v *Verdict) {
+	for _, c := range f.reads {
+		asked, at := c.Request.Freshness, c.Answer.Verified
+		if asked.MinIndex > 0 {
+			v.of(c, at.Index >= asked.MinIndex, "it answered at %d, below %d", at.Index, asked.MinIndex)
+		}
+		if stale := c.Start/1e6 - at.LogTimeMs; asked.MaxStalenessMs > 0 {
+			v.of(c, stale <= asked.MaxStalenessMs, "it was %d ms stale, over %d", stale, asked.MaxStalenessMs)
+		}
+	}
+}
+
+// privacy looks at every caller but the issuer, who alone has the reader role.
+func (f *facts) privacy(v *Verdict) {
+	for _, c := range f.Calls {
+		if c.Method == record.Submit || c.Caller == f.trust.Issuer || c.Code != "" && c.Code != "permission_denied" {
+			continue
+		}
+		account, e := c.Answer.Account, c.Answer.Entry
+		v.of(c, (account == nil || account.Owner == c.Caller) && (e == nil || e.Submitter == c.Caller), "%s was shown %+v %+v", c.Caller, account, e)
+	}
+}

@@ -1,0 +1,74 @@
+package traffic
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"tally/internal/testing/check/record"
+)
+
+// startReaders polls with reads that never wait, so as to catch a node just after its start, and apart from that with reads that do.
+func (t *Traffic) startReaders(ctx context.Context, node func() record.Target) {
+	poll := func(every time.Duration, freshness func() record.Freshness) {
+		t.running.Go(func() {
+			for pause(ctx, every) {
+				client, method, request := t.drawRead()
+				request.Freshness = freshness()
+				t.call(ctx, client, node(), method, request)
+			}
+		})
+	}
+	poll(15*time.Millisecond, func() record.Freshness { return record.Freshness{} })
+	poll(50*time.Millisecond, func() record.Freshness {
+		return anyOf(record.Freshness{Barrier: true}, record.Freshness{MinIndex: t.saved.Load()}, record.Freshness{MaxStalenessMs: 400})
+	})
+	t.running.Go(func() {
+		for pause(ctx, 200*time.Millisecond) {
+			t.readBalances(ctx, node())
+		}
+	})
+}
+
+// readBalances asks for several at once on one connection, where a node answers some in line and lets others wait.
+func (t *Traffic) readBalances(ctx context.Context, node record.Target) {
+	var reads sync.WaitGroup
+	for range 6 {
+		request := record.Request{Account: anyAccount(), Freshness: record.Freshness{Barrier: rand.IntN(6) == 0}}
+		reads.Go(func() { t.callBy(ctx, t.Admin.framed, node, record.GetBalance, request) })
+	}
+	reads.Wait()
+}
+
+func (t *Traffic) drawRead() (*User, string, record.Request) {
+	saved := t.saved.Load()
+	index := anyOf(rand.Uint64N(saved+1), saved-min(saved, rand.Uint64N(30)))
+	switch rand.IntN(10) {
+	case 0, 1:
+		return t.Admin, record.GetEntry, record.Request{Index: index, Attachment: rand.IntN(2) == 0}
+	case 2:
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		return t.Admin, record.Lookup, record.Request{ID: anyOf(t.ids...)}
+	case 3:
+		return t.Admin, record.ProveConsistency, record.Request{OldSize: 1 + index/2}
+	case 4:
+		return t.Admin, record.ProveResult, record.Request{Index: index}
+	case 5:
+		return t.Admin, record.GetHistory, record.Request{Account: anyAccount(), Limit: 3}
+	case 6:
+		return t.Alice, record.GetBalance, record.Request{Account: anyAccount()}
+	case 7:
+		return t.Bob, record.GetEntry, record.Request{Index: index}
+	}
+	return t.Admin, record.GetBalance, record.Request{Account: anyAccount()}
+}
+
+// follow tails a learner, and resumes wherever the stream broke.
+func (t *Traffic) follow(ctx context.Context, node record.Target) {
+	request := record.Request{Attachments: !node.Thin}
+	for pause(ctx, 50*time.Millisecond) {
+		request.From, _ = t.Admin.Tail(ctx, node, request, t.Record.Add)
+	}
+}

@@ -1,0 +1,270 @@
+// Package testcluster starts real clusters for tests: a process for each node, with TLS, sockets and disks.
+//
+// Nothing is built. A test binary that imports this package acts as the tally command when it is started
+// under that name, so the nodes run the code under test, with the race detector if the test has it.
+// Since that takes in the whole product, import it from an external test package (package x_test).
+package testcluster
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tally/client"
+	"tally/internal/net/pki"
+	"tally/internal/node/config"
+	"tally/internal/ops/cli"
+	"tally/internal/ops/operator"
+	"tally/internal/ops/site"
+	"tally/verify"
+)
+
+func init() {
+	if filepath.Base(os.Args[0]) == "tally" {
+		os.Exit(cli.Process())
+	}
+}
+
+// Patience bounds every wait. It is long, so that only a real stall fails a test on a busy machine.
+const Patience = 2 * time.Minute
+
+// Options describes a cluster. The zero value is three voters, a, b and c.
+type Options struct {
+	Learners int      // named learner-1, learner-2, ...
+	Clients  []string // users with the client role; "admin" is always there, and is the issuer
+	Horizon  time.Duration
+	Args     []string // more flags for every node
+}
+
+// Cluster is a cluster that ends with its test. Call its methods from the test's goroutine.
+type Cluster struct {
+	Dir      string // as tally init makes it
+	Genesis  verify.Genesis
+	Voters   []*Node // the first three
+	Learners []*Node
+	Operator *operator.Operator // as the admin
+
+	t       testing.TB
+	host    string
+	markDir string
+	args    []string
+	nodes   map[string]*Node
+}
+
+// Start makes a cluster, starts its nodes and waits until all are ready.
+func Start(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	c := New(t, options)
+	for _, n := range c.nodes {
+		n.Start()
+	}
+	for _, n := range c.nodes {
+		n.AwaitReady()
+	}
+	return c
+}
+
+// New makes a cluster and starts nothing.
+func New(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	c := &Cluster{Dir: t.TempDir(), t: t, host: Loopback(), markDir: MemoryDir(t), args: options.Args, nodes: map[string]*Node{}}
+	plan := site.Plan{Clients: options.Clients, Horizon: options.Horizon}
+	for _, name := range []string{"a", "b", "c"} {
+		n := c.newNode(name, pki.Voter)
+		c.Voters, plan.Voters = append(c.Voters, n), append(plan.Voters, site.Node{Name: name, Address: n.Address})
+	}
+	for i := range options.Learners {
+		n := c.newNode(fmt.Sprintf("learner-%d", i+1), pki.Learner)
+		c.Learners, plan.Learners = append(c.Learners, n), append(plan.Learners, site.Node{Name: n.Name, Address: n.Address})
+	}
+	_, err := site.Init(c.Dir, plan)
+	c.must(err)
+	c.Reload()
+	t.Cleanup(c.end)
+	return c
+}
+
+// Loopback returns a random address of 127.0.0.0/8. Outgoing connections take their ports from 127.0.0.1, so
+// on this address a port stays free for as long as its node is down.
+func Loopback() string {
+	return fmt.Sprintf("127.%d.%d.%d", 1+rand.N(254), rand.N(256), 2+rand.N(253))
+}
+
+// MemoryDir returns a memory-backed folder that is deleted when the test ends.
+func MemoryDir(t testing.TB) string {
+	t.Helper()
+	dir, err := os.MkdirTemp("/dev/shm", "tally-test-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
+	return dir
+}
+
+func (c *Cluster) must(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c *Cluster) newNode(name string, role pki.Roles) *Node {
+	dir := site.NodeDir(c.Dir, name)
+	n := &Node{
+		Name: name, Address: net.JoinHostPort(c.host, fmt.Sprint(17400+len(c.nodes))), Dir: dir, DataDir: filepath.Join(dir, "data"),
+		MarkDir: filepath.Join(c.markDir, name), role: role, cluster: c,
+	}
+	c.nodes[name] = n
+	return n
+}
+
+func (c *Cluster) end() {
+	c.Operator.Close()
+	for _, n := range c.nodes {
+		n.end()
+	}
+}
+
+// Node returns the node with this name.
+func (c *Cluster) Node(name string) *Node { return c.nodes[name] }
+
+// AddNode issues a learner's or a candidate voter's folder. It does not start the node.
+func (c *Cluster) AddNode(name string, role pki.Roles) *Node {
+	c.t.Helper()
+	n := c.newNode(name, role)
+	c.issue(site.Holder{Identity: pki.Identity{Name: name, Roles: role}, Address: n.Address})
+	return n
+}
+
+// PlanVoter returns a voter whose folder some command is going to make.
+func (c *Cluster) PlanVoter(name string) *Node { return c.newNode(name, pki.Voter) }
+
+// Reload takes up a new genesis in the admin's folder.
+func (c *Cluster) Reload() {
+	c.t.Helper()
+	if c.Operator != nil {
+		c.Operator.Close()
+	}
+	settings, admin := c.Party(site.Admin)
+	c.Genesis, c.Operator = admin.Genesis, operator.New(admin.Transport(nil), admin.Genesis, settings.Voters, settings.Learners)
+}
+
+// AddUser issues a user's folder.
+func (c *Cluster) AddUser(name string, roles pki.Roles) {
+	c.t.Helper()
+	c.issue(site.Holder{Identity: pki.Identity{Name: name, Roles: roles}})
+}
+
+func (c *Cluster) issue(holder site.Holder) {
+	c.t.Helper()
+	s, err := site.Open(c.Dir)
+	c.must(err)
+	defer s.Close()
+	_, err = s.Issue(holder)
+	c.must(err)
+}
+
+// UserDir is a user's folder, with connection.json, credential.pem, ca.pem and genesis.json.
+func (c *Cluster) UserDir(user string) string { return site.UserDir(c.Dir, user) }
+
+// Party loads a user's folder.
+func (c *Cluster) Party(user string) (config.Connection, config.Party) {
+	c.t.Helper()
+	settings, err := config.ReadConnection(c.UserDir(user))
+	c.must(err)
+	party, err := settings.Load()
+	c.must(err)
+	return settings, party
+}
+
+// ClientConfig describes a user who reads from the nodes given, or else from the learners, or else the voters.
+func (c *Cluster) ClientConfig(user string, readFrom ...*Node) client.Config {
+	c.t.Helper()
+	settings, party := c.Party(user)
+	trust, err := client.NewTrust(party.Genesis)
+	c.must(err)
+	if len(readFrom) > 0 {
+		settings.Learners = nil
+	}
+	for _, n := range readFrom {
+		settings.Learners = append(settings.Learners, n.Address)
+	}
+	return client.Config{Trust: trust, Credentials: party.Credentials, Nodes: settings.Learners}
+}
+
+// Client returns a client of ClientConfig, which is closed when the test ends.
+func (c *Cluster) Client(user string, readFrom ...*Node) *client.Client {
+	c.t.Helper()
+	made, err := client.New(c.ClientConfig(user, readFrom...))
+	c.must(err)
+	c.t.Cleanup(made.Close)
+	return made
+}
+
+// Context ends with the test, or after Patience.
+func (c *Cluster) Context() context.Context {
+	ctx, cancel := context.WithTimeout(c.t.Context(), Patience)
+	c.t.Cleanup(cancel)
+	return ctx
+}
+
+// Await fails the test unless check returns nil within Patience.
+func (c *Cluster) Await(check func() error) {
+	c.t.Helper()
+	c.must(operator.Await(c.Context(), check))
+}
+
+// Output is what a command printed, and its exit code.
+type Output struct {
+	Stdout, Stderr string
+	Code           int
+}
+
+// Run runs a tally command as the admin. Later flags win, so --connection and --timeout can be given too.
+func (c *Cluster) Run(args ...string) Output {
+	var stdout, stderr bytes.Buffer
+	args = append([]string{"--connection", c.UserDir(site.Admin), "--timeout", Patience.String()}, args...)
+	code := cli.Main(c.t.Context(), args, strings.NewReader(""), &stdout, &stderr)
+	return Output{stdout.String(), stderr.String(), code}
+}
+
+// MustRun is Run for a command that must succeed. It returns the standard output.
+func (c *Cluster) MustRun(args ...string) string {
+	c.t.Helper()
+	out := c.Run(args...)
+	if out.Code != 0 {
+		c.t.Fatalf("tally %s: exit code %d\n%s%s", strings.Join(args, " "), out.Code, out.Stdout, out.Stderr)
+	}
+	return out.Stdout
+}
+
+// MustFail is Run for a command that must end with this exit code, and print all of these texts.
+func (c *Cluster) MustFail(code int, args []string, texts ...string) {
+	c.t.Helper()
+	out := c.Run(args...)
+	missing := slices.ContainsFunc(texts, func(text string) bool { return !strings.Contains(out.Stdout+out.Stderr, text) })
+	if out.Code != code || missing {
+		c.t.Errorf("tally %s: exit code %d, want %d and %q\n%s%s", strings.Join(args, " "), out.Code, code, texts, out.Stdout, out.Stderr)
+	}
+}
+
+// AwaitAlarm waits until tally status would show an alarm for a node, or for the cluster if the name is empty.
+func (c *Cluster) AwaitAlarm(node, code string) {
+	c.t.Helper()
+	c.Await(func() error {
+		survey, err := c.Operator.Survey(c.t.Context())
+		if !slices.ContainsFunc(survey.Alarms, func(a operator.Alarm) bool { return a.Node == node && a.Code == code }) {
+			return errors.Join(fmt.Errorf("no alarm %s for %q among %v", code, node, survey.Alarms), err)
+		}
+		return nil
+	})
+}

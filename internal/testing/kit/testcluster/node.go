@@ -1,0 +1,118 @@
+package testcluster
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/base/child"
+	"tally/internal/net/pki"
+	"tally/internal/ops/operator"
+)
+
+// Node is one voter or learner.
+type Node struct {
+	Name, Address         string
+	Dir, DataDir, MarkDir string
+
+	role    pki.Roles
+	cluster *Cluster
+	process *child.Process // nil while it is meant to be down
+}
+
+func (n *Node) logPath() string { return filepath.Join(n.Dir, "node.log") }
+
+// Start starts the node with any extra flags, and does not wait for it.
+func (n *Node) Start(args ...string) {
+	n.cluster.t.Helper()
+	var err error
+	args = slices.Concat([]string{n.role.String(), "--config", n.Dir, "--mark-dir", n.MarkDir}, n.cluster.args, args)
+	n.process, err = child.Start(n.logPath(), args...)
+	n.cluster.must(err)
+}
+
+// AwaitReady waits until a voter votes, or a learner serves.
+func (n *Node) AwaitReady() {
+	n.cluster.t.Helper()
+	ctx := n.cluster.Context()
+	n.cluster.Await(func() error {
+		select {
+		case <-n.process.Done():
+			n.cluster.t.Fatalf("%s exited: %v", n.Name, n.Wait())
+		default:
+		}
+		return n.cluster.Operator.Probe(ctx, n.Address, operator.Ready)
+	})
+}
+
+// Status waits for the node's description of itself.
+func (n *Node) Status() (status *tallyv1.NodeStatus) {
+	n.cluster.t.Helper()
+	n.cluster.Await(func() (err error) {
+		status, err = n.cluster.Operator.Status(context.Background(), n.Address)
+		return err
+	})
+	return status
+}
+
+// Stop stops the node cleanly.
+func (n *Node) Stop() {
+	n.cluster.t.Helper()
+	process := n.process
+	n.process = nil
+	n.cluster.must(process.Stop())
+}
+
+// Kill ends the node with SIGKILL.
+func (n *Node) Kill() {
+	n.process.Signal(syscall.SIGKILL)
+	_ = n.Wait()
+}
+
+// Wait waits for the node to exit by itself, and returns its failure.
+func (n *Node) Wait() error {
+	process := n.process
+	n.process = nil
+	return process.Wait()
+}
+
+// PID is the id of the node's running process.
+func (n *Node) PID() int { return n.process.PID() }
+
+// Pause freezes the node.
+func (n *Node) Pause() { n.process.Signal(syscall.SIGSTOP) }
+
+// Resume undoes Pause.
+func (n *Node) Resume() { n.process.Signal(syscall.SIGCONT) }
+
+// LoseMark deletes a stopped node's continuity marks, as a reboot does.
+func (n *Node) LoseMark() { n.cluster.must(os.RemoveAll(n.MarkDir)) }
+
+// Wipe deletes a stopped node's data folder.
+func (n *Node) Wipe() { n.cluster.must(os.RemoveAll(n.DataDir)) }
+
+// Log is all that the node has logged, over all its runs.
+func (n *Node) Log() string {
+	data, _ := os.ReadFile(n.logPath())
+	return string(data)
+}
+
+// end fails the test if the node crashed, raced or will not stop.
+func (n *Node) end() {
+	t := n.cluster.t
+	if n.process != nil {
+		if err := n.process.Stop(); err != nil {
+			t.Errorf("%s: %v", n.Name, err)
+		}
+	}
+	if _, race, found := strings.Cut(n.Log(), "WARNING: DATA RACE"); found {
+		t.Errorf("%s has a data race:%.6000s", n.Name, race)
+	}
+	if t.Failed() {
+		t.Logf("the log of %s ends:\n%s", n.Name, child.LogTail(n.logPath(), 60))
+	}
+}

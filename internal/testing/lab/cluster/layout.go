@@ -1,0 +1,126 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strconv"
+
+	"tally/internal/testing/lab/scenario"
+)
+
+// firstPort is below the range that the kernel hands out, so a restarted node finds its port free.
+const firstPort = 7400
+
+// Role is what a member is at the start of a run.
+type Role string
+
+// The roles. A spare is a voter with no seat, which follows the log until a replace gives it one.
+const (
+	Voter   Role = "voter"
+	Spare   Role = "spare"
+	Learner Role = "learner"
+)
+
+// Member is one node of a run.
+type Member struct {
+	Name    string
+	Role    Role
+	Address string
+	Machine int
+	// Region is empty for a learner, and for a spare whose seat is not known until its event fires.
+	Region scenario.Region
+	Thin   bool
+	// Event is the place in the timeline of the replace that a spare waits for.
+	Event int
+}
+
+// Layout says where every node and the clients run. All machines of a run work out the same one.
+type Layout struct {
+	Members  []Member
+	Machines int
+	// Clients lists the machines that send the commands, in equal shares.
+	Clients []int
+}
+
+// members lists a scenario's nodes: the three voters, then the spares, then the learners.
+func members(sc *scenario.Scenario) []Member {
+	var all []Member
+	for _, region := range scenario.Regions {
+		all = append(all, Member{Name: string(region), Role: Voter, Region: region})
+	}
+	for i, event := range sc.Timeline() {
+		if event.Do != scenario.Replace {
+			continue
+		}
+		regions := []scenario.Region{event.Target.Region}
+		if event.Target.Kind == scenario.Voters {
+			regions = scenario.Regions[:]
+		}
+		for _, region := range regions {
+			all = append(all, Member{Name: fmt.Sprintf("spare-%d", len(all)-2), Role: Spare, Region: region, Event: i})
+		}
+	}
+	for i := range sc.AllLearners() {
+		all = append(all, Member{Name: fmt.Sprintf("learner-%d", i+1), Role: Learner, Thin: i >= sc.Learners})
+	}
+	return all
+}
+
+// OnOneMachine lays a scenario out on a loopback address that no other lab uses until the claim is closed.
+func OnOneMachine(ctx context.Context, sc *scenario.Scenario) (_ Layout, claim io.Closer, err error) {
+	for range 10 {
+		ip := net.IPv4(127, byte(1+rand.IntN(250)), byte(rand.IntN(256)), 1).String()
+		listen := func(port int) (net.Listener, error) {
+			return new(net.ListenConfig).Listen(ctx, "tcp", net.JoinHostPort(ip, strconv.Itoa(port)))
+		}
+		port := firstPort + 1000 + rand.IntN(1000)
+		if claim, err = listen(firstPort + 999); err != nil {
+			continue
+		}
+		layout := Layout{Members: members(sc), Machines: 1, Clients: []int{0}}
+		for i := 0; i < len(layout.Members) && port < 1<<16; port++ {
+			if probe, err := listen(port); err == nil { // some other program may listen on all addresses
+				layout.Members[i].Address = probe.Addr().String()
+				_ = probe.Close()
+				i++
+			}
+		}
+		return layout, claim, nil
+	}
+	return Layout{}, nil, fmt.Errorf("claim a loopback address: %w", err)
+}
+
+// OnHosts deals a scenario's nodes out in turn to the hosts that take their role.
+func OnHosts(sc *scenario.Scenario, hosts []Host) (Layout, error) {
+	byRole := map[Role][]int{}
+	for machine, host := range hosts {
+		for _, role := range host.Roles {
+			byRole[role] = append(byRole[role], machine)
+		}
+	}
+	if n := len(byRole[clients]); n == 0 || n > sc.Load.Clients {
+		return Layout{}, fmt.Errorf(`from 1 to %d hosts must have the role "clients"`, sc.Load.Clients)
+	}
+	layout := Layout{Members: members(sc), Machines: len(hosts), Clients: byRole[clients]}
+	dealt, used := map[Role]int{}, make([]int, len(hosts))
+	for i := range layout.Members {
+		member := &layout.Members[i]
+		machines := byRole[member.Role]
+		if len(machines) == 0 {
+			return Layout{}, fmt.Errorf("the scenario needs a host with the role %q", member.Role)
+		}
+		member.Machine = machines[dealt[member.Role]%len(machines)]
+		host := hosts[member.Machine]
+		member.Address = net.JoinHostPort(host.Name, strconv.Itoa(host.Port+used[member.Machine]))
+		if slices.ContainsFunc(layout.Members[:i], func(m Member) bool { return m.Address == member.Address }) {
+			return Layout{}, fmt.Errorf("two nodes would listen at %s: give those hosts ports further apart", member.Address)
+		}
+		dealt[member.Role]++
+		used[member.Machine]++
+	}
+	return layout, nil
+}

@@ -1,0 +1,158 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"tally/internal/base/jsonfile"
+	"tally/internal/node/config"
+	"tally/internal/ops/site"
+	"tally/internal/testing/lab/network"
+	"tally/internal/testing/lab/process"
+	"tally/internal/testing/lab/scenario"
+	"tally/internal/testing/lab/tracedisk"
+)
+
+// learnerNice makes learners yield to the voters and clients that they share a machine with,
+// which in a real cluster they would not share. A few cannot crowd anyone out, and on a
+// machine that is busy with other work they would only starve.
+const (
+	learnerNice = 10
+	fewLearners = 2
+)
+
+// Node is one voter or learner. Only a local one can be acted on.
+type Node struct {
+	Member
+	Host *network.Host
+
+	cluster  *Cluster
+	service  *process.Service
+	dir      string
+	settings config.Node
+	disk     tracedisk.Control
+	crashed  atomic.Bool
+
+	folder    sync.Mutex // held by whatever changes the data folder or the disk
+	syncDelay time.Duration
+}
+
+func (c *Cluster) newNode(member Member) *Node {
+	n := &Node{Member: member, cluster: c, Host: &network.Host{Name: member.Name, Address: member.Address}}
+	if spec := c.Scenario.Network; member.Thin {
+		n.Host.Mbit = cmp.Or(spec.ThinLearnerMbit, spec.LearnerMbit)
+	} else if member.Role == Learner {
+		n.Host.Mbit = spec.LearnerMbit
+	}
+	c.Network.Place(n.Host, member.Region)
+	return n
+}
+
+// IsLocal reports whether the node runs on this machine.
+func (n *Node) IsLocal() bool { return n.Machine == n.cluster.Machine }
+
+// Crashed reports whether the node has ended by itself, and has not been started since.
+func (n *Node) Crashed() bool { return n.crashed.Load() }
+
+// Usage is what the node's processes have used so far.
+func (n *Node) Usage() process.Usage { return n.service.Usage() }
+
+// ToggleProfile starts the node's CPU profile, if it is to have one, or ends it.
+func (n *Node) ToggleProfile() { n.service.Signal(syscall.SIGUSR1) }
+
+func (n *Node) launch() error {
+	c := n.cluster
+	n.dir = filepath.Join(c.Workspace.Dir, n.Name)
+	if err := copyFolder(context.Background(), site.NodeDir(c.Site, n.Name), n.dir); err != nil {
+		return err
+	}
+	if err := n.writeSettings(); err != nil {
+		return err
+	}
+	n.service = &process.Service{
+		Program: c.Program, Log: filepath.Join(c.Logs, n.Name+".log"), Env: []string{"GORACE=halt_on_error=1"},
+		Crashed: func(err error) {
+			n.crashed.Store(true)
+			c.Crashed(n, err)
+		},
+	}
+	var err error
+	if n.service.Args, err = n.arguments(); err != nil {
+		return err
+	}
+	if sharers := len(Local(c.Learners)); n.Role == Learner && sharers > fewLearners {
+		n.service.Nice = learnerNice
+		// Hundreds of runtimes that each think the whole machine theirs spend it on waking threads.
+		if threads := max(2, runtime.NumCPU()/sharers); threads < min(8, runtime.NumCPU()) {
+			n.service.Env = append(n.service.Env, "GOMAXPROCS="+strconv.Itoa(threads))
+		}
+	}
+	return n.service.Release()
+}
+
+func (n *Node) writeSettings() error {
+	c := n.cluster
+	settings, err := config.ReadNode(n.dir)
+	if err != nil {
+		return err
+	}
+	if settings.Address != n.Address {
+		return fmt.Errorf("%s was prepared for the address %s, not %s: prepare it again with this scenario and these hosts", c.Site, settings.Address, n.Address)
+	}
+	if host, port, _ := net.SplitHostPort(n.Address); net.ParseIP(host) == nil && host != "localhost" {
+		settings.Listen = ":" + port // a machine's own name may stand for its loopback address
+	}
+	if settings.Proxy, err = c.Network.Proxy(n.Host); err != nil {
+		return err
+	}
+	settings.MarkDir, settings.Thin = filepath.Join(c.Workspace.MemoryDir, n.Name), n.Thin
+	if settings.Retain = config.Size(c.Scenario.Retain); settings.Retain > 0 {
+		settings.Archive = cmp.Or(c.Archive, filepath.Join(c.Workspace.Dir, "archive"))
+		if c.Archive == "" { // A node never makes its archive's folder.
+			if err := os.MkdirAll(settings.Archive, 0o700); err != nil {
+				return err
+			}
+		}
+	}
+	n.settings = settings
+	if err := os.MkdirAll(settings.Data, 0o700); err != nil {
+		return err
+	}
+	return jsonfile.Write(filepath.Join(n.dir, config.NodeFile), settings, 0o600)
+}
+
+func (n *Node) arguments() ([]string, error) {
+	c := n.cluster
+	args := []string{"voter", "--config", n.dir}
+	if n.Role == Learner {
+		args[0] = "learner"
+	} else if c.NoFastPath {
+		args = append(args, "--no-fast-path")
+	}
+	n.disk = tracedisk.Control{Dir: filepath.Join(n.dir, "disk"), Traced: n.mayMeet(scenario.PowerCut)}
+	if n.disk.Traced || n.mayMeet(scenario.SlowDisk) {
+		args = append(args, "--lab-disk", n.disk.Dir)
+	}
+	if c.Profiles != "" && (n.Role != Learner || n == Local(c.Learners)[0]) {
+		args = append(args, "--cpu-profile", filepath.Join(c.Profiles, n.Name+".pprof"))
+	}
+	return args, n.disk.Reset()
+}
+
+// mayMeet reports whether an event with this action could pick the node.
+func (n *Node) mayMeet(action scenario.Action) bool {
+	return slices.ContainsFunc(n.cluster.Scenario.Events, func(e scenario.Event) bool {
+		return e.Do == action && e.Target.OnLearners() == (n.Role == Learner)
+	})
+}

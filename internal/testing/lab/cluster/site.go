@@ -1,0 +1,48 @@
+package cluster
+
+import (
+	"tally/internal/net/pki"
+	"tally/internal/node/config"
+	"tally/internal/ops/site"
+)
+
+// payer is the name that all submitting clients share. It has no role but client.
+const payer = "payer"
+
+// Prepare makes the genesis and all credentials of a layout, as "tally init" would, in a new folder.
+func Prepare(dir string, layout Layout) error {
+	plan := site.Plan{Clients: []string{payer}, Issuer: payer}
+	for _, member := range layout.Members {
+		switch node := (site.Node{Name: member.Name, Address: member.Address}); member.Role {
+		case Voter:
+			plan.Voters = append(plan.Voters, node)
+		case Learner:
+			plan.Learners = append(plan.Learners, node)
+		}
+	}
+	if _, err := site.Init(dir, plan); err != nil {
+		return err
+	}
+	operator, err := site.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer operator.Close()
+	for _, member := range layout.Members {
+		if member.Role != Spare {
+			continue
+		}
+		if _, err := operator.Issue(site.Holder{Identity: pki.Identity{Name: member.Name, Roles: pki.Voter}, Address: member.Address}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func loadUser(siteDir, name string) (config.Party, error) {
+	connection, err := config.ReadConnection(site.UserDir(siteDir, name))
+	if err != nil {
+		return config.Party{}, err
+	}
+	return connection.Load()
+}

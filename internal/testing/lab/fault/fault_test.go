@@ -1,0 +1,70 @@
+package fault
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tally/internal/testing/lab/cluster"
+	"tally/internal/testing/lab/record"
+	"tally/internal/testing/lab/scenario"
+)
+
+func TestHoldAcrossMachinesFollowsTheRateSteps(t *testing.T) {
+	sc, err := scenario.Parse([]byte(`{"duration": "60s", "load": {"rate": [
+		{"at": "0s", "per_second": 1000}, {"at": "10s", "per_second": 0}, {"at": "20s", "per_second": 100}]}}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for count, want := range map[uint64]time.Duration{1000: 9020 * time.Millisecond, 3000: 30600 * time.Millisecond, 9000: time.Minute} {
+		if got := whenOffered(sc, 8*time.Second, count).Round(time.Millisecond); got != want {
+			t.Errorf("%d commands after 8s: got %s, want %s", count, got, want)
+		}
+	}
+}
+
+func TestALossWaitsOnlyForOtherSeats(t *testing.T) {
+	p := new(player)
+	queue := func(do scenario.Action, seat scenario.Region) int {
+		b := &blow{play: &play{Event: scenario.Event{Do: do}}, seat: seat}
+		p.queueLoss(b)
+		return len(b.waitFor)
+	}
+	got := []int{
+		queue(scenario.Wipe, "a"), queue(scenario.Rollback, "a"), queue(scenario.PowerCut, "b"),
+		queue(scenario.Wipe, ""), queue(scenario.Corrupt, "b"), queue(scenario.Restore, "a"),
+	}
+	if want := []int{0, 0, 0, 0, 2, 1}; !slices.Equal(got, want) {
+		t.Errorf("the events wait for %v losses, want %v", got, want)
+	}
+}
+
+func TestSharesAreSeeded(t *testing.T) {
+	p := &player{Cluster: &cluster.Cluster{Config: cluster.Config{Scenario: &scenario.Scenario{Seed: 7}}}}
+	for range 100 {
+		p.Learners = append(p.Learners, new(cluster.Node))
+	}
+	share := func(number int, percent float64, name string) []*cluster.Node {
+		return p.share(&play{number: number, Event: scenario.Event{Name: name, Target: scenario.Target{Percent: percent}}})
+	}
+	first := share(1, 25, "")
+	if len(first) != 25 || len(share(1, 0.1, "")) != 1 || !slices.Equal(first, share(1, 25, "")) || slices.Equal(first, share(2, 25, "")) {
+		t.Error("a share has the wrong size, or does not depend on just the seed and the event")
+	}
+	if !slices.Equal(share(1, 25, "old"), share(2, 25, "old")) {
+		t.Error("a restore would pick other learners than its backup did")
+	}
+}
+
+func TestMergeTakesTimesFromTheMachinesThatWereHit(t *testing.T) {
+	bystander := record.Event{At: 1, Ended: 99, HeldTo: new(uint64(5))}
+	a := record.Event{Seats: []string{"a"}, At: 10, Ended: 20, Recovered: new(time.Duration(30))}
+	b := record.Event{Seats: []string{"b"}, At: 11, Ended: 21, Recovered: new(time.Duration(40))}
+	got := Merge([]record.Event{bystander, a, b})
+	if got.At != 10 || got.Ended != 21 || *got.Recovered != 40 || *got.HeldTo != 5 || len(got.Seats) != 2 {
+		t.Errorf("got %+v", got)
+	}
+	if b.Recovered = nil; Merge([]record.Event{a, b}).Recovered != nil {
+		t.Error("the event counts as recovered although one seat did not")
+	}
+}

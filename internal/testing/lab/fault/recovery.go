@@ -1,0 +1,97 @@
+package fault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tally/internal/testing/lab/cluster"
+	"tally/internal/testing/lab/scenario"
+)
+
+// awaitRecovery notes when the seats that an event hit on this machine are all voting again.
+// The judge works out the recovery of learners from what their readers saw.
+func (p *player) awaitRecovery(ctx context.Context, e *play) {
+	if len(e.record.Seats) == 0 {
+		return
+	}
+	for _, seat := range e.record.Seats {
+		if err := p.awaitVoting(ctx, scenario.Region(seat)); err != nil {
+			p.fail("seat %s did not recover from %s: %v", seat, e.Event, err)
+			return
+		}
+	}
+	p.note(func() { e.record.Recovered = new(p.now()) })
+}
+
+// awaitVoting waits until a seat's holder votes, and has all the entries that the log has now.
+func (p *player) awaitVoting(ctx context.Context, seat scenario.Region) error {
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	size := max(p.Survey(ctx).Size, p.progress.Highest())
+	surveyed := time.Now()
+	return cluster.Poll(ctx, pollEvery, func() error {
+		if time.Since(surveyed) > time.Second { // the seat may have gone to another node
+			p.Survey(ctx)
+			surveyed = time.Now()
+		}
+		holder := p.Holder(seat)
+		if holder.Crashed() && p.load.Err() != nil {
+			defer giveUp()
+		}
+		if err := holder.Serving(ctx, size); err != nil {
+			return fmt.Errorf("%s: %w", holder.Name, err)
+		}
+		if p.Holder(seat) != holder {
+			return errors.New("the seat has just changed hands")
+		}
+		return nil
+	})
+}
+
+// checkVoters is the last word on recovery: with every fault over, all three seats vote.
+func (p *player) checkVoters(ctx context.Context) {
+	if !p.HasClients() || len(p.failures) > 0 {
+		return
+	}
+	for _, seat := range scenario.Regions {
+		if err := p.awaitVoting(ctx, seat); err != nil {
+			p.fail("seat %s does not vote after the load: %v", seat, err)
+		}
+	}
+}
+
+// replace gives each seat in turn to its spare. The spare's machine makes the request.
+func (p *player) replace(ctx context.Context, e *play) {
+	var spares []*cluster.Node
+	for _, node := range p.Voters {
+		if node.Role == cluster.Spare && node.Event == e.number {
+			spares = append(spares, node)
+		}
+	}
+	p.began(e)
+	p.ended(e)
+	for i, seat := range e.seats {
+		spare := spares[i]
+		p.Network.Place(spare.Host, seat)
+		if !spare.IsLocal() {
+			continue
+		}
+		p.hit(e, spare, seat)
+		// The command refuses a change that would lose the quorum; an operator would try again.
+		err := cluster.Poll(ctx, retryWait, func() error {
+			index, err := spare.TakeSeat(ctx, seat)
+			if err == nil {
+				p.note(func() { e.record.Index = &index })
+			}
+			return err
+		})
+		if err != nil {
+			p.fail("%s: %v", e.Event, err)
+			return
+		}
+		p.say("%s holds seat %s from index %d", spare.Name, seat, *e.record.Index)
+	}
+	p.awaitRecovery(ctx, e)
+}

@@ -1,0 +1,175 @@
+package load
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"tally/internal/base/wait"
+
+	"golang.org/x/sync/errgroup"
+
+	"tally/client"
+	"tally/internal/testing/lab/record"
+	"tally/internal/testing/lab/scenario"
+	"tally/verify"
+)
+
+const (
+	// auditedAccounts is how many balances are read after the load, the most used first. A
+	// machine with one learner reads a fiftieth of that.
+	auditedAccounts = 50_000
+	// auditedEntries is how many receipted entries each voter must show, attachments and all.
+	auditedEntries = 1000
+	auditReaders   = 256
+)
+
+// Finish waits for the nodes to catch up, makes the reads that only the checks need, and gives
+// the record. The faults must have been healed.
+func (w *Workload) Finish(ctx context.Context) *record.Record {
+	w.closeClients()
+	for _, seat := range scenario.Regions {
+		if n, err := w.addNode("voter:" + string(seat)); err == nil {
+			w.voters = append(w.voters, n)
+		}
+	}
+	current := w.awaitCurrent(ctx)
+	w.audit(ctx, current)
+	w.stopWatching()
+	w.watching.Wait()
+	for _, n := range w.nodes {
+		for n.inFlight.Load() > 0 {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	w.collect(ctx, current)
+	return &w.rec
+}
+
+// awaitCurrent gives those of this machine's nodes that come to hold every receipted entry.
+func (w *Workload) awaitCurrent(ctx context.Context) []*node {
+	nodes := w.beside
+	if w.rec.Driver {
+		nodes = slices.Concat(w.voters, w.beside)
+	}
+	reached := make([]*node, len(nodes))
+	var waiting sync.WaitGroup
+	for i, n := range nodes {
+		waiting.Go(func() {
+			if w.catchUp(ctx, n) {
+				reached[i] = n
+			}
+		})
+	}
+	waiting.Wait()
+	reached = slices.DeleteFunc(reached, func(n *node) bool { return n == nil })
+	behind := slices.DeleteFunc(slices.Clone(w.voters), func(n *node) bool { return slices.Contains(reached, n) })
+	if holders := len(w.voters) - len(behind); w.rec.Driver && holders < 2 {
+		w.fail(record.Saved, "after the faults, only %d of the voters show the %d entries that have receipts", holders, w.Highest())
+	}
+	return reached
+}
+
+// catchUp waits for as long as the node makes good progress.
+func (w *Workload) catchUp(ctx context.Context, n *node) bool {
+	for {
+		before := n.size.Load()
+		try, cancel := context.WithTimeout(ctx, w.sc.Patience.D()/2)
+		err := w.reachEnd(try, n)
+		cancel()
+		if err == nil {
+			return true
+		}
+		try, cancel = context.WithTimeout(ctx, w.lastTry())
+		w.ask(try, n, record.Read{Reason: record.Watch})
+		cancel()
+		// A cluster that lost its log still creeps forward with entries of its own.
+		if gap := max(w.Highest(), before) - before; n.size.Load() <= before+gap/10 || ctx.Err() != nil {
+			return false
+		}
+	}
+}
+
+// lastTry bounds a read from a node that has had its time to recover.
+func (w *Workload) lastTry() time.Duration { return min(readTimeout, w.sc.Patience.D()/4) }
+
+// reachEnd waits until the node holds every receipted entry. A machine that has no receipts
+// uses barriers, until two in a row find that little but other machines' barriers came between.
+func (w *Workload) reachEnd(ctx context.Context, n *node) error {
+	if w.rec.Driver {
+		return n.reach(ctx, client.Freshness{MinIndex: w.Highest()})
+	}
+	for {
+		before := n.size.Load()
+		wait.Sleep(ctx, 2*time.Second)
+		if err := n.reach(ctx, client.Freshness{Barrier: true}); err != nil || n.size.Load()-before <= uint64(2*len(w.config.Learners)+8) {
+			return err
+		}
+	}
+}
+
+// audit reads balances to see that money is conserved, and entries to see that the voters kept them.
+func (w *Workload) audit(ctx context.Context, current []*node) {
+	if len(current) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var readers errgroup.Group
+	readers.SetLimit(auditReaders)
+	ask := func(n *node, question record.Question, subject uint64) {
+		readers.Go(func() error {
+			w.ask(ctx, n, record.Read{Reason: record.Audit, Question: question, Subject: subject, MinSize: w.Highest()})
+			return nil
+		})
+	}
+	accounts, audited := newZipf(w.sc.Load.Accounts, w.sc.Load.Zipf), uint64(auditedAccounts)
+	if !w.rec.Driver {
+		audited /= 50
+	}
+	ask(current[0], record.AskBalance, w.issuing())
+	for rank := range min(accounts.n, audited) {
+		ask(current[rank%uint64(len(current))], record.AskBalance, accounts.account(rank+1))
+	}
+	random := stream(w.sc.Seed, forChecks, 0)
+	for _, n := range current {
+		if !slices.Contains(w.voters, n) {
+			continue
+		}
+		for range min(auditedEntries, w.Highest()) {
+			ask(n, record.AskEntry, random.Uint64N(w.Highest()))
+		}
+	}
+	_ = readers.Wait() // failures are in the record
+}
+
+// collect moves what the nodes answered into the record.
+func (w *Workload) collect(ctx context.Context, current []*node) {
+	w.rec.Handovers = map[string][]verify.Handover{}
+	for _, n := range w.beside {
+		n.progress.Learner, n.progress.Size = n.name, n.size.Load()
+		w.rec.Learners = append(w.rec.Learners, n.progress)
+		if slices.Contains(current, n) {
+			w.collectHandovers(ctx, n)
+		}
+	}
+	for _, n := range w.nodes {
+		w.rec.Nodes = append(w.rec.Nodes, n.name)
+		for _, chunk := range n.reads {
+			w.rec.Reads = append(w.rec.Reads, chunk...)
+		}
+		n.reads = nil
+	}
+	w.rec.Certificates = w.certificates.take()
+}
+
+func (w *Workload) collectHandovers(ctx context.Context, n *node) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	if err := n.reader.Refresh(ctx); err != nil {
+		w.fail(record.Membership, "%s does not prove its membership changes: %v", n.name, err)
+		return
+	}
+	w.rec.Handovers[n.name] = n.reader.Trust().History().Handovers()
+}

@@ -1,0 +1,69 @@
+package load
+
+import (
+	"os"
+	"runtime"
+	"runtime/metrics"
+	"sync"
+
+	"tally/internal/base/hugepage"
+
+	"github.com/prometheus/procfs"
+)
+
+const (
+	// garbagePerCommand is about what a command leaves behind in this process, besides its own bytes.
+	garbagePerCommand = 4 << 10
+	garbagePerRead    = 6 << 10
+	maxRoom           = 4 << 30
+	// roomShare is the part of the machine's free memory that the room may take.
+	roomShare = 8
+)
+
+// MakeRoom lets the garbage of Run pile up, so that the collector runs seldom or never. A collection
+// holds up all the clients and delay lines of this process at once, which no real ones would share.
+// Call it last before Run: it takes up to a few seconds, and the runtime gives idle memory back.
+func (g *Generator) MakeRoom() {
+	var size, weights float64
+	for _, class := range g.sc.Load.SizeBytes {
+		size += class.Weight * float64(class.Min+class.Max) / 2
+		weights += class.Weight
+	}
+	garbage := float64(len(g.commands))*(size/weights+garbagePerCommand) + g.sc.Reads.PerSecond*g.sc.Duration.D().Seconds()*garbagePerRead
+	room := int(min(uint64(garbage), maxRoom, freeMemory()/roomShare))
+	// The heap may grow by as much as is live, and the ballast counts as live though it is never touched.
+	// Past the room, the heap would grow into memory that is slow at first.
+	runtime.GC()
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	g.ballast = make([]byte, max(0, room*7/8-int(live[0].Value.Uint64())))
+	touch(hugepage.Make[byte](room))
+	runtime.GC()
+}
+
+// touch has the kernel provide memory now. On a VM, the first use of a page can take a millisecond.
+func touch(memory []byte) {
+	var threads sync.WaitGroup
+	page, shares := os.Getpagesize(), runtime.GOMAXPROCS(0)
+	for share := range shares {
+		threads.Go(func() {
+			for i := len(memory) * share / shares; i < len(memory)*(share+1)/shares; i += page {
+				memory[i] = 1
+			}
+		})
+	}
+	threads.Wait()
+}
+
+// freeMemory is zero if the kernel does not say.
+func freeMemory() uint64 {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	memory, err := proc.Meminfo()
+	if err != nil || memory.MemAvailableBytes == nil {
+		return 0
+	}
+	return *memory.MemAvailableBytes
+}

@@ -1,0 +1,182 @@
+// Package network puts delay, caps and silent drops between real processes.
+//
+// Every connection is relayed by the end that dials it: a node through its own SOCKS5
+// proxy, a client through an in-process dialer. Bytes arrive whole, in order and never
+// early. A drop is what a TCP user sees of lost packets: nothing arrives, not even a close,
+// the sender's buffers fill, and the stream carries on if the link heals. Only addresses
+// that were added as hosts can be reached. The package needs Linux, for timerfd.
+package network
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tally/internal/testing/lab/scenario"
+)
+
+// Host is one end of a link: a node, or all the clients of a region.
+type Host struct {
+	Name string
+	// Address is where the host listens; clients have none.
+	Address string
+	// Mbit caps the host's link, each way; zero is no cap.
+	Mbit float64
+
+	region   atomic.Value // scenario.Region
+	sent     atomic.Int64
+	up, down wire
+}
+
+// Region is where the host is. It is empty for a learner, which is equally far from everyone.
+func (h *Host) Region() scenario.Region {
+	region, _ := h.region.Load().(scenario.Region)
+	return region
+}
+
+// BytesSent counts what a node has sent over the connections that were dialled through this network.
+func (h *Host) BytesSent() int64 { return h.sent.Load() }
+
+// Fault delays or drops the traffic on the directed links that it matches.
+type Fault struct {
+	Links func(from, to *Host) bool
+	Delay time.Duration
+	Drop  bool
+}
+
+// conditions is an immutable set of faults. Its channel closes when a newer set replaces it.
+type conditions struct {
+	faults   []*Fault
+	replaced chan struct{}
+}
+
+// Network relays the connections among its hosts until it is closed.
+type Network struct {
+	spec     scenario.Network
+	clock    *clock
+	lateness histogram
+	current  atomic.Pointer[conditions]
+	ctx      context.Context // ends at Close
+	stop     context.CancelFunc
+
+	mu        sync.Mutex
+	byAddress map[string]*Host
+}
+
+// New starts a network with the given round trips and no hosts.
+func New(spec scenario.Network) (*Network, error) {
+	clock, err := newClock()
+	if err != nil {
+		return nil, err
+	}
+	n := &Network{spec: spec, clock: clock, byAddress: map[string]*Host{}}
+	n.ctx, n.stop = context.WithCancel(context.Background())
+	n.current.Store(&conditions{replaced: make(chan struct{})})
+	return n, nil
+}
+
+// Close ends every proxy and connection.
+func (n *Network) Close() {
+	n.stop()
+	n.clock.close()
+}
+
+// Place adds a host in a region, or moves it there.
+func (n *Network) Place(host *Host, region scenario.Region) {
+	host.region.Store(region)
+	n.change(func(faults []*Fault) []*Fault {
+		if host.Address != "" {
+			n.byAddress[host.Address] = host
+		}
+		return faults
+	})
+}
+
+// Impose puts a fault in force until lift is called. Overlapping delays add up.
+func (n *Network) Impose(fault Fault) (lift func()) {
+	n.change(func(faults []*Fault) []*Fault { return append(faults, &fault) })
+	return func() {
+		n.change(func(faults []*Fault) []*Fault {
+			return slices.DeleteFunc(faults, func(f *Fault) bool { return f == &fault })
+		})
+	}
+}
+
+func (n *Network) change(edit func([]*Fault) []*Fault) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	old := n.current.Load()
+	n.current.Store(&conditions{faults: edit(slices.Clone(old.faults)), replaced: make(chan struct{})})
+	close(old.replaced)
+}
+
+func (n *Network) hostAt(address string) *Host {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.byAddress[address]
+}
+
+// link is the state of one direction between two hosts under one set of conditions.
+type link struct {
+	under   *conditions
+	delay   time.Duration
+	jitter  time.Duration
+	dropped bool
+}
+
+func (n *Network) link(from, to *Host) link {
+	l := link{under: n.current.Load()}
+	if x, y := from.Region(), to.Region(); x == "" || y == "" {
+		l.delay, l.jitter = n.spec.LearnerRTT.D()/2, n.spec.Jitter.D()/2
+	} else if x != y {
+		l.delay, l.jitter = n.spec.Between(x, y)/2, n.spec.Jitter.D()/2
+	}
+	for _, fault := range l.under.faults {
+		if fault.Links(from, to) {
+			l.delay += fault.Delay
+			l.dropped = l.dropped || fault.Drop
+		}
+	}
+	return l
+}
+
+// transit draws the time that one packet takes.
+func (l link) transit() time.Duration {
+	if l.jitter == 0 {
+		return l.delay
+	}
+	return l.delay + rand.N(l.jitter)
+}
+
+// cross waits as long as a packet from one host takes to reach another, however often it must be resent.
+func (n *Network) cross(ctx context.Context, from, to *Host) error {
+	l := n.link(from, to)
+	for ; l.dropped; l = n.link(from, to) {
+		select {
+		case <-l.under.replaced:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return n.clock.newSleeper().sleepUntil(ctx, n.clock.now()+l.transit())
+}
+
+// wire is one direction of a capped link, shared by all of a host's connections.
+type wire struct {
+	mu   sync.Mutex
+	free time.Duration // on the network's clock
+}
+
+// occupy books the wire for some bytes and returns when the last of them will have passed.
+func (w *wire) occupy(now time.Duration, bytes int, mbit float64) time.Duration {
+	if mbit == 0 {
+		return now
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.free = max(w.free, now) + time.Duration(float64(bytes)*8*float64(time.Microsecond)/mbit)
+	return w.free
+}

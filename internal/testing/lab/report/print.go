@@ -1,0 +1,95 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
+
+	"tally/internal/testing/lab/record"
+)
+
+// Print writes the report as tables for a person, with the verdict last.
+func (r *Report) Print(w io.Writer) error {
+	var text strings.Builder
+	fmt.Fprintf(&text, "%s: saved %d of %d commands (%.0f/s), longest gap %.1f ms; answered %d of %d reads\n",
+		r.Name, r.Saved, r.Submitted, r.SavedPerSecond, r.LongestGap, r.Reads.Answered, r.Reads.Offered)
+	r.printSpreads(&text)
+	r.printEvents(&text)
+	r.printResources(&text)
+	r.printVerdict(&text)
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	if _, err := io.WriteString(table, text.String()); err != nil {
+		return err
+	}
+	return table.Flush()
+}
+
+// Figure formats a time of a report, which may be null.
+func Figure(ms *float64) string {
+	if ms == nil {
+		return "-"
+	}
+	return fmt.Sprintf("%.1f", *ms)
+}
+
+func (s Spread) cells() string {
+	return strings.Join([]string{Figure(s.P50), Figure(s.P99), Figure(s.P999), Figure(s.Max)}, "\t")
+}
+
+func (r *Report) printSpreads(text *strings.Builder) {
+	fmt.Fprintf(text, "\nms\tp50\tp99\tp99.9\tmax\nlatency\t%s\n", r.Latency.cells())
+	for _, region := range slices.Sorted(maps.Keys(r.LatencyByRegion)) {
+		fmt.Fprintf(text, "  in %s\t%s\n", region, r.LatencyByRegion[region].cells())
+	}
+	fmt.Fprintf(text, "  the lab's send lag\t%s\nstaleness\t%s\nreads\t%s\n", r.SendLag.cells(), r.Staleness.cells(), r.ReadLatency.cells())
+}
+
+func (r *Report) printEvents(text *strings.Builder) {
+	if len(r.Events) > 0 {
+		text.WriteString("\nevent\tat s\tp50\tp99\tp99.9\tmax\tgap\trecovered\n")
+	}
+	for _, e := range r.Events {
+		name := fmt.Sprintf("%s %s", e.Do, e.Target)
+		if len(e.Seats) == 1 && !strings.HasSuffix(e.Target, ":"+e.Seats[0]) {
+			name += " (" + e.Seats[0] + ")"
+		}
+		fmt.Fprintf(text, "%s\t%.1f\t%s\t%.1f\t%s\n", name, e.At/1000, e.Latency.cells(), e.LongestGap, Figure(e.RecoveredAfter))
+	}
+}
+
+func (r *Report) printResources(text *strings.Builder) {
+	row := func(name string, used Resources) {
+		size := func(n int64) string { return humanize.Bytes(uint64(max(n, 0))) }
+		fmt.Fprintf(text, "%s\t%.1f\t%s\t%s\t%s\n", name, used.CPUSeconds, size(used.PeakMemoryBytes), size(used.BytesSent), size(used.BytesWritten))
+	}
+	text.WriteString("\nnode\tCPU s\tpeak memory\tsent\twritten\n")
+	for _, seat := range slices.Sorted(maps.Keys(r.Voters)) {
+		row("voter "+seat, r.Voters[seat])
+	}
+	if r.Learners != (LearnerResources{}) {
+		row("median learner", r.Learners.Median)
+		row("worst learner", r.Learners.Worst)
+	}
+}
+
+func (r *Report) printVerdict(text *strings.Builder) {
+	text.WriteString("\ncases judged:")
+	for _, check := range record.Checks {
+		fmt.Fprintf(text, " %s=%d", check, r.Checks[check])
+	}
+	text.WriteString("\n")
+	for _, v := range r.Violations {
+		// A detail may quote a node's error; %q keeps its control characters off the terminal.
+		fmt.Fprintf(text, "VIOLATION %s: %q\n", v.Promise, v.Detail)
+	}
+	if r.OK {
+		text.WriteString("ok: every check held\n")
+	} else {
+		text.WriteString("FAILED\n")
+	}
+}

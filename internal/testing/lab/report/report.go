@@ -1,0 +1,224 @@
+// Package report turns the judged parts of a run, its events and its nodes' resource use
+// into the lab's report.
+//
+// It needs the part of every machine, and times that all count from the same start of
+// load. A figure with no cases behind it, or one that lands on a command that never got a
+// receipt, is null and never zero.
+package report
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tally/internal/testing/lab/judge"
+	"tally/internal/testing/lab/record"
+	"tally/internal/testing/lab/scenario"
+)
+
+// eventWindow is how long after an event commands count toward its latency.
+const eventWindow = 5 * time.Second
+
+// Report is the verdict on a run and its figures. Times are in milliseconds.
+type Report struct {
+	Name       string                 `json:"name"`
+	OK         bool                   `json:"ok"`
+	Violations []record.Violation     `json:"violations"`
+	Checks     map[record.Check]int64 `json:"checks"`
+	// Failures counts the failed cases of each check; Violations spells out only the first few.
+	Failures map[record.Check]int64 `json:"failures,omitempty"`
+
+	Commands
+	Staleness   Spread            `json:"staleness_ms"`
+	ReadLatency Spread            `json:"read_latency_ms"`
+	Reads       record.ReadCounts `json:"reads"`
+
+	Events   []Event              `json:"events"`
+	Voters   map[string]Resources `json:"voters"`
+	Learners LearnerResources     `json:"learners"`
+}
+
+// Commands holds the figures that come from the commands' times alone.
+type Commands struct {
+	Submitted       int64             `json:"submitted"`
+	Saved           int64             `json:"saved"`
+	SavedPerSecond  float64           `json:"saved_per_second"`
+	Latency         Spread            `json:"latency_ms"`
+	LatencyByRegion map[string]Spread `json:"latency_ms_by_region"`
+	LongestGap      float64           `json:"longest_gap_ms"`
+	// SendLag is how late the lab's own generator was. It is included in every latency.
+	SendLag Spread `json:"send_lag_ms"`
+	// Seconds describes each second of the load in turn.
+	Seconds []Second `json:"seconds"`
+}
+
+// Second is one second of load: the commands scheduled in it, and the receipts that came in it.
+type Second struct {
+	Submitted int64  `json:"submitted"`
+	Receipts  int64  `json:"receipts"`
+	Latency   Spread `json:"latency_ms"`
+	// Staleness is left out if no learner's staleness was measured in this second.
+	Staleness *Spread `json:"staleness_ms,omitempty"`
+}
+
+// Event is what one of the scenario's events cost.
+type Event struct {
+	Do     scenario.Action `json:"do"`
+	Target string          `json:"target"`
+	// Seats are the seats that the target came to.
+	Seats      []string `json:"seats,omitempty"`
+	At         float64  `json:"at_ms"`
+	Delayed    float64  `json:"delayed_ms,omitempty"`
+	Latency    Spread   `json:"latency_ms"`
+	LongestGap float64  `json:"longest_gap_ms"`
+	// RecoveredAfter counts from the end of the fault; it is null if there was no recovery.
+	RecoveredAfter *float64 `json:"recovered_after_ms"`
+	HeldFrom       *uint64  `json:"held_from,omitempty"`
+	HeldTo         *uint64  `json:"held_to,omitempty"`
+	Index          *uint64  `json:"index,omitempty"`
+}
+
+// Spread summarises a distribution of times.
+type Spread struct {
+	P50  *float64 `json:"p50"`
+	P99  *float64 `json:"p99"`
+	P999 *float64 `json:"p999"`
+	Max  *float64 `json:"max"`
+}
+
+// Resources is what one node used during a run.
+type Resources struct {
+	CPUSeconds      float64 `json:"cpu_seconds"`
+	PeakMemoryBytes int64   `json:"peak_memory_bytes"`
+	BytesSent       int64   `json:"bytes_sent"`
+	BytesWritten    int64   `json:"bytes_written"`
+}
+
+// LearnerResources gives, for each resource by itself, the median and the worst over the learners.
+type LearnerResources struct {
+	Median Resources `json:"median"`
+	Worst  Resources `json:"worst"`
+}
+
+// Usage is the resource use of all nodes: voters by seat.
+type Usage struct {
+	Voters   map[string]Resources
+	Learners []Resources
+}
+
+// Build judges the parts together and works out the figures.
+func Build(sc *scenario.Scenario, parts []*record.Part, events []record.Event, usage Usage) *Report {
+	findings := judge.Together(sc, parts, events)
+	r := &Report{
+		Name: sc.Name, OK: len(findings.Violations) == 0, Checks: findings.Cases, Failures: findings.Failures,
+		Violations: append([]record.Violation{}, findings.Violations...),
+		Events:     []Event{}, Voters: usage.Voters, Learners: summariseLearners(usage.Learners),
+	}
+	driver := cmp.Or(record.JoinDrivers(parts), &record.Driver{Timing: &record.Timing{}})
+	var readLatency record.Histogram
+	var learners []record.Progress
+	for _, part := range parts {
+		readLatency.Merge(part.ReadLatency)
+		r.Reads.Offered += part.Reads.Offered
+		r.Reads.Answered += part.Reads.Answered
+		learners = append(learners, part.Learners...)
+	}
+	lags := newLags(driver.Probes, learners)
+	r.Commands = Summarise(sc, driver.Timing)
+	r.ReadLatency = SpreadOf(readLatency)
+	staleness, bySecond := lags.staleness(sc.Warmup.D(), events)
+	r.Staleness = SpreadOf(staleness)
+	for i := range r.Seconds {
+		if h := bySecond[i]; h != nil {
+			r.Seconds[i].Staleness = new(SpreadOf(*h))
+		}
+	}
+	for _, event := range events {
+		r.Events = append(r.Events, measure(event, driver.Timing, lags))
+	}
+	return r
+}
+
+// Fail adds a violation that was found outside the clients' record, such as a node that crashed.
+func (r *Report) Fail(promise, detail string) {
+	r.OK = false
+	r.Violations = append(r.Violations, record.Violation{Promise: record.Check(promise), Detail: detail})
+}
+
+// Summarise works out the figures of a scenario's commands.
+func Summarise(sc *scenario.Scenario, timing *record.Timing) Commands {
+	c := Commands{
+		Submitted: timing.Submitted, Saved: timing.Saved,
+		SavedPerSecond:  float64(timing.Saved) / sc.Duration.D().Seconds(),
+		LatencyByRegion: map[string]Spread{},
+		LongestGap:      millis(timing.Between(0, timing.End()).Gap),
+		SendLag:         SpreadOf(timing.SendLag),
+	}
+	var everywhere record.Histogram
+	for i, region := range scenario.Regions {
+		everywhere.Merge(timing.ByRegion[i])
+		c.LatencyByRegion[string(region)] = SpreadOf(timing.ByRegion[i])
+	}
+	c.Latency = SpreadOf(everywhere)
+	for at := time.Duration(0); at < sc.Duration.D(); at += time.Second {
+		second := timing.Between(at, at+time.Second)
+		c.Seconds = append(c.Seconds, Second{Submitted: second.Latency.Total(), Receipts: second.Receipts, Latency: SpreadOf(second.Latency)})
+	}
+	return c
+}
+
+func measure(event record.Event, timing *record.Timing, lags lags) Event {
+	from, ended := event.At, max(event.At, event.Ended)
+	if event.Do == scenario.Hold {
+		from = ended
+	}
+	recovered := event.Recovered
+	if len(event.Learners) > 0 {
+		recovered = lags.allCurrent(event.Learners, ended)
+	}
+	measured := Event{
+		Do: event.Do, Target: event.Target, Seats: event.Seats, At: millis(event.At), Delayed: millis(event.Delayed),
+		Latency:  SpreadOf(timing.Between(from, from+eventWindow).Latency),
+		HeldFrom: event.HeldFrom, HeldTo: event.HeldTo, Index: event.Index,
+	}
+	until := max(from+eventWindow, ended)
+	if recovered != nil {
+		until = max(until, *recovered)
+		measured.RecoveredAfter = new(millis(max(0, *recovered-ended)))
+	}
+	measured.LongestGap = millis(timing.Between(from, until).Gap)
+	return measured
+}
+
+// SpreadOf reads a Spread off a histogram.
+func SpreadOf(h record.Histogram) Spread {
+	at := func(q float64) *float64 {
+		if d, ok := h.Quantile(q); ok {
+			return new(millis(d))
+		}
+		return nil
+	}
+	return Spread{at(0.5), at(0.99), at(0.999), at(1)}
+}
+
+func millis(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
+
+func summariseLearners(all []Resources) (s LearnerResources) {
+	if len(all) == 0 {
+		return s
+	}
+	s.Median.CPUSeconds, s.Worst.CPUSeconds = medianAndWorst(all, func(r Resources) float64 { return r.CPUSeconds })
+	s.Median.PeakMemoryBytes, s.Worst.PeakMemoryBytes = medianAndWorst(all, func(r Resources) int64 { return r.PeakMemoryBytes })
+	s.Median.BytesSent, s.Worst.BytesSent = medianAndWorst(all, func(r Resources) int64 { return r.BytesSent })
+	s.Median.BytesWritten, s.Worst.BytesWritten = medianAndWorst(all, func(r Resources) int64 { return r.BytesWritten })
+	return s
+}
+
+func medianAndWorst[T cmp.Ordered](all []Resources, field func(Resources) T) (median, worst T) {
+	values := make([]T, len(all))
+	for i, r := range all {
+		values[i] = field(r)
+	}
+	slices.Sort(values)
+	return values[len(values)/2], values[len(values)-1]
+}

@@ -1,0 +1,223 @@
+package run
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tally/internal/base/wait"
+	"tally/internal/testing/lab/cluster"
+	"tally/internal/testing/lab/fault"
+	"tally/internal/testing/lab/judge"
+	"tally/internal/testing/lab/load"
+	"tally/internal/testing/lab/process"
+	"tally/internal/testing/lab/record"
+	"tally/internal/testing/lab/scenario"
+)
+
+const (
+	readyWithin = 2 * time.Minute
+	// startDelay lets the load's goroutines get going before the first command is due.
+	startDelay = 200 * time.Millisecond
+	// overtime and three times its duration and patience are what a run may take from the start of load.
+	overtime = 10 * time.Minute
+)
+
+// machine is the state of this machine's share of a run.
+type machine struct {
+	Options
+	sc     *scenario.Scenario
+	layout cluster.Layout
+	place  int
+	site   string    // empty until the machine has made one
+	start  time.Time // zero if the load starts as soon as it can
+
+	workspace *process.Workspace
+	cluster   *cluster.Cluster
+	abort     context.CancelCauseFunc
+	loadStart atomic.Pointer[time.Time]
+
+	mu      sync.Mutex
+	crashes []Failure
+}
+
+func (m *machine) say(format string, args ...any) {
+	if m.Progress == nil {
+		return
+	}
+	when := "setup"
+	if start := m.loadStart.Load(); start != nil {
+		when = fmt.Sprintf("%.2fs", time.Since(*start).Seconds())
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	fmt.Fprintf(m.Progress, "%8s  %s\n", when, fmt.Sprintf(format, args...))
+}
+
+func (m *machine) startCluster(ctx context.Context) error {
+	if err := m.workspace.CheckRoom(m.diskNeeded()); err != nil {
+		return err
+	}
+	program, err := m.findTally(ctx)
+	if err != nil {
+		return err
+	}
+	if m.site == "" {
+		m.site = filepath.Join(m.workspace.Dir, "site")
+		if err := cluster.Prepare(m.site, m.layout); err != nil {
+			return err
+		}
+	}
+	logs := cmp.Or(m.Logs, filepath.Join(m.workspace.Dir, "logs"))
+	if err := os.MkdirAll(logs, 0o700); err != nil {
+		return err
+	}
+	m.cluster, err = cluster.Start(cluster.Config{
+		Scenario: m.sc, Layout: m.layout, Machine: m.place, Site: m.site, Program: program, Workspace: m.workspace,
+		Logs: logs, Archive: m.Archive, NoFastPath: m.NoFastPath, Profiles: m.Profiles, Crashed: m.crashed,
+	})
+	if err != nil {
+		return err
+	}
+	m.say("started %d nodes", len(cluster.Local(m.cluster.Nodes)))
+	ctx, cancel := context.WithDeadline(ctx, cmp.Or(m.start, time.Now().Add(readyWithin)))
+	defer cancel()
+	if err = m.cluster.AwaitReady(ctx); err != nil && !m.start.IsZero() {
+		return fmt.Errorf("by the start time, %w", err)
+	}
+	return err
+}
+
+// crashed ends a run that has not begun. Later, a crash is a finding, and the run goes on without the node.
+func (m *machine) crashed(node *cluster.Node, err error) {
+	err = fmt.Errorf("%s: %w", node.Name, err)
+	if m.loadStart.Load() == nil {
+		m.abort(err)
+		return
+	}
+	m.say("%s has crashed", node.Name)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.crashes = append(m.crashes, Failure{"crash", err.Error()})
+}
+
+func (m *machine) play(ctx context.Context) (*Record, error) {
+	restoreThreads := m.limitThreads()
+	defer restoreThreads()
+	workload, err := m.newWorkload()
+	if err != nil {
+		return nil, err
+	}
+	defer workload.Close()
+	if err := workload.Connect(ctx); err != nil {
+		return nil, err
+	}
+	if err := workload.Fund(ctx); err != nil {
+		return nil, err
+	}
+	workload.MakeRoom()
+	start, err := m.awaitStart(ctx)
+	if err != nil {
+		return nil, err
+	}
+	limit := 3*(m.sc.Duration+m.sc.Patience).D() + overtime
+	defer time.AfterFunc(limit, func() { m.abort(fmt.Errorf("the run is not over %s after its start", limit)) }).Stop()
+
+	own := &Record{Version: recordVersion, Scenario: digest(m.sc), Start: start, Machine: m.place, Machines: m.layout.Machines}
+	if err := m.underLoad(ctx, workload, own); err != nil {
+		return nil, err
+	}
+	restoreThreads()
+	own.Failures = append(own.Failures, m.checkRetention(ctx)...)
+	m.say("judging the record")
+	own.Part = judge.Run(ctx, workload)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	own.Failures = append(own.Failures, m.crashes...)
+	return own, nil
+}
+
+func (m *machine) newWorkload() (*load.Workload, error) {
+	c := m.cluster
+	config := load.Config{
+		Scenario: m.sc, Genesis: c.Genesis, Node: c.Reader,
+		Learners: cluster.Names(c.Learners), Beside: cluster.Names(cluster.Local(c.Learners)),
+	}
+	if c.HasClients() {
+		config.Client = c.Client
+		config.Share = record.Share{Index: slices.Index(m.layout.Clients, m.place), Of: len(m.layout.Clients)}
+	}
+	return load.New(config)
+}
+
+func (m *machine) awaitStart(ctx context.Context) (time.Time, error) {
+	left := startDelay
+	if !m.start.IsZero() {
+		left = time.Until(m.start)
+	}
+	if left < 0 {
+		return time.Time{}, fmt.Errorf("this machine was ready %s after the start time: choose a later one", -left)
+	}
+	start := time.Now().Add(left) // on the monotonic clock from here on
+	m.say("ready; %s of load begins in %s", m.sc.Duration, left.Round(time.Millisecond))
+	wait.Sleep(ctx, left-startDelay)
+	m.loadStart.Store(&start)
+	return start, ctx.Err()
+}
+
+// underLoad runs the load, the faults and the measurements side by side.
+func (m *machine) underLoad(ctx context.Context, workload *load.Workload, own *Record) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return workload.Run(ctx, own.Start) })
+	group.Go(func() error {
+		own.Measurements = m.measure(ctx, own.Start)
+		return nil
+	})
+	group.Go(func() error {
+		outcome, err := fault.Play(ctx, m.cluster, workload, own.Start, m.say)
+		own.Events = outcome.Events
+		for _, failure := range outcome.Failures {
+			own.Failures = append(own.Failures, Failure{"recovery", failure})
+		}
+		return err
+	})
+	if m.Profiles != "" {
+		group.Go(func() error { return m.profile(ctx, own.Start) })
+	}
+	return group.Wait()
+}
+
+// findTally returns the absolute path of the binary to run.
+func (m *machine) findTally(ctx context.Context) (string, error) {
+	if m.Tally != "" && m.Race {
+		return "", errors.New("--race builds tally, so it cannot be used with --tally")
+	} else if m.Tally != "" {
+		return filepath.Abs(m.Tally)
+	}
+	if self, err := os.Executable(); err == nil && !m.Race {
+		beside := filepath.Join(filepath.Dir(self), "tally")
+		if info, err := os.Stat(beside); err == nil && info.Mode().IsRegular() {
+			m.say("using %s", beside)
+			return beside, nil
+		}
+	}
+	m.say("building tally")
+	built := filepath.Join(m.workspace.Dir, "tally")
+	build := process.Command(ctx, "go", "build", "-buildvcs=false", fmt.Sprint("-race=", m.Race), "-o", built, "tally/cmd/tally")
+	if m.Race {
+		build.Env = append(os.Environ(), "CGO_ENABLED=1")
+	}
+	if output, err := build.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build tally (run the lab inside the source tree, or name a binary with --tally): %w\n%s", err, output)
+	}
+	return built, nil
+}

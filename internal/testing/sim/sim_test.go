@@ -1,0 +1,43 @@
+package sim_test
+
+import (
+	"bytes"
+	"testing"
+
+	"tally/internal/testing/sim"
+)
+
+func TestPromisesHoldOverManySeeds(t *testing.T) {
+	seeds := uint64(3000)
+	if testing.Short() || raceDetector {
+		seeds = 300
+	}
+	stats, failures := sim.RunMany(0, seeds, 3)
+	for _, f := range failures {
+		t.Errorf("%s: %s\nreplay: go run ./cmd/tally-sim replay --seed %d", f.Promise, f.Detail, f.Seed)
+	}
+	for _, what := range []string{
+		"barriers passed", "blocks adopted", "crashes between sync and mark", "damaged disks", "forgeries refused", "kills", "pauses",
+		"reboots", "receipts", "recoveries with two voters", "rollbacks", "runs that forgot ids", "second processes",
+		"slow decisions", "swaps made", "unknown outcomes", "vouches", "wipes",
+	} {
+		if stats[what] == 0 {
+			t.Errorf("the runs had no %s", what)
+		}
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	digests := map[string]bool{}
+	for seed := range uint64(20) {
+		var first, second bytes.Buffer
+		a, b := sim.Run(seed, &first), sim.Run(seed, &second)
+		if a.Digest != b.Digest || !bytes.Equal(first.Bytes(), second.Bytes()) || a.Digest != sim.Run(seed, nil).Digest {
+			t.Errorf("seed %d gave two different runs", seed)
+		}
+		digests[a.Digest.String()] = true
+	}
+	if len(digests) != 20 {
+		t.Errorf("20 seeds gave only %d different logs", len(digests))
+	}
+}
