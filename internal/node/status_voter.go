@@ -1,0 +1,68 @@
+package node
+
+import (
+	"time"
+
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/consensus"
+	"tally/internal/voter"
+	"tally/verify"
+)
+
+func waitingFor(s voter.Status) string {
+	const noQuorumAfter = 2 * time.Second
+	switch s.State {
+	case consensus.StateVoting:
+		if s.Accepting && s.Quiet < noQuorumAfter {
+			return ""
+		}
+		return "it waits for a quorum"
+	case consensus.StateCatchingUp:
+		return "it is catching up"
+	case consensus.StateUnproven:
+		return "it waits for the other two voters to admit it under a new generation"
+	case consensus.StateCandidate:
+		return "it holds no seat, and waits for tally replace"
+	case consensus.StateRetired:
+		return "its seat went to another machine"
+	case consensus.StateDisplaced:
+		return "another process was admitted to its seat"
+	case consensus.StateStopped:
+		return "two voters have lost data"
+	}
+	return string(s.State)
+}
+
+func voterStatus(s voter.Status) *tallyv1.VoterStatus {
+	v := &tallyv1.VoterStatus{
+		State: tallyv1.VoterState_VOTER_STATE_WAITING, WaitingFor: waitingFor(s), Term: uint64(s.Term),
+		Certificates: s.Certificates, Hedges: s.Hedges, SlowDecisions: s.SlowDecisions, BacklogBytes: uint64(s.Backlog),
+	}
+	switch {
+	case v.WaitingFor == "":
+		v.State = tallyv1.VoterState_VOTER_STATE_VOTING
+	case s.State == consensus.StateCandidate:
+		v.State = tallyv1.VoterState_VOTER_STATE_CANDIDATE
+	case s.State == consensus.StateRetired:
+		v.State = tallyv1.VoterState_VOTER_STATE_RETIRED
+	}
+	if s.Key != (verify.PublicKey{}) {
+		v.Key = s.Key[:]
+	}
+	if s.Seat < 0 {
+		return v
+	}
+	seats := s.Membership.Seats
+	v.Seat, v.Proven, v.SyncMs = seats[s.Seat].Name, s.Seats[s.Seat].Proven, milliseconds(s.Seats[s.Seat].SyncTime)
+	if s.Leader != consensus.NoLeader {
+		v.Leader = seats[s.Leader].Name
+	}
+	for i, seat := range s.Seats {
+		if i != s.Seat {
+			v.Links = append(v.Links, &tallyv1.Link{Seat: seats[i].Name, Up: seat.Heard, RoundTripMs: milliseconds(seat.RoundTrip)})
+		}
+	}
+	return v
+}
+
+func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
