@@ -20,6 +20,7 @@ import (
 	"connectrpc.com/grpcreflect/v2"
 
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
+	"tally/internal/base/budget"
 	"tally/internal/replica"
 	"tally/internal/storage/store"
 	"tally/internal/voter"
@@ -46,6 +47,8 @@ type Config struct {
 	Voter Voter
 	// Fetch gets whole entries from other nodes, for the attachments that a thin learner lacks.
 	Fetch store.Fetch
+	// Budget is what callers may hold.
+	Budget budget.Node
 }
 
 // Server is one node's API.

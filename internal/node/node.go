@@ -25,6 +25,7 @@ import (
 	"tally/internal/api"
 	"tally/internal/api/admin"
 	"tally/internal/base/alarm"
+	"tally/internal/base/budget"
 	"tally/internal/base/version"
 	"tally/internal/net/pki"
 	"tally/internal/net/tcp"
@@ -57,6 +58,7 @@ type node struct {
 	started time.Time
 	timed   timedVoter
 
+	budget    budget.Node
 	alarms    *alarm.Board
 	transport *transport.Transport
 	store     *store.Store
@@ -117,11 +119,15 @@ func load(c Config) (*node, error) {
 	case c.Settings.Thin && id.Roles == pki.Voter:
 		return nil, errors.New(`a voter holds every attachment; only a learner can be "thin"`)
 	}
+	limits, err := budget.HostLimits()
+	if err != nil {
+		return nil, err
+	}
 	c.Role, c.Logger = id.Roles, cmp.Or(c.Logger, slog.Default()).With("node", id.Name)
 	c.FS = cmp.Or[disk.FS](c.FS, disk.NewShedding())
 	return &node{
 		Config: c, Party: party, name: id.Name, started: time.Now(),
-		alarms: alarm.NewBoard(c.Logger), transport: party.Transport(c.Logger),
+		budget: budget.ForNode(limits), alarms: alarm.NewBoard(c.Logger), transport: party.Transport(c.Logger),
 	}, nil
 }
 

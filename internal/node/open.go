@@ -34,7 +34,7 @@ func (n *node) open() (err error) {
 	}); err != nil {
 		return err
 	}
-	serving := api.Config{Replica: n.replica, Fetch: fetch}
+	serving := api.Config{Replica: n.replica, Fetch: fetch, Budget: n.budget}
 	if n.isVoter() {
 		if n.voter, err = voter.Open(voter.Config{
 			Replica: n.replica, Transport: n.transport, FS: n.FS, Dir: s.Data, MarkDir: s.MarkDir, NoFastPath: n.NoFastPath,

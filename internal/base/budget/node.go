@@ -1,0 +1,64 @@
+package budget
+
+import (
+	"fmt"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+)
+
+// Limits is what a node's process may use in all.
+type Limits struct {
+	Memory      int64 // bytes
+	Descriptors int64
+}
+
+// HostLimits reads the memory limit of this process's cgroup, or else of its host, and its limit on open files.
+func HostLimits() (Limits, error) {
+	memory, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+	if err != nil {
+		return Limits{}, fmt.Errorf(`reading the host's memory limit (set "memory" instead): %w`, err)
+	}
+	descriptors, err := descriptorLimit()
+	return Limits{Memory: int64(memory), Descriptors: descriptors}, err
+}
+
+const (
+	// Callers get one part in callersPart of the memory. The collector lets as much garbage build up
+	// again, and the rest is for the state, the log's caches and consensus.
+	callersPart = 4
+	// More than this would only be a longer queue. Less would refuse the largest single request.
+	minBytes, maxBytes = 96 << 20, 2 << 30
+
+	// Storage and the node's own connections keep one part in ownPart of the descriptors, within these bounds.
+	ownPart        = 4
+	minOwn, maxOwn = 96, 2048
+
+	maxConnections = 32768
+	tails          = 1024
+	reads          = 4096
+)
+
+// Node is the pools of one node. The zero value has no limits.
+type Node struct {
+	// Bytes is the memory that callers hold: requests being read or decoded, commands that wait for
+	// their receipts, and answers not yet sent.
+	Bytes *Pool
+	// Descriptors is the connections that callers hold. What storage and the links between voters
+	// need is not in the pool.
+	Descriptors *Pool
+	// Tails is the streams of the log that are open.
+	Tails *Pool
+	// Reads is the reads that are running, or waiting for their turn.
+	Reads *Pool
+}
+
+// ForNode sizes a node's pools.
+func ForNode(limits Limits) Node {
+	own := min(max(limits.Descriptors/ownPart, minOwn), maxOwn, limits.Descriptors*3/4)
+	return Node{
+		Bytes:       NewPool("bytes", min(max(limits.Memory/callersPart, minBytes), maxBytes)),
+		Descriptors: NewPool("connections", min(limits.Descriptors-own, maxConnections)),
+		Tails:       NewPool("tails", tails),
+		Reads:       NewPool("reads", reads),
+	}
+}
