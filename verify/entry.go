@@ -54,18 +54,19 @@ const (
 	KindBarrier                    // 16-byte nonces of learners
 	KindCheckpoint                 // every node takes its state hash here
 	KindStateHash                  // one seat's state hash for a checkpoint
+	KindFacts                      // an Amendment of the cluster's facts, its time among them
 )
 
 // FromClient reports whether entries of this kind come from clients, and so are logged once for each id.
 func (k Kind) FromClient() bool { return k == KindCommand || k == KindOpaque }
 
-func (k Kind) known() bool { return k >= KindCommand && k <= KindStateHash }
+func (k Kind) known() bool { return k >= KindCommand && k <= KindFacts }
 
 func (k Kind) String() string {
 	if !k.known() {
 		return fmt.Sprintf("kind %d", uint8(k))
 	}
-	return [...]string{"command", "opaque", "membership", "barrier", "checkpoint", "state-hash"}[k-1]
+	return [...]string{"command", "opaque", "membership", "barrier", "checkpoint", "state-hash", "facts"}[k-1]
 }
 
 // Digest stands for an attachment in a leaf.
@@ -101,8 +102,8 @@ func (e Entry) Check() error {
 
 func checkShape(kind Kind, submitter, command, attachment int) error {
 	switch {
-	case !kind.known():
-		return fmt.Errorf("an entry has the unknown %v", kind)
+	case kind == 0: // Any other passes, so that a later kind stops no program that only checks the log.
+		return errors.New("an entry has no kind")
 	case submitter > MaxName:
 		return fmt.Errorf("a submitter's name of %d bytes is over the limit of %d", submitter, MaxName)
 	case command+attachment > MaxPayload:

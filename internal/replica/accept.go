@@ -69,7 +69,7 @@ func trim(b verify.Block, at []store.Position, size uint64) (verify.Block, []sto
 	return rest, moved
 }
 
-func (r *Replica) commit(s *state, v verify.Verified, at []store.Position) error {
+func (r *Replica) commit(s *instance, v verify.Verified, at []store.Position) error {
 	b := v.Block()
 	r.reading.Lock()
 	defer r.reading.Unlock()

@@ -22,7 +22,7 @@ type seatDuty struct {
 	claimedAt    map[verify.Claim]time.Time
 }
 
-func (d *seatDuty) perform(r *Replica, s *state) {
+func (d *seatDuty) perform(r *Replica, s *instance) {
 	membership := r.Trust().History().Membership()
 	seat, seated := membership.SeatOf(r.cfg.Name)
 	if !seated {

@@ -61,14 +61,14 @@ func (r *Replica) load() {
 	r.cfg.Logger.Info("state loaded", "snapshot", from, "replayed", r.View().Size-from, "took", time.Since(started).Round(time.Millisecond))
 }
 
-func (r *Replica) newState() *state {
-	s := &state{r: r, machine: r.cfg.Machine(r.cfg.Genesis.Issuer)}
+func (r *Replica) newState() *instance {
+	s := &instance{r: r, machine: r.cfg.Machine(r.cfg.Genesis.Issuer)}
 	s.checkpointAt.Store(new(time.Now()))
 	return s
 }
 
 // restore returns the state of the newest snapshot that the stored log continues, or else of the empty log.
-func (r *Replica) restore() (_ *state, size uint64, _ error) {
+func (r *Replica) restore() (_ *instance, size uint64, _ error) {
 	sizes, err := r.snapshots.folder.List()
 	if err != nil {
 		return nil, 0, err
@@ -90,7 +90,7 @@ func (r *Replica) restore() (_ *state, size uint64, _ error) {
 	return r.newState(), 0, nil
 }
 
-func (s *state) restore(size uint64) error {
+func (s *instance) restore(size uint64) error {
 	file, err := s.r.snapshots.folder.Open(size)
 	if err != nil {
 		return err
@@ -111,7 +111,7 @@ func (s *state) restore(size uint64) error {
 const maxCorrections = 1 << 18
 
 // replay applies stored entries, and corrects the stored results from the first that differs.
-func (s *state) replay(from, to uint64) error {
+func (s *instance) replay(from, to uint64) error {
 	var corrected [][]byte
 	return s.readAhead(from, to, func(index uint64, record store.Record) error {
 		if result := s.apply(index, record.Entry); len(corrected) > 0 || !bytes.Equal(result, record.Result) {
@@ -132,7 +132,7 @@ func (s *state) replay(from, to uint64) error {
 const readAheadWork = 4 << 20
 
 // readAhead is the store's Records with the reading on a goroutine of its own. It costs about as much as applying does.
-func (s *state) readAhead(from, to uint64, yield func(uint64, store.Record) error) error {
+func (s *instance) readAhead(from, to uint64, yield func(uint64, store.Record) error) error {
 	index := from
 	for batch, err := range pipeline.Ahead(context.Background(), s.batches(from, to)) {
 		if err != nil {
@@ -151,7 +151,7 @@ func (s *state) readAhead(from, to uint64, yield func(uint64, store.Record) erro
 
 var errUnwanted = errors.New("the replay has ended")
 
-func (s *state) batches(from, to uint64) pipeline.Job[[]store.Record] {
+func (s *instance) batches(from, to uint64) pipeline.Job[[]store.Record] {
 	return func(yield func([]store.Record, error) bool) {
 		var batch []store.Record
 		var work int64

@@ -86,7 +86,7 @@ type Replica struct {
 
 	// reading keeps queries out while the machine is ahead of the view.
 	reading sync.RWMutex
-	state   atomic.Pointer[state] // nil while there is none
+	state   atomic.Pointer[instance] // nil while there is none
 	view    atomic.Pointer[View]
 
 	halted   atomic.Pointer[error]

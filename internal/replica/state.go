@@ -11,9 +11,9 @@ import (
 	"tally/verify"
 )
 
-// state is one machine with its checkpoints. A rebuild or a fetched snapshot replaces all of it,
+// instance is one machine with its checkpoints. A rebuild or a fetched snapshot replaces all of it,
 // so that work still under way for the old machine cannot touch the new one.
-type state struct {
+type instance struct {
 	r         *Replica
 	machine   machine.Machine
 	lookahead prefetch.Lookahead
@@ -55,7 +55,7 @@ type vote struct {
 // entryWork estimates what an entry costs to replay and to retain, in bytes.
 func entryWork(e verify.Entry) int64 { return int64(max(1024, len(e.Command)+len(e.Attachment))) }
 
-func (s *state) applyBlock(b verify.Block) [][]byte {
+func (s *instance) applyBlock(b verify.Block) [][]byte {
 	results := make([][]byte, 0, b.Len())
 	for _, run := range b.Runs {
 		command := func(i int) (verify.Kind, []byte) { return run.Kind(i), run.Command(i) }
@@ -67,7 +67,7 @@ func (s *state) applyBlock(b verify.Block) [][]byte {
 }
 
 // apply returns the entry's result, which is empty unless it is a command.
-func (s *state) apply(index uint64, e verify.Entry) (result []byte) {
+func (s *instance) apply(index uint64, e verify.Entry) (result []byte) {
 	s.unreported += entryWork(e)
 	switch e.Kind {
 	case verify.KindCommand:
@@ -91,7 +91,7 @@ func (s *state) apply(index uint64, e verify.Entry) (result []byte) {
 	return result[:min(len(result), machine.MaxResult)]
 }
 
-func (s *state) checkpoint(index uint64) {
+func (s *instance) checkpoint(index uint64) {
 	s.unhashed.Store(false)
 	s.checkpointAt.Store(new(time.Now()))
 	s.checkpoints = append(s.checkpoints, index)
@@ -104,7 +104,7 @@ func (s *state) checkpoint(index uint64) {
 
 // freeze takes the deferred checkpoint's snapshot, unless the last hash is still being taken. So a node
 // that is catching up passes over checkpoints, which loses nothing: a later hash commits to all that an earlier one does.
-func (s *state) freeze() {
+func (s *instance) freeze() {
 	if s.deferred.Load() != 0 && s.hashing.CompareAndSwap(false, true) {
 		s.frozen = &frozen{s.deferred.Swap(0) - 1, s.machine.Snapshot(), s.reportWork()}
 		s.frozenAt = time.Now()
@@ -112,7 +112,7 @@ func (s *state) freeze() {
 	}
 }
 
-func (s *state) reportWork() int64 {
+func (s *instance) reportWork() int64 {
 	total := s.work.Add(s.unreported)
 	s.unreported = 0
 	return total
@@ -120,7 +120,7 @@ func (s *state) reportWork() int64 {
 
 // freezeLate hashes a checkpoint that came at a busy time, if the machine is still as it was there.
 // In an idle log no later one would come, and the last results would stay unproved.
-func (s *state) freezeLate() {
+func (s *instance) freezeLate() {
 	if s.deferred.Load() == 0 || s.hashing.Load() {
 		return
 	}
@@ -134,14 +134,14 @@ func (s *state) freezeLate() {
 	}
 }
 
-func (s *state) takePassed() []barrier {
+func (s *instance) takePassed() []barrier {
 	passed := s.passed
 	s.passed = nil
 	return passed
 }
 
 // stored acts on the checkpoint and the claims among the entries applied since the last call.
-func (s *state) stored() {
+func (s *instance) stored() {
 	s.reportWork()
 	if s.frozen == nil && len(s.checkpoints) == 0 && len(s.votes) == 0 {
 		return
@@ -165,7 +165,7 @@ func (s *state) stored() {
 }
 
 // retire takes the state out of service.
-func (s *state) retire() {
+func (s *instance) retire() {
 	s.retired.Store(true)
 	s.r.state.CompareAndSwap(s, nil)
 	s.r.nudge()

@@ -20,7 +20,7 @@ const (
 const verdictTimeout = 10 * time.Second
 
 // hash takes the state hash beside the log's work, and then perhaps writes the snapshot.
-func (s *state) hash(f *frozen) {
+func (s *instance) hash(f *frozen) {
 	defer f.snapshot.Release()
 	manifest, own, err := s.describe(f)
 	if err != nil {
@@ -57,7 +57,7 @@ func (s *state) hash(f *frozen) {
 	}
 }
 
-func (s *state) describe(f *frozen) (m snapshot.Manifest, own verify.State, err error) {
+func (s *instance) describe(f *frozen) (m snapshot.Manifest, own verify.State, err error) {
 	trees, err := s.r.store.Anchor(f.size)
 	if err != nil {
 		return m, own, err
@@ -75,7 +75,7 @@ func witnesses(v rules.Verdict) (w [2]verify.Witness) {
 }
 
 // settle acts on a verdict, if there is one. It needs s.mu.
-func (s *state) settle(v rules.Verdict, reached bool) {
+func (s *instance) settle(v rules.Verdict, reached bool) {
 	if !reached || s.retired.Load() {
 		return
 	}
@@ -106,7 +106,7 @@ func (s *state) settle(v rules.Verdict, reached bool) {
 }
 
 // reportDispute needs s.mu.
-func (s *state) reportDispute() {
+func (s *instance) reportDispute() {
 	if size, disputed := s.agreement.Disputed(); disputed {
 		s.r.cfg.Alarms.Raise(alarmDisputed, fmt.Sprintf("the voters logged three different state hashes at index %d", size),
 			"Results are not being proved. Check that the state machine is deterministic, and that all voters run one version of it.")

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"tally/internal/state"
 	"tally/machine"
 	"tally/verify"
 )
@@ -18,10 +19,13 @@ type View struct {
 	Order       []byte
 	Size        uint64
 	Time        int64 // log time, in Unix milliseconds
+	// Facts are those of the entries before Size. Do not change their rows.
+	Facts *state.Facts
 	// Next is closed when there is a later view.
 	Next <-chan struct{}
 
-	exposed bool // R12 lets reads see it
+	nextFacts chan struct{} // closed when there is a view with other facts
+	exposed   bool          // R12 lets reads see it
 }
 
 func newView(trust verify.Trust, c verify.Certificate, order []byte) View {
@@ -38,7 +42,14 @@ func (r *Replica) publish(v View) (err error) {
 	previous := r.next
 	r.next = make(chan struct{})
 	v.Next = r.next
+	old := r.View()
+	if v.nextFacts = make(chan struct{}); old != nil && old.Facts == v.Facts {
+		v.nextFacts = old.nextFacts
+	}
 	r.view.Store(&v)
+	if old != nil && old.Facts != v.Facts {
+		close(old.nextFacts)
+	}
 	if previous != nil {
 		close(previous)
 	}
