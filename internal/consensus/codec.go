@@ -41,6 +41,8 @@ func Decode(raw []byte) (Message, error) {
 	switch tag := r.U8(); tag {
 	case tagBatch:
 		return readBatch(r)
+	case tagSummedBatch:
+		return readSummedBatch(r)
 	case tagNeed:
 		m = Need{Boot(r.U64()), r.U64(), r.U64()}
 	case tagLead:
@@ -88,17 +90,24 @@ func (b *Batch) put(w *wire.Writer) {
 
 func readBatch(r *wire.Reader) (Message, error) {
 	b := &Batch{Boot: Boot(r.U64()), Number: r.U64()}
-	run, err := verify.ParseRun(r.Rest())
-	if err != nil {
+	raw := r.Rest()
+	b.Sum = ChecksumOf(raw)
+	if err := b.parse(raw); err != nil {
 		return nil, err
 	}
-	for i := range run.Len() {
-		if run.Kind(i) == verify.KindMembership {
-			r.Fail("a batch holds a membership entry")
+	return b, r.Done()
+}
+
+func (b *Batch) parse(raw []byte) (err error) {
+	if b.Run, err = verify.ParseRun(raw); err != nil {
+		return err
+	}
+	for i := range b.Run.Len() {
+		if b.Run.Kind(i) == verify.KindMembership {
+			return fmt.Errorf("%w: a batch holds a membership entry", wire.ErrMalformed)
 		}
 	}
-	b.Run = run
-	return b, r.Done()
+	return nil
 }
 
 func (m Need) put(w *wire.Writer) {

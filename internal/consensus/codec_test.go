@@ -16,7 +16,7 @@ func samples() []Message {
 	p, q := Proposal{topPriority, 1, Value{Cut: [seats]uint64{7, 0, 1}, Now: 5}}, Proposal{12, 2, closing}
 	signature := verify.Signature{Seat: 2, KeyID: [4]byte{1}, Bytes: [64]byte{63: 9}}
 	return []Message{
-		&Batch{8, 2, must(verify.NewRun(verify.Entry{Kind: verify.KindOpaque, Submitter: "x", Command: []byte("c"), Attachment: []byte("memo")}))},
+		batchOf(8, 2, verify.Entry{Kind: verify.KindOpaque, Submitter: "x", Command: []byte("c"), Attachment: []byte("memo")}),
 		Need{8, 2, 5}, Lead{at, p.Value}, Decided{at, closing}, Signature{at, verify.Hash{1}, signature},
 		Request{at, 44, 6, q, Answer{6, p, q, true, false}}, Reply{at, 44, 6, Answer{7, q, Proposal{}, false, true}},
 		&Status{Run: 1, Wall: 2, Key: verify.PublicKey{3}, Generation: 4, Boot: 5, Replaces: 6, Ready: true, Certified: at, Have: [seats]uint64{1, 2, 3},
@@ -48,7 +48,7 @@ func TestEveryMessageSurvivesEncoding(t *testing.T) {
 }
 
 func TestABatchCannotCarryAMembership(t *testing.T) {
-	if _, err := Decode(encoded(&Batch{1, 1, must(verify.NewRun(verify.Membership{}.Entry()))})); err == nil {
+	if _, err := Decode(encoded(batchOf(1, 1, verify.Membership{}.Entry()))); err == nil {
 		t.Error("it was accepted")
 	}
 }

@@ -9,10 +9,11 @@ import (
 	"tally/verify"
 )
 
-// Reasons why a voter takes no commands now. In both cases another try may succeed.
+// Reasons why a voter takes no commands now. In each case another try may succeed.
 var (
 	ErrUnavailable = errors.New("this voter cannot order commands now")
 	ErrFull        = errors.New("this voter has too many commands in hand")
+	ErrWindowFull  = errors.New("the voters remember as many ids as they can, and take new commands only as old ids pass the horizon")
 )
 
 // lane is what this voter holds of one boot's batches.
@@ -64,15 +65,22 @@ func (l *lane) holdThrough(n uint64) {
 	}
 }
 
-// Accepting says whether Submit would be of use now.
+// Accepting says whether Submit would be of use now. After ErrWindowFull it still is for the voters' own entries,
+// and for ids that need no room.
 func (c *Core) Accepting() error {
 	switch {
 	case !c.voting() || !c.admitted() || !c.ready() || c.clogged() || !c.inTouch():
 		return ErrUnavailable
 	case c.window.size >= c.cfg.MaxIDs:
-		return ErrFull
+		return ErrWindowFull
 	}
 	return nil
+}
+
+// NeedsRoom reports whether the id window would have to remember one more id if this one were submitted.
+func (c *Core) NeedsRoom(id verify.ID) bool {
+	_, known := c.window.find(id)
+	return !known && id.Time() > c.base.tail.Forgotten
 }
 
 // BatchDue says from when the next Submit is welcome, and by when commands that wait should be in one. A leader's
@@ -87,13 +95,13 @@ func (c *Core) BatchDue() (from, by time.Duration) {
 
 // Submit makes run the next batch of this voter's lane, or returns nil if it has no lane.
 // A later Commit places the batch.
-func (c *Core) Submit(now Clock, run verify.Run) *Batch {
+func (c *Core) Submit(now Clock, run verify.Run, sum Checksum) *Batch {
 	c.tick(now)
 	if !c.voting() || !c.admitted() {
 		return nil
 	}
 	l := c.lane(c.boot)
-	b := &Batch{c.boot, l.have + 1, run}
+	b := &Batch{c.boot, l.have + 1, run, sum}
 	l.put(b, now.Mono)
 	c.pending, c.term.batchAt = append(c.pending, b), now.Mono
 	c.tell(c.send, b)

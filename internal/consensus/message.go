@@ -25,6 +25,7 @@ type Batch struct {
 	Boot   Boot
 	Number uint64
 	Run    verify.Run
+	Sum    Checksum // of the run's bytes, as they were when they were hashed
 }
 
 // Need asks for a lane's batches.

@@ -6,6 +6,9 @@ import (
 	"tally/verify"
 )
 
+// WindowIDs is how many ids a voter remembers at most: at about 40 bytes an id, a gigabyte.
+const WindowIDs = 24 << 20
+
 // bucketShift sets how finely ids are forgotten: in steps of 256 ms of their own timestamps.
 const bucketShift = 8
 

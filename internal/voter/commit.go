@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"tally/internal/consensus"
@@ -21,6 +22,7 @@ const (
 type commit struct {
 	block   *verify.Block
 	at      []store.Position
+	batches []*consensus.Batch // whose memory the block's runs share
 	bytes   int
 	placed  []placed
 	release store.Position
@@ -28,14 +30,14 @@ type commit struct {
 
 type placed struct {
 	consensus.Placed
-	submissions []submission
+	parcel
 }
 
-func (c commit) submissions() (all []submission) {
+// abandon tells the clients of a commit that will not be applied to send again.
+func (s *session) abandon(c commit) {
 	for _, p := range c.placed {
-		all = append(all, p.submissions...)
+		s.voter.intake.fail(p.parcel, ErrUnavailable)
 	}
-	return all
 }
 
 func (s *session) locate(from consensus.Commit) commit {
@@ -43,6 +45,11 @@ func (s *session) locate(from consensus.Commit) commit {
 	if c.block != nil {
 		for _, run := range c.block.Runs {
 			c.bytes += len(run.Bytes())
+		}
+	}
+	for _, source := range from.Sources {
+		if b := source.Batch; b != nil && (len(c.batches) == 0 || b != c.batches[len(c.batches)-1]) {
+			c.batches = append(c.batches, b)
 		}
 	}
 	for _, p := range from.Placed {
@@ -67,6 +74,7 @@ func (c *commit) merge(next commit) bool {
 		b.Runs, b.Certificate, b.Order = append(b.Runs, n.Runs...), n.Certificate, n.Order
 	}
 	c.at, c.placed = append(c.at, next.at...), append(c.placed, next.placed...)
+	c.batches = append(c.batches, next.batches...)
 	c.bytes, c.release = c.bytes+next.bytes, max(c.release, next.release)
 	return true
 }
@@ -151,10 +159,14 @@ func (s *session) keepCommitting(context.Context) error {
 		if !ok {
 			return nil
 		}
+		if slices.ContainsFunc(c.batches, (*consensus.Batch).Spoiled) {
+			s.abandon(c)
+			return errSpoiled
+		}
 		if c.block != nil {
 			// The voter's own certificates pass the same verifier as everybody's. A stale one came by the feed first.
 			if _, err := s.accept(*c.block, c.at); err != nil && !errors.Is(err, verify.ErrStale) {
-				s.voter.intake.fail(c.submissions())
+				s.abandon(c)
 				return fmt.Errorf("the block at index %d: %w", c.block.First, err)
 			}
 		}

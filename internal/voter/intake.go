@@ -3,7 +3,9 @@ package voter
 import (
 	"bytes"
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,7 +29,7 @@ type Outcome struct {
 	// Index is where the id is in the log. The entry there is this one only if it has the same Leaf.
 	Index uint64
 	Leaf  verify.Hash
-	Err   error // ErrUnknown or ErrUnavailable
+	Err   error // ErrUnknown, ErrUnavailable, ErrChecksum or ErrWindowFull
 }
 
 // submission is one call of Submit.
@@ -36,27 +38,41 @@ type submission struct {
 	done          func([]Outcome)
 }
 
+// parcel is the submissions that one batch answers.
+type parcel struct {
+	submissions []submission
+	refused     []error // why each entry was left out of the batch; nil if none was
+}
+
 // intake gathers submitted entries until the core takes them as a batch.
 type intake struct {
 	mu          sync.Mutex
-	raw         []byte // reused: a batch gets a copy of just its size
+	raw         []byte   // reused: a batch gets a copy of just its size
+	sums        []uint64 // of raw's entries
 	submissions []submission
 	backlog     int
 
-	refusal error
-	due     time.Duration // when the next batch may go
-	nudged  bool          // the core knows of what waits here
+	refusal       error
+	windowFull    bool
+	windowRefused time.Time     // when a command was last refused for that
+	due           time.Duration // when the next batch may go
+	nudged        bool          // the core knows of what waits here
 }
 
 // Submit adds clients' entries to this voter's lane. It waits for no disk or peer, and keeps no reference to entries.
 // After an error nothing was taken. Otherwise done is called once, with an outcome for each entry; it must not block.
 func (v *Voter) Submit(entries []verify.Entry, done func([]Outcome)) error {
+	return v.SubmitSummed(entries, nil, done)
+}
+
+// SubmitSummed is Submit with the sender's [Checksum] of each entry. An entry whose checksum is zero gets one here.
+func (v *Voter) SubmitSummed(entries []verify.Entry, sums []uint64, done func([]Outcome)) error {
 	for _, e := range entries {
 		if !e.Kind.FromClient() {
 			return fmt.Errorf("a client cannot submit a %v entry", e.Kind)
 		}
 	}
-	return v.take(entries, done, maxBacklog)
+	return v.take(entries, sums, done, maxBacklog)
 }
 
 // Log adds a barrier, checkpoint or state hash to the lane, under the seat's name. It may be lost.
@@ -72,10 +88,10 @@ func (v *Voter) Log(kind verify.Kind, command []byte) error {
 	var random [10]byte
 	_, _ = rand.Read(random[:]) // it never fails
 	e := verify.Entry{ID: verify.NewID(time.Now().UnixMilli(), random), Kind: kind, Submitter: members.Seats[seat].Name, Command: command}
-	return v.take([]verify.Entry{e}, func([]Outcome) {}, maxBacklog+verify.MaxPayload) // clients cannot crowd these out
+	return v.take([]verify.Entry{e}, nil, func([]Outcome) {}, maxBacklog+verify.MaxPayload) // clients cannot crowd these out
 }
 
-func (v *Voter) take(entries []verify.Entry, done func([]Outcome), limit int) error {
+func (v *Voter) take(entries []verify.Entry, sums []uint64, done func([]Outcome), limit int) error {
 	cost := 0
 	for _, e := range entries {
 		if err := e.Check(); err != nil {
@@ -89,11 +105,11 @@ func (v *Voter) take(entries []verify.Entry, done func([]Outcome), limit int) er
 	if len(entries) == 0 || cost > maxBacklog {
 		return fmt.Errorf("one submission holds 1 entry to %d bytes of them", maxBacklog)
 	}
-	next, err := v.intake.add(submission{len(entries), cost, done}, entries, limit, time.Since(v.started))
+	next, err := v.intake.add(submission{len(entries), cost, done}, entries, completed(sums, entries), limit, time.Since(v.started))
 	switch s := v.session.Load(); {
 	case s == nil || next == nothing:
-	case next == stepHere && s.commits.hasRoom():
-		s.post(s.sealIfDue)
+	case next == stepHere && s.commits.hasRoom() && s.sealing.TryLock():
+		s.sealIfDue()
 	default:
 		wait.Nudge(s.nudges)
 	}
@@ -125,7 +141,7 @@ const (
 
 const smallBatch = 32 << 10
 
-func (in *intake) add(s submission, entries []verify.Entry, limit int, now time.Duration) (followUp, error) {
+func (in *intake) add(s submission, entries []verify.Entry, sums []uint64, limit int, now time.Duration) (followUp, error) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.refusal != nil {
@@ -137,7 +153,7 @@ func (in *intake) add(s submission, entries []verify.Entry, limit int, now time.
 	for _, e := range entries {
 		in.raw = e.Append(in.raw)
 	}
-	in.submissions, in.backlog = append(in.submissions, s), in.backlog+s.cost
+	in.sums, in.submissions, in.backlog = append(in.sums, sums...), append(in.submissions, s), in.backlog+s.cost
 	told := in.nudged
 	in.nudged = true
 	switch {
@@ -154,73 +170,75 @@ func (in *intake) set(refusal error, due time.Duration) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.refusal, in.due, in.nudged = refusal, due, len(in.submissions) > 0
+	in.windowFull = errors.Is(refusal, ErrWindowFull)
+	if in.windowFull {
+		in.refusal = nil // resends and the voter's own entries need no room
+	}
 	return in.nudged
 }
 
-func (in *intake) take() ([]byte, []submission) {
+// ready reports whether entries wait for a batch that may go now, and whether new ids must be left out of it.
+func (in *intake) ready(now time.Duration) (ready, windowFull bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	raw, submissions := bytes.Clone(in.raw), in.submissions
-	in.raw, in.submissions = in.raw[:0], nil
-	return raw, submissions
+	if in.windowFull {
+		in.windowRefused = time.Now()
+	}
+	return len(in.submissions) > 0 && now >= in.due, in.windowFull
 }
 
-// sealIfDue is the event of entries that have just come.
-func (s *session) sealIfDue(now consensus.Clock) {
-	if from, _ := s.core.BatchDue(); now.Mono >= from {
-		s.seal(now)
-	}
+// windowRefusedLately bridges the moments at which a few ids have just left a window that keeps filling.
+func (in *intake) windowRefusedLately() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return time.Since(in.windowRefused) < alarmAfter
 }
 
-// seal makes a batch of what waits in the intake.
-func (s *session) seal(now consensus.Clock) {
-	raw, submissions := s.voter.intake.take()
-	if len(submissions) == 0 {
-		return
-	}
-	run, err := verify.ParseRun(raw)
-	if err != nil {
-		panic(err) // every entry was checked as it came in
-	}
-	if b := s.core.Submit(now, run); b != nil {
-		s.batches[b] = submissions
-	} else {
-		s.commits.push(commit{placed: []placed{{submissions: submissions}}})
-		s.commits.filled.Signal()
-	}
+func (in *intake) take() (raw []byte, sums []uint64, p parcel) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	raw, sums, p = bytes.Clone(in.raw), slices.Clone(in.sums), parcel{submissions: in.submissions}
+	in.raw, in.sums, in.submissions = in.raw[:0], in.sums[:0], nil
+	return raw, sums, p
 }
 
 func (in *intake) report(p placed) {
 	if p.Indexes == nil {
-		in.fail(p.submissions)
+		in.fail(p.parcel, ErrUnavailable)
 		return
 	}
-	outcomes := make([]Outcome, len(p.Indexes))
-	for i, index := range p.Indexes {
-		if outcomes[i] = (Outcome{Index: index, Leaf: p.Batch.Run.Leaf(i)}); index == consensus.Unknown {
-			outcomes[i] = Outcome{Err: ErrUnknown}
+	in.finish(p.parcel, func(i int) Outcome {
+		if p.Indexes[i] == consensus.Unknown {
+			return Outcome{Err: ErrUnknown}
 		}
-	}
-	in.finish(p.submissions, outcomes)
+		return Outcome{Index: p.Indexes[i], Leaf: p.Batch.Run.Leaf(i)}
+	})
 }
 
-func (in *intake) fail(submissions []submission) {
-	var outcomes []Outcome
-	for _, s := range submissions {
-		for range s.entries {
-			outcomes = append(outcomes, Outcome{Err: ErrUnavailable})
-		}
-	}
-	in.finish(submissions, outcomes)
+func (in *intake) fail(p parcel, err error) {
+	in.finish(p, func(int) Outcome { return Outcome{Err: err} })
 }
 
-func (in *intake) finish(submissions []submission, outcomes []Outcome) {
-	cost := 0
-	for _, s := range submissions {
-		s.done(outcomes[:s.entries:s.entries])
-		outcomes, cost = outcomes[s.entries:], cost+s.cost
+// finish answers a parcel's submissions, given the outcome at each place of its batch, and frees their room.
+func (in *intake) finish(p parcel, outcome func(place int) Outcome) {
+	entries, cost := 0, 0
+	for _, s := range p.submissions {
+		entries, cost = entries+s.entries, cost+s.cost
+	}
+	outcomes, place := make([]Outcome, entries), 0
+	for i := range outcomes {
+		if p.refused != nil && p.refused[i] != nil {
+			outcomes[i].Err = p.refused[i]
+			continue
+		}
+		outcomes[i] = outcome(place)
+		place++
 	}
 	in.mu.Lock()
-	defer in.mu.Unlock()
 	in.backlog -= cost
+	in.mu.Unlock()
+	for _, s := range p.submissions {
+		s.done(outcomes[:s.entries:s.entries])
+		outcomes = outcomes[s.entries:]
+	}
 }

@@ -27,6 +27,7 @@ type path struct {
 	hello  []byte
 	filled chan struct{}
 
+	summed   atomic.Bool  // the peer has said on this connection that it reads batches with checksums
 	distance atomic.Int64 // how long the last dial took
 
 	writing sync.Mutex      // taken before mu
@@ -96,9 +97,13 @@ func (p *path) offer() bool {
 // drain frames the queued messages, unless they are over a limit. The caller holds writing.
 func (p *path) drain(w io.Writer, limit int) error {
 	p.spare = p.exchange(p.spare, limit)
+	encode := consensus.Encode
+	if p.summed.Load() {
+		encode = consensus.EncodeSummed
+	}
 	for _, m := range p.spare {
 		var payload []byte
-		p.head, payload = consensus.Encode(p.head[:0], m)
+		p.head, payload = encode(p.head[:0], m)
 		if err := frame.Write(w, p.head, payload); err != nil {
 			return err
 		}
@@ -164,12 +169,14 @@ func (p *path) serve(ctx context.Context, conn *transport.Conn) error {
 		_ = conn.SetDeadline(time.Now()) // the connection is being thrown away
 		_ = conn.Close()
 	})
+	p.summed.Store(false)
 	go func() {
 		defer hangUp()
 		for acks := make([]byte, 64); conn.SetReadDeadline(time.Now().Add(linkSilence)) == nil; {
 			if _, err := conn.Read(acks); err != nil {
 				return
 			}
+			p.summed.Store(acks[0] == ackSummed)
 		}
 	}()
 	p.setHangUp(hangUp)

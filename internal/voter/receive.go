@@ -19,6 +19,8 @@ import (
 const (
 	maxGathered = 64 // messages that the core takes in one step
 	maxHelpers  = 4  // steps of one connection's backlog that are prepared at once
+	// ackSummed tells the sender that this build reads batches with checksums. The first release acknowledges with zero.
+	ackSummed = 1
 )
 
 // ServePeer reads another voter's messages until its connection fails.
@@ -39,7 +41,7 @@ func (v *Voter) ServePeer(conn *transport.Conn) {
 
 func acknowledge(ctx context.Context, conn *transport.Conn) {
 	for ; ctx.Err() == nil; wait.Sleep(ctx, ackEvery) {
-		if _, err := conn.Write([]byte{0}); err != nil {
+		if _, err := conn.Write([]byte{ackSummed}); err != nil {
 			return
 		}
 	}

@@ -31,12 +31,15 @@ type session struct {
 	events chan event  // for whoever runs the core next
 	posted atomic.Bool // the core must run again
 
+	sealing sync.Mutex  // keeps batches in the order of their commands; taken before mu
+	spoiled atomic.Bool // a batch has changed in memory, so the session must end
+
 	mu       sync.Mutex
 	hastened bool // the last turn put off its Flush
 	core     *consensus.Core
 	ended    bool
 	journal  journal
-	batches  map[*consensus.Batch][]submission // this voter's own, until they are placed
+	batches  map[*consensus.Batch]parcel // this voter's own, until they are placed
 	members  verify.Membership
 	timer    *wait.Timer
 	wake     time.Duration // when the timer fires
@@ -47,7 +50,7 @@ func (v *Voter) runSession(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if s.timer, err = wait.NewTimer(func() { s.step(func(consensus.Clock) {}) }); err != nil {
+	if s.timer, err = wait.NewTimer(s.tend); err != nil {
 		return err
 	}
 	wait.Nudge(s.nudges)
@@ -69,18 +72,18 @@ func (s *session) end() {
 	s.ended = true
 	s.timer.Close()
 	s.voter.intake.set(ErrUnavailable, 0)
-	_, waiting := s.voter.intake.take()
-	for _, submissions := range s.batches {
-		waiting = append(waiting, submissions...)
+	_, _, waiting := s.voter.intake.take()
+	s.voter.intake.fail(waiting, ErrUnavailable)
+	for _, p := range s.batches {
+		s.voter.intake.fail(p, ErrUnavailable)
 	}
-	s.voter.intake.fail(waiting)
 	for _, c := range s.commits.drain() {
-		s.voter.intake.fail(c.submissions())
+		s.abandon(c)
 	}
 }
 
 // keepStepping makes the batches that their submitters could not, and takes the turns that others had no time for.
-// It also ends the session when the disk fails.
+// It also ends the session when the disk fails, or a batch has changed in memory.
 func (s *session) keepStepping(ctx context.Context) error {
 	for {
 		select {
@@ -90,7 +93,10 @@ func (s *session) keepStepping(ctx context.Context) error {
 			return s.store.Err()
 		case <-s.nudges:
 		}
-		s.step(s.sealIfDue)
+		if s.spoiled.Load() {
+			return errSpoiled
+		}
+		s.tend()
 	}
 }
 

@@ -2,12 +2,12 @@ package voter
 
 import (
 	"context"
+	"crypto/ed25519"
 	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 
-	"tally/internal/base/signature"
 	"tally/internal/base/wait"
 	"tally/internal/consensus"
 	"tally/internal/storage/disk"
@@ -18,7 +18,7 @@ import (
 // newSession judges the disk by R9, and starts a core on what it holds.
 func (v *Voter) newSession(ctx context.Context) (*session, error) {
 	s := &session{
-		voter: v, store: v.cfg.Replica.Store(), batches: map[*consensus.Batch][]submission{},
+		voter: v, store: v.cfg.Replica.Store(), batches: map[*consensus.Batch]parcel{},
 		syncs: make(chan consensus.Mark, 1), prunes: make(chan struct{}, 1), nudges: make(chan struct{}, 1), follows: make(chan struct{}, 1),
 		events: make(chan event, maxEvents), commits: newCommitQueue(), journal: journal{first: 1, at: map[*consensus.Batch]store.Position{}},
 	}
@@ -50,7 +50,7 @@ func (v *Voter) newSession(ctx context.Context) (*session, error) {
 }
 
 func isSigned(t verify.Tail, s verify.Signature, key verify.PublicKey) bool {
-	return signature.Verify(key, t.Text(), s.Bytes)
+	return ed25519.Verify(key[:], t.Text(), s.Bytes[:])
 }
 
 func (v *Voter) renewKey(ctx context.Context, standing *consensus.Standing) (err error) {

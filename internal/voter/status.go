@@ -3,6 +3,7 @@ package voter
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 // Status is a voter's view of the cluster.
 type Status struct {
 	consensus.Report
-	Accepting bool // it takes clients' commands
+	Accepting bool // it orders commands, though a full id window may keep new ones out
 	Backlog   int  // bytes taken and not yet reported on
 }
 
@@ -55,7 +56,7 @@ func (s *session) keepWatch(ctx context.Context) error {
 		}
 		last = r
 		holding := map[string]time.Time{}
-		for _, c := range append(ownConditions(r, s.cause), seatConditions(r)...) {
+		for _, c := range slices.Concat(ownConditions(r, s.cause), seatConditions(r), v.intakeConditions(r)) {
 			if holding[c.code] = since[c.code]; since[c.code].IsZero() {
 				holding[c.code] = time.Now()
 			}
@@ -107,6 +108,19 @@ func ownConditions(r consensus.Report, cause consensus.Cause) []condition {
 	case consensus.StateCandidate:
 	}
 	return nil
+}
+
+func (v *Voter) intakeConditions(r consensus.Report) (list []condition) {
+	if v.intake.windowRefusedLately() || r.IDs >= maxIDs {
+		list = append(list, condition{"id_window_full",
+			fmt.Sprintf("the voters remember %d ids, which is all that they can, so new commands wait; reads and resends go on", maxIDs),
+			"Lower the rate of commands. Ids leave the window as they pass the genesis file's horizon."})
+	}
+	if v.spoiled.lately() {
+		list = append(list, condition{"memory_damaged", "commands changed in this voter's memory; it dropped them, and nothing wrong was saved",
+			"Test this host's memory. If it happens again, move the seat with `tally replace`."})
+	}
+	return list
 }
 
 func unprovenCondition(r consensus.Report, cause consensus.Cause) condition {

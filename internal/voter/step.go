@@ -73,7 +73,8 @@ func (s *session) run(e event) {
 
 // turn gives the core the events that wait, and then e unless it is nil.
 func (s *session) turn(e event, todo errands) errands {
-	if s.posted.Store(false); s.ended {
+	s.posted.Store(false)
+	if s.ended || s.spoiled.Load() {
 		return todo
 	}
 	now := s.voter.clock()
@@ -82,9 +83,6 @@ func (s *session) turn(e event, todo errands) errands {
 	}
 	if e != nil {
 		e(now)
-	}
-	if _, by := s.core.BatchDue(); now.Mono >= by {
-		s.seal(now)
 	}
 	// What others wait for leaves first, and the hashing and signing of the next turn overlap its trip.
 	todo = s.dispatch(s.core.Hasten(now), todo)
@@ -120,6 +118,11 @@ func (s *session) start(todo errands) {
 
 // dispatch queues the core's work for the network, the disk and the log.
 func (s *session) dispatch(out consensus.Output, todo errands) errands {
+	if s.spoiled.Load() || !intact(out) {
+		s.spoiled.Store(true)
+		wait.Nudge(s.nudges)
+		return todo
+	}
 	if members := s.core.Membership(); members != s.members {
 		s.members = members
 		s.voter.links.connect(members, s.voter.identity)

@@ -31,6 +31,10 @@ import (
 var (
 	// ErrFull: nothing was taken. Try again shortly.
 	ErrFull = consensus.ErrFull
+	// ErrWindowFull: the command was not taken, because the voters remember as many ids as they can.
+	ErrWindowFull = consensus.ErrWindowFull
+	// ErrChecksum: the command was not taken, because its bytes do not match its checksum. Send it again.
+	ErrChecksum = errors.New("the command's bytes do not match its checksum")
 	// ErrUnavailable: send the command again, under the same id, to this or another voter.
 	ErrUnavailable = consensus.ErrUnavailable
 	// ErrRetired: this node no longer holds a seat. The membership names the one that does.
@@ -43,8 +47,8 @@ var (
 	ErrReload = errors.New("the log was replaced")
 )
 
-// maxIDs bounds the id window: at about 40 bytes an id, a gigabyte.
-const maxIDs = 24 << 20
+// maxIDs bounds the id window.
+const maxIDs = consensus.WindowIDs
 
 // Config is what a voter is made from.
 type Config struct {
@@ -74,6 +78,7 @@ type Voter struct {
 	links    *links
 	intake   intake
 	expected expectations
+	spoiled  spoilage
 	swapping sync.Mutex
 	wary     bool // a certificate of its own making was refused, so its cores verify each signature
 
@@ -122,6 +127,9 @@ func (v *Voter) Run(ctx context.Context) error {
 		case errors.Is(err, verify.ErrSignature) && !v.wary:
 			v.wary = true
 			v.cfg.Logger.Error("another voter signed a different tail for the same slot; this one starts again from its stored log, and takes the tail that two agree on", "cause", err)
+		case errors.Is(err, errSpoiled):
+			v.spoiled.note()
+			v.cfg.Logger.Error("the voter starts again from its stored log, and takes the batch from its peers", "cause", err)
 		case errors.Is(err, ErrReload), errors.Is(err, replica.ErrNotReady), errors.Is(err, verify.ErrGap):
 			v.cfg.Logger.Info("the voter starts again from its stored log", "cause", err)
 			wait.Sleep(ctx, retryEvery)

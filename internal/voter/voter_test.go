@@ -76,8 +76,8 @@ func TestAFullIntakeRefusesClientsUntilItHasAnswered(t *testing.T) {
 	if err := v.Submit(big, done); !errors.Is(err, ErrFull) || taken != 15 {
 		t.Fatalf("it took %d MiB and then said %v", taken, err)
 	}
-	_, waiting := v.intake.take()
-	v.intake.fail(waiting)
+	_, _, waiting := v.intake.take()
+	v.intake.fail(waiting, ErrUnavailable)
 	if answered != taken {
 		t.Errorf("%d of %d were told to send again", answered, taken)
 	}

@@ -44,7 +44,10 @@ func (w *world) submit(m *machine, entries ...verify.Entry) {
 	if !m.running() || m.core.Accepting() != nil {
 		return
 	}
-	m.step(func(now consensus.Clock) { w.clients.at[m.core.Submit(now, must(verify.NewRun(entries...)))] = w.now })
+	run := must(verify.NewRun(entries...))
+	m.step(func(now consensus.Clock) {
+		w.clients.at[m.core.Submit(now, run, consensus.ChecksumOf(run.Bytes()))] = w.now
+	})
 }
 
 // placed checks the receipts that a voter would give.

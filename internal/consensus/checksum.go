@@ -1,0 +1,64 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+
+	"tally/internal/base/wire"
+)
+
+// Checksum is the CRC-32C of a batch's entries. Leaves are hashed only once on each voter, so this is what shows
+// cheaply that the bytes which are sent, stored or applied later are still the ones that were hashed.
+type Checksum uint32
+
+// tagSummedBatch is a batch between voters. The journal keeps tagBatch, since the store has checksums of its own.
+const tagSummedBatch = 64
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// ChecksumOf sums encoded entries.
+func ChecksumOf(raw []byte) Checksum { return Checksum(crc32.Checksum(raw, castagnoli)) }
+
+// Spoiled reports whether the batch's entries have changed since they were hashed.
+func (b *Batch) Spoiled() bool { return ChecksumOf(b.Run.Bytes()) != b.Sum }
+
+// placedSum also covers the batch's place, since a good batch under another's number is just as wrong.
+func (b *Batch) placedSum(entries Checksum) uint32 {
+	var place [16]byte
+	binary.BigEndian.PutUint64(place[:], uint64(b.Boot))
+	binary.BigEndian.PutUint64(place[8:], b.Number)
+	return crc32.Update(uint32(entries), castagnoli, place[:])
+}
+
+// Garbled is what Decode makes of a batch that does not match its checksum. The core ignores it, and so
+// asks for that batch as it would for a lost one.
+type Garbled struct{}
+
+func (Garbled) put(w *wire.Writer) { w.U8(tagSummedBatch) }
+
+// EncodeSummed is Encode for a message to a voter that checks batches, as all do but the first release's.
+func EncodeSummed(dst []byte, m Message) (head, payload []byte) {
+	b, ok := m.(*Batch)
+	if !ok {
+		return Encode(dst, m)
+	}
+	w := wire.Writer(dst)
+	w.U8(tagSummedBatch)
+	w.U32(b.placedSum(b.Sum))
+	w.U64(uint64(b.Boot))
+	w.U64(b.Number)
+	return w, b.Run.Bytes()
+}
+
+// readSummedBatch sums the bytes after it has hashed them, so that no change before or during the hashing goes unseen.
+func readSummedBatch(r *wire.Reader) (Message, error) {
+	want := r.U32()
+	b := &Batch{Boot: Boot(r.U64()), Number: r.U64()}
+	raw := r.Rest()
+	err := b.parse(raw)
+	b.Sum = ChecksumOf(raw)
+	if r.Err() != nil || b.placedSum(b.Sum) != want {
+		return Garbled{}, nil
+	}
+	return b, err
+}

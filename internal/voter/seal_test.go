@@ -1,0 +1,66 @@
+package voter
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"tally/internal/consensus"
+	"tally/verify"
+)
+
+func opaques(count int) (entries []verify.Entry) {
+	for i := range count {
+		entries = append(entries, verify.Entry{ID: verify.NewID(int64(i), [10]byte{}), Kind: verify.KindOpaque, Attachment: []byte{byte(i), 1, 2}})
+	}
+	return entries
+}
+
+// sealAndReport takes entries through an intake, with harm done to their encoding before it is hashed.
+func sealAndReport(t *testing.T, entries []verify.Entry, sums []uint64, harm func(raw []byte), refused []error) (outcomes []Outcome) {
+	t.Helper()
+	v := &Voter{}
+	v.intake.set(nil, 0)
+	check(t, v.SubmitSummed(entries, sums, func(o []Outcome) { outcomes = o }))
+	raw, sums, p := v.intake.take()
+	harm(raw)
+	b := sealed{parcel: p}
+	b.seal(raw, sums)
+	b.leaveOut(refused)
+	batch := &consensus.Batch{Run: b.run, Sum: b.sum}
+	if b.run.Len() == 0 {
+		v.intake.fail(b.parcel, ErrUnavailable)
+		return outcomes
+	}
+	if batch.Spoiled() {
+		t.Error("the batch's checksum is not of its bytes")
+	}
+	v.intake.report(placed{consensus.Placed{Batch: batch, Indexes: make([]uint64, b.run.Len())}, b.parcel})
+	return outcomes
+}
+
+func TestNoFlipInTheIntakeReachesABatch(t *testing.T) {
+	entries := opaques(3)
+	for bit := range 8 * 3 * len(entries[0].Append(nil)) {
+		outcomes := sealAndReport(t, entries, nil, func(raw []byte) { raw[bit/8] ^= 1 << (bit % 8) }, nil)
+		if !slices.ContainsFunc(outcomes, func(o Outcome) bool { return o.Err != nil }) {
+			t.Errorf("bit %d went unseen", bit)
+		}
+		for i, o := range outcomes {
+			if o.Err == nil && o.Leaf != entries[i].Leaf() {
+				t.Errorf("bit %d: entry %d was batched with other bytes", bit, i)
+			}
+		}
+	}
+}
+
+func TestOnlyTheRefusedEntriesAreLeftOut(t *testing.T) {
+	entries := opaques(4)
+	sums := []uint64{Checksum(entries[0].Leaf()), 1, 0, 0}
+	outcomes := sealAndReport(t, entries, sums, func([]byte) {}, []error{nil, ErrWindowFull, nil})
+	for i, want := range []error{nil, ErrChecksum, ErrWindowFull, nil} {
+		if o := outcomes[i]; !errors.Is(o.Err, want) || want == nil && o.Leaf != entries[i].Leaf() {
+			t.Errorf("entry %d: %+v, want %v", i, o, want)
+		}
+	}
+}
