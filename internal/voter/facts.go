@@ -28,7 +28,7 @@ func (v *Voter) Amend(ctx context.Context, asker string, changes ...verify.Chang
 		return 0, err
 	}
 	placed := make(chan Outcome, 1)
-	if err := v.take([]verify.Entry{e}, func(o []Outcome) { placed <- o[0] }, ownRoom); err != nil {
+	if err := v.take([]verify.Entry{e}, nil, func(o []Outcome) { placed <- o[0] }, ownRoom); err != nil {
 		return 0, err
 	}
 	select {
