@@ -24,9 +24,13 @@ var (
 	// ErrDenied means that the credential's roles do not allow the request.
 	ErrDenied = errors.New("permission denied")
 	// ErrNotFound means that the entry or account does not exist at the answer's verified index.
+	// The whole log was searched.
 	ErrNotFound = errors.New("not found")
 	// ErrUnavailable means that no node could answer, or none was fresh enough.
 	ErrUnavailable = errors.New("unavailable")
+	// ErrPruned means that a node lacks the old entries that the answer needs, and has no archive that can give them.
+	// It says nothing of whether the entry exists. It is also an [ErrUnavailable], and its text has the node's first index.
+	ErrPruned = fmt.Errorf("%w: pruned", ErrUnavailable)
 	// ErrUnproved means that no state hash has passed the entry yet. Ask again later.
 	ErrUnproved = errors.New("result not provable yet")
 	// ErrUnverified means that a node's answer failed verification.
@@ -54,6 +58,8 @@ func explain(ctx context.Context, address string, err error) error {
 		kind = ErrInvalid
 	case connect.CodeResourceExhausted:
 		kind = ErrFull
+	case connect.CodeOutOfRange:
+		kind = ErrPruned
 	default:
 	}
 	return fmt.Errorf("%w: node %s: %s", kind, address, remote.Message())

@@ -56,7 +56,7 @@ type Verified struct {
 }
 
 // Reader reads from the nodes of a [Config]. It stays with a node while that works, and asks each
-// of the others once when it fails or is slow. It is safe for concurrent use.
+// of the others once when it fails or is slow. For old entries that they lack, it asks the voters. It is safe for concurrent use.
 type Reader struct {
 	trust     *Trust
 	addresses []string
@@ -139,7 +139,23 @@ func settled(err error) bool {
 func ask[T any](ctx context.Context, r *Reader, read func(context.Context, *node) (T, error)) (T, error) {
 	value, place, err := race(ctx, r, r.candidates(), int(r.favourite.Load()), read)
 	r.favourite.Store(int32(place))
+	if voters := r.otherVoters(err); len(voters) > 0 {
+		value, _, votersErr := race(ctx, r, voters, 0, read)
+		if settled(votersErr) {
+			return value, votersErr
+		}
+		err = errors.Join(err, votersErr)
+	}
 	return value, err
+}
+
+// otherVoters lists the voters that are left to ask when the reader's own nodes have failed for lack of old entries.
+func (r *Reader) otherVoters(failure error) []string {
+	if !errors.Is(failure, ErrPruned) {
+		return nil
+	}
+	own := r.candidates()
+	return slices.DeleteFunc(r.voters(), func(address string) bool { return slices.Contains(own, address) })
 }
 
 // race asks the nodes in turn from the one at start, each when the one before has failed or is slow.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"tally/internal/api/gen/tallyv1"
@@ -43,14 +44,18 @@ type Batch struct {
 func (r *Reader) Tail(ctx context.Context, query TailQuery) iter.Seq2[Batch, error] {
 	return func(yield func(Batch, error) bool) {
 		t := &tail{Reader: r, query: query, yield: yield, worked: time.Now()}
+		var voters []string
 		for place := int(r.favourite.Load()); !t.finished(); place++ {
-			addresses := r.candidates()
+			addresses := slices.Concat(r.candidates(), voters)
 			n := r.node(addresses[place%len(addresses)])
 			err := t.follow(ctx, n)
 			if t.finished() {
 				return
 			}
 			err = explain(ctx, n.address, err)
+			if voters == nil {
+				voters = r.otherVoters(err)
+			}
 			lied := errors.Is(err, ErrUnverified) && len(addresses) == 1 // and there is nobody else to ask
 			if settled(err) || lied || time.Since(t.worked) > tailPatience || !wait.Sleep(ctx, 5*minRedial) {
 				yield(Batch{}, err)

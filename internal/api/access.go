@@ -100,12 +100,15 @@ func (r reading) record(index uint64) (store.Record, error) {
 }
 
 // failure gives an error of the layers below its code. What is not the caller's fault is
-// unavailable, since another node may be able to answer.
+// unavailable, or out of range if this node lacks the old entries. Another node may be able to answer either.
 func failure(err error) error {
 	code := connect.CodeUnavailable
+	pruned, isPruned := errors.AsType[store.PrunedError](err)
 	switch _, coded := errors.AsType[*connect.Error](err); {
 	case err == nil || coded:
 		return err
+	case isPruned:
+		return connect.Errorf(connect.CodeOutOfRange, "first index %d: %v", pruned.First, err)
 	case errors.Is(err, machine.ErrDenied):
 		code = connect.CodePermissionDenied
 	case errors.Is(err, machine.ErrBadQuery):

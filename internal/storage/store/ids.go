@@ -17,7 +17,8 @@ type Known struct {
 }
 
 // Lookup finds the command or opaque entry that has an id.
-// Not finding it is final only if First is 0: the archive proves what it finds, but not what it lacks.
+// Not finding it means that the whole log was searched; a store that cannot search it all gives ErrPruned.
+// That is final only if First is 0, since the archive proves what it finds but not what it lacks.
 func (s *Store) Lookup(id verify.ID) (index uint64, found bool, err error) {
 	places := idBits(id)
 	index, err = current(s, func(v *view) (index uint64, err error) {

@@ -147,6 +147,15 @@ func (v *view) ahead(index uint64) error {
 	return fmt.Errorf("index %d is %w, which has %d entries", index, ErrAhead, v.size)
 }
 
-func (v *view) pruned(index uint64) error {
-	return fmt.Errorf("index %d is %w, which starts at %d", index, ErrPruned, v.first())
+// PrunedError is ErrPruned with the index of the oldest entry that the store holds.
+type PrunedError struct{ First uint64 }
+
+func (e PrunedError) Error() string {
+	return fmt.Sprintf("the answer needs entries %v, which starts at index %d", ErrPruned, e.First)
+}
+
+func (PrunedError) Unwrap() error { return ErrPruned }
+
+func (v *view) pruned() error {
+	return PrunedError{First: v.first()}
 }

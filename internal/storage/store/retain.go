@@ -125,16 +125,16 @@ func (s archiveSource) Records(from, to uint64, yield func(Record) error) error 
 func (s archiveSource) Seal(size uint64) (archive.Seal, error) {
 	v := s.view.Load()
 	if v.last == nil {
-		return archive.Seal{}, v.pruned(size)
+		return archive.Seal{}, v.pruned()
 	}
 	proof, err := s.ProveConsistency(EntryTree, size, v.size)
 	return archive.Seal{Certificate: v.last.Certificate, Consistency: proof, Handovers: v.handovers}, err
 }
 
-// fromArchive asks the archive about an index before the base, which vouches for the answer.
-func fromArchive[T any](s *Store, v *view, index uint64, ask func(context.Context, *archive.Archive, Anchor) (T, error)) (answer T, err error) {
+// fromArchive asks the archive about entries before the base, which vouches for the answer.
+func fromArchive[T any](s *Store, v *view, ask func(context.Context, *archive.Archive, Anchor) (T, error)) (answer T, err error) {
 	if s.options.Archive == nil {
-		return answer, v.pruned(index)
+		return answer, v.pruned()
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, archiveReadTimeout)
 	defer cancel()
@@ -144,19 +144,19 @@ func fromArchive[T any](s *Store, v *view, index uint64, ask func(context.Contex
 			"Run tally audit on the archive, and put the damaged objects back from a copy. This alarm stands until the node restarts.")
 	}
 	if err != nil {
-		err = fmt.Errorf("%w, and the archive cannot answer: %w", v.pruned(index), err)
+		err = fmt.Errorf("%w, and the archive cannot answer: %w", v.pruned(), err)
 	}
 	return answer, err
 }
 
 func (s *Store) oldSubtree(v *view, tree Tree, level int, n uint64) (verify.Hash, error) {
-	return fromArchive(s, v, n<<level, func(ctx context.Context, a *archive.Archive, base Anchor) (verify.Hash, error) {
+	return fromArchive(s, v, func(ctx context.Context, a *archive.Archive, base Anchor) (verify.Hash, error) {
 		return a.Hash(ctx, base, tree, level, n)
 	})
 }
 
 func (s *Store) oldRecords(v *view, from, to uint64) ([]Record, error) {
-	return fromArchive(s, v, from, func(ctx context.Context, a *archive.Archive, base Anchor) ([]Record, error) {
+	return fromArchive(s, v, func(ctx context.Context, a *archive.Archive, base Anchor) ([]Record, error) {
 		return a.Records(ctx, base, from, int(min(to-from, archiveReadEntries)))
 	})
 }
@@ -176,15 +176,9 @@ func (s *Store) fetchArchived(ctx context.Context, from, to uint64) ([]verify.En
 	return entries, err
 }
 
-// oldLookup takes an archive that has not reached the base yet as not having the id, which is never a final answer.
 func (s *Store) oldLookup(v *view, id verify.ID) (index uint64, found bool, err error) {
-	if s.options.Archive == nil {
-		return 0, false, nil
-	}
-	index, err = fromArchive(s, v, 0, func(ctx context.Context, a *archive.Archive, base Anchor) (index uint64, err error) {
-		if index, found, err = a.Lookup(ctx, base, id); errors.Is(err, archive.ErrMissing) {
-			return 0, nil
-		}
+	index, err = fromArchive(s, v, func(ctx context.Context, a *archive.Archive, base Anchor) (index uint64, err error) {
+		index, found, err = a.Lookup(ctx, base, id)
 		return index, err
 	})
 	return index, found, err

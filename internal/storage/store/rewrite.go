@@ -102,7 +102,7 @@ func (s *Store) replaceResults(v *view, data []byte) error {
 	case r.Done() != nil:
 		return r.Err()
 	case from < v.first():
-		return v.pruned(from)
+		return v.pruned()
 	case from > v.size || uint64(len(results)) > v.size-from:
 		return v.ahead(from + uint64(len(results)))
 	}

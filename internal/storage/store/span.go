@@ -53,7 +53,7 @@ func (s *Store) locate(v *view, from uint64, maxBytes int) (Located, error) {
 	l := Located{Span: Span{First: from}, store: s, view: v}
 	switch {
 	case from < v.first():
-		return l, v.pruned(from)
+		return l, v.pruned()
 	case from > v.size || v.last == nil:
 		return l, v.ahead(from)
 	case from == v.size:

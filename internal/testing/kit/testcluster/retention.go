@@ -1,0 +1,48 @@
+package testcluster
+
+import (
+	"fmt"
+	"sync"
+
+	"tally/client"
+)
+
+// Fill saves that many opaque commands, each with an attachment of a size.
+func (c *Cluster) Fill(count, attachment int) {
+	c.t.Helper()
+	user, err := client.New(c.ClientConfig("admin"))
+	c.must(err)
+	defer user.Close()
+	var (
+		answered sync.WaitGroup
+		once     sync.Once
+		failure  error
+	)
+	ctx, memo := c.Context(), make([]byte, attachment)
+	for range count {
+		answered.Add(1)
+		c.must(user.SubmitAsync(ctx, client.Command{ID: client.NewID(), Opaque: true, Data: []byte("filler"), Attachment: memo}, func(_ client.Receipt, err error) {
+			if err != nil {
+				once.Do(func() { failure = err })
+			}
+			answered.Done()
+		}))
+	}
+	answered.Wait()
+	c.must(failure)
+}
+
+// Prune saves commands until each of the nodes has dropped the entries before an index.
+func (c *Cluster) Prune(index uint64, nodes ...*Node) {
+	c.t.Helper()
+	for _, n := range nodes {
+		c.Await(func() error {
+			first := n.Status().GetStorage().GetFirstIndex()
+			if first >= index {
+				return nil
+			}
+			c.Fill(500, 300)
+			return fmt.Errorf("%s still holds the entries from %d", n.Name, first)
+		})
+	}
+}

@@ -1,0 +1,2 @@
+// Package oldcluster holds only tests: of real clusters that have pruned their logs into an archive.
+package oldcluster
