@@ -61,7 +61,7 @@ func reportOf(t *testing.T, want int, args ...string) (report run.Report) {
 
 func build(t *testing.T, flags ...string) string {
 	binary := filepath.Join(t.TempDir(), "tally")
-	args := append(append([]string{"build", "-buildvcs=false", "-o", binary}, flags...), "tally/cmd/tally")
+	args := append(append([]string{"build", "-buildvcs=false", "-tags=lab", "-o", binary}, flags...), "tally/cmd/tally")
 	if output, err := exec.CommandContext(t.Context(), "go", args...).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}

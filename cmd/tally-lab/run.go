@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tally/internal/testing/lab/packet"
 	"tally/internal/testing/lab/run"
 	"tally/internal/testing/lab/scenario"
 )
@@ -34,6 +36,9 @@ func runCommand() *cobra.Command {
   tally-lab run scenarios/failover.json --logs logs --profiles profiles`,
 		Args: cobra.ExactArgs(1),
 		RunE: withScenario(func(cmd *cobra.Command, sc *scenario.Scenario, _ []string) error {
+			if sc.NeedsPackets() && os.Geteuid() != 0 {
+				return elevated(cmd.Context())
+			}
 			if err := makeWayFor(reportFile); err != nil {
 				return err
 			}
@@ -48,6 +53,18 @@ func runCommand() *cobra.Command {
 	reportFlag(cmd, &reportFile)
 	optionFlags(cmd, &options)
 	return cmd
+}
+
+// elevated hands the run to a copy of this program that may make network namespaces.
+func elevated(ctx context.Context) error {
+	switch status, err := packet.Elevate(ctx); {
+	case err != nil || status == 0:
+		return err
+	case status == 1:
+		return errBroken
+	default:
+		return errors.New("the run could not be carried out")
+	}
 }
 
 func checkCommand() *cobra.Command {

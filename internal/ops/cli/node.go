@@ -1,14 +1,9 @@
 package cli
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"log/slog"
-	"os"
-	"os/signal"
-	"runtime/pprof"
-	"syscall"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -16,7 +11,6 @@ import (
 	"tally/internal/net/pki"
 	"tally/internal/node"
 	"tally/internal/node/config"
-	"tally/internal/testing/lab/tracedisk"
 	"tally/ledger"
 )
 
@@ -43,10 +37,7 @@ func (a *app) learnerCommand() *cobra.Command {
 type nodeOptions struct {
 	path    string
 	verbose bool
-
-	// The lab's switches.
-	noFastPath          bool
-	labDisk, cpuProfile string
+	lab     labSwitches
 }
 
 func (a *app) nodeCommand(role pki.Roles, command *cobra.Command) *cobra.Command {
@@ -55,12 +46,7 @@ func (a *app) nodeCommand(role pki.Roles, command *cobra.Command) *cobra.Command
 	flags.StringVar(&options.path, "config", "", "the node's folder, or its node.json; other flags override that file")
 	flags.BoolVar(&options.verbose, "verbose", false, "log details too")
 	flags.AddFlagSet(settingFlags(role, new(config.Node)))
-	flags.BoolVar(&options.noFastPath, "no-fast-path", false, "decide every slot by randomized rounds")
-	flags.StringVar(&options.labDisk, "lab-disk", "", "let the lab's controller in this folder trace and slow the disk")
-	flags.StringVar(&options.cpuProfile, "cpu-profile", "", "write a CPU profile, from one SIGUSR1 to the next, to this file")
-	for _, name := range []string{"no-fast-path", "lab-disk", "cpu-profile"} {
-		_ = flags.MarkHidden(name)
-	}
+	options.lab.bind(flags)
 	_ = command.MarkFlagRequired("config")
 
 	command.Use, command.Args = role.String()+" --config NODE", cobra.NoArgs
@@ -111,34 +97,15 @@ func override(settings, given *pflag.FlagSet) (err error) {
 	return err
 }
 
-func (a *app) runNode(ctx context.Context, role pki.Roles, settings config.Node, options nodeOptions) (err error) {
+func (a *app) runNode(ctx context.Context, role pki.Roles, settings config.Node, options nodeOptions) error {
 	c := node.Config{
 		Settings: settings, Role: role, MachineName: ledger.Name, Machine: ledger.Factory,
-		Logger: a.logger(options.verbose), NoFastPath: options.noFastPath,
+		Logger: a.logger(options.verbose),
 	}
-	if options.labDisk != "" {
-		if c.FS, err = tracedisk.Open(options.labDisk); err != nil {
-			return err
-		}
-	}
-	if options.cpuProfile != "" {
-		go profileOnSignal(options.cpuProfile, c.Logger)
+	if err := options.lab.apply(&c); err != nil {
+		return err
 	}
 	return node.Run(ctx, c)
-}
-
-// profileOnSignal profiles from one SIGUSR1 to the next, so that the lab can leave out start-up and its checks.
-func profileOnSignal(path string, logger *slog.Logger) {
-	signals := make(chan os.Signal, 2)
-	signal.Notify(signals, syscall.SIGUSR1)
-	<-signals
-	var profile bytes.Buffer
-	err := pprof.StartCPUProfile(&profile)
-	<-signals
-	pprof.StopCPUProfile()
-	if err = errors.Join(err, os.WriteFile(path, profile.Bytes(), 0o600)); err != nil {
-		logger.Warn("no CPU profile was written", "error", err)
-	}
 }
 
 func (a *app) logger(verbose bool) *slog.Logger {

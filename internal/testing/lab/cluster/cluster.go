@@ -76,16 +76,23 @@ func Start(cfg Config) (*Cluster, error) {
 	if c.payer, err = loadUser(cfg.Site, payer); err != nil {
 		return c, err
 	}
-	if c.Network, err = network.New(cfg.Scenario.Network); err != nil {
+	if c.Network, err = network.For(cfg.Scenario); err != nil {
 		return c, err
 	}
+	c.admin.Dial = c.Network.DialOperator
 	c.Genesis, c.operator = c.admin.Genesis, operator.New(c.admin.Transport(nil), c.admin.Genesis, nil, nil)
 	for _, region := range scenario.Regions {
 		c.clients[region] = &network.Host{Name: "clients-" + string(region)}
-		c.Network.Place(c.clients[region], region)
+		if err := c.Network.Add(c.clients[region], region); err != nil {
+			return c, err
+		}
 	}
 	for _, member := range cfg.Layout.Members {
-		c.Nodes = append(c.Nodes, c.newNode(member))
+		node := c.newNode(member)
+		c.Nodes = append(c.Nodes, node)
+		if err := c.Network.Add(node.Host, member.Region); err != nil {
+			return c, err
+		}
 	}
 	voters := len(c.Nodes) - cfg.Scenario.AllLearners()
 	c.Voters, c.Learners = c.Nodes[:voters], c.Nodes[voters:]

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 
+	"tally/internal/testing/lab/network"
 	"tally/internal/testing/lab/scenario"
 )
 
@@ -71,7 +73,15 @@ func members(sc *scenario.Scenario) []Member {
 }
 
 // OnOneMachine lays a scenario out on a loopback address that no other lab uses until the claim is closed.
+// With real packets, the run's addresses are its own.
 func OnOneMachine(ctx context.Context, sc *scenario.Scenario) (_ Layout, claim io.Closer, err error) {
+	if sc.NeedsPackets() {
+		layout := Layout{Members: members(sc), Machines: 1, Clients: []int{0}}
+		for i := range layout.Members {
+			layout.Members[i].Address = network.NodeAddress(i, firstPort)
+		}
+		return layout, io.NopCloser(nil), nil
+	}
 	for range 10 {
 		ip := net.IPv4(127, byte(1+rand.IntN(250)), byte(rand.IntN(256)), 1).String()
 		listen := func(port int) (net.Listener, error) {
@@ -96,6 +106,9 @@ func OnOneMachine(ctx context.Context, sc *scenario.Scenario) (_ Layout, claim i
 
 // OnHosts deals a scenario's nodes out in turn to the hosts that take their role.
 func OnHosts(sc *scenario.Scenario, hosts []Host) (Layout, error) {
+	if sc.NeedsPackets() {
+		return Layout{}, errors.New("the lab makes real packets on one machine only: across machines, set loss and caps on their own links")
+	}
 	byRole := map[Role][]int{}
 	for machine, host := range hosts {
 		for _, role := range host.Roles {

@@ -55,7 +55,6 @@ func (c *Cluster) newNode(member Member) *Node {
 	} else if member.Role == Learner {
 		n.Host.Mbit = spec.LearnerMbit
 	}
-	c.Network.Place(n.Host, member.Region)
 	return n
 }
 
@@ -81,7 +80,7 @@ func (n *Node) launch() error {
 		return err
 	}
 	n.service = &process.Service{
-		Program: c.Program, Log: filepath.Join(c.Logs, n.Name+".log"), Env: []string{"GORACE=halt_on_error=1"},
+		Program: c.Program, Start: n.Host.Start, Log: filepath.Join(c.Logs, n.Name+".log"), Env: []string{"GORACE=halt_on_error=1"},
 		Crashed: func(err error) {
 			n.crashed.Store(true)
 			c.Crashed(n, err)
@@ -113,8 +112,10 @@ func (n *Node) writeSettings() error {
 	if host, port, _ := net.SplitHostPort(n.Address); net.ParseIP(host) == nil && host != "localhost" {
 		settings.Listen = ":" + port // a machine's own name may stand for its loopback address
 	}
-	if settings.Proxy, err = c.Network.Proxy(n.Host); err != nil {
-		return err
+	if !c.Network.HasPackets() {
+		if settings.Proxy, err = c.Network.Proxy(n.Host); err != nil {
+			return err
+		}
 	}
 	settings.MarkDir, settings.Thin = filepath.Join(c.Workspace.MemoryDir, n.Name), n.Thin
 	if settings.Retain = config.Size(c.Scenario.Retain); settings.Retain > 0 {
@@ -141,7 +142,10 @@ func (n *Node) arguments() ([]string, error) {
 		args = append(args, "--no-fast-path")
 	}
 	n.disk = tracedisk.Control{Dir: filepath.Join(n.dir, "disk"), Traced: n.mayMeet(scenario.PowerCut)}
-	if n.disk.Traced || n.mayMeet(scenario.SlowDisk) {
+	if n.Role != Learner {
+		n.disk.MiBPerSecond = c.Scenario.VoterDiskMiB
+	}
+	if n.disk.Traced || n.disk.MiBPerSecond > 0 || n.mayMeet(scenario.SlowDisk) {
 		args = append(args, "--lab-disk", n.disk.Dir)
 	}
 	if c.Profiles != "" && (n.Role != Learner || n == Local(c.Learners)[0]) {

@@ -13,12 +13,17 @@ import (
 	"tally/internal/testing/lab/scenario"
 )
 
+// operate runs a tally command as an operator who reaches every node.
+func (c *Cluster) operate(ctx context.Context, args ...string) ([]byte, error) {
+	return process.Starter(c.Network.StartOperator).Output(ctx, c.Program, args...)
+}
+
 // Backup runs "tally backup" on a node, into a new folder.
 func (n *Node) Backup(ctx context.Context, to string) error {
 	if err := os.RemoveAll(to); err != nil { // what an earlier attempt left
 		return err
 	}
-	_, err := process.Output(ctx, n.cluster.Program, "backup", to, "--config", n.dir)
+	_, err := n.cluster.operate(ctx, "backup", to, "--config", n.dir)
 	return err
 }
 
@@ -26,7 +31,7 @@ func (n *Node) Backup(ctx context.Context, to string) error {
 func (n *Node) Restore(ctx context.Context, backup string) error {
 	n.folder.Lock()
 	defer n.folder.Unlock()
-	if _, err := process.Output(ctx, n.cluster.Program, "restore", backup, "--config", n.dir, "--overwrite", "--risk-data-loss"); err != nil {
+	if _, err := n.cluster.operate(ctx, "restore", backup, "--config", n.dir, "--overwrite", "--risk-data-loss"); err != nil {
 		return err
 	}
 	return n.disk.Reset()
@@ -34,7 +39,7 @@ func (n *Node) Restore(ctx context.Context, backup string) error {
 
 // TakeSeat runs "tally replace" for a spare, and returns the index of the membership entry.
 func (n *Node) TakeSeat(ctx context.Context, seat scenario.Region) (uint64, error) {
-	output, err := process.Output(ctx, n.cluster.Program, "replace", string(seat), "--with", n.Address,
+	output, err := n.cluster.operate(ctx, "replace", string(seat), "--with", n.Address,
 		"--connection", site.UserDir(n.cluster.Site, site.Admin), "--json")
 	if err != nil {
 		if index, retired := n.retiredSeating(ctx); retired {

@@ -19,6 +19,18 @@ func (p *player) disturbLinks(ctx context.Context, e *play) {
 	p.awaitRecovery(ctx, e)
 }
 
+func (p *player) stall(ctx context.Context, e *play) {
+	ends := p.holders(e.targets)
+	for _, node := range ends {
+		p.hit(e, node, p.SeatOf(node))
+	}
+	lift := p.Network.Stall(ends[0].Host, ends[1].Host)
+	p.lasts(e, p.began(e))
+	lift()
+	p.ended(e)
+	p.awaitRecovery(ctx, e)
+}
+
 // linksOf picks the links that an event acts on, and notes the nodes at their ends.
 // A region is cut off or slowed as one: its clients still reach its voter.
 func (p *player) linksOf(e *play) func(from, to *network.Host) bool {

@@ -110,6 +110,8 @@ func (p *player) prepare(e *play) func(context.Context) {
 	switch e.Do {
 	case scenario.Isolate, scenario.Cut, scenario.Slow:
 		act = p.disturbLinks
+	case scenario.Stall:
+		act = p.stall
 	case scenario.Hold:
 		act = p.hold
 	case scenario.Replace:

@@ -46,6 +46,9 @@ func (p *player) headStart(t scenario.Target) time.Duration {
 func (p *player) resolve(ctx context.Context, e *play) targets {
 	switch {
 	case len(e.Between) > 0:
+		if e.Do == scenario.Stall {
+			p.Survey(ctx) // a swap may have changed who holds the seats
+		}
 		return targets{seats: e.Between}
 	case e.Target.Kind == scenario.LearnerShare:
 		return targets{learners: p.share(e)}

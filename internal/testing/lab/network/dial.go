@@ -16,6 +16,9 @@ type DialFunc = func(ctx context.Context, network, address string) (net.Conn, er
 // Dialer connects a client inside this process as the given host.
 func (n *Network) Dialer(from *Host) DialFunc {
 	return func(ctx context.Context, _, address string) (net.Conn, error) {
+		if to := n.hostAt(address); n.packets != nil && to != nil && to.Region() != from.Region() {
+			return from.namespace.Dial(ctx, tcp.Dialer(), "tcp", address)
+		}
 		to, far, err := n.connect(ctx, from, address)
 		if err != nil {
 			return nil, err
@@ -26,13 +29,26 @@ func (n *Network) Dialer(from *Host) DialFunc {
 
 // Beside connects a reader that sits beside a host: no delay, cap or fault comes between them.
 func Beside(host *Host) DialFunc {
-	return func(ctx context.Context, network, _ string) (net.Conn, error) {
-		conn, err := tcp.Dialer().DialContext(ctx, network, host.Address)
+	return func(ctx context.Context, _, _ string) (net.Conn, error) {
+		conn, err := host.dialBeside(ctx, host.Address)
 		if err != nil {
 			return nil, err
 		}
 		return countedConn{conn, host}, nil
 	}
+}
+
+// DialOperator connects to any host with no delay, cap or fault.
+func (n *Network) DialOperator(ctx context.Context, _, address string) (net.Conn, error) {
+	to := n.hostAt(address)
+	if to == nil {
+		return nil, errNoHost(address)
+	}
+	return to.dialBeside(ctx, address)
+}
+
+func errNoHost(address string) error {
+	return fmt.Errorf("dial %s: no host of this run has that address", address)
 }
 
 type countedConn struct {
@@ -50,7 +66,7 @@ func (c countedConn) Read(p []byte) (int, error) {
 func (n *Network) connect(ctx context.Context, from *Host, address string) (*Host, net.Conn, error) {
 	to := n.hostAt(address)
 	if to == nil {
-		return nil, nil, fmt.Errorf("dial %s: no host of this run has that address", address)
+		return nil, nil, errNoHost(address)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -58,7 +74,7 @@ func (n *Network) connect(ctx context.Context, from *Host, address string) (*Hos
 	if err := cmp.Or(n.cross(ctx, from, to), n.cross(ctx, to, from)); err != nil {
 		return nil, nil, &net.OpError{Op: "dial", Net: "tcp", Err: err}
 	}
-	far, err := tcp.Dialer().DialContext(ctx, "tcp", address)
+	far, err := to.dialBeside(ctx, address)
 	return to, far, err
 }
 

@@ -14,6 +14,8 @@ type Lateness struct {
 	P99        float64 `json:"p99"`
 	P999       float64 `json:"p999"`
 	Max        float64 `json:"max"`
+	// Unplanned counts, since the start, the real packets' frames that the network itself could not carry.
+	Unplanned uint64 `json:"unplanned_drops,omitempty"`
 }
 
 // histogram counts microseconds in buckets that grow by bucketRatio. It takes no lock,
@@ -44,5 +46,9 @@ func (n *Network) TakeLateness() Lateness {
 		}
 		return 0
 	}
-	return Lateness{Deliveries: total, P50: quantile(0.5), P99: quantile(0.99), P999: quantile(0.999), Max: quantile(1)}
+	late := Lateness{Deliveries: total, P50: quantile(0.5), P99: quantile(0.99), P999: quantile(0.999), Max: quantile(1)}
+	if n.packets != nil {
+		late.Unplanned = n.packets.Unplanned()
+	}
+	return late
 }

@@ -32,7 +32,7 @@ var slabs = sync.Pool{New: func() any { return new(slab) }}
 type readMemory struct {
 	current []byte
 	used    int
-	spent   *slab // for the next packet
+	spent   *slab // for the next piece
 }
 
 // room returns memory for the next read. If the line is empty, nothing refers to any of it.
@@ -49,15 +49,15 @@ func (m *readMemory) room(empty bool) []byte {
 	return m.current[m.used:]
 }
 
-// packet is what one read returned. With no data it stands for the end of the stream.
-type packet struct {
+// piece is what one read returned. With no data it stands for the end of the stream.
+type piece struct {
 	data []byte
 	due  time.Duration
-	// spent is a slab that nothing refers to once the packets before this one are delivered.
+	// spent is a slab that nothing refers to once the pieces before this one are delivered.
 	spent *slab
 }
 
-// line carries one direction of a connection. One goroutine reads and stamps packets, another delivers them.
+// line carries one direction of a connection. One goroutine reads and stamps pieces, another delivers them.
 type line struct {
 	network  *Network
 	from, to *Host
@@ -67,7 +67,7 @@ type line struct {
 	finished func()
 
 	mu      sync.Mutex
-	queue   []packet
+	queue   []piece
 	held    int // bytes queued or being written
 	arrived chan struct{}
 	drained chan struct{}
@@ -142,7 +142,7 @@ func (l *line) read(ctx context.Context) {
 		if l.capped() {
 			sent = max(l.from.up.occupy(now, n, l.from.Mbit), l.to.down.occupy(now, n, l.to.Mbit))
 		}
-		l.enqueue(packet{data: room[:n], due: sent + view.transit(), spent: memory.spent})
+		l.enqueue(piece{data: room[:n], due: sent + view.transit(), spent: memory.spent})
 		memory.spent = nil
 		if n == 0 || sleeper.sleepUntil(ctx, sent-capBacklog) != nil || l.awaitRoom(ctx, view) != nil {
 			return
@@ -156,7 +156,7 @@ func (l *line) holding() int {
 	return l.held
 }
 
-func (l *line) enqueue(p packet) {
+func (l *line) enqueue(p piece) {
 	l.mu.Lock()
 	l.queue = append(l.queue, p)
 	l.held += len(p.data)
@@ -181,14 +181,14 @@ func (l *line) awaitRoom(ctx context.Context, view link) error {
 func (l *line) deliver(ctx context.Context) {
 	var (
 		view    link
-		batch   []packet
+		batch   []piece
 		buffers net.Buffers
 		free    time.Duration // lateness before this time is the receiver's or a fault's doing
 		clock   = l.network.clock
 		sleeper = clock.newSleeper()
 	)
 	for {
-		due, err := l.awaitPacket(ctx)
+		due, err := l.awaitPiece(ctx)
 		if err != nil || sleeper.sleepUntil(ctx, due) != nil {
 			return
 		}
@@ -217,8 +217,8 @@ func (l *line) deliver(ctx context.Context) {
 	}
 }
 
-// awaitPacket returns when the first packet in the queue is due.
-func (l *line) awaitPacket(ctx context.Context) (time.Duration, error) {
+// awaitPiece returns when the first piece in the queue is due.
+func (l *line) awaitPiece(ctx context.Context) (time.Duration, error) {
 	for {
 		l.mu.Lock()
 		queue := l.queue
@@ -234,19 +234,19 @@ func (l *line) awaitPacket(ctx context.Context) (time.Duration, error) {
 	}
 }
 
-// takeDue stops at the first packet that is not due, so jitter never reorders the stream.
-func (l *line) takeDue(batch []packet, now time.Duration) []packet {
+// takeDue stops at the first piece that is not due, so jitter never reorders the stream.
+func (l *line) takeDue(batch []piece, now time.Duration) []piece {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for len(l.queue) > 0 && l.queue[0].due <= now {
 		batch = append(batch, l.queue[0])
-		l.queue[0] = packet{}
+		l.queue[0] = piece{}
 		l.queue = l.queue[1:]
 	}
 	return batch
 }
 
-func (l *line) release(delivered []packet) {
+func (l *line) release(delivered []piece) {
 	bytes := 0
 	for _, p := range delivered {
 		bytes += len(p.data)

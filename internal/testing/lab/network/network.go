@@ -1,10 +1,14 @@
-// Package network puts delay, caps and silent drops between real processes.
+// Package network puts delay, caps and silent drops between real processes, in one of two ways.
 //
-// Every connection is relayed by the end that dials it: a node through its own SOCKS5
-// proxy, a client through an in-process dialer. Bytes arrive whole, in order and never
-// early. A drop is what a TCP user sees of lost packets: nothing arrives, not even a close,
-// the sender's buffers fill, and the stream carries on if the link heals. Only addresses
-// that were added as hosts can be reached. The package needs Linux, for timerfd.
+// By default it relays streams. Every connection is relayed by the end that dials it: a node through its own
+// SOCKS5 proxy, a client through an in-process dialer. Bytes arrive whole, in order and never early. A drop is
+// what a TCP user sees of lost packets: nothing arrives, not even a close, the sender's buffers fill, and the
+// stream carries on if the link heals.
+//
+// A scenario that needs real packets gets a network namespace for each host, from package packet. Only a
+// client's connection within its own region, which loses nothing, is then still a stream.
+//
+// Only addresses that were added as hosts can be reached. The package needs Linux.
 package network
 
 import (
@@ -15,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tally/internal/testing/lab/packet"
 	"tally/internal/testing/lab/scenario"
 )
 
@@ -29,6 +34,10 @@ type Host struct {
 	region   atomic.Value // scenario.Region
 	sent     atomic.Int64
 	up, down wire
+
+	// These are set only with real packets.
+	namespace        *packet.Host
+	uplink, downlink *packet.Cap
 }
 
 // Region is where the host is. It is empty for a learner, which is equally far from everyone.
@@ -37,8 +46,13 @@ func (h *Host) Region() scenario.Region {
 	return region
 }
 
-// BytesSent counts what a node has sent over the connections that were dialled through this network.
-func (h *Host) BytesSent() int64 { return h.sent.Load() }
+// BytesSent counts what a node has sent through this network, with the headers of real packets.
+func (h *Host) BytesSent() int64 {
+	if h.namespace == nil {
+		return h.sent.Load()
+	}
+	return h.sent.Load() + h.namespace.BytesSent()
+}
 
 // Fault delays or drops the traffic on the directed links that it matches.
 type Fault struct {
@@ -57,6 +71,7 @@ type conditions struct {
 type Network struct {
 	spec     scenario.Network
 	clock    *clock
+	packets  *packets // nil if it relays streams
 	lateness histogram
 	current  atomic.Pointer[conditions]
 	ctx      context.Context // ends at Close
@@ -66,7 +81,7 @@ type Network struct {
 	byAddress map[string]*Host
 }
 
-// New starts a network with the given round trips and no hosts.
+// New starts a network of streams with the given round trips and no hosts.
 func New(spec scenario.Network) (*Network, error) {
 	clock, err := newClock()
 	if err != nil {
@@ -78,10 +93,35 @@ func New(spec scenario.Network) (*Network, error) {
 	return n, nil
 }
 
+// For starts the kind of network that a scenario needs.
+func For(sc *scenario.Scenario) (*Network, error) {
+	n, err := New(sc.Network)
+	if err != nil || !sc.NeedsPackets() {
+		return n, err
+	}
+	if err := n.startPackets(sc); err != nil {
+		n.Close()
+		return nil, err
+	}
+	return n, nil
+}
+
 // Close ends every proxy and connection.
 func (n *Network) Close() {
 	n.stop()
 	n.clock.close()
+	if n.packets != nil {
+		n.packets.Close()
+	}
+}
+
+// Add places a new host, and with real packets gives it a namespace.
+func (n *Network) Add(host *Host, region scenario.Region) error {
+	n.Place(host, region)
+	if n.packets == nil {
+		return nil
+	}
+	return n.packets.attach(host, n.spec)
 }
 
 // Place adds a host in a region, or moves it there.
@@ -111,6 +151,9 @@ func (n *Network) change(edit func([]*Fault) []*Fault) {
 	old := n.current.Load()
 	n.current.Store(&conditions{faults: edit(slices.Clone(old.faults)), replaced: make(chan struct{})})
 	close(old.replaced)
+	if n.packets != nil {
+		n.packets.Changed()
+	}
 }
 
 func (n *Network) hostAt(address string) *Host {

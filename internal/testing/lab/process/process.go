@@ -7,6 +7,7 @@
 package process
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -32,16 +33,22 @@ func Command(ctx context.Context, program string, args ...string) *exec.Cmd {
 	return cmd
 }
 
+// Starter starts a command, perhaps in another network namespace. [exec.Cmd.Start] is one.
+type Starter func(*exec.Cmd) error
+
 // Output runs a command to its end. An error includes what the command said on standard error.
-func Output(ctx context.Context, program string, args ...string) ([]byte, error) {
-	var complaint strings.Builder
+func (start Starter) Output(ctx context.Context, program string, args ...string) ([]byte, error) {
+	var output, complaint bytes.Buffer
 	cmd := Command(ctx, program, args...)
-	cmd.Stderr = &complaint
-	output, err := cmd.Output()
-	if err != nil {
-		return output, fmt.Errorf("%s %s: %w: %s", program, args[0], err, strings.TrimSpace(complaint.String()))
+	cmd.Stdout, cmd.Stderr = &output, &complaint
+	err := start(cmd)
+	if err == nil {
+		err = cmd.Wait()
 	}
-	return output, nil
+	if err != nil {
+		return output.Bytes(), fmt.Errorf("%s %s: %w: %s", program, args[0], err, bytes.TrimSpace(complaint.Bytes()))
+	}
+	return output.Bytes(), nil
 }
 
 // Service is a program that the lab starts, stops and pauses. It begins held down once.
@@ -50,6 +57,8 @@ type Service struct {
 	Args    []string
 	Env     []string // on top of the lab's own
 	Nice    int
+	// Start starts each run; nil starts it here.
+	Start Starter
 	// Log is the file that the output of every run is appended to.
 	Log string
 	// Crashed is told of an exit that the lab did not ask for.
@@ -84,7 +93,11 @@ func (s *Service) Release() error {
 	defer log.Close()
 	cmd := Command(context.Background(), s.Program, s.Args...)
 	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), s.Env...), log, log
-	if err := cmd.Start(); err != nil {
+	start := s.Start
+	if start == nil {
+		start = (*exec.Cmd).Start
+	}
+	if err := start(cmd); err != nil {
 		return fmt.Errorf("start %s: %w", s.Program, err)
 	}
 	c := &child{Process: cmd.Process, exited: make(chan struct{}), stopping: make(chan struct{})}

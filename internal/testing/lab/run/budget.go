@@ -69,6 +69,6 @@ func (m *machine) limitThreads() (restore func()) {
 	eachStep(m.sc, func(perSecond float64, _ time.Duration) { peak = max(peak, perSecond) })
 	needed := 10 + int((peak+m.sc.Reads.PerSecond)/16_000) + m.sc.Load.Clients/500 + len(cluster.Local(m.cluster.Learners))/50
 	needed += m.sc.Load.Burst.Size / 1000
-	runtime.GOMAXPROCS(min(needed, runtime.GOMAXPROCS(0)))
+	runtime.GOMAXPROCS(min(needed, runtime.GOMAXPROCS(0)) + m.cluster.Network.Threads())
 	return runtime.SetDefaultGOMAXPROCS
 }

@@ -3,7 +3,6 @@ package run
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -194,30 +193,4 @@ func (m *machine) underLoad(ctx context.Context, workload *load.Workload, own *R
 		group.Go(func() error { return m.profile(ctx, own.Start) })
 	}
 	return group.Wait()
-}
-
-// findTally returns the absolute path of the binary to run.
-func (m *machine) findTally(ctx context.Context) (string, error) {
-	if m.Tally != "" && m.Race {
-		return "", errors.New("--race builds tally, so it cannot be used with --tally")
-	} else if m.Tally != "" {
-		return filepath.Abs(m.Tally)
-	}
-	if self, err := os.Executable(); err == nil && !m.Race {
-		beside := filepath.Join(filepath.Dir(self), "tally")
-		if info, err := os.Stat(beside); err == nil && info.Mode().IsRegular() {
-			m.say("using %s", beside)
-			return beside, nil
-		}
-	}
-	m.say("building tally")
-	built := filepath.Join(m.workspace.Dir, "tally")
-	build := process.Command(ctx, "go", "build", "-buildvcs=false", fmt.Sprint("-race=", m.Race), "-o", built, "tally/cmd/tally")
-	if m.Race {
-		build.Env = append(os.Environ(), "CGO_ENABLED=1")
-	}
-	if output, err := build.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build tally (run the lab inside the source tree, or name a binary with --tally): %w\n%s", err, output)
-	}
-	return built, nil
 }

@@ -139,6 +139,9 @@ func (r *Report) Print(w io.Writer) error {
 	var text strings.Builder
 	fmt.Fprintf(&text, "\nThe lab used %.1f CPU s. Its network was late by %.2f ms at p50 and %.2f ms at p99.\n",
 		r.Lab.CPUSeconds, r.Lateness.P50, r.Lateness.P99)
+	if r.Lateness.Unplanned > 0 {
+		fmt.Fprintf(&text, "Its network could not carry %d frames, so distrust these figures.\n", r.Lateness.Unplanned)
+	}
 	if n := len(r.Leaders); n > 0 {
 		fmt.Fprintf(&text, "Seat %s led at the end, after %d changes of term.\n", r.Leaders[n-1].Seat, r.Leaders[n-1].Term-r.Leaders[0].Term)
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"tally/verify"
@@ -49,6 +48,7 @@ func (s *Scenario) check() error {
 	return cmp.Or(
 		within("learners", s.Learners, 0, maxLearners),
 		within("thin_learners", s.ThinLearners, 0, maxLearners),
+		within("voter_disk_mib", s.VoterDiskMiB, 0, 1e6),
 		s.Network.check(), s.Load.check(), s.Reads.check(), s.checkEvents())
 }
 
@@ -64,22 +64,6 @@ func checkWeights(field string, weights ...float64) error {
 		return fmt.Errorf("%s needs weights from 0 to 1e12, not all zero", field)
 	}
 	return nil
-}
-
-func (n Network) check() error {
-	for link := range n.RTT {
-		x, y, _ := strings.Cut(link, "-")
-		if Region(x).Index() < 0 || Region(y).Index() < 0 || x == y {
-			return fmt.Errorf("network.rtt has the unknown link %q: use a-b, a-c and b-c", link)
-		}
-		if _, twice := n.RTT[y+"-"+x]; twice {
-			return fmt.Errorf("network.rtt gives the link %q twice", link)
-		}
-	}
-	if len(n.RTT) != 0 && len(n.RTT) != 3 {
-		return errors.New("network.rtt needs all three of a-b, a-c and b-c")
-	}
-	return cmp.Or(within("network.learner_mbit", n.LearnerMbit, 0, 1e6), within("network.thin_learner_mbit", n.ThinLearnerMbit, 0, 1e6))
 }
 
 func (t Traffic) check() error {

@@ -19,6 +19,7 @@ const (
 	Isolate  Action = "isolate"
 	Cut      Action = "cut"
 	Slow     Action = "slow"
+	Stall    Action = "stall"
 	SlowDisk Action = "slow_disk"
 	Backup   Action = "backup"
 	Restore  Action = "restore"
@@ -43,7 +44,7 @@ type Event struct {
 	// For is how long the fault lasts, or the downtime of an action that restarts a node.
 	// A pause or a fault of the network or disk that has none lasts until the load ends.
 	For Duration `json:"for,omitempty"`
-	// Between names the two regions of a cut, or of a slow that affects only their link.
+	// Between names the two regions of a cut or a stall, or of a slow that affects only their link.
 	Between []Region `json:"between,omitempty"`
 	OneWay  bool     `json:"one_way,omitempty"`
 	Delay   Duration `json:"delay,omitempty"`
@@ -99,6 +100,7 @@ var actionFields = map[Action]struct{ must, may []string }{
 	Isolate:  {[]string{"target"}, []string{"for"}},
 	Cut:      {[]string{"between"}, []string{"for", "one_way", "target"}},
 	Slow:     {[]string{"delay"}, []string{"for", "target", "between", "one_way"}},
+	Stall:    {[]string{"between", "for"}, nil},
 	SlowDisk: {[]string{"target", "delay"}, []string{"for"}},
 	Backup:   {[]string{"target", "name"}, []string{"for"}},
 	Restore:  {[]string{"target", "name"}, []string{"for"}},
@@ -154,4 +156,9 @@ func (e Event) check(s *Scenario) error {
 		return fmt.Errorf("replace acts on voters, not on %s", e.Target)
 	}
 	return nil
+}
+
+// NeedsLabBuild reports whether the scenario reaches inside a node, which a released binary does not allow.
+func (s *Scenario) NeedsLabBuild() bool {
+	return s.VoterDiskMiB > 0 || slices.ContainsFunc(s.Events, func(e Event) bool { return e.Do == PowerCut || e.Do == SlowDisk })
 }

@@ -6,8 +6,6 @@
 // carried out. The package does no I/O beyond reading the file.
 package scenario
 
-import "time"
-
 // Scenario is one run of the lab. Event and rate times count from the start of load.
 type Scenario struct {
 	Name        string   `json:"name"`
@@ -22,9 +20,11 @@ type Scenario struct {
 	Learners     int      `json:"learners"`
 	ThinLearners int      `json:"thin_learners,omitempty"`
 	// Retain is how much log each node keeps; zero keeps everything.
-	Retain Size    `json:"retain,omitempty"`
-	Load   Traffic `json:"load"`
-	Reads  Reads   `json:"reads"`
+	Retain Size `json:"retain,omitempty"`
+	// VoterDiskMiB caps the MiB that each voter's disk takes in a second; zero is no cap.
+	VoterDiskMiB float64 `json:"voter_disk_mib,omitempty"`
+	Load         Traffic `json:"load"`
+	Reads        Reads   `json:"reads"`
 	// Events are as written. Timeline gives them in order with repeats spelt out.
 	Events []Event `json:"events"`
 }
@@ -46,28 +46,6 @@ func (r Region) Index() int {
 		}
 	}
 	return -1
-}
-
-// Network gives the delays between places and the caps on learners' links.
-type Network struct {
-	// RTT holds the round trips "a-b", "a-c" and "b-c"; see Between.
-	RTT map[string]Duration `json:"rtt"`
-	// Jitter is the most that is added at random to a round trip.
-	Jitter Duration `json:"jitter"`
-	// LearnerRTT is the round trip between a learner and any other node.
-	LearnerRTT Duration `json:"learner_rtt"`
-	// LearnerMbit caps each learner's link, each way; zero is no cap.
-	LearnerMbit float64 `json:"learner_mbit,omitempty"`
-	// ThinLearnerMbit replaces LearnerMbit for thin learners when it is set.
-	ThinLearnerMbit float64 `json:"thin_learner_mbit,omitempty"`
-}
-
-// Between is the round trip between two regions, zero within one.
-func (n Network) Between(x, y Region) time.Duration {
-	if rtt, ok := n.RTT[string(x+"-"+y)]; ok {
-		return rtt.D()
-	}
-	return n.RTT[string(y+"-"+x)].D()
 }
 
 // Arrivals is how send times are spread.

@@ -20,13 +20,18 @@ type Control struct {
 	Dir string
 	// Traced is whether the power may be cut. Without it the node's writes cost nothing extra.
 	Traced bool
+	// MiBPerSecond caps what the disk takes; zero is no cap.
+	MiBPerSecond float64
 }
 
 // Reset prepares the folder, and takes everything now in the data folder to be synced.
 // The node must be down.
 func (c Control) Reset() error {
-	if !c.Traced {
-		return os.MkdirAll(c.Dir, 0o700)
+	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
+		return err
+	}
+	if err := os.WriteFile(filepath.Join(c.Dir, rateFile), fmt.Append(nil, c.MiBPerSecond), 0o600); err != nil || !c.Traced {
+		return err
 	}
 	trace := filepath.Join(c.Dir, traceFolder)
 	return errors.Join(os.RemoveAll(trace), os.MkdirAll(trace, 0o700))

@@ -40,6 +40,7 @@ func (f *file) Close() error {
 }
 
 func (f *file) WriteAt(p []byte, offset int64) (int, error) {
+	f.fs.platter.take(len(p))
 	if f.view == nil || len(p) == 0 {
 		return f.File.WriteAt(p, offset)
 	}

@@ -22,6 +22,7 @@ type FS struct {
 	control string
 	trace   *os.File // nil if the power will not be cut
 	auditor syncAuditor
+	platter *platter
 	stashed atomic.Int64
 
 	mu      sync.Mutex
@@ -33,10 +34,11 @@ type FS struct {
 func Open(control string) (*FS, error) { return open(disk.NewShedding(), control) }
 
 func open(inner disk.FS, control string) (*FS, error) {
-	if _, err := os.Stat(control); err != nil {
+	platter, err := openPlatter(control)
+	if err != nil {
 		return nil, fmt.Errorf("open the lab's disk control: %w", err)
 	}
-	t := &FS{FS: inner, control: control, stashes: map[string][]change{}}
+	t := &FS{FS: inner, control: control, platter: platter, stashes: map[string][]change{}}
 	dir := filepath.Join(control, traceFolder)
 	runs, err := filepath.Glob(filepath.Join(dir, runPattern))
 	if err != nil {
@@ -77,7 +79,8 @@ func (t *FS) beginSync() int64 {
 	t.mu.Unlock()
 	// A link's target changes atomically and is read with one system call.
 	text, _ := os.Readlink(filepath.Join(t.control, syncDelayFile))
-	if delay, err := time.ParseDuration(text); err == nil {
+	delay, _ := time.ParseDuration(text) // there may be none
+	if delay += t.platter.busyFor(); delay > 0 {
 		for rest := unix.NsecToTimespec(int64(delay)); errors.Is(unix.Nanosleep(&rest, &rest), unix.EINTR); {
 			continue
 		}

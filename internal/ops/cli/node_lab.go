@@ -1,0 +1,55 @@
+//go:build lab
+
+package cli
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"os"
+	"os/signal"
+	"runtime/pprof"
+	"syscall"
+
+	"github.com/spf13/pflag"
+
+	"tally/internal/node"
+	"tally/internal/testing/lab/tracedisk"
+)
+
+// labSwitches are the flags that a node has only when it is built for the lab.
+type labSwitches struct {
+	noFastPath       bool
+	disk, cpuProfile string
+}
+
+func (s *labSwitches) bind(flags *pflag.FlagSet) {
+	flags.BoolVar(&s.noFastPath, "no-fast-path", false, "decide every slot by randomized rounds")
+	flags.StringVar(&s.disk, "lab-disk", "", "let the lab's controller in this folder trace and slow the disk")
+	flags.StringVar(&s.cpuProfile, "cpu-profile", "", "write a CPU profile, from one SIGUSR1 to the next, to this file")
+}
+
+func (s *labSwitches) apply(c *node.Config) (err error) {
+	c.NoFastPath = s.noFastPath
+	if s.cpuProfile != "" {
+		go profileOnSignal(s.cpuProfile, c.Logger)
+	}
+	if s.disk != "" {
+		c.FS, err = tracedisk.Open(s.disk)
+	}
+	return err
+}
+
+// profileOnSignal profiles from one SIGUSR1 to the next, so that the lab can leave out start-up and its checks.
+func profileOnSignal(path string, logger *slog.Logger) {
+	signals := make(chan os.Signal, 2)
+	signal.Notify(signals, syscall.SIGUSR1)
+	<-signals
+	var profile bytes.Buffer
+	err := pprof.StartCPUProfile(&profile)
+	<-signals
+	pprof.StopCPUProfile()
+	if err = errors.Join(err, os.WriteFile(path, profile.Bytes(), 0o600)); err != nil {
+		logger.Warn("no CPU profile was written", "error", err)
+	}
+}

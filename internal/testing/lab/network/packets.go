@@ -1,0 +1,146 @@
+package network
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"os/exec"
+	"runtime"
+	"sync"
+
+	"tally/internal/net/tcp"
+	"tally/internal/testing/lab/packet"
+	"tally/internal/testing/lab/scenario"
+)
+
+// learnersPerWorker keeps a worker under about 400 MB/s at the rates that one machine can run.
+const learnersPerWorker = 8
+
+// packets is the part of a Network that carries real packets.
+type packets struct {
+	*packet.Network
+	// operator is a host with a clear link to every other.
+	operator *packet.Host
+	workers  int
+
+	mu        sync.Mutex
+	byIP      map[netip.Addr]*Host
+	voterCaps map[[2]*Host]*packet.Cap
+	unplaced  int // hosts so far that have no region
+	unlisted  int // hosts so far that listen nowhere
+}
+
+// Hosts that listen nowhere take addresses above those of the most nodes that a scenario can have.
+const firstUnlisted = 40_000
+
+// NodeAddress is where the nth node listens on a network of real packets.
+func NodeAddress(n int, port uint16) string {
+	return netip.AddrPortFrom(packet.Address(n), port).String()
+}
+
+func (n *Network) startPackets(sc *scenario.Scenario) (err error) {
+	p := &packets{byIP: map[netip.Addr]*Host{}, voterCaps: map[[2]*Host]*packet.Cap{}}
+	p.workers = min(len(scenario.Regions)+(sc.AllLearners()+learnersPerWorker-1)/learnersPerWorker, max(runtime.NumCPU()/4, 1))
+	p.Network, err = packet.New(packet.Config{
+		Link: n.packetLink, MTU: n.spec.PacketSize(), Workers: p.workers, Seed: uint64(sc.Seed), Late: n.lateness.add,
+	})
+	if err != nil {
+		return err
+	}
+	n.packets = p
+	p.operator, err = p.Add(packet.Address(firstUnlisted), 0)
+	return err
+}
+
+// attach gives a host its namespace. Hosts that listen at one IP address share it.
+func (p *packets) attach(host *Host, spec scenario.Network) (err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	var ip netip.Addr
+	if host.Address == "" {
+		p.unlisted++
+		ip = packet.Address(firstUnlisted + p.unlisted)
+	} else {
+		ip = netip.MustParseAddrPort(host.Address).Addr()
+	}
+	// Each region has a worker of its own, if there are enough, so that no learner's packets delay a voter's.
+	worker := host.Region().Index()
+	if others := p.workers - len(scenario.Regions); worker < 0 {
+		p.unplaced++
+		worker = len(scenario.Regions) + p.unplaced%max(others, 1)
+	}
+	if host.Mbit > 0 {
+		host.uplink = &packet.Cap{Mbit: host.Mbit, Queue: spec.LongestQueue()}
+		host.downlink = &packet.Cap{Mbit: host.Mbit, Queue: spec.LongestQueue()}
+	}
+	p.byIP[ip] = host
+	host.namespace, err = p.Add(ip, worker%p.workers)
+	return err
+}
+
+// packetLink is the policy of the packet network.
+func (n *Network) packetLink(fromIP, toIP netip.Addr) packet.Link {
+	p := n.packets
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	from, to := p.byIP[fromIP], p.byIP[toIP]
+	if from == nil || to == nil {
+		return packet.Link{} // the operator's
+	}
+	view := n.link(from, to)
+	l := packet.Link{Delay: view.delay, Jitter: view.jitter, Burst: n.spec.LossBurst, Uplink: from.uplink, Downlink: to.downlink}
+	if view.dropped {
+		l.Loss = 1
+	} else if view.delay > 0 {
+		l.Loss = n.spec.LossPercent / 100
+	}
+	l.CountFlows = from.isVoter() && to.isVoter()
+	if l.CountFlows && n.spec.VoterMbit > 0 {
+		ends := [2]*Host{from, to}
+		if p.voterCaps[ends] == nil {
+			p.voterCaps[ends] = &packet.Cap{Mbit: n.spec.VoterMbit, Queue: n.spec.LongestQueue()}
+		}
+		l.Uplink = p.voterCaps[ends]
+	}
+	return l
+}
+
+func (h *Host) isVoter() bool { return h.Address != "" && h.Region() != "" }
+
+// dialBeside opens a socket to an address of a host from the host itself, so that it crosses no link.
+func (h *Host) dialBeside(ctx context.Context, address string) (net.Conn, error) {
+	if h.namespace == nil {
+		return tcp.Dialer().DialContext(ctx, "tcp", address)
+	}
+	return h.namespace.Dial(ctx, tcp.Dialer(), "tcp", address)
+}
+
+// Start starts a process as the host.
+func (h *Host) Start(cmd *exec.Cmd) error {
+	if h.namespace == nil {
+		return cmd.Start()
+	}
+	return h.namespace.Start(cmd)
+}
+
+// StartOperator starts a process that reaches every node with no delay or fault.
+func (n *Network) StartOperator(cmd *exec.Cmd) error {
+	if n.packets == nil {
+		return cmd.Start()
+	}
+	return n.packets.operator.Start(cmd)
+}
+
+// HasPackets reports whether the network carries real packets. Nodes then need no proxy.
+func (n *Network) HasPackets() bool { return n.packets != nil }
+
+// Threads is how many of GOMAXPROCS the network keeps to itself.
+func (n *Network) Threads() int {
+	if n.packets == nil {
+		return 0
+	}
+	return n.packets.workers
+}
+
+// Stall stops the busiest flow between two hosts until lift is called. It needs real packets.
+func (n *Network) Stall(x, y *Host) (lift func()) { return x.namespace.StallBusiest(y.namespace) }

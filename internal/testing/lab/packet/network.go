@@ -1,0 +1,160 @@
+// Package packet joins Linux network namespaces by links that delay, drop and pace real IPv4 packets,
+// with the kernel's own TCP and UDP at both ends.
+//
+// Each host has one veth. Its other end lies in a hidden hub namespace, where a worker reads packets from a
+// packet socket, holds each until it is due, and writes it to the receiver's veth. A delay runs from the
+// kernel's timestamp, so a packet that is read late is not delivered late.
+//
+// The caller must be root, or root of a user namespace: see [Elevate]. Namespaces are held by descriptors
+// alone, so nothing outlives the processes that use them. A busy worker keeps one of GOMAXPROCS to itself.
+package packet
+
+import (
+	"fmt"
+	"maps"
+	"net/netip"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Config describes a network.
+type Config struct {
+	// Link gives the conditions from one host to another. Its answers are kept until [Network.Changed].
+	Link func(from, to netip.Addr) Link
+	// MTU is the largest IP packet.
+	MTU int
+	// Workers is how many threads carry packets.
+	Workers int
+	// Seed fixes each link's sequence of losses and of jitter.
+	Seed uint64
+	// Late is told how long after its due time each frame was handed to its receiver.
+	Late func(time.Duration)
+}
+
+// Network is a running set of hosts and the links between them.
+type Network struct {
+	config  Config
+	start   time.Time
+	hub     *os.File
+	starter *starter
+	workers []*worker
+	version atomic.Uint64 // of the answers of config.Link
+	running sync.WaitGroup
+	closed  atomic.Bool
+
+	adding sync.Mutex
+	hosts  atomic.Pointer[map[netip.Addr]*Host] // replaced whole, so that workers read it without a lock
+}
+
+// Host is one network namespace.
+type Host struct {
+	network   *Network
+	address   netip.Addr
+	namespace *os.File
+	hubIndex  int
+	port      *port
+	lines     sync.Map // from *Host to *line
+	sent      atomic.Int64
+}
+
+// subnet is the range that RFC 2544 sets aside for benchmarks. It is routed only inside the namespaces.
+var subnet = netip.MustParsePrefix("198.18.0.0/16")
+
+// Address gives the nth address that a host may have, from zero.
+func Address(n int) netip.Addr {
+	base := subnet.Addr().As4()
+	return netip.AddrFrom4([4]byte{base[0], base[1], byte(n / 250), byte(n%250 + 1)})
+}
+
+// New starts a network with no hosts.
+func New(config Config) (*Network, error) {
+	hub, err := newNamespace()
+	if err != nil {
+		return nil, err
+	}
+	n := &Network{config: config, start: time.Now(), hub: hub, starter: newStarter()}
+	n.hosts.Store(&map[netip.Addr]*Host{})
+	n.Changed()
+	for range config.Workers {
+		w, err := newWorker(n)
+		if err != nil {
+			n.Close()
+			return nil, err
+		}
+		n.workers = append(n.workers, w)
+		n.running.Go(w.run)
+	}
+	return n, nil
+}
+
+// Add makes the host with an address, unless it exists. What it sends is carried by the given worker.
+func (n *Network) Add(address netip.Addr, worker int) (*Host, error) {
+	n.adding.Lock()
+	defer n.adding.Unlock()
+	hosts := maps.Clone(*n.hosts.Load())
+	if h := hosts[address]; h != nil {
+		return h, nil
+	}
+	if !subnet.Contains(address) {
+		return nil, fmt.Errorf("the address %s is outside %s", address, subnet)
+	}
+	h := &Host{network: n, address: address, hubIndex: firstHubIndex + len(hosts)}
+	hosts[address] = h
+	if err := h.plugIn(); err != nil {
+		h.close()
+		return nil, fmt.Errorf("make the host %s: %w", address, err)
+	}
+	n.hosts.Store(&hosts)
+	return h, n.workers[worker].serve(h)
+}
+
+// Changed makes the network ask again for each link's conditions. Packets on their way keep their times.
+func (n *Network) Changed() { n.version.Add(1) }
+
+// Unplanned counts the frames that the network itself could not carry. It should be zero.
+func (n *Network) Unplanned() (frames uint64) {
+	for _, h := range *n.hosts.Load() {
+		frames += h.port.overruns()
+	}
+	for _, w := range n.workers {
+		frames += w.failed.Load()
+	}
+	return frames
+}
+
+// Close stops the network, and kills the processes that were started to die with their parent. Call it once.
+func (n *Network) Close() {
+	n.closed.Store(true)
+	n.running.Wait()
+	n.starter.close()
+	for _, w := range n.workers {
+		w.close()
+	}
+	for _, h := range *n.hosts.Load() {
+		h.close()
+	}
+	_ = n.hub.Close()
+}
+
+func (n *Network) now() time.Duration { return time.Since(n.start) }
+
+// BytesSent is the IP length of all that the host has sent to others, whether or not it arrived.
+func (h *Host) BytesSent() int64 { return h.sent.Load() }
+
+// lineTo returns the line from h to another host.
+func (h *Host) lineTo(to *Host) *line {
+	l, known := h.lines.Load(to)
+	if !known {
+		l, _ = h.lines.LoadOrStore(to, newLine(h.network.config.Seed, uint64(h.hubIndex)<<20|uint64(to.hubIndex)))
+	}
+	return l.(*line)
+}
+
+func (h *Host) close() {
+	if h.port != nil {
+		h.port.close()
+	}
+	_ = h.namespace.Close()
+}

@@ -1,0 +1,66 @@
+package packet
+
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
+
+// Interface numbers are chosen here, so that none has to be looked up.
+const (
+	loopbackIndex = 1
+	hostIndex     = 100
+	firstHubIndex = 1000
+	vethInfoPeer  = 1
+)
+
+// Without ARP a sender puts its own MAC address on each frame. All hosts share one, so the
+// receiver takes the frame as it is.
+var sharedMAC = []byte{2, 0, 0, 0, 0, 1}
+
+// plugIn makes the host's namespace and joins it to the hub.
+func (h *Host) plugIn() (err error) {
+	if h.namespace, err = newNamespace(); err != nil {
+		return err
+	}
+	if err := h.Do(h.configure); err != nil {
+		return err
+	}
+	return inside(h.network.hub, func() (err error) {
+		if err := bringUp(h.hubIndex); err != nil {
+			return err
+		}
+		h.port, err = openPort(h.hubIndex)
+		return err
+	})
+}
+
+// configure gives the current namespace its veth to the hub, its address and its route.
+func (h *Host) configure() error {
+	if err := h.addVeth(); err != nil {
+		return fmt.Errorf("add a veth: %w", err)
+	}
+	for _, index := range []int{loopbackIndex, hostIndex} {
+		if err := bringUp(index); err != nil {
+			return fmt.Errorf("bring up an interface: %w", err)
+		}
+	}
+	address := unix.IfAddrmsg{Family: unix.AF_INET, Prefixlen: uint8(subnet.Bits()), Index: hostIndex}
+	if err := request(unix.RTM_NEWADDR, create, encode(address), attribute(unix.IFA_LOCAL, h.address.AsSlice())); err != nil {
+		return fmt.Errorf("add an address: %w", err)
+	}
+	return nil
+}
+
+func (h *Host) addVeth() error {
+	mtu := attribute(unix.IFLA_MTU, number(h.network.config.MTU))
+	peer := attribute(vethInfoPeer, encode(unix.IfInfomsg{Index: int32(h.hubIndex)}), mtu,
+		attribute(unix.IFLA_IFNAME, text(fmt.Sprint("host", h.hubIndex))), attribute(unix.IFLA_NET_NS_FD, number(int(h.network.hub.Fd()))))
+	return request(unix.RTM_NEWLINK, create, encode(unix.IfInfomsg{Index: hostIndex, Flags: unix.IFF_NOARP, Change: unix.IFF_NOARP}),
+		attribute(unix.IFLA_IFNAME, text("eth0")), attribute(unix.IFLA_ADDRESS, sharedMAC), mtu,
+		attribute(unix.IFLA_LINKINFO, attribute(unix.IFLA_INFO_KIND, text("veth")), attribute(unix.IFLA_INFO_DATA, peer)))
+}
+
+func bringUp(index int) error {
+	return request(unix.RTM_NEWLINK, 0, encode(unix.IfInfomsg{Index: int32(index), Flags: unix.IFF_UP, Change: unix.IFF_UP}))
+}
