@@ -58,6 +58,7 @@ type node struct {
 	started time.Time
 	timed   timedVoter
 
+	kept      keptTrust
 	budget    budget.Node
 	alarms    *alarm.Board
 	transport *transport.Transport
@@ -91,6 +92,9 @@ func Run(ctx context.Context, c Config) (err error) {
 		go boundHeap(ctx, voterGCPercent)
 	} else {
 		go boundHeap(ctx, gcPercent)
+	}
+	if err := n.kept.recall(n.Settings.Data, n.Credentials); err != nil {
+		return err
 	}
 	if err := n.open(); err != nil {
 		return err

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -20,10 +21,12 @@ func (n *node) watch(ctx context.Context) error {
 	ticker := time.NewTicker(pki.ReloadInterval)
 	defer ticker.Stop()
 	for {
-		checkCredential(n.alarms, n.name, n.Credentials.Status(), time.Now())
+		status := n.Credentials.Status()
+		status.Problem = errors.Join(status.Problem, n.kept.keep(n.Credentials))
+		checkCredential(n.alarms, n.name, status, time.Now())
 		select {
 		case <-ctx.Done():
-			return nil
+			return n.kept.keep(n.Credentials)
 		case <-n.store.Failed():
 			return n.store.Err()
 		case <-ticker.C:
@@ -40,7 +43,7 @@ func checkCredential(alarms *alarm.Board, name string, status pki.Status, now ti
 		}
 	}
 	set("credential_unusable", status.Problem != nil, fmt.Sprint(status.Problem),
-		"Copy a valid credential.pem and ca.pem to this node. It needs no restart.")
+		"Copy a valid credential.pem and the current ca.pem to this node. It needs no restart.")
 	set("certificate_expiring", status.Expires.Sub(now) < certificateWarning,
 		"this node's TLS certificate is valid until "+status.Expires.UTC().Format(time.RFC3339),
 		"Run tally credentials renew "+name+", and copy credential.pem to this node. It needs no restart.")

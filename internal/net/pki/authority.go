@@ -2,12 +2,10 @@ package pki
 
 import (
 	"crypto"
-	"crypto/rand"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/json"
 	"fmt"
-	"math/big"
 	"os"
 	"path/filepath"
 	"slices"
@@ -24,6 +22,8 @@ const (
 	AuthorityFile = "authority.json"
 	// CAFile is public, and goes to every node and client.
 	CAFile = "ca.pem"
+	// CertificatesFile is the CA file without its revocation lists, which Java's loaders refuse.
+	CertificatesFile = "ca-certs.pem"
 )
 
 const (
@@ -52,6 +52,8 @@ type authorityState struct {
 	Issued  []Issued `json:"issued"`
 	// Former holds the names whose records went with a retired authority.
 	Former []string `json:"former,omitempty"`
+	// Revoked holds the revocations of whole names, and of certificates that Issued does not list.
+	Revoked Revocations `json:"revoked,omitempty"`
 }
 
 type signer struct {
@@ -99,7 +101,7 @@ func OpenAuthority(dir string) (*Authority, error) {
 		if a.state.Version != authorityVersion || len(a.state.Signers) == 0 {
 			return fmt.Errorf("%s is not an authority of version %d", path, authorityVersion)
 		}
-		return nil
+		return a.CatchUp(filepath.Join(dir, CAFile))
 	})
 }
 
@@ -140,6 +142,7 @@ func (a *Authority) Issue(request Request, path string) (Issued, error) {
 	if template.NotAfter.After(parent.NotAfter) {
 		template.NotAfter = parent.NotAfter
 	}
+	template.NotBefore = a.state.Revoked.startFor(request.Name, time.Now())
 	certificate, key, err := certify(template, parent, parentKey)
 	if err != nil {
 		return Issued{}, err
@@ -171,6 +174,10 @@ func (a *Authority) Revoke(nameOrSerial string) ([]Issued, error) {
 	if len(revoked) == 0 {
 		return nil, fmt.Errorf("no certificate has the name or serial %q; see: tally credentials list", nameOrSerial)
 	}
+	if revoked[0].Name == nameOrSerial {
+		// This also reaches certificates of that name of which the records know nothing.
+		a.state.Revoked = a.state.Revoked.With(RevokeName(nameOrSerial, a.state.Revoked.startFor(nameOrSerial, time.Now()).Add(backdate)))
+	}
 	return revoked, a.save()
 }
 
@@ -194,8 +201,8 @@ func (a *Authority) Latest() []Issued {
 
 func (a *Authority) addSigner(number int) error {
 	certificate, key, err := certify(&x509.Certificate{
-		Subject:  pkix.Name{CommonName: fmt.Sprintf("Tally CA %d", number), Organization: []string{a.state.Cluster}},
-		NotAfter: time.Now().Add(authorityLifetime),
+		Subject:   pkix.Name{CommonName: fmt.Sprintf(rootName, number), Organization: []string{a.state.Cluster}},
+		NotBefore: time.Now().Add(-backdate), NotAfter: time.Now().Add(authorityLifetime),
 		KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
 		IsCA:     true, BasicConstraintsValid: true, MaxPathLenZero: true,
 	}, nil, nil)
@@ -217,60 +224,4 @@ func (s signer) parse() (*x509.Certificate, crypto.Signer, error) {
 		return nil, nil, fmt.Errorf("%s is damaged: the key of CA %d cannot be read", AuthorityFile, s.Number)
 	}
 	return certificate, key, nil
-}
-
-func (a *Authority) save() error {
-	var public []byte
-	for _, s := range a.state.Signers {
-		list, err := a.revocationList(s)
-		if err != nil {
-			return err
-		}
-		public = slices.Concat(public, encodePEM(blockCertificate, s.Certificate), list)
-	}
-	private, err := json.MarshalIndent(a.state, "", "  ")
-	if err != nil {
-		return err
-	}
-	if err := atomicfile.Write(filepath.Join(a.dir, AuthorityFile), private, 0o600); err != nil {
-		return err
-	}
-	// Signatures are random, so rewriting an unchanged list would make every copy of the file look stale.
-	path := filepath.Join(a.dir, CAFile)
-	if sameTrust(path, public) {
-		return nil
-	}
-	return atomicfile.Write(path, public, 0o644)
-}
-
-func sameTrust(path string, public []byte) bool {
-	data, err := readPEM(path)
-	if err != nil {
-		return false
-	}
-	before, err := parseRoots(data)
-	after, _ := parseRoots(public)
-	return err == nil && after != nil && before.pool.Equal(after.pool) && len(before.revoked) == len(after.revoked)
-}
-
-// revocationList returns the PEM list of what s has revoked, or nothing if that is empty.
-func (a *Authority) revocationList(s signer) ([]byte, error) {
-	var entries []x509.RevocationListEntry
-	for _, issued := range a.state.Issued {
-		if serial, ok := new(big.Int).SetString(issued.Serial, 16); ok && issued.CA == s.Number && !issued.Revoked.IsZero() {
-			entries = append(entries, x509.RevocationListEntry{SerialNumber: serial, RevocationTime: issued.Revoked})
-		}
-	}
-	if len(entries) == 0 {
-		return nil, nil
-	}
-	certificate, key, err := s.parse()
-	if err != nil {
-		return nil, err
-	}
-	der, err := x509.CreateRevocationList(rand.Reader, &x509.RevocationList{
-		RevokedCertificateEntries: entries, Number: big.NewInt(int64(len(entries))),
-		ThisUpdate: time.Now(), NextUpdate: certificate.NotAfter,
-	}, certificate, key)
-	return encodePEM(blockRevocations, der), err
 }

@@ -13,9 +13,10 @@ import (
 // ReloadInterval is how long a replaced file can go unnoticed.
 const ReloadInterval = time.Second
 
-// Credentials is one holder's key, certificate and trusted authorities. It rereads its two files when it is
-// used, at most once every ReloadInterval, so they rotate with no restart. A replacement that cannot be used
-// is ignored, the last good files stay in force, and Status says why. It is safe for concurrent use.
+// Credentials is one holder's key, certificate and trust. It rereads its two files when it is used, at most
+// once every ReloadInterval, so they rotate with no restart. A replacement that cannot be used is ignored,
+// the last good files stay in force, and Status says why. An older CA file undoes nothing: what it lacks
+// stays in force beside it. It is safe for concurrent use.
 type Credentials struct {
 	credentialPath, caPath string
 	identity               Identity
@@ -30,7 +31,10 @@ type Credentials struct {
 type material struct {
 	credentialPEM, caPEM []byte
 	certificate          *tls.Certificate
-	roots                *roots
+	file                 Trust // what caPEM says
+	digest               string
+	// judge holds all that was learned so far, from this CA file and earlier ones.
+	judge *judge
 }
 
 // Load reads a credential file and a CA file, and checks that the first is valid under the second.
@@ -40,7 +44,7 @@ func Load(credentialPath, caPath string) (*Credentials, error) {
 	if c.current, err = c.read(); err != nil {
 		return nil, err
 	}
-	if c.identity, err = c.current.roots.verify(c.current.certificate.Leaf, time.Now()); err != nil {
+	if c.identity, err = c.current.judge.verify(c.current.certificate.Leaf, time.Now()); err != nil {
 		return nil, fmt.Errorf("credential file %s: %w", credentialPath, err)
 	}
 	return c, nil
@@ -55,15 +59,20 @@ func (c *Credentials) read() (*material, error) {
 	if m.credentialPEM, err = readPEM(c.credentialPath); err != nil {
 		return nil, fmt.Errorf("credential file: %w", err)
 	}
-	if old := c.current; old != nil && bytes.Equal(old.caPEM, m.caPEM) && bytes.Equal(old.credentialPEM, m.credentialPEM) {
-		return old, nil
+	var known Trust
+	if old := c.current; old != nil {
+		if bytes.Equal(old.caPEM, m.caPEM) && bytes.Equal(old.credentialPEM, m.credentialPEM) {
+			return old, nil
+		}
+		known = old.judge.Trust
 	}
-	if m.roots, err = parseRoots(m.caPEM); err != nil {
+	if m.file, m.digest, err = parseCAFile(m.caPEM); err != nil {
 		return nil, fmt.Errorf("CA file %s: %w", c.caPath, err)
 	}
 	if m.certificate, err = parseCredential(m.credentialPEM); err != nil {
 		return nil, fmt.Errorf("credential file %s: %w", c.credentialPath, err)
 	}
+	m.judge = newJudge(known.Then(m.file))
 	return &m, nil
 }
 
@@ -81,7 +90,7 @@ func (c *Credentials) reload() {
 	if c.problem = err; err != nil {
 		return
 	}
-	id, err := next.roots.verify(next.certificate.Leaf, c.checked)
+	id, err := next.judge.verify(next.certificate.Leaf, c.checked)
 	switch {
 	case errors.Is(err, ErrRevoked):
 		// The list that revokes this holder may revoke others too, so it must take effect.
@@ -92,7 +101,26 @@ func (c *Credentials) reload() {
 		c.problem = fmt.Errorf("credential file %s now names %s, but the process runs as %s", c.credentialPath, id, c.identity)
 	default:
 		c.current = next
+		if lack := next.file.lacks(next.judge.Trust); lack != "" {
+			c.problem = fmt.Errorf("CA file %s is older than one seen before, which stays in force: it %s", c.caPath, lack)
+		}
 	}
+}
+
+// Trust returns all that the holder has learned. The caller must not change it.
+func (c *Credentials) Trust() Trust {
+	m, _ := c.fresh()
+	return m.judge.Trust
+}
+
+// Recall puts back in force what an earlier process had learned.
+func (c *Credentials) Recall(earlier Trust) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	next := *c.current
+	next.judge = newJudge(earlier.Then(next.judge.Trust))
+	c.current = &next
+	c.reload()
 }
 
 func (c *Credentials) fresh() (m *material, problem error) {
@@ -110,23 +138,24 @@ func (c *Credentials) Identity() Identity { return c.identity }
 // Verify checks another party's certificate against the trusted authorities and their revocation lists.
 func (c *Credentials) Verify(certificate *x509.Certificate) (Identity, error) {
 	m, _ := c.fresh()
-	return m.roots.verify(certificate, time.Now())
+	return m.judge.verify(certificate, time.Now())
 }
 
 // Status describes the files in force.
 type Status struct {
-	Serial    string
-	Expires   time.Time // of the holder's certificate
-	CAExpires time.Time // of the authority that lasts longest
-	CADigest  string    // equal on all holders of the same CA file
-	Problem   error     // why the files on disk are not usable, or nil
+	Serial      string
+	Expires     time.Time // of the holder's certificate
+	CAExpires   time.Time // of the authority that lasts longest
+	CADigest    string    // equal on all holders of the same CA file
+	TrustDigest string    // changes whenever the trust in force does
+	Problem     error     // why the files on disk are not usable, or nil
 }
 
 // Status describes the files in force.
 func (c *Credentials) Status() Status {
 	m, problem := c.fresh()
-	status := Status{Serial: Serial(m.certificate.Leaf), Expires: m.certificate.Leaf.NotAfter, CADigest: m.roots.digest, Problem: problem}
-	for _, authority := range m.roots.authorities {
+	status := Status{Serial: Serial(m.certificate.Leaf), Expires: m.certificate.Leaf.NotAfter, CADigest: m.digest, TrustDigest: m.judge.digest, Problem: problem}
+	for _, authority := range m.judge.Authorities {
 		if authority.NotAfter.After(status.CAExpires) {
 			status.CAExpires = authority.NotAfter
 		}

@@ -9,9 +9,9 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 	"os"
-	"time"
 )
 
 const (
@@ -21,9 +21,6 @@ const (
 
 	maxFileSize = 16 << 20
 )
-
-// ErrRevoked marks a certificate that is on its authority's revocation list.
-var ErrRevoked = errors.New("revoked")
 
 func readPEM(path string) ([]byte, error) {
 	file, err := os.Open(path)
@@ -45,93 +42,76 @@ func encodePEM(kind string, der []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der})
 }
 
-// roots is a parsed CA file.
-type roots struct {
-	pool        *x509.CertPool
-	authorities []*x509.Certificate
-	revoked     map[string]bool // by Serial
-	digest      string
+// ReadCAFile reads the authorities and revocations of a CA file.
+func ReadCAFile(path string) (Trust, error) {
+	data, err := readPEM(path)
+	if err != nil {
+		return Trust{}, err
+	}
+	trust, _, err := parseCAFile(data)
+	return trust, err
 }
 
-func parseRoots(data []byte) (*roots, error) {
-	r := &roots{pool: x509.NewCertPool(), revoked: map[string]bool{}}
-	digest := sha256.New()
+// parseCAFile also returns a digest of the file's blocks, which line endings do not change.
+func parseCAFile(data []byte) (trust Trust, digest string, err error) {
+	trust.Revoked = Revocations{}
+	hash := sha256.New()
 	// pem.Decode skips a damaged block in silence, which here could drop a revocation list.
 	blocks := bytes.Count(data, []byte("-----BEGIN"))
 	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
-		if err := r.add(block); err != nil {
-			return nil, err
+		if err := trust.addBlock(block); err != nil {
+			return Trust{}, "", err
 		}
-		digest.Write(block.Bytes)
+		hash.Write(block.Bytes)
 		blocks--
 	}
 	if blocks != 0 {
-		return nil, errors.New("a PEM block is damaged or cut short; copy the file again")
+		return Trust{}, "", errors.New("a PEM block is damaged or cut short; copy the file again")
 	}
-	if len(r.authorities) == 0 {
-		return nil, errors.New("it holds no PEM certificate; use the ca.pem that tally init wrote")
+	if len(trust.Authorities) == 0 {
+		return Trust{}, "", errors.New("it holds no PEM certificate; use the ca.pem that tally init wrote")
 	}
-	r.digest = hex.EncodeToString(digest.Sum(nil)[:6])
-	return r, nil
+	return trust, shortDigest(hash), nil
 }
 
-func (r *roots) add(block *pem.Block) error {
+func shortDigest(h hash.Hash) string { return hex.EncodeToString(h.Sum(nil)[:6]) }
+
+func (t *Trust) addBlock(block *pem.Block) error {
 	switch block.Type {
 	case blockCertificate:
-		authority, err := x509.ParseCertificate(block.Bytes)
-		if err != nil {
-			return err
-		}
-		if !authority.IsCA {
-			return fmt.Errorf("the certificate of %q is not an authority's; use the ca.pem that tally init wrote", authority.Subject.CommonName)
-		}
-		r.pool.AddCert(authority)
-		r.authorities = append(r.authorities, authority)
+		return t.addAuthority(block.Bytes)
 	case blockRevocations:
 		list, err := x509.ParseRevocationList(block.Bytes)
 		if err != nil {
 			return err
 		}
 		for _, entry := range list.RevokedCertificateEntries {
-			r.revoked[entry.SerialNumber.Text(16)] = true
+			t.Revoked.add(entry.SerialNumber.Text(16), entry.RevocationTime.Unix())
 		}
-	default:
-		return fmt.Errorf("it holds a %q block; a CA file holds only certificates and revocation lists", block.Type)
+		return nil
 	}
-	return nil
+	return fmt.Errorf("it holds a %q block; a CA file holds only certificates and revocation lists", block.Type)
 }
 
-// Serial is the certificate's serial number as commands print and accept it.
-func Serial(certificate *x509.Certificate) string { return certificate.SerialNumber.Text(16) }
-
-func (r *roots) verify(certificate *x509.Certificate, now time.Time) (Identity, error) {
-	id, err := IdentityOf(certificate)
-	if err != nil {
-		return Identity{}, err
+// CertificatesPEM returns the authorities without their revocation lists.
+func (t Trust) CertificatesPEM() (data []byte) {
+	for _, authority := range t.Authorities {
+		data = append(data, encodePEM(blockCertificate, authority.Raw)...)
 	}
-	switch {
-	case r.revoked[Serial(certificate)]:
-		return Identity{}, fmt.Errorf("the certificate of %s (serial %s) is %w", id.Name, Serial(certificate), ErrRevoked)
-	case now.After(certificate.NotAfter):
-		return Identity{}, fmt.Errorf("the certificate of %s expired on %s; renew it with: tally credentials renew %s",
-			id.Name, certificate.NotAfter.UTC().Format(time.RFC3339), id.Name)
-	}
-	_, err = certificate.Verify(x509.VerifyOptions{Roots: r.pool, CurrentTime: now, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}})
-	if errors.As(err, new(x509.UnknownAuthorityError)) {
-		return Identity{}, fmt.Errorf("the certificate of %s comes from %q, but this side trusts %q: it belongs to another cluster, or a CA file is out of date",
-			id.Name, describeIssuer(certificate), describeIssuer(r.authorities[len(r.authorities)-1]))
-	}
-	if err != nil {
-		return Identity{}, fmt.Errorf("the certificate of %s: %w", id.Name, err)
-	}
-	return id, nil
+	return data
 }
 
-func describeIssuer(certificate *x509.Certificate) string {
-	for _, cluster := range certificate.Issuer.Organization {
-		return certificate.Issuer.CommonName + " of cluster " + cluster
+// ReadCertificate returns the certificate of a credential file. It verifies nothing.
+func ReadCertificate(path string) (*x509.Certificate, error) {
+	data, err := readPEM(path)
+	if err != nil {
+		return nil, err
 	}
-	return certificate.Issuer.CommonName
+	pair, err := parseCredential(data)
+	if err != nil {
+		return nil, err
+	}
+	return pair.Leaf, nil
 }
 
 func parseCredential(data []byte) (*tls.Certificate, error) {

@@ -168,7 +168,7 @@ func FuzzParseFiles(f *testing.F) {
 	seed, _ := os.ReadFile(filepath.Join(dir, CAFile))
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if r, err := parseRoots(data); err == nil && len(r.authorities) == 0 {
+		if r, _, err := parseCAFile(data); err == nil && len(r.Authorities) == 0 {
 			t.Error("accepted a CA file with no authority")
 		}
 		if pair, err := parseCredential(data); err == nil && pair.Leaf == nil {

@@ -63,7 +63,6 @@ func certify(template, parent *x509.Certificate, parentKey crypto.Signer) (*x509
 	if parent == nil {
 		parent, parentKey = template, key
 	}
-	template.NotBefore = time.Now().Add(-backdate)
 	der, err := x509.CreateCertificate(rand.Reader, template, parent, key.Public(), parentKey)
 	if err != nil {
 		return nil, nil, err
@@ -74,4 +73,13 @@ func certify(template, parent *x509.Certificate, parentKey crypto.Signer) (*x509
 	}
 	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
 	return certificate, keyDER, err
+}
+
+// hostsOf lists the names and addresses that a certificate covers.
+func hostsOf(certificate *x509.Certificate) []string {
+	hosts := slices.Clone(certificate.DNSNames)
+	for _, ip := range certificate.IPAddresses {
+		hosts = append(hosts, ip.String())
+	}
+	return hosts
 }

@@ -52,7 +52,7 @@ func (t *Transport) openLinks() []*link {
 }
 
 func (l *link) handshake(ctx context.Context, secure *tls.Conn) (err error) {
-	l.validUnder.Store(new(l.transport.config.Credentials.Status().CADigest))
+	l.validUnder.Store(new(l.transport.config.Credentials.Status().TrustDigest))
 	if err := secure.HandshakeContext(ctx); err != nil {
 		return err
 	}

@@ -23,7 +23,7 @@ func (t *Transport) police(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case now := <-ticker.C:
-			digest := t.config.Credentials.Status().CADigest
+			digest := t.config.Credentials.Status().TrustDigest
 			for _, l := range t.openLinks() {
 				if l.inDoubt(digest, now) {
 					t.recheck(l, digest, now)

@@ -172,7 +172,7 @@ type Status struct {
 
 // Status counts the transport's traffic, TLS overhead included.
 func (t *Transport) Status() Status {
-	links, digest, now := t.openLinks(), t.config.Credentials.Status().CADigest, time.Now()
+	links, digest, now := t.openLinks(), t.config.Credentials.Status().TrustDigest, time.Now()
 	status := Status{Connections: len(links), BytesSent: t.sent.Load(), BytesReceived: t.received.Load(), Refused: t.refused.Load()}
 	for _, l := range links {
 		if l.inDoubt(digest, now) {

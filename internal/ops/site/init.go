@@ -59,7 +59,7 @@ func Init(dir string, plan Plan) (verify.Genesis, error) {
 	s := &Site{dir: dir, authority: authority}
 	defer s.Close()
 	if err := s.populate(genesis, keys, holders); err != nil {
-		for _, made := range []string{"nodes", "users", config.GenesisFile, pki.CAFile, pki.AuthorityFile} {
+		for _, made := range []string{"nodes", "users", config.GenesisFile, pki.CAFile, pki.CertificatesFile, pki.AuthorityFile} {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, made)))
 		}
 		return genesis, err

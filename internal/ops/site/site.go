@@ -3,6 +3,7 @@
 //	genesis.json     the trust anchor
 //	authority.json   the TLS authority's keys; it never leaves the operator
 //	ca.pem           the authorities and revocations that everyone must trust
+//	ca-certs.pem     the authorities alone, for programs that cannot load revocation lists
 //	nodes/NAME/      all that one voter or learner needs; copy it to its host
 //	users/NAME/      all that one user needs
 //
@@ -42,7 +43,33 @@ type Holder struct {
 // Open opens the folder that Init made.
 func Open(dir string) (*Site, error) {
 	authority, err := pki.OpenAuthority(dir)
-	return &Site{dir: dir, authority: authority}, err
+	if err != nil {
+		return nil, err
+	}
+	s := &Site{dir: dir, authority: authority}
+	if err := s.catchUp(); err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// catchUp teaches the authority what the holders' folders know, in case its file is an older copy.
+func (s *Site) catchUp() error {
+	for _, folder := range s.folders() {
+		if err := s.authority.CatchUp(filepath.Join(folder, pki.CAFile)); err != nil {
+			return err
+		}
+		if certificate, err := pki.ReadCertificate(filepath.Join(folder, config.CredentialFile)); err == nil {
+			s.authority.Recognize(certificate)
+		}
+	}
+	return nil
+}
+
+// folders lists the holders' folders that are still here.
+func (s *Site) folders() []string {
+	return slices.Concat(subfolders(NodeDir(s.dir, "")), subfolders(UserDir(s.dir, "")))
 }
 
 // Close unlocks the folder.
@@ -110,7 +137,7 @@ func (s *Site) Issue(h Holder) (string, error) {
 
 func (s *Site) certify(request pki.Request) error {
 	folder := s.folder(request.Identity)
-	if err := s.copyInto(folder, pki.CAFile); err != nil {
+	if err := s.copyCA(folder); err != nil {
 		return err
 	}
 	// A folder's own genesis stays: moving a node to a successor cluster is the operator's explicit act.
@@ -121,6 +148,14 @@ func (s *Site) certify(request pki.Request) error {
 	}
 	_, err := s.authority.Issue(request, filepath.Join(folder, config.CredentialFile))
 	return err
+}
+
+// copyCA gives a folder the current CA file, which it first writes anew in case the authority has caught up.
+func (s *Site) copyCA(folder string) error {
+	if err := s.authority.Publish(); err != nil {
+		return err
+	}
+	return errors.Join(s.copyInto(folder, pki.CAFile), s.copyInto(folder, pki.CertificatesFile))
 }
 
 func (s *Site) copyInto(folder, name string) error {
@@ -193,8 +228,8 @@ func (s *Site) spreadCA(err error) error {
 	if err != nil {
 		return err
 	}
-	for _, folder := range slices.Concat(subfolders(NodeDir(s.dir, "")), subfolders(UserDir(s.dir, ""))) {
-		err = errors.Join(err, s.copyInto(folder, pki.CAFile))
+	for _, folder := range s.folders() {
+		err = errors.Join(err, s.copyCA(folder))
 	}
 	return err
 }

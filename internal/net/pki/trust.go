@@ -1,0 +1,180 @@
+package pki
+
+import (
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Trust is the authorities whose certificates count, and the certificates that no longer do.
+// It only moves forwards: see [Trust.Then].
+type Trust struct {
+	Authorities []*x509.Certificate
+	Revoked     Revocations
+}
+
+func (t *Trust) addAuthority(der []byte) error {
+	authority, err := x509.ParseCertificate(der)
+	if err != nil {
+		return err
+	}
+	if !authority.IsCA {
+		return fmt.Errorf("the certificate of %q is not an authority's; use the ca.pem that tally init wrote", authority.Subject.CommonName)
+	}
+	t.Authorities = append(t.Authorities, authority)
+	return nil
+}
+
+const rootName = "Tally CA %d"
+
+// lineage is the cluster for which an authority's first key was made.
+func lineage(authority *x509.Certificate) string {
+	return strings.Join(authority.Subject.Organization, ",")
+}
+
+// number counts an authority's rotations from 1. It is zero for one that Tally did not make.
+func number(authority *x509.Certificate) (n int) {
+	_, _ = fmt.Sscanf(authority.Subject.CommonName, rootName, &n)
+	return n
+}
+
+// Then returns the trust of somebody who held t and is now given next, which may be older. Revocations add
+// up. An authority that t has retired stays retired, and one that is newer than all of next's stays trusted.
+func (t Trust) Then(next Trust) Trust {
+	return Trust{Authorities: later(t.Authorities, next.Authorities), Revoked: t.Revoked.With(next.Revoked)}
+}
+
+// later merges two lists of authorities by their numbers. If they have no common lineage, next stands alone.
+func later(known, next []*x509.Certificate) []*x509.Certificate {
+	if len(known) == 0 {
+		return next
+	}
+	if len(next) == 0 {
+		return known
+	}
+	if lineage(known[0]) != lineage(next[0]) {
+		return next
+	}
+	oldestKnown, newestNext := number(slices.MinFunc(known, byNumber)), number(slices.MaxFunc(next, byNumber))
+	return slices.Concat(
+		slices.DeleteFunc(slices.Clone(next), func(a *x509.Certificate) bool { return number(a) != 0 && number(a) < oldestKnown }),
+		slices.DeleteFunc(slices.Clone(known), func(a *x509.Certificate) bool { return number(a) <= newestNext }),
+	)
+}
+
+func byNumber(a, b *x509.Certificate) int { return number(a) - number(b) }
+
+// lacks says how t falls short of all, or returns "".
+func (t Trust) lacks(all Trust) string {
+	if !slices.EqualFunc(t.Authorities, all.Authorities, (*x509.Certificate).Equal) {
+		return "lacks a step of the CA's rotation"
+	}
+	for serial, at := range all.Revoked {
+		if own, listed := t.Revoked[serial]; !listed || own < at {
+			return "lacks the revocation of serial " + serial
+		}
+	}
+	return ""
+}
+
+// Digest is equal for equal trust, however that was learned.
+func (t Trust) Digest() string {
+	hash := sha256.New()
+	for _, authority := range t.Authorities {
+		hash.Write(authority.Raw)
+	}
+	for _, serial := range slices.Sorted(maps.Keys(t.Revoked)) {
+		fmt.Fprintln(hash, serial, t.Revoked[serial])
+	}
+	return shortDigest(hash)
+}
+
+const trustVersion = 1
+
+type storedTrust struct {
+	Version     int         `json:"version"`
+	Authorities [][]byte    `json:"authorities,omitempty"`
+	Revoked     Revocations `json:"revoked,omitempty"`
+}
+
+// MarshalJSON gives the form in which trust is stored.
+func (t Trust) MarshalJSON() ([]byte, error) {
+	stored := storedTrust{Version: trustVersion, Revoked: t.Revoked}
+	for _, authority := range t.Authorities {
+		stored.Authorities = append(stored.Authorities, authority.Raw)
+	}
+	return json.Marshal(stored)
+}
+
+// UnmarshalJSON reads what MarshalJSON wrote.
+func (t *Trust) UnmarshalJSON(data []byte) error {
+	var stored storedTrust
+	if err := json.Unmarshal(data, &stored); err != nil {
+		return err
+	}
+	if stored.Version != trustVersion {
+		return fmt.Errorf("this build reads trust of version %d, and this is of version %d", trustVersion, stored.Version)
+	}
+	*t = Trust{Revoked: stored.Revoked}
+	for _, der := range stored.Authorities {
+		if err := t.addAuthority(der); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// judge checks certificates under one trust.
+type judge struct {
+	Trust
+	pool   *x509.CertPool
+	digest string
+}
+
+func newJudge(trust Trust) *judge {
+	j := &judge{Trust: trust, pool: x509.NewCertPool(), digest: trust.Digest()}
+	for _, authority := range trust.Authorities {
+		j.pool.AddCert(authority)
+	}
+	return j
+}
+
+func (j *judge) verify(certificate *x509.Certificate, now time.Time) (Identity, error) {
+	id, err := IdentityOf(certificate)
+	if err != nil {
+		return Identity{}, err
+	}
+	clock := now.UTC().Format(time.RFC3339)
+	switch {
+	case j.Revoked.covers(certificate):
+		return Identity{}, fmt.Errorf("the certificate of %s (serial %s) is %w", id.Name, Serial(certificate), ErrRevoked)
+	case now.After(certificate.NotAfter):
+		return Identity{}, fmt.Errorf("the certificate of %s expired on %s, and this host's clock says %s; if that is right, renew it with: tally credentials renew %[1]s",
+			id.Name, certificate.NotAfter.UTC().Format(time.RFC3339), clock)
+	case now.Before(certificate.NotBefore):
+		return Identity{}, fmt.Errorf("this host's clock says %s, over a day before the certificate of %s was issued (%s); set the clock of this host, or of the one that issued it",
+			clock, id.Name, certificate.NotBefore.Add(backdate).UTC().Format(time.RFC3339))
+	}
+	_, err = certificate.Verify(x509.VerifyOptions{Roots: j.pool, CurrentTime: now, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}})
+	if errors.As(err, new(x509.UnknownAuthorityError)) {
+		return Identity{}, fmt.Errorf("the certificate of %s comes from %q, but this side trusts %q: it belongs to another cluster, or a CA file is out of date",
+			id.Name, describeIssuer(certificate), describeIssuer(j.Authorities[len(j.Authorities)-1]))
+	}
+	if err != nil {
+		return Identity{}, fmt.Errorf("the certificate of %s: %w", id.Name, err)
+	}
+	return id, nil
+}
+
+func describeIssuer(certificate *x509.Certificate) string {
+	for _, cluster := range certificate.Issuer.Organization {
+		return certificate.Issuer.CommonName + " of cluster " + cluster
+	}
+	return certificate.Issuer.CommonName
+}
