@@ -100,7 +100,7 @@ func (c *Client) SubmitAsync(ctx context.Context, command Command, done func(Rec
 }
 
 func (c *Client) start(ctx context.Context, command Command, done func(Receipt, error)) (*call, error) {
-	if err := cmp.Or(ctx.Err(), command.Check()); err != nil {
+	if err := cmp.Or(ctx.Err(), command.Check(), c.checkForLedger(command)); err != nil {
 		return nil, err
 	}
 	k := &call{

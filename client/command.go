@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"tally/ledger"
 	"tally/verify"
 )
 
@@ -19,6 +18,8 @@ type Command struct {
 	Attachment []byte
 	// Opaque data is only logged, and not given to the state machine.
 	Opaque bool
+
+	forLedger bool // LedgerCommand made it
 }
 
 // NewID returns a random UUIDv7 of the present time.
@@ -31,11 +32,6 @@ func NewID() verify.ID {
 // NewCommand returns a command for the state machine, under a new id.
 func NewCommand(data, attachment []byte) Command {
 	return Command{ID: NewID(), Data: data, Attachment: attachment}
-}
-
-// LedgerCommand returns a [ledger.Open] or a [ledger.Transfer] with its memo, under a new id.
-func LedgerCommand(command ledger.Command, memo string) Command {
-	return NewCommand(command.Encode(), []byte(memo))
 }
 
 // Entry is the entry that the log holds once this submitter's command is saved.

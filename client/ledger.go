@@ -65,7 +65,7 @@ type History struct {
 // the back-link of the one before. The links are part of the results: see ProveResults.
 func (r *Reader) History(ctx context.Context, query HistoryQuery, fresh Freshness) (History, error) {
 	request := &tallyv1.GetHistoryRequest{
-		Freshness: fresh.message(), Account: query.Account, Start: query.Start,
+		Freshness: fresh.message(), Account: &query.Account, Start: query.Start,
 		Limit: uint32(min(max(query.Limit, 0), 1<<31)), Attachments: query.Memos, ProveResults: query.ProveResults,
 	}
 	return ask(ctx, r, func(ctx context.Context, n *node) (none History, _ error) {

@@ -1,36 +1,38 @@
 package ledger
 
-import (
-	"fmt"
-
-	"tally/internal/base/wire"
-)
-
-// version is the first byte of every command, result, query and answer.
-const version = 1
+import "time"
 
 // Limits of the ledger. They are part of its rules, so they are the same on every node.
 const (
 	// MaxOpen is the most accounts that one command opens.
 	MaxOpen = 100_000
-	// MaxOwner is the longest owner's name, in bytes.
+	// MaxLegs is the most legs of one command.
+	MaxLegs = 10_000
+	// MaxName is the longest name that a credential carries, in bytes.
+	MaxName = 64
+	// MaxOwner is the longest owner's name under rules 1, in bytes.
 	MaxOwner = 255
+	// MaxAsset is the longest asset code, in bytes.
+	MaxAsset = 12
+	// MaxReference is the longest text of a reference, in bytes.
+	MaxReference = 128
+	// MaxTimeout is the longest that a hold can last.
+	MaxTimeout = 366 * day
+	// Remembered is how long a reference is kept, unless the bound on references is reached first.
+	Remembered = 90 * day
+
+	day = 24 * time.Hour
 )
 
-const (
-	opOpen     = 1
-	opTransfer = 2
-
-	transferSize = 2 + 3*8
-)
-
-// Command is an Open or a Transfer. A memo is not part of it: that is the entry's attachment.
+// Command is one of this package's commands. A memo is not part of it: that is the entry's attachment.
 type Command interface {
 	// Encode gives the bytes to submit.
 	Encode() []byte
-	// Change is what the command, if the ledger accepted it, added to an account's balance,
-	// and whether it touched that account at all.
+	// Change is what the command, if the ledger accepted it, added to an account's balance, and whether
+	// it names that account at all. A [Post] names none, so only its lines tell what it moved.
 	Change(account uint64) (amount int64, touched bool)
+
+	body
 }
 
 // Open opens the accounts numbered Account to Account+Count-1, all or none.
@@ -41,96 +43,161 @@ type Open struct {
 	Account uint64
 	// Count is the number of accounts. Zero is encoded as one.
 	Count uint32
-	// Owner is the only submitter who may debit the accounts. Empty means the submitter.
+	// Owner may debit the accounts. Empty means the submitter.
 	Owner string
 	// Issuing accounts may go negative.
 	Issuing bool
-	// Amount, unless it is zero, moves from the submitter's account From into each new account.
+	// Amount, unless it is zero, moves from the account From into each new account.
 	Amount int64
 	From   uint64
+	// Asset is what the accounts hold, such as EUR. Empty is the cluster's unnamed asset.
+	Asset string
 }
 
-// Transfer moves a positive amount between two different accounts. The submitter must own From.
+// Transfer moves a positive amount between two accounts of one asset. The submitter must own From,
+// or have a [Mandate] on it.
 type Transfer struct {
 	From, To uint64
 	Amount   int64
+	// Payee, unless it is empty, is the name that must own To.
+	Payee string
 }
 
-// Encode implements Command.
-func (o Open) Encode() []byte {
-	w := wire.Writer{version, opOpen}
-	w.U64(o.Account)
-	w.U32(max(o.Count, 1))
-	w.Bool(o.Issuing)
-	w.U64(o.From)
-	w.I64(o.Amount)
-	w.Text(o.Owner)
-	return w
+// Legs books several transfers together or not at all. Funds and mandates are judged on each account's
+// net change, so the order of the legs does not matter.
+type Legs []Transfer
+
+// Hold reserves funds in From for a transfer to To. The index of its entry names it afterwards.
+type Hold struct {
+	From, To uint64
+	Amount   int64
+	Payee    string
+	// Timeout is the log time after which the funds are free again, in whole milliseconds.
+	Timeout time.Duration
 }
 
-// Encode implements Command.
-func (t Transfer) Encode() []byte {
-	w := append(make(wire.Writer, 0, transferSize), version, opTransfer)
-	w.U64(t.From)
-	w.U64(t.To)
-	w.I64(t.Amount)
-	return w
+// HoldID names a hold by the index of its entry or, if Reference is set, by the text of the
+// reference under which the submitter placed it.
+type HoldID struct {
+	Index     uint64
+	Reference string
 }
 
-// Change implements Command.
-func (o Open) Change(account uint64) (int64, bool) {
-	count := max(o.Count, 1)
-	switch {
-	case account >= o.Account && account-o.Account < uint64(count):
-		return o.Amount, true
-	case o.Amount != 0 && account == o.From:
-		return -o.Amount * int64(count), true
+// Post pays all or part of a hold, and frees the rest. Only the name that placed the hold may post it.
+type Post struct {
+	Hold   HoldID
+	Amount int64
+}
+
+// Void frees a hold. The name that placed it, the payee and the issuer may void it.
+type Void struct{ Hold HoldID }
+
+// Mandate lets another name debit the submitter's account by up to Limit in all. It replaces that
+// name's earlier mandate on the account, and a Limit of zero ends it.
+type Mandate struct {
+	Account uint64
+	Name    string
+	Limit   int64
+}
+
+// Payment names a transfer that was booked under a reference.
+type Payment struct {
+	Submitter string
+	Reference Reference
+	From, To  uint64
+	Amount    int64
+}
+
+// Return pays back all or part of a payment. The payee may return any payment, and the payer one that
+// the payee collected under a mandate.
+type Return struct {
+	Payment Payment
+	Amount  int64
+}
+
+// Limit lets an account go negative by up to Credit. Only the issuer sets it.
+type Limit struct {
+	Account uint64
+	Credit  int64
+}
+
+// Freeze stops an account from paying and being paid, or lets it again. Only the issuer may.
+type Freeze struct {
+	Account uint64
+	Frozen  bool
+}
+
+// Close ends an empty account for good. Its number and its history stay. Only the issuer may.
+type Close struct{ Account uint64 }
+
+// Reserve keeps the numbers from First to Last for one name and the issuer. Only the issuer may.
+type Reserve struct {
+	First, Last uint64
+	// Owner may open accounts in the range. Empty means only the issuer.
+	Owner string
+	// Release ends the reservation of exactly this range.
+	Release bool
+}
+
+// Note is text in a bulk file. It changes no account.
+type Note string
+
+// Reference is the sender's own name for a command, such as an end-to-end id.
+type Reference struct {
+	Text string
+	// Date is when the sender first made the command, to the millisecond. It stays the same on a resend.
+	Date time.Time
+}
+
+// Referenced is a command that is booked once for each submitter and reference, under however many ids it is sent.
+type Referenced struct {
+	Reference Reference
+	Command   Command
+}
+
+// Digest identifies a bulk file, or the contents of one of its lines. The sender computes it.
+type Digest [16]byte
+
+// BeginFile starts a round of a bulk file: the first, or the one after a round that has ended.
+type BeginFile struct {
+	File Digest
+	// Round and the file's lines count from 1.
+	Round, Lines uint32
+	Overlap      OverlapChoice
+}
+
+// OverlapChoice is what the sender wants done with lines that were booked before.
+type OverlapChoice uint8
+
+// The choices.
+const (
+	RefuseOverlap OverlapChoice = iota
+	// SkipOverlap is RefuseOverlap to the ledger. It records that the sender leaves such lines out.
+	SkipOverlap
+	PayAgain
+
+	overlapChoices
+)
+
+// FileLine is one line of a bulk file. It takes its turn only if the file has got to After or further, and
+// not yet to Number. So lines can be sent without waiting, and still take effect once and in order.
+type FileLine struct {
+	File  Digest
+	Round uint32
+	// After is the line that was sent before this one. Any between the two are left out.
+	After, Number uint32
+	// Contents, unless it is zero, is remembered, so that a later file with the same line is noticed.
+	Contents Digest
+	Command  Command
+}
+
+// Unwrap takes the file line and the reference off a command. The reference is zero if it has none.
+func Unwrap(c Command) (Command, Reference) {
+	if line, ok := c.(FileLine); ok {
+		c = line.Command
 	}
-	return 0, false
-}
-
-// Change implements Command.
-func (t Transfer) Change(account uint64) (int64, bool) {
-	switch account {
-	case t.From:
-		return -t.Amount, true
-	case t.To:
-		return t.Amount, true
+	if r, ok := c.(Referenced); ok {
+		return r.Command, r.Reference
 	}
-	return 0, false
-}
-
-// ParseCommand decodes a command, as an Open or a Transfer.
-func ParseCommand(b []byte) (Command, error) {
-	r := wire.NewReader(b)
-	var c Command
-	switch op := readOp(r); op {
-	case opOpen:
-		c = readOpen(r)
-	case opTransfer:
-		c = readTransfer(r)
-	default:
-		r.Fail("operation %d is unknown", op)
-	}
-	if err := r.Done(); err != nil {
-		return nil, fmt.Errorf("not a ledger command: %w", err)
-	}
-	return c, nil
-}
-
-func readOp(r *wire.Reader) uint8 {
-	r.Version("the ledger command", version)
-	return r.U8()
-}
-
-func readOpen(r *wire.Reader) Open {
-	o := Open{Account: r.U64(), Count: r.U32(), Issuing: r.Bool(), From: r.U64(), Amount: r.I64(), Owner: r.Text()}
-	if o.Count == 0 {
-		r.Fail("it opens no account")
-	}
-	return o
-}
-
-func readTransfer(r *wire.Reader) Transfer {
-	return Transfer{From: r.U64(), To: r.U64(), Amount: r.I64()}
+	return c, Reference{}
 }

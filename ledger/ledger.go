@@ -15,6 +15,8 @@ import (
 	"tally/machine"
 )
 
+const version = 1
+
 // Ledger implements machine.Machine.
 type Ledger struct {
 	issuer     string
@@ -34,7 +36,8 @@ func (l *Ledger) Apply(index uint64, submitter string, command []byte) []byte {
 	// Not ParseCommand: its interface value would cost an allocation for each transfer.
 	r := wire.NewReader(command)
 	result := Result{Code: Malformed}
-	switch readOp(r) {
+	r.Version("the ledger command", version)
+	switch r.U8() {
 	case opTransfer:
 		if t := readTransfer(r); r.Done() == nil {
 			result = l.transfer(index, submitter, t)
@@ -54,7 +57,7 @@ func (l *Ledger) encode(r Result) []byte {
 	}
 	place := l.room[:0:maxResultSize]
 	l.room = l.room[maxResultSize:]
-	return r.append(place)
+	return r.appendFirst(place)
 }
 
 // Snapshot implements machine.Machine.

@@ -6,110 +6,153 @@ import (
 	"tally/internal/base/wire"
 )
 
-// Code says whether the ledger accepted a command, or why not. A refused command changes nothing.
+// Code says whether the ledger accepted a command, or why not. A refused command changes no account.
 type Code uint8
 
-// The codes. Their numbers are stored in results.
+// The codes. Their numbers are stored in results, and [Code.Meaning] explains each.
+// A command of the first encoding gets only those up to Full, which programs of any age can read.
 const (
 	OK Code = iota
-	// Malformed: the bytes are not a ledger command.
 	Malformed
-	// Invalid: a bad amount, count or owner's name, or a transfer from an account to itself.
 	Invalid
-	// Denied: the submitter does not own the debited account, or is not the issuer.
 	Denied
-	// NoAccount: an account is not open.
 	NoAccount
-	// Exists: an account is open already.
 	Exists
-	// Overdraft: the debited account holds too little, and is not an issuing account.
 	Overdraft
-	// Overflow: a balance would not fit in 64 bits.
 	Overflow
-	// Full: the ledger holds MaxRecords.
 	Full
+	Duplicate
+	ReferenceReused
+	TooOld
+	WrongAsset
+	WrongPayee
+	Frozen
+	Closed
+	Reserved
+	NoHold
+	OverLimit
+	NoPayment
+	NotEmpty
+	OutOfTurn
+	Overlap
 
 	codeCount
 )
 
-var codeNames = [codeCount]string{"ok", "malformed", "invalid", "denied", "no_account", "exists", "overdraft", "overflow", "full"}
+var codes = [codeCount]struct{ name, meaning string }{
+	OK:              {"ok", "booked"},
+	Malformed:       {"malformed", "it is not a ledger command, or it needs rules 2 and tally upgrade finish has not been run"},
+	Invalid:         {"invalid", "a field is out of range, a reference is dated over a day ahead, or a plain transfer's accounts hold different assets"},
+	Denied:          {"denied", "it needs the account's owner, a mandate or the issuer; or a plain command met a frozen account, a mandate's limit or a reserved number"},
+	NoAccount:       {"no_account", "one of the accounts is not open"},
+	Exists:          {"exists", "the number is taken, or the range overlaps a reserved one"},
+	Overdraft:       {"overdraft", "the debited account has too little available"},
+	Overflow:        {"overflow", "a balance or a sum would not fit in 64 bits"},
+	Full:            {"full", "the submitter has reached its bound, or the ledger has no more room"},
+	Duplicate:       {"duplicate", "the same command was booked under this reference before"},
+	ReferenceReused: {"reference_reused", "another command, or another date, was booked under this reference before"},
+	TooOld:          {"too_old", "the submitter's references of that date are forgotten, so the ledger cannot know whether it booked this one"},
+	WrongAsset:      {"wrong_asset", "the accounts hold different assets"},
+	WrongPayee:      {"wrong_payee", "the credited account has another owner"},
+	Frozen:          {"frozen", "one of the accounts is frozen"},
+	Closed:          {"closed", "one of the accounts is closed"},
+	Reserved:        {"reserved", "the number is reserved for another name"},
+	NoHold:          {"no_hold", "the hold was posted or voided, has expired, or was never placed"},
+	OverLimit:       {"over_limit", "the amount is more than is left of the mandate, the hold or the payment"},
+	NoPayment:       {"no_payment", "the ledger remembers no transfer with that submitter, reference, date, accounts and amount"},
+	NotEmpty:        {"not_empty", "the account has a balance or a hold"},
+	OutOfTurn:       {"out_of_turn", "it is not this line's turn in its file"},
+	Overlap:         {"overlap", "the same line was booked from another file"},
+}
 
 func (c Code) String() string {
 	if c >= codeCount {
 		return fmt.Sprintf("code_%d", uint8(c))
 	}
-	return codeNames[c]
+	return codes[c].name
+}
+
+// Meaning explains the code in a few words.
+func (c Code) Meaning() string {
+	if c >= codeCount {
+		return "this build does not know the code"
+	}
+	return codes[c].meaning
+}
+
+// Booked says whether the command has taken effect, in this entry or in an earlier one.
+func (c Code) Booked() bool { return c == OK || c == Duplicate }
+
+// first is the nearest code that the first encoding has. An old program would not see any other as a refusal.
+func (c Code) first() Code {
+	switch c {
+	case WrongAsset:
+		return Invalid
+	case Frozen, Reserved, OverLimit:
+		return Denied
+	case Closed:
+		return NoAccount
+	default:
+		return c
+	}
 }
 
 // Result is the ledger's answer to a command. It holds no balance, since the submitter may read it.
 type Result struct {
 	Code Code
-	// Debited and Credited are the back-links: the index of the entry that touched each account
-	// before this one. They are zero for an account that the command did not touch, or opened.
+	// Debited and Credited are the back-links of a command in the first encoding: the index of the entry that touched
+	// each account before this one. They are zero for an account that the command did not touch, or opened.
 	Debited, Credited uint64
+	// Entry is the earlier entry that a Duplicate, ReferenceReused or Overlap is about.
+	Entry uint64
+	// Leg is the leg that caused a refusal, counted from 1, or zero.
+	Leg uint32
+	// Done is the line that a file has got to, after a FileLine or a BeginFile.
+	Done uint32
+	// Refusal is, for a line that was refused, the entry of the round's refusal before it, or zero.
+	Refusal uint64
 }
 
-// Encode gives the stored form. A refusal has no links.
-func (r Result) Encode() []byte { return r.append(make([]byte, 0, maxResultSize)) }
+// Encode gives the stored form of the result of a command in the first encoding. A refusal has no links.
+func (r Result) Encode() []byte { return r.appendFirst(make([]byte, 0, maxResultSize)) }
 
-const maxResultSize = 2 + 2*8
+const maxResultSize = 2 + 8 + 4 + 4 + 8
 
-func (r Result) append(w wire.Writer) []byte {
-	if w = append(w, version, byte(r.Code)); r.Code == OK {
+func (r Result) appendFirst(w wire.Writer) []byte {
+	w = append(w, firstEncoding, byte(r.Code.first()))
+	if r.Code == OK {
 		w.U64(r.Debited)
 		w.U64(r.Credited)
 	}
 	return w
 }
 
-// ParseResult decodes a result.
+func (r Result) appendSecond(w wire.Writer) []byte {
+	w = append(w, secondEncoding, byte(r.Code))
+	w.U64(r.Entry)
+	w.U32(r.Leg)
+	w.U32(r.Done)
+	w.U64(r.Refusal)
+	return w
+}
+
+// ParseResult decodes a result of either encoding.
 func ParseResult(b []byte) (Result, error) {
 	r := wire.NewReader(b)
-	r.Version("the ledger result", version)
-	result := Result{Code: Code(r.Below(uint8(codeCount)))}
-	if result.Code == OK {
-		result.Debited, result.Credited = r.U64(), r.U64()
+	var result Result
+	switch encoding := r.U8(); encoding {
+	case firstEncoding:
+		result.Code = Code(r.Below(uint8(Full + 1)))
+		if result.Code == OK {
+			result.Debited, result.Credited = r.U64(), r.U64()
+		}
+	case secondEncoding:
+		result = Result{Code: Code(r.Below(uint8(codeCount))), Entry: r.U64(), Leg: r.U32(), Done: r.U32(), Refusal: r.U64()}
+	default:
+		r.Fail("it has format version %d, and this build reads versions 1 and 2", encoding)
 	}
 	if err := r.Done(); err != nil {
 		return Result{}, fmt.Errorf("not a ledger result: %w", err)
 	}
 	return result, nil
-}
-
-// Step is one entry of an account's history.
-type Step struct {
-	Command Command
-	// Change is what the entry added to the balance.
-	Change int64
-	// Opened is set on the account's first entry. Any other has the index of the one before in Previous.
-	Opened   bool
-	Previous uint64
-}
-
-// Follow reads one entry of an account's history from its command and result. A history starts
-// at Account.Last and follows Previous until Opened. It fails if the entry did not touch the account.
-func Follow(account uint64, command, result []byte) (Step, error) {
-	c, err := ParseCommand(command)
-	if err != nil {
-		return Step{}, err
-	}
-	r, err := ParseResult(result)
-	if err != nil {
-		return Step{}, err
-	}
-	change, touched := c.Change(account)
-	if !touched || r.Code != OK {
-		return Step{}, fmt.Errorf("the entry is not in the history of account %d", account)
-	}
-	step := Step{Command: c, Change: change}
-	_, opens := c.(Open)
-	switch {
-	case change < 0:
-		step.Previous = r.Debited
-	case opens:
-		step.Opened = true
-	default:
-		step.Previous = r.Credited
-	}
-	return step, nil
 }

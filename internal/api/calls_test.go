@@ -80,18 +80,18 @@ func (s bench) rpcCalls(b *testing.B, protocol connecthttp.Option) calls {
 	voter, ctx, index := tallyv1connect.NewLedgerServiceClient(to(s.Voters[0])), s.ctx, s.last.Index
 	return calls{
 		"transfer": func() error {
-			return second(voter.Transfer(ctx, &tallyv1.TransferRequest{Id: client.NewID().String(), From: 1, To: 2, Amount: 1, Memo: benchMemo}))
+			return second(voter.Transfer(ctx, &tallyv1.TransferRequest{Id: client.NewID().String(), From: new(uint64(1)), To: new(uint64(2)), Amount: new(int64(1)), Memo: benchMemo}))
 		},
-		"balance": func() error { return second(book.GetBalance(ctx, &tallyv1.GetBalanceRequest{Account: 2})) },
+		"balance": func() error { return second(book.GetBalance(ctx, &tallyv1.GetBalanceRequest{Account: new(uint64(2))})) },
 		"barrier": func() error {
-			return second(book.GetBalance(ctx, &tallyv1.GetBalanceRequest{Account: 2, Freshness: &tallyv1.Freshness{Barrier: true}}))
+			return second(book.GetBalance(ctx, &tallyv1.GetBalanceRequest{Account: new(uint64(2)), Freshness: &tallyv1.Freshness{Barrier: true}}))
 		},
 		"entry": func() error {
 			return second(log.GetEntry(ctx, &tallyv1.GetEntryRequest{Index: index, Attachment: true}))
 		},
 		"lookup": func() error { return second(log.Lookup(ctx, &tallyv1.LookupRequest{Id: s.last.ID.String()})) },
 		"history": func() error {
-			return second(book.GetHistory(ctx, &tallyv1.GetHistoryRequest{Account: 2, Limit: 20, Attachments: true}))
+			return second(book.GetHistory(ctx, &tallyv1.GetHistoryRequest{Account: new(uint64(2)), Limit: 20, Attachments: true}))
 		},
 		"inclusion": func() error { return second(log.ProveInclusion(ctx, &tallyv1.ProveInclusionRequest{Index: index})) },
 		"result": func() error {

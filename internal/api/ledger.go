@@ -18,44 +18,22 @@ const (
 	maxPageBytes = 2 << 20
 )
 
-// Open implements LedgerService.
-func (s *Server) Open(ctx context.Context, m *tallyv1.OpenRequest) (*tallyv1.OpenResponse, error) {
-	open := ledger.Open{
-		Account: m.GetAccount(), Count: m.GetCount(), Owner: m.GetOwner(), Issuing: m.GetIssuing(), Amount: m.GetAmount(), From: m.GetFrom(),
-	}
-	saved, code, err := s.submitLedger(ctx, m.GetId(), open, m.GetMemo())
-	return &tallyv1.OpenResponse{Entry: saved.GetEntry(), Certificate: saved.GetCertificate(), Code: code}, err
-}
-
-// Transfer implements LedgerService.
-func (s *Server) Transfer(ctx context.Context, m *tallyv1.TransferRequest) (*tallyv1.TransferResponse, error) {
-	transfer := ledger.Transfer{From: m.GetFrom(), To: m.GetTo(), Amount: m.GetAmount()}
-	saved, code, err := s.submitLedger(ctx, m.GetId(), transfer, m.GetMemo())
-	return &tallyv1.TransferResponse{Entry: saved.GetEntry(), Certificate: saved.GetCertificate(), Code: code}, err
-}
-
-func (s *Server) submitLedger(ctx context.Context, id string, command ledger.Command, memo string) (*tallyv1.SubmitResponse, string, error) {
-	saved, err := s.Submit(ctx, &tallyv1.SubmitRequest{Command: &tallyv1.Command{Id: id, Data: command.Encode(), Attachment: []byte(memo)}})
-	if err != nil {
-		return nil, "", err
-	}
-	result, err := ledger.ParseResult(saved.GetEntry().GetResult())
-	return saved, result.Code.String(), failure(err)
-}
-
 // GetBalance implements LedgerService.
 func (s *Server) GetBalance(ctx context.Context, request *tallyv1.GetBalanceRequest) (*tallyv1.GetBalanceResponse, error) {
 	r, err := s.begin(ctx, readsOwn, freshness(request.GetFreshness()))
 	if err != nil {
 		return nil, err
 	}
-	account, err := r.account(request.GetAccount())
+	account, err := r.account(request.Account)
 	return &tallyv1.GetBalanceResponse{Verified: r.verified(), Account: account}, err
 }
 
 // account returns an account that the caller may see, or nil if it is not open.
-func (r *reading) account(number uint64) (*tallyv1.Account, error) {
-	answer, found, err := r.query(ledger.AccountQuery(number))
+func (r *reading) account(number *uint64) (*tallyv1.Account, error) {
+	if number == nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, `"account" is missing or null`)
+	}
+	answer, found, err := r.query(ledger.AccountQuery(*number))
 	if !found {
 		return nil, err
 	}
@@ -69,7 +47,7 @@ func (s *Server) GetHistory(ctx context.Context, request *tallyv1.GetHistoryRequ
 	if err != nil {
 		return nil, err
 	}
-	account, err := r.account(request.GetAccount())
+	account, err := r.account(request.Account)
 	if err = cmp.Or(err, r.certified()); err != nil {
 		return nil, err
 	}

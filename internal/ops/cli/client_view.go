@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tally/client"
+	"tally/internal/api/ledgerfields"
 	"tally/internal/base/jsonfile"
 	"tally/ledger"
 	"tally/verify"
@@ -25,15 +27,21 @@ type entryView struct {
 	Submitter string    `json:"submitter"`
 	Command   []byte    `json:"command"`
 	// Summary is the command in words.
-	Summary        string `json:"summary"`
-	Memo           string `json:"memo,omitempty"`
-	Attachment     []byte `json:"attachment,omitempty"` // in place of Memo if it is not text
-	AttachmentSize int    `json:"attachment_size"`
-	Result         []byte `json:"result,omitempty"`
+	Summary string `json:"summary"`
+	// Ledger is a ledger command's fields, as a line of a bulk file has them.
+	Ledger         json.RawMessage `json:"ledger,omitempty"`
+	Memo           string          `json:"memo,omitempty"`
+	Attachment     []byte          `json:"attachment,omitempty"` // in place of Memo if it is not text
+	AttachmentSize int             `json:"attachment_size"`
+	Result         []byte          `json:"result,omitempty"`
 	// Outcome is the ledger's result in words.
 	Outcome      string           `json:"outcome,omitempty"`
+	FirstEntry   uint64           `json:"first_entry,omitempty"`
+	Leg          uint32           `json:"leg,omitempty"`
 	ResultProved bool             `json:"result_proved"`
 	Verified     *client.Verified `json:"verified,omitempty"`
+
+	code ledger.Code
 }
 
 func viewEntry(genesis verify.Genesis, index uint64, e verify.Entry, result []byte) entryView {
@@ -54,10 +62,10 @@ func viewEntry(genesis verify.Genesis, index uint64, e verify.Entry, result []by
 	}
 	if e.Kind == verify.KindCommand && genesis.Machine == ledger.Name {
 		if command, err := ledger.ParseCommand(e.Command); err == nil {
-			v.Summary = summarize(command)
+			v.Summary, v.Ledger = ledger.Describe(command), ledgerfields.JSON(command)
 		}
 		if r, err := ledger.ParseResult(result); err == nil {
-			v.Outcome = r.Code.String()
+			v.Outcome, v.code, v.FirstEntry, v.Leg = r.Code.String(), r.Code, r.Entry, r.Leg
 		}
 	}
 	return v
@@ -69,18 +77,18 @@ func viewRecord(genesis verify.Genesis, r client.Record) entryView {
 	return v
 }
 
-func (v entryView) refused() bool { return v.Outcome != "" && v.Outcome != ledger.OK.String() }
+func (v entryView) refused() bool { return !v.code.Booked() }
 
-// refusals explains the ledger's codes.
-var refusals = map[string]string{
-	"malformed":  "it is not a ledger command",
-	"invalid":    "the amount, the count or the owner is out of range, or both accounts are the same",
-	"denied":     "only its owner may debit an account, and only the issuer may use --issuing, --owner and --count",
-	"no_account": "one of the accounts is not open",
-	"exists":     "an account with that number is open already",
-	"overdraft":  "the debited account holds too little",
-	"overflow":   "a balance would not fit in 64 bits",
-	"full":       "the ledger has no room for more accounts",
+// refusal is the error for an entry that the ledger refused.
+func (v entryView) refusal() error {
+	detail := ""
+	if v.Leg != 0 {
+		detail = fmt.Sprintf("; see leg %d", v.Leg)
+	}
+	if v.FirstEntry != 0 {
+		detail = fmt.Sprintf("; see entry %d", v.FirstEntry)
+	}
+	return withExit(exitRefused, fmt.Errorf("the ledger refused entry %d: %v (%s%s)", v.Index, v.code, v.code.Meaning(), detail))
 }
 
 // note is the attachment in a few words.
@@ -102,28 +110,6 @@ func excerpt(data []byte) string {
 	default:
 		return string(data)
 	}
-}
-
-func summarize(command ledger.Command) string {
-	open, isOpen := command.(ledger.Open)
-	if !isOpen {
-		t := command.(ledger.Transfer)
-		return fmt.Sprintf("transfer %d from %d to %d", t.Amount, t.From, t.To)
-	}
-	text := fmt.Sprintf("open %d", open.Account)
-	if open.Count > 1 {
-		text += fmt.Sprintf(" to %d", open.Account+uint64(open.Count)-1)
-	}
-	if open.Issuing {
-		text += " as issuing"
-	}
-	if open.Owner != "" {
-		text += " for " + open.Owner
-	}
-	if open.Amount != 0 {
-		text += fmt.Sprintf(" with %d from %d", open.Amount, open.From)
-	}
-	return text
 }
 
 func (v entryView) write(w io.Writer, c *verify.Certificate) {
@@ -148,6 +134,9 @@ func (v entryView) write(w io.Writer, c *verify.Certificate) {
 			standing = "proved by a state hash"
 		}
 		t.row("result", fmt.Sprintf("%s (%s)", result, standing))
+	}
+	if v.code == ledger.Duplicate {
+		t.row("booked", fmt.Sprintf("before, as entry %d; this entry moved nothing", v.FirstEntry))
 	}
 	t.row("saved", fmt.Sprintf("verified: two voters of epoch %d certified it in a log of %d entries", c.Epoch, c.Size))
 	t.flush()

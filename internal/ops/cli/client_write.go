@@ -1,17 +1,17 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
-	"strconv"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"tally/client"
-	"tally/ledger"
 	"tally/verify"
 )
 
@@ -28,60 +28,6 @@ func (f *writeFlags) add(command *cobra.Command) *cobra.Command {
 	addReceiptFlag(command, &f.receipt)
 	command.MarkFlagsMutuallyExclusive("memo", "attach")
 	return command
-}
-
-func (a *app) openCommand() *cobra.Command {
-	var f writeFlags
-	var open ledger.Open
-	command := f.add(&cobra.Command{
-		Use:   "open ACCOUNT",
-		Short: "Open an account of the ledger",
-		Long: `Open an account, which is known by its number. Only its owner may debit it.
-Only the cluster's issuer may use --issuing, --owner and --count.`,
-		Example: `  tally open 1 --issuing
-  tally open 100 --owner alice --amount 5000 --from 1`,
-		Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, args []string) (err error) {
-			if open.Account, err = parseNumber("ACCOUNT", args[0]); err != nil {
-				return err
-			}
-			if open.Count < 1 || open.Count > ledger.MaxOpen || open.Amount < 0 || len(open.Owner) > ledger.MaxOwner {
-				return usageError("--count must be 1 to %d, --amount positive, and --owner at most %d bytes", ledger.MaxOpen, ledger.MaxOwner)
-			}
-			return a.submit(command, f, client.Command{Data: open.Encode()})
-		},
-	})
-	flags := command.Flags()
-	flags.BoolVar(&open.Issuing, "issuing", false, "let the account go negative, which is how money enters")
-	flags.StringVar(&open.Owner, "owner", "", "the `name` that may debit it (default yours)")
-	flags.Uint32Var(&open.Count, "count", 1, "open this many consecutive accounts")
-	flags.Int64Var(&open.Amount, "amount", 0, "move this much into each new account")
-	flags.Uint64Var(&open.From, "from", 0, "the `account` that --amount comes from")
-	command.MarkFlagsRequiredTogether("amount", "from")
-	return command
-}
-
-func (a *app) transferCommand() *cobra.Command {
-	var f writeFlags
-	return f.add(&cobra.Command{
-		Use:   "transfer FROM TO AMOUNT",
-		Short: "Move an amount between two accounts",
-		Example: `  tally transfer 100 101 250 --memo "invoice 17"
-  tally transfer 100 101 250 --id "$(tally id)" --receipt invoice-17.json`,
-		Args: cobra.ExactArgs(3),
-		RunE: func(command *cobra.Command, args []string) error {
-			from, fromErr := parseNumber("FROM", args[0])
-			to, toErr := parseNumber("TO", args[1])
-			if err := errors.Join(fromErr, toErr); err != nil {
-				return err
-			}
-			amount, err := strconv.ParseInt(args[2], 10, 64)
-			if err != nil || amount <= 0 {
-				return usageError("AMOUNT must be a whole number of the smallest unit, from 1 to %d, not %q", int64(math.MaxInt64), args[2])
-			}
-			return a.submit(command, f, client.Command{Data: ledger.Transfer{From: from, To: to, Amount: amount}.Encode()})
-		},
-	})
 }
 
 func (a *app) submitCommand() *cobra.Command {
@@ -162,20 +108,34 @@ func (a *app) submit(command *cobra.Command, f writeFlags, c client.Command) (er
 			return err
 		}
 	}
-	return a.withClient(func(cl *client.Client) error {
-		ctx, cancel := a.deadline(command.Context())
-		defer cancel()
-		receipt, err := cl.Submit(ctx, c)
-		if errors.Is(err, client.ErrUnknown) {
-			return fmt.Errorf("%w\nRun the same command with --id %v, or: tally lookup %v", err, c.ID, c.ID)
-		}
-		if err != nil {
-			return err
-		}
-		view, err := a.showRecord(cl.Trust(), client.Record{Entry: c.Entry(cl.Name()), Receipt: receipt}, nil, f.receipt)
-		if err == nil && view.refused() {
-			return withExit(exitRefused, fmt.Errorf("the ledger refused entry %d: %s (%s)", view.Index, view.Outcome, refusals[view.Outcome]))
-		}
+	return a.withClient(func(cl *client.Client) error { return a.save(command.Context(), cl, c, f) })
+}
+
+// exitUnreported means that the command is saved and was not refused, but its output or receipt could not be written.
+const exitUnreported = 8
+
+func (a *app) save(ctx context.Context, cl *client.Client, c client.Command, f writeFlags) error {
+	// A hang-up or a closed pipe must not end the process between sending and reporting. The timeout still does.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP, syscall.SIGPIPE)
+	if f.id == "" && !a.json {
+		fmt.Fprintln(a.stderr, "Sending command", c.ID) // in case the process is killed
+	}
+	ctx, cancel := a.deadline(ctx)
+	defer cancel()
+	receipt, err := cl.Submit(ctx, c)
+	if errors.Is(err, client.ErrUnknown) {
+		return fmt.Errorf("%w\nRun the same command with --id %v, or: tally lookup %v", err, c.ID, c.ID)
+	}
+	if err != nil {
 		return err
-	})
+	}
+	view, err := a.showRecord(cl.Trust(), client.Record{Entry: c.Entry(cl.Name()), Receipt: receipt}, nil, f.receipt)
+	if err != nil {
+		// Not wrapped, since a cause such as a node that is unavailable would make it look safe to send again.
+		err = fmt.Errorf("command %v is saved as entry %d, so do not send it under a new id; but: %v", c.ID, receipt.Index, err) //nolint:errorlint
+	}
+	if view.refused() {
+		return errors.Join(view.refusal(), err)
+	}
+	return withExit(exitUnreported, err)
 }

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"bufio"
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -10,6 +12,7 @@ import (
 	"text/tabwriter"
 	"time"
 	"unicode"
+	"unicode/utf16"
 	"unicode/utf8"
 
 	"github.com/schollz/progressbar/v3"
@@ -19,13 +22,43 @@ import (
 // print writes value as JSON if that was asked for, and otherwise lets text describe it.
 func (a *app) print(value any, text func(w io.Writer)) error {
 	if !a.json {
-		text(a.stdout)
-		return nil
+		out := bufio.NewWriter(a.stdout) // it keeps the first error, which text has no way to return
+		text(out)
+		return out.Flush()
 	}
-	encoder := json.NewEncoder(a.stdout)
+	encoder := jsonEncoder(a.stdout)
 	encoder.SetIndent("", "  ")
-	encoder.SetEscapeHTML(false)
 	return encoder.Encode(value)
+}
+
+// jsonEncoder writes JSON in which nothing acts on a terminal or hides in it.
+func jsonEncoder(w io.Writer) *json.Encoder {
+	encoder := json.NewEncoder(escapingWriter{w})
+	encoder.SetEscapeHTML(false)
+	return encoder
+}
+
+// escapingWriter takes whole JSON values. What it escapes can stand only inside their strings, so they keep their meaning.
+type escapingWriter struct{ io.Writer }
+
+func (w escapingWriter) Write(text []byte) (int, error) {
+	hidden := func(r rune) bool { return r >= 0x7f && !unicode.IsGraphic(r) }
+	var out []byte
+	rest := text
+	for at := bytes.IndexFunc(rest, hidden); at >= 0; at = bytes.IndexFunc(rest, hidden) {
+		r, size := utf8.DecodeRune(rest[at:])
+		out, rest = append(out, rest[:at]...), rest[at+size:]
+		for _, unit := range utf16.AppendRune(nil, r) {
+			out = fmt.Appendf(out, `\u%04x`, unit)
+		}
+	}
+	if out != nil {
+		rest = append(out, rest...)
+	}
+	if _, err := w.Writer.Write(rest); err != nil {
+		return 0, err
+	}
+	return len(text), nil
 }
 
 // plain escapes whatever a terminal would act on or hide: control characters, direction marks and invalid bytes.

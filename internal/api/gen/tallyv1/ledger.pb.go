@@ -21,27 +21,107 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ExecuteResponse struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Entry       *Entry                 `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
+	Certificate string                 `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// "ok", "duplicate" if it was booked under its reference before, or why the ledger refused the command.
+	// A refused command is saved too, and changes no account.
+	Code string `protobuf:"bytes,3,opt,name=code,proto3" json:"code,omitempty"`
+	// The entry that took the reference, with "duplicate" and "reference_reused".
+	FirstEntry *uint64 `protobuf:"varint,4,opt,name=first_entry,json=firstEntry,proto3,oneof" json:"first_entry,omitempty"`
+	// The leg that caused a refusal, counted from 1.
+	Leg           *uint32 `protobuf:"varint,5,opt,name=leg,proto3,oneof" json:"leg,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExecuteResponse) Reset() {
+	*x = ExecuteResponse{}
+	mi := &file_tally_v1_ledger_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExecuteResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExecuteResponse) ProtoMessage() {}
+
+func (x *ExecuteResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_ledger_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExecuteResponse.ProtoReflect.Descriptor instead.
+func (*ExecuteResponse) Descriptor() ([]byte, []int) {
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ExecuteResponse) GetEntry() *Entry {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+func (x *ExecuteResponse) GetCertificate() string {
+	if x != nil {
+		return x.Certificate
+	}
+	return ""
+}
+
+func (x *ExecuteResponse) GetCode() string {
+	if x != nil {
+		return x.Code
+	}
+	return ""
+}
+
+func (x *ExecuteResponse) GetFirstEntry() uint64 {
+	if x != nil && x.FirstEntry != nil {
+		return *x.FirstEntry
+	}
+	return 0
+}
+
+func (x *ExecuteResponse) GetLeg() uint32 {
+	if x != nil && x.Leg != nil {
+		return *x.Leg
+	}
+	return 0
+}
+
 type OpenRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A UUIDv7 that the client chooses, and keeps whenever it sends this command again.
-	Id      string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Account uint64 `protobuf:"varint,2,opt,name=account,proto3" json:"account,omitempty"`
+	Id      string  `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Account *uint64 `protobuf:"varint,2,opt,name=account,proto3,oneof" json:"account,omitempty"`
 	// How many consecutive accounts to open. Zero means one.
 	Count uint32 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
 	// Empty means the caller.
 	Owner   string `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
 	Issuing bool   `protobuf:"varint,5,opt,name=issuing,proto3" json:"issuing,omitempty"`
-	// Unless it is zero, this much moves from the account numbered from into each new account.
-	Amount        int64  `protobuf:"varint,6,opt,name=amount,proto3" json:"amount,omitempty"`
-	From          uint64 `protobuf:"varint,7,opt,name=from,proto3" json:"from,omitempty"`
-	Memo          string `protobuf:"bytes,8,opt,name=memo,proto3" json:"memo,omitempty"`
+	// Give both or neither: this much moves from that account into each new one.
+	Amount        *int64  `protobuf:"varint,6,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
+	From          *uint64 `protobuf:"varint,7,opt,name=from,proto3,oneof" json:"from,omitempty"`
+	Memo          string  `protobuf:"bytes,8,opt,name=memo,proto3" json:"memo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OpenRequest) Reset() {
 	*x = OpenRequest{}
-	mi := &file_tally_v1_ledger_proto_msgTypes[0]
+	mi := &file_tally_v1_ledger_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -53,7 +133,7 @@ func (x *OpenRequest) String() string {
 func (*OpenRequest) ProtoMessage() {}
 
 func (x *OpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_proto_msgTypes[0]
+	mi := &file_tally_v1_ledger_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -66,7 +146,7 @@ func (x *OpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRequest.ProtoReflect.Descriptor instead.
 func (*OpenRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{0}
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *OpenRequest) GetId() string {
@@ -77,8 +157,8 @@ func (x *OpenRequest) GetId() string {
 }
 
 func (x *OpenRequest) GetAccount() uint64 {
-	if x != nil {
-		return x.Account
+	if x != nil && x.Account != nil {
+		return *x.Account
 	}
 	return 0
 }
@@ -105,15 +185,15 @@ func (x *OpenRequest) GetIssuing() bool {
 }
 
 func (x *OpenRequest) GetAmount() int64 {
-	if x != nil {
-		return x.Amount
+	if x != nil && x.Amount != nil {
+		return *x.Amount
 	}
 	return 0
 }
 
 func (x *OpenRequest) GetFrom() uint64 {
-	if x != nil {
-		return x.From
+	if x != nil && x.From != nil {
+		return *x.From
 	}
 	return 0
 }
@@ -137,7 +217,7 @@ type OpenResponse struct {
 
 func (x *OpenResponse) Reset() {
 	*x = OpenResponse{}
-	mi := &file_tally_v1_ledger_proto_msgTypes[1]
+	mi := &file_tally_v1_ledger_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -149,7 +229,7 @@ func (x *OpenResponse) String() string {
 func (*OpenResponse) ProtoMessage() {}
 
 func (x *OpenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_proto_msgTypes[1]
+	mi := &file_tally_v1_ledger_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -162,7 +242,7 @@ func (x *OpenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenResponse.ProtoReflect.Descriptor instead.
 func (*OpenResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{1}
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *OpenResponse) GetEntry() *Entry {
@@ -189,18 +269,18 @@ func (x *OpenResponse) GetCode() string {
 type TransferRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A UUIDv7 that the client chooses, and keeps whenever it sends this command again.
-	Id            string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	From          uint64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
-	To            uint64 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
-	Amount        int64  `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
-	Memo          string `protobuf:"bytes,5,opt,name=memo,proto3" json:"memo,omitempty"`
+	Id            string  `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	From          *uint64 `protobuf:"varint,2,opt,name=from,proto3,oneof" json:"from,omitempty"`
+	To            *uint64 `protobuf:"varint,3,opt,name=to,proto3,oneof" json:"to,omitempty"`
+	Amount        *int64  `protobuf:"varint,4,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
+	Memo          string  `protobuf:"bytes,5,opt,name=memo,proto3" json:"memo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_tally_v1_ledger_proto_msgTypes[2]
+	mi := &file_tally_v1_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -212,7 +292,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_proto_msgTypes[2]
+	mi := &file_tally_v1_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -225,7 +305,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{2}
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TransferRequest) GetId() string {
@@ -236,22 +316,22 @@ func (x *TransferRequest) GetId() string {
 }
 
 func (x *TransferRequest) GetFrom() uint64 {
-	if x != nil {
-		return x.From
+	if x != nil && x.From != nil {
+		return *x.From
 	}
 	return 0
 }
 
 func (x *TransferRequest) GetTo() uint64 {
-	if x != nil {
-		return x.To
+	if x != nil && x.To != nil {
+		return *x.To
 	}
 	return 0
 }
 
 func (x *TransferRequest) GetAmount() int64 {
-	if x != nil {
-		return x.Amount
+	if x != nil && x.Amount != nil {
+		return *x.Amount
 	}
 	return 0
 }
@@ -275,7 +355,7 @@ type TransferResponse struct {
 
 func (x *TransferResponse) Reset() {
 	*x = TransferResponse{}
-	mi := &file_tally_v1_ledger_proto_msgTypes[3]
+	mi := &file_tally_v1_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -287,7 +367,7 @@ func (x *TransferResponse) String() string {
 func (*TransferResponse) ProtoMessage() {}
 
 func (x *TransferResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_proto_msgTypes[3]
+	mi := &file_tally_v1_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -300,7 +380,7 @@ func (x *TransferResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferResponse.ProtoReflect.Descriptor instead.
 func (*TransferResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TransferResponse) GetEntry() *Entry {
@@ -338,7 +418,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_tally_v1_ledger_proto_msgTypes[4]
+	mi := &file_tally_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +430,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_proto_msgTypes[4]
+	mi := &file_tally_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +443,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Account) GetNumber() uint64 {
@@ -404,14 +484,14 @@ func (x *Account) GetLast() uint64 {
 type GetBalanceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Freshness     *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
-	Account       uint64                 `protobuf:"varint,2,opt,name=account,proto3" json:"account,omitempty"`
+	Account       *uint64                `protobuf:"varint,2,opt,name=account,proto3,oneof" json:"account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetBalanceRequest) Reset() {
 	*x = GetBalanceRequest{}
-	mi := &file_tally_v1_ledger_proto_msgTypes[5]
+	mi := &file_tally_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +503,7 @@ func (x *GetBalanceRequest) String() string {
 func (*GetBalanceRequest) ProtoMessage() {}
 
 func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_proto_msgTypes[5]
+	mi := &file_tally_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +516,7 @@ func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceRequest.ProtoReflect.Descriptor instead.
 func (*GetBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetBalanceRequest) GetFreshness() *Freshness {
@@ -447,8 +527,8 @@ func (x *GetBalanceRequest) GetFreshness() *Freshness {
 }
 
 func (x *GetBalanceRequest) GetAccount() uint64 {
-	if x != nil {
-		return x.Account
+	if x != nil && x.Account != nil {
+		return *x.Account
 	}
 	return 0
 }
@@ -464,7 +544,7 @@ type GetBalanceResponse struct {
 
 func (x *GetBalanceResponse) Reset() {
 	*x = GetBalanceResponse{}
-	mi := &file_tally_v1_ledger_proto_msgTypes[6]
+	mi := &file_tally_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +556,7 @@ func (x *GetBalanceResponse) String() string {
 func (*GetBalanceResponse) ProtoMessage() {}
 
 func (x *GetBalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_proto_msgTypes[6]
+	mi := &file_tally_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +569,7 @@ func (x *GetBalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceResponse.ProtoReflect.Descriptor instead.
 func (*GetBalanceResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetBalanceResponse) GetVerified() *Verified {
@@ -509,7 +589,7 @@ func (x *GetBalanceResponse) GetAccount() *Account {
 type GetHistoryRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Freshness *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
-	Account   uint64                 `protobuf:"varint,2,opt,name=account,proto3" json:"account,omitempty"`
+	Account   *uint64                `protobuf:"varint,2,opt,name=account,proto3,oneof" json:"account,omitempty"`
 	// The index to start at, from an earlier answer's next. Without it, the account's newest entry.
 	Start *uint64 `protobuf:"varint,3,opt,name=start,proto3,oneof" json:"start,omitempty"`
 	// The most entries to return: 100 if zero, and never over 1,000 or about 2 MB.
@@ -524,7 +604,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_tally_v1_ledger_proto_msgTypes[7]
+	mi := &file_tally_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +616,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_proto_msgTypes[7]
+	mi := &file_tally_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +629,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetHistoryRequest) GetFreshness() *Freshness {
@@ -560,8 +640,8 @@ func (x *GetHistoryRequest) GetFreshness() *Freshness {
 }
 
 func (x *GetHistoryRequest) GetAccount() uint64 {
-	if x != nil {
-		return x.Account
+	if x != nil && x.Account != nil {
+		return *x.Account
 	}
 	return 0
 }
@@ -611,7 +691,7 @@ type GetHistoryResponse struct {
 
 func (x *GetHistoryResponse) Reset() {
 	*x = GetHistoryResponse{}
-	mi := &file_tally_v1_ledger_proto_msgTypes[8]
+	mi := &file_tally_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +703,7 @@ func (x *GetHistoryResponse) String() string {
 func (*GetHistoryResponse) ProtoMessage() {}
 
 func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_proto_msgTypes[8]
+	mi := &file_tally_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +716,7 @@ func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetHistoryResponse) GetVerified() *Verified {
@@ -685,26 +765,42 @@ var File_tally_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_tally_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x15tally/v1/ledger.proto\x12\btally.v1\x1a\x15tally/v1/common.proto\"\xbd\x01\n" +
+	"\x15tally/v1/ledger.proto\x12\btally.v1\x1a\x15tally/v1/common.proto\x1a\x1dtally/v1/ledger_command.proto\"\xc3\x01\n" +
+	"\x0fExecuteResponse\x12%\n" +
+	"\x05entry\x18\x01 \x01(\v2\x0f.tally.v1.EntryR\x05entry\x12 \n" +
+	"\vcertificate\x18\x02 \x01(\tR\vcertificate\x12\x12\n" +
+	"\x04code\x18\x03 \x01(\tR\x04code\x12$\n" +
+	"\vfirst_entry\x18\x04 \x01(\x04H\x00R\n" +
+	"firstEntry\x88\x01\x01\x12\x15\n" +
+	"\x03leg\x18\x05 \x01(\rH\x01R\x03leg\x88\x01\x01B\x0e\n" +
+	"\f_first_entryB\x06\n" +
+	"\x04_leg\"\xec\x01\n" +
 	"\vOpenRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
-	"\aaccount\x18\x02 \x01(\x04R\aaccount\x12\x14\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
+	"\aaccount\x18\x02 \x01(\x04H\x00R\aaccount\x88\x01\x01\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x12\x14\n" +
 	"\x05owner\x18\x04 \x01(\tR\x05owner\x12\x18\n" +
-	"\aissuing\x18\x05 \x01(\bR\aissuing\x12\x16\n" +
-	"\x06amount\x18\x06 \x01(\x03R\x06amount\x12\x12\n" +
-	"\x04from\x18\a \x01(\x04R\x04from\x12\x12\n" +
-	"\x04memo\x18\b \x01(\tR\x04memo\"k\n" +
+	"\aissuing\x18\x05 \x01(\bR\aissuing\x12\x1b\n" +
+	"\x06amount\x18\x06 \x01(\x03H\x01R\x06amount\x88\x01\x01\x12\x17\n" +
+	"\x04from\x18\a \x01(\x04H\x02R\x04from\x88\x01\x01\x12\x12\n" +
+	"\x04memo\x18\b \x01(\tR\x04memoB\n" +
+	"\n" +
+	"\b_accountB\t\n" +
+	"\a_amountB\a\n" +
+	"\x05_from\"k\n" +
 	"\fOpenResponse\x12%\n" +
 	"\x05entry\x18\x01 \x01(\v2\x0f.tally.v1.EntryR\x05entry\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\tR\vcertificate\x12\x12\n" +
-	"\x04code\x18\x03 \x01(\tR\x04code\"q\n" +
+	"\x04code\x18\x03 \x01(\tR\x04code\"\x9b\x01\n" +
 	"\x0fTransferRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
-	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x16\n" +
-	"\x06amount\x18\x04 \x01(\x03R\x06amount\x12\x12\n" +
-	"\x04memo\x18\x05 \x01(\tR\x04memo\"o\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x17\n" +
+	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x13\n" +
+	"\x02to\x18\x03 \x01(\x04H\x01R\x02to\x88\x01\x01\x12\x1b\n" +
+	"\x06amount\x18\x04 \x01(\x03H\x02R\x06amount\x88\x01\x01\x12\x12\n" +
+	"\x04memo\x18\x05 \x01(\tR\x04memoB\a\n" +
+	"\x05_fromB\x05\n" +
+	"\x03_toB\t\n" +
+	"\a_amount\"o\n" +
 	"\x10TransferResponse\x12%\n" +
 	"\x05entry\x18\x01 \x01(\v2\x0f.tally.v1.EntryR\x05entry\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\tR\vcertificate\x12\x12\n" +
@@ -714,20 +810,24 @@ const file_tally_v1_ledger_proto_rawDesc = "" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x18\n" +
 	"\aissuing\x18\x03 \x01(\bR\aissuing\x12\x18\n" +
 	"\abalance\x18\x04 \x01(\x03R\abalance\x12\x12\n" +
-	"\x04last\x18\x05 \x01(\x04R\x04last\"`\n" +
+	"\x04last\x18\x05 \x01(\x04R\x04last\"q\n" +
 	"\x11GetBalanceRequest\x121\n" +
-	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\x12\x18\n" +
-	"\aaccount\x18\x02 \x01(\x04R\aaccount\"q\n" +
+	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\x12\x1d\n" +
+	"\aaccount\x18\x02 \x01(\x04H\x00R\aaccount\x88\x01\x01B\n" +
+	"\n" +
+	"\b_account\"q\n" +
 	"\x12GetBalanceResponse\x12.\n" +
 	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12+\n" +
-	"\aaccount\x18\x02 \x01(\v2\x11.tally.v1.AccountR\aaccount\"\xe2\x01\n" +
+	"\aaccount\x18\x02 \x01(\v2\x11.tally.v1.AccountR\aaccount\"\xf3\x01\n" +
 	"\x11GetHistoryRequest\x121\n" +
-	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\x12\x18\n" +
-	"\aaccount\x18\x02 \x01(\x04R\aaccount\x12\x19\n" +
-	"\x05start\x18\x03 \x01(\x04H\x00R\x05start\x88\x01\x01\x12\x14\n" +
+	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\x12\x1d\n" +
+	"\aaccount\x18\x02 \x01(\x04H\x00R\aaccount\x88\x01\x01\x12\x19\n" +
+	"\x05start\x18\x03 \x01(\x04H\x01R\x05start\x88\x01\x01\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12 \n" +
 	"\vattachments\x18\x05 \x01(\bR\vattachments\x12#\n" +
-	"\rprove_results\x18\x06 \x01(\bR\fproveResultsB\b\n" +
+	"\rprove_results\x18\x06 \x01(\bR\fproveResultsB\n" +
+	"\n" +
+	"\b_accountB\b\n" +
 	"\x06_start\"\x8c\x02\n" +
 	"\x12GetHistoryResponse\x12.\n" +
 	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12 \n" +
@@ -736,8 +836,9 @@ const file_tally_v1_ledger_proto_rawDesc = "" +
 	"\aentries\x18\x04 \x03(\v2\x0f.tally.v1.EntryR\aentries\x12\x17\n" +
 	"\x04next\x18\x05 \x01(\x04H\x00R\x04next\x88\x01\x01\x12*\n" +
 	"\x05state\x18\x06 \x01(\v2\x14.tally.v1.StateProofR\x05stateB\a\n" +
-	"\x05_next2\x9b\x02\n" +
-	"\rLedgerService\x125\n" +
+	"\x05_next2\xda\x02\n" +
+	"\rLedgerService\x12=\n" +
+	"\aExecute\x12\x17.tally.v1.LedgerCommand\x1a\x19.tally.v1.ExecuteResponse\x125\n" +
 	"\x04Open\x12\x15.tally.v1.OpenRequest\x1a\x16.tally.v1.OpenResponse\x12A\n" +
 	"\bTransfer\x12\x19.tally.v1.TransferRequest\x1a\x1a.tally.v1.TransferResponse\x12G\n" +
 	"\n" +
@@ -757,46 +858,51 @@ func file_tally_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_tally_v1_ledger_proto_rawDescData
 }
 
-var file_tally_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_tally_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_tally_v1_ledger_proto_goTypes = []any{
-	(*OpenRequest)(nil),        // 0: tally.v1.OpenRequest
-	(*OpenResponse)(nil),       // 1: tally.v1.OpenResponse
-	(*TransferRequest)(nil),    // 2: tally.v1.TransferRequest
-	(*TransferResponse)(nil),   // 3: tally.v1.TransferResponse
-	(*Account)(nil),            // 4: tally.v1.Account
-	(*GetBalanceRequest)(nil),  // 5: tally.v1.GetBalanceRequest
-	(*GetBalanceResponse)(nil), // 6: tally.v1.GetBalanceResponse
-	(*GetHistoryRequest)(nil),  // 7: tally.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil), // 8: tally.v1.GetHistoryResponse
-	(*Entry)(nil),              // 9: tally.v1.Entry
-	(*Freshness)(nil),          // 10: tally.v1.Freshness
-	(*Verified)(nil),           // 11: tally.v1.Verified
-	(*StateProof)(nil),         // 12: tally.v1.StateProof
+	(*ExecuteResponse)(nil),    // 0: tally.v1.ExecuteResponse
+	(*OpenRequest)(nil),        // 1: tally.v1.OpenRequest
+	(*OpenResponse)(nil),       // 2: tally.v1.OpenResponse
+	(*TransferRequest)(nil),    // 3: tally.v1.TransferRequest
+	(*TransferResponse)(nil),   // 4: tally.v1.TransferResponse
+	(*Account)(nil),            // 5: tally.v1.Account
+	(*GetBalanceRequest)(nil),  // 6: tally.v1.GetBalanceRequest
+	(*GetBalanceResponse)(nil), // 7: tally.v1.GetBalanceResponse
+	(*GetHistoryRequest)(nil),  // 8: tally.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil), // 9: tally.v1.GetHistoryResponse
+	(*Entry)(nil),              // 10: tally.v1.Entry
+	(*Freshness)(nil),          // 11: tally.v1.Freshness
+	(*Verified)(nil),           // 12: tally.v1.Verified
+	(*StateProof)(nil),         // 13: tally.v1.StateProof
+	(*LedgerCommand)(nil),      // 14: tally.v1.LedgerCommand
 }
 var file_tally_v1_ledger_proto_depIdxs = []int32{
-	9,  // 0: tally.v1.OpenResponse.entry:type_name -> tally.v1.Entry
-	9,  // 1: tally.v1.TransferResponse.entry:type_name -> tally.v1.Entry
-	10, // 2: tally.v1.GetBalanceRequest.freshness:type_name -> tally.v1.Freshness
-	11, // 3: tally.v1.GetBalanceResponse.verified:type_name -> tally.v1.Verified
-	4,  // 4: tally.v1.GetBalanceResponse.account:type_name -> tally.v1.Account
-	10, // 5: tally.v1.GetHistoryRequest.freshness:type_name -> tally.v1.Freshness
-	11, // 6: tally.v1.GetHistoryResponse.verified:type_name -> tally.v1.Verified
-	4,  // 7: tally.v1.GetHistoryResponse.account:type_name -> tally.v1.Account
-	9,  // 8: tally.v1.GetHistoryResponse.entries:type_name -> tally.v1.Entry
-	12, // 9: tally.v1.GetHistoryResponse.state:type_name -> tally.v1.StateProof
-	0,  // 10: tally.v1.LedgerService.Open:input_type -> tally.v1.OpenRequest
-	2,  // 11: tally.v1.LedgerService.Transfer:input_type -> tally.v1.TransferRequest
-	5,  // 12: tally.v1.LedgerService.GetBalance:input_type -> tally.v1.GetBalanceRequest
-	7,  // 13: tally.v1.LedgerService.GetHistory:input_type -> tally.v1.GetHistoryRequest
-	1,  // 14: tally.v1.LedgerService.Open:output_type -> tally.v1.OpenResponse
-	3,  // 15: tally.v1.LedgerService.Transfer:output_type -> tally.v1.TransferResponse
-	6,  // 16: tally.v1.LedgerService.GetBalance:output_type -> tally.v1.GetBalanceResponse
-	8,  // 17: tally.v1.LedgerService.GetHistory:output_type -> tally.v1.GetHistoryResponse
-	14, // [14:18] is the sub-list for method output_type
-	10, // [10:14] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 0: tally.v1.ExecuteResponse.entry:type_name -> tally.v1.Entry
+	10, // 1: tally.v1.OpenResponse.entry:type_name -> tally.v1.Entry
+	10, // 2: tally.v1.TransferResponse.entry:type_name -> tally.v1.Entry
+	11, // 3: tally.v1.GetBalanceRequest.freshness:type_name -> tally.v1.Freshness
+	12, // 4: tally.v1.GetBalanceResponse.verified:type_name -> tally.v1.Verified
+	5,  // 5: tally.v1.GetBalanceResponse.account:type_name -> tally.v1.Account
+	11, // 6: tally.v1.GetHistoryRequest.freshness:type_name -> tally.v1.Freshness
+	12, // 7: tally.v1.GetHistoryResponse.verified:type_name -> tally.v1.Verified
+	5,  // 8: tally.v1.GetHistoryResponse.account:type_name -> tally.v1.Account
+	10, // 9: tally.v1.GetHistoryResponse.entries:type_name -> tally.v1.Entry
+	13, // 10: tally.v1.GetHistoryResponse.state:type_name -> tally.v1.StateProof
+	14, // 11: tally.v1.LedgerService.Execute:input_type -> tally.v1.LedgerCommand
+	1,  // 12: tally.v1.LedgerService.Open:input_type -> tally.v1.OpenRequest
+	3,  // 13: tally.v1.LedgerService.Transfer:input_type -> tally.v1.TransferRequest
+	6,  // 14: tally.v1.LedgerService.GetBalance:input_type -> tally.v1.GetBalanceRequest
+	8,  // 15: tally.v1.LedgerService.GetHistory:input_type -> tally.v1.GetHistoryRequest
+	0,  // 16: tally.v1.LedgerService.Execute:output_type -> tally.v1.ExecuteResponse
+	2,  // 17: tally.v1.LedgerService.Open:output_type -> tally.v1.OpenResponse
+	4,  // 18: tally.v1.LedgerService.Transfer:output_type -> tally.v1.TransferResponse
+	7,  // 19: tally.v1.LedgerService.GetBalance:output_type -> tally.v1.GetBalanceResponse
+	9,  // 20: tally.v1.LedgerService.GetHistory:output_type -> tally.v1.GetHistoryResponse
+	16, // [16:21] is the sub-list for method output_type
+	11, // [11:16] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_ledger_proto_init() }
@@ -805,15 +911,20 @@ func file_tally_v1_ledger_proto_init() {
 		return
 	}
 	file_tally_v1_common_proto_init()
-	file_tally_v1_ledger_proto_msgTypes[7].OneofWrappers = []any{}
+	file_tally_v1_ledger_command_proto_init()
+	file_tally_v1_ledger_proto_msgTypes[0].OneofWrappers = []any{}
+	file_tally_v1_ledger_proto_msgTypes[1].OneofWrappers = []any{}
+	file_tally_v1_ledger_proto_msgTypes[3].OneofWrappers = []any{}
+	file_tally_v1_ledger_proto_msgTypes[6].OneofWrappers = []any{}
 	file_tally_v1_ledger_proto_msgTypes[8].OneofWrappers = []any{}
+	file_tally_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_ledger_proto_rawDesc), len(file_tally_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

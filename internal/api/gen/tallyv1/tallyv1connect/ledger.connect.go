@@ -24,6 +24,8 @@ const (
 // reflection-formatted method names, remove the leading slash and convert the remaining slash to a
 // period.
 const (
+	// LedgerServiceExecuteProcedure is the procedure name of the LedgerService's Execute RPC.
+	LedgerServiceExecuteProcedure = "/tally.v1.LedgerService/Execute"
 	// LedgerServiceOpenProcedure is the procedure name of the LedgerService's Open RPC.
 	LedgerServiceOpenProcedure = "/tally.v1.LedgerService/Open"
 	// LedgerServiceTransferProcedure is the procedure name of the LedgerService's Transfer RPC.
@@ -35,6 +37,13 @@ const (
 )
 
 var (
+	ledgerServiceExecuteSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tallyv1.File_tally_v1_ledger_proto.Services().ByName("LedgerService").Methods().ByName("Execute"),
+			Procedure:  LedgerServiceExecuteProcedure,
+		}
+	})
 	ledgerServiceOpenSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -67,6 +76,9 @@ var (
 
 // LedgerServiceClient is a client for the tally.v1.LedgerService service.
 type LedgerServiceClient interface {
+	// Execute submits any command of the ledger.
+	// buf:lint:ignore RPC_REQUEST_STANDARD_NAME
+	Execute(context.Context, *tallyv1.LedgerCommand) (*tallyv1.ExecuteResponse, error)
 	// Open submits a command that opens accounts.
 	Open(context.Context, *tallyv1.OpenRequest) (*tallyv1.OpenResponse, error)
 	// Transfer submits a transfer.
@@ -85,6 +97,9 @@ func NewLedgerServiceClient(client *connect.Client) LedgerServiceClient {
 
 // LedgerServiceHandler is an implementation of the tally.v1.LedgerService service.
 type LedgerServiceHandler interface {
+	// Execute submits any command of the ledger.
+	// buf:lint:ignore RPC_REQUEST_STANDARD_NAME
+	Execute(context.Context, *tallyv1.LedgerCommand) (*tallyv1.ExecuteResponse, error)
 	// Open submits a command that opens accounts.
 	Open(context.Context, *tallyv1.OpenRequest) (*tallyv1.OpenResponse, error)
 	// Transfer submits a transfer.
@@ -100,6 +115,7 @@ type LedgerServiceHandler interface {
 func RegisterLedgerServiceHandler(server *connect.Server, svc LedgerServiceHandler) {
 	adapter := ledgerServiceHandler{svc: svc}
 	server.Register(
+		connect.Method{Spec: ledgerServiceExecuteSpec(), Handler: adapter.execute},
 		connect.Method{Spec: ledgerServiceOpenSpec(), Handler: adapter.open},
 		connect.Method{Spec: ledgerServiceTransferSpec(), Handler: adapter.transfer},
 		connect.Method{Spec: ledgerServiceGetBalanceSpec(), Handler: adapter.getBalance},
@@ -109,6 +125,10 @@ func RegisterLedgerServiceHandler(server *connect.Server, svc LedgerServiceHandl
 
 // UnimplementedLedgerServiceHandler returns CodeUnimplemented from all methods.
 type UnimplementedLedgerServiceHandler struct{}
+
+func (UnimplementedLedgerServiceHandler) Execute(context.Context, *tallyv1.LedgerCommand) (*tallyv1.ExecuteResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.LedgerService.Execute is not implemented")
+}
 
 func (UnimplementedLedgerServiceHandler) Open(context.Context, *tallyv1.OpenRequest) (*tallyv1.OpenResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.LedgerService.Open is not implemented")
@@ -128,6 +148,14 @@ func (UnimplementedLedgerServiceHandler) GetHistory(context.Context, *tallyv1.Ge
 
 type ledgerServiceClient struct {
 	client *connect.Client
+}
+
+func (c *ledgerServiceClient) Execute(ctx context.Context, req *tallyv1.LedgerCommand) (*tallyv1.ExecuteResponse, error) {
+	var res tallyv1.ExecuteResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceExecuteSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
 }
 
 func (c *ledgerServiceClient) Open(ctx context.Context, req *tallyv1.OpenRequest) (*tallyv1.OpenResponse, error) {
@@ -163,6 +191,18 @@ func (c *ledgerServiceClient) GetHistory(ctx context.Context, req *tallyv1.GetHi
 }
 
 type ledgerServiceHandler struct{ svc LedgerServiceHandler }
+
+func (h ledgerServiceHandler) execute(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tallyv1.LedgerCommand
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Execute(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
 
 func (h ledgerServiceHandler) open(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
 	var req tallyv1.OpenRequest

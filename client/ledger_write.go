@@ -1,0 +1,58 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"tally/ledger"
+)
+
+// LedgerCommand returns a command of the ledger with its memo, under a new id.
+// A [Client] refuses it if its cluster runs another state machine.
+func LedgerCommand(command ledger.Command, memo string) Command {
+	c := NewCommand(command.Encode(), []byte(memo))
+	c.forLedger = true
+	return c
+}
+
+func (r *Reader) requireLedger() error {
+	if name := r.trust.History().Genesis().Machine; name != ledger.Name {
+		return fmt.Errorf("%w: this cluster runs the state machine %q, and not the ledger", ErrInvalid, name)
+	}
+	return nil
+}
+
+// checkForLedger stops what would do harm once it is logged. Under rules 1 the ledger takes any text as an owner.
+func (r *Reader) checkForLedger(c Command) error {
+	if !c.forLedger {
+		return nil
+	}
+	if err := ledger.CheckOwner(c.Data); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return r.requireLedger()
+}
+
+// Booking is the receipt of a ledger command, with its result decoded.
+type Booking struct {
+	Receipt
+	Outcome ledger.Result
+}
+
+// Book submits a command of the ledger under a new id. A refusal is no error: see Outcome.Code.
+// After [ErrUnknown] only a [ledger.Referenced] command is safe to book again.
+func (c *Client) Book(ctx context.Context, command ledger.Command, memo string) (Booking, error) {
+	if err := ledger.Check(command); err != nil {
+		return Booking{}, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	saved := LedgerCommand(command, memo)
+	receipt, err := c.Submit(ctx, saved)
+	if err != nil {
+		return Booking{Receipt: Receipt{ID: saved.ID}}, err
+	}
+	outcome, err := ledger.ParseResult(receipt.Result)
+	if err != nil {
+		return Booking{Receipt: receipt}, fmt.Errorf("%w: entry %d is saved, but: %w", ErrUnknown, receipt.Index, err)
+	}
+	return Booking{receipt, outcome}, nil
+}

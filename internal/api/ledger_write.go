@@ -1,0 +1,52 @@
+package api
+
+import (
+	"context"
+
+	"connectrpc.com/connect/v2"
+
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/ledgerfields"
+	"tally/ledger"
+)
+
+// Execute implements LedgerService.
+func (s *Server) Execute(ctx context.Context, m *tallyv1.LedgerCommand) (*tallyv1.ExecuteResponse, error) {
+	if _, err := admit(ctx, submitters); err != nil {
+		return nil, err
+	}
+	command, err := ledgerfields.Read(m)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
+	}
+	saved, err := s.Submit(ctx, &tallyv1.SubmitRequest{Command: &tallyv1.Command{Id: m.GetId(), Data: command.Encode(), Attachment: []byte(m.GetMemo())}})
+	if err != nil {
+		return nil, err
+	}
+	result, err := ledger.ParseResult(saved.GetEntry().GetResult())
+	if err != nil {
+		return nil, failure(err)
+	}
+	response := &tallyv1.ExecuteResponse{Entry: saved.GetEntry(), Certificate: saved.GetCertificate(), Code: result.Code.String()}
+	if result.Entry != 0 {
+		response.FirstEntry = &result.Entry
+	}
+	if result.Leg != 0 {
+		response.Leg = &result.Leg
+	}
+	return response, nil
+}
+
+// Open implements LedgerService.
+func (s *Server) Open(ctx context.Context, m *tallyv1.OpenRequest) (*tallyv1.OpenResponse, error) {
+	open := &tallyv1.OpenCommand{Account: m.Account, Count: m.GetCount(), Owner: m.GetOwner(), Issuing: m.GetIssuing(), Amount: m.Amount, From: m.From}
+	done, err := s.Execute(ctx, &tallyv1.LedgerCommand{Id: m.GetId(), Memo: m.GetMemo(), Kind: &tallyv1.LedgerCommand_Open{Open: open}})
+	return &tallyv1.OpenResponse{Entry: done.GetEntry(), Certificate: done.GetCertificate(), Code: done.GetCode()}, err
+}
+
+// Transfer implements LedgerService.
+func (s *Server) Transfer(ctx context.Context, m *tallyv1.TransferRequest) (*tallyv1.TransferResponse, error) {
+	transfer := &tallyv1.TransferCommand{From: m.From, To: m.To, Amount: m.Amount}
+	done, err := s.Execute(ctx, &tallyv1.LedgerCommand{Id: m.GetId(), Memo: m.GetMemo(), Kind: &tallyv1.LedgerCommand_Transfer{Transfer: transfer}})
+	return &tallyv1.TransferResponse{Entry: done.GetEntry(), Certificate: done.GetCertificate(), Code: done.GetCode()}, err
+}

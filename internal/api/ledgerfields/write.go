@@ -1,0 +1,95 @@
+package ledgerfields
+
+import (
+	"encoding/json"
+	"strings"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"tally/internal/api/gen/tallyv1"
+	"tally/ledger"
+)
+
+// JSON is a command's fields, as a line of a bulk file has them.
+func JSON(c ledger.Command) json.RawMessage {
+	text, _ := protojson.MarshalOptions{UseProtoNames: true}.Marshal(Write(c)) // only invalid UTF-8 fails, and Write leaves none
+	return text
+}
+
+// Write gives a command's fields. Anyone can log any bytes as a name, so those that are not UTF-8 are replaced.
+func Write(c ledger.Command) *tallyv1.LedgerCommand {
+	m := new(tallyv1.LedgerCommand)
+	switch c := c.(type) {
+	case ledger.FileLine:
+		m = Write(c.Command)
+		m.Line = &tallyv1.FileLine{File: c.File[:], Round: c.Round, After: c.After, Number: c.Number}
+		if c.Contents != (ledger.Digest{}) {
+			m.Line.Contents = c.Contents[:]
+		}
+	case ledger.Referenced:
+		m = Write(c.Command)
+		m.Reference = &tallyv1.Reference{Text: text(c.Reference.Text), Date: FormatDate(c.Reference.Date)}
+	case ledger.Open:
+		open := &tallyv1.OpenCommand{Account: &c.Account, Count: c.Count, Owner: text(c.Owner), Issuing: c.Issuing, Asset: text(c.Asset)}
+		if c.Amount != 0 {
+			open.Amount, open.From = &c.Amount, &c.From
+		}
+		m.Kind = &tallyv1.LedgerCommand_Open{Open: open}
+	case ledger.Transfer:
+		m.Kind = &tallyv1.LedgerCommand_Transfer{Transfer: transfer(c)}
+	case ledger.Legs:
+		legs := new(tallyv1.LegsCommand)
+		for _, leg := range c {
+			legs.Transfers = append(legs.Transfers, transfer(leg))
+		}
+		m.Kind = &tallyv1.LedgerCommand_Legs{Legs: legs}
+	case ledger.Hold:
+		m.Kind = &tallyv1.LedgerCommand_Hold{Hold: &tallyv1.HoldCommand{From: &c.From, To: &c.To, Amount: &c.Amount, Payee: text(c.Payee), Timeout: c.Timeout.String()}}
+	case ledger.Post:
+		m.Kind = &tallyv1.LedgerCommand_Post{Post: &tallyv1.PostCommand{Hold: holdIndex(c.Hold), HoldReference: text(c.Hold.Reference), Amount: &c.Amount}}
+	case ledger.Void:
+		m.Kind = &tallyv1.LedgerCommand_Void{Void: &tallyv1.VoidCommand{Hold: holdIndex(c.Hold), HoldReference: text(c.Hold.Reference)}}
+	case ledger.Mandate:
+		m.Kind = &tallyv1.LedgerCommand_Mandate{Mandate: &tallyv1.MandateCommand{Account: &c.Account, Name: text(c.Name), Limit: &c.Limit}}
+	case ledger.Return:
+		p := c.Payment
+		m.Kind = &tallyv1.LedgerCommand_Return{Return: &tallyv1.ReturnCommand{
+			Submitter: text(p.Submitter), PaymentReference: text(p.Reference.Text), PaymentDate: FormatDate(p.Reference.Date),
+			From: &p.From, To: &p.To, Paid: &p.Amount, Amount: &c.Amount,
+		}}
+	case ledger.Limit:
+		m.Kind = &tallyv1.LedgerCommand_Limit{Limit: &tallyv1.LimitCommand{Account: &c.Account, Credit: &c.Credit}}
+	case ledger.Freeze:
+		account := &tallyv1.AccountCommand{Account: &c.Account}
+		m.Kind = &tallyv1.LedgerCommand_Unfreeze{Unfreeze: account}
+		if c.Frozen {
+			m.Kind = &tallyv1.LedgerCommand_Freeze{Freeze: account}
+		}
+	case ledger.Close:
+		m.Kind = &tallyv1.LedgerCommand_Close{Close: &tallyv1.AccountCommand{Account: &c.Account}}
+	case ledger.Reserve:
+		numbers := &tallyv1.RangeCommand{First: &c.First, Last: &c.Last, Owner: text(c.Owner)}
+		m.Kind = &tallyv1.LedgerCommand_Reserve{Reserve: numbers}
+		if c.Release {
+			m.Kind = &tallyv1.LedgerCommand_Release{Release: numbers}
+		}
+	case ledger.Note:
+		m.Kind = &tallyv1.LedgerCommand_Opaque{Opaque: text(string(c))}
+	case ledger.BeginFile:
+		m.Kind = &tallyv1.LedgerCommand_BeginFile{BeginFile: &tallyv1.BeginFileCommand{File: c.File[:], Round: c.Round, Lines: c.Lines, Overlap: uint32(c.Overlap)}}
+	}
+	return m
+}
+
+func text(s string) string { return strings.ToValidUTF8(s, "\ufffd") }
+
+func transfer(t ledger.Transfer) *tallyv1.TransferCommand {
+	return &tallyv1.TransferCommand{From: &t.From, To: &t.To, Amount: &t.Amount, Payee: text(t.Payee)}
+}
+
+func holdIndex(h ledger.HoldID) *uint64 {
+	if h.Reference != "" {
+		return nil
+	}
+	return &h.Index
+}

@@ -1,0 +1,49 @@
+package cli_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"strings"
+	"syscall"
+	"testing"
+
+	"tally/internal/ops/cli"
+	"tally/internal/testing/kit/testcluster"
+)
+
+type fullDisk struct{}
+
+func (fullDisk) Write([]byte) (int, error) { return 0, syscall.ENOSPC }
+
+func TestASubmitWhoseOutputFailsStillGivesItsIDAndOutcome(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2")
+	for want, args := range map[int][]string{8: {"transfer", "1", "2", "5"}, 4: {"transfer", "2", "1", "500", "--json"}} {
+		var stderr bytes.Buffer
+		code := cli.Main(s.Context(), append(args, "--connection", s.UserDir("admin"), "--timeout", "1m"), nil, fullDisk{}, &stderr)
+		before, _, saved := strings.Cut(stderr.String(), " is saved as entry")
+		if code != want || !saved {
+			t.Fatalf("tally %q: exit code %d, want %d:\n%s", args, code, want, &stderr)
+		}
+		s.want(0, "transfer", "lookup", before[len(before)-36:])
+	}
+}
+
+func TestJSONShowsFieldsAndHidesNothing(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	const memo = "a\u009b2J\u202eb\U000e0041é"
+	index := s.field("index", "open", "2", "--amount", "7", "--from", "1", "--memo", memo)
+	for _, text := range []string{s.MustRun("entry", index, "--json"), s.MustRun("tail", "--json", "--memos", "--from", index, "--until", s.next(index))} {
+		var got struct {
+			Memo   string
+			Ledger struct {
+				Open struct{ Account, Amount, From string }
+			}
+		}
+		err := json.Unmarshal([]byte(text), &got)
+		if open := got.Ledger.Open; err != nil || got.Memo != memo || open.Account+open.Amount+open.From != "271" || strings.ContainsAny(text, "\u009b\u202e\U000e0041") {
+			t.Errorf("%q: %v", text, err)
+		}
+	}
+	s.want(2, "no credential can have", "open", "3", "--owner", "alice ")
+}

@@ -1,0 +1,120 @@
+package ledger
+
+import (
+	"fmt"
+	"time"
+
+	"tally/internal/base/wire"
+)
+
+// ParseCommand decodes a command of either encoding.
+func ParseCommand(b []byte) (Command, error) {
+	r := wire.NewReader(b)
+	var c Command
+	switch encoding, op := r.U8(), r.U8(); {
+	case encoding == secondEncoding:
+		c = readOuter(r, op)
+	case encoding != firstEncoding:
+		r.Fail("it has format version %d, and this build reads versions 1 and 2", encoding)
+	case op == opOpen:
+		c = readOpen(r)
+	case op == opTransfer:
+		c = readTransfer(r)
+	default:
+		r.Fail("operation %d is unknown", op)
+	}
+	if err := r.Done(); err != nil {
+		return nil, fmt.Errorf("not a ledger command: %w", err)
+	}
+	return c, nil
+}
+
+// readOuter, readInner and readPlain each allow less than the one before, which bounds the nesting.
+func readOuter(r *wire.Reader, op uint8) Command {
+	switch op {
+	case opBeginFile:
+		return BeginFile{File: readDigest(r), Round: r.U32(), Lines: r.U32(), Overlap: OverlapChoice(r.Below(uint8(overlapChoices)))}
+	case opFileLine:
+		return FileLine{File: readDigest(r), Round: r.U32(), After: r.U32(), Number: r.U32(), Contents: readDigest(r), Command: readInner(r, r.U8())}
+	}
+	return readInner(r, op)
+}
+
+func readInner(r *wire.Reader, op uint8) Command {
+	if op == opReferenced {
+		return Referenced{Reference: readReference(r), Command: readPlain(r, r.U8())}
+	}
+	return readPlain(r, op)
+}
+
+func readPlain(r *wire.Reader, op uint8) Command {
+	switch op {
+	case opOpen:
+		o := readOpen(r)
+		o.Asset = r.Text()
+		return o
+	case opTransfer:
+		return readLeg(r)
+	case opLegs:
+		legs := make(Legs, r.Count(3*8+4))
+		for i := range legs {
+			legs[i] = readLeg(r)
+		}
+		return legs
+	case opHold:
+		t, timeout := readLeg(r), r.I64()
+		if timeout < 0 || timeout > int64(time.Duration(1<<63-1)/time.Millisecond) {
+			r.Fail("the timeout is out of range")
+		}
+		return Hold{From: t.From, To: t.To, Amount: t.Amount, Payee: t.Payee, Timeout: time.Duration(timeout) * time.Millisecond}
+	case opPost:
+		return Post{Hold: readHoldID(r), Amount: r.I64()}
+	case opVoid:
+		return Void{Hold: readHoldID(r)}
+	case opMandate:
+		return Mandate{Account: r.U64(), Name: r.Text(), Limit: r.I64()}
+	case opReturn:
+		return Return{Payment: Payment{Submitter: r.Text(), Reference: readReference(r), From: r.U64(), To: r.U64(), Amount: r.I64()}, Amount: r.I64()}
+	case opLimit:
+		return Limit{Account: r.U64(), Credit: r.I64()}
+	case opFreeze:
+		return Freeze{Account: r.U64(), Frozen: r.Bool()}
+	case opClose:
+		return Close{Account: r.U64()}
+	case opReserve:
+		return Reserve{First: r.U64(), Last: r.U64(), Owner: r.Text(), Release: r.Bool()}
+	case opNote:
+		return Note(r.Text())
+	}
+	r.Fail("operation %d is unknown, or out of place", op)
+	return nil
+}
+
+func readOpen(r *wire.Reader) Open {
+	o := Open{Account: r.U64(), Count: r.U32(), Issuing: r.Bool(), From: r.U64(), Amount: r.I64(), Owner: r.Text()}
+	if o.Count == 0 {
+		r.Fail("it opens no account")
+	}
+	return o
+}
+
+func readTransfer(r *wire.Reader) Transfer {
+	return Transfer{From: r.U64(), To: r.U64(), Amount: r.I64()}
+}
+
+func readLeg(r *wire.Reader) Transfer {
+	t := readTransfer(r)
+	t.Payee = r.Text()
+	return t
+}
+
+func readHoldID(r *wire.Reader) HoldID { return HoldID{Index: r.U64(), Reference: r.Text()} }
+
+func readReference(r *wire.Reader) Reference {
+	return Reference{Text: r.Text(), Date: time.UnixMilli(r.I64()).UTC()}
+}
+
+func readDigest(r *wire.Reader) (d Digest) {
+	r.Fill(d[:])
+	return d
+}

@@ -1,0 +1,82 @@
+package ledger
+
+import "fmt"
+
+// Describe puts a command in words. Its names and texts are the sender's, and are not escaped.
+func Describe(c Command) string {
+	switch c := c.(type) {
+	case Open:
+		return c.describe()
+	case Transfer:
+		return "transfer " + c.describe()
+	case Legs:
+		return fmt.Sprintf("%d legs", len(c))
+	case Hold:
+		return fmt.Sprintf("hold %s for %v", c.transfer().describe(), c.Timeout)
+	case Post:
+		return fmt.Sprintf("post %d of hold %v", c.Amount, c.Hold)
+	case Void:
+		return fmt.Sprintf("void hold %v", c.Hold)
+	case Mandate:
+		return fmt.Sprintf("let %s debit %d by up to %d", c.Name, c.Account, c.Limit)
+	case Return:
+		return fmt.Sprintf("return %s, of payment %q by %s", c.transfer().describe(), c.Payment.Reference.Text, c.Payment.Submitter)
+	case Limit:
+		return fmt.Sprintf("give %d a credit limit of %d", c.Account, c.Credit)
+	case Freeze:
+		if c.Frozen {
+			return fmt.Sprintf("freeze %d", c.Account)
+		}
+		return fmt.Sprintf("unfreeze %d", c.Account)
+	case Close:
+		return fmt.Sprintf("close %d", c.Account)
+	case Reserve:
+		if c.Release {
+			return fmt.Sprintf("release %d to %d", c.First, c.Last)
+		}
+		return fmt.Sprintf("reserve %d to %d", c.First, c.Last) + unlessEmpty(" for %s", c.Owner)
+	case Note:
+		return fmt.Sprintf("note %.120q", string(c))
+	case BeginFile:
+		return fmt.Sprintf("begin round %d of a file of %d lines", c.Round, c.Lines)
+	case Referenced:
+		return fmt.Sprintf("%s, reference %q", Describe(c.Command), c.Reference.Text)
+	case FileLine:
+		return Describe(c.Command)
+	}
+	return ""
+}
+
+func unlessEmpty(format, text string) string {
+	if text == "" {
+		return ""
+	}
+	return fmt.Sprintf(format, text)
+}
+
+func (t Transfer) describe() string {
+	return fmt.Sprintf("%d from %d to %d", t.Amount, t.From, t.To) + unlessEmpty(" of %s", t.Payee)
+}
+
+func (o Open) describe() string {
+	text := fmt.Sprintf("open %d", o.Account)
+	if o.Count > 1 {
+		text += fmt.Sprintf(" to %d", o.Account+uint64(o.Count)-1)
+	}
+	text += unlessEmpty(" in %s", o.Asset)
+	if o.Issuing {
+		text += " as issuing"
+	}
+	text += unlessEmpty(" for %s", o.Owner)
+	if o.Amount != 0 {
+		text += fmt.Sprintf(" with %d from %d", o.Amount, o.From)
+	}
+	return text
+}
+
+func (h HoldID) String() string {
+	if h.Reference != "" {
+		return fmt.Sprintf("%q", h.Reference)
+	}
+	return fmt.Sprint(h.Index)
+}
