@@ -82,15 +82,7 @@ func (r *Replica) borrowIDs(ctx context.Context, address string) (window snapsho
 	if err != nil {
 		return window, err
 	}
-	if window, err = snapshot.FetchIDs(ctx, conn, r.store.First()); err != nil || window.Forgotten != snapshot.NoBoundary {
-		return window, err
-	}
-	// The lender runs an earlier release. Its boundary now is no older than that of the list.
-	if conn, err = r.dialSeat(ctx, address); err != nil {
-		return window, err
-	}
-	window.Forgotten, err = snapshot.FetchBoundary(ctx, conn, r.Trust().History())
-	return window, err
+	return snapshot.FetchIDs(ctx, conn, r.store.First())
 }
 
 func (r *Replica) dialSeat(ctx context.Context, address string) (*transport.Conn, error) {

@@ -2,19 +2,16 @@ package replica_test
 
 import (
 	"context"
-	"net"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"tally/internal/net/frame"
 	"tally/internal/net/transport"
 	"tally/internal/storage/disk"
 	"tally/internal/storage/store"
-	"tally/internal/testing/kit"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
-	"tally/machine"
 )
 
 // borrower is a voter that has started from a snapshot, and asks the other two for the ids before it.
@@ -127,43 +124,5 @@ func TestVoterBorrowsAgainIfTheLendersLogIsOutOfReach(t *testing.T) {
 	b := newBorrower(w)
 	w.forget(b.lenders[0])
 	b.borrow(1)
-	b.awaitWindow()
-}
-
-// lendAsBefore has a voter name no boundary with its ids, as earlier releases do.
-func (n *node) lendAsBefore() {
-	const msgIDs, idSize = 6, 56
-	n.w.mock(n.address(), func(conn net.Conn) {
-		near, far := net.Pipe()
-		go func() { n.ServeSnapshot(far); _ = far.Close() }()
-		defer func() { _ = near.Close() }()
-		request, err := frame.Read(conn, nil, 100)
-		if err != nil || frame.Write(near, request) != nil {
-			return
-		}
-		for {
-			data, err := frame.Read(near, nil, 2*machine.PartSize)
-			if err != nil {
-				return
-			}
-			if data[0] == msgIDs && len(data) > idSize && data[len(data)-idSize+16] == 0xff {
-				data = data[:len(data)-idSize]
-			}
-			if frame.Write(conn, data) != nil || data[0] != msgIDs {
-				return
-			}
-		}
-	})
-}
-
-func TestVoterFindsTheBoundaryOfALenderThatNamesNone(t *testing.T) {
-	w := newWorld(t)
-	b := newBorrower(w)
-	w.forget(b.lenders...)
-	b.lenders[0].lendAsBefore()
-	b.lenders[1].kill()
-	b.borrow(3)
-	b.checkWindow()
-	b.follow(w.size())
 	b.awaitWindow()
 }

@@ -100,7 +100,7 @@ func (s *snapshots) take(m snapshot.Manifest, state machine.Snapshot) {
 	draft, err := s.folder.Take(r.life, m, state, max(takeRate, m.Bytes/takeSeconds))
 	if err == nil {
 		// The log must be durable up to the snapshot, or a restart could not use it.
-		if err = r.store.SyncGently(r.life); err != nil {
+		if err = r.store.Sync(); err != nil {
 			err = errors.Join(err, draft.Discard())
 		} else if err = draft.Commit(m); err == nil {
 			err = s.adopt(m.Size)

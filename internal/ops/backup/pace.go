@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
-
-	"tally/internal/storage/disk"
 )
 
 // busyRate, in bytes a second, is what a backup slows to on a busy machine. At three times the reference load it still gains on retention.
@@ -15,14 +13,14 @@ const busyRate = 128 << 20
 
 // pace lets a backup run freely while spans take their usual time. They take longer when they
 // queue for the node's disk or its processors, which is when the node waits for the backup too.
-type pace struct{ gauge disk.Gauge }
+type pace struct{ gauge gauge }
 
-func newPace() *pace { return &pace{disk.Gauge{MaxRest: spanBytes * time.Second / busyRate}} }
+func newPace() *pace { return &pace{gauge{maxRest: spanBytes * time.Second / busyRate}} }
 
 // rest returns the pause after a span, given how long it took and whether the backup's own disk lags.
 func (p *pace) rest(took time.Duration, bytes int, behind bool) time.Duration {
 	rest := max(time.Duration(bytes)*time.Second/busyRate-took, 0)
-	if gauged := p.gauge.Note(took); !behind {
+	if gauged := p.gauge.note(took); !behind {
 		rest = min(rest, gauged)
 	}
 	return rest.Truncate(time.Millisecond) // A timer fires up to a millisecond late.

@@ -48,7 +48,7 @@ func (f *Folder) Fetch(ctx context.Context, conn net.Conn, request Request) (*Fe
 	if got.Draft, err = f.draft(fetchingName); err != nil {
 		return nil, err
 	}
-	if err := got.fill(ctx, l, request); err != nil {
+	if err := got.fill(l, request); err != nil {
 		return nil, errors.Join(err, got.Draft.Suspend())
 	}
 	return got, nil
@@ -86,7 +86,7 @@ func parseOffer(text []byte, request Request) (got *Fetched, err error) {
 	return got, nil
 }
 
-func (got *Fetched) fill(ctx context.Context, l *link, request Request) error {
+func (got *Fetched) fill(l *link, request Request) error {
 	m := got.Manifest
 	var lacking []int
 	buf, held := make([]byte, machine.PartSize), int64(0)
@@ -108,7 +108,7 @@ func (got *Fetched) fill(ctx context.Context, l *link, request Request) error {
 		if err := m.checkPart(part, data); err != nil {
 			return err
 		}
-		if err := got.Draft.writePart(ctx, m, part, data); err != nil {
+		if err := got.Draft.writePart(m, part, data); err != nil {
 			return err
 		}
 		if held += int64(len(data)); request.Progress != nil {

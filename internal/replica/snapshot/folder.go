@@ -112,7 +112,6 @@ type Draft struct {
 	folder *Folder
 	name   string
 	file   disk.File
-	pacer  *disk.Pacer
 }
 
 func (f *Folder) draft(name string) (*Draft, error) {
@@ -120,7 +119,7 @@ func (f *Folder) draft(name string) (*Draft, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Draft{f, name, file, disk.NewPacer(f.fs, disk.BriefRest)}, nil
+	return &Draft{f, name, file}, nil
 }
 
 // Take writes a machine's snapshot at no more than the given bytes a second, so that the log's syncs
@@ -137,7 +136,7 @@ func (f *Folder) Take(ctx context.Context, m Manifest, s machine.Snapshot, bytes
 			err = pace.WaitN(ctx, len(data))
 		}
 		if err == nil {
-			err = d.writePart(ctx, m, part, data)
+			err = d.writePart(m, part, data)
 		}
 		if err != nil {
 			return nil, errors.Join(err, d.Discard())
@@ -146,10 +145,10 @@ func (f *Folder) Take(ctx context.Context, m Manifest, s machine.Snapshot, bytes
 	return d, nil
 }
 
-func (d *Draft) writePart(ctx context.Context, m Manifest, part int, data []byte) error {
+func (d *Draft) writePart(m Manifest, part int, data []byte) error {
 	offset, _ := m.span(part)
 	_, err := d.file.WriteAt(data, offset)
-	d.pacer.WriteOut(ctx, filepath.Join(d.folder.dir, d.name), offset, int64(len(data)))
+	disk.Drain(d.folder.fs, filepath.Join(d.folder.dir, d.name), offset, int64(len(data)))
 	return err
 }
 

@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"net"
 
@@ -16,12 +17,8 @@ const (
 	idFrameSize = machine.PartSize / idSize * idSize
 )
 
-// boundaryIndex marks a stand-in whose timestamp is the source's forgotten boundary.
-// Earlier releases send none, and skip it as they do any id past their snapshot.
+// boundaryIndex marks the last id of a list, a stand-in whose timestamp is the source's forgotten boundary.
 const boundaryIndex = math.MaxUint64
-
-// NoBoundary is the Forgotten of a source that names none.
-const NoBoundary = math.MaxInt64
 
 // Window is every id before some index that is newer than the source's forgotten boundary (R7).
 type Window struct {
@@ -41,24 +38,14 @@ func FetchIDs(ctx context.Context, conn net.Conn, before uint64) (Window, error)
 		return Window{}, err
 	}
 	ids, err := l.receiveIDs()
-	if last := len(ids) - 1; last >= 0 && ids[last].Index == boundaryIndex {
-		return Window{ids[:last], ids[last].ID.Time()}, err
-	}
-	return Window{ids, NoBoundary}, err
-}
-
-// FetchBoundary reads a source's forgotten boundary off the certificate in its offer, and closes conn.
-func FetchBoundary(ctx context.Context, conn net.Conn, history *verify.History) (int64, error) {
-	l, done, err := ask(ctx, conn, msgAskSnapshot, nil)
-	defer done()
 	if err != nil {
-		return NoBoundary, err
+		return Window{}, err
 	}
-	got, err := l.receiveOffer(Request{History: history})
-	if err != nil {
-		return NoBoundary, err
+	last := len(ids) - 1
+	if last < 0 || ids[last].Index != boundaryIndex {
+		return Window{}, fmt.Errorf("%w: the list of ids names no forgotten boundary", wire.ErrMalformed)
 	}
-	return got.Proof.Certificate.Forgotten, nil
+	return Window{ids[:last], ids[last].ID.Time()}, nil
 }
 
 func (l *link) receiveIDs() (all []store.Known, err error) {

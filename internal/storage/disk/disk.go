@@ -32,12 +32,6 @@ type FS interface {
 	SyncDir(dir string) error
 	// Lock takes an exclusive lock on a file, creating it, or returns ErrLocked.
 	Lock(name string) (io.Closer, error)
-	// AwaitTurn waits, for as long as it takes, until no other caller in any process has a turn on the
-	// file system that holds dir. It is for [Pacer].
-	AwaitTurn(dir string) (io.Closer, error)
-	// Unwritten is what waits in the machine's page cache, as a share of the amount at which the kernel
-	// starts to write it all out. It is zero if that is unknown.
-	Unwritten() float64
 	// Space describes the file system that holds dir.
 	Space(dir string) (Space, error)
 }

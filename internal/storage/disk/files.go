@@ -1,7 +1,6 @@
 package disk
 
 import (
-	"context"
 	"errors"
 	"io"
 	"io/fs"
@@ -55,7 +54,8 @@ func WriteWith(fsys FS, name string, fill func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
-	if err = fill(&pacedWriter{file: f, name: temp, pacer: NewPacer(fsys, BriefRest)}); err == nil {
+	err = fill(&evenWriter{fs: fsys, file: f, name: temp})
+	if err == nil {
 		err = f.Sync()
 	}
 	if err = errors.Join(err, f.Close()); err == nil {
@@ -84,20 +84,37 @@ func Overwrite(fsys FS, name string, data []byte) error {
 	return fsys.SyncDir(filepath.Dir(name))
 }
 
-// pacedWriter takes each piece to the disk as it is written. Left to the final sync, a large
-// file would reach the disk in one burst, and a voter's syncs would queue behind it.
-type pacedWriter struct {
+// Piece is the least of a bulk write that goes to the disk at a time.
+const Piece = 256 << 10
+
+// Drain takes a range of a file to the disk, piece by piece. Left to the final sync, a large file would reach the disk
+// in one burst, and a voter's syncs would queue behind it. It promises nothing about durability.
+func Drain(fsys FS, name string, offset, length int64) {
+	// The file is opened anew, so that a write error that the wait meets is still reported to the writer's sync.
+	f, err := Open(fsys, name)
+	if err != nil {
+		return
+	}
+	defer func() { _ = f.Close() }()
+	const step = 4 * Piece
+	for end := offset + length; offset < end; offset += step {
+		f.WriteOut(offset, min(step, end-offset))
+	}
+}
+
+// evenWriter drains each piece as it is written.
+type evenWriter struct {
+	fs       FS
 	file     File
 	name     string
-	pacer    *Pacer
 	out, end int64
 }
 
-func (w *pacedWriter) Write(p []byte) (int, error) {
+func (w *evenWriter) Write(p []byte) (int, error) {
 	n, err := w.file.WriteAt(p, w.end)
 	w.end += int64(n)
-	if whole := w.end - w.end%MinPiece; whole > w.out {
-		w.pacer.WriteOut(context.Background(), w.name, w.out, whole-w.out)
+	if whole := w.end - w.end%Piece; whole > w.out {
+		Drain(w.fs, w.name, w.out, whole-w.out)
 		w.out = whole
 	}
 	return n, err

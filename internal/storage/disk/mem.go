@@ -298,12 +298,6 @@ func (l memLock) Close() error {
 	return nil
 }
 
-// AwaitTurn implements FS. Memory has no queue to share.
-func (*Mem) AwaitTurn(string) (io.Closer, error) { return io.NopCloser(nil), nil }
-
-// Unwritten implements FS.
-func (*Mem) Unwritten() float64 { return 0 }
-
 // Space implements FS.
 func (m *Mem) Space(string) (Space, error) {
 	m.mu.Lock()

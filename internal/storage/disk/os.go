@@ -2,12 +2,10 @@ package disk
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -78,72 +76,19 @@ func (OS) SyncDir(dir string) error {
 
 // Lock implements FS.
 func (OS) Lock(name string) (io.Closer, error) {
-	return flock(name, os.O_RDWR|os.O_CREATE, unix.LOCK_EX|unix.LOCK_NB)
-}
-
-func flock(name string, flag, how int) (io.Closer, error) {
-	f, err := os.OpenFile(filepath.Clean(name), flag, 0o600)
+	f, err := os.OpenFile(filepath.Clean(name), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
-		err = unix.Flock(int(f.Fd()), how)
+	err = unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		err = ErrLocked
 	}
 	if err != nil {
 		_ = f.Close()
-		if errors.Is(err, unix.EWOULDBLOCK) {
-			err = ErrLocked
-		}
 		return nil, &fs.PathError{Op: "lock", Path: name, Err: err}
 	}
 	return f, nil
-}
-
-// AwaitTurn implements FS. The turn is an advisory lock on the file system's top folder, which every process finds
-// without being told, and which the kernel takes back from one that dies.
-func (OS) AwaitTurn(dir string) (io.Closer, error) {
-	top, err := topFolder(dir)
-	if err != nil {
-		return nil, err
-	}
-	return flock(top, os.O_RDONLY, unix.LOCK_EX)
-}
-
-// topFolder returns the highest folder on the way from dir to the root that is on the same device.
-func topFolder(dir string) (string, error) {
-	dir, err := filepath.Abs(dir)
-	if err == nil {
-		dir, err = filepath.EvalSymlinks(dir)
-	}
-	if err != nil {
-		return "", err
-	}
-	var own, above unix.Stat_t
-	if err := unix.Stat(dir, &own); err != nil {
-		return "", &fs.PathError{Op: "stat", Path: dir, Err: err}
-	}
-	for parent := filepath.Dir(dir); parent != dir && unix.Stat(parent, &above) == nil && above.Dev == own.Dev; parent = filepath.Dir(dir) {
-		dir = parent
-	}
-	return dir, nil
-}
-
-// Unwritten implements FS.
-func (OS) Unwritten() float64 {
-	counters, _ := os.ReadFile("/proc/vmstat") // Only Linux has it.
-	return unwrittenShare(string(counters))
-}
-
-func unwrittenShare(counters string) float64 {
-	pages := func(name string) (n float64) {
-		_, rest, _ := strings.Cut(counters, "\n"+name+" ")
-		_, _ = fmt.Sscan(rest, &n)
-		return n
-	}
-	if limit := pages("nr_dirty_background_threshold"); limit > 0 {
-		return pages("nr_dirty") / limit
-	}
-	return 0
 }
 
 // Space implements FS.

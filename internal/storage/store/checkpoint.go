@@ -35,24 +35,13 @@ func (c checkpoint) covers(later checkpoint) bool {
 	return c.view != nil && c.label.synced == later.label.synced && c.view.first() == later.view.first()
 }
 
-func (s *Store) checkpoint() error { return s.checkpointAfter(func(checkpoint) {}) }
-
-// checkpointGently is checkpoint for work that can wait.
-func (s *Store) checkpointGently() error {
-	return s.checkpointAfter(func(c checkpoint) {
-		s.tiles.giveWay(s.ctx, s.tiles.segmentEnd(c.tiles))
-		s.log.giveWay(s.ctx, s.log.segmentEnd(c.label.synced))
-	})
-}
-
-func (s *Store) checkpointAfter(prepare func(checkpoint)) error {
+func (s *Store) checkpoint() error {
 	s.checkpointing.Lock()
 	defer s.checkpointing.Unlock()
 	c := s.capture()
 	if s.saved.covers(c) {
 		return s.Err()
 	}
-	prepare(c)
 	if _, err := s.tiles.sync(c.tiles); err != nil {
 		return err
 	}

@@ -17,7 +17,7 @@ func (s *Store) prune(limit uint64) error {
 		return err
 	}
 	if saved := s.lastSaved().view; saved == nil || saved.size < first {
-		if err := s.checkpointGently(); err != nil && !errors.Is(err, ErrFull) {
+		if err := s.checkpoint(); err != nil && !errors.Is(err, ErrFull) {
 			return err
 		}
 	}

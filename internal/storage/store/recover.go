@@ -126,9 +126,7 @@ func (s *Store) openStreams(r *recovery) {
 	s.log.resume(start, end, end)
 	if !s.options.ReadOnly {
 		// Evicting what a killed node left in the cache would send it to the disk in one burst.
-		for at := r.found.synced; at < end; at += hurriedPiece {
-			s.log.drain(at, at+hurriedPiece)
-		}
+		s.log.drain(r.found.synced, end)
 		// After a failed sync, the cache can show bytes that the disk never got.
 		s.log.evict(r.found.synced, end)
 	}

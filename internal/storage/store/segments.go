@@ -1,7 +1,6 @@
 package store
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -183,13 +182,9 @@ func (s *segments) remove(start Position) error {
 // evict drops a range from the page cache, so that it is next read from the disk itself.
 func (s *segments) evict(from, to Position) { s.advise(from, to, os.O_RDONLY, disk.File.Evict) }
 
-// drain takes a range to the disk. The file is opened anew for it,
-// so that a write error that the wait meets is still reported to the next sync.
-func (s *segments) drain(from, to Position) { s.advise(from, to, os.O_RDONLY, disk.File.WriteOut) }
-
-// pace is drain that gives way to others.
-func (s *segments) pace(ctx context.Context, pacer *disk.Pacer, from, to Position) {
-	s.eachFile(from, to, func(name string, offset, length int64) { pacer.WriteOut(ctx, name, offset, length) })
+// drain takes a range to the disk.
+func (s *segments) drain(from, to Position) {
+	s.eachFile(from, to, func(name string, offset, length int64) { disk.Drain(s.fs, name, offset, length) })
 }
 
 // punch gives a range's room back to the file system.

@@ -108,18 +108,16 @@ type Store struct {
 	archived atomic.Uint64         // the archive holds all before this index
 	stepped  uint64                // retention's last step
 	growth   atomic.Uint64         // of the log stream, in bytes a second
-	busy     atomic.Bool           // it is synced often
 	upkept   atomic.Pointer[error] // how upkeep last ended
 	repairs  repairs
 
-	ctx       context.Context // ends at Close
-	cancel    context.CancelFunc
-	workers   sync.WaitGroup
-	dirty     chan struct{} // something was appended
-	urgent    chan struct{} // a buffer's worth was
-	flushed   chan struct{} // something was written
-	quickened chan struct{} // the log is synced often
-	closed    func() error
+	ctx     context.Context // ends at Close
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+	dirty   chan struct{} // something was appended
+	urgent  chan struct{} // a buffer's worth was
+	flushed chan struct{} // something was written
+	closed  func() error
 }
 
 // Open opens or makes the store in a folder. All that it then holds is durable.
@@ -144,7 +142,6 @@ func openOnce(o Options) (*Store, error) {
 		return nil, fmt.Errorf("a segment size of %d is not a power of two from 4 KiB to 1 GiB", o.SegmentSize)
 	}
 	s := &Store{options: o, cluster: o.Genesis.ID(), dirty: make(chan struct{}, 1), urgent: make(chan struct{}, 1), flushed: make(chan struct{}, 1)}
-	s.quickened = make(chan struct{}, 1)
 	s.repairs.init()
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.closed = sync.OnceValue(s.close)

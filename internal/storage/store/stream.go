@@ -24,12 +24,9 @@ type stream struct {
 	failure *failure
 	unit    Position // the length of a chunk, which divides that of a segment
 	pool    sync.Pool
-	yielder chan *yielder
 
 	syncing sync.Mutex // taken before writing
 	writing sync.Mutex // taken before mu; a flush can overlap a sync
-	// entering is held while zeros go into a segment that the stream had not reached.
-	entering sync.Mutex
 
 	mu      sync.Mutex // never held during I/O
 	drained *sync.Cond
@@ -50,8 +47,7 @@ type streamProgress struct {
 }
 
 func newStream(files *segments, f *failure) *stream {
-	s := &stream{segments: files, failure: f, unit: min(files.length, maxChunk), yielder: make(chan *yielder, 1)}
-	s.yielder <- &yielder{pacer: disk.NewPacer(files.fs, maxRest)}
+	s := &stream{segments: files, failure: f, unit: min(files.length, maxChunk)}
 	s.drained = sync.NewCond(&s.mu)
 	s.pool.New = func() any {
 		chunk := make([]byte, s.unit)
@@ -109,9 +105,6 @@ func (s *stream) flush() error {
 		at, data := s.unwritten(goal)
 		if len(data) == 0 {
 			return nil
-		}
-		if at%s.length == 0 {
-			s.awaitBlank()
 		}
 		if err := s.wrote(len(data), s.write(at, data)); err != nil {
 			return err

@@ -32,7 +32,6 @@ func (s *Store) startUpkeep() {
 	s.workers.Go(s.keepWritingOut)
 	s.workers.Go(s.keepDurable)
 	s.workers.Go(s.keepWatch)
-	s.workers.Go(s.keepBlanking)
 	first := s.newPass() // What this run writes can wait for the next pass.
 	s.workers.Go(func() { s.keepIntact(first) })
 	if s.options.Retain > 0 {
@@ -56,14 +55,11 @@ func (s *Store) pause(d time.Duration, early <-chan struct{}) bool {
 func (s *Store) keepWriting() {
 	cached, share := s.log.progress().end, cachedBytes()
 	for s.pause(upkeepInterval, s.dirty) && s.pause(writeDelay, s.urgent) {
-		for s.log.crowded() && s.pause(writeDelay, nil) {
-			wait.Nudge(s.flushed) // Append waits once its buffer is full. A Sync writes for itself.
-		}
 		if errors.Join(s.log.flush(), s.tiles.flush()) != nil {
 			s.pause(writeDelay, nil)
 		}
 		wait.Nudge(s.flushed)
-		// Evicting the backlog would send it to the disk out of turn.
+		// Evicting the backlog would send it to the disk in one burst.
 		p := s.log.progress()
 		if next := min(max(p.written, share)-share, max(p.claimed, p.synced)) &^ (evictStep - 1); next > cached {
 			s.log.evict(cached, next)
@@ -72,7 +68,7 @@ func (s *Store) keepWriting() {
 	}
 }
 
-// keepDurable may wait long for a congested disk, so it leaves the alarms to keepWatch.
+// keepDurable may wait long for a slow disk, so it leaves the alarms to keepWatch.
 func (s *Store) keepDurable() {
 	for before := s.log.progress(); s.pause(upkeepInterval, nil) && s.Err() == nil; before = s.log.progress() {
 		// A voter syncs for itself, and a second syncer would only get in its way.
@@ -89,9 +85,6 @@ func (s *Store) keepWatch() {
 		}
 		now := s.log.progress()
 		s.growth.Store(uint64(float64(now.end-before.end) / upkeepInterval.Seconds()))
-		if s.busy.Store(now.syncs-before.syncs >= oftenSynced); s.busy.Load() {
-			wait.Nudge(s.quickened)
-		}
 		space.check(s, *s.upkept.Load(), time.Now())
 		before = now
 	}
@@ -99,7 +92,7 @@ func (s *Store) keepWatch() {
 
 func (s *Store) upkeep(sync bool) error {
 	if sync {
-		if err := s.SyncGently(s.ctx); err != nil {
+		if err := s.Sync(); err != nil {
 			return err
 		}
 	}
@@ -116,7 +109,7 @@ func (s *Store) upkeep(sync bool) error {
 		}
 	}
 	if s.checkpointDue(saved, end) {
-		return s.checkpointGently()
+		return s.checkpoint()
 	}
 	return nil
 }
