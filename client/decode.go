@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/proofpb"
 	"tally/verify"
 )
 
@@ -48,6 +49,8 @@ type Record struct {
 	// State and ResultProof prove the Result. They are nil while it is only the node's word.
 	State       *verify.StateProof
 	ResultProof []verify.Hash
+	// Stamp holds the entry's time, and is proved with the Result. It is nil before the switch.
+	Stamp *verify.Stamp
 }
 
 // toRecord decodes an entry and checks its proof against a certificate that has been checked.
@@ -64,9 +67,10 @@ func toRecord(m *tallyv1.Entry, certificate *verify.Certificate, attachment bool
 		e.Attachment, e.Withheld = nil, &verify.Digest{Size: size, Hash: hash}
 	}
 	proof, err := toHashes(m.GetProof())
-	if err = errors.Join(err, e.Check()); err != nil {
+	stamp, stampErr := proofpb.ToStamp(m.GetStamp())
+	if err := errors.Join(err, stampErr, e.Check()); err != nil {
 		return Record{}, err
 	}
-	record := Record{Entry: e, Receipt: Receipt{e.ID, m.GetIndex(), e.Leaf(), m.GetResult(), certificate, proof}}
+	record := Record{Entry: e, Receipt: Receipt{e.ID, m.GetIndex(), e.Leaf(), m.GetResult(), certificate, proof}, Stamp: stamp}
 	return record, record.covers()
 }

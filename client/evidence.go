@@ -44,6 +44,7 @@ type SavedEntry struct {
 	Result         []byte        `json:"result"`
 	Proof          []verify.Hash `json:"proof"`
 	ResultProof    []verify.Hash `json:"result_proof,omitempty"`
+	Stamp          *verify.Stamp `json:"stamp,omitempty"`
 }
 
 // Evidence makes checked records into evidence. One membership must have certified them all.
@@ -64,6 +65,9 @@ func (t *Trust) Evidence(records ...Record) (Evidence, error) {
 		saved := SavedEntry{
 			Index: r.Index, ID: r.Entry.ID, Kind: r.Entry.Kind, Submitter: r.Entry.Submitter, Command: r.Entry.Command,
 			Attachment: r.Entry.Attachment, Result: r.Result, Proof: r.Proof, ResultProof: r.ResultProof,
+		}
+		if r.State != nil {
+			saved.Stamp = r.Stamp
 		}
 		if d := r.Entry.Withheld; d != nil {
 			saved.AttachmentSize, saved.AttachmentHash = d.Size, d.Hash
@@ -136,10 +140,10 @@ func (p Page) check(history *verify.History) ([]Record, error) {
 		if e.Withheld != nil && len(s.Attachment) > 0 {
 			return nil, fmt.Errorf("entry %d has an attachment beside the hash that stands for it", s.Index)
 		}
-		r := Record{e, Receipt{e.ID, s.Index, e.Leaf(), s.Result, &p.Certificate, s.Proof}, p.State, s.ResultProof}
+		r := Record{e, Receipt{e.ID, s.Index, e.Leaf(), s.Result, &p.Certificate, s.Proof}, p.State, s.ResultProof, s.Stamp}
 		err := r.covers()
 		if err == nil && p.State != nil {
-			err = p.State.State.CheckResult(s.Index, s.Result, s.ResultProof)
+			err = r.checkResult()
 		}
 		if err != nil {
 			return nil, err

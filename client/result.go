@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/proofpb"
 	"tally/verify"
 )
 
@@ -41,7 +42,32 @@ func (r *Reader) checkState(ctx context.Context, n *node, m *tallyv1.StateProof)
 	if m == nil {
 		return nil, nil //nolint:nilnil // having no state is not a failure
 	}
-	proof, err := toStateProof(m)
+	state, err := r.provedState(ctx, n, m)
+	if err != nil {
+		return nil, err
+	}
+	return &state.proof, nil
+}
+
+// agreedState is a checked state with the proof that was checked.
+type agreedState struct {
+	verify.ProvedState
+	proof verify.StateProof
+}
+
+// provedState checks the proof of a state hash, unless the process has lately checked one of the same state.
+func (r *Reader) provedState(ctx context.Context, n *node, m *tallyv1.StateProof) (*agreedState, error) {
+	claimed, err := proofpb.ClaimedState(m)
+	if err != nil {
+		return nil, unverified(err)
+	}
+	place := &r.trust.states[claimed.Log[0]%checkedStates]
+	// Evidence needs all its certificates from one membership, so a proof under a retired one is not used again.
+	if known := place.Load(); known != nil && known.proof.State == claimed && known.proof.Certificate.Epoch == r.trust.epoch() &&
+		known.Switched() == (m.GetLayout() != nil) {
+		return known, nil
+	}
+	proof, err := proofpb.ToState(m)
 	if err != nil {
 		return nil, unverified(err)
 	}
@@ -50,32 +76,15 @@ func (r *Reader) checkState(ctx context.Context, n *node, m *tallyv1.StateProof)
 			return nil, err
 		}
 	}
-	err = r.trust.History().CheckState(proof)
+	proved, err := r.trust.History().ProveState(proof)
 	if errors.Is(err, verify.ErrOldEpoch) {
 		return nil, errBehind
+	} else if err != nil {
+		return nil, unverified(err)
 	}
-	return &proof, unverified(err)
-}
-
-func toStateProof(m *tallyv1.StateProof) (p verify.StateProof, _ error) {
-	if len(m.GetWitnesses()) != len(p.Witnesses) {
-		return p, errors.New("a state proof needs two witnesses")
-	}
-	roots, err := toHashes([][]byte{m.GetLogRoot(), m.GetResultsRoot(), m.GetMachineHash()})
-	if err != nil {
-		return p, err
-	}
-	p.State = verify.State{Size: m.GetSize(), Log: roots[0], Results: roots[1], Machine: roots[2]}
-	for i, w := range m.GetWitnesses() {
-		witness := &p.Witnesses[i]
-		witness.Seat, witness.Index = w.GetSeat(), w.GetIndex()
-		witness.Proof, err = toHashes(w.GetProof())
-		if err := errors.Join(err, witness.ID.UnmarshalText([]byte(w.GetId()))); err != nil {
-			return p, err
-		}
-	}
-	p.Certificate, err = verify.ParseNote([]byte(m.GetCertificate()))
-	return p, err
+	state := &agreedState{proved, proof}
+	place.Store(state)
+	return state, nil
 }
 
 // proveResult checks the record's result against a checked state, if there is one that has passed it.
@@ -88,5 +97,14 @@ func (r *Record) proveResult(state *verify.StateProof, encodedProof [][]byte) er
 		return err
 	}
 	r.State, r.ResultProof = state, proof
-	return state.State.CheckResult(r.Index, r.Result, proof)
+	return r.checkResult()
+}
+
+// checkResult needs a State that has been checked.
+func (r *Record) checkResult() error {
+	state := r.State.State
+	if verify.CheckInclusion(r.Stamp.Leaf(r.Result), r.Index, r.ResultProof, state.Size, state.Results) != nil {
+		return fmt.Errorf("the result of entry %d %w", r.Index, verify.ErrProof)
+	}
+	return nil
 }

@@ -37,6 +37,8 @@ type Batch struct {
 	// Results has one for each entry. They are the node's word.
 	Results     [][]byte
 	Certificate *verify.Certificate
+	// Outcomes has each entry's result with its time and lines, for verify.ParseOutcome.
+	Outcomes [][]byte
 }
 
 // Tail yields the log in order, with no gap and no repeat. It needs the reader role. When a node
@@ -84,7 +86,7 @@ func (t *tail) follow(ctx context.Context, n *node) error {
 	watchdog := time.AfterFunc(tailSilence, cancel)
 	defer watchdog.Stop()
 	q := t.query
-	stream, err := n.streams.Tail(ctx, &tallyv1.TailRequest{From: q.From, Until: q.Until, Attachments: q.Attachments, Packed: true})
+	stream, err := n.streams.Tail(ctx, &tallyv1.TailRequest{From: q.From, Until: q.Until, Attachments: q.Attachments, Packed: true, Outcomes: true})
 	if err != nil {
 		return err
 	}
@@ -122,11 +124,12 @@ func checkBatch(response *tallyv1.TailResponse, query TailQuery, c *verify.Certi
 	if err := errors.Join(runErr, peaksErr, proofErr, frontierErr); err != nil {
 		return Batch{}, err
 	}
-	batch := Batch{query.From, run, make([][]byte, run.Len()), c}
+	batch := Batch{query.From, run, make([][]byte, run.Len()), c, make([][]byte, run.Len())}
 	results := wire.NewReader(response.GetPackedResults())
 	for i := range run.Len() {
 		frontier.Push(run.Leaf(i))
-		batch.Results[i] = results.Bytes()
+		batch.Outcomes[i] = results.Bytes()
+		batch.Results[i] = verify.ResultOf(batch.Outcomes[i])
 	}
 	if query.Attachments && run.Thin() || query.Until != nil && frontier.Size() > *query.Until {
 		return Batch{}, errors.New("a batch lacks attachments or runs past its end")

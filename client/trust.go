@@ -13,6 +13,9 @@ import (
 // checkedCertificates is how many verdicts a Trust holds: about a second's worth on a busy cluster.
 const checkedCertificates = 4096
 
+// checkedStates is how many state hashes it remembers. Nodes differ by a few at most.
+const checkedStates = 16
+
 // Trust is what a process knows about one cluster: its genesis, its memberships so far, and the
 // certificates checked lately. It is safe for concurrent use.
 type Trust struct {
@@ -20,6 +23,7 @@ type Trust struct {
 
 	mu      sync.Mutex // orders changes of history
 	checked [checkedCertificates]atomic.Pointer[checked]
+	states  [checkedStates]atomic.Pointer[agreedState]
 }
 
 // checked is one certificate's verdict. Every client that meets the certificate waits for the same check.

@@ -18,8 +18,10 @@ type FrozenTable struct {
 	Name  string
 	Width int
 	Len   Slot
+	// First says that no earlier snapshot had the table, so that Changed does not tell all.
+	First bool
 
-	memory  Snapshot
+	memory  *frozen
 	extents []int64
 	written []uint64
 }
@@ -29,19 +31,41 @@ func (s *Tables) Snapshot() Snapshot {
 	if s.memory.Size() == 0 {
 		copy(s.memory.Append(PageSize), TablesMagic)
 	}
-	frozen := &TableSnapshot{Snapshot: s.memory.Snapshot()}
+	memory := s.memory.freeze()
+	snapshot := &TableSnapshot{Snapshot: memory}
 	for _, t := range s.tables {
 		if t.provable && t.length > 0 {
-			frozen.Provable = append(frozen.Provable, &FrozenTable{t.name, 1 << t.widthBits, t.length, frozen.Snapshot, slices.Clip(t.extents), t.written})
-			t.written = make([]uint64, len(t.written))
+			snapshot.Provable = append(snapshot.Provable, &FrozenTable{t.name, 1 << t.widthBits, t.length, !t.frozen, memory, slices.Clip(t.extents), t.written})
+			t.written, t.frozen = make([]uint64, len(t.written)), true
 		}
 	}
-	return frozen
+	return snapshot
+}
+
+func (t *FrozenTable) offset(slot Slot) int64 {
+	return rowOffset(t.extents, bits.TrailingZeros(uint(t.Width)), slot)
+}
+
+// Overwritten yields the slots that have been written since the snapshot, and their neighbours in a page.
+func (t *FrozenTable) Overwritten() iter.Seq[Slot] {
+	return func(yield func(Slot) bool) {
+		inPage := Slot(PageSize / t.Width)
+		for first := Slot(0); first < t.Len; first += inPage {
+			if !t.memory.overwritten(t.offset(first)) {
+				continue
+			}
+			for slot := first; slot < min(t.Len, first+inPage); slot++ {
+				if !yield(slot) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Read fills b with the rows from a slot on, which must all be of one group.
 func (t *FrozenTable) Read(b []byte, slot Slot) error {
-	_, err := t.memory.ReadAt(b, rowOffset(t.extents, bits.TrailingZeros(uint(t.Width)), slot))
+	_, err := t.memory.ReadAt(b, t.offset(slot))
 	return err
 }
 

@@ -13,8 +13,11 @@ import (
 	"io"
 )
 
-// MaxResult is the most bytes that one command's result may have. A longer one is cut short.
+// MaxResult is the most bytes that one command's result may have.
 const MaxResult = 4096
+
+// OverlongResult starts the text that takes the place of a result over MaxResult. The command has still taken effect.
+const OverlongResult = "tally: the result was too long to keep: "
 
 // Machine is a deterministic state machine.
 //

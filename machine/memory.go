@@ -57,8 +57,9 @@ func (m *Memory) Read(offset int64, n int) []byte {
 func (m *Memory) Write(offset int64, n int) []byte {
 	b := m.Read(offset, n)
 	m.parts[offset/PartSize].written.add(int(offset % PartSize / PageSize))
+	var saved *[PageSize]byte
 	for _, f := range m.held {
-		f.preserve(offset - offset%PageSize)
+		saved = f.preserve(offset-offset%PageSize, saved)
 	}
 	return b
 }
@@ -119,7 +120,9 @@ func fill(r io.Reader, b []byte) (n int, err error) {
 }
 
 // Snapshot freezes the present bytes.
-func (m *Memory) Snapshot() Snapshot {
+func (m *Memory) Snapshot() Snapshot { return m.freeze() }
+
+func (m *Memory) freeze() *frozen {
 	f := &frozen{parts: make([]frozenPart, len(m.parts)), size: m.size}
 	for i, p := range m.parts {
 		f.parts[i].part = p
@@ -142,30 +145,42 @@ type frozenPart struct {
 	changed pageSet // between the snapshot before and this one
 
 	mu        sync.Mutex
-	preserved pageSet // the keys of old; only the writer changes it, so the writer reads it unlocked
-	old       map[int]*[PageSize]byte
+	preserved pageSet // the pages in old; only the writer changes it, so the writer reads it unlocked
+	old       *[pagesInPart]*[PageSize]byte
 }
 
 // pagesPerLock bounds how long a reader of a snapshot can keep the writer waiting.
 const pagesPerLock = 32
 
-// preserve saves the page that starts at an offset, before its first change.
-func (f *frozen) preserve(offset int64) {
+// preserve saves the page that starts at an offset, before its first change. Snapshots share one copy,
+// so it takes the one that has just been made, if any, and returns it.
+func (f *frozen) preserve(offset int64, saved *[PageSize]byte) *[PageSize]byte {
 	if f.released.Load() || offset >= f.size {
-		return
+		return saved
 	}
 	p, page := &f.parts[offset/PartSize], int(offset%PartSize/PageSize)
 	if p.preserved.has(page) {
-		return
+		return saved
 	}
-	saved := *p.live(page)
+	if saved == nil {
+		saved = new(*p.live(page))
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.old == nil {
-		p.old = map[int]*[PageSize]byte{}
+		p.old = new([pagesInPart]*[PageSize]byte)
 	}
-	p.old[page] = &saved
+	p.old[page] = saved
 	p.preserved.add(page)
+	return saved
+}
+
+// overwritten reports whether the page at an offset has changed since the snapshot.
+func (f *frozen) overwritten(offset int64) bool {
+	p := &f.parts[offset/PartSize]
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.preserved.has(int(offset % PartSize / PageSize))
 }
 
 func (p *part) live(page int) *[PageSize]byte { return (*[PageSize]byte)(p.data[page*PageSize:]) }

@@ -46,6 +46,7 @@ type Table struct {
 	extents []int64 // where each one's rows start
 	length  Slot
 	free    slotHeap
+	frozen  bool     // it has been in a snapshot
 	written []uint64 // a bit for each group of a provable table that has changed since the last snapshot
 }
 

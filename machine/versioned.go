@@ -56,13 +56,8 @@ const MaxLines = verify.MaxLines
 // Timed is a Versioned machine that has work to do when a time comes, such as letting holds expire.
 type Timed interface {
 	// Due is the time of the earliest such work, if there is any. A voter then logs the time, even if nothing else happens.
+	// It is called after every entry, so it must be quick.
 	Due() (time int64, any bool)
 	// Tick is called for an entry that logs the time, if work is due by then. It may leave some for the next.
 	Tick(step *Step)
-}
-
-// Tabled is a Versioned machine that keeps its state in Tables, so that readers can be given proofs of single rows.
-type Tabled interface {
-	// Tables returns those that Snapshot freezes, or nil while the state is kept in some other way.
-	Tables() *Tables
 }

@@ -11,8 +11,8 @@ import (
 type State struct {
 	Size    uint64 `json:"size"`    // the checkpoint entry's index
 	Log     Hash   `json:"log"`     // the root of the log's first Size entries
-	Results Hash   `json:"results"` // the root of the tree of their results; a leaf is a result's bytes
-	Machine Hash   `json:"machine"` // the MachineHash of the state machine's snapshot
+	Results Hash   `json:"results"` // the root of the tree of their results; see OutcomeLeaf
+	Machine Hash   `json:"machine"` // the hash of a Layout; before the switch, the MachineHash of the snapshot
 }
 
 // MachineHash commits to a snapshot of size bytes, given the digests of its parts.
@@ -35,10 +35,14 @@ func (s State) Hash() Hash {
 	return sha256.Sum256(w)
 }
 
-// CheckResult checks a proof, in the tree of results, that the entry at index had this result.
-// It proves something only of a State that History.CheckState has accepted.
+// CheckResult checks a proof, in the tree of results, that an entry from before the switch had this result.
+// It proves something only of a State that History.CheckState has accepted. ProvedState.CheckOutcome takes any entry.
 func (s State) CheckResult(index uint64, result []byte, proof []Hash) error {
-	if err := CheckInclusion(LeafHash(result), index, proof, s.Size, s.Results); err != nil {
+	return s.checkOutcomeLeaf(index, LeafHash(result), proof)
+}
+
+func (s State) checkOutcomeLeaf(index uint64, leaf Hash, proof []Hash) error {
+	if err := CheckInclusion(leaf, index, proof, s.Size, s.Results); err != nil {
 		return fmt.Errorf("the result of %w", err)
 	}
 	return nil
@@ -80,6 +84,8 @@ type StateProof struct {
 	State       State       `json:"state"`
 	Witnesses   [2]Witness  `json:"witnesses"`
 	Certificate Certificate `json:"certificate"`
+	// Layout, if it is set, opens State.Machine.
+	Layout *Layout `json:"layout,omitempty"`
 }
 
 // CheckState accepts a state whose hash two different seats have saved in the log.
@@ -89,6 +95,9 @@ func (h *History) CheckState(p StateProof) error {
 	}
 	if p.Witnesses[0].Seat == p.Witnesses[1].Seat {
 		return fmt.Errorf("%w: one seat vouches twice for the state at size %d", ErrSignature, p.State.Size)
+	}
+	if p.Layout != nil && p.Layout.Hash() != p.State.Machine {
+		return fmt.Errorf("the layout of the state at size %d %w", p.State.Size, ErrProof)
 	}
 	claim := Claim{p.State.Size, p.State.Hash()}.Append(nil)
 	for _, w := range p.Witnesses {

@@ -19,6 +19,8 @@ func (h Hash) MarshalText() ([]byte, error) { return []byte(h.String()), nil }
 // UnmarshalText reads the base64 form.
 func (h *Hash) UnmarshalText(text []byte) error { return decodeBase64(h[:], text) }
 
+func encodeBase64(b []byte) []byte { return base64.StdEncoding.AppendEncode(nil, b) }
+
 func decodeBase64(dst, text []byte) error {
 	b, err := base64.StdEncoding.Strict().DecodeString(string(text))
 	if err != nil || len(b) != len(dst) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/proofpb"
 	"tally/internal/replica"
 	"tally/internal/storage/store"
 	"tally/verify"
@@ -21,13 +22,7 @@ func (r reading) verified() *tallyv1.Verified {
 
 func (r reading) note() string { return string(r.view.Certificate.Note()) }
 
-func hashes(list []verify.Hash) [][]byte {
-	out := make([][]byte, len(list))
-	for i := range list {
-		out[i] = list[i][:]
-	}
-	return out
-}
+func hashes(list []verify.Hash) [][]byte { return proofpb.List(list) }
 
 // entryMessage describes an entry, with its attachment if that is wanted and at hand.
 func entryMessage(index uint64, record store.Record, attachment bool) *tallyv1.Entry {
@@ -35,9 +30,10 @@ func entryMessage(index uint64, record store.Record, attachment bool) *tallyv1.E
 	if !attachment {
 		e = e.Thin()
 	}
+	outcome := verify.ParseOutcome(record.Result)
 	m := &tallyv1.Entry{
 		Index: index, Id: e.ID.String(), Kind: tallyv1.Kind(e.Kind), Submitter: e.Submitter,
-		Command: e.Command, Attachment: e.Attachment, Result: record.Result,
+		Command: e.Command, Attachment: e.Attachment, Result: outcome.Result, Stamp: proofpb.FromStamp(outcome.Stamp()),
 	}
 	if e.Withheld != nil {
 		m.AttachmentSize, m.AttachmentHash = e.Withheld.Size, e.Withheld.Hash[:]
@@ -105,14 +101,7 @@ func (r reading) state() (*tallyv1.StateProof, error) {
 	if err != nil {
 		return nil, failure(err)
 	}
-	m := &tallyv1.StateProof{
-		Size: p.State.Size, LogRoot: p.State.Log[:], ResultsRoot: p.State.Results[:], MachineHash: p.State.Machine[:],
-		Certificate: string(p.Certificate.Note()),
-	}
-	for _, w := range p.Witnesses {
-		m.Witnesses = append(m.Witnesses, &tallyv1.Witness{Id: w.ID.String(), Seat: w.Seat, Index: w.Index, Proof: hashes(w.Proof)})
-	}
-	return m, nil
+	return proofpb.FromState(p), nil
 }
 
 // proveResult adds the result's proof to an entry that the state has passed.

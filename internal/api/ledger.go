@@ -96,7 +96,7 @@ func (r reading) step(account, index uint64) (store.Record, ledger.Step, error) 
 		if err != nil {
 			return record, ledger.Step{}, failure(err)
 		}
-		if step, err := ledger.Follow(account, record.Entry.Command, record.Result); err == nil && record.Entry.Kind == verify.KindCommand {
+		if step, err := ledger.Follow(account, record.Entry.Command, verify.ResultOf(record.Result)); err == nil && record.Entry.Kind == verify.KindCommand {
 			return record, step, nil
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"tally/internal/base/wire"
 	"tally/internal/replica"
 	"tally/internal/storage/store"
+	"tally/verify"
 )
 
 const (
@@ -79,6 +80,9 @@ func (r reading) fillBatch(ctx context.Context, request *tallyv1.TailRequest, re
 		}
 		if !request.GetAttachments() {
 			record.Entry = record.Entry.Thin()
+		}
+		if !request.GetOutcomes() {
+			record.Result = verify.ResultOf(record.Result)
 		}
 		response.PackedEntries = record.Entry.Append(response.PackedEntries)
 		(*wire.Writer)(&response.PackedResults).Bytes(record.Result)

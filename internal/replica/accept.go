@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 
 	"tally/internal/base/wait"
+	"tally/internal/state"
 	"tally/internal/storage/store"
 	"tally/verify"
 )
@@ -73,7 +75,12 @@ func (r *Replica) commit(s *instance, v verify.Verified, at []store.Position) er
 	b := v.Block()
 	r.reading.Lock()
 	defer r.reading.Unlock()
-	err := r.store.AppendApplying(v, at, func() [][]byte { return s.applyBlock(b) })
+	var failure error
+	err := r.store.AppendApplying(v, at, func() (outcomes [][]byte) {
+		outcomes, failure = s.applyBlock(b) // The store refuses a block that lacks its outcomes.
+		return outcomes
+	})
+	err = cmp.Or(failure, err)
 	if err == nil {
 		err = r.checkFloor(b.First, v.Trust())
 	}
@@ -82,7 +89,7 @@ func (r *Replica) commit(s *instance, v verify.Verified, at []store.Position) er
 		if len(passed) > 0 {
 			r.exposure.gate.PassBarrier() // Every nonce of this process was chosen after it started.
 		}
-		err = r.publish(newView(v.Trust(), b.Certificate, b.Order))
+		err = r.publish(newView(v.Trust(), b.Certificate, b.Order).of(s.applier))
 	}
 	if err != nil {
 		s.retire() // It is ahead of the view for good.
@@ -98,6 +105,13 @@ func (r *Replica) commit(s *instance, v verify.Verified, at []store.Position) er
 func (r *Replica) haltOn(err error) error {
 	if errors.Is(err, ErrDropsExposed) {
 		return r.halt("exposed_prefix_dropped", err, "Keep this data folder as evidence, and see docs/successor.md.")
+	}
+	if errors.Is(err, state.ErrTooNew) {
+		return r.halt("build_too_old", err, "Restart the node with the build that the voters run. It goes on from that entry.")
+	}
+	if failure, ok := errors.AsType[*state.Failure](err); ok {
+		r.cfg.Logger.Error("the state machine failed", "index", failure.Index, "cause", failure.Cause, "stack", string(failure.Stack))
+		return r.halt("machine_failed", err, "Every node stops at this entry. Mend the state machine so that it handles the entry, and restart with that build. The node's log has the stack.")
 	}
 	return r.halt("replica_stopped", err, "Free space on the data disk or repair it, then restart the node.")
 }

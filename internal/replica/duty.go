@@ -16,9 +16,11 @@ const (
 	maxStretch      = 10
 )
 
-// seatDuty is what a seated voter logs for the state machine: checkpoints, and its hash at each.
+// seatDuty is what a seated voter logs for the state machine: checkpoints, its hash at each, and the facts that no command brings along.
 type seatDuty struct {
 	checkpointAt time.Time
+	factsAt      time.Time
+	factsTime    int64 // the view's EntryTime then
 	claimedAt    map[verify.Claim]time.Time
 }
 
@@ -28,9 +30,9 @@ func (d *seatDuty) perform(r *Replica, s *instance) {
 	if !seated {
 		return
 	}
-	stretch := min(1+s.bytes.Load()/bytesPerStretch, maxStretch)
+	d.logFacts(r, s, seat)
 	// Each seat waits longer than the one before, so that normally only one logs the checkpoint.
-	wait := r.cfg.CheckpointEvery * time.Duration(stretch*int64(4+seat)) / 4
+	wait := s.checkpointEvery() * time.Duration(4+seat) / 4
 	if s.unhashed.Load() && min(time.Since(d.checkpointAt), time.Since(*s.checkpointAt.Load())) >= wait &&
 		r.cfg.Log(verify.KindCheckpoint, nil) == nil {
 		d.checkpointAt = time.Now()
@@ -47,4 +49,28 @@ func (d *seatDuty) perform(r *Replica, s *instance) {
 		}
 	}
 	d.claimedAt = claimedAt
+}
+
+// checkpointEvery keeps proofs of rows as new as it can while hashing takes under half of the time.
+func (s *instance) checkpointEvery() time.Duration {
+	every := s.r.cfg.CheckpointEvery
+	if took := time.Duration(s.hashTook.Load()); took > 0 {
+		return min(max(every, 2*took), maxStretch*every)
+	}
+	return every * time.Duration(min(1+s.bytes.Load()/bytesPerStretch, maxStretch))
+}
+
+// logFacts logs a new cluster's switch, and the time when the machine has work due.
+func (d *seatDuty) logFacts(r *Replica, s *instance, seat int) {
+	v, due := r.View(), s.due.Load()
+	var command []byte
+	switch waiting := time.Since(d.factsAt) < claimResend; {
+	case !v.Facts.Switched() && !waiting && v.Time != 0:
+		command = r.Preamble()
+	case due != 0 && due+int64(seat)*timeStep <= v.Time && (!waiting || v.EntryTime != d.factsTime):
+		command = timeCommand(v.Time)
+	}
+	if command != nil && r.cfg.Log(verify.KindFacts, command) == nil {
+		d.factsAt, d.factsTime = time.Now(), v.EntryTime
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tally/internal/replica/snapshot"
+	"tally/internal/state"
 	"tally/internal/storage/store"
 	"tally/verify"
 )
@@ -128,7 +129,9 @@ func (r *Replica) jump(got *snapshot.Fetched) error {
 	}
 	r.reading.Lock()
 	defer r.reading.Unlock()
-	return r.publish(newView(trust, verify.Certificate{}, nil))
+	view := newView(trust, verify.Certificate{}, nil)
+	view.Facts, view.EntryTime = state.NewFacts(got.Manifest.Facts), got.Manifest.Time
+	return r.publish(view)
 }
 
 func (s *snapshots) countInstall() {

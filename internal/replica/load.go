@@ -9,6 +9,7 @@ import (
 
 	"tally/internal/base/pipeline"
 	"tally/internal/replica/snapshot"
+	"tally/internal/state"
 	"tally/internal/storage/store"
 	"tally/verify"
 )
@@ -47,7 +48,11 @@ func (r *Replica) load() {
 	}
 	if err != nil {
 		if s != nil {
-			s.retired.Store(true)
+			s.retire()
+		}
+		if _, failed := errors.AsType[*state.Failure](err); failed {
+			_ = r.haltOn(err) // Another try would fail the same way.
+			return
 		}
 		r.cfg.Alarms.Raise(alarmNoState, err.Error(), "It keeps trying, with the voters' help. Check that it can reach them. If this lasts, restore a backup or empty the data folder.")
 		return
@@ -55,14 +60,21 @@ func (r *Replica) load() {
 	r.cfg.Alarms.Clear(alarmNoState)
 	r.reading.Lock()
 	defer r.reading.Unlock()
-	if r.state.Store(s); s.retired.Load() {
+	if err := r.publish(r.View().of(s.applier)); err != nil {
+		s.retire()
+		_ = r.haltOn(err)
+		return
+	}
+	r.state.Store(s)
+	if s.retired.Load() {
 		s.retire() // A verdict went against it before it was in service.
 	}
 	r.cfg.Logger.Info("state loaded", "snapshot", from, "replayed", r.View().Size-from, "took", time.Since(started).Round(time.Millisecond))
 }
 
 func (r *Replica) newState() *instance {
-	s := &instance{r: r, machine: r.cfg.Machine(r.cfg.Genesis.Issuer)}
+	s := &instance{r: r, applier: state.NewApplier(r.cfg.Machine(r.cfg.Genesis.Issuer))}
+	s.applier.Overlong = r.reportOverlong
 	s.checkpointAt.Store(new(time.Now()))
 	return s
 }
@@ -80,6 +92,9 @@ func (r *Replica) restore() (_ *instance, size uint64, _ error) {
 		s := r.newState()
 		if err = s.restore(size); err == nil {
 			return s, size, r.snapshots.adopt(size)
+		}
+		if errors.Is(err, state.ErrTooNew) {
+			return nil, 0, err
 		}
 		r.cfg.Logger.Warn("a snapshot is unusable", "index", size, "error", err)
 	}
@@ -103,8 +118,8 @@ func (s *instance) restore(size uint64) error {
 	if root, err := s.r.store.Root(store.EntryTree, 0, size); err != nil || agreed.Size != size || root != agreed.Log {
 		return errors.Join(fmt.Errorf("%w: it is not of this log", snapshot.ErrDamaged), err)
 	}
-	s.agreed = &verify.StateProof{State: agreed, Witnesses: file.Manifest.Witnesses}
-	return file.Restore(s.machine)
+	s.agreed = &verify.StateProof{State: agreed, Witnesses: file.Manifest.Witnesses, Layout: file.Manifest.Layout()}
+	return s.applier.Restore(size, state.NewFacts(file.Manifest.Facts), file.Manifest.Time, file.Restore)
 }
 
 // maxCorrections bounds the results that a replay holds before it rewrites them.
@@ -114,7 +129,11 @@ const maxCorrections = 1 << 18
 func (s *instance) replay(from, to uint64) error {
 	var corrected [][]byte
 	return s.readAhead(from, to, func(index uint64, record store.Record) error {
-		if result := s.apply(index, record.Entry); len(corrected) > 0 || !bytes.Equal(result, record.Result) {
+		result, err := s.apply(index, record.Entry)
+		if err != nil {
+			return err
+		}
+		if len(corrected) > 0 || !bytes.Equal(result, record.Result) {
 			corrected = append(corrected, result)
 		}
 		if n := uint64(len(corrected)); n > 0 && (n == maxCorrections || s.frozen != nil || index+1 == to) {
@@ -139,7 +158,7 @@ func (s *instance) readAhead(from, to uint64, yield func(uint64, store.Record) e
 			return err
 		}
 		command := func(i int) (verify.Kind, []byte) { return batch[i].Entry.Kind, batch[i].Entry.Command }
-		for i := range s.lookahead.Over(s.machine, len(batch), command) {
+		for i := range s.lookahead.Over(s.applier.Machine(), len(batch), command) {
 			if err := yield(index, batch[i]); err != nil {
 				return err
 			}

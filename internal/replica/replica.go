@@ -22,6 +22,7 @@ import (
 	"tally/internal/base/alarm"
 	"tally/internal/base/wait"
 	"tally/internal/net/transport"
+	"tally/internal/state"
 	"tally/internal/storage/disk"
 	"tally/internal/storage/store"
 	"tally/machine"
@@ -89,6 +90,13 @@ type Replica struct {
 	state   atomic.Pointer[instance] // nil while there is none
 	view    atomic.Pointer[View]
 
+	proving    sync.Mutex
+	proved     *Proved       // nil while there is none
+	nextProved chan struct{} // closed when that changes
+
+	machineVersion uint64
+	offeredTime    atomic.Int64 // the last that Preamble gave
+
 	halted   atomic.Pointer[error]
 	outvoted atomic.Uint64 // one more than the checkpoint that a rebuild has yet to get past
 	rebuilds atomic.Uint64
@@ -105,6 +113,7 @@ func Open(cfg Config) (*Replica, error) {
 		cfg.CheckpointEvery = time.Second
 	}
 	r := &Replica{cfg: cfg, store: cfg.Store, barriers: newBarriers(), wake: make(chan struct{}, 1)}
+	r.nextProved, r.machineVersion = make(chan struct{}), state.NewApplier(cfg.Machine(cfg.Genesis.Issuer)).Version()
 	r.life, r.end = context.WithCancel(context.Background())
 	var err error
 	if r.snapshots, err = openSnapshots(r); err != nil {
@@ -188,7 +197,8 @@ func (r *Replica) Run(ctx context.Context) error {
 			r.recoverState(ctx)
 			wait.Sleep(ctx, retryEvery)
 		default:
-			if s.freezeLate(); r.cfg.Voter {
+			s.freezeLate()
+			if r.cfg.Voter {
 				duty.perform(r, s)
 			}
 		}

@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"tally/internal/replica/prefetch"
 	"tally/internal/replica/rules"
+	"tally/internal/state"
 	"tally/machine"
 	"tally/verify"
 )
@@ -15,7 +17,8 @@ import (
 // so that work still under way for the old machine cannot touch the new one.
 type instance struct {
 	r         *Replica
-	machine   machine.Machine
+	applier   *state.Applier
+	tables    state.Hasher // for whoever has set hashing
 	lookahead prefetch.Lookahead
 
 	// Guarded by Replica.writing. What apply finds waits here until its entries are stored.
@@ -30,21 +33,25 @@ type instance struct {
 	hashing      atomic.Bool
 	work         atomic.Int64              // since the last snapshot, by entryWork
 	bytes        atomic.Int64              // of the machine at the last checkpoint
-	deferred     atomic.Uint64             // one more than a checkpoint that is not frozen yet, and that no command has followed
-	unhashed     atomic.Bool               // there are clients' entries after the last checkpoint
+	hashTook     atomic.Int64              // the time that the last hash took, if the machine has tables
+	due          atomic.Int64              // when the machine wants the time logged, or zero
+	deferred     atomic.Uint64             // one more than a checkpoint that is not frozen yet, and that no command or fact has followed
+	unhashed     atomic.Bool               // a reader may want the proof of an entry after the last checkpoint
 	checkpointAt atomic.Pointer[time.Time] // when that was applied
 
 	mu        sync.Mutex
 	agreement rules.Agreement
 	agreed    *verify.StateProof // the newest that matched, with no certificate or proofs yet
+	unsettled []*Proved          // hashed, and waiting for their verdicts; oldest first
 	awaited   uint64             // the checkpoint whose snapshot waits to be written
 	verdicts  chan rules.Verdict // takes it the first verdict from there on
 }
 
 type frozen struct {
-	size     uint64
-	snapshot machine.Snapshot
-	work     int64
+	size       uint64
+	snapshot   machine.Snapshot
+	work       int64
+	checkpoint *state.Checkpoint
 }
 
 type vote struct {
@@ -55,61 +62,81 @@ type vote struct {
 // entryWork estimates what an entry costs to replay and to retain, in bytes.
 func entryWork(e verify.Entry) int64 { return int64(max(1024, len(e.Command)+len(e.Attachment))) }
 
-func (s *instance) applyBlock(b verify.Block) [][]byte {
-	results := make([][]byte, 0, b.Len())
+// applyBlock returns the entries' outcomes as they are stored, or else none.
+func (s *instance) applyBlock(b verify.Block) (outcomes [][]byte, err error) {
+	defer state.Rescue(b.First, &err) // for Prefetch
+	outcomes = make([][]byte, 0, b.Len())
 	for _, run := range b.Runs {
 		command := func(i int) (verify.Kind, []byte) { return run.Kind(i), run.Command(i) }
-		for i := range s.lookahead.Over(s.machine, run.Len(), command) {
-			results = append(results, s.apply(b.First+uint64(len(results)), run.Entry(i)))
+		for i := range s.lookahead.Over(s.applier.Machine(), run.Len(), command) {
+			outcome, err := s.apply(b.First+uint64(len(outcomes)), run.Entry(i))
+			if err != nil {
+				return nil, err
+			}
+			outcomes = append(outcomes, outcome)
 		}
 	}
-	return results
+	return outcomes, nil
 }
 
-// apply returns the entry's result, which is empty unless it is a command.
-func (s *instance) apply(index uint64, e verify.Entry) (result []byte) {
+func (s *instance) apply(index uint64, e verify.Entry) ([]byte, error) {
 	s.unreported += entryWork(e)
+	outcome, err := s.applier.Apply(index, e)
+	if err != nil {
+		return nil, err
+	}
 	switch e.Kind {
-	case verify.KindCommand:
-		result = s.machine.Apply(index, e.Submitter, e.Command)
+	case verify.KindCommand, verify.KindFacts:
 		if s.deferred.Load() != 0 {
 			s.deferred.Store(0)
 		}
 	case verify.KindBarrier:
 		s.passed = append(s.passed, s.r.barriers.take(e.Command)...)
 	case verify.KindCheckpoint:
-		s.checkpoint(index)
+		return outcome, s.checkpoint(index)
 	case verify.KindStateHash:
 		if claim, err := verify.ParseClaim(e.Command); err == nil {
 			s.votes = append(s.votes, vote{claim.Size, rules.Vote{ID: e.ID, Seat: e.Submitter, Index: index, Hash: claim.Hash}})
 		}
-	case verify.KindOpaque, verify.KindMembership:
+		return outcome, nil
+	default:
 	}
-	if e.Kind.FromClient() && !s.unhashed.Load() {
+	if !s.unhashed.Load() && (e.Kind.FromClient() || s.applier.Facts().Switched()) {
 		s.unhashed.Store(true)
 	}
-	return result[:min(len(result), machine.MaxResult)]
+	return outcome, nil
 }
 
-func (s *instance) checkpoint(index uint64) {
+func (r *Replica) reportOverlong(index uint64, length int) {
+	r.cfg.Alarms.Raise("result_too_long", fmt.Sprintf("the result of entry %d has %d bytes, and only %d can be kept", index, length, machine.MaxResult),
+		"The command took effect. Have the state machine give shorter results, and the rest through a query. A restart past that entry clears this.")
+}
+
+func (s *instance) checkpoint(index uint64) error {
 	s.unhashed.Store(false)
 	s.checkpointAt.Store(new(time.Now()))
 	s.checkpoints = append(s.checkpoints, index)
 	s.deferred.Store(index + 1)
 	// Checkpoints come this close together only to a node that is catching up, and a frozen state slows its commands.
 	if time.Since(s.frozenAt) >= s.r.cfg.CheckpointEvery/2 {
-		s.freeze()
+		return s.freeze()
 	}
+	return nil
 }
 
 // freeze takes the deferred checkpoint's snapshot, unless the last hash is still being taken. So a node
 // that is catching up passes over checkpoints, which loses nothing: a later hash commits to all that an earlier one does.
-func (s *instance) freeze() {
-	if s.deferred.Load() != 0 && s.hashing.CompareAndSwap(false, true) {
-		s.frozen = &frozen{s.deferred.Swap(0) - 1, s.machine.Snapshot(), s.reportWork()}
-		s.frozenAt = time.Now()
-		s.bytes.Store(s.frozen.snapshot.Size())
+func (s *instance) freeze() error {
+	if s.deferred.Load() == 0 || !s.hashing.CompareAndSwap(false, true) {
+		return nil
 	}
+	c, err := s.applier.Freeze(s.deferred.Swap(0) - 1)
+	if err != nil {
+		return err
+	}
+	s.frozen, s.frozenAt = &frozen{c.Size, c.Snapshot, s.reportWork(), c}, time.Now()
+	s.bytes.Store(c.Snapshot.Size())
+	return nil
 }
 
 func (s *instance) reportWork() int64 {
@@ -128,10 +155,15 @@ func (s *instance) freezeLate() {
 	defer s.r.writing.Unlock()
 	s.r.reading.Lock()
 	defer s.r.reading.Unlock()
-	if !s.retired.Load() && s.r.haltError() == nil {
-		s.freeze()
-		s.stored()
+	if s.retired.Load() || s.r.haltError() != nil {
+		return
 	}
+	if err := s.freeze(); err != nil {
+		s.retire()
+		_ = s.r.haltOn(err)
+		return
+	}
+	s.stored()
 }
 
 func (s *instance) takePassed() []barrier {
@@ -143,6 +175,7 @@ func (s *instance) takePassed() []barrier {
 // stored acts on the checkpoint and the claims among the entries applied since the last call.
 func (s *instance) stored() {
 	s.reportWork()
+	s.due.Store(s.applier.Wanted())
 	if s.frozen == nil && len(s.checkpoints) == 0 && len(s.votes) == 0 {
 		return
 	}
@@ -168,5 +201,6 @@ func (s *instance) stored() {
 func (s *instance) retire() {
 	s.retired.Store(true)
 	s.r.state.CompareAndSwap(s, nil)
+	s.r.withdrawProved(s)
 	s.r.nudge()
 }

@@ -21,7 +21,8 @@ const verdictTimeout = 10 * time.Second
 
 // hash takes the state hash beside the log's work, and then perhaps writes the snapshot.
 func (s *instance) hash(f *frozen) {
-	defer f.snapshot.Release()
+	defer f.checkpoint.Release()
+	started := time.Now()
 	manifest, own, err := s.describe(f)
 	if err != nil {
 		// hashing stays set: the machine's next digests would lack what changed before this one.
@@ -29,6 +30,9 @@ func (s *instance) hash(f *frozen) {
 			_ = s.r.haltOn(fmt.Errorf("take the state hash at index %d: %w", f.size, err))
 		}
 		return
+	}
+	if len(manifest.Tables) > 0 {
+		s.hashTook.Store(int64(time.Since(started)))
 	}
 	var verdicts chan rules.Verdict
 	keep := s.r.snapshots.reserve(f)
@@ -39,6 +43,7 @@ func (s *instance) hash(f *frozen) {
 		s.awaited, s.verdicts = f.size, verdicts
 	}
 	s.hashing.Store(false)
+	s.await(f.checkpoint, own, manifest.Layout())
 	s.settle(s.agreement.Own(own))
 	s.mu.Unlock()
 	s.r.nudge()
@@ -62,7 +67,10 @@ func (s *instance) describe(f *frozen) (m snapshot.Manifest, own verify.State, e
 	if err != nil {
 		return m, own, err
 	}
-	m = snapshot.NewManifest(trees.Entries, trees.Results, f.snapshot)
+	m, err = snapshot.Describe(trees.Entries, trees.Results, f.checkpoint, &s.tables)
+	if err != nil {
+		return m, own, err
+	}
 	own, err = m.State()
 	return m, own, err
 }
@@ -85,7 +93,7 @@ func (s *instance) settle(v rules.Verdict, reached bool) {
 	}
 	r := s.r
 	if v.Match() {
-		s.agreed = &verify.StateProof{State: v.Own, Witnesses: witnesses(v)}
+		s.agree(v)
 		r.store.SetAgreed(v.Own.Size)
 		if r.outvoted.Load() <= v.Own.Size+1 {
 			r.outvoted.Store(0)

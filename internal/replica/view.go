@@ -21,6 +21,8 @@ type View struct {
 	Time        int64 // log time, in Unix milliseconds
 	// Facts are those of the entries before Size. Do not change their rows.
 	Facts *state.Facts
+	// EntryTime is the newest time that those entries have logged, which trails Time. It is zero before the switch.
+	EntryTime int64
 	// Next is closed when there is a later view.
 	Next <-chan struct{}
 
@@ -30,6 +32,12 @@ type View struct {
 
 func newView(trust verify.Trust, c verify.Certificate, order []byte) View {
 	return View{Trust: trust, Certificate: c, Order: order, Size: trust.Size(), Time: c.Time}
+}
+
+// of adds what the applier has made of the view's entries.
+func (v View) of(a *state.Applier) View {
+	v.Facts, v.EntryTime = a.Facts(), a.Time()
+	return v
 }
 
 // publish raises the mark, and only then lets anyone see the view.
@@ -43,8 +51,10 @@ func (r *Replica) publish(v View) (err error) {
 	r.next = make(chan struct{})
 	v.Next = r.next
 	old := r.View()
-	if v.nextFacts = make(chan struct{}); old != nil && old.Facts == v.Facts {
+	if old != nil && old.Facts == v.Facts {
 		v.nextFacts = old.nextFacts
+	} else {
+		v.nextFacts = make(chan struct{})
 	}
 	r.view.Store(&v)
 	if old != nil && old.Facts != v.Facts {
@@ -142,6 +152,6 @@ func (r *Replica) Query(caller machine.Caller, query []byte) ([]byte, *View, err
 	if err := r.checkReadable(v); err != nil {
 		return nil, nil, err
 	}
-	answer, err := s.machine.Query(caller, query)
+	answer, err := s.applier.Machine().Query(caller, query)
 	return answer, v, err
 }

@@ -36,6 +36,7 @@ type Facts struct {
 	rows   []verify.Fact // in the order of their tree
 	bytes  int
 	leaves func() []verify.Hash
+	root   func() verify.Hash
 }
 
 // NewFacts takes over rows that are in the order of their tree. It gives nil if there are none.
@@ -54,6 +55,7 @@ func NewFacts(rows []verify.Fact) *Facts {
 		}
 		return leaves
 	})
+	f.root = sync.OnceValue(func() verify.Hash { return verify.Fold(slices.Clone(f.leaves())) })
 	return f
 }
 
@@ -174,13 +176,22 @@ func (f *Facts) check(c verify.Change) error {
 	return nil
 }
 
-// The result of a facts entry is one byte, which counts from zero in this list.
-var verdicts = []error{nil, ErrConflict, ErrInvalid}
+// The result of a facts entry is one of these bytes.
+const (
+	amended = iota
+	conflicted
+	invalid
+)
 
 // Verdict reads the result of a facts entry, and is nil if that took effect.
 func Verdict(result []byte) error {
-	if len(result) != 1 || int(result[0]) >= len(verdicts) {
+	switch {
+	case len(result) == 0:
 		return ErrNotSwitched
+	case result[0] == amended:
+		return nil
+	case result[0] == conflicted:
+		return ErrConflict
 	}
-	return verdicts[result[0]]
+	return ErrInvalid
 }

@@ -2,7 +2,6 @@ package voter
 
 import (
 	"bytes"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -75,20 +74,16 @@ func (v *Voter) SubmitSummed(entries []verify.Entry, sums []uint64, done func([]
 	return v.take(entries, sums, done, maxBacklog)
 }
 
-// Log adds a barrier, checkpoint or state hash to the lane, under the seat's name. It may be lost.
+// Log adds one of the voters' own entries to the lane, under the seat's name. It may be lost.
 func (v *Voter) Log(kind verify.Kind, command []byte) error {
-	members := v.cfg.Replica.Trust().History().Membership()
-	seat, ok := members.SeatOf(v.identity)
-	switch {
-	case kind.FromClient() || kind == verify.KindMembership:
+	if kind.FromClient() || kind == verify.KindMembership {
 		return fmt.Errorf("a voter does not log a %v entry this way", kind)
-	case !ok:
-		return ErrUnavailable
 	}
-	var random [10]byte
-	_, _ = rand.Read(random[:]) // it never fails
-	e := verify.Entry{ID: verify.NewID(time.Now().UnixMilli(), random), Kind: kind, Submitter: members.Seats[seat].Name, Command: command}
-	return v.take([]verify.Entry{e}, nil, func([]Outcome) {}, maxBacklog+verify.MaxPayload) // clients cannot crowd these out
+	e, err := v.ownEntry(kind, command)
+	if err != nil {
+		return err
+	}
+	return v.take([]verify.Entry{e}, nil, func([]Outcome) {}, ownRoom)
 }
 
 func (v *Voter) take(entries []verify.Entry, sums []uint64, done func([]Outcome), limit int) error {
@@ -104,6 +99,9 @@ func (v *Voter) take(entries []verify.Entry, sums []uint64, done func([]Outcome)
 	}
 	if len(entries) == 0 || cost > maxBacklog {
 		return fmt.Errorf("one submission holds 1 entry to %d bytes of them", maxBacklog)
+	}
+	if entries[0].Kind.FromClient() || entries[0].Kind == verify.KindBarrier {
+		entries, sums, done = v.afterPreamble(entries, sums, done)
 	}
 	next, err := v.intake.add(submission{len(entries), cost, done}, entries, completed(sums, entries), limit, time.Since(v.started))
 	switch s := v.session.Load(); {
@@ -159,7 +157,7 @@ func (in *intake) add(s submission, entries []verify.Entry, sums []uint64, limit
 	switch {
 	case told && now < in.due:
 		return nothing, nil
-	case len(in.raw) <= smallBatch && entries[0].Kind.FromClient(): // Log's callers may hold the replica's locks
+	case len(in.raw) <= smallBatch && entries[len(entries)-1].Kind.FromClient(): // Log's callers may hold the replica's locks
 		return stepHere, nil
 	}
 	return nudge, nil

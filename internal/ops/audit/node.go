@@ -36,7 +36,7 @@ func Node(ctx context.Context, node Live, o Options) (Report, error) {
 		next := uint64(0)
 		for batch, err := range pipeline.Ahead(ctx, node.Reader.Tail(asking, client.TailQuery{Until: &certificate.Size, Attachments: !node.Thin})) {
 			watchdog.Stop() // The replay's own time is not the node's.
-			if !yield(recordsOf(batch.Entries, batch.Results), nodeFault(next, err)) {
+			if !yield(recordsOf(batch.Entries, batch.Outcomes), nodeFault(next, err)) {
 				giveUp(nil)
 				return
 			}

@@ -21,7 +21,7 @@ func newRecords(n int, get func(i int) (entry verify.Entry, leaf verify.Hash, re
 	for i := range records {
 		r := &records[i]
 		r.entry, r.leaf, r.result = get(i)
-		r.resultLeaf = verify.LeafHash(r.result)
+		r.resultLeaf = verify.OutcomeLeaf(r.result)
 		size += len(r.entry.Command) + len(r.result)
 	}
 	room := make([]byte, size)

@@ -2,11 +2,13 @@ package audit
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"tally/internal/replica/prefetch"
 	"tally/internal/replica/rules"
 	"tally/internal/replica/snapshot"
+	"tally/internal/state"
 	"tally/machine"
 	"tally/verify"
 )
@@ -17,18 +19,24 @@ type replay struct {
 	report  Report
 	trees
 
-	machine   machine.Machine
+	applier   *state.Applier // nil if results are not replayed
+	tables    state.Hasher
 	lookahead prefetch.Lookahead
 	applyFrom uint64 // the machine has applied the entries before this index
 	agreement rules.Agreement
-	hashing   <-chan snapshot.Manifest // of the last checkpoint, until it is settled
-	snapshots map[uint64]verify.State  // what the copy's snapshots claim, by index
+	hashing   <-chan hashed           // of the last checkpoint, until it is settled
+	snapshots map[uint64]verify.State // what the copy's snapshots claim, by index
+}
+
+type hashed struct {
+	manifest snapshot.Manifest
+	err      error
 }
 
 func newReplay(o Options) *replay {
 	r := &replay{options: o, report: Report{Cluster: o.Genesis.ID()}}
 	if o.Machine != nil {
-		r.machine = o.Machine(o.Genesis.Issuer)
+		r.applier = state.NewApplier(o.Machine(o.Genesis.Issuer))
 	}
 	return r
 }
@@ -73,12 +81,16 @@ func (r *replay) takeStretch(records []record) error {
 
 func (r *replay) applyAll(records []record) (sound int, err error) {
 	command := func(i int) (verify.Kind, []byte) { return records[i].entry.Kind, records[i].entry.Command }
-	for i := range r.lookahead.Over(r.machine, len(records), command) {
+	var m machine.Machine
+	if r.applier != nil {
+		m = r.applier.Machine()
+	}
+	for i := range r.lookahead.Over(m, len(records), command) {
 		record, index := &records[i], r.entries.Size()+uint64(i)
 		if record.repeat {
 			return i, faultAt(index, "the id %v is in the log twice", record.entry.ID)
 		}
-		if r.machine != nil && index >= r.applyFrom {
+		if m != nil && index >= r.applyFrom {
 			if err := r.apply(index, record); err != nil {
 				return i, err
 			}
@@ -88,12 +100,14 @@ func (r *replay) applyAll(records []record) (sound int, err error) {
 	return len(records), nil
 }
 
-func (r *replay) apply(index uint64, record *record) (err error) {
-	var result []byte
+func (r *replay) apply(index uint64, record *record) error {
+	result, err := r.applier.Apply(index, record.entry)
+	if errors.Is(err, state.ErrTooNew) {
+		return err
+	} else if err != nil {
+		return faultAt(index, "%v", errors.Unwrap(err))
+	}
 	switch e := &record.entry; e.Kind {
-	case verify.KindCommand:
-		result = r.machine.Apply(index, e.Submitter, e.Command)
-		result = result[:min(len(result), machine.MaxResult)]
 	case verify.KindCheckpoint:
 		err = r.checkpoint(index)
 	case verify.KindStateHash:
@@ -103,9 +117,16 @@ func (r *replay) apply(index uint64, record *record) (err error) {
 	default:
 	}
 	if err == nil && !bytes.Equal(result, record.result) {
-		return faultAt(index, "the stored result is %.64x, and the replay gives %.64x", record.result, result)
+		return difference(index, verify.ParseOutcome(record.result), verify.ParseOutcome(result))
 	}
 	return err
+}
+
+func difference(index uint64, stored, replayed verify.Outcome) error {
+	if bytes.Equal(stored.Result, replayed.Result) {
+		return faultAt(index, "the stored time, salt or lines are not those that the replay gives")
+	}
+	return faultAt(index, "the stored result is %.64x, and the replay gives %.64x", stored.Result, replayed.Result)
 }
 
 // checkpoint starts to hash the state, while the replay goes on.
@@ -113,13 +134,18 @@ func (r *replay) checkpoint(index uint64) error {
 	if err := r.settle(); err != nil {
 		return err
 	}
-	frozen, at, hashed := r.machine.Snapshot(), r.trees, make(chan snapshot.Manifest, 1)
+	frozen, err := r.applier.Freeze(index)
+	if err != nil {
+		return faultAt(index, "%v", errors.Unwrap(err))
+	}
+	at, done := r.trees, make(chan hashed, 1)
 	go func() {
-		defer frozen.Release()
-		hashed <- snapshot.NewManifest(at.entries, at.results, frozen)
+		manifest, err := snapshot.Describe(at.entries, at.results, frozen, &r.tables)
+		frozen.Release()
+		done <- hashed{manifest, err}
 	}()
 	r.agreement.Checkpoint(index)
-	r.hashing = hashed
+	r.hashing = done
 	return nil
 }
 
@@ -128,8 +154,13 @@ func (r *replay) settle() error {
 	if r.hashing == nil {
 		return nil
 	}
-	own, err := (<-r.hashing).State()
-	if r.hashing = nil; err != nil {
+	done := <-r.hashing
+	r.hashing = nil
+	if done.err != nil {
+		return done.err
+	}
+	own, err := done.manifest.State()
+	if err != nil {
 		return err
 	}
 	if claimed, ok := r.snapshots[own.Size]; ok && claimed != own {

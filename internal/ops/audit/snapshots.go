@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tally/internal/replica/snapshot"
+	"tally/internal/state"
 	"tally/internal/storage/disk"
 	"tally/verify"
 )
@@ -47,7 +48,7 @@ func (files snapshots) prepare(r *replay) (err error) {
 			return faultAt(file.Manifest.Size, "the snapshot taken here: %v", err)
 		}
 	}
-	if r.report.First == 0 || r.machine == nil {
+	if r.report.First == 0 || r.applier == nil {
 		return nil
 	}
 	i := slices.IndexFunc(files, func(f *snapshot.File) bool { return f.Manifest.Size >= r.report.First })
@@ -55,7 +56,10 @@ func (files snapshots) prepare(r *replay) (err error) {
 		return faultAt(r.report.First, "the log starts here, and there is no snapshot to replay it from")
 	}
 	r.applyFrom = files[i].Manifest.Size
-	if err := files[i].Restore(r.machine); err != nil {
+	m := files[i].Manifest
+	if err := r.applier.Restore(m.Size, state.NewFacts(m.Facts), m.Time, files[i].Restore); errors.Is(err, state.ErrTooNew) {
+		return err
+	} else if err != nil {
 		return faultAt(r.applyFrom, "the snapshot taken here: %v", err)
 	}
 	return nil

@@ -129,6 +129,7 @@ func (p Plan) genesis() (verify.Genesis, []ed25519.PrivateKey) {
 		HorizonMS: cmp.Or(p.Horizon, DefaultHorizon).Milliseconds(),
 	}
 	rand.Read(genesis.Nonce[:])
+	genesis.Nonce = verify.NewNonce(genesis.Nonce)
 	keys := make([]ed25519.PrivateKey, len(p.Voters))
 	for i, node := range p.Voters {
 		_, keys[i], _ = ed25519.GenerateKey(nil) // the system's generator does not fail

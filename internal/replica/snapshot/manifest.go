@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 
+	"tally/internal/state"
 	"tally/machine"
 	"tally/verify"
 )
@@ -23,6 +24,10 @@ type Manifest struct {
 	Results []verify.Hash `json:"results"` // and those of the results' tree
 	Bytes   int64         `json:"bytes"`
 	Parts   []verify.Hash `json:"parts"`
+	// These are set from the switch on.
+	Time   int64              `json:"time,omitempty"`
+	Facts  []verify.Fact      `json:"facts,omitempty"`
+	Tables []verify.TableRoot `json:"tables,omitempty"`
 	// Witnesses are the two state-hash entries, without proofs: those are made afresh for each peer.
 	Witnesses [2]verify.Witness `json:"witnesses"`
 }
@@ -34,6 +39,31 @@ func NewManifest(log, results verify.Frontier, s machine.Snapshot) Manifest {
 		m.Parts = append(m.Parts, d)
 	}
 	return m
+}
+
+// Describe hashes a checkpoint, which was taken when the two trees had these frontiers. A panic of the machine's is an error.
+func Describe(log, results verify.Frontier, c *state.Checkpoint, tables *state.Hasher) (m Manifest, err error) {
+	defer state.Rescue(c.Size, &err)
+	m = NewManifest(log, results, c.Snapshot)
+	err = tables.Hash(c)
+	m.Time, m.Facts, m.Tables = c.Time, c.Facts.All(), c.Roots()
+	return m, err
+}
+
+// Layout is what the state's Machine is the hash of, or nil before the switch.
+func (m Manifest) Layout() *verify.Layout {
+	if len(m.Facts) == 0 {
+		return nil
+	}
+	return &verify.Layout{Time: m.Time, Snapshot: m.machineHash(), Facts: state.NewFacts(m.Facts).Root(), Tables: m.Tables}
+}
+
+func (m Manifest) machineHash() verify.Hash {
+	digests := make([]machine.Digest, len(m.Parts))
+	for i, p := range m.Parts {
+		digests[i] = p
+	}
+	return verify.MachineHash(uint64(m.Bytes), digests)
 }
 
 // Frontiers returns the two trees at Size.
@@ -54,11 +84,11 @@ func (m Manifest) State() (verify.State, error) {
 	if m.Bytes < 0 || int64(len(m.Parts)) != (m.Bytes+machine.PartSize-1)/machine.PartSize {
 		return verify.State{}, fmt.Errorf("%w: %d parts cannot hold %d bytes", ErrDamaged, len(m.Parts), m.Bytes)
 	}
-	digests := make([]machine.Digest, len(m.Parts))
-	for i, p := range m.Parts {
-		digests[i] = p
+	s := verify.State{Size: m.Size, Log: log.Root(), Results: results.Root(), Machine: m.machineHash()}
+	if layout := m.Layout(); layout != nil {
+		s.Machine = layout.Hash()
 	}
-	return verify.State{Size: m.Size, Log: log.Root(), Results: results.Root(), Machine: verify.MachineHash(uint64(m.Bytes), digests)}, nil
+	return s, nil
 }
 
 // span is where a part lies in the machine's bytes.

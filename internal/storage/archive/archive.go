@@ -42,7 +42,7 @@ var (
 // Tree names one of the log's two Merkle trees.
 type Tree int
 
-// A leaf of EntryTree is an entry's leaf, and a leaf of ResultTree is the bytes of its result.
+// A leaf of EntryTree is an entry's leaf, and a leaf of ResultTree is the verify.OutcomeLeaf of its result.
 const (
 	EntryTree Tree = iota
 	ResultTree
@@ -52,11 +52,11 @@ const (
 // Record is an entry with the result of applying it.
 type Record struct {
 	Entry  verify.Entry
-	Result []byte
+	Result []byte // the whole outcome as it is stored; see verify.ParseOutcome
 }
 
 func (r Record) leaves() [trees]verify.Hash {
-	return [trees]verify.Hash{r.Entry.Leaf(), verify.LeafHash(r.Result)}
+	return [trees]verify.Hash{r.Entry.Leaf(), verify.OutcomeLeaf(r.Result)}
 }
 
 // Anchor is both trees at one size. It vouches for every record below that size.

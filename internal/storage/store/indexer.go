@@ -123,7 +123,7 @@ func (sh *share) finish(complete func(n int, entry *slot)) {
 	for i := sh.from; i < sh.to; i++ {
 		entry := &sh.tile.slots[i]
 		complete(sh.before+i-sh.from, entry)
-		sh.tile.setLeaf(ResultTree, i, verify.LeafHash(entry.result))
+		sh.tile.setLeaf(ResultTree, i, verify.OutcomeLeaf(entry.result))
 	}
 	if sh.to == tileWidth {
 		sh.full = encodeTile(sh.tile)

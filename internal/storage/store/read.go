@@ -112,8 +112,19 @@ func (s *Store) readMending(v *view, buffer []byte, first uint64, slots []slot) 
 	return s.overtaken(v, err)
 }
 
-// Result returns the result of the entry at index.
+// Result returns the state machine's result for the entry at index.
 func (s *Store) Result(index uint64) ([]byte, error) {
+	stored, err := s.storedOutcome(index)
+	return verify.ResultOf(stored), err
+}
+
+// Outcome returns that result with the entry's time and lines.
+func (s *Store) Outcome(index uint64) (verify.Outcome, error) {
+	stored, err := s.storedOutcome(index)
+	return verify.ParseOutcome(stored), err
+}
+
+func (s *Store) storedOutcome(index uint64) ([]byte, error) {
 	return current(s, func(v *view) ([]byte, error) {
 		if index >= v.size || index < v.indexed {
 			record, err := s.Record(index)

@@ -84,7 +84,7 @@ func (t *tile) complete(tree Tree, n int) {
 func (t *tile) hash(tree Tree, count int) {
 	for i := range count {
 		if t.level == 0 && tree == ResultTree {
-			t.nodes[tree][tileWidth+i] = verify.LeafHash(t.slots[i].result)
+			t.nodes[tree][tileWidth+i] = verify.OutcomeLeaf(t.slots[i].result)
 		}
 		t.complete(tree, tileWidth+i)
 	}

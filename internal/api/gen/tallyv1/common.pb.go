@@ -35,6 +35,7 @@ const (
 	Kind_KIND_BARRIER    Kind = 4
 	Kind_KIND_CHECKPOINT Kind = 5
 	Kind_KIND_STATE_HASH Kind = 6
+	Kind_KIND_FACTS      Kind = 7
 )
 
 // Enum value maps for Kind.
@@ -47,6 +48,7 @@ var (
 		4: "KIND_BARRIER",
 		5: "KIND_CHECKPOINT",
 		6: "KIND_STATE_HASH",
+		7: "KIND_FACTS",
 	}
 	Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -56,6 +58,7 @@ var (
 		"KIND_BARRIER":     4,
 		"KIND_CHECKPOINT":  5,
 		"KIND_STATE_HASH":  6,
+		"KIND_FACTS":       7,
 	}
 )
 
@@ -236,7 +239,9 @@ type Entry struct {
 	// The RFC 6962 inclusion proof under the answer's certificate, where the answer has one.
 	Proof [][]byte `protobuf:"bytes,10,rep,name=proof,proto3" json:"proof,omitempty"`
 	// The result's proof in the tree of results, where the answer has a state past this entry.
-	ResultProof   [][]byte `protobuf:"bytes,11,rep,name=result_proof,json=resultProof,proto3" json:"result_proof,omitempty"`
+	ResultProof [][]byte `protobuf:"bytes,11,rep,name=result_proof,json=resultProof,proto3" json:"result_proof,omitempty"`
+	// What the result's leaf holds besides the result, the entry's time among it. Left out before the switch.
+	Stamp         *Stamp `protobuf:"bytes,12,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,6 +353,83 @@ func (x *Entry) GetResultProof() [][]byte {
 	return nil
 }
 
+func (x *Entry) GetStamp() *Stamp {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
+}
+
+// Stamp completes the leaf of a result, from the switch on.
+type Stamp struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Salt   []byte                 `protobuf:"bytes,2,opt,name=salt,proto3" json:"salt,omitempty"`
+	// The number of the entry's lines, and the root of their tree.
+	Lines         uint32 `protobuf:"varint,3,opt,name=lines,proto3" json:"lines,omitempty"`
+	LinesRoot     []byte `protobuf:"bytes,4,opt,name=lines_root,json=linesRoot,proto3" json:"lines_root,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stamp) Reset() {
+	*x = Stamp{}
+	mi := &file_tally_v1_common_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stamp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stamp) ProtoMessage() {}
+
+func (x *Stamp) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_common_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
+func (*Stamp) Descriptor() ([]byte, []int) {
+	return file_tally_v1_common_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Stamp) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Stamp) GetSalt() []byte {
+	if x != nil {
+		return x.Salt
+	}
+	return nil
+}
+
+func (x *Stamp) GetLines() uint32 {
+	if x != nil {
+		return x.Lines
+	}
+	return 0
+}
+
+func (x *Stamp) GetLinesRoot() []byte {
+	if x != nil {
+		return x.LinesRoot
+	}
+	return nil
+}
+
 // StateProof shows that two seats have logged the same state hash, which commits to the result
 // of every entry below size.
 type StateProof struct {
@@ -357,15 +439,17 @@ type StateProof struct {
 	ResultsRoot []byte                 `protobuf:"bytes,3,opt,name=results_root,json=resultsRoot,proto3" json:"results_root,omitempty"`
 	MachineHash []byte                 `protobuf:"bytes,4,opt,name=machine_hash,json=machineHash,proto3" json:"machine_hash,omitempty"`
 	// The two state-hash entries, proved under this message's own certificate.
-	Witnesses     []*Witness `protobuf:"bytes,5,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
-	Certificate   string     `protobuf:"bytes,6,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Witnesses   []*Witness `protobuf:"bytes,5,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	Certificate string     `protobuf:"bytes,6,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// What machine_hash is the hash of. Left out before the switch.
+	Layout        *Layout `protobuf:"bytes,7,opt,name=layout,proto3" json:"layout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StateProof) Reset() {
 	*x = StateProof{}
-	mi := &file_tally_v1_common_proto_msgTypes[3]
+	mi := &file_tally_v1_common_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +461,7 @@ func (x *StateProof) String() string {
 func (*StateProof) ProtoMessage() {}
 
 func (x *StateProof) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_common_proto_msgTypes[3]
+	mi := &file_tally_v1_common_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +474,7 @@ func (x *StateProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateProof.ProtoReflect.Descriptor instead.
 func (*StateProof) Descriptor() ([]byte, []int) {
-	return file_tally_v1_common_proto_rawDescGZIP(), []int{3}
+	return file_tally_v1_common_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StateProof) GetSize() uint64 {
@@ -435,6 +519,145 @@ func (x *StateProof) GetCertificate() string {
 	return ""
 }
 
+func (x *StateProof) GetLayout() *Layout {
+	if x != nil {
+		return x.Layout
+	}
+	return nil
+}
+
+// Layout lists the parts of a state.
+type Layout struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest time that was logged below the state's size.
+	TimeMs int64 `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// The hash of the state machine's snapshot.
+	Snapshot      []byte       `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Facts         *TableRoot   `protobuf:"bytes,3,opt,name=facts,proto3" json:"facts,omitempty"`
+	Tables        []*TableRoot `protobuf:"bytes,4,rep,name=tables,proto3" json:"tables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Layout) Reset() {
+	*x = Layout{}
+	mi := &file_tally_v1_common_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Layout) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Layout) ProtoMessage() {}
+
+func (x *Layout) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_common_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Layout.ProtoReflect.Descriptor instead.
+func (*Layout) Descriptor() ([]byte, []int) {
+	return file_tally_v1_common_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Layout) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Layout) GetSnapshot() []byte {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+func (x *Layout) GetFacts() *TableRoot {
+	if x != nil {
+		return x.Facts
+	}
+	return nil
+}
+
+func (x *Layout) GetTables() []*TableRoot {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+// TableRoot is the tree over one table's rows.
+type TableRoot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Rows          uint64                 `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	Root          []byte                 `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableRoot) Reset() {
+	*x = TableRoot{}
+	mi := &file_tally_v1_common_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableRoot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableRoot) ProtoMessage() {}
+
+func (x *TableRoot) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_common_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableRoot.ProtoReflect.Descriptor instead.
+func (*TableRoot) Descriptor() ([]byte, []int) {
+	return file_tally_v1_common_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *TableRoot) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *TableRoot) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *TableRoot) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
 // Witness places one seat's state-hash entry in the log.
 type Witness struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -448,7 +671,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_tally_v1_common_proto_msgTypes[4]
+	mi := &file_tally_v1_common_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +683,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_common_proto_msgTypes[4]
+	mi := &file_tally_v1_common_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +696,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_tally_v1_common_proto_rawDescGZIP(), []int{4}
+	return file_tally_v1_common_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Witness) GetId() string {
@@ -516,7 +739,7 @@ const file_tally_v1_common_proto_rawDesc = "" +
 	"\bVerified\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
 	"\vlog_time_ms\x18\x02 \x01(\x03R\tlogTimeMs\x12\x12\n" +
-	"\x04root\x18\x03 \x01(\fR\x04root\"\xcc\x02\n" +
+	"\x04root\x18\x03 \x01(\fR\x04root\"\xf3\x02\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\"\n" +
@@ -531,7 +754,14 @@ const file_tally_v1_common_proto_rawDesc = "" +
 	"\x06result\x18\t \x01(\fR\x06result\x12\x14\n" +
 	"\x05proof\x18\n" +
 	" \x03(\fR\x05proof\x12!\n" +
-	"\fresult_proof\x18\v \x03(\fR\vresultProof\"\xd4\x01\n" +
+	"\fresult_proof\x18\v \x03(\fR\vresultProof\x12%\n" +
+	"\x05stamp\x18\f \x01(\v2\x0f.tally.v1.StampR\x05stamp\"i\n" +
+	"\x05Stamp\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x12\n" +
+	"\x04salt\x18\x02 \x01(\fR\x04salt\x12\x14\n" +
+	"\x05lines\x18\x03 \x01(\rR\x05lines\x12\x1d\n" +
+	"\n" +
+	"lines_root\x18\x04 \x01(\fR\tlinesRoot\"\xfe\x01\n" +
 	"\n" +
 	"StateProof\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x19\n" +
@@ -539,12 +769,22 @@ const file_tally_v1_common_proto_rawDesc = "" +
 	"\fresults_root\x18\x03 \x01(\fR\vresultsRoot\x12!\n" +
 	"\fmachine_hash\x18\x04 \x01(\fR\vmachineHash\x12/\n" +
 	"\twitnesses\x18\x05 \x03(\v2\x11.tally.v1.WitnessR\twitnesses\x12 \n" +
-	"\vcertificate\x18\x06 \x01(\tR\vcertificate\"Y\n" +
+	"\vcertificate\x18\x06 \x01(\tR\vcertificate\x12(\n" +
+	"\x06layout\x18\a \x01(\v2\x10.tally.v1.LayoutR\x06layout\"\x95\x01\n" +
+	"\x06Layout\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1a\n" +
+	"\bsnapshot\x18\x02 \x01(\fR\bsnapshot\x12)\n" +
+	"\x05facts\x18\x03 \x01(\v2\x13.tally.v1.TableRootR\x05facts\x12+\n" +
+	"\x06tables\x18\x04 \x03(\v2\x13.tally.v1.TableRootR\x06tables\"G\n" +
+	"\tTableRoot\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12\x12\n" +
+	"\x04root\x18\x03 \x01(\fR\x04root\"Y\n" +
 	"\aWitness\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04seat\x18\x02 \x01(\tR\x04seat\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05proof\x18\x04 \x03(\fR\x05proof*\x90\x01\n" +
+	"\x05proof\x18\x04 \x03(\fR\x05proof*\xa0\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_COMMAND\x10\x01\x12\x0f\n" +
@@ -552,7 +792,9 @@ const file_tally_v1_common_proto_rawDesc = "" +
 	"\x0fKIND_MEMBERSHIP\x10\x03\x12\x10\n" +
 	"\fKIND_BARRIER\x10\x04\x12\x13\n" +
 	"\x0fKIND_CHECKPOINT\x10\x05\x12\x13\n" +
-	"\x0fKIND_STATE_HASH\x10\x06B Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
+	"\x0fKIND_STATE_HASH\x10\x06\x12\x0e\n" +
+	"\n" +
+	"KIND_FACTS\x10\aB Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
 
 var (
 	file_tally_v1_common_proto_rawDescOnce sync.Once
@@ -567,23 +809,30 @@ func file_tally_v1_common_proto_rawDescGZIP() []byte {
 }
 
 var file_tally_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tally_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_tally_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_tally_v1_common_proto_goTypes = []any{
 	(Kind)(0),          // 0: tally.v1.Kind
 	(*Freshness)(nil),  // 1: tally.v1.Freshness
 	(*Verified)(nil),   // 2: tally.v1.Verified
 	(*Entry)(nil),      // 3: tally.v1.Entry
-	(*StateProof)(nil), // 4: tally.v1.StateProof
-	(*Witness)(nil),    // 5: tally.v1.Witness
+	(*Stamp)(nil),      // 4: tally.v1.Stamp
+	(*StateProof)(nil), // 5: tally.v1.StateProof
+	(*Layout)(nil),     // 6: tally.v1.Layout
+	(*TableRoot)(nil),  // 7: tally.v1.TableRoot
+	(*Witness)(nil),    // 8: tally.v1.Witness
 }
 var file_tally_v1_common_proto_depIdxs = []int32{
 	0, // 0: tally.v1.Entry.kind:type_name -> tally.v1.Kind
-	5, // 1: tally.v1.StateProof.witnesses:type_name -> tally.v1.Witness
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 1: tally.v1.Entry.stamp:type_name -> tally.v1.Stamp
+	8, // 2: tally.v1.StateProof.witnesses:type_name -> tally.v1.Witness
+	6, // 3: tally.v1.StateProof.layout:type_name -> tally.v1.Layout
+	7, // 4: tally.v1.Layout.facts:type_name -> tally.v1.TableRoot
+	7, // 5: tally.v1.Layout.tables:type_name -> tally.v1.TableRoot
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_common_proto_init() }
@@ -597,7 +846,7 @@ func file_tally_v1_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_common_proto_rawDesc), len(file_tally_v1_common_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

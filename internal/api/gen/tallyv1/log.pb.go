@@ -1329,7 +1329,9 @@ type TailRequest struct {
 	Until       *uint64 `protobuf:"varint,2,opt,name=until,proto3,oneof" json:"until,omitempty"`
 	Attachments bool    `protobuf:"varint,3,opt,name=attachments,proto3" json:"attachments,omitempty"`
 	// Send the entries in the log's own encoding, which is several times faster.
-	Packed        bool `protobuf:"varint,4,opt,name=packed,proto3" json:"packed,omitempty"`
+	Packed bool `protobuf:"varint,4,opt,name=packed,proto3" json:"packed,omitempty"`
+	// With packed, send each entry's whole outcome in place of its result: its time, salts and lines too.
+	Outcomes      bool `protobuf:"varint,5,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1388,6 +1390,13 @@ func (x *TailRequest) GetAttachments() bool {
 func (x *TailRequest) GetPacked() bool {
 	if x != nil {
 		return x.Packed
+	}
+	return false
+}
+
+func (x *TailRequest) GetOutcomes() bool {
+	if x != nil {
+		return x.Outcomes
 	}
 	return false
 }
@@ -1705,12 +1714,13 @@ const file_tally_v1_log_proto_rawDesc = "" +
 	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\tR\vcertificate\x12%\n" +
 	"\x05entry\x18\x03 \x01(\v2\x0f.tally.v1.EntryR\x05entry\x12*\n" +
-	"\x05state\x18\x04 \x01(\v2\x14.tally.v1.StateProofR\x05state\"\x80\x01\n" +
+	"\x05state\x18\x04 \x01(\v2\x14.tally.v1.StateProofR\x05state\"\x9c\x01\n" +
 	"\vTailRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x19\n" +
 	"\x05until\x18\x02 \x01(\x04H\x00R\x05until\x88\x01\x01\x12 \n" +
 	"\vattachments\x18\x03 \x01(\bR\vattachments\x12\x16\n" +
-	"\x06packed\x18\x04 \x01(\bR\x06packedB\b\n" +
+	"\x06packed\x18\x04 \x01(\bR\x06packed\x12\x1a\n" +
+	"\boutcomes\x18\x05 \x01(\bR\boutcomesB\b\n" +
 	"\x06_until\"\xa1\x02\n" +
 	"\fTailResponse\x12.\n" +
 	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12 \n" +

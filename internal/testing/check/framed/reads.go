@@ -87,7 +87,15 @@ func decodeEntry(m message) *record.Entry {
 	return &record.Entry{
 		Index: m.number(1), ID: m.text(2), Kind: spec.Kind(m.number(3)), Submitter: m.text(4), Command: m.bytes(5), Attachment: m.bytes(6),
 		AttachmentSize: uint32(m.number(7)), AttachmentHash: m.bytes(8), Result: m.bytes(9), Proof: m.list(10), ResultProof: m.list(11),
+		Stamp: decodeStamp(m.bytes(12)),
 	}
+}
+
+func decodeStamp(m message) *record.Stamp {
+	if m == nil {
+		return nil
+	}
+	return &record.Stamp{TimeMs: int64(m.number(1)), Salt: m.bytes(2), Lines: uint32(m.number(3)), LinesRoot: m.bytes(4)}
 }
 
 func decodeState(m message) *record.State {

@@ -128,7 +128,7 @@ func (f *facts) stateHashes(v *Verdict) {
 			}
 		}
 		root := spec.Hash(state.ResultsRoot)
-		err := tlog.CheckRecord(spec.Hashes(e.ResultProof), int64(state.Size), root, int64(e.Index), tlog.RecordHash(e.Result))
+		err := tlog.CheckRecord(spec.Hashes(e.ResultProof), int64(state.Size), root, int64(e.Index), spec.ResultLeaf(*e))
 		genuine := f.tree.HasRoot(state.Size, spec.Hash(state.LogRoot)) && f.results.HasRoot(state.Size, root)
 		v.of(c, len(seats) == 2 && genuine && err == nil, "the state at %d: %d seats logged it, its roots are right: %t, the proof: %v", state.Size, len(seats), genuine, err)
 	}

@@ -132,7 +132,7 @@ func gather(r *record.Record) (*facts, error) {
 		e.Index = uint64(i)
 		f.leaves = append(f.leaves, spec.Leaf(e))
 		f.tree.Add(f.leaves[i])
-		f.results.Add(tlog.RecordHash(e.Result))
+		f.results.Add(spec.ResultLeaf(e))
 		f.allowed = append(f.allowed, f.ledger.Apply(e))
 		if _, seen := f.indexOf[e.ID]; !seen && fromClient(e) {
 			f.indexOf[e.ID] = e.Index

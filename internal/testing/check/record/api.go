@@ -26,6 +26,7 @@ const (
 	KindBarrier    = "KIND_BARRIER"
 	KindCheckpoint = "KIND_CHECKPOINT"
 	KindStateHash  = "KIND_STATE_HASH"
+	KindFacts      = "KIND_FACTS"
 )
 
 // Request holds the fields of any request.
@@ -105,6 +106,15 @@ type Entry struct {
 	Result         []byte   `json:"result,omitempty"`
 	Proof          [][]byte `json:"proof,omitempty"`
 	ResultProof    [][]byte `json:"resultProof,omitempty"`
+	Stamp          *Stamp   `json:"stamp,omitempty"`
+}
+
+// Stamp is the rest of a result's leaf, from the switch on.
+type Stamp struct {
+	TimeMs    int64  `json:"timeMs,string"`
+	Salt      []byte `json:"salt"`
+	Lines     uint32 `json:"lines"`
+	LinesRoot []byte `json:"linesRoot"`
 }
 
 // Account is an account of the ledger.

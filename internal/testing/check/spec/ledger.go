@@ -66,6 +66,9 @@ func (l *Ledger) Account(number, size uint64) *record.Account {
 
 // Apply takes the next entry, and returns the results that the docs allow for it.
 func (l *Ledger) Apply(e record.Entry) [][]byte {
+	if e.Kind == record.KindFacts {
+		return [][]byte{{0}, {1}} // It took effect, or another change came first.
+	}
 	if e.Kind != record.KindCommand {
 		return [][]byte{nil}
 	}

@@ -40,7 +40,7 @@ func (c *cursor) u64() uint64   { return be.Uint64(c.take(8)) }
 func (c *cursor) bytes() []byte { return c.take(int(c.u32())) }
 func (c *cursor) whole() bool   { return !c.short && len(c.rest) == 0 }
 
-var kinds = []string{"", record.KindCommand, record.KindOpaque, record.KindMembership, record.KindBarrier, record.KindCheckpoint, record.KindStateHash}
+var kinds = []string{"", record.KindCommand, record.KindOpaque, record.KindMembership, record.KindBarrier, record.KindCheckpoint, record.KindStateHash, record.KindFacts}
 
 // Kind names a kind's number.
 func Kind(number uint64) string {
@@ -61,6 +61,16 @@ func Leaf(e record.Entry) tlog.Hash {
 	leaf = append(leaf, byte(slices.Index(kinds, e.Kind)), byte(len(e.Submitter)))
 	leaf = appendBytes(append(leaf, e.Submitter...), e.Command)
 	return tlog.RecordHash(append(be.AppendUint32(leaf, size), hash...))
+}
+
+// ResultLeaf is the entry's leaf hash in the tree of results.
+func ResultLeaf(e record.Entry) tlog.Hash {
+	s := e.Stamp
+	if s == nil {
+		return tlog.RecordHash(e.Result)
+	}
+	hidden := sha256.Sum256(slices.Concat(s.Salt, e.Result))
+	return sha256.Sum256(slices.Concat(be.AppendUint64([]byte{2}, uint64(s.TimeMs)), hidden[:], be.AppendUint32(nil, s.Lines), s.LinesRoot))
 }
 
 func idBytes(id string) []byte {

@@ -1,0 +1,43 @@
+package replica
+
+import (
+	"crypto/rand"
+
+	"tally/internal/state"
+	"tally/verify"
+)
+
+// timeStep is how far the certified time moves, in milliseconds, before it is logged again.
+const timeStep = 100
+
+// Preamble returns the command of the facts entry that a voter puts ahead of its next commands or barriers, or nil.
+// It is the certified time, if that has moved on. In a new cluster it is first the switch, so that no command precedes that.
+func (r *Replica) Preamble() []byte {
+	v := r.View()
+	if !v.Facts.Switched() {
+		if !r.cfg.Genesis.BornSwitched() {
+			return nil
+		}
+		return verify.Amendment{Changes: r.Upgrade()}.Append(nil)
+	}
+	offered := r.offeredTime.Load()
+	if v.Time < max(offered, v.EntryTime)+timeStep || !r.offeredTime.CompareAndSwap(offered, v.Time) {
+		return nil
+	}
+	return timeCommand(v.Time)
+}
+
+func timeCommand(time int64) []byte {
+	return verify.Amendment{Changes: []verify.Change{state.TimeChange(time)}}.Append(nil)
+}
+
+// Upgrade returns the changes that put this build's rules and state machine in force, or none if they are.
+func (r *Replica) Upgrade() []verify.Change {
+	var random verify.Hash
+	_, _ = rand.Read(random[:]) // It never fails.
+	v := r.View()
+	return v.Facts.Upgrade(r.machineVersion, v.Time, random)
+}
+
+// MachineVersion is the newest version of the state machine that this build can run.
+func (r *Replica) MachineVersion() uint64 { return r.machineVersion }

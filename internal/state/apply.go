@@ -1,0 +1,239 @@
+package state
+
+import (
+	"cmp"
+	"crypto/cipher"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"slices"
+
+	"tally/machine"
+	"tally/verify"
+)
+
+// ErrTooNew means that the log has moved on to rules, or to a version of the state machine, that this build lacks.
+var ErrTooNew = errors.New("this build is too old")
+
+// Failure says that an entry cannot be applied. The Applier is of no more use.
+type Failure struct {
+	Index uint64
+	Cause error
+	Stack []byte // of a panic
+}
+
+func (f *Failure) Error() string { return fmt.Sprintf("entry %d: %v", f.Index, f.Cause) }
+func (f *Failure) Unwrap() error { return f.Cause }
+
+// Applier is a state machine with the facts and the time beside it. It is for one goroutine at a time.
+type Applier struct {
+	// Overlong, if set, is told of each result that was over machine.MaxResult.
+	Overlong func(index uint64, length int)
+
+	machine   machine.Machine
+	versioned machine.Versioned
+	timed     machine.Timed
+
+	facts  *Facts
+	time   int64
+	wanted int64
+	seeds  cipher.Block
+	step   machine.Step
+	seed   verify.Salt // here, so that it need not be allocated for each entry
+	room   []byte      // for the next outcomes
+}
+
+// NewApplier takes a machine in its first state.
+func NewApplier(m machine.Machine) *Applier {
+	a := &Applier{machine: m}
+	a.versioned, _ = m.(machine.Versioned)
+	if a.versioned != nil {
+		a.timed, _ = m.(machine.Timed)
+	}
+	return a
+}
+
+// Machine is the state machine.
+func (a *Applier) Machine() machine.Machine { return a.machine }
+
+// Facts are those of the entries so far.
+func (a *Applier) Facts() *Facts { return a.facts }
+
+// Time is the newest that they have logged.
+func (a *Applier) Time() int64 { return a.time }
+
+// Version is the newest version of the state machine that this build can run.
+func (a *Applier) Version() uint64 {
+	if a.versioned == nil {
+		return 1
+	}
+	return a.versioned.Version()
+}
+
+// Wanted is the time that the machine wants logged next, or zero.
+func (a *Applier) Wanted() int64 { return a.wanted }
+
+// Restore starts from the snapshot at an index, whose bytes load gives to the machine.
+func (a *Applier) Restore(index uint64, facts *Facts, time int64, load func(machine.Machine) error) (err error) {
+	defer Rescue(index, &err)
+	if err := a.admit(index, facts); err != nil {
+		return err
+	}
+	if err := load(a.machine); err != nil || !facts.Switched() {
+		return err
+	}
+	a.facts, a.time = facts, time
+	a.begin(index, facts.MachineVersion())
+	a.wanted = a.due()
+	return nil
+}
+
+// Apply returns the entry's outcome as it is stored. An error is a *Failure.
+func (a *Applier) Apply(index uint64, e verify.Entry) (outcome []byte, err error) {
+	defer Rescue(index, &err)
+	a.step = machine.Step{Index: index, Time: a.time, Lines: a.step.Lines[:0]}
+	var result []byte
+	switch e.Kind {
+	case verify.KindCommand:
+		result = a.execute(e)
+	case verify.KindFacts:
+		result, err = a.amend(e.Command)
+	default:
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !a.facts.Switched() {
+		return a.keep(verify.Outcome{Result: result}), nil
+	}
+	a.wanted = a.due()
+	o := verify.Outcome{Result: result, Stamped: true, Time: a.time, Lines: a.step.Lines}
+	if e.Kind == verify.KindCommand || len(o.Lines) > 0 {
+		a.seed = verify.Salt{}
+		binary.BigEndian.PutUint64(a.seed[:], index)
+		a.seeds.Encrypt(a.seed[:], a.seed[:])
+		o.Seed = a.seed
+	}
+	if err := arrange(o.Lines); err != nil {
+		return nil, &Failure{Index: index, Cause: err}
+	}
+	return a.keep(o), nil
+}
+
+// Rescue, when deferred, turns a panic of the state machine into a *Failure.
+// Every node meets the same panic at the same entry, so one that died of it would only start and die again.
+func Rescue(index uint64, err *error) {
+	if p := recover(); p != nil {
+		*err = &Failure{index, fmt.Errorf("the state machine panicked: %v", p), debug.Stack()}
+	}
+}
+
+func (a *Applier) execute(e verify.Entry) (result []byte) {
+	if a.versioned != nil && a.facts.Switched() {
+		result = a.versioned.Execute(&a.step, e.Submitter, e.Command)
+	} else {
+		result = a.machine.Apply(a.step.Index, e.Submitter, e.Command)
+	}
+	if len(result) <= machine.MaxResult {
+		return result
+	}
+	if a.Overlong != nil {
+		a.Overlong(a.step.Index, len(result))
+	}
+	if !a.facts.Switched() {
+		return result[:machine.MaxResult] // The first rules say so.
+	}
+	return fmt.Appendf(nil, "%s%d bytes, and the limit is %d", machine.OverlongResult, len(result), machine.MaxResult)
+}
+
+func (a *Applier) amend(command []byte) (result []byte, err error) {
+	index, before := a.step.Index, a.facts
+	var time int64
+	amendment, refusal := verify.ParseAmendment(command)
+	if refusal == nil {
+		a.facts, time, refusal = before.Amend(index, amendment.Changes)
+	}
+	switch {
+	case !a.facts.Switched():
+		return nil, nil
+	case errors.Is(refusal, ErrConflict):
+		return []byte{conflicted}, nil
+	case refusal != nil:
+		return []byte{invalid}, nil
+	}
+	a.time = max(a.time, time)
+	a.step.Time = a.time
+	if a.facts != before && (a.facts.Changed(verify.FactRules) > index || a.facts.Changed(verify.FactBounds) > index) {
+		if err := a.admit(index, a.facts); err != nil {
+			return nil, err
+		}
+		a.begin(index, before.MachineVersion())
+	}
+	if due := a.due(); due != 0 && time != 0 && due <= a.time {
+		a.timed.Tick(&a.step)
+	}
+	return []byte{amended}, nil
+}
+
+func (a *Applier) due() int64 {
+	if a.timed == nil {
+		return 0
+	}
+	if due, wanted := a.timed.Due(); wanted {
+		return max(due, 1)
+	}
+	return 0
+}
+
+// admit refuses facts whose rules this build does not know.
+func (a *Applier) admit(index uint64, f *Facts) error {
+	if f.Rules() <= verify.Rules && f.MachineVersion() <= a.Version() {
+		return nil
+	}
+	return &Failure{Index: index, Cause: fmt.Errorf("%w: the log has moved to rules %d and state machine version %d, and it has %d and %d",
+		ErrTooNew, f.Rules(), f.MachineVersion(), verify.Rules, a.Version())}
+}
+
+// begin puts the facts' rules in force.
+func (a *Applier) begin(index, previous uint64) {
+	a.seeds = a.facts.cipher("outcomes")
+	if a.versioned == nil {
+		return
+	}
+	terms := machine.Terms{
+		Version: a.facts.MachineVersion(), Previous: previous, Index: index, Time: a.time,
+		Secret: a.facts.key("machine"), Bounds: map[string]uint64{},
+	}
+	for bound := range a.facts.Of(verify.FactBounds) {
+		terms.Bounds[bound.Key] = bound.Number()
+	}
+	a.versioned.Begin(terms)
+}
+
+// arrange sorts an entry's lines, and refuses any that would let two proofs say different things of one account.
+func arrange(lines []verify.Line) error {
+	if len(lines) > verify.MaxLines {
+		return fmt.Errorf("the state machine gave %d lines, and the limit is %d", len(lines), verify.MaxLines)
+	}
+	slices.SortFunc(lines, func(a, b verify.Line) int { return cmp.Compare(a.Account, b.Account) })
+	for i := 1; i < len(lines); i++ {
+		if lines[i-1].Covers(lines[i].Account) {
+			return fmt.Errorf("the state machine gave two lines for account %d", lines[i].Account)
+		}
+	}
+	return nil
+}
+
+// keep encodes an outcome, with one allocation for many.
+func (a *Applier) keep(o verify.Outcome) []byte {
+	const usual, slab = 256, 32 << 10
+	if cap(a.room) < usual {
+		a.room = make([]byte, 0, slab)
+	}
+	stored := o.Append(a.room)
+	if a.room = stored[len(stored):]; len(stored) == 0 {
+		return nil
+	}
+	return slices.Clip(stored)
+}

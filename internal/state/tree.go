@@ -1,0 +1,231 @@
+package state
+
+import (
+	"crypto/cipher"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"tally/internal/base/hugepage"
+	"tally/machine"
+	"tally/verify"
+)
+
+// tree is the RFC 6962 tree over a table's rows, from the roots of its groups up. It is changed in place,
+// and what each change overwrites is kept for as long as an earlier version is in use.
+type tree struct {
+	salts cipher.Block
+
+	mu     sync.RWMutex // Only the goroutine that hashes writes, so it reads without this.
+	levels [][]verify.Hash
+	newest *undo
+}
+
+// undo leads from the next version of a tree back to this one.
+type undo struct {
+	levels []patch // guarded by tree.mu; it grows as the next version is written
+	next   *undo
+}
+
+// patch is some nodes of one level, in the order of their places.
+type patch struct {
+	places []uint32
+	nodes  []verify.Hash
+}
+
+// tableVersion is a table at one checkpoint.
+type tableVersion struct {
+	*machine.FrozenTable
+	tree *tree
+	undo *undo
+	root verify.Hash
+}
+
+func groups(rows machine.Slot) int { return (int(rows) + machine.GroupRows - 1) / machine.GroupRows }
+
+// rowHasher has the room that hashing a group needs.
+type rowHasher struct {
+	table  *machine.FrozenTable
+	salts  cipher.Block
+	rows   []byte
+	salt   verify.Salt
+	leaves [machine.GroupRows]verify.Hash
+}
+
+func (t *tree) hasher(table *machine.FrozenTable) *rowHasher {
+	return &rowHasher{table: table, salts: t.salts, rows: make([]byte, machine.GroupRows*table.Width)}
+}
+
+// group returns the leaf hashes of a group's rows, which are good until the next call.
+func (h *rowHasher) group(g int) ([]verify.Hash, error) {
+	first := machine.Slot(g * machine.GroupRows)
+	leaves := h.leaves[:min(machine.GroupRows, h.table.Len-first)]
+	if err := h.table.Read(h.rows[:len(leaves)*h.table.Width], first); err != nil {
+		return nil, err
+	}
+	for i := range leaves {
+		leaves[i] = verify.RowLeaf(h.row(i))
+	}
+	return leaves, nil
+}
+
+// row gives a row of the last group, with its salt.
+func (h *rowHasher) row(i int) (verify.Salt, []byte) {
+	row := h.rows[i*h.table.Width:][:h.table.Width]
+	h.salts.Encrypt(h.salt[:], row)
+	return h.salt, row
+}
+
+// share runs work on stretches of n items, on at most a number of goroutines.
+func share(n, workers int, work func(from, to int)) {
+	const least = 4096
+	stretch := max(least, (n+workers-1)/workers)
+	var others sync.WaitGroup
+	for from := stretch; from < n; from += stretch {
+		others.Go(func() { work(from, min(n, from+stretch)) })
+	}
+	work(0, min(n, stretch))
+	others.Wait()
+}
+
+// hashGroups fills nodes with the roots of the groups that place names.
+func (t *tree) hashGroups(table *machine.FrozenTable, nodes []verify.Hash, workers int, place func(int) int) error {
+	var failure atomic.Pointer[error]
+	share(len(nodes), workers, func(from, to int) {
+		h := t.hasher(table)
+		for i := from; i < to; i++ {
+			leaves, err := h.group(place(i))
+			if err != nil {
+				failure.Store(new(err))
+				return
+			}
+			nodes[i] = verify.Fold(leaves)
+		}
+	})
+	if err := failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// newTree hashes every row. No reader has proofs until it is done, so it takes half of the processors.
+func newTree(table *machine.FrozenTable, salts cipher.Block) (tableVersion, error) {
+	t, workers := &tree{salts: salts, newest: &undo{}}, max(1, runtime.GOMAXPROCS(0)/2)
+	level := newLevel(groups(table.Len))
+	if err := t.hashGroups(table, level, workers, func(g int) int { return g }); err != nil {
+		return tableVersion{}, err
+	}
+	for t.levels = append(t.levels, level); len(level) > 1; t.levels = append(t.levels, level) {
+		below := level
+		level = newLevel((len(below) + 1) / 2)
+		share(len(level), workers, func(from, to int) {
+			for i := from; i < to; i++ {
+				level[i] = verify.Parent(below, i)
+			}
+		})
+	}
+	return tableVersion{table, t, t.newest, level[0]}, nil
+}
+
+// newLevel leaves room to grow. A large one has huge pages, since it is read at random.
+func newLevel(nodes int) []verify.Hash {
+	if room := nodes + nodes/8; room >= 1<<16 {
+		return hugepage.Make[verify.Hash](room)[:nodes]
+	}
+	return make([]verify.Hash, nodes, 2*nodes)
+}
+
+// update hashes what has changed since the version before, which must have been the last one given.
+// It takes an eighth of the processors at most, so that it leaves a node's other work alone.
+func (t *tree) update(table *machine.FrozenTable) (tableVersion, error) {
+	var p patch
+	for g := range table.Changed() {
+		p.places = append(p.places, uint32(g))
+	}
+	workers := max(1, runtime.GOMAXPROCS(0)/8)
+	p.nodes = make([]verify.Hash, len(p.places))
+	if err := t.hashGroups(table, p.nodes, workers, func(i int) int { return int(p.places[i]) }); err != nil {
+		return tableVersion{}, err
+	}
+	for height, width := 0, groups(table.Len); len(p.places) > 0; height, width = height+1, (width+1)/2 {
+		t.swap(height, width, p)
+		if width == 1 {
+			break
+		}
+		p = above(t.levels[height], p.places, workers)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.newest.next = &undo{}
+	t.newest = t.newest.next
+	return tableVersion{table, t, t.newest, t.levels[len(t.levels)-1][0]}, nil
+}
+
+// above gives the parents of some nodes of a level.
+func above(level []verify.Hash, places []uint32, workers int) patch {
+	parents := make([]uint32, len(places))
+	for i, place := range places {
+		parents[i] = place / 2
+	}
+	parents = slices.Compact(parents)
+	nodes := make([]verify.Hash, len(parents))
+	share(len(nodes), workers, func(from, to int) {
+		for i := from; i < to; i++ {
+			nodes[i] = verify.Parent(level, int(parents[i]))
+		}
+	})
+	return patch{parents, nodes}
+}
+
+// swap writes a patch into a level of a width. The patch gets the nodes that it replaces, and joins the undo.
+func (t *tree) swap(height, width int, p patch) {
+	var level []verify.Hash
+	if height < len(t.levels) {
+		level = t.levels[height]
+	}
+	if width > cap(level) {
+		level = append(newLevel(width)[:0], level...)
+	}
+	level = level[:width]
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if height == len(t.levels) {
+		t.levels = append(t.levels, nil)
+	}
+	t.levels[height] = level
+	for i, place := range p.places {
+		level[place], p.nodes[i] = p.nodes[i], level[place]
+	}
+	t.newest.levels = append(t.newest.levels, p)
+}
+
+// node needs tree.mu.
+func (v tableVersion) node(height, place int) verify.Hash {
+	for u := v.undo; u != nil; u = u.next {
+		if height < len(u.levels) {
+			if i, found := slices.BinarySearch(u.levels[height].places, uint32(place)); found {
+				return u.levels[height].nodes[i]
+			}
+		}
+	}
+	return v.tree.levels[height][place]
+}
+
+func (v tableVersion) prove(slot machine.Slot) (verify.RowProof, error) {
+	h, place, inGroup := v.tree.hasher(v.FrozenTable), int(slot/machine.GroupRows), int(slot%machine.GroupRows)
+	leaves, err := h.group(place)
+	if err != nil {
+		return verify.RowProof{}, err
+	}
+	p := verify.RowProof{Table: v.Name, Slot: uint64(slot), Path: verify.AppendPath(make([]verify.Hash, 0, 28), leaves, inGroup)}
+	p.Salt, p.Row = h.row(inGroup)
+	v.tree.mu.RLock()
+	defer v.tree.mu.RUnlock()
+	for height, width := 0, groups(v.Len); width > 1; height, width, place = height+1, (width+1)/2, place/2 {
+		if place^1 < width {
+			p.Path = append(p.Path, v.node(height, place^1))
+		}
+	}
+	return p, nil
+}
