@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"tally/internal/api/gen/tallyv1"
-	"tally/internal/api/proofpb"
 	"tally/verify"
 )
 
@@ -49,7 +48,7 @@ type Record struct {
 	// State and ResultProof prove the Result. They are nil while it is only the node's word.
 	State       *verify.StateProof
 	ResultProof []verify.Hash
-	// Stamp holds the entry's time, and is proved with the Result. It is nil before the switch.
+	// Stamp holds the entry's proved time. It is nil while State is, and for an entry from before the switch.
 	Stamp *verify.Stamp
 }
 
@@ -67,10 +66,9 @@ func toRecord(m *tallyv1.Entry, certificate *verify.Certificate, attachment bool
 		e.Attachment, e.Withheld = nil, &verify.Digest{Size: size, Hash: hash}
 	}
 	proof, err := toHashes(m.GetProof())
-	stamp, stampErr := proofpb.ToStamp(m.GetStamp())
-	if err := errors.Join(err, stampErr, e.Check()); err != nil {
+	if err := errors.Join(err, e.Check()); err != nil {
 		return Record{}, err
 	}
-	record := Record{Entry: e, Receipt: Receipt{e.ID, m.GetIndex(), e.Leaf(), m.GetResult(), certificate, proof}, Stamp: stamp}
+	record := Record{Entry: e, Receipt: Receipt{e.ID, m.GetIndex(), e.Leaf(), m.GetResult(), certificate, proof}}
 	return record, record.covers()
 }

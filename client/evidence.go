@@ -64,10 +64,7 @@ func (t *Trust) Evidence(records ...Record) (Evidence, error) {
 		}
 		saved := SavedEntry{
 			Index: r.Index, ID: r.Entry.ID, Kind: r.Entry.Kind, Submitter: r.Entry.Submitter, Command: r.Entry.Command,
-			Attachment: r.Entry.Attachment, Result: r.Result, Proof: r.Proof, ResultProof: r.ResultProof,
-		}
-		if r.State != nil {
-			saved.Stamp = r.Stamp
+			Attachment: r.Entry.Attachment, Result: r.Result, Proof: r.Proof, ResultProof: r.ResultProof, Stamp: r.Stamp,
 		}
 		if d := r.Entry.Withheld; d != nil {
 			saved.AttachmentSize, saved.AttachmentHash = d.Size, d.Hash
@@ -140,9 +137,10 @@ func (p Page) check(history *verify.History) ([]Record, error) {
 		if e.Withheld != nil && len(s.Attachment) > 0 {
 			return nil, fmt.Errorf("entry %d has an attachment beside the hash that stands for it", s.Index)
 		}
-		r := Record{e, Receipt{e.ID, s.Index, e.Leaf(), s.Result, &p.Certificate, s.Proof}, p.State, s.ResultProof, s.Stamp}
+		r := Record{e, Receipt{e.ID, s.Index, e.Leaf(), s.Result, &p.Certificate, s.Proof}, nil, nil, nil}
 		err := r.covers()
 		if err == nil && p.State != nil {
+			r.State, r.ResultProof, r.Stamp = p.State, s.ResultProof, s.Stamp
 			err = r.checkResult()
 		}
 		if err != nil {

@@ -106,7 +106,7 @@ func (h *History) follow(query HistoryQuery, entries []*tallyv1.Entry, certifica
 	for _, m := range entries {
 		record, err := toRecord(m, certificate, query.Memos)
 		if err == nil {
-			err = record.proveResult(state, m.GetResultProof())
+			err = record.proveResult(state, m)
 		}
 		if err != nil {
 			return err

@@ -27,7 +27,7 @@ func (r *Reader) ProveResult(ctx context.Context, index uint64) (Found, error) {
 		if err != nil {
 			return Found{}, err
 		}
-		if err := found.proveResult(state, response.GetEntry().GetResultProof()); err != nil {
+		if err := found.proveResult(state, response.GetEntry()); err != nil {
 			return Found{}, unverified(err)
 		}
 		if found.State == nil {
@@ -88,15 +88,16 @@ func (r *Reader) provedState(ctx context.Context, n *node, m *tallyv1.StateProof
 }
 
 // proveResult checks the record's result against a checked state, if there is one that has passed it.
-func (r *Record) proveResult(state *verify.StateProof, encodedProof [][]byte) error {
+func (r *Record) proveResult(state *verify.StateProof, m *tallyv1.Entry) error {
 	if state == nil || r.Index >= state.State.Size {
 		return nil
 	}
-	proof, err := toHashes(encodedProof)
-	if err != nil {
+	proof, err := toHashes(m.GetResultProof())
+	stamp, stampErr := proofpb.ToStamp(m.GetStamp())
+	if err := errors.Join(err, stampErr); err != nil {
 		return err
 	}
-	r.State, r.ResultProof = state, proof
+	r.State, r.ResultProof, r.Stamp = state, proof, stamp
 	return r.checkResult()
 }
 
