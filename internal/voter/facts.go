@@ -60,7 +60,10 @@ func (v *Voter) ownEntry(kind verify.Kind, command []byte) (verify.Entry, error)
 
 // afterPreamble puts the replica's preamble, if it has one, ahead of a submission, and keeps its outcome from done.
 func (v *Voter) afterPreamble(entries []verify.Entry, sums []uint64, done func([]Outcome)) ([]verify.Entry, []uint64, func([]Outcome)) {
-	command := v.cfg.Replica.Preamble()
+	var command []byte
+	if v.cfg.Replica != nil { // The intake also works alone.
+		command = v.cfg.Replica.Preamble()
+	}
 	if command == nil {
 		return entries, sums, done
 	}
