@@ -9,16 +9,12 @@
 package api
 
 import (
-	"io"
-	"net/http"
 	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
-	"connectrpc.com/connect/v2/connecthttp"
-	"connectrpc.com/connect/v2/connectproto"
-	"connectrpc.com/grpcreflect/v2"
 
+	"tally/internal/api/gate"
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
 	"tally/internal/base/budget"
 	"tally/internal/replica"
@@ -28,8 +24,7 @@ import (
 	"tally/verify"
 )
 
-// maxRequest holds the largest command in base64, with room to spare.
-const maxRequest = 4 << 20
+const maxRequest = gate.MaxRequest
 
 // Voter is what clients use of a [voter.Voter].
 type Voter interface {
@@ -54,6 +49,9 @@ type Config struct {
 // Server is one node's API.
 type Server struct {
 	Config
+	// Gate must guard every interface through which the server is called.
+	Gate *gate.Gate
+
 	store      *store.Store
 	unary      *connect.Server // behind ServeReads
 	runsLedger bool
@@ -66,7 +64,9 @@ type Server struct {
 
 // New returns the API of a node. It starts nothing.
 func New(config Config) *Server {
-	s := &Server{Config: config, store: config.Replica.Store(), unary: connect.NewServer()}
+	s := &Server{Config: config, store: config.Replica.Store()}
+	s.Gate = gate.New(config.Budget, config.Voter != nil)
+	s.unary = connect.NewServer(s.Gate.Intercept)
 	s.runsLedger = config.Replica.Trust().History().Genesis().Machine == ledger.Name
 	s.sweeper = newSweeper(s)
 	s.Register(s.unary)
@@ -79,35 +79,6 @@ func (s *Server) Register(rpc *connect.Server) {
 	if s.runsLedger {
 		tallyv1connect.RegisterLedgerServiceHandler(rpc, s)
 	}
-}
-
-// Mount serves the services of rpc, and reflection on them, as gRPC, Connect and JSON.
-func Mount(mux *http.ServeMux, rpc *connect.Server) {
-	grpcreflect.Register(rpc)
-	json := connectproto.NewJSONCodec()
-	json.UnmarshalOptions.DiscardUnknown = false // a misspelt "amount" must not become zero
-	json.MarshalOptions.EmitDefaultValues = true // nor a balance or index of zero be left out
-	connecthttp.Mount(patientMux{mux}, rpc,
-		connecthttp.WithCodecs(connectproto.NewBinaryCodec(), json),
-		connecthttp.WithReadMaxBytes(maxRequest),
-		connecthttp.WithCompressors(), // hashes and attachments do not compress
-	)
-}
-
-// patientMux reads an oversized request before it refuses it. An HTTP/2 stream
-// that is answered in mid-upload is reset, and curl then shows a broken transfer and not the reason.
-type patientMux struct{ mux *http.ServeMux }
-
-func (p patientMux) Handle(pattern string, handler http.Handler) {
-	p.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-		if r.ContentLength <= maxRequest {
-			handler.ServeHTTP(w, r)
-			return
-		}
-		_, _ = io.CopyN(io.Discard, r.Body, 16*maxRequest)
-		_ = connecthttp.NewErrorWriter().Write(w, r, connect.Errorf(connect.CodeResourceExhausted,
-			"a request of %d bytes is larger than the limit of %d", r.ContentLength, maxRequest))
-	})
 }
 
 // Status counts the API's work since the node started.

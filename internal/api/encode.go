@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"tally/internal/api/gate"
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/proofpb"
 	"tally/internal/replica"
@@ -41,8 +42,18 @@ func entryMessage(index uint64, record store.Record, attachment bool) *tallyv1.E
 	return m
 }
 
+// provedEntryBytes is for an entry's message and proofs.
+const provedEntryBytes = 2 << 10
+
 // provedEntry is entryMessage with the inclusion proof under the view's certificate.
 func (r reading) provedEntry(ctx context.Context, index uint64, record store.Record, attachment bool) (*tallyv1.Entry, error) {
+	size := provedEntryBytes + len(record.Entry.Command) + len(record.Entry.Attachment) + len(record.Result)
+	if attachment && record.Entry.Withheld != nil {
+		size += int(record.Entry.Withheld.Size)
+	}
+	if err := gate.Spend(ctx, size); err != nil {
+		return nil, err
+	}
 	records := []store.Record{record}
 	if attachment {
 		if err := r.fetchAttachments(ctx, index, records); err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
+	"tally/internal/base/budget"
 	"tally/internal/net/frame/protoframe"
 	"tally/internal/net/framedrpc"
 	"tally/internal/net/pki"
@@ -71,7 +72,9 @@ func (u unswept) Receive() (*tallyv1.SubmitStreamRequest, error) {
 // ServeReads serves the protocol tally-read/1 until the connection fails: the API's unary calls,
 // with the same handlers and so the same role checks as over HTTP.
 func (s *Server) ServeReads(conn *transport.Conn) {
-	framedrpc.Serve(pki.WithIdentity(context.Background(), conn.Peer), conn, s.unary, s.quick)
+	tab := s.Budget.Bytes.Open(conn.Peer.Name)
+	defer tab.Close()
+	framedrpc.Serve(budget.WithTab(pki.WithIdentity(context.Background(), conn.Peer), tab), conn, s.unary, s.quick)
 }
 
 // quick is true of a read of a balance that asks for no freshness, and so waits for nothing.

@@ -127,11 +127,13 @@ func load(c Config) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
+	limits.Memory = cmp.Or(int64(c.Settings.Memory), limits.Memory)
+	party.Budget = budget.ForNode(limits)
 	c.Role, c.Logger = id.Roles, cmp.Or(c.Logger, slog.Default()).With("node", id.Name)
 	c.FS = cmp.Or[disk.FS](c.FS, disk.NewShedding())
 	return &node{
 		Config: c, Party: party, name: id.Name, started: time.Now(),
-		budget: budget.ForNode(limits), alarms: alarm.NewBoard(c.Logger), transport: party.Transport(c.Logger),
+		budget: party.Budget, alarms: alarm.NewBoard(c.Logger), transport: party.Transport(c.Logger),
 	}, nil
 }
 
@@ -198,9 +200,9 @@ func (n *node) routes() http.Handler {
 		n.transport.Handle(transport.Submit, n.api.ServeSubmit)
 		operations.Voter = voterControl{n}
 	}
-	mux, rpc := http.NewServeMux(), connect.NewServer()
+	mux, rpc := http.NewServeMux(), connect.NewServer(n.api.Gate.Intercept)
 	operations.Register(rpc, mux)
 	n.api.Register(rpc)
 	api.Mount(mux, rpc)
-	return mux
+	return n.api.Gate.Guard(mux)
 }

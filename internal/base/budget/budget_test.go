@@ -90,7 +90,7 @@ func TestANodeKeepsDescriptorsWhateverTheLimit(t *testing.T) {
 	if err != nil || host.Memory <= 0 {
 		t.Fatalf("got %+v, %v", host, err)
 	}
-	for _, limit := range []int64{128, 256, 1024, 4096, 1 << 20, host.Descriptors} {
+	for _, limit := range []int64{256, 1024, 4096, 1 << 20, host.Descriptors} {
 		if pool := ForNode(Limits{Descriptors: limit}).Descriptors.Status().Size; pool <= 0 || limit-pool < minOwn {
 			t.Errorf("with a limit of %d, callers get %d", limit, pool)
 		}

@@ -16,7 +16,7 @@ type Limits struct {
 func HostLimits() (Limits, error) {
 	memory, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
 	if err != nil {
-		return Limits{}, fmt.Errorf(`reading the host's memory limit (set "memory" instead): %w`, err)
+		return Limits{}, fmt.Errorf(`reading the host's memory limit: %w`, err)
 	}
 	descriptors, err := descriptorLimit()
 	return Limits{Memory: int64(memory), Descriptors: descriptors}, err
@@ -31,7 +31,11 @@ const (
 
 	// Storage and the node's own connections keep one part in ownPart of the descriptors, within these bounds.
 	ownPart        = 4
-	minOwn, maxOwn = 96, 2048
+	minOwn, maxOwn = 128, 2048
+
+	// Of the node's own, so many are for connections. Of the rest, one part in strangersPart is for strangers.
+	reserve                     = 48
+	strangersPart, maxStrangers = 4, 2048
 
 	maxConnections = 32768
 	tails          = 1024
@@ -46,6 +50,10 @@ type Node struct {
 	// Descriptors is the connections that callers hold. What storage and the links between voters
 	// need is not in the pool.
 	Descriptors *Pool
+	// Reserve is the connections that voters and admins may still open when they get no more Descriptors.
+	Reserve *Pool
+	// Strangers is how many connections may be open whose caller has not yet shown a credential.
+	Strangers int
 	// Tails is the streams of the log that are open.
 	Tails *Pool
 	// Reads is the reads that are running, or waiting for their turn.
@@ -55,9 +63,12 @@ type Node struct {
 // ForNode sizes a node's pools.
 func ForNode(limits Limits) Node {
 	own := min(max(limits.Descriptors/ownPart, minOwn), maxOwn, limits.Descriptors*3/4)
+	strangers := min((limits.Descriptors-own)/strangersPart, maxStrangers)
 	return Node{
 		Bytes:       NewPool("bytes", min(max(limits.Memory/callersPart, minBytes), maxBytes)),
-		Descriptors: NewPool("connections", min(limits.Descriptors-own, maxConnections)),
+		Descriptors: NewPool("connections", min(limits.Descriptors-own-strangers, maxConnections)),
+		Reserve:     NewPool("reserved connections", reserve),
+		Strangers:   int(strangers),
 		Tails:       NewPool("tails", tails),
 		Reads:       NewPool("reads", reads),
 	}

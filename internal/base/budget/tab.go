@@ -1,6 +1,9 @@
 package budget
 
-import "sync"
+import (
+	"context"
+	"sync"
+)
 
 // Tab is the running charge of one call or connection. Closing it gives back whatever it still holds, so
 // no error path can leak. A nil Tab has no limit. It is safe for concurrent use.
@@ -54,4 +57,17 @@ func (t *Tab) Close() {
 	defer t.mu.Unlock()
 	t.pool.Release(t.name, t.held)
 	t.held, t.closed = 0, true
+}
+
+type tabKey struct{}
+
+// WithTab marks ctx as serving the connection that tab belongs to.
+func WithTab(ctx context.Context, tab *Tab) context.Context {
+	return context.WithValue(ctx, tabKey{}, tab)
+}
+
+// TabFrom returns the tab that WithTab gave ctx, or nil.
+func TabFrom(ctx context.Context) *Tab {
+	tab, _ := ctx.Value(tabKey{}).(*Tab)
+	return tab
 }

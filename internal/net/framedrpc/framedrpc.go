@@ -14,19 +14,25 @@ import (
 	"net"
 	"sync"
 
+	"tally/internal/base/budget"
 	"tally/internal/base/wire"
 )
 
 // keptBuffer is the most memory that an idle outbox holds on to.
 const keptBuffer = 64 << 10
 
+// outboxCopies allows for a buffer that has grown to twice its content.
+const outboxCopies = 2
+
 // outbox writes frames for many goroutines. Frames that come during a write share the next one.
 type outbox struct {
 	conn net.Conn
+	tab  *budget.Tab // pays for a server's large answers until they are written
 
 	mu      sync.Mutex
 	drained sync.Cond
 	waiting wire.Writer
+	paid    int // bytes of waiting that are on the tab
 	spare   []byte
 	writing bool
 }
@@ -39,15 +45,16 @@ func newOutbox(conn net.Conn) *outbox {
 
 // send writes a frame of a tag and what fill appends.
 func (o *outbox) send(tag uint64, fill func(*wire.Writer)) {
-	o.add(tag, fill)
+	o.add(tag, 0, fill)
 	o.flush()
 }
 
-// add is send that leaves the frame for the next flush.
-func (o *outbox) add(tag uint64, fill func(*wire.Writer)) {
+// add is send that leaves the frame for the next flush. The caller has paid for so many of its bytes.
+func (o *outbox) add(tag uint64, paid int, fill func(*wire.Writer)) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	start := len(o.waiting)
+	o.paid += paid
 	o.waiting.U32(0)
 	o.waiting.U64(tag)
 	fill(&o.waiting)
@@ -72,11 +79,14 @@ func (o *outbox) flush() {
 
 func (o *outbox) writeWaiting() (more bool) {
 	o.mu.Lock()
-	frames := o.waiting
-	o.waiting, o.spare = o.spare, nil
+	frames, paid := o.waiting, o.paid
+	o.waiting, o.paid, o.spare = o.spare, 0, nil
 	o.mu.Unlock()
 	if _, err := o.conn.Write(frames); err != nil {
 		_ = o.conn.Close()
+	}
+	if paid > 0 {
+		o.tab.Release(outboxCopies * int64(paid))
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -88,11 +98,11 @@ func (o *outbox) writeWaiting() (more bool) {
 	return o.writing
 }
 
-// awaitRoom returns once no more than limit bytes wait to be written.
+// awaitRoom returns once no more than limit bytes that nobody has paid for wait to be written.
 func (o *outbox) awaitRoom(limit int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for len(o.waiting) > limit {
+	for len(o.waiting)-o.paid > limit {
 		o.drained.Wait()
 	}
 }

@@ -11,38 +11,47 @@ import (
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
+	"tally/internal/base/budget"
 	"tally/internal/base/wait"
 	"tally/internal/base/wire"
 	"tally/internal/net/frame"
 )
 
 const (
-	maxRequest = 64 << 10
-	maxCalls   = 1024    // in progress on one connection; more are refused
-	maxUnsent  = 4 << 20 // past this, a caller that does not read is not read from
-	maxIdle    = time.Minute
+	maxRequest  = 64 << 10
+	maxCalls    = 1024    // in progress on one connection; more are refused
+	callBytes   = 8 << 10 // for a call's goroutine, and an answer of up to smallAnswer
+	smallAnswer = 2 << 10
+	maxUnsent   = 32 << 10 // of small answers; past this, a caller that does not read is not read from
+	maxIdle     = time.Minute
 )
 
 // Quick reports whether a call is sure to be answered in a moment. Such calls run one after another
 // on the goroutine that reads them, and those that arrived together are answered in one write.
 type Quick func(procedure string, request []byte) bool
 
+type quickKey struct{}
+
+// IsQuick reports whether ctx is that of a call that Quick has accepted.
+func IsQuick(ctx context.Context) bool { return ctx.Value(quickKey{}) != nil }
+
 // server is the answering end of one connection.
 type server struct {
-	ctx      context.Context
-	rpc      *connect.Server
-	quick    Quick
-	unary    map[string]bool
-	out      *outbox
-	handlers *wait.Crew
-	calls    atomic.Int32 // in progress
+	ctx, quickCtx context.Context
+	rpc           *connect.Server
+	quick         Quick
+	unary         map[string]bool
+	out           *outbox
+	handlers      *wait.Crew
+	calls         atomic.Int32 // in progress
 }
 
 // Serve answers calls to the unary methods of rpc, until the connection fails.
-// The handlers' contexts derive from ctx.
+// The handlers' contexts derive from ctx. Calls and unsent answers are charged to its [budget.Tab], if it has one.
 func Serve(ctx context.Context, conn net.Conn, rpc *connect.Server, quick Quick) {
 	ctx, cancel := context.WithCancel(ctx)
 	s := &server{ctx: ctx, rpc: rpc, quick: quick, unary: map[string]bool{}, out: newOutbox(conn), handlers: wait.NewCrew(ctx)}
+	s.quickCtx, s.out.tab = context.WithValue(ctx, quickKey{}, true), budget.TabFrom(ctx)
 	for spec := range rpc.Specs() {
 		s.unary[spec.Procedure] = spec.StreamType == connect.StreamTypeUnary
 	}
@@ -80,16 +89,23 @@ func (s *server) start(tag uint64, procedure string, request []byte) {
 	case !s.unary[procedure]:
 		s.respond(tag, nil, connect.Errorf(connect.CodeUnimplemented, "this node has no call %.100q", procedure))
 	case s.quick(procedure, request):
-		err := s.rpc.Call(s.ctx, procedure, nil, call)
+		err := s.rpc.Call(s.quickCtx, procedure, nil, call)
 		s.respond(tag, call.response, err)
 	case s.calls.Load() == maxCalls:
 		s.respond(tag, nil, connect.Errorf(connect.CodeResourceExhausted, "%d calls are in progress on this connection", maxCalls))
 	default:
+		cost := int64(callBytes + 2*len(request))
+		if err := s.out.tab.Charge(cost); err != nil {
+			s.respond(tag, nil, connect.NewError(connect.CodeResourceExhausted, err.Error()))
+			return
+		}
 		s.calls.Add(1)
 		s.handlers.Go(func() {
+			defer s.out.tab.Release(cost)
 			err := s.rpc.Call(s.ctx, procedure, nil, call)
 			s.calls.Add(-1)
 			s.respond(tag, call.response, err)
+			call.response = nil // the flush may wait for the caller
 			s.out.flush()
 		})
 	}
@@ -97,13 +113,21 @@ func (s *server) start(tag uint64, procedure string, request []byte) {
 
 func (s *server) respond(tag uint64, body []byte, err error) {
 	var code connect.Code
+	paid := 0
+	if err == nil && len(body) > smallAnswer {
+		if refusal := s.out.tab.Charge(outboxCopies * int64(len(body))); refusal != nil {
+			err = connect.NewError(connect.CodeResourceExhausted, refusal.Error())
+		} else {
+			paid = len(body)
+		}
+	}
 	if err != nil {
 		code, body = connect.CodeOf(err), nil
 		if coded, ok := errors.AsType[*connect.Error](err); ok {
 			body = []byte(coded.Message())
 		}
 	}
-	s.out.add(tag, func(w *wire.Writer) {
+	s.out.add(tag, paid, func(w *wire.Writer) {
 		w.U32(uint32(code))
 		w.Raw(body)
 	})

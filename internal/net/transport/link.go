@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tally/internal/base/budget"
 	"tally/internal/net/pki"
 	"tally/internal/net/tcp"
 )
@@ -21,28 +22,26 @@ import (
 type link struct {
 	net.Conn
 	transport *Transport
+	address   net.Addr // of the far end
 
 	peer        pki.Identity
 	certificate atomic.Pointer[x509.Certificate] // the peer's; set after peer, once the handshake is done
 	validUnder  atomic.Pointer[string]           // the digest of the CA file that last accepted the certificate
 	closeAt     atomic.Pointer[time.Time]        // set once the certificate is found to be no longer valid
 
+	tabs    []*budget.Tab // guarded by the transport's mu
+	refusal error         // why an HTTP caller gets no room, if so
+
 	writeMu  sync.Mutex
 	gathered *[]byte // non-nil while writes are held back
 }
 
 func (t *Transport) track(raw net.Conn) *link {
-	l := &link{Conn: raw, transport: t}
+	l := &link{Conn: raw, transport: t, address: raw.RemoteAddr()}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.links[l] = struct{}{}
 	return l
-}
-
-func (t *Transport) connections() int {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return len(t.links)
 }
 
 func (t *Transport) openLinks() []*link {
@@ -88,7 +87,9 @@ func (l *link) Close() error {
 	l.transport.mu.Lock()
 	delete(l.transport.links, l)
 	raw := l.Conn // see Replace
+	l.closeTabs()
 	l.transport.mu.Unlock()
+	l.transport.lobby.leave(l)
 	return raw.Close()
 }
 

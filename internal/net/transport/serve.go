@@ -1,9 +1,9 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -15,16 +15,11 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
 	"golang.org/x/time/rate"
 
 	"tally/internal/net/pki"
-)
-
-// Past these bounds a new connection is closed at once. Handshakes have their own bound so that strangers,
-// who cannot finish one, cannot use up the connections of those who can.
-const (
-	maxHandshakes  = 4096
-	maxConnections = 32768
 )
 
 // Handle sets the function that serves one protocol. It runs in a goroutine of its own for each connection,
@@ -43,12 +38,11 @@ func (t *Transport) Handle(protocol string, handler func(*Conn)) {
 func (t *Transport) Serve(ctx context.Context, listener net.Listener, web http.Handler) error {
 	ctx, cancel := context.WithCancel(ctx)
 	s := &server{
-		Transport:  t,
-		tls:        t.config.Credentials.ServerConfig(append(slices.Sorted(maps.Keys(callers)), "h2", "http/1.1")...),
-		web:        &handoff{conns: make(chan net.Conn), done: ctx.Done(), addr: listener.Addr()},
-		handshakes: make(chan struct{}, maxHandshakes),
+		Transport: t,
+		tls:       t.config.Credentials.ServerConfig(append(slices.Sorted(maps.Keys(callers)), "h2", "http/1.1")...),
+		web:       &handoff{conns: make(chan net.Conn), done: ctx.Done(), addr: listener.Addr()},
 	}
-	s.tls.GetConfigForClient = paceFeed(ctx)
+	s.tls.GetConfigForClient = t.noteHello(ctx)
 	httpServer := t.httpServer(web)
 	s.tasks.Go(func() { _ = httpServer.Serve(s.web) })
 	s.tasks.Go(func() { t.police(ctx) })
@@ -66,25 +60,28 @@ func (t *Transport) Serve(ctx context.Context, listener net.Listener, web http.H
 	return err
 }
 
-// paceFeed delays learners' handshakes before their costly part, so that a herd takes a fraction of one core
-// and never stands in the way of a voter or a client.
-func paceFeed(ctx context.Context) func(*tls.ClientHelloInfo) (*tls.Config, error) {
+// noteHello is called as each handshake begins. It delays learners' handshakes before their costly part,
+// so that a herd takes a fraction of one core and never stands in the way of a voter or a client.
+func (t *Transport) noteHello(ctx context.Context) func(*tls.ClientHelloInfo) (*tls.Config, error) {
 	const perSecond, burst = 500, 32
 	limiter := rate.NewLimiter(perSecond, burst)
 	return func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if !slices.Contains(hello.SupportedProtos, Feed) {
+		t.lobby.spoke(hello.Conn.(*link))
+		if !slices.Contains(hello.SupportedProtos, Feed) || slices.Contains(hello.SupportedProtos, fromVoter) {
 			return nil, nil
 		}
+		// A longer queue would hold memory for callers that have given up.
+		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout/2)
+		defer cancel()
 		return nil, limiter.Wait(ctx)
 	}
 }
 
 type server struct {
 	*Transport
-	tls        *tls.Config
-	web        *handoff
-	handshakes chan struct{}
-	tasks      sync.WaitGroup
+	tls   *tls.Config
+	web   *handoff
+	tasks sync.WaitGroup
 }
 
 func (s *server) accept(ctx context.Context, listener net.Listener) error {
@@ -105,18 +102,16 @@ func (s *server) accept(ctx context.Context, listener net.Listener) error {
 }
 
 func (s *server) admit(ctx context.Context, raw net.Conn) {
-	if len(s.handshakes) == maxHandshakes || s.connections() >= maxConnections {
-		s.noteRefusal(raw.RemoteAddr(), errors.New("too many connections"))
-		_ = raw.Close()
-		return
-	}
-	s.handshakes <- struct{}{}
 	l := s.track(raw)
+	if evicted := s.lobby.enter(l); evicted != nil {
+		s.noteRefusal(evicted.address, errors.New("too many connections have shown no credential yet, so this one made way"))
+		_ = evicted.Close()
+	}
 	s.tasks.Go(func() {
 		if err := s.serve(ctx, l); err != nil {
 			_ = l.Close()
 			// A caller that hangs up before the handshake is a port probe or a cancelled dial.
-			if ctx.Err() == nil && !errors.Is(err, io.EOF) {
+			if ctx.Err() == nil && !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) {
 				s.noteRefusal(raw.RemoteAddr(), err)
 			}
 		}
@@ -131,13 +126,13 @@ func (t *Transport) noteRefusal(from net.Addr, reason error) {
 func (s *server) serve(ctx context.Context, l *link) error {
 	secure := tls.Server(l, s.tls)
 	_ = l.SetDeadline(time.Now().Add(handshakeTimeout))
-	err := l.handshake(context.Background(), secure)
-	if err != nil {
+	if err := l.handshake(context.Background(), secure); err != nil {
 		linger(l)
-	}
-	<-s.handshakes
-	if err != nil {
 		return err
+	}
+	l.refusal = l.makeRoom(l.peer.Name, l.peer.Roles.Has(pki.Voter|pki.Admin))
+	if l.refusal == nil {
+		s.lobby.leave(l)
 	}
 	protocol := secure.ConnectionState().NegotiatedProtocol
 	if _, own := callers[protocol]; !own {
@@ -149,7 +144,7 @@ func (s *server) serve(ctx context.Context, l *link) error {
 			return ctx.Err()
 		}
 	}
-	handler, err := s.answerGreeting(secure, l.peer, protocol)
+	handler, err := s.answerGreeting(secure, l, protocol)
 	if err != nil {
 		return err
 	}
@@ -166,7 +161,7 @@ func linger(l *link) {
 	_, _ = io.CopyN(io.Discard, l, 64<<10)
 }
 
-func (s *server) answerGreeting(conn net.Conn, caller pki.Identity, protocol string) (func(*Conn), error) {
+func (s *server) answerGreeting(conn net.Conn, l *link, protocol string) (func(*Conn), error) {
 	cluster, err := readText(conn)
 	if err != nil {
 		return nil, err
@@ -174,7 +169,7 @@ func (s *server) answerGreeting(conn net.Conn, caller pki.Identity, protocol str
 	s.mu.Lock()
 	handler := s.handlers[protocol]
 	s.mu.Unlock()
-	err = caller.Require(callers[protocol])
+	err = cmp.Or(l.peer.Require(callers[protocol]), l.refusal)
 	switch {
 	case cluster != s.config.Cluster:
 		err = otherCluster(s.config.Cluster, cluster)
@@ -197,29 +192,39 @@ func (t *Transport) httpServer(web http.Handler) *http.Server {
 	return &http.Server{
 		ReadHeaderTimeout: handshakeTimeout,
 		IdleTimeout:       5 * time.Minute,
-		MaxHeaderBytes:    32 << 10,
+		MaxHeaderBytes:    16 << 10,
 		ErrorLog:          slog.NewLogLogger(t.config.Logger.Handler(), slog.LevelDebug),
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 1024, SendPingTimeout: 30 * time.Second, WriteByteTimeout: time.Minute},
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 1024, MaxReadFrameSize: 16 << 10, SendPingTimeout: 30 * time.Second, WriteByteTimeout: time.Minute},
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			l := conn.(*tls.Conn).NetConn().(*link)
 			return context.WithValue(pki.WithIdentity(ctx, l.peer), linkKey{}, l)
 		},
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set(ClusterHeader, t.config.Cluster)
-			if r.Context().Value(linkKey{}).(*link).closeAt.Load() != nil {
+			l := r.Context().Value(linkKey{}).(*link)
+			if l.closeAt.Load() != nil || l.refusal != nil {
 				// The caller finishes this request, then reconnects with its current certificate.
 				w.Header().Set("Connection", "close")
 			}
-			if theirs := r.Header.Get(ClusterHeader); theirs != "" && theirs != t.config.Cluster {
-				w.Header().Set("Content-Type", "application/json")
-				w.WriteHeader(http.StatusBadRequest)
-				// This is the shape of the API's own errors, so its clients show the message.
-				_ = json.NewEncoder(w).Encode(map[string]string{"code": "failed_precondition", "message": otherCluster(t.config.Cluster, theirs).Error()})
+			if err := t.refuse(l, r); err != nil {
+				_ = connecthttp.NewErrorWriter().Write(w, r, err) // a caller that is gone needs no reason
 				return
 			}
 			web.ServeHTTP(w, r)
 		}),
 	}
+}
+
+// refuse says why a request gets no further, in the form of the API's own errors, or returns nil.
+func (t *Transport) refuse(l *link, r *http.Request) error {
+	if theirs := r.Header.Get(ClusterHeader); theirs != "" && theirs != t.config.Cluster {
+		return connect.NewError(connect.CodeFailedPrecondition, otherCluster(t.config.Cluster, theirs).Error())
+	}
+	if l.refusal != nil {
+		t.noteRefusal(l.address, l.refusal)
+		return connect.NewError(connect.CodeResourceExhausted, l.refusal.Error())
+	}
+	return nil
 }
 
 // handoff is the listener through which net/http receives connections that have finished their handshake.

@@ -8,6 +8,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -21,6 +22,7 @@ import (
 	"golang.org/x/net/proxy"
 	"golang.org/x/time/rate"
 
+	"tally/internal/base/budget"
 	"tally/internal/net/pki"
 	"tally/internal/net/tcp"
 )
@@ -43,7 +45,13 @@ var callers = map[string]pki.Roles{
 	Read:     pki.Node | pki.Client | pki.Reader | pki.Admin,
 }
 
-const handshakeTimeout = 10 * time.Second
+const (
+	handshakeTimeout = 10 * time.Second
+	defaultStrangers = 2048
+)
+
+// fromVoter is offered beside a protocol, and never chosen. It lets a voter's handshake pass the learners'.
+const fromVoter = "tally-voter"
 
 // DialFunc opens a raw connection, as [net.Dialer.DialContext] does.
 type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
@@ -54,11 +62,13 @@ type Config struct {
 	Cluster     string       // the cluster id, as text
 	Dial        DialFunc     // opens every outgoing connection; nil means plain TCP
 	Logger      *slog.Logger // nil discards
+	Budget      budget.Node  // bounds the connections, in and out
 }
 
 // Transport dials for a node or client and, once Serve runs, accepts for a node.
 type Transport struct {
 	config   Config
+	lobby    *lobby
 	refusals rate.Sometimes // keeps a flood of bad callers out of the log
 	sent     atomic.Uint64
 	received atomic.Uint64
@@ -79,6 +89,7 @@ func New(config Config) *Transport {
 	}
 	return &Transport{
 		config:   config,
+		lobby:    newLobby(cmp.Or(config.Budget.Strangers, defaultStrangers)),
 		refusals: rate.Sometimes{First: 10, Interval: time.Second},
 		handlers: map[string]func(*Conn){},
 		links:    map[*link]struct{}{},
@@ -105,7 +116,7 @@ func Proxy(address string) (DialFunc, error) {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := tcp.Dialer().DialContext(ctx, "tcp", parsed.Host)
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("%w: %w", errProxy, err)
 		}
 		if _, err := socks.DialWithConn(ctx, conn, network, address); err != nil {
 			_ = conn.Close()
@@ -150,13 +161,21 @@ func (t *Transport) Dial(ctx context.Context, address, protocol string) (*Conn, 
 func (t *Transport) dialTLS(ctx context.Context, address, protocol string) (*tls.Conn, *link, error) {
 	raw, err := t.config.Dial(ctx, "tcp", address)
 	if err != nil {
+		return nil, nil, explainDial(address, err)
+	}
+	l, offered := t.track(raw), []string{protocol}
+	if t.Identity().Roles.Has(pki.Voter) {
+		offered = append(offered, fromVoter)
+	}
+	// Callers can make a node dial, for attachments that it lacks.
+	if err := l.makeRoom(t.Identity().Name, protocol == Peer || protocol == Feed); err != nil {
+		_ = l.Close()
 		return nil, nil, err
 	}
-	l := t.track(raw)
-	secure := tls.Client(l, t.config.Credentials.ClientConfig(protocol))
+	secure := tls.Client(l, t.config.Credentials.ClientConfig(offered...))
 	if err := l.handshake(ctx, secure); err != nil {
 		_ = l.Close()
-		return nil, nil, fmt.Errorf("TLS with %s: %w", address, err)
+		return nil, nil, explainHandshake(address, err)
 	}
 	return secure, l, nil
 }

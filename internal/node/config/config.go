@@ -17,6 +17,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"tally/internal/base/budget"
 	"tally/internal/base/jsonfile"
 	"tally/internal/net/pki"
 	"tally/internal/net/transport"
@@ -54,6 +55,7 @@ type Node struct {
 	Thin    bool     `json:"thin,omitempty"`     // a learner leaves attachments out
 	FanOut  int      `json:"fan_out,omitempty"`  // the most full learners that a learner feeds; zero goes by its cores
 	Retain  Size     `json:"retain,omitzero"`    // bytes of log to keep; zero keeps all
+	Memory  Size     `json:"memory,omitzero"`    // what the process may use; zero asks its cgroup or host
 	Archive string   `json:"archive,omitempty"`  // a folder, or s3://bucket/prefix
 }
 
@@ -189,6 +191,7 @@ type Party struct {
 	Genesis     verify.Genesis
 	Credentials *pki.Credentials
 	Dial        transport.DialFunc // nil without a proxy
+	Budget      budget.Node        // a node's; a user has no limits
 }
 
 // Load reads the files that a names.
@@ -205,7 +208,7 @@ func (a Access) Load() (p Party, err error) {
 
 // Transport returns a new transport that acts as p. The logger may be nil.
 func (p Party) Transport(logger *slog.Logger) *transport.Transport {
-	return transport.New(transport.Config{Credentials: p.Credentials, Cluster: p.Genesis.ID().String(), Dial: p.Dial, Logger: logger})
+	return transport.New(transport.Config{Credentials: p.Credentials, Cluster: p.Genesis.ID().String(), Dial: p.Dial, Logger: logger, Budget: p.Budget})
 }
 
 // Size is a number of bytes, written like "2GiB" or "500MB". It is also a command-line flag.

@@ -1,0 +1,242 @@
+// Package gate stands between a node's callers and its handlers, so that no caller can hurt the rest.
+//
+// It charges every request to its caller's name before the bytes are read or decoded, and every answer
+// before it is encoded, until it has been sent. It ends calls whose caller has stalled. It shares the
+// processor among long reads by name, and keeps part of it for the log.
+//
+// A handler that builds a long answer calls [Spend] for each part. It needs to do nothing else.
+package gate
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	"tally/internal/base/budget"
+	"tally/internal/base/wait"
+	"tally/internal/net/framedrpc"
+	"tally/internal/net/pki"
+)
+
+const (
+	// callBytes is for a call's goroutine, headers and buffers.
+	callBytes = 24 << 10
+	// An answer is in memory as a message and again encoded, in a buffer that may have grown to twice its content.
+	answerCopies = 3
+	// tailBytes is for the batch that a stream of answers builds before anybody knows its size.
+	tailBytes = 2 << 20
+	// A stream of requests may fill its flow-control window while it is not being read.
+	windowBytes = 256 << 10
+
+	// A refusal takes refusalDelay, so that a caller who asks again at once cannot keep a core busy.
+	refusalDelay = 100 * time.Millisecond
+	maxDelayed   = 8192
+)
+
+// Gate guards one node. It is safe for concurrent use.
+type Gate struct {
+	budget  budget.Node
+	turns   *turns
+	delayed atomic.Int64
+	// patience is how long a caller may stall in the middle of a request, or of taking its answer.
+	patience time.Duration
+}
+
+// New returns the gate of a node. A voter's long reads get a third of its cores, and a learner's nearly all.
+func New(pools budget.Node, voter bool) *Gate {
+	cores, share := runtime.GOMAXPROCS(0), 0.9
+	if voter {
+		share = 1.0 / 3
+	}
+	return &Gate{budget: pools, turns: newTurns(share*float64(cores), cores+1), patience: 20 * time.Second}
+}
+
+// call is what the gate knows of one call.
+type call struct {
+	gate *Gate
+	name string
+	// in holds the request, and out the answer. In a stream, each belongs to one goroutine.
+	in, out *budget.Tab
+	json    bool
+	web     *exchange // nil over frames
+
+	parts int   // of the answer, so far
+	spent int64 // bytes of those
+	turn  turn
+}
+
+type callKey struct{}
+
+func (g *Gate) newCall(ctx context.Context) (*call, context.Context) {
+	name := pki.IdentityFrom(ctx).Name
+	if name == "" {
+		name = budget.Anonymous
+	}
+	c := &call{gate: g, name: name, in: g.budget.Bytes.Open(name), out: g.budget.Bytes.Open(name)}
+	return c, context.WithValue(ctx, callKey{}, c)
+}
+
+func (c *call) close() {
+	c.leaveTurn()
+	c.in.Close()
+	c.out.Close()
+}
+
+// Intercept is the gate's part of a [connect.Server].
+func (g *Gate) Intercept(next connect.ServerFunc) connect.ServerFunc {
+	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
+		if framedrpc.IsQuick(ctx) {
+			return next(ctx, spec, stream)
+		}
+		c, overHTTP := ctx.Value(callKey{}).(*call)
+		if !overHTTP {
+			c, ctx = g.newCall(ctx)
+			defer c.close()
+		}
+		err := c.run(ctx, spec, stream, next)
+		c.leaveTurn()
+		return c.verdict(ctx, err)
+	}
+}
+
+func (c *call) run(ctx context.Context, spec connect.Spec, stream connect.ServerStream, next connect.ServerFunc) error {
+	guarded := &guardedStream{ServerStream: stream, call: c, ctx: ctx, kind: spec.StreamType}
+	if c.web != nil {
+		c.web.kind = spec.StreamType
+	}
+	var lasting int64
+	switch spec.StreamType {
+	case connect.StreamTypeUnary:
+		return next(ctx, spec, guarded)
+	case connect.StreamTypeServer:
+		if strings.HasPrefix(spec.Procedure, "/grpc.") { // a watch of health, which every stock client may hold
+			return next(ctx, spec, guarded)
+		}
+		release, err := c.gate.budget.Tails.Take(c.name, 1)
+		if err != nil {
+			return exhausted(err)
+		}
+		defer release()
+		lasting, guarded.prepaid = tailBytes, tailBytes
+	case connect.StreamTypeClient, connect.StreamTypeBidi:
+		lasting = windowBytes
+	}
+	release, err := c.gate.budget.Bytes.Take(c.name, lasting)
+	if err != nil {
+		return exhausted(err)
+	}
+	defer release()
+	if spec.StreamType == connect.StreamTypeServer {
+		if err := c.work(ctx, slice); err != nil {
+			return err
+		}
+	}
+	return next(ctx, spec, guarded)
+}
+
+// verdict gives a failed call the code that stock clients expect.
+func (c *call) verdict(ctx context.Context, err error) error {
+	switch {
+	case errors.Is(err, budget.ErrExhausted):
+		c.in.Close()
+		c.out.Close()
+		c.gate.delay(ctx)
+	case err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded):
+		if coded, ok := errors.AsType[*connect.Error](err); ok && coded.Code() == connect.CodeUnavailable {
+			return connect.NewError(connect.CodeDeadlineExceeded, coded.Message())
+		}
+	}
+	return err
+}
+
+func (g *Gate) delay(ctx context.Context) {
+	defer g.delayed.Add(-1)
+	if g.delayed.Add(1) <= maxDelayed {
+		wait.Sleep(ctx, refusalDelay)
+	}
+}
+
+func exhausted(err error) error {
+	if err == nil {
+		return nil
+	}
+	return connect.NewError(connect.CodeResourceExhausted, err.Error()).WithCause(err)
+}
+
+// An answer of one part of up to smallAnswer bytes waits for no turn.
+const smallAnswer = 32 << 10
+
+// Spend accounts for a part of an answer, of about so many bytes, that the handler is going to build.
+// It may wait for the caller's turn. Its error is the call's. Call it from the handler's goroutine.
+func Spend(ctx context.Context, bytes int) error {
+	c, guarded := ctx.Value(callKey{}).(*call)
+	if !guarded {
+		return nil
+	}
+	c.parts++
+	if c.parts > 1 || bytes > smallAnswer {
+		if err := c.awaitTurn(ctx); err != nil {
+			return err
+		}
+	}
+	if err := c.out.Charge(int64(bytes)); err != nil {
+		return exhausted(err)
+	}
+	c.spent += int64(bytes)
+	return nil
+}
+
+// guardedStream accounts for the messages of one call.
+type guardedStream struct {
+	connect.ServerStream
+	*call
+	ctx     context.Context
+	kind    connect.StreamType
+	prepaid int64
+}
+
+func (s *guardedStream) Receive(message any) error {
+	if s.web == nil {
+		return s.ServerStream.Receive(message)
+	}
+	s.web.beginMessage()
+	defer s.web.endMessage()
+	return s.ServerStream.Receive(message)
+}
+
+// So many bytes are read and encoded in about one slice.
+const binaryPerSlice, jsonPerSlice = 256 << 10, 32 << 10
+
+func (s *guardedStream) Send(message any) error {
+	// Receipts are neither held up nor refused. The commands that they answer were charged.
+	if s.kind == connect.StreamTypeBidi {
+		return s.ServerStream.Send(message)
+	}
+	size, perSlice := int64(proto.Size(message.(proto.Message))), int64(binaryPerSlice)
+	if s.json {
+		size, perSlice = size*3/2, jsonPerSlice
+	}
+	if size > smallAnswer {
+		if err := s.work(s.ctx, slice*time.Duration(size)/time.Duration(perSlice)); err != nil {
+			return err
+		}
+	}
+	s.leaveTurn()
+	owed := max(0, answerCopies*size-s.spent-s.prepaid)
+	// A small answer may be a receipt, which must not turn into a refusal. Its call has paid for it.
+	if size > smallAnswer {
+		if err := s.out.Charge(owed); err != nil {
+			return exhausted(err)
+		}
+	}
+	err := s.ServerStream.Send(message)
+	s.out.Release(owed + s.spent)
+	s.parts, s.spent = 0, 0
+	return err
+}

@@ -1,0 +1,153 @@
+package gate
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"sync"
+	"time"
+
+	"tally/internal/base/budget"
+	"tally/internal/base/wait"
+)
+
+const (
+	// slice is how long a long read runs before it lets others run. Go would preempt it only after 10 ms,
+	// and on a node with few cores every command would wait that long, several times over.
+	slice = 400 * time.Microsecond
+	// credit is how far the schedule may lag behind the clock, which makes up for sleeps that overrun.
+	credit = 2 * time.Millisecond
+	// maxQueueing is how long a long read waits for the earlier ones of its name.
+	maxQueueing = 3 * time.Second
+)
+
+// turns shares some of the processor among long reads. Each books its slices on one schedule, and
+// since a name has only a few reads on it at a time, every busy name gets about the same.
+// A read that waits for a disk or a peer books nothing meanwhile, and so holds up only its own name.
+type turns struct {
+	cores   float64
+	perName int
+
+	mu     sync.Mutex
+	free   time.Time // when the schedule's next slice starts
+	queues map[string]*queue
+}
+
+// queue is the long reads of one name.
+type queue struct {
+	running chan struct{}
+	members int
+}
+
+func newTurns(cores float64, perName int) *turns {
+	return &turns{cores: cores, perName: perName, queues: map[string]*queue{}}
+}
+
+// book adds work to the schedule, or takes it back if it is negative, and says how long it has to wait.
+func (t *turns) book(work time.Duration) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := time.Now()
+	if earliest := now.Add(-credit); t.free.Before(earliest) {
+		t.free = earliest
+	}
+	delay := t.free.Sub(now)
+	t.free = t.free.Add(time.Duration(float64(work) / t.cores))
+	return delay
+}
+
+func (t *turns) join(name string) *queue {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	q := t.queues[name]
+	if q == nil {
+		q = &queue{running: make(chan struct{}, t.perName)}
+		t.queues[name] = q
+	}
+	q.members++
+	return q
+}
+
+func (t *turns) leave(name string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	q := t.queues[name]
+	q.members--
+	if q.members == 0 {
+		delete(t.queues, name)
+	}
+}
+
+// turn is one call's place on the schedule.
+type turn struct {
+	queue *queue    // nil unless the call is among its name's running reads
+	ends  time.Time // of its slice
+}
+
+// awaitTurn returns at once while the call's slice lasts, and otherwise waits for its next.
+func (c *call) awaitTurn(ctx context.Context) error {
+	if time.Now().Before(c.turn.ends) {
+		return nil
+	}
+	if err := c.takeTurn(ctx, slice); err != nil {
+		return err
+	}
+	c.turn.ends = time.Now().Add(slice)
+	return nil
+}
+
+// work waits for the turn of one piece of work that cannot be cut into slices.
+func (c *call) work(ctx context.Context, length time.Duration) error {
+	defer c.leaveTurn()
+	return c.takeTurn(ctx, length)
+}
+
+func (c *call) takeTurn(ctx context.Context, length time.Duration) error {
+	if c.turn.queue == nil {
+		if err := c.enqueue(ctx); err != nil {
+			return err
+		}
+	}
+	if delay := c.gate.turns.book(length); delay > 0 {
+		wait.Sleep(ctx, delay)
+	} else {
+		runtime.Gosched()
+	}
+	return ctx.Err()
+}
+
+func (c *call) enqueue(ctx context.Context) error {
+	reads, turns := c.gate.budget.Reads, c.gate.turns
+	if err := reads.Charge(c.name, 1); err != nil {
+		return exhausted(err)
+	}
+	q := turns.join(c.name)
+	var err error
+	select {
+	case q.running <- struct{}{}:
+		c.turn.queue = q
+		return nil
+	case <-ctx.Done():
+		err = ctx.Err()
+	case <-time.After(maxQueueing):
+		err = exhausted(fmt.Errorf("%s is %w: its long reads have queued for %v at this node; run fewer at once, or ask a learner",
+			c.name, budget.ErrExhausted, maxQueueing))
+	}
+	turns.leave(c.name)
+	reads.Release(c.name, 1)
+	return err
+}
+
+// leaveTurn gives back the rest of the call's slice, and its place.
+func (c *call) leaveTurn() {
+	if c.turn.queue == nil {
+		return
+	}
+	if unused := time.Until(c.turn.ends); unused > 0 {
+		c.gate.turns.book(-unused)
+	}
+	<-c.turn.queue.running
+	c.gate.turns.leave(c.name)
+	c.gate.budget.Reads.Release(c.name, 1)
+	c.turn = turn{}
+}

@@ -1,0 +1,106 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"math"
+	"mime"
+	"net/http"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+	"connectrpc.com/connect/v2/connectproto"
+	"connectrpc.com/grpcreflect/v2"
+
+	"tally/internal/api/gate"
+)
+
+// Mount serves the services of rpc, and reflection on them, as gRPC, Connect and JSON.
+func Mount(mux *http.ServeMux, rpc *connect.Server) {
+	grpcreflect.Register(rpc)
+	text := connectproto.NewJSONCodec()
+	text.UnmarshalOptions.DiscardUnknown = false // a misspelt "amount" must not become zero
+	text.MarshalOptions.EmitDefaultValues = true // nor a balance or index of zero be left out
+	connecthttp.Mount(plainMux{mux, rpc, gate.Codec(text)}, rpc,
+		connecthttp.WithCodecs(gate.Codec(connectproto.NewBinaryCodec()), gate.Codec(text)),
+		connecthttp.WithReadMaxBytes(maxRequest),
+		connecthttp.WithCompressMinBytes(math.MaxInt), // requests may come in gzip, but hashes and attachments do not compress
+	)
+}
+
+// plainMux also serves each stream of answers to callers that post plain JSON, such as curl, a line for each answer.
+type plainMux struct {
+	mux   *http.ServeMux
+	rpc   *connect.Server
+	codec connect.Codec
+}
+
+func (p plainMux) Handle(pattern string, handler http.Handler) {
+	streams := false
+	for spec := range p.rpc.Specs() {
+		streams = streams || spec.Procedure == pattern && spec.StreamType == connect.StreamTypeServer
+	}
+	if !streams {
+		p.mux.Handle(pattern, handler)
+		return
+	}
+	p.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		if kind, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); kind != "application/json" || r.Method != http.MethodPost {
+			handler.ServeHTTP(w, r)
+			return
+		}
+		lines := &jsonLines{w: w, r: r, codec: p.codec}
+		lines.finish(p.rpc.Call(r.Context(), pattern, nil, lines))
+	})
+}
+
+// jsonLines is a stream of answers as newline-delimited JSON.
+type jsonLines struct {
+	w       http.ResponseWriter
+	r       *http.Request
+	codec   connect.Codec
+	started bool
+}
+
+func (j *jsonLines) Receive(message any) error {
+	err := j.codec.UnmarshalRead(j.r.Context(), io.LimitReader(j.r.Body, maxRequest), message)
+	if _, coded := errors.AsType[*connect.Error](err); err != nil && !coded {
+		return connect.NewError(connect.CodeInvalidArgument, err.Error())
+	}
+	return err
+}
+
+func (j *jsonLines) SendHeaders() error { return nil }
+
+func (j *jsonLines) Send(message any) error {
+	var line bytes.Buffer
+	if err := j.codec.MarshalWrite(context.Background(), &line, message); err != nil {
+		return err
+	}
+	line.WriteByte('\n')
+	if !j.started {
+		j.started = true
+		j.w.Header().Set("Content-Type", "application/x-ndjson")
+	}
+	_, err := line.WriteTo(j.w)
+	return errors.Join(err, http.NewResponseController(j.w).Flush())
+}
+
+// finish reports a failure as a single call does, or as a last line once the status has gone out.
+func (j *jsonLines) finish(err error) {
+	if err == nil {
+		return
+	}
+	if !j.started {
+		_ = connecthttp.NewErrorWriter().Write(j.w, j.r, err) // a caller that is gone needs no reason
+		return
+	}
+	failure := map[string]string{"code": connect.CodeOf(err).String()}
+	if coded, ok := errors.AsType[*connect.Error](err); ok {
+		failure["message"] = coded.Message()
+	}
+	_ = json.NewEncoder(j.w).Encode(map[string]any{"error": failure})
+}
