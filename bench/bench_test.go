@@ -28,11 +28,11 @@ func TestTheSearchBracketsTheLimit(t *testing.T) {
 
 func TestATrialIsSavedAsOneLine(t *testing.T) {
 	r := &report.Report{Voters: map[string]report.Resources{"a": {CPUSeconds: 1.5}, "b": {CPUSeconds: 2}}}
-	r.Submitted, r.Saved, r.LongestGap = 1000, 990, 81.26
+	r.Submitted, r.Saved, r.SavedPerSecond, r.LongestGap = 1000, 990, 490, 81.26
 	r.Latency = report.Spread{P50: new(20.0), P99: new(30.0), P999: new(40.0)}
 	r.LatencyByRegion = map[string]report.Spread{"a": {P99: new(21.0)}, "b": {P99: new(22.0)}, "c": {P99: new(23.0)}}
 	r.Seconds = []report.Second{{Latency: report.Spread{P99: new(25.0)}}, {}}
-	const want = "baseline,failover,false,40000,1000,990,20,30,40,+Inf,21,22,23,81.3,3.5,25,+Inf\n"
+	const want = "baseline,failover,false,40000,1000,990,490,20,30,40,+Inf,21,22,23,81.3,3.5,25,+Inf\n"
 	if got := new(newTrial(baseline, failover, 40_000, r)).line(); got != want {
 		t.Errorf("got %q, want %q", got, want)
 	}
@@ -42,10 +42,10 @@ func TestATrialIsSavedAsOneLine(t *testing.T) {
 }
 
 func TestABadLineIsRefused(t *testing.T) {
-	const numbers = "1,2,3,4,5,6,7,8,9,10,11"
+	const numbers = "1,2,3,4,5,6,7,8,9,10,11,12"
 	for _, line := range []string{
-		"etcd,steady,true," + numbers, "etcd,steady,true," + numbers + ",x", "etcd,steady,maybe," + numbers + ",12",
-		"other,steady,true," + numbers + ",12", "etcd,other,true," + numbers + ",12",
+		"etcd,steady,true," + numbers, "etcd,steady,true," + numbers + ",x", "etcd,steady,maybe," + numbers + ",13",
+		"other,steady,true," + numbers + ",13", "etcd,other,true," + numbers + ",13",
 	} {
 		if _, err := parseTrial(line); err == nil {
 			t.Errorf("%q was taken for a trial", line)

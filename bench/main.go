@@ -1,7 +1,8 @@
-// Command bench runs Tally, etcd, NATS JetStream and hashicorp/raft in turn under the same
-// load and delays, and prints the comparison as a table, with plots beside the saved trials.
+// Command bench runs Tally, etcd, NATS JetStream, hashicorp/raft and Dragonboat in turn under the same load on the
+// same packet network, and prints the comparison as a table, with plots beside the saved trials.
 //
-// Run it from this folder, or as `go run -C bench .`. It builds every program that it needs.
+// Run it from this folder, or as `go run -C bench .`. It builds every program that it needs,
+// and needs root, or `unshare -Ur`.
 package main
 
 import (
@@ -21,19 +22,19 @@ import (
 )
 
 type options struct {
-	systems, measures []string
-	runs              int
-	rates             []float64
-	hold, batch       time.Duration
-	out, work         string
-	etcd, baseline    string
-	memoryGiB         uint64
+	systems, measures    []string
+	runs, cores, clients int
+	rates                []float64
+	hold, batch          time.Duration
+	out, work            string
+	etcd, baseline       string
+	memoryGiB            uint64
 }
 
 func main() {
 	var err error
-	if len(os.Args) > 1 && os.Args[1] == peer.RaftNodeCommand {
-		err = peer.ServeRaft(os.Args[2:])
+	if len(os.Args) > 1 && peer.Nodes[os.Args[1]] != nil {
+		err = peer.Nodes[os.Args[1]](os.Args[2:])
 	} else {
 		err = compare(parseFlags())
 	}
@@ -44,16 +45,18 @@ func main() {
 }
 
 func parseFlags() (o options) {
-	systems := flag.String("systems", "tally,etcd,nats,raft", "the systems to run")
-	measures := flag.String("measures", "steady,failover,peak", "what to measure; empty only prints the trials already in -out")
+	systems := flag.String("systems", "tally,etcd,nats,raft,dragonboat", "the systems to run")
+	measures := flag.String("measures", strings.Join(measures, ","), "what to measure; empty only prints the trials already in -out")
 	flag.IntVar(&o.runs, "runs", 3, "trials behind each figure")
+	flag.IntVar(&o.cores, "cores", 0, "processors to set apart for each node (default: all share the machine)")
+	flag.IntVar(&o.clients, "clients", 0, "how many clients Tally has; 3 batches them as the peers' are (default: the scenario's)")
 	flag.Func("rate", "for peak: try these commands/s, such as 80000,100000, in place of a search", o.setRates)
-	flag.DurationVar(&o.hold, "hold", 30*time.Second, "for peak: how long a rate must be held")
+	flag.DurationVar(&o.hold, "hold", 30*time.Second, "for peak and flood: how long a rate is offered")
 	flag.DurationVar(&o.batch, "batch", 0, "how long a peer's commands are gathered into one write (default: each peer's best)")
 	flag.StringVar(&o.out, "out", "results", "the folder for trials.csv and the plots; new trials are added to those in it")
 	flag.StringVar(&o.work, "work", os.TempDir(), "a folder on the disk to be measured; a trial needs up to 50 GB")
 	flag.StringVar(&o.etcd, "etcd", "", "an etcd binary to use in place of the version in go.mod")
-	flag.StringVar(&o.baseline, "baseline", "", "a checkout of an older Tally, which -systems calls baseline")
+	flag.StringVar(&o.baseline, "baseline", "", "a checkout of an older Tally whose lab has real packets, which -systems calls baseline")
 	flag.Uint64Var(&o.memoryGiB, "memory", 12, "the hard cap on each peer node's memory, in GiB")
 	flag.Parse()
 	comma := func(r rune) bool { return r == ',' }
@@ -111,8 +114,8 @@ func (o options) check() error {
 	if slices.Contains(o.systems, baseline) && o.baseline == "" {
 		return errors.New("the baseline needs its source: give a checkout of it with -baseline")
 	}
-	if o.runs < 1 || o.hold <= 0 || o.batch < 0 || o.memoryGiB == 0 || flag.NArg() > 0 {
-		return errors.New("-runs, -hold and -memory must be positive, -batch not negative, and there are no other arguments")
+	if o.runs < 1 || o.hold <= 0 || min(int(o.batch), o.cores, o.clients) < 0 || o.memoryGiB == 0 || flag.NArg() > 0 {
+		return errors.New("-runs, -hold and -memory must be positive, the other numbers not negative, and there are no other arguments")
 	}
 	return nil
 }

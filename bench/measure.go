@@ -1,22 +1,32 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"tally/internal/testing/lab/scenario"
 )
 
-// The measures. The first two are the scenarios of those names.
+// The measures. All but the last two are the scenarios of those names.
 const (
 	steady   = "steady"
+	lossy    = "lossy-wan"
+	lossier  = "lossier-wan"
 	failover = "failover"
 	peak     = "peak"
+	flood    = "flood"
 )
+
+var measures = []string{steady, lossy, lossier, failover, peak, flood}
+
+// floodRate is more than any of the systems can save.
+const floodRate = 450_000
 
 // latencyBudget is the p99, in milliseconds, under which a rate counts as held.
 const latencyBudget = 50
@@ -30,16 +40,22 @@ type bench struct {
 }
 
 func checkMeasure(name string) error {
-	if name != steady && name != failover && name != peak {
-		return fmt.Errorf("unknown measure %q: use %s, %s or %s", name, steady, failover, peak)
+	if !slices.Contains(measures, name) {
+		return fmt.Errorf("unknown measure %q: use one of %v", name, measures)
 	}
 	return nil
 }
 
 func (b *bench) measure(ctx context.Context, measure string) error {
 	switch {
+	case measure == flood:
+		sc, err := b.atRate(flood, floodRate)
+		if err != nil {
+			return err
+		}
+		return b.takeTurns(ctx, sc)
 	case measure != peak:
-		sc, err := loadScenario(measure)
+		sc, err := b.loadScenario(measure)
 		if err != nil {
 			return err
 		}
@@ -48,7 +64,7 @@ func (b *bench) measure(ctx context.Context, measure string) error {
 		return b.findPeaks(ctx)
 	}
 	for _, rate := range b.rates {
-		sc, err := b.peakScenario(rate)
+		sc, err := b.atRate(peak, rate)
 		if err == nil {
 			err = b.takeTurns(ctx, sc)
 		}
@@ -59,17 +75,23 @@ func (b *bench) measure(ctx context.Context, measure string) error {
 	return nil
 }
 
-func loadScenario(name string) (*scenario.Scenario, error) {
-	return scenario.Load(filepath.Join("..", "scenarios", name+".json"))
-}
-
-// peakScenario is the steady scenario, with one learner, at another rate.
-func (b *bench) peakScenario(rate float64) (*scenario.Scenario, error) {
-	sc, err := loadScenario(steady)
+// loadScenario gives every scenario real packets, since the peers can use no proxy.
+func (b *bench) loadScenario(name string) (*scenario.Scenario, error) {
+	sc, err := scenario.Load(filepath.Join("..", "scenarios", name+".json"))
 	if err != nil {
 		return nil, err
 	}
-	sc.Name, sc.Learners, sc.Warmup = peak, 1, scenario.Duration(2*time.Second)
+	sc.Network.MTU, sc.Load.Clients = sc.Network.PacketSize(), cmp.Or(b.clients, sc.Load.Clients)
+	return sc, nil
+}
+
+// atRate is the steady scenario, with one learner, at another rate.
+func (b *bench) atRate(measure string, rate float64) (*scenario.Scenario, error) {
+	sc, err := b.loadScenario(steady)
+	if err != nil {
+		return nil, err
+	}
+	sc.Name, sc.Learners, sc.Warmup = measure, 1, scenario.Duration(2*time.Second)
 	sc.Duration = sc.Warmup + scenario.Duration(b.hold)
 	sc.Load.Rate = []scenario.RateStep{{PerSecond: rate}}
 	return sc, nil
@@ -98,7 +120,7 @@ func (b *bench) findPeaks(ctx context.Context) error {
 
 // holds tries a rate until most of the runs agree.
 func (b *bench) holds(ctx context.Context, name string, rate float64) (bool, error) {
-	sc, err := b.peakScenario(rate)
+	sc, err := b.atRate(peak, rate)
 	if err != nil {
 		return false, err
 	}

@@ -11,10 +11,13 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"syscall"
 	"time"
 
 	"tally/bench/peer"
+	"tally/internal/testing/lab/cluster"
+	"tally/internal/testing/lab/process"
 	"tally/internal/testing/lab/report"
 	"tally/internal/testing/lab/scenario"
 )
@@ -38,6 +41,7 @@ var systems = []system{
 	{"etcd", "etcd", "go.etcd.io/etcd/server/v3", ".", peer.Etcd, time.Millisecond},
 	{"nats", "NATS JetStream", "github.com/nats-io/nats-server/v2", ".", peer.JetStream, 5 * time.Millisecond},
 	{"raft", "hashicorp/raft", "tally/bench", ".", peer.Raft, 4 * time.Millisecond},
+	{"dragonboat", "Dragonboat", "tally/bench", ".", peer.Dragonboat, time.Millisecond},
 }
 
 func systemNamed(name string) (system, bool) {
@@ -47,7 +51,7 @@ func systemNamed(name string) (system, bool) {
 
 func checkSystem(name string) error {
 	if _, known := systemNamed(name); !known {
-		return fmt.Errorf("unknown system %q: use tally, baseline, etcd, nats or raft", name)
+		return fmt.Errorf("unknown system %q: use tally, baseline, etcd, nats, raft or dragonboat", name)
 	}
 	return nil
 }
@@ -56,9 +60,7 @@ func checkSystem(name string) error {
 func (b *bench) run(ctx context.Context, name string, sc *scenario.Scenario) (*report.Report, error) {
 	s, _ := systemNamed(name)
 	if name == baseline {
-		// An older lab refuses this field, and has the same default.
-		s.module, sc = b.baseline, new(*sc)
-		sc.Patience = 0
+		s.module = b.baseline
 	}
 	binary, err := b.build(ctx, s)
 	if err != nil {
@@ -72,9 +74,14 @@ func (b *bench) run(ctx context.Context, name string, sc *scenario.Scenario) (*r
 	// What the last trial left in the page cache must not be written during this one.
 	syscall.Sync()
 	if s.peer == nil {
-		return runLab(ctx, binary, s.module, dir, sc)
+		return b.runLab(ctx, binary, s.module, dir, sc)
 	}
-	return peer.Run(ctx, s.peer(binary), sc, peer.Options{Dir: dir, Batch: cmp.Or(b.batch, s.batch), MemoryCap: b.memoryGiB << 30})
+	processors, err := cluster.SetApart(b.cores, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer process.Unconfine()
+	return peer.Run(ctx, s.peer(binary), sc, peer.Options{Dir: dir, Batch: cmp.Or(b.batch, s.batch), MemoryCap: b.memoryGiB << 30, Processors: processors.Regions})
 }
 
 func (b *bench) build(ctx context.Context, s system) (string, error) {
@@ -92,7 +99,7 @@ func (b *bench) build(ctx context.Context, s system) (string, error) {
 }
 
 // runLab runs Tally as anyone would, through tally-lab, with all its checks.
-func runLab(ctx context.Context, lab, module, dir string, sc *scenario.Scenario) (*report.Report, error) {
+func (b *bench) runLab(ctx context.Context, lab, module, dir string, sc *scenario.Scenario) (*report.Report, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return nil, err
@@ -101,8 +108,8 @@ func runLab(ctx context.Context, lab, module, dir string, sc *scenario.Scenario)
 	if err := writeJSON(input, sc); err != nil {
 		return nil, err
 	}
-	command := exec.CommandContext(ctx, lab, "run", input, "--report", output)
-	command.Dir, command.Env = module, append(os.Environ(), "TMPDIR="+dir)
+	command := exec.CommandContext(ctx, lab, "run", input, "--report", output, "--dir", dir, "--voter-cores", strconv.Itoa(b.cores))
+	command.Dir = module
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
 	log, runErr := command.CombinedOutput()
 	var r report.Report

@@ -10,7 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 )
 
-// figure is one row of the table: a number that each trial of a measure gives, lower being better.
+// figure is one row of the table: a number that each trial of a measure gives.
 type figure struct {
 	title, measure string
 	of             func(trial) float64
@@ -24,6 +24,9 @@ var figures = []figure{
 	{"p99 in c, ms", steady, func(t trial) float64 { return t.regionP99[2] }},
 	{"p99.9, ms", steady, func(t trial) float64 { return t.p999 }},
 	{"CPU s per 100,000", steady, func(t trial) float64 { return t.cpuSeconds / t.saved * 100_000 }},
+	{"p99, ms", lossy, func(t trial) float64 { return t.p99 }},
+	{"p99, ms", lossier, func(t trial) float64 { return t.p99 }},
+	{"saved a second", flood, func(t trial) float64 { return t.savedPerSecond }},
 	{"longest gap, ms", failover, func(t trial) float64 { return t.longestGap }},
 	{"p99, ms", failover, func(t trial) float64 { return t.p99 }},
 	{"slowest command, ms", failover, func(t trial) float64 { return t.slowest }},
@@ -39,6 +42,9 @@ func (f figure) values(trials []trial, system string) (values []float64) {
 		values = append(values, f.of(t))
 	}
 	slices.Sort(values)
+	if f.measure == flood {
+		slices.Reverse(values) // only here is more better
+	}
 	return values
 }
 

@@ -17,7 +17,7 @@ import (
 const (
 	trialsFile = "trials.csv"
 	// trialsHeader is a comment, so that files of trials can be joined with cat.
-	trialsHeader = "# system,measure,checks held,rate,submitted,saved,p50,p99,p99.9,slowest,p99 in a,p99 in b,p99 in c,longest gap,CPU s,p99 of each second...\n"
+	trialsHeader = "# system,measure,checks held,rate,submitted,saved,saved a second,p50,p99,p99.9,slowest,p99 in a,p99 in b,p99 in c,longest gap,CPU s,p99 of each second...\n"
 )
 
 // trial is one run of one system, which is saved as one line. Times are in milliseconds,
@@ -26,19 +26,19 @@ type trial struct {
 	system, measure        string
 	ok                     bool
 	rate, submitted, saved float64
+	savedPerSecond         float64
 	p50, p99, p999         float64
 	slowest                float64
 	regionP99              [len(scenario.Regions)]float64
 	longestGap, cpuSeconds float64
-	// secondP99 is kept for failover only.
-	secondP99 []float64
+	secondP99              []float64
 }
 
 func newTrial(system, measure string, rate float64, r *report.Report) trial {
 	t := trial{
 		system: system, measure: measure, ok: r.OK, rate: rate, submitted: float64(r.Submitted), saved: float64(r.Saved),
 		p50: orNever(r.Latency.P50), p99: orNever(r.Latency.P99), p999: orNever(r.Latency.P999), slowest: orNever(r.Latency.Max),
-		longestGap: r.LongestGap,
+		savedPerSecond: r.SavedPerSecond, longestGap: r.LongestGap,
 	}
 	for i, region := range scenario.Regions {
 		t.regionP99[i] = orNever(r.LatencyByRegion[string(region)].P99)
@@ -46,10 +46,8 @@ func newTrial(system, measure string, rate float64, r *report.Report) trial {
 	for _, voter := range r.Voters {
 		t.cpuSeconds += voter.CPUSeconds
 	}
-	if measure == failover {
-		for _, second := range r.Seconds {
-			t.secondP99 = append(t.secondP99, orNever(second.Latency.P99))
-		}
+	for _, second := range r.Seconds {
+		t.secondP99 = append(t.secondP99, orNever(second.Latency.P99))
 	}
 	return t
 }
@@ -66,7 +64,7 @@ func (t *trial) held() bool { return t.ok && t.p99 < latencyBudget }
 // numbers lists the columns that follow the first three.
 func (t *trial) numbers() []*float64 {
 	all := []*float64{
-		&t.rate, &t.submitted, &t.saved, &t.p50, &t.p99, &t.p999, &t.slowest,
+		&t.rate, &t.submitted, &t.saved, &t.savedPerSecond, &t.p50, &t.p99, &t.p999, &t.slowest,
 		&t.regionP99[0], &t.regionP99[1], &t.regionP99[2], &t.longestGap, &t.cpuSeconds,
 	}
 	for i := range t.secondP99 {

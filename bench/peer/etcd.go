@@ -60,13 +60,13 @@ func (e *etcd) leads(ctx context.Context, node int) (term uint64, leads bool) {
 func (e *etcd) command(c *cluster, node int) ([]string, error) {
 	var members []string
 	for i := range c.nodes {
-		members = append(members, fmt.Sprintf("n%d=http://%s", i, c.nodes[i].door.Addr()))
+		members = append(members, fmt.Sprintf("n%d=http://%s", i, c.nodes[i].link.Address))
 	}
 	n := &c.nodes[node]
 	return []string{
 		e.binary, "--name", fmt.Sprint("n", node), "--data-dir", c.path(node, "data"), "--initial-cluster", strings.Join(members, ","),
 		"--listen-client-urls", "http://" + n.api.Address, "--advertise-client-urls", "http://" + n.api.Address,
-		"--listen-peer-urls", "http://" + n.link.Address, "--initial-advertise-peer-urls", "http://" + n.door.Addr().String(),
+		"--listen-peer-urls", "http://" + n.link.Address, "--initial-advertise-peer-urls", "http://" + n.link.Address,
 		"--logger", "zap", "--log-level", "error", "--quota-backend-bytes", "34359738368",
 		// Short backend commits keep the tail low; the write-ahead log is synced regardless.
 		"--backend-batch-interval", "10ms", "--snapshot-count", "1000000",

@@ -30,8 +30,8 @@ func (j *jetStream) command(c *cluster, node int) ([]string, error) {
 	config := fmt.Sprintf(`server_name: "%d"
 listen: %q
 jetstream { store_dir: %q, max_file_store: 40G, sync_interval: always }
-cluster { name: bench, listen: %q, advertise: %q, routes: ["nats://%s", "nats://%s"] }
-`, node, n.api.Address, c.path(node, "data"), n.link.Address, n.door.Addr(), c.nodes[(node+1)%regions].door.Addr(), c.nodes[(node+2)%regions].door.Addr())
+cluster { name: bench, listen: %q, routes: ["nats://%s", "nats://%s"] }
+`, node, n.api.Address, c.path(node, "data"), n.link.Address, c.nodes[(node+1)%regions].link.Address, c.nodes[(node+2)%regions].link.Address)
 	return []string{j.binary, "-c", c.path(node, "conf")}, os.WriteFile(c.path(node, "conf"), []byte(config), 0o600)
 }
 

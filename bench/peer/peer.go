@@ -4,21 +4,21 @@
 // Each peer has three nodes, one in each region, with its leader in region a at the start, and
 // syncs every write before it answers. Everything else favours the peer: it has no TLS, no
 // learners, no reads and no receipts to sign or check, and each region's clients share one
-// batch. The package needs Linux.
+// batch. The package needs Linux and root.
 package peer
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
+	"math"
 	"sync"
 	"time"
 
 	"tally/internal/base/wait"
-	"tally/internal/net/tcp"
 	"tally/internal/testing/lab/load"
 	"tally/internal/testing/lab/network"
+	"tally/internal/testing/lab/process"
 	"tally/internal/testing/lab/record"
 	"tally/internal/testing/lab/report"
 	"tally/internal/testing/lab/scenario"
@@ -49,12 +49,22 @@ type Options struct {
 	Batch time.Duration
 	// MemoryCap is the most that a node may allocate, in bytes; an overloaded peer queues without bound.
 	MemoryCap uint64
+	// Processors are those of each node, if they are set apart.
+	Processors [regions][]int
 }
 
 // Run offers a scenario's commands to a peer and carries out its events. The report has the
 // commands' figures and the nodes' processor time; Tally's checks do not apply.
 func Run(ctx context.Context, system System, sc *scenario.Scenario, options Options) (*report.Report, error) {
-	links, err := network.New(sc.Network)
+	if !sc.NeedsPackets() {
+		return nil, errors.New("a peer runs on real packets, so the scenario needs an mtu")
+	}
+	// Each gets the better of the two: CUBIC collapses under loss, and BBR stalls every ten seconds.
+	congestion := "cubic"
+	if sc.Network.LossPercent > 0 {
+		congestion = "bbr"
+	}
+	links, err := network.For(sc, congestion)
 	if err != nil {
 		return nil, err
 	}
@@ -69,6 +79,9 @@ func Run(ctx context.Context, system System, sc *scenario.Scenario, options Opti
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	generator, batches := load.NewGenerator(sc), newBatchers(ctx, system, options.Batch)
+	if err := process.WarmMemory(uint64(regions) * uint64(sc.BytesOffered(math.Inf(1)))); err != nil {
+		return nil, err
+	}
 	generator.MakeRoom()
 	before, start := c.cpuSeconds(), time.Now().Add(100*time.Millisecond)
 	timeline := sc.Timeline()
@@ -105,7 +118,5 @@ func eventually(ctx context.Context, what string, try func(context.Context) erro
 	}
 	return fmt.Errorf("%s: %w", what, err)
 }
-
-func listen() (net.Listener, error) { return tcp.Listen(context.Background(), "127.0.0.1:0") }
 
 var errLeaderElsewhere = errors.New("the leader is not in region a yet")

@@ -75,6 +75,7 @@ func playCommand() *cobra.Command {
 	flags.StringVar(&start, "start", "", "when the load begins, in RFC 3339 or Unix seconds; allow for start-up and funding")
 	flags.StringVar(&part.RecordFile, "record", "", "write this machine's record to this `file`")
 	flags.DurationVar(&part.Linger, "linger", 90*time.Second, "how long after the load the nodes stay up for other machines' checks")
+	flags.BoolVar(&options.Direct, "direct", false, "use the real links with no proxy; it needs root, nft and a machine for each node")
 	require(cmd, "place", "start", "record")
 	optionFlags(cmd, &options)
 	return cmd

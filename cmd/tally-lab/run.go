@@ -52,6 +52,7 @@ func runCommand() *cobra.Command {
 	}
 	reportFlag(cmd, &reportFile)
 	optionFlags(cmd, &options)
+	cmd.Flags().IntVar(&options.VoterCores, "voter-cores", 0, "set this many processors apart for each voter, and others for the learners")
 	return cmd
 }
 

@@ -43,6 +43,11 @@ type Config struct {
 	// Archive is where nodes put old segments if the scenario has retention. It may be empty.
 	Archive    string
 	NoFastPath bool
+	// Direct leaves the links to the real network; see [Layout.CheckDirect].
+	Direct     bool
+	Processors Processors
+	// LearnersInMemory keeps the learners' files off the disk that the voters use.
+	LearnersInMemory bool
 	// Profiles is the folder for CPU profiles of the voters and the first learner, or empty.
 	Profiles string
 	// Crashed is told of a node that ended by itself.
@@ -76,7 +81,7 @@ func Start(cfg Config) (*Cluster, error) {
 	if c.payer, err = loadUser(cfg.Site, payer); err != nil {
 		return c, err
 	}
-	if c.Network, err = network.For(cfg.Scenario); err != nil {
+	if c.Network, err = network.For(cfg.Scenario, ""); err != nil {
 		return c, err
 	}
 	c.admin.Dial = c.Network.DialOperator
@@ -98,6 +103,11 @@ func Start(cfg Config) (*Cluster, error) {
 	c.Voters, c.Learners = c.Nodes[:voters], c.Nodes[voters:]
 	copy(c.seats.Holders[:], c.Voters)
 	for _, node := range Local(c.Nodes) {
+		if c.Direct {
+			if err := c.Network.GoDirect(node.Host); err != nil {
+				return c, err
+			}
+		}
 		if err := node.launch(); err != nil {
 			return c, fmt.Errorf("start %s: %w", node.Name, err)
 		}

@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"strings"
 
 	"tally/internal/testing/lab/network"
 	"tally/internal/testing/lab/scenario"
@@ -48,6 +49,11 @@ type Layout struct {
 	Clients []int
 }
 
+const learnerPrefix = "learner-"
+
+// IsLearnerName reports whether a text starts with a learner's name.
+func IsLearnerName(text string) bool { return strings.HasPrefix(text, learnerPrefix) }
+
 // members lists a scenario's nodes: the three voters, then the spares, then the learners.
 func members(sc *scenario.Scenario) []Member {
 	var all []Member
@@ -67,7 +73,7 @@ func members(sc *scenario.Scenario) []Member {
 		}
 	}
 	for i := range sc.AllLearners() {
-		all = append(all, Member{Name: fmt.Sprintf("learner-%d", i+1), Role: Learner, Thin: i >= sc.Learners})
+		all = append(all, Member{Name: fmt.Sprint(learnerPrefix, i+1), Role: Learner, Thin: i >= sc.Learners})
 	}
 	return all
 }
@@ -136,4 +142,24 @@ func OnHosts(sc *scenario.Scenario, hosts []Host) (Layout, error) {
 		used[member.Machine]++
 	}
 	return layout, nil
+}
+
+// CheckDirect fails unless the nodes can do without proxies. A packet filter can then only cut whole machines off.
+func (l Layout) CheckDirect(sc *scenario.Scenario) error {
+	if n := sc.Network; len(n.RTT) > 0 || n.Jitter+n.LearnerRTT > 0 || n.LearnerMbit+n.ThinLearnerMbit > 0 {
+		return errors.New(`a direct run uses the real links alone, so leave "network" out of the scenario`)
+	}
+	for _, e := range sc.Events {
+		if e.Do == scenario.Slow || e.Do == scenario.Cut || e.Target.Kind == scenario.RegionMembers || e.Do == scenario.Isolate && !e.Target.OnLearners() {
+			return fmt.Errorf("%s: a direct run can disturb no links but by cutting learners off", e)
+		}
+	}
+	taken := map[int]bool{}
+	for _, member := range l.Members {
+		if taken[member.Machine] {
+			return fmt.Errorf("a direct run needs a machine for each node, and %s has none", member.Name)
+		}
+		taken[member.Machine] = true
+	}
+	return nil
 }

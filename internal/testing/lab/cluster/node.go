@@ -7,9 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -22,14 +20,6 @@ import (
 	"tally/internal/testing/lab/process"
 	"tally/internal/testing/lab/scenario"
 	"tally/internal/testing/lab/tracedisk"
-)
-
-// learnerNice makes learners yield to the voters and clients that they share a machine with,
-// which in a real cluster they would not share. A few cannot crowd anyone out, and on a
-// machine that is busy with other work they would only starve.
-const (
-	learnerNice = 10
-	fewLearners = 2
 )
 
 // Node is one voter or learner. Only a local one can be acted on.
@@ -73,6 +63,9 @@ func (n *Node) ToggleProfile() { n.service.Signal(syscall.SIGUSR1) }
 func (n *Node) launch() error {
 	c := n.cluster
 	n.dir = filepath.Join(c.Workspace.Dir, n.Name)
+	if n.Role == Learner && c.LearnersInMemory {
+		n.dir = filepath.Join(c.Workspace.MemoryDir, "nodes", n.Name)
+	}
 	if err := copyFolder(context.Background(), site.NodeDir(c.Site, n.Name), n.dir); err != nil {
 		return err
 	}
@@ -90,13 +83,7 @@ func (n *Node) launch() error {
 	if n.service.Args, err = n.arguments(); err != nil {
 		return err
 	}
-	if sharers := len(Local(c.Learners)); n.Role == Learner && sharers > fewLearners {
-		n.service.Nice = learnerNice
-		// Hundreds of runtimes that each think the whole machine theirs spend it on waking threads.
-		if threads := max(2, runtime.NumCPU()/sharers); threads < min(8, runtime.NumCPU()) {
-			n.service.Env = append(n.service.Env, "GOMAXPROCS="+strconv.Itoa(threads))
-		}
-	}
+	n.share(n.service)
 	return n.service.Release()
 }
 
@@ -112,7 +99,7 @@ func (n *Node) writeSettings() error {
 	if host, port, _ := net.SplitHostPort(n.Address); net.ParseIP(host) == nil && host != "localhost" {
 		settings.Listen = ":" + port // a machine's own name may stand for its loopback address
 	}
-	if !c.Network.HasPackets() {
+	if !c.Network.HasPackets() && !c.Direct {
 		if settings.Proxy, err = c.Network.Proxy(n.Host); err != nil {
 			return err
 		}

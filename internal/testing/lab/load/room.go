@@ -1,14 +1,11 @@
 package load
 
 import (
-	"os"
 	"runtime"
 	"runtime/metrics"
-	"sync"
 
 	"tally/internal/base/hugepage"
-
-	"github.com/prometheus/procfs"
+	"tally/internal/testing/lab/process"
 )
 
 const (
@@ -30,40 +27,13 @@ func (g *Generator) MakeRoom() {
 		weights += class.Weight
 	}
 	garbage := float64(len(g.commands))*(size/weights+garbagePerCommand) + g.sc.Reads.PerSecond*g.sc.Duration.D().Seconds()*garbagePerRead
-	room := int(min(uint64(garbage), maxRoom, freeMemory()/roomShare))
+	room := int(min(uint64(garbage), maxRoom, process.FreeMemory()/roomShare))
 	// The heap may grow by as much as is live, and the ballast counts as live though it is never touched.
 	// Past the room, the heap would grow into memory that is slow at first.
 	runtime.GC()
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
 	g.ballast = make([]byte, max(0, room*7/8-int(live[0].Value.Uint64())))
-	touch(hugepage.Make[byte](room))
+	process.Touch(hugepage.Make[byte](room))
 	runtime.GC()
-}
-
-// touch has the kernel provide memory now. On a VM, the first use of a page can take a millisecond.
-func touch(memory []byte) {
-	var threads sync.WaitGroup
-	page, shares := os.Getpagesize(), runtime.GOMAXPROCS(0)
-	for share := range shares {
-		threads.Go(func() {
-			for i := len(memory) * share / shares; i < len(memory)*(share+1)/shares; i += page {
-				memory[i] = 1
-			}
-		})
-	}
-	threads.Wait()
-}
-
-// freeMemory is zero if the kernel does not say.
-func freeMemory() uint64 {
-	proc, err := procfs.NewDefaultFS()
-	if err != nil {
-		return 0
-	}
-	memory, err := proc.Meminfo()
-	if err != nil || memory.MemAvailableBytes == nil {
-		return 0
-	}
-	return *memory.MemAvailableBytes
 }

@@ -38,6 +38,8 @@ type Host struct {
 	// These are set only with real packets.
 	namespace        *packet.Host
 	uplink, downlink *packet.Cap
+	// device is set only on a direct network, to the interface that the host has to itself.
+	device string
 }
 
 // Region is where the host is. It is empty for a learner, which is equally far from everyone.
@@ -48,10 +50,13 @@ func (h *Host) Region() scenario.Region {
 
 // BytesSent counts what a node has sent through this network, with the headers of real packets.
 func (h *Host) BytesSent() int64 {
-	if h.namespace == nil {
-		return h.sent.Load()
+	switch {
+	case h.namespace != nil:
+		return h.sent.Load() + h.namespace.BytesSent()
+	case h.device != "":
+		return h.sent.Load() + bytesSentOn(h.device)
 	}
-	return h.sent.Load() + h.namespace.BytesSent()
+	return h.sent.Load()
 }
 
 // Fault delays or drops the traffic on the directed links that it matches.
@@ -72,6 +77,7 @@ type Network struct {
 	spec     scenario.Network
 	clock    *clock
 	packets  *packets // nil if it relays streams
+	filter   *filter  // nil unless it is direct
 	lateness histogram
 	current  atomic.Pointer[conditions]
 	ctx      context.Context // ends at Close
@@ -93,13 +99,14 @@ func New(spec scenario.Network) (*Network, error) {
 	return n, nil
 }
 
-// For starts the kind of network that a scenario needs.
-func For(sc *scenario.Scenario) (*Network, error) {
+// For starts the kind of network that a scenario needs. With real packets, a congestion control
+// that is named replaces the one that the hosts' TCP would use.
+func For(sc *scenario.Scenario, congestion string) (*Network, error) {
 	n, err := New(sc.Network)
 	if err != nil || !sc.NeedsPackets() {
 		return n, err
 	}
-	if err := n.startPackets(sc); err != nil {
+	if err := n.startPackets(sc, congestion); err != nil {
 		n.Close()
 		return nil, err
 	}
@@ -153,6 +160,9 @@ func (n *Network) change(edit func([]*Fault) []*Fault) {
 	close(old.replaced)
 	if n.packets != nil {
 		n.packets.Changed()
+	}
+	if n.filter != nil {
+		n.filter.update(n)
 	}
 }
 

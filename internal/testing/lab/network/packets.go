@@ -38,11 +38,12 @@ func NodeAddress(n int, port uint16) string {
 	return netip.AddrPortFrom(packet.Address(n), port).String()
 }
 
-func (n *Network) startPackets(sc *scenario.Scenario) (err error) {
+func (n *Network) startPackets(sc *scenario.Scenario, congestion string) (err error) {
 	p := &packets{byIP: map[netip.Addr]*Host{}, voterCaps: map[[2]*Host]*packet.Cap{}}
 	p.workers = min(len(scenario.Regions)+(sc.AllLearners()+learnersPerWorker-1)/learnersPerWorker, max(runtime.NumCPU()/4, 1))
 	p.Network, err = packet.New(packet.Config{
-		Link: n.packetLink, MTU: n.spec.PacketSize(), Workers: p.workers, Seed: uint64(sc.Seed), Late: n.lateness.add,
+		Link: n.packetLink, MTU: n.spec.PacketSize(), Congestion: congestion,
+		Workers: p.workers, Seed: uint64(sc.Seed), Late: n.lateness.add,
 	})
 	if err != nil {
 		return err

@@ -25,6 +25,8 @@ type Config struct {
 	Link func(from, to netip.Addr) Link
 	// MTU is the largest IP packet.
 	MTU int
+	// Congestion, if set, is the congestion control of every TCP connection between hosts, whatever they ask for.
+	Congestion string
 	// Workers is how many threads carry packets.
 	Workers int
 	// Seed fixes each link's sequence of losses and of jitter.

@@ -45,11 +45,26 @@ func (h *Host) configure() error {
 			return fmt.Errorf("bring up an interface: %w", err)
 		}
 	}
-	address := unix.IfAddrmsg{Family: unix.AF_INET, Prefixlen: uint8(subnet.Bits()), Index: hostIndex}
+	address := unix.IfAddrmsg{Family: unix.AF_INET, Prefixlen: 32, Index: hostIndex}
 	if err := request(unix.RTM_NEWADDR, create, encode(address), attribute(unix.IFA_LOCAL, h.address.AsSlice())); err != nil {
 		return fmt.Errorf("add an address: %w", err)
 	}
+	if err := addRoute(h.network.config.Congestion); err != nil {
+		return fmt.Errorf("add a route with the congestion control %q: %w", h.network.config.Congestion, err)
+	}
 	return nil
+}
+
+func addRoute(congestion string) error {
+	var metrics []byte
+	if congestion != "" {
+		metrics = attribute(unix.RTA_METRICS, attribute(unix.RTAX_CC_ALGO, text(congestion)), attribute(unix.RTAX_LOCK, number(1<<unix.RTAX_CC_ALGO)))
+	}
+	route := unix.RtMsg{
+		Family: unix.AF_INET, Dst_len: uint8(subnet.Bits()), Table: unix.RT_TABLE_MAIN,
+		Protocol: unix.RTPROT_STATIC, Scope: unix.RT_SCOPE_LINK, Type: unix.RTN_UNICAST,
+	}
+	return request(unix.RTM_NEWROUTE, create, encode(route), attribute(unix.RTA_DST, subnet.Addr().AsSlice()), attribute(unix.RTA_OIF, number(hostIndex)), metrics)
 }
 
 func (h *Host) addVeth() error {

@@ -56,7 +56,8 @@ type Service struct {
 	Program string
 	Args    []string
 	Env     []string // on top of the lab's own
-	Nice    int
+	Nice    int      // on top of the lab's own
+	CPUs    []int    // the only processors that it may use, if any are listed
 	// Start starts each run; nil starts it here.
 	Start Starter
 	// Log is the file that the output of every run is appended to.
@@ -91,7 +92,8 @@ func (s *Service) Release() error {
 		return err
 	}
 	defer log.Close()
-	cmd := Command(context.Background(), s.Program, s.Args...)
+	argv := onProcessors(s.CPUs, append([]string{s.Program}, s.Args...))
+	cmd := Command(context.Background(), argv[0], argv[1:]...)
 	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), s.Env...), log, log
 	start := s.Start
 	if start == nil {
@@ -103,8 +105,8 @@ func (s *Service) Release() error {
 	c := &child{Process: cmd.Process, exited: make(chan struct{}), stopping: make(chan struct{})}
 	s.current = c
 	if s.Nice != 0 {
-		// The group covers the threads that exist already. It fails only if the lab is nicer still.
-		_ = syscall.Setpriority(syscall.PRIO_PGRP, c.Pid, s.Nice)
+		// The group covers the threads that exist already.
+		_ = syscall.Setpriority(syscall.PRIO_PGRP, c.Pid, ownNice()+s.Nice)
 	}
 	if s.pauses > 0 {
 		_ = c.Signal(syscall.SIGSTOP)

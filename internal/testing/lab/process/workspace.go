@@ -53,8 +53,7 @@ func NewWorkspace(parent string) (*Workspace, error) {
 
 // temporaryDisk avoids a temporary folder that is in memory, where syncs would be free.
 func temporaryDisk() string {
-	var stat unix.Statfs_t
-	if unix.Statfs(os.TempDir(), &stat) == nil && stat.Type == unix.TMPFS_MAGIC && unix.Access("/var/tmp", unix.W_OK) == nil {
+	if InMemory(os.TempDir()) && unix.Access("/var/tmp", unix.W_OK) == nil {
 		return "/var/tmp"
 	}
 	return os.TempDir()

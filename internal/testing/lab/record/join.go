@@ -50,6 +50,7 @@ func (t *Timing) add(other *Timing) {
 	t.Submitted, t.Saved = t.Submitted+other.Submitted, t.Saved+other.Saved
 	for region := range t.ByRegion {
 		t.ByRegion[region].Merge(other.ByRegion[region])
+		t.GapByRegion[region] = max(t.GapByRegion[region], other.GapByRegion[region])
 	}
 	t.SendLag.Merge(other.SendLag)
 	t.Slices = append(t.Slices, make([]Slice, max(0, len(other.Slices)-len(t.Slices)))...)

@@ -19,6 +19,8 @@ type Timing struct {
 	// SendLag is how late the generator handed commands to their clients. It is part of every latency.
 	SendLag Histogram `json:"send_lag"`
 	Slices  []Slice   `json:"slices"`
+	// GapByRegion is the longest that each region had commands waiting and no receipt.
+	GapByRegion [3]time.Duration `json:"gap_by_region"`
 }
 
 // Slice describes SliceWidth of a run.
@@ -50,7 +52,12 @@ func Time(commands []Command, warmup time.Duration) *Timing {
 			t.Slices[c.Ended/SliceWidth].Receipts++
 		}
 	}
-	t.findGaps(commands, end)
+	findGaps(commands, end, func(*Command) bool { return true }, t.addGap)
+	for region := range t.GapByRegion {
+		findGaps(commands, end, func(c *Command) bool { return int(c.Region) == region }, func(from, to time.Duration) {
+			t.GapByRegion[region] = max(t.GapByRegion[region], to-from)
+		})
+	}
 	return t
 }
 
@@ -64,7 +71,7 @@ func (c *Command) countLatency(h *Histogram) {
 
 // findGaps finds the stretches with commands waiting and no receipt. A command that was
 // given up waits until the next receipt: refusing everything at once is still an outage.
-func (t *Timing) findGaps(commands []Command, end time.Duration) {
+func findGaps(commands []Command, end time.Duration, counts func(*Command) bool, found func(from, to time.Duration)) {
 	type tick struct {
 		waiting int32 // change in the number of commands waiting
 		receipt bool
@@ -73,6 +80,9 @@ func (t *Timing) findGaps(commands []Command, end time.Duration) {
 	ticks := make([]tick, end/gapTick+1)
 	for i := range commands {
 		c := &commands[i]
+		if !counts(c) {
+			continue
+		}
 		ticks[c.Scheduled/gapTick].waiting++
 		last := &ticks[max(c.Ended, c.Scheduled)/gapTick]
 		last.waiting--
@@ -84,7 +94,7 @@ func (t *Timing) findGaps(commands []Command, end time.Duration) {
 	for i, tick := range ticks {
 		now := time.Duration(i) * gapTick
 		if began >= 0 && (tick.receipt || i == len(ticks)-1) {
-			t.addGap(began, now)
+			found(began, now)
 			began = -1
 		}
 		if waiting += tick.waiting; began < 0 && (waiting > 0 || tick.givenUp) {

@@ -42,9 +42,9 @@ func (s Spread) cells() string {
 }
 
 func (r *Report) printSpreads(text *strings.Builder) {
-	fmt.Fprintf(text, "\nms\tp50\tp99\tp99.9\tmax\nlatency\t%s\n", r.Latency.cells())
+	fmt.Fprintf(text, "\nms\tp50\tp99\tp99.9\tmax\tgap\nlatency\t%s\t%.1f\n", r.Latency.cells(), r.LongestGap)
 	for _, region := range slices.Sorted(maps.Keys(r.LatencyByRegion)) {
-		fmt.Fprintf(text, "  in %s\t%s\n", region, r.LatencyByRegion[region].cells())
+		fmt.Fprintf(text, "  in %s\t%s\t%.1f\n", region, r.LatencyByRegion[region].cells(), r.LongestGapByRegion[region])
 	}
 	fmt.Fprintf(text, "  the lab's send lag\t%s\nstaleness\t%s\nreads\t%s\n", r.SendLag.cells(), r.Staleness.cells(), r.ReadLatency.cells())
 }

@@ -40,12 +40,14 @@ type Report struct {
 
 // Commands holds the figures that come from the commands' times alone.
 type Commands struct {
-	Submitted       int64             `json:"submitted"`
-	Saved           int64             `json:"saved"`
-	SavedPerSecond  float64           `json:"saved_per_second"`
-	Latency         Spread            `json:"latency_ms"`
-	LatencyByRegion map[string]Spread `json:"latency_ms_by_region"`
-	LongestGap      float64           `json:"longest_gap_ms"`
+	Submitted int64 `json:"submitted"`
+	Saved     int64 `json:"saved"`
+	// SavedPerSecond counts only the receipts that came during the load.
+	SavedPerSecond     float64            `json:"saved_per_second"`
+	Latency            Spread             `json:"latency_ms"`
+	LatencyByRegion    map[string]Spread  `json:"latency_ms_by_region"`
+	LongestGap         float64            `json:"longest_gap_ms"`
+	LongestGapByRegion map[string]float64 `json:"longest_gap_ms_by_region"`
 	// SendLag is how late the lab's own generator was. It is included in every latency.
 	SendLag Spread `json:"send_lag_ms"`
 	// Seconds describes each second of the load in turn.
@@ -149,15 +151,16 @@ func (r *Report) Fail(promise, detail string) {
 func Summarise(sc *scenario.Scenario, timing *record.Timing) Commands {
 	c := Commands{
 		Submitted: timing.Submitted, Saved: timing.Saved,
-		SavedPerSecond:  float64(timing.Saved) / sc.Duration.D().Seconds(),
-		LatencyByRegion: map[string]Spread{},
-		LongestGap:      millis(timing.Between(0, timing.End()).Gap),
-		SendLag:         SpreadOf(timing.SendLag),
+		SavedPerSecond:  float64(timing.Between(0, sc.Duration.D()).Receipts) / sc.Duration.D().Seconds(),
+		LatencyByRegion: map[string]Spread{}, LongestGapByRegion: map[string]float64{},
+		LongestGap: Millis(timing.Between(0, timing.End()).Gap),
+		SendLag:    SpreadOf(timing.SendLag),
 	}
 	var everywhere record.Histogram
 	for i, region := range scenario.Regions {
 		everywhere.Merge(timing.ByRegion[i])
 		c.LatencyByRegion[string(region)] = SpreadOf(timing.ByRegion[i])
+		c.LongestGapByRegion[string(region)] = Millis(timing.GapByRegion[i])
 	}
 	c.Latency = SpreadOf(everywhere)
 	for at := time.Duration(0); at < sc.Duration.D(); at += time.Second {
@@ -177,16 +180,16 @@ func measure(event record.Event, timing *record.Timing, lags lags) Event {
 		recovered = lags.allCurrent(event.Learners, ended)
 	}
 	measured := Event{
-		Do: event.Do, Target: event.Target, Seats: event.Seats, At: millis(event.At), Delayed: millis(event.Delayed),
+		Do: event.Do, Target: event.Target, Seats: event.Seats, At: Millis(event.At), Delayed: Millis(event.Delayed),
 		Latency:  SpreadOf(timing.Between(from, from+eventWindow).Latency),
 		HeldFrom: event.HeldFrom, HeldTo: event.HeldTo, Index: event.Index,
 	}
 	until := max(from+eventWindow, ended)
 	if recovered != nil {
 		until = max(until, *recovered)
-		measured.RecoveredAfter = new(millis(max(0, *recovered-ended)))
+		measured.RecoveredAfter = new(Millis(max(0, *recovered-ended)))
 	}
-	measured.LongestGap = millis(timing.Between(from, until).Gap)
+	measured.LongestGap = Millis(timing.Between(from, until).Gap)
 	return measured
 }
 
@@ -194,14 +197,15 @@ func measure(event record.Event, timing *record.Timing, lags lags) Event {
 func SpreadOf(h record.Histogram) Spread {
 	at := func(q float64) *float64 {
 		if d, ok := h.Quantile(q); ok {
-			return new(millis(d))
+			return new(Millis(d))
 		}
 		return nil
 	}
 	return Spread{at(0.5), at(0.99), at(0.999), at(1)}
 }
 
-func millis(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
+// Millis is a time as a report gives it.
+func Millis(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
 
 func summariseLearners(all []Resources) (s LearnerResources) {
 	if len(all) == 0 {

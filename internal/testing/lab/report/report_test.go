@@ -52,7 +52,8 @@ func TestFigures(t *testing.T) {
 		got  *float64
 		want float64
 	}{
-		"saved per second":                  {&r.SavedPerSecond, 100},
+		"saved per second during the load":  {&r.SavedPerSecond, 99.95},
+		"longest gap in the second region":  {new(r.LongestGapByRegion["b"]), 80},
 		"median latency":                    {r.Latency.P50, 10},
 		"worst latency after the warm-up":   {r.Latency.Max, 30},
 		"longest gap":                       {&r.LongestGap, 80},

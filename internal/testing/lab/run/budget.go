@@ -2,12 +2,16 @@ package run
 
 import (
 	"context"
+	"math"
 	"os"
 	"runtime"
+	"slices"
 	"time"
 
 	"tally/internal/base/wait"
+	"tally/internal/storage/disk"
 	"tally/internal/testing/lab/cluster"
+	"tally/internal/testing/lab/process"
 	"tally/internal/testing/lab/scenario"
 )
 
@@ -21,42 +25,60 @@ func (m *machine) guard(ctx context.Context) {
 	}
 }
 
-// diskNeeded is the least that this machine's nodes will store if they keep up with the load.
-// A scenario that overloads the cluster stores less, so a high rate counts only up to a plausible one.
-func (m *machine) diskNeeded() uint64 {
-	const plausibleRate = 50_000
-	var commands, size, weights float64
-	eachStep(m.sc, func(perSecond float64, length time.Duration) {
-		commands += min(perSecond, plausibleRate) * length.Seconds()
-	})
-	for _, class := range m.sc.Load.SizeBytes {
-		size += class.Weight * float64(class.Min+class.Max) / 2
-		weights += class.Weight
+// makeRoom checks that the nodes' files will fit, and says whether the learners' go to memory. A crowd of
+// learners on the voters' disk would slow the voters' syncs, which on machines of their own they cannot.
+func (m *machine) makeRoom() (learnersInMemory bool, err error) {
+	const plausibleRate = 50_000 // a scenario that overloads the cluster stores less than it offers
+	rest, learners := m.storage(plausibleRate)
+	copied := slices.ContainsFunc(m.sc.Events, func(e scenario.Event) bool { return e.Name != "" && e.Target.OnLearners() })
+	space, err := disk.OS{}.Space(m.workspace.MemoryDir)
+	if err != nil {
+		return false, err
 	}
-	log := uint64(commands * size / weights)
-	kept, needed := log, uint64(0)
+	mostRest, mostLearners := m.storage(math.Inf(1))
+	learnersInMemory = rest > 0 && m.layout.Crowded(m.place) && !copied && mostLearners < min(process.FreeMemory(), space.Free)/3
+	if learnersInMemory {
+		learners = 0
+	}
+	if err := m.workspace.CheckRoom(rest + learners); err != nil {
+		return false, err
+	}
+	if m.layout.Machines > 1 {
+		return learnersInMemory, nil
+	}
+	return learnersInMemory, process.WarmMemory(mostRest + mostLearners)
+}
+
+// storage is what this machine's nodes will store if they keep up with the load, up to a rate.
+func (m *machine) storage(highestRate float64) (rest, learners uint64) {
+	log := uint64(m.sc.BytesOffered(highestRate))
+	kept := log
 	if m.sc.Retain > 0 {
 		kept = min(log, uint64(m.sc.Retain))
 	}
 	for _, member := range m.layout.Members {
-		if member.Machine == m.place && !member.Thin {
-			needed += kept
+		switch {
+		case member.Machine != m.place || member.Thin:
+		case member.Role == cluster.Learner:
+			learners += kept
+		default:
+			rest += kept
 		}
 	}
-	if m.Archive == "" && needed > 0 {
-		needed += log - kept
+	if m.Archive == "" && rest+learners > 0 {
+		rest += log - kept
 	}
-	return needed
+	return rest, learners
 }
 
-func eachStep(sc *scenario.Scenario, visit func(perSecond float64, length time.Duration)) {
-	for i, step := range sc.Load.Rate {
-		end := sc.Duration
-		if i+1 < len(sc.Load.Rate) {
-			end = min(end, sc.Load.Rate[i+1].At)
-		}
-		visit(step.PerSecond, max(end-step.At, 0).D())
+func (m *machine) inMemory() []cluster.Role {
+	switch {
+	case process.InMemory(m.workspace.Dir):
+		return []cluster.Role{cluster.Learner, cluster.Voter}
+	case m.cluster.LearnersInMemory:
+		return []cluster.Role{cluster.Learner}
 	}
+	return nil
 }
 
 // limitThreads keeps the lab's own runtime to the threads that the load needs. With many more, the
@@ -66,7 +88,7 @@ func (m *machine) limitThreads() (restore func()) {
 		return func() {}
 	}
 	var peak float64
-	eachStep(m.sc, func(perSecond float64, _ time.Duration) { peak = max(peak, perSecond) })
+	m.sc.EachStep(func(perSecond float64, _ time.Duration) { peak = max(peak, perSecond) })
 	needed := 10 + int((peak+m.sc.Reads.PerSecond)/16_000) + m.sc.Load.Clients/500 + len(cluster.Local(m.cluster.Learners))/50
 	needed += m.sc.Load.Burst.Size / 1000
 	runtime.GOMAXPROCS(min(needed, runtime.GOMAXPROCS(0)) + m.cluster.Network.Threads())

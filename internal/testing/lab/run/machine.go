@@ -39,6 +39,8 @@ type machine struct {
 	place  int
 	site   string    // empty until the machine has made one
 	start  time.Time // zero if the load starts as soon as it can
+	// clockOffset is how far this machine's clock is ahead of the first voter's. It is part of start.
+	clockOffset time.Duration
 
 	workspace *process.Workspace
 	cluster   *cluster.Cluster
@@ -63,8 +65,14 @@ func (m *machine) say(format string, args ...any) {
 }
 
 func (m *machine) startCluster(ctx context.Context) error {
-	if err := m.workspace.CheckRoom(m.diskNeeded()); err != nil {
+	learnersInMemory, err := m.makeRoom()
+	if err != nil {
 		return err
+	}
+	if m.layout.Machines > 1 {
+		if err := m.answerEchoes(ctx); err != nil {
+			return err
+		}
 	}
 	program, err := m.findTally(ctx)
 	if err != nil {
@@ -80,9 +88,14 @@ func (m *machine) startCluster(ctx context.Context) error {
 	if err := os.MkdirAll(logs, 0o700); err != nil {
 		return err
 	}
+	processors, err := cluster.SetApart(m.VoterCores, m.sc.AllLearners())
+	if err != nil {
+		return err
+	}
 	m.cluster, err = cluster.Start(cluster.Config{
 		Scenario: m.sc, Layout: m.layout, Machine: m.place, Site: m.site, Program: program, Workspace: m.workspace,
 		Logs: logs, Archive: m.Archive, NoFastPath: m.NoFastPath, Profiles: m.Profiles, Crashed: m.crashed,
+		Direct: m.Direct, Processors: processors, LearnersInMemory: learnersInMemory,
 	})
 	if err != nil {
 		return err
@@ -120,6 +133,11 @@ func (m *machine) play(ctx context.Context) (*Record, error) {
 	if err := workload.Connect(ctx); err != nil {
 		return nil, err
 	}
+	if m.layout.Machines > 1 {
+		if err := m.alignClock(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if err := workload.Fund(ctx); err != nil {
 		return nil, err
 	}
@@ -131,7 +149,10 @@ func (m *machine) play(ctx context.Context) (*Record, error) {
 	limit := 3*(m.sc.Duration+m.sc.Patience).D() + overtime
 	defer time.AfterFunc(limit, func() { m.abort(fmt.Errorf("the run is not over %s after its start", limit)) }).Stop()
 
-	own := &Record{Version: recordVersion, Scenario: digest(m.sc), Start: start, Machine: m.place, Machines: m.layout.Machines}
+	own := &Record{
+		Version: recordVersion, Scenario: digest(m.sc), Start: start, ClockOffset: m.clockOffset,
+		Machine: m.place, Machines: m.layout.Machines, InMemory: m.inMemory(),
+	}
 	if err := m.underLoad(ctx, workload, own); err != nil {
 		return nil, err
 	}
@@ -189,6 +210,12 @@ func (m *machine) underLoad(ctx context.Context, workload *load.Workload, own *R
 		}
 		return err
 	})
+	if m.layout.Machines > 1 {
+		group.Go(func() (err error) {
+			own.Probes, err = m.probe(ctx, own.Start)
+			return err
+		})
+	}
 	if m.Profiles != "" {
 		group.Go(func() error { return m.profile(ctx, own.Start) })
 	}

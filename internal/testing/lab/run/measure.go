@@ -22,7 +22,7 @@ const footprintSamples = 30
 // Measurements is what one machine saw its nodes, its network and itself use during the load.
 type Measurements struct {
 	Nodes map[string]NodeUse `json:"nodes"`
-	// Sent counts, by node, the bytes on the connections that this machine's end dialled.
+	// Sent counts, by node, the bytes that this machine saw it send and that no other machine counts.
 	Sent     map[string]int64 `json:"sent"`
 	Lab      report.Resources `json:"lab"`
 	Lateness network.Lateness `json:"lateness"`
@@ -82,7 +82,7 @@ func (m *machine) measure(ctx context.Context, start time.Time) Measurements {
 		}
 	}
 	for i, node := range m.cluster.Nodes {
-		if sent := node.Host.BytesSent() - sentBefore[i]; sent > 0 {
+		if sent := node.Host.BytesSent() - sentBefore[i]; sent > 0 && (node.IsLocal() || !m.Direct) {
 			result.Sent[node.Name] = sent
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tally/internal/base/atomicfile"
+	"tally/internal/testing/lab/cluster"
 	"tally/internal/testing/lab/record"
 	"tally/internal/testing/lab/scenario"
 )
@@ -30,6 +31,10 @@ type Record struct {
 	Start    time.Time `json:"start"`
 	Machine  int       `json:"machine"`
 	Machines int       `json:"machines"`
+	// ClockOffset is how far the machine's clock, and so Start, is ahead of the first voter's.
+	ClockOffset time.Duration  `json:"clock_offset"`
+	InMemory    []cluster.Role `json:"in_memory,omitempty"`
+	Probes      []Probed       `json:"probes,omitempty"`
 
 	Part     *record.Part   `json:"part"`
 	Events   []record.Event `json:"events"`

@@ -39,6 +39,10 @@ type Options struct {
 	Profiles string
 	// Archive replaces the run's own folder as the archive of a scenario with retention.
 	Archive string
+	// VoterCores sets that many processors apart for each voter, and others for the learners; zero shares them all.
+	VoterCores int
+	// Direct has the nodes of a run across machines use the real links with no proxy.
+	Direct bool
 	// Progress hears what the run is doing.
 	Progress io.Writer
 }
@@ -77,6 +81,11 @@ type Part struct {
 func Play(ctx context.Context, sc *scenario.Scenario, part Part, options Options) error {
 	if late := time.Since(part.Start); late > 0 {
 		return fmt.Errorf("the start time passed %s ago", late.Round(time.Second))
+	}
+	if options.Direct {
+		if err := part.Layout.CheckDirect(sc); err != nil {
+			return err
+		}
 	}
 	m := &machine{Options: options, sc: sc, layout: part.Layout, place: part.Machine, site: part.Site, start: part.Start}
 	return m.run(ctx, func(ctx context.Context, own *Record) (bool, error) {

@@ -28,6 +28,9 @@ type Report struct {
 	// Lateness and Lab are those of the machine on which each was worst.
 	Lateness network.Lateness `json:"network_lateness_ms"`
 	Lab      report.Resources `json:"lab"`
+	// InMemory lists the roles whose files were not on a disk.
+	InMemory []cluster.Role `json:"in_memory,omitempty"`
+	Probe    *Probe         `json:"probe,omitempty"`
 
 	retains bool
 }
@@ -41,7 +44,7 @@ func Judge(sc *scenario.Scenario, records []*Record) (*Report, error) {
 	r := &Report{Machines: records[0].Machines, Footprints: map[string][]Footprint{}, retains: sc.Retain > 0}
 	var parts []*record.Part
 	for _, own := range records {
-		parts = append(parts, own.Part)
+		parts, r.InMemory = append(parts, own.Part), append(r.InMemory, own.InMemory...)
 		if r.Leaders == nil {
 			r.Leaders = own.Leaders
 		}
@@ -51,6 +54,11 @@ func Judge(sc *scenario.Scenario, records []*Record) (*Report, error) {
 		if own.Lab.CPUSeconds >= r.Lab.CPUSeconds {
 			r.Lab = own.Lab
 		}
+	}
+	slices.Sort(r.InMemory)
+	r.InMemory = slices.Compact(r.InMemory)
+	if r.Machines > 1 {
+		r.Probe = gatherProbes(records)
 	}
 	r.Report = report.Build(sc, parts, mergeEvents(records), r.gatherUsage(records))
 	for _, own := range records {
@@ -74,7 +82,7 @@ func checkRecords(sc *scenario.Scenario, records []*Record) (missing []int, err 
 		switch {
 		case own.Scenario != ours || len(own.Events) != events:
 			return nil, fmt.Errorf("the record of place %d is from another scenario", own.Machine)
-		case own.Start.Sub(first.Start).Abs() > time.Second || own.Machines != first.Machines:
+		case (own.Start.Sub(first.Start)-own.ClockOffset+first.ClockOffset).Abs() > time.Second || own.Machines != first.Machines:
 			return nil, fmt.Errorf("the records of places %d and %d are from different runs", first.Machine, own.Machine)
 		case seen[own.Machine]:
 			return nil, fmt.Errorf("there are two records of place %d", own.Machine)
@@ -144,6 +152,12 @@ func (r *Report) Print(w io.Writer) error {
 	}
 	if n := len(r.Leaders); n > 0 {
 		fmt.Fprintf(&text, "Seat %s led at the end, after %d changes of term.\n", r.Leaders[n-1].Seat, r.Leaders[n-1].Term-r.Leaders[0].Term)
+	}
+	if len(r.InMemory) > 0 {
+		fmt.Fprintf(&text, "These kept their files in memory: %v.\n", r.InMemory)
+	}
+	if r.Probe != nil {
+		r.Probe.print(&text)
 	}
 	if r.retains {
 		r.printFootprints(&text)

@@ -6,6 +6,8 @@
 // carried out. The package does no I/O beyond reading the file.
 package scenario
 
+import "time"
+
 // Scenario is one run of the lab. Event and rate times count from the start of load.
 type Scenario struct {
 	Name        string   `json:"name"`
@@ -79,6 +81,30 @@ type Traffic struct {
 type RateStep struct {
 	At        Duration `json:"at"`
 	PerSecond float64  `json:"per_second"`
+}
+
+// EachStep visits the rates of the load in turn.
+func (s *Scenario) EachStep(visit func(perSecond float64, length time.Duration)) {
+	for i, step := range s.Load.Rate {
+		end := s.Duration
+		if i+1 < len(s.Load.Rate) {
+			end = min(end, s.Load.Rate[i+1].At)
+		}
+		visit(step.PerSecond, max(end-step.At, 0).D())
+	}
+}
+
+// BytesOffered is about the size of all the load's commands, counting no rate above highestRate.
+func (s *Scenario) BytesOffered(highestRate float64) float64 {
+	var commands, size, weights float64
+	s.EachStep(func(perSecond float64, length time.Duration) {
+		commands += min(perSecond, highestRate) * length.Seconds()
+	})
+	for _, class := range s.Load.SizeBytes {
+		size += class.Weight * float64(class.Min+class.Max) / 2
+		weights += class.Weight
+	}
+	return commands * size / weights
 }
 
 // Burst is Size extra commands, all at once, at each multiple of Every.

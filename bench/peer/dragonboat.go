@@ -1,0 +1,80 @@
+package peer
+
+import (
+	"context"
+	"io"
+
+	"github.com/lni/dragonboat/v4"
+	"github.com/lni/dragonboat/v4/config"
+	"github.com/lni/dragonboat/v4/logger"
+	"github.com/lni/dragonboat/v4/plugin/tan"
+	"github.com/lni/dragonboat/v4/statemachine"
+)
+
+const (
+	dragonboatNode = "dragonboat-node"
+	shard          = 1
+	replicaInA     = 1
+)
+
+// Dragonboat proposes each batch as one entry of one shard, on the Tan log, with no state machine.
+// The given program must serve Nodes.
+func Dragonboat(binary string) System { return &library{binary: binary, verb: dragonboatNode} }
+
+// noState is a state machine that does nothing.
+type noState struct{}
+
+func (noState) Update(statemachine.Entry) (statemachine.Result, error) {
+	return statemachine.Result{}, nil
+}
+func (noState) Lookup(any) (any, error) { return nil, nil }
+func (noState) Close() error            { return nil }
+func (noState) SaveSnapshot(io.Writer, statemachine.ISnapshotFileCollection, <-chan struct{}) error {
+	return errNoSnapshots
+}
+
+func (noState) RecoverFromSnapshot(io.Reader, []statemachine.SnapshotFile, <-chan struct{}) error {
+	return errNoSnapshots
+}
+
+type dragonboatLog struct {
+	host    *dragonboat.NodeHost
+	replica uint64
+}
+
+func (l *dragonboatLog) Append(batch []byte, _ *uint64) error {
+	leader, _, known, err := l.host.GetLeaderID(shard)
+	if err != nil || !known || leader != l.replica {
+		if len(batch) == 0 && known && l.replica == replicaInA {
+			_ = l.host.RequestLeaderTransfer(shard, replicaInA) // the caller asks again
+		}
+		return errLeaderElsewhere
+	}
+	if len(batch) == 0 {
+		batch = []byte{0} // an empty proposal is not applied
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), resendAfter)
+	defer cancel()
+	_, err = l.host.SyncPropose(ctx, l.host.GetNoOPSession(shard), batch)
+	return err
+}
+
+func openDragonboat(p place) (appendLog, error) {
+	for _, name := range []string{"raft", "rsm", "transport", "dragonboat", "logdb", "config", "tan", "settings"} {
+		logger.GetLogger(name).SetLevel(logger.ERROR)
+	}
+	members := map[uint64]string{}
+	for i, address := range p.members {
+		members[uint64(replicaInA+i)] = address
+	}
+	replica := uint64(replicaInA + p.node)
+	expert := config.GetDefaultExpertConfig()
+	expert.LogDBFactory = tan.Factory
+	host, err := dragonboat.NewNodeHost(config.NodeHostConfig{NodeHostDir: p.dir, RTTMillisecond: 30, RaftAddress: members[replica], Expert: expert})
+	if err != nil {
+		return nil, err
+	}
+	create := func(uint64, uint64) statemachine.IStateMachine { return noState{} }
+	timing := config.Config{ShardID: shard, ReplicaID: replica, ElectionRTT: 10, HeartbeatRTT: 1, CheckQuorum: true}
+	return &dragonboatLog{host, replica}, host.StartReplica(members, false, create, timing)
+}
