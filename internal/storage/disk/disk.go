@@ -16,6 +16,9 @@ import (
 // ErrLocked means that another process holds the lock.
 var ErrLocked = errors.New("locked by another process")
 
+// ErrReplaced means that a file in use was removed, replaced or cut short by somebody else.
+var ErrReplaced = errors.New("it was removed or replaced while the node was running")
+
 // FS is a file system. Errors wrap those of package io/fs, such as fs.ErrNotExist.
 type FS interface {
 	// OpenFile takes the os.O_* flags, except O_APPEND. New files are private to their owner.
@@ -46,6 +49,8 @@ type File interface {
 	Sync() error
 	Truncate(size int64) error
 	Size() (int64, error)
+	// Linked gives ErrReplaced if the name that the file was opened by no longer leads to it.
+	Linked() error
 	// WriteOut takes a range to the disk, so that a later Sync has less to do. It promises nothing, and may take an
 	// error from this File that a later Sync of it should report, so it is for one that was opened for the purpose.
 	WriteOut(offset, length int64)
@@ -63,9 +68,10 @@ type Info struct {
 	IsDir bool
 }
 
-// Space is a file system's room, in bytes.
+// Space is a file system's room.
 type Space struct {
-	Free, Total uint64
+	Free, Total             uint64 // in bytes
+	FreeInodes, TotalInodes uint64 // both zero if their number has no limit
 }
 
 // IsFull reports whether err means that the disk or a quota is full.
@@ -73,7 +79,11 @@ func IsFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
-// IsLost tells data that is gone from a passing problem, such as too many open files.
+// IsLost tells data that is gone from a problem that may pass, such as a read error or too many open files.
 func IsLost(err error) bool {
-	return errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
+	return errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist)
 }
+
+// IsUnreadable reports a read error of the device. The bytes may be sound, so it is no reason to delete anything,
+// but writing a verified copy over them can mend a bad sector.
+func IsUnreadable(err error) bool { return errors.Is(err, syscall.EIO) }

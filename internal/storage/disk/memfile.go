@@ -158,6 +158,15 @@ func (f *memFile) Size() (int64, error) {
 	return int64(len(f.node.cache)), f.usable("stat")
 }
 
+func (f *memFile) Linked() error {
+	f.fs.mu.Lock()
+	defer f.fs.mu.Unlock()
+	if f.fs.files[f.name] != f.node {
+		return pathError("check", f.name, ErrReplaced)
+	}
+	return nil
+}
+
 func (*memFile) WriteOut(_, _ int64) {}
 
 func (f *memFile) Evict(offset, length int64) {

@@ -97,7 +97,10 @@ func (OS) Space(dir string) (Space, error) {
 	if err := unix.Statfs(dir, &stat); err != nil {
 		return Space{}, &fs.PathError{Op: "statfs", Path: dir, Err: err}
 	}
-	return Space{Free: stat.Bavail * uint64(stat.Bsize), Total: stat.Blocks * uint64(stat.Bsize)}, nil
+	return Space{
+		Free: stat.Bavail * uint64(stat.Bsize), Total: stat.Blocks * uint64(stat.Bsize),
+		FreeInodes: stat.Ffree, TotalInodes: stat.Files,
+	}, nil
 }
 
 type osFile struct{ *os.File }
@@ -108,4 +111,16 @@ func (f osFile) Size() (int64, error) {
 		return 0, err
 	}
 	return info.Size(), nil
+}
+
+func (f osFile) Linked() error {
+	own, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	named, err := os.Stat(f.Name())
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) || err == nil && !os.SameFile(own, named) {
+		return &fs.PathError{Op: "check", Path: f.Name(), Err: ErrReplaced}
+	}
+	return err
 }

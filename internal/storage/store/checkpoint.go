@@ -166,10 +166,12 @@ func parseCheckpoint(data []byte) (checkpoint, error) {
 }
 
 // loadCheckpoint returns the newest intact checkpoint, if there is any.
-func (s *Store) loadCheckpoint() (newest checkpoint, found bool, err error) {
+func (s *Store) loadCheckpoint() (newest checkpoint, found bool, unreadable error) {
 	for i, name := range checkpointNames {
 		file, err := disk.ReadFile(s.options.FS, s.path(name))
-		if err != nil && !disk.IsLost(err) {
+		if disk.IsUnreadable(err) {
+			unreadable = err
+		} else if err != nil && !disk.IsLost(err) {
 			return newest, false, err
 		}
 		data, ok := unseal(wire.NewReader(file).Bytes())
@@ -184,5 +186,8 @@ func (s *Store) loadCheckpoint() (newest checkpoint, found bool, err error) {
 			newest, found, s.doubtful = c, true, 1-i
 		}
 	}
-	return newest, found, nil
+	if found {
+		return newest, true, nil
+	}
+	return newest, false, unreadable
 }

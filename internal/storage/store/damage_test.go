@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"tally/internal/storage/disk"
-	"tally/internal/testing/kit"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )
@@ -198,7 +198,7 @@ func TestDamageToATileAndItsBlockRaisesAnAlarm(t *testing.T) {
 		t.Fatalf("got %v, and alarms %v", err, o.Alarms.List())
 	}
 	// What the alarm says to do.
-	testkit.Must(t, errors.Join(s.Close(), s.removeCheckpoints()))
+	testkit.Must(t, errors.Join(s.Close(), disk.RemoveAll(fsys, s.tiles.dir)))
 	s = open(t, o)
 	h.fill(t, s)
 	h.check(t, s, 0)

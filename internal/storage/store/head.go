@@ -115,6 +115,9 @@ func (h *head) raise(synced Position) error {
 	if synced <= h.label.synced {
 		return nil
 	}
+	if err := h.file.Linked(); err != nil { // A new segment may have been made in a folder that took this one's place.
+		return err
+	}
 	h.label.synced = synced
 	_, err := h.file.WriteAt(h.label.sector(), 0)
 	return err

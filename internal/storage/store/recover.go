@@ -1,8 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"tally/internal/base/wire"
 	"tally/internal/storage/disk"
@@ -18,10 +20,16 @@ type recovery struct {
 	end        Position // of the records replayed
 	frontier   verify.Frontier
 	loss       error // the first sign that synced data is gone
+	reindexed  bool  // the index of a pruned log is built again
+	droppedIDs bool  // which gives up the ids from before its base
 }
 
+// errLookAgain ends a first reading that found data lost. A running node may have dropped what a read-only store
+// was reading, and a disk can give wrong bytes once, so only a second reading is believed.
+var errLookAgain = errors.New("the folder must be read again")
+
 // recover reads the folder, and changes it only once it has turned out to be this cluster's.
-func (s *Store) recover() (err error) {
+func (s *Store) recover(firstLook bool) (err error) {
 	if !s.options.ReadOnly {
 		if s.lock, err = Lock(s.options.FS, s.options.Dir); err != nil {
 			return err
@@ -29,16 +37,29 @@ func (s *Store) recover() (err error) {
 	}
 	if _, err := disk.ReadFile(s.options.FS, s.path(RestoringName)); err == nil {
 		return errors.New("a restore into it did not finish; run tally restore again")
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	r, err := s.survey()
 	if err != nil {
 		return err
 	}
 	s.openStreams(r)
-	if err := s.replay(r); err != nil {
+	if !s.options.ReadOnly {
+		err = s.planReindex(r)
+	}
+	if err == nil {
+		err = s.replay(r)
+	}
+	if err = cmp.Or(s.readError(), err); err != nil {
 		return err
 	}
-	if s.journal.found = s.journal.unheard; r.loss != nil {
+	if r.loss != nil && firstLook {
+		s.log.evict(max(r.journal, s.log.progress().start), s.log.progress().end)
+		return errLookAgain
+	}
+	s.journal.found = s.journal.unheard
+	if r.loss != nil {
 		s.journal.found |= noticeDamaged
 	}
 	if s.options.ReadOnly {
@@ -46,6 +67,15 @@ func (s *Store) recover() (err error) {
 		return nil
 	}
 	return s.settle(r)
+}
+
+// readError stops an Open that met a read error, since what it took for the end of the log may only have been that.
+func (s *Store) readError() error {
+	if err := cmp.Or(s.log.unreadable.Load(), s.tiles.unreadable.Load()); err != nil {
+		return fmt.Errorf("a read failed, so nothing was changed; start the node again, and if this lasts, "+
+			"move the folder away and start it on an empty one: %w", *err)
+	}
+	return nil
 }
 
 // survey reads the head and the checkpoint, and lists the segments.
@@ -78,22 +108,7 @@ func (s *Store) survey() (r *recovery, err error) {
 	} else if !labelled && !isNew {
 		r.loss = fmt.Errorf("the file %q is %w, so the log's length is unknown", headName, ErrDamaged)
 	}
-	if r.view.first() == 0 && !unbroken(r.tiles, r.checkpoint.tiles) && !s.options.ReadOnly {
-		// Both copies of a high tile may be gone, and the log stream can give them all again.
-		r.checkpoint, r.intact = checkpoint{view: emptyView()}, false
-	}
 	return r, checkCluster(s.options.Genesis, s.cluster, r.found.cluster)
-}
-
-// unbroken reports whether the files cover a stream from its start to end.
-func unbroken(files []extent, end Position) bool {
-	var covered Position
-	for _, f := range files {
-		if f.at == covered {
-			covered = f.end()
-		}
-	}
-	return covered >= end
 }
 
 // guessSegmentSize matters only if the head and both checkpoints are gone.
@@ -162,6 +177,7 @@ func (s *Store) replay(r *recovery) (err error) {
 			return err
 		}
 		s.replayJournal(kind, e, data)
+		next.lacksIDs = next.lacksIDs || r.droppedIDs
 		s.view.Store(&next)
 		return nil
 	})
@@ -216,27 +232,31 @@ func (s *Store) replayRecord(r *recovery, in *reader, v *view, kind recordKind, 
 	case kindIDs:
 		return v.addIDs(e.at, data)
 	case kindResults:
-		return s.replaceResults(v, data)
+		return s.replayResults(v, data)
 	case kindJournal, kindRelease, kindNotice, kindEntries, kindGap:
 		return nil
 	}
 	return fmt.Errorf("the record at byte %d is of the unknown kind %d", e.at, kind)
 }
 
-// replayBlock checks the block's entries against its certified root, since some may lie before the checkpoint.
 func (s *Store) replayBlock(r *recovery, in *reader, v *view, at Position, data []byte) error {
 	b, err := parseBlock(data)
 	if err != nil {
 		return err
 	}
-	c := b.ending.Certificate
-	if err := checkCluster(s.options.Genesis, s.cluster, c.Cluster); err != nil {
+	if err := checkCluster(s.options.Genesis, s.cluster, b.ending.Certificate.Cluster); err != nil {
 		return err
 	}
 	runs, err := in.runsOf(b)
 	if err != nil {
 		return err
 	}
+	return s.indexBlock(r, v, at, b, runs)
+}
+
+// indexBlock checks the block's entries against its certified root, since some may lie before the checkpoint.
+func (s *Store) indexBlock(r *recovery, v *view, at Position, b blockRecord, runs []verify.Run) error {
+	c := b.ending.Certificate
 	for i, run := range runs {
 		runs[i] = r.frontier.PushRun(run)
 	}
@@ -258,16 +278,22 @@ func (s *Store) replayBlock(r *recovery, in *reader, v *view, at Position, data 
 	if err := s.options.FS.MkdirAll(s.tiles.dir); err != nil {
 		return err
 	}
-	_, err = s.tiles.sync(s.tiles.progress().end)
+	_, err := s.tiles.sync(s.tiles.progress().end)
 	return err
 }
 
 // settle makes the folder hold, durably, just what was replayed. It needs no free space unless data was lost.
-func (s *Store) settle(r *recovery) error {
+func (s *Store) settle(r *recovery) (err error) {
 	fsys := s.options.FS
 	for _, dir := range []string{s.log.dir, s.tiles.dir} {
 		if err := fsys.MkdirAll(dir); err != nil {
 			return err
+		}
+	}
+	var keptIn string
+	if r.loss != nil {
+		if keptIn, err = s.setAside(r); err != nil {
+			return fmt.Errorf("%w, and setting the rest of the log aside failed: %w", r.loss, err)
 		}
 	}
 	if !r.intact { // Any that is left may describe bytes that are about to go.
@@ -286,7 +312,7 @@ func (s *Store) settle(r *recovery) error {
 	if r.loss != nil {
 		// The head goes on claiming the lost bytes until the notice is durable, so a crash cannot hide the loss.
 		s.announce(noticeDamaged)
-		s.repairs.reportLoss(s.options.Alarms, r.loss, s.Size())
+		s.reportLoss(r.loss, keptIn)
 	}
 	synced, err := s.log.sync(s.log.progress().end)
 	if err != nil {
@@ -297,13 +323,18 @@ func (s *Store) settle(r *recovery) error {
 		return err
 	}
 	// Writing the checkpoint again mends a damaged copy, and one that only the page cache holds.
-	if r.intact {
+	if r.intact && !r.reindexed {
 		if err := s.save(r.checkpoint, 0); err != nil && !errors.Is(err, ErrFull) {
 			return err
 		}
 	}
 	if r.loss != nil { // Or the next Open would meet the same damage.
 		return s.checkpoint()
+	}
+	if r.reindexed {
+		if err := s.checkpoint(); !errors.Is(err, ErrFull) {
+			return err
+		}
 	}
 	return nil
 }

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tally/internal/base/alarm"
 	"tally/verify"
 )
 
@@ -22,13 +21,16 @@ const (
 
 // repairs is the state of mending.
 type repairs struct {
-	mending  sync.Mutex  // one repair at a time
-	requests chan uint64 // tiles with a damaged entry
+	mending   sync.Mutex  // one repair at a time
+	requests  chan uint64 // tiles with a damaged entry
+	stretches chan pass   // entries whose file has gone
 
 	repaired, scrubbed atomic.Uint64
 }
 
-func (r *repairs) init() { r.requests = make(chan uint64, maxRequests) }
+func (r *repairs) init() {
+	r.requests, r.stretches = make(chan uint64, maxRequests), make(chan pass, maxRequests)
+}
 
 func (r *repairs) request(index uint64) {
 	select {
@@ -37,9 +39,12 @@ func (r *repairs) request(index uint64) {
 	}
 }
 
-func (*repairs) reportLoss(alarms *alarm.Board, loss error, size uint64) {
-	alarms.Raise("disk_lost_data", fmt.Sprintf("Synced data was lost, so the log was cut back to %d entries: %v.", size, loss),
-		"The node copies the rest from its peers by itself. Check the disk; this alarm stands until the node restarts.")
+func (s *Store) reportLoss(loss error, keptIn string) {
+	action := "The node copies the rest from its peers by itself. Check the disk; this alarm stands until the node restarts."
+	if keptIn != "" {
+		action += " What was cut off is in " + keptIn + "; delete that once the node has caught up."
+	}
+	s.options.Alarms.Raise("disk_lost_data", fmt.Sprintf("Synced data was lost, so the log was cut back to %d entries: %v.", s.Size(), loss), action)
 }
 
 // copies lists where to ask for entries, in order. Peers may have dropped what the archive holds.
@@ -72,7 +77,7 @@ func (s *Store) mendTile(v *view, level int, n uint64, c *child) (data []byte, e
 	if err != nil {
 		return nil, fmt.Errorf("the index of the entries from %d on, and what it can be rebuilt from, are %w: %w", n<<((level+1)*tileHeight), ErrDamaged, err)
 	}
-	s.options.Alarms.Clear("index_damaged")
+	s.options.Alarms.Clear(alarmIndexDamaged)
 	_ = s.patch(s.tiles, c.bytes.at, data) // The reader has its answer, and the scrub tries again.
 	return data, nil
 }

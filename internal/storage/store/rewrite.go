@@ -86,8 +86,9 @@ func (s *Store) ReplaceResults(first uint64, results [][]byte) error {
 	var w wire.Writer
 	w.U64(first)
 	w = appendResults(w, results)
+	results = readResults(wire.NewReader(w[8:])) // So that the index does not point into the caller's memory.
 	return s.change(func(next *view) error {
-		if err := s.replaceResults(next, w); err != nil {
+		if err := s.replaceResults(next, first, results); err != nil {
 			return err
 		}
 		s.log.appendRecord(kindResults, w)
@@ -95,12 +96,19 @@ func (s *Store) ReplaceResults(first uint64, results [][]byte) error {
 	})
 }
 
-func (s *Store) replaceResults(v *view, data []byte) error {
+// replayResults passes over results before the base, which a rebuild of the index can meet.
+func (s *Store) replayResults(v *view, data []byte) error {
 	r := wire.NewReader(data)
 	from, results := r.U64(), readResults(r)
+	dropped := max(from, v.first()) - from
+	if err := r.Done(); err != nil || dropped >= uint64(len(results)) {
+		return err
+	}
+	return s.replaceResults(v, from+dropped, results[dropped:])
+}
+
+func (s *Store) replaceResults(v *view, from uint64, results [][]byte) error {
 	switch {
-	case r.Done() != nil:
-		return r.Err()
 	case from < v.first():
 		return v.pruned()
 	case from > v.size || uint64(len(results)) > v.size-from:

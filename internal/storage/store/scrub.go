@@ -15,6 +15,8 @@ const (
 	retryDelay = time.Second
 )
 
+const alarmIndexDamaged = "index_damaged"
+
 // pass is one scrub of the entries that there were when it began.
 type pass struct {
 	next, end uint64
@@ -40,6 +42,8 @@ func (s *Store) keepIntact(p pass) {
 			if s.reportRepair(s.mendEntries(n)) != nil {
 				s.pause(retryDelay, nil)
 			}
+		case stretch := <-s.repairs.stretches:
+			s.mendStretch(stretch)
 		case <-timer.C:
 			if resting {
 				p = s.newPass()
@@ -51,6 +55,18 @@ func (s *Store) keepIntact(p pass) {
 				timer.Reset(time.Duration(bytes) * time.Second / scrubRate)
 			}
 		}
+	}
+}
+
+// mendStretch does not wait for the scrub's pace. It leaves the rest to the queue of requests if a repair fails.
+func (s *Store) mendStretch(p pass) {
+	var err error
+	for n := p.next / tileWidth; n*tileWidth < p.end && s.ctx.Err() == nil; n++ {
+		if err != nil {
+			s.repairs.request(n * tileWidth)
+			continue
+		}
+		err = s.reportRepair(s.mendEntries(n))
 	}
 }
 
@@ -66,8 +82,8 @@ func (s *Store) reportRepair(err error) error {
 
 func (s *Store) reportIndex(err error) error {
 	if errors.Is(err, ErrDamaged) {
-		s.options.Alarms.Raise("index_damaged", err.Error(), "If this lasts while peers can be reached, stop the node, delete the two checkpoint "+
-			"files in its data folder, and start it. It rebuilds the index, and copies what it lacks from its peers.")
+		s.options.Alarms.Raise(alarmIndexDamaged, err.Error(), "If this lasts while peers can be reached, stop the node, delete the folder "+
+			"index in its data folder, and start it. It rebuilds the index, and copies what it lacks from its peers.")
 	}
 	return err
 }

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"tally/internal/storage/disk"
 )
@@ -26,11 +27,38 @@ type segments struct {
 	length Position
 
 	filesMu sync.Mutex
-	files   map[Position]disk.File // open for writing, by first position
+	files   map[Position]*segment // open for writing, by first position
+
+	unreadable atomic.Pointer[error] // the first read error of the device
+}
+
+// segment is a file that is open for writing.
+type segment struct {
+	disk.File
+	name   string
+	length atomic.Int64 // the least that it must have
+}
+
+// checkLength notices that the file was overwritten in place, as by a copy of an older one.
+func (f *segment) checkLength() error {
+	want := f.length.Load()
+	length, err := f.Size()
+	if err == nil && length < want {
+		return fmt.Errorf("%s: %w", f.name, disk.ErrReplaced)
+	}
+	return err
+}
+
+// sync fails unless the next start would find the bytes.
+func (f *segment) sync() error {
+	if err := f.Sync(); err != nil {
+		return err
+	}
+	return errors.Join(f.Linked(), f.checkLength())
 }
 
 func newSegments(fsys disk.FS, dir string, length Position) *segments {
-	return &segments{fs: fsys, dir: dir, length: length, files: map[Position]disk.File{}}
+	return &segments{fs: fsys, dir: dir, length: length, files: map[Position]*segment{}}
 }
 
 func (s *segments) name(start Position) string {
@@ -62,7 +90,7 @@ func listSegments(fsys disk.FS, dir string) ([]extent, error) {
 }
 
 // writable returns the file that holds at, with a durable name.
-func (s *segments) writable(at Position) (disk.File, error) {
+func (s *segments) writable(at Position) (*segment, error) {
 	start := at - at%s.length
 	s.filesMu.Lock()
 	f := s.files[start]
@@ -70,10 +98,16 @@ func (s *segments) writable(at Position) (disk.File, error) {
 	if f != nil {
 		return f, nil
 	}
-	f, err := s.create(start)
+	file, err := s.create(start)
 	if err != nil {
 		return nil, err
 	}
+	length, err := file.Size()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	f = &segment{File: file, name: s.name(start)}
+	f.length.Store(length)
 	s.filesMu.Lock()
 	defer s.filesMu.Unlock()
 	if other := s.files[start]; other != nil {
@@ -98,16 +132,24 @@ func (s *segments) create(start Position) (disk.File, error) {
 func (s *segments) write(at Position, data []byte) error {
 	f, err := s.writable(at)
 	if err == nil {
-		_, err = f.WriteAt(data, int64(at%s.length))
+		err = f.checkLength() // Afterwards the length would be right again, with a hole in it.
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	offset := int64(at % s.length)
+	if _, err := f.WriteAt(data, offset); err != nil {
+		return err
+	}
+	f.length.Store(max(f.length.Load(), offset+int64(len(data))))
+	return nil
 }
 
 func (s *segments) syncRange(from, to Position) error {
 	for start := from - from%s.length; start < to; start += s.length {
 		f, err := s.writable(start)
 		if err == nil {
-			err = f.Sync()
+			err = f.sync()
 		}
 		if err != nil {
 			return err
@@ -159,6 +201,7 @@ func (s *segments) truncate(existing []extent, end Position) error {
 		} else if e.end() > end {
 			f, err := s.writable(e.at)
 			if err == nil {
+				f.length.Store(int64(end - e.at))
 				err = f.Truncate(int64(end - e.at))
 			}
 			if err == nil {
@@ -224,7 +267,10 @@ func (r *segmentReader) read(p []byte, at Position) error {
 		if err == nil {
 			_, err = r.file.ReadAt(p[:n], int64(offset))
 		}
-		if disk.IsLost(err) {
+		if disk.IsUnreadable(err) {
+			r.segments.unreadable.CompareAndSwap(nil, new(err))
+		}
+		if disk.IsLost(err) || disk.IsUnreadable(err) {
 			return fmt.Errorf("%s at byte %d is %w: %v", r.segments.name(at-offset), offset, ErrDamaged, err.Error())
 		} else if err != nil {
 			return err

@@ -6,6 +6,7 @@
 //     crash otherwise leaves a prefix of the calls made, each whole or not at all;
 //   - every byte it returns has passed a checksum, and that the loss of synced data is told
 //     apart from a torn tail (see [Store.Damaged]);
+//   - it deletes nothing because of an error or damage, but stops or sets the bytes aside;
 //   - its memory and the work of Open do not grow with the log.
 //
 // Journal records, entry bytes and block records share one checksummed stream (log/), so one
@@ -122,16 +123,14 @@ type Store struct {
 
 // Open opens or makes the store in a folder. All that it then holds is durable.
 func Open(o Options) (*Store, error) {
-	s, err := openOnce(o)
-	if o.ReadOnly && err == nil && s.Damaged() {
-		// A running node may have dropped records between this reader's look at the checkpoint and at them.
-		_ = s.Close()
-		return openOnce(o)
+	s, err := openOnce(o, true)
+	if errors.Is(err, errLookAgain) {
+		return openOnce(o, false)
 	}
 	return s, err
 }
 
-func openOnce(o Options) (*Store, error) {
+func openOnce(o Options, firstLook bool) (*Store, error) {
 	o.FS = cmp.Or[disk.FS](o.FS, disk.OS{})
 	o.Alarms = cmp.Or(o.Alarms, alarm.NewBoard(slog.New(slog.DiscardHandler)))
 	o.SegmentSize = cmp.Or(o.SegmentSize, segmentSizeFor(o.Retain))
@@ -145,7 +144,7 @@ func openOnce(o Options) (*Store, error) {
 	s.repairs.init()
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.closed = sync.OnceValue(s.close)
-	if err := s.recover(); err != nil {
+	if err := s.recover(firstLook); err != nil {
 		s.cancel()
 		return nil, errors.Join(fmt.Errorf("data folder %s: %w", o.Dir, err), s.release())
 	}

@@ -266,6 +266,9 @@ func (f *failure) set(err error) error {
 		defer close(f.stopped)
 		if f.err = err; !errors.Is(err, ErrClosed) && !errors.Is(err, errReadOnly) {
 			f.err = fmt.Errorf("the disk failed, so this node writes no more; check the disk and restart the node: %w", err)
+			if errors.Is(err, disk.ErrReplaced) {
+				f.err = fmt.Errorf("the data folder has changed, so this node writes no more; restart the node: %w", err)
+			}
 			defer close(f.happened)
 		}
 	})

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"tally/internal/base/wait"
@@ -32,6 +31,7 @@ func (s *Store) startUpkeep() {
 	s.workers.Go(s.keepWritingOut)
 	s.workers.Go(s.keepDurable)
 	s.workers.Go(s.keepWatch)
+	s.workers.Go(s.keepGuard)
 	first := s.newPass() // What this run writes can wait for the next pass.
 	s.workers.Go(func() { s.keepIntact(first) })
 	if s.options.Retain > 0 {
@@ -117,45 +117,4 @@ func (s *Store) upkeep(sync bool) error {
 func (s *Store) checkpointDue(saved checkpoint, end Position) bool {
 	return saved.view == nil || saved.view.first() != s.First() || s.sweepDue(saved) ||
 		end-saved.label.synced >= checkpointBytes || s.Size()-saved.view.size >= checkpointEntries
-}
-
-// The operator is warned when less than a twentieth of the disk is free, or when it would be full within warningTime.
-const (
-	warningTime = 30 * time.Minute
-	trendWindow = time.Minute
-)
-
-// spaceWatch follows the free space, whoever uses it up.
-type spaceWatch struct {
-	since    time.Time
-	freeThen uint64
-	rate     float64 // bytes a second that went in the last window
-}
-
-func (w *spaceWatch) check(s *Store, upkeepErr error, now time.Time) {
-	const action = "Free space or enlarge the disk, or turn retention on with an archive."
-	alarms := s.options.Alarms
-	if errors.Is(upkeepErr, ErrFull) || s.log.progress().full {
-		alarms.Raise("disk_full", "The disk of "+s.options.Dir+" is full, so this node saves nothing.", action+" The node then carries on by itself.")
-	} else {
-		alarms.Clear("disk_full")
-	}
-	space, err := s.options.FS.Space(s.options.Dir)
-	if err != nil {
-		return
-	}
-	if elapsed := now.Sub(w.since); elapsed >= trendWindow {
-		w.rate = (float64(w.freeThen) - float64(space.Free)) / elapsed.Seconds()
-		w.since, w.freeThen = now, space.Free
-	}
-	detail := fmt.Sprintf("The disk of %s has %d MiB free of %d MiB", s.options.Dir, space.Free>>20, space.Total>>20)
-	switch {
-	case w.rate*warningTime.Seconds() > float64(space.Free):
-		left := time.Duration(float64(space.Free)/w.rate) * time.Second
-		alarms.Raise("disk_filling", fmt.Sprintf("%s, and at this rate is full in %v.", detail, left), action)
-	case space.Free < space.Total/20:
-		alarms.Raise("disk_filling", detail+".", action)
-	default:
-		alarms.Clear("disk_filling")
-	}
 }
