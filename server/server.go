@@ -35,6 +35,9 @@ type Config struct {
 
 // Run serves until ctx ends, then stops cleanly and returns nil.
 //
+// It leaves the program's threads and collector alone, and never waits for the logger. While it runs, a
+// closed standard error does not end the program.
+//
 // An error means that the node could not start, or that its disk failed a write. Exit then, and let a
 // supervisor start the program again: only a new start can tell what is really on the disk.
 func Run(ctx context.Context, c Config) error {

@@ -16,11 +16,12 @@ import (
 	"connectrpc.com/grpcreflect/v2"
 
 	"tally/internal/api/gate"
+	"tally/internal/api/health"
 )
 
 // Mount serves the services of rpc, and reflection on them, as gRPC, Connect and JSON.
 func Mount(mux *http.ServeMux, rpc *connect.Server) {
-	grpcreflect.Register(rpc)
+	grpcreflect.Register(rpc, grpcreflect.WithDescriptorResolver(health.Schemas{}))
 	text := connectproto.NewJSONCodec()
 	text.UnmarshalOptions.DiscardUnknown = false // a misspelt "amount" must not become zero
 	text.MarshalOptions.EmitDefaultValues = true // nor a balance or index of zero be left out

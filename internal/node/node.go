@@ -16,7 +16,10 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
+	"os/signal"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -26,6 +29,7 @@ import (
 	"tally/internal/api/admin"
 	"tally/internal/base/alarm"
 	"tally/internal/base/budget"
+	"tally/internal/base/logqueue"
 	"tally/internal/base/version"
 	"tally/internal/net/pki"
 	"tally/internal/net/tcp"
@@ -54,9 +58,12 @@ type Config struct {
 type node struct {
 	Config
 	config.Party
-	name    string
-	started time.Time
-	timed   timedVoter
+	name      string
+	started   time.Time
+	listening string
+	logs      *logqueue.Queue
+	liveness  liveness
+	timed     timedVoter
 
 	kept      keptTrust
 	budget    budget.Node
@@ -74,6 +81,13 @@ func (n *node) isVoter() bool { return n.Role == pki.Voter }
 
 // Run serves until ctx ends or a part fails.
 func Run(ctx context.Context, c Config) (err error) {
+	// Unless somebody asks for this signal, Go ends a process whose standard error has lost its reader.
+	brokenPipes := make(chan os.Signal, 1)
+	signal.Notify(brokenPipes, syscall.SIGPIPE)
+	defer signal.Stop(brokenPipes)
+	logger, logs := logqueue.Start(cmp.Or(c.Logger, slog.Default()))
+	defer logs.Close()
+	c.Logger = logger
 	n, err := load(c)
 	if err != nil {
 		return err
@@ -84,22 +98,17 @@ func Run(ctx context.Context, c Config) (err error) {
 		return fmt.Errorf(`%w; is this node running already? If the address is not one of this host's, set "listen"`, err)
 	}
 	defer listener.Close()
+	n.logs, n.listening = logs, listener.Addr().String()
 	defer func() { err = errors.Join(err, n.close()) }()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if n.isVoter() {
-		limitThreads()
-		go boundHeap(ctx, voterGCPercent)
-	} else {
-		go boundHeap(ctx, gcPercent)
-	}
 	if err := n.kept.recall(n.Settings.Data, n.Credentials); err != nil {
 		return err
 	}
 	if err := n.open(); err != nil {
 		return err
 	}
-	n.Logger.Info("started", "role", n.Role.String(), "address", n.Settings.Address, "cluster", n.Genesis.ID().String(),
+	n.Logger.Info("started", "role", n.Role.String(), "address", n.Settings.Address, "listening", n.listening, "cluster", n.Genesis.ID().String(),
 		"verified_index", n.replica.View().Size, "version", version.String())
 	return n.run(ctx, listener)
 }
@@ -123,13 +132,12 @@ func load(c Config) (*node, error) {
 	case c.Settings.Thin && id.Roles == pki.Voter:
 		return nil, errors.New(`a voter holds every attachment; only a learner can be "thin"`)
 	}
-	limits, err := budget.HostLimits()
+	limits, err := c.Settings.Limits()
 	if err != nil {
 		return nil, err
 	}
-	limits.Memory = cmp.Or(int64(c.Settings.Memory), limits.Memory)
 	party.Budget = budget.ForNode(limits)
-	c.Role, c.Logger = id.Roles, cmp.Or(c.Logger, slog.Default()).With("node", id.Name)
+	c.Role, c.Logger = id.Roles, c.Logger.With("node", id.Name)
 	c.FS = cmp.Or[disk.FS](c.FS, disk.NewShedding())
 	return &node{
 		Config: c, Party: party, name: id.Name, started: time.Now(),
@@ -154,6 +162,8 @@ func (n *node) run(ctx context.Context, listener net.Listener) error {
 	start("replica", n.replica.Run)
 	start("feed", n.feed.Run)
 	start("watch", n.watch)
+	go n.liveness.run(ctx, n.status)
+	go n.checkListening(ctx, listener.Addr())
 	if n.voter != nil {
 		start("voter", n.voter.Run)
 	}
@@ -194,7 +204,7 @@ func (n *node) serveSnapshot(conn *transport.Conn) {
 func (n *node) routes() http.Handler {
 	n.transport.Handle(transport.Snapshot, n.serveSnapshot)
 	n.transport.Handle(transport.Read, n.api.ServeReads)
-	operations := &admin.Service{Status: n.status, NotReady: n.notReady}
+	operations := &admin.Service{Status: n.status, NotReady: n.notReady, Stuck: n.liveness.stuck}
 	if n.voter != nil {
 		n.transport.Handle(transport.Peer, n.voter.ServePeer)
 		n.transport.Handle(transport.Submit, n.api.ServeSubmit)

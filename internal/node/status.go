@@ -13,8 +13,7 @@ const maxMemberships = 64
 
 // status gathers what every part says of itself.
 func (n *node) status() *tallyv1.NodeStatus {
-	view, stored, credential := n.replica.View(), n.store.Status(), n.Credentials.Status()
-	traffic, requests := n.transport.Status(), n.api.Status()
+	view, stored := n.replica.View(), n.store.Status()
 	s := &tallyv1.NodeStatus{
 		Name: n.name, Address: n.Settings.Address, Version: version.String(),
 		StartedMs: n.started.UnixMilli(), ClockMs: time.Now().UnixMilli(), NotReady: n.notReady(),
@@ -23,15 +22,8 @@ func (n *node) status() *tallyv1.NodeStatus {
 			FirstIndex: stored.First, LogBytes: stored.Bytes, DiskFreeBytes: stored.Space.Free, DiskTotalBytes: stored.Space.Total,
 			WrittenBytes: stored.Written, Repairs: stored.Repaired,
 		},
-		Credential: &tallyv1.CredentialStatus{
-			Serial: credential.Serial, ExpiresMs: credential.Expires.UnixMilli(), CaExpiresMs: credential.CAExpires.UnixMilli(), CaDigest: credential.CADigest,
-			LapsedConnections: uint32(traffic.Lapsed),
-		},
-		Traffic: &tallyv1.TrafficStatus{
-			Connections: uint32(traffic.Connections), BytesSent: traffic.BytesSent, BytesReceived: traffic.BytesReceived, RefusedConnections: traffic.Refused,
-			Reads: requests.Reads, RefusedCommands: requests.Refused,
-		},
 	}
+	n.addEdgeStatus(s)
 	for _, alarm := range n.alarms.List() {
 		s.Alarms = append(s.Alarms, &tallyv1.Alarm{Code: alarm.Code, Detail: alarm.Detail, Action: alarm.Action, SinceMs: alarm.Since.UnixMilli()})
 	}

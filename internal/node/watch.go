@@ -20,7 +20,8 @@ const (
 func (n *node) watch(ctx context.Context) error {
 	ticker := time.NewTicker(pki.ReloadInterval)
 	defer ticker.Stop()
-	for {
+	for refusals := (refusalLog{}); ; {
+		refusals.look(n.budget, n.Logger)
 		status := n.Credentials.Status()
 		status.Problem = errors.Join(status.Problem, n.kept.keep(n.Credentials))
 		checkCredential(n.alarms, n.name, status, time.Now())

@@ -11,6 +11,7 @@ import (
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
+	"tally/internal/api/health"
 	"tally/internal/net/pki"
 )
 
@@ -23,6 +24,8 @@ type Service struct {
 	Status func() *tallyv1.NodeStatus
 	// NotReady says why the node should get no traffic, or returns "".
 	NotReady func() string
+	// Stuck says which of the node's own work has stood still for too long, or returns "". It waits for nothing.
+	Stuck func() string
 	// Voter is nil on a learner.
 	Voter Voter
 }
@@ -33,17 +36,25 @@ type Voter interface {
 	Vouch(context.Context) error
 }
 
-// Register adds the admin service to rpc, and /metrics, /livez and /readyz to mux.
+// Register adds the admin and health services to rpc, and /metrics, /livez and /readyz to mux.
 func (s *Service) Register(rpc *connect.Server, mux *http.ServeMux) {
 	tallyv1connect.RegisterAdminServiceHandler(rpc, s)
 	mux.Handle("GET /metrics", Restrict(Watchers, metricsHandler(s.Status)))
-	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if reason := s.NotReady(); reason != "" {
-			http.Error(w, reason, http.StatusServiceUnavailable)
-			return
+	health.Service{NotReady: s.NotReady, Stuck: s.Stuck}.Register(rpc)
+	mux.Handle("GET /livez", probe("alive", s.Stuck))
+	mux.Handle("GET /readyz", probe("ready", s.Stuck, s.NotReady))
+}
+
+// probe answers with the first reason that a check gives, or else with the verdict.
+func probe(verdict string, checks ...func() string) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		for _, check := range checks {
+			if reason := check(); reason != "" {
+				http.Error(w, reason, http.StatusServiceUnavailable)
+				return
+			}
 		}
-		fmt.Fprintln(w, "ready")
+		fmt.Fprintln(w, verdict)
 	})
 }
 

@@ -65,6 +65,12 @@ func (m sink) resources(s *tallyv1.NodeStatus) {
 	m.counter("sent_bytes_total", "Bytes sent on all connections.", float64(traffic.GetBytesSent()))
 	m.counter("received_bytes_total", "Bytes received on all connections.", float64(traffic.GetBytesReceived()))
 	m.counter("refused_connections_total", "Incoming connections turned away.", float64(traffic.GetRefusedConnections()))
+	m.counter("dropped_log_lines_total", "Log lines lost because their reader stalled.", float64(traffic.GetDroppedLogLines()))
+	for _, budget := range traffic.GetBudgets() {
+		m.gauge("budget_size", "What callers may hold together.", float64(budget.GetSize()), "of", budget.GetName())
+		m.gauge("budget_used", "What callers hold.", float64(budget.GetUsed()), "of", budget.GetName())
+		m.counter("budget_refusals_total", "Times that a caller asked for more than its share.", float64(budget.GetRefusals()), "of", budget.GetName())
+	}
 }
 
 func (m sink) voter(v *tallyv1.VoterStatus) {

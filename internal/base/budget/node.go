@@ -60,6 +60,11 @@ type Node struct {
 	Reads *Pool
 }
 
+// Statuses describes the pools that callers share.
+func (n Node) Statuses() []Status {
+	return []Status{n.Bytes.Status(), n.Descriptors.Status(), n.Tails.Status(), n.Reads.Status()}
+}
+
 // ForNode sizes a node's pools.
 func ForNode(limits Limits) Node {
 	own := min(max(limits.Descriptors/ownPart, minOwn), maxOwn, limits.Descriptors*3/4)

@@ -30,10 +30,11 @@ type Pool struct {
 	unit string
 	size int64
 
-	mu      sync.Mutex
-	held    map[string]int64
-	used    int64
-	refused uint64
+	mu          sync.Mutex
+	held        map[string]int64
+	used        int64
+	refused     uint64
+	lastRefused string
 }
 
 // NewPool returns a pool of size units. The unit is plural, as refusals print it: "tails".
@@ -59,6 +60,7 @@ func (p *Pool) Charge(name string, n int64) error {
 	held := p.held[name]
 	if !p.fits(held+n, p.size-p.used-n) {
 		p.refused++
+		p.lastRefused = name
 		return &refusal{name: name, unit: p.unit, held: held, asked: n, free: p.size - p.used, size: p.size}
 	}
 	p.held[name] = held + n
@@ -95,9 +97,11 @@ func (p *Pool) Release(name string, n int64) {
 
 // Status describes a pool at one moment.
 type Status struct {
-	Size, Used int64
-	Refused    uint64 // charges, since the pool was made
-	Biggest    string // the name that holds most, if any
+	Unit        string
+	Size, Used  int64
+	Refused     uint64 // charges, since the pool was made
+	Biggest     string // the name that holds most, if any
+	LastRefused string
 }
 
 // Status describes the pool now.
@@ -107,7 +111,7 @@ func (p *Pool) Status() Status {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	status := Status{Size: p.size, Used: p.used, Refused: p.refused}
+	status := Status{Unit: p.unit, Size: p.size, Used: p.used, Refused: p.refused, LastRefused: p.lastRefused}
 	for name, held := range p.held {
 		if held > p.held[status.Biggest] {
 			status.Biggest = name

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -12,7 +13,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tally/internal/base/budget"
-	"tally/internal/base/wait"
 	"tally/internal/base/wire"
 	"tally/internal/net/frame"
 )
@@ -42,7 +42,7 @@ type server struct {
 	quick         Quick
 	unary         map[string]bool
 	out           *outbox
-	handlers      *wait.Crew
+	handlers      sync.WaitGroup
 	calls         atomic.Int32 // in progress
 }
 
@@ -50,7 +50,7 @@ type server struct {
 // The handlers' contexts derive from ctx. Calls and unsent answers are charged to its [budget.Tab], if it has one.
 func Serve(ctx context.Context, conn net.Conn, rpc *connect.Server, quick Quick) {
 	ctx, cancel := context.WithCancel(ctx)
-	s := &server{ctx: ctx, rpc: rpc, quick: quick, unary: map[string]bool{}, out: newOutbox(conn), handlers: wait.NewCrew(ctx)}
+	s := &server{ctx: ctx, rpc: rpc, quick: quick, unary: map[string]bool{}, out: newOutbox(conn)}
 	s.quickCtx, s.out.tab = context.WithValue(ctx, quickKey{}, true), budget.TabFrom(ctx)
 	for spec := range rpc.Specs() {
 		s.unary[spec.Procedure] = spec.StreamType == connect.StreamTypeUnary

@@ -3,6 +3,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -44,6 +45,8 @@ type Access struct {
 	Proxy      string `json:"proxy,omitempty"` // socks5://host:port, for every outgoing connection
 }
 
+const minMemory Size = 256 << 20
+
 // Node is the settings of a voter or learner.
 type Node struct {
 	Access
@@ -69,6 +72,13 @@ func (n Node) Local() string {
 		return net.JoinHostPort("127.0.0.1", port)
 	}
 	return n.Listen
+}
+
+// Limits is what the node's process may use.
+func (n Node) Limits() (budget.Limits, error) {
+	limits, err := budget.HostLimits()
+	limits.Memory = cmp.Or(int64(n.Memory), limits.Memory)
+	return limits, err
 }
 
 // Connection is a user's saved settings.
@@ -137,6 +147,9 @@ func (n Node) Check() error {
 	err := errors.Join(n.check(), required("data", n.Data), checkAddresses("address", n.Address), checkAddresses("peers", n.Peers...))
 	if n.FanOut < 0 || n.FanOut > 64 {
 		err = errors.Join(err, errors.New(`"fan_out" must be from 1 to 64, or left out`))
+	}
+	if n.Memory > 0 && n.Memory < minMemory {
+		err = errors.Join(err, fmt.Errorf(`"memory" must be at least %s, or left out`, minMemory))
 	}
 	if n.Retain > 0 && n.Archive == "" {
 		err = errors.Join(err, errors.New(`"retain" needs "archive": a node deletes only what the archive holds`))

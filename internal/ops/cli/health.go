@@ -35,7 +35,7 @@ func (a *app) healthCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&check.node, "config", "", "a node's folder: check that node, with its own credential")
-	command.Flags().BoolVar(&check.live, "live", false, "only check that the process answers")
+	command.Flags().BoolVar(&check.live, "live", false, "only check that the node's own work is not stuck")
 	command.Flags().BoolVar(&check.wait, "wait", false, "keep checking, up to --timeout")
 	return command
 }

@@ -4,10 +4,14 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"tally/internal/base/logqueue"
+	"tally/internal/base/tuning"
 	"tally/internal/net/pki"
 	"tally/internal/node"
 	"tally/internal/node/config"
@@ -74,6 +78,7 @@ func settingFlags(role pki.Roles, s *config.Node) *pflag.FlagSet {
 	flags.StringSliceVar(&s.Peers, "peer", s.Peers, "HOST:PORT of a node to ask first")
 	flags.StringVar(&s.Archive, "archive", s.Archive, "a folder or s3://BUCKET/PREFIX that keeps the whole log")
 	flags.Var(&s.Retain, "retain", "keep about this much log, such as 500GiB, and leave the rest to the archive (default: keep all)")
+	flags.Var(&s.Memory, "memory", "how much memory the node may use, such as 4GiB (default: its cgroup's limit, or the host's memory)")
 	if role == pki.Learner {
 		flags.BoolVar(&s.Thin, "thin", s.Thin, "leave attachments out, and fetch them when asked")
 		flags.IntVar(&s.FanOut, "fan-out", s.FanOut, "the most full learners that this one feeds (default: by its number of cores)")
@@ -105,6 +110,14 @@ func (a *app) runNode(ctx context.Context, role pki.Roles, settings config.Node,
 	if err := options.lab.apply(&c); err != nil {
 		return err
 	}
+	limits, err := settings.Limits()
+	if err != nil {
+		return err
+	}
+	tuning.Start(ctx, role == pki.Voter, limits.Memory)
+	// The node's last error must not keep it from exiting, and so from being restarted.
+	signal.Ignore(syscall.SIGPIPE)
+	a.stderr = logqueue.Impatient(a.stderr)
 	return node.Run(ctx, c)
 }
 

@@ -108,8 +108,13 @@ type TrafficStatus struct {
 	RefusedConnections uint64                 `protobuf:"varint,4,opt,name=refused_connections,json=refusedConnections,proto3" json:"refused_connections,omitempty"`
 	Reads              uint64                 `protobuf:"varint,5,opt,name=reads,proto3" json:"reads,omitempty"`
 	RefusedCommands    uint64                 `protobuf:"varint,6,opt,name=refused_commands,json=refusedCommands,proto3" json:"refused_commands,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The address that the node has bound.
+	Listening string `protobuf:"bytes,7,opt,name=listening,proto3" json:"listening,omitempty"`
+	// Lines that were lost because the reader of its log stalled.
+	DroppedLogLines uint64    `protobuf:"varint,8,opt,name=dropped_log_lines,json=droppedLogLines,proto3" json:"dropped_log_lines,omitempty"`
+	Budgets         []*Budget `protobuf:"bytes,9,rep,name=budgets,proto3" json:"budgets,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TrafficStatus) Reset() {
@@ -184,6 +189,113 @@ func (x *TrafficStatus) GetRefusedCommands() uint64 {
 	return 0
 }
 
+func (x *TrafficStatus) GetListening() string {
+	if x != nil {
+		return x.Listening
+	}
+	return ""
+}
+
+func (x *TrafficStatus) GetDroppedLogLines() uint64 {
+	if x != nil {
+		return x.DroppedLogLines
+	}
+	return 0
+}
+
+func (x *TrafficStatus) GetBudgets() []*Budget {
+	if x != nil {
+		return x.Budgets
+	}
+	return nil
+}
+
+// Budget is a resource that a node shares among its callers by name.
+type Budget struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "bytes", "connections", "tails" or "reads".
+	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Size          int64  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Used          int64  `protobuf:"varint,3,opt,name=used,proto3" json:"used,omitempty"`
+	Refusals      uint64 `protobuf:"varint,4,opt,name=refusals,proto3" json:"refusals,omitempty"`
+	BiggestHolder string `protobuf:"bytes,5,opt,name=biggest_holder,json=biggestHolder,proto3" json:"biggest_holder,omitempty"`
+	LastRefused   string `protobuf:"bytes,6,opt,name=last_refused,json=lastRefused,proto3" json:"last_refused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Budget) Reset() {
+	*x = Budget{}
+	mi := &file_tally_v1_status_edge_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Budget) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Budget) ProtoMessage() {}
+
+func (x *Budget) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_status_edge_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Budget.ProtoReflect.Descriptor instead.
+func (*Budget) Descriptor() ([]byte, []int) {
+	return file_tally_v1_status_edge_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Budget) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Budget) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Budget) GetUsed() int64 {
+	if x != nil {
+		return x.Used
+	}
+	return 0
+}
+
+func (x *Budget) GetRefusals() uint64 {
+	if x != nil {
+		return x.Refusals
+	}
+	return 0
+}
+
+func (x *Budget) GetBiggestHolder() string {
+	if x != nil {
+		return x.BiggestHolder
+	}
+	return ""
+}
+
+func (x *Budget) GetLastRefused() string {
+	if x != nil {
+		return x.LastRefused
+	}
+	return ""
+}
+
 var File_tally_v1_status_edge_proto protoreflect.FileDescriptor
 
 const file_tally_v1_status_edge_proto_rawDesc = "" +
@@ -195,7 +307,7 @@ const file_tally_v1_status_edge_proto_rawDesc = "" +
 	"expires_ms\x18\x02 \x01(\x03R\texpiresMs\x12\"\n" +
 	"\rca_expires_ms\x18\x03 \x01(\x03R\vcaExpiresMs\x12\x1b\n" +
 	"\tca_digest\x18\x04 \x01(\tR\bcaDigest\x12-\n" +
-	"\x12lapsed_connections\x18\x05 \x01(\rR\x11lapsedConnections\"\xe9\x01\n" +
+	"\x12lapsed_connections\x18\x05 \x01(\rR\x11lapsedConnections\"\xdf\x02\n" +
 	"\rTrafficStatus\x12 \n" +
 	"\vconnections\x18\x01 \x01(\rR\vconnections\x12\x1d\n" +
 	"\n" +
@@ -203,7 +315,17 @@ const file_tally_v1_status_edge_proto_rawDesc = "" +
 	"\x0ebytes_received\x18\x03 \x01(\x04R\rbytesReceived\x12/\n" +
 	"\x13refused_connections\x18\x04 \x01(\x04R\x12refusedConnections\x12\x14\n" +
 	"\x05reads\x18\x05 \x01(\x04R\x05reads\x12)\n" +
-	"\x10refused_commands\x18\x06 \x01(\x04R\x0frefusedCommandsB Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
+	"\x10refused_commands\x18\x06 \x01(\x04R\x0frefusedCommands\x12\x1c\n" +
+	"\tlistening\x18\a \x01(\tR\tlistening\x12*\n" +
+	"\x11dropped_log_lines\x18\b \x01(\x04R\x0fdroppedLogLines\x12*\n" +
+	"\abudgets\x18\t \x03(\v2\x10.tally.v1.BudgetR\abudgets\"\xaa\x01\n" +
+	"\x06Budget\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x12\n" +
+	"\x04used\x18\x03 \x01(\x03R\x04used\x12\x1a\n" +
+	"\brefusals\x18\x04 \x01(\x04R\brefusals\x12%\n" +
+	"\x0ebiggest_holder\x18\x05 \x01(\tR\rbiggestHolder\x12!\n" +
+	"\flast_refused\x18\x06 \x01(\tR\vlastRefusedB Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
 
 var (
 	file_tally_v1_status_edge_proto_rawDescOnce sync.Once
@@ -217,17 +339,19 @@ func file_tally_v1_status_edge_proto_rawDescGZIP() []byte {
 	return file_tally_v1_status_edge_proto_rawDescData
 }
 
-var file_tally_v1_status_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_tally_v1_status_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_tally_v1_status_edge_proto_goTypes = []any{
 	(*CredentialStatus)(nil), // 0: tally.v1.CredentialStatus
 	(*TrafficStatus)(nil),    // 1: tally.v1.TrafficStatus
+	(*Budget)(nil),           // 2: tally.v1.Budget
 }
 var file_tally_v1_status_edge_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: tally.v1.TrafficStatus.budgets:type_name -> tally.v1.Budget
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_status_edge_proto_init() }
@@ -241,7 +365,7 @@ func file_tally_v1_status_edge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_status_edge_proto_rawDesc), len(file_tally_v1_status_edge_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

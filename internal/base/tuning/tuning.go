@@ -1,4 +1,5 @@
-package node
+// Package tuning sets the threads and the collector of a process that runs nothing but one node.
+package tuning
 
 import (
 	"context"
@@ -23,6 +24,22 @@ const (
 // A voter runs on voterThreads at most: it keeps about four busy at its highest rate,
 // and each idle one is woken for a moment's work, which costs more than the work.
 const voterThreads = 8
+
+// heapPercent of the process's memory is the collector's limit. The rest is for what it does not see.
+const heapPercent = 85
+
+// Start tunes the process until ctx ends. It leaves alone what GOMAXPROCS, GOGC or GOMEMLIMIT has set.
+func Start(ctx context.Context, voter bool, memory int64) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(memory / 100 * heapPercent)
+	}
+	if voter {
+		limitThreads()
+		go boundHeap(ctx, voterGCPercent)
+	} else {
+		go boundHeap(ctx, gcPercent)
+	}
+}
 
 // heap is in bytes.
 type heap struct {

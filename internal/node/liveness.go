@@ -1,0 +1,50 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/base/wait"
+)
+
+// stuckAfter is how long a node's own work may stand still before the node no longer counts as alive.
+// Waiting for other nodes never counts, since a restart would not end that.
+const stuckAfter = 30 * time.Second
+
+// liveness judges a node by its status, which it takes each second. Taking it passes through the lock
+// of every part, so a part that hangs with its lock held shows as a status that does not come.
+type liveness struct {
+	asked  atomic.Pointer[time.Time] // set while a status is being taken
+	latest atomic.Pointer[tallyv1.NodeStatus]
+}
+
+func (l *liveness) run(ctx context.Context, status func() *tallyv1.NodeStatus) {
+	for ; ctx.Err() == nil; wait.Sleep(ctx, time.Second) {
+		l.asked.Store(new(time.Now()))
+		l.latest.Store(status())
+		l.asked.Store(nil)
+	}
+}
+
+// stuck says what has stood still for too long, or returns "".
+func (l *liveness) stuck() string {
+	if asked := l.asked.Load(); asked != nil && time.Since(*asked) > stuckAfter {
+		return fmt.Sprintf("a part of this node has not answered for %v", time.Since(*asked).Round(time.Second))
+	}
+	status := l.latest.Load()
+	if sync := time.Duration(status.GetVoter().GetSyncMs()) * time.Millisecond; sync > stuckAfter {
+		return fmt.Sprintf("a sync of the disk takes %v", sync.Round(time.Second))
+	}
+	for _, alarm := range status.GetAlarms() {
+		if stuckAlarms[alarm.GetCode()] && status.GetClockMs()-alarm.GetSinceMs() > stuckAfter.Milliseconds() {
+			return alarm.GetDetail()
+		}
+	}
+	return ""
+}
+
+// stuckAlarms are raised while work of the node's own does not return.
+var stuckAlarms = map[string]bool{"machine_stuck": true}

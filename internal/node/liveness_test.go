@@ -1,0 +1,39 @@
+package node
+
+import (
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tally/internal/api/gen/tallyv1"
+)
+
+func TestLivenessFailsOnlyWhileTheNodesOwnWorkStandsStill(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var l liveness
+		statuses := make(chan *tallyv1.NodeStatus)
+		var running sync.WaitGroup
+		running.Go(func() { l.run(t.Context(), func() *tallyv1.NodeStatus { return <-statuses }) })
+		t.Cleanup(func() {
+			close(statuses)
+			running.Wait()
+		})
+		expect := func(want string) {
+			t.Helper()
+			synctest.Wait()
+			if got := l.stuck(); !strings.Contains(got, want) || want == "" && got != "" {
+				t.Errorf("got %q, want %q", got, want)
+			}
+		}
+		time.Sleep(stuckAfter + time.Second)
+		expect("has not answered")
+		statuses <- &tallyv1.NodeStatus{Voter: &tallyv1.VoterStatus{SyncMs: 40_000}}
+		expect("sync of the disk")
+		statuses <- &tallyv1.NodeStatus{ClockMs: 60_000, Alarms: []*tallyv1.Alarm{{Code: "machine_stuck", Detail: "Apply hangs"}}}
+		expect("Apply hangs")
+		statuses <- &tallyv1.NodeStatus{ClockMs: 60_000, NotReady: "no quorum", Alarms: []*tallyv1.Alarm{{Code: "no_quorum"}}}
+		expect("")
+	})
+}
