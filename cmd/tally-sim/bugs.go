@@ -43,17 +43,17 @@ var bugs = []bug{
 		{"verify/trust.go", "c, era := b.Certificate, t.Era()", "c, era := b.Certificate, t.Era()\n" +
 			"if c.Epoch > era.Membership.Epoch && b.First == t.Size() { return t, Verified{}, nil }"}}},
 	{"R9", "trust a disk without checking the mark", []edit{
-		{core + "standing.go", "case !last.contains(mark.Write):", "case false:"}}},
+		{core + "standing.go", "case last.contains(mark.Write):", "case slices.Contains(keys, mark.Key):"}}},
 	{"R9", "trust a disk that has no mark", []edit{
-		{core + "standing.go", "return Standing{Cause: CauseNoMark,", "return Standing{Key: keys[len(keys)-1],"}}},
+		{core + "standing.go", "s.Cause = CauseNoMark", "s.Key = keys[len(keys)-1]"}}},
 	{"R9", "take up a listed key that came with a copied disk", []edit{
-		{core + "role.go", "listed == c.cfg.Standing.Key {", "c.holdsKey(listed) {"}}},
+		{core + "role.go", "		c.displaced = true\n", "c.key = c.members.Seats[c.me].Key\nc.displaced = !c.holdsKey(c.key)\n"}}},
 	{"R10", "take any two voters as a quorum", []edit{
-		{core + "proposer.go", "return proven >= 2 ||", "return all >= 2 ||"}}},
+		{core + "permit.go", "count(a.Proven)", "count(a.Step > 0)"}}},
 	{"R10", "sign votes while unproven", []edit{
 		{core + "certify.go", "(!c.proven() || s.decision == nil", "(s.decision == nil"}}},
-	{"R10", "refuse a quorum of all three", []edit{
-		{core + "proposer.go", "all == seats && lost < 2", "all > seats && lost < 2"}}},
+	{"R10", "refuse a permit's quorum", []edit{
+		{core + "permit.go", "missing == 0 && sound >= 2", "missing < 0 && sound >= 2"}}},
 	{"R11", "take entries without checking the root", []edit{
 		{"verify/trust.go", "if next.frontier.Root() != c.Root {", "if false {"}}},
 	{"R11", "count one signer twice", []edit{

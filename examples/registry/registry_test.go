@@ -64,13 +64,15 @@ func buildOutside(t *testing.T) (program string) {
 	return filepath.Join(dir, "registry")
 }
 
-func serve(t *testing.T, program, dir string) {
+func useOwnMarks(t *testing.T, dir string) {
 	var settings config.Node
 	path := filepath.Join(dir, config.NodeFile)
 	must(t, jsonfile.Read(path, &settings))
 	settings.MarkDir = testcluster.MemoryDir(t)
 	must(t, jsonfile.Write(path, settings, 0o600))
+}
 
+func serve(t *testing.T, program, dir string) {
 	var log bytes.Buffer
 	node := exec.CommandContext(t.Context(), program, "serve", dir)
 	node.Stderr = &log
@@ -88,8 +90,12 @@ func TestRegistryRunsFromAModuleOutsideTheCheckout(t *testing.T) {
 	for i, name := range []string{"a", "b", "c"} {
 		plan.Voters = append(plan.Voters, site.Node{Name: name, Address: fmt.Sprintf("%s:%d", host, 17400+i)})
 	}
-	_, err := site.Init(dir, plan)
+	genesis, err := site.Init(dir, plan)
 	must(t, err)
+	for _, voter := range plan.Voters {
+		useOwnMarks(t, site.NodeDir(dir, voter.Name))
+	}
+	must(t, site.LeaveFirstMarks(dir, genesis))
 	for _, voter := range plan.Voters {
 		serve(t, program, site.NodeDir(dir, voter.Name))
 	}

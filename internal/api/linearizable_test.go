@@ -162,6 +162,7 @@ func TestSubmitsAndBarrierReadsAreLinearizableUnderFaults(t *testing.T) {
 	for _, node := range nodes {
 		node.Start()
 	}
+	c.Resume()
 	progress()
 	cancel()
 	workers.Wait()

@@ -37,7 +37,8 @@ var allowed = map[protoreflect.Name]pki.Roles{
 	"GetEntry": owners, "Lookup": owners, "ProveInclusion": owners, "ProveResult": owners,
 	"Query": owners, "GetBalance": owners, "GetHistory": owners,
 	"Tail":      all,
-	"GetStatus": pki.Admin | pki.Reader | pki.Monitor, "Swap": pki.Admin, "Vouch": pki.Admin,
+	"GetStatus": pki.Admin | pki.Reader | pki.Monitor, "Swap": pki.Admin,
+	"Testify": pki.Admin | pki.Reader | pki.Monitor, "Examine": pki.Admin, "Resume": pki.Admin,
 }
 
 func methods() (list []protoreflect.MethodDescriptor) {

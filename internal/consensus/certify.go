@@ -71,6 +71,7 @@ func (c *Core) sign() {
 				return
 			}
 			l.signature, l.signedAt = &signature, c.await()
+			c.origin.noteSigned(positionOf(l.tail))
 			c.offer(l)
 		}
 	}

@@ -21,6 +21,9 @@ const (
 	tagRecorder
 	tagCertified
 	tagStamp
+	// These two are a request and a reply, followed by the id of their answer's permit.
+	tagPermittedRequest
+	tagPermittedReply
 )
 
 // Encode appends a message or a record to dst. Its encoding is head followed by payload,
@@ -47,10 +50,10 @@ func Decode(raw []byte) (Message, error) {
 		m = Need{Boot(r.U64()), r.U64(), r.U64()}
 	case tagLead:
 		m = Lead{readPosition(r), readValue(r)}
-	case tagRequest:
-		m = Request{readPosition(r), r.U64(), r.U32(), readProposal(r), readAnswer(r)}
-	case tagReply:
-		m = Reply{readPosition(r), r.U64(), r.U32(), readAnswer(r)}
+	case tagRequest, tagPermittedRequest:
+		m = Request{readPosition(r), r.U64(), r.U32(), readProposal(r), readAnswer(r, tag == tagPermittedRequest)}
+	case tagReply, tagPermittedReply:
+		m = Reply{readPosition(r), r.U64(), r.U32(), readAnswer(r, tag == tagPermittedReply)}
 	case tagDecided:
 		m = Decided{readPosition(r), readValue(r)}
 	case tagSignature:
@@ -124,7 +127,7 @@ func (m Lead) put(w *wire.Writer) {
 }
 
 func (m Request) put(w *wire.Writer) {
-	w.U8(tagRequest)
+	w.U8(m.Own.tag(tagRequest, tagPermittedRequest))
 	m.At.put(w)
 	w.U64(m.Proposer)
 	w.U32(m.Step)
@@ -133,7 +136,7 @@ func (m Request) put(w *wire.Writer) {
 }
 
 func (m Reply) put(w *wire.Writer) {
-	w.U8(tagReply)
+	w.U8(m.Answer.tag(tagReply, tagPermittedReply))
 	m.At.put(w)
 	w.U64(m.Proposer)
 	w.U32(m.Step)

@@ -18,7 +18,8 @@ func samples() []Message {
 	return []Message{
 		batchOf(8, 2, verify.Entry{Kind: verify.KindOpaque, Submitter: "x", Command: []byte("c"), Attachment: []byte("memo")}),
 		Need{8, 2, 5}, Lead{at, p.Value}, Decided{at, closing}, Signature{at, verify.Hash{1}, signature},
-		Request{at, 44, 6, q, Answer{6, p, q, true, false}}, Reply{at, 44, 6, Answer{7, q, Proposal{}, false, true}},
+		Request{at, 44, 6, q, Answer{6, p, q, true, false, 0}}, Reply{at, 44, 6, Answer{7, q, Proposal{}, false, true, 0}},
+		Request{at, 44, 6, q, Answer{6, p, q, true, false, 5}}, Reply{at, 44, 6, Answer{7, q, Proposal{}, false, true, 5}},
 		&Status{Run: 1, Wall: 2, Key: verify.PublicKey{3}, Generation: 4, Boot: 5, Replaces: 6, Ready: true, Certified: at, Have: [seats]uint64{1, 2, 3},
 			Relay: [seats]bool{1: true}, Sent: 7, EchoRun: 8, Echo: 9, Held: 10, SyncTime: 11, Swap: &Swap{"b", "b", "b2", "host:1", verify.PublicKey{4}}},
 		Recorder{at, 4, p, p, Proposal{}, p}, Recorder{at, 6, q, p, q, p},

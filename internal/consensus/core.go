@@ -12,7 +12,7 @@
 //  3. moves to another connection for each peer in Reroute, if it has one, and then sends Messages, at once:
 //     the core has held back those that had to wait for the disk;
 //  4. hands Commits to the log, in order;
-//  5. follows the other voters' feed while Follow is set, storing each block before calling Adopt.
+//  5. follows the other voters' feed while Follow is set, calling Meet for each block, then storing it, then calling Adopt.
 //
 // It may call Hasten first, and do steps 1 to 4 with that Output too.
 //
@@ -20,6 +20,7 @@
 package consensus
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -68,6 +69,7 @@ const (
 type Config struct {
 	Identity string   // its transport identity
 	Standing Standing // from Assess, with Key set and durable
+	Origin   *Origin  // nil, unless this process has run a core before
 	Keys     []verify.PublicKey
 	Sign     func(t verify.Tail, seat int, key verify.PublicKey) (s verify.Signature, held bool)
 	// Verify, if set, keeps a signature of another tail for the same chain of values out of a certificate.
@@ -143,7 +145,7 @@ func New(cfg Config, records []Record, now Clock) (*Core, error) {
 		cfg: cfg, cluster: cfg.Trust.History().Cluster(), now: now, window: newWindow(cfg.Trust.History().Genesis().HorizonMS),
 		sigs: map[Position]*signatures{}, slots: map[Position]*slot{}, lanes: map[Boot]*lane{},
 		role:     role{me: noSeat, key: cfg.Standing.Key, afterLoss: cfg.Standing.AfterLoss, used: map[string]bool{}},
-		journal:  journal{run: cfg.Rand.Uint64() | 1, from: cfg.Standing.From},
+		journal:  journal{run: cfg.Rand.Uint64() | 1, from: cfg.Standing.From, floor: cfg.Standing.Floor, anchored: cfg.Standing.Anchored},
 		progress: progress{at: now.Mono, since: now.Mono, lagging: true},
 	}
 	if cfg.Standing.Lost {
@@ -163,27 +165,32 @@ func New(cfg Config, records []Record, now Clock) (*Core, error) {
 	for _, r := range records {
 		c.replay(r)
 	}
+	c.origin = cmp.Or(cfg.Origin, c.present())
 	c.rebase(base)
 	c.enterTerm()
 	c.journal.needed = c.journal.written + 1 // every start syncs and raises the mark before it speaks (R9)
 	return c, nil
 }
 
-// Receive takes a message from the holder of a transport identity.
+// Receive takes a message from the holder of a transport identity. Only the present membership is heard: a candidate
+// or a retired voter could otherwise fill a lane with commands, or hold the voters up by claiming to be ahead.
 func (c *Core) Receive(now Clock, from string, m Message) {
 	c.tick(now)
 	seat, member := c.members.SeatOf(from)
-	if member {
-		c.hear(seat)
+	if !member {
+		return
 	}
+	c.hear(seat)
 	switch m := m.(type) {
 	case *Batch:
 		c.takeBatch(m)
+		c.noteSender(m, from)
 	case Need:
-		if member {
-			c.resendBatches(seat, m, maxResend)
-		}
+		c.resendBatches(seat, m, maxResend)
 	case Signature:
+		if c.forgot(m.At, m.Signature) {
+			c.recordLoss()
+		}
 		c.takeSignature(m)
 	case *Status:
 		c.takeStatus(from, m)

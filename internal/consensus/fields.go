@@ -76,10 +76,25 @@ func (a Answer) put(w *wire.Writer) {
 	a.Prior.put(w)
 	w.Bool(a.Proven)
 	w.Bool(a.Lost)
+	if a.Permit != 0 {
+		w.U64(uint64(a.Permit))
+	}
 }
 
-func readAnswer(r *wire.Reader) Answer {
-	return Answer{r.U32(), readProposal(r), readProposal(r), r.Bool(), r.Bool()}
+// tag chooses the kind of message that carries the answer.
+func (a Answer) tag(plain, permitted uint8) uint8 {
+	if a.Permit != 0 {
+		return permitted
+	}
+	return plain
+}
+
+func readAnswer(r *wire.Reader, permitted bool) Answer {
+	a := Answer{Step: r.U32(), First: readProposal(r), Prior: readProposal(r), Proven: r.Bool(), Lost: r.Bool()}
+	if permitted {
+		a.Permit = PermitID(r.U64())
+	}
+	return a
 }
 
 func putSignature(w *wire.Writer, s verify.Signature) {

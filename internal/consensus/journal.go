@@ -32,6 +32,9 @@ type journal struct {
 	run  uint64 // names this process
 	from Write  // the marked write that it found on its disk
 
+	floor    Write // as in Mark
+	anchored bool  // this is the folder that quorums rely on, so the floor follows its writes
+
 	written, durable uint64 // record numbers
 	needed           uint64 // something waits for this record
 	syncing          uint64 // the stamp that is being synced, or 0
@@ -76,10 +79,19 @@ func (c *Core) requestSync() {
 	if j.syncing != 0 || j.needed <= j.durable && j.unsynced < maxUnsynced/2 {
 		return
 	}
-	write := Write{j.run, j.written + 1}
-	j.stamp = c.write(Stamp{c.cluster, write, j.from, c.afterLoss})
+	stamp := c.stamp()
+	j.stamp = c.write(stamp)
 	j.syncing, j.syncingBytes, j.askedAt = j.stamp, j.unsynced, c.now.Mono
-	c.out.Sync = &Mark{c.key, write}
+	j.anchored = j.anchored || c.proven() || c.permit.ID != 0 && !c.lost()
+	if j.anchored {
+		j.floor = stamp.Write
+	}
+	c.out.Sync = &Mark{c.key, stamp.Write, j.floor}
+}
+
+// stamp is the Stamp to write next.
+func (c *Core) stamp() Stamp {
+	return Stamp{c.cluster, Write{c.journal.run, c.journal.written + 1}, c.journal.from, c.afterLoss}
 }
 
 // Synced says that the journal is synced, and the mark written, as the last Output with Sync asked.

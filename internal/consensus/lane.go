@@ -35,6 +35,7 @@ type held struct {
 	*Batch
 	at     time.Duration
 	record uint64 // 0 while it is not in the journal
+	sender string // empty if it is this voter's own, or came from its disk
 
 	resendAt [seats]time.Duration // not before
 }

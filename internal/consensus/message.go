@@ -54,6 +54,7 @@ type Answer struct {
 	Step         uint32
 	First, Prior Proposal
 	Proven, Lost bool
+	Permit       PermitID // the one that its process holds, or 0
 }
 
 // Reply carries an Answer back.

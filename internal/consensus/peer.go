@@ -97,7 +97,7 @@ func (c *Core) takeStatus(from string, s *Status) {
 	}
 }
 
-// sendStatus also goes out from a retired voter, which is how the others learn that it has a certificate that they lack.
+// sendStatus also goes out from a retired voter, which is how the others learn that it has the certificate that retired it.
 func (c *Core) sendStatus() {
 	if due := c.progress.statusAt + c.cfg.Timing.Status; c.now.Mono < due {
 		c.wakeBy(due)

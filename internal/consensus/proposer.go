@@ -24,7 +24,7 @@ func (c *Core) propose(s *slot, v Value) {
 }
 
 // ask sends the step's request, or sends it again: a recorder that has answered may since have become
-// proven. This voter's own recorder goes first, so that each request can carry its answer.
+// proven, or taken a permit. This voter's own recorder goes first, so that each request can carry its answer.
 func (c *Core) ask(s *slot) {
 	p := s.proposer
 	p.askedAt = c.now.Mono
@@ -36,7 +36,7 @@ func (c *Core) ask(s *slot) {
 	p.answers[c.me] = own
 	for i, seat := range c.members.Seats {
 		if i != c.me {
-			c.promise(seat.Identity, Request{s.At, p.id, p.step, c.ranked(p), own})
+			c.promise(seat.Identity, Request{s.At, p.id, p.step, c.ranked(p), c.answerFor(i, own)})
 		}
 	}
 }
@@ -51,7 +51,7 @@ func (c *Core) ranked(p *proposer) Proposal {
 
 func (c *Core) takeRequest(s *slot, from int, m Request) {
 	own := c.record(s, m.Step, m.Proposal)
-	c.promise(c.members.Seats[from].Identity, Reply{m.At, m.Proposer, m.Step, own})
+	c.promise(c.members.Seats[from].Identity, Reply{m.At, m.Proposer, m.Step, c.answerFor(from, own)})
 
 	// The sender's answer and ours are a quorum for this request, so we can carry on as its
 	// proposer, and the step costs one trip instead of two.
@@ -68,7 +68,8 @@ func (c *Core) takeAnswer(s *slot, from int, a Answer) {
 		c.moveTo(s, a.Step, a.First)
 		return
 	}
-	if p.answers[from] = a; !quorum(p.answers) {
+	p.answers[from] = a
+	if !quorum(p.answers, c.permit) {
 		return
 	}
 	next, decided := p.conclude()
@@ -107,17 +108,6 @@ func (p *proposer) conclude() (next Proposal, decided bool) {
 		}
 	}
 	return p.proposal, false
-}
-
-// quorum is R10: two proven voters, or all three unless two of them know that they lost data.
-func quorum(answers [seats]Answer) bool {
-	all, proven, lost := 0, 0, 0
-	for _, a := range answers {
-		all += count(a.Step > 0)
-		proven += count(a.Proven)
-		lost += count(a.Lost)
-	}
-	return proven >= 2 || all == seats && lost < 2
 }
 
 func count(b bool) int {

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"errors"
 	"slices"
 
 	"tally/verify"
@@ -18,8 +17,10 @@ type role struct {
 
 	key       verify.PublicKey
 	afterLoss verify.PublicKey // as in Stamp
-	leaving   bool             // it is about to be stopped
-	displaced bool             // another process took this voter's seat
+	permit    Permit
+	origin    *Origin
+	leaving   bool // it is about to be stopped
+	displaced bool // another process took this voter's seat
 
 	boot, replaces Boot
 	swap           *Swap
@@ -53,44 +54,21 @@ func (c *Core) takeMembership(base *link) {
 	for i, s := range c.members.Seats {
 		if s.Identity != old.Seats[i].Identity {
 			c.peers[i] = newPeer()
+			c.dropBatchesFrom(old.Seats[i].Identity)
 		}
 		if s.Identity == c.cfg.Identity && base.cluster == c.cluster {
 			c.me = i
 		}
 	}
+	// The listed key may be on this disk too, by a copy. It is still another process's.
 	if wasProven && c.seated() && !c.proven() {
-		// After Vouch, the key that this process had asked for may still be listed. Any other key on
-		// the disk may have been copied there, and be in use by the process that made it.
-		if listed := c.members.Seats[c.me].Key; listed == c.cfg.Standing.Key {
-			c.useKey(listed)
-		} else {
-			c.displaced = true
-		}
+		c.displaced = true
 	}
+	c.reviewPermit(old)
 	// A key made after the loss is listed only at a point of the log that this disk has now reached.
 	if c.seated() && slices.Index(c.cfg.Keys, c.members.Seats[c.me].Key) >= max(slices.Index(c.cfg.Keys, c.afterLoss), 0) {
 		c.afterLoss = verify.PublicKey{}
 	}
-}
-
-// useKey changes the key that the mark names. No promise leaves before the mark does.
-func (c *Core) useKey(key verify.PublicKey) {
-	c.key = key
-	c.journal.needed = c.journal.written + 1
-}
-
-// Vouch takes an operator's word that the disk was not restored, in place of the mark that a reboot lost.
-func (c *Core) Vouch() error {
-	switch {
-	case !c.voting():
-		return errors.New("this voter holds no seat")
-	case c.proven():
-		return nil
-	case c.lost():
-		return errors.New("this voter's disk is known to have lost data, so only the other two voters can readmit it")
-	}
-	c.useKey(c.members.Seats[c.me].Key)
-	return nil
 }
 
 // claimLane makes sure that this voter has a boot that is in the term, or one that can replace

@@ -22,13 +22,29 @@ func TestRecorderVotesOnlyForALeaderThatCameFirst(t *testing.T) {
 }
 
 func TestQuorum(t *testing.T) {
-	proven, rebooted, lost, silent := Answer{Step: 4, Proven: true}, Answer{Step: 4}, Answer{Step: 4, Lost: true}, Answer{}
-	for answers, want := range map[[seats]Answer]bool{
-		{proven, proven, silent}: true, {proven, rebooted, silent}: false, {proven, silent, silent}: false,
-		{rebooted, rebooted, rebooted}: true, {rebooted, rebooted, lost}: true, {proven, lost, lost}: false,
+	proven, rebooted, silent := Answer{Step: 4, Proven: true}, Answer{Step: 4}, Answer{}
+	permitted, lost, otherPermit := Answer{Step: 4, Permit: 7}, Answer{Step: 4, Lost: true, Permit: 7}, Answer{Step: 4, Permit: 8}
+	all, two := Permit{ID: 7, Keys: [seats]verify.PublicKey{{1}, {2}, {3}}}, Permit{ID: 7, Keys: [seats]verify.PublicKey{{1}, {2}}}
+	for name, c := range map[string]struct {
+		answers [seats]Answer
+		permit  Permit
+		want    bool
+	}{
+		"two proven":                   {[seats]Answer{proven, proven, silent}, Permit{}, true},
+		"one proven, one rebooted":     {[seats]Answer{proven, rebooted, silent}, Permit{}, false},
+		"all three, with no permit":    {[seats]Answer{proven, rebooted, rebooted}, Permit{}, false},
+		"a permit that only they hold": {[seats]Answer{permitted, permitted, permitted}, Permit{}, false},
+		"all that the permit names":    {[seats]Answer{permitted, permitted, permitted}, all, true},
+		"one of three lost data":       {[seats]Answer{permitted, permitted, lost}, all, true},
+		"two of three lost data":       {[seats]Answer{permitted, lost, lost}, all, false},
+		"a named seat is silent":       {[seats]Answer{permitted, permitted, silent}, all, false},
+		"a named seat has restarted":   {[seats]Answer{permitted, permitted, rebooted}, all, false},
+		"a named seat has another":     {[seats]Answer{permitted, permitted, otherPermit}, all, false},
+		"the third seat is left out":   {[seats]Answer{permitted, permitted, silent}, two, true},
+		"one of two lost data":         {[seats]Answer{permitted, lost, permitted}, two, false},
 	} {
-		if quorum(answers) != want {
-			t.Errorf("%+v: want %v", answers, want)
+		if quorum(c.answers, c.permit) != c.want {
+			t.Errorf("%s: want %v", name, c.want)
 		}
 	}
 }
@@ -38,7 +54,8 @@ func TestAssess(t *testing.T) {
 	retired := log.History().Membership().Seats[0].Key
 	log.Readmit(0)
 	key := log.History().Membership().Seats[0].Key
-	mark := &Mark{key, Write{7, 100}}
+	mark := &Mark{key, Write{7, 100}, Write{7, 100}}
+	stray, first := &Mark{verify.PublicKey{9}, Write{9, 5}, mark.Floor}, FirstMark(key)
 	for name, c := range map[string]struct {
 		mark    *Mark
 		stamp   Stamp
@@ -47,16 +64,21 @@ func TestAssess(t *testing.T) {
 		want    Cause
 		lost    bool
 	}{
-		"restart":                           {mark, Stamp{Write: Write{7, 100}}, []verify.PublicKey{key}, false, "", false},
-		"crash between sync and mark":       {mark, Stamp{Write: Write{7, 103}}, []verify.PublicKey{key}, false, "", false},
-		"crash before a start's first mark": {mark, Stamp{Write: Write{8, 1}, From: mark.Write}, []verify.PublicKey{key}, false, "", false},
-		"one sync short":                    {mark, Stamp{Write: Write{7, 99}}, []verify.PublicKey{key}, false, CauseRollback, true},
-		"a longer run of another process":   {mark, Stamp{Write: Write{6, 500}}, []verify.PublicKey{key}, false, CauseRollback, true},
-		"a loss that a crash interrupted":   {&Mark{}, Stamp{}, []verify.PublicKey{key}, false, CauseRollback, true},
-		"reboot":                            {nil, Stamp{Write: Write{7, 100}}, []verify.PublicKey{key}, false, CauseNoMark, false},
-		"restore":                           {mark, Stamp{}, nil, false, CauseNoKeys, true},
-		"damage":                            {mark, Stamp{Write: Write{7, 100}}, []verify.PublicKey{key}, true, CauseDamaged, true},
-		"replaced key":                      {&Mark{retired, mark.Write}, Stamp{Write: Write{7, 100}}, []verify.PublicKey{retired}, false, CauseReplaced, false},
+		"restart":                                 {mark, Stamp{Write: Write{7, 100}}, []verify.PublicKey{key}, false, "", false},
+		"crash between sync and mark":             {mark, Stamp{Write: Write{7, 103}}, []verify.PublicKey{key}, false, "", false},
+		"crash before a start's first mark":       {mark, Stamp{Write: Write{8, 1}, From: mark.Write}, []verify.PublicKey{key}, false, "", false},
+		"one sync short":                          {mark, Stamp{Write: Write{7, 99}}, []verify.PublicKey{key}, false, CauseRollback, true},
+		"a longer run of another process":         {mark, Stamp{Write: Write{6, 500}}, []verify.PublicKey{key}, false, CauseRollback, true},
+		"a loss that a crash interrupted":         {&Mark{Floor: mark.Floor}, Stamp{}, []verify.PublicKey{key}, false, CauseRollback, true},
+		"back from an empty mount":                {stray, Stamp{Write: Write{7, 100}}, []verify.PublicKey{key}, false, CauseStray, false},
+		"the same after a reboot":                 {&Mark{stray.Key, stray.Write, Write{}}, Stamp{Write: Write{7, 100}}, []verify.PublicKey{key}, false, CauseStray, false},
+		"an old copy after an empty mount":        {stray, Stamp{Write: Write{7, 99}}, []verify.PublicKey{key}, false, CauseRollback, true},
+		"a first mark":                            {&first, Stamp{}, []verify.PublicKey{key}, false, "", false},
+		"a first mark, and a folder that has run": {&first, Stamp{Write: Write{7, 100}}, []verify.PublicKey{key}, false, CauseStray, false},
+		"reboot":       {nil, Stamp{Write: Write{7, 100}}, []verify.PublicKey{key}, false, CauseNoMark, false},
+		"restore":      {mark, Stamp{}, nil, false, CauseNoKeys, true},
+		"damage":       {mark, Stamp{Write: Write{7, 100}}, []verify.PublicKey{key}, true, CauseDamaged, true},
+		"replaced key": {&Mark{retired, mark.Write, mark.Floor}, Stamp{Write: Write{7, 100}}, []verify.PublicKey{retired}, false, CauseReplaced, false},
 	} {
 		got := Assess(c.mark, []Record{c.stamp}, c.keys, c.damaged, log.History())
 		if got.Cause != c.want || got.Lost != c.lost || (got.Key == key) != (c.want == "") {

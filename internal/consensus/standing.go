@@ -23,15 +23,28 @@ type Stamp struct {
 type Mark struct {
 	Key verify.PublicKey
 	Write
+	// Floor is the last write that a quorum may have relied on, or zero if that is not known. It lags behind Write in
+	// a process that began on the wrong folder, so the true one can be told from an older copy. It proves nothing.
+	Floor Write
 }
 
-const markVersion = 1
+// No process has run 0, so these writes are free to mean something else.
+var (
+	unwritten = Write{Count: 1} // only a folder with no journal holds it
+	beyondAll = Write{Count: 2} // no folder holds it
+)
+
+// FirstMark proves a new cluster's voter that has never run. Only whoever has just made the key may write it, once.
+func FirstMark(key verify.PublicKey) Mark { return Mark{Key: key, Write: unwritten} }
+
+const markVersion = 2
 
 // Encode gives the bytes to keep outside the data folder.
 func (m Mark) Encode() []byte {
 	w := wire.Writer{markVersion}
 	w.Raw(m.Key[:])
 	m.put(&w)
+	m.Floor.put(&w)
 	return w
 }
 
@@ -39,7 +52,7 @@ func (m Mark) Encode() []byte {
 func ParseMark(raw []byte) *Mark {
 	r := wire.NewReader(raw)
 	r.Version("a continuity mark", markVersion)
-	m := &Mark{readKey(r), readWrite(r)}
+	m := &Mark{readKey(r), readWrite(r), readWrite(r)}
 	if r.Done() != nil {
 		return nil
 	}
@@ -51,10 +64,11 @@ type Cause string
 
 // The causes of an unproven start.
 const (
-	CauseNoMark   Cause = "it has no continuity mark: a first start, a reboot or a failed sync"
+	CauseNoMark   Cause = "it has no continuity mark: a first start, a reboot, an upgrade or a failed sync"
 	CauseNoKeys   Cause = "its data folder is new, wiped or restored"
 	CauseDamaged  Cause = "synced data in its data folder was damaged"
 	CauseRollback Cause = "its data folder is older than its continuity mark"
+	CauseStray    Cause = "it last ran on another data folder"
 	CauseReplaced Cause = "its signing key was replaced"
 )
 
@@ -65,11 +79,17 @@ type Standing struct {
 	Key   verify.PublicKey
 	Cause Cause
 	From  Write
-	// Lost: this start found a loss. The caller writes the zero Mark before anything else, so that a crash cannot hide it.
+	// Floor is the mark's, and Anchored says that this disk holds it.
+	Floor    Write
+	Anchored bool
+	// Lost: this start found a loss. The caller writes LossMark before anything else, so that a crash cannot hide it.
 	Lost bool
 	// AfterLoss carries over a loss that an earlier start found.
 	AfterLoss verify.PublicKey
 }
+
+// LossMark proves no folder, and shows the loss again to a start on this one.
+func (s Standing) LossMark() Mark { return Mark{Floor: s.Floor} }
 
 // Assess applies R9 to what a start finds: the mark or nil, the journal, the keys on the disk,
 // and whether synced data was damaged.
@@ -78,19 +98,29 @@ type Standing struct {
 // then proven in exactly the terms whose membership lists that key.
 func Assess(mark *Mark, records []Record, keys []verify.PublicKey, damaged bool, history *verify.History) Standing {
 	last := LastStamp(records)
+	var floor Write
+	if mark != nil {
+		floor = mark.Floor
+	}
+	s := Standing{Floor: floor, Anchored: last.contains(floor), AfterLoss: last.AfterLoss}
 	switch {
 	case damaged:
-		return Standing{Cause: CauseDamaged, Lost: true}
+		return Standing{Cause: CauseDamaged, Floor: beyondAll, Lost: true}
 	case len(keys) == 0:
-		return Standing{Cause: CauseNoKeys, Lost: true}
+		return Standing{Cause: CauseNoKeys, Floor: floor, Lost: true}
 	case mark == nil:
-		return Standing{Cause: CauseNoMark, AfterLoss: last.AfterLoss}
-	case !last.contains(mark.Write):
-		return Standing{Cause: CauseRollback, Lost: true}
-	case !slices.Contains(keys, mark.Key) || replaced(mark.Key, history):
-		return Standing{Cause: CauseReplaced, From: mark.Write, AfterLoss: last.AfterLoss}
+		s.Cause = CauseNoMark
+	case last.contains(mark.Write) && (!slices.Contains(keys, mark.Key) || replaced(mark.Key, history)):
+		s.Cause, s.From = CauseReplaced, mark.Write
+	case last.contains(mark.Write):
+		s.Key, s.From = mark.Key, mark.Write
+	case s.Anchored || floor == Write{}:
+		// No quorum relied on the process that wrote this mark, so this start is no worse off than after a reboot.
+		s.Cause, s.From = CauseStray, floor
+	default:
+		return Standing{Cause: CauseRollback, Floor: floor, Lost: true}
 	}
-	return Standing{Key: mark.Key, From: mark.Write, AfterLoss: last.AfterLoss}
+	return s
 }
 
 // LastStamp returns the journal's last stamp, or the zero one.
@@ -106,7 +136,7 @@ func LastStamp(records []Record) Stamp {
 // contains reports whether a disk whose last stamp is s holds the write. A process that crashed
 // between its first sync and its first mark leaves the mark that it had found.
 func (s Stamp) contains(w Write) bool {
-	return w != Write{} && (s.Run == w.Run && s.Count >= w.Count || s.From == w)
+	return w != Write{} && (s.Run == w.Run && s.Count >= w.Count || s.From == w || w == unwritten && s == Stamp{})
 }
 
 func lists(m verify.Membership, key verify.PublicKey) bool {

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tally/internal/api/gen/tallyv1"
+	"tally/internal/consensus"
 	"tally/internal/net/pki"
 	"tally/internal/node/config"
 	"tally/internal/voter"
@@ -32,17 +33,12 @@ func (c voterControl) Swap(ctx context.Context, request *tallyv1.SwapRequest) (u
 	return index, refusal(ctx, err)
 }
 
-func (c voterControl) Vouch(ctx context.Context) error {
-	c.Logger.Info("asked to take the disk as current", "by", pki.IdentityFrom(ctx).Name)
-	return refusal(ctx, c.voter.Vouch())
-}
-
 // refusal tells the caller whether asking again can help.
 func refusal(ctx context.Context, err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case errors.Is(err, voter.ErrQuorum), errors.Is(err, voter.ErrUnavailable), ctx.Err() != nil:
+	case errors.Is(err, voter.ErrQuorum), errors.Is(err, voter.ErrUnavailable), errors.Is(err, consensus.ErrPermit), ctx.Err() != nil:
 		return connect.NewError(connect.CodeUnavailable, err.Error())
 	}
 	return connect.NewError(connect.CodeFailedPrecondition, err.Error())

@@ -162,6 +162,7 @@ func (n *node) run(ctx context.Context, listener net.Listener) error {
 	start("replica", n.replica.Run)
 	start("feed", n.feed.Run)
 	start("watch", n.watch)
+	start("marks", n.keepMarks)
 	go n.liveness.run(ctx, n.status)
 	go n.checkListening(ctx, listener.Addr())
 	if n.voter != nil {
@@ -204,7 +205,7 @@ func (n *node) serveSnapshot(conn *transport.Conn) {
 func (n *node) routes() http.Handler {
 	n.transport.Handle(transport.Snapshot, n.serveSnapshot)
 	n.transport.Handle(transport.Read, n.api.ServeReads)
-	operations := &admin.Service{Status: n.status, NotReady: n.notReady, Stuck: n.liveness.stuck}
+	operations := &admin.Service{Status: n.status, NotReady: n.notReady, Witness: n.testify, Stuck: n.liveness.stuck}
 	if n.voter != nil {
 		n.transport.Handle(transport.Peer, n.voter.ServePeer)
 		n.transport.Handle(transport.Submit, n.api.ServeSubmit)

@@ -25,7 +25,7 @@ func TestEveryReceiptOutlivesARestartOfAll(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Learners: 1})
 	all := append(c.Learners, c.Voters...)
 	load := c.StartLoad()
-	for _, end := range []func(*testcluster.Node){
+	for round, end := range []func(*testcluster.Node){
 		(*testcluster.Node).Stop,
 		(*testcluster.Node).Kill,
 		func(n *testcluster.Node) { n.Kill(); n.LoseMark() },
@@ -35,6 +35,10 @@ func TestEveryReceiptOutlivesARestartOfAll(t *testing.T) {
 		}
 		for _, n := range all {
 			n.Start()
+		}
+		if rebooted := round == 2; rebooted {
+			c.AwaitAlarm("", "resume_needed")
+			c.MustRun("resume", "--never-restored", "--old-host-off")
 		}
 		load.AwaitProgress()
 	}
@@ -114,12 +118,13 @@ func TestARebootedVoterResumesWithOnePeerOnlyOnAnOperatorsWord(t *testing.T) {
 	b.LoseMark()
 	b.Start()
 	c.AwaitAlarm("b", "voter_unproven")
-	c.MustFail(exitUnhealthy, []string{"status"}, "tally vouch", "no_quorum")
+	c.MustFail(exitUnhealthy, []string{"status"}, "tally resume --never-restored --without", "no_quorum")
 	c.MustFail(exitUnhealthy, []string{"health", b.Address}, "new generation")
 	c.MustRun("health", "--config", b.Dir, "--live")
 
-	c.MustFail(2, []string{"vouch", b.Address}, "--never-restored")
-	c.MustRun("vouch", b.Address, "--never-restored")
+	c.MustFail(2, []string{"resume"}, "--never-restored")
+	c.MustFail(exitUnavailable, []string{"resume", "--never-restored", "--timeout", "2s"}, "--without c")
+	c.Resume("--without", "c")
 	load.Finish(a, b)
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/base/version"
+	"tally/internal/storage/mark"
 	"tally/verify"
 )
 
@@ -15,7 +16,7 @@ const maxMemberships = 64
 func (n *node) status() *tallyv1.NodeStatus {
 	view, stored := n.replica.View(), n.store.Status()
 	s := &tallyv1.NodeStatus{
-		Name: n.name, Address: n.Settings.Address, Version: version.String(),
+		Name: n.name, Address: n.Settings.Address, Version: version.String(), MarkVersion: mark.Version,
 		StartedMs: n.started.UnixMilli(), ClockMs: time.Now().UnixMilli(), NotReady: n.notReady(),
 		VerifiedIndex: view.Size, LogTimeMs: view.Time, Memberships: memberships(view.Trust.History()), Feed: n.feedStatus(),
 		Storage: &tallyv1.StorageStatus{

@@ -20,7 +20,7 @@ func waitingFor(s voter.Status) string {
 	case consensus.StateCatchingUp:
 		return "it is catching up"
 	case consensus.StateUnproven:
-		return "it waits for the other two voters to admit it under a new generation"
+		return "it waits for the other two voters to admit it under a new generation, or for tally resume --never-restored if they cannot"
 	case consensus.StateCandidate:
 		return "it holds no seat, and waits for tally replace"
 	case consensus.StateRetired:

@@ -129,3 +129,6 @@ func (r *Replica) checkFloor(from uint64, trust verify.Trust) error {
 	}
 	return err
 }
+
+// Mark is the mark of what this node has exposed, for mark.Keep.
+func (r *Replica) Mark() *mark.Mark { return r.exposure.mark }

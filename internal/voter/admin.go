@@ -57,16 +57,6 @@ func seatedAt(history *verify.History, swap Swap) (uint64, bool) {
 	return 0, false
 }
 
-// Vouch takes an operator's word that this voter was only rebooted, and its disk not restored.
-// It can then form a quorum with one other voter. A false word can fork the log.
-func (v *Voter) Vouch() error {
-	err := v.ask((*consensus.Core).Vouch)
-	if err == nil {
-		v.cfg.Logger.Warn("an operator vouched that this voter's disk was not restored")
-	}
-	return err
-}
-
 // Leave hands over the lead and finishes the commands in hand, so that stopping this voter stalls nobody.
 // It returns when that is done, or ctx ends. The voter takes no commands afterwards.
 func (v *Voter) Leave(ctx context.Context) {

@@ -58,7 +58,7 @@ func (v *Voter) runSession(ctx context.Context) error {
 	defer s.end()
 	tasks, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, s.commits.close)
-	for _, task := range []func(context.Context) error{s.keepStepping, s.keepSyncing, s.keepCommitting, s.keepFollowing, s.keepPruning, s.keepWatch} {
+	for _, task := range []func(context.Context) error{s.keepStepping, s.keepSyncing, s.keepCommitting, s.keepFollowing, s.keepPruning, s.keepWatch, s.keepHome} {
 		tasks.Go(func() error { return task(ctx) })
 	}
 	return tasks.Wait()
@@ -145,6 +145,7 @@ func (s *session) follow(ctx context.Context) error {
 }
 
 func (s *session) adopt(b verify.Block) error {
+	s.meet(b.Certificate)
 	verified, err := s.accept(b, nil)
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"tally/internal/base/wait"
 	"tally/internal/consensus"
 	"tally/internal/storage/disk"
+	"tally/internal/storage/mark"
 	"tally/internal/storage/store"
 	"tally/verify"
 )
@@ -33,21 +34,36 @@ func (v *Voter) newSession(ctx context.Context) (*session, error) {
 	if err := v.renewKey(ctx, &standing); err != nil {
 		return nil, err
 	}
+	if v.origin == nil {
+		if err := v.judgeHome(ctx, records); err != nil {
+			return nil, err
+		}
+	}
 	s.cause = standing.Cause
 
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // it never fails
 	cfg := consensus.Config{
-		Identity: v.identity, Standing: standing, Keys: v.keys.public(), Sign: v.keys.sign,
+		Identity: v.identity, Standing: standing, Origin: v.origin, Keys: v.keys.public(), Sign: v.keys.sign,
 		Trust: view.Trust, Order: view.Order, IDs: s.storedIDs,
 		Rand: rand.New(rand.NewChaCha8(seed)), Timing: consensus.DefaultTiming(), MaxIDs: maxIDs, NoFastPath: v.cfg.NoFastPath,
 	}
 	if v.wary {
 		cfg.Verify = isSigned
 	}
-	s.core, err = consensus.New(cfg, records, v.clock())
-	return s, err
+	if s.core, err = consensus.New(cfg, records, v.clock()); err != nil {
+		return nil, err
+	}
+	v.origin = s.core.Origin()
+	return s, nil
 }
+
+func openMark(dir string, cluster verify.ClusterID, identity string) (*mark.Mark, error) {
+	return mark.Open(dir, fmt.Sprintf("%.16s-%s.votes", cluster, identity))
+}
+
+// Mark is the voter's continuity mark, for mark.Keep.
+func (v *Voter) Mark() *mark.Mark { return v.mark }
 
 func isSigned(t verify.Tail, s verify.Signature, key verify.PublicKey) bool {
 	return ed25519.Verify(key[:], t.Text(), s.Bytes[:])
@@ -59,7 +75,7 @@ func (v *Voter) renewKey(ctx context.Context, standing *consensus.Standing) (err
 	}
 	v.cfg.Logger.Warn("this voter is unproven, and will ask for a new generation once it has caught up", "cause", standing.Cause)
 	if standing.Lost {
-		if err := v.mark.Write(consensus.Mark{}.Encode()); err != nil {
+		if err := v.mark.Write(standing.LossMark().Encode()); err != nil {
 			return err
 		}
 	}

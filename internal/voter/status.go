@@ -97,13 +97,13 @@ func ownConditions(r consensus.Report, cause consensus.Cause) []condition {
 			"Find the second process that uses this credential, and stop one of the two."}}
 	case consensus.StateStopped:
 		return []condition{{"two_voters_lost", "two voters have lost data, so the cluster has stopped",
-			"Put back either voter's current disk, or found a successor cluster with `tally successor`."}}
+			"Put back either voter's current disk and run `tally resume --never-restored`, or found a successor cluster with `tally successor`."}}
 	case consensus.StateUnproven:
 		return []condition{unprovenCondition(r, cause)}
 	case consensus.StateVoting:
 		if r.Quiet > alarmAfter {
 			return []condition{{"no_quorum", fmt.Sprintf("nothing has been certified for %v; waiting for %s", r.Quiet.Round(time.Second), unfit(r)),
-				"Bring back another voter. A quorum is two proven voters, or all three."}}
+				"Bring back another voter, since a quorum is two proven voters. If both others are unproven, see `tally resume --never-restored`."}}
 		}
 	case consensus.StateCandidate:
 	}
@@ -121,17 +121,6 @@ func (v *Voter) intakeConditions(r consensus.Report) (list []condition) {
 			"Test this host's memory. If it happens again, move the seat with `tally replace`."})
 	}
 	return list
-}
-
-func unprovenCondition(r consensus.Report, cause consensus.Cause) condition {
-	c := condition{"voter_unproven", "this voter needs a new generation from both other voters", "Bring back both other voters. They readmit this one by themselves."}
-	if cause != "" {
-		c.detail = fmt.Sprintf("%s, because %s; waiting for %s", c.detail, cause, unfit(r))
-	}
-	if !r.Seats[r.Seat].Lost && r.Membership.Seats[r.Seat].Generation > 0 {
-		c.action += " If one cannot come back, and you are certain that this disk was never restored or rolled back, run `tally vouch`."
-	}
-	return c
 }
 
 // unfit names the other seats that cannot help to form a quorum of two.

@@ -75,6 +75,8 @@ type Voter struct {
 	started  time.Time
 	mark     *mark.Mark
 	keys     *keyring
+	home     home
+	origin   *consensus.Origin // nil until the first core has started
 	links    *links
 	intake   intake
 	expected expectations
@@ -97,8 +99,7 @@ func Open(cfg Config) (*Voter, error) {
 	if v.keys, err = openKeyring(cfg.FS, cfg.Dir); err != nil {
 		return nil, err
 	}
-	cluster := cfg.Replica.Trust().History().Cluster()
-	if v.mark, err = mark.Open(cfg.MarkDir, fmt.Sprintf("%.16s-%s.votes", cluster, v.identity)); err != nil {
+	if v.mark, err = openMark(cfg.MarkDir, v.cluster(), v.identity); err != nil {
 		return nil, err
 	}
 	return v, nil

@@ -26,6 +26,8 @@ type Service struct {
 	NotReady func() string
 	// Stuck says which of the node's own work has stood still for too long, or returns "". It waits for nothing.
 	Stuck func() string
+	// Witness shows the node's newest certificate.
+	Witness func(context.Context, *tallyv1.TestifyRequest) (*tallyv1.TestifyResponse, error)
 	// Voter is nil on a learner.
 	Voter Voter
 }
@@ -33,7 +35,8 @@ type Service struct {
 // Voter carries out an admin's requests. Its errors are of type [*connect.Error].
 type Voter interface {
 	Swap(context.Context, *tallyv1.SwapRequest) (index uint64, err error)
-	Vouch(context.Context) error
+	Examine(context.Context, *tallyv1.ExamineRequest) (*tallyv1.ExamineResponse, error)
+	Resume(context.Context, *tallyv1.ResumeRequest) error
 }
 
 // Register adds the admin and health services to rpc, and /metrics, /livez and /readyz to mux.
@@ -99,12 +102,4 @@ func (s *Service) Swap(ctx context.Context, request *tallyv1.SwapRequest) (*tall
 	}
 	index, err := s.Voter.Swap(ctx, request)
 	return &tallyv1.SwapResponse{Index: index}, err
-}
-
-// Vouch implements the admin service.
-func (s *Service) Vouch(ctx context.Context, _ *tallyv1.VouchRequest) (*tallyv1.VouchResponse, error) {
-	if err := s.requireAdminAndVoter(ctx); err != nil {
-		return nil, err
-	}
-	return &tallyv1.VouchResponse{}, s.Voter.Vouch(ctx)
 }

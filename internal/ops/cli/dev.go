@@ -11,6 +11,7 @@ import (
 
 	"tally/client"
 	"tally/internal/ops/dev"
+	"tally/internal/ops/operator"
 	"tally/internal/ops/site"
 	"tally/internal/ops/statuspage"
 )
@@ -87,6 +88,10 @@ func (a *app) dev(ctx context.Context, options devOptions) (err error) {
 	return dev.Run(ctx, report.Nodes, exited, func(ctx context.Context, ready func()) error {
 		starting, cancel := context.WithTimeout(ctx, max(a.timeout, 2*time.Minute))
 		defer cancel()
+		// Nobody restores a demonstration's disks, and this process holds their lock.
+		if _, err := o.Resume(starting, operator.Resumption{OldHostOff: true, Folder: operator.Folder(report.Connection)}); err != nil {
+			return fmt.Errorf("the cluster did not start: %w", err)
+		}
 		if err := o.AwaitSettled(starting); err != nil {
 			return fmt.Errorf("the cluster did not start: %w", err)
 		}

@@ -3,6 +3,8 @@ package cli
 import (
 	"fmt"
 	"io"
+	"net"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -63,15 +65,26 @@ func (a *app) initialize(dir string, plan site.Plan) error {
 	if err != nil {
 		return err
 	}
+	// Folders that can only run on this host cannot be deployed twice. Without marks the first start takes tally resume.
+	marked := !slices.ContainsFunc(plan.Voters, isRemote) && site.LeaveFirstMarks(dir, genesis) == nil
 	admin := site.UserDir(dir, site.Admin)
 	return a.print(map[string]any{"cluster": genesis.ID(), "dir": dir, "connection": admin}, func(w io.Writer) {
-		fmt.Fprintf(w, "Made cluster %s in %s.\n\nMove each node's folder to its host and start it there. The first start needs all three voters.\n", genesis.ID(), plain(dir))
+		fmt.Fprintf(w, "Made cluster %s in %s.\n\nMove each node's folder to its host and start it there.\n", genesis.ID(), plain(dir))
 		for _, node := range plan.Voters {
 			fmt.Fprintf(w, "  tally voter --config %s\n", plain(site.NodeDir(dir, node.Name)))
 		}
 		for _, node := range plan.Learners {
 			fmt.Fprintf(w, "  tally learner --config %s\n", plain(site.NodeDir(dir, node.Name)))
 		}
-		fmt.Fprintf(w, "\nThen:\n  tally use %s\n  tally status\n", plain(admin))
+		fmt.Fprintf(w, "\nThen:\n  tally use %s\n", plain(admin))
+		if !marked {
+			fmt.Fprintln(w, "  tally resume --never-restored    # your word that each voter's folder has been started on one host only")
+		}
+		fmt.Fprintln(w, "  tally status")
 	})
+}
+
+func isRemote(node site.Node) bool {
+	host, _, _ := net.SplitHostPort(node.Address)
+	return host != "localhost" && !net.ParseIP(host).IsLoopback()
 }

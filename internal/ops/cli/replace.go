@@ -50,6 +50,9 @@ func (a *app) replace(ctx context.Context, seat, address string) error {
 	if err != nil {
 		return orUnavailable(err, exitFailed)
 	}
+	if cluster, err := o.SurveyVoters(ctx, address); err == nil {
+		a.sight(ctx, o, cluster)
+	}
 	return a.print(done, func(w io.Writer) {
 		fmt.Fprintf(w, "%s at %s holds seat %s from epoch %d (entry %d), and is voting.\n", plain(done.Identity), plain(done.Address), plain(done.Seat), done.Epoch, done.Index)
 		if done.Outgoing != "" {

@@ -178,7 +178,7 @@ Exit codes: 0 done, 1 failed, 2 bad command line, 3 unavailable (safe to retry),
 		a.replaceCommand(),
 		a.successorCommand(),
 		a.evidenceCommand(),
-		a.vouchCommand(),
+		a.resumeCommand(),
 		a.backupCommand(),
 		a.restoreCommand(),
 	)

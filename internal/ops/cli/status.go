@@ -84,6 +84,7 @@ func (a *app) status(ctx context.Context, all, wait bool) error {
 	if err != nil {
 		return orUnavailable(err, exitFailed)
 	}
+	a.sight(ctx, o, cluster)
 	if err := a.print(cluster, func(w io.Writer) { printCluster(w, cluster, all) }); err != nil {
 		return err
 	}

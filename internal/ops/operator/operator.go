@@ -89,14 +89,6 @@ func (o *Operator) Status(ctx context.Context, address string) (*tallyv1.NodeSta
 	return status, nil
 }
 
-// Vouch states that the disk of the voter at address was not restored.
-func (o *Operator) Vouch(ctx context.Context, address string) error {
-	if _, err := service(o.http, address).Vouch(ctx, &tallyv1.VouchRequest{}); err != nil {
-		return explain(address, err)
-	}
-	return nil
-}
-
 // explain tells a node's refusal from its silence.
 func explain(address string, err error) error {
 	failure, ok := errors.AsType[*connect.Error](err)

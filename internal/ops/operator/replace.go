@@ -105,7 +105,7 @@ func (o *Operator) lookAt(ctx context.Context, r Replacement) (v swapView, err e
 }
 
 func unlessSilent(err error) error {
-	if errors.Is(err, ErrUnreachable) {
+	if err == nil || errors.Is(err, ErrUnreachable) {
 		return err
 	}
 	return finalError{err}

@@ -4,7 +4,7 @@
 //
 // A write is atomic against the death of the process, and makes no system call. Losing a mark
 // is always safe, since the node then proves itself the slow way. Bringing an old one back is
-// not, so Open refuses any storage but memory.
+// not, so Open refuses any storage but memory, and a mark is void once it has been copied.
 package mark
 
 import (
@@ -27,10 +27,13 @@ const DefaultDir = "/dev/shm/tally"
 // MaxSize is the most that a mark holds.
 const MaxSize = slotSize - slotHeader
 
-// The file is a selector word and two slots. A write fills the slot that is not selected and
+// Version is the format of a mark. Version 1 had no binding, and is never trusted.
+const Version = 2
+
+// The file is a selector word, its binding and two slots. A write fills the slot that is not selected and
 // then selects it, so a killed writer leaves the previous mark whole.
 const (
-	version    = 1
+	bindingAt  = 32
 	slotsAt    = 64
 	slotSize   = 2016
 	slotHeader = 8 // checksum (4), version (2), length (2)
@@ -44,32 +47,61 @@ var (
 	// ErrLocked means that another process runs as this node.
 	ErrLocked = errors.New("another process holds this node's continuity mark")
 
-	errClosed  = errors.New("the continuity mark is closed")
+	errEnded   = errors.New("the continuity mark is closed or erased")
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
 
 // Mark is one node's mark, locked until Close or the end of the process. It is safe for concurrent use.
 type Mark struct {
-	mu     sync.Mutex
-	file   *os.File
-	memory []byte
+	path string
+	boot Digest
+
+	mu             sync.Mutex
+	file           *os.File
+	memory         []byte
+	place, binding Digest
+	value          []byte // nil if there is none; the file's own bytes may be overwritten from outside
+	erased         bool
 }
 
 // Open locks the mark called name in dir, or in DefaultDir if dir is empty, and makes it if there is none.
 func Open(dir, name string) (*Mark, error) {
-	file, err := openLocked(dir, name)
+	boot, err := Boot()
 	if err != nil {
 		return nil, err
 	}
+	m := &Mark{path: Path(dir, name), boot: boot}
+	if err := m.attach(); err != nil {
+		return nil, err
+	}
+	m.value = m.load()
+	return m, nil
+}
+
+// attach locks and maps the file, and voids what it holds unless that was written to this very file in this boot.
+func (m *Mark) attach() error {
+	file, err := openLocked(m.path)
+	if err != nil {
+		return err
+	}
 	// Reserve the page now: a store to a hole in a full tmpfs would kill the process.
 	if err := reserve(file); err != nil {
-		return nil, errors.Join(fmt.Errorf("no room for the continuity mark %s: %w", file.Name(), err), file.Close())
+		return errors.Join(fmt.Errorf("no room for the continuity mark %s: %w", file.Name(), err), file.Close())
+	}
+	var stat unix.Stat_t
+	if err := unix.Fstat(int(file.Fd()), &stat); err != nil {
+		return errors.Join(err, file.Close())
 	}
 	memory, err := unix.Mmap(int(file.Fd()), 0, fileSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("map the continuity mark %s: %w", file.Name(), err), file.Close())
+		return errors.Join(fmt.Errorf("map the continuity mark %s: %w", file.Name(), err), file.Close())
 	}
-	return &Mark{file: file, memory: memory}, nil
+	m.file, m.memory, m.place, m.binding = file, memory, placeOf(&stat), bindingOf(m.boot, &stat)
+	if Digest(memory[bindingAt:slotsAt]) != m.binding {
+		m.selector().Store(noSlot)
+		copy(memory[bindingAt:], m.binding[:])
+	}
+	return nil
 }
 
 func reserve(file *os.File) error {
@@ -81,62 +113,109 @@ func reserve(file *os.File) error {
 	return errors.Join(err, file.Truncate(fileSize))
 }
 
-// Read returns what was last written, or nil if there is no mark or it is damaged.
-func (m *Mark) Read() []byte {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.memory == nil {
-		return nil
-	}
+func (m *Mark) load() []byte {
 	selected := m.selector().Load()
 	if selected != 1 && selected != 2 {
 		return nil
 	}
 	slot := m.slot(selected)
 	end := slotHeader + int(binary.BigEndian.Uint16(slot[6:]))
-	if end > slotSize || binary.BigEndian.Uint16(slot[4:]) != version ||
+	if end > slotSize || binary.BigEndian.Uint16(slot[4:]) != Version ||
 		binary.BigEndian.Uint32(slot) != crc32.Checksum(slot[4:end], castagnoli) {
 		return nil
 	}
 	return slices.Clone(slot[slotHeader:end])
 }
 
-// Write replaces the mark. Once it returns, every later process of this boot reads value.
+// Read returns what was last written, or nil if there is no mark or it is damaged or void.
+func (m *Mark) Read() []byte {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Clone(m.value)
+}
+
+// Place names the mark's file. While it stays the same, this boot has had no other mark of the name there.
+func (m *Mark) Place() Digest {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.place
+}
+
+// Write replaces the mark. Once it returns, every later process of this boot reads value, or no mark.
 func (m *Mark) Write(value []byte) error {
 	if len(value) > MaxSize {
 		return fmt.Errorf("a continuity mark of %d bytes is over the limit of %d", len(value), MaxSize)
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.memory == nil {
-		return errClosed
+	if m.memory == nil || m.erased {
+		return errEnded
 	}
+	m.value = append(m.value[:0], value...)
+	m.store()
+	return nil
+}
+
+func (m *Mark) store() {
+	// This load comes first, since a page that a store faults in would move the file's change time.
 	next := uint32(1)
 	if m.selector().Load() == 1 {
 		next = 2
 	}
 	slot := m.slot(next)
-	binary.BigEndian.PutUint16(slot[4:], version)
-	binary.BigEndian.PutUint16(slot[6:], uint16(len(value)))
-	end := slotHeader + copy(slot[slotHeader:], value)
+	binary.BigEndian.PutUint16(slot[4:], Version)
+	binary.BigEndian.PutUint16(slot[6:], uint16(len(m.value)))
+	end := slotHeader + copy(slot[slotHeader:], m.value)
 	binary.BigEndian.PutUint32(slot, crc32.Checksum(slot[4:end], castagnoli))
 	m.selector().Store(next)
-	return nil
 }
 
-// Erase removes the mark and keeps the lock. It cannot fail, so it serves when a disk has.
+// Erase removes the mark for the rest of this process, and keeps the lock. It cannot fail, so it serves when a disk has.
 func (m *Mark) Erase() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.memory != nil {
+	m.value, m.erased = nil, true
+	if m.memory != nil && m.selector().Load() != noSlot {
 		m.selector().Store(noSlot)
 	}
+}
+
+// Mend makes the mark again if its file has been removed, replaced or written to from outside, and reports whether it had.
+func (m *Mark) Mend() (bool, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var stat unix.Stat_t
+	if m.memory == nil || m.erased || unix.Lstat(m.path, &stat) == nil && bindingOf(m.boot, &stat) == m.binding {
+		return false, nil
+	}
+	// The old file may only have been moved, and a key must never have two marks.
+	if _, err := m.file.WriteAt(make([]byte, slotsAt), 0); err != nil {
+		return true, err
+	}
+	if err := m.detach(); err != nil {
+		return true, err
+	}
+	if err := m.attach(); err != nil {
+		return true, err
+	}
+	if m.load() != nil {
+		return true, errors.New("another process has run as this node meanwhile")
+	}
+	if m.value != nil {
+		m.store()
+	}
+	return true, nil
 }
 
 // Close gives up the lock, and leaves the mark for the next process.
 func (m *Mark) Close() error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.value = nil
+	return m.detach()
+}
+
+func (m *Mark) detach() error {
 	if m.memory == nil {
 		return nil
 	}

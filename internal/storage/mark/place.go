@@ -58,8 +58,7 @@ func nearestExisting(dir string) (string, error) {
 	}
 }
 
-func openLocked(dir, name string) (*os.File, error) {
-	path := Path(dir, name)
+func openLocked(path string) (*os.File, error) {
 	if err := makeFolder(filepath.Dir(path)); err != nil {
 		return nil, err
 	}

@@ -14,7 +14,7 @@ func (w *world) startFaults() {
 	var mix []func(*machine)
 	for _, fault := range []func(*machine){
 		w.kill, w.kill, w.killInSync, w.pause, w.reboot, w.cutPower, w.loseData, w.loseData, w.loseData,
-		w.slowDisk, w.swap, w.swap, w.vouch, w.startTwin,
+		w.slowDisk, w.swap, w.swap, w.resume, w.startTwin,
 	} {
 		if w.oneIn(2) {
 			mix = append(mix, fault)
@@ -148,7 +148,7 @@ func (w *world) loseData(m *machine) {
 		return
 	}
 	m.crash()
-	m.lostData = true
+	m.lostData, m.whole = true, nil
 	for i, s := range w.asked {
 		if s.candidate == m {
 			w.asked[i].candidate = nil
@@ -184,17 +184,6 @@ func (w *world) startTwin(m *machine) {
 	twin := w.addMachine(m.identity)
 	twin.twin, twin.disk = true, pick(w, m.backups...).copy()
 	twin.start()
-}
-
-// vouch is an operator's true word: the disk was not restored.
-func (w *world) vouch(m *machine) {
-	if m.running() && w.losing != m.identity[:1] && !m.twin && m.core.Report().State == consensus.StateUnproven {
-		m.step(func(consensus.Clock) {
-			if m.core.Vouch() == nil {
-				w.note("vouches", m.identity)
-			}
-		})
-	}
 }
 
 // swap starts a candidate for the seat that m has or had, and keeps asking for the swap for a while.

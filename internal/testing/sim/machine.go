@@ -23,7 +23,8 @@ type machine struct {
 	syncTime   time.Duration
 	crashAfter int // the process dies between the sync and the mark, this many syncs from now
 	off        bool
-	lostData   bool // at any time
+	lostData   bool               // at any time
+	whole      []verify.PublicKey // the keys that this very disk made, and has lost nothing since
 
 	*process // nil while it is down
 }
@@ -60,11 +61,14 @@ func (m *machine) start() {
 	trust := t.trust(last(blocks))
 	standing := consensus.Assess(m.mark, records, m.disk.keys, m.disk.damaged, trust.History())
 	if standing.Lost {
-		m.mark = &consensus.Mark{}
+		m.mark = new(standing.LossMark())
 	}
 	if standing.Cause != "" {
 		standing.Key = t.newKey()
 		m.disk.keys = append(m.disk.keys, standing.Key)
+	}
+	if !slices.Contains(m.whole, standing.Key) { // it is new, or the mark shows that a rollback lost nothing
+		m.whole = append(m.whole, standing.Key)
 	}
 	m.disk.damaged = false
 	w.say("%s starts: %s", m.identity, standing.Cause)
@@ -226,6 +230,7 @@ func (m *machine) fetch() {
 			}
 			w.truth.trusts[e.Chain] = trust
 			w.note("blocks adopted", m.identity, e.Term, e.Slot)
+			m.step(func(consensus.Clock) { m.core.Meet(verified.Block().Certificate) })
 			m.store(e)
 			m.step(func(now consensus.Clock) { must(0, m.core.Adopt(now, verified)) })
 			return

@@ -29,7 +29,7 @@ func (w *world) heal() []string {
 	return []string{"a", "b", "c"}
 }
 
-// leaveTwo turns one voter off for good. Another may restart, or be rebooted and vouched for.
+// leaveTwo turns one voter off for good. Another may restart, or be rebooted and resumed.
 func (w *world) leaveTwo() []string {
 	order := w.rand.Perm(len(w.machines))
 	down, other, third := w.machines[order[0]], w.machines[order[1]], w.machines[order[2]]
@@ -41,10 +41,6 @@ func (w *world) leaveTwo() []string {
 		w.kill(other)
 	case 1:
 		w.reboot(other)
-		w.every(100*ms, func() bool {
-			w.vouch(other)
-			return true
-		})
 	}
 	return []string{other.identity, third.identity}
 }
@@ -58,7 +54,7 @@ func (w *world) demandProgress(seats []string) {
 
 // quiet reports that every seat is settled, and that no change of membership can be under way.
 func (w *world) quiet() bool {
-	return len(w.machines) == len(w.truth.members().Seats) && w.settled("a") && w.settled("b") && w.settled("c") && w.result.Stats["vouches"] == 0
+	return len(w.machines) == len(w.truth.members().Seats) && w.settled("a") && w.settled("b") && w.settled("c")
 }
 
 // recovered demands of each live seat a proven holder that has saved a command submitted after the

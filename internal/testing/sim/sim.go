@@ -103,7 +103,8 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	w.clients = clients{at: map[*consensus.Batch]time.Duration{}, receipt: func(*machine, time.Duration) {}}
 	w.truth = newTruth(w)
 	for _, seat := range w.truth.genesis.Membership.Seats {
-		w.addMachine(seat.Identity).disk.keys = []verify.PublicKey{seat.Key}
+		m := w.addMachine(seat.Identity)
+		m.disk.keys, m.whole = []verify.PublicKey{seat.Key}, []verify.PublicKey{seat.Key}
 	}
 	return w
 }
@@ -123,6 +124,7 @@ func (w *world) setUp() {
 	}
 	w.startClients()
 	w.startFaults()
+	w.attend()
 }
 
 // runUntil handles events up to a time, and reports whether done came true first.

@@ -19,7 +19,7 @@ func TestPromisesHoldOverManySeeds(t *testing.T) {
 	for _, what := range []string{
 		"barriers passed", "blocks adopted", "crashes between sync and mark", "damaged disks", "forgeries refused", "kills", "pauses",
 		"reboots", "receipts", "recoveries with two voters", "rollbacks", "runs that forgot ids", "second processes",
-		"slow decisions", "swaps made", "unknown outcomes", "vouches", "wipes",
+		"slow decisions", "swaps made", "unknown outcomes", "permits", "wipes",
 	} {
 		if stats[what] == 0 {
 			t.Errorf("the runs had no %s", what)

@@ -36,7 +36,7 @@ func newBench(t *testing.T, ab, ac, bc time.Duration) *bench {
 		s.worst[m.place], s.gap, s.last = max(s.worst[m.place], s.now-submitted), max(s.gap, s.now-s.last), s.now
 	}
 	for _, m := range s.machines {
-		m.syncTime = ms / 4
+		m.syncTime, m.mark = ms/4, new(consensus.FirstMark(m.disk.keys[0]))
 		m.start()
 		s.feed(m)
 	}

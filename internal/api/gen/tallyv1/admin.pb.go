@@ -21,6 +21,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Finding is what a voter's disk says of a certificate.
+type Finding int32
+
+const (
+	// When its process started, the disk held that slot neither on its log nor among its votes.
+	Finding_FINDING_UNSPECIFIED Finding = 0
+	Finding_FINDING_ACCOUNTED   Finding = 1
+	// Its log holds other entries there.
+	Finding_FINDING_DIFFERS Finding = 2
+)
+
+// Enum value maps for Finding.
+var (
+	Finding_name = map[int32]string{
+		0: "FINDING_UNSPECIFIED",
+		1: "FINDING_ACCOUNTED",
+		2: "FINDING_DIFFERS",
+	}
+	Finding_value = map[string]int32{
+		"FINDING_UNSPECIFIED": 0,
+		"FINDING_ACCOUNTED":   1,
+		"FINDING_DIFFERS":     2,
+	}
+)
+
+func (x Finding) Enum() *Finding {
+	p := new(Finding)
+	*p = x
+	return p
+}
+
+func (x Finding) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Finding) Descriptor() protoreflect.EnumDescriptor {
+	return file_tally_v1_admin_proto_enumTypes[0].Descriptor()
+}
+
+func (Finding) Type() protoreflect.EnumType {
+	return &file_tally_v1_admin_proto_enumTypes[0]
+}
+
+func (x Finding) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Finding.Descriptor instead.
+func (Finding) EnumDescriptor() ([]byte, []int) {
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{0}
+}
+
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -224,26 +276,30 @@ func (x *SwapResponse) GetIndex() uint64 {
 	return 0
 }
 
-type VouchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+type TestifyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest epoch that the caller has verified.
+	KnownEpoch uint64 `protobuf:"varint,1,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	// Asks for the newest certificate in the node's archive instead.
+	Archive       bool `protobuf:"varint,2,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *VouchRequest) Reset() {
-	*x = VouchRequest{}
+func (x *TestifyRequest) Reset() {
+	*x = TestifyRequest{}
 	mi := &file_tally_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *VouchRequest) String() string {
+func (x *TestifyRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*VouchRequest) ProtoMessage() {}
+func (*TestifyRequest) ProtoMessage() {}
 
-func (x *VouchRequest) ProtoReflect() protoreflect.Message {
+func (x *TestifyRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_tally_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -255,31 +311,49 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
-func (*VouchRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use TestifyRequest.ProtoReflect.Descriptor instead.
+func (*TestifyRequest) Descriptor() ([]byte, []int) {
 	return file_tally_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
-type VouchResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+func (x *TestifyRequest) GetKnownEpoch() uint64 {
+	if x != nil {
+		return x.KnownEpoch
+	}
+	return 0
+}
+
+func (x *TestifyRequest) GetArchive() bool {
+	if x != nil {
+		return x.Archive
+	}
+	return false
+}
+
+type TestifyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if there is none yet.
+	Certificate []byte `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// The changes of membership after the known epoch.
+	Handovers     [][]byte `protobuf:"bytes,2,rep,name=handovers,proto3" json:"handovers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *VouchResponse) Reset() {
-	*x = VouchResponse{}
+func (x *TestifyResponse) Reset() {
+	*x = TestifyResponse{}
 	mi := &file_tally_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *VouchResponse) String() string {
+func (x *TestifyResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*VouchResponse) ProtoMessage() {}
+func (*TestifyResponse) ProtoMessage() {}
 
-func (x *VouchResponse) ProtoReflect() protoreflect.Message {
+func (x *TestifyResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_tally_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -291,9 +365,304 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
-func (*VouchResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use TestifyResponse.ProtoReflect.Descriptor instead.
+func (*TestifyResponse) Descriptor() ([]byte, []int) {
 	return file_tally_v1_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TestifyResponse) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+func (x *TestifyResponse) GetHandovers() [][]byte {
+	if x != nil {
+		return x.Handovers
+	}
+	return nil
+}
+
+type ExamineRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Certificates  [][]byte               `protobuf:"bytes,1,rep,name=certificates,proto3" json:"certificates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExamineRequest) Reset() {
+	*x = ExamineRequest{}
+	mi := &file_tally_v1_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExamineRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExamineRequest) ProtoMessage() {}
+
+func (x *ExamineRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExamineRequest.ProtoReflect.Descriptor instead.
+func (*ExamineRequest) Descriptor() ([]byte, []int) {
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ExamineRequest) GetCertificates() [][]byte {
+	if x != nil {
+		return x.Certificates
+	}
+	return nil
+}
+
+type ExamineResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Epoch     uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Size      uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	LogTimeMs int64                  `protobuf:"varint,3,opt,name=log_time_ms,json=logTimeMs,proto3" json:"log_time_ms,omitempty"`
+	Seated    bool                   `protobuf:"varint,4,opt,name=seated,proto3" json:"seated,omitempty"`
+	// This process's own key, listed or asked for. It is empty until the process has synced once.
+	Key []byte `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
+	// Every key that the disk holds.
+	Keys   [][]byte `protobuf:"bytes,6,rep,name=keys,proto3" json:"keys,omitempty"`
+	Proven bool     `protobuf:"varint,7,opt,name=proven,proto3" json:"proven,omitempty"`
+	// Why it started unproven.
+	Cause string `protobuf:"bytes,8,opt,name=cause,proto3" json:"cause,omitempty"`
+	// It knows that it lost data.
+	Lost bool `protobuf:"varint,9,opt,name=lost,proto3" json:"lost,omitempty"`
+	// Its last continuity mark may still be on another host, or in another folder.
+	Elsewhere bool `protobuf:"varint,10,opt,name=elsewhere,proto3" json:"elsewhere,omitempty"`
+	// The permit that it holds, or 0.
+	Permit uint64 `protobuf:"varint,11,opt,name=permit,proto3" json:"permit,omitempty"`
+	// One for each certificate.
+	Findings      []Finding `protobuf:"varint,12,rep,packed,name=findings,proto3,enum=tally.v1.Finding" json:"findings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExamineResponse) Reset() {
+	*x = ExamineResponse{}
+	mi := &file_tally_v1_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExamineResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExamineResponse) ProtoMessage() {}
+
+func (x *ExamineResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExamineResponse.ProtoReflect.Descriptor instead.
+func (*ExamineResponse) Descriptor() ([]byte, []int) {
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ExamineResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ExamineResponse) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *ExamineResponse) GetLogTimeMs() int64 {
+	if x != nil {
+		return x.LogTimeMs
+	}
+	return 0
+}
+
+func (x *ExamineResponse) GetSeated() bool {
+	if x != nil {
+		return x.Seated
+	}
+	return false
+}
+
+func (x *ExamineResponse) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *ExamineResponse) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *ExamineResponse) GetProven() bool {
+	if x != nil {
+		return x.Proven
+	}
+	return false
+}
+
+func (x *ExamineResponse) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *ExamineResponse) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
+func (x *ExamineResponse) GetElsewhere() bool {
+	if x != nil {
+		return x.Elsewhere
+	}
+	return false
+}
+
+func (x *ExamineResponse) GetPermit() uint64 {
+	if x != nil {
+		return x.Permit
+	}
+	return 0
+}
+
+func (x *ExamineResponse) GetFindings() []Finding {
+	if x != nil {
+		return x.Findings
+	}
+	return nil
+}
+
+type ResumeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, and not 0.
+	Permit uint64 `protobuf:"varint,1,opt,name=permit,proto3" json:"permit,omitempty"`
+	Epoch  uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// One process's key for each seat, in the membership's order. A seat that is left out has an empty one.
+	Keys          [][]byte `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResumeRequest) Reset() {
+	*x = ResumeRequest{}
+	mi := &file_tally_v1_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumeRequest) ProtoMessage() {}
+
+func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
+func (*ResumeRequest) Descriptor() ([]byte, []int) {
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ResumeRequest) GetPermit() uint64 {
+	if x != nil {
+		return x.Permit
+	}
+	return 0
+}
+
+func (x *ResumeRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ResumeRequest) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+type ResumeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResumeResponse) Reset() {
+	*x = ResumeResponse{}
+	mi := &file_tally_v1_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumeResponse) ProtoMessage() {}
+
+func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
+func (*ResumeResponse) Descriptor() ([]byte, []int) {
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 var File_tally_v1_admin_proto protoreflect.FileDescriptor
@@ -311,13 +680,45 @@ const file_tally_v1_admin_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03key\x18\x05 \x01(\fR\x03key\"$\n" +
 	"\fSwapResponse\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\"\x0e\n" +
-	"\fVouchRequest\"\x0f\n" +
-	"\rVouchResponse2\xca\x01\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"K\n" +
+	"\x0eTestifyRequest\x12\x1f\n" +
+	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
+	"knownEpoch\x12\x18\n" +
+	"\aarchive\x18\x02 \x01(\bR\aarchive\"Q\n" +
+	"\x0fTestifyResponse\x12 \n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x1c\n" +
+	"\thandovers\x18\x02 \x03(\fR\thandovers\"4\n" +
+	"\x0eExamineRequest\x12\"\n" +
+	"\fcertificates\x18\x01 \x03(\fR\fcertificates\"\xc0\x02\n" +
+	"\x0fExamineResponse\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1e\n" +
+	"\vlog_time_ms\x18\x03 \x01(\x03R\tlogTimeMs\x12\x16\n" +
+	"\x06seated\x18\x04 \x01(\bR\x06seated\x12\x10\n" +
+	"\x03key\x18\x05 \x01(\fR\x03key\x12\x12\n" +
+	"\x04keys\x18\x06 \x03(\fR\x04keys\x12\x16\n" +
+	"\x06proven\x18\a \x01(\bR\x06proven\x12\x14\n" +
+	"\x05cause\x18\b \x01(\tR\x05cause\x12\x12\n" +
+	"\x04lost\x18\t \x01(\bR\x04lost\x12\x1c\n" +
+	"\telsewhere\x18\n" +
+	" \x01(\bR\telsewhere\x12\x16\n" +
+	"\x06permit\x18\v \x01(\x04R\x06permit\x12-\n" +
+	"\bfindings\x18\f \x03(\x0e2\x11.tally.v1.FindingR\bfindings\"Q\n" +
+	"\rResumeRequest\x12\x16\n" +
+	"\x06permit\x18\x01 \x01(\x04R\x06permit\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04keys\x18\x03 \x03(\fR\x04keys\"\x10\n" +
+	"\x0eResumeResponse*N\n" +
+	"\aFinding\x12\x17\n" +
+	"\x13FINDING_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11FINDING_ACCOUNTED\x10\x01\x12\x13\n" +
+	"\x0fFINDING_DIFFERS\x10\x022\xd2\x02\n" +
 	"\fAdminService\x12I\n" +
 	"\tGetStatus\x12\x1a.tally.v1.GetStatusRequest\x1a\x1b.tally.v1.GetStatusResponse\"\x03\x90\x02\x01\x125\n" +
-	"\x04Swap\x12\x15.tally.v1.SwapRequest\x1a\x16.tally.v1.SwapResponse\x128\n" +
-	"\x05Vouch\x12\x16.tally.v1.VouchRequest\x1a\x17.tally.v1.VouchResponseB Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
+	"\x04Swap\x12\x15.tally.v1.SwapRequest\x1a\x16.tally.v1.SwapResponse\x12C\n" +
+	"\aTestify\x12\x18.tally.v1.TestifyRequest\x1a\x19.tally.v1.TestifyResponse\"\x03\x90\x02\x01\x12>\n" +
+	"\aExamine\x12\x18.tally.v1.ExamineRequest\x1a\x19.tally.v1.ExamineResponse\x12;\n" +
+	"\x06Resume\x12\x17.tally.v1.ResumeRequest\x1a\x18.tally.v1.ResumeResponseB Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
 
 var (
 	file_tally_v1_admin_proto_rawDescOnce sync.Once
@@ -331,29 +732,40 @@ func file_tally_v1_admin_proto_rawDescGZIP() []byte {
 	return file_tally_v1_admin_proto_rawDescData
 }
 
-var file_tally_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_tally_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_tally_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_tally_v1_admin_proto_goTypes = []any{
-	(*GetStatusRequest)(nil),  // 0: tally.v1.GetStatusRequest
-	(*GetStatusResponse)(nil), // 1: tally.v1.GetStatusResponse
-	(*SwapRequest)(nil),       // 2: tally.v1.SwapRequest
-	(*SwapResponse)(nil),      // 3: tally.v1.SwapResponse
-	(*VouchRequest)(nil),      // 4: tally.v1.VouchRequest
-	(*VouchResponse)(nil),     // 5: tally.v1.VouchResponse
-	(*NodeStatus)(nil),        // 6: tally.v1.NodeStatus
+	(Finding)(0),              // 0: tally.v1.Finding
+	(*GetStatusRequest)(nil),  // 1: tally.v1.GetStatusRequest
+	(*GetStatusResponse)(nil), // 2: tally.v1.GetStatusResponse
+	(*SwapRequest)(nil),       // 3: tally.v1.SwapRequest
+	(*SwapResponse)(nil),      // 4: tally.v1.SwapResponse
+	(*TestifyRequest)(nil),    // 5: tally.v1.TestifyRequest
+	(*TestifyResponse)(nil),   // 6: tally.v1.TestifyResponse
+	(*ExamineRequest)(nil),    // 7: tally.v1.ExamineRequest
+	(*ExamineResponse)(nil),   // 8: tally.v1.ExamineResponse
+	(*ResumeRequest)(nil),     // 9: tally.v1.ResumeRequest
+	(*ResumeResponse)(nil),    // 10: tally.v1.ResumeResponse
+	(*NodeStatus)(nil),        // 11: tally.v1.NodeStatus
 }
 var file_tally_v1_admin_proto_depIdxs = []int32{
-	6, // 0: tally.v1.GetStatusResponse.node:type_name -> tally.v1.NodeStatus
-	0, // 1: tally.v1.AdminService.GetStatus:input_type -> tally.v1.GetStatusRequest
-	2, // 2: tally.v1.AdminService.Swap:input_type -> tally.v1.SwapRequest
-	4, // 3: tally.v1.AdminService.Vouch:input_type -> tally.v1.VouchRequest
-	1, // 4: tally.v1.AdminService.GetStatus:output_type -> tally.v1.GetStatusResponse
-	3, // 5: tally.v1.AdminService.Swap:output_type -> tally.v1.SwapResponse
-	5, // 6: tally.v1.AdminService.Vouch:output_type -> tally.v1.VouchResponse
-	4, // [4:7] is the sub-list for method output_type
-	1, // [1:4] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	11, // 0: tally.v1.GetStatusResponse.node:type_name -> tally.v1.NodeStatus
+	0,  // 1: tally.v1.ExamineResponse.findings:type_name -> tally.v1.Finding
+	1,  // 2: tally.v1.AdminService.GetStatus:input_type -> tally.v1.GetStatusRequest
+	3,  // 3: tally.v1.AdminService.Swap:input_type -> tally.v1.SwapRequest
+	5,  // 4: tally.v1.AdminService.Testify:input_type -> tally.v1.TestifyRequest
+	7,  // 5: tally.v1.AdminService.Examine:input_type -> tally.v1.ExamineRequest
+	9,  // 6: tally.v1.AdminService.Resume:input_type -> tally.v1.ResumeRequest
+	2,  // 7: tally.v1.AdminService.GetStatus:output_type -> tally.v1.GetStatusResponse
+	4,  // 8: tally.v1.AdminService.Swap:output_type -> tally.v1.SwapResponse
+	6,  // 9: tally.v1.AdminService.Testify:output_type -> tally.v1.TestifyResponse
+	8,  // 10: tally.v1.AdminService.Examine:output_type -> tally.v1.ExamineResponse
+	10, // 11: tally.v1.AdminService.Resume:output_type -> tally.v1.ResumeResponse
+	7,  // [7:12] is the sub-list for method output_type
+	2,  // [2:7] is the sub-list for method input_type
+	2,  // [2:2] is the sub-list for extension type_name
+	2,  // [2:2] is the sub-list for extension extendee
+	0,  // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_admin_proto_init() }
@@ -367,13 +779,14 @@ func file_tally_v1_admin_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_admin_proto_rawDesc), len(file_tally_v1_admin_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   6,
+			NumEnums:      1,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_tally_v1_admin_proto_goTypes,
 		DependencyIndexes: file_tally_v1_admin_proto_depIdxs,
+		EnumInfos:         file_tally_v1_admin_proto_enumTypes,
 		MessageInfos:      file_tally_v1_admin_proto_msgTypes,
 	}.Build()
 	File_tally_v1_admin_proto = out.File

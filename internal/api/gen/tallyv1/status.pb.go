@@ -39,11 +39,13 @@ type NodeStatus struct {
 	Memberships []*Membership `protobuf:"bytes,9,rep,name=memberships,proto3" json:"memberships,omitempty"`
 	Alarms      []*Alarm      `protobuf:"bytes,10,rep,name=alarms,proto3" json:"alarms,omitempty"`
 	// Set on a process with the voter role.
-	Voter         *VoterStatus      `protobuf:"bytes,11,opt,name=voter,proto3" json:"voter,omitempty"`
-	Feed          *FeedStatus       `protobuf:"bytes,12,opt,name=feed,proto3" json:"feed,omitempty"`
-	Storage       *StorageStatus    `protobuf:"bytes,13,opt,name=storage,proto3" json:"storage,omitempty"`
-	Credential    *CredentialStatus `protobuf:"bytes,14,opt,name=credential,proto3" json:"credential,omitempty"`
-	Traffic       *TrafficStatus    `protobuf:"bytes,15,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	Voter      *VoterStatus      `protobuf:"bytes,11,opt,name=voter,proto3" json:"voter,omitempty"`
+	Feed       *FeedStatus       `protobuf:"bytes,12,opt,name=feed,proto3" json:"feed,omitempty"`
+	Storage    *StorageStatus    `protobuf:"bytes,13,opt,name=storage,proto3" json:"storage,omitempty"`
+	Credential *CredentialStatus `protobuf:"bytes,14,opt,name=credential,proto3" json:"credential,omitempty"`
+	Traffic    *TrafficStatus    `protobuf:"bytes,15,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	// The format of its continuity mark. A voter that reports none takes any three voters as a quorum, and no permit.
+	MarkVersion   uint32 `protobuf:"varint,30,opt,name=mark_version,json=markVersion,proto3" json:"mark_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,6 +183,13 @@ func (x *NodeStatus) GetTraffic() *TrafficStatus {
 		return x.Traffic
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetMarkVersion() uint32 {
+	if x != nil {
+		return x.MarkVersion
+	}
+	return 0
 }
 
 type Membership struct {
@@ -386,7 +395,7 @@ var File_tally_v1_status_proto protoreflect.FileDescriptor
 
 const file_tally_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x15tally/v1/status.proto\x12\btally.v1\x1a\x1atally/v1/status_edge.proto\x1a\x1atally/v1/status_feed.proto\x1a\x1dtally/v1/status_storage.proto\x1a\x1btally/v1/status_voter.proto\"\xcc\x04\n" +
+	"\x15tally/v1/status.proto\x12\btally.v1\x1a\x1atally/v1/status_edge.proto\x1a\x1atally/v1/status_feed.proto\x1a\x1dtally/v1/status_storage.proto\x1a\x1btally/v1/status_voter.proto\"\xef\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -407,7 +416,8 @@ const file_tally_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"credential\x18\x0e \x01(\v2\x1a.tally.v1.CredentialStatusR\n" +
 	"credential\x121\n" +
-	"\atraffic\x18\x0f \x01(\v2\x17.tally.v1.TrafficStatusR\atraffic\"^\n" +
+	"\atraffic\x18\x0f \x01(\v2\x17.tally.v1.TrafficStatusR\atraffic\x12!\n" +
+	"\fmark_version\x18\x1e \x01(\rR\vmarkVersion\"^\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +

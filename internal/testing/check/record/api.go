@@ -152,6 +152,7 @@ type Status struct {
 	Voter struct {
 		State      string `json:"state"`
 		WaitingFor string `json:"waitingFor"`
+		Seat       string `json:"seat"`
 		Proven     bool   `json:"proven"`
 		Key        []byte `json:"key"`
 	} `json:"voter"`

@@ -97,6 +97,7 @@ func (s step) loseData(do harm) bool {
 func (s step) harmDisk(n *node, do harm) *record.Return {
 	loss := s.lossOf(n)
 	owed := do(s, n, loss)
+	n.shake()
 	if s.coin() {
 		s.record.Tell("%s is rebooted too", n.Name)
 		s.must(os.RemoveAll(n.marks))

@@ -48,6 +48,7 @@ func (s step) stopAll(nodes []*node, reboot bool) bool {
 			loss := s.lossOf(n)
 			if reboot {
 				s.must(os.RemoveAll(n.marks))
+				n.shake()
 			}
 			if upgraded {
 				s.upgrade(n)

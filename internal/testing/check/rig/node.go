@@ -30,7 +30,8 @@ type node struct {
 	exits   int  // since then
 	copyDir string
 	copyAt  int64
-	gone    atomic.Bool // swapped out
+	gone    atomic.Bool  // swapped out
+	shaken  atomic.Int32 // faults that have cost it its mark or data since it was last seen proven
 }
 
 func (n *node) data() string { return filepath.Join(n.folder, "data") }
@@ -71,6 +72,7 @@ func (r *Rig) start(n *node) {
 func (r *Rig) upgrade(n *node) {
 	if n.binary != r.binaries.Binary {
 		n.binary = r.binaries.Binary
+		n.shake() // the earlier build's mark is not trusted
 		r.record.Update(func() { r.record.Faults["upgrade"]++ })
 		r.record.Tell("%s is upgraded", n.Name)
 	}
@@ -150,6 +152,7 @@ func (r *Rig) supervise(n *node) {
 	if n.damaged && n.exits >= 3 {
 		r.record.Tell("%s refuses its damaged disk, and gets an empty one", n.Name)
 		r.must(os.RemoveAll(n.data()))
+		n.shake()
 		n.exits = 0
 	}
 	r.start(n)

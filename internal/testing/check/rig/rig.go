@@ -72,6 +72,7 @@ func Start(ctx context.Context, binaries Binaries, dir string, rec *record.Recor
 			sleep(ctx, 100*time.Millisecond)
 		}
 	})
+	r.background.Go(func() { r.attend(ctx) })
 	return r, nil
 }
 
@@ -127,6 +128,7 @@ func (r *Rig) add(target record.Target, place int) (*node, error) {
 	if err = errors.Join(err, os.WriteFile(path, text, 0o600)); err != nil {
 		return nil, err
 	}
+	n.shake()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.nodes = append(r.nodes, n)

@@ -43,6 +43,8 @@ type Options struct {
 	Clients  []string // users with the client role; "admin" is always there, and is the issuer
 	Horizon  time.Duration
 	Args     []string // more flags for every node
+	// Unattended leaves it to the test to resume the cluster at its first start.
+	Unattended bool
 }
 
 // Cluster is a cluster that ends with its test. Call its methods from the test's goroutine.
@@ -58,6 +60,9 @@ type Cluster struct {
 	markDir string
 	args    []string
 	nodes   map[string]*Node
+
+	unattended bool
+	begun      verify.ClusterID // the newest cluster whose first start has had its operator
 }
 
 // Start makes a cluster, starts its nodes and waits until all are ready.
@@ -76,7 +81,7 @@ func Start(t testing.TB, options Options) *Cluster {
 // New makes a cluster and starts nothing.
 func New(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	c := &Cluster{Dir: t.TempDir(), t: t, host: Loopback(), markDir: MemoryDir(t), args: options.Args, nodes: map[string]*Node{}}
+	c := &Cluster{Dir: t.TempDir(), t: t, host: Loopback(), markDir: MemoryDir(t), args: options.Args, unattended: options.Unattended, nodes: map[string]*Node{}}
 	plan := site.Plan{Clients: options.Clients, Horizon: options.Horizon}
 	for _, name := range []string{"a", "b", "c"} {
 		n := c.newNode(name, pki.Voter)

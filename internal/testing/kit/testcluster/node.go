@@ -33,6 +33,7 @@ func (n *Node) Start(args ...string) {
 	args = slices.Concat([]string{n.role.String(), "--config", n.Dir, "--mark-dir", n.MarkDir}, n.cluster.args, args)
 	n.process, err = child.Start(n.logPath(), args...)
 	n.cluster.must(err)
+	n.cluster.attendFirstStart()
 }
 
 // AwaitReady waits until a voter votes, or a learner serves.

@@ -159,6 +159,11 @@ func (c *Cluster) named(name string) *Node {
 // AwaitReady waits until this machine's nodes, or all nodes if it has the clients, say that they are ready.
 func (c *Cluster) AwaitReady(ctx context.Context) error {
 	var group errgroup.Group
+	attending, leave := context.WithCancel(ctx)
+	defer leave()
+	if c.HasOperator() {
+		c.background.Go(func() { c.attendFirstStart(attending) })
+	}
 	for _, node := range c.Nodes {
 		if node.IsLocal() || c.HasClients() {
 			group.Go(func() error {

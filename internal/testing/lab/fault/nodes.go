@@ -86,8 +86,11 @@ func (p *player) land(ctx context.Context, b *blow) {
 		p.check(b.play, b.node.SlowDisk(-b.Delay.D()))
 	}
 	p.ended(b.play)
-	if b.loss != nil {
+	if b.loss != nil || b.Do == scenario.PowerCut && b.seat != "" {
 		p.awaitRestart(ctx, b.node, began)
+		p.shaken.add(b.seat, 1)
+	}
+	if b.loss != nil {
 		_ = p.awaitVoting(ctx, b.seat) // awaitRecovery reports it
 	}
 }

@@ -57,6 +57,7 @@ type player struct {
 	// losses and backups are those so far. Only the goroutine that fires events uses them.
 	losses  []*loss
 	backups []*backup
+	shaken  shaken
 
 	mu       sync.Mutex // guards what follows, and each play's record
 	failures []string
@@ -81,6 +82,12 @@ func Play(ctx context.Context, c *cluster.Cluster, progress Progress, start time
 	defer cancelLoad()
 	p := &player{Cluster: c, progress: progress, start: start, timeline: c.Scenario.Timeline(), say: say, load: load}
 
+	var attending sync.WaitGroup
+	defer attending.Wait()
+	defer cancel()
+	if c.HasOperator() {
+		attending.Go(func() { p.attend(ctx) })
+	}
 	events := make([]record.Event, len(p.timeline))
 	var playing sync.WaitGroup
 	for i, event := range p.timeline {

@@ -28,8 +28,12 @@ const (
 	AdminServiceGetStatusProcedure = "/tally.v1.AdminService/GetStatus"
 	// AdminServiceSwapProcedure is the procedure name of the AdminService's Swap RPC.
 	AdminServiceSwapProcedure = "/tally.v1.AdminService/Swap"
-	// AdminServiceVouchProcedure is the procedure name of the AdminService's Vouch RPC.
-	AdminServiceVouchProcedure = "/tally.v1.AdminService/Vouch"
+	// AdminServiceTestifyProcedure is the procedure name of the AdminService's Testify RPC.
+	AdminServiceTestifyProcedure = "/tally.v1.AdminService/Testify"
+	// AdminServiceExamineProcedure is the procedure name of the AdminService's Examine RPC.
+	AdminServiceExamineProcedure = "/tally.v1.AdminService/Examine"
+	// AdminServiceResumeProcedure is the procedure name of the AdminService's Resume RPC.
+	AdminServiceResumeProcedure = "/tally.v1.AdminService/Resume"
 )
 
 var (
@@ -48,11 +52,26 @@ var (
 			Procedure:  AdminServiceSwapProcedure,
 		}
 	})
-	adminServiceVouchSpec = sync.OnceValue(func() connect.Spec {
+	adminServiceTestifySpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           tallyv1.File_tally_v1_admin_proto.Services().ByName("AdminService").Methods().ByName("Testify"),
+			Procedure:        AdminServiceTestifyProcedure,
+			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+		}
+	})
+	adminServiceExamineSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
-			Schema:     tallyv1.File_tally_v1_admin_proto.Services().ByName("AdminService").Methods().ByName("Vouch"),
-			Procedure:  AdminServiceVouchProcedure,
+			Schema:     tallyv1.File_tally_v1_admin_proto.Services().ByName("AdminService").Methods().ByName("Examine"),
+			Procedure:  AdminServiceExamineProcedure,
+		}
+	})
+	adminServiceResumeSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tallyv1.File_tally_v1_admin_proto.Services().ByName("AdminService").Methods().ByName("Resume"),
+			Procedure:  AdminServiceResumeProcedure,
 		}
 	})
 )
@@ -64,9 +83,13 @@ type AdminServiceClient interface {
 	// Swap gives a seat to a candidate, and answers once the change is certified. It takes the role
 	// admin, and a sitting voter serves it. Use tally replace, which first lets the candidate catch up.
 	Swap(context.Context, *tallyv1.SwapRequest) (*tallyv1.SwapResponse, error)
-	// Vouch states that this voter was only rebooted, and that its disk was not restored. A false
-	// statement can fork the log. It takes the role admin.
-	Vouch(context.Context, *tallyv1.VouchRequest) (*tallyv1.VouchResponse, error)
+	// Testify shows this node's newest certificate, even while it refuses reads. It takes the role admin, reader or monitor.
+	Testify(context.Context, *tallyv1.TestifyRequest) (*tallyv1.TestifyResponse, error)
+	// Examine describes a voter's disk, and holds witnesses' certificates against it. It takes the role admin.
+	Examine(context.Context, *tallyv1.ExamineRequest) (*tallyv1.ExamineResponse, error)
+	// Resume gives a voter a permit: the caller's word that two of the processes that it names run on current
+	// disks. A false word can fork the log. It takes the role admin. Use tally resume, which first asks the witnesses.
+	Resume(context.Context, *tallyv1.ResumeRequest) (*tallyv1.ResumeResponse, error)
 }
 
 // NewAdminServiceClient constructs a client for the tally.v1.AdminService service. Multiple service
@@ -82,9 +105,13 @@ type AdminServiceHandler interface {
 	// Swap gives a seat to a candidate, and answers once the change is certified. It takes the role
 	// admin, and a sitting voter serves it. Use tally replace, which first lets the candidate catch up.
 	Swap(context.Context, *tallyv1.SwapRequest) (*tallyv1.SwapResponse, error)
-	// Vouch states that this voter was only rebooted, and that its disk was not restored. A false
-	// statement can fork the log. It takes the role admin.
-	Vouch(context.Context, *tallyv1.VouchRequest) (*tallyv1.VouchResponse, error)
+	// Testify shows this node's newest certificate, even while it refuses reads. It takes the role admin, reader or monitor.
+	Testify(context.Context, *tallyv1.TestifyRequest) (*tallyv1.TestifyResponse, error)
+	// Examine describes a voter's disk, and holds witnesses' certificates against it. It takes the role admin.
+	Examine(context.Context, *tallyv1.ExamineRequest) (*tallyv1.ExamineResponse, error)
+	// Resume gives a voter a permit: the caller's word that two of the processes that it names run on current
+	// disks. A false word can fork the log. It takes the role admin. Use tally resume, which first asks the witnesses.
+	Resume(context.Context, *tallyv1.ResumeRequest) (*tallyv1.ResumeResponse, error)
 }
 
 // RegisterAdminServiceHandler registers svc as the tally.v1.AdminService implementation on server.
@@ -93,7 +120,9 @@ func RegisterAdminServiceHandler(server *connect.Server, svc AdminServiceHandler
 	server.Register(
 		connect.Method{Spec: adminServiceGetStatusSpec(), Handler: adapter.getStatus},
 		connect.Method{Spec: adminServiceSwapSpec(), Handler: adapter.swap},
-		connect.Method{Spec: adminServiceVouchSpec(), Handler: adapter.vouch},
+		connect.Method{Spec: adminServiceTestifySpec(), Handler: adapter.testify},
+		connect.Method{Spec: adminServiceExamineSpec(), Handler: adapter.examine},
+		connect.Method{Spec: adminServiceResumeSpec(), Handler: adapter.resume},
 	)
 }
 
@@ -108,8 +137,16 @@ func (UnimplementedAdminServiceHandler) Swap(context.Context, *tallyv1.SwapReque
 	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.AdminService.Swap is not implemented")
 }
 
-func (UnimplementedAdminServiceHandler) Vouch(context.Context, *tallyv1.VouchRequest) (*tallyv1.VouchResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.AdminService.Vouch is not implemented")
+func (UnimplementedAdminServiceHandler) Testify(context.Context, *tallyv1.TestifyRequest) (*tallyv1.TestifyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.AdminService.Testify is not implemented")
+}
+
+func (UnimplementedAdminServiceHandler) Examine(context.Context, *tallyv1.ExamineRequest) (*tallyv1.ExamineResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.AdminService.Examine is not implemented")
+}
+
+func (UnimplementedAdminServiceHandler) Resume(context.Context, *tallyv1.ResumeRequest) (*tallyv1.ResumeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.AdminService.Resume is not implemented")
 }
 
 type adminServiceClient struct {
@@ -132,9 +169,25 @@ func (c *adminServiceClient) Swap(ctx context.Context, req *tallyv1.SwapRequest)
 	return &res, nil
 }
 
-func (c *adminServiceClient) Vouch(ctx context.Context, req *tallyv1.VouchRequest) (*tallyv1.VouchResponse, error) {
-	var res tallyv1.VouchResponse
-	if err := c.client.CallUnary(ctx, adminServiceVouchSpec(), req, &res); err != nil {
+func (c *adminServiceClient) Testify(ctx context.Context, req *tallyv1.TestifyRequest) (*tallyv1.TestifyResponse, error) {
+	var res tallyv1.TestifyResponse
+	if err := c.client.CallUnary(ctx, adminServiceTestifySpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *adminServiceClient) Examine(ctx context.Context, req *tallyv1.ExamineRequest) (*tallyv1.ExamineResponse, error) {
+	var res tallyv1.ExamineResponse
+	if err := c.client.CallUnary(ctx, adminServiceExamineSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *adminServiceClient) Resume(ctx context.Context, req *tallyv1.ResumeRequest) (*tallyv1.ResumeResponse, error) {
+	var res tallyv1.ResumeResponse
+	if err := c.client.CallUnary(ctx, adminServiceResumeSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -166,12 +219,36 @@ func (h adminServiceHandler) swap(ctx context.Context, _ connect.Spec, stream co
 	return stream.Send(res)
 }
 
-func (h adminServiceHandler) vouch(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
-	var req tallyv1.VouchRequest
+func (h adminServiceHandler) testify(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tallyv1.TestifyRequest
 	if err := stream.Receive(&req); err != nil {
 		return err
 	}
-	res, err := h.svc.Vouch(ctx, &req)
+	res, err := h.svc.Testify(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h adminServiceHandler) examine(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tallyv1.ExamineRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Examine(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h adminServiceHandler) resume(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tallyv1.ResumeRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Resume(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -28,7 +28,11 @@ scp() {
 }
 
 # The default timeout is too short for a busy test machine. A later --timeout wins.
-tally() { command tally --timeout 2m "$@"; }
+tally() {
+  command tally --timeout 2m "$@" || return
+  # The hosts stand for other machines, whose voters tally init would not prove on this one.
+  if [[ $1 == init ]]; then rm "$2"/nodes/*/data/keys/host; fi
+}
 
 useradd() { :; }
 chown() { :; }
@@ -91,11 +95,21 @@ before_lose_a_region() { lose c; }
 
 before_a_full_disk() { ssh "${host[a]}" mkdir -p /mnt/tally-archive; }
 
-before_a_rebooted_voter_waits() {
+# An emptied mark is as void as one of another boot. A deleted one would look like a move to another host.
+reboot() { ssh "${host[$1]}" "systemctl stop && truncate -s 0 $MARKS/${host[$1]}/* && systemctl start"; }
+
+before_resume_after_a_power_cut() {
   rm loading
   wait $load
+  for name in a b2 c2; do ssh "${host[$name]}" "systemctl stop && truncate -s 0 $MARKS/${host[$name]}/*"; done
+  for name in a b2 c2; do ssh "${host[$name]}" systemctl start; done
+  until { tally status || true; } | grep resume_needed; do sleep 0.1; done
+}
+
+before_a_rebooted_voter_waits() {
+  tally status --wait
   ssh "${host[b2]}" systemctl stop
-  ssh "${host[c2]}" "systemctl stop && rm -r $MARKS/${host[c2]} && systemctl start"
+  reboot c2
   until { tally status || true; } | grep 'voter_unproven (c2)'; do sleep 0.1; done
 }
 

@@ -1,0 +1,73 @@
+package consensus
+
+import "tally/verify"
+
+// Origin is what a process found on its disk, and what it has signed since. A rolled-back voter soon catches up
+// and then looks whole, so certificates are judged against its origin instead (R13).
+type Origin struct {
+	next Position          // the first slot beyond its log
+	held map[Position]bool // the slots from there on that it had a vote or a decision for
+
+	signedFrom, signedTo Position // it has signed no slot outside these; signedTo is past the last
+	trusted              bool     // it has taken a permit, so all that it holds now counts
+}
+
+func (o *Origin) holds(at Position) bool { return at.Before(o.next) || o.held[at] }
+
+func (o *Origin) noteSigned(at Position) {
+	if o.signedTo == (Position{}) || at.Before(o.signedFrom) {
+		o.signedFrom = at
+	}
+	if !at.Before(o.signedTo) {
+		o.signedTo = at.plus(1)
+	}
+}
+
+func (o *Origin) mayHaveSigned(at Position) bool {
+	return o.holds(at) || !at.Before(o.signedFrom) && at.Before(o.signedTo)
+}
+
+// present describes the disk as it is now.
+func (c *Core) present() *Origin {
+	o := &Origin{next: c.base.order.next, held: map[Position]bool{}}
+	for at, s := range c.slots {
+		o.held[at] = s.decision != nil || !s.Vote.none()
+	}
+	return o
+}
+
+// Origin is for the Config of this process's next core.
+func (c *Core) Origin() *Origin { return c.origin }
+
+// Accounts reports whether this disk held a certified slot by itself: on its log, or among its votes.
+func (c *Core) Accounts(t verify.Tail) bool {
+	if c.proven() || c.origin.trusted {
+		return c.present().holds(positionOf(t))
+	}
+	return c.origin.holds(positionOf(t))
+}
+
+// Exposes reports whether a certificate, if it is valid, shows a loss of data that this voter does not know of yet:
+// it bears this voter's signature, on a slot that its disk never held.
+func (c *Core) Exposes(cert verify.Certificate) bool {
+	return cert.Cluster == c.cluster && cert.Epoch == c.members.Epoch &&
+		(c.forgot(positionOf(cert.Tail), cert.Signatures[0]) || c.forgot(positionOf(cert.Tail), cert.Signatures[1]))
+}
+
+// Meet records the loss that a valid certificate exposes, if any. The caller must append the next
+// Output's records before it stores that certificate's block, or a crash could keep the block and hide the loss.
+func (c *Core) Meet(cert verify.Certificate) {
+	if c.Exposes(cert) {
+		c.recordLoss()
+	}
+}
+
+func (c *Core) forgot(at Position, s verify.Signature) bool {
+	return int(s.Seat) == c.me && !c.proven() && !c.lost() && s.KeyID == verify.KeyID(c.me, c.members.Seats[c.me].Key) && !c.origin.mayHaveSigned(at)
+}
+
+func (c *Core) recordLoss() {
+	c.afterLoss = c.key
+	c.write(c.stamp())
+	c.await()
+}

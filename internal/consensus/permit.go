@@ -1,0 +1,84 @@
+package consensus
+
+import (
+	"errors"
+
+	"tally/verify"
+)
+
+// PermitID is random, and never 0.
+type PermitID uint64
+
+// Permit is an operator's word that two of the processes that it names run on current disks (R10).
+// It lives only in their memory, so no disk, copy or restart can bring one back.
+type Permit struct {
+	ID    PermitID
+	Epoch verify.Epoch
+	Keys  [seats]verify.PublicKey // each process's own key, listed or asked for; zero for a seat that is left out
+}
+
+func (p Permit) names(seat int) bool { return p.Keys[seat] != verify.PublicKey{} }
+
+// ErrPermit refuses a permit that was made for a process or a membership that has since gone.
+var ErrPermit = errors.New("the permit is for another process or membership")
+
+// Resume takes a permit in place of any earlier one.
+func (c *Core) Resume(p Permit) error {
+	if !c.voting() || p.ID == 0 || p.Epoch != c.members.Epoch || p.Keys[c.me] != c.key {
+		return ErrPermit
+	}
+	c.permit, c.origin.trusted = p, true
+	c.progress.repeatedAt = longAgo // the answers in hand were given without the permit
+	return nil
+}
+
+// reviewPermit drops the permit when a change of membership has made it false or needless.
+func (c *Core) reviewPermit(old verify.Membership) {
+	listed := 0
+	for i, seat := range c.members.Seats {
+		listed += count(seat.Key == c.permit.Keys[i])
+	}
+	// The operator's word was about the key that was listed then. Another key has another disk behind it.
+	passed := !c.seated() || !c.proven() && c.members.Seats[c.me] != old.Seats[c.me]
+	if passed || listed >= 2 {
+		c.permit = Permit{}
+	}
+}
+
+// answerFor leaves the permit's id out of an answer to a seat that it does not name, whose build may not know permits.
+func (c *Core) answerFor(seat int, a Answer) Answer {
+	if !c.permit.names(seat) {
+		a.Permit = 0
+	}
+	return a
+}
+
+// quorum is R10: two proven voters, or every process that the permit names, if two of those know of no loss.
+func quorum(answers [seats]Answer, permit Permit) bool {
+	proven, missing, sound := 0, 0, 0
+	for i, a := range answers {
+		proven += count(a.Proven)
+		if permit.names(i) {
+			missing += count(a.Permit != permit.ID)
+			sound += count(!a.Lost)
+		}
+	}
+	return proven >= 2 || missing == 0 && sound >= 2
+}
+
+// Disk is what an operator needs to know of a process before it issues a permit.
+type Disk struct {
+	Key          verify.PublicKey // zero until the mark names it
+	Voting       bool             // it holds a seat, and has not been displaced
+	Proven, Lost bool
+	Permit       PermitID
+}
+
+// Disk describes this process.
+func (c *Core) Disk() Disk {
+	d := Disk{Voting: c.voting(), Proven: c.proven(), Lost: c.lost(), Permit: c.permit.ID}
+	if c.journal.started() {
+		d.Key = c.key
+	}
+	return d
+}

@@ -1,0 +1,93 @@
+package node
+
+import (
+	"context"
+	"fmt"
+
+	"connectrpc.com/connect/v2"
+
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/consensus"
+	"tally/internal/net/pki"
+	"tally/internal/storage/mark"
+	"tally/verify"
+)
+
+// keepMarks ends the node if a continuity mark can no longer be kept true.
+func (n *node) keepMarks(ctx context.Context) error {
+	marks := []*mark.Mark{n.replica.Mark()}
+	if n.voter != nil {
+		marks = append(marks, n.voter.Mark())
+	}
+	return mark.Keep(ctx, n.Logger, marks...)
+}
+
+// testify shows the newest certificate of the log or of the archive. It exposes no entry, so it waits for no barrier.
+func (n *node) testify(ctx context.Context, request *tallyv1.TestifyRequest) (*tallyv1.TestifyResponse, error) {
+	view := n.replica.View()
+	certificate, history := view.Certificate, view.Trust.History()
+	if request.GetArchive() {
+		if !n.store.HasArchive() {
+			return nil, connect.NewError(connect.CodeNotFound, "this node has no archive")
+		}
+		sealed, err := n.store.NewestArchived(ctx)
+		if err != nil {
+			return nil, connect.NewError(connect.CodeUnavailable, fmt.Sprintf("the archive: %v", err))
+		}
+		certificate, history = sealed.Certificate, sealed.History
+	}
+	response := &tallyv1.TestifyResponse{}
+	if certificate == (verify.Certificate{}) {
+		return response, nil
+	}
+	response.Certificate = certificate.Append(nil)
+	for _, handover := range history.Handovers() {
+		if uint64(handover.Membership.Epoch) > request.GetKnownEpoch() {
+			response.Handovers = append(response.Handovers, handover.Append(nil))
+		}
+	}
+	return response, nil
+}
+
+func (c voterControl) Examine(ctx context.Context, request *tallyv1.ExamineRequest) (*tallyv1.ExamineResponse, error) {
+	certificates := make([]verify.Certificate, len(request.GetCertificates()))
+	for i, raw := range request.GetCertificates() {
+		var err error
+		if certificates[i], err = verify.ParseCertificate(raw); err != nil {
+			return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
+		}
+	}
+	e, err := c.voter.Examine(certificates)
+	if err != nil {
+		return nil, refusal(ctx, err)
+	}
+	response := &tallyv1.ExamineResponse{
+		Epoch: uint64(e.Epoch), Size: e.Certified.Size, LogTimeMs: e.Certified.Time, Seated: e.Voting,
+		Proven: e.Proven, Lost: e.Lost, Elsewhere: e.Elsewhere, Cause: string(e.Cause), Permit: uint64(e.Permit),
+	}
+	if e.Key != (verify.PublicKey{}) {
+		response.Key = e.Key[:]
+	}
+	for _, key := range e.Keys {
+		response.Keys = append(response.Keys, key[:])
+	}
+	for _, finding := range e.Findings {
+		response.Findings = append(response.Findings, tallyv1.Finding(finding))
+	}
+	return response, nil
+}
+
+func (c voterControl) Resume(ctx context.Context, request *tallyv1.ResumeRequest) error {
+	permit := consensus.Permit{ID: consensus.PermitID(request.GetPermit()), Epoch: verify.Epoch(request.GetEpoch())}
+	if len(request.GetKeys()) != verify.Seats {
+		return connect.NewError(connect.CodeInvalidArgument, "a permit has one key for each seat, which is empty for a seat that is left out")
+	}
+	for i, key := range request.GetKeys() {
+		copy(permit.Keys[i][:], key)
+	}
+	err := c.voter.Resume(permit)
+	if err == nil {
+		c.Logger.Warn("took an operator's word that two of the voters' disks are current", "by", pki.IdentityFrom(ctx).Name, "epoch", permit.Epoch, "permit", permit.ID)
+	}
+	return refusal(ctx, err)
+}

@@ -1,0 +1,130 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tally/internal/ops/operator"
+	"tally/internal/ops/site"
+)
+
+func (a *app) resumeCommand() *cobra.Command {
+	var r operator.Resumption
+	var certain, alone bool
+	command := &cobra.Command{
+		Use:   "resume --never-restored",
+		Short: "Let the log go on after a first start, or after two or three voters were rebooted together",
+		Long: `A voter cannot tell a reboot from a disk that was rolled back, so two proven voters must readmit it. When there
+are not two, new commands wait for this command. It takes your word that two of the voters' disks are current:
+since its key was listed, neither has been restored or copied back, and no copy of it has run.
+
+First it asks the learners, the archive and your own folder for their newest certificates, and refuses if the
+disks cannot account for one. If your word is false and no witness can show it, the log forks.
+
+It does nothing while the log is going on. The exit code is 4 for a refusal, and 3 if a voter does not answer.`,
+		Example: `  tally resume --never-restored
+  tally resume --never-restored --without c
+  tally resume --dry-run`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if !certain && !r.DryRun {
+				return usageError("add --never-restored, if you are certain that two of the voters' disks were never restored or copied back, and that no copy of them has run")
+			}
+			if r.Witnesses < 1 {
+				return usageError("--witnesses must be 1 or more; --no-witnesses does without them")
+			}
+			if alone {
+				r.Witnesses = 0
+			}
+			return a.resume(command.Context(), r)
+		},
+	}
+	flags := command.Flags()
+	flags.BoolVar(&certain, "never-restored", false, "your word that two of the named disks are current")
+	flags.StringVar(&r.Without, "without", "", "leave out this `seat`; both other disks must then be current")
+	flags.BoolVar(&r.OldHostOff, "old-host-off", false, "your word that each host that a disk has left is switched off, or has been rebooted since")
+	flags.IntVar(&r.Witnesses, "witnesses", 1, "how many learners must answer from near the end of the log")
+	flags.BoolVar(&alone, "no-witnesses", false, "resume even if no learner answers; one that does can still object")
+	flags.BoolVar(&r.DryRun, "dry-run", false, "make every check, show what was found, and issue no permit")
+	command.MarkFlagsMutuallyExclusive("witnesses", "no-witnesses")
+	return command
+}
+
+func (a *app) resume(ctx context.Context, r operator.Resumption) error {
+	o, err := a.operator()
+	if err != nil {
+		return err
+	}
+	defer o.Close()
+	if r.Folder, err = a.folder(); err != nil {
+		return err
+	}
+	o.Enrol(site.LearnersBeside(string(r.Folder))...)
+	ctx, cancel := a.deadline(ctx)
+	defer cancel()
+	found, err := o.Resume(ctx, r)
+	if err == nil || found.Disks != nil {
+		err = cmp.Or(err, a.print(found, func(w io.Writer) { printResumed(w, found, err == nil) }))
+	}
+	if errors.Is(err, operator.ErrVetoed) {
+		return withExit(exitRefused, err)
+	}
+	return orUnavailable(err, exitFailed)
+}
+
+// folder is the one that holds the connection settings in force.
+func (a *app) folder() (operator.Folder, error) {
+	path, err := a.findConnection()
+	if info, failure := os.Stat(path); failure != nil || !info.IsDir() {
+		path = filepath.Dir(path)
+	}
+	return operator.Folder(path), err
+}
+
+// sight has the operator's folder keep the cluster's newest certificate, for tally resume. A user whose
+// folder is read-only, or who may not ask, has lost nothing by that.
+func (a *app) sight(ctx context.Context, o *operator.Operator, cluster operator.Cluster) {
+	if folder, err := a.folder(); err == nil {
+		_ = o.Sight(ctx, cluster, folder)
+	}
+}
+
+func printResumed(w io.Writer, r operator.Resumed, succeeded bool) {
+	if r.Disks == nil {
+		fmt.Fprintf(w, "The log is going on in epoch %d. There is nothing to resume.\n", r.Epoch)
+		return
+	}
+	t := newTable(w, "SEAT", "VOTER", "ENTRIES", "DISK")
+	for _, d := range r.Disks {
+		verdict := "may be current; " + cmp.Or(d.Cause, "its key is not listed")
+		if d.Proven {
+			verdict = "proven"
+		} else if !d.Current {
+			verdict = "not current"
+		}
+		t.row(d.Seat, d.Name, count(d.Size), verdict)
+	}
+	t.flush()
+	fmt.Fprintf(w, "\nWitnesses: %d of %d learners agree from near the end of the log.", r.Agreeing, r.Learners)
+	if r.Archive {
+		fmt.Fprint(w, " The archive was asked too.")
+	}
+	if len(r.Silent) > 0 {
+		fmt.Fprintf(w, " %d did not answer, such as %s.", len(r.Silent), plain(strings.Join(r.Silent[:min(len(r.Silent), 5)], ", ")))
+	}
+	fmt.Fprintln(w)
+	switch {
+	case succeeded && r.Permits > 0:
+		fmt.Fprintf(w, "The log is going on again, in epoch %d.\n", r.Epoch)
+	case succeeded:
+		fmt.Fprintln(w, "Nothing speaks against resuming. No permit was issued.")
+	}
+}

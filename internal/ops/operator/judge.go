@@ -1,0 +1,113 @@
+package operator
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"tally/internal/api/gen/tallyv1"
+	"tally/verify"
+)
+
+// claim is a certificate that the named disks must account for, and the first witness that showed it.
+type claim struct {
+	verify.Certificate
+	witness string
+}
+
+// claimsOf leaves out what cannot veto: a certificate that a successor abandoned, or one of a closed epoch.
+func claimsOf(witnesses []Witness, cluster Cluster) (claims []claim) {
+	seen := map[verify.Certificate]bool{}
+	for _, w := range witnesses {
+		if c := w.Certificate; c != nil && c.Cluster == cluster.ID && uint64(c.Epoch) >= cluster.Epoch && !seen[*c] {
+			seen[*c] = true
+			claims = append(claims, claim{*c, w.Name})
+		}
+	}
+	return claims
+}
+
+// judge notes what the disks and the learners have shown, and returns the objection to a permit, if there is one.
+func (r *resumption) judge(cluster Cluster, disks []Disk, claims []claim, learners []Witness, record permits) string {
+	var doubts []string
+	var tip int64
+	for i := range disks {
+		d := &disks[i]
+		d.Doubt = r.doubt(*d, record)
+		d.Current, tip = d.Doubt == "", max(tip, d.found.GetLogTimeMs())
+		if !d.Proven {
+			d.Cause = d.found.GetCause()
+		}
+		if !d.Current {
+			doubts = append(doubts, fmt.Sprintf("\n  %s: %s", d.Name, d.Doubt))
+		}
+	}
+	r.countLearners(learners, tip)
+	for i, c := range claims {
+		found := func(finding tallyv1.Finding) bool {
+			return slices.ContainsFunc(disks, func(d Disk) bool { return d.found.GetFindings()[i] == finding })
+		}
+		if found(tallyv1.Finding_FINDING_DIFFERS) || !found(tallyv1.Finding_FINDING_ACCOUNTED) {
+			r.found.Agreeing = 0
+			return fmt.Sprintf("%s holds a certificate of %d entries (epoch %d, term %d, slot %d) that the disks of epoch %d cannot account for, so they are not current.\n"+
+				"Put the current disks back, or found a successor on the longest log with tally successor", c.witness, c.Size, c.Epoch, c.Term, c.Slot, cluster.Epoch)
+		}
+	}
+	if len(disks)-len(doubts) < 2 {
+		return "two of the named disks must be current:" + strings.Join(doubts, "") + "\nIf two voters have lost data for good, found a successor with tally successor"
+	}
+	return ""
+}
+
+// doubt says why a disk cannot count as current, if it cannot.
+func (r *resumption) doubt(d Disk, record permits) string {
+	var keys []verify.PublicKey
+	for _, key := range d.found.GetKeys() {
+		if len(key) == len(verify.PublicKey{}) {
+			keys = append(keys, verify.PublicKey(key))
+		}
+	}
+	switch {
+	case d.Proven:
+		return ""
+	case d.found.GetLost():
+		return "it has lost data; start it on its current disk, if that still exists"
+	case !record.allows(d.Seat, *d.node.Generation, keys):
+		return "another disk has been resumed in its place, so this one is out of date"
+	case d.found.GetElsewhere() && !r.OldHostOff:
+		return "it last ran on another host or with another mark folder, where its old mark could still prove an old copy; " +
+			"switch that host off or reboot it, and add --old-host-off"
+	}
+	return ""
+}
+
+func (r *resumption) countLearners(learners []Witness, tip int64) {
+	r.found.Learners, r.found.Agreeing, r.found.Silent = len(learners), 0, []string{}
+	for _, w := range learners {
+		switch {
+		case w.Err != nil:
+			r.found.Silent = append(r.found.Silent, w.Name)
+		case tip == 0 || w.Certificate != nil && w.Certificate.Time >= tip-nearTip.Milliseconds():
+			r.found.Agreeing++
+		}
+	}
+}
+
+// predatesPermits reports a voter whose build takes any three voters as a quorum.
+func (n Node) predatesPermits() bool {
+	return n.Status.GetVoter() != nil && n.Status.GetMarkVersion() == 0
+}
+
+func (c *Cluster) countVoters(is func(Node) bool) (n int) {
+	for _, voter := range c.Voters {
+		if is(voter) {
+			n++
+		}
+	}
+	return n
+}
+
+// Unproven counts the seats whose holders answer, and wait for a new generation. Two of them need tally resume.
+func (c *Cluster) Unproven() int {
+	return c.countVoters(func(n Node) bool { return n.Status.GetVoter().GetSeat() != "" && !n.Status.GetVoter().GetProven() })
+}

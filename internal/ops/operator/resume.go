@@ -1,0 +1,235 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tally/internal/api/gen/tallyv1"
+	"tally/verify"
+)
+
+// ErrVetoed marks a refusal to resume: what the disks or the witnesses show does not bear out the operator's word.
+var ErrVetoed = errors.New("nothing was resumed")
+
+// Resumption is an operator's word that two of the named disks are current: neither has been restored since its
+// key was listed, and no copy of it has run.
+type Resumption struct {
+	Without    string // a seat to leave out
+	OldHostOff bool   // no host that a disk has left can run again without a reboot
+	Witnesses  int    // how many learners must have answered from near the end of the log
+	Folder     Folder
+	DryRun     bool
+	// FirstStart confines the word to the membership of the genesis.
+	FirstStart bool
+}
+
+// Resumed is what a resumption found, and what it did.
+type Resumed struct {
+	Needed    bool     `json:"needed"`  // fewer than two voters were proven
+	Permits   int      `json:"permits"` // issued
+	Epoch     uint64   `json:"epoch"`
+	Disks     []Disk   `json:"disks"`
+	Learners  int      `json:"learners"` // enrolled or found
+	Agreeing  int      `json:"agreeing"` // those near the end of the log, whose certificates the disks account for
+	Silent    []string `json:"silent"`   // those that showed nothing
+	Archive   bool     `json:"archive"`  // the archive was asked too
+	Objection string   `json:"objection,omitempty"`
+}
+
+// Disk is one named voter's.
+type Disk struct {
+	Seat    string `json:"seat"`
+	Name    string `json:"name"`
+	Size    uint64 `json:"size"`
+	Proven  bool   `json:"proven"`
+	Cause   string `json:"cause,omitempty"` // why it is not
+	Current bool   `json:"current"`         // it may count as one of the two
+	Doubt   string `json:"doubt,omitempty"` // why it may not
+
+	place int
+	node  Node
+	found *tallyv1.ExamineResponse
+}
+
+// Resume issues permits until two proven voters have certified a slot. One may not be enough: a membership that
+// was pending at a power cut can win first, and void it. After any failure it is safe to run again.
+func (o *Operator) Resume(ctx context.Context, r Resumption) (Resumed, error) {
+	attempt := resumption{Operator: o, Resumption: r}
+	err := Await(ctx, func() error { return unlessSilent(attempt.advance(ctx)) })
+	return attempt.found, err
+}
+
+type resumption struct {
+	*Operator
+	Resumption
+	found  Resumed
+	permit uint64 // the last one issued
+}
+
+var errResuming = fmt.Errorf("%w: two proven voters have not yet certified an entry; check the links between the voters", ErrUnreachable)
+
+// advance takes one look, and issues a permit if one is needed. It returns nil once the log goes on.
+func (r *resumption) advance(ctx context.Context) error {
+	cluster, err := r.SurveyVoters(ctx)
+	if err != nil {
+		return err
+	}
+	if r.Without != "" && !slices.ContainsFunc(cluster.Voters, func(n Node) bool { return n.Seat == r.Without }) {
+		return fmt.Errorf("there is no seat %q to leave out", r.Without)
+	}
+	r.found.Epoch = cluster.Epoch
+	if r.FirstStart && cluster.Epoch > uint64(r.genesis.Membership.Epoch) {
+		return nil
+	}
+	if cluster.countVoters(func(n Node) bool { return n.State == Voting }) >= 2 {
+		_ = r.Sight(ctx, cluster, r.Folder) // The log goes on either way, and the next command keeps a certificate.
+		return nil
+	}
+	if cluster.countVoters(func(n Node) bool { return n.Status.GetVoter().GetProven() }) >= 2 {
+		return errResuming
+	}
+	r.found.Needed = true
+	disks, err := r.examineAll(ctx, cluster, nil)
+	if err != nil {
+		return err
+	}
+	if r.permit != 0 && !slices.ContainsFunc(disks, func(d Disk) bool { return d.found.GetPermit() != r.permit }) {
+		return errResuming
+	}
+	return r.judgeAndPermit(ctx, cluster)
+}
+
+func (r *resumption) judgeAndPermit(ctx context.Context, cluster Cluster) error {
+	learners, others, err := r.gatherWitnesses(ctx)
+	if err != nil {
+		return err
+	}
+	claims := claimsOf(slices.Concat(learners, others), cluster)
+	disks, err := r.examineAll(ctx, cluster, claims)
+	if err != nil {
+		return err
+	}
+	record, err := r.Folder.permits(cluster.ID)
+	if err != nil {
+		return err
+	}
+	r.found.Disks = disks
+	if objection := r.judge(cluster, disks, claims, learners, record); objection != "" {
+		r.found.Objection = objection
+		return fmt.Errorf("%w: %s", ErrVetoed, objection)
+	}
+	if err := r.checkAttendance(); err != nil || r.DryRun {
+		return err
+	}
+	return r.issue(ctx, cluster, disks, record)
+}
+
+// gatherWitnesses returns the learners, and then whatever else may hold a certificate.
+func (r *resumption) gatherWitnesses(ctx context.Context) (learners, others []Witness, err error) {
+	roll, err := r.CallRoll(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	folder, err := r.Folder.witness(r.genesis)
+	if err != nil {
+		return nil, nil, err
+	}
+	court, err := r.newCourt()
+	if err != nil {
+		return nil, nil, err
+	}
+	// What the named voters have copied since they started is no testimony.
+	leftOut := slices.DeleteFunc(slices.Clone(roll.Cluster.Voters), func(n Node) bool { return n.Seat != r.Without })
+	others = append(court.hearAll(ctx, slices.Concat(roll.Cluster.Unseated, leftOut)), folder)
+	for _, voter := range roll.Cluster.Voters {
+		if archive := court.hear(ctx, voter, true); archive.Err == nil {
+			archive.Name, r.found.Archive = "the archive", true
+			return roll.Witnesses, append(others, archive), nil
+		}
+	}
+	return roll.Witnesses, others, nil
+}
+
+// examineAll fails, for now, unless every named seat has a process in the newest membership that can take a permit.
+func (r *resumption) examineAll(ctx context.Context, cluster Cluster, claims []claim) (disks []Disk, err error) {
+	request := &tallyv1.ExamineRequest{}
+	for _, c := range claims {
+		request.Certificates = append(request.Certificates, c.Append(nil))
+	}
+	for i, node := range cluster.Voters {
+		if node.Seat == r.Without {
+			continue
+		}
+		found, err := r.examine(ctx, node, cluster.Epoch, request)
+		if err != nil && r.Without == "" && errors.Is(err, ErrUnreachable) {
+			err = fmt.Errorf("%w\nIf seat %[2]s cannot take part, and both other disks are current, add --without %[2]s", err, node.Seat)
+		}
+		if err != nil {
+			return nil, err
+		}
+		disks = append(disks, Disk{Seat: node.Seat, Name: node.Name, Size: found.GetSize(), Proven: found.GetProven(), place: i, node: node, found: found})
+	}
+	return disks, nil
+}
+
+func (r *resumption) examine(ctx context.Context, node Node, epoch uint64, request *tallyv1.ExamineRequest) (*tallyv1.ExamineResponse, error) {
+	switch {
+	case node.Status == nil:
+		return nil, fmt.Errorf("%w: voter %s: %s", ErrUnreachable, node.Name, node.Detail)
+	case node.predatesPermits():
+		return nil, fmt.Errorf("%w: voter %s runs a build that takes no permit", ErrUnreachable, node.Name)
+	}
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout(ctx))
+	defer cancel()
+	found, err := service(r.http, node.Address).Examine(ctx, request)
+	switch {
+	case err != nil:
+		return nil, explain(node.Address, err)
+	case found.GetEpoch() != epoch || !found.GetSeated() || len(found.GetKey()) != len(verify.PublicKey{}):
+		return nil, fmt.Errorf("%w: voter %s is not yet ready for a permit of epoch %d: %s", ErrUnreachable, node.Name, epoch, node.Detail)
+	case len(found.GetFindings()) != len(request.GetCertificates()):
+		return nil, fmt.Errorf("voter %s judged %d of %d certificates", node.Name, len(found.GetFindings()), len(request.GetCertificates()))
+	}
+	return found, nil
+}
+
+// checkAttendance may pass later, since learners start in their own time.
+func (r *resumption) checkAttendance() error {
+	f := r.found
+	nothingToWitness := f.Learners == 0 && !slices.ContainsFunc(f.Disks, func(d Disk) bool { return d.Size > r.genesis.Inherited() })
+	if f.Agreeing >= r.Witnesses || nothingToWitness && r.Witnesses == 1 {
+		return nil
+	}
+	return fmt.Errorf("%w: %w: %d of %d learners answered from near the end of the log, and %d must. Only they could show that the disks went back.\n"+
+		"Start the learners, or add --no-witnesses to resume on your word alone", ErrVetoed, ErrUnreachable, f.Agreeing, f.Learners, r.Witnesses)
+}
+
+func (r *resumption) issue(ctx context.Context, cluster Cluster, disks []Disk, record permits) error {
+	request := &tallyv1.ResumeRequest{Permit: rand.Uint64() | 1, Epoch: cluster.Epoch, Keys: make([][]byte, verify.Seats)}
+	for _, d := range disks {
+		request.Keys[d.place] = d.found.GetKey()
+		if d.Current {
+			record.Seats[d.Seat] = permittedDisk{*d.node.Generation, verify.PublicKey(d.found.GetKey())}
+		}
+	}
+	if err := r.Folder.savePermits(record); err != nil {
+		return err
+	}
+	r.permit = request.GetPermit()
+	r.found.Permits++
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout(ctx))
+	defer cancel()
+	for _, d := range disks {
+		if _, err := service(r.http, d.node.Address).Resume(ctx, request); err != nil {
+			return explain(d.node.Address, err)
+		}
+	}
+	return errResuming
+}
+
+// nearTip is how far behind the voters a learner may be and still count as a witness of their last entries.
+const nearTip = 5 * time.Second

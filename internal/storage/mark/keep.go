@@ -1,0 +1,89 @@
+package mark
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// ErrResumed means that this machine was started from a snapshot of its memory.
+var ErrResumed = errors.New("the hypervisor reports that this machine was restored or cloned with its memory, so its continuity marks are erased; start the node again")
+
+const mendEvery = time.Second
+
+// Keep looks after a running node's marks until ctx ends. It makes a mark again when its file is removed or
+// overwritten, and erases them all when the VM's generation changes. After an error the process must end.
+func Keep(ctx context.Context, logger *slog.Logger, marks ...*Mark) error {
+	events, err := kernelEvents()
+	if err != nil {
+		logger.Warn("this node cannot hear the kernel's events, and so will not notice if its machine is resumed from a memory snapshot", "cause", err)
+		return keep(ctx, logger, nil, marks)
+	}
+	defer events.Close()
+	return keep(ctx, logger, newGeneration(events), marks)
+}
+
+func keep(ctx context.Context, logger *slog.Logger, resumed <-chan struct{}, marks []*Mark) error {
+	ticker := time.NewTicker(mendEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-resumed:
+			for _, m := range marks {
+				m.Erase()
+			}
+			return ErrResumed
+		case <-ticker.C:
+		}
+		for _, m := range marks {
+			mended, err := m.Mend()
+			if err != nil {
+				return fmt.Errorf("the continuity mark %s was removed or replaced under this node, and cannot be made again: %w", m.path, err)
+			}
+			if mended {
+				logger.Warn("the continuity mark was removed or replaced under this node, which has made it again; find what touches its folder", "mark", m.path)
+			}
+		}
+	}
+}
+
+// kernelEvents subscribes to the kernel's device events, which any user may hear.
+func kernelEvents() (*os.File, error) {
+	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_KOBJECT_UEVENT)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Bind(fd, &unix.SockaddrNetlink{Family: unix.AF_NETLINK, Groups: 1}); err != nil {
+		return nil, errors.Join(err, unix.Close(fd))
+	}
+	return os.NewFile(uintptr(fd), "kernel events"), nil
+}
+
+// newGeneration returns a channel that closes when the vmgenid driver announces a new generation. Each read gives one event.
+func newGeneration(events io.Reader) <-chan struct{} {
+	changed := make(chan struct{})
+	go func() {
+		event := make([]byte, 8192)
+		for {
+			n, err := events.Read(event)
+			if err != nil && !errors.Is(err, unix.ENOBUFS) {
+				return
+			}
+			if slices.ContainsFunc(bytes.Split(event[:n], []byte{0}), func(field []byte) bool { return string(field) == "NEW_VMGENID=1" }) {
+				close(changed)
+				return
+			}
+		}
+	}()
+	return changed
+}

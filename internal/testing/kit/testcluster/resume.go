@@ -1,0 +1,44 @@
+package testcluster
+
+import (
+	"context"
+	"slices"
+
+	"tally/internal/ops/operator"
+	"tally/internal/ops/site"
+	"tally/verify"
+)
+
+// Resume plays the operator after two voters have lost their marks. LoseMark is no real reboot, so a voter
+// takes it for a move to another host.
+func (c *Cluster) Resume(flags ...string) {
+	c.t.Helper()
+	c.MustRun(append([]string{"resume", "--never-restored", "--old-host-off", "--no-witnesses"}, flags...)...)
+}
+
+// attendFirstStart plays the operator once for each genesis, when all of its voters have been started.
+// It does not wait, since a successor's voters may need a learner that the test has yet to start.
+func (c *Cluster) attendFirstStart() {
+	down := func(seat verify.Seat) bool {
+		return c.nodes[seat.Identity] == nil || c.nodes[seat.Identity].process == nil
+	}
+	if c.unattended || c.begun == c.Genesis.ID() || slices.ContainsFunc(c.Genesis.Membership.Seats[:], down) {
+		return
+	}
+	c.begun = c.Genesis.ID()
+	_, admin := c.Party(site.Admin)
+	o, done := operator.New(admin.Transport(nil), admin.Genesis, nil, nil), make(chan struct{})
+	ctx, stop := context.WithCancel(c.t.Context())
+	c.t.Cleanup(func() {
+		stop()
+		<-done
+	})
+	go func() {
+		defer close(done)
+		defer o.Close()
+		_, err := o.Resume(ctx, operator.Resumption{OldHostOff: true, Folder: operator.Folder(c.UserDir(site.Admin)), FirstStart: true})
+		if err != nil && ctx.Err() == nil {
+			c.t.Errorf("the first start: %v", err)
+		}
+	}()
+}

@@ -1,0 +1,56 @@
+package cluster
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"time"
+
+	"tally/internal/base/wait"
+	"tally/internal/ops/site"
+	"tally/internal/testing/lab/scenario"
+)
+
+const attendEvery = 50 * time.Millisecond
+
+// HasOperator reports whether this is the one machine of the run that issues permits.
+func (c *Cluster) HasOperator() bool {
+	return len(c.Layout.Clients) > 0 && c.Layout.Clients[0] == c.Machine
+}
+
+// Proven asks a seat's holder whether it is. It is not known of one that does not answer, or that takes no permits.
+func (c *Cluster) Proven(ctx context.Context, seat scenario.Region) (proven, known bool) {
+	status, _ := c.Holder(seat).Status(ctx)
+	return status.GetVoter().GetProven(), status.GetVoter().GetSeat() != "" && status.GetMarkVersion() > 0
+}
+
+// Resume runs "tally resume". The lab's power cut is no reboot, so its voters take it for a move to another host.
+// Learners can still object, but a scenario need not have any.
+func (c *Cluster) Resume(ctx context.Context) error {
+	// The command keeps its records in the operator's folder, and a site may serve many runs.
+	folder := filepath.Join(c.Workspace.Dir, "operator")
+	if _, err := os.Stat(folder); err != nil {
+		if err := copyFolder(ctx, site.UserDir(c.Site, site.Admin), folder); err != nil {
+			return err
+		}
+	}
+	_, err := c.operate(ctx, "resume", "--never-restored", "--old-host-off", "--no-witnesses", "--timeout", "10s", "--connection", folder)
+	return err
+}
+
+// attendFirstStart resumes the new cluster once all three voters are up.
+func (c *Cluster) attendFirstStart(ctx context.Context) {
+	for ; ctx.Err() == nil; wait.Sleep(ctx, attendEvery) {
+		waiting := 0
+		for _, seat := range scenario.Regions {
+			if proven, known := c.Proven(ctx, seat); proven {
+				return
+			} else if known {
+				waiting++
+			}
+		}
+		if waiting == len(scenario.Regions) && c.Resume(ctx) == nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,59 @@
+package fault
+
+import (
+	"context"
+	"maps"
+	"sync"
+
+	"tally/internal/base/wait"
+	"tally/internal/testing/lab/scenario"
+)
+
+// shaken counts, for each seat, the faults that have cost its holder a mark or data since it was last seen proven.
+type shaken struct {
+	mu    sync.Mutex
+	seats map[scenario.Region]int
+}
+
+func (s *shaken) add(seat scenario.Region, n int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.seats == nil {
+		s.seats = map[scenario.Region]int{}
+	}
+	s.seats[seat] += n
+}
+
+func (s *shaken) list() map[scenario.Region]int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	seats := maps.Clone(s.seats)
+	maps.DeleteFunc(seats, func(_ scenario.Region, faults int) bool { return faults == 0 })
+	return seats
+}
+
+// attend plays the operator, who resumes the cluster only when the scenario itself has left two voters unproven.
+// After any other fault the voters must recover alone.
+func (p *player) attend(ctx context.Context) {
+	for ; ctx.Err() == nil; wait.Sleep(ctx, 5*pollEvery) {
+		seats, waiting := p.shaken.list(), 0
+		if len(seats) > 1 {
+			p.Survey(ctx) // a seat may have changed hands
+		}
+		for seat, faults := range seats {
+			if proven, known := p.Proven(ctx, seat); proven {
+				p.shaken.add(seat, -faults)
+			} else if known {
+				waiting++
+			}
+		}
+		if waiting < 2 {
+			continue
+		}
+		if err := p.Resume(ctx); err == nil {
+			p.say("the operator has resumed the cluster")
+		} else if ctx.Err() == nil {
+			p.say("%v", err)
+		}
+	}
+}

@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"slices"
+
+	"tally/internal/consensus"
+	"tally/verify"
+)
+
+// attend has an operator look in on the cluster for as long as the run lasts.
+func (w *world) attend() {
+	w.whileFaulty(15*ms, func() {
+		if w.now < 50*ms || w.oneIn(3) {
+			w.resume(pick(w, w.machines...))
+		}
+	})
+	w.every(200*ms, func() bool {
+		w.resume(pick(w, w.machines...))
+		return true
+	})
+}
+
+// resume is an operator's true word about m and any processes of the other seats: two of their disks are current.
+func (w *world) resume(m *machine) {
+	if !m.running() || m.core.Report().State != consensus.StateUnproven {
+		return
+	}
+	members := m.core.Membership()
+	permit, current := consensus.Permit{ID: consensus.PermitID(w.rand.Uint64() | 1), Epoch: members.Epoch}, 0
+	var named []*machine
+	for _, i := range w.rand.Perm(len(w.machines)) {
+		o := w.machines[i]
+		seat, seated := members.SeatOf(o.identity)
+		if !seated || !o.running() || o.core.Membership() != members || permit.Keys[seat] != (verify.PublicKey{}) || !w.calm && w.oneIn(5) {
+			continue
+		}
+		if permit.Keys[seat] = o.core.Disk().Key; permit.Keys[seat] != (verify.PublicKey{}) {
+			named, current = append(named, o), current+count(slices.Contains(o.whole, members.Seats[seat].Key))
+		}
+	}
+	if current < 2 {
+		return
+	}
+	w.note("permits", len(named))
+	for _, o := range named {
+		if w.calm || !w.oneIn(10) {
+			o.step(func(consensus.Clock) { _ = o.core.Resume(permit) }) // a displaced process refuses
+		}
+	}
+}

@@ -1,0 +1,128 @@
+package voter
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"tally/internal/base/wait"
+	"tally/internal/base/wire"
+	"tally/internal/consensus"
+	"tally/internal/storage/disk"
+	"tally/internal/storage/mark"
+	"tally/verify"
+)
+
+const (
+	homeFile    = "keys/host" // no backup holds it
+	homeVersion = 1
+	homeEvery   = 200 * time.Millisecond
+)
+
+// home is a disk's record of where its mark was last kept.
+type home struct {
+	fs        disk.FS
+	path      string
+	recorded  consensus.Home
+	elsewhere atomic.Bool // a mark of this disk may be left where this process cannot erase it
+}
+
+func hereFor(m *mark.Mark) (consensus.Home, error) {
+	boot, err := mark.Boot()
+	return consensus.Home{Host: mark.Host(), Boot: boot, Place: m.Place()}, err
+}
+
+// readHome gives nil if there is no record. One that is damaged names no host.
+func readHome(fsys disk.FS, path string, cluster verify.ClusterID) (*consensus.Home, error) {
+	raw, err := disk.ReadFile(fsys, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil //nolint:nilnil // Having none is an answer.
+	} else if err != nil {
+		return nil, err
+	}
+	var h consensus.Home
+	var owner verify.ClusterID
+	r := wire.NewReader(raw)
+	r.Version(path, homeVersion)
+	for _, field := range [][]byte{owner[:], h.Host[:], h.Boot[:], h.Place[:]} {
+		r.Fill(field)
+	}
+	if r.Done() == nil && owner != cluster {
+		return nil, nil //nolint:nilnil // The marks of a cluster that this one succeeded prove nothing here.
+	}
+	return &h, nil
+}
+
+func writeHome(fsys disk.FS, path string, cluster verify.ClusterID, h consensus.Home) error {
+	w := wire.Writer{homeVersion}
+	for _, field := range [][]byte{cluster[:], h.Host[:], h.Boot[:], h.Place[:]} {
+		w.Raw(field)
+	}
+	// In place, so that a voter can start on a full disk. A torn record names another host.
+	return disk.Overwrite(fsys, path, w)
+}
+
+// judgeHome finds out whether the disk has moved, and records that before the voter speaks.
+func (v *Voter) judgeHome(ctx context.Context, records []consensus.Record) error {
+	h := &v.home
+	h.fs, h.path = v.cfg.FS, filepath.Join(v.cfg.Dir, homeFile)
+	found, err := readHome(h.fs, h.path, v.cluster())
+	if err != nil {
+		return err
+	}
+	here, err := hereFor(v.mark)
+	if err != nil {
+		return err
+	}
+	if here.Differs(found, records) {
+		h.elsewhere.Store(true)
+		here = consensus.Home{}
+	}
+	return v.recordHome(ctx, here)
+}
+
+func (v *Voter) recordHome(ctx context.Context, h consensus.Home) error {
+	v.home.recorded = h
+	return v.whileFull(ctx, func() error { return writeHome(v.home.fs, v.home.path, v.cluster(), h) })
+}
+
+func (v *Voter) cluster() verify.ClusterID { return v.cfg.Replica.Trust().History().Cluster() }
+
+// keepHome makes this host the disk's home once the voter is proven on it, and follows a mark that was made again.
+func (s *session) keepHome(ctx context.Context) error {
+	v := s.voter
+	for ; ctx.Err() == nil; wait.Sleep(ctx, homeEvery) {
+		if v.home.recorded.Place == v.mark.Place() || v.home.elsewhere.Load() && !s.disk().Proven {
+			continue
+		}
+		here, err := hereFor(v.mark)
+		if err != nil {
+			return err
+		}
+		if err := v.recordHome(ctx, here); err != nil {
+			return err
+		}
+		v.home.elsewhere.Store(false)
+	}
+	return nil
+}
+
+// LeaveFirstMark proves a voter of a cluster that has just been made, and that will run on this host.
+func LeaveFirstMark(dataDir, markDir string, genesis verify.Genesis, seat verify.Seat) (err error) {
+	m, err := openMark(markDir, genesis.ID(), seat.Identity)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, m.Close()) }()
+	here, err := hereFor(m)
+	if err != nil {
+		return err
+	}
+	if err := writeHome(disk.OS{}, filepath.Join(dataDir, homeFile), genesis.ID(), here); err != nil {
+		return err
+	}
+	return m.Write(consensus.FirstMark(seat.Key).Encode())
+}
