@@ -1,13 +1,13 @@
 package feed
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"time"
 
 	"tally/internal/base/wait"
+	choice "tally/internal/feed/source"
 	"tally/verify"
 )
 
@@ -47,7 +47,7 @@ func (n *Node) Follow(ctx context.Context, accept func(verify.Block) error) erro
 type follower struct {
 	*Node
 	accept         func(verify.Block) error
-	shunned        string    // the source that failed last
+	chooser        choice.Chooser
 	learnersLeftAt time.Time // when they last failed it
 }
 
@@ -56,29 +56,18 @@ func (f *follower) followOnce(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	head := f.cfg.Log.Head()
+	own := choice.Head{Size: head.Size, Time: head.Certificate.Time, Inherited: head.inherited()}
 	seeds, voters := f.knownSources()
-	sources := f.openAll(ctx, slices.Concat(voters, seeds), func(o offer) bool {
-		// Once a stream has run dry, only a source that is ahead will do. Otherwise two neighbours that lag
-		// equally, such as a seat's old and new holder, answer each other first and follow each other for ever.
-		ahead := o.Size > head.Size || o.Time > head.Certificate.Time
-		return o.Voter && o.Oldest <= head.Size && o.Size >= max(head.Size, head.inherited()) && o.Time >= head.Certificate.Time &&
-			(ahead || f.shunned == "")
-	})
-	// Only a voter streams to a voter, and only a source that holds the next entry is of use.
-	streams := slices.DeleteFunc(slices.Clone(sources), func(s *source) bool { return !s.Voter || s.Oldest > head.Size || s.Size < head.inherited() })
-	if len(streams) > 1 {
-		streams = slices.DeleteFunc(streams, func(s *source) bool { return s.address == f.shunned })
+	sources := f.search(ctx, f.chooser.Ask(slices.Concat(voters, seeds)), func(s *source) bool { return f.chooser.Settles(own, s.bid()) })
+	var offers []choice.Offer
+	for _, s := range sources {
+		offers = append(offers, s.bid())
 	}
-	if len(streams) == 0 {
+	place, ok := f.chooser.Choose(own, offers)
+	if !ok {
 		return f.fetchFrom(sources, f.accept)
 	}
-	best := slices.MaxFunc(streams, func(a, b *source) int {
-		// The first to answer is the nearest, and wins unless another is well ahead.
-		if lead := a.Time - b.Time; max(lead, -lead) > 100 {
-			return cmp.Compare(a.Time, b.Time)
-		}
-		return 0
-	})
+	best := sources[place]
 	if best.Size > head.Size+farBehind/4 {
 		return f.closeGap(ctx, sources, best.Size)
 	}
@@ -91,8 +80,12 @@ func (f *follower) followOnce(ctx context.Context) error {
 	if errors.Is(err, errForged) {
 		f.complain(best.address, err)
 	}
-	f.shunned = best.address
+	f.chooser.Ended(best.address, f.cfg.Log.Head().Certificate != head.Certificate)
 	return err
+}
+
+func (s *source) bid() choice.Offer {
+	return choice.Offer{Address: s.address, Oldest: s.Oldest, Size: s.Size, Time: s.Time, Voter: s.Voter}
 }
 
 // stream follows one source until it fails, or gets far ahead.

@@ -74,7 +74,12 @@ func (s *source) greet(dial Dialer) error {
 
 // openAll asks several nodes at once. It returns soon after the first useful offer, or when all
 // have answered. The connections last until ctx ends, which the caller must see to.
-func (n *Node) openAll(ctx context.Context, addresses []string, useful func(offer) bool) (sources []*source) {
+func (n *Node) openAll(ctx context.Context, addresses []string, useful func(offer) bool) []*source {
+	return n.search(ctx, addresses, func(s *source) bool { return useful(s.offer) })
+}
+
+// search is openAll for a caller that also goes by who made the offer.
+func (n *Node) search(ctx context.Context, addresses []string, useful func(*source) bool) (sources []*source) {
 	addresses = addresses[:min(len(addresses), maxAsked)]
 	answers := make(chan *source, len(addresses))
 	limit := offerTime
@@ -95,7 +100,8 @@ func (n *Node) openAll(ctx context.Context, addresses []string, useful func(offe
 				continue
 			}
 			n.hear(s.offer)
-			if sources = append(sources, s); enough == nil && useful(s.offer) {
+			sources = append(sources, s)
+			if enough == nil && useful(s) {
 				n.searches.Store(0)
 				enough = time.After(offerGrace)
 				if s.Size > n.cfg.Log.Head().Size+farBehind/4 {

@@ -1,0 +1,80 @@
+package source_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"tally/internal/feed/source"
+)
+
+var head = source.Head{Size: 10, Time: 1000}
+
+func offer(address string, size uint64, time int64) source.Offer {
+	return source.Offer{Address: address, Size: size, Time: time, Voter: true}
+}
+
+// search plays one search as the feed does: the offers arrive in order, until one settles it.
+func search(c *source.Chooser, offers []source.Offer) string {
+	if settled := slices.IndexFunc(offers, func(o source.Offer) bool { return c.Settles(head, o) }); settled >= 0 {
+		offers = offers[:settled+1]
+	}
+	place, ok := c.Choose(head, offers)
+	if !ok {
+		return ""
+	}
+	c.Ended(offers[place].Address, false)
+	return offers[place].Address
+}
+
+func TestTheOneSourceThatHasAnythingGetsItsTurn(t *testing.T) {
+	neighbours := []source.Offer{offer("near", 10, 1000), offer("retired", 10, 1000)}
+	for name, c := range map[string]struct {
+		offers   []source.Offer
+		searches int
+	}{
+		"it leads by a few milliseconds":     {append(slices.Clone(neighbours), offer("far", 10, 1020)), 2},
+		"it leads by a slot alone":           {append(slices.Clone(neighbours), offer("far", 10, 1000)), 3},
+		"nearer ones claim more, and fail":   {[]source.Offer{offer("liar", 99, 9000), offer("broken", 11, 1001), offer("far", 11, 1001)}, 3},
+		"it was behind when it made its bid": {append(slices.Clone(neighbours), offer("far", 9, 900)), 3},
+	} {
+		var chooser source.Chooser
+		var tried []string
+		for range c.searches {
+			tried = append(tried, search(&chooser, c.offers))
+		}
+		if !slices.Contains(tried, "far") {
+			t.Errorf("%s: it tried %v", name, tried)
+		}
+	}
+}
+
+func TestTheNearestWinsUnlessAnotherIsWellAhead(t *testing.T) {
+	learner, pruned := source.Offer{Size: 99, Time: 9000}, source.Offer{Oldest: 11, Size: 99, Time: 9000, Voter: true}
+	for want, offers := range [][]source.Offer{
+		{offer("near", 11, 1010), offer("far", 12, 1100)},
+		{offer("near", 11, 1010), offer("far", 12, 1200)},
+		{learner, pruned, offer("far", 10, 1000)},
+	} {
+		if got, ok := new(source.Chooser).Choose(head, offers); !ok || got != want {
+			t.Errorf("of %v it chose %d", offers, got)
+		}
+	}
+}
+
+func TestEveryKnownAddressIsAskedInTime(t *testing.T) {
+	var known []string
+	for i := range 20 {
+		known = append(known, fmt.Sprint(i))
+	}
+	var chooser source.Chooser
+	asked := map[string]int{}
+	for range 5 {
+		for _, address := range chooser.Ask(known) {
+			asked[address]++
+		}
+	}
+	if len(asked) != len(known) || asked["2"] != 5 {
+		t.Errorf("five searches asked %v", asked)
+	}
+}
