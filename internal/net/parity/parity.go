@@ -1,0 +1,69 @@
+// Package parity is a sliding-window erasure code, of the kind that RFC 8681 describes.
+//
+// A stream is cut into numbered symbols. A repair is a sum over GF(256) of some consecutive symbols, each times
+// a coefficient drawn from the repair's seed. Almost any n repairs that cover n lost symbols give them back.
+// There are no groups, so each repair helps with whatever was lost lately, however the losses were spread.
+//
+// The package has no I/O or clock, and trusts its input: authenticate a repair before decoding it.
+package parity
+
+import "github.com/klauspost/reedsolomon"
+
+// Overhead is how much longer a repair is than its longest symbol. Those bytes code the symbols' lengths.
+const Overhead = 2
+
+// MaxSymbol is the length of the longest symbol.
+const MaxSymbol = 1<<16 - 1
+
+// Symbol is a symbol's bytes. They are in two parts so that they may lie in a ring.
+type Symbol struct{ Head, Tail []byte }
+
+// Len is the symbol's length.
+func (s Symbol) Len() int { return len(s.Head) + len(s.Tail) }
+
+// Repair is a sum of the Count symbols from First on.
+type Repair struct {
+	First uint64
+	Count int
+	Seed  uint64 // no two repairs of a stream should share it
+	Sum   []byte // Overhead longer than the longest of the symbols
+}
+
+// Encode fills r.Sum.
+func (r Repair) Encode(symbol func(number uint64) Symbol) {
+	clear(r.Sum)
+	for number := r.First; number < r.First+uint64(r.Count); number++ {
+		addSymbol(r.Sum, coefficient(r.Seed, number), symbol(number))
+	}
+}
+
+// coefficient is never zero, so one repair always mends one loss. The constants are SplitMix64's.
+func coefficient(seed, number uint64) byte {
+	x := seed*0x9e3779b97f4a7c15 + number
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return byte((x>>32)%255) + 1
+}
+
+var field reedsolomon.LowLevel
+
+// products holds every product of two bytes.
+var products = func() (table [256][256]byte) {
+	for i := range table[1] {
+		table[1][i] = byte(i)
+	}
+	for c := 2; c < len(table); c++ {
+		field.GalMulSlice(byte(c), table[1][:], table[c][:])
+	}
+	return table
+}()
+
+// addSymbol adds c times s to sum, which must be long enough. In this field that also subtracts it.
+func addSymbol(sum []byte, c byte, s Symbol) {
+	sum[0] ^= products[c][byte(s.Len()>>8)]
+	sum[1] ^= products[c][byte(s.Len())]
+	field.GalMulSliceXor(c, s.Head, sum[Overhead:])
+	if len(s.Tail) > 0 {
+		field.GalMulSliceXor(c, s.Tail, sum[Overhead+len(s.Head):])
+	}
+}
