@@ -44,3 +44,15 @@ func Offer(conn net.Conn, p []byte) (n int) {
 	})
 	return max(n, 0)
 }
+
+// SendingOn asks the kernel about conn. It gives zeros if the kernel does not say.
+func SendingOn(conn net.Conn) (s Sending) {
+	_ = control(conn, func(fd int) error {
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err == nil {
+			s = Sending{int(info.Notsent_bytes), float64(info.Snd_cwnd) * float64(info.Snd_mss) * 1e6 / float64(max(info.Rtt, 1))}
+		}
+		return err
+	})
+	return s
+}

@@ -12,3 +12,6 @@ func Detach(net.Conn) (int, error) { return 0, errors.ErrUnsupported }
 
 // Offer leaves all of its bytes for a Write.
 func Offer(net.Conn, []byte) int { return 0 }
+
+// SendingOn gives zeros, since only Linux is asked.
+func SendingOn(net.Conn) Sending { return Sending{} }

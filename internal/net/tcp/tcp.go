@@ -14,3 +14,9 @@ func Dialer() *net.Dialer { return &net.Dialer{Control: configure} }
 func Listen(ctx context.Context, address string) (net.Listener, error) {
 	return (&net.ListenConfig{Control: configure}).Listen(ctx, "tcp", address)
 }
+
+// Sending describes the sending half of a connection.
+type Sending struct {
+	Unsent int     // bytes that the kernel holds and has not sent
+	Rate   float64 // the bytes a second that its congestion window allows
+}

@@ -68,6 +68,7 @@ type Config struct {
 // Transport dials for a node or client and, once Serve runs, accepts for a node.
 type Transport struct {
 	config   Config
+	direct   bool
 	lobby    *lobby
 	refusals rate.Sometimes // keeps a flood of bad callers out of the log
 	sent     atomic.Uint64
@@ -81,7 +82,8 @@ type Transport struct {
 
 // New returns a transport. It starts nothing.
 func New(config Config) *Transport {
-	if config.Dial == nil {
+	direct := config.Dial == nil
+	if direct {
 		config.Dial = tcp.Dialer().DialContext
 	}
 	if config.Logger == nil {
@@ -89,6 +91,7 @@ func New(config Config) *Transport {
 	}
 	return &Transport{
 		config:   config,
+		direct:   direct,
 		lobby:    newLobby(cmp.Or(config.Budget.Strangers, defaultStrangers)),
 		refusals: rate.Sometimes{First: 10, Interval: time.Second},
 		handlers: map[string]func(*Conn){},

@@ -1,0 +1,173 @@
+package link
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tally/internal/base/wait"
+	"tally/internal/net/link/engine"
+)
+
+// socketBuffer lets a socket hold a burst while its reader waits for a processor. The host may allow less.
+const socketBuffer = 8 << 20
+
+// Endpoint is the sockets and the timer that all of a node's links share. It opens each socket when a link first
+// needs it: one on the node's own port for the links that it accepts, and one for each flow of those that it dials.
+type Endpoint struct {
+	started time.Time
+	timer   *wait.Timer
+	readers sync.WaitGroup
+	conns   atomic.Pointer[map[uint32]*Conn] // by the id on the packets that they receive; copied to be changed
+
+	timing sync.Mutex
+	due    time.Duration // when the timer fires
+
+	mu      sync.Mutex
+	sockets map[place]*socket // nil once it is closed
+}
+
+// place names a socket. The port is zero for one that dials.
+type place struct {
+	address netip.AddrPort
+	flow    int
+}
+
+// NewEndpoint returns an endpoint with no links.
+func NewEndpoint() (*Endpoint, error) {
+	e := &Endpoint{started: time.Now(), due: engine.Never, sockets: map[place]*socket{}}
+	e.conns.Store(&map[uint32]*Conn{})
+	var err error
+	e.timer, err = wait.NewTimer(e.wake)
+	return e, err
+}
+
+// Close ends every link, and frees the sockets.
+func (e *Endpoint) Close() {
+	e.mu.Lock()
+	sockets := e.sockets
+	e.sockets = nil
+	e.mu.Unlock()
+	for _, c := range *e.conns.Load() {
+		c.fail(net.ErrClosed)
+	}
+	for _, s := range sockets {
+		_ = s.Close() // it has nothing to write out
+	}
+	e.timer.Close()
+	e.readers.Wait()
+}
+
+func (e *Endpoint) now() time.Duration { return time.Since(e.started) }
+
+func (e *Endpoint) socket(p place) (*socket, error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	switch {
+	case e.sockets == nil:
+		return nil, net.ErrClosed
+	case !p.address.IsValid():
+		return nil, errors.New("the connection is not over IP")
+	case e.sockets[p] != nil:
+		return e.sockets[p], nil
+	}
+	udp, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(p.address))
+	if err != nil {
+		return nil, err
+	}
+	_, _ = udp.SetReadBuffer(socketBuffer), udp.SetWriteBuffer(socketBuffer) // a small buffer only loses packets
+	s, err := newSocket(udp)
+	if err != nil {
+		return nil, errors.Join(err, udp.Close())
+	}
+	e.sockets[p] = s
+	e.readers.Go(func() { e.read(s) })
+	return s, nil
+}
+
+func (e *Endpoint) add(c *Conn) error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	conns := maps.Clone(*e.conns.Load())
+	switch {
+	case e.sockets == nil:
+		return net.ErrClosed
+	case conns[c.id] != nil:
+		return fmt.Errorf("another link has drawn the id %x", c.id)
+	}
+	conns[c.id] = c
+	e.conns.Store(&conns)
+	return nil
+}
+
+func (e *Endpoint) remove(c *Conn) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	conns := maps.Clone(*e.conns.Load())
+	delete(conns, c.id)
+	e.conns.Store(&conns)
+}
+
+// datagram is what one read gives: packets from one address that lie end to end, all but the last size bytes long.
+type datagram struct {
+	packets []byte
+	size    int
+	from    netip.AddrPort
+	age     time.Duration // how long it waited in the socket
+}
+
+// read serves a socket until it is closed. Each link answers once for all that came to it together.
+func (e *Endpoint) read(s *socket) {
+	var touched []*Conn
+	s.receive(func(datagrams []datagram) {
+		now, conns := e.now(), *e.conns.Load()
+		for _, d := range datagrams {
+			for packet := range slices.Chunk(d.packets, max(d.size, 1)) {
+				id, ok := engine.ID(packet)
+				c := conns[id]
+				if !ok || c == nil {
+					continue
+				}
+				c.receive(now-d.age, packet, d.from)
+				if !slices.Contains(touched, c) {
+					touched = append(touched, c)
+				}
+			}
+		}
+		for _, c := range touched {
+			c.flushNow()
+		}
+		clear(touched)
+		touched = touched[:0]
+	})
+}
+
+// wakeBy never puts the timer off, since setting it costs more than a needless look now and then.
+func (e *Endpoint) wakeBy(due time.Duration) {
+	e.timing.Lock()
+	defer e.timing.Unlock()
+	if due < e.due {
+		e.due = due
+		e.timer.Reset(due - e.now())
+	}
+}
+
+func (e *Endpoint) wake() {
+	e.timing.Lock()
+	e.due = engine.Never
+	e.timing.Unlock()
+	next := engine.Never
+	for _, c := range *e.conns.Load() {
+		if time.Duration(c.due.Load()) <= e.now() {
+			c.flushNow()
+		}
+		next = min(next, time.Duration(c.due.Load()))
+	}
+	e.wakeBy(next)
+}

@@ -1,0 +1,161 @@
+package link
+
+import (
+	"encoding/binary"
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"tally/internal/net/link/engine"
+)
+
+// maxPacket is no limit, since these sockets never fragment a packet.
+const maxPacket = engine.ScratchSize
+
+// readAtOnce is how many datagrams one system call reads.
+const readAtOnce = 16
+
+// socket sends and receives many packets in one system call, by the kernel's segmentation and receive offloads.
+type socket struct {
+	*net.UDPConn
+	raw      syscall.RawConn
+	unjoined atomic.Bool // its device cannot segment
+}
+
+func newSocket(udp *net.UDPConn) (*socket, error) {
+	raw, err := udp.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	level, discover := unix.IPPROTO_IP, unix.IP_MTU_DISCOVER
+	if udp.LocalAddr().(*net.UDPAddr).IP.To4() == nil {
+		level, discover = unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER
+	}
+	controlErr := raw.Control(func(fd uintptr) {
+		err = errors.Join(
+			// Packets are never fragmented, and ICMP, which anyone can forge, does not shrink them.
+			unix.SetsockoptInt(int(fd), level, discover, unix.IP_PMTUDISC_PROBE),
+			unix.SetsockoptInt(int(fd), unix.IPPROTO_UDP, unix.UDP_GRO, 1),
+			// The kernel's times leave out the wait for a processor, which would look like a queue in the network.
+			unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
+		)
+	})
+	return &socket{UDPConn: udp, raw: raw}, errors.Join(controlErr, err)
+}
+
+// send never waits. A packet that the kernel refuses is lost like any other.
+func (s *socket) send(to netip.AddrPort, size int, packets []byte) {
+	if len(packets) > size && !s.unjoined.Load() {
+		// Before Linux 6.11 a device that cannot compute checksums refuses to segment.
+		err := s.sendJoined(to, size, packets)
+		if !errors.Is(err, unix.EIO) {
+			return
+		}
+		s.unjoined.Store(true)
+	}
+	for packet := range slices.Chunk(packets, size) {
+		_ = s.sendJoined(to, size, packet)
+	}
+}
+
+func (s *socket) sendJoined(to netip.AddrPort, size int, packets []byte) (err error) {
+	var control []byte
+	if len(packets) > size {
+		control = make([]byte, unix.CmsgSpace(2))
+		header := (*unix.Cmsghdr)(unsafe.Pointer(&control[0]))
+		header.Level, header.Type = unix.IPPROTO_UDP, unix.UDP_SEGMENT
+		header.SetLen(unix.CmsgLen(2))
+		binary.NativeEndian.PutUint16(control[unix.CmsgLen(0):], uint16(size))
+	}
+	controlErr := s.raw.Control(func(fd uintptr) {
+		_, err = unix.SendmsgN(int(fd), packets, control, sockaddr(to), unix.MSG_DONTWAIT)
+	})
+	return errors.Join(controlErr, err)
+}
+
+func sockaddr(a netip.AddrPort) unix.Sockaddr {
+	if a.Addr().Is4() {
+		return &unix.SockaddrInet4{Addr: a.Addr().As4(), Port: int(a.Port())}
+	}
+	return &unix.SockaddrInet6{Addr: a.Addr().As16(), Port: int(a.Port())}
+}
+
+// inbox is the memory of one recvmmsg.
+type inbox struct {
+	messages [readAtOnce]struct {
+		header unix.Msghdr
+		length uint32
+	}
+	vectors  [readAtOnce]unix.Iovec
+	senders  [readAtOnce]unix.RawSockaddrInet6 // long enough for IPv4 too
+	controls [readAtOnce][64]byte
+	buffers  *[readAtOnce][1 << 16]byte
+}
+
+// receive gives take all that comes, until the socket is closed.
+func (s *socket) receive(take func([]datagram)) {
+	in, datagrams := &inbox{buffers: new([readAtOnce][1 << 16]byte)}, make([]datagram, readAtOnce)
+	// The read ends only when the socket is closed.
+	_ = s.raw.Read(func(fd uintptr) (done bool) {
+		for n := readAtOnce; n == readAtOnce; {
+			n = in.fill(fd)
+			now := time.Now()
+			for i := range n {
+				datagrams[i] = in.datagram(i, now)
+			}
+			take(datagrams[:n])
+		}
+		return false
+	})
+}
+
+func (in *inbox) fill(fd uintptr) int {
+	for i := range in.messages {
+		in.vectors[i].Base = &in.buffers[i][0]
+		in.vectors[i].SetLen(len(in.buffers[i]))
+		h := &in.messages[i].header
+		h.Name, h.Namelen = (*byte)(unsafe.Pointer(&in.senders[i])), unix.SizeofSockaddrInet6
+		h.Iov, h.Iovlen, h.Control = &in.vectors[i], 1, &in.controls[i][0]
+		h.SetControllen(len(in.controls[i]))
+	}
+	n, _, errno := unix.Syscall6(unix.SYS_RECVMMSG, fd, uintptr(unsafe.Pointer(&in.messages[0])), readAtOnce, unix.MSG_DONTWAIT, 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	return int(n)
+}
+
+func (in *inbox) datagram(i int, now time.Time) datagram {
+	m := &in.messages[i]
+	d := datagram{packets: in.buffers[i][:m.length], size: int(m.length), from: addrPort(&in.senders[i])}
+	for rest := in.controls[i][:m.header.Controllen]; len(rest) >= unix.SizeofCmsghdr; {
+		header, data, after, err := unix.ParseOneSocketControlMessage(rest)
+		switch {
+		case err != nil:
+			return d
+		case header.Level == unix.IPPROTO_UDP && header.Type == unix.UDP_GRO:
+			d.size = int(binary.NativeEndian.Uint32(data))
+		case header.Level == unix.SOL_SOCKET && header.Type == unix.SCM_TIMESTAMPNS:
+			// The stamp is by the wall clock, which may have been set meanwhile.
+			stamp := time.Unix((*unix.Timespec)(unsafe.Pointer(&data[0])).Unix())
+			d.age = min(max(now.Sub(stamp), 0), silence)
+		}
+		rest = after
+	}
+	return d
+}
+
+func addrPort(raw *unix.RawSockaddrInet6) netip.AddrPort {
+	port := binary.BigEndian.Uint16((*[2]byte)(unsafe.Pointer(&raw.Port))[:])
+	if raw.Family == unix.AF_INET {
+		return netip.AddrPortFrom(netip.AddrFrom4((*unix.RawSockaddrInet4)(unsafe.Pointer(raw)).Addr), port)
+	}
+	return netip.AddrPortFrom(netip.AddrFrom16(raw.Addr), port)
+}
