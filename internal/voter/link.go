@@ -7,15 +7,17 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tally/internal/consensus"
+	"tally/internal/net/link"
 	"tally/verify"
 )
 
 // Each voter sends on connections that it dialled itself. The first frame lists the addresses of its membership,
 // and the others are messages, or empty to keep an idle connection open.
-// The receiver sends back only a byte now and then, to show that it reads.
+// Over TCP the receiver sends back only a byte now and then, to show that it reads.
 const (
 	keepAlive    = time.Minute // rare, since even one frame can get stuck in a spare connection
 	ackEvery     = 200 * time.Millisecond
@@ -29,9 +31,10 @@ const (
 
 // links holds a link to each of the other seats.
 type links struct {
-	cfg     Config
-	running sync.WaitGroup
-	out     map[string]*link // by transport identity; only the session's step touches it
+	cfg      Config
+	running  sync.WaitGroup
+	endpoint *link.Endpoint
+	out      map[string]*peerLink // by transport identity; only the session's step changes it, under mu
 
 	mu       sync.Mutex
 	hints    map[string][]string // by transport identity
@@ -39,11 +42,13 @@ type links struct {
 }
 
 func newLinks(cfg Config) *links {
-	return &links{cfg: cfg, out: map[string]*link{}, hints: map[string][]string{}, incoming: map[string]int{}}
+	return &links{cfg: cfg, endpoint: link.NewEndpoint(), out: map[string]*peerLink{}, hints: map[string][]string{}, incoming: map[string]int{}}
 }
 
 // connect keeps links to just the membership's other seats.
 func (ls *links) connect(members verify.Membership, self string) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
 	for identity, l := range ls.out {
 		if _, ok := members.SeatOf(identity); !ok {
 			l.stop()
@@ -66,6 +71,7 @@ func (ls *links) close() {
 		l.stop()
 	}
 	ls.running.Wait()
+	ls.endpoint.Close()
 }
 
 // send queues messages, and adds to touched the paths that must now be pushed.
@@ -79,8 +85,7 @@ func (ls *links) send(reroute []string, messages []consensus.Envelope, touched [
 		return touched
 	}
 	for _, l := range ls.out {
-		l.send(messages)
-		touched = append(touched, l.paths[l.current])
+		touched = append(touched, l.send(messages))
 	}
 	// A quorum is made with the nearest peer, so that one's write goes first.
 	slices.SortFunc(touched, func(p, q *path) int { return cmp.Compare(p.distance.Load(), q.distance.Load()) })
@@ -109,28 +114,61 @@ func (ls *links) countIncoming(identity string, change int) int {
 	return ls.incoming[identity]
 }
 
-// link sends to one peer on one of its paths, and keeps the others idle, so that nothing is stuck in them.
-type link struct {
-	paths   [consensus.Paths]*path
-	current int
-	stop    context.CancelFunc
+// peerLink sends to one peer: over UDP while that works, and otherwise on one of its TCP connections.
+// It keeps the others idle, so that nothing is stuck in them.
+type peerLink struct {
+	cfg  Config
+	seat verify.Seat
+	stop context.CancelFunc
+
+	udp     *path
+	tcp     [consensus.Paths]*path
+	current atomic.Int32  // of tcp
+	invited chan struct{} // the peer has said that it takes links over UDP
 }
 
-func (ls *links) open(seat verify.Seat, hello []byte) *link {
-	ctx, stop := context.WithCancel(context.Background())
-	l := &link{stop: stop}
-	for i := range l.paths {
-		l.paths[i] = &path{cfg: ls.cfg, seat: seat, hello: hello, filled: make(chan struct{}, 1)}
-		ls.running.Go(func() { l.paths[i].run(ctx) })
+func newPeerLink(cfg Config, seat verify.Seat, hello []byte) *peerLink {
+	newPath := func() *path { return &path{seat: seat, hello: hello, filled: make(chan struct{}, 1)} }
+	l := &peerLink{cfg: cfg, seat: seat, udp: newPath(), invited: make(chan struct{}, 1)}
+	l.udp.current.Store(true)
+	for i := range l.tcp {
+		l.tcp[i] = newPath()
 	}
 	return l
 }
 
-// reroute moves to the path that has been idle for longest.
-func (l *link) reroute() { l.current = (l.current + 1) % consensus.Paths }
+func (ls *links) open(seat verify.Seat, hello []byte) *peerLink {
+	ctx, stop := context.WithCancel(context.Background())
+	l := newPeerLink(ls.cfg, seat, hello)
+	l.stop = stop
+	for _, p := range l.tcp {
+		ls.running.Go(func() { l.keepTCP(ctx, p) })
+	}
+	if ls.cfg.Transport.Direct() {
+		ls.running.Go(func() { l.keepUDP(ctx, ls.endpoint) })
+	}
+	ls.running.Go(func() { l.keepAlarm(ctx) })
+	return l
+}
 
-func (l *link) send(messages []consensus.Envelope) {
-	for tried := 0; tried < consensus.Paths && !l.paths[l.current].enqueue(messages); tried++ {
+// working returns the connection over UDP, or nil unless it works.
+func (l *peerLink) working() *link.Conn {
+	if conn, ok := l.udp.connected().(*link.Conn); ok && conn.Works() {
+		return conn
+	}
+	return nil
+}
+
+// reroute moves to the TCP connection that has been idle for longest.
+func (l *peerLink) reroute() { l.current.Store((l.current.Load() + 1) % consensus.Paths) }
+
+// send returns the path that it has queued the messages on.
+func (l *peerLink) send(messages []consensus.Envelope) *path {
+	if l.working() != nil && l.udp.enqueue(messages) {
+		return l.udp
+	}
+	for tried := 0; tried < consensus.Paths && !l.tcp[l.current.Load()].enqueue(messages); tried++ {
 		l.reroute()
 	}
+	return l.tcp[l.current.Load()]
 }

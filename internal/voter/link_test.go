@@ -9,17 +9,17 @@ import (
 )
 
 func TestALinkUsesOnePathAndSkipsThoseThatAreDown(t *testing.T) {
-	l := &link{}
-	for i := range l.paths {
-		l.paths[i] = &path{seat: verify.Seat{Identity: "b"}, filled: make(chan struct{}, 1), hangUp: func() {}}
+	l := newPeerLink(Config{}, verify.Seat{Identity: "b"}, nil)
+	for _, p := range l.tcp {
+		p.setConn(nil, func() {})
 	}
-	ls := &links{out: map[string]*link{"b": l}}
+	ls := &links{out: map[string]*peerLink{"b": l}}
 	messages := []consensus.Envelope{{Peer: "b", Message: consensus.Need{}}, {Peer: "c", Message: consensus.Need{}}}
 	wantQueued := func(reroute []string, want ...int) {
 		t.Helper()
 		ls.send(reroute, messages, nil)
 		var got []int
-		for _, p := range l.paths {
+		for _, p := range l.tcp {
 			got = append(got, len(p.exchange(nil, maxPushed)))
 		}
 		if !slices.Equal(got, want) {
@@ -29,10 +29,10 @@ func TestALinkUsesOnePathAndSkipsThoseThatAreDown(t *testing.T) {
 	wantQueued(nil, 1, 0, 0)
 	wantQueued([]string{"c"}, 1, 0, 0)
 	wantQueued([]string{"b"}, 0, 1, 0)
-	l.paths[1].setHangUp(nil)
+	l.tcp[1].setConn(nil, nil)
 	wantQueued(nil, 0, 0, 1)
-	l.paths[0].setHangUp(nil)
+	l.tcp[0].setConn(nil, nil)
 	wantQueued([]string{"b"}, 0, 0, 1)
-	l.paths[2].setHangUp(nil)
+	l.tcp[2].setConn(nil, nil)
 	wantQueued(nil, 0, 0, 0)
 }

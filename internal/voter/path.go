@@ -5,10 +5,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"io"
 	"math"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,27 +15,32 @@ import (
 	"tally/internal/base/wait"
 	"tally/internal/consensus"
 	"tally/internal/net/frame"
-	"tally/internal/net/transport"
 	"tally/verify"
 )
 
-// path is one connection of a link, dialled again whenever it ends. It drops what it cannot send, which the protocol allows.
+// outlet is a connection, over TCP or UDP, that can be written to without waiting.
+type outlet interface {
+	net.Conn
+	Offer(p []byte) bool
+}
+
+// path queues messages for one connection of a link. It drops what it cannot send, which the protocol allows.
 type path struct {
-	cfg    Config
 	seat   verify.Seat
 	hello  []byte
 	filled chan struct{}
 
-	summed   atomic.Bool  // the peer has said on this connection that it reads batches with checksums
+	current  atomic.Bool  // the peer has said on this connection that it is not of the first release
 	distance atomic.Int64 // how long the last dial took
 
-	writing sync.Mutex      // taken before mu
-	idle    *transport.Conn // nil unless it has sent all that it was given
+	writing sync.Mutex // taken before mu
+	idle    outlet     // nil unless it has sent all that it was given
 	spare   []consensus.Message
 	head    []byte
 	pushed  bytes.Buffer
 
 	mu     sync.Mutex
+	conn   outlet
 	hangUp context.CancelFunc // nil while there is no connection
 	queue  []consensus.Message
 	bytes  int
@@ -67,7 +71,8 @@ func (p *path) enqueue(messages []consensus.Envelope) bool {
 // push gets the queue on its way, and never waits. Writing a little takes no longer than waking another thread to do it.
 func (p *path) push() {
 	if p.queued() > 0 {
-		if sent := p.offer(); !sent || p.queued() > maxPushed {
+		sent := p.offer()
+		if !sent || p.queued() > maxPushed {
 			wait.Nudge(p.filled)
 		}
 	}
@@ -98,7 +103,7 @@ func (p *path) offer() bool {
 func (p *path) drain(w io.Writer, limit int) error {
 	p.spare = p.exchange(p.spare, limit)
 	encode := consensus.Encode
-	if p.summed.Load() {
+	if p.current.Load() {
 		encode = consensus.EncodeSummed
 	}
 	for _, m := range p.spare {
@@ -124,68 +129,38 @@ func (p *path) exchange(spare []consensus.Message, limit int) []consensus.Messag
 	return queue
 }
 
-func (p *path) setHangUp(hangUp context.CancelFunc) {
+// connected returns the path's connection, or nil.
+func (p *path) connected() outlet {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.hangUp, p.queue, p.bytes = hangUp, nil, 0
+	return p.conn
 }
 
-func (p *path) run(ctx context.Context) {
-	code := "peer_refuses_" + p.seat.Name
-	defer p.cfg.Alarms.Clear(code)
-	// A short limit soon finds a link that has healed, and a long one gets through a slow link.
-	limits := []time.Duration{time.Second, time.Second, 5 * time.Second}
-	for attempt := 0; ctx.Err() == nil; attempt++ {
-		start := time.Now()
-		conn, err := p.dial(ctx, limits[attempt%len(limits)])
-		switch {
-		case err == nil:
-			p.distance.Store(int64(time.Since(start)))
-			p.cfg.Alarms.Clear(code)
-			p.cfg.Logger.Debug("a voter link ended", "seat", p.seat.Name, "cause", p.serve(ctx, conn))
-			attempt = -1
-		case errors.Is(err, transport.ErrRefused):
-			p.cfg.Alarms.Raise(code, fmt.Sprintf("seat %s at %s: %v", p.seat.Name, p.seat.Address, err), "Check that node's address, genesis file and credentials.")
-			wait.Sleep(ctx, 10*retryEvery)
-		}
-		wait.Sleep(ctx, retryEvery)
-	}
+func (p *path) setConn(conn outlet, hangUp context.CancelFunc) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.conn, p.hangUp, p.queue, p.bytes = conn, hangUp, nil, 0
 }
 
-func (p *path) dial(ctx context.Context, limit time.Duration) (*transport.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
-	conn, err := p.cfg.Transport.Dial(ctx, p.seat.Address, transport.Peer)
-	if err == nil && conn.Peer.Name != p.seat.Identity {
-		return nil, errors.Join(fmt.Errorf("%w: %q answers there, not %q", transport.ErrRefused, conn.Peer.Name, p.seat.Identity), conn.Close())
-	}
-	return conn, err
-}
-
-func (p *path) serve(ctx context.Context, conn *transport.Conn) error {
+// serve sends on conn until it fails or ctx ends. watch returns when it finds that the far end has gone.
+func (p *path) serve(ctx context.Context, conn outlet, watch func()) error {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	context.AfterFunc(ctx, func() {
 		_ = conn.SetDeadline(time.Now()) // the connection is being thrown away
 		_ = conn.Close()
 	})
-	p.summed.Store(false)
 	go func() {
 		defer hangUp()
-		for acks := make([]byte, 64); conn.SetReadDeadline(time.Now().Add(linkSilence)) == nil; {
-			if _, err := conn.Read(acks); err != nil {
-				return
-			}
-			p.summed.Store(acks[0] == ackSummed)
-		}
+		watch()
 	}()
-	p.setHangUp(hangUp)
-	defer p.setHangUp(nil)
+	p.setConn(conn, hangUp)
+	defer p.setConn(nil, nil)
 	return p.keepWriting(ctx, conn)
 }
 
 // keepWriting sends what push leaves.
-func (p *path) keepWriting(ctx context.Context, conn *transport.Conn) error {
+func (p *path) keepWriting(ctx context.Context, conn outlet) error {
 	defer func() {
 		p.writing.Lock()
 		defer p.writing.Unlock()
@@ -209,11 +184,12 @@ func (p *path) keepWriting(ctx context.Context, conn *transport.Conn) error {
 	}
 }
 
-func (p *path) write(conn *transport.Conn, w *bufio.Writer) error {
+func (p *path) write(conn outlet, w *bufio.Writer) error {
 	p.writing.Lock()
 	defer p.writing.Unlock()
 	_, err := conn.Write(nil) // the rest of an Offer
-	if err = cmp.Or(err, p.drain(w, math.MaxInt), w.Flush()); err == nil {
+	err = cmp.Or(err, p.drain(w, math.MaxInt), w.Flush())
+	if err == nil {
 		p.idle = conn
 	}
 	return err

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,16 +20,32 @@ import (
 const (
 	maxGathered = 64 // messages that the core takes in one step
 	maxHelpers  = 4  // steps of one connection's backlog that are prepared at once
-	// ackSummed tells the sender that this build reads batches with checksums. The first release acknowledges with zero.
-	ackSummed = 1
+	// ackCurrent tells the sender that this build takes links over UDP, and batches with checksums.
+	// The first release acknowledges with zero.
+	ackCurrent = 1
 )
 
 // ServePeer reads another voter's messages until its connection fails.
 func (v *Voter) ServePeer(conn *transport.Conn) {
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
+	v.cfg.Transport.Handle(transport.Link, v.ServeLink) // the acknowledgement invites the peer to it
 	go acknowledge(ctx, conn)
-	from := conn.Peer.Name
+	v.listenTo(conn, conn.Peer.Name)
+}
+
+// ServeLink upgrades another voter's connection to UDP, and reads its messages until that fails.
+func (v *Voter) ServeLink(conn *transport.Conn) {
+	upgraded, err := v.links.endpoint.Accept(conn, udpOptions)
+	if err != nil {
+		v.cfg.Logger.Warn("another voter must keep to TCP", "peer", conn.Peer.Name, "cause", err)
+		return
+	}
+	defer upgraded.Close()
+	v.listenTo(upgraded, conn.Peer.Name)
+}
+
+func (v *Voter) listenTo(conn net.Conn, from string) {
 	v.links.countIncoming(from, 1)
 	err := v.receive(conn, from)
 	if errors.Is(err, wire.ErrMalformed) {
@@ -41,13 +58,13 @@ func (v *Voter) ServePeer(conn *transport.Conn) {
 
 func acknowledge(ctx context.Context, conn *transport.Conn) {
 	for ; ctx.Err() == nil; wait.Sleep(ctx, ackEvery) {
-		if _, err := conn.Write([]byte{ackSummed}); err != nil {
+		if _, err := conn.Write([]byte{ackCurrent}); err != nil {
 			return
 		}
 	}
 }
 
-func (v *Voter) receive(conn *transport.Conn, from string) error {
+func (v *Voter) receive(conn net.Conn, from string) error {
 	in := &inbound{conn: conn, r: bufio.NewReaderSize(conn, linkBuffer)}
 	hello, err := in.frame(1024)
 	if err != nil {
@@ -97,7 +114,7 @@ func (v *Voter) deliver(from string, frames [][]byte, turn <-chan struct{}) (err
 
 // inbound reads a peer's frames.
 type inbound struct {
-	conn    *transport.Conn
+	conn    net.Conn
 	r       *bufio.Reader
 	renewed time.Time // the deadline
 	burst   int       // bytes read since the buffer was last empty

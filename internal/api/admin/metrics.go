@@ -88,6 +88,11 @@ func (m sink) voter(v *tallyv1.VoterStatus) {
 	for _, link := range v.GetLinks() {
 		m.gauge("voter_link_up", "Whether the other seat answers.", flag(link.GetUp()), "seat", link.GetSeat())
 		m.gauge("voter_link_round_trip_seconds", "Measured round trip to the other seat.", link.GetRoundTripMs()/1000, "seat", link.GetSeat())
+		m.gauge("voter_link_udp", "Whether the link to the other seat is on UDP.", flag(link.GetTransport() == "udp"), "seat", link.GetSeat())
+		m.gauge("voter_link_backlog_bytes", "Bytes that wait to be sent to the other seat.", float64(link.GetBacklogBytes()), "seat", link.GetSeat())
+		m.counter("voter_link_packets_total", "Packets of data and parity sent over UDP.", float64(link.GetPacketsSent()), "seat", link.GetSeat())
+		m.counter("voter_link_lost_packets_total", "Those of them that were lost.", float64(link.GetPacketsLost()), "seat", link.GetSeat())
+		m.counter("voter_link_slowdowns_total", "Times that the link over UDP met congestion.", float64(link.GetSlowdowns()), "seat", link.GetSeat())
 	}
 	latency := v.GetCommitLatency()
 	buckets, count := map[float64]uint64{}, uint64(0)

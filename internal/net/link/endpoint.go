@@ -22,7 +22,7 @@ const socketBuffer = 8 << 20
 // needs it: one on the node's own port for the links that it accepts, and one for each flow of those that it dials.
 type Endpoint struct {
 	started time.Time
-	timer   *wait.Timer
+	timer   *wait.Timer // made with the first socket
 	readers sync.WaitGroup
 	conns   atomic.Pointer[map[uint32]*Conn] // by the id on the packets that they receive; copied to be changed
 
@@ -40,12 +40,10 @@ type place struct {
 }
 
 // NewEndpoint returns an endpoint with no links.
-func NewEndpoint() (*Endpoint, error) {
+func NewEndpoint() *Endpoint {
 	e := &Endpoint{started: time.Now(), due: engine.Never, sockets: map[place]*socket{}}
 	e.conns.Store(&map[uint32]*Conn{})
-	var err error
-	e.timer, err = wait.NewTimer(e.wake)
-	return e, err
+	return e
 }
 
 // Close ends every link, and frees the sockets.
@@ -60,7 +58,9 @@ func (e *Endpoint) Close() {
 	for _, s := range sockets {
 		_ = s.Close() // it has nothing to write out
 	}
-	e.timer.Close()
+	if sockets != nil && e.timer != nil {
+		e.timer.Close()
+	}
 	e.readers.Wait()
 }
 
@@ -76,6 +76,13 @@ func (e *Endpoint) socket(p place) (*socket, error) {
 		return nil, errors.New("the connection is not over IP")
 	case e.sockets[p] != nil:
 		return e.sockets[p], nil
+	}
+	if e.timer == nil {
+		timer, err := wait.NewTimer(e.wake)
+		if err != nil {
+			return nil, err
+		}
+		e.timer = timer
 	}
 	udp, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(p.address))
 	if err != nil {

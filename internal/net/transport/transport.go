@@ -30,6 +30,7 @@ import (
 // The protocols that share a node's port with HTTP.
 const (
 	Peer     = "tally-peer/1"
+	Link     = "tally-link/1"
 	Feed     = "tally-feed/1"
 	Submit   = "tally-submit/1"
 	Read     = "tally-read/1"
@@ -39,6 +40,7 @@ const (
 // callers says which roles may open each protocol. Handlers may be stricter.
 var callers = map[string]pki.Roles{
 	Peer:     pki.Voter,
+	Link:     pki.Voter,
 	Feed:     pki.Node | pki.Reader,
 	Snapshot: pki.Node,
 	Submit:   pki.Client,

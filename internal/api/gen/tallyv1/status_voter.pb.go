@@ -239,12 +239,31 @@ func (x *VoterStatus) GetBacklogBytes() uint64 {
 
 // Link is a voter's connection to another seat.
 type Link struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Seat          string                 `protobuf:"bytes,1,opt,name=seat,proto3" json:"seat,omitempty"`
-	Up            bool                   `protobuf:"varint,2,opt,name=up,proto3" json:"up,omitempty"`
-	RoundTripMs   float64                `protobuf:"fixed64,3,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Seat        string                 `protobuf:"bytes,1,opt,name=seat,proto3" json:"seat,omitempty"`
+	Up          bool                   `protobuf:"varint,2,opt,name=up,proto3" json:"up,omitempty"`
+	RoundTripMs float64                `protobuf:"fixed64,3,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
+	// What carries the messages to that seat: "udp" or "tcp".
+	Transport string `protobuf:"bytes,4,opt,name=transport,proto3" json:"transport,omitempty"`
+	// Why it is not UDP.
+	WhyTcp string `protobuf:"bytes,5,opt,name=why_tcp,json=whyTcp,proto3" json:"why_tcp,omitempty"`
+	// Bytes that wait to be sent.
+	BacklogBytes uint64 `protobuf:"varint,6,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
+	// The bytes a second that congestion control allows.
+	AllowedBytesPerSecond float64 `protobuf:"fixed64,7,opt,name=allowed_bytes_per_second,json=allowedBytesPerSecond,proto3" json:"allowed_bytes_per_second,omitempty"`
+	// The rest is about UDP alone. The share of recent packets that were lost, congestion apart.
+	Loss float64 `protobuf:"fixed64,8,opt,name=loss,proto3" json:"loss,omitempty"`
+	// How many of its eight flows work.
+	Flows uint32 `protobuf:"varint,9,opt,name=flows,proto3" json:"flows,omitempty"`
+	// The largest UDP payload that gets through.
+	PacketBytes uint32 `protobuf:"varint,10,opt,name=packet_bytes,json=packetBytes,proto3" json:"packet_bytes,omitempty"`
+	// Counts since the link began: packets of data and parity, those lost, those that were parity, and slowdowns for congestion.
+	PacketsSent     uint64 `protobuf:"varint,11,opt,name=packets_sent,json=packetsSent,proto3" json:"packets_sent,omitempty"`
+	PacketsLost     uint64 `protobuf:"varint,12,opt,name=packets_lost,json=packetsLost,proto3" json:"packets_lost,omitempty"`
+	PacketsOfParity uint64 `protobuf:"varint,13,opt,name=packets_of_parity,json=packetsOfParity,proto3" json:"packets_of_parity,omitempty"`
+	Slowdowns       uint64 `protobuf:"varint,14,opt,name=slowdowns,proto3" json:"slowdowns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Link) Reset() {
@@ -294,6 +313,83 @@ func (x *Link) GetUp() bool {
 func (x *Link) GetRoundTripMs() float64 {
 	if x != nil {
 		return x.RoundTripMs
+	}
+	return 0
+}
+
+func (x *Link) GetTransport() string {
+	if x != nil {
+		return x.Transport
+	}
+	return ""
+}
+
+func (x *Link) GetWhyTcp() string {
+	if x != nil {
+		return x.WhyTcp
+	}
+	return ""
+}
+
+func (x *Link) GetBacklogBytes() uint64 {
+	if x != nil {
+		return x.BacklogBytes
+	}
+	return 0
+}
+
+func (x *Link) GetAllowedBytesPerSecond() float64 {
+	if x != nil {
+		return x.AllowedBytesPerSecond
+	}
+	return 0
+}
+
+func (x *Link) GetLoss() float64 {
+	if x != nil {
+		return x.Loss
+	}
+	return 0
+}
+
+func (x *Link) GetFlows() uint32 {
+	if x != nil {
+		return x.Flows
+	}
+	return 0
+}
+
+func (x *Link) GetPacketBytes() uint32 {
+	if x != nil {
+		return x.PacketBytes
+	}
+	return 0
+}
+
+func (x *Link) GetPacketsSent() uint64 {
+	if x != nil {
+		return x.PacketsSent
+	}
+	return 0
+}
+
+func (x *Link) GetPacketsLost() uint64 {
+	if x != nil {
+		return x.PacketsLost
+	}
+	return 0
+}
+
+func (x *Link) GetPacketsOfParity() uint64 {
+	if x != nil {
+		return x.PacketsOfParity
+	}
+	return 0
+}
+
+func (x *Link) GetSlowdowns() uint64 {
+	if x != nil {
+		return x.Slowdowns
 	}
 	return 0
 }
@@ -382,11 +478,23 @@ const file_tally_v1_status_voter_proto_rawDesc = "" +
 	"\x06hedges\x18\v \x01(\x04R\x06hedges\x12%\n" +
 	"\x0eslow_decisions\x18\f \x01(\x04R\rslowDecisions\x12\x17\n" +
 	"\async_ms\x18\r \x01(\x01R\x06syncMs\x12#\n" +
-	"\rbacklog_bytes\x18\x0e \x01(\x04R\fbacklogBytes\"N\n" +
+	"\rbacklog_bytes\x18\x0e \x01(\x04R\fbacklogBytes\"\xc0\x03\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\tR\x04seat\x12\x0e\n" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x12\"\n" +
-	"\rround_trip_ms\x18\x03 \x01(\x01R\vroundTripMs\"W\n" +
+	"\rround_trip_ms\x18\x03 \x01(\x01R\vroundTripMs\x12\x1c\n" +
+	"\ttransport\x18\x04 \x01(\tR\ttransport\x12\x17\n" +
+	"\awhy_tcp\x18\x05 \x01(\tR\x06whyTcp\x12#\n" +
+	"\rbacklog_bytes\x18\x06 \x01(\x04R\fbacklogBytes\x127\n" +
+	"\x18allowed_bytes_per_second\x18\a \x01(\x01R\x15allowedBytesPerSecond\x12\x12\n" +
+	"\x04loss\x18\b \x01(\x01R\x04loss\x12\x14\n" +
+	"\x05flows\x18\t \x01(\rR\x05flows\x12!\n" +
+	"\fpacket_bytes\x18\n" +
+	" \x01(\rR\vpacketBytes\x12!\n" +
+	"\fpackets_sent\x18\v \x01(\x04R\vpacketsSent\x12!\n" +
+	"\fpackets_lost\x18\f \x01(\x04R\vpacketsLost\x12*\n" +
+	"\x11packets_of_parity\x18\r \x01(\x04R\x0fpacketsOfParity\x12\x1c\n" +
+	"\tslowdowns\x18\x0e \x01(\x04R\tslowdowns\"W\n" +
 	"\tHistogram\x12\x1b\n" +
 	"\tbounds_ms\x18\x01 \x03(\x01R\bboundsMs\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\x12\x15\n" +
