@@ -29,7 +29,7 @@ func (n *node) status() *tallyv1.NodeStatus {
 		s.Alarms = append(s.Alarms, &tallyv1.Alarm{Code: alarm.Code, Detail: alarm.Detail, Action: alarm.Action, SinceMs: alarm.Since.UnixMilli()})
 	}
 	if n.voter != nil {
-		s.Voter = voterStatus(n.voter.Status())
+		s.Voter = voterStatus(n.voter.Status(), n.voter.Links())
 		s.Voter.CommitLatency = n.timed.histogram()
 	}
 	return s

@@ -33,7 +33,7 @@ func waitingFor(s voter.Status) string {
 	return string(s.State)
 }
 
-func voterStatus(s voter.Status) *tallyv1.VoterStatus {
+func voterStatus(s voter.Status, links map[string]voter.LinkStatus) *tallyv1.VoterStatus {
 	v := &tallyv1.VoterStatus{
 		State: tallyv1.VoterState_VOTER_STATE_WAITING, WaitingFor: waitingFor(s), Term: uint64(s.Term),
 		Certificates: s.Certificates, Hedges: s.Hedges, SlowDecisions: s.SlowDecisions, BacklogBytes: uint64(s.Backlog),
@@ -59,10 +59,22 @@ func voterStatus(s voter.Status) *tallyv1.VoterStatus {
 	}
 	for i, seat := range s.Seats {
 		if i != s.Seat {
-			v.Links = append(v.Links, &tallyv1.Link{Seat: seats[i].Name, Up: seat.Heard, RoundTripMs: milliseconds(seat.RoundTrip)})
+			v.Links = append(v.Links, linkStatus(seats[i].Name, seat, links[seats[i].Name]))
 		}
 	}
 	return v
+}
+
+func linkStatus(name string, seat consensus.SeatReport, s voter.LinkStatus) *tallyv1.Link {
+	l := &tallyv1.Link{
+		Seat: name, Up: seat.Heard, RoundTripMs: milliseconds(seat.RoundTrip), Transport: "tcp", WhyTcp: string(s.Fallback),
+		BacklogBytes: uint64(s.Backlog), AllowedBytesPerSecond: s.Rate, Loss: s.Loss, Flows: uint32(s.Flows), PacketBytes: uint32(s.PacketSize),
+		PacketsSent: s.Sent, PacketsLost: s.Lost, PacketsOfParity: s.Repairs, Slowdowns: s.Slowdowns,
+	}
+	if s.Ready {
+		l.Transport = "udp"
+	}
+	return l
 }
 
 func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
