@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
@@ -50,7 +51,7 @@ func New(config Config) (*Client, error) {
 		due:     time.Now().Add(pingInterval),
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.router = newRouter(cmp.Or(config.MaxPending, defaultMaxPending), time.Now())
+	c.router = newRouter(cmp.Or(config.MaxPending, defaultMaxPending))
 	for seat := range verify.Seats {
 		c.tasks.Go(func() { c.keepConnected(seat) })
 	}
@@ -72,7 +73,7 @@ func (c *Client) Submit(ctx context.Context, command Command) (Receipt, error) {
 	answered := make(chan answer, 1)
 	done := func(r Receipt, err error) { answered <- answer{r, err} }
 	k, err := c.start(ctx, command, done)
-	for errors.Is(err, ErrFull) && wait.Sleep(ctx, fullPause) {
+	for errors.Is(err, ErrFull) && wait.Sleep(ctx, minPause) {
 		k, err = c.start(ctx, command, done)
 	}
 	if err != nil {
@@ -103,15 +104,11 @@ func (c *Client) start(ctx context.Context, command Command, done func(Receipt, 
 	if err := cmp.Or(ctx.Err(), command.Check(), c.checkForLedger(command)); err != nil {
 		return nil, err
 	}
-	k := &call{
-		ctx:  ctx,
-		id:   command.ID,
-		leaf: command.Entry(c.name).Leaf(),
-		done: done,
-		message: &tallyv1.Command{
-			Id: command.ID.String(), Data: command.Data, Attachment: command.Attachment, Opaque: command.Opaque,
-		},
-	}
+	leaf := command.Entry(c.name).Leaf()
+	k := &call{ctx: ctx, id: command.ID, leaf: leaf, done: done, message: tallyv1.Command{
+		Id: command.ID.String(), Data: command.Data, Attachment: command.Attachment, Opaque: command.Opaque,
+		Checksum: binary.BigEndian.Uint64(leaf[:]),
+	}}
 	var err error
 	c.update(func(now time.Time) { err = c.router.submit(k, now) })
 	return k, err
@@ -161,7 +158,7 @@ func (c *Client) keepTime() {
 	}
 }
 
-// Close ends the connections. Commands that have no receipt yet end with an error.
+// Close ends the connections. Commands that were sent and have no receipt yet end with [ErrUnknown], and the rest with [ErrClosed].
 func (c *Client) Close() {
 	var failed []failure
 	c.update(func(time.Time) { failed = c.router.close() })
@@ -178,7 +175,7 @@ type Stats struct {
 	// Connected is the number of voters with a working connection.
 	Connected int
 	Pending   int
-	// Hedged counts copies sent because a command was late or to try another voter, and Resent
+	// Hedged counts copies sent because a voter gave no receipts or to try another, and Resent
 	// those sent after a refusal or a voter's failure.
 	Hedged, Resent uint64
 }

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	minRedial   = 20 * time.Millisecond
-	maxRedial   = 500 * time.Millisecond
-	dialTimeout = 5 * time.Second
+	minRedial   = margin
+	maxRedial   = pingInterval / 2
+	dialTimeout = 2 * deadAfter
 )
 
 var (
@@ -91,7 +91,8 @@ func (c *Client) converse(place int, seat verify.Seat) error {
 func (c *Client) write(ctx context.Context, n *conn) error {
 	defer context.AfterFunc(ctx, n.wakeWriter)() // a select would cost each command more
 	for {
-		if <-n.output; ctx.Err() != nil {
+		<-n.output
+		if ctx.Err() != nil {
 			return nil
 		}
 		c.mu.Lock()

@@ -8,7 +8,7 @@ import "time"
 // it would go there and back along two of its sides.
 const (
 	// minDetour is the distance to the nearest voter below which the gain, which is at most that distance, is not worth a second receipt.
-	minDetour = 4 * time.Millisecond
+	minDetour = minPause
 	// maxExpected bounds the commands that a voter is told of, counted from the oldest without a receipt.
 	maxExpected = 4096
 )
@@ -35,7 +35,7 @@ func (r *router) chooseDetour() {
 	}
 }
 
-func (r *route) fit() bool { return r.up && !r.isBenched() }
+func (r *route) fit() bool { return r.willing() && !r.isBenched() }
 
 // newestWord is the seat that leads, by the word of the voter that spoke last. It is -1 for none.
 func newestWord(a, b *route) int {

@@ -29,13 +29,13 @@ type waiting struct {
 }
 
 func newWaiting(log *logtest.Log) *waiting {
-	c := &Client{Reader: &Reader{trust: logtest.Must(NewTrust(log.Genesis))}, router: newRouter(1, time.Now()), timer: time.NewTimer(time.Hour)}
+	c := &Client{Reader: &Reader{trust: logtest.Must(NewTrust(log.Genesis))}, router: newRouter(1), timer: time.NewTimer(time.Hour)}
 	w := &waiting{Client: c, conn: &conn{route: c.router.routes[0]}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.cancel()
 	c.router.connected(w.conn.route, time.Now())
 	entry := log.Entries[3]
-	k := &call{ctx: context.Background(), id: entry.ID, leaf: entry.Leaf(), message: &tallyv1.Command{}, done: func(r Receipt, err error) {
+	k := &call{ctx: context.Background(), id: entry.ID, leaf: entry.Leaf(), done: func(r Receipt, err error) {
 		if err == nil {
 			w.receipts = append(w.receipts, r)
 		}

@@ -25,11 +25,13 @@ type answer struct {
 }
 
 func (c *Client) receiveRaw(n *conn, raw []byte) error {
-	parser := responseParsers.Get().(*responseParser)
-	defer responseParsers.Put(parser)
-	response, err := parser.parse(raw)
-	if err != nil {
+	response := tallyv1.SubmitStreamResponseFromVTPool()
+	defer response.ReturnToVTPool()
+	if err := response.UnmarshalVTUnsafe(raw); err != nil {
 		return err
+	}
+	for i, handover := range response.GetHandovers() {
+		response.Handovers[i] = bytes.Clone(handover) // the history keeps parts of it
 	}
 	return c.receive(n, response)
 }
@@ -39,7 +41,7 @@ func (c *Client) receive(n *conn, response *tallyv1.SubmitStreamResponse) (err e
 	if err := c.trust.advanceEncoded(response.GetHandovers()); err != nil {
 		return err
 	}
-	if raw := response.GetCertificate(); raw != nil {
+	if raw := response.GetCertificate(); len(raw) > 0 {
 		if n.certificate, err = verify.ParseCertificate(raw); err != nil {
 			return err
 		}
@@ -54,6 +56,9 @@ func (c *Client) receive(n *conn, response *tallyv1.SubmitStreamResponse) (err e
 	}
 	c.update(func(now time.Time) {
 		n.route.heard, n.route.leader = now, response.GetLeader()
+		if response.Credit != nil {
+			c.router.granted(n.route, int(min(response.GetCredit(), unrationed)), now)
+		}
 		if response.GetPong() {
 			n.route.pong(now)
 		}
@@ -124,6 +129,15 @@ func (c *Client) checkReceipts(n *conn, answers []answer) error {
 	return nil
 }
 
+var errChanged = errors.New("the command's bytes changed in this program's memory after it was submitted; " +
+	"submit the true bytes again under the same id")
+
+// intact reports whether the command's bytes are still those that were submitted.
+func (k *call) intact(submitter string) bool {
+	m := &k.message
+	return Command{ID: k.id, Data: m.GetData(), Attachment: m.GetAttachment(), Opaque: m.GetOpaque()}.Entry(submitter).Leaf() == k.leaf
+}
+
 // settle tells the router of one answer.
 func (c *Client) settle(n *conn, a *answer, now time.Time) {
 	r, f := c.router, a.flight
@@ -147,6 +161,15 @@ func (c *Client) settle(n *conn, a *answer, now time.Time) {
 		}
 	case tallyv1.Refusal_REFUSAL_FULL:
 		r.refusedFull(n.route, f, a.err, now)
+	case tallyv1.Refusal_REFUSAL_WINDOW_FULL: // every voter would say the same
+		r.retry(n.route, f, a.err, now)
+	case tallyv1.Refusal_REFUSAL_CHECKSUM:
+		if f.call.intact(c.name) {
+			r.retry(n.route, f, a.err, now)
+			return
+		}
+		a.err = errChanged
+		giveUp(ErrUnknown) // an earlier copy may have had the true bytes
 	case tallyv1.Refusal_REFUSAL_UNKNOWN:
 		n.route.land(f)
 		if r.finish(f.call) {

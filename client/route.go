@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -10,15 +11,10 @@ import (
 )
 
 const (
-	pingInterval = time.Second
-	firstPingGap = 50 * time.Millisecond // pings start dense, so that one slow sample does not pick the voter
-	deadAfter    = 3 * time.Second       // a connection that ignores a ping for this long is dialled again
-
-	firstHedgeDelay = 50 * time.Millisecond // until a receipt has been timed
-	minHedgeMargin  = 10 * time.Millisecond
-
-	minPause = 5 * time.Millisecond // after a refusal; it doubles up to maxPause
-	maxPause = 200 * time.Millisecond
+	// firstCredit is what a voter is sent before it has said how much it wants.
+	firstCredit = 16
+	// unrationed is the credit of a voter that grants none.
+	unrationed = math.MaxInt32
 )
 
 // call is one command that waits for its receipt.
@@ -26,7 +22,7 @@ type call struct {
 	ctx     context.Context
 	id      verify.ID
 	leaf    verify.Hash
-	message *tallyv1.Command
+	message tallyv1.Command
 	done    func(Receipt, error)
 
 	copies   [verify.Seats]*flight // the unanswered copy at each voter
@@ -54,7 +50,9 @@ type route struct {
 	flights  []*flight // from the oldest unanswered one on; flights[i] has sequence number first+i
 	first    uint64
 	inFlight int
-	checked  int // flights[:checked] need no more hedging
+	checked  int  // flights[:checked] are answered, or no longer wanted
+	credit   int  // the most that may be in flight
+	grants   bool // the voter sets the credit; the first release does not
 
 	unsent   []*tallyv1.Command // for the connection's writer
 	pingDue  bool
@@ -68,6 +66,7 @@ type route struct {
 	ponged     time.Time // when the last answered ping was sent
 	heard      time.Time
 	doubted    time.Time // when a late command last caused a ping
+	raced      time.Time // and a race
 	nextPing   time.Time
 
 	latency, deviation time.Duration // from send to receipt, smoothed as TCP does
@@ -89,7 +88,7 @@ func (r *route) send(k *call, now time.Time) *flight {
 	f := &flight{call: k, sent: now}
 	k.copies[r.seat], k.sent = f, true
 	r.flights = append(r.flights, f)
-	r.unsent = append(r.unsent, k.message)
+	r.unsent = append(r.unsent, &k.message)
 	r.inFlight++
 	return f
 }
@@ -114,8 +113,8 @@ func (r *route) land(f *flight) {
 	}
 }
 
-// oldestUnhedged returns the first copy that is still wanted and has not been hedged, or nil.
-func (r *route) oldestUnhedged() *flight {
+// oldestWanted returns the first copy whose command has no receipt yet, or nil.
+func (r *route) oldestWanted() *flight {
 	for ; r.checked < len(r.flights); r.checked++ {
 		if f := r.flights[r.checked]; !f.answered && !f.call.finished {
 			return f
@@ -158,7 +157,11 @@ func (r *route) pong(now time.Time) {
 	if !r.isBenched() {
 		r.usual[r.pings%len(r.usual)] = now.Sub(r.pinged)
 	}
-	r.nextPing = now.Add(min(firstPingGap<<min(r.pings, 8), pingInterval))
+	if !r.grants {
+		r.credit = unrationed
+	}
+	// Pings start dense, so that one slow sample does not pick the voter.
+	r.nextPing = now.Add(min(firstGuess<<min(r.pings, 8), pingInterval))
 	r.pings++
 	r.ponged, r.pinged = r.pinged, time.Time{}
 }
@@ -166,18 +169,21 @@ func (r *route) pong(now time.Time) {
 // distance is the least of the latest round trips, which leaves out queueing and pauses.
 func (r *route) distance() time.Duration {
 	if r.pings == 0 {
-		return firstHedgeDelay
+		return firstGuess
 	}
 	return slices.Min(r.roundTrips[:min(r.pings, len(r.roundTrips))])
 }
 
 // patience is how long a pong may take. The slowest of the latest shows how busy both ends are.
 // One from a known fault does not, and would hide the next fault for seconds.
-func (r *route) patience() time.Duration { return 2*slices.Max(r.usual[:]) + silenceMargin }
+func (r *route) patience() time.Duration { return 2*slices.Max(r.usual[:]) + margin }
+
+// overdue is how long a pong takes before it is worth asking the other voters, to compare.
+func (r *route) overdue() time.Duration { return slices.Max(r.usual[:]) + minPause }
 
 // nearer reports whether r is nearer than other by more than measurement noise.
 func (r *route) nearer(other *route) bool {
-	return r.distance()+2*time.Millisecond < other.distance()*3/4
+	return r.distance()+minPause/2 < other.distance()*3/4
 }
 
 // silence is how long the voter has sent nothing although it owes a pong.
@@ -197,7 +203,11 @@ func (r *route) stuck(now time.Time) bool {
 
 // timeReceipt learns nothing from a straggler: a benched voter's answer that another gave first.
 func (r *route) timeReceipt(took time.Duration, now time.Time, straggler bool) {
-	if r.served, r.pause = now, 0; straggler {
+	r.served, r.pause = now, 0
+	if !r.grants {
+		r.credit = unrationed
+	}
+	if straggler {
 		return
 	}
 	if r.latency == 0 {
@@ -207,14 +217,46 @@ func (r *route) timeReceipt(took time.Duration, now time.Time, straggler bool) {
 	r.latency += (took - r.latency) / 8
 }
 
-// hedgeDelay is the age at which a copy sent to this voter is late. It follows the voter's
-// latency, so a cluster that is slow because it is busy is not given more work.
-func (r *route) hedgeDelay() time.Duration {
+// lateAfter is the age at which a copy sent to this voter is late. It follows the voter's latency.
+func (r *route) lateAfter() time.Duration {
 	if r.latency == 0 {
-		return firstHedgeDelay + r.distance()
+		return firstGuess + r.distance()
 	}
-	return r.latency + max(4*r.deviation, r.latency/2, minHedgeMargin)
+	return r.latency + max(4*r.deviation, r.latency/2, 2*minPause)
 }
+
+// pingDueFor is when a copy that stays unanswered calls for a ping.
+func (r *route) pingDueFor(f *flight) time.Time {
+	return latest(f.sent.Add(r.lateAfter()), r.heard.Add(margin), r.doubted.Add(maxPause))
+}
+
+// raceDueFor is when it calls for a race. A voter that grants credit withdraws it when it cannot save, so
+// until then it is trusted for longer than a change of leader takes.
+func (r *route) raceDueFor(f *flight) time.Time {
+	wait := r.lateAfter()
+	if r.grants {
+		wait = max(wait, maxPause/2)
+	}
+	return latest(f.sent.Add(wait), r.served.Add(wait), r.raced.Add(maxPause))
+}
+
+func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
+
+// lose notes that another voter has answered first, and sets the time by which this one must have answered too.
+func (r *route) lose(own, winner *flight, now time.Time) {
+	// Losing to a head start says nothing: the cluster may have stalled in between.
+	if r.rival != nil || r.isBenched() || own.sent.After(winner.sent) {
+		return
+	}
+	due := latest(now, own.sent.Add(2*now.Sub(winner.sent))) // twice as long
+	if r.served.Before(winner.sent) && own.sent.Before(winner.sent) {
+		due = now // its receipts had stopped, and the winner shows that no stall explains that any more
+	}
+	r.rival, r.rivalDue = own, due.Add(margin)
+}
+
+// willing reports whether the voter is connected and takes commands, as far as it has said.
+func (r *route) willing() bool { return r.up && r.credit > 0 }
 
 func (r *route) paused(now time.Time) bool { return now.Before(r.pausedUntil) }
 

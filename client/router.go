@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,21 +14,14 @@ import (
 const (
 	maxPendingBytes = 64 << 20
 
-	// Once the queue is this old although receipts keep coming, two receipts pay for one new command.
+	// Once the queue is older than maxPause although receipts keep coming, two receipts pay for one new command.
 	// An overload so leaves a backlog that clears in a moment, and the backlog of an outage drains
 	// without a refusal unless the load is over half of what the cluster can take.
-	maxQueueAge   = 200 * time.Millisecond
-	receiptCredit = 0.5
-	minCredit     = 32 // that can be saved up
-
-	fullMemory = time.Second
-	fullPause  = 5 * time.Millisecond
+	receiptTokens = 0.5
+	minTokens     = 32 // that can be saved up
 
 	minWindow    = 2
 	windowGrowth = 1.0 / 32 // for each receipt
-
-	minTick    = 5 * time.Millisecond
-	sweepEvery = 100 * time.Millisecond
 )
 
 // router decides which voter gets which command, and when. It has no I/O, clock or lock: the
@@ -41,11 +35,11 @@ type router struct {
 	pending, maxPending, bytes int
 	closed                     bool
 
-	window float64   // the most copies in flight at home; it shrinks when the voter is full
-	full   time.Time // when it last shrank
-	credit float64   // new commands that may join an old queue
+	window float64   // the most copies in flight at a voter that grants no credit; it shrinks when that is full
+	full   time.Time // when commands last had to wait for room
+	tokens float64   // new commands that may join an old queue
 
-	budget    hedgeBudget
+	receipts  int // since the last trial
 	nextTrial time.Time
 	swept     time.Time
 	awake     time.Time // no voter is judged before this
@@ -65,8 +59,8 @@ func report(failed []failure) {
 	}
 }
 
-func newRouter(maxPending int, now time.Time) *router {
-	r := &router{maxPending: maxPending, window: float64(maxPending), credit: minCredit, budget: newHedgeBudget(now)}
+func newRouter(maxPending int) *router {
+	r := &router{maxPending: maxPending, window: float64(maxPending), tokens: minTokens}
 	for seat := range r.routes {
 		r.routes[seat] = &route{seat: seat}
 	}
@@ -81,10 +75,10 @@ func (r *router) submit(k *call, now time.Time) error {
 	case r.pending >= r.maxPending || r.bytes+k.size() > maxPendingBytes:
 		return errBacklog
 	case r.overloaded(now):
-		if r.credit < 1 {
+		if r.tokens < 1 {
 			return errOverload
 		}
-		r.credit--
+		r.tokens--
 	}
 	r.pending++
 	r.bytes += k.size()
@@ -94,8 +88,8 @@ func (r *router) submit(k *call, now time.Time) error {
 }
 
 func (r *router) overloaded(now time.Time) bool {
-	serving := now.Sub(r.home.served) < max(maxQueueAge*3/4, r.home.latency)
-	return serving && len(r.queue) > 0 && now.Sub(r.queue[0].queued) > maxQueueAge
+	serving := now.Sub(r.home.served) < max(maxPause*3/4, r.home.latency)
+	return serving && len(r.queue) > 0 && now.Sub(r.queue[0].queued) > maxPause
 }
 
 var (
@@ -110,17 +104,27 @@ func (r *router) enqueue(k *call, now time.Time) {
 	}
 }
 
-// drain sends queued commands to the best voter, as far as its window allows.
+// drain sends queued commands to the best voter, as far as its credit allows.
 func (r *router) drain(now time.Time) {
 	if len(r.queue) == 0 {
 		return
 	}
 	r.chooseHome(now)
 	home := r.home
-	for len(r.queue) > 0 && home.up && !home.paused(now) && home.inFlight < int(r.window) {
+	for len(r.queue) > 0 && home.up && !home.paused(now) {
+		if home.inFlight >= r.room(home) {
+			if home.grants {
+				r.full = now
+			}
+			return
+		}
 		k := r.queue[0]
 		r.queue[0], k.queued = nil, time.Time{}
-		r.queue = r.queue[1:]
+		if len(r.queue) == 1 {
+			r.queue = r.queue[:0] // most commands pass straight through, and so need no new memory
+		} else {
+			r.queue = r.queue[1:]
+		}
 		if k.finished || k.copies[home.seat] != nil {
 			continue
 		}
@@ -134,6 +138,30 @@ func (r *router) drain(now time.Time) {
 		r.tryAnother(k, now)
 	}
 }
+
+func (r *router) room(at *route) int {
+	if at.grants {
+		return at.credit
+	}
+	return min(at.credit, int(r.window))
+}
+
+// granted notes a voter's credit. With none it says that it cannot save commands, so those that it has must move.
+func (r *router) granted(from *route, credit int, now time.Time) {
+	withdrawn := credit == 0 && from.credit > 0
+	from.credit, from.grants = credit, true
+	switch {
+	case withdrawn && from.inFlight > 0:
+		r.bench(from, now)
+		fallthrough
+	case withdrawn:
+		from.problem = errNoCredit
+	case errors.Is(from.problem, errNoCredit) && credit > 0:
+		from.problem = nil
+	}
+}
+
+var errNoCredit = errors.New("a node that answers cannot save commands now: it lacks a quorum, is catching up, or is no voter")
 
 // finish takes a call off the books, and reports whether it was still on them.
 func (r *router) finish(k *call) bool {
@@ -151,8 +179,8 @@ func (r *router) saved(from *route, f *flight, now time.Time) bool {
 	from.land(f)
 	from.timeReceipt(now.Sub(f.sent), now, from.isBenched() && from != r.home && f.call.finished)
 	r.judge(from, f, now)
-	r.budget.earn()
-	r.credit = min(r.credit+receiptCredit, float64(max(minCredit, r.pending/8)))
+	r.receipts++
+	r.tokens = min(r.tokens+receiptTokens, float64(max(minTokens, r.pending/8)))
 	r.window = min(r.window+windowGrowth, float64(r.maxPending))
 	return r.finish(f.call)
 }
@@ -164,7 +192,7 @@ func (r *router) refusedFull(from *route, f *flight, reason error, now time.Time
 		r.refused(from, f, reason, now)
 		return
 	}
-	if f.sent.After(r.full) {
+	if !from.grants && f.sent.After(r.full) {
 		r.window, r.full = max(min(r.window, float64(from.inFlight))*3/4, minWindow), now
 	}
 	r.retry(from, f, reason, now)
@@ -172,6 +200,7 @@ func (r *router) refusedFull(from *route, f *flight, reason error, now time.Time
 
 // refused notes that a voter cannot save commands for now.
 func (r *router) refused(from *route, f *flight, reason error, now time.Time) {
+	from.credit = min(from.credit, minWindow) // until it says otherwise, or the whole queue would go to and fro
 	r.retry(from, f, reason, now)
 	r.bench(from, now)
 }
@@ -195,7 +224,7 @@ func (r *router) rescue(k *call, now time.Time) {
 }
 
 func (r *router) connected(to *route, now time.Time) {
-	to.up, to.heard, to.problem = true, now, nil
+	to.up, to.heard, to.problem, to.credit = true, now, nil, firstCredit
 	to.ping(now)
 	r.chooseHome(now)
 	r.drain(now)
@@ -220,13 +249,14 @@ func (r *router) disconnected(from *route, reason error, now time.Time) {
 func (r *router) tick(now time.Time, lateBy time.Duration) (failed []failure) {
 	dazed := r.justWoke(now, lateBy)
 	for _, route := range r.routes {
-		if route.expected.trim(); route.up && !dazed {
+		route.expected.trim()
+		if route.up && !dazed {
 			r.watch(route, now)
 		}
 	}
 	r.chooseHome(now)
 	r.drain(now)
-	if now.Sub(r.swept) >= sweepEvery {
+	if now.Sub(r.swept) >= maxPause/2 {
 		r.swept = now
 		failed = r.abandon(ended)
 	}
@@ -237,7 +267,7 @@ func (r *router) tick(now time.Time, lateBy time.Duration) (failed []failure) {
 func (r *router) nextTick(now time.Time) time.Time {
 	wait := pingInterval
 	if r.pending > 0 {
-		wait = sweepEvery
+		wait = maxPause / 2
 	}
 	// What stays overdue is looked at less and less often, or a crowd of clients would spin through a stall.
 	by := func(due time.Time) { wait = min(wait, max(due.Sub(now), now.Sub(due)/2)) }
@@ -248,10 +278,11 @@ func (r *router) nextTick(now time.Time) time.Time {
 		if route.pinged.IsZero() {
 			by(route.nextPing)
 		} else if r.pending > 0 && route == r.home {
-			by(route.pinged.Add(route.patience()))
+			by(route.pinged.Add(route.overdue()))
 		}
-		if f := route.oldestUnhedged(); f != nil {
-			by(f.sent.Add(route.hedgeDelay()))
+		if f := route.oldestWanted(); f != nil && route == r.home {
+			by(route.pingDueFor(f))
+			by(route.raceDueFor(f))
 		}
 		if route.rival != nil {
 			by(route.rivalDue)
@@ -260,7 +291,7 @@ func (r *router) nextTick(now time.Time) time.Time {
 			by(route.pausedUntil)
 		}
 	}
-	return now.Add(max(wait, minTick))
+	return now.Add(max(wait, minPause))
 }
 
 // abandon ends the calls for whose context cause gives an error.
@@ -310,6 +341,12 @@ func (r *router) giveUp(k *call, cause error) error {
 	if !k.sent {
 		return fmt.Errorf("%w: command %v reached no voter: %w%s", ErrUnavailable, k.id, cause, problems.String())
 	}
+	// Each of these says that nothing was saved. The cause of a context may be any error, so it could be one.
+	if slices.ContainsFunc(notSaved, func(err error) bool { return errors.Is(cause, err) }) {
+		cause = errors.New(cause.Error())
+	}
 	return fmt.Errorf("%w: command %v has no receipt, so submit it again under the same id or look it up: %w%s",
 		ErrUnknown, k.id, cause, problems.String())
 }
+
+var notSaved = []error{ErrClosed, ErrFull, ErrUnavailable, ErrExpired, ErrClash, ErrInvalid, ErrDenied}

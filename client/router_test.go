@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"tally/internal/api/gen/tallyv1"
 )
 
 // atRates runs a test for a quiet client, one of a crowd, and one that carries heavy traffic alone.
@@ -175,7 +173,7 @@ func TestGivingUpSaysWhetherTheCommandWasSent(t *testing.T) {
 	submit := func() *error {
 		ctx, cancel := context.WithCancel(context.Background())
 		outcome := new(error)
-		k := &call{ctx: ctx, message: &tallyv1.Command{}, done: func(_ Receipt, err error) { *outcome = err }}
+		k := &call{ctx: ctx, done: func(_ Receipt, err error) { *outcome = err }}
 		w.after(0, func() { *outcome = w.router.submit(k, w.now) })
 		w.after(100*ms, cancel)
 		w.run(time.Second)
@@ -198,7 +196,7 @@ func TestAbandonedCommandsDoNotHoldTheWindow(t *testing.T) {
 	w.router.window = minWindow
 	w.voters[near].stalledUntil = w.now.Add(time.Hour)
 	for range minWindow {
-		k := &call{ctx: context.Background(), message: &tallyv1.Command{}}
+		k := &call{ctx: context.Background()}
 		if err := w.router.submit(k, w.now); err != nil || !w.router.finish(k) {
 			t.Fatal(err)
 		}

@@ -57,7 +57,7 @@ type modelVoter struct {
 // newWorld is a client in region a of the reference triangle.
 func newWorld(t *testing.T) *world {
 	start := time.Unix(1_800_000_000, 0)
-	w := &world{t: t, start: start, now: start, router: newRouter(defaultMaxPending, start), due: start.Add(time.Hour), leader: -1}
+	w := &world{t: t, start: start, now: start, router: newRouter(defaultMaxPending), due: start.Add(time.Hour), leader: -1}
 	w.voters = [verify.Seats]*modelVoter{{roundTrip: 22 * ms, commit: 24 * ms}, {roundTrip: ms / 4, commit: 14 * ms}, {roundTrip: 12 * ms, commit: 14 * ms}}
 	for seat, v := range w.voters {
 		w.after(2*v.roundTrip, func() { w.router.connected(w.router.routes[seat], w.now) })
@@ -204,7 +204,7 @@ func (w *world) load(perSecond int, d time.Duration) {
 	gap := time.Second / time.Duration(perSecond)
 	for end := w.now.Add(d); w.now.Before(end); w.run(gap) {
 		began := w.now
-		k := &call{ctx: context.Background(), message: &tallyv1.Command{}, done: func(_ Receipt, err error) {
+		k := &call{ctx: context.Background(), done: func(_ Receipt, err error) {
 			if err != nil {
 				w.t.Errorf("a command failed: %v", err)
 			}

@@ -14,6 +14,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	"tally/internal/api/admission"
 	"tally/internal/api/gate"
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
 	"tally/internal/base/budget"
@@ -28,11 +29,12 @@ const maxRequest = gate.MaxRequest
 
 // Voter is what clients use of a [voter.Voter].
 type Voter interface {
-	Submit(entries []verify.Entry, done func([]voter.Outcome)) error
+	SubmitSummed(entries []verify.Entry, sums []uint64, done func([]voter.Outcome)) error
 	Expect(leaf verify.Hash, submitter string, done func(voter.Outcome))
 	Leader() (seat int, ok bool)
 	UntilBatch() time.Duration
-	Room() int
+	Fit() bool
+	OnFitness(changed func())
 }
 
 // Config is the parts of a node that the API uses.
@@ -57,6 +59,8 @@ type Server struct {
 	runsLedger bool
 	sweeper    *sweeper
 	writers    writers
+	admission  *admission.Queue
+	sessions   sessions
 
 	streams, tails           atomic.Int64
 	receipts, refused, reads atomic.Uint64
@@ -68,7 +72,10 @@ func New(config Config) *Server {
 	s.Gate = gate.New(config.Budget, config.Voter != nil)
 	s.unary = connect.NewServer(s.Gate.Intercept)
 	s.runsLedger = config.Replica.Trust().History().Genesis().Machine == ledger.Name
-	s.sweeper = newSweeper(s)
+	s.sweeper, s.admission = newSweeper(s), admission.New(s.submit, config.Budget.Bytes)
+	if s.Voter != nil {
+		s.Voter.OnFitness(s.sessions.announce)
+	}
 	s.Register(s.unary)
 	return s
 }

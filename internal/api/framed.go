@@ -5,6 +5,8 @@ import (
 	"net"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
 	"tally/internal/base/budget"
@@ -43,8 +45,7 @@ func (s *Server) ServeSubmit(conn *transport.Conn) {
 		return
 	}
 	w := &swept{framed: stream, socket: socket}
-	w.session = s.newSession(conn.Peer.Name, w)
-	w.session.hold = socket.Hold
+	w.session = s.newSession(conn.Peer.Name, stream, socket)
 	if socket.Start(func() { s.sweeper.read(w) }) == nil {
 		<-socket.Closed()
 	}
@@ -59,7 +60,11 @@ type unswept struct {
 }
 
 func (u unswept) Receive() (*tallyv1.SubmitStreamRequest, error) {
-	request, err := u.framed.Receive()
+	request := new(tallyv1.SubmitStreamRequest)
+	raw, err := u.ReceiveRaw()
+	if err == nil {
+		err = decodeRequest(request, raw)
+	}
 	if err != nil {
 		// There is no half-closed framed stream, so nobody is left to answer.
 		_ = u.conn.Close()
@@ -76,6 +81,8 @@ func (s *Server) ServeReads(conn *transport.Conn) {
 	defer tab.Close()
 	framedrpc.Serve(budget.WithTab(pki.WithIdentity(context.Background(), conn.Peer), tab), conn, s.unary, s.quick)
 }
+
+const readFreshness = protoframe.Field(1<<3 | protowire.BytesType)
 
 // quick is true of a read of a balance that asks for no freshness, and so waits for nothing.
 // Another state machine's queries may be slow.

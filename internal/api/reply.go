@@ -12,6 +12,7 @@ type reply struct {
 	response    tallyv1.SubmitStreamResponse
 	outcomes    []*tallyv1.Outcome
 	certificate []byte
+	credit      uint32
 }
 
 var replies = sync.Pool{New: func() any { return new(reply) }}
@@ -24,9 +25,13 @@ func (r *reply) reset(outcomes int) *tallyv1.SubmitStreamResponse {
 	return &r.response
 }
 
-func (n *session) respond(r *reply, answers []answer, pong bool) *tallyv1.SubmitStreamResponse {
+func (n *session) respond(r *reply, answers []answer, pong, fit bool) *tallyv1.SubmitStreamResponse {
 	view, response := n.Replica.View(), r.reset(len(answers))
-	response.Pong, response.Leader = pong, n.leader()
+	r.credit = 0
+	if fit {
+		r.credit = uint32(min(n.commands.Credit(), maxUnanswered))
+	}
+	response.Pong, response.Leader, response.Credit = pong, n.leader(), &r.credit
 	n.addHandovers(response, view.Trust.History())
 	for i, a := range answers {
 		o := response.GetOutcomes()[i]
@@ -48,6 +53,8 @@ func (n *session) respond(r *reply, answers []answer, pong bool) *tallyv1.Submit
 	}
 	return response
 }
+
+func (s *Server) fit() bool { return s.Voter != nil && s.Voter.Fit() }
 
 func (s *Server) leader() uint32 {
 	if s.Voter != nil {

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"errors"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -8,37 +10,37 @@ import (
 	"tally/internal/api/gen/tallyv1"
 )
 
-func FuzzRequestsParseAsTheLibraryDoes(f *testing.F) {
-	full := &tallyv1.SubmitStreamRequest{Ping: true, Epoch: 300, Expect: [][]byte{{1}, {}}, Commands: []*tallyv1.Command{
-		{Id: "one", Data: []byte("data"), Attachment: make([]byte, 200), Opaque: true}, {}, {Id: "three"},
-	}}
-	whole, err := proto.Marshal(full)
+func FuzzNothingOfOneRequestShowsInTheNext(f *testing.F) {
+	whole, err := proto.Marshal(&tallyv1.SubmitStreamRequest{Ping: true, Epoch: 300, Expect: [][]byte{{1}, {}}, Commands: []*tallyv1.Command{
+		{Id: "one", Data: []byte("data"), Attachment: make([]byte, 200), Opaque: true, Checksum: 7}, {}, {Id: "three"},
+	}})
 	if err != nil {
 		f.Fatal(err)
 	}
-	for _, seed := range []string{string(whole), string(whole[:30]), "", "\x0a\x00", "\x0a\x02\x28\x01\x2d1234", "\x08\x01", "\x23\x24"} {
+	for _, seed := range []string{string(whole), string(whole[:30]), "", "\x0a\x00", "\x0a\x02\x20\x01\x0a\x00"} {
 		f.Add([]byte(seed))
 	}
 	f.Fuzz(func(t *testing.T, raw []byte) {
-		var parser requestParser
-		if got, err := parser.parse(whole); err != nil || !proto.Equal(got, full) {
-			t.Fatalf("got %v, %v", got, err)
+		var reused, fresh tallyv1.SubmitStreamRequest
+		if err := decodeRequest(&reused, whole); err != nil {
+			t.Fatal(err)
 		}
-		got, err := parser.parse(raw) // nothing of the first request may show in this one
-		var want tallyv1.SubmitStreamRequest
-		if (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(raw, &want) != nil || max(len(want.GetCommands()), len(want.GetExpect())) > maxCommands {
-			return // an id that is not UTF-8 is refused later, as any bad id is
-		}
-		if err != nil || !proto.Equal(got, &want) {
-			t.Errorf("got %v, %v; want %v", got, err, &want)
+		resetRequest(&reused)
+		if got, want := decodeRequest(&reused, raw), decodeRequest(&fresh, raw); (got == nil) != (want == nil) || !proto.Equal(&reused, &fresh) {
+			t.Errorf("got %v, %v; want %v, %v", &reused, got, &fresh, want)
 		}
 	})
 }
 
-func TestTheRequestParserKnowsEveryField(t *testing.T) {
-	for message, known := range map[proto.Message]int{&tallyv1.SubmitStreamRequest{}: 4, &tallyv1.Command{}: 4} {
-		if d := message.ProtoReflect().Descriptor(); d.Fields().Len() != known {
-			t.Errorf("%s has %d fields, and requestParser reads %d", d.Name(), d.Fields().Len(), known)
+func TestARequestFullOfEmptyCommandsIsRefusedBeforeItIsDecoded(t *testing.T) {
+	for _, field := range []string{"\x0a\x00", "\x22\x00"} {
+		var request tallyv1.SubmitStreamRequest
+		err := decodeRequest(&request, slices.Repeat([]byte(field), maxCommands+1))
+		if !errors.Is(err, errTooManyCommands) || cap(request.GetCommands())+cap(request.GetExpect()) > 0 {
+			t.Errorf("got %v, with room for %d commands and %d leaves", err, cap(request.GetCommands()), cap(request.GetExpect()))
+		}
+		if err := decodeRequest(&request, slices.Repeat([]byte(field), maxCommands)); err != nil {
+			t.Errorf("a request at the limit: %v", err)
 		}
 	}
 }

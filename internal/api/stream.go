@@ -6,12 +6,14 @@ import (
 	"errors"
 	"io"
 	"sync"
-	"sync/atomic"
 
 	"connectrpc.com/connect/v2"
 
+	"tally/internal/api/admission"
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
+	"tally/internal/api/sweep"
+	"tally/internal/base/budget"
 	"tally/internal/voter"
 	"tally/verify"
 )
@@ -22,6 +24,10 @@ const (
 	maxCommands   = 1 << 14 // in one request
 	maxOutcomes   = 512     // in one response: under 4 MiB even with the longest results
 	keptAnswers   = 64      // the most that an idle stream keeps memory for
+
+	// A stream is charged for its unanswered commands in whole steps, so that most never touch the budget.
+	answerCost = 384
+	chargeStep = 256
 )
 
 var (
@@ -52,20 +58,22 @@ func (s *Server) SubmitStream(ctx context.Context, stream tallyv1connect.LogServ
 	return s.serveStream(ctx, caller.Name, stream)
 }
 
-// session is one stream. The sweeper or its own goroutine reads commands and the server's writers
-// send outcomes, so that neither the voter nor the reading ever waits for the client.
+// session is one stream. The sweeper or its own goroutine reads commands, and other goroutines send
+// outcomes, so that neither the voter nor the reading ever waits for the client.
 type session struct {
 	*Server
 	submitter string
 	stream    responder
+	socket    *sweep.Socket // nil unless the sweeper reads it
+	commands  *admission.Stream
+	memory    *budget.Tab
 	sent      verify.Certificate // the last that flush sent
-	hold      func(bool)         // stops and resumes the sweeper's reading
 	expected  uint64             // the reader's count of expected leaves
-	taken     atomic.Int64       // of the voter's room
 
 	mu         sync.Mutex
 	flushed    sync.Cond
-	flushing   bool // it is with the writers
+	flushing   bool // a response is being sent, or waits for a writer
+	toldUnfit  bool // the last response gave no credit
 	ready      []answer
 	spare      []answer // the memory of the last answers that were sent
 	pong       bool
@@ -84,7 +92,7 @@ type answer struct {
 
 // serveStream returns once every command is answered or the stream breaks, and nothing is being sent.
 func (s *Server) serveStream(ctx context.Context, submitter string, stream submitStream) error {
-	n := s.newSession(submitter, stream)
+	n := s.newSession(submitter, stream, nil)
 	defer context.AfterFunc(ctx, func() { n.fail(ctx.Err()) })()
 	if err := n.read(stream); !errors.Is(err, io.EOF) {
 		n.fail(err)
@@ -92,16 +100,20 @@ func (s *Server) serveStream(ctx context.Context, submitter string, stream submi
 	return n.finish()
 }
 
-func (s *Server) newSession(submitter string, stream responder) *session {
+func (s *Server) newSession(submitter string, stream responder, socket *sweep.Socket) *session {
+	n := &session{Server: s, submitter: submitter, stream: stream, socket: socket, memory: s.Budget.Bytes.Open(submitter)}
+	n.flushed.L, n.commands = &n.mu, s.admission.Open(submitter, n.answer)
 	s.streams.Add(1)
-	n := &session{Server: s, submitter: submitter, stream: stream, hold: func(bool) {}}
-	n.flushed.L = &n.mu
+	s.sessions.add(n)
 	return n
 }
 
 // finish waits until every command is answered or the stream is broken, and nothing is being sent.
 func (n *session) finish() error {
 	defer n.streams.Add(-1)
+	defer n.sessions.remove(n)
+	defer n.memory.Close()
+	defer n.commands.Close()
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for n.flushing || n.unanswered > 0 && n.err == nil {
@@ -120,17 +132,17 @@ func (n *session) fail(err error) {
 }
 
 func (n *session) read(stream submitStream) error {
-	gathered := gathering{Server: n.Server}
+	var gathered admission.Batch
 	for {
 		request, err := stream.Receive()
 		if err != nil {
 			return err
 		}
 		n.awaitRoom()
-		if err := gathered.add(n, request); err != nil {
+		if err := n.gather(&gathered, request); err != nil {
 			return err
 		}
-		gathered.forward()
+		n.admission.Pass(&gathered)
 	}
 }
 
@@ -140,6 +152,26 @@ func (n *session) awaitRoom() {
 	for n.unanswered >= maxUnanswered && n.err == nil {
 		n.flushed.Wait()
 	}
+}
+
+// gather adds a request's commands to a batch. Their bytes must stay as they are until that has been passed on.
+func (n *session) gather(b *admission.Batch, request *tallyv1.SubmitStreamRequest) error {
+	sequence, err := n.admitRequest(request)
+	if err != nil {
+		return err
+	}
+	for i, command := range request.GetCommands() {
+		entry, err := toEntry(command, n.submitter)
+		if err != nil {
+			n.answer(sequence+uint64(i), []voter.Outcome{{Err: err}})
+			continue
+		}
+		b.Add(n.commands, sequence+uint64(i), entry, command.GetChecksum())
+		if b.Full() {
+			n.admission.Pass(b)
+		}
+	}
+	return nil
 }
 
 // admitRequest counts a request's commands and notes its ping. It returns the first one's sequence number.
@@ -156,19 +188,37 @@ func (n *session) admitRequest(request *tallyv1.SubmitStreamRequest) (uint64, er
 	n.addUnanswered(count)
 	n.next += uint64(count)
 	n.epoch = max(n.epoch, request.GetEpoch())
-	if request.GetPing() {
-		n.pong = true
-		n.schedule()
-	}
+	n.pong = n.pong || request.GetPing()
+	n.schedule()
 	return n.next - uint64(count), n.err
 }
 
-// addUnanswered holds the stream while too many of its commands are unanswered. The caller holds mu.
+// addUnanswered holds the stream while too many of its commands are unanswered, and breaks it if its
+// name has no memory left for their answers. The caller holds mu.
 func (n *session) addUnanswered(count int) {
-	wasFull := n.unanswered >= maxUnanswered
+	before := n.unanswered
 	n.unanswered += count
-	if full := n.unanswered >= maxUnanswered; full != wasFull {
-		n.hold(full)
+	if full := n.unanswered >= maxUnanswered; n.socket != nil && full != (before >= maxUnanswered) {
+		n.socket.Hold(full)
+	}
+	more := int64(n.unanswered/chargeStep-before/chargeStep) * chargeStep * answerCost
+	if more < 0 {
+		n.memory.Release(-more)
+	} else if more > 0 {
+		n.charge(more)
+	}
+}
+
+// charge breaks the stream unless its name can pay for some bytes. The caller holds mu.
+func (n *session) charge(bytes int64) {
+	err := n.memory.Charge(bytes)
+	if err == nil {
+		return
+	}
+	n.err = cmp.Or(n.err, error(connect.NewError(connect.CodeResourceExhausted, err.Error())))
+	n.flushed.Signal()
+	if n.socket != nil {
+		_ = n.socket.Close()
 	}
 }
 
@@ -188,7 +238,8 @@ func (n *session) expect(leaves [][]byte) error {
 			return errLeaf
 		}
 		sequence := n.expected
-		if n.expected++; n.Voter == nil {
+		n.expected++
+		if n.Voter == nil {
 			continue
 		}
 		n.Voter.Expect(verify.Hash(leaf), n.submitter, func(o voter.Outcome) {
@@ -204,21 +255,47 @@ func (n *session) expect(leaves [][]byte) error {
 	return nil
 }
 
-// schedule hands the session to the writers if it has something to send. The caller holds mu.
+// schedule has a response sent if there is something to say. A stream that has no commands here hears only when
+// the voter is fit again, not when it stops being so. The caller holds mu.
 func (n *session) schedule() {
-	if !n.flushing && n.err == nil && (n.pong || len(n.ready) > 0) {
-		n.flushing = true
+	if n.flushing || n.err != nil {
+		return
+	}
+	fit := n.fit()
+	news := fit == n.toldUnfit && (fit || n.unanswered > 0)
+	if !news && !n.pong && len(n.ready) == 0 {
+		return
+	}
+	n.flushing = true
+	if n.socket != nil {
 		n.writers.add(n)
+	} else {
+		go n.flush() // its Send waits for as long as the client does not read
 	}
 }
 
-// flush sends one response.
+// flush sends one response. The next follows only once the kernel has taken all of it.
 func (n *session) flush() {
-	answers, pong := n.takeReady()
+	answers, pong, fit := n.takeReady()
 	r := replies.Get().(*reply)
-	err := n.stream.Send(n.respond(r, answers, pong))
+	err := n.stream.Send(n.respond(r, answers, pong, fit))
 	replies.Put(r)
+	if err != nil || n.socket == nil || n.socket.Backlog() == 0 {
+		n.endFlush(answers, err)
+		return
+	}
+	backlog := int64(n.socket.Backlog())
+	n.mu.Lock()
+	n.charge(backlog)
+	n.mu.Unlock()
+	go func() {
+		err := n.socket.Drain()
+		n.memory.Release(backlog)
+		n.endFlush(answers, err)
+	}()
+}
 
+func (n *session) endFlush(answers []answer, err error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if cap(answers) <= keptAnswers {
@@ -230,14 +307,15 @@ func (n *session) flush() {
 	n.flushed.Signal()
 }
 
-func (n *session) takeReady() (answers []answer, pong bool) {
+func (n *session) takeReady() (answers []answer, pong, fit bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	pong, n.pong = n.pong, false
+	pong, fit = n.pong, n.fit()
+	n.pong, n.toldUnfit = false, !fit
 	if len(n.ready) > maxOutcomes {
 		answers, n.ready = n.ready[:maxOutcomes:maxOutcomes], n.ready[maxOutcomes:]
 	} else {
 		answers, n.ready, n.spare = n.ready, n.spare, nil
 	}
-	return answers, pong
+	return answers, pong, fit
 }

@@ -6,7 +6,9 @@ import (
 	"fmt"
 
 	"connectrpc.com/connect/v2"
+	"github.com/google/uuid"
 
+	"tally/internal/api/admission"
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/replica"
 	"tally/internal/storage/store"
@@ -21,7 +23,9 @@ var (
 )
 
 func parseID(text string) (id verify.ID, err error) {
-	if id.UnmarshalText([]byte(text)) != nil || !id.Valid() {
+	parsed, err := uuid.Parse(text)
+	id = verify.ID(parsed)
+	if err != nil || !id.Valid() {
 		return id, fmt.Errorf("the id must be a UUID of version 7, such as tally id prints, not %.64q", text)
 	}
 	return id, nil
@@ -43,11 +47,11 @@ func toEntry(m *tallyv1.Command, submitter string) (verify.Entry, error) {
 	return e, nil
 }
 
-func (s *Server) submit(entries []verify.Entry, done func([]voter.Outcome)) error {
+func (s *Server) submit(entries []verify.Entry, sums []uint64, done func([]voter.Outcome)) error {
 	if s.Voter == nil {
 		return errLearner
 	}
-	return s.Voter.Submit(entries, done)
+	return s.Voter.SubmitSummed(entries, sums, done)
 }
 
 // receipt returns the result and the proof, in a view, of a command that the voter has answered.
@@ -76,6 +80,10 @@ func (s *Server) refuse(err error) (tallyv1.Refusal, connect.Code) {
 	switch {
 	case errors.Is(err, voter.ErrFull):
 		return tallyv1.Refusal_REFUSAL_FULL, connect.CodeResourceExhausted
+	case errors.Is(err, voter.ErrWindowFull):
+		return tallyv1.Refusal_REFUSAL_WINDOW_FULL, connect.CodeResourceExhausted
+	case errors.Is(err, voter.ErrChecksum):
+		return tallyv1.Refusal_REFUSAL_CHECKSUM, connect.CodeDataLoss
 	case errors.Is(err, voter.ErrUnknown):
 		return tallyv1.Refusal_REFUSAL_UNKNOWN, connect.CodeOutOfRange
 	case errors.Is(err, errClash):
@@ -107,9 +115,11 @@ func (s *Server) submitOne(ctx context.Context, command *tallyv1.Command, submit
 		return nil, err
 	}
 	answered := make(chan voter.Outcome, 1)
-	if err := s.submit([]verify.Entry{entry}, func(o []voter.Outcome) { answered <- o[0] }); err != nil {
-		return nil, err
-	}
+	call := s.admission.Call(submitter, func(_ uint64, o []voter.Outcome) { answered <- o[0] })
+	defer call.Close()
+	var batch admission.Batch
+	batch.Add(call, 0, entry, command.GetChecksum())
+	s.admission.Pass(&batch)
 	ctx, cancel := context.WithTimeout(ctx, maxWait)
 	defer cancel()
 	var outcome voter.Outcome

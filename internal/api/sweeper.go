@@ -2,8 +2,10 @@ package api
 
 import (
 	"errors"
+	"slices"
 	"time"
 
+	"tally/internal/api/admission"
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/sweep"
 	"tally/internal/net/frame"
@@ -24,41 +26,37 @@ type swept struct {
 	socket  *sweep.Socket
 	session *session
 	partial []byte // the start of a frame
-}
-
-func (w *swept) Send(response *tallyv1.SubmitStreamResponse) error {
-	if err := w.framed.Send(response); err != nil {
-		return err
-	}
-	return w.socket.Drain()
+	charged int    // for that frame's whole length
 }
 
 // sweeper reads the commands of all framed streams, and gives the voter those of one sweep together.
 type sweeper struct {
+	*Server
 	set *sweep.Set
 
 	// These belong to the set's goroutine.
 	received []byte // what the entries of gathered point into
-	parser   requestParser
-	gathered gathering
+	request  tallyv1.SubmitStreamRequest
+	gathered admission.Batch
 }
 
 func newSweeper(s *Server) *sweeper {
-	p := &sweeper{gathered: gathering{Server: s}}
+	p := &sweeper{Server: s}
 	p.set = sweep.NewSet(sweepPeriod, p.finish)
 	return p
 }
 
 // finish ends a sweep, and returns the time until the voter can use another.
 func (p *sweeper) finish() time.Duration {
-	if p.forward(); p.gathered.Voter == nil {
+	p.forward()
+	if p.Voter == nil {
 		return 0
 	}
-	return p.gathered.Voter.UntilBatch()
+	return p.Voter.UntilBatch()
 }
 
 func (p *sweeper) forward() {
-	p.gathered.forward()
+	p.admission.Pass(&p.gathered)
 	p.received = p.received[:0]
 }
 
@@ -86,31 +84,54 @@ func (p *sweeper) read(w *swept) {
 
 // take gathers the commands of the requests that these bytes complete.
 func (p *sweeper) take(w *swept, received []byte) error {
-	joined := len(w.partial) > 0
-	if joined {
-		received = append(w.partial, received...)
-	}
-	for {
-		raw, rest, whole, err := frame.Cut(received, maxRequest)
+	for len(received) > 0 {
+		var raw []byte
+		var err error
+		raw, received, err = w.cut(received)
+		if raw == nil || err != nil {
+			return err
+		}
+		if err := decodeRequest(&p.request, raw); err != nil {
+			return err
+		}
+		w.notePing(&p.request)
+		err = w.session.gather(&p.gathered, &p.request)
+		resetRequest(&p.request)
 		if err != nil {
 			return err
 		}
-		if !whole {
-			break
-		}
-		request, err := p.parser.parse(raw)
-		if err != nil {
-			return err
-		}
-		w.notePing(request)
-		if err := p.gathered.add(w.session, request); err != nil {
-			return err
-		}
-		received, joined = rest, false
-	}
-	// Gathered entries may point into the old partial, so a new frame gets new memory.
-	if w.partial = received; !joined {
-		w.partial = append([]byte(nil), received...)
 	}
 	return nil
+}
+
+// cut returns the next frame and what follows it, or keeps the bytes and returns nil if they do not complete one.
+// A frame that comes in pieces is charged to its sender before it gets any memory.
+func (w *swept) cut(received []byte) (raw, rest []byte, err error) {
+	if len(w.partial) == 0 {
+		raw, rest, whole, err := frame.Cut(received, maxRequest)
+		if whole || err != nil {
+			return raw, rest, err
+		}
+	}
+	for {
+		size, err := frame.Size(w.partial, maxRequest)
+		switch {
+		case err != nil:
+			return nil, nil, err
+		case size == len(w.partial):
+			raw, _, _, err = frame.Cut(w.partial, maxRequest)
+			w.session.memory.Release(int64(w.charged))
+			w.partial, w.charged = nil, 0 // gathered entries will point into it
+			return raw, received, err
+		case len(received) == 0:
+			return nil, nil, nil
+		case size > w.charged:
+			if err := w.session.memory.Charge(int64(size - w.charged)); err != nil {
+				return nil, nil, err
+			}
+			w.partial, w.charged = slices.Grow(w.partial, size-len(w.partial)), size
+		}
+		n := min(size-len(w.partial), len(received))
+		w.partial, received = append(w.partial, received[:n]...), received[n:]
+	}
 }

@@ -29,6 +29,10 @@ type lane struct {
 	source            string
 	offered, wanted   uint64
 	wantedAt, askedAt time.Duration
+
+	// In this voter's own lane: how far a peer has said that it holds it, and when that last grew.
+	delivered   uint64
+	deliveredAt time.Duration
 }
 
 type held struct {
@@ -76,6 +80,24 @@ func (c *Core) Accepting() error {
 		return ErrWindowFull
 	}
 	return nil
+}
+
+// Fit reports whether clients do well to send this voter their commands. It goes by whether its batches still reach
+// a peer, not by how long they take: a queue, or a stall of the whole cluster, would be no shorter anywhere else.
+func (c *Core) Fit() bool {
+	if errors.Is(c.Accepting(), ErrUnavailable) {
+		return false
+	}
+	l, quickest := c.lane(c.boot), far
+	for _, seat := range [...]int{(c.me + 1) % seats, (c.me + 2) % seats} {
+		p := &c.peers[seat]
+		quickest = min(quickest, p.quickest)
+		if have := p.status.Have[c.me]; p.status.Lanes[c.me] == c.boot && have > l.delivered {
+			l.delivered, l.deliveredAt = have, c.now.Mono
+		}
+	}
+	next := l.batches[max(l.delivered, l.certified)+1]
+	return next == nil || c.since(max(next.at, l.deliveredAt, c.progress.deafAt)) < quickest+2*c.margin()
 }
 
 // NeedsRoom reports whether the id window would have to remember one more id if this one were submitted.

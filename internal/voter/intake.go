@@ -13,8 +13,7 @@ import (
 	"tally/verify"
 )
 
-// maxBacklog bounds the bytes that this voter has taken and not yet reported on. It is a quarter of
-// a second of 64,000 commands/s, and bounds both memory and the wait under overload.
+// maxBacklog bounds the bytes that this voter has taken and not yet reported on. The API's admission stays below it.
 const maxBacklog = 16 << 20
 
 // entryCost is counted for each entry besides its bytes, so that tiny commands meet the bound too.
@@ -112,13 +111,6 @@ func (v *Voter) take(entries []verify.Entry, sums []uint64, done func([]Outcome)
 		wait.Nudge(s.nudges)
 	}
 	return err
-}
-
-// Room is the Cost that Submit would still take.
-func (v *Voter) Room() int {
-	v.intake.mu.Lock()
-	defer v.intake.mu.Unlock()
-	return maxBacklog - v.intake.backlog
 }
 
 // UntilBatch is how long entries that were submitted now would only wait for others.

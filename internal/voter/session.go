@@ -71,6 +71,7 @@ func (s *session) end() {
 	defer s.mu.Unlock()
 	s.ended = true
 	s.timer.Close()
+	s.voter.setFit(false)
 	s.voter.intake.set(ErrUnavailable, 0)
 	_, _, waiting := s.voter.intake.take()
 	s.voter.intake.fail(waiting, ErrUnavailable)

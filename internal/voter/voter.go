@@ -84,9 +84,11 @@ type Voter struct {
 	swapping sync.Mutex
 	wary     bool // a certificate of its own making was refused, so its cores verify each signature
 
-	session atomic.Pointer[session] // nil while no core runs
-	latency atomic.Int64
-	leader  atomic.Int32
+	session   atomic.Pointer[session] // nil while no core runs
+	latency   atomic.Int64
+	leader    atomic.Int32
+	fit       atomic.Bool
+	onFitness atomic.Pointer[func()]
 }
 
 // Open locks the voter's continuity mark and reads its keys. It starts nothing.
@@ -176,6 +178,18 @@ func (v *Voter) Latency() time.Duration { return time.Duration(v.latency.Load())
 func (v *Voter) Leader() (seat int, ok bool) {
 	seat = int(v.leader.Load())
 	return seat, seat != consensus.NoLeader
+}
+
+// Fit reports whether commands that were submitted now would be saved as soon as at any other voter.
+func (v *Voter) Fit() bool { return v.fit.Load() }
+
+// OnFitness has changed called after each change of Fit. It must not block.
+func (v *Voter) OnFitness(changed func()) { v.onFitness.Store(&changed) }
+
+func (v *Voter) setFit(fit bool) {
+	if changed := v.onFitness.Load(); v.fit.Swap(fit) != fit && changed != nil {
+		(*changed)()
+	}
 }
 
 // Peers returns the addresses that other voters have lately given as the membership's. They help a

@@ -16,6 +16,7 @@ import (
 func (a *app) initCommand() *cobra.Command {
 	var plan site.Plan
 	var voters, learners []string
+	var rate int
 	command := &cobra.Command{
 		Use:   "init DIR --voter NAME=HOST:PORT (three times)",
 		Short: "Make a new cluster's genesis file and credentials",
@@ -25,8 +26,8 @@ Copy DIR/nodes/NAME to that node's host. Keep DIR/authority.json to yourself: it
     --learner branch-1=branch-1.example:7400 --client alice`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) (err error) {
-			if plan.Horizon <= 0 {
-				return usageError("--horizon must be more than zero")
+			if err := checkHorizon(plan.Horizon, rate); err != nil {
+				return err
 			}
 			if plan.Voters, err = parseNodes("voter", voters); err != nil {
 				return err
@@ -44,6 +45,7 @@ Copy DIR/nodes/NAME to that node's host. Keep DIR/authority.json to yourself: it
 	flags.StringVar(&plan.Issuer, "issuer", site.Admin, "the one client that may open issuing accounts; it cannot be changed")
 	flags.StringVar(&plan.Machine, "machine", ledger.Name, "the state machine's name, for servers that you build yourself")
 	flags.DurationVar(&plan.Horizon, "horizon", site.DefaultHorizon, "how long a resent command is still recognized; it cannot be changed")
+	flags.IntVar(&rate, "rate", targetRate, "the most commands a second that --horizon must allow for")
 	_ = command.MarkFlagRequired("voter")
 	return command
 }

@@ -21,142 +21,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Refusal says why a command has no receipt, and so what to do next.
-type Refusal int32
-
-const (
-	Refusal_REFUSAL_UNSPECIFIED Refusal = 0
-	// The voter has too much work. Send the command again after a pause, under the same id.
-	Refusal_REFUSAL_FULL Refusal = 1
-	// This node cannot save it now. Send it to another voter, under the same id.
-	Refusal_REFUSAL_UNAVAILABLE Refusal = 2
-	// The id is too old, or too far in the future, to be appended. Look it up. Never give the command a new id.
-	Refusal_REFUSAL_UNKNOWN Refusal = 3
-	// The id is in the log with other bytes or another submitter.
-	Refusal_REFUSAL_CLASH Refusal = 4
-	// The command is malformed or too large.
-	Refusal_REFUSAL_INVALID Refusal = 5
-)
-
-// Enum value maps for Refusal.
-var (
-	Refusal_name = map[int32]string{
-		0: "REFUSAL_UNSPECIFIED",
-		1: "REFUSAL_FULL",
-		2: "REFUSAL_UNAVAILABLE",
-		3: "REFUSAL_UNKNOWN",
-		4: "REFUSAL_CLASH",
-		5: "REFUSAL_INVALID",
-	}
-	Refusal_value = map[string]int32{
-		"REFUSAL_UNSPECIFIED": 0,
-		"REFUSAL_FULL":        1,
-		"REFUSAL_UNAVAILABLE": 2,
-		"REFUSAL_UNKNOWN":     3,
-		"REFUSAL_CLASH":       4,
-		"REFUSAL_INVALID":     5,
-	}
-)
-
-func (x Refusal) Enum() *Refusal {
-	p := new(Refusal)
-	*p = x
-	return p
-}
-
-func (x Refusal) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (Refusal) Descriptor() protoreflect.EnumDescriptor {
-	return file_tally_v1_log_proto_enumTypes[0].Descriptor()
-}
-
-func (Refusal) Type() protoreflect.EnumType {
-	return &file_tally_v1_log_proto_enumTypes[0]
-}
-
-func (x Refusal) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use Refusal.Descriptor instead.
-func (Refusal) EnumDescriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{0}
-}
-
-// Command is what a client submits.
-type Command struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// A UUIDv7 that the client chooses, and keeps whenever it sends this command again.
-	Id   string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Data []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	// A memo or document, which the state machine never reads.
-	Attachment []byte `protobuf:"bytes,3,opt,name=attachment,proto3" json:"attachment,omitempty"`
-	// Log the data, and do not give it to the state machine.
-	Opaque        bool `protobuf:"varint,4,opt,name=opaque,proto3" json:"opaque,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Command) Reset() {
-	*x = Command{}
-	mi := &file_tally_v1_log_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Command) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Command) ProtoMessage() {}
-
-func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Command.ProtoReflect.Descriptor instead.
-func (*Command) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *Command) GetId() string {
-	if x != nil {
-		return x.Id
-	}
-	return ""
-}
-
-func (x *Command) GetData() []byte {
-	if x != nil {
-		return x.Data
-	}
-	return nil
-}
-
-func (x *Command) GetAttachment() []byte {
-	if x != nil {
-		return x.Attachment
-	}
-	return nil
-}
-
-func (x *Command) GetOpaque() bool {
-	if x != nil {
-		return x.Opaque
-	}
-	return false
-}
-
 type SubmitRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Command       *Command               `protobuf:"bytes,1,opt,name=command,proto3" json:"command,omitempty"`
@@ -166,7 +30,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_tally_v1_log_proto_msgTypes[1]
+	mi := &file_tally_v1_log_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -178,7 +42,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[1]
+	mi := &file_tally_v1_log_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -191,7 +55,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{1}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *SubmitRequest) GetCommand() *Command {
@@ -212,7 +76,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_tally_v1_log_proto_msgTypes[2]
+	mi := &file_tally_v1_log_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -224,7 +88,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[2]
+	mi := &file_tally_v1_log_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -237,7 +101,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{2}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *SubmitResponse) GetEntry() *Entry {
@@ -254,256 +118,6 @@ func (x *SubmitResponse) GetCertificate() string {
 	return ""
 }
 
-type SubmitStreamRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The commands of a stream are numbered from 0, in the order in which they are sent.
-	Commands []*Command `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
-	// Asks for a response with pong set, at once.
-	Ping bool `protobuf:"varint,2,opt,name=ping,proto3" json:"ping,omitempty"`
-	// The newest membership epoch that the client knows. The voter sends every later handover, once.
-	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The leaf hashes of this client's commands that it is sending to another voter. If this voter
-	// certifies one within a second, it sends the receipt too. They are numbered from 0, apart from commands.
-	Expect        [][]byte `protobuf:"bytes,4,rep,name=expect,proto3" json:"expect,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SubmitStreamRequest) Reset() {
-	*x = SubmitStreamRequest{}
-	mi := &file_tally_v1_log_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SubmitStreamRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SubmitStreamRequest) ProtoMessage() {}
-
-func (x *SubmitStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SubmitStreamRequest.ProtoReflect.Descriptor instead.
-func (*SubmitStreamRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *SubmitStreamRequest) GetCommands() []*Command {
-	if x != nil {
-		return x.Commands
-	}
-	return nil
-}
-
-func (x *SubmitStreamRequest) GetPing() bool {
-	if x != nil {
-		return x.Ping
-	}
-	return false
-}
-
-func (x *SubmitStreamRequest) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *SubmitStreamRequest) GetExpect() [][]byte {
-	if x != nil {
-		return x.Expect
-	}
-	return nil
-}
-
-type SubmitStreamResponse struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Outcomes []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
-	// The certificate of these outcomes' proofs, in binary form. Left out if it is the same as the last.
-	Certificate []byte `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
-	Pong        bool   `protobuf:"varint,3,opt,name=pong,proto3" json:"pong,omitempty"`
-	// Membership changes in binary form, oldest first.
-	Handovers [][]byte `protobuf:"bytes,4,rep,name=handovers,proto3" json:"handovers,omitempty"`
-	// The leader's place in the membership, counting from 1, or 0 if this voter knows of none.
-	Leader        uint32 `protobuf:"varint,5,opt,name=leader,proto3" json:"leader,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SubmitStreamResponse) Reset() {
-	*x = SubmitStreamResponse{}
-	mi := &file_tally_v1_log_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SubmitStreamResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SubmitStreamResponse) ProtoMessage() {}
-
-func (x *SubmitStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SubmitStreamResponse.ProtoReflect.Descriptor instead.
-func (*SubmitStreamResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *SubmitStreamResponse) GetOutcomes() []*Outcome {
-	if x != nil {
-		return x.Outcomes
-	}
-	return nil
-}
-
-func (x *SubmitStreamResponse) GetCertificate() []byte {
-	if x != nil {
-		return x.Certificate
-	}
-	return nil
-}
-
-func (x *SubmitStreamResponse) GetPong() bool {
-	if x != nil {
-		return x.Pong
-	}
-	return false
-}
-
-func (x *SubmitStreamResponse) GetHandovers() [][]byte {
-	if x != nil {
-		return x.Handovers
-	}
-	return nil
-}
-
-func (x *SubmitStreamResponse) GetLeader() uint32 {
-	if x != nil {
-		return x.Leader
-	}
-	return 0
-}
-
-// Outcome is the answer to one command of a stream.
-type Outcome struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The command's number in its stream.
-	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// Unspecified if the command is saved.
-	Refusal Refusal `protobuf:"varint,2,opt,name=refusal,proto3,enum=tally.v1.Refusal" json:"refusal,omitempty"`
-	// The refusal in words.
-	Detail string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
-	Index  uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
-	Result []byte `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
-	// The inclusion proof's hashes, end to end.
-	Proof []byte `protobuf:"bytes,6,opt,name=proof,proto3" json:"proof,omitempty"`
-	// The sequence counts the stream's expected leaves, and not its commands.
-	Expected      bool `protobuf:"varint,7,opt,name=expected,proto3" json:"expected,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Outcome) Reset() {
-	*x = Outcome{}
-	mi := &file_tally_v1_log_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Outcome) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Outcome) ProtoMessage() {}
-
-func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
-func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *Outcome) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
-func (x *Outcome) GetRefusal() Refusal {
-	if x != nil {
-		return x.Refusal
-	}
-	return Refusal_REFUSAL_UNSPECIFIED
-}
-
-func (x *Outcome) GetDetail() string {
-	if x != nil {
-		return x.Detail
-	}
-	return ""
-}
-
-func (x *Outcome) GetIndex() uint64 {
-	if x != nil {
-		return x.Index
-	}
-	return 0
-}
-
-func (x *Outcome) GetResult() []byte {
-	if x != nil {
-		return x.Result
-	}
-	return nil
-}
-
-func (x *Outcome) GetProof() []byte {
-	if x != nil {
-		return x.Proof
-	}
-	return nil
-}
-
-func (x *Outcome) GetExpected() bool {
-	if x != nil {
-		return x.Expected
-	}
-	return false
-}
-
 type GetCertificateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Freshness     *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
@@ -513,7 +127,7 @@ type GetCertificateRequest struct {
 
 func (x *GetCertificateRequest) Reset() {
 	*x = GetCertificateRequest{}
-	mi := &file_tally_v1_log_proto_msgTypes[6]
+	mi := &file_tally_v1_log_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +139,7 @@ func (x *GetCertificateRequest) String() string {
 func (*GetCertificateRequest) ProtoMessage() {}
 
 func (x *GetCertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[6]
+	mi := &file_tally_v1_log_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +152,7 @@ func (x *GetCertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCertificateRequest.ProtoReflect.Descriptor instead.
 func (*GetCertificateRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{6}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GetCertificateRequest) GetFreshness() *Freshness {
@@ -558,7 +172,7 @@ type GetCertificateResponse struct {
 
 func (x *GetCertificateResponse) Reset() {
 	*x = GetCertificateResponse{}
-	mi := &file_tally_v1_log_proto_msgTypes[7]
+	mi := &file_tally_v1_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +184,7 @@ func (x *GetCertificateResponse) String() string {
 func (*GetCertificateResponse) ProtoMessage() {}
 
 func (x *GetCertificateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[7]
+	mi := &file_tally_v1_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +197,7 @@ func (x *GetCertificateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCertificateResponse.ProtoReflect.Descriptor instead.
 func (*GetCertificateResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{7}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetCertificateResponse) GetVerified() *Verified {
@@ -610,7 +224,7 @@ type GetHandoversRequest struct {
 
 func (x *GetHandoversRequest) Reset() {
 	*x = GetHandoversRequest{}
-	mi := &file_tally_v1_log_proto_msgTypes[8]
+	mi := &file_tally_v1_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +236,7 @@ func (x *GetHandoversRequest) String() string {
 func (*GetHandoversRequest) ProtoMessage() {}
 
 func (x *GetHandoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[8]
+	mi := &file_tally_v1_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +249,7 @@ func (x *GetHandoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHandoversRequest.ProtoReflect.Descriptor instead.
 func (*GetHandoversRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{8}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetHandoversRequest) GetAfterEpoch() uint64 {
@@ -656,7 +270,7 @@ type GetHandoversResponse struct {
 
 func (x *GetHandoversResponse) Reset() {
 	*x = GetHandoversResponse{}
-	mi := &file_tally_v1_log_proto_msgTypes[9]
+	mi := &file_tally_v1_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +282,7 @@ func (x *GetHandoversResponse) String() string {
 func (*GetHandoversResponse) ProtoMessage() {}
 
 func (x *GetHandoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[9]
+	mi := &file_tally_v1_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +295,7 @@ func (x *GetHandoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHandoversResponse.ProtoReflect.Descriptor instead.
 func (*GetHandoversResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{9}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetHandoversResponse) GetVerified() *Verified {
@@ -709,7 +323,7 @@ type GetEntryRequest struct {
 
 func (x *GetEntryRequest) Reset() {
 	*x = GetEntryRequest{}
-	mi := &file_tally_v1_log_proto_msgTypes[10]
+	mi := &file_tally_v1_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +335,7 @@ func (x *GetEntryRequest) String() string {
 func (*GetEntryRequest) ProtoMessage() {}
 
 func (x *GetEntryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[10]
+	mi := &file_tally_v1_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +348,7 @@ func (x *GetEntryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEntryRequest.ProtoReflect.Descriptor instead.
 func (*GetEntryRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{10}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetEntryRequest) GetFreshness() *Freshness {
@@ -770,7 +384,7 @@ type GetEntryResponse struct {
 
 func (x *GetEntryResponse) Reset() {
 	*x = GetEntryResponse{}
-	mi := &file_tally_v1_log_proto_msgTypes[11]
+	mi := &file_tally_v1_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +396,7 @@ func (x *GetEntryResponse) String() string {
 func (*GetEntryResponse) ProtoMessage() {}
 
 func (x *GetEntryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[11]
+	mi := &file_tally_v1_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +409,7 @@ func (x *GetEntryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEntryResponse.ProtoReflect.Descriptor instead.
 func (*GetEntryResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetEntryResponse) GetVerified() *Verified {
@@ -830,7 +444,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_tally_v1_log_proto_msgTypes[12]
+	mi := &file_tally_v1_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +456,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[12]
+	mi := &file_tally_v1_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +469,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LookupRequest) GetFreshness() *Freshness {
@@ -893,7 +507,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_tally_v1_log_proto_msgTypes[13]
+	mi := &file_tally_v1_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +519,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[13]
+	mi := &file_tally_v1_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +532,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LookupResponse) GetVerified() *Verified {
@@ -959,7 +573,7 @@ type ProveInclusionRequest struct {
 
 func (x *ProveInclusionRequest) Reset() {
 	*x = ProveInclusionRequest{}
-	mi := &file_tally_v1_log_proto_msgTypes[14]
+	mi := &file_tally_v1_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +585,7 @@ func (x *ProveInclusionRequest) String() string {
 func (*ProveInclusionRequest) ProtoMessage() {}
 
 func (x *ProveInclusionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[14]
+	mi := &file_tally_v1_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +598,7 @@ func (x *ProveInclusionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveInclusionRequest.ProtoReflect.Descriptor instead.
 func (*ProveInclusionRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProveInclusionRequest) GetFreshness() *Freshness {
@@ -1014,7 +628,7 @@ type ProveInclusionResponse struct {
 
 func (x *ProveInclusionResponse) Reset() {
 	*x = ProveInclusionResponse{}
-	mi := &file_tally_v1_log_proto_msgTypes[15]
+	mi := &file_tally_v1_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +640,7 @@ func (x *ProveInclusionResponse) String() string {
 func (*ProveInclusionResponse) ProtoMessage() {}
 
 func (x *ProveInclusionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[15]
+	mi := &file_tally_v1_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +653,7 @@ func (x *ProveInclusionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveInclusionResponse.ProtoReflect.Descriptor instead.
 func (*ProveInclusionResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProveInclusionResponse) GetVerified() *Verified {
@@ -1081,7 +695,7 @@ type ProveConsistencyRequest struct {
 
 func (x *ProveConsistencyRequest) Reset() {
 	*x = ProveConsistencyRequest{}
-	mi := &file_tally_v1_log_proto_msgTypes[16]
+	mi := &file_tally_v1_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +707,7 @@ func (x *ProveConsistencyRequest) String() string {
 func (*ProveConsistencyRequest) ProtoMessage() {}
 
 func (x *ProveConsistencyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[16]
+	mi := &file_tally_v1_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +720,7 @@ func (x *ProveConsistencyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveConsistencyRequest.ProtoReflect.Descriptor instead.
 func (*ProveConsistencyRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ProveConsistencyRequest) GetFreshness() *Freshness {
@@ -1135,7 +749,7 @@ type ProveConsistencyResponse struct {
 
 func (x *ProveConsistencyResponse) Reset() {
 	*x = ProveConsistencyResponse{}
-	mi := &file_tally_v1_log_proto_msgTypes[17]
+	mi := &file_tally_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +761,7 @@ func (x *ProveConsistencyResponse) String() string {
 func (*ProveConsistencyResponse) ProtoMessage() {}
 
 func (x *ProveConsistencyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[17]
+	mi := &file_tally_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +774,7 @@ func (x *ProveConsistencyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveConsistencyResponse.ProtoReflect.Descriptor instead.
 func (*ProveConsistencyResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ProveConsistencyResponse) GetVerified() *Verified {
@@ -1202,7 +816,7 @@ type ProveResultRequest struct {
 
 func (x *ProveResultRequest) Reset() {
 	*x = ProveResultRequest{}
-	mi := &file_tally_v1_log_proto_msgTypes[18]
+	mi := &file_tally_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +828,7 @@ func (x *ProveResultRequest) String() string {
 func (*ProveResultRequest) ProtoMessage() {}
 
 func (x *ProveResultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[18]
+	mi := &file_tally_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +841,7 @@ func (x *ProveResultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResultRequest.ProtoReflect.Descriptor instead.
 func (*ProveResultRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{18}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ProveResultRequest) GetFreshness() *Freshness {
@@ -1265,7 +879,7 @@ type ProveResultResponse struct {
 
 func (x *ProveResultResponse) Reset() {
 	*x = ProveResultResponse{}
-	mi := &file_tally_v1_log_proto_msgTypes[19]
+	mi := &file_tally_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +891,7 @@ func (x *ProveResultResponse) String() string {
 func (*ProveResultResponse) ProtoMessage() {}
 
 func (x *ProveResultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[19]
+	mi := &file_tally_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +904,7 @@ func (x *ProveResultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResultResponse.ProtoReflect.Descriptor instead.
 func (*ProveResultResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{19}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ProveResultResponse) GetVerified() *Verified {
@@ -1338,7 +952,7 @@ type TailRequest struct {
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_tally_v1_log_proto_msgTypes[20]
+	mi := &file_tally_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +964,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[20]
+	mi := &file_tally_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +977,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{20}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TailRequest) GetFrom() uint64 {
@@ -1424,7 +1038,7 @@ type TailResponse struct {
 
 func (x *TailResponse) Reset() {
 	*x = TailResponse{}
-	mi := &file_tally_v1_log_proto_msgTypes[21]
+	mi := &file_tally_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1050,7 @@ func (x *TailResponse) String() string {
 func (*TailResponse) ProtoMessage() {}
 
 func (x *TailResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[21]
+	mi := &file_tally_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1063,7 @@ func (x *TailResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailResponse.ProtoReflect.Descriptor instead.
 func (*TailResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{21}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TailResponse) GetVerified() *Verified {
@@ -1518,7 +1132,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_tally_v1_log_proto_msgTypes[22]
+	mi := &file_tally_v1_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1144,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[22]
+	mi := &file_tally_v1_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1157,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{22}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *QueryRequest) GetFreshness() *Freshness {
@@ -1571,7 +1185,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_tally_v1_log_proto_msgTypes[23]
+	mi := &file_tally_v1_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1197,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[23]
+	mi := &file_tally_v1_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1210,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{23}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *QueryResponse) GetVerified() *Verified {
@@ -1624,38 +1238,12 @@ var File_tally_v1_log_proto protoreflect.FileDescriptor
 
 const file_tally_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x12tally/v1/log.proto\x12\btally.v1\x1a\x15tally/v1/common.proto\"e\n" +
-	"\aCommand\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1e\n" +
-	"\n" +
-	"attachment\x18\x03 \x01(\fR\n" +
-	"attachment\x12\x16\n" +
-	"\x06opaque\x18\x04 \x01(\bR\x06opaque\"<\n" +
+	"\x12tally/v1/log.proto\x12\btally.v1\x1a\x15tally/v1/common.proto\x1a\x15tally/v1/submit.proto\"<\n" +
 	"\rSubmitRequest\x12+\n" +
 	"\acommand\x18\x01 \x01(\v2\x11.tally.v1.CommandR\acommand\"Y\n" +
 	"\x0eSubmitResponse\x12%\n" +
 	"\x05entry\x18\x01 \x01(\v2\x0f.tally.v1.EntryR\x05entry\x12 \n" +
-	"\vcertificate\x18\x02 \x01(\tR\vcertificate\"\x86\x01\n" +
-	"\x13SubmitStreamRequest\x12-\n" +
-	"\bcommands\x18\x01 \x03(\v2\x11.tally.v1.CommandR\bcommands\x12\x12\n" +
-	"\x04ping\x18\x02 \x01(\bR\x04ping\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06expect\x18\x04 \x03(\fR\x06expect\"\xb1\x01\n" +
-	"\x14SubmitStreamResponse\x12-\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x11.tally.v1.OutcomeR\boutcomes\x12 \n" +
-	"\vcertificate\x18\x02 \x01(\fR\vcertificate\x12\x12\n" +
-	"\x04pong\x18\x03 \x01(\bR\x04pong\x12\x1c\n" +
-	"\thandovers\x18\x04 \x03(\fR\thandovers\x12\x16\n" +
-	"\x06leader\x18\x05 \x01(\rR\x06leader\"\xca\x01\n" +
-	"\aOutcome\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12+\n" +
-	"\arefusal\x18\x02 \x01(\x0e2\x11.tally.v1.RefusalR\arefusal\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x16\n" +
-	"\x06result\x18\x05 \x01(\fR\x06result\x12\x14\n" +
-	"\x05proof\x18\x06 \x01(\fR\x05proof\x12\x1a\n" +
-	"\bexpected\x18\a \x01(\bR\bexpected\"J\n" +
+	"\vcertificate\x18\x02 \x01(\tR\vcertificate\"J\n" +
 	"\x15GetCertificateRequest\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\"j\n" +
 	"\x16GetCertificateResponse\x12.\n" +
@@ -1737,14 +1325,7 @@ const file_tally_v1_log_proto_rawDesc = "" +
 	"\rQueryResponse\x12.\n" +
 	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\bR\x05found\x12\x16\n" +
-	"\x06answer\x18\x03 \x01(\fR\x06answer*\x8a\x01\n" +
-	"\aRefusal\x12\x17\n" +
-	"\x13REFUSAL_UNSPECIFIED\x10\x00\x12\x10\n" +
-	"\fREFUSAL_FULL\x10\x01\x12\x17\n" +
-	"\x13REFUSAL_UNAVAILABLE\x10\x02\x12\x13\n" +
-	"\x0fREFUSAL_UNKNOWN\x10\x03\x12\x11\n" +
-	"\rREFUSAL_CLASH\x10\x04\x12\x13\n" +
-	"\x0fREFUSAL_INVALID\x10\x052\xaf\x06\n" +
+	"\x06answer\x18\x03 \x01(\fR\x06answer2\xaf\x06\n" +
 	"\n" +
 	"LogService\x12;\n" +
 	"\x06Submit\x12\x17.tally.v1.SubmitRequest\x1a\x18.tally.v1.SubmitResponse\x12Q\n" +
@@ -1771,93 +1352,87 @@ func file_tally_v1_log_proto_rawDescGZIP() []byte {
 	return file_tally_v1_log_proto_rawDescData
 }
 
-var file_tally_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tally_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_tally_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_tally_v1_log_proto_goTypes = []any{
-	(Refusal)(0),                     // 0: tally.v1.Refusal
-	(*Command)(nil),                  // 1: tally.v1.Command
-	(*SubmitRequest)(nil),            // 2: tally.v1.SubmitRequest
-	(*SubmitResponse)(nil),           // 3: tally.v1.SubmitResponse
-	(*SubmitStreamRequest)(nil),      // 4: tally.v1.SubmitStreamRequest
-	(*SubmitStreamResponse)(nil),     // 5: tally.v1.SubmitStreamResponse
-	(*Outcome)(nil),                  // 6: tally.v1.Outcome
-	(*GetCertificateRequest)(nil),    // 7: tally.v1.GetCertificateRequest
-	(*GetCertificateResponse)(nil),   // 8: tally.v1.GetCertificateResponse
-	(*GetHandoversRequest)(nil),      // 9: tally.v1.GetHandoversRequest
-	(*GetHandoversResponse)(nil),     // 10: tally.v1.GetHandoversResponse
-	(*GetEntryRequest)(nil),          // 11: tally.v1.GetEntryRequest
-	(*GetEntryResponse)(nil),         // 12: tally.v1.GetEntryResponse
-	(*LookupRequest)(nil),            // 13: tally.v1.LookupRequest
-	(*LookupResponse)(nil),           // 14: tally.v1.LookupResponse
-	(*ProveInclusionRequest)(nil),    // 15: tally.v1.ProveInclusionRequest
-	(*ProveInclusionResponse)(nil),   // 16: tally.v1.ProveInclusionResponse
-	(*ProveConsistencyRequest)(nil),  // 17: tally.v1.ProveConsistencyRequest
-	(*ProveConsistencyResponse)(nil), // 18: tally.v1.ProveConsistencyResponse
-	(*ProveResultRequest)(nil),       // 19: tally.v1.ProveResultRequest
-	(*ProveResultResponse)(nil),      // 20: tally.v1.ProveResultResponse
-	(*TailRequest)(nil),              // 21: tally.v1.TailRequest
-	(*TailResponse)(nil),             // 22: tally.v1.TailResponse
-	(*QueryRequest)(nil),             // 23: tally.v1.QueryRequest
-	(*QueryResponse)(nil),            // 24: tally.v1.QueryResponse
-	(*Entry)(nil),                    // 25: tally.v1.Entry
-	(*Freshness)(nil),                // 26: tally.v1.Freshness
-	(*Verified)(nil),                 // 27: tally.v1.Verified
-	(*StateProof)(nil),               // 28: tally.v1.StateProof
+	(*SubmitRequest)(nil),            // 0: tally.v1.SubmitRequest
+	(*SubmitResponse)(nil),           // 1: tally.v1.SubmitResponse
+	(*GetCertificateRequest)(nil),    // 2: tally.v1.GetCertificateRequest
+	(*GetCertificateResponse)(nil),   // 3: tally.v1.GetCertificateResponse
+	(*GetHandoversRequest)(nil),      // 4: tally.v1.GetHandoversRequest
+	(*GetHandoversResponse)(nil),     // 5: tally.v1.GetHandoversResponse
+	(*GetEntryRequest)(nil),          // 6: tally.v1.GetEntryRequest
+	(*GetEntryResponse)(nil),         // 7: tally.v1.GetEntryResponse
+	(*LookupRequest)(nil),            // 8: tally.v1.LookupRequest
+	(*LookupResponse)(nil),           // 9: tally.v1.LookupResponse
+	(*ProveInclusionRequest)(nil),    // 10: tally.v1.ProveInclusionRequest
+	(*ProveInclusionResponse)(nil),   // 11: tally.v1.ProveInclusionResponse
+	(*ProveConsistencyRequest)(nil),  // 12: tally.v1.ProveConsistencyRequest
+	(*ProveConsistencyResponse)(nil), // 13: tally.v1.ProveConsistencyResponse
+	(*ProveResultRequest)(nil),       // 14: tally.v1.ProveResultRequest
+	(*ProveResultResponse)(nil),      // 15: tally.v1.ProveResultResponse
+	(*TailRequest)(nil),              // 16: tally.v1.TailRequest
+	(*TailResponse)(nil),             // 17: tally.v1.TailResponse
+	(*QueryRequest)(nil),             // 18: tally.v1.QueryRequest
+	(*QueryResponse)(nil),            // 19: tally.v1.QueryResponse
+	(*Command)(nil),                  // 20: tally.v1.Command
+	(*Entry)(nil),                    // 21: tally.v1.Entry
+	(*Freshness)(nil),                // 22: tally.v1.Freshness
+	(*Verified)(nil),                 // 23: tally.v1.Verified
+	(*StateProof)(nil),               // 24: tally.v1.StateProof
+	(*SubmitStreamRequest)(nil),      // 25: tally.v1.SubmitStreamRequest
+	(*SubmitStreamResponse)(nil),     // 26: tally.v1.SubmitStreamResponse
 }
 var file_tally_v1_log_proto_depIdxs = []int32{
-	1,  // 0: tally.v1.SubmitRequest.command:type_name -> tally.v1.Command
-	25, // 1: tally.v1.SubmitResponse.entry:type_name -> tally.v1.Entry
-	1,  // 2: tally.v1.SubmitStreamRequest.commands:type_name -> tally.v1.Command
-	6,  // 3: tally.v1.SubmitStreamResponse.outcomes:type_name -> tally.v1.Outcome
-	0,  // 4: tally.v1.Outcome.refusal:type_name -> tally.v1.Refusal
-	26, // 5: tally.v1.GetCertificateRequest.freshness:type_name -> tally.v1.Freshness
-	27, // 6: tally.v1.GetCertificateResponse.verified:type_name -> tally.v1.Verified
-	27, // 7: tally.v1.GetHandoversResponse.verified:type_name -> tally.v1.Verified
-	26, // 8: tally.v1.GetEntryRequest.freshness:type_name -> tally.v1.Freshness
-	27, // 9: tally.v1.GetEntryResponse.verified:type_name -> tally.v1.Verified
-	25, // 10: tally.v1.GetEntryResponse.entry:type_name -> tally.v1.Entry
-	26, // 11: tally.v1.LookupRequest.freshness:type_name -> tally.v1.Freshness
-	27, // 12: tally.v1.LookupResponse.verified:type_name -> tally.v1.Verified
-	25, // 13: tally.v1.LookupResponse.entry:type_name -> tally.v1.Entry
-	26, // 14: tally.v1.ProveInclusionRequest.freshness:type_name -> tally.v1.Freshness
-	27, // 15: tally.v1.ProveInclusionResponse.verified:type_name -> tally.v1.Verified
-	26, // 16: tally.v1.ProveConsistencyRequest.freshness:type_name -> tally.v1.Freshness
-	27, // 17: tally.v1.ProveConsistencyResponse.verified:type_name -> tally.v1.Verified
-	26, // 18: tally.v1.ProveResultRequest.freshness:type_name -> tally.v1.Freshness
-	27, // 19: tally.v1.ProveResultResponse.verified:type_name -> tally.v1.Verified
-	25, // 20: tally.v1.ProveResultResponse.entry:type_name -> tally.v1.Entry
-	28, // 21: tally.v1.ProveResultResponse.state:type_name -> tally.v1.StateProof
-	27, // 22: tally.v1.TailResponse.verified:type_name -> tally.v1.Verified
-	25, // 23: tally.v1.TailResponse.entries:type_name -> tally.v1.Entry
-	26, // 24: tally.v1.QueryRequest.freshness:type_name -> tally.v1.Freshness
-	27, // 25: tally.v1.QueryResponse.verified:type_name -> tally.v1.Verified
-	2,  // 26: tally.v1.LogService.Submit:input_type -> tally.v1.SubmitRequest
-	4,  // 27: tally.v1.LogService.SubmitStream:input_type -> tally.v1.SubmitStreamRequest
-	7,  // 28: tally.v1.LogService.GetCertificate:input_type -> tally.v1.GetCertificateRequest
-	9,  // 29: tally.v1.LogService.GetHandovers:input_type -> tally.v1.GetHandoversRequest
-	11, // 30: tally.v1.LogService.GetEntry:input_type -> tally.v1.GetEntryRequest
-	13, // 31: tally.v1.LogService.Lookup:input_type -> tally.v1.LookupRequest
-	15, // 32: tally.v1.LogService.ProveInclusion:input_type -> tally.v1.ProveInclusionRequest
-	17, // 33: tally.v1.LogService.ProveConsistency:input_type -> tally.v1.ProveConsistencyRequest
-	19, // 34: tally.v1.LogService.ProveResult:input_type -> tally.v1.ProveResultRequest
-	21, // 35: tally.v1.LogService.Tail:input_type -> tally.v1.TailRequest
-	23, // 36: tally.v1.LogService.Query:input_type -> tally.v1.QueryRequest
-	3,  // 37: tally.v1.LogService.Submit:output_type -> tally.v1.SubmitResponse
-	5,  // 38: tally.v1.LogService.SubmitStream:output_type -> tally.v1.SubmitStreamResponse
-	8,  // 39: tally.v1.LogService.GetCertificate:output_type -> tally.v1.GetCertificateResponse
-	10, // 40: tally.v1.LogService.GetHandovers:output_type -> tally.v1.GetHandoversResponse
-	12, // 41: tally.v1.LogService.GetEntry:output_type -> tally.v1.GetEntryResponse
-	14, // 42: tally.v1.LogService.Lookup:output_type -> tally.v1.LookupResponse
-	16, // 43: tally.v1.LogService.ProveInclusion:output_type -> tally.v1.ProveInclusionResponse
-	18, // 44: tally.v1.LogService.ProveConsistency:output_type -> tally.v1.ProveConsistencyResponse
-	20, // 45: tally.v1.LogService.ProveResult:output_type -> tally.v1.ProveResultResponse
-	22, // 46: tally.v1.LogService.Tail:output_type -> tally.v1.TailResponse
-	24, // 47: tally.v1.LogService.Query:output_type -> tally.v1.QueryResponse
-	37, // [37:48] is the sub-list for method output_type
-	26, // [26:37] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	20, // 0: tally.v1.SubmitRequest.command:type_name -> tally.v1.Command
+	21, // 1: tally.v1.SubmitResponse.entry:type_name -> tally.v1.Entry
+	22, // 2: tally.v1.GetCertificateRequest.freshness:type_name -> tally.v1.Freshness
+	23, // 3: tally.v1.GetCertificateResponse.verified:type_name -> tally.v1.Verified
+	23, // 4: tally.v1.GetHandoversResponse.verified:type_name -> tally.v1.Verified
+	22, // 5: tally.v1.GetEntryRequest.freshness:type_name -> tally.v1.Freshness
+	23, // 6: tally.v1.GetEntryResponse.verified:type_name -> tally.v1.Verified
+	21, // 7: tally.v1.GetEntryResponse.entry:type_name -> tally.v1.Entry
+	22, // 8: tally.v1.LookupRequest.freshness:type_name -> tally.v1.Freshness
+	23, // 9: tally.v1.LookupResponse.verified:type_name -> tally.v1.Verified
+	21, // 10: tally.v1.LookupResponse.entry:type_name -> tally.v1.Entry
+	22, // 11: tally.v1.ProveInclusionRequest.freshness:type_name -> tally.v1.Freshness
+	23, // 12: tally.v1.ProveInclusionResponse.verified:type_name -> tally.v1.Verified
+	22, // 13: tally.v1.ProveConsistencyRequest.freshness:type_name -> tally.v1.Freshness
+	23, // 14: tally.v1.ProveConsistencyResponse.verified:type_name -> tally.v1.Verified
+	22, // 15: tally.v1.ProveResultRequest.freshness:type_name -> tally.v1.Freshness
+	23, // 16: tally.v1.ProveResultResponse.verified:type_name -> tally.v1.Verified
+	21, // 17: tally.v1.ProveResultResponse.entry:type_name -> tally.v1.Entry
+	24, // 18: tally.v1.ProveResultResponse.state:type_name -> tally.v1.StateProof
+	23, // 19: tally.v1.TailResponse.verified:type_name -> tally.v1.Verified
+	21, // 20: tally.v1.TailResponse.entries:type_name -> tally.v1.Entry
+	22, // 21: tally.v1.QueryRequest.freshness:type_name -> tally.v1.Freshness
+	23, // 22: tally.v1.QueryResponse.verified:type_name -> tally.v1.Verified
+	0,  // 23: tally.v1.LogService.Submit:input_type -> tally.v1.SubmitRequest
+	25, // 24: tally.v1.LogService.SubmitStream:input_type -> tally.v1.SubmitStreamRequest
+	2,  // 25: tally.v1.LogService.GetCertificate:input_type -> tally.v1.GetCertificateRequest
+	4,  // 26: tally.v1.LogService.GetHandovers:input_type -> tally.v1.GetHandoversRequest
+	6,  // 27: tally.v1.LogService.GetEntry:input_type -> tally.v1.GetEntryRequest
+	8,  // 28: tally.v1.LogService.Lookup:input_type -> tally.v1.LookupRequest
+	10, // 29: tally.v1.LogService.ProveInclusion:input_type -> tally.v1.ProveInclusionRequest
+	12, // 30: tally.v1.LogService.ProveConsistency:input_type -> tally.v1.ProveConsistencyRequest
+	14, // 31: tally.v1.LogService.ProveResult:input_type -> tally.v1.ProveResultRequest
+	16, // 32: tally.v1.LogService.Tail:input_type -> tally.v1.TailRequest
+	18, // 33: tally.v1.LogService.Query:input_type -> tally.v1.QueryRequest
+	1,  // 34: tally.v1.LogService.Submit:output_type -> tally.v1.SubmitResponse
+	26, // 35: tally.v1.LogService.SubmitStream:output_type -> tally.v1.SubmitStreamResponse
+	3,  // 36: tally.v1.LogService.GetCertificate:output_type -> tally.v1.GetCertificateResponse
+	5,  // 37: tally.v1.LogService.GetHandovers:output_type -> tally.v1.GetHandoversResponse
+	7,  // 38: tally.v1.LogService.GetEntry:output_type -> tally.v1.GetEntryResponse
+	9,  // 39: tally.v1.LogService.Lookup:output_type -> tally.v1.LookupResponse
+	11, // 40: tally.v1.LogService.ProveInclusion:output_type -> tally.v1.ProveInclusionResponse
+	13, // 41: tally.v1.LogService.ProveConsistency:output_type -> tally.v1.ProveConsistencyResponse
+	15, // 42: tally.v1.LogService.ProveResult:output_type -> tally.v1.ProveResultResponse
+	17, // 43: tally.v1.LogService.Tail:output_type -> tally.v1.TailResponse
+	19, // 44: tally.v1.LogService.Query:output_type -> tally.v1.QueryResponse
+	34, // [34:45] is the sub-list for method output_type
+	23, // [23:34] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_log_proto_init() }
@@ -1866,20 +1441,20 @@ func file_tally_v1_log_proto_init() {
 		return
 	}
 	file_tally_v1_common_proto_init()
-	file_tally_v1_log_proto_msgTypes[20].OneofWrappers = []any{}
+	file_tally_v1_submit_proto_init()
+	file_tally_v1_log_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_log_proto_rawDesc), len(file_tally_v1_log_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   24,
+			NumEnums:      0,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_tally_v1_log_proto_goTypes,
 		DependencyIndexes: file_tally_v1_log_proto_depIdxs,
-		EnumInfos:         file_tally_v1_log_proto_enumTypes,
 		MessageInfos:      file_tally_v1_log_proto_msgTypes,
 	}.Build()
 	File_tally_v1_log_proto = out.File

@@ -6,7 +6,7 @@ import "google.golang.org/protobuf/encoding/protowire"
 type Field uint64
 
 // EachField gives visit each field of a message, with its value if that is a number or bytes.
-// It is for the few messages that are too frequent to be given new memory each.
+// It is for judging a message before memory is spent on decoding it.
 func EachField(raw []byte, visit func(f Field, number uint64, bytes []byte) error) error {
 	for len(raw) > 0 {
 		name, kind, n := protowire.ConsumeTag(raw)

@@ -5,6 +5,7 @@ package protoframe
 import (
 	"encoding/binary"
 	"io"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -29,7 +30,7 @@ type Messages[Out proto.Message, In any, InPointer interface {
 // Send writes a message with one call to Write.
 func (m *Messages[Out, In, InPointer]) Send(message Out) error {
 	const header = 4
-	framed, err := proto.MarshalOptions{}.MarshalAppend(append(m.out[:0], make([]byte, header)...), message)
+	framed, err := marshal(append(m.out[:0], make([]byte, header)...), message)
 	if err != nil {
 		return err
 	}
@@ -39,6 +40,23 @@ func (m *Messages[Out, In, InPointer]) Send(message Out) error {
 	binary.BigEndian.PutUint32(framed, uint32(len(framed)-header))
 	_, err = m.Conn.Write(framed)
 	return err
+}
+
+// generated is a message with vtprotobuf's code, which needs no reflection.
+type generated interface {
+	SizeVT() int
+	MarshalToSizedBufferVT(dst []byte) (int, error)
+}
+
+func marshal(dst []byte, message proto.Message) ([]byte, error) {
+	quick, ok := message.(generated)
+	if !ok {
+		return proto.MarshalOptions{}.MarshalAppend(dst, message)
+	}
+	start, size := len(dst), quick.SizeVT()
+	dst = slices.Grow(dst, size)[:start+size]
+	_, err := quick.MarshalToSizedBufferVT(dst[start:])
+	return dst, err
 }
 
 // Receive reads the next message. It gives io.EOF if the stream ends between two.

@@ -1,0 +1,61 @@
+package admission
+
+import (
+	"tally/internal/voter"
+	"tally/verify"
+)
+
+// A batch is full at this size, which keeps the voter's stages working side by side.
+const (
+	batchEntries = 1024
+	batchCost    = 512 << 10
+)
+
+// Batch is commands of one stream or many, on their way to the queue in one call. The zero value is empty.
+type Batch struct {
+	entries []verify.Entry
+	sums    []uint64
+	cost    int
+	origins []origin
+}
+
+// origin is a stretch of a batch's entries that were consecutive in one stream.
+type origin struct {
+	stream      *Stream
+	first       uint64 // the sequence number
+	count, cost int
+}
+
+// Add appends a stream's command, whose bytes must stay as they are until the batch has been passed.
+func (b *Batch) Add(from *Stream, sequence uint64, entry verify.Entry, sum uint64) {
+	cost := voter.Cost(entry)
+	b.entries, b.sums, b.cost = append(b.entries, entry), append(b.sums, sum), b.cost+cost
+	if n := len(b.origins); n > 0 {
+		if last := &b.origins[n-1]; last.stream == from && last.first+uint64(last.count) == sequence {
+			last.count, last.cost = last.count+1, last.cost+cost
+			return
+		}
+	}
+	b.origins = append(b.origins, origin{from, sequence, 1, cost})
+}
+
+// Full reports that the batch should be passed before more is added.
+func (b *Batch) Full() bool { return len(b.entries) >= batchEntries || b.cost >= batchCost }
+
+// detach gives each entry bytes of its own, and a checksum to guard them while it waits.
+func (b *Batch) detach() {
+	for i := range b.entries {
+		e := &b.entries[i]
+		if b.sums[i] == 0 {
+			b.sums[i] = voter.Checksum(e.Leaf())
+		}
+		own := append(append(make([]byte, 0, len(e.Command)+len(e.Attachment)), e.Command...), e.Attachment...)
+		e.Command, e.Attachment = own[:len(e.Command)], own[len(e.Command):]
+	}
+}
+
+func (b *Batch) reset() {
+	clear(b.entries)
+	clear(b.origins)
+	b.entries, b.sums, b.origins, b.cost = b.entries[:0], b.sums[:0], b.origins[:0], 0
+}

@@ -1,0 +1,184 @@
+// Package admission decides when a voter gets whose commands, so that overload queues here and nowhere else.
+//
+// The voter is given only as much as it can save without delay (window.go). What does not fit waits, and is
+// taken in turns: by name, and then by stream. So a caller with one command waits for one turn, whatever backlog
+// another has. Each stream is told its credit, which keeps this queue short and leaves the rest with the client.
+//
+// Every command gets exactly one answer. The commands of one stream reach the voter in order.
+package admission
+
+import (
+	"sync"
+	"time"
+
+	"tally/internal/base/budget"
+	"tally/internal/voter"
+	"tally/verify"
+)
+
+// Submit is [voter.Voter.SubmitSummed].
+type Submit func(entries []verify.Entry, sums []uint64, done func([]voter.Outcome)) error
+
+// Queue is safe for concurrent use.
+type Queue struct {
+	submit  Submit
+	memory  *budget.Pool // is charged for the commands that wait
+	started time.Time
+
+	mu      sync.Mutex
+	window  window
+	inLane  int // the cost of the commands that the voter has
+	inHand  int // and of those that wait, too
+	streams int
+	turns   turns
+	pumping bool
+	allowed int // by the pace
+	pacedAt time.Duration
+}
+
+// New returns a queue to a voter. It runs a goroutine only while commands wait.
+func New(submit Submit, memory *budget.Pool) *Queue {
+	now := time.Now()
+	secondStart := now.Add(-time.Duration(now.Nanosecond()))
+	return &Queue{submit: submit, memory: memory, started: secondStart, window: newWindow(), turns: turns{byName: map[string]*caller{}}}
+}
+
+// Pass takes a batch's commands, keeps none of their bytes, and empties the batch. It waits for no disk or peer.
+func (q *Queue) Pass(b *Batch) {
+	if len(b.entries) == 0 {
+		return
+	}
+	if q.fits(b) {
+		q.forward(b)
+	} else {
+		q.hold(b)
+	}
+	b.reset()
+}
+
+// fits books the batch into the lane if nothing waits and there is room for all of it.
+func (q *Queue) fits(b *Batch) bool {
+	now := time.Since(q.started)
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.pumping || q.turns.waiting() || q.inLane+b.cost > q.window.limit {
+		return false
+	}
+	q.inLane += b.cost
+	for _, o := range b.origins {
+		o.stream.book(o.count, o.cost, now)
+	}
+	return true
+}
+
+// forward gives the voter a batch that is booked into the lane. Each outcome goes back to its stream.
+func (q *Queue) forward(b *Batch) {
+	origins, cost, sent := append([]origin(nil), b.origins...), b.cost, time.Since(q.started)
+	done := func(outcomes []voter.Outcome) {
+		q.release(origins, cost, sent, outcomes[0].Err == nil)
+		for _, o := range origins {
+			o.stream.answer(o.first, outcomes[:o.count])
+			outcomes = outcomes[o.count:]
+		}
+	}
+	if err := q.submit(b.entries, b.sums, done); err != nil {
+		done(refusals(len(b.entries), err))
+	}
+}
+
+func refusals(count int, err error) []voter.Outcome {
+	outcomes := make([]voter.Outcome, count)
+	for i := range outcomes {
+		outcomes[i].Err = err
+	}
+	return outcomes
+}
+
+func (q *Queue) release(origins []origin, cost int, sent time.Duration, saved bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if saved {
+		q.window.observe(sent, time.Since(q.started), cost, q.turns.waiting())
+	}
+	q.inLane, q.inHand = q.inLane-cost, q.inHand-cost
+	for _, o := range origins {
+		o.stream.inHand -= o.cost
+	}
+	q.startPump()
+}
+
+// hold queues a batch's commands, and refuses those that would wait too long.
+func (q *Queue) hold(b *Batch) {
+	b.detach()
+	type refusal struct {
+		origin
+		err error
+	}
+	var refused []refusal
+	now, next := time.Since(q.started), 0
+	q.mu.Lock()
+	for _, o := range b.origins {
+		for i := range o.count {
+			command := held{b.entries[next+i], b.sums[next+i], o.first + uint64(i), now}
+			if err := o.stream.enqueue(command); err != nil {
+				refused = append(refused, refusal{origin{stream: o.stream, first: command.sequence, count: o.count - i}, err})
+				break
+			}
+		}
+		next += o.count
+	}
+	q.startPump()
+	q.mu.Unlock()
+	for _, r := range refused {
+		r.stream.answer(r.first, refusals(r.count, r.err))
+	}
+}
+
+// startPump has the waiting commands forwarded, if there is room. That is left to another goroutine,
+// since room comes free on the one that applies the log. The caller holds mu.
+func (q *Queue) startPump() {
+	if !q.pumping && q.turns.waiting() && q.inLane < q.window.limit {
+		q.pumping = true
+		go q.pump()
+	}
+}
+
+var pumped = sync.Pool{New: func() any { return new(Batch) }}
+
+func (q *Queue) pump() {
+	b := pumped.Get().(*Batch)
+	defer pumped.Put(b)
+	for q.fill(b) {
+		if len(b.entries) == 0 {
+			time.Sleep(paceStep)
+			continue
+		}
+		q.forward(b)
+		b.reset()
+	}
+}
+
+// paceStep is about the time between two batches.
+const paceStep = time.Millisecond
+
+// fill books into the lane the commands whose turn it is, as fast as the window's pace allows.
+// It reports whether the pump has more to do.
+func (q *Queue) fill(b *Batch) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	now := time.Since(q.started)
+	q.allowed, q.pacedAt = min(q.allowed+q.window.pace(now-q.pacedAt), q.window.pace(2*paceStep)), now
+	for b.cost < min(q.window.limit-q.inLane, q.allowed) && !b.Full() {
+		stream, command, ok := q.turns.next()
+		if !ok {
+			break
+		}
+		b.Add(stream, command.sequence, command.entry, command.sum)
+	}
+	for _, o := range b.origins {
+		q.memory.Release(o.stream.name, int64(o.cost))
+	}
+	q.inLane, q.allowed = q.inLane+b.cost, q.allowed-b.cost
+	q.pumping = b.cost > 0 || q.turns.waiting() && q.inLane < q.window.limit
+	return q.pumping
+}

@@ -1,0 +1,171 @@
+package admission
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tally/internal/base/budget"
+	"tally/internal/voter"
+	"tally/verify"
+)
+
+// lane is a voter that answers only when it is told to.
+type lane struct {
+	mu      sync.Mutex
+	pending []func()
+	order   []verify.Entry
+}
+
+func (l *lane) submit(entries []verify.Entry, _ []uint64, done func([]voter.Outcome)) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	outcomes := make([]voter.Outcome, len(entries))
+	for _, e := range entries {
+		e.Command = slices.Clone(e.Command)
+		l.order = append(l.order, e)
+	}
+	l.pending = append(l.pending, func() { done(outcomes) })
+	return nil
+}
+
+// answerAll lets a round trip pass, and returns what the lane is given next.
+func (l *lane) answerAll() []verify.Entry {
+	l.given()
+	pending := l.pending
+	l.pending, l.order = nil, nil
+	for _, answer := range pending {
+		answer()
+	}
+	return l.given()
+}
+
+// given returns all that the lane has had since it last answered, once the queue has had time to pace it.
+func (l *lane) given() []verify.Entry {
+	time.Sleep(20 * ms)
+	synctest.Wait()
+	return l.order
+}
+
+// user is one stream, whose commands carry their sequence numbers.
+type user struct {
+	*Stream
+	sent     uint64
+	mu       sync.Mutex
+	outcomes map[uint64]error
+}
+
+func open(t *testing.T, q *Queue, name string) *user {
+	u := &user{outcomes: map[uint64]error{}}
+	u.Stream = q.Open(name, func(first uint64, outcomes []voter.Outcome) {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		for i, o := range outcomes {
+			if _, twice := u.outcomes[first+uint64(i)]; twice {
+				t.Errorf("command %d of %s was answered twice", first+uint64(i), name)
+			}
+			u.outcomes[first+uint64(i)] = o.Err
+		}
+	})
+	return u
+}
+
+func (u *user) send(count, size int) {
+	var b Batch
+	for range count {
+		command := fmt.Appendf(nil, "%08d", u.sent)
+		b.Add(u.Stream, u.sent, verify.Entry{Kind: verify.KindOpaque, Submitter: u.name, Command: command, Attachment: make([]byte, size)}, 1)
+		u.queue.Pass(&b)
+		clear(command) // the queue may keep none of the caller's bytes
+		u.sent++
+	}
+}
+
+func (u *user) count(want error) (n int) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, err := range u.outcomes {
+		if errors.Is(err, want) {
+			n++
+		}
+	}
+	return n
+}
+
+func TestFloodsShareByNameAndLeaveRoomForOthers(t *testing.T) {
+	for _, flooders := range []int{1, 2, 20} {
+		synctest.Test(t, func(t *testing.T) {
+			var l lane
+			memory := budget.NewPool("bytes", 96<<20)
+			q := New(l.submit, memory)
+			var all []*user
+			for range flooders {
+				all = append(all, open(t, q, "many"))
+			}
+			one, modest, sibling := open(t, q, "one"), open(t, q, "modest"), open(t, q, "many")
+			for _, u := range append(all, one) {
+				u.send(2000, 16<<10)
+				if u.count(voter.ErrFull) == 0 {
+					t.Errorf("a stream had 32 MiB taken at once")
+				}
+			}
+			modest.send(10, 16<<10)
+			sibling.send(1, 16<<10)
+			got := map[string]int{}
+			for _, e := range l.answerAll()[:100] {
+				got[e.Submitter]++
+			}
+			if got["modest"] != 10 || max(got["one"]-got["many"], got["many"]-got["one"]) > 1 {
+				t.Errorf("with %d streams of one name flooding, the next hundred commands were %v", flooders, got)
+			}
+			l.answerAll()
+			if modest.count(nil) != 10 || sibling.count(nil) != 1 {
+				t.Errorf("modest streams got %d and %d receipts", modest.count(nil), sibling.count(nil))
+			}
+			one.Close()
+			for len(l.answerAll()) > 0 {
+				continue
+			}
+			for _, u := range append(all, one) {
+				if len(u.outcomes) != int(u.sent) || u.inHand != 0 {
+					t.Errorf("%d of %d commands were answered, and %d bytes are still charged", len(u.outcomes), u.sent, u.inHand)
+				}
+			}
+			if q.inHand != 0 || q.inLane != 0 || memory.Status().Used != 0 {
+				t.Errorf("with all answered, the queue counts %d, %d and %d bytes", q.inHand, q.inLane, memory.Status().Used)
+			}
+		})
+	}
+}
+
+func TestAStreamThatKeepsToItsCreditIsNeverRefusedAndStaysInOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var l lane
+		q := New(l.submit, nil)
+		for range 1000 {
+			open(t, q, "quiet")
+		}
+		u, next, most := open(t, q, "busy"), 0, 0
+		if u.Credit() > 20 {
+			t.Errorf("one of a thousand quiet streams has a credit of %d", u.Credit())
+		}
+		for range 12 {
+			before := len(l.order)
+			u.send(u.Credit()-int(u.sent)+len(u.outcomes), 1000)
+			most = max(most, len(l.given()))
+			for _, e := range slices.Concat(l.order[before:], l.answerAll()) {
+				if want := fmt.Sprintf("%08d", next); string(e.Command) != want {
+					t.Fatalf("the voter got command %q in place of %s", e.Command, want)
+				}
+				next++
+			}
+		}
+		if u.count(voter.ErrFull) > 0 || most*1264 < restingWindow {
+			t.Errorf("%d commands were refused, and the lane held %d at most", u.count(voter.ErrFull), most)
+		}
+	})
+}

@@ -1,0 +1,143 @@
+package admission
+
+import (
+	"fmt"
+	"time"
+
+	"tally/internal/voter"
+	"tally/verify"
+)
+
+const (
+	// All streams together are offered this many windows. One is in the lane, and the others cover the trip to far
+	// clients, so that the lane never runs dry.
+	creditWindows = 3
+	// A stream that uses its credit gets up to this many times as much with its next answer.
+	creditGain = 4
+	// Each stream may have this much in hand however many there are, and this many commands however large.
+	minCredit         = 16 << 10
+	minCreditCommands = 2
+	// peakMemory is how long a stream's credit rests on the most that it had in hand.
+	peakMemory = 250 * time.Millisecond
+
+	// A stream's commands are refused once its oldest has waited this long, or it has overdrawn its credit by this much.
+	maxWait      = 200 * time.Millisecond
+	maxOverdraft = 1 << 20
+
+	// firstCost is what a stream's commands are taken to cost until it has sent some.
+	firstCost = 1280
+)
+
+// Answer gets the outcomes of a stream's commands, from a sequence number on. It must not block.
+type Answer func(first uint64, outcomes []voter.Outcome)
+
+// Stream is one caller's sequence of commands. Only one goroutine at a time may pass them.
+type Stream struct {
+	queue   *Queue
+	name    string
+	answer  Answer
+	lasting bool
+
+	// Guarded by the queue's lock.
+	inHand  int
+	peak    int
+	peakAt  time.Duration
+	usual   int // a command's cost, smoothed
+	waiting []held
+	debt    int // see turns
+	closed  bool
+}
+
+// held is a command that waits for its turn.
+type held struct {
+	entry    verify.Entry
+	sum      uint64
+	sequence uint64
+	since    time.Duration
+}
+
+// Open starts a stream that shares in the credit. Close it.
+func (q *Queue) Open(name string, answer Answer) *Stream {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.streams++
+	return &Stream{queue: q, name: name, answer: answer, usual: firstCost, lasting: true}
+}
+
+// Call starts a stream for a single command. Close it.
+func (q *Queue) Call(name string, answer Answer) *Stream {
+	return &Stream{queue: q, name: name, answer: answer, usual: firstCost}
+}
+
+// Close refuses the commands that still wait. Those that the voter has are answered in due course.
+func (s *Stream) Close() {
+	q := s.queue
+	q.mu.Lock()
+	dropped := s.waiting
+	if s.lasting && !s.closed {
+		q.streams--
+	}
+	s.waiting, s.closed = nil, true
+	for _, command := range dropped {
+		cost := voter.Cost(command.entry)
+		s.inHand, q.inHand = s.inHand-cost, q.inHand-cost
+		q.memory.Release(s.name, int64(cost))
+	}
+	q.mu.Unlock()
+	for _, command := range dropped {
+		s.answer(command.sequence, refusals(1, voter.ErrUnavailable))
+	}
+}
+
+// Credit is how many commands the stream should have unanswered.
+func (s *Stream) Credit() int {
+	now := time.Since(s.queue.started)
+	s.queue.mu.Lock()
+	defer s.queue.mu.Unlock()
+	return max(s.credit(now)/s.usual, minCreditCommands)
+}
+
+// credit is an equal share for a quiet stream, so that a crowd which wakes at once brings no more than all are offered.
+// A busy stream's grows with its use, for as long as the queue holds less than that.
+func (s *Stream) credit(now time.Duration) int {
+	q, used := s.queue, s.inHand
+	offered := creditWindows * q.window.limit
+	if now-s.peakAt < peakMemory {
+		used = max(used, s.peak)
+	}
+	earned := min(creditGain*used, int(int64(used)*int64(offered)/int64(max(q.inHand, 1))), offered)
+	return max(offered/max(q.streams, 1), earned, minCredit)
+}
+
+// book counts commands that the queue has taken.
+func (s *Stream) book(count, cost int, now time.Duration) {
+	s.inHand, s.queue.inHand = s.inHand+cost, s.queue.inHand+cost
+	if s.inHand >= s.peak || now-s.peakAt > peakMemory/2 {
+		s.peak, s.peakAt = s.inHand, now
+	}
+	// One large command must not take the credit of the small ones behind it, so the mean moves slowly.
+	for range min(count, 16) {
+		s.usual += (min(cost/count, 4*s.usual) - s.usual) / 16
+	}
+}
+
+// enqueue makes a command wait for its turn. A stream's first one always may, if there is memory for it.
+func (s *Stream) enqueue(command held) error {
+	q, cost := s.queue, voter.Cost(command.entry)
+	switch {
+	case s.closed:
+		return voter.ErrUnavailable
+	case len(s.waiting) == 0:
+	case command.since-s.waiting[0].since > maxWait, s.inHand > s.credit(command.since)+maxOverdraft:
+		return voter.ErrFull
+	}
+	if err := q.memory.Charge(s.name, int64(cost)); err != nil {
+		return fmt.Errorf("%w: %w", voter.ErrFull, err)
+	}
+	s.book(1, cost, command.since)
+	if len(s.waiting) == 0 {
+		q.turns.join(s)
+	}
+	s.waiting = append(s.waiting, command)
+	return nil
+}

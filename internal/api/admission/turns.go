@@ -1,0 +1,78 @@
+package admission
+
+import "tally/internal/voter"
+
+// quantum is the cost that one turn pays for. A larger command leaves a debt, for which later turns are missed.
+const quantum = 4 << 10
+
+// turns is deficit round robin on two levels: over the names that have commands waiting, and over each one's streams.
+type turns struct {
+	callers []*caller
+	byName  map[string]*caller
+}
+
+type caller struct {
+	name    string
+	streams []*Stream
+	debt    int
+}
+
+func (t *turns) waiting() bool { return len(t.callers) > 0 }
+
+func (t *turns) join(s *Stream) {
+	c := t.byName[s.name]
+	if c == nil {
+		c = &caller{name: s.name}
+		t.byName[s.name], t.callers = c, append(t.callers, c)
+	}
+	s.debt, c.streams = 0, append(c.streams, s)
+}
+
+// next takes the command whose turn it is.
+func (t *turns) next() (*Stream, held, bool) {
+	for t.waiting() {
+		c := t.callers[0]
+		if c.debt >= quantum {
+			c.debt -= quantum
+			t.callers = append(shift(t.callers), c)
+			continue
+		}
+		s, command, ok := c.next()
+		if len(c.streams) == 0 {
+			delete(t.byName, c.name)
+			t.callers = shift(t.callers)
+		}
+		if ok {
+			return s, command, true
+		}
+	}
+	return nil, held{}, false
+}
+
+func (c *caller) next() (*Stream, held, bool) {
+	for len(c.streams) > 0 {
+		s := c.streams[0]
+		switch {
+		case len(s.waiting) == 0: // it was closed
+			c.streams = shift(c.streams)
+		case s.debt >= quantum:
+			s.debt -= quantum
+			c.streams = append(shift(c.streams), s)
+		default:
+			command := s.waiting[0]
+			cost := voter.Cost(command.entry)
+			s.waiting, s.debt, c.debt = shift(s.waiting), s.debt+cost, c.debt+cost
+			if len(s.waiting) == 0 {
+				c.streams = shift(c.streams)
+			}
+			return s, command, true
+		}
+	}
+	return nil, held{}, false
+}
+
+// shift drops a queue's first element, and lets go of what it points to.
+func shift[T any](queue []T) []T {
+	clear(queue[:1])
+	return queue[1:]
+}

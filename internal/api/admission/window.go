@@ -1,0 +1,126 @@
+package admission
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// The window rests at a size that takes the backlog of a change of leader, or a burst, all at once.
+	restingWindow = 4 << 20
+	minWindow     = 32 << 10
+	maxWindow     = 12 << 20
+	// spareWindow is added to what the measured rate calls for. Where the three lanes share a bottleneck,
+	// it is what brings them to equal shares, as in TCP Vegas.
+	spareWindow = 16 << 10
+
+	// targetDelay is the queueing that a full lane is held to. It keeps the farthest region under 50 ms.
+	targetDelay = 12 * time.Millisecond
+	// With room in the window, a lane counts as overloaded only once all its commands have been this late for so
+	// long. The loss of a voter adds less, and the late commands of a stall come all at once.
+	standingDelay = 30 * time.Millisecond
+	standingFor   = 50 * time.Millisecond
+
+	// A full lane halves its window at each turn of the second, for two rounds, to see the latency without a queue.
+	// All three do that together, since they may share the queue.
+	probeEvery  = time.Second
+	probeRounds = 2
+)
+
+// window is how much a voter may have in its lane. It follows the delay of the commands, so it finds the limit
+// whether that is a link, a disk or a processor, on this voter or another. It has no clock or lock.
+//
+// It is judged once a round, which ends with the answer to a command that was sent within it.
+type window struct {
+	limit int
+	base  time.Duration // the latency without a queue
+
+	lateSince time.Duration // zero unless every command since then was late
+	round     round
+	before    round // the last before the cuts or the probe that are under way, or zero
+	probe     probe
+}
+
+type round struct {
+	start, end, least time.Duration
+	saved             int
+	full              bool
+}
+
+// sustaining is the window that keeps up the round's rate at some latency.
+func (r round) sustaining(latency time.Duration) int {
+	return scale(r.saved, latency, min(r.end-r.start, 2*r.least))
+}
+
+type probe struct {
+	rounds int // that are left
+	least  time.Duration
+}
+
+func newWindow() window { return window{limit: restingWindow} }
+
+// observe learns from saved commands. full says whether others were waiting for room.
+// The times count from the start of some second.
+func (w *window) observe(sent, now time.Duration, cost int, full bool) {
+	latency, r := max(now-sent, 1), &w.round
+	w.base, r.least = lesser(w.base, latency), lesser(r.least, latency)
+	switch {
+	case latency < w.base+standingDelay:
+		w.lateSince = 0
+	case w.lateSince == 0:
+		w.lateSince = now
+	}
+	r.saved, r.full, r.end = r.saved+cost, r.full || full, now
+	if sent >= r.start {
+		w.judge(*r)
+		w.limit, w.round = min(max(w.limit, minWindow), maxWindow), round{start: now}
+	}
+}
+
+func (w *window) judge(r round) {
+	aim := w.base + targetDelay
+	standing := w.lateSince != 0 && r.end-w.lateSince > standingFor
+	switch {
+	case w.probe.rounds > 0:
+		w.probe = probe{w.probe.rounds - 1, lesser(w.probe.least, r.least)}
+		if w.probe.rounds == 0 {
+			w.base, w.lateSince = w.probe.least, 0
+			w.limit, w.before = w.before.sustaining(w.base+targetDelay)+spareWindow, round{}
+		}
+	case !r.full && !standing:
+		w.limit, w.before = w.limit+(restingWindow-w.limit)/32, round{}
+	case r.end/probeEvery != r.start/probeEvery:
+		w.limit, w.before, w.probe = r.sustaining(min(aim, r.least))/2, cmp.Or(w.before, r), probe{rounds: probeRounds}
+	case r.least <= aim:
+		w.limit, w.before = max(w.limit, r.sustaining(aim)+spareWindow), round{}
+	default:
+		w.shrink(r, aim)
+	}
+}
+
+// shrink aims at the round's rate with less delay. Once cuts have halved the window, what delay is left is
+// not this lane's doing, and starving the lane would not end it. If that is much, the way has got longer.
+func (w *window) shrink(r round, aim time.Duration) {
+	w.limit, w.before = min(w.limit, r.sustaining(aim)+spareWindow), cmp.Or(w.before, r)
+	half := max(w.before.sustaining(w.before.least)/2, minWindow)
+	switch {
+	case w.limit > half:
+	case r.least > w.base+standingDelay:
+		w.probe = probe{rounds: probeRounds}
+	default:
+		w.limit = half
+	}
+}
+
+// pace is how much of what waits may enter the lane in some time. Commands that enter together are answered
+// together, and would go round as one lump that queues behind itself while the bottleneck stands idle.
+func (w *window) pace(elapsed time.Duration) int {
+	return scale(w.limit, elapsed, max(w.base, elapsed))
+}
+
+// lesser is min, with zero for "none yet".
+func lesser(known, sample time.Duration) time.Duration { return min(cmp.Or(known, sample), sample) }
+
+func scale(n int, by, over time.Duration) int {
+	return int(float64(n) * float64(by) / float64(max(over, 1)))
+}

@@ -1,0 +1,42 @@
+package api
+
+import (
+	"maps"
+	"slices"
+	"sync"
+)
+
+// sessions is the open streams of commands.
+type sessions struct {
+	mu   sync.Mutex
+	open map[*session]struct{}
+}
+
+func (s *sessions) add(n *session) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.open == nil {
+		s.open = map[*session]struct{}{}
+	}
+	s.open[n] = struct{}{}
+}
+
+func (s *sessions) remove(n *session) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.open, n)
+}
+
+// announce tells the streams that need to know that the voter has become fit or unfit. It never blocks.
+func (s *sessions) announce() {
+	go func() {
+		s.mu.Lock()
+		open := slices.Collect(maps.Keys(s.open))
+		s.mu.Unlock()
+		for _, n := range open {
+			n.mu.Lock()
+			n.schedule()
+			n.mu.Unlock()
+		}
+	}()
+}
