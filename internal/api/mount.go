@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"compress/gzip"
 	"context"
 	"encoding/json"
 	"errors"
@@ -67,11 +68,21 @@ type jsonLines struct {
 }
 
 func (j *jsonLines) Receive(message any) error {
-	err := j.codec.UnmarshalRead(j.r.Context(), io.LimitReader(j.r.Body, maxRequest), message)
+	err := j.decode(message)
 	if _, coded := errors.AsType[*connect.Error](err); err != nil && !coded {
 		return connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
 	return err
+}
+
+func (j *jsonLines) decode(message any) (err error) {
+	var body io.Reader = j.r.Body
+	if j.r.Header.Get("Content-Encoding") == connect.CompressionNameGzip {
+		if body, err = gzip.NewReader(body); err != nil {
+			return err
+		}
+	}
+	return j.codec.UnmarshalRead(j.r.Context(), io.LimitReader(body, maxRequest), message)
 }
 
 func (j *jsonLines) SendHeaders() error { return nil }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 
@@ -21,22 +22,30 @@ type keptTrust struct {
 
 const keptTrustFile = "trust.json"
 
-// recall puts the file's content in force.
-func (k *keptTrust) recall(dataDir string, credentials *pki.Credentials) error {
+// keptForm has a digest, because a damaged serial number would still parse.
+type keptForm struct {
+	Trust  pki.Trust `json:"trust"`
+	Digest string    `json:"digest"`
+}
+
+// recall puts the file's content in force. A damaged file is set aside: ca.pem and the log still hold
+// what it said, unless ca.pem has gone back as well.
+func (k *keptTrust) recall(dataDir string, credentials *pki.Credentials, logger *slog.Logger) error {
 	k.path = filepath.Join(dataDir, keptTrustFile)
 	data, err := os.ReadFile(k.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	var trust pki.Trust
-	if err == nil {
-		err = json.Unmarshal(data, &trust)
-	}
 	if err != nil {
-		return fmt.Errorf("%s cannot be read: %w; if it is damaged, check that ca.pem is the current one, and delete it", k.path, err)
+		return err
 	}
-	k.digest = trust.Digest()
-	credentials.Recall(trust)
+	var kept keptForm
+	if json.Unmarshal(data, &kept) != nil || kept.Trust.Digest() != kept.Digest {
+		logger.Error("the kept revocations are damaged, and were set aside; check that ca.pem is the current one", "file", k.path)
+		return os.Rename(k.path, k.path+".damaged")
+	}
+	k.digest = kept.Digest
+	credentials.Recall(kept.Trust)
 	return nil
 }
 
@@ -46,7 +55,7 @@ func (k *keptTrust) keep(credentials *pki.Credentials) error {
 		return nil
 	}
 	trust := credentials.Trust()
-	data, err := json.Marshal(trust)
+	data, err := json.Marshal(keptForm{trust, trust.Digest()})
 	if err == nil {
 		err = atomicfile.Write(k.path, data, 0o600)
 	}

@@ -102,7 +102,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	defer func() { err = errors.Join(err, n.close()) }()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if err := n.kept.recall(n.Settings.Data, n.Credentials); err != nil {
+	if err := n.kept.recall(n.Settings.Data, n.Credentials, n.Logger); err != nil {
 		return err
 	}
 	if err := n.open(); err != nil {
