@@ -1,5 +1,10 @@
 package ledger
 
+import "tally/machine"
+
+// slot is a row's place in its table.
+type slot = machine.Slot
+
 // groupSize is how many consecutive account numbers share one entry of the index.
 const groupSize = 256
 
@@ -8,7 +13,7 @@ const wideSize = 4096
 
 // index finds an account's slot. Accounts are mostly opened in order, so each group of numbers
 // keeps one run of consecutive numbers in consecutive slots, and only the others cost an entry
-// each. It is derived from the records, and its layout is no part of the state.
+// each. It is derived from the rows, and its layout is no part of the state.
 type index struct {
 	wide   map[uint64]slot // of the first of wideSize accounts in consecutive slots, which are in groups too
 	groups map[uint64]group

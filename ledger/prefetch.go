@@ -8,6 +8,14 @@ import (
 // Prefetch implements machine.Prefetcher. Each loop needs what the one before has read, and is
 // short, so that many of its reads are under way at once.
 func (l *Ledger) Prefetch(commands [][]byte) {
+	if l.book != nil {
+		l.prefetch(commands, &l.book.index, l.book.accounts.Read)
+	} else {
+		l.prefetch(commands, &l.first.table.index, func(at slot) []byte { return l.first.table.read(at) })
+	}
+}
+
+func (l *Ledger) prefetch(commands [][]byte, index *index, read func(slot) []byte) {
 	const batch = 64
 	for commands := range slices.Chunk(commands, batch) {
 		numbers := make([]uint64, 0, 2*batch)
@@ -18,12 +26,13 @@ func (l *Ledger) Prefetch(commands [][]byte) {
 		}
 		slots := make([]slot, 0, 2*batch)
 		for _, number := range numbers {
-			at, _ := l.table.find(number) // The header stands in for an account that is not open.
-			slots = append(slots, at)
+			if at, open := index.find(number); open {
+				slots = append(slots, at)
+			}
 		}
 		records := make([]*byte, 0, 2*batch)
 		for _, at := range slots {
-			records = append(records, &l.table.read(at)[0])
+			records = append(records, &read(at)[0])
 		}
 		var sum byte
 		for _, r := range records {

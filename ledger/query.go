@@ -1,27 +1,33 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"fmt"
 
 	"tally/internal/base/wire"
 	"tally/machine"
 )
 
-const queryAccount = 1
+// The first two bytes of a query. All but the first need rules 2.
+const (
+	queryAccount = firstEncoding<<8 | 1
 
-// Account is the present state of one account.
-type Account struct {
-	Number  uint64
-	Owner   string
-	Issuing bool
-	Balance int64
-	// Last is the index of the newest entry that touched the account, where its history starts.
-	Last uint64
+	queryLocation = secondEncoding<<8 | iota
+	queryReference
+	queryHold
+	queryMandate
+	queryFile
+	queryLines
+	queryCut
+)
+
+func newQuery(kind uint16) wire.Writer {
+	return binary.BigEndian.AppendUint16(make([]byte, 0, 32), kind)
 }
 
-// AccountQuery is the query for one account. ParseAccount reads the answer.
+// AccountQuery asks for the part of an account that rules 1 know. ParseAccount reads the answer.
 func AccountQuery(number uint64) []byte {
-	w := append(make(wire.Writer, 0, 10), version, queryAccount)
+	w := newQuery(queryAccount)
 	w.U64(number)
 	return w
 }
@@ -29,54 +35,152 @@ func AccountQuery(number uint64) []byte {
 // ParseAccount decodes the answer to an AccountQuery.
 func ParseAccount(answer []byte) (Account, error) {
 	r := wire.NewReader(answer)
-	r.Version("the ledger's answer", version)
-	a := Account{Number: r.U64(), Issuing: r.Bool(), Balance: r.I64(), Last: r.U64(), Owner: r.Text()}
+	r.Version("the ledger's answer", firstEncoding)
+	a := readAccount(r)
 	if err := r.Done(); err != nil {
 		return Account{}, fmt.Errorf("not an account: %w", err)
 	}
 	return a, nil
 }
 
-func (a Account) encode() []byte {
-	w := append(make(wire.Writer, 0, 30+len(a.Owner)), version)
+func readAccount(r *wire.Reader) Account {
+	return Account{Number: r.U64(), Issuing: r.Bool(), Balance: r.I64(), Last: r.U64(), Owner: r.Text()}
+}
+
+func (a Account) write(w *wire.Writer) {
 	w.U64(a.Number)
 	w.Bool(a.Issuing)
 	w.I64(a.Balance)
 	w.U64(a.Last)
 	w.Text(a.Owner)
+}
+
+// Location is an account with the place of its row.
+type Location struct {
+	Account Account
+	Open    bool
+	// Tabled is set under rules 2. Slot is then that of the account or, if it is not open, of its gap.
+	Tabled bool
+	Slot   machine.Slot
+}
+
+// LocationQuery asks for all of an account, under either rules. ParseLocation reads the answer.
+func LocationQuery(number uint64) []byte {
+	w := newQuery(queryLocation)
+	w.U64(number)
 	return w
 }
 
-// Query implements machine.Machine. A caller sees only its own accounts, unless it may read everything.
-func (l *Ledger) Query(caller machine.Caller, query []byte) ([]byte, error) {
-	r := wire.NewReader(query)
-	r.Version("the ledger query", version)
-	if kind := r.U8(); kind != queryAccount {
-		r.Fail("query %d is unknown", kind)
-	}
-	number := r.U64()
-	if err := r.Done(); err != nil {
-		return nil, fmt.Errorf("%w: %w", machine.ErrBadQuery, err)
-	}
-	a, open := l.Account(number)
-	if !open {
-		return nil, fmt.Errorf("%w: account %d is not open", machine.ErrNotFound, number)
-	}
-	if !caller.ReadsAll && caller.Name != a.Owner {
-		return nil, fmt.Errorf("%w: account %d has another owner", machine.ErrDenied, number)
-	}
-	return a.encode(), nil
+// ParseLocation decodes the answer to a LocationQuery.
+func ParseLocation(answer []byte) (Location, error) {
+	r := wire.NewReader(answer)
+	l := Location{Open: r.Bool(), Tabled: r.Bool(), Slot: slot(r.U32()), Account: readAccount(r)}
+	a := &l.Account
+	a.Asset, a.Held, a.Credit, a.Frozen, a.Closed = r.Text(), r.I64(), r.I64(), r.Bool(), r.Bool()
+	return l, r.Done()
 }
 
-// Account looks up one account, with no check of who asks.
-func (l *Ledger) Account(number uint64) (Account, bool) {
-	at, open := l.table.find(number)
-	if !open {
-		return Account{}, false
-	}
-	r := l.table.read(at)
-	return Account{Number: number, Owner: l.table.name(r.owner()), Issuing: r.issuing(), Balance: r.balance(), Last: r.last()}, true
+func (l Location) encode() []byte {
+	w, a := make(wire.Writer, 0, 128), l.Account
+	w.Bool(l.Open)
+	w.Bool(l.Tabled)
+	w.U32(uint32(l.Slot))
+	a.write(&w)
+	w.Text(a.Asset)
+	w.I64(a.Held)
+	w.I64(a.Credit)
+	w.Bool(a.Frozen)
+	w.Bool(a.Closed)
+	return w
 }
 
-// Accounts is the number of open accounts.
-func (l *Ledger) Accounts() int { return l.table.accounts }
+// Answers are the answers of fixed size.
+type Answers interface {
+	ReferenceState | HoldState | MandateState | FileProgress | Cut
+}
+
+// ParseAnswer decodes one of them.
+func ParseAnswer[A Answers](answer []byte) (a A, _ error) {
+	if n, err := binary.Decode(answer, binary.BigEndian, &a); err != nil || n != len(answer) {
+		return a, fmt.Errorf("%d bytes are not a ledger's %T", len(answer), a)
+	}
+	return a, nil
+}
+
+// ReferenceState answers a ReferenceQuery.
+type ReferenceState struct {
+	Booked bool
+	Entry  uint64
+	// Forgotten is the newest date, in Unix milliseconds, among the submitter's forgotten references, or zero.
+	// Up to that date the ledger cannot know whether a reference was booked.
+	Forgotten int64
+}
+
+// ReferenceQuery asks which entry booked a submitter's reference.
+func ReferenceQuery(submitter, text string) []byte {
+	w := newQuery(queryReference)
+	w.Text(submitter)
+	w.Text(text)
+	return w
+}
+
+// HoldState answers a HoldQuery.
+type HoldState struct {
+	Entry, From, To uint64
+	Amount          int64
+	Expires         int64 // in Unix milliseconds
+}
+
+// HoldQuery asks for a hold that has not ended. Its placer and the owners of its accounts may.
+func HoldQuery(hold HoldID) []byte {
+	w := newQuery(queryHold)
+	hold.write(&w)
+	return w
+}
+
+// MandateState answers a MandateQuery.
+type MandateState struct{ Left int64 }
+
+// MandateQuery asks how much a name may still take from an account. That name and the owner may.
+func MandateQuery(account uint64, name string) []byte {
+	w := newQuery(queryMandate)
+	w.U64(account)
+	w.Text(name)
+	return w
+}
+
+// FileQuery asks for the FileProgress of one of the caller's files.
+func FileQuery(file Digest) []byte { return append(newQuery(queryFile), file[:]...) }
+
+// MaxLinesQuery is the most lines in a LinesQuery. Commands wait while a node answers it.
+const MaxLinesQuery = 2048
+
+// LinesQuery asks which of these lines the caller has booked before. ParseLines reads the answer.
+func LinesQuery(contents []Digest) []byte {
+	w := newQuery(queryLines)
+	w.U32(uint32(len(contents)))
+	for _, c := range contents {
+		w.Raw(c[:])
+	}
+	return w
+}
+
+// ParseLines gives, for each of count lines, the entry that booked it, or zero.
+func ParseLines(answer []byte, count int) ([]uint64, error) {
+	r, entries := wire.NewReader(answer), make([]uint64, count)
+	for i := range entries {
+		entries[i] = r.U64()
+	}
+	return entries, r.Done()
+}
+
+// Cut answers a CutQuery. Its times are in Unix milliseconds.
+type Cut struct {
+	// At is when the bound on references last made a name forget some early, and Reach the newest time among those.
+	At, Reach int64
+	Bound     uint64
+	Name      [MaxName]byte // padded with zeros
+}
+
+// CutQuery asks whether the bound on references is cutting a window short. If not, the answer is "not found".
+func CutQuery() []byte { return newQuery(queryCut) }

@@ -25,6 +25,7 @@ func (n *node) watch(ctx context.Context) error {
 		status := n.Credentials.Status()
 		status.Problem = errors.Join(status.Problem, n.kept.keep(n.Credentials))
 		checkCredential(n.alarms, n.name, status, time.Now())
+		n.checkReferences()
 		select {
 		case <-ctx.Done():
 			return n.kept.keep(n.Credentials)

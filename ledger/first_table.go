@@ -9,11 +9,11 @@ import (
 	"tally/machine"
 )
 
-// MaxRecords bounds the ledger's memory at 8 GiB. An account takes one record,
+// MaxRecords is the most accounts that a ledger can hold. Under rules 1 an account takes one record,
 // and each distinct owner's name takes one for every 30 bytes.
 const MaxRecords = 1 << 28
 
-// The whole state is one array of 32-byte records, in the order that they were made, and that
+// Under rules 1 the whole state is one array of 32-byte records, in the order that they were made, and that
 // array is also the snapshot. The first byte of a record says what it is:
 //
 //	header   tag, format version                          (only the first record)
@@ -28,9 +28,6 @@ const (
 	tagIssuing = 'i'
 	tagName    = 'n'
 )
-
-// slot is a record's place in the array.
-type slot uint32
 
 type record []byte
 
@@ -55,7 +52,7 @@ type table struct {
 
 func newTable() table {
 	t := table{index: newIndex(), owners: map[string]slot{}}
-	copy(t.memory.Append(recordSize), []byte{tagHeader, version})
+	copy(t.memory.Append(recordSize), []byte{tagHeader, firstEncoding})
 	return t
 }
 
@@ -125,8 +122,8 @@ func (t *table) restore(snapshot io.Reader) error {
 	if size := t.memory.Size(); size == 0 || size%recordSize != 0 || t.read(0)[0] != tagHeader {
 		return errors.New("the snapshot is not a ledger's")
 	}
-	if got := t.read(0)[1]; got != version {
-		return fmt.Errorf("the ledger's snapshot has format version %d, and this build reads version %d", got, version)
+	if got := t.read(0)[1]; got != firstEncoding {
+		return fmt.Errorf("the ledger's snapshot has format version %d, and this build reads version %d", got, firstEncoding)
 	}
 	for at := slot(1); at < t.end(); {
 		n := t.reindex(at)

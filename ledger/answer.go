@@ -1,0 +1,143 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"tally/internal/base/wire"
+	"tally/machine"
+)
+
+// Query implements machine.Machine. A caller sees only what is its own, unless it may read everything.
+func (l *Ledger) Query(caller machine.Caller, query []byte) ([]byte, error) {
+	r := wire.NewReader(query)
+	answer, err := l.answer(caller, uint16(r.U8())<<8|uint16(r.U8()), r)
+	if err := r.Done(); err != nil {
+		return nil, fmt.Errorf("%w: %w", machine.ErrBadQuery, err)
+	}
+	return answer, err
+}
+
+func (l *Ledger) answer(caller machine.Caller, kind uint16, r *wire.Reader) ([]byte, error) {
+	switch b := l.book; {
+	case kind == queryAccount || kind == queryLocation:
+		return l.answerAccount(caller, kind, r.U64())
+	case b == nil:
+		r.Fail("query %#04x is unknown until tally upgrade finish has been run", kind)
+	case kind == queryReference:
+		return b.answerReference(caller, r.Text(), r.Text())
+	case kind == queryHold:
+		return b.answerHold(caller, readHoldID(r))
+	case kind == queryMandate:
+		return b.answerMandate(caller, r.U64(), r.Text())
+	case kind == queryFile:
+		return fixed(b.progress(caller.Name, readDigest(r)))
+	case kind == queryLines:
+		return b.answerLines(caller, r), nil
+	case kind == queryCut:
+		return b.answerCut(caller)
+	default:
+		r.Fail("query %#04x is unknown", kind)
+	}
+	return nil, nil
+}
+
+func fixed[A Answers](answer A) ([]byte, error) { return binary.Append(nil, binary.BigEndian, answer) }
+
+func isAmong(caller machine.Caller, names ...string) bool {
+	for _, name := range names {
+		if caller.Name == name {
+			return true
+		}
+	}
+	return caller.ReadsAll
+}
+
+func (l *Ledger) answerAccount(caller machine.Caller, kind uint16, number uint64) ([]byte, error) {
+	a, open := l.Account(number)
+	switch {
+	case open && !isAmong(caller, a.Owner):
+		return nil, fmt.Errorf("%w: account %d has another owner", machine.ErrDenied, number)
+	case kind == queryLocation:
+		location := Location{Account: a, Open: open, Tabled: l.book != nil}
+		if location.Tabled && open {
+			location.Slot, _ = l.book.index.find(number)
+		} else if location.Tabled {
+			location.Slot = l.book.gapOf(number)
+		}
+		return location.encode(), nil
+	case !open:
+		return nil, fmt.Errorf("%w: account %d is not open", machine.ErrNotFound, number)
+	}
+	w := append(make(wire.Writer, 0, 30+len(a.Owner)), firstEncoding)
+	a.write(&w)
+	return w, nil
+}
+
+func (b *book) answerReference(caller machine.Caller, submitter, text string) ([]byte, error) {
+	if !isAmong(caller, submitter) {
+		return nil, fmt.Errorf("%w: those are another name's references", machine.ErrDenied)
+	}
+	if err := checkReferenceText(text); err != nil {
+		return nil, fmt.Errorf("%w: %w", machine.ErrBadQuery, err)
+	}
+	state := ReferenceState{Forgotten: b.nameRow(submitter).i64(nameFloorAt)}
+	if at, known := b.referenceSlots.find(b.referenceKey(submitter, text)); known {
+		state.Booked, state.Entry = true, row(b.references.Read(at)).u64(referenceEntryAt)
+	}
+	return fixed(state)
+}
+
+func (b *book) answerHold(caller machine.Caller, id HoldID) ([]byte, error) {
+	h, placed := b.findHold(caller.Name, id)
+	if !placed {
+		return nil, fmt.Errorf("%w: %s", machine.ErrNotFound, NoHold.Meaning())
+	}
+	from, to := b.account(h.from), b.account(h.to)
+	if !isAmong(caller, b.namesBySlot[h.placer].text, from.owner, to.owner) {
+		return nil, fmt.Errorf("%w: the hold is between other names", machine.ErrDenied)
+	}
+	return fixed(HoldState{Entry: h.deadline.of, From: from.row.u64(keyAt), To: to.row.u64(keyAt), Amount: h.amount, Expires: h.deadline.time})
+}
+
+func (b *book) answerMandate(caller machine.Caller, number uint64, name string) ([]byte, error) {
+	a, open := b.find(number)
+	if open && !isAmong(caller, a.owner, name) {
+		return nil, fmt.Errorf("%w: account %d has another owner", machine.ErrDenied, number)
+	}
+	at, given := b.mandateSlots[mandateKey{a.at, name}]
+	if !open || !given {
+		return nil, fmt.Errorf("%w: there is no such mandate", machine.ErrNotFound)
+	}
+	return fixed(MandateState{Left: row(b.mandates.Read(at)).i64(mandateLeftAt)})
+}
+
+func (b *book) answerLines(caller machine.Caller, r *wire.Reader) []byte {
+	count := r.Count(len(Digest{}))
+	if count > MaxLinesQuery {
+		r.Fail("it asks about more than %d lines", MaxLinesQuery)
+		return nil
+	}
+	w := make(wire.Writer, 0, 8*count)
+	for range count {
+		var entry uint64
+		if at, known := b.referenceSlots.find(b.lineKey(caller.Name, readDigest(r))); known {
+			entry = row(b.references.Read(at)).u64(referenceEntryAt)
+		}
+		w.U64(entry)
+	}
+	return w
+}
+
+func (b *book) answerCut(caller machine.Caller) ([]byte, error) {
+	switch {
+	case !caller.ReadsAll:
+		return nil, fmt.Errorf("%w: it takes the reader role", machine.ErrDenied)
+	case b.cuts.Len() == 0 || b.blocks.Used() < b.maxBlocks():
+		return nil, fmt.Errorf("%w: the references are within their bound", machine.ErrNotFound)
+	}
+	r := row(b.cuts.Read(0))
+	cut := Cut{At: r.i64(cutTimeAt), Reach: r.i64(cutReachAt), Bound: b.bounds[boundReferences]}
+	copy(cut.Name[:], b.namesBySlot[r.slot(cutNameAt)].text)
+	return fixed(cut)
+}

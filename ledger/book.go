@@ -1,0 +1,142 @@
+package ledger
+
+import (
+	"github.com/tidwall/btree"
+
+	"tally/internal/base/wire"
+	"tally/machine"
+)
+
+// book is the ledger under rules 2. Its state is the tables. All else is derived from them, or comes with the terms.
+//
+// A command checks everything before it writes anything, so a refusal needs no undoing.
+type book struct {
+	issuer string
+	secret [32]byte
+	bounds bounds
+	step   *machine.Step // the entry being applied
+
+	tables                               machine.Tables
+	accounts, terms, extras, gaps        *machine.Table
+	names, holds, mandates, reservations *machine.Table
+	references, blocks, returns, cuts    *machine.Table
+	files                                *machine.Table
+
+	index          index
+	termsBySlot    []*terms
+	termsSlots     map[terms]slot
+	gapsByFirst    btree.Map[uint64, slot]
+	reservedByLast btree.Map[uint64, slot]
+	namesBySlot    []*name
+	namesByText    map[string]*name
+	holdSlots      map[uint64]slot // by the index of the hold's entry
+	expiries       *btree.BTreeG[deadline]
+	mandateSlots   map[mandateKey]slot
+	referenceSlots referenceIndex
+	forgettings    *btree.BTreeG[deadline] // of each name's oldest block
+	returnSlots    map[Digest]slot
+	fileSlots      map[fileKey]slot
+
+	scratch []byte
+}
+
+// deadline is when something ends: the hold of an entry, or the oldest block of the name in a slot.
+type deadline struct {
+	time int64
+	of   uint64
+}
+
+func newDeadlines() *btree.BTreeG[deadline] {
+	return btree.NewBTreeGOptions(func(a, b deadline) bool { return a.time < b.time || a.time == b.time && a.of < b.of }, btree.Options{NoLocks: true})
+}
+
+func newBook(issuer string) *book {
+	b := &book{
+		issuer: issuer, bounds: defaultBounds, index: newIndex(), expiries: newDeadlines(), forgettings: newDeadlines(),
+		termsSlots: map[terms]slot{}, namesByText: map[string]*name{}, holdSlots: map[uint64]slot{},
+		mandateSlots: map[mandateKey]slot{}, returnSlots: map[Digest]slot{}, fileSlots: map[fileKey]slot{},
+	}
+	b.accounts = b.tables.DeclareProvable(AccountsTable, accountWidth)
+	b.terms = b.tables.DeclareProvable(TermsTable, termsWidth)
+	b.extras = b.tables.DeclareProvable(ExtrasTable, extrasWidth)
+	b.gaps = b.tables.DeclareProvable(GapsTable, gapWidth)
+	b.names = b.tables.Declare("names", nameWidth)
+	b.holds = b.tables.Declare("holds", holdWidth)
+	b.mandates = b.tables.Declare("mandates", mandateWidth)
+	b.reservations = b.tables.Declare("reservations", reservationWidth)
+	b.references = b.tables.Declare("references", referenceWidth)
+	b.blocks = b.tables.Declare("blocks", blockWidth)
+	b.returns = b.tables.Declare("returns", returnWidth)
+	b.cuts = b.tables.Declare("cuts", cutWidth)
+	b.files = b.tables.Declare("files", fileWidth)
+	b.referenceSlots.rows = b.references
+	return b
+}
+
+func (b *book) execute(step *machine.Step, submitter string, command []byte) Result {
+	b.step = step
+	// ParseCommand's interface value would cost an allocation for each plain transfer.
+	if len(command) == transferSize && command[0] == firstEncoding && command[1] == opTransfer {
+		t := readTransfer(wire.NewReader(command[2:]))
+		if t.Amount <= 0 || t.From == t.To {
+			return Result{Code: Invalid}
+		}
+		return b.transfer(submitter, t)
+	}
+	c, err := ParseCommand(command)
+	switch {
+	case err != nil:
+		return Result{Code: Malformed}
+	case checkName("submitter", submitter) != nil:
+		return Result{Code: Denied}
+	}
+	return b.run(submitter, c)
+}
+
+func (b *book) run(submitter string, c Command) Result {
+	if c.check() != nil {
+		return Result{Code: Invalid}
+	}
+	switch c := c.(type) {
+	case FileLine:
+		return b.takeLine(submitter, c)
+	case BeginFile:
+		return b.beginFile(submitter, c)
+	case Referenced:
+		return b.once(submitter, c)
+	default:
+		return b.carryOut(submitter, c)
+	}
+}
+
+// carryOut takes a command that has passed its check.
+func (b *book) carryOut(submitter string, c Command) (result Result) {
+	switch c := c.(type) {
+	case Transfer:
+		return b.transfer(submitter, c)
+	case Open:
+		return b.open(submitter, c)
+	case Legs:
+		return b.settle(submitter, c)
+	case Hold:
+		result.Code = b.placeHold(submitter, c)
+	case Post:
+		result.Code = b.postHold(submitter, c)
+	case Void:
+		result.Code = b.voidHold(submitter, c)
+	case Mandate:
+		result.Code = b.setMandate(submitter, c)
+	case Return:
+		result.Code = b.payBack(submitter, c)
+	case Limit:
+		result.Code = b.setLimit(submitter, c)
+	case Freeze:
+		result.Code = b.freeze(submitter, c)
+	case Close:
+		result.Code = b.close(submitter, c)
+	case Reserve:
+		result.Code = b.reserve(submitter, c)
+	case Note:
+	}
+	return result
+}

@@ -1,0 +1,157 @@
+package ledger
+
+import (
+	"cmp"
+	"math"
+)
+
+const (
+	holdWidth     = 64
+	holdEntryAt   = 0
+	holdExpiresAt = 8
+	holdAmountAt  = 16
+	holdFromAt    = 24
+	holdToAt      = 28
+	holdPlacerAt  = 32
+
+	// maxExpiries bounds the work and the lines of one entry that logs the time.
+	maxExpiries = 1024
+)
+
+type hold struct {
+	at       slot
+	deadline deadline
+	amount   int64
+	from, to slot
+	placer   slot
+}
+
+func readHold(at slot, r row) hold {
+	return hold{at, deadline{r.i64(holdExpiresAt), r.u64(holdEntryAt)}, r.i64(holdAmountAt), r.slot(holdFromAt), r.slot(holdToAt), r.slot(holdPlacerAt)}
+}
+
+func (b *book) indexHold(h hold) {
+	b.holdSlots[h.deadline.of] = h.at
+	b.expiries.Set(h.deadline)
+}
+
+func (b *book) placeHold(submitter string, h Hold) Code {
+	var r route
+	if code := r.find(b, submitter, h.transfer()); code != OK {
+		return code
+	}
+	switch code := b.checkDebit(&r.from, r.mandate, h.Amount); {
+	case code != OK:
+		return code
+	case r.from.held > math.MaxInt64-h.Amount:
+		return Overflow
+	case b.atBound(submitter, boundHolds):
+		return Full
+	}
+	placer := b.name(submitter)
+	at, bytes := b.holds.Add()
+	held := row(bytes)
+	held.setU64(holdEntryAt, b.step.Index)
+	held.setI64(holdExpiresAt, b.step.Time+h.Timeout.Milliseconds())
+	held.setI64(holdAmountAt, h.Amount)
+	held.setSlot(holdFromAt, r.from.at)
+	held.setSlot(holdToAt, r.to.at)
+	held.setSlot(holdPlacerAt, placer.at)
+	b.indexHold(readHold(at, held))
+	b.count(placer, boundHolds, 1)
+	b.spend(r.mandate, h.Amount)
+	r.from.held += h.Amount
+	b.postExtras(&r.from, 0)
+	b.post(&r.to, 0)
+	return OK
+}
+
+func (b *book) findHold(submitter string, id HoldID) (hold, bool) {
+	if id.Reference != "" {
+		at, known := b.referenceSlots.find(b.referenceKey(submitter, id.Reference))
+		if !known {
+			return hold{}, false
+		}
+		id.Index = row(b.references.Read(at)).u64(referenceEntryAt)
+	}
+	at, placed := b.holdSlots[id.Index]
+	if !placed {
+		return hold{}, false
+	}
+	return readHold(at, b.holds.Read(at)), true
+}
+
+// liveHold is findHold without the holds whose time has come, which may still wait for their Tick.
+func (b *book) liveHold(submitter string, id HoldID) (hold, bool) {
+	h, placed := b.findHold(submitter, id)
+	return h, placed && b.step.Time < h.deadline.time
+}
+
+// dropHold leaves the held amount of the account to the caller.
+func (b *book) dropHold(h hold) {
+	b.holds.Free(h.at)
+	delete(b.holdSlots, h.deadline.of)
+	b.expiries.Delete(h.deadline)
+	b.count(b.namesBySlot[h.placer], boundHolds, -1)
+}
+
+func (b *book) endHold(h hold, from, to *account, paid int64) {
+	b.dropHold(h)
+	from.held -= h.amount
+	b.postExtras(from, -paid)
+	b.post(to, paid)
+}
+
+func (b *book) postHold(submitter string, p Post) Code {
+	h, live := b.liveHold(submitter, p.Hold)
+	switch {
+	case !live:
+		return NoHold
+	case b.namesBySlot[h.placer].text != submitter:
+		return Denied
+	case p.Amount > h.amount:
+		return OverLimit
+	}
+	from, to := b.account(h.from), b.account(h.to)
+	code := cmp.Or(checkRoute(&from, &to, ""), checkCredit(&to, p.Amount))
+	if code == OK {
+		b.endHold(h, &from, &to, p.Amount)
+	}
+	return code
+}
+
+func (b *book) voidHold(submitter string, v Void) Code {
+	h, live := b.liveHold(submitter, v.Hold)
+	if !live {
+		return NoHold
+	}
+	from, to := b.account(h.from), b.account(h.to)
+	if submitter != b.namesBySlot[h.placer].text && submitter != to.owner && submitter != b.issuer {
+		return Denied
+	}
+	b.endHold(h, &from, &to, 0)
+	return OK
+}
+
+// expireHolds frees the holds that are due, earliest first. Each debited account gets one line.
+func (b *book) expireHolds() {
+	var order []slot
+	freed := map[slot]int64{}
+	for range maxExpiries {
+		next, any := b.expiries.Min()
+		if !any || next.time > b.step.Time {
+			break
+		}
+		h, _ := b.findHold("", HoldID{Index: next.of})
+		b.dropHold(h)
+		if freed[h.from] == 0 {
+			order = append(order, h.from)
+		}
+		freed[h.from] += h.amount
+	}
+	for _, at := range order {
+		a := b.account(at)
+		a.held -= freed[at]
+		b.postExtras(&a, 0)
+	}
+}

@@ -1,0 +1,145 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"iter"
+	"math"
+	"slices"
+	"strings"
+
+	"tally/machine"
+)
+
+// migrate moves the accounts of rules 1 into tables. They hold the unnamed asset.
+func migrate(first *firstBook, t machine.Terms) *book {
+	b := newBook(first.issuer)
+	b.step = &machine.Step{Index: t.Index, Time: t.Time}
+	type kind struct {
+		owner   slot
+		issuing bool
+	}
+	shared := map[kind]slot{}
+	for at := slot(1); at < first.table.end(); at++ {
+		r := first.table.read(at)
+		if r[0] == tagName {
+			continue
+		}
+		k := kind{r.owner(), r.issuing()}
+		its, known := shared[k]
+		if !known {
+			its = b.internTerms(terms{owner: shorten(first.table.name(k.owner)), issuing: k.issuing})
+			shared[k] = its
+		}
+		b.appendAccount(r.number(), r.last(), r.balance(), its)
+		// Under rules 1 each bulk file left an empty account with such a number, and nothing of its lines.
+		if owner := b.termsBySlot[its].owner; r.number() >= 1<<63 && r.balance() == 0 && checkName("owner", owner) == nil {
+			row(b.names.Write(b.name(owner).at)).setI64(nameLinesFloorAt, t.Time)
+		}
+	}
+	b.addGapsAround(b.indexAccounts())
+	return b
+}
+
+// shorten fits an owner of rules 1 into a row. No credential has such a name, before or after.
+func shorten(owner string) string {
+	const mark = "…"
+	if len(owner) <= MaxName {
+		return owner
+	}
+	return strings.ToValidUTF8(owner[:MaxName-len(mark)], "") + mark
+}
+
+// span is consecutive account numbers in consecutive slots.
+type span struct{ first, last uint64 }
+
+func (b *book) indexAccounts() (spans []span) {
+	number := func(at slot) uint64 { return row(b.accounts.Read(at)).u64(keyAt) }
+	for start, end := slot(0), slot(0); start < b.accounts.Len(); start = end {
+		s := span{number(start), number(start)}
+		for end = start + 1; end < b.accounts.Len() && s.last < math.MaxUint64 && number(end) == s.last+1; end++ {
+			s.last++
+		}
+		b.index.add(s.first, uint64(end-start), start)
+		spans = append(spans, s)
+	}
+	return spans
+}
+
+func (b *book) addGapsAround(taken []span) {
+	slices.SortFunc(taken, func(a, b span) int { return cmp.Compare(a.first, b.first) })
+	var next uint64
+	for _, s := range taken {
+		if next < s.first {
+			b.addGap(next, s.first-1)
+		}
+		if s.last == math.MaxUint64 {
+			return
+		}
+		next = s.last + 1
+	}
+	b.addGap(next, math.MaxUint64)
+}
+
+func used(t *machine.Table) iter.Seq2[slot, row] {
+	return func(yield func(slot, row) bool) {
+		for at := range t.Len() {
+			if r := t.Read(at); !machine.IsFree(r) && !yield(at, r) {
+				return
+			}
+		}
+	}
+}
+
+// restore loads a snapshot, and derives the look-ups again.
+func (b *book) restore(snapshot io.Reader) error {
+	if err := b.tables.Restore(snapshot); err != nil {
+		return err
+	}
+	b.indexAccounts()
+	for at, r := range used(b.terms) {
+		b.indexTerms(at, readTerms(r))
+	}
+	for at, r := range used(b.gaps) {
+		b.gapsByFirst.Set(r.u64(keyAt), at)
+	}
+	for at, r := range used(b.reservations) {
+		b.reservedByLast.Set(r.u64(reservationLastAt), at)
+	}
+	for at, r := range used(b.names) {
+		b.indexName(at, r)
+	}
+	for at, r := range used(b.holds) {
+		b.indexHold(readHold(at, r))
+	}
+	for at, r := range used(b.mandates) {
+		b.mandateSlots[mandateKey{r.slot(mandateAccountAt), r.text(mandateNameAt, MaxName)}] = at
+	}
+	for at, r := range used(b.returns) {
+		b.returnSlots[Digest(r)] = at
+	}
+	for at, r := range used(b.files) {
+		b.fileSlots[fileKey{r.slot(fileNameAt), Digest(r[fileDigestAt:])}] = at
+	}
+	for at := range used(b.references) {
+		b.referenceSlots.add(at)
+	}
+	return b.indexBlocks()
+}
+
+func (b *book) indexBlocks() error {
+	for at, r := range used(b.blocks) {
+		if int(r.slot(blockNameAt)) >= len(b.namesBySlot) {
+			return errors.New("a block of references in the ledger's snapshot belongs to no name")
+		}
+		n := b.namesBySlot[r.slot(blockNameAt)]
+		n.blocks = append(n.blocks, at)
+	}
+	entry := func(at slot) uint64 { return row(b.blocks.Read(at)).u64(blockEntryAt) }
+	for _, n := range b.namesBySlot {
+		slices.SortFunc(n.blocks, func(x, y slot) int { return cmp.Compare(entry(x), entry(y)) })
+		b.schedule(n)
+	}
+	return nil
+}

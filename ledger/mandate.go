@@ -1,0 +1,53 @@
+package ledger
+
+const (
+	mandateWidth     = 128
+	mandateLeftAt    = 0
+	mandateAccountAt = 8
+	mandateNameAt    = 12
+)
+
+type mandateKey struct {
+	account slot
+	name    string
+}
+
+func (b *book) setMandate(submitter string, m Mandate) Code {
+	a, open := b.find(m.Account)
+	key := mandateKey{a.at, m.Name}
+	at, given := b.mandateSlots[key]
+	switch {
+	case !open:
+		return NoAccount
+	case a.owner != submitter:
+		return Denied
+	case m.Limit > 0 && a.status == statusClosed:
+		return Closed
+	case m.Limit > 0 && !given && b.atBound(submitter, boundMandates):
+		return Full
+	}
+	if given {
+		b.mandates.Free(at)
+		delete(b.mandateSlots, key)
+		b.count(b.name(submitter), boundMandates, -1)
+	}
+	if m.Limit > 0 {
+		at, bytes := b.mandates.Add()
+		r := row(bytes)
+		r.setI64(mandateLeftAt, m.Limit)
+		r.setSlot(mandateAccountAt, a.at)
+		r.setText(mandateNameAt, m.Name)
+		b.mandateSlots[key] = at
+		b.count(b.name(submitter), boundMandates, 1)
+	}
+	b.post(&a, 0)
+	return OK
+}
+
+// spend takes an amount off what is left of a mandate, if the debit needed one.
+func (b *book) spend(mandate slot, amount int64) {
+	if mandate != noSlot {
+		r := row(b.mandates.Write(mandate))
+		r.setI64(mandateLeftAt, r.i64(mandateLeftAt)-amount)
+	}
+}

@@ -1,0 +1,54 @@
+package ledger
+
+// A name gets a row when it first adds something to the state. Only a credential's holder can do that, so these rows need no bound.
+const (
+	nameWidth    = 128
+	nameTextAt   = 0
+	nameCountsAt = 72 // four bytes for each of boundsOfNames
+	nameRoundsAt = 92 // how many rounds of files it has begun
+	// The newest date among its forgotten references, and the time when its newest forgotten line was booked.
+	nameFloorAt      = 96
+	nameLinesFloorAt = 104
+)
+
+type name struct {
+	at     slot
+	text   string
+	blocks []slot // of its references, oldest first
+	due    int64  // when the oldest is forgotten
+}
+
+var noName = make(row, nameWidth)
+
+// nameRow reads a name's row, which is all zeros if it has none.
+func (b *book) nameRow(text string) row {
+	if n := b.namesByText[text]; n != nil {
+		return b.names.Read(n.at)
+	}
+	return noName
+}
+
+// name finds a name, and gives it a row if it has none.
+func (b *book) name(text string) *name {
+	if n := b.namesByText[text]; n != nil {
+		return n
+	}
+	at, r := b.names.Append()
+	row(r).setText(nameTextAt, text)
+	return b.indexName(at, r)
+}
+
+func (b *book) indexName(at slot, r row) *name {
+	n := &name{at: at, text: r.text(nameTextAt, MaxName)}
+	b.namesBySlot, b.namesByText[n.text] = append(b.namesBySlot, n), n
+	return n
+}
+
+func (b *book) atBound(text string, of bound) bool {
+	return uint64(b.nameRow(text).u32(nameCountsAt+4*int(of))) >= b.bounds[of]
+}
+
+func (b *book) count(n *name, of bound, change int32) {
+	r, at := row(b.names.Write(n.at)), nameCountsAt+4*int(of)
+	r.setU32(at, r.u32(at)+uint32(change))
+}

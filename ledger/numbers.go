@@ -1,0 +1,91 @@
+package ledger
+
+// A gap is a longest range of numbers that no account has. Its row proves their absence.
+
+// gapOf finds the gap of a number that no account has.
+func (b *book) gapOf(number uint64) (at slot) {
+	b.gapsByFirst.Descend(number, func(_ uint64, found slot) bool {
+		at = found
+		return false
+	})
+	return at
+}
+
+func (b *book) addGap(first, last uint64) {
+	at, bytes := b.gaps.Add()
+	r := row(bytes)
+	r.setU64(keyAt, first)
+	r.setU64(changedAt, b.step.Index)
+	r.setU64(gapLastAt, last)
+	r[gapUsedAt] = 1
+	b.gapsByFirst.Set(first, at)
+}
+
+// fillGap takes free numbers out of their gap.
+func (b *book) fillGap(first, last uint64) {
+	at := b.gapOf(first)
+	r := row(b.gaps.Read(at))
+	gapFirst, gapLast := r.u64(keyAt), r.u64(gapLastAt)
+	b.gaps.Free(at)
+	b.gapsByFirst.Delete(gapFirst)
+	if gapFirst < first {
+		b.addGap(gapFirst, first-1)
+	}
+	if last < gapLast {
+		b.addGap(last+1, gapLast)
+	}
+}
+
+const (
+	reservationWidth   = 128
+	reservationFirstAt = 0
+	reservationLastAt  = 8
+	reservationOwnerAt = 16 // never empty: the issuer stands for nobody else
+)
+
+// reservation finds the lowest reservation that has a number from first to last. Reservations never overlap.
+func (b *book) reservation(first, last uint64) (at slot, r row) {
+	b.reservedByLast.Ascend(first, func(_ uint64, found slot) bool {
+		if next := row(b.reservations.Read(found)); next.u64(reservationFirstAt) <= last {
+			at, r = found, next
+		}
+		return false
+	})
+	return at, r
+}
+
+func (b *book) reservedForAnother(number uint64, name string) bool {
+	_, r := b.reservation(number, number)
+	return r != nil && r.text(reservationOwnerAt, MaxName) != name
+}
+
+func (b *book) reserve(submitter string, c Reserve) Code {
+	at, old := b.reservation(c.First, c.Last)
+	switch {
+	case submitter != b.issuer:
+		return Denied
+	case old != nil && (old.u64(reservationFirstAt) != c.First || old.u64(reservationLastAt) != c.Last):
+		return Exists
+	case old == nil && !c.Release && b.atBound(submitter, boundRanges):
+		return Full
+	}
+	if old != nil {
+		b.reservations.Free(at)
+		b.reservedByLast.Delete(c.Last)
+		b.count(b.name(submitter), boundRanges, -1)
+	}
+	if c.Release {
+		return OK
+	}
+	if c.Owner == "" {
+		c.Owner = submitter
+	}
+	at, bytes := b.reservations.Add()
+	r := row(bytes)
+	r.setU64(reservationFirstAt, c.First)
+	r.setU64(reservationLastAt, c.Last)
+	r.setText(reservationOwnerAt, c.Owner)
+	b.reservedByLast.Set(c.Last, at)
+	b.count(b.name(submitter), boundRanges, 1)
+	return OK
+}

@@ -1,0 +1,61 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+)
+
+// A reference's row starts with its key. The contents of bulk lines are remembered in the same way.
+// Both hashes are keyed with the cluster's secret, so a client cannot search for a collision.
+const (
+	referenceWidth      = 32
+	referenceEntryAt    = 16
+	referenceContentsAt = 24
+)
+
+// keyOf does not use the book's scratch, since queries call it from many goroutines.
+func keyOf[T string | []byte](secret *[32]byte, kind byte, submitter string, text T) Digest {
+	var room [256]byte
+	b := append(append(room[:0], secret[:]...), kind, byte(len(submitter)))
+	sum := sha256.Sum256(append(append(b, submitter...), text...))
+	return Digest(sum[:])
+}
+
+func (b *book) referenceKey(submitter, text string) Digest {
+	return keyOf(&b.secret, 'r', submitter, text)
+}
+
+func (b *book) lineKey(submitter string, contents Digest) Digest {
+	return keyOf(&b.secret, 'l', submitter, contents[:])
+}
+
+func (b *book) contentsHash(key Digest, r Reference, c Command) uint64 {
+	b.scratch = binary.BigEndian.AppendUint64(append(b.scratch[:0], key[:]...), uint64(r.Date.UnixMilli()))
+	b.scratch = AppendContents(b.scratch, c)
+	sum := sha256.Sum256(b.scratch)
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// once carries a command out unless its reference was, or may have been, booked before.
+func (b *book) once(submitter string, r Referenced) Result {
+	date, key := r.Reference.Date.UnixMilli(), b.referenceKey(submitter, r.Reference.Text)
+	contents := b.contentsHash(key, r.Reference, r.Command)
+	if at, known := b.referenceSlots.find(key); known {
+		first := row(b.references.Read(at))
+		if first.u64(referenceContentsAt) != contents {
+			return Result{Code: ReferenceReused, Entry: first.u64(referenceEntryAt)}
+		}
+		return Result{Code: Duplicate, Entry: first.u64(referenceEntryAt)}
+	}
+	switch {
+	case date > b.step.Time+day.Milliseconds():
+		return Result{Code: Invalid}
+	case date <= b.nameRow(submitter).i64(nameFloorAt):
+		return Result{Code: TooOld}
+	}
+	result := b.carryOut(submitter, r.Command)
+	if result.Code == OK {
+		b.remember(b.name(submitter), key, contents, blockDateAt, date)
+	}
+	return result
+}

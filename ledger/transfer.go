@@ -1,0 +1,135 @@
+package ledger
+
+import (
+	"cmp"
+	"math"
+)
+
+// authorize says whether the submitter may debit an account, and under which mandate. The owner needs none.
+func (b *book) authorize(submitter string, from *account) (mandate slot, code Code) {
+	if from.owner == submitter {
+		return noSlot, OK
+	}
+	if at, given := b.mandateSlots[mandateKey{from.at, submitter}]; given {
+		return at, OK
+	}
+	return noSlot, Denied
+}
+
+// checkRoute says whether money can move between two accounts at all.
+func checkRoute(from, to *account, payee string) Code {
+	switch {
+	case from.status == statusClosed || to.status == statusClosed:
+		return Closed
+	case from.status == statusFrozen || to.status == statusFrozen:
+		return Frozen
+	case from.asset != to.asset:
+		return WrongAsset
+	case payee != "" && payee != to.owner:
+		return WrongPayee
+	}
+	return OK
+}
+
+// checkDebit says whether a positive amount is available. It keeps the balance less the holds within 64 bits.
+func (b *book) checkDebit(from *account, mandate slot, amount int64) Code {
+	switch free := from.balance() - from.held; {
+	case mandate != noSlot && row(b.mandates.Read(mandate)).i64(mandateLeftAt) < amount:
+		return OverLimit
+	case !from.issuing && free < amount-from.credit:
+		return Overdraft
+	case free < math.MinInt64+amount:
+		return Overflow
+	}
+	return OK
+}
+
+func checkCredit(to *account, amount int64) Code {
+	if to.balance() > math.MaxInt64-amount {
+		return Overflow
+	}
+	return OK
+}
+
+// route is the two ends of a transfer that the submitter may make, if the funds are there.
+type route struct {
+	from, to account
+	mandate  slot
+}
+
+func (r *route) find(b *book, submitter string, t Transfer) (code Code) {
+	var fromOpen, toOpen bool
+	r.from, fromOpen = b.find(t.From)
+	r.to, toOpen = b.find(t.To)
+	if !fromOpen || !toOpen {
+		return NoAccount
+	}
+	if r.mandate, code = b.authorize(submitter, &r.from); code != OK {
+		return code
+	}
+	return checkRoute(&r.from, &r.to, t.Payee)
+}
+
+func (b *book) transfer(submitter string, t Transfer) Result {
+	var r route
+	if code := r.find(b, submitter, t); code != OK {
+		return Result{Code: code}
+	}
+	if code := cmp.Or(b.checkDebit(&r.from, r.mandate, t.Amount), checkCredit(&r.to, t.Amount)); code != OK {
+		return Result{Code: code}
+	}
+	b.spend(r.mandate, t.Amount)
+	return Result{Debited: b.post(&r.from, -t.Amount), Credited: b.post(&r.to, t.Amount)}
+}
+
+// position is what the legs of one command do to an account.
+type position struct {
+	account
+	mandate         slot
+	debits, credits int64
+	leg             uint32 // the first that names it
+}
+
+func (b *book) settle(submitter string, legs Legs) Result {
+	var positions []position
+	places := make(map[slot]int, min(len(legs), 64))
+	place := func(a account, leg int) int {
+		i, known := places[a.at]
+		if !known {
+			i, places[a.at] = len(positions), len(positions)
+			positions = append(positions, position{account: a, leg: uint32(leg + 1)})
+		}
+		return i
+	}
+	for i, leg := range legs {
+		var r route
+		if code := r.find(b, submitter, leg); code != OK {
+			return Result{Code: code, Leg: uint32(i + 1)}
+		}
+		payer, payee := place(r.from, i), place(r.to, i)
+		from, to := &positions[payer], &positions[payee]
+		if max(from.debits, to.credits) > math.MaxInt64-leg.Amount {
+			return Result{Code: Overflow, Leg: uint32(i + 1)}
+		}
+		from.mandate, from.debits, to.credits = r.mandate, from.debits+leg.Amount, to.credits+leg.Amount
+	}
+	for i := range positions {
+		p, code := &positions[i], OK
+		if net := p.credits - p.debits; net < 0 {
+			code = b.checkDebit(&p.account, p.mandate, -net)
+		} else {
+			code = checkCredit(&p.account, net)
+		}
+		if code != OK {
+			return Result{Code: code, Leg: p.leg}
+		}
+	}
+	for i := range positions {
+		p := &positions[i]
+		if p.debits > p.credits {
+			b.spend(p.mandate, p.debits-p.credits)
+		}
+		b.post(&p.account, p.credits-p.debits)
+	}
+	return Result{}
+}

@@ -1,0 +1,149 @@
+package ledger
+
+// References are remembered and forgotten in blocks. The block in slot n is the references in the slots from n*blockRows.
+// Each belongs to one name, which fills it in order, so forgetting costs one name's oldest references and nobody else's.
+const (
+	blockRows = 64
+
+	blockWidth    = 64
+	blockNameAt   = 0
+	blockCountAt  = 4
+	blockEntryAt  = 8  // of its first reference, which orders a name's blocks
+	blockNewestAt = 16 // the latest of its dates and booking times
+	blockDateAt   = 24 // the latest date of a reference
+	blockLineAt   = 32 // the latest booking time of a line
+
+	// maxForgettings bounds the work of one entry that logs the time.
+	maxForgettings = 64
+)
+
+// The one row of cuts says when the bound last made a name's window short, and how far back that then reached.
+const (
+	cutWidth   = 32
+	cutTimeAt  = 0
+	cutReachAt = 8
+	cutNameAt  = 16
+)
+
+func (b *book) maxBlocks() int { return int(max(1, b.bounds[boundReferences]/blockRows)) }
+
+// remember adds a key that is not there, and raises the block's field at stampAt to stamp.
+func (b *book) remember(n *name, key Digest, contents uint64, stampAt int, stamp int64) {
+	if len(n.blocks) == 0 || row(b.blocks.Read(n.blocks[len(n.blocks)-1])).u32(blockCountAt) == blockRows {
+		b.addBlock(n)
+	}
+	newest := n.blocks[len(n.blocks)-1]
+	block := row(b.blocks.Write(newest))
+	count := block.u32(blockCountAt)
+	block.setU32(blockCountAt, count+1)
+	block.setI64(stampAt, max(block.i64(stampAt), stamp))
+	block.setI64(blockNewestAt, max(block.i64(blockNewestAt), stamp, b.step.Time))
+	if len(n.blocks) == 1 {
+		b.schedule(n)
+	}
+	at := newest*blockRows + slot(count)
+	r := row(b.references.Write(at))
+	copy(r, key[:])
+	r.setU64(referenceEntryAt, b.step.Index)
+	r.setU64(referenceContentsAt, contents)
+	b.referenceSlots.add(at)
+}
+
+func (b *book) addBlock(n *name) {
+	if b.blocks.Used() >= b.maxBlocks() {
+		// A name takes room only from one that would still have as much.
+		victim := b.biggestHolder()
+		if len(n.blocks) > 0 && len(n.blocks)+1 >= len(victim.blocks) {
+			victim = n
+		}
+		b.cut(victim)
+	}
+	at, bytes := b.blocks.Add()
+	block := row(bytes)
+	block.setSlot(blockNameAt, n.at)
+	block.setU64(blockEntryAt, b.step.Index)
+	for b.references.Len() < (at+1)*blockRows {
+		b.references.Append()
+	}
+	n.blocks = append(n.blocks, at)
+}
+
+// biggestHolder gives the name with the most blocks, and of several the one that got its row first.
+func (b *book) biggestHolder() (biggest *name) {
+	for _, n := range b.namesBySlot {
+		if biggest == nil || len(n.blocks) > len(biggest.blocks) {
+			biggest = n
+		}
+	}
+	return biggest
+}
+
+// cut forgets a name's oldest block before its time.
+func (b *book) cut(n *name) {
+	if b.cuts.Len() == 0 {
+		b.cuts.Append()
+	}
+	r := row(b.cuts.Write(0))
+	r.setI64(cutTimeAt, b.step.Time)
+	r.setI64(cutReachAt, row(b.blocks.Read(n.blocks[0])).i64(blockNewestAt))
+	r.setSlot(cutNameAt, n.at)
+	b.forget(n)
+}
+
+// forget drops a name's oldest block, and raises its floors so that nothing in it can be booked again unnoticed.
+func (b *book) forget(n *name) {
+	oldest := n.blocks[0]
+	block, floors := row(b.blocks.Read(oldest)), row(b.names.Write(n.at))
+	floors.setI64(nameFloorAt, max(floors.i64(nameFloorAt), block.i64(blockDateAt)))
+	floors.setI64(nameLinesFloorAt, max(floors.i64(nameLinesFloorAt), block.i64(blockLineAt)))
+	for i := range slot(block.u32(blockCountAt)) {
+		b.erase(oldest*blockRows + i)
+	}
+	b.blocks.Free(oldest)
+	n.blocks = n.blocks[1:]
+	b.schedule(n)
+}
+
+// erase empties one reference's row, unless it is empty. Its slot stays with its block.
+func (b *book) erase(at slot) {
+	key := Digest(b.references.Read(at))
+	if key == (Digest{}) {
+		return
+	}
+	if returned, has := b.returnSlots[key]; has {
+		b.returns.Free(returned)
+		delete(b.returnSlots, key)
+	}
+	b.referenceSlots.remove(key)
+	clear(b.references.Write(at))
+}
+
+// schedule notes when a name's oldest block is to be forgotten.
+func (b *book) schedule(n *name) {
+	b.forgettings.Delete(deadline{n.due, uint64(n.at)})
+	if len(n.blocks) > 0 {
+		n.due = row(b.blocks.Read(n.blocks[0])).i64(blockNewestAt) + Remembered.Milliseconds()
+		b.forgettings.Set(deadline{n.due, uint64(n.at)})
+	}
+}
+
+func (b *book) forgettingDue() (time int64, any bool) {
+	if b.blocks.Used() > b.maxBlocks() {
+		return 0, true // the bound has been lowered
+	}
+	next, any := b.forgettings.Min()
+	return next.time, any
+}
+
+func (b *book) forgetOld() {
+	for range maxForgettings {
+		switch next, any := b.forgettings.Min(); {
+		case any && next.time <= b.step.Time:
+			b.forget(b.namesBySlot[next.of])
+		case b.blocks.Used() > b.maxBlocks():
+			b.cut(b.biggestHolder())
+		default:
+			return
+		}
+	}
+}
