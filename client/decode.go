@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/verify"
@@ -50,6 +51,8 @@ type Record struct {
 	ResultProof []verify.Hash
 	// Stamp holds the entry's proved time. It is nil while State is, and for an entry from before the switch.
 	Stamp *verify.Stamp
+	// First, if it is set, is an earlier receipt of the entry, from a membership that had retired by the time of Certificate.
+	First *verify.Receipt
 }
 
 // toRecord decodes an entry and checks its proof against a certificate that has been checked.
@@ -71,4 +74,36 @@ func toRecord(m *tallyv1.Entry, certificate *verify.Certificate, attachment bool
 	}
 	record := Record{Entry: e, Receipt: Receipt{e.ID, m.GetIndex(), e.Leaf(), m.GetResult(), certificate, proof}}
 	return record, record.covers()
+}
+
+// CertifiedAt is the log time of the entry's earliest certificate. The entry was saved by then.
+func (r Record) CertifiedAt() time.Time {
+	if r.First != nil {
+		return time.UnixMilli(r.First.Certificate.Time).UTC()
+	}
+	return time.UnixMilli(r.Certificate.Time).UTC()
+}
+
+// After returns the record with what an earlier one of the same entry shows besides: its certificate, whose time
+// bounds when the entry was saved, and any attachment or proof of the result that this one lacks.
+func (r Record) After(earlier Record) Record {
+	if earlier.Index != r.Index || earlier.Leaf != r.Leaf {
+		return r
+	}
+	if r.Entry.Withheld != nil {
+		r.Entry = earlier.Entry
+	}
+	switch {
+	case r.State == nil && earlier.State != nil:
+		earlier.Entry = r.Entry
+		return earlier
+	case earlier.CertifiedAt().After(r.CertifiedAt()):
+	case earlier.First != nil:
+		r.First = earlier.First
+	case earlier.Certificate.Epoch == r.Certificate.Epoch:
+		r.Certificate, r.Proof = earlier.Certificate, earlier.Proof
+	default:
+		r.First = &verify.Receipt{Index: r.Index, Certificate: *earlier.Certificate, Proof: earlier.Proof}
+	}
+	return r
 }

@@ -35,6 +35,8 @@ var (
 	ErrUnproved = errors.New("result not provable yet")
 	// ErrUnverified means that a node's answer failed verification.
 	ErrUnverified = errors.New("answer failed verification")
+	// ErrConflict means that the voters' keys have signed two histories. Stop, and save [Trust.Conflict]. It is also an [ErrUnverified].
+	ErrConflict = fmt.Errorf("%w: conflict", ErrUnverified)
 	// ErrClosed means that the client has been closed.
 	ErrClosed = errors.New("client closed")
 )
@@ -66,7 +68,7 @@ func explain(ctx context.Context, address string, err error) error {
 }
 
 func unverified(err error) error {
-	if err == nil || errors.Is(err, ErrUnavailable) {
+	if err == nil || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrUnverified) {
 		return err
 	}
 	return fmt.Errorf("%w: %w", ErrUnverified, err)

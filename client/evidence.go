@@ -38,13 +38,14 @@ type SavedEntry struct {
 	Submitter string      `json:"submitter"`
 	Command   []byte      `json:"command"`
 	// The attachment is there whole, or as its size and hash.
-	Attachment     []byte        `json:"attachment,omitempty"`
-	AttachmentSize uint32        `json:"attachment_size,omitempty"`
-	AttachmentHash verify.Hash   `json:"attachment_hash,omitzero"`
-	Result         []byte        `json:"result"`
-	Proof          []verify.Hash `json:"proof"`
-	ResultProof    []verify.Hash `json:"result_proof,omitempty"`
-	Stamp          *verify.Stamp `json:"stamp,omitempty"`
+	Attachment     []byte          `json:"attachment,omitempty"`
+	AttachmentSize uint32          `json:"attachment_size,omitempty"`
+	AttachmentHash verify.Hash     `json:"attachment_hash,omitzero"`
+	Result         []byte          `json:"result"`
+	Proof          []verify.Hash   `json:"proof"`
+	ResultProof    []verify.Hash   `json:"result_proof,omitempty"`
+	Stamp          *verify.Stamp   `json:"stamp,omitempty"`
+	First          *verify.Receipt `json:"first,omitempty"`
 }
 
 // Evidence makes checked records into evidence. One membership must have certified them all.
@@ -64,7 +65,7 @@ func (t *Trust) Evidence(records ...Record) (Evidence, error) {
 		}
 		saved := SavedEntry{
 			Index: r.Index, ID: r.Entry.ID, Kind: r.Entry.Kind, Submitter: r.Entry.Submitter, Command: r.Entry.Command,
-			Attachment: r.Entry.Attachment, Result: r.Result, Proof: r.Proof, ResultProof: r.ResultProof, Stamp: r.Stamp,
+			Attachment: r.Entry.Attachment, Result: r.Result, Proof: r.Proof, ResultProof: r.ResultProof, Stamp: r.Stamp, First: r.First,
 		}
 		if d := r.Entry.Withheld; d != nil {
 			saved.AttachmentSize, saved.AttachmentHash = d.Size, d.Hash
@@ -137,8 +138,11 @@ func (p Page) check(history *verify.History) ([]Record, error) {
 		if e.Withheld != nil && len(s.Attachment) > 0 {
 			return nil, fmt.Errorf("entry %d has an attachment beside the hash that stands for it", s.Index)
 		}
-		r := Record{e, Receipt{e.ID, s.Index, e.Leaf(), s.Result, &p.Certificate, s.Proof}, nil, nil, nil}
+		r := Record{Entry: e, Receipt: Receipt{e.ID, s.Index, e.Leaf(), s.Result, &p.Certificate, s.Proof}, First: s.First}
 		err := r.covers()
+		if first := s.First; err == nil && first != nil {
+			err = errors.Join(history.CheckSignatures(first.Certificate), verify.Receipt{Index: s.Index, Certificate: first.Certificate, Proof: first.Proof}.Covers(r.Leaf))
+		}
 		if err == nil && p.State != nil {
 			r.State, r.ResultProof, r.Stamp = p.State, s.ResultProof, s.Stamp
 			err = r.checkResult()

@@ -11,7 +11,7 @@ import (
 
 // Certificate returns a node's newest certificate, checked.
 func (r *Reader) Certificate(ctx context.Context, fresh Freshness) (*verify.Certificate, error) {
-	return ask(ctx, r, func(ctx context.Context, n *node) (*verify.Certificate, error) {
+	return askFresh(ctx, r, fresh, func(ctx context.Context, n *node, fresh Freshness) (*verify.Certificate, error) {
 		response, err := n.log.GetCertificate(ctx, &tallyv1.GetCertificateRequest{Freshness: fresh.message()})
 		if err != nil {
 			return nil, err
@@ -29,7 +29,7 @@ type Found struct {
 
 // Entry returns the entry at an index, with its attachment. A client may read only its own.
 func (r *Reader) Entry(ctx context.Context, index uint64, fresh Freshness) (Found, error) {
-	return ask(ctx, r, func(ctx context.Context, n *node) (found Found, _ error) {
+	return askFresh(ctx, r, fresh, func(ctx context.Context, n *node, fresh Freshness) (found Found, _ error) {
 		response, err := n.log.GetEntry(ctx, &tallyv1.GetEntryRequest{Freshness: fresh.message(), Index: index, Attachment: true})
 		if err != nil {
 			return found, err
@@ -68,7 +68,7 @@ func pastEnd(index uint64, verified Verified) error {
 // Lookup finds a command by its id, without its attachment. [ErrNotFound] may change while the
 // command is on its way. It is final, on the node's word, only if the error is also [ErrExpired].
 func (r *Reader) Lookup(ctx context.Context, id verify.ID, fresh Freshness) (Found, error) {
-	return ask(ctx, r, r.lookup(id, fresh))
+	return askFresh(ctx, r, fresh, func(ctx context.Context, n *node, fresh Freshness) (Found, error) { return r.lookup(id, fresh)(ctx, n) })
 }
 
 func (r *Reader) lookup(id verify.ID, fresh Freshness) func(context.Context, *node) (Found, error) {
@@ -109,7 +109,7 @@ type Inclusion struct {
 
 // ProveInclusion returns the leaf hash at an index with its proof. A client may ask only about its own entries.
 func (r *Reader) ProveInclusion(ctx context.Context, index uint64, fresh Freshness) (Inclusion, error) {
-	call := func(ctx context.Context, n *node) (pathAnswer, []byte, error) {
+	call := func(ctx context.Context, n *node, fresh Freshness) (pathAnswer, []byte, error) {
 		response, err := n.log.ProveInclusion(ctx, &tallyv1.ProveInclusionRequest{Freshness: fresh.message(), Index: index})
 		return response, response.GetLeaf(), err
 	}
@@ -133,7 +133,7 @@ type Consistency struct {
 
 // ProveConsistency proves which root the log had at an earlier size. Compare OldRoot with the one you hold.
 func (r *Reader) ProveConsistency(ctx context.Context, oldSize uint64, fresh Freshness) (Consistency, error) {
-	call := func(ctx context.Context, n *node) (pathAnswer, []byte, error) {
+	call := func(ctx context.Context, n *node, fresh Freshness) (pathAnswer, []byte, error) {
 		response, err := n.log.ProveConsistency(ctx, &tallyv1.ProveConsistencyRequest{Freshness: fresh.message(), OldSize: oldSize})
 		return response, response.GetOldRoot(), err
 	}
@@ -159,10 +159,10 @@ type pathAnswer interface {
 
 // provePath asks for a path with call, which also gives its start, and has check judge it.
 func provePath[T any](ctx context.Context, r *Reader, fresh Freshness,
-	call func(context.Context, *node) (pathAnswer, []byte, error), check func(path) (T, error),
+	call func(context.Context, *node, Freshness) (pathAnswer, []byte, error), check func(path) (T, error),
 ) (T, error) {
-	return ask(ctx, r, func(ctx context.Context, n *node) (none T, _ error) {
-		answer, rawStart, err := call(ctx, n)
+	return askFresh(ctx, r, fresh, func(ctx context.Context, n *node, fresh Freshness) (none T, _ error) {
+		answer, rawStart, err := call(ctx, n, fresh)
 		if err != nil {
 			return none, err
 		}
@@ -192,7 +192,7 @@ type Answer struct {
 
 // Query asks the state machine, which decides what the caller may see.
 func (r *Reader) Query(ctx context.Context, query []byte, fresh Freshness) (Answer, error) {
-	return ask(ctx, r, func(ctx context.Context, n *node) (Answer, error) {
+	return askFresh(ctx, r, fresh, func(ctx context.Context, n *node, fresh Freshness) (Answer, error) {
 		response, err := n.log.Query(ctx, &tallyv1.QueryRequest{Freshness: fresh.message(), Query: query})
 		if err != nil {
 			return Answer{}, err

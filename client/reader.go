@@ -35,7 +35,7 @@ type Freshness struct {
 	MinIndex uint64
 	// MaxStaleness is how far the node's log time may be behind its clock. Zero is no limit.
 	MaxStaleness time.Duration
-	// Barrier makes the read linearizable: it sees every command saved before it began.
+	// Barrier makes the read linearizable: it sees every command saved before it began. The reader checks that; see [Reader.Barrier].
 	Barrier bool
 }
 
@@ -64,6 +64,9 @@ type Reader struct {
 	http      *http.Client
 	nodes     sync.Map     // of address to *node
 	favourite atomic.Int32 // the place of the node that answered last
+
+	life context.Context //nolint:containedctx // It ends the cross-checks, which run in the background.
+	end  context.CancelFunc
 }
 
 // node is the API of one node.
@@ -84,11 +87,17 @@ func NewReader(config Config) (*Reader, error) {
 	if err := t.Identity().Require(pki.Client | pki.Reader | pki.Node | pki.Admin); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDenied, err)
 	}
-	return &Reader{trust: config.Trust, addresses: slices.Clone(config.Nodes), transport: t, http: t.HTTPClient()}, nil
+	r := &Reader{trust: config.Trust, addresses: slices.Clone(config.Nodes), transport: t, http: t.HTTPClient()}
+	r.life, r.end = context.WithCancel(context.Background())
+	r.trust.witness.enlist(r)
+	return r, nil
 }
 
 // Close ends the reader's connections. A tail that is running ends with its own context.
 func (r *Reader) Close() {
+	if r.end != nil {
+		r.end()
+	}
 	for _, n := range r.nodes.Range {
 		n.(*node).frames.Close()
 	}
@@ -132,7 +141,7 @@ func (r *Reader) candidates() []string {
 
 // settled reports whether another node would give the same answer, or an equally good one.
 func settled(err error) bool {
-	return err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrDenied) || errors.Is(err, ErrInvalid)
+	return err == nil || errors.Is(err, ErrConflict) || errors.Is(err, ErrNotFound) || errors.Is(err, ErrDenied) || errors.Is(err, ErrInvalid)
 }
 
 // ask runs a read against the reader's nodes, and returns the first settled answer.

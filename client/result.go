@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/proofpb"
+	"tally/internal/base/wait"
 	"tally/verify"
 )
 
@@ -35,6 +37,19 @@ func (r *Reader) ProveResult(ctx context.Context, index uint64) (Found, error) {
 		}
 		return found, nil
 	})
+}
+
+// AwaitResult is ProveResult, and waits for the state hash until the context ends.
+func (r *Reader) AwaitResult(ctx context.Context, index uint64) (Found, error) {
+	const pause = 50 * time.Millisecond
+	found, err := r.ProveResult(ctx, index)
+	for errors.Is(err, ErrUnproved) && wait.Sleep(ctx, pause) {
+		again, againErr := r.ProveResult(ctx, index)
+		if againErr == nil || ctx.Err() == nil {
+			found, err = again, againErr
+		}
+	}
+	return found, err
 }
 
 // checkState returns the checked state of an answer, or nil if it has none.
@@ -84,6 +99,9 @@ func (r *Reader) provedState(ctx context.Context, n *node, m *tallyv1.StateProof
 	}
 	state := &agreedState{proved, proof}
 	place.Store(state)
+	if state.Switched() {
+		r.trust.sawSwitch.Store(true)
+	}
 	return state, nil
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/base/wait"
-	"tally/internal/base/wire"
 	"tally/verify"
 )
 
@@ -19,7 +18,15 @@ const (
 	tailPatience = 10 * time.Second
 	// A node sends something every second, even on an idle log.
 	tailSilence = 10 * time.Second
+	// The voters certify five times a second, even on an idle log. A node that shows nothing new for this long is cut off.
+	tailCutOff = 2 * time.Second
+	// A state hash comes within about ten seconds. A node that holds entries back for longer has none, or hides it.
+	tailHeldBack = 15 * time.Second
+	// A tail gives up when nodes answer, and yet none has moved on for this long.
+	tailStandstill = time.Minute
 )
+
+var errStandstill = fmt.Errorf("%w: its log, or the state hashes that prove the results, stand still", ErrUnavailable)
 
 // TailQuery asks for a stretch of the log.
 type TailQuery struct {
@@ -27,25 +34,17 @@ type TailQuery struct {
 	// Until is the index to stop before. Nil follows the log until the context ends.
 	Until       *uint64
 	Attachments bool
+	// Unproved yields entries as soon as they are saved, about a second before a state hash proves their results.
+	// The results are then one node's word, and a wrong one is never taken back.
+	Unproved bool
 }
 
-// Batch is consecutive entries, proved to be in the log.
-type Batch struct {
-	// First is the index of Entries.Entry(0).
-	First   uint64
-	Entries verify.Run
-	// Results has one for each entry. They are the node's word.
-	Results     [][]byte
-	Certificate *verify.Certificate
-	// Outcomes has each entry's result with its time and lines, for verify.ParseOutcome.
-	Outcomes [][]byte
-}
-
-// Tail yields the log in order, with no gap and no repeat. It needs the reader role. When a node
-// fails it resumes at the next, and it ends with an error if none has worked for ten seconds, or its only node lies.
+// Tail yields the log in order, with no gap and no repeat. It needs the reader role. When a node fails, or is cut off
+// from the voters, it resumes at the next. It ends with an error if none has answered for ten seconds,
+// if none has moved on for a minute, or if its only node lies.
 func (r *Reader) Tail(ctx context.Context, query TailQuery) iter.Seq2[Batch, error] {
 	return func(yield func(Batch, error) bool) {
-		t := &tail{Reader: r, query: query, yield: yield, worked: time.Now()}
+		t := &tail{Reader: r, query: query, yield: yield, answered: time.Now(), moved: time.Now()}
 		var voters []string
 		for place := int(r.favourite.Load()); !t.finished(); place++ {
 			addresses := slices.Concat(r.candidates(), voters)
@@ -59,7 +58,8 @@ func (r *Reader) Tail(ctx context.Context, query TailQuery) iter.Seq2[Batch, err
 				voters = r.otherVoters(err)
 			}
 			lied := errors.Is(err, ErrUnverified) && len(addresses) == 1 // and there is nobody else to ask
-			if settled(err) || lied || time.Since(t.worked) > tailPatience || !wait.Sleep(ctx, 5*minRedial) {
+			hopeless := time.Since(t.answered) > tailPatience || time.Since(t.moved) > tailStandstill
+			if settled(err) || lied || hopeless || !wait.Sleep(ctx, 5*minRedial) {
 				yield(Batch{}, err)
 				return
 			}
@@ -69,10 +69,14 @@ func (r *Reader) Tail(ctx context.Context, query TailQuery) iter.Seq2[Batch, err
 
 type tail struct {
 	*Reader
-	query   TailQuery // From moves on as batches are yielded
-	yield   func(Batch, error) bool
-	worked  time.Time
-	stopped bool
+	query           TailQuery // From moves on as batches are yielded
+	yield           func(Batch, error) bool
+	answered, moved time.Time
+	stopped         bool
+
+	// The last batch's certificate, and the root at its end.
+	certificate *verify.Certificate
+	root        verify.Hash
 }
 
 func (t *tail) finished() bool {
@@ -86,53 +90,74 @@ func (t *tail) follow(ctx context.Context, n *node) error {
 	watchdog := time.AfterFunc(tailSilence, cancel)
 	defer watchdog.Stop()
 	q := t.query
-	stream, err := n.streams.Tail(ctx, &tallyv1.TailRequest{From: q.From, Until: q.Until, Attachments: q.Attachments, Packed: true, Outcomes: true})
+	stream, err := n.streams.Tail(ctx, &tallyv1.TailRequest{
+		From: q.From, Until: q.Until, Attachments: q.Attachments, Unproved: q.Unproved, Packed: true, Outcomes: true,
+	})
 	if err != nil {
 		return err
 	}
 	defer func() { _ = stream.Close() }()
-	for !t.finished() {
+	var newest verify.Tail
+	for certified, delivered := time.Now(), time.Now(); !t.finished(); {
 		response, err := stream.Receive()
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
-		watchdog.Stop()
-		if len(response.GetPackedEntries()) > 0 {
-			certificate, _, err := t.certify(ctx, n, response, Freshness{})
-			if err != nil {
+		certificate, _, err := t.certify(ctx, n, response, Freshness{})
+		if err != nil {
+			return err
+		}
+		watchdog.Stop() // The caller's own time is not the node's.
+		entries := len(response.GetPackedEntries()) > 0
+		if entries {
+			if err := t.deliver(ctx, n, response, certificate); err != nil {
 				return err
 			}
-			batch, err := checkBatch(response, t.query, certificate)
-			if err != nil {
-				return unverified(err)
-			}
-			t.query.From += uint64(batch.Entries.Len())
-			t.stopped = !t.yield(batch, nil)
 		}
-		t.worked = time.Now()
 		watchdog.Reset(tailSilence)
+		t.answered = time.Now()
+		progress := entries || newest != (verify.Tail{}) && follows(certificate.Tail, newest)
+		if progress || newest == (verify.Tail{}) {
+			newest, certified = certificate.Tail, t.answered
+		}
+		if entries || progress && certificate.Size <= t.query.From {
+			t.moved, delivered = t.answered, t.answered
+		}
+		if time.Since(certified) > tailCutOff || time.Since(delivered) > tailHeldBack {
+			return errStandstill
+		}
 	}
 	return nil
 }
 
-// checkBatch proves that a response holds the entries from query.From on.
-func checkBatch(response *tallyv1.TailResponse, query TailQuery, c *verify.Certificate) (Batch, error) {
-	run, runErr := verify.ParseRun(response.GetPackedEntries())
-	peaks, peaksErr := toHashes(response.GetFrontier())
-	proof, proofErr := toHashes(response.GetProof())
-	frontier, frontierErr := verify.NewFrontier(query.From, peaks)
-	if err := errors.Join(runErr, peaksErr, proofErr, frontierErr); err != nil {
-		return Batch{}, err
+// follows reports whether a tail was decided after another. Log time alone would not tell, since it can stand still.
+func follows(a, b verify.Tail) bool {
+	return slices.Compare([]uint64{uint64(a.Epoch), uint64(a.Term), uint64(a.Slot)}, []uint64{uint64(b.Epoch), uint64(b.Term), uint64(b.Slot)}) > 0
+}
+
+func (t *tail) deliver(ctx context.Context, n *node, response *tallyv1.TailResponse, certificate *verify.Certificate) error {
+	batch, err := checkBatch(response, t.query, certificate)
+	if err != nil {
+		return unverified(err)
 	}
-	batch := Batch{query.From, run, make([][]byte, run.Len()), c, make([][]byte, run.Len())}
-	results := wire.NewReader(response.GetPackedResults())
-	for i := range run.Len() {
-		frontier.Push(run.Leaf(i))
-		batch.Outcomes[i] = results.Bytes()
-		batch.Results[i] = verify.ResultOf(batch.Outcomes[i])
+	ctx, cancel := context.WithTimeout(ctx, tailSilence)
+	defer cancel()
+	if t.certificate != nil && batch.before != t.root {
+		_ = t.extends(ctx, n, *t.certificate) // It only gathers the evidence.
+		return fmt.Errorf("%w: the log's first %d entries are no longer those that this tail has read", ErrConflict, batch.First)
 	}
-	if query.Attachments && run.Thin() || query.Until != nil && frontier.Size() > *query.Until {
-		return Batch{}, errors.New("a batch lacks attachments or runs past its end")
+	if !t.query.Unproved {
+		var state *agreedState
+		if response.GetState() != nil {
+			if state, err = t.provedState(ctx, n, response.GetState()); err != nil {
+				return err
+			}
+		}
+		if err := batch.proveResults(response, state); err != nil {
+			return unverified(err)
+		}
 	}
-	return batch, errors.Join(results.Done(), verify.CheckConsistency(frontier.Size(), frontier.Root(), proof, c.Size, c.Root))
+	t.query.From, t.certificate, t.root = batch.First+uint64(batch.Entries.Len()), certificate, batch.after
+	t.stopped = !t.yield(batch, nil)
+	return nil
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"sync"
@@ -21,9 +22,11 @@ const checkedStates = 16
 type Trust struct {
 	history atomic.Pointer[verify.History]
 
-	mu      sync.Mutex // orders changes of history
-	checked [checkedCertificates]atomic.Pointer[checked]
-	states  [checkedStates]atomic.Pointer[agreedState]
+	mu        sync.Mutex // orders changes of history
+	checked   [checkedCertificates]atomic.Pointer[checked]
+	states    [checkedStates]atomic.Pointer[agreedState]
+	witness   witness
+	sawSwitch atomic.Bool
 }
 
 // checked is one certificate's verdict. Every client that meets the certificate waits for the same check.
@@ -92,9 +95,17 @@ func (t *Trust) advanceEncoded(encoded [][]byte) error {
 // check is History.Check, done once for each certificate. It returns a copy that callers share.
 func (t *Trust) check(c verify.Certificate) (*verify.Certificate, error) {
 	verdict := t.verdictOf(&c)
-	verdict.once.Do(func() { verdict.err = verdict.history.Check(verdict.certificate) })
-	return &verdict.certificate, verdict.err
+	verdict.once.Do(func() {
+		verdict.err = verdict.history.Check(verdict.certificate)
+		if verdict.err == nil {
+			t.see(verdict.certificate)
+		}
+	})
+	return &verdict.certificate, cmp.Or(verdict.err, t.conflictError())
 }
+
+// switched reports whether the cluster is known to be past the switch, so that no node runs the previous release.
+func (t *Trust) switched() bool { return t.sawSwitch.Load() || t.History().Genesis().BornSwitched() }
 
 // verdictOf takes no lock, since all the clients of a process come here at the same moment.
 func (t *Trust) verdictOf(c *verify.Certificate) *checked {

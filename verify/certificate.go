@@ -7,6 +7,8 @@ import (
 	"encoding/base64"
 	"fmt"
 	"strconv"
+	"unicode"
+	"unicode/utf8"
 
 	"tally/internal/base/wire"
 )
@@ -110,27 +112,53 @@ func (c Certificate) Note() []byte {
 	return b
 }
 
-// ParseNote accepts only the exact bytes that Note gives.
+// maxSignatures bounds the signature lines of a note, as the signed-note format allows.
+const maxSignatures = 100
+
+// ParseNote reads a signed note. It passes over well-formed signatures under other names than the seats', such as
+// a witness's, and over any after the first two of different seats. The rest must be the exact bytes that Note gives.
 func ParseNote(note []byte) (Certificate, error) {
 	end := bytes.Index(note, []byte("\n\n")) + 1
 	tail, err := parseTailText(note[:end])
 	if err != nil {
 		return Certificate{}, err
 	}
-	c := Certificate{Tail: tail}
-	var seats [2]uint8
-	var blobs [2][]byte
-	_, err = fmt.Sscanf(string(note[end+1:]), "— seat-%d %s\n— seat-%d %s\n", &seats[0], &blobs[0], &seats[1], &blobs[1])
-	ok := err == nil
-	for i := range c.Signatures {
-		var blob [4 + ed25519.SignatureSize]byte
-		ok = ok && seats[i]-1 < Seats && decodeBase64(blob[:], blobs[i]) == nil
-		c.Signatures[i] = Signature{seats[i] - 1, [4]byte(blob[:]), [ed25519.SignatureSize]byte(blob[4:])}
+	c, seats, lines := Certificate{Tail: tail}, 0, 0
+	for line := range bytes.Lines(note[end+1:]) {
+		s, ofSeat, ok := parseSignatureLine(line)
+		lines++
+		if !ok || lines > maxSignatures {
+			return Certificate{}, fmt.Errorf("%w: signature line %d of a certificate", wire.ErrMalformed, lines)
+		}
+		if ofSeat && seats < len(c.Signatures) {
+			if seats == 1 && s.Seat == c.Signatures[0].Seat && bytes.Count(note[end+1:], []byte("\n")) > lines {
+				continue // Another seat may yet follow. If none does, the quorum rule refuses the pair.
+			}
+			c.Signatures[seats] = s
+			seats++
+		}
 	}
-	if !ok || !bytes.Equal(c.Note(), note) {
-		return Certificate{}, fmt.Errorf("%w: a certificate ends with two signature lines", wire.ErrMalformed)
+	if seats < len(c.Signatures) {
+		return Certificate{}, fmt.Errorf("%w: a certificate ends with two seats' signature lines", wire.ErrMalformed)
 	}
 	return c, nil
+}
+
+func parseSignatureLine(line []byte) (s Signature, ofSeat, ok bool) {
+	line, dashed := bytes.CutPrefix(line, []byte("— "))
+	line, ended := bytes.CutSuffix(line, []byte("\n"))
+	name, text, _ := bytes.Cut(line, []byte(" "))
+	blob, err := base64.StdEncoding.Strict().AppendDecode(nil, text)
+	if !dashed || !ended || err != nil || bytes.ContainsRune(text, '\r') || len(blob) <= len(s.KeyID) ||
+		len(name) == 0 || !utf8.Valid(name) || bytes.ContainsFunc(name, func(r rune) bool { return r == '+' || unicode.IsSpace(r) || unicode.IsControl(r) }) {
+		return s, false, false
+	}
+	for seat := range Seats {
+		if string(name) == SignerName(seat) && len(blob) == len(s.KeyID)+len(s.Bytes) {
+			return Signature{uint8(seat), [4]byte(blob), [ed25519.SignatureSize]byte(blob[4:])}, true, true
+		}
+	}
+	return s, false, true
 }
 
 // MarshalText gives the signed note.

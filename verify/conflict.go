@@ -10,6 +10,7 @@ type Conflict struct {
 	Shorter   Certificate `json:"shorter"`
 	Longer    Certificate `json:"longer"` // of the same size or more
 	// Root is that of Longer's log at Shorter's size, and Proof is the consistency proof from there.
+	// Neither is needed if Shorter has the later time and fewer entries.
 	Root  Hash   `json:"root"`
 	Proof []Hash `json:"proof"`
 }
@@ -31,6 +32,9 @@ func (c Conflict) Check(g Genesis) error {
 			return err
 		}
 	}
+	if shrinks(c.Longer.Tail, c.Shorter.Tail) {
+		return nil
+	}
 	if err := CheckConsistency(c.Shorter.Size, c.Root, c.Proof, c.Longer.Size, c.Longer.Root); err != nil {
 		return err
 	}
@@ -38,4 +42,20 @@ func (c Conflict) Check(g Genesis) error {
 		return fmt.Errorf("the two certificates agree on the first %d entries", c.Shorter.Size)
 	}
 	return nil
+}
+
+// shrinks reports whether one membership certified a later time with fewer entries. In one log neither ever goes back.
+func shrinks(earlier, later Tail) bool {
+	return earlier.Cluster == later.Cluster && earlier.Epoch == later.Epoch && later.Time > earlier.Time && later.Size < earlier.Size
+}
+
+// Contradiction returns the evidence, still without its version and handovers, if two certificates alone show two histories.
+func Contradiction(a, b Certificate) (Conflict, bool) {
+	if a.Size > b.Size {
+		a, b = b, a
+	}
+	if a.Size == b.Size && a.Cluster == b.Cluster && a.Root != b.Root {
+		return Conflict{Shorter: a, Longer: b, Root: b.Root}, true
+	}
+	return Conflict{Shorter: a, Longer: b}, shrinks(b.Tail, a.Tail)
 }

@@ -31,7 +31,18 @@ func FuzzParseCertificate(f *testing.F) {
 }
 
 func FuzzParseNote(f *testing.F) {
-	fuzzCanonical(f, twoChanges().Certificate(), verify.ParseNote, func(c verify.Certificate, _ []byte) []byte { return c.Note() })
+	f.Add(twoChanges().Certificate().Note())
+	f.Fuzz(func(t *testing.T, note []byte) {
+		c, err := verify.ParseNote(note)
+		if err != nil {
+			return
+		}
+		for line := range bytes.Lines(c.Note()) {
+			if !bytes.HasPrefix(note, c.Text()) || !bytes.Contains(note, line) {
+				t.Fatalf("%q was read as %q", note, c.Note())
+			}
+		}
+	})
 }
 
 func FuzzParseMembership(f *testing.F) {

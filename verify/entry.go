@@ -60,6 +60,10 @@ const (
 // FromClient reports whether entries of this kind come from clients, and so are logged once for each id.
 func (k Kind) FromClient() bool { return k == KindCommand || k == KindOpaque }
 
+// AwaitsStateHash reports whether a follower gets entries of this kind only once a state hash has passed them.
+// The others never have a result, and the last of them may wait for ever.
+func (k Kind) AwaitsStateHash() bool { return k < KindMembership || k > KindStateHash }
+
 func (k Kind) known() bool { return k >= KindCommand && k <= KindFacts }
 
 func (k Kind) String() string {

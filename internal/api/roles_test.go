@@ -32,10 +32,11 @@ const (
 
 // allowed is who may call each method. A method that is missing here fails the test.
 var allowed = map[protoreflect.Name]pki.Roles{
-	"Submit": writers, "SubmitStream": writers, "Open": writers, "Transfer": writers,
+	"Submit": writers, "SubmitStream": writers, "Open": writers, "Execute": writers, "Transfer": writers,
 	"GetCertificate": heads, "GetHandovers": heads, "ProveConsistency": heads,
 	"GetEntry": owners, "Lookup": owners, "ProveInclusion": owners, "ProveResult": owners,
 	"Query": owners, "GetBalance": owners, "GetHistory": owners,
+	"Barrier": heads, "Upgrade": pki.Admin, "SetBounds": pki.Admin, "ExportState": pki.Voter | pki.Learner,
 	"Tail":      all,
 	"GetStatus": pki.Admin | pki.Reader | pki.Monitor, "Swap": pki.Admin,
 	"Testify": pki.Admin | pki.Reader | pki.Monitor, "Examine": pki.Admin, "Resume": pki.Admin,

@@ -6,10 +6,9 @@ import (
 	"math"
 	"time"
 
-	"connectrpc.com/connect/v2"
-
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
+	"tally/internal/base/wait"
 	"tally/internal/base/wire"
 	"tally/internal/replica"
 	"tally/internal/storage/store"
@@ -17,7 +16,6 @@ import (
 )
 
 const (
-	maxTails = 256
 	// A tail holds one batch at a time, so one that reads slowly only slows itself.
 	tailBatchBytes = 1 << 20
 	tailHeartbeat  = time.Second
@@ -27,46 +25,75 @@ var errBatchFull = errors.New("the batch is full")
 
 // Tail implements LogService.
 func (s *Server) Tail(ctx context.Context, request *tallyv1.TailRequest, stream tallyv1connect.LogServiceTailServerStream) error {
+	s.tails.Add(1)
 	defer s.tails.Add(-1)
-	if s.tails.Add(1) > maxTails {
-		return connect.Errorf(connect.CodeResourceExhausted, "this node serves %d tails already; ask another", maxTails)
-	}
 	until := uint64(math.MaxUint64)
 	if request.Until != nil {
 		until = request.GetUntil()
 	}
-	for next := request.GetFrom(); ; {
+	for next, sent := request.GetFrom(), time.Now(); ; {
 		r, err := s.beginProof(ctx, readsAll, replica.Freshness{})
 		if err != nil || next >= until {
 			return err
 		}
 		response := &tallyv1.TailResponse{Verified: r.verified(), Certificate: r.note(), First: next}
+		first := next
 		if next < r.view.Size {
-			next, err = r.fillBatch(ctx, request, response, min(until, r.view.Size))
-		} else if s.grows(ctx, next) {
+			if next, err = r.fillBatch(ctx, request, response, min(until, r.view.Size)); err != nil {
+				return err
+			}
+		}
+		// Under load the log and the state hashes never pause, but what this tail waits for may still not come.
+		if next == first && time.Since(sent) < tailHeartbeat && r.awaitMore(ctx, next, tailHeartbeat-time.Since(sent)) {
 			continue
 		}
-		if err == nil {
-			err = stream.Send(response)
-		}
-		if err != nil {
+		if err := stream.Send(response); err != nil {
 			return err
 		}
+		sent = time.Now()
 	}
 }
 
-// grows reports whether the log passes size before a heartbeat is due.
-func (s *Server) grows(ctx context.Context, size uint64) bool {
-	ctx, cancel := context.WithTimeout(ctx, tailHeartbeat)
+// awaitMore reports whether the entry at an index may have come within a time, or a state hash that passes it.
+func (r reading) awaitMore(ctx context.Context, index uint64, within time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
-	_, err := s.Replica.Wait(ctx, max(size, size+1)) // size may be the largest number
+	if index >= r.view.Size {
+		_, err := r.Replica.Wait(ctx, max(index, index+1)) // index may be the largest number
+		return err == nil
+	}
+	if proved, err := r.Replica.Proved(); err == nil {
+		proved.Release()
+		if proved.Size > index { // Its proof is about to be had.
+			return wait.Sleep(ctx, 10*time.Millisecond)
+		}
+	}
+	proved, err := r.Replica.AwaitProved(ctx, index+1)
+	if err == nil {
+		proved.Release()
+	}
 	return err == nil
 }
 
-// fillBatch adds entries from response.First toward end with their range proof, and returns the next index.
+// fillBatch adds entries from response.First toward end with their range proofs, and returns the next index.
+// It adds none if the first waits for a state hash.
 func (r reading) fillBatch(ctx context.Context, request *tallyv1.TailRequest, response *tallyv1.TailResponse, end uint64) (uint64, error) {
 	first := response.GetFirst()
-	records, err := r.readBatch(first, end, request.GetAttachments())
+	var state *tallyv1.StateProof
+	if !request.GetUnproved() {
+		var err error
+		if state, err = r.state(); err != nil {
+			return 0, err
+		}
+	}
+	proved := first < state.GetSize()
+	if proved {
+		end = min(end, state.GetSize())
+	}
+	records, err := r.readBatch(first, end, request.GetAttachments(), func(k verify.Kind) bool { return proved || request.GetUnproved() || !k.AwaitsStateHash() })
+	if err == nil && len(records) == 0 {
+		return first, nil
+	}
 	if err == nil && request.GetAttachments() {
 		err = r.fetchAttachments(ctx, first, records)
 	}
@@ -91,15 +118,22 @@ func (r reading) fillBatch(ctx context.Context, request *tallyv1.TailRequest, re
 	anchor, anchorErr := r.store.Anchor(first)
 	proof, proofErr := r.store.ProveConsistency(store.EntryTree, end, r.view.Size)
 	response.Frontier, response.Proof = hashes(anchor.Entries.Peaks()), hashes(proof)
+	if proved && anchorErr == nil && proofErr == nil {
+		proof, proofErr = r.store.ProveConsistency(store.ResultTree, end, state.GetSize())
+		response.State, response.ResultsFrontier, response.ResultsProof = state, hashes(anchor.Results.Peaks()), hashes(proof)
+	}
 	return end, failure(errors.Join(anchorErr, proofErr))
 }
 
-// readBatch reads at least one record, and about tailBatchBytes at most.
-func (r reading) readBatch(from, to uint64, attachments bool) (records []store.Record, err error) {
+// readBatch reads about tailBatchBytes at most, and stops at the first entry that is not wanted.
+func (r reading) readBatch(from, to uint64, attachments bool, wanted func(verify.Kind) bool) (records []store.Record, err error) {
 	const overhead = 128
 	size := 0
 	err = r.store.Records(from, to, func(_ uint64, record store.Record) error {
 		e := record.Entry
+		if !wanted(e.Kind) {
+			return errBatchFull
+		}
 		size += overhead + len(e.Command) + len(e.Attachment) + len(record.Result)
 		if e.Withheld != nil && attachments {
 			size += int(e.Withheld.Size)

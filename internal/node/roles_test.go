@@ -27,14 +27,15 @@ const (
 var allowed = map[string]pki.Roles{
 	"AdminService/GetStatus": watchers, "AdminService/Swap": pki.Admin,
 	"AdminService/Testify": watchers, "AdminService/Examine": pki.Admin, "AdminService/Resume": pki.Admin,
-	"LedgerService/Open": pki.Client, "LedgerService/Transfer": pki.Client,
+	"LedgerService/Execute": pki.Client, "LedgerService/Open": pki.Client, "LedgerService/Transfer": pki.Client,
 	"LogService/Submit": pki.Client, "LogService/SubmitStream": pki.Client,
 	"LedgerService/GetBalance": readers, "LedgerService/GetHistory": readers,
 	"LogService/Lookup": readers, "LogService/Query": readers,
 	// These ask for entry 0, which no client submitted.
 	"LogService/GetEntry": nodes | pki.Reader, "LogService/ProveInclusion": nodes | pki.Reader, "LogService/ProveResult": nodes | pki.Reader,
 	"LogService/GetCertificate": readers | pki.Admin, "LogService/GetHandovers": readers | pki.Admin, "LogService/ProveConsistency": readers | pki.Admin,
-	"LogService/Tail": nodes | pki.Reader,
+	"StateService/Upgrade": pki.Admin, "StateService/SetBounds": pki.Admin, "StateService/ExportState": nodes,
+	"LogService/Barrier": readers | pki.Admin, "LogService/Tail": nodes | pki.Reader,
 }
 
 var allowedPaths = map[string]pki.Roles{"/metrics": watchers, "/livez": everyone, "/readyz": everyone}

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"crypto/rand"
 	"slices"
 	"sync"
 	"time"
@@ -24,13 +23,14 @@ const (
 type barrier struct {
 	nonce  rules.Nonce
 	passed chan struct{}
+	tree   *challenges
 }
 
 // barriers sends nonces through the log, and releases the reads that wait for them.
 type barriers struct {
 	mu     sync.Mutex
-	wanted chan struct{} // of reads whose nonce is not chosen yet
-	sent   []barrier     // oldest first
+	wanted *barrier  // of reads whose nonce is not chosen yet
+	sent   []barrier // oldest first
 	wake   chan struct{}
 }
 
@@ -40,8 +40,23 @@ func newBarriers() *barriers { return &barriers{wake: make(chan struct{}, 1)} }
 func (b *barriers) request() <-chan struct{} {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	return b.want().passed
+}
+
+// join is request for a reader whose own leaf is to be part of the nonce.
+func (b *barriers) join(leaf verify.Hash) (passed <-chan struct{}, tree *challenges, place int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	next := b.want()
+	if next.tree.size() >= maxChallenges {
+		return nil, nil, maxChallenges
+	}
+	return next.passed, next.tree, next.tree.add(leaf)
+}
+
+func (b *barriers) want() *barrier {
 	if b.wanted == nil {
-		b.wanted = make(chan struct{})
+		b.wanted = &barrier{passed: make(chan struct{}), tree: new(challenges)}
 		wait.Nudge(b.wake)
 	}
 	return b.wanted
@@ -52,9 +67,8 @@ func (b *barriers) newest() (rules.Nonce, bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.wanted != nil && len(b.sent) < maxBarriers {
-		next := barrier{passed: b.wanted}
-		_, _ = rand.Read(next.nonce[:]) // It never fails.
-		b.sent, b.wanted = append(b.sent, next), nil
+		b.wanted.nonce = b.wanted.tree.nonce()
+		b.sent, b.wanted = append(b.sent, *b.wanted), nil
 	}
 	if len(b.sent) == 0 {
 		return rules.Nonce{}, false
@@ -81,12 +95,15 @@ func (b *barriers) send(ctx context.Context, log func(verify.Kind, []byte) error
 }
 
 // take returns the barriers that a barrier entry passes. A nonce also passes those chosen before it.
-func (b *barriers) take(command []byte) (passed []barrier) {
+func (b *barriers) take(index uint64, command []byte) (passed []barrier) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for ; len(b.sent) > 0 && len(command) >= len(rules.Nonce{}); command = command[len(rules.Nonce{}):] {
 		nonce := rules.Nonce(command)
 		n := 1 + slices.IndexFunc(b.sent, func(s barrier) bool { return s.nonce == nonce })
+		if n > 0 {
+			b.sent[n-1].tree.index, b.sent[n-1].tree.seen = index, true
+		}
 		passed = append(passed, b.sent[:n]...)
 		b.sent = b.sent[n:]
 	}

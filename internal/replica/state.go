@@ -91,7 +91,7 @@ func (s *instance) apply(index uint64, e verify.Entry) ([]byte, error) {
 			s.deferred.Store(0)
 		}
 	case verify.KindBarrier:
-		s.passed = append(s.passed, s.r.barriers.take(e.Command)...)
+		s.passed = append(s.passed, s.r.barriers.take(index, e.Command)...)
 	case verify.KindCheckpoint:
 		return outcome, s.checkpoint(index)
 	case verify.KindStateHash:

@@ -34,7 +34,7 @@ func Node(ctx context.Context, node Live, o Options) (Report, error) {
 	}
 	return r.finish(r.run(ctx, func(yield func([]record, error) bool) {
 		next := uint64(0)
-		for batch, err := range pipeline.Ahead(ctx, node.Reader.Tail(asking, client.TailQuery{Until: &certificate.Size, Attachments: !node.Thin})) {
+		for batch, err := range pipeline.Ahead(ctx, node.Reader.Tail(asking, client.TailQuery{Until: &certificate.Size, Attachments: !node.Thin, Unproved: true})) {
 			watchdog.Stop() // The replay's own time is not the node's.
 			if !yield(recordsOf(batch.Entries, batch.Outcomes), nodeFault(next, err)) {
 				giveUp(nil)

@@ -47,7 +47,7 @@ func (a *app) withClient(use func(*client.Client) error) error {
 		return err
 	}
 	defer c.Close()
-	return clientExit(use(c))
+	return clientExit(keepConflict(c.Trust(), use(c)))
 }
 
 func (a *app) withReader(node string, use func(*client.Reader) error) error {
@@ -60,7 +60,7 @@ func (a *app) withReader(node string, use func(*client.Reader) error) error {
 		return err
 	}
 	defer r.Close()
-	return clientExit(use(r))
+	return clientExit(keepConflict(r.Trust(), use(r)))
 }
 
 func clientExit(err error) error {

@@ -4,10 +4,12 @@ import (
 	"bufio"
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"tally/client"
+	"tally/verify"
 )
 
 // readByNumber completes a command that reads by one numeric argument.
@@ -35,7 +37,7 @@ func (a *app) entryCommand() *cobra.Command {
 		return func(ctx context.Context, r *client.Reader, fresh client.Freshness) error {
 			found, err := r.Entry(ctx, index, fresh)
 			if err == nil {
-				_, err = a.showRecord(r.Trust(), found.Record, &found.Verified, receipt)
+				_, err = a.showRecord(ctx, r, found.Record, &found.Verified, receipt)
 			}
 			return err
 		}
@@ -62,7 +64,7 @@ unless the message says that it never will be in the log.`,
 			return a.read(command, &f, func(ctx context.Context, r *client.Reader, fresh client.Freshness) error {
 				found, err := r.Lookup(ctx, id, fresh)
 				if err == nil {
-					_, err = a.showRecord(r.Trust(), found.Record, &found.Verified, receipt)
+					_, err = a.showRecord(ctx, r, found.Record, &found.Verified, receipt)
 				}
 				return err
 			})
@@ -80,6 +82,7 @@ func (a *app) tailCommand() *cobra.Command {
 		Use:   "tail",
 		Short: "Follow the log, verifying every entry",
 		Long: `Print each entry on a line, as text or as JSON Lines. It needs the reader role.
+An entry waits, about a second, for the state hash that proves its result.
 It carries on at another node when one fails. To resume later, give --from the next index.`,
 		Example: `  tally tail
   tally tail --from 0 --until 1000 --json`,
@@ -110,6 +113,7 @@ It carries on at another node when one fails. To resume later, give --from the n
 	command.Flags().Uint64Var(&query.From, "from", 0, "the first `index` (default the tenth from the end)")
 	command.Flags().Uint64Var(&until, "until", 0, "stop before this `index` (default never)")
 	command.Flags().BoolVar(&query.Attachments, "memos", false, "fetch the attachments too")
+	command.Flags().BoolVar(&query.Unproved, "unproved", false, "print entries as soon as they are saved, with results that are one node's word")
 	return command
 }
 
@@ -126,6 +130,10 @@ func (a *app) tail(ctx context.Context, r *client.Reader, query client.TailQuery
 		}
 		for i, result := range batch.Results {
 			v := viewEntry(genesis, batch.First+uint64(i), batch.Entries.Entry(i), result)
+			if outcome := verify.ParseOutcome(batch.Outcomes[i]); outcome.Stamped {
+				v.Time = time.UnixMilli(outcome.Time).UTC()
+			}
+			v.ResultProved = !query.Unproved
 			if a.json {
 				_ = encoder.Encode(v) // Flush reports a failed write
 			} else {

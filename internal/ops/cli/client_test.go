@@ -118,10 +118,11 @@ func TestOnlyAWholeStatementProvesItsBalances(t *testing.T) {
 	s := startSession(t, testcluster.Options{})
 	s.MustRun("open", "2", "--amount", "7", "--from", "1")
 	last, path := s.field("index", "transfer", "1", "2", "5"), filepath.Join(s.dir, "statement.json")
+	s.MustRun("prove", "result", last)
 	s.MustRun("statement", "2", "--output", path)
 	s.want(0, `"opening_proved": true`, "verify", path, "--json")
 	s.MustRun("statement", "2", "--output", path, "--since", last)
-	s.want(0, "Nothing proves those two balances", "verify", path)
+	s.want(7, "the balances are not proved", "verify", path)
 }
 
 func TestAReceiptReplacesOnlyItsOwn(t *testing.T) {
@@ -176,9 +177,9 @@ func TestReceiptsAndStatementsVerifyOffline(t *testing.T) {
 	}
 
 	genesis := filepath.Join(s.UserDir("admin"), "genesis.json")
-	s.want(0, "one node's word", "verify", receipt, "--genesis", genesis)
+	s.want(0, "proved by a state hash", "verify", receipt, "--genesis", genesis)
 	s.want(0, "proved by a state hash", "verify", proved)
-	s.want(0, "proves 3 of the 3", "verify", statement)
+	s.want(0, "that leaves 25", "verify", statement)
 	s.want(0, "verified", "verify", s.write("resaved", "\ufeff"+strings.ReplaceAll(s.read(receipt), "\n", "\r\n")))
 	s.want(6, "another cluster", "verify", receipt, "--genesis", filepath.Join(testcluster.New(t, testcluster.Options{}).UserDir("admin"), "genesis.json"))
 	s.want(1, "not a receipt", "verify", s.write("cut", s.read(receipt)[:200]))

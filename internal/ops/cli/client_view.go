@@ -3,18 +3,13 @@ package cli
 import (
 	"encoding/base64"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"os"
+	"time"
 	"unicode/utf8"
-
-	"github.com/spf13/cobra"
 
 	"tally/client"
 	"tally/internal/api/ledgerfields"
-	"tally/internal/base/jsonfile"
 	"tally/ledger"
 	"tally/verify"
 )
@@ -35,11 +30,14 @@ type entryView struct {
 	AttachmentSize int             `json:"attachment_size"`
 	Result         []byte          `json:"result,omitempty"`
 	// Outcome is the ledger's result in words.
-	Outcome      string           `json:"outcome,omitempty"`
-	FirstEntry   uint64           `json:"first_entry,omitempty"`
-	Leg          uint32           `json:"leg,omitempty"`
-	ResultProved bool             `json:"result_proved"`
-	Verified     *client.Verified `json:"verified,omitempty"`
+	Outcome      string `json:"outcome,omitempty"`
+	FirstEntry   uint64 `json:"first_entry,omitempty"`
+	Leg          uint32 `json:"leg,omitempty"`
+	ResultProved bool   `json:"result_proved"`
+	// Time is the entry's own, where that is proved. CertifiedAt is that of its earliest certificate here.
+	Time        time.Time        `json:"time,omitzero"`
+	CertifiedAt time.Time        `json:"certified_at,omitzero"`
+	Verified    *client.Verified `json:"verified,omitempty"`
 
 	code ledger.Code
 }
@@ -60,6 +58,9 @@ func viewEntry(genesis verify.Genesis, index uint64, e verify.Entry, result []by
 	if !e.Kind.FromClient() {
 		v.Summary = v.Kind
 	}
+	if e.Kind == verify.KindFacts {
+		v.Command, v.Summary = describeFacts(e.Command)
+	}
 	if e.Kind == verify.KindCommand && genesis.Machine == ledger.Name {
 		if command, err := ledger.ParseCommand(e.Command); err == nil {
 			v.Summary, v.Ledger = ledger.Describe(command), ledgerfields.JSON(command)
@@ -73,7 +74,10 @@ func viewEntry(genesis verify.Genesis, index uint64, e verify.Entry, result []by
 
 func viewRecord(genesis verify.Genesis, r client.Record) entryView {
 	v := viewEntry(genesis, r.Index, r.Entry, r.Result)
-	v.ResultProved = r.State != nil
+	v.ResultProved, v.CertifiedAt = r.State != nil, r.CertifiedAt()
+	if r.Stamp != nil {
+		v.Time = time.UnixMilli(r.Stamp.Time).UTC()
+	}
 	return v
 }
 
@@ -138,53 +142,16 @@ func (v entryView) write(w io.Writer, c *verify.Certificate) {
 	if v.code == ledger.Duplicate {
 		t.row("booked", fmt.Sprintf("before, as entry %d; this entry moved nothing", v.FirstEntry))
 	}
+	if !v.Time.IsZero() {
+		t.row("time", v.Time.Format(timeLayout))
+	}
 	t.row("saved", fmt.Sprintf("verified: two voters of epoch %d certified it in a log of %d entries", c.Epoch, c.Size))
+	t.row("saved by", v.CertifiedAt.Format(timeLayout))
 	t.flush()
 }
 
-func addReceiptFlag(command *cobra.Command, path *string) {
-	command.Flags().StringVar(path, "receipt", "", "save the receipt to this `file`, for tally verify")
-}
-
-// checkReceiptPath lets a receipt replace only an earlier one of the same entry. Another entry's may be
-// its holder's only proof, and any other file is there by a slip.
-func checkReceiptPath(path string, same func(client.SavedEntry) bool) error {
-	info, err := os.Stat(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	if info.Mode().IsRegular() {
-		old, err := readEvidence(path)
-		one := err == nil && old.Statement == nil && len(old.Pages) == 1 && len(old.Pages[0].Entries) == 1
-		if info.Size() == 0 || one && same(old.Pages[0].Entries[0]) {
-			return nil
-		}
-	}
-	return fmt.Errorf("%s exists, and is not this entry's receipt; give --receipt a new file", path)
-}
-
-// showRecord prints an entry, and saves its receipt if a path is given.
-func (a *app) showRecord(trust *client.Trust, r client.Record, verified *client.Verified, receiptPath string) (entryView, error) {
-	v := viewRecord(trust.History().Genesis(), r)
-	v.Verified = verified
-	if err := a.print(v, func(w io.Writer) { v.write(w, r.Certificate) }); err != nil || receiptPath == "" {
-		return v, err
-	}
-	evidence, err := trust.Evidence(r)
-	if err == nil {
-		err = checkReceiptPath(receiptPath, func(e client.SavedEntry) bool { return e.ID == r.Entry.ID && e.Index == r.Index })
-	}
-	if err == nil {
-		err = jsonfile.Write(receiptPath, evidence, 0o600)
-	}
-	if err != nil {
-		return v, fmt.Errorf("entry %d is saved, but its receipt file is not; get it with tally entry %d --receipt FILE: %w", r.Index, r.Index, err)
-	}
-	return v, nil
-}
-
 func writeVerified(w io.Writer, v client.Verified) {
-	fmt.Fprintf(w, "As of verified index %d, log time %s\n", v.Index, v.LogTime.Format("2006-01-02 15:04:05.000 MST"))
+	fmt.Fprintf(w, "As of verified index %d, log time %s\n", v.Index, v.LogTime.Format(timeLayout))
 }
+
+const timeLayout = "2006-01-02 15:04:05.000 MST"

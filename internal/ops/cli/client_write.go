@@ -129,7 +129,7 @@ func (a *app) save(ctx context.Context, cl *client.Client, c client.Command, f w
 	if err != nil {
 		return err
 	}
-	view, err := a.showRecord(cl.Trust(), client.Record{Entry: c.Entry(cl.Name()), Receipt: receipt}, nil, f.receipt)
+	view, err := a.showRecord(context.WithoutCancel(ctx), cl.Reader, client.Record{Entry: c.Entry(cl.Name()), Receipt: receipt}, nil, f.receipt)
 	if err != nil {
 		// Not wrapped, since a cause such as a node that is unavailable would make it look safe to send again.
 		err = fmt.Errorf("command %v is saved as entry %d, so do not send it under a new id; but: %v", c.ID, receipt.Index, err) //nolint:errorlint

@@ -214,6 +214,137 @@ func (x *GetCertificateResponse) GetCertificate() string {
 	return ""
 }
 
+type BarrierRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 16 random bytes.
+	Challenge     []byte `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BarrierRequest) Reset() {
+	*x = BarrierRequest{}
+	mi := &file_tally_v1_log_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BarrierRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BarrierRequest) ProtoMessage() {}
+
+func (x *BarrierRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_log_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BarrierRequest.ProtoReflect.Descriptor instead.
+func (*BarrierRequest) Descriptor() ([]byte, []int) {
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *BarrierRequest) GetChallenge() []byte {
+	if x != nil {
+		return x.Challenge
+	}
+	return nil
+}
+
+type BarrierResponse struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Verified    *Verified              `protobuf:"bytes,1,opt,name=verified,proto3" json:"verified,omitempty"`
+	Certificate string                 `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// A barrier. One of its nonces is the start of the root of a tree that has the challenge as a leaf.
+	Entry *Entry `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
+	// The challenge's place in that tree, the number of its leaves, and the inclusion proof.
+	Place         uint64   `protobuf:"varint,4,opt,name=place,proto3" json:"place,omitempty"`
+	Leaves        uint64   `protobuf:"varint,5,opt,name=leaves,proto3" json:"leaves,omitempty"`
+	Path          [][]byte `protobuf:"bytes,6,rep,name=path,proto3" json:"path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BarrierResponse) Reset() {
+	*x = BarrierResponse{}
+	mi := &file_tally_v1_log_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BarrierResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BarrierResponse) ProtoMessage() {}
+
+func (x *BarrierResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_log_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BarrierResponse.ProtoReflect.Descriptor instead.
+func (*BarrierResponse) Descriptor() ([]byte, []int) {
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *BarrierResponse) GetVerified() *Verified {
+	if x != nil {
+		return x.Verified
+	}
+	return nil
+}
+
+func (x *BarrierResponse) GetCertificate() string {
+	if x != nil {
+		return x.Certificate
+	}
+	return ""
+}
+
+func (x *BarrierResponse) GetEntry() *Entry {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+func (x *BarrierResponse) GetPlace() uint64 {
+	if x != nil {
+		return x.Place
+	}
+	return 0
+}
+
+func (x *BarrierResponse) GetLeaves() uint64 {
+	if x != nil {
+		return x.Leaves
+	}
+	return 0
+}
+
+func (x *BarrierResponse) GetPath() [][]byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
 type GetHandoversRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest epoch that the caller knows.
@@ -224,7 +355,7 @@ type GetHandoversRequest struct {
 
 func (x *GetHandoversRequest) Reset() {
 	*x = GetHandoversRequest{}
-	mi := &file_tally_v1_log_proto_msgTypes[4]
+	mi := &file_tally_v1_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +367,7 @@ func (x *GetHandoversRequest) String() string {
 func (*GetHandoversRequest) ProtoMessage() {}
 
 func (x *GetHandoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[4]
+	mi := &file_tally_v1_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +380,7 @@ func (x *GetHandoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHandoversRequest.ProtoReflect.Descriptor instead.
 func (*GetHandoversRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{4}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetHandoversRequest) GetAfterEpoch() uint64 {
@@ -270,7 +401,7 @@ type GetHandoversResponse struct {
 
 func (x *GetHandoversResponse) Reset() {
 	*x = GetHandoversResponse{}
-	mi := &file_tally_v1_log_proto_msgTypes[5]
+	mi := &file_tally_v1_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -282,7 +413,7 @@ func (x *GetHandoversResponse) String() string {
 func (*GetHandoversResponse) ProtoMessage() {}
 
 func (x *GetHandoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[5]
+	mi := &file_tally_v1_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -295,7 +426,7 @@ func (x *GetHandoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHandoversResponse.ProtoReflect.Descriptor instead.
 func (*GetHandoversResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{5}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetHandoversResponse) GetVerified() *Verified {
@@ -323,7 +454,7 @@ type GetEntryRequest struct {
 
 func (x *GetEntryRequest) Reset() {
 	*x = GetEntryRequest{}
-	mi := &file_tally_v1_log_proto_msgTypes[6]
+	mi := &file_tally_v1_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -335,7 +466,7 @@ func (x *GetEntryRequest) String() string {
 func (*GetEntryRequest) ProtoMessage() {}
 
 func (x *GetEntryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[6]
+	mi := &file_tally_v1_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -348,7 +479,7 @@ func (x *GetEntryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEntryRequest.ProtoReflect.Descriptor instead.
 func (*GetEntryRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{6}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetEntryRequest) GetFreshness() *Freshness {
@@ -384,7 +515,7 @@ type GetEntryResponse struct {
 
 func (x *GetEntryResponse) Reset() {
 	*x = GetEntryResponse{}
-	mi := &file_tally_v1_log_proto_msgTypes[7]
+	mi := &file_tally_v1_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +527,7 @@ func (x *GetEntryResponse) String() string {
 func (*GetEntryResponse) ProtoMessage() {}
 
 func (x *GetEntryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[7]
+	mi := &file_tally_v1_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +540,7 @@ func (x *GetEntryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEntryResponse.ProtoReflect.Descriptor instead.
 func (*GetEntryResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{7}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetEntryResponse) GetVerified() *Verified {
@@ -444,7 +575,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_tally_v1_log_proto_msgTypes[8]
+	mi := &file_tally_v1_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +587,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[8]
+	mi := &file_tally_v1_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +600,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{8}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LookupRequest) GetFreshness() *Freshness {
@@ -507,7 +638,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_tally_v1_log_proto_msgTypes[9]
+	mi := &file_tally_v1_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +650,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[9]
+	mi := &file_tally_v1_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +663,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{9}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LookupResponse) GetVerified() *Verified {
@@ -573,7 +704,7 @@ type ProveInclusionRequest struct {
 
 func (x *ProveInclusionRequest) Reset() {
 	*x = ProveInclusionRequest{}
-	mi := &file_tally_v1_log_proto_msgTypes[10]
+	mi := &file_tally_v1_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +716,7 @@ func (x *ProveInclusionRequest) String() string {
 func (*ProveInclusionRequest) ProtoMessage() {}
 
 func (x *ProveInclusionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[10]
+	mi := &file_tally_v1_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +729,7 @@ func (x *ProveInclusionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveInclusionRequest.ProtoReflect.Descriptor instead.
 func (*ProveInclusionRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{10}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ProveInclusionRequest) GetFreshness() *Freshness {
@@ -628,7 +759,7 @@ type ProveInclusionResponse struct {
 
 func (x *ProveInclusionResponse) Reset() {
 	*x = ProveInclusionResponse{}
-	mi := &file_tally_v1_log_proto_msgTypes[11]
+	mi := &file_tally_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +771,7 @@ func (x *ProveInclusionResponse) String() string {
 func (*ProveInclusionResponse) ProtoMessage() {}
 
 func (x *ProveInclusionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[11]
+	mi := &file_tally_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +784,7 @@ func (x *ProveInclusionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveInclusionResponse.ProtoReflect.Descriptor instead.
 func (*ProveInclusionResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ProveInclusionResponse) GetVerified() *Verified {
@@ -695,7 +826,7 @@ type ProveConsistencyRequest struct {
 
 func (x *ProveConsistencyRequest) Reset() {
 	*x = ProveConsistencyRequest{}
-	mi := &file_tally_v1_log_proto_msgTypes[12]
+	mi := &file_tally_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +838,7 @@ func (x *ProveConsistencyRequest) String() string {
 func (*ProveConsistencyRequest) ProtoMessage() {}
 
 func (x *ProveConsistencyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[12]
+	mi := &file_tally_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +851,7 @@ func (x *ProveConsistencyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveConsistencyRequest.ProtoReflect.Descriptor instead.
 func (*ProveConsistencyRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ProveConsistencyRequest) GetFreshness() *Freshness {
@@ -749,7 +880,7 @@ type ProveConsistencyResponse struct {
 
 func (x *ProveConsistencyResponse) Reset() {
 	*x = ProveConsistencyResponse{}
-	mi := &file_tally_v1_log_proto_msgTypes[13]
+	mi := &file_tally_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +892,7 @@ func (x *ProveConsistencyResponse) String() string {
 func (*ProveConsistencyResponse) ProtoMessage() {}
 
 func (x *ProveConsistencyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[13]
+	mi := &file_tally_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +905,7 @@ func (x *ProveConsistencyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveConsistencyResponse.ProtoReflect.Descriptor instead.
 func (*ProveConsistencyResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ProveConsistencyResponse) GetVerified() *Verified {
@@ -816,7 +947,7 @@ type ProveResultRequest struct {
 
 func (x *ProveResultRequest) Reset() {
 	*x = ProveResultRequest{}
-	mi := &file_tally_v1_log_proto_msgTypes[14]
+	mi := &file_tally_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +959,7 @@ func (x *ProveResultRequest) String() string {
 func (*ProveResultRequest) ProtoMessage() {}
 
 func (x *ProveResultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[14]
+	mi := &file_tally_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +972,7 @@ func (x *ProveResultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResultRequest.ProtoReflect.Descriptor instead.
 func (*ProveResultRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ProveResultRequest) GetFreshness() *Freshness {
@@ -879,7 +1010,7 @@ type ProveResultResponse struct {
 
 func (x *ProveResultResponse) Reset() {
 	*x = ProveResultResponse{}
-	mi := &file_tally_v1_log_proto_msgTypes[15]
+	mi := &file_tally_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +1022,7 @@ func (x *ProveResultResponse) String() string {
 func (*ProveResultResponse) ProtoMessage() {}
 
 func (x *ProveResultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[15]
+	mi := &file_tally_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +1035,7 @@ func (x *ProveResultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResultResponse.ProtoReflect.Descriptor instead.
 func (*ProveResultResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ProveResultResponse) GetVerified() *Verified {
@@ -945,14 +1076,16 @@ type TailRequest struct {
 	// Send the entries in the log's own encoding, which is several times faster.
 	Packed bool `protobuf:"varint,4,opt,name=packed,proto3" json:"packed,omitempty"`
 	// With packed, send each entry's whole outcome in place of its result: its time, salts and lines too.
-	Outcomes      bool `protobuf:"varint,5,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
+	Outcomes bool `protobuf:"varint,5,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// Send entries as soon as they are saved. Otherwise each waits, about a second, for a state hash that proves its result.
+	Unproved      bool `protobuf:"varint,6,opt,name=unproved,proto3" json:"unproved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_tally_v1_log_proto_msgTypes[16]
+	mi := &file_tally_v1_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1097,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[16]
+	mi := &file_tally_v1_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1110,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TailRequest) GetFrom() uint64 {
@@ -1015,6 +1148,13 @@ func (x *TailRequest) GetOutcomes() bool {
 	return false
 }
 
+func (x *TailRequest) GetUnproved() bool {
+	if x != nil {
+		return x.Unproved
+	}
+	return false
+}
+
 // TailResponse is a stretch of entries with one range proof. An idle stream gets an empty one
 // about every second.
 type TailResponse struct {
@@ -1031,14 +1171,20 @@ type TailResponse struct {
 	// The roots of the complete subtrees of the entries before first, largest first.
 	Frontier [][]byte `protobuf:"bytes,7,rep,name=frontier,proto3" json:"frontier,omitempty"`
 	// The consistency proof from the log that ends with these entries to the certificate.
-	Proof         [][]byte `protobuf:"bytes,8,rep,name=proof,proto3" json:"proof,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Proof [][]byte `protobuf:"bytes,8,rep,name=proof,proto3" json:"proof,omitempty"`
+	// The state that proves these entries' results. Left out if the request says unproved,
+	// or if they are all of the kinds that have none.
+	State *StateProof `protobuf:"bytes,9,opt,name=state,proto3" json:"state,omitempty"`
+	// As frontier and proof, in the tree of results, up to that state.
+	ResultsFrontier [][]byte `protobuf:"bytes,10,rep,name=results_frontier,json=resultsFrontier,proto3" json:"results_frontier,omitempty"`
+	ResultsProof    [][]byte `protobuf:"bytes,11,rep,name=results_proof,json=resultsProof,proto3" json:"results_proof,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TailResponse) Reset() {
 	*x = TailResponse{}
-	mi := &file_tally_v1_log_proto_msgTypes[17]
+	mi := &file_tally_v1_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1196,7 @@ func (x *TailResponse) String() string {
 func (*TailResponse) ProtoMessage() {}
 
 func (x *TailResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[17]
+	mi := &file_tally_v1_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1209,7 @@ func (x *TailResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailResponse.ProtoReflect.Descriptor instead.
 func (*TailResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TailResponse) GetVerified() *Verified {
@@ -1122,6 +1268,27 @@ func (x *TailResponse) GetProof() [][]byte {
 	return nil
 }
 
+func (x *TailResponse) GetState() *StateProof {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *TailResponse) GetResultsFrontier() [][]byte {
+	if x != nil {
+		return x.ResultsFrontier
+	}
+	return nil
+}
+
+func (x *TailResponse) GetResultsProof() [][]byte {
+	if x != nil {
+		return x.ResultsProof
+	}
+	return nil
+}
+
 type QueryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Freshness     *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
@@ -1132,7 +1299,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_tally_v1_log_proto_msgTypes[18]
+	mi := &file_tally_v1_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1311,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[18]
+	mi := &file_tally_v1_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1324,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{18}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *QueryRequest) GetFreshness() *Freshness {
@@ -1185,7 +1352,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_tally_v1_log_proto_msgTypes[19]
+	mi := &file_tally_v1_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1364,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[19]
+	mi := &file_tally_v1_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1377,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{19}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *QueryResponse) GetVerified() *Verified {
@@ -1248,7 +1415,16 @@ const file_tally_v1_log_proto_rawDesc = "" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\"j\n" +
 	"\x16GetCertificateResponse\x12.\n" +
 	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12 \n" +
-	"\vcertificate\x18\x02 \x01(\tR\vcertificate\"6\n" +
+	"\vcertificate\x18\x02 \x01(\tR\vcertificate\".\n" +
+	"\x0eBarrierRequest\x12\x1c\n" +
+	"\tchallenge\x18\x01 \x01(\fR\tchallenge\"\xcc\x01\n" +
+	"\x0fBarrierResponse\x12.\n" +
+	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12 \n" +
+	"\vcertificate\x18\x02 \x01(\tR\vcertificate\x12%\n" +
+	"\x05entry\x18\x03 \x01(\v2\x0f.tally.v1.EntryR\x05entry\x12\x14\n" +
+	"\x05place\x18\x04 \x01(\x04R\x05place\x12\x16\n" +
+	"\x06leaves\x18\x05 \x01(\x04R\x06leaves\x12\x12\n" +
+	"\x04path\x18\x06 \x03(\fR\x04path\"6\n" +
 	"\x13GetHandoversRequest\x12\x1f\n" +
 	"\vafter_epoch\x18\x01 \x01(\x04R\n" +
 	"afterEpoch\"d\n" +
@@ -1302,14 +1478,15 @@ const file_tally_v1_log_proto_rawDesc = "" +
 	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\tR\vcertificate\x12%\n" +
 	"\x05entry\x18\x03 \x01(\v2\x0f.tally.v1.EntryR\x05entry\x12*\n" +
-	"\x05state\x18\x04 \x01(\v2\x14.tally.v1.StateProofR\x05state\"\x9c\x01\n" +
+	"\x05state\x18\x04 \x01(\v2\x14.tally.v1.StateProofR\x05state\"\xb8\x01\n" +
 	"\vTailRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x19\n" +
 	"\x05until\x18\x02 \x01(\x04H\x00R\x05until\x88\x01\x01\x12 \n" +
 	"\vattachments\x18\x03 \x01(\bR\vattachments\x12\x16\n" +
 	"\x06packed\x18\x04 \x01(\bR\x06packed\x12\x1a\n" +
-	"\boutcomes\x18\x05 \x01(\bR\boutcomesB\b\n" +
-	"\x06_until\"\xa1\x02\n" +
+	"\boutcomes\x18\x05 \x01(\bR\boutcomes\x12\x1a\n" +
+	"\bunproved\x18\x06 \x01(\bR\bunprovedB\b\n" +
+	"\x06_until\"\x9d\x03\n" +
 	"\fTailResponse\x12.\n" +
 	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\tR\vcertificate\x12\x14\n" +
@@ -1318,19 +1495,24 @@ const file_tally_v1_log_proto_rawDesc = "" +
 	"\x0epacked_entries\x18\x05 \x01(\fR\rpackedEntries\x12%\n" +
 	"\x0epacked_results\x18\x06 \x01(\fR\rpackedResults\x12\x1a\n" +
 	"\bfrontier\x18\a \x03(\fR\bfrontier\x12\x14\n" +
-	"\x05proof\x18\b \x03(\fR\x05proof\"W\n" +
+	"\x05proof\x18\b \x03(\fR\x05proof\x12*\n" +
+	"\x05state\x18\t \x01(\v2\x14.tally.v1.StateProofR\x05state\x12)\n" +
+	"\x10results_frontier\x18\n" +
+	" \x03(\fR\x0fresultsFrontier\x12#\n" +
+	"\rresults_proof\x18\v \x03(\fR\fresultsProof\"W\n" +
 	"\fQueryRequest\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\x12\x14\n" +
 	"\x05query\x18\x02 \x01(\fR\x05query\"m\n" +
 	"\rQueryResponse\x12.\n" +
 	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\bR\x05found\x12\x16\n" +
-	"\x06answer\x18\x03 \x01(\fR\x06answer2\xaf\x06\n" +
+	"\x06answer\x18\x03 \x01(\fR\x06answer2\xef\x06\n" +
 	"\n" +
 	"LogService\x12;\n" +
 	"\x06Submit\x12\x17.tally.v1.SubmitRequest\x1a\x18.tally.v1.SubmitResponse\x12Q\n" +
 	"\fSubmitStream\x12\x1d.tally.v1.SubmitStreamRequest\x1a\x1e.tally.v1.SubmitStreamResponse(\x010\x01\x12S\n" +
-	"\x0eGetCertificate\x12\x1f.tally.v1.GetCertificateRequest\x1a .tally.v1.GetCertificateResponse\x12M\n" +
+	"\x0eGetCertificate\x12\x1f.tally.v1.GetCertificateRequest\x1a .tally.v1.GetCertificateResponse\x12>\n" +
+	"\aBarrier\x12\x18.tally.v1.BarrierRequest\x1a\x19.tally.v1.BarrierResponse\x12M\n" +
 	"\fGetHandovers\x12\x1d.tally.v1.GetHandoversRequest\x1a\x1e.tally.v1.GetHandoversResponse\x12A\n" +
 	"\bGetEntry\x12\x19.tally.v1.GetEntryRequest\x1a\x1a.tally.v1.GetEntryResponse\x12;\n" +
 	"\x06Lookup\x12\x17.tally.v1.LookupRequest\x1a\x18.tally.v1.LookupResponse\x12S\n" +
@@ -1352,87 +1534,94 @@ func file_tally_v1_log_proto_rawDescGZIP() []byte {
 	return file_tally_v1_log_proto_rawDescData
 }
 
-var file_tally_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_tally_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_tally_v1_log_proto_goTypes = []any{
 	(*SubmitRequest)(nil),            // 0: tally.v1.SubmitRequest
 	(*SubmitResponse)(nil),           // 1: tally.v1.SubmitResponse
 	(*GetCertificateRequest)(nil),    // 2: tally.v1.GetCertificateRequest
 	(*GetCertificateResponse)(nil),   // 3: tally.v1.GetCertificateResponse
-	(*GetHandoversRequest)(nil),      // 4: tally.v1.GetHandoversRequest
-	(*GetHandoversResponse)(nil),     // 5: tally.v1.GetHandoversResponse
-	(*GetEntryRequest)(nil),          // 6: tally.v1.GetEntryRequest
-	(*GetEntryResponse)(nil),         // 7: tally.v1.GetEntryResponse
-	(*LookupRequest)(nil),            // 8: tally.v1.LookupRequest
-	(*LookupResponse)(nil),           // 9: tally.v1.LookupResponse
-	(*ProveInclusionRequest)(nil),    // 10: tally.v1.ProveInclusionRequest
-	(*ProveInclusionResponse)(nil),   // 11: tally.v1.ProveInclusionResponse
-	(*ProveConsistencyRequest)(nil),  // 12: tally.v1.ProveConsistencyRequest
-	(*ProveConsistencyResponse)(nil), // 13: tally.v1.ProveConsistencyResponse
-	(*ProveResultRequest)(nil),       // 14: tally.v1.ProveResultRequest
-	(*ProveResultResponse)(nil),      // 15: tally.v1.ProveResultResponse
-	(*TailRequest)(nil),              // 16: tally.v1.TailRequest
-	(*TailResponse)(nil),             // 17: tally.v1.TailResponse
-	(*QueryRequest)(nil),             // 18: tally.v1.QueryRequest
-	(*QueryResponse)(nil),            // 19: tally.v1.QueryResponse
-	(*Command)(nil),                  // 20: tally.v1.Command
-	(*Entry)(nil),                    // 21: tally.v1.Entry
-	(*Freshness)(nil),                // 22: tally.v1.Freshness
-	(*Verified)(nil),                 // 23: tally.v1.Verified
-	(*StateProof)(nil),               // 24: tally.v1.StateProof
-	(*SubmitStreamRequest)(nil),      // 25: tally.v1.SubmitStreamRequest
-	(*SubmitStreamResponse)(nil),     // 26: tally.v1.SubmitStreamResponse
+	(*BarrierRequest)(nil),           // 4: tally.v1.BarrierRequest
+	(*BarrierResponse)(nil),          // 5: tally.v1.BarrierResponse
+	(*GetHandoversRequest)(nil),      // 6: tally.v1.GetHandoversRequest
+	(*GetHandoversResponse)(nil),     // 7: tally.v1.GetHandoversResponse
+	(*GetEntryRequest)(nil),          // 8: tally.v1.GetEntryRequest
+	(*GetEntryResponse)(nil),         // 9: tally.v1.GetEntryResponse
+	(*LookupRequest)(nil),            // 10: tally.v1.LookupRequest
+	(*LookupResponse)(nil),           // 11: tally.v1.LookupResponse
+	(*ProveInclusionRequest)(nil),    // 12: tally.v1.ProveInclusionRequest
+	(*ProveInclusionResponse)(nil),   // 13: tally.v1.ProveInclusionResponse
+	(*ProveConsistencyRequest)(nil),  // 14: tally.v1.ProveConsistencyRequest
+	(*ProveConsistencyResponse)(nil), // 15: tally.v1.ProveConsistencyResponse
+	(*ProveResultRequest)(nil),       // 16: tally.v1.ProveResultRequest
+	(*ProveResultResponse)(nil),      // 17: tally.v1.ProveResultResponse
+	(*TailRequest)(nil),              // 18: tally.v1.TailRequest
+	(*TailResponse)(nil),             // 19: tally.v1.TailResponse
+	(*QueryRequest)(nil),             // 20: tally.v1.QueryRequest
+	(*QueryResponse)(nil),            // 21: tally.v1.QueryResponse
+	(*Command)(nil),                  // 22: tally.v1.Command
+	(*Entry)(nil),                    // 23: tally.v1.Entry
+	(*Freshness)(nil),                // 24: tally.v1.Freshness
+	(*Verified)(nil),                 // 25: tally.v1.Verified
+	(*StateProof)(nil),               // 26: tally.v1.StateProof
+	(*SubmitStreamRequest)(nil),      // 27: tally.v1.SubmitStreamRequest
+	(*SubmitStreamResponse)(nil),     // 28: tally.v1.SubmitStreamResponse
 }
 var file_tally_v1_log_proto_depIdxs = []int32{
-	20, // 0: tally.v1.SubmitRequest.command:type_name -> tally.v1.Command
-	21, // 1: tally.v1.SubmitResponse.entry:type_name -> tally.v1.Entry
-	22, // 2: tally.v1.GetCertificateRequest.freshness:type_name -> tally.v1.Freshness
-	23, // 3: tally.v1.GetCertificateResponse.verified:type_name -> tally.v1.Verified
-	23, // 4: tally.v1.GetHandoversResponse.verified:type_name -> tally.v1.Verified
-	22, // 5: tally.v1.GetEntryRequest.freshness:type_name -> tally.v1.Freshness
-	23, // 6: tally.v1.GetEntryResponse.verified:type_name -> tally.v1.Verified
-	21, // 7: tally.v1.GetEntryResponse.entry:type_name -> tally.v1.Entry
-	22, // 8: tally.v1.LookupRequest.freshness:type_name -> tally.v1.Freshness
-	23, // 9: tally.v1.LookupResponse.verified:type_name -> tally.v1.Verified
-	21, // 10: tally.v1.LookupResponse.entry:type_name -> tally.v1.Entry
-	22, // 11: tally.v1.ProveInclusionRequest.freshness:type_name -> tally.v1.Freshness
-	23, // 12: tally.v1.ProveInclusionResponse.verified:type_name -> tally.v1.Verified
-	22, // 13: tally.v1.ProveConsistencyRequest.freshness:type_name -> tally.v1.Freshness
-	23, // 14: tally.v1.ProveConsistencyResponse.verified:type_name -> tally.v1.Verified
-	22, // 15: tally.v1.ProveResultRequest.freshness:type_name -> tally.v1.Freshness
-	23, // 16: tally.v1.ProveResultResponse.verified:type_name -> tally.v1.Verified
-	21, // 17: tally.v1.ProveResultResponse.entry:type_name -> tally.v1.Entry
-	24, // 18: tally.v1.ProveResultResponse.state:type_name -> tally.v1.StateProof
-	23, // 19: tally.v1.TailResponse.verified:type_name -> tally.v1.Verified
-	21, // 20: tally.v1.TailResponse.entries:type_name -> tally.v1.Entry
-	22, // 21: tally.v1.QueryRequest.freshness:type_name -> tally.v1.Freshness
-	23, // 22: tally.v1.QueryResponse.verified:type_name -> tally.v1.Verified
-	0,  // 23: tally.v1.LogService.Submit:input_type -> tally.v1.SubmitRequest
-	25, // 24: tally.v1.LogService.SubmitStream:input_type -> tally.v1.SubmitStreamRequest
-	2,  // 25: tally.v1.LogService.GetCertificate:input_type -> tally.v1.GetCertificateRequest
-	4,  // 26: tally.v1.LogService.GetHandovers:input_type -> tally.v1.GetHandoversRequest
-	6,  // 27: tally.v1.LogService.GetEntry:input_type -> tally.v1.GetEntryRequest
-	8,  // 28: tally.v1.LogService.Lookup:input_type -> tally.v1.LookupRequest
-	10, // 29: tally.v1.LogService.ProveInclusion:input_type -> tally.v1.ProveInclusionRequest
-	12, // 30: tally.v1.LogService.ProveConsistency:input_type -> tally.v1.ProveConsistencyRequest
-	14, // 31: tally.v1.LogService.ProveResult:input_type -> tally.v1.ProveResultRequest
-	16, // 32: tally.v1.LogService.Tail:input_type -> tally.v1.TailRequest
-	18, // 33: tally.v1.LogService.Query:input_type -> tally.v1.QueryRequest
-	1,  // 34: tally.v1.LogService.Submit:output_type -> tally.v1.SubmitResponse
-	26, // 35: tally.v1.LogService.SubmitStream:output_type -> tally.v1.SubmitStreamResponse
-	3,  // 36: tally.v1.LogService.GetCertificate:output_type -> tally.v1.GetCertificateResponse
-	5,  // 37: tally.v1.LogService.GetHandovers:output_type -> tally.v1.GetHandoversResponse
-	7,  // 38: tally.v1.LogService.GetEntry:output_type -> tally.v1.GetEntryResponse
-	9,  // 39: tally.v1.LogService.Lookup:output_type -> tally.v1.LookupResponse
-	11, // 40: tally.v1.LogService.ProveInclusion:output_type -> tally.v1.ProveInclusionResponse
-	13, // 41: tally.v1.LogService.ProveConsistency:output_type -> tally.v1.ProveConsistencyResponse
-	15, // 42: tally.v1.LogService.ProveResult:output_type -> tally.v1.ProveResultResponse
-	17, // 43: tally.v1.LogService.Tail:output_type -> tally.v1.TailResponse
-	19, // 44: tally.v1.LogService.Query:output_type -> tally.v1.QueryResponse
-	34, // [34:45] is the sub-list for method output_type
-	23, // [23:34] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	22, // 0: tally.v1.SubmitRequest.command:type_name -> tally.v1.Command
+	23, // 1: tally.v1.SubmitResponse.entry:type_name -> tally.v1.Entry
+	24, // 2: tally.v1.GetCertificateRequest.freshness:type_name -> tally.v1.Freshness
+	25, // 3: tally.v1.GetCertificateResponse.verified:type_name -> tally.v1.Verified
+	25, // 4: tally.v1.BarrierResponse.verified:type_name -> tally.v1.Verified
+	23, // 5: tally.v1.BarrierResponse.entry:type_name -> tally.v1.Entry
+	25, // 6: tally.v1.GetHandoversResponse.verified:type_name -> tally.v1.Verified
+	24, // 7: tally.v1.GetEntryRequest.freshness:type_name -> tally.v1.Freshness
+	25, // 8: tally.v1.GetEntryResponse.verified:type_name -> tally.v1.Verified
+	23, // 9: tally.v1.GetEntryResponse.entry:type_name -> tally.v1.Entry
+	24, // 10: tally.v1.LookupRequest.freshness:type_name -> tally.v1.Freshness
+	25, // 11: tally.v1.LookupResponse.verified:type_name -> tally.v1.Verified
+	23, // 12: tally.v1.LookupResponse.entry:type_name -> tally.v1.Entry
+	24, // 13: tally.v1.ProveInclusionRequest.freshness:type_name -> tally.v1.Freshness
+	25, // 14: tally.v1.ProveInclusionResponse.verified:type_name -> tally.v1.Verified
+	24, // 15: tally.v1.ProveConsistencyRequest.freshness:type_name -> tally.v1.Freshness
+	25, // 16: tally.v1.ProveConsistencyResponse.verified:type_name -> tally.v1.Verified
+	24, // 17: tally.v1.ProveResultRequest.freshness:type_name -> tally.v1.Freshness
+	25, // 18: tally.v1.ProveResultResponse.verified:type_name -> tally.v1.Verified
+	23, // 19: tally.v1.ProveResultResponse.entry:type_name -> tally.v1.Entry
+	26, // 20: tally.v1.ProveResultResponse.state:type_name -> tally.v1.StateProof
+	25, // 21: tally.v1.TailResponse.verified:type_name -> tally.v1.Verified
+	23, // 22: tally.v1.TailResponse.entries:type_name -> tally.v1.Entry
+	26, // 23: tally.v1.TailResponse.state:type_name -> tally.v1.StateProof
+	24, // 24: tally.v1.QueryRequest.freshness:type_name -> tally.v1.Freshness
+	25, // 25: tally.v1.QueryResponse.verified:type_name -> tally.v1.Verified
+	0,  // 26: tally.v1.LogService.Submit:input_type -> tally.v1.SubmitRequest
+	27, // 27: tally.v1.LogService.SubmitStream:input_type -> tally.v1.SubmitStreamRequest
+	2,  // 28: tally.v1.LogService.GetCertificate:input_type -> tally.v1.GetCertificateRequest
+	4,  // 29: tally.v1.LogService.Barrier:input_type -> tally.v1.BarrierRequest
+	6,  // 30: tally.v1.LogService.GetHandovers:input_type -> tally.v1.GetHandoversRequest
+	8,  // 31: tally.v1.LogService.GetEntry:input_type -> tally.v1.GetEntryRequest
+	10, // 32: tally.v1.LogService.Lookup:input_type -> tally.v1.LookupRequest
+	12, // 33: tally.v1.LogService.ProveInclusion:input_type -> tally.v1.ProveInclusionRequest
+	14, // 34: tally.v1.LogService.ProveConsistency:input_type -> tally.v1.ProveConsistencyRequest
+	16, // 35: tally.v1.LogService.ProveResult:input_type -> tally.v1.ProveResultRequest
+	18, // 36: tally.v1.LogService.Tail:input_type -> tally.v1.TailRequest
+	20, // 37: tally.v1.LogService.Query:input_type -> tally.v1.QueryRequest
+	1,  // 38: tally.v1.LogService.Submit:output_type -> tally.v1.SubmitResponse
+	28, // 39: tally.v1.LogService.SubmitStream:output_type -> tally.v1.SubmitStreamResponse
+	3,  // 40: tally.v1.LogService.GetCertificate:output_type -> tally.v1.GetCertificateResponse
+	5,  // 41: tally.v1.LogService.Barrier:output_type -> tally.v1.BarrierResponse
+	7,  // 42: tally.v1.LogService.GetHandovers:output_type -> tally.v1.GetHandoversResponse
+	9,  // 43: tally.v1.LogService.GetEntry:output_type -> tally.v1.GetEntryResponse
+	11, // 44: tally.v1.LogService.Lookup:output_type -> tally.v1.LookupResponse
+	13, // 45: tally.v1.LogService.ProveInclusion:output_type -> tally.v1.ProveInclusionResponse
+	15, // 46: tally.v1.LogService.ProveConsistency:output_type -> tally.v1.ProveConsistencyResponse
+	17, // 47: tally.v1.LogService.ProveResult:output_type -> tally.v1.ProveResultResponse
+	19, // 48: tally.v1.LogService.Tail:output_type -> tally.v1.TailResponse
+	21, // 49: tally.v1.LogService.Query:output_type -> tally.v1.QueryResponse
+	38, // [38:50] is the sub-list for method output_type
+	26, // [26:38] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_log_proto_init() }
@@ -1442,14 +1631,14 @@ func file_tally_v1_log_proto_init() {
 	}
 	file_tally_v1_common_proto_init()
 	file_tally_v1_submit_proto_init()
-	file_tally_v1_log_proto_msgTypes[16].OneofWrappers = []any{}
+	file_tally_v1_log_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_log_proto_rawDesc), len(file_tally_v1_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -73,7 +73,7 @@ func (s *logSources) read(ctx context.Context, from, to uint64) ([]record.Entry,
 	for try := range s.nodes {
 		place := (first + try) % len(s.nodes)
 		n := s.nodes[place]
-		for batch, err := range n.reader.Tail(ctx, client.TailQuery{From: from + uint64(len(entries)), Until: &to}) {
+		for batch, err := range n.reader.Tail(ctx, client.TailQuery{From: from + uint64(len(entries)), Until: &to, Unproved: true}) {
 			if err != nil {
 				failures = append(failures, fmt.Errorf("%s: %w", n.name, err))
 				break

@@ -30,6 +30,8 @@ const (
 	LogServiceSubmitStreamProcedure = "/tally.v1.LogService/SubmitStream"
 	// LogServiceGetCertificateProcedure is the procedure name of the LogService's GetCertificate RPC.
 	LogServiceGetCertificateProcedure = "/tally.v1.LogService/GetCertificate"
+	// LogServiceBarrierProcedure is the procedure name of the LogService's Barrier RPC.
+	LogServiceBarrierProcedure = "/tally.v1.LogService/Barrier"
 	// LogServiceGetHandoversProcedure is the procedure name of the LogService's GetHandovers RPC.
 	LogServiceGetHandoversProcedure = "/tally.v1.LogService/GetHandovers"
 	// LogServiceGetEntryProcedure is the procedure name of the LogService's GetEntry RPC.
@@ -69,6 +71,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     tallyv1.File_tally_v1_log_proto.Services().ByName("LogService").Methods().ByName("GetCertificate"),
 			Procedure:  LogServiceGetCertificateProcedure,
+		}
+	})
+	logServiceBarrierSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tallyv1.File_tally_v1_log_proto.Services().ByName("LogService").Methods().ByName("Barrier"),
+			Procedure:  LogServiceBarrierProcedure,
 		}
 	})
 	logServiceGetHandoversSpec = sync.OnceValue(func() connect.Spec {
@@ -137,6 +146,9 @@ type LogServiceClient interface {
 	SubmitStream(context.Context) (LogServiceSubmitStreamClientStream, error)
 	// GetCertificate returns the node's newest certificate.
 	GetCertificate(context.Context, *tallyv1.GetCertificateRequest) (*tallyv1.GetCertificateResponse, error)
+	// Barrier waits for an entry that depends on the caller's challenge. A read with a min_index past
+	// that entry sees every command saved before the challenge was chosen, and needs no node's word for it.
+	Barrier(context.Context, *tallyv1.BarrierRequest) (*tallyv1.BarrierResponse, error)
 	// GetHandovers returns the proofs of membership changes.
 	GetHandovers(context.Context, *tallyv1.GetHandoversRequest) (*tallyv1.GetHandoversResponse, error)
 	// GetEntry returns the entry at an index, with its inclusion proof.
@@ -225,6 +237,9 @@ type LogServiceHandler interface {
 	SubmitStream(context.Context, LogServiceSubmitStreamServerStream) error
 	// GetCertificate returns the node's newest certificate.
 	GetCertificate(context.Context, *tallyv1.GetCertificateRequest) (*tallyv1.GetCertificateResponse, error)
+	// Barrier waits for an entry that depends on the caller's challenge. A read with a min_index past
+	// that entry sees every command saved before the challenge was chosen, and needs no node's word for it.
+	Barrier(context.Context, *tallyv1.BarrierRequest) (*tallyv1.BarrierResponse, error)
 	// GetHandovers returns the proofs of membership changes.
 	GetHandovers(context.Context, *tallyv1.GetHandoversRequest) (*tallyv1.GetHandoversResponse, error)
 	// GetEntry returns the entry at an index, with its inclusion proof.
@@ -250,6 +265,7 @@ func RegisterLogServiceHandler(server *connect.Server, svc LogServiceHandler) {
 		connect.Method{Spec: logServiceSubmitSpec(), Handler: adapter.submit},
 		connect.Method{Spec: logServiceSubmitStreamSpec(), Handler: adapter.submitStream},
 		connect.Method{Spec: logServiceGetCertificateSpec(), Handler: adapter.getCertificate},
+		connect.Method{Spec: logServiceBarrierSpec(), Handler: adapter.barrier},
 		connect.Method{Spec: logServiceGetHandoversSpec(), Handler: adapter.getHandovers},
 		connect.Method{Spec: logServiceGetEntrySpec(), Handler: adapter.getEntry},
 		connect.Method{Spec: logServiceLookupSpec(), Handler: adapter.lookup},
@@ -315,6 +331,10 @@ func (UnimplementedLogServiceHandler) GetCertificate(context.Context, *tallyv1.G
 	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.LogService.GetCertificate is not implemented")
 }
 
+func (UnimplementedLogServiceHandler) Barrier(context.Context, *tallyv1.BarrierRequest) (*tallyv1.BarrierResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.LogService.Barrier is not implemented")
+}
+
 func (UnimplementedLogServiceHandler) GetHandovers(context.Context, *tallyv1.GetHandoversRequest) (*tallyv1.GetHandoversResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.LogService.GetHandovers is not implemented")
 }
@@ -370,6 +390,14 @@ func (c *logServiceClient) SubmitStream(ctx context.Context) (LogServiceSubmitSt
 func (c *logServiceClient) GetCertificate(ctx context.Context, req *tallyv1.GetCertificateRequest) (*tallyv1.GetCertificateResponse, error) {
 	var res tallyv1.GetCertificateResponse
 	if err := c.client.CallUnary(ctx, logServiceGetCertificateSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *logServiceClient) Barrier(ctx context.Context, req *tallyv1.BarrierRequest) (*tallyv1.BarrierResponse, error) {
+	var res tallyv1.BarrierResponse
+	if err := c.client.CallUnary(ctx, logServiceBarrierSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -463,6 +491,18 @@ func (h logServiceHandler) getCertificate(ctx context.Context, _ connect.Spec, s
 		return err
 	}
 	res, err := h.svc.GetCertificate(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h logServiceHandler) barrier(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tallyv1.BarrierRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Barrier(ctx, &req)
 	if err != nil {
 		return err
 	}

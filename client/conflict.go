@@ -1,0 +1,135 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tally/internal/api/gen/tallyv1"
+	"tally/verify"
+)
+
+const (
+	// crossCheckEvery is the least time between two checks that the certificates seen are of one log.
+	crossCheckEvery = time.Second
+	crossCheckTime  = 10 * time.Second
+)
+
+// witness looks for two certificates that cannot be of one log. Each is compared with the longest so far.
+// That settles some cases at once. For the rest a node is asked, in the background, to prove that its log extends both.
+type witness struct {
+	conflict atomic.Pointer[verify.Conflict]
+
+	mu        sync.Mutex
+	longest   verify.Certificate // seen
+	anchor    verify.Certificate // the longest that a cross-check has passed, or else the first
+	latest    verify.Certificate // seen, whatever its size
+	checking  bool
+	checkedAt time.Time
+	readers   []*Reader // that are open
+}
+
+// Conflict returns the evidence, if this process has met two certificates of different histories. Save it as JSON
+// for `tally evidence`. From then on every check fails with [ErrConflict].
+func (t *Trust) Conflict() *verify.Conflict { return t.witness.conflict.Load() }
+
+func (t *Trust) conflictError() error {
+	if c := t.Conflict(); c != nil {
+		return fmt.Errorf("%w: two valid certificates, of %d and %d entries, are not of one log", ErrConflict, c.Shorter.Size, c.Longer.Size)
+	}
+	return nil
+}
+
+// convict keeps evidence that a third party would accept.
+func (t *Trust) convict(c verify.Conflict) {
+	history := t.History()
+	c.Version, c.Handovers = verify.ConflictVersion, history.Handovers()
+	if c.Check(history.Genesis()) == nil {
+		t.witness.conflict.CompareAndSwap(nil, &c)
+	}
+}
+
+// see takes a certificate whose signatures are good.
+func (t *Trust) see(c verify.Certificate) {
+	w := &t.witness
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.anchor.Size == 0 {
+		w.anchor, w.longest = c, c
+	}
+	if evidence, found := verify.Contradiction(w.longest, c); found {
+		t.convict(evidence)
+	}
+	w.latest = c
+	if c.Size >= w.longest.Size {
+		w.longest = c
+	}
+	if !w.checking && len(w.readers) > 0 && c.Size != w.anchor.Size {
+		w.checking = true
+		time.AfterFunc(crossCheckEvery-time.Since(w.checkedAt), t.crossCheck)
+	}
+}
+
+func (t *Trust) crossCheck() {
+	w := &t.witness
+	w.mu.Lock()
+	anchor, latest, readers := w.anchor, w.latest, slices.Clone(w.readers)
+	w.mu.Unlock()
+	passed := len(readers) > 0 && readers[0].extendsBoth(anchor, latest)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if passed && latest.Size > anchor.Size {
+		w.anchor = latest
+	}
+	w.checking, w.checkedAt = false, time.Now()
+}
+
+// extendsBoth reports whether one node's log has been proved to start with that of each certificate.
+func (r *Reader) extendsBoth(a, b verify.Certificate) bool {
+	ctx, cancel := context.WithTimeout(r.life, crossCheckTime)
+	defer cancel()
+	_, _, err := race(ctx, r, r.candidates(), int(r.favourite.Load()), func(ctx context.Context, n *node) (none struct{}, _ error) {
+		if err := r.extends(ctx, n, a); err != nil {
+			return none, err
+		}
+		return none, r.extends(ctx, n, b)
+	})
+	return err == nil
+}
+
+// extends has a node prove that its log starts with a certificate's. Proof of the opposite is kept as evidence.
+func (r *Reader) extends(ctx context.Context, n *node, old verify.Certificate) error {
+	response, err := n.log.ProveConsistency(ctx, &tallyv1.ProveConsistencyRequest{OldSize: old.Size})
+	if err != nil {
+		return err
+	}
+	evidence := verify.Conflict{Shorter: old}
+	if evidence.Longer, err = verify.ParseNote([]byte(response.GetCertificate())); err != nil {
+		return unverified(err)
+	}
+	if evidence.Root, err = toHash(response.GetOldRoot()); err != nil {
+		return unverified(err)
+	}
+	if evidence.Proof, err = toHashes(response.GetProof()); err != nil {
+		return unverified(err)
+	}
+	if evidence.Root != old.Root {
+		r.trust.convict(evidence)
+	}
+	return unverified(r.trust.History().CheckPrefix(old, evidence.Proof, evidence.Longer))
+}
+
+// enlist lets cross-checks use a reader until its life ends.
+func (w *witness) enlist(r *Reader) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.readers = append(w.readers, r)
+	context.AfterFunc(r.life, func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.readers = slices.DeleteFunc(w.readers, func(other *Reader) bool { return other == r })
+	})
+}

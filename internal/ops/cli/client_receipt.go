@@ -1,0 +1,119 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tally/client"
+	"tally/internal/base/jsonfile"
+	"tally/verify"
+)
+
+func addReceiptFlag(command *cobra.Command, path *string) {
+	command.Flags().StringVar(path, "receipt", "", "save the receipt to this `file`, with the proof of its result, for tally verify")
+}
+
+// checkReceiptPath lets a receipt replace only an earlier one of the same entry. Another entry's may be
+// its holder's only proof, and any other file is there by a slip.
+func checkReceiptPath(path string, same func(client.SavedEntry) bool) error {
+	info, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if info.Mode().IsRegular() {
+		old, err := readEvidence(path)
+		one := err == nil && old.Statement == nil && len(old.Pages) == 1 && len(old.Pages[0].Entries) == 1
+		if info.Size() == 0 || one && same(old.Pages[0].Entries[0]) {
+			return nil
+		}
+	}
+	return fmt.Errorf("%s exists, and is not this entry's receipt; give --receipt a new file", path)
+}
+
+// showRecord prints an entry. If a path is given, it first saves the receipt there, and waits for the proof of its result.
+func (a *app) showRecord(ctx context.Context, r *client.Reader, record client.Record, verified *client.Verified, receiptPath string) (entryView, error) {
+	var saving error
+	if receiptPath != "" {
+		record, saving = a.saveProvedReceipt(ctx, r, record, receiptPath)
+	}
+	v := viewRecord(r.Trust().History().Genesis(), record)
+	v.Verified = verified
+	return v, errors.Join(saving, a.print(v, func(w io.Writer) { v.write(w, record.Certificate) }))
+}
+
+// saveProvedReceipt writes the file before it waits too, so that an interruption leaves proof that the entry is saved.
+func (a *app) saveProvedReceipt(ctx context.Context, r *client.Reader, record client.Record, path string) (client.Record, error) {
+	record, err := saveReceipt(r.Trust(), record, path)
+	if err != nil || record.State != nil || record.Entry.Kind != verify.KindCommand {
+		return record, err
+	}
+	ctx, cancel := a.deadline(ctx)
+	defer cancel()
+	proved, err := r.AwaitResult(ctx, record.Index)
+	if err != nil {
+		// Not wrapped, so that the cause does not choose the exit code.
+		return record, withExit(exitUnproved, fmt.Errorf("%s proves that entry %d is saved, and not yet its result; add that with: "+ //nolint:errorlint
+			"tally prove result %d --receipt %s: %v", path, record.Index, record.Index, path, err))
+	}
+	return saveReceipt(r.Trust(), proved.Record, path)
+}
+
+// saveReceipt keeps whatever the file already proves of the entry, and returns the record as it is saved.
+func saveReceipt(trust *client.Trust, r client.Record, path string) (client.Record, error) {
+	err := checkReceiptPath(path, func(e client.SavedEntry) bool { return e.ID == r.Entry.ID && e.Index == r.Index })
+	if old, unread := readEvidence(path); err == nil && unread == nil {
+		if earlier, wrong := old.Check(trust.History().Genesis()); wrong == nil {
+			r = r.After(earlier[0])
+		}
+	}
+	var evidence client.Evidence
+	if err == nil {
+		evidence, err = trust.Evidence(r)
+	}
+	if err == nil {
+		err = jsonfile.Write(path, evidence, 0o600)
+	}
+	if err != nil {
+		return r, fmt.Errorf("entry %d is saved, but its receipt file is not; get it with tally entry %d --receipt FILE: %w", r.Index, r.Index, err)
+	}
+	return r, nil
+}
+
+// describeFacts names the rows that a facts entry changes. It leaves out a command that holds the cluster's secret.
+func describeFacts(command []byte) (shown []byte, summary string) {
+	amendment, err := verify.ParseAmendment(command)
+	if err != nil {
+		return nil, verify.KindFacts.String()
+	}
+	var types []string
+	for _, change := range amendment.Changes {
+		if change.Type == verify.FactSecret {
+			command = nil
+		}
+		types = append(types, change.Type.String())
+	}
+	return command, strings.Join(slices.Compact(types), ", ")
+}
+
+// keepConflict saves the evidence if the client has met two histories, and says where.
+func keepConflict(trust *client.Trust, err error) error {
+	conflict := trust.Conflict()
+	if conflict == nil {
+		return err
+	}
+	path := fmt.Sprintf("tally-conflict-%d-%d.json", conflict.Shorter.Size, conflict.Longer.Size)
+	if failure := jsonfile.Write(path, conflict, 0o600); failure != nil {
+		return errors.Join(err, fmt.Errorf("%w; the evidence could not be saved: %w", client.ErrConflict, failure))
+	}
+	return errors.Join(err, fmt.Errorf("%w: the voters' keys have signed two histories; stop submitting, and see: tally evidence %s", client.ErrConflict, path))
+}
