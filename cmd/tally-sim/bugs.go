@@ -58,10 +58,10 @@ var bugs = []bug{
 		{"verify/trust.go", "if next.frontier.Root() != c.Root {", "if false {"}}},
 	{"R11", "count one signer twice", []edit{
 		{"verify/certificate.go", "case c.Signatures[0].Seat == c.Signatures[1].Seat:", "case false:"}}},
-	{"R12", "expose a prefix below the mark", []edit{
-		{"internal/replica/rules/gate.go", "g.open = size >= g.floor.Size", "g.open = true"}}},
+	{"R12", "expose a prefix below the mark, before the barrier", []edit{
+		{"internal/replica/rules/gate.go", "g.open = g.passed && size >= g.floor.Size", "g.open = g.continuous || g.passed"}}},
 	{"R12", "expose without a mark or a barrier", []edit{
-		{"internal/replica/rules/gate.go", "g := Gate{boot: boot}", "g := Gate{boot: boot, bounded: true}"}}},
+		{"internal/replica/rules/gate.go", "g := Gate{boot: boot}", "g := Gate{boot: boot, passed: true}"}}},
 	{"time", "follow the proposer's own clock", []edit{
 		{core + "term.go", "return clocks[1]", "return c.now.Wall"}}},
 }

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -19,12 +20,12 @@ func plantCommand() *cobra.Command {
 	var seeds int
 	var rule string
 	cmd := &cobra.Command{
-		Use: "plant", Short: "Break each rule in turn, and show that the simulator catches it", Args: cobra.NoArgs,
-		Long:    "Run it in the root of the source tree. Each bug is planted through a build overlay, so no file changes.",
+		Use: "plant", Short: "Break each rule in turn, and show that the simulator or a test catches it", Args: cobra.NoArgs,
+		Long:    "Run it in the root of the source tree. Each bug is planted through a build overlay, so no file changes.\nThe core's assertions are off meanwhile, so that the checks from outside must catch it.",
 		Example: "  go run ./cmd/tally-sim plant --rule R9",
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			tried, missed := 0, 0
-			for _, b := range bugs {
+			for _, b := range allBugs() {
 				if rule != "" && !strings.EqualFold(rule, b.rule) {
 					continue
 				}
@@ -36,10 +37,10 @@ func plantCommand() *cobra.Command {
 					verdict = "MISSED"
 					missed++
 				}
-				fmt.Printf("%-4s %-55s %s\n", b.rule, b.what, verdict)
+				fmt.Printf("%-4s %-70s %s\n", b.rule, b.what, verdict)
 			}
 			if tried == 0 {
-				return fmt.Errorf("there is no rule %q; name one of R1 to R12", rule)
+				return fmt.Errorf("there is no rule %q; name one of R1 to R15", rule)
 			}
 			if missed > 0 {
 				return fmt.Errorf("%d planted bugs were not caught in %d seeds", missed, seeds)
@@ -52,10 +53,13 @@ func plantCommand() *cobra.Command {
 	return cmd
 }
 
-var caught = regexp.MustCompile(`broken: (\w+, seed \d+)`)
+var (
+	brokenPromise = regexp.MustCompile(`broken: (\w+, seed \d+)`)
+	failedTest    = regexp.MustCompile(`--- FAIL: (\w+)`)
+)
 
-// try returns the check and seed that caught the bug, or "".
-func (b bug) try(ctx context.Context, seeds int) (verdict string, err error) {
+// try returns the check and seed, or the test, that caught the bug, or "".
+func (b trial) try(ctx context.Context, seeds int) (verdict string, err error) {
 	dir, err := os.MkdirTemp("", "tally-sim")
 	if err != nil {
 		return "", err
@@ -65,7 +69,11 @@ func (b bug) try(ctx context.Context, seeds int) (verdict string, err error) {
 	if err != nil {
 		return "", err
 	}
-	out, err := exec.CommandContext(ctx, "go", "run", "-overlay", overlay, "./cmd/tally-sim", "run", "--seeds", strconv.Itoa(seeds)).CombinedOutput()
+	args, caught := []string{"run", "-overlay", overlay, "./cmd/tally-sim", "run", "--faults", string(b.faults), "--seeds", strconv.Itoa(seeds)}, brokenPromise
+	if b.test != "" {
+		args, caught = []string{"test", "-overlay", overlay, "-vet=off", "./" + b.pkg, "-run", b.test}, failedTest
+	}
+	out, err := exec.CommandContext(ctx, "go", args...).CombinedOutput()
 	if match := caught.FindSubmatch(out); match != nil {
 		return "caught: " + string(match[1]), nil
 	}
@@ -78,7 +86,7 @@ func (b bug) try(ctx context.Context, seeds int) (verdict string, err error) {
 // overlay writes the edited files and the list of them into dir, and returns the list's path.
 func (b bug) overlay(root, dir string) (string, error) {
 	replace := map[string]string{}
-	for i, e := range b.edits {
+	for i, e := range append(slices.Clip(b.edits), edit{core + "assert.go", "if !holds {", "if !holds && false {"}) {
 		source, err := os.ReadFile(filepath.Join(root, e.file))
 		if err != nil {
 			return "", err

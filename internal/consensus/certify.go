@@ -66,6 +66,7 @@ func (c *Core) sign() {
 			return
 		}
 		if l.signature == nil {
+			c.assertMaySign(k)
 			signature, held := c.cfg.Sign(l.tail, c.me, c.members.Seats[c.me].Key)
 			if !held {
 				return
@@ -200,6 +201,8 @@ func (c *Core) Adopt(now Clock, v verify.Verified) error {
 
 // commit makes top the base.
 func (c *Core) commit(top *link, cert verify.Certificate, commit Commit) {
+	assert(cert.Signatures[0].Seat != cert.Signatures[1].Seat, "R6: a certificate has the signatures of two seats")
+	c.assertExtends(top)
 	c.write(Certified{positionOf(cert.Tail), cert.Chain, cert.Signatures})
 	c.rebase(top)
 	commit.Placed = c.place()

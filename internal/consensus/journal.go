@@ -98,6 +98,7 @@ func (c *Core) stamp() Stamp {
 func (c *Core) Synced(now Clock) {
 	c.tick(now)
 	j := &c.journal
+	assert(j.syncing > j.durable, "R9: a sync is reported once, after it was asked for")
 	j.durable, j.syncing = j.syncing, 0
 	j.unsynced -= j.syncingBytes
 	j.syncTime = smooth(j.syncTime, c.since(j.askedAt))

@@ -39,12 +39,12 @@ func (c *Core) present() *Origin {
 // Origin is for the Config of this process's next core.
 func (c *Core) Origin() *Origin { return c.origin }
 
-// Accounts reports whether this disk held a certified slot by itself: on its log, or among its votes.
+// Accounts reports whether this disk held a certified slot by itself: on its log, among its votes, or as one that it has signed.
 func (c *Core) Accounts(t verify.Tail) bool {
 	if c.proven() || c.origin.trusted {
 		return c.present().holds(positionOf(t))
 	}
-	return c.origin.holds(positionOf(t))
+	return c.origin.mayHaveSigned(positionOf(t))
 }
 
 // Exposes reports whether a certificate, if it is valid, shows a loss of data that this voter does not know of yet:

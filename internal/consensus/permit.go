@@ -45,6 +45,18 @@ func (c *Core) reviewPermit(old verify.Membership) {
 	}
 }
 
+// mayList reports whether a quorum that could list a seat's new key is in sight. A proposal outlives the process that asked
+// for it, so one made sooner could later give two seats to processes that had started on the wrong folders.
+func (c *Core) mayList(seat int, key verify.PublicKey) bool {
+	proven := 0
+	for i, holder := range c.members.Seats {
+		if s := c.statusOf(i); s != nil && s.Key == holder.Key {
+			proven++
+		}
+	}
+	return proven >= 2 || c.permit.Keys[seat] == key
+}
+
 // answerFor leaves the permit's id out of an answer to a seat that it does not name, whose build may not know permits.
 func (c *Core) answerFor(seat int, a Answer) Answer {
 	if !c.permit.names(seat) {

@@ -27,6 +27,7 @@ func (c *Core) propose(s *slot, v Value) {
 // proven, or taken a permit. This voter's own recorder goes first, so that each request can carry its answer.
 func (c *Core) ask(s *slot) {
 	p := s.proposer
+	assert(s.decision == nil, "R2: a voter gives no recorder's answer for a decided slot")
 	p.askedAt = c.now.Mono
 	own := c.record(s, p.step, c.ranked(p))
 	if own.Step > p.step {

@@ -27,3 +27,105 @@ func TestAVoterTakesUpNoKeyButItsOwn(t *testing.T) {
 		t.Errorf("the voter is %s", got)
 	}
 }
+
+// unproven returns the core of a rebooted voter in the first seat, and the key that it asks for.
+func unproven(log *logtest.Log) (*Core, verify.PublicKey) {
+	seat, own := log.Genesis.Membership.Seats[0], verify.PublicKey{1}
+	return must(New(Config{
+		Identity: seat.Identity, Standing: Standing{Key: own, Cause: CauseNoMark}, Keys: []verify.PublicKey{seat.Key, own},
+		Trust: verify.NewTrust(must(verify.NewHistory(log.Genesis))),
+		IDs:   func(int64, func(verify.ID, uint64)) error { return nil }, Rand: rand.New(rand.NewPCG(1, 1)), Timing: DefaultTiming(),
+	}, nil, Clock{})), own
+}
+
+func TestAPermitIsForOneProcessInOneMembership(t *testing.T) {
+	log := logtest.New("permit")
+	core, own := unproven(log)
+	for name, p := range map[string]Permit{
+		"no id":           {Keys: [seats]verify.PublicKey{own, {2}}},
+		"another epoch":   {ID: 7, Epoch: 1, Keys: [seats]verify.PublicKey{own, {2}}},
+		"another process": {ID: 7, Keys: [seats]verify.PublicKey{{3}, {2}}},
+		"other seats":     {ID: 7, Keys: [seats]verify.PublicKey{{}, own, {2}}},
+	} {
+		if core.Resume(p) == nil {
+			t.Errorf("it took a permit with %s", name)
+		}
+	}
+	if err := core.Resume(Permit{ID: 7, Keys: [seats]verify.PublicKey{own, {2}}}); err != nil {
+		t.Fatal(err)
+	}
+	for _, step := range []struct {
+		seat int
+		want PermitID
+	}{{2, 7}, {0, 0}} {
+		log.Readmit(step.seat)
+		core.takeMembership(&link{cluster: core.cluster, members: log.Membership})
+		if got := core.Disk().Permit; got != step.want {
+			t.Errorf("once seat %d has another key, its permit is %d", step.seat, got)
+		}
+	}
+}
+
+func TestAVoterThatMeetsItsOwnForgottenSignatureJournalsALoss(t *testing.T) {
+	log := logtest.New("forgotten")
+	cert := log.Fill(1).Certificate
+	signed := func(seats ...int) verify.Certificate {
+		for i, seat := range seats {
+			cert.Signatures[i] = verify.Signature{Seat: uint8(seat), KeyID: verify.KeyID(seat, log.Membership.Seats[seat].Key)}
+		}
+		return cert
+	}
+	for name, meet := range map[string]func(*Core, verify.Certificate){
+		"by the feed": (*Core).Meet,
+		"from a peer": func(c *Core, cert verify.Certificate) {
+			c.Receive(Clock{}, log.Membership.Seats[1].Identity, Signature{positionOf(cert.Tail), cert.Chain, cert.Signatures[0]})
+		},
+	} {
+		core, own := unproven(log)
+		meet(core, signed(1, 2))
+		if core.Disk().Lost || core.Accounts(cert.Tail) {
+			t.Errorf("%s: the others' certificate counts for or against it", name)
+		}
+		meet(core, signed(0, 2))
+		if records := core.Flush(Clock{}).Records; !core.Disk().Lost || records[0].(Stamp).AfterLoss != own {
+			t.Errorf("%s: it journals %v", name, records)
+		}
+	}
+}
+
+func TestAnOutgoingVotersBatchesGoWithItsSeat(t *testing.T) {
+	log := logtest.New("outgoing")
+	core, _ := unproven(log)
+	run := must(verify.NewRun(logtest.Entry(1)))
+	for i, seat := range log.Membership.Seats[1:] {
+		core.Receive(Clock{}, seat.Identity, &Batch{Boot: 9, Number: uint64(i + 1), Run: run})
+	}
+	next := log.Membership
+	next.Epoch, next.Seats[2].Identity = 1, "newcomer"
+	core.takeMembership(&link{cluster: core.cluster, members: next})
+	if have := core.lane(9).have; have != 1 {
+		t.Errorf("it holds %d batches of the lane, of which the retired voter sent the second", have)
+	}
+}
+
+func TestADiskAwayFromHomeIsKnown(t *testing.T) {
+	home, ran := Home{Host: [32]byte{1}, Boot: [32]byte{2}, Place: [32]byte{3}}, []Record{Stamp{}}
+	for name, c := range map[string]struct {
+		here     Home
+		recorded *Home
+		records  []Record
+		want     bool
+	}{
+		"a restart":                   {home, &home, ran, false},
+		"a reboot":                    {Home{Host: home.Host}, &home, ran, false},
+		"another host":                {Home{Boot: [32]byte{4}}, &home, ran, true},
+		"another mark in one boot":    {Home{Host: home.Host, Boot: home.Boot}, &home, ran, true},
+		"a first mark, left unused":   {Home{Host: home.Host, Boot: home.Boot}, &home, nil, true},
+		"no record":                   {home, nil, ran, true},
+		"a folder that has never run": {home, nil, nil, false},
+	} {
+		if got := c.here.Differs(c.recorded, c.records); got != c.want {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}

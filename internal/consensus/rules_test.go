@@ -118,3 +118,12 @@ func TestWindowComesBackAfterClocksRanAhead(t *testing.T) {
 		t.Errorf("with the boundary at %d it must refuse the forgotten id and take a new one", forgotten)
 	}
 }
+
+// Two copies from before an upgrade could come back with their marks, which nothing bound to a boot or a file.
+func TestAMarkOfVersion1IsNoMark(t *testing.T) {
+	old := Mark{Key: verify.PublicKey{1}, Write: Write{7, 100}}.Encode()
+	old[0] = 1
+	if got := ParseMark(old[:len(old)-16]); got != nil {
+		t.Errorf("it reads as %+v", got)
+	}
+}

@@ -80,6 +80,7 @@ func (s *slot) cut() [seats]uint64 {
 
 // record runs this voter's recorder for a slot of the current term.
 func (c *Core) record(s *slot, step uint32, p Proposal) Answer {
+	c.assertMayRecord(s, p)
 	c.term.end = max(c.term.end, s.At.Slot+1)
 	if next := s.Recorder.record(step, p); next != s.Recorder {
 		s.Recorder = next

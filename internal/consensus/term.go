@@ -68,7 +68,7 @@ func (c *Core) nextTerm() (Value, verify.Membership) {
 			continue
 		}
 		// A request names the generation that it replaces, and is otherwise void (R8).
-		if s.Key != seat.Key && s.Generation == seat.Generation && !lists(members, s.Key) {
+		if s.Key != seat.Key && s.Generation == seat.Generation && !lists(members, s.Key) && c.mayList(i, s.Key) {
 			seat.Key, seat.Generation = s.Key, seat.Generation+1
 		}
 		if s.Key == seat.Key && s.Boot != 0 && s.Replaces == c.term.plan.Boots[i] {

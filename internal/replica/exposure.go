@@ -99,7 +99,7 @@ func openExposure(cfg Config) (*exposure, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A crash from here until the mark names this boot costs the next start a barrier, and no more.
+	// A crash from here until the mark names this boot leaves a mark that bounds nothing, and no more.
 	if err := boot.write(cfg.FS, cfg.Dir); err != nil {
 		return nil, errors.Join(err, e.mark.Close())
 	}

@@ -34,12 +34,14 @@ func TestNewNodeRefusesUntilItsOwnNonceIsCertified(t *testing.T) {
 	n.checkLedger()
 }
 
-func TestRestartNeedsNoUpstream(t *testing.T) {
+// Its own disk and mark are as it left them, and neither shows what a standby host has served under its name.
+func TestARestartNeedsABarrier(t *testing.T) {
 	w := newWorld(t)
 	n, _ := served(w)
 	n.cut(true)
 	n.restart()
-	testkit.Must(t, n.readErr())
+	n.refuses("with its own disk and mark, and no barrier")
+	n.cut(false)
 	n.checkLedger()
 }
 
@@ -53,7 +55,9 @@ func TestLostWritesAreRefusedUntilTheMarkIsReached(t *testing.T) {
 	n.restart()
 	n.refuses("one entry behind its mark, after a second crash")
 	n.follow(w.size())
-	testkit.Must(t, n.readErr())
+	n.refuses("at its mark, with no barrier")
+	n.cut(false)
+	n.checkLedger()
 }
 
 func TestUntrustedMarkNeedsABarrier(t *testing.T) {

@@ -141,9 +141,7 @@ func (r *Replica) start() error {
 	if err := r.publish(view); err != nil {
 		return err
 	}
-	if r.exposure.gate.NeedsBarrier() {
-		r.barriers.request()
-	}
+	r.barriers.request() // R12
 	r.load()
 	return r.recallConflict()
 }

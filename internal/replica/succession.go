@@ -63,7 +63,7 @@ func (e *exposure) checkSuccession(cfg Config, h *verify.History) error {
 				ErrDropsExposed, tail.Size, tail.Cluster, h.Cluster(), inheritedFrom(h, tail.Cluster), overrideHint)
 		}
 	}
-	if was := e.synced.cluster; was != h.Cluster() && h.Descends(was) && e.gate.NeedsBarrier() {
+	if was := e.synced.cluster; was != h.Cluster() && h.Descends(was) && !e.gate.Continuous() {
 		return fmt.Errorf("%w: it followed cluster %v, and has lost the mark of how far, as a reboot does; %s", ErrDropsExposed, was, overrideHint)
 	}
 	return nil

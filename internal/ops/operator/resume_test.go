@@ -209,7 +209,7 @@ func TestTwoRolledBackVotersCannotCatchUpPastTheRollCall(t *testing.T) {
 	each(c.Voters[:2], func(n *testcluster.Node) { n.Kill(); reboot(t, n) })
 	putBackA()
 	putBackB()
-	each(c.Voters, start)
+	each(c.Voters, func(n *testcluster.Node) { n.Start("--peer", candidate.Address) })
 	forget(t, c)
 	mustBeStopped(t, c)
 	c.MustFail(exitVetoed, resume("--no-witnesses"), "nothing was resumed")
@@ -351,4 +351,50 @@ func TestResumeNamesTheVoterThatIsMissing(t *testing.T) {
 	c.MustRun(resume("--without", "c")...)
 	c.Voters[2].Start()
 	c.Voters[2].AwaitReady()
+}
+
+func TestALearnerThatFailsBackNeverExposesLess(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Learners: 1})
+	learner := c.Learners[0]
+	learner.Stop()
+	putBack, oldHost := rawCopy(t, learner.DataDir), learner.MarkDir
+	learner.MarkDir += "-standby"
+	learner.Start()
+	receipt := mustSave(t, c, "pay Alice", learner)
+	learner.Stop()
+	each(c.Voters, (*testcluster.Node).Kill)
+	putBack()
+	learner.MarkDir = oldHost
+	learner.Start()
+	learner.Status()
+	ctx, cancel := context.WithTimeout(t.Context(), stoppedFor)
+	defer cancel()
+	if shown, err := c.Client("admin", learner).Certificate(ctx, client.Freshness{}); err == nil {
+		t.Errorf("the learner exposes %d entries, after it served index %d", shown.Size, receipt.Index)
+	}
+	each(c.Voters, start)
+	mustHold(t, c, learner, receipt)
+}
+
+func TestResumeIssuesPermitsUntilTheLogGoesOn(t *testing.T) {
+	t.Parallel()
+	c := testcluster.New(t, testcluster.Options{Unattended: true})
+	a := c.Voters[0]
+	// With no way out, no voter reaches another, so the first permit cannot take effect.
+	closed := []string{"--proxy", "socks5://" + c.AddNode("nobody", pki.Voter).Address}
+	each(c.Voters, func(n *testcluster.Node) { n.Start(closed...) })
+	ended := make(chan testcluster.Output, 1)
+	go func() { ended <- c.Run(resume("--timeout", "40s")...) }()
+	c.Await(func() error {
+		if !strings.Contains(a.Log(), "took an operator's word") {
+			return errors.New("no permit yet")
+		}
+		return nil
+	})
+	each(c.Voters, func(n *testcluster.Node) { n.Kill(); n.Start() })
+	if out := <-ended; out.Code != 0 {
+		t.Fatalf("%+v", out)
+	}
+	mustSave(t, c, "pay Alice")
 }

@@ -52,10 +52,11 @@ func ParseMark(raw []byte) *Mark {
 // The caller makes a gate from what it finds at its start, syncs the new boot id to the data
 // folder, and then calls Advance with each prefix, before it exposes that prefix.
 type Gate struct {
-	boot    BootID
-	floor   Mark // exposed before, for certain
-	bounded bool // nothing past the floor and the present prefix has been exposed
-	open    bool
+	boot       BootID
+	floor      Mark // exposed before, for certain
+	continuous bool // this host has exposed nothing past the floor
+	passed     bool // nothing past the present prefix has been exposed, by any host
+	open       bool
 }
 
 // NewGate takes the mark that was found, if any, the boot id last synced to the data folder,
@@ -63,7 +64,7 @@ type Gate struct {
 func NewGate(found *Mark, synced, boot BootID) Gate {
 	g := Gate{boot: boot}
 	if found != nil {
-		g.floor, g.bounded = *found, found.Boot == synced && synced != BootID{}
+		g.floor, g.continuous = *found, found.Boot == synced && synced != BootID{}
 	}
 	return g
 }
@@ -71,26 +72,27 @@ func NewGate(found *Mark, synced, boot BootID) Gate {
 // Floor is the prefix that the log must contain. Its Size is zero if none is known.
 func (g *Gate) Floor() Mark { return g.floor }
 
-// NeedsBarrier reports whether the gate waits for a nonce that was chosen after the start.
-func (g *Gate) NeedsBarrier() bool { return !g.bounded }
+// Continuous reports whether the floor is all that this host has exposed from this data folder.
+func (g *Gate) Continuous() bool { return g.continuous }
+
+// NeedsBarrier reports whether the gate waits for a nonce that was chosen after the start. Every start does,
+// whatever its mark says, since another host may have served under this node's name meanwhile.
+func (g *Gate) NeedsBarrier() bool { return !g.passed }
 
 // PassBarrier says that the prefix given to the next Advance holds such a nonce.
-func (g *Gate) PassBarrier() { g.bounded = true }
+func (g *Gate) PassBarrier() { g.passed = true }
 
 // Open reports whether the prefix last given to Advance may be exposed.
 func (g *Gate) Open() bool { return g.open }
 
 // Advance returns the mark to write, if any, before a verified prefix is exposed.
 func (g *Gate) Advance(cluster verify.ClusterID, size uint64, root verify.Hash) (Mark, bool) {
-	if !g.bounded {
-		return Mark{}, false
-	}
-	g.open = size >= g.floor.Size
+	g.open = g.passed && size >= g.floor.Size
 	if g.open {
 		return Mark{g.boot, cluster, size, root}, true
 	}
-	// The floor is carried over to this boot, so that another crash still needs no barrier.
+	// The floor is carried over to this boot, so that a successor can still be checked against it after another crash.
 	carried := g.floor
 	carried.Boot = g.boot
-	return carried, true
+	return carried, g.continuous
 }

@@ -18,7 +18,7 @@ func TestExposedPrefixNeverShrinks(t *testing.T) {
 	for seed := range uint64(2000) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		var marks [2]*rules.Mark
-		var disk folder
+		var disk, standby folder
 		var certified, exposed uint64
 		host := 0
 		for run := range 20 {
@@ -40,7 +40,7 @@ func TestExposedPrefixNeverShrinks(t *testing.T) {
 					exposed = disk.size
 				}
 			}
-			switch random.IntN(5) {
+			switch random.IntN(6) {
 			case 0:
 				marks[host], disk = nil, backup
 			case 1:
@@ -49,6 +49,8 @@ func TestExposedPrefixNeverShrinks(t *testing.T) {
 				disk = folder{}
 			case 3:
 				host = 1 - host
+			case 4: // each host has a disk of its own
+				host, disk, standby = 1-host, standby, disk
 			}
 		}
 	}

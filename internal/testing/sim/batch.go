@@ -13,7 +13,7 @@ type Failure struct {
 }
 
 // RunMany plays n seeds from first on all processors. It starts no more once it has most failures.
-func RunMany(first, n uint64, most int) (Stats, []Failure) {
+func RunMany(first, n uint64, faults Faults, most int) (Stats, []Failure) {
 	var (
 		next     atomic.Uint64
 		workers  sync.WaitGroup
@@ -35,7 +35,7 @@ func RunMany(first, n uint64, most int) (Stats, []Failure) {
 	}
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for i := next.Add(1) - 1; i < n && add(first+i, Run(first+i, nil)); {
+			for i := next.Add(1) - 1; i < n && add(first+i, Run(first+i, faults, nil)); {
 				i = next.Add(1) - 1
 			}
 		})

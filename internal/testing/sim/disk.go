@@ -13,6 +13,7 @@ type disk struct {
 	writes  []write
 	synced  int
 	keys    []verify.PublicKey
+	home    *consensus.Home
 	damaged bool
 }
 

@@ -14,10 +14,16 @@ func (w *world) startFaults() {
 	var mix []func(*machine)
 	for _, fault := range []func(*machine){
 		w.kill, w.kill, w.killInSync, w.pause, w.reboot, w.cutPower, w.loseData, w.loseData, w.loseData,
-		w.slowDisk, w.swap, w.swap, w.resume, w.startTwin,
+		w.slowDisk, w.swap, w.swap, w.resume, w.startTwin, w.failOver, w.forgetMounts, w.intrude,
 	} {
 		if w.oneIn(2) {
 			mix = append(mix, fault)
+		}
+	}
+	if w.faults == Any {
+		w.lawless = w.upTo(faultsFor) // most runs build some history first
+		if w.oneIn(2) {
+			w.after(w.lawless, w.restoreSite)
 		}
 	}
 	odd := pick(w, w.machines...)
@@ -60,7 +66,7 @@ func (w *world) pause(m *machine) {
 func (w *world) reboot(m *machine) {
 	w.note("reboots", m.identity)
 	m.crash()
-	m.mark = nil
+	m.reboot()
 }
 
 func (w *world) cutPower(*machine) {
@@ -73,6 +79,9 @@ func (w *world) slowDisk(m *machine) { m.syncTime = pick(w, 0, ms, 20*ms, 150*ms
 
 // mayLose applies the fault model: one seat at a time may lose data. It counts the seat as losing from now on.
 func (w *world) mayLose(m *machine) bool {
+	if w.faults == Any && w.now > w.lawless || w.retired(m) {
+		return true
+	}
 	if w.losing != "" && w.settled(w.losing) {
 		w.losing = ""
 	}
@@ -90,11 +99,9 @@ func (w *world) settled(seat string) bool {
 		if m.twin && !m.off && m.identity[:1] == seat {
 			return false // it may yet be given the seat, and its disk is then lost with it
 		}
-		if m.identity[:1] == seat && !m.off && m.forgotRetirement() {
-			return false
-		}
 		if _, seated := w.truth.members().SeatOf(m.identity); seated && m.identity[:1] == seat && !m.off {
-			if holders++; !w.fit(m) {
+			holders++
+			if m.revived || !w.fit(m) { // the key that the lost disk asked for may yet be listed
 				return false
 			}
 		}
@@ -102,18 +109,10 @@ func (w *world) settled(seat string) bool {
 	return holders == 1 && !slices.ContainsFunc(w.asked, func(s askedSwap) bool { return s.Seat == seat && w.orphaned(s) })
 }
 
-// forgotRetirement reports a machine that lost data and has been swapped out, while its disk does
-// not say so. To the old membership that loss is unfinished.
-func (m *machine) forgotRetirement() bool {
-	_, seated := m.w.truth.members().SeatOf(m.identity)
-	if !m.lostData || seated {
-		return false
-	}
-	known := m.syncedMembers().Epoch
-	return slices.ContainsFunc(m.w.truth.histories[known:], func(h *verify.History) bool {
-		_, held := h.Membership().SeatOf(m.identity)
-		return held
-	})
+// retired reports a machine whose disk no longer matters: its seat has gone to another, which holds the log.
+func (w *world) retired(m *machine) bool {
+	_, seated := w.truth.members().SeatOf(m.identity)
+	return !seated && w.truth.everSeated(m.identity) && w.settled(m.identity[:1])
 }
 
 type askedSwap struct {
@@ -148,7 +147,7 @@ func (w *world) loseData(m *machine) {
 		return
 	}
 	m.crash()
-	m.lostData, m.whole = true, nil
+	m.whole = nil
 	for i, s := range w.asked {
 		if s.candidate == m {
 			w.asked[i].candidate = nil
@@ -168,7 +167,7 @@ func (w *world) loseData(m *machine) {
 		m.disk.keys = pick(w, m.disk.keys, m.disk.keys, nil, slices.Clip(keys))
 	}
 	if w.oneIn(2) {
-		m.mark = nil
+		m.reboot()
 	}
 	if w.oneIn(2) {
 		w.net.rewire(w)
@@ -201,7 +200,7 @@ func (w *world) swap(m *machine) {
 	tries := 12
 	w.every(15*ms, func() bool {
 		if asked := pick(w, w.machines...); asked.running() && candidate.process != nil {
-			swap := consensus.Swap{Seat: outgoing.Name, Outgoing: outgoing.Identity, Identity: candidate.identity, Address: "new", Key: candidate.core.Report().Key}
+			swap := consensus.Swap{Seat: outgoing.Name, Outgoing: outgoing.Identity, Identity: candidate.identity, Address: candidate.identity, Key: candidate.core.Report().Key}
 			w.asked = append(w.asked, askedSwap{swap, candidate})
 			asked.step(func(consensus.Clock) {
 				w.say("%s is asked to swap in %s: %v", asked.identity, swap.Identity, asked.core.AskSwap(&swap))

@@ -15,7 +15,8 @@ type learner struct {
 	saved   learnerDisk
 	backups []learnerDisk
 	mark    *rules.Mark
-	exposed uint64 // the most that any reader has seen
+	standby learnerHost // serves under the same name when the learner fails over
+	exposed uint64      // the most that any reader has seen
 
 	at    ending
 	trust verify.Trust
@@ -26,6 +27,11 @@ type learner struct {
 type learnerDisk struct {
 	at   ending
 	boot rules.BootID
+}
+
+type learnerHost struct {
+	saved learnerDisk
+	mark  *rules.Mark
 }
 
 func (w *world) addLearner() {
@@ -51,7 +57,7 @@ func (l *learner) start() {
 	l.expose()
 }
 
-// suffer restarts the learner, perhaps without its mark, perhaps on an older or empty disk.
+// suffer restarts the learner, perhaps without its mark, on an older or empty disk, or on its other host.
 func (l *learner) suffer() {
 	w := l.w
 	l.backups = append(l.backups, l.saved)
@@ -60,6 +66,10 @@ func (l *learner) suffer() {
 	}
 	if w.oneIn(3) {
 		l.saved = pick(w, append(slices.Clone(l.backups), learnerDisk{})...)
+	}
+	if w.oneIn(3) {
+		w.note("learner failovers")
+		l.saved, l.mark, l.standby = l.standby.saved, l.standby.mark, learnerHost{l.saved, l.mark}
 	}
 	w.note("learner restarts")
 	l.start()

@@ -16,17 +16,29 @@ type machine struct {
 	identity string
 	twin     bool // a second machine under a credential that is in use
 
-	disk       disk
-	mark       *consensus.Mark
+	disk disk
+	host
+	standby    host // where the disk can fail over to
 	backups    []disk
 	skew       int64
 	syncTime   time.Duration
 	crashAfter int // the process dies between the sync and the mark, this many syncs from now
 	off        bool
-	lostData   bool               // at any time
+	revived    bool               // it is back on its old host, and the disk that ran on the other one is gone
 	whole      []verify.PublicKey // the keys that this very disk made, and has lost nothing since
 
 	*process // nil while it is down
+}
+
+// host keeps a mark until it is rebooted.
+type host struct {
+	here consensus.Home
+	mark *consensus.Mark
+}
+
+func (h *host) reboot() {
+	h.mark = nil
+	h.here.Boot[0]++
 }
 
 // process is what a crash loses.
@@ -39,11 +51,14 @@ type process struct {
 	pausedUntil time.Duration
 	following   bool
 	fetching    bool
-	placedAt    time.Duration // when the newest command that it has placed was submitted
+	follower
+	elsewhere bool          // its disk may have a mark on the standby host
+	placedAt  time.Duration // when the newest command that it has placed was submitted
 }
 
 func (w *world) addMachine(identity string) *machine {
 	m := &machine{w: w, place: len(w.machines), identity: identity, syncTime: pick(w, 0, ms, 4*ms)}
+	m.here.Host[0], m.standby.here.Host[0] = 1, 2
 	w.machines = append(w.machines, m)
 	return m
 }
@@ -77,7 +92,11 @@ func (m *machine) start() {
 		Trust: trust, Order: last(blocks).order, IDs: t.idsBefore(trust.Size()),
 		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 2)), Timing: w.timing, MaxIDs: 10000, NoFastPath: w.noFastPath,
 	}, records, m.clock()))
-	m.process = &process{core: core, blocks: blocks, places: places}
+	m.process = &process{core: core, blocks: blocks, places: places, elsewhere: m.here.Differs(m.disk.home, records)}
+	m.disk.home = new(m.here)
+	if m.elsewhere {
+		m.disk.home = &consensus.Home{}
+	}
 	m.step(func(consensus.Clock) {})
 }
 
@@ -138,7 +157,11 @@ func (m *machine) step(event func(consensus.Clock)) {
 	m.dispatch(m.core.Hasten(now))
 	out := m.core.Flush(now)
 	m.dispatch(out)
-	if m.following = out.Follow; m.following && !m.fetching && !w.noFeed {
+	m.following = out.Follow
+	if !m.following {
+		m.follower = follower{}
+	}
+	if m.following && !m.fetching && !w.noFeed {
 		m.fetching = true
 		m.later(ms+w.upTo(10*ms), m.fetch)
 	}
@@ -169,7 +192,8 @@ func (m *machine) dispatch(out consensus.Output) {
 			w.say("%s certifies %d.%d, size %d", m.identity, c.Block.Certificate.Term, c.Block.Certificate.Slot, c.Block.Certificate.Size)
 			w.truth.commit(*c.Block)
 		}
-		if m.commits = append(m.commits, c); len(m.commits) == 1 {
+		m.commits = append(m.commits, c)
+		if len(m.commits) == 1 {
 			m.later(pick(w, 0, 0, 0, 6*ms)*time.Duration(count(!w.calm)), m.apply)
 		}
 	}
@@ -179,13 +203,17 @@ func (m *machine) sync(mark consensus.Mark) {
 	through, size := len(m.disk.writes), last(m.blocks).Size
 	m.later(m.w.upTo(m.syncTime), func() {
 		m.disk.synced = through
-		if m.crashAfter--; m.crashAfter == 0 {
+		m.crashAfter--
+		if m.crashAfter == 0 {
 			m.w.note("crashes between sync and mark", m.identity)
 			m.backups = append(m.backups, m.disk.copy())
 			m.crash()
 			return
 		}
 		m.mark = &mark
+		if m.elsewhere && m.core.Disk().Proven {
+			m.elsewhere, m.disk.home = false, new(m.here)
+		}
 		m.disk.keys = consensus.KeysToKeep(m.disk.keys, m.w.truth.history(size))
 		m.step(m.core.Synced)
 	})
@@ -210,30 +238,5 @@ func (m *machine) apply() {
 func (m *machine) store(e ending) {
 	if len(m.blocks) == 0 || e.After(last(m.blocks).Tail) {
 		m.blocks, m.disk.writes = append(m.blocks, e), append(m.disk.writes, write{block: &e})
-	}
-}
-
-// fetch takes one block from the feed of another voter that it can reach.
-func (m *machine) fetch() {
-	m.fetching = false
-	w, from := m.w, last(m.blocks)
-	for _, i := range w.rand.Perm(len(w.machines)) {
-		source := w.machines[i]
-		if !m.following || source == m || !source.running() || !w.net.joins(m, source) {
-			continue
-		}
-		if e, ok := ahead(w, source.blocks, from); ok {
-			trust, verified, err := w.truth.trust(from).Extend(w.truth.block(from.Size, e))
-			if err != nil {
-				w.fail("P2", "%s cannot follow %s: %v", m.identity, source.identity, err)
-				return
-			}
-			w.truth.trusts[e.Chain] = trust
-			w.note("blocks adopted", m.identity, e.Term, e.Slot)
-			m.step(func(consensus.Clock) { m.core.Meet(verified.Block().Certificate) })
-			m.store(e)
-			m.step(func(now consensus.Clock) { must(0, m.core.Adopt(now, verified)) })
-			return
-		}
 	}
 }

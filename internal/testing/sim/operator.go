@@ -42,9 +42,28 @@ func (w *world) resume(m *machine) {
 		return
 	}
 	w.note("permits", len(named))
+	w.callRoll(named, members.Epoch)
+	for _, o := range named {
+		if o.elsewhere && !o.core.Disk().Proven {
+			w.note("old hosts switched off", o.identity)
+			o.standby.reboot()
+		}
+	}
 	for _, o := range named {
 		if w.calm || !w.oneIn(10) {
 			o.step(func(consensus.Clock) { _ = o.core.Resume(permit) }) // a displaced process refuses
+		}
+	}
+}
+
+// callRoll demands that no witness could veto a true word: the named disks account for every certificate of their epoch.
+func (w *world) callRoll(named []*machine, epoch verify.Epoch) {
+	if slices.ContainsFunc(w.machines, func(m *machine) bool { return m.twin }) {
+		return // a copy has run, and may have signed in a disk's place
+	}
+	for _, tail := range w.truth.certified {
+		if tail.Epoch == epoch && !slices.ContainsFunc(named, func(m *machine) bool { return m.core.Accounts(tail) }) {
+			w.fail("veto", "two current disks cannot account for the certificate of %d.%d", tail.Term, tail.Slot)
 		}
 	}
 }

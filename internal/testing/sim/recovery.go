@@ -9,6 +9,18 @@ import (
 	"tally/internal/consensus"
 )
 
+func (w *world) recoverFromFaults() {
+	seats := w.heal()
+	if w.faults == Any {
+		w.runUntil(w.now+400*ms, nil) // with two disks gone, to stop is the right answer
+		return
+	}
+	w.demandProgress(seats)
+	if w.oneIn(2) && w.quiet() {
+		w.demandProgress(w.leaveTwo())
+	}
+}
+
 // heal ends the faults, and returns the seats that must serve again. Two fit voters must get by alone.
 func (w *world) heal() []string {
 	w.calm = true

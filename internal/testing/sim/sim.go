@@ -74,12 +74,15 @@ type world struct {
 	learners   []*learner
 	clients    clients
 	asked      []askedSwap
-	losing     string // the seat whose recovery from data loss is unfinished
+	faults     Faults
+	losing     string        // the seat whose recovery from data loss is unfinished
+	lawless    time.Duration // under Any, losses have no limit from then on
 }
 
 // Run plays the schedule of a seed. If trace is not nil, it tells the story there.
-func Run(seed uint64, trace io.Writer) (result Result) {
+func Run(seed uint64, faults Faults, trace io.Writer) (result Result) {
 	w := newWorld(seed, trace)
+	w.faults = faults
 	defer func() {
 		if p := recover(); p != nil {
 			w.fail("panic", "%v\n%s", p, debug.Stack())
@@ -88,10 +91,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	}()
 	w.setUp()
 	w.runUntil(faultsFor, nil)
-	w.demandProgress(w.heal())
-	if len(w.machines) == verify.Seats && w.oneIn(2) && w.quiet() {
-		w.demandProgress(w.leaveTwo())
-	}
+	w.recoverFromFaults()
 	w.truth.checkCertificates()
 	w.result.Digest = w.truth.frontier(uint64(len(w.truth.log))).Root()
 	return w.result
@@ -135,7 +135,8 @@ func (w *world) runUntil(end time.Duration, done func() bool) bool {
 		w.now = e.at
 		e.do()
 		if done != nil && w.now > checked+5*ms {
-			if checked = w.now; done() {
+			checked = w.now
+			if done() {
 				return true
 			}
 		}

@@ -146,6 +146,9 @@ func (t *truth) checkSigners(c verify.Certificate) bool {
 
 func (t *truth) append(entry verify.Run, c verify.Certificate) {
 	index := uint64(len(t.log))
+	if entry.Entry(0).Submitter == intruder {
+		t.w.fail("P4", "a command from an identity without a seat is at index %d", index)
+	}
 	if entry.Kind(0).FromClient() {
 		if first, again := t.indexes[entry.ID(0)]; again {
 			t.w.fail("P7", "id %v is at index %d and at index %d", entry.ID(0), first, index)
@@ -168,13 +171,20 @@ func (t *truth) append(entry verify.Run, c verify.Certificate) {
 	for i, seat := range next.Seats {
 		if seat.Identity != old.Seats[i].Identity {
 			t.w.note("swaps made", seat.Identity)
-			if slices.ContainsFunc(t.histories, func(h *verify.History) bool { _, held := h.Membership().SeatOf(seat.Identity); return held }) {
+			if t.everSeated(seat.Identity) {
 				t.w.fail("P4", "%s has a seat again", seat.Identity)
 			}
 		}
 	}
 	t.histories = append(t.histories, history)
 	t.w.note("memberships", next.Epoch)
+}
+
+func (t *truth) everSeated(identity string) bool {
+	return slices.ContainsFunc(t.histories, func(h *verify.History) bool {
+		_, held := h.Membership().SeatOf(identity)
+		return held
+	})
 }
 
 // trust returns the verified prefix that ends with a block.

@@ -1,0 +1,105 @@
+package main
+
+import "tally/internal/testing/sim"
+
+// trial is a bug, and what must catch it: the simulator under a fault model, or else a test.
+type trial struct {
+	bug
+	catcher
+}
+
+type catcher struct {
+	faults    sim.Faults
+	pkg, test string
+}
+
+func allBugs() (all []trial) {
+	for _, b := range bugs {
+		all = append(all, trial{b, catcher{faults: sim.Sitting}})
+	}
+	return append(all, recoveryBugs...)
+}
+
+const (
+	marks    = "internal/storage/mark/"
+	operator = "internal/ops/operator/"
+)
+
+var (
+	anyFaults = catcher{faults: sim.Any}
+	sitting   = catcher{faults: sim.Sitting}
+)
+
+func test(pkg, name string) catcher { return catcher{pkg: pkg, test: name} }
+
+func breaks(rule, what, file, old, planted string) bug {
+	return bug{rule, what, []edit{{file, old, planted}}}
+}
+
+// recoveryBugs break the rules that keep restored, copied and retired machines from making a second history.
+// The simulator has no files and no tally command, so tests on real ones catch the bugs in those.
+var recoveryBugs = []trial{
+	{breaks("R8", "hear an identity without a seat", core+"core.go",
+		"	if !member {\n		return\n	}\n	c.hear(seat)", "	if _, batch := m.(*Batch); !member && !batch {\n		return\n	}\n	c.hear(seat)"), sitting},
+	{breaks("R8", "believe an outsider that claims to be ahead", core+"core.go",
+		"	if !member {\n		return\n	}\n	c.hear(seat)", "	if s, ok := m.(*Status); !member {\n		if ok { c.see(s) }\n		return\n	}\n	c.hear(seat)"), test("internal/testing/sim", "TestStories")},
+	{breaks("R8", "keep what the outgoing voter sent", core+"role.go",
+		"c.dropBatchesFrom(old.Seats[i].Identity)", ""), test(core, "TestAnOutgoingVotersBatches")},
+
+	{breaks("R9", "trust a mark of another boot, or a copy of one", marks+"mark.go",
+		"		m.selector().Store(noSlot)\n		copy(", "		copy("), test(marks, "Void")},
+	{breaks("R9", "trust a copy that was put back under the same inode", marks+"binding.go",
+		"stat.Ino, stat.Ctim)", "stat.Ino)"), test(marks, "TestACopyOfAMarkIsVoid")},
+	{breaks("R9", "trust a mark of version 1", core+"standing.go",
+		`r.Version("a continuity mark", markVersion)`, "if r.U8() == 1 { return &Mark{Key: readKey(r), Write: readWrite(r)} }"), test(core, "TestAMarkOfVersion1")},
+	{breaks("R9", "keep a mark through a new VM generation", marks+"keep.go",
+		"m.Erase()", "_ = m"), test(marks, "TestANewVMGeneration")},
+	{breaks("R9", "make a mark again without erasing the old one", marks+"mark.go",
+		"m.file.WriteAt(make([]byte, slotsAt), 0)", "m.file.Stat()"), test(marks, "TestAMarkThatIsTouched")},
+	{breaks("R9", "make a mark again that was erased on purpose", marks+"mark.go",
+		"m.value, m.erased = nil, true", "m.value = nil"), test(marks, "TestAMarkIsNotMadeAgain")},
+	{breaks("R9", "take the true folder for a rollback after a mistaken start", core+"standing.go",
+		"case s.Anchored || floor == Write{}:", "case false:"), sitting},
+
+	{breaks("R10", "take all three as a quorum, with no permit", core+"permit.go",
+		"return proven >= 2 || missing", "return proven >= 2 || answers[0].Step*answers[1].Step*answers[2].Step > 0 || missing"), anyFaults},
+	{breaks("R10", "count a permit before every named seat has answered", core+"permit.go",
+		"missing == 0 && sound >= 2", "missing <= 1 && sound >= 2"), anyFaults},
+	{breaks("R10", "count an answer under another permit", core+"permit.go",
+		"count(a.Permit != permit.ID)", "count(a.Permit == 0)"), test(core, "TestQuorum")},
+	{breaks("R10", "count a permit although two disks know of a loss", core+"permit.go",
+		"sound += count(!a.Lost)", "sound++"), test(core, "TestQuorum")},
+	{breaks("R10", "take a permit that names another process", core+"permit.go",
+		" || p.Keys[c.me] != c.key", ""), test(core, "TestAPermitIsFor")},
+	{breaks("R10", "take a permit of another epoch", core+"permit.go",
+		" || p.Epoch != c.members.Epoch", ""), test(core, "TestAPermitIsFor")},
+	{breaks("R10", "keep a permit after the seat has passed to another key", core+"permit.go",
+		"if passed || listed >= 2 {", "if passed && false || listed >= 2 {"), test(core, "TestAPermitIsFor")},
+	{breaks("R10", "propose a mistaken process's key with no quorum in sight", core+"permit.go",
+		"return proven >= 2 || c.permit.Keys[seat] == key", "return true"), test("internal/testing/sim", "TestStories")},
+	{breaks("R10", "issue one permit, and never another", operator+"resume.go",
+		"if r.permit != 0 && !slices", "if r.permit != 0 || r.permit != 0 && !slices"), test(operator, "TestResumeIssuesPermitsUntil")},
+
+	{breaks("R12", "skip the barrier after a plain restart", "internal/replica/rules/gate.go",
+		"g.open = g.passed &&", "g.open = (g.passed || g.continuous) &&"), sitting},
+
+	{breaks("R13", "resume whatever the witnesses show", operator+"judge.go",
+		"for i, c := range claims {", "for i, c := range claims[:0] {"), test(operator, "TestThreeRestoredHosts")},
+	{breaks("R13", "judge a disk by what it has copied since its start", core+"origin.go",
+		"if c.proven() || c.origin.trusted {", "if true {"), test("internal/testing/sim", "TestStories")},
+	{breaks("R13", "account for the log, and not for the votes", core+"origin.go",
+		"at.Before(o.next) || o.held[at]", "at.Before(o.next)"), sitting},
+	{breaks("R13", "adopt a forgotten signature without recording a loss", core+"origin.go",
+		"	c.afterLoss = c.key\n", ""), test(core, "TestAVoterThatMeets")},
+	{breaks("R13", "let an abandoned or outdated certificate veto", operator+"judge.go",
+		" && c.Cluster == cluster.ID && uint64(c.Epoch) >= cluster.Epoch", ""), test(operator, "TestOnlyThisEpochs")},
+	{breaks("R13", "resume although no learner answered", operator+"resume.go",
+		"if f.Agreeing >= r.Witnesses ||", "if true ||"), test(operator, "TestAPowerCutWaits")},
+	{breaks("R13", "resume a second disk for one seat", operator+"folder.go",
+		"return !recorded ||", "return true || !recorded ||"), test(operator, "TestAFolderIsResumedOnlyOnce")},
+
+	{breaks("R14", "count a moved disk while its old host keeps a mark", core+"home.go",
+		"return recorded.Host != here.Host ||", "return false && recorded.Host != here.Host ||"), anyFaults},
+	{breaks("R14", "take another mark folder for the same host", core+"home.go",
+		" || recorded.Boot == here.Boot && recorded.Place != here.Place", ""), test(operator, "TestAMarkLeftOnAnOldHost")},
+}
