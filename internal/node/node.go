@@ -34,6 +34,7 @@ import (
 	"tally/internal/net/pki"
 	"tally/internal/net/tcp"
 	"tally/internal/net/transport"
+	"tally/internal/node/archivist"
 	"tally/internal/node/config"
 	"tally/internal/node/learner"
 	"tally/internal/replica"
@@ -72,6 +73,7 @@ type node struct {
 	store     *store.Store
 	replica   *replica.Replica
 	feed      *learner.Learner
+	archivist *archivist.Archivist
 	voter     *voter.Voter // nil on a learner
 	api       *api.Server
 	opened    atomic.Bool // set once all of the above are
@@ -161,6 +163,7 @@ func (n *node) run(ctx context.Context, listener net.Listener) error {
 	start("listener", func(ctx context.Context) error { return n.transport.Serve(ctx, listener, web) })
 	start("replica", n.replica.Run)
 	start("feed", n.feed.Run)
+	start("archive", n.archivist.Run)
 	start("watch", n.watch)
 	start("marks", n.keepMarks)
 	go n.liveness.run(ctx, n.status)

@@ -8,6 +8,7 @@ import (
 	"tally/internal/api"
 	"tally/internal/feed"
 	"tally/internal/net/transport"
+	"tally/internal/node/archivist"
 	"tally/internal/node/learner"
 	"tally/internal/replica"
 	"tally/internal/storage/archive"
@@ -34,7 +35,7 @@ func (n *node) open() (err error) {
 	}); err != nil {
 		return err
 	}
-	serving := api.Config{Replica: n.replica, Fetch: fetch, Budget: n.budget}
+	serving := api.Config{Replica: n.replica, Fetch: n.store.FetchWhole, Budget: n.budget}
 	if n.isVoter() {
 		if n.voter, err = voter.Open(voter.Config{
 			Replica: n.replica, Transport: n.transport, FS: n.FS, Dir: s.Data, MarkDir: s.MarkDir, NoFastPath: n.NoFastPath,
@@ -49,6 +50,10 @@ func (n *node) open() (err error) {
 		Replica: n.replica, Transport: n.transport, Address: s.Address, Seeds: s.Peers, Thin: s.Thin, FanOut: s.FanOut, Archived: s.Archive != "",
 		Voter: n.voter, Alarms: n.alarms, Logger: n.Logger,
 	})
+	n.archivist = archivist.New(archivist.Config{
+		Replica: n.replica, Voter: n.voter, FS: n.FS, Dir: s.Data, Name: n.name,
+		Place: s.Archive, Retains: s.Retain > 0, Open: n.openArchive, Logger: n.Logger,
+	})
 	n.api = api.New(serving)
 	n.opened.Store(true)
 	return nil
@@ -56,9 +61,9 @@ func (n *node) open() (err error) {
 
 func (n *node) openStore(fetch store.Fetch) (err error) {
 	s := n.Settings
-	options := store.Options{FS: n.FS, Dir: s.Data, Genesis: n.Genesis, Alarms: n.alarms, Fetch: fetch, Retain: uint64(s.Retain), Thin: s.Thin}
+	options := store.Options{FS: n.FS, Dir: s.Data, Name: n.name, Genesis: n.Genesis, Alarms: n.alarms, Fetch: fetch, Retain: uint64(s.Retain), Thin: s.Thin}
 	if s.Archive != "" {
-		if options.Archive, err = archive.Open(s.Archive, n.Genesis); err != nil {
+		if options.Archive, err = n.openArchive(s.Archive); err != nil {
 			return err
 		}
 	}
@@ -66,6 +71,10 @@ func (n *node) openStore(fetch store.Fetch) (err error) {
 		return err
 	}
 	return mark.CheckApart(s.MarkDir, s.Data)
+}
+
+func (n *node) openArchive(place string) (*archive.Archive, error) {
+	return archive.OpenVia(place, n.Genesis, n.Dial)
 }
 
 // close undoes as much of open as was done.

@@ -118,7 +118,10 @@ func (g graft) consistency(from, old, to uint64) []verify.Hash {
 
 // convict keeps the evidence and halts, if a third party would accept it.
 func (r *Replica) convict(c verify.Conflict) {
-	c.Version, c.Handovers = verify.ConflictVersion, r.Trust().History().Handovers()
+	c.Version = verify.ConflictVersion
+	if own := r.Trust().History().Handovers(); len(own) > len(c.Handovers) {
+		c.Handovers = own
+	}
 	if r.haltError() != nil || c.Check(r.cfg.Genesis) != nil {
 		return
 	}

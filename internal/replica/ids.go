@@ -16,6 +16,9 @@ import (
 // Their lender may be gone with its last certificates, while the third voter waits for this one.
 const idPatience = time.Second
 
+// archiveAfter is how long the other voters have to lend the ids. Reading them from the archive takes whole entries.
+const archiveAfter = 2 * time.Second
+
 // RecentIDs implements snapshot.Source.
 func (s *snapshots) RecentIDs(before uint64, each func(store.Known)) (forgotten int64, err error) {
 	r, view := s.r, s.r.View()
@@ -46,7 +49,7 @@ func (s *snapshots) RecentIDs(before uint64, each func(store.Known)) (forgotten 
 // A lender has only the ids after its own forgotten boundary. They are stored once this log has
 // forgotten as much, so the caller must go on giving the replica blocks.
 func (r *Replica) FetchIDs(ctx context.Context) error {
-	for r.store.LacksIDs() {
+	for began := time.Now(); r.store.LacksIDs(); {
 		var failures error
 		for _, address := range r.otherSeats() {
 			err := r.fetchIDsFrom(ctx, address)
@@ -55,12 +58,34 @@ func (r *Replica) FetchIDs(ctx context.Context) error {
 			}
 			failures = errors.Join(failures, fmt.Errorf("%s: %w", address, err))
 		}
+		if time.Since(began) >= archiveAfter {
+			err := r.readArchivedIDs(ctx)
+			if err == nil {
+				return nil
+			}
+			failures = errors.Join(failures, err)
+		}
 		r.cfg.Logger.Debug("no voter has given the recent ids yet", "error", failures)
 		if !wait.Sleep(ctx, retryEvery) {
 			return errors.Join(context.Cause(ctx), failures)
 		}
 	}
 	return nil
+}
+
+// readArchivedIDs is for when no voter has the ids, as when all three have started from snapshots.
+func (r *Replica) readArchivedIDs(ctx context.Context) error {
+	r.snapshots.fetching.Lock()
+	defer r.snapshots.fetching.Unlock()
+	last, ok := r.store.Last()
+	if !ok {
+		return errors.New("no certificate says yet which ids are forgotten")
+	}
+	ids, err := r.store.ArchivedIDs(ctx, last.Certificate.Forgotten)
+	if err != nil {
+		return err
+	}
+	return r.store.AddIDs(ids, true)
 }
 
 func (r *Replica) fetchIDsFrom(ctx context.Context, address string) error {

@@ -41,9 +41,14 @@ func (r *Replica) FetchSnapshot(ctx context.Context, sources []string) error {
 	for _, address := range sources {
 		got, err := r.fetchFrom(ctx, address, r.startRequest(address))
 		if err == nil {
-			return r.install(got)
+			var joined prefix
+			if joined, err = r.join(ctx, got, address); err == nil {
+				return r.install(got, joined)
+			}
+			err = errors.Join(err, got.Draft.Suspend())
 		}
-		if failures = append(failures, fmt.Errorf("%s: %w", address, err)); ctx.Err() != nil {
+		failures = append(failures, fmt.Errorf("%s: %w", address, err))
+		if ctx.Err() != nil || r.haltError() != nil {
 			break
 		}
 	}
@@ -66,9 +71,18 @@ func (r *Replica) startRequest(address string) snapshot.Request {
 		return nil
 	}
 	if r.state.Load() == nil {
-		request.MinSize = r.store.First() // The log is whole, and only the state is lost.
+		// The log is whole, and only the state is lost. The archive has the entries between an older snapshot and the log.
+		request.MinSize = r.oldestUsable()
 	}
 	return request
+}
+
+// oldestUsable is the index of the oldest snapshot that the node can replay its state from.
+func (r *Replica) oldestUsable() uint64 {
+	if r.store.HasArchive() {
+		return 0
+	}
+	return r.store.First()
 }
 
 func (r *Replica) fetchFrom(ctx context.Context, address string, request snapshot.Request) (*snapshot.Fetched, error) {
@@ -82,7 +96,7 @@ func (r *Replica) fetchFrom(ctx context.Context, address string, request snapsho
 
 // install puts the snapshot on disk before the store moves to it. A crash between the two
 // leaves the old log with its old snapshot, and a newer file that the next start passes over.
-func (r *Replica) install(got *snapshot.Fetched) error {
+func (r *Replica) install(got *snapshot.Fetched, joined prefix) error {
 	r.writing.Lock()
 	defer r.writing.Unlock()
 	ahead := got.Manifest.Size > r.View().Size
@@ -97,11 +111,15 @@ func (r *Replica) install(got *snapshot.Fetched) error {
 		runtime.GC() // So that the new state takes the old one's memory.
 	}
 	if ahead {
+		if own := r.ownPrefix(); own != joined {
+			r.snapshots.unjoined.CompareAndSwap(nil, &own)
+		}
 		if err := r.jump(got); err != nil {
 			return r.haltOn(err)
 		}
 	}
-	if r.load(); r.state.Load() == nil {
+	r.load()
+	if r.state.Load() == nil {
 		return fmt.Errorf("%w: the snapshot at index %d did not load", ErrNotReady, got.Manifest.Size)
 	}
 	r.cfg.Logger.Info("snapshot installed", "index", got.Manifest.Size, "bytes", got.Manifest.Bytes)

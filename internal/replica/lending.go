@@ -76,10 +76,18 @@ func (s *snapshots) giveBack(size uint64, damage error, grace time.Duration) {
 	})
 }
 
-// discard deletes a snapshot that cannot be read, so that neither a peer nor a backup meets it again.
+// Prove implements snapshot.Source.
+func (s *snapshots) Prove(old, size uint64) (p snapshot.Prefix, err error) {
+	if p.Root, err = s.r.store.Root(store.EntryTree, 0, old); err == nil {
+		p.Proof, err = s.r.store.ProveConsistency(store.EntryTree, old, size)
+	}
+	return p, err
+}
+
+// discard sets a damaged snapshot aside, so that neither a peer nor a backup meets it again.
 func (s *snapshots) discard(size uint64, damage error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	damage = errors.Join(damage, s.folder.Remove(size), s.settle())
+	damage = errors.Join(damage, s.folder.SetAside(size), s.settle())
 	s.r.cfg.Alarms.Raise(alarmSnapshot, damage.Error(), "The node replaces it by itself. Check the data disk.")
 }

@@ -86,7 +86,7 @@ func (r *Replica) restore() (_ *instance, size uint64, _ error) {
 		return nil, 0, err
 	}
 	for _, size := range sizes {
-		if size < r.store.First() || size > r.store.Size() {
+		if size < r.oldestUsable() || size > r.store.Size() {
 			continue
 		}
 		s := r.newState()
@@ -99,7 +99,7 @@ func (r *Replica) restore() (_ *instance, size uint64, _ error) {
 		r.cfg.Logger.Warn("a snapshot is unusable", "index", size, "error", err)
 	}
 	r.snapshots.forget()
-	if first := r.store.First(); first > 0 {
+	if first := r.store.First(); first > 0 && !r.snapshots.replaysArchive() {
 		return nil, 0, errors.Join(fmt.Errorf("the log here starts at index %d, and there is no usable snapshot from there on", first), err)
 	}
 	return r.newState(), 0, nil
@@ -204,6 +204,7 @@ func (r *Replica) recoverState(ctx context.Context) {
 	}
 	if err := r.FetchSnapshot(ctx, r.otherSeats()); err != nil && ctx.Err() == nil {
 		r.cfg.Logger.Debug("no snapshot yet", "error", err)
+		r.snapshots.refusals.Add(1)
 	}
 }
 

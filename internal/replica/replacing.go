@@ -11,12 +11,17 @@ import (
 	"tally/internal/replica/snapshot"
 )
 
-// replaceEvery is the pause after no voter has given a snapshot to lend.
-const replaceEvery = 5 * time.Second
+const (
+	// replaceEvery is the pause after no voter has given a snapshot to lend.
+	replaceEvery = 5 * time.Second
+	// lookEvery is how soon a snapshot that was removed is missed.
+	lookEvery = 2 * time.Second
+)
 
 // tend keeps a snapshot ready to lend, until ctx ends.
 func (s *snapshots) tend(ctx context.Context) {
 	for wait.Sleep(ctx, retryEvery) {
+		s.r.joinLate(ctx)
 		if s.r.state.Load() == nil || s.r.haltError() != nil || !s.followArchive() {
 			continue
 		}
@@ -27,12 +32,13 @@ func (s *snapshots) tend(ctx context.Context) {
 	}
 }
 
-// followArchive settles again once the archive has moved on. It reports whether the node needs a peer's snapshot.
+// followArchive settles again now and then, and once the archive has moved on. It reports whether the node needs a peer's snapshot.
 // One whose log is cut does if it has none, and a voter also if it has none to lend: on an idle log none would come.
 func (s *snapshots) followArchive() (lacking bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if reach, _ := s.r.store.Skippable(); reach != s.skippable {
+	if reach, _ := s.r.store.Skippable(); reach != s.skippable || time.Since(s.settled) >= lookEvery {
+		s.settled = time.Now()
 		if err := s.settle(); err != nil {
 			s.r.cfg.Logger.Debug("old snapshots are left for the next try", "error", err)
 		}

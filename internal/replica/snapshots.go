@@ -40,9 +40,10 @@ type snapshots struct {
 	folder *snapshot.Folder
 	server *snapshot.Server
 
-	taking atomic.Bool
-	lost   atomic.Bool   // the newest was damaged or deleted, so the next is due at once
-	newest atomic.Uint64 // its index, or zero; changed only under mu
+	taking  atomic.Bool
+	lost    atomic.Bool   // the newest was damaged or deleted, so the next is due at once
+	newest  atomic.Uint64 // its index, or zero; changed only under mu
+	written atomic.Uint64 // the store's count of bytes when the last one was taken
 	// stagger shortens this node's interval, so that the nodes of a cluster do not all write at once.
 	stagger float64
 
@@ -51,8 +52,14 @@ type snapshots struct {
 	// lendable is the newest snapshot whose earlier entries are all in the archive, or zero. A peer that starts at a
 	// snapshot never holds those, so with a later one, replacing the nodes in turn would leave them nowhere.
 	lendable  uint64
-	covered   uint64 // what the folder has noted of the archive's reach
-	skippable uint64 // what the store said when lendable was chosen
+	covered   uint64    // what the folder has noted of the archive's reach
+	settled   time.Time // when the folder was last looked at with no other cause
+	skippable uint64    // what the store said when lendable was chosen
+
+	// unjoined is what the node held or exposed before a snapshot, until a proof shows that its log continues that.
+	unjoined  atomic.Pointer[prefix]
+	findStart sync.Once
+	refusals  atomic.Int64 // the times since the last state that no voter gave a snapshot
 
 	fetching   sync.Mutex
 	lastSource string      // guarded by fetching
@@ -89,8 +96,11 @@ func snapshotEvery(size, limit int64, free uint64) int64 {
 
 // reserve reports whether to keep this checkpoint's snapshot. If so, the caller clears taking when it has finished.
 func (s *snapshots) reserve(f *frozen) bool {
-	every := snapshotEvery(f.snapshot.Size(), s.r.cfg.SnapshotEvery, s.r.store.Status().Space.Free)
-	due := float64(f.work) >= s.stagger*float64(every) || s.lost.Load()
+	stored := s.r.store.Status()
+	every := snapshotEvery(f.snapshot.Size(), s.r.cfg.SnapshotEvery, stored.Space.Free)
+	// Under light traffic most of the log is empty blocks, which are no work to replay but still take room.
+	grown := int64(stored.Written-s.written.Load()) * 3 / 4
+	due := float64(max(f.work, grown)) >= s.stagger*float64(every) || s.lost.Load()
 	return due && f.size > s.newest.Load() && s.taking.CompareAndSwap(false, true)
 }
 
@@ -112,6 +122,7 @@ func (s *snapshots) take(m snapshot.Manifest, state machine.Snapshot) {
 	}
 	switch {
 	case err == nil:
+		s.written.Store(r.store.Status().Written)
 		r.cfg.Alarms.Clear(alarmSnapshot)
 		r.cfg.Alarms.Clear(alarmOutrun)
 		r.cfg.Logger.Debug("snapshot taken", "index", m.Size, "bytes", m.Bytes)
@@ -123,9 +134,12 @@ func (s *snapshots) take(m snapshot.Manifest, state machine.Snapshot) {
 
 // adopt makes a snapshot the newest, unless there is a later one.
 func (s *snapshots) adopt(size uint64) error {
+	s.refusals.Store(0)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if size >= s.newest.Load() {
+	if size < s.r.store.First() { // It has served to load the state, but the log does not continue it.
+		s.lost.Store(true)
+	} else if size >= s.newest.Load() {
 		s.newest.Store(size)
 		s.lost.Store(false)
 		s.r.store.SetAgreed(size)
@@ -203,6 +217,18 @@ func (s *snapshots) cover(size uint64) (err error) {
 		}
 	}
 	return err
+}
+
+// replaysArchive reports that a pruned node with no snapshot should replay the whole log from the archive. It cannot
+// be interrupted, so that is only for a log that takes minutes, and only once the voters have had their chance.
+func (s *snapshots) replaysArchive() bool {
+	const patience, longest = 20, 1 << 26
+	replays := s.r.store.HasArchive() && s.refusals.Load() >= patience && s.r.store.First() <= longest
+	if replays {
+		s.refusals.Store(0)
+		s.lost.Store(true)
+	}
+	return replays
 }
 
 // forget says that no snapshot in the folder is usable.

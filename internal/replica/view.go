@@ -42,7 +42,7 @@ func (v View) of(a *state.Applier) View {
 
 // publish raises the mark, and only then lets anyone see the view.
 func (r *Replica) publish(v View) (err error) {
-	if v.Certificate.Size == v.Size {
+	if v.Certificate.Size == v.Size && r.isJoined() {
 		if v.exposed, err = r.exposure.raise(v); err != nil {
 			return err
 		}

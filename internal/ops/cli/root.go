@@ -182,6 +182,7 @@ Exit codes: 0 done, 1 failed, 2 bad command line, 3 unavailable (safe to retry),
 		a.resumeCommand(),
 		a.backupCommand(),
 		a.restoreCommand(),
+		a.archiveCommand(),
 	)
 	group("Audit",
 		a.auditCommand(),

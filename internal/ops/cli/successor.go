@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -50,12 +51,13 @@ func (a *app) fenceCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	read := stoppedNodeFlags(command)
-	command.RunE = func(_ *cobra.Command, args []string) error {
+	command.Flags().String("archive", "", "the archive, if it is not where the node last used it")
+	command.RunE = func(command *cobra.Command, args []string) error {
 		settings, err := read()
 		if err != nil {
 			return err
 		}
-		s, err := successor.Fence(settings)
+		s, err := successor.Fence(command.Context(), settings)
 		if err == nil {
 			err = jsonfile.Write(args[0], s, 0o644)
 		}
@@ -65,6 +67,9 @@ func (a *app) fenceCommand() *cobra.Command {
 		return a.print(map[string]any{"file": args[0], "name": s.Name, "size": s.Size(), "keys_erased": s.Key != nil}, func(w io.Writer) {
 			if s.Key != nil {
 				fmt.Fprintln(w, "The voter's signing keys are erased.")
+			}
+			if problem := cmp.Or(s.Unreadable, s.Missing); problem != "" {
+				fmt.Fprintf(w, "New voters cannot start from this node alone: %s.\n", plain(problem))
 			}
 			fmt.Fprintf(w, "%s holds %d certified entries. Take %s to the operator's folder, for tally successor found.\n", plain(s.Name), s.Size(), plain(args[0]))
 		})

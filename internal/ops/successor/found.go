@@ -28,8 +28,8 @@ type Founded struct {
 	Lost  []string `json:"lost"`
 	Ahead []string `json:"ahead"`
 
-	sourceAddress string
-	keys          map[string]ed25519.PrivateKey // of the new voters
+	peers []string                      // that the new voters copy the log from
+	keys  map[string]ed25519.PrivateKey // of the new voters
 }
 
 // Found makes a successor in the operator's folder. A voter among the survivors keeps its seat,
@@ -64,7 +64,10 @@ func plan(old verify.Genesis, survivors []Survivor, voters []site.Node) (f Found
 	if err != nil {
 		return f, err
 	}
-	f = Founded{Genesis: old, Source: source.Name, sourceAddress: source.Address, keys: map[string]ed25519.PrivateKey{}}
+	f = Founded{Genesis: old, Source: source.Name, keys: map[string]ed25519.PrivateKey{}}
+	if f.peers, err = checkWhole(source, survivors); err != nil {
+		return f, err
+	}
 	for _, s := range survivors {
 		if s.Size() > source.Size() {
 			f.Ahead = append(f.Ahead, s.Name)
@@ -189,7 +192,7 @@ func (f Founded) writeVoter(s *site.Site, v site.Node) error {
 	if err := jsonfile.Read(path, &settings); err != nil {
 		return err
 	}
-	settings.Peers = []string{f.sourceAddress}
+	settings.Peers = f.peers
 	return errors.Join(
 		jsonfile.Write(path, settings, 0o644),
 		jsonfile.Write(filepath.Join(folder, config.GenesisFile), f.Genesis, 0o644),

@@ -8,6 +8,7 @@
 package successor
 
 import (
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 
 	"tally/internal/base/jsonfile"
 	"tally/internal/net/pki"
+	"tally/internal/net/transport"
 	"tally/internal/node/config"
 	"tally/internal/replica"
 	"tally/internal/replica/snapshot"
@@ -34,6 +36,11 @@ type Survivor struct {
 	Name    string           `json:"name"`
 	Address string           `json:"address"`
 	Thin    bool             `json:"thin"`
+	// First is the index at which its log starts. Missing says why it and the archive cannot stand in for
+	// the entries before that, and Unreadable why it cannot give all of those after it.
+	First      uint64 `json:"first,omitempty"`
+	Missing    string `json:"missing,omitempty"`
+	Unreadable string `json:"unreadable,omitempty"`
 	// Key is a voter's signing key for the successor.
 	Key       *verify.PublicKey `json:"key,omitempty"`
 	Handovers []verify.Handover `json:"handovers"`
@@ -55,6 +62,7 @@ type stopped struct {
 	genesis  verify.Genesis
 	identity pki.Identity
 	store    *store.Store
+	dial     transport.DialFunc
 }
 
 func openStopped(settings config.Node) (*stopped, error) {
@@ -65,13 +73,13 @@ func openStopped(settings config.Node) (*stopped, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &stopped{Node: settings, genesis: party.Genesis, identity: party.Transport(nil).Identity()}
+	n := &stopped{Node: settings, genesis: party.Genesis, dial: party.Dial, identity: party.Transport(nil).Identity()}
 	n.store, err = store.Open(store.Options{Dir: n.Data, Genesis: n.genesis, Thin: n.Thin})
 	return n, err
 }
 
 // Fence describes a stopped node. A voter's signing keys are erased first, and one is made for the successor.
-func Fence(settings config.Node) (s Survivor, err error) {
+func Fence(ctx context.Context, settings config.Node) (s Survivor, err error) {
 	n, err := openStopped(settings)
 	if err != nil {
 		return s, err
@@ -83,6 +91,10 @@ func Fence(settings config.Node) (s Survivor, err error) {
 	}
 	if last, ended := n.store.Last(); ended {
 		s.Certificate = &last.Certificate
+	}
+	n.describeHoldings(ctx, &s)
+	if err := ctx.Err(); err != nil {
+		return s, err
 	}
 	if n.identity.Roles.Has(pki.Voter) {
 		key := newKey()

@@ -24,6 +24,7 @@ const (
 	suffix = ".snap"
 	// CoveredSuffix ends the name of an empty file, which says that the archive holds every entry before the index in its name.
 	CoveredSuffix = ".covered"
+	damagedName   = "damaged"
 	takingName    = "taking" + disk.TempSuffix
 	fetchingName  = "fetching" + disk.TempSuffix
 )
@@ -64,6 +65,9 @@ func (f *Folder) List() ([]uint64, error) { return f.list(suffix) }
 
 func (f *Folder) list(suffix string) ([]uint64, error) {
 	files, err := f.fs.List(f.dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
 	var sizes []uint64
 	for _, file := range slices.Backward(files) {
 		if size, err := strconv.ParseUint(strings.TrimSuffix(file.Name, suffix), 10, 64); err == nil && file.Name == indexedName(size, suffix) {
@@ -103,6 +107,14 @@ func (f *Folder) Open(size uint64) (*File, error) {
 // Remove removes the snapshot at an index.
 func (f *Folder) Remove(size uint64) error { return f.remove(fileName(size)) }
 
+// SetAside takes a damaged snapshot out of the list. It stays on the disk until another is committed.
+func (f *Folder) SetAside(size uint64) error {
+	if err := f.fs.Rename(filepath.Join(f.dir, fileName(size)), filepath.Join(f.dir, damagedName)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
 // DropFetched deletes the parts that an unfinished fetch has left.
 func (f *Folder) DropFetched() error { return f.remove(fetchingName) }
 
@@ -115,6 +127,9 @@ type Draft struct {
 }
 
 func (f *Folder) draft(name string) (*Draft, error) {
+	if err := f.fs.MkdirAll(f.dir); err != nil { // It may have been removed.
+		return nil, err
+	}
 	file, err := f.fs.OpenFile(filepath.Join(f.dir, name), os.O_RDWR|os.O_CREATE)
 	if err != nil {
 		return nil, err
@@ -172,7 +187,10 @@ func (d *Draft) Commit(m Manifest) error {
 	if err != nil {
 		return errors.Join(err, d.Discard())
 	}
-	return errors.Join(d.file.Close(), fsys.SyncDir(dir))
+	if err := errors.Join(d.file.Close(), fsys.SyncDir(dir)); err != nil {
+		return err
+	}
+	return d.folder.remove(damagedName)
 }
 
 // Discard deletes the draft.

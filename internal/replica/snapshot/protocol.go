@@ -18,6 +18,7 @@ import (
 //	fetcher  msgWant   the parts that it lacks
 //	source   msgPart   for each, in order
 //
+// Or the fetcher sends msgAskPrefix with two sizes, and the source msgPrefix with a root and its proof.
 // The last id is a stand-in, which gives the source's forgotten boundary (see boundaryIndex).
 // The source may send msgRefusal, with a sentence, in place of any of its frames.
 // The version of all this is in the name of the transport's protocol.
@@ -29,6 +30,8 @@ const (
 	msgAskIDs
 	msgIDs
 	msgRefusal
+	msgAskPrefix
+	msgPrefix
 )
 
 // frameTimeout drops a peer that stalls or trickles. It allows a link of 1 Mbit/s.

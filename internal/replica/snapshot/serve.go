@@ -25,6 +25,8 @@ type Source interface {
 	// RecentIDs lists the ids before an index: all that are newer than the boundary that it returns.
 	// It fails unless the node is a voter.
 	RecentIDs(before uint64, each func(store.Known)) (forgotten int64, err error)
+	// Prove says what the log was at an old size, with the proof that leads from there to a later size.
+	Prove(old, size uint64) (Prefix, error)
 }
 
 // Server sends snapshots to peers, under one budget for all of them.
@@ -42,9 +44,13 @@ func NewServer(source Source, transfers int, bytesPerSecond int64) *Server {
 // Serve carries out one transfer. The caller closes conn.
 func (s *Server) Serve(conn net.Conn) error {
 	l := newLink(conn)
-	kind, body, err := l.next(8, frameTimeout)
+	kind, body, err := l.next(16, frameTimeout)
 	if err != nil {
 		return err
+	}
+	if kind == msgAskPrefix && len(body) == 16 { // It takes no place, since the asker's transfer may still hold one.
+		r := wire.NewReader(body)
+		return s.sendPrefix(l, r.U64(), r.U64())
 	}
 	select {
 	case s.places <- struct{}{}:

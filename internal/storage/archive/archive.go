@@ -12,8 +12,10 @@ package archive
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
 
 	"tally/internal/storage/archive/bucket"
 	"tally/verify"
@@ -27,7 +29,9 @@ const (
 	folderLevel = 24 // a folder holds the objects of 4,096 packs
 
 	cachedSummaries = 2048 // up to 8 KB each
-	cachedTables    = 16   // 560 KB each
+	cachedProved    = 8192
+	countedPacks    = 1 << 16
+	cachedTables    = 32 // 560 KB each
 )
 
 var (
@@ -74,12 +78,23 @@ type Archive struct {
 	origin    verify.ClusterID
 	summaries *lru.Cache[uint64, summary]
 	tables    *lru.Cache[uint64, *table]
+	proved    *lru.Cache[subtree, verify.Hash] // of whole packs and larger
+
+	fetches   singleflight.Group // of heads
+	lastTable atomic.Uint64
+
+	partCounts *lru.Cache[uint64, int] // of the packs that Check has seen with several
 }
 
 // Open returns the archive at a folder or at s3://BUCKET/PREFIX?region=REGION&endpoint=URL.
 // It contacts nothing, so a node can start while its archive is down.
 func Open(location string, genesis verify.Genesis) (*Archive, error) {
-	objects, err := bucket.Open(location)
+	return OpenVia(location, genesis, nil)
+}
+
+// OpenVia is Open with a proxy for S3, or nil.
+func OpenVia(location string, genesis verify.Genesis, proxy bucket.Dial) (*Archive, error) {
+	objects, err := bucket.OpenVia(location, proxy)
 	if err != nil {
 		return nil, err
 	}
@@ -93,11 +108,12 @@ func New(objects bucket.Bucket, genesis verify.Genesis) (*Archive, error) {
 		return nil, err
 	}
 	a := &Archive{objects: objects, history: history, origin: history.Eras()[0].Cluster}
-	if a.summaries, err = lru.New[uint64, summary](cachedSummaries); err != nil {
-		return nil, err
-	}
-	a.tables, err = lru.New[uint64, *table](cachedTables)
-	return a, err
+	var errs [4]error
+	a.summaries, errs[0] = lru.New[uint64, summary](cachedSummaries)
+	a.tables, errs[1] = lru.New[uint64, *table](cachedTables)
+	a.proved, errs[2] = lru.New[subtree, verify.Hash](cachedProved)
+	a.partCounts, errs[3] = lru.New[uint64, int](countedPacks)
+	return a, errors.Join(errs[:]...)
 }
 
 // name places an object under the id of the log's first cluster. Unrelated clusters that are

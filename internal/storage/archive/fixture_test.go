@@ -63,6 +63,18 @@ func (m *memory) Put(_ context.Context, name string, data []byte) error {
 	return nil
 }
 
+func (m *memory) Create(ctx context.Context, name string, data []byte) error {
+	m.mu.Lock()
+	_, exists := m.objects[name]
+	m.mu.Unlock()
+	if exists {
+		return bucket.ErrExists
+	}
+	return m.Put(ctx, name, data)
+}
+
+func (*memory) Remote() bool { return false }
+
 func (m *memory) Holds(_ context.Context, name string, data []byte) (bool, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math/bits"
 
+	"golang.org/x/sync/errgroup"
+
 	"tally/verify"
 )
 
@@ -13,8 +15,12 @@ func (a *Archive) Hash(ctx context.Context, anchor Anchor, tree Tree, level int,
 	if level < 0 || n >= anchor.Size()>>level {
 		return verify.Hash{}, fmt.Errorf("subtree %d of level %d is not below size %d", n, level, anchor.Size())
 	}
-	if height, peak := anchor.peak(tree, n<<level); height == level {
+	height, peak := anchor.peak(tree, n<<level)
+	if height == level {
 		return peak, nil
+	}
+	if hash, ok := a.proved.Get(subtree{peak, level, n}); ok {
+		return hash, nil
 	}
 	hash, err := a.claimedHash(ctx, tree, level, n)
 	if err == nil {
@@ -54,27 +60,67 @@ func (a *Archive) claimedNode(ctx context.Context, height int, n uint64) (node, 
 	return s.subtree(height), nil
 }
 
-// prove climbs from a subtree's hash to the anchor. Nothing leaves this package without passing here.
+// subtree names leaves n<<level up to (n+1)<<level, under the peak that vouches for them.
+type subtree struct {
+	peak  verify.Hash
+	level int
+	n     uint64
+}
+
+// prove climbs from a subtree's hash to the anchor, or to a hash that it has proved before.
+// Nothing leaves this package without passing here.
 func (a *Archive) prove(ctx context.Context, anchor Anchor, tree Tree, level int, n uint64, hash verify.Hash) error {
 	first := n << level
 	top, peak := anchor.peak(tree, first)
-	for ; level < top; level, n = level+1, n>>1 {
-		sibling, err := a.claimedHash(ctx, tree, level, n^1)
-		if err != nil {
-			return err
+	goal := peak
+	for above := max(level, packLevel); above < top; above++ {
+		if known, ok := a.proved.Get(subtree{peak, above, first >> above}); ok {
+			top, goal = above, known
+		}
+	}
+	siblings, err := a.siblings(ctx, tree, level, n, top)
+	if err != nil {
+		return err
+	}
+	path := map[subtree]verify.Hash{}
+	for _, sibling := range siblings {
+		if level >= packLevel {
+			path[subtree{peak, level, n}], path[subtree{peak, level, n ^ 1}] = hash, sibling
 		}
 		if n&1 == 0 {
 			hash = verify.NodeHash(hash, sibling)
 		} else {
 			hash = verify.NodeHash(sibling, hash)
 		}
+		level, n = level+1, n>>1
 	}
-	if hash != peak {
+	if hash != goal {
 		a.forget()
 		return fmt.Errorf("the archive's hashes for index %d, in %s or a head on its path to the root, are %w",
 			first, a.headName(first/PackSize), ErrDamaged)
 	}
+	for proved, hash := range path {
+		a.proved.Add(proved, hash)
+	}
 	return nil
+}
+
+// siblings returns what the archive claims of a subtree's path up to a level. It reads the heads side by side.
+func (a *Archive) siblings(ctx context.Context, tree Tree, level int, n uint64, top int) ([]verify.Hash, error) {
+	siblings := make([]verify.Hash, top-level)
+	var heads errgroup.Group
+	for i := range siblings {
+		claim := func() (err error) {
+			siblings[i], err = a.claimedHash(ctx, tree, level+i, n>>i^1)
+			return err
+		}
+		if level+i >= packLevel {
+			heads.Go(claim)
+		} else if err := claim(); err != nil {
+			return nil, err
+		}
+	}
+	return siblings, heads.Wait()
 }
 
 // forget empties the caches, so that a repaired object is read again.
@@ -97,13 +143,20 @@ func (a *Archive) Records(ctx context.Context, anchor Anchor, from uint64, limit
 	// One subtree's proof covers all the leaves that are read below.
 	top, _ := anchor.peak(EntryTree, from)
 	level := min(top, packLevel)
+	proved := (i>>level + 1) << level
+	var records []Record
+	var reading errgroup.Group
+	reading.Go(func() (err error) {
+		records, err = a.readPart(ctx, pack, t, i, i+min(limit, proved-i))
+		return err
+	})
 	for tree := range trees {
 		if err := a.prove(ctx, anchor, tree, level, from>>level, t.hash(tree, level, from>>level)); err != nil {
+			_ = reading.Wait()
 			return nil, err
 		}
 	}
-	proved := (i>>level + 1) << level
-	records, err := a.readPart(ctx, pack, t, i, i+min(limit, proved-i))
+	err = reading.Wait()
 	if lost(err) {
 		a.tables.Remove(pack) // its sizes and digests may be what is wrong
 	}

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tally/internal/storage/archive/bucket"
 	"tally/verify"
 )
 
@@ -37,8 +38,10 @@ func (a *Archive) Save(ctx context.Context, source Source, from, to uint64) (hel
 		return from, nil
 	}
 	previous, err := a.join(ctx, source, from, pack)
-	if err != nil {
+	if errors.Is(err, ErrMissing) {
 		return from, fmt.Errorf("the archive lacks the log before index %d, which a node that has it must save first: %w", from, err)
+	} else if err != nil {
+		return from, err
 	}
 	for held = from; pack < end; held = pack * PackSize {
 		next := min(end, pack+packsPerSeal)
@@ -143,10 +146,16 @@ func (a *Archive) savePack(ctx context.Context, group *errgroup.Group, source So
 	return own, nil
 }
 
-// ensure writes an object unless it is there already. Writers that race put the same bytes.
+// ensure writes an object unless it is there already. Of writers that race, one creates it, and the others compare.
 func (a *Archive) ensure(ctx context.Context, name string, data []byte, mayReplace func() error) error {
 	held, err := a.objects.Holds(ctx, name, data)
 	if held || err != nil {
+		return err
+	}
+	if err := a.objects.Create(ctx, name, data); !errors.Is(err, bucket.ErrExists) {
+		return err
+	}
+	if held, err := a.objects.Holds(ctx, name, data); held || err != nil {
 		return err
 	}
 	if mayReplace != nil {

@@ -2,9 +2,11 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"tally/internal/base/wire"
+	"tally/internal/storage/archive/bucket"
 	"tally/verify"
 )
 
@@ -85,17 +87,27 @@ func (a *Archive) readSeal(ctx context.Context, known *verify.History, prefix ve
 }
 
 func (a *Archive) saveSeal(ctx context.Context, source Source, anchor Anchor) error {
-	s, _, err := a.readSeal(ctx, a.history, anchor.Entries)
-	if lost(err) {
-		if s, err = source.Seal(anchor.Size()); err != nil {
-			return err
-		}
-		if _, err = s.check(a.history, anchor.Entries); err != nil {
-			return fmt.Errorf("this node's own seal of size %d: %w", anchor.Size(), err)
-		}
+	name := a.name("seals", anchor.Size())
+	s, _, found := a.readSeal(ctx, a.history, anchor.Entries)
+	if found == nil {
+		return a.ensure(ctx, name, s.encode(), nil) // Its writer may not have made it durable yet.
+	} else if !lost(found) {
+		return found
 	}
+	s, err := source.Seal(anchor.Size())
 	if err != nil {
 		return err
 	}
-	return a.ensure(ctx, a.name("seals", anchor.Size()), s.encode(), nil)
+	if _, err = s.check(a.history, anchor.Entries); err != nil {
+		return fmt.Errorf("this node's own seal of size %d: %w", anchor.Size(), err)
+	}
+	if errors.Is(found, ErrMissing) {
+		if err := a.objects.Create(ctx, name, s.encode()); !errors.Is(err, bucket.ErrExists) {
+			return err
+		}
+		if theirs, _, err := a.readSeal(ctx, a.history, anchor.Entries); err == nil {
+			s = theirs
+		}
+	}
+	return a.ensure(ctx, name, s.encode(), nil)
 }

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"context"
 	"crypto/sha256"
 
 	"tally/internal/base/wire"
@@ -101,23 +100,6 @@ func parseTable(raw []byte) (*table, error) {
 		return nil, err
 	}
 	t.grow()
-	return t, nil
-}
-
-// table returns what the archive claims of a pack's leaves. It is not verified.
-func (a *Archive) table(ctx context.Context, pack uint64) (*table, error) {
-	if t, ok := a.tables.Get(pack); ok {
-		return t, nil
-	}
-	raw, err := a.objects.Get(ctx, a.headName(pack), prefaceSize(pack)+idsSize, int64(maxTableSize))
-	if err != nil {
-		return nil, err
-	}
-	t, err := parseTable(raw)
-	if err != nil {
-		return nil, damaged(a.headName(pack), err)
-	}
-	a.tables.Add(pack, t)
 	return t, nil
 }
 

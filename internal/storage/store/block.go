@@ -204,8 +204,9 @@ func (s *Store) appendBlock(b blockRecord, runs []verify.Run, at []Position, app
 		}
 		s.journal.heard()
 		at := s.log.appendRecord(kindBlock, data).at
-		if x.addBlock(at, stored); entries == 0 {
-			next.quiet.lastEmpty = at - headerSize
+		x.addBlock(at, stored)
+		if entries == 0 {
+			next.lastEmpty = at - headerSize
 		}
 		return nil
 	})
@@ -238,14 +239,12 @@ func (s *Store) change(edit func(next *view) error) error {
 	s.appending.Lock()
 	defer s.appending.Unlock()
 	next := *s.view.Load()
-	next.quiet.lastEmpty = 0
+	next.lastEmpty = 0
 	if err := edit(&next); err != nil {
 		return err
 	}
 	p := s.log.progress()
-	if next.quiet.lastEmpty == 0 || next.quiet.from == 0 {
-		next.quiet.from = p.end
-	}
+	next.quiet.follow(next.lastEmpty, p.end, next.size, Position(s.swept.Load()))
 	s.view.Store(&next)
 	if p.end-p.written >= maxChunk {
 		wait.Nudge(s.urgent)

@@ -14,7 +14,7 @@ import (
 
 	"tally/internal/base/alarm"
 	"tally/internal/storage/disk"
-	"tally/internal/testing/kit"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )
@@ -89,6 +89,7 @@ func open(t testing.TB, o Options) *Store {
 	s, err := Open(o)
 	testkit.Must(t, err)
 	t.Cleanup(func() { _ = s.Close() })
+	s.UseArchive(ArchiveUse{Archive: o.Archive, Keep: o.Retain > 0})
 	return s
 }
 

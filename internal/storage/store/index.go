@@ -21,7 +21,8 @@ type view struct {
 	closings  []Ending // a second copy of each handover's ending, which no read can do without
 	imported  []idBatch
 	quiet     quiet
-	lacksIDs  bool // ids from before an installed base are still to come
+	lastEmpty Position // where the newest record starts, if it is an empty block
+	lacksIDs  bool     // ids from before an installed base are still to come
 }
 
 func emptyView() *view { return &view{base: newBase(Anchor{})} }

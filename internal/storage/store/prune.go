@@ -9,13 +9,9 @@ import (
 	"tally/internal/storage/archive"
 )
 
-// prune moves the base towards index limit, as far as leaves Retain bytes. It changes the last
-// checkpoint in place and syncs neither stream, so it also works on a full disk.
-func (s *Store) prune(limit uint64) error {
-	first, err := s.surplus(s.view.Load(), limit)
-	if err != nil || first <= s.First() {
-		return err
-	}
+// prune moves the base towards index first. It changes the last checkpoint
+// in place and syncs neither stream, so it also works on a full disk.
+func (s *Store) prune(first uint64) error {
 	if saved := s.lastSaved().view; saved == nil || saved.size < first {
 		if err := s.checkpoint(); err != nil && !errors.Is(err, ErrFull) {
 			return err

@@ -55,7 +55,7 @@ func (s *Store) copies(withArchive bool) (sources []Fetch) {
 	if s.options.Fetch != nil {
 		sources = slices.Repeat([]Fetch{s.options.Fetch}, fetchAttempts)
 	}
-	if s.options.Archive != nil && withArchive {
+	if s.HasArchive() && withArchive {
 		sources = slices.Insert(sources, min(1, len(sources)), s.fetchArchived)
 	}
 	return sources

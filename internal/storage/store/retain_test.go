@@ -17,7 +17,7 @@ import (
 	"tally/internal/storage/archive"
 	"tally/internal/storage/archive/bucket"
 	"tally/internal/storage/disk"
-	"tally/internal/testing/kit"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )
@@ -29,8 +29,9 @@ var errDown = errors.New("the archive is down")
 // flaky is an archive's folder that can be taken down.
 type flaky struct {
 	bucket.Bucket
-	dir  string
-	down atomic.Bool
+	dir   string
+	down  atomic.Bool
+	local bool // one node cannot label it
 }
 
 func (f *flaky) Holds(ctx context.Context, name string, data []byte) (bool, error) {
@@ -39,6 +40,8 @@ func (f *flaky) Holds(ctx context.Context, name string, data []byte) (bool, erro
 	}
 	return f.Bucket.Holds(ctx, name, data)
 }
+
+func (f *flaky) Remote() bool { return !f.local }
 
 func newBucket(t *testing.T) *flaky {
 	dir := t.TempDir()

@@ -69,10 +69,12 @@ type Options struct {
 	// Fetch gets copies of damaged entries from peers.
 	Fetch Fetch
 
-	// Archive answers reads from before First.
+	// Name is the node's, by which it claims a new archive.
+	Name string
+	// Archive answers reads from before First. The store saves to it and prunes only as UseArchive says.
 	Archive *archive.Archive
 	// Retain, which needs Archive, is how many bytes of log to keep. Older entries go once the
-	// archive holds them and SetFloor allows it. Zero keeps all, and saves nothing to the archive.
+	// archive holds them and SetFloor allows it. Zero keeps all.
 	Retain uint64
 	// Thin says that entries may lack their attachments, so other nodes must fill the archive.
 	Thin bool
@@ -104,13 +106,14 @@ type Store struct {
 	doubtful      int        // the file that may be older or torn
 	gap           extent     // the last that sweep made
 
-	floor    atomic.Uint64
-	agreed   atomic.Uint64
-	archived atomic.Uint64         // the archive holds all before this index
-	stepped  uint64                // retention's last step
-	growth   atomic.Uint64         // of the log stream, in bytes a second
-	upkept   atomic.Pointer[error] // how upkeep last ended
-	repairs  repairs
+	swept   atomic.Uint64 // the position up to which the quiet stretches are swept
+	floor   atomic.Uint64
+	agreed  atomic.Uint64
+	growth  atomic.Uint64         // of the log stream, in bytes a second
+	upkept  atomic.Pointer[error] // how upkeep last ended
+	repairs repairs
+
+	archiving archiving
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
@@ -142,6 +145,8 @@ func openOnce(o Options, firstLook bool) (*Store, error) {
 	}
 	s := &Store{options: o, cluster: o.Genesis.ID(), dirty: make(chan struct{}, 1), urgent: make(chan struct{}, 1), flushed: make(chan struct{}, 1)}
 	s.repairs.init()
+	s.archiving.report.Store(new(ArchiveReport))
+	s.UseArchive(ArchiveUse{Archive: o.Archive})
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.closed = sync.OnceValue(s.close)
 	if err := s.recover(firstLook); err != nil {
@@ -226,12 +231,13 @@ func (s *Store) SetAgreed(index uint64) {
 }
 
 // Skippable returns the index before which another node may do without the entries, since the archive has them,
-// and whether the store works on raising it. With no archive there is nothing to wait for.
+// and whether that index is going to rise. With no archive there is nothing to wait for.
 func (s *Store) Skippable() (index uint64, archiving bool) {
-	if s.options.Archive == nil {
+	use := s.archiveUse()
+	if use.Archive == nil {
 		return math.MaxUint64, false
 	}
-	return max(s.archived.Load(), s.First()), s.options.Retain > 0
+	return s.archivedSize(), use.Keep || use.Known
 }
 
 // Status is a store's state, for operators.
@@ -252,7 +258,7 @@ func (s *Store) Status() Status {
 	v, log, tiles := s.view.Load(), s.log.progress(), s.tiles.progress()
 	space, _ := s.options.FS.Space(s.options.Dir) // Zero shows that it is unknown.
 	return Status{
-		First: v.first(), Size: v.size, Archived: s.archived.Load(),
+		First: v.first(), Size: v.size, Archived: s.archiving.archived.Load(),
 		Bytes:    uint64(log.end - log.start + tiles.end - tiles.start),
 		Written:  uint64(log.written - log.opened + tiles.written - tiles.opened),
 		Unsynced: uint64(log.end - log.synced),

@@ -34,9 +34,7 @@ func (s *Store) startUpkeep() {
 	s.workers.Go(s.keepGuard)
 	first := s.newPass() // What this run writes can wait for the next pass.
 	s.workers.Go(func() { s.keepIntact(first) })
-	if s.options.Retain > 0 {
-		s.workers.Go(s.keepBounded)
-	}
+	s.workers.Go(s.keepBounded)
 }
 
 // pause waits for d or for early, and reports whether the store is still open.
@@ -85,6 +83,7 @@ func (s *Store) keepWatch() {
 		}
 		now := s.log.progress()
 		s.growth.Store(uint64(float64(now.end-before.end) / upkeepInterval.Seconds()))
+		s.watchArchive()
 		space.check(s, *s.upkept.Load(), time.Now())
 		before = now
 	}

@@ -9,31 +9,45 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"strings"
 )
 
 // ErrMissing means that the bucket answered, and has no such object.
 var ErrMissing = errors.New("no such object")
 
+// ErrExists means that Create wrote nothing, since the name is taken or may be.
+var ErrExists = errors.New("the object exists")
+
+// Dial opens a connection, as [net.Dialer.DialContext] does.
+type Dial = func(ctx context.Context, network, address string) (net.Conn, error)
+
 // Bucket is a set of objects. Names are paths with slashes. It is safe for concurrent use,
 // also by several processes.
 type Bucket interface {
 	// Put stores data under name, replacing what was there.
 	Put(ctx context.Context, name string, data []byte) error
+	// Create is Put for a name that is free.
+	Create(ctx context.Context, name string, data []byte) error
 	// Holds reports whether name durably holds exactly data.
 	Holds(ctx context.Context, name string, data []byte) (bool, error)
 	// Get reads length bytes from offset, or fewer if the object ends first.
 	Get(ctx context.Context, name string, offset, length int64) ([]byte, error)
 	// List names the objects and folders directly inside a folder, in ascending order.
 	List(ctx context.Context, folder string) ([]string, error)
+	// Remote reports that the location names a server, and so means the same on every host.
+	Remote() bool
 }
 
 // Open returns the bucket at a folder's path, or at
 // s3://BUCKET/PREFIX?region=REGION&endpoint=URL. It contacts nothing.
-func Open(location string) (Bucket, error) {
+func Open(location string) (Bucket, error) { return OpenVia(location, nil) }
+
+// OpenVia is Open with a proxy for S3, or nil.
+func OpenVia(location string, proxy Dial) (Bucket, error) {
 	switch {
 	case strings.HasPrefix(location, "s3://"):
-		return openS3(location)
+		return openS3(location, proxy)
 	case location == "" || strings.Contains(location, "://"):
 		return nil, fmt.Errorf("%q is neither a folder nor s3://BUCKET/PREFIX", location)
 	default:

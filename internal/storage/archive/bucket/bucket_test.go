@@ -58,8 +58,11 @@ func checkContract(t *testing.T, b bucket.Bucket, objects int) {
 	if held, err := b.Holds(ctx, "a/b", data); held || err != nil {
 		t.Fatalf("a missing object is held: %v, %v", held, err)
 	}
-	if err := errors.Join(b.Put(ctx, "a/b", []byte("old")), b.Put(ctx, "a/b", data)); err != nil {
+	if err := errors.Join(b.Create(ctx, "a/b", []byte("old")), b.Put(ctx, "a/b", data)); err != nil {
 		t.Fatal(err)
+	}
+	if err := b.Create(ctx, "a/b", []byte("late")); !errors.Is(err, bucket.ErrExists) {
+		t.Fatalf("creating an object again gave %v", err)
 	}
 	for text, want := range map[string]bool{"0123456789": true, "0123456780": false, "012345678": false, "01234567890": false} {
 		if held, err := b.Holds(ctx, "a/b", []byte(text)); held != want || err != nil {
@@ -129,9 +132,5 @@ func TestBadLocationsAreNamed(t *testing.T) {
 		if _, err := bucket.Open(location); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gave %v, want %q", location, err, want)
 		}
-	}
-	t.Setenv("AWS_SECRET_ACCESS_KEY", "")
-	if _, err := bucket.Open("s3://b/p?endpoint=http://127.0.0.1:1"); err == nil || !strings.Contains(err.Error(), "AWS_SECRET_ACCESS_KEY") {
-		t.Errorf("without keys: %v", err)
 	}
 }

@@ -45,6 +45,18 @@ func (f folder) explain(name string, err error) error {
 	return fmt.Errorf("%s: %w", name, ErrMissing)
 }
 
+func (folder) Remote() bool { return false }
+
+// Create may replace what a racing writer has just put there. A folder keeps no versions, so that costs nothing.
+func (f folder) Create(ctx context.Context, name string, data []byte) error {
+	if _, err := os.Lstat(f.path(name)); err == nil {
+		return ErrExists
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return f.Put(ctx, name, data)
+}
+
 func (f folder) Put(ctx context.Context, name string, data []byte) error {
 	if err := errors.Join(ctx.Err(), f.checkRoot()); err != nil {
 		return err

@@ -2,23 +2,27 @@ package bucket
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"net/netip"
 	"net/url"
-	"os"
 	"path"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
@@ -38,36 +42,59 @@ type s3Bucket struct {
 	prefix string
 }
 
-// openS3 builds the client from the location and three variables alone. The SDK's default
-// chain of credentials is left out, because it ends by asking the network's metadata address.
-func openS3(location string) (*s3Bucket, error) {
+// openS3 takes its credentials from the SDK's own chain, which renews temporary ones. It first asks for them when it is used.
+func openS3(location string, proxy Dial) (*s3Bucket, error) {
 	u, err := url.Parse(location)
 	if err != nil || u.Host == "" || u.User != nil {
 		// The location is not repeated, since it may hold a secret.
 		return nil, errors.New("an S3 location is s3://BUCKET/PREFIX?region=REGION&endpoint=URL, with no keys in it")
 	}
-	options := s3.Options{
-		Region:     os.Getenv("AWS_REGION"),
-		HTTPClient: awshttp.NewBuildableClient().WithTimeout(attemptTimeout),
-		Retryer: retry.NewStandard(func(o *retry.StandardOptions) {
-			o.MaxAttempts, o.MaxBackoff = maxAttempts, maxBackoff
-		}),
-		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired,
-		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
-	}
-	if err := applyQuery(&options, u.RawQuery); err != nil {
+	var stated s3.Options
+	if err := applyQuery(&stated, u.RawQuery); err != nil {
 		return nil, err
 	}
-	keys := aws.Credentials{
-		AccessKeyID:     os.Getenv("AWS_ACCESS_KEY_ID"),
-		SecretAccessKey: os.Getenv("AWS_SECRET_ACCESS_KEY"),
-		SessionToken:    os.Getenv("AWS_SESSION_TOKEN"),
+	settings, err := config.LoadDefaultConfig(context.Background(),
+		config.WithRegion(stated.Region),
+		config.WithDefaultsMode(aws.DefaultsModeLegacy), // "auto" would ask the network here.
+		config.WithHTTPClient(httpClient(proxy)),
+		config.WithRetryer(func() aws.Retryer {
+			return retry.NewStandard(func(o *retry.StandardOptions) {
+				o.MaxAttempts, o.MaxBackoff = maxAttempts, maxBackoff
+				o.RateLimiter = ratelimit.None // Its refusal would stand in for the server's own error.
+			})
+		}),
+		config.WithRequestChecksumCalculation(aws.RequestChecksumCalculationWhenRequired),
+		config.WithResponseChecksumValidation(aws.ResponseChecksumValidationWhenRequired),
+	)
+	if err != nil {
+		return nil, fmt.Errorf("the AWS settings: %w", err)
 	}
-	if !keys.HasKeys() {
-		return nil, errors.New("an S3 archive needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment")
+	if settings.Region == "" && stated.BaseEndpoint == nil {
+		return nil, errors.New("the S3 location needs ?region=REGION, or ?endpoint=URL for a server other than Amazon's")
 	}
-	options.Credentials = aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) { return keys, nil })
-	return &s3Bucket{client: s3.New(options), bucket: &u.Host, prefix: strings.Trim(u.Path, "/")}, nil
+	client := s3.NewFromConfig(settings, func(o *s3.Options) {
+		o.Region = cmp.Or(o.Region, "us-east-1") // Requests are signed for a region, which other servers mostly ignore.
+		o.BaseEndpoint, o.UsePathStyle = stated.BaseEndpoint, stated.UsePathStyle
+	})
+	return &s3Bucket{client: client, bucket: &u.Host, prefix: strings.Trim(u.Path, "/")}, nil
+}
+
+func httpClient(proxy Dial) *awshttp.BuildableClient {
+	client := awshttp.NewBuildableClient().WithTimeout(attemptTimeout)
+	if proxy == nil {
+		return client
+	}
+	return client.WithTransportOptions(func(t *http.Transport) {
+		direct := t.DialContext
+		t.Proxy = nil
+		t.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			// A role's credentials come from the host's own link. Through a proxy they would be the proxy's.
+			if to, err := netip.ParseAddrPort(address); err == nil && to.Addr().IsLinkLocalUnicast() {
+				return direct(ctx, network, address)
+			}
+			return proxy(ctx, network, address)
+		}
+	})
 }
 
 func applyQuery(options *s3.Options, raw string) error {
@@ -89,12 +116,6 @@ func applyQuery(options *s3.Options, raw string) error {
 			return fmt.Errorf("the S3 location has the unknown option %q; there are region and endpoint", name)
 		}
 	}
-	if options.Region == "" {
-		if options.BaseEndpoint == nil {
-			return errors.New("the S3 location needs ?region=REGION, or ?endpoint=URL for a server other than Amazon's")
-		}
-		options.Region = "us-east-1" // Requests are signed for a region, which other servers mostly ignore.
-	}
 	return nil
 }
 
@@ -105,11 +126,56 @@ func checksum(data []byte) string {
 	return base64.StdEncoding.EncodeToString(sum[:])
 }
 
-// Put sends the checksum along, so the server refuses bytes that changed on the way.
+func (*s3Bucket) Remote() bool { return true }
+
 func (b *s3Bucket) Put(ctx context.Context, name string, data []byte) error {
+	return explain(name, b.put(ctx, name, data, nil))
+}
+
+// Create is conditional, so a bucket with versioning keeps one copy however many nodes race.
+func (b *s3Bucket) Create(ctx context.Context, name string, data []byte) error {
+	err := b.put(ctx, name, data, aws.String("*"))
+	switch statusOf(err) {
+	case http.StatusPreconditionFailed, http.StatusConflict, http.StatusNotImplemented:
+		return ErrExists
+	}
+	return explain(name, err)
+}
+
+// put sends the checksum along, so the server refuses bytes that changed on the way.
+func (b *s3Bucket) put(ctx context.Context, name string, data []byte, ifNoneMatch *string) error {
 	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{
-		Bucket: b.bucket, Key: b.key(name), Body: bytes.NewReader(data), ChecksumSHA256: aws.String(checksum(data)),
+		Bucket: b.bucket, Key: b.key(name), Body: bytes.NewReader(data), ChecksumSHA256: aws.String(checksum(data)), IfNoneMatch: ifNoneMatch,
 	})
+	return err
+}
+
+// statusOf gives the HTTP status of a refusal, or zero.
+func statusOf(err error) int {
+	if response, ok := errors.AsType[*awshttp.ResponseError](err); ok {
+		return response.HTTPStatusCode()
+	}
+	return 0
+}
+
+func codeOf(err error) string {
+	if refusal, ok := errors.AsType[smithy.APIError](err); ok {
+		return refusal.ErrorCode()
+	}
+	return ""
+}
+
+// explain adds what to do to the server's own error.
+func explain(name string, err error) error {
+	switch codeOf(err) {
+	case "NoSuchKey":
+		return fmt.Errorf("%s: %w", name, ErrMissing)
+	case "AccessDenied":
+		// Without s3:ListBucket, S3 says this of missing objects too. It is never taken for "missing".
+		return fmt.Errorf("the archive's keys need s3:GetObject, s3:PutObject and s3:ListBucket: %w", err)
+	case "InvalidObjectState":
+		return fmt.Errorf("%s is in cold storage, so restore it first: %w", name, err)
+	}
 	return err
 }
 
@@ -119,10 +185,15 @@ func (b *s3Bucket) Holds(ctx context.Context, name string, data []byte) (bool, e
 	head, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{
 		Bucket: b.bucket, Key: b.key(name), ChecksumMode: types.ChecksumModeEnabled,
 	})
-	var response *awshttp.ResponseError
-	switch {
-	case errors.As(err, &response) && response.HTTPStatusCode() == http.StatusNotFound:
+	switch status := statusOf(err); {
+	case status == http.StatusNotFound:
 		return false, nil
+	case status != 0: // The answer to a HEAD has no body, so only a GET can say why.
+		_, why := b.Get(ctx, name, 0, 1)
+		if errors.Is(why, ErrMissing) {
+			return false, nil
+		}
+		return false, cmp.Or(why, err)
 	case err != nil:
 		return false, err
 	case aws.ToInt64(head.ContentLength) != int64(len(data)):
@@ -141,22 +212,10 @@ func (b *s3Bucket) Get(ctx context.Context, name string, offset, length int64) (
 	out, err := b.client.GetObject(ctx, &s3.GetObjectInput{
 		Bucket: b.bucket, Key: b.key(name), Range: aws.String(fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)),
 	})
-	var refusal smithy.APIError
-	if errors.As(err, &refusal) {
-		switch refusal.ErrorCode() {
-		case "NoSuchKey":
-			return nil, fmt.Errorf("%s: %w", name, ErrMissing)
-		case "InvalidRange":
-			return nil, nil
-		case "AccessDenied":
-			// Without s3:ListBucket, S3 says this of missing objects too. It is never taken for "missing".
-			return nil, fmt.Errorf("the archive's keys need s3:GetObject, s3:PutObject and s3:ListBucket: %w", err)
-		case "InvalidObjectState":
-			return nil, fmt.Errorf("%s is in cold storage, so restore it first: %w", name, err)
-		}
-	}
-	if err != nil {
-		return nil, err
+	if codeOf(err) == "InvalidRange" {
+		return nil, nil
+	} else if err != nil {
+		return nil, explain(name, err)
 	}
 	defer func() { _ = out.Body.Close() }()
 	return io.ReadAll(io.LimitReader(out.Body, length))
@@ -171,7 +230,7 @@ func (b *s3Bucket) List(ctx context.Context, folder string) ([]string, error) {
 	for pages.HasMorePages() {
 		page, err := pages.NextPage(ctx)
 		if err != nil {
-			return nil, err
+			return nil, explain(folder, err)
 		}
 		for _, object := range page.Contents {
 			if key := aws.ToString(object.Key); key != prefix {

@@ -1,0 +1,119 @@
+// Package archivist makes the archive a setting of the cluster.
+//
+// Voters save to the archive and check it. They log its place, so that every new node learns it, and how far
+// they have found it whole. Learners prune by those facts, so the archive's load does not grow with their number.
+// A node whose own setting names another place keeps that one as a voter would.
+package archivist
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"time"
+
+	"tally/internal/base/wait"
+	"tally/internal/replica"
+	"tally/internal/storage/archive"
+	"tally/internal/storage/disk"
+	"tally/internal/storage/store"
+	"tally/internal/voter"
+)
+
+const (
+	lookEvery    = 250 * time.Millisecond
+	amendTimeout = 5 * time.Second
+)
+
+// Config describes one node.
+type Config struct {
+	Replica *replica.Replica
+	Voter   *voter.Voter // nil on a learner
+	FS      disk.FS
+	Dir     string // the data folder
+	Name    string
+	Place   string // the node's own setting, if it has one
+	Retains bool
+	Open    func(place string) (*archive.Archive, error)
+	Logger  *slog.Logger
+}
+
+// Archivist tells a node's store which archive to use, and how.
+type Archivist struct {
+	Config
+	place   string // the one that is open
+	archive *archive.Archive
+	noted   string
+}
+
+// New gives the store the archive that the stored facts name.
+func New(c Config) *Archivist {
+	a := &Archivist{Config: c, noted: Noted(c.FS, c.Dir)}
+	a.follow(a.record())
+	return a
+}
+
+// Run follows the facts, and on a voter logs them, until ctx ends.
+func (a *Archivist) Run(ctx context.Context) error {
+	for wait.Sleep(ctx, lookEvery) {
+		logged := a.record()
+		a.follow(logged)
+		if a.Voter != nil {
+			a.report(ctx, logged)
+		}
+	}
+	return nil
+}
+
+func (a *Archivist) record() record {
+	view := a.Replica.View()
+	return readRecord(view.Facts, view.Trust.History().Membership())
+}
+
+func (a *Archivist) follow(logged record) {
+	place := cmp.Or(a.Place, logged.place)
+	if place == "" && a.Replica.Store().First() > 0 {
+		place = a.noted
+	}
+	if place != a.place {
+		opened, err := a.Open(place)
+		if err != nil {
+			a.Logger.Warn("the cluster's archive cannot be used here", "error", err)
+		}
+		a.place, a.archive = place, opened
+	}
+	if a.archive != nil {
+		a.Replica.Store().UseArchive(a.use(logged))
+		a.note()
+	}
+}
+
+func (a *Archivist) use(logged record) store.ArchiveUse {
+	use := store.ArchiveUse{Archive: a.archive, Known: a.place == logged.place}
+	if use.Known {
+		use.Checked, use.Doubted = logged.checked()
+	}
+	use.Keep = a.Voter != nil && (a.Place != "" || use.Known) || a.Retains && !use.Known
+	return use
+}
+
+// report logs what this voter has found, if that tells the others anything.
+func (a *Archivist) report(ctx context.Context, logged record) {
+	membership := a.Replica.Trust().History().Membership()
+	seat, seated := membership.SeatOf(a.Name)
+	if !seated || !logged.facts.Switched() {
+		return
+	}
+	found := a.Replica.Store().ArchiveReport()
+	if found.Archive != a.archive { // The store has not looked at this one yet.
+		found = store.ArchiveReport{}
+	}
+	changes := logged.changes(membership.Seats[seat].Name, a.place, a.Place != "", found)
+	if len(changes) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, amendTimeout)
+	defer cancel()
+	if _, err := a.Voter.Amend(ctx, "", changes...); err != nil {
+		a.Logger.Debug("the archive's facts are left for the next try", "error", err)
+	}
+}

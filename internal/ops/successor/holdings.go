@@ -1,0 +1,108 @@
+package successor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"tally/internal/node/archivist"
+	"tally/internal/replica/snapshot"
+	"tally/internal/storage/archive"
+	"tally/internal/storage/disk"
+	"tally/internal/storage/store"
+)
+
+var errThin = errors.New("an entry lacks its attachment")
+
+// describeHoldings says whether new voters could start from this node. It goes by the bytes, since
+// the flags that the node was run with are not known here.
+func (n *stopped) describeHoldings(ctx context.Context, s *Survivor) {
+	s.First = n.store.First()
+	err := n.store.Records(s.First, n.store.Size(), func(_ uint64, r store.Record) error {
+		if r.Entry.Withheld != nil {
+			return errThin
+		}
+		return ctx.Err()
+	})
+	if errors.Is(err, errThin) {
+		s.Thin = true
+	} else if err != nil {
+		s.Unreadable = err.Error()
+	}
+	if s.First == 0 || s.Thin {
+		return
+	}
+	if err := n.checkPruned(ctx); err != nil {
+		s.Missing = err.Error()
+	}
+}
+
+// checkPruned looks for a sound snapshot that the log continues, with all the entries before it in the archive.
+func (n *stopped) checkPruned(ctx context.Context) error {
+	place := cmp.Or(n.Archive, archivist.Noted(disk.OS{}, n.Data))
+	if place == "" {
+		return errors.New("it knows of no archive; fence it again with --archive")
+	}
+	a, err := archive.OpenVia(place, n.genesis, n.dial)
+	if err != nil {
+		return err
+	}
+	size, err := n.oldestSnapshot()
+	if err != nil {
+		return err
+	}
+	anchor, err := n.store.Anchor(size)
+	if err != nil {
+		return err
+	}
+	_, err = a.Records(ctx, anchor, size-1, 1)
+	for index := uint64(0); index < size && err == nil; index += archive.GroupSize {
+		err = a.Check(ctx, index, size)
+	}
+	if err != nil {
+		return fmt.Errorf("the archive %s must hold the entries before its snapshot at index %d: %w", place, size, err)
+	}
+	return nil
+}
+
+func (n *stopped) oldestSnapshot() (oldest uint64, _ error) {
+	folder := snapshot.ReadFolder(disk.OS{}, n.Data)
+	sizes, failures := folder.List()
+	for _, size := range sizes {
+		if size < n.store.First() || size > n.store.Size() {
+			continue
+		}
+		file, err := folder.Open(size)
+		if err == nil {
+			_, err = file.WriteTo(io.Discard)
+			err = errors.Join(err, file.Close())
+		}
+		if err == nil {
+			oldest = size
+		}
+		failures = errors.Join(failures, err)
+	}
+	if oldest == 0 {
+		return 0, errors.Join(errors.New("it has no sound snapshot"), failures)
+	}
+	return oldest, nil
+}
+
+// checkWhole refuses a source from which the new voters could never get the log. It returns the nodes to copy from.
+func checkWhole(source Survivor, survivors []Survivor) (peers []string, _ error) {
+	const advice = "Put that back and fence it again, restore a backup into a survivor, or leave its file out to give up what only it holds"
+	if source.Unreadable != "" {
+		return nil, fmt.Errorf("%s has the longest log, and cannot read all of it: %s. %s", source.Name, source.Unreadable, advice)
+	}
+	if source.Missing == "" {
+		return []string{source.Address}, nil
+	}
+	for _, s := range survivors {
+		if !s.Thin && s.Unreadable == "" && s.Missing == "" && s.Size() >= source.First {
+			return []string{source.Address, s.Address}, nil
+		}
+	}
+	return nil, fmt.Errorf("%s has the longest log, but nothing gives the %d entries that it has pruned: %s. %s", source.Name, source.First, source.Missing, advice)
+}

@@ -1,0 +1,125 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tally/internal/replica/snapshot"
+	"tally/internal/storage/store"
+	"tally/verify"
+)
+
+// A snapshot skips the blocks that would show another history (R11). So a node exposes nothing after one
+// until a consistency proof joins it to what the node held or exposed before.
+
+const alarmUnjoined = "snapshot_unjoined"
+
+// prefix is the first entries of a log. The zero value is the empty one.
+type prefix struct {
+	size uint64
+	root verify.Hash
+}
+
+// ownPrefix is the longer of the node's log and what it exposed in an earlier run. It needs r.writing.
+func (r *Replica) ownPrefix() prefix {
+	view, floor := r.View(), r.exposure.gate.Floor()
+	switch {
+	case floor.Size > view.Size:
+		return prefix{floor.Size, floor.Root}
+	case view.Size == 0:
+		return prefix{}
+	}
+	return prefix{view.Size, view.Trust.Frontier().Root()}
+}
+
+// join compares a fetched snapshot with the node's own prefix before anything is dropped, and returns the prefix that
+// it continues. With no proof to be had, a learner stays as it is. A voter goes on, and exposes nothing until joinLate.
+func (r *Replica) join(ctx context.Context, got *snapshot.Fetched, source string) (prefix, error) {
+	r.writing.Lock()
+	own, view := r.ownPrefix(), r.View()
+	r.writing.Unlock()
+	if own.size == 0 || own.size > got.Manifest.Size { // checkFloor compares a longer one once the log is there.
+		return own, nil
+	}
+	later := got.Proof.Certificate
+	theirs, err := r.askPrefix(ctx, slices.Insert(r.otherSeats(), 0, source), own.size, prefix{later.Size, later.Root})
+	switch {
+	case err != nil && r.cfg.Voter && ctx.Err() == nil:
+		return prefix{}, nil
+	case err != nil:
+		r.reportUnjoined(own, err)
+		return prefix{}, err
+	case theirs.Root == own.root:
+		r.cfg.Alarms.Clear(alarmUnjoined)
+		return own, nil
+	}
+	if view.Certificate.Size == own.size {
+		r.convict(verify.Conflict{Shorter: view.Certificate, Longer: later, Root: theirs.Root, Proof: theirs.Proof, Handovers: got.Handovers})
+	}
+	return prefix{}, r.haltUnjoinable(own, theirs.Root)
+}
+
+// askPrefix returns the first proof of what a later prefix was at a size. A peer may need its archive to give one.
+func (r *Replica) askPrefix(ctx context.Context, peers []string, size uint64, later prefix) (snapshot.Prefix, error) {
+	failures := fmt.Errorf("no peer has proved what the log was at %d entries", size)
+	for _, address := range peers {
+		conn, err := r.cfg.Dial(ctx, address)
+		if err == nil {
+			var p snapshot.Prefix
+			if p, err = snapshot.FetchPrefix(ctx, conn, size, later.size, later.root); err == nil {
+				return p, nil
+			}
+		}
+		failures = errors.Join(failures, fmt.Errorf("%s: %w", address, err))
+	}
+	return snapshot.Prefix{}, failures
+}
+
+// isJoined reports whether the log is known to continue all that the node has exposed. It needs r.writing.
+func (r *Replica) isJoined() bool {
+	s := r.snapshots
+	s.findStart.Do(func() {
+		if floor := r.exposure.gate.Floor(); floor.Size > 0 && floor.Size < r.store.First() {
+			s.unjoined.Store(&prefix{floor.Size, floor.Root})
+		}
+	})
+	return s.unjoined.Load() == nil
+}
+
+// joinLate tries once to join the log to a prefix from before its start. The next block then opens the node to reads.
+func (r *Replica) joinLate(ctx context.Context) {
+	own := r.snapshots.unjoined.Load()
+	if own == nil || r.haltError() != nil {
+		return
+	}
+	root, err := r.store.Root(store.EntryTree, 0, own.size)
+	if first := r.store.First(); errors.Is(err, store.ErrPruned) {
+		var theirs snapshot.Prefix
+		if root, err = r.store.Root(store.EntryTree, 0, first); err == nil {
+			theirs, err = r.askPrefix(ctx, r.otherSeats(), own.size, prefix{first, root})
+		}
+		root = theirs.Root
+	}
+	switch {
+	case errors.Is(err, store.ErrAhead) || ctx.Err() != nil:
+	case err != nil:
+		r.reportUnjoined(*own, err)
+	case root != own.root:
+		_ = r.haltUnjoinable(*own, root)
+	default:
+		r.snapshots.unjoined.Store(nil)
+		r.cfg.Alarms.Clear(alarmUnjoined)
+	}
+}
+
+func (r *Replica) reportUnjoined(own prefix, err error) {
+	r.cfg.Alarms.Raise(alarmUnjoined, fmt.Sprintf("nothing from a snapshot is served until it is proved to continue this node's first %d entries: %v", own.size, err),
+		"Check that this node can reach the voters, that they run this release, and that they can read the archive.")
+}
+
+func (r *Replica) haltUnjoinable(own prefix, theirs verify.Hash) error {
+	return r.halt("conflict", fmt.Errorf("this node verified %d entries with root %v, and a snapshot's certified log has %v there", own.size, own.root, theirs),
+		"There are two histories. Stop submitting, keep this data folder as evidence, and see docs/successor.md.")
+}

@@ -1,0 +1,113 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tally/internal/storage/archive"
+	"tally/verify"
+)
+
+const (
+	archiveReadTimeout = 30 * time.Second
+	// archiveReadEntries bounds one request. Callers stop after about a MiB, and the rest would be fetched and hashed for nothing.
+	archiveReadEntries = 1024
+)
+
+// fromArchive asks the archive about entries before the base, which vouches for the answer.
+func fromArchive[T any](s *Store, v *view, ask func(context.Context, *archive.Archive, Anchor) (T, error)) (answer T, err error) {
+	a := s.archiveUse().Archive
+	if a == nil {
+		return answer, v.pruned()
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, archiveReadTimeout)
+	defer cancel()
+	answer, err = ask(ctx, a, v.base.Anchor)
+	if errors.Is(err, archive.ErrDamaged) || errors.Is(err, archive.ErrConflict) {
+		s.options.Alarms.Raise("archive_damaged", "The archive gave a false answer, which was not served: "+err.Error(),
+			"Run tally audit on the archive, and put the damaged objects back from a copy. This alarm stands until the node restarts.")
+	}
+	if err != nil {
+		err = fmt.Errorf("%w, and the archive cannot answer: %w", v.pruned(), err)
+	}
+	return answer, err
+}
+
+func (s *Store) oldSubtree(v *view, tree Tree, level int, n uint64) (verify.Hash, error) {
+	return fromArchive(s, v, func(ctx context.Context, a *archive.Archive, base Anchor) (verify.Hash, error) {
+		return a.Hash(ctx, base, tree, level, n)
+	})
+}
+
+func (s *Store) oldRecords(v *view, from, to uint64) ([]Record, error) {
+	return fromArchive(s, v, func(ctx context.Context, a *archive.Archive, base Anchor) ([]Record, error) {
+		return a.Records(ctx, base, from, int(min(to-from, archiveReadEntries)))
+	})
+}
+
+// fetchArchived is a Fetch for entries after the base, which another node may have archived.
+func (s *Store) fetchArchived(ctx context.Context, from, to uint64) ([]verify.Entry, error) {
+	packEnd := from - from%archive.PackSize + archive.PackSize
+	anchor, err := s.Anchor(packEnd)
+	if err != nil {
+		return nil, err
+	}
+	records, err := s.archiveUse().Archive.Records(ctx, anchor, from, int(min(to, packEnd)-from))
+	entries := make([]verify.Entry, len(records))
+	for i, r := range records {
+		entries[i] = r.Entry
+	}
+	return entries, err
+}
+
+func (s *Store) oldLookup(v *view, id verify.ID) (index uint64, found bool, err error) {
+	index, err = fromArchive(s, v, func(ctx context.Context, a *archive.Archive, base Anchor) (index uint64, err error) {
+		index, found, err = a.Lookup(ctx, base, id)
+		return index, err
+	})
+	return index, found, err
+}
+
+// FetchWhole is a Fetch of entries with their attachments. It asks peers, and the archive for what they have dropped.
+func (s *Store) FetchWhole(ctx context.Context, from, to uint64) ([]verify.Entry, error) {
+	if from < s.archivedSize() && s.HasArchive() {
+		if entries, _ := s.fetchArchived(ctx, from, to); len(entries) > 0 {
+			return entries, nil
+		}
+	}
+	entries, err := s.options.Fetch(ctx, from, to)
+	if (err != nil || len(entries) == 0) && s.HasArchive() {
+		if archived, _ := s.fetchArchived(ctx, from, to); len(archived) > 0 {
+			return archived, nil
+		}
+	}
+	return entries, err
+}
+
+// ArchivedIDs lists the ids before First whose timestamps are after ms, from entries that it has verified.
+// The archive says where they start. A whole pack without any must come before that, or the search goes on.
+func (s *Store) ArchivedIDs(ctx context.Context, ms int64) (ids []Known, err error) {
+	v := s.view.Load()
+	from, err := fromArchive(s, v, func(ctx context.Context, a *archive.Archive, base Anchor) (uint64, error) {
+		return a.IDsFrom(ctx, base, ms)
+	})
+	for to := v.first(); err == nil && to > 0; {
+		start, before := (to-1)/archive.PackSize*archive.PackSize, len(ids)
+		err = s.Records(start, to, func(index uint64, r Record) error {
+			if e := r.Entry; e.Kind.FromClient() && e.ID.Time() > ms {
+				ids = append(ids, Known{e.ID, index, e.Leaf()})
+			}
+			return ctx.Err()
+		})
+		if start < from && len(ids) == before {
+			break
+		}
+		to = start
+	}
+	slices.SortFunc(ids, func(a, b Known) int { return cmp.Compare(a.Index, b.Index) })
+	return ids, err
+}

@@ -1,0 +1,289 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"tally/internal/storage/archive"
+)
+
+const (
+	// A step is the entries that are archived between two chances to prune. Steps start small, so that a node
+	// that is restarted every few seconds still frees its disk, and double, so that many uploads are in flight.
+	firstArchiveStep = 4 * archive.PackSize
+	maxArchiveStep   = 32 * archive.PackSize
+	maxArchiveBytes  = 256 << 20 // of a step, unless one pack is larger
+	// minArchiveRate, in bytes a second, drains a backlog even when the log is idle.
+	minArchiveRate = 32 << 20
+	// checkInterval is the time between looks at two groups of the archive, which take turns.
+	checkInterval = 5 * time.Second
+	// archiveGrace is how long another node may take to save what this one cannot, and how long the archive may hang.
+	archiveGrace = time.Minute
+	// labelGrace is how long a second node may take to find a new archive.
+	labelGrace = 10 * time.Second
+
+	alarmArchiveFailing    = "archive_failing"
+	alarmArchiveUnknown    = "archive_unknown"
+	alarmArchiveIncomplete = "archive_incomplete"
+)
+
+// ArchiveUse is how a store uses an archive.
+type ArchiveUse struct {
+	Archive *archive.Archive
+	// Keep has the store save its log there and check it. Any other store only reads it, and takes Checked on trust.
+	Keep bool
+	// Known says that the place has had a label before, so one that has none is not the archive.
+	Known bool
+	// Checked is the size up to which voters have found the archive whole. Doubted says that one misses objects.
+	Checked uint64
+	Doubted bool
+}
+
+// ArchiveReport is what a store that keeps an archive has found.
+type ArchiveReport struct {
+	Archive    *archive.Archive
+	Identified bool   // it had its label at the last look
+	Size       uint64 // it holds all before this index
+	Incomplete bool   // objects have vanished
+}
+
+// archiving is the state of saving to the archive and of checking it.
+type archiving struct {
+	use      atomic.Pointer[ArchiveUse]
+	report   atomic.Pointer[ArchiveReport]
+	archived atomic.Uint64             // the archive holds all before this index
+	waiting  atomic.Pointer[time.Time] // since when a call to the archive has made no progress, or nil
+
+	// These are keepBounded's own.
+	current    *archive.Archive
+	identified bool
+	stepped    uint64 // the last step
+	checkedAt  time.Time
+	nextCheck  uint64 // an index in the group whose turn it is
+	vanished   *archive.VanishedError
+}
+
+// UseArchive changes the archive, or what the cluster says of it.
+func (s *Store) UseArchive(use ArchiveUse) {
+	s.archiving.use.Store(&use)
+	if !use.Keep {
+		s.archiving.archived.Store(use.Checked)
+	} else if s.options.Retain == 0 && !s.ArchiveReport().Incomplete { // It deletes nothing, so it need not compare its whole log after each start.
+		s.archiving.archived.CompareAndSwap(0, use.Checked)
+	}
+}
+
+// ArchiveReport describes the archive that the store keeps.
+func (s *Store) ArchiveReport() ArchiveReport { return *s.archiving.report.Load() }
+
+func (s *Store) archiveUse() ArchiveUse { return *s.archiving.use.Load() }
+
+// HasArchive reports whether an archive is set, whether or not this store writes to it.
+func (s *Store) HasArchive() bool { return s.archiveUse().Archive != nil }
+
+// await starts the watch on a call to the archive. What it returns ends that, and publishes what was found.
+func (k *archiving) await() (done func()) {
+	k.waiting.Store(new(time.Now()))
+	return func() {
+		k.waiting.Store(nil)
+		k.report.Store(&ArchiveReport{k.current, k.identified, k.archived.Load(), k.vanished != nil})
+	}
+}
+
+// keepArchive takes one step, and reports whether another is due at once.
+func (s *Store) keepArchive(use ArchiveUse) (more bool, err error) {
+	k := &s.archiving
+	if k.current != use.Archive {
+		if k.current != nil {
+			k.archived.Store(0)
+		}
+		k.current, k.identified, k.vanished, k.checkedAt = use.Archive, false, nil, time.Time{}
+	}
+	defer k.await()()
+	from, to, limit := s.nextStep()
+	checkDue := time.Since(k.checkedAt) >= checkInterval
+	if to > from || checkDue || !k.identified {
+		err = s.identify(use)
+		k.identified = err == nil
+	}
+	if err == nil && to > from {
+		var held uint64
+		if held, err = s.archive(use.Archive, from, to); held > from {
+			k.archived.Store(held)
+			k.stepped, more = to-from, held < limit
+		}
+	}
+	if k.identified && checkDue {
+		err = errors.Join(err, s.checkInTurn())
+	}
+	return more && err == nil, err
+}
+
+func (s *Store) identify(use ArchiveUse) error {
+	err := use.Archive.Identify(s.ctx)
+	if !errors.Is(err, archive.ErrUnlabelled) || use.Known {
+		return err
+	}
+	base := s.view.Load().base.Anchor
+	if base.Size() == 0 && s.archiving.archived.Load() == 0 {
+		return use.Archive.Claim(s.ctx, s.options.Name)
+	}
+	// The last release wrote no label. Its archive is known by holding what this node has dropped.
+	if base.Size() == 0 {
+		return err
+	}
+	if _, missing := use.Archive.Records(s.ctx, base, base.Size()-1, 1); missing != nil {
+		return errors.Join(err, missing)
+	}
+	return use.Archive.Label(s.ctx)
+}
+
+// nextStep returns the entries to archive next, and the end of the last whole pack on whose results two seats have agreed.
+func (s *Store) nextStep() (from, to, limit uint64) {
+	v := s.view.Load()
+	limit = min(max(s.floor.Load(), s.agreed.Load()), v.size)
+	from, limit = max(s.archiving.archived.Load(), v.first()), limit-limit%archive.PackSize
+	start := from - from%archive.PackSize
+	to = min(limit, start+min(max(firstArchiveStep, 2*s.archiving.stepped), maxArchiveStep))
+	for to > start+archive.PackSize && s.bytesBetween(v, from, to) > maxArchiveBytes {
+		to -= archive.PackSize
+	}
+	return from, to, limit
+}
+
+// bytesBetween estimates the log from an index to the end of a pack, or gives zero.
+func (s *Store) bytesBetween(v *view, from, to uint64) Position {
+	first, firstErr := s.child(v, 0, from/tileWidth)
+	last, lastErr := s.child(v, 0, to/tileWidth-1)
+	if firstErr != nil || lastErr != nil {
+		return 0
+	}
+	return max(last.block, first.lowest) - first.lowest
+}
+
+func (s *Store) archive(a *archive.Archive, from, to uint64) (held uint64, err error) {
+	if !s.options.Thin {
+		return a.Save(s.ctx, archiveSource{s}, from, to)
+	}
+	anchor, err := s.Anchor(to)
+	if err == nil {
+		err = a.Confirm(s.ctx, anchor)
+	}
+	if err != nil {
+		return from, err
+	}
+	return to, nil
+}
+
+// archivedSize is the index before which the archive must hold every entry.
+func (s *Store) archivedSize() uint64 { return max(s.archiving.archived.Load(), s.First()) }
+
+// checkInTurn checks the newest group and one other. It stays with a group that lacks objects.
+func (s *Store) checkInTurn() error {
+	k, size := &s.archiving, s.archivedSize()
+	if size < archive.PackSize {
+		k.checkedAt, k.vanished = time.Now(), nil
+		return nil
+	}
+	if k.checkedAt.IsZero() {
+		k.nextCheck = rand.Uint64N(size) //nolint:gosec // Nodes that often restart should still reach every group.
+	}
+	k.checkedAt = time.Now()
+	newest := size - archive.PackSize
+	if k.nextCheck += archive.GroupSize; k.nextCheck/archive.GroupSize >= newest/archive.GroupSize {
+		k.nextCheck = 0
+	}
+	if k.vanished != nil {
+		k.nextCheck = k.vanished.First
+	}
+	err := s.check(k.nextCheck)
+	if err == nil && newest/archive.GroupSize != k.nextCheck/archive.GroupSize {
+		err = s.check(newest)
+	}
+	if err == nil {
+		k.vanished = nil
+	}
+	return err
+}
+
+// check checks the group of an index. What has vanished is saved again if this store still holds it.
+func (s *Store) check(index uint64) error {
+	k := &s.archiving
+	defer k.await()()
+	err := k.current.Check(s.ctx, index, s.archivedSize())
+	if gone, ok := errors.AsType[archive.VanishedError](err); ok {
+		k.vanished = &gone
+		if gone.First >= s.First() {
+			k.archived.Store(gone.First)
+		}
+	}
+	return err
+}
+
+// reportArchive sets the alarms after a step. failing is how long steps have failed.
+func (s *Store) reportArchive(err error, failing time.Duration) {
+	alarms, vanished := s.options.Alarms, s.archiving.vanished
+	if vanished != nil {
+		alarms.Raise(alarmArchiveIncomplete, "No node prunes its log, since "+vanished.Error(),
+			"Put the missing objects back from a copy or an older version; tally audit checks the archive. A node that still holds those entries saves them again by itself.")
+	} else {
+		alarms.Clear(alarmArchiveIncomplete)
+	}
+	if unknown := errors.Is(err, archive.ErrUnlabelled); !unknown {
+		alarms.Clear(alarmArchiveUnknown)
+	} else if failing > labelGrace || s.archivedSize() > 0 {
+		alarms.Raise(alarmArchiveUnknown, "This node keeps its whole log, since the place given may not be the archive: "+err.Error(),
+			"Mount the archive there. If it is a new archive that no other node uses, run tally archive init on it.")
+	}
+	switch _, gone := errors.AsType[archive.VanishedError](err); {
+	case err == nil || gone || errors.Is(err, archive.ErrUnlabelled):
+		alarms.Clear(alarmArchiveFailing)
+	case !errors.Is(err, archive.ErrMissing) || failing > archiveGrace:
+		s.raiseArchiveFailing(err)
+	}
+}
+
+func (s *Store) raiseArchiveFailing(err error) {
+	s.options.Alarms.Raise(alarmArchiveFailing, "This node keeps its whole log, since it cannot archive it: "+err.Error(),
+		"Bring the archive back before the disk fills. The node then catches up by itself.")
+}
+
+// watchArchive speaks for keepBounded while that hangs, as it does on a network folder whose server is gone.
+func (s *Store) watchArchive() {
+	if since := s.archiving.waiting.Load(); since != nil && time.Since(*since) > archiveGrace {
+		s.raiseArchiveFailing(fmt.Errorf("it has not answered for %v", time.Since(*since).Round(time.Second)))
+	}
+}
+
+// archiveSource gives the archive the log at twice the rate of its growth. The floor moves
+// in leaps, and following it at full speed would take the disk from the syncs.
+type archiveSource struct{ *Store }
+
+func (s archiveSource) Records(from, to uint64, yield func(Record) error) error {
+	const stride = 512 << 10
+	bytes, since := 0, time.Now()
+	s.archiving.waiting.Store(new(since))
+	return s.Store.Records(from, to, func(_ uint64, r Record) error {
+		if bytes += len(r.Entry.Command) + len(r.Entry.Attachment); bytes >= stride {
+			due := time.Duration(bytes) * time.Second / time.Duration(minArchiveRate+2*s.growth.Load())
+			if !s.pause(due-time.Since(since), nil) {
+				return ErrClosed
+			}
+			bytes, since = 0, time.Now()
+			s.archiving.waiting.Store(new(since))
+		}
+		return yield(r)
+	})
+}
+
+func (s archiveSource) Seal(size uint64) (archive.Seal, error) {
+	v := s.view.Load()
+	if v.last == nil {
+		return archive.Seal{}, v.pruned()
+	}
+	proof, err := s.ProveConsistency(EntryTree, size, v.size)
+	return archive.Seal{Certificate: v.last.Certificate, Consistency: proof, Handovers: v.handovers}, err
+}
