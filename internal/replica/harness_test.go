@@ -21,7 +21,7 @@ import (
 	"tally/internal/storage/mark"
 	"tally/internal/storage/mark/marktest"
 	"tally/internal/storage/store"
-	"tally/internal/testing/kit"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/ledger"
 	"tally/machine"
@@ -94,6 +94,7 @@ func (n *node) start() (err error) {
 	if n.cfg.Store, err = store.Open(options); err != nil {
 		return err
 	}
+	n.cfg.Store.UseArchive(store.ArchiveUse{Archive: n.archive, Keep: n.archive != nil})
 	r, err := replica.Open(n.cfg)
 	if err != nil {
 		return errors.Join(err, n.cfg.Store.Close())

@@ -16,7 +16,7 @@ import (
 	"tally/internal/storage/archive"
 	"tally/internal/storage/archive/bucket"
 	"tally/internal/storage/disk"
-	"tally/internal/testing/kit"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 )
 
@@ -28,6 +28,8 @@ type gated struct {
 	down    atomic.Bool
 	closed  atomic.Uint64
 	waiting atomic.Bool
+
+	unreadable atomic.Bool
 }
 
 func newGated(t *testing.T) *gated {
@@ -36,7 +38,12 @@ func newGated(t *testing.T) *gated {
 	return g
 }
 
+func (*gated) Remote() bool { return true }
+
 func (g *gated) Holds(ctx context.Context, name string, data []byte) (bool, error) {
+	if path.Base(name) == "label" {
+		return g.Bucket.Holds(ctx, name, data)
+	}
 	digits, _, _ := strings.Cut(path.Base(name), ".")
 	for index := logtest.Must(strconv.ParseUint(digits, 10, 64)); !g.down.Load(); {
 		if index < g.closed.Load() || !strings.Contains(name, "/packs/") {

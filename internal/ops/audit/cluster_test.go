@@ -63,6 +63,7 @@ func openAccounts(t *testing.T) *testcluster.Cluster {
 // prune adds a learner with retention, and saves transfers until it has dropped the start of the log.
 func prune(c *testcluster.Cluster, archive string, transfers int) (learner *testcluster.Node, last uint64) {
 	learner = c.AddNode("pruned", pki.Learner)
+	c.MustRun("archive", "init", archive) // No second node is there to show that it is mounted.
 	learner.Start("--archive", archive, "--retain", "1MiB")
 	learner.AwaitReady()
 	user := c.Client("admin")

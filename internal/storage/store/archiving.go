@@ -104,7 +104,7 @@ func (s *Store) keepArchive(use ArchiveUse) (more bool, err error) {
 	}
 	defer k.await()()
 	from, to, limit := s.nextStep()
-	checkDue := time.Since(k.checkedAt) >= checkInterval
+	checkDue := time.Since(k.checkedAt) >= checkInterval || k.vanished != nil
 	if to > from || checkDue || !k.identified {
 		err = s.identify(use)
 		k.identified = err == nil
