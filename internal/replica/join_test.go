@@ -79,7 +79,7 @@ func TestWithNoProofALearnerStaysStaleAndAVoterServesNothing(t *testing.T) {
 	testkit.Must(t, learner.fetch(source.address()))
 	learner.cut(false)
 	w.until("both serve", func() bool {
-		w.log.Fill(0)
+		w.log.Fill(1)
 		return voter.readErr() == nil && learner.readErr() == nil
 	})
 	if voter.alarmed("snapshot_unjoined") || learner.alarmed("snapshot_unjoined") {
