@@ -47,8 +47,8 @@ var (
 	ErrReload = errors.New("the log was replaced")
 )
 
-// maxIDs bounds the id window.
-const maxIDs = consensus.WindowIDs
+// maxIDs bounds the id window. Only tests change it.
+var maxIDs = consensus.WindowIDs
 
 // Config is what a voter is made from.
 type Config struct {
