@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"tally/client"
 	"tally/internal/base/pipeline"
@@ -73,15 +74,21 @@ func (s *logSources) read(ctx context.Context, from, to uint64) ([]record.Entry,
 	for try := range s.nodes {
 		place := (first + try) % len(s.nodes)
 		n := s.nodes[place]
-		for batch, err := range n.reader.Tail(ctx, client.TailQuery{From: from + uint64(len(entries)), Until: &to, Unproved: true}) {
+		// A tail waits for entries that have yet to come, and in a stalled cluster they never do.
+		reading, giveUp := context.WithCancel(ctx)
+		silence := time.AfterFunc(patience/2, giveUp)
+		for batch, err := range n.reader.Tail(reading, client.TailQuery{From: from + uint64(len(entries)), Until: &to, Unproved: true}) {
 			if err != nil {
 				failures = append(failures, fmt.Errorf("%s: %w", n.name, err))
 				break
 			}
+			silence.Reset(patience / 2)
 			for i, result := range batch.Results {
 				entries = append(entries, record.NewEntry(batch.Entries.Entry(i), result))
 			}
 		}
+		silence.Stop()
+		giveUp()
 		if from+uint64(len(entries)) == to {
 			s.working.CompareAndSwap(int64(first), int64(place))
 			return entries, nil
