@@ -20,6 +20,11 @@ import (
 
 const apiPort, linkPort = 7400, 7401
 
+// wideAreaTCP is what a careful operator would set. The default buffers hold one connection to about 100 MB/s here.
+var wideAreaTCP = map[string]string{
+	"ipv4/tcp_wmem": "4096 1048576 67108864", "ipv4/tcp_rmem": "4096 4194304 67108864", "ipv4/tcp_slow_start_after_idle": "0",
+}
+
 // cluster is a peer's three processes on the lab's network.
 type cluster struct {
 	system  System
@@ -60,6 +65,11 @@ func (c *cluster) place() error {
 		for _, host := range []*network.Host{n.api, n.link, c.clients[i]} {
 			if err := c.network.Add(host, region); err != nil {
 				return err
+			}
+			for setting, value := range wideAreaTCP {
+				if err := host.Tune(setting, value); err != nil {
+					return err
+				}
 			}
 		}
 	}

@@ -3,12 +3,16 @@ package peer
 import (
 	"context"
 	"io"
+	"path/filepath"
 
 	"github.com/lni/dragonboat/v4"
 	"github.com/lni/dragonboat/v4/config"
 	"github.com/lni/dragonboat/v4/logger"
 	"github.com/lni/dragonboat/v4/plugin/tan"
 	"github.com/lni/dragonboat/v4/statemachine"
+	"github.com/lni/vfs"
+
+	"tally/internal/testing/lab/process"
 )
 
 const (
@@ -35,6 +39,15 @@ func (noState) SaveSnapshot(io.Writer, statemachine.ISnapshotFileCollection, <-c
 
 func (noState) RecoverFromSnapshot(io.Reader, []statemachine.SnapshotFile, <-chan struct{}) error {
 	return errNoSnapshots
+}
+
+// noPreallocation hides a new file's type, so that Tan sets no room aside in it. In memory that
+// clears the room, which stalls the log for 40 ms for each 64 MiB.
+type noPreallocation struct{ vfs.FS }
+
+func (fs noPreallocation) Create(name string) (vfs.File, error) {
+	file, err := fs.FS.Create(name)
+	return struct{ vfs.File }{file}, err
 }
 
 type dragonboatLog struct {
@@ -70,11 +83,15 @@ func openDragonboat(p place) (appendLog, error) {
 	replica := uint64(replicaInA + p.node)
 	expert := config.GetDefaultExpertConfig()
 	expert.LogDBFactory = tan.Factory
+	if process.InMemory(filepath.Dir(p.dir)) {
+		expert.FS = noPreallocation{vfs.Default}
+	}
 	host, err := dragonboat.NewNodeHost(config.NodeHostConfig{NodeHostDir: p.dir, RTTMillisecond: 30, RaftAddress: members[replica], Expert: expert})
 	if err != nil {
 		return nil, err
 	}
 	create := func(uint64, uint64) statemachine.IStateMachine { return noState{} }
-	timing := config.Config{ShardID: shard, ReplicaID: replica, ElectionRTT: 10, HeartbeatRTT: 1, CheckQuorum: true}
+	// It has no default timing, so it gets etcd's: a heartbeat every 100 ms, and an election after a second.
+	timing := config.Config{ShardID: shard, ReplicaID: replica, ElectionRTT: 33, HeartbeatRTT: 3, CheckQuorum: true}
 	return &dragonboatLog{host, replica}, host.StartReplica(members, false, create, timing)
 }

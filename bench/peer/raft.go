@@ -9,6 +9,8 @@ import (
 
 	"github.com/hashicorp/raft"
 	wal "github.com/hashicorp/raft-wal"
+
+	"tally/internal/testing/lab/process"
 )
 
 const raftNode = "raft-node"
@@ -35,7 +37,11 @@ func openRaft(p place) (appendLog, error) {
 	if err := os.MkdirAll(p.dir, 0o700); err != nil {
 		return nil, err
 	}
-	log, err := wal.Open(p.dir)
+	segment := wal.DefaultSegmentSize
+	if process.InMemory(p.dir) {
+		segment = 4 << 20 // in memory, setting room aside clears it, which stalls the log for 40 ms for each 64 MiB
+	}
+	log, err := wal.Open(p.dir, wal.WithSegmentSize(segment))
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"os"
 	"os/exec"
 	"runtime"
 	"sync"
@@ -145,3 +146,8 @@ func (n *Network) Threads() int {
 
 // Stall stops the busiest flow between two hosts until lift is called. It needs real packets.
 func (n *Network) Stall(x, y *Host) (lift func()) { return x.namespace.StallBusiest(y.namespace) }
+
+// Tune sets one of the kernel's network settings, such as "ipv4/tcp_wmem", for the host alone. It needs real packets.
+func (h *Host) Tune(setting, value string) error {
+	return h.namespace.Do(func() error { return os.WriteFile("/proc/sys/net/"+setting, []byte(value), 0) })
+}
