@@ -24,34 +24,17 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"tally/internal/consensus/policy"
 	"tally/verify"
 )
 
 const seats = verify.Seats
 
 // Timing holds the delays that affect speed, and never safety.
-type Timing struct {
-	Cut      time.Duration // the usual time between two cuts under load
-	Status   time.Duration // between two Status messages
-	Silence  time.Duration // a leader unheard for this long is hedged against
-	Idle     time.Duration // an idle cluster still certifies this often
-	Patience time.Duration // slack before anything is repeated or given up on
-	Settle   time.Duration // another seat must look better for this long to be handed the lead
-	Keep     time.Duration // how long unusable batches, messages and signatures are kept
-}
+type Timing = policy.Timing
 
 // DefaultTiming suits links of up to a few hundred milliseconds.
-func DefaultTiming() Timing {
-	return Timing{
-		Cut:      time.Millisecond,
-		Status:   5 * time.Millisecond,
-		Silence:  18 * time.Millisecond,
-		Idle:     180 * time.Millisecond,
-		Patience: 100 * time.Millisecond,
-		Settle:   time.Second,
-		Keep:     time.Second,
-	}
-}
+func DefaultTiming() Timing { return policy.DefaultTiming() }
 
 // Bounds on the core's memory.
 const (
@@ -245,7 +228,7 @@ func (c *Core) output() Output {
 }
 
 func (c *Core) tick(now Clock) {
-	if now.Mono-c.now.Mono > c.heldUp() {
+	if now.Mono-c.now.Mono > c.cfg.Timing.HeldUp() {
 		c.progress.deafAt = now.Mono
 	}
 	if now.Mono-c.now.Mono > c.cfg.Timing.Keep {

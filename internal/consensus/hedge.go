@@ -3,6 +3,7 @@ package consensus
 import (
 	"time"
 
+	"tally/internal/consensus/policy"
 	"tally/verify"
 )
 
@@ -50,29 +51,30 @@ const silentReach = 4
 
 // hedgeDue says whether to hedge now, and which seat, if any, must not lead next.
 func (c *Core) hedgeDue() (suspect int, due bool) {
-	leader, timing := c.term.plan.Leader, c.cfg.Timing
-	quiet := c.since(max(c.progress.at, c.term.startedAt))
-	switch {
-	case c.leaderless():
-		return NoLeader, c.busy() || quiet > timing.Idle || c.termCanImprove()
-	case quiet > timing.Idle+c.patience() || c.lateness() > c.patience():
-		return NoLeader, true
-	case leader == c.me || c.since(c.progress.deafAt) < timing.Silence:
-		return NoLeader, false
-	case c.silent(leader):
-		// If the third voter is silent too, the fault is probably this voter's own.
-		return leader, c.busy() && c.since(c.peers[third(c.me, leader)].heard) < timing.Silence
-	case c.lateness() < c.margin() || !c.ailing(leader) || c.since(c.progress.excusedAt) < timing.Patience:
-		return NoLeader, false
+	leader, quiet := c.term.plan.Leader, c.since(max(c.progress.at, c.term.startedAt))
+	if c.leaderless() {
+		return NoLeader, c.busy() || quiet > c.cfg.Timing.Idle || c.termCanImprove()
 	}
-	rival := c.bestLeader(c.term.plan, c.members, leader)
-	return leader, rival != NoLeader && c.lateness() > c.latency(rival, c.me)+c.margin() &&
-		c.latency(leader, c.me) > c.latency(rival, c.me)+c.margin() && c.clearlyBetter(rival, leader)
+	w := policy.Watch{
+		Leading: leader == c.me, Busy: c.busy(), Quiet: quiet, Lateness: c.lateness(), Stalled: c.lateness(),
+		Deaf: c.since(c.progress.deafAt), Excused: c.since(c.progress.excusedAt), Margin: c.margin(), Patience: c.patience(),
+	}
+	if !w.Leading {
+		w.LeaderSilent, w.ThirdSilence = c.silent(leader), c.since(c.peers[third(c.me, leader)].heard)
+		w.LeaderAiling = c.late(leader) || c.syncTimeOf(leader) > 2*w.Margin
+	}
+	switch c.cfg.Timing.Judge(w) {
+	case policy.Hedge:
+		return NoLeader, true
+	case policy.Replace:
+		return leader, true
+	case policy.ReplaceIfOutdone:
+		m := c.survey()
+		return leader, m.Overtakes(c.bestLeader(c.term.plan, c.members, leader), leader, c.me, w.Lateness)
+	case policy.Wait:
+	}
+	return NoLeader, false
 }
-
-// ailing reports that a leader's link or disk has got much slower. One that is merely outdone hands over by
-// itself, which costs far less than a hedge that races its proposals.
-func (c *Core) ailing(leader int) bool { return c.late(leader) || c.syncTimeOf(leader) > 2*c.margin() }
 
 // leaderless reports that nobody will use the top priority in this term.
 func (c *Core) leaderless() bool {
@@ -122,7 +124,7 @@ func (c *Core) nearest() time.Duration {
 func (c *Core) slotsInFlight() verify.Slot {
 	leader := c.term.plan.Leader
 	trip := c.roundTrip((leader+1)%seats, (leader+2)%seats)
-	return verify.Slot(min(trip/c.leastCut()+2, maxAhead))
+	return verify.Slot(min(trip/c.cfg.Timing.EarlyCut()+2, maxAhead))
 }
 
 // repeat sends again whatever a peer may have missed, once nothing has been certified for a while.

@@ -110,10 +110,10 @@ func (c *Core) NeedsRoom(id verify.ID) bool {
 // batch goes out with its cut. Any other waits again at the leader, for the next cut, so two of those go out for each.
 func (c *Core) BatchDue() (from, by time.Duration) {
 	if c.leading() {
-		from = max(c.term.cutAt, c.term.batchAt) + c.leastCut()
+		from = max(c.term.cutAt, c.term.batchAt) + c.cfg.Timing.EarlyCut()
 		return from, max(from, c.cutDue())
 	}
-	return c.term.batchAt + c.cfg.Timing.Cut*2/5, c.term.batchAt + c.cfg.Timing.Cut
+	return c.term.batchAt + c.cfg.Timing.FollowerBatch(), c.term.batchAt + c.cfg.Timing.Cut
 }
 
 // Submit makes run the next batch of this voter's lane, or returns nil if it has no lane.

@@ -34,15 +34,13 @@ func (c *Core) lead() {
 	c.takeLead(c.slot(at), c.me, v)
 }
 
-func (c *Core) leastCut() time.Duration { return c.cfg.Timing.Cut * 4 / 5 }
-
 // cutDue lets the leader's own batches set the pace while they keep coming, since one that just misses a cut waits a whole one more.
 func (c *Core) cutDue() time.Duration {
 	switch t := &c.term; {
 	case c.lane(c.boot).have > t.lastCut[c.me]:
-		return t.cutAt + c.leastCut()
+		return t.cutAt + c.cfg.Timing.EarlyCut()
 	case t.carried:
-		return t.cutAt + c.cfg.Timing.Cut*13/10
+		return t.cutAt + c.cfg.Timing.LateCut()
 	default:
 		return t.cutAt + c.cfg.Timing.Cut
 	}
@@ -54,7 +52,7 @@ func (c *Core) leaderValue() Value {
 	rival := c.bestLeader(v.Next, members, NoLeader)
 	// Time counts for the rival and against it, so that one noisy measurement does not start the wait again.
 	t, passed := &c.term, min(c.since(c.term.judgedAt), c.cfg.Timing.Idle)
-	if rival == c.me || !c.clearlyBetter(rival, c.me) {
+	if m := c.survey(); rival == c.me || !m.ClearlyBetter(rival, c.me) {
 		passed = -passed
 	}
 	t.outdone, t.judgedAt = max(t.outdone+passed, 0), c.now.Mono

@@ -1,10 +1,14 @@
 package consensus
 
-import "time"
+import (
+	"time"
+
+	"tally/internal/consensus/policy"
+)
 
 const (
 	longAgo = -time.Hour
-	far     = 2 * time.Second // the round trip of a link that does not work
+	far     = policy.Far
 )
 
 // peer is what this voter has heard from the holder of another seat.
@@ -20,7 +24,7 @@ type peer struct {
 	roundTrip time.Duration
 	quickest  time.Duration // of all round trips
 
-	hiccup, noise fading // its longest harmless silence, and the longest that it has repeated
+	noise policy.Noise
 
 	reroutedAt time.Duration
 	clearAt    [Paths - 1]time.Duration // when each idle connection should be empty, the next one first
@@ -42,7 +46,7 @@ func smooth(old, sample time.Duration) time.Duration { return min(sample, old+(s
 
 // fresh reports whether another seat's status is recent enough to act on.
 func (c *Core) fresh(seat int) bool {
-	return c.since(c.peers[seat].statusAt) < 3*c.cfg.Timing.Patience
+	return c.since(c.peers[seat].statusAt) < c.cfg.Timing.Fresh()
 }
 
 func (c *Core) inTouch() bool { return c.fresh((c.me+1)%seats) || c.fresh((c.me+2)%seats) }
@@ -73,13 +77,13 @@ func (c *Core) takeStatus(from string, s *Status) {
 	switch {
 	case s.Key == c.members.Seats[seat].Key:
 		p.holderAt = c.now.Mono
-	case c.since(p.holderAt) < 3*c.cfg.Timing.Patience:
+	case c.since(p.holderAt) < c.cfg.Timing.Fresh():
 		return // a second process is not heard while the seat's holder answers
 	}
 	if s.Run == p.status.Run && s.Sent < p.status.Sent {
 		return
 	}
-	if s.Run == p.status.Run && s.Sent-p.status.Sent > c.since(p.statusAt)+c.cfg.Timing.Patience/2 {
+	if s.Run == p.status.Run && s.Sent-p.status.Sent > c.since(p.statusAt)+c.cfg.Timing.Jump() {
 		p.overtook = true
 	}
 	relayed := p.status.Relay
@@ -134,7 +138,7 @@ func (c *Core) roundTrip(i, j int) time.Duration {
 		return 0
 	case i == c.me || j == c.me:
 		p := c.peers[i+j-c.me]
-		return min(max(p.roundTrip, c.since(p.echoed)-3*c.cfg.Timing.Status), far)
+		return min(max(p.roundTrip, c.since(p.echoed)-c.cfg.Timing.EchoSlack()), far)
 	}
 	if c.roundTrip(c.me, j) < c.roundTrip(c.me, i) { // the nearer seat's report is the newer one
 		i, j = j, i

@@ -36,7 +36,8 @@ func (c *Core) see(s *Status) {
 	if !p.heard && p.wokeAt > 0 && c.seated() && (s.EchoRun != c.journal.run || s.Echo < p.wokeAt) {
 		return
 	}
-	if p.heard = true; certified.Before(p.furthest) && c.since(p.furthestAt) < 3*c.cfg.Timing.Patience {
+	p.heard = true
+	if certified.Before(p.furthest) && c.since(p.furthestAt) < c.cfg.Timing.Fresh() {
 		return
 	}
 	p.furthest, p.furthestAt = certified, c.now.Mono
@@ -48,16 +49,16 @@ func (c *Core) see(s *Status) {
 func (c *Core) judgeProgress() {
 	p, timing := &c.progress, c.cfg.Timing
 	waited := c.since(p.since)
-	c.excuse(c.base.order.next.Before(p.target) && waited > 2*timing.Silence)
+	c.excuse(c.base.order.next.Before(p.target) && waited > timing.Behind())
 	if c.base.order.next.Before(p.target) {
 		// While its peers' messages carry it forward, the feed would only bring the same bytes again.
-		p.following = p.following || waited > 2*timing.Patience || min(waited, c.since(p.at)) > 2*timing.Silence
-		p.lagging = p.lagging || waited > 2*timing.Patience
+		p.following = p.following || waited > timing.Lagging() || min(waited, c.since(p.at)) > timing.Behind()
+		p.lagging = p.lagging || waited > timing.Lagging()
 		return
 	}
 	// A slow target says nothing of the next one, and a first one may be far off.
 	timed := p.target != Position{} || !c.base.order.next.Before(p.furthest)
-	if p.heard && timed && waited <= 2*timing.Patience {
+	if p.heard && timed && waited <= timing.Lagging() {
 		p.lagging = false
 	}
 	p.following = p.following && !p.selfReliant
@@ -68,7 +69,8 @@ func (c *Core) judgeProgress() {
 // A voter that comes back from a fault would otherwise blame the leader for what it missed.
 func (c *Core) excuse(behind bool) {
 	p, nearest := &c.progress, c.nearest()
-	if p.detour = max(p.detour, nearest); behind || nearest < p.detour-c.cfg.Timing.Patience/2 {
+	p.detour = max(p.detour, nearest)
+	if behind || nearest < p.detour-c.cfg.Timing.Jump() {
 		p.excusedAt, p.detour = c.now.Mono, nearest
 	}
 }
@@ -76,6 +78,6 @@ func (c *Core) excuse(behind bool) {
 // following says whether to take the log from the feed. A voter that hears of no progress
 // tries it too: it may have been retired, and then nobody writes to it.
 func (c *Core) following() bool {
-	stuck := c.since(c.progress.at) > c.cfg.Timing.Idle+5*c.cfg.Timing.Patience
+	stuck := c.since(c.progress.at) > c.cfg.Timing.Stuck()
 	return c.journal.started() && (c.progress.following || !c.voting() || stuck)
 }

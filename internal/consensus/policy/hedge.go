@@ -1,0 +1,53 @@
+package policy
+
+import "time"
+
+// Watch is what a voter sees of a term that has a leader.
+type Watch struct {
+	Leading bool
+	Busy    bool // batches wait for a decision
+
+	Quiet    time.Duration // since the last certificate
+	Lateness time.Duration // of its own oldest batch
+	Stalled  time.Duration // for which its own batches have waited with none of them certified
+
+	Deaf    time.Duration // since this process was held up, or heard nobody
+	Excused time.Duration // since its batches were late through its own fault
+
+	LeaderSilent bool
+	ThirdSilence time.Duration
+	// LeaderAiling: its link or disk has got much slower. One that is merely outdone hands over by itself,
+	// which costs far less than a hedge that races its proposals.
+	LeaderAiling bool
+
+	Margin   time.Duration
+	Patience time.Duration // with the round trips that a step takes
+}
+
+// Verdict says whether to propose the end of the term. A needless hedge costs one change of term.
+type Verdict int
+
+// The verdicts.
+const (
+	Wait             Verdict = iota
+	Hedge                    // the leader may be chosen again
+	Replace                  // it may not
+	ReplaceIfOutdone         // only if another seat [Map.Overtakes] it
+)
+
+// Judge decides whether to hedge now.
+func (t Timing) Judge(w Watch) Verdict {
+	switch {
+	case w.Quiet > t.Idle+w.Patience || w.Stalled > w.Patience:
+		return Hedge
+	case w.Leading || w.Deaf < t.Silence:
+		return Wait
+	case w.LeaderSilent && w.Busy && w.ThirdSilence < t.Silence:
+		return Replace
+	case w.LeaderSilent: // if the third voter is silent too, the fault is probably this voter's own
+		return Wait
+	case w.Lateness >= w.Margin && w.LeaderAiling && w.Excused >= t.Patience:
+		return ReplaceIfOutdone
+	}
+	return Wait
+}
