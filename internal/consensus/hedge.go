@@ -56,7 +56,7 @@ func (c *Core) hedgeDue() (suspect int, due bool) {
 		return NoLeader, c.busy() || quiet > c.cfg.Timing.Idle || c.termCanImprove()
 	}
 	w := policy.Watch{
-		Leading: leader == c.me, Busy: c.busy(), Quiet: quiet, Lateness: c.lateness(), Stalled: c.lateness(),
+		Leading: leader == c.me, Busy: c.busy(), Quiet: quiet, Lateness: c.lateness(), Stalled: c.stalled(),
 		Deaf: c.since(c.progress.deafAt), Excused: c.since(c.progress.excusedAt), Margin: c.margin(), Patience: c.patience(),
 	}
 	if !w.Leading {
@@ -104,6 +104,12 @@ func (c *Core) lateness() time.Duration {
 		return 0
 	}
 	return c.since(max(c.term.startedAt, c.progress.excusedAt, c.lane(c.boot).batches[c.pending[0].Number].at))
+}
+
+// stalled is for how much of that time none of this voter's batches has been certified.
+func (c *Core) stalled() time.Duration {
+	l := c.lane(c.boot)
+	return min(c.lateness(), c.since(l.placed.note(l.certified, c.now.Mono)))
 }
 
 // patience is how long a step may take before it is taken as lost.

@@ -30,9 +30,23 @@ type lane struct {
 	offered, wanted   uint64
 	wantedAt, askedAt time.Duration
 
-	// In this voter's own lane: how far a peer has said that it holds it, and when that last grew.
-	delivered   uint64
-	deliveredAt time.Duration
+	grewAt time.Duration // when have last did
+
+	// In this voter's own lane: how far a peer has said that it holds it, and how far it is certified.
+	delivered, placed growth
+}
+
+// growth is a count, and when it was first seen to have its present value.
+type growth struct {
+	count uint64
+	at    time.Duration
+}
+
+func (g *growth) note(count uint64, now time.Duration) (grewAt time.Duration) {
+	if count > g.count {
+		*g = growth{count, now}
+	}
+	return g.at
 }
 
 type held struct {
@@ -59,6 +73,9 @@ func (l *lane) put(b *Batch, now time.Duration) *held {
 	}
 	h := &held{Batch: b, at: now}
 	l.batches[b.Number] = h
+	if b.Number == l.have+1 {
+		l.grewAt = now
+	}
 	l.holdThrough(l.have)
 	return h
 }
@@ -92,12 +109,12 @@ func (c *Core) Fit() bool {
 	for _, seat := range [...]int{(c.me + 1) % seats, (c.me + 2) % seats} {
 		p := &c.peers[seat]
 		quickest = min(quickest, p.quickest)
-		if have := p.status.Have[c.me]; p.status.Lanes[c.me] == c.boot && have > l.delivered {
-			l.delivered, l.deliveredAt = have, c.now.Mono
+		if p.status.Lanes[c.me] == c.boot {
+			l.delivered.note(p.status.Have[c.me], c.now.Mono)
 		}
 	}
-	next := l.batches[max(l.delivered, l.certified)+1]
-	return next == nil || c.since(max(next.at, l.deliveredAt, c.progress.deafAt)) < quickest+2*c.margin()
+	next := l.batches[max(l.delivered.count, l.certified)+1]
+	return next == nil || c.since(max(next.at, l.delivered.at, c.progress.deafAt)) < quickest+2*c.margin()
 }
 
 // NeedsRoom reports whether the id window would have to remember one more id if this one were submitted.
@@ -172,7 +189,7 @@ func (c *Core) holds(lanes [seats]Boot, cut [seats]uint64, peer string) bool {
 	return all
 }
 
-// fetchBatches asks for batches that a peer has held for longer than they should take to arrive.
+// fetchBatches asks for batches that a peer holds, once their lane has fallen silent.
 // A voter that is far behind gets them by the feed, and would only have its peers send them twice.
 func (c *Core) fetchBatches() {
 	if c.progress.lagging && (c.progress.following || !c.progress.heard) {
@@ -181,7 +198,7 @@ func (c *Core) fetchBatches() {
 	for _, boot := range c.term.plan.Boots {
 		l := c.lane(boot)
 		seat, ok := c.members.SeatOf(l.source)
-		if ok && l.wanted > l.have && c.since(l.wantedAt) > c.cfg.Timing.Status &&
+		if ok && l.wanted > l.have && c.cfg.Timing.Missing(c.since(l.wantedAt), c.since(l.grewAt), c.since(c.progress.deafAt)) &&
 			c.since(l.askedAt) > c.roundTrip(c.me, seat)+c.cfg.Timing.Silence {
 			l.askedAt = c.now.Mono
 			c.send(l.source, Need{boot, l.have + 1, l.offered})

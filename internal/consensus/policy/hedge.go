@@ -51,3 +51,15 @@ func (t Timing) Judge(w Watch) Verdict {
 	}
 	return Wait
 }
+
+// Missing decides whether to ask for a second copy of batches that a peer has held for some time. While their lane
+// still grows, or this process has just been held up, they are only in a queue.
+func (t Timing) Missing(wanted, laneSilence, deaf time.Duration) bool {
+	flowed := laneSilence < wanted
+	return wanted > t.Status && deaf > t.Status && (!flowed || laneSilence > t.Silence)
+}
+
+// Relay decides whether a voter asks the third one to pass on a peer's lane.
+func (t Timing) Relay(silent bool, direct, around, deaf time.Duration) bool {
+	return silent && deaf > t.Status || direct > around+t.Status
+}
