@@ -1,8 +1,10 @@
 package voter
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"time"
 
@@ -33,17 +35,30 @@ func (v *Voter) Amend(ctx context.Context, asker string, changes ...verify.Chang
 	}
 	select {
 	case o := <-placed:
-		if o.Err != nil {
+		// The core keeps the places of clients' ids only, and reports any other that it has ordered as unknown.
+		if o.Err != nil && !errors.Is(o.Err, ErrUnknown) {
 			return 0, o.Err
 		}
-		result, err := v.cfg.Replica.Store().Result(o.Index)
-		if err != nil {
-			return 0, err
-		}
-		return o.Index, state.Verdict(result)
+		return v.verdictOn(e.Leaf(), view.Size)
 	case <-ctx.Done():
 		return 0, fmt.Errorf("the change is not certified yet, and may still be: %w", context.Cause(ctx))
 	}
+}
+
+// verdictOn finds a facts entry that the replica has applied, at or after an index.
+func (v *Voter) verdictOn(leaf verify.Hash, from uint64) (uint64, error) {
+	store := v.cfg.Replica.Store()
+	for index, size := from, v.cfg.Replica.View().Size; index < size; index++ {
+		found, err := store.Leaf(index)
+		if err != nil {
+			return 0, fmt.Errorf("%w: %w", ErrUnavailable, err)
+		}
+		if found == leaf {
+			result, err := store.Result(index)
+			return index, cmp.Or(err, state.Verdict(result))
+		}
+	}
+	return 0, ErrUnavailable
 }
 
 // ownEntry makes an entry under the name of this voter's seat.
