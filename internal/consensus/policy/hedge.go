@@ -53,10 +53,10 @@ func (t Timing) Judge(w Watch) Verdict {
 }
 
 // Missing decides whether to ask for a second copy of batches that a peer has held for some time. While their lane
-// still grows, or this process has just been held up, they are only in a queue.
-func (t Timing) Missing(wanted, laneSilence, deaf time.Duration) bool {
+// and the log still grow, or this process has just been held up, they are only in a queue.
+func (t Timing) Missing(wanted, laneSilence, quiet, deaf time.Duration) bool {
 	flowed := laneSilence < wanted
-	return wanted > t.Status && deaf > t.Status && (!flowed || laneSilence > t.Silence)
+	return wanted > t.Status && deaf > t.Status && (!flowed || max(laneSilence, quiet) > t.Silence)
 }
 
 // Relay decides whether a voter asks the third one to pass on a peer's lane.

@@ -67,11 +67,11 @@ func TestAQueueIsNoReasonToHedge(t *testing.T) {
 func TestAQueueIsNoReasonForASecondCopy(t *testing.T) {
 	timing := DefaultTiming()
 	switch {
-	case timing.Missing(time.Second, 10*ms, time.Hour):
+	case timing.Missing(time.Second, 10*ms, ms, time.Hour):
 		t.Error("a lane that still grows is asked for again")
-	case timing.Missing(10*ms, 20*ms, ms), timing.Relay(true, 12*ms, 50*ms, ms):
+	case timing.Missing(10*ms, 20*ms, ms, ms), timing.Relay(true, 12*ms, 50*ms, ms):
 		t.Error("a voter that was held up blames the link")
-	case !timing.Missing(6*ms, 7*ms, time.Hour), !timing.Missing(time.Second, 20*ms, time.Hour):
+	case !timing.Missing(6*ms, 7*ms, ms, time.Hour), !timing.Missing(time.Second, 20*ms, ms, time.Hour), !timing.Missing(time.Second, ms, 20*ms, time.Hour):
 		t.Error("a lane that has stopped is not asked for")
 	}
 }
