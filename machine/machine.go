@@ -49,6 +49,10 @@ type Prefetcher interface {
 	Prefetch(commands [][]byte)
 }
 
+// Quick is a Machine whose every query takes microseconds. Commands wait for the queries of the machine that
+// applies them, so for any other machine a voter answers queries from a second copy of the state.
+type Quick interface{ Quick() }
+
 // Factory makes a machine in its first state. The issuer is the name that the genesis file
 // gives the cluster's privileged submitter.
 type Factory func(issuer string) Machine

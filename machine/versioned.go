@@ -61,3 +61,9 @@ type Timed interface {
 	// Tick is called for an entry that logs the time, if work is due by then. It may leave some for the next.
 	Tick(step *Step)
 }
+
+// Bounded is a Versioned machine with limits that the operator may change, by "tally bounds".
+type Bounded interface {
+	// Bounds gives each limit's name and default. It must not depend on the state.
+	Bounds() map[string]uint64
+}

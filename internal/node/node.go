@@ -216,6 +216,7 @@ func (n *node) routes() http.Handler {
 	}
 	mux, rpc := http.NewServeMux(), connect.NewServer(n.api.Gate.Intercept)
 	operations.Register(rpc, mux)
+	stateService{n}.register(rpc)
 	n.api.Register(rpc)
 	api.Mount(mux, rpc)
 	return n.api.Gate.Guard(mux)

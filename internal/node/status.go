@@ -25,6 +25,7 @@ func (n *node) status() *tallyv1.NodeStatus {
 		},
 	}
 	n.addEdgeStatus(s)
+	s.State = n.stateStatus()
 	for _, alarm := range n.alarms.List() {
 		s.Alarms = append(s.Alarms, &tallyv1.Alarm{Code: alarm.Code, Detail: alarm.Detail, Action: alarm.Action, SinceMs: alarm.Since.UnixMilli()})
 	}

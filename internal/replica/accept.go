@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"errors"
+	"time"
 
 	"tally/internal/base/wait"
 	"tally/internal/state"
@@ -72,11 +73,16 @@ func trim(b verify.Block, at []store.Position, size uint64) (verify.Block, []sto
 }
 
 func (r *Replica) commit(s *instance, v verify.Verified, at []store.Position) error {
-	b := v.Block()
+	b, received := v.Block(), time.Now()
+	r.watch.busy.Store(b.First + 1) // A query may hold the lock.
 	r.reading.Lock()
 	defer r.reading.Unlock()
+	r.watch.busy.Store(0) // So that a wait for the disk does not count.
 	var failure error
 	err := r.store.AppendApplying(v, at, func() (outcomes [][]byte) {
+		r.watch.busy.Store(b.First + 1)
+		defer r.watch.busy.Store(0)
+		defer r.times.apply.add(time.Now())
 		outcomes, failure = s.applyBlock(b) // The store refuses a block that lacks its outcomes.
 		return outcomes
 	})
@@ -89,7 +95,9 @@ func (r *Replica) commit(s *instance, v verify.Verified, at []store.Position) er
 		if len(passed) > 0 {
 			r.exposure.gate.PassBarrier() // Every nonce of this process was chosen after it started.
 		}
-		err = r.publish(newView(v.Trust(), b.Certificate, b.Order).of(s.applier))
+		view := newView(v.Trust(), b.Certificate, b.Order).of(s.applier)
+		view.received = received
+		err = r.publish(view)
 	}
 	if err != nil {
 		s.retire() // It is ahead of the view for good.

@@ -118,7 +118,11 @@ func (s *instance) restore(size uint64) error {
 	if root, err := s.r.store.Root(store.EntryTree, 0, size); err != nil || agreed.Size != size || root != agreed.Log {
 		return errors.Join(fmt.Errorf("%w: it is not of this log", snapshot.ErrDamaged), err)
 	}
-	s.agreed = &verify.StateProof{State: agreed, Witnesses: file.Manifest.Witnesses, Layout: file.Manifest.Layout()}
+	if file.Manifest.Witnesses[0].Seat != "" {
+		s.agreed = &verify.StateProof{State: agreed, Witnesses: file.Manifest.Witnesses, Layout: file.Manifest.Layout()}
+	} else {
+		s.r.snapshotSoon.Store(true) // An adopted snapshot cannot be lent.
+	}
 	return s.applier.Restore(size, state.NewFacts(file.Manifest.Facts), file.Manifest.Time, file.Restore)
 }
 
@@ -130,6 +134,9 @@ func (s *instance) replay(from, to uint64) error {
 	var corrected [][]byte
 	return s.readAhead(from, to, func(index uint64, record store.Record) error {
 		result, err := s.apply(index, record.Entry)
+		if !s.r.quick {
+			s.r.watch.busy.Store(0)
+		}
 		if err != nil {
 			return err
 		}

@@ -2,8 +2,10 @@ package replica
 
 import (
 	"crypto/rand"
+	"maps"
 
 	"tally/internal/state"
+	"tally/machine"
 	"tally/verify"
 )
 
@@ -41,3 +43,22 @@ func (r *Replica) Upgrade() []verify.Change {
 
 // MachineVersion is the newest version of the state machine that this build can run.
 func (r *Replica) MachineVersion() uint64 { return r.machineVersion }
+
+func (r *Replica) learnMachine(m machine.Machine) {
+	r.machineVersion = state.NewApplier(m).Version()
+	_, r.quick = m.(machine.Quick)
+	if bounded, ok := m.(machine.Bounded); ok {
+		r.bounds = bounded.Bounds()
+	}
+}
+
+// Bounds are the state machine's limits that are in force, by name.
+func (r *Replica) Bounds() map[string]uint64 {
+	bounds := maps.Clone(r.bounds)
+	for name := range bounds {
+		if logged := r.Facts().Get(verify.FactBounds, name); len(logged.Value) > 0 {
+			bounds[name] = logged.Number()
+		}
+	}
+	return bounds
+}

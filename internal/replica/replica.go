@@ -22,7 +22,6 @@ import (
 	"tally/internal/base/alarm"
 	"tally/internal/base/wait"
 	"tally/internal/net/transport"
-	"tally/internal/state"
 	"tally/internal/storage/disk"
 	"tally/internal/storage/store"
 	"tally/machine"
@@ -68,6 +67,9 @@ type Config struct {
 	// SnapshotEvery, unless zero, is the most bytes of log between snapshots of a small state. Set it below what is retained.
 	SnapshotEvery int64
 
+	// Patience is how long the state machine may take over one entry before it counts as stuck. Zero means five seconds.
+	Patience time.Duration
+
 	Alarms *alarm.Board
 	Logger *slog.Logger
 }
@@ -94,8 +96,18 @@ type Replica struct {
 	proved     *Proved       // nil while there is none
 	nextProved chan struct{} // closed when that changes
 
+	watch        watch
+	times        times
+	staleness    staleness
+	exports      chan exported
+	snapshotSoon atomic.Bool // the next agreed state is to be written, due or not
+
+	// What this build's state machine says of itself.
+	quick          bool
+	bounds         map[string]uint64
 	machineVersion uint64
-	offeredTime    atomic.Int64 // the last that Preamble gave
+
+	offeredTime atomic.Int64 // the last that Preamble gave
 
 	halted   atomic.Pointer[error]
 	outvoted atomic.Uint64 // one more than the checkpoint that a rebuild has yet to get past
@@ -113,7 +125,8 @@ func Open(cfg Config) (*Replica, error) {
 		cfg.CheckpointEvery = time.Second
 	}
 	r := &Replica{cfg: cfg, store: cfg.Store, barriers: newBarriers(), wake: make(chan struct{}, 1)}
-	r.nextProved, r.machineVersion = make(chan struct{}), state.NewApplier(cfg.Machine(cfg.Genesis.Issuer)).Version()
+	r.nextProved, r.exports = make(chan struct{}), make(chan exported)
+	r.learnMachine(cfg.Machine(cfg.Genesis.Issuer))
 	r.life, r.end = context.WithCancel(context.Background())
 	var err error
 	if r.snapshots, err = openSnapshots(r); err != nil {
@@ -122,6 +135,7 @@ func Open(cfg Config) (*Replica, error) {
 	if r.exposure, err = openExposure(cfg); err != nil {
 		return nil, err
 	}
+	r.background.Go(func() { r.watch.run(r) })
 	if err := r.start(); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}

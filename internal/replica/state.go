@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +27,9 @@ type instance struct {
 	frozenAt    time.Time
 	votes       []vote
 	unreported  int64 // work; an atomic addition for each entry would wait for the machine's writes
+
+	mirror  mirror
+	dispute atomic.Pointer[dispute] // changed under mu
 
 	retired      atomic.Bool
 	hashing      atomic.Bool
@@ -81,6 +83,9 @@ func (s *instance) applyBlock(b verify.Block) (outcomes [][]byte, err error) {
 
 func (s *instance) apply(index uint64, e verify.Entry) ([]byte, error) {
 	s.unreported += entryWork(e)
+	if !s.r.quick {
+		s.r.watch.busy.Store(index + 1)
+	}
 	outcome, err := s.applier.Apply(index, e)
 	if err != nil {
 		return nil, err
@@ -107,11 +112,6 @@ func (s *instance) apply(index uint64, e verify.Entry) ([]byte, error) {
 	return outcome, nil
 }
 
-func (r *Replica) reportOverlong(index uint64, length int) {
-	r.cfg.Alarms.Raise("result_too_long", fmt.Sprintf("the result of entry %d has %d bytes, and only %d can be kept", index, length, machine.MaxResult),
-		"The command took effect. Have the state machine give shorter results, and the rest through a query. A restart past that entry clears this.")
-}
-
 func (s *instance) checkpoint(index uint64) error {
 	s.unhashed.Store(false)
 	s.checkpointAt.Store(new(time.Now()))
@@ -130,6 +130,7 @@ func (s *instance) freeze() error {
 	if s.deferred.Load() == 0 || !s.hashing.CompareAndSwap(false, true) {
 		return nil
 	}
+	defer s.r.times.freeze.add(time.Now())
 	c, err := s.applier.Freeze(s.deferred.Swap(0) - 1)
 	if err != nil {
 		return err
@@ -158,6 +159,8 @@ func (s *instance) freezeLate() {
 	if s.retired.Load() || s.r.haltError() != nil {
 		return
 	}
+	s.r.watch.busy.Store(s.deferred.Load())
+	defer s.r.watch.busy.Store(0)
 	if err := s.freeze(); err != nil {
 		s.retire()
 		_ = s.r.haltOn(err)
@@ -193,7 +196,7 @@ func (s *instance) stored() {
 			s.settle(s.agreement.Vote(v.size, v.Vote))
 		}
 	}
-	s.reportDispute()
+	s.noteDispute()
 	s.frozen, s.checkpoints, s.votes = nil, s.checkpoints[:0], s.votes[:0]
 }
 

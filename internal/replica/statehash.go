@@ -13,7 +13,6 @@ import (
 const (
 	alarmMismatch = "state_mismatch"
 	alarmOutvoted = "state_outvoted"
-	alarmDisputed = "state_disputed"
 )
 
 // verdictTimeout ends the wait of a snapshot whose hash too few voters have logged.
@@ -31,6 +30,8 @@ func (s *instance) hash(f *frozen) {
 		}
 		return
 	}
+	s.r.times.hash.add(started)
+	s.r.offerExport(manifest, f.checkpoint)
 	if len(manifest.Tables) > 0 {
 		s.hashTook.Store(int64(time.Since(started)))
 	}
@@ -45,6 +46,7 @@ func (s *instance) hash(f *frozen) {
 	s.hashing.Store(false)
 	s.await(f.checkpoint, own, manifest.Layout())
 	s.settle(s.agreement.Own(own))
+	s.noteDispute()
 	s.mu.Unlock()
 	s.r.nudge()
 	if !keep {
@@ -55,6 +57,7 @@ func (s *instance) hash(f *frozen) {
 		if v.Own == own && v.Match() {
 			manifest.Witnesses = witnesses(v)
 			s.work.Add(-f.work)
+			defer s.r.times.snapshot.add(time.Now())
 			s.r.snapshots.take(manifest, f.snapshot)
 		}
 	case <-time.After(verdictTimeout):
@@ -100,6 +103,10 @@ func (s *instance) settle(v rules.Verdict, reached bool) {
 			r.cfg.Alarms.Clear(alarmOutvoted)
 		}
 		r.cfg.Alarms.Clear(alarmDisputed)
+		if r.snapshotSoon.Swap(false) {
+			r.snapshots.lost.Store(true)
+			r.promptCheckpoint()
+		}
 		return
 	}
 	cause := fmt.Errorf("this node's state hash at index %d is %v, but seats %q and %q logged %v",
@@ -108,17 +115,9 @@ func (s *instance) settle(v rules.Verdict, reached bool) {
 		r.rebuilds.Add(1)
 		r.cfg.Alarms.Raise(alarmOutvoted, cause.Error(), "It is rebuilding its state from the log. Check this machine's memory.")
 	} else {
-		_ = r.halt(alarmMismatch, cause, "Check that it runs the voters' version of the state machine, and check its memory. A restart rebuilds the state from the log.")
+		_ = r.halt(alarmMismatch, cause, "Check that it runs the voters' version of the state machine, and check its memory. A restart rebuilds the state from the log. If that fails again, give it a healthy node's state with `tally state adopt`.")
 	}
 	s.retire()
-}
-
-// reportDispute needs s.mu.
-func (s *instance) reportDispute() {
-	if size, disputed := s.agreement.Disputed(); disputed {
-		s.r.cfg.Alarms.Raise(alarmDisputed, fmt.Sprintf("the voters logged three different state hashes at index %d", size),
-			"Results are not being proved. Check that the state machine is deterministic, and that all voters run one version of it.")
-	}
 }
 
 // StateProof proves the newest agreed state hash under the present certificate. With

@@ -12,6 +12,7 @@ type Status struct {
 	Fetched, Fetching int64
 	// Rebuilds counts the times that this voter was outvoted since it started.
 	Rebuilds uint64
+	Times    []Time
 }
 
 // Status describes the replica now. It never waits for the disk.
@@ -19,7 +20,7 @@ func (r *Replica) Status() Status {
 	v := r.View()
 	status := Status{
 		Size: v.Size, Time: v.Time, Snapshot: r.snapshots.newest.Load(), Rebuilds: r.rebuilds.Load(),
-		Fetched: r.snapshots.held.Load(), Fetching: r.snapshots.want.Load(),
+		Times: r.times.list(), Fetched: r.snapshots.held.Load(), Fetching: r.snapshots.want.Load(),
 	}
 	if err := r.checkReadable(v); err != nil {
 		status.NotReady = err.Error()

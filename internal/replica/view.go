@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tally/internal/state"
-	"tally/machine"
 	"tally/verify"
 )
 
@@ -26,6 +25,7 @@ type View struct {
 	// Next is closed when there is a later view.
 	Next <-chan struct{}
 
+	received  time.Time     // when its last block came; zero if that was before this start
 	nextFacts chan struct{} // closed when there is a view with other facts
 	exposed   bool          // R12 lets reads see it
 }
@@ -47,6 +47,7 @@ func (r *Replica) publish(v View) (err error) {
 			return err
 		}
 	}
+	r.staleness.note(&v)
 	previous := r.next
 	r.next = make(chan struct{})
 	v.Next = r.next
@@ -90,7 +91,7 @@ func (r *Replica) Wait(ctx context.Context, size uint64) (*View, error) {
 type Freshness struct {
 	// MinSize waits for that many entries.
 	MinSize uint64
-	// MaxStaleness, unless zero, refuses a view whose log time is older, by this node's clock.
+	// MaxStaleness, unless zero, refuses a view that may lack an entry which was saved longer ago than that.
 	MaxStaleness time.Duration
 	// Barrier waits for a nonce that is chosen after the call began, which makes the read linearizable.
 	Barrier bool
@@ -111,9 +112,7 @@ func (r *Replica) Fresh(ctx context.Context, f Freshness) (*View, error) {
 		return nil, err
 	}
 	if f.MaxStaleness > 0 {
-		if age := time.Since(time.UnixMilli(v.Time)); age > f.MaxStaleness {
-			return nil, fmt.Errorf("%w: its log time is %v old, and the read allows %v", ErrTooStale, age.Round(time.Millisecond), f.MaxStaleness)
-		}
+		return r.within(ctx, v, f.MaxStaleness)
 	}
 	return v, nil
 }
@@ -131,7 +130,13 @@ func (r *Replica) awaitBarrier(ctx context.Context) error {
 }
 
 func (r *Replica) checkReadable(v *View) error {
-	if v.exposed && r.state.Load() != nil {
+	if stuck := r.watch.stuck.Load(); stuck != nil {
+		return *stuck
+	}
+	if s := r.state.Load(); v.exposed && s != nil {
+		if d := s.dispute.Load(); d != nil {
+			return d.err()
+		}
 		return nil
 	}
 	if err := r.haltError(); err != nil {
@@ -141,17 +146,4 @@ func (r *Replica) checkReadable(v *View) error {
 		return fmt.Errorf("%w: it is rebuilding its state", ErrNotReady)
 	}
 	return fmt.Errorf("%w: it has verified %d entries, and must first show that it is past all that it served before", ErrNotReady, v.Size)
-}
-
-// Query asks the state machine, and returns the view that the answer is exactly of. That view is
-// no older than one that Fresh returned earlier, and comes with the machine's own errors too.
-func (r *Replica) Query(caller machine.Caller, query []byte) ([]byte, *View, error) {
-	r.reading.RLock()
-	defer r.reading.RUnlock()
-	v, s := r.View(), r.state.Load()
-	if err := r.checkReadable(v); err != nil {
-		return nil, nil, err
-	}
-	answer, err := s.applier.Machine().Query(caller, query)
-	return answer, v, err
 }

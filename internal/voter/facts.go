@@ -91,3 +91,13 @@ func (v *Voter) afterPreamble(entries []verify.Entry, sums []uint64, done func([
 	}
 	return append([]verify.Entry{e}, entries...), sums, func(o []Outcome) { done(o[1:]) }
 }
+
+func (v *Voter) checkCommands() error {
+	if v.cfg.Replica == nil {
+		return nil
+	}
+	if err := v.cfg.Replica.CheckCommands(); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return nil
+}

@@ -70,6 +70,9 @@ func (v *Voter) SubmitSummed(entries []verify.Entry, sums []uint64, done func([]
 			return fmt.Errorf("a client cannot submit a %v entry", e.Kind)
 		}
 	}
+	if err := v.checkCommands(); err != nil {
+		return err
+	}
 	return v.take(entries, sums, done, maxBacklog)
 }
 

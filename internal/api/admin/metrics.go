@@ -44,6 +44,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 	m.gauge("feed_children", "Nodes that this one feeds.", float64(len(s.GetFeed().GetChildren())))
 	m.resources(s)
+	m.state(s.GetState())
 }
 
 type sink chan<- prometheus.Metric

@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"tally/internal/base/pipeline"
 	"tally/internal/storage/archive"
@@ -16,7 +17,8 @@ func Archive(ctx context.Context, location string, o Options) (Report, error) {
 		return Report{}, err
 	}
 	r := newReplay(o)
-	return r.finish(r.run(ctx, sideBySide(ctx, func(yield func(pipeline.Job[[]record]) bool) {
+	var newest atomic.Pointer[verify.Tail] // The seals are read ahead of the replay.
+	err = r.run(ctx, sideBySide(ctx, func(yield func(pipeline.Job[[]record]) bool) {
 		pack := uint64(0)
 		for sealed, err := range a.Seals(ctx) {
 			if err != nil {
@@ -24,13 +26,18 @@ func Archive(ctx context.Context, location string, o Options) (Report, error) {
 				yield(func(yield func([]record, error) bool) { yield(nil, err) })
 				return
 			}
+			newest.Store(&sealed.Certificate.Tail)
 			for ; pack < sealed.Anchor.Size()/archive.PackSize; pack++ {
 				if !yield(readPack(ctx, a, sealed.Anchor, pack)) {
 					return
 				}
 			}
 		}
-	})))
+	}))
+	if tail := newest.Load(); tail != nil && err == nil {
+		r.certifiedBy(*tail)
+	}
+	return r.finish(err)
 }
 
 func readPack(ctx context.Context, a *archive.Archive, anchor archive.Anchor, pack uint64) pipeline.Job[[]record] {

@@ -8,6 +8,7 @@ package audit
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"tally/machine"
 	"tally/verify"
@@ -16,8 +17,12 @@ import (
 // Options is what the auditor brings.
 type Options struct {
 	Genesis verify.Genesis
-	// Machine is the state machine that the genesis names. Without it, results are taken as they are stored.
+	// Machine is the state machine that the genesis names. Without it, results are not checked.
 	Machine machine.Factory
+	// Against are certificates that the auditor holds. The copy must reach each, and have its root there.
+	Against []verify.Tail
+	// Rehearse goes on, after a sound replay, to try the upgrade to this build's rules and state machine.
+	Rehearse bool
 	// Progress, if set, is told how many more bytes have been checked.
 	Progress func(bytes int64)
 }
@@ -35,8 +40,28 @@ type Report struct {
 	Replayed uint64 `json:"replayed"`
 	// StateHashes counts the checkpoints where the replay matched the hash that two seats logged.
 	StateHashes uint64 `json:"state_hashes"`
-	Fault       *Fault `json:"fault,omitempty"`
+	// CertifiedAt is the log time of the certificate that the copy was last checked under.
+	CertifiedAt time.Time `json:"certified_at,omitzero"`
+	// Against lists the sizes of the auditor's own certificates that the copy matched. With none, a copy that was cut short looks the same.
+	Against []uint64 `json:"against,omitempty"`
+	// Rehearsed names the versions that an upgrade was tried to.
+	Rehearsed string `json:"rehearsed,omitempty"`
+
+	Verdict Verdict `json:"verdict"`
+	// Gaps say why the verdict is Incomplete.
+	Gaps  []string `json:"gaps,omitempty"`
+	Fault *Fault   `json:"fault,omitempty"`
 }
+
+// Verdict sums up a report, for the entries from its First up to its Size.
+type Verdict string
+
+// The verdicts.
+const (
+	Sound      Verdict = "sound"
+	Incomplete Verdict = "incomplete" // nothing is wrong with what was checked, but that is too little
+	Bad        Verdict = "bad"
+)
 
 // Fault is the first place where a copy is wrong, or cannot be proved right.
 type Fault struct {
@@ -53,8 +78,56 @@ func faultAt(index uint64, format string, args ...any) *Fault {
 // finish puts a fault in the report. Any other error means that the audit could not be done.
 func (r *replay) finish(err error) (Report, error) {
 	r.report.Size, r.report.Root = r.entries.Size(), r.entries.Root()
-	if errors.As(err, &r.report.Fault) {
-		err = nil
+	if err == nil {
+		err = r.conclude()
+	}
+	switch {
+	case errors.As(err, &r.report.Fault):
+		r.report.Verdict, err = Bad, nil
+	case err != nil || len(r.report.Gaps) > 0:
+		r.report.Verdict = Incomplete
+	default:
+		r.report.Verdict = Sound
 	}
 	return r.report, err
+}
+
+// conclude judges a copy that has been read to its end.
+func (r *replay) conclude() error {
+	if err := r.compareHeld(); err != nil {
+		return err
+	}
+	if len(r.against) > 0 {
+		return faultAt(r.report.Size, "the copy ends here, and a certificate that you gave has %d entries", r.against[len(r.against)-1].Size)
+	}
+	if r.report.Size == r.report.First {
+		r.report.Gaps = append(r.report.Gaps, "the copy holds no entries")
+	}
+	if r.applier == nil {
+		r.report.Gaps = append(r.report.Gaps, fmt.Sprintf("no result or state hash was checked: this build has no state machine %q", r.options.Genesis.Machine))
+	} else if r.options.Rehearse {
+		return r.rehearse()
+	}
+	return nil
+}
+
+// compareHeld checks the auditor's certificates that the replay has reached.
+func (r *replay) compareHeld() error {
+	for ; len(r.against) > 0 && r.against[0].Size <= r.entries.Size(); r.against = r.against[1:] {
+		switch held := r.against[0]; {
+		case held.Size < r.entries.Size():
+			r.report.Gaps = append(r.report.Gaps, fmt.Sprintf("your certificate of %d entries ends before the copy starts", held.Size))
+		case held.Root != r.entries.Root():
+			return faultAt(r.report.First, "the copy's first %d entries are not those of a certificate that you gave", held.Size)
+		default:
+			r.report.Against = append(r.report.Against, held.Size)
+		}
+	}
+	return nil
+}
+
+func (r *replay) certifiedBy(c verify.Tail) {
+	if c.Time != 0 {
+		r.report.CertifiedAt = time.UnixMilli(c.Time).UTC()
+	}
 }

@@ -61,6 +61,7 @@ func auditFolder(ctx context.Context, dir string, o Options) (Report, error) {
 		err = r.run(ctx, f.batches(ctx))
 	}
 	if err == nil {
+		r.certifiedBy(f.trust.Tail())
 		err = f.checkEnd(r)
 	}
 	if err == nil {

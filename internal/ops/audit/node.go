@@ -32,6 +32,7 @@ func Node(ctx context.Context, node Live, o Options) (Report, error) {
 	if err != nil {
 		return r.finish(nodeFault(0, err))
 	}
+	r.certifiedBy(certificate.Tail)
 	return r.finish(r.run(ctx, func(yield func([]record, error) bool) {
 		next := uint64(0)
 		for batch, err := range pipeline.Ahead(ctx, node.Reader.Tail(asking, client.TailQuery{Until: &certificate.Size, Attachments: !node.Thin, Unproved: true})) {

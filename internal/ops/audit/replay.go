@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
@@ -18,6 +19,7 @@ type replay struct {
 	options Options
 	report  Report
 	trees
+	against []verify.Tail // those not reached yet, shortest first
 
 	applier   *state.Applier // nil if results are not replayed
 	tables    state.Hasher
@@ -35,18 +37,25 @@ type hashed struct {
 
 func newReplay(o Options) *replay {
 	r := &replay{options: o, report: Report{Cluster: o.Genesis.ID()}}
+	r.against = slices.SortedFunc(slices.Values(o.Against), func(a, b verify.Tail) int { return cmp.Compare(a.Size, b.Size) })
 	if o.Machine != nil {
 		r.applier = state.NewApplier(o.Machine(o.Genesis.Issuer))
 	}
 	return r
 }
 
-// take replays records in stretches that start at checkpoints, where the trees must be up to date.
+// take replays records in stretches that start at checkpoints or at the auditor's certificates, where the trees must be up to date.
 func (r *replay) take(records []record) error {
 	for len(records) > 0 {
 		n := 1 + slices.IndexFunc(records[1:], func(r record) bool { return r.entry.Kind == verify.KindCheckpoint })
 		if n == 0 {
 			n = len(records)
+		}
+		if err := r.compareHeld(); err != nil {
+			return err
+		}
+		if len(r.against) > 0 {
+			n = int(min(uint64(n), r.against[0].Size-r.entries.Size()))
 		}
 		if err := r.takeStretch(records[:n]); err != nil {
 			return err

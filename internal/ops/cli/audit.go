@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -15,40 +16,47 @@ import (
 	"github.com/spf13/cobra"
 
 	"tally/client"
+	"tally/internal/base/jsonfile"
 	"tally/internal/node/config"
 	"tally/internal/ops/audit"
-	"tally/ledger"
 	"tally/verify"
 )
 
 type auditFlags struct {
-	genesis, node string
-	thin          bool
+	genesis, node  string
+	against        []string
+	thin, rehearse bool
 }
 
 func (a *app) auditCommand() *cobra.Command {
-	var flags auditFlags
-	command := &cobra.Command{
+	return a.replayCommand(auditFlags{}, &cobra.Command{
 		Use:   "audit {FOLDER | s3://BUCKET/PREFIX | --node HOST:PORT}",
 		Short: "Check a data folder, backup, archive or running node against the genesis file",
-		Long: `Check every entry of a copy of the log against the genesis file alone, replay the ledger, and name the
+		Long: `Check every entry of a copy of the log against the genesis file alone, replay the state machine, and name the
 first bad index. Nothing is changed, so a node may be running in the folder.
 
-The exit code is 0 if the copy is sound, 6 if it is not, and 1 or 3 if it could not be read.`,
+A copy that was cut short is still a true log. To notice that, give --against a recent receipt or certificate.
+
+The exit code is 0 if the copy is sound, 6 if it is not, 7 if too little could be checked, and 1 or 3 if it could not be read.`,
 		Example: `  tally audit --genesis genesis.json /backups/monday
   tally audit --genesis genesis.json 's3://bank-log/tally?region=eu-central-1'
   tally audit --node learner-1.example:7400`,
-		Args: cobra.MaximumNArgs(1),
-		RunE: func(command *cobra.Command, args []string) error {
-			if (len(args) == 1) == (flags.node != "") {
-				return usageError("name one thing to audit: a folder, an S3 location, or --node")
-			}
-			if flags.thin && flags.node == "" {
-				return usageError("--thin goes with --node; a folder or an archive is checked with all that it holds")
-			}
-			return a.audit(command.Context(), strings.Join(args, ""), flags)
-		},
+	})
+}
+
+// replayCommand completes a command that replays a copy of the log.
+func (a *app) replayCommand(flags auditFlags, command *cobra.Command) *cobra.Command {
+	command.Args = cobra.MaximumNArgs(1)
+	command.RunE = func(command *cobra.Command, args []string) error {
+		if (len(args) == 1) == (flags.node != "") {
+			return usageError("name one thing to audit: a folder, an S3 location, or --node")
+		}
+		if flags.thin && flags.node == "" {
+			return usageError("--thin goes with --node; a folder or an archive is checked with all that it holds")
+		}
+		return a.audit(command.Context(), strings.Join(args, ""), flags)
 	}
+	command.Flags().StringArrayVar(&flags.against, "against", nil, "a receipt or certificate `file` that the copy must reach and match; give it as often as you like")
 	command.Flags().StringVar(&flags.genesis, "genesis", "", "your own copy of the genesis file (default: that of the connection settings)")
 	command.Flags().StringVar(&flags.node, "node", "", "audit what the node at this address serves; it takes the reader role")
 	command.Flags().BoolVar(&flags.thin, "thin", false, "with --node, check attachments by their hashes only, as a thin learner holds them")
@@ -62,9 +70,16 @@ func (a *app) audit(ctx context.Context, location string, flags auditFlags) erro
 		return err
 	}
 	bar, started := a.progress("auditing", -1, true), time.Now()
-	options := audit.Options{Genesis: genesis, Progress: func(n int64) { _ = bar.Add64(n) }}
-	if genesis.Machine == ledger.Name {
-		options.Machine = ledger.Factory
+	options := audit.Options{Genesis: genesis, Rehearse: flags.rehearse, Progress: func(n int64) { _ = bar.Add64(n) }}
+	if genesis.Machine == a.program.MachineName {
+		options.Machine = a.program.Machine
+	}
+	for _, path := range flags.against {
+		held, err := readCertificates(path, genesis)
+		if err != nil {
+			return fmt.Errorf("--against %s: %w", path, err)
+		}
+		options.Against = append(options.Against, held...)
 	}
 	var report audit.Report
 	switch {
@@ -75,13 +90,48 @@ func (a *app) audit(ctx context.Context, location string, flags auditFlags) erro
 	default:
 		report, err = audit.Folder(ctx, dataFolderIn(location), options)
 	}
-	if _ = bar.Finish(); err != nil {
+	_ = bar.Finish()
+	if err != nil {
 		return err
 	}
-	if err := a.print(report, func(w io.Writer) { printAudit(w, report, genesis, time.Since(started)) }); err != nil || report.Fault == nil {
+	if err := a.print(report, func(w io.Writer) { printAudit(w, report, time.Since(started)) }); err != nil {
 		return err
 	}
-	return withExit(exitUnhealthy, report.Fault)
+	switch report.Verdict {
+	case audit.Bad:
+		return withExit(exitUnhealthy, report.Fault)
+	case audit.Incomplete:
+		return withExit(exitUnproved, fmt.Errorf("the audit is incomplete: %s", strings.Join(report.Gaps, "; ")))
+	default:
+		return nil
+	}
+}
+
+// readCertificates takes a receipt file, or a certificate as a note.
+func readCertificates(path string, genesis verify.Genesis) (tails []verify.Tail, _ error) {
+	evidence, err := readEvidence(path)
+	if err == nil {
+		for _, page := range evidence.Pages {
+			tails = append(tails, page.Certificate.Tail)
+		}
+		_, err = evidence.Check(genesis)
+		return tails, err
+	}
+	file, openErr := os.Open(path)
+	if openErr != nil {
+		return nil, openErr
+	}
+	defer func() { _ = file.Close() }()
+	const maxNote = 64 << 10
+	note, _ := io.ReadAll(io.LimitReader(jsonfile.Text(file), maxNote))
+	certificate, noteErr := verify.ParseNote(append(bytes.TrimSpace(bytes.ReplaceAll(note, []byte("\r"), nil)), '\n'))
+	if noteErr != nil {
+		return nil, fmt.Errorf("it is neither a certificate nor a receipt: %w", err)
+	}
+	if history, err := verify.NewHistory(genesis); err != nil || !history.Descends(certificate.Cluster) {
+		return nil, errors.Join(fmt.Errorf("%w: the certificate is of cluster %v", verify.ErrCluster, certificate.Cluster), err)
+	}
+	return []verify.Tail{certificate.Tail}, nil
 }
 
 // isArchive knows an archive's folder by the cluster id that it holds.
@@ -124,15 +174,25 @@ func (a *app) auditNode(ctx context.Context, flags auditFlags, options audit.Opt
 	return report, err
 }
 
-func printAudit(w io.Writer, r audit.Report, genesis verify.Genesis, took time.Duration) {
+func printAudit(w io.Writer, r audit.Report, took time.Duration) {
 	t := newTable(w)
 	t.row("Cluster", r.Cluster)
 	t.row("Certified", fmt.Sprintf("%s entries from index %d (%s in %s)", count(r.Size-r.First), r.First, humanize.Bytes(uint64(r.Bytes)), took.Round(time.Millisecond)))
 	t.row("Root", fmt.Sprintf("%v at size %d", r.Root, r.Size))
-	if genesis.Machine == ledger.Name {
-		t.row("Replayed", fmt.Sprintf("%s entries, matching %s agreed state hashes", count(r.Replayed), count(r.StateHashes)))
+	if !r.CertifiedAt.IsZero() {
+		t.row("Log time", r.CertifiedAt.Format(timeLayout))
+	}
+	if len(r.Against) == 0 {
+		t.row("Against", "the genesis alone, which cannot tell whether later entries exist; see --against")
 	} else {
-		t.row("Not checked", fmt.Sprintf("results and state hashes: this build has no state machine %q", genesis.Machine))
+		t.row("Against", fmt.Sprintf("the genesis, and your certificates up to one of %d entries", slices.Max(r.Against)))
+	}
+	t.row("Replayed", fmt.Sprintf("%s entries, matching %s agreed state hashes", count(r.Replayed), count(r.StateHashes)))
+	if r.Rehearsed != "" {
+		t.row("Rehearsed", "the upgrade to "+r.Rehearsed)
+	}
+	for _, gap := range r.Gaps {
+		t.row("Not checked", gap)
 	}
 	if r.First > 0 {
 		t.row("Not checked", fmt.Sprintf("the %s entries before this copy starts; audit the archive for those", count(r.First)))
@@ -140,9 +200,12 @@ func printAudit(w io.Writer, r audit.Report, genesis verify.Genesis, took time.D
 	if r.Withheld > 0 {
 		t.row("Not checked", fmt.Sprintf("%s attachments that this copy holds only as hashes", count(r.Withheld)))
 	}
-	if r.Fault == nil {
-		t.row("Verdict", "sound")
-	} else {
+	switch r.Verdict {
+	case audit.Sound:
+		t.row("Verdict", fmt.Sprintf("sound from index %d up to %d", r.First, r.Size))
+	case audit.Incomplete:
+		t.row("Verdict", "INCOMPLETE")
+	case audit.Bad:
 		t.row("Verdict", fmt.Sprintf("BAD from index %d", r.Fault.Index))
 	}
 	t.flush()

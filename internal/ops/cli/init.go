@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"tally/internal/ops/site"
-	"tally/ledger"
 )
 
 func (a *app) initCommand() *cobra.Command {
@@ -43,7 +42,7 @@ Copy DIR/nodes/NAME to that node's host. Keep DIR/authority.json to yourself: it
 	flags.StringSliceVar(&learners, "learner", nil, "a learner, as NAME=HOST:PORT; more can be added later")
 	flags.StringSliceVar(&plan.Clients, "client", nil, "the name of a client; more can be added later")
 	flags.StringVar(&plan.Issuer, "issuer", site.Admin, "the one client that may open issuing accounts; it cannot be changed")
-	flags.StringVar(&plan.Machine, "machine", ledger.Name, "the state machine's name, for servers that you build yourself")
+	flags.StringVar(&plan.Machine, "machine", a.program.MachineName, "the state machine's name, for servers that you build yourself")
 	flags.DurationVar(&plan.Horizon, "horizon", site.DefaultHorizon, "how long a resent command is still recognized; it cannot be changed")
 	flags.IntVar(&rate, "rate", targetRate, "the most commands a second that --horizon must allow for")
 	_ = command.MarkFlagRequired("voter")

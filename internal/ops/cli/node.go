@@ -15,7 +15,6 @@ import (
 	"tally/internal/net/pki"
 	"tally/internal/node"
 	"tally/internal/node/config"
-	"tally/ledger"
 )
 
 func (a *app) voterCommand() *cobra.Command {
@@ -104,7 +103,7 @@ func override(settings, given *pflag.FlagSet) (err error) {
 
 func (a *app) runNode(ctx context.Context, role pki.Roles, settings config.Node, options nodeOptions) error {
 	c := node.Config{
-		Settings: settings, Role: role, MachineName: ledger.Name, Machine: ledger.Factory,
+		Settings: settings, Role: role, MachineName: a.program.MachineName, Machine: a.program.Machine,
 		Logger: a.logger(options.verbose),
 	}
 	if err := options.lab.apply(&c); err != nil {

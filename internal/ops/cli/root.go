@@ -52,6 +52,7 @@ func usageError(format string, args ...any) error {
 
 // app is what all commands share.
 type app struct {
+	program        Program
 	stdin          io.Reader
 	stdout, stderr io.Writer
 
@@ -61,15 +62,23 @@ type app struct {
 }
 
 // Process runs the command line of this process, and returns its exit code.
-func Process() int {
+func Process() int { return ledgerProgram.Process() }
+
+// Process is the function of that name, for any state machine.
+func (p Program) Process() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
-	return Main(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
+	return p.Main(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
 }
 
 // Main runs one command line and returns its exit code. Ending ctx asks the command to stop.
 func Main(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	a := &app{stdin: stdin, stdout: stdout, stderr: stderr}
+	return ledgerProgram.Main(ctx, args, stdin, stdout, stderr)
+}
+
+// Main is the function of that name, for any state machine.
+func (p Program) Main(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	a := &app{program: p, stdin: stdin, stdout: stdout, stderr: stderr}
 	root := a.rootCommand()
 	root.SetArgs(args)
 	root.SetIn(stdin)
@@ -121,7 +130,7 @@ func (a *app) rootCommand() *cobra.Command {
 		Long: `Tally is a replicated command log. Three voters order commands, and learners copy and verify the log.
 
 Exit codes: 0 done, 1 failed, 2 bad command line, 3 unavailable (safe to retry),
-4 refused or not found, 5 outcome unknown (look the id up), 6 a check found a problem.`,
+4 refused or not found, 5 outcome unknown (look the id up), 6 a check found a problem, 7 not proved.`,
 		Example:       "  tally dev\n  tally status",
 		Version:       version.String(),
 		SilenceErrors: true,
@@ -168,6 +177,7 @@ Exit codes: 0 done, 1 failed, 2 bad command line, 3 unavailable (safe to retry),
 		a.statementCommand(),
 		a.entryCommand(),
 		a.lookupCommand(),
+		a.queryCommand(),
 		a.tailCommand(),
 		a.proveCommand(),
 		a.verifyCommand(),
@@ -177,6 +187,9 @@ Exit codes: 0 done, 1 failed, 2 bad command line, 3 unavailable (safe to retry),
 		a.healthCommand(),
 		a.benchCommand(),
 		a.replaceCommand(),
+		a.upgradeCommand(),
+		a.boundsCommand(),
+		a.stateCommand(),
 		a.successorCommand(),
 		a.evidenceCommand(),
 		a.resumeCommand(),

@@ -85,14 +85,15 @@ func (a *Agreement) Owed(seat string) []verify.Claim {
 	return owed
 }
 
-// Disputed returns a checkpoint for which all three seats have logged different hashes.
-func (a *Agreement) Disputed() (size uint64, found bool) {
+// Disputed returns a checkpoint for which seats have logged different hashes and no two the same,
+// with the number of those hashes. That is zero if there is none.
+func (a *Agreement) Disputed() (size uint64, hashes int) {
 	for _, c := range a.open {
-		if c.agreed == nil && len(c.votes) >= verify.Seats {
-			return c.size, true
+		if c.agreed == nil && len(c.votes) > max(1, hashes) {
+			size, hashes = c.size, len(c.votes)
 		}
 	}
-	return 0, false
+	return size, hashes
 }
 
 func (a *Agreement) find(size uint64) int {

@@ -197,6 +197,7 @@ func (s *Store) appendBlock(b blockRecord, runs []verify.Run, at []Position, app
 		}
 		b.previous, b.results = next.lastBlock, apply()
 		placing.Wait()
+		s.head.noteOutcomes(b.results)
 		data := b.encode()
 		stored, err := parseBlock(data) // So that the index points into data, not into the caller's memory.
 		if err != nil {

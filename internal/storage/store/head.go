@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"tally/internal/base/wire"
 	"tally/internal/storage/disk"
@@ -14,7 +15,9 @@ const (
 	headName = "head"
 	// formatVersion covers every file of the store.
 	formatVersion = 1
-	headCopies    = 3
+	// switchedVersion has the same files. A build that reads only the first would take a log past the switch for damaged.
+	switchedVersion = 2
+	headCopies      = 3
 )
 
 // label says whose folder this is, and how far its log stream was synced. A bad record
@@ -23,10 +26,15 @@ type label struct {
 	cluster     verify.ClusterID
 	segmentSize uint64
 	synced      Position
+	switched    bool
 }
 
 func (l label) append(w wire.Writer) wire.Writer {
-	w.U8(formatVersion)
+	if l.switched {
+		w.U8(switchedVersion)
+	} else {
+		w.U8(formatVersion)
+	}
 	w.Raw(l.cluster[:])
 	w.U64(l.segmentSize)
 	w.U64(uint64(l.synced))
@@ -34,7 +42,11 @@ func (l label) append(w wire.Writer) wire.Writer {
 }
 
 func readLabel(r *wire.Reader) (l label) {
-	r.Version("the data folder", formatVersion)
+	version := r.U8()
+	if version != formatVersion && version != switchedVersion {
+		r.Fail("the data folder has format version %d, and this build reads versions %d and %d", version, formatVersion, switchedVersion)
+	}
+	l.switched = version == switchedVersion
 	r.Fill(l.cluster[:])
 	l.segmentSize, l.synced = r.U64(), Position(r.U64())
 	if !validSegmentSize(l.segmentSize) {
@@ -68,7 +80,8 @@ func parseHead(data []byte) (newest label, found bool, err error) {
 // sync of the log and costs no sync of its own. The other two take turns at being synced, about
 // once a second, so that a power cut always leaves one of them whole.
 type head struct {
-	file disk.File
+	file     disk.File
+	switched atomic.Bool // so that an append need not wait for mu
 
 	mu      sync.Mutex
 	label   label
@@ -106,6 +119,17 @@ func (h *head) adopt(cluster verify.ClusterID) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.label.cluster = cluster
+}
+
+// noteOutcomes raises the folder's version, from the next sync on, once the log is past the switch.
+func (h *head) noteOutcomes(outcomes [][]byte) {
+	if len(outcomes) == 0 || h.switched.Load() || !verify.ParseOutcome(outcomes[len(outcomes)-1]).Stamped {
+		return
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.label.switched = true
+	h.switched.Store(true)
 }
 
 // raise records that the log is durable up to synced.

@@ -44,6 +44,7 @@ type NodeStatus struct {
 	Storage    *StorageStatus    `protobuf:"bytes,13,opt,name=storage,proto3" json:"storage,omitempty"`
 	Credential *CredentialStatus `protobuf:"bytes,14,opt,name=credential,proto3" json:"credential,omitempty"`
 	Traffic    *TrafficStatus    `protobuf:"bytes,15,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	State      *StateStatus      `protobuf:"bytes,23,opt,name=state,proto3" json:"state,omitempty"`
 	// The format of its continuity mark. A voter that reports none takes any three voters as a quorum, and no permit.
 	MarkVersion   uint32 `protobuf:"varint,30,opt,name=mark_version,json=markVersion,proto3" json:"mark_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -181,6 +182,13 @@ func (x *NodeStatus) GetCredential() *CredentialStatus {
 func (x *NodeStatus) GetTraffic() *TrafficStatus {
 	if x != nil {
 		return x.Traffic
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetState() *StateStatus {
+	if x != nil {
+		return x.State
 	}
 	return nil
 }
@@ -395,7 +403,7 @@ var File_tally_v1_status_proto protoreflect.FileDescriptor
 
 const file_tally_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x15tally/v1/status.proto\x12\btally.v1\x1a\x1atally/v1/status_edge.proto\x1a\x1atally/v1/status_feed.proto\x1a\x1dtally/v1/status_storage.proto\x1a\x1btally/v1/status_voter.proto\"\xef\x04\n" +
+	"\x15tally/v1/status.proto\x12\btally.v1\x1a\x1atally/v1/status_edge.proto\x1a\x1atally/v1/status_feed.proto\x1a\x1btally/v1/status_state.proto\x1a\x1dtally/v1/status_storage.proto\x1a\x1btally/v1/status_voter.proto\"\x9c\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -416,7 +424,8 @@ const file_tally_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"credential\x18\x0e \x01(\v2\x1a.tally.v1.CredentialStatusR\n" +
 	"credential\x121\n" +
-	"\atraffic\x18\x0f \x01(\v2\x17.tally.v1.TrafficStatusR\atraffic\x12!\n" +
+	"\atraffic\x18\x0f \x01(\v2\x17.tally.v1.TrafficStatusR\atraffic\x12+\n" +
+	"\x05state\x18\x17 \x01(\v2\x15.tally.v1.StateStatusR\x05state\x12!\n" +
 	"\fmark_version\x18\x1e \x01(\rR\vmarkVersion\"^\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
@@ -459,6 +468,7 @@ var file_tally_v1_status_proto_goTypes = []any{
 	(*StorageStatus)(nil),    // 6: tally.v1.StorageStatus
 	(*CredentialStatus)(nil), // 7: tally.v1.CredentialStatus
 	(*TrafficStatus)(nil),    // 8: tally.v1.TrafficStatus
+	(*StateStatus)(nil),      // 9: tally.v1.StateStatus
 }
 var file_tally_v1_status_proto_depIdxs = []int32{
 	1, // 0: tally.v1.NodeStatus.memberships:type_name -> tally.v1.Membership
@@ -468,12 +478,13 @@ var file_tally_v1_status_proto_depIdxs = []int32{
 	6, // 4: tally.v1.NodeStatus.storage:type_name -> tally.v1.StorageStatus
 	7, // 5: tally.v1.NodeStatus.credential:type_name -> tally.v1.CredentialStatus
 	8, // 6: tally.v1.NodeStatus.traffic:type_name -> tally.v1.TrafficStatus
-	2, // 7: tally.v1.Membership.seats:type_name -> tally.v1.Seat
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	9, // 7: tally.v1.NodeStatus.state:type_name -> tally.v1.StateStatus
+	2, // 8: tally.v1.Membership.seats:type_name -> tally.v1.Seat
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_status_proto_init() }
@@ -483,6 +494,7 @@ func file_tally_v1_status_proto_init() {
 	}
 	file_tally_v1_status_edge_proto_init()
 	file_tally_v1_status_feed_proto_init()
+	file_tally_v1_status_state_proto_init()
 	file_tally_v1_status_storage_proto_init()
 	file_tally_v1_status_voter_proto_init()
 	type x struct{}

@@ -1,0 +1,149 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tally/internal/ops/operator"
+	"tally/internal/ops/site"
+)
+
+func (a *app) upgradeCommand() *cobra.Command {
+	return parent("upgrade", "Move the cluster to the rules of a new build", a.upgradeFinishCommand(), a.upgradeCheckCommand())
+}
+
+func (a *app) upgradeCheckCommand() *cobra.Command {
+	return a.replayCommand(auditFlags{rehearse: true}, &cobra.Command{
+		Use:   "check {FOLDER | s3://BUCKET/PREFIX | --node HOST:PORT}",
+		Short: "Try this build on a copy of the log, before any node runs it",
+		Long: `Replay a log with this build, as tally audit does, and compare every result and state hash. Then rehearse the
+upgrade in memory, and check that the new state comes back whole from its snapshot. Nothing is changed.`,
+		Example: "  tally upgrade check /backups/monday",
+	})
+}
+
+func (a *app) upgradeFinishCommand() *cobra.Command {
+	var leaveLearners, dryRun bool
+	command := &cobra.Command{
+		Use:   "finish",
+		Short: "Put the new build's rules and state machine in force, for good",
+		Long: `Until this command, a new build behaves as the old one did, and any node can go back. Afterwards none can, and a
+node that still runs the old build stops following the log.
+
+It first asks all three voters and every learner for their builds. The exit code is 4 if one could not follow.`,
+		Example: `  tally upgrade finish
+  tally upgrade finish --dry-run`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return a.withOperator(command.Context(), func(ctx context.Context, o *operator.Operator) error {
+				folder, err := a.folder()
+				if err != nil {
+					return err
+				}
+				o.Enrol(site.LearnersBeside(string(folder))...)
+				return a.finishUpgrade(ctx, o, leaveLearners, dryRun)
+			})
+		},
+	}
+	command.Flags().BoolVar(&leaveLearners, "leave-learners", false, "go on although learners are old or silent; an old one stops until it is upgraded")
+	command.Flags().BoolVar(&dryRun, "dry-run", false, "make every check, and change nothing")
+	return command
+}
+
+func (a *app) withOperator(ctx context.Context, use func(context.Context, *operator.Operator) error) error {
+	o, err := a.operator()
+	if err != nil {
+		return err
+	}
+	defer o.Close()
+	ctx, cancel := a.deadline(ctx)
+	defer cancel()
+	err = use(ctx, o)
+	if errors.Is(err, operator.ErrLaggards) {
+		return withExit(exitRefused, err)
+	}
+	return orUnavailable(err, exitFailed)
+}
+
+func (a *app) finishUpgrade(ctx context.Context, o *operator.Operator, leaveLearners, dryRun bool) error {
+	plan, err := o.PlanUpgrade(ctx)
+	if err != nil {
+		return err
+	}
+	result := struct {
+		operator.Upgrade
+		Index *uint64 `json:"index,omitempty"`
+	}{Upgrade: plan}
+	verdict := fmt.Sprintf("All three voters and %d learners can follow. Nothing was changed.", plan.Learners)
+	switch {
+	case plan.Finished():
+		verdict = "No voter that answers has a newer build, so there is nothing to finish."
+	case plan.Blocked(leaveLearners):
+		verdict = "Nothing was changed."
+		err = fmt.Errorf("%w; upgrade or start those listed, or leave learners behind with --leave-learners", operator.ErrLaggards)
+	case !dryRun:
+		index, err := o.FinishUpgrade(ctx, plan)
+		if err != nil {
+			return fmt.Errorf("%w\nThe upgrade may still take effect. It is safe to run this command again", err)
+		}
+		result.Index, verdict = &index, fmt.Sprintf("The cluster runs %v from index %d on.", plan.Newest, index)
+	case len(plan.Laggards) > 0:
+		verdict = "Those listed would be left behind. Nothing was changed."
+	}
+	return errors.Join(err, a.print(result, func(w io.Writer) {
+		fmt.Fprintf(w, "In force: %v\nNewest build: %v\n", plan.InForce, plan.Newest)
+		t := newTable(w)
+		for _, l := range plan.Laggards {
+			t.row(l.Name, l.Address, l.Reason)
+		}
+		t.flush()
+		fmt.Fprintln(w, verdict)
+	}))
+}
+
+func (a *app) boundsCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "bounds [NAME=NUMBER ...]",
+		Short: "Show or change the limits on what the state machine holds",
+		Long:  "The limits are in the log, so every node changes at the same entry. A lower limit removes no account, hold or file.",
+		Example: `  tally bounds
+  tally bounds references=33554432`,
+		RunE: func(command *cobra.Command, args []string) error {
+			changes := map[string]uint64{}
+			for _, arg := range args {
+				name, text, _ := strings.Cut(arg, "=")
+				number, err := parseNumber(name, text)
+				if err != nil {
+					return err
+				}
+				changes[name] = number
+			}
+			return a.withOperator(command.Context(), func(ctx context.Context, o *operator.Operator) error { return a.bounds(ctx, o, changes) })
+		},
+	}
+}
+
+func (a *app) bounds(ctx context.Context, o *operator.Operator, changes map[string]uint64) error {
+	bounds, err := o.Bounds(ctx)
+	if err == nil && len(changes) > 0 {
+		_, err = o.SetBounds(ctx, changes)
+	}
+	if err != nil {
+		return err
+	}
+	maps.Copy(bounds, changes)
+	return a.print(bounds, func(w io.Writer) {
+		t := newTable(w)
+		for _, name := range slices.Sorted(maps.Keys(bounds)) {
+			t.row(name, bounds[name])
+		}
+		t.flush()
+	})
+}

@@ -1,0 +1,20 @@
+package ledger
+
+import "tally/machine"
+
+var (
+	_ machine.Quick   = (*Ledger)(nil)
+	_ machine.Bounded = (*Ledger)(nil)
+)
+
+// Quick implements machine.Quick: every query does a small, bounded amount of work.
+func (*Ledger) Quick() {}
+
+// Bounds implements machine.Bounded.
+func (*Ledger) Bounds() map[string]uint64 {
+	defaults := map[string]uint64{}
+	for b, name := range boundNames {
+		defaults[name] = defaultBounds[b]
+	}
+	return defaults
+}
