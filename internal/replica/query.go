@@ -65,7 +65,9 @@ func (m *mirror) query(r *Replica, caller machine.Caller, query []byte) ([]byte,
 			break
 		}
 		m.mu.RUnlock()
-		if err := m.catchUp(r, wanted.Size); err != nil {
+		// A newer snapshot deletes the last one, and perhaps the log after it.
+		snapshot := r.snapshots.newest.Load()
+		if err := m.catchUp(r, snapshot, wanted.Size); err != nil && snapshot == r.snapshots.newest.Load() {
 			return nil, nil, fmt.Errorf("%w: its copy of the state for queries: %w", ErrNotReady, err)
 		}
 	}
@@ -78,13 +80,12 @@ func (m *mirror) query(r *Replica, caller machine.Caller, query []byte) ([]byte,
 	return answer, view, err
 }
 
-func (m *mirror) catchUp(r *Replica, size uint64) (err error) {
+func (m *mirror) catchUp(r *Replica, snapshot, size uint64) (err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.applier != nil && m.view.Size >= size {
 		return nil
 	}
-	snapshot := r.snapshots.newest.Load()
 	view, applier, from := r.View(), m.applier, snapshot
 	m.applier = nil
 	if applier != nil && m.view.Size >= snapshot {
