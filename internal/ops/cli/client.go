@@ -47,6 +47,7 @@ func (a *app) withClient(use func(*client.Client) error) error {
 		return err
 	}
 	defer c.Close()
+	defer a.remember(settings)
 	return clientExit(keepConflict(c.Trust(), use(c)))
 }
 
@@ -60,6 +61,7 @@ func (a *app) withReader(node string, use func(*client.Reader) error) error {
 		return err
 	}
 	defer r.Close()
+	defer a.remember(settings)
 	return clientExit(keepConflict(r.Trust(), use(r)))
 }
 

@@ -12,6 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tally/client"
+	"tally/internal/net/pki"
 	"tally/internal/ops/operator"
 	"tally/internal/ops/site"
 )
@@ -94,6 +96,14 @@ func (a *app) folder() (operator.Folder, error) {
 func (a *app) sight(ctx context.Context, o *operator.Operator, cluster operator.Cluster) {
 	if folder, err := a.folder(); err == nil {
 		_ = o.Sight(ctx, cluster, folder)
+	}
+}
+
+// remember is sight for what an admin's client has verified.
+func (a *app) remember(settings client.Config) {
+	certificate, seen := settings.Trust.Longest()
+	if folder, err := a.folder(); err == nil && seen && settings.Credentials.Identity().Roles.Has(pki.Admin) {
+		_ = folder.Remember(certificate, settings.Trust.History())
 	}
 }
 
