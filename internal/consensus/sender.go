@@ -3,9 +3,14 @@ package consensus
 // A voter hears the outgoing holder of a seat until it learns of the swap, which may be long after the others.
 // What that holder sent meanwhile must not reach the log through the terms that follow.
 
-// noteSender remembers who supplied a batch.
-func (c *Core) noteSender(b *Batch, from string) {
-	if h := c.lane(b.Boot).batches[b.Number]; h != nil && h.Batch == b {
+// takeBatchFrom remembers who supplied a batch. This voter's own lane takes batches from nobody else.
+func (c *Core) takeBatchFrom(from string, b *Batch) {
+	l := c.lane(b.Boot)
+	if b.Boot == c.boot || l.batches[b.Number] != nil {
+		return
+	}
+	c.takeBatch(b)
+	if h := l.batches[b.Number]; h != nil {
 		h.sender = from
 	}
 }

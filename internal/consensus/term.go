@@ -70,6 +70,7 @@ func (c *Core) nextTerm() (Value, verify.Membership) {
 		// A request names the generation that it replaces, and is otherwise void (R8).
 		if s.Key != seat.Key && s.Generation == seat.Generation && !lists(members, s.Key) && c.mayList(i, s.Key) {
 			seat.Key, seat.Generation = s.Key, seat.Generation+1
+			members = moved(members, i, s.Swap)
 		}
 		if s.Key == seat.Key && s.Boot != 0 && s.Replaces == c.term.plan.Boots[i] {
 			v.Next.Boots[i] = s.Boot

@@ -43,3 +43,8 @@ func refusal(ctx context.Context, err error) error {
 	}
 	return connect.NewError(connect.CodeFailedPrecondition, err.Error())
 }
+
+func (c voterControl) Move(ctx context.Context) error {
+	c.Logger.Info("asked to list this voter's address", "by", pki.IdentityFrom(ctx).Name, "address", c.Settings.Address)
+	return refusal(ctx, c.voter.Move(ctx))
+}

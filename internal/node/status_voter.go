@@ -67,7 +67,7 @@ func voterStatus(s voter.Status, links map[string]voter.LinkStatus) *tallyv1.Vot
 
 func linkStatus(name string, seat consensus.SeatReport, s voter.LinkStatus) *tallyv1.Link {
 	l := &tallyv1.Link{
-		Seat: name, Up: seat.Heard, RoundTripMs: milliseconds(seat.RoundTrip), Transport: "tcp", WhyTcp: string(s.Fallback),
+		Seat: name, Address: s.Address, Up: seat.Heard, RoundTripMs: milliseconds(seat.RoundTrip), Transport: "tcp", WhyTcp: string(s.Fallback),
 		BacklogBytes: uint64(s.Backlog), AllowedBytesPerSecond: s.Rate, Loss: s.Loss, Flows: uint32(s.Flows), PacketBytes: uint32(s.PacketSize),
 		PacketsSent: s.Sent, PacketsLost: s.Lost, PacketsOfParity: s.Repairs, Slowdowns: s.Slowdowns,
 	}

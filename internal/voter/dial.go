@@ -80,8 +80,9 @@ func (l *peerLink) keepUDP(ctx context.Context, endpoint *link.Endpoint) {
 func (l *peerLink) dial(ctx context.Context, p *path, protocol string, limit time.Duration) (*transport.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	start := time.Now()
-	conn, err := l.cfg.Transport.Dial(ctx, l.seat.Address, protocol)
+	start, address := time.Now(), l.where.address()
+	conn, err := l.cfg.Transport.Dial(ctx, address, protocol)
+	l.where.dialled(address, err == nil && conn.Peer.Name == l.seat.Identity)
 	if err != nil {
 		return nil, err
 	}

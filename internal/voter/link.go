@@ -37,6 +37,7 @@ type links struct {
 	out      map[string]*peerLink // by transport identity; only the session's step changes it, under mu
 
 	mu       sync.Mutex
+	members  verify.Membership
 	hints    map[string][]string // by transport identity
 	incoming map[string]int
 }
@@ -57,11 +58,27 @@ func (ls *links) connect(members verify.Membership, self string) {
 	}
 	var addresses []string
 	for _, seat := range members.Seats {
+		if seat.Identity == self {
+			seat.Address = cmp.Or(ls.cfg.Address, seat.Address) // it may have moved
+		}
 		addresses = append(addresses, seat.Address)
 	}
+	ls.members = members
 	for _, seat := range members.Seats {
 		if seat.Identity != self && ls.out[seat.Identity] == nil {
 			ls.out[seat.Identity] = ls.open(seat, []byte(strings.Join(addresses, "\n")))
+		}
+		ls.locate(seat.Identity)
+	}
+}
+
+// locate tells a link where its peer is listed, and where that peer has said that it is.
+func (ls *links) locate(identity string) {
+	place, seated := ls.members.SeatOf(identity)
+	if l := ls.out[identity]; seated && l != nil {
+		l.where.list(ls.members.Seats[place].Address)
+		if said := ls.hints[identity]; place < len(said) {
+			l.where.hear(said[place])
 		}
 	}
 }
@@ -96,6 +113,7 @@ func (ls *links) hint(identity string, hello []byte) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	ls.hints[identity] = strings.SplitN(string(hello), "\n", verify.Seats)
+	ls.locate(identity)
 }
 
 func (ls *links) hinted() []string {
@@ -117,9 +135,10 @@ func (ls *links) countIncoming(identity string, change int) int {
 // peerLink sends to one peer: over UDP while that works, and otherwise on one of its TCP connections.
 // It keeps the others idle, so that nothing is stuck in them.
 type peerLink struct {
-	cfg  Config
-	seat verify.Seat
-	stop context.CancelFunc
+	cfg   Config
+	seat  verify.Seat
+	where whereabouts
+	stop  context.CancelFunc
 
 	udp     *path
 	tcp     [consensus.Paths]*path
@@ -130,6 +149,7 @@ type peerLink struct {
 func newPeerLink(cfg Config, seat verify.Seat, hello []byte) *peerLink {
 	newPath := func() *path { return &path{seat: seat, hello: hello, filled: make(chan struct{}, 1)} }
 	l := &peerLink{cfg: cfg, seat: seat, udp: newPath(), invited: make(chan struct{}, 1)}
+	l.where.list(seat.Address)
 	l.udp.current.Store(true)
 	for i := range l.tcp {
 		l.tcp[i] = newPath()
@@ -148,6 +168,7 @@ func (ls *links) open(seat verify.Seat, hello []byte) *peerLink {
 		ls.running.Go(func() { l.keepUDP(ctx, ls.endpoint) })
 	}
 	ls.running.Go(func() { l.keepAlarm(ctx) })
+	ls.running.Go(func() { l.keepLocating(ctx) })
 	return l
 }
 

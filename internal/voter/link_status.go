@@ -25,6 +25,7 @@ const (
 type LinkStatus struct {
 	link.Status
 	Fallback Fallback // empty over UDP
+	Address  string   // where it is dialled
 }
 
 // Links describes the link to each other seat, by its name. It is cheap enough to call every few milliseconds.
@@ -33,7 +34,9 @@ func (v *Voter) Links() map[string]LinkStatus {
 	defer v.links.mu.Unlock()
 	all := make(map[string]LinkStatus, len(v.links.out))
 	for _, l := range v.links.out {
-		all[l.seat.Name] = l.status()
+		s := l.status()
+		s.Address = l.where.address()
+		all[l.seat.Name] = s
 	}
 	return all
 }

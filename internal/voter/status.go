@@ -25,6 +25,8 @@ func (v *Voter) Status() Status {
 		s.mu.Lock()
 		status.Report = s.core.Report()
 		s.unlock()
+	} else if history := v.tenure.retiredBy.Load(); history != nil {
+		status.State, status.Membership = consensus.StateRetired, history.Membership()
 	} else {
 		status.Membership = v.cfg.Replica.Trust().History().Membership()
 	}
@@ -56,7 +58,7 @@ func (s *session) keepWatch(ctx context.Context) error {
 		}
 		last = r
 		holding := map[string]time.Time{}
-		for _, c := range slices.Concat(ownConditions(r, s.cause), seatConditions(r), v.intakeConditions(r)) {
+		for _, c := range slices.Concat(append(ownConditions(r, s.cause), v.addressConditions(r)...), seatConditions(r), v.intakeConditions(r)) {
 			if holding[c.code] = since[c.code]; since[c.code].IsZero() {
 				holding[c.code] = time.Now()
 			}

@@ -55,8 +55,10 @@ type Config struct {
 	Replica   *replica.Replica
 	Transport *transport.Transport // its identity is the voter's
 	FS        disk.FS
-	Dir       string // the data folder
-	MarkDir   string // empty means mark.DefaultDir
+	Dir       string   // the data folder
+	Address   string   // where others reach this voter
+	Seeds     []string // where to look for a peer that has moved
+	MarkDir   string   // empty means mark.DefaultDir
 
 	// Follow gives accept the blocks after the replica's end, from other voters, until ctx ends.
 	// If the store lacks ids after a snapshot, it also fetches them, and then returns ErrReload.
@@ -76,6 +78,7 @@ type Voter struct {
 	mark     *mark.Mark
 	keys     *keyring
 	home     home
+	tenure   tenure
 	origin   *consensus.Origin // nil until the first core has started
 	links    *links
 	intake   intake
@@ -95,6 +98,7 @@ type Voter struct {
 func Open(cfg Config) (*Voter, error) {
 	v := &Voter{cfg: cfg, identity: cfg.Transport.Identity().Name, started: time.Now()}
 	v.links = newLinks(cfg)
+	v.tenure.moves = make(chan struct{}, 1)
 	v.intake.refusal = ErrUnavailable
 	v.leader.Store(consensus.NoLeader)
 	var err error

@@ -4,11 +4,13 @@ import (
 	"context"
 
 	"tally/internal/api/gen/tallyv1"
+	"tally/internal/net/pki"
+	"tally/verify"
 )
 
 // Testify implements the admin service.
 func (s *Service) Testify(ctx context.Context, request *tallyv1.TestifyRequest) (*tallyv1.TestifyResponse, error) {
-	if err := require(ctx, Watchers); err != nil {
+	if err := require(ctx, Watchers|pki.Voter); err != nil {
 		return nil, err
 	}
 	return s.Witness(ctx, request)
@@ -28,4 +30,22 @@ func (s *Service) Resume(ctx context.Context, request *tallyv1.ResumeRequest) (*
 		return nil, err
 	}
 	return &tallyv1.ResumeResponse{}, s.Voter.Resume(ctx, request)
+}
+
+// CheckTestimony verifies a certificate that Testify gave, starting from the memberships that the caller knows.
+func CheckTestimony(response *tallyv1.TestifyResponse, history *verify.History) (verify.Certificate, *verify.History, error) {
+	certificate, err := verify.ParseCertificate(response.GetCertificate())
+	if err != nil {
+		return certificate, nil, err
+	}
+	for _, raw := range response.GetHandovers() {
+		handover, err := verify.ParseHandover(raw)
+		if err != nil {
+			return certificate, nil, err
+		}
+		if history, err = history.Advance(handover); err != nil {
+			return certificate, nil, err
+		}
+	}
+	return certificate, history, history.CheckSignatures(certificate)
 }

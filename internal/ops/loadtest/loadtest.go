@@ -2,11 +2,11 @@
 package loadtest
 
 import (
-	"slices"
 	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 

@@ -100,12 +100,21 @@ func seatAddresses(status *tallyv1.NodeStatus) []string {
 	return addresses
 }
 
+// voterAddresses adds those at which a voter has found its peers, in case they have moved.
+func voterAddresses(status *tallyv1.NodeStatus) []string {
+	addresses := seatAddresses(status)
+	for _, link := range status.GetVoter().GetLinks() {
+		addresses = append(addresses, link.GetAddress())
+	}
+	return addresses
+}
+
 func followers(status *tallyv1.NodeStatus) []*tallyv1.Follower {
 	return slices.Concat(status.GetFeed().GetChildren(), status.GetFeed().GetDescendants())
 }
 
 func neighbours(status *tallyv1.NodeStatus) []string {
-	addresses := append(seatAddresses(status), status.GetFeed().GetParent())
+	addresses := append(voterAddresses(status), status.GetFeed().GetParent())
 	for _, follower := range followers(status) {
 		addresses = append(addresses, follower.GetAddress())
 	}

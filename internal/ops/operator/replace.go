@@ -119,6 +119,9 @@ func (v swapView) checkCandidate() error {
 	if v.candidate.GetVoter() == nil {
 		return fmt.Errorf("%s is a learner, and a candidate needs the voter role; %s", name, advice)
 	}
+	if listed := v.cluster.listedAddress(v.holder.Seat); v.done() && (listed != v.candidate.GetAddress() || v.result().Outgoing == "") {
+		return fmt.Errorf("%s holds seat %s already, and is listed at %s, so nothing was changed; to list a new address for it, use tally move", name, v.holder.Seat, listed)
+	}
 	for _, membership := range v.cluster.Memberships {
 		for _, seat := range membership.GetSeats() {
 			if seat.GetIdentity() == name && !v.done() {

@@ -54,7 +54,11 @@ func start(n *testcluster.Node) { n.Start() }
 func save(ctx context.Context, c *testcluster.Cluster, text string) (client.Receipt, error) {
 	user := c.Client("admin")
 	defer user.Close()
-	return user.Submit(ctx, client.Command{ID: client.NewID(), Opaque: true, Data: []byte(text)})
+	return user.Submit(ctx, opaque(text))
+}
+
+func opaque(text string) client.Command {
+	return client.Command{ID: client.NewID(), Opaque: true, Data: []byte(text)}
 }
 
 func mustSave(t *testing.T, c *testcluster.Cluster, text string, seenBy ...*testcluster.Node) client.Receipt {

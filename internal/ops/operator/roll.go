@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect/v2"
 	"golang.org/x/sync/errgroup"
 
+	"tally/internal/api/admin"
 	"tally/internal/api/gen/tallyv1"
 	"tally/verify"
 )
@@ -126,26 +127,9 @@ func (o *Operator) testimony(ctx context.Context, address string, known *verify.
 	case len(response.GetCertificate()) == 0:
 		return nil, nil, nil
 	}
-	certificate, history, err := proved(response, known)
+	certificate, history, err := admin.CheckTestimony(response, known)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", errUnproved, err)
 	}
 	return &certificate, history, nil
-}
-
-func proved(response *tallyv1.TestifyResponse, history *verify.History) (verify.Certificate, *verify.History, error) {
-	certificate, err := verify.ParseCertificate(response.GetCertificate())
-	if err != nil {
-		return certificate, nil, err
-	}
-	for _, raw := range response.GetHandovers() {
-		handover, err := verify.ParseHandover(raw)
-		if err != nil {
-			return certificate, nil, err
-		}
-		if history, err = history.Advance(handover); err != nil {
-			return certificate, nil, err
-		}
-	}
-	return certificate, history, history.CheckSignatures(certificate)
 }

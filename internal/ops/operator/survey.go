@@ -73,7 +73,7 @@ func (o *Operator) Survey(ctx context.Context) (Cluster, error) {
 
 // SurveyVoters is Survey without the walk. It also starts from any addresses given.
 func (o *Operator) SurveyVoters(ctx context.Context, also ...string) (Cluster, error) {
-	return o.describe(o.crawl(ctx, slices.Concat(o.voters, o.learners, also), seatAddresses))
+	return o.describe(o.crawl(ctx, slices.Concat(o.voters, o.learners, also), voterAddresses))
 }
 
 func (o *Operator) describe(answers map[string]answer) (Cluster, error) {
@@ -139,11 +139,17 @@ func (o *Operator) whyNoAnswer(answers map[string]answer) error {
 }
 
 func (c *Cluster) seated(seat *tallyv1.Seat, answers map[string]answer) Node {
-	a := answers[seat.GetAddress()]
+	address := seat.GetAddress()
+	for other, a := range answers { // it may have moved
+		if a.status.GetName() == seat.GetIdentity() && answers[address].status.GetName() != seat.GetIdentity() {
+			address = other
+		}
+	}
+	a := answers[address]
 	if a.status != nil && a.status.GetName() != seat.GetIdentity() {
 		a = answer{err: fmt.Errorf("%s answers at this address instead", a.status.GetName())}
 	}
-	node := c.node(seat.GetAddress(), a, answers)
+	node := c.node(address, a, answers)
 	node.Name, node.Seat, node.Generation = seat.GetIdentity(), seat.GetName(), new(seat.GetGeneration())
 	return node
 }

@@ -276,6 +276,78 @@ func (x *SwapResponse) GetIndex() uint64 {
 	return 0
 }
 
+type MoveRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveRequest) Reset() {
+	*x = MoveRequest{}
+	mi := &file_tally_v1_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveRequest) ProtoMessage() {}
+
+func (x *MoveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
+func (*MoveRequest) Descriptor() ([]byte, []int) {
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{4}
+}
+
+type MoveResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveResponse) Reset() {
+	*x = MoveResponse{}
+	mi := &file_tally_v1_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveResponse) ProtoMessage() {}
+
+func (x *MoveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveResponse.ProtoReflect.Descriptor instead.
+func (*MoveResponse) Descriptor() ([]byte, []int) {
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{5}
+}
+
 type TestifyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest epoch that the caller has verified.
@@ -288,7 +360,7 @@ type TestifyRequest struct {
 
 func (x *TestifyRequest) Reset() {
 	*x = TestifyRequest{}
-	mi := &file_tally_v1_admin_proto_msgTypes[4]
+	mi := &file_tally_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -300,7 +372,7 @@ func (x *TestifyRequest) String() string {
 func (*TestifyRequest) ProtoMessage() {}
 
 func (x *TestifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[4]
+	mi := &file_tally_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -313,7 +385,7 @@ func (x *TestifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TestifyRequest.ProtoReflect.Descriptor instead.
 func (*TestifyRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TestifyRequest) GetKnownEpoch() uint64 {
@@ -342,7 +414,7 @@ type TestifyResponse struct {
 
 func (x *TestifyResponse) Reset() {
 	*x = TestifyResponse{}
-	mi := &file_tally_v1_admin_proto_msgTypes[5]
+	mi := &file_tally_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -354,7 +426,7 @@ func (x *TestifyResponse) String() string {
 func (*TestifyResponse) ProtoMessage() {}
 
 func (x *TestifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[5]
+	mi := &file_tally_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -367,7 +439,7 @@ func (x *TestifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TestifyResponse.ProtoReflect.Descriptor instead.
 func (*TestifyResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TestifyResponse) GetCertificate() []byte {
@@ -393,7 +465,7 @@ type ExamineRequest struct {
 
 func (x *ExamineRequest) Reset() {
 	*x = ExamineRequest{}
-	mi := &file_tally_v1_admin_proto_msgTypes[6]
+	mi := &file_tally_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +477,7 @@ func (x *ExamineRequest) String() string {
 func (*ExamineRequest) ProtoMessage() {}
 
 func (x *ExamineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[6]
+	mi := &file_tally_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +490,7 @@ func (x *ExamineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExamineRequest.ProtoReflect.Descriptor instead.
 func (*ExamineRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExamineRequest) GetCertificates() [][]byte {
@@ -455,7 +527,7 @@ type ExamineResponse struct {
 
 func (x *ExamineResponse) Reset() {
 	*x = ExamineResponse{}
-	mi := &file_tally_v1_admin_proto_msgTypes[7]
+	mi := &file_tally_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +539,7 @@ func (x *ExamineResponse) String() string {
 func (*ExamineResponse) ProtoMessage() {}
 
 func (x *ExamineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[7]
+	mi := &file_tally_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +552,7 @@ func (x *ExamineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExamineResponse.ProtoReflect.Descriptor instead.
 func (*ExamineResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExamineResponse) GetEpoch() uint64 {
@@ -580,7 +652,7 @@ type ResumeRequest struct {
 
 func (x *ResumeRequest) Reset() {
 	*x = ResumeRequest{}
-	mi := &file_tally_v1_admin_proto_msgTypes[8]
+	mi := &file_tally_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +664,7 @@ func (x *ResumeRequest) String() string {
 func (*ResumeRequest) ProtoMessage() {}
 
 func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[8]
+	mi := &file_tally_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +677,7 @@ func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
 func (*ResumeRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ResumeRequest) GetPermit() uint64 {
@@ -637,7 +709,7 @@ type ResumeResponse struct {
 
 func (x *ResumeResponse) Reset() {
 	*x = ResumeResponse{}
-	mi := &file_tally_v1_admin_proto_msgTypes[9]
+	mi := &file_tally_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +721,7 @@ func (x *ResumeResponse) String() string {
 func (*ResumeResponse) ProtoMessage() {}
 
 func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[9]
+	mi := &file_tally_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +734,7 @@ func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
 func (*ResumeResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 var File_tally_v1_admin_proto protoreflect.FileDescriptor
@@ -680,7 +752,9 @@ const file_tally_v1_admin_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03key\x18\x05 \x01(\fR\x03key\"$\n" +
 	"\fSwapResponse\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\"K\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"\r\n" +
+	"\vMoveRequest\"\x0e\n" +
+	"\fMoveResponse\"K\n" +
 	"\x0eTestifyRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\x12\x18\n" +
@@ -712,10 +786,11 @@ const file_tally_v1_admin_proto_rawDesc = "" +
 	"\aFinding\x12\x17\n" +
 	"\x13FINDING_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11FINDING_ACCOUNTED\x10\x01\x12\x13\n" +
-	"\x0fFINDING_DIFFERS\x10\x022\xd2\x02\n" +
+	"\x0fFINDING_DIFFERS\x10\x022\x89\x03\n" +
 	"\fAdminService\x12I\n" +
 	"\tGetStatus\x12\x1a.tally.v1.GetStatusRequest\x1a\x1b.tally.v1.GetStatusResponse\"\x03\x90\x02\x01\x125\n" +
-	"\x04Swap\x12\x15.tally.v1.SwapRequest\x1a\x16.tally.v1.SwapResponse\x12C\n" +
+	"\x04Swap\x12\x15.tally.v1.SwapRequest\x1a\x16.tally.v1.SwapResponse\x125\n" +
+	"\x04Move\x12\x15.tally.v1.MoveRequest\x1a\x16.tally.v1.MoveResponse\x12C\n" +
 	"\aTestify\x12\x18.tally.v1.TestifyRequest\x1a\x19.tally.v1.TestifyResponse\"\x03\x90\x02\x01\x12>\n" +
 	"\aExamine\x12\x18.tally.v1.ExamineRequest\x1a\x19.tally.v1.ExamineResponse\x12;\n" +
 	"\x06Resume\x12\x17.tally.v1.ResumeRequest\x1a\x18.tally.v1.ResumeResponseB Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
@@ -733,36 +808,40 @@ func file_tally_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tally_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tally_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_tally_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_tally_v1_admin_proto_goTypes = []any{
 	(Finding)(0),              // 0: tally.v1.Finding
 	(*GetStatusRequest)(nil),  // 1: tally.v1.GetStatusRequest
 	(*GetStatusResponse)(nil), // 2: tally.v1.GetStatusResponse
 	(*SwapRequest)(nil),       // 3: tally.v1.SwapRequest
 	(*SwapResponse)(nil),      // 4: tally.v1.SwapResponse
-	(*TestifyRequest)(nil),    // 5: tally.v1.TestifyRequest
-	(*TestifyResponse)(nil),   // 6: tally.v1.TestifyResponse
-	(*ExamineRequest)(nil),    // 7: tally.v1.ExamineRequest
-	(*ExamineResponse)(nil),   // 8: tally.v1.ExamineResponse
-	(*ResumeRequest)(nil),     // 9: tally.v1.ResumeRequest
-	(*ResumeResponse)(nil),    // 10: tally.v1.ResumeResponse
-	(*NodeStatus)(nil),        // 11: tally.v1.NodeStatus
+	(*MoveRequest)(nil),       // 5: tally.v1.MoveRequest
+	(*MoveResponse)(nil),      // 6: tally.v1.MoveResponse
+	(*TestifyRequest)(nil),    // 7: tally.v1.TestifyRequest
+	(*TestifyResponse)(nil),   // 8: tally.v1.TestifyResponse
+	(*ExamineRequest)(nil),    // 9: tally.v1.ExamineRequest
+	(*ExamineResponse)(nil),   // 10: tally.v1.ExamineResponse
+	(*ResumeRequest)(nil),     // 11: tally.v1.ResumeRequest
+	(*ResumeResponse)(nil),    // 12: tally.v1.ResumeResponse
+	(*NodeStatus)(nil),        // 13: tally.v1.NodeStatus
 }
 var file_tally_v1_admin_proto_depIdxs = []int32{
-	11, // 0: tally.v1.GetStatusResponse.node:type_name -> tally.v1.NodeStatus
+	13, // 0: tally.v1.GetStatusResponse.node:type_name -> tally.v1.NodeStatus
 	0,  // 1: tally.v1.ExamineResponse.findings:type_name -> tally.v1.Finding
 	1,  // 2: tally.v1.AdminService.GetStatus:input_type -> tally.v1.GetStatusRequest
 	3,  // 3: tally.v1.AdminService.Swap:input_type -> tally.v1.SwapRequest
-	5,  // 4: tally.v1.AdminService.Testify:input_type -> tally.v1.TestifyRequest
-	7,  // 5: tally.v1.AdminService.Examine:input_type -> tally.v1.ExamineRequest
-	9,  // 6: tally.v1.AdminService.Resume:input_type -> tally.v1.ResumeRequest
-	2,  // 7: tally.v1.AdminService.GetStatus:output_type -> tally.v1.GetStatusResponse
-	4,  // 8: tally.v1.AdminService.Swap:output_type -> tally.v1.SwapResponse
-	6,  // 9: tally.v1.AdminService.Testify:output_type -> tally.v1.TestifyResponse
-	8,  // 10: tally.v1.AdminService.Examine:output_type -> tally.v1.ExamineResponse
-	10, // 11: tally.v1.AdminService.Resume:output_type -> tally.v1.ResumeResponse
-	7,  // [7:12] is the sub-list for method output_type
-	2,  // [2:7] is the sub-list for method input_type
+	5,  // 4: tally.v1.AdminService.Move:input_type -> tally.v1.MoveRequest
+	7,  // 5: tally.v1.AdminService.Testify:input_type -> tally.v1.TestifyRequest
+	9,  // 6: tally.v1.AdminService.Examine:input_type -> tally.v1.ExamineRequest
+	11, // 7: tally.v1.AdminService.Resume:input_type -> tally.v1.ResumeRequest
+	2,  // 8: tally.v1.AdminService.GetStatus:output_type -> tally.v1.GetStatusResponse
+	4,  // 9: tally.v1.AdminService.Swap:output_type -> tally.v1.SwapResponse
+	6,  // 10: tally.v1.AdminService.Move:output_type -> tally.v1.MoveResponse
+	8,  // 11: tally.v1.AdminService.Testify:output_type -> tally.v1.TestifyResponse
+	10, // 12: tally.v1.AdminService.Examine:output_type -> tally.v1.ExamineResponse
+	12, // 13: tally.v1.AdminService.Resume:output_type -> tally.v1.ResumeResponse
+	8,  // [8:14] is the sub-list for method output_type
+	2,  // [2:8] is the sub-list for method input_type
 	2,  // [2:2] is the sub-list for extension type_name
 	2,  // [2:2] is the sub-list for extension extendee
 	0,  // [0:2] is the sub-list for field type_name
@@ -780,7 +859,7 @@ func file_tally_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_admin_proto_rawDesc), len(file_tally_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -243,6 +243,8 @@ type Link struct {
 	Seat        string                 `protobuf:"bytes,1,opt,name=seat,proto3" json:"seat,omitempty"`
 	Up          bool                   `protobuf:"varint,2,opt,name=up,proto3" json:"up,omitempty"`
 	RoundTripMs float64                `protobuf:"fixed64,3,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
+	// Where that seat's holder is dialled. It differs from the membership's address if the holder has moved.
+	Address string `protobuf:"bytes,30,opt,name=address,proto3" json:"address,omitempty"`
 	// What carries the messages to that seat: "udp" or "tcp".
 	Transport string `protobuf:"bytes,4,opt,name=transport,proto3" json:"transport,omitempty"`
 	// Why it is not UDP.
@@ -315,6 +317,13 @@ func (x *Link) GetRoundTripMs() float64 {
 		return x.RoundTripMs
 	}
 	return 0
+}
+
+func (x *Link) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
 }
 
 func (x *Link) GetTransport() string {
@@ -478,11 +487,12 @@ const file_tally_v1_status_voter_proto_rawDesc = "" +
 	"\x06hedges\x18\v \x01(\x04R\x06hedges\x12%\n" +
 	"\x0eslow_decisions\x18\f \x01(\x04R\rslowDecisions\x12\x17\n" +
 	"\async_ms\x18\r \x01(\x01R\x06syncMs\x12#\n" +
-	"\rbacklog_bytes\x18\x0e \x01(\x04R\fbacklogBytes\"\xc0\x03\n" +
+	"\rbacklog_bytes\x18\x0e \x01(\x04R\fbacklogBytes\"\xda\x03\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\tR\x04seat\x12\x0e\n" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x12\"\n" +
-	"\rround_trip_ms\x18\x03 \x01(\x01R\vroundTripMs\x12\x1c\n" +
+	"\rround_trip_ms\x18\x03 \x01(\x01R\vroundTripMs\x12\x18\n" +
+	"\aaddress\x18\x1e \x01(\tR\aaddress\x12\x1c\n" +
 	"\ttransport\x18\x04 \x01(\tR\ttransport\x12\x17\n" +
 	"\awhy_tcp\x18\x05 \x01(\tR\x06whyTcp\x12#\n" +
 	"\rbacklog_bytes\x18\x06 \x01(\x04R\fbacklogBytes\x127\n" +

@@ -28,6 +28,8 @@ const (
 	AdminServiceGetStatusProcedure = "/tally.v1.AdminService/GetStatus"
 	// AdminServiceSwapProcedure is the procedure name of the AdminService's Swap RPC.
 	AdminServiceSwapProcedure = "/tally.v1.AdminService/Swap"
+	// AdminServiceMoveProcedure is the procedure name of the AdminService's Move RPC.
+	AdminServiceMoveProcedure = "/tally.v1.AdminService/Move"
 	// AdminServiceTestifyProcedure is the procedure name of the AdminService's Testify RPC.
 	AdminServiceTestifyProcedure = "/tally.v1.AdminService/Testify"
 	// AdminServiceExamineProcedure is the procedure name of the AdminService's Examine RPC.
@@ -50,6 +52,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     tallyv1.File_tally_v1_admin_proto.Services().ByName("AdminService").Methods().ByName("Swap"),
 			Procedure:  AdminServiceSwapProcedure,
+		}
+	})
+	adminServiceMoveSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tallyv1.File_tally_v1_admin_proto.Services().ByName("AdminService").Methods().ByName("Move"),
+			Procedure:  AdminServiceMoveProcedure,
 		}
 	})
 	adminServiceTestifySpec = sync.OnceValue(func() connect.Spec {
@@ -83,7 +92,10 @@ type AdminServiceClient interface {
 	// Swap gives a seat to a candidate, and answers once the change is certified. It takes the role
 	// admin, and a sitting voter serves it. Use tally replace, which first lets the candidate catch up.
 	Swap(context.Context, *tallyv1.SwapRequest) (*tallyv1.SwapResponse, error)
-	// Testify shows this node's newest certificate, even while it refuses reads. It takes the role admin, reader or monitor.
+	// Move has a voter ask the other two to list the address in its settings. It takes the role admin. Use tally move.
+	Move(context.Context, *tallyv1.MoveRequest) (*tallyv1.MoveResponse, error)
+	// Testify shows this node's newest certificate, even while it refuses reads. It takes the role admin, reader,
+	// monitor or voter. It is all that a retired voter may ask, and proves to it that it is retired.
 	Testify(context.Context, *tallyv1.TestifyRequest) (*tallyv1.TestifyResponse, error)
 	// Examine describes a voter's disk, and holds witnesses' certificates against it. It takes the role admin.
 	Examine(context.Context, *tallyv1.ExamineRequest) (*tallyv1.ExamineResponse, error)
@@ -105,7 +117,10 @@ type AdminServiceHandler interface {
 	// Swap gives a seat to a candidate, and answers once the change is certified. It takes the role
 	// admin, and a sitting voter serves it. Use tally replace, which first lets the candidate catch up.
 	Swap(context.Context, *tallyv1.SwapRequest) (*tallyv1.SwapResponse, error)
-	// Testify shows this node's newest certificate, even while it refuses reads. It takes the role admin, reader or monitor.
+	// Move has a voter ask the other two to list the address in its settings. It takes the role admin. Use tally move.
+	Move(context.Context, *tallyv1.MoveRequest) (*tallyv1.MoveResponse, error)
+	// Testify shows this node's newest certificate, even while it refuses reads. It takes the role admin, reader,
+	// monitor or voter. It is all that a retired voter may ask, and proves to it that it is retired.
 	Testify(context.Context, *tallyv1.TestifyRequest) (*tallyv1.TestifyResponse, error)
 	// Examine describes a voter's disk, and holds witnesses' certificates against it. It takes the role admin.
 	Examine(context.Context, *tallyv1.ExamineRequest) (*tallyv1.ExamineResponse, error)
@@ -120,6 +135,7 @@ func RegisterAdminServiceHandler(server *connect.Server, svc AdminServiceHandler
 	server.Register(
 		connect.Method{Spec: adminServiceGetStatusSpec(), Handler: adapter.getStatus},
 		connect.Method{Spec: adminServiceSwapSpec(), Handler: adapter.swap},
+		connect.Method{Spec: adminServiceMoveSpec(), Handler: adapter.move},
 		connect.Method{Spec: adminServiceTestifySpec(), Handler: adapter.testify},
 		connect.Method{Spec: adminServiceExamineSpec(), Handler: adapter.examine},
 		connect.Method{Spec: adminServiceResumeSpec(), Handler: adapter.resume},
@@ -135,6 +151,10 @@ func (UnimplementedAdminServiceHandler) GetStatus(context.Context, *tallyv1.GetS
 
 func (UnimplementedAdminServiceHandler) Swap(context.Context, *tallyv1.SwapRequest) (*tallyv1.SwapResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.AdminService.Swap is not implemented")
+}
+
+func (UnimplementedAdminServiceHandler) Move(context.Context, *tallyv1.MoveRequest) (*tallyv1.MoveResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.AdminService.Move is not implemented")
 }
 
 func (UnimplementedAdminServiceHandler) Testify(context.Context, *tallyv1.TestifyRequest) (*tallyv1.TestifyResponse, error) {
@@ -164,6 +184,14 @@ func (c *adminServiceClient) GetStatus(ctx context.Context, req *tallyv1.GetStat
 func (c *adminServiceClient) Swap(ctx context.Context, req *tallyv1.SwapRequest) (*tallyv1.SwapResponse, error) {
 	var res tallyv1.SwapResponse
 	if err := c.client.CallUnary(ctx, adminServiceSwapSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *adminServiceClient) Move(ctx context.Context, req *tallyv1.MoveRequest) (*tallyv1.MoveResponse, error) {
+	var res tallyv1.MoveResponse
+	if err := c.client.CallUnary(ctx, adminServiceMoveSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -213,6 +241,18 @@ func (h adminServiceHandler) swap(ctx context.Context, _ connect.Spec, stream co
 		return err
 	}
 	res, err := h.svc.Swap(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h adminServiceHandler) move(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tallyv1.MoveRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Move(ctx, &req)
 	if err != nil {
 		return err
 	}

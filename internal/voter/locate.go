@@ -1,0 +1,89 @@
+package voter
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"tally/internal/base/wait"
+	"tally/internal/net/transport"
+)
+
+// locateEvery paces the search for a peer that does not answer where it is listed.
+const locateEvery = time.Second
+
+// whereabouts is where a link dials. A voter may have moved while nothing could be logged, so the membership's address is
+// only the first guess. Any other is safe to try, since the handshake names the far end.
+type whereabouts struct {
+	mu             sync.Mutex
+	listed, rumour string
+	current        string
+	failing        bool
+}
+
+func (w *whereabouts) address() string {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.current
+}
+
+func (w *whereabouts) list(address string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if address != w.listed {
+		w.listed, w.current = address, address
+	}
+}
+
+func (w *whereabouts) hear(address string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.rumour = address
+}
+
+// dialled takes the two addresses in turn for as long as neither works.
+func (w *whereabouts) dialled(address string, worked bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.failing = !worked
+	switch {
+	case worked:
+		w.current = address
+	case address != w.current:
+	case address == w.listed && w.rumour != "":
+		w.current = w.rumour
+	default:
+		w.current = w.listed
+	}
+}
+
+func (w *whereabouts) lost() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.failing
+}
+
+// keepLocating looks for the peer among the addresses in this voter's settings. That is how voters that have all moved find each other.
+func (l *peerLink) keepLocating(ctx context.Context) {
+	for wait.Sleep(ctx, locateEvery) {
+		if !l.where.lost() {
+			continue
+		}
+		var probes sync.WaitGroup
+		for _, address := range l.cfg.Seeds {
+			probes.Go(func() { l.probe(ctx, address) })
+		}
+		probes.Wait()
+	}
+}
+
+func (l *peerLink) probe(ctx context.Context, address string) {
+	conn, err := l.cfg.Transport.Dial(ctx, address, transport.Read)
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	if conn.Peer.Name == l.seat.Identity {
+		l.where.hear(address)
+	}
+}
