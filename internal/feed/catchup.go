@@ -1,13 +1,10 @@
 package feed
 
 import (
-	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
-	"tally/internal/base/wait"
 	"tally/verify"
 )
 
@@ -21,73 +18,28 @@ const (
 	firstSpan = 8192
 	// A pass is this many turns of each source. Then the span is fitted to the entries' size anew.
 	passTurns = 16
-	// A learner merges waiting blocks up to mergedBytes, to spread a block's fixed cost. A voter does not:
-	// it would later have to serve each whole, in a burst beside its votes.
-	mergedBytes = 3 * chunkBytes
 	// shortestLap is the fewest entries that are worth a round trip.
 	shortestLap = 256
 	// stretchTime is how long one source may hold up the others.
 	stretchTime = time.Second
-	// A fetch is brisk if it gains briskEntries in each briskTime.
-	briskTime    = 100 * time.Millisecond
-	briskEntries = 25_000
 )
 
 var errNoSource = errors.New("no source that answers has the next entries")
-
-// goneError says that the sources have moved on, and deleted the entries that come next here.
-type goneError struct {
-	from    uint64
-	sources []string
-	// far says that they do hold the entries, but so many that a snapshot is worth a try.
-	far bool
-}
-
-func (e goneError) Error() string {
-	if e.far {
-		return fmt.Sprintf("entry %d is far behind %s", e.from, listed(e.sources))
-	}
-	return fmt.Sprintf("entry %d is no longer held by %s", e.from, listed(e.sources))
-}
-
-// beginCatchUp waits for this node's turn to fetch, while link lasts. The context that it returns outlives
-// link for as long as the fetch is brisk, since a node that is far behind often changes its parent.
-func (n *Node) beginCatchUp(link context.Context) (ctx context.Context, release func(), err error) {
-	if err := n.catchingUp.Acquire(link, 1); err != nil {
-		return nil, nil, err
-	}
-	ctx, cancel := context.WithCancel(n.ctx)
-	stop := context.AfterFunc(link, func() {
-		defer cancel()
-		for {
-			before := n.cfg.Log.Head().Size
-			if !wait.Sleep(ctx, briskTime) || n.cfg.Log.Head().Size < before+briskEntries {
-				return
-			}
-		}
-	})
-	return ctx, func() { stop(); cancel(); n.catchingUp.Release(1) }, nil
-}
-
-// catchUp fetches what the nodes at addresses hold beyond this node's log.
-func (n *Node) catchUp(ctx context.Context, addresses []string, accept func(verify.Block) error) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	from := n.cfg.Log.Head().Size
-	sources := n.openAll(ctx, addresses, func(o offer) bool { return o.holds(from, n.cfg.Thin) })
-	return n.fetchFrom(sources, accept)
-}
 
 // fetchFrom fetches side by side from the best of sources, and drops any that fails.
 func (n *Node) fetchFrom(sources []*source, accept func(verify.Block) error) error {
 	from := n.cfg.Log.Head().Size
 	f := fetch{node: n, accept: accept, at: from, lapFrom: from, span: firstSpan}
-	if far := n.farAhead(sources, from); len(far) > 0 {
-		return goneError{from: from, sources: far, far: true}
+	var holders []Holder
+	for _, s := range sources {
+		if !s.Thin || s.Oldest > from {
+			holders = append(holders, s.holder())
+		}
 	}
-	if err := f.choose(sources); err != nil {
+	if err := n.checkGone(holders); err != nil {
 		return err
 	}
+	f.choose(sources)
 	for len(f.lanes) > 0 {
 		to := f.goal()
 		if f.at >= to {
@@ -99,30 +51,13 @@ func (n *Node) fetchFrom(sources []*source, accept func(verify.Block) error) err
 		}
 		if err != nil {
 			if errors.Is(err, errForged) {
-				n.complain(culprit.address, err)
+				Complain(n.cfg.Logger, culprit.address, err)
 			}
 			culprit.hangUp()
 			f.lanes = slices.DeleteFunc(f.lanes, func(l *lane) bool { return l == culprit })
 		}
 	}
 	return errNoSource
-}
-
-// skipRest is how long a node copies entries, in seconds, before it tries again to skip them.
-const skipRest = 60
-
-// farAhead lists the sources whose snapshots are worth a try.
-func (n *Node) farAhead(sources []*source, from uint64) (far []string) {
-	now := time.Now().Unix()
-	for _, s := range sources {
-		if n.cfg.SkipBeyond > 0 && s.Size > from+n.cfg.SkipBeyond && now-n.skippedAt.Load() > skipRest {
-			far = append(far, s.address)
-		}
-	}
-	if len(far) > 0 {
-		n.skippedAt.Store(now)
-	}
-	return far
 }
 
 type fetch struct {
@@ -146,34 +81,27 @@ type lane struct {
 // newLane starts reading from s.
 func newLane(s *source) *lane {
 	l := &lane{s, newInbox(), s.Size}
-	go l.inbox.fill(s.ctx, s.conn, unexpected)
+	go l.inbox.fill(s.ctx, s.conn)
 	return l
 }
 
 // choose keeps the sources that hold most of what the best one does.
-func (f *fetch) choose(sources []*source) error {
+func (f *fetch) choose(sources []*source) {
 	var best uint64
-	var pruned []string
 	for _, s := range sources {
-		if s.holds(f.at, f.node.cfg.Thin) {
+		if s.holds(f.at) {
 			best = max(best, s.Size)
-		} else if s.Oldest > f.at {
-			pruned = append(pruned, s.address)
 		}
 	}
-	if best == 0 && len(pruned) > 0 {
-		return goneError{from: f.at, sources: pruned}
-	}
 	for _, s := range sources {
-		if len(f.lanes) < maxSources && s.holds(f.at, f.node.cfg.Thin) && s.Size-f.at >= (best-f.at)/4*3 {
+		if len(f.lanes) < maxSources && s.holds(f.at) && s.Size-f.at >= (best-f.at)/4*3 {
 			f.lanes = append(f.lanes, newLane(s))
 		}
 	}
-	return nil
 }
 
 // goal is the size that all sources hold. Once that is reached, it moves on to what they have gained
-// meanwhile, while each such lap is much shorter than the last. A parent may send the rest far more slowly.
+// meanwhile, while each such lap is much shorter than the last.
 func (f *fetch) goal() uint64 {
 	offered, latest := uint64(forever), uint64(forever)
 	for _, l := range f.lanes {
@@ -193,7 +121,7 @@ func (f *fetch) goal() uint64 {
 func (f *fetch) pass(to uint64) (*lane, error) {
 	from, stride := f.at, f.span*uint64(len(f.lanes))
 	for i, l := range f.lanes {
-		r := request{From: min(to, from+uint64(i)*f.span), To: to, Span: uint32(f.span), Stride: uint32(stride), Thin: f.node.cfg.Thin}
+		r := request{From: min(to, from+uint64(i)*f.span), To: to, Span: uint32(f.span), Stride: uint32(stride)}
 		if err := l.ask(r); err != nil {
 			return l, err
 		}
@@ -224,10 +152,7 @@ func (f *fetch) stretch(l *lane, stop uint64) error {
 		if l.latest = max(l.latest, a.SourceSize); a.Serial != l.serial || a.end == nil && a.Certificate.Size <= f.at {
 			continue
 		}
-		if !f.node.cfg.Voter {
-			a = l.inbox.mergeWaiting(a, mergedBytes)
-		}
-		block, err := a.block(f.node.cfg.Thin)
+		block, err := a.block(false)
 		if err != nil {
 			return err
 		}

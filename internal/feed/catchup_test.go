@@ -1,9 +1,10 @@
 package feed
 
 import (
-	"context"
 	"testing"
 
+	"tally/internal/feed/feedtest"
+	"tally/internal/feed/local"
 	"tally/internal/testing/kit/logtest"
 )
 
@@ -15,35 +16,16 @@ func TestFetchGoesOnToWhatItsSourceGainedUnlessThatIsNearlyAsMuchAgain(t *testin
 		offered/2 + 1:   offered,
 	} {
 		c := newLoneCluster(t)
-		log := newMemLog(c.log.Genesis)
+		log := feedtest.NewLog(c.log.Genesis)
 		c.fill(offered)
 		c.copyInto(log, c.log.Blocks)
 		from, n := c.start(Config{Name: "source", Log: log}), c.learner("new")
 		opened := logtest.Must(open(t.Context(), n.cfg.Dial, from.cfg.Address))
 		// The source grows only after its read, which would otherwise run on to the new certificate.
 		c.fill(gained)
-		log.spoil.Store(new(func(*Chunk) { c.copyInto(log, c.log.Blocks) }))
-		if err := n.fetchFrom([]*source{opened}, n.accept); err != nil || n.log.Head().Size != want {
+		log.Spoil.Store(new(func(*local.Span) { c.copyInto(log, c.log.Blocks) }))
+		if err := n.fetchFrom([]*source{opened}, n.log.Accept); err != nil || n.log.Head().Size != want {
 			t.Errorf("with %d gained, the fetch ended at %d and not %d (error %v)", gained, n.log.Head().Size, want, err)
 		}
 	}
-}
-
-func TestAnIdleFetchEndsWithItsLinkAndGivesUpItsTurn(t *testing.T) {
-	n := newCluster(t).learner("new")
-	link, endLink := context.WithCancel(t.Context())
-	ctx, release, err := n.beginCatchUp(link)
-	if err != nil || ctx.Err() != nil {
-		t.Fatal(err, ctx.Err())
-	}
-	endLink()
-	<-ctx.Done()
-	if _, _, err := n.beginCatchUp(link); err == nil {
-		t.Fatal("a second fetch began beside the first")
-	}
-	release()
-	if _, release, err = n.beginCatchUp(t.Context()); err != nil {
-		t.Fatal(err)
-	}
-	release()
 }

@@ -55,15 +55,15 @@ func (c *conn) read() (any, error) {
 	return m, nil
 }
 
-// write sends pieces of entries and then a message, with nothing else between them.
-func (c *conn) write(pieces [][]byte, m any) error {
+// write sends entries and then a message, with nothing else between them.
+func (c *conn) write(raw []byte, m any) error {
 	c.writing.Lock()
 	defer c.writing.Unlock()
 	w := writers.Get().(*bufio.Writer)
 	defer writers.Put(w)
 	w.Reset(c.Conn)
 	defer w.Reset(nil)
-	if err := writeEntries(w, pieces); err != nil {
+	if err := writeEntries(w, raw); err != nil {
 		return err
 	}
 	if err := frame.Write(w, encode(m)); err != nil {
@@ -72,28 +72,19 @@ func (c *conn) write(pieces [][]byte, m any) error {
 	return w.Flush()
 }
 
-// writeEntries regroups whole entries into frames of about pieceBytes.
-func writeEntries(w *bufio.Writer, pieces [][]byte) error {
-	parts, size := [][]byte{{tagEntries}}, 0
-	for _, rest := range pieces {
-		for len(rest) > 0 {
-			n, err := wholeEntries(rest, pieceBytes-size)
-			if err != nil {
-				return err
-			}
-			parts, size, rest = append(parts, rest[:n]), size+n, rest[n:]
-			if size >= pieceBytes {
-				if err := frame.Write(w, parts...); err != nil {
-					return err
-				}
-				parts, size = parts[:1], 0
-			}
+// writeEntries cuts whole entries into frames of about pieceBytes.
+func writeEntries(w *bufio.Writer, raw []byte) error {
+	for len(raw) > 0 {
+		n, err := wholeEntries(raw, pieceBytes)
+		if err == nil {
+			err = frame.Write(w, []byte{tagEntries}, raw[:n])
 		}
+		if err != nil {
+			return err
+		}
+		raw = raw[n:]
 	}
-	if size == 0 {
-		return nil
-	}
-	return frame.Write(w, parts...)
+	return nil
 }
 
 // wholeEntries is the length of the fewest leading entries of raw that reach want bytes, or of all.

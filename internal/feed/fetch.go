@@ -112,7 +112,7 @@ func (s *source) bare(from, to uint64) (list []verify.Entry, err error) {
 		return nil, err
 	}
 	for bytes := 0; bytes < inboxBytes; {
-		a, err := readArrival(s.conn, unexpected)
+		a, err := readArrival(s.conn)
 		if err != nil {
 			return list, err
 		}

@@ -1,11 +1,10 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
-	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,6 +12,7 @@ import (
 
 	"tally/internal/base/alarm"
 	"tally/internal/base/wait"
+	"tally/internal/feed/feedtest"
 	"tally/internal/net/pki"
 	"tally/internal/net/pki/pkitest"
 	"tally/internal/net/transport"
@@ -20,115 +20,24 @@ import (
 	"tally/verify"
 )
 
-// memLog is a Log in memory that verifies what it is given.
-type memLog struct {
-	mu      sync.Mutex
-	trust   verify.Trust
-	blocks  []verify.Block
-	next    chan struct{}
-	oldest  uint64
-	refused []error
-
-	served atomic.Int64                 // entries read for others
-	spoil  atomic.Pointer[func(*Chunk)] // changes or delays what is read
-}
-
-func newMemLog(g verify.Genesis) *memLog {
-	return &memLog{trust: verify.NewTrust(logtest.Must(verify.NewHistory(g))), next: make(chan struct{})}
-}
-
-func (m *memLog) Head() Head {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	h := Head{Size: m.trust.Size(), Trust: m.trust, Next: m.next}
-	if len(m.blocks) > 0 {
-		last := m.blocks[len(m.blocks)-1]
-		h.Certificate, h.Order = last.Certificate, last.Order
-	}
-	return h
-}
-
-func (m *memLog) Oldest() uint64 {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.oldest
-}
-
-func (m *memLog) Read(from uint64, maxBytes int) (Chunk, error) {
-	m.mu.Lock()
-	blocks, oldest := m.blocks, m.oldest
-	m.mu.Unlock()
-	i := slices.IndexFunc(blocks, func(b verify.Block) bool { return b.Certificate.Size > from })
-	if i < 0 || from < oldest {
-		return Chunk{}, errors.New("not held")
-	}
-	c := Chunk{First: from, Certificate: blocks[i].Certificate}
-	for ; i < len(blocks) && c.bytes() < maxBytes && mergeable(c.Certificate, blocks[i].Certificate); i++ {
-		for _, run := range blocks[i].From(from).Runs {
-			c.Entries = append(c.Entries, run.Bytes())
-		}
-		c.Certificate, c.Order = blocks[i].Certificate, blocks[i].Order
-	}
-	m.served.Add(int64(c.Certificate.Size - from))
-	if spoil := m.spoil.Load(); spoil != nil {
-		(*spoil)(&c)
-	}
-	return c, nil
-}
-
-func (m *memLog) Accept(b verify.Block) error {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	trust, verified, err := m.trust.Extend(b.From(m.trust.Size()))
-	if err != nil {
-		if !errors.Is(err, verify.ErrStale) {
-			m.refused = append(m.refused, err)
-		}
-		return err
-	}
-	m.trust, m.blocks = trust, append(m.blocks, verified.Block())
-	close(m.next)
-	m.next = make(chan struct{})
-	return nil
-}
-
-func (m *memLog) refusals() []error {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return slices.Clone(m.refused)
-}
-
-func (m *memLog) entry(index uint64) verify.Entry {
-	chunk := logtest.Must(m.Read(index, 1))
-	return logtest.Must(verify.ParseRun(slices.Concat(chunk.Entries...))).Entry(0)
-}
-
-// flipBit spoils the last attachment of a chunk.
-func flipBit(c *Chunk) {
-	raw := slices.Concat(c.Entries...)
-	raw[len(raw)-1] ^= 1
-	c.Entries = [][]byte{raw}
-}
-
 // cluster is feed nodes on real connections. In place of consensus, the test certifies blocks.
 type cluster struct {
 	*testing.T
 	network *pkitest.Network
 	ports   sync.Map // from the address that a node goes by to the one it listens on
 	far     sync.Map // addresses that are slow to connect to
+	// recommended is the learners that every node names when it is asked.
+	recommended atomic.Pointer[[]string]
 
 	mu     sync.Mutex
 	log    *logtest.Log
 	voters []*testNode
-	nonces []byte
 }
 
 type testNode struct {
 	*Node
-	log  *memLog
+	log  *feedtest.Log
 	stop func()
-	// tamper, once set, sends something else in place of each block.
-	tamper atomic.Pointer[func(out *conn, pieces [][]byte, s seal) error]
 }
 
 func newCluster(t *testing.T) *cluster {
@@ -176,11 +85,9 @@ func (c *cluster) certify(grow func(*logtest.Log)) uint64 {
 
 func (c *cluster) fill(n int) uint64 { return c.certify(func(l *logtest.Log) { l.Fill(n) }) }
 
-func (c *cluster) copyInto(log *memLog, blocks []verify.Block) {
-	for _, b := range blocks {
-		if err := log.Accept(b); err != nil && !errors.Is(err, verify.ErrStale) {
-			c.Errorf("the test's own block was refused: %v", err)
-		}
+func (c *cluster) copyInto(log *feedtest.Log, blocks []verify.Block) {
+	if err := log.Copy(blocks); err != nil {
+		c.Errorf("the test's own block was refused: %v", err)
 	}
 }
 
@@ -204,19 +111,14 @@ func (c *cluster) start(cfg Config) *testNode {
 		cfg.Address = cfg.Name + ".example:7400"
 	}
 	if cfg.Log == nil {
-		cfg.Log = newMemLog(c.log.Genesis)
+		cfg.Log = feedtest.NewLog(c.log.Genesis)
 	}
 	t := c.network.Transport(cfg.Name, role)
-	cfg.Dial, cfg.FanOut, cfg.Logger = c.dialer(t), 2, slog.New(slog.DiscardHandler)
+	cfg.Dial, cfg.Logger = c.dialer(t), slog.New(slog.DiscardHandler)
 	cfg.Alarms = alarm.NewBoard(cfg.Logger)
-	cfg.Barrier = func(nonces []byte) error {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.nonces = append(c.nonces, nonces...)
-		return nil
-	}
-	n := &testNode{Node: New(cfg), log: cfg.Log.(*memLog)}
-	t.Handle(transport.Feed, n.serve)
+	cfg.Learners = func() []string { return *cmp.Or(c.recommended.Load(), new([]string)) }
+	n := &testNode{Node: New(cfg), log: cfg.Log.(*feedtest.Log)}
+	t.Handle(transport.Feed, n.Serve)
 	c.ports.Store(cfg.Address, pkitest.Serve(c, t, nil))
 	ctx, cancel := context.WithCancel(c.Context())
 	var done sync.WaitGroup
@@ -224,42 +126,6 @@ func (c *cluster) start(cfg Config) *testNode {
 	n.stop = func() { cancel(); done.Wait() }
 	c.Cleanup(n.stop)
 	return n
-}
-
-// tapped is a connection whose writes go elsewhere.
-type tapped struct {
-	net.Conn
-	tap net.Conn
-}
-
-func (t tapped) Write(p []byte) (int, error) { return t.tap.Write(p) }
-
-// serve is Serve, with the node's answers passing through tamper.
-func (n *testNode) serve(tc *transport.Conn) {
-	near, far := net.Pipe()
-	defer far.Close()
-	go func() {
-		defer near.Close()
-		n.Serve(&transport.Conn{Conn: tapped{tc, near}, Peer: tc.Peer})
-	}()
-	in, out := newConn(n.ctx, &transport.Conn{Conn: far}), newConn(n.ctx, tc)
-	for err := error(nil); err == nil; {
-		var pieces [][]byte
-		var m any
-		for m, err = in.read(); err == nil; m, err = in.read() {
-			piece, more := m.(entries)
-			if !more {
-				break
-			}
-			pieces = append(pieces, piece)
-		}
-		s, sealed := m.(seal)
-		if tamper := n.tamper.Load(); sealed && tamper != nil && len(pieces) > 0 {
-			err = (*tamper)(out, pieces, s)
-		} else if err == nil {
-			err = out.write(pieces, m)
-		}
-	}
 }
 
 func (c *cluster) dialer(t *transport.Transport) Dialer {

@@ -56,7 +56,7 @@ func (f *follower) followOnce(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	head := f.cfg.Log.Head()
-	own := choice.Head{Size: head.Size, Time: head.Certificate.Time, Inherited: head.inherited()}
+	own := choice.Head{Size: head.Size, Time: head.Certificate.Time, Inherited: head.Inherited()}
 	seeds, voters := f.knownSources()
 	sources := f.search(ctx, f.chooser.Ask(slices.Concat(voters, seeds)), func(s *source) bool { return f.chooser.Settles(own, s.bid()) })
 	var offers []choice.Offer
@@ -78,7 +78,7 @@ func (f *follower) followOnce(ctx context.Context) error {
 	}
 	err := f.stream(best, f.accept)
 	if errors.Is(err, errForged) {
-		f.complain(best.address, err)
+		Complain(f.cfg.Logger, best.address, err)
 	}
 	f.chooser.Ended(best.address, f.cfg.Log.Head().Certificate != head.Certificate)
 	return err
@@ -95,7 +95,7 @@ func (n *Node) stream(s *source, accept func(verify.Block) error) error {
 	}
 	s.patience = followPatience + s.took
 	in := newInbox()
-	go in.fill(s.ctx, s.conn, unexpected)
+	go in.fill(s.ctx, s.conn)
 	for s.ctx.Err() == nil {
 		a, err := in.takeMerged()
 		if err != nil {

@@ -6,25 +6,21 @@ import (
 	"strings"
 
 	"tally/internal/base/wire"
-	"tally/internal/feed/relay"
 	"tally/verify"
 )
 
 // A connection carries frames, each a tag and one of the messages below. The protocol's version
-// is in its ALPN name. The first message decides what the connection is for: a relay.Join makes
-// it an edge of the graph, and an ask makes it a plain source of ranges.
+// is in its ALPN name. The first message is an ask. The numbers that are skipped were the relay tree's.
 const (
-	tagGraph uint8 = iota
-	tagAsk
+	tagAsk uint8 = 1 + iota
 	tagOffer
 	tagRequest
 	tagEntries
 	tagSeal
 	tagEnd
-	tagNonces
-	tagCensus
+	_
+	tagSpares
 	tagSurvey
-	tags
 )
 
 const (
@@ -36,10 +32,10 @@ const (
 	forever = math.MaxUint64
 )
 
-// ask opens a connection outside the graph. It is answered by an offer.
+// ask opens a connection. It is answered by an offer.
 type ask struct{}
 
-// survey follows an offer, and asks for learners to fetch from. It is answered by a census of a few.
+// survey follows an offer, and asks for learners to fetch from. It is answered by spares.
 type survey struct{}
 
 // offer says what a source holds.
@@ -61,12 +57,12 @@ type request struct {
 	Bare         bool // exactly these entries, and no certificate
 }
 
-// shareOf is how many of count entries fall to this source.
-func (m request) shareOf(count uint64) uint64 {
+// share is the part of the range that falls to this source.
+func (m request) share() float64 {
 	if m.Stride == 0 {
-		return count
+		return 1
 	}
-	return count * uint64(m.Span) / uint64(m.Stride)
+	return float64(m.Span) / float64(m.Stride)
 }
 
 // entries is one piece of a block.
@@ -100,19 +96,13 @@ func (e end) Error() string {
 	return [...]string{"the source ended its answer early", "the source does not hold those entries", "the source is busy"}[e.Reason]
 }
 
-// nonces are barrier nonces on their way to a voter.
-type nonces []byte
-
-// census lists the sender, first, and the learners below it.
-type census []Learner
+// spares are the addresses of learners.
+type spares []string
 
 // encode returns the frame of any message but entries, which are not copied.
 func encode(m any) []byte {
 	var w wire.Writer
 	switch m := m.(type) {
-	case relay.Message:
-		w.U8(tagGraph)
-		relay.Encode(&w, m)
 	case ask:
 		w.U8(tagAsk)
 	case survey:
@@ -127,10 +117,7 @@ func encode(m any) []byte {
 		w.U8(tagEnd)
 		w.U32(m.Serial)
 		w.U8(uint8(m.Reason))
-	case nonces:
-		w.U8(tagNonces)
-		w.Raw(m)
-	case census:
+	case spares:
 		m.encode(&w)
 	default:
 		panic(fmt.Sprintf("feed: %T is no message", m))
@@ -141,9 +128,7 @@ func encode(m any) []byte {
 // decode reads one frame. The message shares its memory.
 func decode(frame []byte) (m any, err error) {
 	r := wire.NewReader(frame)
-	switch r.Below(tags) {
-	case tagGraph:
-		m = relay.Decode(r)
+	switch tag := r.U8(); tag {
 	case tagAsk:
 		m = ask{}
 	case tagSurvey:
@@ -158,13 +143,10 @@ func decode(frame []byte) (m any, err error) {
 		m = readSeal(r)
 	case tagEnd:
 		m = end{Serial: r.U32(), Reason: endReason(r.Below(uint8(endReasons)))}
-	case tagNonces:
-		if r.Len()%nonceSize != 0 {
-			r.Fail("%d bytes are no whole number of nonces", r.Len())
-		}
-		m = nonces(r.Rest())
-	case tagCensus:
-		m = readCensus(r)
+	case tagSpares:
+		m = readSpares(r)
+	default:
+		r.Fail("no message has the tag %d", tag)
 	}
 	return m, r.Done()
 }
@@ -225,6 +207,27 @@ func readSeal(r *wire.Reader) seal {
 		r.Fail("%v", err)
 	}
 	m.Order, m.SourceSize = r.Bytes(), r.U64()
+	return m
+}
+
+// Each spare has room for a name before its address, and for more after it, which no voter has ever read.
+const spareBytes = 3*4 + 1 + 8 + 4
+
+func (m spares) encode(w *wire.Writer) {
+	w.U8(tagSpares)
+	w.U32(uint32(len(m)))
+	for _, address := range m {
+		w.Text("")
+		w.Text(address)
+		w.Raw(make([]byte, spareBytes-2*4))
+	}
+}
+
+func readSpares(r *wire.Reader) spares {
+	m := make(spares, r.Count(spareBytes))
+	for i := range m {
+		_, m[i], _, _ = r.Bytes(), r.Text(), r.Bytes(), r.Raw(spareBytes-3*4)
+	}
 	return m
 }
 

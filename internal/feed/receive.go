@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"tally/internal/base/wire"
+	"tally/internal/feed/local"
 	"tally/verify"
 )
 
@@ -17,10 +17,10 @@ const (
 	// A connection is read ahead by this much while earlier blocks are applied.
 	inboxBytes  = 16 << 20
 	inboxBlocks = 128
-	// maxChunk is the largest slot behind a chunk's worth of smaller ones.
-	maxChunk = verify.MaxBlock + 4*chunkBytes
+	// maxArrival is the largest slot behind a block's worth of smaller ones.
+	maxArrival = verify.MaxBlock + 4*blockBytes
 	// maxPieces refuses a block cut into crumbs, which would cost more memory than its bytes.
-	maxPieces = 2 * maxChunk / pieceBytes
+	maxPieces = 2 * maxArrival / pieceBytes
 	// inlineBytes of a block are hashed on the spot, while they are in the cache. That is all of a block
 	// for a node that keeps up, which then wakes no other thread for it.
 	inlineBytes = 3 * pieceBytes / 2
@@ -42,8 +42,8 @@ type piece struct {
 }
 
 func (a *arrival) add(raw []byte) error {
-	if a.bytes += len(raw); a.bytes > maxChunk || len(a.pieces) > maxPieces {
-		return forged(fmt.Errorf("a block of over %d bytes or %d pieces", maxChunk, maxPieces))
+	if a.bytes += len(raw); a.bytes > maxArrival || len(a.pieces) > maxPieces {
+		return forged(fmt.Errorf("a block of over %d bytes or %d pieces", maxArrival, maxPieces))
 	}
 	p := new(piece)
 	a.pieces = append(a.pieces, p)
@@ -108,24 +108,19 @@ type inbox struct {
 	room     *semaphore.Weighted
 	held     *arrival // taken out, and not merged
 	err      error    // why arrivals was closed
-	// preview, unless nil, sees each arrival first, on the goroutine that reads.
-	preview func(*arrival)
 }
 
 func newInbox() *inbox {
 	return &inbox{arrivals: make(chan *arrival, inboxBlocks), room: semaphore.NewWeighted(inboxBytes)}
 }
 
-// fill reads c until it fails. It hands messages that are not part of a block to other.
-func (in *inbox) fill(ctx context.Context, c *conn, other func(any) error) {
+// fill reads c until it fails.
+func (in *inbox) fill(ctx context.Context, c *conn) {
 	defer close(in.arrivals)
 	for in.err == nil {
 		var a *arrival
-		if a, in.err = readArrival(c, other); in.err != nil {
+		if a, in.err = readArrival(c); in.err != nil {
 			return
-		}
-		if in.preview != nil {
-			in.preview(a)
 		}
 		if in.err = in.room.Acquire(ctx, int64(min(a.bytes, inboxBytes))); in.err != nil {
 			return
@@ -138,7 +133,7 @@ func (in *inbox) fill(ctx context.Context, c *conn, other func(any) error) {
 	}
 }
 
-func readArrival(c *conn, other func(any) error) (*arrival, error) {
+func readArrival(c *conn) (*arrival, error) {
 	a := new(arrival)
 	for {
 		m, err := c.read()
@@ -154,7 +149,7 @@ func readArrival(c *conn, other func(any) error) (*arrival, error) {
 			a.Serial, a.end = m.Serial, &m
 			return a, nil
 		default:
-			err = other(m)
+			err = unexpected(m)
 		}
 		if err != nil {
 			return nil, err
@@ -191,20 +186,16 @@ func (in *inbox) takeMerged() (*arrival, error) {
 	if err != nil {
 		return nil, err
 	}
-	return in.mergeWaiting(a, pieceBytes), nil
-}
-
-func (in *inbox) mergeWaiting(a *arrival, bytes int) *arrival {
-	for a.end == nil && a.bytes < bytes && len(in.arrivals) > 0 {
+	for a.end == nil && a.bytes < pieceBytes && len(in.arrivals) > 0 {
 		b, _ := in.take(nil) // one is waiting
-		if b.end != nil || b.Serial != a.Serial || b.First != a.Certificate.Size || !mergeable(a.Certificate, b.Certificate) || a.closesEpoch() {
+		if b.end != nil || b.Serial != a.Serial || b.First != a.Certificate.Size || !local.Mergeable(a.Certificate, b.Certificate) || a.closesEpoch() {
 			in.held = b
 			break
 		}
 		b.First, b.pieces, b.bytes = a.First, append(a.pieces, b.pieces...), a.bytes+b.bytes
 		a = b
 	}
-	return a
+	return a, nil
 }
 
 // judged turns the result of accepting a block into what it says about the source.
@@ -212,51 +203,11 @@ func judged(err error) error {
 	if err == nil || errors.Is(err, verify.ErrStale) {
 		return nil
 	}
-	for _, refusal := range []error{
-		verify.ErrCluster, verify.ErrSignature, verify.ErrUnknownEpoch, verify.ErrOldEpoch,
-		verify.ErrMembership, verify.ErrProof, verify.ErrGap, wire.ErrMalformed,
-	} {
-		if errors.Is(err, refusal) {
-			return forged(err)
-		}
+	if local.IsRefusal(err) {
+		return forged(err)
 	}
 	return fmt.Errorf("%w: %w", errLocal, err)
 }
 
 // errLocal marks a failure of this node's own, for which no source is blamed.
 var errLocal = errors.New("this node cannot take blocks")
-
-// workMeter tells whether a node spends nearly all its time applying blocks.
-type workMeter struct {
-	mu       sync.Mutex
-	workers  int
-	total    time.Duration
-	markedAt time.Time
-	askedAt  time.Time
-}
-
-func (w *workMeter) during(work func() error) error {
-	w.mark(1)
-	defer w.mark(-1)
-	return work()
-}
-
-func (w *workMeter) mark(change int) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	now := time.Now()
-	if w.workers > 0 {
-		w.total += now.Sub(w.markedAt)
-	}
-	w.workers, w.markedAt = w.workers+change, now
-}
-
-// busy judges the time since it was last called.
-func (w *workMeter) busy() bool {
-	w.mark(0)
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	busy := w.total > w.markedAt.Sub(w.askedAt)/5*4
-	w.total, w.askedAt = 0, w.markedAt
-	return busy
-}

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
+
+	"tally/internal/feed/feedtest"
+	"tally/internal/testing/kit/logtest"
 )
 
 func TestFarBehindNodeTriesASnapshotOnceAndThenCopies(t *testing.T) {
@@ -12,12 +15,33 @@ func TestFarBehindNodeTriesASnapshotOnceAndThenCopies(t *testing.T) {
 	size := c.fill(farBehind + 1)
 	c.withVoters()
 	var tries atomic.Int64
-	n := c.start(Config{Name: "late", Log: newMemLog(c.log.Genesis), SkipBeyond: farBehind, Snapshot: func(context.Context, []string) error {
+	n := c.start(Config{Name: "late", Log: feedtest.NewLog(c.log.Genesis), SkipBeyond: farBehind, MaySkip: func() bool { return true }, Snapshot: func(context.Context, []string) error {
 		tries.Add(1)
 		return errors.New("nobody has one")
 	}})
+	go n.keepPolling()
 	c.awaitSize(size, n)
 	if tries.Load() != 1 || len(n.cfg.Alarms.List()) > 0 {
 		t.Fatalf("it tried %d times, and has the alarms %v", tries.Load(), n.cfg.Alarms.List())
+	}
+}
+
+func (n *testNode) keepPolling() {
+	for n.ctx.Err() == nil {
+		n.Poll(n.ctx)
+	}
+}
+
+func TestPollingFollowsTheLogPastALiar(t *testing.T) {
+	c := newCluster(t).withVoters()
+	c.voters[0].log.Spoil.Store(new(feedtest.FlipBit))
+	full, thin := c.learner("full"), c.start(Config{Name: "thin", Thin: true})
+	go full.keepPolling()
+	go thin.keepPolling()
+	for range 3 {
+		c.awaitSize(c.certify(func(l *logtest.Log) { l.Fill(10); l.Readmit(1); l.Fill(10) }), full, thin)
+	}
+	if full.log.Entry(3).Withheld != nil || thin.log.Entry(3).Withheld == nil {
+		t.Error("only the full learner should hold attachments")
 	}
 }

@@ -21,7 +21,7 @@ const (
 	sourcePatience = 3 * time.Second
 )
 
-// source is a connection outside the graph, to a node that has said what it holds.
+// source is a connection to a node that has said what it holds.
 type source struct {
 	*conn
 	offer
@@ -132,7 +132,7 @@ func (s *source) ask(r request) error {
 	return s.write(nil, r)
 }
 
-// holds reports whether the source can serve the entry at an index, in the form wanted.
-func (o offer) holds(index uint64, thin bool) bool {
-	return o.Oldest <= index && index < o.Size && (thin || !o.Thin)
-}
+// holds reports whether the source can serve the entry at an index, with its attachment.
+func (o offer) holds(index uint64) bool { return o.Oldest <= index && index < o.Size && !o.Thin }
+
+func (s *source) holder() Holder { return Holder{s.address, s.Oldest, s.Size} }

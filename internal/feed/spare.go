@@ -3,7 +3,6 @@ package feed
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -50,8 +49,8 @@ func (f *follower) closeGap(ctx context.Context, sources []*source, size uint64)
 // demandPace gives up a fetch that is slow, so that no learner can keep a voter out.
 func (n *Node) demandPace(ctx context.Context, giveUp func()) {
 	defer giveUp()
-	for before := n.cfg.Log.Head().position(); wait.Sleep(ctx, paceTime); {
-		now := n.cfg.Log.Head().position()
+	for before := n.cfg.Log.Head().Certificate; wait.Sleep(ctx, paceTime); {
+		now := n.cfg.Log.Head().Certificate
 		if now.Time-before.Time < leastPace.Milliseconds() && now.Size-before.Size < leastEntries {
 			return
 		}
@@ -82,12 +81,12 @@ gather:
 		}
 	}
 	from := n.cfg.Log.Head().Size
-	useful := func(o offer) bool { return o.holds(from, false) && o.Size >= from+(max(size, from)-from)/2 }
+	useful := func(o offer) bool { return o.holds(from) && o.Size >= from+(max(size, from)-from)/2 }
 	return slices.DeleteFunc(n.openAll(ctx, n.distinct(addresses), useful), func(s *source) bool { return !useful(s.offer) })
 }
 
-// askForSpares uses a connection of its own, because a node of an earlier version hangs up on the question.
-func (n *Node) askForSpares(ctx context.Context, address string) (addresses []string) {
+// askForSpares uses a connection of its own, since the other one is busy with a range.
+func (n *Node) askForSpares(ctx context.Context, address string) []string {
 	s, err := open(ctx, n.cfg.Dial, address)
 	if err != nil {
 		return nil
@@ -97,26 +96,6 @@ func (n *Node) askForSpares(ctx context.Context, address string) (addresses []st
 		return nil
 	}
 	m, _ := s.read() // no answer is no list
-	list, _ := m.(census)
-	for _, l := range list[:min(len(list), maxAsked)] {
-		addresses = append(addresses, l.Address)
-	}
-	return addresses
-}
-
-// spares picks some full learners below this node, those that feed nobody if there are any.
-func (n *Node) spares() census {
-	n.mu.Lock()
-	list := n.below()
-	n.mu.Unlock()
-	feeds := map[string]bool{}
-	for _, l := range list {
-		feeds[l.Parent] = feeds[l.Parent] || !l.Thin
-	}
-	list = slices.DeleteFunc(list, func(l Learner) bool { return l.Thin })
-	if idle := slices.DeleteFunc(slices.Clone(list), func(l Learner) bool { return feeds[l.Name] }); len(idle) > 0 {
-		list = idle
-	}
-	rand.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
+	list, _ := m.(spares)
 	return list[:min(len(list), maxAsked)]
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"tally/internal/base/wait"
+	"tally/internal/feed/feedtest"
+	"tally/internal/feed/local"
 	"tally/internal/net/pki"
 	"tally/internal/net/pki/pkitest"
 	"tally/internal/net/transport"
@@ -18,12 +20,15 @@ func (c *cluster) laggingVoter() (learners []*testNode, catchUp func()) {
 	seats := c.log.Membership.Seats
 	c.voter(seats[0])
 	c.voter(seats[1])
-	learners = c.ticking().learners(2)
-	size := c.longLog()
-	c.awaitSize(size, learners...)
-	c.await("the voters know of both learners", func() bool {
-		return len(c.voters[0].Status().Learners)+len(c.voters[1].Status().Learners) == len(learners)
-	})
+	size := c.ticking().longLog()
+	for _, name := range []string{"first", "second"} {
+		n := c.learner(name)
+		c.mu.Lock()
+		c.copyInto(n.log, c.log.Blocks)
+		c.mu.Unlock()
+		learners = append(learners, n)
+	}
+	c.recommended.Store(&[]string{learners[0].cfg.Address, learners[1].cfg.Address})
 	return learners, func() {
 		lagging := c.emptyVoter(seats[2])
 		go func() { _ = lagging.Follow(c.Context(), lagging.log.Accept) }()
@@ -34,7 +39,7 @@ func (c *cluster) laggingVoter() (learners []*testNode, catchUp func()) {
 // holdOldEntries keeps the nodes from serving the start of the log until ctx ends.
 func holdOldEntries(ctx context.Context, nodes []*testNode, asked func()) {
 	for _, n := range nodes {
-		n.log.spoil.Store(new(func(c *Chunk) {
+		n.log.Spoil.Store(new(func(c *local.Span) {
 			if c.First < farBehind/2 {
 				asked()
 				<-ctx.Done()
@@ -59,23 +64,10 @@ func TestBadLearnersCannotKeepAVoterOut(t *testing.T) {
 		holdOldEntries(t.Context(), learners, tried)
 		for _, n := range learners {
 			if forges {
-				n.log.spoil.Store(new(func(c *Chunk) { tried(); flipBit(c) }))
+				n.log.Spoil.Store(new(func(c *local.Span) { tried(); feedtest.FlipBit(c) }))
 			}
 		}
 		catchUp()
-	}
-}
-
-func TestSparesAreFullLearnersThatFeedNoFullOne(t *testing.T) {
-	c := newCluster(t)
-	v := c.voter(c.log.Membership.Seats[0])
-	v.mu.Lock()
-	l := v.newLink(1000, "")
-	v.mu.Unlock()
-	l.name = "relay"
-	v.takeCensus(l, census{{}, {Name: "leaf", Parent: "relay"}, {Name: "thin", Parent: "leaf", Thin: true}})
-	if got := v.spares(); !slices.EqualFunc(got, []string{"leaf"}, func(l Learner, name string) bool { return l.Name == name }) {
-		t.Errorf("got %+v, want the leaf alone", got)
 	}
 }
 
@@ -102,17 +94,7 @@ func TestALearnerThatCallsItselfAVoterCannotKeepAVoterOut(t *testing.T) {
 		}
 	})
 	c.ports.Store(address, pkitest.Serve(c, liar, nil))
-	for _, v := range c.voters {
-		v.mu.Lock()
-		l := v.newLink(1000, "")
-		l.name, l.advertised, l.child = "liar", address, true
-		v.mu.Unlock()
-		go func() {
-			for ok := true; ok; ok = wait.Sleep(c.Context(), 200*time.Millisecond) {
-				v.takeCensus(l, census{{Address: address}})
-			}
-		}()
-	}
+	c.recommended.Store(&[]string{address})
 
 	lagging := c.emptyVoter(seats[2])
 	go func() { _ = lagging.Follow(c.Context(), lagging.log.Accept) }()

@@ -47,7 +47,7 @@ func (n *node) open() (err error) {
 		n.timed.Voter, serving.Voter = n.voter, &n.timed
 	}
 	n.feed = learner.New(learner.Config{
-		Replica: n.replica, Transport: n.transport, Address: s.Address, Seeds: s.Peers, Thin: s.Thin, FanOut: s.FanOut, Archived: s.Archive != "",
+		Replica: n.replica, Transport: n.transport, Address: s.Address, Seeds: s.Peers, Thin: s.Thin,
 		Voter: n.voter, Alarms: n.alarms, Logger: n.Logger,
 	})
 	n.archivist = archivist.New(archivist.Config{

@@ -67,7 +67,7 @@ func (t *Transport) noteHello(ctx context.Context) func(*tls.ClientHelloInfo) (*
 	limiter := rate.NewLimiter(perSecond, burst)
 	return func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		t.lobby.spoke(hello.Conn.(*link))
-		if !slices.Contains(hello.SupportedProtos, Feed) || slices.Contains(hello.SupportedProtos, fromVoter) {
+		if !slices.Contains(hello.SupportedProtos, Feed) && !slices.Contains(hello.SupportedProtos, Mesh) || slices.Contains(hello.SupportedProtos, fromVoter) {
 			return nil, nil
 		}
 		// A longer queue would hold memory for callers that have given up.

@@ -32,6 +32,7 @@ const (
 	Peer     = "tally-peer/1"
 	Link     = "tally-link/1"
 	Feed     = "tally-feed/1"
+	Mesh     = "tally-feed/2"
 	Submit   = "tally-submit/1"
 	Read     = "tally-read/1"
 	Snapshot = "tally-snapshot/1"
@@ -42,6 +43,7 @@ var callers = map[string]pki.Roles{
 	Peer:     pki.Voter,
 	Link:     pki.Voter,
 	Feed:     pki.Node | pki.Reader,
+	Mesh:     pki.Node,
 	Snapshot: pki.Node,
 	Submit:   pki.Client,
 	Read:     pki.Node | pki.Client | pki.Reader | pki.Admin,
@@ -173,7 +175,7 @@ func (t *Transport) dialTLS(ctx context.Context, address, protocol string) (*tls
 		offered = append(offered, fromVoter)
 	}
 	// Callers can make a node dial, for attachments that it lacks.
-	if err := l.makeRoom(t.Identity().Name, protocol == Peer || protocol == Feed); err != nil {
+	if err := l.makeRoom(t.Identity().Name, protocol == Peer || protocol == Feed || protocol == Mesh); err != nil {
 		_ = l.Close()
 		return nil, nil, err
 	}

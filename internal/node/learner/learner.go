@@ -16,6 +16,7 @@ import (
 
 	"tally/internal/base/alarm"
 	"tally/internal/feed"
+	"tally/internal/feed/mesh"
 	"tally/internal/net/transport"
 	"tally/internal/replica"
 	"tally/internal/voter"
@@ -29,8 +30,6 @@ type Config struct {
 	Address   string   // where other nodes reach this one
 	Seeds     []string // nodes to ask besides the voters that the log names
 	Thin      bool
-	Archived  bool         // an archive serves the entries that this node lacks
-	FanOut    int          // as in feed.Config
 	Voter     *voter.Voter // nil on a learner
 
 	Alarms *alarm.Board
@@ -40,39 +39,58 @@ type Config struct {
 // Learner is a node's feed, bound to its replica.
 type Learner struct {
 	*feed.Node
-	cfg Config
+	mesh *mesh.Node
+	cfg  Config
 }
 
 // skipBeyond is about ten seconds of catching up. With no archive a node never skips what it can
 // copy, or replacing nodes one by one would lose the old entries for good.
 const skipBeyond = 4_000_000
 
-// New registers the feed on the transport. Call Run to take part in the relay graph.
+// New registers the feed on the transport. Call Run to take part in it.
 func New(cfg Config) *Learner {
-	l := &Learner{cfg: cfg}
-	fc := feed.Config{
-		Log: replicaLog{cfg.Replica}, Dial: cfg.Transport.Dial, Name: cfg.Transport.Identity().Name,
-		Address: cfg.Address, Seeds: cfg.Seeds, Thin: cfg.Thin, FanOut: cfg.FanOut,
-		Snapshot: cfg.Replica.FetchSnapshot, Alarms: cfg.Alarms, Logger: cfg.Logger,
+	l, log, name := &Learner{cfg: cfg}, &replicaLog{replica: cfg.Replica, logger: cfg.Logger}, cfg.Transport.Identity().Name
+	ranges := feed.Config{
+		Log: log, Dial: cfg.Transport.Dial, Name: name, Address: cfg.Address, Seeds: cfg.Seeds, Thin: cfg.Thin,
+		Learners: func() []string { return l.mesh.Peers() }, Snapshot: cfg.Replica.FetchSnapshot, Alarms: cfg.Alarms, Logger: cfg.Logger,
 	}
-	if cfg.Archived {
-		fc.SkipBeyond = skipBeyond
+	stripes := mesh.Config{
+		Log: log, Dial: cfg.Transport.Dial, Name: name, Address: cfg.Address, Seeds: cfg.Seeds, Thin: cfg.Thin, Alarms: cfg.Alarms, Logger: cfg.Logger,
 	}
+	ranges.SkipBeyond, ranges.MaySkip = skipBeyond, cfg.Replica.Store().HasArchive
 	if v := cfg.Voter; v != nil {
-		fc.Voter, fc.Latency, fc.Hints, fc.Snapshot = true, v.Latency, l.otherVoters, l.replaceVotersLog
-		fc.Barrier = func(nonces []byte) error { return v.Log(verify.KindBarrier, nonces) }
+		ranges.Voter, ranges.Latency, ranges.Hints, ranges.Snapshot = true, v.Latency, l.otherVoters, l.replaceVotersLog
+		stripes.Voter = &mesh.Voter{
+			Sealer: v.Sealer, Amend: l.amendRoster, Latency: v.Latency,
+			Barrier:  func(nonces []byte) error { return v.Log(verify.KindBarrier, nonces) },
+			Switched: func() bool { return cfg.Replica.Facts().Switched() },
+		}
 	}
-	l.Node = feed.New(fc)
+	l.Node = feed.New(ranges)
+	stripes.Skip, stripes.Poll = l.Skip, l.Poll
+	l.mesh = mesh.New(stripes)
 	cfg.Transport.Handle(transport.Feed, l.Serve)
+	cfg.Transport.Handle(transport.Mesh, l.mesh.Serve)
 	return l
 }
 
-// Log is the replica's way into the log: through the voter, or up the relay graph.
+// Run takes part in the feed until ctx ends. When it returns, a learner's replica is given no more blocks.
+func (l *Learner) Run(ctx context.Context) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return l.Node.Run(ctx) })
+	tasks.Go(func() error { return l.mesh.Run(ctx) })
+	return tasks.Wait()
+}
+
+// Status describes the node's part in the mesh.
+func (l *Learner) Status() mesh.Status { return l.mesh.Status() }
+
+// Log is the replica's way into the log: through the voter, or up a stripe.
 func (l *Learner) Log(kind verify.Kind, command []byte) error {
 	if l.cfg.Voter != nil {
 		return l.cfg.Voter.Log(kind, command)
 	}
-	l.Barrier(command) // a learner logs nothing else
+	l.mesh.Barrier(command) // a learner logs nothing else
 	return nil
 }
 
@@ -102,24 +120,4 @@ func (l *Learner) otherVoters() []string {
 		}
 	}
 	return addresses
-}
-
-// replicaLog shows a replica as the feed wants it.
-type replicaLog struct{ replica *replica.Replica }
-
-func (r replicaLog) Head() feed.Head {
-	v := r.replica.View()
-	return feed.Head{Size: v.Size, Certificate: v.Certificate, Order: v.Order, Trust: v.Trust, Next: v.Next}
-}
-
-func (r replicaLog) Oldest() uint64 { return r.replica.Store().First() }
-
-func (r replicaLog) Read(from uint64, maxBytes int) (feed.Chunk, error) {
-	span, err := r.replica.Store().Read(from, maxBytes)
-	return feed.Chunk{First: span.First, Entries: [][]byte{span.Entries}, Certificate: span.Certificate, Order: span.Order}, err
-}
-
-func (r replicaLog) Accept(b verify.Block) error {
-	_, err := r.replica.Accept(b, nil)
-	return err
 }

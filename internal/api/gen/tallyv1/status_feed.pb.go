@@ -21,16 +21,29 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// FeedStatus is a node's place in the relay graph.
+// FeedStatus is a node's part in the feed.
 type FeedStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The address of the node that feeds this one, if any.
+	// The address that a learner's home stripe comes from, if any.
 	Parent string `protobuf:"bytes,1,opt,name=parent,proto3" json:"parent,omitempty"`
 	Thin   bool   `protobuf:"varint,2,opt,name=thin,proto3" json:"thin,omitempty"`
-	// The learners that this node feeds.
+	// The learners that this node sends stripes to. Only their names are set.
 	Children []*Follower `protobuf:"bytes,3,rep,name=children,proto3" json:"children,omitempty"`
-	// The learners further below it.
-	Descendants   []*Follower `protobuf:"bytes,4,rep,name=descendants,proto3" json:"descendants,omitempty"`
+	// On a voter, every learner in the roster, and those that have asked to be in it.
+	Descendants []*Follower `protobuf:"bytes,4,rep,name=descendants,proto3" json:"descendants,omitempty"`
+	// This voter is the one that seals blocks for the learners.
+	Sealing bool `protobuf:"varint,5,opt,name=sealing,proto3" json:"sealing,omitempty"`
+	// This learner has a place in the layout.
+	Listed bool `protobuf:"varint,6,opt,name=listed,proto3" json:"listed,omitempty"`
+	// How far its longest stripe travels from the voters.
+	Hops uint32 `protobuf:"varint,7,opt,name=hops,proto3" json:"hops,omitempty"`
+	// The stripes whose parents are late, and those that it takes from another node meanwhile.
+	LateStripes uint32 `protobuf:"varint,8,opt,name=late_stripes,json=lateStripes,proto3" json:"late_stripes,omitempty"`
+	Detours     uint32 `protobuf:"varint,9,opt,name=detours,proto3" json:"detours,omitempty"`
+	// It goes without parity, because it is behind or its link is narrow.
+	Lean bool `protobuf:"varint,10,opt,name=lean,proto3" json:"lean,omitempty"`
+	// The learners that have sent it something false in the last ten minutes.
+	Liars         []string `protobuf:"bytes,11,rep,name=liars,proto3" json:"liars,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,16 +106,76 @@ func (x *FeedStatus) GetDescendants() []*Follower {
 	return nil
 }
 
-// Follower is what a learner last reported up the relay graph.
+func (x *FeedStatus) GetSealing() bool {
+	if x != nil {
+		return x.Sealing
+	}
+	return false
+}
+
+func (x *FeedStatus) GetListed() bool {
+	if x != nil {
+		return x.Listed
+	}
+	return false
+}
+
+func (x *FeedStatus) GetHops() uint32 {
+	if x != nil {
+		return x.Hops
+	}
+	return 0
+}
+
+func (x *FeedStatus) GetLateStripes() uint32 {
+	if x != nil {
+		return x.LateStripes
+	}
+	return 0
+}
+
+func (x *FeedStatus) GetDetours() uint32 {
+	if x != nil {
+		return x.Detours
+	}
+	return 0
+}
+
+func (x *FeedStatus) GetLean() bool {
+	if x != nil {
+		return x.Lean
+	}
+	return false
+}
+
+func (x *FeedStatus) GetLiars() []string {
+	if x != nil {
+		return x.Liars
+	}
+	return nil
+}
+
+// Follower is a learner's row in the roster, and what it last reported.
 type Follower struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	VerifiedIndex uint64                 `protobuf:"varint,3,opt,name=verified_index,json=verifiedIndex,proto3" json:"verified_index,omitempty"`
 	StalenessMs   int64                  `protobuf:"varint,4,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
-	// The name of the node that feeds it.
-	Parent        string `protobuf:"bytes,5,opt,name=parent,proto3" json:"parent,omitempty"`
-	Thin          bool   `protobuf:"varint,6,opt,name=thin,proto3" json:"thin,omitempty"`
+	// The name of its parent in its home stripe. It is empty if that is the voters.
+	Parent string `protobuf:"bytes,5,opt,name=parent,proto3" json:"parent,omitempty"`
+	Thin   bool   `protobuf:"varint,6,opt,name=thin,proto3" json:"thin,omitempty"`
+	// relay, unreachable, slow, liar, away or unlisted. Only the first feeds others.
+	Standing string `protobuf:"bytes,7,opt,name=standing,proto3" json:"standing,omitempty"`
+	// Its home stripe, from 0.
+	Stripe uint32 `protobuf:"varint,8,opt,name=stripe,proto3" json:"stripe,omitempty"`
+	// How many children the layout gives it.
+	Children    uint32 `protobuf:"varint,9,opt,name=children,proto3" json:"children,omitempty"`
+	LateStripes uint32 `protobuf:"varint,10,opt,name=late_stripes,json=lateStripes,proto3" json:"late_stripes,omitempty"`
+	// The time since its last report, if that is overdue.
+	SilentMs int64 `protobuf:"varint,11,opt,name=silent_ms,json=silentMs,proto3" json:"silent_ms,omitempty"`
+	// The learners that say that it has sent them something false.
+	Accusers      []string `protobuf:"bytes,12,rep,name=accusers,proto3" json:"accusers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,24 +252,81 @@ func (x *Follower) GetThin() bool {
 	return false
 }
 
+func (x *Follower) GetStanding() string {
+	if x != nil {
+		return x.Standing
+	}
+	return ""
+}
+
+func (x *Follower) GetStripe() uint32 {
+	if x != nil {
+		return x.Stripe
+	}
+	return 0
+}
+
+func (x *Follower) GetChildren() uint32 {
+	if x != nil {
+		return x.Children
+	}
+	return 0
+}
+
+func (x *Follower) GetLateStripes() uint32 {
+	if x != nil {
+		return x.LateStripes
+	}
+	return 0
+}
+
+func (x *Follower) GetSilentMs() int64 {
+	if x != nil {
+		return x.SilentMs
+	}
+	return 0
+}
+
+func (x *Follower) GetAccusers() []string {
+	if x != nil {
+		return x.Accusers
+	}
+	return nil
+}
+
 var File_tally_v1_status_feed_proto protoreflect.FileDescriptor
 
 const file_tally_v1_status_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x1atally/v1/status_feed.proto\x12\btally.v1\"\x9e\x01\n" +
+	"\x1atally/v1/status_feed.proto\x12\btally.v1\"\xcb\x02\n" +
 	"\n" +
 	"FeedStatus\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\tR\x06parent\x12\x12\n" +
 	"\x04thin\x18\x02 \x01(\bR\x04thin\x12.\n" +
 	"\bchildren\x18\x03 \x03(\v2\x12.tally.v1.FollowerR\bchildren\x124\n" +
-	"\vdescendants\x18\x04 \x03(\v2\x12.tally.v1.FollowerR\vdescendants\"\xae\x01\n" +
+	"\vdescendants\x18\x04 \x03(\v2\x12.tally.v1.FollowerR\vdescendants\x12\x18\n" +
+	"\asealing\x18\x05 \x01(\bR\asealing\x12\x16\n" +
+	"\x06listed\x18\x06 \x01(\bR\x06listed\x12\x12\n" +
+	"\x04hops\x18\a \x01(\rR\x04hops\x12!\n" +
+	"\flate_stripes\x18\b \x01(\rR\vlateStripes\x12\x18\n" +
+	"\adetours\x18\t \x01(\rR\adetours\x12\x12\n" +
+	"\x04lean\x18\n" +
+	" \x01(\bR\x04lean\x12\x14\n" +
+	"\x05liars\x18\v \x03(\tR\x05liars\"\xda\x02\n" +
 	"\bFollower\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
 	"\x0everified_index\x18\x03 \x01(\x04R\rverifiedIndex\x12!\n" +
 	"\fstaleness_ms\x18\x04 \x01(\x03R\vstalenessMs\x12\x16\n" +
 	"\x06parent\x18\x05 \x01(\tR\x06parent\x12\x12\n" +
-	"\x04thin\x18\x06 \x01(\bR\x04thinB Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
+	"\x04thin\x18\x06 \x01(\bR\x04thin\x12\x1a\n" +
+	"\bstanding\x18\a \x01(\tR\bstanding\x12\x16\n" +
+	"\x06stripe\x18\b \x01(\rR\x06stripe\x12\x1a\n" +
+	"\bchildren\x18\t \x01(\rR\bchildren\x12!\n" +
+	"\flate_stripes\x18\n" +
+	" \x01(\rR\vlateStripes\x12\x1b\n" +
+	"\tsilent_ms\x18\v \x01(\x03R\bsilentMs\x12\x1a\n" +
+	"\baccusers\x18\f \x03(\tR\baccusersB Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
 
 var (
 	file_tally_v1_status_feed_proto_rawDescOnce sync.Once

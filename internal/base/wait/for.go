@@ -1,0 +1,13 @@
+package wait
+
+import "context"
+
+// For waits until a channel yields or is closed, and reports false if ctx ends first.
+func For(ctx context.Context, signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,222 @@
+package mesh
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tally/internal/base/wait"
+	"tally/internal/feed/roster"
+	"tally/internal/feed/route"
+	"tally/internal/feed/stripe"
+	"tally/verify"
+)
+
+const (
+	// A head tells the sealer what it has applied after every ackBytes, and after ackTime if the log has grown at all.
+	ackBytes = 384 << 10
+	ackTime  = 50 * time.Millisecond
+	// It tells all the voters every beatTime, which shows them that it is there.
+	beatTime = 200 * time.Millisecond
+)
+
+// learner is the part of a node that follows the log. It carries out what its policy decides.
+// Node.mu guards it, and the methods of route.Effects are called under that.
+type learner struct {
+	*Node
+	policy   *route.Learner
+	position roster.Position
+	timer    *time.Timer
+	timerAt  time.Duration
+	ready    chan struct{} // wakes the goroutine that applies parcels
+
+	parcels []*parcel
+	serial  uint32
+	forgot  int64 // the newest log time of a block that has been forgotten
+	held    route.Holding
+	fedAt   time.Duration // when the log last took a block, or refused one for a reason of its own
+	unacked int
+	ackedAt time.Duration
+	beatAt  time.Duration
+	auditAt time.Duration
+	liars   map[string]time.Duration // by name, when each was last caught
+	names   map[string]string        // by address, from the roster
+	grudges []complaint              // that no voter has been told of yet
+	grieved chan struct{}
+}
+
+func newLearner(n *Node) *learner {
+	l := &learner{
+		Node: n, held: n.holding(n.cfg.Log.Head()), timer: time.NewTimer(0), ready: make(chan struct{}, 1),
+		liars: map[string]time.Duration{}, grieved: make(chan struct{}, 1),
+	}
+	l.policy = route.NewLearner(l, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), l.held, n.cfg.Seeds)
+	return l
+}
+
+func (l *learner) start() {
+	l.step(func(now time.Duration) {
+		l.noteLog(now)
+		l.place(now)
+	})
+	l.tasks.Go(func() {
+		for {
+			select {
+			case <-l.timer.C:
+				l.step(func(time.Duration) { l.timerAt = 0 })
+			case <-l.ctx.Done():
+				return
+			}
+		}
+	})
+	l.tasks.Go(l.applyParcels)
+	l.tasks.Go(l.sendNonces)
+	l.tasks.Go(l.sendComplaints)
+	l.every(reportTime, func() { l.step(l.tend) })
+	l.every(reportTime, l.lookElsewhere)
+}
+
+// act lets the policy take its step, and sets the timer for its next.
+func (l *learner) act(now time.Duration) {
+	l.policy.Step(now)
+	due := l.policy.Due()
+	if l.acknowledge(now) {
+		due = min(due, l.beatAt+beatTime)
+	}
+	// A timer that is early only causes a step that does nothing, and most are overtaken by a chunk anyway.
+	if l.timerAt == 0 || due < l.timerAt {
+		l.timerAt = due
+		l.timer.Reset(due - now)
+	}
+}
+
+// acknowledge tells the voters that feed this learner how far it is, and reports whether there are any.
+func (l *learner) acknowledge(now time.Duration) (head bool) {
+	beat := now-l.beatAt >= beatTime
+	ack := l.unacked >= ackBytes || l.unacked > 0 && now-l.ackedAt >= ackTime
+	for _, address := range l.voters {
+		c := l.calls[address]
+		if c == nil || c.link == nil || c.subscription.Stripes == 0 {
+			continue
+		}
+		if head = true; beat || ack && now-c.link.heardAt < beatTime {
+			c.link.send(holding(l.held))
+		}
+	}
+	if beat {
+		l.beatAt = now
+	}
+	if beat || ack {
+		l.unacked, l.ackedAt = 0, now
+	}
+	return head
+}
+
+// place gives the policy this learner's position in the present layout.
+func (l *learner) place(now time.Duration) {
+	layout := l.layouts[forest(l.cfg.Thin)]
+	l.position, l.names = layout.Position(l.cfg.Name), map[string]string{}
+	for _, m := range l.roster.Members {
+		l.names[m.Address] = m.Name
+		// The row is that of another machine under the same name, or this one has moved.
+		if m.Name == l.cfg.Name && !sameAddress(m.Address, l.cfg.Address) {
+			l.position = layout.Position(l.cfg.Name + "\n" + l.cfg.Address)
+		}
+	}
+	l.policy.Place(now, l.position)
+	l.admit()
+}
+
+// noteHead tells the policy how far the log has come.
+func (l *learner) noteHead(now time.Duration) {
+	if held := l.holding(l.cfg.Log.Head()); held != l.held {
+		if held.Size != l.held.Size || held.Time != l.held.Time {
+			l.fedAt = now
+			l.policy.Applied(now, held)
+		}
+		l.held = held
+	}
+	l.noteLog(now)
+}
+
+func (l *learner) up(now time.Duration, k *link) {
+	k.send(subscribe(l.calls[k.called].subscription))
+	l.policy.Up(now, k.called)
+	l.beatAt = now - beatTime
+	l.enrolAt(k)
+	wait.Nudge(l.nonces.ready)
+}
+
+func (l *learner) down(now time.Duration, address string, _ *link) { l.policy.Down(now, address) }
+
+func (l *learner) handle(k *link, m message) error {
+	switch m := m.(type) {
+	case chunk:
+		return l.blame(k, l.takeChunk(k, m))
+	case part:
+		return l.blame(k, l.takePart(k, m))
+	case refusal:
+		l.step(func(now time.Duration) { l.takeRefusal(now, k, m) })
+	case holding:
+		l.step(func(now time.Duration) {
+			if l.current(k) && (l.cfg.Thin || !k.Thin) {
+				k.holding = route.Holding(m)
+				l.policy.Holds(now, k.called, k.holding)
+			}
+		})
+	case handover:
+		l.takeHandover(m)
+	case rosterHint:
+		if !k.voter() {
+			return unexpected(m)
+		}
+		l.step(func(now time.Duration) { l.noteRoster(now, roster.Roster(m)) })
+	case testimony:
+		l.hearTestimony(k, m)
+	default:
+		return unexpected(m)
+	}
+	return nil
+}
+
+// takeHandover ignores one that does not fit. It may be of a second history, which an audit will show.
+func (l *learner) takeHandover(m handover) {
+	if m.Membership.Epoch != l.history().Membership().Epoch+1 {
+		return
+	}
+	l.step(func(now time.Duration) {
+		if next, err := l.history().Advance(verify.Handover(m)); err == nil {
+			l.heard.Store(next)
+			l.noteLog(now)
+		}
+	})
+}
+
+// Subscribe is part of route.Effects.
+func (l *learner) Subscribe(address string, s route.Subscription) {
+	c := l.call(address, l)
+	if c.subscription = s; c.link != nil {
+		c.link.send(subscribe(s))
+	}
+}
+
+// Release is part of route.Effects.
+func (l *learner) Release(address string) { l.hangUp(address) }
+
+// Want is part of route.Effects.
+func (l *learner) Want(address string, b *route.Block, chunks stripe.Set) {
+	if k := l.linkTo(address); k != nil {
+		k.send(want{idOf(&b.Ref.(*block).seal), chunks})
+	}
+}
+
+// Forget is part of route.Effects.
+func (l *learner) Forget(record *route.Block) {
+	b := record.Ref.(*block)
+	b.forgotten = true
+	if b.seal.End <= l.held.Size {
+		l.forgot = max(l.forgot, min(b.seal.Time, l.held.Time))
+	}
+	delete(l.blocks, idOf(&b.seal))
+	l.parcels = slices.DeleteFunc(l.parcels, func(p *parcel) bool { return p.sealed == b })
+}

@@ -1,0 +1,257 @@
+package mesh
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"tally/internal/base/wait"
+	"tally/internal/base/wire"
+	"tally/internal/feed/route"
+	"tally/internal/feed/stripe"
+	"tally/internal/net/frame"
+	"tally/internal/net/pki"
+	"tally/internal/net/transport"
+	"tally/verify"
+)
+
+const (
+	helloTime = 10 * time.Second
+	// staleAfter is how far a link's queue may reach back. An older chunk gives way to the new one, and the child asks
+	// for it if it must. A queue that stands still with the sealer is kept, so a herd that was cut off loses nothing.
+	staleAfter = 500 * time.Millisecond
+	// maxQueue messages are far more than a peer that reads ever leaves waiting.
+	maxQueue = 4096
+	// stuckTime is how long one write may take. It outlasts the outages that TCP itself survives well.
+	stuckTime = time.Minute
+	// batchBytes go out in one write. A range waits behind chunks that come meanwhile.
+	batchBytes = 256 << 10
+)
+
+// errForged marks what no honest peer sends.
+var errForged = errors.New("it sent something false")
+
+func forged(cause error) error { return fmt.Errorf("%w: %w", errForged, cause) }
+
+func unexpected(m message) error { return forged(fmt.Errorf("an unexpected %T", m)) }
+
+// link is one connection. One goroutine reads it, and one writes what any other has queued.
+type link struct {
+	node   *Node
+	conn   *transport.Conn
+	reader *bufio.Reader
+	ctx    context.Context
+	close  context.CancelFunc
+	hello         // the peer's
+	called string // the address that this end dialled; empty if the peer did
+
+	wake chan struct{}
+	mu   sync.Mutex
+	fast []queued
+	slow []queued // the parts of ranges
+
+	// Guarded by Node.mu.
+	holding    route.Holding
+	heardAt    time.Duration // when that came
+	subscribed route.Subscription
+	admitted   stripe.Set
+	requests   map[uint32]*request // that this end has made
+	answering  int                 // the peer's
+	audits     int                 // testimonies that may still come
+	auditedAt  time.Duration
+	hinted     uint64 // the version of the last roster sent
+}
+
+type queued struct {
+	message
+	at   time.Duration // set for a chunk, which may be dropped
+	sent chan struct{} // closed once it is written, unless nil
+}
+
+func (l *link) name() string { return l.conn.Peer.Name }
+
+func (l *link) voter() bool { return l.conn.Peer.Roles.Has(pki.Voter) }
+
+// open exchanges hellos. The link lasts until its close, or the end of ctx.
+func (n *Node) open(ctx context.Context, conn *transport.Conn, called string) (*link, error) {
+	l := &link{node: n, conn: conn, reader: bufio.NewReader(conn), called: called, wake: make(chan struct{}, 1), requests: map[uint32]*request{}}
+	l.ctx, l.close = context.WithCancel(ctx)
+	context.AfterFunc(l.ctx, func() { _ = conn.Close() })
+	defer time.AfterFunc(helloTime, l.close).Stop()
+	_, err := conn.Write(appendFrame(nil, hello{n.cfg.Address, n.cfg.Thin, n.history().Membership().Epoch}))
+	var m message
+	if err == nil {
+		m, err = l.read()
+	}
+	var ok bool
+	if l.hello, ok = m.(hello); err == nil && !ok {
+		err = unexpected(m)
+	}
+	if err != nil {
+		l.close()
+		return nil, err
+	}
+	wait.Nudge(l.wake)
+	go l.write()
+	return l, nil
+}
+
+func (l *link) read() (message, error) {
+	raw, err := frame.Read(l.reader, nil, maxFrame)
+	if err != nil {
+		return nil, err
+	}
+	m, err := decode(raw)
+	if err != nil {
+		return nil, forged(err)
+	}
+	return m, nil
+}
+
+// listen hands each message to handle, until either fails.
+func (l *link) listen(handle func(*link, message) error) error {
+	defer l.close()
+	for {
+		m, err := l.read()
+		if err == nil {
+			err = handle(l, m)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// send queues a message. It never waits.
+func (l *link) send(m message) { l.enqueue(queued{message: m}) }
+
+// push queues a chunk, in place of any that have gone stale.
+func (l *link) push(now time.Duration, m chunk) { l.enqueue(queued{message: m, at: now}) }
+
+func (l *link) enqueue(q queued) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if q.at != 0 {
+		l.fast = slices.DeleteFunc(l.fast, func(old queued) bool { return old.at != 0 && q.at-old.at > staleAfter })
+	}
+	if l.fast = append(l.fast, q); len(l.fast) > maxQueue {
+		l.close()
+	}
+	wait.Nudge(l.wake)
+}
+
+// sendSlowly sends a message when no other is waiting, and reports whether that happened in time.
+func (l *link) sendSlowly(m message, limit time.Duration) bool {
+	sent := make(chan struct{})
+	l.mu.Lock()
+	l.slow = append(l.slow, queued{message: m, sent: sent})
+	l.mu.Unlock()
+	wait.Nudge(l.wake)
+	ctx, cancel := context.WithTimeout(l.ctx, limit)
+	defer cancel()
+	return wait.For(ctx, sent)
+}
+
+func (l *link) next() (q queued, ok bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, queue := range []*[]queued{&l.fast, &l.slow} {
+		if len(*queue) > 0 {
+			q = (*queue)[0]
+			*queue = slices.Delete(*queue, 0, 1)
+			return q, true
+		}
+	}
+	return queued{}, false
+}
+
+// buffers lends out write buffers, so that a link at rest holds none.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// write sends what is queued. Handovers go first, so that the peer can check every seal that follows,
+// and the end that serves adds what it holds.
+func (l *link) write() {
+	defer l.close()
+	n, epoch := l.node, l.Epoch
+	var told route.Holding
+	for first := true; wait.For(l.ctx, l.wake); first = false {
+		batch := l.batch()
+		buffer := buffers.Get().(*[]byte)
+		out := (*buffer)[:0]
+		if l.called == "" {
+			out, epoch = appendHandovers(out, n.history(), epoch)
+			if held := n.holding(n.cfg.Log.Head()); first || held != told {
+				out, told = appendFrame(out, holding(held)), held
+			}
+		}
+		for _, q := range batch {
+			out = n.appendOutgoing(out, q.message)
+		}
+		err := l.flush(out)
+		*buffer = out
+		buffers.Put(buffer)
+		if err != nil {
+			return
+		}
+		for _, q := range batch {
+			if q.sent != nil {
+				close(q.sent)
+			}
+		}
+	}
+}
+
+// batch takes about batchBytes from the queues, and wakes the writer again if that leaves any.
+func (l *link) batch() (batch []queued) {
+	for bytes := 0; bytes < batchBytes; {
+		q, ok := l.next()
+		if !ok {
+			return batch
+		}
+		switch m := q.message.(type) {
+		case chunk:
+			bytes += len(m.Bytes)
+		case part:
+			bytes += len(m.Entries)
+		}
+		batch = append(batch, q)
+	}
+	wait.Nudge(l.wake)
+	return batch
+}
+
+func (l *link) flush(out []byte) error {
+	if len(out) == 0 {
+		return nil
+	}
+	if err := l.conn.SetWriteDeadline(time.Now().Add(stuckTime)); err != nil {
+		return err
+	}
+	_, err := l.conn.Write(out)
+	return err
+}
+
+func appendHandovers(out []byte, history *verify.History, after verify.Epoch) ([]byte, verify.Epoch) {
+	newest := history.Membership().Epoch
+	if newest <= after {
+		return out, after
+	}
+	for _, h := range history.Handovers() {
+		if h.Membership.Epoch > after {
+			out = appendFrame(out, handover(h))
+		}
+	}
+	return out, newest
+}
+
+func appendFrame(out []byte, m message) []byte {
+	w := wire.Writer(append(out, 0, 0, 0, 0))
+	m.encode(&w)
+	binary.BigEndian.PutUint32(w[len(out):], uint32(len(w)-len(out)-4))
+	return w
+}

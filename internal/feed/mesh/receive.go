@@ -1,0 +1,212 @@
+package mesh
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tally/internal/base/wait"
+	"tally/internal/base/wire"
+	"tally/internal/feed/route"
+	"tally/internal/feed/stripe"
+	"tally/verify"
+)
+
+const (
+	// maxBlocks bounds what a relay that replays old seals can make a learner remember. Honest ones need a few hundred.
+	maxBlocks = 4096
+	// maxParts refuses a range cut into crumbs, which would cost more memory than its bytes.
+	maxParts = 4 * verify.MaxBlock / segmentBytes
+)
+
+// blockID tells sealed blocks apart.
+type blockID struct {
+	seat uint8
+	sent int64
+	root stripe.Digest
+}
+
+func idOf(s *stripe.Seal) blockID { return blockID{s.Seat, s.Sent, s.Root} }
+
+// block is a sealed block, or as much of it as has come. Node.mu guards it.
+type block struct {
+	seal      stripe.Seal
+	record    route.Block
+	chunks    []*stripe.Chunk // until there are enough
+	passed    stripe.Set      // the chunks that have been sent on
+	whole     *stripe.Block
+	forgotten bool
+}
+
+// takeChunk checks a chunk, passes it on, and rebuilds its block if it was the last that was needed.
+func (l *learner) takeChunk(k *link, m chunk) error {
+	if m.Thin != l.cfg.Thin {
+		return forged(errors.New("a chunk of the other forest"))
+	}
+	id := idOf(&m.Seal)
+	l.mu.Lock()
+	b := l.blocks[id]
+	spent := b == nil && (m.Time <= l.forgot && m.End <= l.held.Size || len(l.blocks) >= maxBlocks)
+	needed := b == nil || !b.record.Whole()
+	l.mu.Unlock()
+	if spent {
+		return nil
+	}
+	if b == nil || b.seal != m.Seal {
+		if err := m.Check(l.history()); errors.Is(err, stripe.ErrRetired) {
+			return nil
+		} else if err != nil {
+			return forged(err)
+		}
+	}
+	if needed && !m.Genuine() {
+		return forged(stripe.ErrForged)
+	}
+	var enough []*stripe.Chunk
+	l.step(func(now time.Duration) {
+		if b == nil {
+			b = l.blockFor(now, &m.Seal)
+		}
+		if !b.forgotten && b.seal == m.Seal {
+			enough = l.keep(now, k, b, m)
+		}
+	})
+	if enough != nil {
+		l.rebuild(b, enough)
+	}
+	return nil
+}
+
+func (l *learner) blockFor(now time.Duration, s *stripe.Seal) *block {
+	b := l.blocks[idOf(s)]
+	if b == nil {
+		b = &block{seal: *s}
+		b.record = route.Block{
+			Code: s.Code, First: s.First, End: s.End, Time: s.Time, Bytes: int(s.Length), Backlog: s.Backlog,
+			Sealer: s.Seat, Sent: time.Duration(s.Sent) * time.Microsecond, Ref: b,
+		}
+		l.blocks[idOf(s)] = b
+		l.policy.Saw(now, &b.record)
+	}
+	return b
+}
+
+// keep returns the block's chunks once, when there are enough.
+func (l *learner) keep(now time.Duration, k *link, b *block, m chunk) (enough []*stripe.Chunk) {
+	if m.Pushed {
+		k.heardAt = now
+	}
+	news := !b.record.Whole() && !b.passed.Has(m.Index)
+	l.policy.Got(now, k.called, &b.record, m.Index, m.Pushed)
+	if !news {
+		return nil
+	}
+	b.chunks, b.passed = append(b.chunks, m.Chunk), b.passed|1<<m.Index
+	for _, child := range l.takers(&b.seal, m.Index) {
+		child.push(now, chunk{m.Chunk, true})
+	}
+	if b.record.Whole() {
+		enough, b.chunks = b.chunks, nil
+	}
+	return enough
+}
+
+func (l *learner) rebuild(b *block, chunks []*stripe.Chunk) {
+	whole := stripe.Join(chunks)
+	l.mu.Lock()
+	b.whole = whole
+	wanted := b.seal.End >= l.held.Size
+	l.mu.Unlock()
+	l.spread(b)
+	if !wanted {
+		return
+	}
+	p := &parcel{Block: verify.Block{First: b.seal.First}, end: b.seal.First, sealed: b}
+	r := wire.NewReader(whole.Payload())
+	s := readSegment(r)
+	err := r.Done()
+	if err == nil {
+		err = p.add(s, l.cfg.Thin)
+	}
+	if err == nil && p.end != b.seal.End {
+		err = verify.ErrGap
+	}
+	l.step(func(now time.Duration) {
+		if err != nil {
+			l.reject(now, p, err)
+		} else if !b.forgotten {
+			l.offer(p)
+		}
+	})
+}
+
+func (l *learner) offer(p *parcel) {
+	l.parcels = append(l.parcels, p)
+	wait.Nudge(l.ready)
+}
+
+// request is a range that has been asked of a peer.
+type request struct {
+	*route.Range
+	link      *link
+	serial    uint32
+	parcel    *parcel // the parts so far; only the link's reader touches it until it is whole
+	discarded bool
+}
+
+// Fetch is part of route.Effects.
+func (l *learner) Fetch(address string, r *route.Range) {
+	l.serial++
+	q := &request{Range: r, link: l.linkTo(address), serial: l.serial}
+	r.Ref = q
+	if q.link != nil {
+		q.link.requests[q.serial] = q
+		q.link.send(fetch{q.serial, r.From, r.To, r.Aligned})
+	}
+}
+
+// Discard is part of route.Effects.
+func (l *learner) Discard(r *route.Range) {
+	q := r.Ref.(*request)
+	q.discarded = true
+	l.parcels = slices.DeleteFunc(l.parcels, func(p *parcel) bool { return p.fetched == q })
+}
+
+func (l *learner) takeRefusal(now time.Duration, k *link, m refusal) {
+	if q := k.requests[m.Serial]; q != nil && !q.discarded {
+		l.policy.Refused(now, q.Range)
+	}
+	delete(k.requests, m.Serial)
+}
+
+func (l *learner) takePart(k *link, m part) error {
+	l.mu.Lock()
+	q := k.requests[m.Serial]
+	l.mu.Unlock()
+	if q == nil {
+		return unexpected(m)
+	}
+	if q.parcel == nil {
+		q.parcel = &parcel{Block: verify.Block{First: m.First}, end: m.First, fetched: q}
+	}
+	p := q.parcel
+	switch {
+	case m.First != p.end || p.First < q.From || p.First > q.From && !q.Aligned:
+		return forged(fmt.Errorf("entries from %d, where those from %d were asked for", m.First, q.From))
+	case p.bytes > 2*rangeBytes+verify.MaxBlock || len(p.Runs) > maxParts:
+		return forged(errors.New("a range that never reaches a certificate"))
+	}
+	if err := p.add(m.segment, l.cfg.Thin); err != nil {
+		return forged(err)
+	}
+	if p.certified {
+		l.step(func(now time.Duration) {
+			if delete(k.requests, m.Serial); !q.discarded {
+				l.offer(p)
+				l.policy.Fetched(now, q.Range, p.First, p.end, p.Certificate.Time, p.bytes)
+			}
+		})
+	}
+	return nil
+}

@@ -1,0 +1,264 @@
+package mesh
+
+import (
+	"slices"
+	"time"
+
+	"tally/internal/base/wait"
+	"tally/internal/feed/local"
+	"tally/internal/feed/pace"
+	"tally/internal/feed/roster"
+	"tally/internal/feed/route"
+	"tally/internal/feed/stripe"
+	"tally/verify"
+)
+
+const (
+	// blockBytes is 16 ms of a log at 40 MB/s, and a little more, so that a block that is on time is not cut in two.
+	blockBytes = 800 << 10
+	// A block is backlog if the log has gone on for backlogAge since its end.
+	backlogAge = 100 * time.Millisecond
+	// A backlog starts at herdRate over the whole forest, in bytes a second, beyond the log's own growth.
+	// The learners may share switches or hosts with the voters, so the rest depends on the voters' latency.
+	herdRate = 2e9
+	// headSilence is three of a head's beats.
+	headSilence = 3 * beatTime
+	// restTime is how often a voter looks up from a log that stands still, and the pace of notices if there are no learners.
+	restTime = 100 * time.Millisecond
+)
+
+// sealer is the part of a voter that feeds the forests when it is its turn, and keeps the roster.
+type sealer struct {
+	*Node
+	wake chan struct{}
+
+	// Guarded by Node.mu.
+	turn    route.Turn
+	keeper  *roster.Keeper
+	askers  map[string]roster.Member // the learners that have asked for a row
+	sealing bool
+
+	// Only the goroutine that seals touches these.
+	streams   [2]stream
+	recent    []*block // oldest first
+	announced route.Notice
+	noticeAt  time.Duration
+	certain   [2]uint64 // the cursors at the last notice, whose blocks have surely left by the next
+	lastSent  int64
+}
+
+// stream is what one forest is sent.
+type stream struct {
+	thin   bool
+	flow   route.Flow
+	code   stripe.Code
+	tail   verify.Tail // the last that was sealed
+	rate   float64     // bytes a second
+	sentAt time.Duration
+	next   time.Duration // no block goes before this
+	budget *pace.Budget
+	credit pace.Credit
+}
+
+func newSealer(n *Node) *sealer {
+	s := &sealer{Node: n, wake: make(chan struct{}, 1), keeper: roster.NewKeeper(time.Now()), askers: map[string]roster.Member{}}
+	for _, thin := range []bool{false, true} {
+		s.streams[forest(thin)] = stream{thin: thin, budget: pace.NewBudget(rangeFloor, 1.1)}
+	}
+	return s
+}
+
+func (s *sealer) start() {
+	s.tasks.Go(s.run)
+	s.tasks.Go(s.logNonces)
+	s.tasks.Go(func() {
+		observe := func() (time.Duration, uint64) { return s.cfg.Voter.Latency(), s.cfg.Log.Head().Size }
+		pace.Govern(s.ctx, observe, s.budget, s.streams[0].budget, s.streams[1].budget)
+	})
+	s.every(planTime, s.keepRoster)
+}
+
+// shift is what a voter finds when it looks at its turn.
+type shift struct {
+	head     local.Head
+	sign     func(*stripe.Seal, verify.ClusterID) // nil unless it is to seal
+	seat     uint8
+	heads    [2][]uint64
+	learners [2]int
+}
+
+func (s *sealer) run() {
+	timer := time.NewTimer(0)
+	for s.ctx.Err() == nil {
+		now := s.now()
+		shift, again := s.look(now)
+		pause := s.period(shift)
+		if shift.sign != nil {
+			pause = s.work(now, shift)
+		}
+		wait.Sleep(s.ctx, min(pause, again-now)-(s.now()-now))
+		timer.Reset(min(restTime, again-s.now()))
+		select {
+		case <-shift.head.Next:
+		case <-s.wake:
+		case <-timer.C:
+		case <-s.ctx.Done():
+		}
+	}
+}
+
+// look asks whose turn it is.
+func (s *sealer) look(now time.Duration) (sh shift, again time.Duration) {
+	sh.head, again = s.cfg.Log.Head(), now+restTime
+	membership := sh.head.Trust.History().Membership()
+	var sign func(*stripe.Seal, verify.ClusterID)
+	seat, seated := membership.SeatOf(s.cfg.Name)
+	if seated {
+		sign, sh.seat = s.cfg.Voter.Sealer(membership.Seats[seat].Key), uint8(seat)
+	}
+	s.step(func(time.Duration) {
+		s.noteLog(now)
+		s.forgetBlocks(now)
+		for f, layout := range s.layouts {
+			sh.learners[f] = layout.Len()
+		}
+		for _, l := range s.callers {
+			if l.admitted != 0 && l.heardAt != 0 && now-l.heardAt < headSilence {
+				sh.heads[forest(l.Thin)] = append(sh.heads[forest(l.Thin)], l.holding.Size)
+			}
+		}
+		was := s.sealing
+		if s.sealing = false; sign == nil {
+			s.turn.Resign()
+			return
+		}
+		if s.sealing, again = s.turn.Look(now, sh.seat, s.holding(sh.head), sh.headCount()); s.sealing {
+			sh.sign = sign
+		}
+		if s.sealing && !was {
+			s.takeOver(sh.head)
+		}
+	})
+	return sh, again
+}
+
+func (sh shift) headCount() uint8 { return uint8(min(255, len(sh.heads[0])+len(sh.heads[1]))) }
+
+func (s *sealer) takeOver(head local.Head) {
+	cursors, known := s.turn.Cursors()
+	for f := range s.streams {
+		if !known {
+			cursors[f] = head.Size
+		}
+		st := &s.streams[f]
+		st.flow, st.tail, st.next = route.Flow{Cursor: min(cursors[f], head.Size)}, verify.Tail{}, 0
+		s.certain[f] = st.flow.Cursor
+	}
+	s.cfg.Logger.Info("sealing blocks for the learners", "from", s.certain[0])
+}
+
+func (s *sealer) forgetBlocks(now time.Duration) {
+	for len(s.recent) > 0 && now-s.recent[0].record.Sent > route.Keep {
+		delete(s.blocks, idOf(&s.recent[0].seal))
+		s.recent = slices.Delete(s.recent, 0, 1)
+	}
+}
+
+// period is the time between blocks, and so between notices.
+func (s *sealer) period(sh shift) time.Duration {
+	period := restTime
+	for f := range s.streams {
+		if sh.learners[f] > 0 {
+			period = min(period, route.Gather(sh.learners[f], s.streams[f].rate))
+		}
+	}
+	return period
+}
+
+// work seals what is due, tells the other voters, and returns how long to rest.
+func (s *sealer) work(now time.Duration, sh shift) time.Duration {
+	period := s.period(sh)
+	pause := period
+	for f := range s.streams {
+		st := &s.streams[f]
+		if sh.learners[f] == 0 && len(sh.heads[f]) == 0 {
+			st.flow = route.Flow{Cursor: sh.head.Size}
+			continue
+		}
+		st.budget.SetFloor(min(2*rangeFloor, herdRate/float64(max(1, sh.learners[f]))))
+		if now >= st.next {
+			s.advance(now, st, sh)
+		}
+		if st.next > now {
+			pause = min(pause, st.next-now)
+		}
+		if st.flow.Cursor < sh.head.Size && len(sh.heads[f]) > 0 && st.next > now {
+			wait.Nudge(s.wake) // The log may not grow again.
+		}
+	}
+	if tail := sh.head.Certificate; now-s.noticeAt >= period/2 && (tail.Size != s.announced.Size || tail.Time != s.announced.Time) {
+		s.step(func(time.Duration) {
+			if !s.sealing {
+				return
+			}
+			s.announced = s.turn.Announce(route.Notice{Size: tail.Size, Time: tail.Time, Period: period, Heads: sh.headCount(), Cursors: s.certain})
+			s.tellVoters(notice(s.announced), "")
+		})
+		s.noticeAt, s.certain = now, [2]uint64{s.streams[0].flow.Cursor, s.streams[1].flow.Cursor}
+	}
+	return pause
+}
+
+// advance seals what one forest lacks, as far as its flow and its budget allow.
+func (s *sealer) advance(now time.Duration, st *stream, sh shift) {
+	f, head, bytes := forest(st.thin), sh.head, 0
+	for st.flow.Open(now, sh.heads[f], s.holding(head)) && now >= st.next {
+		c := head.End()
+		if st.flow.Cursor < head.Size {
+			var err error
+			if c, err = s.cfg.Log.Read(st.flow.Cursor, blockBytes); err != nil {
+				s.cfg.Logger.Debug("cannot seal entries", "from", st.flow.Cursor, "cause", err)
+				st.next = now + restTime
+				return
+			}
+		} else if head.Certificate.Size != head.Size || !local.Newer(head.Certificate.Tail, st.tail) {
+			return
+		}
+		backlog := c.Certificate.Size < head.Size && head.Certificate.Time-c.Certificate.Time > backlogAge.Milliseconds()
+		sealed := s.seal(now, st, sh, c, backlog)
+		if count := c.Certificate.Size - c.First; backlog {
+			st.next = now + st.budget.Spend(st.credit.Charge(count, head.Size, 1), entrySize(count, sealed))
+			st.next, st.sentAt = max(st.next, now+time.Millisecond), now
+		} else if bytes += sealed; c.Certificate.Size >= head.Size {
+			st.rate += (float64(bytes)/max(now-st.sentAt, time.Millisecond).Seconds() - st.rate) / 4
+			st.next, st.sentAt = now+route.Gather(sh.learners[f], st.rate), now
+		}
+	}
+}
+
+// seal sends one stretch of the log down the stripes, and returns its length.
+func (s *sealer) seal(now time.Duration, st *stream, sh shift, c local.Span, backlog bool) (bytes int) {
+	list, err := segments(c, st.thin)
+	if err != nil { // The store has checked these bytes, so this is damage in memory. The learners will fetch the range.
+		s.cfg.Logger.Warn("cannot seal entries", "from", c.First, "cause", err)
+	}
+	history, first := sh.head.Trust.History(), c.First
+	for _, segment := range list {
+		payload := segment.payload()
+		st.code, s.lastSent = st.code.Next(len(payload), now-st.sentAt, backlog), max(s.lastSent+1, s.now().Microseconds())
+		whole := stripe.Split(stripe.Seal{
+			Epoch: history.Membership().Epoch, Seat: sh.seat, Thin: st.thin, Backlog: backlog,
+			First: first, End: first + segment.count, Time: c.Certificate.Time, Sent: s.lastSent, Code: st.code,
+		}, payload)
+		sh.sign(&whole.Seal, history.Cluster())
+		b := &block{seal: whole.Seal, whole: whole, record: route.Block{Sent: now}}
+		s.mu.Lock()
+		s.blocks[idOf(&b.seal)], s.recent = b, append(s.recent, b)
+		s.mu.Unlock()
+		s.spread(b)
+		first, bytes = whole.End, bytes+len(payload)
+	}
+	st.flow.Sent(now, c.Certificate.Size, bytes)
+	st.tail = c.Certificate.Tail
+	return bytes
+}

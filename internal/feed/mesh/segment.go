@@ -1,0 +1,100 @@
+package mesh
+
+import (
+	"errors"
+	"slices"
+
+	"tally/internal/base/wire"
+	"tally/internal/feed/local"
+	"tally/verify"
+)
+
+// segmentBytes is where a long stretch between two certificates is cut, so that its start moves on while its end is still coming.
+const segmentBytes = 1 << 20
+
+// segment is whole entries, and their certificate if one comes right after them. It is a sealed block's payload, and a range's part.
+type segment struct {
+	Entries     []byte
+	Certified   bool
+	Certificate verify.Certificate
+	Order       []byte
+
+	count uint64 // known only to the end that cut it
+}
+
+// segments cuts up what the log has read.
+func segments(c local.Span, thin bool) (list []segment, err error) {
+	if thin {
+		c = c.Thinned()
+	}
+	raw, left := c.Entries, c.Certificate.Size-c.First
+	for len(raw) > segmentBytes {
+		var s segment
+		length := 0
+		for ; length < segmentBytes/2; s.count++ {
+			size, err := verify.EntrySize(raw[length:])
+			if err != nil {
+				return nil, err
+			}
+			length += size
+		}
+		s.Entries, raw, left = raw[:length], raw[length:], left-s.count
+		list = append(list, s)
+	}
+	return append(list, segment{raw, true, c.Certificate, c.Order, left}), nil
+}
+
+func (s segment) append(w *wire.Writer) {
+	w.Bytes(s.Entries)
+	w.Bool(s.Certified)
+	if s.Certified {
+		*w = s.Certificate.Append(*w)
+		w.Bytes(s.Order)
+	}
+}
+
+// payload has room to spare for the padding of its last chunk.
+func (s segment) payload() []byte {
+	w := make(wire.Writer, 0, len(s.Entries)+verify.CertificateSize+len(s.Order)+64)
+	s.append(&w)
+	return w
+}
+
+func readSegment(r *wire.Reader) segment {
+	s := segment{Entries: r.Bytes(), Certified: r.Bool()}
+	if s.Certified {
+		s.Certificate, s.Order = readCertificate(r), r.Bytes()
+	}
+	return s
+}
+
+// parcel is hashed entries that wait for the log to reach them.
+type parcel struct {
+	verify.Block
+	end       uint64
+	bytes     int
+	certified bool
+
+	sealed  *block // where it came from: one of these two
+	fetched *request
+}
+
+var errStripped = errors.New("attachments were left out")
+
+// add hashes a segment. A thin entry hashes like a full one, so only here can it be refused.
+func (p *parcel) add(s segment, thin bool) error {
+	run, err := verify.ParseRun(s.Entries)
+	if err != nil {
+		return err
+	}
+	if !thin && run.Thin() {
+		return errStripped
+	}
+	p.Runs, p.end, p.bytes = append(p.Runs, run.At(p.end)), p.end+uint64(run.Len()), p.bytes+len(s.Entries)
+	// The order is copied, or the log's head would keep the whole payload in memory.
+	p.certified, p.Certificate, p.Order = s.Certified, s.Certificate, slices.Clone(s.Order)
+	if s.Certified && s.Certificate.Size != p.end {
+		return verify.ErrGap
+	}
+	return nil
+}

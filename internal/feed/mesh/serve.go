@@ -1,0 +1,281 @@
+package mesh
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"tally/internal/base/wait"
+	"tally/internal/feed/local"
+	"tally/internal/feed/roster"
+	"tally/internal/feed/route"
+	"tally/internal/feed/stripe"
+	"tally/internal/net/transport"
+)
+
+const (
+	// Beyond its children in the layout, a learner feeds as many again and spareChildren more: guests, detours,
+	// and those whose roster differs from its own. A voter feeds spareHeads more in each stripe.
+	spareChildren = 2 * stripe.Count
+	spareHeads    = 3
+
+	// A node answers so many ranges at once, and no more than linkRanges of them for one peer.
+	learnerRanges = 32
+	voterRanges   = 8
+	linkRanges    = 8
+	// rangeFloor is the least that a voter spends on learners' ranges, in bytes a second.
+	rangeFloor = 40e6
+	// rangeBytes ends a range at the next certificate, however many entries were asked for.
+	rangeBytes = 8 << 20
+	// partTime is how long a peer may take to read a megabyte of the range that it asked for.
+	partTime = 30 * time.Second
+
+	// Watchers are told of the log's growth every watchEach for each of them, so a voter sends a few thousand such messages a second at most.
+	watchEach  = 250 * time.Microsecond
+	leastWatch = 2 * time.Millisecond
+)
+
+// Serve answers one connection of the mesh's protocol, until it ends.
+func (n *Node) Serve(conn *transport.Conn) {
+	l, err := n.open(n.ctx, conn, "")
+	if err != nil {
+		return
+	}
+	n.step(func(time.Duration) { n.callers = append(n.callers, l) })
+	_ = l.listen(n.answer) // A caller that hangs up or talks nonsense has only itself to tell.
+	n.step(func(time.Duration) {
+		n.callers = slices.DeleteFunc(n.callers, func(other *link) bool { return other == l })
+		if l.subscribed.Stripes != 0 {
+			n.admit()
+		}
+	})
+}
+
+func (n *Node) answer(l *link, m message) error {
+	switch m := m.(type) {
+	case subscribe:
+		n.step(func(time.Duration) { n.subscribe(l, route.Subscription(m)) })
+	case want:
+		n.answerWant(l, m)
+	case fetch:
+		n.step(func(time.Duration) { n.startRange(l, m) })
+	case nonce:
+		n.takeNonce(l, m)
+	case census:
+		n.step(func(now time.Duration) { n.takeCensus(now, l, m) })
+	case audit:
+		n.testify(l, m)
+	default:
+		if n.sealer == nil {
+			return unexpected(m)
+		}
+		return n.sealer.answer(l, m)
+	}
+	return nil
+}
+
+func (n *Node) subscribe(l *link, s route.Subscription) {
+	changed := s.Stripes != l.subscribed.Stripes
+	if l.subscribed = s; changed {
+		n.admit()
+	}
+	if s.Watch {
+		wait.Nudge(l.wake)
+		wait.Nudge(n.watched)
+	}
+}
+
+// admit chooses whom each stripe goes to: first the children that the layout names, and then others while there is room.
+// One that is left out notices as it would any silent source. The caller holds mu.
+func (n *Node) admit() {
+	self, room := roster.Voters, 0
+	if n.learner != nil {
+		self, room = n.cfg.Name, spareChildren+n.learner.position.Children
+	}
+	n.subscribers = [2][stripe.Count][]*link{}
+	callers := slices.DeleteFunc(slices.Clone(n.callers), func(l *link) bool { return n.learner != nil && l.Thin != n.cfg.Thin })
+	named := map[string]bool{}
+	for _, l := range slices.Backward(callers) { // Of two links under one name, the older is likely dead.
+		if l.admitted = 0; l.subscribed.Stripes != 0 && !named[l.name()] {
+			named[l.name()] = true
+			n.feed(l, l.subscribed.Stripes&n.layouts[forest(l.Thin)].Fed(l.name(), self))
+		}
+	}
+	var spares [2][stripe.Count]int
+	for _, l := range callers {
+		for s := range (l.subscribed.Stripes &^ l.admitted).Each {
+			if taken := &spares[forest(l.Thin)][s]; room > 0 || n.sealer != nil && *taken < spareHeads {
+				*taken, room = *taken+1, room-1
+				n.feed(l, 1<<s)
+			}
+		}
+	}
+}
+
+func (n *Node) feed(l *link, stripes stripe.Set) {
+	l.admitted |= stripes
+	for s := range stripes.Each {
+		list := &n.subscribers[forest(l.Thin)][s]
+		*list = append(*list, l)
+	}
+}
+
+// takers lists the subscribers that want one chunk of a block. The caller holds mu.
+func (n *Node) takers(seal *stripe.Seal, index int) (links []*link) {
+	s := seal.Stripe(index)
+	for _, l := range n.subscribers[forest(seal.Thin)][s] {
+		if !seal.Parity(index) || !l.subscribed.Lean.Has(s) {
+			links = append(links, l)
+		}
+	}
+	return links
+}
+
+// spread sends the chunks of a whole block that have not gone out yet. So a relay that missed its own chunk makes up for it.
+func (n *Node) spread(b *block) {
+	var takers [stripe.Count][]*link
+	n.mu.Lock()
+	for i := range (b.seal.Chunks() &^ b.passed).Each {
+		takers[i] = n.takers(&b.seal, i)
+	}
+	b.passed = b.seal.Chunks()
+	n.mu.Unlock()
+	for i, links := range takers {
+		n.sendChunk(b.whole, i, true, links...)
+	}
+}
+
+func (n *Node) sendChunk(whole *stripe.Block, index int, pushed bool, links ...*link) {
+	if len(links) == 0 {
+		return
+	}
+	if c := whole.Chunk(index); c != nil {
+		for _, l := range links {
+			l.push(n.now(), chunk{c, pushed})
+		}
+	}
+}
+
+// answerWant sends nothing if the block is gone, and the peer then fetches a range.
+func (n *Node) answerWant(l *link, m want) {
+	var whole *stripe.Block
+	n.mu.Lock()
+	if b := n.blocks[m.Block]; b != nil {
+		whole = b.whole
+	}
+	n.mu.Unlock()
+	if whole == nil {
+		return
+	}
+	chunks := m.Chunks & whole.Chunks()
+	if !wait.Sleep(l.ctx, n.budget.Spend(uint64(chunks.Len())*(whole.End-whole.First)/uint64(whole.Data), entrySize(whole.End-whole.First, int(whole.Length)))) {
+		return
+	}
+	for i := range chunks.Each {
+		n.sendChunk(whole, i, false, l)
+	}
+}
+
+func entrySize(count uint64, bytes int) uint64 { return uint64(bytes) / max(1, count) }
+
+// startRange answers a fetch on a goroutine of its own, if there is room. The caller holds mu.
+func (n *Node) startRange(l *link, m fetch) {
+	if n.cfg.Thin && !l.Thin || l.answering == linkRanges || !n.serving.TryAcquire(1) {
+		l.send(refusal{m.Serial})
+		return
+	}
+	l.answering++
+	n.tasks.Go(func() {
+		defer n.serving.Release(1)
+		err := n.sendRange(l, m)
+		n.step(func(time.Duration) { l.answering-- })
+		if err != nil {
+			n.cfg.Logger.Debug("cannot serve entries", "from", m.From, "cause", err)
+			l.send(refusal{m.Serial})
+		}
+	})
+}
+
+var errUnread = errors.New("the peer does not read what it asked for")
+
+// sendRange sends as far as the first certificate at or after the range's end, or less if that is much, or an epoch ends first.
+func (n *Node) sendRange(l *link, m fetch) error {
+	span, err := n.rangeStart(m)
+	if err != nil {
+		return err
+	}
+	spans := []local.Span{span}
+	for from, bytes := span.First, 0; from < m.To && bytes < rangeBytes; {
+		guess := min(m.To-from, rangeBytes) * max(64, entrySize(from-span.First, bytes))
+		more, err := n.cfg.Log.Read(from, int(min(guess, rangeBytes)))
+		if err != nil {
+			return err
+		}
+		if bytes > 0 && !local.Mergeable(spans[len(spans)-1].Certificate, more.Certificate) {
+			break
+		}
+		spans, from, bytes = append(spans, more), more.Certificate.Size, bytes+len(more.Entries)
+	}
+	if len(spans) > 1 {
+		spans = spans[1:]
+	}
+	for i, span := range spans {
+		if err := n.sendSpan(l, m.Serial, span, i == len(spans)-1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n *Node) sendSpan(l *link, serial uint32, span local.Span, last bool) error {
+	parts, err := segments(span, l.Thin && !n.cfg.Thin)
+	first := span.First
+	for _, s := range parts {
+		s.Certified = s.Certified && last
+		wait.Sleep(l.ctx, n.budget.Spend(s.count, entrySize(s.count, len(s.Entries))))
+		if !l.sendSlowly(part{serial, first, s}, partTime) {
+			l.close()
+			return errUnread
+		}
+		first += s.count
+	}
+	return err
+}
+
+// rangeStart is where a range begins: as asked, or at the first certificate from there on. That certificate is the span's.
+func (n *Node) rangeStart(m fetch) (local.Span, error) {
+	head := n.cfg.Log.Head()
+	switch {
+	case m.From >= m.To && (head.Size != m.From || head.Certificate.Size != m.From):
+		return local.Span{}, errors.New("the log has moved on")
+	case m.From >= m.To:
+		return head.End(), nil
+	case m.To > head.Size:
+		return local.Span{}, errors.New("the log is not that long")
+	case m.Aligned && m.From > n.cfg.Log.Oldest():
+		before, err := n.cfg.Log.Read(m.From-1, 1)
+		before.First, before.Entries = before.Certificate.Size, nil
+		return before, err
+	}
+	return local.Span{First: m.From}, nil
+}
+
+// tellWatchers wakes the writers of the links that watch the log, which then say what it holds.
+func (n *Node) tellWatchers() {
+	for n.ctx.Err() == nil {
+		next, watchers := n.cfg.Log.Head().Next, 0
+		n.mu.Lock()
+		for _, l := range n.callers {
+			if l.subscribed.Watch {
+				watchers++
+				wait.Nudge(l.wake)
+			}
+		}
+		n.mu.Unlock()
+		if watchers == 0 {
+			next = n.watched
+		}
+		wait.Sleep(n.ctx, max(leastWatch, time.Duration(watchers)*watchEach))
+		wait.For(n.ctx, next)
+	}
+}

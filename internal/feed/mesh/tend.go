@@ -1,0 +1,187 @@
+package mesh
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"tally/internal/base/wait"
+	"tally/internal/feed"
+)
+
+const (
+	// reportTime is the pace of all that a learner does by the clock: reporting, enrolling, and looking for why it is not fed.
+	reportTime = time.Second
+	// alarmAfter is how long a learner's log may stand still. Even an idle one moves five times a second.
+	// The learner looks once a second, so the alarm is up by five.
+	alarmAfter    = 4 * time.Second
+	noSourceAlarm = "feed_no_source"
+	// complaintTime is how long one voter has to take a complaint, and the pause between two of them.
+	complaintTime = 5 * time.Second
+)
+
+// tend does what is due every reportTime. The caller holds mu.
+func (l *learner) tend(now time.Duration) {
+	l.noteHead(now)
+	wait.Nudge(l.ready) // A snapshot may have brought the log to a parcel.
+	l.sendCensus(now)
+	for _, address := range l.voters {
+		if k := l.linkTo(address); k != nil {
+			l.enrolAt(k)
+		}
+	}
+	starved := now - l.fedAt
+	if starved > reportTime {
+		l.audit(now)
+	}
+	if starved < alarmAfter {
+		l.cfg.Alarms.Clear(noSourceAlarm)
+		return
+	}
+	l.cfg.Alarms.Raise(noSourceAlarm,
+		"no node has fed this learner for "+starved.Round(time.Second).String()+"; it asks "+strings.Join(slices.Concat(l.cfg.Seeds, l.voters), ", "),
+		"check the network and the voters; if every voter has moved, restart with --peer and the address of any running node")
+}
+
+// enrolAt asks for a row in the roster, if the learner lacks one and the link is to a voter.
+func (l *learner) enrolAt(k *link) {
+	if k.voter() && !l.position.Listed {
+		k.send(enrol{Address: l.cfg.Address, Thin: l.cfg.Thin})
+	}
+}
+
+// lookElsewhere turns to a snapshot if the peers have pruned what comes next, and to the old protocol if no peer answers.
+func (l *learner) lookElsewhere() {
+	sources, voterSpoke := l.sources()
+	l.mu.Lock()
+	starved := l.now() - l.fedAt
+	l.mu.Unlock()
+	switch {
+	case len(sources) > 0 && (voterSpoke || starved > alarmAfter):
+		l.cfg.Skip(l.ctx, sources)
+	case len(sources) == 0 && starved > reportTime:
+		ctx, cancel := context.WithCancel(l.ctx)
+		defer cancel()
+		go func() {
+			defer cancel()
+			for wait.Sleep(ctx, reportTime) {
+				if sources, _ := l.sources(); len(sources) > 0 {
+					return
+				}
+			}
+		}()
+		l.cfg.Poll(ctx)
+	}
+}
+
+// sources lists the peers that have said what they hold, the learners first.
+func (l *learner) sources() (sources []feed.Holder, voterSpoke bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for address, c := range l.calls {
+		k := c.link
+		if k == nil || k.holding.Size == 0 {
+			continue
+		}
+		holder := feed.Holder{Address: address, Oldest: k.holding.Oldest, Size: k.holding.Size}
+		if k.voter() {
+			sources, voterSpoke = append(sources, holder), true
+		} else {
+			sources = slices.Insert(sources, 0, holder)
+		}
+	}
+	return sources, voterSpoke
+}
+
+// blame names the peer that caused an error, if no honest one could have.
+func (l *learner) blame(k *link, err error) error {
+	if errors.Is(err, errForged) {
+		l.step(func(now time.Duration) { l.accuse(now, k) })
+	}
+	return err
+}
+
+// accuse names a liar. A learner that checks seals by handovers that its own log has not confirmed may be the one deceived.
+func (l *learner) accuse(now time.Duration, k *link) {
+	if k.voter() || l.history() != l.cfg.Log.Head().Trust.History() {
+		return
+	}
+	l.liars[k.name()] = now
+	l.grieve(complaint{Accused: k.name(), Lied: true})
+}
+
+// Complain is part of route.Effects.
+func (l *learner) Complain(address string) {
+	if name, listed := l.names[address]; listed {
+		l.grieve(complaint{Accused: name})
+	}
+}
+
+func (l *learner) grieve(c complaint) {
+	if !slices.Contains(l.grudges, c) {
+		l.grudges = append(l.grudges, c)
+		wait.Nudge(l.grieved)
+	}
+}
+
+// sendComplaints takes each to a voter itself, since no relay could prove whose it is.
+func (l *learner) sendComplaints() {
+	for wait.For(l.ctx, l.grieved) {
+		l.mu.Lock()
+		grudges, voters := l.grudges, l.voters
+		l.grudges = nil
+		l.mu.Unlock()
+		for _, i := range rand.Perm(len(voters)) {
+			if l.tell(voters[i], grudges) {
+				break
+			}
+		}
+		wait.Sleep(l.ctx, complaintTime)
+	}
+}
+
+func (l *learner) tell(address string, grudges []complaint) bool {
+	ctx, cancel := context.WithTimeout(l.ctx, complaintTime)
+	defer cancel()
+	k, err := l.dial(ctx, address)
+	if err != nil {
+		return false
+	}
+	for _, c := range grudges {
+		k.send(c)
+	}
+	// The voter answers in order, so the refusal of this impossible range says that it has read them.
+	k.send(fetch{From: ^uint64(0)})
+	told := errors.New("told")
+	return errors.Is(k.listen(func(_ *link, m message) error {
+		if _, refused := m.(refusal); refused {
+			return told
+		}
+		return nil
+	}), told)
+}
+
+// reachable completes an advertised address that names no host with the one that the peer calls from.
+func reachable(address string, remote net.Addr) string {
+	_, port, _ := net.SplitHostPort(address)
+	if from, isTCP := remote.(*net.TCPAddr); isTCP && hostless(address) {
+		return net.JoinHostPort(from.IP.String(), port)
+	}
+	return address
+}
+
+func hostless(address string) bool {
+	host, _, err := net.SplitHostPort(address)
+	return err == nil && (host == "" || net.ParseIP(host).IsUnspecified())
+}
+
+// sameAddress reports whether the roster's address is one that reachable could have made of a learner's own.
+func sameAddress(listed, own string) bool {
+	_, listedPort, _ := net.SplitHostPort(listed)
+	_, port, _ := net.SplitHostPort(own)
+	return listed == own || hostless(own) && listedPort == port
+}

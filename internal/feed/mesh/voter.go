@@ -1,0 +1,160 @@
+package mesh
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"tally/internal/base/wait"
+	"tally/internal/feed/roster"
+	"tally/internal/feed/route"
+)
+
+const (
+	// planTime is how often the roster may change.
+	planTime = time.Second
+	// probeTime is how long a learner has to answer at its address.
+	probeTime = 3 * time.Second
+	// probeGap spreads the handshakes of a whole batch over most of a planTime.
+	probeGap = 3 * time.Millisecond
+)
+
+// callVoters keeps a link to each other voter. The caller holds mu.
+func (s *sealer) callVoters() {
+	for address := range s.calls {
+		if !slices.Contains(s.voters, address) {
+			s.hangUp(address)
+		}
+	}
+	for _, address := range s.voters {
+		s.call(address, s)
+	}
+}
+
+// A voter sends on the links that it calls, and hears on those that call it.
+func (s *sealer) up(time.Duration, *link)           {}
+func (s *sealer) down(time.Duration, string, *link) {}
+func (s *sealer) handle(*link, message) error       { return nil }
+
+// tellVoters sends to the other voters, but for one by name. The caller holds mu.
+func (s *sealer) tellVoters(m message, except string) {
+	for _, address := range s.voters {
+		if l := s.linkTo(address); l != nil && l.voter() && l.name() != except {
+			l.send(m)
+		}
+	}
+}
+
+// answer takes the messages that only a voter does. What a learner says goes on to the other voters, since any may be the one that seals.
+func (s *sealer) answer(l *link, m message) (err error) {
+	s.step(func(now time.Duration) {
+		switch m := m.(type) {
+		case holding:
+			if s.sealing && l.holding.Size != m.Size { // The flow may have been waiting for this.
+				wait.Nudge(s.wake)
+			}
+			l.holding, l.heardAt = route.Holding(m), now
+		case enrol:
+			s.takeEnrol(l, m)
+		case complaint:
+			s.takeComplaint(l, m)
+		case notice:
+			s.takeNotice(now, l, m)
+		default:
+			err = unexpected(m)
+		}
+	})
+	return err
+}
+
+func (s *sealer) takeNotice(now time.Duration, l *link, m notice) {
+	_, seated := s.history().Membership().SeatOf(l.name())
+	if seated && l.voter() && s.turn.Hear(now, route.Notice(m), s.holding(s.cfg.Log.Head())) {
+		s.sealing = false
+		s.tellVoters(m, l.name()) // The link between the other two may be cut.
+	}
+}
+
+func (s *sealer) takeEnrol(l *link, m enrol) {
+	if !l.voter() {
+		m.Name, m.Address = l.name(), reachable(m.Address, l.conn.RemoteAddr())
+		if l.hinted < s.roster.Version {
+			l.hinted = s.roster.Version
+			l.send(rosterHint(s.roster))
+		}
+		if !s.withinRate(l) || m.Address == roster.Voters {
+			return
+		}
+		s.tellVoters(m, "")
+	}
+	s.askers[m.Name] = roster.Member{Name: m.Name, Address: m.Address, Thin: m.Thin, Since: time.Now().UnixMilli()}
+	s.keeper.Asked(time.Now(), roster.Member(m))
+}
+
+func (s *sealer) takeComplaint(l *link, m complaint) {
+	if _, listed := s.layouts[forest(l.Thin)].Seat(m.Accused); !l.voter() {
+		if m.Accuser = l.name(); !listed || !s.withinRate(l) {
+			return
+		}
+		s.tellVoters(m, "")
+	}
+	s.keeper.Complain(time.Now(), m.Accuser, m.Accused, m.Lied)
+}
+
+// keepRoster logs one batch of changes, if this voter is the one that seals.
+func (s *sealer) keepRoster() {
+	var plan roster.Plan
+	var version uint64
+	s.step(func(now time.Duration) {
+		s.noteLog(now)
+		maps.DeleteFunc(s.askers, func(_ string, m roster.Member) bool { return time.Since(time.UnixMilli(m.Since)) > roster.Silence })
+		if s.sealing && s.cfg.Voter.Switched() {
+			plan, version = s.keeper.Plan(time.Now(), s.roster), s.roster.Version
+		}
+		s.hintRoster()
+	})
+	for i, m := range plan.Probe {
+		s.tasks.Go(func() {
+			if wait.Sleep(s.ctx, time.Duration(i)*probeGap) {
+				s.probe(m)
+			}
+		})
+	}
+	if len(plan.Set)+len(plan.Delete) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, probeTime)
+	defer cancel()
+	if err := s.cfg.Voter.Amend(ctx, version, plan.Set, plan.Delete); err != nil {
+		s.cfg.Logger.Debug("the roster was not changed", "cause", err)
+		return
+	}
+	for _, m := range plan.Set {
+		if m.Standing != roster.Relay {
+			s.cfg.Logger.Info("a learner relays nothing", "learner", m.Name, "address", m.Address, "because", m.Standing.String())
+		}
+	}
+	s.step(func(now time.Duration) {
+		s.noteLog(now)
+		s.hintRoster()
+	})
+}
+
+// hintRoster sends a new roster to the callers that have had one before and are too far behind to find it in their logs.
+func (s *sealer) hintRoster() {
+	for _, l := range s.callers {
+		if l.hinted != 0 && l.hinted < s.roster.Version && l.subscribed.Watch {
+			l.hinted = s.roster.Version
+			l.send(rosterHint(s.roster))
+		}
+	}
+}
+
+// probe finds out whether other learners can call one, by calling it.
+func (s *sealer) probe(m roster.Member) {
+	ctx, cancel := context.WithTimeout(s.ctx, probeTime)
+	defer cancel()
+	l, err := s.dial(ctx, m.Address)
+	s.step(func(time.Duration) { s.keeper.Probed(m, err == nil && l.name() == m.Name) })
+}

@@ -1,0 +1,148 @@
+// Package pace bounds what a voter reads from its store for others, beyond the rate at which the log grows,
+// so that serving them does not slow its commands.
+package pace
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"tally/internal/base/wait"
+)
+
+const (
+	tick          = 50 * time.Millisecond
+	mostForAnyone = 1e9 // bytes a second
+	burst         = 256 << 10
+	// restTicks without use return a budget to its floor.
+	restTicks = 20
+	// A log that has not grown for idleTicks has no commands to delay.
+	idleTicks = 6
+	// maxCredit is the longest pause in which the log's growth still counts as free.
+	maxCredit = 250 * time.Millisecond
+)
+
+// Budget starts at a floor, grows while the voter's commands are saved as quickly as before, and
+// shrinks when they are not. The floor is at least the log's own rate, so a receiver that was
+// cut off for some time is current again after about as long. A nil Budget has no limit.
+type Budget struct {
+	growth  float64 // the factor for each tick
+	limiter *rate.Limiter
+
+	mu        sync.Mutex
+	least     float64 // bytes a second
+	size      uint64  // of the log at the last tick
+	idle      int     // ticks since it grew
+	entryRate float64 // at which the log grows
+	entrySize uint64
+	share     float64 // of that rate, which the floor is never below
+	spent     bool
+	rests     int           // ticks since it was last spent
+	calm      time.Duration // the latency without catch-up traffic
+}
+
+// NewBudget has a floor in bytes a second, and grows by a factor twenty times a second.
+func NewBudget(least, growth float64) *Budget {
+	return &Budget{least: least, growth: growth, share: 1, rests: restTicks, limiter: rate.NewLimiter(rate.Limit(least), burst)}
+}
+
+// Govern adjusts budgets until ctx ends, by the voter's recent latency and the size of its log.
+func Govern(ctx context.Context, observe func() (latency time.Duration, size uint64), budgets ...*Budget) {
+	for wait.Sleep(ctx, tick) {
+		latency, size := observe()
+		for _, b := range budgets {
+			b.adjust(latency, size)
+		}
+	}
+}
+
+// SetFloor changes the floor.
+func (b *Budget) SetFloor(least float64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.least = least
+}
+
+// Portion is how many bytes to read at once, up to most, so that a low budget is spent evenly and a link is not filled in bursts.
+func (b *Budget) Portion(most int) int {
+	if b == nil {
+		return most
+	}
+	limit := float64(b.limiter.Limit())
+	return min(most, int(max(32<<10, min(burst, limit/5), limit/200)))
+}
+
+// Spend books count entries of a mean size, and returns how long to wait before sending them.
+func (b *Budget) Spend(count, entrySize uint64) (delay time.Duration) {
+	if b == nil {
+		return 0
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.entrySize = entrySize
+	b.setLimit(float64(b.limiter.Limit()))
+	now := time.Now()
+	for owed := int(count * entrySize); owed > 0; owed -= burst {
+		delay = b.limiter.ReserveN(now, min(owed, burst)).DelayFrom(now)
+	}
+	b.spent = b.spent || delay > 0
+	return delay
+}
+
+func (b *Budget) setLimit(limit float64) {
+	b.limiter.SetLimit(rate.Limit(min(mostForAnyone, max(limit, b.least, b.share*b.entryRate*float64(b.entrySize)))))
+}
+
+func (b *Budget) adjust(latency time.Duration, size uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	grown := size - min(size, b.size)
+	if b.size > 0 {
+		b.entryRate += (float64(grown)/tick.Seconds() - b.entryRate) / 16
+	}
+	if b.size, b.idle = size, b.idle+1; grown > 0 {
+		b.idle = 0
+	}
+	limit := float64(b.limiter.Limit())
+	inUse := b.spent || b.limiter.Tokens() < 0
+	// Latency that has doubled is no longer noise, and then even the floor gives way.
+	if b.share = min(1, b.share*1.02); inUse && latency > 2*b.calm+time.Millisecond {
+		b.share = 0.3
+	}
+	switch {
+	case !inUse && b.rests >= restTicks:
+		limit = 0
+		b.calm += (latency - b.calm) / 8
+	case !inUse:
+		b.rests++
+	case b.idle >= idleTicks: // nothing to yield to
+		b.rests, limit = 0, limit*2
+	case latency > b.calm+b.calm/8+time.Millisecond:
+		b.rests, limit = 0, limit*0.7
+	default:
+		b.rests, limit = 0, limit*b.growth
+	}
+	b.spent = false
+	b.setLimit(limit)
+}
+
+// Credit makes what the log grows by free for one receiver, so that a budget limits only how fast that receiver gains.
+type Credit struct {
+	entries, size uint64
+	at            time.Time
+}
+
+// Charge is how many of count entries the budget pays for, now that the log has a size.
+// The receiver gets a share of the log's growth from this sender.
+func (c *Credit) Charge(count, size uint64, share float64) uint64 {
+	if time.Since(c.at) < maxCredit {
+		c.entries += uint64(float64(size-min(size, c.size)) * share)
+	} else {
+		c.entries = 0
+	}
+	free := min(count, c.entries)
+	c.entries, c.size, c.at = min(c.entries-free, count), size, time.Now()
+	return count - free
+}

@@ -1,0 +1,48 @@
+package pace
+
+import (
+	"testing"
+	"time"
+)
+
+func TestBudgetYieldsToConsensus(t *testing.T) {
+	const calm, perTick, entrySize = 20 * time.Millisecond, 2000, 1000 // 40 MB/s
+	b, size := NewBudget(1e6, 1.1), uint64(0)
+	// after plays some ticks, and returns the megabytes a second that the budget then allows.
+	after := func(ticks int, latency time.Duration, growth uint64, inUse bool) int {
+		for range ticks {
+			if inUse {
+				b.Spend(100_000, entrySize)
+			}
+			size += growth
+			b.adjust(latency, size)
+		}
+		return int(b.limiter.Limit()/1e6 + 0.5)
+	}
+	after(200, calm, perTick, false)
+	for _, step := range []struct {
+		name    string
+		latency time.Duration
+		growth  uint64
+		want    int
+	}{
+		{"latency as before: all there is", calm, perTick, mostForAnyone / 1e6},
+		{"latency a little higher: the log's own rate", calm * 5 / 4, perTick, 40},
+		{"latency tripled: a part of that", calm * 3, perTick, 12},
+		{"an idle log: all there is", calm * 3, 0, mostForAnyone / 1e6},
+	} {
+		if got := after(100, step.latency, step.growth, true); got != step.want {
+			t.Errorf("%s: %d MB/s, want %d", step.name, got, step.want)
+		}
+	}
+}
+
+func TestSourcesShareTheLogsGrowth(t *testing.T) {
+	for share, want := range map[float64]uint64{1: 400, 0.25: 850} {
+		// A charge in the future is no pause, however slowly the test runs.
+		credit := Credit{at: time.Now().Add(time.Hour)}
+		if got := credit.Charge(1000, 600, share); got != want {
+			t.Errorf("sending a share of %v: %d of 1000 entries were charged after the log grew by 600, want %d", share, got, want)
+		}
+	}
+}

@@ -1,0 +1,248 @@
+package roster
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	// Silence is how long a learner may go without reporting, which it does every second, before it counts as absent.
+	Silence = 5 * time.Second
+	// penalty is how long a learner stays a leaf before it is tried as a relay again, and how long a complaint counts.
+	penalty = 10 * time.Minute
+	// forgotten is how long a learner that is away keeps its row, and so its place and its line in status.
+	forgotten = 7 * 24 * time.Hour
+	// accusers must agree before a relay becomes a leaf, unless the roster is too small to have as many.
+	accusers = 3
+	// Each name's complaints count against only mostAccused others at a time, so a few that collude can demote only a few.
+	mostAccused = 4
+	// mostChanges in one batch keep its entry small, and spread the handshakes of a thousand new learners over seconds.
+	mostChanges = 256
+)
+
+// Keeper decides the changes to a roster. Every voter tells its own what it hears, and the one that seals asks it for a Plan.
+type Keeper struct {
+	started  time.Time
+	learners map[string]*dossier
+}
+
+// dossier is what a voter has heard of one name.
+type dossier struct {
+	heardAt    time.Time
+	asked      Member // its address and kind, by its own authenticated word
+	askedAt    time.Time
+	probe      probe
+	complaints map[string]complaint // by accuser
+	accused    map[string]time.Time
+}
+
+type probe struct {
+	address   string
+	at        time.Time // when it was last started
+	done      bool
+	reachable bool
+}
+
+type complaint struct {
+	at   time.Time
+	lied bool
+}
+
+// NewKeeper starts with nothing heard, and holds that against nobody.
+func NewKeeper(now time.Time) *Keeper { return &Keeper{started: now, learners: map[string]*dossier{}} }
+
+func (k *Keeper) of(name string) *dossier {
+	d := k.learners[name]
+	if d == nil {
+		d = &dossier{heardAt: k.started, complaints: map[string]complaint{}, accused: map[string]time.Time{}}
+		k.learners[name] = d
+	}
+	return d
+}
+
+// Heard notes a member's report. Relays pass those on, so they can drop or invent one.
+func (k *Keeper) Heard(now time.Time, name string) { k.of(name).heardAt = now }
+
+// Asked notes that a learner wants a row with this name, address and kind.
+func (k *Keeper) Asked(now time.Time, m Member) {
+	d := k.of(m.Name)
+	d.heardAt, d.asked, d.askedAt = now, m, now
+}
+
+// Probed notes whether a member that Plan listed answered at its address, under its name.
+func (k *Keeper) Probed(m Member, reachable bool) {
+	if p := &k.of(m.Name).probe; p.address == m.Address {
+		p.done, p.reachable = true, reachable
+	}
+}
+
+// Complain notes one learner's authenticated complaint about another.
+func (k *Keeper) Complain(now time.Time, accuser, accused string, lied bool) {
+	by := k.of(accuser).accused
+	maps.DeleteFunc(by, func(_ string, at time.Time) bool { return now.Sub(at) > penalty })
+	if _, again := by[accused]; accuser == accused || !again && len(by) >= mostAccused {
+		return
+	}
+	by[accused] = now
+	complaints := k.of(accused).complaints
+	complaints[accuser] = complaint{now, lied || complaints[accuser].lied}
+}
+
+// Accusers lists who have lately said that a learner forges.
+func (k *Keeper) Accusers(now time.Time, name string) (names []string) {
+	if d := k.learners[name]; d != nil {
+		for accuser, c := range d.complaints {
+			if c.lied && now.Sub(c.at) <= penalty {
+				names = append(names, accuser)
+			}
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// Plan is one batch of changes to a roster, and what must be found out for the next.
+type Plan struct {
+	Set    []Member
+	Delete []string
+	Probe  []Member // to be dialled, and reported to Probed
+}
+
+// Plan is called about once a second, with the newest roster.
+func (k *Keeper) Plan(now time.Time, r Roster) Plan {
+	p := planner{Keeper: k, now: now, taken: map[forestPlace]bool{}}
+	listed, absent := map[string]bool{}, 0
+	for _, m := range r.Members {
+		listed[m.Name], p.taken[forestPlace{m.Thin, m.Place}] = true, true
+		if m.Standing == Away {
+			continue
+		}
+		if p.present++; p.silent(m) {
+			absent++
+		}
+	}
+	// If most learners vanish together, the fault is more likely here, or about to pass. Moving them all twice would only add to it.
+	p.outage = 2*absent > p.present && absent > accusers
+	for _, m := range r.Members {
+		p.review(m)
+	}
+	for _, name := range slices.Sorted(maps.Keys(k.learners)) {
+		if d := k.learners[name]; !listed[name] && p.asks(d) {
+			p.admit(d.asked, false)
+		} else if !listed[name] && now.Sub(d.heardAt) > penalty && len(d.accused) == 0 {
+			delete(k.learners, name)
+		}
+	}
+	return p.Plan
+}
+
+type forestPlace struct {
+	thin  bool
+	place uint32
+}
+
+type planner struct {
+	*Keeper
+	Plan
+	now     time.Time
+	taken   map[forestPlace]bool
+	present int
+	outage  bool
+}
+
+func (p *planner) silent(m Member) bool { return p.now.Sub(p.of(m.Name).heardAt) > Silence }
+
+func (p *planner) asks(d *dossier) bool { return p.now.Sub(d.askedAt) < Silence }
+
+func (p *planner) review(m Member) {
+	d, age := p.of(m.Name), p.now.Sub(time.UnixMilli(m.Since))
+	switch {
+	case p.asks(d) && (m.Standing == Away && d.askedAt.UnixMilli() > m.Since || d.asked.Address != m.Address || d.asked.Thin != m.Thin):
+		p.move(m, d.asked)
+	case m.Standing == Away:
+		if age > forgotten && len(p.Delete) < mostChanges {
+			p.Delete = append(p.Delete, m.Name)
+		}
+	case p.outage:
+	case p.silent(m): // A relay may have dropped its reports, so it is asked itself.
+		if reachable, known := p.reachable(m, Silence); known && !reachable {
+			p.set(m, Away)
+		}
+	case m.Standing == Relay:
+		if verdict := p.verdict(m, d); verdict != Relay {
+			p.set(m, verdict)
+		}
+	case age > penalty || m.Standing == Unreachable: // A probe may have failed by chance, so the first few come quickly.
+		if reachable, _ := p.reachable(m, min(penalty, Silence+age/2)); reachable {
+			p.set(m, Relay)
+		}
+	}
+}
+
+// move gives a name's row to whoever asks under that name, unless its old address still answers to it.
+func (p *planner) move(m, asked Member) {
+	if d := p.of(m.Name); m.Standing == Relay && asked.Address != m.Address && d.probe.address != asked.Address {
+		if reachable, known := p.reachable(m, Silence); !known || reachable {
+			return
+		}
+	}
+	asked.Place = m.Place
+	p.admit(asked, asked.Thin == m.Thin)
+}
+
+func (p *planner) admit(m Member, placed bool) {
+	reachable, known := p.reachable(m, Silence)
+	if !known || len(p.Set) >= mostChanges {
+		return
+	}
+	if !placed {
+		for m.Place = 0; p.taken[forestPlace{m.Thin, m.Place}]; m.Place++ {
+		}
+		p.taken[forestPlace{m.Thin, m.Place}] = true
+	}
+	switch {
+	case m.Place >= MaxPlaces:
+	case reachable:
+		p.set(m, Relay)
+	default:
+		p.set(m, Unreachable)
+	}
+}
+
+func (p *planner) verdict(m Member, d *dossier) Standing {
+	complaints, lied := 0, 0
+	for _, c := range d.complaints {
+		if c.at.UnixMilli() > m.Since && p.now.Sub(c.at) <= penalty {
+			if complaints++; c.lied {
+				lied++
+			}
+		}
+	}
+	switch {
+	case complaints < max(1, min(accusers, p.present/2)):
+		return Relay
+	case 2*lied > complaints:
+		return Liar
+	}
+	return Slow
+}
+
+// reachable gives the result of a probe that is no older than age, or else asks for one.
+func (p *planner) reachable(m Member, age time.Duration) (reachable, known bool) {
+	last := &p.of(m.Name).probe
+	if last.address == m.Address && p.now.Sub(last.at) <= age {
+		return last.reachable, last.done
+	}
+	if len(p.Probe) < mostChanges {
+		*last, p.Probe = probe{address: m.Address, at: p.now}, append(p.Probe, m)
+	}
+	return false, false
+}
+
+func (p *planner) set(m Member, standing Standing) {
+	if len(p.Set) < mostChanges {
+		m.Standing, m.Since = standing, p.now.UnixMilli()
+		p.Set = append(p.Set, m)
+	}
+}

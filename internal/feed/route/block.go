@@ -1,0 +1,139 @@
+package route
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"tally/internal/feed/stripe"
+)
+
+const (
+	// hedge is how long after a block's last chunk the rest is asked for, beyond the usual spread between chunks.
+	// It is a little more than the time between blocks, by when the parents have said that they hold this one.
+	hedge = 20 * time.Millisecond
+	// leastGrace is the least time that a source has for its chunk, from the first of the block. Parity hides the wait.
+	leastGrace = 100 * time.Millisecond
+	// backlogSlack stretches both for a block that is meant to meet queues.
+	backlogSlack = 4
+	// Keep is how long a block stays in memory for other learners to ask for. After it they fetch ranges.
+	Keep = 600 * time.Millisecond
+	// Part of a block is kept through an outage this long, since the rest is waiting in the parents' queues.
+	outage = 30 * time.Second
+)
+
+// Block is the policy's record of one sealed block. The caller sets the exported fields, and passes it to Saw.
+type Block struct {
+	stripe.Code
+	First, End uint64
+	Time       int64
+	Bytes      int
+	Backlog    bool
+	Sealer     uint8
+	Sent       time.Duration // by the sealer's clock
+	Ref        any           // the caller's own
+
+	got                    stripe.Set
+	expected               stripe.Set // by the subscriptions, when it was first seen
+	fromParent, fromDetour stripe.Set
+	firstAt, lastAt        time.Duration
+	judged                 bool
+	wants                  int
+	wantedAt               time.Duration
+}
+
+// Whole reports whether enough chunks have come to rebuild the block.
+func (b *Block) Whole() bool { return b.got.Len() >= int(b.Data) }
+
+// covers reports whether a log with this holding has no use for the entries up to end, certified at a time.
+func (h Holding) covers(end uint64, time int64) bool {
+	return h.Size > end || h.Size == end && h.Time >= time
+}
+
+// Saw reports a block whose seal is good. It is followed by Got for the chunk that brought it.
+func (l *Learner) Saw(now time.Duration, b *Block) {
+	b.firstAt, b.lastAt = now, now
+	for i := range b.Chunks().Each {
+		if s := b.Stripe(i); l.takenStripes().Has(s) && (!b.Parity(i) || !l.leanStripes().Has(s)) {
+			b.expected |= 1 << i
+		}
+	}
+	at := sort.Search(len(l.blocks), func(i int) bool { return l.blocks[i].First > b.First })
+	l.blocks = slices.Insert(l.blocks, at, b)
+	if !l.held.covers(b.End, b.Time) {
+		l.latest = b
+	}
+	l.window.learn(b.End-b.First, b.Bytes)
+}
+
+// Got reports a chunk. It is genuine, unless the block was whole already. Pushed is false for one that was asked for.
+func (l *Learner) Got(now time.Duration, address string, b *Block, chunk int, pushed bool) {
+	p := l.peer(address)
+	if pushed && p != nil {
+		l.heardAt = now
+		l.credit(now, p, b, chunk)
+	}
+	if b.Whole() || b.got.Has(chunk) {
+		return
+	}
+	if b.got |= 1 << chunk; pushed {
+		b.lastAt = now
+	}
+	if !b.Whole() {
+		l.wakeAt(l.overdue(b))
+		return
+	}
+	if b.wants == 0 && !b.Backlog && b.Data > 1 {
+		l.spread += (min(now-b.firstAt, l.spread+leastGrace) - l.spread) / 16
+	}
+	l.stale = true
+	l.lifeline.fedAt = now
+}
+
+func (l *Learner) credit(now time.Duration, p *peer, b *Block, chunk int) {
+	if p.voter {
+		p.sealedAt = now
+	}
+	if l.stripes == nil {
+		return
+	}
+	s := b.Stripe(chunk)
+	if c := &l.stripes[s]; c.parent.is(p) {
+		b.fromParent |= 1 << chunk
+		l.window.observe(now, b, s)
+	} else if c.detour.is(p) {
+		b.fromDetour |= 1 << chunk
+	}
+}
+
+// Spoilt reports a whole block that the log refused.
+func (l *Learner) Spoilt(b *Block) {
+	l.blocks = slices.DeleteFunc(l.blocks, func(other *Block) bool { return other == b })
+	l.stale = true
+}
+
+func (b *Block) slack() time.Duration {
+	if b.Backlog {
+		return backlogSlack
+	}
+	return 1
+}
+
+// overdue is when it is no longer worth waiting for the rest of a block, or for whatever lies before it.
+func (l *Learner) overdue(b *Block) time.Duration { return b.lastAt + (hedge+l.spread/2)*b.slack() }
+
+// age judges the sources of the blocks that have had their time, and forgets those that are of no more use.
+func (l *Learner) age(now time.Duration) {
+	l.blocks = slices.DeleteFunc(l.blocks, func(b *Block) bool {
+		if !b.judged && now >= max(b.firstAt+leastGrace*b.slack(), l.overdue(b)+l.spread) {
+			b.judged = true
+			l.judge(now, b)
+		}
+		needed := !l.held.covers(b.End, b.Time) && (b.Whole() || !l.appetite.muted && now-b.lastAt < outage)
+		if !b.judged || now-b.lastAt < Keep || needed {
+			return false
+		}
+		l.effects.Forget(b)
+		return true
+	})
+}

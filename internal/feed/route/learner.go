@@ -1,0 +1,238 @@
+// Package route is the feed's policy, as state machines with no I/O, clock or goroutine.
+//
+// A [Learner] decides whom one learner takes each stripe from, and how it gets what the stripes did not bring.
+// A [Turn] decides which voter seals, and a [Flow] how far that voter may run ahead of the learners.
+// Nothing here bears on safety. Times are durations since any fixed moment.
+package route
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tally/internal/feed/roster"
+	"tally/internal/feed/stripe"
+)
+
+// Subscription is what a learner wants a peer to send unasked.
+type Subscription struct {
+	Stripes stripe.Set
+	Lean    stripe.Set // those of them on which it wants no parity
+	Watch   bool       // the peer's Holding, whenever that changes
+}
+
+// Holding is what a node can serve from its store.
+type Holding struct {
+	Oldest, Size uint64
+	Time         int64 // of its newest certificate
+}
+
+// Effects is the world, as a Learner acts on it. No method may block, or call the Learner.
+type Effects interface {
+	// Subscribe keeps a link to a peer until Release, and has the subscription stand whenever that is up.
+	Subscribe(peer string, s Subscription)
+	Release(peer string)
+	// Want asks for chunks of a recent block.
+	Want(peer string, b *Block, chunks stripe.Set)
+	// Fetch asks for a range, to be answered by Fetched or Refused.
+	Fetch(peer string, r *Range)
+	// Forget says that the Learner has no more use for a block, and Discard the same of a range.
+	Forget(b *Block)
+	Discard(r *Range)
+	// Complain tells the voters of a parent that has long been late.
+	Complain(peer string)
+}
+
+// peer is a node that the learner has or wants a link to.
+type peer struct {
+	address    string
+	voter      bool
+	up         bool
+	upAt       time.Duration
+	failed     bool // its link has ended, and is not up again
+	holding    Holding
+	subscribed Subscription
+	fetches    int // not answered yet
+	restUntil  time.Duration
+	sealedAt   time.Duration // when a voter last sent a chunk
+}
+
+// Learner is one learner's policy. The caller reports what happens, and calls Step after each batch of reports and at Due.
+type Learner struct {
+	effects Effects
+	random  *rand.Rand
+
+	peers    []*peer
+	voters   []string
+	seeds    []string
+	position roster.Position
+	stripes  []course // nil without a position
+	lifeline lifeline
+	dirty    bool // the subscriptions may have changed
+
+	held     Holding
+	blocks   []*Block      // in the order of their first entries
+	latest   *Block        // the one seen last that was of use
+	heardAt  time.Duration // when any chunk last came
+	spread   time.Duration
+	ranges   []*Range
+	window   window
+	appetite appetite
+
+	needy time.Duration // until when peers are watched
+	due   time.Duration
+	stale bool // what is missing must be worked out again
+}
+
+// NewLearner starts with no position, and so with a lifeline. Seeds are nodes to try besides the voters.
+func NewLearner(effects Effects, random *rand.Rand, held Holding, seeds []string) *Learner {
+	return &Learner{effects: effects, random: random, held: held, seeds: seeds, window: newWindow(), dirty: true}
+}
+
+// SetVoters gives the addresses of the newest membership.
+func (l *Learner) SetVoters(addresses []string) {
+	if slices.Equal(l.voters, addresses) {
+		return
+	}
+	l.voters, l.dirty = addresses, true
+	for _, p := range l.peers {
+		p.voter = slices.Contains(addresses, p.address)
+	}
+}
+
+func (l *Learner) peer(address string) *peer {
+	for _, p := range l.peers {
+		if p.address == address {
+			return p
+		}
+	}
+	return nil
+}
+
+// Up reports that the link to a peer works.
+func (l *Learner) Up(now time.Duration, address string) {
+	if p := l.peer(address); p != nil {
+		p.up, p.upAt, p.failed = true, now, false
+	}
+}
+
+// Down reports that the link to a peer has ended, or could not be made.
+func (l *Learner) Down(now time.Duration, address string) {
+	p := l.peer(address)
+	if p == nil {
+		return
+	}
+	p.up, p.failed, p.holding, p.fetches = false, true, Holding{}, 0
+	l.dropRanges(func(r *Range) bool { return r.peer == p && !r.done })
+	l.lifeline.lost(address, len(l.voters)+len(l.seeds))
+	l.stale = true
+	l.reroute(now)
+}
+
+// Holds reports what a peer says that it can serve to this learner. It may be a lie.
+func (l *Learner) Holds(now time.Duration, address string, h Holding) {
+	if p := l.peer(address); p != nil {
+		p.holding, l.stale = h, l.stale || l.appetite.watch
+	}
+}
+
+// Applied reports what the learner's own log holds.
+func (l *Learner) Applied(now time.Duration, h Holding) {
+	if h != l.held {
+		l.held, l.stale = h, true
+		l.lifeline.progressAt = now
+	}
+}
+
+// Due is when Step is next needed if nothing is reported.
+func (l *Learner) Due() time.Duration { return l.due }
+
+// idleStep is the pace of whatever has no deadline of its own. Hundreds of learners may share a machine, so it is slow.
+const idleStep = 250 * time.Millisecond
+
+// Step acts on what has been reported, and on the time.
+func (l *Learner) Step(now time.Duration) {
+	if l.stale || now >= l.due {
+		l.stale, l.due = false, now+idleStep
+		l.age(now)
+		l.reconsider(now)
+		l.repair(now)
+		l.holdLifeline(now)
+	}
+	// With no stripes, nothing else tells the learner that the log has grown.
+	if watch := now < l.needy || l.starved(now); l.dirty || watch != l.appetite.watch {
+		l.dirty, l.appetite.watch = false, watch
+		l.subscribe()
+	}
+}
+
+func (l *Learner) wakeAt(at time.Duration) { l.due = min(l.due, at) }
+
+// subscribe brings the links and their subscriptions into line with the policy's state.
+func (l *Learner) subscribe() {
+	var order []string
+	wanted := map[string]Subscription{}
+	add := func(address string, stripes stripe.Set) {
+		s, known := wanted[address]
+		if !known {
+			order = append(order, address)
+		}
+		s.Stripes, s.Watch = s.Stripes|stripes, l.appetite.watch
+		s.Lean = s.Stripes & l.leanStripes()
+		wanted[address] = s
+	}
+	for s := range l.stripes {
+		for _, source := range l.stripes[s].sources() {
+			for _, address := range l.addresses(source) {
+				add(address, 1<<s&l.takenStripes())
+			}
+		}
+	}
+	if l.lifeline.address != "" {
+		add(l.lifeline.address, 0)
+	}
+	l.peers = slices.DeleteFunc(l.peers, func(p *peer) bool {
+		if _, keep := wanted[p.address]; keep {
+			return false
+		}
+		l.dropRanges(func(r *Range) bool { return r.peer == p && !r.done })
+		l.effects.Release(p.address)
+		return true
+	})
+	for _, address := range order {
+		p := l.peer(address)
+		if p == nil {
+			p = &peer{address: address, voter: slices.Contains(l.voters, address)}
+			l.peers = append(l.peers, p)
+		} else if p.subscribed == wanted[address] {
+			continue
+		}
+		p.subscribed = wanted[address]
+		l.effects.Subscribe(address, p.subscribed)
+	}
+}
+
+func (l *Learner) addresses(source string) []string {
+	if source == roster.Voters {
+		return l.voters
+	}
+	return []string{source}
+}
+
+// Status is how a learner is being fed.
+type Status struct {
+	Late, Detours stripe.Set
+	Lean, Muted   bool
+	Lifeline      string
+}
+
+// Status describes the learner now.
+func (l *Learner) Status() Status {
+	s := Status{Late: l.lateStripes(), Lean: l.appetite.lean, Muted: l.appetite.muted, Lifeline: l.lifeline.address}
+	for i, c := range l.stripes {
+		if c.detour != nil {
+			s.Detours |= 1 << i
+		}
+	}
+	return s
+}

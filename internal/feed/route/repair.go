@@ -1,0 +1,283 @@
+package route
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"tally/internal/feed/stripe"
+)
+
+const (
+	// quiet is how long the stripes may bring nothing new before peers are asked. An idle log has a block every 180 ms.
+	quiet = 300 * time.Millisecond
+	// A block's missing chunks are asked for mostWants times, and then it is fetched as a range.
+	mostWants = 2
+	// Each peer is asked for few ranges at a time, so that a slow one holds up little.
+	perPeer = 4
+	// leastPatience is the least wait for a range, which also waits four times as long as is usual.
+	leastPatience = 250 * time.Millisecond
+	// A peer that was busy, or did not answer, or sent something false, is not asked again for a time.
+	busyRest   = 50 * time.Millisecond
+	silentRest = time.Second
+	falseRest  = 30 * time.Second
+
+	endless = math.MaxUint64
+)
+
+// Range asks a peer for the entries from From to the first certificate at or after To.
+// If the two are equal, it asks for the peer's newest certificate alone.
+type Range struct {
+	From, To uint64
+	// Aligned says that the range before this one runs on to a certificate, so this one starts there too.
+	Aligned bool
+	Ref     any // the caller's own
+
+	peer       *peer
+	askedAt    time.Duration
+	done       bool
+	abandoned  bool // asked of another; an answer is still welcome
+	first, end uint64
+	time       int64
+	bytes      int
+}
+
+// Fetched reports the answer to a range: the entries from first to end, with a certificate of a log time.
+func (l *Learner) Fetched(now time.Duration, r *Range, first, end uint64, time int64, bytes int) {
+	r.done, r.abandoned, r.first, r.end, r.time, r.bytes = true, false, first, end, time, bytes
+	r.peer.fetches--
+	l.window.answerTime += (now - r.askedAt - l.window.answerTime) / 8
+	l.window.learn(end-first, bytes)
+	if end == first && r.From < r.To && !r.Aligned || end < r.From { // It has claimed what it does not have.
+		r.peer.restUntil = now + silentRest
+	}
+	if r.peer.address != l.lifeline.address {
+		l.lifeline.fedAt = now
+	}
+	l.stale = true
+}
+
+// Refused reports that a peer will not serve a range now.
+func (l *Learner) Refused(now time.Duration, r *Range) {
+	r.peer.fetches--
+	r.peer.restUntil = max(r.peer.restUntil, now+busyRest+time.Duration(l.random.Int64N(int64(busyRest))))
+	l.dropRanges(func(other *Range) bool { return other == r })
+}
+
+// False reports a fetched range that the log refused.
+func (l *Learner) False(now time.Duration, r *Range) {
+	r.peer.restUntil = now + falseRest
+	l.dropRanges(func(other *Range) bool { return other.peer == r.peer && other.done })
+}
+
+func (l *Learner) dropRanges(drop func(*Range) bool) {
+	l.ranges = slices.DeleteFunc(l.ranges, func(r *Range) bool {
+		if !drop(r) {
+			return false
+		}
+		l.effects.Discard(r)
+		l.stale = true
+		return true
+	})
+}
+
+// stretch is a part of the log that the learner has, or expects.
+type stretch struct {
+	from, to uint64
+	firm     uint64        // where it truly starts, if a range that was Aligned has come
+	open     bool          // it runs on past to, to a certificate
+	overdue  time.Duration // when a gap before it is to be fetched
+}
+
+// repair asks for what the stripes have not brought, oldest first.
+func (l *Learner) repair(now time.Duration) {
+	l.window.adjust(now)
+	l.dropRanges(func(r *Range) bool {
+		return r.done && l.held.covers(r.end, r.time) && (r.first < r.end || r.To <= l.held.Size)
+	})
+	l.stale = false
+	stretches, room := l.rangeStretches(now)
+	stretches = append(stretches, l.blockStretches(now)...)
+	slices.SortStableFunc(stretches, func(a, b stretch) int { return cmp.Compare(a.from, b.from) })
+	// While the stripes flow, whatever lies past their latest block is on its way.
+	horizon := uint64(endless)
+	if !l.starved(now) {
+		horizon = l.latest.First
+		l.wakeAt(l.latest.firstAt + quiet)
+	}
+	f := filler{Learner: l, now: now, at: l.held.Size, room: room}
+	for _, s := range stretches {
+		if !f.open {
+			s.from = max(s.from, s.firm)
+		}
+		if s.from > f.at && now < s.overdue {
+			l.wakeAt(s.overdue)
+		} else {
+			f.fill(min(s.from, horizon))
+		}
+		if s.to > f.at {
+			f.at, f.open = s.to, s.open
+		}
+	}
+	if f.fill(horizon); horizon == endless && len(l.ranges) == 0 {
+		l.fetchTail(now)
+	}
+}
+
+// starved reports whether the stripes have stopped bringing the log, so that only peers can say what comes next.
+func (l *Learner) starved(now time.Duration) bool {
+	return l.latest == nil || now-l.latest.firstAt >= quiet || l.appetite.muted
+}
+
+// rangeStretches also gives the bytes that the window has room for.
+func (l *Learner) rangeStretches(now time.Duration) (stretches []stretch, room float64) {
+	room = l.window.bytes
+	for _, r := range l.ranges {
+		deadline := r.askedAt + max(leastPatience, 4*l.window.answerTime)
+		switch {
+		case r.done: // These wait for the log, which may be the slower. A few windows of them keep it busy.
+			stretches = append(stretches, stretch{from: min(r.From, r.first), firm: r.first, to: r.end})
+			room -= float64(r.bytes) / 2
+		case r.abandoned:
+		case now >= deadline:
+			r.abandoned, r.peer.restUntil = true, now+silentRest
+			l.window.answerTime = min(silentRest, max(leastPatience/4, l.window.answerTime)*5/4)
+		default:
+			stretches = append(stretches, stretch{from: r.From, to: r.To, open: true})
+			room -= float64(r.To-r.From) * l.window.entryBytes
+			l.wakeAt(deadline)
+		}
+	}
+	return stretches, room
+}
+
+// blockStretches lists the blocks that are whole or may become so, and asks for the chunks that overdue ones lack.
+func (l *Learner) blockStretches(now time.Duration) (stretches []stretch) {
+	for _, b := range l.blocks {
+		if l.held.covers(b.End, b.Time) || !b.Whole() && (l.appetite.muted || !l.pursue(now, b)) {
+			continue
+		}
+		stretches = append(stretches, stretch{from: b.First, to: b.End, overdue: l.overdue(b)})
+	}
+	return stretches
+}
+
+// pursue reports whether a block that is not whole may still become so.
+func (l *Learner) pursue(now time.Duration, b *Block) bool {
+	if next := max(l.overdue(b), b.wantedAt+3*hedge+l.spread); now < l.overdue(b) || b.wants > 0 && now < next {
+		if b.wants == 0 {
+			next = l.overdue(b)
+		}
+		l.wakeAt(next)
+		return true
+	}
+	if b.wants == mostWants || now-b.lastAt > Keep*3/4 {
+		return false
+	}
+	holders := l.holders(now, func(p *peer) bool {
+		return p.holding.covers(b.End, b.Time) && (!p.voter || now-p.sealedAt < Keep)
+	})
+	if len(holders) == 0 {
+		l.needy = now + quiet
+		l.wakeAt(b.lastAt + Keep*3/4 + 1)
+		return true
+	}
+	// The chunks whose parents are late come first, as the least likely to arrive by themselves.
+	missing := slices.Collect((b.Chunks() &^ b.got).Each)
+	late := l.lateStripes()
+	slices.SortStableFunc(missing, func(i, j int) int { return int(late>>b.Stripe(j)&1) - int(late>>b.Stripe(i)&1) })
+	shares := make([]stripe.Set, len(holders))
+	for n, i := range missing[:int(b.Data)-b.got.Len()] {
+		shares[n%len(holders)] |= 1 << i
+	}
+	for i, chunks := range shares {
+		if chunks != 0 {
+			l.effects.Want(holders[i].address, b, chunks)
+		}
+	}
+	b.wants, b.wantedAt = b.wants+1, now
+	l.wakeAt(now + 3*hedge + l.spread)
+	return true
+}
+
+// holders lists, in random order, the peers that have something. It has voters only if no learner has it.
+func (l *Learner) holders(now time.Duration, has func(*peer) bool) []*peer {
+	var learners, voters []*peer
+	for _, p := range l.peers {
+		switch {
+		case !p.up || !has(p):
+		case now < p.restUntil:
+			l.wakeAt(p.restUntil)
+		case p.voter:
+			voters = append(voters, p)
+		case !l.onlyLate(p):
+			learners = append(learners, p)
+		default: // as a last resort
+			voters = append(voters, p)
+		}
+	}
+	if len(learners) == 0 {
+		learners = voters
+	}
+	l.random.Shuffle(len(learners), func(i, j int) { learners[i], learners[j] = learners[j], learners[i] })
+	return learners
+}
+
+// onlyLate reports whether a peer is a parent, and late.
+func (l *Learner) onlyLate(p *peer) bool {
+	return slices.ContainsFunc(l.stripes, func(c course) bool { return c.parent.late && c.Parent == p.address })
+}
+
+// filler walks along the log, and fetches each gap.
+type filler struct {
+	*Learner
+	now  time.Duration
+	at   uint64
+	open bool // what lies before at runs on to a certificate
+	room float64
+}
+
+func (f *filler) fill(to uint64) {
+	for f.at < to {
+		// The very next entries are asked for whatever the window says, or ranges that wait for them could fill it for good.
+		if f.room <= 0 && f.at > f.held.Size {
+			f.window.full = true
+			return
+		}
+		if to != endless {
+			f.needy = f.now + quiet
+		}
+		holders := f.holders(f.now, func(p *peer) bool { return p.holding.Oldest <= f.at && f.at < p.holding.Size })
+		if len(holders) == 0 {
+			return
+		}
+		p := slices.MinFunc(holders, func(a, b *peer) int { return a.fetches - b.fetches })
+		if p.fetches >= perPeer {
+			f.window.full = true
+			return
+		}
+		r := &Range{From: f.at, To: min(to, p.holding.Size, f.at+f.window.span()), Aligned: f.open}
+		f.fetch(f.now, p, r)
+		f.at, f.open, f.room = r.To, true, f.room-float64(r.To-r.From)*f.window.entryBytes
+	}
+}
+
+func (l *Learner) fetch(now time.Duration, p *peer, r *Range) {
+	r.peer, r.askedAt = p, now
+	p.fetches++
+	l.ranges = append(l.ranges, r)
+	l.effects.Fetch(p.address, r)
+	l.wakeAt(now + max(leastPatience, 4*l.window.answerTime))
+}
+
+// fetchTail asks for a newer certificate of the same entries, which is all that an idle log makes.
+func (l *Learner) fetchTail(now time.Duration) {
+	holders := l.holders(now, func(p *peer) bool {
+		return p.holding.Size == l.held.Size && p.holding.Time > l.held.Time && p.fetches < perPeer
+	})
+	if len(holders) > 0 {
+		holders[0].restUntil = now + busyRest // If that was a lie, it is not asked in a tight loop.
+		l.fetch(now, holders[0], &Range{From: l.held.Size, To: l.held.Size})
+	}
+}

@@ -1,0 +1,32 @@
+package stripe
+
+import "time"
+
+const (
+	// Up to lightRate, in bytes a second, a block travels whole on three stripes. That costs a learner three
+	// messages in place of twenty, and even three copies fit a link of 25 Mbit/s.
+	lightRate = 1 << 20
+	// mostWhole bounds such a block, of which a relay sends twenty copies in a row.
+	mostWhole = 64 << 10
+	// leastChunk keeps the seal and the headers under a twentieth of a chunk.
+	leastChunk = 5 << 10
+)
+
+// Next is the code for the block after one with code c, given its length and the time in which it was gathered.
+// It starts on the stripe after c's last, so that small blocks load all relays alike.
+func (c Code) Next(length int, gathered time.Duration, backlog bool) Code {
+	next := Code{Offset: uint8(c.Stripe(int(c.Total)))}
+	switch {
+	case length <= min(mostWhole, max(2*leastChunk, int(gathered.Seconds()*lightRate))):
+		next.Data, next.Total = 1, 3
+	case length < 8*leastChunk:
+		next.Data, next.Total = 4, 6
+	case length < 16*leastChunk:
+		next.Data, next.Total = 8, 10
+	case backlog: // On a link of 1.5 times the log's rate, full parity would halve the speed of catching up.
+		next.Data, next.Total = 16, 17
+	default: // One more step, so that it is not always the same stripes that lean learners go without.
+		next = Code{Data: 16, Total: Count, Offset: uint8(c.Stripe(int(c.Total) + 1))}
+	}
+	return next
+}

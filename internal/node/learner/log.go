@@ -1,0 +1,84 @@
+package learner
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+
+	"tally/internal/feed/local"
+	"tally/internal/feed/roster"
+	"tally/internal/replica"
+	"tally/internal/state"
+	"tally/verify"
+)
+
+// replicaLog shows a replica as the feed and the mesh want it.
+type replicaLog struct {
+	replica *replica.Replica
+	logger  *slog.Logger
+
+	mu     sync.Mutex
+	facts  *state.Facts // that roster was read from
+	roster roster.Roster
+}
+
+func (r *replicaLog) Head() local.Head {
+	v := r.replica.View()
+	return local.Head{Size: v.Size, Certificate: v.Certificate, Order: v.Order, Trust: v.Trust, Next: v.Next}
+}
+
+func (r *replicaLog) Oldest() uint64 { return r.replica.Store().First() }
+
+func (r *replicaLog) Read(from uint64, maxBytes int) (local.Span, error) {
+	span, err := r.replica.Store().Read(from, maxBytes)
+	return local.Span{First: span.First, Entries: span.Entries, Certificate: span.Certificate, Order: span.Order}, err
+}
+
+func (r *replicaLog) Accept(b verify.Block) error {
+	_, err := r.replica.Accept(b, nil)
+	return err
+}
+
+func (r *replicaLog) Prove(old, size uint64) (verify.Hash, []verify.Hash, error) {
+	return r.replica.ProvePrefix(old, size)
+}
+
+func (r *replicaLog) Confront(c verify.Certificate, root verify.Hash, proof []verify.Hash) {
+	r.replica.Confront(c, root, proof)
+}
+
+func (r *replicaLog) Roster() roster.Roster {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	facts := r.replica.Facts()
+	if facts == r.facts {
+		return r.roster
+	}
+	r.facts, r.roster = facts, roster.Roster{Version: facts.Changed(verify.FactRoster)}
+	for row := range facts.Of(verify.FactRoster) {
+		member, err := roster.Parse(row.Key, row.Value)
+		if err != nil { // That learner is fed as a guest.
+			r.logger.Warn("a row of the roster was left out", "cause", err)
+			continue
+		}
+		r.roster.Members = append(r.roster.Members, member)
+	}
+	return r.roster
+}
+
+// amendRoster logs changes that were planned on one version of the roster, unless that is no longer the newest.
+func (l *Learner) amendRoster(ctx context.Context, version uint64, set []roster.Member, remove []string) error {
+	facts := l.cfg.Replica.Facts()
+	if facts.Changed(verify.FactRoster) != version {
+		return state.ErrConflict
+	}
+	var changes []verify.Change
+	for _, m := range set {
+		changes = append(changes, facts.Get(verify.FactRoster, m.Name).Set(m.Value()))
+	}
+	for _, name := range remove {
+		changes = append(changes, facts.Get(verify.FactRoster, name).Set(nil))
+	}
+	_, err := l.cfg.Voter.Amend(ctx, "", changes...)
+	return err
+}
