@@ -9,23 +9,26 @@ import (
 	"os"
 	"os/signal"
 	"runtime/pprof"
+	"strconv"
 	"syscall"
 
 	"github.com/spf13/pflag"
 
+	"tally/internal/feed/mesh"
 	"tally/internal/node"
 	"tally/internal/testing/lab/tracedisk"
 )
 
 // labSwitches are the flags that a node has only when it is built for the lab.
 type labSwitches struct {
-	noFastPath       bool
-	disk, cpuProfile string
+	noFastPath            bool
+	disk, cpuProfile, lie string
 }
 
 func (s *labSwitches) bind(flags *pflag.FlagSet) {
 	flags.BoolVar(&s.noFastPath, "no-fast-path", false, "decide every slot by randomized rounds")
 	flags.StringVar(&s.disk, "lab-disk", "", "let the lab's controller in this folder trace and slow the disk")
+	flags.StringVar(&s.lie, "lab-lie", "", "from each SIGUSR2, spoil what is relayed if this file holds a seed")
 	flags.StringVar(&s.cpuProfile, "cpu-profile", "", "write a CPU profile, from one SIGUSR1 to the next, to this file")
 }
 
@@ -33,6 +36,11 @@ func (s *labSwitches) apply(c *node.Config) (err error) {
 	c.NoFastPath = s.noFastPath
 	if s.cpuProfile != "" {
 		go profileOnSignal(s.cpuProfile, c.Logger)
+	}
+	if s.lie != "" {
+		signals := make(chan os.Signal, 1)
+		signal.Notify(signals, syscall.SIGUSR2)
+		go lieOnSignal(s.lie, signals)
 	}
 	if s.disk != "" {
 		c.FS, err = tracedisk.Open(s.disk)
@@ -51,5 +59,17 @@ func profileOnSignal(path string, logger *slog.Logger) {
 	pprof.StopCPUProfile()
 	if err = errors.Join(err, os.WriteFile(path, profile.Bytes(), 0o600)); err != nil {
 		logger.Warn("no CPU profile was written", "error", err)
+	}
+}
+
+// lieOnSignal reads the file at the start too, so that a node that is restarted during a lie goes on with it.
+func lieOnSignal(path string, signals <-chan os.Signal) {
+	for ; ; <-signals {
+		text, _ := os.ReadFile(path) // No file is no seed.
+		if seed, err := strconv.ParseUint(string(text), 10, 64); err == nil {
+			mesh.Lie(seed)
+		} else {
+			mesh.StopLying()
+		}
 	}
 }

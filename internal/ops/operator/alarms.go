@@ -16,11 +16,7 @@ func (c *Cluster) raise(node, code, detail, action string) {
 // collectAlarms lists what only shows from outside, then every node's own alarms.
 func (c *Cluster) collectAlarms() {
 	c.checkVoters()
-	for _, learner := range c.Learners {
-		if learner.State == Unreachable {
-			c.raise(learner.Name, "learner_unreachable", learner.Detail, "Start it, or take it out of the connection settings.")
-		}
-	}
+	c.checkLearners()
 	byCA := map[string][]string{}
 	for _, node := range slices.Concat(c.Voters, c.Unseated, c.Learners) {
 		if node.Status == nil {

@@ -37,7 +37,7 @@ func TestStatusFindsLearnersThatNoSettingsName(t *testing.T) {
 	defer bare.Close()
 	c.Await(func() error {
 		survey, err := bare.Survey(t.Context())
-		unplaced := slices.ContainsFunc(survey.Learners, func(n operator.Node) bool { return n.State != operator.Serving || n.Parent == "" })
+		unplaced := slices.ContainsFunc(survey.Learners, func(n operator.Node) bool { return n.State != operator.Serving || !n.Status.GetFeed().GetListed() })
 		if err != nil || len(survey.Learners) != 3 || unplaced || survey.Leader == "" || len(survey.Voters[0].RoundTripsMS) != 2 {
 			return fmt.Errorf("got %+v: %w", survey, err)
 		}
@@ -46,7 +46,7 @@ func TestStatusFindsLearnersThatNoSettingsName(t *testing.T) {
 
 	c.Voters[1].Pause()
 	c.Learners[2].Kill()
-	c.AwaitAlarm(c.Learners[2].Address, "learner_unreachable")
+	c.AwaitAlarm(c.Learners[2].Name, "learner_unreachable")
 	c.MustFail(exitUnhealthy, []string{"status"}, "voter_unreachable (b)", "tally replace b")
 	c.MustFail(exitFailed, []string{"status", "--connection", addUser(c, "alice", pki.Client)}, "takes the role")
 

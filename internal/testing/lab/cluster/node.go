@@ -35,6 +35,7 @@ type Node struct {
 	crashed  atomic.Bool
 
 	folder    sync.Mutex // held by whatever changes the data folder or the disk
+	lies      int        // the events that make it lie now
 	syncDelay time.Duration
 }
 
@@ -134,6 +135,9 @@ func (n *Node) arguments() ([]string, error) {
 	}
 	if n.disk.Traced || n.disk.MiBPerSecond > 0 || n.mayMeet(scenario.SlowDisk) {
 		args = append(args, "--lab-disk", n.disk.Dir)
+	}
+	if n.mayMeet(scenario.Lie) {
+		args = append(args, "--lab-lie", n.lieFile())
 	}
 	if c.Profiles != "" && (n.Role != Learner || n == Local(c.Learners)[0]) {
 		args = append(args, "--cpu-profile", filepath.Join(c.Profiles, n.Name+".pprof"))

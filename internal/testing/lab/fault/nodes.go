@@ -80,6 +80,10 @@ func (p *player) land(ctx context.Context, b *blow) {
 	case !b.node.IsLocal():
 	case b.Do == scenario.Backup:
 		p.backUp(ctx, b)
+	case b.Do == scenario.Lie:
+		p.check(b.play, b.node.Lie(1, p.random(b.number, b.node.Name).Uint64()))
+		p.lasts(b.play, began)
+		p.check(b.play, b.node.Lie(-1, 0))
 	case b.Do == scenario.SlowDisk:
 		p.check(b.play, b.node.SlowDisk(b.Delay.D()))
 		p.lasts(b.play, began)

@@ -28,6 +28,7 @@ const (
 	Corrupt  Action = "corrupt"
 	Replace  Action = "replace"
 	Hold     Action = "hold"
+	Lie      Action = "lie"
 )
 
 // LosesData reports whether a node comes back from the action without some of what it had synced.
@@ -109,6 +110,7 @@ var actionFields = map[Action]struct{ must, may []string }{
 	Corrupt:  {[]string{"target"}, []string{"for"}},
 	Replace:  {[]string{"target"}, []string{"for"}},
 	Hold:     {[]string{"target", "behind"}, []string{"for"}},
+	Lie:      {[]string{"target"}, []string{"for"}},
 }
 
 func (e Event) checkFields() error {
@@ -150,8 +152,8 @@ func (e Event) check(s *Scenario) error {
 		return errors.New(`"one_way" needs "between"`)
 	case e.Target.OnLearners() && s.AllLearners() == 0:
 		return fmt.Errorf("the target is %s, but the scenario has no learners", e.Target)
-	case e.Do == Hold && !e.Target.OnLearners():
-		return fmt.Errorf("hold acts on learners, not on %s", e.Target)
+	case (e.Do == Hold || e.Do == Lie) && !e.Target.OnLearners():
+		return fmt.Errorf("%s acts on learners, not on %s", e.Do, e.Target)
 	case e.Do == Replace && e.Target.OnLearners():
 		return fmt.Errorf("replace acts on voters, not on %s", e.Target)
 	}
@@ -160,5 +162,5 @@ func (e Event) check(s *Scenario) error {
 
 // NeedsLabBuild reports whether the scenario reaches inside a node, which a released binary does not allow.
 func (s *Scenario) NeedsLabBuild() bool {
-	return s.VoterDiskMiB > 0 || slices.ContainsFunc(s.Events, func(e Event) bool { return e.Do == PowerCut || e.Do == SlowDisk })
+	return s.VoterDiskMiB > 0 || slices.ContainsFunc(s.Events, func(e Event) bool { return e.Do == PowerCut || e.Do == SlowDisk || e.Do == Lie })
 }

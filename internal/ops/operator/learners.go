@@ -1,0 +1,42 @@
+package operator
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"tally/internal/api/gen/tallyv1"
+)
+
+// roster is what the voters know of each learner, by name. Of their rows it keeps the one with the latest report.
+func (c *Cluster) roster() map[string]*tallyv1.Follower {
+	rows := map[string]*tallyv1.Follower{}
+	for _, voter := range c.Voters {
+		for _, f := range followers(voter.Status) {
+			if kept := rows[f.GetName()]; kept == nil || f.GetSilentMs() < kept.GetSilentMs() {
+				rows[f.GetName()] = f
+			}
+		}
+	}
+	return rows
+}
+
+// checkLearners adds what the voters know to what each learner has said, and raises the alarms that follow.
+func (c *Cluster) checkLearners() {
+	rows := c.roster()
+	for i := range c.Learners {
+		learner := &c.Learners[i]
+		row := rows[learner.Name]
+		if silent := time.Duration(row.GetSilentMs()) * time.Millisecond; learner.State == Reported && silent > 0 {
+			learner.State = Unreachable
+			learner.Detail = fmt.Sprintf("it does not answer at %s, and has not reported for %s", learner.Address, silent.Round(time.Second))
+		}
+		if learner.State == Unreachable {
+			c.raise(learner.Name, "learner_unreachable", learner.Detail, "Start it, or take it out of the connection settings.")
+		}
+		if accusers := row.GetAccusers(); len(accusers) > 0 {
+			c.raise(learner.Name, "learner_lies", "it has passed on something false, according to "+strings.Join(accusers[:min(len(accusers), 5)], ", "),
+				"Nothing false was stored. Check its host, and revoke its credential if that was broken into. A lone accuser may be the liar.")
+		}
+	}
+}
