@@ -298,3 +298,33 @@ func TestScrubFindsAndRepairsDamageThatNobodyReads(t *testing.T) {
 		h.checkFeed(t, open(t, h.options(fsys.Crash(nil))), 1)
 	})
 }
+
+func TestABitThatFlipsInMemoryAfterHashingIsNeverServed(t *testing.T) {
+	for name, journalled := range map[string]bool{"before the write": false, "after the journal's write": true} {
+		t.Run(name, func(t *testing.T) {
+			l := logtest.New("flip")
+			b := l.Fill(10)
+			_, verified, err := verify.NewTrust(l.History()).Extend(b)
+			testkit.Must(t, err)
+			good, run := l.Entries[9].Append(nil), verified.Block().Runs[0].Bytes()
+			o := (&history{Log: l}).options(disk.NewMem())
+			o.Fetch = func(context.Context, uint64, uint64) ([]verify.Entry, error) {
+				return []verify.Entry{logtest.Must(verify.ParseEntry(good))}, nil
+			}
+			s, at := open(t, o), []Position{0}
+			if journalled {
+				at[0] = s.Stage(run)
+			}
+			run[len(run)-1] ^= 1
+			testkit.Must(t, errors.Join(s.Append(verified, at, nil), s.Close()))
+
+			s = open(t, o)
+			if r, err := s.Record(9); err != nil || !slices.Equal(r.Entry.Append(nil), good) {
+				t.Fatalf("got %+v: %v", r, err)
+			}
+			if span, err := s.Read(9, 1); err != nil || !slices.Equal(span.Entries, good) {
+				t.Fatalf("a peer gets %q: %v", span.Entries, err)
+			}
+		})
+	}
+}

@@ -11,8 +11,35 @@ import (
 // Record is an entry with the state machine's result.
 type Record = archive.Record
 
-// entries reads and checks the entries of slots into buffer, and returns their length.
-func (r *reader) entries(buffer []byte, first uint64, slots []slot) (n int, err error) {
+// row is consecutive entries of one tile.
+type row struct {
+	tile  *tile
+	first uint64
+	slots []slot
+}
+
+func (w row) slice(from, to int) row { return row{w.tile, w.first + uint64(from), w.slots[from:to]} }
+
+// rigour is how stored entries are checked. A checksum misses a bit that flipped in memory before it was taken,
+// and may itself be of such bytes, so the leaf hash has the last word.
+type rigour bool
+
+const (
+	byChecksum rigour = false // for a peer, which hashes the entries itself
+	byLeaf     rigour = true
+)
+
+func (w row) isSound(i int, raw []byte, how rigour) bool {
+	if how == byChecksum && checksum(raw) == w.slots[i].sum {
+		return true
+	}
+	e, err := verify.ParseEntry(raw)
+	return err == nil && e.Leaf() == w.tile.leaf((w.first+uint64(i))%tileWidth)
+}
+
+// entries reads and checks a row's entries into buffer, and returns their length.
+func (r *reader) entries(buffer []byte, w row, how rigour) (n int, err error) {
+	first, slots := w.first, w.slots
 	for i := 0; i < len(slots); {
 		whole, j := slots[i].bytes, i+1
 		for ; j < len(slots) && slots[j].bytes.at == whole.end(); j++ {
@@ -23,7 +50,8 @@ func (r *reader) entries(buffer []byte, first uint64, slots []slot) (n int, err 
 		}
 		for ; i < j; i++ {
 			raw := buffer[n:][:slots[i].bytes.length]
-			if n += len(raw); checksum(raw) != slots[i].sum {
+			n += len(raw)
+			if !w.isSound(i, raw, how) {
 				return n, fmt.Errorf("entry %d is %w", first+uint64(i), ErrDamaged)
 			}
 		}
@@ -34,7 +62,7 @@ func (r *reader) entries(buffer []byte, first uint64, slots []slot) (n int, err 
 // batchBytes bounds what Records holds at once.
 const batchBytes = 4 << 20
 
-// Records calls yield for the entries from index from up to index to, without hashing them.
+// Records calls yield for the entries from index from up to index to, each checked against its leaf.
 // yield may keep them. It takes old ones from the archive, and repairs damaged ones first.
 func (s *Store) Records(from, to uint64, yield func(index uint64, r Record) error) error {
 	for from < to {
@@ -74,7 +102,7 @@ func (s *Store) batch(v *view, from, to uint64) ([]Record, error) {
 	}
 	slots, size := leading(t.slots[from%tileWidth:], min(to, v.size)-from)
 	buffer := make([]byte, size)
-	if err := s.readMending(v, buffer, from, slots); err != nil {
+	if err := s.readMending(v, buffer, row{t, from, slots}); err != nil {
 		return nil, err
 	}
 	records := make([]Record, len(slots))
@@ -97,18 +125,18 @@ func leading(slots []slot, count uint64) (_ []slot, size int) {
 	return slots[:n], size
 }
 
-func (s *Store) readMending(v *view, buffer []byte, first uint64, slots []slot) error {
+func (s *Store) readMending(v *view, buffer []byte, w row) error {
 	r := s.log.reader()
 	defer r.close()
-	_, err := r.entries(buffer, first, slots)
+	_, err := r.entries(buffer, w, byLeaf)
 	if err = s.overtaken(v, err); !errors.Is(err, ErrDamaged) {
 		return err
 	}
-	if why := s.mendEntries(first / tileWidth); why != nil {
+	if why := s.mendEntries(w.first / tileWidth); why != nil {
 		return fmt.Errorf("%w: %w", err, why)
 	}
 	r.close()
-	_, err = r.entries(buffer, first, slots)
+	_, err = r.entries(buffer, w, byLeaf)
 	return s.overtaken(v, err)
 }
 

@@ -171,7 +171,7 @@ func (s *Store) mendEntries(n uint64) error {
 	from, to := max(n*tileWidth, v.first()), min((n+1)*tileWidth, v.size)
 	err := s.eachTile(v, from, to, func(t *tile, first uint64, slots []slot) (err error) {
 		for copies := s.copies(true); ; copies = copies[1:] {
-			damaged := s.damagedAmong(first, slots)
+			damaged := s.damagedAmong(row{t, first, slots})
 			if len(damaged) == 0 {
 				return nil
 			} else if len(copies) == 0 {
@@ -186,17 +186,17 @@ func (s *Store) mendEntries(n uint64) error {
 	return err
 }
 
-func (s *Store) damagedAmong(first uint64, slots []slot) (damaged []uint64) {
+func (s *Store) damagedAmong(w row) (damaged []uint64) {
 	r := s.log.reader()
 	defer r.close()
-	if all, size := leading(slots, tileWidth); len(all) == len(slots) {
-		if _, err := r.entries(make([]byte, size), first, slots); err == nil {
+	if all, size := leading(w.slots, tileWidth); len(all) == len(w.slots) {
+		if _, err := r.entries(make([]byte, size), w, byLeaf); err == nil {
 			return nil
 		}
 	}
-	for i := range slots {
-		if _, err := r.entries(make([]byte, slots[i].bytes.length), first, slots[i:i+1]); errors.Is(err, ErrDamaged) {
-			damaged = append(damaged, first+uint64(i))
+	for i := range w.slots {
+		if _, err := r.entries(make([]byte, w.slots[i].bytes.length), w.slice(i, i+1), byLeaf); errors.Is(err, ErrDamaged) {
+			damaged = append(damaged, w.first+uint64(i))
 		}
 	}
 	return damaged
@@ -245,10 +245,9 @@ func (s *slot) match(e verify.Entry, leaf verify.Hash) ([]byte, bool) {
 	if e.Check() != nil || e.Leaf() != leaf {
 		return nil, false
 	}
-	for _, raw := range [][]byte{e.Append(nil), e.Thin().Append(nil)} {
-		if len(raw) == int(s.bytes.length) && checksum(raw) == s.sum {
-			return raw, true
-		}
+	full, thin := e.Append(nil), e.Thin().Append(nil)
+	if len(thin) == int(s.bytes.length) && (len(full) != len(thin) || checksum(thin) == s.sum) {
+		return thin, true
 	}
-	return nil, false
+	return full, len(full) == int(s.bytes.length)
 }

@@ -110,7 +110,7 @@ func (s *Store) scrub(p *pass) (bytes int) {
 	for i := range slots {
 		bytes += int(slots[i].bytes.length)
 	}
-	if len(s.damagedAmong(index, slots)) > 0 {
+	if len(s.damagedAmong(row{t, index, slots})) > 0 {
 		s.repairs.request(index)
 	}
 	// Old entries should not crowd the cache, and the next pass should read the disk itself.

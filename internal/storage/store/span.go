@@ -41,7 +41,7 @@ type Located struct {
 	store *Store
 	view  *view
 	bytes int
-	slots [][]slot
+	rows  []row
 }
 
 // Locate is the first and lesser part of Read, for a caller that reads consecutive spans side by side.
@@ -67,8 +67,8 @@ func (s *Store) locate(v *view, from uint64, maxBytes int) (Located, error) {
 		return l, s.overtaken(v, err)
 	}
 	l.Count, l.Ending, l.bytes = end.size-from, ending, end.bytes
-	err = s.eachTile(v, from, end.size, func(_ *tile, _ uint64, slots []slot) error {
-		l.slots = append(l.slots, slots)
+	err = s.eachTile(v, from, end.size, func(t *tile, first uint64, slots []slot) error {
+		l.rows = append(l.rows, row{t, first, slots})
 		return nil
 	})
 	return l, err
@@ -82,16 +82,16 @@ func (l Located) Read() (Span, error) {
 	r := l.store.log.reader()
 	defer r.close()
 	l.Entries = make([]byte, l.bytes)
-	rest, first := l.Entries, l.First
-	for _, slots := range l.slots {
-		n, err := r.entries(rest, first, slots)
+	rest := l.Entries
+	for _, w := range l.rows {
+		n, err := r.entries(rest, w, byChecksum)
 		if errors.Is(err, ErrDamaged) {
-			l.store.repairs.request(first)
+			l.store.repairs.request(w.first)
 		}
 		if err != nil {
 			return Span{}, l.store.overtaken(l.view, err)
 		}
-		rest, first = rest[n:], first+uint64(len(slots))
+		rest = rest[n:]
 	}
 	return l.Span, nil
 }
@@ -108,9 +108,9 @@ func (l Located) Hash() (verify.Block, error) {
 // Results returns the result of each of the span's entries.
 func (l Located) Results() [][]byte {
 	results := make([][]byte, 0, l.Count)
-	for _, slots := range l.slots {
-		for i := range slots {
-			results = append(results, slots[i].result)
+	for _, w := range l.rows {
+		for i := range w.slots {
+			results = append(results, w.slots[i].result)
 		}
 	}
 	return results

@@ -4,7 +4,7 @@
 //
 //   - what was staged or appended before a successful Sync survives any crash, and that a
 //     crash otherwise leaves a prefix of the calls made, each whole or not at all;
-//   - every byte it returns has passed a checksum, and that the loss of synced data is told
+//   - every entry it returns has passed a checksum or its leaf hash, and that the loss of synced data is told
 //     apart from a torn tail (see [Store.Damaged]);
 //   - it deletes nothing because of an error or damage, but stops or sets the bytes aside;
 //   - its memory and the work of Open do not grow with the log.

@@ -5,11 +5,12 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
 	"tally/internal/base/child"
-	"tally/internal/testing/kit"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
 )
 
@@ -17,9 +18,33 @@ var exampleHost = regexp.MustCompile(`[a-z0-9-]+\.example`)
 
 func TestTheRunbooksWorkInOrder(t *testing.T) {
 	t.Parallel()
+	followRunbooks(t, blocksOf(t, "docs/runbooks.md"), "")
+}
+
+// firstVoter matches where the runbooks name one of the first three voters, and not its seat.
+var firstVoter = regexp.MustCompile(`(host\[|revoke |found bank )([abc])\b`)
+
+// The first section's voters run on other hosts, prune, and give way to a1, b1 and c1 on the hosts that the later sections name.
+func TestTheRunbooksWorkOnAnOldCluster(t *testing.T) {
+	t.Parallel()
+	ageing, err := os.ReadFile("testdata/age.sh")
+	testkit.Must(t, err)
+	blocks := blocksOf(t, "docs/runbooks.md")
+	later := slices.IndexFunc(blocks, func(b block) bool { return b.section != blocks[0].section })
+	for i, b := range blocks {
+		if i < later {
+			blocks[i].text = exampleHost.ReplaceAllString(b.text, "first-$0")
+		} else {
+			blocks[i].text = firstVoter.ReplaceAllString(b.text, "${0}1")
+		}
+	}
+	followRunbooks(t, slices.Insert(blocks, later, block{"ageing", string(ageing)}), "1")
+}
+
+func followRunbooks(t *testing.T, blocks []block, suffix string) {
 	standIns, err := os.ReadFile("testdata/hosts.sh")
 	testkit.Must(t, err)
-	script, blocks := string(standIns), blocksOf(t, "docs/runbooks.md")
+	script := string(standIns)
 	for i, b := range blocks {
 		if hook := "before_" + b.section; (i == 0 || blocks[i-1].section != b.section) && strings.Contains(string(standIns), hook+"()") {
 			script += hook + "\n"
@@ -38,7 +63,7 @@ func TestTheRunbooksWorkInOrder(t *testing.T) {
 	})
 
 	hosts := t.TempDir()
-	runScript(t, newUser(t), script, "HOSTS="+hosts, "MARKS="+testcluster.MemoryDir(t))
+	runScript(t, newUser(t), script, "HOSTS="+hosts, "SUFFIX="+suffix, "MARKS="+testcluster.MemoryDir(t))
 	if t.Failed() {
 		for host, address := range addresses {
 			t.Logf("the log of %s (%s) ends:\n%s", host, address, child.LogTail(filepath.Join(hosts, address, "log"), 12))

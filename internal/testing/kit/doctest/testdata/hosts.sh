@@ -4,7 +4,8 @@
 # rooted HOST TEXT moves the paths in TEXT into the host's folder.
 rooted() {
   local text=$2 path
-  for path in /var/lib /usr/local /etc/systemd /backups /mnt; do text=${text//$path/$HOSTS/$1$path}; done
+  for path in /var/lib /usr/local /etc/systemd /backups; do text=${text//$path/$HOSTS/$1$path}; done
+  text=${text//\/mnt/$HOSTS/mnt} # All hosts mount the same volume.
   printf %s "$text"
 }
 
@@ -73,6 +74,8 @@ stop_all() {
 }
 trap stop_all EXIT
 
+# SUFFIX ends the names of the voters that hold the seats after the first section.
+
 # The test calls before_SECTION where there is one, and after_each after every section.
 
 after_each() {
@@ -91,9 +94,9 @@ before_add_a_learner() {
 
 lose() { ssh "${host[$1]}" systemctl stop && rm -r "$HOSTS/${host[$1]}/var/lib/tally"; }
 
-before_lose_a_region() { lose c; }
+before_lose_a_region() { lose c$SUFFIX; }
 
-before_a_full_disk() { ssh "${host[a]}" mkdir -p /mnt/tally-archive; }
+mkdir -p "$HOSTS/mnt/tally-archive"
 
 # An emptied mark is as void as one of another boot. A deleted one would look like a move to another host.
 reboot() { ssh "${host[$1]}" "systemctl stop && truncate -s 0 $MARKS/${host[$1]}/* && systemctl start"; }
@@ -101,8 +104,8 @@ reboot() { ssh "${host[$1]}" "systemctl stop && truncate -s 0 $MARKS/${host[$1]}
 before_resume_after_a_power_cut() {
   rm loading
   wait $load
-  for name in a b2 c2; do ssh "${host[$name]}" "systemctl stop && truncate -s 0 $MARKS/${host[$name]}/*"; done
-  for name in a b2 c2; do ssh "${host[$name]}" systemctl start; done
+  for name in a$SUFFIX b2 c2; do ssh "${host[$name]}" "systemctl stop && truncate -s 0 $MARKS/${host[$name]}/*"; done
+  for name in a$SUFFIX b2 c2; do ssh "${host[$name]}" systemctl start; done
   until { tally status || true; } | grep resume_needed; do sleep 0.1; done
 }
 
@@ -121,4 +124,5 @@ at_the_end() {
   rm receipt-lose_two_voters.json
   for receipt in receipt-*.json; do tally verify "$receipt" --genesis bank/genesis-*.json; done
   tally audit "$HOSTS/${host[d]}/var/lib/tally/data"
+  if [[ $SUFFIX ]]; then check_old; fi
 }
