@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"tally/internal/storage/disk"
-	"tally/internal/testing/kit"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 )
 
@@ -61,6 +61,46 @@ func TestIdleBlocksGiveTheirRoomBack(t *testing.T) {
 		if h.checkFeed(t, s, 1); !slices.Equal(journalOf(t, s), journal) {
 			t.Fatal("the journal has changed")
 		}
+		testkit.Must(t, errors.Join(s.Close(), s.removeCheckpoints()))
+	}
+}
+
+func TestTheRoomBetweenRareCommandsIsGivenBack(t *testing.T) {
+	h, fsys := &history{Log: logtest.New("light")}, disk.NewMem()
+	for range 40 {
+		h.Fill(3)
+		for range 20 {
+			h.Fill(0)
+		}
+	}
+	h.catchUp()
+	s := open(t, h.options(fsys))
+	var early Position
+	for n, v := range h.verified {
+		var at []Position
+		if n%42 == 15 { // Every other command waits in the journal for a while.
+			early = s.Stage([]byte("batch"), h.verified[n+6].Block().Runs[1].Bytes()) + Position(len("batch"))
+		} else if v.Block().Len() > 0 {
+			at, early = []Position{0, early}, 0
+		}
+		testkit.Must(t, s.Append(v, at, resultsOf(v.Block())))
+		if vote := s.Stage(bytes.Repeat([]byte{'#'}, 5000)); early == 0 {
+			s.Release(vote)
+		}
+		testkit.Must(t, s.upkeep(true))
+	}
+	testkit.Must(t, s.Close())
+	names, _ := files(t, fsys, logPath)
+	held := 0
+	for _, name := range names {
+		held += bytes.Count(logtest.Must(disk.ReadFile(fsys, name)), []byte{'#'})
+	}
+	if held > 1_000_000 {
+		t.Fatalf("%d bytes of 4,200,000 idle ones are still held", held)
+	}
+	for range 2 {
+		s = h.checkRecovery(t, fsys, promised{tail: h.Tail})
+		h.checkFeed(t, s, 1)
 		testkit.Must(t, errors.Join(s.Close(), s.removeCheckpoints()))
 	}
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
+	"github.com/aws/smithy-go/logging"
 )
 
 // A request that hangs is given up after attemptTimeout. The SDK tries again after that,
@@ -53,9 +54,15 @@ func openS3(location string, proxy Dial) (*s3Bucket, error) {
 	if err := applyQuery(&stated, u.RawQuery); err != nil {
 		return nil, err
 	}
+	defaultRegion := ""
+	if stated.BaseEndpoint != nil {
+		defaultRegion = "us-east-1" // Requests are signed for a region, which other servers mostly ignore.
+	}
 	settings, err := config.LoadDefaultConfig(context.Background(),
 		config.WithRegion(stated.Region),
+		config.WithDefaultRegion(defaultRegion),
 		config.WithDefaultsMode(aws.DefaultsModeLegacy), // "auto" would ask the network here.
+		config.WithLogger(logging.Nop{}),                // It would write to the standard error, which may block.
 		config.WithHTTPClient(httpClient(proxy)),
 		config.WithRetryer(func() aws.Retryer {
 			return retry.NewStandard(func(o *retry.StandardOptions) {
@@ -69,11 +76,10 @@ func openS3(location string, proxy Dial) (*s3Bucket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the AWS settings: %w", err)
 	}
-	if settings.Region == "" && stated.BaseEndpoint == nil {
+	if settings.Region == "" {
 		return nil, errors.New("the S3 location needs ?region=REGION, or ?endpoint=URL for a server other than Amazon's")
 	}
 	client := s3.NewFromConfig(settings, func(o *s3.Options) {
-		o.Region = cmp.Or(o.Region, "us-east-1") // Requests are signed for a region, which other servers mostly ignore.
 		o.BaseEndpoint, o.UsePathStyle = stated.BaseEndpoint, stated.UsePathStyle
 	})
 	return &s3Bucket{client: client, bucket: &u.Host, prefix: strings.Trim(u.Path, "/")}, nil

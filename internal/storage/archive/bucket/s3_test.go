@@ -2,7 +2,6 @@ package bucket_test
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -27,11 +26,6 @@ func mockS3(t *testing.T, handler http.HandlerFunc) bucket.Bucket {
 	return open(t, "s3://logs/p?endpoint="+server.URL)
 }
 
-func refuse(w http.ResponseWriter, status int, code string) {
-	w.WriteHeader(status)
-	_, _ = fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", code)
-}
-
 func TestPutIsSentWholeAgainAfterSlowDown(t *testing.T) {
 	var calls atomic.Int32
 	b := mockS3(t, func(w http.ResponseWriter, r *http.Request) {
@@ -41,9 +35,9 @@ func TestPutIsSentWholeAgainAfterSlowDown(t *testing.T) {
 		}
 		switch calls.Add(1) {
 		case 1:
-			refuse(w, http.StatusServiceUnavailable, "SlowDown")
+			s3test.Refuse(w, http.StatusServiceUnavailable, "SlowDown")
 		case 2:
-			refuse(w, http.StatusInternalServerError, "InternalError")
+			s3test.Refuse(w, http.StatusInternalServerError, "InternalError")
 		}
 	})
 	if err := b.Put(t.Context(), "a", []byte("abc")); err != nil || calls.Load() != 3 {
@@ -53,7 +47,7 @@ func TestPutIsSentWholeAgainAfterSlowDown(t *testing.T) {
 
 func TestRefusalsAreNotTakenForMissingObjects(t *testing.T) {
 	for code, want := range map[string]string{"AccessDenied": "s3:ListBucket", "InvalidObjectState": "cold storage"} {
-		b := mockS3(t, func(w http.ResponseWriter, _ *http.Request) { refuse(w, http.StatusForbidden, code) })
+		b := mockS3(t, func(w http.ResponseWriter, _ *http.Request) { s3test.Refuse(w, http.StatusForbidden, code) })
 		if _, err := b.Get(t.Context(), "a", 0, 1); err == nil || errors.Is(err, bucket.ErrMissing) || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s gave %v", code, err)
 		}

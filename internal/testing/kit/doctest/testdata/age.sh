@@ -11,11 +11,19 @@ for name in a b c; do
   tally status --wait
 done
 
-has_dropped_its_start() { [[ $(tally status --json | grep -c '"first_index": *"\?[1-9]') -ge 3 ]]; }
+# A backup says where a node's log starts.
+has_dropped_its_start() {
+  local name
+  for name in "${!host[@]}"; do
+    rm -rf probe
+    tally backup probe --config "$HOSTS/${host[$name]}/var/lib/tally" --json | grep '"first[a-z_]*": *[1-9]' || return
+  done
+}
 
 round=0
 until has_dropped_its_start; do
   round=$((round + 1))
+  ((round < 100))
   for line in $(seq 2000); do printf '{"opaque": "%d-%d", "memo": "%0300d"}\n' $round "$line" 0; done >"filler-$round.jsonl"
   tally bulk "filler-$round.jsonl" >/dev/null
   sleep 0.5

@@ -1,0 +1,136 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tally/internal/storage/archive"
+	"tally/internal/storage/archive/bucket"
+	"tally/internal/storage/disk"
+	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
+)
+
+func (h *history) keeping(t *testing.T, name string, objects bucket.Bucket) *Store {
+	o := h.retaining(disk.NewMem(), objects)
+	o.Name = name
+	s := open(t, o)
+	h.fill(t, s)
+	return s
+}
+
+func (f *flaky) objects(pattern string) []string {
+	return logtest.Must(filepath.Glob(filepath.Join(f.dir, "*", pattern)))
+}
+
+func TestAFolderIsUsedOnlyOnceTwoNodesHaveFoundIt(t *testing.T) {
+	h, objects := forgetfulHistory(100), newBucket(t)
+	objects.local = true
+	a, b := h.keeping(t, "a", objects), h.keeping(t, "b", objects)
+	a.SetFloor(a.Size())
+	for range 2 {
+		wantError(t, retainAll(a), archive.ErrUnlabelled)
+	}
+	if a.First() > 0 || len(objects.objects("packs")) > 0 {
+		t.Fatalf("%+v", a.Status())
+	}
+	testkit.Must(t, errors.Join(retainAll(b), retainAll(a)))
+	if a.First() == 0 {
+		t.Fatalf("%+v", a.Status())
+	}
+}
+
+func TestAnArchiveWithNoLabelIsKnownByWhatItHolds(t *testing.T) {
+	h, fsys, objects, empty := forgetfulHistory(100), disk.NewMem(), newBucket(t), newBucket(t)
+	s := open(t, h.retaining(fsys, objects))
+	h.fill(t, s)
+	s.SetFloor(pack)
+	testkit.Must(t, errors.Join(retainAll(s), s.Close(), os.Remove(objects.objects("label")[0])))
+	wantError(t, retainAll(open(t, h.retaining(fsys.Clone(), empty))), archive.ErrUnlabelled)
+	s = open(t, h.retaining(fsys, objects))
+	s.SetFloor(s.Size())
+	testkit.Must(t, retainAll(s))
+	if s.First() != 4*pack {
+		t.Fatalf("%+v", s.Status())
+	}
+}
+
+func TestWhatVanishesBeforeItIsPrunedIsSavedAgain(t *testing.T) {
+	h, objects := forgetfulHistory(100), newBucket(t)
+	s := h.keeping(t, "a", objects)
+	s.SetAgreed(s.Size())
+	testkit.Must(t, retainAll(s))
+	part := objects.objects("packs/*/*4096.[0-9a-f]*")[0]
+	testkit.Must(t, os.Remove(part))
+	s.SetFloor(s.Size())
+	wantError(t, retainAll(s), archive.ErrMissing)
+	if s.First() > 0 || !s.ArchiveReport().Incomplete {
+		t.Fatalf("%+v", s.Status())
+	}
+	testkit.Must(t, retainAll(s))
+	if s.First() != 4*pack || s.ArchiveReport().Incomplete {
+		t.Fatalf("%+v", s.Status())
+	}
+	h.check(t, s, 0)
+}
+
+// sluggish takes a time for each part, and does not notice that its caller has given up.
+type sluggish struct {
+	*flaky
+	perPart time.Duration
+}
+
+func (b sluggish) Create(ctx context.Context, name string, data []byte) error {
+	if strings.Contains(name, "/packs/") && !strings.HasSuffix(name, ".head") {
+		time.Sleep(b.perPart)
+	}
+	return b.flaky.Create(ctx, name, data)
+}
+
+// A step of the largest commands takes as long as this one does.
+func TestAStepMayTakeAnyTimeAndOneThatHangsRaisesAnAlarm(t *testing.T) {
+	h, objects := forgetfulHistory(100), newBucket(t)
+	synctest.Test(t, func(t *testing.T) {
+		o := h.retaining(disk.NewMem(), sluggish{objects, 7 * time.Minute})
+		o.manual = false
+		s := open(t, o)
+		h.fill(t, s)
+		s.SetFloor(s.Size())
+		time.Sleep(2 * time.Minute)
+		if !hasAlarm(o, alarmArchiveFailing) {
+			t.Error("no alarm")
+		}
+		time.Sleep(15 * time.Minute)
+		if s.First() != 4*pack || hasAlarm(o, alarmArchiveFailing) {
+			t.Fatalf("%+v; %v", s.Status(), o.Alarms.List())
+		}
+	})
+}
+
+func TestRememberedIDsAreReadFromTheArchive(t *testing.T) {
+	h, objects := forgetfulHistory(100), newBucket(t)
+	peer := h.keeping(t, "a", objects)
+	peer.SetFloor(peer.Size())
+	testkit.Must(t, retainAll(peer))
+	s := open(t, h.retaining(disk.NewMem(), objects))
+	const base = 4*pack + 77
+	testkit.Must(t, s.Install(h.anchor(base), h.Handovers))
+	for _, oldest := range []int{0, pack - 1, 2*pack + 5, 4 * pack, base} {
+		var want []Known
+		for i, e := range h.Entries[:base] {
+			if i >= oldest && e.Kind.FromClient() {
+				want = append(want, Known{e.ID, uint64(i), e.Leaf()})
+			}
+		}
+		if got, err := s.ArchivedIDs(t.Context(), h.Entries[oldest].ID.Time()-1); err != nil || !slices.Equal(got, want) {
+			t.Fatalf("from %d: %d ids, want %d: %v", oldest, len(got), len(want), err)
+		}
+	}
+}

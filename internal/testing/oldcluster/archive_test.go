@@ -1,0 +1,163 @@
+package oldcluster_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	"tally/client"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/net/pki"
+	"tally/internal/storage/archive"
+	"tally/internal/storage/archive/s3test"
+	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
+	"tally/internal/testing/kit/testcluster"
+)
+
+func awaitCleared(c *testcluster.Cluster, n *testcluster.Node, code string) {
+	c.Await(func() error {
+		if slices.ContainsFunc(n.Status().GetAlarms(), func(a *tallyv1.Alarm) bool { return a.GetCode() == code }) {
+			return fmt.Errorf("%s still has the alarm %s", n.Name, code)
+		}
+		return nil
+	})
+}
+
+func firstIndexes(nodes ...*testcluster.Node) (firsts []uint64) {
+	for _, n := range nodes {
+		firsts = append(firsts, n.Status().GetStorage().GetFirstIndex())
+	}
+	return firsts
+}
+
+// fillPastSnapshots saves enough for the nodes to prune, if anything lets them.
+func fillPastSnapshots(c *testcluster.Cluster) {
+	user := c.Client("admin")
+	for range 3 {
+		c.Fill(archive.PackSize, 300)
+		last := logtest.Must(user.Submit(c.Context(), client.Command{ID: client.NewID(), Opaque: true, Data: []byte("x")}))
+		c.Await(func() error {
+			_, err := user.ProveResult(c.Context(), last.Index)
+			return err
+		})
+	}
+}
+
+func TestNothingIsPrunedIntoAnEmptyMountPoint(t *testing.T) {
+	t.Parallel()
+	c, volume := testcluster.New(t, testcluster.Options{}), t.TempDir()
+	var mountPoints []string
+	for i, n := range c.Voters {
+		mountPoints = append(mountPoints, t.TempDir())
+		n.Start("--archive", mountPoints[i], "--retain", "1MiB")
+	}
+	fillPastSnapshots(c)
+	for _, n := range c.Voters {
+		c.AwaitAlarm(n.Name, "archive_unknown")
+	}
+	if firsts := firstIndexes(c.Voters...); slices.Max(firsts) > 0 {
+		t.Fatalf("the logs start at %v", firsts)
+	}
+	for _, point := range mountPoints {
+		testkit.Must(t, errors.Join(os.Rename(point, point+"-hidden"), os.Symlink(volume, point)))
+	}
+	c.Prune(1, c.Voters...)
+	awaitCleared(c, c.Voters[0], "archive_unknown")
+}
+
+func TestAnArchiveThatIsUnmountedLaterIsNotFilledAgain(t *testing.T) {
+	c := startOld(t, 0)
+	c.replace("a", c.Voters[0], "a2") // It takes until the archive is a fact.
+	c.Await(func() error {
+		_, err := os.Stat(filepath.Join(c.Node("a2").DataDir, "archive"))
+		return err
+	})
+	testkit.Must(t, errors.Join(os.Rename(c.archive, c.archive+"-volume"), os.Mkdir(c.archive, 0o700)))
+	fillPastSnapshots(c.Cluster)
+	c.AwaitAlarm("b", "archive_unknown")
+	if written := logtest.Must(os.ReadDir(c.archive)); len(written) > 0 || slices.Max(firstIndexes(c.Voters[1:]...)) > 0 {
+		t.Fatalf("the mount point holds %v, and the logs start at %v", written, firstIndexes(c.Voters[1:]...))
+	}
+}
+
+func TestAVanishedObjectStopsAllPruningUntilItIsBack(t *testing.T) {
+	c := startOld(t, 1)
+	nodes := append(c.Voters[:3:3], c.Learners...)
+	c.Prune(1, nodes...)
+	head := c.firstHead()
+	testkit.Must(t, os.Rename(head, filepath.Join(c.archive, "away")))
+	for _, n := range c.Voters {
+		c.AwaitAlarm(n.Name, "archive_incomplete")
+	}
+	c.MustFail(6, []string{"audit", c.archive})
+	end := c.Voters[0].Status().GetVerifiedIndex()
+	fillPastSnapshots(c.Cluster)
+	if firsts := firstIndexes(nodes...); slices.Max(firsts) > end {
+		t.Fatalf("the logs start at %v, and had %d entries when the object was missed", firsts, end)
+	}
+	testkit.Must(t, os.Rename(filepath.Join(c.archive, "away"), head))
+	c.Prune(end+1, nodes...)
+	awaitCleared(c.Cluster, c.Voters[0], "archive_incomplete")
+}
+
+func TestAThinLearnerShowsAnAttachmentThatIsOnlyInTheArchive(t *testing.T) {
+	c := startOld(t, 0)
+	thin := c.AddNode("thin", pki.Learner)
+	thin.Start("--thin")
+	thin.AwaitReady()
+	c.Prune(1, c.Voters...)
+	if thin.Status().GetStorage().GetFirstIndex() > 0 {
+		t.Fatal("the thin learner does not hold the entry itself")
+	}
+	c.checkPayment(t, thin)
+}
+
+func TestBarrierReadsAloneLetRetentionAct(t *testing.T) {
+	c := startOld(t, 0)
+	reader := c.Client("admin", c.Voters[0])
+	c.Await(func() error {
+		var readers sync.WaitGroup
+		for _, n := range c.Voters {
+			reader := c.Client("admin", n)
+			for range 8 {
+				readers.Go(func() {
+					for range 100 {
+						logtest.Must(reader.Certificate(c.Context(), client.Freshness{Barrier: true}))
+					}
+				})
+			}
+		}
+		readers.Wait()
+		if c.Voters[0].Status().GetStorage().GetFirstIndex() == 0 {
+			return errors.New("nothing is pruned")
+		}
+		return nil
+	})
+	logtest.Must(reader.Entry(c.Context(), c.receipt.Index, client.Freshness{}))
+}
+
+func TestLearnersSendTheArchiveNothingAndEachObjectIsStoredOnce(t *testing.T) {
+	s3test.SetKeys(t)
+	server := s3test.NewMock(t)
+	c := testcluster.New(t, testcluster.Options{Learners: 3})
+	flags := []string{"--archive", server.Location, "--retain", "1MiB"}
+	for _, n := range c.Voters {
+		n.Start(flags...)
+	}
+	c.Prune(1, c.Voters...)
+	t.Setenv("AWS_ACCESS_KEY_ID", "learner")
+	for _, n := range c.Learners {
+		n.Start(flags...)
+		n.AwaitReady()
+	}
+	before := server.Requests("learner")
+	c.Prune(c.Voters[0].Status().GetVerifiedIndex(), c.Learners...)
+	if sent, again := server.Requests("learner")-before, server.Overwrites(); sent > 0 || again > 0 {
+		t.Fatalf("the learners sent %d requests, and %d objects were stored again", sent, again)
+	}
+}
