@@ -119,6 +119,13 @@ func (v swapView) checkCandidate() error {
 	if v.candidate.GetVoter() == nil {
 		return fmt.Errorf("%s is a learner, and a candidate needs the voter role; %s", name, advice)
 	}
+	for _, voter := range v.staying {
+		inForce, own := voter.Status.GetState(), v.candidate.GetState()
+		// A build that reports nothing has the first rules, and the first version of its state machine.
+		if max(own.GetNewestRules(), 1) < inForce.GetRules() || max(own.GetNewestMachineVersion(), 1) < inForce.GetMachineVersion() {
+			return fmt.Errorf("%s runs %s, which is too old for the rules in force; upgrade it first", name, v.candidate.GetVersion())
+		}
+	}
 	if listed := v.cluster.listedAddress(v.holder.Seat); v.done() && (listed != v.candidate.GetAddress() || v.result().Outgoing == "") {
 		return fmt.Errorf("%s holds seat %s already, and is listed at %s, so nothing was changed; to list a new address for it, use tally move", name, v.holder.Seat, listed)
 	}
