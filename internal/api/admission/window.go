@@ -43,18 +43,26 @@ type window struct {
 
 type round struct {
 	start, end, least time.Duration
+	total             float64 // of the latencies, weighted by cost
 	saved             int
 	full              bool
 }
 
+func (r *round) add(now, latency time.Duration, cost int) {
+	r.end, r.least = now, min(cmp.Or(r.least, latency), latency)
+	r.saved, r.total = r.saved+cost, r.total+float64(cost)*float64(latency)
+}
+
+func (r round) mean() time.Duration { return time.Duration(r.total / float64(r.saved)) }
+
 // sustaining is the window that keeps up the round's rate at some latency.
 func (r round) sustaining(latency time.Duration) int {
-	return scale(r.saved, latency, min(r.end-r.start, 2*r.least))
+	return scale(r.saved, latency, min(r.end-r.start, 2*r.mean()))
 }
 
 type probe struct {
-	rounds int // that are left
-	least  time.Duration
+	rounds int   // that are left
+	seen   round // the commands that were sent since it began
 }
 
 func newWindow() window { return window{limit: restingWindow} }
@@ -63,14 +71,18 @@ func newWindow() window { return window{limit: restingWindow} }
 // The times count from the start of some second.
 func (w *window) observe(sent, now time.Duration, cost int, full bool) {
 	latency, r := max(now-sent, 1), &w.round
-	w.base, r.least = lesser(w.base, latency), lesser(r.least, latency)
+	w.base = cmp.Or(w.base, latency)
+	if w.probe.rounds > 0 && sent >= w.probe.seen.start {
+		w.probe.seen.add(now, latency, cost)
+	}
 	switch {
 	case latency < w.base+standingDelay:
 		w.lateSince = 0
 	case w.lateSince == 0:
 		w.lateSince = now
 	}
-	r.saved, r.full, r.end = r.saved+cost, r.full || full, now
+	r.add(now, latency, cost)
+	r.full = r.full || full
 	if sent >= r.start {
 		w.judge(*r)
 		w.limit, w.round = min(max(w.limit, minWindow), maxWindow), round{start: now}
@@ -78,19 +90,26 @@ func (w *window) observe(sent, now time.Duration, cost int, full bool) {
 }
 
 func (w *window) judge(r round) {
+	// The base is a mean, and cuts go by a round's least latency. So a noisy host, whose quickest commands say little
+	// about the rest, is not taken for a queue.
+	if mean := r.mean(); mean < w.base {
+		w.base -= (w.base - mean) / 2
+	} else if !r.full && w.lateSince == 0 {
+		w.base += min(mean-w.base, targetDelay) / 32
+	}
 	aim := w.base + targetDelay
 	standing := w.lateSince != 0 && r.end-w.lateSince > standingFor
 	switch {
 	case w.probe.rounds > 0:
-		w.probe = probe{w.probe.rounds - 1, lesser(w.probe.least, r.least)}
+		w.probe.rounds--
 		if w.probe.rounds == 0 {
-			w.base, w.lateSince = w.probe.least, 0
+			w.base, w.lateSince = w.probe.seen.mean(), 0
 			w.limit, w.before = w.before.sustaining(w.base+targetDelay)+spareWindow, round{}
 		}
 	case !r.full && !standing:
 		w.limit, w.before = w.limit+(restingWindow-w.limit)/32, round{}
 	case r.end/probeEvery != r.start/probeEvery:
-		w.limit, w.before, w.probe = r.sustaining(min(aim, r.least))/2, cmp.Or(w.before, r), probe{rounds: probeRounds}
+		w.limit, w.before, w.probe = r.sustaining(min(aim, r.least))/2, cmp.Or(w.before, r), probe{probeRounds, round{start: r.end}}
 	case r.least <= aim:
 		w.limit, w.before = max(w.limit, r.sustaining(aim)+spareWindow), round{}
 	default:
@@ -106,7 +125,7 @@ func (w *window) shrink(r round, aim time.Duration) {
 	switch {
 	case w.limit > half:
 	case r.least > w.base+standingDelay:
-		w.probe = probe{rounds: probeRounds}
+		w.probe = probe{probeRounds, round{start: r.end}}
 	default:
 		w.limit = half
 	}
@@ -117,9 +136,6 @@ func (w *window) shrink(r round, aim time.Duration) {
 func (w *window) pace(elapsed time.Duration) int {
 	return scale(w.limit, elapsed, max(w.base, elapsed))
 }
-
-// lesser is min, with zero for "none yet".
-func lesser(known, sample time.Duration) time.Duration { return min(cmp.Or(known, sample), sample) }
 
 func scale(n int, by, over time.Duration) int {
 	return int(float64(n) * float64(by) / float64(max(over, 1)))

@@ -3,6 +3,7 @@ package admission
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -17,6 +18,8 @@ const (
 type model struct {
 	capacity float64 // commands a second
 	extra    time.Duration
+	noise    *rand.Rand // if set, the host stands still for up to 30 ms every few steps
+	frozen   time.Duration
 	now      time.Duration
 	freeAt   time.Duration // when the bottleneck has worked off its queue
 	lanes    [3]modelLane
@@ -52,6 +55,9 @@ func (m *model) run(each int, d time.Duration) (used float64, p99 time.Duration,
 		m.lanes[i].saved, m.lanes[i].latencies = 0, nil
 	}
 	for end := m.now + d; m.now < end; m.now += ms {
+		if m.noise != nil && m.now > m.frozen && m.noise.IntN(8) == 0 {
+			m.frozen = m.now + time.Duration(m.noise.IntN(30))*ms
+		}
 		for i := range m.lanes {
 			waits += m.step(&m.lanes[i], each)
 		}
@@ -65,7 +71,7 @@ func (m *model) run(each int, d time.Duration) (used float64, p99 time.Duration,
 
 func (m *model) step(l *modelLane, offered int) (waits int) {
 	slices.SortStableFunc(l.flights, func(a, b modelFlight) int { return cmp.Compare(a.done, b.done) })
-	for ; len(l.flights) > 0 && l.flights[0].done <= m.now; l.flights = l.flights[1:] {
+	for ; m.now > m.frozen && len(l.flights) > 0 && l.flights[0].done <= m.now; l.flights = l.flights[1:] {
 		f := l.flights[0]
 		l.observe(f.sent, m.now, f.count*modelCost, l.waiting > 0)
 		l.inLane, l.saved, l.latencies = l.inLane-f.count, l.saved+f.count, append(l.latencies, m.now-f.sent)
@@ -73,7 +79,7 @@ func (m *model) step(l *modelLane, offered int) (waits int) {
 	l.waiting = min(l.waiting+offered, 100*offered) // the rest is refused
 	if count := min(l.waiting, (l.limit+modelCost-1)/modelCost-l.inLane, l.pace(ms)/modelCost+1); count > 0 {
 		m.freeAt = max(m.freeAt, m.now) + time.Duration(float64(count)/m.capacity*float64(time.Second))
-		l.flights = append(l.flights, modelFlight{m.now, m.freeAt + l.base + m.extra, count})
+		l.flights = append(l.flights, modelFlight{m.now, max(m.freeAt, m.frozen) + l.base + m.extra, count})
 		l.waiting, l.inLane = l.waiting-count, l.inLane+count
 	}
 	return min(l.waiting, 1)
@@ -123,5 +129,14 @@ func TestAFullLaneGoesOnWhenItsWayGetsLonger(t *testing.T) {
 	m.run(40, time.Second)
 	if used, _, _ := m.run(40, 10*time.Second); used < 0.9 {
 		t.Errorf("%.0f%% of the capacity was used", 100*used)
+	}
+}
+
+func TestANoisyHostIsNotTakenForOverload(t *testing.T) {
+	m := newModel(300_000)
+	m.run(13, time.Second)
+	m.noise = rand.New(rand.NewPCG(1, 2))
+	if used, _, _ := m.run(13, 20*time.Second); used < 0.129 {
+		t.Errorf("of 39,000 commands a second, %.0f were saved", used*m.capacity)
 	}
 }
