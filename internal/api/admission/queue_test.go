@@ -164,6 +164,8 @@ func TestAStreamThatKeepsToItsCreditIsNeverRefusedAndStaysInOrder(t *testing.T) 
 				next++
 			}
 		}
+		u.Close()
+		l.given()
 		if u.count(voter.ErrFull) > 0 || most*1264 < restingWindow {
 			t.Errorf("%d commands were refused, and the lane held %d at most", u.count(voter.ErrFull), most)
 		}
