@@ -8,5 +8,5 @@ import (
 
 // NewestArchived asks the archive, which the store must have, for its longest sealed prefix.
 func (s *Store) NewestArchived(ctx context.Context) (archive.Sealed, error) {
-	return s.options.Archive.Newest(ctx)
+	return s.archiveUse().Archive.Newest(ctx)
 }

@@ -33,7 +33,9 @@ func startOld(t *testing.T, learners int) *old {
 		n.AwaitReady()
 	}
 	c.payment = client.Command{ID: client.NewID(), Opaque: true, Data: []byte("a payment"), Attachment: []byte("its memo")}
-	c.receipt = logtest.Must(c.Client("admin", c.Voters...).Submit(c.Context(), c.payment))
+	user := c.Client("admin")
+	defer user.Close()
+	c.receipt = logtest.Must(user.Submit(c.Context(), c.payment))
 	return c
 }
 

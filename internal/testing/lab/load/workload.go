@@ -59,7 +59,7 @@ type Workload struct {
 	certificates sightings
 	stopWatching context.CancelFunc
 	watching     sync.WaitGroup
-	readers      *wait.Crew
+	readers      sync.WaitGroup
 
 	mu sync.Mutex // guards rec.Findings
 }
@@ -209,7 +209,7 @@ func (w *Workload) MakeRoom() {
 func (w *Workload) Run(ctx context.Context, start time.Time) error {
 	w.clock = newClock(start)
 	watchCtx, stop := context.WithCancel(context.WithoutCancel(ctx))
-	w.stopWatching, w.readers = stop, wait.NewCrew(watchCtx)
+	w.stopWatching = stop
 	for _, n := range w.beside {
 		w.watching.Go(func() { w.watch(watchCtx, n) })
 	}
