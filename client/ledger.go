@@ -4,127 +4,188 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"time"
 
 	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/proofpb"
 	"tally/ledger"
+	"tally/machine"
 	"tally/verify"
 )
 
-// Balance is an account at a verified index. It is the node's word.
+// Balance is an account at a verified index.
 type Balance struct {
 	ledger.Account
 	Verified Verified
+	// Proved is the account at the node's newest state hash. What differs from it is the node's word, and so is
+	// that nothing else has happened since. It is nil if the node has no state hash under rules 2.
+	Proved *ProvedAccount
 }
 
-// Balance reads an account of the ledger. A client may read only its own.
+// ProvedAccount is an account, or its absence, as two voters have agreed that it stood.
+type ProvedAccount struct {
+	ledger.Account
+	Open bool
+	// Index is the number of entries that it reflects, and Time that of the last.
+	Index uint64
+	Time  time.Time
+}
+
+// AllProved says whether no part of the balance is the node's word.
+func (b Balance) AllProved() bool { return b.Proved != nil && b.Proved.Index >= b.Verified.Index }
+
+// Balance reads an account of the ledger without waiting for a state hash. A client may read only its own.
+// It refuses an answer that contradicts the proved part. The error for an account that is not open is
+// [ErrNotFound], and the Balance then still says how far that is proved.
 func (r *Reader) Balance(ctx context.Context, account uint64, fresh Freshness) (Balance, error) {
-	answer, err := r.Query(ctx, ledger.AccountQuery(account), fresh)
-	balance := Balance{Verified: answer.Verified}
-	if errors.Is(err, ErrNotFound) {
-		return balance, noAccount(account, answer.Verified)
+	answer, err := r.balance(ctx, account, 0, fresh)
+	return answer.Balance, err
+}
+
+// ProvedBalance is Balance with nothing left to the node's word. It waits for the next state hash, which takes about a second.
+// Until a cluster's upgrade is finished, the error is [ErrUnproved].
+func (r *Reader) ProvedBalance(ctx context.Context, account uint64, fresh Freshness) (Balance, error) {
+	answer, err := r.balance(ctx, account, asFreshAsAsked, fresh)
+	if err != nil && !errors.Is(err, ErrNotFound) {
+		return Balance{}, err
 	}
-	if err != nil {
-		return balance, err
+	p := answer.Proved
+	if p == nil {
+		return Balance{}, fmt.Errorf("%w: balances are proved only once tally upgrade finish has been run", ErrUnproved)
 	}
-	balance.Account, err = ledger.ParseAccount(answer.Data)
-	return balance, unverified(err)
+	b := Balance{p.Account, Verified{Index: p.Index, LogTime: p.Time, Root: answer.state.Log()}, p}
+	if !p.Open {
+		return b, noAccount(account, b.Verified)
+	}
+	return b, nil
 }
 
 func noAccount(account uint64, verified Verified) error {
 	return fmt.Errorf("%w: account %d is not open at verified index %d", ErrNotFound, account, verified.Index)
 }
 
-// HistoryQuery asks for one page of an account's history.
-type HistoryQuery struct {
-	Account uint64
-	// Start is the Next of the page before. Nil means the account's newest entry.
-	Start *uint64
-	// Limit is the most entries to return: 100 if zero, and never over 1,000.
-	Limit int
-	Memos bool
-	// ProveResults proves the result of each entry that a state hash has passed.
-	ProveResults bool
+// balanceAnswer is a checked balance with what it was checked from.
+type balanceAnswer struct {
+	Balance
+	state    *agreedState
+	response *tallyv1.GetBalanceResponse
 }
 
-// Movement is one entry of an account's history.
-type Movement struct {
-	Record
-	Step ledger.Step
-}
+// asFreshAsAsked has balance wait for a state hash that meets the read's freshness.
+const asFreshAsAsked = math.MaxUint64
 
-// History is a page of an account's history, newest first.
-type History struct {
-	Account   ledger.Account
-	Movements []Movement
-	// Next is where the next page starts, or nil if this one ends with the account's opening.
-	Next     *uint64
-	Verified Verified
-}
-
-// History reads the entries that touched an account. Each is proved to be in the log and to follow
-// the back-link of the one before. The links are part of the results: see ProveResults.
-func (r *Reader) History(ctx context.Context, query HistoryQuery, fresh Freshness) (History, error) {
-	request := &tallyv1.GetHistoryRequest{
-		Freshness: fresh.message(), Account: &query.Account, Start: query.Start,
-		Limit: uint32(min(max(query.Limit, 0), 1<<31)), Attachments: query.Memos, ProveResults: query.ProveResults,
+// balance waits for a state hash over at least so many entries.
+func (r *Reader) balance(ctx context.Context, account, least uint64, fresh Freshness) (balanceAnswer, error) {
+	if err := r.requireLedger(); err != nil {
+		return balanceAnswer{}, err
 	}
-	return ask(ctx, r, func(ctx context.Context, n *node) (none History, _ error) {
-		response, err := n.ledger.GetHistory(ctx, request)
-		if err != nil {
-			return none, err
+	return askFresh(ctx, r, fresh, func(ctx context.Context, n *node, fresh Freshness) (a balanceAnswer, err error) {
+		request := &tallyv1.GetBalanceRequest{Freshness: fresh.message(), Account: &account, Prove: true, ProvedIndex: least}
+		if least == asFreshAsAsked {
+			request.ProvedIndex, request.Wait = max(fresh.MinIndex, 1), fresh.MinIndex == 0 || fresh.Barrier || fresh.MaxStaleness > 0
 		}
-		certificate, verified, err := r.certify(ctx, n, response, fresh)
-		if err != nil {
-			return none, err
+		if a.response, err = n.ledger.GetBalance(ctx, request); err != nil {
+			return a, err
 		}
-		a := response.GetAccount()
-		if a == nil {
-			return History{Verified: verified}, noAccount(query.Account, verified)
+		mustProve := r.trust.switched()
+		if a.response.GetCertificate() == "" && !mustProve {
+			a.Verified, err = stated(a.response.GetVerified(), fresh) // The last release sends none.
+		} else {
+			_, a.Verified, err = r.certify(ctx, n, a.response, fresh)
 		}
-		page := History{Verified: verified, Account: ledger.Account{
-			Number: query.Account, Owner: a.GetOwner(), Issuing: a.GetIssuing(), Balance: a.GetBalance(), Last: a.GetLast(),
-		}}
-		state, err := r.checkState(ctx, n, response.GetState())
-		if err != nil {
-			return none, err
+		if err == nil {
+			a.state, err = r.optionalState(ctx, n, a.response.GetState())
 		}
-		if err := page.follow(query, response.GetEntries(), certificate, state); err != nil {
-			return none, unverified(err)
+		if err == nil {
+			err = unverified(a.fill(account, a.response, a.state))
 		}
-		return page, nil
+		switch least := request.GetProvedIndex(); {
+		case err != nil:
+			return balanceAnswer{}, err
+		case least > 0 && a.Proved == nil && mustProve:
+			return balanceAnswer{}, fmt.Errorf("%w: it has no state hash from after the switch", ErrUnproved)
+		case a.Proved != nil && a.Proved.Index < least:
+			return balanceAnswer{}, unverified(errors.New("its state hash is older than was asked for"))
+		case a.response.GetAccount() == nil:
+			return a, noAccount(account, a.Verified)
+		}
+		return a, nil
 	})
 }
 
-// follow fills the page with entries that form an unbroken chain of back-links.
-func (h *History) follow(query HistoryQuery, entries []*tallyv1.Entry, certificate *verify.Certificate, state *verify.StateProof) error {
-	if len(entries) == 0 {
-		return errors.New("a page of history is empty")
+func (r *Reader) optionalState(ctx context.Context, n *node, m *tallyv1.StateProof) (*agreedState, error) {
+	if m == nil {
+		return nil, nil //nolint:nilnil // having no state is not a failure
 	}
-	if h.Next = query.Start; h.Next == nil {
-		h.Next = new(h.Account.Last)
+	return r.provedState(ctx, n, m)
+}
+
+// accountAnswer is an answer about one account.
+type accountAnswer interface {
+	GetAccount() *tallyv1.Account
+	GetRows() []*tallyv1.RowProof
+}
+
+// fill checks an answer against a state, which may be nil. It needs Verified.
+func (b *Balance) fill(number uint64, answer accountAnswer, state *agreedState) (err error) {
+	a := answer.GetAccount()
+	if a != nil {
+		b.Account = ledger.Account{
+			Number: a.GetNumber(), Owner: a.GetOwner(), Issuing: a.GetIssuing(), Balance: a.GetBalance(), Last: a.GetLast(),
+			Asset: a.GetAsset(), Held: a.GetHeld(), Credit: a.GetCredit(), Frozen: a.GetFrozen(), Closed: a.GetClosed(),
+		}
+		if b.Number != number || b.Last >= b.Verified.Index {
+			return fmt.Errorf("it is not account %d at verified index %d", number, b.Verified.Index)
+		}
 	}
-	for _, m := range entries {
-		record, err := toRecord(m, certificate, query.Memos)
-		if err == nil {
-			err = record.proveResult(state, m)
-		}
-		if err != nil {
-			return err
-		}
-		if h.Next == nil || record.Index != *h.Next || record.Entry.Kind != verify.KindCommand {
-			return fmt.Errorf("entry %d is not the next in the history of account %d", record.Index, query.Account)
-		}
-		step, err := ledger.Follow(query.Account, record.Entry.Command, record.Result)
-		if err != nil {
-			return fmt.Errorf("entry %d: %w", record.Index, err)
-		}
-		if h.Next = nil; !step.Opened {
-			if step.Previous >= record.Index {
-				return fmt.Errorf("entry %d links forward to entry %d", record.Index, step.Previous)
+	if state == nil || state.Rows(ledger.GapsTable) == 0 {
+		return nil
+	}
+	if b.Proved, err = checkRows(number, answer.GetRows(), state.ProvedState); err != nil {
+		return err
+	}
+	p := b.Proved
+	changedSince := a != nil && b.Last >= p.Index
+	sameTerms := p.Owner == b.Owner && p.Asset == b.Asset && p.Issuing == b.Issuing
+	switch {
+	case p.Index > b.Verified.Index:
+	case changedSince && (!p.Open || sameTerms), !changedSince && p.Open == (a != nil) && p.Account == b.Account:
+		return nil
+	}
+	return fmt.Errorf("what it says of account %d contradicts the state hash at index %d", number, p.Index)
+}
+
+func checkRows(number uint64, proofs []*tallyv1.RowProof, state verify.ProvedState) (*ProvedAccount, error) {
+	if len(proofs) == 0 {
+		return nil, fmt.Errorf("nothing proves account %d or its absence", number)
+	}
+	rows := ledger.Rows(func(table string, at machine.Slot) ([]byte, error) {
+		for _, m := range proofs {
+			if m.GetTable() == table && m.GetSlot() == uint64(at) {
+				proof, err := proofpb.ToRow(m)
+				if err != nil {
+					return nil, err
+				}
+				return state.CheckRow(proof)
 			}
-			h.Next = new(step.Previous)
 		}
-		h.Movements = append(h.Movements, Movement{record, step})
+		return nil, fmt.Errorf("nothing proves row %d of the table %s", at, table)
+	})
+	p := &ProvedAccount{Open: proofs[0].GetTable() != ledger.GapsTable, Index: state.Size(), Time: time.UnixMilli(state.Time()).UTC()}
+	at := machine.Slot(proofs[0].GetSlot())
+	var err error
+	var fits bool
+	if p.Open {
+		p.Account, err = rows.Account(at)
+		fits = p.Number == number
+	} else {
+		var gap []byte
+		gap, err = rows(ledger.GapsTable, at)
+		fits = ledger.GapHas(gap, number)
 	}
-	return nil
+	if err == nil && !fits {
+		err = fmt.Errorf("its proof is not about account %d", number)
+	}
+	return p, err
 }

@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect/v2/connecthttp"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
 	"google.golang.org/protobuf/types/dynamicpb"
 
 	"tally/client"
@@ -34,6 +35,7 @@ type liar struct {
 	honest  map[string]proto.Message // by request, so that every lie starts from the same answer
 	target  int                      // which field to change, in the order of a walk; negative for none
 	changed string
+	edit    func(response proto.Message) // a lie of more than one field
 }
 
 func (l *liar) server() *connect.Server {
@@ -65,7 +67,11 @@ func (l *liar) answer(ctx context.Context, spec connect.Spec, stream connect.Ser
 			return err
 		}
 	}
-	response := proto.Clone(l.honest[key])
+	response := logtest.Must(protoregistry.GlobalTypes.FindMessageByName(method.Output().FullName())).New().Interface()
+	proto.Merge(response, l.honest[key])
+	if l.edit != nil {
+		l.edit(response)
+	}
 	l.walk(response.ProtoReflect(), "")
 	return stream.Send(response)
 }
@@ -121,6 +127,24 @@ func (l *liar) aim(target int) (lastChanged string) {
 	return lastChanged
 }
 
+// startLiar returns a reader whose only node is a liar in front of the first voter.
+func startLiar(t *testing.T, c *testcluster.Cluster, trust *client.Trust) (*liar, *client.Reader) {
+	ctx := c.Context()
+	party := logtest.Must(logtest.Must(config.ReadNode(c.AddNode("liar", pki.Learner).Dir)).Load())
+	node := party.Transport(nil)
+	web := node.HTTPClient()
+	t.Cleanup(web.CloseIdleConnections)
+	l := &liar{upstream: connect.NewClient(connecthttp.NewTransport(web, "https://"+c.Voters[0].Address)), honest: map[string]proto.Message{}}
+	node.Handle(transport.Read, func(conn *transport.Conn) {
+		framedrpc.Serve(ctx, conn, l.server(), func(string, []byte) bool { return false })
+	})
+	r := logtest.Must(client.NewReader(client.Config{
+		Trust: trust, Credentials: c.ClientConfig("admin").Credentials, Nodes: []string{pkitest.Serve(t, node, nil)},
+	}))
+	t.Cleanup(r.Close)
+	return l, r
+}
+
 func TestNoChangeToAnAnswerGetsPastTheReader(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{})
@@ -132,18 +156,7 @@ func TestNoChangeToAnAnswerGetsPastTheReader(t *testing.T) {
 		_, err := admin.ProveResult(ctx, paid.Index)
 		return err
 	})
-	party := logtest.Must(logtest.Must(config.ReadNode(c.AddNode("liar", pki.Learner).Dir)).Load())
-	node := party.Transport(nil)
-	web := node.HTTPClient()
-	defer web.CloseIdleConnections()
-	l := &liar{upstream: connect.NewClient(connecthttp.NewTransport(web, "https://"+c.Voters[0].Address)), honest: map[string]proto.Message{}}
-	node.Handle(transport.Read, func(conn *transport.Conn) {
-		framedrpc.Serve(ctx, conn, l.server(), func(string, []byte) bool { return false })
-	})
-	r := logtest.Must(client.NewReader(client.Config{
-		Trust: admin.Trust(), Credentials: c.ClientConfig("admin").Credentials, Nodes: []string{pkitest.Serve(t, node, nil)},
-	}))
-	defer r.Close()
+	l, r := startLiar(t, c, admin.Trust())
 
 	var fresh client.Freshness
 	for name, test := range map[string]struct {
@@ -156,7 +169,6 @@ func TestNoChangeToAnAnswerGetsPastTheReader(t *testing.T) {
 		"inclusion":   {read: func() (any, error) { return r.ProveInclusion(ctx, paid.Index, fresh) }},
 		"consistency": {read: func() (any, error) { return r.ProveConsistency(ctx, 3, fresh) }},
 		"result":      {read: func() (any, error) { return r.ProveResult(ctx, paid.Index) }},
-		"statement":   {read: func() (any, error) { return r.Statement(ctx, client.StatementQuery{Account: 2}, fresh) }},
 	} {
 		l.aim(-1)
 		truth, refused := logtest.Must(test.read()), 0

@@ -1,99 +1,231 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"slices"
+	"io"
+	"time"
 
-	"tally/ledger"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/proofpb"
+	"tally/internal/base/wait"
 	"tally/verify"
 )
 
-// MaxStatement is the most entries in one statement.
-const MaxStatement = 200_000
-
-// Statement says whose history an [Evidence] holds. Its entries are oldest first.
-type Statement struct {
-	Account uint64 `json:"account"`
-	// Opening is the balance before the first entry, which is zero if that entry opens the account.
-	// Otherwise it is the node's word.
-	Opening int64 `json:"opening_balance"`
-	Closing int64 `json:"closing_balance"`
+// Point is a place in the log: just before the entry at Index or, if Time is set, before the first entry of that time or later.
+type Point struct {
+	Index uint64
+	Time  time.Time
 }
 
-// StatementLine is one entry of a statement, with the balance that it left.
-type StatementLine struct {
-	Movement
-	Balance int64
-}
-
-// Lines checks that the records are an unbroken history which leads from the opening balance to the closing one.
-func (s Statement) Lines(records []Record) ([]StatementLine, error) {
-	lines := make([]StatementLine, len(records))
-	balance := s.Opening
-	for i, r := range records {
-		step, err := ledger.Follow(s.Account, r.Entry.Command, r.Result)
-		switch {
-		case err != nil:
-			return nil, fmt.Errorf("entry %d: %w", r.Index, err)
-		case r.Entry.Kind != verify.KindCommand,
-			i > 0 && (step.Opened || step.Previous != records[i-1].Index || r.Index <= step.Previous):
-			return nil, fmt.Errorf("entry %d does not follow the one before it in the history of account %d", r.Index, s.Account)
-		case step.Opened && s.Opening != 0:
-			return nil, fmt.Errorf("account %d has a balance of %d before it is opened", s.Account, s.Opening)
-		}
-		balance += step.Change
-		lines[i] = StatementLine{Movement{r, step}, balance}
-	}
-	if balance != s.Closing {
-		return nil, fmt.Errorf("the entries of account %d lead to a balance of %d, not %d", s.Account, balance, s.Closing)
-	}
-	return lines, nil
-}
-
-// StatementQuery asks for an account's statement.
+// StatementQuery asks for the movements of an account from Since up to Until. A statement that
+// starts at another's Until neither repeats nor skips a movement.
 type StatementQuery struct {
 	Account uint64
-	// Since leaves out the entries below this index, except the account's newest.
-	Since uint64
-	// Progress, unless it is nil, is told how many entries have been read.
-	Progress func(entries int)
+	Since   Point
+	// Until is nil for all that is as fresh as the read asks.
+	Until *Point
+	// Proof, unless it is nil, gets the statement as JSON, which [CheckStatement] verifies offline.
+	Proof io.Writer
+	// Patience is how long one page may take, over all the nodes. Zero means ten seconds.
+	Patience time.Duration
 }
 
-// Statement reads an account's history, with memos and proofs, as evidence.
-func (r *Reader) Statement(ctx context.Context, query StatementQuery, fresh Freshness) (Evidence, error) {
-	next := HistoryQuery{Account: query.Account, Limit: 1000, Memos: true, ProveResults: true}
-	statement := Statement{Account: query.Account}
-	var records []Record
-	for len(records) == 0 || next.Start != nil && *next.Start >= query.Since {
-		page, err := r.History(ctx, next, fresh)
+// StatementSummary is what a statement proves beside its movements.
+type StatementSummary struct {
+	Account uint64 `json:"account"`
+	Owner   string `json:"owner"`
+	Asset   string `json:"asset"`
+	// The statement covers the entries from Since up to, and without, Until.
+	Since uint64 `json:"since"`
+	Until uint64 `json:"until"`
+	// The times that those stand for, if times were asked for.
+	SinceTime time.Time `json:"since_time,omitzero"`
+	UntilTime time.Time `json:"until_time,omitzero"`
+	Opening   int64     `json:"opening_balance"`
+	Closing   int64     `json:"closing_balance"`
+	// Held is the held amount at Until, and Open whether the account had been opened by then.
+	Held      int64  `json:"closing_held"`
+	Open      bool   `json:"open"`
+	Movements uint64 `json:"movements"`
+	// Proved is false only until a cluster's upgrade is finished. Each movement is still proved then, but the
+	// owner, and that no later movement is missing, are the node's word; so are the balances, if it has no movement.
+	Proved bool `json:"proved"`
+}
+
+// Statement gives visit an account's movements, oldest first, with their memos. It holds only a few pages in memory, however
+// long the history. Each movement is proved when visit gets it, but only a nil error proves that none is missing.
+func (r *Reader) Statement(ctx context.Context, query StatementQuery, fresh Freshness, visit func(Movement) error) (StatementSummary, error) {
+	s := statementReader{Reader: r, account: query.Account, patience: query.Patience}
+	head, anchor, err := s.head(ctx, query, fresh)
+	if err != nil {
+		return StatementSummary{}, err
+	}
+	sum, err := newStatementSum(head, anchor, visit)
+	if err != nil {
+		return StatementSummary{}, err
+	}
+	file := newStatementWriter(query.Proof, r.trust)
+	if err := file.begin(head); err != nil {
+		return StatementSummary{}, err
+	}
+	for page, err := range s.pages(ctx, sum.anchor.Last, head.Since, head.Until) {
+		if err == nil {
+			err = sum.addPage(page.Movements)
+		}
+		if err == nil {
+			err = file.page(page)
+		}
 		if err != nil {
-			return Evidence{}, err
+			return StatementSummary{}, err
 		}
-		if len(records) == 0 {
-			statement.Opening, statement.Closing = page.Account.Balance, page.Account.Balance
-			fresh = Freshness{MinIndex: page.Verified.Index}
+	}
+	summary, err := sum.finish()
+	if err != nil {
+		return StatementSummary{}, err
+	}
+	return summary, file.end(summary)
+}
+
+// PastBalance is an account's proved balance at a place in the log.
+type PastBalance struct {
+	Balance, Held int64
+	// Index is the number of entries that it reflects.
+	Index uint64
+}
+
+// BalanceAt proves an account's balance at a place in the log. The error is [ErrNotFound] if it was not open there.
+func (r *Reader) BalanceAt(ctx context.Context, account uint64, at Point) (PastBalance, error) {
+	s, err := r.Statement(ctx, StatementQuery{Account: account, Since: at, Until: &at}, Freshness{}, nil)
+	switch {
+	case err != nil:
+		return PastBalance{}, err
+	case !s.Proved:
+		return PastBalance{}, fmt.Errorf("%w: balances are proved only once tally upgrade finish has been run", ErrUnproved)
+	case !s.Open:
+		return PastBalance{Index: s.Until}, noAccount(account, Verified{Index: s.Until})
+	}
+	return PastBalance{s.Closing, s.Held, s.Until}, nil
+}
+
+// statementReader fetches the parts of one statement.
+type statementReader struct {
+	*Reader
+	account  uint64
+	patience time.Duration
+}
+
+// patiently keeps a long statement from failing because its nodes were busy or restarting for a moment.
+func patiently[T any](ctx context.Context, patience time.Duration, read func(context.Context) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(patience, tailPatience))
+	defer cancel()
+	for {
+		value, err := read(ctx)
+		passing := (errors.Is(err, ErrUnavailable) || errors.Is(err, ErrFull)) && !errors.Is(err, ErrUnverified)
+		if !passing || !wait.Sleep(ctx, 200*time.Millisecond) {
+			return value, err
 		}
-		for _, m := range page.Movements {
-			if len(records) == 0 || m.Index >= query.Since {
-				records = append(records, m.Record)
-				statement.Opening -= m.Step.Change
+	}
+}
+
+// head settles the statement's range, and gets the account at a state that is past it.
+func (s statementReader) head(ctx context.Context, query StatementQuery, fresh Freshness) (head statementHead, _ Balance, err error) {
+	head = statementHead{Version: StatementVersion, Cluster: s.trust.History().Cluster(), Account: s.account}
+	if head.Since, head.SinceTime, err = s.resolve(ctx, query.Since); err != nil {
+		return head, Balance{}, err
+	}
+	least := uint64(asFreshAsAsked)
+	switch {
+	case query.Until == nil && head.SinceTime != nil:
+		fresh.MinIndex = max(fresh.MinIndex, head.Since)
+	case query.Until == nil && fresh == Freshness{}:
+		least = 1
+	case query.Until != nil:
+		head.Until, head.UntilTime = head.Since, head.SinceTime
+		if *query.Until != query.Since {
+			head.Until, head.UntilTime, err = s.resolve(ctx, *query.Until)
+		}
+		if err == nil && head.Until < head.Since {
+			err = fmt.Errorf("%w: the statement would end at index %d, before it starts at %d", ErrInvalid, head.Until, head.Since)
+		}
+		least, fresh = max(head.Until, 1), Freshness{MinIndex: head.Until}
+	}
+	if err != nil {
+		return head, Balance{}, err
+	}
+	anchor, err := patiently(ctx, s.patience, func(ctx context.Context) (balanceAnswer, error) { return s.balance(ctx, s.account, least, fresh) })
+	if err != nil {
+		return head, Balance{}, err
+	}
+	if query.Until == nil {
+		head.Until = anchor.Verified.Index
+		if anchor.Proved != nil {
+			head.Until = anchor.Proved.Index
+		}
+		head.Since = min(head.Since, head.Until)
+	}
+	head.Balance.Message, anchor.response.State = anchor.response, anchor.state.message()
+	return head, anchor.Balance, nil
+}
+
+func (s statementReader) resolve(ctx context.Context, p Point) (uint64, *timeBoundary, error) {
+	if p.Time.IsZero() {
+		return p.Index, nil, nil
+	}
+	// Entries have whole milliseconds, so a finer time is rounded up.
+	ms := max(1, p.Time.Add(time.Millisecond-1).UnixMilli())
+	boundary, err := patiently(ctx, s.patience, func(ctx context.Context) (*timeBoundary, error) {
+		return ask(ctx, s.Reader, func(ctx context.Context, n *node) (*timeBoundary, error) {
+			response, err := n.ledger.FindTime(ctx, &tallyv1.FindTimeRequest{TimeMs: ms})
+			if err != nil {
+				return nil, err
 			}
-		}
-		if len(records) > MaxStatement {
-			return Evidence{}, fmt.Errorf("%w: a statement holds at most %d entries; ask for those since index %d or later",
-				ErrInvalid, MaxStatement, records[MaxStatement-1].Index)
-		}
-		if query.Progress != nil {
-			query.Progress(len(records))
-		}
-		next.Start = page.Next
+			state, err := s.provedState(ctx, n, response.GetState())
+			if err != nil {
+				return nil, err
+			}
+			response.State = state.message()
+			boundary := &timeBoundary{time.UnixMilli(ms).UTC(), message[*tallyv1.FindTimeResponse]{response}}
+			return boundary, boundary.check(state.ProvedState, s.trust.History().Genesis())
+		})
+	})
+	if err != nil {
+		return 0, nil, err
 	}
-	slices.Reverse(records)
-	if _, err := statement.Lines(records); err != nil {
-		return Evidence{}, unverified(err)
+	return boundary.Proof.Message.GetIndex(), boundary, nil
+}
+
+// timeBoundary proves which entry is the first at or after a time.
+type timeBoundary struct {
+	Time  time.Time                          `json:"time"`
+	Proof message[*tallyv1.FindTimeResponse] `json:"proof"`
+}
+
+func (b *timeBoundary) check(state verify.ProvedState, genesis verify.Genesis) error {
+	response, ms := b.Proof.Message, b.Time.UnixMilli()
+	index := response.GetIndex()
+	at, err := proofpb.ToTime(response.GetAt())
+	if err == nil {
+		err = state.CheckTime(index, at)
 	}
-	evidence, err := r.trust.Evidence(records...)
-	evidence.Statement = &statement
-	return evidence, err
+	if err == nil && (!at.Stamped || at.Time < ms || !b.Time.Equal(time.UnixMilli(ms))) {
+		err = fmt.Errorf("entry %d is earlier than %v", index, b.Time)
+	}
+	if err != nil || index == 0 {
+		return unverified(err)
+	}
+	before, err := proofpb.ToTime(response.GetBefore())
+	if err == nil && !before.Stamped && !genesis.BornSwitched() {
+		return fmt.Errorf("%w: the entries before %d have no time of their own, and are only known to be no later than %v; give a later time, or an index",
+			ErrInvalid, index, time.UnixMilli(at.Time).UTC())
+	}
+	if err == nil {
+		err = state.CheckTime(index-1, before)
+	}
+	if err == nil && before.Stamped && before.Time >= ms {
+		err = fmt.Errorf("entry %d is not the first at %v", index, b.Time)
+	}
+	return unverified(err)
 }

@@ -1,7 +1,5 @@
 package ledger
 
-import "slices"
-
 // bound is a limit that the operator can log, on what one name may add to the state or, for two, all names together.
 type bound int
 
@@ -23,9 +21,6 @@ var boundNames = [boundCount]string{"accounts", "holds", "mandates", "files", "r
 type bounds [boundCount]uint64
 
 var defaultBounds = bounds{100_000, 100_000, 100_000, 100_000, 100_000, 1 << 24, MaxRecords}
-
-// BoundNames lists the bounds that the ledger knows.
-func (*Ledger) BoundNames() []string { return slices.Clone(boundNames[:]) }
 
 func readBounds(logged map[string]uint64) bounds {
 	b := defaultBounds

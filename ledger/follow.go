@@ -1,9 +1,14 @@
 package ledger
 
-import "fmt"
+import (
+	"fmt"
+
+	"tally/machine"
+)
 
 // Step is one entry of an account's history.
 type Step struct {
+	// Command is nil if the reader may see only the account's line.
 	Command Command
 	// Change is what the entry added to the balance.
 	Change int64
@@ -39,4 +44,41 @@ func Follow(account uint64, command, result []byte) (Step, error) {
 		step.Previous = r.Credited
 	}
 	return step, nil
+}
+
+// FollowLine reads one entry of an account's history from its line. The command is nil if the reader may not see it.
+// It fails if the line is another account's, or the command cannot have given it.
+func FollowLine(account, index uint64, line machine.Line, command []byte) (Step, error) {
+	step := Step{Change: line.Change, Opened: line.Previous == index}
+	if !step.Opened {
+		step.Previous = line.Previous
+	}
+	fits := line.Covers(account) && (!step.Opened || line.Balance == line.Change)
+	if command != nil {
+		var err error
+		if step.Command, err = ParseCommand(command); err != nil {
+			return Step{}, err
+		}
+		switch plain, _ := Unwrap(step.Command); plain.(type) {
+		case Post, Void:
+		default:
+			change, touched := plain.Change(account)
+			fits = fits && touched && change == line.Change
+		}
+	}
+	if !fits {
+		return Step{}, fmt.Errorf("the entry is not in the history of account %d with that line", account)
+	}
+	return step, nil
+}
+
+// IsLegs says whether a command has several legs, which the owners of their accounts may not see.
+func IsLegs(command []byte) bool {
+	if !NeedsRules2(command) {
+		return false
+	}
+	c, _ := ParseCommand(command)
+	plain, _ := Unwrap(c)
+	_, legs := plain.(Legs)
+	return legs
 }

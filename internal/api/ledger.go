@@ -1,22 +1,22 @@
 package api
 
 import (
-	"cmp"
 	"context"
+	"errors"
+	"fmt"
 
 	"connectrpc.com/connect/v2"
 
 	"tally/internal/api/gen/tallyv1"
-	"tally/internal/storage/store"
+	"tally/internal/api/proofpb"
+	"tally/internal/replica"
 	"tally/ledger"
-	"tally/verify"
+	"tally/machine"
 )
 
-const (
-	defaultPage  = 100
-	maxPage      = 1000
-	maxPageBytes = 2 << 20
-)
+func missing(field string) error {
+	return connect.Errorf(connect.CodeInvalidArgument, "%q is missing or null", field)
+}
 
 // GetBalance implements LedgerService.
 func (s *Server) GetBalance(ctx context.Context, request *tallyv1.GetBalanceRequest) (*tallyv1.GetBalanceResponse, error) {
@@ -24,82 +24,127 @@ func (s *Server) GetBalance(ctx context.Context, request *tallyv1.GetBalanceRequ
 	if err != nil {
 		return nil, err
 	}
-	account, err := r.account(request.Account)
-	return &tallyv1.GetBalanceResponse{Verified: r.verified(), Account: account}, err
+	if !request.GetProve() {
+		location, err := r.locate(request.Account)
+		return &tallyv1.GetBalanceResponse{Verified: r.verified(), Account: accountMessage(location)}, err
+	}
+	size := request.GetProvedIndex()
+	if request.GetWait() {
+		size = max(size, r.view.Size)
+	}
+	p, err := r.proveAccount(ctx, request.Account, size)
+	if err != nil {
+		return nil, err
+	}
+	defer p.release()
+	return &tallyv1.GetBalanceResponse{Verified: r.verified(), Account: accountMessage(p.location), Certificate: r.note(), State: p.state, Rows: p.rows}, nil
 }
 
-// account returns an account that the caller may see, or nil if it is not open.
-func (r *reading) account(number *uint64) (*tallyv1.Account, error) {
+// locate finds an account that the caller may see, or the gap that has its number.
+func (r *reading) locate(number *uint64) (ledger.Location, error) {
 	if number == nil {
-		return nil, connect.NewError(connect.CodeInvalidArgument, `"account" is missing or null`)
+		return ledger.Location{}, missing("account")
 	}
-	answer, found, err := r.query(ledger.AccountQuery(*number))
+	answer, _, err := r.query(ledger.LocationQuery(*number))
+	if err != nil {
+		return ledger.Location{}, err
+	}
+	location, err := ledger.ParseLocation(answer)
+	return location, failure(err)
+}
+
+func accountMessage(l ledger.Location) *tallyv1.Account {
+	if !l.Open {
+		return nil
+	}
+	a := l.Account
+	return &tallyv1.Account{
+		Number: a.Number, Owner: a.Owner, Issuing: a.Issuing, Balance: a.Balance, Last: a.Last,
+		Asset: a.Asset, Held: a.Held, Credit: a.Credit, Frozen: a.Frozen, Closed: a.Closed,
+	}
+}
+
+// provedAccount is an account now, with its proof at a state that is no newer. All but location may be nil.
+type provedAccount struct {
+	location ledger.Location
+	proved   *replica.Proved
+	state    *tallyv1.StateProof
+	rows     []*tallyv1.RowProof
+}
+
+func (p provedAccount) release() {
+	if p.proved != nil {
+		p.proved.Release()
+	}
+}
+
+// proveAccount waits for a state of at least size entries, unless that is zero. The caller releases the answer.
+func (r *reading) proveAccount(ctx context.Context, number *uint64, size uint64) (p provedAccount, err error) {
+	if size > 0 {
+		// A caller that will be refused should not have to wait for that.
+		if _, err := r.locate(number); err != nil {
+			return p, err
+		}
+	}
+	if p.proved, err = r.awaitProved(ctx, size); err != nil {
+		return p, err
+	}
+	if p.location, err = r.locate(number); err == nil {
+		err = r.certified()
+	}
+	if err == nil && p.proved != nil {
+		err = p.prove(*number)
+	}
+	if err != nil {
+		p.release()
+	}
+	return p, failure(err)
+}
+
+// awaitProved gives nil if size is zero and there is no agreed state yet.
+func (s *Server) awaitProved(ctx context.Context, size uint64) (*replica.Proved, error) {
+	proved, err := s.Replica.Proved()
+	switch {
+	case err == nil && proved.Size >= size:
+		return proved, nil
+	case err == nil:
+		proved.Release()
+	case size == 0 && errors.Is(err, replica.ErrNoStateHash):
+		return nil, nil //nolint:nilnil // having no state is not a failure
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxWait)
+	defer cancel()
+	// An idle log ends with the voters' own entries, which prompt no checkpoint. A barrier does.
+	if _, err := s.Replica.Fresh(ctx, replica.Freshness{Barrier: true}); err != nil {
+		return nil, failure(fmt.Errorf("no state hash covers the first %d entries yet: %w", size, err))
+	}
+	proved, err = s.Replica.AwaitProved(ctx, size)
+	return proved, failure(err)
+}
+
+func (p *provedAccount) prove(number uint64) error {
+	basis, err := p.proved.Basis()
+	if err != nil {
+		return err
+	}
+	p.state = proofpb.FromState(basis)
+	if p.proved.Len(ledger.GapsTable) == 0 {
+		return nil // The state is from before the switch.
+	}
+	rows := ledger.Rows(func(table string, at machine.Slot) ([]byte, error) {
+		proof, err := p.proved.Prove(table, at)
+		p.rows = append(p.rows, proofpb.FromRow(proof))
+		return proof.Row, err
+	})
+	// Accounts never move, so one whose slot existed was open then.
+	if p.location.Open && p.location.Slot < p.proved.Len(ledger.AccountsTable) {
+		_, err := rows.Account(p.location.Slot)
+		return err
+	}
+	gap, found := p.proved.Find(ledger.GapsTable, p.location.Slot, func(row []byte) bool { return ledger.GapHas(row, number) })
 	if !found {
-		return nil, err
+		return fmt.Errorf("this node cannot find the gap of account %d at index %d", number, p.proved.Size)
 	}
-	a, err := ledger.ParseAccount(answer)
-	return &tallyv1.Account{Number: a.Number, Owner: a.Owner, Issuing: a.Issuing, Balance: a.Balance, Last: a.Last}, failure(err)
-}
-
-// GetHistory implements LedgerService. An account's owner sees every entry that touched it, whoever sent that.
-func (s *Server) GetHistory(ctx context.Context, request *tallyv1.GetHistoryRequest) (*tallyv1.GetHistoryResponse, error) {
-	r, err := s.begin(ctx, readsOwn, freshness(request.GetFreshness()))
-	if err != nil {
-		return nil, err
-	}
-	account, err := r.account(request.Account)
-	if err = cmp.Or(err, r.certified()); err != nil {
-		return nil, err
-	}
-	page := &tallyv1.GetHistoryResponse{Verified: r.verified(), Certificate: r.note(), Account: account}
-	if account == nil {
-		return page, nil
-	}
-	if request.GetProveResults() {
-		if page.State, err = r.state(); err != nil {
-			return nil, err
-		}
-	}
-	page.Next = cmp.Or(request.Start, &account.Last)
-	limit := int(min(cmp.Or(request.GetLimit(), defaultPage), maxPage))
-	for size := 0; page.Next != nil && len(page.GetEntries()) < limit && size < maxPageBytes; {
-		entry, err := r.extendHistory(ctx, page, request.GetAttachments())
-		if err != nil {
-			return nil, err
-		}
-		size += len(entry.GetCommand()) + len(entry.GetAttachment())
-	}
-	return page, nil
-}
-
-// extendHistory adds the entry at page.Next, and moves page.Next to the one before.
-func (r reading) extendHistory(ctx context.Context, page *tallyv1.GetHistoryResponse, attachment bool) (*tallyv1.Entry, error) {
-	index := page.GetNext()
-	record, step, err := r.step(page.GetAccount().GetNumber(), index)
-	if err != nil {
-		return nil, err
-	}
-	entry, err := r.provedEntry(ctx, index, record, attachment)
-	if err != nil {
-		return nil, err
-	}
-	if page.Entries, page.Next = append(page.Entries, entry), nil; !step.Opened {
-		page.Next = &step.Previous
-	}
-	return entry, r.proveResult(entry, page.GetState())
-}
-
-// step reads an entry only if it touched the account: the caller chooses where a page starts.
-func (r reading) step(account, index uint64) (store.Record, ledger.Step, error) {
-	if index < r.view.Size {
-		record, err := r.store.Record(index)
-		if err != nil {
-			return record, ledger.Step{}, failure(err)
-		}
-		if step, err := ledger.Follow(account, record.Entry.Command, verify.ResultOf(record.Result)); err == nil && record.Entry.Kind == verify.KindCommand {
-			return record, step, nil
-		}
-	}
-	return store.Record{}, ledger.Step{}, connect.Errorf(connect.CodeInvalidArgument,
-		"entry %d is not in the history of account %d at verified index %d", index, account, r.view.Size)
+	_, err = rows(ledger.GapsTable, gap)
+	return err
 }

@@ -12,8 +12,6 @@ import (
 	"tally/internal/testing/kit/testcluster"
 )
 
-func init() { allowed["Execute"] = writers }
-
 // ledgerPoster posts plain JSON to a voter's LedgerService, with a new id in the place of ID.
 func ledgerPoster(t *testing.T, c *testcluster.Cluster) func(method, body string) string {
 	credentials := issue(t, c, "poster", pki.Client)

@@ -36,9 +36,10 @@ var allowed = map[protoreflect.Name]pki.Roles{
 	"GetCertificate": heads, "GetHandovers": heads, "ProveConsistency": heads,
 	"GetEntry": owners, "Lookup": owners, "ProveInclusion": owners, "ProveResult": owners,
 	"Query": owners, "GetBalance": owners, "GetHistory": owners,
+	"SeekHistory": owners, "FindTime": owners, "FindReference": owners, "GetHold": owners, "GetMandate": owners,
 	"Barrier": heads, "Upgrade": pki.Admin, "SetBounds": pki.Admin, "ExportState": pki.Voter | pki.Learner,
 	"Tail":      all,
-	"GetStatus": pki.Admin | pki.Reader | pki.Monitor, "Swap": pki.Admin,
+	"GetStatus": pki.Admin | pki.Reader | pki.Monitor, "Swap": pki.Admin, "Move": pki.Admin,
 	"Testify": pki.Admin | pki.Reader | pki.Monitor, "Examine": pki.Admin, "Resume": pki.Admin,
 }
 
@@ -120,7 +121,7 @@ func TestEveryRoleIsRefusedWhatItMayNotDo(t *testing.T) {
 					t.Errorf("%s calls %s on %s: %v", name, method.Name(), node.Name, err)
 				}
 				// Frames carry no streams and nothing of the admin service.
-				want := roles.Has(role) && !method.IsStreamingServer() && method.Parent().Name() != "AdminService"
+				want := roles.Has(role) && !method.IsStreamingServer() && method.Parent().Name() != "AdminService" && method.Parent().Name() != "StateService"
 				err := callEmpty(c.Context(), connect.NewClient(frames), method)
 				if reached := !denied(err) && connect.CodeOf(err) != connect.CodeUnimplemented; reached != want {
 					t.Errorf("%s calls %s on %s over frames: %v", name, method.Name(), node.Name, err)

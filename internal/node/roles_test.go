@@ -25,11 +25,12 @@ const (
 
 // allowed is the table in docs/security.md. A call that is missing here fails the test.
 var allowed = map[string]pki.Roles{
-	"AdminService/GetStatus": watchers, "AdminService/Swap": pki.Admin,
+	"AdminService/GetStatus": watchers, "AdminService/Swap": pki.Admin, "AdminService/Move": pki.Admin,
 	"AdminService/Testify": watchers, "AdminService/Examine": pki.Admin, "AdminService/Resume": pki.Admin,
 	"LedgerService/Execute": pki.Client, "LedgerService/Open": pki.Client, "LedgerService/Transfer": pki.Client,
 	"LogService/Submit": pki.Client, "LogService/SubmitStream": pki.Client,
-	"LedgerService/GetBalance": readers, "LedgerService/GetHistory": readers,
+	"LedgerService/GetBalance": readers, "LedgerService/GetHistory": readers, "LedgerService/SeekHistory": readers, "LedgerService/FindTime": readers,
+	"LedgerService/FindReference": readers, "LedgerService/GetHold": readers, "LedgerService/GetMandate": readers,
 	"LogService/Lookup": readers, "LogService/Query": readers,
 	// These ask for entry 0, which no client submitted.
 	"LogService/GetEntry": nodes | pki.Reader, "LogService/ProveInclusion": nodes | pki.Reader, "LogService/ProveResult": nodes | pki.Reader,

@@ -2,84 +2,224 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"tally/client"
-	"tally/verify"
+	"tally/internal/api/ledgerfields"
+	"tally/ledger"
 )
 
-func (a *app) balanceCommand() *cobra.Command {
-	return a.readByNumber(&cobra.Command{
-		Use:   "balance ACCOUNT",
-		Short: "Show an account's balance",
-		Example: `  tally balance 100
-  tally balance 100 --max-staleness 1s --json`,
-	}, "ACCOUNT", func(account uint64) readFunc {
-		return func(ctx context.Context, r *client.Reader, fresh client.Freshness) error {
-			b, err := r.Balance(ctx, account, fresh)
-			if err != nil {
-				return err
-			}
-			return a.print(map[string]any{
-				"account": b.Number, "owner": b.Owner, "issuing": b.Issuing, "balance": b.Balance, "last": b.Last, "verified": b.Verified,
-			}, func(w io.Writer) {
-				t := newTable(w, "ACCOUNT", "OWNER", "BALANCE", "ISSUING", "LAST ENTRY")
-				t.row(b.Number, b.Owner, b.Balance, b.Issuing, b.Last)
-				t.flush()
-				writeVerified(w, b.Verified)
-			})
-		}
-	})
+// pointFlag is a place in the log, typed as an index, a date or a time.
+type pointFlag struct{ point *client.Point }
+
+func (f *pointFlag) Type() string   { return "place" }
+func (f *pointFlag) String() string { return "" }
+
+func (f *pointFlag) Set(text string) error {
+	if index, err := strconv.ParseUint(text, 10, 64); err == nil {
+		f.point = &client.Point{Index: index}
+		return nil
+	}
+	date, err := ledgerfields.ParseDate(text)
+	if err != nil || date.UnixMilli() <= 0 {
+		return errors.New("give an index, a date in UTC such as 2027-01-05, or a time such as 2027-01-05T17:00:00+01:00")
+	}
+	f.point = &client.Point{Time: date}
+	return nil
 }
 
-func (a *app) historyCommand() *cobra.Command {
-	query := client.HistoryQuery{Memos: true}
-	var start uint64
+func (a *app) balanceCommand() *cobra.Command {
+	var at pointFlag
+	var unproved bool
 	command := &cobra.Command{
-		Use:   "history ACCOUNT",
-		Short: "List the entries that touched an account, newest first",
-		Example: `  tally history 100
-  tally history 100 --limit 500 --json`,
+		Use:   "balance ACCOUNT",
+		Short: "Show an account's proved balance",
+		Long: `Show an account, or that there is none, as a state hash proves it. That waits about a second.
+With --unproved or --stale it answers at once, and says which part is only the node's word.`,
+		Example: `  tally balance 100
+  tally balance 100 --before 2027-01-01
+  tally balance 100 --unproved --max-staleness 1s --json`,
 	}
-	command.Flags().IntVar(&query.Limit, "limit", 20, "the most entries to list, up to 1000")
-	command.Flags().Uint64Var(&start, "start", 0, "the `index` to start at, as the page before gives it")
+	command.Flags().Var(&at, "before", "the balance just before this index, date or time")
+	command.Flags().BoolVar(&unproved, "unproved", false, "do not wait for the next state hash")
+	command.MarkFlagsMutuallyExclusive("before", "unproved")
 	return a.readByNumber(command, "ACCOUNT", func(account uint64) readFunc {
 		return func(ctx context.Context, r *client.Reader, fresh client.Freshness) error {
-			if query.Account = account; command.Flags().Changed("start") {
-				query.Start = &start
+			if at.point != nil {
+				return a.printPastBalance(ctx, r, account, *at.point)
 			}
-			page, err := r.History(ctx, query, fresh)
-			if err != nil {
+			b, err := readBalance(ctx, r, account, fresh, unproved || fresh == client.Freshness{})
+			if errors.Is(err, client.ErrNotFound) {
+				return fmt.Errorf("%w\n%s", err, provedPart(b.Proved, b.Verified))
+			} else if err != nil {
 				return err
 			}
-			return a.printHistory(r.Trust().History().Genesis(), page)
+			return a.printBalance(b)
 		}
 	})
 }
 
-func (a *app) printHistory(genesis verify.Genesis, page client.History) error {
-	type movement struct {
-		entryView
-		Change int64 `json:"change"`
-	}
-	movements := make([]movement, len(page.Movements))
-	for i, m := range page.Movements {
-		movements[i] = movement{viewRecord(genesis, m.Record), m.Step.Change}
-	}
-	return a.print(map[string]any{
-		"account": page.Account.Number, "balance": page.Account.Balance, "entries": movements, "next": page.Next, "verified": page.Verified,
-	}, func(w io.Writer) {
-		t := newTable(w, "INDEX", "CHANGE", "COMMAND", "SUBMITTER", "MEMO")
-		for _, m := range movements {
-			t.row(m.Index, fmt.Sprintf("%+d", m.Change), m.Summary, m.Submitter, m.note())
+func readBalance(ctx context.Context, r *client.Reader, account uint64, fresh client.Freshness, atOnce bool) (client.Balance, error) {
+	if !atOnce {
+		b, err := r.ProvedBalance(ctx, account, fresh)
+		// A cluster that began on the last release proves no balance until its upgrade is finished.
+		if !errors.Is(err, client.ErrUnproved) || r.Trust().History().Genesis().BornSwitched() {
+			return b, err
 		}
+	}
+	return r.Balance(ctx, account, fresh)
+}
+
+func accountFields(account ledger.Account) map[string]any {
+	return map[string]any{
+		"account": account.Number, "owner": account.Owner, "issuing": account.Issuing, "balance": account.Balance, "last": account.Last,
+		"asset": account.Asset, "held": account.Held, "credit": account.Credit, "frozen": account.Frozen, "closed": account.Closed,
+	}
+}
+
+func provedFields(p *client.ProvedAccount) map[string]any {
+	if p == nil {
+		return nil
+	}
+	fields := map[string]any{}
+	if p.Open {
+		fields = accountFields(p.Account)
+	}
+	fields["open"], fields["index"], fields["time"] = p.Open, p.Index, p.Time
+	return fields
+}
+
+// provedPart says how much of an answer about an account is proved.
+func provedPart(p *client.ProvedAccount, verified client.Verified) string {
+	const rest = "Anything since, or that there is nothing, is the node's word."
+	switch {
+	case p == nil:
+		return "Not proved: this is the node's word, since it has no state hash under rules 2."
+	case p.Index >= verified.Index:
+		return "Proved by a state hash that two voters logged."
+	case !p.Open:
+		return fmt.Sprintf("Proved: it was not open at index %d. %s", p.Index, rest)
+	}
+	return fmt.Sprintf("Proved: at index %d its balance was %d with %d held, and its last entry %d. %s", p.Index, p.Balance, p.Held, p.Last, rest)
+}
+
+func (a *app) printBalance(b client.Balance) error {
+	fields := accountFields(b.Account)
+	fields["verified"], fields["proved"], fields["all_proved"] = b.Verified, provedFields(b.Proved), b.AllProved()
+	return a.print(fields, func(w io.Writer) {
+		status := "open"
+		if b.Closed {
+			status = "closed"
+		} else if b.Frozen {
+			status = "frozen"
+		}
+		t := newTable(w, "ACCOUNT", "OWNER", "BALANCE", "ISSUING", "LAST ENTRY", "HELD", "CREDIT", "STATUS", "ASSET")
+		t.row(b.Number, b.Owner, b.Balance, b.Issuing, b.Last, b.Held, b.Credit, status, b.Asset)
 		t.flush()
-		writeVerified(w, page.Verified)
-		if page.Next != nil {
-			fmt.Fprintf(w, "Older entries: tally history %d --start %d\n", page.Account.Number, *page.Next)
+		writeVerified(w, b.Verified)
+		fmt.Fprintln(w, provedPart(b.Proved, b.Verified))
+	})
+}
+
+func (a *app) printPastBalance(ctx context.Context, r *client.Reader, account uint64, at client.Point) error {
+	b, err := r.BalanceAt(ctx, account, at)
+	if err != nil {
+		return err
+	}
+	return a.print(map[string]any{"account": account, "balance": b.Balance, "held": b.Held, "index": b.Index, "all_proved": true}, func(w io.Writer) {
+		fmt.Fprintf(w, "Proved: before entry %d, account %d had a balance of %d with %d held.\n", b.Index, account, b.Balance, b.Held)
+	})
+}
+
+func (a *app) findCommand() *cobra.Command {
+	return parent("find", "Find a reference, a hold or a mandate", a.findReferenceCommand(), a.findHoldCommand(), a.findMandateCommand())
+}
+
+func (a *app) findReferenceCommand() *cobra.Command {
+	var f readFlags
+	var submitter, date, receipt string
+	command := f.add(&cobra.Command{
+		Use:   "reference TEXT",
+		Short: "Find the entry that booked a reference",
+		Long: `Find the entry that booked a reference. The exit code is 4 if none did, and 5 if the ledger has
+forgotten the references of that date and cannot know.`,
+		Example: "  tally find reference INV-17 --date 2027-01-05",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) (err error) {
+			reference := ledger.Reference{Text: args[0]}
+			if date != "" {
+				if reference.Date, err = ledgerfields.ParseDate(date); err != nil {
+					return usageError("--date: %v", err)
+				}
+			}
+			return a.read(command, &f, func(ctx context.Context, r *client.Reader, fresh client.Freshness) error {
+				found, err := r.FindReference(ctx, submitter, reference, fresh)
+				if errors.Is(err, client.ErrForgotten) {
+					return withExit(exitUnknown, err)
+				} else if err != nil {
+					return err
+				}
+				_, err = a.showRecord(ctx, r, found.Record, &found.Verified, receipt)
+				return err
+			})
+		},
+	})
+	command.Flags().StringVar(&date, "date", "", "the reference's `date`, which tells \"not booked\" from \"forgotten\"")
+	command.Flags().StringVar(&submitter, "submitter", "", "the `name` that sent it, for the reader role (default yours)")
+	addReceiptFlag(command, &receipt)
+	return command
+}
+
+func (a *app) findHoldCommand() *cobra.Command {
+	var f readFlags
+	command := f.add(&cobra.Command{Use: "hold HOLD", Short: "Show a hold that has not ended", Example: "  tally find hold 28", Args: cobra.ExactArgs(1)})
+	readHold := addHoldFlag(command)
+	command.RunE = func(command *cobra.Command, args []string) error {
+		p := arguments{args: args}
+		id := readHold(&p)
+		if p.err != nil {
+			return p.err
 		}
+		return a.read(command, &f, func(ctx context.Context, r *client.Reader, fresh client.Freshness) error {
+			h, verified, err := r.Hold(ctx, id, fresh)
+			if err != nil {
+				return fmt.Errorf("hold %v: %w", id, err)
+			}
+			expires := time.UnixMilli(h.Expires).UTC()
+			return a.print(map[string]any{"hold": h.Entry, "from": h.From, "to": h.To, "amount": h.Amount, "expires": expires, "verified": verified}, func(w io.Writer) {
+				fmt.Fprintf(w, "Hold %d reserves %d from %d for %d until %s (one node's word)\n", h.Entry, h.Amount, h.From, h.To, expires.Format(timeLayout))
+				writeVerified(w, verified)
+			})
+		})
+	}
+	return command
+}
+
+func (a *app) findMandateCommand() *cobra.Command {
+	var f readFlags
+	return f.add(&cobra.Command{
+		Use: "mandate ACCOUNT NAME", Short: "Show what is left of a mandate", Example: "  tally find mandate 100 house", Args: cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, args []string) error {
+			account, err := parseNumber("ACCOUNT", args[0])
+			if err != nil {
+				return err
+			}
+			return a.read(command, &f, func(ctx context.Context, r *client.Reader, fresh client.Freshness) error {
+				m, verified, err := r.Mandate(ctx, account, args[1], fresh)
+				if err != nil {
+					return fmt.Errorf("the mandate of %q on account %d: %w", args[1], account, err)
+				}
+				return a.print(map[string]any{"account": account, "name": args[1], "left": m.Left, "verified": verified}, func(w io.Writer) {
+					fmt.Fprintf(w, "%s may still debit account %d by %d (one node's word)\n", plain(args[1]), account, m.Left)
+					writeVerified(w, verified)
+				})
+			})
+		},
 	})
 }

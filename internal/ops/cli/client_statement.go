@@ -1,129 +1,166 @@
 package cli
 
 import (
-	"bytes"
+	"bufio"
 	"context"
-	"encoding/csv"
-	"encoding/hex"
-	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
 	"tally/client"
-	"tally/internal/base/atomicfile"
+	"tally/internal/base/jsonfile"
+	"tally/ledger"
 	"tally/verify"
 )
 
 func (a *app) statementCommand() *cobra.Command {
 	var f readFlags
-	var query client.StatementQuery
+	var since, until pointFlag
 	var output string
+	var overwrite bool
 	command := f.add(&cobra.Command{
 		Use:   "statement ACCOUNT",
-		Short: "Export an account's history with proofs, as CSV or JSON",
-		Long: `Export every entry that touched an account, oldest first, with the balance after each and its proof.
+		Short: "Export an account's proved movements, as CSV or JSON",
+		Long: `Export an account's movements, oldest first, with proved opening and closing balances. A statement has what is
+at or after --since and before --until, so one that starts where another ends neither repeats nor skips a line.
 It is CSV, or JSON with --json or an --output that ends in .json. tally verify checks the JSON offline.`,
-		Example: `  tally statement 100 --output statement.csv
+		Example: `  tally statement 100 --since 2027-01-01 --until 2027-02-01 --output january.csv
   tally statement 100 --output statement.json && tally verify statement.json`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) (err error) {
+			query := client.StatementQuery{Until: until.point}
 			if query.Account, err = parseNumber("ACCOUNT", args[0]); err != nil {
 				return err
 			}
+			if since.point != nil {
+				query.Since = *since.point
+			}
+			extension := strings.ToLower(filepath.Ext(output))
 			return a.withReader(f.node, func(r *client.Reader) error {
-				evidence, err := a.readStatement(command.Context(), r, query, f.freshness())
-				if err != nil {
+				var summary client.StatementSummary
+				write := func(w io.Writer) (err error) {
+					summary, err = a.writeStatement(command.Context(), r, query, f.freshness(), w, extension == ".json" || a.json && extension != ".csv")
 					return err
 				}
-				return a.writeStatement(r.Trust().History().Genesis(), evidence, output)
+				if output == "" {
+					return write(a.stdout)
+				}
+				if err := export(output, overwrite, write); err != nil {
+					return err
+				}
+				return a.print(map[string]any{"file": output, "statement": summary}, func(w io.Writer) {
+					fmt.Fprintf(w, "Wrote %s\n", plain(output))
+					writeSummary(w, summary)
+				})
 			})
 		},
 	})
-	command.Flags().StringVarP(&output, "output", "o", "", "write to this `file` (default standard output)")
-	command.Flags().Uint64Var(&query.Since, "since", 0, "leave out entries before this `index`")
+	flags := command.Flags()
+	flags.StringVarP(&output, "output", "o", "", "write to this `file` (default standard output)")
+	flags.BoolVar(&overwrite, "overwrite", false, "replace the file if it exists")
+	flags.Var(&since, "since", "start at this index, date or time (default the account's opening)")
+	flags.Var(&until, "until", "stop before this index, date or time (default now)")
 	return command
 }
 
-// readStatement allows the timeout for each page.
-func (a *app) readStatement(ctx context.Context, r *client.Reader, query client.StatementQuery, fresh client.Freshness) (client.Evidence, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	watchdog := time.AfterFunc(a.timeout, func() { cancel(context.DeadlineExceeded) })
-	defer watchdog.Stop()
+// writeStatement allows the timeout for each answer of a node, and not for the whole.
+func (a *app) writeStatement(ctx context.Context, r *client.Reader, query client.StatementQuery, fresh client.Freshness, out io.Writer, asJSON bool) (client.StatementSummary, error) {
 	bar := a.progress("reading entries", -1, false)
 	defer func() { _ = bar.Finish() }()
-	query.Progress = func(entries int) {
-		watchdog.Reset(a.timeout)
-		_ = bar.Set(entries)
+	query.Patience = a.timeout
+	rows := bufio.NewWriterSize(out, 64<<10)
+	if asJSON {
+		query.Proof = out
+	} else {
+		_, _ = rows.WriteString(statementHeader)
 	}
-	return r.Statement(ctx, query, fresh)
-}
-
-func (a *app) writeStatement(genesis verify.Genesis, evidence client.Evidence, path string) (err error) {
-	var out bytes.Buffer
-	switch extension := strings.ToLower(filepath.Ext(path)); {
-	case extension == ".json" || a.json && extension != ".csv":
-		encoder := json.NewEncoder(&out)
-		encoder.SetIndent("", " ")
-		err = encoder.Encode(evidence)
-	default:
-		err = writeStatementCSV(&out, genesis, evidence)
-	}
-	if err != nil {
-		return err
-	}
-	if path == "" {
-		_, err = out.WriteTo(a.stdout)
-		return err
-	}
-	if err := atomicfile.Write(path, out.Bytes(), 0o600); err != nil {
-		return err
-	}
-	return a.print(map[string]any{"file": path, "statement": evidence.Statement}, func(w io.Writer) {
-		fmt.Fprintf(w, "Wrote %s: account %d closes at %d\n", plain(path), evidence.Statement.Account, evidence.Statement.Closing)
+	count := 0
+	summary, err := r.Statement(ctx, query, fresh, func(m client.Movement) error {
+		count++
+		if count%1000 == 0 {
+			_ = bar.Set(count)
+		}
+		if asJSON {
+			return nil
+		}
+		return writeStatementRow(rows, m)
 	})
+	if err != nil {
+		return summary, err
+	}
+	return summary, rows.Flush()
 }
 
-func writeStatementCSV(w io.Writer, genesis verify.Genesis, evidence client.Evidence) error {
-	records, err := evidence.Check(genesis)
+const statementHeader = "index,id,submitter,command,change,balance,memo,result_proved,time,held,reference\n"
+
+func writeStatementRow(w *bufio.Writer, m client.Movement) error {
+	var id, at string
+	if !m.Hidden {
+		id = m.ID.String()
+	}
+	if m.Lined {
+		at = m.Time.Format("2006-01-02T15:04:05.000Z")
+	}
+	memo := string(m.Entry.Attachment)
+	if !utf8.ValidString(memo) {
+		memo = excerpt(m.Entry.Attachment)
+	}
+	_, reference := ledger.Unwrap(m.Step.Command)
+	fmt.Fprintf(w, "%d,%s", m.Index, id)
+	writeCell(w, m.Entry.Submitter)
+	writeCell(w, summarizeMovement(m))
+	fmt.Fprintf(w, ",%d,%d", m.Step.Change, m.Balance)
+	writeCell(w, memo)
+	fmt.Fprintf(w, ",%t,%s,%d", m.Proved, at, m.Held)
+	writeCell(w, reference.Text)
+	return w.WriteByte('\n')
+}
+
+func writeSummary(w io.Writer, s client.StatementSummary) {
+	place := func(index uint64, at time.Time) string {
+		if at.IsZero() {
+			return fmt.Sprintf("index %d", index)
+		}
+		return fmt.Sprintf("%s (index %d)", at.Format(timeLayout), index)
+	}
+	fmt.Fprintf(w, "Account %d has %d movements from %s up to %s.\n", s.Account, s.Movements, place(s.Since, s.SinceTime), place(s.Until, s.UntilTime))
+	fmt.Fprintf(w, "From an opening balance of %d, that leaves %d%s.\n", s.Opening, s.Closing, strings.TrimRight(" "+plain(s.Asset), " "))
+	if s.Proved {
+		fmt.Fprintf(w, "Proved: its owner is %s, both balances are right, and no movement is missing.\n", plain(s.Owner))
+	} else {
+		fmt.Fprintln(w, "Each movement is proved. That no later one is missing is one node's word, until tally upgrade finish has been run.")
+	}
+}
+
+// verifyStatement returns client.ErrNotStatement for a file of any other kind.
+func (a *app) verifyStatement(genesis verify.Genesis, path string) error {
+	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	lines, err := evidence.Statement.Lines(records)
-	if err != nil {
+	defer func() { _ = file.Close() }()
+	summary, err := client.CheckStatement(genesis, bufio.NewReaderSize(jsonfile.Text(file), 1<<20), nil)
+	if errors.Is(err, client.ErrNotStatement) {
 		return err
+	} else if err != nil {
+		return withExit(exitUnhealthy, fmt.Errorf("%s does not verify: %w", path, err))
 	}
-	rows := [][]string{{"index", "id", "submitter", "command", "change", "balance", "memo", "result_proved", "leaf", "proof", "certificate"}}
-	for _, line := range lines {
-		v := viewRecord(genesis, line.Record)
-		memo := v.Memo
-		if memo == "" {
-			memo = v.note()
-		}
-		var proof []byte
-		for _, hash := range line.Proof {
-			proof = append(proof, hash[:]...)
-		}
-		rows = append(rows, []string{
-			strconv.FormatUint(v.Index, 10), v.ID.String(), cell(v.Submitter), cell(v.Summary),
-			strconv.FormatInt(line.Step.Change, 10), strconv.FormatInt(line.Balance, 10), cell(memo), strconv.FormatBool(v.ResultProved),
-			hex.EncodeToString(line.Entry.AppendLeaf(nil)), hex.EncodeToString(proof), hex.EncodeToString(line.Certificate.Append(nil)),
-		})
+	if !summary.Proved && summary.Movements == 0 {
+		return withExit(exitUnproved, fmt.Errorf("%s has no movement, and its balances are not proved; export it again after tally upgrade finish", path))
 	}
-	return csv.NewWriter(w).WriteAll(rows)
-}
-
-// cell keeps a user's text from acting on a terminal, or being run as a formula by a spreadsheet.
-func cell(text string) string {
-	text = plain(text)
-	if first := strings.TrimSpace(text); strings.IndexAny(first, "=+-@＝＋－＠") == 0 {
-		return "'" + text
+	if !summary.Proved {
+		summary.Owner = ""
 	}
-	return text
+	err = a.print(map[string]any{"cluster": genesis.ID(), "statement": summary, "opening_proved": true}, func(w io.Writer) { writeSummary(w, summary) })
+	if err == nil && !summary.Proved {
+		return withExit(exitUnproved, errors.New("nothing proves that the statement is complete; export it again after tally upgrade finish"))
+	}
+	return err
 }

@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -114,15 +115,20 @@ func TestPaddedNumbersAreDecimal(t *testing.T) {
 	s.want(0, "open 20 to 29 with 100 from 10", "open", "020", "--count", "010", "--amount", "0100", "--from", "010")
 }
 
-func TestOnlyAWholeStatementProvesItsBalances(t *testing.T) {
+func TestAStatementProvesItsBalancesAndOverwritesNothingUnasked(t *testing.T) {
 	s := startSession(t, testcluster.Options{})
 	s.MustRun("open", "2", "--amount", "7", "--from", "1")
-	last, path := s.field("index", "transfer", "1", "2", "5"), filepath.Join(s.dir, "statement.json")
-	s.MustRun("prove", "result", last)
-	s.MustRun("statement", "2", "--output", path)
-	s.want(0, `"opening_proved": true`, "verify", path, "--json")
-	s.MustRun("statement", "2", "--output", path, "--since", last)
-	s.want(7, "the balances are not proved", "verify", path)
+	last, path := s.field("index", "transfer", "1", "2", "5", "--memo", "x;=1+1"), filepath.Join(s.dir, "statement.json")
+	s.want(0, "balance of 0, that leaves 12", "statement", "2", "--output", path)
+	s.want(1, "--overwrite", "statement", "2", "--output", path, "--since", last)
+	s.want(0, "balance of 0, that leaves 12", "verify", path)
+	s.MustRun("statement", "2", "--output", path, "--since", last, "--overwrite")
+	s.want(0, "balance of 7, that leaves 12", "verify", path)
+	s.want(0, `"x;'=1+1"`, "statement", "2")
+	s.want(0, "has 0 movements", "statement", "2", "--since", "1000000", "--output", filepath.Join(s.dir, "none.csv"))
+	s.want(0, "balance of 7", "balance", "2", "--before", last)
+	s.want(4, "not open", "balance", "2", "--before", "2020-01-01")
+	s.want(1, "has not come yet", "balance", "2", "--before", "2999-01-01")
 }
 
 func TestAReceiptReplacesOnlyItsOwn(t *testing.T) {
@@ -183,25 +189,17 @@ func TestReceiptsAndStatementsVerifyOffline(t *testing.T) {
 	s.want(0, "verified", "verify", s.write("resaved", "\ufeff"+strings.ReplaceAll(s.read(receipt), "\n", "\r\n")))
 	s.want(6, "another cluster", "verify", receipt, "--genesis", filepath.Join(testcluster.New(t, testcluster.Options{}).UserDir("admin"), "genesis.json"))
 	s.want(1, "not a receipt", "verify", s.write("cut", s.read(receipt)[:200]))
-	for name, change := range map[string]func(*client.Evidence){
-		"memo":      func(e *client.Evidence) { e.Pages[0].Entries[1].Attachment[0] ^= 1 },
-		"amount":    func(e *client.Evidence) { c := e.Pages[0].Entries[1].Command; c[len(c)-1] ^= 1 },
-		"result":    func(e *client.Evidence) { r := e.Pages[0].Entries[0].Result; r[len(r)-1] ^= 1 },
-		"balance":   func(e *client.Evidence) { e.Statement.Opening, e.Statement.Closing = 1, e.Statement.Closing+1 },
-		"handovers": func(e *client.Evidence) { e.Handovers = e.Handovers[:len(e.Handovers)-1] },
-		"left out": func(e *client.Evidence) {
-			entries := e.Pages[0].Entries
-			e.Pages[0].Entries, e.Statement.Closing = []client.SavedEntry{entries[0], entries[2]}, -15
-		},
+	text := s.read(statement)
+	for name, changed := range map[string]string{
+		"balance":   strings.Replace(text, `"closing_balance":25`, `"closing_balance":26`, 1),
+		"change":    strings.Replace(text, `"change":"-15"`, `"change":"-14"`, 1),
+		"account":   strings.Replace(text, `"account":2`, `"account":1`, 1),
+		"handovers": regexp.MustCompile(`"handovers":\[.*\],"head"`).ReplaceAllString(text, `"head"`),
+		"no page":   regexp.MustCompile(`(?m)^\{"page".*\n`).ReplaceAllString(text, ""),
+		"cut short": text[:strings.Index(text, `{"summary"`)],
+		"twice":     text + text,
 	} {
-		var evidence client.Evidence
-		err := json.Unmarshal([]byte(s.read(statement)), &evidence)
-		change(&evidence)
-		changed, marshalErr := json.Marshal(evidence)
-		if err = errors.Join(err, marshalErr); err != nil {
-			t.Fatal(err)
-		}
-		s.want(6, "does not verify", "verify", s.write(name, string(changed)))
+		s.want(6, "does not verify", "verify", s.write(name, changed))
 	}
 }
 

@@ -28,7 +28,7 @@ func readEvidence(path string) (evidence client.Evidence, err error) {
 	}
 	defer func() { _ = file.Close() }()
 	if info, err := file.Stat(); err == nil && info.Size() > maxEvidence {
-		return evidence, fmt.Errorf("%s is over the limit of %d bytes; export the statement in parts, with --since", path, int64(maxEvidence))
+		return evidence, fmt.Errorf("%s is over the limit of %d bytes; export the statement again", path, int64(maxEvidence))
 	}
 	data, err := io.ReadAll(io.LimitReader(jsonfile.Text(file), maxEvidence))
 	if err == nil {
@@ -56,6 +56,9 @@ The exit code is 6 if the file does not verify. For a ledger command it is 0 onl
 		RunE: func(_ *cobra.Command, args []string) error {
 			genesis, err := a.genesisFrom(genesisPath)
 			if err != nil {
+				return err
+			}
+			if err := a.verifyStatement(genesis, args[0]); !errors.Is(err, client.ErrNotStatement) {
 				return err
 			}
 			evidence, err := readEvidence(args[0])

@@ -171,10 +171,13 @@ Exit codes: 0 done, 1 failed, 2 bad command line, 3 unavailable (safe to retry),
 		a.bulkCommand(),
 		a.idCommand(),
 	)
+	group("Settle", a.settleCommands()...)
 	group("Read and prove",
 		a.balanceCommand(),
 		a.historyCommand(),
 		a.statementCommand(),
+		a.followCommand(),
+		a.findCommand(),
 		a.entryCommand(),
 		a.lookupCommand(),
 		a.queryCommand(),

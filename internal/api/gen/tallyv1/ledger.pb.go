@@ -411,7 +411,13 @@ type Account struct {
 	Issuing bool                   `protobuf:"varint,3,opt,name=issuing,proto3" json:"issuing,omitempty"`
 	Balance int64                  `protobuf:"varint,4,opt,name=balance,proto3" json:"balance,omitempty"`
 	// The index of the newest entry that touched the account.
-	Last          uint64 `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
+	Last  uint64 `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
+	Asset string `protobuf:"bytes,6,opt,name=asset,proto3" json:"asset,omitempty"`
+	// The part of the balance that holds have reserved, and how far the rest may go negative.
+	Held          int64 `protobuf:"varint,7,opt,name=held,proto3" json:"held,omitempty"`
+	Credit        int64 `protobuf:"varint,8,opt,name=credit,proto3" json:"credit,omitempty"`
+	Frozen        bool  `protobuf:"varint,9,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	Closed        bool  `protobuf:"varint,10,opt,name=closed,proto3" json:"closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,10 +487,51 @@ func (x *Account) GetLast() uint64 {
 	return 0
 }
 
+func (x *Account) GetAsset() string {
+	if x != nil {
+		return x.Asset
+	}
+	return ""
+}
+
+func (x *Account) GetHeld() int64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *Account) GetCredit() int64 {
+	if x != nil {
+		return x.Credit
+	}
+	return 0
+}
+
+func (x *Account) GetFrozen() bool {
+	if x != nil {
+		return x.Frozen
+	}
+	return false
+}
+
+func (x *Account) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
 type GetBalanceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Freshness     *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
-	Account       *uint64                `protobuf:"varint,2,opt,name=account,proto3,oneof" json:"account,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Freshness *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	Account   *uint64                `protobuf:"varint,2,opt,name=account,proto3,oneof" json:"account,omitempty"`
+	// Prove the account as it was at the node's newest state hash.
+	Prove bool `protobuf:"varint,3,opt,name=prove,proto3" json:"prove,omitempty"`
+	// With prove: first wait for a state hash that is as fresh as the read asks.
+	Wait bool `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"`
+	// With prove: first wait for a state hash over at least this many entries.
+	ProvedIndex   uint64 `protobuf:"varint,5,opt,name=proved_index,json=provedIndex,proto3" json:"proved_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -533,11 +580,38 @@ func (x *GetBalanceRequest) GetAccount() uint64 {
 	return 0
 }
 
+func (x *GetBalanceRequest) GetProve() bool {
+	if x != nil {
+		return x.Prove
+	}
+	return false
+}
+
+func (x *GetBalanceRequest) GetWait() bool {
+	if x != nil {
+		return x.Wait
+	}
+	return false
+}
+
+func (x *GetBalanceRequest) GetProvedIndex() uint64 {
+	if x != nil {
+		return x.ProvedIndex
+	}
+	return 0
+}
+
 type GetBalanceResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Verified *Verified              `protobuf:"bytes,1,opt,name=verified,proto3" json:"verified,omitempty"`
-	// Left out if the account is not open at the verified index.
-	Account       *Account `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	// Left out if the account is not open at the verified index. What differs from rows is the node's word.
+	Account *Account `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	// These three are sent only with prove. The state is left out until the node has one.
+	Certificate string      `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	State       *StateProof `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	// At that state: the account's row and those that it points to, or the gap that has its number.
+	// There are none before the switch.
+	Rows          []*RowProof `protobuf:"bytes,5,rep,name=rows,proto3" json:"rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -586,18 +660,45 @@ func (x *GetBalanceResponse) GetAccount() *Account {
 	return nil
 }
 
+func (x *GetBalanceResponse) GetCertificate() string {
+	if x != nil {
+		return x.Certificate
+	}
+	return ""
+}
+
+func (x *GetBalanceResponse) GetState() *StateProof {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *GetBalanceResponse) GetRows() []*RowProof {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
 type GetHistoryRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Freshness *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
 	Account   *uint64                `protobuf:"varint,2,opt,name=account,proto3,oneof" json:"account,omitempty"`
 	// The index to start at, from an earlier answer's next. Without it, the account's newest entry.
 	Start *uint64 `protobuf:"varint,3,opt,name=start,proto3,oneof" json:"start,omitempty"`
-	// The most entries to return: 100 if zero, and never over 1,000 or about 2 MB.
+	// The most entries to return: 100 if zero, and never over 1,000, or 2 MiB as protobuf.
 	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Send the memos too.
 	Attachments bool `protobuf:"varint,5,opt,name=attachments,proto3" json:"attachments,omitempty"`
-	// Prove the results, and so the back-links, of the entries that a state hash has passed.
-	ProveResults  bool `protobuf:"varint,6,opt,name=prove_results,json=proveResults,proto3" json:"prove_results,omitempty"`
+	// Prove the account's row, and the results and lines of the entries that a state hash has passed.
+	ProveResults bool `protobuf:"varint,6,opt,name=prove_results,json=proveResults,proto3" json:"prove_results,omitempty"`
+	// With prove_results: first wait for a state hash over at least this many entries.
+	ProvedIndex uint64 `protobuf:"varint,7,opt,name=proved_index,json=provedIndex,proto3" json:"proved_index,omitempty"`
+	// End the page with the first entry below this index.
+	DownTo uint64 `protobuf:"varint,8,opt,name=down_to,json=downTo,proto3" json:"down_to,omitempty"`
+	// Leave out the hashes that a proof shares with the one before it. See Movement.
+	Compact       bool `protobuf:"varint,9,opt,name=compact,proto3" json:"compact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -674,6 +775,27 @@ func (x *GetHistoryRequest) GetProveResults() bool {
 	return false
 }
 
+func (x *GetHistoryRequest) GetProvedIndex() uint64 {
+	if x != nil {
+		return x.ProvedIndex
+	}
+	return 0
+}
+
+func (x *GetHistoryRequest) GetDownTo() uint64 {
+	if x != nil {
+		return x.DownTo
+	}
+	return 0
+}
+
+func (x *GetHistoryRequest) GetCompact() bool {
+	if x != nil {
+		return x.Compact
+	}
+	return false
+}
+
 type GetHistoryResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Verified    *Verified              `protobuf:"bytes,1,opt,name=verified,proto3" json:"verified,omitempty"`
@@ -684,7 +806,11 @@ type GetHistoryResponse struct {
 	// Where the next page starts. Left out once the entry that opened the account has been sent.
 	Next *uint64 `protobuf:"varint,5,opt,name=next,proto3,oneof" json:"next,omitempty"`
 	// Left out unless it was asked for and there is one.
-	State         *StateProof `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
+	State *StateProof `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
+	// One for each of entries.
+	Movements []*Movement `protobuf:"bytes,7,rep,name=movements,proto3" json:"movements,omitempty"`
+	// As in GetBalanceResponse.
+	Rows          []*RowProof `protobuf:"bytes,8,rep,name=rows,proto3" json:"rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -761,11 +887,897 @@ func (x *GetHistoryResponse) GetState() *StateProof {
 	return nil
 }
 
+func (x *GetHistoryResponse) GetMovements() []*Movement {
+	if x != nil {
+		return x.Movements
+	}
+	return nil
+}
+
+func (x *GetHistoryResponse) GetRows() []*RowProof {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+// Movement is what an entry did to the account.
+type Movement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Left out before the switch. Unless the state has passed the entry, it has only the line and the time.
+	// Its path is the entry's result_proof.
+	Proof *LineProof `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
+	// The entry is another name's legs, or the expiry of holds. It has only its index and result_proof.
+	Hidden bool `protobuf:"varint,2,opt,name=hidden,proto3" json:"hidden,omitempty"`
+	// With compact: how many last hashes of the entry's proof and result_proof are left out, because
+	// they are the last of the entry before it in this page.
+	SharedProof       uint32 `protobuf:"varint,3,opt,name=shared_proof,json=sharedProof,proto3" json:"shared_proof,omitempty"`
+	SharedResultProof uint32 `protobuf:"varint,4,opt,name=shared_result_proof,json=sharedResultProof,proto3" json:"shared_result_proof,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Movement) Reset() {
+	*x = Movement{}
+	mi := &file_tally_v1_ledger_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Movement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Movement) ProtoMessage() {}
+
+func (x *Movement) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_ledger_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Movement.ProtoReflect.Descriptor instead.
+func (*Movement) Descriptor() ([]byte, []int) {
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Movement) GetProof() *LineProof {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+func (x *Movement) GetHidden() bool {
+	if x != nil {
+		return x.Hidden
+	}
+	return false
+}
+
+func (x *Movement) GetSharedProof() uint32 {
+	if x != nil {
+		return x.SharedProof
+	}
+	return 0
+}
+
+func (x *Movement) GetSharedResultProof() uint32 {
+	if x != nil {
+		return x.SharedResultProof
+	}
+	return 0
+}
+
+type SeekHistoryRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Freshness *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	Account   *uint64                `protobuf:"varint,2,opt,name=account,proto3,oneof" json:"account,omitempty"`
+	// The entry of the account to walk back from.
+	Start uint64 `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
+	// Find its oldest entry at or after this index.
+	Index uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	// Unless it is zero, list every so many entries on the way.
+	Stride        uint32 `protobuf:"varint,5,opt,name=stride,proto3" json:"stride,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeekHistoryRequest) Reset() {
+	*x = SeekHistoryRequest{}
+	mi := &file_tally_v1_ledger_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeekHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeekHistoryRequest) ProtoMessage() {}
+
+func (x *SeekHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_ledger_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeekHistoryRequest.ProtoReflect.Descriptor instead.
+func (*SeekHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SeekHistoryRequest) GetFreshness() *Freshness {
+	if x != nil {
+		return x.Freshness
+	}
+	return nil
+}
+
+func (x *SeekHistoryRequest) GetAccount() uint64 {
+	if x != nil && x.Account != nil {
+		return *x.Account
+	}
+	return 0
+}
+
+func (x *SeekHistoryRequest) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *SeekHistoryRequest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *SeekHistoryRequest) GetStride() uint32 {
+	if x != nil {
+		return x.Stride
+	}
+	return 0
+}
+
+// SeekHistoryResponse is the node's word. The pages that it leads to prove themselves.
+type SeekHistoryResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Verified *Verified              `protobuf:"bytes,1,opt,name=verified,proto3" json:"verified,omitempty"`
+	// The oldest such entry so far. Unless done is set, ask again with it as start, and with this index.
+	Reached uint64 `protobuf:"varint,2,opt,name=reached,proto3" json:"reached,omitempty"`
+	Index   uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Done    bool   `protobuf:"varint,4,opt,name=done,proto3" json:"done,omitempty"`
+	// Whether the entry reached is from the switch on, and so has a line.
+	Lined         bool     `protobuf:"varint,5,opt,name=lined,proto3" json:"lined,omitempty"`
+	Marks         []uint64 `protobuf:"varint,6,rep,packed,name=marks,proto3" json:"marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeekHistoryResponse) Reset() {
+	*x = SeekHistoryResponse{}
+	mi := &file_tally_v1_ledger_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeekHistoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeekHistoryResponse) ProtoMessage() {}
+
+func (x *SeekHistoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_ledger_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeekHistoryResponse.ProtoReflect.Descriptor instead.
+func (*SeekHistoryResponse) Descriptor() ([]byte, []int) {
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SeekHistoryResponse) GetVerified() *Verified {
+	if x != nil {
+		return x.Verified
+	}
+	return nil
+}
+
+func (x *SeekHistoryResponse) GetReached() uint64 {
+	if x != nil {
+		return x.Reached
+	}
+	return 0
+}
+
+func (x *SeekHistoryResponse) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *SeekHistoryResponse) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
+func (x *SeekHistoryResponse) GetLined() bool {
+	if x != nil {
+		return x.Lined
+	}
+	return false
+}
+
+func (x *SeekHistoryResponse) GetMarks() []uint64 {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+type FindTimeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In Unix milliseconds. The node waits briefly for a state hash that has passed it.
+	TimeMs        int64 `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindTimeRequest) Reset() {
+	*x = FindTimeRequest{}
+	mi := &file_tally_v1_ledger_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindTimeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindTimeRequest) ProtoMessage() {}
+
+func (x *FindTimeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_ledger_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindTimeRequest.ProtoReflect.Descriptor instead.
+func (*FindTimeRequest) Descriptor() ([]byte, []int) {
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *FindTimeRequest) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+type FindTimeResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Verified *Verified              `protobuf:"bytes,1,opt,name=verified,proto3" json:"verified,omitempty"`
+	State    *StateProof            `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	// The first entry whose time is not earlier, the proof of its time, and that of the entry before it.
+	Index         uint64     `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	At            *TimeProof `protobuf:"bytes,4,opt,name=at,proto3" json:"at,omitempty"`
+	Before        *TimeProof `protobuf:"bytes,5,opt,name=before,proto3" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindTimeResponse) Reset() {
+	*x = FindTimeResponse{}
+	mi := &file_tally_v1_ledger_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindTimeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindTimeResponse) ProtoMessage() {}
+
+func (x *FindTimeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_ledger_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindTimeResponse.ProtoReflect.Descriptor instead.
+func (*FindTimeResponse) Descriptor() ([]byte, []int) {
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *FindTimeResponse) GetVerified() *Verified {
+	if x != nil {
+		return x.Verified
+	}
+	return nil
+}
+
+func (x *FindTimeResponse) GetState() *StateProof {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *FindTimeResponse) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *FindTimeResponse) GetAt() *TimeProof {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+func (x *FindTimeResponse) GetBefore() *TimeProof {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+// TimeProof shows an entry's time, and nothing of its result or lines.
+type TimeProof struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Not set for an entry from before the switch, which has no time.
+	Stamped    bool   `protobuf:"varint,1,opt,name=stamped,proto3" json:"stamped,omitempty"`
+	TimeMs     int64  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	ResultHash []byte `protobuf:"bytes,3,opt,name=result_hash,json=resultHash,proto3" json:"result_hash,omitempty"`
+	Lines      uint32 `protobuf:"varint,4,opt,name=lines,proto3" json:"lines,omitempty"`
+	LinesRoot  []byte `protobuf:"bytes,5,opt,name=lines_root,json=linesRoot,proto3" json:"lines_root,omitempty"`
+	// In the tree of results.
+	Path          []byte `protobuf:"bytes,6,opt,name=path,proto3" json:"path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimeProof) Reset() {
+	*x = TimeProof{}
+	mi := &file_tally_v1_ledger_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimeProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimeProof) ProtoMessage() {}
+
+func (x *TimeProof) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_ledger_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimeProof.ProtoReflect.Descriptor instead.
+func (*TimeProof) Descriptor() ([]byte, []int) {
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *TimeProof) GetStamped() bool {
+	if x != nil {
+		return x.Stamped
+	}
+	return false
+}
+
+func (x *TimeProof) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *TimeProof) GetResultHash() []byte {
+	if x != nil {
+		return x.ResultHash
+	}
+	return nil
+}
+
+func (x *TimeProof) GetLines() uint32 {
+	if x != nil {
+		return x.Lines
+	}
+	return 0
+}
+
+func (x *TimeProof) GetLinesRoot() []byte {
+	if x != nil {
+		return x.LinesRoot
+	}
+	return nil
+}
+
+func (x *TimeProof) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+type FindReferenceRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Freshness *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	// Without a date, the answer is "unknown" once any of the submitter's references is forgotten.
+	Reference *Reference `protobuf:"bytes,2,opt,name=reference,proto3" json:"reference,omitempty"`
+	// Empty means the caller. Another name's references take the reader role.
+	Submitter     string `protobuf:"bytes,3,opt,name=submitter,proto3" json:"submitter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindReferenceRequest) Reset() {
+	*x = FindReferenceRequest{}
+	mi := &file_tally_v1_ledger_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindReferenceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindReferenceRequest) ProtoMessage() {}
+
+func (x *FindReferenceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_ledger_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindReferenceRequest.ProtoReflect.Descriptor instead.
+func (*FindReferenceRequest) Descriptor() ([]byte, []int) {
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *FindReferenceRequest) GetFreshness() *Freshness {
+	if x != nil {
+		return x.Freshness
+	}
+	return nil
+}
+
+func (x *FindReferenceRequest) GetReference() *Reference {
+	if x != nil {
+		return x.Reference
+	}
+	return nil
+}
+
+func (x *FindReferenceRequest) GetSubmitter() string {
+	if x != nil {
+		return x.Submitter
+	}
+	return ""
+}
+
+type FindReferenceResponse struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Verified    *Verified              `protobuf:"bytes,1,opt,name=verified,proto3" json:"verified,omitempty"`
+	Certificate string                 `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// "booked", "not_booked", or "unknown" if the submitter's references of that date are forgotten.
+	Status string `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
+	Entry  *Entry `protobuf:"bytes,4,opt,name=entry,proto3" json:"entry,omitempty"`
+	// Proves the entry's result, if a state hash has passed it.
+	State *StateProof `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	// The newest date among the submitter's forgotten references in Unix milliseconds, or zero.
+	ForgottenMs   int64 `protobuf:"varint,6,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindReferenceResponse) Reset() {
+	*x = FindReferenceResponse{}
+	mi := &file_tally_v1_ledger_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindReferenceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindReferenceResponse) ProtoMessage() {}
+
+func (x *FindReferenceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_ledger_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindReferenceResponse.ProtoReflect.Descriptor instead.
+func (*FindReferenceResponse) Descriptor() ([]byte, []int) {
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *FindReferenceResponse) GetVerified() *Verified {
+	if x != nil {
+		return x.Verified
+	}
+	return nil
+}
+
+func (x *FindReferenceResponse) GetCertificate() string {
+	if x != nil {
+		return x.Certificate
+	}
+	return ""
+}
+
+func (x *FindReferenceResponse) GetStatus() string {
+	if x != nil {
+		return x.Status
+	}
+	return ""
+}
+
+func (x *FindReferenceResponse) GetEntry() *Entry {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+func (x *FindReferenceResponse) GetState() *StateProof {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *FindReferenceResponse) GetForgottenMs() int64 {
+	if x != nil {
+		return x.ForgottenMs
+	}
+	return 0
+}
+
+type GetHoldRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Freshness *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	// Give one of the two: the index of the hold's entry, or the text of the caller's reference for it.
+	Hold          *uint64 `protobuf:"varint,2,opt,name=hold,proto3,oneof" json:"hold,omitempty"`
+	HoldReference string  `protobuf:"bytes,3,opt,name=hold_reference,json=holdReference,proto3" json:"hold_reference,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetHoldRequest) Reset() {
+	*x = GetHoldRequest{}
+	mi := &file_tally_v1_ledger_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHoldRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHoldRequest) ProtoMessage() {}
+
+func (x *GetHoldRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_ledger_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHoldRequest.ProtoReflect.Descriptor instead.
+func (*GetHoldRequest) Descriptor() ([]byte, []int) {
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *GetHoldRequest) GetFreshness() *Freshness {
+	if x != nil {
+		return x.Freshness
+	}
+	return nil
+}
+
+func (x *GetHoldRequest) GetHold() uint64 {
+	if x != nil && x.Hold != nil {
+		return *x.Hold
+	}
+	return 0
+}
+
+func (x *GetHoldRequest) GetHoldReference() string {
+	if x != nil {
+		return x.HoldReference
+	}
+	return ""
+}
+
+type GetHoldResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Verified *Verified              `protobuf:"bytes,1,opt,name=verified,proto3" json:"verified,omitempty"`
+	// False if the hold has ended or was never placed.
+	Found         bool   `protobuf:"varint,2,opt,name=found,proto3" json:"found,omitempty"`
+	Hold          uint64 `protobuf:"varint,3,opt,name=hold,proto3" json:"hold,omitempty"`
+	From          uint64 `protobuf:"varint,4,opt,name=from,proto3" json:"from,omitempty"`
+	To            uint64 `protobuf:"varint,5,opt,name=to,proto3" json:"to,omitempty"`
+	Amount        int64  `protobuf:"varint,6,opt,name=amount,proto3" json:"amount,omitempty"`
+	ExpiresMs     int64  `protobuf:"varint,7,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetHoldResponse) Reset() {
+	*x = GetHoldResponse{}
+	mi := &file_tally_v1_ledger_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHoldResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHoldResponse) ProtoMessage() {}
+
+func (x *GetHoldResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_ledger_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHoldResponse.ProtoReflect.Descriptor instead.
+func (*GetHoldResponse) Descriptor() ([]byte, []int) {
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *GetHoldResponse) GetVerified() *Verified {
+	if x != nil {
+		return x.Verified
+	}
+	return nil
+}
+
+func (x *GetHoldResponse) GetFound() bool {
+	if x != nil {
+		return x.Found
+	}
+	return false
+}
+
+func (x *GetHoldResponse) GetHold() uint64 {
+	if x != nil {
+		return x.Hold
+	}
+	return 0
+}
+
+func (x *GetHoldResponse) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *GetHoldResponse) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *GetHoldResponse) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *GetHoldResponse) GetExpiresMs() int64 {
+	if x != nil {
+		return x.ExpiresMs
+	}
+	return 0
+}
+
+type GetMandateRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Freshness     *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	Account       *uint64                `protobuf:"varint,2,opt,name=account,proto3,oneof" json:"account,omitempty"`
+	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetMandateRequest) Reset() {
+	*x = GetMandateRequest{}
+	mi := &file_tally_v1_ledger_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetMandateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetMandateRequest) ProtoMessage() {}
+
+func (x *GetMandateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_ledger_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetMandateRequest.ProtoReflect.Descriptor instead.
+func (*GetMandateRequest) Descriptor() ([]byte, []int) {
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *GetMandateRequest) GetFreshness() *Freshness {
+	if x != nil {
+		return x.Freshness
+	}
+	return nil
+}
+
+func (x *GetMandateRequest) GetAccount() uint64 {
+	if x != nil && x.Account != nil {
+		return *x.Account
+	}
+	return 0
+}
+
+func (x *GetMandateRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type GetMandateResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Verified      *Verified              `protobuf:"bytes,1,opt,name=verified,proto3" json:"verified,omitempty"`
+	Found         bool                   `protobuf:"varint,2,opt,name=found,proto3" json:"found,omitempty"`
+	Left          int64                  `protobuf:"varint,3,opt,name=left,proto3" json:"left,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetMandateResponse) Reset() {
+	*x = GetMandateResponse{}
+	mi := &file_tally_v1_ledger_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetMandateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetMandateResponse) ProtoMessage() {}
+
+func (x *GetMandateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_ledger_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetMandateResponse.ProtoReflect.Descriptor instead.
+func (*GetMandateResponse) Descriptor() ([]byte, []int) {
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *GetMandateResponse) GetVerified() *Verified {
+	if x != nil {
+		return x.Verified
+	}
+	return nil
+}
+
+func (x *GetMandateResponse) GetFound() bool {
+	if x != nil {
+		return x.Found
+	}
+	return false
+}
+
+func (x *GetMandateResponse) GetLeft() int64 {
+	if x != nil {
+		return x.Left
+	}
+	return 0
+}
+
 var File_tally_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_tally_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x15tally/v1/ledger.proto\x12\btally.v1\x1a\x15tally/v1/common.proto\x1a\x1dtally/v1/ledger_command.proto\"\xc3\x01\n" +
+	"\x15tally/v1/ledger.proto\x12\btally.v1\x1a\x15tally/v1/common.proto\x1a\x1dtally/v1/ledger_command.proto\x1a\x14tally/v1/proof.proto\"\xc3\x01\n" +
 	"\x0fExecuteResponse\x12%\n" +
 	"\x05entry\x18\x01 \x01(\v2\x0f.tally.v1.EntryR\x05entry\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\tR\vcertificate\x12\x12\n" +
@@ -804,39 +1816,128 @@ const file_tally_v1_ledger_proto_rawDesc = "" +
 	"\x10TransferResponse\x12%\n" +
 	"\x05entry\x18\x01 \x01(\v2\x0f.tally.v1.EntryR\x05entry\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\tR\vcertificate\x12\x12\n" +
-	"\x04code\x18\x03 \x01(\tR\x04code\"\x7f\n" +
+	"\x04code\x18\x03 \x01(\tR\x04code\"\xf1\x01\n" +
 	"\aAccount\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x18\n" +
 	"\aissuing\x18\x03 \x01(\bR\aissuing\x12\x18\n" +
 	"\abalance\x18\x04 \x01(\x03R\abalance\x12\x12\n" +
-	"\x04last\x18\x05 \x01(\x04R\x04last\"q\n" +
+	"\x04last\x18\x05 \x01(\x04R\x04last\x12\x14\n" +
+	"\x05asset\x18\x06 \x01(\tR\x05asset\x12\x12\n" +
+	"\x04held\x18\a \x01(\x03R\x04held\x12\x16\n" +
+	"\x06credit\x18\b \x01(\x03R\x06credit\x12\x16\n" +
+	"\x06frozen\x18\t \x01(\bR\x06frozen\x12\x16\n" +
+	"\x06closed\x18\n" +
+	" \x01(\bR\x06closed\"\xbe\x01\n" +
 	"\x11GetBalanceRequest\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\x12\x1d\n" +
-	"\aaccount\x18\x02 \x01(\x04H\x00R\aaccount\x88\x01\x01B\n" +
+	"\aaccount\x18\x02 \x01(\x04H\x00R\aaccount\x88\x01\x01\x12\x14\n" +
+	"\x05prove\x18\x03 \x01(\bR\x05prove\x12\x12\n" +
+	"\x04wait\x18\x04 \x01(\bR\x04wait\x12!\n" +
+	"\fproved_index\x18\x05 \x01(\x04R\vprovedIndexB\n" +
 	"\n" +
-	"\b_account\"q\n" +
+	"\b_account\"\xe7\x01\n" +
 	"\x12GetBalanceResponse\x12.\n" +
 	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12+\n" +
-	"\aaccount\x18\x02 \x01(\v2\x11.tally.v1.AccountR\aaccount\"\xf3\x01\n" +
+	"\aaccount\x18\x02 \x01(\v2\x11.tally.v1.AccountR\aaccount\x12 \n" +
+	"\vcertificate\x18\x03 \x01(\tR\vcertificate\x12*\n" +
+	"\x05state\x18\x04 \x01(\v2\x14.tally.v1.StateProofR\x05state\x12&\n" +
+	"\x04rows\x18\x05 \x03(\v2\x12.tally.v1.RowProofR\x04rows\"\xc9\x02\n" +
 	"\x11GetHistoryRequest\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\x12\x1d\n" +
 	"\aaccount\x18\x02 \x01(\x04H\x00R\aaccount\x88\x01\x01\x12\x19\n" +
 	"\x05start\x18\x03 \x01(\x04H\x01R\x05start\x88\x01\x01\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12 \n" +
 	"\vattachments\x18\x05 \x01(\bR\vattachments\x12#\n" +
-	"\rprove_results\x18\x06 \x01(\bR\fproveResultsB\n" +
+	"\rprove_results\x18\x06 \x01(\bR\fproveResults\x12!\n" +
+	"\fproved_index\x18\a \x01(\x04R\vprovedIndex\x12\x17\n" +
+	"\adown_to\x18\b \x01(\x04R\x06downTo\x12\x18\n" +
+	"\acompact\x18\t \x01(\bR\acompactB\n" +
 	"\n" +
 	"\b_accountB\b\n" +
-	"\x06_start\"\x8c\x02\n" +
+	"\x06_start\"\xe6\x02\n" +
 	"\x12GetHistoryResponse\x12.\n" +
 	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\tR\vcertificate\x12+\n" +
 	"\aaccount\x18\x03 \x01(\v2\x11.tally.v1.AccountR\aaccount\x12)\n" +
 	"\aentries\x18\x04 \x03(\v2\x0f.tally.v1.EntryR\aentries\x12\x17\n" +
 	"\x04next\x18\x05 \x01(\x04H\x00R\x04next\x88\x01\x01\x12*\n" +
-	"\x05state\x18\x06 \x01(\v2\x14.tally.v1.StateProofR\x05stateB\a\n" +
-	"\x05_next2\xda\x02\n" +
+	"\x05state\x18\x06 \x01(\v2\x14.tally.v1.StateProofR\x05state\x120\n" +
+	"\tmovements\x18\a \x03(\v2\x12.tally.v1.MovementR\tmovements\x12&\n" +
+	"\x04rows\x18\b \x03(\v2\x12.tally.v1.RowProofR\x04rowsB\a\n" +
+	"\x05_next\"\xa0\x01\n" +
+	"\bMovement\x12)\n" +
+	"\x05proof\x18\x01 \x01(\v2\x13.tally.v1.LineProofR\x05proof\x12\x16\n" +
+	"\x06hidden\x18\x02 \x01(\bR\x06hidden\x12!\n" +
+	"\fshared_proof\x18\x03 \x01(\rR\vsharedProof\x12.\n" +
+	"\x13shared_result_proof\x18\x04 \x01(\rR\x11sharedResultProof\"\xb6\x01\n" +
+	"\x12SeekHistoryRequest\x121\n" +
+	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\x12\x1d\n" +
+	"\aaccount\x18\x02 \x01(\x04H\x00R\aaccount\x88\x01\x01\x12\x14\n" +
+	"\x05start\x18\x03 \x01(\x04R\x05start\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06stride\x18\x05 \x01(\rR\x06strideB\n" +
+	"\n" +
+	"\b_account\"\xb5\x01\n" +
+	"\x13SeekHistoryResponse\x12.\n" +
+	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12\x18\n" +
+	"\areached\x18\x02 \x01(\x04R\areached\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04done\x18\x04 \x01(\bR\x04done\x12\x14\n" +
+	"\x05lined\x18\x05 \x01(\bR\x05lined\x12\x14\n" +
+	"\x05marks\x18\x06 \x03(\x04R\x05marks\"*\n" +
+	"\x0fFindTimeRequest\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\"\xd6\x01\n" +
+	"\x10FindTimeResponse\x12.\n" +
+	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12*\n" +
+	"\x05state\x18\x02 \x01(\v2\x14.tally.v1.StateProofR\x05state\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12#\n" +
+	"\x02at\x18\x04 \x01(\v2\x13.tally.v1.TimeProofR\x02at\x12+\n" +
+	"\x06before\x18\x05 \x01(\v2\x13.tally.v1.TimeProofR\x06before\"\xa8\x01\n" +
+	"\tTimeProof\x12\x18\n" +
+	"\astamped\x18\x01 \x01(\bR\astamped\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1f\n" +
+	"\vresult_hash\x18\x03 \x01(\fR\n" +
+	"resultHash\x12\x14\n" +
+	"\x05lines\x18\x04 \x01(\rR\x05lines\x12\x1d\n" +
+	"\n" +
+	"lines_root\x18\x05 \x01(\fR\tlinesRoot\x12\x12\n" +
+	"\x04path\x18\x06 \x01(\fR\x04path\"\x9a\x01\n" +
+	"\x14FindReferenceRequest\x121\n" +
+	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\x121\n" +
+	"\treference\x18\x02 \x01(\v2\x13.tally.v1.ReferenceR\treference\x12\x1c\n" +
+	"\tsubmitter\x18\x03 \x01(\tR\tsubmitter\"\xf7\x01\n" +
+	"\x15FindReferenceResponse\x12.\n" +
+	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12 \n" +
+	"\vcertificate\x18\x02 \x01(\tR\vcertificate\x12\x16\n" +
+	"\x06status\x18\x03 \x01(\tR\x06status\x12%\n" +
+	"\x05entry\x18\x04 \x01(\v2\x0f.tally.v1.EntryR\x05entry\x12*\n" +
+	"\x05state\x18\x05 \x01(\v2\x14.tally.v1.StateProofR\x05state\x12!\n" +
+	"\fforgotten_ms\x18\x06 \x01(\x03R\vforgottenMs\"\x8c\x01\n" +
+	"\x0eGetHoldRequest\x121\n" +
+	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\x12\x17\n" +
+	"\x04hold\x18\x02 \x01(\x04H\x00R\x04hold\x88\x01\x01\x12%\n" +
+	"\x0ehold_reference\x18\x03 \x01(\tR\rholdReferenceB\a\n" +
+	"\x05_hold\"\xc6\x01\n" +
+	"\x0fGetHoldResponse\x12.\n" +
+	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12\x14\n" +
+	"\x05found\x18\x02 \x01(\bR\x05found\x12\x12\n" +
+	"\x04hold\x18\x03 \x01(\x04R\x04hold\x12\x12\n" +
+	"\x04from\x18\x04 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x05 \x01(\x04R\x02to\x12\x16\n" +
+	"\x06amount\x18\x06 \x01(\x03R\x06amount\x12\x1d\n" +
+	"\n" +
+	"expires_ms\x18\a \x01(\x03R\texpiresMs\"\x85\x01\n" +
+	"\x11GetMandateRequest\x121\n" +
+	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\x12\x1d\n" +
+	"\aaccount\x18\x02 \x01(\x04H\x00R\aaccount\x88\x01\x01\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04nameB\n" +
+	"\n" +
+	"\b_account\"n\n" +
+	"\x12GetMandateResponse\x12.\n" +
+	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12\x14\n" +
+	"\x05found\x18\x02 \x01(\bR\x05found\x12\x12\n" +
+	"\x04left\x18\x03 \x01(\x03R\x04left2\xc4\x05\n" +
 	"\rLedgerService\x12=\n" +
 	"\aExecute\x12\x17.tally.v1.LedgerCommand\x1a\x19.tally.v1.ExecuteResponse\x125\n" +
 	"\x04Open\x12\x15.tally.v1.OpenRequest\x1a\x16.tally.v1.OpenResponse\x12A\n" +
@@ -844,7 +1945,13 @@ const file_tally_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"GetBalance\x12\x1b.tally.v1.GetBalanceRequest\x1a\x1c.tally.v1.GetBalanceResponse\x12G\n" +
 	"\n" +
-	"GetHistory\x12\x1b.tally.v1.GetHistoryRequest\x1a\x1c.tally.v1.GetHistoryResponseB Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
+	"GetHistory\x12\x1b.tally.v1.GetHistoryRequest\x1a\x1c.tally.v1.GetHistoryResponse\x12J\n" +
+	"\vSeekHistory\x12\x1c.tally.v1.SeekHistoryRequest\x1a\x1d.tally.v1.SeekHistoryResponse\x12A\n" +
+	"\bFindTime\x12\x19.tally.v1.FindTimeRequest\x1a\x1a.tally.v1.FindTimeResponse\x12P\n" +
+	"\rFindReference\x12\x1e.tally.v1.FindReferenceRequest\x1a\x1f.tally.v1.FindReferenceResponse\x12>\n" +
+	"\aGetHold\x12\x18.tally.v1.GetHoldRequest\x1a\x19.tally.v1.GetHoldResponse\x12G\n" +
+	"\n" +
+	"GetMandate\x12\x1b.tally.v1.GetMandateRequest\x1a\x1c.tally.v1.GetMandateResponseB Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
 
 var (
 	file_tally_v1_ledger_proto_rawDescOnce sync.Once
@@ -858,51 +1965,96 @@ func file_tally_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_tally_v1_ledger_proto_rawDescData
 }
 
-var file_tally_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_tally_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_tally_v1_ledger_proto_goTypes = []any{
-	(*ExecuteResponse)(nil),    // 0: tally.v1.ExecuteResponse
-	(*OpenRequest)(nil),        // 1: tally.v1.OpenRequest
-	(*OpenResponse)(nil),       // 2: tally.v1.OpenResponse
-	(*TransferRequest)(nil),    // 3: tally.v1.TransferRequest
-	(*TransferResponse)(nil),   // 4: tally.v1.TransferResponse
-	(*Account)(nil),            // 5: tally.v1.Account
-	(*GetBalanceRequest)(nil),  // 6: tally.v1.GetBalanceRequest
-	(*GetBalanceResponse)(nil), // 7: tally.v1.GetBalanceResponse
-	(*GetHistoryRequest)(nil),  // 8: tally.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil), // 9: tally.v1.GetHistoryResponse
-	(*Entry)(nil),              // 10: tally.v1.Entry
-	(*Freshness)(nil),          // 11: tally.v1.Freshness
-	(*Verified)(nil),           // 12: tally.v1.Verified
-	(*StateProof)(nil),         // 13: tally.v1.StateProof
-	(*LedgerCommand)(nil),      // 14: tally.v1.LedgerCommand
+	(*ExecuteResponse)(nil),       // 0: tally.v1.ExecuteResponse
+	(*OpenRequest)(nil),           // 1: tally.v1.OpenRequest
+	(*OpenResponse)(nil),          // 2: tally.v1.OpenResponse
+	(*TransferRequest)(nil),       // 3: tally.v1.TransferRequest
+	(*TransferResponse)(nil),      // 4: tally.v1.TransferResponse
+	(*Account)(nil),               // 5: tally.v1.Account
+	(*GetBalanceRequest)(nil),     // 6: tally.v1.GetBalanceRequest
+	(*GetBalanceResponse)(nil),    // 7: tally.v1.GetBalanceResponse
+	(*GetHistoryRequest)(nil),     // 8: tally.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),    // 9: tally.v1.GetHistoryResponse
+	(*Movement)(nil),              // 10: tally.v1.Movement
+	(*SeekHistoryRequest)(nil),    // 11: tally.v1.SeekHistoryRequest
+	(*SeekHistoryResponse)(nil),   // 12: tally.v1.SeekHistoryResponse
+	(*FindTimeRequest)(nil),       // 13: tally.v1.FindTimeRequest
+	(*FindTimeResponse)(nil),      // 14: tally.v1.FindTimeResponse
+	(*TimeProof)(nil),             // 15: tally.v1.TimeProof
+	(*FindReferenceRequest)(nil),  // 16: tally.v1.FindReferenceRequest
+	(*FindReferenceResponse)(nil), // 17: tally.v1.FindReferenceResponse
+	(*GetHoldRequest)(nil),        // 18: tally.v1.GetHoldRequest
+	(*GetHoldResponse)(nil),       // 19: tally.v1.GetHoldResponse
+	(*GetMandateRequest)(nil),     // 20: tally.v1.GetMandateRequest
+	(*GetMandateResponse)(nil),    // 21: tally.v1.GetMandateResponse
+	(*Entry)(nil),                 // 22: tally.v1.Entry
+	(*Freshness)(nil),             // 23: tally.v1.Freshness
+	(*Verified)(nil),              // 24: tally.v1.Verified
+	(*StateProof)(nil),            // 25: tally.v1.StateProof
+	(*RowProof)(nil),              // 26: tally.v1.RowProof
+	(*LineProof)(nil),             // 27: tally.v1.LineProof
+	(*Reference)(nil),             // 28: tally.v1.Reference
+	(*LedgerCommand)(nil),         // 29: tally.v1.LedgerCommand
 }
 var file_tally_v1_ledger_proto_depIdxs = []int32{
-	10, // 0: tally.v1.ExecuteResponse.entry:type_name -> tally.v1.Entry
-	10, // 1: tally.v1.OpenResponse.entry:type_name -> tally.v1.Entry
-	10, // 2: tally.v1.TransferResponse.entry:type_name -> tally.v1.Entry
-	11, // 3: tally.v1.GetBalanceRequest.freshness:type_name -> tally.v1.Freshness
-	12, // 4: tally.v1.GetBalanceResponse.verified:type_name -> tally.v1.Verified
+	22, // 0: tally.v1.ExecuteResponse.entry:type_name -> tally.v1.Entry
+	22, // 1: tally.v1.OpenResponse.entry:type_name -> tally.v1.Entry
+	22, // 2: tally.v1.TransferResponse.entry:type_name -> tally.v1.Entry
+	23, // 3: tally.v1.GetBalanceRequest.freshness:type_name -> tally.v1.Freshness
+	24, // 4: tally.v1.GetBalanceResponse.verified:type_name -> tally.v1.Verified
 	5,  // 5: tally.v1.GetBalanceResponse.account:type_name -> tally.v1.Account
-	11, // 6: tally.v1.GetHistoryRequest.freshness:type_name -> tally.v1.Freshness
-	12, // 7: tally.v1.GetHistoryResponse.verified:type_name -> tally.v1.Verified
-	5,  // 8: tally.v1.GetHistoryResponse.account:type_name -> tally.v1.Account
-	10, // 9: tally.v1.GetHistoryResponse.entries:type_name -> tally.v1.Entry
-	13, // 10: tally.v1.GetHistoryResponse.state:type_name -> tally.v1.StateProof
-	14, // 11: tally.v1.LedgerService.Execute:input_type -> tally.v1.LedgerCommand
-	1,  // 12: tally.v1.LedgerService.Open:input_type -> tally.v1.OpenRequest
-	3,  // 13: tally.v1.LedgerService.Transfer:input_type -> tally.v1.TransferRequest
-	6,  // 14: tally.v1.LedgerService.GetBalance:input_type -> tally.v1.GetBalanceRequest
-	8,  // 15: tally.v1.LedgerService.GetHistory:input_type -> tally.v1.GetHistoryRequest
-	0,  // 16: tally.v1.LedgerService.Execute:output_type -> tally.v1.ExecuteResponse
-	2,  // 17: tally.v1.LedgerService.Open:output_type -> tally.v1.OpenResponse
-	4,  // 18: tally.v1.LedgerService.Transfer:output_type -> tally.v1.TransferResponse
-	7,  // 19: tally.v1.LedgerService.GetBalance:output_type -> tally.v1.GetBalanceResponse
-	9,  // 20: tally.v1.LedgerService.GetHistory:output_type -> tally.v1.GetHistoryResponse
-	16, // [16:21] is the sub-list for method output_type
-	11, // [11:16] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	25, // 6: tally.v1.GetBalanceResponse.state:type_name -> tally.v1.StateProof
+	26, // 7: tally.v1.GetBalanceResponse.rows:type_name -> tally.v1.RowProof
+	23, // 8: tally.v1.GetHistoryRequest.freshness:type_name -> tally.v1.Freshness
+	24, // 9: tally.v1.GetHistoryResponse.verified:type_name -> tally.v1.Verified
+	5,  // 10: tally.v1.GetHistoryResponse.account:type_name -> tally.v1.Account
+	22, // 11: tally.v1.GetHistoryResponse.entries:type_name -> tally.v1.Entry
+	25, // 12: tally.v1.GetHistoryResponse.state:type_name -> tally.v1.StateProof
+	10, // 13: tally.v1.GetHistoryResponse.movements:type_name -> tally.v1.Movement
+	26, // 14: tally.v1.GetHistoryResponse.rows:type_name -> tally.v1.RowProof
+	27, // 15: tally.v1.Movement.proof:type_name -> tally.v1.LineProof
+	23, // 16: tally.v1.SeekHistoryRequest.freshness:type_name -> tally.v1.Freshness
+	24, // 17: tally.v1.SeekHistoryResponse.verified:type_name -> tally.v1.Verified
+	24, // 18: tally.v1.FindTimeResponse.verified:type_name -> tally.v1.Verified
+	25, // 19: tally.v1.FindTimeResponse.state:type_name -> tally.v1.StateProof
+	15, // 20: tally.v1.FindTimeResponse.at:type_name -> tally.v1.TimeProof
+	15, // 21: tally.v1.FindTimeResponse.before:type_name -> tally.v1.TimeProof
+	23, // 22: tally.v1.FindReferenceRequest.freshness:type_name -> tally.v1.Freshness
+	28, // 23: tally.v1.FindReferenceRequest.reference:type_name -> tally.v1.Reference
+	24, // 24: tally.v1.FindReferenceResponse.verified:type_name -> tally.v1.Verified
+	22, // 25: tally.v1.FindReferenceResponse.entry:type_name -> tally.v1.Entry
+	25, // 26: tally.v1.FindReferenceResponse.state:type_name -> tally.v1.StateProof
+	23, // 27: tally.v1.GetHoldRequest.freshness:type_name -> tally.v1.Freshness
+	24, // 28: tally.v1.GetHoldResponse.verified:type_name -> tally.v1.Verified
+	23, // 29: tally.v1.GetMandateRequest.freshness:type_name -> tally.v1.Freshness
+	24, // 30: tally.v1.GetMandateResponse.verified:type_name -> tally.v1.Verified
+	29, // 31: tally.v1.LedgerService.Execute:input_type -> tally.v1.LedgerCommand
+	1,  // 32: tally.v1.LedgerService.Open:input_type -> tally.v1.OpenRequest
+	3,  // 33: tally.v1.LedgerService.Transfer:input_type -> tally.v1.TransferRequest
+	6,  // 34: tally.v1.LedgerService.GetBalance:input_type -> tally.v1.GetBalanceRequest
+	8,  // 35: tally.v1.LedgerService.GetHistory:input_type -> tally.v1.GetHistoryRequest
+	11, // 36: tally.v1.LedgerService.SeekHistory:input_type -> tally.v1.SeekHistoryRequest
+	13, // 37: tally.v1.LedgerService.FindTime:input_type -> tally.v1.FindTimeRequest
+	16, // 38: tally.v1.LedgerService.FindReference:input_type -> tally.v1.FindReferenceRequest
+	18, // 39: tally.v1.LedgerService.GetHold:input_type -> tally.v1.GetHoldRequest
+	20, // 40: tally.v1.LedgerService.GetMandate:input_type -> tally.v1.GetMandateRequest
+	0,  // 41: tally.v1.LedgerService.Execute:output_type -> tally.v1.ExecuteResponse
+	2,  // 42: tally.v1.LedgerService.Open:output_type -> tally.v1.OpenResponse
+	4,  // 43: tally.v1.LedgerService.Transfer:output_type -> tally.v1.TransferResponse
+	7,  // 44: tally.v1.LedgerService.GetBalance:output_type -> tally.v1.GetBalanceResponse
+	9,  // 45: tally.v1.LedgerService.GetHistory:output_type -> tally.v1.GetHistoryResponse
+	12, // 46: tally.v1.LedgerService.SeekHistory:output_type -> tally.v1.SeekHistoryResponse
+	14, // 47: tally.v1.LedgerService.FindTime:output_type -> tally.v1.FindTimeResponse
+	17, // 48: tally.v1.LedgerService.FindReference:output_type -> tally.v1.FindReferenceResponse
+	19, // 49: tally.v1.LedgerService.GetHold:output_type -> tally.v1.GetHoldResponse
+	21, // 50: tally.v1.LedgerService.GetMandate:output_type -> tally.v1.GetMandateResponse
+	41, // [41:51] is the sub-list for method output_type
+	31, // [31:41] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_ledger_proto_init() }
@@ -912,19 +2064,23 @@ func file_tally_v1_ledger_proto_init() {
 	}
 	file_tally_v1_common_proto_init()
 	file_tally_v1_ledger_command_proto_init()
+	file_tally_v1_proof_proto_init()
 	file_tally_v1_ledger_proto_msgTypes[0].OneofWrappers = []any{}
 	file_tally_v1_ledger_proto_msgTypes[1].OneofWrappers = []any{}
 	file_tally_v1_ledger_proto_msgTypes[3].OneofWrappers = []any{}
 	file_tally_v1_ledger_proto_msgTypes[6].OneofWrappers = []any{}
 	file_tally_v1_ledger_proto_msgTypes[8].OneofWrappers = []any{}
 	file_tally_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}
+	file_tally_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
+	file_tally_v1_ledger_proto_msgTypes[18].OneofWrappers = []any{}
+	file_tally_v1_ledger_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_ledger_proto_rawDesc), len(file_tally_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -34,6 +34,17 @@ const (
 	LedgerServiceGetBalanceProcedure = "/tally.v1.LedgerService/GetBalance"
 	// LedgerServiceGetHistoryProcedure is the procedure name of the LedgerService's GetHistory RPC.
 	LedgerServiceGetHistoryProcedure = "/tally.v1.LedgerService/GetHistory"
+	// LedgerServiceSeekHistoryProcedure is the procedure name of the LedgerService's SeekHistory RPC.
+	LedgerServiceSeekHistoryProcedure = "/tally.v1.LedgerService/SeekHistory"
+	// LedgerServiceFindTimeProcedure is the procedure name of the LedgerService's FindTime RPC.
+	LedgerServiceFindTimeProcedure = "/tally.v1.LedgerService/FindTime"
+	// LedgerServiceFindReferenceProcedure is the procedure name of the LedgerService's FindReference
+	// RPC.
+	LedgerServiceFindReferenceProcedure = "/tally.v1.LedgerService/FindReference"
+	// LedgerServiceGetHoldProcedure is the procedure name of the LedgerService's GetHold RPC.
+	LedgerServiceGetHoldProcedure = "/tally.v1.LedgerService/GetHold"
+	// LedgerServiceGetMandateProcedure is the procedure name of the LedgerService's GetMandate RPC.
+	LedgerServiceGetMandateProcedure = "/tally.v1.LedgerService/GetMandate"
 )
 
 var (
@@ -72,6 +83,41 @@ var (
 			Procedure:  LedgerServiceGetHistoryProcedure,
 		}
 	})
+	ledgerServiceSeekHistorySpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tallyv1.File_tally_v1_ledger_proto.Services().ByName("LedgerService").Methods().ByName("SeekHistory"),
+			Procedure:  LedgerServiceSeekHistoryProcedure,
+		}
+	})
+	ledgerServiceFindTimeSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tallyv1.File_tally_v1_ledger_proto.Services().ByName("LedgerService").Methods().ByName("FindTime"),
+			Procedure:  LedgerServiceFindTimeProcedure,
+		}
+	})
+	ledgerServiceFindReferenceSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tallyv1.File_tally_v1_ledger_proto.Services().ByName("LedgerService").Methods().ByName("FindReference"),
+			Procedure:  LedgerServiceFindReferenceProcedure,
+		}
+	})
+	ledgerServiceGetHoldSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tallyv1.File_tally_v1_ledger_proto.Services().ByName("LedgerService").Methods().ByName("GetHold"),
+			Procedure:  LedgerServiceGetHoldProcedure,
+		}
+	})
+	ledgerServiceGetMandateSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tallyv1.File_tally_v1_ledger_proto.Services().ByName("LedgerService").Methods().ByName("GetMandate"),
+			Procedure:  LedgerServiceGetMandateProcedure,
+		}
+	})
 )
 
 // LedgerServiceClient is a client for the tally.v1.LedgerService service.
@@ -87,6 +133,16 @@ type LedgerServiceClient interface {
 	GetBalance(context.Context, *tallyv1.GetBalanceRequest) (*tallyv1.GetBalanceResponse, error)
 	// GetHistory returns the entries that touched an account, newest first, with their proofs.
 	GetHistory(context.Context, *tallyv1.GetHistoryRequest) (*tallyv1.GetHistoryResponse, error)
+	// SeekHistory walks an account's history without sending it, to find where pages should start.
+	SeekHistory(context.Context, *tallyv1.SeekHistoryRequest) (*tallyv1.SeekHistoryResponse, error)
+	// FindTime proves which entry is the first at or after a time.
+	FindTime(context.Context, *tallyv1.FindTimeRequest) (*tallyv1.FindTimeResponse, error)
+	// FindReference returns the entry that booked a reference.
+	FindReference(context.Context, *tallyv1.FindReferenceRequest) (*tallyv1.FindReferenceResponse, error)
+	// GetHold returns a hold that has not ended, to its placer and the owners of its accounts.
+	GetHold(context.Context, *tallyv1.GetHoldRequest) (*tallyv1.GetHoldResponse, error)
+	// GetMandate returns what is left of a mandate, to its holder and the account's owner.
+	GetMandate(context.Context, *tallyv1.GetMandateRequest) (*tallyv1.GetMandateResponse, error)
 }
 
 // NewLedgerServiceClient constructs a client for the tally.v1.LedgerService service. Multiple
@@ -108,6 +164,16 @@ type LedgerServiceHandler interface {
 	GetBalance(context.Context, *tallyv1.GetBalanceRequest) (*tallyv1.GetBalanceResponse, error)
 	// GetHistory returns the entries that touched an account, newest first, with their proofs.
 	GetHistory(context.Context, *tallyv1.GetHistoryRequest) (*tallyv1.GetHistoryResponse, error)
+	// SeekHistory walks an account's history without sending it, to find where pages should start.
+	SeekHistory(context.Context, *tallyv1.SeekHistoryRequest) (*tallyv1.SeekHistoryResponse, error)
+	// FindTime proves which entry is the first at or after a time.
+	FindTime(context.Context, *tallyv1.FindTimeRequest) (*tallyv1.FindTimeResponse, error)
+	// FindReference returns the entry that booked a reference.
+	FindReference(context.Context, *tallyv1.FindReferenceRequest) (*tallyv1.FindReferenceResponse, error)
+	// GetHold returns a hold that has not ended, to its placer and the owners of its accounts.
+	GetHold(context.Context, *tallyv1.GetHoldRequest) (*tallyv1.GetHoldResponse, error)
+	// GetMandate returns what is left of a mandate, to its holder and the account's owner.
+	GetMandate(context.Context, *tallyv1.GetMandateRequest) (*tallyv1.GetMandateResponse, error)
 }
 
 // RegisterLedgerServiceHandler registers svc as the tally.v1.LedgerService implementation on
@@ -120,6 +186,11 @@ func RegisterLedgerServiceHandler(server *connect.Server, svc LedgerServiceHandl
 		connect.Method{Spec: ledgerServiceTransferSpec(), Handler: adapter.transfer},
 		connect.Method{Spec: ledgerServiceGetBalanceSpec(), Handler: adapter.getBalance},
 		connect.Method{Spec: ledgerServiceGetHistorySpec(), Handler: adapter.getHistory},
+		connect.Method{Spec: ledgerServiceSeekHistorySpec(), Handler: adapter.seekHistory},
+		connect.Method{Spec: ledgerServiceFindTimeSpec(), Handler: adapter.findTime},
+		connect.Method{Spec: ledgerServiceFindReferenceSpec(), Handler: adapter.findReference},
+		connect.Method{Spec: ledgerServiceGetHoldSpec(), Handler: adapter.getHold},
+		connect.Method{Spec: ledgerServiceGetMandateSpec(), Handler: adapter.getMandate},
 	)
 }
 
@@ -144,6 +215,26 @@ func (UnimplementedLedgerServiceHandler) GetBalance(context.Context, *tallyv1.Ge
 
 func (UnimplementedLedgerServiceHandler) GetHistory(context.Context, *tallyv1.GetHistoryRequest) (*tallyv1.GetHistoryResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.LedgerService.GetHistory is not implemented")
+}
+
+func (UnimplementedLedgerServiceHandler) SeekHistory(context.Context, *tallyv1.SeekHistoryRequest) (*tallyv1.SeekHistoryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.LedgerService.SeekHistory is not implemented")
+}
+
+func (UnimplementedLedgerServiceHandler) FindTime(context.Context, *tallyv1.FindTimeRequest) (*tallyv1.FindTimeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.LedgerService.FindTime is not implemented")
+}
+
+func (UnimplementedLedgerServiceHandler) FindReference(context.Context, *tallyv1.FindReferenceRequest) (*tallyv1.FindReferenceResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.LedgerService.FindReference is not implemented")
+}
+
+func (UnimplementedLedgerServiceHandler) GetHold(context.Context, *tallyv1.GetHoldRequest) (*tallyv1.GetHoldResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.LedgerService.GetHold is not implemented")
+}
+
+func (UnimplementedLedgerServiceHandler) GetMandate(context.Context, *tallyv1.GetMandateRequest) (*tallyv1.GetMandateResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.LedgerService.GetMandate is not implemented")
 }
 
 type ledgerServiceClient struct {
@@ -185,6 +276,46 @@ func (c *ledgerServiceClient) GetBalance(ctx context.Context, req *tallyv1.GetBa
 func (c *ledgerServiceClient) GetHistory(ctx context.Context, req *tallyv1.GetHistoryRequest) (*tallyv1.GetHistoryResponse, error) {
 	var res tallyv1.GetHistoryResponse
 	if err := c.client.CallUnary(ctx, ledgerServiceGetHistorySpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerServiceClient) SeekHistory(ctx context.Context, req *tallyv1.SeekHistoryRequest) (*tallyv1.SeekHistoryResponse, error) {
+	var res tallyv1.SeekHistoryResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceSeekHistorySpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerServiceClient) FindTime(ctx context.Context, req *tallyv1.FindTimeRequest) (*tallyv1.FindTimeResponse, error) {
+	var res tallyv1.FindTimeResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceFindTimeSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerServiceClient) FindReference(ctx context.Context, req *tallyv1.FindReferenceRequest) (*tallyv1.FindReferenceResponse, error) {
+	var res tallyv1.FindReferenceResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceFindReferenceSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerServiceClient) GetHold(ctx context.Context, req *tallyv1.GetHoldRequest) (*tallyv1.GetHoldResponse, error) {
+	var res tallyv1.GetHoldResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceGetHoldSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerServiceClient) GetMandate(ctx context.Context, req *tallyv1.GetMandateRequest) (*tallyv1.GetMandateResponse, error) {
+	var res tallyv1.GetMandateResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceGetMandateSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -246,6 +377,66 @@ func (h ledgerServiceHandler) getHistory(ctx context.Context, _ connect.Spec, st
 		return err
 	}
 	res, err := h.svc.GetHistory(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerServiceHandler) seekHistory(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tallyv1.SeekHistoryRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.SeekHistory(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerServiceHandler) findTime(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tallyv1.FindTimeRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.FindTime(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerServiceHandler) findReference(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tallyv1.FindReferenceRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.FindReference(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerServiceHandler) getHold(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tallyv1.GetHoldRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetHold(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerServiceHandler) getMandate(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tallyv1.GetMandateRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetMandate(ctx, &req)
 	if err != nil {
 		return err
 	}

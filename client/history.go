@@ -1,0 +1,223 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/proofpb"
+	"tally/ledger"
+	"tally/verify"
+)
+
+// HistoryQuery asks for one page of an account's history.
+type HistoryQuery struct {
+	Account uint64
+	// Start is the Next of the page before. Nil means the account's newest entry.
+	Start *uint64
+	// Limit is the most entries to return: 100 if zero, and never over 1,000.
+	Limit int
+	Memos bool
+	// ProveResults has no effect: every entry that a state hash has passed is proved.
+	ProveResults bool
+}
+
+// Movement is one entry of an account's history.
+type Movement struct {
+	Record
+	Step ledger.Step
+	// Hidden is set for another name's legs, and for the expiry of holds. The Record then has only its Index.
+	Hidden bool
+	// Lined is set from the switch on. Earlier entries have no Time or Held, and a Balance only in a statement.
+	Lined bool
+	Time  time.Time
+	// Balance and Held are the account's after the entry.
+	Balance, Held int64
+	// Proved says that a state hash has passed the entry. Otherwise it is only the node's word that it was booked.
+	Proved bool
+}
+
+// History is a page of an account's history, newest first.
+type History struct {
+	Account   ledger.Account
+	Movements []Movement
+	// Next is where the next page starts, or nil if this one ends with the account's opening.
+	Next     *uint64
+	Verified Verified
+	// Proved is as in a [Balance].
+	Proved *ProvedAccount
+}
+
+// History reads the entries that touched an account. Each follows the link of the one before, and
+// none is missing below the node's newest state hash.
+func (r *Reader) History(ctx context.Context, query HistoryQuery, fresh Freshness) (History, error) {
+	request := &tallyv1.GetHistoryRequest{Account: &query.Account, Start: query.Start, Limit: uint32(min(max(query.Limit, 0), 1<<31)), Attachments: query.Memos}
+	page, err := r.history(ctx, request, fresh)
+	return page.History, err
+}
+
+// historyPage is a checked page with what it was checked from.
+type historyPage struct {
+	History
+	state    *agreedState
+	response *tallyv1.GetHistoryResponse
+}
+
+func (r *Reader) history(ctx context.Context, request *tallyv1.GetHistoryRequest, fresh Freshness) (historyPage, error) {
+	if err := r.requireLedger(); err != nil {
+		return historyPage{}, err
+	}
+	return askFresh(ctx, r, fresh, func(ctx context.Context, n *node, fresh Freshness) (none historyPage, _ error) {
+		request := proto.CloneOf(request) // Several nodes may be asked at once.
+		request.Freshness, request.ProveResults, request.Compact = fresh.message(), true, true
+		response, err := n.ledger.GetHistory(ctx, request)
+		if err != nil {
+			return none, err
+		}
+		certificate, verified, err := r.certify(ctx, n, response, fresh)
+		if err != nil {
+			return none, err
+		}
+		state, err := r.optionalState(ctx, n, response.GetState())
+		if err != nil {
+			return none, err
+		}
+		page, err := pageChecker{request.GetAccount(), request.GetAttachments(), certificate, state}.check(response, request.Start)
+		page.Verified = verified
+		switch {
+		case err != nil:
+			return none, unverified(err)
+		case request.GetProvedIndex() > response.GetState().GetSize():
+			return none, unverified(errors.New("its state hash is older than was asked for"))
+		case response.GetAccount() == nil:
+			return historyPage{History: page}, noAccount(request.GetAccount(), verified)
+		}
+		return historyPage{page, state, response}, nil
+	})
+}
+
+// pageChecker checks a page under a certificate and a state that have been checked. The state may be nil.
+type pageChecker struct {
+	account     uint64
+	memos       bool
+	certificate *verify.Certificate
+	state       *agreedState
+}
+
+func (c pageChecker) check(response *tallyv1.GetHistoryResponse, start *uint64) (History, error) {
+	balance := Balance{Verified: Verified{Index: c.certificate.Size}}
+	err := balance.fill(c.account, response, c.state)
+	h := History{Account: balance.Account, Proved: balance.Proved, Next: start}
+	if err != nil || response.GetAccount() == nil {
+		return h, err
+	}
+	if len(response.GetEntries()) == 0 {
+		return h, errors.New("a page of history is empty")
+	}
+	if start == nil {
+		h.Next = new(h.Account.Last)
+	}
+	h.Movements = make([]Movement, 0, len(response.GetEntries()))
+	var proof, resultProof [][]byte
+	for i, entry := range response.GetEntries() {
+		var m *tallyv1.Movement // The last release sends none.
+		if i < len(response.GetMovements()) {
+			m = response.GetMovements()[i]
+		}
+		proof, resultProof = withShared(entry.GetProof(), m.GetSharedProof(), proof), withShared(entry.GetResultProof(), m.GetSharedResultProof(), resultProof)
+		movement, err := c.movement(entry, m, proof, resultProof)
+		if err == nil {
+			err = h.extend(movement)
+		}
+		if err != nil {
+			return h, fmt.Errorf("entry %d in the history of account %d: %w", entry.GetIndex(), c.account, err)
+		}
+	}
+	return h, nil
+}
+
+// withShared adds to a path the last hashes of the one before.
+func withShared(own [][]byte, shared uint32, before [][]byte) [][]byte {
+	return append(own[:len(own):len(own)], before[len(before)-int(min(uint64(shared), uint64(len(before)))):]...)
+}
+
+func (c pageChecker) movement(entry *tallyv1.Entry, m *tallyv1.Movement, proof, resultProof [][]byte) (v Movement, err error) {
+	// The answer stays as it came, since a statement saves it.
+	ownProof, ownResultProof := entry.GetProof(), entry.GetResultProof()
+	entry.Proof, entry.ResultProof = proof, resultProof
+	defer func() { entry.Proof, entry.ResultProof = ownProof, ownResultProof }()
+
+	v.Index, v.Hidden, v.Lined = entry.GetIndex(), m.GetHidden(), m.GetProof() != nil
+	v.Proved = c.state != nil && v.Index < c.state.Size()
+	if !v.Hidden {
+		if v.Record, err = c.record(entry); err != nil {
+			return v, err
+		}
+	}
+	if !v.Lined {
+		v.Step, err = ledger.Follow(c.account, v.Entry.Command, v.Result)
+		return v, err
+	}
+	line := proofpb.ToLine(m.GetProof().GetLine())
+	if v.Proved {
+		if err := c.checkLine(v.Index, m.GetProof(), resultProof); err != nil {
+			return v, err
+		}
+	}
+	v.Time, v.Balance, v.Held = time.UnixMilli(m.GetProof().GetTimeMs()).UTC(), line.Balance, line.Held
+	v.Step, err = ledger.FollowLine(c.account, v.Index, line, v.Entry.Command)
+	return v, err
+}
+
+func (c pageChecker) record(entry *tallyv1.Entry) (Record, error) {
+	record, err := toRecord(entry, c.certificate, c.memos)
+	if err == nil && c.state != nil {
+		err = record.proveResult(&c.state.proof, entry)
+	}
+	if err != nil {
+		return record, err
+	}
+	if result, err := ledger.ParseResult(record.Result); err != nil || result.Code != ledger.OK || record.Entry.Kind != verify.KindCommand || len(record.Entry.Command) == 0 {
+		return record, errors.New("it is not a command that the ledger booked")
+	}
+	return record, nil
+}
+
+func (c pageChecker) checkLine(index uint64, m *tallyv1.LineProof, path [][]byte) error {
+	proof, err := proofpb.ToLineProof(m)
+	if err == nil {
+		proof.Path, err = toHashes(path)
+	}
+	if err == nil {
+		_, err = c.state.CheckLine(index, proof)
+	}
+	return err
+}
+
+// extend adds the movement that Next names, if it fits the account and the newer movements.
+func (h *History) extend(m Movement) error {
+	if h.Next == nil || m.Index != *h.Next || m.Index > h.Account.Last || !m.Step.Opened && m.Step.Previous >= m.Index {
+		return errors.New("it is not the next")
+	}
+	if m.Index == h.Account.Last && m.Lined && (m.Balance != h.Account.Balance || m.Held != h.Account.Held) {
+		return errors.New("it does not leave the account's balance")
+	}
+	if n := len(h.Movements); n > 0 && m.Lined && h.Movements[n-1].Balance-h.Movements[n-1].Step.Change != m.Balance {
+		return errors.New("the next entry does not start from its balance")
+	}
+	// Where the node's word meets the proved state, it must lead to exactly that.
+	if p := h.Proved; p != nil && !m.Proved && (m.Step.Opened || m.Step.Previous < p.Index) {
+		if m.Step.Opened == p.Open || m.Step.Previous != p.Last || m.Balance-m.Step.Change != p.Balance {
+			return fmt.Errorf("it does not follow from the state hash at index %d", p.Index)
+		}
+	}
+	h.Movements, h.Next = append(h.Movements, m), new(m.Step.Previous)
+	if m.Step.Opened {
+		h.Next = nil
+	}
+	return nil
+}

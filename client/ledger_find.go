@@ -1,0 +1,105 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/ledgerfields"
+	"tally/ledger"
+)
+
+// ErrForgotten means that the ledger has forgotten the submitter's references of that date, and cannot know whether it booked this one.
+var ErrForgotten = errors.New("reference may be forgotten")
+
+// FindReference returns the entry that booked a submitter's reference. An empty submitter is the caller, and the date may be zero.
+// [ErrNotFound] is the node's word. That is enough to send the command again, since the ledger still books it only once.
+func (r *Reader) FindReference(ctx context.Context, submitter string, reference ledger.Reference, fresh Freshness) (Found, error) {
+	if err := r.requireLedger(); err != nil {
+		return Found{}, err
+	}
+	if submitter == "" {
+		submitter = r.transport.Identity().Name
+	}
+	wanted := &tallyv1.Reference{Text: reference.Text}
+	if !reference.Date.IsZero() {
+		wanted.Date = ledgerfields.FormatDate(reference.Date)
+	}
+	type answer struct {
+		Found
+		absent error
+	}
+	a, err := askFresh(ctx, r, fresh, func(ctx context.Context, n *node, fresh Freshness) (a answer, _ error) {
+		response, err := n.ledger.FindReference(ctx, &tallyv1.FindReferenceRequest{Freshness: fresh.message(), Submitter: submitter, Reference: wanted})
+		if err != nil {
+			return a, err
+		}
+		if response.GetEntry() == nil {
+			_, a.Verified, err = r.certify(ctx, n, response, fresh)
+			a.absent = absentReference(reference, response, a.Verified)
+			return a, err
+		}
+		if a.Found, err = r.checkEntry(ctx, n, response, response.GetEntry().GetIndex(), fresh); err != nil {
+			return a, err
+		}
+		state, err := r.checkState(ctx, n, response.GetState())
+		if err != nil {
+			return a, err
+		}
+		err = a.proveResult(state, response.GetEntry())
+		return unless(a, err, a.booked(submitter, reference.Text))
+	})
+	if err != nil {
+		return Found{}, err
+	}
+	return a.Found, a.absent
+}
+
+func absentReference(reference ledger.Reference, response *tallyv1.FindReferenceResponse, verified Verified) error {
+	if response.GetStatus() == "not_booked" {
+		return fmt.Errorf("%w: the reference %q is not booked at verified index %d", ErrNotFound, reference.Text, verified.Index)
+	}
+	return fmt.Errorf("%w: the ledger cannot know whether it booked %q, unless that is dated after %s", ErrForgotten,
+		reference.Text, ledgerfields.FormatDate(time.UnixMilli(response.GetForgottenMs())))
+}
+
+func (r *Record) booked(submitter, text string) error {
+	command, _ := ledger.ParseCommand(r.Entry.Command)
+	result, err := ledger.ParseResult(r.Result)
+	if _, reference := ledger.Unwrap(command); err != nil || result.Code != ledger.OK || reference.Text != text || r.Entry.Submitter != submitter {
+		return fmt.Errorf("entry %d did not book the reference %q", r.Index, text)
+	}
+	return nil
+}
+
+// AskLedger puts one of the ledger's queries whose answer has a fixed size. The answer is the node's word.
+func AskLedger[A ledger.Answers](ctx context.Context, r *Reader, query []byte, fresh Freshness) (none A, _ Verified, _ error) {
+	if err := r.requireLedger(); err != nil {
+		return none, Verified{}, err
+	}
+	raw, err := r.Query(ctx, query, fresh)
+	if err != nil {
+		return none, raw.Verified, err
+	}
+	answer, err := ledger.ParseAnswer[A](raw.Data)
+	return answer, raw.Verified, unverified(err)
+}
+
+// Hold reads a hold, on the node's word. The error is [ErrNotFound] if it has ended.
+func (r *Reader) Hold(ctx context.Context, hold ledger.HoldID, fresh Freshness) (ledger.HoldState, Verified, error) {
+	return AskLedger[ledger.HoldState](ctx, r, ledger.HoldQuery(hold), fresh)
+}
+
+// Mandate reads how much a name may still take from an account, on the node's word.
+func (r *Reader) Mandate(ctx context.Context, account uint64, name string, fresh Freshness) (ledger.MandateState, Verified, error) {
+	return AskLedger[ledger.MandateState](ctx, r, ledger.MandateQuery(account, name), fresh)
+}
+
+// Payment gives what a [ledger.Return] needs to name this movement, if it is a transfer under a reference.
+func (m Movement) Payment() (ledger.Payment, bool) {
+	command, reference := ledger.Unwrap(m.Step.Command)
+	t, isTransfer := command.(ledger.Transfer)
+	return ledger.Payment{Submitter: m.Entry.Submitter, Reference: reference, From: t.From, To: t.To, Amount: t.Amount}, isTransfer && reference.Text != ""
+}

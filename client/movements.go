@@ -1,0 +1,136 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+	"slices"
+	"time"
+
+	"tally/internal/base/wait"
+)
+
+// movementsPoll is how often a stream asks for a newer state hash. One comes about every second.
+const movementsPoll = 250 * time.Millisecond
+
+// Posting is what one entry did to the accounts that a stream follows.
+type Posting struct {
+	Index     uint64
+	Movements map[uint64]Movement // by account
+}
+
+// Movements follows accounts from an index on, and yields each entry that touched any of them once a state hash proves it:
+// in order, with no gap and no repeat. To resume, pass the last Index plus one. An account need not be open yet.
+// A client may follow only its own. It ends with an error if no node has answered for ten seconds, or ctx ends.
+func (r *Reader) Movements(ctx context.Context, accounts []uint64, from uint64) iter.Seq2[Posting, error] {
+	accounts = slices.Compact(slices.Sorted(slices.Values(accounts)))
+	return func(yield func(Posting, error) bool) {
+		for next := from; ; {
+			moved, until, err := r.movedSince(ctx, accounts, next)
+			if err != nil {
+				yield(Posting{}, err)
+				return
+			}
+			for posting, err := range r.postings(ctx, moved, next, until) {
+				if !yield(posting, err) || err != nil {
+					return
+				}
+			}
+			next = max(next, until)
+			if !wait.Sleep(ctx, movementsPoll) {
+				yield(Posting{}, context.Cause(ctx))
+				return
+			}
+		}
+	}
+}
+
+// movedSince lists the accounts that have proved movements at or after from. All the accounts are proved up to until.
+func (r *Reader) movedSince(ctx context.Context, accounts []uint64, from uint64) (moved []uint64, until uint64, _ error) {
+	if len(accounts) == 0 {
+		return nil, 0, fmt.Errorf("%w: there is no account to follow", ErrInvalid)
+	}
+	until = math.MaxUint64
+	for _, account := range accounts {
+		b, err := patiently(ctx, 0, func(ctx context.Context) (balanceAnswer, error) {
+			return r.balance(ctx, account, 1, Freshness{})
+		})
+		switch {
+		case err != nil && !errors.Is(err, ErrNotFound):
+			return nil, 0, err
+		case b.Proved == nil:
+			return nil, 0, fmt.Errorf("%w: movements can be followed only once tally upgrade finish has been run", ErrUnproved)
+		case b.Proved.Open && b.Proved.Last >= from:
+			moved = append(moved, account)
+		}
+		until = min(until, b.Proved.Index)
+	}
+	if until <= from {
+		return nil, from, nil
+	}
+	return moved, until, nil
+}
+
+var errStopped = errors.New("the reader has stopped")
+
+// postings merges the accounts' statements.
+func (r *Reader) postings(ctx context.Context, accounts []uint64, from, until uint64) iter.Seq2[Posting, error] {
+	return func(yield func(Posting, error) bool) {
+		sources := make([]*source, len(accounts))
+		for i, account := range accounts {
+			pull, stop := iter.Pull2(r.statementOf(ctx, account, from, until))
+			defer stop()
+			sources[i] = &source{account: account, pull: pull}
+			sources[i].advance()
+		}
+		for {
+			posting := Posting{Index: until, Movements: map[uint64]Movement{}}
+			for _, s := range sources {
+				if s.err != nil {
+					yield(Posting{}, s.err)
+					return
+				}
+				if s.more {
+					posting.Index = min(posting.Index, s.head.Index)
+				}
+			}
+			for _, s := range sources {
+				if s.more && s.head.Index == posting.Index {
+					posting.Movements[s.account] = s.head
+					s.advance()
+				}
+			}
+			if posting.Index == until || !yield(posting, nil) {
+				return
+			}
+		}
+	}
+}
+
+// source is one account's statement, read one movement ahead.
+type source struct {
+	account uint64
+	pull    func() (Movement, error, bool)
+	head    Movement
+	err     error
+	more    bool
+}
+
+func (s *source) advance() { s.head, s.err, s.more = s.pull() }
+
+func (r *Reader) statementOf(ctx context.Context, account, from, until uint64) iter.Seq2[Movement, error] {
+	return func(yield func(Movement, error) bool) {
+		query := StatementQuery{Account: account, Since: Point{Index: from}, Until: &Point{Index: until}}
+		_, err := r.Statement(ctx, query, Freshness{}, func(m Movement) error {
+			if !yield(m, nil) {
+				return errStopped
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, errStopped) {
+			yield(Movement{}, err)
+		}
+	}
+}

@@ -1,0 +1,151 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/base/pipeline"
+)
+
+// Links lead back, and a statement runs forward. So a node first walks back and names where each page
+// starts, and the pages are then read oldest first. Those marks are its word, which a wrong one cannot abuse:
+// the pages would not join.
+const (
+	// pageStride keeps a page of entries with memos of 1 KB within a node's limit.
+	pageStride = 500
+	pagesAhead = 4
+)
+
+// pages yields, oldest first, an unbroken history from the last movement before since to the first at or after until.
+// It starts at the opening, or ends at the newest movement, if there is no such movement.
+func (s statementReader) pages(ctx context.Context, newest, since, until uint64) iter.Seq2[historyPage, error] {
+	return func(yield func(historyPage, error) bool) {
+		top := newest
+		if newest > until {
+			found, err := s.seek(ctx, newest, until, 0)
+			if err != nil {
+				yield(historyPage{}, err)
+				return
+			}
+			top = found.GetReached()
+		}
+		last, marks, downTo, err := s.plan(ctx, top, since)
+		if err != nil {
+			yield(historyPage{}, err)
+			return
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		stretches := func(yield func(pipeline.Job[historyPage]) bool) {
+			for i, mark := range slices.Backward(marks) {
+				if !yield(s.stretch(ctx, mark, downTo, i < len(marks)-1)) {
+					return
+				}
+				downTo = mark + 1
+			}
+		}
+		for page, err := range pipeline.InOrder(ctx, pagesAhead, stretches) {
+			if !yield(page, err) || err != nil {
+				cancel() // InOrder waits for the reads that are under way.
+				return
+			}
+		}
+		yield(last, nil)
+	}
+}
+
+// plan reads the newest page, which is all of a short statement, and finds where the pages before it start.
+func (s statementReader) plan(ctx context.Context, top, since uint64) (last historyPage, marks []uint64, downTo uint64, err error) {
+	if last, err = s.page(ctx, top, since); err != nil {
+		return last, nil, 0, err
+	}
+	lined := !slices.ContainsFunc(last.Movements, func(m Movement) bool { return m.Index >= since && !m.Lined })
+	if !last.reaches(since) {
+		marks = []uint64{*last.Next}
+	}
+	if marks != nil && marks[0] >= since {
+		found, err := s.seek(ctx, marks[0], since, pageStride)
+		if err != nil {
+			return last, nil, 0, err
+		}
+		marks, lined = append(marks, found.GetMarks()...), found.GetLined()
+	}
+	if !lined && since > 0 {
+		// Entries from before the switch hold no balance, so it is summed from the opening.
+		return s.plan(ctx, top, 0)
+	}
+	return last, marks, since, nil
+}
+
+func (p historyPage) reaches(downTo uint64) bool {
+	return p.Next == nil || p.Movements[len(p.Movements)-1].Index < downTo
+}
+
+func (s statementReader) page(ctx context.Context, start, downTo uint64) (historyPage, error) {
+	return patiently(ctx, s.patience, func(ctx context.Context) (historyPage, error) {
+		request := &tallyv1.GetHistoryRequest{Account: &s.account, Start: &start, Limit: pageStride + 1, Attachments: true, ProvedIndex: start + 1, DownTo: downTo}
+		return s.history(ctx, request, Freshness{MinIndex: start + 1})
+	})
+}
+
+// stretch yields the pages from start back to the first movement below downTo, oldest first. If joined is set, the caller
+// has that movement already. There are several pages only if the node cut one short. Those are read twice, so that
+// memory stays bounded whatever the memos.
+func (s statementReader) stretch(ctx context.Context, start, downTo uint64, joined bool) pipeline.Job[historyPage] {
+	return func(yield func(historyPage, error) bool) {
+		for starts := []uint64{start}; len(starts) > 0; {
+			start := starts[len(starts)-1]
+			page, err := s.page(ctx, start, downTo)
+			if err == nil && !page.reaches(downTo) && (!joined || *page.Next >= downTo) {
+				starts = append(starts, *page.Next)
+				continue
+			}
+			if !yield(page, err) || err != nil {
+				return
+			}
+			starts, downTo, joined = starts[:len(starts)-1], start+1, true
+		}
+	}
+}
+
+func (s statementReader) seek(ctx context.Context, start, index uint64, stride uint32) (*tallyv1.SeekHistoryResponse, error) {
+	var marks []uint64
+	for {
+		request := &tallyv1.SeekHistoryRequest{Freshness: Freshness{MinIndex: start + 1}.message(), Account: &s.account, Start: start, Index: index, Stride: stride}
+		found, err := patiently(ctx, s.patience, func(ctx context.Context) (*tallyv1.SeekHistoryResponse, error) {
+			return ask(ctx, s.Reader, func(ctx context.Context, n *node) (*tallyv1.SeekHistoryResponse, error) {
+				found, err := n.ledger.SeekHistory(ctx, request)
+				if err != nil {
+					return nil, err
+				}
+				return unless(found, checkSeek(request, found))
+			})
+		})
+		if err != nil {
+			return nil, err
+		}
+		marks, start, index = append(marks, found.GetMarks()...), found.GetReached(), found.GetIndex()
+		if found.GetDone() {
+			found.Marks = marks
+			return found, nil
+		}
+	}
+}
+
+// checkSeek makes sure that a walk goes back, and so ends.
+func checkSeek(request *tallyv1.SeekHistoryRequest, found *tallyv1.SeekHistoryResponse) error {
+	at := request.GetStart()
+	for _, mark := range found.GetMarks() {
+		if mark >= at {
+			return errors.New("its marks do not go back")
+		}
+		at = mark
+	}
+	if reached := found.GetReached(); reached > at || reached < request.GetIndex() || !found.GetDone() && reached == request.GetStart() {
+		return errors.New("its walk does not lead back to the index")
+	}
+	return nil
+}

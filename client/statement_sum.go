@@ -1,0 +1,115 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tally/ledger"
+)
+
+// statementSum follows proved movements, oldest first, and checks that they are the whole of a statement.
+// Reading from a node and checking a file both go through it.
+type statementSum struct {
+	StatementSummary
+	anchor ledger.Account // at or after Until
+	visit  func(Movement) error
+
+	started        bool
+	last           uint64
+	balance, held  int64
+	known          bool // the balance; entries from before the switch do not say it
+	entered, ended bool // a movement at or after Since, and Until, has been seen
+}
+
+func newStatementSum(head statementHead, anchor Balance, visit func(Movement) error) (*statementSum, error) {
+	s := &statementSum{anchor: anchor.Account, visit: visit}
+	reach := anchor.Verified.Index
+	if p := anchor.Proved; p != nil {
+		s.anchor, reach = p.Account, p.Index
+		if !p.Open {
+			return nil, noAccount(head.Account, Verified{Index: p.Index})
+		}
+	}
+	if head.Since > head.Until || head.Until > reach {
+		return nil, unverified(fmt.Errorf("the account at index %d cannot close a statement from %d to %d", reach, head.Since, head.Until))
+	}
+	s.StatementSummary = StatementSummary{
+		Account: head.Account, Owner: s.anchor.Owner, Asset: s.anchor.Asset, Since: head.Since, Until: head.Until, Proved: anchor.Proved != nil,
+	}
+	if head.SinceTime != nil {
+		s.SinceTime = head.SinceTime.Time.UTC()
+	}
+	if head.UntilTime != nil {
+		s.UntilTime = head.UntilTime.Time.UTC()
+	}
+	return s, nil
+}
+
+// addPage takes movements that are newest first. The oldest may be the newest of the page before.
+func (s *statementSum) addPage(movements []Movement) error {
+	for i, m := range slices.Backward(movements) {
+		if i == len(movements)-1 && s.started && m.Index == s.last {
+			continue
+		}
+		if err := s.add(&m); err != nil {
+			return unverified(fmt.Errorf("entry %d in the statement of account %d: %w", m.Index, s.Account, err))
+		}
+		if m.Index < s.Since || m.Index >= s.Until {
+			continue
+		}
+		s.Movements++
+		if s.visit != nil {
+			if err := s.visit(m); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *statementSum) add(m *Movement) error {
+	switch {
+	case !m.Proved:
+		return errors.New("no state hash proves it")
+	case s.started && (m.Step.Opened || m.Step.Previous != s.last):
+		return errors.New("it does not follow the one before")
+	case !s.started && !m.Step.Opened && m.Index >= s.Since:
+		return errors.New("the movements before it are missing")
+	case !m.Lined && m.Stamp != nil && m.Stamp.Lines > 0:
+		return errors.New("its line is missing")
+	}
+	s.known = s.known || m.Step.Opened
+	if before := m.Balance - m.Step.Change; m.Lined {
+		if s.known && before != s.balance {
+			return fmt.Errorf("it starts from a balance of %d, not %d", before, s.balance)
+		}
+		s.balance, s.known = before, true
+	}
+	if m.Index >= s.Since && !s.entered {
+		if !s.known {
+			return errors.New("nothing shows the balance before it")
+		}
+		s.Opening, s.entered = s.balance, true
+	}
+	if m.Index >= s.Until && !s.ended {
+		s.Closing, s.Held, s.Open, s.ended = s.balance, s.held, s.started, true
+	}
+	s.balance += m.Step.Change
+	s.started, s.last, s.held, m.Balance = true, m.Index, m.Held, s.balance
+	return nil
+}
+
+func (s *statementSum) finish() (StatementSummary, error) {
+	if s.ended {
+		return s.StatementSummary, nil
+	}
+	if !s.started || s.last != s.anchor.Last || s.known && s.balance != s.anchor.Balance {
+		return StatementSummary{}, unverified(fmt.Errorf("the movements do not lead to entry %d and the balance of account %d", s.anchor.Last, s.Account))
+	}
+	s.Closing, s.Held, s.Open = s.anchor.Balance, s.held, true
+	if !s.entered {
+		s.Opening = s.Closing
+	}
+	return s.StatementSummary, nil
+}

@@ -1,0 +1,143 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	"tally/internal/api/gate"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/proofpb"
+	"tally/internal/storage/store"
+	"tally/ledger"
+	"tally/verify"
+)
+
+const (
+	defaultPage  = 100
+	maxPage      = 1000
+	maxPageBytes = 2 << 20
+	// maxWalk is how long a node works on one page or seek. It then answers with what it has, so
+	// that a history in the archive or of long cycles still gets read.
+	maxWalk = time.Second
+)
+
+// GetHistory implements LedgerService. An account's owner sees every entry that touched it, whoever sent that,
+// but only its own line of another name's legs.
+func (s *Server) GetHistory(ctx context.Context, request *tallyv1.GetHistoryRequest) (*tallyv1.GetHistoryResponse, error) {
+	r, err := s.beginProof(ctx, readsOwn, freshness(request.GetFreshness()))
+	if err != nil {
+		return nil, err
+	}
+	var p provedAccount
+	if request.GetProveResults() {
+		p, err = r.proveAccount(ctx, request.Account, request.GetProvedIndex())
+	} else {
+		p.location, err = r.locate(request.Account)
+	}
+	if err != nil {
+		return nil, err
+	}
+	p.release() // Results and lines are proved from the store.
+	page := &tallyv1.GetHistoryResponse{Verified: r.verified(), Certificate: r.note(), Account: accountMessage(p.location), State: p.state, Rows: p.rows}
+	if !p.location.Open {
+		return page, nil
+	}
+	page.Next = cmp.Or(request.Start, &p.location.Account.Last)
+	return page, r.fillPage(ctx, page, request)
+}
+
+func (r reading) fillPage(ctx context.Context, page *tallyv1.GetHistoryResponse, request *tallyv1.GetHistoryRequest) error {
+	const framing = 16 // around each entry and movement, and for next
+	limit, size, began := int(min(cmp.Or(request.GetLimit(), defaultPage), maxPage)), proto.Size(page)+framing, time.Now()
+	var proof, resultProof [][]byte // of the entry before
+	for more := true; more; {
+		index := page.GetNext()
+		entry, movement, step, err := r.movement(ctx, request, index, page.GetState())
+		if err != nil {
+			return err
+		}
+		if request.GetCompact() {
+			movement.SharedProof, proof = trimShared(&entry.Proof, proof)
+			movement.SharedResultProof, resultProof = trimShared(&entry.ResultProof, resultProof)
+		}
+		size += proto.Size(entry) + proto.Size(movement) + framing
+		if size > maxPageBytes && len(page.GetEntries()) > 0 {
+			break
+		}
+		page.Entries, page.Movements, page.Next = append(page.Entries, entry), append(page.Movements, movement), &step.Previous
+		if step.Opened {
+			page.Next = nil
+		}
+		more = !step.Opened && index >= request.GetDownTo() && len(page.GetEntries()) < limit && time.Since(began) < maxWalk
+	}
+	return nil
+}
+
+// trimShared cuts from a path the last hashes that it shares with another. It returns their number and the whole path.
+func trimShared(path *[][]byte, other [][]byte) (shared uint32, whole [][]byte) {
+	whole = *path
+	n := 0
+	for n < min(len(whole), len(other)) && bytes.Equal(whole[len(whole)-1-n], other[len(other)-1-n]) {
+		n++
+	}
+	*path = whole[:len(whole)-n]
+	return uint32(n), whole
+}
+
+func (r reading) notInHistory(account, index uint64) error {
+	return connect.Errorf(connect.CodeInvalidArgument, "entry %d is not in the history of account %d at verified index %d", index, account, r.view.Size)
+}
+
+// link reads an entry's place in an account's history. The caller chooses where a walk starts, so the entry may be anybody's.
+func (r reading) link(account, index uint64, outcome verify.Outcome, record func() (store.Record, error)) (ledger.Step, error) {
+	if line, found := outcome.Line(account); found {
+		return ledger.FollowLine(account, index, line, nil)
+	}
+	whole, err := record()
+	if err != nil {
+		return ledger.Step{}, failure(err)
+	}
+	step, err := ledger.Follow(account, whole.Entry.Command, outcome.Result)
+	if err != nil || whole.Entry.Kind != verify.KindCommand {
+		return step, r.notInHistory(account, index)
+	}
+	return step, nil
+}
+
+func (r reading) movement(ctx context.Context, request *tallyv1.GetHistoryRequest, index uint64, state *tallyv1.StateProof) (
+	entry *tallyv1.Entry, movement *tallyv1.Movement, step ledger.Step, err error,
+) {
+	account := request.GetAccount()
+	if index >= r.view.Size {
+		return nil, nil, step, r.notInHistory(account, index)
+	}
+	record, err := r.store.Record(index)
+	if err != nil {
+		return nil, nil, step, failure(err)
+	}
+	outcome, e := verify.ParseOutcome(record.Result), record.Entry
+	if step, err = r.link(account, index, outcome, func() (store.Record, error) { return record, nil }); err != nil {
+		return nil, nil, step, err
+	}
+	movement = &tallyv1.Movement{Hidden: e.Kind != verify.KindCommand || !r.caller.ReadsAll && e.Submitter != r.caller.Name && ledger.IsLegs(e.Command)}
+	if movement.GetHidden() {
+		entry, err = &tallyv1.Entry{Index: index}, gate.Spend(ctx, provedEntryBytes)
+	} else {
+		entry, err = r.provedEntry(ctx, index, record, request.GetAttachments())
+	}
+	if err != nil {
+		return nil, nil, step, err
+	}
+	if line, lined := outcome.Line(account); lined && index < state.GetSize() {
+		proof, _ := outcome.ProveLine(account, nil)
+		movement.Proof = proofpb.FromLineProof(proof)
+	} else if lined {
+		movement.Proof = &tallyv1.LineProof{Line: proofpb.FromLine(line), TimeMs: outcome.Time}
+	}
+	return entry, movement, step, r.proveResult(entry, state)
+}

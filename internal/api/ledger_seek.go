@@ -1,0 +1,170 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"tally/internal/api/gate"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/proofpb"
+	"tally/internal/replica"
+	"tally/internal/storage/store"
+	"tally/verify"
+)
+
+const (
+	maxMarks = 4096
+	// stepsPerTurn is how many small reads count as one part of an answer.
+	stepsPerTurn = 128
+)
+
+// SeekHistory implements LedgerService.
+func (s *Server) SeekHistory(ctx context.Context, request *tallyv1.SeekHistoryRequest) (*tallyv1.SeekHistoryResponse, error) {
+	r, err := s.begin(ctx, readsOwn, freshness(request.GetFreshness()))
+	if err != nil {
+		return nil, err
+	}
+	location, err := r.locate(request.Account)
+	if err != nil {
+		return nil, err
+	}
+	if !location.Open || request.GetStart() >= r.view.Size {
+		return nil, r.notInHistory(request.GetAccount(), request.GetStart())
+	}
+	seek := &tallyv1.SeekHistoryResponse{Verified: r.verified(), Reached: request.GetStart(), Index: request.GetIndex()}
+	stride := int(request.GetStride())
+	for steps, began := 1, time.Now(); !seek.GetDone(); steps++ {
+		if steps%stepsPerTurn == 0 {
+			err = gate.Spend(ctx, 0)
+		}
+		if err == nil {
+			err = r.stepBack(request.GetAccount(), seek)
+		}
+		// A busy account has a long way back, but then one of its lines is near the index too.
+		if err == nil && stride == 0 && steps > stepsPerTurn && !seek.GetDone() {
+			err = r.stepForward(request.GetAccount(), seek)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if stride > 0 && steps%stride == 0 && !seek.GetDone() {
+			seek.Marks = append(seek.Marks, seek.GetReached())
+		}
+		if len(seek.GetMarks()) == maxMarks || time.Since(began) > maxWalk {
+			break
+		}
+	}
+	return seek, nil
+}
+
+func (r reading) stepBack(account uint64, seek *tallyv1.SeekHistoryResponse) error {
+	index := seek.GetReached()
+	outcome, err := r.store.Outcome(index)
+	if err != nil {
+		return failure(err)
+	}
+	step, err := r.link(account, index, outcome, func() (store.Record, error) { return r.store.Record(index) })
+	seek.Lined, seek.Done = len(outcome.Lines) > 0, step.Opened || step.Previous < seek.GetIndex()
+	if !seek.GetDone() {
+		seek.Reached = step.Previous
+	}
+	return err
+}
+
+// stepForward raises the index past entries that have no line for the account.
+func (r reading) stepForward(account uint64, seek *tallyv1.SeekHistoryResponse) error {
+	const stretch = 8 // Neighbouring entries are cheaper to read than scattered ones.
+	for end := min(seek.GetIndex()+stretch, seek.GetReached()); seek.GetIndex() < end; seek.Index++ {
+		outcome, err := r.store.Outcome(seek.GetIndex())
+		if err != nil || !outcome.Stamped {
+			return failure(err)
+		}
+		if _, found := outcome.Line(account); found {
+			seek.Reached, seek.Lined, seek.Done = seek.GetIndex(), true, true
+			break
+		}
+	}
+	return nil
+}
+
+// FindTime implements LedgerService.
+func (s *Server) FindTime(ctx context.Context, request *tallyv1.FindTimeRequest) (*tallyv1.FindTimeResponse, error) {
+	r, err := s.begin(ctx, readsOwn, replica.Freshness{})
+	if err != nil {
+		return nil, err
+	}
+	proved, err := s.awaitTime(ctx, request.GetTimeMs())
+	if err != nil {
+		return nil, err
+	}
+	proved.Release() // Times are proved from the store.
+	basis, err := proved.Basis()
+	if err != nil {
+		return nil, failure(err)
+	}
+	response := &tallyv1.FindTimeResponse{Verified: r.verified(), State: proofpb.FromState(basis)}
+	if response.Index, err = s.firstAt(request.GetTimeMs(), proved.Size); err == nil {
+		response.At, err = s.proveTime(response.GetIndex(), proved.Size)
+	}
+	if err == nil && response.GetIndex() > 0 {
+		response.Before, err = s.proveTime(response.GetIndex()-1, proved.Size)
+	}
+	return response, failure(err)
+}
+
+// awaitTime returns an agreed state whose time is at least ms.
+func (s *Server) awaitTime(ctx context.Context, ms int64) (*replica.Proved, error) {
+	switch until := time.Until(time.UnixMilli(ms)); {
+	case ms <= 0:
+		return nil, missing("time_ms")
+	case until > maxWait && ms > s.Replica.View().Time:
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "%v has not come yet", time.UnixMilli(ms).UTC())
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*maxWait)
+	defer cancel()
+	for size := uint64(1); ; {
+		proved, err := s.awaitProved(ctx, size)
+		if err != nil || proved.Time >= ms {
+			return proved, err
+		}
+		proved.Release()
+		if size > 1 && !proved.Facts.Switched() {
+			return nil, connect.NewError(connect.CodeInvalidArgument, "entries have no times until tally upgrade finish has been run")
+		}
+		size = proved.Size + 1
+	}
+}
+
+// firstAt finds the first entry whose time is at least ms. The last before size is such an entry.
+func (s *Server) firstAt(ms int64, size uint64) (uint64, error) {
+	low, high := uint64(0), size-1
+	// Steps that double from the end keep a search for a recent time out of the archive.
+	for step := uint64(1); low < high; step = min(2*step, size) {
+		probe := high - min(step, (high-low+1)/2)
+		outcome, err := s.store.Outcome(probe)
+		if err != nil {
+			return 0, err
+		}
+		if outcome.Stamped && outcome.Time >= ms {
+			high = probe
+		} else {
+			low = probe + 1
+		}
+	}
+	return high, nil
+}
+
+func (s *Server) proveTime(index, size uint64) (*tallyv1.TimeProof, error) {
+	outcome, err := s.store.Outcome(index)
+	if err != nil {
+		return nil, err
+	}
+	var path []verify.Hash
+	// The path of an unsalted result would let the caller guess its neighbour's.
+	if outcome.Stamped || s.Replica.Trust().History().Genesis().BornSwitched() {
+		path, err = s.store.ProveInclusion(store.ResultTree, index, size)
+	}
+	return proofpb.FromTime(outcome.ProveTime(path)), err
+}

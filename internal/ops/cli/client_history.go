@@ -1,0 +1,146 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"tally/client"
+	"tally/ledger"
+	"tally/verify"
+)
+
+// movementView is a movement as commands print it.
+type movementView struct {
+	entryView
+	Account uint64 `json:"account"`
+	Change  int64  `json:"change"`
+	// These are left out for an entry from before the switch.
+	Balance *int64 `json:"balance,omitempty"`
+	Held    *int64 `json:"held,omitempty"`
+	Hidden  bool   `json:"hidden,omitempty"`
+}
+
+// hiddenSummary stands for an entry of which the account's owner sees only its own line.
+const hiddenSummary = "another name's legs, or holds that expired"
+
+func viewMovement(genesis verify.Genesis, account uint64, m client.Movement) movementView {
+	v := movementView{entryView: entryView{Index: m.Index, Summary: hiddenSummary}, Account: account, Change: m.Step.Change, Hidden: m.Hidden}
+	if !m.Hidden {
+		v.entryView = viewRecord(genesis, m.Record)
+	}
+	v.ResultProved, v.Time = m.Proved, m.Time
+	if m.Lined {
+		v.Balance, v.Held = &m.Balance, &m.Held
+	}
+	return v
+}
+
+func summarizeMovement(m client.Movement) string {
+	if m.Hidden {
+		return hiddenSummary
+	}
+	return ledger.Describe(m.Step.Command)
+}
+
+func (a *app) historyCommand() *cobra.Command {
+	query := client.HistoryQuery{Memos: true}
+	var start uint64
+	command := &cobra.Command{
+		Use:   "history ACCOUNT",
+		Short: "List the entries that touched an account, newest first",
+		Example: `  tally history 100
+  tally history 100 --limit 500 --json`,
+	}
+	command.Flags().IntVar(&query.Limit, "limit", 20, "the most entries to list, up to 1000")
+	command.Flags().Uint64Var(&start, "start", 0, "the `index` to start at, as the page before gives it")
+	return a.readByNumber(command, "ACCOUNT", func(account uint64) readFunc {
+		return func(ctx context.Context, r *client.Reader, fresh client.Freshness) error {
+			query.Account = account
+			if command.Flags().Changed("start") {
+				query.Start = &start
+			}
+			page, err := r.History(ctx, query, fresh)
+			if err != nil {
+				return err
+			}
+			return a.printHistory(r.Trust().History().Genesis(), page)
+		}
+	})
+}
+
+func (a *app) printHistory(genesis verify.Genesis, page client.History) error {
+	movements := make([]movementView, len(page.Movements))
+	for i, m := range page.Movements {
+		movements[i] = viewMovement(genesis, page.Account.Number, m)
+	}
+	return a.print(map[string]any{
+		"account": page.Account.Number, "balance": page.Account.Balance, "entries": movements, "next": page.Next,
+		"verified": page.Verified, "proved": provedFields(page.Proved),
+	}, func(w io.Writer) {
+		t := newTable(w, "INDEX", "CHANGE", "COMMAND", "SUBMITTER", "PROVED", "MEMO")
+		for _, m := range movements {
+			t.row(m.Index, fmt.Sprintf("%+d", m.Change), m.Summary, m.Submitter, m.ResultProved, m.note())
+		}
+		t.flush()
+		writeVerified(w, page.Verified)
+		fmt.Fprintln(w, provedPart(page.Proved, page.Verified))
+		if page.Next != nil {
+			fmt.Fprintf(w, "Older entries: tally history %d --start %d\n", page.Account.Number, *page.Next)
+		}
+	})
+}
+
+func (a *app) followCommand() *cobra.Command {
+	var f readFlags
+	var from uint64
+	command := &cobra.Command{
+		Use:   "follow ACCOUNT...",
+		Short: "Follow your accounts' movements, verifying each",
+		Long: `Print each movement of the accounts on a line, as text or as JSON Lines, once a state hash proves it.
+None is missing or repeated. To resume later, give --from the last index plus one.`,
+		Example: "  tally follow 100 101 --from 5000 --json",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			p, accounts := arguments{args: args}, make([]uint64, len(args))
+			for i := range args {
+				accounts[i] = p.number(i, "ACCOUNT")
+			}
+			if p.err != nil {
+				return p.err
+			}
+			return a.withReader(f.node, func(r *client.Reader) error { return a.follow(command.Context(), r, accounts, from) })
+		},
+	}
+	f.addNode(command)
+	command.Flags().Uint64Var(&from, "from", 0, "the first `index`")
+	return command
+}
+
+func (a *app) follow(ctx context.Context, r *client.Reader, accounts []uint64, from uint64) error {
+	genesis := r.Trust().History().Genesis()
+	for posting, err := range r.Movements(ctx, accounts, from) {
+		if ctx.Err() != nil {
+			break // being interrupted is how it ends
+		}
+		if err != nil {
+			return err
+		}
+		for _, account := range slices.Sorted(maps.Keys(posting.Movements)) {
+			v := viewMovement(genesis, account, posting.Movements[account])
+			if a.json {
+				err = jsonEncoder(a.stdout).Encode(v)
+			} else {
+				_, err = fmt.Fprintln(a.stdout, plain(fmt.Sprintf("%d  %d  %+d  %d  %s  %s", v.Index, account, v.Change, posting.Movements[account].Balance, v.Summary, v.note())))
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

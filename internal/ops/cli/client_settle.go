@@ -1,0 +1,155 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tally/client"
+	"tally/ledger"
+)
+
+// settleCommands are the ledger's commands beyond opening and paying.
+func (a *app) settleCommands() []*cobra.Command {
+	return []*cobra.Command{
+		a.holdCommand(), a.postCommand(), a.voidCommand(), a.mandateCommand(), a.returnCommand(),
+		a.limitCommand(), a.freezeCommand("freeze", true), a.freezeCommand("unfreeze", false), a.closeCommand(), a.reserveCommand(),
+	}
+}
+
+func (a *app) holdCommand() *cobra.Command {
+	var payee string
+	var timeout time.Duration
+	command := addPayeeFlag(a.ledgerCommand(&cobra.Command{
+		Use:     "hold FROM TO AMOUNT",
+		Short:   "Reserve funds for a transfer",
+		Long:    "Reserve funds until the hold is posted, is voided or expires. Its entry's index, or its reference, names it afterwards.",
+		Example: "  tally hold 100 101 250 --for 72h --reference ORDER-9 --date 2027-01-05",
+	}, cobra.ExactArgs(3), func(p *arguments) ledger.Command {
+		return ledger.Hold{From: p.number(0, "FROM"), To: p.number(1, "TO"), Amount: p.amount(2, "AMOUNT"), Payee: payee, Timeout: timeout}
+	}), &payee)
+	command.Flags().DurationVar(&timeout, "for", 0, "how long the funds stay reserved")
+	_ = command.MarkFlagRequired("for")
+	return command
+}
+
+// addHoldFlag returns what reads the argument HOLD. A reference can be all digits, so a flag says which it is.
+func addHoldFlag(command *cobra.Command) func(*arguments) ledger.HoldID {
+	byReference := command.Flags().Bool("by-reference", false, "HOLD is the text of the hold's reference, and not the index of its entry")
+	return func(p *arguments) ledger.HoldID {
+		if *byReference && p.args[0] != "" {
+			return ledger.HoldID{Reference: p.args[0]}
+		}
+		index, err := strconv.ParseUint(p.args[0], 10, 64)
+		if err != nil {
+			p.err = usageError("HOLD is the index of the hold's entry or, with --by-reference, its reference; not %q", p.args[0])
+		}
+		return ledger.HoldID{Index: index}
+	}
+}
+
+func (a *app) postCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "post HOLD AMOUNT",
+		Short:   "Pay all or part of a hold, and free the rest",
+		Example: "  tally post 28 250\n  tally post ORDER-9 200 --by-reference",
+	}
+	hold := addHoldFlag(command)
+	return a.ledgerCommand(command, cobra.ExactArgs(2), func(p *arguments) ledger.Command {
+		return ledger.Post{Hold: hold(p), Amount: p.amount(1, "AMOUNT")}
+	})
+}
+
+func (a *app) voidCommand() *cobra.Command {
+	command := &cobra.Command{Use: "void HOLD", Short: "Free a hold without paying it", Example: "  tally void 28"}
+	hold := addHoldFlag(command)
+	return a.ledgerCommand(command, cobra.ExactArgs(1), func(p *arguments) ledger.Command { return ledger.Void{Hold: hold(p)} })
+}
+
+func (a *app) mandateCommand() *cobra.Command {
+	return a.ledgerCommand(&cobra.Command{
+		Use:     "mandate ACCOUNT NAME LIMIT",
+		Short:   "Let another name debit your account, up to a total",
+		Long:    "Let NAME debit your account by up to LIMIT in all. It replaces that name's earlier mandate, and a LIMIT of 0 ends it.",
+		Example: "  tally mandate 100 house 1000000",
+	}, cobra.ExactArgs(3), func(p *arguments) ledger.Command {
+		return ledger.Mandate{Account: p.number(0, "ACCOUNT"), Name: p.args[1], Limit: p.amount(2, "LIMIT")}
+	})
+}
+
+func (a *app) returnCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "return ACCOUNT ENTRY AMOUNT",
+		Short: "Pay back all or part of a payment",
+		Long: `Pay back a transfer that was booked under a reference. ACCOUNT is your end of it, and ENTRY its index in tally history.
+The payee may return any payment, and the payer one that the payee collected under a mandate.`,
+		Example: "  tally return 101 28 250",
+	}
+	return a.ledgerCommand(command, cobra.ExactArgs(3), func(p *arguments) ledger.Command {
+		account, entry, back := p.number(0, "ACCOUNT"), p.number(1, "ENTRY"), ledger.Return{Amount: p.amount(2, "AMOUNT")}
+		if p.err == nil {
+			back.Payment, p.err = a.findPayment(command.Context(), account, entry)
+		}
+		return back
+	})
+}
+
+func (a *app) findPayment(ctx context.Context, account, entry uint64) (payment ledger.Payment, _ error) {
+	err := a.withReader("", func(r *client.Reader) error {
+		ctx, cancel := a.deadline(ctx)
+		defer cancel()
+		page, err := r.History(ctx, client.HistoryQuery{Account: account, Start: &entry, Limit: 1}, client.Freshness{Barrier: true})
+		if err != nil {
+			return err
+		}
+		var returnable bool
+		if payment, returnable = page.Movements[0].Payment(); !returnable {
+			return withExit(exitRefused, fmt.Errorf("entry %d is not a transfer under a reference, so the ledger does not remember it; pay it back with tally transfer", entry))
+		}
+		return nil
+	})
+	return payment, err
+}
+
+func (a *app) limitCommand() *cobra.Command {
+	return a.ledgerCommand(&cobra.Command{
+		Use: "limit ACCOUNT CREDIT", Short: "Set how far an account may go negative (issuer)", Example: "  tally limit 100 50000",
+	}, cobra.ExactArgs(2), func(p *arguments) ledger.Command {
+		return ledger.Limit{Account: p.number(0, "ACCOUNT"), Credit: p.amount(1, "CREDIT")}
+	})
+}
+
+func (a *app) freezeCommand(verb string, frozen bool) *cobra.Command {
+	short := "Let a frozen account pay and be paid again (issuer)"
+	if frozen {
+		short = "Stop an account from paying and being paid (issuer)"
+	}
+	return a.ledgerCommand(&cobra.Command{Use: verb + " ACCOUNT", Short: short, Example: "  tally " + verb + " 100"},
+		cobra.ExactArgs(1), func(p *arguments) ledger.Command {
+			return ledger.Freeze{Account: p.number(0, "ACCOUNT"), Frozen: frozen}
+		})
+}
+
+func (a *app) closeCommand() *cobra.Command {
+	return a.ledgerCommand(&cobra.Command{Use: "close ACCOUNT", Short: "Close an empty account for good (issuer)", Example: "  tally close 100"},
+		cobra.ExactArgs(1), func(p *arguments) ledger.Command { return ledger.Close{Account: p.number(0, "ACCOUNT")} })
+}
+
+func (a *app) reserveCommand() *cobra.Command {
+	var reserve ledger.Reserve
+	command := a.ledgerCommand(&cobra.Command{
+		Use:     "reserve FIRST LAST",
+		Short:   "Keep a range of account numbers for one name (issuer)",
+		Example: "  tally reserve 1000 1999 --owner alice\n  tally reserve 1000 1999 --release",
+	}, cobra.ExactArgs(2), func(p *arguments) ledger.Command {
+		reserve.First, reserve.Last = p.number(0, "FIRST"), p.number(1, "LAST")
+		return reserve
+	})
+	command.Flags().StringVar(&reserve.Owner, "owner", "", "the `name` that may open accounts there, beside the issuer")
+	command.Flags().BoolVar(&reserve.Release, "release", false, "end the reservation of exactly this range")
+	command.MarkFlagsMutuallyExclusive("owner", "release")
+	return command
+}
