@@ -46,6 +46,7 @@ type modelVoter struct {
 	longestQueue      time.Duration
 	busyUntil         time.Time
 	expectsNothing    bool
+	credit            *int // nil for a voter of the first release
 
 	connection int
 	sequence   uint64
@@ -122,6 +123,9 @@ func (w *world) deliver(seat int, request *tallyv1.SubmitStreamRequest) {
 		arrive := func() {
 			if v.connection == connection {
 				route.heard, route.leader = w.now, uint32(w.leader+1)
+				if v.credit != nil {
+					w.router.granted(route, *v.credit, w.now)
+				}
 				do()
 				w.router.drain(w.now)
 			}

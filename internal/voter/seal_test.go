@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"tally/internal/consensus"
 	"tally/verify"
@@ -63,4 +65,21 @@ func TestOnlyTheRefusedEntriesAreLeftOut(t *testing.T) {
 			t.Errorf("entry %d: %+v, want %v", i, o, want)
 		}
 	}
+}
+
+func TestTheAlarmOfDamagedMemoryStandsAndThenClears(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := &Voter{}
+		raised := func() bool {
+			return slices.ContainsFunc(v.intakeConditions(consensus.Report{}), func(c condition) bool { return c.code == "memory_damaged" })
+		}
+		before := raised()
+		v.spoiled.note()
+		time.Sleep(spoilageMemory / 2)
+		during := raised()
+		time.Sleep(spoilageMemory / 2)
+		if before || !during || raised() {
+			t.Errorf("raised before %v, during %v, after %v", before, during, raised())
+		}
+	})
 }

@@ -1,0 +1,135 @@
+package voter_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/prometheus/procfs"
+
+	"tally/client"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/testing/kit/logtest"
+	"tally/internal/testing/kit/testcluster"
+)
+
+// flipAll changes one bit after each copy of a marker in a stopped node's memory, and returns their number.
+func flipAll(t *testing.T, n *testcluster.Node, marker []byte) (flips int) {
+	t.Helper()
+	memory, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", n.PID()), os.O_RDWR, 0)
+	if err != nil {
+		t.Skipf("this system keeps a child's memory from its parent: %v", err)
+	}
+	defer memory.Close()
+	piece := make([]byte, 1<<20)
+	for _, m := range logtest.Must(logtest.Must(procfs.NewProc(n.PID())).ProcMaps()) {
+		if !m.Perms.Write || m.Inode != 0 {
+			continue
+		}
+		for at := int64(m.StartAddr); at < int64(m.EndAddr); at += int64(len(piece)) {
+			size, _ := memory.ReadAt(piece[:min(int64(len(piece)), int64(m.EndAddr)-at)], at)
+			for from := 0; ; flips++ {
+				i := bytes.Index(piece[from:size], marker)
+				if from += i + len(marker); i < 0 || from >= size {
+					break
+				}
+				logtest.Must(memory.WriteAt([]byte{piece[from] | 1}, at+int64(from)))
+			}
+		}
+	}
+	return flips
+}
+
+// supervise starts the voters that have exited, as one does whose journal's buffers have changed too.
+// It reports whether all three vote.
+func supervise(c *testcluster.Cluster) error {
+	var problems []error
+	for _, n := range c.Voters {
+		if proc, err := procfs.NewProc(n.PID()); err != nil || hasExited(proc) {
+			_ = n.Wait()
+			n.Start()
+		}
+		status, err := c.Operator.Status(c.Context(), n.Address)
+		if err == nil && status.GetVoter().GetState() != tallyv1.VoterState_VOTER_STATE_VOTING {
+			err = fmt.Errorf("%s: %s", n.Name, status.GetVoter().GetWaitingFor())
+		}
+		problems = append(problems, err)
+	}
+	return errors.Join(problems...)
+}
+
+func hasExited(proc procfs.Proc) bool {
+	stat, err := proc.Stat()
+	return err != nil || stat.State == "Z"
+}
+
+// Each voter in turn is stopped under load, and has a bit flipped in every command that it holds.
+func TestNoBitThatFlipsInAVoterIsCertified(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{})
+	user := c.Client("admin")
+	var marker atomic.Pointer[[]byte] // a new one for each round spares the commands that are long saved
+	renew := func() []byte { return *marker.Swap(new([]byte(rand.Text()))) }
+	marker.Store(new([]byte(rand.Text())))
+
+	var saved atomic.Uint64
+	ctx, stop := context.WithCancel(c.Context())
+	var load sync.WaitGroup
+	for range 64 {
+		load.Go(func() {
+			for ctx.Err() == nil {
+				data := binary.BigEndian.AppendUint64(slices.Clone(*marker.Load()), 0)
+				if _, err := user.Submit(c.Context(), client.Command{ID: client.NewID(), Data: data, Opaque: true}); err != nil {
+					t.Errorf("a command ends with %v", err)
+					return
+				}
+				saved.Add(1)
+			}
+		})
+	}
+	progress := func() {
+		from := saved.Load()
+		c.Await(func() error {
+			err := supervise(c)
+			if saved.Load() < from+200 {
+				return fmt.Errorf("%d commands are saved", saved.Load())
+			}
+			return err
+		})
+	}
+	for _, victim := range c.Voters {
+		progress()
+		victim.Pause()
+		t.Logf("%d bits flipped in %s", flipAll(t, victim, renew()), victim.Name)
+		victim.Resume()
+		progress()
+	}
+	stop()
+	load.Wait()
+
+	end := logtest.Must(user.Submit(c.Context(), client.Command{ID: client.NewID(), Opaque: true})).Index
+	var found uint64
+	for batch, err := range user.Tail(c.Context(), client.TailQuery{Until: &end}) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		for i := range batch.Entries.Len() {
+			if command := batch.Entries.Command(i); batch.Entries.Kind(i).FromClient() {
+				found++
+				if !bytes.HasSuffix(command, make([]byte, 8)) {
+					t.Fatalf("a changed command is certified: %q", command)
+				}
+			}
+		}
+	}
+	if found != saved.Load() {
+		t.Errorf("the log holds %d commands, and %d got receipts", found, saved.Load())
+	}
+}
