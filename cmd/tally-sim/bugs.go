@@ -46,8 +46,6 @@ var bugs = []bug{
 		{core + "standing.go", "case last.contains(mark.Write):", "case slices.Contains(keys, mark.Key):"}}},
 	{"R9", "trust a disk that has no mark", []edit{
 		{core + "standing.go", "s.Cause = CauseNoMark", "s.Key = keys[len(keys)-1]"}}},
-	{"R9", "take up a listed key that came with a copied disk", []edit{
-		{core + "role.go", "		c.displaced = true\n", "c.key = c.members.Seats[c.me].Key\nc.displaced = !c.holdsKey(c.key)\n"}}},
 	{"R10", "take any two voters as a quorum", []edit{
 		{core + "permit.go", "count(a.Proven)", "count(a.Step > 0)"}}},
 	{"R10", "sign votes while unproven", []edit{

@@ -46,6 +46,8 @@ var recoveryBugs = []trial{
 	{breaks("R8", "keep what the outgoing voter sent", core+"role.go",
 		"c.dropBatchesFrom(old.Seats[i].Identity)", ""), test(core, "TestAnOutgoingVotersBatches")},
 
+	{breaks("R9", "take up a listed key that came with a copied disk", core+"role.go",
+		"		c.displaced = true\n", "c.key = c.members.Seats[c.me].Key\nc.displaced = !c.holdsKey(c.key)\n"), test(core, "TestAVoterTakesUpNoKey")},
 	{breaks("R9", "trust a mark of another boot, or a copy of one", marks+"mark.go",
 		"		m.selector().Store(noSlot)\n		copy(", "		copy("), test(marks, "Void")},
 	{breaks("R9", "trust a copy that was put back under the same inode", marks+"binding.go",
