@@ -35,8 +35,9 @@ type Config struct {
 	Machine  int
 	// Site is the folder that Prepare made for the layout. It is only read.
 	Site string
-	// Program is the tally binary.
+	// Program is the tally binary, and LabBuild says that it has the lab's switches.
 	Program   string
+	LabBuild  bool
 	Workspace *process.Workspace
 	// Logs is the folder for the nodes' logs.
 	Logs string

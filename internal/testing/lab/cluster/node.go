@@ -56,7 +56,16 @@ func (n *Node) IsLocal() bool { return n.Machine == n.cluster.Machine }
 func (n *Node) Crashed() bool { return n.crashed.Load() }
 
 // Usage is what the node's processes have used so far.
-func (n *Node) Usage() process.Usage { return n.service.Usage() }
+func (n *Node) Usage() process.Usage {
+	usage := n.service.Usage()
+	if n.metered() {
+		written := n.disk.Written()
+		usage.BytesWritten, usage.LogBytesWritten = written.All, written.Log
+	}
+	return usage
+}
+
+func (n *Node) metered() bool { return n.cluster.LabBuild && n.Role != Learner }
 
 // ToggleProfile starts the node's CPU profile, if it is to have one, or ends it.
 func (n *Node) ToggleProfile() { n.service.Signal(syscall.SIGUSR1) }
@@ -133,7 +142,7 @@ func (n *Node) arguments() ([]string, error) {
 	if n.Role != Learner {
 		n.disk.MiBPerSecond = c.Scenario.VoterDiskMiB
 	}
-	if n.disk.Traced || n.disk.MiBPerSecond > 0 || n.mayMeet(scenario.SlowDisk) {
+	if n.metered() || n.disk.Traced || n.disk.MiBPerSecond > 0 || n.mayMeet(scenario.SlowDisk) {
 		args = append(args, "--lab-disk", n.disk.Dir)
 	}
 	if n.mayMeet(scenario.Lie) {

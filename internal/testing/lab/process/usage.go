@@ -10,6 +10,8 @@ import (
 type Usage struct {
 	CPUSeconds   float64
 	BytesWritten int64
+	// LogBytesWritten is the part of that in log files, where the caller knows it.
+	LogBytesWritten int64
 	// Memory is resident now, and PeakMemory is the most that any run had.
 	Memory, PeakMemory int64
 }

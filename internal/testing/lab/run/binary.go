@@ -44,12 +44,13 @@ func (m *machine) findTally(ctx context.Context) (string, error) {
 
 // canUse reports whether there is a binary at the path with all the switches that this run needs.
 func (m *machine) canUse(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Mode().IsRegular() && (isLabBuild(path) || !m.NoFastPath && m.Profiles == "" && !m.sc.NeedsLabBuild())
+}
+
+func isLabBuild(path string) bool {
 	info, err := buildinfo.ReadFile(path)
-	if err != nil {
-		return false
-	}
-	tagged := slices.ContainsFunc(info.Settings, func(s debug.BuildSetting) bool {
+	return err == nil && slices.ContainsFunc(info.Settings, func(s debug.BuildSetting) bool {
 		return s.Key == "-tags" && slices.Contains(strings.Split(s.Value, ","), labTag)
 	})
-	return tagged || !m.NoFastPath && m.Profiles == "" && !m.sc.NeedsLabBuild()
 }

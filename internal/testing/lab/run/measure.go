@@ -94,6 +94,7 @@ func since(before, now process.Usage) report.Resources {
 	return report.Resources{
 		CPUSeconds:      (time.Duration((now.CPUSeconds - before.CPUSeconds) * float64(time.Second))).Round(time.Millisecond).Seconds(),
 		PeakMemoryBytes: now.PeakMemory, BytesWritten: now.BytesWritten - before.BytesWritten,
+		LogBytesWritten: now.LogBytesWritten - before.LogBytesWritten,
 	}
 }
 

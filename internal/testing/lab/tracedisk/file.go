@@ -14,7 +14,8 @@ import (
 
 type file struct {
 	disk.File
-	fs *FS
+	fs    *FS
+	meter *fileMeter
 	// view reads the file whatever mode the node opened it in. It is nil if there is no trace.
 	view      *os.File
 	inode     uint64
@@ -40,7 +41,7 @@ func (f *file) Close() error {
 }
 
 func (f *file) WriteAt(p []byte, offset int64) (int, error) {
-	f.fs.platter.take(len(p))
+	f.fs.platter.take(f.meter.write(offset, int64(len(p))))
 	if f.view == nil || len(p) == 0 {
 		return f.File.WriteAt(p, offset)
 	}
@@ -80,6 +81,7 @@ func (f *file) Truncate(to int64) error {
 }
 
 func (f *file) Sync() error {
+	f.meter.synced()
 	covers := f.fs.beginSync()
 	quietSince := f.fs.auditor.finished.Load()
 	if err := f.File.Sync(); err != nil {

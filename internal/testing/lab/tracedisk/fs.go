@@ -23,6 +23,7 @@ type FS struct {
 	trace   *os.File // nil if the power will not be cut
 	auditor syncAuditor
 	platter *platter
+	meter   *meter
 	stashed atomic.Int64
 
 	mu      sync.Mutex
@@ -38,7 +39,11 @@ func open(inner disk.FS, control string) (*FS, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the lab's disk control: %w", err)
 	}
-	t := &FS{FS: inner, control: control, platter: platter, stashes: map[string][]change{}}
+	meter, err := startMeter(control)
+	if err != nil {
+		return nil, err
+	}
+	t := &FS{FS: inner, control: control, platter: platter, meter: meter, stashes: map[string][]change{}}
 	dir := filepath.Join(control, traceFolder)
 	runs, err := filepath.Glob(filepath.Join(dir, runPattern))
 	if err != nil {
@@ -95,7 +100,7 @@ func (t *FS) OpenFile(name string, flag int) (disk.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &file{File: inner, fs: t}
+	f := &file{File: inner, fs: t, meter: t.meter.forFile(name)}
 	if t.trace == nil {
 		return f, nil
 	}

@@ -28,7 +28,7 @@ func openPlatter(control string) (*platter, error) {
 	return &platter{bytesPerSecond: mib * (1 << 20)}, err
 }
 
-func (p *platter) take(bytes int) {
+func (p *platter) take(bytes int64) {
 	if p.bytesPerSecond == 0 {
 		return
 	}
