@@ -89,3 +89,16 @@ They are in `docs/comparison/trials.csv` as comments. Counting them would have f
 Tally's sockets use CUBIC where the host's default is BBR, and so do the lab's and the benchmark's. The sockets
 that the peers' nodes open keep the host's default, which was BBR: the kernel refused CUBIC as the default of a network namespace.
 BBR's sign is a stall of 200 ms every 10 s. In the three steady trials of hashicorp/raft no second had a p99 over 47 ms.
+
+## On real packets
+The peers now run on the packet network, as Tally does, with no proxy. Dragonboat joined them: one shard, the Tan log, and etcd's election timing.
+Each gets the better TCP for the case, CUBIC without loss and BBR with it.
+
+**Why two libraries both showed a p99 near 70 ms at 150,000/s.** It was the benchmark. On a quiet VM, in memory, hashicorp/raft had a p99 of 82, 90 and 78 ms,
+with a p50 of 31, in every second alike, and a longest gap of 56 to 59 ms. So it was not BBR, our first guess, whose stall comes every ten seconds.
+Both libraries set 64 MiB aside for each new log file. A disk does that by bookkeeping, but tmpfs clears the pages: `fallocate -l 64M` took 38 ms.
+At 150 MB/s that is a stall of the whole log every 0.43 s, or 9% of the time. In memory, raft-wal now gets files of 4 MiB, and Tan sets nothing aside.
+
+**The default TCP buffers were a second fault.** hashicorp/raft saved 144,000 to 153,000/s when offered 220,000, which is what 4 MiB of send buffer
+carries over these round trips. The peers' hosts now allow 64 MiB, and skip slow start after an idle spell.
+With an election timeout of 300 ms and those buffers, Dragonboat collapsed at 150,000/s in three runs of three.
