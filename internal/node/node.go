@@ -199,7 +199,7 @@ func (n *node) afterLeaving(asked context.Context) (context.Context, context.Can
 // serveSnapshot keeps a learner with no archive from lending to a voter. Its snapshot may lie past the
 // archive's end, and voters that started from it in turn would leave the entries between on no voter.
 func (n *node) serveSnapshot(conn *transport.Conn) {
-	if n.isVoter() || n.Settings.Archive != "" || !conn.Peer.Roles.Has(pki.Voter) {
+	if n.isVoter() || n.store.HasArchive() || !conn.Peer.Roles.Has(pki.Voter) {
 		n.replica.ServeSnapshot(conn)
 	}
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"tally/internal/api"
@@ -69,6 +70,14 @@ func (n *node) openStore(fetch store.Fetch) (err error) {
 	}
 	if n.store, err = store.Open(options); err != nil {
 		return err
+	}
+	// The replica decides as it opens which snapshot to lend, and deletes the others, so it must know of the archive by then.
+	if noted := archivist.Noted(n.FS, s.Data); s.Archive == "" && noted != "" && n.store.First() > 0 {
+		opened, err := n.openArchive(noted)
+		if err != nil {
+			return fmt.Errorf("the archive that this node last used: %w; give it the right one with --archive", err)
+		}
+		n.store.UseArchive(store.ArchiveUse{Archive: opened, Known: true})
 	}
 	return mark.CheckApart(s.MarkDir, s.Data)
 }

@@ -16,6 +16,8 @@ import (
 // Their lender may be gone with its last certificates, while the third voter waits for this one.
 const idPatience = time.Second
 
+const alarmIDsMissing = "ids_missing"
+
 // archiveAfter is how long the other voters have to lend the ids. Reading them from the archive takes whole entries.
 const archiveAfter = 2 * time.Second
 
@@ -49,6 +51,7 @@ func (s *snapshots) RecentIDs(before uint64, each func(store.Known)) (forgotten 
 // A lender has only the ids after its own forgotten boundary. They are stored once this log has
 // forgotten as much, so the caller must go on giving the replica blocks.
 func (r *Replica) FetchIDs(ctx context.Context) error {
+	defer r.cfg.Alarms.Clear(alarmIDsMissing)
 	for began := time.Now(); r.store.LacksIDs(); {
 		var failures error
 		for _, address := range r.otherSeats() {
@@ -63,7 +66,11 @@ func (r *Replica) FetchIDs(ctx context.Context) error {
 			if err == nil {
 				return nil
 			}
-			failures = errors.Join(failures, err)
+			failures = errors.Join(failures, fmt.Errorf("the archive: %w", err))
+			if ctx.Err() == nil {
+				r.cfg.Alarms.Raise(alarmIDsMissing, "this voter started from a snapshot, and cannot vote until it has the recent ids from before that: "+failures.Error(),
+					"Let it reach another voter that has them, or the archive.")
+			}
 		}
 		r.cfg.Logger.Debug("no voter has given the recent ids yet", "error", failures)
 		if !wait.Sleep(ctx, retryEvery) {

@@ -126,3 +126,18 @@ func TestVoterBorrowsAgainIfTheLendersLogIsOutOfReach(t *testing.T) {
 	b.borrow(1)
 	b.awaitWindow()
 }
+
+func TestAVoterThatCanGetNoIDsSaysSo(t *testing.T) {
+	w := newWorld(t)
+	b := newBorrower(w)
+	for _, lender := range b.lenders {
+		lender.kill()
+	}
+	b.borrow(1)
+	w.until("it raises its alarm", func() bool { return b.alarmed("ids_missing") })
+	testkit.Must(t, b.lenders[1].start())
+	b.awaitWindow()
+	if b.alarmed("ids_missing") {
+		t.Fatal("the alarm stays")
+	}
+}

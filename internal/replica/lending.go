@@ -26,7 +26,10 @@ func (r *Replica) ServeSnapshot(conn net.Conn) {
 // Lend implements snapshot.Source.
 func (s *snapshots) Lend() (*snapshot.File, snapshot.Offer, func(error), error) {
 	s.mu.Lock()
-	size := s.lendable
+	if s.skippable == store.Unarchived && s.r.store.HasArchive() { // The node has just learned of the archive.
+		_ = s.settle() // If it fails, the offer says that the snapshot is not archived.
+	}
+	size, unarchived := s.lendable, s.skippable == store.Unarchived
 	if size == 0 {
 		s.mu.Unlock()
 		return nil, snapshot.Offer{}, nil, errors.New("it has no snapshot to lend yet")
@@ -38,7 +41,7 @@ func (s *snapshots) Lend() (*snapshot.File, snapshot.Offer, func(error), error) 
 		s.giveBack(size, err, 0)
 		return nil, snapshot.Offer{}, nil, err
 	}
-	offer, err := s.offer(file.Manifest)
+	offer, err := s.offer(file.Manifest, unarchived)
 	if err != nil {
 		s.giveBack(size, nil, 0)
 		return nil, snapshot.Offer{}, nil, errors.Join(err, file.Close())
@@ -49,9 +52,9 @@ func (s *snapshots) Lend() (*snapshot.File, snapshot.Offer, func(error), error) 
 	}, nil
 }
 
-func (s *snapshots) offer(m snapshot.Manifest) (snapshot.Offer, error) {
+func (s *snapshots) offer(m snapshot.Manifest, unarchived bool) (snapshot.Offer, error) {
 	view := s.r.View()
-	o := snapshot.Offer{Manifest: m, Handovers: view.Trust.History().Handovers(), Unarchived: !s.r.store.HasArchive()}
+	o := snapshot.Offer{Manifest: m, Handovers: view.Trust.History().Handovers(), Unarchived: unarchived}
 	state, err := m.State()
 	if err != nil {
 		return o, err

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tally/internal/replica/snapshot"
+	"tally/internal/storage/store"
 	"tally/machine"
 )
 
@@ -163,7 +164,7 @@ func (s *snapshots) settle() error {
 	for ; len(waiting) > 0 && waiting[0] <= reach; waiting = waiting[1:] {
 		s.lendable = waiting[0]
 	}
-	if s.lendable > 0 {
+	if s.lendable > 0 && s.skippable != store.Unarchived {
 		err = s.cover(s.lendable) // Retention goes on if this fails, since the disk may be full.
 	}
 	s.setFloor()

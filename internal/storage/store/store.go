@@ -146,7 +146,7 @@ func openOnce(o Options, firstLook bool) (*Store, error) {
 	s := &Store{options: o, cluster: o.Genesis.ID(), dirty: make(chan struct{}, 1), urgent: make(chan struct{}, 1), flushed: make(chan struct{}, 1)}
 	s.repairs.init()
 	s.archiving.report.Store(new(ArchiveReport))
-	s.UseArchive(ArchiveUse{Archive: o.Archive})
+	s.UseArchive(ArchiveUse{Archive: o.Archive, Known: o.Retain > 0})
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.closed = sync.OnceValue(s.close)
 	if err := s.recover(firstLook); err != nil {
@@ -230,12 +230,15 @@ func (s *Store) SetAgreed(index uint64) {
 	}
 }
 
+// Unarchived is what Skippable gives in a store with no archive.
+const Unarchived = math.MaxUint64
+
 // Skippable returns the index before which another node may do without the entries, since the archive has them,
 // and whether that index is going to rise. With no archive there is nothing to wait for.
 func (s *Store) Skippable() (index uint64, archiving bool) {
 	use := s.archiveUse()
 	if use.Archive == nil {
-		return math.MaxUint64, false
+		return Unarchived, false
 	}
 	return s.archivedSize(), use.Keep || use.Known
 }
