@@ -4,13 +4,16 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 
+	"tally/internal/net/enrol"
 	"tally/internal/net/pki"
 	"tally/internal/net/transport"
 )
 
 // Credentials is a TLS key and certificate with the authorities to trust. Its files are read again
-// when they change, so they rotate with no restart. Clients may share one.
+// when they change, so they rotate with no restart. A client also learns the revocations and CAs that
+// the cluster logs, and renews its certificate where the voters issue them, so their folder should be writable. Clients may share one.
 type Credentials = pki.Credentials
 
 // LoadCredentials reads a credential file and the cluster's CA file.
@@ -33,13 +36,18 @@ type Config struct {
 	MaxPending int
 }
 
-func (c Config) transport() (*transport.Transport, error) {
+func (c Config) transport() (*transport.Transport, *enrol.Keeper, error) {
 	if c.Trust == nil || c.Credentials == nil {
-		return nil, errors.New("a client's Config needs a Trust and Credentials")
+		return nil, nil, errors.New("a client's Config needs a Trust and Credentials")
+	}
+	keeper := &enrol.Keeper{
+		Credentials: c.Credentials, Genesis: c.Trust.History().Genesis(), Dial: c.Dial, Seeds: slices.Clone(c.Nodes),
+		Borrowed: c.Credentials.Identity().Roles.Has(pki.Node),
 	}
 	return transport.New(transport.Config{
 		Credentials: c.Credentials,
 		Cluster:     c.Trust.History().Cluster().String(),
 		Dial:        c.Dial,
-	}), nil
+		CatchUp:     keeper.CatchUp,
+	}), keeper, nil
 }

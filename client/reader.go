@@ -80,7 +80,7 @@ type node struct {
 
 // NewReader returns a reader. It connects when it is first used.
 func NewReader(config Config) (*Reader, error) {
-	t, err := config.transport()
+	t, keeper, err := config.transport()
 	if err != nil {
 		return nil, err
 	}
@@ -90,6 +90,7 @@ func NewReader(config Config) (*Reader, error) {
 	r := &Reader{trust: config.Trust, addresses: slices.Clone(config.Nodes), transport: t, http: t.HTTPClient()}
 	r.life, r.end = context.WithCancel(context.Background())
 	r.trust.witness.enlist(r)
+	go r.keepCredentials(r.life, keeper)
 	return r, nil
 }
 

@@ -17,7 +17,7 @@ func TestAnOlderCAFileLetsNobodyBackInEvenAfterARestart(t *testing.T) {
 	testkit.Must(t, os.CopyFS(alice, os.DirFS(c.UserDir("alice"))))
 	older, err := os.ReadFile(filepath.Join(alice, pki.CAFile))
 	testkit.Must(t, err)
-	c.MustRun("credentials", "--dir", c.Dir, "revoke", "alice")
+	revokeByFile(t, c, "alice")
 	awaitFiles(t, c, c.Voters)
 
 	testkit.Must(t, os.WriteFile(filepath.Join(a.Dir, pki.CAFile), older, 0o600))

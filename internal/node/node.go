@@ -27,6 +27,7 @@ import (
 
 	"tally/internal/api"
 	"tally/internal/api/admin"
+	"tally/internal/api/gen/tallyv1/tallyv1connect"
 	"tally/internal/base/alarm"
 	"tally/internal/base/budget"
 	"tally/internal/base/logqueue"
@@ -36,6 +37,7 @@ import (
 	"tally/internal/net/transport"
 	"tally/internal/node/archivist"
 	"tally/internal/node/config"
+	"tally/internal/node/enrolment"
 	"tally/internal/node/learner"
 	"tally/internal/replica"
 	"tally/internal/storage/disk"
@@ -66,7 +68,6 @@ type node struct {
 	liveness  liveness
 	timed     timedVoter
 
-	kept      keptTrust
 	budget    budget.Node
 	alarms    *alarm.Board
 	transport *transport.Transport
@@ -104,7 +105,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	defer func() { err = errors.Join(err, n.close()) }()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if err := n.kept.recall(n.Settings.Data, n.Credentials, n.Logger); err != nil {
+	if err := n.recallTrust(); err != nil {
 		return err
 	}
 	if err := n.open(); err != nil {
@@ -159,7 +160,9 @@ func (n *node) run(ctx context.Context, listener net.Listener) error {
 			return nil
 		})
 	}
-	web := n.routes()
+	credentials := n.newEnrolment()
+	web := n.routes(credentials)
+	start("enrolment", credentials.Run)
 	start("listener", func(ctx context.Context) error { return n.transport.Serve(ctx, listener, web) })
 	start("replica", n.replica.Run)
 	start("feed", n.feed.Run)
@@ -205,7 +208,8 @@ func (n *node) serveSnapshot(conn *transport.Conn) {
 }
 
 // routes connects each protocol of the port to its part, and returns the handler of HTTP.
-func (n *node) routes() http.Handler {
+func (n *node) routes(credentials *enrolment.Service) http.Handler {
+	n.transport.HandleJoin(credentials.ServeJoin)
 	n.transport.Handle(transport.Snapshot, n.serveSnapshot)
 	n.transport.Handle(transport.Read, n.api.ServeReads)
 	operations := &admin.Service{Status: n.status, NotReady: n.notReady, Witness: n.testify, Stuck: n.liveness.stuck}
@@ -217,6 +221,7 @@ func (n *node) routes() http.Handler {
 	mux, rpc := http.NewServeMux(), connect.NewServer(n.api.Gate.Intercept)
 	operations.Register(rpc, mux)
 	stateService{n}.register(rpc)
+	tallyv1connect.RegisterCredentialServiceHandler(rpc, credentials)
 	n.api.Register(rpc)
 	api.Mount(mux, rpc)
 	return n.api.Gate.Guard(mux)

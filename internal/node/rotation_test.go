@@ -15,6 +15,8 @@ import (
 	"tally/internal/net/pki"
 	"tally/internal/node/config"
 	"tally/internal/ops/operator"
+	"tally/internal/ops/site"
+	"tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
 )
 
@@ -50,12 +52,21 @@ func awaitFiles(t *testing.T, c *testcluster.Cluster, all []*testcluster.Node) {
 			t.Fatal(err)
 		}
 		c.Await(func() error {
-			if got, want := n.Status().GetCredential(), files.Status(); got.GetSerial() != want.Serial || got.GetCaDigest() != want.CADigest {
+			if got, want := n.Status().GetCredential(), files.Status(); got.GetSerial() != want.Serial || !slices.Contains([]string{want.CADigest, want.TrustDigest}, got.GetCaDigest()) {
 				return fmt.Errorf("%s uses %v, and its files are %+v", n.Name, got, want)
 			}
 			return nil
 		})
 	}
+}
+
+// revokeByFile revokes as the command does when it cannot reach the log.
+func revokeByFile(t *testing.T, c *testcluster.Cluster, name string) {
+	s, err := site.Open(c.Dir)
+	testkit.Must(t, err)
+	defer s.Close()
+	_, err = s.Revoke(name)
+	testkit.Must(t, err)
 }
 
 func TestCertificatesAndTheCARotateUnderLoad(t *testing.T) {
@@ -157,7 +168,7 @@ func TestCredentialTroubleRaisesAlarms(t *testing.T) {
 	ca := filepath.Join(c.Voters[2].Dir, "ca.pem")
 	stale, _ := os.ReadFile(ca)
 	c.MustRun("credentials", "--dir", c.Dir, "renew", "a", "--lifetime", "48h")
-	c.MustRun("credentials", "--dir", c.Dir, "revoke", "alice")
+	revokeByFile(t, c, "alice")
 	if err := errors.Join(os.WriteFile(ca, stale, 0o600), os.WriteFile(filepath.Join(c.Voters[1].Dir, "credential.pem"), nil, 0o600)); err != nil {
 		t.Fatal(err)
 	}

@@ -23,12 +23,12 @@ func (n *node) watch(ctx context.Context) error {
 	for refusals := (refusalLog{}); ; {
 		refusals.look(n.budget, n.Logger)
 		status := n.Credentials.Status()
-		status.Problem = errors.Join(status.Problem, n.kept.keep(n.Credentials))
+		status.Problem = errors.Join(status.Problem, n.Credentials.Keep())
 		checkCredential(n.alarms, n.name, status, time.Now())
 		n.checkReferences()
 		select {
 		case <-ctx.Done():
-			return n.kept.keep(n.Credentials)
+			return n.Credentials.Keep()
 		case <-n.store.Failed():
 			return n.store.Err()
 		case <-ticker.C:

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -36,6 +37,9 @@ const (
 	backdate = 24 * time.Hour
 )
 
+// ErrNoRecord marks a name or serial number that the authority has not issued.
+var ErrNoRecord = errors.New("no certificate")
+
 // Authority issues and revokes a cluster's certificates. Every change is saved before its method returns,
 // and rewrites the CA file beside it. Its folder is locked until Close. It is not safe for concurrent use.
 type Authority struct {
@@ -54,6 +58,8 @@ type authorityState struct {
 	Former []string `json:"former,omitempty"`
 	// Revoked holds the revocations of whole names, and of certificates that Issued does not list.
 	Revoked Revocations `json:"revoked,omitempty"`
+	// Issuers are the certificates of the issuing CAs, whose keys are with the voters.
+	Issuers [][]byte `json:"issuers,omitempty"`
 }
 
 type signer struct {
@@ -69,6 +75,7 @@ type Issued struct {
 	Hosts   []string  `json:"hosts,omitempty"`
 	Serial  string    `json:"serial"`
 	CA      int       `json:"ca"`
+	Start   time.Time `json:"start,omitzero"`
 	Expires time.Time `json:"expires"`
 	Revoked time.Time `json:"revoked,omitzero"`
 }
@@ -125,7 +132,7 @@ func (a *Authority) Issued() []Issued { return slices.Clone(a.state.Issued) }
 
 // EverIssued reports whether a name has had a certificate, valid or not.
 func (a *Authority) EverIssued(name string) bool {
-	return slices.Contains(a.state.Former, name) || slices.ContainsFunc(a.state.Issued, func(issued Issued) bool { return issued.Name == name })
+	return slices.Contains(a.state.Former, name) || a.state.Revoked.NameWasRevoked(name) || slices.ContainsFunc(a.state.Issued, func(issued Issued) bool { return issued.Name == name })
 }
 
 // Issue makes a key and a certificate, and writes both to the credential file at path.
@@ -142,19 +149,19 @@ func (a *Authority) Issue(request Request, path string) (Issued, error) {
 	if template.NotAfter.After(parent.NotAfter) {
 		template.NotAfter = parent.NotAfter
 	}
-	template.NotBefore = a.state.Revoked.startFor(request.Name, time.Now())
+	template.NotBefore = a.state.Revoked.StartFor(request.Name, time.Now())
 	certificate, key, err := certify(template, parent, parentKey)
 	if err != nil {
 		return Issued{}, err
 	}
 	issued := Issued{Name: request.Name, Roles: request.Roles.Names(), Hosts: request.Hosts,
-		Serial: Serial(certificate), CA: issuer.Number, Expires: certificate.NotAfter}
+		Serial: Serial(certificate), CA: issuer.Number, Start: certificate.NotBefore, Expires: certificate.NotAfter}
 	// The record comes first: a crash must not leave a certificate that cannot be revoked.
 	a.state.Issued = append(a.state.Issued, issued)
-	if err := a.save(); err != nil {
+	if err := a.Save(); err != nil {
 		return Issued{}, err
 	}
-	return issued, atomicfile.Write(path, append(encodePEM(blockCertificate, certificate.Raw), encodePEM(blockKey, key)...), 0o600)
+	return issued, atomicfile.Write(path, credentialPEM(certificate.Raw, key), 0o600)
 }
 
 // Revoke revokes every certificate with this name, or the one with this serial number, and returns them.
@@ -172,13 +179,22 @@ func (a *Authority) Revoke(nameOrSerial string) ([]Issued, error) {
 		revoked = append(revoked, *issued)
 	}
 	if len(revoked) == 0 {
-		return nil, fmt.Errorf("no certificate has the name or serial %q; see: tally credentials list", nameOrSerial)
+		return nil, fmt.Errorf("%w has the name or serial %q; see: tally credentials list", ErrNoRecord, nameOrSerial)
 	}
 	if revoked[0].Name == nameOrSerial {
 		// This also reaches certificates of that name of which the records know nothing.
-		a.state.Revoked = a.state.Revoked.With(RevokeName(nameOrSerial, a.state.Revoked.startFor(nameOrSerial, time.Now()).Add(backdate)))
+		a.state.Revoked = a.state.Revoked.RevokeName(nameOrSerial, time.Now())
 	}
-	return revoked, a.save()
+	return revoked, a.Save()
+}
+
+// RevokeUnlisted revokes a name of which the authority has no record, such as one that enrolled online.
+func (a *Authority) RevokeUnlisted(name string) error {
+	if err := CheckName(name); err != nil {
+		return err
+	}
+	a.state.Revoked = a.state.Revoked.RevokeName(name, time.Now())
+	return a.Save()
 }
 
 // Latest returns the newest unrevoked certificate of each name, in the order the names first appeared.
@@ -210,7 +226,7 @@ func (a *Authority) addSigner(number int) error {
 		return err
 	}
 	a.state.Signers = append(a.state.Signers, signer{Number: number, Certificate: certificate.Raw, Key: key})
-	return a.save()
+	return a.Save()
 }
 
 func (s signer) parse() (*x509.Certificate, crypto.Signer, error) {

@@ -1,7 +1,6 @@
 package pki
 
 import (
-	"encoding/json"
 	"os"
 	"path/filepath"
 	"testing"
@@ -47,13 +46,9 @@ func TestAnOlderCAFileUndoesNoRevocation(t *testing.T) {
 	f.fails(node.Reload(), "older than one seen before")
 	f.fails(f.accepts(node, alice), "revoked")
 
-	stored, err := json.Marshal(node.Trust())
-	f.must(err)
-	var earlier Trust
-	f.must(json.Unmarshal(stored, &earlier))
+	f.must(node.Keep())
 	restarted, err := Load(node.credentialPath, f.ca)
 	f.must(err)
-	restarted.Recall(earlier)
 	f.fails(f.accepts(restarted, alice), "revoked")
 	f.must(f.Publish())
 	f.must(restarted.Reload())

@@ -6,7 +6,9 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -21,10 +23,15 @@ type Credentials struct {
 	credentialPath, caPath string
 	identity               Identity
 
-	mu      sync.Mutex
-	current *material
-	checked time.Time
-	problem error
+	mu                 sync.Mutex
+	current            *material
+	checked, refreshed time.Time
+	problem            error
+
+	listed atomic.Pointer[func(*x509.Certificate) bool]
+
+	writing              sync.Mutex // orders the writing of files
+	keptPath, keptDigest string
 }
 
 // material is one consistent reading of the two files.
@@ -33,18 +40,34 @@ type material struct {
 	certificate          *tls.Certificate
 	file                 Trust // what caPEM says
 	digest               string
-	// judge holds all that was learned so far, from this CA file and earlier ones.
+	logged               Trust
+	stated               Trust // the file and the log together
+	// judge holds all that was learned so far, from those and from earlier CA files.
 	judge *judge
+}
+
+// with returns m with what is known, in all and from the log.
+func (m *material) with(known, logged Trust) *material {
+	next := *m
+	next.logged, next.stated, next.judge = logged, m.file.Then(logged), newJudge(known)
+	// Until the log has a say, the digest is the one that the previous release reports.
+	if !logged.IsEmpty() {
+		next.digest = next.stated.Digest()
+	}
+	return &next
 }
 
 // Load reads a credential file and a CA file, and checks that the first is valid under the second.
 func Load(credentialPath, caPath string) (*Credentials, error) {
-	c := &Credentials{credentialPath: credentialPath, caPath: caPath, checked: time.Now()}
+	c := &Credentials{credentialPath: credentialPath, caPath: caPath, checked: time.Now(), keptPath: filepath.Join(filepath.Dir(caPath), KeptFile)}
 	var err error
 	if c.current, err = c.read(); err != nil {
 		return nil, err
 	}
-	if c.identity, err = c.current.judge.verify(c.current.certificate.Leaf, time.Now()); err != nil {
+	if err := c.recall(); err != nil && !errors.Is(err, ErrKeptDamaged) {
+		return nil, err
+	}
+	if c.identity, err = c.current.judge.verifyOwn(c.current.certificate.Leaf); err != nil {
 		return nil, fmt.Errorf("credential file %s: %w", credentialPath, err)
 	}
 	return c, nil
@@ -59,12 +82,12 @@ func (c *Credentials) read() (*material, error) {
 	if m.credentialPEM, err = readPEM(c.credentialPath); err != nil {
 		return nil, fmt.Errorf("credential file: %w", err)
 	}
-	var known Trust
+	var known, logged Trust
 	if old := c.current; old != nil {
 		if bytes.Equal(old.caPEM, m.caPEM) && bytes.Equal(old.credentialPEM, m.credentialPEM) {
 			return old, nil
 		}
-		known = old.judge.Trust
+		known, logged = old.judge.Trust, old.logged
 	}
 	if m.file, m.digest, err = parseCAFile(m.caPEM); err != nil {
 		return nil, fmt.Errorf("CA file %s: %w", c.caPath, err)
@@ -72,8 +95,7 @@ func (c *Credentials) read() (*material, error) {
 	if m.certificate, err = parseCredential(m.credentialPEM); err != nil {
 		return nil, fmt.Errorf("credential file %s: %w", c.credentialPath, err)
 	}
-	m.judge = newJudge(known.Then(m.file))
-	return &m, nil
+	return m.with(known.Then(m.file), logged), nil
 }
 
 // Reload rereads the files now, and returns what is wrong with them, if anything.
@@ -90,7 +112,7 @@ func (c *Credentials) reload() {
 	if c.problem = err; err != nil {
 		return
 	}
-	id, err := next.judge.verify(next.certificate.Leaf, c.checked)
+	id, err := next.judge.verifyOwn(next.certificate.Leaf)
 	switch {
 	case errors.Is(err, ErrRevoked):
 		// The list that revokes this holder may revoke others too, so it must take effect.
@@ -101,7 +123,7 @@ func (c *Credentials) reload() {
 		c.problem = fmt.Errorf("credential file %s now names %s, but the process runs as %s", c.credentialPath, id, c.identity)
 	default:
 		c.current = next
-		if lack := next.file.lacks(next.judge.Trust); lack != "" {
+		if lack := next.stated.lacks(next.judge.Trust); lack != "" {
 			c.problem = fmt.Errorf("CA file %s is older than one seen before, which stays in force: it %s", c.caPath, lack)
 		}
 	}
@@ -111,16 +133,6 @@ func (c *Credentials) reload() {
 func (c *Credentials) Trust() Trust {
 	m, _ := c.fresh()
 	return m.judge.Trust
-}
-
-// Recall puts back in force what an earlier process had learned.
-func (c *Credentials) Recall(earlier Trust) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	next := *c.current
-	next.judge = newJudge(earlier.Then(next.judge.Trust))
-	c.current = &next
-	c.reload()
 }
 
 func (c *Credentials) fresh() (m *material, problem error) {
@@ -135,10 +147,33 @@ func (c *Credentials) fresh() (m *material, problem error) {
 // Identity returns the holder's name and roles. They never change.
 func (c *Credentials) Identity() Identity { return c.identity }
 
-// Verify checks another party's certificate against the trusted authorities and their revocation lists.
+// SetListing gives a node's credentials the function that says whether the log lists a certificate.
+func (c *Credentials) SetListing(listed func(*x509.Certificate) bool) { c.listed.Store(&listed) }
+
+// Verify checks the certificate of a party that will act under its name and roles.
 func (c *Credentials) Verify(certificate *x509.Certificate) (Identity, error) {
+	return c.verify(certificate, true)
+}
+
+// VerifySource checks the certificate of a node whose answers will be verified. One that was issued online
+// need not be listed, unless its issuer's voter is revoked: a client or a new learner has no log to look in.
+func (c *Credentials) VerifySource(certificate *x509.Certificate) (Identity, error) {
+	return c.verify(certificate, false)
+}
+
+func (c *Credentials) verify(certificate *x509.Certificate, mustBeListed bool) (Identity, error) {
 	m, _ := c.fresh()
-	return m.judge.verify(certificate, time.Now())
+	authority, err := m.judge.verifyNow(certificate)
+	if err != nil {
+		return Identity{}, err
+	}
+	if Generation(certificate) > 0 && (mustBeListed || m.judge.Revoked.Covers(authority)) {
+		if listed := c.listed.Load(); listed == nil || !(*listed)(certificate) {
+			return Identity{}, fmt.Errorf("the certificate of %s was issued online, and the log does not list its key: it is false, or %w",
+				certificate.Subject.CommonName, ErrUnknownHere)
+		}
+	}
+	return IdentityOf(certificate)
 }
 
 // Status describes the files in force.
@@ -166,7 +201,22 @@ func (c *Credentials) Status() Status {
 // ClientConfig returns settings for calling a node. Addresses change and prove nothing, so the server is
 // accepted for its voter or learner role and not for its host name.
 func (c *Credentials) ClientConfig(protocols ...string) *tls.Config {
-	config := c.config(protocols, Node)
+	return c.dialing(c.config(protocols, Node, c.VerifySource))
+}
+
+// VoterConfig is ClientConfig for calling a voter whose word will be taken.
+func (c *Credentials) VoterConfig(protocols ...string) *tls.Config {
+	return c.dialing(c.config(protocols, Node, c.Verify))
+}
+
+// OpenConfig returns settings for serving callers that may have no certificate yet.
+func (c *Credentials) OpenConfig(protocols ...string) *tls.Config {
+	config := c.ServerConfig(protocols...)
+	config.ClientAuth, config.VerifyConnection = tls.NoClientCert, nil
+	return config
+}
+
+func (c *Credentials) dialing(config *tls.Config) *tls.Config {
 	config.InsecureSkipVerify = true // VerifyConnection checks the chain against the current CA file
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.own(), nil }
 	return config
@@ -174,7 +224,7 @@ func (c *Credentials) ClientConfig(protocols ...string) *tls.Config {
 
 // ServerConfig returns settings that admit only callers with a valid certificate, of any role.
 func (c *Credentials) ServerConfig(protocols ...string) *tls.Config {
-	config := c.config(protocols, ^Roles(0))
+	config := c.config(protocols, ^Roles(0), c.Verify)
 	config.ClientAuth = tls.RequireAnyClientCert // VerifyConnection checks the chain against the current CA file
 	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.own(), nil }
 	return config
@@ -185,7 +235,7 @@ func (c *Credentials) own() *tls.Certificate {
 	return m.certificate
 }
 
-func (c *Credentials) config(protocols []string, peerRoles Roles) *tls.Config {
+func (c *Credentials) config(protocols []string, peerRoles Roles, verify func(*x509.Certificate) (Identity, error)) *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		NextProtos:                  protocols,
@@ -195,7 +245,7 @@ func (c *Credentials) config(protocols []string, peerRoles Roles) *tls.Config {
 			if len(state.PeerCertificates) == 0 {
 				return errors.New("the other side presented no certificate")
 			}
-			id, err := c.Verify(state.PeerCertificates[0])
+			id, err := verify(state.PeerCertificates[0])
 			if err == nil && !id.Roles.Has(peerRoles) {
 				return fmt.Errorf("the server is %s, not a voter or learner", id)
 			}

@@ -95,7 +95,7 @@ func (t *Trust) addBlock(block *pem.Block) error {
 
 // CertificatesPEM returns the authorities without their revocation lists.
 func (t Trust) CertificatesPEM() (data []byte) {
-	for _, authority := range t.Authorities {
+	for _, authority := range t.all() {
 		data = append(data, encodePEM(blockCertificate, authority.Raw)...)
 	}
 	return data

@@ -32,6 +32,10 @@ func (a *Authority) CatchUp(caPath string) error {
 		return fmt.Errorf("%s is older than %s: the CA has been rotated since. Use the newest copy of %[1]s", AuthorityFile, caPath)
 	}
 	a.Absorb(file.Revoked)
+	a.state.Issuers = nil
+	for _, issuer := range later(own.Issuers, file.Issuers) {
+		a.state.Issuers = append(a.state.Issuers, issuer.Raw)
+	}
 	return nil
 }
 
@@ -42,6 +46,9 @@ func (a *Authority) Absorb(revoked Revocations) {
 		issued := &a.state.Issued[i]
 		if at, listed := revoked[issued.Serial]; listed && issued.Revoked.IsZero() {
 			issued.Revoked = time.Unix(at, 0).UTC()
+		}
+		if revoked.CoversName(issued.Name, issued.Start) && issued.Revoked.IsZero() {
+			issued.Revoked = time.Unix(revoked[nameSerial(issued.Name)], 0).UTC()
 		}
 		delete(unlisted, issued.Serial)
 	}
@@ -56,8 +63,8 @@ func (a *Authority) Recognize(certificate *x509.Certificate) {
 	}
 	for _, s := range a.state.Signers {
 		if parent, _, err := s.parse(); err == nil && certificate.CheckSignatureFrom(parent) == nil {
-			issued := Issued{Name: id.Name, Roles: id.Roles.Names(), Hosts: hostsOf(certificate), Serial: Serial(certificate), CA: s.Number, Expires: certificate.NotAfter}
-			if a.state.Revoked.covers(certificate) {
+			issued := Issued{Name: id.Name, Roles: id.Roles.Names(), Hosts: HostsOf(certificate), Serial: Serial(certificate), CA: s.Number, Start: certificate.NotBefore, Expires: certificate.NotAfter}
+			if a.state.Revoked.Covers(certificate) {
 				issued.Revoked = time.Now().UTC().Truncate(time.Second)
 			}
 			a.state.Issued = append(a.state.Issued, issued)
@@ -73,6 +80,11 @@ func (a *Authority) Trust() (Trust, error) {
 			return trust, fmt.Errorf("%s is damaged: %w", AuthorityFile, err)
 		}
 		trust.Revoked = trust.Revoked.With(a.revokedBy(s))
+	}
+	for _, issuer := range a.state.Issuers {
+		if err := trust.addAuthority(issuer); err != nil {
+			return trust, fmt.Errorf("%s is damaged: %w", AuthorityFile, err)
+		}
 	}
 	return trust, nil
 }
@@ -91,7 +103,8 @@ func (a *Authority) revokedBy(s signer) Revocations {
 	return revoked
 }
 
-func (a *Authority) save() error {
+// Save writes the records, and then the public files.
+func (a *Authority) Save() error {
 	private, err := json.MarshalIndent(a.state, "", "  ")
 	if err != nil {
 		return err
@@ -127,7 +140,7 @@ func (a *Authority) Publish() error {
 		}
 		public = slices.Concat(public, encodePEM(blockCertificate, s.Certificate), list)
 	}
-	return atomicfile.Write(path, public, 0o644)
+	return atomicfile.Write(path, append(public, Trust{Issuers: trust.Issuers}.CertificatesPEM()...), 0o644)
 }
 
 // revocationList returns the PEM list of what s has revoked, or nothing if that is empty.

@@ -75,8 +75,8 @@ func certify(template, parent *x509.Certificate, parentKey crypto.Signer) (*x509
 	return certificate, keyDER, err
 }
 
-// hostsOf lists the names and addresses that a certificate covers.
-func hostsOf(certificate *x509.Certificate) []string {
+// HostsOf lists the names and addresses that a certificate covers.
+func HostsOf(certificate *x509.Certificate) []string {
 	hosts := slices.Clone(certificate.DNSNames)
 	for _, ip := range certificate.IPAddresses {
 		hosts = append(hosts, ip.String())

@@ -26,10 +26,17 @@ func nameSerial(name string) string {
 	return new(big.Int).SetBytes(hash[:16]).Text(16)
 }
 
-// RevokeName revokes the certificates of a name that were issued up to a time.
-func RevokeName(name string, until time.Time) Revocations {
-	return Revocations{nameSerial(name): until.Unix()}
+// RevokeName returns r with one more revocation, which covers the certificates of a name that were issued up to a time.
+func (r Revocations) RevokeName(name string, until time.Time) Revocations {
+	// A certificate that followed an earlier revocation within a second is dated just after it.
+	return r.With(Revocations{nameSerial(name): r.StartFor(name, until).Add(backdate).Unix()})
 }
+
+// NameWasRevoked reports whether a name has ever been revoked as a whole.
+func (r Revocations) NameWasRevoked(name string) bool { return r[nameSerial(name)] != 0 }
+
+// IssuedAt is when a certificate with this start was first issued.
+func IssuedAt(start time.Time) time.Time { return start.Add(backdate) }
 
 func (r Revocations) add(serial string, at int64) { r[serial] = max(r[serial], at) }
 
@@ -43,13 +50,19 @@ func (r Revocations) With(more Revocations) Revocations {
 	return all
 }
 
-func (r Revocations) covers(certificate *x509.Certificate) bool {
+// Covers reports whether a certificate is revoked.
+func (r Revocations) Covers(certificate *x509.Certificate) bool {
 	_, bySerial := r[Serial(certificate)]
-	until, byName := r[nameSerial(certificate.Subject.CommonName)]
-	return bySerial || byName && certificate.NotBefore.Add(backdate).Unix() <= until
+	return bySerial || r.CoversName(certificate.Subject.CommonName, certificate.NotBefore)
 }
 
-// startFor returns the NotBefore of a new certificate, late enough that no earlier revocation of its name covers it.
-func (r Revocations) startFor(name string, now time.Time) time.Time {
+// CoversName reports whether a revocation of a whole name covers its certificates of this NotBefore.
+func (r Revocations) CoversName(name string, start time.Time) bool {
+	until, revoked := r[nameSerial(name)]
+	return revoked && IssuedAt(start).Unix() <= until
+}
+
+// StartFor returns the NotBefore of a new certificate, late enough that no earlier revocation of its name covers it.
+func (r Revocations) StartFor(name string, now time.Time) time.Time {
 	return time.Unix(max(now.Unix(), r[nameSerial(name)]+1), 0).Add(-backdate)
 }

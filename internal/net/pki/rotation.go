@@ -15,15 +15,23 @@ func (a *Authority) BeginRotation() error {
 	return a.addSigner(a.state.Signers[0].Number + 1)
 }
 
-// FinishRotation stops trusting the old key. It refuses while that would lock out a holder.
-func (a *Authority) FinishRotation() error {
+// NeedsOldRoot reports whether a name's newest valid certificate is from the key that a rotation is to retire.
+func (a *Authority) NeedsOldRoot(name string) bool {
+	return len(a.state.Signers) > 1 && slices.ContainsFunc(a.Latest(), func(issued Issued) bool {
+		return issued.Name == name && issued.CA == a.state.Signers[0].Number && issued.Expires.After(time.Now())
+	})
+}
+
+// FinishRotation stops trusting the old key. It refuses while that would lock out a holder,
+// other than those named, who have renewed online.
+func (a *Authority) FinishRotation(renewed ...string) error {
 	if len(a.state.Signers) < 2 {
 		return errors.New("no rotation is under way; begin one first")
 	}
 	old := a.state.Signers[0].Number
 	var behind []string
 	for _, issued := range a.Latest() {
-		if issued.CA == old && issued.Expires.After(time.Now()) {
+		if issued.CA == old && issued.Expires.After(time.Now()) && !slices.Contains(renewed, issued.Name) {
 			behind = append(behind, issued.Name)
 		}
 	}
@@ -38,5 +46,5 @@ func (a *Authority) FinishRotation() error {
 			a.state.Former = append(a.state.Former, issued.Name)
 		}
 	}
-	return a.save()
+	return a.Save()
 }

@@ -4,19 +4,18 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
-	"time"
 )
 
 // Trust is the authorities whose certificates count, and the certificates that no longer do.
 // It only moves forwards: see [Trust.Then].
 type Trust struct {
-	Authorities []*x509.Certificate
-	Revoked     Revocations
+	// Authorities are the roots, and Issuers the CAs that issue online.
+	Authorities, Issuers []*x509.Certificate
+	Revoked              Revocations
 }
 
 func (t *Trust) addAuthority(der []byte) error {
@@ -27,7 +26,11 @@ func (t *Trust) addAuthority(der []byte) error {
 	if !authority.IsCA {
 		return fmt.Errorf("the certificate of %q is not an authority's; use the ca.pem that tally init wrote", authority.Subject.CommonName)
 	}
-	t.Authorities = append(t.Authorities, authority)
+	if generationOf(authority.Subject) > 0 {
+		t.Issuers = append(t.Issuers, authority)
+	} else {
+		t.Authorities = append(t.Authorities, authority)
+	}
 	return nil
 }
 
@@ -38,8 +41,27 @@ func lineage(authority *x509.Certificate) string {
 	return strings.Join(authority.Subject.Organization, ",")
 }
 
+func issuerLineage(certificate *x509.Certificate) string {
+	return strings.Join(certificate.Issuer.Organization, ",")
+}
+
+// Lineage is the cluster for which the first root was made. A successor keeps it.
+func (t Trust) Lineage() string { return lineage(t.Authorities[0]) }
+
+func (t Trust) all() []*x509.Certificate { return slices.Concat(t.Authorities, t.Issuers) }
+
+func (t Trust) sameCAs(other Trust) bool {
+	return slices.EqualFunc(t.all(), other.all(), (*x509.Certificate).Equal)
+}
+
+// IsEmpty reports whether t says nothing.
+func (t Trust) IsEmpty() bool { return len(t.all()) == 0 && len(t.Revoked) == 0 }
+
 // number counts an authority's rotations from 1. It is zero for one that Tally did not make.
 func number(authority *x509.Certificate) (n int) {
+	if n = generationOf(authority.Subject); n > 0 {
+		return n
+	}
 	_, _ = fmt.Sscanf(authority.Subject.CommonName, rootName, &n)
 	return n
 }
@@ -47,7 +69,7 @@ func number(authority *x509.Certificate) (n int) {
 // Then returns the trust of somebody who held t and is now given next, which may be older. Revocations add
 // up. An authority that t has retired stays retired, and one that is newer than all of next's stays trusted.
 func (t Trust) Then(next Trust) Trust {
-	return Trust{Authorities: later(t.Authorities, next.Authorities), Revoked: t.Revoked.With(next.Revoked)}
+	return Trust{Authorities: later(t.Authorities, next.Authorities), Issuers: later(t.Issuers, next.Issuers), Revoked: t.Revoked.With(next.Revoked)}
 }
 
 // later merges two lists of authorities by their numbers. If they have no common lineage, next stands alone.
@@ -72,7 +94,7 @@ func byNumber(a, b *x509.Certificate) int { return number(a) - number(b) }
 
 // lacks says how t falls short of all, or returns "".
 func (t Trust) lacks(all Trust) string {
-	if !slices.EqualFunc(t.Authorities, all.Authorities, (*x509.Certificate).Equal) {
+	if !t.sameCAs(all) {
 		return "lacks a step of the CA's rotation"
 	}
 	for serial, at := range all.Revoked {
@@ -86,7 +108,7 @@ func (t Trust) lacks(all Trust) string {
 // Digest is equal for equal trust, however that was learned.
 func (t Trust) Digest() string {
 	hash := sha256.New()
-	for _, authority := range t.Authorities {
+	for _, authority := range t.all() {
 		hash.Write(authority.Raw)
 	}
 	for _, serial := range slices.Sorted(maps.Keys(t.Revoked)) {
@@ -106,7 +128,7 @@ type storedTrust struct {
 // MarshalJSON gives the form in which trust is stored.
 func (t Trust) MarshalJSON() ([]byte, error) {
 	stored := storedTrust{Version: trustVersion, Revoked: t.Revoked}
-	for _, authority := range t.Authorities {
+	for _, authority := range t.all() {
 		stored.Authorities = append(stored.Authorities, authority.Raw)
 	}
 	return json.Marshal(stored)
@@ -128,53 +150,4 @@ func (t *Trust) UnmarshalJSON(data []byte) error {
 		}
 	}
 	return nil
-}
-
-// judge checks certificates under one trust.
-type judge struct {
-	Trust
-	pool   *x509.CertPool
-	digest string
-}
-
-func newJudge(trust Trust) *judge {
-	j := &judge{Trust: trust, pool: x509.NewCertPool(), digest: trust.Digest()}
-	for _, authority := range trust.Authorities {
-		j.pool.AddCert(authority)
-	}
-	return j
-}
-
-func (j *judge) verify(certificate *x509.Certificate, now time.Time) (Identity, error) {
-	id, err := IdentityOf(certificate)
-	if err != nil {
-		return Identity{}, err
-	}
-	clock := now.UTC().Format(time.RFC3339)
-	switch {
-	case j.Revoked.covers(certificate):
-		return Identity{}, fmt.Errorf("the certificate of %s (serial %s) is %w", id.Name, Serial(certificate), ErrRevoked)
-	case now.After(certificate.NotAfter):
-		return Identity{}, fmt.Errorf("the certificate of %s expired on %s, and this host's clock says %s; if that is right, renew it with: tally credentials renew %[1]s",
-			id.Name, certificate.NotAfter.UTC().Format(time.RFC3339), clock)
-	case now.Before(certificate.NotBefore):
-		return Identity{}, fmt.Errorf("this host's clock says %s, over a day before the certificate of %s was issued (%s); set the clock of this host, or of the one that issued it",
-			clock, id.Name, certificate.NotBefore.Add(backdate).UTC().Format(time.RFC3339))
-	}
-	_, err = certificate.Verify(x509.VerifyOptions{Roots: j.pool, CurrentTime: now, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}})
-	if errors.As(err, new(x509.UnknownAuthorityError)) {
-		return Identity{}, fmt.Errorf("the certificate of %s comes from %q, but this side trusts %q: it belongs to another cluster, or a CA file is out of date",
-			id.Name, describeIssuer(certificate), describeIssuer(j.Authorities[len(j.Authorities)-1]))
-	}
-	if err != nil {
-		return Identity{}, fmt.Errorf("the certificate of %s: %w", id.Name, err)
-	}
-	return id, nil
-}
-
-func describeIssuer(certificate *x509.Certificate) string {
-	for _, cluster := range certificate.Issuer.Organization {
-		return certificate.Issuer.CommonName + " of cluster " + cluster
-	}
-	return certificate.Issuer.CommonName
 }

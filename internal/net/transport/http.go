@@ -22,7 +22,7 @@ const ClusterHeader = "Tally-Cluster"
 func (t *Transport) HTTPClient() *http.Client {
 	protocols := new(http.Protocols)
 	protocols.SetHTTP2(true)
-	return &http.Client{Transport: roundTripper{cluster: t.config.Cluster, Transport: &http.Transport{
+	return &http.Client{Transport: roundTripper{via: t, Transport: &http.Transport{
 		Protocols:          protocols,
 		DisableCompression: true,
 		IdleConnTimeout:    time.Minute,
@@ -44,17 +44,35 @@ func (t *Transport) HTTPClient() *http.Client {
 
 type roundTripper struct {
 	*http.Transport
-	cluster string
+	via *Transport
 }
 
 // dialedKey holds the connection that was opened for a request, if any.
 type dialedKey struct{}
 
+// RoundTrip sends a request again if its handshake failed and newer trust may mend that. No node has seen such a request.
 func (r roundTripper) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := r.once(request)
+	if !r.via.catchUp(request.Context(), request.URL.Host, err) {
+		return response, err
+	}
+	again := request.Clone(request.Context())
+	if request.Body != nil && request.Body != http.NoBody {
+		if request.GetBody == nil {
+			return nil, err
+		}
+		if again.Body, err = request.GetBody(); err != nil {
+			return nil, err
+		}
+	}
+	return r.once(again)
+}
+
+func (r roundTripper) once(request *http.Request) (*http.Response, error) {
 	var dialed atomic.Pointer[tls.Conn]
 	request = request.Clone(context.WithValue(request.Context(), dialedKey{}, &dialed))
-	if r.cluster != "" {
-		request.Header.Set(ClusterHeader, r.cluster)
+	if cluster := r.via.config.Cluster; cluster != "" {
+		request.Header.Set(ClusterHeader, cluster)
 	}
 	response, err := r.Transport.RoundTrip(request)
 	if secure := dialed.Load(); err != nil && secure != nil && request.Context().Err() == nil && gotAlert(secure) {
@@ -68,6 +86,5 @@ func (r roundTripper) RoundTrip(request *http.Request) (*http.Response, error) {
 func gotAlert(secure *tls.Conn) bool {
 	_ = secure.NetConn().Close()
 	_, err := secure.Read(make([]byte, 1)) // it repeats the first error
-	alert, ok := errors.AsType[*net.OpError](err)
-	return ok && alert.Op == "remote error"
+	return isAlert(err)
 }

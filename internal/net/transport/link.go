@@ -24,6 +24,7 @@ type link struct {
 	transport *Transport
 	address   net.Addr // of the far end
 
+	source      bool // the far end was dialed, for answers that this end verifies
 	peer        pki.Identity
 	certificate atomic.Pointer[x509.Certificate] // the peer's; set after peer, once the handshake is done
 	validUnder  atomic.Pointer[string]           // the digest of the CA file that last accepted the certificate
@@ -54,6 +55,9 @@ func (l *link) handshake(ctx context.Context, secure *tls.Conn) (err error) {
 	l.validUnder.Store(new(l.transport.config.Credentials.Status().TrustDigest))
 	if err := secure.HandshakeContext(ctx); err != nil {
 		return err
+	}
+	if len(secure.ConnectionState().PeerCertificates) == 0 { // only Join allows that
+		return nil
 	}
 	certificate := secure.ConnectionState().PeerCertificates[0]
 	l.peer, err = pki.IdentityOf(certificate)

@@ -40,7 +40,11 @@ func (l *link) inDoubt(digest string, now time.Time) bool {
 }
 
 func (t *Transport) recheck(l *link, digest string, now time.Time) {
-	_, err := t.config.Credentials.Verify(l.certificate.Load())
+	verify := t.config.Credentials.Verify
+	if l.source {
+		verify = t.config.Credentials.VerifySource
+	}
+	_, err := verify(l.certificate.Load())
 	if err == nil {
 		l.validUnder.Store(&digest)
 		l.closeAt.Store(nil)

@@ -64,16 +64,20 @@ func (t *Transport) Serve(ctx context.Context, listener net.Listener, web http.H
 // so that a herd takes a fraction of one core and never stands in the way of a voter or a client.
 func (t *Transport) noteHello(ctx context.Context) func(*tls.ClientHelloInfo) (*tls.Config, error) {
 	const perSecond, burst = 500, 32
-	limiter := rate.NewLimiter(perSecond, burst)
+	learners, joiners := rate.NewLimiter(perSecond, burst), rate.NewLimiter(perSecond, burst)
+	open := t.config.Credentials.OpenConfig(Join)
 	return func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		t.lobby.spoke(hello.Conn.(*link))
-		if !slices.Contains(hello.SupportedProtos, Feed) && !slices.Contains(hello.SupportedProtos, Mesh) || slices.Contains(hello.SupportedProtos, fromVoter) {
-			return nil, nil
-		}
 		// A longer queue would hold memory for callers that have given up.
 		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout/2)
 		defer cancel()
-		return nil, limiter.Wait(ctx)
+		switch offered := hello.SupportedProtos; {
+		case slices.Equal(offered, []string{Join}):
+			return open, joiners.Wait(ctx)
+		case (slices.Contains(offered, Feed) || slices.Contains(offered, Mesh)) && !slices.Contains(offered, fromVoter):
+			return nil, learners.Wait(ctx)
+		}
+		return nil, nil
 	}
 }
 
@@ -129,6 +133,10 @@ func (s *server) serve(ctx context.Context, l *link) error {
 	if err := l.handshake(context.Background(), secure); err != nil {
 		linger(l)
 		return err
+	}
+	if l.certificate.Load() == nil {
+		s.serveJoin(secure)
+		return l.Close()
 	}
 	l.refusal = l.makeRoom(l.peer.Name, l.peer.Roles.Has(pki.Voter|pki.Admin))
 	if l.refusal == nil {

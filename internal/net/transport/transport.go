@@ -66,7 +66,10 @@ type Config struct {
 	Cluster     string       // the cluster id, as text
 	Dial        DialFunc     // opens every outgoing connection; nil means plain TCP
 	Logger      *slog.Logger // nil discards
-	Budget      budget.Node  // bounds the connections, in and out
+	// CatchUp, if set, asks for newer trust after a handshake with address has failed for lack of it, and
+	// reports whether to try again.
+	CatchUp func(ctx context.Context, address string) bool
+	Budget  budget.Node // bounds the connections, in and out
 }
 
 // Transport dials for a node or client and, once Serve runs, accepts for a node.
@@ -81,6 +84,7 @@ type Transport struct {
 
 	mu       sync.Mutex
 	handlers map[string]func(*Conn)
+	join     func(net.Conn)
 	links    map[*link]struct{}
 }
 
@@ -149,6 +153,14 @@ type Conn struct {
 func (t *Transport) Dial(ctx context.Context, address, protocol string) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
+	conn, err := t.dialOnce(ctx, address, protocol)
+	if t.catchUp(ctx, address, err) {
+		return t.dialOnce(ctx, address, protocol)
+	}
+	return conn, err
+}
+
+func (t *Transport) dialOnce(ctx context.Context, address, protocol string) (*Conn, error) {
 	secure, l, err := t.dialTLS(ctx, address, protocol)
 	if err != nil {
 		return nil, err
@@ -171,15 +183,20 @@ func (t *Transport) dialTLS(ctx context.Context, address, protocol string) (*tls
 		return nil, nil, explainDial(address, err)
 	}
 	l, offered := t.track(raw), []string{protocol}
+	l.source = callers[protocol] != pki.Voter
 	if t.Identity().Roles.Has(pki.Voter) {
 		offered = append(offered, fromVoter)
 	}
 	// Callers can make a node dial, for attachments that it lacks.
-	if err := l.makeRoom(t.Identity().Name, protocol == Peer || protocol == Feed || protocol == Mesh); err != nil {
+	if err := l.makeRoom(t.Identity().Name, !l.source || protocol == Feed || protocol == Mesh); err != nil {
 		_ = l.Close()
 		return nil, nil, err
 	}
-	secure := tls.Client(l, t.config.Credentials.ClientConfig(offered...))
+	settings := t.config.Credentials.VoterConfig
+	if l.source {
+		settings = t.config.Credentials.ClientConfig
+	}
+	secure := tls.Client(l, settings(offered...))
 	if err := l.handshake(ctx, secure); err != nil {
 		_ = l.Close()
 		return nil, nil, explainHandshake(address, err)

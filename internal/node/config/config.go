@@ -20,6 +20,7 @@ import (
 
 	"tally/internal/base/budget"
 	"tally/internal/base/jsonfile"
+	"tally/internal/net/enrol"
 	"tally/internal/net/pki"
 	"tally/internal/net/transport"
 	"tally/verify"
@@ -183,6 +184,23 @@ func CheckAddress(address string) error {
 	return nil
 }
 
+// CheckHolder refuses a name, roles and address that do not fit together. A user's address is empty.
+func CheckHolder(id pki.Identity, address string) error {
+	switch {
+	case id.Roles == 0:
+		return fmt.Errorf("%s needs at least one role", id.Name)
+	case id.Roles == pki.Voter || id.Roles == pki.Learner:
+		if err := CheckAddress(address); err != nil {
+			return fmt.Errorf("the address of %s: %w", id.Name, err)
+		}
+	case id.Roles.Has(pki.Node):
+		return fmt.Errorf("%s: a voter or learner holds no other role", id.Name)
+	case address != "":
+		return fmt.Errorf("%s: only a voter or learner has an address", id.Name)
+	}
+	return pki.CheckName(id.Name)
+}
+
 var hostPattern = regexp.MustCompile(`^[A-Za-z0-9._:%-]+$`)
 
 func isURL(location string) bool { return strings.Contains(location, "://") }
@@ -204,7 +222,8 @@ type Party struct {
 	Genesis     verify.Genesis
 	Credentials *pki.Credentials
 	Dial        transport.DialFunc // nil without a proxy
-	Budget      budget.Node        // a node's; a user has no limits
+	Keeper      *enrol.Keeper
+	Budget      budget.Node // a node's; a user has no limits
 }
 
 // Load reads the files that a names.
@@ -216,12 +235,15 @@ func (a Access) Load() (p Party, err error) {
 		return p, err
 	}
 	p.Dial, err = transport.Proxy(a.Proxy)
+	p.Keeper = &enrol.Keeper{Credentials: p.Credentials, Genesis: p.Genesis, Dial: p.Dial, Borrowed: p.Credentials.Identity().Roles.Has(pki.Node)}
 	return p, err
 }
 
 // Transport returns a new transport that acts as p. The logger may be nil.
 func (p Party) Transport(logger *slog.Logger) *transport.Transport {
-	return transport.New(transport.Config{Credentials: p.Credentials, Cluster: p.Genesis.ID().String(), Dial: p.Dial, Logger: logger, Budget: p.Budget})
+	return transport.New(transport.Config{
+		Credentials: p.Credentials, Cluster: p.Genesis.ID().String(), Dial: p.Dial, Logger: logger, Budget: p.Budget, CatchUp: p.Keeper.CatchUp,
+	})
 }
 
 // Size is a number of bytes, written like "2GiB" or "500MB". It is also a command-line flag.

@@ -9,11 +9,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"tally/internal/base/jsonfile"
+	"tally/internal/net/pki"
 	"tally/internal/node/config"
 	"tally/internal/ops/dev"
 	"tally/internal/ops/site"
@@ -75,14 +78,46 @@ func (a *app) connection() (connection, error) {
 	if err != nil {
 		return connection{}, err
 	}
-	return loadConnection(path)
+	c, err := loadConnection(path)
+	if err == nil {
+		c.keepCurrent()
+	}
+	return c, err
+}
+
+// A command asks for newly logged trust once in refreshEvery, and gives that refreshPatience.
+const refreshEvery, refreshPatience = time.Hour, 3 * time.Second
+
+// keepCurrent does for a user's folder what a lasting client does in the background. If that fails, the
+// command's own calls will say what is wrong, or the next command tries again.
+func (c connection) keepCurrent() {
+	trust := c.Credentials.Trust()
+	info, err := os.Stat(c.keptPath())
+	fresh := err == nil && time.Since(info.ModTime()) < refreshEvery
+	if len(trust.Issuers) > 0 && (!fresh || trust.Due(c.Credentials.Certificate(), time.Now())) {
+		c.refresh()
+	}
+}
+
+func (c connection) keptPath() string {
+	return filepath.Join(filepath.Dir(c.Settings.CA), pki.KeptFile)
+}
+
+func (c connection) refresh() {
+	ctx, cancel := context.WithTimeout(context.Background(), refreshPatience)
+	defer cancel()
+	if c.Keeper.Refresh(ctx) == nil {
+		_ = os.Chtimes(c.keptPath(), time.Now(), time.Now())
+	}
 }
 
 func loadConnection(path string) (c connection, err error) {
 	if c.Settings, err = config.ReadConnection(path); err != nil {
 		return c, fmt.Errorf("connection settings: %w", err)
 	}
-	c.Party, err = c.Settings.Load()
+	if c.Party, err = c.Settings.Load(); err == nil {
+		c.Keeper.Seeds = slices.Concat(c.Settings.Voters, c.Settings.Learners)
+	}
 	return c, err
 }
 

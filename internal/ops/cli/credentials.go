@@ -1,9 +1,9 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -14,16 +14,17 @@ import (
 )
 
 func (a *app) credentialsCommand() *cobra.Command {
-	command := parent("credentials", "Issue, renew and revoke credentials, and rotate the CA",
-		a.issueCommand(), a.listCredentialsCommand(), a.renewCommand(), a.revokeCommand(), a.rotateCommand())
-	command.Long = `These commands change files in the folder that tally init made. Nodes and clients notice a replaced
-credential.pem or ca.pem within a second, with no restart.`
+	command := parent("credentials", "Invite, issue, renew and revoke credentials, and rotate the CA",
+		a.inviteCommand(), a.revokeCommand(), a.holdersCommand(), a.refreshCommand(), a.delegateCommand(), a.rotateCommand(),
+		a.issueCommand(), a.listCredentialsCommand(), a.renewCommand(), a.publishCommand())
+	command.Long = `Invite, revoke and holders work through the log, as an admin. The others but refresh take the folder that tally init made,
+with its root key. Nodes and clients notice a replaced credential.pem or ca.pem within a second, with no restart.`
 	command.PersistentFlags().String("dir", ".", "the folder that tally init made")
 	return command
 }
 
 // withSite runs a credentials subcommand on the open folder.
-func withSite(run func(s *site.Site, dir string, args []string) error) func(*cobra.Command, []string) error {
+func withSite(run func(ctx context.Context, s *site.Site, dir string, args []string) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, args []string) error {
 		dir := command.Flag("dir").Value.String()
 		s, err := site.Open(dir)
@@ -31,7 +32,7 @@ func withSite(run func(s *site.Site, dir string, args []string) error) func(*cob
 			return fmt.Errorf("--dir: %w", err)
 		}
 		defer s.Close()
-		return run(s, dir, args)
+		return run(command.Context(), s, dir, args)
 	}
 }
 
@@ -48,10 +49,13 @@ func (a *app) issueCommand() *cobra.Command {
 		Example: `  tally credentials issue alice --role client --dir bank
   tally credentials issue branch-2 --role learner --address branch-2.example:7400 --dir bank`,
 		Args: cobra.ExactArgs(1),
-		RunE: withSite(func(s *site.Site, _ string, args []string) (err error) {
+		RunE: withSite(func(ctx context.Context, s *site.Site, dir string, args []string) (err error) {
 			holder.Name = args[0]
 			if holder.Roles, err = pki.ParseRoles(roles...); err != nil {
 				return withExit(exitUsage, err)
+			}
+			if err := a.reserve(ctx, s, dir, holder); err != nil {
+				return err
 			}
 			folder, err := s.Issue(holder)
 			if err != nil {
@@ -62,12 +66,16 @@ func (a *app) issueCommand() *cobra.Command {
 			})
 		}),
 	}
-	command.Flags().StringSliceVar(&roles, "role", nil, "voter or learner; or any of client, reader, monitor and admin")
-	command.Flags().StringVar(&holder.Address, "address", "", "HOST:PORT of a voter or learner")
-	command.Flags().BoolVar(&holder.SameHolder, "same-holder", false, "give a revoked client's name, and so its accounts, to this credential")
+	holderFlags(command, &roles, &holder.Address, &holder.SameHolder)
 	lifetimeFlag(command, &holder.Lifetime)
-	_ = command.MarkFlagRequired("role")
 	return command
+}
+
+func holderFlags(command *cobra.Command, roles *[]string, address *string, sameHolder *bool) {
+	command.Flags().StringSliceVar(roles, "role", nil, "voter or learner; or any of client, reader, monitor and admin")
+	command.Flags().StringVar(address, "address", "", "HOST:PORT of a voter or learner")
+	command.Flags().BoolVar(sameHolder, "same-holder", false, "give a revoked client's name, and so its accounts, to this credential")
+	_ = command.MarkFlagRequired("role")
 }
 
 func (a *app) listCredentialsCommand() *cobra.Command {
@@ -76,7 +84,7 @@ func (a *app) listCredentialsCommand() *cobra.Command {
 		Short:   "List the certificates issued",
 		Example: "  tally credentials list --dir bank",
 		Args:    cobra.NoArgs,
-		RunE: withSite(func(s *site.Site, _ string, _ []string) error {
+		RunE: withSite(func(_ context.Context, s *site.Site, _ string, _ []string) error {
 			return a.print(s.Issued(), func(w io.Writer) { printIssued(w, s.Issued()) })
 		}),
 	}
@@ -104,9 +112,13 @@ func (a *app) renewCommand() *cobra.Command {
 		Short: "Give holders a new key and certificate",
 		Example: `  tally credentials renew a b c --dir bank
   tally credentials renew --all --dir bank`,
-		RunE: withSite(func(s *site.Site, _ string, names []string) error {
+		RunE: withSite(func(ctx context.Context, s *site.Site, dir string, names []string) error {
 			if all == (len(names) > 0) || lifetime <= 0 {
 				return usageError("give either names or --all, and a positive lifetime")
+			}
+			// The log may hold a revocation that this folder lacks, and a renewal would undo that.
+			if logged, _ := a.spread(ctx, s, dir); !logged && !a.json {
+				fmt.Fprintln(a.stderr, "The log could not be asked for revocations that were made without this folder. Renew nobody who was revoked so.")
 			}
 			folders, err := s.Renew(lifetime, names...)
 			if err != nil {
@@ -123,48 +135,4 @@ func (a *app) renewCommand() *cobra.Command {
 	command.Flags().BoolVar(&all, "all", false, "renew every credential that is not revoked")
 	lifetimeFlag(command, &lifetime)
 	return command
-}
-
-func (a *app) revokeCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:     "revoke NAME|SERIAL",
-		Short:   "Revoke every certificate of a name, or one certificate",
-		Example: "  tally credentials revoke alice --dir bank",
-		Args:    cobra.ExactArgs(1),
-		RunE: withSite(func(s *site.Site, dir string, args []string) error {
-			revoked, err := s.Revoke(args[0])
-			if err != nil {
-				return err
-			}
-			return a.print(revoked, func(w io.Writer) {
-				printIssued(w, revoked)
-				fmt.Fprintf(w, "\nCopy %s to every node: each refuses these certificates from then on.\ntally status names the nodes that still have another CA file.\n", plain(filepath.Join(dir, pki.CAFile)))
-			})
-		}),
-	}
-}
-
-func (a *app) rotateCommand() *cobra.Command {
-	step := func(name, short, next string, run func(*site.Site) error) *cobra.Command {
-		return &cobra.Command{
-			Use:     name,
-			Short:   short,
-			Example: "  tally credentials rotate-ca " + name + " --dir bank",
-			Args:    cobra.NoArgs,
-			RunE: withSite(func(s *site.Site, dir string, _ []string) error {
-				if err := run(s); err != nil {
-					return err
-				}
-				ca := filepath.Join(dir, pki.CAFile)
-				return a.print(map[string]any{"ca": ca, "next": next}, func(w io.Writer) {
-					fmt.Fprintf(w, "Copy %s to every node and user. %s\n", plain(ca), next)
-				})
-			}),
-		}
-	}
-	return parent("rotate-ca", "Replace the certificate authority's key, in steps that fail no request",
-		step("begin", "Make a new CA key, and trust it beside the old one",
-			"Once all have it, run: tally credentials renew --all", (*site.Site).BeginRotation),
-		step("finish", "Stop trusting the old CA key, once every holder has its renewed credential",
-			"That ends the rotation.", (*site.Site).FinishRotation))
 }

@@ -89,19 +89,10 @@ func (s *Site) folder(id pki.Identity) string {
 }
 
 func (h Holder) check() error {
-	switch {
-	case h.Lifetime < 0:
+	if h.Lifetime < 0 {
 		return errors.New("the lifetime must be positive")
-	case h.Roles == pki.Voter || h.Roles == pki.Learner:
-		if err := config.CheckAddress(h.Address); err != nil {
-			return fmt.Errorf("the address of %s: %w", h.Name, err)
-		}
-	case h.Roles.Has(pki.Node):
-		return fmt.Errorf("%s: a voter or learner holds no other role", h.Name)
-	case h.Address != "":
-		return fmt.Errorf("%s: only a voter or learner has an address", h.Name)
 	}
-	return pki.CheckName(h.Name)
+	return config.CheckHolder(h.Identity, h.Address)
 }
 
 // Issue makes the folder of a new node or user, and returns its path.

@@ -1,0 +1,13 @@
+package api_test
+
+import (
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"tally/internal/net/pki"
+)
+
+func init() {
+	for _, method := range []protoreflect.Name{"Invite", "Revoke", "Publish", "MakeIssuer", "ListHolders"} {
+		allowed[method] = pki.Admin
+	}
+}

@@ -1,0 +1,195 @@
+package enrol
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"tally/internal/net/pki"
+	"tally/internal/net/transport"
+	"tally/verify"
+)
+
+// catchUpGap is how long one node is not asked again after it was asked about a failed handshake.
+const catchUpGap = time.Second
+
+// Keeper keeps one holder's credentials current. It starts nothing, and is safe for concurrent use.
+type Keeper struct {
+	Credentials *pki.Credentials
+	Genesis     verify.Genesis
+	Dial        transport.DialFunc // nil means plain TCP
+	// Seeds are nodes to ask besides the voters that the keeper knows of.
+	Seeds []string
+	// Borrowed keeps a tool that uses a node's folder from writing to it, perhaps as another user.
+	Borrowed bool
+
+	mu      sync.Mutex
+	voters  verify.Membership      // the newest that was seen
+	holders map[string]verify.Fact // the rows that other nodes have proved
+	asked   map[string]*asking
+}
+
+// Follow tells the keeper of a membership, which it takes if it is newer.
+func (k *Keeper) Follow(membership verify.Membership) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if membership.Epoch >= k.voters.Epoch {
+		k.voters = membership
+	}
+}
+
+// addresses lists the voters in a random order, and then the seeds.
+func (k *Keeper) addresses(first ...string) []string {
+	k.Follow(k.Genesis.Membership)
+	k.mu.Lock()
+	voters := addressesOf(k.voters)
+	k.mu.Unlock()
+	rand.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
+	var all []string
+	for _, address := range slices.Concat(first, voters, k.Seeds) {
+		if !slices.Contains(all, address) {
+			all = append(all, address)
+		}
+	}
+	return all
+}
+
+// Refresh learns the logged trust from some node, and renews the certificate if that is due.
+func (k *Keeper) Refresh(ctx context.Context) error {
+	return k.refresh(ctx, k.addresses(), k.Credentials.Logged().Digest())
+}
+
+func (k *Keeper) refresh(ctx context.Context, addresses []string, have string) error {
+	_, err := firstOf(ctx, addresses, func(ctx context.Context, address string) (none struct{}, _ error) {
+		return none, k.learnFrom(ctx, address, Request{Have: have})
+	})
+	if err != nil || k.Borrowed || k.Credentials.Logged().IsEmpty() {
+		return err
+	}
+	// The CA file comes first, so that no crash leaves a certificate beside a file that lacks its CA.
+	keepErr := k.Credentials.Keep()
+	return errors.Join(keepErr, k.renewIfDue(ctx))
+}
+
+func (k *Keeper) learnFrom(ctx context.Context, address string, request Request) error {
+	request.Cluster = k.Genesis.ID()
+	response, err := call(ctx, k.Dial, address, request)
+	if err != nil {
+		return err
+	}
+	rows, membership, err := response.proved(k.Genesis)
+	if err != nil {
+		return fmt.Errorf("%s: %w", address, err)
+	}
+	logged, err := ParseTrust(rows)
+	if err != nil {
+		return err
+	}
+	k.Follow(membership)
+	if !logged.IsEmpty() {
+		k.Credentials.Learn(logged)
+	}
+	k.note(rows)
+	return nil
+}
+
+func (k *Keeper) note(rows []verify.Fact) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.holders == nil {
+		k.holders = map[string]verify.Fact{}
+	}
+	for _, row := range rows {
+		if row.Type == verify.FactHolder && row.Index > k.holders[row.Key].Index {
+			k.holders[row.Key] = row
+		}
+	}
+}
+
+// listingTimeout is how long a handshake waits for the proof of a holder's row.
+const listingTimeout = 3 * time.Second
+
+// Listed reports whether the log lists a certificate, given the row that this node's own log has. If that
+// lacks it, the node may be behind, and so asks others for a proof. Otherwise a node that is catching up
+// would shut out its operators, and a voter that has lost its disk could not link up with the others.
+func (k *Keeper) Listed(own verify.Fact, certificate *x509.Certificate) bool {
+	listed := func() bool {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		if proved := k.holders[own.Key]; proved.Index > own.Index {
+			return Lists(proved, certificate)
+		}
+		return Lists(own, certificate)
+	}
+	if listed() {
+		return true
+	}
+	k.seldom("holder "+own.Key, func() {
+		ctx, cancel := context.WithTimeout(context.Background(), listingTimeout)
+		defer cancel()
+		request := Request{Listing: &Listing{Name: own.Key, Fingerprint: pki.Fingerprint(certificate)}}
+		_, _ = firstOf(ctx, k.addresses(), func(ctx context.Context, address string) (none struct{}, _ error) {
+			return none, k.learnFrom(ctx, address, request)
+		})
+	})
+	return listed()
+}
+
+// CatchUp is for [transport.Config]. It asks the node with which a handshake failed for newer trust.
+func (k *Keeper) CatchUp(ctx context.Context, address string) bool {
+	k.seldom(address, func() { _ = k.refresh(ctx, k.addresses(address), "") }) // the next try shows whether it has helped
+	return ctx.Err() == nil
+}
+
+// seldom runs ask, unless it was begun for the same subject within catchUpGap. Then it waits for that one.
+func (k *Keeper) seldom(subject string, ask func()) {
+	k.mu.Lock()
+	if k.asked == nil {
+		k.asked = map[string]*asking{}
+	}
+	maps.DeleteFunc(k.asked, func(_ string, a *asking) bool { return time.Since(a.began) > catchUpGap })
+	a := k.asked[subject]
+	if a == nil {
+		a = &asking{began: time.Now()}
+		k.asked[subject] = a
+	}
+	k.mu.Unlock()
+	a.once.Do(ask)
+}
+
+// asking is one catch-up, which the handshakes that fail meanwhile share.
+type asking struct {
+	began time.Time
+	once  sync.Once
+}
+
+// renewIfDue gets a new certificate from a voter, if the present one nears its end or its CA is on its way out.
+func (k *Keeper) renewIfDue(ctx context.Context) error {
+	if !k.Credentials.Trust().Due(k.Credentials.Certificate(), time.Now()) {
+		return nil
+	}
+	cluster := k.Genesis.ID()
+	own, signature, err := k.Credentials.Sign(RenewPurpose, cluster[:])
+	if err != nil {
+		return err
+	}
+	request := Request{Cluster: cluster, Renew: &Renewal{Certificate: own.Raw, Signature: signature}}
+	_, err = firstOf(ctx, k.addresses(), func(ctx context.Context, address string) (none struct{}, _ error) {
+		response, err := call(ctx, k.Dial, address, request)
+		if err != nil {
+			return none, err
+		}
+		renewed, err := x509.ParseCertificate(response.Certificate)
+		if err != nil {
+			return none, err
+		}
+		return none, k.Credentials.Install(renewed)
+	})
+	return err
+}

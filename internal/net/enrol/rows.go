@@ -1,0 +1,119 @@
+// Package enrol is how a holder gets and keeps its credential with no file being copied: it joins with a
+// one-time token, learns revocations and CA changes from the log, and renews its certificate.
+//
+// It speaks [transport.Join], on which nobody is authenticated. So a caller signs what it asks for and
+// sends no secret, and takes trust only with a proof from the genesis.
+package enrol
+
+import (
+	"bytes"
+	"crypto/x509"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tally/internal/net/pki"
+	"tally/verify"
+)
+
+// The keys of [verify.FactTrust]. The revocations fill as many rows as they need.
+const (
+	AuthoritiesKey = "authorities"
+	RevokedPrefix  = "revoked/"
+)
+
+// Authorities is the value under AuthoritiesKey.
+type Authorities struct {
+	Trust pki.Trust `json:"trust"`
+	// Signatures are the root's, on the statement that made the last change.
+	Signatures [][]byte `json:"signatures"`
+}
+
+// ParseTrust adds up rows of [verify.FactTrust]. It passes over keys that it does not know.
+func ParseTrust(rows []verify.Fact) (all pki.Trust, err error) {
+	for _, row := range rows {
+		var value Authorities
+		switch {
+		case row.Type != verify.FactTrust || len(row.Value) == 0:
+		case row.Key == AuthoritiesKey:
+			err = json.Unmarshal(row.Value, &value)
+		case strings.HasPrefix(row.Key, RevokedPrefix):
+			err = json.Unmarshal(row.Value, &value.Trust)
+		}
+		if err != nil {
+			return all, fmt.Errorf("the logged trust under %q: %w", row.Key, err)
+		}
+		all = all.Then(value.Trust)
+	}
+	return all, nil
+}
+
+const holderVersion = 1
+
+// Holder is the value of [verify.FactHolder] under a name. With neither token nor keys, it reserves
+// the name of somebody whose folder the operator made.
+type Holder struct {
+	Version int      `json:"version"`
+	Roles   []string `json:"roles"`
+	Address string   `json:"address,omitempty"`
+	Hosts   []string `json:"hosts,omitempty"`
+	// Start is the NotBefore, in Unix seconds, of the certificate that the invitation or the folder gives.
+	Start int64 `json:"start,omitempty"`
+	// Token is the public half of an invitation.
+	Token        []byte        `json:"token,omitempty"`
+	TokenExpires int64         `json:"token_expires,omitempty"`
+	Lifetime     time.Duration `json:"lifetime,omitempty"`
+	Keys         []Key         `json:"keys,omitempty"`
+}
+
+// Key is one listed credential of a holder. Its times are Unix seconds.
+type Key struct {
+	Fingerprint []byte `json:"fingerprint"`
+	Serial      string `json:"serial"`
+	Start       int64  `json:"start"`
+	End         int64  `json:"end"`
+	// Generation is that of the issuing CA of its newest certificate.
+	Generation int `json:"generation"`
+}
+
+// ParseHolder reads a row. One that is empty, or of a later version, lists nothing.
+func ParseHolder(row verify.Fact) (h Holder, ok bool) {
+	if json.Unmarshal(row.Value, &h) != nil || h.Version != holderVersion {
+		return Holder{}, false
+	}
+	return h, true
+}
+
+// Encode gives the value of the holder's row.
+func (h Holder) Encode() []byte {
+	h.Version = holderVersion
+	encoded, _ := json.Marshal(h) // it holds only plain values
+	return encoded
+}
+
+// NewestStart is the latest NotBefore among the holder's certificates.
+func (h Holder) NewestStart() time.Time {
+	start := h.Start
+	for _, key := range h.Keys {
+		start = max(start, key.Start)
+	}
+	return time.Unix(start, 0)
+}
+
+// Find returns the place of a certificate among the holder's keys, or -1.
+func (h Holder) Find(certificate *x509.Certificate) int {
+	return h.FindFingerprint(pki.Fingerprint(certificate))
+}
+
+// FindFingerprint is Find for a certificate that is not at hand.
+func (h Holder) FindFingerprint(fingerprint []byte) int {
+	return slices.IndexFunc(h.Keys, func(key Key) bool { return bytes.Equal(key.Fingerprint, fingerprint) })
+}
+
+// Lists reports whether a row of [verify.FactHolder] lists a certificate.
+func Lists(row verify.Fact, certificate *x509.Certificate) bool {
+	holder, _ := ParseHolder(row)
+	return holder.Find(certificate) >= 0
+}

@@ -1,0 +1,170 @@
+package enrol
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"tally/internal/net/frame"
+	"tally/internal/net/transport"
+	"tally/verify"
+)
+
+// A connection carries one Request and one Response, each a frame of JSON.
+const (
+	MaxRequest  = 8 << 10
+	maxResponse = 16 << 20
+	callTimeout = 10 * time.Second
+)
+
+// RenewPurpose is that of the signature with which a holder asks for a renewal. It signs the cluster id.
+const RenewPurpose = "tally renew 1"
+
+// Request asks for the trust that a node can prove, or, with Join or Renew, for a certificate.
+type Request struct {
+	Cluster verify.ClusterID `json:"cluster"`
+	// Genesis asks for that file too.
+	Genesis bool `json:"genesis,omitempty"`
+	// Have is the digest of the logged trust that the caller has. If it is the node's too, no proofs come.
+	Have string `json:"have,omitempty"`
+	// Listing asks for the row of a holder too, which comes only if it lists the fingerprint.
+	Listing *Listing `json:"listing,omitempty"`
+	Join    *Joining `json:"join,omitempty"`
+	Renew   *Renewal `json:"renew,omitempty"`
+}
+
+// Listing names a certificate that was issued online.
+type Listing struct {
+	Name        string `json:"name"`
+	Fingerprint []byte `json:"fingerprint"`
+}
+
+// Joining asks for the first certificate of a key, with the signature of an invitation's token.
+type Joining struct {
+	Name      string `json:"name"`
+	Key       []byte `json:"key"` // PKIX
+	Signature []byte `json:"signature"`
+}
+
+// Signed is what the token signs.
+func (j Joining) Signed(cluster verify.ClusterID) []byte {
+	return fmt.Appendf(nil, "tally join 1\x00%s\x00%s\x00%s", cluster, j.Name, j.Key)
+}
+
+// Renewal asks for a new certificate of the same key, with that key's signature.
+type Renewal struct {
+	Certificate []byte `json:"certificate"`
+	Signature   []byte `json:"signature"`
+}
+
+// Response answers a Request.
+type Response struct {
+	// Error says why the node did not do it. Final is set if the others would say the same.
+	Error string `json:"error,omitempty"`
+	Final bool   `json:"final,omitempty"`
+
+	Genesis *verify.Genesis `json:"genesis,omitempty"`
+	// Handovers serve all the proofs, which are of the rows of trust and of the holder that was asked for.
+	Handovers []verify.Handover  `json:"handovers,omitempty"`
+	Proofs    []verify.FactProof `json:"proofs,omitempty"`
+
+	Certificate []byte `json:"certificate,omitempty"`
+	// Address is the one in a node's invitation.
+	Address string `json:"address,omitempty"`
+}
+
+// ErrRefused marks a request that asking again will not get through.
+var ErrRefused = errors.New("refused")
+
+func call(ctx context.Context, dial transport.DialFunc, address string, request Request) (response Response, err error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	conn, err := transport.DialJoin(ctx, dial, address)
+	if err != nil {
+		return response, err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()) })()
+	raw, err := json.Marshal(request)
+	if err == nil {
+		err = frame.Write(conn, raw)
+	}
+	if err == nil {
+		raw, err = frame.Read(conn, nil, maxResponse)
+	}
+	if err == nil {
+		err = json.Unmarshal(raw, &response)
+	}
+	switch {
+	case err != nil:
+		return response, fmt.Errorf("no answer from %s: %w", address, err)
+	case response.Final:
+		return response, fmt.Errorf("%s %w: %.500s", address, ErrRefused, response.Error)
+	case response.Error != "":
+		return response, fmt.Errorf("%s: %.500s", address, response.Error)
+	}
+	return response, nil
+}
+
+// hedgeDelay is how long a node may take before the next is asked too.
+const hedgeDelay = time.Second
+
+// firstOf asks the nodes in turn, each when the one before has failed or is slow, until one succeeds.
+// One node's refusal does not end it, since that node may be behind, or lie.
+func firstOf[T any](ctx context.Context, addresses []string, ask func(context.Context, string) (T, error)) (none T, _ error) {
+	type result struct {
+		value T
+		err   error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan result, len(addresses))
+	var failures []error
+	for asked := 0; len(failures) < len(addresses); {
+		var slow <-chan time.Time
+		if asked < len(addresses) {
+			go func(address string) {
+				value, err := ask(ctx, address)
+				results <- result{value, err}
+			}(addresses[asked])
+			asked++
+			slow = time.After(hedgeDelay)
+		}
+		select {
+		case <-slow:
+		case got := <-results:
+			if got.err == nil {
+				return got.value, nil
+			}
+			failures = append(failures, got.err)
+		}
+	}
+	return none, errors.Join(failures...)
+}
+
+// proved checks a response's proofs, and returns their rows and the newest membership.
+func (r Response) proved(genesis verify.Genesis) (rows []verify.Fact, _ verify.Membership, err error) {
+	history, err := verify.NewHistory(genesis)
+	if err == nil {
+		history, err = history.Advance(r.Handovers...)
+	}
+	if err != nil {
+		return nil, verify.Membership{}, err
+	}
+	for _, proof := range r.Proofs {
+		if _, err := history.CheckFact(proof); err != nil {
+			return nil, verify.Membership{}, err
+		}
+		rows = append(rows, proof.Fact)
+	}
+	return rows, history.Membership(), nil
+}
+
+func addressesOf(membership verify.Membership) (addresses []string) {
+	for _, seat := range membership.Seats {
+		addresses = append(addresses, seat.Address)
+	}
+	return addresses
+}

@@ -1,0 +1,171 @@
+package pki
+
+import (
+	"bytes"
+	"crypto"
+	"crypto/x509"
+	"encoding/json"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"tally/internal/base/atomicfile"
+)
+
+// KeptFile holds what a holder has learned, so that an older CA file undoes none of it after a restart.
+// A node keeps it in its data folder, and a user beside the CA file.
+const KeptFile = "trust.json"
+
+// ErrKeptDamaged marks a kept file that was set aside.
+var ErrKeptDamaged = errors.New("is damaged, and was set aside; check that ca.pem is the current one")
+
+// keptForm has a digest, because a damaged serial number would still parse.
+type keptForm struct {
+	Trust  Trust  `json:"trust"`
+	Logged Trust  `json:"logged"`
+	Digest string `json:"digest"`
+}
+
+func (k keptForm) digest() string { return k.Trust.Digest() + k.Logged.Digest() }
+
+// KeepIn puts back in force what an earlier process kept in a folder, and has Keep write there.
+func (c *Credentials) KeepIn(dir string) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.keptPath, c.keptDigest = filepath.Join(dir, KeptFile), ""
+	err := c.recall()
+	c.reload()
+	return err
+}
+
+func (c *Credentials) recall() error {
+	data, err := os.ReadFile(c.keptPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	var kept keptForm
+	if json.Unmarshal(data, &kept) != nil || kept.digest() != kept.Digest {
+		return errors.Join(fmt.Errorf("%s %w", c.keptPath, ErrKeptDamaged), os.Rename(c.keptPath, c.keptPath+".damaged"))
+	}
+	c.keptDigest = kept.Digest
+	c.current = c.current.with(kept.Trust.Then(c.current.judge.Trust), kept.Logged.Then(c.current.logged))
+	return nil
+}
+
+// Learn puts in force what the log says of trust.
+func (c *Credentials) Learn(logged Trust) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.current = c.current.with(c.current.judge.Then(logged), c.current.logged.Then(logged))
+	c.reload()
+}
+
+// Logged returns what the holder has learned from the log.
+func (c *Credentials) Logged() Trust {
+	m, _ := c.fresh()
+	return m.logged
+}
+
+// Keep writes what the holder has learned, if that has changed. Once the log has changed the list of
+// CAs, it also brings the CA file up to date, for the tools that read nothing else.
+func (c *Credentials) Keep() error {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	m, _ := c.fresh()
+	kept := keptForm{Trust: m.judge.Trust, Logged: m.logged}
+	if kept.Digest = kept.digest(); kept.Digest != c.keptDigest {
+		data, err := json.Marshal(kept)
+		if err == nil {
+			err = atomicfile.Write(c.keptPath, data, 0o644)
+		}
+		if err != nil {
+			return fmt.Errorf("keeping the revocations for the next start: %w", err)
+		}
+		c.keptDigest = kept.Digest
+	}
+	return c.updateCAFile()
+}
+
+func (c *Credentials) updateCAFile() error {
+	if m, _ := c.fresh(); m.file.sameCAs(m.stated) {
+		return nil
+	}
+	// The operator may have replaced the file a moment ago, and its revocation lists must stay.
+	_ = c.Reload()
+	m, _ := c.fresh()
+	if onDisk, err := readPEM(c.caPath); err != nil || !bytes.Equal(onDisk, m.caPEM) || m.file.sameCAs(m.stated) {
+		return nil // a file that is not in force has its own problem in Status
+	}
+	certificates := m.stated.CertificatesPEM()
+	updated := slices.Clone(certificates)
+	for block, rest := pem.Decode(m.caPEM); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type == blockRevocations {
+			updated = append(updated, pem.EncodeToMemory(block)...)
+		}
+	}
+	err := errors.Join(atomicfile.Write(c.caPath, updated, 0o644), atomicfile.Write(filepath.Join(filepath.Dir(c.caPath), CertificatesFile), certificates, 0o644))
+	_ = c.Reload()
+	if err != nil {
+		return fmt.Errorf("adding the log's CAs to the CA file: %w", err)
+	}
+	return nil
+}
+
+// ClaimRefresh reports whether nobody has claimed the next refresh from the log for so long, and claims it if so.
+func (c *Credentials) ClaimRefresh(every time.Duration) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	due := time.Since(c.refreshed) >= every
+	if due {
+		c.refreshed = time.Now()
+	}
+	return due
+}
+
+// Certificate returns the holder's own.
+func (c *Credentials) Certificate() *x509.Certificate { return c.own().Leaf }
+
+// Sign signs a message for a purpose with the holder's key, and returns the certificate of that key too.
+func (c *Credentials) Sign(purpose string, message []byte) (*x509.Certificate, []byte, error) {
+	own := c.own()
+	signature, err := sign(own.PrivateKey.(crypto.Signer), purpose, message)
+	return own.Leaf, signature, err
+}
+
+// Install replaces the holder's certificate by a renewal of it.
+func (c *Credentials) Install(renewed *x509.Certificate) error {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	_ = c.Reload()
+	m, _ := c.fresh()
+	if !bytes.Equal(Fingerprint(renewed), Fingerprint(m.certificate.Leaf)) {
+		return errors.New("the renewed certificate is not of this credential")
+	}
+	if _, err := m.judge.verifyNow(renewed); err != nil {
+		return err
+	}
+	err := WriteCredential(c.credentialPath, renewed, m.certificate.PrivateKey)
+	_ = c.Reload()
+	return err
+}
+
+// WriteCredential writes a credential file.
+func WriteCredential(path string, certificate *x509.Certificate, key crypto.PrivateKey) error {
+	der, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(path, credentialPEM(certificate.Raw, der), 0o600)
+}
+
+func credentialPEM(certificate, key []byte) []byte {
+	return append(encodePEM(blockCertificate, certificate), encodePEM(blockKey, key)...)
+}

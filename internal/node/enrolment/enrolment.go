@@ -1,0 +1,115 @@
+// Package enrolment is a node's part in keeping credentials through the log.
+//
+// Every node puts the logged trust in force, proves it to whoever asks, and renews its own certificate.
+// A seated voter also logs an admin's changes, and issues certificates with its issuing CA.
+package enrolment
+
+import (
+	"context"
+	"crypto/x509"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"tally/internal/base/budget"
+	"tally/internal/base/wait"
+	"tally/internal/net/enrol"
+	"tally/internal/net/pki"
+	"tally/internal/replica"
+	"tally/internal/state"
+	"tally/verify"
+)
+
+// Config is the parts of a node that enrolment uses.
+type Config struct {
+	Keeper  *enrol.Keeper
+	Replica *replica.Replica
+	// Amend logs changes of facts. It is nil on a learner.
+	Amend func(ctx context.Context, asker string, changes ...verify.Change) (uint64, error)
+	// Dir holds a voter's issuing keys.
+	Dir    string
+	Bytes  *budget.Pool
+	Logger *slog.Logger
+}
+
+// Service is one node's enrolment.
+type Service struct {
+	Config
+	credentials *pki.Credentials
+	issuerFiles sync.Mutex
+}
+
+// New puts in force what the node's log says so far.
+func New(config Config) *Service {
+	s := &Service{Config: config, credentials: config.Keeper.Credentials}
+	s.credentials.SetListing(s.lists)
+	s.learn(s.Replica.Facts())
+	return s
+}
+
+func (s *Service) lists(certificate *x509.Certificate) bool {
+	return certificate.Equal(s.credentials.Certificate()) ||
+		s.Keeper.Listed(s.Replica.Facts().Get(verify.FactHolder, certificate.Subject.CommonName), certificate)
+}
+
+func trustIn(facts *state.Facts) (pki.Trust, error) {
+	return enrol.ParseTrust(slices.Collect(facts.Of(verify.FactTrust)))
+}
+
+func (s *Service) learn(facts *state.Facts) {
+	logged, err := trustIn(facts)
+	if err != nil {
+		s.Logger.Error("the logged trust cannot be read, so only ca.pem counts; is this node's release too old?", "error", err)
+	} else if !logged.IsEmpty() {
+		s.credentials.Learn(logged)
+	}
+}
+
+// Run follows the logged trust and keeps the node's certificate current, until ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	var renewing sync.WaitGroup
+	defer renewing.Wait()
+	renewing.Go(func() { s.keepRenewed(ctx) })
+	renewing.Go(func() { s.keepAheadOfTheLog(ctx) })
+	for facts := range s.Replica.WatchFacts(ctx, verify.FactTrust) {
+		s.learn(facts)
+	}
+	return nil
+}
+
+// A node whose log is further behind than lagging asks for the logged trust, once in laggingPause.
+const lagging, laggingPause = 10 * time.Second, 30 * time.Second
+
+// keepAheadOfTheLog gives a node that has hours of log to copy the revocations at its end.
+func (s *Service) keepAheadOfTheLog(ctx context.Context) {
+	for wait.Sleep(ctx, lagging/2+rand.N(lagging/2)) {
+		if time.Since(time.UnixMilli(s.Replica.View().Time)) > lagging && s.credentials.ClaimRefresh(laggingPause) {
+			_ = s.Keeper.Refresh(ctx) // other alarms say why no voter answers
+		}
+	}
+}
+
+// After a failure the next renewal waits twice as long, up to maxRenewalPause.
+const renewalPause, maxRenewalPause = time.Second, time.Minute
+
+func (s *Service) keepRenewed(ctx context.Context) {
+	// The random part spreads the renewals of hundreds of learners.
+	for pause := renewalPause; wait.Sleep(ctx, pause/2+rand.N(pause)); {
+		before := s.credentials.Certificate()
+		s.Keeper.Follow(s.Replica.Trust().History().Membership())
+		if !s.credentials.Trust().Due(before, time.Now()) {
+			pause = renewalPause
+			continue
+		}
+		// Refresh and not just a renewal, since this node may be behind the log.
+		err := s.Keeper.Refresh(ctx)
+		if after := s.credentials.Certificate(); !after.Equal(before) {
+			s.Logger.Info("renewed this node's certificate", "issuing_ca", pki.Generation(after), "expires", after.NotAfter)
+		} else if pause >= 8*renewalPause && ctx.Err() == nil {
+			s.Logger.Warn("this node's certificate is due for renewal, and no voter has renewed it", "error", err)
+		}
+		pause = min(2*pause, maxRenewalPause)
+	}
+}

@@ -1,0 +1,237 @@
+package enrolment
+
+import (
+	"cmp"
+	"context"
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/elliptic"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"math/big"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"tally/internal/base/atomicfile"
+	"tally/internal/net/enrol"
+	"tally/internal/net/pki"
+	"tally/internal/state"
+	"tally/verify"
+)
+
+// maxKeys bounds a holder's row. It has several only if the operator renewed its folder as well.
+const maxKeys = 4
+
+func denied(format string, args ...any) error {
+	return connect.Errorf(connect.CodePermissionDenied, format, args...)
+}
+
+func (s *Service) issuerPath(generation int) string {
+	return filepath.Join(s.Dir, fmt.Sprintf("issuer-%d.pem", generation))
+}
+
+// makeIssuer returns this voter's issuing CA of a generation, which it makes unless it has it.
+func (s *Service) makeIssuer(generation int) (pki.Issuer, error) {
+	s.issuerFiles.Lock()
+	defer s.issuerFiles.Unlock()
+	if issuer, err := s.readIssuer(generation); err == nil {
+		return issuer, nil
+	}
+	data, err := s.credentials.Trust().NewIssuer(s.credentials.Identity().Name, generation)
+	if err != nil {
+		return pki.Issuer{}, err
+	}
+	if err := atomicfile.Write(s.issuerPath(generation), data, 0o600); err != nil {
+		return pki.Issuer{}, err
+	}
+	return pki.ParseIssuer(data)
+}
+
+func (s *Service) readIssuer(generation int) (pki.Issuer, error) {
+	data, err := os.ReadFile(s.issuerPath(generation))
+	if err != nil {
+		return pki.Issuer{}, err
+	}
+	return pki.ParseIssuer(data)
+}
+
+// issuer returns the CA with which this voter issues now. That must be provable, or a client that meets
+// one of its certificates could not learn of it.
+func (s *Service) issuer() (pki.Issuer, error) {
+	trust := s.credentials.Trust()
+	if s.Amend == nil || trust.Generation() == 0 {
+		return pki.Issuer{}, errors.New("this node issues no certificates")
+	}
+	issuer, err := s.readIssuer(trust.Generation())
+	if err != nil || !trust.Issues(issuer.Certificate) {
+		return issuer, errors.New("this voter holds no current issuing CA; if none does, run: tally credentials delegate")
+	}
+	proof, err := s.Replica.ProveFact(verify.FactTrust, enrol.AuthoritiesKey)
+	if proved, _ := enrol.ParseTrust([]verify.Fact{proof.Fact}); err != nil || !proved.Issues(issuer.Certificate) {
+		return issuer, errors.New("this voter's issuing CA is logged, and not yet proved; ask again in a moment")
+	}
+	// An older key would only serve a thief.
+	for generation := range trust.Generation() {
+		_ = os.Remove(s.issuerPath(generation))
+	}
+	return issuer, nil
+}
+
+// change logs what decide makes of the facts, and lets it decide again if they have changed meanwhile.
+func (s *Service) change(ctx context.Context, asker string, decide func(*state.Facts) ([]verify.Change, error)) error {
+	for {
+		changes, err := decide(s.Replica.Facts())
+		if err != nil || len(changes) == 0 {
+			return err
+		}
+		if _, err = s.Amend(ctx, asker, changes...); !errors.Is(err, state.ErrConflict) {
+			return err
+		}
+	}
+}
+
+func keyOf(certificate *x509.Certificate) enrol.Key {
+	return enrol.Key{
+		Fingerprint: pki.Fingerprint(certificate), Serial: pki.Serial(certificate),
+		Start: certificate.NotBefore.Unix(), End: certificate.NotAfter.Unix(), Generation: pki.Generation(certificate),
+	}
+}
+
+func requestOf(name string, holder enrol.Holder) (pki.Request, error) {
+	roles, err := pki.ParseRoles(holder.Roles...)
+	return pki.Request{Identity: pki.Identity{Name: name, Roles: roles}, Hosts: holder.Hosts}, err
+}
+
+// join spends a token. The key that spent it may ask again, in case the answer was lost.
+func (s *Service) join(ctx context.Context, j enrol.Joining) (certificate []byte, address string, _ error) {
+	issuer, err := s.issuer()
+	if err != nil {
+		return nil, "", err
+	}
+	parsed, _ := x509.ParsePKIXPublicKey(j.Key)
+	key, ok := parsed.(*ecdsa.PublicKey)
+	if !ok || key.Curve != elliptic.P256() {
+		return nil, "", denied("the key must be of P-256")
+	}
+	err = s.change(ctx, j.Name, func(facts *state.Facts) ([]verify.Change, error) {
+		row := facts.Get(verify.FactHolder, j.Name)
+		holder, _ := enrol.ParseHolder(row)
+		if len(holder.Token) != ed25519.PublicKeySize || !ed25519.Verify(holder.Token, j.Signed(s.Keeper.Genesis.ID()), j.Signature) {
+			return nil, denied("the token is unknown, or was replaced or revoked; ask for a new one")
+		}
+		made, err := s.firstCertificate(issuer, j.Name, holder, key)
+		if err != nil {
+			return nil, err
+		}
+		certificate, address = made.Raw, holder.Address
+		if len(holder.Keys) > 0 {
+			return nil, nil
+		}
+		holder.Keys = []enrol.Key{keyOf(made)}
+		return []verify.Change{row.Set(holder.Encode())}, nil
+	})
+	if err == nil {
+		s.Logger.Info("enrolled a holder", "name", j.Name)
+	}
+	return certificate, address, err
+}
+
+func (s *Service) firstCertificate(issuer pki.Issuer, name string, holder enrol.Holder, key *ecdsa.PublicKey) (*x509.Certificate, error) {
+	request, err := requestOf(name, holder)
+	if err != nil {
+		return nil, err
+	}
+	now, revoked := time.Now(), s.credentials.Trust().Revoked
+	if len(holder.Keys) > 0 {
+		listed := holder.Keys[0]
+		serial, _ := new(big.Int).SetString(listed.Serial, 16)
+		made, err := issuer.Certify(request, key, serial, time.Unix(listed.Start, 0), time.Unix(listed.End, 0))
+		if err == nil && holder.Find(made) < 0 {
+			return nil, denied("the token has been used already, with another key; if that was not you, have %s revoked", name)
+		}
+		return made, err
+	}
+	if now.Unix() > holder.TokenExpires {
+		return nil, denied("the token expired on %s; ask for a new one", time.Unix(holder.TokenExpires, 0).UTC().Format(time.RFC3339))
+	}
+	// Dated at the invitation, the certificate falls under a revocation that came by ca.pem since.
+	made, err := issuer.Certify(request, key, nil, time.Unix(holder.Start, 0), now.Add(cmp.Or(holder.Lifetime, pki.DefaultLifetime)))
+	if err == nil && revoked.Covers(made) {
+		return nil, denied("%s has been revoked since the invitation", name)
+	}
+	return made, err
+}
+
+// renew certifies a listed key again, or lists the key of a certificate that the root issued.
+func (s *Service) renew(ctx context.Context, r enrol.Renewal) (certificate []byte, _ error) {
+	issuer, err := s.issuer()
+	if err != nil {
+		return nil, err
+	}
+	cluster := s.Keeper.Genesis.ID()
+	old, err := x509.ParseCertificate(r.Certificate)
+	if err != nil || !pki.Signed(old, enrol.RenewPurpose, cluster[:], r.Signature) {
+		return nil, denied("the request is not signed by the certificate's key")
+	}
+	name := old.Subject.CommonName
+	err = s.change(ctx, name, func(facts *state.Facts) ([]verify.Change, error) {
+		row := facts.Get(verify.FactHolder, name)
+		holder, place, err := s.standing(row, old)
+		if err != nil {
+			return nil, err
+		}
+		request, err := requestOf(name, holder)
+		if err != nil {
+			return nil, err
+		}
+		listed := holder.Keys[place]
+		start, end := time.Unix(listed.Start, 0), time.Unix(listed.End, 0)
+		// A renewal that extends by under a day is not worth an entry, which also bounds what one holder can log.
+		if full := time.Now().Add(pki.DefaultLifetime); pki.IsLasting(start, end) && full.Sub(end) > 24*time.Hour {
+			end = full
+		}
+		made, err := issuer.Certify(request, old.PublicKey, old.SerialNumber, start, end)
+		if err != nil {
+			return nil, err
+		}
+		certificate, holder.Keys[place] = made.Raw, keyOf(made)
+		if value := holder.Encode(); !slices.Equal(value, row.Value) {
+			return []verify.Change{row.Set(value)}, nil
+		}
+		return nil, nil
+	})
+	return certificate, err
+}
+
+// standing returns the holder of a certificate that may be renewed, and the place of its key.
+func (s *Service) standing(row verify.Fact, old *x509.Certificate) (holder enrol.Holder, place int, _ error) {
+	if s.credentials.Trust().Revoked.Covers(old) {
+		return holder, 0, denied("the certificate of %s is revoked", row.Key)
+	}
+	holder, _ = enrol.ParseHolder(row)
+	if place = holder.Find(old); place >= 0 {
+		if time.Now().Unix() > holder.Keys[place].End {
+			return holder, 0, denied("the certificate of %s has expired; revoke it, and invite it again", row.Key)
+		}
+		return holder, place, nil
+	}
+	if pki.Generation(old) > 0 {
+		return holder, 0, denied("the log does not list that key for %s", row.Key)
+	}
+	id, err := s.credentials.Verify(old)
+	if err != nil {
+		return holder, 0, denied("%v", err)
+	}
+	// The root's word replaces a row of other roles.
+	if !slices.Equal(holder.Roles, id.Roles.Names()) {
+		holder = enrol.Holder{Roles: id.Roles.Names()}
+	}
+	holder.Hosts = pki.HostsOf(old)
+	holder.Keys = append(holder.Keys[max(0, len(holder.Keys)-maxKeys+1):], keyOf(old))
+	return holder, len(holder.Keys) - 1, nil
+}

@@ -1,0 +1,106 @@
+package enrolment
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"tally/internal/base/budget"
+	"tally/internal/net/enrol"
+	"tally/internal/net/frame"
+	"tally/internal/state"
+	"tally/verify"
+)
+
+// logTimeout is how long a caller waits for the log.
+const logTimeout = 5 * time.Second
+
+// ServeJoin answers one request of somebody who has shown no credential.
+func (s *Service) ServeJoin(conn net.Conn) {
+	var request enrol.Request
+	raw, err := frame.Read(conn, nil, enrol.MaxRequest)
+	if err != nil || json.Unmarshal(raw, &request) != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), logTimeout)
+	defer cancel()
+	response, err := s.answer(ctx, request)
+	if err == nil {
+		raw, err = json.Marshal(response)
+	}
+	tab := s.Bytes.Open(budget.Anonymous)
+	defer tab.Close()
+	if err == nil {
+		err = tab.Charge(int64(len(raw)))
+	}
+	if err != nil {
+		raw, _ = json.Marshal(failed(err)) // it holds only plain values
+	}
+	_ = frame.Write(conn, raw) // the caller asks again
+}
+
+func failed(err error) enrol.Response {
+	if coded, ok := errors.AsType[*connect.Error](err); ok {
+		return enrol.Response{Error: coded.Message(), Final: coded.Code() == connect.CodePermissionDenied}
+	}
+	return enrol.Response{Error: err.Error()}
+}
+
+func (s *Service) answer(ctx context.Context, request enrol.Request) (response enrol.Response, err error) {
+	genesis := s.Keeper.Genesis
+	switch {
+	case request.Cluster != genesis.ID():
+		return response, errors.New("this node belongs to another cluster")
+	case request.Have == s.credentials.Logged().Digest() && s.Replica.Status().NotReady == "":
+		return response, nil
+	case request.Renew != nil:
+		response.Certificate, err = s.renew(ctx, *request.Renew)
+		return response, err
+	case request.Join != nil:
+		if response.Certificate, response.Address, err = s.join(ctx, *request.Join); err != nil {
+			return response, err
+		}
+	}
+	if request.Genesis {
+		response.Genesis = &genesis
+	}
+	return response, s.proveTrust(&response, request.Listing)
+}
+
+// proveTrust adds the rows of trust, and a holder's if it lists the key, as the newest agreed state has them.
+func (s *Service) proveTrust(response *enrol.Response, listing *enrol.Listing) error {
+	facts := s.Replica.Facts()
+	rows := slices.Collect(facts.Of(verify.FactTrust))
+	if len(rows) == 0 && s.Replica.Status().NotReady != "" {
+		return errors.New("this node has not caught up")
+	}
+	if listing != nil {
+		proof, _ := s.Replica.ProveFact(verify.FactHolder, listing.Name)
+		if holder, _ := enrol.ParseHolder(proof.Fact); holder.FindFingerprint(listing.Fingerprint) < 0 {
+			return errors.New("this node cannot prove that the log lists that key")
+		}
+		rows = append(rows, proof.Fact)
+	}
+	for _, row := range rows {
+		proof, err := s.Replica.ProveFact(row.Type, row.Key)
+		if errors.Is(err, state.ErrNoRow) {
+			continue
+		}
+		if err != nil {
+			return fmt.Errorf("this node cannot prove its trust yet: %w", err)
+		}
+		// One list of handovers serves all the proofs only if they are of one epoch.
+		if len(response.Proofs) > 0 && len(proof.Handovers) != len(response.Handovers) {
+			return errors.New("the membership has just changed; ask again")
+		}
+		response.Handovers, proof.Handovers = proof.Handovers, nil
+		response.Proofs = append(response.Proofs, proof)
+	}
+	return nil
+}
