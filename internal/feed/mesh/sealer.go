@@ -16,8 +16,6 @@ import (
 const (
 	// blockBytes is 16 ms of a log at 40 MB/s, and a little more, so that a block that is on time is not cut in two.
 	blockBytes = 800 << 10
-	// A block is backlog if the log has gone on for backlogAge since its end.
-	backlogAge = 100 * time.Millisecond
 	// A backlog starts at herdRate over the whole forest, in bytes a second, beyond the log's own growth.
 	// The learners may share switches or hosts with the voters, so the rest depends on the voters' latency.
 	herdRate = 2e9
@@ -224,9 +222,13 @@ func (s *sealer) advance(now time.Duration, st *stream, sh shift) {
 		} else if head.Certificate.Size != head.Size || !local.Newer(head.Certificate.Tail, st.tail) {
 			return
 		}
-		backlog := c.Certificate.Size < head.Size && head.Certificate.Time-c.Certificate.Time > backlogAge.Milliseconds()
+		var age time.Duration
+		if c.Certificate.Size < head.Size {
+			age = time.Duration(head.Certificate.Time-c.Certificate.Time) * time.Millisecond
+		}
+		backlog := st.flow.Backlog(now, age)
 		sealed := s.seal(now, st, sh, c, backlog)
-		if count := c.Certificate.Size - c.First; backlog {
+		if count := c.Certificate.Size - c.First; backlog && c.Certificate.Size < head.Size {
 			st.next = now + st.budget.Spend(st.credit.Charge(count, head.Size, 1), entrySize(count, sealed))
 			st.next, st.sentAt = max(st.next, now+time.Millisecond), now
 		} else if bytes += sealed; c.Certificate.Size >= head.Size {

@@ -10,6 +10,8 @@ import (
 const (
 	// A learner that is leanBehind late takes no parity, which leaves a fifth more of its link for catching up.
 	leanBehind = 400 * time.Millisecond
+	// So does one that has leanGap bytes to fetch, which is as long at 40 MB/s.
+	leanGap = 16 << 20
 	// If it falls behind again soon after, its link is too narrow for parity, and it waits twice as long each time.
 	mostLeanRest = time.Minute
 	// A learner keeps the blocks that it cannot apply yet, up to mostWaiting bytes. If they would not fit, or its gap
@@ -47,7 +49,7 @@ func (l *Learner) reconsider(now time.Duration) {
 		a.muted = false
 	}
 	switch {
-	case waited > leanBehind:
+	case waited > leanBehind || missing > leanGap:
 		if !a.lean && now-a.leanUntil > mostLeanRest/8 {
 			a.leanRest = 0
 		} else if !a.lean {

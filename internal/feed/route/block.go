@@ -100,9 +100,11 @@ func (l *Learner) credit(now time.Duration, p *peer, b *Block, chunk int) {
 	s := b.Stripe(chunk)
 	if c := &l.stripes[s]; c.parent.is(p) {
 		b.fromParent |= 1 << chunk
+		c.parent.hear(now, b)
 		l.window.observe(now, b, s)
 	} else if c.detour.is(p) {
 		b.fromDetour |= 1 << chunk
+		c.detour.hear(now, b)
 	}
 }
 
@@ -125,9 +127,13 @@ func (l *Learner) overdue(b *Block) time.Duration { return b.lastAt + (hedge+l.s
 // age judges the sources of the blocks that have had their time, and forgets those that are of no more use.
 func (l *Learner) age(now time.Duration) {
 	l.blocks = slices.DeleteFunc(l.blocks, func(b *Block) bool {
-		if !b.judged && now >= max(b.firstAt+leastGrace*b.slack(), l.overdue(b)+l.spread) {
+		switch due := max(b.firstAt+leastGrace*b.slack(), l.overdue(b)+l.spread); {
+		case b.judged:
+		case l.heardAt >= due:
 			b.judged = true
 			l.judge(now, b)
+		case now-l.heardAt >= quiet: // Everything has stopped, so the fault is here or at the voters, and no parent's.
+			b.judged = true
 		}
 		needed := !l.held.covers(b.End, b.Time) && (b.Whole() || !l.appetite.muted && now-b.lastAt < outage)
 		if !b.judged || now-b.lastAt < Keep || needed {

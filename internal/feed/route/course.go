@@ -17,6 +17,10 @@ const (
 	settle = 100 * time.Millisecond
 	// dialTime is how long a new source may take to answer before it is judged all the same.
 	dialTime = 500 * time.Millisecond
+	// A source that has sent a chunk within flowGap, three blocks' time, is busy and not dead. Up to mostQueue behind,
+	// its next chunks are waited for. To ask others for them would add to the very queues that hold them up.
+	flowGap   = 50 * time.Millisecond
+	mostQueue = 400 * time.Millisecond
 	// complainAfter outlasts a restart, after which a relay is as good as before.
 	complainAfter = 5 * time.Second
 )
@@ -39,6 +43,18 @@ type record struct {
 	late   bool
 	lateAt time.Duration
 	proven bool // it has delivered a chunk on time
+
+	heardAt time.Duration // when its last chunk came
+	reached time.Duration // when the newest block that it has delivered was first seen
+}
+
+// bringing reports whether the source is still working its way towards a block.
+func (r *record) bringing(now time.Duration, b *Block) bool {
+	return r != nil && now-r.heardAt < flowGap*b.slack() && r.reached < b.firstAt && b.firstAt-r.reached < mostQueue
+}
+
+func (r *record) hear(now time.Duration, b *Block) {
+	r.heardAt, r.reached = now, max(r.reached, b.firstAt)
 }
 
 func (c *course) sources() []string {
@@ -87,14 +103,15 @@ func (r *record) is(p *peer) bool {
 
 // judge marks the sources of each chunk of a block that was asked of them.
 func (l *Learner) judge(now time.Duration, b *Block) {
-	// If everything stopped in the middle of the block, the fault is here, and no parent's.
-	if l.stripes == nil || !b.Whole() && l.heardAt < b.firstAt+leastGrace/2 {
+	if l.stripes == nil {
 		return
 	}
 	changed := false
 	for i := range b.expected.Each {
 		c := &l.stripes[b.Stripe(i)]
-		changed = l.markSource(now, b, &c.parent, b.fromParent.Has(i)) || changed
+		// If the detour is no quicker, the queue is here, and the second copy only adds to it.
+		asGood := c.detour != nil && !b.fromDetour.Has(i) && c.parent.bringing(now, b)
+		changed = l.markSource(now, b, &c.parent, b.fromParent.Has(i) || asGood) || changed
 		if c.detour != nil {
 			changed = l.markSource(now, b, c.detour, b.fromDetour.Has(i)) || changed || !c.parent.late
 		}
@@ -111,7 +128,7 @@ func (l *Learner) markSource(now time.Duration, b *Block, r *record, onTime bool
 		if p := l.peer(r.source); p != nil && p.up {
 			ready = max(r.since, p.upAt) + settle
 		}
-		if b.firstAt < ready {
+		if b.firstAt < ready || r.bringing(now, b) {
 			return false
 		}
 	}

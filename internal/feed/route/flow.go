@@ -11,6 +11,8 @@ const (
 	// The sealer runs ahead by what the heads have lately applied in flightTime. That is several times the way
 	// through the forest, so it holds back no live block, and it bounds the queues that a backlog builds.
 	flightTime = 200 * time.Millisecond
+	// backlogAge is longer than the voters' own stalls and a block's gathering together.
+	backlogAge = 100 * time.Millisecond
 	// lostAfter is when a block that the heads have not applied is taken for lost, beyond the usual time that they take.
 	lostAfter = 600 * time.Millisecond
 
@@ -43,6 +45,7 @@ type Flow struct {
 	period   int           // and in this one
 	since    time.Duration
 	heardAt  time.Duration // since when some head has been heard from
+	backlog  bool
 	silent   bool
 }
 
@@ -58,6 +61,13 @@ func (f *Flow) Sent(now time.Duration, end uint64, bytes int) {
 		f.flight, f.bytes = append(f.flight, flight{end, bytes, now}), f.bytes+bytes
 	}
 	f.Cursor = end
+}
+
+// Backlog reports whether the next block is backlog, given how far the log has gone on since its end.
+// The blocks after a backlog are so too until its queues have drained, since they meet the same ones.
+func (f *Flow) Backlog(now, age time.Duration) bool {
+	f.backlog = age > backlogAge || f.backlog && len(f.flight) > 0 && now-f.flight[0].at > f.quickest+backlogAge*3/4
+	return f.backlog
 }
 
 // Open takes the sizes of the heads that are heard from, and of the sealer's own log, and reports whether a block may go.

@@ -111,8 +111,15 @@ func (l *Learner) peer(address string) *peer {
 
 // Up reports that the link to a peer works.
 func (l *Learner) Up(now time.Duration, address string) {
-	if p := l.peer(address); p != nil {
-		p.up, p.upAt, p.failed = true, now, false
+	p := l.peer(address)
+	if p == nil {
+		return
+	}
+	p.up, p.upAt, p.failed = true, now, false
+	for s := range l.stripes { // It starts afresh, so its first chunk on time ends any detour.
+		if c := &l.stripes[s]; c.Parent == address && c.parent.late {
+			c.parent = record{source: address, since: now}
+		}
 	}
 }
 

@@ -154,8 +154,9 @@ func (l *Learner) rangeStretches(now time.Duration) (stretches []stretch, room f
 
 // blockStretches lists the blocks that are whole or may become so, and asks for the chunks that overdue ones lack.
 func (l *Learner) blockStretches(now time.Duration) (stretches []stretch) {
+	room := 2 * max(firstWindow, int(l.window.bytes))
 	for _, b := range l.blocks {
-		if l.held.covers(b.End, b.Time) || !b.Whole() && (l.appetite.muted || !l.pursue(now, b)) {
+		if l.held.covers(b.End, b.Time) || !b.Whole() && (b.expected.Len() < int(b.Data) || !l.pursue(now, b, &room)) {
 			continue
 		}
 		stretches = append(stretches, stretch{from: b.First, to: b.End, overdue: l.overdue(b)})
@@ -163,13 +164,21 @@ func (l *Learner) blockStretches(now time.Duration) (stretches []stretch) {
 	return stretches
 }
 
-// pursue reports whether a block that is not whole may still become so.
-func (l *Learner) pursue(now time.Duration, b *Block) bool {
-	if next := max(l.overdue(b), b.wantedAt+3*hedge+l.spread); now < l.overdue(b) || b.wants > 0 && now < next {
-		if b.wants == 0 {
-			next = l.overdue(b)
-		}
+// pursue reports whether a block that is not whole may still become so. Room is the bytes that may yet be asked for.
+func (l *Learner) pursue(now time.Duration, b *Block, room *int) bool {
+	next := l.overdue(b)
+	if b.wants > 0 {
+		next = max(next, b.wantedAt+3*hedge+l.spread)
+	}
+	if now < next {
+		*room -= min(1, b.wants) * b.Bytes * (int(b.Data) - b.got.Len()) / int(b.Data)
 		l.wakeAt(next)
+		return true
+	}
+	missing := b.Chunks() &^ b.got &^ l.coming(now, b)
+	need := int(b.Data) - (b.Chunks() &^ missing).Len()
+	if need <= 0 || *room <= 0 {
+		l.wakeAt(now + hedge)
 		return true
 	}
 	if b.wants == mostWants || now-b.lastAt > Keep*3/4 {
@@ -184,11 +193,10 @@ func (l *Learner) pursue(now time.Duration, b *Block) bool {
 		return true
 	}
 	// The chunks whose parents are late come first, as the least likely to arrive by themselves.
-	missing := slices.Collect((b.Chunks() &^ b.got).Each)
-	late := l.lateStripes()
-	slices.SortStableFunc(missing, func(i, j int) int { return int(late>>b.Stripe(j)&1) - int(late>>b.Stripe(i)&1) })
+	order, late := slices.Collect(missing.Each), l.lateStripes()
+	slices.SortStableFunc(order, func(i, j int) int { return int(late>>b.Stripe(j)&1) - int(late>>b.Stripe(i)&1) })
 	shares := make([]stripe.Set, len(holders))
-	for n, i := range missing[:int(b.Data)-b.got.Len()] {
+	for n, i := range order[:need] {
 		shares[n%len(holders)] |= 1 << i
 	}
 	for i, chunks := range shares {
@@ -196,9 +204,23 @@ func (l *Learner) pursue(now time.Duration, b *Block) bool {
 			l.effects.Want(holders[i].address, b, chunks)
 		}
 	}
+	*room -= b.Bytes * need / int(b.Data)
 	b.wants, b.wantedAt = b.wants+1, now
 	l.wakeAt(now + 3*hedge + l.spread)
 	return true
+}
+
+// coming is the chunks of a block that are queued at sources which are still delivering.
+func (l *Learner) coming(now time.Duration, b *Block) (chunks stripe.Set) {
+	for i := range b.expected.Each {
+		if l.stripes == nil {
+			break
+		}
+		if c := &l.stripes[b.Stripe(i)]; c.parent.bringing(now, b) || c.detour.bringing(now, b) {
+			chunks |= 1 << i
+		}
+	}
+	return chunks
 }
 
 // holders lists, in random order, the peers that have something. It has voters only if no learner has it.

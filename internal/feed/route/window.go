@@ -65,9 +65,9 @@ func (w *window) adjust(now time.Duration) {
 	}
 	switch {
 	case w.queue > queueTarget:
-		w.bytes = max(leastWindow, w.bytes*0.8)
+		w.bytes = max(leastWindow, w.bytes*max(0.5, 0.9-float64(w.queue)/float64(20*queueTarget)))
 	case w.full:
-		w.bytes = min(mostWindow, w.bytes*1.3)
+		w.bytes = min(mostWindow, w.bytes*(1.3-0.3*float64(w.queue)/float64(queueTarget)))
 	default:
 		w.bytes += (firstWindow - w.bytes) / 16
 	}

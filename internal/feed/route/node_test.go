@@ -1,0 +1,313 @@
+package route
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tally/internal/feed/stripe"
+)
+
+// node does for a policy what package mesh does, with sizes in place of bytes.
+type node struct {
+	*world
+	name     string
+	link     float64
+	up, down time.Duration // when each direction of the link is free
+	sent     int
+	spent    time.Duration // until when a voter's budget is used up
+
+	silent  bool // it sends and hears nothing
+	hidden  bool // nobody can call it
+	excused bool // its staleness is not counted
+	waiting []func()
+
+	policy  *Learner // nil on a voter
+	held    Holding
+	calls   map[string]*connection
+	callers []*connection
+	blocks  map[*Block]*copyOf
+	fetched []*Range
+	timerAt time.Duration
+	ackedAt time.Duration
+}
+
+type connection struct {
+	caller, server *node
+	open           bool
+	subscription   Subscription
+	applied        uint64
+	heardAt        time.Duration
+}
+
+// copyOf is one node's copy of a sealed block.
+type copyOf struct {
+	sealed *Block
+	record Block
+	passed stripe.Set
+	whole  bool
+}
+
+// send delivers in order. What is sent to or by a silent node waits, as it does in TCP's buffers, but for chunks that go stale.
+func (n *node) send(to *node, bytes int, deliver func()) {
+	n.whenHeard(func() {
+		n.sent += bytes
+		n.up = max(n.up, n.now) + n.takes(bytes)
+		n.after(n.up-n.now+oneWay, func() {
+			to.whenHeard(func() {
+				to.down = max(to.down, n.now-to.takes(bytes)) + to.takes(bytes)
+				n.after(max(0, to.down-n.now), deliver)
+			})
+		})
+	})
+}
+
+func (n *node) takes(bytes int) time.Duration {
+	if n.link == 0 {
+		return time.Duration(bytes) // a gigabyte a second
+	}
+	return time.Duration(float64(bytes) / n.link * float64(time.Second))
+}
+
+func (n *node) whenHeard(do func()) {
+	if !n.silent {
+		do()
+	} else if len(n.waiting) < 400 { // about 300 ms of chunks
+		n.waiting = append(n.waiting, do)
+	}
+}
+
+func (n *node) silence() { n.silent, n.excused = true, true }
+
+func (n *node) resume() {
+	waiting := n.waiting
+	n.silent, n.waiting = false, nil
+	for _, do := range waiting {
+		do()
+	}
+	// Messages were dropped above that TCP would have kept, so the links begin again.
+	if len(waiting) == 400 {
+		n.reset()
+	}
+	n.step(func() {})
+}
+
+// reset ends all the node's connections, as a restart does.
+func (n *node) reset() {
+	for _, c := range slices.Concat(n.callers, n.ownCalls()) {
+		if c.close(); c.caller.calls[c.server.name] == c {
+			c.caller.dial(c.server.name, 200*ms)
+			c.caller.step(func() { c.caller.policy.Down(n.now, c.server.name) })
+		}
+	}
+}
+
+func (n *node) ownCalls() (calls []*connection) {
+	for _, p := range n.policy.peers {
+		calls = append(calls, n.calls[p.address])
+	}
+	return calls
+}
+
+func (c *connection) close() {
+	c.open = false
+	c.server.callers = slices.DeleteFunc(c.server.callers, func(other *connection) bool { return other == c })
+}
+
+func (n *node) start() {
+	n.policy = NewLearner(n, rand.New(rand.NewPCG(n.random.Uint64(), 0)), n.held, nil)
+	n.policy.SetVoters([]string{"a", "b", "c"})
+	n.after(0, n.place)
+	n.every(200*ms, func() { n.acknowledge() })
+}
+
+func (n *node) place() { n.step(func() { n.policy.Place(n.now, n.layout.Position(n.name)) }) }
+
+func (n *node) step(report func()) {
+	report()
+	n.apply()
+	n.policy.Step(n.now)
+	if due := n.policy.Due(); n.timerAt <= n.now || due < n.timerAt {
+		n.timerAt = due
+		n.after(due-n.now, func() {
+			if n.timerAt == due {
+				n.step(func() {})
+			}
+		})
+	}
+}
+
+func (n *node) acknowledge() {
+	if c := n.calls["a"]; c != nil && c.open && !n.silent {
+		size := n.held.Size
+		n.send(c.server, 30, func() { c.applied, c.heardAt = size, n.now })
+	}
+}
+
+func (n *node) apply() {
+	for grew := true; grew; {
+		next := n.held
+		for _, b := range n.policy.blocks {
+			if b.Whole() && b.First <= next.Size && b.End > next.Size {
+				next = Holding{Size: b.End, Time: b.Time}
+			}
+		}
+		for _, r := range n.policy.ranges {
+			if r.done && r.first <= next.Size && r.end > next.Size {
+				next = Holding{Size: r.end, Time: r.time}
+			}
+		}
+		if grew = next != n.held; grew {
+			n.count(next)
+			n.held = next
+			n.policy.Applied(n.now, next)
+			n.tellWatchers()
+			n.acknowledge()
+		}
+	}
+}
+
+// count notes the staleness of each 16 ms of the log up to a head that the node is about to have.
+func (n *node) count(next Holding) {
+	for at := n.held.Time + 1; n.watched && !n.excused && at <= next.Time; at += 16 {
+		n.stale[min(len(n.stale)-1, max(0, int(n.now/ms)-int(at)))]++
+	}
+}
+
+func (n *node) tellWatchers() {
+	for _, c := range n.callers {
+		if c.subscription.Watch {
+			c.answer(30, func() {})
+		}
+	}
+}
+
+// answer sends something to the caller, with what the server holds.
+func (c *connection) answer(bytes int, deliver func()) {
+	held, to := c.server.held, c.caller
+	c.server.send(to, bytes, func() {
+		if c.open {
+			to.step(func() { to.policy.Holds(to.now, c.server.name, held); deliver() })
+		}
+	})
+}
+
+func (c *connection) ask(do func()) {
+	c.caller.send(c.server, 30, func() {
+		if c.open {
+			do()
+		}
+	})
+}
+
+func (n *node) pass(b *copyOf, chunks stripe.Set) {
+	for i := range (chunks &^ b.passed).Each {
+		for _, c := range n.callers {
+			if s := b.sealed.Stripe(i); c.subscription.Stripes.Has(s) && (!b.sealed.Parity(i) || !c.subscription.Lean.Has(s)) && n.up-n.now < 500*ms {
+				c.sendChunk(b.sealed, i, true)
+			}
+		}
+	}
+	b.passed |= chunks
+}
+
+func (c *connection) sendChunk(sealed *Block, i int, pushed bool) {
+	n := c.caller
+	c.answer(sealed.Bytes/int(sealed.Data)+250, func() {
+		b := n.blocks[sealed]
+		if b == nil && n.held.Time-sealed.Time > 600 {
+			return
+		}
+		if b == nil {
+			b = &copyOf{sealed: sealed, record: *sealed}
+			n.blocks[sealed], b.record.Ref = b, b
+			n.policy.Saw(n.now, &b.record)
+		}
+		n.policy.Got(n.now, c.server.name, &b.record, i, pushed)
+		if n.pass(b, 1<<i); b.record.Whole() {
+			b.whole = true
+			n.pass(b, sealed.Chunks())
+		}
+	})
+}
+
+func (n *node) dial(address string, pause time.Duration) {
+	c := &connection{caller: n, server: n.nodes[address]}
+	n.calls[address] = c
+	n.after(pause+6*oneWay, func() {
+		switch {
+		case n.calls[address] != c:
+		case n.silent || c.server.silent || c.server.hidden:
+			n.dial(address, 500*ms)
+		default:
+			c.open, c.subscription, c.server.callers = true, n.policy.peer(address).subscribed, append(c.server.callers, c)
+			n.step(func() { n.policy.Up(n.now, address) })
+			c.answer(30, func() {})
+			n.acknowledge()
+		}
+	})
+}
+
+func (n *node) Subscribe(address string, s Subscription) {
+	if c := n.calls[address]; c == nil {
+		n.dial(address, 0)
+	} else if c.open {
+		c.ask(func() { c.subscription = s; c.answer(30, func() {}) })
+	}
+}
+
+func (n *node) Release(address string) {
+	n.calls[address].close()
+	delete(n.calls, address)
+}
+
+func (n *node) Want(address string, record *Block, chunks stripe.Set) {
+	c, sealed := n.calls[address], record.Ref.(*copyOf).sealed
+	c.ask(func() {
+		if b := c.server.blocks[sealed]; b != nil && b.whole {
+			for i := range chunks.Each {
+				c.sendChunk(sealed, i, false)
+			}
+		}
+	})
+}
+
+func (n *node) Fetch(address string, r *Range) {
+	c := n.calls[address]
+	n.fetched = append(n.fetched, r)
+	c.ask(func() {
+		first, end := r.From, n.certificateAt(r.To)
+		if r.Aligned {
+			first = n.certificateAt(first).Size
+		}
+		bytes := int(end.Size-first) * entryBytes
+		busy := c.server.spent > n.now+50*ms
+		if busy {
+			bytes = 30
+		} else if c.server.policy == nil { // A voter's budget for ranges is 40 MB/s.
+			c.server.spent = max(c.server.spent, n.now) + 25*c.server.takes(bytes)
+		}
+		c.answer(bytes, func() {
+			if !slices.Contains(n.fetched, r) {
+				return
+			}
+			if busy {
+				n.policy.Refused(n.now, r)
+			} else {
+				n.policy.Fetched(n.now, r, first, end.Size, end.Time, bytes)
+			}
+		})
+	})
+}
+
+func (n *node) Forget(b *Block) { delete(n.blocks, b.Ref.(*copyOf).sealed) }
+
+func (n *node) Discard(r *Range) {
+	n.fetched = slices.DeleteFunc(n.fetched, func(other *Range) bool { return other == r })
+}
+
+func (n *node) Complain(address string) {
+	if !n.silent {
+		n.keeper.Complain(n.clock(), n.name, address, false)
+	}
+}

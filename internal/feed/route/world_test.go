@@ -1,0 +1,231 @@
+package route
+
+import (
+	"container/heap"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"strconv"
+	"time"
+
+	"tally/internal/feed/roster"
+	"tally/internal/feed/stripe"
+)
+
+// world runs the real policies of the learners, the sealer's flow and the roster's keeper on a simulated network.
+// Messages take their time on the sender's uplink, on the way, and on the receiver's downlink. There are no packets.
+type world struct {
+	random *rand.Rand
+	now    time.Duration
+	events eventQueue
+	serial uint64
+
+	rate, link float64 // bytes a second: of the log, and of each learner's link
+	nodes      map[string]*node
+	voters     []*node
+	learners   []*node
+
+	ends    []uint64 // the size at each certificate, of which there is one each millisecond
+	flow    Flow
+	code    stripe.Code
+	sealed  time.Duration
+	keeper  *roster.Keeper
+	roster  roster.Roster
+	layout  *roster.Layout
+	stale   []int // how many blocks were applied at each staleness, in milliseconds
+	watched bool  // staleness is being counted
+}
+
+const (
+	entryBytes = 1000
+	oneWay     = 5 * time.Millisecond
+	ms         = time.Millisecond
+)
+
+type event struct {
+	at     time.Duration
+	serial uint64
+	do     func()
+}
+
+type eventQueue []event
+
+func (q eventQueue) Len() int      { return len(q) }
+func (q eventQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
+func (q eventQueue) Less(i, j int) bool {
+	return q[i].at < q[j].at || q[i].at == q[j].at && q[i].serial < q[j].serial
+}
+func (q *eventQueue) Push(e any) { *q = append(*q, e.(event)) }
+func (q *eventQueue) Pop() any {
+	last := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return last
+}
+
+// newWorld has its learners in the roster from the start. A link of zero is as good as unlimited.
+func newWorld(seed uint64, learners int, rate, link float64) *world {
+	w := &world{random: rand.New(rand.NewPCG(seed, 0)), now: 1, rate: rate, link: link, nodes: map[string]*node{}, ends: []uint64{0}, stale: make([]int, 5000)}
+	w.keeper = roster.NewKeeper(w.clock())
+	for _, name := range []string{"a", "b", "c"} {
+		w.voters = append(w.voters, w.newNode(name, 0))
+	}
+	for i := range learners {
+		name := w.join().name
+		w.roster.Members = append(w.roster.Members, roster.Member{Name: name, Address: name, Place: uint32(i)})
+	}
+	w.amend(roster.Plan{})
+	w.every(ms, w.certify)
+	w.every(ms, w.seal)
+	w.every(time.Second, w.keep)
+	return w
+}
+
+func (w *world) clock() time.Time { return time.Unix(1e9, 0).Add(w.now) }
+
+func (w *world) after(d time.Duration, do func()) {
+	w.serial++
+	heap.Push(&w.events, event{w.now + d, w.serial, do})
+}
+
+func (w *world) every(d time.Duration, do func()) { w.after(d, func() { do(); w.every(d, do) }) }
+
+func (w *world) run(d time.Duration) {
+	end := w.now + d
+	for w.events[0].at <= end {
+		e := heap.Pop(&w.events).(event)
+		w.now = e.at
+		e.do()
+	}
+	w.now = end
+}
+
+func (w *world) head() Holding {
+	return Holding{Size: w.ends[len(w.ends)-1], Time: int64(len(w.ends) - 1)}
+}
+
+// certificateAt is the first certificate of at least a size.
+func (w *world) certificateAt(size uint64) Holding {
+	at := sort.Search(len(w.ends)-1, func(i int) bool { return w.ends[i] >= size })
+	return Holding{Size: w.ends[at], Time: int64(at)}
+}
+
+func (w *world) certify() {
+	w.ends = append(w.ends, uint64(float64(len(w.ends))*w.rate/1000/entryBytes))
+	for _, v := range w.voters {
+		if v.held = w.head(); len(w.ends)%16 == 0 {
+			v.tellWatchers()
+		}
+	}
+}
+
+func (w *world) seal() {
+	sealer, head := w.voters[0], w.head()
+	var heads []uint64
+	for _, c := range sealer.callers {
+		if c.subscription.Stripes != 0 && w.now-c.heardAt < 600*ms && c.heardAt > 0 {
+			heads = append(heads, c.applied)
+		}
+	}
+	if !w.flow.Open(w.now, heads, head) || w.flow.Cursor == head.Size {
+		return
+	}
+	end := w.certificateAt(min(head.Size, w.flow.Cursor+800))
+	if wait := Gather(w.layout.Len(), w.rate); w.now-w.sealed < wait && (end == head || w.now-w.sealed < wait/3) {
+		return
+	}
+	backlog := w.flow.Backlog(w.now, time.Duration(head.Time-end.Time)*ms)
+	b := &Block{First: w.flow.Cursor, End: end.Size, Time: end.Time, Backlog: backlog, Sent: w.now}
+	b.Bytes = int(b.End-b.First) * entryBytes
+	w.code = w.code.Next(b.Bytes, w.now-w.sealed, backlog)
+	b.Code, w.sealed = w.code, w.now
+	w.flow.Sent(w.now, b.End, b.Bytes)
+	sealer.blocks[b] = &copyOf{sealed: b, whole: true}
+	sealer.pass(sealer.blocks[b], b.Chunks())
+}
+
+func (w *world) keep() {
+	for _, n := range w.learners {
+		if n.silent {
+			continue
+		}
+		if w.keeper.Heard(w.clock(), n.name); !n.policy.position.Listed {
+			w.keeper.Asked(w.clock(), roster.Member{Name: n.name, Address: n.name})
+		}
+	}
+	plan := w.keeper.Plan(w.clock(), w.roster)
+	for _, m := range plan.Probe {
+		w.keeper.Probed(m, !w.nodes[m.Name].silent && !w.nodes[m.Name].hidden)
+	}
+	if len(plan.Set) > 0 {
+		w.amend(plan)
+	}
+}
+
+func (w *world) amend(plan roster.Plan) {
+	members := slices.Clone(w.roster.Members)
+	for _, m := range plan.Set {
+		if at := slices.IndexFunc(members, func(old roster.Member) bool { return old.Name == m.Name }); at >= 0 {
+			members[at] = m
+		} else {
+			members = append(members, m)
+		}
+	}
+	w.roster = roster.Roster{Version: w.roster.Version + 1, Members: members}
+	w.layout = roster.NewLayout(w.roster, false)
+	for _, n := range w.learners {
+		w.after(time.Duration(w.random.IntN(30))*ms, n.place)
+	}
+}
+
+func (w *world) newNode(name string, link float64) *node {
+	n := &node{world: w, name: name, link: link, calls: map[string]*connection{}, blocks: map[*Block]*copyOf{}}
+	w.nodes[name] = n
+	return n
+}
+
+// join starts a learner that has the log so far, as from a backup.
+func (w *world) join() *node {
+	n := w.newNode("learner-"+strconv.Itoa(len(w.learners)), w.link)
+	n.held, w.learners = w.head(), append(w.learners, n)
+	n.start()
+	return n
+}
+
+// some picks learners that are sound.
+func (w *world) some(count int) (nodes []*node) {
+	for _, i := range w.random.Perm(len(w.learners)) {
+		if n := w.learners[i]; len(nodes) < count && !n.silent && !n.excused {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+// measure runs, and gives the sound learners' staleness at the 99th percentile, from each block's oldest entry.
+func (w *world) measure(d time.Duration) time.Duration {
+	clear(w.stale)
+	w.watched = true
+	w.run(d)
+	for _, n := range w.learners { // What is still missing counts too.
+		n.count(w.head())
+	}
+	w.watched = false
+	total := 0
+	for _, n := range w.stale {
+		total += n
+	}
+	for at, seen := 0, 0; ; at++ {
+		if seen += w.stale[at]; seen >= total*99/100 {
+			return time.Duration(at) * ms
+		}
+	}
+}
+
+// awaitCurrent runs until every learner that is not silent is within 150 ms of the log, and returns how long that took.
+func (w *world) awaitCurrent(limit time.Duration) time.Duration {
+	began := w.now
+	for w.now-began < limit && slices.ContainsFunc(w.learners, func(n *node) bool { return !n.silent && w.head().Time-n.held.Time > 150 }) {
+		w.run(20 * ms)
+	}
+	return w.now - began
+}
