@@ -101,7 +101,7 @@ var recoveryBugs = []trial{
 		"return !recorded ||", "return true || !recorded ||"), test(operator, "TestAFolderIsResumedOnlyOnce")},
 
 	{breaks("R14", "count a moved disk while its old host keeps a mark", core+"home.go",
-		"return recorded.Host != here.Host ||", "return false && recorded.Host != here.Host ||"), anyFaults},
+		"return recorded.Host != here.Host ||", "return false && recorded.Host != here.Host ||"), test(core, "TestADiskAwayFromHome")},
 	{breaks("R14", "take another mark folder for the same host", core+"home.go",
 		" || recorded.Boot == here.Boot && recorded.Place != here.Place", ""), test(operator, "TestAMarkLeftOnAnOldHost")},
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -31,7 +32,8 @@ since its key was listed, neither has been restored or copied back, and no copy 
 First it asks the learners, the archive and your own folder for their newest certificates, and refuses if the
 disks cannot account for one. If your word is false and no witness can show it, the log forks.
 
-It does nothing while the log is going on. The exit code is 4 for a refusal, and 3 if a voter does not answer.`,
+It does nothing while the log is going on. It waits for a minute unless given --timeout. The exit code is 4 for a
+refusal, and 3 if a voter does not answer.`,
 		Example: `  tally resume --never-restored
   tally resume --never-restored --without c
   tally resume --dry-run`,
@@ -45,6 +47,9 @@ It does nothing while the log is going on. The exit code is 4 for a refusal, and
 			}
 			if alone {
 				r.Witnesses = 0
+			}
+			if !command.Flags().Changed("timeout") {
+				a.timeout = time.Minute // each learner that is cut off takes seconds to give up on
 			}
 			return a.resume(command.Context(), r)
 		},
@@ -125,7 +130,9 @@ func printResumed(w io.Writer, r operator.Resumed, succeeded bool) {
 	t.flush()
 	fmt.Fprintf(w, "\nWitnesses: %d of %d learners agree from near the end of the log.", r.Agreeing, r.Learners)
 	if r.Archive {
-		fmt.Fprint(w, " The archive was asked too.")
+		fmt.Fprint(w, " The archive answered too.")
+	} else if r.NoArchive != "" {
+		fmt.Fprintf(w, " The archive did not answer (%s).", plain(r.NoArchive))
 	}
 	if len(r.Silent) > 0 {
 		fmt.Fprintf(w, " %d did not answer, such as %s.", len(r.Silent), plain(strings.Join(r.Silent[:min(len(r.Silent), 5)], ", ")))

@@ -136,6 +136,9 @@ func printCluster(w io.Writer, c operator.Cluster, all bool) {
 	if len(learners) < len(c.Learners) {
 		fmt.Fprintf(w, "These are the %d of %d learners that are furthest behind; --all lists every one.\n", len(learners), len(c.Learners))
 	}
+	if c.UpgradeUnfinished() {
+		fmt.Fprintln(w, "\nAn upgrade is not finished: a voter's build has newer rules than those in force. Once every node runs it: tally upgrade finish")
+	}
 	if len(c.Alarms) == 0 {
 		fmt.Fprintln(w, "\nNo alarms.")
 	}

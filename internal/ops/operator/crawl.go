@@ -13,7 +13,7 @@ import (
 // A learner names those below it, so these bounds are all that limits what a bad one can make a survey do.
 const (
 	maxNodes = 20_000
-	parallel = 64
+	parallel = 256
 )
 
 // answer is what one address said.

@@ -111,3 +111,11 @@ func (c *Cluster) countVoters(is func(Node) bool) (n int) {
 func (c *Cluster) Unproven() int {
 	return c.countVoters(func(n Node) bool { return n.Status.GetVoter().GetSeat() != "" && !n.Status.GetVoter().GetProven() })
 }
+
+// UpgradeUnfinished reports whether a voter's build can run newer rules, or a newer state machine, than those in force.
+func (c *Cluster) UpgradeUnfinished() bool {
+	return slices.ContainsFunc(c.Voters, func(n Node) bool {
+		s := n.Status.GetState()
+		return n.State == Voting && (s.GetNewestRules() > s.GetRules() || s.GetNewestMachineVersion() > s.GetMachineVersion())
+	})
+}

@@ -41,6 +41,7 @@ type Operator struct {
 	http     *http.Client
 	voters   []string
 	learners []string
+	enrolled []string // more learners, for a roll call
 }
 
 // New returns an operator that starts from the voters in the genesis, and from any other addresses given.

@@ -33,10 +33,11 @@ type Resumed struct {
 	Permits   int      `json:"permits"` // issued
 	Epoch     uint64   `json:"epoch"`
 	Disks     []Disk   `json:"disks"`
-	Learners  int      `json:"learners"` // enrolled or found
-	Agreeing  int      `json:"agreeing"` // those near the end of the log, whose certificates the disks account for
-	Silent    []string `json:"silent"`   // those that showed nothing
-	Archive   bool     `json:"archive"`  // the archive was asked too
+	Learners  int      `json:"learners"`             // enrolled or found
+	Agreeing  int      `json:"agreeing"`             // those near the end of the log, whose certificates the disks account for
+	Silent    []string `json:"silent"`               // those that showed nothing
+	Archive   bool     `json:"archive"`              // the archive answered too
+	NoArchive string   `json:"no_archive,omitempty"` // why not, if a voter has one
 	Objection string   `json:"objection,omitempty"`
 }
 
@@ -68,13 +69,35 @@ type resumption struct {
 	Resumption
 	found  Resumed
 	permit uint64 // the last one issued
+	seats  []Node // as of the last look
+}
+
+// look surveys the voters. After the first time it asks only the named seats, since each dead address costs seconds.
+func (r *resumption) look(ctx context.Context) (cluster Cluster, err error) {
+	var named, leftOut []string
+	for _, seat := range r.seats {
+		if seat.Seat == r.Without {
+			leftOut = append(leftOut, seat.Address)
+		} else if seat.Status != nil {
+			named = append(named, seat.Address)
+		}
+	}
+	if len(named) < 2 {
+		cluster, err = r.SurveyVoters(ctx)
+	} else {
+		cluster, err = r.describe(r.crawl(ctx, named, func(status *tallyv1.NodeStatus) []string {
+			return slices.DeleteFunc(voterAddresses(status), func(address string) bool { return slices.Contains(leftOut, address) })
+		}))
+	}
+	r.seats = cluster.Voters
+	return cluster, err
 }
 
 var errResuming = fmt.Errorf("%w: two proven voters have not yet certified an entry; check the links between the voters", ErrUnreachable)
 
 // advance takes one look, and issues a permit if one is needed. It returns nil once the log goes on.
 func (r *resumption) advance(ctx context.Context) error {
-	cluster, err := r.SurveyVoters(ctx)
+	cluster, err := r.look(ctx)
 	if err != nil {
 		return err
 	}
@@ -146,9 +169,13 @@ func (r *resumption) gatherWitnesses(ctx context.Context) (learners, others []Wi
 	leftOut := slices.DeleteFunc(slices.Clone(roll.Cluster.Voters), func(n Node) bool { return n.Seat != r.Without })
 	others = append(court.hearAll(ctx, slices.Concat(roll.Cluster.Unseated, leftOut)), folder)
 	for _, voter := range roll.Cluster.Voters {
-		if archive := court.hear(ctx, voter, true); archive.Err == nil {
-			archive.Name, r.found.Archive = "the archive", true
+		archive := court.hear(ctx, voter, true)
+		if archive.Err == nil {
+			archive.Name, r.found.Archive, r.found.NoArchive = "the archive", true, ""
 			return roll.Witnesses, append(others, archive), nil
+		}
+		if voter.Status != nil && !errors.Is(archive.Err, errNoArchive) {
+			r.found.NoArchive = archive.Err.Error()
 		}
 	}
 	return roll.Witnesses, others, nil

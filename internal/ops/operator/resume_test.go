@@ -181,6 +181,15 @@ func TestThreeRestoredHostsAreVetoedByEachKindOfWitness(t *testing.T) {
 		each(c.Voters, func(n *testcluster.Node) { n.Kill(); n.Start() })
 		c.MustFail(exitVetoed, resume("--no-witnesses"), "nothing was resumed", "successor")
 	})
+	t.Run("the archive", func(t *testing.T) {
+		t.Parallel()
+		c := testcluster.Start(t, testcluster.Options{Horizon: 5 * time.Second, Args: []string{"--archive", t.TempDir(), "--retain", "1MiB"}})
+		rollBack := copyVoters(t, c)
+		c.Prune(1, c.Voters[0])
+		rollBack()
+		forget(t, c)
+		c.MustFail(exitVetoed, resume("--no-witnesses"), "the archive holds a certificate")
+	})
 	t.Run("the operator's folder", func(t *testing.T) {
 		t.Parallel()
 		c := testcluster.Start(t, testcluster.Options{})
@@ -400,4 +409,22 @@ func TestResumeIssuesPermitsUntilTheLogGoesOn(t *testing.T) {
 		t.Fatalf("%+v", out)
 	}
 	mustSave(t, c, "pay Alice")
+}
+
+func TestResumeOutwaitsNodesThatNeverAnswer(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Learners: 2})
+	b := c.Voters[1]
+	mustSave(t, c, "pay Alice", c.Learners...)
+	for _, n := range []*testcluster.Node{c.Voters[2], c.Learners[1]} {
+		n.Pause()
+		defer n.Resume()
+	}
+	b.Kill()
+	reboot(t, b)
+	b.Start()
+	if out := c.MustRun(resume("--without", "c")...); !strings.Contains(out, "1 of 2 learners") {
+		t.Errorf("it says %q", out)
+	}
+	mustSave(t, c, "pay Bob")
 }

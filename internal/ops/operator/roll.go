@@ -33,11 +33,11 @@ type Roll struct {
 	Witnesses []Witness // one for each of the cluster's learners
 }
 
-// Enrol adds learners that every survey and roll call asks, whatever the other nodes say of them.
+// Enrol adds learners that every roll call asks, whatever the other nodes say of them.
 func (o *Operator) Enrol(addresses ...string) {
 	for _, address := range addresses {
 		if !slices.Contains(o.learners, address) {
-			o.learners = append(slices.Clip(o.learners), address)
+			o.enrolled = append(o.enrolled, address)
 		}
 	}
 }
@@ -45,7 +45,9 @@ func (o *Operator) Enrol(addresses ...string) {
 // CallRoll asks every learner that is enrolled or can be found for its status and its newest certificate.
 // Each has a deadline of its own, and one that misses it is listed with an error.
 func (o *Operator) CallRoll(ctx context.Context) (Roll, error) {
-	cluster, err := o.Survey(ctx)
+	all := *o
+	all.learners = slices.Concat(o.learners, o.enrolled)
+	cluster, err := all.Survey(ctx)
 	if err != nil {
 		return Roll{}, err
 	}

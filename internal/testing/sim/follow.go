@@ -14,7 +14,6 @@ import (
 // A machine's address is its identity.
 type follower struct {
 	chooser source.Chooser
-	hearsay []string // the voters that a node further on has named
 
 	source  *machine // nil between streams
 	heardAt time.Duration

@@ -52,6 +52,7 @@ type process struct {
 	following   bool
 	fetching    bool
 	follower
+	hearsay   []string      // the voters that a node further on has named
 	elsewhere bool          // its disk may have a mark on the standby host
 	placedAt  time.Duration // when the newest command that it has placed was submitted
 }
