@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/bits"
 	"path/filepath"
 	"slices"
 
@@ -67,53 +66,11 @@ func (r *Replica) compareLonger(b verify.Block) {
 	if b.First >= view.Size || b.First < r.store.First() || b.First+b.Len() != b.Certificate.Size {
 		return
 	}
-	theirs := graft{store: r.store, first: b.First}
-	for _, run := range b.Runs {
-		for i := range run.Len() {
-			theirs.leaves = append(theirs.leaves, run.Leaf(i))
-		}
+	theirs := fork{store: r.store, first: int64(b.First)}
+	root, proof, err := theirs.prove(b, int64(view.Size))
+	if err == nil {
+		r.convict(verify.Conflict{Shorter: view.Certificate, Longer: b.Certificate, Root: root, Proof: proof})
 	}
-	r.convict(verify.Conflict{
-		Shorter: view.Certificate, Longer: b.Certificate,
-		Root: theirs.root(0, view.Size), Proof: theirs.consistency(0, view.Size, b.Certificate.Size),
-	})
-}
-
-// graft is the tree of the stored log up to first, and of other leaves from there.
-// A hash that it cannot read is zero, and only makes evidence that convict refuses.
-type graft struct {
-	store  *store.Store
-	first  uint64
-	leaves []verify.Hash
-}
-
-// split is where RFC 6962 divides a range of at least two leaves.
-func split(from, to uint64) uint64 { return from + 1<<(bits.Len64(to-from-1)-1) }
-
-func (g graft) root(from, to uint64) verify.Hash {
-	switch {
-	case to <= g.first:
-		root, _ := g.store.Root(store.EntryTree, from, to)
-		return root
-	case to-from == 1:
-		return g.leaves[from-g.first]
-	}
-	middle := split(from, to)
-	return verify.NodeHash(g.root(from, middle), g.root(middle, to))
-}
-
-func (g graft) consistency(from, old, to uint64) []verify.Hash {
-	switch {
-	case old == to && from == 0:
-		return nil
-	case old == to:
-		return []verify.Hash{g.root(from, to)}
-	}
-	middle := split(from, to)
-	if old <= middle {
-		return append(g.consistency(from, old, middle), g.root(middle, to))
-	}
-	return append(g.consistency(middle, old, to), g.root(from, middle))
 }
 
 // convict keeps the evidence and halts, if a third party would accept it.

@@ -178,8 +178,11 @@ func (t *Tree) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
 func (t *Tree) Size() uint64 { return uint64(t.size) }
 
 // Push appends the leaf of these bytes.
-func (t *Tree) Push(leaf []byte) {
-	t.stored = append(t.stored, Must(tlog.StoredHashes(t.size, leaf, t))...)
+func (t *Tree) Push(leaf []byte) { t.PushHash(verify.Hash(tlog.RecordHash(leaf))) }
+
+// PushHash appends a leaf hash.
+func (t *Tree) PushHash(leaf verify.Hash) {
+	t.stored = append(t.stored, Must(tlog.StoredHashesForRecordHash(t.size, tlog.Hash(leaf), t))...)
 	t.size++
 }
 
