@@ -83,8 +83,11 @@ func behindRelay(t *testing.T, c *testcluster.Cluster, learner config.Party, r *
 	web := node.HTTPClient()
 	t.Cleanup(web.CloseIdleConnections)
 	r.upstream = tallyv1connect.NewLogServiceClient(connect.NewClient(connecthttp.NewTransport(web, "https://"+c.Voters[0].Address)))
-	settings := c.ClientConfig("admin", others...)
-	settings.Nodes = append([]string{serveMock(t, node, r)}, settings.Nodes...)
+	settings := c.ClientConfig("admin")
+	settings.Nodes = []string{serveMock(t, node, r)}
+	for _, other := range others {
+		settings.Nodes = append(settings.Nodes, other.Address)
+	}
 	reader := logtest.Must(client.NewReader(settings))
 	t.Cleanup(reader.Close)
 	return reader

@@ -46,6 +46,7 @@ func (r *Reader) Tail(ctx context.Context, query TailQuery) iter.Seq2[Batch, err
 	return func(yield func(Batch, error) bool) {
 		t := &tail{Reader: r, query: query, yield: yield, answered: time.Now(), moved: time.Now()}
 		var voters []string
+		var lie error
 		for place := int(r.favourite.Load()); !t.finished(); place++ {
 			addresses := slices.Concat(r.candidates(), voters)
 			n := r.node(addresses[place%len(addresses)])
@@ -56,6 +57,11 @@ func (r *Reader) Tail(ctx context.Context, query TailQuery) iter.Seq2[Batch, err
 			err = explain(ctx, n.address, err)
 			if voters == nil {
 				voters = r.otherVoters(err)
+			}
+			if errors.Is(err, ErrUnverified) {
+				lie, t.liedAt = err, time.Now()
+			} else if t.liedAt.After(t.answered) {
+				err = errors.Join(lie, err)
 			}
 			lied := errors.Is(err, ErrUnverified) && len(addresses) == 1 // and there is nobody else to ask
 			hopeless := time.Since(t.answered) > tailPatience || time.Since(t.moved) > tailStandstill
@@ -69,10 +75,10 @@ func (r *Reader) Tail(ctx context.Context, query TailQuery) iter.Seq2[Batch, err
 
 type tail struct {
 	*Reader
-	query           TailQuery // From moves on as batches are yielded
-	yield           func(Batch, error) bool
-	answered, moved time.Time
-	stopped         bool
+	query                   TailQuery // From moves on as batches are yielded
+	yield                   func(Batch, error) bool
+	answered, moved, liedAt time.Time
+	stopped                 bool
 
 	// The last batch's certificate, and the root at its end.
 	certificate *verify.Certificate
