@@ -104,4 +104,9 @@ var recoveryBugs = []trial{
 		"return recorded.Host != here.Host ||", "return false && recorded.Host != here.Host ||"), test(core, "TestADiskAwayFromHome")},
 	{breaks("R14", "take another mark folder for the same host", core+"home.go",
 		" || recorded.Boot == here.Boot && recorded.Place != here.Place", ""), test(operator, "TestAMarkLeftOnAnOldHost")},
+
+	{breaks("R15", "go on serving a retired voter", "internal/node/retire.go",
+		"if !caller.Roles.Has(pki.Voter) {", "if true {"), test(operator, "TestARetiredVoterIsRefused")},
+	{breaks("R15", "retire on a node's word alone", "internal/node/retire.go",
+		"if !retiredAt(history, certificate, identity) {", "if !retiredAt(history, certificate, identity) && false {"), test("internal/node", "TestOnlyAProvedNotice")},
 }

@@ -40,7 +40,7 @@ var allowed = map[protoreflect.Name]pki.Roles{
 	"Barrier": heads, "Upgrade": pki.Admin, "SetBounds": pki.Admin, "ExportState": pki.Voter | pki.Learner,
 	"Tail":      all,
 	"GetStatus": pki.Admin | pki.Reader | pki.Monitor, "Swap": pki.Admin, "Move": pki.Admin,
-	"Testify": pki.Admin | pki.Reader | pki.Monitor, "Examine": pki.Admin, "Resume": pki.Admin,
+	"Testify": pki.Admin | pki.Reader | pki.Monitor | pki.Voter, "Examine": pki.Admin, "Resume": pki.Admin,
 }
 
 func methods() (list []protoreflect.MethodDescriptor) {

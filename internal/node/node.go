@@ -163,6 +163,7 @@ func (n *node) run(ctx context.Context, listener net.Listener) error {
 	credentials := n.newEnrolment()
 	web := n.routes(credentials)
 	start("enrolment", credentials.Run)
+	n.barRetired()
 	start("listener", func(ctx context.Context) error { return n.transport.Serve(ctx, listener, web) })
 	start("replica", n.replica.Run)
 	start("feed", n.feed.Run)
@@ -172,7 +173,7 @@ func (n *node) run(ctx context.Context, listener net.Listener) error {
 	go n.liveness.run(ctx, n.status)
 	go n.checkListening(ctx, listener.Addr())
 	if n.voter != nil {
-		start("voter", n.voter.Run)
+		start("voter", n.vote)
 	}
 	err := group.Wait()
 	if failure := n.store.Err(); failure != nil {

@@ -59,7 +59,7 @@ func (ls *links) connect(members verify.Membership, self string) {
 	var addresses []string
 	for _, seat := range members.Seats {
 		if seat.Identity == self {
-			seat.Address = cmp.Or(ls.cfg.Address, seat.Address) // it may have moved
+			seat.Address = ls.cfg.Address // it may have moved
 		}
 		addresses = append(addresses, seat.Address)
 	}

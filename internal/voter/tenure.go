@@ -65,7 +65,7 @@ func (s *session) awaitMove(ctx context.Context) error {
 
 // addressConditions tells of a voter that runs at another address than the one that clients and learners know.
 func (v *Voter) addressConditions(r consensus.Report) []condition {
-	if r.Seat < 0 || v.cfg.Address == "" || r.Membership.Seats[r.Seat].Address == v.cfg.Address {
+	if r.Seat < 0 || r.Membership.Seats[r.Seat].Address == v.cfg.Address {
 		return nil
 	}
 	seat := r.Membership.Seats[r.Seat]

@@ -30,8 +30,10 @@ type link struct {
 	validUnder  atomic.Pointer[string]           // the digest of the CA file that last accepted the certificate
 	closeAt     atomic.Pointer[time.Time]        // set once the certificate is found to be no longer valid
 
-	tabs    []*budget.Tab // guarded by the transport's mu
-	refusal error         // why an HTTP caller gets no room, if so
+	tabs     []*budget.Tab // guarded by the transport's mu
+	barred   error         // why the caller was barred when it connected, if so
+	admitted atomic.Bool   // it is a caller that was not
+	refusal  error         // why an HTTP caller gets no room, if so
 
 	writeMu  sync.Mutex
 	gathered *[]byte // non-nil while writes are held back

@@ -14,7 +14,7 @@ import (
 // A revoked certificate gets neither.
 const lapseGrace, lapseSpread = 5 * time.Second, 10 * time.Second
 
-// police closes connections whose certificate is no longer valid, until ctx ends.
+// police closes connections whose certificate is no longer valid, or whose caller has been barred, until ctx ends.
 func (t *Transport) police(ctx context.Context) {
 	ticker := time.NewTicker(pki.ReloadInterval / 4)
 	defer ticker.Stop()
@@ -27,6 +27,9 @@ func (t *Transport) police(ctx context.Context) {
 			for _, l := range t.openLinks() {
 				if l.inDoubt(digest, now) {
 					t.recheck(l, digest, now)
+				}
+				if l.admitted.Load() && t.bars.reason(l.peer) != nil {
+					_ = l.Close()
 				}
 			}
 		}

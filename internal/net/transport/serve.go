@@ -138,6 +138,8 @@ func (s *server) serve(ctx context.Context, l *link) error {
 		s.serveJoin(secure)
 		return l.Close()
 	}
+	l.barred = s.bars.reason(l.peer)
+	l.admitted.Store(l.barred == nil)
 	l.refusal = l.makeRoom(l.peer.Name, l.peer.Roles.Has(pki.Voter|pki.Admin))
 	if l.refusal == nil {
 		s.lobby.leave(l)
@@ -177,7 +179,7 @@ func (s *server) answerGreeting(conn net.Conn, l *link, protocol string) (func(*
 	s.mu.Lock()
 	handler := s.handlers[protocol]
 	s.mu.Unlock()
-	err = cmp.Or(l.peer.Require(callers[protocol]), l.refusal)
+	err = cmp.Or(l.barred, l.peer.Require(callers[protocol]), l.refusal)
 	switch {
 	case cluster != s.config.Cluster:
 		err = otherCluster(s.config.Cluster, cluster)
@@ -227,6 +229,9 @@ func (t *Transport) httpServer(web http.Handler) *http.Server {
 func (t *Transport) refuse(l *link, r *http.Request) error {
 	if theirs := r.Header.Get(ClusterHeader); theirs != "" && theirs != t.config.Cluster {
 		return connect.NewError(connect.CodeFailedPrecondition, otherCluster(t.config.Cluster, theirs).Error())
+	}
+	if l.barred != nil && r.URL.Path != t.bars.own.Load().OpenPath {
+		return connect.NewError(connect.CodePermissionDenied, l.barred.Error())
 	}
 	if l.refusal != nil {
 		t.noteRefusal(l.address, l.refusal)

@@ -77,6 +77,7 @@ type Transport struct {
 	config   Config
 	direct   bool
 	lobby    *lobby
+	bars     bars
 	refusals rate.Sometimes // keeps a flood of bad callers out of the log
 	sent     atomic.Uint64
 	received atomic.Uint64
@@ -101,6 +102,7 @@ func New(config Config) *Transport {
 		config:   config,
 		direct:   direct,
 		lobby:    newLobby(cmp.Or(config.Budget.Strangers, defaultStrangers)),
+		bars:     bars{refusers: make(chan string, 1)},
 		refusals: rate.Sometimes{First: 10, Interval: time.Second},
 		handlers: map[string]func(*Conn){},
 		links:    map[*link]struct{}{},
@@ -172,6 +174,7 @@ func (t *Transport) dialOnce(ctx context.Context, address, protocol string) (*Co
 	}
 	if err != nil {
 		_ = l.Close()
+		t.bars.noteRefusal(address, err)
 		return nil, fmt.Errorf("%s at %s: %w", l.peer.Name, address, err)
 	}
 	return newConn(secure, l), nil

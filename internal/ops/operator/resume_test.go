@@ -12,6 +12,7 @@ import (
 
 	"tally/client"
 	"tally/internal/net/pki"
+	"tally/internal/replica"
 	"tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
 )
@@ -141,12 +142,8 @@ func TestAFirstStartWaitsForTheOperator(t *testing.T) {
 	}
 	c.MustRun(resume()...)
 	mustSave(t, c, "pay Alice")
-	c.Await(func() error {
-		if out := c.Run("status"); out.Code != 0 {
-			return errors.New(out.Stdout)
-		}
-		return nil
-	})
+	c.AwaitCleared("resume_needed")
+	c.AwaitCleared("voter_unproven")
 }
 
 func TestAPowerCutWaitsForTheOperatorAndLosesNothing(t *testing.T) {
@@ -331,6 +328,7 @@ func TestAMistakenStartOnAnEmptyMountSpoilsNothing(t *testing.T) {
 			each(mistaken, func(n *testcluster.Node) { n.Stop(); n.Start() })
 			c.MustRun(resume("--no-witnesses")...)
 			mustSave(t, c, "pay Bob")
+			c.AwaitCleared("two_voters_lost")
 			each(c.Voters, func(n *testcluster.Node) { mustHold(t, c, n, receipt) })
 		})
 	}
@@ -427,4 +425,30 @@ func TestResumeOutwaitsNodesThatNeverAnswer(t *testing.T) {
 		t.Errorf("it says %q", out)
 	}
 	mustSave(t, c, "pay Bob")
+}
+
+// This is outside the promises: the word is false, and the one witness is down. The fork must at least not pass in silence.
+func TestAFalseWordShowsOnceTheWitnessIsBack(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Learners: 1})
+	learner := c.Learners[0]
+	rollBack := copyVoters(t, c)
+	first := mustSave(t, c, "pay Alice", learner)
+	learner.Stop()
+	rollBack()
+	forget(t, c)
+	c.MustRun(resume("--no-witnesses")...)
+	for mustSave(t, c, "pay Bob").Index <= first.Index {
+		continue
+	}
+	learner.Start()
+	c.AwaitAlarm(learner.Name, "conflict")
+	c.MustRun("evidence", filepath.Join(learner.DataDir, replica.EvidenceFile))
+
+	learner.Stop()
+	learner.Wipe()
+	learner.LoseMark()
+	learner.Start()
+	learner.AwaitReady()
+	c.AwaitCleared("conflict")
 }

@@ -1,0 +1,112 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+
+	"tally/internal/api/admin"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1/tallyv1connect"
+	"tally/internal/base/wait"
+	"tally/internal/net/pki"
+	"tally/internal/net/transport"
+	"tally/verify"
+)
+
+// noticeTime bounds the fetching of one proof of retirement.
+const noticeTime = 10 * time.Second
+
+// barRetired is R15. A credential outlives its seat until somebody revokes it, and would meanwhile read the whole log.
+func (n *node) barRetired() {
+	n.transport.SetBar(transport.Bar{OpenPath: tallyv1connect.AdminServiceTestifyProcedure, Reason: func(caller pki.Identity) error {
+		if !caller.Roles.Has(pki.Voter) {
+			return nil
+		}
+		view := n.replica.View()
+		if !retiredAt(view.Trust.History(), view.Certificate, caller.Name) {
+			return nil
+		}
+		return fmt.Errorf("%s is retired, and its seat has gone to another machine", caller.Name)
+	}})
+}
+
+// retiredAt reports whether an identity has held a seat, and the membership that signed a certificate has no need of it.
+// Until that certificate, the outgoing voter may be the only one with the end of its epoch.
+func retiredAt(history *verify.History, c verify.Certificate, identity string) bool {
+	if _, seated := history.Membership().SeatOf(identity); seated || c.Cluster != history.Cluster() {
+		return false
+	}
+	held := false
+	for _, era := range history.Eras() {
+		if _, seated := era.Membership.SeatOf(identity); seated {
+			if era.Membership.Epoch >= c.Epoch {
+				return false
+			}
+			held = true
+		}
+	}
+	return held
+}
+
+// vote runs the voter until the node ends, or another node proves that it is retired.
+func (n *node) vote(ctx context.Context) error {
+	voting, stop := context.WithCancel(ctx)
+	proof := make(chan *verify.History, 1)
+	go func() {
+		proof <- n.awaitNotice(voting)
+		stop()
+	}()
+	err := n.voter.Run(voting)
+	stop()
+	if history := <-proof; history != nil && err == nil {
+		return n.voter.Retire(history)
+	}
+	return err
+}
+
+// awaitNotice returns the memberships that retire this voter, or nil once ctx ends.
+func (n *node) awaitNotice(ctx context.Context) *verify.History {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case address := <-n.transport.BarredBy():
+			history, err := n.fetchNotice(ctx, address)
+			if err == nil {
+				return history
+			}
+			n.Logger.Warn("a node says that this voter is retired, and has not proved it", "address", address, "cause", err)
+			wait.Sleep(ctx, time.Second)
+		}
+	}
+}
+
+func (n *node) fetchNotice(ctx context.Context, address string) (*verify.History, error) {
+	ctx, cancel := context.WithTimeout(ctx, noticeTime)
+	defer cancel()
+	web := n.transport.HTTPClient()
+	defer web.CloseIdleConnections()
+	known := n.replica.Trust().History()
+	service := tallyv1connect.NewAdminServiceClient(connect.NewClient(connecthttp.NewTransport(web, "https://"+address)))
+	testimony, err := service.Testify(ctx, &tallyv1.TestifyRequest{KnownEpoch: uint64(known.Membership().Epoch)})
+	if err != nil {
+		return nil, err
+	}
+	return checkNotice(testimony, known, n.name)
+}
+
+func checkNotice(testimony *tallyv1.TestifyResponse, known *verify.History, identity string) (*verify.History, error) {
+	certificate, history, err := admin.CheckTestimony(testimony, known)
+	if err != nil {
+		return nil, err
+	}
+	if !retiredAt(history, certificate, identity) {
+		return nil, errors.New("its certificate is of no later membership than this voter's")
+	}
+	return history, nil
+}
