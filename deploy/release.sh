@@ -1,19 +1,27 @@
 #!/usr/bin/env bash
-# Builds dist/tally-VERSION-linux-ARCH.tar.gz and its checksum. The same commit gives the same bytes.
-# Usage: deploy/release.sh [OUTPUT_FOLDER]    Set GOARCH to build for another processor.
+# Builds the release archives and their checksums, and prints their paths. The same commit gives the same bytes.
+# Nodes run on Linux. The archives for macOS and Windows are for the command's client and operator side.
+# Usage: deploy/release.sh [OUTPUT_FOLDER [SYSTEM-PROCESSOR...]]
 set -euo pipefail
 out=$(realpath -m "${1:-$(dirname "$0")/../dist}")
+targets=("${@:2}")
+((${#targets[@]})) || targets=(linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64)
 cd "$(dirname "$0")/.."
 
-name="tally-$(git describe --tags --always --dirty)-linux-$(go env GOARCH)"
+version=$(git describe --tags --always --dirty)
+date=$(git log -1 --format=%ct)
 stage=$(mktemp -d)
 trap 'rm -rf "$stage"' EXIT
-mkdir -p "$out" "$stage/$name"
+mkdir -p "$out"
 
-CGO_ENABLED=0 GOOS=linux go build -trimpath -o "$stage/$name/tally" ./cmd/tally
-git ls-files -z README.md docs deploy proto examples ':!deploy/*.go' ':!deploy/release.sh' | xargs -0 cp --parents --target-directory "$stage/$name"
-
-tar --directory "$stage" --sort=name --owner=0 --group=0 --numeric-owner --mode=go=rX \
-  --mtime="@$(git log -1 --format=%ct)" --create "$name" | gzip --no-name >"$out/$name.tar.gz"
-(cd "$out" && sha256sum "$name.tar.gz" >"$name.tar.gz.sha256")
-echo "$out/$name.tar.gz"
+for target in "${targets[@]}"; do
+  name=tally-$version-$target
+  mkdir "$stage/$name"
+  CGO_ENABLED=0 GOOS=${target%-*} GOARCH=${target#*-} go build -trimpath -o "$stage/$name/" ./cmd/tally
+  git ls-files -z README.md docs deploy proto examples ':!deploy/*.go' ':!deploy/release.sh' | xargs -0 cp --parents --target-directory "$stage/$name"
+  # Windows has had its own tar since version 10.
+  tar --directory "$stage" --sort=name --owner=0 --group=0 --numeric-owner --mode=go=rX \
+    --mtime="@$date" --create "$name" | gzip --no-name >"$out/$name.tar.gz"
+  (cd "$out" && sha256sum "$name.tar.gz" >"$name.tar.gz.sha256")
+  echo "$out/$name.tar.gz"
+done

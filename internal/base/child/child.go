@@ -68,7 +68,7 @@ func (p *Process) Signal(signal syscall.Signal) { _ = p.process.Signal(signal) }
 // Stop asks the process to end, and waits for it.
 func (p *Process) Stop() error {
 	p.Signal(syscall.SIGTERM)
-	p.Signal(syscall.SIGCONT)
+	p.wake()
 	select {
 	case <-p.done:
 		return p.Wait()

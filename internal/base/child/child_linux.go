@@ -6,3 +6,6 @@ import "syscall"
 func attributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}
 }
+
+// wake lets a paused process see its signals.
+func (p *Process) wake() { p.Signal(syscall.SIGCONT) }

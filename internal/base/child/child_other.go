@@ -4,4 +4,7 @@ package child
 
 import "syscall"
 
-func attributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
+// Nodes run only on Linux, and a child says so itself.
+func attributes() *syscall.SysProcAttr { return nil }
+
+func (*Process) wake() {}

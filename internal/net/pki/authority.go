@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"time"
 
@@ -112,8 +113,16 @@ func OpenAuthority(dir string) (*Authority, error) {
 	})
 }
 
+// lockOf locks the folder itself. Windows can lock only a file.
+func lockOf(dir string) *flock.Flock {
+	if runtime.GOOS == "windows" {
+		return flock.New(filepath.Join(dir, ".lock"))
+	}
+	return flock.New(dir, flock.SetFlag(os.O_RDONLY))
+}
+
 func withLock(dir string, load func(*Authority) error) (*Authority, error) {
-	a := &Authority{dir: dir, lock: flock.New(dir, flock.SetFlag(os.O_RDONLY))}
+	a := &Authority{dir: dir, lock: lockOf(dir)}
 	if err := a.lock.Lock(); err != nil {
 		return nil, fmt.Errorf("no authority here; name the folder that tally init made: %w", err)
 	}

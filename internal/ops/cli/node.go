@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"os/signal"
+	"runtime"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -108,6 +109,9 @@ func (a *app) runNode(ctx context.Context, role pki.Roles, settings config.Node,
 	}
 	if err := options.lab.apply(&c); err != nil {
 		return err
+	}
+	if runtime.GOOS != "linux" {
+		return errors.New("a node runs only on Linux; this build is for clients, operators and auditors")
 	}
 	limits, err := settings.Limits()
 	if err != nil {

@@ -2,12 +2,10 @@ package disk
 
 import (
 	"errors"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-
-	"golang.org/x/sys/unix"
+	"syscall"
 )
 
 // OS is the machine's own file system.
@@ -74,35 +72,6 @@ func (OS) SyncDir(dir string) error {
 	return errors.Join(f.Sync(), f.Close())
 }
 
-// Lock implements FS.
-func (OS) Lock(name string) (io.Closer, error) {
-	f, err := os.OpenFile(filepath.Clean(name), os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	err = unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB)
-	if errors.Is(err, unix.EWOULDBLOCK) {
-		err = ErrLocked
-	}
-	if err != nil {
-		_ = f.Close()
-		return nil, &fs.PathError{Op: "lock", Path: name, Err: err}
-	}
-	return f, nil
-}
-
-// Space implements FS.
-func (OS) Space(dir string) (Space, error) {
-	var stat unix.Statfs_t
-	if err := unix.Statfs(dir, &stat); err != nil {
-		return Space{}, &fs.PathError{Op: "statfs", Path: dir, Err: err}
-	}
-	return Space{
-		Free: stat.Bavail * uint64(stat.Bsize), Total: stat.Blocks * uint64(stat.Bsize),
-		FreeInodes: stat.Ffree, TotalInodes: stat.Files,
-	}, nil
-}
-
 type osFile struct{ *os.File }
 
 func (f osFile) Size() (int64, error) {
@@ -119,7 +88,7 @@ func (f osFile) Linked() error {
 		return err
 	}
 	named, err := os.Stat(f.Name())
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) || err == nil && !os.SameFile(own, named) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || err == nil && !os.SameFile(own, named) {
 		return &fs.PathError{Op: "check", Path: f.Name(), Err: ErrReplaced}
 	}
 	return err

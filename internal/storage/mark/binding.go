@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-
-	"golang.org/x/sys/unix"
 )
 
 // Digest stands for a host, a boot or a file.
@@ -37,13 +35,18 @@ func Host() Digest {
 	return sha256.Sum256(all)
 }
 
-// placeOf names a file, whatever is written to it.
-func placeOf(stat *unix.Stat_t) Digest {
-	return sha256.Sum256(fmt.Append(nil, stat.Dev, stat.Ino))
+// inode is what the kernel says of a file.
+type inode struct {
+	place   []byte // its device and number
+	changed any    // its change time
+	owner   int
 }
+
+// placeOf names a file, whatever is written to it.
+func placeOf(file inode) Digest { return sha256.Sum256(file.place) }
 
 // bindingOf is what a copy of a mark cannot keep. A store through a mapping leaves a file's change time alone, while
 // every system call that writes the file moves it, and none can set it. So cp -a voids even the very same inode.
-func bindingOf(boot Digest, stat *unix.Stat_t) Digest {
-	return sha256.Sum256(fmt.Append(nil, boot, stat.Dev, stat.Ino, stat.Ctim))
+func bindingOf(boot Digest, file inode) Digest {
+	return sha256.Sum256(fmt.Appendf(nil, "%v %s %v", boot, file.place, file.changed))
 }

@@ -7,11 +7,9 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"os"
 	"slices"
+	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // ErrResumed means that this machine was started from a snapshot of its memory.
@@ -57,18 +55,6 @@ func keep(ctx context.Context, logger *slog.Logger, resumed <-chan struct{}, mar
 	}
 }
 
-// kernelEvents subscribes to the kernel's device events, which any user may hear.
-func kernelEvents() (*os.File, error) {
-	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_KOBJECT_UEVENT)
-	if err != nil {
-		return nil, err
-	}
-	if err := unix.Bind(fd, &unix.SockaddrNetlink{Family: unix.AF_NETLINK, Groups: 1}); err != nil {
-		return nil, errors.Join(err, unix.Close(fd))
-	}
-	return os.NewFile(uintptr(fd), "kernel events"), nil
-}
-
 // newGeneration returns a channel that closes when the vmgenid driver announces a new generation. Each read gives one event.
 func newGeneration(events io.Reader) <-chan struct{} {
 	changed := make(chan struct{})
@@ -76,7 +62,7 @@ func newGeneration(events io.Reader) <-chan struct{} {
 		event := make([]byte, 8192)
 		for {
 			n, err := events.Read(event)
-			if err != nil && !errors.Is(err, unix.ENOBUFS) {
+			if err != nil && !errors.Is(err, syscall.ENOBUFS) {
 				return
 			}
 			if slices.ContainsFunc(bytes.Split(event[:n], []byte{0}), func(field []byte) bool { return string(field) == "NEW_VMGENID=1" }) {

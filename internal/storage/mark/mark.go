@@ -17,8 +17,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
 
 // DefaultDir is memory-backed on every Linux host, and systemd leaves it alone when a service restarts.
@@ -88,15 +86,15 @@ func (m *Mark) attach() error {
 	if err := reserve(file); err != nil {
 		return errors.Join(fmt.Errorf("no room for the continuity mark %s: %w", file.Name(), err), file.Close())
 	}
-	var stat unix.Stat_t
-	if err := unix.Fstat(int(file.Fd()), &stat); err != nil {
+	stat, err := inodeOfFile(file)
+	if err != nil {
 		return errors.Join(err, file.Close())
 	}
-	memory, err := unix.Mmap(int(file.Fd()), 0, fileSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	memory, err := mapFile(file)
 	if err != nil {
 		return errors.Join(fmt.Errorf("map the continuity mark %s: %w", file.Name(), err), file.Close())
 	}
-	m.file, m.memory, m.place, m.binding = file, memory, placeOf(&stat), bindingOf(m.boot, &stat)
+	m.file, m.memory, m.place, m.binding = file, memory, placeOf(stat), bindingOf(m.boot, stat)
 	if Digest(memory[bindingAt:slotsAt]) != m.binding {
 		m.selector().Store(noSlot)
 		copy(memory[bindingAt:], m.binding[:])
@@ -184,8 +182,8 @@ func (m *Mark) Erase() {
 func (m *Mark) Mend() (bool, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	var stat unix.Stat_t
-	if m.memory == nil || m.erased || unix.Lstat(m.path, &stat) == nil && bindingOf(m.boot, &stat) == m.binding {
+	stat, err := inodeAt(m.path)
+	if m.memory == nil || m.erased || err == nil && bindingOf(m.boot, stat) == m.binding {
 		return false, nil
 	}
 	// The old file may only have been moved, and a key must never have two marks.
@@ -221,7 +219,7 @@ func (m *Mark) detach() error {
 	}
 	memory := m.memory
 	m.memory = nil
-	return errors.Join(unix.Munmap(memory), m.file.Close())
+	return errors.Join(unmap(memory), m.file.Close())
 }
 
 // selector is atomic so that neither the compiler nor the processor selects a slot before it is filled.

@@ -7,9 +7,8 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // Path is the file that holds the mark called name. Deleting it has the effect of a reboot.
@@ -62,7 +61,7 @@ func openLocked(path string) (*os.File, error) {
 	if err := makeFolder(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|noFollow, 0o600)
 	if err != nil {
 		return nil, fmt.Errorf("open the continuity mark: %w", err)
 	}
@@ -92,11 +91,11 @@ func makeFolder(dir string) error {
 }
 
 func checkMemory(path string) error {
-	var stat unix.Statfs_t
-	if err := unix.Statfs(path, &stat); err != nil {
+	inMemory, err := isInMemory(path)
+	if err != nil {
 		return fmt.Errorf("inspect %s: %w", path, err)
 	}
-	if kind := uint32(stat.Type); kind != unix.TMPFS_MAGIC && kind != unix.RAMFS_MAGIC {
+	if !inMemory {
 		return fmt.Errorf("%w, and %s is on a file system that a backup or a reboot could keep; use a folder on tmpfs, such as %s",
 			ErrNotMemory, path, DefaultDir)
 	}
@@ -108,12 +107,12 @@ func checkAndLock(file *os.File) error {
 	if err := checkMemory(file.Name()); err != nil {
 		return err
 	}
-	var stat unix.Stat_t
-	if err := unix.Fstat(int(file.Fd()), &stat); err != nil {
+	stat, err := inodeOfFile(file)
+	if err != nil {
 		return fmt.Errorf("inspect %s: %w", file.Name(), err)
 	}
-	if int(stat.Uid) != os.Geteuid() {
-		return fmt.Errorf("the continuity mark %s belongs to user %d; run as that user, or delete the file", file.Name(), stat.Uid)
+	if stat.owner != os.Geteuid() {
+		return fmt.Errorf("the continuity mark %s belongs to user %d; run as that user, or delete the file", file.Name(), stat.owner)
 	}
 	return lock(file)
 }
@@ -123,7 +122,8 @@ const lockPatience = time.Second
 
 func lock(file *os.File) error {
 	for start := time.Now(); time.Since(start) < lockPatience; time.Sleep(5 * time.Millisecond) {
-		if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); !errors.Is(err, unix.EWOULDBLOCK) {
+		err := tryLock(file)
+		if !errors.Is(err, syscall.EWOULDBLOCK) {
 			return err
 		}
 	}
