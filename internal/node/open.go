@@ -13,6 +13,7 @@ import (
 	"tally/internal/node/learner"
 	"tally/internal/replica"
 	"tally/internal/storage/archive"
+	"tally/internal/storage/disk"
 	"tally/internal/storage/mark"
 	"tally/internal/storage/store"
 	"tally/internal/voter"
@@ -21,6 +22,7 @@ import (
 
 // open makes the parts, each from those before it. They call back into later ones only once they run.
 func (n *node) open() (err error) {
+	n.FS = disk.Pin(n.FS)
 	s, fetch := n.Settings, feed.NewFetcher(n.transport.Dial, n.sources).Fetch
 	if err := n.openStore(fetch); err != nil {
 		return err

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"context"
+	"time"
 
 	"tally/internal/consensus"
 	"tally/internal/storage/store"
@@ -103,19 +104,26 @@ func (s *session) keepSyncing(ctx context.Context) error {
 func (s *session) sync(ctx context.Context) error { return s.voter.whileFull(ctx, s.store.Sync) }
 
 // keepPruning erases each signing key once the certificate that replaces it is durable (R8).
+// In between it keeps the file of keys in place.
 func (s *session) keepPruning(ctx context.Context) error {
-	for {
-		history := s.voter.cfg.Replica.Trust().History()
-		if err := s.sync(ctx); err != nil {
-			return err
+	var durable *verify.History
+	for due := true; ; {
+		if due {
+			durable = s.voter.cfg.Replica.Trust().History()
+			if err := s.sync(ctx); err != nil {
+				return err
+			}
 		}
-		if err := s.voter.whileFull(ctx, func() error { return s.voter.keys.prune(history) }); err != nil {
+		if err := s.voter.whileFull(ctx, func() error { return s.voter.keys.prune(durable) }); err != nil {
 			return err
 		}
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-s.prunes:
+			due = true
+		case <-time.After(time.Second):
+			due = false
 		}
 	}
 }

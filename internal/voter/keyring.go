@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
@@ -58,17 +59,21 @@ func openKeyring(fsys disk.FS, dataDir string) (*keyring, error) {
 	return k, r.Done()
 }
 
-func (k *keyring) save(keys []ed25519.PrivateKey) error {
+func encodeKeys(keys []ed25519.PrivateKey) []byte {
 	w := wire.Writer{keyringVersion}
 	w.U32(uint32(len(keys)))
 	for _, key := range keys {
 		w.Raw(key.Seed())
 	}
 	sum := sha256.Sum256(w)
+	return append(w, sum[:]...)
+}
+
+func (k *keyring) save(keys []ed25519.PrivateKey) error {
 	if err := k.fs.MkdirAll(filepath.Dir(k.path)); err != nil {
 		return err
 	}
-	if err := disk.WriteFile(k.fs, k.path, append(w, sum[:]...)); err != nil {
+	if err := disk.WriteFile(k.fs, k.path, encodeKeys(keys)); err != nil {
 		return err
 	}
 	k.mu.Lock()
@@ -99,13 +104,21 @@ func (k *keyring) add() (verify.PublicKey, error) {
 	return verify.PublicKeyOf(key), k.save(append(k.private(), key))
 }
 
-// prune erases the keys that a durable history has superseded (R8).
+// prune erases the keys that a durable history has superseded (R8). It also writes a file again that was removed or replaced.
 func (k *keyring) prune(history *verify.History) error {
 	keys, keep := k.private(), consensus.KeysToKeep(k.public(), history)
-	if len(keep) == len(keys) {
+	if len(keep) == len(keys) && (len(keys) == 0 || k.isStored(keys)) {
 		return nil
 	}
 	return k.save(slices.DeleteFunc(keys, func(key ed25519.PrivateKey) bool { return !slices.Contains(keep, verify.PublicKeyOf(key)) }))
+}
+
+func (k *keyring) isStored(keys []ed25519.PrivateKey) bool {
+	stored, err := disk.ReadFile(k.fs, k.path)
+	if err != nil {
+		return !disk.IsLost(err) // A read that fails says nothing of the file, and is no reason to stop voting.
+	}
+	return bytes.Equal(stored, encodeKeys(keys))
 }
 
 // sign fails for a key that has been erased.

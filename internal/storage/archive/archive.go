@@ -29,7 +29,7 @@ const (
 	folderLevel = 24 // a folder holds the objects of 4,096 packs
 
 	cachedSummaries = 2048 // up to 8 KB each
-	cachedProved    = 8192
+	cachedProved    = 32 * cachedSingles
 	countedPacks    = 1 << 16
 	cachedTables    = 32 // 560 KB each
 )
@@ -78,7 +78,8 @@ type Archive struct {
 	origin    verify.ClusterID
 	summaries *lru.Cache[uint64, summary]
 	tables    *lru.Cache[uint64, *table]
-	proved    *lru.Cache[subtree, verify.Hash] // of whole packs and larger
+	proved    *lru.Cache[subtree, verify.Hash]
+	singles   *lru.Cache[single, Record]
 
 	fetches   singleflight.Group // of heads
 	lastTable atomic.Uint64
@@ -108,11 +109,12 @@ func New(objects bucket.Bucket, genesis verify.Genesis) (*Archive, error) {
 		return nil, err
 	}
 	a := &Archive{objects: objects, history: history, origin: history.Eras()[0].Cluster}
-	var errs [4]error
+	var errs [5]error
 	a.summaries, errs[0] = lru.New[uint64, summary](cachedSummaries)
 	a.tables, errs[1] = lru.New[uint64, *table](cachedTables)
 	a.proved, errs[2] = lru.New[subtree, verify.Hash](cachedProved)
 	a.partCounts, errs[3] = lru.New[uint64, int](countedPacks)
+	a.singles, errs[4] = lru.New[single, Record](cachedSingles)
 	return a, errors.Join(errs[:]...)
 }
 

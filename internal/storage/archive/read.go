@@ -132,13 +132,19 @@ func (a *Archive) forget() {
 // Records returns verified records from an index below the anchor: at least one and at most
 // limit, as many as one request yields. With an error it returns the sound ones before the fault.
 func (a *Archive) Records(ctx context.Context, anchor Anchor, from uint64, limit int) ([]Record, error) {
+	records, _, err := a.records(ctx, anchor, from, limit)
+	return records, err
+}
+
+// records also returns the table, which is verified as far as the anchor's peak of that index covers it.
+func (a *Archive) records(ctx context.Context, anchor Anchor, from uint64, limit int) ([]Record, *table, error) {
 	if from >= anchor.Size() || limit < 1 {
-		return nil, fmt.Errorf("%d records from index %d are not below size %d", limit, from, anchor.Size())
+		return nil, nil, fmt.Errorf("%d records from index %d are not below size %d", limit, from, anchor.Size())
 	}
 	pack, i := from/PackSize, int(from%PackSize)
 	t, err := a.table(ctx, pack)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	// One subtree's proof covers all the leaves that are read below.
 	top, _ := anchor.peak(EntryTree, from)
@@ -153,14 +159,14 @@ func (a *Archive) Records(ctx context.Context, anchor Anchor, from uint64, limit
 	for tree := range trees {
 		if err := a.prove(ctx, anchor, tree, level, from>>level, t.hash(tree, level, from>>level)); err != nil {
 			_ = reading.Wait()
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	err = reading.Wait()
 	if lost(err) {
 		a.tables.Remove(pack) // its sizes and digests may be what is wrong
 	}
-	return records, err
+	return records, t, err
 }
 
 // readPart reads the records from i up to j, or to the end of i's part, and checks them against the table.

@@ -21,19 +21,25 @@ func (d distant) Get(ctx context.Context, name string, offset, length int64) ([]
 
 // A statement learns each entry's index from the one after it, so its cost is counted in round trips.
 func TestWalkingBackThroughThePacksTakesLittleOverARoundTripAnEntry(t *testing.T) {
-	const packs = 32
+	const packs = 64
 	log := logtest.New("archive")
 	log.Fill(packs * pack)
 	source := sourceOf(log)
 	objects, anchor := saved(t, source), anchorAt(source, packs*pack)
 	synctest.Test(t, func(t *testing.T) {
 		a, began := logtest.Must(archive.New(distant{objects}, log.Genesis)), time.Now()
+		// The first pass finds the entries, and the second proves them.
 		for n := range uint64(packs) {
-			index := (packs-1-n)*pack + 7
-			logtest.Must(a.Records(t.Context(), anchor, index, 1))
-			for level := 0; 1<<level < anchor.Size(); level++ {
-				for _, tree := range []archive.Tree{archive.EntryTree, archive.ResultTree} {
-					logtest.Must(a.Hash(t.Context(), anchor, tree, level, index>>level^1))
+			logtest.Must(a.Record(t.Context(), anchor, (packs-1-n)*pack+7))
+		}
+		for index := uint64(7); index < anchor.Size(); index += pack {
+			if r := logtest.Must(a.Record(t.Context(), anchor, index)); r.Entry.ID != log.Entries[index].ID {
+				t.Fatalf("entry %d is %v", index, r.Entry.ID)
+			}
+			for level, want := range log.Tree.Inclusion(index, anchor.Size()) {
+				logtest.Must(a.Hash(t.Context(), anchor, archive.ResultTree, level, index>>level^1))
+				if got := logtest.Must(a.Hash(t.Context(), anchor, archive.EntryTree, level, index>>level^1)); got != want {
+					t.Fatalf("hash %d of the proof of entry %d is wrong", level, index)
 				}
 			}
 		}

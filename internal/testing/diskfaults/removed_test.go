@@ -3,6 +3,7 @@ package diskfaults_test
 import (
 	"context"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -30,4 +31,24 @@ func TestVotersWhoseFoldersAreRemovedStopAndGiveNoReceipt(t *testing.T) {
 			t.Errorf("%s ended with %v", n.Name, err)
 		}
 	}
+}
+
+func TestVotersWriteTheirRemovedKeysAgain(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	for _, n := range c.Voters {
+		keys := filepath.Join(n.DataDir, "keys", "signing")
+		testkit.Must(t, os.Remove(keys))
+		c.Await(func() error {
+			_, err := os.Stat(keys)
+			return err
+		})
+	}
+	for _, n := range c.Voters {
+		n.Kill()
+	}
+	for _, n := range c.Voters {
+		n.Start()
+	}
+	c.Fill(1, 0)
 }
