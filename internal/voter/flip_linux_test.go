@@ -7,11 +7,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/prometheus/procfs"
 
@@ -64,6 +66,10 @@ func supervise(c *testcluster.Cluster) error {
 		problems = append(problems, err)
 	}
 	return errors.Join(problems...)
+}
+
+func alarmed(n *testcluster.Node) bool {
+	return slices.ContainsFunc(n.Status().GetAlarms(), func(a *tallyv1.Alarm) bool { return a.GetCode() == "memory_damaged" })
 }
 
 func hasExited(proc procfs.Proc) bool {
@@ -132,4 +138,52 @@ func TestNoBitThatFlipsInAVoterIsCertified(t *testing.T) {
 	if found != saved.Load() {
 		t.Errorf("the log holds %d commands, and %d got receipts", found, saved.Load())
 	}
+}
+
+// The follower's batch is sent and not yet journaled, since no leader is there to name it.
+func TestAVoterDropsItsChangedBatchAndSaysSo(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{})
+	var victim *testcluster.Node
+	for victim == nil || !alarmed(victim) {
+		leader := c.Voters[0].Status().GetVoter().GetLeader()
+		victim = c.Voters[slices.IndexFunc(c.Voters, func(n *testcluster.Node) bool { return n.Name != leader })]
+		config := c.ClientConfig("admin")
+		config.Dial = func(ctx context.Context, kind, address string) (net.Conn, error) {
+			if address != victim.Address {
+				return nil, net.ErrClosed
+			}
+			return new(net.Dialer).DialContext(ctx, kind, address)
+		}
+		user, marker, outcome := logtest.Must(client.New(config)), []byte(rand.Text()), make(chan error, 1)
+		logtest.Must(user.Submit(c.Context(), client.Command{ID: client.NewID(), Opaque: true}))
+		for _, n := range c.Voters {
+			if n != victim {
+				n.Pause()
+			}
+		}
+		command := client.Command{ID: client.NewID(), Data: append(slices.Clone(marker), 0), Opaque: true}
+		if err := user.SubmitAsync(c.Context(), command, func(_ client.Receipt, err error) { outcome <- err }); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(10 * time.Millisecond) // if that was too short or too long, there is another round
+		victim.Pause()
+		flipAll(t, victim, marker)
+		for _, n := range c.Voters {
+			n.Resume()
+		}
+		c.Await(func() error {
+			if err := supervise(c); err != nil || len(outcome) == 0 {
+				return errors.Join(errors.New("no receipt yet"), err)
+			}
+			return nil
+		})
+		if err := <-outcome; err != nil {
+			t.Fatalf("the true command ends with %v", err)
+		}
+		user.Close()
+	}
+	victim.AwaitOwnAlarm("memory_damaged")
+	victim.Stop()
+	victim.Start()
+	victim.AwaitCleared("memory_damaged")
 }

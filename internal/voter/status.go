@@ -44,6 +44,9 @@ const (
 	clockApart = time.Second
 )
 
+// memoryDamaged is of an event, so its alarm does not wait to see whether it lasts.
+const memoryDamaged = "memory_damaged"
+
 type condition struct{ code, detail, action string }
 
 // keepWatch logs each change of state or leader, and raises an alarm for each condition that lasts.
@@ -62,7 +65,7 @@ func (s *session) keepWatch(ctx context.Context) error {
 			if holding[c.code] = since[c.code]; since[c.code].IsZero() {
 				holding[c.code] = time.Now()
 			}
-			if time.Since(holding[c.code]) >= alarmAfter {
+			if time.Since(holding[c.code]) >= alarmAfter || c.code == memoryDamaged {
 				v.cfg.Alarms.Raise(c.code, c.detail, c.action)
 			}
 		}
@@ -119,7 +122,7 @@ func (v *Voter) intakeConditions(r consensus.Report) (list []condition) {
 			"Lower the rate of commands. Ids leave the window as they pass the genesis file's horizon."})
 	}
 	if v.spoiled.lately() {
-		list = append(list, condition{"memory_damaged", "commands changed in this voter's memory; it dropped them, and nothing wrong was saved",
+		list = append(list, condition{memoryDamaged, "commands changed in this voter's memory; it dropped them, and nothing wrong was saved",
 			"Test this host's memory. If it happens again, move the seat with `tally replace`."})
 	}
 	return list

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,13 +15,6 @@ import (
 	"tally/internal/voter"
 	"tally/verify"
 )
-
-func alarms(n *testcluster.Node) (codes []string) {
-	for _, a := range n.Status().GetAlarms() {
-		codes = append(codes, a.GetCode())
-	}
-	return codes
-}
 
 func TestAFullIDWindowStopsOnlyNewCommands(t *testing.T) {
 	const ids, horizon = 20, 5 * time.Second
@@ -57,11 +49,6 @@ func TestAFullIDWindowStopsOnlyNewCommands(t *testing.T) {
 		t.Errorf("a healthy quorum is reported lost: %v", status)
 	}
 
-	c.Await(func() error {
-		if codes := alarms(a); slices.Contains(codes, "id_window_full") {
-			return fmt.Errorf("the alarms are %v", codes)
-		}
-		return nil
-	})
+	a.AwaitCleared("id_window_full")
 	logtest.Must(user.Submit(c.Context(), client.Command{ID: client.NewID(), Opaque: true}))
 }
