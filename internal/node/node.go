@@ -54,7 +54,8 @@ type Config struct {
 	Machine     machine.Factory
 	Logger      *slog.Logger
 
-	FS         disk.FS // nil means the real disk
+	FS         disk.FS          // nil means the real disk
+	Clock      func() time.Time // by which a voter votes; nil means the real one
 	NoFastPath bool
 }
 

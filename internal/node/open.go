@@ -41,7 +41,7 @@ func (n *node) open() (err error) {
 	serving := api.Config{Replica: n.replica, Fetch: n.store.FetchWhole, Budget: n.budget}
 	if n.isVoter() {
 		if n.voter, err = voter.Open(voter.Config{
-			Replica: n.replica, Transport: n.transport, FS: n.FS, Dir: s.Data, MarkDir: s.MarkDir, NoFastPath: n.NoFastPath,
+			Replica: n.replica, Transport: n.transport, FS: n.FS, Dir: s.Data, MarkDir: s.MarkDir, NoFastPath: n.NoFastPath, Clock: n.Clock,
 			Address: s.Address, Seeds: s.Peers,
 			Follow: func(ctx context.Context, accept func(verify.Block) error) error { return n.feed.Follow(ctx, accept) },
 			Alarms: n.alarms, Logger: n.Logger,

@@ -163,7 +163,7 @@ func seatConditions(r consensus.Report) (list []condition) {
 				"Check that voter's disk. The other two carry the cluster meanwhile."})
 		}
 		if seat.ClockAhead.Abs() > clockApart+seat.RoundTrip {
-			list = append(list, condition{"clock_apart_" + name, fmt.Sprintf("the clock of seat %s differs from this one's by %v", name, seat.ClockAhead.Round(time.Millisecond)),
+			list = append(list, condition{"clock_apart_" + name, describeClock(r, i),
 				"Set the wrong clock. Log time follows the median clock, or the earlier of two."})
 		}
 	}

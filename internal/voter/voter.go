@@ -65,6 +65,8 @@ type Config struct {
 	Follow func(ctx context.Context, accept func(verify.Block) error) error
 	// NoFastPath has randomized rounds decide every slot. It is for measurements.
 	NoFastPath bool
+	// Clock is the host's wall clock. Nil means time.Now.
+	Clock func() time.Time
 
 	Alarms *alarm.Board
 	Logger *slog.Logger
@@ -202,5 +204,9 @@ func (v *Voter) Peers() []string { return v.links.hinted() }
 
 func (v *Voter) clock() consensus.Clock {
 	now := time.Now()
-	return consensus.Clock{Mono: now.Sub(v.started), Wall: now.UnixMilli()}
+	wall := now
+	if v.cfg.Clock != nil {
+		wall = v.cfg.Clock()
+	}
+	return consensus.Clock{Mono: now.Sub(v.started), Wall: wall.UnixMilli()}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/ops/operator"
@@ -52,5 +53,28 @@ func (c *Cluster) AwaitCleared(code string) {
 			return errors.Join(fmt.Errorf("the alarm %s is still among %v", code, survey.Alarms), err)
 		}
 		return err
+	})
+}
+
+// AwaitAnyAlarm waits until tally status would show an alarm, for whichever node.
+func (c *Cluster) AwaitAnyAlarm(code string) {
+	c.t.Helper()
+	c.Await(func() error {
+		survey, err := c.Operator.Survey(c.t.Context())
+		if !slices.ContainsFunc(survey.Alarms, func(a operator.Alarm) bool { return a.Code == code }) {
+			return errors.Join(fmt.Errorf("no alarm %s among %v", code, survey.Alarms), err)
+		}
+		return nil
+	})
+}
+
+// AwaitLoggedAlarm waits until the node has logged an alarm. It is for those after which a node exits.
+func (n *Node) AwaitLoggedAlarm(code string) {
+	n.cluster.t.Helper()
+	n.cluster.Await(func() error {
+		if !strings.Contains(n.Log(), "code="+code+" ") {
+			return fmt.Errorf("%s has not logged the alarm %s", n.Name, code)
+		}
+		return nil
 	})
 }
