@@ -1,44 +1,52 @@
-// Package bulk submits a JSON Lines file of commands so that each line takes effect once, however
-// often the run is interrupted and started again.
+// Package bulk submits a file of commands so that each line takes effect once, however often the run is
+// interrupted and started again. The whole file is checked before anything is sent.
 //
-// The whole file is checked before anything is sent. Lines then go in chunks, and a chunk's ids are
-// durable in the progress file before the first is sent, so a later run sends the same ids. A line
-// waits for the earlier lines whose order could change its result, with one exception: debits of one
-// account travel together, and a voter's failure may reorder them.
-//
-// The progress file is the only memory of those ids. Callers must keep it until the run has finished.
-// Without it the same commands are refused, since each run first claims its file in the ledger.
+// The ledger keeps each file's progress and remembers its lines, so a run can go on at any time and from any
+// machine, and a file that repeats another's lines is noticed (round.go). Where it cannot, a progress
+// file holds the ids that were sent (ids.go): under another state machine or rules 1, and for lines with ids of their own.
 package bulk
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"slices"
-	"sync"
+	"strings"
 	"time"
 
 	"tally/client"
+	"tally/internal/base/atomicfile"
 	"tally/ledger"
-	"tally/verify"
+)
+
+// After the first three errors nothing was sent, and the user has to choose. Their texts say how.
+var (
+	ErrSentBefore = errors.New("was submitted before")
+	ErrOverlap    = errors.New("overlaps an earlier file")
+	ErrUnseen     = errors.New("could overlap an earlier file")
+	// ErrStuck means that the same command would stop at the same line.
+	ErrStuck = errors.New("running this again will not help")
 )
 
 // Job is one file to submit.
 type Job struct {
 	Client   *client.Client
-	Path     string
+	File     *File
 	Progress string // the path of the progress file
-	// InOrder sends each line only after the one before has its receipt.
+	// InOrder sends each line only after the one before has its receipt, where the ledger does not keep the order.
 	InOrder bool
-	// Ledger says that the cluster runs the ledger. No other machine can hold a claim.
-	Ledger bool
-	// Again books the commands even if another run has claimed them.
-	Again bool
-	// Patience is how long a line may wait for its receipt.
+	// Choice says what to do with lines that were booked before.
+	Choice ledger.OverlapChoice
+	// New is the user's word that no line was booked by a file which the ledger has forgotten.
+	New bool
+	// Patience is how long the run may make no progress.
 	Patience time.Duration
 	// Report, unless it is nil, is told how many lines are done.
 	Report func(done, total int)
+
+	digest ledger.Digest
 }
 
 // Refusal is a line that is in the log, and that the ledger refused.
@@ -48,161 +56,142 @@ type Refusal struct {
 	Reason string `json:"reason"`
 }
 
-// Summary is the outcome of the lines that are done, in this run and earlier ones.
-type Summary struct {
-	Commands int `json:"commands"`
-	Done     int `json:"done"`
-	// Earlier is how many of Done an earlier run had finished.
-	Earlier int       `json:"done_earlier"`
-	Refused []Refusal `json:"refused"`
+// Overlap is a line that an earlier file has booked.
+type Overlap struct {
+	Line    int    `json:"line"`
+	Index   uint64 `json:"index"`
+	Command string `json:"command"`
 }
 
-// Run submits the lines that earlier runs have not finished.
-func (j Job) Run(ctx context.Context) (summary Summary, err error) {
-	summary.Refused = []Refusal{}
-	progress, err := openProgress(j.Progress, header{progressVersion, j.Client.Trust().History().Cluster(), j.Client.Name()})
+// Summary is the outcome of the lines that are done, in this run and earlier ones. After an error more may be done.
+type Summary struct {
+	// Started is false if nothing is known to have been sent.
+	Started  bool `json:"-"`
+	Commands int  `json:"commands"`
+	// Done is the sum of Booked, BookedBefore and RefusedCount. Earlier is how many of them an earlier run had finished.
+	Done    int `json:"done"`
+	Earlier int `json:"done_earlier"`
+	Booked  int `json:"booked"`
+	// BookedBefore counts the lines that moved nothing, because their reference or an earlier file had booked them.
+	BookedBefore int `json:"booked_before"`
+	RefusedCount int `json:"refused_count"`
+	// Refused lacks an earlier run's refusals if their entries cannot be read now.
+	Refused  []Refusal `json:"refused"`
+	Overlaps []Overlap `json:"overlaps"`
+}
+
+// Run submits the lines that earlier runs have not finished. Call Reported once the user has its outcome.
+func (j *Job) Run(ctx context.Context) (Summary, error) {
+	s := Summary{Commands: len(j.File.lines), Refused: []Refusal{}, Overlaps: []Overlap{}}
+	sum := digest(j.File.lines)
+	j.digest = ledger.Digest(sum[:])
+	err := j.run(ctx, &s)
+	return s, err
+}
+
+func (j *Job) find(match func(line) bool) (line, bool) {
+	if i := slices.IndexFunc(j.File.lines, match); i >= 0 {
+		return j.File.lines[i], true
+	}
+	return line{}, false
+}
+
+func (j *Job) run(ctx context.Context, s *Summary) error {
+	withID, hasID := j.find(func(l line) bool { return l.ownID })
+	anonymous, hasAnonymous := j.find(line.anonymous)
+	if hasID && j.Choice == ledger.PayAgain {
+		return fmt.Errorf("%s line %d has an id, under which nothing is booked a second time; take the ids out to use --again", j.File.path, withID.number)
+	}
+	progress, err := j.earlierProgress()
 	if err != nil {
-		return summary, err
+		return err
+	}
+	if progress != nil {
+		defer progress.close()
+		return j.sendByIDs(ctx, progress, s)
+	}
+	if _, hasLedger := j.find(func(l line) bool { return l.ledger != nil }); hasLedger {
+		round, err := j.askProgress(ctx)
+		newer, needsRules2 := j.find(func(l line) bool { return l.ledger != nil && ledger.NeedsRules2(l.command.Data) })
+		switch rules1 := errors.Is(err, client.ErrInvalid); {
+		case err != nil && !rules1:
+			return err
+		case !rules1 && !hasID:
+			return j.sendRound(ctx, round, s)
+		case !rules1 && hasAnonymous:
+			return fmt.Errorf("%s line %d has an id and line %d has neither an id nor a reference; give every line one of the two, or no line an id",
+				j.File.path, withID.number, anonymous.number)
+		case rules1 && needsRules2:
+			return fmt.Errorf("%s line %d needs the ledger's rules 2, and tally upgrade finish has not been run", j.File.path, newer.number)
+		case hasAnonymous && !j.New && j.Choice != ledger.PayAgain:
+			return j.unseen("until tally upgrade finish has been run, the ledger remembers no lines")
+		}
+	}
+	if progress, err = j.openProgress(); err != nil {
+		return err
 	}
 	defer progress.close()
-	found, err := j.check(progress)
+	return j.sendByIDs(ctx, progress, s)
+}
+
+func (j *Job) unseen(why string) error {
+	return fmt.Errorf("%s %w: %s. Nothing was sent. If none of its lines is among those, add --new; to pay them whatever was paid before, add --again. "+
+		"Lines with references need neither", j.File.path, ErrUnseen, why)
+}
+
+func (j *Job) openProgress() (*progressFile, error) {
+	return openProgress(j.Progress, header{progressVersion, j.Client.Trust().History().Cluster(), j.Client.Name()})
+}
+
+// earlierProgress returns the progress file of a run by ids that this one carries on, or nil.
+func (j *Job) earlierProgress() (*progressFile, error) {
+	if _, err := os.Stat(j.Progress); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil //nolint:nilnil // having none is no failure
+	}
+	progress, err := j.openProgress()
 	if err != nil {
-		return summary, err
+		return nil, err
 	}
-	summary.Commands = found.commands
-	if j.Ledger && found.needsIDs {
-		if err := j.claim(ctx, progress, found.digest); err != nil {
-			return summary, err
-		}
+	sent := 0
+	for _, c := range progress.chunks {
+		sent += c.Count
 	}
-	err = eachChunk(j.Path, progress.chunks, j.InOrder, func(place int, lines []line) error {
-		if place < len(progress.chunks) && progress.chunks[place].Done {
-			summary.Earlier += len(lines)
-		} else if err := j.submit(ctx, progress, place, lines); err != nil {
-			return err
-		}
-		summary.Done += len(lines)
-		summary.Refused = append(summary.Refused, progress.chunks[place].Refused...)
-		if j.Report != nil {
-			j.Report(summary.Done, summary.Commands)
-		}
-		return nil
-	})
-	return summary, err
+	if j.Choice == ledger.PayAgain && progress.finished() && sent >= len(j.File.lines) && !j.marked(0) {
+		err = progress.restart()
+	}
+	if err != nil || len(progress.chunks) == 0 {
+		progress.close()
+		return nil, err
+	}
+	return progress, nil
 }
 
-// contents describes a whole file.
-type contents struct {
-	commands int
-	digest   verify.Hash // of its commands, however they are cut into chunks
-	needsIDs bool        // a line that is not done has no id of its own, so the log would take it twice
+// A run that ends after its last line and before its report looks finished, and running it again with --again would
+// pay it once more. So a small file marks the round until the user has been told.
+func (j *Job) markPath() string { return strings.TrimSuffix(j.Progress, ".progress") + ".running" }
+
+func (j *Job) markText(round uint32) string {
+	return fmt.Sprintf("tally bulk has not yet reported on round %d of file %x by %s in cluster %v\n", round, j.digest, j.Client.Name(), j.Client.Trust().History().Cluster())
 }
 
-// check reads the whole file, and compares it with what earlier runs sent.
-func (j Job) check(progress *progressFile) (found contents, err error) {
-	chunks, sum := 0, sha256.New()
-	changed := func(where string) error {
-		return fmt.Errorf("%s has changed %s since an earlier run sent it, and this run has sent nothing; "+
-			"to resume, put it back as it was; if it is a new batch, delete %s", j.Path, where, j.Progress)
-	}
-	err = eachChunk(j.Path, progress.chunks, j.InOrder, func(place int, lines []line) error {
-		if place < len(progress.chunks) && progress.chunks[place].Digest != digest(lines) {
-			return changed(span(lines))
-		}
-		done := place < len(progress.chunks) && progress.chunks[place].Done
-		found.needsIDs = found.needsIDs || !done && slices.ContainsFunc(lines, func(l line) bool { return !l.ownID })
-		found.commands, chunks = found.commands+len(lines), place+1
-		hashLines(sum, lines)
-		return nil
-	})
-	found.digest = verify.Hash(sum.Sum(nil))
-	if err == nil && chunks < len(progress.chunks) {
-		err = changed("at its end")
-	} else if err == nil && found.commands == 0 {
-		err = fmt.Errorf("%s holds no command", j.Path)
-	}
-	return found, err
+func (j *Job) marked(round uint32) bool {
+	text, _ := os.ReadFile(j.markPath())
+	return string(text) == j.markText(round)
 }
 
-func span(lines []line) string {
-	return fmt.Sprintf("in lines %d to %d", lines[0].number, lines[len(lines)-1].number)
-}
-
-// submit saves one chunk.
-func (j Job) submit(ctx context.Context, progress *progressFile, place int, lines []line) error {
-	record := chunk{Place: place, Count: len(lines), Digest: digest(lines)}
-	if place < len(progress.chunks) {
-		record = progress.chunks[place]
-	} else {
-		for _, l := range lines {
-			record.IDs = append(record.IDs, l.id())
-		}
-		if err := progress.write(record); err != nil {
-			return err
-		}
-	}
-	outcomes := make([]outcome, len(lines))
-	for _, wave := range waves(lines, j.InOrder) {
-		if err := j.submitWave(ctx, progress, record, lines, wave, outcomes); err != nil {
-			return err
-		}
-	}
-	done := chunk{Place: place, Count: record.Count, Digest: record.Digest, Done: true}
-	for i, o := range outcomes {
-		if result, err := ledger.ParseResult(o.receipt.Result); lines[i].ledger != nil && err == nil && result.Code != ledger.OK {
-			done.Refused = append(done.Refused, Refusal{lines[i].number, o.receipt.Index, result.Code.String()})
-		}
-	}
-	return progress.write(done)
-}
-
-type outcome struct {
-	receipt client.Receipt
-	err     error
-}
-
-// submitWave saves lines that do not depend on each other.
-func (j Job) submitWave(ctx context.Context, progress *progressFile, record chunk, lines []line, wave []int, outcomes []outcome) error {
-	for renewed := false; len(wave) > 0; renewed = true {
-		j.send(ctx, record, lines, wave, outcomes)
-		var expired []int
-		for _, i := range wave {
-			switch err := outcomes[i].err; {
-			case errors.Is(err, client.ErrExpired) && !renewed && !lines[i].ownID:
-				// The outcome is known: an interrupted run's id is not in the log, and no voter will append it now.
-				record.IDs[i] = client.NewID()
-				expired = append(expired, i)
-			case err != nil:
-				return fmt.Errorf("%s line %d: %w", j.Path, lines[i].number, err)
-			}
-		}
-		if wave = expired; len(wave) > 0 {
-			if err := progress.write(record); err != nil {
-				return err
-			}
-		}
+func (j *Job) mark(round uint32) error {
+	// Without --again the mark only spares the user a refusal, so a folder that cannot be written is no obstacle.
+	if err := atomicfile.Write(j.markPath(), []byte(j.markText(round)), 0o600); err != nil && j.Choice == ledger.PayAgain {
+		return fmt.Errorf("nothing was sent; give --progress a file in a folder that you can write to: %w", err)
 	}
 	return nil
 }
 
-func (j Job) send(ctx context.Context, record chunk, lines []line, wave []int, outcomes []outcome) {
-	ctx, cancel := context.WithTimeout(ctx, j.Patience)
-	defer cancel()
-	var pending sync.WaitGroup
-	for _, i := range wave {
-		command := lines[i].command
-		command.ID = record.IDs[i]
-		pending.Add(1)
-		done := func(receipt client.Receipt, err error) {
-			outcomes[i] = outcome{receipt, err}
-			pending.Done()
-		}
-		switch err := j.Client.SubmitAsync(ctx, command, done); {
-		case errors.Is(err, client.ErrFull):
-			done(j.Client.Submit(ctx, command)) // which waits for room
-		case err != nil:
-			done(client.Receipt{}, err)
-		}
+// Reported ends a run whose outcome the user has been told.
+func (j *Job) Reported() { _ = os.Remove(j.markPath()) }
+
+func (j *Job) report(done int) {
+	if j.Report != nil {
+		j.Report(done, len(j.File.lines))
 	}
-	pending.Wait()
 }

@@ -1,6 +1,8 @@
 package bulk
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -14,20 +16,20 @@ import (
 	"tally/verify"
 )
 
-func parseFile(t *testing.T, text string) (lines []line, _ error) {
+func parseAs(t *testing.T, text string, format CSVFormat) ([]line, error) {
 	t.Helper()
-	path := filepath.Join(t.TempDir(), "in.jsonl")
+	path := filepath.Join(t.TempDir(), "in")
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	for l, err := range readLines(path) {
-		if err != nil {
-			return nil, err
-		}
-		lines = append(lines, l)
+	file, err := Load(path, true, format)
+	if err != nil {
+		return nil, err
 	}
-	return lines, nil
+	return file.lines, nil
 }
+
+func parseFile(t *testing.T, text string) ([]line, error) { return parseAs(t, text, CSVFormat{}) }
 
 const sample = `{"open": {"account": 0}}
 
@@ -56,20 +58,24 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 
 func TestABadLineIsNamed(t *testing.T) {
 	for text, want := range map[string]string{
-		`{"transfer": {"from": 1, "to": 2, "amonut": 3}}`:    "amonut",
-		`{"transfer": {"to": 2, "amount": 3}}`:               `"from"`,
-		`{"transfer": {"from": 1, "to": 2, "amount": 2.5}}`:  "amount",
-		`{"transfer": {"from": 1, "to": 2, "amount": -2}}`:   "positive",
-		`{"open": {"account": 1, "amount": 5}}`:              `"from"`,
-		`{"open": {"account": 1}, "opaque": "x"}`:            "exactly one",
-		`{"opaque": "x", "opaque": "y"}`:                     "opaque",
-		`[{"opaque": "x"},`:                                  "no array",
-		`{"memo": "alone"}`:                                  "exactly one",
-		`{"opaque": "x"} {"opaque": "y"}`:                    "",
-		`{"opaque": "x"`:                                     "",
-		"{\"opaque\": \"caf\xe9\"}":                          "UTF-8",
-		`{"opaque": "` + strings.Repeat("x", 1<<20+1) + `"}`: "over the limit",
-		strings.Repeat("x", maxLine+1):                       "over the limit",
+		`{"transfer": {"from": 1, "to": 2, "amonut": 3}}`:       "amonut",
+		`{"transfer": {"to": 2, "amount": 3}}`:                  `"from"`,
+		`{"transfer": {"from": 1, "to": 2, "amount": 2.5}}`:     "amount",
+		`{"transfer": {"from": 1, "to": 2, "amount": -2}}`:      "positive",
+		`{"open": {"account": 1, "amount": 5}}`:                 `"from"`,
+		`{"open": {"account": 1}, "opaque": "x"}`:               "exactly one",
+		`{"opaque": "x", "opaque": "y"}`:                        "opaque",
+		`[{"opaque": "x"},`:                                     "no array",
+		`{"transfer": {"from": 1, "to": 2, "amount": "1.000"}}`: "plain digits",
+		`{"transfer": {"from": 1, "to": null, "amount": 2}}`:    `"to"`,
+		`{"open": {"account": 1, "owner": "alice "}}`:           "no credential",
+		`{"command": "AAAA"}`:                                   "not a ledger command",
+		`{"memo": "alone"}`:                                     "exactly one",
+		`{"opaque": "x"} {"opaque": "y"}`:                       "",
+		`{"opaque": "x"`:                                        "",
+		"{\"opaque\": \"caf\xe9\"}":                             "UTF-8",
+		`{"opaque": "` + strings.Repeat("x", 1<<20+1) + `"}`:    "over the limit",
+		strings.Repeat("x", maxLine+1):                          "over the limit",
 
 		`{"opaque": "x", "id": "7d444840-9dc0-41d1-b245-5ffdce74fad2"}`: "version 7",
 	} {
@@ -79,14 +85,16 @@ func TestABadLineIsNamed(t *testing.T) {
 	}
 }
 
-func FuzzParseLine(f *testing.F) {
-	for text := range strings.Lines(sample) {
-		f.Add([]byte(text))
-	}
+func FuzzFile(f *testing.F) {
+	f.Add([]byte(sample))
+	f.Add([]byte(sheetSample))
 	f.Fuzz(func(t *testing.T, text []byte) {
-		if l, err := parseLine(text); err == nil {
-			if l.command.ID = l.id(); l.command.Check() != nil {
-				t.Errorf("accepted a command that no voter takes: %v", l.command.Check())
+		file := &File{forLedger: true, references: map[string]int{}}
+		_, _ = readJSONLines(bytes.NewReader(text), file.add), readCSV(bytes.NewReader(text), CSVFormat{Decimals: new(2)}, file.add)
+		for _, l := range file.lines {
+			l.command.ID = l.id()
+			if err := cmp.Or(l.command.Check(), ledger.Check(l.inLedger())); err != nil {
+				t.Errorf("accepted a command that would be refused: %v", err)
 			}
 		}
 	})

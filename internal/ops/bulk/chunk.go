@@ -2,7 +2,6 @@ package bulk
 
 import (
 	"crypto/sha256"
-	"hash"
 
 	"tally/internal/base/wire"
 	"tally/ledger"
@@ -17,46 +16,35 @@ const (
 )
 
 // eachChunk cuts the file into chunks: first the ones that earlier runs cut, then new ones.
-func eachChunk(path string, earlier []chunk, inOrder bool, visit func(place int, lines []line) error) error {
-	var lines []line
-	place, size, order := 0, 0, newSchedule(inOrder)
-	for l, err := range readLines(path) {
-		if err != nil {
-			return err
-		}
-		lines = append(lines, l)
+func eachChunk(all []line, earlier []chunk, inOrder bool, visit func(place int, lines []line) error) error {
+	start, place, size, order := 0, 0, 0, newSchedule(inOrder)
+	for i, l := range all {
+		lines := all[start : i+1]
 		size += len(l.command.Data) + len(l.command.Attachment)
 		order.add(l)
 		complete := len(lines) == maxChunkLines || size >= maxChunkBytes || order.waves == maxChunkWaves
 		if place < len(earlier) {
 			complete = len(lines) == earlier[place].Count
 		}
-		if complete {
+		if complete || i == len(all)-1 {
 			if err := visit(place, lines); err != nil {
 				return err
 			}
-			lines, place, size, order = nil, place+1, 0, newSchedule(inOrder)
+			start, place, size, order = i+1, place+1, 0, newSchedule(inOrder)
 		}
 	}
-	if len(lines) == 0 {
-		return nil
-	}
-	return visit(place, lines)
+	return nil
 }
 
 // digest identifies the commands of a chunk, whatever the layout of their text.
 func digest(lines []line) verify.Hash {
 	sum := sha256.New()
-	hashLines(sum, lines)
-	return verify.Hash(sum.Sum(nil))
-}
-
-func hashLines(sum hash.Hash, lines []line) {
 	var w wire.Writer
 	for _, l := range lines {
 		w = l.command.Entry("").Append(w[:0])
 		sum.Write(w)
 	}
+	return verify.Hash(sum.Sum(nil))
 }
 
 // waves groups a chunk's lines, by their place in it, so that no line depends on one in its own or a later wave.
@@ -87,7 +75,8 @@ func newSchedule(inOrder bool) *schedule {
 func (s *schedule) add(l line) int {
 	var debits, credits []uint64
 	known := l.command.Opaque
-	switch c := l.ledger.(type) {
+	plain, _ := ledger.Unwrap(l.ledger)
+	switch c := plain.(type) {
 	case ledger.Transfer:
 		known, debits, credits = true, []uint64{c.From}, []uint64{c.To}
 	case ledger.Open:

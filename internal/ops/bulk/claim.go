@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -13,9 +12,6 @@ import (
 	"tally/ledger"
 	"tally/verify"
 )
-
-// ErrSentBefore means that a run with another progress file has begun on the same commands.
-var ErrSentBefore = errors.New("was submitted before")
 
 // claimAccount is the number that stands for one submitter's file. It lies in the upper half, far from numbers that people choose.
 func claimAccount(submitter string, commands verify.Hash) uint64 {
@@ -25,7 +21,7 @@ func claimAccount(submitter string, commands verify.Hash) uint64 {
 
 // claim makes sure that no other run has sent the file, on whatever machine. It opens an empty account whose number
 // follows from the commands, which the ledger allows only once. The memo tells a resumed run that it was the one.
-func (j Job) claim(ctx context.Context, progress *progressFile, commands verify.Hash) error {
+func (j *Job) claim(ctx context.Context, progress *progressFile, commands verify.Hash) error {
 	if progress.token == "" {
 		if err := progress.writeToken(rand.Text()); err != nil {
 			return err
@@ -36,19 +32,19 @@ func (j Job) claim(ctx context.Context, progress *progressFile, commands verify.
 	account, memo := claimAccount(j.Client.Name(), commands), "tally bulk run "+progress.token
 	receipt, err := j.Client.Submit(ctx, client.LedgerCommand(ledger.Open{Account: account}, memo))
 	if err != nil {
-		return fmt.Errorf("claim %s: %w", j.Path, err)
+		return fmt.Errorf("claim %s: %w", j.File.path, err)
 	}
 	switch result, err := ledger.ParseResult(receipt.Result); {
 	case err != nil:
 		return err
-	case result.Code == ledger.OK || j.Again:
+	case result.Code == ledger.OK || j.Choice == ledger.PayAgain:
 		return nil
 	case result.Code != ledger.Exists:
-		return fmt.Errorf("claim %s: the ledger answered %v", j.Path, result.Code)
+		return fmt.Errorf("claim %s: the ledger answered %v", j.File.path, result.Code)
 	}
 	history, err := j.Client.History(ctx, client.HistoryQuery{Account: account, Memos: true}, receipt.Fresh())
 	if err != nil {
-		return fmt.Errorf("find out which run claimed %s: %w", j.Path, err)
+		return fmt.Errorf("find out which run claimed %s: %w", j.File.path, err)
 	}
 	var opening client.Movement
 	for _, opening = range history.Movements {
@@ -57,5 +53,6 @@ func (j Job) claim(ctx context.Context, progress *progressFile, commands verify.
 		}
 	}
 	progress.abandon()
-	return fmt.Errorf("%s %w, from entry %d on, and this run has sent none of its lines", j.Path, ErrSentBefore, opening.Index)
+	return fmt.Errorf("%s %w, from entry %d on, and this run has sent none of its lines. "+
+		"To finish the earlier run, give its progress file with --progress. To book every line a second time, add --again", j.File.path, ErrSentBefore, opening.Index)
 }

@@ -5,25 +5,31 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"iter"
+	"io"
 	"os"
-	"unicode/utf8"
 
 	"tally/client"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/ledgerfields"
 	"tally/internal/base/jsonfile"
 	"tally/ledger"
 	"tally/verify"
 )
 
-// maxLine leaves room for the largest command with every byte escaped.
-const maxLine = 8 << 20
+// A file is held in memory, so that what is sent is what was checked.
+const (
+	maxFileLines = 10_000_000
+	maxFileBytes = 2 << 30
+	// lineOverhead is room for what a line is wrapped in.
+	lineOverhead = 64
+)
 
 // line is one command of the file.
 type line struct {
 	number  int
 	command client.Command // its ID is set only if ownID is
 	ownID   bool
-	ledger  ledger.Command // nil unless the line is an open or a transfer
+	ledger  ledger.Command // nil for opaque text, and for another state machine's command
 }
 
 func (l line) id() verify.ID {
@@ -33,153 +39,139 @@ func (l line) id() verify.ID {
 	return client.NewID()
 }
 
-// fields is a line as people write it. Exactly one of the first four is set.
-type fields struct {
-	Open     *openFields     `json:"open"`
-	Transfer *transferFields `json:"transfer"`
-	Opaque   *string         `json:"opaque"`
-	Command  *[]byte         `json:"command"`
-	Memo     string          `json:"memo"`
-	ID       *verify.ID      `json:"id"`
+func (l line) referenced() bool {
+	_, referenced := l.ledger.(ledger.Referenced)
+	return referenced
 }
 
-type openFields struct {
-	Account *uint64 `json:"account"`
-	Count   uint32  `json:"count"`
-	Owner   string  `json:"owner"`
-	Issuing bool    `json:"issuing"`
-	Amount  int64   `json:"amount"`
-	From    *uint64 `json:"from"`
+// anonymous says that nothing but its contents would show that this line was paid before.
+func (l line) anonymous() bool { return l.ledger != nil && !l.ownID && !l.referenced() }
+
+// inLedger is the line as a command of the ledger.
+func (l line) inLedger() ledger.Command {
+	if l.ledger == nil {
+		return ledger.Note(l.command.Data)
+	}
+	return l.ledger
 }
 
-func (f openFields) command() (ledger.Command, error) {
-	switch {
-	case f.Account == nil:
-		return nil, errors.New(`"open" needs "account"`)
-	case f.Amount < 0 || (f.Amount > 0) != (f.From != nil):
-		return nil, errors.New(`"open" takes a positive "amount" together with "from", or neither`)
-	case f.Count > ledger.MaxOpen || len(f.Owner) > ledger.MaxOwner:
-		return nil, fmt.Errorf(`"open" takes a "count" up to %d and an "owner" up to %d bytes`, ledger.MaxOpen, ledger.MaxOwner)
-	}
-	open := ledger.Open{Account: *f.Account, Count: f.Count, Owner: f.Owner, Issuing: f.Issuing, Amount: f.Amount}
-	if f.From != nil {
-		open.From = *f.From
-	}
-	return open, nil
+// File is the checked commands of a bulk file.
+type File struct {
+	path       string
+	forLedger  bool
+	lines      []line
+	references map[string]int // the line of each, while the file is read
 }
 
-type transferFields struct {
-	From   *uint64 `json:"from"`
-	To     *uint64 `json:"to"`
-	Amount int64   `json:"amount"`
-}
-
-func (f transferFields) command() (ledger.Command, error) {
-	if f.From == nil || f.To == nil || *f.From == *f.To || f.Amount <= 0 {
-		return nil, errors.New(`"transfer" needs two different accounts in "from" and "to", and a positive "amount"`)
-	}
-	return ledger.Transfer{From: *f.From, To: *f.To, Amount: f.Amount}, nil
-}
-
-func parseLine(text []byte) (l line, err error) {
-	if !utf8.Valid(text) || bytes.ContainsRune(text, utf8.RuneError) {
-		return l, errors.New("it is not valid UTF-8; save the file as UTF-8")
-	}
-	if bytes.HasPrefix(text, []byte("[")) || string(text) == "{" {
-		return l, errors.New("JSON Lines has one whole object on each line, with no array around them")
-	}
-	var f fields
-	if err := jsonfile.Decode(text, &f); err != nil {
-		if fault, ok := errors.AsType[*jsonfile.Error](err); ok {
-			return l, errors.New(fault.Message) // its line number is always 1
-		}
-		return l, err
-	}
-	kinds := 0
-	if f.Open != nil {
-		l.ledger, err = f.Open.command()
-		kinds++
-	}
-	if f.Transfer != nil {
-		l.ledger, err = f.Transfer.command()
-		kinds++
-	}
-	if f.Opaque != nil {
-		l.command.Data, l.command.Opaque = []byte(*f.Opaque), true
-		kinds++
-	}
-	if f.Command != nil {
-		l.command.Data = *f.Command
-		kinds++
-	}
-	if kinds != 1 {
-		return l, errors.New(`it needs exactly one of "open", "transfer", "opaque" and "command"`)
-	}
+// Load reads and checks a whole file, as JSON Lines or CSV. forLedger says whether the cluster runs the ledger.
+func Load(path string, forLedger bool, format CSVFormat) (*File, error) {
+	file, err := os.Open(path)
 	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	limited := &io.LimitedReader{R: file, N: maxFileBytes + 1}
+	in := bufio.NewReaderSize(jsonfile.Text(limited), 64<<10)
+	f := &File{path: path, forLedger: forLedger, references: map[string]int{}}
+	start, _ := in.Peek(in.Size()) // Reading meets any error again.
+	switch start = bytes.TrimSpace(start); {
+	case bytes.HasPrefix(start, []byte("PK\x03\x04")), bytes.HasPrefix(start, []byte("\xd0\xcf\x11\xe0")):
+		err = errors.New("is a workbook; save its sheet as CSV UTF-8")
+	case len(start) == 0 || start[0] == '{' || start[0] == '[':
+		err = readJSONLines(in, f.add)
+	default:
+		err = readCSV(in, format, f.add)
+	}
+	switch f.references = nil; {
+	case limited.N == 0:
+		return nil, fmt.Errorf("%s is over the limit of %d bytes; split it", path, int64(maxFileBytes))
+	case err != nil:
+		return nil, fmt.Errorf("%s %w", path, err)
+	case len(f.lines) == 0:
+		return nil, fmt.Errorf("%s holds no command", path)
+	}
+	return f, nil
+}
+
+func lineError(number int, err error) error { return fmt.Errorf("line %d: %w", number, err) }
+
+func (f *File) add(number int, m *tallyv1.LedgerCommand) error {
+	if len(f.lines) == maxFileLines {
+		return fmt.Errorf("a file holds at most %d commands; split it", maxFileLines)
+	}
+	l, err := f.toLine(m)
+	if err != nil {
+		return err
+	}
+	l.number, l.command.Attachment, l.ownID = number, []byte(m.GetMemo()), m.GetId() != ""
+	if l.ownID && (l.command.ID.UnmarshalText([]byte(m.GetId())) != nil || !l.command.ID.Valid()) {
+		return fmt.Errorf("an id is a UUID of version 7, such as tally id prints, not %.64q; other text goes in a reference", m.GetId())
+	}
+	if size := len(l.command.Data) + len(l.command.Attachment); size > verify.MaxPayload-lineOverhead {
+		return fmt.Errorf("its command and memo have %d bytes, which is over the limit of %d", size, verify.MaxPayload-lineOverhead)
+	}
+	if _, reference := ledger.Unwrap(l.ledger); reference.Text != "" {
+		if first, used := f.references[reference.Text]; used {
+			return fmt.Errorf("line %d has the reference %q too, and only one of the two could be booked", first, reference.Text)
+		}
+		f.references[reference.Text] = number
+	}
+	f.lines = append(f.lines, l)
+	return nil
+}
+
+func (f *File) toLine(m *tallyv1.LedgerCommand) (l line, err error) {
+	_, opaque := m.GetKind().(*tallyv1.LedgerCommand_Opaque)
+	_, raw := m.GetKind().(*tallyv1.LedgerCommand_Command)
+	bare := m.GetReference() == nil && m.GetLine() == nil
+	switch {
+	case opaque && bare:
+		return line{command: client.Command{Data: []byte(m.GetOpaque()), Opaque: true}}, nil
+	case raw && bare && !f.forLedger:
+		return line{command: client.Command{Data: m.GetCommand()}}, nil
+	case m.GetKind() != nil && !f.forLedger:
+		return l, errors.New(`the cluster does not run the ledger, so it takes only "command" and "opaque", with no reference`)
+	}
+	if l.ledger, err = ledgerfields.Read(m); err != nil {
 		return l, err
 	}
-	if l.ledger != nil {
-		l.command.Data = l.ledger.Encode()
+	switch l.ledger.(type) {
+	case ledger.FileLine, ledger.BeginFile:
+		return l, errors.New(`"line" and "begin_file" are what tally bulk itself sends; leave them out`)
 	}
-	l.command.Attachment = []byte(f.Memo)
-	if l.ownID = f.ID != nil; l.ownID {
-		l.command.ID = *f.ID
-		return l, l.command.Check()
+	l.command.Data = l.ledger.Encode()
+	if raw && bare {
+		l.command.Data = m.GetCommand()
 	}
-	return l, l.command.Entry("").Check()
+	return l, nil
 }
 
-// readLines yields the file's commands. It ends after an error, which names the line.
-func readLines(path string) iter.Seq2[line, error] {
-	return func(yield func(line, error) bool) {
-		file, err := os.Open(path)
-		if err != nil {
-			yield(line{}, err)
-			return
+// Fields gives visit each command as it was understood.
+func (f *File) Fields(visit func(*tallyv1.LedgerCommand) error) error {
+	for _, l := range f.lines {
+		m := ledgerfields.Write(l.inLedger())
+		if l.ledger == nil && !l.command.Opaque {
+			m.Kind = &tallyv1.LedgerCommand_Command{Command: l.command.Data}
 		}
-		defer func() { _ = file.Close() }()
-		scanner := bufio.NewScanner(jsonfile.Text(file))
-		scanner.Buffer(make([]byte, 64<<10), maxLine)
-		scanner.Split(scanLines())
-		number := 1
-		for ; err == nil && scanner.Scan(); number++ {
-			if text := bytes.TrimSpace(scanner.Bytes()); len(text) > 0 {
-				var l line
-				if l, err = parseLine(text); err != nil {
-					break
-				}
-				if l.number = number; !yield(l, nil) {
-					return
-				}
-			}
+		m.Memo = string(l.command.Attachment)
+		if l.ownID {
+			m.Id = l.command.ID.String()
 		}
-		if errors.Is(scanner.Err(), bufio.ErrTooLong) {
-			err = fmt.Errorf("it is over the limit of %d bytes", maxLine)
-		} else if err == nil {
-			err = scanner.Err()
-		}
-		if err != nil {
-			yield(line{}, fmt.Errorf("%s line %d: %w", path, number, err))
+		if err := visit(m); err != nil {
+			return err
 		}
 	}
+	return nil
 }
 
-// scanLines is bufio.ScanLines for files whose lines may also end with a bare carriage return.
-// It searches each byte once, however many reads a long line takes.
-func scanLines() bufio.SplitFunc {
-	searched := 0
-	return func(data []byte, atEOF bool) (advance int, token []byte, err error) {
-		end := len(data)
-		if i := bytes.IndexAny(data[searched:], "\r\n"); i >= 0 {
-			end = searched + i
+// Legs gives a file of bare transfers as one command.
+func (f *File) Legs() (ledger.Legs, error) {
+	legs := make(ledger.Legs, len(f.lines))
+	for i, l := range f.lines {
+		var isTransfer bool
+		if legs[i], isTransfer = l.ledger.(ledger.Transfer); !isTransfer || l.ownID || len(l.command.Attachment) > 0 {
+			return nil, fmt.Errorf("%s line %d: a leg is a transfer with no reference, id or memo of its own", f.path, l.number)
 		}
-		if len(data) == 0 || !atEOF && end+1 >= len(data) { // the byte after the line's end decides how long that is
-			searched = end
-			return 0, nil, nil
-		}
-		if searched, advance = 0, min(end+1, len(data)); bytes.HasPrefix(data[end:], []byte("\r\n")) {
-			advance++
-		}
-		return advance, data[:end], nil
 	}
+	return legs, nil
 }

@@ -26,12 +26,13 @@ type header struct {
 
 // chunk is the state of some consecutive commands: sent under IDs, or Done.
 type chunk struct {
-	Place   int         `json:"chunk"`
-	Count   int         `json:"count"`
-	Digest  verify.Hash `json:"digest"`
-	IDs     []verify.ID `json:"ids,omitempty"`
-	Done    bool        `json:"done,omitempty"`
-	Refused []Refusal   `json:"refused,omitempty"`
+	Place    int         `json:"chunk"`
+	Count    int         `json:"count"`
+	Digest   verify.Hash `json:"digest"`
+	IDs      []verify.ID `json:"ids,omitempty"`
+	Done     bool        `json:"done,omitempty"`
+	Repeated int         `json:"repeated,omitempty"`
+	Refused  []Refusal   `json:"refused,omitempty"`
 }
 
 // tokenLine names the run, for its claim.
@@ -146,6 +147,17 @@ func (p *progressFile) write(c chunk) error {
 func (p *progressFile) writeToken(token string) error {
 	p.token = token
 	return p.append(tokenLine{token})
+}
+
+// finished says that every chunk that was begun is done.
+func (p *progressFile) finished() bool {
+	return len(p.chunks) > 0 && p.chunks[len(p.chunks)-1].Done
+}
+
+// restart forgets the earlier runs.
+func (p *progressFile) restart() error {
+	p.chunks, p.token, p.empty = nil, "", true
+	return p.file.Truncate(0)
 }
 
 // abandon has close delete the file, unless a line was sent under it.

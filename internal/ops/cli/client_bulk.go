@@ -1,93 +1,206 @@
 package cli
 
 import (
+	"bufio"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/encoding/protojson"
 
 	"tally/client"
+	"tally/internal/api/gen/tallyv1"
 	"tally/internal/ops/bulk"
 	"tally/ledger"
 )
 
+// addCSVFlags returns what loads a file of commands under those flags.
+func addCSVFlags(command *cobra.Command) func(path string, forLedger bool) (*bulk.File, error) {
+	var format bulk.CSVFormat
+	flags := command.Flags()
+	decimals := flags.Int("decimals", 0, "CSV: amounts have this many decimal places, so that with 2, 12.50 is 1250 in the ledger")
+	flags.StringVar(&format.DecimalMark, "decimal-mark", "", "CSV: the `sign` before the decimal places, . or ,")
+	flags.StringVar(&format.DateOrder, "date-order", "", "CSV: the `order` in dates such as 01/02/2027, dmy or mdy")
+	flags.StringArrayVar(&format.Ignore, "ignore-column", nil, "CSV: leave out the column of this `name`; may be repeated")
+	return func(path string, forLedger bool) (*bulk.File, error) {
+		if flags.Changed("decimals") {
+			format.Decimals = decimals
+		}
+		if *decimals < 0 || *decimals > 18 || !slices.Contains([]string{"", ".", ","}, format.DecimalMark) || !slices.Contains([]string{"", "dmy", "mdy"}, format.DateOrder) {
+			return nil, usageError("--decimals is 0 to 18, --decimal-mark a point or a comma, and --date-order dmy or mdy")
+		}
+		return bulk.Load(path, forLedger, format)
+	}
+}
+
 func (a *app) bulkCommand() *cobra.Command {
 	var job bulk.Job
+	var again, skipPaid, dryRun bool
 	command := &cobra.Command{
 		Use:   "bulk FILE",
-		Short: "Submit a JSON Lines file, each line once",
-		Long: `Submit a file that has one command on each line:
+		Short: "Submit a CSV or JSON Lines file, each line once",
+		Long: `Submit a file that has one command on each line, as CSV or as JSON Lines:
+
+  from,to,amount,reference,date,memo
+  100,101,250,INV-17,2027-01-05,rent
 
   {"open": {"account": 100, "owner": "alice", "amount": 5000, "from": 1}}
-  {"transfer": {"from": 100, "to": 101, "amount": 250}, "memo": "invoice 17"}
-  {"opaque": "end of day"}
+  {"transfer": {"from": 100, "to": 101, "amount": 250}, "reference": {"text": "INV-17", "date": "2027-01-05"}}
 
-If any line is bad, it is named and nothing is sent. After an interruption, run the same command
-again: FILE.progress holds the ids that were sent, so nothing is booked twice.
+If any line is bad, it is named and nothing is sent. Lines take effect in the file's order. After an interruption,
+run the same command again, at any time: nothing is booked twice.
 
-Without that file, commands that you have submitted before are refused, from whatever machine. The ledger
-remembers each file by an empty account. To pay the same file a second time, give --again.`,
-		Example: "  tally bulk payments.jsonl",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, args []string) error {
-			job.Path, job.Progress, job.Patience = args[0], cmp.Or(job.Progress, args[0]+".progress"), a.timeout
-			if info, err := os.Stat(job.Path); err != nil {
-				return err
-			} else if !info.Mode().IsRegular() {
-				return usageError("%s must be a regular file, because it is checked whole before it is sent", job.Path)
-			}
-			settings, err := a.connection()
-			if err != nil {
-				return err
-			}
-			job.Ledger = settings.Genesis.Machine == ledger.Name
-			return a.withClient(func(c *client.Client) error {
-				bar := a.progress("submitting", -1, false)
-				job.Client, job.Report = c, func(done, total int) {
-					bar.ChangeMax(total)
-					_ = bar.Set(done)
-				}
-				summary, err := job.Run(command.Context())
-				_ = bar.Clear()
-				return a.printBulk(summary, err)
-			})
-		},
+A line with a reference is booked once, whatever file it is in. A line without one is known by its contents, and a
+file that repeats such lines is refused until you choose --skip-paid or --again.`,
+		Example: `  tally bulk payments.csv --decimals 2 --dry-run
+  tally bulk payments.jsonl`,
+		Args: cobra.ExactArgs(1),
 	}
-	command.Flags().StringVar(&job.Progress, "progress", "", "the `file` that remembers what was sent (default FILE.progress)")
-	command.Flags().BoolVar(&job.Again, "again", false, "book the lines although the same file was submitted before")
-	command.Flags().BoolVar(&job.InOrder, "in-order", false, "send each line only once the line before is saved")
+	load := addCSVFlags(command)
+	command.RunE = func(command *cobra.Command, args []string) error {
+		settings, err := a.clientConfig("")
+		if err != nil && !dryRun {
+			return err
+		}
+		forLedger := err != nil || settings.Trust.History().Genesis().Machine == ledger.Name
+		if job.File, err = load(args[0], forLedger); err != nil {
+			return err
+		}
+		if dryRun {
+			return a.printFields(job.File)
+		}
+		job.Progress, job.Patience = cmp.Or(job.Progress, args[0]+".progress"), a.timeout
+		if again {
+			job.Choice = ledger.PayAgain
+		} else if skipPaid {
+			job.Choice = ledger.SkipOverlap
+		}
+		return a.runBulk(command.Context(), &job, settings)
+	}
+	flags := command.Flags()
+	flags.BoolVar(&dryRun, "dry-run", false, "print each command as it is understood, and send nothing")
+	flags.BoolVar(&skipPaid, "skip-paid", false, "leave out the lines that were booked before")
+	flags.BoolVar(&again, "again", false, "pay lines that were booked before a second time")
+	flags.BoolVar(&job.New, "new", false, "vouch that no line was booked by a file that the ledger has forgotten")
+	flags.StringVar(&job.Progress, "progress", "", "the `file` that remembers what was sent, where the ledger does not (default FILE.progress)")
+	flags.BoolVar(&job.InOrder, "in-order", false, "send each line only once the line before is saved, where the ledger does not keep the order")
+	command.MarkFlagsMutuallyExclusive("again", "skip-paid")
 	return command
 }
 
-func (a *app) printBulk(s bulk.Summary, failure error) error {
-	if errors.Is(failure, bulk.ErrSentBefore) {
-		return withExit(exitRefused, fmt.Errorf("%w\nTo finish the earlier run, give its progress file with --progress. To book every line a second time, add --again", failure))
-	}
-	if failure != nil && s.Commands == 0 {
-		return failure
-	}
-	err := a.print(s, func(w io.Writer) {
-		if len(s.Refused) > 0 {
-			t := newTable(w, "LINE", "INDEX", "REFUSED")
-			for _, r := range s.Refused {
-				t.row(r.Line, r.Index, r.Reason)
-			}
-			t.flush()
+func (a *app) printFields(file *bulk.File) error {
+	out := bufio.NewWriter(a.stdout)
+	encoder := jsonEncoder(out)
+	err := file.Fields(func(m *tallyv1.LedgerCommand) error {
+		text, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(m)
+		if err != nil {
+			return err
 		}
-		fmt.Fprintf(w, "%d of %d commands are saved, %d of them by an earlier run. The ledger refused %d.\n", s.Done, s.Commands, s.Earlier, len(s.Refused))
+		return encoder.Encode(json.RawMessage(text))
 	})
-	switch {
-	case errors.Is(failure, context.Canceled):
-		return withExit(exitUnavailable, errors.New("interrupted. Run the same command again to carry on: nothing is booked twice"))
-	case failure != nil:
-		return fmt.Errorf("%w\nMore may be saved. Run the same command again to carry on: nothing is booked twice", failure)
-	case err == nil && len(s.Refused) > 0:
-		return withExit(exitRefused, fmt.Errorf("the ledger refused %d of the commands, the first in line %d", len(s.Refused), s.Refused[0].Line))
-	default:
+	return cmp.Or(err, out.Flush())
+}
+
+func (a *app) runBulk(ctx context.Context, job *bulk.Job, settings client.Config) (err error) {
+	// A file's progress and overlaps are not proved, so they are read from the voters and never from a learner.
+	finder, err := client.NewReader(settings)
+	if err != nil {
 		return err
 	}
+	defer finder.Close()
+	search, cancel := a.deadline(ctx)
+	defer cancel()
+	if err := finder.Refresh(search); err != nil {
+		return clientExit(fmt.Errorf("nothing was sent: %w", err))
+	}
+	settings.Nodes = nil
+	if job.Client, err = client.New(settings); err != nil {
+		return err
+	}
+	defer job.Client.Close()
+	defer a.remember(settings)
+	bar := a.progress("submitting", -1, false)
+	job.Report = func(done, total int) {
+		bar.ChangeMax(total)
+		_ = bar.Set(done)
+	}
+	summary, failure := job.Run(ctx)
+	_ = bar.Clear()
+	if summary.Started || len(summary.Overlaps) > 0 {
+		err = a.print(summary, func(w io.Writer) { writeBulkSummary(w, summary) })
+	}
+	if failure == nil && err == nil {
+		job.Reported()
+	}
+	return bulkExit(job, summary, keepConflict(settings.Trust, failure), err)
+}
+
+func writeBulkSummary(w io.Writer, s bulk.Summary) {
+	if len(s.Overlaps) > 0 {
+		t := newTable(w, "LINE", "BOOKED BEFORE AS", "COMMAND")
+		for _, o := range s.Overlaps {
+			t.row(o.Line, o.Index, o.Command)
+		}
+		t.flush()
+	}
+	if len(s.Refused) > 0 {
+		t := newTable(w, "LINE", "INDEX", "REFUSED")
+		for _, r := range s.Refused {
+			t.row(r.Line, r.Index, r.Reason)
+		}
+		t.flush()
+	}
+	if unlisted := s.RefusedCount - len(s.Refused); unlisted > 0 {
+		fmt.Fprintf(w, "%d earlier refusals cannot be read now.\n", unlisted)
+	}
+	if s.Started {
+		fmt.Fprintf(w, "%d of %d commands are done, %d of them by an earlier run: %d booked, %d booked before, %d refused.\n",
+			s.Done, s.Commands, s.Earlier, s.Booked, s.BookedBefore, s.RefusedCount)
+	}
+}
+
+func bulkExit(job *bulk.Job, s bulk.Summary, failure, unprinted error) error {
+	const carryOn = "Run the same command again to carry on: nothing is booked twice"
+	switch {
+	case errors.Is(failure, bulk.ErrSentBefore), errors.Is(failure, bulk.ErrOverlap), errors.Is(failure, bulk.ErrUnseen):
+		return withExit(exitRefused, failure)
+	case errors.Is(failure, bulk.ErrStuck):
+		return clientExit(failure)
+	case errors.Is(failure, context.Canceled):
+		return withExit(exitUnavailable, errors.New("interrupted, and more lines may be saved. "+carryOn))
+	case errors.Is(failure, client.ErrUnknown), errors.Is(failure, client.ErrUnavailable), errors.Is(failure, client.ErrFull):
+		return withExit(exitUnavailable, fmt.Errorf("%w\nMore lines may be saved. %s", failure, carryOn))
+	case failure != nil:
+		return clientExit(failure)
+	case s.RefusedCount > 0:
+		return withExit(exitRefused, errors.Join(fmt.Errorf("the ledger refused %d of the commands", s.RefusedCount), unprinted))
+	case job.Choice == ledger.PayAgain && s.BookedBefore > 0:
+		return withExit(exitRefused, fmt.Errorf("%d lines were not paid again, since a reference is booked only once; give them new references", s.BookedBefore))
+	case unprinted != nil:
+		return withExit(exitUnreported, fmt.Errorf("all %d commands are done, but: %w", s.Done, unprinted))
+	}
+	return nil
+}
+
+func (a *app) legsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "legs FILE",
+		Short: "Book a file of transfers together or not at all",
+		Long: `Book up to 10,000 transfers as one command, such as a netting cycle. Funds and mandates are judged on each
+account's net change. FILE is as for tally bulk, with only from, to, amount and payee.`,
+		Example: "  tally legs cycle.csv --reference CYCLE-3 --date 2027-01-05",
+	}
+	load := addCSVFlags(command)
+	return a.ledgerCommand(command, cobra.ExactArgs(1), func(p *arguments) (legs ledger.Command) {
+		var file *bulk.File
+		if file, p.err = load(p.args[0], true); p.err == nil {
+			legs, p.err = file.Legs()
+		}
+		return legs
+	})
 }

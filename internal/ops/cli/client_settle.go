@@ -15,7 +15,7 @@ import (
 // settleCommands are the ledger's commands beyond opening and paying.
 func (a *app) settleCommands() []*cobra.Command {
 	return []*cobra.Command{
-		a.holdCommand(), a.postCommand(), a.voidCommand(), a.mandateCommand(), a.returnCommand(),
+		a.legsCommand(), a.holdCommand(), a.postCommand(), a.voidCommand(), a.mandateCommand(), a.returnCommand(),
 		a.limitCommand(), a.freezeCommand("freeze", true), a.freezeCommand("unfreeze", false), a.closeCommand(), a.reserveCommand(),
 	}
 }

@@ -1,23 +1,17 @@
 package cli_test
 
 import (
-	"bytes"
-	"context"
 	"encoding/csv"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"tally/client"
-	"tally/internal/ops/cli"
 	"tally/internal/testing/kit/testcluster"
 	"tally/verify"
 )
@@ -200,100 +194,5 @@ func TestReceiptsAndStatementsVerifyOffline(t *testing.T) {
 		"twice":     text + text,
 	} {
 		s.want(6, "does not verify", "verify", s.write(name, changed))
-	}
-}
-
-// payments alternates between two accounts, so that it takes many waves and chunks.
-func payments(pairs int) string {
-	return `{"open": {"account": 2}}` + "\n" + strings.Repeat(`{"transfer": {"from": 1, "to": 2, "amount": 3}}`+"\n"+
-		`{"transfer": {"from": 2, "to": 1, "amount": 2}, "memo": "change"}`+"\n", pairs)
-}
-
-// interrupt starts a bulk run, and ends it once its progress file has grown by a few lines.
-func (s session) interrupt(path string) {
-	lines := func() int {
-		text, _ := os.ReadFile(path + ".progress")
-		return bytes.Count(text, []byte(`"chunk"`))
-	}
-	ctx, cancel := context.WithCancel(s.Context())
-	before, ended := lines(), make(chan struct{})
-	go func() {
-		defer close(ended)
-		cli.Main(ctx, []string{"bulk", path, "--connection", s.UserDir("admin"), "--timeout", "1m"}, nil, io.Discard, io.Discard)
-		cancel()
-	}()
-	for ctx.Err() == nil && lines() <= before+min(before, 1) {
-		time.Sleep(time.Millisecond)
-	}
-	cancel()
-	<-ended
-}
-
-func TestBulkBooksEachLineOnce(t *testing.T) {
-	s := startSession(t, testcluster.Options{})
-	s.want(1, "line 202: ", "bulk", s.write("payments.jsonl", payments(100)+`{"transfer": {"form": 1}}`))
-	s.want(4, "not open", "balance", "2")
-
-	path := s.write("payments.jsonl", payments(100))
-	s.interrupt(path)
-	s.interrupt(path)
-	s.want(0, "201 of 201", "bulk", path)
-	// Losing every record of completion only makes it send the same ids again.
-	var sentOnly []string
-	for line := range strings.Lines(s.read(path + ".progress")) {
-		if !strings.Contains(line, `"done"`) {
-			sentOnly = append(sentOnly, line)
-		}
-	}
-	s.write("payments.jsonl.progress", strings.Join(sentOnly, ""))
-	s.want(0, "0 of them by an earlier run", "bulk", path)
-	s.want(0, "201 of them by an earlier run", "bulk", path)
-	s.want(1, "has changed", "bulk", s.write("payments.jsonl", strings.Replace(payments(100), `"amount": 3`, `"amount": 4`, 1)))
-	s.want(4, "line 202", "bulk", s.write("payments.jsonl", payments(100)+`{"transfer": {"from": 2, "to": 1, "amount": 101}}`))
-	if balance := s.field("balance", "balance", "2"); balance != "100" {
-		t.Errorf("the balance is %s, want 100", balance)
-	}
-}
-
-func TestBulkRefusesACopyWithoutItsProgressUnlessToldToPayAgain(t *testing.T) {
-	s := startSession(t, testcluster.Options{})
-	s.want(0, "", "open", "2")
-	text := strings.Repeat(`{"transfer": {"from": 1, "to": 2, "amount": 5}}`+"\n", 2)
-	first, copied := s.write("march.jsonl", text), s.write("copy.jsonl", "\ufeff"+strings.ReplaceAll(text, "\n", "\r\n"))
-	s.want(0, "2 of 2", "bulk", first)
-	for range 2 {
-		s.want(4, "--again", "bulk", copied)
-	}
-	s.want(0, "2 of them by an earlier run", "bulk", copied, "--progress", first+".progress")
-	s.want(0, "0 of them by an earlier run", "bulk", copied, "--again")
-	s.want(0, "2 of them by an earlier run", "bulk", copied, "--again")
-
-	// A run that ended just after its claim knows the claim for its own.
-	other := s.write("april.jsonl", `{"transfer": {"from": 2, "to": 1, "amount": 1000}}`)
-	s.want(4, "overdraft", "bulk", other)
-	s.write("april.jsonl.progress", strings.Join(slices.Collect(strings.Lines(s.read(other + ".progress")))[:2], ""))
-	s.want(4, "overdraft", "bulk", other)
-	if balance := s.field("balance", "balance", "2"); balance != "20" {
-		t.Errorf("the balance is %s, want 20", balance)
-	}
-}
-
-func TestBulkResumesAfterItsIDsAreForgotten(t *testing.T) {
-	s := startSession(t, testcluster.Options{Horizon: 2 * time.Second})
-	path := s.write("payments.jsonl", payments(60))
-	s.interrupt(path)
-	later := client.NewID()
-	admin := s.Client("admin")
-	s.Await(func() error {
-		s.Run("submit", "the boundary moves only past ids in the log")
-		c, err := admin.Certificate(s.Context(), client.Freshness{})
-		if err == nil && c.Forgotten < later.Time() {
-			err = errors.New("the ids are still remembered")
-		}
-		return err
-	})
-	s.want(0, "121 of 121", "bulk", path)
-	if balance := s.field("balance", "balance", "2"); balance != "60" {
-		t.Errorf("the balance is %s, want 60", balance)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -110,8 +109,7 @@ func TestTextCannotActOnTheTerminal(t *testing.T) {
 }
 
 func TestAnInterruptedBulkRunMayBeRetried(t *testing.T) {
-	a := &app{stdout: io.Discard}
-	err := clientExit(a.printBulk(bulk.Summary{Commands: 2, Done: 1}, fmt.Errorf("line 2: %w", context.Canceled)))
+	err := bulkExit(new(bulk.Job), bulk.Summary{Commands: 2, Done: 1}, fmt.Errorf("line 2: %w", context.Canceled), nil)
 	if exit, _ := errors.AsType[exitError](err); exit.code != exitUnavailable {
 		t.Errorf("exit code %d: %v", exit.code, err)
 	}

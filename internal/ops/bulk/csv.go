@@ -1,0 +1,288 @@
+package bulk
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"tally/internal/api/gen/tallyv1"
+)
+
+// CSVFormat settles what a spreadsheet's cells leave open. With the zero value, whatever could be read in two ways is refused.
+type CSVFormat struct {
+	// Decimals, unless it is nil, says that amounts are in a larger unit than the ledger's, with so many decimal places.
+	Decimals *int
+	// DecimalMark is "." or ",", and DateOrder "dmy" or "mdy".
+	DecimalMark, DateOrder string
+	// Ignore names columns that are no part of the commands.
+	Ignore []string
+}
+
+// A row's type names its command, and its other columns are that command's fields or these.
+var (
+	commonColumns = []string{"type", "reference", "date", "memo", "id"}
+	rowTypes      = []string{"transfer", "leg", "open", "hold", "post", "void", "mandate", "return", "limit", "freeze", "unfreeze", "close", "reserve", "release"}
+	amountColumns = []string{"amount", "paid", "limit", "credit"}
+	knownColumns  = listColumns()
+)
+
+func kindOf(rowType string) protoreflect.FieldDescriptor {
+	if rowType == "leg" {
+		rowType = "transfer"
+	}
+	return new(tallyv1.LedgerCommand).ProtoReflect().Descriptor().Fields().ByName(protoreflect.Name(rowType))
+}
+
+func listColumns() []string {
+	columns := slices.Clone(commonColumns)
+	for _, rowType := range rowTypes {
+		fields := kindOf(rowType).Message().Fields()
+		for i := range fields.Len() {
+			if name := string(fields.Get(i).Name()); !slices.Contains(columns, name) {
+				columns = append(columns, name)
+			}
+		}
+	}
+	return columns
+}
+
+func columnName(cell string) string {
+	return strings.Join(strings.Fields(strings.ToLower(strings.NewReplacer("-", " ", "_", " ").Replace(cell))), "_")
+}
+
+func newCSVReader(text []byte, separator rune) *csv.Reader {
+	r := csv.NewReader(bytes.NewReader(text))
+	r.Comma, r.FieldsPerRecord, r.TrimLeadingSpace = separator, -1, separator != '\t'
+	return r
+}
+
+// maxTitleLines is how far down the header may be.
+const maxTitleLines = 50
+
+// findHeader finds the first line that names two columns, and so the separator. Above it may be titles, but no payment.
+func findHeader(text []byte) (skipped, offset int, separator rune, _ error) {
+	numbers := regexp.MustCompile(`(^|[,;\t|])[\s"]*\d+[\s"]*[,;\t|][\s"]*\d+[\s"]*([,;\t|]|$)`)
+	for line := range bytes.Lines(text) {
+		for _, separator := range ",;\t|" {
+			cells, _ := newCSVReader(line, separator).Read()
+			if len(slices.DeleteFunc(cells, func(cell string) bool { return !slices.Contains(knownColumns, columnName(cell)) })) >= 2 {
+				return skipped, offset, separator, nil
+			}
+		}
+		if skipped == maxTitleLines || numbers.Match(line) {
+			break
+		}
+		skipped, offset = skipped+1, offset+len(line)
+	}
+	return 0, 0, 0, errors.New("is not JSON Lines, and has no CSV header above its rows; the first row must name the columns, such as: from,to,amount,reference,date,memo")
+}
+
+// sheet reads the rows of one CSV file.
+type sheet struct {
+	CSVFormat
+	columns []string // empty for one without a name, and ignored for one to leave out
+	add     func(number int, m *tallyv1.LedgerCommand) error
+
+	cycle     *tallyv1.LedgerCommand // the legs so far
+	cycleLine int
+}
+
+const ignored = "-"
+
+// readCSV gives add each row's fields. Its error names the line.
+func readCSV(in io.Reader, format CSVFormat, add func(number int, m *tallyv1.LedgerCommand) error) error {
+	text, err := io.ReadAll(in)
+	if err != nil {
+		return err
+	}
+	// Lines may end with a bare carriage return, which encoding/csv does not know.
+	text = bytes.ReplaceAll(bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
+	number := 0
+	for line := range bytes.Lines(text) {
+		number++
+		if !validText(line) || bytes.IndexByte(line, 0) >= 0 {
+			return lineError(number, errEncoding)
+		}
+	}
+	skipped, offset, separator, err := findHeader(text)
+	if err != nil {
+		return err
+	}
+	s, r := sheet{CSVFormat: format, add: add}, newCSVReader(text[offset:], separator)
+	for {
+		cells, err := r.Read()
+		if fault, isFault := errors.AsType[*csv.ParseError](err); isFault {
+			return lineError(skipped+fault.StartLine, fmt.Errorf(`%w; put a cell that has a " in quotes, and double the one inside`, fault.Err))
+		} else if err != nil {
+			return s.endCycle()
+		}
+		number, _ := r.FieldPos(0)
+		if err := s.row(skipped+number, cells); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *sheet) header(cells []string) error {
+	for _, cell := range cells {
+		name := columnName(cell)
+		switch {
+		case slices.ContainsFunc(s.Ignore, func(other string) bool { return columnName(other) == name }):
+			name = ignored
+		case name == "":
+		case slices.Contains(s.columns, name):
+			return fmt.Errorf("there are two columns %q", name)
+		case !slices.Contains(knownColumns, name):
+			return fmt.Errorf("the column %.64q is unknown; rename it, or leave it out with --ignore-column. The columns are %s", cell, strings.Join(knownColumns, ", "))
+		}
+		s.columns = append(s.columns, name)
+	}
+	return nil
+}
+
+func (s *sheet) row(number int, cells []string) error {
+	for i := range cells {
+		cells[i] = strings.TrimSpace(cells[i])
+	}
+	var m *tallyv1.LedgerCommand
+	var err error
+	switch {
+	case s.columns == nil:
+		err = s.header(cells)
+	case !slices.ContainsFunc(cells, func(cell string) bool { return cell != "" }), s.repeatsHeader(cells):
+	case len(cells) > len(s.columns):
+		err = fmt.Errorf("it has %d cells and the header %d; put a cell that holds the separator in quotes", len(cells), len(s.columns))
+	default:
+		m, err = s.command(cells)
+	}
+	switch {
+	case err != nil:
+		return lineError(number, err)
+	case m == nil:
+		return nil
+	case strings.EqualFold(s.cell(cells, "type"), "leg"):
+		return s.addLeg(number, m)
+	}
+	if err := s.endCycle(); err != nil {
+		return err
+	}
+	if err := s.add(number, m); err != nil {
+		return lineError(number, err)
+	}
+	return nil
+}
+
+func (s *sheet) repeatsHeader(cells []string) bool {
+	return slices.EqualFunc(cells, s.columns, func(cell, column string) bool {
+		return column == ignored || strings.EqualFold(strings.ReplaceAll(cell, " ", "_"), column)
+	})
+}
+
+func (s *sheet) cell(cells []string, column string) string {
+	if i := slices.Index(s.columns, column); i >= 0 && i < len(cells) {
+		return cells[i]
+	}
+	return ""
+}
+
+// addLeg joins consecutive legs that have one reference.
+func (s *sheet) addLeg(number int, m *tallyv1.LedgerCommand) error {
+	leg := m.GetTransfer()
+	if c := s.cycle; c == nil || c.GetReference().GetText() != m.GetReference().GetText() {
+		if err := s.endCycle(); err != nil {
+			return err
+		}
+		m.Kind, s.cycle, s.cycleLine = &tallyv1.LedgerCommand_Legs{Legs: new(tallyv1.LegsCommand)}, m, number
+	} else if c.GetReference().GetDate() != m.GetReference().GetDate() || c.GetId() != m.GetId() || m.GetMemo() != "" && c.GetMemo() != m.GetMemo() {
+		return lineError(number, fmt.Errorf("it is a leg of the command in line %d, and has another date, id or memo", s.cycleLine))
+	}
+	s.cycle.GetLegs().Transfers = append(s.cycle.GetLegs().Transfers, leg)
+	return nil
+}
+
+func (s *sheet) endCycle() error {
+	cycle := s.cycle
+	if cycle == nil {
+		return nil
+	}
+	s.cycle = nil
+	if err := s.add(s.cycleLine, cycle); err != nil {
+		return lineError(s.cycleLine, err)
+	}
+	return nil
+}
+
+// rounded is what a spreadsheet makes of a long number. Different references would then look the same.
+var rounded = regexp.MustCompile(`^\d([.,]\d+)?E\+\d+$`)
+
+func (s *sheet) command(cells []string) (*tallyv1.LedgerCommand, error) {
+	rowType := cmp.Or(strings.ToLower(s.cell(cells, "type")), "transfer")
+	if !slices.Contains(rowTypes, rowType) {
+		return nil, fmt.Errorf("the type %.64q is unknown; the types are %s", rowType, strings.Join(rowTypes, ", "))
+	}
+	m := &tallyv1.LedgerCommand{Id: s.cell(cells, "id"), Memo: s.cell(cells, "memo")}
+	fields := m.ProtoReflect().Mutable(kindOf(rowType)).Message()
+	for i, cell := range cells {
+		column := s.columns[i]
+		field := fields.Descriptor().Fields().ByName(protoreflect.Name(column))
+		switch {
+		case cell == "" || column == ignored:
+		case column == "":
+			return nil, fmt.Errorf("%.64q is in a column that has no name", cell)
+		case strings.HasSuffix(column, "reference") && rounded.MatchString(cell):
+			return nil, fmt.Errorf("%s: the spreadsheet has rounded it to %s; format the column as text, and enter it again", column, cell)
+		case slices.Contains(commonColumns, column):
+		case field == nil:
+			return nil, fmt.Errorf("a row of the type %s has no %s, and this one has %.64q there", rowType, column, cell)
+		default:
+			value, err := s.value(field, cell)
+			if err != nil {
+				return nil, fmt.Errorf("%s: %w", column, err)
+			}
+			fields.Set(field, value)
+		}
+	}
+	switch text, date := s.cell(cells, "reference"), s.cell(cells, "date"); {
+	case text == "" && date == "":
+	case text == "":
+		return nil, errors.New("it has a date and no reference. A date belongs to a reference, and does not delay a payment; to leave it out, add --ignore-column date")
+	case date == "":
+		return nil, fmt.Errorf("the reference %.140q needs its date, in the column \"date\"", text)
+	default:
+		day, err := s.date(date)
+		if err != nil {
+			return nil, fmt.Errorf("date: %w", err)
+		}
+		m.Reference = &tallyv1.Reference{Text: text, Date: day}
+	}
+	return m, nil
+}
+
+func (s *sheet) value(field protoreflect.FieldDescriptor, cell string) (protoreflect.Value, error) {
+	switch name := string(field.Name()); {
+	case slices.Contains(amountColumns, name):
+		amount, err := s.amount(cell)
+		return protoreflect.ValueOfInt64(amount), err
+	case field.Kind() == protoreflect.Uint64Kind:
+		n, err := s.whole(cell, 64)
+		return protoreflect.ValueOfUint64(n), err
+	case field.Kind() == protoreflect.Uint32Kind:
+		n, err := s.whole(cell, 32)
+		return protoreflect.ValueOfUint32(uint32(n)), err
+	case field.Kind() == protoreflect.BoolKind:
+		yes, err := parseBool(cell)
+		return protoreflect.ValueOfBool(yes), err
+	case name == "payment_date":
+		day, err := s.date(cell)
+		return protoreflect.ValueOfString(day), err
+	}
+	return protoreflect.ValueOfString(cell), nil
+}

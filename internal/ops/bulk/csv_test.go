@@ -1,0 +1,96 @@
+package bulk
+
+import (
+	"strings"
+	"testing"
+
+	"tally/ledger"
+)
+
+const sheetSample = `from,to,amount,reference,date,memo
+100,101,1234.50,INV-1,2027-01-25,"rent, café"
+100,102,7,INV-2,2027-01-26,
+`
+
+func TestSheetsAsSpreadsheetsSaveThem(t *testing.T) {
+	cents := CSVFormat{Decimals: new(2), Ignore: []string{"Name"}}
+	want, err := parseFile(t, `{"transfer": {"from": 100, "to": 101, "amount": 123450}, "reference": {"text": "INV-1", "date": "2027-01-25"}, "memo": "rent, café"}
+{"transfer": {"from": 100, "to": 102, "amount": 700}, "reference": {"text": "INV-2", "date": "2027-01-26"}}`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, text := range map[string]string{
+		"plain":     sheetSample,
+		"Windows":   "\ufeff" + strings.ReplaceAll(sheetSample, "\n", "\r\n"),
+		"old Mac":   strings.ReplaceAll(sheetSample, "\n", "\r"),
+		"titled":    "Payments for January,,,,,\n,,,,,\n" + sheetSample + ",,,,,\n\n",
+		"German":    "sep=;\nFrom;To;Amount;Reference;Date;Memo\n100;101;1.234,50 €;INV-1;25.01.2027;rent, café\n100;102;7,00 €;INV-2;26.01.2027;\n",
+		"French":    "from\tto\tamount\treference\tdate\tmemo\n100\t101\t1\u202f234,5\tINV-1\t25/01/2027\trent, café\n100\t102\t7\tINV-2\t26/01/2027\t\n",
+		"American":  "name, to, from, amount, reference, date, memo,\nAnn, 101.0, 100, \"$1,234.50\", INV-1, 1/25/27, \"rent, café\",\nBob, 102, 0100, $7.00, INV-2, 26-Jan-2027 00:00\n",
+		"two pages": strings.Replace(sheetSample, "100,102", "from,to,amount,reference,date,memo\n100,102", 1),
+	} {
+		if got, err := parseAs(t, text, cents); err != nil || digest(got) != digest(want) {
+			t.Errorf("%s: %v, %v", name, got, err)
+		}
+	}
+}
+
+func TestACellThatCouldBeReadInTwoWaysIsRefusedByName(t *testing.T) {
+	const header = "from;to;amount;reference;date\n"
+	for row, want := range map[string]string{
+		"1;2;1,234":                              `"1,234" could be 1234 or 1.234`,
+		"1;2;1.000":                              `"1.000" could be 1.000 or 1000`,
+		"1;2;250.00":                             "--decimals",
+		"1;2;$250":                               "--decimals",
+		"1;2;-5":                                 `amount: "-5"`,
+		"1;2;12,34,5":                            `amount: "12,34,5"`,
+		"1;2;1.2E+11":                            "rounded",
+		"1;1.000;5":                              "could be",
+		"1;;5":                                   `"to" is missing`,
+		"Total;;5":                               `from: "Total"`,
+		"1;2;5;R;01/02/2027":                     "--date-order",
+		"1;2;5;R;46392":                          "not a date",
+		"1;2;5;R":                                "needs its date",
+		"1;2;5;;2027-01-05":                      "no reference",
+		"1;2;5;1.23457E+11;2027-01-05":           "rounded",
+		"1;2;5;R;2027-01-05;x":                   "6 cells",
+		"1;2;5;caf\xe9;2027-01-05":               "UTF-8",
+		"1;2;5;R;2027-01-05\n1;2;5;R;2027-01-05": "line 2 has the reference",
+		`1;2;5;"R`:                               "quote",
+	} {
+		if _, err := parseFile(t, header+row); err == nil || !strings.Contains(err.Error(), want) || !strings.Contains(err.Error(), "line 2") {
+			t.Errorf("%q: %v, want line 2 and %q", row, err, want)
+		}
+	}
+	for text, want := range map[string]string{"1,2,5\n" + sheetSample: "no CSV header", "from,to,amount,refrence\n1,2,3,R": `"refrence"`, "PK\x03\x04": "workbook"} {
+		if _, err := parseFile(t, text); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: %v, want %q", text, err, want)
+		}
+	}
+	lines, err := parseAs(t, header+"1;2;1,234;R;01/02/2027", CSVFormat{Decimals: new(3), DecimalMark: ",", DateOrder: "dmy"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if c, reference := ledger.Unwrap(lines[0].ledger); c != (ledger.Transfer{From: 1, To: 2, Amount: 1234}) || reference.Date.Month() != 2 {
+		t.Errorf("with the options: %v, %v", c, reference)
+	}
+}
+
+func TestASheetHoldsEveryKindOfCommand(t *testing.T) {
+	lines, err := parseFile(t, `type,account,owner,asset,issuing,from,to,amount,timeout,hold reference,reference,date
+open,1,,EUR,TRUE
+leg,,,,,1,2,5,,,C,2027-01-05
+leg,,,,,2,3,6,,,C,2027-01-05
+Hold,,,,,1,2,5,72h,,H,2027-01-05
+post,,,,,,,4,,H
+freeze,2
+`)
+	var got []string
+	for _, l := range lines {
+		got = append(got, ledger.Describe(l.ledger))
+	}
+	const want = `open 1 in EUR as issuing|2 legs, reference "C"|hold 5 from 1 to 2 for 72h0m0s, reference "H"|post 4 of hold "H"|freeze 2`
+	if err != nil || strings.Join(got, "|") != want {
+		t.Errorf("%q, %v", got, err)
+	}
+}

@@ -1,0 +1,138 @@
+package bulk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tally/client"
+	"tally/internal/base/wait"
+	"tally/ledger"
+)
+
+// Lines are sent without waiting. If one overtakes another, the ledger turns it and all that follow away, and the
+// sender goes back. The window halves each time, so that little is wasted while the order is being upset.
+const (
+	minWindow   = 64
+	firstWindow = 1024
+	maxWindow   = 12288
+)
+
+// sent is what came back for one line.
+type sent struct {
+	receipt client.Receipt
+	err     error
+}
+
+// pipeline is the sender's side of a round.
+type pipeline struct {
+	*round
+	answers  chan sent
+	watchdog *time.Timer
+
+	done     uint32 // as far as the answers show
+	inFlight int
+	window   int
+	upset    bool  // a line of this pass did not get its turn
+	failure  error // ends the run
+}
+
+// sendLines sends the lines after done, and returns how far the file is known to have got.
+func (r *round) sendLines(ctx context.Context, done uint32) (uint32, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	p := &pipeline{round: r, answers: make(chan sent, maxWindow), done: done, window: firstWindow}
+	p.watchdog = time.AfterFunc(r.Patience, func() { cancel(fmt.Errorf("%w: no line was saved for %v", client.ErrUnavailable, r.Patience)) })
+	defer p.watchdog.Stop()
+	for int(p.done) < len(r.paid) && p.failure == nil {
+		before := p.done
+		p.pass(ctx)
+		if p.upset {
+			p.window = max(minWindow, p.window/2)
+		}
+		if p.done == before && p.failure == nil && !wait.Sleep(ctx, 20*time.Millisecond) {
+			p.failure = context.Cause(ctx)
+		}
+	}
+	return p.done, p.failure
+}
+
+// pass sends until the file ends or a line loses its turn, and then waits for every answer.
+func (p *pipeline) pass(ctx context.Context) {
+	p.upset = false
+	lines := uint32(len(p.paid))
+	for after := p.done; after < lines && !p.upset && p.failure == nil; {
+		number := after + 1
+		for number <= lines && p.paid[number-1] != 0 {
+			number++
+		}
+		if p.submit(ctx, after, number) {
+			after = number
+		}
+		for len(p.answers) > 0 || p.inFlight >= p.window {
+			p.take(ctx, <-p.answers)
+		}
+	}
+	for p.inFlight > 0 {
+		p.take(ctx, <-p.answers)
+	}
+}
+
+// submit says whether the line is on its way. A number past the last line only ends the round.
+func (p *pipeline) submit(ctx context.Context, after, number uint32) bool {
+	turn := ledger.FileLine{File: p.digest, Round: p.number, After: after, Number: number, Command: ledger.Note("")}
+	var memo []byte
+	if int(number) <= len(p.paid) {
+		l := p.File.lines[number-1]
+		turn.Contents, turn.Command, memo = p.contents[number-1], l.inLedger(), l.command.Attachment
+	}
+	// The ledger's count, and not the id, keeps a line from being booked twice.
+	err := p.Client.SubmitAsync(ctx, client.NewCommand(turn.Encode(), memo), func(receipt client.Receipt, err error) {
+		p.answers <- sent{receipt, err}
+	})
+	switch {
+	case err == nil:
+		p.inFlight++
+	case errors.Is(err, client.ErrFull) && p.inFlight > 0:
+		p.take(ctx, <-p.answers)
+	default:
+		p.fail(ctx, err)
+	}
+	return err == nil
+}
+
+func (p *pipeline) fail(ctx context.Context, err error) {
+	p.upset = true
+	if ctx.Err() != nil {
+		p.failure = cmp.Or(p.failure, context.Cause(ctx))
+	} else if errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrClosed) {
+		p.failure = cmp.Or(p.failure, err)
+	}
+}
+
+func (p *pipeline) take(ctx context.Context, answer sent) {
+	p.inFlight--
+	result, err := ledger.ParseResult(answer.receipt.Result)
+	if err := cmp.Or(answer.err, err); err != nil {
+		p.fail(ctx, err)
+		return
+	}
+	switch {
+	case int(result.Done) > len(p.paid), result.Code != ledger.OutOfTurn && result.Done == 0:
+		p.failure = cmp.Or(p.failure, fmt.Errorf("%w: the ledger answered %v to a line in entry %d", ErrStuck, result.Code, answer.receipt.Index))
+		return
+	case result.Code == ledger.OutOfTurn:
+		p.upset = true // It came too early, or another run is ahead.
+	case !result.Code.Booked():
+		p.refusals[answer.receipt.Index] = p.refusalOf(answer.receipt.Index, result)
+	}
+	if result.Done > p.done {
+		if result.Done/512 != p.done/512 {
+			p.report(int(result.Done))
+		}
+		p.done, p.window = result.Done, min(maxWindow, p.window+1)
+		p.watchdog.Reset(p.Patience)
+	}
+}

@@ -1,0 +1,197 @@
+package cli_test
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"tally/client"
+	"tally/internal/ops/bulk"
+	"tally/internal/ops/cli"
+	"tally/internal/testing/kit/testcluster"
+	"tally/ledger"
+	"tally/verify"
+)
+
+func transferLine(from, to uint64, amount int) string {
+	return fmt.Sprintf(`{"transfer": {"from": %d, "to": %d, "amount": %d}}`+"\n", from, to, amount)
+}
+
+// payments leaves account 2 with one for each pair. Any other order of its lines has an overdraft.
+func payments(pairs int) string {
+	var text strings.Builder
+	text.WriteString(`{"open": {"account": 2}}` + "\n" + `{"open": {"account": 3}}` + "\n")
+	for range pairs {
+		text.WriteString(transferLine(1, 3, 1) + transferLine(3, 2, 1))
+	}
+	return text.String()
+}
+
+func (s session) wantBalance(account, want int) {
+	s.t.Helper()
+	if got := s.field("balance", "balance", fmt.Sprint(account), "--unproved"); got != fmt.Sprint(want) {
+		s.t.Fatalf("account %d has %s, want %d", account, got, want)
+	}
+}
+
+// during starts a bulk run, and calls then as soon as account 2 has moved. It returns the run's exit code.
+func (s session) during(path string, then func(interrupt func()), flags ...string) int {
+	admin := s.Client("admin")
+	before, _ := admin.Balance(s.Context(), 2, client.Freshness{Barrier: true})
+	ctx, cancel := context.WithCancel(s.Context())
+	defer cancel()
+	ended := make(chan int, 1)
+	go func() {
+		ended <- cli.Main(ctx, append([]string{"bulk", path, "--connection", s.UserDir("admin"), "--timeout", "1m"}, flags...), nil, io.Discard, io.Discard)
+	}()
+	for len(ended) == 0 {
+		if now, err := admin.Balance(s.Context(), 2, client.Freshness{}); err == nil && now.Balance > before.Balance {
+			break
+		}
+		time.Sleep(time.Millisecond)
+	}
+	then(cancel)
+	return <-ended
+}
+
+func (s session) interrupt(path string, flags ...string) {
+	s.during(path, func(interrupt func()) { interrupt() }, flags...)
+}
+
+func TestAFixedExtendedOrResortedFileIsNotPaidAgain(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2", "--amount", "100", "--from", "1")
+	rent, tooMuch, fixed := transferLine(2, 1, 10), transferLine(2, 1, 500), transferLine(2, 1, 50)
+	s.want(1, "line 2: ", "bulk", s.write("bad", rent+`{"transfer": {"form": 1}}`))
+	path := s.write("pay", rent+tooMuch)
+	s.want(4, "overdraft", "bulk", path)
+	s.want(4, "was submitted before", "bulk", path)
+	for _, text := range []string{rent + fixed, rent + tooMuch + fixed, tooMuch + rent, strings.Replace(rent, "}}", `}, "memo": "mended"}`, 1), "from;to;amount\n2;1;10"} {
+		s.want(4, "transfer 10 from 2 to 1", "bulk", s.write("pay", text))
+	}
+	s.wantBalance(2, 90)
+	s.want(0, "2 booked, 1 booked before, 0 refused", "bulk", s.write("pay", rent+rent+fixed), "--skip-paid")
+	s.want(0, "2 booked, 1 booked before, 0 refused", "bulk", s.write("pay", transferLine(2, 1, 1)+`{"opaque": "note"}`+"\n"+fixed), "--skip-paid")
+	s.wantBalance(2, 29)
+}
+
+func TestAgainPaysAgainAndCountsTellTheTruth(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2")
+	monthly := s.write("monthly", transferLine(1, 2, 7))
+	s.want(0, "1 booked", "bulk", monthly)
+	s.want(0, "0 of them by an earlier run: 1 booked", "bulk", monthly, "--again")
+	// This run pays and cannot say so. Repeating it must not pay once more.
+	if code := cli.Main(s.Context(), []string{"bulk", monthly, "--again", "--connection", s.UserDir("admin"), "--timeout", "1m"}, nil, fullDisk{}, io.Discard); code != 8 {
+		t.Errorf("exit code %d", code)
+	}
+	s.want(0, "1 of them by an earlier run", "bulk", monthly, "--again")
+	s.wantBalance(2, 21)
+
+	const header = "from,to,amount,reference,date\n"
+	row := func(reference string, amount int) string {
+		return fmt.Sprintf("1,2,%d,%s,2025-12-21\n", amount, reference)
+	}
+	s.want(0, "1 booked", "bulk", s.write("a.csv", header+row("A", 100)))
+	s.want(0, "1 booked, 1 booked before", "bulk", s.write("b.csv", header+row("B", 100)+row("A", 100)))
+	s.want(4, "reference_reused", "bulk", s.write("c.csv", header+row("A", 101)))
+	s.want(4, "not paid again", "bulk", s.write("a.csv", header+row("A", 100)), "--again")
+	s.want(0, "before, as entry", "transfer", "1", "2", "100", "--reference", "B", "--date", "2025-12-21")
+	s.wantBalance(2, 221)
+
+	raw := base64.StdEncoding.EncodeToString(ledger.Transfer{From: 2, To: 1, Amount: 9999}.Encode())
+	s.want(4, "overdraft", "bulk", s.write("raw", `{"command": "`+raw+`"}`))
+	s.want(4, "overdraft", "bulk", s.write("raw-id", fmt.Sprintf(`{"command": %q, "id": "%v"}`, raw, client.NewID())))
+}
+
+func TestAFileKeepsItsOrderThroughInterruptionsRivalsAndACrash(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	const pairs = 20_000
+	text := transferLine(9, 1, 1) + payments(pairs)
+	s.interrupt(s.write("payments", text))
+	// Copies without any file beside them stand for other machines.
+	var rivals sync.WaitGroup
+	rivals.Go(func() { s.Run("bulk", s.write("rival", text)) })
+	s.during(s.write("copy", text), func(func()) { s.Voters[0].Kill() })
+	rivals.Wait()
+	var summary bulk.Summary
+	out := s.Run("bulk", s.write("payments", text), "--json")
+	err := json.Unmarshal([]byte(out.Stdout), &summary)
+	if err != nil || out.Code != 4 || summary.Booked != 2+2*pairs || len(summary.Refused) != 1 || summary.Refused[0].Line != 1 {
+		t.Errorf("exit code %d with %+v: %v %s", out.Code, summary, err, out.Stderr)
+	}
+	s.wantBalance(2, pairs)
+}
+
+func (s session) awaitIDsForgotten() {
+	later, admin := client.NewID(), s.Client("admin")
+	s.Await(func() error {
+		s.Run("submit", "the boundary moves only past ids in the log")
+		c, err := admin.Certificate(s.Context(), client.Freshness{})
+		if err == nil && c.Forgotten < later.Time() {
+			err = errors.New("the ids are still remembered")
+		}
+		return err
+	})
+}
+
+func TestAFileIsFinishedAfterItsIDsAndEntriesAreGone(t *testing.T) {
+	s := startSession(t, testcluster.Options{Horizon: 5 * time.Second, Args: []string{"--archive", t.TempDir(), "--retain", "1MiB"}})
+	const pairs = 15_000
+	path := s.write("payments", payments(pairs))
+	s.interrupt(path)
+	s.awaitIDsForgotten()
+	s.Prune(s.Voters[0].Status().GetVerifiedIndex()/2, s.Voters...)
+	s.want(0, fmt.Sprint(2+2*pairs, " booked"), "bulk", path)
+	s.wantBalance(2, pairs)
+}
+
+func TestLinesWithIDsResumeByTheirProgressFileAndGetAdviceThatWorks(t *testing.T) {
+	s := startSession(t, testcluster.Options{Horizon: 5 * time.Second})
+	withID := func(id verify.ID, line string) string { return fmt.Sprintf(`{"id": "%v", %s`, id, line[1:]) }
+	old := withID(client.NewID(), transferLine(1, 2, 5))
+	text := withID(client.NewID(), `{"open": {"account": 2}}`+"\n") + `{"opaque": "note"}` + "\n"
+	path := s.write("own", text)
+	s.want(0, "2 of 2", "bulk", path)
+	s.want(0, "2 of them by an earlier run", "bulk", s.write("own", text+withID(client.NewID(), transferLine(1, 2, 3))))
+	s.want(1, "has changed", "bulk", s.write("own", old))
+	s.want(1, "take the ids out", "bulk", path, "--again")
+	s.want(1, "neither an id nor a reference", "bulk", s.write("mixed", old+transferLine(1, 2, 5)))
+	s.awaitIDsForgotten()
+	if err := os.Remove(path + ".progress"); err != nil {
+		t.Fatal(err)
+	}
+	s.want(1, "will not help", "bulk", path)
+	s.wantBalance(2, 3)
+}
+
+func TestTheBoundOnReferencesNeverForgetsSilently(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "5")
+	pay := []string{"transfer", "1", "5", "1", "--reference", "FIRST", "--date", "2025-12-21"}
+	index := s.field("index", pay...)
+	if found := s.field("index", "find", "reference", "FIRST"); found != index {
+		t.Errorf("entry %s booked the reference, and %s is found", index, found)
+	}
+	s.want(4, "not booked", "find", "reference", "SECOND")
+	s.MustRun("bounds", "references=128")
+	s.want(0, "402 booked", "bulk", s.write("flood", payments(200)))
+	s.AwaitAlarm("a", "references_cut_short")
+	s.want(4, "too_old", pay...)
+	s.want(5, "cannot know", "find", "reference", "FIRST", "--date", "2025-12-21")
+	s.want(4, "not booked", "find", "reference", "SECOND", "--date", "2025-12-22")
+	next := s.write("next", transferLine(1, 5, 9))
+	s.want(4, "could overlap", "bulk", next)
+	s.want(0, "1 booked", "bulk", next, "--new")
+	s.MustRun("bounds", "references=100000")
+	s.AwaitCleared("references_cut_short")
+	s.wantBalance(5, 10)
+}
