@@ -1,81 +1,18 @@
 package server_test
 
 import (
-	"bytes"
 	"context"
-	"fmt"
-	"io"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"tally/client"
+	"tally/internal/testing/kit/counter"
 	"tally/internal/testing/kit/logtest"
-	"tally/machine"
 	"tally/server/servertest"
 )
 
-// build is one build of a counter, with the faults that a test gives it.
-type build struct {
-	version uint64
-	// apply, if it is set, is called for the command "odd", and gives what that adds.
-	apply func() int
-	// query, if it is set, is called for the query "odd".
-	query func()
-	// forgetful loses the count when it restores a snapshot.
-	forgetful bool
-}
-
-// counter adds one for "add". From version 2 on it adds a thousand for "leap".
-type counter struct {
-	build
-	inForce uint64
-	count   int
-}
-
-func (b build) factory(string) machine.Machine { return &counter{build: b} }
-
-func (c *counter) Version() uint64           { return max(1, c.version) }
-func (c *counter) Begin(terms machine.Terms) { c.inForce = terms.Version }
-
-func (c *counter) Execute(step *machine.Step, submitter string, command []byte) []byte {
-	return c.Apply(step.Index, submitter, command)
-}
-
-func (c *counter) Apply(_ uint64, _ string, command []byte) []byte {
-	switch text := string(command); {
-	case text == "add":
-		c.count++
-	case text == "leap" && c.inForce >= 2:
-		c.count += 1000
-	case text == "long":
-		return bytes.Repeat([]byte{'x'}, machine.MaxResult+1)
-	case text == "odd" && c.apply != nil:
-		c.count += c.apply()
-	default:
-		return []byte("unknown")
-	}
-	return c.text()
-}
-
-func (c *counter) text() []byte { return strconv.AppendInt(nil, int64(c.count), 10) }
-
-func (c *counter) Query(_ machine.Caller, query []byte) ([]byte, error) {
-	if string(query) == "odd" && c.query != nil {
-		c.query()
-	}
-	return c.text(), nil
-}
-
-func (c *counter) Snapshot() machine.Snapshot { return machine.Bytes(c.text()) }
-
-func (c *counter) Restore(snapshot io.Reader) (err error) {
-	if !c.forgetful {
-		_, err = fmt.Fscan(snapshot, &c.count)
-	}
-	return err
-}
+type build = counter.Build
 
 type cluster struct {
 	*servertest.Cluster
@@ -86,7 +23,7 @@ type cluster struct {
 
 func start(t *testing.T, b build, learners int) cluster {
 	t.Parallel()
-	c := cluster{Cluster: servertest.Start(t, servertest.Options{MachineName: "counter", Machine: b.factory, Learners: learners}), t: t}
+	c := cluster{Cluster: servertest.Start(t, servertest.Options{MachineName: counter.Name, Machine: b.Factory, Learners: learners}), t: t}
 	var cancel context.CancelFunc
 	c.ctx, cancel = context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)

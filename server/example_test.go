@@ -11,7 +11,7 @@ import (
 func ExampleRun() {
 	settings, err := server.ReadSettings("cluster/nodes/a")
 	if err == nil {
-		err = server.Run(context.Background(), server.Config{Settings: settings, MachineName: "counter", Machine: build{}.factory})
+		err = server.Run(context.Background(), server.Config{Settings: settings, MachineName: "counter", Machine: build{}.Factory})
 	}
 	fmt.Println("stopped with an error:", err != nil) // Here there is no such folder.
 	// Output: stopped with an error: true

@@ -15,7 +15,7 @@ import (
 )
 
 func TestAPanicInAQueryStopsNoNode(t *testing.T) {
-	c := start(t, build{query: func() { panic("no such thing") }}, 1)
+	c := start(t, build{OddQuery: func() { panic("no such thing") }}, 1)
 	c.submit("add")
 	for _, node := range []string{"a", "learner-1"} {
 		if _, err := c.Client("admin", node).Query(c.ctx, []byte("odd"), client.Freshness{}); !errors.Is(err, client.ErrInvalid) {
@@ -41,7 +41,7 @@ func (c cluster) abandon(command string) {
 }
 
 func TestAPanicInApplyNamesTheEntryAndAMendedBuildGoesOn(t *testing.T) {
-	broken := build{apply: func() int { panic("out of range") }}
+	broken := build{Odd: func() int { panic("out of range") }}
 	c := start(t, broken, 0)
 	c.submit("add")
 	c.abandon("odd")
@@ -56,7 +56,7 @@ func TestAPanicInApplyNamesTheEntryAndAMendedBuildGoesOn(t *testing.T) {
 		return false
 	})
 	for _, node := range c.Nodes() {
-		c.Restart(node, build{apply: func() int { return 10 }}.factory)
+		c.Restart(node, build{Odd: func() int { return 10 }}.Factory)
 	}
 	if result := c.proved(index); result != "11" {
 		t.Errorf("entry %d has the result %s", index, result)
@@ -69,10 +69,10 @@ func TestAPanicInApplyNamesTheEntryAndAMendedBuildGoesOn(t *testing.T) {
 
 func TestAHungApplyRaisesAnAlarm(t *testing.T) {
 	gate := make(chan struct{})
-	c := start(t, build{apply: func() int { return 1 }}, 1)
+	c := start(t, build{Odd: func() int { return 1 }}, 1)
 	release := sync.OnceFunc(func() { close(gate) })
 	t.Cleanup(release)
-	c.Restart("learner-1", build{apply: func() int { <-gate; return 1 }}.factory)
+	c.Restart("learner-1", build{Odd: func() int { <-gate; return 1 }}.Factory)
 	c.AwaitReady("learner-1")
 	index := c.submit("odd").Index
 	if detail := c.alarm("learner-1", "machine_stuck"); !strings.HasSuffix(detail, fmt.Sprint("entry ", index)) {
@@ -88,7 +88,7 @@ func TestAHungApplyRaisesAnAlarm(t *testing.T) {
 
 func TestAQueryThatDoesNotReturnDelaysNoReceipt(t *testing.T) {
 	gate, entered := make(chan struct{}), make(chan struct{}, 3)
-	c := start(t, build{query: func() { entered <- struct{}{}; <-gate }}, 0)
+	c := start(t, build{OddQuery: func() { entered <- struct{}{}; <-gate }}, 0)
 	release := sync.OnceFunc(func() { close(gate) })
 	t.Cleanup(release)
 	var asking sync.WaitGroup
@@ -120,7 +120,7 @@ func TestNodesWhoseStatesDifferRefuseUntilOneIsAdopted(t *testing.T) {
 	c := start(t, build{}, 1)
 	for _, node := range c.Nodes() {
 		own := int(100 * calls.Add(1))
-		c.Restart(node, build{apply: func() int { return own }}.factory)
+		c.Restart(node, build{Odd: func() int { return own }}.Factory)
 		c.AwaitReady(node)
 	}
 	index := c.submit("odd").Index
@@ -155,13 +155,13 @@ func (c cluster) adopt(node, from string) {
 	c.t.Helper()
 	c.Stop(node)
 	c.run(0, "Start it", "state", "adopt", "--config", c.NodeDir(node), "--from", c.Address(from))
-	c.Restart(node, build{}.factory)
+	c.Restart(node, build{}.Factory)
 	c.AwaitReady(node)
 }
 
 func TestAVoterThatNoReplayCanMendTakesAHealthyNodesState(t *testing.T) {
 	var clock atomic.Int64
-	coarse := build{apply: func() int { return int(clock.Load()) }}
+	coarse := build{Odd: func() int { return int(clock.Load()) }}
 	c := start(t, coarse, 0)
 	clock.Store(7)
 	index := c.submit("odd").Index
@@ -171,7 +171,7 @@ func TestAVoterThatNoReplayCanMendTakesAHealthyNodesState(t *testing.T) {
 		return err == nil
 	})
 	clock.Store(8)
-	c.Restart("c", coarse.factory)
+	c.Restart("c", coarse.Factory)
 	c.alarm("c", "state_mismatch")
 	for range 10 { // The log goes on without it.
 		c.submit("add")

@@ -43,13 +43,13 @@ func (c cluster) load() (stop func() map[uint64]string) {
 }
 
 func TestAMachineChangesVersionUnderLoad(t *testing.T) {
-	old, next := build{version: 1}, build{version: 2}
+	old, next := build{Newest: 1}, build{Newest: 2}
 	c := start(t, old, 2)
 	c.submit("leap")
 	stop := c.load()
 	c.run(0, "nothing to finish", "upgrade", "finish")
 	for _, node := range []string{"learner-1", "a", "b"} {
-		c.Restart(node, next.factory)
+		c.Restart(node, next.Factory)
 		c.AwaitReady(node)
 	}
 	c.run(0, "the upgrade to rules 2, state machine version 2", "upgrade", "check", "--node", c.Address("c"))
@@ -58,14 +58,14 @@ func TestAMachineChangesVersionUnderLoad(t *testing.T) {
 		node  string
 		build build
 	}{{"a", old}, {"c", next}, {"a", next}} { // Until the end, any node can go back.
-		c.Restart(step.node, step.build.factory)
+		c.Restart(step.node, step.build.Factory)
 		c.AwaitReady(step.node)
 	}
 	c.run(4, "learner-2", "upgrade", "finish")
 	c.run(0, "The cluster runs rules 2, state machine version 2", "upgrade", "finish", "--leave-learners")
 	c.run(0, "nothing to finish", "upgrade", "finish")
 	stoppedAt := c.alarm("learner-2", "build_too_old")
-	c.Restart("learner-2", next.factory)
+	c.Restart("learner-2", next.Factory)
 	if result := c.submit("leap").Result; string(result) == "unknown" {
 		t.Errorf("after the upgrade, a leap gave %s", result)
 	}
@@ -108,8 +108,8 @@ func TestADryRunFindsABuildThatWouldStopTheNodes(t *testing.T) {
 	c.submit("add")
 	odd := c.submit("odd").Index
 	c.proved(odd)
-	c.Restart("learner-1", build{version: 2, apply: func() int { return 5 }}.factory)
+	c.Restart("learner-1", build{Newest: 2, Odd: func() int { return 5 }}.Factory)
 	c.run(6, fmt.Sprintf("first bad index %d", odd), "upgrade", "check", c.NodeDir("a"))
-	c.Restart("learner-1", build{version: 2, forgetful: true}.factory)
+	c.Restart("learner-1", build{Newest: 2, Forgetful: true}.Factory)
 	c.run(6, "restarts from a snapshot", "upgrade", "check", c.NodeDir("a"))
 }

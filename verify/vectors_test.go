@@ -90,10 +90,13 @@ func goodReceipts() []receiptVector {
 	successor := twoChanges().Successor()
 	successor.Readmit(2)
 	successor.Fill(1)
+	cosigned := receiptOf("with a witness's signature first", twoChanges(), 10)
+	cosigned.Certificate = strings.Replace(cosigned.Certificate, "\n\n", "\n\n— witness.example/w1 "+strings.Repeat("d2l0", 25)+"\n", 1)
 	return append(good,
 		receiptOf("the last entry, two memberships later", twoChanges(), 10),
 		receiptOf("an old entry under a new membership", twoChanges(), 1),
-		receiptOf("an inherited entry in a successor", successor, 5))
+		receiptOf("an inherited entry in a successor", successor, 5),
+		cosigned)
 }
 
 func badReceipts() (bad []receiptVector) {

@@ -4,6 +4,7 @@ package node_test
 import (
 	"fmt"
 	"os/exec"
+	"strings"
 	"testing"
 
 	"tally/client"
@@ -20,7 +21,7 @@ func node(t *testing.T, args ...string) string {
 	return string(output)
 }
 
-func TestItAgreesWithThePublishedVectors(t *testing.T) { node(t, "--test", "vectors.test.mjs") }
+func TestItAgreesWithThePublishedVectors(t *testing.T) { node(t, "--test", "vectors.test.mjs", "proofs.test.mjs") }
 
 func TestItSavesACommandInARealCluster(t *testing.T) {
 	testprogram.Find(t, "node")
@@ -36,5 +37,17 @@ func TestItSavesACommandInARealCluster(t *testing.T) {
 	found, err := c.Client("admin").Entry(c.Context(), index, client.Freshness{MinIndex: index + 1})
 	if e := found.Entry; err != nil || e.ID.String() != id || e.Submitter != "alice" || string(e.Command) != "grüß dich" {
 		t.Fatalf("index %d holds %+v: %v", index, e, err)
+	}
+}
+
+func TestItChecksABalanceAndAnAbsence(t *testing.T) {
+	testprogram.Find(t, "node")
+	c := testcluster.Start(t, testcluster.Options{Learners: 1})
+	c.MustRun("open", "1", "--issuing")
+	c.MustRun("open", "2", "--amount", "70", "--from", "1")
+	for account, want := range map[string]string{"1": "holds -70,", "2": "holds 70,", "3": "is not open,"} {
+		if output := node(t, "balance.mjs", c.UserDir("admin"), account, c.Learners[0].Address); !strings.Contains(output, want) {
+			t.Errorf("got %q, want %q", output, want)
+		}
 	}
 }

@@ -1,15 +1,15 @@
 // Checks Tally's receipts as docs/formats.md describes them. Every check throws when it fails.
 import { createHash, createPublicKey, verify } from 'node:crypto';
 
-function require(condition, problem) {
+export function require(condition, problem) {
   if (!condition) throw new Error(problem);
 }
 
-const join = (...parts) => Buffer.concat(parts.map((part) => Buffer.from(part)));
-const sha256 = (...parts) => createHash('sha256').update(join(...parts)).digest();
+export const join = (...parts) => Buffer.concat(parts.map((part) => Buffer.from(part)));
+export const sha256 = (...parts) => createHash('sha256').update(join(...parts)).digest();
 const integer = (size) => (n) => Buffer.from(BigInt.asUintN(8 * size, BigInt(n)).toString(16).padStart(2 * size, '0'), 'hex');
-const [u32, u64] = [integer(4), integer(8)];
-const bytes = (value) => join(u32(Buffer.byteLength(value)), value);
+export const [u32, u64] = [integer(4), integer(8)];
+export const bytes = (value) => join(u32(Buffer.byteLength(value)), value);
 export const base64 = (text) => Buffer.from(text, 'base64');
 
 function reader(buffer) {
@@ -37,7 +37,8 @@ export function leafHash({ id, kind, submitter, command, attachment }) {
   return sha256([0, 1], idBytes, [kind, name.length], name, bytes(command), u32(attachment.length), sha256(attachment));
 }
 
-function checkInclusion(hash, index, proof, { size, root }) {
+// climb returns the root that an inclusion proof leads to.
+export function climb(hash, index, proof, size) {
   require(0n <= index && index < size && proof.every((sibling) => sibling.length === 32), 'a malformed proof');
   const rest = [...proof];
   const next = () => (require(rest.length > 0, 'the proof is too short'), rest.shift());
@@ -45,7 +46,12 @@ function checkInclusion(hash, index, proof, { size, root }) {
     if (index % 2n === 1n) hash = sha256([1], next(), hash);
     else if (index < last) hash = sha256([1], hash, next());
   }
-  require(rest.length === 0 && hash.equals(root), 'the proof does not lead to the certified root');
+  require(rest.length === 0, 'the proof is too long');
+  return hash;
+}
+
+export function checkInclusion(hash, index, proof, { size, root }) {
+  require(climb(hash, index, proof, size).equals(root), 'the proof does not lead to the certified root');
 }
 
 const encodeSeat = (s) => join(bytes(s.name), bytes(s.address), bytes(s.identity), u64(s.generation), base64(s.key));
@@ -79,12 +85,14 @@ const signedText = (c) =>
   `chain ${c.chain.toString('base64')}\ntime ${c.time}\nforgotten ${c.forgotten}\n`;
 
 export function parseNote(note) {
-  const signature = '— seat-([1-3]) (\\S{92})\n';
   const tail = 'tally/v1/([0-9a-f]{64})\n(\\d+)\n(\\S{44})\nepoch (\\d+)\nterm (\\d+)\nslot (\\d+)\nchain (\\S{44})\ntime (-?\\d+)\nforgotten (-?\\d+)\n';
-  const m = note.match(new RegExp(`^${tail}\n${signature}${signature}$`));
+  const m = note.match(new RegExp(`^${tail}\n(— [^\\s+]+ \\S+\n){2,100}$`));
   require(m, 'not a certificate');
   const [size, epoch, term, slot, time, forgotten] = [2, 4, 5, 6, 8, 9].map((i) => BigInt(m[i]));
-  const signatures = [10, 12].map((i) => ({ seat: m[i] - 1, blob: base64(m[i + 1]) }));
+  // Lines of other signers, such as witnesses, are passed over.
+  const lines = [...note.matchAll(/^— seat-([1-3]) (\S{92})$/gm)].map(([, seat, blob]) => ({ seat: seat - 1, blob: base64(blob) }));
+  const signatures = [lines[0], lines.find(({ seat }) => seat !== lines[0].seat)];
+  require(signatures[1], 'two seats have not signed');
   const c = { cluster: m[1], size, root: base64(m[3]), epoch, term, slot, chain: base64(m[7]), time, forgotten, signatures };
   require(note.startsWith(signedText(c)), 'not a certificate');
   return c;
@@ -151,8 +159,12 @@ export class Trust {
     [this.membership, this.boundary] = [next, certificate];
   }
 
-  checkReceipt(entry, index, certificate, proof) {
+  check(certificate) {
     if (!this.boundary || signedText(certificate) !== signedText(this.boundary)) this.#checkSigned(certificate);
+  }
+
+  checkReceipt(entry, index, certificate, proof) {
+    this.check(certificate);
     checkInclusion(leafHash(entry), index, proof, certificate);
   }
 }

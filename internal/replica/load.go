@@ -58,6 +58,7 @@ func (r *Replica) load() {
 		return
 	}
 	r.cfg.Alarms.Clear(alarmNoState)
+	s.applier.Overlong = r.reportOverlong // Only now, since what a replay meets has been reported before.
 	r.reading.Lock()
 	defer r.reading.Unlock()
 	if err := r.publish(r.View().of(s.applier)); err != nil {
@@ -74,7 +75,6 @@ func (r *Replica) load() {
 
 func (r *Replica) newState() *instance {
 	s := &instance{r: r, applier: state.NewApplier(r.cfg.Machine(r.cfg.Genesis.Issuer))}
-	s.applier.Overlong = r.reportOverlong
 	s.checkpointAt.Store(new(time.Now()))
 	return s
 }

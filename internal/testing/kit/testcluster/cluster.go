@@ -25,11 +25,16 @@ import (
 	"tally/internal/ops/cli"
 	"tally/internal/ops/operator"
 	"tally/internal/ops/site"
+	"tally/internal/testing/kit/counter"
 	"tally/verify"
 )
 
 func init() {
 	if filepath.Base(os.Args[0]) == "tally" {
+		if build, rest, found := counter.FromArguments(os.Args); found {
+			os.Args = rest
+			os.Exit(cli.Program{MachineName: counter.Name, Machine: build.Factory}.Process())
+		}
 		os.Exit(cli.Process())
 	}
 }
@@ -42,6 +47,7 @@ type Options struct {
 	Learners int      // named learner-1, learner-2, ...
 	Clients  []string // users with the client role; "admin" is always there, and is the issuer
 	Horizon  time.Duration
+	Machine  string   // the genesis file's; for counter.Name, give the nodes a counter.Flag
 	Args     []string // more flags for every node
 	// Unattended leaves it to the test to resume the cluster at its first start.
 	Unattended bool
@@ -82,7 +88,7 @@ func Start(t testing.TB, options Options) *Cluster {
 func New(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	c := &Cluster{Dir: t.TempDir(), t: t, host: Loopback(), markDir: MemoryDir(t), args: options.Args, unattended: options.Unattended, nodes: map[string]*Node{}}
-	plan := site.Plan{Clients: options.Clients, Horizon: options.Horizon}
+	plan := site.Plan{Clients: options.Clients, Horizon: options.Horizon, Machine: options.Machine}
 	for _, name := range []string{"a", "b", "c"} {
 		n := c.newNode(name, pki.Voter)
 		c.Voters, plan.Voters = append(c.Voters, n), append(plan.Voters, site.Node{Name: name, Address: n.Address})

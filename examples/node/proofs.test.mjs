@@ -1,0 +1,33 @@
+import assert from 'node:assert/strict';
+import { readFileSync } from 'node:fs';
+import test from 'node:test';
+import { State, checkBalance, checkBarrier, checkTail } from './state.mjs';
+import { Trust, base64 } from './tally.mjs';
+
+const vectors = JSON.parse(readFileSync(new URL('../../verify/testdata/proofs.json', import.meta.url)));
+const trust = new Trust(vectors.genesis);
+const state = new State(trust, vectors.state);
+
+const checks = {
+  state: ({ proof }) => new State(trust, proof),
+  row: ({ proof }) => state.checkRow(proof),
+  outcome: ({ index = 0, proof }) => state.checkOutcome(BigInt(index), proof),
+  line: ({ index, proof }) => state.checkLine(BigInt(index), proof),
+  fact: ({ proof }) => state.checkFact(proof),
+  tail: ({ proof }) => checkTail(trust, proof),
+  barrier: ({ challenge, proof }) => checkBarrier(trust, base64(challenge), proof),
+};
+
+for (const vector of vectors.proofs) {
+  test(`${vector.valid ? 'accepts' : 'refuses'} ${vector.name}`, () => {
+    const check = () => checks[vector.type](vector);
+    if (vector.valid) check();
+    else assert.throws(check, { name: 'Error' }); // a refusal, and not a slip such as a TypeError
+  });
+}
+
+test('a row shows only its own account', () => {
+  const rows = [vectors.proofs.find(({ name }) => name === 'account 100').proof];
+  assert.equal(checkBalance(state, 100n, rows), 30n);
+  assert.throws(() => checkBalance(state, 101n, rows), { name: 'Error' });
+});

@@ -1,0 +1,130 @@
+package replica_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tally/client"
+	"tally/internal/ops/operator"
+	"tally/internal/replica/snapshot"
+	"tally/internal/testing/kit"
+	"tally/internal/testing/kit/counter"
+	"tally/internal/testing/kit/testcluster"
+)
+
+// These tests run the nodes as processes.
+
+func startCounters(t *testing.T) (*testcluster.Cluster, *testcluster.Node) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Learners: 1, Machine: counter.Name, Args: []string{counter.Flag + "sound"}})
+	return c, c.Learners[0]
+}
+
+func restartAs(n *testcluster.Node, build string) {
+	n.Stop()
+	n.Start(counter.Flag + build)
+	n.AwaitReady()
+}
+
+func TestAlarmsOfAMachineThatPanics(t *testing.T) {
+	c, n := startCounters(t)
+	restartAs(n, "panics")
+	c.MustFail(1, []string{"query", "odd", "--node", n.Address}, "the state machine failed on it")
+	n.AwaitOwnAlarm("query_panicked")
+	c.MustRun("submit", "--apply", "odd")
+	n.AwaitOwnAlarm("machine_failed")
+	restartAs(n, "sound")
+	n.AwaitCleared("query_panicked")
+	n.AwaitCleared("machine_failed")
+}
+
+func TestAMachineThatHangsFailsLiveness(t *testing.T) {
+	c, n := startCounters(t)
+	release := filepath.Join(t.TempDir(), "release")
+	restartAs(n, "hangs="+release)
+	c.MustRun("submit", "--apply", "odd")
+	n.AwaitOwnAlarm("machine_stuck")
+	c.Await(func() error {
+		if err := c.Operator.Probe(t.Context(), n.Address, operator.Live); err == nil || !strings.Contains(err.Error(), "does not return") {
+			return errors.Join(errors.New("it counts as alive"), err)
+		}
+		return nil
+	})
+	testkit.Must(t, os.WriteFile(release, nil, 0o600))
+	n.AwaitCleared("machine_stuck")
+	n.AwaitReady()
+}
+
+func TestAlarmOfAnOverlongResult(t *testing.T) {
+	c, n := startCounters(t)
+	c.MustRun("submit", "--apply", "long")
+	n.AwaitOwnAlarm("result_too_long")
+	restartAs(n, "sound")
+	n.AwaitCleared("result_too_long")
+}
+
+func TestAlarmOfALearnerLeftBehind(t *testing.T) {
+	c, n := startCounters(t)
+	for _, voter := range c.Voters {
+		restartAs(voter, "next")
+	}
+	c.MustRun("upgrade", "finish", "--leave-learners")
+	n.AwaitOwnAlarm("build_too_old")
+	restartAs(n, "next")
+	n.AwaitCleared("build_too_old")
+}
+
+func TestAlarmsOfOneNodeWhoseStateDiffers(t *testing.T) {
+	c, n := startCounters(t)
+	voter, release := c.Voters[2], filepath.Join(t.TempDir(), "release")
+	restartAs(n, "differs")
+	restartAs(voter, "slips="+release)
+	c.MustRun("submit", "--apply", "odd")
+	n.AwaitOwnAlarm("state_mismatch")
+	voter.AwaitOwnAlarm("state_outvoted")
+	testkit.Must(t, os.WriteFile(release, nil, 0o600))
+	restartAs(n, "sound")
+	voter.AwaitCleared("state_outvoted")
+	n.AwaitCleared("state_mismatch")
+}
+
+func TestAlarmOfVotersThatAllDiffer(t *testing.T) {
+	c, n := startCounters(t)
+	for _, voter := range c.Voters[1:] {
+		restartAs(voter, "differs")
+	}
+	c.MustRun("submit", "--apply", "odd")
+	n.AwaitOwnAlarm("state_disputed")
+	for _, voter := range c.Voters[1:] {
+		voter.Stop()
+		c.MustRun("state", "adopt", "--config", voter.Dir, "--from", c.Voters[0].Address)
+		voter.Start()
+		voter.AwaitReady()
+	}
+	c.AwaitCleared("state_disputed")
+	c.Await(func() error {
+		_, err := c.Client("admin", n).Query(t.Context(), nil, client.Freshness{Barrier: true})
+		return err
+	})
+}
+
+func TestAlarmOfAPrunedNodeWithNoSnapshot(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Learners: 1, Args: []string{"--archive", t.TempDir(), "--retain", "1MiB"}})
+	n := c.Learners[0]
+	c.Prune(1, n)
+	n.Stop()
+	testkit.Must(t, os.RemoveAll(filepath.Join(n.DataDir, snapshot.Dir)))
+	for _, voter := range c.Voters {
+		voter.Pause()
+	}
+	n.Start()
+	n.AwaitOwnAlarm("state_missing")
+	for _, voter := range c.Voters {
+		voter.Resume()
+	}
+	n.AwaitCleared("state_missing")
+}
