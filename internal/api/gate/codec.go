@@ -51,9 +51,7 @@ func (cc countingCodec) UnmarshalRead(ctx context.Context, source io.Reader, mes
 
 func (c *call) payDecoding(ctx context.Context, size, elements int) error {
 	if elements > manyElements {
-		// This may be a stream's reading goroutine, so it must leave the answer's turn alone.
-		decoding := call{gate: c.gate, name: c.name}
-		if err := decoding.work(ctx, slice*time.Duration(min(elements, maxElements))/elementsPerSlice); err != nil {
+		if err := c.workAside(ctx, slice*time.Duration(min(elements, maxElements))/elementsPerSlice); err != nil {
 			return err
 		}
 	}

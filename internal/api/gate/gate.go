@@ -10,6 +10,7 @@ package gate
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"runtime"
 	"strings"
 	"sync/atomic"
@@ -34,7 +35,7 @@ const (
 	// A stream of requests may fill its flow-control window while it is not being read.
 	windowBytes = 256 << 10
 
-	// A refusal takes refusalDelay, so that a caller who asks again at once cannot keep a core busy.
+	// A refusal takes about refusalDelay, so that a caller who asks again at once cannot keep a core busy.
 	refusalDelay = 100 * time.Millisecond
 	maxDelayed   = 8192
 )
@@ -43,6 +44,7 @@ const (
 type Gate struct {
 	budget  budget.Node
 	turns   *turns
+	brakes  brakes
 	delayed atomic.Int64
 	// patience is how long a caller may stall in the middle of a request, or of taking its answer.
 	patience time.Duration
@@ -54,7 +56,10 @@ func New(pools budget.Node, voter bool) *Gate {
 	if voter {
 		share = 1.0 / 3
 	}
-	return &Gate{budget: pools, turns: newTurns(share*float64(cores), cores+1), patience: 20 * time.Second}
+	return &Gate{
+		budget: pools, turns: newTurns(share*float64(cores), cores+1), patience: 20 * time.Second,
+		brakes: brakes{cores: brakedPart * float64(cores), names: map[string]*brake{}},
+	}
 }
 
 // call is what the gate knows of one call.
@@ -146,7 +151,7 @@ func (c *call) verdict(ctx context.Context, err error) error {
 	case errors.Is(err, budget.ErrExhausted):
 		c.in.Close()
 		c.out.Close()
-		c.gate.delay(ctx)
+		c.slowDown(ctx)
 	case err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded):
 		if coded, ok := errors.AsType[*connect.Error](err); ok && coded.Code() == connect.CodeUnavailable {
 			return connect.NewError(connect.CodeDeadlineExceeded, coded.Message())
@@ -155,10 +160,13 @@ func (c *call) verdict(ctx context.Context, err error) error {
 	return err
 }
 
-func (g *Gate) delay(ctx context.Context) {
+// slowDown comes before a refusal.
+func (c *call) slowDown(ctx context.Context) {
+	g := c.gate
+	g.brakes.apply(c.name)
 	defer g.delayed.Add(-1)
 	if g.delayed.Add(1) <= maxDelayed {
-		wait.Sleep(ctx, refusalDelay)
+		wait.Sleep(ctx, refusalDelay/2+rand.N(refusalDelay))
 	}
 }
 

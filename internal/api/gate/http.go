@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -23,7 +24,8 @@ const (
 	// A request that comes slower than slowestUpload bytes a second counts as stalled.
 	slowestUpload = 4 << 10
 	// An answer is written in pieces, so that a slow reader can be told from one that has stopped.
-	writePiece = 64 << 10
+	writePiece   = 64 << 10
+	bytesPerTurn = 256 << 10
 )
 
 // Guard is the gate's part of an HTTP server. It needs the caller in each request's context.
@@ -37,7 +39,7 @@ func (g *Gate) Guard(next http.Handler) http.Handler {
 		c.web, c.json = x, strings.HasSuffix(mediaType(r), "json")
 		release, err := x.admit(r)
 		if err != nil {
-			g.delay(ctx)
+			c.slowDown(ctx)
 			_ = refusals.Write(w, r, err) // a caller that is gone needs no reason
 			return
 		}
@@ -55,6 +57,7 @@ func mediaType(r *http.Request) string {
 
 // exchange is one HTTP request and its response.
 type exchange struct {
+	ctx        context.Context
 	call       *call
 	control    *http.ResponseController
 	compressed bool
@@ -73,7 +76,7 @@ type exchange struct {
 }
 
 func newExchange(c *call, w http.ResponseWriter, r *http.Request) *exchange {
-	x := &exchange{call: c, control: http.NewResponseController(w), began: time.Now()}
+	x := &exchange{ctx: r.Context(), call: c, control: http.NewResponseController(w), began: time.Now()}
 	x.unread = r.ProtoMajor == 1 && r.ContentLength != 0
 	for _, header := range []string{"Content-Encoding", "Grpc-Encoding", "Connect-Content-Encoding"} {
 		encoding := r.Header.Get(header)
@@ -198,6 +201,12 @@ func (b body) Read(p []byte) (int, error) {
 	b.received += int64(n)
 	if err := b.pay(b.received); err != nil {
 		return 0, err
+	}
+	// A long request is read by turns, as a long answer is built.
+	if b.received/bytesPerTurn != (b.received-int64(n))/bytesPerTurn {
+		if err := b.call.workAside(b.ctx, slice); err != nil {
+			return 0, err
+		}
 	}
 	if b.compressed && n > 0 {
 		if err := b.payInflation(); err != nil {

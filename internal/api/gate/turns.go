@@ -28,8 +28,9 @@ type turns struct {
 	cores   float64
 	perName int
 
+	schedule schedule
+
 	mu     sync.Mutex
-	free   time.Time // when the schedule's next slice starts
 	queues map[string]*queue
 }
 
@@ -43,20 +44,29 @@ func newTurns(cores float64, perName int) *turns {
 	return &turns{cores: cores, perName: perName, queues: map[string]*queue{}}
 }
 
-// book adds work to the schedule, or takes it back if it is negative, and says how long it has to wait.
-func (t *turns) book(work time.Duration) time.Duration {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+// schedule spaces work out over time.
+type schedule struct {
+	mu   sync.Mutex
+	free time.Time // when its next piece of work starts
+}
+
+// book adds work that has so many cores, or takes it back if it is negative, and says how long it has to wait.
+func (s *schedule) book(work time.Duration, cores float64) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	now := time.Now()
-	if earliest := now.Add(-credit); t.free.Before(earliest) {
-		t.free = earliest
+	if earliest := now.Add(-credit); s.free.Before(earliest) {
+		s.free = earliest
 	}
-	delay := t.free.Sub(now)
-	t.free = t.free.Add(time.Duration(float64(work) / t.cores))
+	delay := s.free.Sub(now)
+	s.free = s.free.Add(time.Duration(float64(work) / cores))
 	return delay
 }
 
-func (t *turns) join(name string) *queue {
+func (t *turns) book(work time.Duration) time.Duration { return t.schedule.book(work, t.cores) }
+
+// join also reports whether the name has far more reads waiting than running.
+func (t *turns) join(name string) (_ *queue, long bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	q := t.queues[name]
@@ -65,7 +75,7 @@ func (t *turns) join(name string) *queue {
 		t.queues[name] = q
 	}
 	q.members++
-	return q
+	return q, q.members > 8*t.perName
 }
 
 func (t *turns) leave(name string) {
@@ -102,6 +112,12 @@ func (c *call) work(ctx context.Context, length time.Duration) error {
 	return c.takeTurn(ctx, length)
 }
 
+// workAside is work for a request. That may be read by another goroutine than the one that answers.
+func (c *call) workAside(ctx context.Context, length time.Duration) error {
+	reading := call{gate: c.gate, name: c.name}
+	return reading.work(ctx, length)
+}
+
 func (c *call) takeTurn(ctx context.Context, length time.Duration) error {
 	if c.turn.queue == nil {
 		if err := c.enqueue(ctx); err != nil {
@@ -121,7 +137,10 @@ func (c *call) enqueue(ctx context.Context) error {
 	if err := reads.Charge(c.name, 1); err != nil {
 		return exhausted(err)
 	}
-	q := turns.join(c.name)
+	q, long := turns.join(c.name)
+	if long {
+		c.gate.brakes.apply(c.name)
+	}
 	var err error
 	select {
 	case q.running <- struct{}{}:

@@ -35,6 +35,8 @@ type link struct {
 	admitted atomic.Bool   // it is a caller that was not
 	refusal  error         // why an HTTP caller gets no room, if so
 
+	brakes atomic.Bool // its caller is subject to the brake
+
 	writeMu  sync.Mutex
 	gathered *[]byte // non-nil while writes are held back
 }
@@ -68,7 +70,7 @@ func (l *link) handshake(ctx context.Context, secure *tls.Conn) (err error) {
 }
 
 func (l *link) Read(p []byte) (int, error) {
-	n, err := l.Conn.Read(p)
+	n, err := l.Conn.Read(l.brakeRead(p))
 	l.transport.received.Add(uint64(n))
 	return n, err
 }
@@ -84,6 +86,7 @@ func (l *link) Write(p []byte) (int, error) {
 }
 
 func (l *link) send(p []byte) (int, error) {
+	l.brakeWrite(len(p))
 	n, err := l.Conn.Write(p)
 	l.transport.sent.Add(uint64(n))
 	return n, err

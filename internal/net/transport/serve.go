@@ -11,6 +11,7 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -21,6 +22,9 @@ import (
 
 	"tally/internal/net/pki"
 )
+
+// acceptsPerCore is how many connections a second a node accepts.
+const acceptsPerCore = 8000
 
 // Handle sets the function that serves one protocol. It runs in a goroutine of its own for each connection,
 // which is closed when it returns. It must return once the connection fails.
@@ -62,22 +66,27 @@ func (t *Transport) Serve(ctx context.Context, listener net.Listener, web http.H
 
 // noteHello is called as each handshake begins. It delays learners' handshakes before their costly part,
 // so that a herd takes a fraction of one core and never stands in the way of a voter or a client.
+// Any other host's are spread out too.
 func (t *Transport) noteHello(ctx context.Context) func(*tls.ClientHelloInfo) (*tls.Config, error) {
 	const perSecond, burst = 500, 32
 	learners, joiners := rate.NewLimiter(perSecond, burst), rate.NewLimiter(perSecond, burst)
 	open := t.config.Credentials.OpenConfig(Join)
 	return func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		t.lobby.spoke(hello.Conn.(*link))
+		host := t.lobby.spoke(hello.Conn.(*link))
 		// A longer queue would hold memory for callers that have given up.
 		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout/2)
 		defer cancel()
 		switch offered := hello.SupportedProtos; {
 		case slices.Equal(offered, []string{Join}):
 			return open, joiners.Wait(ctx)
-		case (slices.Contains(offered, Feed) || slices.Contains(offered, Mesh)) && !slices.Contains(offered, fromVoter):
+		case slices.Contains(offered, fromVoter):
+			return nil, nil
+		case slices.Contains(offered, Feed) || slices.Contains(offered, Mesh):
 			return nil, learners.Wait(ctx)
+		case host == nil:
+			return nil, net.ErrClosed
 		}
-		return nil, nil
+		return nil, host.Wait(ctx)
 	}
 }
 
@@ -89,7 +98,10 @@ type server struct {
 }
 
 func (s *server) accept(ctx context.Context, listener net.Listener) error {
+	// Go looks at the network only when a thread is idle, so a flood of connections is taken in gulps.
+	gulps := rate.NewLimiter(rate.Limit(acceptsPerCore*runtime.GOMAXPROCS(0)), acceptsPerCore/1000*runtime.GOMAXPROCS(0))
 	for {
+		_ = gulps.Wait(ctx) // once ctx has ended, so does the accept
 		raw, err := listener.Accept()
 		switch {
 		case err == nil:
@@ -145,7 +157,9 @@ func (s *server) serve(ctx context.Context, l *link) error {
 		s.lobby.leave(l)
 	}
 	protocol := secure.ConnectionState().NegotiatedProtocol
-	if _, own := callers[protocol]; !own {
+	_, own := callers[protocol]
+	l.brakes.Store(s.brake != nil && (!own || protocol == Read))
+	if !own {
 		_ = l.SetDeadline(time.Time{})
 		select {
 		case s.web.conns <- secure:
