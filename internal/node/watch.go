@@ -48,7 +48,7 @@ func checkCredential(alarms *alarm.Board, name string, status pki.Status, now ti
 		"Copy a valid credential.pem and the current ca.pem to this node. It needs no restart.")
 	set("certificate_expiring", status.Expires.Sub(now) < certificateWarning,
 		"this node's TLS certificate is valid until "+status.Expires.UTC().Format(time.RFC3339),
-		"Run tally credentials renew "+name+", and copy credential.pem to this node. It needs no restart.")
+		"Run tally credentials renew "+name+", and copy credential.pem to this node. It needs no restart. If it has enrolled, its log says why it does not renew.")
 	set("ca_expiring", status.CAExpires.Sub(now) < caWarning,
 		"the CA is valid until "+status.CAExpires.UTC().Format(time.RFC3339),
 		`Follow "Rotate the CA" in docs/runbooks.md.`)

@@ -96,7 +96,7 @@ func (s *sender) send(sending, answering context.Context, start time.Time, first
 		var due time.Time
 		if s.Rate > 0 {
 			due = start.Add(time.Duration(float64(n) / float64(s.Rate) * float64(time.Second)))
-			if early := time.Until(due); early > 0 && !wait.Sleep(sending, early) {
+			if early := time.Until(due); due.Sub(start) >= s.Duration || early > 0 && !wait.Sleep(sending, early) {
 				return
 			}
 		} else {

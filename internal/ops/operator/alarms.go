@@ -37,8 +37,8 @@ func (c *Cluster) collectAlarms() {
 		for _, digest := range slices.Sorted(maps.Keys(byCA)) {
 			groups = append(groups, digest+" on "+someOf(byCA[digest]))
 		}
-		c.raise("", alarmCAFilesDiffer, "the nodes have different CA files: "+strings.Join(groups, "; "),
-			"Copy the current ca.pem to every node. Until then, some may accept a revoked credential.")
+		c.raise("", alarmCAFilesDiffer, "the nodes know different revocations or CAs: "+strings.Join(groups, "; "),
+			"A node that is behind the log catches up by itself. Otherwise run tally credentials publish, or copy the current ca.pem to every node. Until then, some may accept a revoked credential.")
 	}
 }
 

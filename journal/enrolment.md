@@ -1,0 +1,41 @@
+# Enrolment, and trust that only moves forwards
+
+Rotating the CA of 400 learners took 1,200 file copies, and the operator held every private key. An older `ca.pem` undid a revocation in
+silence, and with an older `authority.json`, `revoke` exited 0 and revoked nothing.
+
+## Forwards
+
+Ordering whole files by a counter fails with two operators' copies, each of which has a revocation that the other lacks. Trust is merged instead:
+revocations add up, and CAs are ordered by their numbers. An authority from a backup also lacks later renewals, so revoking by serial numbers misses them.
+A name is therefore revoked as a whole, up to a time, under a serial number derived from it. That fits an ordinary revocation list, which the last release
+reads unharmed, and it is what lets `ca.pem` revoke a holder that the operator's folder has never seen.
+
+Java refuses a PEM file that holds a revocation list, and the last release reads revocations from nowhere else. No one file suits both, so `ca-certs.pem` is a second.
+
+## Who issues
+
+| option | why not |
+|---|---|
+| An intermediate CA | The released roots forbid one. |
+| One issuing key, from the log's secret | Every branch office would hold it. |
+| A separate online service | One more thing to keep up, while the voters already agree on facts. |
+| **A key on each voter, in a list that the root signs; a certificate counts only if the log lists it** | chosen |
+
+## A renewal keeps its key
+
+With a new key at each renewal, every node that lags by a second would refuse the renewed holder. Keeping the key, serial number and start
+makes the listing constant. It also lets a branch that was away for a whole rotation prove who it is, with a certificate that nobody trusts any more.
+The price is that a stolen key stays good until it is revoked.
+
+The token is a signing key and not a password, so the newcomer need not know whom it is talking to, and a false voter learns nothing.
+
+## Wrong guesses
+
+- I first had only voters prove their own rows, for the sake of a wiped voter. The test of a voter that joins by token then failed: the new node,
+  still copying the log, refused the enrolled admin who came to seat it. On a long log that would last hours. Now any node that misses a row asks for its proof.
+- `renew --all` would have revived a name that was revoked through the log alone. The folder now takes over the log's revocations first.
+- A voter may issue only once its CA is in an agreed state hash. Before that, a client that meets the certificate has no proof to fetch.
+- The kept revocations first stopped a node when their file was damaged, which broke the healing of damaged disks. The file is now set aside.
+  If `ca.pem` went back at the same time, a revocation that was never logged is lost.
+- `tally health --config` uses the node's credential, perhaps as root. Had it renewed, the node could not have read its own file. Tools only borrow a node's folder.
+
