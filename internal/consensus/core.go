@@ -119,6 +119,7 @@ type Core struct {
 
 	peers    [seats]peer
 	progress progress
+	rest     rest
 	sweptAt  time.Duration
 	counts   Counts
 }
@@ -199,7 +200,7 @@ func (c *Core) Hasten(now Clock) Output {
 // Flush does everything that the events so far and the time call for.
 func (c *Core) Flush(now Clock) Output {
 	c.tick(now)
-	c.wake = now.Mono + c.cfg.Timing.Status
+	c.wake = now.Mono + c.statusPace()
 	for c.advance(); c.retryWaiting(); {
 		c.advance()
 	}
@@ -229,7 +230,7 @@ func (c *Core) output() Output {
 }
 
 func (c *Core) tick(now Clock) {
-	if now.Mono-c.now.Mono > c.cfg.Timing.HeldUp() {
+	if now.Mono-c.now.Mono > c.cfg.Timing.HeldUp()+c.restSlack() {
 		c.progress.deafAt = now.Mono
 	}
 	if now.Mono-c.now.Mono > c.cfg.Timing.Keep {

@@ -60,7 +60,7 @@ func (c *Core) hedgeDue() (suspect int, due bool) {
 		Deaf: c.since(c.progress.deafAt), Excused: c.since(c.progress.excusedAt), Margin: c.margin(), Patience: c.patience(),
 	}
 	if !w.Leading {
-		w.LeaderSilent, w.ThirdSilence = c.silent(leader), c.since(c.peers[third(c.me, leader)].heard)
+		w.LeaderSilent, w.ThirdSilence = c.silent(leader), c.since(c.peers[third(c.me, leader)].heard)-c.restSlack()
 		w.LeaderAiling = c.late(leader) || c.syncTimeOf(leader) > 2*w.Margin
 	}
 	switch c.cfg.Timing.Judge(w) {

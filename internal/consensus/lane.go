@@ -143,6 +143,7 @@ func (c *Core) Submit(now Clock, run verify.Run, sum Checksum) *Batch {
 	l := c.lane(c.boot)
 	b := &Batch{c.boot, l.have + 1, run, sum}
 	l.put(b, now.Mono)
+	c.stir()
 	c.pending, c.term.batchAt = append(c.pending, b), now.Mono
 	c.tell(c.send, b)
 	return b
@@ -154,6 +155,7 @@ func (c *Core) takeBatch(b *Batch) {
 		return
 	}
 	l.put(b, c.now.Mono)
+	c.stir()
 	for owner, boot := range c.term.plan.Boots {
 		if boot == b.Boot && c.seated() && owner != c.me {
 			if to := third(c.me, owner); c.fresh(to) && c.peers[to].status.Relay[owner] {

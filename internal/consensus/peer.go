@@ -86,6 +86,9 @@ func (c *Core) takeStatus(from string, s *Status) {
 	if s.Run == p.status.Run && s.Sent-p.status.Sent > c.since(p.statusAt)+c.cfg.Timing.Jump() {
 		p.overtook = true
 	}
+	if !s.Ready || s.Run != p.status.Run {
+		c.stir()
+	}
 	relayed := p.status.Relay
 	p.status, p.statusAt = s, c.now.Mono
 	if s.EchoRun == c.journal.run && s.Echo > p.echoed {
@@ -103,7 +106,7 @@ func (c *Core) takeStatus(from string, s *Status) {
 
 // sendStatus also goes out from a retired voter, which is how the others learn that it has the certificate that retired it.
 func (c *Core) sendStatus() {
-	if due := c.progress.statusAt + c.cfg.Timing.Status; c.now.Mono < due {
+	if due := c.progress.statusAt + c.statusPace(); c.now.Mono < due {
 		c.wakeBy(due)
 		return
 	}
@@ -138,7 +141,7 @@ func (c *Core) roundTrip(i, j int) time.Duration {
 		return 0
 	case i == c.me || j == c.me:
 		p := c.peers[i+j-c.me]
-		return min(max(p.roundTrip, c.since(p.echoed)-c.cfg.Timing.EchoSlack()), far)
+		return min(max(p.roundTrip, c.since(p.echoed)-c.cfg.Timing.EchoSlack()-2*c.restSlack()), far)
 	}
 	if c.roundTrip(c.me, j) < c.roundTrip(c.me, i) { // the nearer seat's report is the newer one
 		i, j = j, i

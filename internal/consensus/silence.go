@@ -14,10 +14,10 @@ func (c *Core) hear(seat int) {
 	}
 	p, now := &c.peers[seat], c.now.Mono
 	gap := c.since(p.heard)
-	if min(gap, c.since(c.peers[third(c.me, seat)].heard)) > c.cfg.Timing.HeldUp() {
+	if min(gap, c.since(c.peers[third(c.me, seat)].heard)) > c.cfg.Timing.HeldUp()+c.restSlack() {
 		c.progress.deafAt = now
 	}
-	if gap < c.cfg.Timing.Patience && c.progress.deafAt <= p.heard && p.status.Ready {
+	if gap < c.cfg.Timing.Patience && c.progress.deafAt <= p.heard && p.status.Ready && c.restSlack() == 0 {
 		p.noise.Note(c.cfg.Timing, gap, now)
 	}
 	p.heard = now
@@ -32,7 +32,7 @@ func (c *Core) margin() time.Duration {
 	return c.cfg.Timing.Margin(noise, min(c.peers[0].quickest, c.peers[1].quickest, c.peers[2].quickest), c.now.Mono)
 }
 
-func (c *Core) silent(seat int) bool { return c.since(c.peers[seat].heard) > c.margin() }
+func (c *Core) silent(seat int) bool { return c.since(c.peers[seat].heard) > c.margin()+c.restSlack() }
 
 // LinkDown says that the last connection from a transport identity has ended, so that its silence need not be waited out.
 func (c *Core) LinkDown(identity string) {

@@ -50,6 +50,9 @@ func (t Timing) LateCut() time.Duration { return t.Cut * 13 / 10 }
 // FollowerBatch is the least time between a follower's batches. They wait again at the leader, so two go out for each cut.
 func (t Timing) FollowerBatch() time.Duration { return t.Cut * 2 / 5 }
 
+// RestingStatus is the time between two Status messages once the log has been idle for a Settle.
+func (t Timing) RestingStatus() time.Duration { return 12 * t.Status }
+
 // HeldUp is the time without any event after which a voter cannot tell who else was silent.
 func (t Timing) HeldUp() time.Duration { return t.Status + t.Silence/2 }
 
