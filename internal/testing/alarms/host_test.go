@@ -1,0 +1,109 @@
+package alarms_test
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tally/internal/node"
+	"tally/internal/node/config"
+	"tally/internal/ops/operator"
+	"tally/internal/storage/disk"
+	"tally/internal/storage/disk/disktest"
+	"tally/internal/testing/kit/logtest"
+	"tally/internal/testing/kit/testcluster"
+	"tally/ledger"
+)
+
+// host runs one node of a cluster in the test's own process, where its disk and clock can be made to misbehave.
+type host struct {
+	*testcluster.Node
+	t        *testing.T
+	cluster  *testcluster.Cluster
+	settings config.Node
+	disk     *disktest.Faulty
+	crowded  atomic.Bool  // the disk reports 1% free
+	ahead    atomic.Int64 // of the true time
+	stop     func()
+}
+
+// newHost takes over a node that is not running.
+func newHost(t *testing.T, c *testcluster.Cluster, n *testcluster.Node) *host {
+	h := &host{Node: n, t: t, cluster: c, settings: logtest.Must(config.ReadNode(n.Dir)), disk: disktest.Wrap(disk.OS{})}
+	h.settings.MarkDir = n.MarkDir
+	return h
+}
+
+type hostDisk struct {
+	*disktest.Faulty
+	crowded *atomic.Bool
+}
+
+// Space does not depend on what else fills the machine that runs the test.
+func (d hostDisk) Space(string) (disk.Space, error) {
+	if d.crowded.Load() {
+		return disk.Space{Free: 1 << 30, Total: 100 << 30}, nil
+	}
+	return disk.Space{Free: 90 << 30, Total: 100 << 30}, nil
+}
+
+func (h *host) start() {
+	log := logtest.Must(os.OpenFile(filepath.Join(h.Dir, "node.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
+	logger := slog.New(slog.NewTextHandler(log, nil))
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() {
+		err := node.Run(ctx, node.Config{
+			Settings: h.settings, MachineName: ledger.Name, Machine: ledger.Factory, Logger: logger, FS: hostDisk{h.disk, &h.crowded},
+			Clock: func() time.Time { return time.Now().Add(time.Duration(h.ahead.Load())) },
+		})
+		logger.Warn("ended", "error", err)
+	})
+	h.stop = func() {
+		cancel()
+		running.Wait()
+		_ = log.Close()
+	}
+	h.t.Cleanup(h.stop)
+}
+
+func (h *host) awaitReady() {
+	h.t.Helper()
+	h.cluster.Await(func() error { return h.cluster.Operator.Probe(h.t.Context(), h.Address, operator.Ready) })
+}
+
+// fail has an operation give an error on the files whose paths hold a text.
+func (h *host) fail(operation, within string, err error) {
+	h.disk.Set(func(op, name string) error {
+		if op == operation && strings.Contains(strings.TrimPrefix(name, h.DataDir), within) {
+			return err
+		}
+		return nil
+	})
+}
+
+func (h *host) slow(operation string, by time.Duration) {
+	h.disk.Set(func(op, _ string) error {
+		if op == operation {
+			time.Sleep(by)
+		}
+		return nil
+	})
+}
+
+// hostVoter starts a cluster, and moves its first voter into the test's process.
+func hostVoter(t *testing.T) (*testcluster.Cluster, *host) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	c.Voters[0].Stop()
+	a := newHost(t, c, c.Voters[0])
+	a.start()
+	a.awaitReady()
+	return c, a
+}
