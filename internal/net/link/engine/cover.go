@@ -10,22 +10,25 @@ const (
 )
 
 const (
-	fullShare     = 0.25                   // of parity to data: twice what one stalled flow takes
-	fullRate      = 32 << 20               // bytes a second; a faster link sends parity only while it loses packets
-	tailEvery     = time.Millisecond       // the last symbols of a trickle get a repair of their own this often
-	nearby        = time.Millisecond       // over a shorter round trip, sending again is as quick as parity
-	lossMemory    = 10 * time.Second       // how long a loss is a reason for parity
-	backlogMemory = 100 * time.Millisecond // how long a backlog is a reason against it
-	meterEvery    = 20 * time.Millisecond
+	fullShare  = 0.25             // of parity to data: twice what one stalled flow takes
+	fullRate   = 32 << 20         // bytes a second; a faster link sends parity only while it loses packets
+	tailEvery  = time.Millisecond // the last symbols of a trickle get a repair of their own this often
+	nearby     = time.Millisecond // over a shorter round trip, sending again is as quick as parity
+	meterEvery = 20 * time.Millisecond
+
+	// For how many packets a loss is a reason for parity, and a clump for the longest span.
+	lossMemory, clumpMemory = 30_000, 60_000
+
+	withholdFor = 100 * time.Millisecond
+	// How long parity takes to grow back to its full share, on a path that loses packets and on one that does not.
+	regrowLossy, regrowClean = 2 * time.Second, 20 * time.Second
 )
 
-// cover decides how much parity to send.
+// cover decides how much parity to send. Parity takes only the room that data leaves.
 type cover struct {
-	losses   fraction
-	loss     float64
-	lostAt   time.Duration
-	clumpAt  time.Duration
-	backedAt time.Duration // when bytes last waited long for a congested path
+	sinceLoss, sinceClump int     // packets; a new link is taken to be lossy until it has shown otherwise
+	afforded              float64 // the part of the full parity that the path has room for
+	withheldAt            time.Duration
 
 	rate      float64 // of data, in bytes a second
 	meteredAt time.Duration
@@ -38,27 +41,37 @@ type cover struct {
 // plan is the parity of the moment.
 type plan struct {
 	share float64
-	tail  bool
+	tail  time.Duration // a turn gets a repair if the last was this long ago
 	span  int
 }
 
 func newCover(now time.Duration) cover {
-	// A new link is taken to be lossy until it has shown otherwise.
-	return cover{lostAt: now, clumpAt: now, backedAt: -time.Hour, meteredAt: now, repairAt: -time.Hour}
+	return cover{afforded: 1, withheldAt: -time.Hour, meteredAt: now, repairAt: -time.Hour}
 }
 
-func (c *cover) judge(now time.Duration, o outcome, congested bool) {
+func (c *cover) judge(o outcome) {
 	const clump = 4
-	if congested {
-		return // parity does not help with losses that the sender causes
-	}
-	c.losses.add(o.lost, o.acked+o.lost, 4000)
-	c.loss = c.losses.value()
+	c.sinceLoss, c.sinceClump = c.sinceLoss+o.acked, c.sinceClump+o.acked
 	if o.lost > 0 {
-		c.lostAt = now
+		c.sinceLoss = 0
 	}
 	if o.lost >= o.runs+clump {
-		c.clumpAt = now
+		c.sinceClump = 0
+	}
+}
+
+// withhold stops parity, because data waits for the path.
+func (c *cover) withhold(now time.Duration) { c.afforded, c.withheldAt = 0, now }
+
+// adjust follows a round of some length, in which a queue stood throughout or did not.
+func (c *cover) adjust(length time.Duration, standing bool, loss float64) {
+	switch {
+	case standing:
+		c.afforded /= 2
+	case loss*lossMemory > 1:
+		c.afforded = min(c.afforded+length.Seconds()/regrowLossy.Seconds(), 1)
+	default:
+		c.afforded = min(c.afforded+length.Seconds()/regrowClean.Seconds(), 1)
 	}
 }
 
@@ -69,19 +82,14 @@ func (c *cover) meter(now time.Duration, offset uint64) {
 	}
 }
 
-func (c *cover) plan(now time.Duration, t *trips, crowded bool) plan {
-	p, lossy := plan{span: usualSpan}, now-c.lostAt < lossMemory
-	if now-c.clumpAt < lossMemory {
-		p.span = maxSpan
+func (c *cover) plan(now time.Duration, t *trips, loss float64) plan {
+	if t.least.value() < nearby || now-c.withheldAt < withholdFor || c.rate > fullRate && c.sinceLoss > lossMemory {
+		return plan{}
 	}
-	switch {
-	case t.least.value() < nearby, now-c.backedAt < backlogMemory:
-	case crowded:
-		p.share = min(8*c.loss, fullShare)
-	case c.rate <= fullRate:
-		p.share, p.tail = fullShare+min(4*c.loss, fullShare), true
-	case lossy:
-		p.share, p.tail = fullShare*fullRate/c.rate+min(2*c.loss, fullShare), true
+	p := plan{span: usualSpan, tail: time.Duration(float64(tailEvery) / max(c.afforded, 0.001))}
+	p.share = c.afforded*fullShare*min(fullRate/max(c.rate, 1), 1) + min(3*loss, fullShare)
+	if c.sinceClump < clumpMemory {
+		p.span = maxSpan
 	}
 	return p
 }
@@ -99,7 +107,7 @@ func (c *cover) repairs(now time.Duration, p plan, bytes, length int) int {
 	c.credit += p.share * float64(bytes)
 	n := int(c.credit / float64(length))
 	c.credit -= float64(n * length)
-	if n == 0 && p.tail && now-c.repairAt >= tailEvery {
+	if n == 0 && now-c.repairAt >= p.tail {
 		n, c.credit = 1, 0
 	}
 	if n > 0 {

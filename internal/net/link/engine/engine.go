@@ -144,7 +144,7 @@ type Status struct {
 	Congested      bool          // Rate is a limit that it has lately met, and not a guess
 	RoundTrip      time.Duration // smoothed
 	Stalled        time.Duration // how long it has waited for the peer to acknowledge something new
-	Loss           float64       // the share of recent packets that were lost
+	Loss           float64       // the share of packets that the path loses without congestion
 	Flows          int           // how many work
 	PacketSize     int           // the largest UDP payload that has got through
 }
@@ -154,6 +154,6 @@ func (e *Engine) Status(now time.Duration) Status {
 	s := &e.sender
 	return Status{
 		Counts: e.counts, Ready: s.trips.known(), Unacknowledged: int(s.cutTo - s.stream.first), Backlog: s.unsent(), Rate: s.control.rate(&s.trips), Congested: !s.control.calm, RoundTrip: s.trips.smooth,
-		Stalled: s.stalled(now), Loss: s.cover.loss, Flows: s.flows.working(), PacketSize: s.sizes.largest,
+		Stalled: s.stalled(now), Loss: s.control.lossy(), Flows: s.flows.working(), PacketSize: s.sizes.largest,
 	}
 }

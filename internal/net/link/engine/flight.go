@@ -1,6 +1,9 @@
 package engine
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // leastReorder is how much later than a packet sent after it one may come, until the path shows that it needs more.
 const leastReorder = 1500 * time.Microsecond
@@ -8,7 +11,7 @@ const leastReorder = 1500 * time.Microsecond
 type fate uint8
 
 const (
-	flying fate = iota
+	open fate = iota
 	acked
 	lost
 )
@@ -48,7 +51,7 @@ func (s *sender) remember(p packet) {
 		s.askedAt = p.at
 	}
 	if s.sent.len() == maxPackets {
-		if oldest := s.sent.at(s.sent.first); oldest.fate == flying {
+		if oldest := s.sent.at(s.sent.first); oldest.fate == open {
 			s.giveUp(oldest)
 		}
 		s.sent.first++
@@ -79,8 +82,9 @@ func (s *sender) takeAck(arrived time.Duration, body []byte) error {
 	o := s.findLosses(arrived, s.findArrivals(arrived, a))
 	s.control.delivered.add(a.arrived, o.bytes)
 	s.judge(arrived, o)
-	if fresh {
-		s.control.endRound(arrived, sentAt, &s.trips)
+	if r, over := s.control.round, fresh && s.control.round.over(arrived, sentAt); over {
+		s.control.endRound(arrived, &s.trips)
+		s.cover.adjust(arrived-r.start, r.shortest >= queued, s.control.lossy())
 	}
 	for s.sent.first < s.judged && (s.sent.first < s.told || s.sent.at(s.sent.first).fate == acked) {
 		s.sent.first++ // a lost one stays while an ack may still show that it was only late
@@ -114,7 +118,7 @@ func (s *sender) findArrivals(now time.Duration, a ack) (o outcome) {
 			s.reorder, s.reorderedAt = max(s.reorder, min(now-p.at-s.trips.latest+leastReorder, s.trips.smooth+leastReorder)), now
 		default:
 			s.flying -= p.size
-			o.acked, o.bytes = o.acked+1, o.bytes+p.size
+			o.bytes += p.size
 		}
 		p.fate = acked
 	}
@@ -125,7 +129,12 @@ func (s *sender) findArrivals(now time.Duration, a ack) (o outcome) {
 func (s *sender) findLosses(now time.Duration, o outcome) outcome {
 	for s.lossDue = Never; s.judged < s.newest; s.judged++ {
 		number, p := s.judged, s.sent.at(s.judged)
-		if p.fate != flying {
+		// Packets are counted in order, since an arrival shows sooner than a loss does.
+		counts := p.at > s.control.slowedAt && p.kind != kindProbe
+		if p.fate != open {
+			if counts {
+				o.acked++
+			}
 			continue
 		}
 		if due := p.at + s.trips.latest + s.reorder; now < due {
@@ -138,7 +147,7 @@ func (s *sender) findLosses(now time.Duration, o outcome) outcome {
 		}
 		s.counts.Lost++
 		s.flows.lost(p, number)
-		if p.at > s.control.slowedAt {
+		if counts {
 			o.lost++
 			if number != s.lastLost {
 				o.runs++
@@ -155,14 +164,16 @@ func (s *sender) giveUp(p *packet) {
 		s.flying -= p.size
 	}
 	if p.kind == kindSource && p.symbol >= s.symbols.first {
-		s.resends.push(p.symbol)
+		at, _ := slices.BinarySearch(s.resends, p.symbol)
+		s.resends = slices.Insert(s.resends, at, p.symbol)
 	}
 }
 
 func (s *sender) judge(now time.Duration, o outcome) {
+	s.cover.judge(o)
 	slowed := s.control.judge(now, o, &s.trips)
 	if slowed {
 		s.counts.Slowdowns++
+		s.cover.withhold(now)
 	}
-	s.cover.judge(now, o, slowed || s.control.crowded(now) && s.trips.queue() >= queued)
 }

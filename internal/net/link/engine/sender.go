@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// coveredTurn is the most symbols in one turn while parity is sent. A stalled flow loses whole turns.
+	// coveredTurn is the most symbols in one turn while there is parity enough for a stalled flow, which loses whole turns.
 	coveredTurn = 12
 	// turnTime is the most of the paced time that one turn takes, and burstTime the most that a pause saves up.
 	turnTime, burstTime = 500 * time.Microsecond, time.Millisecond
@@ -29,7 +29,7 @@ type sender struct {
 	symbols ring[extent] // sent, and not acknowledged
 	cutTo   uint64       // the offset of the first byte that is in no symbol
 	limit   uint64       // the receiver has room up to here
-	resends ring[uint64] // symbols
+	resends []uint64     // symbols, in order: the receiver can read nothing after the first
 	movedAt time.Duration
 
 	flight
@@ -80,7 +80,6 @@ func (s *sender) flush(now time.Duration, out *batch) (due time.Duration) {
 		s.trimmedAt = now
 		s.stream.trim()
 		s.symbols.trim()
-		s.resends.trim()
 		s.sent.trim()
 	}
 	return min(due, s.probeFlows(now, out))
@@ -88,10 +87,10 @@ func (s *sender) flush(now time.Duration, out *batch) (due time.Duration) {
 
 // waiting reports that there is a symbol to send, and that the receiver has room for it.
 func (s *sender) waiting() bool {
-	for s.resends.len() > 0 && *s.resends.at(s.resends.first) < s.symbols.first {
-		s.resends.first++
+	for len(s.resends) > 0 && s.resends[0] < s.symbols.first {
+		s.resends = s.resends[1:]
 	}
-	return s.resends.len() > 0 || s.cutTo < min(s.stream.end, s.limit) && s.symbols.len() < maxSymbols-maxSpan
+	return len(s.resends) > 0 || s.cutTo < min(s.stream.end, s.limit) && s.symbols.len() < maxSymbols-maxSpan
 }
 
 // sendTurns sends what the window and the pace allow, and returns when the pace allows more.
@@ -100,18 +99,21 @@ func (s *sender) sendTurns(now time.Duration, out *batch) (due time.Duration) {
 		return Never
 	}
 	pace := s.control.pace(&s.trips)
-	if !s.control.calm && float64(s.unsent()) > pace*longBacklog.Seconds() {
-		s.cover.backedAt = now
+	if float64(s.unsent()) > pace*longBacklog.Seconds() {
+		s.control.pressedAt = now
+		if !s.control.calm {
+			s.cover.withhold(now)
+		}
 	}
 	var p plan
 	if s.cfg.Parity {
-		p = s.cover.plan(now, &s.trips, s.control.crowded(now))
+		p = s.cover.plan(now, &s.trips, s.control.lossy())
 	}
 	for s.waiting() {
 		room := s.control.window - float64(s.flying)
 		switch {
 		case room <= 0:
-			s.control.round.full = true
+			s.control.round.full, s.control.pressedAt = true, now
 			return Never
 		case s.paidTo > now:
 			return s.paidTo
@@ -126,7 +128,7 @@ func (s *sender) sendTurns(now time.Duration, out *batch) (due time.Duration) {
 // planTurn chooses at least one symbol, about as many as fit in some bytes, and the repairs that go with them.
 func (s *sender) planTurn(now time.Duration, p plan, bytes int) {
 	size, most := s.cover.packetSize(p, min(s.sizes.largest, max(int(s.control.window/16), ethernetPacket))), maxSegments
-	if p.share > 0 {
+	if p.share >= fullShare*3/4 {
 		most = coveredTurn
 	}
 	s.planned = s.planned[:0]
@@ -147,10 +149,10 @@ func (s *sender) planTurn(now time.Duration, p plan, bytes int) {
 }
 
 func (s *sender) nextSymbol(now time.Duration, length int) (number uint64) {
-	if s.resends.len() > 0 {
+	if len(s.resends) > 0 {
 		s.counts.Resent++
-		s.resends.first++
-		return *s.resends.at(s.resends.first - 1)
+		number, s.resends = s.resends[0], s.resends[1:]
+		return number
 	}
 	if s.symbols.len() == 0 {
 		s.movedAt = now
