@@ -15,3 +15,6 @@ func Offer(net.Conn, []byte) int { return 0 }
 
 // SendingOn gives zeros, since only Linux is asked.
 func SendingOn(net.Conn) Sending { return Sending{} }
+
+// Steer does nothing, since only Linux lets a connection choose.
+func (*Steering) Steer(net.Conn, int) {}

@@ -1,5 +1,6 @@
 // Package tcp opens the sockets of nodes, clients and the lab, all with the same options.
-// On Linux they use CUBIC in place of BBR, which stalls a busy connection now and then, if the host allows that.
+// On Linux they start with CUBIC in place of BBR, which stalls a busy connection now and then, if the host allows that.
+// [Steering] moves a connection to BBR while its path loses packets.
 package tcp
 
 import (
@@ -20,3 +21,6 @@ type Sending struct {
 	Unsent int     // bytes that the kernel holds and has not sent
 	Rate   float64 // the bytes a second that its congestion window allows
 }
+
+// Detached is a connection whose socket was taken by Detach. Control calls use with its descriptor, if it is open.
+type Detached interface{ Control(use func(fd int)) }

@@ -38,6 +38,7 @@ type link struct {
 	brakes atomic.Bool // its caller is subject to the brake
 
 	writeMu  sync.Mutex
+	steering tcp.Steering
 	gathered *[]byte // non-nil while writes are held back
 }
 
@@ -87,6 +88,7 @@ func (l *link) Write(p []byte) (int, error) {
 
 func (l *link) send(p []byte) (int, error) {
 	l.brakeWrite(len(p))
+	l.steering.Steer(l.Conn, len(p))
 	n, err := l.Conn.Write(p)
 	l.transport.sent.Add(uint64(n))
 	return n, err
@@ -140,6 +142,7 @@ func (l *link) flush(patient bool) (done bool, err error) {
 	if all := *l.gathered; patient {
 		_, err = l.send(all)
 	} else {
+		l.steering.Steer(l.Conn, len(all))
 		n := tcp.Offer(l.Conn, all)
 		if l.transport.sent.Add(uint64(n)); n < len(all) {
 			*l.gathered = append(all[:0], all[n:]...)

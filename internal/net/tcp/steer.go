@@ -1,0 +1,84 @@
+package tcp
+
+import "time"
+
+const (
+	// A connection is looked at only after this many bytes and this much time, so a light one costs nothing.
+	lookBytes, lookEvery = 32 << 10, 10 * time.Millisecond
+
+	// lease is how long BBR is kept for. It ends before the pause that BBR makes after ten seconds.
+	lease = 8 * time.Second
+	// queued is a wait on the path that is a queue, and not jitter.
+	queued = 4 * time.Millisecond
+	// queueLimit is how long BBR may keep a queue standing.
+	queueLimit = time.Second
+	// nearby is a round trip so short that CUBIC makes up for any likely loss.
+	nearby = time.Millisecond
+)
+
+// Steering chooses one connection's congestion control. CUBIC takes each loss for congestion, so over a long path
+// that loses one packet in a thousand it carries 2 MB/s. BBR does not, but it pauses every ten seconds and crowds out
+// other flows on a full link. So a connection is moved to BBR only while it is held back by losses that come with no queue.
+//
+// The zero value is ready to use. It is not safe for concurrent use.
+type Steering struct {
+	written  int
+	lookedAt time.Time
+	resent   uint32
+
+	usual            string // the congestion control to go back to; empty unless it is on BBR
+	refused          bool   // the host does not allow BBR
+	leasedAt, lostAt time.Time
+	clearAt          time.Time // when it last had no queue
+}
+
+// reading is what the kernel knows of a connection.
+type reading struct {
+	resent         uint32 // packets, since it began
+	unsent         int
+	trip, quickest time.Duration
+}
+
+type move int
+
+const (
+	stay move = iota
+	toBBR
+	toUsual
+	renew
+)
+
+// due counts bytes that are about to be written, and says whether it is time for a look.
+func (s *Steering) due(bytes int) bool {
+	s.written += bytes
+	if s.refused || s.written < lookBytes || time.Since(s.lookedAt) < lookEvery {
+		return false
+	}
+	s.written, s.lookedAt = 0, time.Now()
+	return true
+}
+
+func (s *Steering) decide(now time.Time, r reading) move {
+	lost, clear := r.resent != s.resent, r.trip < r.quickest+queued
+	s.resent = r.resent
+	if lost {
+		s.lostAt = now
+	}
+	if clear {
+		s.clearAt = now
+	}
+	expired := now.Sub(s.leasedAt) > lease
+	switch {
+	case s.usual == "" && clear && r.unsent > 0 && r.quickest > nearby && now.Sub(s.lostAt) < 4*r.trip:
+		s.leasedAt = now
+		return toBBR
+	case s.usual == "":
+		return stay
+	case now.Sub(s.clearAt) > queueLimit, expired && now.Sub(s.lostAt) > lease/2:
+		return toUsual
+	case expired:
+		s.leasedAt = now
+		return renew
+	}
+	return stay
+}

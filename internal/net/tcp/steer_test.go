@@ -1,0 +1,42 @@
+package tcp
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAConnectionIsOnBBROnlyWhileLossesWithoutAQueueHoldItBack(t *testing.T) {
+	const ms = time.Millisecond
+	type look struct {
+		at     time.Duration
+		resent uint32
+		unsent int
+		trip   time.Duration
+		want   move
+	}
+	lossy := look{0, 1, 1000, 21 * ms, toBBR}
+	for name, looks := range map[string][]look{
+		"no loss":             {{0, 0, 1000, 21 * ms, stay}},
+		"not held back":       {{0, 1, 0, 21 * ms, stay}, {time.Second, 1, 1000, 21 * ms, stay}},
+		"held back just then": {{0, 1, 0, 21 * ms, stay}, {30 * ms, 1, 1000, 21 * ms, toBBR}},
+		"a full link":         {{0, 1, 1000, 40 * ms, stay}},
+		"the losses go on":    {lossy, {7 * time.Second, 9, 0, 21 * ms, stay}, {9 * time.Second, 9, 0, 21 * ms, renew}, {10 * time.Second, 12, 0, 21 * ms, stay}},
+		"the losses end":      {lossy, {time.Second, 2, 0, 21 * ms, stay}, {9 * time.Second, 2, 0, 21 * ms, toUsual}},
+		"it fills the link":   {lossy, {500 * ms, 5, 1000, 40 * ms, stay}, {1100 * ms, 9, 1000, 40 * ms, toUsual}, {1200 * ms, 10, 1000, 40 * ms, stay}},
+	} {
+		var s Steering
+		start := time.Now()
+		for i, l := range looks {
+			got := s.decide(start.Add(l.at), reading{resent: l.resent, unsent: l.unsent, trip: l.trip, quickest: 20 * ms})
+			if got != l.want {
+				t.Errorf("%s: look %d gives move %d, want %d", name, i, got, l.want)
+			}
+			switch got {
+			case toBBR, renew:
+				s.usual = "cubic"
+			case toUsual:
+				s.usual = ""
+			}
+		}
+	}
+}
