@@ -33,9 +33,13 @@ type term struct {
 func (d *Decoder) Add(r Repair, known func(number uint64) (Symbol, bool)) {
 	var terms []term
 	for number := r.First; number < r.First+uint64(r.Count); number++ {
+		c := r.coefficient(number)
+		if c == 0 {
+			continue
+		}
 		switch s, ok := known(number); {
 		case !ok:
-			terms = append(terms, term{number, coefficient(r.Seed, number)})
+			terms = append(terms, term{number, c})
 		case Overhead+s.Len() > len(r.Sum):
 			return
 		}
@@ -45,8 +49,10 @@ func (d *Decoder) Add(r Repair, known func(number uint64) (Symbol, bool)) {
 	}
 	sum := slices.Clone(r.Sum)
 	for number := r.First; number < r.First+uint64(r.Count); number++ {
-		if s, ok := known(number); ok {
-			addSymbol(sum, coefficient(r.Seed, number), s)
+		if c := r.coefficient(number); c != 0 {
+			if s, ok := known(number); ok {
+				addSymbol(sum, c, s)
+			}
 		}
 	}
 	d.insert(&row{terms, sum})

@@ -33,16 +33,28 @@ type Repair struct {
 func (r Repair) Encode(symbol func(number uint64) Symbol) {
 	clear(r.Sum)
 	for number := r.First; number < r.First+uint64(r.Count); number++ {
-		addSymbol(r.Sum, coefficient(r.Seed, number), symbol(number))
+		if c := r.coefficient(number); c != 0 {
+			addSymbol(r.Sum, c, symbol(number))
+		}
 	}
 }
 
-// coefficient is never zero, so one repair always mends one loss. The constants are SplitMix64's.
-func coefficient(seed, number uint64) byte {
-	x := seed*0x9e3779b97f4a7c15 + number
+// A repair takes in each of its newest symbols, so that one repair mends one fresh loss. Of the older ones it takes
+// only some, at random. Those matter only after many losses, when that is nearly as good and costs far less.
+const (
+	denseSymbols = 24
+	sparseOneIn  = 4
+)
+
+// coefficient is zero for a symbol that the repair leaves out. The constants are SplitMix64's.
+func (r Repair) coefficient(number uint64) byte {
+	x := r.Seed*0x9e3779b97f4a7c15 + number
 	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
 	x = (x ^ x>>27) * 0x94d049bb133111eb
-	return byte((x>>32)%255) + 1
+	if number+denseSymbols < r.First+uint64(r.Count) && x>>24%sparseOneIn != 0 {
+		return 0
+	}
+	return byte(x>>40%255) + 1
 }
 
 var field reedsolomon.LowLevel

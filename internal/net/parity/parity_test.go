@@ -55,11 +55,11 @@ func (s *stream) collect() {
 }
 
 func TestAlmostAnyNRepairsMendNLosses(t *testing.T) {
-	const count, trials = 100, 300
+	const count, trials = denseSymbols, 300
 	spare := 0
 	for seed := range uint64(trials) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		s, lost := newStream(t, random, count), 1+random.IntN(40)
+		s, lost := newStream(t, random, count), 1+random.IntN(count)
 		for _, number := range random.Perm(count)[lost:] {
 			s.arrive(uint64(number))
 		}
@@ -74,6 +74,23 @@ func TestAlmostAnyNRepairsMendNLosses(t *testing.T) {
 	}
 	if spare > trials/50 {
 		t.Errorf("%d trials needed %d repairs more than their losses", trials, spare)
+	}
+}
+
+func TestAnOldClumpNeedsFewRepairsMoreThanItsLength(t *testing.T) {
+	const count, clump, trials = 200, 30, 100
+	repairs := 0
+	for seed := range uint64(trials) {
+		s := newStream(t, rand.New(rand.NewPCG(seed, 0)), count)
+		for number := uint64(clump); number < count; number++ {
+			s.arrive(number)
+		}
+		for ; len(s.known) < count; repairs++ {
+			s.repair(0, count, uint64(repairs))
+		}
+	}
+	if repairs > trials*(clump+1) {
+		t.Errorf("it took %.1f repairs", float64(repairs)/trials)
 	}
 }
 
@@ -102,7 +119,7 @@ func FuzzAnyOrder(f *testing.F) {
 func TestADecoderIsBounded(t *testing.T) {
 	const count = 40 * maxUnknown
 	s := newStream(t, rand.New(rand.NewPCG(1, 0)), count)
-	s.repair(0, maxUnknown+1, 1)
+	s.repair(0, count, 1)
 	if len(s.decoder.rows) > 0 {
 		t.Error("it kept a repair with too many unknowns")
 	}

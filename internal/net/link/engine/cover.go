@@ -4,9 +4,8 @@ import "time"
 
 // A repair covers the latest symbols that are not acknowledged, up to these bounds.
 const (
-	maxSpan      = 255
+	maxSpan      = 128
 	maxSpanBytes = 384 << 10
-	usualSpan    = 128 // enough for a stalled flow; each repair costs a pass over its span
 )
 
 const (
@@ -16,8 +15,7 @@ const (
 	nearby     = time.Millisecond // over a shorter round trip, sending again is as quick as parity
 	meterEvery = 20 * time.Millisecond
 
-	// For how many packets a loss is a reason for parity, and a clump for the longest span.
-	lossMemory, clumpMemory = 30_000, 60_000
+	lossMemory = 30_000 // for how many packets a loss is a reason for parity
 
 	withholdFor = 100 * time.Millisecond
 	// How long parity takes to grow back to its full share, on a path that loses packets and on one that does not.
@@ -26,9 +24,9 @@ const (
 
 // cover decides how much parity to send. Parity takes only the room that data leaves.
 type cover struct {
-	sinceLoss, sinceClump int     // packets; a new link is taken to be lossy until it has shown otherwise
-	afforded              float64 // the part of the full parity that the path has room for
-	withheldAt            time.Duration
+	sinceLoss  int     // packets; a new link is taken to be lossy until it has shown otherwise
+	afforded   float64 // the part of the full parity that the path has room for
+	withheldAt time.Duration
 
 	rate      float64 // of data, in bytes a second
 	meteredAt time.Duration
@@ -42,7 +40,6 @@ type cover struct {
 type plan struct {
 	share float64
 	tail  time.Duration // a turn gets a repair if the last was this long ago
-	span  int
 }
 
 func newCover(now time.Duration) cover {
@@ -50,13 +47,9 @@ func newCover(now time.Duration) cover {
 }
 
 func (c *cover) judge(o outcome) {
-	const clump = 4
-	c.sinceLoss, c.sinceClump = c.sinceLoss+o.acked, c.sinceClump+o.acked
+	c.sinceLoss += o.acked
 	if o.lost > 0 {
 		c.sinceLoss = 0
-	}
-	if o.lost >= o.runs+clump {
-		c.sinceClump = 0
 	}
 }
 
@@ -86,11 +79,8 @@ func (c *cover) plan(now time.Duration, t *trips, loss float64) plan {
 	if t.least.value() < nearby || now-c.withheldAt < withholdFor || c.rate > fullRate && c.sinceLoss > lossMemory {
 		return plan{}
 	}
-	p := plan{span: usualSpan, tail: time.Duration(float64(tailEvery) / max(c.afforded, 0.001))}
+	p := plan{tail: time.Duration(float64(tailEvery) / max(c.afforded, 0.001))}
 	p.share = c.afforded*fullShare*min(fullRate/max(c.rate, 1), 1) + min(3*loss, fullShare)
-	if c.sinceClump < clumpMemory {
-		p.span = maxSpan
-	}
 	return p
 }
 

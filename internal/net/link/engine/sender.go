@@ -10,7 +10,7 @@ import (
 
 const (
 	// coveredTurn is the most symbols in one turn while there is parity enough for a stalled flow, which loses whole turns.
-	coveredTurn = 12
+	coveredTurn = 8
 	// turnTime is the most of the paced time that one turn takes, and burstTime the most that a pause saves up.
 	turnTime, burstTime = 500 * time.Microsecond, time.Millisecond
 	// longBacklog is a wait that parity would only lengthen.
@@ -139,7 +139,7 @@ func (s *sender) planTurn(now time.Duration, p plan, bytes int) {
 		bytes -= s.planned[len(s.planned)-1].size
 	}
 	if p.share > 0 && s.cutTo > cutFrom {
-		repair := s.planRepair(p.span)
+		repair := s.planRepair()
 		for range s.cover.repairs(now, p, int(s.cutTo-cutFrom), repair.size-overhead) {
 			s.planned = append(s.planned, repair)
 		}
@@ -163,9 +163,9 @@ func (s *sender) nextSymbol(now time.Duration, length int) (number uint64) {
 	return s.symbols.end - 1
 }
 
-func (s *sender) planRepair(span int) packet {
+func (s *sender) planRepair() packet {
 	p := packet{kind: kindRepair, symbol: s.symbols.end}
-	for p.symbol > s.symbols.first && int(p.count) < span {
+	for p.symbol > s.symbols.first && p.count < maxSpan {
 		x := s.symbols.at(p.symbol - 1)
 		if s.cutTo-x.offset > maxSpanBytes {
 			break
