@@ -4,7 +4,7 @@ import "time"
 
 // A repair covers the latest symbols that are not acknowledged, up to these bounds.
 const (
-	maxSpan      = 128
+	maxSpan      = 255
 	maxSpanBytes = 384 << 10
 )
 
@@ -81,6 +81,8 @@ func (c *cover) plan(now time.Duration, t *trips, loss float64) plan {
 	}
 	p := plan{tail: time.Duration(float64(tailEvery) / max(c.afforded, 0.001))}
 	p.share = c.afforded*fullShare*min(fullRate/max(c.rate, 1), 1) + min(3*loss, fullShare)
+	// A queue may be somebody else's, or only a longer route. A path that loses packets still needs this much.
+	p.share = max(p.share, min(12*loss, fullShare))
 	return p
 }
 
