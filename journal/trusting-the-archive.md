@@ -41,7 +41,8 @@ is a payment booked twice. They are read from the archive's verified entries ins
 ## Reading backwards
 A statement learns each index from the entry after it, so round trips cannot overlap. Each line cost a table, several summaries and the entry, in turn.
 Now a head is one request, proved hashes are kept, a proof is fetched beside its entry, and heads are read ahead of a reader that walks back.
-STATEMENT
+301 lines, one in each pack, on a mock whose requests take 20 ms, took 20 s before. These changes alone left it at 21 s, because a statement had meanwhile
+come to pass over its lines three times. Keeping each entry that is read alone, with its path, brought it to 6.9 s, where one request a line is 6.0.
 
 The bytes are unchanged, at 280 KB for each pack touched. Fewer would need a new format of head.
 

@@ -74,15 +74,25 @@ func (n *node) openStore(fetch store.Fetch) (err error) {
 	if n.store, err = store.Open(options); err != nil {
 		return err
 	}
-	// The replica decides as it opens which snapshot to lend, and deletes the others, so it must know of the archive by then.
-	if noted := archivist.Noted(n.FS, s.Data); s.Archive == "" && noted != "" && n.store.First() > 0 {
-		opened, err := n.openArchive(noted)
-		if err != nil {
-			return fmt.Errorf("the archive that this node last used: %w; give it the right one with --archive", err)
+	if s.Archive == "" && n.store.First() > 0 {
+		if err := n.recallArchive(); err != nil {
+			return fmt.Errorf("the archive that this node last used: %w; give it with --archive", err)
 		}
-		n.store.UseArchive(store.ArchiveUse{Archive: opened, Known: true})
 	}
 	return mark.CheckApart(s.MarkDir, s.Data)
+}
+
+// recallArchive comes before the replica opens, which decides then which snapshot to lend, and deletes the others.
+func (n *node) recallArchive() error {
+	place, err := archivist.Noted(n.FS, n.Settings.Data)
+	if place == "" {
+		return err
+	}
+	opened, err := n.openArchive(place)
+	if err == nil {
+		n.store.UseArchive(store.ArchiveUse{Archive: opened, Known: true})
+	}
+	return err
 }
 
 func (n *node) openArchive(place string) (*archive.Archive, error) {

@@ -47,7 +47,8 @@ type Archivist struct {
 
 // New gives the store the archive that the stored facts name.
 func New(c Config) *Archivist {
-	a := &Archivist{Config: c, noted: Noted(c.FS, c.Dir)}
+	a := &Archivist{Config: c}
+	a.noted, _ = Noted(c.FS, c.Dir) // One that cannot be read is written again.
 	a.follow(a.record())
 	return a
 }

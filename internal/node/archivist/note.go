@@ -1,7 +1,11 @@
 package archivist
 
 import (
+	"bytes"
+	"fmt"
+	"hash/crc32"
 	"path/filepath"
+	"strings"
 
 	"tally/internal/storage/disk"
 )
@@ -10,17 +14,28 @@ import (
 // state, so a pruned node that has lost its snapshot, and a tool that opens a stopped node, have only this.
 const noteName = "archive"
 
-// Noted returns the place that the node of a data folder last used, or "".
-func Noted(fsys disk.FS, dir string) string {
-	place, _ := disk.ReadFile(fsys, filepath.Join(dir, noteName))
-	return string(place)
+// encodeNote gives two lines: the place, and the format's version with the place's checksum.
+func encodeNote(place string) []byte {
+	return fmt.Appendf(nil, "%s\n1 %08x\n", place, crc32.ChecksumIEEE([]byte(place)))
+}
+
+// Noted returns the place that the node of a data folder last used, or "" if there is none or the note is damaged.
+func Noted(fsys disk.FS, dir string) (string, error) {
+	note, err := disk.ReadFile(fsys, filepath.Join(dir, noteName))
+	if err != nil && !disk.IsLost(err) {
+		return "", err
+	}
+	if place, _, _ := strings.Cut(string(note), "\n"); bytes.Equal(note, encodeNote(place)) {
+		return place, nil
+	}
+	return "", nil
 }
 
 func (a *Archivist) note() {
 	if a.noted == a.place {
 		return
 	}
-	if err := disk.WriteFile(a.FS, filepath.Join(a.Dir, noteName), []byte(a.place)); err != nil {
+	if err := disk.WriteFile(a.FS, filepath.Join(a.Dir, noteName), encodeNote(a.place)); err != nil {
 		a.Logger.Debug("the archive's place is not noted yet", "error", err)
 		return
 	}

@@ -41,9 +41,10 @@ func (n *stopped) describeHoldings(ctx context.Context, s *Survivor) {
 
 // checkPruned looks for a sound snapshot that the log continues, with all the entries before it in the archive.
 func (n *stopped) checkPruned(ctx context.Context) error {
-	place := cmp.Or(n.Archive, archivist.Noted(disk.OS{}, n.Data))
+	noted, err := archivist.Noted(disk.OS{}, n.Data)
+	place := cmp.Or(n.Archive, noted)
 	if place == "" {
-		return errors.New("it knows of no archive; fence it again with --archive")
+		return errors.Join(errors.New("it knows of no archive; fence it again with --archive"), err)
 	}
 	a, err := archive.OpenVia(place, n.genesis, n.dial)
 	if err != nil {

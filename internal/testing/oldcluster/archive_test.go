@@ -2,7 +2,6 @@ package oldcluster_test
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"testing"
 
 	"tally/client"
-	"tally/internal/api/gen/tallyv1"
 	"tally/internal/net/pki"
 	"tally/internal/storage/archive"
 	"tally/internal/storage/archive/s3test"
@@ -18,15 +16,6 @@ import (
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 )
-
-func awaitCleared(c *testcluster.Cluster, n *testcluster.Node, code string) {
-	c.Await(func() error {
-		if slices.ContainsFunc(n.Status().GetAlarms(), func(a *tallyv1.Alarm) bool { return a.GetCode() == code }) {
-			return fmt.Errorf("%s still has the alarm %s", n.Name, code)
-		}
-		return nil
-	})
-}
 
 func firstIndexes(nodes ...*testcluster.Node) (firsts []uint64) {
 	for _, n := range nodes {
@@ -67,7 +56,7 @@ func TestNothingIsPrunedIntoAnEmptyMountPoint(t *testing.T) {
 		testkit.Must(t, errors.Join(os.Rename(point, point+"-hidden"), os.Symlink(volume, point)))
 	}
 	c.Prune(1, c.Voters...)
-	awaitCleared(c, c.Voters[0], "archive_unknown")
+	c.Voters[0].AwaitCleared("archive_unknown")
 }
 
 func TestAnArchiveThatIsUnmountedLaterIsNotFilledAgain(t *testing.T) {
@@ -102,7 +91,7 @@ func TestAVanishedObjectStopsAllPruningUntilItIsBack(t *testing.T) {
 	}
 	testkit.Must(t, os.Rename(filepath.Join(c.archive, "away"), head))
 	c.Prune(end+1, nodes...)
-	awaitCleared(c.Cluster, c.Voters[0], "archive_incomplete")
+	c.Voters[0].AwaitCleared("archive_incomplete")
 }
 
 func TestAThinLearnerShowsAnAttachmentThatIsOnlyInTheArchive(t *testing.T) {

@@ -3,13 +3,12 @@ package oldcluster_test
 import (
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 	"testing"
 
 	"tally/client"
 	"tally/internal/net/pki"
-	"tally/internal/testing/kit"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 )
 
@@ -34,8 +33,7 @@ func TestANodeThatCannotSearchTheWholeLogNeverDeniesAPayment(t *testing.T) {
 	for _, voter := range c.Voters {
 		c.Prune(voter.Status().GetVerifiedIndex(), voter)
 	}
-	testkit.Must(t, os.Rename(c.archive, c.archive+".away"))
-	defer func() { testkit.Must(t, os.Rename(c.archive+".away", c.archive)) }()
+	defer c.takeArchiveAway(t)()
 	_, err := reader.Lookup(ctx, c.payment.ID, barrier)
 	first := fmt.Sprintf("first index %d:", branch.Status().GetStorage().GetFirstIndex())
 	if !errors.Is(err, client.ErrPruned) || errors.Is(err, client.ErrNotFound) || !strings.Contains(err.Error(), first) {

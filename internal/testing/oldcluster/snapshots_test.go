@@ -1,0 +1,58 @@
+package oldcluster_test
+
+import (
+	"os"
+	"testing"
+
+	"tally/client"
+	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
+)
+
+// takeArchiveAway returns what puts it back.
+func (c *old) takeArchiveAway(t *testing.T) (putBack func()) {
+	testkit.Must(t, os.Rename(c.archive, c.archive+".away"))
+	return func() { testkit.Must(t, os.Rename(c.archive+".away", c.archive)) }
+}
+
+func TestALearnerStaysStaleUntilASnapshotIsProvedToContinueItsLog(t *testing.T) {
+	c := startOld(t, 1)
+	learner := c.Learners[0]
+	logtest.Must(c.Client("admin", learner).Entry(c.Context(), c.receipt.Index, c.receipt.Fresh()))
+	learner.Stop()
+	c.Prune(1, c.Voters...)
+	putBack := c.takeArchiveAway(t)
+	for _, n := range c.Voters { // They may hold the proof's hashes in memory.
+		n.Stop()
+		n.Start(c.retaining...)
+		n.AwaitReady()
+	}
+	learner.Start()
+	learner.AwaitOwnAlarm("snapshot_unjoined")
+	if first := learner.Status().GetStorage().GetFirstIndex(); first > 0 {
+		t.Fatalf("it has dropped its log, and starts at %d", first)
+	}
+	putBack()
+	learner.AwaitCleared("snapshot_unjoined")
+	logtest.Must(c.Client("admin", learner).Certificate(c.Context(), client.Freshness{Barrier: true}))
+}
+
+func TestAVoterSaysWhenNobodyCanGiveItTheRecentIDs(t *testing.T) {
+	c := startOld(t, 1)
+	a, learner := c.Voters[0], c.Learners[0]
+	c.Prune(1, learner)
+	for _, n := range c.Voters {
+		n.Stop()
+	}
+	putBack := c.takeArchiveAway(t)
+	a.Wipe()
+	a.LoseMark()
+	a.Start("--peer", learner.Address)
+	a.AwaitOwnAlarm("ids_missing")
+	putBack()
+	a.AwaitCleared("ids_missing")
+	for _, n := range c.Voters[1:] {
+		n.Start(c.retaining...)
+	}
+	c.checkPayment(t, a)
+}
