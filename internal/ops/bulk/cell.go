@@ -51,7 +51,7 @@ func onlyReading(cell string, found []reading) (reading, error) {
 	case strings.Contains(strings.ToUpper(cell), "E+"):
 		return reading{}, fmt.Errorf("the spreadsheet may have rounded %.64q; format the column so that it shows every digit", cell)
 	}
-	return reading{}, fmt.Errorf("%.64q is not a number from 0 of the kind that it takes", cell)
+	return reading{}, fmt.Errorf("%.64q is not a plain number of 0 or more", cell)
 }
 
 // whole reads an account's number or a count.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"tally/internal/base/atomicfile"
 	"tally/verify"
 )
 
@@ -168,20 +169,12 @@ func (p *progressFile) append(line any) error {
 	var err error
 	if p.empty {
 		p.empty = false
-		err = errors.Join(encoder.Encode(p.header), syncFolder(filepath.Dir(p.file.Name())))
+		err = errors.Join(encoder.Encode(p.header), atomicfile.SyncFolder(filepath.Dir(p.file.Name())))
 	}
 	if err = errors.Join(err, encoder.Encode(line), p.file.Sync()); err != nil {
 		return fmt.Errorf("the progress file: %w", err)
 	}
 	return nil
-}
-
-func syncFolder(path string) error {
-	folder, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
 }
 
 // close leaves no file behind if nothing was sent.

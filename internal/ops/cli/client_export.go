@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+
+	"tally/internal/base/atomicfile"
 )
 
 // export gives write a file that takes the name path only once it is complete and durable.
@@ -34,7 +36,10 @@ func export(path string, overwrite bool, write func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
-	return os.Rename(file.Name(), path)
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	return atomicfile.SyncFolder(filepath.Dir(path))
 }
 
 func checkExportPath(path string, overwrite bool) error {
