@@ -51,7 +51,7 @@ var recoveryBugs = []trial{
 	{breaks("R9", "trust a mark of another boot, or a copy of one", marks+"mark.go",
 		"		m.selector().Store(noSlot)\n		copy(", "		copy("), test(marks, "Void")},
 	{breaks("R9", "trust a copy that was put back under the same inode", marks+"binding.go",
-		"stat.Ino, stat.Ctim)", "stat.Ino)"), test(marks, "TestACopyOfAMarkIsVoid")},
+		"file.place, file.changed)", "file.place, 0)"), test(marks, "TestACopyOfAMarkIsVoid")},
 	{breaks("R9", "trust a mark of version 1", core+"standing.go",
 		`r.Version("a continuity mark", markVersion)`, "if r.U8() == 1 { return &Mark{Key: readKey(r), Write: readWrite(r)} }"), test(core, "TestAMarkOfVersion1")},
 	{breaks("R9", "keep a mark through a new VM generation", marks+"keep.go",
