@@ -212,7 +212,7 @@ func (n *node) serveSnapshot(conn *transport.Conn) {
 // routes connects each protocol of the port to its part, and returns the handler of HTTP.
 func (n *node) routes(credentials *enrolment.Service) http.Handler {
 	n.transport.HandleJoin(credentials.ServeJoin)
-	n.transport.SetBrake(n.api.Gate.Brake)
+	n.transport.SetBrake(n.api.Gate)
 	n.transport.Handle(transport.Snapshot, n.serveSnapshot)
 	n.transport.Handle(transport.Read, n.api.ServeReads)
 	operations := &admin.Service{Status: n.status, NotReady: n.notReady, Witness: n.testify, Stuck: n.liveness.stuck}

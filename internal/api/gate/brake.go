@@ -26,6 +26,7 @@ type brakes struct {
 type brake struct {
 	until    time.Time
 	schedule schedule
+	quiet    int // reads since its last call
 }
 
 func (b *brakes) apply(name string) {
@@ -40,20 +41,64 @@ func (b *brakes) apply(name string) {
 	b.until.Store(new(now.Add(brakeTime)))
 }
 
-// Brake is for [transport.Transport.SetBrake]. If the name is over its share, it waits until the name may
-// cause so much work, and reports true.
-func (g *Gate) Brake(name string, work time.Duration) bool {
-	b := &g.brakes
+// of returns a name's brake with the lock held, or nil if it has none.
+func (b *brakes) of(name string) *brake {
 	if until := b.until.Load(); until == nil || time.Now().After(*until) {
-		return false
+		return nil
 	}
 	b.mu.Lock()
-	own := b.names[name]
-	braked, names := own != nil && time.Now().Before(own.until), len(b.names)
-	b.mu.Unlock()
-	if braked {
-		// With thousands of connections the schedule runs far ahead, and it must not outlast the brake by much.
-		time.Sleep(min(own.schedule.book(work, b.cores/float64(names)), 4*brakeTime))
+	if own := b.names[name]; own != nil && time.Now().Before(own.until) {
+		return own
 	}
-	return braked
+	b.mu.Unlock()
+	return nil
+}
+
+func (b *brakes) noteCall(name string) {
+	if own := b.of(name); own != nil {
+		own.quiet = 0
+		b.mu.Unlock()
+	}
+}
+
+// wait releases the lock that of took, and waits until the name may cause so much work.
+func (b *brakes) wait(own *brake, work time.Duration) {
+	cores := b.cores / float64(len(b.names))
+	b.mu.Unlock()
+	// With thousands of connections the schedule runs far ahead, and it must not outlast the brake by much.
+	time.Sleep(min(own.schedule.book(work, cores), 4*brakeTime))
+}
+
+// While a braked name's bytes are new calls, it is read in pieces of perhaps ten calls. Once a few reads
+// have brought none, they are bodies, which cost far less.
+const (
+	callsRead, callsWork = 512, slice
+	bodyRead             = 16 << 10
+	quietReads           = 4
+	workPerKiB           = 2 * time.Microsecond
+)
+
+// BeforeRead implements [transport.Brake].
+func (g *Gate) BeforeRead(name string, bytes int) int {
+	own := g.brakes.of(name)
+	if own == nil {
+		return bytes
+	}
+	own.quiet++
+	if own.quiet > quietReads {
+		g.brakes.wait(own, bodyRead>>10*workPerKiB)
+		return min(bytes, bodyRead)
+	}
+	g.brakes.wait(own, callsWork)
+	return min(bytes, callsRead)
+}
+
+// BeforeWrite implements [transport.Brake]. It does not hold up short writes, such as refusals.
+func (g *Gate) BeforeWrite(name string, bytes int) {
+	if bytes < bodyRead/2 {
+		return
+	}
+	if own := g.brakes.of(name); own != nil {
+		g.brakes.wait(own, time.Duration(bytes>>10)*workPerKiB)
+	}
 }

@@ -2,6 +2,7 @@ package gate
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net/http"
@@ -61,6 +62,7 @@ type exchange struct {
 	call       *call
 	control    *http.ResponseController
 	compressed bool
+	enveloped  bool
 	unread     bool // the server will read the rest of this HTTP/1.1 request
 	kind       connect.StreamType
 
@@ -77,6 +79,7 @@ type exchange struct {
 
 func newExchange(c *call, w http.ResponseWriter, r *http.Request) *exchange {
 	x := &exchange{ctx: r.Context(), call: c, control: http.NewResponseController(w), began: time.Now()}
+	x.enveloped = strings.HasPrefix(mediaType(r), "application/grpc") || strings.HasPrefix(mediaType(r), "application/connect+")
 	x.unread = r.ProtoMajor == 1 && r.ContentLength != 0
 	for _, header := range []string{"Content-Encoding", "Grpc-Encoding", "Connect-Content-Encoding"} {
 		encoding := r.Header.Get(header)
@@ -198,8 +201,9 @@ func (b body) Read(p []byte) (int, error) {
 	if resting {
 		b.began = time.Now()
 	}
+	announced := b.announced(p[:n])
 	b.received += int64(n)
-	if err := b.pay(b.received); err != nil {
+	if err := b.pay(max(b.received, announced)); err != nil {
 		return 0, err
 	}
 	// A long request is read by turns, as a long answer is built.
@@ -214,6 +218,15 @@ func (b body) Read(p []byte) (int, error) {
 		}
 	}
 	return n, err
+}
+
+// announced is the length that the first bytes of a gRPC or streamed Connect message give it, or zero.
+func (b body) announced(read []byte) int64 {
+	const prefix = 5
+	if !b.enveloped || b.received != 0 || len(read) != prefix {
+		return 0
+	}
+	return min(int64(binary.BigEndian.Uint32(read[1:])), MaxRequest)
 }
 
 // Close leaves the rest to the server. Over HTTP/1.1 it would read on, for as long as the caller stalls.

@@ -1,29 +1,25 @@
 package transport
 
-import "time"
+// Brake slows the HTTP and Read connections of callers that are over their share. Its methods may wait.
+type Brake interface {
+	// BeforeRead returns how many of so many bytes may be read from a name.
+	BeforeRead(name string, bytes int) int
+	BeforeWrite(name string, bytes int)
+}
 
-// A braked connection is read brakedRead bytes at a time, which may be ten calls.
-const (
-	brakedRead   = 512
-	workPerRead  = 400 * time.Microsecond
-	workPerKiB   = 2 * time.Microsecond // written
-	brakedWrites = 8 << 10              // shorter ones, such as refusals, are not held up
-)
-
-// SetBrake gives the transport the function that slows a caller's HTTP and Read connections. It reports
-// whether the name is braked, after waiting until that may cause so much work. Call it before Serve.
-func (t *Transport) SetBrake(brake func(name string, work time.Duration) bool) { t.brake = brake }
+// SetBrake gives the transport its brake. Call it before Serve.
+func (t *Transport) SetBrake(brake Brake) { t.brake = brake }
 
 // brakeRead returns the part of p that may be read.
 func (l *link) brakeRead(p []byte) []byte {
-	if l.brakes.Load() && l.transport.brake(l.peer.Name, workPerRead) {
-		return p[:min(len(p), brakedRead)]
+	if !l.brakes.Load() {
+		return p
 	}
-	return p
+	return p[:l.transport.brake.BeforeRead(l.peer.Name, len(p))]
 }
 
 func (l *link) brakeWrite(bytes int) {
-	if bytes >= brakedWrites && l.brakes.Load() {
-		l.transport.brake(l.peer.Name, time.Duration(bytes>>10)*workPerKiB)
+	if l.brakes.Load() {
+		l.transport.brake.BeforeWrite(l.peer.Name, bytes)
 	}
 }

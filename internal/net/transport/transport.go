@@ -76,7 +76,7 @@ type Config struct {
 type Transport struct {
 	config   Config
 	direct   bool
-	brake    func(name string, work time.Duration) bool
+	brake    Brake
 	lobby    *lobby
 	bars     bars
 	refusals rate.Sometimes // keeps a flood of bad callers out of the log
