@@ -88,8 +88,14 @@ func (r *router) submit(k *call, now time.Time) error {
 }
 
 func (r *router) overloaded(now time.Time) bool {
+	if len(r.queue) == 0 {
+		return false
+	}
 	serving := now.Sub(r.home.served) < max(maxPause*3/4, r.home.latency)
-	return serving && len(r.queue) > 0 && now.Sub(r.queue[0].queued) > maxPause
+	age := now.Sub(r.queue[0].queued)
+	// A queue that grows fast will be much older by the time that its end is reached.
+	expected := time.Duration(len(r.queue)) * r.home.latency / time.Duration(max(r.home.inFlight, 1))
+	return serving && (age > maxPause || age > maxPause/2 && expected > maxPause)
 }
 
 var (

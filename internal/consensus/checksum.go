@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 
 	"tally/internal/base/wire"
+	"tally/verify"
 )
 
 // Checksum is the CRC-32C of a batch's entries. Leaves are hashed only once on each voter, so this is what shows
@@ -21,6 +22,22 @@ func ChecksumOf(raw []byte) Checksum { return Checksum(crc32.Checksum(raw, casta
 
 // Spoiled reports whether the batch's entries have changed since they were hashed.
 func (b *Batch) Spoiled() bool { return ChecksumOf(b.Run.Bytes()) != b.Sum }
+
+// HeadsSpoiled is Spoiled for what the state machine reads. It spares the goroutine that applies the log
+// a pass over the attachments.
+func (b *Batch) HeadsSpoiled() bool { return sumHeads(b.Run) != b.Heads }
+
+// headRoom holds the fields around a command: the id, kind, submitter and lengths.
+const headRoom = verify.MaxName + 32
+
+func sumHeads(run verify.Run) Checksum {
+	var sum uint32
+	for i := range run.Len() {
+		raw := run.Raw(i)
+		sum = crc32.Update(sum, castagnoli, raw[:min(len(raw), headRoom+len(run.Command(i)))])
+	}
+	return Checksum(sum)
+}
 
 // placedSum also covers the batch's place, since a good batch under another's number is just as wrong.
 func (b *Batch) placedSum(entries Checksum) uint32 {

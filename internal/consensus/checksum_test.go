@@ -3,6 +3,7 @@ package consensus
 import (
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"tally/verify"
@@ -10,7 +11,7 @@ import (
 
 func batchOf(boot Boot, number uint64, entries ...verify.Entry) *Batch {
 	run := must(verify.NewRun(entries...))
-	return &Batch{boot, number, run, ChecksumOf(run.Bytes())}
+	return &Batch{boot, number, run, ChecksumOf(run.Bytes()), sumHeads(run)}
 }
 
 func TestNoFlipInABatchOnItsWayIsTaken(t *testing.T) {
@@ -29,10 +30,10 @@ func TestNoFlipInABatchOnItsWayIsTaken(t *testing.T) {
 }
 
 func TestAFlipInAHeldBatchShows(t *testing.T) {
-	b := batchOf(8, 2, verify.Entry{Kind: verify.KindOpaque, Attachment: []byte("memo")})
+	b := batchOf(8, 2, verify.Entry{Kind: verify.KindCommand, Submitter: strings.Repeat("n", verify.MaxName), Command: make([]byte, 300)})
 	for i := range b.Run.Bytes() {
 		b.Run.Bytes()[i] ^= 4
-		flipped := b.Spoiled()
+		flipped := b.Spoiled() && b.HeadsSpoiled()
 		b.Run.Bytes()[i] ^= 4
 		if !flipped || b.Spoiled() {
 			t.Errorf("byte %d: spoiled when flipped %v, when sound %v", i, flipped, b.Spoiled())

@@ -105,6 +105,7 @@ func (b *Batch) parse(raw []byte) (err error) {
 	if b.Run, err = verify.ParseRun(raw); err != nil {
 		return err
 	}
+	b.Heads = sumHeads(b.Run)
 	for i := range b.Run.Len() {
 		if b.Run.Kind(i) == verify.KindMembership {
 			return fmt.Errorf("%w: a batch holds a membership entry", wire.ErrMalformed)

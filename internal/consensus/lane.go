@@ -141,7 +141,7 @@ func (c *Core) Submit(now Clock, run verify.Run, sum Checksum) *Batch {
 		return nil
 	}
 	l := c.lane(c.boot)
-	b := &Batch{c.boot, l.have + 1, run, sum}
+	b := &Batch{c.boot, l.have + 1, run, sum, sumHeads(run)}
 	l.put(b, now.Mono)
 	c.stir()
 	c.pending, c.term.batchAt = append(c.pending, b), now.Mono

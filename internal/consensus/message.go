@@ -26,6 +26,7 @@ type Batch struct {
 	Number uint64
 	Run    verify.Run
 	Sum    Checksum // of the run's bytes, as they were when they were hashed
+	Heads  Checksum // of just the part of each entry that the state machine gets
 }
 
 // Need asks for a lane's batches.

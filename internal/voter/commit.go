@@ -159,7 +159,7 @@ func (s *session) keepCommitting(context.Context) error {
 		if !ok {
 			return nil
 		}
-		if slices.ContainsFunc(c.batches, (*consensus.Batch).Spoiled) {
+		if slices.ContainsFunc(c.batches, (*consensus.Batch).HeadsSpoiled) {
 			s.abandon(c)
 			return errSpoiled
 		}

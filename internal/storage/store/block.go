@@ -164,12 +164,15 @@ func (s *Store) Append(v verify.Verified, at []Position, results [][]byte) error
 	if uint64(len(results)) != entries {
 		return fmt.Errorf("a block of %d entries came with %d results", entries, len(results))
 	}
-	return s.AppendApplying(v, at, func() [][]byte { return results })
+	return s.AppendApplying(v, at, func(func([][]byte)) [][]byte { return results })
 }
+
+// Apply makes a block's results. It may show those that it has made to soFar, which then starts to hash them.
+type Apply func(soFar func(results [][]byte)) [][]byte
 
 // AppendApplying is Append with the results from apply, which must not call the store.
 // It writes and indexes a large block's entries while apply runs.
-func (s *Store) AppendApplying(v verify.Verified, at []Position, apply func() [][]byte) error {
+func (s *Store) AppendApplying(v verify.Verified, at []Position, apply Apply) error {
 	b := v.Block()
 	if at != nil && len(at) != len(b.Runs) {
 		return fmt.Errorf("a block of %d runs came with %d positions", len(b.Runs), len(at))
@@ -178,9 +181,9 @@ func (s *Store) AppendApplying(v verify.Verified, at []Position, apply func() []
 }
 
 // overlapFrom is the number of entries from which a second goroutine saves more than waking it costs.
-const overlapFrom = 256
+const overlapFrom = 128
 
-func (s *Store) appendBlock(b blockRecord, runs []verify.Run, at []Position, apply func() [][]byte) error {
+func (s *Store) appendBlock(b blockRecord, runs []verify.Run, at []Position, apply Apply) error {
 	return s.change(func(next *view) error {
 		if b.first != next.size {
 			return fmt.Errorf("%w: a block from index %d cannot follow %d stored entries", verify.ErrGap, b.first, next.size)
@@ -195,7 +198,9 @@ func (s *Store) appendBlock(b blockRecord, runs []verify.Run, at []Position, app
 		} else {
 			place()
 		}
-		b.previous, b.results = next.lastBlock, apply()
+		early := newEarlyLeaves(int(entries))
+		b.previous, b.results = next.lastBlock, apply(early.soFar)
+		x.outcomeLeaves = early.finish(b.results)
 		placing.Wait()
 		s.head.noteOutcomes(b.results)
 		data := b.encode()

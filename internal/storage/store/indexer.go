@@ -47,6 +47,8 @@ type indexer struct {
 	view   *view
 	shares []share
 	added  int
+
+	outcomeLeaves []verify.Hash // of the added entries, if they are hashed already
 }
 
 // share is the places of one tile that an indexer has filled.
@@ -102,7 +104,7 @@ func (x *indexer) finish(block Position, complete func(n int, entry *slot)) {
 	}
 	work := func(worker int) {
 		for i := worker; i < len(x.shares); i += workers {
-			x.shares[i].finish(complete)
+			x.shares[i].finish(complete, x.outcomeLeaves)
 		}
 	}
 	var others sync.WaitGroup
@@ -119,11 +121,16 @@ func (x *indexer) finish(block Position, complete func(n int, entry *slot)) {
 	}
 }
 
-func (sh *share) finish(complete func(n int, entry *slot)) {
+func (sh *share) finish(complete func(n int, entry *slot), leaves []verify.Hash) {
 	for i := sh.from; i < sh.to; i++ {
 		entry := &sh.tile.slots[i]
-		complete(sh.before+i-sh.from, entry)
-		sh.tile.setLeaf(ResultTree, i, verify.OutcomeLeaf(entry.result))
+		n := sh.before + i - sh.from
+		complete(n, entry)
+		if leaves != nil {
+			sh.tile.setLeaf(ResultTree, i, leaves[n])
+		} else {
+			sh.tile.setLeaf(ResultTree, i, verify.OutcomeLeaf(entry.result))
+		}
 	}
 	if sh.to == tileWidth {
 		sh.full = encodeTile(sh.tile)
