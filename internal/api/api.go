@@ -34,6 +34,7 @@ type Voter interface {
 	Leader() (seat int, ok bool)
 	UntilBatch() time.Duration
 	Fit() bool
+	BackedUp() bool
 	OnFitness(changed func())
 }
 
@@ -72,7 +73,7 @@ func New(config Config) *Server {
 	s.Gate = gate.New(config.Budget, config.Voter != nil)
 	s.unary = connect.NewServer(s.Gate.Intercept)
 	s.runsLedger = config.Replica.Trust().History().Genesis().Machine == ledger.Name
-	s.sweeper, s.admission = newSweeper(s), admission.New(s.submit, config.Budget.Bytes)
+	s.sweeper, s.admission = newSweeper(s), admission.New(s.submit, s.backedUp, config.Budget.Bytes)
 	if s.Voter != nil {
 		s.Voter.OnFitness(s.sessions.announce)
 	}

@@ -54,6 +54,8 @@ func (n *session) respond(r *reply, answers []answer, pong, fit bool) *tallyv1.S
 	return response
 }
 
+func (s *Server) backedUp() bool { return s.Voter != nil && s.Voter.BackedUp() }
+
 func (s *Server) fit() bool { return s.Voter != nil && s.Voter.Fit() }
 
 func (s *Server) leader() uint32 {

@@ -32,8 +32,9 @@ type lane struct {
 
 	grewAt time.Duration // when have last did
 
-	// In this voter's own lane: how far a peer has said that it holds it, and how far it is certified.
-	delivered, placed growth
+	// In this voter's own lane: how far each peer has said that it holds it, and how far it is certified.
+	delivered [seats]growth
+	placed    growth
 }
 
 // growth is a count, and when it was first seen to have its present value.
@@ -102,19 +103,27 @@ func (c *Core) Accepting() error {
 // Fit reports whether clients do well to send this voter their commands. It goes by whether its batches still reach
 // a peer, not by how long they take: a queue, or a stall of the whole cluster, would be no shorter anywhere else.
 func (c *Core) Fit() bool {
-	if errors.Is(c.Accepting(), ErrUnavailable) {
-		return false
+	return !errors.Is(c.Accepting(), ErrUnavailable) && c.Receiving() != [seats]bool{}
+}
+
+// Receiving reports which other seats have all of this voter's batches that they can have, or still get more of them.
+func (c *Core) Receiving() (receiving [seats]bool) {
+	if !c.seated() || !c.admitted() {
+		return receiving
 	}
-	l, quickest := c.lane(c.boot), far
+	l := c.lane(c.boot)
 	for _, seat := range [...]int{(c.me + 1) % seats, (c.me + 2) % seats} {
-		p := &c.peers[seat]
-		quickest = min(quickest, p.quickest)
+		p, delivered := &c.peers[seat], &l.delivered[seat]
 		if p.status.Lanes[c.me] == c.boot {
-			l.delivered.note(p.status.Have[c.me], c.now.Mono)
+			delivered.note(p.status.Have[c.me], c.now.Mono)
 		}
+		waited := max(delivered.at, c.progress.deafAt)
+		if next := l.batches[delivered.count+1]; next != nil {
+			waited = max(waited, next.at)
+		}
+		receiving[seat] = c.fresh(seat) && (delivered.count >= l.have || c.since(waited) < min(p.quickest, c.cfg.Timing.Fresh())+2*c.margin())
 	}
-	next := l.batches[max(l.delivered.count, l.certified)+1]
-	return next == nil || c.since(max(next.at, l.delivered.at, c.progress.deafAt)) < quickest+2*c.margin()
+	return receiving
 }
 
 // NeedsRoom reports whether the id window would have to remember one more id if this one were submitted.

@@ -159,6 +159,7 @@ func (s *session) prepare(out consensus.Output) {
 	s.voter.leader.Store(int32(s.core.Leader()))
 	s.core.AllowRest(s.voter.cfg.Replica.View().Facts.Switched()) // only then is every voter known to run this build or a later one
 	s.voter.setFit(s.core.Fit())
+	s.voter.linkWatch.noteReceivers(&s.members, s.core.Receiving())
 	wake := out.Wake
 	if by, waiting := s.admit(); waiting {
 		wake = min(wake, by)

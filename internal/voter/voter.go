@@ -74,20 +74,21 @@ type Config struct {
 
 // Voter is safe for concurrent use.
 type Voter struct {
-	cfg      Config
-	identity string
-	started  time.Time
-	mark     *mark.Mark
-	keys     *keyring
-	home     home
-	tenure   tenure
-	origin   *consensus.Origin // nil until the first core has started
-	links    *links
-	intake   intake
-	expected expectations
-	spoiled  spoilage
-	swapping sync.Mutex
-	wary     bool // a certificate of its own making was refused, so its cores verify each signature
+	cfg       Config
+	identity  string
+	started   time.Time
+	mark      *mark.Mark
+	keys      *keyring
+	home      home
+	tenure    tenure
+	origin    *consensus.Origin // nil until the first core has started
+	links     *links
+	intake    intake
+	expected  expectations
+	linkWatch linkWatch
+	spoiled   spoilage
+	swapping  sync.Mutex
+	wary      bool // a certificate of its own making was refused, so its cores verify each signature
 
 	session   atomic.Pointer[session] // nil while no core runs
 	latency   atomic.Int64

@@ -21,9 +21,10 @@ type Submit func(entries []verify.Entry, sums []uint64, done func([]voter.Outcom
 
 // Queue is safe for concurrent use.
 type Queue struct {
-	submit  Submit
-	memory  *budget.Pool // is charged for the commands that wait
-	started time.Time
+	submit   Submit
+	backedUp func() bool  // the voter's links have no room
+	memory   *budget.Pool // is charged for the commands that wait
+	started  time.Time
 
 	mu      sync.Mutex
 	window  window
@@ -37,10 +38,10 @@ type Queue struct {
 }
 
 // New returns a queue to a voter. It runs a goroutine only while commands wait.
-func New(submit Submit, memory *budget.Pool) *Queue {
+func New(submit Submit, backedUp func() bool, memory *budget.Pool) *Queue {
 	now := time.Now()
 	secondStart := now.Add(-time.Duration(now.Nanosecond()))
-	return &Queue{submit: submit, memory: memory, started: secondStart, window: newWindow(), turns: turns{byName: map[string]*caller{}}}
+	return &Queue{submit: submit, backedUp: backedUp, memory: memory, started: secondStart, window: newWindow(), turns: turns{byName: map[string]*caller{}}}
 }
 
 // Pass takes a batch's commands, keeps none of their bytes, and empties the batch. It waits for no disk or peer.
@@ -48,7 +49,7 @@ func (q *Queue) Pass(b *Batch) {
 	if len(b.entries) == 0 {
 		return
 	}
-	if q.fits(b) {
+	if !q.backedUp() && q.fits(b) {
 		q.forward(b)
 	} else {
 		q.hold(b)
@@ -164,11 +165,12 @@ const paceStep = time.Millisecond
 // fill books into the lane the commands whose turn it is, as fast as the window's pace allows.
 // It reports whether the pump has more to do.
 func (q *Queue) fill(b *Batch) bool {
+	backedUp := q.backedUp()
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	now := time.Since(q.started)
 	q.allowed, q.pacedAt = min(q.allowed+q.window.pace(now-q.pacedAt), q.window.pace(2*paceStep)), now
-	for b.cost < min(q.window.limit-q.inLane, q.allowed) && !b.Full() {
+	for !backedUp && b.cost < min(q.window.limit-q.inLane, q.allowed) && !b.Full() {
 		stream, command, ok := q.turns.next()
 		if !ok {
 			break

@@ -75,3 +75,22 @@ func TestAQueueIsNoReasonForASecondCopy(t *testing.T) {
 		t.Error("a lane that has stopped is not asked for")
 	}
 }
+
+func TestALaneWaitsForASlowLinkOnlyWhereAllAreNarrow(t *testing.T) {
+	wide, narrow, full := Link{Rate: 1e9}, Link{Rate: 1e7, Congested: true}, Link{Backlog: 1e6, Rate: 1e7, Congested: true}
+	trickle := Link{Backlog: 1e6, Rate: 1e6, Congested: true}
+	for name, c := range map[string]struct {
+		links []Link
+		want  bool
+	}{
+		"no peer":                      {nil, false},
+		"its only link is full":        {[]Link{full}, true},
+		"one narrow link of two":       {[]Link{wide, full}, false},
+		"two narrow links, one full":   {[]Link{narrow, full}, true},
+		"one far narrower than theirs": {[]Link{narrow, trickle}, false},
+	} {
+		if got := new(Links).BackedUp(c.links, time.Hour); got != c.want {
+			t.Errorf("%s: backed up is %v", name, got)
+		}
+	}
+}

@@ -1,0 +1,54 @@
+package voter
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tally/internal/consensus/policy"
+	"tally/verify"
+)
+
+// linkWatch is the recent verdict on whether the links to the other voters have room for more of this lane.
+type linkWatch struct {
+	receivers atomic.Pointer[receivers]
+
+	mu     sync.Mutex
+	at     time.Duration
+	judge  policy.Links
+	backed bool
+}
+
+// receivers names the seats that this voter's batches have lately reached.
+type receivers [verify.Seats]string
+
+func (w *linkWatch) noteReceivers(members *verify.Membership, receiving [verify.Seats]bool) {
+	var names receivers
+	for seat := range names {
+		if receiving[seat] {
+			names[seat] = members.Seats[seat].Name
+		}
+	}
+	if known := w.receivers.Load(); known == nil || *known != names {
+		w.receivers.Store(new(names))
+	}
+}
+
+// BackedUp reports that new commands would only queue in the links. They had better wait their turn in admission.
+func (v *Voter) BackedUp() bool {
+	w, now := &v.linkWatch, time.Since(v.started)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	names := w.receivers.Load()
+	if names == nil || now-w.at < time.Millisecond {
+		return w.backed
+	}
+	links, live := v.Links(), make([]policy.Link, 0, verify.Seats)
+	for _, name := range names {
+		if l, ok := links[name]; ok {
+			live = append(live, policy.Link{Backlog: l.Backlog, Rate: l.Rate, Congested: l.Congested})
+		}
+	}
+	w.at, w.backed = now, w.judge.BackedUp(live, now)
+	return w.backed
+}
