@@ -66,7 +66,7 @@ func (c *Core) leaderValue() Value {
 	return v
 }
 
-// cut takes in every batch in hand. Of a very distant seat's lane it takes only what the near seat
+// cut takes in every batch in hand. Of a seat that is very distant from both others it takes only what the near one
 // holds too, since that one must be able to vote without waiting.
 func (c *Core) cut() [seats]uint64 {
 	cut := c.have()
@@ -76,7 +76,7 @@ func (c *Core) cut() [seats]uint64 {
 		}
 		near := third(c.me, owner)
 		if s := c.peers[near].status; c.fresh(near) && s.Lanes[owner] == c.term.plan.Boots[owner] &&
-			c.roundTrip(c.me, owner) > 2*c.roundTrip(c.me, near)+c.cfg.Timing.Patience {
+			min(c.roundTrip(c.me, owner)-2*c.roundTrip(c.me, near), c.roundTrip(near, owner)) > c.cfg.Timing.Patience {
 			cut[owner] = min(cut[owner], max(s.Have[owner], c.term.lastCut[owner]))
 		}
 	}
