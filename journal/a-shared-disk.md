@@ -76,3 +76,14 @@ put off snapshots, and with them retention, for good.
 On a pool of fresh VMs, 35% of a learner's CPU went on first touching new pages of the cache, at 9 µs each. The store now evicts its log
 behind a window. A plain writer at 40 MB/s there used 0.21 core once it reached untouched memory, 0.05 to 0.07 with eviction, and 0.04 to 0.05
 with direct writes. Direct writes would send every catch-up and history read to the disk, and leave nowhere to wait while giving way, so they were not built.
+
+## Turns and rests were taken out
+All of the above served many nodes on one machine's disk, which is the lab's problem and no customer's. It cost about 250 lines, a lock on the file
+system's top folder, and a reading of the host's page cache counters. The lab can keep its nodes in memory instead.
+
+What is left is the part that helps any neighbour: bulk writes go out in pieces, and each is waited for. That is option 2 above, so the price is the
+table above. Eight learners on the voters' throttled disk can again stall them for hundreds of milliseconds. We did not measure that again.
+A backup still rests by the same gauge, since it does share a real voter's disk.
+
+Two smaller things went with them. The way round lenders that name no forgotten boundary served only builds before the last release, and cost nothing.
+`wait.Crew` kept goroutines for framed reads, to spare the growth of their stacks. We found no figure for its gain, and did not measure its loss.

@@ -44,3 +44,20 @@ Alternating 10 s runs of `steady.json` on a busy 32-core VM. The first two pairs
 
 The price is twice the bytes written, which wears a disk, and 4% more CPU. So only a voter that syncs 20 times a second does it, only below
 80 MiB/s, and it gives way on a congested disk. The zeros go into the next segment, so that they never grow the file that is being synced.
+
+## The zeros were taken out again
+They doubled what a voter writes, on the resource that limits the rate, and the goal became 1.2 times the log. The table above is
+what that gives up on a fast disk: about 0.7 ms of each sync, and 2 to 3 ms of a command's median.
+
+On a slow disk they had gained nothing that we can measure. These are alternating 6 s runs of `steady.json` with no learners and each voter's disk held to 60 MiB/s,
+before and after "Stop writing zeros ahead of the log, and drop disk turns and rests". Every command was saved in each. The 32-core VM had a load
+average of 50 to 150, so the spread is the machine's, and neither build is shown to be faster.
+
+| p50 / p99 in ms | | | |
+|---|---|---|---|
+| zeros | 34 / 78 | 24 / 39 | 23 / 39 |
+| plain appends | 25 / 40 | 32 / 59 | 56 / 92 |
+
+The files now hold each byte once (`TestABusyVoterWritesEachByteOnce`). Counted in the 4 KiB pages that reach the disk, a voter at 40,000
+commands/s wrote 427 MB for about 333 MB of log, which is 1.28 times. Each sync writes the last page of the one before again.
+Padding each sync to a whole page would halve that waste, but put it into the files. We did not try it.
