@@ -65,6 +65,7 @@ type historyPage struct {
 	History
 	state    *agreedState
 	response *tallyv1.GetHistoryResponse
+	saved    []byte // as a statement's file has it
 }
 
 func (r *Reader) history(ctx context.Context, request *tallyv1.GetHistoryRequest, fresh Freshness) (historyPage, error) {
@@ -96,7 +97,7 @@ func (r *Reader) history(ctx context.Context, request *tallyv1.GetHistoryRequest
 		case response.GetAccount() == nil:
 			return historyPage{History: page}, noAccount(request.GetAccount(), verified)
 		}
-		return historyPage{page, state, response}, nil
+		return historyPage{History: page, state: state, response: response}, nil
 	})
 }
 

@@ -58,7 +58,7 @@ type StatementSummary struct {
 // Statement gives visit an account's movements, oldest first, with their memos. It holds only a few pages in memory, however
 // long the history. Each movement is proved when visit gets it, but only a nil error proves that none is missing.
 func (r *Reader) Statement(ctx context.Context, query StatementQuery, fresh Freshness, visit func(Movement) error) (StatementSummary, error) {
-	s := statementReader{Reader: r, account: query.Account, patience: query.Patience}
+	s := statementReader{Reader: r, account: query.Account, patience: query.Patience, saving: query.Proof != nil}
 	head, anchor, err := s.head(ctx, query, fresh)
 	if err != nil {
 		return StatementSummary{}, err
@@ -68,7 +68,7 @@ func (r *Reader) Statement(ctx context.Context, query StatementQuery, fresh Fres
 		return StatementSummary{}, err
 	}
 	file := newStatementWriter(query.Proof, r.trust)
-	if err := file.begin(head); err != nil {
+	if err := file.part(statementPart{Head: &head}); err != nil {
 		return StatementSummary{}, err
 	}
 	for page, err := range s.pages(ctx, sum.anchor.Last, head.Since, head.Until) {
@@ -76,7 +76,7 @@ func (r *Reader) Statement(ctx context.Context, query StatementQuery, fresh Fres
 			err = sum.addPage(page.Movements)
 		}
 		if err == nil {
-			err = file.page(page)
+			err = file.write(page.saved)
 		}
 		if err != nil {
 			return StatementSummary{}, err
@@ -115,6 +115,7 @@ type statementReader struct {
 	*Reader
 	account  uint64
 	patience time.Duration
+	saving   bool
 }
 
 // patiently keeps a long statement from failing because its nodes were busy or restarting for a moment.

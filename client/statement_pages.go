@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"iter"
 	"slices"
@@ -16,7 +17,7 @@ import (
 const (
 	// pageStride keeps a page of entries with memos of 1 KB within a node's limit.
 	pageStride = 500
-	pagesAhead = 4
+	pagesAhead = 6
 )
 
 // pages yields, oldest first, an unbroken history from the last movement before since to the first at or after until.
@@ -85,10 +86,17 @@ func (p historyPage) reaches(downTo uint64) bool {
 }
 
 func (s statementReader) page(ctx context.Context, start, downTo uint64) (historyPage, error) {
-	return patiently(ctx, s.patience, func(ctx context.Context) (historyPage, error) {
-		request := &tallyv1.GetHistoryRequest{Account: &s.account, Start: &start, Limit: pageStride + 1, Attachments: true, ProvedIndex: start + 1, DownTo: downTo}
+	page, err := patiently(ctx, s.patience, func(ctx context.Context) (historyPage, error) {
+		request := &tallyv1.GetHistoryRequest{
+			Account: &s.account, Start: &start, Limit: pageStride + 1, Attachments: true, ProvedIndex: start + 1, DownTo: downTo, Hurry: true,
+		}
 		return s.history(ctx, request, Freshness{MinIndex: start + 1})
 	})
+	if err == nil && s.saving {
+		page.response.State = page.state.message()
+		page.saved, err = json.Marshal(statementPart{Page: &message[*tallyv1.GetHistoryResponse]{page.response}})
+	}
+	return page, err
 }
 
 // stretch yields the pages from start back to the first movement below downTo, oldest first. If joined is set, the caller

@@ -21,7 +21,7 @@ const (
 	defaultPage  = 100
 	maxPage      = 1000
 	maxPageBytes = 2 << 20
-	// maxWalk is how long a node works on one page or seek. It then answers with what it has, so
+	// maxWalk is how long a node works on one seek, or on a page that is in a hurry. It then answers with what it has, so
 	// that a history in the archive or of long cycles still gets read.
 	maxWalk = time.Second
 )
@@ -73,7 +73,7 @@ func (r reading) fillPage(ctx context.Context, page *tallyv1.GetHistoryResponse,
 		if step.Opened {
 			page.Next = nil
 		}
-		more = !step.Opened && index >= request.GetDownTo() && len(page.GetEntries()) < limit && time.Since(began) < maxWalk
+		more = !step.Opened && index >= request.GetDownTo() && len(page.GetEntries()) < limit && !(request.GetHurry() && time.Since(began) > maxWalk)
 	}
 	return nil
 }

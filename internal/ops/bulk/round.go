@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tally/client"
 	"tally/ledger"
 )
@@ -142,20 +144,22 @@ func (r *round) findPaid(ctx context.Context, lines []int) error {
 	if err != nil {
 		return err
 	}
+	asking, ctx := errgroup.WithContext(ctx)
+	asking.SetLimit(4) // so that a far voter does not cost a round trip for each part
 	for part := range slices.Chunk(lines, ledger.MaxLinesQuery) {
-		contents := make([]ledger.Digest, len(part))
-		for i, line := range part {
-			contents[i] = r.contents[line]
-		}
-		entries, err := r.askLines(ctx, contents, fresh)
-		if err != nil {
+		asking.Go(func() error {
+			contents := make([]ledger.Digest, len(part))
+			for i, line := range part {
+				contents[i] = r.contents[line]
+			}
+			entries, err := r.askLines(ctx, contents, fresh)
+			for i, entry := range entries {
+				r.paid[part[i]] = entry
+			}
 			return err
-		}
-		for i, line := range part {
-			r.paid[line] = entries[i]
-		}
+		})
 	}
-	return nil
+	return asking.Wait()
 }
 
 func (r *round) askLines(ctx context.Context, contents []ledger.Digest, fresh client.Freshness) ([]uint64, error) {

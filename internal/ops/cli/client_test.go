@@ -188,7 +188,7 @@ func TestReceiptsAndStatementsVerifyOffline(t *testing.T) {
 		"balance":   strings.Replace(text, `"closing_balance":25`, `"closing_balance":26`, 1),
 		"change":    strings.Replace(text, `"change":"-15"`, `"change":"-14"`, 1),
 		"account":   strings.Replace(text, `"account":2`, `"account":1`, 1),
-		"handovers": regexp.MustCompile(`"handovers":\[.*\],"head"`).ReplaceAllString(text, `"head"`),
+		"handovers": regexp.MustCompile(`(?m)^\{"handovers".*\n`).ReplaceAllString(text, ""),
 		"no page":   regexp.MustCompile(`(?m)^\{"page".*\n`).ReplaceAllString(text, ""),
 		"cut short": text[:strings.Index(text, `{"summary"`)],
 		"twice":     text + text,

@@ -698,7 +698,9 @@ type GetHistoryRequest struct {
 	// End the page with the first entry below this index.
 	DownTo uint64 `protobuf:"varint,8,opt,name=down_to,json=downTo,proto3" json:"down_to,omitempty"`
 	// Leave out the hashes that a proof shares with the one before it. See Movement.
-	Compact       bool `protobuf:"varint,9,opt,name=compact,proto3" json:"compact,omitempty"`
+	Compact bool `protobuf:"varint,9,opt,name=compact,proto3" json:"compact,omitempty"`
+	// End the page early if it takes the node over a second, as entries in the archive can.
+	Hurry         bool `protobuf:"varint,10,opt,name=hurry,proto3" json:"hurry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -792,6 +794,13 @@ func (x *GetHistoryRequest) GetDownTo() uint64 {
 func (x *GetHistoryRequest) GetCompact() bool {
 	if x != nil {
 		return x.Compact
+	}
+	return false
+}
+
+func (x *GetHistoryRequest) GetHurry() bool {
+	if x != nil {
+		return x.Hurry
 	}
 	return false
 }
@@ -1842,7 +1851,7 @@ const file_tally_v1_ledger_proto_rawDesc = "" +
 	"\aaccount\x18\x02 \x01(\v2\x11.tally.v1.AccountR\aaccount\x12 \n" +
 	"\vcertificate\x18\x03 \x01(\tR\vcertificate\x12*\n" +
 	"\x05state\x18\x04 \x01(\v2\x14.tally.v1.StateProofR\x05state\x12&\n" +
-	"\x04rows\x18\x05 \x03(\v2\x12.tally.v1.RowProofR\x04rows\"\xc9\x02\n" +
+	"\x04rows\x18\x05 \x03(\v2\x12.tally.v1.RowProofR\x04rows\"\xdf\x02\n" +
 	"\x11GetHistoryRequest\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\x12\x1d\n" +
 	"\aaccount\x18\x02 \x01(\x04H\x00R\aaccount\x88\x01\x01\x12\x19\n" +
@@ -1852,7 +1861,9 @@ const file_tally_v1_ledger_proto_rawDesc = "" +
 	"\rprove_results\x18\x06 \x01(\bR\fproveResults\x12!\n" +
 	"\fproved_index\x18\a \x01(\x04R\vprovedIndex\x12\x17\n" +
 	"\adown_to\x18\b \x01(\x04R\x06downTo\x12\x18\n" +
-	"\acompact\x18\t \x01(\bR\acompactB\n" +
+	"\acompact\x18\t \x01(\bR\acompact\x12\x14\n" +
+	"\x05hurry\x18\n" +
+	" \x01(\bR\x05hurryB\n" +
 	"\n" +
 	"\b_accountB\b\n" +
 	"\x06_start\"\xe6\x02\n" +

@@ -1,0 +1,241 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/proofpb"
+	"tally/internal/base/pipeline"
+	"tally/verify"
+)
+
+// ErrNotStatement means that a file does not start as a statement of [StatementVersion] does.
+var ErrNotStatement = errors.New("not a statement")
+
+// CheckStatement verifies what [Reader.Statement] saved, against the genesis alone, and gives visit its movements.
+// It holds only a few pages in memory. Only a nil error proves that no movement is missing.
+func CheckStatement(genesis verify.Genesis, file io.Reader, visit func(Movement) error) (StatementSummary, error) {
+	in := &partLimiter{Reader: file, left: maxStatementPart}
+	decoder := json.NewDecoder(in)
+	if !expectTokens(decoder, json.Delim('{'), "statement", json.Delim('[')) {
+		return StatementSummary{}, ErrNotStatement
+	}
+	c := statementChecker{genesis: genesis}
+	ctx := context.Background()
+	// Decoding and hashing take turns on other goroutines. Only following the handovers and adding up must go in order.
+	checks := func(yield func(pipeline.Job[checkedPart]) bool) {
+		for part, err := range pipeline.InOrder(ctx, pagesAhead, decodings(decoder, in)) {
+			if !yield(pipeline.Task(c.prepare(part, err))) {
+				return
+			}
+		}
+	}
+	var sum *statementSum
+	var summary *StatementSummary
+	for part, err := range pipeline.InOrder(ctx, pagesAhead, checks) {
+		switch {
+		case err != nil:
+		case part.empty():
+		case part.head != nil && sum == nil:
+			sum, err = newStatementSum(*part.head, part.anchor, visit)
+		case sum == nil || summary != nil || part.head != nil:
+			err = unverified(errors.New("its parts are out of order"))
+		case part.summary != nil:
+			summary, err = part.summary, sum.confirm(part.summary)
+		default:
+			err = sum.addPage(part.movements)
+		}
+		if err != nil {
+			return StatementSummary{}, err
+		}
+	}
+	closed := expectTokens(decoder, json.Delim(']'), json.Delim('}'))
+	if _, err := decoder.Token(); summary == nil || !closed || !errors.Is(err, io.EOF) {
+		return StatementSummary{}, unverified(errors.New("the statement does not end with its summary"))
+	}
+	return *summary, nil
+}
+
+// confirm checks that a file's summary is what its movements prove.
+func (s *statementSum) confirm(stated *StatementSummary) error {
+	proved, err := s.finish()
+	stated.SinceTime, stated.UntilTime = stated.SinceTime.UTC(), stated.UntilTime.UTC()
+	if err == nil && *stated != proved {
+		return unverified(errors.New("its summary is not what its movements prove"))
+	}
+	return err
+}
+
+// decodings cuts the list into parts, and yields the job of decoding each.
+func decodings(decoder *json.Decoder, in *partLimiter) iter.Seq[pipeline.Job[statementPart]] {
+	return func(yield func(pipeline.Job[statementPart]) bool) {
+		for more := decoder.More(); more; {
+			var text json.RawMessage
+			in.left = maxStatementPart
+			unread := decoder.Decode(&text)
+			decode := func() (part statementPart, _ error) {
+				strict := json.NewDecoder(bytes.NewReader(text))
+				strict.DisallowUnknownFields()
+				if err := cmp.Or(unread, strict.Decode(&part)); err != nil {
+					return part, unverified(fmt.Errorf("the statement is cut short or damaged: %w", err))
+				}
+				return part, nil
+			}
+			more = yield(pipeline.Task(decode)) && unread == nil && decoder.More()
+		}
+	}
+}
+
+func expectTokens(decoder *json.Decoder, want ...json.Token) bool {
+	for _, token := range want {
+		if got, err := decoder.Token(); err != nil || got != token {
+			return false
+		}
+	}
+	return true
+}
+
+// maxStatementPart is many times the largest page, however it is indented.
+const maxStatementPart = 64 << 20
+
+// partLimiter keeps one endless part from filling the memory.
+type partLimiter struct {
+	io.Reader
+	left int
+}
+
+func (l *partLimiter) Read(b []byte) (int, error) {
+	if l.left <= 0 {
+		return 0, fmt.Errorf("a part is over %d bytes", maxStatementPart)
+	}
+	n, err := l.Reader.Read(b)
+	l.left -= n
+	return n, err
+}
+
+type statementChecker struct {
+	genesis   verify.Genesis
+	handovers []verify.Handover
+	history   *verify.History // up to the epoch that was last needed
+	account   uint64
+}
+
+// checkedPart is a head with its account, a page's movements, a summary that is still to be confirmed, or nothing.
+type checkedPart struct {
+	head      *statementHead
+	anchor    Balance
+	movements []Movement
+	summary   *StatementSummary
+}
+
+func (p checkedPart) empty() bool { return p.head == nil && p.movements == nil && p.summary == nil }
+
+// prepare checks what needs the parts before, and returns the rest of the work.
+func (c *statementChecker) prepare(part statementPart, err error) func() (checkedPart, error) {
+	c.handovers = append(c.handovers, part.Handovers...)
+	checked := checkedPart{head: part.Head, summary: part.Summary}
+	switch {
+	case err != nil:
+	case part.Head != nil && part.Summary != nil, part.Page != nil && !checked.empty():
+		err = unverified(errors.New("a part is of two kinds"))
+	case part.Head != nil:
+		checked.anchor, err = c.begin(*part.Head)
+	case part.Page != nil:
+		return c.page(part.Page.Message)
+	}
+	return func() (checkedPart, error) { return checked, err }
+}
+
+// historyAt follows the handovers up to an epoch. A certificate stays good however the membership changes later.
+func (c *statementChecker) historyAt(epoch verify.Epoch) (_ *verify.History, err error) {
+	if c.history == nil || c.history.Membership().Epoch != epoch {
+		var needed []verify.Handover
+		for _, h := range c.handovers {
+			if h.Membership.Epoch <= epoch {
+				needed = append(needed, h)
+			}
+		}
+		c.history, err = verify.NewHistory(c.genesis, needed...)
+	}
+	return c.history, err
+}
+
+func (c *statementChecker) certificate(answer certified) (*verify.Certificate, error) {
+	certificate, err := verify.ParseNote([]byte(answer.GetCertificate()))
+	if err != nil {
+		return nil, err
+	}
+	history, err := c.historyAt(certificate.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	return &certificate, history.Check(certificate)
+}
+
+func (c *statementChecker) state(m *tallyv1.StateProof) (*agreedState, error) {
+	proof, err := proofpb.ToState(m)
+	if err != nil {
+		return nil, err
+	}
+	history, err := c.historyAt(proof.Certificate.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	proved, err := history.ProveState(proof)
+	return &agreedState{ProvedState: proved, proof: proof}, err
+}
+
+func (c *statementChecker) begin(head statementHead) (anchor Balance, _ error) {
+	if head.Version != StatementVersion {
+		return anchor, fmt.Errorf("the statement has version %d, and this build reads versions 1 and %d", head.Version, StatementVersion)
+	}
+	if head.Cluster != c.genesis.ID() {
+		return anchor, fmt.Errorf("%w: the statement is of cluster %v, and the genesis of cluster %v", verify.ErrCluster, head.Cluster, c.genesis.ID())
+	}
+	response := head.Balance.Message
+	certificate, certificateErr := c.certificate(response)
+	state, stateErr := c.state(response.GetState())
+	if err := errors.Join(certificateErr, stateErr, c.boundary(head.SinceTime, head.Since), c.boundary(head.UntilTime, head.Until)); err != nil {
+		return anchor, unverified(err)
+	}
+	c.account, anchor.Verified.Index = head.Account, certificate.Size
+	err := anchor.fill(head.Account, response, state)
+	return anchor, unverified(err)
+}
+
+func (c *statementChecker) boundary(b *timeBoundary, index uint64) error {
+	if b == nil {
+		return nil
+	}
+	state, err := c.state(b.Proof.Message.GetState())
+	if err != nil {
+		return err
+	}
+	if b.Proof.Message.GetIndex() != index {
+		return fmt.Errorf("%v is not proved to be at index %d", b.Time, index)
+	}
+	return b.check(state.ProvedState, c.genesis)
+}
+
+func (c *statementChecker) page(response *tallyv1.GetHistoryResponse) func() (checkedPart, error) {
+	certificate, certificateErr := c.certificate(response)
+	state, stateErr := c.state(response.GetState())
+	checker := pageChecker{c.account, true, certificate, state}
+	return func() (checkedPart, error) {
+		if err := errors.Join(certificateErr, stateErr); err != nil {
+			return checkedPart{}, unverified(err)
+		}
+		if len(response.GetEntries()) == 0 || response.GetAccount() == nil {
+			return checkedPart{}, unverified(errors.New("a page is empty"))
+		}
+		page, err := checker.check(response, new(response.GetEntries()[0].GetIndex()))
+		return checkedPart{movements: page.Movements}, unverified(err)
+	}
+}
