@@ -200,13 +200,15 @@ func (c *statementChecker) begin(head statementHead) (anchor Balance, _ error) {
 		return anchor, fmt.Errorf("%w: the statement is of cluster %v, and the genesis of cluster %v", verify.ErrCluster, head.Cluster, c.genesis.ID())
 	}
 	response := head.Balance.Message
-	certificate, certificateErr := c.certificate(response)
-	state, stateErr := c.state(response.GetState())
-	if err := errors.Join(certificateErr, stateErr, c.boundary(head.SinceTime, head.Since), c.boundary(head.UntilTime, head.Until)); err != nil {
-		return anchor, unverified(err)
+	c.account, anchor.Verified.Index = head.Account, response.GetVerified().GetIndex()
+	err := errors.Join(c.boundary(head.SinceTime, head.Since), c.boundary(head.UntilTime, head.Until))
+	var state *agreedState
+	if err == nil && len(response.GetRows()) > 0 { // Under rules 1 the account is only the node's word.
+		state, err = c.state(response.GetState())
 	}
-	c.account, anchor.Verified.Index = head.Account, certificate.Size
-	err := anchor.fill(head.Account, response, state)
+	if err == nil {
+		err = anchor.fill(head.Account, response, state)
+	}
 	return anchor, unverified(err)
 }
 

@@ -24,13 +24,19 @@ func (s *Server) GetBalance(ctx context.Context, request *tallyv1.GetBalanceRequ
 	if err != nil {
 		return nil, err
 	}
-	if !request.GetProve() {
-		location, err := r.locate(request.Account)
-		return &tallyv1.GetBalanceResponse{Verified: r.verified(), Account: accountMessage(location)}, err
-	}
 	size := request.GetProvedIndex()
 	if request.GetWait() {
 		size = max(size, r.view.Size)
+	}
+	if !request.GetProve() || size > 0 {
+		// A caller should not wait to be refused, nor for a state hash under rules 1, which proves no account.
+		location, err := r.locate(request.Account)
+		if err != nil || !request.GetProve() {
+			return &tallyv1.GetBalanceResponse{Verified: r.verified(), Account: accountMessage(location)}, err
+		}
+		if !location.Tabled {
+			size = 0
+		}
 	}
 	p, err := r.proveAccount(ctx, request.Account, size)
 	if err != nil {
@@ -80,12 +86,6 @@ func (p provedAccount) release() {
 
 // proveAccount waits for a state of at least size entries, unless that is zero. The caller releases the answer.
 func (r *reading) proveAccount(ctx context.Context, number *uint64, size uint64) (p provedAccount, err error) {
-	if size > 0 {
-		// A caller that will be refused should not have to wait for that.
-		if _, err := r.locate(number); err != nil {
-			return p, err
-		}
-	}
 	if p.proved, err = r.awaitProved(ctx, size); err != nil {
 		return p, err
 	}

@@ -119,6 +119,8 @@ func (s *Server) awaitTime(ctx context.Context, ms int64) (*replica.Proved, erro
 	switch until := time.Until(time.UnixMilli(ms)); {
 	case ms <= 0:
 		return nil, missing("time_ms")
+	case !s.Replica.View().Facts.Switched() && !s.Replica.Trust().History().Genesis().BornSwitched():
+		return nil, connect.NewError(connect.CodeInvalidArgument, "entries have no times until tally upgrade finish has been run")
 	case until > maxWait && ms > s.Replica.View().Time:
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "%v has not come yet", time.UnixMilli(ms).UTC())
 	}
@@ -130,9 +132,6 @@ func (s *Server) awaitTime(ctx context.Context, ms int64) (*replica.Proved, erro
 			return proved, err
 		}
 		proved.Release()
-		if size > 1 && !proved.Facts.Switched() {
-			return nil, connect.NewError(connect.CodeInvalidArgument, "entries have no times until tally upgrade finish has been run")
-		}
 		size = proved.Size + 1
 	}
 }

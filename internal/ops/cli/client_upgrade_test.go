@@ -1,0 +1,90 @@
+package cli_test
+
+import (
+	"io/fs"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"tally/internal/base/jsonfile"
+	"tally/internal/testing/kit/testcluster"
+	"tally/verify"
+)
+
+// startUnswitched starts a cluster whose genesis is like one of the last release, so that it runs rules 1.
+func startUnswitched(t *testing.T) session {
+	t.Parallel()
+	c := testcluster.New(t, testcluster.Options{})
+	genesis := c.Genesis
+	genesis.Nonce = verify.Hash{1}
+	err := filepath.WalkDir(c.Dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.Name() != "genesis.json" {
+			return err
+		}
+		return jsonfile.Write(path, genesis, 0o600)
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Reload()
+	for _, voter := range c.Voters {
+		voter.Start()
+	}
+	for _, voter := range c.Voters {
+		voter.AwaitReady()
+	}
+	return session{c, t, t.TempDir()}
+}
+
+func TestAccountsFilesAndStatementsCrossTheSwitch(t *testing.T) {
+	s := startUnswitched(t)
+	s.MustRun("open", "1", "--issuing")
+	old := s.write("old", payments(20))
+	s.want(4, "could overlap", "bulk", old)
+	s.want(0, "42 booked", "bulk", old, "--new")
+	s.want(4, "submitted before", "bulk", s.write("copy", payments(20)), "--new")
+	before := s.field("index", "transfer", "1", "2", "100")
+	s.want(4, "upgrade finish", "transfer", "1", "2", "1", "--reference", "R", "--date", "2025-01-01")
+	s.MustRun("prove", "result", before)
+	s.want(0, "Not proved", "balance", "2")
+	early := filepath.Join(s.dir, "early.json")
+	s.want(0, "one node's word", "statement", "2", "--output", early)
+	s.want(7, "balance of 0, that leaves 120", "verify", early)
+	s.want(1, "upgrade finish", "statement", "2", "--since", "2025-01-01")
+
+	s.MustRun("upgrade", "finish")
+	s.want(0, "Proved by a state hash", "balance", "2")
+	s.want(0, "balance of 120", "balance", "2", "--before", s.next(before))
+	after := s.field("index", "transfer", "1", "2", "1", "--reference", "R", "--date", "2025-01-01")
+	for since, want := range map[string]string{"0": "0, that leaves 121", before: "20, that leaves 121", after: "120, that leaves 121"} {
+		path := filepath.Join(s.dir, since+".json")
+		s.MustRun("statement", "2", "--since", since, "--output", path)
+		s.want(0, "opening balance of "+want, "verify", path)
+	}
+	s.want(0, "balance of 20", "balance", "2", "--before", before)
+	s.want(1, "no time of their own", "statement", "2", "--since", "2025-01-01")
+	s.want(0, "balance of 121", "balance", "2", "--before", time.Now().Add(time.Second).Format(time.RFC3339))
+
+	s.want(0, "42 of them by an earlier run", "bulk", old)
+	monthly := s.write("monthly", transferLine(1, 2, 5))
+	s.want(4, "could overlap", "bulk", monthly)
+	s.want(0, "1 booked", "bulk", monthly, "--new")
+	s.want(4, "0 of them by an earlier run: 40 booked, 0 booked before, 2 refused", "bulk", old, "--again")
+}
+
+func TestAStatementOfTheLastReleaseStillVerifies(t *testing.T) {
+	s := session{testcluster.New(t, testcluster.Options{}), t, t.TempDir()}
+	const statement, genesis = "testdata/v1-statement.json", "testdata/v1-genesis.json"
+	s.want(0, "that leaves 25", "verify", statement, "--genesis", genesis)
+	edited := strings.Replace(s.read(statement), `"closing_balance": 25`, `"closing_balance": 26`, 1)
+	s.want(6, "does not verify", "verify", s.write("edited", edited), "--genesis", genesis)
+}
+
+func TestAnotherMachineGetsNoLedgerCommand(t *testing.T) {
+	t.Parallel()
+	s := session{testcluster.New(t, testcluster.Options{Machine: "registry"}), t, t.TempDir()}
+	s.want(1, "not the ledger", "transfer", "1", "2", "5")
+	s.want(1, "not the ledger", "balance", "1")
+	s.want(1, "does not run the ledger", "bulk", s.write("pay", transferLine(1, 2, 5)))
+}
