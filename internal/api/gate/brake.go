@@ -10,7 +10,7 @@ import (
 // A name stays braked for brakeTime after it last went over its share. Braked names' connections get brakedPart of the cores.
 const (
 	brakeTime  = 500 * time.Millisecond
-	brakedPart = 1.0 / 4
+	brakedPart = 1.0 / 6
 )
 
 // brakes slows the connections of names that are over their share. Even a refusal takes some 50 µs, so

@@ -50,11 +50,11 @@ type Gate struct {
 	patience time.Duration
 }
 
-// New returns the gate of a node. A voter's long reads get a third of its cores, and a learner's nearly all.
+// New returns the gate of a node. A voter's long reads get a quarter of its cores, and a learner's nearly all.
 func New(pools budget.Node, voter bool) *Gate {
 	cores, share := runtime.GOMAXPROCS(0), 0.9
 	if voter {
-		share = 1.0 / 3
+		share = 1.0 / 4
 	}
 	return &Gate{
 		budget: pools, turns: newTurns(share*float64(cores), cores+1), patience: 20 * time.Second,
@@ -139,7 +139,7 @@ func (c *call) run(ctx context.Context, spec connect.Spec, stream connect.Server
 	}
 	defer release()
 	if spec.StreamType == connect.StreamTypeServer {
-		if err := c.work(ctx, slice); err != nil {
+		if err := c.work(ctx, slice*tailBytes/binaryPerSlice/2); err != nil {
 			return err
 		}
 	}
@@ -219,8 +219,8 @@ func (s *guardedStream) Receive(message any) error {
 	return s.ServerStream.Receive(message)
 }
 
-// So many bytes are read and encoded in about one slice.
-const binaryPerSlice, jsonPerSlice = 256 << 10, 32 << 10
+// So many bytes are read, encoded and written in about one slice.
+const binaryPerSlice, jsonPerSlice = 128 << 10, 32 << 10
 
 func (s *guardedStream) Send(message any) error {
 	// Receipts are neither held up nor refused. The commands that they answer were charged.
