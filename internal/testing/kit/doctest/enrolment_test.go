@@ -24,10 +24,11 @@ scp() { [[ $1 == tally || $1 == deploy/* ]] && real_scp "$@"; }
 // checks replaces the runbooks' own. Every node must refuse the revoked one, and use the second issuing CA.
 const checks = `
 revoked=$(date +%s%N)
+until tally status --json >status.json; ! grep -q ca_files_differ status.json; do :; done
+echo "status saw every node with the revocation after $((($(date +%s%N) - revoked) / 1000000)) ms"
 for node in "${host[@]}" "${branches[@]:1}"; do
   until { tally health "$node:7400" --config "$HOSTS/${branches[0]}/var/lib/tally" --live 2>&1 || true; } | grep -q 'refused this credential\|is revoked'; do sleep 0.1; done
 done
-echo "all $((${#branches[@]} + 2)) nodes were seen to refuse it within $((($(date +%s%N) - revoked) / 1000000)) ms"
 test "$(tally credentials holders | grep -c 'learner  *enrolled .* 2  ')" = $((${#branches[@]} - 1))
 rm loading
 wait $load
@@ -45,5 +46,8 @@ func TestEnrolmentWorksAsWritten(t *testing.T) {
 	page[1].text = regexp.MustCompile(`branches=\(.*\)`).ReplaceAllString(page[1].text, "branches=("+strings.Join(hosts, " ")+")")
 	page[0].text += underLoad
 	page[len(page)-1].text += checks
+	for i := range page {
+		page[i].text = fmt.Sprintf("echo \"%s, at $SECONDS s\"\n%s", page[i].section, page[i].text)
+	}
 	followRunbooks(t, append(first, page...), "")
 }

@@ -63,7 +63,10 @@ func followRunbooks(t *testing.T, blocks []block, suffix string) {
 	})
 
 	hosts := t.TempDir()
-	runScript(t, newUser(t), script, "HOSTS="+hosts, "SUFFIX="+suffix, "MARKS="+testcluster.MemoryDir(t))
+	transcript := runScript(t, newUser(t), script, "HOSTS="+hosts, "SUFFIX="+suffix, "MARKS="+testcluster.MemoryDir(t))
+	if testing.Verbose() {
+		t.Log(transcript)
+	}
 	if t.Failed() {
 		for host, address := range addresses {
 			t.Logf("the log of %s (%s) ends:\n%s", host, address, child.LogTail(filepath.Join(hosts, address, "log"), 12))
