@@ -64,6 +64,8 @@ type Fault struct {
 	Links func(from, to *Host) bool
 	Delay time.Duration
 	Drop  bool
+	// Loss is a share of packets, from 0 to 1, that is dropped on top of the scenario's. It needs real packets.
+	Loss float64
 }
 
 // conditions is an immutable set of faults. Its channel closes when a newer set replaces it.
@@ -178,6 +180,7 @@ type link struct {
 	delay   time.Duration
 	jitter  time.Duration
 	dropped bool
+	loss    float64
 }
 
 func (n *Network) link(from, to *Host) link {
@@ -191,6 +194,7 @@ func (n *Network) link(from, to *Host) link {
 		if fault.Links(from, to) {
 			l.delay += fault.Delay
 			l.dropped = l.dropped || fault.Drop
+			l.loss += fault.Loss
 		}
 	}
 	return l

@@ -94,7 +94,7 @@ func (n *Network) packetLink(fromIP, toIP netip.Addr) packet.Link {
 	if view.dropped {
 		l.Loss = 1
 	} else if view.delay > 0 {
-		l.Loss = n.spec.LossPercent / 100
+		l.Loss = min(n.spec.LossPercent/100+view.loss, 1)
 	}
 	l.CountFlows = from.isVoter() && to.isVoter()
 	if l.CountFlows && n.spec.VoterMbit > 0 {
