@@ -51,4 +51,5 @@ The first block may begin in a dropped file. Its entries are found by trying eac
 
 ## The test
 `TestEveryStorageCallFailsInTurn` tells calls apart by their call stacks, and fails one new call in each round until none is left.
-Its twelve cases took 19 to 93 rounds each. Counting calls instead, as the store's own test does, cannot work on a cluster, where their order varies.
+Its twelve cases took 19 to 95 rounds each, and 15 CPU-minutes, mostly in deciding one command at a time. The load now comes in bursts, and
+the default run has six cases: once on all three voters, and lastingly on one. Counting calls instead, as the store's own test does, cannot work on a cluster, where their order varies.

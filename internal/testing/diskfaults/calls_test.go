@@ -3,6 +3,7 @@ package diskfaults_test
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"slices"
 	"sync"
@@ -10,10 +11,14 @@ import (
 	"time"
 
 	"tally/client"
+	"tally/internal/base/wait"
 	"tally/internal/ops/operator"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
 )
+
+// By default each call fails once on all three voters, which is how a log was lost, and lastingly on one.
+var full = flag.Bool("full", false, "also fail each call once on one voter, and lastingly on all three")
 
 // quiet is how long a loaded voter must make no new kind of call before all are taken to have been seen.
 // It covers the store's work of each second, and a snapshot.
@@ -25,6 +30,7 @@ type drill struct {
 	t               *testing.T
 	voters, victims []*voter
 	lasting         bool
+	user            *client.Client
 
 	mu       sync.Mutex
 	receipts map[uint64]client.Command
@@ -34,6 +40,9 @@ func TestEveryStorageCallFailsInTurn(t *testing.T) {
 	for phase, round := range map[string]func(*drill){"at start": (*drill).failAtStart, "under load": (*drill).failUnderLoad, "at stop": (*drill).failAtStop} {
 		for how, lasting := range map[string]bool{"once": false, "lastingly": true} {
 			for where, victims := range map[string]int{"on one voter": 1, "on all three": 3} {
+				if lasting == (victims == 3) && !*full {
+					continue
+				}
 				t.Run(fmt.Sprint(phase, " ", how, " ", where), func(t *testing.T) {
 					t.Parallel()
 					newDrill(t, victims, lasting).run(round)
@@ -54,7 +63,7 @@ func newDrill(t *testing.T, victims int, lasting bool) *drill {
 		v.start()
 		d.voters = append(d.voters, v)
 	}
-	d.victims = d.voters[:victims]
+	d.victims, d.user = d.voters[:victims], d.Client("admin")
 	return d
 }
 
@@ -90,7 +99,7 @@ func (d *drill) failAtStart() {
 		v.arm(d.lasting)
 		v.start()
 		for !v.hasEnded() && d.probe(v, operator.Live) != nil {
-			time.Sleep(2 * time.Millisecond)
+			time.Sleep(10 * time.Millisecond)
 		}
 	})
 }
@@ -150,40 +159,51 @@ func (d *drill) recover() {
 	})
 }
 
-// startLoad returns once a new command has its receipt.
+// startLoad returns once a new command has its receipt. It sends bursts, which fill packs at little cost.
 func (d *drill) startLoad() (stop func()) {
-	user, err := client.New(d.ClientConfig("admin"))
-	testkit.Must(d.t, err)
+	const burst, pause = 64, 40 * time.Millisecond
 	ctx, cancel := context.WithCancel(d.Context())
-	testkit.Must(d.t, d.submit(ctx, user))
-	var writers sync.WaitGroup
-	for range 4 {
-		writers.Go(func() {
-			for ctx.Err() == nil && d.submit(ctx, user) == nil {
-				continue
+	saved := make(chan struct{}, 1)
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		for sending := true; sending; sending = wait.Sleep(ctx, pause) {
+			var answers sync.WaitGroup
+			for range burst {
+				d.submit(ctx, &answers, saved)
 			}
-		})
+			answers.Wait()
+		}
+	})
+	select {
+	case <-saved:
+	case <-ctx.Done():
+		d.t.Fatalf("nothing is saved after %s failed", d.victims[0].failedCall())
 	}
 	return func() {
 		cancel()
-		writers.Wait()
-		user.Close()
+		writer.Wait()
 	}
 }
 
-func (d *drill) submit(ctx context.Context, user *client.Client) error {
-	command := client.Command{ID: client.NewID(), Opaque: true, Data: []byte("x"), Attachment: make([]byte, 500)}
-	receipt, err := user.Submit(ctx, command)
-	if err != nil {
-		return err
+func (d *drill) submit(ctx context.Context, answers *sync.WaitGroup, saved chan<- struct{}) {
+	command := client.Command{ID: client.NewID(), Opaque: true, Data: []byte("x"), Attachment: make([]byte, 200)}
+	answers.Add(1)
+	refusal := d.user.SubmitAsync(ctx, command, func(receipt client.Receipt, err error) {
+		defer answers.Done()
+		if err != nil {
+			return
+		}
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if _, taken := d.receipts[receipt.Index]; taken {
+			d.t.Errorf("two commands have a receipt for index %d", receipt.Index)
+		}
+		d.receipts[receipt.Index] = command
+		wait.Nudge(saved)
+	})
+	if refusal != nil {
+		answers.Done()
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if _, taken := d.receipts[receipt.Index]; taken {
-		d.t.Errorf("two commands have a receipt for index %d", receipt.Index)
-	}
-	d.receipts[receipt.Index] = command
-	return nil
 }
 
 func (d *drill) checkReceipts() {
