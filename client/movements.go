@@ -129,7 +129,8 @@ func (r *Reader) statementOf(ctx context.Context, account, from, until uint64) i
 			}
 			return nil
 		})
-		if err != nil && !errors.Is(err, errStopped) {
+		// An account that is proved not to be open at until has no movements before it.
+		if err != nil && !errors.Is(err, errStopped) && !errors.Is(err, ErrNotFound) {
 			yield(Movement{}, err)
 		}
 	}

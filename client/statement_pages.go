@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"iter"
 	"slices"
 
@@ -92,6 +93,9 @@ func (s statementReader) page(ctx context.Context, start, downTo uint64) (histor
 		}
 		return s.history(ctx, request, Freshness{MinIndex: start + 1})
 	})
+	if errors.Is(err, ErrNotFound) {
+		return page, fmt.Errorf("%w: a node denies account %d, which is proved to be open", ErrUnverified, s.account)
+	}
 	if err == nil && s.saving {
 		page.response.State = page.state.message()
 		page.saved, err = json.Marshal(statementPart{Page: &message[*tallyv1.GetHistoryResponse]{page.response}})

@@ -1,5 +1,7 @@
 # Bulk submit writes its ids down before it sends them
 
+This still holds for files that the ledger cannot count. [bulk-files-in-the-ledger.md](bulk-files-in-the-ledger.md) has the others.
+
 ## Problem
 Running an interrupted file again must book nothing twice. The log removes duplicates by id, so each line needs the same id in
 every run.

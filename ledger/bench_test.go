@@ -5,7 +5,9 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime"
+	"strconv"
 	"testing"
+	"time"
 
 	"tally/ledger"
 	"tally/machine"
@@ -41,10 +43,7 @@ func BenchmarkOpen(b *testing.B) {
 	for b.Loop() {
 		l = funded(b)
 	}
-	var stats runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&stats)
-	b.ReportMetric(float64(stats.HeapAlloc)/float64(l.Accounts()), "B/account")
+	b.ReportMetric(float64(heap())/float64(l.Accounts()), "B/account")
 }
 
 func BenchmarkTransfer(b *testing.B) {
@@ -52,6 +51,52 @@ func BenchmarkTransfer(b *testing.B) {
 	for i := 0; b.Loop(); i++ {
 		l.Apply(uint64(i), "ann", commands[i%len(commands)])
 	}
+}
+
+// BenchmarkRules2 times the switch, and then transfers without and with references. The window of references is full.
+func BenchmarkRules2(b *testing.B) {
+	l, commands := funded(b), transfers(1<<20)
+	began := time.Now()
+	bank := switched(b, l, nil)
+	migrating := time.Since(began)
+	execute := func(command []byte) {
+		bank.step.Index, bank.step.Lines = bank.step.Index+1, bank.step.Lines[:0]
+		l.Execute(&bank.step, "ann", command)
+	}
+	b.Run("plain", func(b *testing.B) {
+		for i := 0; b.Loop(); i++ {
+			execute(commands[i%len(commands)])
+		}
+		b.ReportMetric(migrating.Seconds(), "s/switch")
+	})
+	next, count := skewed(), 0
+	referenced := func() []byte {
+		count++
+		return dated(strconv.Itoa(count), today.Add(time.Duration(count)*time.Millisecond), pay(next(), next(), 1)).Encode()
+	}
+	before := heap()
+	for range 1 << 24 * 11 / 10 {
+		execute(referenced())
+	}
+	each := float64(heap()-before) / (1 << 24)
+	b.Run("referenced", func(b *testing.B) {
+		for i := range commands {
+			commands[i] = referenced()
+		}
+		began = time.Now()
+		for _, command := range commands {
+			execute(command)
+		}
+		b.ReportMetric(float64(time.Since(began))/float64(len(commands)), "ns/op")
+		b.ReportMetric(each, "B/reference")
+	})
+}
+
+func heap() uint64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return stats.HeapAlloc
 }
 
 func BenchmarkQuery(b *testing.B) {

@@ -56,13 +56,13 @@ type span struct{ first, last uint64 }
 
 func (b *book) indexAccounts() (spans []span) {
 	number := func(at slot) uint64 { return row(b.accounts.Read(at)).u64(keyAt) }
-	for start, end := slot(0), slot(0); start < b.accounts.Len(); start = end {
-		s := span{number(start), number(start)}
-		for end = start + 1; end < b.accounts.Len() && s.last < math.MaxUint64 && number(end) == s.last+1; end++ {
-			s.last++
+	for start := slot(0); start < b.accounts.Len(); {
+		s, end := span{number(start), number(start)}, start+1
+		for end < b.accounts.Len() && s.last < math.MaxUint64 && number(end) == s.last+1 {
+			s.last, end = s.last+1, end+1
 		}
 		b.index.add(s.first, uint64(end-start), start)
-		spans = append(spans, s)
+		spans, start = append(spans, s), end
 	}
 	return spans
 }

@@ -114,7 +114,8 @@ func (b *book) settle(submitter string, legs Legs) Result {
 		from.mandate, from.debits, to.credits = r.mandate, from.debits+leg.Amount, to.credits+leg.Amount
 	}
 	for i := range positions {
-		p, code := &positions[i], OK
+		p := &positions[i]
+		var code Code
 		if net := p.credits - p.debits; net < 0 {
 			code = b.checkDebit(&p.account, p.mandate, -net)
 		} else {

@@ -73,7 +73,8 @@ func (r reading) fillPage(ctx context.Context, page *tallyv1.GetHistoryResponse,
 		if step.Opened {
 			page.Next = nil
 		}
-		more = !step.Opened && index >= request.GetDownTo() && len(page.GetEntries()) < limit && !(request.GetHurry() && time.Since(began) > maxWalk)
+		late := request.GetHurry() && time.Since(began) > maxWalk
+		more = !step.Opened && index >= request.GetDownTo() && len(page.GetEntries()) < limit && !late
 	}
 	return nil
 }

@@ -9,7 +9,9 @@ import (
 	"tally/client"
 	"tally/internal/net/pki"
 	"tally/internal/net/transport"
+	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
+	"tally/ledger"
 )
 
 // ledgerPoster posts plain JSON to a voter's LedgerService, with a new id in the place of ID.
@@ -55,5 +57,51 @@ func TestAMissingAccountIsNeverAccountZero(t *testing.T) {
 		if answer := post(call[0], call[1]); !strings.Contains(answer, call[2]) {
 			t.Errorf("%s %s: %s, want %s", call[0], call[1], answer, call[2])
 		}
+	}
+}
+
+func TestEveryCommandWorksOverPlainJSON(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	post := ledgerPoster(t, c)
+	c.MustRun("open", "1", "--issuing", "--asset", "EUR")
+	c.MustRun("open", "2", "--count", "2", "--owner", "poster", "--asset", "EUR", "--amount", "100", "--from", "1")
+	const pay = `{ID, "transfer": {"from": 2, "to": 3, "amount": 10, "payee": "poster"}, "reference": {"text": "P", "date": "2025-01-01"}}`
+	for _, call := range [][3]string{
+		{"Execute", pay, `"ok"`},
+		{"Execute", pay, `"firstEntry"`},
+		{"FindReference", `{"reference": {"text": "P"}}`, `"booked"`},
+		{"FindReference", `{"reference": {"text": "Q"}}`, `"not_booked"`},
+		{"FindReference", `{"reference": {"text": "P"}, "submitter": "admin"}`, "permission_denied"},
+		{"Execute", `{ID, "return": {"submitter": "poster", "payment_reference": "P", "payment_date": "2025-01-01", "from": 2, "to": 3, "paid": 10, "amount": 11}}`, `"over_limit"`},
+		{"Execute", `{ID, "legs": {"transfers": [{"from": 2, "to": 3, "amount": 1}, {"from": 1, "to": 2, "amount": 1}]}}`, `"leg":2`},
+		{"Execute", `{ID, "hold": {"from": 2, "to": 1, "amount": 30, "timeout": "1h"}, "reference": {"text": "H", "date": "2025-01-01"}}`, `"ok"`},
+		{"GetHold", `{"hold_reference": "H"}`, `"amount":"30"`},
+		{"GetBalance", `{"account": 2, "prove": true, "wait": true}`, `"table":"extras"`},
+		{"Execute", `{ID, "post": {"hold_reference": "H", "amount": 20}}`, `"ok"`},
+		{"Execute", `{ID, "mandate": {"account": 2, "name": "admin", "limit": 7}}`, `"ok"`},
+		{"GetMandate", `{"account": 2, "name": "admin"}`, `"left":"7"`},
+		{"Execute", `{ID, "freeze": {"account": 2}}`, `"denied"`},
+		{"GetHistory", `{"account": 2, "limit": 2}`, `"change":"-20","balance":"70"`},
+	} {
+		if answer := strings.ReplaceAll(post(call[0], call[1]), " ", ""); !strings.Contains(answer, call[2]) {
+			t.Errorf("%s %s: %.600s, want %s", call[0], call[1], answer, call[2])
+		}
+	}
+}
+
+func TestAPageOfHistoryKeepsItsBound(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	c.MustRun("open", "1", "--issuing")
+	c.MustRun("open", "2")
+	admin := c.Client("admin", c.Voters[0])
+	var last client.Booking
+	for range 5 {
+		last = logtest.Must(admin.Book(c.Context(), ledger.Transfer{From: 1, To: 2, Amount: 1}, strings.Repeat("m", 699_000)))
+	}
+	page := logtest.Must(admin.History(c.Context(), client.HistoryQuery{Account: 2, Memos: true}, last.Fresh()))
+	if len(page.Movements) != 2 || page.Next == nil {
+		t.Errorf("a page has %d memos, and three are over 2 MiB with their proofs", len(page.Movements))
 	}
 }

@@ -1,13 +1,19 @@
 package cli_test
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/json"
+	"errors"
+	"os"
+	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
 
 	"tally/internal/ops/cli"
+	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 )
 
@@ -27,6 +33,28 @@ func TestASubmitWhoseOutputFailsStillGivesItsIDAndOutcome(t *testing.T) {
 		}
 		s.want(0, "transfer", "lookup", before[len(before)-36:])
 	}
+}
+
+func TestAHangUpDoesNotEndASubmitBeforeItsOutcome(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2")
+	// A paused voter still takes connections, so the command cannot end before the hang-up.
+	for _, voter := range s.Voters {
+		voter.Pause()
+	}
+	submit := exec.CommandContext(s.Context(), logtest.Must(os.Executable()), "transfer", "1", "2", "5", "--connection", s.UserDir("admin"), "--timeout", "1m")
+	submit.Args[0] = "tally"
+	stdout, stderr := logtest.Must(submit.StdoutPipe()), logtest.Must(submit.StderrPipe())
+	testkit.Must(t, submit.Start())
+	announced := strings.Fields(logtest.Must(bufio.NewReader(stderr).ReadString('\n')))
+	testkit.Must(t, errors.Join(stdout.Close(), stderr.Close(), submit.Process.Signal(syscall.SIGHUP)))
+	for _, voter := range s.Voters {
+		voter.Resume()
+	}
+	if err := submit.Wait(); submit.ProcessState.ExitCode() != 8 {
+		t.Errorf("the submit ended with %v", err)
+	}
+	s.want(0, "transfer 5 from 1 to 2", "lookup", announced[len(announced)-1])
 }
 
 func TestJSONShowsFieldsAndHidesNothing(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"time"
 	"unicode/utf8"
 
@@ -67,6 +68,8 @@ func viewEntry(genesis verify.Genesis, index uint64, e verify.Entry, result []by
 		}
 		if r, err := ledger.ParseResult(result); err == nil {
 			v.Outcome, v.code, v.FirstEntry, v.Leg = r.Code.String(), r.Code, r.Entry, r.Leg
+		} else if len(result) > 0 {
+			v.code = math.MaxUint8 // A result that this build cannot read must not pass for booked.
 		}
 	}
 	return v

@@ -130,6 +130,10 @@ func (a *app) save(ctx context.Context, cl *client.Client, c client.Command, f w
 		return err
 	}
 	view, err := a.showRecord(context.WithoutCancel(ctx), cl.Reader, client.Record{Entry: c.Entry(cl.Name()), Receipt: receipt}, nil, f.receipt)
+	code := exitUnreported
+	if exit, coded := errors.AsType[exitError](err); coded && exit.code == exitUnproved {
+		code = exitUnproved
+	}
 	if err != nil {
 		// Not wrapped, since a cause such as a node that is unavailable would make it look safe to send again.
 		err = fmt.Errorf("command %v is saved as entry %d, so do not send it under a new id; but: %v", c.ID, receipt.Index, err) //nolint:errorlint
@@ -137,5 +141,5 @@ func (a *app) save(ctx context.Context, cl *client.Client, c client.Command, f w
 	if view.refused() {
 		return errors.Join(view.refusal(), err)
 	}
-	return withExit(exitUnreported, err)
+	return withExit(code, err)
 }
