@@ -25,6 +25,7 @@ type Memory struct {
 	size  int64
 	held  []*frozen
 	spare []byte // for the next parts
+	saved savedPages
 }
 
 // pageSet has one bit for each page of a part.
@@ -57,9 +58,14 @@ func (m *Memory) Read(offset int64, n int) []byte {
 func (m *Memory) Write(offset int64, n int) []byte {
 	b := m.Read(offset, n)
 	m.parts[offset/PartSize].written.add(int(offset % PartSize / PageSize))
-	var saved *[PageSize]byte
+	var saved *[PageSize]byte // one copy for all the snapshots
 	for _, f := range m.held {
-		saved = f.preserve(offset-offset%PageSize, saved)
+		if f.needs(offset) {
+			if saved == nil {
+				saved = m.saved.add(m.parts[offset/PartSize].live(int(offset % PartSize / PageSize)))
+			}
+			f.preserve(offset, saved)
+		}
 	}
 	return b
 }
@@ -129,6 +135,7 @@ func (m *Memory) freeze() *frozen {
 		f.parts[i].changed, p.written = p.written, pageSet{}
 	}
 	m.held = append(slices.DeleteFunc(m.held, func(f *frozen) bool { return f.released.Load() }), f)
+	f.number = m.saved.turn(m.held[0].number, len(m.held) == 1)
 	return f
 }
 
@@ -136,6 +143,7 @@ func (m *Memory) freeze() *frozen {
 type frozen struct {
 	parts    []frozenPart
 	size     int64
+	number   int // counts the snapshots of its Memory
 	released atomic.Bool
 }
 
@@ -152,19 +160,13 @@ type frozenPart struct {
 // pagesPerLock bounds how long a reader of a snapshot can keep the writer waiting.
 const pagesPerLock = 32
 
-// preserve saves the page that starts at an offset, before its first change. Snapshots share one copy,
-// so it takes the one that has just been made, if any, and returns it.
-func (f *frozen) preserve(offset int64, saved *[PageSize]byte) *[PageSize]byte {
-	if f.released.Load() || offset >= f.size {
-		return saved
-	}
+// needs reports whether the page at an offset must be saved before it changes.
+func (f *frozen) needs(offset int64) bool {
+	return offset < f.size && !f.parts[offset/PartSize].preserved.has(int(offset%PartSize/PageSize)) && !f.released.Load()
+}
+
+func (f *frozen) preserve(offset int64, saved *[PageSize]byte) {
 	p, page := &f.parts[offset/PartSize], int(offset%PartSize/PageSize)
-	if p.preserved.has(page) {
-		return saved
-	}
-	if saved == nil {
-		saved = new(*p.live(page))
-	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.old == nil {
@@ -172,7 +174,6 @@ func (f *frozen) preserve(offset int64, saved *[PageSize]byte) *[PageSize]byte {
 	}
 	p.old[page] = saved
 	p.preserved.add(page)
-	return saved
 }
 
 // overwritten reports whether the page at an offset has changed since the snapshot.
