@@ -259,7 +259,7 @@ func TestEveryHeldCheckpointProvesItsRowsWhileLaterOnesAreHashed(t *testing.T) {
 	}
 
 	last, restored := held[len(held)-1], newLog()
-	testkit.Must(t, restored.Applier.Restore(last.Size, last.Facts, last.Time, func(m machine.Machine) error {
+	testkit.Must(t, restored.Restore(last.Size, last.Facts, last.Time, func(m machine.Machine) error {
 		return m.Restore(io.NewSectionReader(last.Snapshot, 0, last.Snapshot.Size()))
 	}))
 	again := version{logtest.Must(restored.Freeze(last.Size)), last.rows}
