@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -89,14 +90,14 @@ func submitAtFullRate(ctx context.Context, c *client.Client, opaque bool) *sampl
 	return latency
 }
 
-func readProvedBalances(ctx context.Context, r *client.Reader) (latency, age *samples) {
+func readProvedBalances(ctx context.Context, readers []*client.Reader) (latency, age *samples) {
 	latency, age = new(samples), new(samples)
 	pick := accountPicker()
 	pace(20_000, func(due time.Time, done func()) {
 		account := pick()
 		go func() {
 			defer done()
-			balance, err := r.Balance(ctx, account, client.Freshness{})
+			balance, err := readers[account%uint64(len(readers))].Balance(ctx, account, client.Freshness{})
 			if latency.add(time.Since(due), err); balance.Proved != nil {
 				age.add(time.Since(balance.Proved.Time), nil)
 			}
@@ -113,16 +114,22 @@ func usage(n *testcluster.Node) (memory, cpu float64) {
 }
 
 // BenchmarkLargeState submits 40,000 commands a second over ten million accounts: first commands that are only
-// logged, then transfers with references, and then those beside 20,000 proved balances a second from one learner.
+// logged, then transfers with references, and then those beside 20,000 proved balances a second from one learner, over eight connections.
 func BenchmarkLargeState(b *testing.B) {
+	defer debug.SetGCPercent(debug.SetGCPercent(2000)) // The load's own collections are not the cluster's latency.
 	c := testcluster.Start(b, testcluster.Options{Learners: 1})
-	ctx, admin, reader := b.Context(), c.Client("admin"), c.Client("admin", c.Learners[0]).Reader
+	ctx, admin, settings := b.Context(), c.Client("admin"), c.ClientConfig("admin", c.Learners[0])
+	readers := make([]*client.Reader, 8) // A node answers each connection's reads one after another.
+	for i := range readers {
+		readers[i] = logtest.Must(client.NewReader(settings))
+		defer readers[i].Close()
+	}
 	last := logtest.Must(admin.Submit(ctx, client.LedgerCommand(ledger.Open{Issuing: true}, "")))
 	for first := uint64(1); first <= *benchAccounts; first += ledger.MaxOpen {
 		last = logtest.Must(admin.Submit(ctx, client.LedgerCommand(ledger.Open{Account: first, Count: ledger.MaxOpen, Amount: 1 << 30}, "")))
 	}
 	c.Await(func() error {
-		_, err := reader.ProveResult(ctx, last.Index)
+		_, err := readers[0].ProveResult(ctx, last.Index)
 		return err
 	})
 	for _, phase := range []string{"warm-up", "opaque", "transfers", "reads"} {
@@ -132,7 +139,7 @@ func BenchmarkLargeState(b *testing.B) {
 			var reading sync.WaitGroup
 			if phase == "reads" {
 				reading.Go(func() {
-					latency, age := readProvedBalances(ctx, reader)
+					latency, age := readProvedBalances(ctx, readers)
 					b.ReportMetric(float64(len(age.all))/benchPhase.Seconds(), "proved/s")
 					b.ReportMetric(latency.ms(0.99), "read-p99-ms")
 					b.ReportMetric(age.ms(1), "oldest-proof-ms")

@@ -3,6 +3,8 @@ package ledger
 import (
 	"encoding/binary"
 	"slices"
+
+	"tally/internal/base/wire"
 )
 
 // Prefetch implements machine.Prefetcher. Each loop needs what the one before has read, and is
@@ -20,8 +22,8 @@ func (l *Ledger) prefetch(commands [][]byte, index *index, read func(slot) []byt
 	for commands := range slices.Chunk(commands, batch) {
 		numbers := make([]uint64, 0, 2*batch)
 		for _, c := range commands {
-			if len(c) == transferSize && c[1] == opTransfer {
-				numbers = append(numbers, binary.BigEndian.Uint64(c[2:]), binary.BigEndian.Uint64(c[10:]))
+			if leg := legOf(c); len(leg) >= 16 {
+				numbers = append(numbers, binary.BigEndian.Uint64(leg), binary.BigEndian.Uint64(leg[8:]))
 			}
 		}
 		slots := make([]slot, 0, 2*batch)
@@ -40,4 +42,25 @@ func (l *Ledger) prefetch(commands [][]byte, index *index, read func(slot) []byt
 		}
 		l.prefetched = sum
 	}
+}
+
+// legOf skips to the two accounts of a transfer or a hold, through a file line and a reference. It is only a hint, so it checks nothing more.
+func legOf(command []byte) []byte {
+	const lineFields, dateSize = 16 + 3*4 + 16, 8
+	r := wire.NewReader(command)
+	r.U8()
+	op := r.U8()
+	if op == opFileLine {
+		r.Raw(lineFields)
+		op = r.U8()
+	}
+	if op == opReferenced {
+		r.Bytes()
+		r.Raw(dateSize)
+		op = r.U8()
+	}
+	if op != opTransfer && op != opHold {
+		return nil
+	}
+	return r.Rest()
 }

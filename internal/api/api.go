@@ -58,6 +58,7 @@ type Server struct {
 	store      *store.Store
 	unary      *connect.Server // behind ServeReads
 	runsLedger bool
+	bases      basisCache
 	sweeper    *sweeper
 	writers    writers
 	admission  *admission.Queue

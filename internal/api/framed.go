@@ -82,9 +82,14 @@ func (s *Server) ServeReads(conn *transport.Conn) {
 	framedrpc.Serve(budget.WithTab(pki.WithIdentity(context.Background(), conn.Peer), tab), conn, s.unary, s.quick)
 }
 
-const readFreshness = protoframe.Field(1<<3 | protowire.BytesType)
+// The fields that can make a read wait.
+const (
+	readFreshness      = protoframe.Field(1<<3 | protowire.BytesType)
+	balanceWait        = protoframe.Field(4<<3 | protowire.VarintType)
+	balanceProvedIndex = protoframe.Field(5<<3 | protowire.VarintType)
+)
 
-// quick is true of a read of a balance that asks for no freshness, and so waits for nothing.
+// quick is true of a read of a balance that asks for no freshness and no newer state hash, and so waits for nothing.
 // Another state machine's queries may be slow.
 func (s *Server) quick(procedure string, request []byte) bool {
 	if !s.runsLedger || procedure != tallyv1connect.LogServiceQueryProcedure && procedure != tallyv1connect.LedgerServiceGetBalanceProcedure {
@@ -92,7 +97,7 @@ func (s *Server) quick(procedure string, request []byte) bool {
 	}
 	plain := true
 	err := protoframe.EachField(request, func(f protoframe.Field, _ uint64, _ []byte) error {
-		plain = plain && f != readFreshness
+		plain = plain && f != readFreshness && f != balanceWait && f != balanceProvedIndex
 		return nil
 	})
 	return plain && err == nil

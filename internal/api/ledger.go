@@ -93,7 +93,7 @@ func (r *reading) proveAccount(ctx context.Context, number *uint64, size uint64)
 		err = r.certified()
 	}
 	if err == nil && p.proved != nil {
-		err = p.prove(*number)
+		err = p.prove(*number, &r.bases)
 	}
 	if err != nil {
 		p.release()
@@ -122,12 +122,12 @@ func (s *Server) awaitProved(ctx context.Context, size uint64) (*replica.Proved,
 	return proved, failure(err)
 }
 
-func (p *provedAccount) prove(number uint64) error {
+func (p *provedAccount) prove(number uint64, bases *basisCache) error {
 	basis, err := p.proved.Basis()
 	if err != nil {
 		return err
 	}
-	p.state = proofpb.FromState(basis)
+	p.state = bases.encode(basis)
 	if p.proved.Len(ledger.GapsTable) == 0 {
 		return nil // The state is from before the switch.
 	}
