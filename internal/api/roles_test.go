@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"connectrpc.com/connect/v2"
@@ -120,8 +121,8 @@ func TestEveryRoleIsRefusedWhatItMayNotDo(t *testing.T) {
 				if err := callEmpty(c.Context(), rpc, method); denied(err) == roles.Has(role) {
 					t.Errorf("%s calls %s on %s: %v", name, method.Name(), node.Name, err)
 				}
-				// Frames carry no streams and nothing of the admin service.
-				want := roles.Has(role) && !method.IsStreamingServer() && method.Parent().Name() != "AdminService" && method.Parent().Name() != "StateService"
+				// Frames carry no streams and nothing of the operators' services.
+				want := roles.Has(role) && !method.IsStreamingServer() && slices.Contains([]protoreflect.Name{"LogService", "LedgerService"}, method.Parent().Name())
 				err := callEmpty(c.Context(), connect.NewClient(frames), method)
 				if reached := !denied(err) && connect.CodeOf(err) != connect.CodeUnimplemented; reached != want {
 					t.Errorf("%s calls %s on %s over frames: %v", name, method.Name(), node.Name, err)

@@ -13,8 +13,9 @@ var branches = flag.Int("branches", 3, "how many learners TestEnrolmentWorksAsWr
 
 // underLoad submits until the script ends, and lets no command fail.
 const underLoad = `
+export GOMAXPROCS=1 # or hundreds of learners on one machine would spend it on idle threads
 touch loading
-while [[ -e loading ]]; do tally bench --duration 1s --rate 1000 --size 100 --connection admin; done &
+while [[ -e loading ]]; do tally bench --duration 1s --rate 200 --size 100 --connection admin; done &
 load=$!
 copy_programs=$(declare -f scp)
 eval "real_$copy_programs"

@@ -65,7 +65,7 @@ func runScript(t *testing.T, dir, script string, env ...string) string {
 	shell := exec.CommandContext(ctx, testprogram.Find(t, "bash"), "-euo", "pipefail", "-c", `trap 'echo "FAILED: $BASH_COMMAND"' ERR; set -E`+"\n"+script)
 	shell.Dir, shell.Stdout, shell.Stderr = dir, log, log
 	shell.Env = append(os.Environ(), append(env, "PATH="+dir+":"+os.Getenv("PATH"), "XDG_CONFIG_HOME="+filepath.Join(dir, "config"), "TALLY_CONNECTION=")...)
-	shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM} // so that a killed test leaves no nodes
 	shell.Cancel, shell.WaitDelay = func() error { return syscall.Kill(-shell.Process.Pid, syscall.SIGTERM) }, time.Minute
 	if err := shell.Run(); err != nil {
 		t.Errorf("%v; the output ends:\n%s", err, child.LogTail(log.Name(), 50))
