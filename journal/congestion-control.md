@@ -1,4 +1,4 @@
-# Why Tally's sockets do not use BBR
+# Why Tally's sockets start on CUBIC, and when they move to BBR
 
 ## The problem
 On a pool of VMs, commands stalled for 100 to 200 ms every 5 to 20 s. Syncs and timers were on time, and collecting garbage less often had not helped.
@@ -26,3 +26,16 @@ Telling operators to change the host's default would have left the stalls in for
 - Retransmission. In the first runs every resent segment was a needless probe for loss, which the receiver reported as a duplicate.
 - First touch of memory. It costs 9 µs a page here against 1.5, and was a third of a learner's CPU time, but the longest fault was 7 ms.
 - The lab's proxy. It stalled nothing, but it added its delays to the pool's own 2 ms. The later runs use the pool's delays.
+
+## Under loss
+Those runs lost no packets. With 0.1% loss over 28 ms, CUBIC carries 2 MB/s, so a learner or a voter that was behind never caught up, and neither did one busy client in another region.
+
+| option | for | against |
+|---|---|---|
+| BBR everywhere | one line | the pause above returns on clean paths, and it crowds out others on full links |
+| Many CUBIC connections for each stream | needs nothing of the host | over twenty for 13 MB/s at 1%; each protocol must split and reorder its stream; it takes twenty shares of a full link |
+| The voters' UDP link for clients too | no wait for a loss | clients' networks often block UDP, and a voter would keep a window for each of thousands |
+| **Move a connection to BBR while losses without a queue hold it back** | every protocol gets it, in one place; clean and full paths are as before | the host must allow BBR |
+
+Only the last was built. On 200 Mbit/s over 22 ms, one connection filled 95% without loss, 95% at 0.1% and 92% at 1%, the move included.
+It looks at a socket only after 32 KB have been written, so thousands of light clients cost nothing. BBR is chosen anew every eight seconds, which is before its pause.
