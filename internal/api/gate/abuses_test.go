@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -213,7 +214,8 @@ func (a *abuser) openBareConnections(count int) {
 			}
 			a.calls.Go(func() {
 				defer conn.Close()
-				if _, err := conn.Read(make([]byte, 1)); err == io.EOF {
+				_, err := conn.Read(make([]byte, 1))
+				if errors.Is(err, io.EOF) {
 					a.note("closed")
 				}
 			})

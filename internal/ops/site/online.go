@@ -168,5 +168,14 @@ func (s *Site) progress(listing *tallyv1.ListHoldersResponse) (enrolled, behind 
 	return enrolled, behind
 }
 
+// RevokeLost revokes a voter by the CA file, whether this folder issued its credential or it enrolled online.
+func (s *Site) RevokeLost(name string) error {
+	_, err := s.Revoke(name)
+	if errors.Is(err, pki.ErrNoRecord) {
+		return s.RevokeUnlisted(name)
+	}
+	return err
+}
+
 // RevokeUnlisted revokes a name that enrolled online, by the CA file.
 func (s *Site) RevokeUnlisted(name string) error { return s.spreadCA(s.authority.RevokeUnlisted(name)) }

@@ -158,10 +158,8 @@ func (f *Founded) seat(history *verify.History, survivors []Survivor, voters []s
 // write changes the folder's own genesis last, so that a run that fails can be repeated with other names.
 func (f Founded) write(s *site.Site, dir string, old verify.Genesis, voters []site.Node) error {
 	for _, name := range f.Lost {
-		if slices.ContainsFunc(s.Issued(), func(issued pki.Issued) bool { return issued.Name == name && issued.Revoked.IsZero() }) {
-			if _, err := s.Revoke(name); err != nil {
-				return err
-			}
+		if err := s.RevokeLost(name); err != nil {
+			return err
 		}
 	}
 	for _, v := range voters {

@@ -1,11 +1,11 @@
 package alarms_test
 
 import (
-	"sync/atomic"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
