@@ -1,6 +1,6 @@
 // Package feed copies ranges of the certified log from node to node. Every node runs one feed Node.
 //
-// That is how a voter catches up, how a store is repaired, and how a learner follows voters of the last release.
+// That is how a voter catches up, how a store is repaired, and how nodes of this release and the last feed each other.
 // The stream that keeps learners current is package mesh's.
 //
 // No source is trusted. A block counts only once the local Log has verified it, and a source that sends a bad one is dropped.
@@ -39,6 +39,9 @@ type Config struct {
 	// Latency is how long a voter's commands have taken to be saved of late. Serving old entries
 	// slows down when it rises. It may be nil.
 	Latency func() time.Duration
+	// Barrier logs the nonces of learners of the last release. They are fed if it is set, until Switched.
+	Barrier  func(nonces []byte) error
+	Switched func() bool
 	// Hints names more voters for Follow to try. It may be nil.
 	Hints func() []string
 	// Learners lists full learners that are likely to hold the log. It may be nil.
@@ -68,6 +71,7 @@ type Node struct {
 	skippedAt    atomic.Int64  // when SkipBeyond was last acted on, in Unix seconds
 	searches     atomic.Uint32 // for a source, since one was last found
 	snapshotting sync.Mutex
+	tree         treeTop
 
 	mu      sync.Mutex
 	hearsay []string // voters' addresses as other nodes name them
@@ -75,7 +79,7 @@ type Node struct {
 
 // New returns a node that serves at once.
 func New(cfg Config) *Node {
-	n := &Node{cfg: cfg, rangeSlots: semaphore.NewWeighted(rangeStreams)}
+	n := &Node{cfg: cfg, rangeSlots: semaphore.NewWeighted(rangeStreams), tree: treeTop{slots: map[*conn][]TreeLearner{}}}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	if cfg.Voter {
 		// The two voters that serve a third are a bare quorum, so a queue on either delays every command.

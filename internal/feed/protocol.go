@@ -10,16 +10,17 @@ import (
 )
 
 // A connection carries frames, each a tag and one of the messages below. The protocol's version
-// is in its ALPN name. The first message is an ask. The numbers that are skipped were the relay tree's.
+// is in its ALPN name. The first message is an ask, or a join from a learner of the last release.
 const (
-	tagAsk uint8 = 1 + iota
+	tagTree uint8 = iota
+	tagAsk
 	tagOffer
 	tagRequest
 	tagEntries
 	tagSeal
 	tagEnd
-	_
-	tagSpares
+	tagNonces
+	tagCensus
 	tagSurvey
 )
 
@@ -35,7 +36,7 @@ const (
 // ask opens a connection. It is answered by an offer.
 type ask struct{}
 
-// survey follows an offer, and asks for learners to fetch from. It is answered by spares.
+// survey follows an offer, and asks for learners to fetch from. It is answered by a census of a few.
 type survey struct{}
 
 // offer says what a source holds.
@@ -96,9 +97,6 @@ func (e end) Error() string {
 	return [...]string{"the source ended its answer early", "the source does not hold those entries", "the source is busy"}[e.Reason]
 }
 
-// spares are the addresses of learners.
-type spares []string
-
 // encode returns the frame of any message but entries, which are not copied.
 func encode(m any) []byte {
 	var w wire.Writer
@@ -117,7 +115,11 @@ func encode(m any) []byte {
 		w.U8(tagEnd)
 		w.U32(m.Serial)
 		w.U8(uint8(m.Reason))
-	case spares:
+	case census:
+		m.encode(&w)
+	case welcome:
+		m.encode(&w)
+	case redirect:
 		m.encode(&w)
 	default:
 		panic(fmt.Sprintf("feed: %T is no message", m))
@@ -143,8 +145,12 @@ func decode(frame []byte) (m any, err error) {
 		m = readSeal(r)
 	case tagEnd:
 		m = end{Serial: r.U32(), Reason: endReason(r.Below(uint8(endReasons)))}
-	case tagSpares:
-		m = readSpares(r)
+	case tagCensus:
+		m = readCensus(r)
+	case tagTree:
+		m = readTree(r)
+	case tagNonces:
+		m = readNonces(r)
 	default:
 		r.Fail("no message has the tag %d", tag)
 	}
@@ -207,27 +213,6 @@ func readSeal(r *wire.Reader) seal {
 		r.Fail("%v", err)
 	}
 	m.Order, m.SourceSize = r.Bytes(), r.U64()
-	return m
-}
-
-// Each spare has room for a name before its address, and for more after it, which no voter has ever read.
-const spareBytes = 3*4 + 1 + 8 + 4
-
-func (m spares) encode(w *wire.Writer) {
-	w.U8(tagSpares)
-	w.U32(uint32(len(m)))
-	for _, address := range m {
-		w.Text("")
-		w.Text(address)
-		w.Raw(make([]byte, spareBytes-2*4))
-	}
-}
-
-func readSpares(r *wire.Reader) spares {
-	m := make(spares, r.Count(spareBytes))
-	for i := range m {
-		_, m[i], _, _ = r.Bytes(), r.Text(), r.Bytes(), r.Raw(spareBytes-3*4)
-	}
 	return m
 }
 

@@ -23,8 +23,13 @@ func (n *Node) Serve(tc *transport.Conn) {
 	c := newConn(ctx, tc)
 	c.patience = firstWordTime
 	first, _ := c.read() // A failure is no ask either.
-	if _, asked := first.(ask); asked {
+	switch m := first.(type) {
+	case ask:
 		n.serveRanges(ctx, c)
+	case join:
+		if n.feedsTree() && c.Peer.Roles.Has(pki.Learner) {
+			n.serveTree(ctx, c, m)
+		}
 	}
 }
 
@@ -46,7 +51,11 @@ func (n *Node) serveRanges(ctx context.Context, c *conn) {
 			if !c.Peer.Roles.Has(pki.Voter) {
 				return
 			}
-			err = c.write(nil, spares(n.spares()))
+			var few census
+			for _, address := range n.spares() {
+				few = append(few, TreeLearner{Address: address})
+			}
+			err = c.write(nil, few)
 		default:
 			return
 		}

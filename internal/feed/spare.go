@@ -96,6 +96,10 @@ func (n *Node) askForSpares(ctx context.Context, address string) []string {
 		return nil
 	}
 	m, _ := s.read() // no answer is no list
-	list, _ := m.(spares)
-	return list[:min(len(list), maxAsked)]
+	list, _ := m.(census)
+	var addresses []string
+	for _, learner := range list[:min(len(list), maxAsked)] {
+		addresses = append(addresses, learner.Address)
+	}
+	return addresses
 }

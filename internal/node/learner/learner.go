@@ -60,10 +60,11 @@ func New(cfg Config) *Learner {
 	ranges.SkipBeyond, ranges.MaySkip = skipBeyond, cfg.Replica.Store().HasArchive
 	if v := cfg.Voter; v != nil {
 		ranges.Voter, ranges.Latency, ranges.Hints, ranges.Snapshot = true, v.Latency, l.otherVoters, l.replaceVotersLog
+		ranges.Barrier = func(nonces []byte) error { return v.Log(verify.KindBarrier, nonces) }
+		ranges.Switched = func() bool { return cfg.Replica.Facts().Switched() }
 		stripes.Voter = &mesh.Voter{
 			Sealer: v.Sealer, Amend: l.amendRoster, Latency: v.Latency,
-			Barrier:  func(nonces []byte) error { return v.Log(verify.KindBarrier, nonces) },
-			Switched: func() bool { return cfg.Replica.Facts().Switched() },
+			Barrier: ranges.Barrier, Switched: ranges.Switched,
 		}
 	}
 	l.Node = feed.New(ranges)
@@ -83,7 +84,17 @@ func (l *Learner) Run(ctx context.Context) error {
 }
 
 // Status describes the node's part in the mesh.
-func (l *Learner) Status() mesh.Status { return l.mesh.Status() }
+func (l *Learner) Status() mesh.Status {
+	status := l.mesh.Status()
+	// An upgrade must not be finished without knowing of these. One that has gone back is still in the roster.
+	for _, old := range l.TreeLearners() {
+		status.Learners = slices.DeleteFunc(status.Learners, func(listed mesh.Learner) bool { return listed.Name == old.Name })
+		row := mesh.Learner{Size: old.Size, Lag: old.Lag}
+		row.Name, row.Address, row.Parent, row.Thin = old.Name, old.Address, old.Parent, old.Thin
+		status.Learners = append(status.Learners, row)
+	}
+	return status
+}
 
 // Log is the replica's way into the log: through the voter, or up a stripe.
 func (l *Learner) Log(kind verify.Kind, command []byte) error {
