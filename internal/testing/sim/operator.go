@@ -15,9 +15,21 @@ func (w *world) attend() {
 		}
 	})
 	w.every(200*ms, func() bool {
-		w.resume(pick(w, w.machines...))
+		if !w.calm || w.provenSeats() < 2 { // Two proven voters must readmit the third by themselves.
+			w.resume(pick(w, w.machines...))
+		}
 		return true
 	})
+}
+
+// provenSeats counts the running holders that are proven in the newest membership.
+func (w *world) provenSeats() (n int) {
+	members := w.truth.members()
+	for _, m := range w.machines {
+		seat, seated := members.SeatOf(m.identity)
+		n += count(seated && m.running() && m.core.Disk().Key == members.Seats[seat].Key)
+	}
+	return n
 }
 
 // resume is an operator's true word about m and any processes of the other seats: two of their disks are current.
