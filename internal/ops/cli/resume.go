@@ -60,6 +60,7 @@ refusal, and 3 if a voter does not answer.`,
 	flags.BoolVar(&r.OldHostOff, "old-host-off", false, "your word that each host that a disk has left is switched off, or has been rebooted since")
 	flags.IntVar(&r.Witnesses, "witnesses", 1, "how many learners must answer from near the end of the log")
 	flags.BoolVar(&alone, "no-witnesses", false, "resume even if no learner answers; one that does can still object")
+	flags.BoolVar(&r.NoArchive, "without-archive", false, "resume even if the cluster's archive does not answer")
 	flags.BoolVar(&r.DryRun, "dry-run", false, "make every check, show what was found, and issue no permit")
 	command.MarkFlagsMutuallyExclusive("witnesses", "no-witnesses")
 	return command

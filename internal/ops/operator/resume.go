@@ -21,6 +21,7 @@ type Resumption struct {
 	Without    string // a seat to leave out
 	OldHostOff bool   // no host that a disk has left can run again without a reboot
 	Witnesses  int    // how many learners must have answered from near the end of the log
+	NoArchive  bool   // go on even if the voters have an archive that does not answer
 	Folder     Folder
 	DryRun     bool
 	// FirstStart confines the word to the membership of the genesis.
@@ -168,17 +169,26 @@ func (r *resumption) gatherWitnesses(ctx context.Context) (learners, others []Wi
 	// What the named voters have copied since they started is no testimony.
 	leftOut := slices.DeleteFunc(slices.Clone(roll.Cluster.Voters), func(n Node) bool { return n.Seat != r.Without })
 	others = append(court.hearAll(ctx, slices.Concat(roll.Cluster.Unseated, leftOut)), folder)
-	for _, voter := range roll.Cluster.Voters {
-		archive := court.hear(ctx, voter, true)
-		if archive.Err == nil {
+	return roll.Witnesses, append(others, r.hearArchive(ctx, court, roll.Cluster.Voters)), nil
+}
+
+// hearArchive asks through each voter in turn, since one may see an empty place where another has the archive.
+func (r *resumption) hearArchive(ctx context.Context, court *court, voters []Node) Witness {
+	r.found.Archive, r.found.NoArchive = false, ""
+	answered := false
+	for _, voter := range voters {
+		switch archive := court.hear(ctx, voter, true); {
+		case archive.Certificate != nil:
 			archive.Name, r.found.Archive, r.found.NoArchive = "the archive", true, ""
-			return roll.Witnesses, append(others, archive), nil
-		}
-		if voter.Status != nil && !errors.Is(archive.Err, errNoArchive) {
+			return archive
+		case archive.Err == nil:
+			answered = true
+		case voter.Status != nil && !errors.Is(archive.Err, errNoArchive):
 			r.found.NoArchive = archive.Err.Error()
 		}
 	}
-	return roll.Witnesses, others, nil
+	r.found.Archive = answered && r.found.NoArchive == ""
+	return Witness{}
 }
 
 // examineAll fails, for now, unless every named seat has a process in the newest membership that can take a permit.
@@ -224,9 +234,13 @@ func (r *resumption) examine(ctx context.Context, node Node, epoch uint64, reque
 	return found, nil
 }
 
-// checkAttendance may pass later, since learners start in their own time.
+// checkAttendance may pass later, since learners and mounts start in their own time.
 func (r *resumption) checkAttendance() error {
 	f := r.found
+	if f.NoArchive != "" && !r.NoArchive {
+		return fmt.Errorf("%w: %w from the archive. It may be the only witness that was not restored with the disks: %s\n"+
+			"Bring it back, or add --without-archive", ErrVetoed, ErrUnreachable, f.NoArchive)
+	}
 	nothingToWitness := f.Learners == 0 && !slices.ContainsFunc(f.Disks, func(d Disk) bool { return d.Size > r.genesis.Inherited() })
 	if f.Agreeing >= r.Witnesses || nothingToWitness && r.Witnesses == 1 {
 		return nil

@@ -187,6 +187,17 @@ func TestThreeRestoredHostsAreVetoedByEachKindOfWitness(t *testing.T) {
 		forget(t, c)
 		c.MustFail(exitVetoed, resume("--no-witnesses"), "the archive holds a certificate")
 	})
+	t.Run("an archive that is not mounted yet", func(t *testing.T) {
+		t.Parallel()
+		mount := t.TempDir()
+		c := testcluster.Start(t, testcluster.Options{Horizon: 5 * time.Second, Args: []string{"--archive", mount, "--retain", "1MiB"}})
+		c.Prune(1, c.Voters[0])
+		each(c.Voters, func(n *testcluster.Node) { n.Kill(); reboot(t, n) })
+		testkit.Must(t, errors.Join(os.Rename(mount, filepath.Join(t.TempDir(), "volume")), os.Mkdir(mount, 0o700)))
+		each(c.Voters, start)
+		c.MustFail(exitVetoed, resume("--no-witnesses", "--timeout", "5s"), "--without-archive")
+		c.MustRun(resume("--no-witnesses", "--without-archive", "--dry-run")...)
+	})
 	t.Run("the operator's folder", func(t *testing.T) {
 		t.Parallel()
 		c := testcluster.Start(t, testcluster.Options{})

@@ -8,5 +8,10 @@ import (
 
 // NewestArchived asks the archive, which the store must have, for its longest sealed prefix.
 func (s *Store) NewestArchived(ctx context.Context) (archive.Sealed, error) {
-	return s.archiveUse().Archive.Newest(ctx)
+	use := s.archiveUse()
+	sealed, err := use.Archive.Newest(ctx)
+	if err == nil && sealed.History == nil && (use.Known || s.First() > 0) {
+		err = use.Archive.Identify(ctx) // A mount point with nothing mounted has no seal either.
+	}
+	return sealed, err
 }
