@@ -55,7 +55,6 @@ func TestEntryLimits(t *testing.T) {
 	}
 	for name, change := range map[string]func(*verify.Entry){
 		"kind 0":              func(e *verify.Entry) { e.Kind = 0 },
-		"no kind at all":      func(e *verify.Entry) { e.Kind = 0 },
 		"a long name":         func(e *verify.Entry) { e.Submitter += "n" },
 		"a long payload":      func(e *verify.Entry) { e.Command = []byte{1, 2} },
 		"a long thin payload": func(e *verify.Entry) { *e = e.Thin(); e.Withheld.Size++ },

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 
 	"tally/internal/api"
@@ -65,7 +66,7 @@ func (n *node) open() (err error) {
 
 func (n *node) openStore(fetch store.Fetch) (err error) {
 	s := n.Settings
-	options := store.Options{FS: n.FS, Dir: s.Data, Name: n.name, Genesis: n.Genesis, Alarms: n.alarms, Fetch: fetch, Retain: uint64(s.Retain), Thin: s.Thin}
+	options := store.Options{FS: n.FS, Dir: s.Data, Host: hostOf(s.Address, n.name), Genesis: n.Genesis, Alarms: n.alarms, Fetch: fetch, Retain: uint64(s.Retain), Thin: s.Thin}
 	if s.Archive != "" {
 		if options.Archive, err = n.openArchive(s.Archive); err != nil {
 			return err
@@ -80,6 +81,15 @@ func (n *node) openStore(fetch store.Fetch) (err error) {
 		}
 	}
 	return mark.CheckApart(s.MarkDir, s.Data)
+}
+
+// hostOf names a node's machine. Nodes on loopback addresses can only play separate ones, so each counts as its own.
+func hostOf(address, name string) string {
+	host, _, _ := net.SplitHostPort(address) // The settings were checked.
+	if host == "localhost" || net.ParseIP(host).IsLoopback() {
+		return name
+	}
+	return host
 }
 
 // recallArchive comes before the replica opens, which decides then which snapshot to lend, and deletes the others.

@@ -29,22 +29,22 @@ func (a *Archive) Label(ctx context.Context) error {
 	return a.ensure(ctx, a.labelName(), fmt.Appendf(nil, "tally archive\n%d\n%v\n", formatVersion, a.origin), nil)
 }
 
-// Claim labels a new place for a node, or gives ErrUnlabelled while only that node has found it. A mount point
+// Claim labels a new place for a host, or gives ErrUnlabelled while only that host has found it. A mount point
 // with nothing mounted looks like a new folder, but no node on another host can see it.
-func (a *Archive) Claim(ctx context.Context, node string) error {
+func (a *Archive) Claim(ctx context.Context, host string) error {
 	if a.objects.Remote() {
 		return a.Label(ctx)
 	}
 	name := a.origin.String() + "/found-by"
-	if err := a.objects.Create(ctx, name, []byte(node)); err != nil && !errors.Is(err, bucket.ErrExists) {
+	if err := a.objects.Create(ctx, name, []byte(host)); err != nil && !errors.Is(err, bucket.ErrExists) {
 		return err
 	}
 	finder, err := a.objects.Get(ctx, name, 0, maxFinderName)
 	if err != nil {
 		return err
 	}
-	if string(finder) == node {
-		return fmt.Errorf("%w, and no other node has found it", ErrUnlabelled)
+	if string(finder) == host {
+		return fmt.Errorf("%w, and no other host has found it", ErrUnlabelled)
 	}
 	return a.Label(ctx)
 }

@@ -22,7 +22,7 @@ const (
 	checkInterval = 5 * time.Second
 	// archiveGrace is how long another node may take to save what this one cannot, and how long the archive may hang.
 	archiveGrace = time.Minute
-	// labelGrace is how long a second node may take to find a new archive.
+	// labelGrace is how long a second host may take to find a new archive.
 	labelGrace = 10 * time.Second
 
 	alarmArchiveFailing    = "archive_failing"
@@ -129,7 +129,7 @@ func (s *Store) identify(use ArchiveUse) error {
 	}
 	base := s.view.Load().base.Anchor
 	if base.Size() == 0 && s.archiving.archived.Load() == 0 {
-		return use.Archive.Claim(s.ctx, s.options.Name)
+		return use.Archive.Claim(s.ctx, s.options.Host)
 	}
 	// The last release wrote no label. Its archive is known by holding what this node has dropped.
 	if base.Size() == 0 {
@@ -236,7 +236,7 @@ func (s *Store) reportArchive(err error, failing time.Duration) {
 		alarms.Clear(alarmArchiveUnknown)
 	} else if failing > labelGrace || s.archivedSize() > 0 {
 		alarms.Raise(alarmArchiveUnknown, "This node keeps its whole log, since the place given may not be the archive: "+err.Error(),
-			"Mount the archive there. If it is a new archive that no other node uses, run tally archive init on it.")
+			"Mount the archive there. If it is a new archive that no other host uses, run tally archive init on it.")
 	}
 	switch _, gone := errors.AsType[archive.VanishedError](err); {
 	case err == nil || gone || errors.Is(err, archive.ErrUnlabelled):

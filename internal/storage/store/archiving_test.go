@@ -20,7 +20,7 @@ import (
 
 func (h *history) keeping(t *testing.T, name string, objects bucket.Bucket) *Store {
 	o := h.retaining(disk.NewMem(), objects)
-	o.Name = name
+	o.Host = name
 	s := open(t, o)
 	h.fill(t, s)
 	return s
@@ -30,7 +30,7 @@ func (f *flaky) objects(pattern string) []string {
 	return logtest.Must(filepath.Glob(filepath.Join(f.dir, "*", pattern)))
 }
 
-func TestAFolderIsUsedOnlyOnceTwoNodesHaveFoundIt(t *testing.T) {
+func TestAFolderIsUsedOnlyOnceTwoHostsHaveFoundIt(t *testing.T) {
 	h, objects := forgetfulHistory(100), newBucket(t)
 	objects.local = true
 	a, b := h.keeping(t, "a", objects), h.keeping(t, "b", objects)

@@ -69,8 +69,8 @@ type Options struct {
 	// Fetch gets copies of damaged entries from peers.
 	Fetch Fetch
 
-	// Name is the node's, by which it claims a new archive.
-	Name string
+	// Host tells this node's machine from the others, when they claim a new archive.
+	Host string
 	// Archive answers reads from before First. The store saves to it and prunes only as UseArchive says.
 	Archive *archive.Archive
 	// Retain, which needs Archive, is how many bytes of log to keep. Older entries go once the
