@@ -12,12 +12,17 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"runtime"
 	"syscall"
 	"time"
 
 	"tally/internal/testing/check"
 	"tally/internal/testing/check/record"
+	"tally/internal/testing/lab/packet"
 )
+
+// packetThreads is how many threads each cluster's network keeps to itself.
+const packetThreads = 3
 
 func main() {
 	var run check.Run
@@ -26,8 +31,8 @@ func main() {
 	flag.DurationVar(&run.First.Length, "length", 30*time.Second, "how long each schedule starts faults, up to 5m")
 	flag.IntVar(&run.First.Rate, "rate", 500, "new commands a second in each cluster, up to 5000")
 	flag.Uint64Var(&run.First.Seed, "seed", 0, "the first schedule's seed (default: a fresh one)")
-	flag.StringVar(&run.First.Binary, "tally", "", "the binary to check (default: build this checkout's)")
-	flag.StringVar(&run.First.Earlier, "upgrade-from", "", "an earlier release's binary, which each node runs until one of its restarts")
+	flag.StringVar(&run.First.Binary, "tally", "", "the binary to check; lies and lost writes need the build tag lab (default: build this checkout's)")
+	flag.StringVar(&run.First.Earlier, "upgrade-from", "", "an earlier release's binary, from which each cluster is upgraded under faults")
 	flag.StringVar(&run.Dir, "dir", "tally-check-runs", "where clusters run, and failed schedules stay")
 	flag.BoolVar(&run.Keep, "keep", false, "keep the schedules that pass too")
 	saved := flag.String("judge", "", "run nothing, and judge this saved record.json.gz again")
@@ -54,6 +59,14 @@ func main() {
 func start(run check.Run) (err error) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	if os.Geteuid() != 0 { // network namespaces need root, if only of a user namespace
+		status, err := packet.Elevate(ctx)
+		if err != nil {
+			return err
+		}
+		os.Exit(status) //nolint:gocritic // The child has done everything.
+	}
+	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + run.Clusters*packetThreads)
 	if run.Dir, err = filepath.Abs(run.Dir); err != nil {
 		return err
 	}
@@ -67,7 +80,7 @@ func start(run check.Run) (err error) {
 		}
 		defer os.RemoveAll(dir)
 		run.First.Binary = filepath.Join(dir, "tally")
-		if output, err := exec.CommandContext(ctx, "go", "build", "-o", run.First.Binary, "tally/cmd/tally").CombinedOutput(); err != nil {
+		if output, err := exec.CommandContext(ctx, "go", "build", "-tags", "lab", "-o", run.First.Binary, "tally/cmd/tally").CombinedOutput(); err != nil {
 			return fmt.Errorf("cannot build tally: run this in the checkout, or give --tally: %w: %s", err, output)
 		}
 	}

@@ -10,15 +10,15 @@ import (
 	"tally/internal/testing/check/record"
 )
 
-func TestTheCheckerSharesNoCodeWithWhatItChecks(t *testing.T) {
-	output, err := exec.Command("go", "list", "-deps", "tally/cmd/tally-check").Output()
-	if err != nil || !strings.Contains(string(output), "tally/internal/testing/check/judge") {
+// Only the rig, which starts processes and joins them, uses the lab's code.
+func TestTheRecorderAndTheJudgeShareNoCodeWithWhatTheyCheck(t *testing.T) {
+	output, err := exec.Command("go", "list", "-deps", "./judge", "./traffic").Output()
+	if err != nil || !strings.Contains(string(output), "tally/internal/testing/check/spec") {
 		t.Fatalf("%v: %s", err, output)
 	}
 	for path := range strings.FieldsSeq(string(output)) {
-		own := path == "tally/cmd/tally-check" || strings.HasPrefix(path+"/", "tally/internal/testing/check/")
-		if strings.HasPrefix(path, "tally/") && !own {
-			t.Errorf("it depends on %s", path)
+		if strings.HasPrefix(path, "tally/") && !strings.HasPrefix(path, "tally/internal/testing/check/") {
+			t.Errorf("they depend on %s", path)
 		}
 	}
 }

@@ -83,7 +83,7 @@ type Totals struct {
 	schedules, failed, calls int
 	withRetention            int
 	underFaults              time.Duration
-	faults                   map[string]int
+	faults, steps            map[string]int
 	verdicts                 []judge.Verdict
 }
 
@@ -96,7 +96,7 @@ func (t *Totals) Add(rec *record.Record, length time.Duration, where string) (pa
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.verdicts == nil {
-		t.verdicts, t.faults = make([]judge.Verdict, len(verdicts)), map[string]int{}
+		t.verdicts, t.faults, t.steps = make([]judge.Verdict, len(verdicts)), map[string]int{}, map[string]int{}
 	}
 	t.schedules, t.calls, t.underFaults = t.schedules+1, t.calls+len(rec.Calls), t.underFaults+length
 	if rec.Retention {
@@ -104,6 +104,9 @@ func (t *Totals) Add(rec *record.Record, length time.Duration, where string) (pa
 	}
 	for kind, count := range rec.Faults {
 		t.faults[kind] += count
+	}
+	for kind, count := range rec.Steps {
+		t.steps[kind] += count
 	}
 	var broken string
 	for i, v := range verdicts {
@@ -125,12 +128,16 @@ func (t *Totals) Add(rec *record.Record, length time.Duration, where string) (pa
 
 // Conclude prints the totals, and fails if any check was violated or judged no case.
 func (t *Totals) Conclude() (err error) {
-	fmt.Fprintf(t.Out, "\n%d schedules (%d with retention), %d failed; %.1f cluster-minutes under faults, %d faults, %d calls\n\n",
+	fmt.Fprintf(t.Out, "\n%d schedules (%d on old clusters), %d failed; %.1f cluster-minutes under faults, %d faults, %d calls\n\n",
 		t.schedules, t.withRetention, t.failed, t.underFaults.Minutes(), sum(t.faults), t.calls)
 	table := tabwriter.NewWriter(t.Out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "FAULT\tCOUNT")
 	for _, kind := range slices.Sorted(maps.Keys(t.faults)) {
 		fmt.Fprintf(table, "%s\t%d\n", kind, t.faults[kind])
+	}
+	fmt.Fprintln(table, "\nOPERATOR'S STEP\tCOUNT")
+	for _, kind := range slices.Sorted(maps.Keys(t.steps)) {
+		fmt.Fprintf(table, "%s\t%d\n", kind, t.steps[kind])
 	}
 	fmt.Fprintln(table, "\nCHECK\tCASES\tVIOLATIONS")
 	for _, v := range t.verdicts {

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"time"
 
@@ -31,6 +32,7 @@ var be = binary.BigEndian
 type Client struct {
 	Name    string
 	TLS     *tls.Config
+	Dial    record.Dial
 	Cluster string      // its id in hex
 	Breach  func(error) // is told of an answer that the protocol does not allow
 
@@ -139,16 +141,24 @@ func (c *Client) connTo(address, method string) *conn {
 	return k
 }
 
-func (c *Client) serve(k *conn, to route, speak protocol) error {
-	dialer := tls.Dialer{Config: c.TLS.Clone()}
-	dialer.Config.NextProtos = []string{to.protocol}
-	socket, err := dialer.DialContext(k.ctx, "tcp", to.address)
+// Open connects to a node under one of the two protocols, until ctx ends.
+func (c *Client) Open(ctx context.Context, address, protocol string) (io.Writer, *bufio.Reader, error) {
+	plain, err := c.Dial(ctx, "tcp", address)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	context.AfterFunc(k.ctx, func() { socket.Close() })
+	context.AfterFunc(ctx, func() { plain.Close() })
+	config := c.TLS.Clone()
+	config.NextProtos = []string{protocol}
+	config.ServerName, _, _ = net.SplitHostPort(address)
+	socket := tls.Client(plain, config)
 	in := bufio.NewReader(socket)
-	if err := greet(socket, in, c.Cluster); err != nil {
+	return socket, in, greet(socket, in, c.Cluster)
+}
+
+func (c *Client) serve(k *conn, to route, speak protocol) error {
+	socket, in, err := c.Open(k.ctx, to.address, to.protocol)
+	if err != nil {
 		return err
 	}
 	go func() { k.close(k.write(socket, speak)) }()

@@ -16,6 +16,13 @@ func (m message) withNumber(field protowire.Number, n uint64) message {
 	return protowire.AppendVarint(protowire.AppendTag(m, field, protowire.VarintType), n)
 }
 
+func (m message) withFixed(field protowire.Number, n uint64) message {
+	if n == 0 {
+		return m
+	}
+	return protowire.AppendFixed64(protowire.AppendTag(m, field, protowire.Fixed64Type), n)
+}
+
 func (m message) withFlag(field protowire.Number, set bool) message {
 	return m.withNumber(field, protowire.EncodeBool(set))
 }

@@ -13,7 +13,7 @@ import (
 type reads struct{}
 
 // codes names the gRPC codes that docs/api.md lists.
-var codes = map[uint32]string{3: "invalid_argument", 7: "permission_denied", 8: "resource_exhausted", 14: "unavailable"}
+var codes = map[uint32]string{3: "invalid_argument", 7: "permission_denied", 8: "resource_exhausted", 11: "out_of_range", 14: "unavailable"}
 
 func (reads) encode(first uint64, calls []*record.Call) (frames []byte) {
 	for i, call := range calls {
@@ -77,7 +77,10 @@ func decodeAccount(m message) *record.Account {
 	if m == nil {
 		return nil
 	}
-	return &record.Account{Number: m.number(1), Owner: m.text(2), Issuing: m.number(3) != 0, Balance: int64(m.number(4)), Last: m.number(5)}
+	return &record.Account{
+		Number: m.number(1), Owner: m.text(2), Issuing: m.number(3) != 0, Balance: int64(m.number(4)), Last: m.number(5),
+		Asset: m.text(6), Held: int64(m.number(7)), Credit: int64(m.number(8)), Frozen: m.number(9) != 0, Closed: m.number(10) != 0,
+	}
 }
 
 func decodeEntry(m message) *record.Entry {

@@ -17,7 +17,7 @@ type submits struct {
 }
 
 // refusals gives each Refusal the error code with the same meaning.
-var refusals = []string{"", "resource_exhausted", "unavailable", "out_of_range", "already_exists", "invalid_argument"}
+var refusals = []string{"", "resource_exhausted", "unavailable", "out_of_range", "already_exists", "invalid_argument", "data_loss", "resource_exhausted"}
 
 func (*submits) encode(_ uint64, calls []*record.Call) (frames []byte) {
 	for calls := range slices.Chunk(calls, 1+rand.IntN(8)) {
@@ -29,7 +29,7 @@ func (*submits) encode(_ uint64, calls []*record.Call) (frames []byte) {
 				continue
 			}
 			c := call.Request.Command
-			request = request.withBytes(1, message{}.withBytes(1, []byte(c.ID)).withBytes(2, c.Data).withBytes(3, c.Attachment).withFlag(4, c.Opaque))
+			request = request.withBytes(1, message{}.withBytes(1, []byte(c.ID)).withBytes(2, c.Data).withBytes(3, c.Attachment).withFlag(4, c.Opaque).withFixed(5, c.Checksum))
 		}
 		frames = appendFrame(frames, request.withFlag(2, rand.IntN(8) == 0)) // a ping keeps the stream open
 	}

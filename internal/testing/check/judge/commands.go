@@ -19,7 +19,7 @@ func (f *facts) saved(v *Verdict) {
 func (f *facts) once(v *Verdict) {
 	sent := map[tlog.Hash]bool{}
 	for _, c := range f.Calls {
-		if c.Method == record.Submit {
+		if c.Method == record.Submit && refusalOf(c) == "" {
 			sent[sentLeaf(c)] = true
 		}
 	}
@@ -58,7 +58,8 @@ func (f *facts) clashes(v *Verdict) {
 	for _, c := range f.Calls {
 		if c.Method == record.Submit && c.Code == "already_exists" {
 			index, found := f.indexOf[c.Request.Command.ID]
-			v.of(c, found && f.leaves[index] != sentLeaf(c), "%s clashes with nothing in the log", c.Request.Command.ID)
+			mayBeDropped := f.founding > 0 && c.End < f.Disaster.Founded && slices.Contains(f.Disaster.Lost, c.Node.Name) && (!found || index >= f.inherited)
+			v.of(c, mayBeDropped || found && f.leaves[index] != sentLeaf(c), "%s clashes with nothing in the log", c.Request.Command.ID)
 		}
 	}
 }
@@ -68,10 +69,13 @@ func (f *facts) forgotten(v *Verdict) {
 	for _, c := range f.Calls {
 		if c.Method == record.Submit && c.Code == "out_of_range" {
 			age := c.End/1e6 - spec.IDTime(c.Request.Command.ID)
-			v.of(c, age >= f.trust.HorizonMs, "%s was refused at an age of %d ms: %s", c.Request.Command.ID, age, c.Message)
+			v.of(c, age >= f.trust.HorizonMs || spec.IDTime(c.Request.Command.ID)-c.Start/1e6 > f.trust.HorizonMs, "%s was refused at an age of %d ms: %s", c.Request.Command.ID, age, c.Message)
 		}
 	}
 	tails, boundary := f.orderedTails(), int64(0)
+	for _, c := range f.receipts {
+		v.of(c, spec.IDTime(c.Request.Command.ID)-c.End/1e6 <= f.trust.HorizonMs, "%s was appended from the future", c.Request.Command.ID)
+	}
 	for i, e := range f.Log {
 		for ; len(tails) > 0 && tails[0].Size <= uint64(i); tails = tails[1:] {
 			boundary = max(boundary, tails[0].Forgotten)
@@ -93,43 +97,8 @@ func (f *facts) lookups(v *Verdict) {
 			v.of(c, inLog && c.Answer.Entry.Index == index, "%s was found at %d", c.Request.ID, c.Answer.Entry.Index)
 		case c.Answer.Final:
 			v.of(c, !inLog, "%s was never to be saved, and is at %d", c.Request.ID, index)
-		case !f.Retention: // with it, a node may lack the start of the log
+		case !f.Retention || c.Start > f.Upgraded: // the last release said "not found" of what it had pruned
 			v.of(c, !inLog || index >= c.Answer.Verified.Index, "%s was not found, and is at %d", c.Request.ID, index)
 		}
-	}
-}
-
-func (f *facts) ledgerResults(v *Verdict) {
-	for i, e := range f.Log {
-		allowed := slices.ContainsFunc(f.allowed[i], func(result []byte) bool { return bytes.Equal(result, e.Result) })
-		v.that(allowed, "entry %d has the result %x, and not one of %x", i, e.Result, f.allowed[i])
-	}
-	for _, c := range f.answered {
-		for _, e := range entriesOf(c) {
-			if e.Index < uint64(len(f.Log)) {
-				v.of(c, bytes.Equal(e.Result, f.Log[e.Index].Result), "entry %d came with the result %x, and has %x", e.Index, e.Result, f.Log[e.Index].Result)
-			}
-		}
-	}
-}
-
-func (f *facts) stateHashes(v *Verdict) {
-	for _, c := range f.reads {
-		state, e := c.Answer.State, c.Answer.Entry
-		if state == nil || e == nil {
-			continue
-		}
-		seats := map[string]bool{}
-		for _, w := range state.Witnesses {
-			if w.Index < uint64(len(f.Log)) {
-				if logged := f.Log[w.Index]; logged.Kind == record.KindStateHash && logged.Submitter == w.Seat && bytes.Equal(logged.Command, spec.Claim(state)) {
-					seats[w.Seat] = true
-				}
-			}
-		}
-		root := spec.Hash(state.ResultsRoot)
-		err := tlog.CheckRecord(spec.Hashes(e.ResultProof), int64(state.Size), root, int64(e.Index), spec.ResultLeaf(*e))
-		genuine := f.tree.HasRoot(state.Size, spec.Hash(state.LogRoot)) && f.results.HasRoot(state.Size, root)
-		v.of(c, len(seats) == 2 && genuine && err == nil, "the state at %d: %d seats logged it, its roots are right: %t, the proof: %v", state.Size, len(seats), genuine, err)
 	}
 }

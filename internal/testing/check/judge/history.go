@@ -65,6 +65,9 @@ func (f *facts) handovers(v *Verdict) {
 	for i, e := range f.Log {
 		if e.Kind == record.KindMembership {
 			epoch++
+			if epoch == f.founding { // its membership is in the genesis file
+				epoch++
+			}
 			eras := f.trust.Eras
 			proved := epoch < len(eras) && eras[epoch].Start == uint64(i+1) && bytes.Equal(eras[epoch].Encode(), e.Command)
 			v.that(proved, "no handover proves the membership at %d", i)

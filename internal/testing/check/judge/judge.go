@@ -61,6 +61,8 @@ var checks = []struct {
 	{"P5 proofs verify", true, (*facts).proofs},
 	{"P5 balances and histories", true, (*facts).accounts},
 	{"P6 a new generation after loss", true, (*facts).newGeneration},
+	{"P6 two losses stop the log", false, (*facts).stops},
+	{"P1 a successor keeps what survived", true, (*facts).inherits},
 	{"P7 once, and only if sent", true, (*facts).once},
 	{"P7 a resend gets its receipt", true, (*facts).resends},
 	{"P7 a clash is real", true, (*facts).clashes},
@@ -70,7 +72,13 @@ var checks = []struct {
 	{"minimum index and staleness", false, (*facts).freshness},
 	{"log time never goes back", true, (*facts).logTime},
 	{"results follow the ledger", true, (*facts).ledgerResults},
+	{"lines and times follow the ledger", true, (*facts).stamps},
+	{"references are booked once", true, (*facts).bookedOnce},
+	{"finding a reference", true, (*facts).findings},
+	{"holds and mandates", true, (*facts).holdsAndMandates},
 	{"state hashes prove results", true, (*facts).stateHashes},
+	{"rows prove balances", true, (*facts).provedBalances},
+	{"error codes say what happened", true, (*facts).errorCodes},
 	{"clients read only their own", false, (*facts).privacy},
 	{"expected receipts are one's own", false, (*facts).expectations},
 }
@@ -105,7 +113,11 @@ type facts struct {
 	tree, results spec.Tree
 	indexOf       map[string]uint64 // the first entry of each client's id
 	ledger        *spec.Ledger
-	allowed       [][][]byte // the results that each entry may have
+	outcomes      []spec.Outcome
+	savedBefore   func(at int64) uint64 // the entries up to the last that had a receipt by then
+
+	founding  int    // the successor's first epoch, or 0
+	inherited uint64 // by the successor
 }
 
 func gather(r *record.Record) (*facts, error) {
@@ -115,30 +127,41 @@ func gather(r *record.Record) (*facts, error) {
 	}
 	f := &facts{Record: r, trust: trust, tails: map[string]spec.Tail{}, indexOf: map[string]uint64{}, ledger: spec.NewLedger(trust.Issuer)}
 	f.see(r.Certificate)
-	for i, handover := range r.Handovers {
-		certificate, err := trust.Take(handover)
-		if err != nil {
-			f.badHandover = fmt.Errorf("handover %d: %w", i+1, err)
-			break
+	if d := r.Disaster; d != nil && d.Successor != nil {
+		f.follow(d.Handovers)
+		if err := f.succeed(); err != nil {
+			return nil, err
 		}
-		f.see(certificate)
 	}
+	f.follow(r.Handovers)
 	for _, c := range r.Calls {
-		if c.Code == "" {
+		if c.Code == "" && !f.dropped(c) {
 			f.sort(c)
 		}
 	}
+	f.savedBefore = largestBefore(f.receipts, func(c *record.Call) uint64 { return c.Answer.Entry.Index + 1 })
 	for i, e := range r.Log {
 		e.Index = uint64(i)
 		f.leaves = append(f.leaves, spec.Leaf(e))
 		f.tree.Add(f.leaves[i])
 		f.results.Add(spec.ResultLeaf(e))
-		f.allowed = append(f.allowed, f.ledger.Apply(e))
+		f.outcomes = append(f.outcomes, f.ledger.Apply(e))
 		if _, seen := f.indexOf[e.ID]; !seen && fromClient(e) {
 			f.indexOf[e.ID] = e.Index
 		}
 	}
 	return f, nil
+}
+
+func (f *facts) follow(handovers [][]byte) {
+	for _, handover := range handovers {
+		certificate, err := f.trust.Take(handover)
+		if err != nil {
+			f.badHandover = fmt.Errorf("handover %d: %w", len(f.trust.Eras), err)
+			return
+		}
+		f.see(certificate)
+	}
 }
 
 // sort files a call that succeeded. An answer without its main part gets one that every check refuses.
@@ -176,18 +199,24 @@ func entriesOf(c *record.Call) []record.Entry {
 	if c.Answer.Entry != nil {
 		return []record.Entry{*c.Answer.Entry}
 	}
+	if c.Method == record.GetHistory { // a hidden entry has only its index
+		return slices.DeleteFunc(slices.Clone(c.Answer.Entries), func(e record.Entry) bool { return e.ID == "" })
+	}
 	return c.Answer.Entries
 }
 
 // exposedBefore returns a function that gives the largest size that any of the calls had shown by a time.
 func (f *facts) exposedBefore(calls []*record.Call) func(at int64) uint64 {
+	return largestBefore(calls, func(c *record.Call) uint64 {
+		return max(f.tails[c.Answer.Certificate].Size, cmp.Or(c.Answer.Verified, &record.Verified{}).Index)
+	})
+}
+
+func largestBefore(calls []*record.Call, size func(*record.Call) uint64) func(at int64) uint64 {
 	calls = slices.SortedFunc(slices.Values(calls), func(a, b *record.Call) int { return cmp.Compare(a.End, b.End) })
 	largest := make([]uint64, len(calls)+1)
 	for i, c := range calls {
-		largest[i+1] = max(largest[i], f.tails[c.Answer.Certificate].Size)
-		if v := c.Answer.Verified; v != nil {
-			largest[i+1] = max(largest[i+1], v.Index)
-		}
+		largest[i+1] = max(largest[i], size(c))
 	}
 	return func(at int64) uint64 {
 		return largest[sort.Search(len(calls), func(i int) bool { return calls[i].End >= at })]

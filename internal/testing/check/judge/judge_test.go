@@ -16,7 +16,7 @@ type sample struct {
 }
 
 func load(t *testing.T) sample {
-	r, err := record.Load("testdata/record.json.gz")
+	r, err := record.Load(samplePath)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -73,21 +73,52 @@ func (s sample) editLines(edit func(lines []string)) {
 	s.receipt().Answer.Certificate = strings.Join(lines, "\n")
 }
 
-func (s sample) eras() []spec.Era {
+func (s sample) facts() *facts {
 	f, err := gather(s.Record)
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	return f.trust.Eras
+	return f
 }
 
-// keepKey makes it seem that the voter came back from this fault with the key that it had before.
-func (s sample) keepKey(fault string) {
-	r := &s.Returns[slices.IndexFunc(s.Returns, func(r record.Return) bool { return r.Fault == fault })]
-	eras := s.eras()
+// keepKey makes it seem that a voter came back from a loss with the key that it had before.
+func (s sample) keepKey() {
+	r := &s.Returns[slices.IndexFunc(s.Returns, func(r record.Return) bool { return r.Copy == 0 })]
+	eras := s.facts().trust.Eras
 	admitted := slices.IndexFunc(eras, func(e spec.Era) bool { return slices.Equal(e.Seats[r.Place].Key, r.Key) })
 	r.Key = eras[admitted-1].Seats[r.Place].Key
 }
+
+// accepted finds the last entry that booked a referenced command of this operation.
+func (s sample) accepted(op spec.Op) *record.Entry {
+	for i, e := range slices.Backward(s.Log) {
+		if c, ok := spec.Decode(e.Command); ok && c.Op == op && c.Under != nil && len(e.Result) > 2 && e.Result[1] == 0 {
+			return &s.Log[i]
+		}
+	}
+	s.t.Fatalf("the sample books no operation %d", op)
+	return nil
+}
+
+// beforeTheLoss repeats a call of the successor's as one that a node answered just before two voters were lost.
+func (s sample) beforeTheLoss(c *record.Call, node string) *record.Call {
+	c = s.repeat(c)
+	c.Node, c.Start, c.End = record.Target{Name: node}, s.Disaster.At-2, s.Disaster.At-1
+	return c
+}
+
+func (s sample) inTheStop(c *record.Call) bool {
+	return c.Start > s.Disaster.At && c.End < s.Disaster.Founded
+}
+
+func saying(status string) func(*record.Call) bool {
+	return func(c *record.Call) bool { return c.Answer.Status == status }
+}
+
+func found(c *record.Call) bool   { return c.Answer.Found }
+func ofAdmin(c *record.Call) bool { return c.Caller == "admin" }
+
+func (s sample) proved() *record.Call { return s.last(record.GetBalance, hasState, hasAccount) }
 
 var breaches = []struct {
 	check, what string
@@ -95,8 +126,8 @@ var breaches = []struct {
 }{
 	{"recovery", "a stall", func(s sample) { s.Stuck = "b waits" }},
 	{"no crash", "a panic", func(s sample) { s.Crashes = []string{"a ended by itself"} }},
-	{"P1", "a lost entry", func(s sample) { s.Log = s.Log[:s.receipt().Answer.Entry.Index] }},
-	{"P1", "a replaced entry", func(s sample) { s.Log[s.receipt().Answer.Entry.Index].Submitter = "eve" }},
+	{"P1 a receipt", "a lost entry", func(s sample) { s.Log = s.Log[:s.receipt().Answer.Entry.Index] }},
+	{"P1 a receipt", "a replaced entry", func(s sample) { s.Log[s.receipt().Answer.Entry.Index].Submitter = "eve" }},
 	{"P2 one root", "a forked read", func(s sample) { s.balance().Answer.Verified.Root[0] ^= 1 }},
 	{"P2 one root", "a forked certificate", func(s sample) { s.editLines(func(l []string) { l[1] = "3" }) }},
 	{"P2 one root", "a final log that is not certified", func(s sample) { s.Log = append(s.Log, s.Log[0]) }},
@@ -105,8 +136,8 @@ var breaches = []struct {
 	{"P3 a tail", "a gap", func(s sample) { s.last(record.Tail, hasEntry).Request.From-- }},
 	{"P4 handovers", "a missing one", func(s sample) { s.Handovers = s.Handovers[:len(s.Handovers)-1] }},
 	{"P4 handovers", "a skipped one", func(s sample) { s.Handovers = s.Handovers[1:] }},
-	{"P4 handovers", "a bad signature", func(s sample) { s.Handovers[1][280] ^= 1 }},
-	{"P4 handovers", "a bad proof", func(s sample) { s.Handovers[1][len(s.Handovers[1])-1] ^= 1 }},
+	{"P4 handovers", "a bad signature", func(s sample) { s.Handovers[0][280] ^= 1 }},
+	{"P4 handovers", "a bad proof", func(s sample) { s.Handovers[0][len(s.Handovers[0])-1] ^= 1 }},
 	{"P4 two seats", "one signer twice", func(s sample) { s.editLines(func(l []string) { l[11] = l[10] }) }},
 	{"P4 two seats", "changed text", func(s sample) { s.editLines(func(l []string) { l[5] += "0" }) }},
 	{"P4 two seats", "a retired epoch", func(s sample) { s.editLines(func(l []string) { l[3] = "epoch 1" }) }},
@@ -116,8 +147,55 @@ var breaches = []struct {
 	{"P5 proofs", "consistency", func(s sample) { s.last(record.ProveConsistency).Answer.OldRoot[0] ^= 1 }},
 	{"P5 balances", "a wrong balance", func(s sample) { s.balance().Answer.Account.Balance++ }},
 	{"P5 balances", "a skipped line", func(s sample) { s.last(record.GetHistory, hasEntry).Answer.Entries = nil }},
-	{"P6", "an old key after a restore", func(s sample) { s.keepKey("restore") }},
-	{"P6", "an old key after a reboot", func(s sample) { s.keepKey("reboot") }},
+	{"P6 a new", "an old key after a loss", func(s sample) { s.keepKey() }},
+	{"P6 two", "a receipt", func(s sample) {
+		c := s.repeat(s.receipt())
+		c.Start, c.End = s.Disaster.At+1, s.Disaster.At+2
+	}},
+	{"P6 two", "a barrier", func(s sample) { s.last(record.GetBalance, s.inTheStop).Request.Freshness.Barrier = true }},
+	{"P1 a successor", "lacks what a learner showed", func(s sample) { s.beforeTheLoss(s.balance(), "full-1") }},
+	{"P1 a successor", "lacks what the survivor signed", func(s sample) {
+		c := s.beforeTheLoss(s.receipt(), s.Disaster.Lost[0])
+		s.Disaster.Survivor = slices.IndexFunc([]int{0, 1, 2}, func(place int) bool { return spec.SignedBy(c.Answer.Certificate, place) })
+	}},
+	{"P1 a successor", "has another entry", func(s sample) { s.beforeTheLoss(s.receipt(), s.Disaster.Lost[0]).Answer.Entry.Index = 5 }},
+	{"P4 handovers", "a successor of other memberships", func(s sample) { s.Disaster.Handovers = s.Disaster.Handovers[:1] }},
+	{"R7 horizon", "appended from the future", func(s sample) { s.receipt().Request.Command.ID = spec.ID(1<<47, 0, 0) }},
+	{"barrier", "another challenge", func(s sample) { s.last(record.Barrier).Request.Challenge[0] ^= 1 }},
+	{"barrier", "an old barrier", func(s sample) { s.repeat(s.last(record.Barrier)) }},
+	{"P5 balances", "a wrong held amount", func(s sample) { s.balance().Answer.Account.Held++ }},
+	{"P5 balances", "a wrong line", func(s sample) { s.last(record.GetHistory, hasEntry, hasState).Answer.Movements[0].Proof.Line.Change++ }},
+	{"results", "a refused hold", func(s sample) { s.accepted(spec.OpHold).Result[1] = 6 }},
+	{"results", "legs booked for a stranger", func(s sample) { s.accepted(spec.OpLegs).Submitter = "eve" }},
+	{"results", "a client's freeze", func(s sample) { s.accepted(spec.OpFreeze).Submitter = "bob" }},
+	{"lines", "other lines", func(s sample) { s.accepted(spec.OpPost).Stamp.LinesRoot[0] ^= 1 }},
+	{"lines", "another time", func(s sample) { s.last(record.GetEntry, hasEntry).Answer.Entry.Stamp.TimeMs-- }},
+	{"references", "booked twice", func(s sample) { s.Log = append(s.Log, *s.accepted(spec.OpTransfer)) }},
+	{"references", "too much returned", func(s sample) {
+		e := s.accepted(spec.OpReturn)
+		c, _ := spec.Decode(e.Command)
+		c.Number = c.Amount + 1
+		e.Command = c.Encode()
+	}},
+	{"finding", "a booking denied", func(s sample) { s.last(record.FindReference, saying("booked")).Answer.Status = "not_booked" }},
+	{"finding", "a forgotten one denied", func(s sample) { s.last(record.FindReference, saying("unknown")).Answer.Status = "not_booked" }},
+	{"finding", "needless doubt", func(s sample) { s.last(record.FindReference, saying("not_booked")).Answer.Status = "unknown" }},
+	{"holds", "a hold that lasts longer", func(s sample) { s.last(record.GetHold, found).Answer.ExpiresMs++ }},
+	{"holds", "a mandate with more left", func(s sample) { s.last(record.GetMandate, found).Answer.Left++ }},
+	{"rows", "a changed row", func(s sample) { s.proved().Answer.Rows[0].Row[23] ^= 1 }},
+	{"rows", "another account's", func(s sample) { s.proved().Request.Account ^= 1 }},
+	{"rows", "no wait", func(s sample) { s.proved().Request.Wait, s.proved().Request.Freshness.MinIndex = true, 1<<40 }},
+	{"state hashes", "another layout", func(s sample) { s.proved().Answer.State.Layout.TimeMs++ }},
+	{"error codes", "a sound command called invalid", func(s sample) { s.receipt().Code = "invalid_argument" }},
+	{"error codes", "a wrong checksum taken", func(s sample) { s.receipt().Request.Command.Checksum = 1 }},
+	{"error codes", "cannot know, with the whole log", func(s sample) { s.balance().Code = "out_of_range" }},
+	{"error codes", "a reader denied", func(s sample) { s.last(record.GetEntry, ofAdmin).Code = "permission_denied" }},
+	{"error codes", "a code that the docs lack", func(s sample) { s.balance().Code = "internal" }},
+	{"clients read", "another's legs", func(s sample) {
+		legs := *s.accepted(spec.OpLegs)
+		legs.Submitter = "bob"
+		s.last(record.GetHistory, hasEntry, ofAlice).Answer.Entries[0] = legs
+	}},
 	{"P7 once", "a duplicate", func(s sample) { s.Log = append(s.Log, s.Log[s.receipt().Answer.Entry.Index]) }},
 	{"P7 once", "an invented entry", func(s sample) { s.Log[s.receipt().Answer.Entry.Index].Submitter = "eve" }},
 	{"P7 a resend", "a second index", func(s sample) { s.repeat(s.receipt()).Answer.Entry.Index++ }},
@@ -128,7 +206,7 @@ var breaches = []struct {
 		c := s.last(record.Lookup, hasEntry)
 		c.Answer.Entry, c.Answer.Final = nil, true
 	}},
-	{"R7 look-ups", "a missed entry", func(s sample) { s.last(record.Lookup, hasEntry).Answer.Entry, s.Retention = nil, false }},
+	{"R7 look-ups", "a missed entry", func(s sample) { s.last(record.Lookup, hasEntry).Answer.Entry, s.Retention = nil, true }},
 	{"barrier", "a stale read", func(s sample) {
 		c := s.repeat(s.balance())
 		c.Node.Name, c.Request.Freshness.Barrier = "another", true
@@ -151,7 +229,7 @@ var breaches = []struct {
 	{"expected", "another's receipt", func(s sample) { s.expected().Caller = "eve" }},
 	{"expected", "another's receipt for a reader", func(s sample) { s.last(record.Expect, ofAlice).Caller = "admin" }},
 	{"expected", "a clash", func(s sample) { s.expected().Code = "already_exists" }},
-	{"P1", "an expected receipt for other bytes", func(s sample) { s.expected().Request.Command.Attachment = []byte("x") }},
+	{"P1 a receipt", "an expected receipt for other bytes", func(s sample) { s.expected().Request.Command.Attachment = []byte("x") }},
 	{"P4 two seats", "an expected receipt with no certificate", func(s sample) { s.expected().Answer.Certificate = "x" }},
 	{"P5 proofs", "of an expected receipt", func(s sample) { s.expected().Answer.Entry.Proof[0][0] ^= 1 }},
 	{"P7 a resend", "a second index from the voter that expected it", func(s sample) { s.repeat(s.expected()).Answer.Entry.Index++ }},

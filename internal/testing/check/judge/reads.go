@@ -14,7 +14,7 @@ func (f *facts) fitsIndex(v *Verdict) {
 	for _, c := range f.reads {
 		at := c.Answer.Verified
 		fits := !slices.ContainsFunc(entriesOf(c), func(e record.Entry) bool { return e.Index >= at.Index })
-		if c.Method != record.GetBalance {
+		if !slices.Contains([]string{record.GetBalance, record.GetHold, record.GetMandate}, c.Method) {
 			tail := f.tails[c.Answer.Certificate]
 			fits = fits && tail.Size == at.Index && tail.Time == at.LogTimeMs
 		}
@@ -49,29 +49,14 @@ func (f *facts) proofs(v *Verdict) {
 	}
 }
 
-func (f *facts) accounts(v *Verdict) {
-	for _, c := range f.reads {
-		if c.Method != record.GetBalance && c.Method != record.GetHistory {
-			continue
-		}
-		size := c.Answer.Verified.Index
-		got, want := c.Answer.Account, f.ledger.Account(c.Request.Account, size)
-		v.of(c, got == want || got != nil && want != nil && *got == *want, "at %d it gave %+v, and not %+v", size, got, want)
-		if c.Method == record.GetHistory {
-			states := f.ledger.History(c.Request.Account, size)
-			page := slices.Clone(states[max(0, len(states)-c.Request.Limit):])
-			slices.Reverse(page)
-			same := slices.EqualFunc(c.Answer.Entries, page, func(e record.Entry, a record.Account) bool { return e.Index == a.Last })
-			v.of(c, same, "at %d the history is not %+v", size, page)
-		}
-	}
-}
-
 // barriers demands that a barrier read reflects all that any node had shown anyone before it began.
 // With one history, and answers that fit their index, that makes it linearizable.
 func (f *facts) barriers(v *Verdict) {
 	exposed := f.exposedBefore(f.answered)
 	for _, c := range f.reads {
+		if c.Method == record.Barrier {
+			v.of(c, spec.Answers(c.Request.Challenge, c.Answer) && c.Answer.Entry.Index >= exposed(c.Start), "%+v does not answer the challenge", c.Answer.Entry)
+		}
 		if c.Request.Freshness.Barrier {
 			v.of(c, c.Answer.Verified.Index >= exposed(c.Start), "it answered at %d after %d had been shown", c.Answer.Verified.Index, exposed(c.Start))
 		}
@@ -98,5 +83,9 @@ func (f *facts) privacy(v *Verdict) {
 		}
 		account, e := c.Answer.Account, c.Answer.Entry
 		v.of(c, (account == nil || account.Owner == c.Caller) && (e == nil || e.Submitter == c.Caller), "%s was shown %+v %+v", c.Caller, account, e)
+		for _, e := range c.Answer.Entries {
+			command, _ := spec.Decode(e.Command)
+			v.of(c, command.Op != spec.OpLegs || e.Submitter == c.Caller, "%s was shown the legs of entry %d", c.Caller, e.Index)
+		}
 	}
 }

@@ -15,6 +15,10 @@ const (
 	Tail             = "LogService/Tail"
 	GetBalance       = "LedgerService/GetBalance"
 	GetHistory       = "LedgerService/GetHistory"
+	Barrier          = "LogService/Barrier"
+	FindReference    = "LedgerService/FindReference"
+	GetHold          = "LedgerService/GetHold"
+	GetMandate       = "LedgerService/GetMandate"
 	GetStatus        = "AdminService/GetStatus"
 )
 
@@ -29,10 +33,13 @@ const (
 	KindFacts      = "KIND_FACTS"
 )
 
+// MaxCommand is the most bytes in a command and its attachment.
+const MaxCommand = 1 << 20
+
 // Request holds the fields of any request.
 type Request struct {
 	Command     *Command  `json:"command,omitempty"`
-	Submitter   string    `json:"submitter,omitempty"` // of an expected command, who need not be the caller
+	Submitter   string    `json:"submitter,omitempty"` // of an expected command, who need not be the caller, or of a reference
 	Freshness   Freshness `json:"freshness,omitzero"`
 	ID          string    `json:"id,omitempty"`
 	Index       uint64    `json:"index,omitempty"`
@@ -44,6 +51,22 @@ type Request struct {
 	Until       uint64    `json:"until,omitempty"`
 	Attachment  bool      `json:"attachment,omitempty"`
 	Attachments bool      `json:"attachments,omitempty"`
+
+	// The last release knows none of these.
+	Unproved     bool      `json:"unproved,omitempty"`
+	Prove        bool      `json:"prove,omitempty"`
+	Wait         bool      `json:"wait,omitempty"`
+	ProveResults bool      `json:"proveResults,omitempty"`
+	Challenge    []byte    `json:"challenge,omitempty"`
+	Reference    Reference `json:"reference,omitzero"`
+	Hold         uint64    `json:"hold,omitempty"`
+	Name         string    `json:"name,omitempty"`
+}
+
+// Reference is a sender's name for a command.
+type Reference struct {
+	Text string `json:"text"`
+	Date string `json:"date"`
 }
 
 // Command is what a client submits.
@@ -52,6 +75,7 @@ type Command struct {
 	Data       []byte `json:"data"`
 	Attachment []byte `json:"attachment,omitempty"`
 	Opaque     bool   `json:"opaque,omitempty"`
+	Checksum   uint64 `json:"checksum,string,omitempty"`
 }
 
 // Entry is the entry that the command becomes.
@@ -72,18 +96,34 @@ type Freshness struct {
 
 // Answer holds the fields of any answer.
 type Answer struct {
-	Verified    *Verified `json:"verified,omitempty"`
-	Certificate string    `json:"certificate,omitempty"`
-	Entry       *Entry    `json:"entry,omitempty"`
-	Entries     []Entry   `json:"entries,omitempty"`
-	First       uint64    `json:"first,string,omitempty"`
-	Final       bool      `json:"final,omitempty"`
-	OldRoot     []byte    `json:"oldRoot,omitempty"`
-	Proof       [][]byte  `json:"proof,omitempty"`
-	Handovers   [][]byte  `json:"handovers,omitempty"`
-	Account     *Account  `json:"account,omitempty"`
-	State       *State    `json:"state,omitempty"`
-	Node        *Status   `json:"node,omitempty"`
+	Verified    *Verified  `json:"verified,omitempty"`
+	Certificate string     `json:"certificate,omitempty"`
+	Entry       *Entry     `json:"entry,omitempty"`
+	Entries     []Entry    `json:"entries,omitempty"`
+	First       uint64     `json:"first,string,omitempty"`
+	Final       bool       `json:"final,omitempty"`
+	OldRoot     []byte     `json:"oldRoot,omitempty"`
+	Proof       [][]byte   `json:"proof,omitempty"`
+	Handovers   [][]byte   `json:"handovers,omitempty"`
+	Account     *Account   `json:"account,omitempty"`
+	State       *State     `json:"state,omitempty"`
+	Node        *Status    `json:"node,omitempty"`
+	Rows        []Row      `json:"rows,omitempty"`
+	Movements   []Movement `json:"movements,omitempty"`
+
+	// Of a barrier:
+	Place  uint64   `json:"place,string,omitempty"`
+	Leaves uint64   `json:"leaves,string,omitempty"`
+	Path   [][]byte `json:"path,omitempty"`
+
+	// Of a reference, a hold or a mandate:
+	Status    string `json:"status,omitempty"`
+	Found     bool   `json:"found,omitempty"`
+	From      uint64 `json:"from,string,omitempty"`
+	To        uint64 `json:"to,string,omitempty"`
+	Amount    int64  `json:"amount,string,omitempty"`
+	ExpiresMs int64  `json:"expiresMs,string,omitempty"`
+	Left      int64  `json:"left,string,omitempty"`
 }
 
 // Verified is the prefix that an answer comes from.
@@ -124,6 +164,52 @@ type Account struct {
 	Issuing bool   `json:"issuing"`
 	Balance int64  `json:"balance,string"`
 	Last    uint64 `json:"last,string"`
+	Asset   string `json:"asset,omitempty"`
+	Held    int64  `json:"held,string,omitempty"`
+	Credit  int64  `json:"credit,string,omitempty"`
+	Frozen  bool   `json:"frozen,omitempty"`
+	Closed  bool   `json:"closed,omitempty"`
+}
+
+// Movement is what an entry of a history did to the account.
+type Movement struct {
+	Proof *struct {
+		Line Line `json:"line"`
+	} `json:"proof,omitempty"`
+}
+
+// Line is what one entry did to one account, and to as many more.
+type Line struct {
+	Account  uint64 `json:"account,string"`
+	More     uint32 `json:"more"`
+	Previous uint64 `json:"previous,string"`
+	Change   int64  `json:"change,string"`
+	Balance  int64  `json:"balance,string"`
+	Held     int64  `json:"held,string"`
+}
+
+// Row is a row of a table, with its proof.
+type Row struct {
+	Table string `json:"table"`
+	Slot  uint64 `json:"slot,string"`
+	Salt  []byte `json:"salt"`
+	Row   []byte `json:"row"`
+	Path  []byte `json:"path"`
+}
+
+// Layout lists the parts of a state.
+type Layout struct {
+	TimeMs   int64   `json:"timeMs,string"`
+	Snapshot []byte  `json:"snapshot"`
+	Facts    Table   `json:"facts"`
+	Tables   []Table `json:"tables"`
+}
+
+// Table is the tree over one table's rows.
+type Table struct {
+	Name string `json:"name"`
+	Rows uint64 `json:"rows,string"`
+	Root []byte `json:"root"`
 }
 
 // State is a state proof.
@@ -133,6 +219,7 @@ type State struct {
 	ResultsRoot []byte    `json:"resultsRoot"`
 	MachineHash []byte    `json:"machineHash"`
 	Witnesses   []Witness `json:"witnesses"`
+	Layout      *Layout   `json:"layout,omitempty"`
 }
 
 // Witness is where a seat logged a state hash.

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -18,15 +19,19 @@ import (
 
 const maxMessage = 64 << 20
 
+// Dial opens a connection to a node.
+type Dial = func(ctx context.Context, network, address string) (net.Conn, error)
+
 // Client speaks JSON over mutual TLS as one user. It verifies nothing and never retries.
 type Client struct {
 	Name string
 	TLS  *tls.Config
+	Dial Dial
 	http *http.Client
 }
 
 // NewClient uses the credential in a user's folder.
-func NewClient(folder string) (*Client, error) {
+func NewClient(folder string, dial Dial) (*Client, error) {
 	credential := filepath.Join(folder, "credential.pem")
 	pair, err := tls.LoadX509KeyPair(credential, credential)
 	if err != nil {
@@ -39,7 +44,8 @@ func NewClient(folder string) (*Client, error) {
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(authority)
 	config := &tls.Config{Certificates: []tls.Certificate{pair}, RootCAs: roots, MinVersion: tls.VersionTLS13}
-	return &Client{Name: pair.Leaf.Subject.CommonName, TLS: config, http: &http.Client{Transport: &http.Transport{
+	return &Client{Name: pair.Leaf.Subject.CommonName, TLS: config, Dial: dial, http: &http.Client{Transport: &http.Transport{
+		DialContext:         dial,
 		TLSClientConfig:     config.Clone(),
 		TLSHandshakeTimeout: 5 * time.Second,
 		ForceAttemptHTTP2:   true,

@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-const version = 1
+const version = 2
 
 var began = time.Now()
 
@@ -66,6 +66,16 @@ type Return struct {
 	Key   []byte // that it voted with afterwards
 }
 
+// Disaster is the loss of two or three voters' data at once, and the successor cluster that followed.
+type Disaster struct {
+	At        int64 // when all of them were dead
+	Lost      []string
+	Survivor  int      // the place of the other voter's seat, or -1
+	Handovers [][]byte // of the first cluster
+	Founded   int64
+	Successor json.RawMessage `json:",omitempty"` // its genesis file
+}
+
 // Record is one schedule. Its methods are safe for several goroutines.
 type Record struct {
 	Version   int
@@ -74,6 +84,9 @@ type Record struct {
 	Genesis   json.RawMessage
 	Calls     []*Call
 	Faults    map[string]int
+	Steps     map[string]int // that the operator took
+	Upgraded  int64          // calls that began before this may have met the earlier release
+	Disaster  *Disaster
 	Returns   []Return
 	Story     []string // what was done to the nodes
 	Starts    int      // of processes
@@ -90,7 +103,7 @@ type Record struct {
 
 // New returns an empty record.
 func New(seed uint64, retention bool) *Record {
-	return &Record{Version: version, Seed: seed, Retention: retention, Faults: map[string]int{}}
+	return &Record{Version: version, Seed: seed, Retention: retention, Faults: map[string]int{}, Steps: map[string]int{}}
 }
 
 // Update runs change under the record's lock.
@@ -102,6 +115,20 @@ func (r *Record) Update(change func()) {
 
 // Add records a call.
 func (r *Record) Add(c *Call) { r.Update(func() { r.Calls = append(r.Calls, c) }) }
+
+// Fault counts a fault.
+func (r *Record) Fault(kind string) { r.Update(func() { r.Faults[kind]++ }) }
+
+// Step counts a step of the operator's.
+func (r *Record) Step(kind string) { r.Update(func() { r.Steps[kind]++ }) }
+
+// NewestGenesis is the successor's genesis file, if there is one.
+func (r *Record) NewestGenesis() []byte {
+	if r.Disaster != nil && r.Disaster.Successor != nil {
+		return r.Disaster.Successor
+	}
+	return r.Genesis
+}
 
 // Fail notes an error that no fault excuses.
 func (r *Record) Fail(err error) { r.Update(func() { r.Crashes = append(r.Crashes, err.Error()) }) }

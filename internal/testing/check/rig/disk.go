@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"tally/internal/testing/check/record"
@@ -38,7 +37,7 @@ func (s step) backUp(n *node) {
 	}
 	dir = filepath.Join(dir, n.Name)
 	// A backup may be refused: the node can be empty, damaged or still starting.
-	err = run(s.ctx, n.binary, "backup", dir, "--config", n.folder)
+	err = s.run(s.ctx, n.service.Program, "backup", dir, "--config", n.folder)
 	s.record.Tell("back up %s: %v", n.Name, err)
 	if err == nil {
 		s.mu.Lock()
@@ -47,14 +46,15 @@ func (s step) backUp(n *node) {
 	}
 }
 
-// copyDisk is a snapshot of the volume, keys included.
+// copyDisk is a snapshot of the volume, keys included, and of the folder of marks.
 func (s step) copyDisk(n *node) {
-	defer s.freeze(n)()
+	defer n.service.Freeze()()
 	if _, err := os.Stat(n.data()); err != nil {
 		return
 	}
 	n.copyDir = filepath.Join(n.folder, "copy")
 	s.must(copyTree(n.copyDir, n.data()))
+	_ = copyTree(n.copyDir+"-marks", n.marks) // a node that has just started has none
 	n.copyAt = record.Now()
 	s.record.Tell("copy the disk of %s", n.Name)
 }
@@ -78,7 +78,7 @@ func (s step) loseData(do harm) bool {
 	if !claim(n) {
 		return false
 	}
-	if s.kind == "restore" && (n.Thin || s.anyBackup() == "") || s.kind == "roll back" && n.copyDir == "" {
+	if s.kind == "restore" && (n.Thin || s.anyBackup() == "" || s.mixed.Load()) || s.kind == "roll back" && n.copyDir == "" {
 		release(n)
 		return false
 	}
@@ -97,10 +97,11 @@ func (s step) loseData(do harm) bool {
 func (s step) harmDisk(n *node, do harm) *record.Return {
 	loss := s.lossOf(n)
 	owed := do(s, n, loss)
+	s.must(n.disk.Reset())
 	n.shake()
 	if s.coin() {
 		s.record.Tell("%s is rebooted too", n.Name)
-		s.must(os.RemoveAll(n.marks))
+		s.reboot(n)
 		return &loss
 	}
 	return owed
@@ -118,7 +119,6 @@ func (s step) anyBackup() string {
 func (s step) restore(n *node, loss record.Return) *record.Return {
 	backup := s.anyBackup()
 	s.record.Tell("%s gets %s", n.Name, backup)
-	s.upgrade(n) // the backup may be of the newer build
 	// Another voter may be in a fault of its own, and the fault model allows this loss even then.
 	err := s.tryRestore(n, backup)
 	if refused(err) && !n.Learner {
@@ -135,16 +135,43 @@ func (s step) tryRestore(n *node, backup string, flags ...string) error {
 }
 
 // refused reports whether a restore failed only because the other voters do not both vote.
-func refused(err error) bool { return err != nil && strings.Contains(err.Error(), riskFlag) }
+func refused(err error) bool { return says(err, riskFlag) }
 
 func (s step) rollBack(n *node, loss record.Return) *record.Return {
 	s.must(copyTree(n.data(), n.copyDir))
+	s.record.Tell("%s goes back to its copy", n.Name)
+	if s.random.IntN(3) == 0 {
+		s.record.Tell("%s gets its old marks too", n.Name)
+		_ = copyTree(n.marks, n.copyDir+"-marks") // with none it is a reboot
+	}
 	loss.Copy = n.copyAt
 	return &loss
 }
 
+func (s step) rollBackLearners() bool {
+	learners := s.ofRole(true)
+	if !claim(learners...) {
+		return false
+	}
+	defer release(learners...)
+	s.begin(learners...)
+	for _, n := range learners {
+		s.kill(n)
+	}
+	for _, n := range learners {
+		do := step.rollBack
+		if n.copyDir == "" {
+			do = step.wipe
+		}
+		s.harmDisk(n, do)
+		s.start(n)
+	}
+	return true
+}
+
 func (s step) wipe(n *node, loss record.Return) *record.Return {
 	s.must(os.RemoveAll(n.data()))
+	s.record.Tell("%s is wiped", n.Name)
 	return &loss
 }
 
@@ -201,7 +228,7 @@ func (s step) ambush() bool {
 	}
 	s.begin(witness, forgetter, absent)
 	s.copyDisk(forgetter)
-	heal := s.network.cut(s.linksOf(absent, true, true))
+	heal := s.cut(linksOf(absent, true, true))
 	sleep(s.ctx, 700*time.Millisecond)
 	s.kill(witness)
 	s.kill(forgetter)
@@ -211,7 +238,7 @@ func (s step) ambush() bool {
 		forget = step.wipe
 	}
 	loss := s.harmDisk(forgetter, forget)
-	heal(true)
+	heal()
 	s.start(forgetter)
 	release(forgetter)
 	sleep(s.ctx, 700*time.Millisecond+s.hold/2)

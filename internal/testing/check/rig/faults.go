@@ -1,62 +1,71 @@
 package rig
 
 import (
+	"context"
 	"fmt"
-	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"tally/internal/testing/check/record"
 )
 
-func (s step) killOne() bool   { return s.stopAll([]*node{s.pick()}, false) }
-func (s step) rebootOne() bool { return s.stopAll([]*node{s.pick()}, true) }
+func (s step) killOne() bool { return s.stopAll([]*node{s.pick()}, nil) }
 
-// stopLimit is far more than a node needs to hand over its work and end.
-const stopLimit = 20 * time.Second
-
-// stopOne asks a node to end, as systemd does in a rolling upgrade.
+// stopOne asks a node to end, as systemd does.
 func (s step) stopOne() bool {
 	n := s.pick()
 	if !claim(n) {
 		return false
 	}
 	defer release(n)
-	if n.process == nil || s.noteExit(n) {
+	if !n.up || s.noteExit(n) {
 		return false
 	}
 	s.begin(n)
-	s.must(s.terminate(n))
-	s.upgrade(n)
+	s.terminate(n)
 	sleep(s.ctx, s.hold/2)
 	s.start(n)
 	return true
 }
 
-// stopAll kills the nodes together and starts each in its own time. A reboot also loses the marks.
-func (s step) stopAll(nodes []*node, reboot bool) bool {
-	if !claim(nodes...) {
+func (s step) reboot(n *node) {
+	s.must(os.RemoveAll(n.marks))
+	n.shake()
+}
+
+// cutPower is a reboot that also loses or tears what the node had not synced.
+func (s step) cutPower(n *node) {
+	if s.hasSwitches(n) {
+		loss, err := n.disk.PowerCut(n.data(), s.random)
+		s.record.Tell("%s loses %+v", n.Name, loss)
+		s.must(err)
+	}
+	s.reboot(n)
+}
+
+// stopAll kills the nodes together, reboots each in the given way if there is one, and starts each in its own time.
+func (s step) stopAll(nodes []*node, reboot func(step, *node)) bool {
+	hasVoter := slices.ContainsFunc(nodes, func(n *node) bool { return !n.Learner })
+	if reboot != nil && hasVoter && s.mixed.Load() || !claim(nodes...) {
 		return false
 	}
 	s.begin(nodes...)
 	var each sync.WaitGroup
 	for i, n := range s.shuffled(nodes) {
-		upgraded := s.coin()
+		own := s.newStep(s.ctx, s.random.Uint64(), s.kind)
 		each.Go(func() {
 			s.kill(n)
 			loss := s.lossOf(n)
-			if reboot {
-				s.must(os.RemoveAll(n.marks))
-				n.shake()
-			}
-			if upgraded {
-				s.upgrade(n)
+			if reboot != nil {
+				reboot(own, n)
 			}
 			sleep(s.ctx, s.hold/time.Duration(i+1))
 			s.start(n)
 			release(n)
-			if reboot && !n.Learner {
+			if reboot != nil && !n.Learner {
 				s.awaitReturn(n, &loss)
 			}
 		})
@@ -92,98 +101,83 @@ func (s step) pause() bool {
 	}
 	defer release(n)
 	s.begin(n)
-	defer s.freeze(n)()
+	defer n.service.Freeze()()
 	sleep(s.ctx, s.hold)
 	return true
 }
 
-func (r *Rig) linksOf(n *node, out, in bool) (links []link) {
-	for _, other := range r.present() {
-		if out {
-			links = append(links, link{n.Address, other.Address})
-		}
-		if in {
-			links = append(links, link{other.Address, n.Address})
-		}
-	}
-	return links
-}
-
-func (s step) cut(links []link, nodes ...*node) bool {
-	s.begin(nodes...)
-	defer s.network.cut(links)(s.coin())
-	sleep(s.ctx, s.hold)
-	return true
-}
-
-// isolate cuts a node off from the others. Clients still reach it, which is what could show them a stale truth.
-func (s step) isolate() bool {
+func (s step) slowDisk() bool {
 	n := s.pick()
-	return s.cut(s.linksOf(n, true, true), n)
-}
-
-func (s step) cutPair() bool {
-	v := s.shuffled(s.ofRole(false))
-	return s.cut([]link{{v[0].Address, v[1].Address}, {v[1].Address, v[0].Address}}, v[0], v[1])
-}
-
-func (s step) cutOneWay() bool {
-	n, out := s.pick(), s.coin()
-	return s.cut(s.linksOf(n, out, !out), n)
-}
-
-func (s step) slow() bool {
-	n := s.pick()
-	links, delay := s.linksOf(n, true, s.coin()), time.Duration(10+s.random.IntN(150))*time.Millisecond
-	s.begin(n)
-	s.network.slow(links, delay)
-	defer s.network.slow(links, -delay)
-	sleep(s.ctx, s.hold)
-	return true
-}
-
-// swap follows the runbook "Replace a voter". The outgoing voter goes as soon as that allows, or a little later.
-func (s step) swap() bool {
-	if !s.loss.TryLock() {
+	if !claim(n) {
 		return false
 	}
-	defer s.loss.Unlock()
-	outgoing := s.shuffled(s.ofRole(false))[0]
-	s.mu.Lock()
-	number := len(s.nodes)
-	s.mu.Unlock()
-	seat := string(rune('a' + outgoing.place))
-	target := record.Target{Name: fmt.Sprint(seat, number), Address: s.address(number)}
-	if !s.must(s.tally(s.ctx, "credentials", "issue", target.Name, "--role", "voter", "--address", target.Address, "--dir", s.bank())) {
-		return true
+	defer release(n)
+	if !s.hasSwitches(n) {
+		return false
 	}
-	newcomer, err := s.add(target, outgoing.place)
-	if !s.must(err) {
-		return true
+	s.begin(n)
+	s.must(n.disk.SetSyncDelay(time.Duration(20+s.random.IntN(400)) * time.Millisecond))
+	sleep(s.ctx, s.hold)
+	s.must(n.disk.SetSyncDelay(0))
+	return true
+}
+
+// lie has some or all learners alter, cut short, replay and forge what they relay. Other faults may hit them meanwhile.
+func (s step) lie() bool {
+	if !s.labBuild || s.mixed.Load() {
+		return false
 	}
-	s.begin(outgoing, newcomer)
-	for ; s.ctx.Err() == nil; sleep(s.ctx, 200*time.Millisecond) {
-		err := s.tally(s.ctx, "replace", seat, "--with", target.Address, "--timeout", "5s", "--connection", s.bank("users", "admin"))
-		s.record.Tell("replace %s: %v", seat, err)
-		if err == nil {
-			break
+	liars := s.shuffled(s.ofRole(true))
+	liars = slices.DeleteFunc(liars[:1+s.random.IntN(len(liars))], func(n *node) bool { return n.lying.Swap(true) })
+	if len(liars) == 0 {
+		return false
+	}
+	s.hold *= 2
+	s.begin(liars...)
+	for _, n := range liars {
+		s.must(os.WriteFile(n.lieFile(), fmt.Append(nil, s.random.Uint64()), 0o600))
+		n.service.Signal(syscall.SIGUSR2)
+	}
+	sleep(s.ctx, s.hold)
+	for _, n := range liars {
+		s.must(os.Remove(n.lieFile()))
+		n.service.Signal(syscall.SIGUSR2)
+		n.lying.Store(false)
+	}
+	return true
+}
+
+// revive switches retired machines on again, each with its last disk, an older one or none. Clients call them too.
+func (s step) revive(machines []*node) bool {
+	machines = slices.DeleteFunc(machines, func(n *node) bool { return !n.busy.TryLock() })
+	defer release(machines...)
+	if len(machines) == 0 || !s.Switched() {
+		return false
+	}
+	s.hold += time.Second
+	s.begin(machines...)
+	for _, n := range machines {
+		n.service.Program = s.plan.Binary
+		switch how := s.random.IntN(4); {
+		case how == 0:
+			s.harmDisk(n, step.wipe)
+		case how > 1 && n.copyDir != "":
+			s.harmDisk(n, step.rollBack)
 		}
+		s.start(n)
+		n.back.Store(true)
 	}
-	if s.coin() {
-		sleep(s.ctx, s.hold)
+	sleep(s.ctx, s.hold)
+	for _, n := range machines {
+		n.back.Store(false)
+		s.kill(n)
 	}
-	outgoing.busy.Lock()
-	outgoing.gone.Store(true)
-	s.kill(outgoing)
-	release(outgoing)
-	s.record.Tell("%s is switched off", outgoing.Name)
-	s.awaitReturn(newcomer, nil)
 	return true
 }
 
 // WithTwo hinders one voter of a healthy cluster for as long as do takes, and gives do the other two.
-func (r *Rig) WithTwo(do func(two []record.Target) error) error {
-	s := step{Rig: r, random: rand.New(rand.NewPCG(r.record.Seed, 3))}
+func (r *Rig) WithTwo(ctx context.Context, do func(two []record.Target) error) error {
+	s := r.newStep(ctx, 3, "")
 	v := s.shuffled(s.ofRole(false))
 	third := v[2]
 	third.busy.Lock()
@@ -194,13 +188,13 @@ func (r *Rig) WithTwo(do func(two []record.Target) error) error {
 		s.kill(third)
 	case 1:
 		s.kind = "paused"
-		defer s.freeze(third)()
+		defer third.service.Freeze()()
 	case 2:
 		s.kind = "cut from " + v[0].Name
-		defer s.network.cut([]link{{third.Address, v[0].Address}, {v[0].Address, third.Address}})(false)
+		defer s.cut(between(third, v[0]))()
 	default:
 		s.kind = []string{"mute", "deaf", "cut off"}[how-3]
-		defer s.network.cut(s.linksOf(third, how != 4, how != 3))(false)
+		defer s.cut(linksOf(third, how != 4, how != 3))()
 	}
 	s.record.Tell("%s is %s until the others have saved", third.Name, s.kind)
 	if err := do(targets(v[:2])); err != nil {

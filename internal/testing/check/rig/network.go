@@ -1,175 +1,131 @@
 package rig
 
 import (
-	"encoding/binary"
-	"io"
+	"fmt"
+	"math/rand/v2"
 	"net"
-	"net/netip"
+	"os/exec"
+	"runtime"
 	"sync"
 	"time"
+
+	"tally/internal/testing/lab/network"
+	"tally/internal/testing/lab/process"
+	"tally/internal/testing/lab/scenario"
 )
 
-// link is one direction between two nodes, by their addresses.
-type link struct{ from, to string }
+const firstPort = 21000 // below the ephemeral ports, so that nothing takes a dead node's
 
-// network is a SOCKS5 proxy for each node, which delays and holds bytes. It connects only to the cluster's nodes.
-type network struct {
-	mu      sync.Mutex
-	changed *sync.Cond
-	nodes   map[string]bool
-	cuts    map[link]int
-	delays  map[link]time.Duration
-	open    map[io.Closer]link
-	closed  bool
-}
-
-func newNetwork() *network {
-	n := &network{nodes: map[string]bool{}, cuts: map[link]int{}, delays: map[link]time.Duration{}, open: map[io.Closer]link{}}
-	n.changed = sync.NewCond(&n.mu)
-	return n
-}
-
-func (n *network) change(f func()) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	f()
-	n.changed.Broadcast()
-}
-
-// join returns the address of the proxy for the node at this address.
-func (n *network) join(host, address string) (string, error) {
-	listener, err := net.Listen("tcp", host+":0")
-	if err != nil {
-		return "", err
+// openNetwork draws the delays, and the loss that lasts for the whole schedule.
+func (r *Rig) openNetwork() (err error) {
+	random := rand.New(rand.NewPCG(r.record.Seed, 4))
+	trip := func() scenario.Duration {
+		return scenario.Duration(time.Duration(1+random.IntN(14)) * time.Millisecond)
 	}
-	n.change(func() { n.nodes[address], n.open[listener] = true, link{} })
+	spec := scenario.Network{RTT: map[string]scenario.Duration{"a-b": trip(), "a-c": trip(), "b-c": trip()}, LearnerRTT: trip(), Jitter: trip() / 8}
+	if r.plan.Packets {
+		spec.MTU, spec.LossPercent, spec.LossBurst = 1500, []float64{0, 0.1, 1, 2}[random.IntN(4)], float64(1+2*random.IntN(2))
+	} else {
+		r.loopback = fmt.Sprintf("127.%d.%d.%d", 64+rand.IntN(128), rand.IntN(256), 1+rand.IntN(254))
+		if r.reservation, err = net.Listen("tcp", r.address(-1)); err != nil {
+			return err
+		}
+	}
+	r.record.Tell("%+v on the network %+v", r.plan, spec)
+	r.network, err = network.For(&scenario.Scenario{Seed: random.Int64(), Network: spec}, "")
+	return err
+}
+
+func (r *Rig) address(i int) string {
+	if r.plan.Packets {
+		return network.NodeAddress(i, firstPort)
+	}
+	return fmt.Sprintf("%s:%d", r.loopback, firstPort+i)
+}
+
+// starts is served by one thread that never ends. A child dies with the thread that started it, and making
+// a namespace for another cluster ends whichever thread it ran on.
+var starts = sync.OnceValue(func() chan<- func() {
+	jobs := make(chan func())
 	go func() {
-		for {
-			conn, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			go n.serve(address, conn)
+		runtime.LockOSThread()
+		for job := range jobs {
+			job()
 		}
 	}()
-	return listener.Addr().String(), nil
-}
+	return jobs
+})
 
-func (n *network) close() {
-	n.change(func() {
-		n.closed = true
-		for c := range n.open {
-			c.Close()
-		}
-	})
-}
-
-// cut holds all bytes on the links, and closes nothing. Healing with reset loses the held bytes with their connections.
-func (n *network) cut(links []link) (heal func(reset bool)) {
-	n.change(func() {
-		for _, l := range links {
-			n.cuts[l]++
-		}
-	})
-	return func(reset bool) {
-		n.change(func() {
-			for _, l := range links {
-				n.cuts[l]--
-				for c, of := range n.open {
-					if reset && (of == l || of == link{l.to, l.from}) {
-						c.Close()
-					}
-				}
-			}
-		})
+// starter makes start safe for a cluster that has no namespaces of its own.
+func (r *Rig) starter(start process.Starter) process.Starter {
+	if r.plan.Packets {
+		return start
+	}
+	return func(cmd *exec.Cmd) error {
+		done := make(chan error)
+		starts() <- func() { done <- start(cmd) }
+		return <-done
 	}
 }
 
-// slow adds a delay to the links, or takes it off if it is negative.
-func (n *network) slow(links []link, delay time.Duration) {
-	n.change(func() {
-		for _, l := range links {
-			n.delays[l] += delay
-		}
-	})
+// links picks directed links.
+type links = func(from, to *network.Host) bool
+
+func linksOf(n *node, out, in bool) links {
+	return func(from, to *network.Host) bool { return out && from == n.host || in && to == n.host }
 }
 
-func (n *network) waitUncut(l link) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	for n.cuts[l] > 0 && !n.closed {
-		n.changed.Wait()
+func between(x, y *node) links {
+	return func(from, to *network.Host) bool {
+		return from == x.host && to == y.host || from == y.host && to == x.host
 	}
 }
 
-func (n *network) serve(from string, caller net.Conn) {
-	defer caller.Close()
-	to, ok := readConnect(caller)
-	n.mu.Lock()
-	ok = ok && n.nodes[to] && !n.closed
-	n.open[caller] = link{from, to}
-	n.mu.Unlock()
-	defer n.change(func() { delete(n.open, caller) })
-	if !ok {
-		return
-	}
-	n.waitUncut(link{from, to})
-	reply := []byte{5, 0, 0, 1, 0, 0, 0, 0, 0, 0}
-	callee, err := net.DialTimeout("tcp", to, 5*time.Second)
-	if err != nil {
-		reply[1] = 5 // refused
-		_, _ = caller.Write(reply)
-		return
-	}
-	defer callee.Close()
-	if _, err := caller.Write(reply); err == nil {
-		go n.carry(link{to, from}, callee, caller)
-		n.carry(link{from, to}, caller, callee)
-	}
+func (r *Rig) cut(these links) (heal func()) {
+	return r.network.Impose(network.Fault{Links: these, Drop: true})
 }
 
-// readConnect takes a SOCKS5 greeting and a request for an IPv4 address.
-func readConnect(conn net.Conn) (string, bool) {
-	var b [257]byte
-	read := func(n int) bool {
-		_, err := io.ReadFull(conn, b[:n])
-		return err == nil
-	}
-	if !read(2) || !read(int(b[1])) {
-		return "", false
-	}
-	if _, err := conn.Write([]byte{5, 0}); err != nil || !read(10) || b[3] != 1 {
-		return "", false
-	}
-	return netip.AddrPortFrom(netip.AddrFrom4([4]byte(b[4:8])), binary.BigEndian.Uint16(b[8:10])).String(), true
+func (s step) impose(fault network.Fault, nodes ...*node) bool {
+	s.begin(nodes...)
+	defer s.network.Impose(fault)()
+	sleep(s.ctx, s.hold)
+	return true
 }
 
-// carry copies one direction. The end of the stream is held back by a cut too.
-func (n *network) carry(l link, source, sink net.Conn) {
-	type piece struct {
-		data []byte
-		due  time.Time
+// isolate cuts a node off from the others. Clients still reach it, which is what could show them a stale truth.
+func (s step) isolate() bool {
+	n := s.pick()
+	return s.impose(network.Fault{Links: linksOf(n, true, true), Drop: true}, n)
+}
+
+func (s step) cutPair() bool {
+	v := s.shuffled(s.ofRole(false))
+	return s.impose(network.Fault{Links: between(v[0], v[1]), Drop: true}, v[0], v[1])
+}
+
+func (s step) cutOneWay() bool {
+	n, out := s.pick(), s.coin()
+	return s.impose(network.Fault{Links: linksOf(n, out, !out), Drop: true}, n)
+}
+
+func (s step) slow() bool {
+	n := s.pick()
+	return s.impose(network.Fault{Links: linksOf(n, true, s.coin()), Delay: time.Duration(10+s.random.IntN(150)) * time.Millisecond}, n)
+}
+
+func (s step) losePackets() bool {
+	n := s.pick()
+	return s.plan.Packets && s.impose(network.Fault{Links: linksOf(n, true, s.coin()), Loss: 0.02 + 0.4*s.random.Float64()}, n)
+}
+
+// stallFlow drops one pair of ports between two voters, as a bad route does.
+func (s step) stallFlow() bool {
+	if !s.plan.Packets {
+		return false
 	}
-	pieces := make(chan piece, 256)
-	go func() {
-		defer close(pieces)
-		buffer := make([]byte, 32<<10)
-		for {
-			size, err := source.Read(buffer)
-			if err != nil {
-				return
-			}
-			n.mu.Lock()
-			delay := n.delays[l]
-			n.mu.Unlock()
-			pieces <- piece{append([]byte(nil), buffer[:size]...), time.Now().Add(delay)}
-		}
-	}()
-	for p := range pieces {
-		time.Sleep(time.Until(p.due))
-		n.waitUncut(l)
-		_, _ = sink.Write(p.data) // if the sink is gone, the other direction ends and closes the source
-	}
-	n.waitUncut(l)
-	sink.Close()
+	v := s.shuffled(s.ofRole(false))
+	s.begin(v[0], v[1])
+	defer s.network.Stall(v[0].host, v[1].host)()
+	sleep(s.ctx, s.hold)
+	return true
 }

@@ -3,30 +3,46 @@ package rig
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
+
+	"tally/internal/testing/check/record"
 )
 
 // shake notes that a node that is down has lost its mark or its data, and so may start unproven.
 func (n *node) shake() { n.shaken.Add(1) }
 
 // attend plays the operator, who resumes the cluster only when the schedule itself has left two voters unproven.
-// After any other fault the voters must recover alone. The schedule keeps two disks current, so the word is true.
+// After any other fault the voters must recover alone. The word is true, since faults keep two disks current,
+// and a disaster holds the word back.
 func (r *Rig) attend(ctx context.Context) {
 	for ; ctx.Err() == nil; sleep(ctx, 100*time.Millisecond) {
-		if r.countWaiting(ctx) < 2 {
-			continue
+		r.word.Lock()
+		if !r.mixed.Load() && r.countWaiting(ctx) >= 2 {
+			r.resume(ctx)
 		}
-		// Deleting the marks is no reboot, so the voters take it for a move to another host.
-		err := r.tally(ctx, "resume", "--never-restored", "--old-host-off", "--no-witnesses", "--timeout", "10s", "--connection", r.bank("users", "admin"))
-		r.record.Tell("resume: %v", err)
-		if err == nil {
-			r.record.Update(func() { r.record.Faults["resume"]++ })
-		} else if strings.Contains(err.Error(), "nothing was resumed") {
-			r.must(fmt.Errorf("a true word was refused: %w", err))
-		}
+		r.word.Unlock()
 	}
 }
+
+// resume follows the runbook's table of what the command says. There are learners, so it never does without witnesses.
+func (r *Rig) resume(ctx context.Context, flags ...string) (resumed bool) {
+	err := r.operate(ctx, slices.Concat([]string{"resume", "--never-restored", "--timeout", "10s"}, flags)...)
+	r.record.Tell("resume %v: %v", flags, err)
+	switch {
+	case err == nil:
+		r.record.Step("resume")
+	case says(err, "--old-host-off") && !slices.Contains(flags, "--old-host-off"):
+		// Deleting the marks is no reboot, so the voters take it for a move to another host.
+		return r.resume(ctx, append(flags, "--old-host-off")...)
+	case says(err, "nothing was resumed") && !says(err, "--no-witnesses"):
+		r.must(fmt.Errorf("a true word was refused: %w", err))
+	}
+	return err == nil
+}
+
+func says(err error, words string) bool { return err != nil && strings.Contains(err.Error(), words) }
 
 func (r *Rig) countWaiting(ctx context.Context) (waiting int) {
 	for _, n := range r.ofRole(false) {
@@ -43,4 +59,124 @@ func (r *Rig) countWaiting(ctx context.Context) (waiting int) {
 		}
 	}
 	return waiting
+}
+
+// insist runs a command again until it succeeds, as the runbooks allow for those that it is used for.
+func (r *Rig) insist(ctx context.Context, args ...string) (err error) {
+	for err = ctx.Err(); ctx.Err() == nil; sleep(ctx, 200*time.Millisecond) {
+		err = r.operate(ctx, append(args, "--timeout", "5s")...)
+		r.record.Tell("%v: %v", args, err)
+		if err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// resumeWithout follows the runbook "A rebooted voter waits": one voter stays down, and another is rebooted.
+func (s step) resumeWithout() bool {
+	if !s.loss.TryLock() {
+		return false
+	}
+	defer s.loss.Unlock()
+	v := s.shuffled(s.ofRole(false))
+	absent, rebooted := v[0], v[1]
+	if !claim(absent, rebooted) {
+		return false
+	}
+	s.begin(absent, rebooted)
+	s.kill(absent)
+	s.kill(rebooted)
+	loss := s.lossOf(rebooted)
+	s.reboot(rebooted)
+	s.start(rebooted)
+	release(rebooted)
+	for done := false; !done && s.ctx.Err() == nil; sleep(s.ctx, 200*time.Millisecond) {
+		s.word.Lock()
+		done = s.resume(s.ctx, "--without", absent.seat())
+		s.word.Unlock()
+	}
+	s.awaitReturn(rebooted, &loss)
+	s.start(absent)
+	release(absent)
+	return true
+}
+
+func (n *node) seat() string { return string(rune('a' + n.place)) }
+
+func (s step) swap() bool {
+	if !s.loss.TryLock() {
+		return false
+	}
+	defer s.loss.Unlock()
+	s.replace(s.shuffled(s.ofRole(false))[0])
+	return true
+}
+
+// nextVoter names a machine that the cluster has never had.
+func (r *Rig) nextVoter(place, ahead int) record.Target {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	number := len(r.nodes) + ahead
+	return record.Target{Name: fmt.Sprintf("%c%d", 'a'+place, number), Address: r.address(number)}
+}
+
+// replace follows the runbook "Replace a voter". The outgoing voter goes as soon as that allows, or a little later.
+// Its credential is not revoked, so only the membership keeps it out when it returns.
+func (s step) replace(outgoing *node) {
+	target := s.nextVoter(outgoing.place, 0)
+	if !s.must(s.tally(s.ctx, "credentials", "issue", target.Name, "--role", "voter", "--address", target.Address, "--dir", s.bank())) {
+		return
+	}
+	newcomer, err := s.add(target, outgoing.place)
+	if !s.must(err) {
+		return
+	}
+	s.begin(outgoing, newcomer)
+	_ = s.insist(s.ctx, "replace", outgoing.seat(), "--with", target.Address) // it fails only once the schedule has
+	if s.coin() {
+		sleep(s.ctx, s.hold)
+	}
+	outgoing.busy.Lock()
+	outgoing.gone.Store(true)
+	s.kill(outgoing)
+	release(outgoing)
+	s.record.Tell("%s is switched off", outgoing.Name)
+	s.awaitReturn(newcomer, nil)
+}
+
+// Age makes an old cluster of one that is under load: every node prunes, every voter is replaced by one that
+// starts from a snapshot, and so does a learner. The first voters' disks are copied, for their return.
+func (r *Rig) Age(ctx context.Context, pruned func()) error {
+	s := r.newStep(ctx, 5, "swap")
+	for _, n := range r.present() {
+		if !n.Learner {
+			n.busy.Lock()
+			s.copyDisk(n)
+			release(n)
+		}
+	}
+	for _, n := range r.present() {
+		for status, err := r.status(ctx, n); !n.Thin && (err != nil || status.Storage.FirstIndex == 0); status, err = r.status(ctx, n) {
+			if sleep(ctx, 100*time.Millisecond); ctx.Err() != nil {
+				return fmt.Errorf("%s has pruned nothing: %+v, %w", n.Name, status, ctx.Err())
+			}
+		}
+	}
+	pruned()
+	for _, n := range r.ofRole(false) {
+		s.replace(n)
+	}
+	learner := r.ofRole(true)[0]
+	learner.busy.Lock()
+	defer release(learner)
+	r.kill(learner)
+	s.harmDisk(learner, step.wipe)
+	r.start(learner)
+	return ctx.Err()
+}
+
+// LowerBounds makes the ledger's limits small enough for the load to reach them.
+func (r *Rig) LowerBounds(ctx context.Context) error {
+	return r.insist(ctx, "bounds", "references=512", "holds=6", "mandates=8", "accounts=30", "ranges=4")
 }

@@ -1,39 +1,48 @@
-// Package rig runs a cluster of real tally processes on a loopback address of its own, and does them harm.
+// Package rig runs a cluster of real tally processes on a network of its own, and does them harm.
 // It uses only documented commands and settings, and keeps inside the fault model of docs/promises.md.
 package rig
 
 import (
-	"cmp"
 	"context"
+	"debug/buildinfo"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"math"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
-	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tally/internal/testing/check/record"
+	"tally/internal/testing/lab/network"
+	"tally/internal/testing/lab/process"
+	"tally/internal/testing/lab/scenario"
+	"tally/internal/testing/lab/tracedisk"
 )
 
 // Horizon is the cluster's id horizon. It is short so that resends outlive it.
 const Horizon = 6 * time.Second
 
-const (
-	firstPort = 21000 // below the ephemeral ports, so that nothing takes a dead node's
-	retain    = "1MiB"
-)
+const retain = "1MiB"
 
 // Binaries is the builds of tally that a cluster runs.
 type Binaries struct {
 	Binary string
-	// Earlier, unless it is empty, makes the cluster and runs each node until that is upgraded, at one of its restarts.
+	// Earlier, unless it is empty, makes the cluster and runs it until a rolling upgrade.
 	Earlier string
+}
+
+// Plan is the kind of cluster.
+type Plan struct {
+	Binaries
+	// Packets gives each node a network namespace, so that voters talk over UDP and packets can be lost.
+	// Otherwise nodes talk over TCP, through a proxy.
+	Packets bool
 }
 
 // Rig is one cluster: three voters, three full learners and a thin one.
@@ -41,24 +50,38 @@ type Rig struct {
 	Dir   string // holds the nodes' logs
 	Admin *record.Client
 
-	binaries    Binaries
-	host, marks string
-	record      *record.Record
-	network     *network
-	reservation net.Listener
-	background  sync.WaitGroup
-	stop        context.CancelFunc
+	plan            Plan
+	labBuild        bool
+	loopback, marks string
+	record          *record.Record
+	network         *network.Network
+	reservation     net.Listener
+	background      sync.WaitGroup
+	stop            context.CancelFunc
 
-	loss    sync.Mutex // held from a voter's loss of data, or the start of a swap, until the seat votes again
-	outage  sync.Mutex // held while the archive is down
-	backups []string   // under mu
-	mu      sync.Mutex
-	nodes   []*node // all that there ever were
+	loss     sync.Mutex  // held from a voter's loss of data, or the start of a swap, until the seat votes again
+	outage   sync.Mutex  // held while the archive is down
+	word     sync.Mutex  // held while the operator decides on a resume
+	mixed    atomic.Bool // no resume is possible: a voter runs the earlier build, or two have lost data
+	rolling  atomic.Bool // the operator has unpacked the new release
+	switched atomic.Bool
+	harms    uint64 // calls of Harm so far
+
+	mu       sync.Mutex
+	backups  []string
+	nodes    []*node // all that there ever were
+	scrapped int     // the retired ones among this many stay off, since they belong to an ancestor
 }
 
 // Start makes a cluster in dir and starts its nodes.
-func Start(ctx context.Context, binaries Binaries, dir string, rec *record.Record) (*Rig, error) {
-	r := &Rig{Dir: dir, binaries: binaries, record: rec, network: newNetwork()}
+func Start(ctx context.Context, plan Plan, dir string, rec *record.Record) (*Rig, error) {
+	r := &Rig{Dir: dir, plan: plan, record: rec}
+	r.mixed.Store(plan.Earlier != "")
+	r.rolling.Store(plan.Earlier == "")
+	r.switched.Store(plan.Earlier == "")
+	if plan.Earlier != "" {
+		rec.Upgraded = math.MaxInt64
+	}
 	ctx, r.stop = context.WithCancel(ctx)
 	if err := r.create(ctx); err != nil {
 		r.Close()
@@ -77,15 +100,19 @@ func Start(ctx context.Context, binaries Binaries, dir string, rec *record.Recor
 }
 
 func (r *Rig) create(ctx context.Context) (err error) {
-	r.host = fmt.Sprintf("127.%d.%d.%d", 64+rand.IntN(128), rand.IntN(256), 1+rand.IntN(254))
-	if r.reservation, err = net.Listen("tcp", r.address(-1)); err != nil {
+	build, err := buildinfo.ReadFile(r.plan.Binary)
+	if err != nil {
+		return err
+	}
+	r.labBuild = slices.Contains(build.Settings, debug.BuildSetting{Key: "-tags", Value: "lab"})
+	if err := r.openNetwork(); err != nil {
 		return err
 	}
 	if r.marks, err = os.MkdirTemp("/dev/shm", "tally-check-"); err != nil {
 		return err
 	}
 	names := []string{"a", "b", "c", "full-1", "full-2", "full-3", "thin"}
-	args := []string{"init", r.bank(), "--horizon", Horizon.String(), "--client", "alice", "--client", "bob"}
+	args := []string{"init", r.bank(), "--horizon", Horizon.String(), "--client", "alice", "--client", "bob", "--client", "mallory"}
 	for i, name := range names {
 		role := "--learner"
 		if i < 3 {
@@ -93,8 +120,13 @@ func (r *Rig) create(ctx context.Context) (err error) {
 		}
 		args = append(args, role, name+"="+r.address(i))
 	}
-	if err := errors.Join(run(ctx, r.firstBinary(), args...), os.Mkdir(r.bank("packs"), 0o700), r.mountArchive("packs")); err != nil {
+	if err := errors.Join(r.tally(ctx, args...), os.Mkdir(r.bank("packs"), 0o700), r.mountArchive("packs")); err != nil {
 		return err
+	}
+	if r.record.Retention && r.plan.Earlier == "" {
+		if err := r.tally(ctx, "archive", "init", r.bank("archive"), "--genesis", r.bank("genesis.json")); err != nil {
+			return err
+		}
 	}
 	for i, name := range names {
 		if _, err := r.add(record.Target{Name: name, Address: r.address(i), Learner: i >= 3, Thin: name == "thin"}, i); err != nil {
@@ -110,13 +142,28 @@ func (r *Rig) create(ctx context.Context) (err error) {
 
 // add completes the settings of a node whose folder exists. The supervisor then starts it.
 func (r *Rig) add(target record.Target, place int) (*node, error) {
-	n := &node{Target: target, binary: r.firstBinary(), place: place, folder: r.bank("nodes", target.Name), marks: filepath.Join(r.marks, target.Name)}
-	proxy, err := r.network.join(r.host, n.Address)
-	if err != nil {
+	n := &node{Target: target, place: place, folder: r.bank("nodes", target.Name), marks: filepath.Join(r.marks, target.Name)}
+	n.host = &network.Host{Name: n.Name, Address: n.Address}
+	n.disk = tracedisk.Control{Dir: filepath.Join(n.folder, "trace"), Traced: true}
+	n.service = &process.Service{Program: r.release(), Start: r.starter(n.host.Start), Log: filepath.Join(r.Dir, n.Name+".log"), Crashed: func(err error) { n.exit.Store(&err) }}
+	var region scenario.Region
+	if !n.Learner {
+		region = scenario.Regions[place]
+	}
+	if err := errors.Join(r.network.Add(n.host, region), n.disk.Reset()); err != nil {
 		return nil, err
 	}
-	settings := map[string]any{"mark_dir": n.marks, "proxy": "socks5://" + proxy, "thin": n.Thin}
-	if r.record.Retention {
+	settings := map[string]any{"mark_dir": n.marks, "thin": n.Thin}
+	if !r.plan.Packets {
+		proxy, err := r.network.Proxy(n.host)
+		if err != nil {
+			return nil, err
+		}
+		settings["proxy"] = proxy
+	}
+	// Seat b's later holders get neither setting, and so have to learn the archive's place from the log.
+	learns := r.Admin != nil && place == 1 && r.Switched() && r.record.Disaster == nil
+	if r.record.Retention && !learns {
 		settings["archive"], settings["retain"] = r.bank("archive"), retain
 	}
 	path := filepath.Join(n.folder, "node.json")
@@ -141,9 +188,11 @@ func (r *Rig) Close() {
 	r.background.Wait()
 	for _, n := range r.nodes {
 		r.kill(n)
-		r.must(r.agreed(n))
+		r.must(r.readLog(n))
 	}
-	r.network.close()
+	if r.network != nil {
+		r.network.Close()
+	}
 	if r.Admin != nil {
 		r.Admin.Close()
 	}
@@ -153,13 +202,24 @@ func (r *Rig) Close() {
 	r.must(os.RemoveAll(r.marks))
 }
 
-// User returns a client for admin, alice or bob.
+// User returns a client for admin, alice, bob or mallory.
 func (r *Rig) User(name string) (*record.Client, error) {
-	return record.NewClient(r.bank("users", name))
+	return record.NewClient(r.bank("users", name), r.network.DialOperator)
 }
 
-// Voters is the processes with the voter role: also a candidate, and a retired one until it is switched off.
+// Voters is the three or four processes that should vote or are candidates.
 func (r *Rig) Voters() []record.Target { return targets(r.ofRole(false)) }
+
+// Returned is the retired machines that are switched on again.
+func (r *Rig) Returned() []record.Target {
+	return targets(slices.DeleteFunc(r.retired(), func(n *node) bool { return !n.back.Load() }))
+}
+
+func (r *Rig) retired() []*node {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(r.nodes[r.scrapped:]), func(n *node) bool { return !n.gone.Load() })
+}
 
 // Learners never changes.
 func (r *Rig) Learners() []record.Target { return targets(r.ofRole(true)) }
@@ -181,23 +241,31 @@ func (r *Rig) ofRole(learner bool) []*node {
 	return slices.DeleteFunc(r.present(), func(n *node) bool { return n.Learner != learner })
 }
 
-func (r *Rig) address(i int) string { return fmt.Sprintf("%s:%d", r.host, firstPort+i) }
-
 func (r *Rig) bank(path ...string) string {
 	return filepath.Join(r.Dir, "bank", filepath.Join(path...))
 }
 
-func (r *Rig) firstBinary() string { return cmp.Or(r.binaries.Earlier, r.binaries.Binary) }
-
-func (r *Rig) tally(ctx context.Context, args ...string) error {
-	return run(ctx, r.binaries.Binary, args...)
+// release is the build that the operator works with.
+func (r *Rig) release() string {
+	if r.rolling.Load() {
+		return r.plan.Binary
+	}
+	return r.plan.Earlier
 }
 
-func run(ctx context.Context, binary string, args ...string) error {
-	command := exec.CommandContext(ctx, binary, args...)
-	command.SysProcAttr = dieWithParent()
-	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("tally %s: %w: %s", strings.Join(args, " "), err, output)
+func (r *Rig) tally(ctx context.Context, args ...string) error {
+	return r.run(ctx, r.release(), args...)
+}
+
+// operate runs a command as the admin.
+func (r *Rig) operate(ctx context.Context, args ...string) error {
+	return r.tally(ctx, append(args, "--connection", r.bank("users", "admin"))...)
+}
+
+func (r *Rig) run(ctx context.Context, binary string, args ...string) error {
+	output, err := r.starter(r.network.StartOperator).Output(ctx, binary, args...)
+	if err != nil {
+		return fmt.Errorf("%w %s", err, output)
 	}
 	return nil
 }
@@ -233,7 +301,7 @@ func (r *Rig) status(ctx context.Context, n *node) (*record.Status, error) {
 		return nil, err
 	}
 	for _, alarm := range call.Answer.Node.Alarms {
-		if slices.Contains(neverRaised, alarm.Code) {
+		if slices.Contains(neverRaised, alarm.Code) && (alarm.Code != "exposed_prefix_dropped" || !n.overridden.Load()) {
 			r.must(fmt.Errorf("%s raised %s: %s", n.Name, alarm.Code, alarm.Detail))
 		}
 	}

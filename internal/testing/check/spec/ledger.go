@@ -1,156 +1,207 @@
 package spec
 
 import (
-	"math"
+	"cmp"
 	"slices"
 	"sort"
 
 	"tally/internal/testing/check/record"
 )
 
-// Open encodes a command that opens accounts.
-func Open(first uint64, count uint32, issuing bool, from uint64, amount int64, owner string) []byte {
-	b := append(be.AppendUint32(be.AppendUint64([]byte{1, 1}, first), count), 0)
-	if issuing {
-		b[len(b)-1] = 1
-	}
-	return appendBytes(be.AppendUint64(be.AppendUint64(b, from), uint64(amount)), []byte(owner))
-}
+// Code is a result's code, as docs/ledger.md numbers them.
+type Code byte
 
-// Transfer encodes a transfer.
-func Transfer(from, to uint64, amount int64) []byte {
-	return be.AppendUint64(be.AppendUint64(be.AppendUint64([]byte{1, 2}, from), to), uint64(amount))
-}
-
+// The codes, but for those of bulk files.
 const (
-	malformed byte = 1 + iota
+	OK Code = iota
+	malformed
 	invalid
 	denied
 	noAccount
 	exists
 	overdraft
 	overflow
+	full
+	duplicate
+	referenceReused
+	tooOld
+	wrongAsset
+	wrongPayee
+	frozen
+	closed
+	reserved
+	noHold
+	overLimit
+	noPayment
+	notEmpty
+	Codes // how many there are
 )
 
-// refusals is every result that could refuse a command, since the docs give no order among them.
-type refusals [][]byte
-
-func (r *refusals) when(applies bool, code byte) {
+// when gives the code if it applies. cmp.Or then picks the first check that failed.
+func when(applies bool, code Code) Code {
 	if applies {
-		*r = append(*r, []byte{1, code})
+		return code
+	}
+	return OK
+}
+
+// past is every value that something has had, with the index of the entry that set it.
+type past[T any] []struct {
+	index uint64
+	value T
+}
+
+func (p past[T]) with(index uint64, value T) past[T] { return append(p, past[T]{{index, value}}...) }
+
+func (p past[T]) within(size uint64) past[T] {
+	return p[:sort.Search(len(p), func(i int) bool { return p[i].index >= size })]
+}
+
+// at is the value after size entries, or the zero value.
+func (p past[T]) at(size uint64) (value T) {
+	if p = p.within(size); len(p) > 0 {
+		value = p[len(p)-1].value
+	}
+	return value
+}
+
+const latest = 1<<64 - 1
+
+// Hold is funds that are reserved.
+type Hold struct {
+	Leg
+	Index   uint64
+	Placer  string
+	Expires int64
+}
+
+type grant struct {
+	account uint64
+	name    string
+}
+
+type numbers struct {
+	first, last uint64
+	owner       string
+}
+
+// Ledger is a naive ledger that remembers every state that it has been in.
+type Ledger struct {
+	issuer string
+	facts
+	accounts map[uint64]past[*record.Account]
+	holds    map[uint64]past[*Hold]
+	standing []*Hold
+	mandates map[grant]past[*int64]
+	ranges   []numbers
+	opened   map[string]uint64
+	memory
+
+	// Of the entry that is being applied:
+	index     uint64
+	submitter string
+	lines     []record.Line
+	entry     uint64 // and leg: the fields of its result
+	leg       uint32
+}
+
+// NewLedger returns an empty ledger under rules 1.
+func NewLedger(issuer string) *Ledger {
+	return &Ledger{
+		issuer: issuer, facts: facts{rows: map[fact]uint64{}, bounds: map[string]uint64{}},
+		accounts: map[uint64]past[*record.Account]{}, holds: map[uint64]past[*Hold]{}, mandates: map[grant]past[*int64]{}, opened: map[string]uint64{},
+		memory: memory{names: map[string]*namespace{}},
 	}
 }
 
-// Ledger is a naive ledger that remembers every state of every account.
-type Ledger struct {
-	issuer string
-	states map[uint64][]record.Account
-}
-
-// NewLedger returns an empty ledger.
-func NewLedger(issuer string) *Ledger { return &Ledger{issuer, map[uint64][]record.Account{}} }
-
-// History is the account's states in the log's first size entries, oldest first.
-func (l *Ledger) History(number, size uint64) []record.Account {
-	states := l.states[number]
-	return states[:sort.Search(len(states), func(i int) bool { return states[i].Last >= size })]
+// History is the indexes of the account's entries among the log's first size, oldest first.
+func (l *Ledger) History(number, size uint64) (indexes []uint64) {
+	for _, state := range l.accounts[number].within(size) {
+		indexes = append(indexes, state.index)
+	}
+	return indexes
 }
 
 // Account is the account after size entries, or nil if it is not open then.
-func (l *Ledger) Account(number, size uint64) *record.Account {
-	if states := l.History(number, size); len(states) > 0 {
-		return &states[len(states)-1]
-	}
-	return nil
+func (l *Ledger) Account(number, size uint64) *record.Account { return l.accounts[number].at(size) }
+
+// Hold is the hold that an entry placed, or nil if there is none after size entries.
+func (l *Ledger) Hold(index, size uint64) *Hold { return l.holds[index].at(size) }
+
+// Mandate is what is left of a mandate after size entries, or nil if there is none.
+func (l *Ledger) Mandate(account uint64, name string, size uint64) *int64 {
+	return l.mandates[grant{account, name}].at(size)
 }
 
-// Apply takes the next entry, and returns the results that the docs allow for it.
-func (l *Ledger) Apply(e record.Entry) [][]byte {
-	if e.Kind == record.KindFacts {
-		return [][]byte{{0}, {1}} // It took effect, or another change came first.
-	}
-	if e.Kind != record.KindCommand {
-		return [][]byte{nil}
-	}
-	c := cursor{rest: e.Command}
-	switch string(c.take(2)) {
-	case "\x01\x01":
-		return l.open(e, &c)
-	case "\x01\x02":
-		return l.transfer(e, &c)
-	}
-	return refusals{{1, malformed}}
+// Outcome is what the docs demand of one entry.
+type Outcome struct {
+	Code   Code // of a command
+	Result []byte
+	Lines  []record.Line
+	Stamp  *record.Stamp // nil before the switch
 }
 
-func (l *Ledger) transfer(e record.Entry, c *cursor) [][]byte {
-	from, to, amount := c.u64(), c.u64(), int64(c.u64())
-	if !c.whole() {
-		return refusals{{1, malformed}}
+// Apply takes the next entry.
+func (l *Ledger) Apply(e record.Entry) (o Outcome) {
+	l.index, l.submitter, l.lines, l.entry, l.leg = e.Index, e.Submitter, nil, 0, 0
+	switch e.Kind {
+	case record.KindCommand:
+		o.Code, o.Result = l.command(e.Command)
+	case record.KindFacts:
+		var timed bool
+		o.Result, timed = l.change(e)
+		if timed {
+			l.expire()
+			l.forgetExcess()
+		}
 	}
-	refused := l.debitRefusals(e, from, amount)
-	credited := l.Account(to, e.Index)
-	refused.when(amount <= 0 || from == to, invalid)
-	refused.when(credited == nil, noAccount)
-	refused.when(credited != nil && amount > 0 && credited.Balance > math.MaxInt64-amount, overflow)
-	if refused != nil {
-		return refused
+	if l.secret != nil {
+		o.Lines = slices.SortedFunc(slices.Values(l.lines), func(a, b record.Line) int { return cmp.Compare(a.Account, b.Account) })
+		o.Stamp = l.stamp(e, o.Lines)
 	}
-	return accepted(l.book(from, -amount, e.Index), l.book(to, amount, e.Index))
+	return o
 }
 
-func (l *Ledger) open(e record.Entry, c *cursor) [][]byte {
-	first, count, issuing, from, amount, owner := c.u64(), uint64(c.u32()), c.u8(), c.u64(), int64(c.u64()), string(c.bytes())
-	if !c.whole() || count == 0 || issuing > 1 {
-		return refusals{{1, malformed}}
+// plainCodes is how encoding 1 writes the codes that the last release lacked.
+var plainCodes = map[Code]Code{wrongAsset: invalid, closed: noAccount, frozen: denied, reserved: denied, overLimit: denied}
+
+func (l *Ledger) command(data []byte) (Code, []byte) {
+	c, ok := Decode(data)
+	if !ok || !c.Plain && l.secret == nil {
+		return malformed, []byte{1, byte(malformed)}
 	}
-	if count > 100_000 || first+count-1 < first || amount < 0 {
-		return refusals{{1, invalid}}
+	var debited, credited uint64
+	if from := l.now(c.From); from != nil && c.Amount != 0 {
+		debited = from.Last
 	}
-	if owner == "" {
-		owner = e.Submitter
+	if to := l.now(c.To); to != nil && c.Op == OpTransfer {
+		credited = to.Last
 	}
-	var refused refusals
-	if amount != 0 {
-		refused = l.debitRefusals(e, from, amount*int64(count))
+	code := invalid
+	if c.valid() {
+		code = l.referenced(c)
 	}
-	refused.when(amount > math.MaxInt64/int64(count), overflow)
-	refused.when(e.Submitter != l.issuer && (issuing == 1 || count > 1 || owner != e.Submitter), denied)
-	for i := range count {
-		refused.when(l.states[first+i] != nil, exists)
+	switch {
+	case !c.Plain:
+		return code, append(be.AppendUint32(be.AppendUint64([]byte{2, byte(code)}, l.entry), l.leg), make([]byte, 4+8)...)
+	case code != OK:
+		return code, []byte{1, byte(cmp.Or(plainCodes[code], code))}
 	}
-	if refused != nil {
-		return refused
-	}
-	var previous uint64
-	if amount != 0 {
-		previous = l.book(from, -amount*int64(count), e.Index)
-	}
-	for i := range count {
-		l.states[first+i] = []record.Account{{Number: first + i, Owner: owner, Issuing: issuing == 1, Balance: amount, Last: e.Index}}
-	}
-	return accepted(previous, 0)
+	return OK, be.AppendUint64(be.AppendUint64([]byte{1, 0}, debited), credited)
 }
 
-func (l *Ledger) debitRefusals(e record.Entry, number uint64, amount int64) (refused refusals) {
-	account := l.Account(number, e.Index)
-	if account == nil {
-		return refusals{{1, noAccount}}
-	}
-	refused.when(account.Owner != e.Submitter, denied)
-	refused.when(!account.Issuing && account.Balance < amount, overdraft)
-	refused.when(amount > 0 && account.Balance < math.MinInt64+amount, overflow)
-	return refused
+func (l *Ledger) now(number uint64) *record.Account { return l.Account(number, latest) }
+
+// touch gives an account its one line of this entry.
+func (l *Ledger) touch(number uint64, edit func(*record.Account)) {
+	was := l.now(number)
+	a := *was
+	edit(&a)
+	a.Last = l.index
+	l.accounts[number] = l.accounts[number].with(l.index, &a)
+	l.lines = append(l.lines, record.Line{Account: number, Previous: was.Last, Change: a.Balance - was.Balance, Balance: a.Balance, Held: a.Held})
 }
 
-// book changes a balance, and returns the index of the account's previous entry.
-func (l *Ledger) book(number uint64, change int64, index uint64) uint64 {
-	account := *l.Account(number, index)
-	previous := account.Last
-	account.Balance, account.Last = account.Balance+change, index
-	l.states[number] = append(l.states[number], account)
-	return previous
-}
-
-func accepted(debited, credited uint64) [][]byte {
-	return [][]byte{slices.Concat([]byte{1, 0}, be.AppendUint64(nil, debited), be.AppendUint64(nil, credited))}
+func (l *Ledger) move(number uint64, change, held int64) {
+	l.touch(number, func(a *record.Account) { a.Balance, a.Held = a.Balance+change, a.Held+held })
 }

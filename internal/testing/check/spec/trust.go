@@ -67,18 +67,20 @@ func (m Membership) follows(old Membership) bool {
 // Era is a membership with the first index that it certifies.
 type Era struct {
 	Membership
-	Start uint64
+	Start   uint64
+	Cluster string // in hex
 }
 
 // Trust is what follows from a genesis file and the handovers taken so far.
 type Trust struct {
-	Cluster   [32]byte
+	Cluster   string // in hex
+	Base      string // the certificate that a successor continues from
 	Issuer    string
 	HorizonMs int64
 	Eras      []Era
 }
 
-// NewTrust reads the genesis file of a cluster that succeeds no other.
+// NewTrust reads a genesis file.
 func NewTrust(genesis []byte) (*Trust, error) {
 	var g struct {
 		Version         uint32
@@ -86,37 +88,64 @@ func NewTrust(genesis []byte) (*Trust, error) {
 		Machine, Issuer string
 		HorizonMs       int64 `json:"horizon_ms"`
 		Membership      Membership
+		Base            struct {
+			Eras []struct {
+				Cluster    string
+				Start      uint64
+				Membership Membership
+			}
+			Certificate string
+		}
 	}
 	if err := json.Unmarshal(genesis, &g); err != nil {
 		return nil, fmt.Errorf("the genesis file: %w", err)
 	}
+	t := &Trust{Issuer: g.Issuer, HorizonMs: g.HorizonMs, Base: g.Base.Certificate}
 	b := append(be.AppendUint32([]byte("tally genesis\n"), g.Version), g.Nonce...)
 	b = appendBytes(appendBytes(b, []byte(g.Machine)), []byte(g.Issuer))
-	b = appendBytes(be.AppendUint64(b, uint64(g.HorizonMs)), g.Membership.Encode())
-	return &Trust{Cluster: sha256.Sum256(append(b, 0)), Issuer: g.Issuer, HorizonMs: g.HorizonMs, Eras: []Era{{g.Membership, 0}}}, nil
+	b = append(appendBytes(be.AppendUint64(b, uint64(g.HorizonMs)), g.Membership.Encode()), 0)
+	base, _ := ParseTail(t.Base) // a bad one gives a cluster id that nothing is signed under
+	if t.Base != "" {
+		b[len(b)-1] = 1
+		b = be.AppendUint32(b, uint32(len(g.Base.Eras)))
+		for _, era := range g.Base.Eras {
+			b = appendBytes(be.AppendUint64(append(b, idBytes(era.Cluster)...), era.Start), era.Membership.Encode())
+			t.Eras = append(t.Eras, Era{era.Membership, era.Start, era.Cluster})
+		}
+		b = base.appendBinary(b)
+	}
+	t.Cluster = fmt.Sprintf("%x", sha256.Sum256(b))
+	t.Eras = append(t.Eras, Era{g.Membership, base.Size, t.Cluster})
+	return t, nil
 }
 
 // Tail is what a certificate signs.
 type Tail struct {
+	Cluster                 string // in hex
 	Size, Epoch, Term, Slot uint64
 	Time, Forgotten         int64
 	Root, Chain             tlog.Hash
 }
 
 const (
-	tailText = "tally/v1/%x\n%d\n%s\nepoch %d\nterm %d\nslot %d\nchain %s\ntime %d\nforgotten %d\n"
+	tailText = "tally/v1/%s\n%d\n%s\nepoch %d\nterm %d\nslot %d\nchain %s\ntime %d\nforgotten %d\n"
 	zeroID   = "00000000-0000-0000-0000-000000000000"
 )
 
-func (t Tail) text(cluster []byte) string {
-	return fmt.Sprintf(tailText, cluster, t.Size, t.Root, t.Epoch, t.Term, t.Slot, t.Chain, t.Time, t.Forgotten)
+func (t Tail) text() string {
+	return fmt.Sprintf(tailText, t.Cluster, t.Size, t.Root, t.Epoch, t.Term, t.Slot, t.Chain, t.Time, t.Forgotten)
+}
+
+func (t Tail) appendBinary(b []byte) []byte {
+	b = be.AppendUint64(be.AppendUint64(be.AppendUint64(append(b, idBytes(t.Cluster)...), t.Epoch), t.Term), t.Slot)
+	b = be.AppendUint64(be.AppendUint64(append(b, t.Chain[:]...), uint64(t.Time)), uint64(t.Forgotten))
+	return append(be.AppendUint64(b, t.Size), t.Root[:]...)
 }
 
 // ParseTail reads a certificate's text, and checks no signature.
 func ParseTail(certificate string) (t Tail, err error) {
-	var cluster []byte
 	var root, chain string
-	if _, err := fmt.Sscanf(certificate, tailText, &cluster, &t.Size, &root, &t.Epoch, &t.Term, &t.Slot, &chain, &t.Time, &t.Forgotten); err != nil {
+	if _, err := fmt.Sscanf(certificate, tailText, &t.Cluster, &t.Size, &root, &t.Epoch, &t.Term, &t.Slot, &chain, &t.Time, &t.Forgotten); err != nil {
 		return t, fmt.Errorf("not a certificate: %w", err)
 	}
 	if t.Root, err = tlog.ParseHash(root); err == nil {
@@ -160,7 +189,7 @@ func (t *Trust) Check(certificate string) (Tail, error) {
 		return tail, err
 	case len(opened.Sigs) != 2 || len(opened.UnverifiedSigs) != 0: // Open lists a signer once
 		return tail, fmt.Errorf("%d seats of epoch %d signed, and not two", len(opened.Sigs), tail.Epoch)
-	case opened.Text != tail.text(t.Cluster[:]):
+	case opened.Text != tail.text() || tail.Cluster != t.Eras[tail.Epoch].Cluster:
 		return tail, errors.New("the text is of another cluster, or not in its one encoding")
 	}
 	return tail, nil
@@ -188,7 +217,7 @@ func (t *Trust) Take(handover []byte) (string, error) {
 	if err := tlog.CheckRecord(Hashes(proof), int64(tail.Size), tail.Root, int64(tail.Size)-1, leaf); err != nil {
 		return "", err
 	}
-	t.Eras = append(t.Eras, Era{next, tail.Size})
+	t.Eras = append(t.Eras, Era{next, tail.Size, t.Cluster})
 	return certificate, nil
 }
 
@@ -199,10 +228,9 @@ func readCertificate(c *cursor) string {
 	if c.u8() != 1 {
 		return ""
 	}
-	cluster := c.take(32)
-	tail := Tail{Epoch: c.u64(), Term: c.u64(), Slot: c.u64(), Chain: Hash(c.take(32)),
+	tail := Tail{Cluster: fmt.Sprintf("%x", c.take(32)), Epoch: c.u64(), Term: c.u64(), Slot: c.u64(), Chain: Hash(c.take(32)),
 		Time: int64(c.u64()), Forgotten: int64(c.u64()), Size: c.u64(), Root: Hash(c.take(32))}
-	text := tail.text(cluster) + "\n"
+	text := tail.text() + "\n"
 	for range 2 {
 		text += fmt.Sprintf("— %s %s\n", signerName(int(c.u8())), base64.StdEncoding.EncodeToString(c.take(4+64)))
 	}

@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -29,6 +30,16 @@ func (t *Traffic) startReaders(ctx context.Context, node func() record.Target) {
 			t.readBalances(ctx, node())
 		}
 	})
+	for _, fresh := range []bool{false, true} {
+		t.running.Go(func() {
+			for pause(ctx, 50*time.Millisecond) {
+				if t.Nodes.Switched() {
+					client, method, request := t.drawNewerRead(fresh)
+					t.callBy(ctx, client.Client, node(), method, request)
+				}
+			}
+		})
+	}
 }
 
 // readBalances asks for several at once on one connection, where a node answers some in line and lets others wait.
@@ -65,10 +76,43 @@ func (t *Traffic) drawRead() (*User, string, record.Request) {
 	return t.Admin, record.GetBalance, record.Request{Account: anyAccount()}
 }
 
+// drawNewerRead makes a read that the last release lacks.
+func (t *Traffic) drawNewerRead(fresh bool) (*User, string, record.Request) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	r := record.Request{Freshness: record.Freshness{Barrier: fresh}}
+	switch hold, booked := t.holds.any(), anyOf(t.referenced, t.longAgo).any(); rand.IntN(7) {
+	case 0:
+		if fresh {
+			return t.Admin, record.Barrier, record.Request{Challenge: fmt.Appendf(nil, "%016x", rand.Uint64())}
+		}
+	case 1:
+		if hold.user != nil {
+			r.Hold = hold.index
+			return t.Admin, record.GetHold, r
+		}
+	case 2:
+		r.Account, r.Name = anyAccount(), anyOf("alice", "bob")
+		return t.Admin, record.GetMandate, r
+	case 3, 4:
+		if booked.user != nil {
+			r.Submitter = anyOf(booked.user, booked.user, t.Alice).Name
+			r.Reference = record.Reference{Text: booked.Under.Text, Date: time.UnixMilli(booked.Under.Date).UTC().Format(time.RFC3339Nano)}
+			return t.Admin, record.FindReference, r
+		}
+	case 5:
+		r.Account, r.Limit, r.ProveResults = anyOf(anyAccount(), laterAccount()), 4, oneIn(2)
+		return anyOf(t.Admin, t.Alice), record.GetHistory, r
+	}
+	r.Account, r.Prove, r.Wait = anyOf(anyAccount(), laterAccount()), true, fresh && oneIn(3)
+	return anyOf(t.Admin, t.Admin, t.Bob), record.GetBalance, r
+}
+
 // follow tails a learner, and resumes wherever the stream broke.
 func (t *Traffic) follow(ctx context.Context, node record.Target) {
 	request := record.Request{Attachments: !node.Thin}
 	for pause(ctx, 50*time.Millisecond) {
+		request.Unproved = t.Nodes.Switched() && oneIn(2)
 		request.From, _ = t.Admin.Tail(ctx, node, request, t.Record.Add)
 	}
 }

@@ -3,7 +3,6 @@ package traffic
 import (
 	"bytes"
 	"context"
-	"math"
 	"math/rand/v2"
 	"time"
 
@@ -24,38 +23,21 @@ func (t *Traffic) command(data []byte, age time.Duration) *record.Command {
 	return &record.Command{ID: id, Data: data, Attachment: bytes.Repeat([]byte(id), copies)}
 }
 
-func anyAccount() uint64 {
-	if rand.IntN(20) == 0 {
-		return unopened + rand.Uint64N(laterOpens)
-	}
-	return anyOf[uint64](ofAlice, ofBob) + rand.Uint64N(accountsEach)
-}
-
-// draw makes a command. Balances are small, so that the order of transfers decides which are overdrafts.
+// draw makes a command: mostly one of the ledger's, and sometimes one that is cut short, opaque or old.
 func (t *Traffic) draw() (*User, *record.Command) {
-	client, from := t.Alice, ofAlice+rand.Uint64N(accountsEach)
-	if rand.IntN(2) == 0 {
-		client, from = t.Bob, from-ofAlice+ofBob
-	}
-	data, opaque, age := spec.Transfer(from, anyAccount(), rand.Int64N(700)), false, time.Duration(0)
-	switch rand.IntN(60) {
-	case 0:
-		data = spec.Transfer(anyAccount(), anyAccount(), 5) // perhaps another's money
-	case 1:
-		data = spec.Open(unopened+rand.Uint64N(laterOpens), 1, rand.IntN(8) == 0, from, rand.Int64N(3), "")
-	case 2:
-		client, data = t.Admin, spec.Transfer(issuing, anyAccount(), 20)
-	case 3:
-		client, data = t.Admin, spec.Transfer(vault, issuing, math.MaxInt64/3)
-	case 4:
+	client, c := t.drawCommand()
+	data, age := c.Encode(), time.Duration(0)
+	if oneIn(60) {
 		data = data[:rand.IntN(len(data)-1)+1]
-	case 5, 6:
-		opaque = true
-	case 7, 8:
+	}
+	if oneIn(30) {
 		age = rand.N(2 * t.Horizon) // on either side of the forgotten boundary
 	}
 	command := t.command(data, age)
-	command.Opaque = opaque
+	command.Opaque = oneIn(30)
+	if oneIn(2) && t.Nodes.Switched() {
+		command.Checksum = spec.Checksum(command.Entry(client.Name))
+	}
 	return client, command
 }
 
@@ -79,13 +61,23 @@ func (t *Traffic) submitOne(ctx context.Context) {
 		again(t.Horizon+rand.N(2*t.Horizon), client, command)
 	case 6:
 		other := *command
-		other.Attachment = []byte("another memo")
+		other.Attachment, other.Checksum = []byte("another memo"), 0
 		again(anyOf(0, rand.N(2*t.Horizon)), client, &other)
 	case 7:
-		again(anyOf(0, rand.N(t.Horizon)), anyOf(t.Alice, t.Bob), command)
+		other := *command
+		other.Checksum = 0
+		again(anyOf(0, rand.N(t.Horizon)), anyOf(t.Alice, t.Bob), &other)
 	}
 	t.mayExpect(ctx, client, command)
-	t.save(ctx, client, command)
+	call := t.save(ctx, client, command)
+	if e := call.Answer.Entry; e != nil {
+		t.mu.Lock()
+		t.receipts.add(call, 300)
+		t.mu.Unlock()
+		if c, ok := spec.Decode(command.Data); ok && bytes.HasPrefix(e.Result, []byte{2, byte(spec.OK)}) {
+			t.note(sent{c, client, e.Index})
+		}
+	}
 }
 
 // mayExpect sometimes has a voter expect a command that is about to be sent, now and then for a user whose command it is not.
@@ -103,7 +95,7 @@ func (t *Traffic) mayExpect(ctx context.Context, submitter *User, command *recor
 // save sends a command to one voter after another until it has a final answer, as docs/formats.md tells a client to.
 func (t *Traffic) save(ctx context.Context, client *User, command *record.Command) *record.Call {
 	for backoff := 5 * time.Millisecond; ; backoff = min(2*backoff, time.Second) {
-		call := t.call(ctx, client, t.anyVoter(), record.Submit, record.Request{Command: command})
+		call := t.call(ctx, client, t.anyMachine(), record.Submit, record.Request{Command: command})
 		switch call.Code {
 		case "":
 			if call.Answer.Entry != nil {

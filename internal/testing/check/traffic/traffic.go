@@ -3,7 +3,6 @@ package traffic
 
 import (
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -20,6 +19,11 @@ import (
 type Nodes interface {
 	Voters() []record.Target
 	Learners() []record.Target
+	Returned() []record.Target // retired voters that run again
+	User(name string) (*record.Client, error)
+	// Switched reports whether every node knows the present rules and calls.
+	Switched() bool
+	LowerBounds(context.Context) error
 }
 
 // User is one credential, which makes each call either as JSON or by the Go client's framing.
@@ -28,19 +32,32 @@ type User struct {
 	framed *framed.Client
 }
 
-// NewUser takes over a client of the record's cluster.
-func NewUser(client *record.Client, rec *record.Record) (*User, error) {
-	trust, err := spec.NewTrust(rec.Genesis)
+// Connect makes the users, or makes them again for a successor cluster.
+func (t *Traffic) Connect() error {
+	t.Close()
+	trust, err := spec.NewTrust(t.Record.NewestGenesis())
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return &User{client, &framed.Client{Name: client.Name, TLS: client.TLS, Cluster: hex.EncodeToString(trust.Cluster[:]), Breach: rec.Fail}}, nil
+	t.firstEpoch = trust.Eras[len(trust.Eras)-1].Epoch
+	t.holds, t.referenced, t.longAgo, t.users = nil, nil, nil, map[string]*User{}
+	for _, name := range []string{"admin", "alice", "bob", "mallory"} {
+		client, err := t.Nodes.User(name)
+		if err != nil {
+			return err
+		}
+		t.users[name] = &User{client, &framed.Client{Name: name, TLS: client.TLS, Dial: client.Dial, Cluster: trust.Cluster, Breach: t.Record.Fail}}
+	}
+	t.Admin, t.Alice, t.Bob, t.Mallory = t.users["admin"], t.users["alice"], t.users["bob"], t.users["mallory"]
+	return nil
 }
 
-// Close drops the user's connections.
-func (u *User) Close() {
-	u.Client.Close()
-	u.framed.Close()
+// Close drops the users' connections.
+func (t *Traffic) Close() {
+	for _, u := range t.users {
+		u.Close()
+		u.framed.Close()
+	}
 }
 
 // caller is one way for a user to make a call.
@@ -52,40 +69,53 @@ func (u *User) ways() []caller { return []caller{u.Client, u.framed} }
 
 // Traffic is the clients. Its choices are not seeded, since their timing could not be replayed anyway.
 type Traffic struct {
-	Record     *record.Record
-	Nodes      Nodes
-	Admin      *User
-	Alice, Bob *User
-	Horizon    time.Duration
+	Record  *record.Record
+	Nodes   Nodes
+	Horizon time.Duration
+
+	Admin, Alice, Bob, Mallory *User
+	users                      map[string]*User
+	firstEpoch                 uint64
 
 	saved   atomic.Uint64 // the size that a recent receipt showed
-	mu      sync.Mutex
-	ids     []string
 	running sync.WaitGroup
+	widened bool // the second asset and the low bounds are there
+
+	mu                         sync.Mutex
+	ids                        []string
+	holds, referenced, longAgo recent[sent]
+	receipts                   recent[*record.Call]
 }
 
 const (
 	patience    = 1500 * time.Millisecond
 	maxInFlight = 1500
-
-	issuing, vault       = 1, 2
-	ofAlice, ofBob       = 100, 200 // the first of each one's accounts
-	accountsEach         = 6
-	unopened, laterOpens = 1000, 200 // accounts that clients open during the run
 )
 
-// Open makes the accounts that the load uses.
+// Open makes the accounts of the unnamed asset.
 func (t *Traffic) Open(ctx context.Context) error {
-	for _, data := range [][]byte{
-		spec.Open(issuing, 2, true, 0, 0, ""),
-		spec.Open(ofAlice, accountsEach, false, issuing, 1000, t.Alice.Name),
-		spec.Open(ofBob, accountsEach, false, issuing, 1000, t.Bob.Name),
-	} {
-		if err := t.save(ctx, t.Admin, t.command(data, 0)).Err(); err != nil {
+	return t.open(ctx, spec.Command{Plain: true, Account: issuing, Count: 2}, 0)
+}
+
+func (t *Traffic) open(ctx context.Context, source spec.Command, offset uint64) error {
+	source.Op, source.Flag = spec.OpOpen, true
+	alice := source
+	alice.Account, alice.Count, alice.Flag, alice.Name, alice.Leg = ofAlice+offset, accountsEach, false, t.Alice.Name, spec.Leg{From: source.Account, Amount: 1000}
+	bob := alice
+	bob.Account, bob.Name = ofBob+offset, t.Bob.Name
+	for _, c := range []spec.Command{source, alice, bob} {
+		if err := Until(ctx, func() error { return t.save(ctx, t.Admin, t.command(c.Encode(), 0)).Err() }); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// widen adds what needs the present rules, as soon as the cluster has them.
+func (t *Traffic) widen(ctx context.Context) {
+	for !t.widened && pause(ctx, 10*time.Millisecond) {
+		t.widened = t.Nodes.Switched() && t.open(ctx, spec.Command{Account: issuingEuros, Count: 1, Asset: "EUR"}, euros) == nil && t.Nodes.LowerBounds(ctx) == nil
+	}
 }
 
 // Run submits rate commands a second and reads from every node, until ctx ends.
@@ -95,7 +125,32 @@ func (t *Traffic) Run(ctx context.Context, rate int) {
 		t.startReaders(ctx, func() record.Target { return learner })
 		t.running.Go(func() { t.follow(ctx, learner) })
 	}
-	t.startReaders(ctx, t.anyVoter)
+	t.startReaders(ctx, t.anyMachine)
+	t.running.Go(func() { t.widen(ctx) })
+	pace(ctx, rate, t.submitOne)
+}
+
+// Fill adds rate opaque commands a second until ctx ends, so that the log grows enough to be pruned.
+func (t *Traffic) Fill(ctx context.Context, rate int) {
+	pace(ctx, rate, func(ctx context.Context) {
+		command := t.command([]byte("fill"), 0)
+		command.Opaque, command.Attachment = true, filler[:100]
+		t.callBy(ctx, t.Bob.framed, t.anyVoter(), record.Submit, record.Request{Command: command})
+	})
+}
+
+// ResendLast sends the last commands that got a receipt again. A successor must know those that it inherited.
+func (t *Traffic) ResendLast(ctx context.Context) {
+	var resends sync.WaitGroup
+	for _, c := range t.receipts {
+		resends.Go(func() { t.save(ctx, t.users[c.Caller], c.Request.Command) })
+	}
+	resends.Wait()
+}
+
+func pace(ctx context.Context, rate int, do func(context.Context)) {
+	var running sync.WaitGroup
+	defer running.Wait()
 	const tick = 10 * time.Millisecond
 	inFlight := make(chan struct{}, maxInFlight)
 	start := time.Now()
@@ -103,8 +158,8 @@ func (t *Traffic) Run(ctx context.Context, rate int) {
 		for ; sent < int(time.Since(start).Seconds()*float64(rate)); sent++ {
 			select {
 			case inFlight <- struct{}{}:
-				t.running.Go(func() {
-					t.submitOne(ctx)
+				running.Go(func() {
+					do(ctx)
 					<-inFlight
 				})
 			default:
@@ -113,12 +168,14 @@ func (t *Traffic) Run(ctx context.Context, rate int) {
 	}
 }
 
+var payment = spec.Command{Op: spec.OpTransfer, Plain: true, Leg: spec.Leg{From: ofAlice, To: ofBob, Amount: 1}}
+
 // SaveThrough demands that each of the voters saves a new command, in each way.
 func (t *Traffic) SaveThrough(ctx context.Context, voters []record.Target) error {
 	for _, voter := range voters {
 		for _, way := range t.Alice.ways() {
 			if err := Until(ctx, func() error {
-				return t.callBy(ctx, way, voter, record.Submit, record.Request{Command: t.command(spec.Transfer(ofAlice, ofBob, 1), 0)}).Err()
+				return t.callBy(ctx, way, voter, record.Submit, record.Request{Command: t.command(payment.Encode(), 0)}).Err()
 			}); err != nil {
 				return err
 			}
@@ -154,7 +211,7 @@ func (t *Traffic) Finish(ctx context.Context) error {
 	return errors.Join(
 		t.readLog(ctx, source, newest.Verified.Index, func(c *record.Call) { t.Record.Log = append(t.Record.Log, c.Answer.Entries...) }),
 		Until(ctx, func() error {
-			call := t.Admin.Call(ctx, patience, source, record.GetHandovers, record.Request{})
+			call := t.Admin.Call(ctx, patience, source, record.GetHandovers, record.Request{AfterEpoch: t.firstEpoch})
 			t.Record.Handovers = call.Answer.Handovers
 			return call.Err()
 		}))
@@ -210,6 +267,11 @@ func (t *Traffic) callBy(ctx context.Context, way caller, node record.Target, me
 }
 
 func (t *Traffic) anyVoter() record.Target { return anyOf(t.Nodes.Voters()...) }
+
+// anyMachine is a voter, or a retired one that has returned.
+func (t *Traffic) anyMachine() record.Target {
+	return anyOf(append(t.Nodes.Voters(), t.Nodes.Returned()...)...)
+}
 
 func anyOf[T any](list ...T) T { return list[rand.IntN(len(list))] }
 

@@ -1,0 +1,73 @@
+package judge
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+
+	"tally/internal/testing/check/record"
+	"tally/internal/testing/check/spec"
+)
+
+const samplePath = "testdata/record.json.gz"
+
+var source = flag.String("sample", "", "make the sample anew from this record of a short schedule with a successor")
+
+// thin keeps a few calls of each sort. Of other submits it keeps only that they were sent.
+func thin(r *record.Record) {
+	const each = 3
+	seen, sent := map[string]int{}, map[string]bool{}
+	var kept []*record.Call
+	for _, c := range slices.Backward(r.Calls) {
+		a := c.Answer
+		sort := fmt.Sprint(c.Method, c.Code, c.Caller, c.Node.Learner, c.Request.Freshness.Barrier, c.Request.Wait, c.End < r.Disaster.At, c.End < r.Disaster.Founded,
+			a.Entry == nil, len(a.Entries) == 0, a.Account == nil, a.State == nil, a.Found, a.Status)
+		if seen[sort] < each && len(a.Entries) < 10 {
+			seen[sort]++
+			kept = append(kept, c)
+		} else if c.Method == record.Submit && !sent[sentLeaf(c).String()] && refusalOf(c) == "" {
+			sent[sentLeaf(c).String()] = true
+			kept = append(kept, &record.Call{Caller: c.Caller, Method: c.Method, Request: c.Request, Code: record.NoAnswer})
+		}
+	}
+	slices.Reverse(kept)
+	r.Calls, r.Story = kept, nil
+}
+
+// The reference ledger is only as good as the cases that the traffic reaches.
+func TestTheSampleHasEveryOperationAndEveryResult(t *testing.T) {
+	if *source != "" {
+		r, err := record.Load(*source)
+		if err != nil {
+			t.Fatal(err)
+		}
+		thin(r)
+		if err := r.Save(samplePath); err != nil {
+			t.Fatal(err)
+		}
+	}
+	f := load(t).facts()
+	codes, booked, expiries := map[spec.Code]bool{}, map[spec.Op]bool{}, 0
+	for i, e := range f.Log {
+		c, _ := spec.Decode(e.Command)
+		if outcome := f.outcomes[i]; e.Kind == record.KindCommand {
+			codes[outcome.Code], booked[c.Op] = true, booked[c.Op] || outcome.Code == spec.OK
+		} else {
+			expiries += len(outcome.Lines)
+		}
+	}
+	for code := range spec.Codes {
+		if !codes[code] {
+			t.Errorf("no command got the code %d", code)
+		}
+	}
+	for op := spec.OpOpen; op <= spec.OpNote; op++ {
+		if !booked[op] {
+			t.Errorf("operation %d was never booked", op)
+		}
+	}
+	if expiries == 0 || f.ledger.Floor("alice", uint64(len(f.Log))) == 0 {
+		t.Errorf("%d holds expired, or no reference was forgotten", expiries)
+	}
+}

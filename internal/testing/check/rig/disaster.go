@@ -1,0 +1,160 @@
+package rig
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"tally/internal/testing/check/record"
+)
+
+// Disaster takes the data of two or three voters of a healthy cluster at once, and starts them again beside every
+// retired machine. The log must then stop. The operator has no true word to give until [Rig.Succeed].
+func (r *Rig) Disaster(ctx context.Context, save func() error) error {
+	s := r.newStep(ctx, 7, "lose two voters")
+	voters := s.shuffled(r.ofRole(false))
+	lost, allRolledBack := voters[:2], false
+	if s.random.IntN(3) == 0 {
+		s.kind, lost, allRolledBack = "lose three voters", voters, s.coin()
+	}
+	for _, n := range lost {
+		n.busy.Lock()
+		s.copyDisk(n)
+		s.backUp(n)
+		release(n)
+	}
+	sleep(ctx, time.Second)
+	handovers := r.Admin.Call(ctx, 5*time.Second, voters[2].Target, record.GetHandovers, record.Request{})
+	if err := errors.Join(save(), handovers.Err()); err != nil { // the copies are now out of date
+		return err
+	}
+	r.word.Lock()
+	r.mixed.Store(true)
+	r.word.Unlock()
+	disaster := &record.Disaster{Handovers: handovers.Answer.Handovers, Survivor: -1}
+	if len(lost) == 2 {
+		disaster.Survivor = voters[2].place
+	}
+	heal := func() {}
+	if len(lost) == 2 && s.coin() { // so that the two save entries which no other voter holds
+		heal = r.cut(linksOf(voters[2], true, true))
+		sleep(ctx, 300*time.Millisecond)
+	}
+	s.begin(lost...)
+	var each sync.WaitGroup
+	for _, n := range lost {
+		disaster.Lost = append(disaster.Lost, n.Name)
+		each.Go(func() {
+			n.busy.Lock()
+			r.kill(n)
+		})
+	}
+	each.Wait()
+	disaster.At = record.Now()
+	heal()
+	r.record.Update(func() { r.record.Disaster = disaster })
+	for _, n := range lost {
+		do := []harm{step.rollBack, step.rollBack, step.wipe, step.restore}[s.random.IntN(4)]
+		if allRolledBack || s.anyBackup() == "" {
+			do = step.rollBack
+		}
+		s.harmDisk(n, do)
+	}
+	for _, n := range lost {
+		r.start(n)
+		release(n)
+	}
+	s.kind, s.hold = "retired return", 4*time.Second
+	if !s.revive(r.retired()) {
+		sleep(ctx, s.hold)
+	}
+	if len(lost) == 3 && r.operate(ctx, "resume", "--dry-run", "--old-host-off", "--timeout", "3s") == nil {
+		return errors.New("tally resume found nothing against three disks that the learners are ahead of")
+	}
+	return nil
+}
+
+// Succeed follows the runbook "Lose two voters".
+func (r *Rig) Succeed(ctx context.Context) error {
+	disaster := r.record.Disaster
+	var survivors []*node
+	var newcomers []record.Target
+	found := []string{"successor", "found", r.bank()}
+	for _, n := range r.present() {
+		n.busy.Lock()
+		defer release(n)
+		if slices.Contains(disaster.Lost, n.Name) {
+			r.kill(n)
+			n.gone.Store(true)
+			newcomers = append(newcomers, r.nextVoter(n.place, len(newcomers)))
+			continue
+		}
+		r.terminate(n)
+		survivors = append(survivors, n)
+	}
+	for _, n := range survivors {
+		fenced := filepath.Join(n.folder, "fenced.json")
+		if err := r.tally(ctx, "successor", "fence", fenced, "--config", n.folder); err != nil {
+			return err
+		}
+		found = append(found, fenced)
+	}
+	for _, target := range newcomers {
+		found = append(found, "--voter", target.Name+"="+target.Address)
+	}
+	if err := r.tally(ctx, found...); err != nil {
+		return err
+	}
+	genesis, err := os.ReadFile(r.bank("genesis.json"))
+	var successor struct {
+		Membership struct{ Seats []struct{ Identity string } }
+	}
+	if err = errors.Join(err, json.Unmarshal(genesis, &successor)); err != nil {
+		return err
+	}
+	r.record.Update(func() { disaster.Successor, disaster.Founded = genesis, record.Now() })
+	r.record.Step("successor")
+	r.mu.Lock()
+	r.backups, r.scrapped = nil, len(r.nodes)
+	r.mu.Unlock()
+	for _, n := range survivors {
+		if err := r.join(ctx, n); err != nil {
+			return err
+		}
+	}
+	for _, target := range newcomers {
+		place := slices.IndexFunc(successor.Membership.Seats, func(s struct{ Identity string }) bool { return s.Identity == target.Name })
+		if _, err := r.add(target, place); err != nil {
+			return err
+		}
+	}
+	r.mixed.Store(false)
+	return nil
+}
+
+// join overrides only for a thin learner, which may be ahead of every log that has its attachments.
+func (r *Rig) join(ctx context.Context, n *node) error {
+	authority, err := os.ReadFile(r.bank("ca.pem"))
+	if err = errors.Join(err, os.WriteFile(filepath.Join(n.folder, "ca.pem"), authority, 0o600)); err != nil {
+		return err
+	}
+	args := []string{"successor", "join", r.bank("genesis.json"), "--config", n.folder}
+	err = r.tally(ctx, args...)
+	if n.Thin && says(err, "inherits") {
+		r.record.Tell("%s joins by override: %v", n.Name, err)
+		n.overridden.Store(true)
+		err = r.tally(ctx, append(args, "--override")...)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", n.Name, err)
+	}
+	n.copyDir = ""
+	n.shake()
+	return n.disk.Reset()
+}

@@ -1,0 +1,248 @@
+package spec
+
+import (
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+)
+
+// Op is an operation of docs/ledger-formats.md.
+type Op byte
+
+// The operations, but for those of bulk files.
+const (
+	OpOpen Op = 1 + iota
+	OpTransfer
+	OpLegs
+	OpHold
+	OpPost
+	OpVoid
+	OpMandate
+	OpReturn
+	OpLimit
+	OpFreeze
+	OpClose
+	OpReserve
+	OpNote
+	opReferenced
+)
+
+const dayMs = 24 * 60 * 60 * 1000
+
+// Leg is one movement that a command asks for.
+type Leg struct {
+	From, To uint64
+	Amount   int64
+	Payee    string
+}
+
+// Reference is a sender's name for a command.
+type Reference struct {
+	Text string
+	Date int64
+}
+
+// Command has the fields of every operation. [Command.visit] says which of them each one uses.
+type Command struct {
+	Op    Op
+	Plain bool       // in encoding 1
+	Under *Reference // that it is booked under
+
+	Leg           // of a transfer or hold, or the payment of a return; an open uses From and Amount
+	Legs          []Leg
+	Account, Last uint64 // the first and last number, or a hold's index
+	Count         uint32
+	Flag          bool  // issuing, frozen or release
+	Number        int64 // a timeout, a limit, a credit, or the amount to post or return
+	Name, Asset   string
+	Earlier       Reference // of the hold or the payment
+}
+
+// codec reads fields or writes them, so that one list of fields serves both.
+type codec struct {
+	in  *cursor // nil when writing
+	out []byte
+}
+
+func (x *codec) fields(fields ...any) {
+	for _, field := range fields {
+		if x.in == nil {
+			x.write(field)
+		} else {
+			x.read(field)
+		}
+	}
+}
+
+func (x *codec) write(field any) {
+	switch f := field.(type) {
+	case *uint64:
+		x.out = be.AppendUint64(x.out, *f)
+	case *int64:
+		x.out = be.AppendUint64(x.out, uint64(*f))
+	case *uint32:
+		x.out = be.AppendUint32(x.out, *f)
+	case *string:
+		x.out = appendBytes(x.out, []byte(*f))
+	case *bool:
+		x.out = append(x.out, map[bool]byte{true: 1}[*f])
+	}
+}
+
+func (x *codec) read(field any) {
+	switch f := field.(type) {
+	case *uint64:
+		*f = x.in.u64()
+	case *int64:
+		*f = int64(x.in.u64())
+	case *uint32:
+		*f = x.in.u32()
+	case *string:
+		*f = string(x.in.bytes())
+	case *bool:
+		b := x.in.u8()
+		*f, x.in.short = b == 1, x.in.short || b > 1
+	}
+}
+
+func (x *codec) leg(l *Leg) { x.fields(&l.From, &l.To, &l.Amount, &l.Payee) }
+
+// visit reports whether the operation exists, and its fields could be decoded.
+func (c *Command) visit(x *codec) bool {
+	switch c.Op {
+	case OpOpen:
+		x.fields(&c.Account, &c.Count, &c.Flag, &c.From, &c.Amount, &c.Name)
+		if !c.Plain {
+			x.fields(&c.Asset)
+		}
+		return c.Count > 0
+	case OpTransfer:
+		x.fields(&c.From, &c.To, &c.Amount)
+		if !c.Plain {
+			x.fields(&c.Payee)
+		}
+		return true
+	case OpLegs:
+		count := uint32(len(c.Legs))
+		x.fields(&count)
+		if x.in != nil {
+			c.Legs = make([]Leg, min(int(count), len(x.in.rest)+1))
+		}
+		for i := range c.Legs {
+			x.leg(&c.Legs[i])
+		}
+	case OpHold:
+		x.leg(&c.Leg)
+		x.fields(&c.Number)
+		return !c.Plain && c.Number >= 0 && c.Number <= math.MaxInt64/1_000_000
+	case OpPost:
+		x.fields(&c.Account, &c.Earlier.Text, &c.Number)
+	case OpVoid:
+		x.fields(&c.Account, &c.Earlier.Text)
+	case OpMandate:
+		x.fields(&c.Account, &c.Name, &c.Number)
+	case OpReturn:
+		x.fields(&c.Name, &c.Earlier.Text, &c.Earlier.Date, &c.From, &c.To, &c.Amount, &c.Number)
+	case OpLimit:
+		x.fields(&c.Account, &c.Number)
+	case OpFreeze:
+		x.fields(&c.Account, &c.Flag)
+	case OpClose:
+		x.fields(&c.Account)
+	case OpReserve:
+		x.fields(&c.Account, &c.Last, &c.Name, &c.Flag)
+	case OpNote:
+		x.fields(&c.Name)
+	default:
+		return false
+	}
+	return !c.Plain
+}
+
+// Encode gives the command's bytes.
+func (c Command) Encode() []byte {
+	x := codec{out: []byte{2}}
+	if c.Plain {
+		x.out[0] = 1
+	}
+	if c.Under != nil {
+		x.out = append(x.out, byte(opReferenced))
+		x.fields(&c.Under.Text, &c.Under.Date)
+	}
+	x.out = append(x.out, byte(c.Op))
+	c.visit(&x)
+	return x.out
+}
+
+// Decode reports whether the bytes are a command.
+func Decode(data []byte) (c Command, ok bool) {
+	x := codec{in: &cursor{rest: data}}
+	encoding := x.in.u8()
+	c.Plain, c.Op = encoding == 1, Op(x.in.u8())
+	if c.Op == opReferenced && !c.Plain {
+		c.Under = new(Reference)
+		x.fields(&c.Under.Text, &c.Under.Date)
+		c.Op = Op(x.in.u8())
+	}
+	ok = c.visit(&x)
+	return c, ok && x.in.whole() && (c.Plain || encoding == 2)
+}
+
+// essence is what must be the same for a resend to be a duplicate.
+func (c Command) essence() string {
+	c.Payee, c.Legs = "", slices.Clone(c.Legs)
+	for i := range c.Legs {
+		c.Legs[i].Payee = ""
+	}
+	return string(c.Encode())
+}
+
+var (
+	validName  = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`).MatchString
+	validAsset = regexp.MustCompile(`^[A-Z0-9]{0,12}$`).MatchString
+)
+
+func validText(text string) bool {
+	return text != "" && len(text) <= 128 && utf8.ValidString(text) && strings.Trim(text, " ") == text &&
+		!strings.ContainsFunc(text, func(r rune) bool { return r < 0x20 || r == 0x7f })
+}
+
+func (r Reference) valid() bool { return validText(r.Text) && r.Date > 0 }
+
+func (l Leg) valid() bool {
+	return l.From != l.To && l.Amount > 0 && (l.Payee == "" || validName(l.Payee))
+}
+
+func (c Command) valid() bool {
+	if c.Under != nil && !c.Under.valid() {
+		return false
+	}
+	owner := c.Name == "" || validName(c.Name)
+	hold := c.Earlier.Text == "" || c.Account == 0 && validText(c.Earlier.Text)
+	switch c.Op {
+	case OpOpen:
+		return owner && validAsset(c.Asset) && c.Amount >= 0 && c.Count <= 100_000 && c.Account+uint64(c.Count-1) >= c.Account
+	case OpTransfer:
+		return c.Leg.valid()
+	case OpLegs:
+		return len(c.Legs) > 0 && len(c.Legs) <= 10_000 && !slices.ContainsFunc(c.Legs, func(l Leg) bool { return !l.valid() })
+	case OpHold:
+		return c.Leg.valid() && c.Number > 0 && c.Number <= 366*dayMs
+	case OpPost:
+		return hold && c.Number > 0
+	case OpVoid:
+		return hold
+	case OpMandate:
+		return validName(c.Name) && c.Number >= 0
+	case OpReturn:
+		return validName(c.Name) && c.Earlier.valid() && c.Leg.valid() && c.Number > 0
+	case OpLimit:
+		return c.Number >= 0
+	case OpReserve:
+		return owner && c.Account <= c.Last
+	default:
+		return true
+	}
+}

@@ -1,0 +1,172 @@
+package traffic
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"tally/internal/testing/check/spec"
+)
+
+const (
+	issuing, vault, issuingEuros = 1, 2, 3
+	ofAlice, ofBob               = 100, 200 // the first of each one's accounts
+	euros                        = 50       // is added to those for their accounts in that asset
+	accountsEach                 = 6
+	unopened, laterOpens         = 1000, 120 // accounts that clients open during the run
+)
+
+// sent is a ledger command that later ones may refer to.
+type sent struct {
+	spec.Command
+	user  *User
+	index uint64 // of its receipt
+}
+
+// recent keeps the last few of something. Its zero value gives zero values.
+type recent[T any] []T
+
+func (r *recent[T]) add(item T, most int) { *r = append((*r)[max(0, len(*r)+1-most):], item) }
+
+func (r recent[T]) any() (item T) {
+	if len(r) > 0 {
+		item = anyOf(r...)
+	}
+	return item
+}
+
+func oneIn(n int) bool { return rand.IntN(n) == 0 }
+
+func laterAccount() uint64 { return unopened + rand.Uint64N(laterOpens) }
+
+func anyAccount() uint64 {
+	if oneIn(15) {
+		return laterAccount()
+	}
+	return anyOf[uint64](ofAlice, ofBob) + anyOf[uint64](0, 0, 0, euros) + rand.Uint64N(accountsEach)
+}
+
+// drawLeg is mostly a payment that the user may make. Balances are small, so that the order decides which are overdrafts.
+func (t *Traffic) drawLeg(user *User) spec.Leg {
+	own, other := uint64(ofAlice), uint64(ofBob)
+	if user == t.Bob {
+		own, other = other, own
+	}
+	if oneIn(6) {
+		own, other = other, own // which takes a mandate
+	}
+	asset := anyOf[uint64](0, 0, 0, euros)
+	leg := spec.Leg{From: own + asset + rand.Uint64N(accountsEach), To: anyOf(own, other, other) + asset + rand.Uint64N(accountsEach), Amount: rand.Int64N(500)}
+	switch rand.IntN(25) {
+	case 0:
+		leg.To = anyAccount()
+	case 1:
+		leg.From = laterAccount()
+	case 2, 3:
+		leg.Payee = anyOf("alice", "bob", "alice", "bob", "no name")
+	}
+	return leg
+}
+
+// drawCommand makes a ledger command, and says who sends it.
+func (t *Traffic) drawCommand() (*User, spec.Command) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	user := anyOf(t.Alice, t.Bob)
+	c := spec.Command{Op: spec.OpTransfer, Leg: t.drawLeg(user)}
+	switch kind := rand.IntN(100); {
+	case kind < 30:
+		c.Plain = true
+	case kind < 55:
+	case kind < 61:
+		c = spec.Command{Op: spec.OpLegs, Legs: t.drawLegs(user)}
+	case kind < 67:
+		c.Op, c.Number = spec.OpHold, anyOf(rand.Int64N(300), rand.Int64N(2500))
+	case kind < 73:
+		user, c = t.drawSettlement(user)
+	case kind < 76:
+		c = spec.Command{Op: spec.OpMandate, Account: c.From, Name: anyOf("alice", "bob"), Number: anyOf(0, rand.Int64N(3000), rand.Int64N(3000))}
+	case kind < 82:
+		paid := t.referenced.any()
+		c = spec.Command{Op: spec.OpReturn, Leg: paid.Leg, Number: 1 + rand.Int64N(1+max(paid.Amount, 0))}
+		if paid.user != nil {
+			c.Name, c.Earlier = paid.user.Name, *paid.Under
+		}
+	case kind < 88:
+		if again := anyOf(t.referenced, t.longAgo).any(); again.user != nil {
+			again.Amount += anyOf[int64](0, 0, 0, 1)
+			again.Payee = anyOf("", again.Payee)
+			return anyOf(again.user, again.user, again.user, user), again.Command
+		}
+	case kind < 91:
+		c = spec.Command{Op: spec.OpOpen, Plain: oneIn(2), Account: laterAccount(), Count: 1, Flag: oneIn(12), Asset: anyOf("", "EUR"), Leg: c.Leg}
+		c.Amount = anyOf[int64](0, 0, 2)
+	default:
+		c = drawControl()
+		user = anyOf(t.Admin, t.Admin, t.Admin, t.Admin, user)
+	}
+	if !c.Plain && !oneIn(3) {
+		date := time.Now().UnixMilli()
+		if oneIn(60) {
+			date = anyOf(0, date-60_000, date+25*time.Hour.Milliseconds())
+		}
+		c.Under = &spec.Reference{Text: fmt.Sprintf("Nº %x", rand.Uint64()), Date: date}
+	}
+	return user, c
+}
+
+// drawLegs is a few payments, or a cycle whose legs are far larger than the funds.
+func (t *Traffic) drawLegs(user *User) (legs []spec.Leg) {
+	for range 1 + rand.IntN(4) {
+		legs = append(legs, t.drawLeg(user))
+	}
+	if oneIn(2) {
+		there := legs[0]
+		there.Amount, there.Payee = anyOf[int64](1e6, 1e6, math.MaxInt64/2+1), ""
+		for range anyOf(1, 1, 1+rand.IntN(40)) {
+			legs = append(legs, there, spec.Leg{From: there.To, To: there.From, Amount: there.Amount - rand.Int64N(3)})
+		}
+	}
+	return legs
+}
+
+func (t *Traffic) drawSettlement(user *User) (*User, spec.Command) {
+	hold := t.holds.any()
+	c := spec.Command{Op: anyOf(spec.OpPost, spec.OpVoid), Account: hold.index, Number: 1 + rand.Int64N(max(hold.Amount, 0)+50)}
+	if hold.Under != nil && oneIn(2) {
+		c.Account, c.Earlier.Text = 0, hold.Under.Text
+	}
+	if hold.user == nil {
+		return user, c
+	}
+	return anyOf(hold.user, hold.user, hold.user, user, t.Admin), c
+}
+
+// drawControl is a command that only the issuer may give.
+func drawControl() spec.Command {
+	first := unopened + 10*rand.Uint64N(laterOpens/10)
+	return anyOf(
+		spec.Command{Op: spec.OpLimit, Account: anyAccount(), Number: rand.Int64N(600) - 10},
+		spec.Command{Op: spec.OpFreeze, Account: anyAccount(), Flag: oneIn(12)},
+		spec.Command{Op: spec.OpFreeze, Account: laterAccount(), Flag: oneIn(3)},
+		spec.Command{Op: spec.OpClose, Account: laterAccount()},
+		spec.Command{Op: spec.OpReserve, Account: first, Last: first + anyOf[uint64](9, 9, 14), Name: anyOf("alice", "bob"), Flag: oneIn(2)},
+		spec.Command{Op: spec.OpTransfer, Plain: oneIn(2), Leg: spec.Leg{From: anyOf[uint64](issuing, issuingEuros), To: anyAccount(), Amount: 20}},
+		spec.Command{Op: spec.OpTransfer, Plain: oneIn(2), Leg: spec.Leg{From: vault, To: issuing, Amount: math.MaxInt64 / 3}},
+		spec.Command{Op: spec.OpNote, Name: "a note"},
+	)
+}
+
+// note keeps a command that was booked, for later ones to refer to.
+func (t *Traffic) note(s sent) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if s.Op == spec.OpHold {
+		t.holds.add(s, 8)
+	}
+	if s.Under != nil {
+		t.referenced.add(s, 40)
+		t.longAgo.add(s, 1500)
+	}
+}
