@@ -29,10 +29,10 @@ type call struct {
 	subscription route.Subscription
 }
 
-// callee is the part of a node that its calls report to. Both methods are called under Node.mu.
+// callee is the part of a node that its calls report to. The first two methods are called under Node.mu.
 type callee interface {
 	up(now time.Duration, l *link)
-	down(now time.Duration, address string, l *link)
+	down(now time.Duration, address string, l *link, cause error)
 	handle(l *link, m message) error
 }
 
@@ -50,7 +50,7 @@ func (n *Node) call(address string, to callee) *call {
 			l, err := n.converse(ctx, c, address, to)
 			n.step(func(now time.Duration) {
 				if c.link = nil; n.calls[address] == c {
-					to.down(now, address, l)
+					to.down(now, address, l, err)
 				}
 			})
 			if l != nil && time.Since(began) > mostPause {
@@ -88,7 +88,7 @@ func (n *Node) dial(ctx context.Context, address string) (*link, error) {
 	if err != nil {
 		return nil, err
 	}
-	return n.open(ctx, conn, address)
+	return n.open(ctx, conn, address, 0)
 }
 
 // hangUp ends a call. The caller holds mu.

@@ -13,10 +13,14 @@ import (
 const maxText = 255
 
 var decoders = [tags]func(r *wire.Reader) message{
-	tagHello:     func(r *wire.Reader) message { return hello{readText(r), r.Bool(), verify.Epoch(r.U64())} },
-	tagHandover:  readHandover,
-	tagHolding:   func(r *wire.Reader) message { return holding{Oldest: r.U64(), Size: r.U64(), Time: r.I64()} },
-	tagSubscribe: func(r *wire.Reader) message { return subscribe{Stripes: readSet(r), Lean: readSet(r), Watch: r.Bool()} },
+	tagHello: func(r *wire.Reader) message {
+		return hello{readText(r), r.Bool(), verify.Epoch(r.U64()), r.U64(), r.Bool()}
+	},
+	tagHandover: readHandover,
+	tagHolding:  func(r *wire.Reader) message { return holding{Oldest: r.U64(), Size: r.U64(), Time: r.I64()} },
+	tagSubscribe: func(r *wire.Reader) message {
+		return subscribe{Stripes: readSet(r), Lean: readSet(r), Paced: r.Bool(), Watch: r.Bool()}
+	},
 	tagChunk:     func(r *wire.Reader) message { return chunk{Pushed: r.Bool(), Chunk: stripe.ReadChunk(r)} },
 	tagWant:      readWant,
 	tagFetch:     func(r *wire.Reader) message { return fetch{r.U32(), r.U64(), r.U64(), r.Bool()} },
@@ -28,6 +32,10 @@ var decoders = [tags]func(r *wire.Reader) message{
 	tagComplaint: func(r *wire.Reader) message { return complaint{readText(r), readText(r), r.Bool()} },
 	tagRoster:    readRoster,
 	tagNotice:    readNotice,
+	tagCut: func(r *wire.Reader) message {
+		return cut{stripe.ReadSeal(r), readSet(r), r.U32(), readCertificate(r), r.Bytes()}
+	},
+	tagShared:    func(r *wire.Reader) message { return shared{r.I64(), readSet(r)} },
 	tagAudit:     func(r *wire.Reader) message { return audit{r.U64()} },
 	tagTestimony: readTestimony,
 }

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -30,19 +31,20 @@ type learner struct {
 	timerAt  time.Duration
 	ready    chan struct{} // wakes the goroutine that applies parcels
 
-	parcels []*parcel
-	serial  uint32
-	forgot  int64 // the newest log time of a block that has been forgotten
-	held    route.Holding
-	fedAt   time.Duration // when the log last took a block, or refused one for a reason of its own
-	unacked int
-	ackedAt time.Duration
-	beatAt  time.Duration
-	auditAt time.Duration
-	liars   map[string]time.Duration // by name, when each was last caught
-	names   map[string]string        // by address, from the roster
-	grudges []complaint              // that no voter has been told of yet
-	grieved chan struct{}
+	parcels  []*parcel
+	serial   uint32
+	forgot   int64 // the newest log time of a block that has been forgotten
+	held     route.Holding
+	fedAt    time.Duration // when the log last took a block, or refused one for a reason of its own
+	sealerAt string        // the address of the voter that sealed the newest block
+	unacked  int
+	ackedAt  time.Duration
+	beatAt   time.Duration
+	auditAt  time.Duration
+	liars    map[string]time.Duration // by name, when each was last caught
+	names    map[string]string        // by address, from the roster
+	grudges  []complaint              // that no voter has been told of yet
+	grieved  chan struct{}
 }
 
 func newLearner(n *Node) *learner {
@@ -99,7 +101,7 @@ func (l *learner) acknowledge(now time.Duration) (head bool) {
 		if c == nil || c.link == nil || c.subscription.Stripes == 0 {
 			continue
 		}
-		if head = true; beat || ack && now-c.link.heardAt < beatTime {
+		if head = true; beat || ack && address == l.sealerAt {
 			c.link.send(holding(l.held))
 		}
 	}
@@ -147,20 +149,26 @@ func (l *learner) up(now time.Duration, k *link) {
 	wait.Nudge(l.nonces.ready)
 }
 
-func (l *learner) down(now time.Duration, address string, _ *link) { l.policy.Down(now, address) }
+func (l *learner) down(now time.Duration, address string, k *link, cause error) {
+	if k != nil && errors.Is(cause, errForged) {
+		l.accuse(now, k)
+	}
+	l.policy.Down(now, address)
+}
 
 func (l *learner) handle(k *link, m message) error {
 	switch m := m.(type) {
 	case chunk:
-		return l.blame(k, l.takeChunk(k, m))
+		return l.takeChunk(k, m)
 	case part:
-		return l.blame(k, l.takePart(k, m))
+		return l.takePart(k, m)
 	case refusal:
 		l.step(func(now time.Duration) { l.takeRefusal(now, k, m) })
 	case holding:
 		l.step(func(now time.Duration) {
 			if l.current(k) && (l.cfg.Thin || !k.Thin) {
-				k.holding = route.Holding(m)
+				// Lanes can overtake each other, and a log only grows.
+				k.holding = route.Holding{Oldest: m.Oldest, Size: max(k.holding.Size, m.Size), Time: max(k.holding.Time, m.Time)}
 				l.policy.Holds(now, k.called, k.holding)
 			}
 		})

@@ -2,10 +2,12 @@ package mesh
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -24,9 +26,9 @@ const (
 	helloTime = 10 * time.Second
 	// staleAfter is how far a link's queue may reach back. An older chunk gives way to the new one, and the child asks
 	// for it if it must. A queue that stands still with the sealer is kept, so a herd that was cut off loses nothing.
-	staleAfter = 500 * time.Millisecond
+	staleAfter = 2 * time.Second
 	// maxQueue messages are far more than a peer that reads ever leaves waiting.
-	maxQueue = 4096
+	maxQueue = 16384
 	// stuckTime is how long one write may take. It outlasts the outages that TCP itself survives well.
 	stuckTime = time.Minute
 	// batchBytes go out in one write. A range waits behind chunks that come meanwhile.
@@ -46,44 +48,53 @@ type link struct {
 	conn   *transport.Conn
 	reader *bufio.Reader
 	ctx    context.Context
-	close  context.CancelFunc
+	fail   context.CancelCauseFunc
+	token  uint64 // by which its lanes name it
 	hello         // the peer's
 	called string // the address that this end dialled; empty if the peer did
 
-	wake chan struct{}
-	mu   sync.Mutex
-	fast []queued
-	slow []queued // the parts of ranges
+	wake  chan struct{}
+	mu    sync.Mutex
+	fast  []queued
+	slow  []queued // the parts of ranges
+	lanes []*link
+	turn  int
 
 	// Guarded by Node.mu.
 	holding    route.Holding
 	heardAt    time.Duration // when that came
 	subscribed route.Subscription
+	slot       float64 // its turn among the subscribers, from 0 to 1
 	admitted   stripe.Set
 	requests   map[uint32]*request // that this end has made
 	answering  int                 // the peer's
 	audits     int                 // testimonies that may still come
 	auditedAt  time.Duration
+	gauge      gauge
 	hinted     uint64 // the version of the last roster sent
 }
 
 type queued struct {
 	message
-	at   time.Duration // set for a chunk, which may be dropped
+	at   time.Duration // when a chunk is due; zero for what is never dropped
 	sent chan struct{} // closed once it is written, unless nil
 }
+
+func (l *link) close() { l.fail(nil) }
 
 func (l *link) name() string { return l.conn.Peer.Name }
 
 func (l *link) voter() bool { return l.conn.Peer.Roles.Has(pki.Voter) }
 
-// open exchanges hellos. The link lasts until its close, or the end of ctx.
-func (n *Node) open(ctx context.Context, conn *transport.Conn, called string) (*link, error) {
+// open exchanges hellos, for a link of its own or, unless laneOf is zero, a lane of the one with that token.
+// The link lasts until its close, or the end of ctx.
+func (n *Node) open(ctx context.Context, conn *transport.Conn, called string, laneOf uint64) (*link, error) {
 	l := &link{node: n, conn: conn, reader: bufio.NewReader(conn), called: called, wake: make(chan struct{}, 1), requests: map[uint32]*request{}}
-	l.ctx, l.close = context.WithCancel(ctx)
+	l.ctx, l.fail = context.WithCancelCause(ctx)
+	l.token = cmp.Or(laneOf, rand.Uint64()|1)
 	context.AfterFunc(l.ctx, func() { _ = conn.Close() })
 	defer time.AfterFunc(helloTime, l.close).Stop()
-	_, err := conn.Write(appendFrame(nil, hello{n.cfg.Address, n.cfg.Thin, n.history().Membership().Epoch}))
+	_, err := conn.Write(appendFrame(nil, hello{n.cfg.Address, n.cfg.Thin, n.history().Membership().Epoch, l.token, laneOf != 0}))
 	var m message
 	if err == nil {
 		m, err = l.read()
@@ -91,6 +102,12 @@ func (n *Node) open(ctx context.Context, conn *transport.Conn, called string) (*
 	var ok bool
 	if l.hello, ok = m.(hello); err == nil && !ok {
 		err = unexpected(m)
+	}
+	if err == nil && experiment == "udp" && (l.Lane || laneOf != 0) {
+		if called != "" {
+			time.Sleep(50 * time.Millisecond) // so that the hello is read alone
+		}
+		err = l.upgrade()
 	}
 	if err != nil {
 		l.close()
@@ -115,14 +132,14 @@ func (l *link) read() (message, error) {
 
 // listen hands each message to handle, until either fails.
 func (l *link) listen(handle func(*link, message) error) error {
-	defer l.close()
 	for {
 		m, err := l.read()
 		if err == nil {
 			err = handle(l, m)
 		}
 		if err != nil {
-			return err
+			l.fail(err)
+			return context.Cause(l.ctx)
 		}
 	}
 }
@@ -130,14 +147,17 @@ func (l *link) listen(handle func(*link, message) error) error {
 // send queues a message. It never waits.
 func (l *link) send(m message) { l.enqueue(queued{message: m}) }
 
-// push queues a chunk, in place of any that have gone stale.
-func (l *link) push(now time.Duration, m chunk) { l.enqueue(queued{message: m, at: now}) }
+// push queues a chunk, to go no sooner than a time, in place of any that have gone stale.
+func (l *link) push(at time.Duration, m chunk) { l.nextLane().enqueue(queued{message: m, at: at}) }
 
 func (l *link) enqueue(q queued) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if q.at != 0 {
-		l.fast = slices.DeleteFunc(l.fast, func(old queued) bool { return old.at != 0 && q.at-old.at > staleAfter })
+		stale := func(old queued) bool { return old.at != 0 && q.at-old.at > staleAfter }
+		if oldest := slices.IndexFunc(l.fast, func(old queued) bool { return old.at != 0 }); oldest >= 0 && stale(l.fast[oldest]) {
+			l.fast = slices.DeleteFunc(l.fast, stale)
+		}
 	}
 	if l.fast = append(l.fast, q); len(l.fast) > maxQueue {
 		l.close()
@@ -157,13 +177,17 @@ func (l *link) sendSlowly(m message, limit time.Duration) bool {
 	return wait.For(ctx, sent)
 }
 
-func (l *link) next() (q queued, ok bool) {
+// next takes the next message, unless by is set and the message is not due by then.
+func (l *link) next(by time.Duration) (q queued, ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, queue := range []*[]queued{&l.fast, &l.slow} {
 		if len(*queue) > 0 {
-			q = (*queue)[0]
-			*queue = slices.Delete(*queue, 0, 1)
+			if q = (*queue)[0]; q.at > by && by != 0 {
+				wait.Nudge(l.wake)
+				return queued{}, false
+			}
+			(*queue)[0], *queue = queued{}, (*queue)[1:]
 			return q, true
 		}
 	}
@@ -208,10 +232,17 @@ func (l *link) write() {
 
 // batch takes about batchBytes from the queues, and wakes the writer again if that leaves any.
 func (l *link) batch() (batch []queued) {
+	var now time.Duration
 	for bytes := 0; bytes < batchBytes; {
-		q, ok := l.next()
+		q, ok := l.next(now)
 		if !ok {
 			return batch
+		}
+		if now == 0 {
+			if early := q.at - l.node.now(); early > 0 {
+				wait.Sleep(l.ctx, early)
+			}
+			now = l.node.now()
 		}
 		switch m := q.message.(type) {
 		case chunk:

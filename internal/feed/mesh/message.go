@@ -29,6 +29,8 @@ const (
 	tagComplaint
 	tagRoster
 	tagNotice
+	tagCut
+	tagShared
 	tagAudit
 	tagTestimony
 	tags
@@ -45,6 +47,9 @@ type (
 		Address string
 		Thin    bool
 		Epoch   verify.Epoch // the newest that it knows; the other end sends the handovers after it
+		// The end that calls draws a Token. A Lane repeats that of its link.
+		Token uint64
+		Lane  bool
 	}
 	handover  verify.Handover
 	holding   route.Holding
@@ -84,6 +89,18 @@ type (
 	// rosterHint is a voter's roster, for a learner whose own log has not got that far.
 	rosterHint roster.Roster
 	notice     route.Notice
+	// cut tells another voter of a block, whose entries it has itself, and which Stripes of it to send. The answer is shared.
+	cut struct {
+		stripe.Seal
+		Stripes     stripe.Set
+		Length      uint32 // of the entries
+		Certificate verify.Certificate
+		Order       []byte
+	}
+	shared struct {
+		Block int64      // the seal's Sent
+		Reach stripe.Set // the stripes whose heads the voter hears from
+	}
 	// audit asks for certificates to compare with a log of a size. Each comes as a testimony.
 	audit     struct{ Size uint64 }
 	testimony struct {
@@ -107,6 +124,8 @@ func (m hello) encode(w *wire.Writer) {
 	w.Text(m.Address)
 	w.Bool(m.Thin)
 	w.U64(uint64(m.Epoch))
+	w.U64(m.Token)
+	w.Bool(m.Lane)
 }
 
 func (m handover) encode(w *wire.Writer) {
@@ -125,6 +144,7 @@ func (m subscribe) encode(w *wire.Writer) {
 	w.U8(tagSubscribe)
 	w.U32(uint32(m.Stripes))
 	w.U32(uint32(m.Lean))
+	w.Bool(m.Paced)
 	w.Bool(m.Watch)
 }
 
@@ -217,6 +237,21 @@ func (m notice) encode(w *wire.Writer) {
 	w.U8(m.Heads)
 	w.U64(m.Cursors[0])
 	w.U64(m.Cursors[1])
+}
+
+func (m cut) encode(w *wire.Writer) {
+	w.U8(tagCut)
+	m.Append(w)
+	w.U32(uint32(m.Stripes))
+	w.U32(m.Length)
+	*w = m.Certificate.Append(*w)
+	w.Bytes(m.Order)
+}
+
+func (m shared) encode(w *wire.Writer) {
+	w.U8(tagShared)
+	w.I64(m.Block)
+	w.U32(uint32(m.Reach))
 }
 
 func (m audit) encode(w *wire.Writer) {

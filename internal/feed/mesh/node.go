@@ -93,9 +93,10 @@ type Node struct {
 	roster      roster.Roster
 	layouts     [2]*roster.Layout // full and thin
 	voters      []string
-	callers     []*link                  // the links that peers opened, oldest first
-	subscribers [2][stripe.Count][]*link // by forest
-	calls       map[string]*call         // by address
+	callers     []*link                              // the links that peers opened, oldest first
+	subscribers [2][stripe.Count][]*link             // by forest
+	calls       map[string]*call                     // by address
+	rhythm      [2]struct{ last, gap time.Duration } // of each forest's blocks
 	blocks      map[blockID]*block
 	reports     map[string]heardReport // by name
 
@@ -120,7 +121,7 @@ func New(cfg Config) *Node {
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.heard.Store(cfg.Log.Head().Trust.History())
 	if cfg.Voter != nil {
-		n.sealer, n.serving, n.budget = newSealer(n), semaphore.NewWeighted(voterRanges), pace.NewBudget(rangeFloor, 1.1)
+		n.sealer, n.serving, n.budget = newSealer(n), semaphore.NewWeighted(voterRanges), pace.NewGentleBudget(rangeFloor, mostRate)
 	} else {
 		n.learner = newLearner(n)
 	}

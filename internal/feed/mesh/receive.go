@@ -86,7 +86,8 @@ func (l *learner) blockFor(now time.Duration, s *stripe.Seal) *block {
 			Code: s.Code, First: s.First, End: s.End, Time: s.Time, Bytes: int(s.Length), Backlog: s.Backlog,
 			Sealer: s.Seat, Sent: time.Duration(s.Sent) * time.Microsecond, Ref: b,
 		}
-		l.blocks[idOf(s)] = b
+		l.blocks[idOf(s)], l.sealerAt = b, l.history().Membership().Seats[s.Seat].Address
+		l.noteBlock(now, s)
 		l.policy.Saw(now, &b.record)
 	}
 	return b
@@ -95,7 +96,7 @@ func (l *learner) blockFor(now time.Duration, s *stripe.Seal) *block {
 // keep returns the block's chunks once, when there are enough.
 func (l *learner) keep(now time.Duration, k *link, b *block, m chunk) (enough []*stripe.Chunk) {
 	if m.Pushed {
-		k.heardAt = now
+		l.measure(now, k, m)
 	}
 	news := !b.record.Whole() && !b.passed.Has(m.Index)
 	l.policy.Got(now, k.called, &b.record, m.Index, m.Pushed)
@@ -104,7 +105,7 @@ func (l *learner) keep(now time.Duration, k *link, b *block, m chunk) (enough []
 	}
 	b.chunks, b.passed = append(b.chunks, m.Chunk), b.passed|1<<m.Index
 	for _, child := range l.takers(&b.seal, m.Index) {
-		child.push(now, chunk{m.Chunk, true})
+		child.push(child.at, chunk{m.Chunk, true})
 	}
 	if b.record.Whole() {
 		enough, b.chunks = b.chunks, nil

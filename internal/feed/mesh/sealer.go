@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// blockBytes is 16 ms of a log at 40 MB/s, and a little more, so that a block that is on time is not cut in two.
-	blockBytes = 800 << 10
 	// A backlog starts at herdRate over the whole forest, in bytes a second, beyond the log's own growth.
 	// The learners may share switches or hosts with the voters, so the rest depends on the voters' latency.
 	herdRate = 2e9
@@ -29,16 +27,19 @@ const (
 type sealer struct {
 	*Node
 	wake chan struct{}
+	cuts chan cut
 
 	// Guarded by Node.mu.
 	turn    route.Turn
 	keeper  *roster.Keeper
 	askers  map[string]roster.Member // the learners that have asked for a row
 	sealing bool
+	helpers [verify.Seats]route.Helper
+	recent  []*block // oldest first
+	herds   [2]route.Herd
 
 	// Only the goroutine that seals touches these.
 	streams   [2]stream
-	recent    []*block // oldest first
 	announced route.Notice
 	noticeAt  time.Duration
 	certain   [2]uint64 // the cursors at the last notice, whose blocks have surely left by the next
@@ -59,9 +60,9 @@ type stream struct {
 }
 
 func newSealer(n *Node) *sealer {
-	s := &sealer{Node: n, wake: make(chan struct{}, 1), keeper: roster.NewKeeper(time.Now()), askers: map[string]roster.Member{}}
+	s := &sealer{Node: n, wake: make(chan struct{}, 1), cuts: make(chan cut, waitingCuts), keeper: roster.NewKeeper(time.Now()), askers: map[string]roster.Member{}}
 	for _, thin := range []bool{false, true} {
-		s.streams[forest(thin)] = stream{thin: thin, budget: pace.NewBudget(rangeFloor, 1.1)}
+		s.streams[forest(thin)] = stream{thin: thin, budget: pace.NewGentleBudget(rangeFloor, mostRate)}
 	}
 	return s
 }
@@ -69,11 +70,16 @@ func newSealer(n *Node) *sealer {
 func (s *sealer) start() {
 	s.tasks.Go(s.run)
 	s.tasks.Go(s.logNonces)
+	s.tasks.Go(s.help)
 	s.tasks.Go(func() {
 		observe := func() (time.Duration, uint64) { return s.cfg.Voter.Latency(), s.cfg.Log.Head().Size }
 		pace.Govern(s.ctx, observe, s.budget, s.streams[0].budget, s.streams[1].budget)
 	})
-	s.every(planTime, s.keepRoster)
+	s.tasks.Go(func() {
+		for pause := leastPlanTime; wait.Sleep(s.ctx, pause); {
+			pause = min(mostPlanTime, leastPlanTime+time.Duration(s.keepRoster())*planTimeEach)
+		}
+	})
 }
 
 // shift is what a voter finds when it looks at its turn.
@@ -81,7 +87,7 @@ type shift struct {
 	head     local.Head
 	sign     func(*stripe.Seal, verify.ClusterID) // nil unless it is to seal
 	seat     uint8
-	heads    [2][]uint64
+	herds    [2]route.Herd
 	learners [2]int
 }
 
@@ -90,6 +96,7 @@ func (s *sealer) run() {
 	for s.ctx.Err() == nil {
 		now := s.now()
 		shift, again := s.look(now)
+		s.takeBack(now)
 		pause := s.period(shift)
 		if shift.sign != nil {
 			pause = s.work(now, shift)
@@ -120,11 +127,8 @@ func (s *sealer) look(now time.Duration) (sh shift, again time.Duration) {
 		for f, layout := range s.layouts {
 			sh.learners[f] = layout.Len()
 		}
-		for _, l := range s.callers {
-			if l.admitted != 0 && l.heardAt != 0 && now-l.heardAt < headSilence {
-				sh.heads[forest(l.Thin)] = append(sh.heads[forest(l.Thin)], l.holding.Size)
-			}
-		}
+		s.countHeads(now, sh.head.Size)
+		sh.herds = s.herds
 		was := s.sealing
 		if s.sealing = false; sign == nil {
 			s.turn.Resign()
@@ -140,7 +144,26 @@ func (s *sealer) look(now time.Duration) (sh shift, again time.Duration) {
 	return sh, again
 }
 
-func (sh shift) headCount() uint8 { return uint8(min(255, len(sh.heads[0])+len(sh.heads[1]))) }
+func (s *sealer) countHeads(now time.Duration, size uint64) {
+	var heads [2][]uint64
+	var reportedAt [2]time.Duration
+	for _, l := range s.callers {
+		if f := forest(l.Thin); l.admitted != 0 && l.heardAt != 0 && now-l.heardAt < headSilence {
+			heads[f], reportedAt[f] = append(heads[f], l.holding.Size), max(reportedAt[f], l.heardAt)
+		}
+	}
+	for f := range s.herds {
+		s.herds[f].Update(now, heads[f], reportedAt[f], size)
+	}
+}
+
+// leavesToStripes reports whether a learner that asks for a range has a place in a forest that will all be sent it.
+func (s *sealer) leavesToStripes(l *link, m fetch) bool {
+	_, listed := s.layouts[forest(l.Thin)].Seat(l.name())
+	return listed && m.From < m.To && s.herds[forest(l.Thin)].Awaits(s.now(), m.From)
+}
+
+func (sh shift) headCount() uint8 { return uint8(min(255, sh.herds[0].Heads+sh.herds[1].Heads)) }
 
 func (s *sealer) takeOver(head local.Head) {
 	cursors, known := s.turn.Cursors()
@@ -153,6 +176,13 @@ func (s *sealer) takeOver(head local.Head) {
 		s.certain[f] = st.flow.Cursor
 	}
 	s.cfg.Logger.Info("sealing blocks for the learners", "from", s.certain[0])
+}
+
+// remember keeps a block for the heads to ask for.
+func (s *sealer) remember(now time.Duration, b *block) {
+	b.record.Sent = now
+	s.noteBlock(now, &b.seal)
+	s.blocks[idOf(&b.seal)], s.recent = b, append(s.recent, b)
 }
 
 func (s *sealer) forgetBlocks(now time.Duration) {
@@ -179,18 +209,18 @@ func (s *sealer) work(now time.Duration, sh shift) time.Duration {
 	pause := period
 	for f := range s.streams {
 		st := &s.streams[f]
-		if sh.learners[f] == 0 && len(sh.heads[f]) == 0 {
+		if sh.learners[f] == 0 && sh.herds[f].Heads == 0 {
 			st.flow = route.Flow{Cursor: sh.head.Size}
 			continue
 		}
-		st.budget.SetFloor(min(2*rangeFloor, herdRate/float64(max(1, sh.learners[f]))))
+		st.budget.SetFloor(min(rangeFloor, herdRate/float64(max(1, sh.learners[f]))))
 		if now >= st.next {
 			s.advance(now, st, sh)
 		}
 		if st.next > now {
 			pause = min(pause, st.next-now)
 		}
-		if st.flow.Cursor < sh.head.Size && len(sh.heads[f]) > 0 && st.next > now {
+		if st.flow.Cursor < sh.head.Size && sh.herds[f].Heads > 0 && st.next > now {
 			wait.Nudge(s.wake) // The log may not grow again.
 		}
 	}
@@ -210,11 +240,11 @@ func (s *sealer) work(now time.Duration, sh shift) time.Duration {
 // advance seals what one forest lacks, as far as its flow and its budget allow.
 func (s *sealer) advance(now time.Duration, st *stream, sh shift) {
 	f, head, bytes := forest(st.thin), sh.head, 0
-	for st.flow.Open(now, sh.heads[f], s.holding(head)) && now >= st.next {
+	for st.flow.Open(now, sh.herds[f], s.holding(head)) && now >= st.next {
 		c := head.End()
 		if st.flow.Cursor < head.Size {
 			var err error
-			if c, err = s.cfg.Log.Read(st.flow.Cursor, blockBytes); err != nil {
+			if c, err = s.cfg.Log.Read(st.flow.Cursor, st.flow.BlockBytes()); err != nil {
 				s.cfg.Logger.Debug("cannot seal entries", "from", st.flow.Cursor, "cause", err)
 				st.next = now + restTime
 				return
@@ -253,10 +283,13 @@ func (s *sealer) seal(now time.Duration, st *stream, sh shift, c local.Span, bac
 			First: first, End: first + segment.count, Time: c.Certificate.Time, Sent: s.lastSent, Code: st.code,
 		}, payload)
 		sh.sign(&whole.Seal, history.Cluster())
-		b := &block{seal: whole.Seal, whole: whole, record: route.Block{Sent: now}}
-		s.mu.Lock()
-		s.blocks[idOf(&b.seal)], s.recent = b, append(s.recent, b)
-		s.mu.Unlock()
+		b := &block{seal: whole.Seal, whole: whole}
+		s.step(func(now time.Duration) {
+			s.remember(now, b)
+			if len(list) == 1 && st.code.Data > 1 && (st.rate > route.ShareRate || backlog) {
+				s.share(now, b, segment)
+			}
+		})
 		s.spread(b)
 		first, bytes = whole.End, bytes+len(payload)
 	}

@@ -97,14 +97,6 @@ func (l *learner) sources() (sources []feed.Holder, voterSpoke bool) {
 	return sources, voterSpoke
 }
 
-// blame names the peer that caused an error, if no honest one could have.
-func (l *learner) blame(k *link, err error) error {
-	if errors.Is(err, errForged) {
-		l.step(func(now time.Duration) { l.accuse(now, k) })
-	}
-	return err
-}
-
 // accuse names a liar. A learner that checks seals by handovers that its own log has not confirmed may be the one deceived.
 func (l *learner) accuse(now time.Duration, k *link) {
 	if k.voter() || l.history() != l.cfg.Log.Head().Trust.History() {

@@ -12,11 +12,14 @@ import (
 )
 
 const (
-	// planTime is how often the roster may change.
-	planTime = time.Second
+	// The roster may change ten times a second while it is small, so that a new cluster's learners are soon in it,
+	// and once a second from a few hundred learners on, when each change costs all of them a new layout.
+	leastPlanTime = 100 * time.Millisecond
+	planTimeEach  = 3 * time.Millisecond
+	mostPlanTime  = time.Second
 	// probeTime is how long a learner has to answer at its address.
 	probeTime = 3 * time.Second
-	// probeGap spreads the handshakes of a whole batch over most of a planTime.
+	// probeGap spreads the handshakes of a whole batch over most of a second.
 	probeGap = 3 * time.Millisecond
 )
 
@@ -33,9 +36,9 @@ func (s *sealer) callVoters() {
 }
 
 // A voter sends on the links that it calls, and hears on those that call it.
-func (s *sealer) up(time.Duration, *link)           {}
-func (s *sealer) down(time.Duration, string, *link) {}
-func (s *sealer) handle(*link, message) error       { return nil }
+func (s *sealer) up(time.Duration, *link)                  {}
+func (s *sealer) down(time.Duration, string, *link, error) {}
+func (s *sealer) handle(*link, message) error              { return nil }
 
 // tellVoters sends to the other voters, but for one by name. The caller holds mu.
 func (s *sealer) tellVoters(m message, except string) {
@@ -59,21 +62,39 @@ func (s *sealer) answer(l *link, m message) (err error) {
 			s.takeEnrol(l, m)
 		case complaint:
 			s.takeComplaint(l, m)
-		case notice:
-			s.takeNotice(now, l, m)
 		default:
-			err = unexpected(m)
+			err = s.hearVoter(now, l, m)
 		}
 	})
 	return err
 }
 
-func (s *sealer) takeNotice(now time.Duration, l *link, m notice) {
-	_, seated := s.history().Membership().SeatOf(l.name())
-	if seated && l.voter() && s.turn.Hear(now, route.Notice(m), s.holding(s.cfg.Log.Head())) {
-		s.sealing = false
-		s.tellVoters(m, l.name()) // The link between the other two may be cut.
+// hearVoter takes the messages that only a voter sends. They count if it has a seat, which this one may not know yet.
+func (s *sealer) hearVoter(now time.Duration, l *link, m message) error {
+	if !l.voter() {
+		return unexpected(m)
 	}
+	seat, seated := s.history().Membership().SeatOf(l.name())
+	if !seated {
+		return nil
+	}
+	switch m := m.(type) {
+	case notice:
+		if s.turn.Hear(now, route.Notice(m), s.holding(s.cfg.Log.Head())) {
+			s.sealing = false
+			s.tellVoters(m, l.name()) // The link between the other two may be cut.
+		}
+	case cut:
+		select {
+		case s.cuts <- m:
+		default: // The sealer takes the stripes back.
+		}
+	case shared:
+		s.helpers[seat].Done(m.Block, m.Reach)
+	default:
+		return unexpected(m)
+	}
+	return nil
 }
 
 func (s *sealer) takeEnrol(l *link, m enrol) {
@@ -102,8 +123,8 @@ func (s *sealer) takeComplaint(l *link, m complaint) {
 	s.keeper.Complain(time.Now(), m.Accuser, m.Accused, m.Lied)
 }
 
-// keepRoster logs one batch of changes, if this voter is the one that seals.
-func (s *sealer) keepRoster() {
+// keepRoster logs one batch of changes, if this voter is the one that seals. It returns the roster's size.
+func (s *sealer) keepRoster() (members int) {
 	var plan roster.Plan
 	var version uint64
 	s.step(func(now time.Duration) {
@@ -113,6 +134,7 @@ func (s *sealer) keepRoster() {
 			plan, version = s.keeper.Plan(time.Now(), s.roster), s.roster.Version
 		}
 		s.hintRoster()
+		members = len(s.roster.Members)
 	})
 	for i, m := range plan.Probe {
 		s.tasks.Go(func() {
@@ -122,13 +144,13 @@ func (s *sealer) keepRoster() {
 		})
 	}
 	if len(plan.Set)+len(plan.Delete) == 0 {
-		return
+		return members
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, probeTime)
 	defer cancel()
 	if err := s.cfg.Voter.Amend(ctx, version, plan.Set, plan.Delete); err != nil {
 		s.cfg.Logger.Debug("the roster was not changed", "cause", err)
-		return
+		return members
 	}
 	for _, m := range plan.Set {
 		if m.Standing != roster.Relay {
@@ -139,6 +161,7 @@ func (s *sealer) keepRoster() {
 		s.noteLog(now)
 		s.hintRoster()
 	})
+	return members
 }
 
 // hintRoster sends a new roster to the callers that have had one before and are too far behind to find it in their logs.

@@ -25,14 +25,16 @@ const (
 )
 
 // Budget starts at a floor, grows while the voter's commands are saved as quickly as before, and
-// shrinks when they are not. The floor is at least the log's own rate, so a receiver that was
-// cut off for some time is current again after about as long. A nil Budget has no limit.
+// shrinks when they are not. The floor follows the log's own rate, so a receiver that was
+// cut off for some time is current again after about as long, or twice that. A nil Budget has no limit.
 type Budget struct {
 	growth  float64 // the factor for each tick
 	limiter *rate.Limiter
 
 	mu        sync.Mutex
 	least     float64 // bytes a second
+	most      float64 // with the log's own rate, unless that is idle; the floor overrules it
+	part      float64 // of the log's rate that the floor is at least
 	size      uint64  // of the log at the last tick
 	idle      int     // ticks since it grew
 	entryRate float64 // at which the log grows
@@ -45,7 +47,15 @@ type Budget struct {
 
 // NewBudget has a floor in bytes a second, and grows by a factor twenty times a second.
 func NewBudget(least, growth float64) *Budget {
-	return &Budget{least: least, growth: growth, share: 1, rests: restTicks, limiter: rate.NewLimiter(rate.Limit(least), burst)}
+	return &Budget{least: least, most: mostForAnyone, part: 1, growth: growth, share: 1, rests: restTicks, limiter: rate.NewLimiter(rate.Limit(least), burst)}
+}
+
+// NewGentleBudget is for traffic that comes on top of a stream of the log. Its floor need only be half the log's rate.
+// Beyond the floor it does not take the two together past most, since that would find the uplink's limit by queueing.
+func NewGentleBudget(least, most float64) *Budget {
+	b := NewBudget(least, 1.1)
+	b.most, b.part = most, 0.5
+	return b
 }
 
 // Govern adjusts budgets until ctx ends, by the voter's recent latency and the size of its log.
@@ -92,7 +102,7 @@ func (b *Budget) Spend(count, entrySize uint64) (delay time.Duration) {
 }
 
 func (b *Budget) setLimit(limit float64) {
-	b.limiter.SetLimit(rate.Limit(min(mostForAnyone, max(limit, b.least, b.share*b.entryRate*float64(b.entrySize)))))
+	b.limiter.SetLimit(rate.Limit(min(mostForAnyone, max(limit, b.least, b.part*b.share*b.entryRate*float64(b.entrySize)))))
 }
 
 func (b *Budget) adjust(latency time.Duration, size uint64) {
@@ -122,7 +132,7 @@ func (b *Budget) adjust(latency time.Duration, size uint64) {
 	case latency > b.calm+b.calm/8+time.Millisecond:
 		b.rests, limit = 0, limit*0.7
 	default:
-		b.rests, limit = 0, limit*b.growth
+		b.rests, limit = 0, min(limit*b.growth, b.most-b.entryRate*float64(b.entrySize))
 	}
 	b.spent = false
 	b.setLimit(limit)

@@ -26,7 +26,7 @@ func TestBudgetYieldsToConsensus(t *testing.T) {
 		growth  uint64
 		want    int
 	}{
-		{"latency as before: all there is", calm, perTick, mostForAnyone / 1e6},
+		{"latency as before: all there is", calm, perTick, mostForAnyone/1e6 - 40},
 		{"latency a little higher: the log's own rate", calm * 5 / 4, perTick, 40},
 		{"latency tripled: a part of that", calm * 3, perTick, 12},
 		{"an idle log: all there is", calm * 3, 0, mostForAnyone / 1e6},
@@ -43,6 +43,22 @@ func TestSourcesShareTheLogsGrowth(t *testing.T) {
 		credit := Credit{at: time.Now().Add(time.Hour)}
 		if got := credit.Charge(1000, 600, share); got != want {
 			t.Errorf("sending a share of %v: %d of 1000 entries were charged after the log grew by 600, want %d", share, got, want)
+		}
+	}
+}
+
+func TestAGentleBudgetLeavesRoomOnTheUplink(t *testing.T) {
+	for logRate, want := range map[uint64]int{0: mostForAnyone / 1e6, 1: 63, 40: 24, 100: 50} {
+		b, size := NewGentleBudget(1e6, 64e6), uint64(1)
+		for i := range 400 {
+			if i > 200 {
+				b.Spend(100_000, 1000)
+			}
+			size += logRate * 50
+			b.adjust(20*time.Millisecond, size)
+		}
+		if got := int(b.limiter.Limit()/1e6 + 0.5); got != want {
+			t.Errorf("beside a log of %d MB/s it allows %d, want %d", logRate, got, want)
 		}
 	}
 }

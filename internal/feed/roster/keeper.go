@@ -109,7 +109,7 @@ type Plan struct {
 	Probe  []Member // to be dialled, and reported to Probed
 }
 
-// Plan is called about once a second, with the newest roster.
+// Plan is called at least once a second, with the newest roster.
 func (k *Keeper) Plan(now time.Time, r Roster) Plan {
 	p := planner{Keeper: k, now: now, taken: map[forestPlace]bool{}}
 	listed, absent := map[string]bool{}, 0

@@ -102,6 +102,7 @@ func (l *Learner) credit(now time.Duration, p *peer, b *Block, chunk int) {
 		b.fromParent |= 1 << chunk
 		c.parent.hear(now, b)
 		l.window.observe(now, b, s)
+		l.tardy.observe(s, now-b.firstAt)
 	} else if c.detour.is(p) {
 		b.fromDetour |= 1 << chunk
 		c.detour.hear(now, b)
@@ -122,17 +123,19 @@ func (b *Block) slack() time.Duration {
 }
 
 // overdue is when it is no longer worth waiting for the rest of a block, or for whatever lies before it.
-func (l *Learner) overdue(b *Block) time.Duration { return b.lastAt + (hedge+l.spread/2)*b.slack() }
+func (l *Learner) overdue(b *Block) time.Duration {
+	return max(b.lastAt+(hedge+l.spread/2)*b.slack(), b.firstAt+l.tardy.common*5/4)
+}
 
 // age judges the sources of the blocks that have had their time, and forgets those that are of no more use.
 func (l *Learner) age(now time.Duration) {
 	l.blocks = slices.DeleteFunc(l.blocks, func(b *Block) bool {
-		switch due := max(b.firstAt+leastGrace*b.slack(), l.overdue(b)+l.spread); {
+		switch due := max(b.firstAt+leastGrace*b.slack(), l.overdue(b)+l.spread, b.firstAt+2*l.tardy.common); {
 		case b.judged:
 		case l.heardAt >= due:
 			b.judged = true
 			l.judge(now, b)
-		case now-l.heardAt >= quiet: // Everything has stopped, so the fault is here or at the voters, and no parent's.
+		case now-l.heardAt >= quiet+l.tardy.common: // Everything has stopped, so the fault is here or at the voters, and no parent's.
 			b.judged = true
 		}
 		needed := !l.held.covers(b.End, b.Time) && (b.Whole() || !l.appetite.muted && now-b.lastAt < outage)

@@ -1,20 +1,26 @@
 package route
 
 import (
-	"slices"
 	"time"
+
+	"tally/internal/feed/stripe"
 )
 
 const (
 	// leastFlight may always be on its way. It is more than the heads apply between two of their reports.
-	leastFlight = 1 << 20
+	leastFlight = 768 << 10
 	// The sealer runs ahead by what the heads have lately applied in flightTime. That is several times the way
 	// through the forest, so it holds back no live block, and it bounds the queues that a backlog builds.
 	flightTime = 200 * time.Millisecond
 	// backlogAge is longer than the voters' own stalls and a block's gathering together.
 	backlogAge = 100 * time.Millisecond
-	// lostAfter is when a block that the heads have not applied is taken for lost, beyond the usual time that they take.
-	lostAfter = 600 * time.Millisecond
+	// What is on its way is taken for lost when the heads have applied none of it for lostAfter, beyond their usual time,
+	// or not all of one block in five times that. If it was only queued, the copy makes things worse, so the wait doubles each time.
+	lostAfter   = 400 * time.Millisecond
+	mostBackoff = 4
+	// A block is at most 25 ms of what the heads apply, within these bounds. A relay sends it to twenty children in one burst.
+	leastBlock = 128 << 10
+	mostBlock  = 800 << 10
 
 	// gatherBytes in a block make its fixed cost, three signatures and forty messages, small beside its entries'.
 	gatherBytes = 256 << 10
@@ -23,12 +29,17 @@ const (
 	leastGather = 2 * time.Millisecond
 	busyGather  = 16 * time.Millisecond
 	mostGather  = 50 * time.Millisecond
+	// From smallForest learners on, some are likely on narrow links, so a block waits until its chunks are worth their headers.
+	smallForest = 8
 )
 
 // Gather is the time between blocks, for a number of learners and a log that grows by some bytes a second.
 func Gather(learners int, rate float64) time.Duration {
 	least := min(busyGather, leastGather+time.Duration(learners)*busyGather/40)
 	most := min(mostGather, time.Duration(learners)*mostGather/400)
+	if learners >= smallForest && rate > stripe.LightRate {
+		least = max(least, min(2*busyGather, time.Duration(stripe.FullBlock/rate*float64(time.Second))))
+	}
 	return max(least, min(most, time.Duration(gatherBytes/max(1, rate)*float64(time.Second))))
 }
 
@@ -41,10 +52,15 @@ type Flow struct {
 	flight   []flight
 	bytes    int
 	quickest time.Duration // from sealing to the heads' report
+	slowest  time.Duration // of late
 	lately   int           // the most bytes that they have applied in one period
 	period   int           // and in this one
 	since    time.Duration
 	heardAt  time.Duration // since when some head has been heard from
+	applied  uint64
+	movedAt  time.Duration // when that last grew
+	backoff  int
+	calmAt   time.Duration // when the back-off ends
 	backlog  bool
 	silent   bool
 }
@@ -70,39 +86,62 @@ func (f *Flow) Backlog(now, age time.Duration) bool {
 	return f.backlog
 }
 
-// Open takes the sizes of the heads that are heard from, and of the sealer's own log, and reports whether a block may go.
-// It may move the cursor either way.
-func (f *Flow) Open(now time.Duration, heads []uint64, own Holding) bool {
-	if len(heads) == 0 {
+// Open reports whether a block may go. It may move the cursor either way.
+func (f *Flow) Open(now time.Duration, herd Herd, own Holding) bool {
+	if herd.Heads == 0 {
 		f.silent = true
 		return false
 	}
 	if f.silent {
 		f.silent, f.heardAt, f.since = false, now, now
 	}
-	// A quarter of the heads are enough to go on for: slow ones hold nobody back, and a few liars move nothing.
-	slices.Sort(heads)
-	applied := min(own.Size, heads[len(heads)-1-len(heads)/4])
+	applied := herd.Applied
 	f.settle(now, applied)
-	lost := len(f.flight) > 0 && now-max(f.flight[0].at, f.heardAt) > lostAfter+2*f.quickest
+	if len(f.flight) == 0 && applied < f.Cursor { // They lack what was sent before this turn, or never was.
+		f.flight = []flight{{end: f.Cursor, at: now}}
+	}
 	switch {
-	case applied > f.Cursor || lost && applied >= own.Oldest:
+	case applied > f.Cursor:
 		f.Cursor, f.flight, f.bytes = applied, nil, 0
+	case f.lost(herd.ReportedAt) && applied >= own.Oldest:
+		f.Cursor, f.flight, f.bytes = applied, nil, 0
+		f.lately, f.backoff, f.calmAt = f.lately/2, min(mostBackoff, f.backoff+1), now+10*lostAfter<<f.backoff
 	case f.Cursor < own.Oldest || f.Cursor > own.Size:
 		f.Cursor, f.flight, f.bytes = own.Size, nil, 0
 	}
 	return f.bytes < leastFlight+max(f.lately, f.period)
 }
 
+// lost goes by the time of the latest report, since heads that have fallen silent may yet get everything.
+func (f *Flow) lost(now time.Duration) bool {
+	if len(f.flight) == 0 {
+		return false
+	}
+	patience, waited := (lostAfter+2*f.slowest)<<f.backoff, now-max(f.flight[0].at, f.heardAt)
+	return min(waited, now-f.movedAt) > patience || waited > 5*patience
+}
+
+// BlockBytes is the most that the next block should hold.
+func (f *Flow) BlockBytes() int { return min(mostBlock, max(leastBlock, max(f.lately, f.period)/8)) }
+
 func (f *Flow) settle(now time.Duration, applied uint64) {
-	if now-f.since > max(flightTime, 2*f.quickest) {
+	if applied > f.applied {
+		f.movedAt = now
+	}
+	if f.applied = applied; now > f.calmAt {
+		f.backoff = 0
+	}
+	if now-f.since > max(flightTime, min(3*flightTime, 2*f.quickest)) {
 		f.lately, f.period, f.since = max(f.period, f.lately-f.lately/8), 0, now
 	}
 	for len(f.flight) > 0 && f.flight[0].end <= applied {
 		done := f.flight[0]
-		if took := now - done.at; f.quickest == 0 || took < f.quickest {
+		f.slowest = max(f.slowest-f.slowest/32, min(now-max(done.at, f.heardAt), 2*lostAfter))
+		switch took := now - done.at; {
+		case done.bytes == 0:
+		case f.quickest == 0 || took < f.quickest:
 			f.quickest = took
-		} else if len(f.flight) == 1 { // Nothing was queued behind it, so the way may really have got longer.
+		case len(f.flight) == 1 && !f.backlog: // Nothing was queued behind it, so the way may really have got longer.
 			f.quickest += (min(took, 2*f.quickest) - f.quickest) / 16
 		}
 		f.flight, f.bytes, f.period = f.flight[1:], f.bytes-done.bytes, f.period+done.bytes

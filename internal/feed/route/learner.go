@@ -18,6 +18,7 @@ import (
 type Subscription struct {
 	Stripes stripe.Set
 	Lean    stripe.Set // those of them on which it wants no parity
+	Paced   bool       // the peer is to spread each block's chunks over its children in time
 	Watch   bool       // the peer's Holding, whenever that changes
 }
 
@@ -76,6 +77,7 @@ type Learner struct {
 	heardAt  time.Duration // when any chunk last came
 	spread   time.Duration
 	ranges   []*Range
+	tardy    tardiness
 	window   window
 	appetite appetite
 
@@ -161,6 +163,7 @@ const idleStep = 250 * time.Millisecond
 func (l *Learner) Step(now time.Duration) {
 	if l.stale || now >= l.due {
 		l.stale, l.due = false, now+idleStep
+		l.tardy.update(now)
 		l.age(now)
 		l.reconsider(now)
 		l.repair(now)
@@ -185,6 +188,7 @@ func (l *Learner) subscribe() {
 			order = append(order, address)
 		}
 		s.Stripes, s.Watch = s.Stripes|stripes, l.appetite.watch
+		s.Paced = l.appetite.paced
 		s.Lean = s.Stripes & l.leanStripes()
 		wanted[address] = s
 	}

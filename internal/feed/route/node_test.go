@@ -281,11 +281,11 @@ func (n *node) Fetch(address string, r *Range) {
 			first = n.certificateAt(first).Size
 		}
 		bytes := int(end.Size-first) * entryBytes
-		busy := c.server.spent > n.now+50*ms
+		busy := c.server.spent > n.now+50*ms || c.server.policy == nil && n.policy.position.Listed && n.herd.Awaits(n.now, r.From)
 		if busy {
 			bytes = 30
-		} else if c.server.policy == nil { // A voter's budget for ranges is 40 MB/s.
-			c.server.spent = max(c.server.spent, n.now) + 25*c.server.takes(bytes)
+		} else if c.server.policy == nil { // A voter's budget for ranges is 16 MB/s.
+			c.server.spent = max(c.server.spent, n.now) + 62*c.server.takes(bytes)
 		}
 		c.answer(bytes, func() {
 			if !slices.Contains(n.fetched, r) {

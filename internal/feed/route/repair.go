@@ -104,7 +104,7 @@ func (l *Learner) repair(now time.Duration) {
 	horizon := uint64(endless)
 	if !l.starved(now) {
 		horizon = l.latest.First
-		l.wakeAt(l.latest.firstAt + quiet)
+		l.wakeAt(l.latest.firstAt + l.lull())
 	}
 	f := filler{Learner: l, now: now, at: l.held.Size, room: room}
 	for _, s := range stretches {
@@ -127,8 +127,10 @@ func (l *Learner) repair(now time.Duration) {
 
 // starved reports whether the stripes have stopped bringing the log, so that only peers can say what comes next.
 func (l *Learner) starved(now time.Duration) bool {
-	return l.latest == nil || now-l.latest.firstAt >= quiet || l.appetite.muted
+	return l.latest == nil || now-l.latest.firstAt >= l.lull() || l.appetite.muted
 }
+
+func (l *Learner) lull() time.Duration { return quiet*l.latest.slack() + 2*l.tardy.common }
 
 // rangeStretches also gives the bytes that the window has room for.
 func (l *Learner) rangeStretches(now time.Duration) (stretches []stretch, room float64) {

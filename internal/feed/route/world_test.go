@@ -27,6 +27,7 @@ type world struct {
 
 	ends    []uint64 // the size at each certificate, of which there is one each millisecond
 	flow    Flow
+	herd    Herd
 	code    stripe.Code
 	sealed  time.Duration
 	keeper  *roster.Keeper
@@ -121,16 +122,18 @@ func (w *world) certify() {
 func (w *world) seal() {
 	sealer, head := w.voters[0], w.head()
 	var heads []uint64
+	var reportedAt time.Duration
 	for _, c := range sealer.callers {
 		if c.subscription.Stripes != 0 && w.now-c.heardAt < 600*ms && c.heardAt > 0 {
-			heads = append(heads, c.applied)
+			heads, reportedAt = append(heads, c.applied), max(reportedAt, c.heardAt)
 		}
 	}
-	if !w.flow.Open(w.now, heads, head) || w.flow.Cursor == head.Size {
+	w.herd.Update(w.now, heads, reportedAt, head.Size)
+	if !w.flow.Open(w.now, w.herd, head) || w.flow.Cursor == head.Size {
 		return
 	}
-	end := w.certificateAt(min(head.Size, w.flow.Cursor+800))
-	if wait := Gather(w.layout.Len(), w.rate); w.now-w.sealed < wait && (end == head || w.now-w.sealed < wait/3) {
+	end := w.certificateAt(min(head.Size, w.flow.Cursor+uint64(w.flow.BlockBytes()/entryBytes)))
+	if wait := Gather(w.layout.Len(), w.rate); w.now-w.sealed < wait && (end == head || w.now-w.sealed < wait*time.Duration(end.Size-w.flow.Cursor)/2000) {
 		return
 	}
 	backlog := w.flow.Backlog(w.now, time.Duration(head.Time-end.Time)*ms)

@@ -37,8 +37,7 @@ func (c *Chunk) Genuine() bool {
 
 // Append appends the chunk's encoding.
 func (c *Chunk) Append(w *wire.Writer) {
-	c.appendUnsigned(w)
-	w.Raw(c.Signature[:])
+	c.Seal.Append(w)
 	w.U8(uint8(c.Index))
 	w.Raw(c.Path)
 	w.Raw(c.Bytes)
@@ -46,7 +45,7 @@ func (c *Chunk) Append(w *wire.Writer) {
 
 // ReadChunk decodes what Append wrote. The chunk shares the reader's memory.
 func ReadChunk(r *wire.Reader) *Chunk {
-	c := &Chunk{Seal: readSeal(r)}
+	c := &Chunk{Seal: ReadSeal(r)}
 	if r.Err() == nil {
 		c.Index = int(r.Below(c.Total))
 		c.Path = r.Raw(c.height() * len(Digest{}))

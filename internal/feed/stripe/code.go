@@ -3,13 +3,15 @@ package stripe
 import "time"
 
 const (
-	// Up to lightRate, in bytes a second, a block travels whole on three stripes. That costs a learner three
+	// Up to LightRate, in bytes a second, a block travels whole on three stripes. That costs a learner three
 	// messages in place of twenty, and even three copies fit a link of 25 Mbit/s.
-	lightRate = 1 << 20
+	LightRate = 1 << 20
 	// mostWhole bounds such a block, of which a relay sends twenty copies in a row.
 	mostWhole = 64 << 10
 	// leastChunk keeps the seal and the headers under a twentieth of a chunk.
 	leastChunk = 5 << 10
+	// FullBlock is comfortably enough for the full code.
+	FullBlock = 24 * leastChunk
 )
 
 // Next is the code for the block after one with code c, given its length and the time in which it was gathered.
@@ -17,10 +19,10 @@ const (
 func (c Code) Next(length int, gathered time.Duration, backlog bool) Code {
 	next := Code{Offset: uint8(c.Stripe(int(c.Total)))}
 	switch {
-	case length <= min(mostWhole, max(2*leastChunk, int(gathered.Seconds()*lightRate))):
+	case length <= min(mostWhole, max(2*leastChunk, int(gathered.Seconds()*LightRate))):
 		next.Data, next.Total = 1, 3
 	case length < 8*leastChunk:
-		next.Data, next.Total = 4, 6
+		next.Data, next.Total = 4, 5
 	case length < 16*leastChunk:
 		next.Data, next.Total = 8, 10
 	case backlog: // On a link of 1.5 times the log's rate, full parity would halve the speed of catching up.

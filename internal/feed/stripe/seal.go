@@ -53,6 +53,11 @@ func (c Code) Parity(chunk int) bool { return chunk >= int(c.Data) }
 // Chunks is the set of all the block's chunks.
 func (c Code) Chunks() Set { return 1<<c.Total - 1 }
 
+// ChunksOn is the set of those that travel on some stripes.
+func (c Code) ChunksOn(stripes Set) Set {
+	return (stripes>>c.Offset | stripes<<(Count-c.Offset)) & c.Chunks()
+}
+
 // Seal is a voter's signed description of one block.
 type Seal struct {
 	Epoch verify.Epoch
@@ -123,7 +128,14 @@ func (s *Seal) appendUnsigned(w *wire.Writer) {
 	w.Raw(s.Root[:])
 }
 
-func readSeal(r *wire.Reader) Seal {
+// Append appends the seal's encoding.
+func (s *Seal) Append(w *wire.Writer) {
+	s.appendUnsigned(w)
+	w.Raw(s.Signature[:])
+}
+
+// ReadSeal decodes what Append wrote.
+func ReadSeal(r *wire.Reader) Seal {
 	s := Seal{
 		Epoch: verify.Epoch(r.U64()), Seat: r.Below(verify.Seats), Thin: r.Bool(), Backlog: r.Bool(),
 		First: r.U64(), End: r.U64(), Time: r.I64(), Sent: r.I64(), Length: r.U32(),

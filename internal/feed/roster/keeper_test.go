@@ -1,0 +1,108 @@
+package roster
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// office is a keeper with its roster, and learners that report and answer unless they are dead.
+type office struct {
+	*Keeper
+	Roster
+	now  time.Time
+	dead map[string]bool
+	mute map[string]bool // they answer, but their reports are lost
+}
+
+func newOffice(count int) *office {
+	now := time.Unix(1e9, 0)
+	return &office{Keeper: NewKeeper(now), Roster: rosterOf(count), now: now, dead: map[string]bool{}, mute: map[string]bool{}}
+}
+
+func (o *office) pass(d time.Duration) {
+	for end := o.now.Add(d); o.now.Before(end); o.now = o.now.Add(time.Second) {
+		for _, m := range o.Members {
+			if !o.dead[m.Name] && !o.mute[m.Name] {
+				o.Heard(o.now, m.Name)
+			}
+		}
+		plan := o.Plan(o.now, o.Roster)
+		for _, m := range plan.Probe {
+			o.Probed(m, !o.dead[m.Address])
+		}
+		o.Members = append(slices.DeleteFunc(o.Members, func(old Member) bool {
+			return slices.Contains(plan.Delete, old.Name) || slices.ContainsFunc(plan.Set, func(m Member) bool { return m.Name == old.Name })
+		}), plan.Set...)
+	}
+}
+
+func (o *office) with(standing Standing) (names []string) {
+	for _, m := range o.Members {
+		if m.Standing == standing {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
+
+func TestOnlyALearnerThatDoesNotAnswerIsAway(t *testing.T) {
+	o := newOffice(30)
+	dead := o.Members[3].Name
+	o.dead[dead], o.mute[o.Members[4].Name] = true, true
+	if o.pass(2 * Silence); !slices.Equal(o.with(Away), []string{dead}) {
+		t.Fatalf("%v are away", o.with(Away))
+	}
+	o.Asked(o.now, Member{Name: "new", Address: "new"})
+	if o.pass(2 * time.Second); o.Members[len(o.Members)-1].Place != 30 {
+		t.Errorf("a newcomer is %+v, and place 3 is still another's", o.Members[len(o.Members)-1])
+	}
+	o.now = o.now.Add(forgotten)
+	if o.pass(time.Second); len(o.Members) != 30 {
+		t.Errorf("a week later there are %d rows", len(o.Members))
+	}
+}
+
+func TestAnOutageOfMostLearnersChangesNothing(t *testing.T) {
+	o := newOffice(30)
+	for _, m := range o.Members[:20] {
+		o.dead[m.Name] = true
+	}
+	if o.pass(time.Minute); len(o.with(Relay)) != 30 {
+		t.Errorf("%v are away", o.with(Away))
+	}
+}
+
+func TestThoseWhoColludeDemoteFewAndNotForLong(t *testing.T) {
+	o := newOffice(100)
+	accuse := func(by []Member) {
+		for _, victim := range slices.Clone(o.Members[10:]) {
+			for _, accuser := range by {
+				o.Complain(o.now, accuser.Name, victim.Name, true)
+			}
+		}
+		o.pass(2 * time.Second)
+	}
+	if accuse(o.Members[:accusers-1]); len(o.with(Liar)) != 0 {
+		t.Errorf("too few accusers have demoted %v", o.with(Liar))
+	}
+	if accuse(slices.Clone(o.Members[:accusers])); len(o.with(Liar)) != mostAccused {
+		t.Errorf("%d accusers have demoted %v", accusers, o.with(Liar))
+	}
+	if o.pass(penalty + Silence); len(o.with(Relay)) != 100 {
+		t.Errorf("after the penalty, %v are still leaves", o.with(Liar))
+	}
+}
+
+func TestALearnerThatAnswersLateBecomesARelay(t *testing.T) {
+	o := newOffice(0)
+	o.dead["slow:1"] = true
+	o.Asked(o.now, Member{Name: "slow", Address: "slow:1"})
+	if o.pass(3 * time.Second); len(o.with(Unreachable)) != 1 {
+		t.Fatalf("got %+v", o.Members)
+	}
+	clear(o.dead)
+	if o.pass(3 * Silence); len(o.with(Relay)) != 1 {
+		t.Errorf("got %+v", o.Members)
+	}
+}
