@@ -35,7 +35,7 @@ var allowed = map[string]pki.Roles{
 	// These ask for entry 0, which no client submitted.
 	"LogService/GetEntry": nodes | pki.Reader, "LogService/ProveInclusion": nodes | pki.Reader, "LogService/ProveResult": nodes | pki.Reader,
 	"LogService/GetCertificate": readers | pki.Admin, "LogService/GetHandovers": readers | pki.Admin, "LogService/ProveConsistency": readers | pki.Admin,
-	"StateService/Upgrade": pki.Admin, "StateService/SetBounds": pki.Admin, "StateService/ExportState": nodes,
+	"StateService/Upgrade": pki.Admin, "StateService/SetBounds": pki.Admin, "StateService/ForgetLearner": pki.Admin, "StateService/ExportState": nodes,
 	"LogService/Barrier": readers | pki.Admin, "LogService/Tail": nodes | pki.Reader,
 }
 

@@ -57,7 +57,7 @@ type Node struct {
 	MarkDir string   `json:"mark_dir,omitempty"` // memory-backed folder for the continuity mark
 	Peers   []string `json:"peers,omitempty"`    // nodes to ask first, besides the voters in the genesis
 	Thin    bool     `json:"thin,omitempty"`     // a learner leaves attachments out
-	FanOut  int      `json:"fan_out,omitempty"`  // the most full learners that a learner feeds; zero goes by its cores
+	FanOut  int      `json:"fan_out,omitempty"`  // ignored; files written for the last release may have it
 	Retain  Size     `json:"retain,omitzero"`    // bytes of log to keep; zero keeps all
 	Memory  Size     `json:"memory,omitzero"`    // what the process may use; zero asks its cgroup or host
 	Archive string   `json:"archive,omitempty"`  // a folder, or s3://bucket/prefix
@@ -146,9 +146,6 @@ func (a Access) check() error {
 // Check refuses settings that are incomplete or contradict each other.
 func (n Node) Check() error {
 	err := errors.Join(n.check(), required("data", n.Data), checkAddresses("address", n.Address), checkAddresses("peers", n.Peers...))
-	if n.FanOut < 0 || n.FanOut > 64 {
-		err = errors.Join(err, errors.New(`"fan_out" must be from 1 to 64, or left out`))
-	}
 	if n.Memory > 0 && n.Memory < minMemory {
 		err = errors.Join(err, fmt.Errorf(`"memory" must be at least %s, or left out`, minMemory))
 	}

@@ -81,7 +81,8 @@ func settingFlags(role pki.Roles, s *config.Node) *pflag.FlagSet {
 	flags.Var(&s.Memory, "memory", "how much memory the node may use, such as 4GiB (default: its cgroup's limit, or the host's memory)")
 	if role == pki.Learner {
 		flags.BoolVar(&s.Thin, "thin", s.Thin, "leave attachments out, and fetch them when asked")
-		flags.IntVar(&s.FanOut, "fan-out", s.FanOut, "the most full learners that this one feeds (default: by its number of cores)")
+		flags.IntVar(&s.FanOut, "fan-out", s.FanOut, "")
+		_ = flags.MarkDeprecated("fan-out", "every learner now sends about 1.25 times the log") // The flag was just defined.
 	}
 	return flags
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -118,7 +119,7 @@ func printCluster(w io.Writer, c operator.Cluster, all bool) {
 	learners := slices.Clone(c.Learners)
 	const most = 20
 	if !all && len(learners) > most {
-		slices.SortStableFunc(learners, func(a, b operator.Node) int { return cmp.Compare(b.Behind, a.Behind) })
+		slices.SortStableFunc(learners, func(a, b operator.Node) int { return cmp.Compare(trouble(b), trouble(a)) })
 		learners = learners[:most]
 	}
 	t := newTable(w, "NODE", "ROLE", "ADDRESS", "STATE", "GENERATION", "VERIFIED", "LAG", "LINKS")
@@ -145,6 +146,14 @@ func printCluster(w io.Writer, c operator.Cluster, all bool) {
 	for _, alarm := range c.Alarms {
 		fmt.Fprintf(w, "\nALARM %s (%s): %s\n  What to do: %s\n", plain(alarm.Code), plain(cmp.Or(alarm.Node, "cluster")), plain(alarm.Detail), plain(alarm.Action))
 	}
+}
+
+// trouble orders learners: the dead first, and then by how far they are behind.
+func trouble(node operator.Node) uint64 {
+	if node.State == operator.Unreachable {
+		return math.MaxUint64
+	}
+	return node.Behind
 }
 
 func count(n uint64) string { return humanize.Comma(int64(n)) }
@@ -176,16 +185,27 @@ func lagOf(node operator.Node) string {
 	return "current"
 }
 
+// standings says why a learner feeds nobody.
+var standings = map[string]string{"unreachable": "dials out only", "slow": "slow", "liar": "lied", "away": "away", "unlisted": "not listed yet"}
+
 func linksOf(node operator.Node) string {
 	var parts []string
 	for _, seat := range slices.Sorted(maps.Keys(node.RoundTripsMS)) {
 		parts = append(parts, fmt.Sprintf("%s %.1f ms", seat, node.RoundTripsMS[seat]))
 	}
-	if node.Parent != "" {
-		parts = append(parts, "fed by "+node.Parent)
+	switch {
+	case node.Sealing && node.Children > 0:
+		parts = append(parts, "seals")
+	case node.Stripe > 0:
+		parts = append(parts, fmt.Sprintf("stripe %d", node.Stripe))
+	case node.Standing != "":
+		parts = append(parts, "no relay: "+standings[node.Standing])
 	}
 	if node.Children > 0 {
 		parts = append(parts, fmt.Sprintf("feeds %d", node.Children))
+	}
+	if node.LateStripes > 0 {
+		parts = append(parts, fmt.Sprintf("%d late", node.LateStripes))
 	}
 	return cmp.Or(strings.Join(parts, ", "), "-")
 }

@@ -1,12 +1,17 @@
 package operator
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"time"
 
 	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1/tallyv1connect"
 )
+
+// Relay is the standing of a learner that feeds others.
+const Relay = "relay"
 
 // roster is what the voters know of each learner, by name. Of their rows it keeps the one with the latest report.
 func (c *Cluster) roster() map[string]*tallyv1.Follower {
@@ -27,16 +32,31 @@ func (c *Cluster) checkLearners() {
 	for i := range c.Learners {
 		learner := &c.Learners[i]
 		row := rows[learner.Name]
+		if learner.Standing = row.GetStanding(); learner.Standing == Relay {
+			learner.Stripe = int(row.GetStripe()) + 1
+		}
 		if silent := time.Duration(row.GetSilentMs()) * time.Millisecond; learner.State == Reported && silent > 0 {
 			learner.State = Unreachable
 			learner.Detail = fmt.Sprintf("it does not answer at %s, and has not reported for %s", learner.Address, silent.Round(time.Second))
 		}
 		if learner.State == Unreachable {
-			c.raise(learner.Name, "learner_unreachable", learner.Detail, "Start it, or take it out of the connection settings.")
+			c.raise(learner.Name, "learner_unreachable", learner.Detail, "Start it. If it is gone for good: tally forget "+learner.Name+", and take it out of the connection settings.")
 		}
 		if accusers := row.GetAccusers(); len(accusers) > 0 {
 			c.raise(learner.Name, "learner_lies", "it has passed on something false, according to "+strings.Join(accusers[:min(len(accusers), 5)], ", "),
 				"Nothing false was stored. Check its host, and revoke its credential if that was broken into. A lone accuser may be the liar.")
 		}
 	}
+}
+
+// ForgetLearner takes a learner out of the roster, and returns the index at which it did.
+func (o *Operator) ForgetLearner(ctx context.Context, name string) (uint64, error) {
+	cluster, err := o.SurveyVoters(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return o.askSeats(cluster.Voters, func(service tallyv1connect.StateServiceClient) (uint64, error) {
+		response, err := service.ForgetLearner(ctx, &tallyv1.ForgetLearnerRequest{Name: name})
+		return response.GetIndex(), err
+	})
 }

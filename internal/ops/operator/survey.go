@@ -20,7 +20,7 @@ const (
 	Candidate   = "candidate"
 	Retired     = "retired"
 	Serving     = "serving"  // a learner that is ready
-	Reported    = "reported" // a learner known only through the relay graph
+	Reported    = "reported" // a learner known only by its reports to the voters
 	Unreachable = "unreachable"
 )
 
@@ -51,9 +51,13 @@ type Node struct {
 	Behind        uint64             `json:"behind_entries"`
 	StalenessMS   int64              `json:"staleness_ms"`
 	RoundTripsMS  map[string]float64 `json:"round_trips_ms,omitempty"` // by seat, for links that are up
-	Parent        string             `json:"parent,omitempty"`         // the name of the node that feeds it
+	Parent        string             `json:"parent,omitempty"`         // the name of the node that feeds it its home stripe
 	Children      int                `json:"children"`
 	Thin          bool               `json:"thin,omitempty"`
+	Sealing       bool               `json:"sealing,omitempty"`  // this voter seals the learners' blocks
+	Standing      string             `json:"standing,omitempty"` // a learner's, in the roster
+	Stripe        int                `json:"stripe,omitempty"`   // the one that it relays, from 1
+	LateStripes   int                `json:"late_stripes,omitempty"`
 
 	Status *tallyv1.NodeStatus `json:"-"` // nil if unreachable
 }
@@ -66,7 +70,7 @@ type Alarm struct {
 	Action string `json:"action"`
 }
 
-// Survey finds the current voters and walks the relay graph below them. It fails only if no node answers.
+// Survey finds the current voters and asks each learner that they know of. It fails only if no node answers.
 func (o *Operator) Survey(ctx context.Context) (Cluster, error) {
 	return o.describe(o.crawl(ctx, slices.Concat(o.voters, o.learners), neighbours))
 }
@@ -154,7 +158,7 @@ func (c *Cluster) seated(seat *tallyv1.Seat, answers map[string]answer) Node {
 	return node
 }
 
-// others lists the nodes that answered, then those known only to their parent, then the expected learners
+// others lists the nodes that answered, then those known only to the voters, then the expected learners
 // of which nothing is known.
 func (c *Cluster) others(answers map[string]answer, expected []string) []Node {
 	var answered, silent []Node
@@ -193,7 +197,7 @@ func (c *Cluster) node(address string, a answer, answers map[string]answer) Node
 		Name: s.GetName(), Address: address, State: Serving, Detail: s.GetNotReady(), Version: s.GetVersion(),
 		VerifiedIndex: s.GetVerifiedIndex(), Behind: c.behind(s.GetVerifiedIndex()),
 		Parent: cmp.Or(answers[parent].status.GetName(), parent), Children: len(s.GetFeed().GetChildren()), Thin: s.GetFeed().GetThin(),
-		Status: s,
+		Sealing: s.GetFeed().GetSealing(), LateStripes: int(s.GetFeed().GetLateStripes()), Status: s,
 	}
 	if s.GetLogTimeMs() > 0 {
 		node.StalenessMS = max(0, s.GetClockMs()-s.GetLogTimeMs())

@@ -104,7 +104,7 @@ func TestThePageFollowsARealCluster(t *testing.T) {
 	}()
 
 	page := open(t, printed.Page)
-	page.await(`text('#figures').includes('3 of 3') && count('#graph .node') == 6 && count('#graph line') == 3`)
+	page.await(`text('#figures').includes('3 of 3') && count('#graph .node') == 6 && document.querySelector('#graph').textContent.includes('stripe 3')`)
 	page.await(`/L/.test(document.querySelector('#rate path').getAttribute('d')) && /L/.test(document.querySelector('#latency .p99').getAttribute('d'))`)
 	page.await(`location.hash == '' && performance.getEntriesByType('resource').every((r) => r.name.startsWith(location.origin))`)
 	page.shoot("healthy")
@@ -121,7 +121,7 @@ func TestThePageFollowsARealCluster(t *testing.T) {
 
 const markup = `<img src=x onerror="document.title='run'">`
 
-// herd is a made-up cluster in which each node feeds three, and the subtrees of three relays lag.
+// herd is a made-up cluster in which each relay feeds twenty of its stripe, and those below three of them lag.
 func herd(learners int, survey uint64) operator.Cluster {
 	c := operator.Cluster{Leader: "a", Epoch: 1, VerifiedIndex: 40_000 * survey, Unseated: []operator.Node{}}
 	var nodes []operator.Node
@@ -137,11 +137,15 @@ func herd(learners int, survey uint64) operator.Cluster {
 		second.Seats = append(second.Seats, &tallyv1.Seat{Name: seat, Identity: seat})
 	}
 	for i := range learners {
-		parent := nodes[i/3]
+		parent := nodes[0]
+		if rank := i / 20; rank > 0 {
+			parent = nodes[3+(rank-1)/20*20+i%20]
+		}
 		n := operator.Node{Name: fmt.Sprintf("learner-%d", i), Address: fmt.Sprintf("l%d.example:7400", i), State: operator.Serving, Parent: parent.Name}
+		n.Standing, n.Stripe = operator.Relay, i%20+1
 		n.StalenessMS = parent.StalenessMS + 12 + map[int]int64{14: 900, 27: 4000, 95: 30_000}[i]
 		if n.Behind = uint64(n.StalenessMS) * 40; i%400 == 399 {
-			n.State = operator.Unreachable
+			n.State, n.Standing, n.Stripe = operator.Unreachable, "away", 0
 		}
 		nodes = append(nodes, n)
 		if n.StalenessMS > 2000 {
@@ -181,7 +185,7 @@ func TestAThousandLearners(t *testing.T) {
 	page.shoot("thousand")
 
 	page.do(chromedp.SendKeys("#search", "learner-777"))
-	page.await(`count('#learners tr') == 2 && text('#chosen').includes('learner-256 → learner-777') && count('#graph line.chosen') == 5`)
+	page.await(`count('#learners tr') == 2 && text('#chosen').includes('a → learner-17 → learner-37 → learner-777') && count('#graph line.chosen') == 3`)
 	page.shoot("search")
 	page.do(chromedp.EmulateViewport(400, 800))
 	page.await(`document.documentElement.scrollWidth <= 400`)

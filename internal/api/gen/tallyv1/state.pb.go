@@ -207,6 +207,94 @@ func (x *SetBoundsResponse) GetIndex() uint64 {
 	return 0
 }
 
+type ForgetLearnerRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForgetLearnerRequest) Reset() {
+	*x = ForgetLearnerRequest{}
+	mi := &file_tally_v1_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForgetLearnerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForgetLearnerRequest) ProtoMessage() {}
+
+func (x *ForgetLearnerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForgetLearnerRequest.ProtoReflect.Descriptor instead.
+func (*ForgetLearnerRequest) Descriptor() ([]byte, []int) {
+	return file_tally_v1_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ForgetLearnerRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type ForgetLearnerResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForgetLearnerResponse) Reset() {
+	*x = ForgetLearnerResponse{}
+	mi := &file_tally_v1_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForgetLearnerResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForgetLearnerResponse) ProtoMessage() {}
+
+func (x *ForgetLearnerResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForgetLearnerResponse.ProtoReflect.Descriptor instead.
+func (*ForgetLearnerResponse) Descriptor() ([]byte, []int) {
+	return file_tally_v1_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ForgetLearnerResponse) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type ExportStateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first index whose outcome the caller wants.
@@ -217,7 +305,7 @@ type ExportStateRequest struct {
 
 func (x *ExportStateRequest) Reset() {
 	*x = ExportStateRequest{}
-	mi := &file_tally_v1_state_proto_msgTypes[4]
+	mi := &file_tally_v1_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -229,7 +317,7 @@ func (x *ExportStateRequest) String() string {
 func (*ExportStateRequest) ProtoMessage() {}
 
 func (x *ExportStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_state_proto_msgTypes[4]
+	mi := &file_tally_v1_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -242,7 +330,7 @@ func (x *ExportStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportStateRequest.ProtoReflect.Descriptor instead.
 func (*ExportStateRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_state_proto_rawDescGZIP(), []int{4}
+	return file_tally_v1_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ExportStateRequest) GetFrom() uint64 {
@@ -269,7 +357,7 @@ type ExportStateResponse struct {
 
 func (x *ExportStateResponse) Reset() {
 	*x = ExportStateResponse{}
-	mi := &file_tally_v1_state_proto_msgTypes[5]
+	mi := &file_tally_v1_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +369,7 @@ func (x *ExportStateResponse) String() string {
 func (*ExportStateResponse) ProtoMessage() {}
 
 func (x *ExportStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_state_proto_msgTypes[5]
+	mi := &file_tally_v1_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +382,7 @@ func (x *ExportStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportStateResponse.ProtoReflect.Descriptor instead.
 func (*ExportStateResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_state_proto_rawDescGZIP(), []int{5}
+	return file_tally_v1_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ExportStateResponse) GetManifest() []byte {
@@ -362,6 +450,10 @@ const file_tally_v1_state_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\")\n" +
 	"\x11SetBoundsResponse\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"*\n" +
+	"\x14ForgetLearnerRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"-\n" +
+	"\x15ForgetLearnerResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"(\n" +
 	"\x12ExportStateRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\"\xc9\x01\n" +
@@ -372,10 +464,11 @@ const file_tally_v1_state_proto_rawDesc = "" +
 	"\aentries\x18\x04 \x01(\fR\aentries\x12\x1a\n" +
 	"\boutcomes\x18\x05 \x03(\fR\boutcomes\x12 \n" +
 	"\vcertificate\x18\x06 \x01(\fR\vcertificate\x12\x14\n" +
-	"\x05order\x18\a \x01(\fR\x05order2\xe2\x01\n" +
+	"\x05order\x18\a \x01(\fR\x05order2\xb4\x02\n" +
 	"\fStateService\x12>\n" +
 	"\aUpgrade\x12\x18.tally.v1.UpgradeRequest\x1a\x19.tally.v1.UpgradeResponse\x12D\n" +
-	"\tSetBounds\x12\x1a.tally.v1.SetBoundsRequest\x1a\x1b.tally.v1.SetBoundsResponse\x12L\n" +
+	"\tSetBounds\x12\x1a.tally.v1.SetBoundsRequest\x1a\x1b.tally.v1.SetBoundsResponse\x12P\n" +
+	"\rForgetLearner\x12\x1e.tally.v1.ForgetLearnerRequest\x1a\x1f.tally.v1.ForgetLearnerResponse\x12L\n" +
 	"\vExportState\x12\x1c.tally.v1.ExportStateRequest\x1a\x1d.tally.v1.ExportStateResponse0\x01B Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
 
 var (
@@ -390,26 +483,30 @@ func file_tally_v1_state_proto_rawDescGZIP() []byte {
 	return file_tally_v1_state_proto_rawDescData
 }
 
-var file_tally_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_tally_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_tally_v1_state_proto_goTypes = []any{
-	(*UpgradeRequest)(nil),      // 0: tally.v1.UpgradeRequest
-	(*UpgradeResponse)(nil),     // 1: tally.v1.UpgradeResponse
-	(*SetBoundsRequest)(nil),    // 2: tally.v1.SetBoundsRequest
-	(*SetBoundsResponse)(nil),   // 3: tally.v1.SetBoundsResponse
-	(*ExportStateRequest)(nil),  // 4: tally.v1.ExportStateRequest
-	(*ExportStateResponse)(nil), // 5: tally.v1.ExportStateResponse
-	nil,                         // 6: tally.v1.SetBoundsRequest.BoundsEntry
+	(*UpgradeRequest)(nil),        // 0: tally.v1.UpgradeRequest
+	(*UpgradeResponse)(nil),       // 1: tally.v1.UpgradeResponse
+	(*SetBoundsRequest)(nil),      // 2: tally.v1.SetBoundsRequest
+	(*SetBoundsResponse)(nil),     // 3: tally.v1.SetBoundsResponse
+	(*ForgetLearnerRequest)(nil),  // 4: tally.v1.ForgetLearnerRequest
+	(*ForgetLearnerResponse)(nil), // 5: tally.v1.ForgetLearnerResponse
+	(*ExportStateRequest)(nil),    // 6: tally.v1.ExportStateRequest
+	(*ExportStateResponse)(nil),   // 7: tally.v1.ExportStateResponse
+	nil,                           // 8: tally.v1.SetBoundsRequest.BoundsEntry
 }
 var file_tally_v1_state_proto_depIdxs = []int32{
-	6, // 0: tally.v1.SetBoundsRequest.bounds:type_name -> tally.v1.SetBoundsRequest.BoundsEntry
+	8, // 0: tally.v1.SetBoundsRequest.bounds:type_name -> tally.v1.SetBoundsRequest.BoundsEntry
 	0, // 1: tally.v1.StateService.Upgrade:input_type -> tally.v1.UpgradeRequest
 	2, // 2: tally.v1.StateService.SetBounds:input_type -> tally.v1.SetBoundsRequest
-	4, // 3: tally.v1.StateService.ExportState:input_type -> tally.v1.ExportStateRequest
-	1, // 4: tally.v1.StateService.Upgrade:output_type -> tally.v1.UpgradeResponse
-	3, // 5: tally.v1.StateService.SetBounds:output_type -> tally.v1.SetBoundsResponse
-	5, // 6: tally.v1.StateService.ExportState:output_type -> tally.v1.ExportStateResponse
-	4, // [4:7] is the sub-list for method output_type
-	1, // [1:4] is the sub-list for method input_type
+	4, // 3: tally.v1.StateService.ForgetLearner:input_type -> tally.v1.ForgetLearnerRequest
+	6, // 4: tally.v1.StateService.ExportState:input_type -> tally.v1.ExportStateRequest
+	1, // 5: tally.v1.StateService.Upgrade:output_type -> tally.v1.UpgradeResponse
+	3, // 6: tally.v1.StateService.SetBounds:output_type -> tally.v1.SetBoundsResponse
+	5, // 7: tally.v1.StateService.ForgetLearner:output_type -> tally.v1.ForgetLearnerResponse
+	7, // 8: tally.v1.StateService.ExportState:output_type -> tally.v1.ExportStateResponse
+	5, // [5:9] is the sub-list for method output_type
+	1, // [1:5] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
 	1, // [1:1] is the sub-list for extension extendee
 	0, // [0:1] is the sub-list for field type_name
@@ -426,7 +523,7 @@ func file_tally_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_state_proto_rawDesc), len(file_tally_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

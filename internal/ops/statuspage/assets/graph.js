@@ -15,82 +15,58 @@ export function lagOf(node) {
   return lags.find((lag) => node.staleness_ms < lag.belowMs).name;
 }
 
-// forest returns a vertex for each node, parents first. Nodes are asked at different moments, so a
-// parent may be unknown, or part of a seeming loop. Such a node becomes a root, as the voters are.
-function forest(nodes) {
-  const vertices = new Map(nodes.map((node) => [node.name, { node, children: [] }]));
-  const parentOf = (v) => (v.node.seat ? undefined : vertices.get(v.node.parent));
-  const all = [...vertices.values()];
-  const fed = Map.groupBy(all, parentOf);
-  const ordered = [];
-  const grow = (vertex, parent) => {
-    if (vertex.depth) return;
-    Object.assign(vertex, { parent, depth: parent ? parent.depth + 1 : 1 });
-    parent?.children.push(vertex);
-    ordered.push(vertex);
-    for (const child of fed.get(vertex) ?? []) grow(child, vertex);
-    vertex.leaves = vertex.children.reduce((sum, child) => sum + child.leaves, 0) || 1;
-  };
-  for (const vertex of [...(fed.get(undefined) ?? []), ...all]) grow(vertex);
-  return ordered;
-}
-
-// spread gives each vertex a share of 0 to 1 by its leaves, so that a subtree stays together.
-function spread(vertices) {
-  const leaves = vertices.filter((v) => !v.children.length).length;
-  let placed = 0;
-  for (const vertex of vertices) {
-    vertex.along = (placed + vertex.leaves / 2) / leaves;
-    if (!vertex.children.length) placed++;
-  }
-  return { leaves, depth: Math.max(...vertices.map((v) => v.depth)) };
-}
-
 const size = 800;
+const labelWidth = 110;
+const notRelays = { unreachable: 'dials out only', slow: 'slow', liar: 'lied', away: 'away' };
 
-// A small graph runs from left to right with every name. A large one is a wheel, whose rim has
-// room for a thousand dots, and in which a bad relay shows as a wedge.
-function arrange(vertices) {
-  const { leaves, depth } = spread(vertices);
-  if (leaves <= 24 && depth <= 6) {
-    const height = Math.max(leaves * 38, 160);
-    const place = (v) => [50 + ((v.depth - 1) * (size - 110)) / Math.max(depth - 1, 2), 10 + v.along * height];
-    return { height: height + 14, radius: 7, named: () => true, place };
-  }
-  const place = (v) => {
-    const distance = (size / 2 - 12) * (v.depth / depth) ** 0.8 * (v.node.seat && depth > 3 ? 0.7 : 1);
-    const angle = 2 * Math.PI * v.along;
-    return [size / 2 + distance * Math.sin(angle), size / 2 - distance * Math.cos(angle)];
-  };
-  return { height: size, radius: Math.min(6, Math.max(2.2, 1000 / leaves)), named: (v) => v.node.seat, place };
+// rowsOf groups the nodes: the voters, then each stripe's relays from its head down, then the learners that relay nothing.
+function rowsOf(voters, nodes, hops) {
+  const order = (node) => (voters.includes(node) ? 0 : node.stripe ? node.stripe + (node.thin ? 100 : 0) : 1000);
+  const label = (node) => (order(node) === 0 ? 'voters' : node.stripe ? `${node.thin ? 'thin ' : ''}stripe ${node.stripe}` : (notRelays[node.standing] ?? 'not listed'));
+  return [...Map.groupBy(nodes.toSorted((a, b) => order(a) - order(b) || hops(a) - hops(b)), label)];
+}
+
+// wayUp lists a node and its parents. Nodes are asked at different moments, so a parent may be unknown, or part of a seeming loop.
+function wayUp(byName, name) {
+  const way = [];
+  for (let node = byName.get(name); node && !way.includes(node); node = node.seat ? undefined : byName.get(node.parent)) way.push(node);
+  return way;
 }
 
 const short = (name) => (name.length > 16 ? `${name.slice(0, 15)}…` : name);
 
-// drawGraph returns the names on the way from the chosen node up to its voter.
-export function drawGraph(element, nodes, chosen) {
-  const vertices = forest(nodes);
-  const { height, radius, named, place } = arrange(vertices);
-  const way = [];
-  for (let v = vertices.find((v) => v.node.name === chosen); v; v = v.parent) way.push(v);
+// drawGraph draws a row of dots for each stripe, and returns the names on the way from the chosen node up to a voter.
+export function drawGraph(element, voters, learners, chosen) {
+  const nodes = [...voters, ...learners];
+  const byName = new Map(nodes.map((node) => [node.name, node]));
+  const hops = new Map(nodes.map((node) => [node, wayUp(byName, node.name).length]));
+  const rows = rowsOf(voters, nodes, (node) => hops.get(node));
+  const widest = Math.max(...rows.map(([, members]) => members.length));
+  const way = wayUp(byName, chosen);
 
-  const edges = [], dots = [], names = [];
-  const trouble = (v) => (way.includes(v) ? lags.length : lags.findIndex((lag) => lag.name === lagOf(v.node)));
-  for (const v of vertices.toSorted((a, b) => trouble(a) - trouble(b))) { // trouble is drawn last, on top
-    const [x, y] = place(v);
-    const classes = lagOf(v.node) + (way.includes(v) ? ' chosen' : '');
-    if (v.parent) {
-      const [x1, y1] = place(v.parent);
-      edges.push(svg('line', { class: classes, x1, y1, x2: x, y2: y }));
-    }
-    const r = v.node.seat ? 9 : Math.max(radius, trouble(v) ? 3.6 : 0);
-    const shape = v.node.seat ? ['rect', { x: x - r, y: y - r, width: 2 * r, height: 2 * r, rx: 3 }] : ['circle', { cx: x, cy: y, r }];
-    dots.push(svg(shape[0], { ...shape[1], class: `node ${classes}`, 'data-name': v.node.name }));
-    if (named(v) || v === way[0]) {
-      names.push(svg('text', { x: Math.min(Math.max(x, 50), size - 50), y: Math.max(y - r - 5, 12), 'text-anchor': 'middle' }, short(v.node.name)));
-    }
+  const places = new Map(), labels = [], dots = [];
+  let y = 0;
+  for (const [label, members] of rows) {
+    // A few have room for their names. A thousand are fifty to a row, and more go on to another line.
+    const named = label === 'voters' ? members.length <= 5 : widest <= 5;
+    const step = named ? 136 : Math.max(13, Math.min(24, (size - labelWidth) / widest));
+    const across = Math.floor((size - labelWidth) / step), line = named ? 26 : 20;
+    labels.push(svg('text', { x: 0, y: y + line - 4, class: 'row' }, label));
+    members.forEach((node, i) => {
+      const [cx, cy] = [labelWidth + (i % across) * step + 6, y + (Math.floor(i / across) + 1) * line - 8];
+      const r = node.seat ? 8 : Math.min(7, step / 2 - 1.5);
+      const shape = node.seat ? ['rect', { x: cx - r, y: cy - r, width: 2 * r, height: 2 * r, rx: 3 }] : ['circle', { cx, cy, r }];
+      places.set(node, [cx, cy]);
+      dots.push(svg(shape[0], { ...shape[1], class: `node ${lagOf(node)}${way.includes(node) ? ' chosen' : ''}`, 'data-name': node.name }));
+      if (named) labels.push(svg('text', { x: cx + 13, y: cy + 4 }, short(node.name) + (node.sealing ? ' seals' : '')));
+    });
+    y += Math.ceil(members.length / across) * line;
   }
-  element.setAttribute('viewBox', `0 0 ${size} ${height}`);
-  element.replaceChildren(...edges, ...dots, ...names);
-  return way.map((v) => v.node.name);
+  const edges = way.slice(1).map((parent, i) => {
+    const [[x1, y1], [x2, y2]] = [places.get(parent), places.get(way[i])];
+    return svg('line', { class: 'chosen', x1, y1, x2, y2 });
+  });
+  element.setAttribute('viewBox', `0 0 ${size} ${y + 6}`);
+  element.replaceChildren(...edges, ...dots, ...labels);
+  return way.map((node) => node.name);
 }

@@ -83,16 +83,16 @@ function showRelays({ cluster }) {
   const matching = cluster.learners
     .filter((node) => `${node.name} ${node.address}`.toLowerCase().includes(wanted))
     .sort((a, b) => rank(b) - rank(a) || (rank(a) ? b.staleness_ms - a.staleness_ms : 0));
-  table('learners', ['Learner', 'Lag', 'Entries behind', 'Fed by'],
-    matching.slice(0, listedLearners).map((node) => [node.name + (node.thin ? ' (thin)' : ''), lagCell(node), count(node.behind_entries), node.parent ?? '–']));
+  table('learners', ['Learner', 'Lag', 'Entries behind', 'Late stripes'],
+    matching.slice(0, listedLearners).map((node) => [node.name + (node.thin ? ' (thin)' : ''), lagCell(node), count(node.behind_entries), node.late_stripes ?? 0]));
   byId('more').textContent = matching.length > listedLearners ? `The ${listedLearners} of ${count(matching.length)} that lag most.` : '';
 
   const nodes = [...cluster.voters, ...cluster.unseated, ...cluster.learners];
   const node = nodes.find((n) => n.name === chosen) ?? (wanted ? matching[0] : undefined);
-  const way = drawGraph(byId('graph'), nodes, node?.name);
+  const way = drawGraph(byId('graph'), [...cluster.voters, ...cluster.unseated], cluster.learners, node?.name);
   byId('chosen').replaceChildren(node
     ? html('span', {}, html('strong', {}, node.name), ` at ${node.address} is ${node.state}${node.detail ? ` (${node.detail})` : ''}. ${way.reverse().join(' → ')}`)
-    : html('span', { class: 'faint' }, 'Point at a node to see its way from a voter.'));
+    : html('span', { class: 'faint' }, 'Point at a learner to see how its own stripe reaches it.'));
 }
 
 // Numbers that are zero are left out of a membership.

@@ -28,6 +28,8 @@ const (
 	StateServiceUpgradeProcedure = "/tally.v1.StateService/Upgrade"
 	// StateServiceSetBoundsProcedure is the procedure name of the StateService's SetBounds RPC.
 	StateServiceSetBoundsProcedure = "/tally.v1.StateService/SetBounds"
+	// StateServiceForgetLearnerProcedure is the procedure name of the StateService's ForgetLearner RPC.
+	StateServiceForgetLearnerProcedure = "/tally.v1.StateService/ForgetLearner"
 	// StateServiceExportStateProcedure is the procedure name of the StateService's ExportState RPC.
 	StateServiceExportStateProcedure = "/tally.v1.StateService/ExportState"
 )
@@ -47,6 +49,13 @@ var (
 			Procedure:  StateServiceSetBoundsProcedure,
 		}
 	})
+	stateServiceForgetLearnerSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tallyv1.File_tally_v1_state_proto.Services().ByName("StateService").Methods().ByName("ForgetLearner"),
+			Procedure:  StateServiceForgetLearnerProcedure,
+		}
+	})
 	stateServiceExportStateSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeServer,
@@ -63,6 +72,8 @@ type StateServiceClient interface {
 	Upgrade(context.Context, *tallyv1.UpgradeRequest) (*tallyv1.UpgradeResponse, error)
 	// SetBounds changes limits of the state machine. It takes the role admin, and a sitting voter serves it.
 	SetBounds(context.Context, *tallyv1.SetBoundsRequest) (*tallyv1.SetBoundsResponse, error)
+	// ForgetLearner takes a learner out of the roster. It takes the role admin, and a sitting voter serves it.
+	ForgetLearner(context.Context, *tallyv1.ForgetLearnerRequest) (*tallyv1.ForgetLearnerResponse, error)
 	// ExportState sends this node's present state, agreed or not, to another node. See tally state adopt.
 	ExportState(context.Context, *tallyv1.ExportStateRequest) (StateServiceExportStateClientStream, error)
 }
@@ -100,6 +111,8 @@ type StateServiceHandler interface {
 	Upgrade(context.Context, *tallyv1.UpgradeRequest) (*tallyv1.UpgradeResponse, error)
 	// SetBounds changes limits of the state machine. It takes the role admin, and a sitting voter serves it.
 	SetBounds(context.Context, *tallyv1.SetBoundsRequest) (*tallyv1.SetBoundsResponse, error)
+	// ForgetLearner takes a learner out of the roster. It takes the role admin, and a sitting voter serves it.
+	ForgetLearner(context.Context, *tallyv1.ForgetLearnerRequest) (*tallyv1.ForgetLearnerResponse, error)
 	// ExportState sends this node's present state, agreed or not, to another node. See tally state adopt.
 	ExportState(context.Context, *tallyv1.ExportStateRequest, StateServiceExportStateServerStream) error
 }
@@ -110,6 +123,7 @@ func RegisterStateServiceHandler(server *connect.Server, svc StateServiceHandler
 	server.Register(
 		connect.Method{Spec: stateServiceUpgradeSpec(), Handler: adapter.upgrade},
 		connect.Method{Spec: stateServiceSetBoundsSpec(), Handler: adapter.setBounds},
+		connect.Method{Spec: stateServiceForgetLearnerSpec(), Handler: adapter.forgetLearner},
 		connect.Method{Spec: stateServiceExportStateSpec(), Handler: adapter.exportState},
 	)
 }
@@ -140,6 +154,10 @@ func (UnimplementedStateServiceHandler) SetBounds(context.Context, *tallyv1.SetB
 	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.StateService.SetBounds is not implemented")
 }
 
+func (UnimplementedStateServiceHandler) ForgetLearner(context.Context, *tallyv1.ForgetLearnerRequest) (*tallyv1.ForgetLearnerResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.StateService.ForgetLearner is not implemented")
+}
+
 func (UnimplementedStateServiceHandler) ExportState(context.Context, *tallyv1.ExportStateRequest, StateServiceExportStateServerStream) error {
 	return connect.NewError(connect.CodeUnimplemented, "tally.v1.StateService.ExportState is not implemented")
 }
@@ -159,6 +177,14 @@ func (c *stateServiceClient) Upgrade(ctx context.Context, req *tallyv1.UpgradeRe
 func (c *stateServiceClient) SetBounds(ctx context.Context, req *tallyv1.SetBoundsRequest) (*tallyv1.SetBoundsResponse, error) {
 	var res tallyv1.SetBoundsResponse
 	if err := c.client.CallUnary(ctx, stateServiceSetBoundsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *stateServiceClient) ForgetLearner(ctx context.Context, req *tallyv1.ForgetLearnerRequest) (*tallyv1.ForgetLearnerResponse, error) {
+	var res tallyv1.ForgetLearnerResponse
+	if err := c.client.CallUnary(ctx, stateServiceForgetLearnerSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -192,6 +218,18 @@ func (h stateServiceHandler) setBounds(ctx context.Context, _ connect.Spec, stre
 		return err
 	}
 	res, err := h.svc.SetBounds(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h stateServiceHandler) forgetLearner(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tallyv1.ForgetLearnerRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ForgetLearner(ctx, &req)
 	if err != nil {
 		return err
 	}
