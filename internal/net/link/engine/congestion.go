@@ -159,7 +159,7 @@ func (c *control) endRound(now time.Duration, t *trips) {
 	case r.full:
 		c.clearRounds = 0
 		c.window += ethernetPacket
-	case now-c.slowedAt > calmAfter && now-c.relaxedAt > calmAfter/4 && r.shortest < queued:
+	case now-max(c.slowedAt, c.pressedAt) > calmAfter && now-c.relaxedAt > calmAfter/4 && r.shortest < queued:
 		// A limit that is no longer met is forgotten by degrees.
 		c.relaxedAt = now
 		c.window *= 1.5

@@ -108,7 +108,7 @@ func (e *Engine) Flush(now time.Duration, scratch []byte, send Send) (due time.D
 	if e.err == nil {
 		e.err = e.receiver.mend()
 	}
-	if e.err == nil && e.sender.stalled(now) > e.sender.cfg.Patience {
+	if e.err == nil && (e.sender.stalled(now) > e.sender.cfg.Patience || e.sender.sent.len() > maxPackets) {
 		e.err = ErrStalled
 	}
 	if e.err != nil {

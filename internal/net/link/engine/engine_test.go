@@ -137,6 +137,14 @@ func TestBlockedUDPIsFoundOnceItOpens(t *testing.T) {
 	}
 }
 
+func TestALinkThatIsBlockedForHoursEndsBeforeItsKeysMoveOn(t *testing.T) {
+	w := newWorld(t, 1, path{cut: true}, nil)
+	w.run(48 * time.Hour)
+	if a := w.ends[0]; a.Err() != ErrStalled || a.wire.out.epoch > 0 {
+		t.Errorf("it is at key %d: %v", a.wire.out.epoch, a.Err())
+	}
+}
+
 func TestAReaderThatStopsHoldsTheWriterBackAndIsNoStall(t *testing.T) {
 	const buffer = 1 << 20
 	w := newWorld(t, 1, path{trip: 20 * ms, loss: 0.05}, func(c *Config) { c.Buffer, c.Patience = buffer, time.Second })

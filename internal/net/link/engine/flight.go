@@ -50,13 +50,6 @@ func (s *sender) remember(p packet) {
 	if p.kind != kindProbe && s.flying == p.size {
 		s.askedAt = p.at
 	}
-	if s.sent.len() == maxPackets {
-		if oldest := s.sent.at(s.sent.first); oldest.fate == open {
-			s.giveUp(oldest)
-		}
-		s.sent.first++
-		s.judged = max(s.judged, s.sent.first)
-	}
 	s.sent.push(p)
 }
 

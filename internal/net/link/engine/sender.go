@@ -15,7 +15,8 @@ const (
 	turnTime, burstTime = 500 * time.Microsecond, time.Millisecond
 	// longBacklog is a wait that parity would only lengthen.
 	longBacklog = 5 * time.Millisecond
-	// maxPackets bounds the packets that are remembered. Only probes into silence reach it.
+	// A link fails once maxPackets have gone unanswered, which takes over an hour of probes.
+	// If it went on, its keys would get too far ahead for the peer to follow.
 	maxPackets = 4 * maxSymbols
 	trimEvery  = 5 * time.Second
 )
