@@ -83,8 +83,12 @@ func flood(b *testing.B, from, to net.Conn) *atomic.Int64 {
 	}()
 	read := new(atomic.Int64)
 	go func() {
-		for chunk, n, err := make([]byte, 256<<10), 0, error(nil); err == nil; read.Add(int64(n)) {
-			n, err = to.Read(chunk)
+		for chunk := make([]byte, 256<<10); ; {
+			n, err := to.Read(chunk)
+			if err != nil {
+				return
+			}
+			read.Add(int64(n))
 		}
 	}()
 	return read

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"testing"
@@ -118,7 +119,7 @@ func TestAPathThatGrowsIsUsedAndOneThatShrinksEndsTheLink(t *testing.T) {
 	a.out.mtu = 1280
 	a.write(1 << 20)
 	w.run(2100 * ms)
-	if a.Err() != ErrStalled {
+	if !errors.Is(a.Err(), ErrStalled) {
 		t.Errorf("the link goes on: %v", a.Err())
 	}
 }
@@ -140,7 +141,7 @@ func TestBlockedUDPIsFoundOnceItOpens(t *testing.T) {
 func TestALinkThatIsBlockedForHoursEndsBeforeItsKeysMoveOn(t *testing.T) {
 	w := newWorld(t, 1, path{cut: true}, nil)
 	w.run(48 * time.Hour)
-	if a := w.ends[0]; a.Err() != ErrStalled || a.wire.out.epoch > 0 {
+	if a := w.ends[0]; !errors.Is(a.Err(), ErrStalled) || a.wire.out.epoch > 0 {
 		t.Errorf("it is at key %d: %v", a.wire.out.epoch, a.Err())
 	}
 }

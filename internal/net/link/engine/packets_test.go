@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"encoding/hex"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -197,7 +198,7 @@ func TestAPeerThatOverrunsTheBufferEndsTheLink(t *testing.T) {
 		body := order.AppendUint16(order.AppendUint32([]byte{0}, number), 1000)
 		p.ends[1].Receive(p.now, p.sealed(kindSource, append(body, content[:1000]...)))
 	}
-	if e := p.ends[1]; e.Err() != ErrProtocol || e.receiver.held > e.receiver.buffer {
+	if e := p.ends[1]; !errors.Is(e.Err(), ErrProtocol) || e.receiver.held > e.receiver.buffer {
 		t.Errorf("it holds %d bytes: %v", e.receiver.held, e.Err())
 	}
 }
