@@ -218,6 +218,7 @@ func (n *node) routes(credentials *enrolment.Service) http.Handler {
 	operations := &admin.Service{Status: n.status, NotReady: n.notReady, Witness: n.testify, Stuck: n.liveness.stuck}
 	if n.voter != nil {
 		n.transport.Handle(transport.Peer, n.voter.ServePeer)
+		n.transport.Handle(transport.Link, n.voter.ServeLink)
 		n.transport.Handle(transport.Submit, n.api.ServeSubmit)
 		operations.Voter = voterControl{n}
 	}

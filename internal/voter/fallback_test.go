@@ -3,6 +3,7 @@ package voter_test
 import (
 	"fmt"
 	"net"
+	"strings"
 	"testing"
 
 	"tally/internal/testing/kit/logtest"
@@ -43,6 +44,13 @@ func TestWithoutUDPVotersKeepToTCPAndSaySo(t *testing.T) {
 		return "udp", ""
 	})
 	a.AwaitOwnAlarm("link_on_tcp_b")
+	c.Await(func() error {
+		table := c.Run("status").Stdout
+		if strings.Count(table, "ms on TCP") != 2 {
+			return fmt.Errorf("the status does not mark two links:\n%s", table)
+		}
+		return nil
+	})
 	c.Fill(100, 1000)
 
 	// Now each quorum needs the link that has no UDP.

@@ -75,7 +75,7 @@ func (l *peerLink) keepAlarm(ctx context.Context) {
 		FallbackProxy:   "Let the voters reach each other directly, and take `proxy` out of this voter's settings.",
 		FallbackBlocked: "Let UDP reach that voter's port from the other voters, and let its answers back.",
 	}
-	for since := time.Now(); ctx.Err() == nil; wait.Sleep(ctx, ackEvery) {
+	for since := time.Now(); ctx.Err() == nil; wait.Sleep(ctx, untilNext(ackEvery)) {
 		switch reason := l.status().Fallback; {
 		case actions[reason] == "":
 			since = time.Now()

@@ -29,7 +29,6 @@ const (
 func (v *Voter) ServePeer(conn *transport.Conn) {
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
-	v.cfg.Transport.Handle(transport.Link, v.ServeLink) // the acknowledgement invites the peer to it
 	go acknowledge(ctx, conn)
 	v.listenTo(conn, conn.Peer.Name)
 }
@@ -57,11 +56,16 @@ func (v *Voter) listenTo(conn net.Conn, from string) {
 }
 
 func acknowledge(ctx context.Context, conn *transport.Conn) {
-	for ; ctx.Err() == nil; wait.Sleep(ctx, ackEvery) {
+	for ; ctx.Err() == nil; wait.Sleep(ctx, untilNext(ackEvery)) {
 		if _, err := conn.Write([]byte{ackCurrent}); err != nil {
 			return
 		}
 	}
+}
+
+// untilNext is the time until the next multiple of a period, so that all who wait for one wake an idle process once.
+func untilNext(period time.Duration) time.Duration {
+	return time.Until(time.Now().Truncate(period).Add(period))
 }
 
 func (v *Voter) receive(conn net.Conn, from string) error {

@@ -18,6 +18,9 @@ import (
 // silence, beyond two round trips, is how long a link that works may go without progress.
 const silence = 300 * time.Millisecond
 
+// A link whose next work moves off by restsFor has fallen idle, and should not wake the process.
+const restsFor = 100 * time.Millisecond
+
 var scratches = sync.Pool{New: func() any { return new([engine.ScratchSize]byte) }}
 
 // Conn is one end of a link. It is a [net.Conn], but closing it drops whatever has not yet arrived.
@@ -139,8 +142,12 @@ func (c *Conn) flush() {
 		c.end(err)
 		return
 	}
-	c.due.Store(int64(due))
-	c.endpoint.wakeBy(due)
+	before := time.Duration(c.due.Swap(int64(due)))
+	if due-before > restsFor {
+		c.endpoint.reschedule()
+	} else {
+		c.endpoint.wakeBy(due)
+	}
 	c.publish(now)
 	c.readable.openIf(c.engine.Readable() > 0)
 	c.writable.openIf(c.engine.Room() > 0)

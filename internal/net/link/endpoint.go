@@ -155,7 +155,7 @@ func (e *Endpoint) read(s *socket) {
 	})
 }
 
-// wakeBy never puts the timer off, since setting it costs more than a needless look now and then.
+// wakeBy never puts the timer off. A busy link's time moves with each packet, and a needless look now and then costs less.
 func (e *Endpoint) wakeBy(due time.Duration) {
 	e.timing.Lock()
 	defer e.timing.Unlock()
@@ -165,16 +165,22 @@ func (e *Endpoint) wakeBy(due time.Duration) {
 	}
 }
 
-func (e *Endpoint) wake() {
+// reschedule sets the timer for the link that is due first.
+func (e *Endpoint) reschedule() {
 	e.timing.Lock()
-	e.due = engine.Never
-	e.timing.Unlock()
-	next := engine.Never
+	defer e.timing.Unlock()
+	e.due = e.now() + time.Hour
+	for _, c := range *e.conns.Load() {
+		e.due = min(e.due, time.Duration(c.due.Load()))
+	}
+	e.timer.Reset(e.due - e.now())
+}
+
+func (e *Endpoint) wake() {
 	for _, c := range *e.conns.Load() {
 		if time.Duration(c.due.Load()) <= e.now() {
 			c.flushNow()
 		}
-		next = min(next, time.Duration(c.due.Load()))
 	}
-	e.wakeBy(next)
+	e.reschedule()
 }

@@ -108,6 +108,7 @@ func (e *Endpoint) newConn(secure *transport.Conn, o Options, dialled bool) (*Co
 		}
 	}
 	c.dialled, c.send = dialled, c.transmit
+	c.due.Store(int64(engine.Never))
 	c.engine = engine.New(engine.Config{
 		Out: out, In: in, Dialled: dialled, Parity: o.Parity, MaxPacket: maxPacket,
 		Rate: cmp.Or(o.Rate, 16<<20), Buffer: cmp.Or(o.Buffer, 4<<20), Patience: cmp.Or(o.Patience, 10*time.Second),

@@ -15,6 +15,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"tally/internal/api/gen/tallyv1"
 	"tally/internal/ops/operator"
 	"tally/internal/ops/statuspage"
 )
@@ -191,7 +192,11 @@ var standings = map[string]string{"unreachable": "dials out only", "slow": "slow
 func linksOf(node operator.Node) string {
 	var parts []string
 	for _, seat := range slices.Sorted(maps.Keys(node.RoundTripsMS)) {
-		parts = append(parts, fmt.Sprintf("%s %.1f ms", seat, node.RoundTripsMS[seat]))
+		part := fmt.Sprintf("%s %.1f ms", seat, node.RoundTripsMS[seat])
+		if slices.ContainsFunc(node.Status.GetVoter().GetLinks(), func(l *tallyv1.Link) bool { return l.GetSeat() == seat && l.GetTransport() != "udp" }) {
+			part += " on TCP"
+		}
+		parts = append(parts, part)
 	}
 	switch {
 	case node.Sealing && node.Children > 0:
