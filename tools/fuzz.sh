@@ -3,14 +3,22 @@
 # A failing input is saved under the package's testdata/, where it becomes a seed.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-export length=${1:-2000x}
+work=$(mktemp -d)
+trap 'rm -r "$work"' EXIT
+export work length=${1:-2000x}
 
 fuzz() {
-  local output
-  output=$(go test "./$(dirname "$1")" -run '^$' -fuzz "^$2\$" -fuzztime "$length" -parallel 2 2>&1) && return
-  printf '%s\n' "$output"
+  local package output
+  package=$(dirname "$1")
+  output=$(cd "$package" && "$work/$package.test" -test.run '^$' -test.fuzz "^$2\$" -test.fuzztime "$length" \
+    -test.parallel 2 -test.fuzzcachedir "$work/corpus/$package" 2>&1) && return
+  printf '%s %s\n%s\n' "$package" "$2" "$output"
   return 1
 }
 export -f fuzz
 
-git grep -oP '^func \KFuzz\w+' -- '*_test.go' | tr : ' ' | xargs -L 1 -P $(($(nproc) / 2 + 1)) bash -c 'fuzz "$@"' fuzz
+# One build at a time, so that each finds the instrumented packages of those before it in the cache.
+for package in $(git grep -l '^func Fuzz' -- '*_test.go' | xargs dirname | sort -u); do
+  go test -c -vet=off -fuzz . -o "$work/$package.test" "./$package"
+done
+git grep -oP '^func \KFuzz\w+' -- '*_test.go' | tr : ' ' | xargs -L 1 -P $((($(nproc) + 1) / 2)) bash -c 'fuzz "$@"' fuzz
