@@ -28,12 +28,20 @@ func (*submits) encode(_ uint64, calls []*record.Call) (frames []byte) {
 				request = request.withBytes(4, leaf[:])
 				continue
 			}
-			c := call.Request.Command
-			request = request.withBytes(1, message{}.withBytes(1, []byte(c.ID)).withBytes(2, c.Data).withBytes(3, c.Attachment).withFlag(4, c.Opaque).withFixed(5, c.Checksum))
+			request = request.withBytes(1, encodeCommand(call.Request.Command))
 		}
 		frames = appendFrame(frames, request.withFlag(2, rand.IntN(8) == 0)) // a ping keeps the stream open
 	}
 	return frames
+}
+
+// Spoiled is a frame of tally-submit/1 that has a whole command, and then a byte that cannot be decoded.
+func Spoiled(c *record.Command) []byte {
+	return appendFrame(nil, append(message{}.withBytes(1, encodeCommand(c)), 0xff))
+}
+
+func encodeCommand(c *record.Command) message {
+	return message{}.withBytes(1, []byte(c.ID)).withBytes(2, c.Data).withBytes(3, c.Attachment).withFlag(4, c.Opaque).withFixed(5, c.Checksum)
 }
 
 func (s *submits) decode(frame []byte, claim func(uint64) *record.Call) error {

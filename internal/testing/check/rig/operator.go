@@ -36,7 +36,9 @@ func (r *Rig) resume(ctx context.Context, flags ...string) (resumed bool) {
 	case says(err, "--old-host-off") && !slices.Contains(flags, "--old-host-off"):
 		// Deleting the marks is no reboot, so the voters take it for a move to another host.
 		return r.resume(ctx, append(flags, "--old-host-off")...)
-	case says(err, "nothing was resumed") && !says(err, "--no-witnesses"):
+	case says(err, "--no-witnesses") || says(err, "--without-archive") && says(err, "is not there"):
+		// The learners and the archive come back when their faults end.
+	case says(err, "nothing was resumed"):
 		r.must(fmt.Errorf("a true word was refused: %w", err))
 	}
 	return err == nil

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"tally/internal/testing/check/framed"
 	"tally/internal/testing/check/record"
 	"tally/internal/testing/check/spec"
 )
@@ -22,6 +23,7 @@ var abuses = []struct {
 	{"flood", 300, (*Traffic).flood},
 	{"bad commands", 12, (*Traffic).sendBadCommand},
 	{"bad frames", 30, (*Traffic).sendBadFrame},
+	{"spoiled frames", 30, (*Traffic).sendSpoiledFrame},
 	{"silent connections", 200, (*Traffic).staySilent},
 	{"reads that wait", 300, (*Traffic).readAhead},
 }
@@ -64,7 +66,9 @@ func (t *Traffic) sendBadCommand(ctx context.Context, node record.Target) {
 	case 3, 4:
 		command.ID = spec.ID(time.Now().Add(time.Hour).UnixMilli(), random.Uint64(), random.Uint64())
 	default:
-		command.Checksum = spec.Checksum(command.Entry(t.Mallory.Name)) ^ 1<<random.IntN(64)
+		if t.Nodes.Switched() { // the last release ignores a checksum
+			command.Checksum = spec.Checksum(command.Entry(t.Mallory.Name)) ^ 1<<random.IntN(64)
+		}
 	}
 	t.call(ctx, t.Mallory, node, record.Submit, record.Request{Command: command})
 }
@@ -79,6 +83,16 @@ func (t *Traffic) sendBadFrame(ctx context.Context, node record.Target) {
 	rand.Read(noise)
 	_, _ = out.Write(append(binary.BigEndian.AppendUint32(nil, anyOf(uint32(len(noise)), 4<<20, 1<<32-1)), noise...)) // the node may hang up
 	<-ctx.Done()
+}
+
+// sendSpoiledFrame is not recorded, so its payment from Alice's account must never be in the log, under any name.
+func (t *Traffic) sendSpoiledFrame(ctx context.Context, node record.Target) {
+	pause(ctx, random.N(time.Second))
+	out, in, err := t.Mallory.framed.Open(ctx, node.Address, "tally-submit/1")
+	if err == nil {
+		_, _ = out.Write(framed.Spoiled(t.command(payment.Encode(), 0))) // the node may hang up
+		_, _ = in.ReadByte()
+	}
 }
 
 func (t *Traffic) staySilent(ctx context.Context, node record.Target) {
