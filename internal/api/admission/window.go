@@ -37,7 +37,8 @@ type window struct {
 
 	lateSince time.Duration // zero unless every command since then was late
 	round     round
-	before    round // the last before the cuts or the probe that are under way, or zero
+	recent    [3]round // before that one
+	before    round    // the last before the cuts or the probe that are under way, or zero
 	probe     probe
 }
 
@@ -46,6 +47,7 @@ type round struct {
 	total             float64 // of the latencies, weighted by cost
 	saved             int
 	full              bool
+	rate              float64 // a second, over this round and a few before it
 }
 
 func (r *round) add(now, latency time.Duration, cost int) {
@@ -57,7 +59,7 @@ func (r round) mean() time.Duration { return time.Duration(r.total / float64(r.s
 
 // sustaining is the window that keeps up the round's rate at some latency.
 func (r round) sustaining(latency time.Duration) int {
-	return scale(r.saved, latency, min(r.end-r.start, 2*r.mean()))
+	return int(r.rate * latency.Seconds())
 }
 
 type probe struct {
@@ -84,9 +86,26 @@ func (w *window) observe(sent, now time.Duration, cost int, full bool) {
 	r.add(now, latency, cost)
 	r.full = r.full || full
 	if sent >= r.start {
+		w.measure()
 		w.judge(*r)
 		w.limit, w.round = min(max(w.limit, minWindow), maxWindow), round{start: now}
 	}
+}
+
+// measure gives the round that has ended its rate. A single round may hold a stall, or just one answer, so it counts
+// only if it is better than the last few together.
+func (w *window) measure() {
+	r := &w.round
+	length := func(r round) float64 { return min(r.end-r.start, 2*r.mean()).Seconds() }
+	saved, seconds := r.saved, length(*r)
+	for _, earlier := range w.recent {
+		if earlier.saved > 0 {
+			saved, seconds = saved+earlier.saved, seconds+length(earlier)
+		}
+	}
+	r.rate = max(float64(r.saved)/max(length(*r), r.least.Seconds()), float64(saved)/seconds)
+	copy(w.recent[1:], w.recent[:])
+	w.recent[0] = *r
 }
 
 func (w *window) judge(r round) {
