@@ -209,7 +209,7 @@ func (c *Core) fetchBatches() {
 	for _, boot := range c.term.plan.Boots {
 		l := c.lane(boot)
 		seat, ok := c.members.SeatOf(l.source)
-		if ok && l.wanted > l.have && c.cfg.Timing.Missing(c.since(l.wantedAt), c.since(l.grewAt), c.since(c.progress.at), c.since(c.progress.deafAt)) &&
+		if ok && l.wanted > l.have && c.cfg.Timing.Missing(c.since(l.wantedAt), c.since(l.grewAt), c.since(c.progress.at), c.queueing()) &&
 			c.since(l.askedAt) > c.roundTrip(c.me, seat)+c.cfg.Timing.Silence {
 			l.askedAt = c.now.Mono
 			c.send(l.source, Need{boot, l.have + 1, l.offered})

@@ -52,7 +52,7 @@ func (c *Core) leaderValue() Value {
 	rival := c.bestLeader(v.Next, members, NoLeader)
 	// Time counts for the rival and against it, so that one noisy measurement does not start the wait again.
 	t, passed := &c.term, min(c.since(c.term.judgedAt), c.cfg.Timing.Idle)
-	if m := c.survey(); rival == c.me || !m.ClearlyBetter(rival, c.me) {
+	if m := c.survey(); rival == c.me || c.queueing().Crowded || !m.ClearlyBetter(rival, c.me) {
 		passed = -passed
 	}
 	t.outdone, t.judgedAt = max(t.outdone+passed, 0), c.now.Mono

@@ -128,7 +128,7 @@ func (c *Core) sendStatus() {
 		own.EchoRun, own.Echo, own.Held = p.status.Run, p.status.Sent, c.since(p.statusAt)
 		if c.seated() {
 			owner := third(c.me, i)
-			own.Relay[owner] = c.cfg.Timing.Relay(c.silent(owner), c.roundTrip(c.me, owner), c.roundTrip(c.me, i)+c.roundTrip(i, owner), c.since(c.progress.deafAt))
+			own.Relay[owner] = c.cfg.Timing.Relay(c.silent(owner), c.roundTrip(c.me, owner), c.roundTrip(c.me, i)+c.roundTrip(i, owner), c.queueing())
 		}
 		c.send(seat.Identity, &own)
 	}

@@ -13,15 +13,16 @@ type progress struct {
 	following        bool
 	selfReliant      bool // its last certificate did not come by the feed
 
-	at         time.Duration // of the last certificate
-	deafAt     time.Duration // when this process was last held up, or heard nobody
-	excusedAt  time.Duration // until when its own batches were late through its own fault
-	detour     time.Duration // the longest round trip to its nearest peer since then
-	wokeAt     time.Duration
-	statusAt   time.Duration
-	repeatedAt time.Duration
-	latency    time.Duration // of its own batches, smoothed
-	own        Status
+	at           time.Duration // of the last certificate
+	deafAt       time.Duration // when this process was last held up, or heard nobody
+	excusedAt    time.Duration // until when its own batches were late through its own fault
+	detour       time.Duration // the longest round trip to its nearest peer since then
+	crowdedUntil time.Duration
+	wokeAt       time.Duration
+	statusAt     time.Duration
+	repeatedAt   time.Duration
+	latency      time.Duration // of its own batches, smoothed
+	own          Status
 }
 
 // wake forgets how far the peers are, after a long pause of this process. What waited in its sockets is old news.

@@ -32,6 +32,13 @@ func (c *Core) margin() time.Duration {
 	return c.cfg.Timing.Margin(noise, min(c.peers[0].quickest, c.peers[1].quickest, c.peers[2].quickest), c.now.Mono)
 }
 
+// CrowdedUntil says until when this voter's links are full.
+func (c *Core) CrowdedUntil(t time.Duration) { c.progress.crowdedUntil = t }
+
+func (c *Core) queueing() policy.Queueing {
+	return policy.Queueing{Deaf: c.since(c.progress.deafAt), Crowded: c.now.Mono < c.progress.crowdedUntil}
+}
+
 func (c *Core) silent(seat int) bool { return c.since(c.peers[seat].heard) > c.margin()+c.restSlack() }
 
 // LinkDown says that the last connection from a transport identity has ended, so that its silence need not be waited out.

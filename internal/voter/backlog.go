@@ -11,7 +11,8 @@ import (
 
 // linkWatch is the recent verdict on whether the links to the other voters have room for more of this lane.
 type linkWatch struct {
-	receivers atomic.Pointer[receivers]
+	receivers    atomic.Pointer[receivers]
+	crowdedUntil atomic.Int64
 
 	mu     sync.Mutex
 	at     time.Duration
@@ -46,9 +47,10 @@ func (v *Voter) BackedUp() bool {
 	links, live := v.Links(), make([]policy.Link, 0, verify.Seats)
 	for _, name := range names {
 		if l, ok := links[name]; ok {
-			live = append(live, policy.Link{Backlog: l.Backlog, Rate: l.Rate, Congested: l.Congested})
+			live = append(live, policy.Link{Backlog: l.Backlog, Rate: l.Rate, RoundTrip: l.RoundTrip, Congested: l.Congested})
 		}
 	}
 	w.at, w.backed = now, w.judge.BackedUp(live, now)
+	w.crowdedUntil.Store(int64(w.judge.CrowdedUntil()))
 	return w.backed
 }

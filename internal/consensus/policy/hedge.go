@@ -52,14 +52,28 @@ func (t Timing) Judge(w Watch) Verdict {
 	return Wait
 }
 
+// Queueing is what a voter knows of queues that could make a peer look slow.
+type Queueing struct {
+	Deaf    time.Duration // since this process was held up, or heard nobody
+	Crowded bool          // see [Links.CrowdedUntil]
+}
+
 // Missing decides whether to ask for a second copy of batches that a peer has held for some time. While their lane
 // and the log still grow, or this process has just been held up, they are only in a queue.
-func (t Timing) Missing(wanted, laneSilence, quiet, deaf time.Duration) bool {
-	flowed := laneSilence < wanted
-	return wanted > t.Status && deaf > t.Status && (!flowed || max(laneSilence, quiet) > t.Silence)
+func (t Timing) Missing(wanted, laneSilence, quiet time.Duration, q Queueing) bool {
+	switch {
+	case wanted <= t.Status || q.Deaf <= t.Status:
+		return false
+	case q.Crowded:
+		return min(wanted, max(laneSilence, quiet)) > t.Patience
+	}
+	return laneSilence >= wanted || max(laneSilence, quiet) > t.Silence
 }
 
 // Relay decides whether a voter asks the third one to pass on a peer's lane.
-func (t Timing) Relay(silent bool, direct, around, deaf time.Duration) bool {
-	return silent && deaf > t.Status || direct > around+t.Status
+func (t Timing) Relay(silent bool, direct, around time.Duration, q Queueing) bool {
+	if q.Crowded {
+		return silent && direct > around+t.Patience
+	}
+	return silent && q.Deaf > t.Status || direct > around+t.Status
 }

@@ -66,13 +66,18 @@ func TestAQueueIsNoReasonToHedge(t *testing.T) {
 
 func TestAQueueIsNoReasonForASecondCopy(t *testing.T) {
 	timing := DefaultTiming()
+	none, heldUp, crowded := Queueing{Deaf: time.Hour}, Queueing{Deaf: ms}, Queueing{Deaf: time.Hour, Crowded: true}
 	switch {
-	case timing.Missing(time.Second, 10*ms, ms, time.Hour):
+	case timing.Missing(time.Second, 10*ms, ms, none):
 		t.Error("a lane that still grows is asked for again")
-	case timing.Missing(10*ms, 20*ms, ms, ms), timing.Relay(true, 12*ms, 50*ms, ms):
+	case timing.Missing(10*ms, 20*ms, ms, heldUp), timing.Relay(true, 12*ms, 50*ms, heldUp):
 		t.Error("a voter that was held up blames the link")
-	case !timing.Missing(6*ms, 7*ms, ms, time.Hour), !timing.Missing(time.Second, 20*ms, ms, time.Hour), !timing.Missing(time.Second, ms, 20*ms, time.Hour):
+	case timing.Missing(40*ms, 40*ms, 40*ms, crowded), timing.Relay(true, 80*ms, 34*ms, crowded):
+		t.Error("a full link is given second copies")
+	case !timing.Missing(6*ms, 7*ms, ms, none), !timing.Missing(time.Second, 20*ms, ms, none), !timing.Missing(time.Second, ms, 20*ms, none):
 		t.Error("a lane that has stopped is not asked for")
+	case !timing.Missing(time.Second, time.Second, ms, crowded), !timing.Relay(true, time.Second, 34*ms, crowded):
+		t.Error("a cut link is not got round while the others are full")
 	}
 }
 
@@ -87,6 +92,7 @@ func TestALaneWaitsForASlowLinkOnlyWhereAllAreNarrow(t *testing.T) {
 		"its only link is full":        {[]Link{full}, true},
 		"one narrow link of two":       {[]Link{wide, full}, false},
 		"two narrow links, one full":   {[]Link{narrow, full}, true},
+		"one much longer":              {[]Link{narrow, {Backlog: 1e6, Rate: 1e7, RoundTrip: time.Second, Congested: true}}, false},
 		"one far narrower than theirs": {[]Link{narrow, trickle}, false},
 	} {
 		if got := new(Links).BackedUp(c.links, time.Hour); got != c.want {
