@@ -34,7 +34,7 @@ type Voter interface {
 	Leader() (seat int, ok bool)
 	UntilBatch() time.Duration
 	Fit() bool
-	BackedUp() bool
+	BackedUp(waiting bool) bool
 	OnFitness(changed func())
 }
 

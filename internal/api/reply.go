@@ -54,7 +54,7 @@ func (n *session) respond(r *reply, answers []answer, pong, fit bool) *tallyv1.S
 	return response
 }
 
-func (s *Server) backedUp() bool { return s.Voter != nil && s.Voter.BackedUp() }
+func (s *Server) backedUp(waiting bool) bool { return s.Voter != nil && s.Voter.BackedUp(waiting) }
 
 func (s *Server) fit() bool { return s.Voter != nil && s.Voter.Fit() }
 

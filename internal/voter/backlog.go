@@ -14,10 +14,10 @@ type linkWatch struct {
 	receivers    atomic.Pointer[receivers]
 	crowdedUntil atomic.Int64
 
-	mu     sync.Mutex
-	at     time.Duration
-	judge  policy.Links
-	backed bool
+	mu              sync.Mutex
+	at              time.Duration
+	judge           policy.Links
+	backed, waiting bool
 }
 
 // receivers names the seats that this voter's batches have lately reached.
@@ -36,12 +36,13 @@ func (w *linkWatch) noteReceivers(members *verify.Membership, receiving [verify.
 }
 
 // BackedUp reports that new commands would only queue in the links. They had better wait their turn in admission.
-func (v *Voter) BackedUp() bool {
+// waiting says that some already do.
+func (v *Voter) BackedUp(waiting bool) bool {
 	w, now := &v.linkWatch, time.Since(v.started)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	names := w.receivers.Load()
-	if names == nil || now-w.at < time.Millisecond {
+	if names == nil || now-w.at < time.Millisecond && (w.waiting || !waiting) {
 		return w.backed
 	}
 	links, live := v.Links(), make([]policy.Link, 0, verify.Seats)
@@ -50,7 +51,7 @@ func (v *Voter) BackedUp() bool {
 			live = append(live, policy.Link{Backlog: l.Backlog, Rate: l.Rate, RoundTrip: l.RoundTrip, Congested: l.Congested})
 		}
 	}
-	w.at, w.backed = now, w.judge.BackedUp(live, now)
+	w.at, w.waiting, w.backed = now, waiting, w.judge.BackedUp(live, waiting, now)
 	w.crowdedUntil.Store(int64(w.judge.CrowdedUntil()))
 	return w.backed
 }

@@ -153,6 +153,15 @@ func (q *commitQueue) drain() []commit {
 	return left
 }
 
+// reportAside is the size of a block from which answering its clients takes longer than waking another thread to do it.
+const reportAside = 128 << 10
+
+func (s *session) report(placed []placed) {
+	for _, p := range placed {
+		s.voter.intake.report(p)
+	}
+}
+
 func (s *session) keepCommitting(context.Context) error {
 	for {
 		c, ok := s.commits.pop()
@@ -170,8 +179,10 @@ func (s *session) keepCommitting(context.Context) error {
 				return fmt.Errorf("the block at index %d: %w", c.block.First, err)
 			}
 		}
-		for _, p := range c.placed {
-			s.voter.intake.report(p)
+		if c.bytes > reportAside {
+			go s.report(c.placed) // this goroutine limits the rate, and the streams' locks are busy
+		} else {
+			s.report(c.placed)
 		}
 		if c.release != 0 {
 			s.store.Release(c.release)

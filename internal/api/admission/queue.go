@@ -22,8 +22,8 @@ type Submit func(entries []verify.Entry, sums []uint64, done func([]voter.Outcom
 // Queue is safe for concurrent use.
 type Queue struct {
 	submit   Submit
-	backedUp func() bool  // the voter's links have no room
-	memory   *budget.Pool // is charged for the commands that wait
+	backedUp func(waiting bool) bool // the voter's links have no room
+	memory   *budget.Pool            // is charged for the commands that wait
 	started  time.Time
 
 	mu      sync.Mutex
@@ -38,7 +38,7 @@ type Queue struct {
 }
 
 // New returns a queue to a voter. It runs a goroutine only while commands wait.
-func New(submit Submit, backedUp func() bool, memory *budget.Pool) *Queue {
+func New(submit Submit, backedUp func(waiting bool) bool, memory *budget.Pool) *Queue {
 	now := time.Now()
 	secondStart := now.Add(-time.Duration(now.Nanosecond()))
 	return &Queue{submit: submit, backedUp: backedUp, memory: memory, started: secondStart, window: newWindow(), turns: turns{byName: map[string]*caller{}}}
@@ -49,7 +49,7 @@ func (q *Queue) Pass(b *Batch) {
 	if len(b.entries) == 0 {
 		return
 	}
-	if !q.backedUp() && q.fits(b) {
+	if !q.backedUp(false) && q.fits(b) {
 		q.forward(b)
 	} else {
 		q.hold(b)
@@ -165,7 +165,7 @@ const paceStep = time.Millisecond
 // fill books into the lane the commands whose turn it is, as fast as the window's pace allows.
 // It reports whether the pump has more to do.
 func (q *Queue) fill(b *Batch) bool {
-	backedUp := q.backedUp()
+	backedUp := q.backedUp(true)
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	now := time.Since(q.started)

@@ -101,7 +101,7 @@ func TestFloodsShareByNameAndLeaveRoomForOthers(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var l lane
 			memory := budget.NewPool("bytes", 96<<20)
-			q := New(l.submit, func() bool { return false }, memory)
+			q := New(l.submit, func(bool) bool { return false }, memory)
 			var all []*user
 			for range flooders {
 				all = append(all, open(t, q, "many"))
@@ -145,7 +145,7 @@ func TestFloodsShareByNameAndLeaveRoomForOthers(t *testing.T) {
 func TestAStreamThatKeepsToItsCreditIsNeverRefusedAndStaysInOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var l lane
-		q := New(l.submit, func() bool { return false }, nil)
+		q := New(l.submit, func(bool) bool { return false }, nil)
 		for range 1000 {
 			open(t, q, "quiet")
 		}

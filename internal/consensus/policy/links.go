@@ -34,7 +34,8 @@ func (j *Links) CrowdedUntil() time.Duration { return j.crowdedUntil }
 
 // BackedUp is true while every link has a backlog. Where links are about equally narrow, it is true while either has:
 // a quorum needs only the quicker one, but at that pace the other would never catch up, and its voter's clients would be lost.
-func (j *Links) BackedUp(links []Link, now time.Duration) bool {
+// waiting says that commands wait for room in the lane.
+func (j *Links) BackedUp(links []Link, waiting bool, now time.Duration) bool {
 	all, narrow, best, nearest := len(links) > 0, len(links) > 1, 0.0, Far
 	for _, l := range links {
 		all, narrow = all && l.backedUp(), narrow && l.Congested
@@ -42,6 +43,9 @@ func (j *Links) BackedUp(links []Link, now time.Duration) bool {
 	}
 	if narrow {
 		j.narrowUntil = now + narrowMemory
+	}
+	if waiting && now < j.narrowUntil {
+		j.crowdedUntil = now + crowdedMemory
 	}
 	for _, l := range links {
 		if now < j.narrowUntil && l.backedUp() && l.Rate >= comparableRate*best && l.RoundTrip <= nearest+comparableTrip {

@@ -95,7 +95,7 @@ func TestALaneWaitsForASlowLinkOnlyWhereAllAreNarrow(t *testing.T) {
 		"one much longer":              {[]Link{narrow, {Backlog: 1e6, Rate: 1e7, RoundTrip: time.Second, Congested: true}}, false},
 		"one far narrower than theirs": {[]Link{narrow, trickle}, false},
 	} {
-		if got := new(Links).BackedUp(c.links, time.Hour); got != c.want {
+		if got := new(Links).BackedUp(c.links, false, time.Hour); got != c.want {
 			t.Errorf("%s: backed up is %v", name, got)
 		}
 	}

@@ -38,7 +38,7 @@ func (b *blockRecord) completeSlot(at Position, n int, entry *slot) {
 // A node that catches up is limited by the goroutine that appends, so the hashing of a large block's results is shared out.
 const (
 	hashers        = 4
-	sharesToSpread = 4
+	sharesToSpread = 3
 )
 
 // indexer adds consecutive entries to a view. Readers see none of its work before finish.
@@ -100,7 +100,7 @@ func (x *indexer) addRun(run verify.Run, at Position) {
 func (x *indexer) finish(block Position, complete func(n int, entry *slot)) {
 	workers := 1
 	if len(x.shares) >= sharesToSpread {
-		workers = hashers
+		workers = min(hashers, len(x.shares))
 	}
 	work := func(worker int) {
 		for i := worker; i < len(x.shares); i += workers {
