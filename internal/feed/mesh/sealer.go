@@ -240,7 +240,7 @@ func (s *sealer) work(now time.Duration, sh shift) time.Duration {
 // advance seals what one forest lacks, as far as its flow and its budget allow.
 func (s *sealer) advance(now time.Duration, st *stream, sh shift) {
 	f, head, bytes := forest(st.thin), sh.head, 0
-	for st.flow.Open(now, sh.herds[f], s.holding(head)) && now >= st.next {
+	for now >= st.next && st.flow.Open(now, sh.herds[f], s.holding(head)) && st.flow.Cursor <= head.Size {
 		c := head.End()
 		if st.flow.Cursor < head.Size {
 			var err error

@@ -106,7 +106,7 @@ func (f *Flow) Open(now time.Duration, herd Herd, own Holding) bool {
 	case f.lost(herd.ReportedAt) && applied >= own.Oldest:
 		f.Cursor, f.flight, f.bytes = applied, nil, 0
 		f.lately, f.backoff, f.calmAt = f.lately/2, min(mostBackoff, f.backoff+1), now+10*lostAfter<<f.backoff
-	case f.Cursor < own.Oldest || f.Cursor > own.Size:
+	case f.Cursor < own.Oldest:
 		f.Cursor, f.flight, f.bytes = own.Size, nil, 0
 	}
 	return f.bytes < leastFlight+max(f.lately, f.period)
