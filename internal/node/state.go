@@ -79,6 +79,11 @@ func (s stateService) SetBounds(ctx context.Context, request *tallyv1.SetBoundsR
 	if len(names) == 0 || slices.ContainsFunc(names, func(name string) bool { _, ok := known[name]; return !ok }) {
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "the state machine's bounds are %q", slices.Sorted(maps.Keys(known)))
 	}
+	if !s.replica.Facts().Switched() { // It may only lag behind the switch.
+		if _, err := s.replica.Fresh(ctx, replica.Freshness{Barrier: true}); err != nil {
+			return nil, connect.NewError(connect.CodeUnavailable, err.Error())
+		}
+	}
 	index, err := s.amend(ctx, func() (changes []verify.Change) {
 		for _, name := range names {
 			changes = append(changes, s.replica.Facts().Get(verify.FactBounds, name).Set(verify.Number(request.GetBounds()[name])))
