@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -17,6 +18,25 @@ import (
 func claimAccount(submitter string, commands verify.Hash) uint64 {
 	sum := sha256.Sum256(slices.Concat([]byte("tally bulk\n"), commands[:], []byte(submitter)))
 	return binary.BigEndian.Uint64(sum[:]) | 1<<63
+}
+
+// checkUnclaimed refuses a file that a run by ids has sent, as the last release's command does even after the switch.
+// The ledger knows none of that run's lines.
+func (j *Job) checkUnclaimed(ctx context.Context) error {
+	if _, hasAnonymous := j.find(line.anonymous); !hasAnonymous {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, j.Patience)
+	defer cancel()
+	claim, err := j.Client.Balance(ctx, claimAccount(j.Client.Name(), digest(j.File.lines)), client.Freshness{Barrier: true})
+	switch {
+	case errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrDenied) || err == nil && claim.Owner != j.Client.Name():
+		return nil
+	case err != nil:
+		return fmt.Errorf("find out whether %s was sent before: %w", j.File.path, err)
+	}
+	return fmt.Errorf("%s %w, by a run that kept a progress file, and this run has sent none of its lines. "+
+		"To finish the earlier run, give that file with --progress. To book every line a second time, add --again", j.File.path, ErrSentBefore)
 }
 
 // claim makes sure that no other run has sent the file, on whatever machine. It opens an empty account whose number

@@ -55,6 +55,11 @@ func (j *Job) sendRound(ctx context.Context, p ledger.FileProgress, s *Summary) 
 	default:
 		r.choice = cmp.Or(j.Choice, p.Overlap)
 	}
+	if r.choice != ledger.PayAgain && r.number == 1 {
+		if err := j.checkUnclaimed(ctx); err != nil {
+			return err
+		}
+	}
 	if r.choice != ledger.PayAgain {
 		if err := r.checkOverlap(ctx, p, s); err != nil {
 			return err
