@@ -6,14 +6,18 @@ import (
 	"encoding/json"
 	"errors"
 	"flag"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"reflect"
 	"testing"
+	"time"
 
+	"tally/internal/net/pki"
 	"tally/internal/ops/audit"
 	"tally/internal/ops/cli"
 	"tally/internal/testing/kit/logtest"
+	"tally/internal/testing/kit/testcluster"
 )
 
 var pin = flag.String("pin", "", "write what this build stores to a new zip `file`")
@@ -35,9 +39,12 @@ func TestWhatEarlierVersionsStoredStillOpens(t *testing.T) {
 		tally := func(command, name string, flags ...string) []byte {
 			var stdout, stderr bytes.Buffer
 			args := append([]string{command, filepath.Join(dir, name), "--json", "--genesis", filepath.Join(dir, "genesis.json")}, flags...)
-			const unproved = 7 // The first release's receipts leave their results out.
-			if code := cli.Main(t.Context(), args, nil, &stdout, &stderr); code != 0 && (command != "verify" || code != unproved) {
-				t.Fatalf("%s in %s: %s", name, file, &stderr)
+			want := 0
+			if command == "verify" && filepath.Base(file) == "v1.zip" {
+				want = 7 // The first release's receipts leave their results out.
+			}
+			if code := cli.Main(t.Context(), args, nil, &stdout, &stderr); code != want {
+				t.Fatalf("%s in %s gives exit code %d: %s", name, file, code, &stderr)
 			}
 			return stdout.Bytes()
 		}
@@ -49,7 +56,9 @@ func TestWhatEarlierVersionsStoredStillOpens(t *testing.T) {
 			}
 		}
 		tally("backup", "backup", "--check")
-		tally("verify", "receipt.json")
+		for _, proof := range logtest.Must(fs.Glob(os.DirFS(dir), "receipt*.json")) {
+			tally("verify", proof)
+		}
 	}
 }
 
@@ -61,14 +70,41 @@ func sameFindings(got, then audit.Report) bool {
 
 var pinnedCopies = []string{"voter", "learner", "backup", "archive"}
 
+// settle logs facts of enrolment, and leaves something in each of the ledger's tables.
+func settle(c *testcluster.Cluster, at func(name string) string) {
+	c.MustRun("credentials", "delegate", "--dir", c.Dir)
+	c.JoinUser("alice", pki.Client)
+	c.JoinUser("gone", pki.Reader)
+	c.MustRun("credentials", "revoke", "gone")
+	c.MustRun("bounds", "holds=50")
+	c.MustRun("open", "10", "--asset", "EUR", "--issuing")
+	c.MustRun("open", "11", "--asset", "EUR", "--count", "3", "--amount", "1000", "--from", "10")
+	c.MustRun("reserve", "100", "199", "--owner", "alice")
+	c.MustRun("mandate", "11", "alice", "500")
+	c.MustRun("limit", "12", "300")
+	referenced := func(reference string, args ...string) {
+		c.MustRun(append(args, "--reference", reference, "--date", time.Now().UTC().Format(time.DateOnly), "--receipt", at("receipt-"+reference+".json"))...)
+	}
+	referenced("invoice", "transfer", "11", "12", "250")
+	referenced("posted", "hold", "11", "13", "100", "--for", "72h")
+	c.MustRun("post", "posted", "60", "--by-reference")
+	referenced("held", "hold", "12", "13", "40", "--for", "72h")
+	logtest.Must(0, os.WriteFile(at("cycle.csv"), []byte("from,to,amount\n11,12,5000\n12,13,5010\n13,11,4990\n"), 0o600))
+	referenced("cycle", "legs", at("cycle.csv"))
+	logtest.Must(0, os.WriteFile(at("file.csv"), []byte("from,to,amount\n13,11,3\n13,12,4\n"), 0o600))
+	c.MustRun("bulk", at("file.csv"))
+	c.MustRun("statement", "12", "--output", at("receipts-as-a-statement.json"))
+}
+
 func writePinned(t *testing.T, file string) {
 	t.Helper()
 	c, dir := openAccounts(t), t.TempDir()
 	at := func(name string) string { return filepath.Join(dir, name) }
 	c.MustRun("transfer", "1", "2", "5", "--memo", "pinned", "--receipt", at("receipt.json"))
+	settle(c, at)
 	c.MustRun("backup", at("backup"), "--config", c.Voters[0].Dir)
 	c.Voters[0].Stop()
-	err := errors.Join(os.CopyFS(at("voter"), os.DirFS(c.Voters[0].DataDir)), os.RemoveAll(at("voter/keys")), os.Mkdir(at("archive"), 0o700))
+	err := errors.Join(os.CopyFS(at("voter"), os.DirFS(c.Voters[0].DataDir)), os.RemoveAll(at("voter/keys")), os.Remove(at("voter/issuer-1.pem")), os.Mkdir(at("archive"), 0o700))
 	learner, _ := prune(c, at("archive"), pack+100)
 	learner.Stop()
 	err = errors.Join(err, os.CopyFS(at("learner"), os.DirFS(learner.DataDir)), os.WriteFile(at("genesis.json"), logtest.Must(json.Marshal(c.Genesis)), 0o600))

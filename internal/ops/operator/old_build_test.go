@@ -30,12 +30,52 @@ func TestStatusSaysThatAnOldBuildVoidsTheGuarantee(t *testing.T) {
 	program := buildRelease(t, beforePermits)
 	c := testcluster.New(t, testcluster.Options{Unattended: true})
 	a := c.Voters[0]
-	old := exec.CommandContext(t.Context(), program, "voter", "--config", a.Dir, "--mark-dir", a.MarkDir)
-	testkit.Must(t, old.Start())
+	stop := startOld(t, program, "voter", a)
 	c.AwaitAlarm("a", "voter_old_build")
-	testkit.Must(t, old.Process.Kill())
-	_ = old.Wait() // It was killed.
+	stop()
 	a.Start()
 	a.Status()
 	c.AwaitCleared("voter_old_build")
+}
+
+// startOld runs a node with an earlier release's program, and returns what stops it.
+func startOld(t *testing.T, program, role string, n *testcluster.Node) (stop func()) {
+	t.Helper()
+	old := exec.CommandContext(t.Context(), program, role, "--config", n.Dir, "--mark-dir", n.MarkDir)
+	testkit.Must(t, old.Start())
+	return func() {
+		testkit.Must(t, old.Process.Kill())
+		_ = old.Wait() // It was killed.
+	}
+}
+
+func TestLearnersOfTheLastReleaseServeThroughARollingUpgrade(t *testing.T) {
+	t.Parallel()
+	program := buildRelease(t, beforePermits)
+	c := testcluster.New(t, testcluster.Options{Learners: 8, Unattended: true}) // more than the voters have slots for
+	stops := map[*testcluster.Node]func(){}
+	each(c.Voters, func(n *testcluster.Node) { stops[n] = startOld(t, program, "voter", n) })
+	each(c.Learners, func(n *testcluster.Node) { stops[n] = startOld(t, program, "learner", n) })
+	allServe := func() {
+		c.MustRun("status", "--wait")
+		mustSave(t, c, "pay Alice", c.Learners...)
+		each(c.Learners, func(n *testcluster.Node) { c.MustRun("entry", "0", "--node", n.Address) }) // behind a barrier
+	}
+	upgrade := func(n *testcluster.Node) {
+		stops[n]()
+		n.Start()
+		allServe()
+	}
+	allServe()
+	each(c.Voters, upgrade)
+	last := c.Learners[0]
+	each(c.Learners, upgrade)
+
+	last.Stop()
+	stops[last] = startOld(t, program, "learner", last)
+	allServe()
+	c.MustFail(exitVetoed, []string{"upgrade", "finish"}, "--leave-learners")
+	upgrade(last)
+	c.MustRun("upgrade", "finish")
+	allServe()
 }
