@@ -43,3 +43,25 @@ func TestSignaturesOfAnotherTailMakeNoCertificate(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// Its own signature can count at once, when all that it rests on is durable already. The seat is then gone within one Flush.
+func TestAVoterSurvivesSigningItsOwnRetirementLast(t *testing.T) {
+	log := logtest.New("retirement")
+	seat, next, canSign := log.Genesis.Membership.Seats[0], log.Next(0), false
+	next.Seats[0].Identity = "newcomer"
+	c := must(New(Config{
+		Identity: seat.Identity, Standing: Standing{Key: seat.Key}, Keys: []verify.PublicKey{seat.Key}, Trust: verify.NewTrust(log.History()),
+		Sign: func(t verify.Tail, seat int, _ verify.PublicKey) (verify.Signature, bool) {
+			return verify.Sign(t, seat, log.Keys[seat]), canSign
+		},
+		IDs: func(int64, func(verify.ID, uint64)) error { return nil }, Rand: rand.New(rand.NewPCG(1, 1)), Timing: DefaultTiming(),
+	}, []Record{Decided{Value: Value{Now: logtest.Start, Closes: true, Members: string(next.Entry().Command)}}}, Clock{}))
+	c.Flush(Clock{})
+	c.Synced(Clock{})
+	tail := c.chain[0].tail
+	c.Receive(Clock{}, log.Genesis.Membership.Seats[1].Identity, Signature{Position{}, tail.Chain, verify.Sign(tail, 1, log.Keys[1])})
+	canSign = true
+	if out := c.Flush(Clock{}); len(out.Commits) != 1 || c.seated() {
+		t.Errorf("it commits %v, and is %s", out.Commits, c.Report().State)
+	}
+}

@@ -209,6 +209,8 @@ func (c *Core) Flush(now Clock) Output {
 		c.lead()
 		c.hedge()
 		c.advance()
+	}
+	if c.voting() { // The last step may have certified this voter's own replacement.
 		c.repeat()
 		c.relaySlots((c.me + 1) % seats)
 		c.relaySlots((c.me + 2) % seats)
