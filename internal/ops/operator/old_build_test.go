@@ -1,6 +1,7 @@
 package operator_test
 
 import (
+	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -49,10 +50,22 @@ func startOld(t *testing.T, program, role string, n *testcluster.Node) (stop fun
 	}
 }
 
+// initOld replaces a new cluster's folders, since one that this build makes starts under the present rules.
+func initOld(t *testing.T, program string, c *testcluster.Cluster) {
+	t.Helper()
+	args := []string{"init", c.Dir}
+	each(c.Voters, func(n *testcluster.Node) { args = append(args, "--voter", n.Name+"="+n.Address) })
+	each(c.Learners, func(n *testcluster.Node) { args = append(args, "--learner", n.Name+"="+n.Address) })
+	testkit.Must(t, os.RemoveAll(c.Dir))
+	testkit.Must(t, exec.CommandContext(t.Context(), program, args...).Run())
+	c.Reload()
+}
+
 func TestLearnersOfTheLastReleaseServeThroughARollingUpgrade(t *testing.T) {
 	t.Parallel()
 	program := buildRelease(t, beforePermits)
 	c := testcluster.New(t, testcluster.Options{Learners: 8, Unattended: true}) // more than the voters have slots for
+	initOld(t, program, c)
 	stops := map[*testcluster.Node]func(){}
 	each(c.Voters, func(n *testcluster.Node) { stops[n] = startOld(t, program, "voter", n) })
 	each(c.Learners, func(n *testcluster.Node) { stops[n] = startOld(t, program, "learner", n) })
