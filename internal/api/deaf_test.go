@@ -1,6 +1,8 @@
 package api_test
 
 import (
+	"encoding/binary"
+	"errors"
 	"slices"
 	"testing"
 
@@ -33,5 +35,27 @@ func TestDeafStreamsHoldUpNoReceipt(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestAMalformedRequestLeavesNothingForTheNextStream(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	planted, own := client.NewID(), client.NewID()
+	bad := append(frameOf(&tallyv1.Command{Id: planted.String(), Opaque: true}), 0xff)
+	binary.BigEndian.PutUint32(bad, uint32(len(bad)-4))
+	first, second := dialRaw(t, c), dialRaw(t, c)
+	_, _ = first.Conn.Write(bad)
+	if response, err := first.Receive(); err == nil {
+		t.Fatalf("the malformed request was answered with %v", response)
+	}
+	_, _ = second.Conn.Write(frameOf(&tallyv1.Command{Id: own.String(), Opaque: true}))
+	index, reader := second.outcomes(1)[0].GetIndex(), c.Client("admin")
+	fresh := client.Freshness{MinIndex: index + 1}
+	if found, err := reader.Entry(c.Context(), index, fresh); err != nil || found.ID != own {
+		t.Errorf("the second stream's receipt is for %v, not %v: %v", found.ID, own, err)
+	}
+	if _, err := reader.Lookup(c.Context(), planted, fresh); !errors.Is(err, client.ErrNotFound) {
+		t.Errorf("a look-up of the malformed request's command gives %v", err)
 	}
 }

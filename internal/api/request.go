@@ -14,9 +14,10 @@ const (
 	leastField = 2
 )
 
-// decodeRequest fills an empty request, which then points into raw. It counts first, since two bytes make
+// decodeRequest replaces all that a request holds. It then points into raw. It counts first, since two bytes make
 // a command that takes over a hundred in memory.
 func decodeRequest(request *tallyv1.SubmitStreamRequest, raw []byte) error {
+	resetRequest(request) // decoding appends
 	if len(raw) > leastField*maxCommands {
 		commands, expected := 0, 0
 		err := protoframe.EachField(raw, func(f protoframe.Field, _ uint64, _ []byte) error {

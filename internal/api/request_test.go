@@ -22,10 +22,8 @@ func FuzzNothingOfOneRequestShowsInTheNext(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		var reused, fresh tallyv1.SubmitStreamRequest
-		if err := decodeRequest(&reused, whole); err != nil {
-			t.Fatal(err)
-		}
-		resetRequest(&reused)
+		_ = decodeRequest(&reused, whole)
+		_ = decodeRequest(&reused, whole[:len(whole)-1]) // it fails part of the way through
 		if got, want := decodeRequest(&reused, raw), decodeRequest(&fresh, raw); (got == nil) != (want == nil) || !proto.Equal(&reused, &fresh) {
 			t.Errorf("got %v, %v; want %v, %v", &reused, got, &fresh, want)
 		}

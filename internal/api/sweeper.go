@@ -91,17 +91,21 @@ func (p *sweeper) take(w *swept, received []byte) error {
 		if raw == nil || err != nil {
 			return err
 		}
-		if err := decodeRequest(&p.request, raw); err != nil {
-			return err
-		}
-		w.notePing(&p.request)
-		err = w.session.gather(&p.gathered, &p.request)
-		resetRequest(&p.request)
-		if err != nil {
+		if err := p.gather(w, raw); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// gather takes one request. All streams share its memory, so nothing may stay there, least of all from one that is malformed.
+func (p *sweeper) gather(w *swept, raw []byte) error {
+	defer resetRequest(&p.request)
+	if err := decodeRequest(&p.request, raw); err != nil {
+		return err
+	}
+	w.notePing(&p.request)
+	return w.session.gather(&p.gathered, &p.request)
 }
 
 // cut returns the next frame and what follows it, or keeps the bytes and returns nil if they do not complete one.
