@@ -78,7 +78,8 @@ func (s *Server) fetchAttachments(ctx context.Context, first uint64, records []s
 		var err error
 		if entry.Withheld != nil {
 			if fetched, err = s.fetchOne(ctx, entry, fetched, index, first+uint64(len(records))); err != nil {
-				if failures++; failures == attempts {
+				failures++
+				if failures == attempts {
 					return failure(fmt.Errorf("this node lacks the attachment of entry %d, and could not fetch it: %w", index, err))
 				}
 				continue

@@ -83,7 +83,8 @@ func (l *lane) put(b *Batch, now time.Duration) *held {
 
 // holdThrough counts every batch up to n as held.
 func (l *lane) holdThrough(n uint64) {
-	for l.have = max(l.have, n); l.batches[l.have+1] != nil; {
+	l.have = max(l.have, n)
+	for l.batches[l.have+1] != nil {
 		l.have++
 	}
 }

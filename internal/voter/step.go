@@ -28,7 +28,8 @@ func (s *session) step(e event) {
 func (s *session) post(e event) {
 	select {
 	case s.events <- e:
-		if s.posted.Store(true); s.mu.TryLock() {
+		s.posted.Store(true)
+		if s.mu.TryLock() {
 			s.run(nil)
 		}
 	default:
@@ -46,7 +47,8 @@ func (s *session) await(e event) {
 
 // unlock releases the lock for a holder that does not run the core.
 func (s *session) unlock() {
-	if s.mu.Unlock(); s.posted.Load() {
+	s.mu.Unlock()
+	if s.posted.Load() {
 		wait.Nudge(s.nudges)
 	}
 }
@@ -86,7 +88,8 @@ func (s *session) turn(e event, todo errands) errands {
 	}
 	// What others wait for leaves first, and the hashing and signing of the next turn overlap its trip.
 	todo = s.dispatch(s.core.Hasten(now), todo)
-	if s.hastened = !s.hastened && (len(todo.paths) > 0 || todo.sync != nil || todo.commit); s.hastened {
+	s.hastened = !s.hastened && (len(todo.paths) > 0 || todo.sync != nil || todo.commit)
+	if s.hastened {
 		s.posted.Store(true)
 		s.admit()
 		return todo

@@ -4,6 +4,9 @@
 // outcome is reported only once the replica has verified and applied the block that holds it.
 // Every queue here is bounded, and a client meets the bound as ErrFull.
 //
+// A command's way: intake.go gathers it, seal.go hashes its batch, step.go runs the core and sends what that asks for,
+// journal.go syncs, and commit.go applies the certified block and reports the outcome.
+//
 // It needs a replica and a store that nobody else journals to, and a way to follow the other
 // voters' feed. The core is kept under one mutex, and whichever goroutine has an event runs it (step.go).
 package voter
@@ -170,7 +173,8 @@ func (v *Voter) awaitLog(ctx context.Context) error {
 			}
 			return err
 		})
-		if stop(); errors.Is(err, replica.ErrHalted) {
+		stop()
+		if errors.Is(err, replica.ErrHalted) {
 			return err
 		}
 		wait.Sleep(ctx, retryEvery)
