@@ -19,7 +19,7 @@ var decoders = [tags]func(r *wire.Reader) message{
 	tagHandover: readHandover,
 	tagHolding:  func(r *wire.Reader) message { return holding{Oldest: r.U64(), Size: r.U64(), Time: r.I64()} },
 	tagSubscribe: func(r *wire.Reader) message {
-		return subscribe{Stripes: readSet(r), Lean: readSet(r), Paced: r.Bool(), Watch: r.Bool()}
+		return subscribe{Stripes: readSet(r), Lean: readSet(r), Watch: r.Bool()}
 	},
 	tagChunk:     func(r *wire.Reader) message { return chunk{Pushed: r.Bool(), Chunk: stripe.ReadChunk(r)} },
 	tagWant:      readWant,

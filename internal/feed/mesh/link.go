@@ -64,7 +64,6 @@ type link struct {
 	holding    route.Holding
 	heardAt    time.Duration // when that came
 	subscribed route.Subscription
-	slot       float64 // its turn among the subscribers, from 0 to 1
 	admitted   stripe.Set
 	requests   map[uint32]*request // that this end has made
 	answering  int                 // the peer's
@@ -76,7 +75,7 @@ type link struct {
 
 type queued struct {
 	message
-	at   time.Duration // when a chunk is due; zero for what is never dropped
+	at   time.Duration // when a chunk was queued; zero for what is never dropped
 	sent chan struct{} // closed once it is written, unless nil
 }
 
@@ -147,8 +146,8 @@ func (l *link) listen(handle func(*link, message) error) error {
 // send queues a message. It never waits.
 func (l *link) send(m message) { l.enqueue(queued{message: m}) }
 
-// push queues a chunk, to go no sooner than a time, in place of any that have gone stale.
-func (l *link) push(at time.Duration, m chunk) { l.nextLane().enqueue(queued{message: m, at: at}) }
+// push queues a chunk, in place of any that have gone stale.
+func (l *link) push(now time.Duration, m chunk) { l.nextLane().enqueue(queued{message: m, at: now}) }
 
 func (l *link) enqueue(q queued) {
 	l.mu.Lock()
@@ -177,16 +176,12 @@ func (l *link) sendSlowly(m message, limit time.Duration) bool {
 	return wait.For(ctx, sent)
 }
 
-// next takes the next message, unless by is set and the message is not due by then.
-func (l *link) next(by time.Duration) (q queued, ok bool) {
+func (l *link) next() (q queued, ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, queue := range []*[]queued{&l.fast, &l.slow} {
 		if len(*queue) > 0 {
-			if q = (*queue)[0]; q.at > by && by != 0 {
-				wait.Nudge(l.wake)
-				return queued{}, false
-			}
+			q = (*queue)[0]
 			(*queue)[0], *queue = queued{}, (*queue)[1:]
 			return q, true
 		}
@@ -232,17 +227,10 @@ func (l *link) write() {
 
 // batch takes about batchBytes from the queues, and wakes the writer again if that leaves any.
 func (l *link) batch() (batch []queued) {
-	var now time.Duration
 	for bytes := 0; bytes < batchBytes; {
-		q, ok := l.next(now)
+		q, ok := l.next()
 		if !ok {
 			return batch
-		}
-		if now == 0 {
-			if early := q.at - l.node.now(); early > 0 {
-				wait.Sleep(l.ctx, early)
-			}
-			now = l.node.now()
 		}
 		switch m := q.message.(type) {
 		case chunk:

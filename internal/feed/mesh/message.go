@@ -144,7 +144,6 @@ func (m subscribe) encode(w *wire.Writer) {
 	w.U8(tagSubscribe)
 	w.U32(uint32(m.Stripes))
 	w.U32(uint32(m.Lean))
-	w.Bool(m.Paced)
 	w.Bool(m.Watch)
 }
 

@@ -93,10 +93,9 @@ type Node struct {
 	roster      roster.Roster
 	layouts     [2]*roster.Layout // full and thin
 	voters      []string
-	callers     []*link                              // the links that peers opened, oldest first
-	subscribers [2][stripe.Count][]*link             // by forest
-	calls       map[string]*call                     // by address
-	rhythm      [2]struct{ last, gap time.Duration } // of each forest's blocks
+	callers     []*link                  // the links that peers opened, oldest first
+	subscribers [2][stripe.Count][]*link // by forest
+	calls       map[string]*call         // by address
 	blocks      map[blockID]*block
 	reports     map[string]heardReport // by name
 

@@ -87,7 +87,6 @@ func (l *learner) blockFor(now time.Duration, s *stripe.Seal) *block {
 			Sealer: s.Seat, Sent: time.Duration(s.Sent) * time.Microsecond, Ref: b,
 		}
 		l.blocks[idOf(s)], l.sealerAt = b, l.history().Membership().Seats[s.Seat].Address
-		l.noteBlock(now, s)
 		l.policy.Saw(now, &b.record)
 	}
 	return b
@@ -105,7 +104,7 @@ func (l *learner) keep(now time.Duration, k *link, b *block, m chunk) (enough []
 	}
 	b.chunks, b.passed = append(b.chunks, m.Chunk), b.passed|1<<m.Index
 	for _, child := range l.takers(&b.seal, m.Index) {
-		child.push(child.at, chunk{m.Chunk, true})
+		child.push(now, chunk{m.Chunk, true})
 	}
 	if b.record.Whole() {
 		enough, b.chunks = b.chunks, nil

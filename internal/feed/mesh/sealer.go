@@ -181,7 +181,6 @@ func (s *sealer) takeOver(head local.Head) {
 // remember keeps a block for the heads to ask for.
 func (s *sealer) remember(now time.Duration, b *block) {
 	b.record.Sent = now
-	s.noteBlock(now, &b.seal)
 	s.blocks[idOf(&b.seal)], s.recent = b, append(s.recent, b)
 }
 

@@ -25,15 +25,12 @@ const (
 	linkRanges    = 8
 	// Beyond the stream, a voter spends rangeFloor bytes a second on learners' ranges, and as much on a backlog.
 	// While its commands are no slower for it, each may grow until it makes mostRate together with the log.
-	rangeFloor = 16e6
-	mostRate   = 64e6
+	rangeFloor = 24e6
+	mostRate   = 96e6
 	// rangeBytes ends a range at the next certificate, however many entries were asked for.
 	rangeBytes = 8 << 20
 	// partTime is how long a peer may take to read a megabyte of the range that it asked for.
 	partTime = 30 * time.Second
-
-	// mostSpread bounds the time over which a block is spread for subscribers that ask for that.
-	mostSpread = 32 * time.Millisecond
 
 	// Watchers are told of the log's growth every watchEach for each of them, so a voter sends a few thousand such messages a second at most.
 	watchEach  = 250 * time.Microsecond
@@ -119,10 +116,6 @@ func (n *Node) admit() {
 			}
 		}
 	}
-	fed := slices.DeleteFunc(callers, func(l *link) bool { return l.admitted == 0 })
-	for i, l := range fed {
-		l.slot = float64(i) / float64(len(fed))
-	}
 }
 
 func (n *Node) feed(l *link, stripes stripe.Set) {
@@ -133,37 +126,20 @@ func (n *Node) feed(l *link, stripes stripe.Set) {
 	}
 }
 
-// taker is a subscriber, and when its chunk is to go.
-type taker struct {
-	*link
-	at time.Duration
-}
-
-// noteBlock keeps the usual time between blocks. The caller holds mu.
-func (n *Node) noteBlock(now time.Duration, seal *stripe.Seal) {
-	r := &n.rhythm[forest(seal.Thin)]
-	r.gap, r.last = r.gap+(min(now-r.last, mostSpread)-r.gap)/8, now
-}
-
 // takers lists the subscribers that want one chunk of a block. The caller holds mu.
-func (n *Node) takers(seal *stripe.Seal, index int) (takers []taker) {
-	s, now := seal.Stripe(index), n.now()
+func (n *Node) takers(seal *stripe.Seal, index int) (links []*link) {
+	s := seal.Stripe(index)
 	for _, l := range n.subscribers[forest(seal.Thin)][s] {
-		if seal.Parity(index) && l.subscribed.Lean.Has(s) {
-			continue
+		if !seal.Parity(index) || !l.subscribed.Lean.Has(s) {
+			links = append(links, l)
 		}
-		t := taker{l, now}
-		if l.subscribed.Paced {
-			t.at += time.Duration(l.slot * float64(n.rhythm[forest(seal.Thin)].gap))
-		}
-		takers = append(takers, t)
 	}
-	return takers
+	return links
 }
 
 // spread sends the chunks of a whole block that have not gone out yet. So a relay that missed its own chunk makes up for it.
 func (n *Node) spread(b *block) {
-	var takers [stripe.Count][]taker
+	var takers [stripe.Count][]*link
 	n.mu.Lock()
 	for i := range (b.seal.Chunks() &^ b.passed).Each {
 		takers[i] = n.takers(&b.seal, i)
@@ -175,13 +151,13 @@ func (n *Node) spread(b *block) {
 	}
 }
 
-func (n *Node) sendChunk(whole *stripe.Block, index int, pushed bool, links ...taker) {
+func (n *Node) sendChunk(whole *stripe.Block, index int, pushed bool, links ...*link) {
 	if len(links) == 0 {
 		return
 	}
 	if c := whole.Chunk(index); c != nil {
 		for _, l := range links {
-			l.push(l.at, chunk{c, pushed})
+			l.push(n.now(), chunk{c, pushed})
 		}
 	}
 }
@@ -202,7 +178,7 @@ func (n *Node) answerWant(l *link, m want) {
 		return
 	}
 	for i := range chunks.Each {
-		n.sendChunk(whole, i, false, taker{l, n.now()})
+		n.sendChunk(whole, i, false, l)
 	}
 }
 

@@ -26,7 +26,7 @@ const (
 
 // Budget starts at a floor, grows while the voter's commands are saved as quickly as before, and
 // shrinks when they are not. The floor follows the log's own rate, so a receiver that was
-// cut off for some time is current again after about as long, or twice that. A nil Budget has no limit.
+// cut off for some time is current again after about as long. A nil Budget has no limit.
 type Budget struct {
 	growth  float64 // the factor for each tick
 	limiter *rate.Limiter
@@ -50,11 +50,11 @@ func NewBudget(least, growth float64) *Budget {
 	return &Budget{least: least, most: mostForAnyone, part: 1, growth: growth, share: 1, rests: restTicks, limiter: rate.NewLimiter(rate.Limit(least), burst)}
 }
 
-// NewGentleBudget is for traffic that comes on top of a stream of the log. Its floor need only be half the log's rate.
+// NewGentleBudget is for traffic that comes on top of a stream of the log. Its floor need only be three quarters of the log's rate.
 // Beyond the floor it does not take the two together past most, since that would find the uplink's limit by queueing.
 func NewGentleBudget(least, most float64) *Budget {
 	b := NewBudget(least, 1.1)
-	b.most, b.part = most, 0.5
+	b.most, b.part = most, 0.75
 	return b
 }
 

@@ -48,7 +48,7 @@ func TestSourcesShareTheLogsGrowth(t *testing.T) {
 }
 
 func TestAGentleBudgetLeavesRoomOnTheUplink(t *testing.T) {
-	for logRate, want := range map[uint64]int{0: mostForAnyone / 1e6, 1: 63, 40: 24, 100: 50} {
+	for logRate, want := range map[uint64]int{0: mostForAnyone / 1e6, 1: 63, 20: 44, 100: 75} {
 		b, size := NewGentleBudget(1e6, 64e6), uint64(1)
 		for i := range 400 {
 			if i > 200 {

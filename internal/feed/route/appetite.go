@@ -22,8 +22,6 @@ const (
 // appetite is how much of the stripes a learner takes.
 type appetite struct {
 	lean, muted, watch bool
-	paced              bool
-	pacedUntil         time.Duration
 	leanUntil          time.Duration
 	leanRest           time.Duration
 }
@@ -61,12 +59,7 @@ func (l *Learner) reconsider(now time.Duration) {
 	case waited < leanBehind/4 && now >= a.leanUntil:
 		a.lean = false
 	}
-	// Chunks that are late while others meet no queue have been lost and sent again.
-	if l.tardy.common > pacedFrom && l.window.queue < pacedFrom/3 {
-		a.pacedUntil = now + pacedFor
-	}
-	a.paced = now < a.pacedUntil
-	l.dirty = l.dirty || a.paced != was.paced || a.lean != was.lean || a.muted != was.muted
+	l.dirty = l.dirty || a.lean != was.lean || a.muted != was.muted
 }
 
 func (l *Learner) relayedStripes() (relayed stripe.Set) {

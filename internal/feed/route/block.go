@@ -70,6 +70,9 @@ func (l *Learner) Saw(now time.Duration, b *Block) {
 func (l *Learner) Got(now time.Duration, address string, b *Block, chunk int, pushed bool) {
 	p := l.peer(address)
 	if pushed && p != nil {
+		if now-l.heardAt > quiet {
+			l.resumedAt = now
+		}
 		l.heardAt = now
 		l.credit(now, p, b, chunk)
 	}
@@ -102,7 +105,7 @@ func (l *Learner) credit(now time.Duration, p *peer, b *Block, chunk int) {
 		b.fromParent |= 1 << chunk
 		c.parent.hear(now, b)
 		l.window.observe(now, b, s)
-		l.tardy.observe(s, now-b.firstAt)
+		l.tardy.observe(s, now-max(b.firstAt, l.resumedAt))
 	} else if c.detour.is(p) {
 		b.fromDetour |= 1 << chunk
 		c.detour.hear(now, b)

@@ -18,7 +18,6 @@ import (
 type Subscription struct {
 	Stripes stripe.Set
 	Lean    stripe.Set // those of them on which it wants no parity
-	Paced   bool       // the peer is to spread each block's chunks over its children in time
 	Watch   bool       // the peer's Holding, whenever that changes
 }
 
@@ -71,15 +70,16 @@ type Learner struct {
 	lifeline lifeline
 	dirty    bool // the subscriptions may have changed
 
-	held     Holding
-	blocks   []*Block      // in the order of their first entries
-	latest   *Block        // the one seen last that was of use
-	heardAt  time.Duration // when any chunk last came
-	spread   time.Duration
-	ranges   []*Range
-	tardy    tardiness
-	window   window
-	appetite appetite
+	held      Holding
+	blocks    []*Block      // in the order of their first entries
+	latest    *Block        // the one seen last that was of use
+	resumedAt time.Duration // when chunks came again after an outage, which is no sign of congestion
+	heardAt   time.Duration // when any chunk last came
+	spread    time.Duration
+	ranges    []*Range
+	tardy     tardiness
+	window    window
+	appetite  appetite
 
 	needy time.Duration // until when peers are watched
 	due   time.Duration
@@ -188,7 +188,6 @@ func (l *Learner) subscribe() {
 			order = append(order, address)
 		}
 		s.Stripes, s.Watch = s.Stripes|stripes, l.appetite.watch
-		s.Paced = l.appetite.paced
 		s.Lean = s.Stripes & l.leanStripes()
 		wanted[address] = s
 	}

@@ -7,14 +7,8 @@ import (
 	"tally/internal/feed/stripe"
 )
 
-const (
-	// A stripe's worst delay is remembered for one to two tardyPeriods, which spans TCP's stalls after a loss.
-	tardyPeriod = time.Second
-	// Sources are asked to spread their bursts once chunks come pacedFrom late, and for pacedFor after that.
-	// It costs a block's time at each hop, and saves a link with a shallow buffer from losing most of each burst.
-	pacedFrom = 150 * time.Millisecond
-	pacedFor  = 30 * time.Second
-)
+// A stripe's worst delay is remembered for one to two tardyPeriods, which spans TCP's stalls after a loss.
+const tardyPeriod = time.Second
 
 // tardiness tells congestion from failure. A dead source never delivers, and a congested one delivers late. When more stripes
 // are late than parity covers, second copies would only deepen the congestion, so the learner waits that much longer for everything.
