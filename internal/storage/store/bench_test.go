@@ -170,3 +170,13 @@ func BenchmarkReceipt(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkHistory reads every hundredth entry backwards, as a page of an account's history does.
+func BenchmarkHistory(b *testing.B) {
+	s := open(b, filled(b, 100_000))
+	for i := uint64(0); b.Loop(); i++ {
+		if _, err := s.Record(s.Size() - 1 - i*100%s.Size()); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

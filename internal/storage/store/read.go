@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -126,7 +127,12 @@ func leading(slots []slot, count uint64) (_ []slot, size int) {
 }
 
 func (s *Store) readMending(v *view, buffer []byte, w row) error {
-	r := s.log.reader()
+	r := cmp.Or(s.idle.take(), s.log.reader())
+	if _, err := r.entries(buffer, w, byLeaf); err == nil {
+		s.idle.put(r)
+		return nil
+	}
+	r.close()
 	defer r.close()
 	_, err := r.entries(buffer, w, byLeaf)
 	if err = s.overtaken(v, err); !errors.Is(err, ErrDamaged) {

@@ -95,6 +95,7 @@ type Store struct {
 	log     *stream
 	tiles   *stream
 	cache   tileCache
+	idle    idleReaders
 	journal journal
 
 	appending sync.Mutex // held to change the view
@@ -144,6 +145,7 @@ func openOnce(o Options, firstLook bool) (*Store, error) {
 		return nil, fmt.Errorf("a segment size of %d is not a power of two from 4 KiB to 1 GiB", o.SegmentSize)
 	}
 	s := &Store{options: o, cluster: o.Genesis.ID(), dirty: make(chan struct{}, 1), urgent: make(chan struct{}, 1), flushed: make(chan struct{}, 1)}
+	s.idle = make(idleReaders, maxIdleReaders)
 	s.repairs.init()
 	s.archiving.report.Store(new(ArchiveReport))
 	s.UseArchive(ArchiveUse{Archive: o.Archive, Known: o.Retain > 0})
@@ -174,6 +176,7 @@ func (s *Store) close() (err error) {
 
 // release closes whatever Open got as far as opening.
 func (s *Store) release() (err error) {
+	s.idle.close()
 	if s.log != nil {
 		err = errors.Join(s.log.close(), s.tiles.close(), s.head.close())
 	}

@@ -90,6 +90,7 @@ func (s *Store) keepWatch() {
 }
 
 func (s *Store) upkeep(sync bool) error {
+	s.idle.close()
 	if sync {
 		if err := s.Sync(); err != nil {
 			return err
