@@ -13,6 +13,15 @@ apart from behaviour that was changed on purpose.
 | `TestWhatEarlierVersionsStoredStillOpens` | It took exit code 7, "result not proved", for the receipts of every release. | Only the first release's may give 7, and they must. |
 | Upgrades of learners | No test had a learner of the last release under upgraded voters. Every such learner went stale, unseen by `tally status`. | Voters [feed them](feeding-old-learners.md). `TestLearnersOfTheLastReleaseServeThroughARollingUpgrade` runs the real old binary. |
 
+## Milder, and still so
+
+| test | what is lost |
+|---|---|
+| The checker's cuts | A healed cut used to reset the connections half of the time. Now only kills and restarts end them. |
+| The checker's upgrade | No voter loses its data or its mark while another runs the old build, as the runbook asks. At 536a348 that was played. Each upgrade and each step back still makes one voter unproven. |
+
+Its other changes are stricter: faults come more often, a stop has 10 s and not 20, and `resume` needs witnesses.
+
 ## Changed with the behaviour, and as strict
 
 | test | change | verdict |
@@ -31,7 +40,7 @@ apart from behaviour that was changed on purpose.
 | The three bulk tests | The ledger keeps the progress | Stricter: rivals, a killed voter, pruning, and 40,000 lines for 201. The horizon of 5 s for 2 s only makes the test wait longer. Truncating a progress file is no longer tried. |
 | The statement's lies | Moved to `TestEveryLieAboutTheLedgerIsRefused` | Every field of ten calls, for one before. |
 | `TestClientsThatStopReadingHoldUpNobody`, `TestStreamsThatFloodLeaveRoomForOthers` | Their code is gone | `TestDeafStreamsHoldUpNoReceipt` uses real voters, and admission has the flood. |
-| `TestEveryStorageCallFailsInTurn` | 6 of 12 cases by default, under bursts | New since 536a348, and changed while passing. Every phase and call is still failed; `-full` runs all. |
+| `TestEveryStorageCallFailsInTurn` | 6 of 12 cases by default, under bursts | New since 536a348, and changed while passing. Every phase and call is still failed; CI runs all twelve. |
 | `TestBudgetYieldsToConsensus` | The budget has no ceiling of its own | The steps at which it yields are the same. |
 
 No scenario of 536a348 was changed. The lab's judge changed only in its imports.
@@ -45,7 +54,7 @@ No scenario of 536a348 was changed. The lab's judge changed only in its imports.
 | A relay passes on what is false | `TestRelayPassesOnWhatItHasVerifiedAndNotYetStored` | Relays now pass on what is sealed: `TestEveryFlippedBitIsCaught`, `TestASealBooksNothing` |
 | A stuck learner, thin learners, stopped or replaced voters, nonces | five tests in `feed` | One each in `mesh` |
 | Pruned entries | `TestPrunedRangeHandsOverToASnapshot` | `TestPrunedEntriesAreSkipped`, and the alarm on real processes in `internal/testing/alarms` |
-| Churn, herds, narrow uplinks, dead or slow voters | the graph's simulations, with up to 10,000 learners | The simulations in `route`, with fewer learners. None is as large. |
+| Churn, herds, narrow uplinks, dead or slow voters | the graph's simulations, with up to 10,000 learners | The simulations in `route`. Churn has 300 learners by default, which is milder. It passed once with 1,000 (`-churn.learners`, 140 s), the most that Tally promises. |
 
 The tests of standby connections, pulses, courtesy, gathering and slots went with those mechanisms. So did those of zeros ahead of the log,
 disk turns, hand-written parsers, the signature tables, the goroutine crew, and lenders from before 536a348.

@@ -19,8 +19,8 @@ func (a *app) archiveInitCommand() *cobra.Command {
 		Use:   "init LOCATION",
 		Short: "Label a folder or a bucket as this cluster's archive",
 		Long: `Label a place as this cluster's archive. Nodes save and prune only into a place with a label, since
-a mount point with nothing mounted has none. They label a new bucket themselves, and a new folder once two of them
-have found it. So this is for a folder that only one node uses, and for an archive that takes a lost one's place.`,
+a mount point with nothing mounted has none. They label a new bucket themselves, and a new folder once they have
+found it from two hosts. So this is for a folder that only one host uses, and for an archive that takes a lost one's place.`,
 		Example: "  tally archive init /mnt/tally-archive --genesis bank/genesis.json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {

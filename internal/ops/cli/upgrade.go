@@ -84,7 +84,7 @@ func (a *app) finishUpgrade(ctx context.Context, o *operator.Operator, leaveLear
 	verdict := fmt.Sprintf("All three voters and %d learners can follow. Nothing was changed.", plan.Learners)
 	switch {
 	case plan.Finished():
-		verdict = "No voter that answers has a newer build, so there is nothing to finish."
+		verdict = "No voter has a newer build, so there is nothing to finish."
 	case plan.Blocked(leaveLearners):
 		verdict = "Nothing was changed."
 		err = fmt.Errorf("%w; upgrade or start those listed, or leave learners behind with --leave-learners", operator.ErrLaggards)

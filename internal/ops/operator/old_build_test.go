@@ -89,6 +89,10 @@ func TestLearnersOfTheLastReleaseServeThroughARollingUpgrade(t *testing.T) {
 	allServe()
 	c.MustFail(exitVetoed, []string{"upgrade", "finish"}, "--leave-learners")
 	upgrade(last)
+	each(c.Voters, (*testcluster.Node).Stop)
+	c.MustFail(exitVetoed, []string{"upgrade", "finish", "--leave-learners"})
+	each(c.Voters, start)
+	allServe()
 	c.MustRun("upgrade", "finish")
 	allServe()
 }

@@ -55,8 +55,10 @@ type Upgrade struct {
 	voters []Node
 }
 
-// Finished reports whether nothing newer could be put in force.
-func (u Upgrade) Finished() bool { return !u.InForce.lacks(u.Newest) }
+// Finished reports whether nothing newer could be put in force. A silent voter's build may be newer.
+func (u Upgrade) Finished() bool {
+	return !u.InForce.lacks(u.Newest) && !slices.ContainsFunc(u.voters, func(n Node) bool { return n.Status == nil })
+}
 
 // PlanUpgrade calls the roll, and finds the nodes that could not follow the newest seat's build.
 func (o *Operator) PlanUpgrade(ctx context.Context) (Upgrade, error) {
