@@ -168,6 +168,7 @@ var breaches = []struct {
 	{"results", "a refused hold", func(s sample) { s.accepted(spec.OpHold).Result[1] = 6 }},
 	{"results", "legs booked for a stranger", func(s sample) { s.accepted(spec.OpLegs).Submitter = "eve" }},
 	{"results", "a client's freeze", func(s sample) { s.accepted(spec.OpFreeze).Submitter = "bob" }},
+	{"lines", "no switch", func(s sample) { s.Log = s.Log[:0] }},
 	{"lines", "other lines", func(s sample) { s.accepted(spec.OpPost).Stamp.LinesRoot[0] ^= 1 }},
 	{"lines", "another time", func(s sample) { s.last(record.GetEntry, hasEntry).Answer.Entry.Stamp.TimeMs-- }},
 	{"references", "booked twice", func(s sample) { s.Log = append(s.Log, *s.accepted(spec.OpTransfer)) }},

@@ -28,6 +28,7 @@ func (f *facts) ledgerResults(v *Verdict) {
 
 // stamps demands each entry's time, salt and root of lines, which covers every balance and held amount after every entry.
 func (f *facts) stamps(v *Verdict) {
+	v.that(len(f.Log) > 0 && f.Log[len(f.Log)-1].Stamp != nil, "the log never switched to rules 2")
 	for i, e := range f.Log {
 		want := f.outcomes[i]
 		v.that(reflect.DeepEqual(e.Stamp, want.Stamp), "entry %d, a %s, has the stamp %x, and not %x of the lines %+v", i, e.Kind, e.Stamp, want.Stamp, want.Lines)

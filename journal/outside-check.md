@@ -1,0 +1,51 @@
+# Checking this round's promises from outside
+
+The feed, the links, admission, recovery and the ledger were all rewritten in one round. [The first outside check](independent-check.md) knew none of
+that. It had no packets, so the voters' UDP links never ran under it. Its ledger had two commands, its clusters were young, and it never lost two voters.
+So [`tally-check`](../docs/checker.md) was extended from the README and `docs/` alone, without reading the product's ledger or verifier.
+
+## What is promised, and what checks it
+
+A name in quotes is a line of `tally-check`'s output. "Not here" means that only the product's own tests, the simulator or the lab cover it.
+
+| promise | where | check |
+|---|---|---|
+| A saved entry survives one voter's loss, and a power cut of all | promises P1 | "P1 a receipt's entry stays", with torn writes |
+| One history, whatever is restored, copied or retired | P2, P6 | "P2 one root at each size", "P2 one entry at each index" |
+| A learner's prefix never shrinks, even when its disk goes back | P3, R12 | "P3 a prefix never shrinks", "P3 a tail has no gap" |
+| Memberships follow from the genesis; retired keys count for nothing | P4, R8, R15 | "P4 handovers match the log", "P4 two seats of the epoch sign", with retired machines running |
+| Stale, never wrong; relays may lie | P5, R11 | "P5 answers fit their index", "P5 proofs verify", "P5 balances and histories" |
+| A voter that lost data or its mark returns under a new key; a copied mark is void | P6, R9 | "P6 a new generation after loss" |
+| A command is in the log at most once, and only if it was sent | P7 | "P7 once, and only if sent", "P7 a resend gets its receipt", "P7 a clash is real" |
+| The horizon, the forgotten boundary, and ids from the future | R7 | "R7 horizon and forgotten ids" |
+| "Not found" means that the whole log was searched | api, storage | "R7 look-ups", on pruned nodes and with the archive down |
+| A node that cannot know says `out_of_range` with its first index; every code means what the table says; a wrong checksum is never saved | api | "error codes say what happened" |
+| Barrier reads are linearizable, and `Barrier` proves its challenge | api, state-proofs | "barrier reads miss nothing" |
+| `minIndex`, `maxStalenessMs`; log time never goes back | api, formats | "minimum index and staleness", "log time never goes back" |
+| Restarts, and one loss at a time, need no operator; a power cut needs only `tally resume`; `--without` works | promises, runbooks | "recovery after the schedule" |
+| An old cluster recovers like a new one; a newcomer learns the archive's place; every node serves the whole log | archive, storage | the same, on half of the schedules |
+| `tally restore` refuses, untouched, unless the others vote; a true word is never refused; SIGTERM ends a node | runbooks, operations | "no crash or false alarm" |
+| When two voters lose data the log stops; learners veto three restored disks | promises, R10, R13 | "P6 two losses stop the log", "recovery after the schedule" |
+| A successor starts on pruned survivors, inherits their ids, and loses only what the lost voters alone held | successor | "P1 a successor keeps what survived", and the P7 checks across it |
+| A rolling upgrade works, any node can go back, and rules 1 hold until `finish` | runbooks, ledger | all checks, with `--upgrade-from` |
+| Assets, legs, holds, expiry, mandates, returns, limits, freezes, closing, ranges, payees, bounds, and the order of refusals | ledger-formats | "results follow the ledger", "holds and mandates" |
+| Every entry's time, salts and lines | state-proofs | "lines and times follow the ledger" |
+| A reference is booked once, also when it is forgotten; returns never pass the payment | ledger | "references are booked once", "finding a reference" |
+| State hashes prove results, balances and absence | formats, state-proofs | "state hashes prove results", "rows prove balances" |
+| A client reads only its own, and no other name's legs | security, ledger | "clients read only their own", "expected receipts are one's own" |
+| An abusive caller harms no answer, and no node ends | security, overload | all checks. Others' latency meanwhile: not here |
+| Voters talk over UDP under loss, and over TCP behind a proxy | links | all checks, on both networks |
+| P8 and all other figures; budgets by name; alarms' texts | performance, security | not here |
+| Enrolment, renewal, revocation within 5 s, rotation; trust never moves backwards | enrolment, security | not here |
+| Bulk files, `Execute`, statements, the Go client's errors, exit codes, audit, S3 | cli, api, auditing | not here |
+| Wrong clocks, flipped bits in memory, failing and full disks, moved voters | promises, storage | not here |
+
+## Choices
+
+- **The rig uses the lab's runner, network and traced disk.** Its own proxy could not lose packets, and a second namespace library would only
+  have been a second place for bugs. What must be independent is the judgement, so the test of imports now covers the clients and the judge.
+- **The reference ledger is exact.** The old one allowed any refusal that applied, since the docs gave no order. They now do. It also derives every salt from the
+  logged secret, so one comparison of an entry's stamp covers each balance that the entry changed.
+- **Bounds are lowered** to 512 references and a handful of holds, mandates and ranges. With the defaults no run would forget a reference or see `full`.
+- **The loss of two voters is a last act**, and not one more random fault. The judge then knows exactly which answers a successor may take back.
+- **The operator is strict.** It adds a flag to `tally resume` only when the command asks for it, and never `--no-witnesses`.
