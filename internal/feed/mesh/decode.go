@@ -119,7 +119,7 @@ func readRoster(r *wire.Reader) message {
 func readNotice(r *wire.Reader) message {
 	return notice{
 		Reign: r.U64(), Seat: r.Below(verify.Seats), Serial: r.U64(), Size: r.U64(), Time: r.I64(),
-		Period: readMillis(r), Heads: r.U8(), Cursors: [2]uint64{r.U64(), r.U64()},
+		Period: readMillis(r), Heads: r.U8(), Cursors: [2]uint64{r.U64(), r.U64()}, Busy: [2]bool{r.Bool(), r.Bool()},
 	}
 }
 

@@ -236,6 +236,8 @@ func (m notice) encode(w *wire.Writer) {
 	w.U8(m.Heads)
 	w.U64(m.Cursors[0])
 	w.U64(m.Cursors[1])
+	w.Bool(m.Busy[0])
+	w.Bool(m.Busy[1])
 }
 
 func (m cut) encode(w *wire.Writer) {

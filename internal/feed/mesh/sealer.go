@@ -48,15 +48,16 @@ type sealer struct {
 
 // stream is what one forest is sent.
 type stream struct {
-	thin   bool
-	flow   route.Flow
-	code   stripe.Code
-	tail   verify.Tail // the last that was sealed
-	rate   float64     // bytes a second
-	sentAt time.Duration
-	next   time.Duration // no block goes before this
-	budget *pace.Budget
-	credit pace.Credit
+	thin    bool
+	flow    route.Flow
+	density route.Density
+	code    stripe.Code
+	tail    verify.Tail // the last that was sealed
+	rate    float64     // bytes a second
+	sentAt  time.Duration
+	next    time.Duration // no block goes before this
+	budget  *pace.Budget
+	credit  pace.Credit
 }
 
 func newSealer(n *Node) *sealer {
@@ -166,14 +167,14 @@ func (s *sealer) leavesToStripes(l *link, m fetch) bool {
 func (sh shift) headCount() uint8 { return uint8(min(255, sh.herds[0].Heads+sh.herds[1].Heads)) }
 
 func (s *sealer) takeOver(head local.Head) {
-	cursors, known := s.turn.Cursors()
+	last, known := s.turn.Last()
 	for f := range s.streams {
 		if !known {
-			cursors[f] = head.Size
+			last.Cursors[f] = head.Size
 		}
 		st := &s.streams[f]
-		st.flow, st.tail, st.next = route.Flow{Cursor: min(cursors[f], head.Size)}, verify.Tail{}, 0
-		s.certain[f] = st.flow.Cursor
+		st.flow, st.tail, st.next = route.Flow{Cursor: min(last.Cursors[f], head.Size)}, verify.Tail{}, 0
+		st.density, s.certain[f] = route.Density{Busy: last.Busy[f]}, st.flow.Cursor
 	}
 	s.cfg.Logger.Info("sealing blocks for the learners", "from", s.certain[0])
 }
@@ -228,7 +229,10 @@ func (s *sealer) work(now time.Duration, sh shift) time.Duration {
 			if !s.sealing {
 				return
 			}
-			s.announced = s.turn.Announce(route.Notice{Size: tail.Size, Time: tail.Time, Period: period, Heads: sh.headCount(), Cursors: s.certain})
+			s.announced = s.turn.Announce(route.Notice{
+				Size: tail.Size, Time: tail.Time, Period: period, Heads: sh.headCount(),
+				Cursors: s.certain, Busy: [2]bool{s.streams[0].density.Busy, s.streams[1].density.Busy},
+			})
 			s.tellVoters(notice(s.announced), "")
 		})
 		s.noticeAt, s.certain = now, [2]uint64{s.streams[0].flow.Cursor, s.streams[1].flow.Cursor}
@@ -256,7 +260,13 @@ func (s *sealer) advance(now time.Duration, st *stream, sh shift) {
 			age = time.Duration(head.Certificate.Time-c.Certificate.Time) * time.Millisecond
 		}
 		backlog := st.flow.Backlog(now, age)
-		sealed := s.seal(now, st, sh, c, backlog)
+		sealed, woke := s.seal(now, st, sh, c, backlog)
+		if woke { // That block has only told the learners to open their links. It goes again once they have.
+			st.next = now + route.LinkTime
+			return
+		}
+		st.flow.Sent(now, c.Certificate.Size, sealed)
+		st.tail = c.Certificate.Tail
 		if count := c.Certificate.Size - c.First; backlog && c.Certificate.Size < head.Size {
 			st.next = now + st.budget.Spend(st.credit.Charge(count, head.Size, 1), entrySize(count, sealed))
 			st.next, st.sentAt = max(st.next, now+time.Millisecond), now
@@ -267,16 +277,24 @@ func (s *sealer) advance(now time.Duration, st *stream, sh shift) {
 	}
 }
 
-// seal sends one stretch of the log down the stripes, and returns its length.
-func (s *sealer) seal(now time.Duration, st *stream, sh shift, c local.Span, backlog bool) (bytes int) {
+// seal sends one stretch of the log down the stripes, and returns its length, and whether it ended a sparse time.
+func (s *sealer) seal(now time.Duration, st *stream, sh shift, c local.Span, backlog bool) (bytes int, woke bool) {
 	list, err := segments(c, st.thin)
 	if err != nil { // The store has checked these bytes, so this is damage in memory. The learners will fetch the range.
 		s.cfg.Logger.Warn("cannot seal entries", "from", c.First, "cause", err)
 	}
+	for _, segment := range list {
+		bytes += len(segment.Entries)
+	}
+	sparse, woke := st.density.Sparse(sh.learners[forest(st.thin)], bytes, c.Certificate.Time)
 	history, first := sh.head.Trust.History(), c.First
 	for _, segment := range list {
 		payload := segment.payload()
-		st.code, s.lastSent = st.code.Next(len(payload), now-st.sentAt, backlog), max(s.lastSent+1, s.now().Microseconds())
+		if s.lastSent = max(s.lastSent+1, s.now().Microseconds()); sparse {
+			st.code = st.code.NextSparse()
+		} else {
+			st.code = st.code.Next(len(payload), now-st.sentAt, backlog)
+		}
 		whole := stripe.Split(stripe.Seal{
 			Epoch: history.Membership().Epoch, Seat: sh.seat, Thin: st.thin, Backlog: backlog,
 			First: first, End: first + segment.count, Time: c.Certificate.Time, Sent: s.lastSent, Code: st.code,
@@ -290,9 +308,7 @@ func (s *sealer) seal(now time.Duration, st *stream, sh shift, c local.Span, bac
 			}
 		})
 		s.spread(b)
-		first, bytes = whole.End, bytes+len(payload)
+		first = whole.End
 	}
-	st.flow.Sent(now, c.Certificate.Size, bytes)
-	st.tail = c.Certificate.Tail
-	return bytes
+	return bytes, woke
 }

@@ -22,6 +22,8 @@ const (
 // appetite is how much of the stripes a learner takes.
 type appetite struct {
 	lean, muted, watch bool
+	sparse             bool
+	denseUntil         time.Duration
 	leanUntil          time.Duration
 	leanRest           time.Duration
 }
@@ -76,13 +78,13 @@ func (l *Learner) takenStripes() stripe.Set {
 	if l.appetite.muted {
 		return l.relayedStripes() | 1<<l.position.Home
 	}
-	return stripe.All
+	return l.linkedStripes()
 }
 
 // leanStripes are those on which it wants no parity. Parity is of no use if one link carries all the stripes.
 func (l *Learner) leanStripes() stripe.Set {
 	direct := l.position.Listed && l.position.Hops == 1 && l.stripes[0].Parent == roster.Voters
-	if l.appetite.lean || direct {
+	if (l.appetite.lean || direct) && !l.appetite.sparse {
 		return stripe.All &^ l.relayedStripes()
 	}
 	return 0

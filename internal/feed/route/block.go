@@ -63,6 +63,7 @@ func (l *Learner) Saw(now time.Duration, b *Block) {
 	if !l.held.covers(b.End, b.Time) {
 		l.latest = b
 	}
+	l.noteDensity(now, b)
 	l.window.learn(b.End-b.First, b.Bytes)
 }
 

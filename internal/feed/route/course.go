@@ -88,12 +88,13 @@ func (l *Learner) Place(now time.Duration, p roster.Position) {
 			c = old[s]
 		case old[s].detour != nil && old[s].detour.source != source.Parent && (old[s].parent.late || !old[s].parent.proven):
 			c.detour = old[s].detour
-		case !old[s].parent.late:
+		case !old[s].parent.late && old[s].parent.proven:
 			c.detour = &old[s].parent
 		}
 		c.Source = source
 		l.stripes = append(l.stripes, c)
 	}
+	l.setSparse(now)
 }
 
 // is reports whether a peer is the source that a record is of.
@@ -184,7 +185,7 @@ func (l *Learner) reroute(now time.Duration) {
 
 // spare is how many stripes a leaf goes without, which spares other relays' uplinks. Most of the parity stays in hand.
 func (l *Learner) spare() int {
-	if l.latest == nil || l.appetite.lean {
+	if l.latest == nil || l.appetite.lean || l.appetite.sparse {
 		return 0
 	}
 	return int(l.latest.Total-l.latest.Data) / 3

@@ -192,6 +192,9 @@ func (l *Learner) subscribe() {
 		wanted[address] = s
 	}
 	for s := range l.stripes {
+		if !l.linkedStripes().Has(s) {
+			continue
+		}
 		for _, source := range l.stripes[s].sources() {
 			for _, address := range l.addresses(source) {
 				add(address, 1<<s&l.takenStripes())

@@ -24,7 +24,7 @@ const (
 func settled(t *testing.T, learners int, rate, link float64) *world {
 	t.Parallel()
 	w := newWorld(1, learners, rate, link)
-	w.run(2 * time.Second)
+	w.run(3 * time.Second)
 	return w
 }
 
@@ -175,4 +175,23 @@ func TestChurn(t *testing.T) {
 	if w.layout.Len() != len(w.learners) {
 		t.Errorf("the layout has %d of %d learners; run with -churn.seed=%d", w.layout.Len(), len(w.learners), *churnSeed)
 	}
+}
+
+func TestALightLogKeepsFewLinksUntilItGetsBusy(t *testing.T) {
+	w := settled(t, 200, 700e3, 0)
+	links := func() (n float64) {
+		for _, learner := range w.learners {
+			n += float64(len(learner.calls)) / float64(len(w.learners))
+		}
+		return n
+	}
+	for _, n := range w.some(10) {
+		n.silence()
+	}
+	learner, _ := w.busiest(func() { atMost(t, "staleness", w.measure(3*time.Second), 120*ms) })
+	atMost(t, "links for each learner", links(), 7)
+	atMost(t, "a learner's uplink", learner, 8) // A head has twenty children, and two blocks in five pass through it.
+	w.rate = fullRate / 2
+	atMost(t, "staleness as the log gets busy", w.measure(2*time.Second), 700*ms)
+	atMost(t, "staleness after that", w.measure(time.Second), 100*ms)
 }

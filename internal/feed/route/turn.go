@@ -30,6 +30,7 @@ type Notice struct {
 	Heads  uint8         // the learners that it hears from
 	// Cursors say how far the full and the thin forest have certainly been sent the log.
 	Cursors [2]uint64
+	Busy    [2]bool // as each forest's Density
 }
 
 func (n Notice) compare(o Notice) int {
@@ -100,8 +101,8 @@ func (t *Turn) Look(now time.Duration, seat uint8, own Holding, heads uint8) (se
 // Resign ends this voter's turn, when it has lost its seat or its key.
 func (t *Turn) Resign() { t.sealing, t.owed = false, false }
 
-// Cursors are those of the last notice, if there was one.
-func (t *Turn) Cursors() (cursors [2]uint64, known bool) { return t.last.Cursors, t.heard }
+// Last is the last notice, if there was one.
+func (t *Turn) Last() (n Notice, known bool) { return t.last, t.heard }
 
 // Announce numbers the sealer's next notice.
 func (t *Turn) Announce(n Notice) Notice {

@@ -21,12 +21,14 @@ type world struct {
 	serial uint64
 
 	rate, link float64 // bytes a second: of the log, and of each learner's link
+	logged     float64
 	nodes      map[string]*node
 	voters     []*node
 	learners   []*node
 
 	ends    []uint64 // the size at each certificate, of which there is one each millisecond
 	flow    Flow
+	density Density
 	herd    Herd
 	code    stripe.Code
 	sealed  time.Duration
@@ -111,7 +113,8 @@ func (w *world) certificateAt(size uint64) Holding {
 }
 
 func (w *world) certify() {
-	w.ends = append(w.ends, uint64(float64(len(w.ends))*w.rate/1000/entryBytes))
+	w.logged += w.rate / 1000
+	w.ends = append(w.ends, uint64(w.logged/entryBytes))
 	for _, v := range w.voters {
 		if v.held = w.head(); len(w.ends)%16 == 0 {
 			v.tellWatchers()
@@ -139,9 +142,15 @@ func (w *world) seal() {
 	backlog := w.flow.Backlog(w.now, time.Duration(head.Time-end.Time)*ms)
 	b := &Block{First: w.flow.Cursor, End: end.Size, Time: end.Time, Backlog: backlog, Sent: w.now}
 	b.Bytes = int(b.End-b.First) * entryBytes
-	w.code = w.code.Next(b.Bytes, w.now-w.sealed, backlog)
-	b.Code, w.sealed = w.code, w.now
-	w.flow.Sent(w.now, b.End, b.Bytes)
+	sparse, woke := w.density.Sparse(w.layout.Len(), b.Bytes, b.Time)
+	if b.Code = w.code.Next(b.Bytes, w.now-w.sealed, backlog); sparse {
+		b.Code = w.code.NextSparse()
+	}
+	if w.code, w.sealed = b.Code, w.now; woke {
+		w.sealed += LinkTime
+	} else {
+		w.flow.Sent(w.now, b.End, b.Bytes)
+	}
 	sealer.blocks[b] = &copyOf{sealed: b, whole: true}
 	sealer.pass(sealer.blocks[b], b.Chunks())
 }

@@ -32,3 +32,16 @@ func (c Code) Next(length int, gathered time.Duration, backlog bool) Code {
 	}
 	return next
 }
+
+const sparseCopies = 8
+
+// NextSparse is the code for a block that travels whole, such that any EveryFourth has two copies of it.
+func (c Code) NextSparse() Code {
+	return Code{Data: 1, Total: sparseCopies, Offset: uint8(c.Stripe(int(c.Total)))}
+}
+
+// Sparse reports whether NextSparse made the code.
+func (c Code) Sparse() bool { return c.Data == 1 && c.Total == sparseCopies }
+
+// EveryFourth is the five stripes that one of them belongs with.
+func EveryFourth(with int) Set { return 0x11111 << (with % 4) }
