@@ -46,6 +46,9 @@ func checkBatch(response *tallyv1.TailResponse, query TailQuery, c *verify.Certi
 	for i := range run.Len() {
 		frontier.Push(run.Leaf(i))
 		batch.Outcomes[i] = outcomes.Bytes()
+		if !response.GetOutcomes() { // A node of the previous release sends bare results.
+			batch.Outcomes[i] = verify.BareOutcome(batch.Outcomes[i])
+		}
 		batch.Results[i] = verify.ResultOf(batch.Outcomes[i])
 	}
 	if query.Attachments && run.Thin() || query.Until != nil && frontier.Size() > *query.Until {

@@ -34,8 +34,9 @@ one byte string for each entry, and only the function from those bytes to a leaf
 
 - The leaf starts with the byte 2. With RFC 6962's 0, a verifier could be shown the whole stamped leaf as if it were an old result.
 - The store does not know where the switch is, so a stored outcome starts with five marking bytes. An old result that starts with them is escaped.
-  One that the last release has already stored is not. It needs a machine that echoes its client, and a client that aimed at this; the state
-  hashes still replay, but that result reads wrongly and its tile's proofs are refused.
+  That was not enough on disk: the last release had stored such results bare, so they read wrongly, and an escaped one would have read wrongly after
+  going back. Now the top bit of the stored length says which it is, and earlier results are always stored bare. Passing the switch's index down
+  instead would have reached the store, the archive and every tool that opens a pack alone.
 - Opening 100,000 accounts would be 100,000 lines, and a tile of such entries over 100 MB. A line can stand for a run of accounts.
 
 ## Cost

@@ -133,7 +133,7 @@ func (o Outcome) placeOf(account uint64) (int, bool) {
 	return i, i >= 0 && o.Lines[i].Covers(account)
 }
 
-// An outcome from before the switch is stored as its bare result. Any other starts with outcomeMagic and a form.
+// An outcome from before the switch is encoded as its bare result. Any other starts with outcomeMagic and a form.
 const (
 	outcomeMagic = "\xf7tout"
 
@@ -159,6 +159,23 @@ func (o Outcome) Append(dst []byte) []byte {
 		dst = binary.AppendVarint(binary.AppendVarint(binary.AppendVarint(dst, l.Change), l.Balance), l.Held)
 	}
 	return append(dst, o.Result...)
+}
+
+// BareOutcome encodes a result from before the switch as Append does. It may share the result's memory.
+func BareOutcome(result []byte) []byte {
+	if !bytes.HasPrefix(result, []byte(outcomeMagic)) {
+		return result
+	}
+	return Outcome{Result: result}.Append(nil)
+}
+
+// BareResult undoes BareOutcome. It reports false for an outcome from the switch on.
+func BareResult(outcome []byte) (result []byte, bare bool) {
+	rest, marked := bytes.CutPrefix(outcome, []byte(outcomeMagic))
+	if !marked {
+		return outcome, true
+	}
+	return bytes.CutPrefix(rest, []byte{formEscaped})
 }
 
 // ParseOutcome decodes what Append wrote, sharing its memory. Whatever else it is given is a bare result.

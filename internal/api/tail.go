@@ -100,6 +100,7 @@ func (r reading) fillBatch(ctx context.Context, request *tallyv1.TailRequest, re
 	if err != nil {
 		return 0, failure(err)
 	}
+	response.Outcomes = request.GetPacked() && request.GetOutcomes()
 	for i, record := range records {
 		if !request.GetPacked() {
 			response.Entries = append(response.Entries, entryMessage(first+uint64(i), record, request.GetAttachments()))

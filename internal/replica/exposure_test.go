@@ -104,8 +104,13 @@ func TestFreshness(t *testing.T) {
 	if _, err := n.Fresh(t.Context(), replica.Freshness{MaxStaleness: time.Minute}); !errors.Is(err, replica.ErrTooStale) {
 		t.Errorf("an hour-old view gave %v", err)
 	}
-	_, err := n.Fresh(t.Context(), replica.Freshness{MaxStaleness: 2 * time.Hour, MinSize: w.size()})
-	testkit.Must(t, err)
+	read, size := make(chan error, 1), w.size()
+	go func() {
+		_, err := n.Fresh(t.Context(), replica.Freshness{MaxStaleness: 2 * time.Hour, MinSize: size})
+		read <- err
+	}()
+	w.until("a barrier confirms the log's time", func() bool { return len(read) > 0 })
+	testkit.Must(t, <-read)
 
 	w.transfer()
 	for _, f := range []replica.Freshness{{MinSize: w.size()}, {Barrier: true}} {

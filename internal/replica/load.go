@@ -90,7 +90,14 @@ func (r *Replica) restore() (_ *instance, size uint64, _ error) {
 			continue
 		}
 		s := r.newState()
-		if err = s.restore(size); err == nil {
+		err = s.restore(size)
+		if err == nil && s.agreed == nil {
+			// It came by tally state adopt, and is one node's word. Until two seats agree, nothing is lent, archived or pruned.
+			r.snapshots.forget()
+			r.snapshotSoon.Store(true)
+			return s, size, nil
+		}
+		if err == nil {
 			return s, size, r.snapshots.adopt(size)
 		}
 		if errors.Is(err, state.ErrTooNew) {
@@ -120,8 +127,6 @@ func (s *instance) restore(size uint64) error {
 	}
 	if file.Manifest.Witnesses[0].Seat != "" {
 		s.agreed = &verify.StateProof{State: agreed, Witnesses: file.Manifest.Witnesses, Layout: file.Manifest.Layout()}
-	} else {
-		s.r.snapshotSoon.Store(true) // An adopted snapshot cannot be lent.
 	}
 	return s.applier.Restore(size, state.NewFacts(file.Manifest.Facts), file.Manifest.Time, file.Restore)
 }

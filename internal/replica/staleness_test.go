@@ -59,3 +59,20 @@ func TestALogThatStandsStillGrowsStaleWhateverItsTime(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 }
+
+func TestAFrozenTimeThatIsFirstSeenAsItComesTrueMakesNoReadFresh(t *testing.T) {
+	w := newWorld(t)
+	n := w.add("learner")
+	w.log.Tail.Time = time.Now().Add(-8 * time.Hour).UnixMilli()
+	w.transfer()
+	n.awaitReady()
+	n.cut(true)
+	// Both blocks were saved long ago, by voters whose clocks were ahead.
+	w.log.Tail.Time = time.Now().UnixMilli()
+	w.transfer()
+	n.follow(w.size())
+	w.transfer()
+	if _, err := n.Fresh(t.Context(), replica.Freshness{MaxStaleness: time.Hour}); !errors.Is(err, replica.ErrTooStale) {
+		t.Fatalf("a read got %v", err)
+	}
+}

@@ -47,7 +47,7 @@ func (r *Replica) publish(v View) (err error) {
 			return err
 		}
 	}
-	r.staleness.note(&v)
+	r.staleness.note(r.View(), &v, r.barriers.request)
 	previous := r.next
 	r.next = make(chan struct{})
 	v.Next = r.next

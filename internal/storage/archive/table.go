@@ -104,14 +104,12 @@ func parseTable(raw []byte) (*table, error) {
 }
 
 func (r Record) append(dst []byte) []byte {
-	w := wire.Writer(dst)
-	w.Bytes(r.Result)
-	return r.Entry.Append(w)
+	return r.Entry.Append(AppendOutcome(dst, r.Result))
 }
 
 func parseRecord(raw []byte) (record Record, err error) {
 	r := wire.NewReader(raw)
-	record.Result = r.Bytes()
+	record.Result = ReadOutcome(r)
 	if record.Entry, err = verify.ParseEntry(r.Rest()); record.Entry.Withheld != nil {
 		r.Fail("the attachment is left out")
 	}

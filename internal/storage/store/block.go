@@ -7,6 +7,7 @@ import (
 
 	"tally/internal/base/wait"
 	"tally/internal/base/wire"
+	"tally/internal/storage/archive"
 	"tally/verify"
 )
 
@@ -58,7 +59,7 @@ func readExtent(r *wire.Reader) extent { return extent{Position(r.U64()), r.U32(
 func appendResults(w wire.Writer, results [][]byte) wire.Writer {
 	w.U32(uint32(len(results)))
 	for _, result := range results {
-		w.Bytes(result)
+		w = archive.AppendOutcome(w, result)
 	}
 	return w
 }
@@ -66,7 +67,7 @@ func appendResults(w wire.Writer, results [][]byte) wire.Writer {
 func readResults(r *wire.Reader) [][]byte {
 	results := make([][]byte, r.Count(4))
 	for i := range results {
-		results[i] = r.Bytes()
+		results[i] = archive.ReadOutcome(r)
 	}
 	return results
 }

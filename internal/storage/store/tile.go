@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"tally/internal/base/wire"
+	"tally/internal/storage/archive"
 	"tally/verify"
 )
 
@@ -152,7 +153,7 @@ func (s *slot) append(w wire.Writer) wire.Writer {
 	w.Bool(s.client)
 	w = s.bytes.append(w)
 	w.U32(s.sum)
-	w.Bytes(s.result)
+	w = archive.AppendOutcome(w, s.result)
 	if w.Bool(s.ends != 0); s.ends != 0 {
 		w.U64(uint64(s.ends))
 		w.U64(uint64(s.epoch))
@@ -162,7 +163,7 @@ func (s *slot) append(w wire.Writer) wire.Writer {
 
 func (s *slot) read(r *wire.Reader) {
 	r.Fill(s.id[:])
-	s.client, s.bytes, s.sum, s.result = r.Bool(), readExtent(r), r.U32(), r.Bytes()
+	s.client, s.bytes, s.sum, s.result = r.Bool(), readExtent(r), r.U32(), archive.ReadOutcome(r)
 	if r.Bool() {
 		s.ends, s.epoch = Position(r.U64()), verify.Epoch(r.U64())
 	}

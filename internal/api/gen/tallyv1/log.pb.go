@@ -1178,8 +1178,10 @@ type TailResponse struct {
 	// As frontier and proof, in the tree of results, up to that state.
 	ResultsFrontier [][]byte `protobuf:"bytes,10,rep,name=results_frontier,json=resultsFrontier,proto3" json:"results_frontier,omitempty"`
 	ResultsProof    [][]byte `protobuf:"bytes,11,rep,name=results_proof,json=resultsProof,proto3" json:"results_proof,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// packed_results holds outcomes, as the request asked. A node of the previous release sends bare results.
+	Outcomes      bool `protobuf:"varint,12,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TailResponse) Reset() {
@@ -1287,6 +1289,13 @@ func (x *TailResponse) GetResultsProof() [][]byte {
 		return x.ResultsProof
 	}
 	return nil
+}
+
+func (x *TailResponse) GetOutcomes() bool {
+	if x != nil {
+		return x.Outcomes
+	}
+	return false
 }
 
 type QueryRequest struct {
@@ -1486,7 +1495,7 @@ const file_tally_v1_log_proto_rawDesc = "" +
 	"\x06packed\x18\x04 \x01(\bR\x06packed\x12\x1a\n" +
 	"\boutcomes\x18\x05 \x01(\bR\boutcomes\x12\x1a\n" +
 	"\bunproved\x18\x06 \x01(\bR\bunprovedB\b\n" +
-	"\x06_until\"\x9d\x03\n" +
+	"\x06_until\"\xb9\x03\n" +
 	"\fTailResponse\x12.\n" +
 	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\tR\vcertificate\x12\x14\n" +
@@ -1499,7 +1508,8 @@ const file_tally_v1_log_proto_rawDesc = "" +
 	"\x05state\x18\t \x01(\v2\x14.tally.v1.StateProofR\x05state\x12)\n" +
 	"\x10results_frontier\x18\n" +
 	" \x03(\fR\x0fresultsFrontier\x12#\n" +
-	"\rresults_proof\x18\v \x03(\fR\fresultsProof\"W\n" +
+	"\rresults_proof\x18\v \x03(\fR\fresultsProof\x12\x1a\n" +
+	"\boutcomes\x18\f \x01(\bR\boutcomes\"W\n" +
 	"\fQueryRequest\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\x12\x14\n" +
 	"\x05query\x18\x02 \x01(\fR\x05query\"m\n" +
