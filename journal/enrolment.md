@@ -39,3 +39,8 @@ The token is a signing key and not a password, so the newcomer need not know who
   If `ca.pem` went back at the same time, a revocation that was never logged is lost.
 - `tally health --config` uses the node's credential, perhaps as root. Had it renewed, the node could not have read its own file. Tools only borrow a node's folder.
 
+## At size
+
+`TestEnrolmentWorksAsWritten` follows the manual with three learners, and takes `-branches 400`. Two tries at that size on a busy 32-core VM
+were stopped for lack of processors, the longer after 364 learners had joined under load with no failed command. Rotation and revocation are
+not yet shown at that size. Hundreds of learners on one machine need `GOMAXPROCS=1`: with 32 threads each they took about 8% of a core apiece.

@@ -30,3 +30,26 @@ Long reads therefore book slices of 0.4 ms on a schedule. They hold no lock whil
 I expected quick refusals to be enough. They were not: a refusal costs some 50 µs, and 10,000 at once are half a second.
 So a name that is over its share has its connections read 512 bytes at a time, under TLS, where waiting holds no state.
 
+## Measured
+
+`BenchmarkBesideAbuse` in `internal/api/gate` sets each abuse, at ten times its first size, on two voters with 2 GiB and 4,096 files, while
+`tally bench` submits 500 commands a second. These are single runs of 8 s on a 32-core VM that other work kept busy, with the abusers on it too.
+The table gives p99 in milliseconds. The last column is from after tails and writes were booked at their true cost, with the machine busier.
+
+| abuse | one thread, refusals only | one thread, first brake | four threads, present brake | the same, later |
+|---|---|---|---|---|
+| none | 4.3 | 8.3 | 2.6 | |
+| empty commands | 47 | 15 | 2.7 | |
+| bare connections | 40 | 22 | 2.5 | |
+| history readers | 47 | 37 | 5.5 | |
+| unfinished bodies | 124 | 146 | 14 | 6.4 |
+| unread tails | 74 | 139 | 22 | 7.7 |
+| unread pages | 112 | 150 | 11 | 9.9 |
+| unread pages over frames | 327 | 63 | 10 | 14 |
+| all at once | 2,486 | 560 | 74 | 73 |
+
+No voter passed 1.6 GiB or exited. The goal of 5 ms more at most is missed for the unread pages, for all at once, and on one thread.
+On one thread, traces showed collections of 50 to 170 ms and a file opened for each entry of a history page. The cause on four threads was not traced.
+
+Two tries lost. The first brake read bodies as slowly as calls, so only 63 of 640 oversized requests had their refusal within the run; it now tells the two apart.
+Halving the callers' memory gave no gain that stood out of the noise, and was dropped.
