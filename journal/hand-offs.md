@@ -36,3 +36,20 @@ We kept it, because CPU is the target that is missed.
 ## Wrong guesses
 - Futexes and blocking sockets. Their runs lie among those without them, and they took about 280 more lines.
 - That these runs show a gain over 9ff83f4's p99 of 17.6 / 18.0 / 28.0. That was another VM: on this one 0d29e7e already meets the target.
+
+## Measured again, on separate machines
+Each trick had to earn its place on seven VMs: three voters of 8 cores, a spare, and a client machine in each region, with the reference delays between them.
+`steady.json` was cut to 9 s with no learners, and the three variants alternated, three runs each. CPU is each voter's seconds.
+
+| variant | p50, ms | p99, ms | CPU of a / b / c, median |
+|---|---|---|---|
+| as it was | 19.9, 20.2, 18.6 | 33.0, 36.0, 32.8 | 15.6 / 21.8 / 20.3 |
+| **a plain lock and Go's timer** | 22.2, 19.4, 19.3 | 32.3, 33.4, 31.8 | 14.6 / 22.5 / 20.9 |
+| a goroutine for each client, in place of the [sweep](client-sweeps.md) | 20.1, 20.0, 22.5 | 33.8, 35.1, 32.1 | 18.4 / 26.2 / 24.8 |
+
+Handing events to whoever held the lock, and the voter's `timerfd`, gained nothing beyond the runs' spread, and are gone. The tenth of the CPU that was
+credited to them above must have come from the other changes in that commit. The sweep saves 0.3 to 0.5 of a core on each voter, and stays.
+
+Two more deletions were not timed apart. Our own tables for Ed25519 had saved about 60 µs a block; `crypto/ed25519` now takes 0.13 of a core on each voter at 40,000 commands/s.
+vtprotobuf's generated code replaced the two hand-written parsers, and also took reflection out of encoding. That deletion brought a bad bug, which the checker found within about an hour:
+the old parser emptied the shared request before each use, and the new code emptied it only after a success. Commands before a malformed byte then went out under the next stream's name.

@@ -70,7 +70,7 @@ func (v *Voter) Leave(ctx context.Context) {
 func (v *Voter) ask(question func(*consensus.Core) error) error {
 	err := ErrUnavailable
 	if s := v.session.Load(); s != nil {
-		s.await(func(consensus.Clock) { err = question(s.core) })
+		s.step(func(consensus.Clock) { err = question(s.core) })
 	}
 	return err
 }

@@ -39,7 +39,7 @@ func (v *Voter) Examine(certificates []verify.Certificate) (Examination, error) 
 	for _, c := range certificates {
 		s.meet(c)
 	}
-	s.await(func(consensus.Clock) {
+	s.step(func(consensus.Clock) {
 		e.Disk, e.Epoch, e.Certified = s.core.Disk(), s.core.Membership().Epoch, s.core.Report().Certified
 		for i, c := range certificates {
 			if s.core.Accounts(c.Tail) {
@@ -73,16 +73,16 @@ func (v *Voter) Resume(permit consensus.Permit) error {
 func (s *session) meet(c verify.Certificate) {
 	s.mu.Lock()
 	exposes := s.core.Exposes(c)
-	s.unlock()
+	s.mu.Unlock()
 	if exposes && s.voter.cfg.Replica.Trust().History().CheckSignatures(c) == nil {
 		s.voter.cfg.Logger.Warn("a certificate bears this voter's signature on a slot that its disk never held, so that disk has lost data", "size", c.Size)
-		s.await(func(consensus.Clock) { s.core.Meet(c) })
+		s.step(func(consensus.Clock) { s.core.Meet(c) })
 	}
 }
 
 func (s *session) disk() consensus.Disk {
 	s.mu.Lock()
-	defer s.unlock()
+	defer s.mu.Unlock()
 	return s.core.Disk()
 }
 

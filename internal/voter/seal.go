@@ -28,11 +28,11 @@ func (s *session) sealIfDue() {
 	if windowFull {
 		s.mu.Lock()
 		refused := b.judge(func(i int) error { return s.roomFor(b.run, i) })
-		s.unlock()
+		s.mu.Unlock()
 		b.leaveOut(refused)
 	}
 	taken := false
-	s.await(func(now consensus.Clock) {
+	s.step(func(now consensus.Clock) {
 		if b.run.Len() == 0 {
 			return
 		}

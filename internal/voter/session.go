@@ -28,21 +28,17 @@ type session struct {
 	commits                 *commitQueue
 	following               atomic.Bool
 
-	events chan event  // for whoever runs the core next
-	posted atomic.Bool // the core must run again
-
 	sealing sync.Mutex  // keeps batches in the order of their commands; taken before mu
 	spoiled atomic.Bool // a batch has changed in memory, so the session must end
 
-	mu       sync.Mutex
-	hastened bool // the last turn put off its Flush
-	core     *consensus.Core
-	ended    bool
-	journal  journal
-	batches  map[*consensus.Batch]parcel // this voter's own, until they are placed
-	members  verify.Membership
-	timer    *wait.Timer
-	wake     time.Duration // when the timer fires
+	mu      sync.Mutex
+	core    *consensus.Core
+	ended   bool
+	journal journal
+	batches map[*consensus.Batch]parcel // this voter's own, until they are placed
+	members verify.Membership
+	timer   *time.Timer
+	wake    time.Duration // when the timer fires
 }
 
 func (v *Voter) runSession(ctx context.Context) error {
@@ -50,9 +46,7 @@ func (v *Voter) runSession(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if s.timer, err = wait.NewTimer(s.tend); err != nil {
-		return err
-	}
+	s.timer = time.AfterFunc(time.Hour, s.tend) // the first step sets it
 	wait.Nudge(s.nudges)
 	v.session.Store(s)
 	defer s.end()
@@ -70,7 +64,7 @@ func (s *session) end() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.ended = true
-	s.timer.Close()
+	s.timer.Stop()
 	s.voter.setFit(false)
 	s.voter.intake.set(ErrUnavailable, 0)
 	_, _, waiting := s.voter.intake.take()
@@ -83,7 +77,7 @@ func (s *session) end() {
 	}
 }
 
-// keepStepping makes the batches that their submitters could not, and takes the turns that others had no time for.
+// keepStepping makes the batches that their submitters could not.
 // It also ends the session when the disk fails, or a batch has changed in memory.
 func (s *session) keepStepping(ctx context.Context) error {
 	for {
@@ -151,7 +145,7 @@ func (s *session) adopt(b verify.Block) error {
 	if err != nil {
 		return err
 	}
-	s.await(func(now consensus.Clock) { err = s.core.Adopt(now, verified) })
+	s.step(func(now consensus.Clock) { err = s.core.Adopt(now, verified) })
 	if err != nil {
 		return errors.Join(ErrReload, err)
 	}

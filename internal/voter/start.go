@@ -22,7 +22,7 @@ func (v *Voter) newSession(ctx context.Context) (*session, error) {
 	s := &session{
 		voter: v, store: v.cfg.Replica.Store(), batches: map[*consensus.Batch]parcel{},
 		syncs: make(chan consensus.Mark, 1), prunes: make(chan struct{}, 1), nudges: make(chan struct{}, 1), follows: make(chan struct{}, 1),
-		events: make(chan event, maxEvents), commits: newCommitQueue(), journal: journal{first: 1, at: map[*consensus.Batch]store.Position{}},
+		commits: newCommitQueue(), journal: journal{first: 1, at: map[*consensus.Batch]store.Position{}},
 	}
 	damaged := s.store.Damaged() || v.keys.damaged
 	view := v.cfg.Replica.View()

@@ -24,7 +24,7 @@ func (v *Voter) Status() Status {
 	if s := v.session.Load(); s != nil {
 		s.mu.Lock()
 		status.Report = s.core.Report()
-		s.unlock()
+		s.mu.Unlock()
 	} else if history := v.tenure.retiredBy.Load(); history != nil {
 		status.State, status.Membership = consensus.StateRetired, history.Membership()
 	} else {

@@ -11,94 +11,36 @@ import (
 // event tells the core something. It runs under the session's lock.
 type event func(consensus.Clock)
 
-const (
-	// maxEvents may wait for the core. Whoever brings one more waits too.
-	maxEvents = 8
-	// maxTurns is how often one goroutine runs the core before it goes back to its own work.
-	maxTurns = 4
-)
-
 // step gives the core an event, and has what the core then asks for done. It waits while the log is far behind.
+// Once the session is over it drops the event.
 func (s *session) step(e event) {
 	s.commits.awaitRoom()
-	s.post(e)
-}
-
-// post leaves the event to whoever is running the core, or runs it if nobody is. So no thread sleeps for the lock, to be woken for it.
-func (s *session) post(e event) {
-	select {
-	case s.events <- e:
-		s.posted.Store(true)
-		if s.mu.TryLock() {
-			s.run(nil)
-		}
-	default:
-		s.mu.Lock()
-		s.run(e)
-	}
-}
-
-// await is step for a caller that needs the event's result.
-func (s *session) await(e event) {
-	s.commits.awaitRoom()
-	s.mu.Lock()
-	s.run(e)
-}
-
-// unlock releases the lock for a holder that does not run the core.
-func (s *session) unlock() {
-	s.mu.Unlock()
-	if s.posted.Load() {
-		wait.Nudge(s.nudges)
-	}
-}
-
-// run takes turns while there are events. The caller has taken the lock, and run releases it.
-func (s *session) run(e event) {
 	var room [2 * verify.Seats]*path
-	for turns := 1; ; turns, e = turns+1, nil {
-		todo := s.turn(e, errands{paths: room[:0]})
+	todo := errands{paths: room[:0]}
+	s.mu.Lock()
+	if !s.over() {
+		now := s.voter.clock()
+		e(now)
+		todo = s.dispatch(s.core.Hasten(now), todo)
+	}
+	// What others wait for leaves first, so that the hashing and signing of Flush overlap its trip.
+	if len(todo.paths) > 0 || todo.sync != nil || todo.commit {
+		s.admit()
 		s.mu.Unlock()
 		s.start(todo)
-		if !s.posted.Load() {
-			return
-		}
-		if turns == maxTurns {
-			wait.Nudge(s.nudges)
-			return
-		}
-		if !s.mu.TryLock() {
-			return
-		}
+		todo = errands{paths: room[:0]}
+		s.mu.Lock()
 	}
+	if !s.over() {
+		out := s.core.Flush(s.voter.clock())
+		todo = s.dispatch(out, todo)
+		s.prepare(out)
+	}
+	s.mu.Unlock()
+	s.start(todo)
 }
 
-// turn gives the core the events that wait, and then e unless it is nil.
-func (s *session) turn(e event, todo errands) errands {
-	s.posted.Store(false)
-	if s.ended || s.spoiled.Load() {
-		return todo
-	}
-	now := s.voter.clock()
-	for range len(s.events) {
-		(<-s.events)(now)
-	}
-	if e != nil {
-		e(now)
-	}
-	// What others wait for leaves first, and the hashing and signing of the next turn overlap its trip.
-	todo = s.dispatch(s.core.Hasten(now), todo)
-	s.hastened = !s.hastened && (len(todo.paths) > 0 || todo.sync != nil || todo.commit)
-	if s.hastened {
-		s.posted.Store(true)
-		s.admit()
-		return todo
-	}
-	out := s.core.Flush(now)
-	todo = s.dispatch(out, todo)
-	s.prepare(out)
-	return todo
-}
+func (s *session) over() bool { return s.ended || s.spoiled.Load() }
 
 // errands are the system calls that get dispatched work going. They are made outside the core's lock.
 type errands struct {
@@ -154,7 +96,7 @@ func (s *session) admit() (by time.Duration, waiting bool) {
 	return by, s.voter.intake.set(refusal, from)
 }
 
-// prepare arranges for the next turn.
+// prepare arranges for the next step.
 func (s *session) prepare(out consensus.Output) {
 	if s.following.Swap(out.Follow) != out.Follow {
 		wait.Nudge(s.follows)
