@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -13,16 +14,18 @@ import (
 	"os/signal"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 
 	"tally/internal/testing/check"
 	"tally/internal/testing/check/record"
 	"tally/internal/testing/lab/packet"
+	"tally/internal/testing/lab/process"
 )
 
-// packetThreads is how many threads each cluster's network keeps to itself.
-const packetThreads = 3
+// scheduleThreads is what one schedule's process runs on. Its network keeps three of them to itself.
+const scheduleThreads = 7
 
 func main() {
 	var run check.Run
@@ -36,6 +39,7 @@ func main() {
 	flag.StringVar(&run.Dir, "dir", "tally-check-runs", "where clusters run, and failed schedules stay")
 	flag.BoolVar(&run.Keep, "keep", false, "keep the schedules that pass too")
 	saved := flag.String("judge", "", "run nothing, and judge this saved record.json.gz again")
+	only := flag.String("only-in", "", "run one schedule in this folder, and print its verdicts as JSON; the checker calls itself so")
 	flag.Parse()
 	s := run.First
 	if flag.NArg() > 0 || run.Clusters < 1 || run.Clusters > 32 || s.Rate < 1 || s.Rate > 5000 || s.Length <= 0 || s.Length > 5*time.Minute {
@@ -44,9 +48,14 @@ func main() {
 		os.Exit(2)
 	}
 	var err error
-	if *saved != "" {
+	switch {
+	case *saved != "":
 		err = judgeAgain(*saved)
-	} else {
+	case *only != "":
+		if err = runOne(run, *only); err == nil {
+			return
+		}
+	default:
 		err = start(run)
 	}
 	if err != nil {
@@ -66,7 +75,6 @@ func start(run check.Run) (err error) {
 		}
 		os.Exit(status) //nolint:gocritic // The child has done everything.
 	}
-	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + run.Clusters*packetThreads)
 	if run.Dir, err = filepath.Abs(run.Dir); err != nil {
 		return err
 	}
@@ -85,7 +93,28 @@ func start(run check.Run) (err error) {
 		}
 	}
 	fmt.Printf("Clusters side by side: %d, for %v, with seeds from %d.\n", run.Clusters, run.Time, run.First.Seed)
+	run.Apart = func(ctx context.Context, seed uint64, dir string) (summary check.Summary, err error) {
+		args := slices.Concat(os.Args[1:], []string{"--seed", fmt.Sprint(seed), "--tally", run.First.Binary, "--only-in", dir})
+		child := process.Command(ctx, "/proc/self/exe", args...)
+		child.Stderr, child.Cancel = os.Stderr, func() error { return child.Process.Signal(syscall.SIGTERM) }
+		output, err := child.Output()
+		if err == nil {
+			err = json.Unmarshal(output, &summary)
+		}
+		return summary, err
+	}
 	return run.Do(ctx, os.Stdout)
+}
+
+func runOne(run check.Run, dir string) error {
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	defer stop()
+	runtime.GOMAXPROCS(scheduleThreads)
+	summary, err := run.One(ctx, dir)
+	if err != nil {
+		return err
+	}
+	return json.NewEncoder(os.Stdout).Encode(summary)
 }
 
 func judgeAgain(path string) error {
@@ -94,6 +123,9 @@ func judgeAgain(path string) error {
 		return err
 	}
 	totals := check.Totals{Out: os.Stdout}
-	_, err = totals.Add(rec, 0, path)
-	return errors.Join(err, totals.Conclude())
+	summary, err := check.Summarize(rec)
+	if err != nil {
+		return err
+	}
+	return errors.Join(totals.Add(summary, 0, path), totals.Conclude())
 }

@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"errors"
 	"io"
 	"os/exec"
 	"strings"
@@ -35,8 +36,9 @@ func TestARunFailsOnAViolationAndOnACheckWithNoCase(t *testing.T) {
 		}
 		change(rec)
 		totals := check.Totals{Out: io.Discard}
-		if passed, err := totals.Add(rec, 0, ""); err != nil || passed == (want == "was violated") {
-			t.Errorf("%q: passed is %t, with %v", want, passed, err)
+		summary, err := check.Summarize(rec)
+		if err = errors.Join(err, totals.Add(summary, 0, "")); err != nil || summary.Passed() == (want == "was violated") {
+			t.Errorf("%q: passed is %t, with %v", want, summary.Passed(), err)
 		}
 		if err := totals.Conclude(); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)

@@ -31,6 +31,9 @@ type Run struct {
 	Time     time.Duration // after which no schedule starts; each cluster runs at least one
 	Dir      string        // where schedules run, and failed ones stay
 	Keep     bool          // passed ones too
+	// Apart runs [Run.One] in a process of its own. A schedule's network and clients live in its process,
+	// so another schedule's judge or garbage collector would stall them.
+	Apart func(ctx context.Context, seed uint64, dir string) (Summary, error)
 }
 
 // Do runs the schedules, and prints a line for each and then the totals. It fails if a promise was broken or not tested.
@@ -45,9 +48,7 @@ func (r Run) Do(ctx context.Context, out io.Writer) error {
 	for range r.Clusters {
 		group.Go(func() error {
 			for {
-				schedule := r.First
-				schedule.Seed += started.Add(1) - 1
-				if err := r.one(ctx, schedule, totals); err != nil || time.Now().After(end) {
+				if err := r.next(ctx, r.First.Seed+started.Add(1)-1, totals); err != nil || time.Now().After(end) {
 					return err
 				}
 			}
@@ -58,21 +59,51 @@ func (r Run) Do(ctx context.Context, out io.Writer) error {
 	return errors.Join(err, totals.Conclude())
 }
 
-func (r Run) one(ctx context.Context, s Schedule, totals *Totals) error {
-	dir, err := os.MkdirTemp(r.Dir, fmt.Sprintf("seed-%d-", s.Seed))
+func (r Run) next(ctx context.Context, seed uint64, totals *Totals) error {
+	dir, err := os.MkdirTemp(r.Dir, fmt.Sprintf("seed-%d-", seed))
 	if err != nil {
 		return err
 	}
-	rec, err := s.Run(ctx, dir)
+	summary, err := r.Apart(ctx, seed, dir)
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(dir))
 	}
-	passed, err := totals.Add(rec, s.Length, dir)
-	if passed && !r.Keep {
-		return os.RemoveAll(dir)
+	return totals.Add(summary, r.First.Length, dir)
+}
+
+// One runs and judges the first schedule in dir, which it removes unless that is to be kept.
+func (r Run) One(ctx context.Context, dir string) (Summary, error) {
+	rec, err := r.First.Run(ctx, dir)
+	if err != nil {
+		return Summary{}, err
+	}
+	summary, err := Summarize(rec)
+	if err == nil && summary.Passed() && !r.Keep {
+		return summary, os.RemoveAll(dir)
 	}
 	story := strings.Join(rec.Story, "\n") + "\n"
-	return errors.Join(err, rec.Save(filepath.Join(dir, "record.json.gz")), os.WriteFile(filepath.Join(dir, "story.txt"), []byte(story), 0o600))
+	return summary, errors.Join(err, os.WriteFile(filepath.Join(dir, "story.txt"), []byte(story), 0o600), rec.Save(filepath.Join(dir, "record.json.gz")))
+}
+
+// Summary is what remains of a record that has been judged.
+type Summary struct {
+	Seed                   uint64
+	Old                    bool
+	Calls, Entries, Epochs int
+	Faults, Steps          map[string]int
+	Stalled                time.Duration
+	Verdicts               []judge.Verdict
+}
+
+// Summarize judges a record.
+func Summarize(rec *record.Record) (Summary, error) {
+	verdicts, err := judge.Judge(rec)
+	return Summary{rec.Seed, rec.Retention, len(rec.Calls), len(rec.Log), len(rec.Handovers), rec.Faults, rec.Steps, rec.Stalled, verdicts}, err
+}
+
+// Passed reports whether no check was violated.
+func (s Summary) Passed() bool {
+	return !slices.ContainsFunc(s.Verdicts, func(v judge.Verdict) bool { return v.Violations > 0 })
 }
 
 // Totals adds up the verdicts of records.
@@ -87,29 +118,25 @@ type Totals struct {
 	verdicts                 []judge.Verdict
 }
 
-// Add judges a record, and prints its line. The record is kept at where if it fails.
-func (t *Totals) Add(rec *record.Record, length time.Duration, where string) (passed bool, err error) {
-	verdicts, err := judge.Judge(rec)
-	if err != nil {
-		return false, err
-	}
+// Add prints a schedule's line. It was kept at where if it failed.
+func (t *Totals) Add(s Summary, length time.Duration, where string) (err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.verdicts == nil {
-		t.verdicts, t.faults, t.steps = make([]judge.Verdict, len(verdicts)), map[string]int{}, map[string]int{}
+		t.verdicts, t.faults, t.steps = make([]judge.Verdict, len(s.Verdicts)), map[string]int{}, map[string]int{}
 	}
-	t.schedules, t.calls, t.underFaults = t.schedules+1, t.calls+len(rec.Calls), t.underFaults+length
-	if rec.Retention {
+	t.schedules, t.calls, t.underFaults = t.schedules+1, t.calls+s.Calls, t.underFaults+length
+	if s.Old {
 		t.withRetention++
 	}
-	for kind, count := range rec.Faults {
+	for kind, count := range s.Faults {
 		t.faults[kind] += count
 	}
-	for kind, count := range rec.Steps {
+	for kind, count := range s.Steps {
 		t.steps[kind] += count
 	}
 	var broken string
-	for i, v := range verdicts {
+	for i, v := range s.Verdicts {
 		t.verdicts[i] = judge.Verdict{Check: v.Check, Cases: t.verdicts[i].Cases + v.Cases, Violations: t.verdicts[i].Violations + v.Violations}
 		for _, example := range v.Examples {
 			broken += fmt.Sprintf("\n    %s: %q", v.Check, example)
@@ -122,8 +149,9 @@ func (t *Totals) Add(rec *record.Record, length time.Duration, where string) (pa
 			err = fmt.Errorf("stopped after %d failed schedules", t.failed)
 		}
 	}
-	fmt.Fprintf(t.Out, "seed %d: %d faults, %d calls, %d entries, %d epochs: %s\n", rec.Seed, sum(rec.Faults), len(rec.Calls), len(rec.Log), len(rec.Handovers), outcome)
-	return broken == "", err
+	fmt.Fprintf(t.Out, "seed %d: %d faults, %d calls, %d entries, %d epochs, checker stalled for %v: %s\n",
+		s.Seed, sum(s.Faults), s.Calls, s.Entries, s.Epochs, s.Stalled.Round(100*time.Millisecond), outcome)
+	return err
 }
 
 // Conclude prints the totals, and fails if any check was violated or judged no case.

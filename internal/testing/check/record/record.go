@@ -88,10 +88,11 @@ type Record struct {
 	Upgraded  int64          // calls that began before this may have met the earlier release
 	Disaster  *Disaster
 	Returns   []Return
-	Story     []string // what was done to the nodes
-	Starts    int      // of processes
-	Crashes   []string // processes that ended by themselves, commands that should have worked, and broken protocols
-	Stuck     string   // why the cluster did not recover, if it did not
+	Story     []string      // what was done to the nodes
+	Starts    int           // of processes
+	Crashes   []string      // processes that ended by themselves, commands that should have worked, and broken protocols
+	Stalled   time.Duration // how long the checker itself was kept from running
+	Stuck     string        // why the cluster did not recover, if it did not
 
 	// The log after the recovery, with the certificate for exactly these entries.
 	Log         []Entry

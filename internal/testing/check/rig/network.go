@@ -4,13 +4,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"os/exec"
-	"runtime"
-	"sync"
 	"time"
 
 	"tally/internal/testing/lab/network"
-	"tally/internal/testing/lab/process"
 	"tally/internal/testing/lab/scenario"
 )
 
@@ -41,31 +37,6 @@ func (r *Rig) address(i int) string {
 		return network.NodeAddress(i, firstPort)
 	}
 	return fmt.Sprintf("%s:%d", r.loopback, firstPort+i)
-}
-
-// starts is served by one thread that never ends. A child dies with the thread that started it, and making
-// a namespace for another cluster ends whichever thread it ran on.
-var starts = sync.OnceValue(func() chan<- func() {
-	jobs := make(chan func())
-	go func() {
-		runtime.LockOSThread()
-		for job := range jobs {
-			job()
-		}
-	}()
-	return jobs
-})
-
-// starter makes start safe for a cluster that has no namespaces of its own.
-func (r *Rig) starter(start process.Starter) process.Starter {
-	if r.plan.Packets {
-		return start
-	}
-	return func(cmd *exec.Cmd) error {
-		done := make(chan error)
-		starts() <- func() { done <- start(cmd) }
-		return <-done
-	}
 }
 
 // links picks directed links.

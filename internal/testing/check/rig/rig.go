@@ -145,7 +145,7 @@ func (r *Rig) add(target record.Target, place int) (*node, error) {
 	n := &node{Target: target, place: place, folder: r.bank("nodes", target.Name), marks: filepath.Join(r.marks, target.Name)}
 	n.host = &network.Host{Name: n.Name, Address: n.Address}
 	n.disk = tracedisk.Control{Dir: filepath.Join(n.folder, "trace"), Traced: true}
-	n.service = &process.Service{Program: r.release(), Start: r.starter(n.host.Start), Log: filepath.Join(r.Dir, n.Name+".log"), Crashed: func(err error) { n.exit.Store(&err) }}
+	n.service = &process.Service{Program: r.release(), Start: n.host.Start, Log: filepath.Join(r.Dir, n.Name+".log"), Crashed: func(err error) { n.exit.Store(&err) }}
 	var region scenario.Region
 	if !n.Learner {
 		region = scenario.Regions[place]
@@ -263,7 +263,7 @@ func (r *Rig) operate(ctx context.Context, args ...string) error {
 }
 
 func (r *Rig) run(ctx context.Context, binary string, args ...string) error {
-	output, err := r.starter(r.network.StartOperator).Output(ctx, binary, args...)
+	output, err := process.Starter(r.network.StartOperator).Output(ctx, binary, args...)
 	if err != nil {
 		return fmt.Errorf("%w %s", err, output)
 	}
