@@ -1,0 +1,71 @@
+# A striped feed
+
+The relay tree missed its goal: staleness p99 was 206 to 249 ms at 400 learners and 409 at 1,000, and on links of 1.5 times the log it collapsed, because a relay
+sent the log three times. A prototype that ordered and stored nothing compared designs on 45 VMs, at 40 MB/s. Staleness p99, in ms:
+
+| | one tree | two trees | 16 plain stripes | 16 of 20, coded |
+|---|---|---|---|---|
+| uncapped | 110 | 108 | 61 | 49 |
+| links of 1.5 times the log | over 3,000 | over 3,000 | 83 | 75 |
+| those, with three learners and a voter silent | | | 350 | 114 |
+
+So we built coded stripes. The tree is in history before "Feed learners by sealed Reed-Solomon stripes, and delete the relay tree".
+[congestion-in-the-feed.md](congestion-in-the-feed.md) has what went wrong on narrow and lossy links.
+
+## Who cuts the blocks
+
+The prototype had all three voters cut identical blocks by the clock. Real voters hold certificates for different slots, so that needs a rule in the consensus core
+that certifies agreed ends.
+
+| option | verdict |
+|---|---|
+| Ends derived from tails, and certified by the core | Not built. It puts the feed's needs into the one part that must stay small. |
+| Voters seal in rotation | Not built. Each needs the last one's end first, and the bursts stay as large. |
+| One sealer, replaced when the heads complain | Not built. Overloaded heads would cause takeovers, whose duplicates would overload them more. |
+| One sealer, replaced when the other voters miss its notices | Built. |
+
+With one sealer the certificate can lie inside the coded bytes, so no relay can garble it, and one voter feeds each head.
+
+We were wrong that one voter could send all 1.25 times the log. On separate VMs, whose tunnels carry 100 to 150 MB/s, a backlog with a floor of 80 MB/s took receipts'
+p99 to 450 to 1,600 ms after a release. Now the sealer sends the other voters each seal, and they remake the block and send a third each: at 40 MB/s the voters sent
+755, 775 and 822 MB in 12 s, lanes included. That costs a trip between voters, so it starts at 16 MB/s. With that and a gentler floor, a release left p99 at 39 ms.
+
+## A herd
+
+If every learner lacks the same 50 MB, ranges spread badly: twenty heads ask the voters for the same piece, and then twenty children ask each head. We reckoned a
+quarter of the links' rate at best, and did not build it. The sealer waits for the heads instead, and sends the backlog down the stripes, clocked by what they apply.
+In the simulator, 100 learners 1.25 s behind on links of 1.5 times the log are current in 3.0 s, and the voter sends 1.15 times what one learner gets.
+That also replaced the learners' reading of their host's load.
+
+At first both ways ran at once. Heads that crawled forward by ranges hid the loss from the sealer, and each hole cost 2 to 3 s. A voter now refuses a range that the whole forest lacks.
+
+## The layout
+
+| option | verdict |
+|---|---|
+| Rows of twenty that feed each other | Half the connections, but a row's members lose the same stripes, so none can rebuild for the others. By arithmetic, 4% of rows would need repairs with 5% dead, against 0.3% of learners. |
+| Deal all edges out in turn, as the prototype did | Even, but one join moves nearly every link. |
+| A home stripe for each relay, leaves shuffled from the inside out, and the remainder dealt in turn | Built. At most 20 children and 4 hops at 1,000, and a change moves under 250 of 20,000 links. |
+
+A learner that can only dial out could relay by calling its children. That is not built, and its share falls on the others.
+
+## A light log
+
+Twenty links a learner are 8,000 for 400 learners, which ran the lab's proxy out of its 20,000 descriptors before the load began. Using only six stripes would have
+loaded their relays with ten times the log. A light block now travels whole on eight stripes, and a learner takes every fourth: five links, and two copies.
+
+## On separate VMs
+
+37 learners of 2 cores, 10 ms apart, and voters of 8. Each row is one run; the reports are in [pool/](pool). Every check held.
+
+| report | commands/s | links | staleness p99, ms, calm seconds | current after a hold of 1.25 s | receipts' p99 after it | a learner sends |
+|---|---|---|---|---|---|---|
+| stripes-37-learners-saturated | 40,000 | | 1,400 to 4,000 | not during the load | 39; 633 with a swap | |
+| stripes-37-learners-half-rate | 20,000 | | 57 to 84 | 4.3 s; 6.3 with a swap | 34; 76 with a swap | 1.24 times the log |
+| stripes-37-learners-capped | 20,000 | 1.5 times the log | 98 to 157 | 8.6 s | 36 | 1.25 times |
+
+- **Two cores are too few at the full rate.** The VMs were 1.7 cores busy, with 0.3 more withheld by their hosts. Tally took 0.85, of which the mesh was 0.3, and the tunnel 0.3.
+  The prototype's figures did not include applying, hashing the state and storing.
+- Up to a second of each recovery is TCP's back-off after the outage, before any byte moves.
+- With two learners paused on the capped links, the others' p99 was 115 to 153 ms, and 226 to 271 while a voter was paused too. The targets are 120 and 150.
+- These runs were before the backlog's floor was raised by half, and with bursts spread after the hold, which added 50 ms.
