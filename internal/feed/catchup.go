@@ -146,10 +146,12 @@ func (f *fetch) stretch(l *lane, stop uint64) error {
 	for f.at < stop {
 		began := time.Now()
 		a, err := l.inbox.take(time.After(allowed))
-		if allowed -= time.Since(began); err != nil {
+		allowed -= time.Since(began)
+		if err != nil {
 			return err
 		}
-		if l.latest = max(l.latest, a.SourceSize); a.Serial != l.serial || a.end == nil && a.Certificate.Size <= f.at {
+		l.latest = max(l.latest, a.SourceSize)
+		if a.Serial != l.serial || a.end == nil && a.Certificate.Size <= f.at {
 			continue
 		}
 		block, err := a.block(false)

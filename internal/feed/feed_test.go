@@ -34,7 +34,8 @@ func TestFetcherGetsPastALiar(t *testing.T) {
 func (c *cluster) longLog() uint64 {
 	return c.certify(func(l *logtest.Log) {
 		for i := range 130 {
-			if l.Fill(1000); i == 70 {
+			l.Fill(1000)
+			if i == 70 {
 				l.Readmit(0)
 			}
 		}

@@ -56,7 +56,8 @@ func (f *Fetcher) Fetch(ctx context.Context, from, to uint64) ([]verify.Entry, e
 		s, err := open(context.WithoutCancel(ctx), f.dial, address)
 		if err == nil {
 			var list []verify.Entry
-			if list, err = f.try(ctx, s, from, to); len(list) > 0 {
+			list, err = f.try(ctx, s, from, to)
+			if len(list) > 0 {
 				return list, nil
 			}
 		}
@@ -100,7 +101,8 @@ func (f *Fetcher) keep(s *source) *source {
 	if old != nil && !f.timer.Stop() {
 		old = nil // it has been hung up on
 	}
-	if f.kept = s; s != nil {
+	f.kept = s
+	if s != nil {
 		f.timer = time.AfterFunc(keepTime, s.hangUp)
 	}
 	return old

@@ -42,7 +42,8 @@ type piece struct {
 }
 
 func (a *arrival) add(raw []byte) error {
-	if a.bytes += len(raw); a.bytes > maxArrival || len(a.pieces) > maxPieces {
+	a.bytes += len(raw)
+	if a.bytes > maxArrival || len(a.pieces) > maxPieces {
 		return forged(fmt.Errorf("a block of over %d bytes or %d pieces", maxArrival, maxPieces))
 	}
 	p := new(piece)

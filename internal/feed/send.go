@@ -74,7 +74,8 @@ func (s *sender) feedVoter(ctx context.Context) error {
 		if err := s.send(block); err != nil {
 			return err
 		}
-		if from = block.Certificate.Size; from >= head.Size {
+		from = block.Certificate.Size
+		if from >= head.Size {
 			wait.Sleep(ctx, voterInterval)
 		}
 	}

@@ -65,7 +65,8 @@ func (s *source) greet(dial Dialer) error {
 		return err
 	}
 	var ok bool
-	if s.offer, ok = m.(offer); !ok {
+	s.offer, ok = m.(offer)
+	if !ok {
 		return unexpected(m)
 	}
 	s.Voter = s.Voter && tc.Peer.Roles.Has(pki.Voter)

@@ -70,7 +70,8 @@ gather:
 	for range sources {
 		select {
 		case more := <-answers:
-			if addresses = append(addresses, more...); len(more) > 0 && enough == nil {
+			addresses = append(addresses, more...)
+			if len(more) > 0 && enough == nil {
 				enough = time.After(wideGrace)
 			}
 			if len(addresses) >= maxAsked {

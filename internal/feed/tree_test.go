@@ -56,7 +56,8 @@ func TestAVoterFeedsLearnersOfTheLastReleaseUntilTheSwitch(t *testing.T) {
 	}
 
 	c.joinAsBefore("second", voter)
-	if _, answer = c.joinAsBefore("third", voter); !bytes.HasPrefix(answer, []byte{0, 2, 0, 2}) || !strings.Contains(string(answer), "first.example") {
+	_, answer = c.joinAsBefore("third", voter)
+	if !bytes.HasPrefix(answer, []byte{0, 2, 0, 2}) || !strings.Contains(string(answer), "first.example") {
 		t.Errorf("with no free slot, a learner got %q", answer)
 	}
 	switched.Store(true)
@@ -64,7 +65,8 @@ func TestAVoterFeedsLearnersOfTheLastReleaseUntilTheSwitch(t *testing.T) {
 	c.await("the slot is given up", func() bool {
 		return !slices.ContainsFunc(voter.TreeLearners(), func(l TreeLearner) bool { return l.Name == "first" })
 	})
-	if _, answer = c.joinAsBefore("late", voter); len(answer) > 0 {
+	_, answer = c.joinAsBefore("late", voter)
+	if len(answer) > 0 {
 		t.Errorf("after the switch, a learner got %q", answer)
 	}
 }

@@ -52,7 +52,8 @@ func (l *learner) chain(head local.Head) (chain []*parcel) {
 		if best == nil {
 			return nil
 		}
-		if chain, at = append(chain, best), best.end; best.certified {
+		chain, at = append(chain, best), best.end
+		if best.certified {
 			return chain
 		}
 	}

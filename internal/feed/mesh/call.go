@@ -49,7 +49,8 @@ func (n *Node) call(address string, to callee) *call {
 			began := time.Now()
 			l, err := n.converse(ctx, c, address, to)
 			n.step(func(now time.Duration) {
-				if c.link = nil; n.calls[address] == c {
+				c.link = nil
+				if n.calls[address] == c {
 					to.down(now, address, l, err)
 				}
 			})

@@ -29,7 +29,8 @@ func (l *learner) sendCensus(now time.Duration) {
 	list := census{l.ownReport()}
 	list[0].Late = uint8(l.policy.Status().Late.Len())
 	for _, r := range l.reports {
-		if r.Age += now - r.at; r.Age < roster.Silence {
+		r.Age += now - r.at
+		if r.Age < roster.Silence {
 			list = append(list, r.report)
 		}
 	}

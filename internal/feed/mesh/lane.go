@@ -123,7 +123,8 @@ func (l *link) nextLane() *link {
 		}
 		return l
 	}
-	if l.turn = (l.turn + 1) % (len(l.lanes) + 1); l.turn > 0 {
+	l.turn = (l.turn + 1) % (len(l.lanes) + 1)
+	if l.turn > 0 {
 		return l.lanes[l.turn-1]
 	}
 	return l

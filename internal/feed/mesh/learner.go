@@ -53,6 +53,7 @@ func newLearner(n *Node) *learner {
 		liars: map[string]time.Duration{}, grieved: make(chan struct{}, 1),
 	}
 	l.policy = route.NewLearner(l, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), l.held, n.cfg.Seeds)
+	l.policy.Frugal = n.cfg.Proxied
 	return l
 }
 
@@ -101,7 +102,8 @@ func (l *learner) acknowledge(now time.Duration) (head bool) {
 		if c == nil || c.link == nil || c.subscription.Stripes == 0 {
 			continue
 		}
-		if head = true; beat || ack && address == l.sealerAt {
+		head = true
+		if beat || ack && address == l.sealerAt {
 			c.link.send(holding(l.held))
 		}
 	}
@@ -203,7 +205,8 @@ func (l *learner) takeHandover(m handover) {
 // Subscribe is part of route.Effects.
 func (l *learner) Subscribe(address string, s route.Subscription) {
 	c := l.call(address, l)
-	if c.subscription = s; c.link != nil {
+	c.subscription = s
+	if c.link != nil {
 		c.link.send(subscribe(s))
 	}
 }

@@ -158,7 +158,8 @@ func (l *link) enqueue(q queued) {
 			l.fast = slices.DeleteFunc(l.fast, stale)
 		}
 	}
-	if l.fast = append(l.fast, q); len(l.fast) > maxQueue {
+	l.fast = append(l.fast, q)
+	if len(l.fast) > maxQueue {
 		l.close()
 	}
 	wait.Nudge(l.wake)

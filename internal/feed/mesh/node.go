@@ -49,6 +49,7 @@ type Config struct {
 	Address string   // where other nodes reach it; with no host, they use the one it calls from
 	Seeds   []string // nodes to ask besides the voters that the log names
 	Thin    bool
+	Proxied bool   // its calls pass through a proxy, which pays for each one that stays open
 	Voter   *Voter // nil on a learner
 
 	// Skip takes a snapshot, if that is the way past what the sources hold.

@@ -202,7 +202,8 @@ func (l *learner) takePart(k *link, m part) error {
 	}
 	if p.certified {
 		l.step(func(now time.Duration) {
-			if delete(k.requests, m.Serial); !q.discarded {
+			delete(k.requests, m.Serial)
+			if !q.discarded {
 				l.offer(p)
 				l.policy.Fetched(now, q.Range, p.First, p.end, p.Certificate.Time, p.bytes)
 			}

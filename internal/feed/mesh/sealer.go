@@ -131,11 +131,13 @@ func (s *sealer) look(now time.Duration) (sh shift, again time.Duration) {
 		s.countHeads(now, sh.head.Size)
 		sh.herds = s.herds
 		was := s.sealing
-		if s.sealing = false; sign == nil {
+		s.sealing = false
+		if sign == nil {
 			s.turn.Resign()
 			return
 		}
-		if s.sealing, again = s.turn.Look(now, sh.seat, s.holding(sh.head), sh.headCount()); s.sealing {
+		s.sealing, again = s.turn.Look(now, sh.seat, s.holding(sh.head), sh.headCount())
+		if s.sealing {
 			sh.sign = sign
 		}
 		if s.sealing && !was {
@@ -290,7 +292,8 @@ func (s *sealer) seal(now time.Duration, st *stream, sh shift, c local.Span, bac
 	history, first := sh.head.Trust.History(), c.First
 	for _, segment := range list {
 		payload := segment.payload()
-		if s.lastSent = max(s.lastSent+1, s.now().Microseconds()); sparse {
+		s.lastSent = max(s.lastSent+1, s.now().Microseconds())
+		if sparse {
 			st.code = st.code.NextSparse()
 		} else {
 			st.code = st.code.Next(len(payload), now-st.sentAt, backlog)

@@ -82,7 +82,8 @@ func (n *Node) answer(l *link, m message) error {
 
 func (n *Node) subscribe(l *link, s route.Subscription) {
 	changed := s.Stripes != l.subscribed.Stripes
-	if l.subscribed = s; changed {
+	l.subscribed = s
+	if changed {
 		n.admit()
 	}
 	if s.Watch {
@@ -102,7 +103,8 @@ func (n *Node) admit() {
 	callers := slices.DeleteFunc(slices.Clone(n.callers), func(l *link) bool { return n.learner != nil && l.Thin != n.cfg.Thin })
 	named := map[string]bool{}
 	for _, l := range slices.Backward(callers) { // Of two links under one name, the older is likely dead.
-		if l.admitted = 0; l.subscribed.Stripes != 0 && !named[l.name()] {
+		l.admitted = 0
+		if l.subscribed.Stripes != 0 && !named[l.name()] {
 			named[l.name()] = true
 			n.feed(l, l.subscribed.Stripes&n.layouts[forest(l.Thin)].Fed(l.name(), self))
 		}

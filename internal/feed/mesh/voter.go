@@ -115,7 +115,8 @@ func (s *sealer) takeEnrol(l *link, m enrol) {
 
 func (s *sealer) takeComplaint(l *link, m complaint) {
 	if _, listed := s.layouts[forest(l.Thin)].Seat(m.Accused); !l.voter() {
-		if m.Accuser = l.name(); !listed || !s.withinRate(l) {
+		m.Accuser = l.name()
+		if !listed || !s.withinRate(l) {
 			return
 		}
 		s.tellVoters(m, "")

@@ -112,13 +112,15 @@ func (b *Budget) adjust(latency time.Duration, size uint64) {
 	if b.size > 0 {
 		b.entryRate += (float64(grown)/tick.Seconds() - b.entryRate) / 16
 	}
-	if b.size, b.idle = size, b.idle+1; grown > 0 {
+	b.size, b.idle = size, b.idle+1
+	if grown > 0 {
 		b.idle = 0
 	}
 	limit := float64(b.limiter.Limit())
 	inUse := b.spent || b.limiter.Tokens() < 0
 	// Latency that has doubled is no longer noise, and then even the floor gives way.
-	if b.share = min(1, b.share*1.02); inUse && latency > 2*b.calm+time.Millisecond {
+	b.share = min(1, b.share*1.02)
+	if inUse && latency > 2*b.calm+time.Millisecond {
 		b.share = 0.3
 	}
 	switch {

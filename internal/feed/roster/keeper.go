@@ -118,7 +118,8 @@ func (k *Keeper) Plan(now time.Time, r Roster) Plan {
 		if m.Standing == Away {
 			continue
 		}
-		if p.present++; p.silent(m) {
+		p.present++
+		if p.silent(m) {
 			absent++
 		}
 	}
@@ -214,7 +215,8 @@ func (p *planner) verdict(m Member, d *dossier) Standing {
 	complaints, lied := 0, 0
 	for _, c := range d.complaints {
 		if c.at.UnixMilli() > m.Since && p.now.Sub(c.at) <= penalty {
-			if complaints++; c.lied {
+			complaints++
+			if c.lied {
 				lied++
 			}
 		}

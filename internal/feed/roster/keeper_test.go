@@ -50,15 +50,18 @@ func TestOnlyALearnerThatDoesNotAnswerIsAway(t *testing.T) {
 	o := newOffice(30)
 	dead := o.Members[3].Name
 	o.dead[dead], o.mute[o.Members[4].Name] = true, true
-	if o.pass(2 * Silence); !slices.Equal(o.with(Away), []string{dead}) {
+	o.pass(2 * Silence)
+	if !slices.Equal(o.with(Away), []string{dead}) {
 		t.Fatalf("%v are away", o.with(Away))
 	}
 	o.Asked(o.now, Member{Name: "new", Address: "new"})
-	if o.pass(2 * time.Second); o.Members[len(o.Members)-1].Place != 30 {
+	o.pass(2 * time.Second)
+	if o.Members[len(o.Members)-1].Place != 30 {
 		t.Errorf("a newcomer is %+v, and place 3 is still another's", o.Members[len(o.Members)-1])
 	}
 	o.now = o.now.Add(forgotten)
-	if o.pass(time.Second); len(o.Members) != 30 {
+	o.pass(time.Second)
+	if len(o.Members) != 30 {
 		t.Errorf("a week later there are %d rows", len(o.Members))
 	}
 }
@@ -68,7 +71,8 @@ func TestAnOutageOfMostLearnersChangesNothing(t *testing.T) {
 	for _, m := range o.Members[:20] {
 		o.dead[m.Name] = true
 	}
-	if o.pass(time.Minute); len(o.with(Relay)) != 30 {
+	o.pass(time.Minute)
+	if len(o.with(Relay)) != 30 {
 		t.Errorf("%v are away", o.with(Away))
 	}
 }
@@ -83,13 +87,16 @@ func TestThoseWhoColludeDemoteFewAndNotForLong(t *testing.T) {
 		}
 		o.pass(2 * time.Second)
 	}
-	if accuse(o.Members[:accusers-1]); len(o.with(Liar)) != 0 {
+	accuse(o.Members[:accusers-1])
+	if len(o.with(Liar)) != 0 {
 		t.Errorf("too few accusers have demoted %v", o.with(Liar))
 	}
-	if accuse(slices.Clone(o.Members[:accusers])); len(o.with(Liar)) != mostAccused {
+	accuse(slices.Clone(o.Members[:accusers]))
+	if len(o.with(Liar)) != mostAccused {
 		t.Errorf("%d accusers have demoted %v", accusers, o.with(Liar))
 	}
-	if o.pass(penalty + Silence); len(o.with(Relay)) != 100 {
+	o.pass(penalty + Silence)
+	if len(o.with(Relay)) != 100 {
 		t.Errorf("after the penalty, %v are still leaves", o.with(Liar))
 	}
 }
@@ -98,11 +105,13 @@ func TestALearnerThatAnswersLateBecomesARelay(t *testing.T) {
 	o := newOffice(0)
 	o.dead["slow:1"] = true
 	o.Asked(o.now, Member{Name: "slow", Address: "slow:1"})
-	if o.pass(3 * time.Second); len(o.with(Unreachable)) != 1 {
+	o.pass(3 * time.Second)
+	if len(o.with(Unreachable)) != 1 {
 		t.Fatalf("got %+v", o.Members)
 	}
 	clear(o.dead)
-	if o.pass(3 * Silence); len(o.with(Relay)) != 1 {
+	o.pass(3 * Silence)
+	if len(o.with(Relay)) != 1 {
 		t.Errorf("got %+v", o.Members)
 	}
 }

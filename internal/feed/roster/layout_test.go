@@ -33,7 +33,8 @@ func shape(t *testing.T, r Roster) (children, hops int) {
 		}
 	}
 	for _, m := range l.members {
-		if children = max(children, fed[m.Name]); fed[m.Name] != l.Position(m.Name).Children {
+		children = max(children, fed[m.Name])
+		if fed[m.Name] != l.Position(m.Name).Children {
 			t.Fatalf("%d members: %s has %d children, and thinks it has %d", len(r.Members), m.Name, fed[m.Name], l.Position(m.Name).Children)
 		}
 	}

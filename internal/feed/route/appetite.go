@@ -78,7 +78,7 @@ func (l *Learner) takenStripes() stripe.Set {
 	if l.appetite.muted {
 		return l.relayedStripes() | 1<<l.position.Home
 	}
-	return l.linkedStripes()
+	return l.neededStripes()
 }
 
 // leanStripes are those on which it wants no parity. Parity is of no use if one link carries all the stripes.

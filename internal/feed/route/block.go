@@ -80,7 +80,8 @@ func (l *Learner) Got(now time.Duration, address string, b *Block, chunk int, pu
 	if b.Whole() || b.got.Has(chunk) {
 		return
 	}
-	if b.got |= 1 << chunk; pushed {
+	b.got |= 1 << chunk
+	if pushed {
 		b.lastAt = now
 	}
 	if !b.Whole() {

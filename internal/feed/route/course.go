@@ -198,7 +198,8 @@ func (l *Learner) detour(now time.Duration, c *course) {
 	if turn < len(c.Fallbacks) {
 		source, found = c.Fallbacks[turn], true
 	}
-	if c.tried++; found {
+	c.tried++
+	if found {
 		c.detour, l.dirty = &record{source: source, since: now}, true
 	}
 }

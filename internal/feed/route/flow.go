@@ -128,7 +128,8 @@ func (f *Flow) settle(now time.Duration, applied uint64) {
 	if applied > f.applied {
 		f.movedAt = now
 	}
-	if f.applied = applied; now > f.calmAt {
+	f.applied = applied
+	if now > f.calmAt {
 		f.backoff = 0
 	}
 	if now-f.since > max(flightTime, min(3*flightTime, 2*f.quickest)) {

@@ -33,7 +33,8 @@ type Share struct {
 
 // Give returns those of the stripes that the helper is to send of a block.
 func (h *Helper) Give(now time.Duration, s Share) stripe.Set {
-	if s.Stripes, s.at = s.Stripes&h.reach, now; h.timely < trustAfter {
+	s.Stripes, s.at = s.Stripes&h.reach, now
+	if h.timely < trustAfter {
 		s.Stripes = 0
 	}
 	h.owed = append(h.owed, s)

@@ -59,6 +59,9 @@ type peer struct {
 
 // Learner is one learner's policy. The caller reports what happens, and calls Step after each batch of reports and at Due.
 type Learner struct {
+	// Frugal closes the links that a sparse forest does not need. Otherwise they stay open and idle, ready for a busy log.
+	Frugal bool
+
 	effects Effects
 	random  *rand.Rand
 
@@ -192,7 +195,7 @@ func (l *Learner) subscribe() {
 		wanted[address] = s
 	}
 	for s := range l.stripes {
-		if !l.linkedStripes().Has(s) {
+		if l.Frugal && !l.neededStripes().Has(s) {
 			continue
 		}
 		for _, source := range l.stripes[s].sources() {

@@ -29,7 +29,6 @@ type node struct {
 	blocks  map[*Block]*copyOf
 	fetched []*Range
 	timerAt time.Duration
-	ackedAt time.Duration
 }
 
 type connection struct {
@@ -95,7 +94,8 @@ func (n *node) resume() {
 // reset ends all the node's connections, as a restart does.
 func (n *node) reset() {
 	for _, c := range slices.Concat(n.callers, n.ownCalls()) {
-		if c.close(); c.caller.calls[c.server.name] == c {
+		c.close()
+		if c.caller.calls[c.server.name] == c {
 			c.caller.dial(c.server.name, 200*ms)
 			c.caller.step(func() { c.caller.policy.Down(n.now, c.server.name) })
 		}
@@ -116,6 +116,7 @@ func (c *connection) close() {
 
 func (n *node) start() {
 	n.policy = NewLearner(n, rand.New(rand.NewPCG(n.random.Uint64(), 0)), n.held, nil)
+	n.policy.Frugal = true
 	n.policy.SetVoters([]string{"a", "b", "c"})
 	n.after(0, n.place)
 	n.every(200*ms, func() { n.acknowledge() })
@@ -157,7 +158,8 @@ func (n *node) apply() {
 				next = Holding{Size: r.end, Time: r.time}
 			}
 		}
-		if grew = next != n.held; grew {
+		grew = next != n.held
+		if grew {
 			n.count(next)
 			n.held = next
 			n.policy.Applied(n.now, next)
@@ -224,7 +226,8 @@ func (c *connection) sendChunk(sealed *Block, i int, pushed bool) {
 			n.policy.Saw(n.now, &b.record)
 		}
 		n.policy.Got(n.now, c.server.name, &b.record, i, pushed)
-		if n.pass(b, 1<<i); b.record.Whole() {
+		n.pass(b, 1<<i)
+		if b.record.Whole() {
 			b.whole = true
 			n.pass(b, sealed.Chunks())
 		}

@@ -120,7 +120,8 @@ func (l *Learner) repair(now time.Duration) {
 			f.at, f.open = s.to, s.open
 		}
 	}
-	if f.fill(horizon); horizon == endless && len(l.ranges) == 0 {
+	f.fill(horizon)
+	if horizon == endless && len(l.ranges) == 0 {
 		l.fetchTail(now)
 	}
 }

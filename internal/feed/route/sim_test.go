@@ -30,7 +30,8 @@ func settled(t *testing.T, learners int, rate, link float64) *world {
 
 func atMost[T time.Duration | float64](t *testing.T, what string, got, limit T) {
 	t.Helper()
-	if t.Logf("%s: %v", what, got); got > limit {
+	t.Logf("%s: %v", what, got)
+	if got > limit {
 		t.Errorf("%s is %v, over %v", what, got, limit)
 	}
 }

@@ -7,15 +7,15 @@ import (
 )
 
 // While the log is light, a large forest is sparse: each block travels whole on eight stripes, and a learner takes every
-// fourth stripe. So it gets two copies, and keeps five links in place of twenty.
+// fourth stripe. So it gets two copies, over five links in place of twenty.
 const (
 	sparseFrom = 100 // learners
 	// The log is busy once it has run sparseBurst bytes ahead of the light rate, and light again after sparseAfter without that.
 	sparseBurst = 1 << 20
 	sparseAfter = 30 * time.Second
-	// LinkTime is how long the sealer waits after the first busy block, for the learners to open their other links.
+	// LinkTime is how long the sealer waits after the first busy block, for the learners to take up their other stripes.
 	LinkTime = 250 * time.Millisecond
-	// A learner closes those links after sparseDelay of sparse blocks, so that one voter's mistake costs nothing.
+	// A learner drops those stripes after sparseDelay of sparse blocks, so that one voter's mistake costs nothing.
 	sparseDelay = 3 * time.Second
 )
 
@@ -59,9 +59,9 @@ func (l *Learner) setSparse(now time.Duration) {
 	if sparse == l.appetite.sparse {
 		return
 	}
-	was := l.linkedStripes()
+	was := l.neededStripes()
 	l.appetite.sparse, l.dirty = sparse, true
-	for s := range (was ^ l.linkedStripes()).Each {
+	for s := range (was ^ l.neededStripes()).Each {
 		if l.stripes != nil {
 			c := &l.stripes[s]
 			*c = course{Source: c.Source, parent: record{source: c.Parent, since: now}}
@@ -69,8 +69,8 @@ func (l *Learner) setSparse(now time.Duration) {
 	}
 }
 
-// linkedStripes are those whose sources the learner keeps links to.
-func (l *Learner) linkedStripes() stripe.Set {
+// neededStripes are those that bring the learner and its children every block.
+func (l *Learner) neededStripes() stripe.Set {
 	if !l.appetite.sparse {
 		return stripe.All
 	}

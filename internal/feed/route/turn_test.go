@@ -49,7 +49,8 @@ func (c *council) run(d time.Duration) {
 		}
 		for seat := range c.turns {
 			was := c.sealing[seat]
-			if c.sealing[seat] = false; c.down[seat] {
+			c.sealing[seat] = false
+			if c.down[seat] {
 				continue
 			}
 			c.sealing[seat], _ = c.turns[seat].Look(c.now, uint8(seat), c.log(), c.heads[seat])
@@ -79,12 +80,14 @@ func TestOneVoterSealsAndTheNextTakesOver(t *testing.T) {
 	c := newCouncil(14 * ms)
 	first := c.sealer(t)
 	c.down[first] = true
-	if c.run(70 * ms); !c.sealing[(first+1)%3] {
+	c.run(70 * ms)
+	if !c.sealing[(first+1)%3] {
 		t.Errorf("70 ms after seat %d stopped, these seal: %v", first, c.sealing)
 	}
 	c.run(time.Second)
 	c.down[first] = false
-	if c.run(50 * ms); c.sealer(t) != (first+1)%3 {
+	c.run(50 * ms)
+	if c.sealer(t) != (first+1)%3 {
 		t.Errorf("after seat %d has woken, these seal: %v", first, c.sealing)
 	}
 }
@@ -103,7 +106,8 @@ func TestASealerThatTheLearnersCannotReachIsReplaced(t *testing.T) {
 	c := newCouncil(14 * ms)
 	first := c.sealer(t)
 	c.heads[first] = 0
-	if c.run(time.Second); c.sealer(t) == first {
+	c.run(time.Second)
+	if c.sealer(t) == first {
 		t.Error("it goes on sealing for nobody")
 	}
 }

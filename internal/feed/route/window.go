@@ -60,7 +60,8 @@ func (w *window) adjust(now time.Duration) {
 	if now-w.since < max(windowPeriod, w.answerTime/2) {
 		return
 	}
-	if w.queue = w.least; w.least == never {
+	w.queue = w.least
+	if w.least == never {
 		w.queue = 0
 	}
 	switch {

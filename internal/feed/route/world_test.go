@@ -116,7 +116,8 @@ func (w *world) certify() {
 	w.logged += w.rate / 1000
 	w.ends = append(w.ends, uint64(w.logged/entryBytes))
 	for _, v := range w.voters {
-		if v.held = w.head(); len(w.ends)%16 == 0 {
+		v.held = w.head()
+		if len(w.ends)%16 == 0 {
 			v.tellWatchers()
 		}
 	}
@@ -143,10 +144,12 @@ func (w *world) seal() {
 	b := &Block{First: w.flow.Cursor, End: end.Size, Time: end.Time, Backlog: backlog, Sent: w.now}
 	b.Bytes = int(b.End-b.First) * entryBytes
 	sparse, woke := w.density.Sparse(w.layout.Len(), b.Bytes, b.Time)
-	if b.Code = w.code.Next(b.Bytes, w.now-w.sealed, backlog); sparse {
+	b.Code = w.code.Next(b.Bytes, w.now-w.sealed, backlog)
+	if sparse {
 		b.Code = w.code.NextSparse()
 	}
-	if w.code, w.sealed = b.Code, w.now; woke {
+	w.code, w.sealed = b.Code, w.now
+	if woke {
 		w.sealed += LinkTime
 	} else {
 		w.flow.Sent(w.now, b.End, b.Bytes)
@@ -160,7 +163,8 @@ func (w *world) keep() {
 		if n.silent {
 			continue
 		}
-		if w.keeper.Heard(w.clock(), n.name); !n.policy.position.Listed {
+		w.keeper.Heard(w.clock(), n.name)
+		if !n.policy.position.Listed {
 			w.keeper.Asked(w.clock(), roster.Member{Name: n.name, Address: n.name})
 		}
 	}
@@ -227,7 +231,8 @@ func (w *world) measure(d time.Duration) time.Duration {
 		total += n
 	}
 	for at, seen := 0, 0; ; at++ {
-		if seen += w.stale[at]; seen >= total*99/100 {
+		seen += w.stale[at]
+		if seen >= total*99/100 {
 			return time.Duration(at) * ms
 		}
 	}

@@ -27,7 +27,8 @@ func received(t *testing.T, c *Chunk) *Chunk {
 	var w wire.Writer
 	c.Append(&w)
 	r := wire.NewReader(w)
-	if c = ReadChunk(r); r.Done() != nil || !c.Genuine() {
+	c = ReadChunk(r)
+	if r.Done() != nil || !c.Genuine() {
 		t.Fatalf("chunk %d is not genuine, or does not decode: %v", c.Index, r.Done())
 	}
 	return c

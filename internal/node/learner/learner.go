@@ -55,7 +55,8 @@ func New(cfg Config) *Learner {
 		Learners: func() []string { return l.mesh.Peers() }, Snapshot: cfg.Replica.FetchSnapshot, Alarms: cfg.Alarms, Logger: cfg.Logger,
 	}
 	stripes := mesh.Config{
-		Log: log, Dial: cfg.Transport.Dial, Name: name, Address: cfg.Address, Seeds: cfg.Seeds, Thin: cfg.Thin, Alarms: cfg.Alarms, Logger: cfg.Logger,
+		Proxied: !cfg.Transport.Direct(),
+		Log:     log, Dial: cfg.Transport.Dial, Name: name, Address: cfg.Address, Seeds: cfg.Seeds, Thin: cfg.Thin, Alarms: cfg.Alarms, Logger: cfg.Logger,
 	}
 	ranges.SkipBeyond, ranges.MaySkip = skipBeyond, cfg.Replica.Store().HasArchive
 	if v := cfg.Voter; v != nil {
