@@ -34,4 +34,5 @@ would take 2,000. A time becomes an index first, proved by the times of two neig
   early ends now.
 - Waiting for a state hash relied on a barrier to prompt one. Under rules 1 it does not, and a statement of an idle cluster waited for ever.
   The test that crosses the switch found it.
+- A node that lagged behind the switch called a sound read of a hold invalid, so no other node was asked. It is unavailable now.
 - Checking a file on one goroutine gave 17,000 lines a second, half of it in JSON. Decoding and hashing now run several pages ahead.

@@ -20,7 +20,9 @@ fills it in: a resend with today's date would pass the floor.
 - **A refused command takes no reference,** or an overdraft could not be retried after funding. The same holds for a line's contents.
 - **The expected payee is not part of the contents.** It is a condition and not an effect, and a return can then name a payment without it.
 - **The index keeps only slots.** A Go map of 16-byte keys would take more than the 32-byte rows. One open table would stop the log while it
-  doubled at 8 million rows, so there are 16,384 that double alone. A full window measures 42.1 bytes a reference.
+  doubled at 8 million rows, so there are 16,384 that double alone. With bare slots, a transfer in a full window over ten million accounts took 5.0 µs, because
+  each cell on a probe's way cost a cache miss to read its row. Two more bytes of the key in each cell made that 3.0 µs, and 46.1 bytes a
+  reference in place of 42.1 (one run each, on a quiet 32-core VM). The model had promised 1.7 µs.
 
 ## Returns without memory for every payment
 Returns must never total more than the payment, yet a command without a reference may cost no memory, and the machine cannot read the log.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"tally/internal/base/wire"
@@ -22,6 +23,10 @@ func (l *Ledger) answer(caller machine.Caller, kind uint16, r *wire.Reader) ([]b
 	switch b := l.book; {
 	case kind == queryAccount || kind == queryLocation:
 		return l.answerAccount(caller, kind, r.U64())
+	case b == nil && (kind == queryReference || kind == queryHold || kind == queryMandate):
+		// The query is sound, and a node that is past the switch would answer it.
+		r.Rest()
+		return nil, errors.New("this node is still under rules 1: it lags, or tally upgrade finish has not been run")
 	case b == nil:
 		r.Fail("query %#04x is unknown until tally upgrade finish has been run", kind)
 	case kind == queryReference:

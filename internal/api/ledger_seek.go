@@ -119,13 +119,21 @@ func (s *Server) awaitTime(ctx context.Context, ms int64) (*replica.Proved, erro
 	switch until := time.Until(time.UnixMilli(ms)); {
 	case ms <= 0:
 		return nil, missing("time_ms")
-	case !s.Replica.View().Facts.Switched() && !s.Replica.Trust().History().Genesis().BornSwitched():
-		return nil, connect.NewError(connect.CodeInvalidArgument, "entries have no times until tally upgrade finish has been run")
 	case until > maxWait && ms > s.Replica.View().Time:
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "%v has not come yet", time.UnixMilli(ms).UTC())
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*maxWait)
 	defer cancel()
+	if !s.Replica.View().Facts.Switched() && !s.Replica.Trust().History().Genesis().BornSwitched() {
+		// Only a barrier tells a cluster that has not switched from a node that lags.
+		view, err := s.Replica.Fresh(ctx, replica.Freshness{Barrier: true})
+		if err != nil {
+			return nil, failure(err)
+		}
+		if !view.Facts.Switched() {
+			return nil, connect.NewError(connect.CodeInvalidArgument, "entries have no times until tally upgrade finish has been run")
+		}
+	}
 	for size := uint64(1); ; {
 		proved, err := s.awaitProved(ctx, size)
 		if err != nil || proved.Time >= ms {

@@ -28,5 +28,5 @@ func (n *node) checkReferences() {
 	n.alarms.Raise(code,
 		fmt.Sprintf("the ledger holds its bound of %d references, so those of %s reach back %v and not 90 days; older dates are refused",
 			cut.Bound, bytes.TrimRight(cut.Name[:], "\x00"), reach.Round(time.Second)),
-		"If every node has 42 bytes to spare for each further reference, raise the bound with tally bounds references=N.")
+		"If every node has 46 bytes to spare for each further reference, raise the bound with tally bounds references=N.")
 }

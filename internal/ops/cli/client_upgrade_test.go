@@ -52,6 +52,9 @@ func TestAccountsFilesAndStatementsCrossTheSwitch(t *testing.T) {
 	s.want(0, "one node's word", "statement", "2", "--output", early)
 	s.want(7, "balance of 0, that leaves 120", "verify", early)
 	s.want(1, "upgrade finish", "statement", "2", "--since", "2025-01-01")
+	for _, find := range [][]string{{"reference", "R"}, {"hold", "1"}, {"mandate", "2", "bob"}} {
+		s.want(3, "still under rules 1", append([]string{"find"}, find...)...)
+	}
 
 	s.MustRun("upgrade", "finish")
 	s.want(0, "Proved by a state hash", "balance", "2")

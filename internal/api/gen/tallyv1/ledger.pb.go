@@ -528,7 +528,8 @@ type GetBalanceRequest struct {
 	Account   *uint64                `protobuf:"varint,2,opt,name=account,proto3,oneof" json:"account,omitempty"`
 	// Prove the account as it was at the node's newest state hash.
 	Prove bool `protobuf:"varint,3,opt,name=prove,proto3" json:"prove,omitempty"`
-	// With prove: first wait for a state hash that is as fresh as the read asks.
+	// With prove: first wait for a state hash that is as fresh as the read asks. Neither this nor
+	// proved_index waits before the switch, where no state hash proves an account.
 	Wait bool `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"`
 	// With prove: first wait for a state hash over at least this many entries.
 	ProvedIndex   uint64 `protobuf:"varint,5,opt,name=proved_index,json=provedIndex,proto3" json:"proved_index,omitempty"`
