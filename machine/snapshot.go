@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"io"
 	"slices"
+
+	"tally/internal/base/multisha"
 )
 
 // A snapshot travels in parts, each checked by its own digest. A part is hashed in pages,
@@ -33,11 +35,14 @@ type Snapshot interface {
 
 // PartDigest is the SHA-256 of the SHA-256s of the part's pages; the last page may be shorter.
 func PartDigest(part []byte) Digest {
-	pages := make([]byte, 0, (len(part)/PageSize+1)*sha256.Size)
+	pages, hashes := make([]byte, (len(part)+PageSize-1)/PageSize*sha256.Size), multisha.Borrow()
+	rest := pages
 	for page := range slices.Chunk(part, PageSize) {
-		sum := sha256.Sum256(page)
-		pages = append(pages, sum[:]...)
+		hashes.Add((*Digest)(rest), page)
+		hashes.Spill()
+		rest = rest[sha256.Size:]
 	}
+	hashes.Finish()
 	return sha256.Sum256(pages)
 }
 

@@ -1,0 +1,5 @@
+//go:build !amd64 || purego
+
+package multisha
+
+func (*Batch) hashPairs() (jobs int) { return 0 }
