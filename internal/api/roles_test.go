@@ -40,7 +40,7 @@ var allowed = map[protoreflect.Name]pki.Roles{
 	"SeekHistory": owners, "FindTime": owners, "FindReference": owners, "GetHold": owners, "GetMandate": owners,
 	"Barrier": heads, "Upgrade": pki.Admin, "SetBounds": pki.Admin, "ForgetLearner": pki.Admin, "ExportState": pki.Voter | pki.Learner,
 	"Tail":      all,
-	"GetStatus": pki.Admin | pki.Reader | pki.Monitor, "Swap": pki.Admin, "Move": pki.Admin,
+	"GetStatus": pki.Admin | pki.Reader | pki.Monitor, "Swap": pki.Admin, "PrepareSwap": pki.Admin, "Move": pki.Admin,
 	"Testify": pki.Admin | pki.Reader | pki.Monitor | pki.Voter, "Examine": pki.Admin, "Resume": pki.Admin,
 }
 

@@ -18,19 +18,35 @@ import (
 type voterControl struct{ *node }
 
 func (c voterControl) Swap(ctx context.Context, request *tallyv1.SwapRequest) (uint64, error) {
+	swap, err := swapOf(request)
+	if err != nil {
+		return 0, err
+	}
+	c.Logger.Info("asked to swap a seat", "by", pki.IdentityFrom(ctx).Name, "seat", swap.Seat, "to", swap.Identity)
+	index, err := c.voter.Swap(ctx, swap)
+	return index, refusal(ctx, err)
+}
+
+func (c voterControl) PrepareSwap(ctx context.Context, request *tallyv1.SwapRequest) error {
+	swap, err := swapOf(request)
+	if err == nil {
+		c.voter.PrepareSwap(ctx, swap)
+	}
+	return err
+}
+
+func swapOf(request *tallyv1.SwapRequest) (voter.Swap, error) {
 	err := errors.Join(pki.CheckName(request.GetIdentity()), config.CheckAddress(request.GetAddress()))
 	if len(request.GetKey()) != len(verify.PublicKey{}) {
 		err = errors.Join(err, errors.New("the key must be the 32 bytes that the candidate's status gives"))
 	}
 	if err != nil {
-		return 0, connect.NewError(connect.CodeInvalidArgument, err.Error())
+		return voter.Swap{}, connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
-	c.Logger.Info("asked to swap a seat", "by", pki.IdentityFrom(ctx).Name, "seat", request.GetSeat(), "to", request.GetIdentity())
-	index, err := c.voter.Swap(ctx, voter.Swap{
+	return voter.Swap{
 		Seat: request.GetSeat(), Outgoing: request.GetOutgoing(),
 		Identity: request.GetIdentity(), Address: request.GetAddress(), Key: verify.PublicKey(request.GetKey()),
-	})
-	return index, refusal(ctx, err)
+	}, nil
 }
 
 // refusal tells the caller whether asking again can help.

@@ -40,6 +40,8 @@ type links struct {
 	members  verify.Membership
 	hints    map[string][]string // by transport identity
 	incoming map[string]int
+	early    *peerLink // to a candidate whose swap is about to be asked for
+	closed   bool
 }
 
 func newLinks(cfg Config) *links {
@@ -56,6 +58,17 @@ func (ls *links) connect(members verify.Membership, self string) {
 			delete(ls.out, identity)
 		}
 	}
+	ls.members = members
+	for _, seat := range members.Seats {
+		if seat.Identity != self && ls.out[seat.Identity] == nil {
+			ls.out[seat.Identity] = ls.linkTo(seat, ls.hello(members, self))
+		}
+		ls.locate(seat.Identity)
+	}
+}
+
+// hello is the first frame of each connection under a membership.
+func (ls *links) hello(members verify.Membership, self string) []byte {
 	var addresses []string
 	for _, seat := range members.Seats {
 		if seat.Identity == self {
@@ -63,13 +76,7 @@ func (ls *links) connect(members verify.Membership, self string) {
 		}
 		addresses = append(addresses, seat.Address)
 	}
-	ls.members = members
-	for _, seat := range members.Seats {
-		if seat.Identity != self && ls.out[seat.Identity] == nil {
-			ls.out[seat.Identity] = ls.open(seat, []byte(strings.Join(addresses, "\n")))
-		}
-		ls.locate(seat.Identity)
-	}
+	return []byte(strings.Join(addresses, "\n"))
 }
 
 // locate tells a link where its peer is listed, and where that peer has said that it is.
@@ -84,6 +91,10 @@ func (ls *links) locate(identity string) {
 }
 
 func (ls *links) close() {
+	ls.mu.Lock()
+	ls.closed = true
+	ls.dropEarly()
+	ls.mu.Unlock()
 	for _, l := range ls.out {
 		l.stop()
 	}

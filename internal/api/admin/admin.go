@@ -35,6 +35,7 @@ type Service struct {
 // Voter carries out an admin's requests. Its errors are of type [*connect.Error].
 type Voter interface {
 	Swap(context.Context, *tallyv1.SwapRequest) (index uint64, err error)
+	PrepareSwap(context.Context, *tallyv1.SwapRequest) error
 	Move(context.Context) error
 	Examine(context.Context, *tallyv1.ExamineRequest) (*tallyv1.ExamineResponse, error)
 	Resume(context.Context, *tallyv1.ResumeRequest) error
@@ -103,6 +104,14 @@ func (s *Service) Swap(ctx context.Context, request *tallyv1.SwapRequest) (*tall
 	}
 	index, err := s.Voter.Swap(ctx, request)
 	return &tallyv1.SwapResponse{Index: index}, err
+}
+
+// PrepareSwap implements the admin service.
+func (s *Service) PrepareSwap(ctx context.Context, request *tallyv1.PrepareSwapRequest) (*tallyv1.PrepareSwapResponse, error) {
+	if err := s.requireAdminAndVoter(ctx); err != nil {
+		return nil, err
+	}
+	return &tallyv1.PrepareSwapResponse{}, s.Voter.PrepareSwap(ctx, request.GetSwap())
 }
 
 // Move implements the admin service.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"tally/internal/api/gen/tallyv1"
@@ -190,14 +191,29 @@ func (o *Operator) swap(ctx context.Context, r Replacement, outgoing string) err
 	if err := v.caughtUp(); err != nil {
 		return err
 	}
-	address := v.staying[0].Address
-	_, err = service(o.http, address).Swap(ctx, &tallyv1.SwapRequest{
+	request := &tallyv1.SwapRequest{
 		Seat: r.Seat, Outgoing: outgoing, Identity: v.candidate.GetName(), Address: v.candidate.GetAddress(), Key: v.candidate.GetVoter().GetKey(),
-	})
+	}
+	o.prepareSwap(ctx, v.staying, request)
+	address := v.staying[0].Address
+	_, err = service(o.http, address).Swap(ctx, request)
 	if err != nil {
 		return unlessSilent(explain(address, err))
 	}
 	return nil
+}
+
+// prepareSwap only makes the swap smoother, so a voter that fails it, or is too old to know it, stops nothing.
+func (o *Operator) prepareSwap(ctx context.Context, staying []Node, swap *tallyv1.SwapRequest) {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout(ctx))
+	defer cancel()
+	var asking sync.WaitGroup
+	for _, voter := range staying {
+		asking.Go(func() {
+			_, _ = service(o.http, voter.Address).PrepareSwap(ctx, &tallyv1.PrepareSwapRequest{Swap: swap})
+		})
+	}
+	asking.Wait()
 }
 
 func (v swapView) settled() error {

@@ -231,6 +231,86 @@ func (x *SwapRequest) GetKey() []byte {
 	return nil
 }
 
+type PrepareSwapRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Swap          *SwapRequest           `protobuf:"bytes,1,opt,name=swap,proto3" json:"swap,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrepareSwapRequest) Reset() {
+	*x = PrepareSwapRequest{}
+	mi := &file_tally_v1_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepareSwapRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepareSwapRequest) ProtoMessage() {}
+
+func (x *PrepareSwapRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepareSwapRequest.ProtoReflect.Descriptor instead.
+func (*PrepareSwapRequest) Descriptor() ([]byte, []int) {
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PrepareSwapRequest) GetSwap() *SwapRequest {
+	if x != nil {
+		return x.Swap
+	}
+	return nil
+}
+
+type PrepareSwapResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrepareSwapResponse) Reset() {
+	*x = PrepareSwapResponse{}
+	mi := &file_tally_v1_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepareSwapResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepareSwapResponse) ProtoMessage() {}
+
+func (x *PrepareSwapResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepareSwapResponse.ProtoReflect.Descriptor instead.
+func (*PrepareSwapResponse) Descriptor() ([]byte, []int) {
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{4}
+}
+
 type SwapResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The index of the membership entry.
@@ -241,7 +321,7 @@ type SwapResponse struct {
 
 func (x *SwapResponse) Reset() {
 	*x = SwapResponse{}
-	mi := &file_tally_v1_admin_proto_msgTypes[3]
+	mi := &file_tally_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -253,7 +333,7 @@ func (x *SwapResponse) String() string {
 func (*SwapResponse) ProtoMessage() {}
 
 func (x *SwapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[3]
+	mi := &file_tally_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -266,7 +346,7 @@ func (x *SwapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapResponse.ProtoReflect.Descriptor instead.
 func (*SwapResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SwapResponse) GetIndex() uint64 {
@@ -284,7 +364,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_tally_v1_admin_proto_msgTypes[4]
+	mi := &file_tally_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +376,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[4]
+	mi := &file_tally_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +389,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 type MoveResponse struct {
@@ -320,7 +400,7 @@ type MoveResponse struct {
 
 func (x *MoveResponse) Reset() {
 	*x = MoveResponse{}
-	mi := &file_tally_v1_admin_proto_msgTypes[5]
+	mi := &file_tally_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -332,7 +412,7 @@ func (x *MoveResponse) String() string {
 func (*MoveResponse) ProtoMessage() {}
 
 func (x *MoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[5]
+	mi := &file_tally_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -345,7 +425,7 @@ func (x *MoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveResponse.ProtoReflect.Descriptor instead.
 func (*MoveResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 type TestifyRequest struct {
@@ -360,7 +440,7 @@ type TestifyRequest struct {
 
 func (x *TestifyRequest) Reset() {
 	*x = TestifyRequest{}
-	mi := &file_tally_v1_admin_proto_msgTypes[6]
+	mi := &file_tally_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +452,7 @@ func (x *TestifyRequest) String() string {
 func (*TestifyRequest) ProtoMessage() {}
 
 func (x *TestifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[6]
+	mi := &file_tally_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +465,7 @@ func (x *TestifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TestifyRequest.ProtoReflect.Descriptor instead.
 func (*TestifyRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TestifyRequest) GetKnownEpoch() uint64 {
@@ -414,7 +494,7 @@ type TestifyResponse struct {
 
 func (x *TestifyResponse) Reset() {
 	*x = TestifyResponse{}
-	mi := &file_tally_v1_admin_proto_msgTypes[7]
+	mi := &file_tally_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +506,7 @@ func (x *TestifyResponse) String() string {
 func (*TestifyResponse) ProtoMessage() {}
 
 func (x *TestifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[7]
+	mi := &file_tally_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +519,7 @@ func (x *TestifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TestifyResponse.ProtoReflect.Descriptor instead.
 func (*TestifyResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TestifyResponse) GetCertificate() []byte {
@@ -465,7 +545,7 @@ type ExamineRequest struct {
 
 func (x *ExamineRequest) Reset() {
 	*x = ExamineRequest{}
-	mi := &file_tally_v1_admin_proto_msgTypes[8]
+	mi := &file_tally_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +557,7 @@ func (x *ExamineRequest) String() string {
 func (*ExamineRequest) ProtoMessage() {}
 
 func (x *ExamineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[8]
+	mi := &file_tally_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +570,7 @@ func (x *ExamineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExamineRequest.ProtoReflect.Descriptor instead.
 func (*ExamineRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExamineRequest) GetCertificates() [][]byte {
@@ -527,7 +607,7 @@ type ExamineResponse struct {
 
 func (x *ExamineResponse) Reset() {
 	*x = ExamineResponse{}
-	mi := &file_tally_v1_admin_proto_msgTypes[9]
+	mi := &file_tally_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +619,7 @@ func (x *ExamineResponse) String() string {
 func (*ExamineResponse) ProtoMessage() {}
 
 func (x *ExamineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[9]
+	mi := &file_tally_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +632,7 @@ func (x *ExamineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExamineResponse.ProtoReflect.Descriptor instead.
 func (*ExamineResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExamineResponse) GetEpoch() uint64 {
@@ -652,7 +732,7 @@ type ResumeRequest struct {
 
 func (x *ResumeRequest) Reset() {
 	*x = ResumeRequest{}
-	mi := &file_tally_v1_admin_proto_msgTypes[10]
+	mi := &file_tally_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +744,7 @@ func (x *ResumeRequest) String() string {
 func (*ResumeRequest) ProtoMessage() {}
 
 func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[10]
+	mi := &file_tally_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +757,7 @@ func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
 func (*ResumeRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ResumeRequest) GetPermit() uint64 {
@@ -709,7 +789,7 @@ type ResumeResponse struct {
 
 func (x *ResumeResponse) Reset() {
 	*x = ResumeResponse{}
-	mi := &file_tally_v1_admin_proto_msgTypes[11]
+	mi := &file_tally_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +801,7 @@ func (x *ResumeResponse) String() string {
 func (*ResumeResponse) ProtoMessage() {}
 
 func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[11]
+	mi := &file_tally_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +814,7 @@ func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
 func (*ResumeResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 var File_tally_v1_admin_proto protoreflect.FileDescriptor
@@ -750,7 +830,10 @@ const file_tally_v1_admin_proto_rawDesc = "" +
 	"\boutgoing\x18\x02 \x01(\tR\boutgoing\x12\x1a\n" +
 	"\bidentity\x18\x03 \x01(\tR\bidentity\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x10\n" +
-	"\x03key\x18\x05 \x01(\fR\x03key\"$\n" +
+	"\x03key\x18\x05 \x01(\fR\x03key\"?\n" +
+	"\x12PrepareSwapRequest\x12)\n" +
+	"\x04swap\x18\x01 \x01(\v2\x15.tally.v1.SwapRequestR\x04swap\"\x15\n" +
+	"\x13PrepareSwapResponse\"$\n" +
 	"\fSwapResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"\r\n" +
 	"\vMoveRequest\"\x0e\n" +
@@ -786,10 +869,11 @@ const file_tally_v1_admin_proto_rawDesc = "" +
 	"\aFinding\x12\x17\n" +
 	"\x13FINDING_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11FINDING_ACCOUNTED\x10\x01\x12\x13\n" +
-	"\x0fFINDING_DIFFERS\x10\x022\x89\x03\n" +
+	"\x0fFINDING_DIFFERS\x10\x022\xd5\x03\n" +
 	"\fAdminService\x12I\n" +
 	"\tGetStatus\x12\x1a.tally.v1.GetStatusRequest\x1a\x1b.tally.v1.GetStatusResponse\"\x03\x90\x02\x01\x125\n" +
-	"\x04Swap\x12\x15.tally.v1.SwapRequest\x1a\x16.tally.v1.SwapResponse\x125\n" +
+	"\x04Swap\x12\x15.tally.v1.SwapRequest\x1a\x16.tally.v1.SwapResponse\x12J\n" +
+	"\vPrepareSwap\x12\x1c.tally.v1.PrepareSwapRequest\x1a\x1d.tally.v1.PrepareSwapResponse\x125\n" +
 	"\x04Move\x12\x15.tally.v1.MoveRequest\x1a\x16.tally.v1.MoveResponse\x12C\n" +
 	"\aTestify\x12\x18.tally.v1.TestifyRequest\x1a\x19.tally.v1.TestifyResponse\"\x03\x90\x02\x01\x12>\n" +
 	"\aExamine\x12\x18.tally.v1.ExamineRequest\x1a\x19.tally.v1.ExamineResponse\x12;\n" +
@@ -808,43 +892,48 @@ func file_tally_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tally_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tally_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_tally_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_tally_v1_admin_proto_goTypes = []any{
-	(Finding)(0),              // 0: tally.v1.Finding
-	(*GetStatusRequest)(nil),  // 1: tally.v1.GetStatusRequest
-	(*GetStatusResponse)(nil), // 2: tally.v1.GetStatusResponse
-	(*SwapRequest)(nil),       // 3: tally.v1.SwapRequest
-	(*SwapResponse)(nil),      // 4: tally.v1.SwapResponse
-	(*MoveRequest)(nil),       // 5: tally.v1.MoveRequest
-	(*MoveResponse)(nil),      // 6: tally.v1.MoveResponse
-	(*TestifyRequest)(nil),    // 7: tally.v1.TestifyRequest
-	(*TestifyResponse)(nil),   // 8: tally.v1.TestifyResponse
-	(*ExamineRequest)(nil),    // 9: tally.v1.ExamineRequest
-	(*ExamineResponse)(nil),   // 10: tally.v1.ExamineResponse
-	(*ResumeRequest)(nil),     // 11: tally.v1.ResumeRequest
-	(*ResumeResponse)(nil),    // 12: tally.v1.ResumeResponse
-	(*NodeStatus)(nil),        // 13: tally.v1.NodeStatus
+	(Finding)(0),                // 0: tally.v1.Finding
+	(*GetStatusRequest)(nil),    // 1: tally.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),   // 2: tally.v1.GetStatusResponse
+	(*SwapRequest)(nil),         // 3: tally.v1.SwapRequest
+	(*PrepareSwapRequest)(nil),  // 4: tally.v1.PrepareSwapRequest
+	(*PrepareSwapResponse)(nil), // 5: tally.v1.PrepareSwapResponse
+	(*SwapResponse)(nil),        // 6: tally.v1.SwapResponse
+	(*MoveRequest)(nil),         // 7: tally.v1.MoveRequest
+	(*MoveResponse)(nil),        // 8: tally.v1.MoveResponse
+	(*TestifyRequest)(nil),      // 9: tally.v1.TestifyRequest
+	(*TestifyResponse)(nil),     // 10: tally.v1.TestifyResponse
+	(*ExamineRequest)(nil),      // 11: tally.v1.ExamineRequest
+	(*ExamineResponse)(nil),     // 12: tally.v1.ExamineResponse
+	(*ResumeRequest)(nil),       // 13: tally.v1.ResumeRequest
+	(*ResumeResponse)(nil),      // 14: tally.v1.ResumeResponse
+	(*NodeStatus)(nil),          // 15: tally.v1.NodeStatus
 }
 var file_tally_v1_admin_proto_depIdxs = []int32{
-	13, // 0: tally.v1.GetStatusResponse.node:type_name -> tally.v1.NodeStatus
-	0,  // 1: tally.v1.ExamineResponse.findings:type_name -> tally.v1.Finding
-	1,  // 2: tally.v1.AdminService.GetStatus:input_type -> tally.v1.GetStatusRequest
-	3,  // 3: tally.v1.AdminService.Swap:input_type -> tally.v1.SwapRequest
-	5,  // 4: tally.v1.AdminService.Move:input_type -> tally.v1.MoveRequest
-	7,  // 5: tally.v1.AdminService.Testify:input_type -> tally.v1.TestifyRequest
-	9,  // 6: tally.v1.AdminService.Examine:input_type -> tally.v1.ExamineRequest
-	11, // 7: tally.v1.AdminService.Resume:input_type -> tally.v1.ResumeRequest
-	2,  // 8: tally.v1.AdminService.GetStatus:output_type -> tally.v1.GetStatusResponse
-	4,  // 9: tally.v1.AdminService.Swap:output_type -> tally.v1.SwapResponse
-	6,  // 10: tally.v1.AdminService.Move:output_type -> tally.v1.MoveResponse
-	8,  // 11: tally.v1.AdminService.Testify:output_type -> tally.v1.TestifyResponse
-	10, // 12: tally.v1.AdminService.Examine:output_type -> tally.v1.ExamineResponse
-	12, // 13: tally.v1.AdminService.Resume:output_type -> tally.v1.ResumeResponse
-	8,  // [8:14] is the sub-list for method output_type
-	2,  // [2:8] is the sub-list for method input_type
-	2,  // [2:2] is the sub-list for extension type_name
-	2,  // [2:2] is the sub-list for extension extendee
-	0,  // [0:2] is the sub-list for field type_name
+	15, // 0: tally.v1.GetStatusResponse.node:type_name -> tally.v1.NodeStatus
+	3,  // 1: tally.v1.PrepareSwapRequest.swap:type_name -> tally.v1.SwapRequest
+	0,  // 2: tally.v1.ExamineResponse.findings:type_name -> tally.v1.Finding
+	1,  // 3: tally.v1.AdminService.GetStatus:input_type -> tally.v1.GetStatusRequest
+	3,  // 4: tally.v1.AdminService.Swap:input_type -> tally.v1.SwapRequest
+	4,  // 5: tally.v1.AdminService.PrepareSwap:input_type -> tally.v1.PrepareSwapRequest
+	7,  // 6: tally.v1.AdminService.Move:input_type -> tally.v1.MoveRequest
+	9,  // 7: tally.v1.AdminService.Testify:input_type -> tally.v1.TestifyRequest
+	11, // 8: tally.v1.AdminService.Examine:input_type -> tally.v1.ExamineRequest
+	13, // 9: tally.v1.AdminService.Resume:input_type -> tally.v1.ResumeRequest
+	2,  // 10: tally.v1.AdminService.GetStatus:output_type -> tally.v1.GetStatusResponse
+	6,  // 11: tally.v1.AdminService.Swap:output_type -> tally.v1.SwapResponse
+	5,  // 12: tally.v1.AdminService.PrepareSwap:output_type -> tally.v1.PrepareSwapResponse
+	8,  // 13: tally.v1.AdminService.Move:output_type -> tally.v1.MoveResponse
+	10, // 14: tally.v1.AdminService.Testify:output_type -> tally.v1.TestifyResponse
+	12, // 15: tally.v1.AdminService.Examine:output_type -> tally.v1.ExamineResponse
+	14, // 16: tally.v1.AdminService.Resume:output_type -> tally.v1.ResumeResponse
+	10, // [10:17] is the sub-list for method output_type
+	3,  // [3:10] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_admin_proto_init() }
@@ -859,7 +948,7 @@ func file_tally_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_admin_proto_rawDesc), len(file_tally_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,6 +28,8 @@ const (
 	AdminServiceGetStatusProcedure = "/tally.v1.AdminService/GetStatus"
 	// AdminServiceSwapProcedure is the procedure name of the AdminService's Swap RPC.
 	AdminServiceSwapProcedure = "/tally.v1.AdminService/Swap"
+	// AdminServicePrepareSwapProcedure is the procedure name of the AdminService's PrepareSwap RPC.
+	AdminServicePrepareSwapProcedure = "/tally.v1.AdminService/PrepareSwap"
 	// AdminServiceMoveProcedure is the procedure name of the AdminService's Move RPC.
 	AdminServiceMoveProcedure = "/tally.v1.AdminService/Move"
 	// AdminServiceTestifyProcedure is the procedure name of the AdminService's Testify RPC.
@@ -52,6 +54,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     tallyv1.File_tally_v1_admin_proto.Services().ByName("AdminService").Methods().ByName("Swap"),
 			Procedure:  AdminServiceSwapProcedure,
+		}
+	})
+	adminServicePrepareSwapSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tallyv1.File_tally_v1_admin_proto.Services().ByName("AdminService").Methods().ByName("PrepareSwap"),
+			Procedure:  AdminServicePrepareSwapProcedure,
 		}
 	})
 	adminServiceMoveSpec = sync.OnceValue(func() connect.Spec {
@@ -92,6 +101,9 @@ type AdminServiceClient interface {
 	// Swap gives a seat to a candidate, and answers once the change is certified. It takes the role
 	// admin, and a sitting voter serves it. Use tally replace, which first lets the candidate catch up.
 	Swap(context.Context, *tallyv1.SwapRequest) (*tallyv1.SwapResponse, error)
+	// PrepareSwap has a staying voter connect to the candidate, so that the swap delays no command. It changes nothing,
+	// and takes the role admin.
+	PrepareSwap(context.Context, *tallyv1.PrepareSwapRequest) (*tallyv1.PrepareSwapResponse, error)
 	// Move has a voter ask the other two to list the address in its settings. It takes the role admin. Use tally move.
 	Move(context.Context, *tallyv1.MoveRequest) (*tallyv1.MoveResponse, error)
 	// Testify shows this node's newest certificate, even while it refuses reads. It takes the role admin, reader,
@@ -117,6 +129,9 @@ type AdminServiceHandler interface {
 	// Swap gives a seat to a candidate, and answers once the change is certified. It takes the role
 	// admin, and a sitting voter serves it. Use tally replace, which first lets the candidate catch up.
 	Swap(context.Context, *tallyv1.SwapRequest) (*tallyv1.SwapResponse, error)
+	// PrepareSwap has a staying voter connect to the candidate, so that the swap delays no command. It changes nothing,
+	// and takes the role admin.
+	PrepareSwap(context.Context, *tallyv1.PrepareSwapRequest) (*tallyv1.PrepareSwapResponse, error)
 	// Move has a voter ask the other two to list the address in its settings. It takes the role admin. Use tally move.
 	Move(context.Context, *tallyv1.MoveRequest) (*tallyv1.MoveResponse, error)
 	// Testify shows this node's newest certificate, even while it refuses reads. It takes the role admin, reader,
@@ -135,6 +150,7 @@ func RegisterAdminServiceHandler(server *connect.Server, svc AdminServiceHandler
 	server.Register(
 		connect.Method{Spec: adminServiceGetStatusSpec(), Handler: adapter.getStatus},
 		connect.Method{Spec: adminServiceSwapSpec(), Handler: adapter.swap},
+		connect.Method{Spec: adminServicePrepareSwapSpec(), Handler: adapter.prepareSwap},
 		connect.Method{Spec: adminServiceMoveSpec(), Handler: adapter.move},
 		connect.Method{Spec: adminServiceTestifySpec(), Handler: adapter.testify},
 		connect.Method{Spec: adminServiceExamineSpec(), Handler: adapter.examine},
@@ -151,6 +167,10 @@ func (UnimplementedAdminServiceHandler) GetStatus(context.Context, *tallyv1.GetS
 
 func (UnimplementedAdminServiceHandler) Swap(context.Context, *tallyv1.SwapRequest) (*tallyv1.SwapResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.AdminService.Swap is not implemented")
+}
+
+func (UnimplementedAdminServiceHandler) PrepareSwap(context.Context, *tallyv1.PrepareSwapRequest) (*tallyv1.PrepareSwapResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.AdminService.PrepareSwap is not implemented")
 }
 
 func (UnimplementedAdminServiceHandler) Move(context.Context, *tallyv1.MoveRequest) (*tallyv1.MoveResponse, error) {
@@ -184,6 +204,14 @@ func (c *adminServiceClient) GetStatus(ctx context.Context, req *tallyv1.GetStat
 func (c *adminServiceClient) Swap(ctx context.Context, req *tallyv1.SwapRequest) (*tallyv1.SwapResponse, error) {
 	var res tallyv1.SwapResponse
 	if err := c.client.CallUnary(ctx, adminServiceSwapSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *adminServiceClient) PrepareSwap(ctx context.Context, req *tallyv1.PrepareSwapRequest) (*tallyv1.PrepareSwapResponse, error) {
+	var res tallyv1.PrepareSwapResponse
+	if err := c.client.CallUnary(ctx, adminServicePrepareSwapSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -241,6 +269,18 @@ func (h adminServiceHandler) swap(ctx context.Context, _ connect.Spec, stream co
 		return err
 	}
 	res, err := h.svc.Swap(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h adminServiceHandler) prepareSwap(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tallyv1.PrepareSwapRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.PrepareSwap(ctx, &req)
 	if err != nil {
 		return err
 	}
