@@ -60,3 +60,11 @@ through references, together with a load generator that collects less, moved the
 and nobody has traced the slowest receipts.
 
 A first run read over one connection and fell two seconds behind, since a node answers each connection's plain reads in turn.
+
+[two-hashes-at-a-time.md](two-hashes-at-a-time.md) has a later profile, and what came of it.
+
+## Staleness after a leap
+
+Doubting only a log time that the node had seen in the future was not enough. A node that is eight hours behind voters whose clocks were eight hours
+ahead meets that time as it comes true, and nothing in the block tells it from a new one. But it must first meet the leap, or start. So either makes it
+doubt log time until a barrier has passed, which it asks for at once. The price: a node that restarts while no two voters are up refuses reads with a staleness limit.
