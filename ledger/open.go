@@ -28,7 +28,8 @@ func (b *book) open(submitter string, o Open) (result Result) {
 			return Result{Code: NoAccount}
 		}
 		mandate, code := b.authorize(submitter, &from)
-		if code = cmp.Or(code, checkRoute(&from, &account{terms: &t}, ""), b.checkDebit(&from, mandate, total)); code != OK {
+		code = cmp.Or(code, checkRoute(&from, &account{terms: &t}, ""), b.checkDebit(&from, mandate, total))
+		if code != OK {
 			return Result{Code: code}
 		}
 		b.spend(mandate, total)

@@ -64,7 +64,8 @@ func (r *route) find(b *book, submitter string, t Transfer) (code Code) {
 	if !fromOpen || !toOpen {
 		return NoAccount
 	}
-	if r.mandate, code = b.authorize(submitter, &r.from); code != OK {
+	r.mandate, code = b.authorize(submitter, &r.from)
+	if code != OK {
 		return code
 	}
 	return checkRoute(&r.from, &r.to, t.Payee)

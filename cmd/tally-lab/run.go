@@ -77,7 +77,8 @@ func checkCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, paths []string) (problems error) {
 			for _, path := range paths {
 				sc, err := scenario.Load(path)
-				if problems = errors.Join(problems, err); err == nil {
+				problems = errors.Join(problems, err)
+				if err == nil {
 					fmt.Fprintf(cmd.OutOrStdout(), "%s: %s, %d learners, %d events\n", path, sc.Duration, sc.AllLearners(), len(sc.Timeline()))
 				}
 			}

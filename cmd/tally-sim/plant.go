@@ -33,7 +33,8 @@ func plantCommand() *cobra.Command {
 				if err != nil {
 					return fmt.Errorf("%s, %s: %w", b.rule, b.what, err)
 				}
-				if tried++; verdict == "" {
+				tried++
+				if verdict == "" {
 					verdict = "MISSED"
 					missed++
 				}

@@ -118,7 +118,8 @@ func (s *Server) ProveResult(ctx context.Context, request *tallyv1.ProveResultRe
 		return nil, err
 	}
 	response := &tallyv1.ProveResultResponse{Verified: r.verified(), Certificate: r.note()}
-	if response.Entry, err = r.entry(ctx, request.GetIndex(), request.GetAttachment()); response.Entry == nil || err != nil {
+	response.Entry, err = r.entry(ctx, request.GetIndex(), request.GetAttachment())
+	if response.Entry == nil || err != nil {
 		return response, err
 	}
 	state, err := r.state()

@@ -139,7 +139,8 @@ func (r reading) readBatch(from, to uint64, attachments bool, wanted func(verify
 		if e.Withheld != nil && attachments {
 			size += int(e.Withheld.Size)
 		}
-		if records = append(records, record); size >= tailBatchBytes {
+		records = append(records, record)
+		if size >= tailBatchBytes {
 			return errBatchFull
 		}
 		return nil

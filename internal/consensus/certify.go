@@ -233,7 +233,8 @@ func (c *Core) place() (placed []Placed) {
 		indexes := make([]uint64, b.Run.Len())
 		for i := range indexes {
 			index, ok := c.window.find(b.Run.ID(i))
-			if indexes[i] = index; !ok || index >= c.base.tail.Size {
+			indexes[i] = index
+			if !ok || index >= c.base.tail.Size {
 				indexes[i] = Unknown
 			}
 		}

@@ -180,7 +180,8 @@ func (m Recorder) put(w *wire.Writer) {
 	w.U32(m.Step)
 	m.First.put(w)
 	for _, p := range []Proposal{m.Best, m.Prior, m.Vote} {
-		if w.Bool(p == m.First); p != m.First {
+		w.Bool(p == m.First)
+		if p != m.First {
 			p.put(w)
 		}
 	}
@@ -189,7 +190,8 @@ func (m Recorder) put(w *wire.Writer) {
 func readRecorder(r *wire.Reader) Recorder {
 	m := Recorder{At: readPosition(r), Step: r.U32(), First: readProposal(r)}
 	for _, p := range []*Proposal{&m.Best, &m.Prior, &m.Vote} {
-		if *p = m.First; !r.Bool() {
+		*p = m.First
+		if !r.Bool() {
 			*p = readProposal(r)
 		}
 	}
@@ -217,7 +219,8 @@ func (s *Status) put(w *wire.Writer) {
 	for _, d := range []time.Duration{s.Sent, s.Echo, s.Held, s.SyncTime} {
 		w.I64(int64(d))
 	}
-	if w.Bool(s.Swap != nil); s.Swap != nil {
+	w.Bool(s.Swap != nil)
+	if s.Swap != nil {
 		for _, text := range []string{s.Swap.Seat, s.Swap.Outgoing, s.Swap.Identity, s.Swap.Address} {
 			w.Text(text)
 		}

@@ -36,7 +36,8 @@ func readPlan(r *wire.Reader) Plan {
 func (v Value) put(w *wire.Writer) {
 	putCounts(w, v.Cut)
 	w.I64(v.Now)
-	if w.Bool(v.Closes); v.Closes {
+	w.Bool(v.Closes)
+	if v.Closes {
 		v.Next.put(w)
 		w.Text(v.Members)
 	}
@@ -56,7 +57,8 @@ func readValue(r *wire.Reader) Value {
 }
 
 func (p Proposal) put(w *wire.Writer) {
-	if w.U64(p.Priority); !p.none() {
+	w.U64(p.Priority)
+	if !p.none() {
 		w.U8(uint8(p.Proposer))
 		p.Value.put(w)
 	}

@@ -120,10 +120,12 @@ func (in *inbox) fill(ctx context.Context, c *conn) {
 	defer close(in.arrivals)
 	for in.err == nil {
 		var a *arrival
-		if a, in.err = readArrival(c); in.err != nil {
+		a, in.err = readArrival(c)
+		if in.err != nil {
 			return
 		}
-		if in.err = in.room.Acquire(ctx, int64(min(a.bytes, inboxBytes))); in.err != nil {
+		in.err = in.room.Acquire(ctx, int64(min(a.bytes, inboxBytes)))
+		if in.err != nil {
 			return
 		}
 		select {

@@ -39,7 +39,8 @@ func (f *follower) closeGap(ctx context.Context, sources []*source, size uint64)
 		return err
 	}
 	go f.demandPace(ctx, cancel)
-	if err = f.fetchFrom(<-found, f.accept); err == nil || errors.Is(err, errLocal) {
+	err = f.fetchFrom(<-found, f.accept)
+	if err == nil || errors.Is(err, errLocal) {
 		return err
 	}
 	f.learnersLeftAt = time.Now()

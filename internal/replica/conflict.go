@@ -28,7 +28,8 @@ func (r *Replica) examine(b verify.Block, refusal error) error {
 		r.compare(c)
 	case errors.Is(refusal, verify.ErrProof) && view.Trust.History().CheckSignatures(c) == nil:
 		// Most likely a relay spoiled the entries of a good certificate. The log itself will tell, once it is that long.
-		if r.compareLonger(b); !slices.Contains(r.suspects, c) {
+		r.compareLonger(b)
+		if !slices.Contains(r.suspects, c) {
 			r.suspects = append(r.suspects, c)
 			slices.SortFunc(r.suspects, func(x, y verify.Certificate) int { return cmp.Compare(x.Size, y.Size) })
 			r.suspects = r.suspects[:min(len(r.suspects), maxSuspects)]

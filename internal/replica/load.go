@@ -188,7 +188,8 @@ func (s *instance) batches(from, to uint64) pipeline.Job[[]store.Record] {
 		var work int64
 		err := s.r.store.Records(from, to, func(index uint64, record store.Record) error {
 			batch = append(batch, record)
-			if work += entryWork(record.Entry); work < readAheadWork && index+1 < to {
+			work += entryWork(record.Entry)
+			if work < readAheadWork && index+1 < to {
 				return nil
 			}
 			if !yield(batch, nil) {

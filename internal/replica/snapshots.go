@@ -89,7 +89,8 @@ func snapshotEvery(size, limit int64, free uint64) int64 {
 	if size <= smallSnapshot {
 		return every
 	}
-	if every = max(every, logPerSnapshot*size); limit > 0 && free < uint64(shortRoom*size) {
+	every = max(every, logPerSnapshot*size)
+	if limit > 0 && free < uint64(shortRoom*size) {
 		return min(every, limit)
 	}
 	return every

@@ -232,7 +232,8 @@ func (a *Applier) keep(o verify.Outcome) []byte {
 		a.room = make([]byte, 0, slab)
 	}
 	stored := o.Append(a.room)
-	if a.room = stored[len(stored):]; len(stored) == 0 {
+	a.room = stored[len(stored):]
+	if len(stored) == 0 {
 		return nil
 	}
 	return slices.Clip(stored)

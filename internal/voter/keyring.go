@@ -48,7 +48,8 @@ func openKeyring(fsys disk.FS, dataDir string) (*keyring, error) {
 		return nil, err
 	}
 	body := len(raw) - sha256.Size
-	if k.damaged = body < 0 || sha256.Sum256(raw[:body]) != [sha256.Size]byte(raw[body:]); k.damaged {
+	k.damaged = body < 0 || sha256.Sum256(raw[:body]) != [sha256.Size]byte(raw[body:])
+	if k.damaged {
 		return k, nil
 	}
 	r := wire.NewReader(raw[:body])

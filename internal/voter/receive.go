@@ -81,7 +81,8 @@ func (v *Voter) receive(conn net.Conn, from string) error {
 	var turn chan struct{}
 	for err == nil && failed.Err() == nil {
 		var frames [][]byte
-		if frames, err = in.gather(); !in.backlogged() {
+		frames, err = in.gather()
+		if !in.backlogged() {
 			err = cmp.Or(v.deliver(from, frames, turn), err)
 			continue
 		}
@@ -146,7 +147,8 @@ func (in *inbound) gather() (frames [][]byte, err error) {
 		if len(raw) > 0 {
 			frames = append(frames, raw)
 		}
-		if bytes, in.burst = bytes+len(raw), in.burst+len(raw); in.r.Buffered() == 0 {
+		bytes, in.burst = bytes+len(raw), in.burst+len(raw)
+		if in.r.Buffered() == 0 {
 			in.burst = 0
 		}
 		if !in.backlogged() && !frame.Buffered(in.r) {

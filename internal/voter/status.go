@@ -62,7 +62,8 @@ func (s *session) keepWatch(ctx context.Context) error {
 		last = r
 		holding := map[string]time.Time{}
 		for _, c := range slices.Concat(append(ownConditions(r, s.cause), v.addressConditions(r)...), seatConditions(r), v.intakeConditions(r)) {
-			if holding[c.code] = since[c.code]; since[c.code].IsZero() {
+			holding[c.code] = since[c.code]
+			if since[c.code].IsZero() {
 				holding[c.code] = time.Now()
 			}
 			if time.Since(holding[c.code]) >= alarmAfter || c.code == memoryDamaged {

@@ -98,7 +98,8 @@ func (m sink) voter(v *tallyv1.VoterStatus) {
 	latency := v.GetCommitLatency()
 	buckets, count := map[float64]uint64{}, uint64(0)
 	for i, n := range latency.GetCounts() {
-		if count += n; i < len(latency.GetBoundsMs()) {
+		count += n
+		if i < len(latency.GetBoundsMs()) {
 			buckets[latency.GetBoundsMs()[i]/1000] = count
 		}
 	}

@@ -104,7 +104,8 @@ func (c *clientCall) Close() error       { return nil }
 
 func (c *clientCall) Send(message any) (err error) {
 	const header = 12
-	if c.request, err = proto.Marshal(message.(proto.Message)); header+len(c.procedure)+len(c.request) > maxRequest {
+	c.request, err = proto.Marshal(message.(proto.Message))
+	if header+len(c.procedure)+len(c.request) > maxRequest {
 		return connect.Errorf(connect.CodeInvalidArgument, "a request of %d bytes is over the limit of %d", len(c.request), maxRequest)
 	}
 	return err
@@ -206,7 +207,8 @@ func (l *link) watch() {
 			return
 		case <-ticker.C:
 		}
-		if silent++; l.heard.Swap(false) {
+		silent++
+		if l.heard.Swap(false) {
 			silent = 0
 		}
 		go l.out.send(0, func(w *wire.Writer) { w.Text("") }) // the write may block

@@ -109,7 +109,8 @@ func (c *Credentials) Reload() error {
 func (c *Credentials) reload() {
 	c.checked = time.Now()
 	next, err := c.read()
-	if c.problem = err; err != nil {
+	c.problem = err
+	if err != nil {
 		return
 	}
 	id, err := next.judge.verifyOwn(next.certificate.Leaf)

@@ -81,7 +81,8 @@ func (c *Credentials) Keep() error {
 	defer c.writing.Unlock()
 	m, _ := c.fresh()
 	kept := keptForm{Trust: m.judge.Trust, Logged: m.logged}
-	if kept.Digest = kept.digest(); kept.Digest != c.keptDigest {
+	kept.Digest = kept.digest()
+	if kept.Digest != c.keptDigest {
 		data, err := json.Marshal(kept)
 		if err == nil {
 			err = atomicfile.Write(c.keptPath, data, 0o644)

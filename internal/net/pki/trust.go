@@ -59,7 +59,8 @@ func (t Trust) IsEmpty() bool { return len(t.all()) == 0 && len(t.Revoked) == 0 
 
 // number counts an authority's rotations from 1. It is zero for one that Tally did not make.
 func number(authority *x509.Certificate) (n int) {
-	if n = generationOf(authority.Subject); n > 0 {
+	n = generationOf(authority.Subject)
+	if n > 0 {
 		return n
 	}
 	_, _ = fmt.Sscanf(authority.Subject.CommonName, rootName, &n)

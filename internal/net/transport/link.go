@@ -144,7 +144,8 @@ func (l *link) flush(patient bool) (done bool, err error) {
 	} else {
 		l.steering.Steer(l.Conn, len(all))
 		n := tcp.Offer(l.Conn, all)
-		if l.transport.sent.Add(uint64(n)); n < len(all) {
+		l.transport.sent.Add(uint64(n))
+		if n < len(all) {
 			*l.gathered = append(all[:0], all[n:]...)
 			return false, nil
 		}
@@ -184,7 +185,8 @@ func (s *stream) Write(p []byte) (int, error) {
 	written := 0
 	for s.broken == nil && written < len(p) {
 		part := p[written:min(len(p), written+gatherSize)]
-		if s.writeGathered(part, true); s.broken == nil {
+		s.writeGathered(part, true)
+		if s.broken == nil {
 			written += len(part)
 		}
 	}

@@ -18,7 +18,8 @@ func (l *link) makeRoom(name string, vital bool) error {
 	}
 	if err != nil {
 		descriptor.Close()
-		if descriptor = pools.Reserve.Open(name); !vital || descriptor.Charge(1) != nil {
+		descriptor = pools.Reserve.Open(name)
+		if !vital || descriptor.Charge(1) != nil {
 			return err
 		}
 	}

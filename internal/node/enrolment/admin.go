@@ -188,7 +188,8 @@ func addRevocations(facts *state.Facts, more pki.Revocations) (changes []verify.
 		for _, serial := range missing[:taken] {
 			content.Revoked[serial] = more[serial]
 		}
-		if missing = missing[taken:]; taken > 0 {
+		missing = missing[taken:]
+		if taken > 0 {
 			value, _ := content.MarshalJSON() // it holds only plain values
 			changes = append(changes, row.Set(value))
 		}

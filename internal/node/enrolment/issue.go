@@ -89,7 +89,8 @@ func (s *Service) change(ctx context.Context, asker string, decide func(*state.F
 		if err != nil || len(changes) == 0 {
 			return err
 		}
-		if _, err = s.Amend(ctx, asker, changes...); !errors.Is(err, state.ErrConflict) {
+		_, err = s.Amend(ctx, asker, changes...)
+		if !errors.Is(err, state.ErrConflict) {
 			return err
 		}
 	}
@@ -214,7 +215,8 @@ func (s *Service) standing(row verify.Fact, old *x509.Certificate) (holder enrol
 		return holder, 0, denied("the certificate of %s is revoked", row.Key)
 	}
 	holder, _ = enrol.ParseHolder(row)
-	if place = holder.Find(old); place >= 0 {
+	place = holder.Find(old)
+	if place >= 0 {
 		if time.Now().Unix() > holder.Keys[place].End {
 			return holder, 0, denied("the certificate of %s has expired; revoke it, and invite it again", row.Key)
 		}

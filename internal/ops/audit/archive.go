@@ -47,7 +47,8 @@ func readPack(ctx context.Context, a *archive.Archive, anchor archive.Anchor, pa
 			records := newRecords(len(stored), func(i int) (verify.Entry, verify.Hash, []byte) {
 				return stored[i].Entry, stored[i].Entry.Leaf(), stored[i].Result
 			})
-			if sound += uint64(len(records)); !yield(records, nil) {
+			sound += uint64(len(records))
+			if !yield(records, nil) {
 				return context.Canceled
 			}
 			return nil

@@ -80,7 +80,8 @@ type folder struct {
 func (f *folder) start(r *replay) error {
 	history, err := verify.NewHistory(r.options.Genesis)
 	first := f.store.First()
-	if f.trust = verify.NewTrust(history); err != nil || first == 0 {
+	f.trust = verify.NewTrust(history)
+	if err != nil || first == 0 {
 		return err
 	}
 	last, ok := f.store.Last()

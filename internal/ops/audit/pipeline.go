@@ -22,7 +22,8 @@ func (r *replay) run(ctx context.Context, batches iter.Seq2[[]record, error]) er
 	var ids recentIDs
 	marked := func(yield func([]record, error) bool) {
 		for records, err := range pipeline.Ahead(ctx, batches) {
-			if ids.mark(records); !yield(records, err) {
+			ids.mark(records)
+			if !yield(records, err) {
 				return
 			}
 		}

@@ -71,18 +71,21 @@ func (r *replay) takeStretch(records []record) error {
 	go func() { grown <- r.with(records) }()
 	sound, err := r.applyAll(records)
 	next := <-grown
-	if records = records[:sound]; err != nil {
+	records = records[:sound]
+	if err != nil {
 		next = r.with(records)
 	}
 	r.trees = next
 	size := int64(0)
 	for i := range records {
 		e := &records[i].entry
-		if size += int64(len(e.Command) + len(e.Attachment)); e.Withheld != nil {
+		size += int64(len(e.Command) + len(e.Attachment))
+		if e.Withheld != nil {
 			r.report.Withheld++
 		}
 	}
-	if r.report.Bytes += size; r.options.Progress != nil {
+	r.report.Bytes += size
+	if r.options.Progress != nil {
 		r.options.Progress(size)
 	}
 	return err

@@ -33,7 +33,8 @@ func Check(ctx context.Context, fsys disk.FS, dir string, genesis *verify.Genesi
 			return m, fmt.Errorf("%s holds %w: it is of cluster %v, and the genesis file of cluster %v", dir, verify.ErrCluster, id, history.Cluster())
 		}
 	}
-	if err = checkContents(ctx, fsys, dir, m, progress); err != nil && ctx.Err() == nil {
+	err = checkContents(ctx, fsys, dir, m, progress)
+	if err != nil && ctx.Err() == nil {
 		err = fmt.Errorf("%w; use another backup: %w", ErrDamaged, err)
 	}
 	return m, err

@@ -125,7 +125,8 @@ func (j *Job) submitWave(ctx context.Context, progress *progressFile, record chu
 				return fmt.Errorf("%s line %d: %w", j.File.path, lines[i].number, j.advise(ctx, record.IDs[i], err))
 			}
 		}
-		if wave = expired; len(wave) > 0 {
+		wave = expired
+		if len(wave) > 0 {
 			if err := progress.write(record); err != nil {
 				return err
 			}

@@ -100,7 +100,8 @@ func scanLines() bufio.SplitFunc {
 			searched = end
 			return 0, nil, nil
 		}
-		if searched, advance = 0, min(end+1, len(data)); bytes.HasPrefix(data[end:], []byte("\r\n")) {
+		searched, advance = 0, min(end+1, len(data))
+		if bytes.HasPrefix(data[end:], []byte("\r\n")) {
 			advance++
 		}
 		return advance, data[:end], nil

@@ -74,7 +74,8 @@ func Load(path string, forLedger bool, format CSVFormat) (*File, error) {
 	in := bufio.NewReaderSize(jsonfile.Text(limited), 64<<10)
 	f := &File{path: path, forLedger: forLedger, references: map[string]int{}}
 	start, _ := in.Peek(in.Size()) // Reading meets any error again.
-	switch start = bytes.TrimSpace(start); {
+	start = bytes.TrimSpace(start)
+	switch {
 	case bytes.HasPrefix(start, []byte("PK\x03\x04")), bytes.HasPrefix(start, []byte("\xd0\xcf\x11\xe0")):
 		err = errors.New("is a workbook; save its sheet as CSV UTF-8")
 	case len(start) == 0 || start[0] == '{' || start[0] == '[':
@@ -82,7 +83,8 @@ func Load(path string, forLedger bool, format CSVFormat) (*File, error) {
 	default:
 		err = readCSV(in, format, f.add)
 	}
-	switch f.references = nil; {
+	f.references = nil
+	switch {
 	case limited.N == 0:
 		return nil, fmt.Errorf("%s is over the limit of %d bytes; split it", path, int64(maxFileBytes))
 	case err != nil:
@@ -169,7 +171,8 @@ func (f *File) Legs() (ledger.Legs, error) {
 	legs := make(ledger.Legs, len(f.lines))
 	for i, l := range f.lines {
 		var isTransfer bool
-		if legs[i], isTransfer = l.ledger.(ledger.Transfer); !isTransfer || l.ownID || len(l.command.Attachment) > 0 {
+		legs[i], isTransfer = l.ledger.(ledger.Transfer)
+		if !isTransfer || l.ownID || len(l.command.Attachment) > 0 {
 			return nil, fmt.Errorf("%s line %d: a leg is a transfer with no reference, id or memo of its own", f.path, l.number)
 		}
 	}

@@ -76,7 +76,8 @@ func (p *progressFile) read() error {
 	for size := int64(0); ; {
 		text, err := in.ReadBytes('\n')
 		if errors.Is(err, io.EOF) {
-			if p.empty = size == 0; p.empty && len(text) > 0 && !p.tornHeader(text) {
+			p.empty = size == 0
+			if p.empty && len(text) > 0 && !p.tornHeader(text) {
 				return errors.New("it is some other file")
 			}
 			// A line with no end was never synced, so nothing was sent under its ids.

@@ -78,7 +78,8 @@ func (a *app) takeBackup(command *cobra.Command, dir, node string, rate int64) e
 	}
 	progress, finish := a.entryProgress("copying")
 	m, err := backup.Take(command.Context(), backup.Source{FS: disk.OS{}, Data: settings.Data, Genesis: genesis, Rate: rate}, dir, progress)
-	if _ = finish(); err != nil {
+	_ = finish()
+	if err != nil {
 		return err
 	}
 	return a.print(backupSummary(dir, m), func(w io.Writer) { fmt.Fprintf(w, "Backed up %s to %s.\n", describeBackup(m), plain(dir)) })
@@ -92,7 +93,8 @@ func (a *app) checkBackup(command *cobra.Command, dir, genesisFile string) error
 	}
 	progress, finish := a.entryProgress("checking")
 	m, err := backup.Check(command.Context(), disk.OS{}, dir, &genesis, progress)
-	if _ = finish(); err != nil {
+	_ = finish()
+	if err != nil {
 		return backupError(err)
 	}
 	return a.print(backupSummary(dir, m), func(w io.Writer) {
@@ -137,7 +139,8 @@ A voter's log is replaced only while both other voters vote, since it may otherw
 func (a *app) restore(command *cobra.Command, dir string, target backup.Target) error {
 	progress, finish := a.entryProgress("checking")
 	r, err := backup.Restore(command.Context(), dir, target, progress)
-	if _ = finish(); err != nil {
+	_ = finish()
+	if err != nil {
 		return backupError(err)
 	}
 	summary := backupSummary(dir, r.Manifest)

@@ -198,7 +198,8 @@ account's net change. FILE is as for tally bulk, with only from, to, amount and 
 	load := addCSVFlags(command)
 	return a.ledgerCommand(command, cobra.ExactArgs(1), func(p *arguments) (legs ledger.Command) {
 		var file *bulk.File
-		if file, p.err = load(p.args[0], true); p.err == nil {
+		file, p.err = load(p.args[0], true)
+		if p.err == nil {
 			legs, p.err = file.Legs()
 		}
 		return legs

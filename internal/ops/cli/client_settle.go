@@ -106,7 +106,8 @@ func (a *app) findPayment(ctx context.Context, account, entry uint64) (payment l
 			return err
 		}
 		var returnable bool
-		if payment, returnable = page.Movements[0].Payment(); !returnable {
+		payment, returnable = page.Movements[0].Payment()
+		if !returnable {
 			return withExit(exitRefused, fmt.Errorf("entry %d is not a transfer under a reference, so the ledger does not remember it; pay it back with tally transfer", entry))
 		}
 		return nil

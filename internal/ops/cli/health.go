@@ -53,7 +53,8 @@ func (a *app) health(ctx context.Context, check healthCheck) error {
 	}
 	ctx, cancel := a.deadline(ctx)
 	defer cancel()
-	if err = o.Probe(ctx, address, probe); err != nil && check.wait {
+	err = o.Probe(ctx, address, probe)
+	if err != nil && check.wait {
 		err = operator.Await(ctx, func() error { return o.Probe(ctx, address, probe) })
 	}
 	if err != nil {

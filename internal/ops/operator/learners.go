@@ -32,7 +32,8 @@ func (c *Cluster) checkLearners() {
 	for i := range c.Learners {
 		learner := &c.Learners[i]
 		row := rows[learner.Name]
-		if learner.Standing = row.GetStanding(); learner.Standing == Relay {
+		learner.Standing = row.GetStanding()
+		if learner.Standing == Relay {
 			learner.Stripe = int(row.GetStripe()) + 1
 		}
 		if silent := time.Duration(row.GetSilentMs()) * time.Millisecond; learner.State == Reported && silent > 0 {

@@ -156,7 +156,8 @@ func (o *Operator) askSeats(voters []Node, call func(tallyv1connect.StateService
 		if err == nil {
 			return index, nil
 		}
-		if failure = explain(voter.Address, err); !errors.Is(failure, ErrUnreachable) {
+		failure = explain(voter.Address, err)
+		if !errors.Is(failure, ErrUnreachable) {
 			break
 		}
 	}

@@ -66,7 +66,8 @@ func (s *Site) editConnections(edit func(*config.Connection)) (err error) {
 			continue // not ours to mend; its user is told what is wrong with it
 		}
 		before := slices.Concat(c.Voters, c.Learners)
-		if edit(&c); !slices.Equal(before, slices.Concat(c.Voters, c.Learners)) {
+		edit(&c)
+		if !slices.Equal(before, slices.Concat(c.Voters, c.Learners)) {
 			err = errors.Join(err, jsonfile.Write(path, c, 0o644))
 		}
 	}

@@ -137,7 +137,8 @@ func (f *Founded) seat(history *verify.History, survivors []Survivor, voters []s
 			seat.Key = *survivors[at].Key
 			continue
 		}
-		if f.Lost = append(f.Lost, seat.Identity); len(f.Lost) <= len(voters) {
+		f.Lost = append(f.Lost, seat.Identity)
+		if len(f.Lost) <= len(voters) {
 			v, key := voters[len(f.Lost)-1], newKey()
 			if err := errors.Join(pki.CheckName(v.Name), config.CheckAddress(v.Address)); err != nil {
 				return fmt.Errorf("the new voter %q: %w", v.Name, err)

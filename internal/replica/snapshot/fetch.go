@@ -111,7 +111,8 @@ func (got *Fetched) fill(l *link, request Request) error {
 		if err := got.Draft.writePart(m, part, data); err != nil {
 			return err
 		}
-		if held += int64(len(data)); request.Progress != nil {
+		held += int64(len(data))
+		if request.Progress != nil {
 			request.Progress(held, m.Bytes)
 		}
 	}

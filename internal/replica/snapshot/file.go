@@ -120,11 +120,13 @@ func (f *File) WriteTo(w io.Writer) (total int64, err error) {
 	}
 	for part := range count {
 		a := &ahead[part%partsAhead]
-		if a.done.Wait(); a.err != nil {
+		a.done.Wait()
+		if a.err != nil {
 			return total, a.err
 		}
 		n, err := w.Write(a.data)
-		if total += int64(n); err != nil {
+		total += int64(n)
+		if err != nil {
 			return total, err
 		}
 		start(part + partsAhead)

@@ -82,7 +82,8 @@ func (l *link) next(limit int, timeout time.Duration) (kind uint8, body []byte, 
 	if err := l.conn.SetReadDeadline(time.Now().Add(timeout)); err != nil {
 		return 0, nil, err
 	}
-	switch l.buf, err = frame.Read(l.conn, l.buf, 1+limit); {
+	l.buf, err = frame.Read(l.conn, l.buf, 1+limit)
+	switch {
 	case err != nil:
 		return 0, nil, err
 	case len(l.buf) == 0:

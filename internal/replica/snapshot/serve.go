@@ -81,7 +81,8 @@ func (s *Server) sendSnapshot(l *link) error {
 	buf := make([]byte, machine.PartSize)
 	for _, part := range parts {
 		var data []byte
-		if data, damage = readPart(file.file, file.Manifest, part, buf); damage != nil {
+		data, damage = readPart(file.file, file.Manifest, part, buf)
+		if damage != nil {
 			return l.refuse(damage)
 		}
 		if err := s.sendPaced(l, msgPart, data); err != nil {

@@ -30,7 +30,8 @@ func (a *Archive) Seals(ctx context.Context) iter.Seq2[Sealed, error] {
 		for ; err == nil && len(folders) > 0; folders = folders[1:] {
 			var names []string
 			for names, err = a.objects.List(ctx, root+"/"+folders[0]); err == nil && len(names) > 0; names = names[1:] {
-				if sealed, err = a.unseal(ctx, sealed.History, names[0]); err == nil && !yield(sealed, nil) {
+				sealed, err = a.unseal(ctx, sealed.History, names[0])
+				if err == nil && !yield(sealed, nil) {
 					return
 				}
 			}

@@ -44,7 +44,8 @@ func (p *packer) add(r Record) error {
 		p.table.hashes[tree][PackSize+p.added] = leaf
 	}
 	p.ids.add(r.Entry)
-	if p.added++; p.added < PackSize && len(p.part) < partSize {
+	p.added++
+	if p.added < PackSize && len(p.part) < partSize {
 		return nil
 	}
 	full, digest := p.part, sha256.Sum256(p.part)

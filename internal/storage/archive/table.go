@@ -110,7 +110,8 @@ func (r Record) append(dst []byte) []byte {
 func parseRecord(raw []byte) (record Record, err error) {
 	r := wire.NewReader(raw)
 	record.Result = ReadOutcome(r)
-	if record.Entry, err = verify.ParseEntry(r.Rest()); record.Entry.Withheld != nil {
+	record.Entry, err = verify.ParseEntry(r.Rest())
+	if record.Entry.Withheld != nil {
 		r.Fail("the attachment is left out")
 	}
 	if r.Err() != nil {

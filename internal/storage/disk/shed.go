@@ -55,7 +55,8 @@ func (s *Shedding) shed(f osFile, size int64) {
 	defer func() { _ = f.Close() }()
 	for size -= shedStep; size > 0; size -= shedStep {
 		// The sync makes the file system free each step by itself, and not gather them for its next commit.
-		if time.Sleep(shedPause); !f.isLastUser() || f.Truncate(size) != nil || f.Sync() != nil {
+		time.Sleep(shedPause)
+		if !f.isLastUser() || f.Truncate(size) != nil || f.Sync() != nil {
 			return
 		}
 	}

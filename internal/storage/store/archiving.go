@@ -111,7 +111,8 @@ func (s *Store) keepArchive(use ArchiveUse) (more bool, err error) {
 	}
 	if err == nil && to > from {
 		var held uint64
-		if held, err = s.archive(use.Archive, from, to); held > from {
+		held, err = s.archive(use.Archive, from, to)
+		if held > from {
 			k.archived.Store(held)
 			k.stepped, more = to-from, held < limit
 		}
@@ -193,7 +194,8 @@ func (s *Store) checkInTurn() error {
 	}
 	k.checkedAt = time.Now()
 	newest := size - archive.PackSize
-	if k.nextCheck += archive.GroupSize; k.nextCheck/archive.GroupSize >= newest/archive.GroupSize {
+	k.nextCheck += archive.GroupSize
+	if k.nextCheck/archive.GroupSize >= newest/archive.GroupSize {
 		k.nextCheck = 0
 	}
 	if k.vanished != nil {
@@ -267,7 +269,8 @@ func (s archiveSource) Records(from, to uint64, yield func(Record) error) error 
 	bytes, since := 0, time.Now()
 	s.archiving.waiting.Store(new(since))
 	return s.Store.Records(from, to, func(_ uint64, r Record) error {
-		if bytes += len(r.Entry.Command) + len(r.Entry.Attachment); bytes >= stride {
+		bytes += len(r.Entry.Command) + len(r.Entry.Attachment)
+		if bytes >= stride {
 			due := time.Duration(bytes) * time.Second / time.Duration(minArchiveRate+2*s.growth.Load())
 			if !s.pause(due-time.Since(since), nil) {
 				return ErrClosed

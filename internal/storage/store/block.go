@@ -81,7 +81,8 @@ func (b blockRecord) encode() []byte {
 	w.U64(uint64(b.previous))
 	w.U64(b.first)
 	w = b.ending.append(w)
-	if w.Bool(b.handover != nil); b.handover != nil {
+	w.Bool(b.handover != nil)
+	if b.handover != nil {
 		w.Bytes(b.handover.Append(nil))
 	}
 	w.U32(uint32(len(b.runs)))
@@ -102,7 +103,8 @@ func parseBlock(data []byte) (blockRecord, error) {
 	for i := range b.runs {
 		b.runs[i] = readExtent(r)
 	}
-	if b.results = readResults(r); b.first+uint64(len(b.results)) != b.ending.Certificate.Size {
+	b.results = readResults(r)
+	if b.first+uint64(len(b.results)) != b.ending.Certificate.Size {
 		r.Fail("a block has %d results from index %d", len(b.results), b.first)
 	}
 	return b, r.Done()

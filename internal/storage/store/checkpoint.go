@@ -99,7 +99,8 @@ func (s *Store) capture() checkpoint {
 	s.journal.mu.Lock()
 	defer s.journal.mu.Unlock()
 	c.label.synced, c.unheard = s.log.progress().end, s.journal.unheard
-	if c.journal = c.label.synced; len(s.journal.records) > 0 {
+	c.journal = c.label.synced
+	if len(s.journal.records) > 0 {
 		c.journal = s.journal.records[0].at - headerSize
 	}
 	return c
@@ -115,7 +116,8 @@ func (c checkpoint) encode() []byte {
 	w.U64(uint64(v.lastBlock))
 	w.Bool(v.lacksIDs)
 	w = appendHandovers(appendAnchor(w, v.base.Anchor), v.handovers)
-	if w.Bool(v.last != nil); v.last != nil {
+	w.Bool(v.last != nil)
+	if v.last != nil {
 		w = v.last.append(w)
 	}
 	w.U32(uint32(len(v.closings)))
@@ -130,7 +132,8 @@ func (c checkpoint) encode() []byte {
 		w.U64(batch.highest)
 	}
 	for level, t := range v.edge {
-		if w.Bool(t != nil); t != nil {
+		w.Bool(t != nil)
+		if t != nil {
 			w = t.append(w, v.filled(level))
 		}
 	}
@@ -159,7 +162,8 @@ func parseCheckpoint(data []byte) (checkpoint, error) {
 			v.edge[level].hashAll(v.filled(level))
 		}
 	}
-	if c.view = v; v.indexed > v.first() || v.first() > v.size || c.journal > c.label.synced {
+	c.view = v
+	if v.indexed > v.first() || v.first() > v.size || c.journal > c.label.synced {
 		r.Fail("a checkpoint's positions are out of order")
 	}
 	return c, r.Done()

@@ -29,7 +29,8 @@ func (s *Store) Lookup(id verify.ID) (index uint64, found bool, err error) {
 			index, found = k.Index, true
 			return errEnough
 		}}
-		if err = s.search(v, q); errors.Is(err, errEnough) {
+		err = s.search(v, q)
+		if errors.Is(err, errEnough) {
 			return index, nil
 		} else if err == nil && !v.knows(id) {
 			index, found, err = s.oldLookup(v, id)
@@ -142,7 +143,8 @@ func (s *Store) AddIDs(ids []Known, last bool) error {
 			}
 			return next.addIDs(s.log.appendRecord(kindIDs, w).at, w)
 		})
-		if ids = ids[n:]; err != nil || len(ids) == 0 {
+		ids = ids[n:]
+		if err != nil || len(ids) == 0 {
 			return err
 		}
 	}
@@ -216,7 +218,8 @@ func (s *Store) checkOldIDs(v *view) error {
 // oldLeaf returns the leaf of an entry that no tile describes.
 func (s *Store) oldLeaf(v *view, index uint64) (leaf verify.Hash, err error) {
 	q := idQuery{timeRange{math.MinInt64, math.MaxInt64}, nil, func(k Known) error {
-		if leaf = k.Leaf; k.Index == index {
+		leaf = k.Leaf
+		if k.Index == index {
 			return errEnough
 		}
 		return nil

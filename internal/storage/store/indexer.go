@@ -11,7 +11,8 @@ import (
 func (x *indexer) addBlock(at Position, b blockRecord) {
 	x.finish(at, func(n int, entry *slot) { b.completeSlot(at, n, entry) })
 	v := x.view
-	if v.last = &b.ending; len(b.results) > 0 {
+	v.last = &b.ending
+	if len(b.results) > 0 {
 		v.lastBlock = at
 	}
 	if h := b.handover; h != nil {
@@ -30,7 +31,8 @@ func newSlot(run verify.Run, at Position, i int) slot {
 
 // completeSlot adds the rest, for entry n of a block whose record is at a position.
 func (b *blockRecord) completeSlot(at Position, n int, entry *slot) {
-	if entry.result = b.results[n]; n == len(b.results)-1 {
+	entry.result = b.results[n]
+	if n == len(b.results)-1 {
 		entry.ends, entry.epoch = at, b.ending.Certificate.Epoch
 	}
 }
@@ -172,7 +174,8 @@ func (s *Store) closeTiles(v *view, block Position, encoded *encodedTile) {
 // the log stream. The others are rare, and are written twice instead.
 func (s *Store) writeTile(t *tile, e *encodedTile, block Position) child {
 	defer encodedTiles.Put(e)
-	if t.at = s.tiles.append(e.data); t.level > 0 {
+	t.at = s.tiles.append(e.data)
+	if t.level > 0 {
 		s.tiles.append(e.data)
 	}
 	e.bytes, e.block = extent{t.at, uint32(len(e.data))}, block

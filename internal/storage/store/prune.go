@@ -25,7 +25,8 @@ func (s *Store) prune(first uint64) error {
 	if c.view == nil {
 		return nil
 	}
-	if first = min(first, c.view.size-c.view.size%archive.PackSize); first <= c.view.first() {
+	first = min(first, c.view.size-c.view.size%archive.PackSize)
+	if first <= c.view.first() {
 		return nil
 	}
 	pruned, err := s.from(c.view, first)

@@ -135,7 +135,8 @@ func (s *Store) readMending(v *view, buffer []byte, w row) error {
 	r.close()
 	defer r.close()
 	_, err := r.entries(buffer, w, byLeaf)
-	if err = s.overtaken(v, err); !errors.Is(err, ErrDamaged) {
+	err = s.overtaken(v, err)
+	if !errors.Is(err, ErrDamaged) {
 		return err
 	}
 	if why := s.mendEntries(w.first / tileWidth); why != nil {

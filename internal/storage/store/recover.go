@@ -100,7 +100,8 @@ func (s *Store) survey() (r *recovery, err error) {
 	if !r.intact {
 		r.checkpoint = checkpoint{label: label{cluster: s.cluster, segmentSize: s.guessSegmentSize(r.log)}, view: emptyView()}
 	}
-	if r.found = r.label; labelled && found.synced >= r.label.synced {
+	r.found = r.label
+	if labelled && found.synced >= r.label.synced {
 		r.found = found
 	}
 	if isNew := !labelled && !r.intact && len(r.log) == 0; isNew && s.options.ReadOnly {

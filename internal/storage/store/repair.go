@@ -106,7 +106,8 @@ func (s *Store) rebuildTile(v *view, n uint64, c *child, runsOf func(*reader, bl
 				index++
 			}
 		}
-		if at = b.previous; b.first <= n*tileWidth {
+		at = b.previous
+		if b.first <= n*tileWidth {
 			break
 		}
 	}
@@ -219,7 +220,8 @@ func (s *Store) fetchInto(fetch Fetch, t *tile, damaged []uint64) error {
 	for _, index := range damaged {
 		if index-from >= uint64(len(copies)) {
 			var err error
-			if copies, err = fetch(ctx, index, damaged[len(damaged)-1]+1); err != nil || len(copies) == 0 {
+			copies, err = fetch(ctx, index, damaged[len(damaged)-1]+1)
+			if err != nil || len(copies) == 0 {
 				return errors.Join(err, flush())
 			}
 			from = index

@@ -29,7 +29,8 @@ func (s *Store) keepBounded() {
 			lastGood = time.Now()
 		}
 		s.reportArchive(err, time.Since(lastGood))
-		if wait = retainPause(); more {
+		wait = retainPause()
+		if more {
 			wait = 0
 		}
 	}

@@ -49,7 +49,8 @@ func (s *Store) keepIntact(p pass) {
 				p = s.newPass()
 			}
 			bytes := s.scrub(&p)
-			if resting = bytes == 0; resting {
+			resting = bytes == 0
+			if resting {
 				timer.Reset(scrubRest)
 			} else {
 				timer.Reset(time.Duration(bytes) * time.Second / scrubRate)

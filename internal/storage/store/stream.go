@@ -127,7 +127,8 @@ func (s *stream) wrote(n int, err error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	defer s.drained.Broadcast()
-	if s.full = disk.IsFull(err); s.full {
+	s.full = disk.IsFull(err)
+	if s.full {
 		return fmt.Errorf("%w: %w", ErrFull, err)
 	} else if err != nil {
 		return s.failure.set(err)
@@ -264,7 +265,8 @@ func newFailure() *failure {
 func (f *failure) set(err error) error {
 	f.once.Do(func() {
 		defer close(f.stopped)
-		if f.err = err; !errors.Is(err, ErrClosed) && !errors.Is(err, errReadOnly) {
+		f.err = err
+		if !errors.Is(err, ErrClosed) && !errors.Is(err, errReadOnly) {
 			f.err = fmt.Errorf("the disk failed, so this node writes no more; check the disk and restart the node: %w", err)
 			if errors.Is(err, disk.ErrReplaced) {
 				f.err = fmt.Errorf("the data folder has changed, so this node writes no more; restart the node: %w", err)

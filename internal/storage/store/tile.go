@@ -105,7 +105,8 @@ func (t *tile) summary() child {
 	}
 	for i := range t.slots {
 		if s := &t.slots[i]; s.bytes.length > 0 {
-			if c.lowest = min(c.lowest, s.bytes.at); s.client {
+			c.lowest = min(c.lowest, s.bytes.at)
+			if s.client {
 				c.times = c.times.with(timeRange{s.id.Time(), s.id.Time()})
 				c.ids.add(s.id)
 			}
@@ -154,7 +155,8 @@ func (s *slot) append(w wire.Writer) wire.Writer {
 	w = s.bytes.append(w)
 	w.U32(s.sum)
 	w = archive.AppendOutcome(w, s.result)
-	if w.Bool(s.ends != 0); s.ends != 0 {
+	w.Bool(s.ends != 0)
+	if s.ends != 0 {
 		w.U64(uint64(s.ends))
 		w.U64(uint64(s.epoch))
 	}
@@ -175,7 +177,8 @@ func (c *child) append(w wire.Writer) wire.Writer {
 	w.U64(uint64(c.block))
 	w.U64(uint64(c.lowest))
 	w = c.times.append(w)
-	if w.Bool(c.ids != nil); c.ids != nil {
+	w.Bool(c.ids != nil)
+	if c.ids != nil {
 		w.Raw(c.ids[:])
 	}
 	return w

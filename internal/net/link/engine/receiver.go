@@ -54,7 +54,8 @@ func (r *receiver) read(p []byte) (n int, flush bool) {
 	n += copy(p[n:], tail)
 	r.readTo += uint64(n)
 	r.forget()
-	if flush = n > 0 && r.readTo+uint64(r.buffer) > r.limit+uint64(r.buffer/4); flush {
+	flush = n > 0 && r.readTo+uint64(r.buffer) > r.limit+uint64(r.buffer/4)
+	if flush {
 		r.ackDue = 0
 	}
 	return n, flush

@@ -103,7 +103,8 @@ func (w *wire) seal(h header, packet []byte) {
 
 // open decrypts a packet in place, unless it is not authentic or not new. An ack is new only if no later one has come.
 func (w *wire) open(packet []byte) (h header, body []byte, ok bool) {
-	if _, ok = ID(packet); !ok {
+	_, ok = ID(packet)
+	if !ok {
 		return h, nil, false
 	}
 	h = header{flow: int(packet[4] % Flows), kind: kind(packet[4] >> 3 & 3), urgent: packet[4]&flagUrgent != 0}
