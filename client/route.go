@@ -52,7 +52,7 @@ type route struct {
 	inFlight int
 	checked  int  // flights[:checked] are answered, or no longer wanted
 	credit   int  // the most that may be in flight
-	grants   bool // the voter sets the credit; the first release does not
+	grants   bool // the voter sets the credit; the second release does not
 
 	unsent   []*tallyv1.Command // for the connection's writer
 	pingDue  bool

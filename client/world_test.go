@@ -46,7 +46,7 @@ type modelVoter struct {
 	longestQueue      time.Duration
 	busyUntil         time.Time
 	expectsNothing    bool
-	credit            *int // nil for a voter of the first release
+	credit            *int // nil for a voter of the second release
 
 	connection int
 	sequence   uint64

@@ -60,7 +60,8 @@ func (c *Core) open() Position { return c.linkAt(c.decided).order.next }
 
 // advance draws every consequence of the votes, decisions and signatures in hand.
 func (c *Core) advance() {
-	for c.extend(); c.certifyBest(); {
+	c.extend()
+	for c.certifyBest() {
 		c.extend()
 	}
 	c.sign()

@@ -53,7 +53,7 @@ type Garbled struct{}
 
 func (Garbled) put(w *wire.Writer) { w.U8(tagSummedBatch) }
 
-// EncodeSummed is Encode for a message to a voter that checks batches, as all do but the first release's.
+// EncodeSummed is Encode for a message to a voter that checks batches, as all do but the second release's.
 func EncodeSummed(dst []byte, m Message) (head, payload []byte) {
 	b, ok := m.(*Batch)
 	if !ok {

@@ -201,7 +201,8 @@ func (c *Core) Hasten(now Clock) Output {
 func (c *Core) Flush(now Clock) Output {
 	c.tick(now)
 	c.wake = now.Mono + c.statusPace()
-	for c.advance(); c.retryWaiting(); {
+	c.advance()
+	for c.retryWaiting() {
 		c.advance()
 	}
 	c.judgeProgress()

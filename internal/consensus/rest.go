@@ -10,7 +10,7 @@ type rest struct {
 	wokeAt   time.Duration
 }
 
-// AllowRest says that no voter runs the first release, which would take a resting peer for a slow one.
+// AllowRest says that no voter runs the second release, which would take a resting peer for a slow one.
 func (c *Core) AllowRest(allowed bool) { c.rest.allowed = allowed }
 
 // stir notes a batch, a new term, or a peer that needs attention.

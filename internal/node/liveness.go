@@ -22,10 +22,11 @@ type liveness struct {
 }
 
 func (l *liveness) run(ctx context.Context, status func() *tallyv1.NodeStatus) {
-	for ; ctx.Err() == nil; wait.Sleep(ctx, time.Second) {
+	for ctx.Err() == nil {
 		l.asked.Store(new(time.Now()))
 		l.latest.Store(status())
 		l.asked.Store(nil)
+		wait.Sleep(ctx, time.Second)
 	}
 }
 

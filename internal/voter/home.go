@@ -93,20 +93,28 @@ func (v *Voter) cluster() verify.ClusterID { return v.cfg.Replica.Trust().Histor
 
 // keepHome makes this host the disk's home once the voter is proven on it, and follows a mark that was made again.
 func (s *session) keepHome(ctx context.Context) error {
-	v := s.voter
-	for ; ctx.Err() == nil; wait.Sleep(ctx, homeEvery) {
-		if v.home.recorded.Place == v.mark.Place() || v.home.elsewhere.Load() && !s.disk().Proven {
-			continue
-		}
-		here, err := hereFor(v.mark)
-		if err != nil {
+	for ctx.Err() == nil {
+		if err := s.settleHome(ctx); err != nil {
 			return err
 		}
-		if err := v.recordHome(ctx, here); err != nil {
-			return err
-		}
-		v.home.elsewhere.Store(false)
+		wait.Sleep(ctx, homeEvery)
 	}
+	return nil
+}
+
+func (s *session) settleHome(ctx context.Context) error {
+	v := s.voter
+	if v.home.recorded.Place == v.mark.Place() || v.home.elsewhere.Load() && !s.disk().Proven {
+		return nil
+	}
+	here, err := hereFor(v.mark)
+	if err != nil {
+		return err
+	}
+	if err := v.recordHome(ctx, here); err != nil {
+		return err
+	}
+	v.home.elsewhere.Store(false)
 	return nil
 }
 

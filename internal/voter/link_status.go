@@ -75,7 +75,8 @@ func (l *peerLink) keepAlarm(ctx context.Context) {
 		FallbackProxy:   "Let the voters reach each other directly, and take `proxy` out of this voter's settings.",
 		FallbackBlocked: "Let UDP reach that voter's port from the other voters, and let its answers back.",
 	}
-	for since := time.Now(); ctx.Err() == nil; wait.Sleep(ctx, untilNext(ackEvery)) {
+	since := time.Now()
+	for ctx.Err() == nil {
 		switch reason := l.status().Fallback; {
 		case actions[reason] == "":
 			since = time.Now()
@@ -83,5 +84,6 @@ func (l *peerLink) keepAlarm(ctx context.Context) {
 		case time.Since(since) >= fallbackAlarmAfter:
 			l.cfg.Alarms.Raise(code, fmt.Sprintf("the link to seat %s at %s is on TCP, where each lost packet delays commands: %s", l.seat.Name, l.seat.Address, reason), actions[reason])
 		}
+		wait.Sleep(ctx, untilNext(ackEvery))
 	}
 }

@@ -30,7 +30,7 @@ type path struct {
 	hello  []byte
 	filled chan struct{}
 
-	current  atomic.Bool  // the peer has said on this connection that it is not of the first release
+	current  atomic.Bool  // the peer has said on this connection that it is not of the second release
 	distance atomic.Int64 // how long the last dial took
 
 	writing sync.Mutex // taken before mu

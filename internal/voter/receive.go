@@ -21,7 +21,7 @@ const (
 	maxGathered = 64 // messages that the core takes in one step
 	maxHelpers  = 4  // steps of one connection's backlog that are prepared at once
 	// ackCurrent tells the sender that this build takes links over UDP, and batches with checksums.
-	// The first release acknowledges with zero.
+	// The second release acknowledges with zero.
 	ackCurrent = 1
 )
 
@@ -56,10 +56,11 @@ func (v *Voter) listenTo(conn net.Conn, from string) {
 }
 
 func acknowledge(ctx context.Context, conn *transport.Conn) {
-	for ; ctx.Err() == nil; wait.Sleep(ctx, untilNext(ackEvery)) {
+	for ctx.Err() == nil {
 		if _, err := conn.Write([]byte{ackCurrent}); err != nil {
 			return
 		}
+		wait.Sleep(ctx, untilNext(ackEvery))
 	}
 }
 

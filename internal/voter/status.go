@@ -53,7 +53,7 @@ type condition struct{ code, detail, action string }
 func (s *session) keepWatch(ctx context.Context) error {
 	v, since := s.voter, map[string]time.Time{}
 	var last consensus.Report
-	for ; ctx.Err() == nil; wait.Sleep(ctx, watchEvery) {
+	for ctx.Err() == nil {
 		r := v.Status().Report
 		v.latency.Store(int64(r.Latency))
 		if r.State != last.State || r.Leader != last.Leader || r.Membership.Epoch != last.Membership.Epoch {
@@ -72,6 +72,7 @@ func (s *session) keepWatch(ctx context.Context) error {
 		}
 		clearEnded(v, since, holding)
 		since = holding
+		wait.Sleep(ctx, watchEvery)
 	}
 	clearEnded(v, since, nil)
 	return nil

@@ -88,21 +88,22 @@ func (s Service) answer(ctx context.Context, rpc *connect.Server, method protore
 		return err
 	}
 	service := request.Get(method.Input().Fields().Get(0)).String()
-	for sent := protoreflect.EnumNumber(0); ctx.Err() == nil; wait.Sleep(ctx, watchEvery) {
+	var sent protoreflect.EnumNumber
+	for ctx.Err() == nil {
 		status := s.status(rpc, service)
 		if status == serviceUnknown && !method.IsStreamingServer() {
 			return connect.Errorf(connect.CodeNotFound, "this node has no service %.100q", service)
 		}
-		if status == sent {
-			continue
+		if status != sent {
+			response := dynamicpb.NewMessage(method.Output())
+			response.Set(method.Output().Fields().Get(0), protoreflect.ValueOfEnum(status))
+			err := stream.Send(response)
+			if err != nil || !method.IsStreamingServer() {
+				return err
+			}
+			sent = status
 		}
-		response := dynamicpb.NewMessage(method.Output())
-		response.Set(method.Output().Fields().Get(0), protoreflect.ValueOfEnum(status))
-		err := stream.Send(response)
-		if err != nil || !method.IsStreamingServer() {
-			return err
-		}
-		sent = status
+		wait.Sleep(ctx, watchEvery)
 	}
 	return ctx.Err()
 }

@@ -25,10 +25,12 @@ func NewTimer(due func()) (*Timer, error) {
 	}
 	t := &Timer{file: os.NewFile(uintptr(fd), "timerfd"), fd: fd}
 	go func() {
-		for expirations := make([]byte, 8); ; due() {
+		expirations := make([]byte, 8)
+		for {
 			if _, err := t.file.Read(expirations); err != nil {
 				return
 			}
+			due()
 		}
 	}()
 	return t, nil

@@ -272,7 +272,10 @@ func (s *sealer) advance(now time.Duration, st *stream, sh shift) {
 		if count := c.Certificate.Size - c.First; backlog && c.Certificate.Size < head.Size {
 			st.next = now + st.budget.Spend(st.credit.Charge(count, head.Size, 1), entrySize(count, sealed))
 			st.next, st.sentAt = max(st.next, now+time.Millisecond), now
-		} else if bytes += sealed; c.Certificate.Size >= head.Size {
+			continue
+		}
+		bytes += sealed
+		if c.Certificate.Size >= head.Size {
 			st.rate += (float64(bytes)/max(now-st.sentAt, time.Millisecond).Seconds() - st.rate) / 4
 			st.next, st.sentAt = now+route.Gather(sh.learners[f], st.rate), now
 		}

@@ -64,12 +64,13 @@ func profileOnSignal(path string, logger *slog.Logger) {
 
 // lieOnSignal reads the file at the start too, so that a node that is restarted during a lie goes on with it.
 func lieOnSignal(path string, signals <-chan os.Signal) {
-	for ; ; <-signals {
+	for {
 		text, _ := os.ReadFile(path) // No file is no seed.
 		if seed, err := strconv.ParseUint(string(text), 10, 64); err == nil {
 			mesh.Lie(seed)
 		} else {
 			mesh.StopLying()
 		}
+		<-signals
 	}
 }

@@ -150,7 +150,10 @@ func (o *Operator) AwaitOthersVoting(ctx context.Context, membership verify.Memb
 			}
 			if err := o.Probe(ctx, seat.Address, Ready); err != nil {
 				failures = errors.Join(failures, err)
-			} else if voting++; voting == 2 {
+				continue
+			}
+			voting++
+			if voting == 2 {
 				return nil
 			}
 		}

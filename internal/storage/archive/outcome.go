@@ -6,7 +6,7 @@ import (
 )
 
 // stamped is set in the length of an outcome from the switch on. An earlier one is written as its bare result,
-// as the first release wrote it. A result can hold any bytes, so only this bit tells the two apart.
+// as the second release wrote it. A result can hold any bytes, so only this bit tells the two apart.
 const stamped = 1 << 31
 
 // AppendOutcome writes an encoded outcome as archives and data folders hold it.

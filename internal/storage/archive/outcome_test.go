@@ -19,7 +19,7 @@ func TestAResultOfTheFirstReleaseIsNeverTakenForAnOutcome(t *testing.T) {
 			t.Errorf("the result %x reads as %+v", result, got)
 		}
 		if written := archive.AppendOutcome(nil, verify.Outcome{Result: result}.Append(nil)); !bytes.Equal(written, released) {
-			t.Errorf("the result %x is written as %x, which the first release would misread", result, written)
+			t.Errorf("the result %x is written as %x, which the second release would misread", result, written)
 		}
 	}
 	if got := archive.ReadOutcome(wire.NewReader(archive.AppendOutcome(nil, stamped))); !bytes.Equal(got, stamped) {

@@ -121,11 +121,12 @@ func checkAndLock(file *os.File) error {
 const lockPatience = time.Second
 
 func lock(file *os.File) error {
-	for start := time.Now(); time.Since(start) < lockPatience; time.Sleep(5 * time.Millisecond) {
+	for start := time.Now(); time.Since(start) < lockPatience; {
 		err := tryLock(file)
 		if !errors.Is(err, syscall.EWOULDBLOCK) {
 			return err
 		}
+		time.Sleep(5 * time.Millisecond)
 	}
 	return fmt.Errorf("%w (%s); stop it first", ErrLocked, file.Name())
 }
