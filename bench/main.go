@@ -26,8 +26,10 @@ type options struct {
 	runs, cores, clients int
 	rates                []float64
 	hold, batch          time.Duration
+	length, patience     time.Duration
 	out, work            string
 	etcd, baseline       string
+	programs             string
 	memoryGiB            uint64
 }
 
@@ -52,9 +54,12 @@ func parseFlags() (o options) {
 	flag.IntVar(&o.clients, "clients", 0, "how many clients Tally has; 3 batches them as the peers' are (default: the scenario's)")
 	flag.Func("rate", "for peak: try these commands/s, such as 80000,100000, in place of a search", o.setRates)
 	flag.DurationVar(&o.hold, "hold", 30*time.Second, "for peak and flood: how long a rate is offered")
+	flag.DurationVar(&o.length, "length", 0, "for steady and the lossy measures: how long to measure, after a warm-up of 2 s (default: the scenario's)")
+	flag.DurationVar(&o.patience, "patience", 0, "how long a system has to recover after the load (default: the scenario's)")
 	flag.DurationVar(&o.batch, "batch", 0, "how long a peer's commands are gathered into one write (default: each peer's best)")
 	flag.StringVar(&o.out, "out", "results", "the folder for trials.csv and the plots; new trials are added to those in it")
 	flag.StringVar(&o.work, "work", os.TempDir(), "a folder on the disk to be measured; a trial needs up to 50 GB")
+	flag.StringVar(&o.programs, "programs", "", "a folder that keeps the built programs from one call to the next; empty it when the source changes")
 	flag.StringVar(&o.etcd, "etcd", "", "an etcd binary to use in place of the version in go.mod")
 	flag.StringVar(&o.baseline, "baseline", "", "a checkout of an older Tally whose lab has real packets, which -systems calls baseline")
 	flag.Uint64Var(&o.memoryGiB, "memory", 12, "the hard cap on each peer node's memory, in GiB")
@@ -114,7 +119,7 @@ func (o options) check() error {
 	if slices.Contains(o.systems, baseline) && o.baseline == "" {
 		return errors.New("the baseline needs its source: give a checkout of it with -baseline")
 	}
-	if o.runs < 1 || o.hold <= 0 || min(int(o.batch), o.cores, o.clients) < 0 || o.memoryGiB == 0 || flag.NArg() > 0 {
+	if o.runs < 1 || o.hold <= 0 || min(int(o.batch), int(o.length), int(o.patience), o.cores, o.clients) < 0 || o.memoryGiB == 0 || flag.NArg() > 0 {
 		return errors.New("-runs, -hold and -memory must be positive, the other numbers not negative, and there are no other arguments")
 	}
 	return nil

@@ -34,6 +34,9 @@ const latencyBudget = 50
 // firstRate is where the search for the highest rate starts.
 const firstRate = 40_000
 
+// shortWarmup comes before a load whose length is given by a flag.
+const shortWarmup = scenario.Duration(2 * time.Second)
+
 type bench struct {
 	options
 	dir string
@@ -82,6 +85,10 @@ func (b *bench) loadScenario(name string) (*scenario.Scenario, error) {
 		return nil, err
 	}
 	sc.Network.MTU, sc.Load.Clients = sc.Network.PacketSize(), cmp.Or(b.clients, sc.Load.Clients)
+	sc.Patience = cmp.Or(scenario.Duration(b.patience), sc.Patience)
+	if b.length > 0 && len(sc.Events) == 0 {
+		sc.Warmup, sc.Duration = shortWarmup, shortWarmup+scenario.Duration(b.length)
+	}
 	return sc, nil
 }
 
@@ -91,7 +98,7 @@ func (b *bench) atRate(measure string, rate float64) (*scenario.Scenario, error)
 	if err != nil {
 		return nil, err
 	}
-	sc.Name, sc.Learners, sc.Warmup = measure, 1, scenario.Duration(2*time.Second)
+	sc.Name, sc.Learners, sc.Warmup = measure, 1, shortWarmup
 	sc.Duration = sc.Warmup + scenario.Duration(b.hold)
 	sc.Load.Rate = []scenario.RateStep{{PerSecond: rate}}
 	return sc, nil

@@ -88,7 +88,7 @@ func (b *bench) build(ctx context.Context, s system) (string, error) {
 	if s.name == "etcd" && b.etcd != "" {
 		return b.etcd, nil
 	}
-	binary, err := filepath.Abs(filepath.Join(b.dir, s.name+"-"+path.Base(s.source)))
+	binary, err := filepath.Abs(filepath.Join(cmp.Or(b.programs, b.dir), s.name+"-"+path.Base(s.source)))
 	if _, missing := os.Stat(binary); err != nil || missing == nil {
 		return binary, err
 	}
