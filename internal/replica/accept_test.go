@@ -105,6 +105,11 @@ func TestConflictIsKeptAsEvidence(t *testing.T) {
 			fork.Fill(30)
 			_, _ = n.Accept(logtest.Merge(fork.Blocks[1:]...), nil)
 		},
+		"shorter, by an audit": func(_ *world, n *node, fork *logtest.Log) { n.Confront(fork.Certificate(), verify.Hash{}, nil) },
+		"longer, by an audit": func(w *world, n *node, fork *logtest.Log) {
+			fork.Fill(30)
+			n.Confront(fork.Certificate(), fork.Tree.Frontier(w.size()).Root(), fork.Tree.Consistency(w.size(), fork.Tail.Size))
+		},
 		"longer, with no overlap": func(w *world, n *node, fork *logtest.Log) {
 			fork.Fill(3)
 			_, _ = n.Accept(fork.Fill(2), nil)

@@ -3,4 +3,4 @@
 package mesh
 
 // appendOutgoing encodes a message for a peer. Only the lab's build can make it lie.
-func (*Node) appendOutgoing(out []byte, m message) []byte { return appendFrame(out, m) }
+func (*link) appendOutgoing(out []byte, m message) []byte { return appendFrame(out, m) }

@@ -210,7 +210,7 @@ func (l *link) write() {
 			}
 		}
 		for _, q := range batch {
-			out = n.appendOutgoing(out, q.message)
+			out = l.appendOutgoing(out, q.message)
 		}
 		err := l.flush(out)
 		*buffer = out
