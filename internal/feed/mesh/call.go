@@ -89,7 +89,7 @@ func (n *Node) dial(ctx context.Context, address string) (*link, error) {
 	if err != nil {
 		return nil, err
 	}
-	return n.open(ctx, conn, address, 0)
+	return n.open(ctx, conn, address)
 }
 
 // hangUp ends a call. The caller holds mu.

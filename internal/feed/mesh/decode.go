@@ -14,7 +14,7 @@ const maxText = 255
 
 var decoders = [tags]func(r *wire.Reader) message{
 	tagHello: func(r *wire.Reader) message {
-		return hello{readText(r), r.Bool(), verify.Epoch(r.U64()), r.U64(), r.Bool()}
+		return hello{readText(r), r.Bool(), verify.Epoch(r.U64())}
 	},
 	tagHandover: readHandover,
 	tagHolding:  func(r *wire.Reader) message { return holding{Oldest: r.U64(), Size: r.U64(), Time: r.I64()} },

@@ -169,8 +169,7 @@ func (l *learner) handle(k *link, m message) error {
 	case holding:
 		l.step(func(now time.Duration) {
 			if l.current(k) && (l.cfg.Thin || !k.Thin) {
-				// Lanes can overtake each other, and a log only grows.
-				k.holding = route.Holding{Oldest: m.Oldest, Size: max(k.holding.Size, m.Size), Time: max(k.holding.Time, m.Time)}
+				k.holding = route.Holding(m)
 				l.policy.Holds(now, k.called, k.holding)
 			}
 		})

@@ -2,12 +2,10 @@ package mesh
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -48,17 +46,14 @@ type link struct {
 	conn   *transport.Conn
 	reader *bufio.Reader
 	ctx    context.Context
-	fail   context.CancelCauseFunc
-	token  uint64 // by which its lanes name it
+	close  context.CancelFunc
 	hello         // the peer's
 	called string // the address that this end dialled; empty if the peer did
 
-	wake  chan struct{}
-	mu    sync.Mutex
-	fast  []queued
-	slow  []queued // the parts of ranges
-	lanes []*link
-	turn  int
+	wake chan struct{}
+	mu   sync.Mutex
+	fast []queued
+	slow []queued // the parts of ranges
 
 	// Guarded by Node.mu.
 	holding    route.Holding
@@ -69,7 +64,6 @@ type link struct {
 	answering  int                 // the peer's
 	audits     int                 // testimonies that may still come
 	auditedAt  time.Duration
-	gauge      gauge
 	hinted     uint64 // the version of the last roster sent
 }
 
@@ -79,21 +73,17 @@ type queued struct {
 	sent chan struct{} // closed once it is written, unless nil
 }
 
-func (l *link) close() { l.fail(nil) }
-
 func (l *link) name() string { return l.conn.Peer.Name }
 
 func (l *link) voter() bool { return l.conn.Peer.Roles.Has(pki.Voter) }
 
-// open exchanges hellos, for a link of its own or, unless laneOf is zero, a lane of the one with that token.
-// The link lasts until its close, or the end of ctx.
-func (n *Node) open(ctx context.Context, conn *transport.Conn, called string, laneOf uint64) (*link, error) {
+// open exchanges hellos. The link lasts until its close, or the end of ctx.
+func (n *Node) open(ctx context.Context, conn *transport.Conn, called string) (*link, error) {
 	l := &link{node: n, conn: conn, reader: bufio.NewReader(conn), called: called, wake: make(chan struct{}, 1), requests: map[uint32]*request{}}
-	l.ctx, l.fail = context.WithCancelCause(ctx)
-	l.token = cmp.Or(laneOf, rand.Uint64()|1)
+	l.ctx, l.close = context.WithCancel(ctx)
 	context.AfterFunc(l.ctx, func() { _ = conn.Close() })
 	defer time.AfterFunc(helloTime, l.close).Stop()
-	_, err := conn.Write(appendFrame(nil, hello{n.cfg.Address, n.cfg.Thin, n.history().Membership().Epoch, l.token, laneOf != 0}))
+	_, err := conn.Write(appendFrame(nil, hello{n.cfg.Address, n.cfg.Thin, n.history().Membership().Epoch}))
 	var m message
 	if err == nil {
 		m, err = l.read()
@@ -101,12 +91,6 @@ func (n *Node) open(ctx context.Context, conn *transport.Conn, called string, la
 	var ok bool
 	if l.hello, ok = m.(hello); err == nil && !ok {
 		err = unexpected(m)
-	}
-	if err == nil && experiment == "udp" && (l.Lane || laneOf != 0) {
-		if called != "" {
-			time.Sleep(50 * time.Millisecond) // so that the hello is read alone
-		}
-		err = l.upgrade()
 	}
 	if err != nil {
 		l.close()
@@ -131,14 +115,14 @@ func (l *link) read() (message, error) {
 
 // listen hands each message to handle, until either fails.
 func (l *link) listen(handle func(*link, message) error) error {
+	defer l.close()
 	for {
 		m, err := l.read()
 		if err == nil {
 			err = handle(l, m)
 		}
 		if err != nil {
-			l.fail(err)
-			return context.Cause(l.ctx)
+			return err
 		}
 	}
 }
@@ -147,7 +131,7 @@ func (l *link) listen(handle func(*link, message) error) error {
 func (l *link) send(m message) { l.enqueue(queued{message: m}) }
 
 // push queues a chunk, in place of any that have gone stale.
-func (l *link) push(now time.Duration, m chunk) { l.nextLane().enqueue(queued{message: m, at: now}) }
+func (l *link) push(now time.Duration, m chunk) { l.enqueue(queued{message: m, at: now}) }
 
 func (l *link) enqueue(q queued) {
 	l.mu.Lock()

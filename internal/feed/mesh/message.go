@@ -47,9 +47,6 @@ type (
 		Address string
 		Thin    bool
 		Epoch   verify.Epoch // the newest that it knows; the other end sends the handovers after it
-		// The end that calls draws a Token. A Lane repeats that of its link.
-		Token uint64
-		Lane  bool
 	}
 	handover  verify.Handover
 	holding   route.Holding
@@ -124,8 +121,6 @@ func (m hello) encode(w *wire.Writer) {
 	w.Text(m.Address)
 	w.Bool(m.Thin)
 	w.U64(uint64(m.Epoch))
-	w.U64(m.Token)
-	w.Bool(m.Lane)
 }
 
 func (m handover) encode(w *wire.Writer) {

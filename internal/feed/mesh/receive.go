@@ -94,9 +94,6 @@ func (l *learner) blockFor(now time.Duration, s *stripe.Seal) *block {
 
 // keep returns the block's chunks once, when there are enough.
 func (l *learner) keep(now time.Duration, k *link, b *block, m chunk) (enough []*stripe.Chunk) {
-	if m.Pushed {
-		l.measure(now, k, m)
-	}
 	news := !b.record.Whole() && !b.passed.Has(m.Index)
 	l.policy.Got(now, k.called, &b.record, m.Index, m.Pushed)
 	if !news {

@@ -39,12 +39,8 @@ const (
 
 // Serve answers one connection of the mesh's protocol, until it ends.
 func (n *Node) Serve(conn *transport.Conn) {
-	l, err := n.open(n.ctx, conn, "", 0)
+	l, err := n.open(n.ctx, conn, "")
 	if err != nil {
-		return
-	}
-	if l.Lane {
-		n.serveLane(l)
 		return
 	}
 	n.step(func(time.Duration) { n.callers = append(n.callers, l) })

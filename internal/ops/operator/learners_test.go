@@ -31,7 +31,7 @@ func TestALearnerThatIsAccusedOrDeadIsNamedUntilItIsForgotten(t *testing.T) {
 	}
 	defer conn.Close()
 	// These are an empty hello and a complaint of a lie, as the other learner would send them.
-	hello, complaint := make(wire.Writer, 1+4+1+8+8+1), wire.Writer{12, 0, 0, 0, 0}
+	hello, complaint := make(wire.Writer, 1+4+1+8), wire.Writer{12, 0, 0, 0, 0}
 	complaint.Text(accused.Name)
 	complaint.Bool(true)
 	if err := errors.Join(frame.Write(conn, hello), frame.Write(conn, complaint)); err != nil {
