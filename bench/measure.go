@@ -16,6 +16,7 @@ import (
 // The measures. All but the last two are the scenarios of those names.
 const (
 	steady   = "steady"
+	clean    = "clean-wan"
 	lossy    = "lossy-wan"
 	lossier  = "lossier-wan"
 	failover = "failover"
@@ -23,7 +24,7 @@ const (
 	flood    = "flood"
 )
 
-var measures = []string{steady, lossy, lossier, failover, peak, flood}
+var measures = []string{steady, clean, lossy, lossier, failover, peak, flood}
 
 // floodRate is more than any of the systems can save.
 const floodRate = 450_000

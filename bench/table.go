@@ -24,6 +24,7 @@ var figures = []figure{
 	{"p99 in c, ms", steady, func(t trial) float64 { return t.regionP99[2] }},
 	{"p99.9, ms", steady, func(t trial) float64 { return t.p999 }},
 	{"CPU s per 100,000", steady, func(t trial) float64 { return t.cpuSeconds / t.saved * 100_000 }},
+	{"p99, ms", clean, func(t trial) float64 { return t.p99 }},
 	{"p99, ms", lossy, func(t trial) float64 { return t.p99 }},
 	{"p99, ms", lossier, func(t trial) float64 { return t.p99 }},
 	{"saved a second", flood, func(t trial) float64 { return t.savedPerSecond }},
