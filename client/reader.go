@@ -16,6 +16,7 @@ import (
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
+	"tally/internal/base/wait"
 	"tally/internal/net/framedrpc"
 	"tally/internal/net/pki"
 	"tally/internal/net/transport"
@@ -172,43 +173,28 @@ func (r *Reader) otherVoters(failure error) []string {
 func race[T any](ctx context.Context, r *Reader, addresses []string, start int,
 	read func(context.Context, *node) (T, error),
 ) (value T, place int, err error) {
-	type result struct {
+	type answer struct {
 		value T
 		place int
-		err   error
+		given bool
 	}
-	attempt := func(ctx context.Context, place int) result {
+	attempt := func(ctx context.Context, turn int) (answer, error) {
+		place := (start + turn) % len(addresses)
 		value, err := read(ctx, r.node(addresses[place]))
 		if err != nil && !errors.Is(err, ErrNotFound) {
 			err = explain(ctx, addresses[place], err)
 		}
-		return result{value, place, err}
+		return answer{value, place, true}, err
 	}
 	if len(addresses) == 1 {
-		only := attempt(ctx, 0)
-		return only.value, 0, only.err
+		only, err := attempt(ctx, 0)
+		return only.value, 0, err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	results := make(chan result, len(addresses))
-	var failures []error
-	for asked := 0; len(failures) < len(addresses); {
-		var slow <-chan time.Time
-		if asked < len(addresses) {
-			go func(place int) { results <- attempt(ctx, place) }((start + asked) % len(addresses))
-			asked++
-			slow = time.After(readHedgeDelay)
-		}
-		select {
-		case <-slow:
-		case got := <-results:
-			if settled(got.err) {
-				return got.value, got.place, got.err
-			}
-			failures = append(failures, got.err)
-		}
+	got, err := wait.Hedge(ctx, len(addresses), readHedgeDelay, settled, attempt)
+	if !got.given {
+		return value, start, err
 	}
-	return value, start, errors.Join(failures...)
+	return got.value, got.place, err
 }
 
 // Refresh learns the membership changes that the nodes know of. Reads do so when they need to.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"tally/internal/base/wait"
 	"tally/internal/net/frame"
 	"tally/internal/net/transport"
 	"tally/verify"
@@ -113,35 +114,11 @@ const hedgeDelay = time.Second
 
 // firstOf asks the nodes in turn, each when the one before has failed or is slow, until one succeeds.
 // One node's refusal does not end it, since that node may be behind, or lie.
-func firstOf[T any](ctx context.Context, addresses []string, ask func(context.Context, string) (T, error)) (none T, _ error) {
-	type result struct {
-		value T
-		err   error
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	results := make(chan result, len(addresses))
-	var failures []error
-	for asked := 0; len(failures) < len(addresses); {
-		var slow <-chan time.Time
-		if asked < len(addresses) {
-			go func(address string) {
-				value, err := ask(ctx, address)
-				results <- result{value, err}
-			}(addresses[asked])
-			asked++
-			slow = time.After(hedgeDelay)
-		}
-		select {
-		case <-slow:
-		case got := <-results:
-			if got.err == nil {
-				return got.value, nil
-			}
-			failures = append(failures, got.err)
-		}
-	}
-	return none, errors.Join(failures...)
+func firstOf[T any](ctx context.Context, addresses []string, ask func(context.Context, string) (T, error)) (T, error) {
+	succeeded := func(err error) bool { return err == nil }
+	return wait.Hedge(ctx, len(addresses), hedgeDelay, succeeded, func(ctx context.Context, i int) (T, error) {
+		return ask(ctx, addresses[i])
+	})
 }
 
 // proved checks a response's proofs, and returns their rows and the newest membership.

@@ -41,7 +41,7 @@ func TestWhatEarlierVersionsStoredStillOpens(t *testing.T) {
 			args := append([]string{command, filepath.Join(dir, name), "--json", "--genesis", filepath.Join(dir, "genesis.json")}, flags...)
 			want := 0
 			if command == "verify" && filepath.Base(file) == "v1.zip" {
-				want = 7 // The first release's receipts leave their results out.
+				want = 7 // Receipts of version 1 leave their results out.
 			}
 			if code := cli.Main(t.Context(), args, nil, &stdout, &stderr); code != want {
 				t.Fatalf("%s in %s gives exit code %d: %s", name, file, code, &stderr)

@@ -1,0 +1,141 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"tally/internal/base/wire"
+	"tally/verify"
+)
+
+// replay applies the records after the checkpoint, up to the first bad one.
+func (s *Store) replay(r *recovery) (err error) {
+	in := s.log.reader()
+	defer in.close()
+	resume := r.label.synced
+	_, err = scan(in, r.journal, resume, func(kind recordKind, e extent, data []byte) error {
+		s.replayJournal(kind, e, data)
+		return nil
+	})
+	if errors.Is(err, ErrDamaged) {
+		r.loss = err
+	} else if err != nil {
+		return err
+	}
+	s.journal.unheard = r.unheard
+	if err := s.checkOldIDs(r.view); err != nil {
+		return err
+	}
+	if r.frontier, err = s.frontier(r.view, EntryTree, r.view.size); err != nil {
+		return err
+	}
+	r.end, err = scan(in, resume, max(s.log.progress().end, r.found.synced), func(kind recordKind, e extent, data []byte) error {
+		next := *s.view.Load()
+		if err := s.replayRecord(r, in, &next, kind, e, data); err != nil {
+			return err
+		}
+		s.replayJournal(kind, e, data)
+		next.lacksIDs = next.lacksIDs || r.droppedIDs
+		s.view.Store(&next)
+		return nil
+	})
+	if !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	if r.end < r.found.synced {
+		r.loss = err
+	}
+	return nil
+}
+
+// scan calls yield for the records between two positions, and returns where the last good one ends.
+func scan(in *reader, from, to Position, yield func(recordKind, extent, []byte) error) (Position, error) {
+	for from < to {
+		kind, e, data, err := in.record(from + headerSize)
+		if err == nil {
+			err = yield(kind, e, data)
+		}
+		if err != nil {
+			return from, err
+		}
+		from = e.end()
+	}
+	return from, nil
+}
+
+func (s *Store) replayJournal(kind recordKind, e extent, data []byte) {
+	switch j := &s.journal; kind {
+	case kindJournal:
+		j.add(e)
+	case kindRelease:
+		j.release(Position(wire.NewReader(data).U64()))
+	case kindNotice:
+		j.records, j.unheard = nil, j.unheard|notice(wire.NewReader(data).U8())
+	case kindGap:
+		j.release(e.at)
+	case kindBlock:
+		j.unheard = 0
+	default:
+	}
+}
+
+func (s *Store) replayRecord(r *recovery, in *reader, v *view, kind recordKind, e extent, data []byte) error {
+	switch kind {
+	case kindBlock:
+		return s.replayBlock(r, in, v, e.at, data)
+	case kindInstall:
+		err := v.install(data)
+		r.frontier = v.base.Entries.Clone()
+		return err
+	case kindIDs:
+		return v.addIDs(e.at, data)
+	case kindResults:
+		return s.replayResults(v, data)
+	case kindJournal, kindRelease, kindNotice, kindEntries, kindGap:
+		return nil
+	}
+	return fmt.Errorf("the record at byte %d is of the unknown kind %d", e.at, kind)
+}
+
+func (s *Store) replayBlock(r *recovery, in *reader, v *view, at Position, data []byte) error {
+	b, err := parseBlock(data)
+	if err != nil {
+		return err
+	}
+	if err := checkCluster(s.options.Genesis, s.cluster, b.ending.Certificate.Cluster); err != nil {
+		return err
+	}
+	runs, err := in.runsOf(b)
+	if err != nil {
+		return err
+	}
+	return s.indexBlock(r, v, at, b, runs)
+}
+
+// indexBlock checks the block's entries against its certified root, since some may lie before the checkpoint.
+func (s *Store) indexBlock(r *recovery, v *view, at Position, b blockRecord, runs []verify.Run) error {
+	c := b.ending.Certificate
+	for i, run := range runs {
+		runs[i] = r.frontier.PushRun(run)
+	}
+	if r.frontier.Size() != c.Size || r.frontier.Root() != c.Root {
+		return fmt.Errorf("entries %d to %d are %w: they do not give the certified root", b.first, c.Size, ErrDamaged)
+	}
+	if c.Cluster == s.cluster {
+		r.found.cluster = s.cluster
+	}
+	x := indexer{store: s, view: v}
+	for i, run := range runs {
+		x.addRun(run, b.runs[i].at)
+	}
+	x.addBlock(at, b)
+	if p := s.tiles.progress(); p.end-p.written < maxUnwritten || s.options.ReadOnly {
+		return nil
+	}
+	// Only a rebuild of the whole index gets here.
+	if err := s.options.FS.MkdirAll(s.tiles.dir); err != nil {
+		return err
+	}
+	_, err := s.tiles.sync(s.tiles.progress().end)
+	return err
+}
