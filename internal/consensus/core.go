@@ -219,7 +219,7 @@ func (c *Core) Flush(now Clock) Output {
 		c.reroute()
 	}
 	c.sendStatus()
-	c.sweep()
+	c.collectGarbage()
 	out := c.output()
 	out.Follow, out.Wake = c.following(), c.wake
 	return out
@@ -262,15 +262,15 @@ func (c *Core) tell(through func(string, Message), m Message) {
 	}
 }
 
-// sweep drops what has waited too long, and tells the caller how much of the journal is still needed.
-func (c *Core) sweep() {
+// collectGarbage drops what has waited too long, and tells the caller how much of the journal is still needed.
+func (c *Core) collectGarbage() {
 	if c.since(c.sweptAt) < c.cfg.Timing.Patience {
 		return
 	}
 	c.sweptAt = c.now.Mono
-	c.sweepWaiting()
-	c.sweepRecent()
-	keep := min(c.journal.stamp, c.sweepLanes())
+	c.collectWaiting()
+	c.collectRecent()
+	keep := min(c.journal.stamp, c.collectLanes())
 	for _, s := range c.slots {
 		if s.record != 0 {
 			keep = min(keep, s.record)

@@ -242,8 +242,8 @@ func (c *Core) journalBatches(lanes [seats]Boot, cut [seats]uint64) {
 	}
 }
 
-// sweepLanes drops old batches that no kept value names, and returns the oldest record of those that one does.
-func (c *Core) sweepLanes() uint64 {
+// collectLanes drops old batches that no kept value names, and returns the oldest record of those that one does.
+func (c *Core) collectLanes() uint64 {
 	oldest := uint64(math.MaxUint64)
 	for boot, l := range c.lanes {
 		keep := c.keepCertified(l)

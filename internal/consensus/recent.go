@@ -94,7 +94,7 @@ func (r recent) seal(cert verify.Certificate) []Signature {
 	return last.signatures
 }
 
-func (c *Core) sweepRecent() {
+func (c *Core) collectRecent() {
 	for len(c.recent) > 0 && c.since(c.recent[0].at) > c.cfg.Timing.Keep {
 		c.recent = c.recent[1:]
 	}

@@ -63,7 +63,7 @@ func (c *Core) retryWaiting() bool {
 	return len(room.list) < before
 }
 
-func (c *Core) sweepWaiting() {
+func (c *Core) collectWaiting() {
 	c.waiting.list = slices.DeleteFunc(c.waiting.list, func(w waiting) bool {
 		return c.since(w.at) > c.cfg.Timing.Keep || w.m.position().Before(c.base.order.next)
 	})

@@ -74,7 +74,7 @@ func (s *Store) save(c checkpoint, slack int) error {
 	if err := s.dropUnneeded(c); err != nil && !errors.Is(err, ErrDamaged) {
 		return err
 	}
-	return s.sweep(c)
+	return s.punchHoles(c)
 }
 
 func (s *Store) removeCheckpoints() error {

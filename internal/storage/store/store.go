@@ -105,7 +105,7 @@ type Store struct {
 	checkpointing sync.Mutex
 	saved         checkpoint // the last that both files held; guarded by checkpointing
 	doubtful      int        // the file that may be older or torn
-	gap           extent     // the last that sweep made
+	gap           extent     // the last that punchHoles made
 
 	swept   atomic.Uint64 // the position up to which the quiet stretches are swept
 	floor   atomic.Uint64

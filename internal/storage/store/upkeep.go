@@ -115,6 +115,6 @@ func (s *Store) upkeep(sync bool) error {
 }
 
 func (s *Store) checkpointDue(saved checkpoint, end Position) bool {
-	return saved.view == nil || saved.view.first() != s.First() || s.sweepDue(saved) ||
+	return saved.view == nil || saved.view.first() != s.First() || s.holesDue(saved) ||
 		end-saved.label.synced >= checkpointBytes || s.Size()-saved.view.size >= checkpointEntries
 }

@@ -5,8 +5,8 @@ import "slices"
 // An idle cluster certifies several empty blocks a second, which with a voter's journal is
 // hundreds of megabytes a day. Each replaces the last, so the store gives their room back.
 const (
-	// sweepBytes is how much of that is worth a checkpoint: about a minute's.
-	sweepBytes = 256 << 10
+	// holeBytes is how much of that is worth a checkpoint: about a minute's.
+	holeBytes = 256 << 10
 	// minGap is the shortest stretch that frees whole pages.
 	minGap = 8 << 10
 	// maxGap is the most that one gap record covers.
@@ -47,25 +47,25 @@ func (q quiet) after(swept Position) []stretch {
 	return q.earlier
 }
 
-// sweepDue reports whether a checkpoint now would free enough.
-func (s *Store) sweepDue(saved checkpoint) bool {
+// holesDue reports whether a checkpoint now would free enough.
+func (s *Store) holesDue(saved checkpoint) bool {
 	q, idle := s.view.Load().quiet, Position(0)
 	for _, st := range append(slices.Clip(q.after(saved.label.synced)), q.stretch) {
 		st.from = max(st.from, saved.label.synced)
 		idle += st.length()
 	}
-	return idle >= sweepBytes
+	return idle >= holeBytes
 }
 
-// sweep turns each quiet stretch before a durable checkpoint into one gap record, and then into a hole.
+// punchHoles turns each quiet stretch before a durable checkpoint into one gap record, and then into a hole.
 // Only a rebuild of the whole index reads the gap records. The caller holds checkpointing.
-func (s *Store) sweep(c checkpoint) error {
+func (s *Store) punchHoles(c checkpoint) error {
 	q := c.view.quiet
 	for _, st := range append(slices.Clip(q.after(Position(s.swept.Load()))), q.stretch) {
 		if st.from >= c.journal || st.size < c.view.first() {
 			continue
 		}
-		if err := s.sweepStretch(c, st); err != nil {
+		if err := s.punchStretch(c, st); err != nil {
 			return err
 		}
 		if st.to <= c.journal && st != q.stretch {
@@ -75,7 +75,7 @@ func (s *Store) sweep(c checkpoint) error {
 	return nil
 }
 
-func (s *Store) sweepStretch(c checkpoint, st stretch) error {
+func (s *Store) punchStretch(c checkpoint, st stretch) error {
 	from, done := st.from, st.from
 	if from < s.gap.at {
 		from, done = s.gap.at-headerSize, s.gap.end()
