@@ -42,3 +42,24 @@ The race against a second voter stays as the safety net for whatever a voter can
 ## Between voters
 Asking for a second copy only once a lane has stopped growing failed one simulated test, with gaps of 400 ms. A healed link keeps delivering what was sent while it
 was slow, which looks like a queue. The lane is now also asked for once the log has stopped.
+
+## Measured
+One 32-core VM, data in memory, no learners. Times are in milliseconds. Where the last release is given, the two alternated.
+
+| scenario | 536a348 | with admission |
+|---|---|---|
+| offered 450,000/s for 8 s: thousands saved for each second of load; changes of term | 185, 265, 362; 15 to 20 | 255, 291, 267; 0 or 1 |
+| `burst-on-doubling.json`, p99 | 43.4, 44.5 | 41.8, 42.5 |
+| `crowd-grey.json`, p99, one run | 68.6 | 59.5 |
+| region b cut off for 6 s of 18, p99 in a and c, one run | | 48.1 and 33.5, all saved |
+| `capped-disks.json`, saved under overload | | 24,000/s, about all that 32 MiB/s holds |
+| `capped-links.json`, saved under overload | | 15,000/s with the window alone, 18,000 with the wait for links, 23,000 with no second copies |
+
+## Not solved
+- Links of 100 Mbit/s could carry about 32,000/s. The first second of overload overflows the path's queue before any delay shows, and a change of term follows.
+  Afterwards p99 takes about 2 s to come under 50 ms.
+- Under a processor limit the lanes do not share equally. A voter whose applier is slower than the others' sees more delay, so its lane shrinks, and its clients stay.
+- The highest rate is about 270,000/s. 200,000/s held a p99 of 34 to 47 for 20 s, and fell to 160,000 once the log had filled some 14 GB of the VM's memory, probably on untouched pages.
+  The goroutine that applies the log is the limit, at 2.7 µs an entry after outcomes' hashes left it. Twice the window's delay, or 16 threads, changed nothing.
+- In the crowd, nearly all that is over 50 ms comes from the leader's pauses of 60 ms, where a takeover is no quicker than waiting.
+- On capped disks, all three voters' syncs took up to 500 ms for a second or two after the overload. We suspect the snapshot; pacing it did not help in one trial.

@@ -31,3 +31,12 @@ clients about one more. We kept 1 ms, because latency is the main job.
 A follower's command waits twice: for its batch, and at the leader for the next cut. Sending batches twice as often as cuts (6117175)
 took 0.55 ms off the p50 in b and c, and 0.5 to 0.7 off their p99, for 8% more CPU (one 8 s run of each on disk). We took it, for the same reason.
 Cuts every 0.5 ms gave 0.5 ms more at p50 and nothing at p99, with the data in memory. On a disk they would only queue for the sync.
+
+## Two milliseconds, tried again
+On real packets at 40,000/s, cuts every 2 ms took each voter from 2.1 to 1.8 cores, and p99 from 19.5 / 19.0 / 29.1 to 21.2 / 20.7 / 31.0 (one run each).
+With three clients and no packets it was 1.5 to 1.2 cores. In two runs of three the lead also settled on a worse seat, since the margin for moving it grows with the cut, and p99 in c was 35. We kept 1 ms.
+
+## At rest
+An idle voter sent and read 400 status messages a second. After a second with no batch it now sends one every 60 ms, and allows for that in its peers' silences.
+If the leader fails just before the first command, that command takes up to 146 ms in the simulator, against 96. An idle voter still uses 4 to 8% of a core,
+spread over the links' acknowledgements, idle certificates and many small timers.
