@@ -18,7 +18,7 @@ apart from behaviour that was changed on purpose.
 | test | what is lost |
 |---|---|
 | The checker's cuts | A healed cut used to reset the connections half of the time. Now only kills and restarts end them. |
-| The checker's upgrade | No voter loses its data or its mark while another runs the old build, as the runbook asks. At 536a348 that was played. Each upgrade and each step back still makes one voter unproven. |
+| The checker's upgrade | No voter loses its data or its mark while another runs the old build, as the runbook asks. At 536a348 that was played. Each upgrade and each step back still makes one voter unproven. By hand, under load and with retention, an old and a new voter and learner were each wiped in a mixed cluster, and came back alone. |
 
 Its other changes are stricter: faults come more often, a stop has 10 s and not 20, and `resume` needs witnesses.
 
@@ -41,6 +41,8 @@ Its other changes are stricter: faults come more often, a stop has 10 s and not 
 | The statement's lies | Moved to `TestEveryLieAboutTheLedgerIsRefused` | Every field of ten calls, for one before. |
 | `TestClientsThatStopReadingHoldUpNobody`, `TestStreamsThatFloodLeaveRoomForOthers` | Their code is gone | `TestDeafStreamsHoldUpNoReceipt` uses real voters, and admission has the flood. |
 | `TestEveryStorageCallFailsInTurn` | 6 of 12 cases by default, under bursts | New since 536a348, and changed while passing. Every phase and call is still failed; CI runs all twelve. |
+| `TestFreshness` | A barrier may pass while its last stale read waits | Log time after a leap now needs one. The assertions are the same. |
+| The simulations in `route` | They settle for 3 s, not 2 | New since 536a348. Those run for the comparison, all but churn, pass with 2 s too. |
 | `TestBudgetYieldsToConsensus` | The budget has no ceiling of its own | The steps at which it yields are the same. |
 
 No scenario of 536a348 was changed. The lab's judge changed only in its imports.

@@ -1,0 +1,14 @@
+# Defaults that a review found unsafe
+
+A reviewer read each warning and option in the docs and in `--help`, and upgraded real clusters from 536a348 with both releases' commands.
+
+| what was found | options | choice |
+|---|---|---|
+| `tally resume` only mentioned an archive that did not answer, and took an empty mount point for one with nothing to say. After a whole site is restored, the archive may be the only true witness. | Warn; or let `--no-witnesses` cover it; or a flag of its own | It refuses, unless given `--without-archive`. A cluster with no learners needs `--no-witnesses` every time, and would never have asked its archive. |
+| A voter and a learner on one host could label an unmounted folder between them, and prune into it. | The machine id, which containers lack and clones share; or the host in the node's address | The address. Two containers with their own addresses on one host can still do it. |
+| A file that the old `tally bulk` sent after the switch was paid again by the new one, with exit code 0. | The ledger could doubt all of a name's lines once it opens an account above 2⁶³; or the command can look for that file's claim | The command. The rule in the ledger would make anybody with random account numbers add `--new` to every file. |
+| The reverse: the old command pays a file that the new one has sent. | Open a claim account for every file, for ever | Not mended. The changelog says to upgrade the command before the switch. |
+| `tally upgrade finish` exited 0 with all voters down. | | It is finished only if all three answer. |
+
+Reading found nothing in these: a "not found" from the archive's index of ids, which is never final; seals, since only a certificate lets a block into the log;
+tokens and renewals; and what salted proofs show to a client.
