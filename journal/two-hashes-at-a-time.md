@@ -20,7 +20,7 @@ The rest is the feed, TLS, the store and the scheduler. So no change to the stat
 - **Pacing the hash over the interval.** It saves no work, and makes every proof older by as much as it is spread. Not built, so its effect on p99 is unknown.
 - **Fewer hashes for a row or an outcome.** It changes hashed formats, for a part of 0.15 core. Not built.
 - **Sixteen lanes of AVX-512.** By a count of instructions it is about as fast as the next option, and fewer processors have it. Not built.
-- **Two messages through the SHA unit at once.** Chosen. One hash waits for its own last round half of the time, and a short message also pays for the
+- **Two messages through the SHA unit at once.** Built, and [taken out again](#taken-out-again). One hash waits for its own last round half of the time, and a short message also pays for the
   standard library's buffering. The libraries that we know take only 64-byte messages, or pass each message through a channel, so `multisha` has a page of assembly.
   Without the unit, with the tag `purego`, or in FIPS mode, the standard library does the work.
 
@@ -39,3 +39,8 @@ The whole learner's profile went from 0.93 to 0.78 core. That is one run of each
 Alternate runs there could not hold the rate, and are void. Submit p99 has not been measured again, so both targets still count as missed.
 
 What is left: the feed hashes each chunk alone as it arrives (0.04 core), and the first write to a page after a checkpoint copies it (0.03).
+
+## Taken out again
+
+The commit "Take two SHA-256 hashes at a time" has the code, and the next to touch it reverts it. It put assembly of our own under every proof that `verify` checks,
+in the same round that took our own curve arithmetic out of there. About 0.07 core, never confirmed on a quiet or a separate machine, does not pay for that.

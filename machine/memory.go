@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 
 	"tally/internal/base/hugepage"
-	"tally/internal/base/multisha"
 )
 
 // Memory is a growing array of bytes for a machine's state, with cheap snapshots.
@@ -227,25 +226,19 @@ func (f *frozen) Digests() []Digest {
 	var hashing sync.WaitGroup
 	for worker := range workers {
 		hashing.Go(func() {
-			hashes := multisha.Borrow()
-			defer hashes.Finish()
 			for i := worker; i < len(f.parts); i += workers {
 				if f.parts[i].changed != (pageSet{}) {
-					hashes.Add(&f.parts[i].digest, f.rehash(i))
-					hashes.Spill()
+					f.rehash(i)
 				}
+				digests[i] = f.parts[i].digest
 			}
 		})
 	}
 	hashing.Wait()
-	for i := range digests {
-		digests[i] = f.parts[i].digest
-	}
 	return digests
 }
 
-// rehash brings the hashes of a part's pages up to date, and returns them.
-func (f *frozen) rehash(i int) []byte {
+func (f *frozen) rehash(i int) {
 	p, first := &f.parts[i], int64(i)*pagesInPart
 	pages := int(min(pagesInPart, (f.size+PageSize-1)/PageSize-first))
 	if p.pageSums == nil {
@@ -258,17 +251,20 @@ func (f *frozen) rehash(i int) []byte {
 		}
 	}
 	// Pages are copied out together, so that their misses in the cache overlap.
-	hashes := multisha.Borrow()
-	defer hashes.Finish()
+	var room [pagesPerLock][PageSize]byte
+	var lengths [pagesPerLock]int
 	for batch := range slices.Chunk(written, pagesPerLock) {
 		p.mu.Lock()
-		for _, page := range batch {
-			hashes.Add((*Digest)(p.pageSums[page*sha256.Size:]), f.page(i, page))
+		for n, page := range batch {
+			lengths[n] = copy(room[n][:], f.page(i, page))
 		}
 		p.mu.Unlock()
-		hashes.Flush()
+		for n, page := range batch {
+			sum := sha256.Sum256(room[n][:lengths[n]])
+			copy(p.pageSums[page*sha256.Size:], sum[:])
+		}
 	}
-	return p.pageSums[:pages*sha256.Size]
+	p.digest = sha256.Sum256(p.pageSums[:pages*sha256.Size])
 }
 
 func (f *frozen) Release() {

@@ -5,8 +5,6 @@ import (
 	"crypto/sha256"
 	"io"
 	"slices"
-
-	"tally/internal/base/multisha"
 )
 
 // A snapshot travels in parts, each checked by its own digest. A part is hashed in pages,
@@ -35,14 +33,11 @@ type Snapshot interface {
 
 // PartDigest is the SHA-256 of the SHA-256s of the part's pages; the last page may be shorter.
 func PartDigest(part []byte) Digest {
-	pages, hashes := make([]byte, (len(part)+PageSize-1)/PageSize*sha256.Size), multisha.Borrow()
-	rest := pages
+	pages := make([]byte, 0, (len(part)/PageSize+1)*sha256.Size)
 	for page := range slices.Chunk(part, PageSize) {
-		hashes.Add((*Digest)(rest), page)
-		hashes.Spill()
-		rest = rest[sha256.Size:]
+		sum := sha256.Sum256(page)
+		pages = append(pages, sum[:]...)
 	}
-	hashes.Finish()
 	return sha256.Sum256(pages)
 }
 

@@ -29,20 +29,14 @@ func (l Line) Covers(account uint64) bool {
 	return account >= l.Account && account-l.Account <= uint64(l.More)
 }
 
-func (l Line) appendLeaf(dst []byte, salt Salt) []byte {
-	dst = append(append(dst, 0), salt[:]...)
-	dst = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(dst, l.Account), l.More)
-	for _, n := range [...]uint64{l.Previous, uint64(l.Change), uint64(l.Balance), uint64(l.Held)} {
-		dst = binary.BigEndian.AppendUint64(dst, n)
-	}
-	return dst
-}
-
-const lineLeafSize = 1 + len(Salt{}) + 44
-
 func (l Line) leaf(salt Salt) Hash {
-	var room [lineLeafSize]byte
-	return sha256.Sum256(l.appendLeaf(room[:0], salt))
+	var room [1 + len(salt) + 44]byte
+	b := append(room[:1], salt[:]...)
+	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, l.Account), l.More)
+	for _, n := range [...]uint64{l.Previous, uint64(l.Change), uint64(l.Balance), uint64(l.Held)} {
+		b = binary.BigEndian.AppendUint64(b, n)
+	}
+	return sha256.Sum256(b)
 }
 
 // Salt keeps a hash in somebody else's proof from giving away what it is the hash of. As text it is base64.
@@ -81,17 +75,11 @@ func saltedHash(salt Salt, result []byte) Hash {
 	return sha256.Sum256(append(append(small[:0], salt[:]...), result...))
 }
 
-const stampedLeafSize = 1 + 8 + 4 + 2*sha256.Size
-
-func appendStampedLeaf(dst []byte, time int64, result Hash, lines uint32, root Hash) []byte {
-	dst = binary.BigEndian.AppendUint64(append(dst, stampedLeaf), uint64(time))
-	dst = binary.BigEndian.AppendUint32(append(dst, result[:]...), lines)
-	return append(dst, root[:]...)
-}
-
 func stampedHash(time int64, result Hash, lines uint32, root Hash) Hash {
-	var room [stampedLeafSize]byte
-	return sha256.Sum256(appendStampedLeaf(room[:0], time, result, lines, root))
+	var room [1 + 8 + 4 + 2*sha256.Size]byte
+	b := binary.BigEndian.AppendUint64(append(room[:0], stampedLeaf), uint64(time))
+	b = binary.BigEndian.AppendUint32(append(b, result[:]...), lines)
+	return sha256.Sum256(append(b, root[:]...))
 }
 
 // Leaf is the leaf hash of a result with this stamp. A result from before the switch has a nil one.
@@ -107,15 +95,9 @@ func (o Outcome) salt(n int) Salt {
 	if o.Seed == (Salt{}) {
 		return Salt{}
 	}
-	var room [saltSourceSize]byte
-	sum := sha256.Sum256(appendSaltSource(room[:0], o.Seed, n))
+	var room [len(o.Seed) + 4]byte
+	sum := sha256.Sum256(binary.BigEndian.AppendUint32(append(room[:0], o.Seed[:]...), uint32(n)))
 	return Salt(sum[:])
-}
-
-const saltSourceSize = len(Salt{}) + 4
-
-func appendSaltSource(dst []byte, seed Salt, n int) []byte {
-	return binary.BigEndian.AppendUint32(append(dst, seed[:]...), uint32(n))
 }
 
 func (o Outcome) appendLineLeaves(leaves []Hash) []Hash {

@@ -3,8 +3,6 @@ package verify
 import (
 	"crypto/sha256"
 	"fmt"
-
-	"tally/internal/base/multisha"
 )
 
 // MaxBlock is the most bytes of entries that may lie between one certificate and the next.
@@ -41,42 +39,22 @@ func ParseRun(raw []byte) (Run, error) {
 	}
 	guess := len(raw)/896 + 1
 	r := Run{raw: raw, starts: make([]uint32, 1, guess+1), briefs: make([]brief, 0, guess)}
+	var small [256]byte
+	leaf := small[:1] // starts with RFC 6962's zero byte
 	for at := 0; at < len(raw); {
 		l, err := measure(raw[at:])
 		if err != nil {
 			return Run{}, fmt.Errorf("entry %d of a run: %w", r.Len(), err)
 		}
 		entry := raw[at:]
+		leaf = l.appendLeaf(leaf[:1], entry)
 		at += l.end
 		r.starts = append(r.starts, uint32(at))
 		r.briefs = append(r.briefs, brief{
-			Hash{}, ID(entry[idAt:]), uint32(l.head - 4 - l.command), l.attachment, entry[submitterAt-1], Kind(entry[kindAt]), l.thin,
+			sha256.Sum256(leaf), ID(entry[idAt:]), uint32(l.head - 4 - l.command), l.attachment, entry[submitterAt-1], Kind(entry[kindAt]), l.thin,
 		})
 	}
-	r.hashLeaves()
 	return r, nil
-}
-
-// hashLeaves first puts each attachment's hash where its entry's leaf hash will be.
-func (r Run) hashLeaves() {
-	hashes := multisha.Borrow()
-	defer hashes.Finish()
-	for i := range r.briefs {
-		if l := r.layout(i); l.thin {
-			r.briefs[i].leaf = Hash(r.Raw(i)[l.head:])
-		} else {
-			hashes.Add((*[sha256.Size]byte)(&r.briefs[i].leaf), r.Raw(i)[l.head:])
-			hashes.Spill()
-		}
-	}
-	hashes.Flush()
-	for i := range r.briefs {
-		head, leaf := r.Raw(i)[idAt:r.layout(i).head], &r.briefs[i].leaf
-		message := hashes.Next((*[sha256.Size]byte)(leaf), 2+len(head)+len(leaf))
-		message[0], message[1] = 0, formThin // RFC 6962's zero byte comes first.
-		copy(message[2+copy(message[2:], head):], leaf[:])
-		hashes.Spill()
-	}
 }
 
 // NewRun encodes and hashes entries.
@@ -130,16 +108,11 @@ func (r Run) At(index uint64) Run {
 		return r
 	}
 	r.first, r.nodes = index, make([]Hash, r.Len())
-	hashes := multisha.Borrow()
-	defer hashes.Finish()
-	for height := 1; 1<<height <= r.Len(); height++ {
-		width := 1 << height
-		for end := width + int(-index%uint64(width)); end <= r.Len(); end += width {
-			middle := end - width/2
-			multisha.AddNode(hashes, &r.nodes[middle], r.Subtree(height-1, middle), r.Subtree(height-1, end))
-			hashes.Spill()
+	for end := 2; end <= r.Len(); end++ {
+		for height := 1; 1<<height <= end && (index+uint64(end))%(1<<height) == 0; height++ {
+			middle := end - 1<<(height-1)
+			r.nodes[middle] = NodeHash(r.Subtree(height-1, middle), r.Subtree(height-1, end))
 		}
-		hashes.Flush()
 	}
 	return r
 }

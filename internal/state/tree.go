@@ -2,14 +2,12 @@ package state
 
 import (
 	"crypto/cipher"
-	"crypto/sha256"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"tally/internal/base/hugepage"
-	"tally/internal/base/multisha"
 	"tally/machine"
 	"tally/verify"
 )
@@ -46,76 +44,37 @@ type tableVersion struct {
 
 func groups(rows machine.Slot) int { return (int(rows) + machine.GroupRows - 1) / machine.GroupRows }
 
-// groupsAtOnce are hashed side by side.
-const groupsAtOnce = 32
-
-// rowHasher has the room that hashing groups needs.
+// rowHasher has the room that hashing a group needs.
 type rowHasher struct {
 	table  *machine.FrozenTable
 	salts  cipher.Block
 	rows   []byte
 	salt   verify.Salt
-	leaves []verify.Hash
-	groups [][]verify.Hash
+	leaves [machine.GroupRows]verify.Hash
 }
 
 func (t *tree) hasher(table *machine.FrozenTable) *rowHasher {
-	return &rowHasher{table: table, salts: t.salts}
+	return &rowHasher{table: table, salts: t.salts, rows: make([]byte, machine.GroupRows*table.Width)}
 }
 
-// hashRows returns the leaf hashes of the rows of n groups, which are good until the next call.
-func (h *rowHasher) hashRows(n int, place func(int) int) ([][]verify.Hash, error) {
-	width, most := h.table.Width, n*machine.GroupRows
-	h.rows, h.leaves, h.groups = slices.Grow(h.rows[:0], most*width), slices.Grow(h.leaves[:0], most), h.groups[:0]
-	for i := range n {
-		first, before := machine.Slot(place(i)*machine.GroupRows), len(h.leaves)
-		h.leaves = h.leaves[:before+int(min(machine.GroupRows, h.table.Len-first))]
-		h.rows, h.groups = h.rows[:len(h.leaves)*width], append(h.groups, h.leaves[before:])
-		if err := h.table.Read(h.rows[before*width:], first); err != nil {
-			return nil, err
-		}
+// group returns the leaf hashes of a group's rows, which are good until the next call.
+func (h *rowHasher) group(g int) ([]verify.Hash, error) {
+	first := machine.Slot(g * machine.GroupRows)
+	leaves := h.leaves[:min(machine.GroupRows, h.table.Len-first)]
+	if err := h.table.Read(h.rows[:len(leaves)*h.table.Width], first); err != nil {
+		return nil, err
 	}
-	hashes := multisha.Borrow()
-	defer hashes.Finish()
-	for i := range h.leaves {
-		salt, row := h.row(i)
-		leaf := hashes.Next((*[sha256.Size]byte)(&h.leaves[i]), 1+len(salt)+width) // as in verify.RowLeaf
-		leaf[0] = 0
-		copy(leaf[1+copy(leaf[1:], salt[:]):], row)
+	for i := range leaves {
+		leaves[i] = verify.RowLeaf(h.row(i))
 	}
-	return h.groups, nil
+	return leaves, nil
 }
 
-// roots fills nodes with the roots of the groups that place names.
-func (h *rowHasher) roots(nodes []verify.Hash, place func(int) int) error {
-	groups, err := h.hashRows(len(nodes), place)
-	if err != nil {
-		return err
-	}
-	multisha.Fold(groups)
-	for i, group := range groups {
-		nodes[i] = group[0]
-	}
-	return nil
-}
-
-// row gives one of the rows that were hashed last, with its salt.
+// row gives a row of the last group, with its salt.
 func (h *rowHasher) row(i int) (verify.Salt, []byte) {
 	row := h.rows[i*h.table.Width:][:h.table.Width]
 	h.salts.Encrypt(h.salt[:], row)
 	return h.salt, row
-}
-
-// hashParents fills nodes with the parents that place names, of the nodes of a level.
-func hashParents(level, nodes []verify.Hash, workers int, place func(int) int) {
-	share(len(nodes), workers, func(from, to int) {
-		hashes := multisha.Borrow()
-		defer hashes.Finish()
-		for i := from; i < to; i++ {
-			multisha.AddParent(hashes, &nodes[i], level, place(i))
-			hashes.Spill()
-		}
-	})
 }
 
 // share runs work on stretches of n items, on at most a number of goroutines.
@@ -135,11 +94,13 @@ func (t *tree) hashGroups(table *machine.FrozenTable, nodes []verify.Hash, worke
 	var failure atomic.Pointer[error]
 	share(len(nodes), workers, func(from, to int) {
 		h := t.hasher(table)
-		for ; from < to; from += groupsAtOnce {
-			if err := h.roots(nodes[from:min(to, from+groupsAtOnce)], func(i int) int { return place(from + i) }); err != nil {
+		for i := from; i < to; i++ {
+			leaves, err := h.group(place(i))
+			if err != nil {
 				failure.Store(new(err))
 				return
 			}
+			nodes[i] = verify.Fold(leaves)
 		}
 	})
 	if err := failure.Load(); err != nil {
@@ -158,7 +119,11 @@ func newTree(table *machine.FrozenTable, salts cipher.Block) (tableVersion, erro
 	for t.levels = append(t.levels, level); len(level) > 1; t.levels = append(t.levels, level) {
 		below := level
 		level = newLevel((len(below) + 1) / 2)
-		hashParents(below, level, workers, func(i int) int { return i })
+		share(len(level), workers, func(from, to int) {
+			for i := from; i < to; i++ {
+				level[i] = verify.Parent(below, i)
+			}
+		})
 	}
 	return tableVersion{table, t, t.newest, level[0]}, nil
 }
@@ -205,7 +170,11 @@ func above(level []verify.Hash, places []uint32, workers int) patch {
 	}
 	parents = slices.Compact(parents)
 	nodes := make([]verify.Hash, len(parents))
-	hashParents(level, nodes, workers, func(i int) int { return int(parents[i]) })
+	share(len(nodes), workers, func(from, to int) {
+		for i := from; i < to; i++ {
+			nodes[i] = verify.Parent(level, int(parents[i]))
+		}
+	})
 	return patch{parents, nodes}
 }
 
@@ -245,11 +214,11 @@ func (v tableVersion) node(height, place int) verify.Hash {
 
 func (v tableVersion) prove(slot machine.Slot) (verify.RowProof, error) {
 	h, place, inGroup := v.tree.hasher(v.FrozenTable), int(slot/machine.GroupRows), int(slot%machine.GroupRows)
-	leaves, err := h.hashRows(1, func(int) int { return place })
+	leaves, err := h.group(place)
 	if err != nil {
 		return verify.RowProof{}, err
 	}
-	p := verify.RowProof{Table: v.Name, Slot: uint64(slot), Path: verify.AppendPath(make([]verify.Hash, 0, 28), leaves[0], inGroup)}
+	p := verify.RowProof{Table: v.Name, Slot: uint64(slot), Path: verify.AppendPath(make([]verify.Hash, 0, 28), leaves, inGroup)}
 	p.Salt, p.Row = h.row(inGroup)
 	v.tree.mu.RLock()
 	defer v.tree.mu.RUnlock()

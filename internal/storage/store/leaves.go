@@ -12,7 +12,7 @@ const (
 	leafChunk   = 48 // outcomes that are worth waking a goroutine for
 )
 
-// earlyLeaves hashes a block's outcomes as they come. A nil one hashes them all at the end.
+// earlyLeaves hashes a block's outcomes as they come. A nil one does nothing.
 type earlyLeaves struct {
 	leaves  []verify.Hash
 	given   int
@@ -39,7 +39,9 @@ func newEarlyLeaves(entries int) *earlyLeaves {
 
 func (e *earlyLeaves) hash() {
 	for chunk := range e.chunks {
-		verify.OutcomeLeaves(e.leaves[chunk.first:], chunk.outcomes)
+		for i, outcome := range chunk.outcomes {
+			e.leaves[chunk.first+i] = verify.OutcomeLeaf(outcome)
+		}
 	}
 }
 
@@ -54,9 +56,7 @@ func (e *earlyLeaves) soFar(outcomes [][]byte) {
 // finish returns the leaves of all the outcomes, or nil unless there is one for each entry.
 func (e *earlyLeaves) finish(outcomes [][]byte) []verify.Hash {
 	if e == nil {
-		leaves := make([]verify.Hash, len(outcomes))
-		verify.OutcomeLeaves(leaves, outcomes)
-		return leaves
+		return nil
 	}
 	whole := len(outcomes) == len(e.leaves)
 	if whole {

@@ -1,5 +1,0 @@
-//go:build !amd64 || purego
-
-package multisha
-
-func (*Batch) hashPairs() (jobs int) { return 0 }
