@@ -125,7 +125,7 @@ func (c pageChecker) check(response *tallyv1.GetHistoryResponse, start *uint64) 
 	h.Movements = make([]Movement, 0, len(response.GetEntries()))
 	var proof, resultProof [][]byte
 	for i, entry := range response.GetEntries() {
-		var m *tallyv1.Movement // The last release sends none.
+		var m *tallyv1.Movement // The second release sends none.
 		if i < len(response.GetMovements()) {
 			m = response.GetMovements()[i]
 		}

@@ -90,7 +90,7 @@ func (r *Reader) balance(ctx context.Context, account, least uint64, fresh Fresh
 		}
 		mustProve := r.trust.switched()
 		if a.response.GetCertificate() == "" && !mustProve {
-			a.Verified, err = stated(a.response.GetVerified(), fresh) // The last release sends none.
+			a.Verified, err = stated(a.response.GetVerified(), fresh) // The second release sends none.
 		} else {
 			_, a.Verified, err = r.certify(ctx, n, a.response, fresh)
 		}

@@ -7,7 +7,7 @@ import (
 	"tally/verify"
 )
 
-// Statement says whose history an [Evidence] holds, in a statement that the last release exported. Its entries are oldest first.
+// Statement says whose history an [Evidence] holds, in a statement that the second release exported. Its entries are oldest first.
 type Statement struct {
 	Account uint64 `json:"account"`
 	// Opening is the balance before the first entry, which is zero if that entry opens the account.

@@ -1,4 +1,4 @@
-# Checking this round's promises from outside
+# Checking the new promises from outside
 
 The feed, the links, admission, recovery and the ledger were all rewritten in one round. [The first outside check](independent-check.md) knew none of
 that. It had no packets, so the voters' UDP links never ran under it. Its ledger had two commands, its clusters were young, and it never lost two voters.

@@ -17,7 +17,7 @@ to 1,000, so all four runs had the same voters. Reads were 100 a second for each
 - **At 1,000 the latency was high from the first second, before any herd or fault.** p50 was 28 against 16 to 19, and the lead moved 21 times. Voter a's machine
   was 4.5 cores busy against 3.0 to 3.4, in user and in system time alike, while c's and the spare's did not change. No CPU time was withheld from it.
   We suspect that new learners shared its host or its host's link, since the cluster then moved 40 GB/s. We did not show that, and a cost that
-  grows with the learners and falls on the leader alone is not ruled out. The run could not be repeated within the pool's budget.
+  grows with the learners and falls on the leader alone is not ruled out. The run was too costly to repeat.
 - **The graph held still.** 400 learners were at most seven hops deep and moved about 20 times in a run. 993 were at most eight deep and moved about 135 times.
 - **Most learners recover in time.** Half were current within 2.4 s of each release. In the second run with 400, one and two took over 5 s, and with 993, 53 and 6.
   [The slow ones](bridging-a-stall.md#a-link-that-is-only-just-wide-enough) that we looked at seemed to have narrow links, or had busy hosts.

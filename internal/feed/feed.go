@@ -39,7 +39,7 @@ type Config struct {
 	// Latency is how long a voter's commands have taken to be saved of late. Serving old entries
 	// slows down when it rises. It may be nil.
 	Latency func() time.Duration
-	// Barrier logs the nonces of learners of the last release. They are fed if it is set, until Switched.
+	// Barrier logs the nonces of learners of the second release. They are fed if it is set, until Switched.
 	Barrier  func(nonces []byte) error
 	Switched func() bool
 	// Hints names more voters for Follow to try. It may be nil.

@@ -10,7 +10,7 @@ import (
 )
 
 // A connection carries frames, each a tag and one of the messages below. The protocol's version
-// is in its ALPN name. The first message is an ask, or a join from a learner of the last release.
+// is in its ALPN name. The first message is an ask, or a join from a learner of the second release.
 const (
 	tagTree uint8 = iota
 	tagAsk

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// Learners of the last release take the log only through their relay tree. A voter stands at the top of that
+// Learners of the second release take the log only through their relay tree. A voter stands at the top of that
 // tree during an upgrade: it feeds a few of them, and sends the others on to those, who relay as they always did.
 
 const (
@@ -21,7 +21,7 @@ const (
 	treeNonceBytes = 512 << 10
 )
 
-// TreeLearner is what a learner of the last release says of itself. Nothing checks it.
+// TreeLearner is what a learner of the second release says of itself. Nothing checks it.
 type TreeLearner struct {
 	Name, Address, Parent string
 	Thin                  bool
@@ -35,7 +35,7 @@ type treeTop struct {
 	slots map[*conn][]TreeLearner
 }
 
-// TreeLearners lists the learners of the last release that this voter feeds, at first or later hand.
+// TreeLearners lists the learners of the second release that this voter feeds, at first or later hand.
 func (n *Node) TreeLearners() []TreeLearner {
 	n.tree.mu.Lock()
 	defer n.tree.mu.Unlock()

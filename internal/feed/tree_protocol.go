@@ -15,9 +15,9 @@ const (
 
 const (
 	nonceBytes = 16
-	// maxTreeNonces is the most that the last release sends at once.
+	// maxTreeNonces is the most that the second release sends at once.
 	maxTreeNonces = 256 << 10
-	// maxTreeAddress is the longest address that the last release reads in a redirect.
+	// maxTreeAddress is the longest address that the second release reads in a redirect.
 	maxTreeAddress = 300
 )
 

@@ -13,7 +13,7 @@ import (
 	"tally/internal/testing/kit/logtest"
 )
 
-// joinAsBefore asks for a full slot with the last release's bytes, and returns the answer.
+// joinAsBefore asks for a full slot with the second release's bytes, and returns the answer.
 func (c *cluster) joinAsBefore(name string, voter *testNode) (*conn, []byte) {
 	learner := c.learner(name)
 	link := newConn(c.Context(), logtest.Must(learner.cfg.Dial(c.Context(), voter.cfg.Address, transport.Feed)))

@@ -57,7 +57,7 @@ type Node struct {
 	MarkDir string   `json:"mark_dir,omitempty"` // memory-backed folder for the continuity mark
 	Peers   []string `json:"peers,omitempty"`    // nodes to ask first, besides the voters in the genesis
 	Thin    bool     `json:"thin,omitempty"`     // a learner leaves attachments out
-	FanOut  int      `json:"fan_out,omitempty"`  // ignored; files written for the last release may have it
+	FanOut  int      `json:"fan_out,omitempty"`  // ignored; files written for the second release may have it
 	Retain  Size     `json:"retain,omitzero"`    // bytes of log to keep; zero keeps all
 	Memory  Size     `json:"memory,omitzero"`    // what the process may use; zero asks its cgroup or host
 	Archive string   `json:"archive,omitempty"`  // a folder, or s3://bucket/prefix

@@ -20,7 +20,7 @@ func claimAccount(submitter string, commands verify.Hash) uint64 {
 	return binary.BigEndian.Uint64(sum[:]) | 1<<63
 }
 
-// checkUnclaimed refuses a file that a run by ids has sent, as the last release's command does even after the switch.
+// checkUnclaimed refuses a file that a run by ids has sent, as the second release's command does even after the switch.
 // The ledger knows none of that run's lines.
 func (j *Job) checkUnclaimed(ctx context.Context) error {
 	if _, hasAnonymous := j.find(line.anonymous); !hasAnonymous {

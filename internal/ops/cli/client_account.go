@@ -68,7 +68,7 @@ With --unproved or --stale it answers at once, and says which part is only the n
 func readBalance(ctx context.Context, r *client.Reader, account uint64, fresh client.Freshness, atOnce bool) (client.Balance, error) {
 	if !atOnce {
 		b, err := r.ProvedBalance(ctx, account, fresh)
-		// A cluster that began on the last release proves no balance until its upgrade is finished.
+		// A cluster that began on the second release proves no balance until its upgrade is finished.
 		if !errors.Is(err, client.ErrUnproved) || r.Trust().History().Genesis().BornSwitched() {
 			return b, err
 		}

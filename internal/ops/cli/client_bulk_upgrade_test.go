@@ -6,7 +6,7 @@ import (
 	"tally/internal/testing/kit/testcluster"
 )
 
-// Users' machines are upgraded later than the cluster, so the last release's command sends files after the switch too.
+// Users' machines are upgraded later than the cluster, so the second release's command sends files after the switch too.
 func TestAFileThatTheLastReleaseSentIsNotPaidAgain(t *testing.T) {
 	const claim = "11717580663332143615" // the account that it opens for this file
 	s := startSession(t, testcluster.Options{})

@@ -12,7 +12,7 @@ import (
 	"tally/verify"
 )
 
-// startUnswitched starts a cluster whose genesis is like one of the last release, so that it runs rules 1.
+// startUnswitched starts a cluster whose genesis is like one of the second release, so that it runs rules 1.
 func startUnswitched(t *testing.T) session {
 	t.Parallel()
 	c := testcluster.New(t, testcluster.Options{})

@@ -109,7 +109,7 @@ func voterAddresses(status *tallyv1.NodeStatus) []string {
 	return addresses
 }
 
-// followers are the learners that a node knows of. Only a node of the last release gives its children's addresses.
+// followers are the learners that a node knows of. Only a node of the second release gives its children's addresses.
 func followers(status *tallyv1.NodeStatus) []*tallyv1.Follower {
 	all := slices.Concat(status.GetFeed().GetDescendants(), status.GetFeed().GetChildren())
 	return slices.DeleteFunc(all, func(f *tallyv1.Follower) bool { return f.GetAddress() == "" })

@@ -132,7 +132,7 @@ func (s *Store) identify(use ArchiveUse) error {
 	if base.Size() == 0 && s.archiving.archived.Load() == 0 {
 		return use.Archive.Claim(s.ctx, s.options.Host)
 	}
-	// The last release wrote no label. Its archive is known by holding what this node has dropped.
+	// The second release wrote no label. Its archive is known by holding what this node has dropped.
 	if base.Size() == 0 {
 		return err
 	}
