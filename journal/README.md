@@ -1,0 +1,132 @@
+# The journal
+
+One file for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. A file describes the code of its day,
+so its paths and figures may be out of date. [The docs](../README.md#documentation) describe the present.
+
+## Agreement
+
+| file | about | since then |
+|---|---|---|
+| [slow-steps](slow-steps.md) | Why a slow decision takes one trip a step, and not a round trip | |
+| [cut-interval](cut-interval.md) | When the leader cuts | |
+| [failover](failover.md) | Where a failover's milliseconds went | |
+| [a-stalled-connection](a-stalled-connection.md) | Why one stalled connection does not move the lead | |
+| [a-fault-that-moves](a-fault-that-moves.md) | Spare connections, against a fault that follows the leader | **In part replaced.** They are now the fallback from [UDP](link-parity.md). |
+| [checksums](checksums.md) | Guarding a command against flipped bits | |
+| [boots-and-keys](boots-and-keys.md) | Lanes' boots, keeping a key, and what counts as lost | |
+| [the-lent-id-window](the-lent-id-window.md) | The ids that a voter borrows with a snapshot | |
+
+## Recovery and membership
+
+| file | about | since then |
+|---|---|---|
+| [no-second-history](no-second-history.md) | Permits: why a power cut waits for an operator | |
+| [catch-up-by-the-feed](catch-up-by-the-feed.md) | Why a lagging voter fetches certified blocks | |
+| [a-laggards-source](a-laggards-source.md) | Which source it picks | |
+| [retiring-and-moving](retiring-and-moving.md) | Refusing a retired voter, and changing an address | |
+| [a-swap-without-a-gap](a-swap-without-a-gap.md) | Connecting to the newcomer first | |
+| [successor](successor.md) | Going on after two voters are lost | |
+
+## Links
+
+| file | about | since then |
+|---|---|---|
+| [link-parity](link-parity.md) | UDP with a sliding-window code | |
+| [link-congestion](link-congestion.md) | Telling congestion from loss | |
+| [congestion-control](congestion-control.md) | CUBIC, and BBR under loss, for what stays on TCP | |
+| [gathered-tls-writes](gathered-tls-writes.md) | One system call for many TLS records | |
+
+## Clients and load
+
+| file | about | since then |
+|---|---|---|
+| [client-hedging](client-hedging.md) | When a client leaves its voter | **In part replaced.** Copies for lateness, and the client's own window, gave way to [credit](admission.md). |
+| [the-detour](the-detour.md) | Receipts from the follower while a voter is out | |
+| [client-transport](client-transport.md) | Plain frames in place of HTTP/2 | |
+| [client-sweeps](client-sweeps.md) | Reading many clients on one wake-up | |
+| [admission](admission.md) | Where the queue forms under overload | |
+| [sharing-a-node](sharing-a-node.md) | Budgets by name, so that no caller hurts the rest | |
+
+## The feed
+
+| file | about | since then |
+|---|---|---|
+| [a-striped-feed](a-striped-feed.md) | Sealed Reed-Solomon stripes | |
+| [congestion-in-the-feed](congestion-in-the-feed.md) | What collapsed on narrow and lossy links | |
+| [feeding-old-learners](feeding-old-learners.md) | The top of the old tree, kept for upgrades | |
+| [relay-trees](relay-trees.md) | One relay tree, or stripes | **Replaced** by [stripes](a-striped-feed.md). |
+| [relay-repair](relay-repair.md) | How the tree noticed and repaired a fault | **Replaced** by [stripes](a-striped-feed.md). |
+| [bridging-a-stall](bridging-a-stall.md) | A standby connection past a late parent | **Replaced** by [stripes](a-striped-feed.md). |
+| [a-herd-on-one-machine](a-herd-on-one-machine.md) | Learners that read their host's load | **Replaced** by [a backlog down the stripes](a-striped-feed.md#a-herd). |
+
+## Storage
+
+| file | about | since then |
+|---|---|---|
+| [store-layout](store-layout.md) | One stream, and a tree of tiles | |
+| [writing-segments](writing-segments.md) | How the log's files are written | **In part replaced.** The zeros ahead of the log are gone. |
+| [a-shared-disk](a-shared-disk.md) | Learners on the voters' disk, and the page cache | **In part replaced.** Turns and rests are gone. |
+| [nothing-is-deleted](nothing-is-deleted.md) | Read errors, and setting damage aside | |
+| [retention-and-latency](retention-and-latency.md) | What pruning costs the commands | |
+| [archive-layout](archive-layout.md) | Packs, heads and seals | |
+| [trusting-the-archive](trusting-the-archive.md) | Its label, and who checks it | |
+| [snapshots](snapshots.md) | When to take one, and when to take a peer's | |
+
+## State and proofs
+
+| file | about | since then |
+|---|---|---|
+| [state-hash](state-hash.md) | Freezing and hashing a large state | **In part replaced.** A machine with provable tables is hashed as in [provable-state](provable-state.md). |
+| [provable-state](provable-state.md) | Proving one row, one line and one time | |
+| [the-switch](the-switch.md) | Changing the rules of a running log | |
+| [wrong-states](wrong-states.md) | Faults of a state machine, and reads that only look fresh | |
+| [verifier-review](verifier-review.md) | What reading the verifier line by line found | |
+| [audit-speed](audit-speed.md) | Keeping all but the replay off its core | |
+
+## The ledger
+
+| file | about | since then |
+|---|---|---|
+| [ledger-index](ledger-index.md) | Finding an account among millions | |
+| [references](references.md) | Booking a payment once, within a bound | |
+| [proved-statements](proved-statements.md) | A statement as a chain of proved lines | |
+| [bulk-files-in-the-ledger](bulk-files-in-the-ledger.md) | A file's progress, kept by the ledger | |
+| [bulk-submit](bulk-submit.md) | A file's progress, kept as ids | **In part replaced.** Only files that the ledger cannot count go this way. |
+
+## Operating
+
+| file | about | since then |
+|---|---|---|
+| [operators-tools](operators-tools.md) | Folders, status, replace and restore | **In part replaced.** `tally vouch` gave way to [permits](no-second-history.md), and reports up the tree to the roster. |
+| [credentials-and-rotation](credentials-and-rotation.md) | Files that reload in place | **In part replaced.** [Enrolment](enrolment.md) spares the copying. |
+| [enrolment](enrolment.md) | Tokens, and trust that only moves forwards | |
+| [status-page](status-page.md) | Who serves it | |
+| [defaults-reviewed](defaults-reviewed.md) | Defaults that a review found unsafe | |
+
+## Speed and size
+
+| file | about | since then |
+|---|---|---|
+| [baseline](baseline.md) | The first commit that did the main job | |
+| [throughput](throughput.md) | What limits the rate, and where a voter's CPU goes | |
+| [cost-of-an-entry](cost-of-an-entry.md) | The serial work for one entry | **In part replaced.** Our own tables for Ed25519 are gone. |
+| [hand-offs](hand-offs.md) | Fewer changes of thread in a voter | **In part replaced.** A plain lock and Go's timer are back. |
+| [two-hashes-at-a-time](two-hashes-at-a-time.md) | SHA-256 in pairs | **Replaced** by the standard library again. |
+| [second-round-of-speed](second-round-of-speed.md) | Which gains held up in alternating runs | |
+| [pool-runs](pool-runs.md) | Up to 1,000 machines, with the relay tree; the reports are in [pool/](pool) | |
+| [peer-settings](peer-settings.md) | How the other systems were set up | |
+| [redesign](redesign.md) | Folders, lines and constants before and after, and what each deletion cost | |
+
+## Testing
+
+| file | about | since then |
+|---|---|---|
+| [simulator](simulator.md) | Driving the real core, a million seeds over | |
+| [lab-network](lab-network.md) | Delaying streams | |
+| [packet-lab](packet-lab.md) | Losing real packets | |
+| [lab-power-cuts](lab-power-cuts.md) | Cutting the power to a real process | |
+| [judging-a-run](judging-a-run.md) | Checking every answer of a long run | |
+| [overlapping-faults](overlapping-faults.md) | What those scenarios found | |
+| [independent-check](independent-check.md) | The checker that shares no code with the product, and its first bugs | |
+| [outside-check](outside-check.md) | That checker, extended to packets, permits and the ledger's second rules | |
+| [changed-fault-tests](changed-fault-tests.md) | Each fault test that changed, and whether it is as strict | |
