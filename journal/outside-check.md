@@ -49,3 +49,37 @@ A name in quotes is a line of `tally-check`'s output. "Not here" means that only
 - **Bounds are lowered** to 512 references and a handful of holds, mandates and ranges. With the defaults no run would forget a reference or see `full`.
 - **The loss of two voters is a last act**, and not one more random fault. The judge then knows exactly which answers a successor may take back.
 - **The operator is strict.** It adds a flag to `tally resume` only when the command asks for it, and never `--no-witnesses`.
+
+## What it found
+
+All runs were on one shared 32-core VM at a load of 100 to 300, with fresh seeds.
+
+| | fault of the product | how it showed | cause |
+|---|---|---|---|
+| 1 | One client's command was booked in another's name | A sound command got `invalid_argument` for the id "", 27 ms after another client had sent noise to that voter | All framed streams shared one request, and a failed decoding did not empty it. A frame with a whole transfer and one bad byte then gave "bob never sent the entry at 527". That frame is now one of the abuses. The last release lacks the fault. |
+| 2 | A voter panicked as it was swapped out | Once in eleven schedules, and once in 536a348 | It went on with its turn after it had lost its seat. |
+| 3 | `tally upgrade finish` exited with 0 and did nothing | Proved balances had no rows, and no entry had a time | No voter answered, so none had a newer build. |
+| 4 | A learner that lagged behind the switch called sound reads invalid | Four upgrades of ten | It judged the request by its own rules, so a client would not have asked another node. |
+| 5 | Fresh commands were refused as outside the id window | Eight commands, in one schedule of 26 | By reading: a proposer that hears no peer logs the current time 0, and every id is then too far ahead. |
+| 6 | A false `two_voters_lost`, which advises a successor | For 0.7 s, in one schedule of 26 | A rolled-back voter counted two wiped machines that had held seats in its stale membership. |
+
+The runbook for a full disk also read as if a newcomer needed only `retain`. A node with `retain` and no `archive` refuses to start.
+
+The reference ledger matched every result, salt, line and row from its first run. `ledger-formats.md` leaves open whose name a mandate or a range
+counts for when names tie for forgetting, and that closing an account ends its freeze. The guesses were right, or never mattered.
+
+## Wrong guesses
+
+- **The rig passed `--peer` to every node,** as it always had. That replaced the `peers` which `tally successor found` writes for the new voters, and four
+  successors never started. Voters now get no flag that the runbooks lack.
+- **Fault 3 was first blamed on `GetBalance`,** for not waiting. The record showed that the log had no switch. The judge now says so in those words.
+- **Eleven clusters in one process** gave a heap of 17 GB, and five schedules of 24 ran out of time. The same 47,000 entries took 2 s to read from one node and 15 s from the next,
+  and a read that waits for nothing took up to 250 ms at the median. No limit was raised. Each schedule got a process of its own, and none of the next 26 ran out of time.
+- Two failures were the checker's: it sent a wrong checksum to the last release, which has no such field, and it took `tally resume`'s refusal for a fault while the archive was down.
+
+## The first full check
+
+After faults 1 to 3 were mended: 26 schedules of two minutes, half of them on old clusters, with 4,663 faults and 8.5 million calls. Faults 5 and 6 were its two
+failures. No run of any length showed a fork, a lost entry or a wrong balance, apart from fault 1.
+
+With fault 4 mended too, ten rolling upgrades from 536a348 passed under 758 faults, in which nodes went back 17 times.
