@@ -1,6 +1,6 @@
 # Fault tests that changed since 536a348
 
-A changed fault test can hide the fault that made it fail. So a reviewer who had written none of the changes compared each test
+A changed fault test can hide the fault that made it fail. So a model that had written none of the changes compared each test
 with its form at 536a348, from `git diff -M` and from the lists of test names at both commits. The question was whether it is as strict,
 apart from behaviour that was changed on purpose.
 
@@ -18,7 +18,7 @@ apart from behaviour that was changed on purpose.
 | test | what is lost |
 |---|---|
 | The checker's cuts | A healed cut used to reset the connections half of the time. Now only kills and restarts end them. |
-| The checker's upgrade | No voter loses its data or its mark while another runs the old build, as the runbook asks. At 536a348 that was played. Each upgrade and each step back still makes one voter unproven. By hand, under load and with retention, an old and a new voter and learner were each wiped in a mixed cluster, and came back alone. |
+| The checker's upgrade | No voter loses its data or its mark while another runs the old build, as the runbook asks. At 536a348 that was played. Each upgrade and each step back still makes one voter unproven. In a separate trial, under load and with retention, an old and a new voter and learner were each wiped in a mixed cluster, and came back alone. |
 
 Its other changes are stricter: faults come more often, a stop has 10 s and not 20, and `resume` needs witnesses.
 

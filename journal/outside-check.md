@@ -1,6 +1,6 @@
 # Checking the new promises from outside
 
-The feed, the links, admission, recovery and the ledger were all rewritten in one round. [The first outside check](independent-check.md) knew none of
+The feed, the links, admission, recovery and the ledger were all rewritten for one release. [The first outside check](independent-check.md) knew none of
 that. It had no packets, so the voters' UDP links never ran under it. Its ledger had two commands, its clusters were young, and it never lost two voters.
 So [`tally-check`](../docs/checker.md) was extended from the README and `docs/` alone, without reading the product's ledger or verifier.
 

@@ -43,4 +43,4 @@ What is left: the feed hashes each chunk alone as it arrives (0.04 core), and th
 ## Taken out again
 
 The commit "Take two SHA-256 hashes at a time" has the code, and the next to touch it reverts it. It put assembly of our own under every proof that `verify` checks,
-in the same round that took our own curve arithmetic out of there. About 0.07 core, never confirmed on a quiet or a separate machine, does not pay for that.
+in the same release that took our own curve arithmetic out of there. About 0.07 core, never confirmed on a quiet or a separate machine, does not pay for that.

@@ -89,7 +89,8 @@ func (n *Node) open(ctx context.Context, conn *transport.Conn, called string) (*
 		m, err = l.read()
 	}
 	var ok bool
-	if l.hello, ok = m.(hello); err == nil && !ok {
+	l.hello, ok = m.(hello)
+	if err == nil && !ok {
 		err = unexpected(m)
 	}
 	if err != nil {

@@ -130,7 +130,8 @@ func (a *app) rootCommand() *cobra.Command {
 		Long: `Tally is a replicated command log. Three voters order commands, and learners copy and verify the log.
 
 Exit codes: 0 done, 1 failed, 2 bad command line, 3 unavailable (safe to retry),
-4 refused or not found, 5 outcome unknown (look the id up), 6 a check found a problem, 7 not proved.`,
+4 refused or not found, 5 outcome unknown (look the id up), 6 a check found a problem, 7 not proved,
+8 saved, but the output could not be written.`,
 		Example:       "  tally dev\n  tally status",
 		Version:       version.String(),
 		SilenceErrors: true,
