@@ -93,6 +93,9 @@ func leaderName(r consensus.Report) string {
 	return r.Membership.Seats[r.Leader].Name
 }
 
+// lostAfter lets a voter that was rolled back learn of later memberships, before it judges by voters that have since been retired.
+const lostAfter = 5 * time.Second
+
 func ownConditions(r consensus.Report, cause consensus.Cause) []condition {
 	switch r.State {
 	case consensus.StateCatchingUp:
@@ -103,8 +106,11 @@ func ownConditions(r consensus.Report, cause consensus.Cause) []condition {
 		return []condition{{"voter_displaced", "another process was admitted to this voter's seat, so this one has stopped voting",
 			"Find the second process that uses this credential, and stop one of the two."}}
 	case consensus.StateStopped:
-		return []condition{{"two_voters_lost", "two voters have lost data, so the cluster has stopped",
-			"Put back either voter's current disk and run `tally resume --never-restored`, or found a successor cluster with `tally successor`."}}
+		if r.Quiet < lostAfter {
+			return nil
+		}
+		return []condition{{"two_voters_lost", fmt.Sprintf("two voters of epoch %d have lost data, so the cluster has stopped, unless it has a later epoch", r.Membership.Epoch),
+			"If `tally status` shows two voters voting, let this one reach them. Otherwise put back either voter's current disk and run `tally resume --never-restored`, or found a successor cluster with `tally successor`."}}
 	case consensus.StateUnproven:
 		return []condition{unprovenCondition(r, cause)}
 	case consensus.StateVoting:
