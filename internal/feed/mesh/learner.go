@@ -17,7 +17,9 @@ const (
 	// A head tells the sealer what it has applied after every ackBytes, and after ackTime if the log has grown at all.
 	ackBytes = 384 << 10
 	ackTime  = 50 * time.Millisecond
-	// It tells all the voters every beatTime, which shows them that it is there.
+	// guestAfter is how long a new process waits for its row before it takes the stripes as a guest.
+	guestAfter = 5 * time.Second
+	// A head tells all the voters every beatTime, which shows them that it is there.
 	beatTime = 200 * time.Millisecond
 )
 
@@ -26,6 +28,7 @@ const (
 type learner struct {
 	*Node
 	policy   *route.Learner
+	patient  bool // it has just started, and waits for its row
 	position roster.Position
 	timer    *time.Timer
 	timerAt  time.Duration
@@ -126,6 +129,11 @@ func (l *learner) place(now time.Duration) {
 		if m.Name == l.cfg.Name && !sameAddress(m.Address, l.cfg.Address) {
 			l.position = layout.Position(l.cfg.Name + "\n" + l.cfg.Address)
 		}
+	}
+	// Hundreds that start together would each call twenty of the first few relays, and hang up a moment later.
+	l.patient = !l.position.Listed && now < guestAfter
+	if l.patient {
+		l.position.Sources = nil
 	}
 	l.policy.Place(now, l.position)
 	l.admit()

@@ -27,6 +27,9 @@ const (
 // tend does what is due every reportTime. The caller holds mu.
 func (l *learner) tend(now time.Duration) {
 	l.noteHead(now)
+	if l.patient {
+		l.place(now)
+	}
 	wait.Nudge(l.ready) // A snapshot may have brought the log to a parcel.
 	l.sendCensus(now)
 	for _, address := range l.voters {

@@ -46,9 +46,9 @@ func (d *Density) Sparse(learners, bytes int, logTime int64) (sparse, woke bool)
 	return large && !d.Busy, large && d.Busy && !was
 }
 
-// noteDensity follows the sealer: at once if a block is not sparse, and otherwise after a while.
+// noteDensity follows the sealer: at once if a block needs all stripes, and after a while of sparse ones.
 func (l *Learner) noteDensity(now time.Duration, b *Block) {
-	if !b.Sparse() {
+	if b.Data > 1 || !b.Sparse() && now < l.appetite.denseUntil {
 		l.appetite.denseUntil = now + sparseDelay
 	}
 	l.setSparse(now)
