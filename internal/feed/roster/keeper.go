@@ -17,6 +17,9 @@ const (
 	accusers = 3
 	// Each name's complaints count against only mostAccused others at a time, so a few that collude can demote only a few.
 	mostAccused = 4
+	// At most one learner in demotedShare is a leaf for complaints. If more are slow, the fault is no one relay's,
+	// and each that is relieved would load the rest further.
+	demotedShare = 8
 	// mostChanges in one batch keep its entry small, and spread the handshakes of a thousand new learners over seconds.
 	mostChanges = 256
 )
@@ -118,6 +121,9 @@ func (k *Keeper) Plan(now time.Time, r Roster) Plan {
 		if m.Standing == Away {
 			continue
 		}
+		if m.Standing == Slow || m.Standing == Liar {
+			p.demoted++
+		}
 		p.present++
 		if p.silent(m) {
 			absent++
@@ -149,6 +155,7 @@ type planner struct {
 	now     time.Time
 	taken   map[forestPlace]bool
 	present int
+	demoted int
 	outage  bool
 }
 
@@ -171,7 +178,8 @@ func (p *planner) review(m Member) {
 			p.set(m, Away)
 		}
 	case m.Standing == Relay:
-		if verdict := p.verdict(m, d); verdict != Relay {
+		if verdict := p.verdict(m, d); verdict != Relay && p.demoted <= p.present/demotedShare {
+			p.demoted++
 			p.set(m, verdict)
 		}
 	case age > penalty || m.Standing == Unreachable: // A probe may have failed by chance, so the first few come quickly.

@@ -115,3 +115,15 @@ func TestALearnerThatAnswersLateBecomesARelay(t *testing.T) {
 		t.Errorf("got %+v", o.Members)
 	}
 }
+
+func TestWhenAllAreSlowFewAreRelieved(t *testing.T) {
+	o := newOffice(80)
+	for i, m := range o.Members {
+		for by := 1; by <= accusers; by++ {
+			o.Complain(o.now.Add(time.Second), o.Members[(i+by)%80].Name, m.Name, false)
+		}
+	}
+	if o.pass(Silence); len(o.with(Slow)) != 80/demotedShare+1 {
+		t.Errorf("%d of 80 are leaves", len(o.with(Slow)))
+	}
+}
