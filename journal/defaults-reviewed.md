@@ -1,6 +1,6 @@
 # Defaults that a review found unsafe
 
-A reviewer read each warning and option in the docs and in `--help`, and upgraded real clusters from 536a348 with both releases' commands.
+A model read each warning and option in the docs and in `--help`, and upgraded real clusters from 536a348 with both releases' commands.
 
 | what was found | options | choice |
 |---|---|---|

@@ -10,7 +10,7 @@ import (
 	"tally/internal/testing/kit/testcluster"
 )
 
-// beforePermits is the second release whose voters took any three as a quorum.
+// beforePermits is the second release, whose voters took any three as a quorum.
 const beforePermits = "536a348"
 
 func buildRelease(t *testing.T, commit string) string {
