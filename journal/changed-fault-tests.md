@@ -43,7 +43,7 @@ Its other changes are stricter: faults come more often, a stop has 10 s and not 
 | `TestEveryStorageCallFailsInTurn` | 6 of 12 cases by default, under bursts | New since 536a348, and changed while passing. Every phase and call is still failed; CI runs all twelve. |
 | `TestFreshness` | A barrier may pass while its last stale read waits | Log time after a leap now needs one. The assertions are the same. |
 | The simulations in `route` | They settle for 3 s, not 2 | New since 536a348. Those run for the comparison, all but churn, pass with 2 s too. |
-| `TestNoBitThatFlipsInAVoterIsCertified` | It restarts a voter that exits, as a supervisor would | New since 536a348. An exit costs only time, and every command is still checked. Its rare failure was the product's: a peer refused a whole block over one damaged entry. |
+| `TestNoBitThatFlipsInAVoterIsCertified` | It restarts a voter that exits, as a supervisor would | New since 536a348. An exit costs only time, and every command is still checked. Its rare failure was the product's: a repair missed the write buffers, and a peer refused a whole block over one damaged entry. |
 | The checker's `resume` | It is retried while the archive is down | That refusal is on purpose. Recovery is still demanded. |
 | `TestBudgetYieldsToConsensus` | The budget has no ceiling of its own | The steps at which it yields are the same. |
 
