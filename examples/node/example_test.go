@@ -21,7 +21,9 @@ func node(t *testing.T, args ...string) string {
 	return string(output)
 }
 
-func TestItAgreesWithThePublishedVectors(t *testing.T) { node(t, "--test", "vectors.test.mjs", "proofs.test.mjs") }
+func TestItAgreesWithThePublishedVectors(t *testing.T) {
+	node(t, "--test", "vectors.test.mjs", "proofs.test.mjs")
+}
 
 func TestItSavesACommandInARealCluster(t *testing.T) {
 	testprogram.Find(t, "node")
