@@ -1,11 +1,24 @@
 package testcluster
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"tally/client"
+	"tally/internal/base/wait"
 )
+
+// SubmitWhenThereIsRoom is SubmitAsync, tried again after a pause for as long as the client is too busy.
+func SubmitWhenThereIsRoom(ctx context.Context, user *client.Client, command client.Command, done func(client.Receipt, error)) error {
+	err := user.SubmitAsync(ctx, command, done)
+	for errors.Is(err, client.ErrFull) && wait.Sleep(ctx, time.Millisecond) {
+		err = user.SubmitAsync(ctx, command, done)
+	}
+	return err
+}
 
 // Fill saves that many opaque commands, each with an attachment of a size.
 func (c *Cluster) Fill(count, attachment int) {
@@ -21,7 +34,7 @@ func (c *Cluster) Fill(count, attachment int) {
 	ctx, memo := c.Context(), make([]byte, attachment)
 	for range count {
 		answered.Add(1)
-		c.must(user.SubmitAsync(ctx, client.Command{ID: client.NewID(), Opaque: true, Data: []byte("filler"), Attachment: memo}, func(_ client.Receipt, err error) {
+		c.must(SubmitWhenThereIsRoom(ctx, user, client.Command{ID: client.NewID(), Opaque: true, Data: []byte("filler"), Attachment: memo}, func(_ client.Receipt, err error) {
 			if err != nil {
 				once.Do(func() { failure = err })
 			}
