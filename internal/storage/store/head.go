@@ -153,6 +153,11 @@ func (h *head) settle() error {
 	if l.synced == h.settled {
 		return nil
 	}
+	return h.takeTurn(l)
+}
+
+// takeTurn makes the older of the two durable copies say l.
+func (h *head) takeTurn(l label) error {
 	if _, err := h.file.WriteAt(l.sector(), (1+h.turn)*disk.SectorSize); err != nil {
 		return err
 	}

@@ -169,9 +169,19 @@ func (s *Store) close() (err error) {
 	s.log.refuseWaiters()
 	s.workers.Wait()
 	if !s.options.ReadOnly {
-		err = s.checkpoint()
+		err = s.lastCheckpoint()
 	}
 	return errors.Join(err, s.release())
+}
+
+// lastCheckpoint leaves every copy of the label current, so that any one of them shows it if the log loses its end.
+func (s *Store) lastCheckpoint() error {
+	if err := s.checkpoint(); err != nil {
+		return err
+	}
+	s.checkpointing.Lock()
+	defer s.checkpointing.Unlock()
+	return s.classify(s.head.takeTurn(s.head.current()))
 }
 
 // release closes whatever Open got as far as opening.
