@@ -30,6 +30,25 @@ func TestFetcherGetsPastALiar(t *testing.T) {
 	t.Error("asking again never reached the honest source")
 }
 
+func TestFetcherGetsABlockThatIsDamagedInAnotherPlaceOnEachNode(t *testing.T) {
+	c := newCluster(t).withVoters()
+	c.fill(30)
+	var addresses []string
+	for i, v := range c.voters {
+		v.log.Lost.Store(uint64(27 + i))
+		addresses = append(addresses, v.cfg.Address)
+	}
+	f := NewFetcher(c.learner("asker").cfg.Dial, func() []string { return addresses })
+	for index := uint64(20); index < 30; {
+		for _, entry := range logtest.Must(f.Fetch(t.Context(), index, 30)) {
+			if entry.Leaf() != logtest.Entry(int(index)).Leaf() {
+				t.Fatalf("entry %d is another", index)
+			}
+			index++
+		}
+	}
+}
+
 // longLog certifies enough small entries to put a new node far behind.
 func (c *cluster) longLog() uint64 {
 	return c.certify(func(l *logtest.Log) {

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -105,18 +106,19 @@ func (s *sender) sendRange(ctx context.Context) error {
 	return nil
 }
 
-// sendBare sends exactly the entries asked for.
+// sendBare sends exactly the entries asked for, or those before the first that is damaged here.
+// Without those, nodes that have each lost another entry of one block could not repair each other.
 func (s *sender) sendBare(ctx context.Context) error {
 	for from := s.From; from < s.To; {
-		block, err := s.read(ctx, from, s.bytesFor(s.To-from))
-		if err != nil {
-			return err
+		block, missing := s.read(ctx, from, s.bytesFor(s.To-from))
+		if missing != nil && len(block.Entries) == 0 {
+			return missing
 		}
 		raw, err := leading(block.Entries, s.To-from)
 		if err == nil {
 			err = s.write(raw, seal{Serial: s.Serial, First: from, Certificate: block.Certificate})
 		}
-		if err != nil {
+		if err := cmp.Or(err, missing); err != nil {
 			return err
 		}
 		from = block.Certificate.Size
@@ -129,14 +131,17 @@ func (s *sender) bytesFor(count uint64) int {
 	return int(min(blockBytes, min(count, blockBytes)*max(s.entrySize, 64)))
 }
 
-// read takes a block from the store, within the budget.
+// read takes a block from the store, within the budget. With errMissing, it may hold the entries before some damage.
 func (s *sender) read(ctx context.Context, from uint64, maxBytes int) (local.Span, error) {
 	block, err := s.node.cfg.Log.Read(from, min(maxBytes, s.budget.Portion(blockBytes)))
 	if err != nil || block.Certificate.Size <= from {
 		s.node.cfg.Logger.Debug("cannot serve entries", "from", from, "cause", err)
-		return local.Span{}, errMissing
+		err = errMissing
 	}
-	count := block.Certificate.Size - from
+	if err != nil && (!s.Bare || len(block.Entries) == 0) {
+		return local.Span{}, err
+	}
+	count := max(1, block.Certificate.Size-from)
 	s.entrySize = uint64(len(block.Entries)) / count
 	if !wait.Sleep(ctx, s.budget.Spend(s.credit.Charge(count, s.node.cfg.Log.Head().Size, s.share()), s.entrySize)) {
 		return local.Span{}, ctx.Err()
@@ -144,7 +149,7 @@ func (s *sender) read(ctx context.Context, from uint64, maxBytes int) (local.Spa
 	if s.Thin && !s.node.cfg.Thin {
 		block = block.Thinned()
 	}
-	return block, nil
+	return block, err
 }
 
 func (s *sender) send(c local.Span) error {

@@ -17,6 +17,7 @@ type Log struct {
 	Served atomic.Int64                      // entries read for others
 	Spoil  atomic.Pointer[func(*local.Span)] // changes or delays what is read
 	Pruned atomic.Uint64                     // the first index that can be read
+	Lost   atomic.Uint64                     // unless it is 0, the index of a damaged entry
 	Stuck  sync.RWMutex                      // while it is locked, Accept waits
 
 	mu      sync.Mutex
@@ -61,6 +62,14 @@ func (m *Log) Read(from uint64, maxBytes int) (local.Span, error) {
 			s.Entries = append(s.Entries, run.Bytes()...)
 		}
 		s.Certificate, s.Order = blocks[i].Certificate, blocks[i].Order
+	}
+	if lost := m.Lost.Load(); lost > 0 && from <= lost && lost < s.Certificate.Size {
+		sound := 0
+		for range lost - from {
+			sound += logtest.Must(verify.EntrySize(s.Entries[sound:]))
+		}
+		s.Entries = s.Entries[:sound]
+		return s, errors.New("damaged")
 	}
 	m.Served.Add(int64(s.Certificate.Size - from))
 	if spoil := m.Spoil.Load(); spoil != nil {

@@ -15,7 +15,7 @@ type Log interface {
 	// Oldest is the first index that Read can start at.
 	Oldest() uint64
 	// Read returns the entries from an index below the head's size to some later certificate,
-	// about maxBytes of them.
+	// about maxBytes of them. With an error, the span may still hold the sound entries before some damage.
 	Read(from uint64, maxBytes int) (Span, error)
 	// Accept verifies, stores and applies a block. Only an error for which IsRefusal holds is held against the source.
 	Accept(verify.Block) error

@@ -124,8 +124,11 @@ func TestDamagedEntryIsNeverServedAndIsRepaired(t *testing.T) {
 	for _, peer = range [][]verify.Entry{nil, forged, thin} {
 		_, err := s.Record(300)
 		wantError(t, err, ErrDamaged)
-		_, err = s.Read(290, 1<<20)
+		span, err := s.Read(290, 1<<20)
 		wantError(t, err, ErrDamaged)
+		if run, err := verify.ParseRun(span.Entries); err != nil || run.Len() != 10 || run.Leaf(9) != h.Entries[299].Leaf() {
+			t.Fatalf("a peer does not get just the entries before the damage: %v", err)
+		}
 	}
 	if _, err := s.Record(301); err != nil || s.Status().Repaired != 0 {
 		t.Fatalf("the next entry: %v; %+v", err, s.Status())
@@ -326,5 +329,34 @@ func TestABitThatFlipsInMemoryAfterHashingIsNeverServed(t *testing.T) {
 				t.Fatalf("a peer gets %q: %v", span.Entries, err)
 			}
 		})
+	}
+}
+
+func TestAnEntryThatChangesInTheWriteBufferIsRepairedThere(t *testing.T) {
+	for name, written := range map[string]bool{"before the write": false, "after the write": true} {
+		t.Run(name, func(t *testing.T) {
+			h, fsys := newHistory(20, 5), disk.NewMem()
+			o := h.options(fsys)
+			o.Fetch = h.fetch
+			s := open(t, o)
+			h.fill(t, s)
+			if written {
+				testkit.Must(t, s.Sync())
+			}
+			s.log.chunkAt(slotOf(t, s, 19).bytes.end() - 1)[0] ^= 1
+			h.check(t, s, 0)
+			testkit.Must(t, s.Close())
+			h.check(t, open(t, h.options(fsys)), 0)
+		})
+	}
+}
+
+func TestAfterACleanStopEveryCopyOfTheLabelIsCurrent(t *testing.T) {
+	fsys, s := newHistory(20, 5).stopped(t)
+	data := logtest.Must(disk.ReadFile(fsys, filepath.Join(testDir, headName)))
+	for sector := range slices.Chunk(data, disk.SectorSize) {
+		if l, _, err := parseHead(sector); err != nil || l.synced != s.log.progress().end {
+			t.Errorf("a copy says that the log was synced to %d of %d: %v", l.synced, s.log.progress().end, err)
+		}
 	}
 }

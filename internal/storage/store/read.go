@@ -38,7 +38,7 @@ func (w row) isSound(i int, raw []byte, how rigour) bool {
 	return err == nil && e.Leaf() == w.tile.leaf((w.first+uint64(i))%tileWidth)
 }
 
-// entries reads and checks a row's entries into buffer, and returns their length.
+// entries reads and checks a row's entries into buffer, and returns the length of those before the first failure.
 func (r *reader) entries(buffer []byte, w row, how rigour) (n int, err error) {
 	first, slots := w.first, w.slots
 	for i := 0; i < len(slots); {
@@ -51,10 +51,10 @@ func (r *reader) entries(buffer []byte, w row, how rigour) (n int, err error) {
 		}
 		for ; i < j; i++ {
 			raw := buffer[n:][:slots[i].bytes.length]
-			n += len(raw)
 			if !w.isSound(i, raw, how) {
 				return n, fmt.Errorf("entry %d is %w", first+uint64(i), ErrDamaged)
 			}
+			n += len(raw)
 		}
 	}
 	return n, nil

@@ -25,6 +25,7 @@ var errEnough = errors.New("enough")
 // Read returns the log from any index to a certificate: the first one, or a later one of the same
 // epoch if that takes no more than maxBytes. From Size, it is the last block's ending alone, or ErrAhead
 // if there is none. It serves peers, so it neither asks the archive nor waits for a repair.
+// With ErrDamaged, the span's Entries are those before the damage, which a peer may need for its own repair.
 func (s *Store) Read(from uint64, maxBytes int) (Span, error) {
 	return current(s, func(v *view) (Span, error) {
 		l, err := s.locate(v, from, maxBytes)
@@ -88,10 +89,11 @@ func (l Located) Read() (Span, error) {
 		if errors.Is(err, ErrDamaged) {
 			l.store.repairs.request(w.first)
 		}
-		if err != nil {
-			return Span{}, l.store.overtaken(l.view, err)
-		}
 		rest = rest[n:]
+		if err != nil {
+			l.Entries = l.Entries[:l.bytes-len(rest)]
+			return l.Span, l.store.overtaken(l.view, err)
+		}
 	}
 	return l.Span, nil
 }

@@ -193,6 +193,22 @@ func (s *stream) refuseWaiters() {
 	s.drained.Broadcast()
 }
 
+// patch overwrites damaged bytes with what they were, in memory too: the newest are read, and perhaps still to be written, from there.
+func (s *stream) patch(at Position, data []byte) error {
+	s.patchChunks(at, data)
+	return s.segments.patch(at, data)
+}
+
+func (s *stream) patchChunks(at Position, data []byte) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for next, end := max(s.chunked, s.opened, at), min(s.end, at+Position(len(data))); next < end; {
+		next += Position(copy(s.chunkAt(next), data[next-at:end-at]))
+	}
+}
+
 // reachBack notes that a repair may have made the segment of at again, so that dropBefore finds it.
 func (s *stream) reachBack(at Position) {
 	s.mu.Lock()
