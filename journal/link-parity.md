@@ -42,6 +42,9 @@ The third voter's path was not used. It doubles the bytes, and adds at least 12 
 
 Fixed groups remain right for the feed, whose blocks are natural groups. So the two share only the field arithmetic, from klauspost/reedsolomon.
 
+In the lab, at 40,000/s in memory on a quiet 32-core VM, p99 was then 28 ms at 0.1% and at 1% loss, and 29 and 32 with those losses in clumps, where the prototype's groups had given 47 to 49 and 63 to 68.
+With stalled flows the slowest command took 37. Each is one run of 10 to 15 s. At 200,000/s and 0.1% loss, 7% went unsaved, for a reason that we have not found.
+
 ## Why the spare TCP connections stayed
 We meant to delete them, and the core's rerouting with them. But a rolling upgrade needs the old protocol, and a voter behind a proxy must do as well under grey faults as before.
 Carrying the link's packets inside TCP connections would have allowed it, at the price of encrypting twice and of two congestion controls on top of each other. We did not build that.
