@@ -176,7 +176,7 @@ func (l *Learner) reroute(now time.Duration) {
 			l.detour(now, c)
 		}
 		// If many are late, the fault is more likely here.
-		if c.parent.late && c.Parent != roster.Voters && late <= l.takenStripes().Len()/4 && now-max(c.parent.lateAt, c.complainedAt) > complainAfter {
+		if c.parent.late && c.Parent != roster.Voters && late <= l.takenStripes().Len()/4 && now-max(c.parent.lateAt, c.complainedAt, l.resumedAt) > complainAfter {
 			c.complainedAt = now + 10*complainAfter
 			l.effects.Complain(c.Parent)
 		}
