@@ -16,7 +16,7 @@ import (
 const (
 	// A backlog starts at herdRate over the whole forest, in bytes a second, beyond the log's own growth.
 	// The learners may share switches or hosts with the voters, so the rest depends on the voters' latency.
-	herdRate = 2e9
+	herdRate = 1e8
 	// headSilence is three of a head's beats.
 	headSilence = 3 * beatTime
 	// restTime is how often a voter looks up from a log that stands still, and the pace of notices if there are no learners.
@@ -297,7 +297,7 @@ func (s *sealer) seal(now time.Duration, st *stream, sh shift, c local.Span, bac
 		payload := segment.payload()
 		s.lastSent = max(s.lastSent+1, s.now().Microseconds())
 		if sparse {
-			st.code = st.code.NextSparse()
+			st.code = st.code.NextSparse(backlog)
 		} else {
 			st.code = st.code.Next(len(payload), now-st.sentAt, backlog)
 		}

@@ -28,7 +28,7 @@ const (
 	// Under a light load, hundreds of learners justify mostGather.
 	leastGather = 2 * time.Millisecond
 	busyGather  = 16 * time.Millisecond
-	mostGather  = 50 * time.Millisecond
+	mostGather  = 70 * time.Millisecond
 	// From smallForest learners on, some are likely on narrow links, so a block waits until its chunks are worth their headers.
 	smallForest = 8
 )

@@ -35,13 +35,17 @@ func (c Code) Next(length int, gathered time.Duration, backlog bool) Code {
 
 const sparseCopies = 8
 
-// NextSparse is the code for a block that travels whole, such that any EveryFourth has two copies of it.
-func (c Code) NextSparse() Code {
-	return Code{Data: 1, Total: sparseCopies, Offset: uint8(c.Stripe(int(c.Total)))}
+// NextSparse is the code for a block that travels whole, such that any EveryFourth has two copies of it. Of a backlog it has one.
+func (c Code) NextSparse(backlog bool) Code {
+	next := Code{Data: 1, Total: sparseCopies, Offset: uint8(c.Stripe(int(c.Total)))}
+	if backlog {
+		next.Total /= 2
+	}
+	return next
 }
 
 // Sparse reports whether NextSparse made the code.
-func (c Code) Sparse() bool { return c.Data == 1 && c.Total == sparseCopies }
+func (c Code) Sparse() bool { return c.Data == 1 && c.Total >= sparseCopies/2 }
 
 // EveryFourth is the five stripes that one of them belongs with.
 func EveryFourth(with int) Set { return 0x11111 << (with % 4) }
