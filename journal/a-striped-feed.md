@@ -69,3 +69,24 @@ loaded their relays with ten times the log. A light block now travels whole on e
 - Up to a second of each recovery is TCP's back-off after the outage, before any byte moves.
 - With two learners paused on the capped links, the others' p99 was 115 to 153 ms, and 226 to 271 while a voter was paused too. The targets are 120 and 150.
 - These runs were before the backlog's floor was raised by half, and with bursts spread after the hold, which added 50 ms.
+
+## On one machine
+
+A quiet 32-core VM, one run each, unless stated. Every check held.
+
+| scenario | receipts' p99 | staleness p99 | notes |
+|---|---|---|---|
+| `bad-relays.json` | 45 | 70 | 59 links to the three liars were dropped; the worst second was 120, as a voter paused |
+| `narrow-links.json`, cut to 22 s | 52 | 164 | 68 to 93 in most calm seconds; current 3.7 s after the release. The target is 120 |
+| `lossy-wan.json`, cut to 9 s | 31 | 40 | |
+| `lossy-learners.json`, 8 learners, 9 s | 31 | 6,630 | The lab's own network was 128 ms late at p99, so this says little |
+| `shallow-buffers.json`, 22 learners, 9 s | 28 | never current | With a queue of 50 ms it was 5,650 |
+| `herd-one-machine.json` | seconds | | Before the two changes below |
+| the same, 36 s, a hold of 14,000 entries, on a shared machine | 112 | 128 | 39 to 54 in most calm seconds, 231 at the release. The target is 50 |
+
+The herd's backlog began at seven times the log's rate, in two copies, and the machine had no processor left. Complaints then made 289 of the 400 learners leaves in one run,
+which loaded the rest further. A backlog now starts at 100 MB/s over the whole forest, a light one travels once, and complaints relieve one learner in eight at most.
+What remains is probably that all 400 now wake for a block within two hops, where the tree spread them over seven.
+
+In the simulator, 10,000 learners at 5 MB/s, with 100 falling silent and 50 joining each second for 8 s, had a staleness p99 of 52 ms. The busiest learner sent 1.88 times
+the log, and the sealer 1.45. The run was stopped after 14 minutes, before its check that all had caught up; at 300 learners that check passes.
