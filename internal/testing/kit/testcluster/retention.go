@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"tally/client"
@@ -26,23 +25,21 @@ func (c *Cluster) Fill(count, attachment int) {
 	user, err := client.New(c.ClientConfig("admin"))
 	c.must(err)
 	defer user.Close()
-	var (
-		answered sync.WaitGroup
-		once     sync.Once
-		failure  error
-	)
 	ctx, memo := c.Context(), make([]byte, attachment)
-	for range count {
-		answered.Add(1)
-		c.must(SubmitWhenThereIsRoom(ctx, user, client.Command{ID: client.NewID(), Opaque: true, Data: []byte("filler"), Attachment: memo}, func(_ client.Receipt, err error) {
-			if err != nil {
-				once.Do(func() { failure = err })
+	for count > 0 {
+		outcomes := make(chan error, count)
+		for range count {
+			command := client.Command{ID: client.NewID(), Opaque: true, Data: []byte("filler"), Attachment: memo}
+			c.must(SubmitWhenThereIsRoom(ctx, user, command, func(_ client.Receipt, err error) { outcomes <- err }))
+		}
+		for range count {
+			// A short horizon may pass while a command waits. It is then never saved, so another takes its place.
+			if err := <-outcomes; !errors.Is(err, client.ErrExpired) {
+				c.must(err)
+				count--
 			}
-			answered.Done()
-		}))
+		}
 	}
-	answered.Wait()
-	c.must(failure)
 }
 
 // Prune saves commands until each of the nodes has dropped the entries before an index.
