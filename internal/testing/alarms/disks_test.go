@@ -86,7 +86,7 @@ func alone(t *testing.T) (*testcluster.Cluster, *testcluster.Node, client.Receip
 	c := testcluster.Start(t, testcluster.Options{Learners: 1})
 	c.Fill(600, 10)
 	paid, learner := pay(c), c.Learners[0]
-	c.Fill(2000, 10)
+	c.Fill(9000, 10) // more than the store's cache of tiles covers, so that reading the payment takes the disk
 	c.MustRun("entry", fmt.Sprint(paid.Index), "--node", learner.Address)
 	for _, n := range append(c.Learners, c.Voters...) {
 		n.Stop()
