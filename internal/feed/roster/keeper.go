@@ -18,8 +18,8 @@ const (
 	// Each name's complaints count against only mostAccused others at a time, so a few that collude can demote only a few.
 	mostAccused = 4
 	// At most one learner in demotedShare is a leaf for complaints. If more are slow, the fault is no one relay's,
-	// and each that is relieved would load the rest further.
-	demotedShare = 8
+	// and each that is relieved would load the rest further. The rest can carry one in five.
+	demotedShare = 4
 	// mostChanges in one batch keep its entry small, and spread the handshakes of a thousand new learners over seconds.
 	mostChanges = 256
 )
@@ -178,14 +178,25 @@ func (p *planner) review(m Member) {
 			p.set(m, Away)
 		}
 	case m.Standing == Relay:
-		if verdict := p.verdict(m, d); verdict != Relay && p.demoted <= p.present/demotedShare {
-			p.demoted++
-			p.set(m, verdict)
-		}
+		p.judge(m, p.verdict(m, d))
 	case age > penalty || m.Standing == Unreachable: // A probe may have failed by chance, so the first few come quickly.
 		if reachable, _ := p.reachable(m, min(penalty, Silence+age/2)); reachable {
 			p.set(m, Relay)
 		}
+	}
+}
+
+// judge acts on the complaints against a relay. Past the share that they may demote, it still relieves one
+// that cannot be called, since that relays nothing anyway.
+func (p *planner) judge(m Member, verdict Standing) {
+	if verdict == Relay {
+		return
+	}
+	if p.demoted <= p.present/demotedShare {
+		p.demoted++
+		p.set(m, verdict)
+	} else if reachable, known := p.reachable(m, Silence); known && !reachable {
+		p.set(m, Unreachable)
 	}
 }
 

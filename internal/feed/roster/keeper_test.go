@@ -126,4 +126,10 @@ func TestWhenAllAreSlowFewAreRelieved(t *testing.T) {
 	if o.pass(Silence); len(o.with(Slow)) != 80/demotedShare+1 {
 		t.Errorf("%d of 80 are leaves", len(o.with(Slow)))
 	}
+	hidden := &o.Members[slices.IndexFunc(o.Members, func(m Member) bool { return m.Standing == Relay })]
+	hidden.Address, o.dead["behind a firewall"] = "behind a firewall", true
+	name := hidden.Name
+	if o.pass(2 * Silence); !slices.Equal(o.with(Unreachable), []string{name}) {
+		t.Errorf("%s cannot be called, and the unreachable are %v", name, o.with(Unreachable))
+	}
 }
