@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -57,7 +58,8 @@ func newNodes(t testing.TB, ip string, hosts [2]host) *nodes {
 	})
 	var listener net.Listener
 	err := hosts[1](func() (err error) {
-		listener, err = tcp.Listen(t.Context(), net.JoinHostPort(ip, "0"))
+		// The link takes the same port for UDP. In the range that the kernel hands out, another socket may have that.
+		listener, err = tcp.Listen(t.Context(), net.JoinHostPort(ip, strconv.Itoa(10_000+rand.N(20_000))))
 		return err
 	})
 	if err != nil {
