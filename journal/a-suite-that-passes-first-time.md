@@ -9,6 +9,7 @@
 | None; found on the way | A peer refused a whole block for one damaged entry, so three nodes with different damage in one block could not mend each other. | A peer lends the entries before its damage. |
 | A log lost its end with no alarm | One of the label's three copies lagged by a turn after a clean stop. The test's damage spares only one copy, which could be that one. | A clean stop brings every copy up to date. |
 | A damaged index with no alarm | The test's tile was in the cache, so the test passed only if it did its damage within the scrub's first 5 s. | The test's log is longer than the cache. |
+| An empty mount point was written to | A voter looked at the facts only every 250 ms, and claimed the place within that time of its becoming the archive. | It looks again before it claims. |
 | "Too busy", `REFUSAL_FULL`, expired filler | Refusals that tell a user to try again. | The tests try again. |
 | About 20 tests: "the barrier has not come back" | Hundreds of nodes synced to one disk, and nothing was certified for over 5 s at a time. | See below. |
 

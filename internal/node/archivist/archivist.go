@@ -89,7 +89,8 @@ func (a *Archivist) follow(logged record) {
 }
 
 func (a *Archivist) use(logged record) store.ArchiveUse {
-	use := store.ArchiveUse{Archive: a.archive, Known: a.place == logged.place}
+	place := a.place
+	use := store.ArchiveUse{Archive: a.archive, Known: place == logged.place, KnownNow: func() bool { return place == a.record().place }}
 	if use.Known {
 		use.Checked, use.Doubted = logged.checked()
 	}

@@ -37,6 +37,8 @@ type ArchiveUse struct {
 	Keep bool
 	// Known says that the place has had a label before, so one that has none is not the archive.
 	Known bool
+	// KnownNow, if set, is asked before a place is claimed, since Known may be a moment old.
+	KnownNow func() bool
 	// Checked is the size up to which voters have found the archive whole. Doubted says that one misses objects.
 	Checked uint64
 	Doubted bool
@@ -125,7 +127,7 @@ func (s *Store) keepArchive(use ArchiveUse) (more bool, err error) {
 
 func (s *Store) identify(use ArchiveUse) error {
 	err := use.Archive.Identify(s.ctx)
-	if !errors.Is(err, archive.ErrUnlabelled) || use.Known {
+	if !errors.Is(err, archive.ErrUnlabelled) || use.Known || use.KnownNow != nil && use.KnownNow() {
 		return err
 	}
 	base := s.view.Load().base.Anchor

@@ -66,6 +66,9 @@ func TestAnArchiveThatIsUnmountedLaterIsNotFilledAgain(t *testing.T) {
 		_, err := os.Stat(filepath.Join(c.Node("a2").DataDir, "archive"))
 		return err
 	})
+	for _, n := range c.Voters[1:3] { // After a barrier, they have that fact too.
+		logtest.Must(c.Client("admin", n).Barrier(c.Context()))
+	}
 	testkit.Must(t, errors.Join(os.Rename(c.archive, c.archive+"-volume"), os.Mkdir(c.archive, 0o700)))
 	fillPastSnapshots(c.Cluster)
 	c.AwaitAlarm("b", "archive_unknown")
