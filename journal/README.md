@@ -130,4 +130,4 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [independent-check](independent-check.md) | The checker that shares no code with the product, and its first bugs | |
 | [outside-check](outside-check.md) | That checker, extended to packets, permits and the ledger's second rules | |
 | [changed-fault-tests](changed-fault-tests.md) | Each fault test that changed, and whether it is as strict | |
-| [a-suite-that-passes-first-time](a-suite-that-passes-first-time.md) | Why tests failed now and then, and which of those faults were the product's | |
+| [a-suite-that-passes-first-time](a-suite-that-passes-first-time.md) | Why tests failed now and then | |
