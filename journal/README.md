@@ -113,6 +113,7 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [hand-offs](hand-offs.md) | Fewer changes of thread in a voter | **In part replaced.** A plain lock and Go's timer are back. |
 | [two-hashes-at-a-time](two-hashes-at-a-time.md) | SHA-256 in pairs | **Replaced** by the standard library again. |
 | [second-round-of-speed](second-round-of-speed.md) | Which gains held up in alternating runs | |
+| [striped-feed-on-vms](striped-feed-on-vms.md) | Up to 326 learners, with stripes and UDP links | |
 | [pool-runs](pool-runs.md) | Up to 1,000 machines, with the relay tree; the reports are in [pool/](pool) | |
 | [peer-settings](peer-settings.md) | How the other systems were set up | |
 | [redesign](redesign.md) | Folders, lines and constants before and after, and what each deletion cost | |

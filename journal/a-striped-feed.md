@@ -85,7 +85,7 @@ A quiet 32-core VM, one run each, unless stated. Every check held.
 | the same, 36 s, a hold of 14,000 entries, on a shared machine | 112 | 128 | 39 to 54 in most calm seconds, 231 at the release. The target is 50 |
 
 The herd's backlog began at seven times the log's rate, in two copies, and the machine had no processor left. Complaints then made 289 of the 400 learners leaves in one run,
-which loaded the rest further. A backlog now starts at 100 MB/s over the whole forest, a light one travels once, and complaints relieve one learner in eight at most.
+which loaded the rest further. A backlog now starts at 100 MB/s over the whole forest, a light one travels once, and complaints relieve one learner in eight at most (later one in four).
 What remains is probably that all 400 now wake for a block within two hops, where the tree spread them over seven.
 
 In the simulator, 10,000 learners at 5 MB/s, with 100 falling silent and 50 joining each second for 8 s, had a staleness p99 of 52 ms. The busiest learner sent 1.88 times
