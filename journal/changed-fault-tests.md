@@ -62,3 +62,38 @@ No scenario of 536a348 was changed. The lab's judge changed only in its imports.
 
 The tests of standby connections, pulses, courtesy, gathering and slots went with those mechanisms. So did those of zeros ahead of the log,
 disk turns, hand-written parsers, the signature tables, the goroutine crew, and lenders from before 536a348.
+
+## The late changes
+
+A second model, which had written none of them, read the changes after d30ee9d and the earlier ones that had no full verdict.
+Several answered a failure, often on an overloaded machine, by changing the test and not the system.
+
+### Milder
+
+| test | how |
+|---|---|
+| `TestALightLogKeepsFewLinksUntilItGetsBusy` | The limit on a learner's uplink went from 5 to 8 times the log, after a failure. It measures 7.05, so it fails the first limit. [learners.md](../docs/learners.md#limits) states the 8. |
+| `TestAHerdCatchesUpAtTheCostOfOneLearner` | After a failure, the voter's limit became bytes per byte delivered, so it no longer bounds the rate. On unlimited links the voter sends 4.1 times the log's rate for 0.5 s, and passes. The first form was never committed. |
+| The simulations in `route` | They settle for 3 s, not 2, after a failure. All that settle so pass with 2 s at 6c4c235, so it hides nothing there. |
+| `TestDeafStreamsHoldUpNoReceipt`, `TestABadOrDeafStreamHoldsUpNoOther` | One `UNAVAILABLE` used to fail them. Now they resend, for up to two minutes. A deaf stream that made a voter refuse others for a while would pass. `FULL` still fails. |
+| `TestFramesMayBeCutAnywhere` | After `FULL` or `UNAVAILABLE` it resends the command alone, on a new stream. A refusal caused by the bad command beside it, or by the frames before it, would pass. |
+| The lab's `TestRunWithFaults` and `TestRunAcrossMachines` | With `wait_when_busy`, a client may be too busy at 200 commands/s under faults, which used to fail them. Every command must still be saved. No file in `scenarios` sets it. |
+| Every test that calls `Fill` | It waits out `ErrFull`, and replaces a command that expired, under any horizon. A wrong refusal of either kind passes, unless it lasts. |
+| `TestNoErrorThatDeniesSavingMatchesACommandThatWasSent` | The client need no longer take 2,000 commands at once. The check that the test is named for is the same. |
+| `TestAnArchiveThatIsUnmountedLaterIsNotFilledAgain` | A barrier now precedes the unmount, so no voter meets the empty mount point before it has the archive's fact. That race is untested, and no test aims at the fix that came with it, `KnownNow`. |
+| The tests of `internal/net/link` | They listen on a random port, and skip if they cannot. A port that is taken now skips a test, silently. That is rare. |
+| CI's parallel steps | Their files are in memory, and fewer packages run at once, so they meet no slow syncs. `TestPretendedSyncIsNotBelieved` passes on a disk and **skips** in memory. There a power cut cannot see a sync that the lowest layer only pretended. `diskfaults -full` and the lab's race run still use the disk. |
+| The checker's rig | The two losses under "Milder, and still so" are confirmed. Also, the test of independence no longer covers the rig, which now shares the lab's code. |
+
+### As strict, or stricter
+
+| test | verdict |
+|---|---|
+| `TestFreshness` | As strict, for behaviour changed on purpose: the read may wait for a barrier, which the product bounds at 2 s. Its refusals are the same, and a new test has the frozen time. |
+| The rest of the checker | Each old kind of fault comes about as often, and a reboot may now be a power cut. Recovery still has 60 s. A process for each schedule changed no limit. Wrong checksums wait for the upgrade, since the old release ignores them. |
+| The first review's own changes | Stricter, all four: the simulator's operator, the relays that pretend, exit code 7 for the first release alone, and the old learners. |
+| `TestADamagedIndex`, and the others that use `alone` | 9,000 entries for 2,000, so that the read reaches the damage. Same damage, same checks. |
+| `TestDamagedEntryIsNeverServedAndIsRepaired`, `TestWhenAllAreSlowFewAreRelieved` | Stricter: each has one more check. |
+| CI's race step | It leaves out the link's engine, which starts no goroutine. |
+
+The other changes add tests, reformat one, or follow a function's new argument. No file in `scenarios` changed.
