@@ -10,6 +10,7 @@ import (
 	"os"
 	"strconv"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -59,7 +60,9 @@ func newNodes(t testing.TB, ip string, hosts [2]host) *nodes {
 	var listener net.Listener
 	err := hosts[1](func() (err error) {
 		// The link takes the same port for UDP. In the range that the kernel hands out, another socket may have that.
-		listener, err = tcp.Listen(t.Context(), net.JoinHostPort(ip, strconv.Itoa(10_000+rand.N(20_000))))
+		for err = syscall.EADDRINUSE; errors.Is(err, syscall.EADDRINUSE); {
+			listener, err = tcp.Listen(t.Context(), net.JoinHostPort(ip, strconv.Itoa(10_000+rand.N(20_000))))
+		}
 		return err
 	})
 	if err != nil {

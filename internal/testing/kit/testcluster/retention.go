@@ -34,7 +34,7 @@ func (c *Cluster) Fill(count, attachment int) {
 		}
 		for range count {
 			// A short horizon may pass while a command waits. It is then never saved, so another takes its place.
-			if err := <-outcomes; !errors.Is(err, client.ErrExpired) {
+			if err := <-outcomes; !errors.Is(err, client.ErrExpired) || c.Genesis.HorizonMS > Patience.Milliseconds() {
 				c.must(err)
 				count--
 			}
