@@ -8,6 +8,7 @@ import (
 
 	"tally/client"
 	"tally/internal/base/wait"
+	"tally/internal/ops/site"
 )
 
 // SubmitWhenThereIsRoom is SubmitAsync, tried again after a pause for as long as the client is too busy.
@@ -34,7 +35,7 @@ func (c *Cluster) Fill(count, attachment int) {
 		}
 		for range count {
 			// A short horizon may pass while a command waits. It is then never saved, so another takes its place.
-			if err := <-outcomes; !errors.Is(err, client.ErrExpired) || c.Genesis.HorizonMS > Patience.Milliseconds() {
+			if err := <-outcomes; !errors.Is(err, client.ErrExpired) || c.Genesis.HorizonMS >= site.DefaultHorizon.Milliseconds() {
 				c.must(err)
 				count--
 			}
