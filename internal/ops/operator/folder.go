@@ -67,7 +67,7 @@ func (f Folder) witness(genesis verify.Genesis) (Witness, error) {
 	if err != nil {
 		return w, fmt.Errorf("%s is damaged: %w", w.Address, err)
 	}
-	w.Certificate = &kept.Certificate
+	w.Certificate, w.history = &kept.Certificate, history
 	return w, nil
 }
 

@@ -1,9 +1,11 @@
 package operator
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/verify"
@@ -25,6 +27,40 @@ func claimsOf(witnesses []Witness, cluster Cluster) (claims []claim) {
 		}
 	}
 	return claims
+}
+
+// sittingVotersWait lets voters that are just starting answer.
+const sittingVotersWait = 5 * time.Second
+
+// checkStillSeated fails if a witness proves that a voter which answered is retired. Retired machines
+// that come back on old disks look like the whole cluster for as long as the sitting voters are silent.
+func (r *resumption) checkStillSeated(cluster Cluster, witnesses []Witness) error {
+	for _, w := range witnesses {
+		if w.Certificate == nil || w.history == nil || w.Certificate.Cluster != cluster.ID || uint64(w.Certificate.Epoch) <= cluster.Epoch {
+			continue
+		}
+		later := w.history.Membership()
+		retired := slices.IndexFunc(cluster.Voters, func(n Node) bool {
+			_, seated := later.SeatOf(n.Name)
+			return !seated
+		})
+		if retired < 0 {
+			continue
+		}
+		var holders []string
+		r.seats, r.later, r.laterSince = nil, nil, cmp.Or(r.laterSince, time.Now())
+		for _, seat := range later.Seats {
+			holders, r.later = append(holders, seat.Identity+" at "+seat.Address), append(r.later, seat.Address)
+		}
+		err := fmt.Errorf("%w: %s holds a certificate of epoch %d, which shows that %s is retired. The voters are now %s.\n"+
+			"Switch the retired machines off, and start those voters on their current disks",
+			ErrVetoed, w.Name, w.Certificate.Epoch, cluster.Voters[retired].Name, strings.Join(holders, ", "))
+		if time.Since(r.laterSince) < sittingVotersWait {
+			return fmt.Errorf("%w: %w", err, ErrUnreachable)
+		}
+		return err
+	}
+	return nil
 }
 
 // judge notes what the disks and the learners have shown, and returns the objection to a permit, if there is one.

@@ -70,7 +70,10 @@ type resumption struct {
 	Resumption
 	found  Resumed
 	permit uint64 // the last one issued
-	seats  []Node // as of the last look
+	// later lists the addresses of a membership that a witness has proved, and that the voters who answered know nothing of.
+	later      []string
+	laterSince time.Time
+	seats      []Node // as of the last look
 }
 
 // look surveys the voters. After the first time it asks only the named seats, since each dead address costs seconds.
@@ -84,7 +87,7 @@ func (r *resumption) look(ctx context.Context) (cluster Cluster, err error) {
 		}
 	}
 	if len(named) < 2 {
-		cluster, err = r.SurveyVoters(ctx)
+		cluster, err = r.SurveyVoters(ctx, r.later...)
 	} else {
 		cluster, err = r.describe(r.crawl(ctx, named, func(status *tallyv1.NodeStatus) []string {
 			return slices.DeleteFunc(voterAddresses(status), func(address string) bool { return slices.Contains(leftOut, address) })
@@ -132,7 +135,11 @@ func (r *resumption) judgeAndPermit(ctx context.Context, cluster Cluster) error 
 	if err != nil {
 		return err
 	}
-	claims := claimsOf(slices.Concat(learners, others), cluster)
+	witnesses := slices.Concat(learners, others)
+	if err := r.checkStillSeated(cluster, witnesses); err != nil {
+		return err
+	}
+	claims := claimsOf(witnesses, cluster)
 	disks, err := r.examineAll(ctx, cluster, claims)
 	if err != nil {
 		return err

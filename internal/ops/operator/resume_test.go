@@ -463,3 +463,34 @@ func TestAFalseWordShowsOnceTheWitnessIsBack(t *testing.T) {
 	learner.AwaitReady()
 	c.AwaitCleared("conflict")
 }
+
+func TestResumeLooksPastRetiredMachinesForTheSittingVoters(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Learners: 1})
+	rollBack := copyVoters(t, c)
+	retired := c.Voters[:3]
+	var sitting []*testcluster.Node
+	for _, seat := range []string{"a", "b", "c"} {
+		n := c.AddNode(seat+"2", pki.Voter)
+		n.Start()
+		c.MustRun("replace", seat, "--with", n.Address)
+		sitting = append(sitting, n)
+	}
+	mustSave(t, c, "pay Alice", c.Learners[0])
+	c.Voters = retired
+	each(sitting, func(n *testcluster.Node) { n.Kill(); reboot(t, n) })
+	c.Learners[0].Kill() // The retired machines would learn the later memberships from it.
+	rollBack()
+	mustBeStopped(t, c)
+	c.MustFail(exitVetoed, resume("--old-host-off"), "is retired", "a2 at "+sitting[0].Address)
+
+	each(sitting, start)
+	for _, n := range sitting {
+		n.AwaitOwnAlarm("voter_unproven")
+	}
+	c.MustRun(resume("--no-witnesses")...)
+	each(retired, (*testcluster.Node).Kill)
+	for _, n := range sitting {
+		n.AwaitReady()
+	}
+}
