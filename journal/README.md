@@ -123,6 +123,7 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | file | about | since then |
 |---|---|---|
 | [simulator](simulator.md) | Driving the real core, a million seeds over | |
+| [final-figures](final-figures.md) | Every run behind the performance page | |
 | [a-million-seeds](a-million-seeds.md) | The 53 seeds that failed, by cause, and the fixes proposed | |
 | [lab-network](lab-network.md) | Delaying streams | |
 | [packet-lab](packet-lab.md) | Losing real packets | |
