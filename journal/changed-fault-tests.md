@@ -65,7 +65,7 @@ disk turns, hand-written parsers, the signature tables, the goroutine crew, and 
 
 ## The late changes
 
-A second model, which had written none of them, read the changes after d30ee9d and the earlier ones that had no full verdict.
+A second model, which had written none of them, read the changes from d30ee9d to 69151ee, and the earlier ones that had no full verdict.
 Several answered a failure, often on an overloaded machine, by changing the test and not the system.
 
 ### Milder
@@ -78,12 +78,19 @@ Several answered a failure, often on an overloaded machine, by changing the test
 | `TestDeafStreamsHoldUpNoReceipt`, `TestABadOrDeafStreamHoldsUpNoOther` | One `UNAVAILABLE` used to fail them. Now they resend, for up to two minutes. A deaf stream that made a voter refuse others for a while would pass. `FULL` still fails. |
 | `TestFramesMayBeCutAnywhere` | After `FULL` or `UNAVAILABLE` it resends the command alone, on a new stream. A refusal caused by the bad command beside it, or by the frames before it, would pass. |
 | The lab's `TestRunWithFaults` and `TestRunAcrossMachines` | With `wait_when_busy`, a client may be too busy at 200 commands/s under faults, which used to fail them. Every command must still be saved. No file in `scenarios` sets it. |
-| Every test that calls `Fill` | It waits out `ErrFull`, and replaces a command that expired, under any horizon. A wrong refusal of either kind passes, unless it lasts. |
+| Every test that calls `Fill` | It waits out `ErrFull`, and under a shortened horizon it replaces a command that expired. A wrong refusal of either kind passes, unless it lasts. |
 | `TestNoErrorThatDeniesSavingMatchesACommandThatWasSent` | The client need no longer take 2,000 commands at once. The check that the test is named for is the same. |
 | `TestAnArchiveThatIsUnmountedLaterIsNotFilledAgain` | A barrier now precedes the unmount, so no voter meets the empty mount point before it has the archive's fact. That race is untested, and no test aims at the fix that came with it, `KnownNow`. |
-| The tests of `internal/net/link` | They listen on a random port, and skip if they cannot. A port that is taken now skips a test, silently. That is rare. |
-| CI's parallel steps | Their files are in memory, and fewer packages run at once, so they meet no slow syncs. `TestPretendedSyncIsNotBelieved` passes on a disk and **skips** in memory. There a power cut cannot see a sync that the lowest layer only pretended. `diskfaults -full` and the lab's race run still use the disk. |
+| CI's parallel steps | Their files are in memory, and fewer packages run at once, so they meet no slow syncs. A power cut there cannot see a sync that the lowest layer only pretended. `tracedisk`, `diskfaults -full` and the lab's race run still use the disk. |
 | The checker's rig | The two losses under "Milder, and still so" are confirmed. Also, the test of independence no longer covers the rig, which now shares the lab's code. |
+
+### Made strict again
+
+| test | what had been lost | now |
+|---|---|---|
+| `TestPretendedSyncIsNotBelieved` | It skipped in CI, whose files had moved to memory. | CI also runs its package on the disk. |
+| The tests of `internal/net/link` | They listen on a random port, and a taken one skipped the test. | They try another port. |
+| `Fill` | It replaced an expired command under any horizon. | Under the default horizon, an expiry fails the test. |
 
 ### As strict, or stricter
 
