@@ -104,3 +104,10 @@ Several answered a failure, often on an overloaded machine, by changing the test
 | CI's race step | It leaves out the link's engine, which starts no goroutine. |
 
 The other changes add tests, reformat one, or follow a function's new argument. No file in `scenarios` changed.
+
+### Made strict again
+
+Of the milder ones above, these have their earlier form back: the two tests of deaf streams, `TestFramesMayBeCutAnywhere`, the lab's two tests (`wait_when_busy` is gone),
+and the 2 s that the simulations in `route` settle for. They then passed 8, 8, 3 and 1 runs of as many on 32 cores at a load average of 50 to 70.
+They had been eased because a starved voter refuses commands, even at 200 a second. That is a fault of admission, which cannot tell a starved machine from overload. It is not mended,
+so on a few busy cores these tests may fail.

@@ -33,7 +33,7 @@ func lightScenario(t *testing.T, events string) string {
 		"network": {"rtt": {"a-b": "12ms", "a-c": "22ms", "b-c": "28ms"}, "jitter": "1ms", "learner_rtt": "10ms"},
 		"learners": 2,
 		"load": {"rate": [{"at": "0s", "per_second": 200}], "clients": 6, "accounts": 500, "zipf": 1.1,
-			"resend_fraction": 0.05, "overdraft_fraction": 0.05, "wait_when_busy": true},
+			"resend_fraction": 0.05, "overdraft_fraction": 0.05},
 		"reads": {"per_second": 100, "mix": {"balance": 4, "entry": 1, "history": 1, "proof": 1}, "after_own_write_fraction": 0.2},
 		"events": [`+events+`]}`)
 }

@@ -21,8 +21,20 @@ func TestDeafStreamsHoldUpNoReceipt(t *testing.T) {
 		s := dialRaw(t, c)
 		go func() { _, _ = s.Conn.Write(junk) }()
 	}
-	for range 50 {
-		other.save(c.Context())
+	for sequence := range uint64(50) {
+		_, _ = other.Conn.Write(frameOf(&tallyv1.Command{Id: client.NewID().String(), Opaque: true}))
+		for answered := false; !answered; {
+			response, err := other.Receive()
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, o := range response.GetOutcomes() {
+				answered = true
+				if o.GetSequence() != sequence || o.GetRefusal() != tallyv1.Refusal_REFUSAL_UNSPECIFIED {
+					t.Fatalf("command %d got %v", sequence, o)
+				}
+			}
+		}
 	}
 }
 

@@ -1,20 +1,16 @@
 package api_test
 
 import (
-	"context"
 	"encoding/binary"
 	"slices"
 	"testing"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"tally/client"
 	"tally/internal/api/gen/tallyv1"
-	"tally/internal/base/wait"
 	"tally/internal/net/frame/protoframe"
 	"tally/internal/net/transport"
-	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/verify"
 )
@@ -22,8 +18,7 @@ import (
 // rawStream is a framed stream whose bytes the test writes itself.
 type rawStream struct {
 	protoframe.Messages[*tallyv1.SubmitStreamRequest, tallyv1.SubmitStreamResponse, *tallyv1.SubmitStreamResponse]
-	t     testing.TB
-	saves uint64 // commands that save has sent
+	t testing.TB
 }
 
 func dialRaw(t testing.TB, c *testcluster.Cluster) *rawStream {
@@ -63,48 +58,6 @@ func (s *rawStream) outcomes(count int) []*tallyv1.Outcome {
 	return outcomes
 }
 
-const resendPause = 100 * time.Millisecond
-
-// save gets a receipt for a new command, on a stream that carries nothing else.
-func (s *rawStream) save(ctx context.Context) {
-	s.t.Helper()
-	request := frameOf(&tallyv1.Command{Id: client.NewID().String(), Opaque: true})
-	for {
-		s.writeCut(request, len(request))
-		var outcomes []*tallyv1.Outcome
-		for len(outcomes) == 0 {
-			outcomes = logtest.Must(s.Receive()).GetOutcomes()
-		}
-		o := outcomes[0]
-		if len(outcomes) > 1 || o.GetSequence() != s.saves {
-			s.t.Fatalf("command %d got %v", s.saves, outcomes)
-		}
-		s.saves++
-		if o.GetRefusal() == tallyv1.Refusal_REFUSAL_UNSPECIFIED {
-			return
-		}
-		// A full voter would be one that lets other streams take this one's room.
-		if o.GetRefusal() != tallyv1.Refusal_REFUSAL_UNAVAILABLE || !wait.Sleep(ctx, resendPause) {
-			s.t.Fatalf("a command got %v", o)
-		}
-	}
-}
-
-// mustResend reports a refusal that only tells the sender to try again, as on a machine that is short of time.
-func mustResend(o *tallyv1.Outcome) bool {
-	return o.GetRefusal() == tallyv1.Refusal_REFUSAL_FULL || o.GetRefusal() == tallyv1.Refusal_REFUSAL_UNAVAILABLE
-}
-
-// writeCut writes data in pieces of a size.
-func (s *rawStream) writeCut(data []byte, piece int) {
-	s.t.Helper()
-	for part := range slices.Chunk(data, piece) {
-		if _, err := s.Conn.Write(part); err != nil {
-			s.t.Fatal(err)
-		}
-	}
-}
-
 func TestFramesMayBeCutAnywhere(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{})
@@ -118,15 +71,14 @@ func TestFramesMayBeCutAnywhere(t *testing.T) {
 			sent, bytes = append(sent, good), append(bytes, frameOf(&tallyv1.Command{Id: "bad"}, good)...)
 		}
 		s := dialRaw(t, c)
-		s.writeCut(bytes, piece)
+		for part := range slices.Chunk(bytes, piece) {
+			if _, err := s.Conn.Write(part); err != nil {
+				t.Fatal(err)
+			}
+		}
 		outcomes := s.outcomes(2 * len(sent))
 		for i, want := range sent {
 			bad, good := outcomes[2*i], outcomes[2*i+1]
-			for ctx := c.Context(); mustResend(good) && wait.Sleep(ctx, resendPause); {
-				again := dialRaw(t, c)
-				again.writeCut(frameOf(want), piece)
-				good = again.outcomes(1)[0]
-			}
 			found, err := reader.Entry(c.Context(), good.GetIndex(), client.Freshness{MinIndex: good.GetIndex() + 1})
 			if err != nil || bad.GetRefusal() != tallyv1.Refusal_REFUSAL_INVALID || found.ID.String() != want.GetId() ||
 				!slices.Equal(found.Entry.Attachment, want.GetAttachment()) {
@@ -152,7 +104,11 @@ func TestABadOrDeafStreamHoldsUpNoOther(t *testing.T) {
 	deaf := dialRaw(t, c)
 	go func() { _, _ = deaf.Conn.Write(slices.Repeat(frameOf(make([]*tallyv1.Command, each)...), requests)) }()
 	for range 20 {
-		dialRaw(t, c).save(c.Context())
+		other := dialRaw(t, c)
+		_, _ = other.Conn.Write(frameOf(&tallyv1.Command{Id: client.NewID().String(), Opaque: true}))
+		if o := other.outcomes(1)[0]; o.GetRefusal() != tallyv1.Refusal_REFUSAL_UNSPECIFIED {
+			t.Errorf("another stream got %v", o)
+		}
 	}
 	if slices.Contains(deaf.outcomes(requests*each), nil) {
 		t.Error("a command was never answered")

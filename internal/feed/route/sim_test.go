@@ -24,7 +24,7 @@ const (
 func settled(t *testing.T, learners int, rate, link float64) *world {
 	t.Parallel()
 	w := newWorld(1, learners, rate, link)
-	w.run(3 * time.Second)
+	w.run(2 * time.Second)
 	return w
 }
 

@@ -241,11 +241,7 @@ func (w *Workload) submit(ctx context.Context, offer Offer, done func(record.Ans
 		raise(&w.highest, receipt.Index+1)
 		w.readOwnWrite(ctx, from, receipt.Index)
 	}
-	sender := w.clients[offer.Client]
-	err := sender.SubmitAsync(ctx, command, finish)
-	if errors.Is(err, client.ErrFull) && w.sc.Load.WaitWhenBusy {
-		go func() { finish(sender.Submit(ctx, command)) }()
-	} else if err != nil {
+	if err := w.clients[offer.Client].SubmitAsync(ctx, command, finish); err != nil {
 		finish(client.Receipt{}, err)
 	}
 }

@@ -75,8 +75,6 @@ type Traffic struct {
 	Zipf              float64 `json:"zipf"`
 	ResendFraction    float64 `json:"resend_fraction"`
 	OverdraftFraction float64 `json:"overdraft_fraction"`
-	// WaitWhenBusy makes a command that its client refuses as too busy wait for room, where it would count as not saved.
-	WaitWhenBusy bool `json:"wait_when_busy,omitempty"`
 }
 
 // RateStep sets the offered rate from At on.
