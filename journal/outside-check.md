@@ -95,3 +95,5 @@ Their causes are from reading the logs. The first is mended, and the checker's t
 | 512357201454 | `tally resume` refused a true word, and advised a successor. A second later it judged the right voters | **The product's.** Three retired machines had come back with old disks at the genesis's addresses, while the sitting voters were restarting. The command took the retired ones for the cluster, and a learner's later certificate vetoed them. It now names the sitting voters and looks for them, with a test |
 | 493358063905 | No recovery in time | The checker's. It kept c dead, cut a's power again after `resume --without c`, and never gave that command a second time. The product waited, as it must |
 | 954613623043 | `lstat` of a voter's data folder failed | The checker's own file operation, on a folder that was not there. Which of its faults had removed it is not known |
+
+After that mend, at e364b0d, eight more schedules of a minute passed, with 764 faults. That is far short of the hour that a full check takes.
