@@ -8,7 +8,6 @@ import (
 
 	"tally/internal/replica/rules"
 	"tally/internal/state"
-	"tally/internal/storage/store"
 	"tally/verify"
 )
 
@@ -137,34 +136,6 @@ func (p *Proved) Basis() (verify.StateProof, error) {
 		p.basis.Store(&basis)
 	}
 	return basis, err
-}
-
-// ProveOutcome proves the result and time of an entry before Size.
-func (p *Proved) ProveOutcome(index uint64) (verify.OutcomeProof, error) {
-	outcome, path, err := p.outcome(index)
-	return verify.OutcomeProof{Result: outcome.Result, Stamp: outcome.Stamp(), Path: path}, err
-}
-
-// ProveLine proves an account's line in an entry before Size. It fails with state.ErrNoRow if there is none.
-func (p *Proved) ProveLine(index, account uint64) (verify.LineProof, error) {
-	outcome, path, err := p.outcome(index)
-	if err != nil {
-		return verify.LineProof{}, err
-	}
-	proof, found := outcome.ProveLine(account, path)
-	if !found {
-		return proof, fmt.Errorf("%w: entry %d has no line for account %d", state.ErrNoRow, index, account)
-	}
-	return proof, nil
-}
-
-func (p *Proved) outcome(index uint64) (verify.Outcome, []verify.Hash, error) {
-	path, err := p.r.store.ProveInclusion(store.ResultTree, index, p.Size)
-	if err != nil {
-		return verify.Outcome{}, nil, err
-	}
-	outcome, err := p.r.store.Outcome(index)
-	return outcome, path, err
 }
 
 // ProveFact proves a row of the facts from the genesis, as it stood at the newest agreed state.
