@@ -9,28 +9,22 @@ import (
 	"tally/internal/consensus"
 	"tally/internal/storage/disk"
 	"tally/internal/storage/store"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )
 
 // Whole voters are tested on real clusters, in package node. These tests cover what is hard to reach there.
 
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func TestAKeyIsDurableOnceItIsAdded(t *testing.T) {
 	fsys, first := disk.NewMem(), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	check(t, SeedKey(fsys, "/data", first))
+	testkit.Must(t, SeedKey(fsys, "/data", first))
 	keys, err := openKeyring(fsys, "/data")
-	check(t, err)
+	testkit.Must(t, err)
 	second, err := keys.add()
-	check(t, err)
+	testkit.Must(t, err)
 	keys, err = openKeyring(fsys.Crash(nil), "/data")
-	check(t, err)
+	testkit.Must(t, err)
 	if want := []verify.PublicKey{verify.PublicKeyOf(first), second}; keys.damaged || !slices.Equal(keys.public(), want) {
 		t.Errorf("after a power cut the keys are %v, not %v", keys.public(), want)
 	}
@@ -53,7 +47,7 @@ func FuzzKeyring(f *testing.F) {
 		f.Add(good[:i])
 	}
 	f.Fuzz(func(t *testing.T, raw []byte) {
-		check(t, disk.WriteFile(fsys, path, raw))
+		testkit.Must(t, disk.WriteFile(fsys, path, raw))
 		if keys, err := openKeyring(fsys, "/data"); !slices.Equal(raw, good) && err == nil && (!keys.damaged || len(keys.public()) > 0) {
 			t.Errorf("a changed file gave the keys %v", keys.public())
 		}
@@ -81,7 +75,7 @@ func TestAFullIntakeRefusesClientsUntilItHasAnswered(t *testing.T) {
 	if answered != taken {
 		t.Errorf("%d of %d were told to send again", answered, taken)
 	}
-	check(t, v.Submit(big, done))
+	testkit.Must(t, v.Submit(big, done))
 	for _, kind := range []verify.Kind{verify.KindMembership, verify.KindBarrier, verify.KindCheckpoint, verify.KindStateHash} {
 		if v.Submit([]verify.Entry{{Kind: kind}}, done) == nil {
 			t.Errorf("a client could submit a %v entry", kind)
@@ -99,7 +93,7 @@ func TestQueuedBlocksMergeButNeverAcrossAMembership(t *testing.T) {
 		c, _ := q.pop()
 		var err error
 		trust, _, err = trust.Extend(*c.block)
-		check(t, err)
+		testkit.Must(t, err)
 		if trust.Size() != want || len(c.at) != len(c.block.Runs) {
 			t.Errorf("a merged block ends at %d, not %d, with %d places for %d runs", trust.Size(), want, len(c.at), len(c.block.Runs))
 		}
