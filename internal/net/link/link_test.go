@@ -184,7 +184,12 @@ func TestDeadlinesFreeAReaderAndAWriter(t *testing.T) {
 	var written int
 	waiting.Go(func() error { _, readErr = a.Read(make([]byte, 1)); return nil })
 	waiting.Go(func() error { written, writeErr = a.Write(make([]byte, 4*buffer)); return nil })
-	await(t, "both buffers are full", func() bool { return a.Status().Backlog == buffer && a.Status().Sent > 0 })
+	await(t, "the peer's buffer is full", func() bool {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		return b.engine.Readable() == buffer
+	})
+	await(t, "the writer's buffer is full again", func() bool { return a.Status().Backlog == buffer })
 	_ = a.SetDeadline(time.Now())
 	_ = waiting.Wait()
 	if !errors.Is(readErr, os.ErrDeadlineExceeded) || !errors.Is(writeErr, os.ErrDeadlineExceeded) || written != 2*buffer {
