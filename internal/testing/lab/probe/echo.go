@@ -10,8 +10,17 @@ import (
 	"tally/internal/base/wait"
 )
 
-// An echo is the asker's wall clock, and room for the answerer's. The answer is no longer than the question.
+// An echo is the asker's steady clock, and room for the answerer's. The answer is no longer than the question.
 const echoBytes = 16
+
+// The steady clock is the wall clock at the start of the process, plus the monotonic time since. A new VM's wall clock
+// is often stepped by tens of milliseconds in its first minutes, which would spoil any offset measured before.
+var began = time.Now()
+
+func steadyNow() time.Time { return began.Add(time.Since(began)) }
+
+// Steady gives the moment at which this machine's steady clock shows a time. No step of the wall clock moves it.
+func Steady(t time.Time) time.Time { return began.Add(t.Round(0).Sub(began)) }
 
 // Serve answers echoes on a UDP address until ctx ends.
 func Serve(ctx context.Context, address string) error {
@@ -24,7 +33,7 @@ func Serve(ctx context.Context, address string) error {
 		echo := make([]byte, echoBytes+1)
 		for ctx.Err() == nil {
 			if n, from, _ := socket.ReadFrom(echo); n == echoBytes {
-				binary.BigEndian.PutUint64(echo[8:], uint64(time.Now().UnixNano()))
+				binary.BigEndian.PutUint64(echo[8:], uint64(steadyNow().UnixNano()))
 				_, _ = socket.WriteTo(echo[:n], from) // a lost answer is the asker's to count
 			}
 		}
@@ -41,7 +50,7 @@ func ping(ctx context.Context, address string, answered func(sent, theirs, back 
 	go func() {
 		defer socket.Close()
 		for echo := make([]byte, echoBytes); wait.Sleep(ctx, every); {
-			binary.BigEndian.PutUint64(echo, uint64(time.Now().UnixNano()))
+			binary.BigEndian.PutUint64(echo, uint64(steadyNow().UnixNano()))
 			_, _ = socket.Write(echo) // the other end may not be up yet
 		}
 	}()
@@ -49,7 +58,7 @@ func ping(ctx context.Context, address string, answered func(sent, theirs, back 
 	field := func(at int) time.Time { return time.Unix(0, int64(binary.BigEndian.Uint64(echo[at:]))) }
 	for ctx.Err() == nil {
 		if n, _ := socket.Read(echo); n == echoBytes {
-			answered(field(0), field(8), time.Now())
+			answered(field(0), field(8), steadyNow())
 		}
 	}
 	return nil
@@ -61,7 +70,7 @@ func RoundTrips(ctx context.Context, start time.Time, address string) (s Series,
 	return s, err
 }
 
-// Offset is how far this machine's clock is ahead of the one at an address. It goes by the quickest
+// Offset is how far this machine's steady clock is ahead of the one at an address. It goes by the quickest
 // of many echoes, whose two ways are the most nearly equal.
 func Offset(ctx context.Context, address string) (offset time.Duration, err error) {
 	const enough = 30

@@ -92,7 +92,7 @@ func (m *machine) alignClock(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, offsetWithin)
 	defer cancel()
 	m.clockOffset, err = probe.Offset(ctx, net.JoinHostPort(probeAddress(m.firstVoters()[0])))
-	m.start = m.start.Add(m.clockOffset)
+	m.start = probe.Steady(m.start.Add(m.clockOffset))
 	return err
 }
 
