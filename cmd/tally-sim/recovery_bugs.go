@@ -77,8 +77,10 @@ var recoveryBugs = []trial{
 		" || p.Epoch != c.members.Epoch", ""), test(core, "TestAPermitIsFor")},
 	{breaks("R10", "keep a permit after the seat has passed to another key", core+"permit.go",
 		"if passed || listed >= 2 {", "if passed && false || listed >= 2 {"), test(core, "TestAPermitIsFor")},
-	{breaks("R10", "propose a mistaken process's key with no quorum in sight", core+"permit.go",
-		"return proven >= 2 || c.permit.Keys[seat] == key", "return true"), test("internal/testing/sim", "TestStories")},
+	{breaks("R10", "ask for a mistaken process's key with no quorum in sight", core+"permit.go",
+		"if answered < 2 && c.permit.ID == 0 {", "if answered < 0 {"), test("internal/testing/sim", "TestStories")},
+	{breaks("R10", "count a peer's status that does not answer this process", core+"permit.go",
+		" && s.EchoRun == c.journal.run", ""), test(core, "TestAKeyIsAskedFor")},
 	{breaks("R10", "issue one permit, and never another", operator+"resume.go",
 		"if r.permit != 0 && !slices", "if r.permit != 0 || r.permit != 0 && !slices"), test(operator, "TestResumeIssuesPermitsUntil")},
 

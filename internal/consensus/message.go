@@ -94,7 +94,7 @@ type Status struct {
 	Wall int64
 
 	Key        verify.PublicKey  // asks for the next generation, unless the membership lists it
-	Generation verify.Generation // the one that Key would replace
+	Generation verify.Generation // the one that Key would replace, or noRequest
 	Boot       Boot              // asks for admission, unless the term names it
 	Replaces   Boot
 	Ready      bool // it has caught up

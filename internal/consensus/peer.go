@@ -57,7 +57,7 @@ func (c *Core) statusOf(seat int) *Status {
 	switch {
 	case seat == c.me:
 		c.progress.own = Status{
-			Key: c.key, Generation: c.members.Seats[seat].Generation, Boot: c.boot, Replaces: c.replaces,
+			Key: c.key, Generation: c.request(), Boot: c.boot, Replaces: c.replaces,
 			Ready: c.ready(), Lost: c.lost(), Swap: c.swap,
 		}
 		return &c.progress.own

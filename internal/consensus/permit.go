@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"errors"
+	"math"
 
 	"tally/verify"
 )
@@ -45,16 +46,25 @@ func (c *Core) reviewPermit(old verify.Membership) {
 	}
 }
 
-// mayList reports whether a quorum that could list a seat's new key is in sight. A proposal outlives the process that asked
-// for it, so one made sooner could later give two seats to processes that had started on the wrong folders.
-func (c *Core) mayList(seat int, key verify.PublicKey) bool {
-	proven := 0
-	for i, holder := range c.members.Seats {
-		if s := c.statusOf(i); s != nil && s.Key == holder.Key {
-			proven++
-		}
+// noRequest is a generation that no seat has, so a Status that names it asks for nothing (R8).
+const noRequest verify.Generation = math.MaxUint64
+
+// request is the generation that this process asks to replace. A proposal outlives the process that asked for it, and once a key
+// from the wrong folder is listed, the true folder is a lost one. So a process asks only on an operator's word, or while both peers
+// are proven and have answered this very process: an older status may be that of a voter that has since made the same mistake.
+func (c *Core) request() verify.Generation {
+	if c.proven() {
+		return noRequest
 	}
-	return proven >= 2 || c.permit.Keys[seat] == key
+	answered := 0
+	for i, seat := range c.members.Seats {
+		s := c.peers[i].status
+		answered += count(i != c.me && c.fresh(i) && s.Key == seat.Key && s.EchoRun == c.journal.run)
+	}
+	if answered < 2 && c.permit.ID == 0 {
+		return noRequest
+	}
+	return c.members.Seats[c.me].Generation
 }
 
 // answerFor leaves the permit's id out of an answer to a seat that it does not name, whose build may not know permits.

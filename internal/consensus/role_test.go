@@ -66,6 +66,40 @@ func TestAPermitIsForOneProcessInOneMembership(t *testing.T) {
 	}
 }
 
+func TestAKeyIsAskedForOnlyOnceBothProvenPeersHaveAnsweredItsProcess(t *testing.T) {
+	log := logtest.New("request")
+	type peer struct{ proven, answers bool }
+	for name, c := range map[string]struct {
+		peers        []peer
+		permit, want bool
+	}{
+		"both answer":                 {peers: []peer{{true, true}, {true, true}}, want: true},
+		"one is silent":               {peers: []peer{{true, true}}},
+		"one spoke to an earlier run": {peers: []peer{{true, true}, {true, false}}},
+		"one is unproven":             {peers: []peer{{true, true}, {false, true}}},
+		"a permit":                    {permit: true, want: true},
+	} {
+		core, own := unproven(log)
+		for i, p := range c.peers {
+			seat := log.Membership.Seats[i+1]
+			status := &Status{Key: verify.PublicKey{9}, EchoRun: core.journal.run + 2}
+			if p.proven {
+				status.Key = seat.Key
+			}
+			if p.answers {
+				status.EchoRun = core.journal.run
+			}
+			core.Receive(Clock{}, seat.Identity, status)
+		}
+		if c.permit {
+			must(0, core.Resume(Permit{ID: 7, Keys: [seats]verify.PublicKey{own, {2}}}))
+		}
+		if asks := core.statusOf(0).Generation == log.Membership.Seats[0].Generation; asks != c.want {
+			t.Errorf("%s: asking is %v", name, asks)
+		}
+	}
+}
+
 func TestAVoterThatMeetsItsOwnForgottenSignatureJournalsALoss(t *testing.T) {
 	log := logtest.New("forgotten")
 	cert := log.Fill(1).Certificate

@@ -68,7 +68,7 @@ func (c *Core) nextTerm() (Value, verify.Membership) {
 			continue
 		}
 		// A request names the generation that it replaces, and is otherwise void (R8).
-		if s.Key != seat.Key && s.Generation == seat.Generation && !lists(members, s.Key) && c.mayList(i, s.Key) {
+		if s.Key != seat.Key && s.Generation == seat.Generation && !lists(members, s.Key) {
 			seat.Key, seat.Generation = s.Key, seat.Generation+1
 			members = moved(members, i, s.Swap)
 		}
