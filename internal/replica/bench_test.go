@@ -4,10 +4,13 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
+	"time"
 
 	"tally/internal/base/alarm"
 	"tally/internal/replica"
+	"tally/internal/state"
 	"tally/internal/storage/disk"
 	"tally/internal/storage/mark/marktest"
 	"tally/internal/storage/store"
@@ -31,11 +34,13 @@ func newBank(b *testing.B) *bank {
 	k := &bank{log: logtest.New("bank"), zipf: rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.1, 1, bankAccounts-1)}
 	k.cfg = replica.Config{
 		Genesis: k.log.Genesis, FS: disk.OS{}, Dir: b.TempDir(), Machine: ledger.Factory,
-		MarkDir: marktest.Dir(b), Logger: slog.New(slog.DiscardHandler),
+		MarkDir: marktest.Dir(b), Logger: slog.New(slog.DiscardHandler), CheckpointEvery: time.Millisecond,
 	}
 	k.cfg.Alarms, k.cfg.Store = alarm.NewBoard(k.cfg.Logger), logtest.Must(store.Open(store.Options{Dir: k.cfg.Dir, Genesis: k.log.Genesis}))
 	b.Cleanup(func() { testkit.Must(b, k.cfg.Store.Close()) })
 	k.replica = logtest.Must(replica.Open(k.cfg))
+	upgrade := verify.Amendment{Changes: (*state.Facts)(nil).Upgrade(2, 1000, verify.Hash{1})}
+	logtest.Must(k.replica.Accept(k.log.Append(verify.Entry{Kind: verify.KindFacts, Command: upgrade.Append(nil)}), nil))
 	logtest.Must(k.replica.Accept(k.block(bankAccounts/ledger.MaxOpen, func(i uint64) ledger.Command {
 		return ledger.Open{Account: i * ledger.MaxOpen, Count: ledger.MaxOpen, Issuing: true}
 	}), nil))
@@ -48,7 +53,21 @@ func (k *bank) block(n int, command func(i uint64) ledger.Command) verify.Block 
 		entries[i] = verify.Entry{Kind: verify.KindCommand, Submitter: logtest.Issuer, Command: command(uint64(i)).Encode(), Attachment: memo}
 	}
 	k.log.Entries, k.log.Blocks = nil, nil
-	return k.log.Append(entries...)
+	block := k.log.Append(entries...)
+	block.Runs[0] = block.Runs[0].At(block.First) // as the core and the feed hand it over
+	return block
+}
+
+// checkpoint has the state frozen, so that the transfers after it save the pages that they change.
+func (k *bank) checkpoint() verify.Block {
+	return k.log.Append(verify.Entry{Kind: verify.KindCheckpoint})
+}
+
+// awaitFirstHash waits until every row has been hashed once.
+func (k *bank) awaitFirstHash() {
+	for !slices.ContainsFunc(k.replica.Status().Times, func(t replica.Time) bool { return t.Work == "hash" && t.Count > 0 }) {
+		time.Sleep(10 * time.Millisecond)
+	}
 }
 
 func (k *bank) transfers(n int) verify.Block {
@@ -61,10 +80,15 @@ func BenchmarkAccept(b *testing.B) {
 	for _, perBlock := range []int{40, 200, 1000} {
 		b.Run(fmt.Sprintf("blocks of %d", perBlock), func(b *testing.B) {
 			k := newBank(b)
-			blocks := make([]verify.Block, (b.N+perBlock-1)/perBlock)
-			for i := range blocks {
-				blocks[i] = k.transfers(perBlock)
+			logtest.Must(k.replica.Accept(k.checkpoint(), nil))
+			var blocks []verify.Block
+			for made := 0; made < b.N; made += perBlock {
+				if made%100_000 == 0 {
+					blocks = append(blocks, k.checkpoint())
+				}
+				blocks = append(blocks, k.transfers(perBlock))
 			}
+			k.awaitFirstHash()
 			b.ReportAllocs()
 			b.ResetTimer()
 			for _, block := range blocks {

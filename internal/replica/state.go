@@ -65,7 +65,7 @@ type vote struct {
 func entryWork(e verify.Entry) int64 { return int64(max(1024, len(e.Command)+len(e.Attachment))) }
 
 // applyBlock returns the entries' outcomes as they are stored, or else none.
-func (s *instance) applyBlock(b verify.Block, soFar func([][]byte)) (outcomes [][]byte, err error) {
+func (s *instance) applyBlock(b verify.Block) (outcomes [][]byte, err error) {
 	defer state.Rescue(b.First, &err) // for Prefetch
 	outcomes = make([][]byte, 0, b.Len())
 	for _, run := range b.Runs {
@@ -76,7 +76,6 @@ func (s *instance) applyBlock(b verify.Block, soFar func([][]byte)) (outcomes []
 				return nil, err
 			}
 			outcomes = append(outcomes, outcome)
-			soFar(outcomes)
 		}
 	}
 	return outcomes, nil

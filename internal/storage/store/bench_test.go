@@ -39,7 +39,7 @@ func (src source) append(s *Store, entries int, at []Position) error {
 		runs[0] = src.frontier.PushRun(runs[0])
 		b.ending.Certificate.Cluster, b.ending.Certificate.Root = s.cluster, src.frontier.Root()
 	}
-	return s.appendBlock(b, runs, at, func(func([][]byte)) [][]byte { return b.results })
+	return s.appendBlock(b, runs, at, func() [][]byte { return b.results })
 }
 
 func benchOptions(b *testing.B) Options {

@@ -167,15 +167,12 @@ func (s *Store) Append(v verify.Verified, at []Position, results [][]byte) error
 	if uint64(len(results)) != entries {
 		return fmt.Errorf("a block of %d entries came with %d results", entries, len(results))
 	}
-	return s.AppendApplying(v, at, func(func([][]byte)) [][]byte { return results })
+	return s.AppendApplying(v, at, func() [][]byte { return results })
 }
-
-// Apply makes a block's results. It may show those that it has made to soFar, which then starts to hash them.
-type Apply func(soFar func(results [][]byte)) [][]byte
 
 // AppendApplying is Append with the results from apply, which must not call the store.
 // It writes and indexes a large block's entries while apply runs.
-func (s *Store) AppendApplying(v verify.Verified, at []Position, apply Apply) error {
+func (s *Store) AppendApplying(v verify.Verified, at []Position, apply func() [][]byte) error {
 	b := v.Block()
 	if at != nil && len(at) != len(b.Runs) {
 		return fmt.Errorf("a block of %d runs came with %d positions", len(b.Runs), len(at))
@@ -186,7 +183,7 @@ func (s *Store) AppendApplying(v verify.Verified, at []Position, apply Apply) er
 // overlapFrom is the number of entries from which a second goroutine saves more than waking it costs.
 const overlapFrom = 128
 
-func (s *Store) appendBlock(b blockRecord, runs []verify.Run, at []Position, apply Apply) error {
+func (s *Store) appendBlock(b blockRecord, runs []verify.Run, at []Position, apply func() [][]byte) error {
 	return s.change(func(next *view) error {
 		if b.first != next.size {
 			return fmt.Errorf("%w: a block from index %d cannot follow %d stored entries", verify.ErrGap, b.first, next.size)
@@ -201,9 +198,7 @@ func (s *Store) appendBlock(b blockRecord, runs []verify.Run, at []Position, app
 		} else {
 			place()
 		}
-		early := newEarlyLeaves(int(entries))
-		b.previous, b.results = next.lastBlock, apply(early.soFar)
-		x.outcomeLeaves = early.finish(b.results)
+		b.previous, b.results = next.lastBlock, apply()
 		placing.Wait()
 		s.head.noteOutcomes(b.results)
 		data := b.encode()

@@ -159,7 +159,7 @@ func parseCheckpoint(data []byte) (checkpoint, error) {
 	for level := range v.edge {
 		if r.Bool() {
 			v.edge[level] = readTile(r, level, v.filled(level))
-			v.edge[level].hashAll(v.filled(level))
+			v.edge[level].hashEntries(v.filled(level))
 		}
 	}
 	c.view = v

@@ -36,7 +36,7 @@ func (v *view) edgeTile(level int) *tile {
 	if v.edge[level] == nil {
 		// Hashing the zeros before the base gives the tile the root that it has when it is read back.
 		v.edge[level] = emptyTile(level)
-		v.edge[level].hashAll(v.filled(level))
+		v.edge[level].hashEntries(v.filled(level))
 	}
 	return v.edge[level]
 }

@@ -37,28 +37,18 @@ func (b *blockRecord) completeSlot(at Position, n int, entry *slot) {
 	}
 }
 
-// A node that catches up is limited by the goroutine that appends, so the hashing of a large block's results is shared out.
-const (
-	hashers        = 4
-	sharesToSpread = 3
-)
-
 // indexer adds consecutive entries to a view. Readers see none of its work before finish.
 type indexer struct {
 	store  *Store
 	view   *view
 	shares []share
 	added  int
-
-	outcomeLeaves []verify.Hash // of the added entries, if they are hashed already
 }
 
 // share is the places of one tile that an indexer has filled.
 type share struct {
 	tile     *tile
 	from, to int
-	full     *encodedTile // if the share fills its tile
-	before   int          // the entries in earlier shares
 }
 
 // next returns the place of the next entry.
@@ -67,8 +57,8 @@ func (x *indexer) next() (*tile, int) {
 		filled := x.view.filled(0)
 		x.shares = append(x.shares, share{tile: x.view.edgeTile(0), from: filled, to: filled})
 	} else if x.shares[n-1].to == tileWidth {
-		x.shares = append(x.shares, share{tile: emptyTile(0), before: x.added})
-		x.shares[n].tile.hashAll(0)
+		x.shares = append(x.shares, share{tile: emptyTile(0)})
+		x.shares[n].tile.hashEntries(0)
 	}
 	last := &x.shares[len(x.shares)-1]
 	last.to++
@@ -79,7 +69,7 @@ func (x *indexer) next() (*tile, int) {
 func (x *indexer) add(entry slot, leaf verify.Hash) {
 	t, i := x.next()
 	t.slots[i] = entry
-	t.setLeaf(EntryTree, i, leaf)
+	t.setLeaf(i, leaf)
 }
 
 // addRun is add for a run that lies at a position. It hashes only the nodes that reach back before the run.
@@ -100,84 +90,42 @@ func (x *indexer) addRun(run verify.Run, at Position) {
 
 // finish makes the entries, which are of the block at a position, part of the view. complete gives each its result.
 func (x *indexer) finish(block Position, complete func(n int, entry *slot)) {
-	workers := 1
-	if len(x.shares) >= sharesToSpread {
-		workers = min(hashers, len(x.shares))
-	}
-	work := func(worker int) {
-		for i := worker; i < len(x.shares); i += workers {
-			x.shares[i].finish(complete, x.outcomeLeaves)
-		}
-	}
-	var others sync.WaitGroup
-	for worker := 1; worker < workers; worker++ {
-		others.Go(func() { work(worker) })
-	}
-	work(0)
-	others.Wait()
+	n := 0
 	for _, sh := range x.shares {
+		for i := sh.from; i < sh.to; i, n = i+1, n+1 {
+			complete(n, &sh.tile.slots[i])
+		}
 		x.view.edge[0] = sh.tile
 		x.view.size += uint64(sh.to-sh.from) - 1
-		x.store.closeTiles(x.view, block, sh.full)
+		x.store.closeTiles(x.view, block)
 		x.view.size++
 	}
 }
 
-func (sh *share) finish(complete func(n int, entry *slot), leaves []verify.Hash) {
-	for i := sh.from; i < sh.to; i++ {
-		entry := &sh.tile.slots[i]
-		n := sh.before + i - sh.from
-		complete(n, entry)
-		if leaves != nil {
-			sh.tile.setLeaf(ResultTree, i, leaves[n])
-		} else {
-			sh.tile.setLeaf(ResultTree, i, verify.OutcomeLeaf(entry.result))
-		}
-	}
-	if sh.to == tileWidth {
-		sh.full = encodeTile(sh.tile)
-	}
-}
-
-// encodedTile is a full tile as it is stored, and what its parent keeps of it, but for its place.
-type encodedTile struct {
-	data []byte
-	child
-}
-
-var encodedTiles = sync.Pool{New: func() any { return new(encodedTile) }}
-
-func encodeTile(t *tile) *encodedTile {
-	e := encodedTiles.Get().(*encodedTile)
-	e.data, e.child = t.append(e.data[:0], tileWidth), t.summary()
-	e.sum = checksum(e.data)
-	return e
-}
-
-// closeTiles writes out each tile that the entry at index v.size has filled. That of level 0 comes encoded.
-func (s *Store) closeTiles(v *view, block Position, encoded *encodedTile) {
+// closeTiles writes out each tile that the entry at index v.size has filled.
+func (s *Store) closeTiles(v *view, block Position) {
 	for level := 0; v.filled(level) == tileWidth-1; level++ {
-		full, parent, i := v.edge[level], v.edgeTile(level+1), v.filled(level+1)
-		if level > 0 {
-			encoded = encodeTile(full)
-		}
-		parent.children[i] = s.writeTile(full, encoded, block)
-		for tree := range trees {
-			parent.setLeaf(tree, i, full.nodes[tree][1])
-		}
+		full := v.edge[level]
+		v.edgeTile(level+1).adopt(v.filled(level+1), full, s.writeTile(full, block))
 		s.cache.place(level, v.size>>((level+1)*tileHeight), true).Store(full)
 		v.edge[level] = nil
 	}
 }
 
+var tileBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // writeTile appends a full tile to the index stream. One of level 0 can be rebuilt from
 // the log stream. The others are rare, and are written twice instead.
-func (s *Store) writeTile(t *tile, e *encodedTile, block Position) child {
-	defer encodedTiles.Put(e)
-	t.at = s.tiles.append(e.data)
+func (s *Store) writeTile(t *tile, block Position) child {
+	buffer := tileBuffers.Get().(*[]byte)
+	defer tileBuffers.Put(buffer)
+	data := t.append((*buffer)[:0], tileWidth)
+	*buffer = data
+	t.at = s.tiles.append(data)
 	if t.level > 0 {
-		s.tiles.append(e.data)
+		s.tiles.append(data)
 	}
-	e.bytes, e.block = extent{t.at, uint32(len(e.data))}, block
-	return e.child
+	c := t.summary()
+	c.bytes, c.sum, c.block = extent{t.at, uint32(len(data))}, checksum(data), block
+	return c
 }

@@ -146,7 +146,7 @@ func (s *Store) rewind(v *view, size uint64) error {
 			return err
 		}
 		v.edge[level] = readTile(wire.NewReader(t.append(nil, count)), level, count)
-		v.edge[level].hashAll(count)
+		v.edge[level].hashEntries(count)
 	}
 	return nil
 }

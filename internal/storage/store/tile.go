@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/bits"
 	"sync"
+	"sync/atomic"
 
 	"tally/internal/base/wire"
 	"tally/internal/storage/archive"
@@ -48,30 +49,41 @@ type tile struct {
 	slots    []slot   // at level 0
 	children []child  // above it
 	nodes    [trees][2 * tileWidth]verify.Hash
-	hashed   [trees]sync.Once // a tile that is read back computes its nodes when they are first needed
+	hashed   sync.Once // a tile that is read back computes the entries' nodes when they are first needed
+	results  lateResults
+}
+
+// lateResults lets the tree of results trail the log. Hashing a result takes as long as applying its entry,
+// and only a state hash, a proof or a stored tile above level 0 needs the hash.
+type lateResults struct {
+	mu     sync.Mutex
+	hashed atomic.Int32         // the places whose nodes are there
+	roots  []func() verify.Hash // above level 0, of the full tiles whose roots are not among the nodes yet
 }
 
 func emptyTile(level int) *tile {
 	if level == 0 {
 		return &tile{slots: make([]slot, tileWidth)}
 	}
-	return &tile{level: level, children: make([]child, tileWidth)}
+	return &tile{level: level, children: make([]child, tileWidth), results: lateResults{roots: make([]func() verify.Hash, tileWidth)}}
 }
 
 // Nodes are numbered as in a heap: 1 is the root, and the leaves start at tileWidth.
 func (t *tile) node(tree Tree, row int, i uint64) verify.Hash {
-	if row > 0 || tree == ResultTree {
-		t.hashed[tree].Do(func() { t.hash(tree, tileWidth) })
+	if tree == ResultTree {
+		t.hashResults(int(i+1) << row)
+	} else if row > 0 {
+		t.hashEntries(tileWidth)
 	}
 	return t.nodes[tree][tileWidth>>row+i]
 }
 
 func (t *tile) leaf(i uint64) verify.Hash { return t.nodes[EntryTree][tileWidth+i] }
 
-// setLeaf also computes the nodes that leaf i completes.
-func (t *tile) setLeaf(tree Tree, i int, h verify.Hash) {
-	t.nodes[tree][tileWidth+i] = h
-	t.complete(tree, tileWidth+i)
+// setLeaf also computes the nodes of the entries' tree that leaf i completes.
+func (t *tile) setLeaf(i int, h verify.Hash) {
+	t.nodes[EntryTree][tileWidth+i] = h
+	t.complete(EntryTree, tileWidth+i)
 }
 
 // complete computes the nodes above node n that it completes.
@@ -82,19 +94,43 @@ func (t *tile) complete(tree Tree, n int) {
 	}
 }
 
-func (t *tile) hash(tree Tree, count int) {
-	for i := range count {
-		if t.level == 0 && tree == ResultTree {
-			t.nodes[tree][tileWidth+i] = verify.OutcomeLeaf(t.slots[i].result)
+// hashEntries computes the nodes above the first count leaves. Only its first call counts: later leaves come by setLeaf.
+func (t *tile) hashEntries(count int) {
+	t.hashed.Do(func() {
+		for i := range count {
+			t.complete(EntryTree, tileWidth+i)
 		}
-		t.complete(tree, tileWidth+i)
-	}
+	})
 }
 
-func (t *tile) hashAll(count int) {
-	for tree := range trees {
-		t.hashed[tree].Do(func() { t.hash(tree, count) })
+// hashResults brings the tree of results up to count places, which some view must cover.
+func (t *tile) hashResults(count int) {
+	late := &t.results
+	if int(late.hashed.Load()) >= count {
+		return
 	}
+	late.mu.Lock()
+	defer late.mu.Unlock()
+	i := int(late.hashed.Load())
+	for ; i < count; i++ {
+		switch leaf := &t.nodes[ResultTree][tileWidth+i]; {
+		case t.level == 0:
+			*leaf = verify.OutcomeLeaf(t.slots[i].result)
+		case late.roots[i] != nil:
+			*leaf, late.roots[i] = late.roots[i](), nil
+		}
+		t.complete(ResultTree, tileWidth+i)
+	}
+	late.hashed.Store(int32(i))
+}
+
+// adopt makes a full tile the one at place i, and starts to hash its results on a goroutine of their own.
+func (t *tile) adopt(i int, full *tile, c child) {
+	t.children[i] = c
+	t.setLeaf(i, full.nodes[EntryTree][1])
+	root := sync.OnceValue(func() verify.Hash { return full.node(ResultTree, tileHeight, 0) })
+	t.results.roots[i] = root
+	go root()
 }
 
 // summary returns what a parent keeps of a full tile, but for where it is stored.
@@ -122,6 +158,9 @@ func (t *tile) summary() child {
 
 // append encodes the first count places of the tile.
 func (t *tile) append(w wire.Writer, count int) wire.Writer {
+	if t.level > 0 {
+		t.hashResults(count)
+	}
 	for i := range count {
 		w.Raw(t.nodes[EntryTree][tileWidth+i][:])
 		if t.level == 0 {
