@@ -10,38 +10,40 @@ import (
 // Prefetch implements machine.Prefetcher. Each loop needs what the one before has read, and is
 // short, so that many of its reads are under way at once.
 func (l *Ledger) Prefetch(commands [][]byte) {
-	if l.book != nil {
-		l.prefetch(commands, &l.book.index, l.book.accounts.Read)
-	} else {
-		l.prefetch(commands, &l.first.table.index, func(at slot) []byte { return l.first.table.read(at) })
-	}
-}
-
-func (l *Ledger) prefetch(commands [][]byte, index *index, read func(slot) []byte) {
 	const batch = 64
+	var room [2 * batch]slot
 	for commands := range slices.Chunk(commands, batch) {
-		numbers := make([]uint64, 0, 2*batch)
-		for _, c := range commands {
-			if leg := legOf(c); len(leg) >= 16 {
-				numbers = append(numbers, binary.BigEndian.Uint64(leg), binary.BigEndian.Uint64(leg[8:]))
-			}
-		}
-		slots := make([]slot, 0, 2*batch)
-		for _, number := range numbers {
-			if at, open := index.find(number); open {
-				slots = append(slots, at)
-			}
-		}
-		records := make([]*byte, 0, 2*batch)
-		for _, at := range slots {
-			records = append(records, &read(at)[0])
-		}
 		var sum byte
-		for _, r := range records {
-			sum += *r
+		for _, c := range commands {
+			if len(c) > 0 {
+				sum += c[0] + c[len(c)-1]
+			}
+		}
+		if l.book != nil {
+			l.book.accounts.Prefetch(l.book.index.appendSlots(room[:0], commands))
+		} else {
+			for _, at := range l.first.table.index.appendSlots(room[:0], commands) {
+				sum += l.first.table.read(at)[0]
+			}
 		}
 		l.prefetched = sum
 	}
+}
+
+// appendSlots appends those of the accounts that some commands name.
+func (x *index) appendSlots(slots []slot, commands [][]byte) []slot {
+	for _, c := range commands {
+		leg := legOf(c)
+		if len(leg) < 16 {
+			continue
+		}
+		for _, number := range [...]uint64{binary.BigEndian.Uint64(leg), binary.BigEndian.Uint64(leg[8:])} {
+			if at, open := x.find(number); open {
+				slots = append(slots, at)
+			}
+		}
+	}
+	return slots
 }
 
 // legOf skips to the two accounts of a transfer or a hold, through a file line and a reference. It is only a hint, so it checks nothing more.

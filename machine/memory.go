@@ -26,6 +26,8 @@ type Memory struct {
 	held  []*frozen
 	spare []byte // for the next parts
 	saved savedPages
+
+	prefetched uint64 // keeps the compiler from dropping Prefetch's reads
 }
 
 // pageSet has one bit for each page of a part.
@@ -35,7 +37,9 @@ func (s *pageSet) add(page int)      { s[page/64] |= 1 << (page % 64) }
 func (s *pageSet) has(page int) bool { return s[page/64]&(1<<(page%64)) != 0 }
 
 type part struct {
-	data    *[PartSize]byte
+	// A pointer to an array would be checked for nil by reading its first byte. All parts' first bytes
+	// compete for one place in the processor's cache, so that read would miss nearly every time.
+	data    []byte
 	written pageSet // since the last snapshot
 
 	// Only Digests touches these, one call at a time.
@@ -57,18 +61,25 @@ func (m *Memory) Read(offset int64, n int) []byte {
 // Write gives n bytes at offset, to change before the next snapshot.
 func (m *Memory) Write(offset int64, n int) []byte {
 	b := m.Read(offset, n)
-	m.parts[offset/PartSize].written.add(int(offset % PartSize / PageSize))
+	p, page := m.parts[offset/PartSize], pageAt(offset)
+	if p.written.has(page) { // Then every snapshot has its copy.
+		return b
+	}
+	p.written.add(page)
 	var saved *[PageSize]byte // one copy for all the snapshots
 	for _, f := range m.held {
 		if f.needs(offset) {
 			if saved == nil {
-				saved = m.saved.add(m.parts[offset/PartSize].live(int(offset % PartSize / PageSize)))
+				saved = m.saved.add(p.live(page))
 			}
 			f.preserve(offset, saved)
 		}
 	}
 	return b
 }
+
+// pageAt is the place in its part of the page that holds an offset.
+func pageAt(offset int64) int { return int(uint64(offset) % PartSize / PageSize) }
 
 // Append adds n zero bytes, and gives them as Write does.
 func (m *Memory) Append(n int) []byte {
@@ -84,11 +95,11 @@ func (m *Memory) Append(n int) []byte {
 func (m *Memory) newPart() *part {
 	if len(m.spare) == 0 {
 		if len(m.parts) < slabParts/4 {
-			return &part{data: new([PartSize]byte)}
+			return &part{data: make([]byte, PartSize)}
 		}
 		m.spare = hugepage.Make[byte](slabParts * PartSize)
 	}
-	p := &part{data: (*[PartSize]byte)(m.spare)}
+	p := &part{data: m.spare[:PartSize:PartSize]}
 	m.spare = m.spare[PartSize:]
 	return p
 }
@@ -99,7 +110,7 @@ const slabParts = 32
 func (m *Memory) Restore(r io.Reader) error {
 	for {
 		p := m.newPart()
-		n, err := fill(r, p.data[:])
+		n, err := fill(r, p.data)
 		if n > 0 {
 			for i := range p.written {
 				p.written[i] = ^uint64(0)
@@ -153,26 +164,28 @@ type frozenPart struct {
 	changed pageSet // between the snapshot before and this one
 
 	mu        sync.Mutex
-	preserved pageSet // the pages in old; only the writer changes it, so the writer reads it unlocked
-	old       *[pagesInPart]*[PageSize]byte
+	preserved pageSet                  // the pages in old; only the writer changes it, so the writer reads it unlocked
+	old       atomic.Pointer[oldPages] // atomic only so that Prefetch need not lock
 }
+
+type oldPages [pagesInPart]*[PageSize]byte
 
 // pagesPerLock bounds how long a reader of a snapshot can keep the writer waiting.
 const pagesPerLock = 32
 
 // needs reports whether the page at an offset must be saved before it changes.
 func (f *frozen) needs(offset int64) bool {
-	return offset < f.size && !f.parts[offset/PartSize].preserved.has(int(offset%PartSize/PageSize)) && !f.released.Load()
+	return offset-offset%PageSize < f.size && !f.parts[offset/PartSize].preserved.has(pageAt(offset)) && !f.released.Load()
 }
 
 func (f *frozen) preserve(offset int64, saved *[PageSize]byte) {
-	p, page := &f.parts[offset/PartSize], int(offset%PartSize/PageSize)
+	p, page := &f.parts[offset/PartSize], pageAt(offset)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.old == nil {
-		p.old = new([pagesInPart]*[PageSize]byte)
+	if p.old.Load() == nil {
+		p.old.Store(new(oldPages))
 	}
-	p.old[page] = saved
+	p.old.Load()[page] = saved
 	p.preserved.add(page)
 }
 
@@ -181,7 +194,7 @@ func (f *frozen) overwritten(offset int64) bool {
 	p := &f.parts[offset/PartSize]
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.preserved.has(int(offset % PartSize / PageSize))
+	return p.preserved.has(pageAt(offset))
 }
 
 func (p *part) live(page int) *[PageSize]byte { return (*[PageSize]byte)(p.data[page*PageSize:]) }
@@ -191,7 +204,7 @@ func (f *frozen) page(i, page int) []byte {
 	p := &f.parts[i]
 	b := p.live(page)
 	if p.preserved.has(page) {
-		b = p.old[page]
+		b = p.old.Load()[page]
 	}
 	return b[:min(PageSize, f.size-int64(i)*PartSize-int64(page)*PageSize)]
 }
@@ -208,7 +221,7 @@ func (f *frozen) ReadAt(b []byte, offset int64) (int, error) {
 		i, end := int(offset/PartSize), min(f.size, offset-offset%stretch+stretch)
 		f.parts[i].mu.Lock()
 		for n < len(b) && offset < end {
-			copied := copy(b[n:], f.page(i, int(offset%PartSize/PageSize))[offset%PageSize:])
+			copied := copy(b[n:], f.page(i, pageAt(offset))[offset%PageSize:])
 			n += copied
 			offset += int64(copied)
 		}
@@ -272,7 +285,7 @@ func (f *frozen) Release() {
 	for i := range f.parts {
 		p := &f.parts[i]
 		p.mu.Lock()
-		p.old = nil
+		p.old.Store(nil)
 		p.mu.Unlock()
 	}
 }

@@ -1,0 +1,68 @@
+package machine
+
+import "slices"
+
+const (
+	prefetchBatch = 128
+	cacheLine     = 64
+)
+
+// Prefetch reads all that a Write of each slot will wait for: the row, the notes of what has changed,
+// and the whole page if a snapshot needs it saved. It is for a Prefetcher, and changes nothing.
+func (t *Table) Prefetch(slots []Slot) {
+	var room [prefetchBatch]int64
+	var sum uint64
+	for batch := range slices.Chunk(slots, prefetchBatch) {
+		offsets := room[:len(batch)]
+		for i, slot := range batch {
+			offsets[i] = rowOffset(t.extents, t.widthBits, slot)
+			if t.provable {
+				sum += t.written[slot/GroupRows/64]
+			}
+		}
+		sum += t.memory.prefetch(offsets)
+	}
+	t.memory.prefetched = sum
+}
+
+// prefetch has no branch in its first loop that depends on what it reads, so the processor waits for many reads at once.
+func (m *Memory) prefetch(offsets []int64) (sum uint64) {
+	for _, offset := range offsets {
+		p := m.parts[offset/PartSize]
+		sum += uint64(p.data[offset%PartSize]) + p.written[pageAt(offset)/64]
+	}
+	if len(m.held) == 0 {
+		return sum
+	}
+	unsaved := offsets[:0]
+	for _, offset := range offsets {
+		if !m.parts[offset/PartSize].written.has(pageAt(offset)) {
+			unsaved = append(unsaved, offset)
+		}
+	}
+	for _, offset := range unsaved {
+		page := m.parts[offset/PartSize].live(pageAt(offset))
+		for line := 0; line < PageSize; line += cacheLine {
+			sum += uint64(page[line])
+		}
+	}
+	for _, f := range m.held {
+		sum += f.prefetch(unsaved)
+	}
+	return sum
+}
+
+// prefetch reads the places in which preserve will note some pages.
+func (f *frozen) prefetch(offsets []int64) (sum uint64) {
+	for _, offset := range offsets {
+		if offset >= f.size {
+			continue
+		}
+		p, page := &f.parts[offset/PartSize], pageAt(offset)
+		sum += p.preserved[page/64]
+		if old := p.old.Load(); old != nil && old[page] != nil {
+			sum++
+		}
+	}
+	return sum
+}
