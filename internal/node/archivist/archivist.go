@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	lookEvery    = 250 * time.Millisecond
-	amendTimeout = 5 * time.Second
+	lookEvery  = 250 * time.Millisecond
+	logTimeout = 5 * time.Second
 )
 
 // Config describes one node.
@@ -90,12 +90,24 @@ func (a *Archivist) follow(logged record) {
 
 func (a *Archivist) use(logged record) store.ArchiveUse {
 	place := a.place
-	use := store.ArchiveUse{Archive: a.archive, Known: place == logged.place, KnownNow: func() bool { return place == a.record().place }}
+	use := store.ArchiveUse{Archive: a.archive, Known: place == logged.place}
+	use.KnownNow = func(ctx context.Context) (bool, error) { return a.isLogged(ctx, place) }
 	if use.Known {
 		use.Checked, use.Doubted = logged.checked()
 	}
 	use.Keep = a.Voter != nil && (a.Place != "" || use.Known) || a.Retains && !use.Known
 	return use
+}
+
+// isLogged waits for a barrier, since a node that lags, or has lost its data, may not have the fact yet.
+func (a *Archivist) isLogged(ctx context.Context, place string) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, logTimeout)
+	defer cancel()
+	view, err := a.Replica.Fresh(ctx, replica.Freshness{Barrier: true})
+	if err != nil {
+		return false, err
+	}
+	return Place(view.Facts) == place, nil
 }
 
 // report logs what this voter has found, if that tells the others anything.
@@ -113,7 +125,7 @@ func (a *Archivist) report(ctx context.Context, logged record) {
 	if len(changes) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, amendTimeout)
+	ctx, cancel := context.WithTimeout(ctx, logTimeout)
 	defer cancel()
 	if _, err := a.Voter.Amend(ctx, "", changes...); err != nil {
 		a.Logger.Debug("the archive's facts are left for the next try", "error", err)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -37,8 +38,9 @@ type ArchiveUse struct {
 	Keep bool
 	// Known says that the place has had a label before, so one that has none is not the archive.
 	Known bool
-	// KnownNow, if set, is asked before a place is claimed, since Known may be a moment old.
-	KnownNow func() bool
+	// KnownNow, if set, is asked before a place is labelled, since Known comes from a log that may be behind.
+	// It fails while the node cannot tell, and the place is then left alone.
+	KnownNow func(context.Context) (bool, error)
 	// Checked is the size up to which voters have found the archive whole. Doubted says that one misses objects.
 	Checked uint64
 	Doubted bool
@@ -108,10 +110,9 @@ func (s *Store) keepArchive(use ArchiveUse) (more bool, err error) {
 	from, to, limit := s.nextStep()
 	checkDue := time.Since(k.checkedAt) >= checkInterval || k.vanished != nil
 	if to > from || checkDue || !k.identified {
-		err = s.identify(use)
-		k.identified = err == nil
+		k.identified, err = s.identify(use)
 	}
-	if err == nil && to > from {
+	if k.identified && to > from {
 		var held uint64
 		held, err = s.archive(use.Archive, from, to)
 		if held > from {
@@ -125,23 +126,38 @@ func (s *Store) keepArchive(use ArchiveUse) (more bool, err error) {
 	return more && err == nil, err
 }
 
-func (s *Store) identify(use ArchiveUse) error {
-	err := use.Archive.Identify(s.ctx)
-	if !errors.Is(err, archive.ErrUnlabelled) || use.Known || use.KnownNow != nil && use.KnownNow() {
-		return err
+func (s *Store) identify(use ArchiveUse) (identified bool, err error) {
+	err = use.Archive.Identify(s.ctx)
+	if !errors.Is(err, archive.ErrUnlabelled) || use.Known {
+		return err == nil, err
 	}
+	if use.KnownNow != nil {
+		known, behind := use.KnownNow(s.ctx)
+		if behind != nil {
+			return false, nil //nolint:nilerr // That is no fault of the archive, and has its own alarms.
+		}
+		if known {
+			return false, err
+		}
+	}
+	err = s.label(use.Archive)
+	return err == nil, err
+}
+
+// label labels a place that the cluster has not logged, if it is new or holds this log.
+func (s *Store) label(a *archive.Archive) error {
 	base := s.view.Load().base.Anchor
 	if base.Size() == 0 && s.archiving.archived.Load() == 0 {
-		return use.Archive.Claim(s.ctx, s.options.Host)
+		return a.Claim(s.ctx, s.options.Host)
 	}
 	// The second release wrote no label. Its archive is known by holding what this node has dropped.
 	if base.Size() == 0 {
-		return err
+		return archive.ErrUnlabelled
 	}
-	if _, missing := use.Archive.Records(s.ctx, base, base.Size()-1, 1); missing != nil {
-		return errors.Join(err, missing)
+	if _, missing := a.Records(s.ctx, base, base.Size()-1, 1); missing != nil {
+		return errors.Join(archive.ErrUnlabelled, missing)
 	}
-	return use.Archive.Label(s.ctx)
+	return a.Label(s.ctx)
 }
 
 // nextStep returns the entries to archive next, and the end of the last whole pack on whose results two seats have agreed.

@@ -47,6 +47,27 @@ func TestAFolderIsUsedOnlyOnceTwoHostsHaveFoundIt(t *testing.T) {
 	}
 }
 
+func TestAPlaceIsLabelledOnlyOnceTheCurrentFactsDoNotNameIt(t *testing.T) {
+	h, objects := forgetfulHistory(100), newBucket(t)
+	s := h.keeping(t, "a", objects)
+	s.SetFloor(s.Size())
+	retainIf := func(known bool, err error) error {
+		use := s.archiveUse()
+		use.KnownNow = func(context.Context) (bool, error) { return known, err }
+		s.UseArchive(use)
+		return retainAll(s)
+	}
+	testkit.Must(t, retainIf(false, context.DeadlineExceeded))
+	wantError(t, retainIf(true, nil), archive.ErrUnlabelled)
+	if s.First() > 0 || s.ArchiveReport().Identified || len(objects.objects("*")) > 0 {
+		t.Fatalf("the place holds %v: %+v", objects.objects("*"), s.Status())
+	}
+	testkit.Must(t, retainIf(false, nil))
+	if s.First() == 0 {
+		t.Fatalf("%+v", s.Status())
+	}
+}
+
 func TestAnArchiveWithNoLabelIsKnownByWhatItHolds(t *testing.T) {
 	h, fsys, objects, empty := forgetfulHistory(100), disk.NewMem(), newBucket(t), newBucket(t)
 	s := open(t, h.retaining(fsys, objects))

@@ -66,14 +66,31 @@ func TestAnArchiveThatIsUnmountedLaterIsNotFilledAgain(t *testing.T) {
 		_, err := os.Stat(filepath.Join(c.Node("a2").DataDir, "archive"))
 		return err
 	})
-	for _, n := range c.Voters[1:3] { // After a barrier, they have that fact too.
-		logtest.Must(c.Client("admin", n).Barrier(c.Context()))
-	}
 	testkit.Must(t, errors.Join(os.Rename(c.archive, c.archive+"-volume"), os.Mkdir(c.archive, 0o700)))
 	fillPastSnapshots(c.Cluster)
 	c.AwaitAlarm("b", "archive_unknown")
 	if written := logtest.Must(os.ReadDir(c.archive)); len(written) > 0 || slices.Max(firstIndexes(c.Voters[1:]...)) > 0 {
 		t.Fatalf("the mount point holds %v, and the logs start at %v", written, firstIndexes(c.Voters[1:]...))
+	}
+}
+
+func TestANodeThatIsBehindLeavesAnEmptyMountPointAlone(t *testing.T) {
+	c := startOld(t, 0)
+	c.Prune(1, c.Voters...)
+	late := c.AddNode("late", pki.Learner)
+	for _, n := range c.Voters {
+		n.Stop() // So the newcomer meets the mount point long before it has the archive's fact.
+	}
+	testkit.Must(t, errors.Join(os.Rename(c.archive, c.archive+"-volume"), os.Mkdir(c.archive, 0o700)))
+	late.Start(c.retaining...)
+	late.AwaitOwnAlarm("feed_no_source")
+	for _, n := range c.Voters {
+		n.Start(c.retaining...)
+	}
+	late.AwaitReady()
+	c.AwaitAlarm("b", "archive_unknown")
+	if written := logtest.Must(os.ReadDir(c.archive)); len(written) > 0 {
+		t.Fatalf("the mount point holds %v", written)
 	}
 }
 
