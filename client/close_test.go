@@ -28,7 +28,7 @@ func TestNoErrorThatDeniesSavingMatchesACommandThatWasSent(t *testing.T) {
 			ctx = c.Context()
 		}
 		ended.Add(1)
-		err := testcluster.SubmitWhenThereIsRoom(ctx, user, note("in flight"), func(r client.Receipt, err error) {
+		err := user.SubmitAsync(ctx, note("in flight"), func(r client.Receipt, err error) {
 			defer ended.Done()
 			mu.Lock()
 			defer mu.Unlock()

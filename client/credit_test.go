@@ -97,3 +97,19 @@ func TestABacklogWaitsInTheClientUntilThereIsCredit(t *testing.T) {
 		t.Errorf("%d commands still wait, and %d copies were sent", w.router.pending, w.received())
 	}
 }
+
+// A starved voter saves in fits, and withdraws its credit in between.
+func TestASmallQueueIsNeverRefusedForItsAge(t *testing.T) {
+	w := newWorld(t)
+	w.grantAll(1000)
+	for i := range 10 {
+		at := time.Duration(i) * 500 * ms
+		w.after(at, func() {
+			w.grantAll(0)
+			w.stall(400 * ms)
+		})
+		w.after(at+480*ms, func() { w.grantAll(1000) })
+	}
+	w.load(200, 6*time.Second)
+	w.wantWorstUnder(time.Second)
+}

@@ -52,6 +52,7 @@ type route struct {
 	inFlight int
 	checked  int  // flights[:checked] are answered, or no longer wanted
 	credit   int  // the most that may be in flight
+	share    int  // the last credit that the voter granted, unless that was none
 	grants   bool // the voter sets the credit; the second release does not
 
 	unsent   []*tallyv1.Command // for the connection's writer

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,7 +15,7 @@ import (
 const (
 	maxPendingBytes = 64 << 20
 
-	// Once the queue is older than maxPause although receipts keep coming, two receipts pay for one new command.
+	// Once the queue is over its share and older than maxPause, although receipts keep coming, two receipts pay for one new command.
 	// An overload so leaves a backlog that clears in a moment, and the backlog of an outage drains
 	// without a refusal unless the load is over half of what the cluster can take.
 	receiptTokens = 0.5
@@ -87,8 +88,10 @@ func (r *router) submit(k *call, now time.Time) error {
 	return nil
 }
 
+// overloaded is never true of a queue that one credit would take. A pause makes even the smallest queue old,
+// and a voter cuts its credit only in a real overload.
 func (r *router) overloaded(now time.Time) bool {
-	if len(r.queue) == 0 {
+	if len(r.queue) <= r.share(r.home) {
 		return false
 	}
 	serving := now.Sub(r.home.served) < max(maxPause*3/4, r.home.latency)
@@ -152,10 +155,18 @@ func (r *router) room(at *route) int {
 	return min(at.credit, int(r.window))
 }
 
+// share is the room that a voter gives while it works.
+func (r *router) share(at *route) int {
+	if at.grants {
+		return cmp.Or(at.share, unrationed)
+	}
+	return int(r.window)
+}
+
 // granted notes a voter's credit. With none it says that it cannot save commands, so those that it has must move.
 func (r *router) granted(from *route, credit int, now time.Time) {
 	withdrawn := credit == 0 && from.credit > 0
-	from.credit, from.grants = credit, true
+	from.credit, from.share, from.grants = credit, cmp.Or(credit, from.share), true
 	switch {
 	case withdrawn && from.inFlight > 0:
 		r.bench(from, now)

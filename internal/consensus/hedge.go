@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"tally/internal/consensus/policy"
@@ -113,7 +114,19 @@ func (c *Core) stalled() time.Duration {
 }
 
 // patience is how long a step may take before it is taken as lost.
-func (c *Core) patience() time.Duration { return c.cfg.Timing.Patience + 2*c.nearest() }
+func (c *Core) patience() time.Duration {
+	return c.cfg.Timing.Patience + 2*(c.nearest()+c.quorumSync())
+}
+
+// quorumSync is how long the disks of the quickest quorum take. No other leader would get round that.
+func (c *Core) quorumSync() time.Duration {
+	var times [seats]time.Duration
+	for seat := range seats {
+		times[seat] = c.syncTimeOf(seat)
+	}
+	slices.Sort(times[:])
+	return times[1]
+}
 
 // nearest is the round trip to the nearest other voter.
 func (c *Core) nearest() time.Duration {

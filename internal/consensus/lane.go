@@ -91,9 +91,19 @@ func (l *lane) holdThrough(n uint64) {
 
 // Accepting says whether Submit would be of use now. After ErrWindowFull it still is for the voters' own entries,
 // and for ids that need no room.
-func (c *Core) Accepting() error {
+func (c *Core) Accepting() error { return c.refusal(c.current()) }
+
+// Taking is Accepting for commands that have already come. A voter that was current a moment ago still takes them:
+// after a pause of its own or of its peers, it will save them sooner than their senders could start again elsewhere.
+func (c *Core) Taking() error {
+	return c.refusal(c.current() || c.now.Mono < c.progress.graceUntil)
+}
+
+func (c *Core) current() bool { return !c.progress.lagging && c.inTouch() }
+
+func (c *Core) refusal(current bool) error {
 	switch {
-	case !c.voting() || !c.admitted() || !c.ready() || c.clogged() || !c.inTouch():
+	case !c.voting() || !c.admitted() || c.leaving || c.clogged() || !current:
 		return ErrUnavailable
 	case c.window.size >= c.cfg.MaxIDs:
 		return ErrWindowFull

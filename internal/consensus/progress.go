@@ -18,6 +18,7 @@ type progress struct {
 	excusedAt    time.Duration // until when its own batches were late through its own fault
 	detour       time.Duration // the longest round trip to its nearest peer since then
 	crowdedUntil time.Duration
+	graceUntil   time.Duration // it takes commands until then, even if it is not current
 	wokeAt       time.Duration
 	statusAt     time.Duration
 	repeatedAt   time.Duration
@@ -49,6 +50,9 @@ func (c *Core) see(s *Status) {
 
 func (c *Core) judgeProgress() {
 	p, timing := &c.progress, c.cfg.Timing
+	if c.seated() && c.current() {
+		p.graceUntil = c.now.Mono + timing.Grace()
+	}
 	waited := c.since(p.since)
 	c.excuse(c.base.order.next.Before(p.target) && waited > timing.Behind())
 	if c.base.order.next.Before(p.target) {

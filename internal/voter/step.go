@@ -88,7 +88,7 @@ func (s *session) dispatch(out consensus.Output, todo errands) errands {
 
 // admit tells the intake how the core stands. It returns whether entries wait, and by when they should be sealed.
 func (s *session) admit() (by time.Duration, waiting bool) {
-	refusal := s.core.Accepting()
+	refusal := s.core.Taking()
 	if refusal != nil && s.core.Retired() {
 		refusal = ErrRetired
 	}

@@ -32,6 +32,7 @@ type Queue struct {
 	inHand  int // and of those that wait, too
 	streams int
 	turns   turns
+	strain  strain
 	pumping bool
 	allowed int // by the pace
 	pacedAt time.Duration
@@ -57,12 +58,22 @@ func (q *Queue) Pass(b *Batch) {
 	b.reset()
 }
 
+// room is what the lane may still take. Delay alone does not hold a small queue back, since a pause causes that too.
+func (q *Queue) room(now time.Duration) int { return q.limit(now) - q.inLane }
+
+func (q *Queue) limit(now time.Duration) int {
+	if q.strain.overloaded(now) {
+		return q.window.limit
+	}
+	return max(q.window.limit, smallQueue)
+}
+
 // fits books the batch into the lane if nothing waits and there is room for all of it.
 func (q *Queue) fits(b *Batch) bool {
 	now := time.Since(q.started)
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.pumping || q.turns.waiting() || q.inLane+b.cost > q.window.limit {
+	if q.pumping || q.turns.waiting() || b.cost > q.room(now) {
 		return false
 	}
 	q.inLane += b.cost
@@ -138,7 +149,7 @@ func (q *Queue) hold(b *Batch) {
 // startPump has the waiting commands forwarded, if there is room. That is left to another goroutine,
 // since room comes free on the one that applies the log. The caller holds mu.
 func (q *Queue) startPump() {
-	if !q.pumping && q.turns.waiting() && q.inLane < q.window.limit {
+	if !q.pumping && q.turns.waiting() && q.room(time.Since(q.started)) > 0 {
 		q.pumping = true
 		go q.pump()
 	}
@@ -169,8 +180,9 @@ func (q *Queue) fill(b *Batch) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	now := time.Since(q.started)
-	q.allowed, q.pacedAt = min(q.allowed+q.window.pace(now-q.pacedAt), q.window.pace(2*paceStep)), now
-	for !backedUp && b.cost < min(q.window.limit-q.inLane, q.allowed) && !b.Full() {
+	paced := window{limit: q.limit(now), base: q.window.base}
+	q.allowed, q.pacedAt = min(q.allowed+paced.pace(now-q.pacedAt), paced.pace(2*paceStep)), now
+	for !backedUp && b.cost < min(q.room(now), q.allowed) && !b.Full() {
 		stream, command, ok := q.turns.next()
 		if !ok {
 			break
@@ -181,6 +193,7 @@ func (q *Queue) fill(b *Batch) bool {
 		q.memory.Release(o.stream.name, int64(o.cost))
 	}
 	q.inLane, q.allowed = q.inLane+b.cost, q.allowed-b.cost
-	q.pumping = b.cost > 0 || q.turns.waiting() && q.inLane < q.window.limit
+	q.strain.note(b.cost, q.turns.waiting(), now)
+	q.pumping = b.cost > 0 || q.turns.waiting() && q.room(now) > 0
 	return q.pumping
 }

@@ -171,3 +171,50 @@ func TestAStreamThatKeepsToItsCreditIsNeverRefusedAndStaysInOrder(t *testing.T) 
 		}
 	})
 }
+
+func TestAVoterThatStandsStillRefusesNoSmallQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var l lane
+		q := New(l.submit, func(bool) bool { return false }, nil)
+		u := open(t, q, "steady")
+		u.send(1, 1000)
+		l.answerAll()
+		credit := u.Credit()
+		for range 30 {
+			for range 100 {
+				u.send(1, 1000)
+				time.Sleep(5 * ms)
+			}
+			l.answerAll()
+			if u.count(nil) != int(u.sent) || u.Credit() < credit {
+				t.Fatalf("%d of %d commands are saved, and the credit is %d of %d", u.count(nil), u.sent, u.Credit(), credit)
+			}
+		}
+	})
+}
+
+func TestALastingOverloadCutsTheCreditUntilItEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var l lane
+		q := New(l.submit, func(bool) bool { return false }, nil)
+		u := open(t, q, "flood")
+		u.send(1, 1000)
+		l.answerAll()
+		credit := u.Credit()
+		for range 20 {
+			u.send(3000, 1000)
+			time.Sleep(time.Duration(len(l.given())) * ms / 10) // 10,000 commands a second
+			l.answerAll()
+		}
+		if u.count(voter.ErrFull) == 0 || u.Credit() > credit/2 {
+			t.Errorf("%d commands were refused, and the credit is %d of %d", u.count(voter.ErrFull), u.Credit(), credit)
+		}
+		for len(l.answerAll()) > 0 {
+			continue
+		}
+		time.Sleep(lull)
+		if u.Credit() < credit {
+			t.Errorf("afterwards the credit is %d of %d", u.Credit(), credit)
+		}
+	})
+}

@@ -20,7 +20,8 @@ const (
 	// peakMemory is how long a stream's credit rests on the most that it had in hand.
 	peakMemory = 250 * time.Millisecond
 
-	// A stream's commands are refused once its oldest has waited this long, or it has overdrawn its credit by this much.
+	// A stream's commands are refused once it has overdrawn its credit by this much, or in an overload, once
+	// its oldest has waited this long.
 	maxWait      = 200 * time.Millisecond
 	maxOverdraft = 1 << 20
 
@@ -102,6 +103,9 @@ func (s *Stream) Credit() int {
 func (s *Stream) credit(now time.Duration) int {
 	q, used := s.queue, s.inHand
 	offered := creditWindows * q.window.limit
+	if !q.strain.overloaded(now) {
+		offered = max(offered, creditWindows*restingWindow)
+	}
 	if now-s.peakAt < peakMemory {
 		used = max(used, s.peak)
 	}
@@ -128,7 +132,8 @@ func (s *Stream) enqueue(command held) error {
 	case s.closed:
 		return voter.ErrUnavailable
 	case len(s.waiting) == 0:
-	case command.since-s.waiting[0].since > maxWait, s.inHand > s.credit(command.since)+maxOverdraft:
+	case q.strain.overloaded(command.since) && command.since-s.waiting[0].since > maxWait,
+		s.inHand > s.credit(command.since)+maxOverdraft:
 		return voter.ErrFull
 	}
 	if err := q.memory.Charge(s.name, int64(cost)); err != nil {

@@ -68,6 +68,9 @@ func (t Timing) Lagging() time.Duration { return 2 * t.Patience }
 // Fresh is how long a peer's Status is acted on. It outlasts one of TCP's retransmissions.
 func (t Timing) Fresh() time.Duration { return 3 * t.Patience }
 
+// Grace is how long a voter that is no longer current still takes commands. It outlasts a pause of a starved host.
+func (t Timing) Grace() time.Duration { return 3 * t.Keep }
+
 // Jump is the change in a link's delay that is taken as another route, and not as jitter.
 func (t Timing) Jump() time.Duration { return t.Patience / 2 }
 
