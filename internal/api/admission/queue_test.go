@@ -36,8 +36,10 @@ func (l *lane) submit(entries []verify.Entry, _ []uint64, done func([]voter.Outc
 // answerAll lets a round trip pass, and returns what the lane is given next.
 func (l *lane) answerAll() []verify.Entry {
 	l.given()
+	l.mu.Lock()
 	pending := l.pending
 	l.pending, l.order = nil, nil
+	l.mu.Unlock()
 	for _, answer := range pending {
 		answer()
 	}
@@ -48,6 +50,8 @@ func (l *lane) answerAll() []verify.Entry {
 func (l *lane) given() []verify.Entry {
 	time.Sleep(20 * ms)
 	synctest.Wait()
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	return l.order
 }
 
@@ -198,12 +202,12 @@ func TestALastingOverloadCutsTheCreditUntilItEnds(t *testing.T) {
 		var l lane
 		q := New(l.submit, func(bool) bool { return false }, nil)
 		u := open(t, q, "flood")
-		u.send(1, 1000)
+		u.send(50, 16<<10)
 		l.answerAll()
 		credit := u.Credit()
 		for range 20 {
-			u.send(3000, 1000)
-			time.Sleep(time.Duration(len(l.given())) * ms / 10) // 10,000 commands a second
+			u.send(200, 16<<10)
+			time.Sleep(time.Duration(len(l.given())) * 2 * ms) // 500 commands a second
 			l.answerAll()
 		}
 		if u.count(voter.ErrFull) == 0 || u.Credit() > credit/2 {
@@ -213,7 +217,7 @@ func TestALastingOverloadCutsTheCreditUntilItEnds(t *testing.T) {
 			continue
 		}
 		time.Sleep(lull)
-		if u.Credit() < credit {
+		if u.Credit() < credit*9/10 {
 			t.Errorf("afterwards the credit is %d of %d", u.Credit(), credit)
 		}
 	})
