@@ -79,7 +79,10 @@ func TestALearnerThatRetentionOutruns(t *testing.T) {
 			return nil
 		}
 		learner.Pause()
-		c.Fill(400, 100_000) // more than the sockets hold for it
+		// That is more than the sockets hold for it. Ids that were all made at once might pass the short horizon.
+		for range 10 {
+			c.Fill(40, 100_000)
+		}
 		end := c.Voters[0].Status().GetVerifiedIndex()
 		c.Prune(end, c.Voters...)
 		learner.Resume()
