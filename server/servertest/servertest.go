@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"tally/client"
-	"tally/internal/node/config"
 	"tally/internal/ops/cli"
 	"tally/internal/ops/operator"
 	"tally/internal/ops/site"
@@ -84,7 +83,8 @@ func (c *Cluster) layOut(options Options) {
 	c.must(err)
 	marks, err := os.MkdirTemp("/dev/shm", "tally-test-")
 	c.must(err)
-	settings, admin := c.party(site.Admin)
+	settings, admin, err := site.LoadUser(c.dir, site.Admin)
+	c.must(err)
 	c.operator = operator.New(admin.Transport(nil), admin.Genesis, settings.Voters, settings.Learners)
 	c.t.Cleanup(func() {
 		c.operator.Close()
@@ -112,15 +112,6 @@ func (c *Cluster) context() context.Context {
 	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
 	c.t.Cleanup(cancel)
 	return ctx
-}
-
-func (c *Cluster) party(user string) (config.Connection, config.Party) {
-	c.t.Helper()
-	settings, err := config.ReadConnection(c.UserDir(user))
-	c.must(err)
-	party, err := settings.Load()
-	c.must(err)
-	return settings, party
 }
 
 // Nodes lists the nodes' names, the voters' first.
@@ -193,7 +184,8 @@ func (c *Cluster) Alarms(name string) map[string]string {
 // Client returns a user's client, which reads from the nodes named, or else from the voters.
 func (c *Cluster) Client(user string, readFrom ...string) *client.Client {
 	c.t.Helper()
-	_, party := c.party(user)
+	_, party, err := site.LoadUser(c.dir, user)
+	c.must(err)
 	trust, err := client.NewTrust(party.Genesis)
 	c.must(err)
 	settings := client.Config{Trust: trust, Credentials: party.Credentials}

@@ -8,22 +8,17 @@ import (
 	"net"
 	"testing"
 	"time"
-)
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
+	"tally/internal/testing/kit/logtest"
+)
 
 // connect returns a peer, and the set's socket for it, which gives all that it reads to got.
 func connect(t *testing.T, set *Set, got func(*Socket, []byte)) (net.Conn, *Socket) {
 	t.Helper()
-	listener := must(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
+	listener := logtest.Must(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
 	defer listener.Close()
-	peer := must(new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String()))
-	socket := must(set.Adopt(must(listener.Accept())))
+	peer := logtest.Must(new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String()))
+	socket := logtest.Must(set.Adopt(logtest.Must(listener.Accept())))
 	t.Cleanup(func() { _, _ = peer.Close(), socket.Close() })
 	err := socket.Start(func() {
 		all, err := io.ReadAll(socket)
@@ -45,9 +40,9 @@ func newSet() *Set { return NewSet(100*time.Microsecond, func() time.Duration { 
 func roundTrip(t *testing.T, peer net.Conn, size int) {
 	t.Helper()
 	sent, got := make([]byte, size), make([]byte, size)
-	must(rand.Read(sent))
-	must(peer.Write(sent))
-	if must(io.ReadFull(peer, got)); !bytes.Equal(got, sent) {
+	logtest.Must(rand.Read(sent))
+	logtest.Must(peer.Write(sent))
+	if logtest.Must(io.ReadFull(peer, got)); !bytes.Equal(got, sent) {
 		t.Errorf("%d bytes came back changed", size)
 	}
 }
@@ -64,7 +59,7 @@ func TestAPeerThatDoesNotReadHoldsUpNobodyAndIsBounded(t *testing.T) {
 	set := newSet()
 	_, deaf := connect(t, set, echo)
 	other, _ := connect(t, set, echo)
-	must(deaf.Write(make([]byte, maxBacklog)))
+	logtest.Must(deaf.Write(make([]byte, maxBacklog)))
 	drained := make(chan error)
 	go func() { drained <- deaf.Drain() }()
 	roundTrip(t, other, 1000)
@@ -83,7 +78,7 @@ func TestAHeldSocketIsNotRead(t *testing.T) {
 	peer, socket := connect(t, set, func(_ *Socket, p []byte) { read <- p })
 	other, _ := connect(t, set, echo)
 	socket.Hold(true)
-	must(peer.Write([]byte("x")))
+	logtest.Must(peer.Write([]byte("x")))
 	for range 3 {
 		roundTrip(t, other, 1)
 	}

@@ -4,6 +4,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	testkit "tally/internal/testing/kit"
 )
 
 // snapshot returns the function that puts files of the authority's folder back as they are now.
@@ -11,19 +13,19 @@ func (f fixture) snapshot(names ...string) (putBack func()) {
 	saved := map[string][]byte{}
 	for _, name := range names {
 		data, err := os.ReadFile(filepath.Join(f.dir, name))
-		f.must(err)
+		testkit.Must(f, err)
 		saved[name] = data
 	}
 	return func() {
 		for name, data := range saved {
-			f.must(os.WriteFile(filepath.Join(f.dir, name), data, 0o600))
+			testkit.Must(f, os.WriteFile(filepath.Join(f.dir, name), data, 0o600))
 		}
 	}
 }
 
 func (f fixture) revoke(name string) {
 	_, err := f.Revoke(name)
-	f.must(err)
+	testkit.Must(f, err)
 }
 
 func (f *fixture) reopen() (err error) {
@@ -41,38 +43,38 @@ func TestAnOlderCAFileUndoesNoRevocation(t *testing.T) {
 	node, alice := f.load("node"), f.load("alice")
 	putBack := f.snapshot(CAFile)
 	f.revoke("alice")
-	f.must(node.Reload())
+	testkit.Must(f, node.Reload())
 	putBack()
-	f.fails(node.Reload(), "older than one seen before")
-	f.fails(f.accepts(node, alice), "revoked")
+	testkit.WantMessage(f, node.Reload(), "older than one seen before")
+	testkit.WantMessage(f, f.accepts(node, alice), "revoked")
 
-	f.must(node.Keep())
+	testkit.Must(f, node.Keep())
 	restarted, err := Load(node.credentialPath, f.ca)
-	f.must(err)
-	f.fails(f.accepts(restarted, alice), "revoked")
-	f.must(f.Publish())
-	f.must(restarted.Reload())
+	testkit.Must(f, err)
+	testkit.WantMessage(f, f.accepts(restarted, alice), "revoked")
+	testkit.Must(f, f.Publish())
+	testkit.Must(f, restarted.Reload())
 }
 
 func TestAnOlderCAFileUndoesNoRotation(t *testing.T) {
 	f := newFixture(t)
 	node, stolen := f.load("node"), f.load("alice").own().Leaf
 	beforeRotation := f.snapshot(CAFile)
-	f.must(f.BeginRotation())
+	testkit.Must(f, f.BeginRotation())
 	alice, duringRotation := f.load("alice"), f.snapshot(CAFile)
-	f.must(node.Reload())
+	testkit.Must(f, node.Reload())
 	beforeRotation()
-	f.must(f.accepts(node, alice))
+	testkit.Must(f, f.accepts(node, alice))
 
 	f.issue("node", 0)
-	f.must(f.FinishRotation())
-	f.must(node.Reload())
+	testkit.Must(f, f.FinishRotation())
+	testkit.Must(f, node.Reload())
 	for _, putBack := range []func(){beforeRotation, duringRotation} {
 		putBack()
-		f.fails(node.Reload(), "rotation")
-		f.must(f.accepts(node, alice))
+		testkit.WantMessage(f, node.Reload(), "rotation")
+		testkit.Must(f, f.accepts(node, alice))
 		_, err := node.Verify(stolen)
-		f.fails(err, "Tally CA 1")
+		testkit.WantMessage(f, err, "Tally CA 1")
 	}
 }
 
@@ -84,20 +86,20 @@ func TestAnOlderAuthorityRevokesAllTheSame(t *testing.T) {
 	holders = append(holders, f.load("bob").current) // a renewal of which the older file knows nothing
 	f.revoke("ann")
 	putBack()
-	f.must(f.reopen())
+	testkit.Must(f, f.reopen())
 	f.revoke("bob")
 	node := f.load("node")
 	for _, holder := range holders {
 		_, err := node.Verify(holder.certificate.Leaf)
-		f.fails(err, "revoked")
+		testkit.WantMessage(f, err, "revoked")
 	}
-	f.must(f.accepts(node, f.load("bob")))
+	testkit.Must(f, f.accepts(node, f.load("bob")))
 }
 
 func TestAnAuthorityFromBeforeARotationIsRefused(t *testing.T) {
 	f := newFixture(t)
 	putBack := f.snapshot(AuthorityFile)
-	f.must(f.BeginRotation())
+	testkit.Must(f, f.BeginRotation())
 	putBack()
-	f.fails(f.reopen(), "Use the newest copy")
+	testkit.WantMessage(f, f.reopen(), "Use the newest copy")
 }

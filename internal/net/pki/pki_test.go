@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	testkit "tally/internal/testing/kit"
 )
 
 type fixture struct {
@@ -26,30 +28,16 @@ func newFixture(t *testing.T) fixture {
 	return fixture{t, authority, filepath.Join(dir, CAFile)}
 }
 
-func (f fixture) must(err error) {
-	f.Helper()
-	if err != nil {
-		f.Fatal(err)
-	}
-}
-
-func (f fixture) fails(err error, want string) {
-	f.Helper()
-	if err == nil || !strings.Contains(err.Error(), want) {
-		f.Errorf("got error %v, want one that says %q", err, want)
-	}
-}
-
 func (f fixture) issue(name string, lifetime time.Duration) string {
 	path := filepath.Join(f.dir, name+".pem")
 	_, err := f.Issue(Request{Identity: Identity{name, Client | Reader}, Lifetime: lifetime}, path)
-	f.must(err)
+	testkit.Must(f, err)
 	return path
 }
 
 func (f fixture) load(name string) *Credentials {
 	credentials, err := Load(f.issue(name, 0), f.ca)
-	f.must(err)
+	testkit.Must(f, err)
 	return credentials
 }
 
@@ -72,14 +60,14 @@ func TestACredentialCarriesItsNameAndRolesAndIsPrivate(t *testing.T) {
 	}
 	for _, name := range []string{"", "../x", "a b", "\x1b[2J", strings.Repeat("x", 65)} {
 		_, err := f.Issue(Request{Identity: Identity{name, Client}}, filepath.Join(f.dir, "bad.pem"))
-		f.fails(err, "invalid name")
+		testkit.WantMessage(f, err, "invalid name")
 	}
 }
 
 func TestAnExpiredCredentialSaysHowToRenew(t *testing.T) {
 	f := newFixture(t)
 	_, err := Load(f.issue("alice", -time.Minute), f.ca)
-	f.fails(err, "tally credentials renew alice")
+	testkit.WantMessage(f, err, "tally credentials renew alice")
 }
 
 func TestRevokingOneSerialLeavesTheRenewal(t *testing.T) {
@@ -88,41 +76,41 @@ func TestRevokingOneSerialLeavesTheRenewal(t *testing.T) {
 	stolen := old.own().Leaf
 	renewed := f.load("alice")
 	_, err := f.Revoke(Serial(stolen))
-	f.must(err)
-	f.must(f.accepts(node, renewed))
+	testkit.Must(f, err)
+	testkit.Must(f, f.accepts(node, renewed))
 	if _, err := node.Verify(stolen); !errors.Is(err, ErrRevoked) {
 		t.Errorf("got %v for the revoked certificate", err)
 	}
 	_, err = f.Revoke("alice")
-	f.must(err)
-	f.fails(f.accepts(node, renewed), "revoked")
+	testkit.Must(f, err)
+	testkit.WantMessage(f, f.accepts(node, renewed), "revoked")
 	_, err = f.Revoke("nobody")
-	f.fails(err, "no certificate")
+	testkit.WantMessage(f, err, "no certificate")
 }
 
 func TestRotationNeverLocksAHolderOut(t *testing.T) {
 	f := newFixture(t)
 	node, alice := f.load("node"), f.load("alice")
 	before := alice.own().Leaf
-	f.fails(f.FinishRotation(), "no rotation")
-	f.must(f.BeginRotation())
-	f.fails(f.BeginRotation(), "already under way")
+	testkit.WantMessage(f, f.FinishRotation(), "no rotation")
+	testkit.Must(f, f.BeginRotation())
+	testkit.WantMessage(f, f.BeginRotation(), "already under way")
 	f.issue("node", 0)
-	f.must(node.Reload())
-	f.must(errors.Join(f.accepts(node, alice), f.accepts(alice, node)))
-	f.fails(f.FinishRotation(), "[alice]")
+	testkit.Must(f, node.Reload())
+	testkit.Must(f, errors.Join(f.accepts(node, alice), f.accepts(alice, node)))
+	testkit.WantMessage(f, f.FinishRotation(), "[alice]")
 	f.issue("alice", 0)
-	f.must(f.FinishRotation())
-	f.must(errors.Join(f.accepts(alice, node), f.accepts(node, alice)))
+	testkit.Must(f, f.FinishRotation())
+	testkit.Must(f, errors.Join(f.accepts(alice, node), f.accepts(node, alice)))
 	_, err := node.Verify(before)
-	f.fails(err, "Tally CA 1")
+	testkit.WantMessage(f, err, "Tally CA 1")
 }
 
 func TestIssuingLeavesTheCAFileAlone(t *testing.T) {
 	f := newFixture(t)
 	f.issue("mallory", 0)
 	_, err := f.Revoke("mallory")
-	f.must(err)
+	testkit.Must(f, err)
 	if first, second := f.load("a").Status(), f.load("b").Status(); first.CADigest != second.CADigest {
 		t.Errorf("the digest moved from %s to %s", first.CADigest, second.CADigest)
 	}
@@ -132,7 +120,7 @@ func TestABadReplacementKeepsTheLastGoodFiles(t *testing.T) {
 	f := newFixture(t)
 	f.issue("mallory", 0)
 	_, err := f.Revoke("mallory")
-	f.must(err)
+	testkit.Must(f, err)
 	alice := f.load("alice")
 	good := alice.current
 	bob, _ := os.ReadFile(f.issue("bob", 0))
@@ -145,8 +133,8 @@ func TestABadReplacementKeepsTheLastGoodFiles(t *testing.T) {
 		"not an authority's":   {good.credentialPEM, bob},
 		"this side trusts \"T": {good.credentialPEM, foreign},
 	} {
-		f.must(errors.Join(os.WriteFile(alice.credentialPath, files[0], 0o600), os.WriteFile(f.ca, files[1], 0o600)))
-		f.fails(alice.Reload(), want)
+		testkit.Must(f, errors.Join(os.WriteFile(alice.credentialPath, files[0], 0o600), os.WriteFile(f.ca, files[1], 0o600)))
+		testkit.WantMessage(f, alice.Reload(), want)
 		if alice.current != good || alice.Status().Problem == nil {
 			t.Errorf("%s: the bad files took effect, or went unreported", want)
 		}
@@ -154,8 +142,8 @@ func TestABadReplacementKeepsTheLastGoodFiles(t *testing.T) {
 	windows := func(data []byte) []byte {
 		return append([]byte("\ufeff"), bytes.ReplaceAll(data, []byte("\n"), []byte("\r\n"))...)
 	}
-	f.must(errors.Join(os.WriteFile(alice.credentialPath, windows(good.credentialPEM), 0o600), os.WriteFile(f.ca, windows(good.caPEM), 0o600)))
-	f.must(alice.Reload())
+	testkit.Must(f, errors.Join(os.WriteFile(alice.credentialPath, windows(good.credentialPEM), 0o600), os.WriteFile(f.ca, windows(good.caPEM), 0o600)))
+	testkit.Must(f, alice.Reload())
 }
 
 func FuzzParseFiles(f *testing.F) {

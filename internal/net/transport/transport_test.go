@@ -15,6 +15,7 @@ import (
 	"tally/internal/net/pki"
 	"tally/internal/net/pki/pkitest"
 	"tally/internal/net/transport"
+	testkit "tally/internal/testing/kit"
 )
 
 var protocols = []string{transport.Peer, transport.Feed, transport.Submit, transport.Snapshot}
@@ -39,15 +40,6 @@ func get(ctx context.Context, client *http.Client, address string) (string, erro
 	defer func() { _ = response.Body.Close() }()
 	body, err := io.ReadAll(response.Body)
 	return string(body), err
-}
-
-func wantError(t *testing.T, err error, parts ...string) {
-	t.Helper()
-	for _, part := range parts {
-		if err == nil || !strings.Contains(err.Error(), part) {
-			t.Errorf("got error %v, want one that says %q", err, part)
-		}
-	}
 }
 
 func TestWritesOfEverySizeArriveWhole(t *testing.T) {
@@ -145,13 +137,13 @@ func TestAnotherClusterIsRefusedWithBothNamed(t *testing.T) {
 	address := echoNode(t, network, pki.Voter)
 
 	_, err := pkitest.New(t, "cluster-two").Transport("node", pki.Voter).Dial(t.Context(), address, transport.Peer)
-	wantError(t, err, "cluster-one", "cluster-two")
+	testkit.WantMessage(t, err, "cluster-one", "cluster-two")
 
 	sameKeys := transport.New(transport.Config{Credentials: network.Credentials("b", pki.Voter), Cluster: "cluster-two"})
 	_, err = sameKeys.Dial(t.Context(), address, transport.Peer)
-	wantError(t, err, "cluster-one", "cluster-two")
+	testkit.WantMessage(t, err, "cluster-one", "cluster-two")
 	body, _ := get(t.Context(), sameKeys.HTTPClient(), address)
-	wantError(t, errors.New(body), "cluster-one", "cluster-two")
+	testkit.WantMessage(t, errors.New(body), "cluster-one", "cluster-two")
 }
 
 func TestCallersWithoutAValidCertificateAreRefused(t *testing.T) {
@@ -171,7 +163,7 @@ func TestCallersWithoutAValidCertificateAreRefused(t *testing.T) {
 func TestAClientCannotPoseAsANode(t *testing.T) {
 	network := pkitest.New(t, "one")
 	_, err := network.Transport("b", pki.Voter).Dial(t.Context(), echoNode(t, network, pki.Client), transport.Peer)
-	wantError(t, err, "not a voter or learner")
+	testkit.WantMessage(t, err, "not a voter or learner")
 }
 
 func TestRevocationClosesOpenConnections(t *testing.T) {
@@ -189,7 +181,7 @@ func TestRevocationClosesOpenConnections(t *testing.T) {
 		t.Error("the connection outlived its certificate")
 	}
 	_, err = caller.Dial(t.Context(), address, transport.Feed)
-	wantError(t, err, "revoked")
+	testkit.WantMessage(t, err, "revoked")
 	for range 200 { // where HTTP/2 meets the refusal is a race
 		if _, err := get(t.Context(), caller.HTTPClient(), address); !errors.Is(err, transport.ErrCredential) {
 			t.Fatalf("over HTTP: %v", err)
@@ -200,7 +192,7 @@ func TestRevocationClosesOpenConnections(t *testing.T) {
 func TestProxyMustBeSOCKS5(t *testing.T) {
 	for _, address := range []string{"http://127.0.0.1:1", "127.0.0.1:1", "socks5://127.0.0.1"} {
 		_, err := transport.Proxy(address)
-		wantError(t, err, "socks5://host:port")
+		testkit.WantMessage(t, err, "socks5://host:port")
 	}
 }
 

@@ -20,7 +20,7 @@ import (
 	"tally/internal/replica/snapshot"
 	"tally/internal/storage/disk"
 	"tally/internal/storage/store"
-	"tally/internal/testing/kit"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/machine"
 	"tally/verify"
@@ -31,13 +31,6 @@ const (
 	copied = "/backup"
 	secret = "a signing key, or a vote"
 )
-
-func wantError(t testing.TB, err, want error) {
-	t.Helper()
-	if !errors.Is(err, want) {
-		t.Fatalf("got %v, want %v", err, want)
-	}
-}
 
 // node is a running voter's data folder.
 type node struct {
@@ -196,7 +189,7 @@ func TestDamageIsNotCopied(t *testing.T) {
 		testkit.Must(t, disk.WriteFile(n.fs, name, []byte(strings.Replace(text, "memo 77", "memo 78", 1))))
 	}
 	_, err := n.take(nil)
-	if wantError(t, err, store.ErrDamaged); len(contents(n.fs, copied)) > 0 {
+	if testkit.WantError(t, err, store.ErrDamaged); len(contents(n.fs, copied)) > 0 {
 		t.Fatal("a failed backup left files behind")
 	}
 }
@@ -238,9 +231,9 @@ func TestCheckFindsAnyChange(t *testing.T) {
 	for _, f := range m.Files {
 		name, changed := filepath.Join(copied, f.Name), n.fs.Clone()
 		testkit.Must(t, disk.WriteFile(changed, name, append(logtest.Must(disk.ReadFile(n.fs, name)), 0)))
-		wantError(t, check(changed), ErrDamaged)
+		testkit.WantError(t, check(changed), ErrDamaged)
 		testkit.Must(t, changed.Remove(name))
-		wantError(t, check(changed), ErrDamaged)
+		testkit.WantError(t, check(changed), ErrDamaged)
 	}
 
 	// Whoever changes an entry or the snapshot can change the manifest too.
@@ -252,7 +245,7 @@ func TestCheckFindsAnyChange(t *testing.T) {
 			m.Files[i].SHA256 = logtest.Must(pourFile(t.Context(), io.Discard, forged, name))
 		}
 		testkit.Must(t, disk.WriteFile(forged, copied+"/"+manifestName, logtest.Must(json.Marshal(m))))
-		wantError(t, check(forged), ErrDamaged)
+		testkit.WantError(t, check(forged), ErrDamaged)
 	}
 }
 
@@ -260,18 +253,18 @@ func TestRestoreRefusals(t *testing.T) {
 	n := newNode(t)
 	m := logtest.Must(n.take(nil))
 	n.grow()
-	wantError(t, n.restore(Target{FS: n.fs, Data: data, Overwrite: true}), disk.ErrLocked)
+	testkit.WantError(t, n.restore(Target{FS: n.fs, Data: data, Overwrite: true}), disk.ErrLocked)
 	testkit.Must(t, n.store.Close())
 	other := &node{Log: logtest.New("other"), t: t}
 	testkit.Must(t, other.open(n.fs, "/other").Close())
 	before := contents(n.fs, "/")
 
-	wantError(t, n.restore(Target{FS: n.fs, Data: data}), ErrNotEmpty)
-	wantError(t, n.restore(Target{FS: n.fs, Data: data, DryRun: true}), ErrNotEmpty)
+	testkit.WantError(t, n.restore(Target{FS: n.fs, Data: data}), ErrNotEmpty)
+	testkit.WantError(t, n.restore(Target{FS: n.fs, Data: data, DryRun: true}), ErrNotEmpty)
 	testkit.Must(t, n.restore(Target{FS: n.fs, Data: data, Overwrite: true, DryRun: true}))
 	testkit.Must(t, n.restore(Target{FS: n.fs, Data: "/new", DryRun: true}))
-	wantError(t, n.restore(Target{FS: n.fs, Data: "/other", Overwrite: true}), verify.ErrCluster)
-	wantError(t, other.restore(Target{FS: n.fs, Data: "/other", Overwrite: true}), verify.ErrCluster)
+	testkit.WantError(t, n.restore(Target{FS: n.fs, Data: "/other", Overwrite: true}), verify.ErrCluster)
+	testkit.WantError(t, other.restore(Target{FS: n.fs, Data: "/other", Overwrite: true}), verify.ErrCluster)
 	if err := n.restore(Target{FS: n.fs, Data: copied, Overwrite: true}); err == nil {
 		t.Fatal("restored a backup onto itself")
 	}

@@ -81,6 +81,16 @@ func NodeDir(dir, name string) string { return filepath.Join(dir, "nodes", name)
 // UserDir is the folder of a user.
 func UserDir(dir, name string) string { return filepath.Join(dir, "users", name) }
 
+// LoadUser loads the folder of a user.
+func LoadUser(dir, name string) (config.Connection, config.Party, error) {
+	settings, err := config.ReadConnection(UserDir(dir, name))
+	if err != nil {
+		return settings, config.Party{}, err
+	}
+	party, err := settings.Load()
+	return settings, party, err
+}
+
 func (s *Site) folder(id pki.Identity) string {
 	if id.Roles.Has(pki.Node) {
 		return NodeDir(s.dir, id.Name)

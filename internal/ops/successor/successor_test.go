@@ -9,6 +9,7 @@ import (
 	"tally/internal/base/jsonfile"
 	"tally/internal/node/config"
 	"tally/internal/ops/successor"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"
@@ -22,19 +23,12 @@ type drill struct {
 	files []string
 }
 
-func (d *drill) must(err error) {
-	d.t.Helper()
-	if err != nil {
-		d.t.Fatal(err)
-	}
-}
-
 func (d *drill) submit(command client.Command, seenBy ...*testcluster.Node) client.Receipt {
 	d.t.Helper()
 	admin := d.Client("admin")
 	defer admin.Close()
 	receipt, err := admin.Submit(d.Context(), command)
-	d.must(err)
+	testkit.Must(d.t, err)
 	for _, n := range seenBy {
 		d.balance(n, receipt)
 	}
@@ -108,7 +102,7 @@ func TestSuccessorInheritsTheLongestPrefix(t *testing.T) {
 		d.MustFail(4, d.join(n), why, "--override")
 		// Handing it the genesis by hand is no way around that.
 		path := filepath.Join(n.Dir, config.GenesisFile)
-		d.must(jsonfile.Write(path, d.Genesis, 0o644))
+		testkit.Must(d.t, jsonfile.Write(path, d.Genesis, 0o644))
 		if n.Start(); n.Wait() == nil {
 			t.Errorf("%s followed the successor with no override", n.Name)
 		}
@@ -152,9 +146,9 @@ func TestFoundRefusesFilesThatProveNothing(t *testing.T) {
 		"with its attachments":     func(s *successor.Survivor) { s.Thin = true },
 	} {
 		var s successor.Survivor
-		d.must(jsonfile.Decode(whole, &s))
+		testkit.Must(d.t, jsonfile.Decode(whole, &s))
 		spoil(&s)
-		d.must(jsonfile.Write(d.files[0], s, 0o644))
+		testkit.Must(d.t, jsonfile.Write(d.files[0], s, 0o644))
 		d.MustFail(1, args, want)
 	}
 	if genesis := logtest.Must(config.ReadGenesis(filepath.Join(d.Dir, config.GenesisFile))); genesis.ID() != d.Genesis.ID() {
@@ -169,8 +163,8 @@ func TestEvidenceCommand(t *testing.T) {
 	fork := log.Fork()
 	longer := log.Fill(5).Certificate
 	genesis, file := filepath.Join(t.TempDir(), "genesis.json"), filepath.Join(t.TempDir(), "conflict.json")
-	d.must(jsonfile.Write(genesis, log.Genesis, 0o644))
-	d.must(jsonfile.Write(file, verify.Conflict{
+	testkit.Must(d.t, jsonfile.Write(genesis, log.Genesis, 0o644))
+	testkit.Must(d.t, jsonfile.Write(file, verify.Conflict{
 		Version: verify.ConflictVersion, Shorter: fork.Append(logtest.Entry(9)).Certificate, Longer: longer,
 		Root: log.Tree.Frontier(1).Root(), Proof: log.Tree.Consistency(1, 5),
 	}, 0o644))

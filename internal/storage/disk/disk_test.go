@@ -12,18 +12,9 @@ import (
 	"testing"
 
 	"tally/internal/storage/disk"
+	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
 )
-
-func must[T any](v T, err error) T {
-	check(err)
-	return v
-}
-
-func check(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
 
 func TestMemBehavesLikeOS(t *testing.T) {
 	for name, fsys := range map[string]disk.FS{"os": disk.OS{}, "mem": disk.NewMem()} {
@@ -37,31 +28,31 @@ func TestMemBehavesLikeOS(t *testing.T) {
 				}
 			}
 			expect(disk.WriteFile(fsys, file, nil), fs.ErrNotExist)
-			check(fsys.MkdirAll(filepath.Join(dir, "b")))
-			check(disk.WriteFile(fsys, file, []byte("hello")))
+			testkit.Must(t, fsys.MkdirAll(filepath.Join(dir, "b")))
+			testkit.Must(t, disk.WriteFile(fsys, file, []byte("hello")))
 			_, err := fsys.OpenFile(file, os.O_RDWR|os.O_CREATE|os.O_EXCL)
 			expect(err, fs.ErrExist)
 
-			f := must(fsys.OpenFile(file, os.O_RDWR))
-			check(f.Truncate(2))
-			must(f.WriteAt([]byte("y"), 4))
+			f := logtest.Must(fsys.OpenFile(file, os.O_RDWR))
+			testkit.Must(t, f.Truncate(2))
+			logtest.Must(f.WriteAt([]byte("y"), 4))
 			f.WriteOut(0, 5)
 			f.Evict(0, 0)
-			check(errors.Join(f.Sync(), f.Close()))
-			if got := must(disk.ReadFile(fsys, file)); string(got) != "he\x00\x00y" {
+			testkit.Must(t, errors.Join(f.Sync(), f.Close()))
+			if got := logtest.Must(disk.ReadFile(fsys, file)); string(got) != "he\x00\x00y" {
 				t.Fatalf("read %q", got)
 			}
-			if list := must(fsys.List(dir)); len(list) != 2 || !list[0].IsDir || list[1] != (disk.Info{Name: "file", Size: 5}) {
+			if list := logtest.Must(fsys.List(dir)); len(list) != 2 || !list[0].IsDir || list[1] != (disk.Info{Name: "file", Size: 5}) {
 				t.Fatalf("listed %v", list)
 			}
 
-			lock := must(fsys.Lock(file))
+			lock := logtest.Must(fsys.Lock(file))
 			_, err = fsys.Lock(file)
 			expect(err, disk.ErrLocked)
-			check(errors.Join(lock.Close(), must(fsys.Lock(file)).Close()))
+			testkit.Must(t, errors.Join(lock.Close(), logtest.Must(fsys.Lock(file)).Close()))
 
 			expect(fsys.Remove(dir), syscall.ENOTEMPTY)
-			check(errors.Join(disk.RemoveAll(fsys, dir), disk.RemoveAll(fsys, dir)))
+			testkit.Must(t, errors.Join(disk.RemoveAll(fsys, dir), disk.RemoveAll(fsys, dir)))
 			_, err = fsys.List(dir)
 			expect(err, fs.ErrNotExist)
 		})
@@ -71,17 +62,17 @@ func TestMemBehavesLikeOS(t *testing.T) {
 func TestCrashKeepsWhatIsSyncedAndReplaysFromASeed(t *testing.T) {
 	m := disk.NewMem()
 	synced, unsynced := bytes.Repeat([]byte{1}, 700), bytes.Repeat([]byte{2}, 4000)
-	check(disk.WriteFile(m, "/log", synced))
-	must(must(m.OpenFile("/log", os.O_RDWR)).WriteAt(unsynced, 700))
-	check(must(disk.Create(m, "/unnamed")).Sync())
+	testkit.Must(t, disk.WriteFile(m, "/log", synced))
+	logtest.Must(logtest.Must(m.OpenFile("/log", os.O_RDWR)).WriteAt(unsynced, 700))
+	testkit.Must(t, logtest.Must(disk.Create(m, "/unnamed")).Sync())
 
-	if list := must(m.Crash(nil).List("/")); !slices.Equal(list, []disk.Info{{Name: "log", Size: 700}}) {
+	if list := logtest.Must(m.Crash(nil).List("/")); !slices.Equal(list, []disk.Info{{Name: "log", Size: 700}}) {
 		t.Fatalf("what is durable is %v", list)
 	}
 	holes := 0
 	for seed := range uint64(50) {
-		left := must(disk.ReadFile(m.Crash(rand.New(rand.NewPCG(seed, 0))), "/log"))
-		if again := must(disk.ReadFile(m.Crash(rand.New(rand.NewPCG(seed, 0))), "/log")); !bytes.Equal(left, again) || !bytes.HasPrefix(left, synced) {
+		left := logtest.Must(disk.ReadFile(m.Crash(rand.New(rand.NewPCG(seed, 0))), "/log"))
+		if again := logtest.Must(disk.ReadFile(m.Crash(rand.New(rand.NewPCG(seed, 0))), "/log")); !bytes.Equal(left, again) || !bytes.HasPrefix(left, synced) {
 			t.Fatalf("seed %d lost synced bytes, or gave two results", seed)
 		}
 		if bytes.Contains(left, []byte{0, 2}) {
@@ -95,18 +86,18 @@ func TestCrashKeepsWhatIsSyncedAndReplaysFromASeed(t *testing.T) {
 
 func TestFailedSyncLeavesBytesOnlyInTheCache(t *testing.T) {
 	m := disk.NewMem()
-	check(disk.WriteFile(m, "/log", []byte("old")))
-	f := must(m.OpenFile("/log", os.O_RDWR))
-	must(f.WriteAt([]byte("new"), 0))
+	testkit.Must(t, disk.WriteFile(m, "/log", []byte("old")))
+	f := logtest.Must(m.OpenFile("/log", os.O_RDWR))
+	logtest.Must(f.WriteAt([]byte("new"), 0))
 	m.SetHook(func(disk.Op, string) error { return syscall.EIO })
 	if err := f.Sync(); !errors.Is(err, syscall.EIO) {
 		t.Fatal(err)
 	}
 	m.SetHook(nil)
-	check(f.Sync())
-	cached, durable := must(disk.ReadFile(m.Clone(), "/log")), must(disk.ReadFile(m.Crash(nil), "/log"))
+	testkit.Must(t, f.Sync())
+	cached, durable := logtest.Must(disk.ReadFile(m.Clone(), "/log")), logtest.Must(disk.ReadFile(m.Crash(nil), "/log"))
 	f.Evict(0, 0)
-	if evicted := must(disk.ReadFile(m, "/log")); string(cached) != "new" || string(durable) != "old" || string(evicted) != "old" {
+	if evicted := logtest.Must(disk.ReadFile(m, "/log")); string(cached) != "new" || string(durable) != "old" || string(evicted) != "old" {
 		t.Fatalf("cached %q, durable %q, after eviction %q", cached, durable, evicted)
 	}
 }
@@ -114,22 +105,22 @@ func TestFailedSyncLeavesBytesOnlyInTheCache(t *testing.T) {
 func TestWriteFileIsAtomic(t *testing.T) {
 	m, random := disk.NewMem(), rand.New(rand.NewPCG(1, 1))
 	old, replacement := bytes.Repeat([]byte{1}, 2000), bytes.Repeat([]byte{2}, 3000)
-	check(disk.WriteFile(m, "/file", old))
+	testkit.Must(t, disk.WriteFile(m, "/file", old))
 	m.SetCapacity(4000)
-	if err := disk.WriteFile(m, "/file", replacement); !disk.IsFull(err) || must(m.Space("/")).Free != 2000 {
-		t.Fatalf("on a full disk: %v, leaving %+v", err, must(m.Space("/")))
+	if err := disk.WriteFile(m, "/file", replacement); !disk.IsFull(err) || logtest.Must(m.Space("/")).Free != 2000 {
+		t.Fatalf("on a full disk: %v, leaving %+v", err, logtest.Must(m.Space("/")))
 	}
 	m.SetCapacity(5000)
 	m.SetHook(func(op disk.Op, _ string) error {
 		for range 20 {
-			if left := must(disk.ReadFile(m.Crash(random), "/file")); !bytes.Equal(left, old) && !bytes.Equal(left, replacement) {
+			if left := logtest.Must(disk.ReadFile(m.Crash(random), "/file")); !bytes.Equal(left, old) && !bytes.Equal(left, replacement) {
 				t.Fatalf("a crash before the %s left a mixture", op)
 			}
 		}
 		return nil
 	})
-	check(disk.WriteFile(m, "/file", replacement))
-	if !bytes.Equal(must(disk.ReadFile(m.Crash(nil), "/file")), replacement) {
+	testkit.Must(t, disk.WriteFile(m, "/file", replacement))
+	if !bytes.Equal(logtest.Must(disk.ReadFile(m.Crash(nil), "/file")), replacement) {
 		t.Fatal("the file is not durable")
 	}
 }

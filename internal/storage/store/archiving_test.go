@@ -36,7 +36,7 @@ func TestAFolderIsUsedOnlyOnceTwoHostsHaveFoundIt(t *testing.T) {
 	a, b := h.keeping(t, "a", objects), h.keeping(t, "b", objects)
 	a.SetFloor(a.Size())
 	for range 2 {
-		wantError(t, retainAll(a), archive.ErrUnlabelled)
+		testkit.WantError(t, retainAll(a), archive.ErrUnlabelled)
 	}
 	if a.First() > 0 || len(objects.objects("packs")) > 0 {
 		t.Fatalf("%+v", a.Status())
@@ -58,7 +58,7 @@ func TestAPlaceIsLabelledOnlyOnceTheCurrentFactsDoNotNameIt(t *testing.T) {
 		return retainAll(s)
 	}
 	testkit.Must(t, retainIf(false, context.DeadlineExceeded))
-	wantError(t, retainIf(true, nil), archive.ErrUnlabelled)
+	testkit.WantError(t, retainIf(true, nil), archive.ErrUnlabelled)
 	if s.First() > 0 || s.ArchiveReport().Identified || len(objects.objects("*")) > 0 {
 		t.Fatalf("the place holds %v: %+v", objects.objects("*"), s.Status())
 	}
@@ -74,7 +74,7 @@ func TestAnArchiveWithNoLabelIsKnownByWhatItHolds(t *testing.T) {
 	h.fill(t, s)
 	s.SetFloor(pack)
 	testkit.Must(t, errors.Join(retainAll(s), s.Close(), os.Remove(objects.objects("label")[0])))
-	wantError(t, retainAll(open(t, h.retaining(fsys.Clone(), empty))), archive.ErrUnlabelled)
+	testkit.WantError(t, retainAll(open(t, h.retaining(fsys.Clone(), empty))), archive.ErrUnlabelled)
 	s = open(t, h.retaining(fsys, objects))
 	s.SetFloor(s.Size())
 	testkit.Must(t, retainAll(s))
@@ -91,7 +91,7 @@ func TestWhatVanishesBeforeItIsPrunedIsSavedAgain(t *testing.T) {
 	part := objects.objects("packs/*/*4096.[0-9a-f]*")[0]
 	testkit.Must(t, os.Remove(part))
 	s.SetFloor(s.Size())
-	wantError(t, retainAll(s), archive.ErrMissing)
+	testkit.WantError(t, retainAll(s), archive.ErrMissing)
 	if s.First() > 0 || !s.ArchiveReport().Incomplete {
 		t.Fatalf("%+v", s.Status())
 	}

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"tally/internal/storage/disk"
-	"tally/internal/testing/kit"
+	testkit "tally/internal/testing/kit"
 	"tally/verify"
 )
 
@@ -153,14 +153,14 @@ func TestFailedSyncIsFinal(t *testing.T) {
 	s.Stage([]byte("vote"))
 	testkit.Must(t, s.log.flush())
 	fsys.SetHook(func(disk.Op, string) error { return syscall.EIO })
-	wantError(t, s.Sync(), syscall.EIO)
+	testkit.WantError(t, s.Sync(), syscall.EIO)
 	fsys.SetHook(func(op disk.Op, name string) error {
 		t.Errorf("%s %s after a failed sync", op, name)
 		return nil
 	})
 	<-s.Failed()
 	for _, err := range []error{s.Sync(), h.add(s, 0), s.Ready(), s.Close()} {
-		wantError(t, err, syscall.EIO)
+		testkit.WantError(t, err, syscall.EIO)
 	}
 }
 
@@ -207,7 +207,7 @@ func TestFullDiskRecoversWhenSpaceIsFreed(t *testing.T) {
 		fsys := disk.NewMem()
 		fsys.SetCapacity(capacity)
 		var p promised
-		wantError(t, h.vote(h.options(fsys), &p), ErrFull)
+		testkit.WantError(t, h.vote(h.options(fsys), &p), ErrFull)
 
 		// It restarts while the disk is full, promises nothing, and needs no second restart.
 		_, used := files(t, fsys, testDir)
@@ -216,8 +216,8 @@ func TestFullDiskRecoversWhenSpaceIsFreed(t *testing.T) {
 		s.Stage(make([]byte, 5000))
 		h.fill(t, s)
 		err := s.Sync()
-		wantError(t, err, ErrFull)
-		wantError(t, s.Ready(), ErrFull)
+		testkit.WantError(t, err, ErrFull)
+		testkit.WantError(t, s.Ready(), ErrFull)
 		var watch spaceWatch
 		if watch.check(s, err, noon); !hasAlarm(s.options, "disk_full") {
 			t.Fatal("no alarm")

@@ -123,9 +123,9 @@ func TestDamagedEntryIsNeverServedAndIsRepaired(t *testing.T) {
 	s = open(t, o)
 	for _, peer = range [][]verify.Entry{nil, forged, thin} {
 		_, err := s.Record(300)
-		wantError(t, err, ErrDamaged)
+		testkit.WantError(t, err, ErrDamaged)
 		span, err := s.Read(290, 1<<20)
-		wantError(t, err, ErrDamaged)
+		testkit.WantError(t, err, ErrDamaged)
 		if run, err := verify.ParseRun(span.Entries); err != nil || run.Len() != 10 || run.Leaf(9) != h.Entries[299].Leaf() {
 			t.Fatalf("a peer does not get just the entries before the damage: %v", err)
 		}

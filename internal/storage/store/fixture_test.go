@@ -188,13 +188,6 @@ func (h *history) checkFeed(t testing.TB, s *Store, maxBytes int) {
 	}
 }
 
-func wantError(t testing.TB, err, want error) {
-	t.Helper()
-	if !errors.Is(err, want) {
-		t.Fatalf("got %v, want %v", err, want)
-	}
-}
-
 func hasAlarm(o Options, code string) bool {
 	return slices.ContainsFunc(o.Alarms.List(), func(a alarm.Alarm) bool { return a.Code == code })
 }

@@ -36,7 +36,7 @@ func TestNoSyncSucceedsOnceTheFolderHasChanged(t *testing.T) {
 			s.Stage([]byte("second"))
 			testkit.Must(t, errors.Join(s.Sync(), change(s, older)))
 			s.Stage([]byte("third"))
-			wantError(t, s.Sync(), disk.ErrReplaced)
+			testkit.WantError(t, s.Sync(), disk.ErrReplaced)
 			<-s.Failed()
 		})
 	}
@@ -56,7 +56,7 @@ func TestAnIdleStoreMendsOrStopsWhenAnyFileIsRemoved(t *testing.T) {
 			testkit.Must(t, fsys.Remove(name))
 			time.Sleep(3 * time.Second)
 			if mustStop := filepath.Base(name) == headName || strings.Contains(name, indexDir); mustStop {
-				wantError(t, s.Err(), disk.ErrReplaced)
+				testkit.WantError(t, s.Err(), disk.ErrReplaced)
 				return
 			}
 			testkit.Must(t, s.Err())
@@ -73,7 +73,7 @@ func TestAStoreStopsWhenAFileThatItsNextStartNeedsIsRemoved(t *testing.T) {
 	h.fill(t, s)
 	testkit.Must(t, errors.Join(s.Sync(), fsys.Remove(s.log.name(s.log.length))))
 	_, err := newGuard().check(s)
-	wantError(t, err, disk.ErrReplaced)
+	testkit.WantError(t, err, disk.ErrReplaced)
 }
 
 // noInodes is a disk with room for bytes, and none for another file.

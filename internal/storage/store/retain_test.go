@@ -92,7 +92,7 @@ func TestOldEntriesMoveToTheArchiveAndAreStillAnswered(t *testing.T) {
 		t.Fatalf("the log went from %d to %d bytes; %+v", before, after, s.Status())
 	}
 	_, err := s.Read(0, 1)
-	wantError(t, err, ErrPruned)
+	testkit.WantError(t, err, ErrPruned)
 	s = open(t, h.retaining(fsys.Crash(nil), objects))
 	if h.check(t, s, 0); s.Damaged() || len(s.Handovers()) != 1 || s.LacksIDs() {
 		t.Fatalf("damaged: %v, with %d handovers", s.Damaged(), len(s.Handovers()))
@@ -175,7 +175,7 @@ func TestRetentionFreesAFullDisk(t *testing.T) {
 	_, used := files(t, fsys, testDir)
 	fsys.SetCapacity(used)
 	h.fill(t, s)
-	wantError(t, s.Sync(), ErrFull)
+	testkit.WantError(t, s.Sync(), ErrFull)
 	s.SetFloor(s.Size())
 	testkit.Must(t, errors.Join(retainAll(s), s.Sync()))
 	h.check(t, s, 0)
@@ -217,7 +217,7 @@ func TestThinAndInstalledNodesWaitForOthersToArchive(t *testing.T) {
 		s.SetFloor(s.Size())
 	}
 	for _, s := range []*Store{thin, installed} {
-		if wantError(t, retainAll(s), archive.ErrMissing); s.First() > pack+100 {
+		if testkit.WantError(t, retainAll(s), archive.ErrMissing); s.First() > pack+100 {
 			t.Fatalf("dropped entries that no archive has: %+v", s.Status())
 		}
 	}

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"tally/internal/storage/disk"
-	"tally/internal/testing/kit"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )
@@ -53,9 +53,9 @@ func TestEveryProofOfASmallLog(t *testing.T) {
 		}
 	}
 	_, err := s.ProveInclusion(EntryTree, 0, s.Size()+1)
-	wantError(t, err, ErrAhead)
+	testkit.WantError(t, err, ErrAhead)
 	_, err = s.Record(s.Size())
-	wantError(t, err, ErrAhead)
+	testkit.WantError(t, err, ErrAhead)
 	if _, err := s.Root(EntryTree, 2, 5); err == nil {
 		t.Fatal("entries 2 to 5 passed for a subtree")
 	}
@@ -187,9 +187,9 @@ func TestInstallStartsTheLogAtASnapshot(t *testing.T) {
 				t.Fatalf("base %d: the added id is at %d, %v: %v", base, index, found, err)
 			}
 			_, err = s.Record(base - 1)
-			wantError(t, err, ErrPruned)
+			testkit.WantError(t, err, ErrPruned)
 			_, err = s.Read(base-1, 1)
-			wantError(t, err, ErrPruned)
+			testkit.WantError(t, err, ErrPruned)
 		}
 	}
 }
@@ -214,7 +214,7 @@ func TestReplaceResults(t *testing.T) {
 	testkit.Must(t, s.Sync())
 	h.check(t, s, 0)
 	h.check(t, open(t, h.options(fsys.Crash(nil))), 0)
-	wantError(t, s.ReplaceResults(s.Size()-1, right), ErrAhead)
+	testkit.WantError(t, s.ReplaceResults(s.Size()-1, right), ErrAhead)
 }
 
 func TestAnotherClustersFolderIsRefusedUntouched(t *testing.T) {
@@ -232,7 +232,7 @@ func TestAnotherClustersFolderIsRefusedUntouched(t *testing.T) {
 			return nil
 		})
 		_, err := Open(other.options(fsys))
-		wantError(t, err, verify.ErrCluster)
+		testkit.WantError(t, err, verify.ErrCluster)
 		if !strings.Contains(err.Error(), h.Genesis.ID().String()) || !strings.Contains(err.Error(), other.Genesis.ID().String()) {
 			t.Fatalf("the error lacks a cluster id: %v", err)
 		}
@@ -254,7 +254,7 @@ func TestSuccessorTakesTheFolderOver(t *testing.T) {
 	next.check(t, s, 0)
 	next.checkFeed(t, s, 1<<20)
 	_, err := Open(h.options(fsys.Crash(nil)))
-	wantError(t, err, verify.ErrCluster)
+	testkit.WantError(t, err, verify.ErrCluster)
 }
 
 func TestOneWriterAndAnyReaders(t *testing.T) {
@@ -265,14 +265,14 @@ func TestOneWriterAndAnyReaders(t *testing.T) {
 	h.fill(t, s)
 	testkit.Must(t, s.Sync())
 	_, err := Open(o)
-	wantError(t, err, disk.ErrLocked)
+	testkit.WantError(t, err, disk.ErrLocked)
 
 	o.ReadOnly = true
 	reader := open(t, o)
 	if h.check(t, reader, 0); reader.Size() != s.Size() {
 		t.Fatalf("the reader sees %d of %d entries", reader.Size(), s.Size())
 	}
-	wantError(t, reader.Install(h.anchor(5), nil), errReadOnly)
+	testkit.WantError(t, reader.Install(h.anchor(5), nil), errReadOnly)
 	o.Dir = t.TempDir()
 	if _, err := Open(o); err == nil {
 		t.Fatal("read an empty folder as a log")

@@ -190,9 +190,7 @@ func (c *Cluster) UserDir(user string) string { return site.UserDir(c.Dir, user)
 // Party loads a user's folder.
 func (c *Cluster) Party(user string) (config.Connection, config.Party) {
 	c.t.Helper()
-	settings, err := config.ReadConnection(c.UserDir(user))
-	c.must(err)
-	party, err := settings.Load()
+	settings, party, err := site.LoadUser(c.Dir, user)
 	c.must(err)
 	return settings, party
 }

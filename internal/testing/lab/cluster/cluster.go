@@ -76,10 +76,10 @@ type Cluster struct {
 func Start(cfg Config) (*Cluster, error) {
 	c := &Cluster{Config: cfg, clients: map[scenario.Region]*network.Host{}}
 	var err error
-	if c.admin, err = loadUser(cfg.Site, site.Admin); err != nil {
+	if _, c.admin, err = site.LoadUser(cfg.Site, site.Admin); err != nil {
 		return c, err
 	}
-	if c.payer, err = loadUser(cfg.Site, payer); err != nil {
+	if _, c.payer, err = site.LoadUser(cfg.Site, payer); err != nil {
 		return c, err
 	}
 	if c.Network, err = network.For(cfg.Scenario, ""); err != nil {

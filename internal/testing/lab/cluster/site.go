@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"tally/internal/net/pki"
-	"tally/internal/node/config"
 	"tally/internal/ops/site"
 )
 
@@ -37,12 +36,4 @@ func Prepare(dir string, layout Layout) error {
 		}
 	}
 	return nil
-}
-
-func loadUser(siteDir, name string) (config.Party, error) {
-	connection, err := config.ReadConnection(site.UserDir(siteDir, name))
-	if err != nil {
-		return config.Party{}, err
-	}
-	return connection.Load()
 }

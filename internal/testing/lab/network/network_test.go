@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/net/proxy"
 
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/lab/scenario"
 )
 
@@ -34,10 +35,10 @@ func newRig(t *testing.T, mbit float64) rig {
 	r.Network, err = New(scenario.Network{
 		RTT: map[string]scenario.Duration{"a-b": scenario.Duration(testRTT)}, Jitter: scenario.Duration(2 * time.Millisecond),
 	})
-	r.ok(err)
+	testkit.Must(r, err)
 	t.Cleanup(r.Close)
 	r.listener, err = new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	r.ok(err)
+	testkit.Must(r, err)
 	t.Cleanup(func() { _ = r.listener.Close() })
 	r.client, r.server = &Host{Name: "client"}, &Host{Name: "server", Address: r.listener.Addr().String(), Mbit: mbit}
 	r.Place(r.client, "a")
@@ -45,28 +46,21 @@ func newRig(t *testing.T, mbit float64) rig {
 	return r
 }
 
-func (r rig) ok(err error) {
-	r.Helper()
-	if err != nil {
-		r.Fatal(err)
-	}
-}
-
 func (r rig) socks() DialFunc {
 	address, err := r.Proxy(r.client)
-	r.ok(err)
+	testkit.Must(r, err)
 	parsed, err := url.Parse(address)
-	r.ok(err)
+	testkit.Must(r, err)
 	dialer, err := proxy.FromURL(parsed, proxy.Direct)
-	r.ok(err)
+	testkit.Must(r, err)
 	return dialer.(proxy.ContextDialer).DialContext
 }
 
 func (r rig) pair(dial DialFunc) (near, far net.Conn) {
 	near, err := dial(r.Context(), "tcp", r.server.Address)
-	r.ok(err)
+	testkit.Must(r, err)
 	far, err = r.listener.Accept()
-	r.ok(err)
+	testkit.Must(r, err)
 	r.Cleanup(func() { _, _ = near.Close(), far.Close() })
 	return near, far
 }
@@ -74,9 +68,9 @@ func (r rig) pair(dial DialFunc) (near, far net.Conn) {
 func (r rig) pass(from, to net.Conn) time.Duration {
 	start := time.Now()
 	_, err := from.Write([]byte{1})
-	r.ok(err)
+	testkit.Must(r, err)
 	_, err = to.Read(make([]byte, 1))
-	r.ok(err)
+	testkit.Must(r, err)
 	return time.Since(start)
 }
 
@@ -94,7 +88,7 @@ func (r rig) stream(from, to net.Conn, size int) {
 		_ = from.Close()
 	}()
 	got, err := io.ReadAll(to)
-	r.ok(err)
+	testkit.Must(r, err)
 	if !bytes.Equal(got, sent) {
 		r.Errorf("sent %d bytes and got %d, or different ones", len(sent), len(got))
 	}
@@ -158,13 +152,13 @@ func TestClientHearsNoCloseAcrossADrop(t *testing.T) {
 	r := newRig(t, 0)
 	r.Place(r.server, "a")
 	near, far := r.pair(r.Dialer(r.client))
-	r.ok(near.SetReadDeadline(time.Now().Add(5 * testRTT)))
+	testkit.Must(r, near.SetReadDeadline(time.Now().Add(5*testRTT)))
 	lift := r.Impose(Fault{Links: everyLink, Drop: true})
-	r.ok(far.Close())
+	testkit.Must(r, far.Close())
 	if _, err := near.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("a read across the drop gave %v, want silence", err)
 	}
-	r.ok(near.SetReadDeadline(time.Time{}))
+	testkit.Must(r, near.SetReadDeadline(time.Time{}))
 	lift()
 	if _, err := near.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 		t.Errorf("after healing got %v, want the end of the stream", err)
@@ -177,7 +171,7 @@ func (r rig) checkOneWayDrop(dial DialFunc) {
 	lift := r.Impose(Fault{Links: func(from, _ *Host) bool { return from == r.client }, Drop: true})
 	r.pass(far, near)
 	_, err := near.Write([]byte("held"))
-	r.ok(errors.Join(err, near.Close(), far.SetReadDeadline(time.Now().Add(5*testRTT))))
+	testkit.Must(r, errors.Join(err, near.Close(), far.SetReadDeadline(time.Now().Add(5*testRTT))))
 	if _, err := far.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("a read across the drop gave %v, want silence", err)
 	}
@@ -187,7 +181,7 @@ func (r rig) checkOneWayDrop(dial DialFunc) {
 		t.Errorf("a dial across the drop gave %v, want silence", err)
 	}
 	lift()
-	r.ok(far.SetReadDeadline(time.Time{}))
+	testkit.Must(r, far.SetReadDeadline(time.Time{}))
 	if got, err := io.ReadAll(far); string(got) != "held" || err != nil {
 		t.Errorf("after healing got %q, %v", got, err)
 	}
@@ -211,7 +205,7 @@ func TestCapIsSharedByAHostsConnections(t *testing.T) {
 func TestOnlyListeningHostsAreReached(t *testing.T) {
 	r := newRig(t, 0)
 	stranger, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	r.ok(err)
+	testkit.Must(r, err)
 	defer func() { _ = stranger.Close() }()
 	if _, err := r.socks()(t.Context(), "tcp", stranger.Addr().String()); err == nil {
 		t.Error("the proxy reached an address that is no host")
