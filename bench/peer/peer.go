@@ -69,6 +69,9 @@ func Run(ctx context.Context, system System, sc *scenario.Scenario, options Opti
 		return nil, err
 	}
 	defer links.Close()
+	if err := links.RunBeside(options.Processors, nil); err != nil {
+		return nil, err
+	}
 	c := &cluster{system: system, options: options, network: links}
 	defer c.stop()
 	defer system.close()

@@ -85,6 +85,9 @@ func Start(cfg Config) (*Cluster, error) {
 	if c.Network, err = network.For(cfg.Scenario, ""); err != nil {
 		return c, err
 	}
+	if err := c.Network.RunBeside(cfg.Processors.Regions, cfg.Processors.Learners); err != nil {
+		return c, err
+	}
 	c.admin.Dial = c.Network.DialOperator
 	c.Genesis, c.operator = c.admin.Genesis, operator.New(c.admin.Transport(nil), c.admin.Genesis, nil, nil)
 	for _, region := range scenario.Regions {

@@ -11,6 +11,7 @@ import (
 
 	"tally/internal/net/tcp"
 	"tally/internal/testing/lab/packet"
+	"tally/internal/testing/lab/process"
 	"tally/internal/testing/lab/scenario"
 )
 
@@ -142,6 +143,24 @@ func (n *Network) Threads() int {
 		return 0
 	}
 	return n.packets.workers
+}
+
+// RunBeside moves the work of carrying packets to the processors of their senders, where a real machine does it.
+// On this process's own it would hold up the clients, and they it. An empty list moves nothing.
+func (n *Network) RunBeside(regions [len(scenario.Regions)][]int, learners []int) error {
+	for worker := range n.Threads() {
+		cpus := learners
+		if worker < len(regions) {
+			cpus = regions[worker]
+		}
+		if len(cpus) == 0 {
+			continue
+		}
+		if err := process.ConfineThread(n.packets.Thread(worker), cpus); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Stall stops the busiest flow between two hosts until lift is called. It needs real packets.

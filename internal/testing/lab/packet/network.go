@@ -79,6 +79,8 @@ func New(config Config) (*Network, error) {
 	n := &Network{config: config, start: time.Now(), hub: hub, starter: newStarter()}
 	n.hosts.Store(&map[netip.Addr]*Host{})
 	n.Changed()
+	var starting sync.WaitGroup
+	defer starting.Wait()
 	for range config.Workers {
 		w, err := newWorker(n)
 		if err != nil {
@@ -86,10 +88,14 @@ func New(config Config) (*Network, error) {
 			return nil, err
 		}
 		n.workers = append(n.workers, w)
-		n.running.Go(w.run)
+		starting.Add(1)
+		n.running.Go(func() { w.run(starting.Done) })
 	}
 	return n, nil
 }
+
+// Thread is the id of the thread that a worker has to itself.
+func (n *Network) Thread(worker int) int { return n.workers[worker].thread }
 
 // Add makes the host with an address, unless it exists. What it sends is carried by the given worker.
 func (n *Network) Add(address netip.Addr, worker int) (*Host, error) {

@@ -36,6 +36,7 @@ type worker struct {
 	// lastShort is when a frame last took a link too short to wait for the next look.
 	lastShort time.Duration
 	failed    atomic.Uint64
+	thread    int
 }
 
 func newWorker(n *Network) (*worker, error) {
@@ -65,10 +66,12 @@ func (w *worker) close() {
 	_ = unix.Close(w.epoll)
 }
 
-func (w *worker) run() {
+func (w *worker) run(started func()) {
 	runtime.LockOSThread()
 	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), workerNice)
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0)
+	w.thread = unix.Gettid()
+	started()
 	for !w.network.closed.Load() {
 		w.deliver()
 		ready := w.ready()

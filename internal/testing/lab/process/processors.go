@@ -33,16 +33,21 @@ func Allowed(least int) ([]int, error) {
 
 // Confine keeps this process to some processors.
 func Confine(cpus []int) error {
+	threads, err := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		id, _ := strconv.Atoi(thread.Name())
+		_ = ConfineThread(id, cpus) // it may have ended
+	}
+	return err
+}
+
+// ConfineThread keeps one thread to some processors.
+func ConfineThread(id int, cpus []int) error {
 	var set unix.CPUSet
 	for _, cpu := range cpus {
 		set.Set(cpu)
 	}
-	threads, err := os.ReadDir("/proc/self/task")
-	for _, thread := range threads {
-		id, _ := strconv.Atoi(thread.Name())
-		_ = unix.SchedSetaffinity(id, &set) // it may have ended
-	}
-	return err
+	return unix.SchedSetaffinity(id, &set)
 }
 
 // Unconfine gives this process back all the processors that it started with.
