@@ -20,7 +20,7 @@ type BarrierProof struct {
 
 // Check returns nil if the entry depends on the challenge. The caller checks that the entry is in the log.
 func (p BarrierProof) Check(challenge [NonceSize]byte) error {
-	_, root, ok := climb(LeafHash(challenge[:]), p.Place, p.Leaves-1, p.Path)
+	root, ok := climb(LeafHash(challenge[:]), p.Place, p.Leaves-1, p.Path, nil)
 	if ok && p.Place < p.Leaves && p.Entry.Kind == KindBarrier {
 		for nonce := range slices.Chunk(p.Entry.Command, NonceSize) {
 			if bytes.Equal(nonce, root[:NonceSize]) {

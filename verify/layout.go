@@ -172,7 +172,7 @@ func (s ProvedState) CheckOutcome(index uint64, p OutcomeProof) error {
 
 // CheckLine returns the line that the entry at an index had. It also proves p.Time.
 func (s ProvedState) CheckLine(index uint64, p LineProof) (Line, error) {
-	_, root, ok := climb(p.Line.leaf(p.Salt), uint64(p.Place), uint64(p.Lines)-1, p.LinePath)
+	root, ok := climb(p.Line.leaf(p.Salt), uint64(p.Place), uint64(p.Lines)-1, p.LinePath, nil)
 	if !ok || p.Place >= p.Lines || s.state.checkOutcomeLeaf(index, stampedHash(p.Time, p.ResultHash, p.Lines, root), p.Path) != nil {
 		return Line{}, fmt.Errorf("the line of account %d in entry %d %w", p.Line.Account, index, ErrProof)
 	}

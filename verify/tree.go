@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"sync"
 )
 
 // Hash is a SHA-256 value. As text it is standard base64.
@@ -116,7 +117,8 @@ func (f Frontier) ProveNext() []Hash {
 // CheckInclusion checks an RFC 6962 proof that leaf is at index in the tree of size and root.
 func CheckInclusion(leaf Hash, index uint64, proof []Hash, size uint64, root Hash) error {
 	if index < size {
-		if _, got, ok := climb(leaf, index, size-1, proof); ok && got == root {
+		got, ok := climb(leaf, index, size-1, proof, nil)
+		if ok && got == root {
 			return nil
 		}
 	}
@@ -149,31 +151,48 @@ func consistent(oldSize uint64, oldRoot Hash, proof []Hash, size uint64, root Ha
 		}
 		start, proof = proof[0], proof[1:]
 	}
-	gotOld, gotNew, ok := climb(start, (oldSize-1)>>level, (size-1)>>level, proof)
+	gotOld := start
+	gotNew, ok := climb(start, (oldSize-1)>>level, (size-1)>>level, proof, func(left Hash) { gotOld = NodeHash(left, gotOld) })
 	return ok && gotOld == oldRoot && gotNew == root
 }
 
-// climb hashes upward from the node at position, in a level whose last position is last. It returns the root
-// of the tree that ends with that node and the root of the whole tree, if the proof has just the right length.
-func climb(node Hash, position, last uint64, proof []Hash) (prefix, whole Hash, ok bool) {
-	prefix, whole = node, node
+// climb hashes upward from the node at position, in a level whose last position is last. It returns the root,
+// if the proof has just the right length. Unless onLeft is nil, it is given each sibling that lies on the left.
+func climb(node Hash, position, last uint64, proof []Hash, onLeft func(Hash)) (root Hash, ok bool) {
+	known := paths.Get().(*path)
+	defer paths.Put(known)
 	for ; last > 0; position, last = position>>1, last>>1 {
 		if position&1 == 0 && position == last {
 			continue // a node with no sibling moves up as it is
 		}
 		if len(proof) == 0 {
-			return prefix, whole, false
+			return node, false
 		}
-		switch sibling := proof[0]; {
-		case position&1 == 0:
-			whole = NodeHash(whole, sibling)
-		case prefix == whole:
-			whole = NodeHash(sibling, whole)
-			prefix = whole
-		default:
-			prefix, whole = NodeHash(sibling, prefix), NodeHash(sibling, whole)
+		children := [2]Hash{node, proof[0]}
+		if position&1 == 1 {
+			children = [2]Hash{proof[0], node}
+			if onLeft != nil {
+				onLeft(proof[0])
+			}
 		}
-		proof = proof[1:]
+		node, proof = known.parent(bits.Len64(last)-1, children), proof[1:]
 	}
-	return prefix, whole, len(proof) == 0
+	return node, len(proof) == 0
+}
+
+// path remembers the last node that was hashed at each depth. The proofs of neighbouring entries share all but their first steps.
+type path [64]struct {
+	children [2]Hash
+	parent   Hash
+}
+
+var paths = sync.Pool{New: func() any { return new(path) }}
+
+// parent is the NodeHash of children.
+func (p *path) parent(depth int, children [2]Hash) Hash {
+	last := &p[depth]
+	if last.children != children || last.parent == (Hash{}) {
+		last.children, last.parent = children, NodeHash(children[0], children[1])
+	}
+	return last.parent
 }
