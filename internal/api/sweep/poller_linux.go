@@ -6,6 +6,7 @@ import (
 	"io"
 	"iter"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -61,14 +62,23 @@ func sleep(d time.Duration) {
 }
 
 func read(fd int, p []byte) (int, error) {
-	n, err := unix.Read(fd, p)
+	n, err := transfer(unix.SYS_READ, fd, p)
 	if n == 0 && err == nil {
 		return 0, io.EOF
 	}
 	return withoutWaiting(n, err)
 }
 
-func write(fd int, p []byte) (int, error) { return withoutWaiting(unix.Write(fd, p)) }
+func write(fd int, p []byte) (int, error) { return withoutWaiting(transfer(unix.SYS_WRITE, fd, p)) }
+
+// transfer is raw because it never waits. The runtime's monitor would otherwise wake a spare thread for some of these calls.
+func transfer(call uintptr, fd int, p []byte) (int, error) {
+	n, _, errno := unix.RawSyscall(call, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
+}
 
 // withoutWaiting makes a socket that is not ready give no bytes and no error.
 func withoutWaiting(n int, err error) (int, error) {

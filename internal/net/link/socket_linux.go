@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -65,26 +66,63 @@ func (s *socket) send(to netip.AddrPort, size int, packets []byte) {
 	}
 }
 
-func (s *socket) sendJoined(to netip.AddrPort, size int, packets []byte) (err error) {
-	var control []byte
-	if len(packets) > size {
-		control = make([]byte, unix.CmsgSpace(2))
-		header := (*unix.Cmsghdr)(unsafe.Pointer(&control[0]))
-		header.Level, header.Type = unix.IPPROTO_UDP, unix.UDP_SEGMENT
-		header.SetLen(unix.CmsgLen(2))
-		binary.NativeEndian.PutUint16(control[unix.CmsgLen(0):], uint16(size))
+func (s *socket) sendJoined(to netip.AddrPort, size int, packets []byte) error {
+	out := outboxes.Get().(*outbox)
+	defer outboxes.Put(out)
+	out.fill(to, size, packets)
+	if err := s.raw.Control(out.send); err != nil {
+		return err
 	}
-	controlErr := s.raw.Control(func(fd uintptr) {
-		_, err = unix.SendmsgN(int(fd), packets, control, sockaddr(to), unix.MSG_DONTWAIT)
-	})
-	return errors.Join(controlErr, err)
+	return out.err
 }
 
-func sockaddr(a netip.AddrPort) unix.Sockaddr {
-	if a.Addr().Is4() {
-		return &unix.SockaddrInet4{Addr: a.Addr().As4(), Port: int(a.Port())}
+// outbox is the memory of one sendmsg.
+type outbox struct {
+	header  unix.Msghdr
+	vector  unix.Iovec
+	to      unix.RawSockaddrInet6 // long enough for IPv4 too
+	segment struct {
+		unix.Cmsghdr
+		size uint16
 	}
-	return &unix.SockaddrInet6{Addr: a.Addr().As16(), Port: int(a.Port())}
+	send func(fd uintptr) // made once, since each closure would be garbage
+	err  error
+}
+
+var outboxes = sync.Pool{New: func() any {
+	out := new(outbox)
+	out.send = func(fd uintptr) {
+		// These calls never wait. Unless they are raw, each may wake the runtime's monitor, and that a spare thread.
+		_, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(&out.header)), unix.MSG_DONTWAIT)
+		out.vector.Base, out.err = nil, nil
+		if errno != 0 {
+			out.err = errno
+		}
+	}
+	return out
+}}
+
+func (out *outbox) fill(to netip.AddrPort, size int, packets []byte) {
+	out.vector.Base = &packets[0]
+	out.vector.SetLen(len(packets))
+	out.header = unix.Msghdr{Name: (*byte)(unsafe.Pointer(&out.to)), Namelen: putAddrPort(&out.to, to), Iov: &out.vector, Iovlen: 1}
+	if len(packets) > size {
+		out.segment.Level, out.segment.Type, out.segment.size = unix.IPPROTO_UDP, unix.UDP_SEGMENT, uint16(size)
+		out.segment.SetLen(unix.CmsgLen(2))
+		out.header.Control = (*byte)(unsafe.Pointer(&out.segment))
+		out.header.SetControllen(unix.CmsgSpace(2))
+	}
+}
+
+func putAddrPort(raw *unix.RawSockaddrInet6, a netip.AddrPort) (length uint32) {
+	if a.Addr().Is4() {
+		*(*unix.RawSockaddrInet4)(unsafe.Pointer(raw)) = unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: a.Addr().As4()}
+		length = unix.SizeofSockaddrInet4
+	} else {
+		*raw, length = unix.RawSockaddrInet6{Family: unix.AF_INET6, Addr: a.Addr().As16()}, unix.SizeofSockaddrInet6
+	}
+	binary.BigEndian.PutUint16((*[2]byte)(unsafe.Pointer(&raw.Port))[:], a.Port())
+	return length
 }
 
 // inbox is the memory of one recvmmsg.
@@ -125,7 +163,7 @@ func (in *inbox) fill(fd uintptr) int {
 		h.Iov, h.Iovlen, h.Control = &in.vectors[i], 1, &in.controls[i][0]
 		h.SetControllen(len(in.controls[i]))
 	}
-	n, _, errno := unix.Syscall6(unix.SYS_RECVMMSG, fd, uintptr(unsafe.Pointer(&in.messages[0])), readAtOnce, unix.MSG_DONTWAIT, 0, 0)
+	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, fd, uintptr(unsafe.Pointer(&in.messages[0])), readAtOnce, unix.MSG_DONTWAIT, 0, 0)
 	if errno != 0 {
 		return 0
 	}
