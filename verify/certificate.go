@@ -10,7 +10,6 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"tally/internal/base/signature"
 	"tally/internal/base/wire"
 )
 
@@ -71,7 +70,7 @@ func (c Certificate) check(cluster ClusterID, m Membership) error {
 			return fmt.Errorf("%w: there is no seat %d", ErrSignature, int(s.Seat)+1)
 		}
 		seat := m.Seats[s.Seat]
-		if s.KeyID != KeyID(int(s.Seat), seat.Key) || !signature.Verify(seat.Key, text, s.Bytes) {
+		if s.KeyID != KeyID(int(s.Seat), seat.Key) || !ed25519.Verify(seat.Key[:], text, s.Bytes[:]) {
 			return fmt.Errorf("%w: the signature at size %d is not that of seat %q, generation %d", ErrSignature, c.Size, seat.Name, seat.Generation)
 		}
 	}
