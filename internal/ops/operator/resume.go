@@ -225,7 +225,7 @@ func (r *resumption) examine(ctx context.Context, node Node, epoch uint64, reque
 	case node.Status == nil:
 		return nil, fmt.Errorf("%w: voter %s: %s", ErrUnreachable, node.Name, node.Detail)
 	case node.predatesPermits():
-		return nil, fmt.Errorf("%w: voter %s runs a build that takes no permit", ErrUnreachable, node.Name)
+		return nil, fmt.Errorf("%w: voter %s runs a build that takes no permit; upgrade it first", ErrUnreachable, node.Name)
 	}
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout(ctx))
 	defer cancel()

@@ -35,7 +35,7 @@ func (r *Rig) Disaster(ctx context.Context, save func() error) error {
 		return err
 	}
 	r.word.Lock()
-	r.mixed.Store(true)
+	r.stopped.Store(true)
 	r.word.Unlock()
 	disaster := &record.Disaster{Handovers: handovers.Answer.Handovers, Survivor: -1}
 	if len(lost) == 2 {
@@ -43,7 +43,7 @@ func (r *Rig) Disaster(ctx context.Context, save func() error) error {
 	}
 	heal := func() {}
 	if len(lost) == 2 && s.coin() { // so that the two save entries which no other voter holds
-		heal = r.cut(linksOf(voters[2], true, true))
+		heal = s.cut(linksOf(voters[2], true, true))
 		sleep(ctx, 300*time.Millisecond)
 	}
 	s.begin(lost...)
@@ -134,7 +134,7 @@ func (r *Rig) Succeed(ctx context.Context) error {
 			return err
 		}
 	}
-	r.mixed.Store(false)
+	r.stopped.Store(false)
 	return nil
 }
 

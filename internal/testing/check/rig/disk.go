@@ -78,7 +78,7 @@ func (s step) loseData(do harm) bool {
 	if !claim(n) {
 		return false
 	}
-	if s.kind == "restore" && (n.Thin || s.anyBackup() == "" || s.mixed.Load()) || s.kind == "roll back" && n.copyDir == "" {
+	if s.kind == "restore" && (n.Thin || s.anyBackup() == "") || s.kind == "roll back" && n.copyDir == "" {
 		release(n)
 		return false
 	}
@@ -119,6 +119,7 @@ func (s step) anyBackup() string {
 func (s step) restore(n *node, loss record.Return) *record.Return {
 	backup := s.anyBackup()
 	s.record.Tell("%s gets %s", n.Name, backup)
+	s.setBuild(n, s.plan.Binary) // the backup may be of this build
 	// Another voter may be in a fault of its own, and the fault model allows this loss even then.
 	err := s.tryRestore(n, backup)
 	if refused(err) && !n.Learner {
@@ -140,7 +141,7 @@ func refused(err error) bool { return says(err, riskFlag) }
 func (s step) rollBack(n *node, loss record.Return) *record.Return {
 	s.must(copyTree(n.data(), n.copyDir))
 	s.record.Tell("%s goes back to its copy", n.Name)
-	if s.random.IntN(3) == 0 {
+	if s.random.IntN(3) == 0 && !n.earlier.Load() { // the earlier build trusts a copy of its mark, and says so
 		s.record.Tell("%s gets its old marks too", n.Name)
 		_ = copyTree(n.marks, n.copyDir+"-marks") // with none it is a reboot
 	}

@@ -48,8 +48,7 @@ func (s step) cutPower(n *node) {
 
 // stopAll kills the nodes together, reboots each in the given way if there is one, and starts each in its own time.
 func (s step) stopAll(nodes []*node, reboot func(step, *node)) bool {
-	hasVoter := slices.ContainsFunc(nodes, func(n *node) bool { return !n.Learner })
-	if reboot != nil && hasVoter && s.mixed.Load() || !claim(nodes...) {
+	if !claim(nodes...) {
 		return false
 	}
 	s.begin(nodes...)
@@ -157,7 +156,7 @@ func (s step) revive(machines []*node) bool {
 	s.hold += time.Second
 	s.begin(machines...)
 	for _, n := range machines {
-		n.service.Program = s.plan.Binary
+		s.setBuild(n, s.plan.Binary)
 		switch how := s.random.IntN(4); {
 		case how == 0:
 			s.harmDisk(n, step.wipe)

@@ -52,8 +52,24 @@ func between(x, y *node) links {
 	}
 }
 
-func (r *Rig) cut(these links) (heal func()) {
-	return r.network.Impose(network.Fault{Links: these, Drop: true})
+// cut drops all that crosses the links. Half of the time their connections do not outlive it, and what they held is lost.
+func (s step) cut(these links) (heal func()) {
+	lift, reset := s.network.Impose(network.Fault{Links: these, Drop: true}), s.coin()
+	return func() {
+		if reset {
+			s.record.Fault("reset after a cut")
+			s.record.Tell("the connections of the %s are reset", s.kind)
+			s.must(s.network.Reset(these))
+		}
+		lift()
+	}
+}
+
+func (s step) holdCut(these links, nodes ...*node) bool {
+	s.begin(nodes...)
+	defer s.cut(these)()
+	sleep(s.ctx, s.hold)
+	return true
 }
 
 func (s step) impose(fault network.Fault, nodes ...*node) bool {
@@ -66,17 +82,17 @@ func (s step) impose(fault network.Fault, nodes ...*node) bool {
 // isolate cuts a node off from the others. Clients still reach it, which is what could show them a stale truth.
 func (s step) isolate() bool {
 	n := s.pick()
-	return s.impose(network.Fault{Links: linksOf(n, true, true), Drop: true}, n)
+	return s.holdCut(linksOf(n, true, true), n)
 }
 
 func (s step) cutPair() bool {
 	v := s.shuffled(s.ofRole(false))
-	return s.impose(network.Fault{Links: between(v[0], v[1]), Drop: true}, v[0], v[1])
+	return s.holdCut(between(v[0], v[1]), v[0], v[1])
 }
 
 func (s step) cutOneWay() bool {
 	n, out := s.pick(), s.coin()
-	return s.impose(network.Fault{Links: linksOf(n, out, !out), Drop: true}, n)
+	return s.holdCut(linksOf(n, out, !out), n)
 }
 
 func (s step) slow() bool {

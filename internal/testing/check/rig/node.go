@@ -34,6 +34,7 @@ type node struct {
 	exits      int                   // since then
 	copyDir    string
 	copyAt     int64
+	earlier    atomic.Bool  // it runs the earlier build
 	gone       atomic.Bool  // swapped out
 	back       atomic.Bool  // switched on again since
 	overridden atomic.Bool  // it joined a successor that lacks what it had served
@@ -45,7 +46,7 @@ func (n *node) data() string    { return filepath.Join(n.folder, "data") }
 func (n *node) lieFile() string { return filepath.Join(n.folder, "lie") }
 
 // hasSwitches reports whether the node runs a build that can lie, and whose unsynced writes can be undone.
-func (r *Rig) hasSwitches(n *node) bool { return r.labBuild && n.service.Program == r.plan.Binary }
+func (r *Rig) hasSwitches(n *node) bool { return r.labBuild && !n.earlier.Load() }
 
 func (r *Rig) start(n *node) {
 	args := []string{"voter", "--config", n.folder}

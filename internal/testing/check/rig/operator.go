@@ -19,15 +19,29 @@ func (n *node) shake() { n.shaken.Add(1) }
 func (r *Rig) attend(ctx context.Context) {
 	for ; ctx.Err() == nil; sleep(ctx, 100*time.Millisecond) {
 		r.word.Lock()
-		if !r.mixed.Load() && r.countWaiting(ctx) >= 2 {
-			r.resume(ctx)
+		if !r.stopped.Load() {
+			r.lookIn(ctx)
 		}
 		r.word.Unlock()
 	}
 }
 
+// lookIn counts only voters of this build as waiting. Those of the earlier one readmit themselves, if all three answer.
+func (r *Rig) lookIn(ctx context.Context) {
+	waiting := r.countWaiting(ctx)
+	switch absent, earlier := r.absent.Load(), r.earlierVoters(); {
+	case absent != nil && waiting > 0:
+		r.resume(ctx, "--without", absent.seat())
+	case waiting < 2:
+	case len(earlier) > 0:
+		r.hurry(ctx, earlier[0])
+	default:
+		r.resume(ctx)
+	}
+}
+
 // resume follows the runbook's table of what the command says. There are learners, so it never does without witnesses.
-func (r *Rig) resume(ctx context.Context, flags ...string) (resumed bool) {
+func (r *Rig) resume(ctx context.Context, flags ...string) {
 	err := r.operate(ctx, slices.Concat([]string{"resume", "--never-restored", "--timeout", "10s"}, flags)...)
 	r.record.Tell("resume %v: %v", flags, err)
 	switch {
@@ -35,13 +49,12 @@ func (r *Rig) resume(ctx context.Context, flags ...string) (resumed bool) {
 		r.record.Step("resume")
 	case says(err, "--old-host-off") && !slices.Contains(flags, "--old-host-off"):
 		// Deleting the marks is no reboot, so the voters take it for a move to another host.
-		return r.resume(ctx, append(flags, "--old-host-off")...)
+		r.resume(ctx, append(flags, "--old-host-off")...)
 	case says(err, "--no-witnesses") || says(err, "--without-archive") && says(err, "is not there"):
 		// The learners and the archive come back when their faults end.
 	case says(err, "nothing was resumed"):
 		r.must(fmt.Errorf("a true word was refused: %w", err))
 	}
-	return err == nil
 }
 
 func says(err error, words string) bool { return err != nil && strings.Contains(err.Error(), words) }
@@ -49,7 +62,7 @@ func says(err error, words string) bool { return err != nil && strings.Contains(
 func (r *Rig) countWaiting(ctx context.Context) (waiting int) {
 	for _, n := range r.ofRole(false) {
 		faults := n.shaken.Load()
-		if faults == 0 {
+		if faults == 0 || n.earlier.Load() {
 			continue
 		}
 		switch status, err := r.status(ctx, n); {
@@ -83,7 +96,7 @@ func (s step) resumeWithout() bool {
 	defer s.loss.Unlock()
 	v := s.shuffled(s.ofRole(false))
 	absent, rebooted := v[0], v[1]
-	if !claim(absent, rebooted) {
+	if slices.ContainsFunc(v[1:], func(n *node) bool { return n.earlier.Load() }) || !claim(absent, rebooted) { // that build takes no permit
 		return false
 	}
 	s.begin(absent, rebooted)
@@ -93,12 +106,9 @@ func (s step) resumeWithout() bool {
 	s.reboot(rebooted)
 	s.start(rebooted)
 	release(rebooted)
-	for done := false; !done && s.ctx.Err() == nil; sleep(s.ctx, 200*time.Millisecond) {
-		s.word.Lock()
-		done = s.resume(s.ctx, "--without", absent.seat())
-		s.word.Unlock()
-	}
+	s.absent.Store(absent) // another fault may take a mark again, so the word may be needed more than once
 	s.awaitReturn(rebooted, &loss)
+	s.absent.Store(nil)
 	s.start(absent)
 	release(absent)
 	return true

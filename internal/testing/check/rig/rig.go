@@ -59,11 +59,13 @@ type Rig struct {
 	background      sync.WaitGroup
 	stop            context.CancelFunc
 
-	loss     sync.Mutex  // held from a voter's loss of data, or the start of a swap, until the seat votes again
-	outage   sync.Mutex  // held while the archive is down
-	word     sync.Mutex  // held while the operator decides on a resume
-	mixed    atomic.Bool // no resume is possible: a voter runs the earlier build, or two have lost data
-	rolling  atomic.Bool // the operator has unpacked the new release
+	loss     sync.Mutex           // held from a voter's loss of data, change of build or the start of its swap, until the seat votes again
+	outage   sync.Mutex           // held while the archive is down
+	word     sync.Mutex           // held while the operator decides on a resume
+	stopped  atomic.Bool          // two voters have lost data, so the operator has no true word to give
+	absent   atomic.Pointer[node] // a voter that stays down until the other two vote
+	mixed    atomic.Bool          // a node may run the earlier build
+	rolling  atomic.Bool          // the operator has unpacked the new release
 	switched atomic.Bool
 	harms    uint64 // calls of Harm so far
 
@@ -146,6 +148,7 @@ func (r *Rig) add(target record.Target, place int) (*node, error) {
 	n.host = &network.Host{Name: n.Name, Address: n.Address}
 	n.disk = tracedisk.Control{Dir: filepath.Join(n.folder, "trace"), Traced: true}
 	n.service = &process.Service{Program: r.release(), Start: n.host.Start, Log: filepath.Join(r.Dir, n.Name+".log"), Crashed: func(err error) { n.exit.Store(&err) }}
+	n.earlier.Store(n.service.Program != r.plan.Binary)
 	var region scenario.Region
 	if !n.Learner {
 		region = scenario.Regions[place]

@@ -2,6 +2,7 @@ package rig
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"tally/internal/testing/check/record"
@@ -10,10 +11,15 @@ import (
 // Switched reports whether the cluster runs the present rules on every node.
 func (r *Rig) Switched() bool { return r.switched.Load() }
 
-// roll follows the runbook "A rolling upgrade" while other faults go on. The caller holds loss for it, since no
-// voter's disk may be restored while one runs the old build. One node in four goes back once before it stays.
-func (r *Rig) roll(ctx context.Context) {
+func (r *Rig) earlierVoters() []*node {
+	return slices.DeleteFunc(r.ofRole(false), func(n *node) bool { return !n.earlier.Load() })
+}
+
+// roll follows the runbook "A rolling upgrade" while other faults go on, for about half of their length.
+// One node in four goes back once before it stays.
+func (r *Rig) roll(ctx context.Context, length time.Duration) {
 	s := r.newStep(ctx, 6, "upgrade")
+	s.hold = length / 10
 	r.rolling.Store(true)
 	for _, n := range s.shuffled(r.present()) {
 		s.install(n, r.plan.Binary)
@@ -25,7 +31,6 @@ func (r *Rig) roll(ctx context.Context) {
 		}
 	}
 	r.mixed.Store(false)
-	r.loss.Unlock()
 	if r.insist(ctx, "upgrade", "finish") == nil {
 		r.record.Step("upgrade finish")
 		r.record.Update(func() { r.record.Upgraded = record.Now() })
@@ -33,17 +38,41 @@ func (r *Rig) roll(ctx context.Context) {
 	}
 }
 
+// install waits its turn among the voters' losses, so those come between its steps.
 func (s step) install(n *node, binary string) {
-	sleep(s.ctx, time.Duration(s.random.IntN(1500))*time.Millisecond)
+	sleep(s.ctx, time.Duration(s.random.Int64N(int64(s.hold))))
+	if !n.Learner {
+		s.loss.Lock()
+		defer s.loss.Unlock()
+	}
 	n.busy.Lock()
-	s.begin(n)
-	s.terminate(n)
-	n.service.Program = binary
-	s.must(n.disk.Reset())
-	n.shake() // neither build trusts the other's mark
-	s.start(n)
+	if !n.gone.Load() {
+		s.restartWith(n, binary)
+	}
 	release(n)
 	if !n.Learner {
 		s.awaitReturn(n, nil)
 	}
+}
+
+// hurry upgrades the last voter out of its turn, as the runbook says to when the other two wait for a permit.
+func (r *Rig) hurry(ctx context.Context, n *node) {
+	if claim(n) {
+		defer release(n)
+		r.newStep(ctx, 8, "upgrade for a resume").restartWith(n, r.plan.Binary)
+	}
+}
+
+func (s step) restartWith(n *node, binary string) {
+	s.begin(n)
+	s.terminate(n)
+	s.setBuild(n, binary)
+	s.must(n.disk.Reset())
+	n.shake() // neither build trusts the other's mark
+	s.start(n)
+}
+
+func (r *Rig) setBuild(n *node, binary string) {
+	n.service.Program = binary
+	n.earlier.Store(binary != r.plan.Binary)
 }

@@ -90,6 +90,7 @@ func (n *Network) relay(dialer *Host, near net.Conn, listener *Host, far net.Con
 	ctx, cancel := context.WithCancel(n.ctx)
 	context.AfterFunc(ctx, func() { _, _ = near.Close(), far.Close() })
 	defer cancel()
+	defer n.track(&relayed{dialer, listener, cancel})()
 	finished := make(chan struct{}, 2)
 	finish := func() { finished <- struct{}{} }
 	n.newLine(dialer, near, listener, far, finish).start(ctx)

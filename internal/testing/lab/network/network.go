@@ -81,6 +81,7 @@ type Network struct {
 	packets  *packets // nil if it relays streams
 	filter   *filter  // nil unless it is direct
 	lateness histogram
+	relays   sync.Map // each key is a *relayed
 	current  atomic.Pointer[conditions]
 	ctx      context.Context // ends at Close
 	stop     context.CancelFunc

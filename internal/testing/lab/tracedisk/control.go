@@ -71,6 +71,9 @@ func (c Control) PowerCut(dataDir string, random *rand.Rand) (Loss, error) {
 		}
 	}
 	err = filepath.WalkDir(dataDir, func(path string, entry fs.DirEntry, err error) error {
+		if path == dataDir && errors.Is(err, fs.ErrNotExist) {
+			return nil // the node had not made its folder yet
+		}
 		if err != nil {
 			return err
 		}

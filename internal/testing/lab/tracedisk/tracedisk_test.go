@@ -65,6 +65,12 @@ func (r rig) read(name string) []byte {
 
 func sectors(fill string, n int) []byte { return bytes.Repeat([]byte(fill), n*sectorBytes) }
 
+func TestPowerMayFailBeforeANodeHasMadeItsFolder(t *testing.T) {
+	r := newRig(t)
+	r.data = r.path("data")
+	r.cut(1)
+}
+
 func TestPowerCutKeepsSyncedBytesAndDropsOrTearsTheRest(t *testing.T) {
 	fates := map[string]int{}
 	for seed := range uint64(24) {
