@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"tally/internal/testing/kit"
 	"tally/internal/testing/lab/scenario"
 )
 
@@ -25,11 +26,11 @@ func TestAResetEndsConnectionsOfRealPackets(t *testing.T) {
 	r := rig{T: t, client: &Host{Address: NodeAddress(0, 7400)}, server: &Host{Address: NodeAddress(1, 7400)}}
 	var err error
 	r.Network, err = For(&scenario.Scenario{Network: scenario.Network{MTU: 1500}}, "")
-	r.ok(err)
+	testkit.Must(r, err)
 	t.Cleanup(r.Close)
-	r.ok(r.Add(r.client, "a"))
-	r.ok(r.Add(r.server, "b"))
-	r.ok(r.server.namespace.Do(func() (err error) {
+	testkit.Must(r, r.Add(r.client, "a"))
+	testkit.Must(r, r.Add(r.server, "b"))
+	testkit.Must(r, r.server.namespace.Do(func() (err error) {
 		r.listener, err = new(net.ListenConfig).Listen(t.Context(), "tcp", r.server.Address)
 		return err
 	}))
@@ -38,13 +39,13 @@ func TestAResetEndsConnectionsOfRealPackets(t *testing.T) {
 }
 
 func (r rig) loseByReset(near, far net.Conn) {
-	r.ok(r.Reset(func(_, _ *Host) bool { return false }))
+	testkit.Must(r, r.Reset(func(_, _ *Host) bool { return false }))
 	r.pass(near, far)
 	oneWay := func(from, _ *Host) bool { return from == r.client }
 	lift := r.Impose(Fault{Links: oneWay, Drop: true})
 	_, err := near.Write([]byte("held"))
-	r.ok(err)
-	r.ok(r.Reset(oneWay))
+	testkit.Must(r, err)
+	testkit.Must(r, r.Reset(oneWay))
 	for _, end := range []net.Conn{near, far} {
 		_ = end.SetReadDeadline(time.Now().Add(time.Minute))
 		if got, err := io.ReadAll(end); len(got) > 0 || errors.Is(err, os.ErrDeadlineExceeded) {
