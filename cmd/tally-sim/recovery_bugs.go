@@ -84,6 +84,9 @@ var recoveryBugs = []trial{
 	{breaks("R10", "issue one permit, and never another", operator+"resume.go",
 		"if r.permit != 0 && !slices", "if r.permit != 0 || r.permit != 0 && !slices"), test(operator, "TestResumeIssuesPermitsUntil")},
 
+	{breaks("R10", "wait for a permit although a candidate holds the readmission", "internal/feed/follow.go",
+		"if !gained && best.Size < head.Size {", "if false {"), test("internal/feed", "TestVoterGetsWhatOnly")},
+
 	{breaks("R12", "skip the barrier after a plain restart", "internal/replica/rules/gate.go",
 		"g.open = g.passed &&", "g.open = (g.passed || g.continuous) &&"), sitting},
 

@@ -68,8 +68,9 @@ type Node struct {
 	forVoters, forOthers *pace.Budget
 
 	rangeSlots   *semaphore.Weighted
-	skippedAt    atomic.Int64  // when SkipBeyond was last acted on, in Unix seconds
-	searches     atomic.Uint32 // for a source, since one was last found
+	skippedAt    atomic.Int64           // when SkipBeyond was last acted on, in Unix seconds
+	searches     atomic.Uint32          // for a source, since one was last found
+	introduced   atomic.Pointer[string] // a follower's address, for the next search alone
 	snapshotting sync.Mutex
 	tree         treeTop
 

@@ -8,6 +8,7 @@ import (
 
 	"tally/internal/base/wait"
 	choice "tally/internal/feed/source"
+	"tally/internal/net/transport"
 	"tally/verify"
 )
 
@@ -58,6 +59,9 @@ func (f *follower) followOnce(ctx context.Context) error {
 	head := f.cfg.Log.Head()
 	own := choice.Head{Size: head.Size, Time: head.Certificate.Time, Inherited: head.Inherited()}
 	seeds, voters := f.knownSources()
+	if address := f.introduced.Swap(nil); address != nil {
+		voters = f.distinct(slices.Insert(voters, 0, *address))
+	}
 	sources := f.search(ctx, f.chooser.Ask(slices.Concat(voters, seeds)), func(s *source) bool { return f.chooser.Settles(own, s.bid()) })
 	var offers []choice.Offer
 	for _, s := range sources {
@@ -80,8 +84,28 @@ func (f *follower) followOnce(ctx context.Context) error {
 	if errors.Is(err, errForged) {
 		Complain(f.cfg.Logger, best.address, err)
 	}
-	f.chooser.Ended(best.address, f.cfg.Log.Head().Certificate != head.Certificate)
+	gained := f.cfg.Log.Head().Certificate != head.Certificate
+	f.chooser.Ended(best.address, gained)
+	if !gained && best.Size < head.Size {
+		go f.introduceTo(best.address)
+	}
 	return err
+}
+
+// introduceTo tells a source that is behind where this node is. A candidate may hold the only copy of a membership's
+// certificate, and no voter knows its address. Without that certificate the voters might have to wait for an operator.
+func (n *Node) introduceTo(address string) {
+	ctx, cancel := context.WithTimeout(n.ctx, offerTime)
+	defer cancel()
+	tc, err := n.cfg.Dial(ctx, address, transport.Feed)
+	if err != nil {
+		return
+	}
+	c := newConn(ctx, tc)
+	c.patience = offerTime
+	if c.write(nil, introduction{n.cfg.Address}) == nil {
+		_, _ = c.read() // until the source hangs up, so that the message is not lost with the connection
+	}
 }
 
 func (s *source) bid() choice.Offer {

@@ -10,7 +10,7 @@ import (
 )
 
 // A connection carries frames, each a tag and one of the messages below. The protocol's version
-// is in its ALPN name. The first message is an ask, or a join from a learner of the second release.
+// is in its ALPN name. The first message is an ask, an introduction, or a join from a learner of the second release.
 const (
 	tagTree uint8 = iota
 	tagAsk
@@ -22,6 +22,7 @@ const (
 	tagNonces
 	tagCensus
 	tagSurvey
+	tagIntroduction
 )
 
 const (
@@ -38,6 +39,9 @@ type ask struct{}
 
 // survey follows an offer, and asks for learners to fetch from. It is answered by a census of a few.
 type survey struct{}
+
+// introduction is all that its connection carries. It says that a follower at this address holds more than its source.
+type introduction struct{ Address string }
 
 // offer says what a source holds.
 type offer struct {
@@ -105,6 +109,9 @@ func encode(m any) []byte {
 		w.U8(tagAsk)
 	case survey:
 		w.U8(tagSurvey)
+	case introduction:
+		w.U8(tagIntroduction)
+		w.Text(m.Address)
 	case offer:
 		m.encode(&w)
 	case request:
@@ -135,6 +142,8 @@ func decode(frame []byte) (m any, err error) {
 		m = ask{}
 	case tagSurvey:
 		m = survey{}
+	case tagIntroduction:
+		m = introduction{r.Text()}
 	case tagOffer:
 		m = readOffer(r)
 	case tagRequest:

@@ -10,7 +10,7 @@ import (
 func FuzzDecode(f *testing.F) {
 	block := logtest.New("fuzz").Fill(2)
 	for _, m := range []any{
-		ask{}, survey{}, offer{Size: 9, Voters: []string{"a:1"}}, request{Serial: 1, From: 2, To: 9, Span: 1, Stride: 4, Thin: true},
+		ask{}, survey{}, introduction{"a:1"}, offer{Size: 9, Voters: []string{"a:1"}}, request{Serial: 1, From: 2, To: 9, Span: 1, Stride: 4, Thin: true},
 		seal{1, 0, block.Certificate, block.Order, 2}, end{1, endBusy}, census{{Name: "l", Address: "l:1", Size: 9}},
 	} {
 		if _, err := decode(encode(m)); err != nil {

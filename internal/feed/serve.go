@@ -26,6 +26,10 @@ func (n *Node) Serve(tc *transport.Conn) {
 	switch m := first.(type) {
 	case ask:
 		n.serveRanges(ctx, c)
+	case introduction:
+		if c.Peer.Roles.Has(pki.Voter) {
+			n.introduced.Store(&m.Address)
+		}
 	case join:
 		if n.feedsTree() && c.Peer.Roles.Has(pki.Learner) {
 			n.serveTree(ctx, c, m)
