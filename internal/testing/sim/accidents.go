@@ -39,12 +39,17 @@ func (w *world) failOver(m *machine) {
 	w.note("disks moved to another host", m.identity)
 	m.crash()
 	m.host, m.standby = m.standby, m.host
-	left := m.disk.copy()
+	if m.mark != nil {
+		w.orphanSwaps(m)
+	}
+	left, signed := m.disk.copy(), len(m.signed)
 	w.after(w.upTo(300*ms), func() {
 		if !w.calm && w.mayLose(m) {
 			w.note("old hosts revived", m.identity)
 			m.crash()
 			m.host, m.standby, m.disk, m.whole, m.revived = m.standby, m.host, left, nil, true
+			m.byCopy = append(m.byCopy, m.signed[signed:]...)
+			w.orphanSwaps(m)
 			w.net.rewire(w)
 		}
 	})

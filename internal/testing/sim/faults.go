@@ -127,6 +127,14 @@ func (w *world) orphaned(s askedSwap) bool {
 	return open && s.candidate == nil
 }
 
+func (w *world) orphanSwaps(candidate *machine) {
+	for i, s := range w.asked {
+		if s.candidate == candidate {
+			w.asked[i].candidate = nil
+		}
+	}
+}
+
 func (w *world) fit(m *machine) bool {
 	if m.process == nil {
 		return false
@@ -148,11 +156,7 @@ func (w *world) loseData(m *machine) {
 	}
 	m.crash()
 	m.whole = nil
-	for i, s := range w.asked {
-		if s.candidate == m {
-			w.asked[i].candidate = nil
-		}
-	}
+	w.orphanSwaps(m)
 	keys, n := m.disk.keys, len(m.backups)
 	switch how := w.rand.IntN(8); {
 	case n == 0 || how == 0:

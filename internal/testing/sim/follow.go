@@ -39,6 +39,10 @@ func (m *machine) fetch() {
 	}
 	if m.source.process == nil || w.now-m.heardAt > 5*w.timing.Patience {
 		m.chooser.Ended(m.source.identity, m.gained)
+		if m.reaches(m.source) && last(m.source.blocks).Size < last(m.blocks).Size {
+			w.note("introductions", m.identity, m.source.identity)
+			m.source.introduced = []string{m.identity}
+		}
 		m.source = nil
 	}
 }
@@ -48,6 +52,7 @@ func (m *machine) reaches(other *machine) bool { return other.running() && m.w.n
 func (m *machine) search() {
 	w, own := m.w, last(m.blocks)
 	head, asked := source.Head{Size: own.Size, Time: own.Time}, m.chooser.Ask(m.addresses())
+	m.introduced = nil
 	answering := slices.DeleteFunc(slices.Clone(w.machines), func(o *machine) bool { return !slices.Contains(asked, o.identity) || !m.reaches(o) })
 	slices.SortStableFunc(answering, func(a, b *machine) int {
 		return cmp.Compare(w.net.delay[a.place][m.place], w.net.delay[b.place][m.place])
@@ -69,9 +74,9 @@ func (m *machine) search() {
 }
 
 // addresses are those of its own last two memberships, of the memberships of the peers that have dialled it,
-// of hearsay, and of the voters that its settings named when it was made.
+// of hearsay, of a follower that has introduced itself, and of the voters that its settings named when it was made.
 func (m *machine) addresses() (distinct []string) {
-	var known []string
+	known := slices.Clone(m.introduced)
 	eras := m.w.truth.history(last(m.blocks).Size).Eras()
 	for _, era := range slices.Backward(eras[max(0, len(eras)-2):]) {
 		known = append(known, addressesOf(era.Membership)...)

@@ -25,6 +25,8 @@ type machine struct {
 	crashAfter int // the process dies between the sync and the mark, this many syncs from now
 	off        bool
 	revived    bool               // it is back on its old host, and the disk that ran on the other one is gone
+	signed     []verify.Hash      // the chain of each tail that it has signed, on whichever disk
+	byCopy     []verify.Hash      // those of them that were signed on another host, before its old one was revived
 	whole      []verify.PublicKey // the keys that this very disk made, and has lost nothing since
 
 	*process // nil while it is down
@@ -52,9 +54,10 @@ type process struct {
 	following   bool
 	fetching    bool
 	follower
-	hearsay   []string      // the voters that a node further on has named
-	elsewhere bool          // its disk may have a mark on the standby host
-	placedAt  time.Duration // when the newest command that it has placed was submitted
+	hearsay    []string      // the voters that a node further on has named
+	introduced []string      // a follower that has found itself further on, for the next search
+	elsewhere  bool          // its disk may have a mark on the standby host
+	placedAt   time.Duration // when the newest command that it has placed was submitted
 }
 
 func (w *world) addMachine(identity string) *machine {
@@ -116,6 +119,7 @@ func (m *machine) sign(tail verify.Tail, seat int, key verify.PublicKey) (verify
 	if !slices.Contains(m.disk.keys, key) {
 		return verify.Signature{}, false
 	}
+	m.signed = append(m.signed, tail.Chain)
 	return m.w.truth.sign(tail, seat, key), true
 }
 

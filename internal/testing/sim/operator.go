@@ -22,9 +22,15 @@ func (w *world) attend() {
 	})
 }
 
-// provenSeats counts the running holders that are proven in the newest membership.
+// provenSeats counts the running holders that are proven in the newest membership that any running machine knows.
+// A certificate that has been lost with its only holder can help nobody.
 func (w *world) provenSeats() (n int) {
-	members := w.truth.members()
+	members := w.truth.genesis.Membership
+	for _, m := range w.machines {
+		if m.running() && m.core.Membership().Epoch > members.Epoch {
+			members = m.core.Membership()
+		}
+	}
 	for _, m := range w.machines {
 		seat, seated := members.SeatOf(m.identity)
 		n += count(seated && m.running() && m.core.Disk().Key == members.Seats[seat].Key)
@@ -38,23 +44,28 @@ func (w *world) resume(m *machine) {
 		return
 	}
 	members := m.core.Membership()
-	permit, current := consensus.Permit{ID: consensus.PermitID(w.rand.Uint64() | 1), Epoch: members.Epoch}, 0
-	var named []*machine
+	permit := consensus.Permit{ID: consensus.PermitID(w.rand.Uint64() | 1), Epoch: members.Epoch}
+	var named, current []*machine
 	for _, i := range w.rand.Perm(len(w.machines)) {
 		o := w.machines[i]
 		seat, seated := members.SeatOf(o.identity)
 		if !seated || !o.running() || o.core.Membership() != members || permit.Keys[seat] != (verify.PublicKey{}) || !w.calm && w.oneIn(5) {
 			continue
 		}
-		if permit.Keys[seat] = o.core.Disk().Key; permit.Keys[seat] != (verify.PublicKey{}) {
-			named, current = append(named, o), current+count(slices.Contains(o.whole, members.Seats[seat].Key))
+		permit.Keys[seat] = o.core.Disk().Key
+		if permit.Keys[seat] == (verify.PublicKey{}) {
+			continue
+		}
+		named = append(named, o)
+		if slices.Contains(o.whole, members.Seats[seat].Key) {
+			current = append(current, o)
 		}
 	}
-	if current < 2 {
+	if len(current) < 2 {
 		return
 	}
 	w.note("permits", len(named))
-	w.callRoll(named, members.Epoch)
+	w.callRoll(named, current, members.Epoch)
 	for _, o := range named {
 		if o.elsewhere && !o.core.Disk().Proven {
 			w.note("old hosts switched off", o.identity)
@@ -69,13 +80,19 @@ func (w *world) resume(m *machine) {
 }
 
 // callRoll demands that no witness could veto a true word: the named disks account for every certificate of their epoch.
-func (w *world) callRoll(named []*machine, epoch verify.Epoch) {
+func (w *world) callRoll(named, current []*machine, epoch verify.Epoch) {
 	if slices.ContainsFunc(w.machines, func(m *machine) bool { return m.twin }) {
 		return // a copy has run, and may have signed in a disk's place
 	}
 	for _, tail := range w.truth.certified {
-		if tail.Epoch == epoch && !slices.ContainsFunc(named, func(m *machine) bool { return m.core.Accounts(tail) }) {
-			w.fail("veto", "two current disks cannot account for the certificate of %d.%d", tail.Term, tail.Slot)
+		if tail.Epoch != epoch || slices.ContainsFunc(named, func(m *machine) bool { return m.core.Accounts(tail) }) {
+			continue
 		}
+		// A revived disk is proven by its mark, so the permit is safe and is still given. But the word "no copy has run" is false of it.
+		if len(slices.DeleteFunc(slices.Clone(current), func(m *machine) bool { return slices.Contains(m.byCopy, tail.Chain) })) < 2 {
+			w.note("certificates that a copy signed", tail.Term, tail.Slot)
+			continue
+		}
+		w.fail("veto", "two current disks cannot account for the certificate of %d.%d", tail.Term, tail.Slot)
 	}
 }

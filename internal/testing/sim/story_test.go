@@ -67,7 +67,6 @@ var verbs = map[string]func(*story, []string){
 	"witness":   eachMachine(func(s *story, m *machine) { s.witness = last(m.blocks).Certificate }),
 	"intrude":   eachMachine((*story).keepIntruding),
 	"isolate":   eachMachine((*story).isolate),
-	"mention":   eachMachine((*story).mention),
 	"heal":      func(s *story, _ []string) { s.net.heal(s.world) },
 	"submit":    (*story).submit,
 	"resume":    (*story).resume,
@@ -127,15 +126,6 @@ func (s *story) replace(names []string) {
 func (s *story) rollCall(names []string) {
 	accounting := slices.DeleteFunc(names, func(name string) bool { return !s.named(name).core.Accounts(s.witness.Tail) })
 	s.tell("the witness's certificate is accounted for by %v", accounting)
-}
-
-// mention gives every running voter a machine's address, as a setting could.
-func (s *story) mention(m *machine) {
-	for _, other := range s.machines {
-		if other.process != nil {
-			other.hearsay = []string{m.identity}
-		}
-	}
 }
 
 func (s *story) isolate(m *machine) {
