@@ -281,13 +281,20 @@ func FuzzApply(f *testing.F) {
 func FuzzAnswers(f *testing.F) {
 	f.Add(ledger.Result{Debited: 1}.Encode())
 	f.Add(ledger.AccountQuery(10))
+	f.Add(ledger.LocationQuery(10))
+	f.Add(ledger.LocationQuery(99))
 	l := sample(f)
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		if r, err := ledger.ParseResult(raw); err == nil && !bytes.Equal(r.Encode(), raw) {
 			t.Fatalf("%x is a second encoding of %+v", raw, r)
 		}
 		_, _ = ledger.ParseAccount(raw)
-		if answer, err := l.Query(machine.Caller{Name: "bob"}, raw); err == nil {
+		answer, err := l.Query(machine.Caller{Name: "bob"}, raw)
+		if err != nil {
+			return
+		}
+		// Anybody may learn that an account is not open, and that answer is empty.
+		if location, err := ledger.ParseLocation(answer); err != nil || location != (ledger.Location{}) {
 			t.Fatalf("a caller with no account read %x", answer)
 		}
 	})
