@@ -15,8 +15,8 @@ import (
 	"tally/internal/testing/lab/scenario"
 )
 
-// learnersPerWorker keeps a worker under about 400 MB/s at the rates that one machine can run.
-const learnersPerWorker = 8
+// learnersPerWorker keeps a worker under about 200 MB/s, or 60,000 frames a second through caps, which pass packets singly.
+const learnersPerWorker = 4
 
 // packets is the part of a Network that carries real packets.
 type packets struct {
@@ -42,7 +42,7 @@ func NodeAddress(n int, port uint16) string {
 
 func (n *Network) startPackets(sc *scenario.Scenario, congestion string) (err error) {
 	p := &packets{byIP: map[netip.Addr]*Host{}, voterCaps: map[[2]*Host]*packet.Cap{}}
-	p.workers = min(len(scenario.Regions)+(sc.AllLearners()+learnersPerWorker-1)/learnersPerWorker, max(runtime.NumCPU()/4, 1))
+	p.workers = min(len(scenario.Regions)+(sc.AllLearners()+learnersPerWorker-1)/learnersPerWorker, max(runtime.NumCPU()/2, 1))
 	p.Network, err = packet.New(packet.Config{
 		Link: n.packetLink, MTU: n.spec.PacketSize(), Congestion: congestion,
 		Workers: p.workers, Seed: uint64(sc.Seed), Late: n.lateness.add,

@@ -27,6 +27,7 @@ type Cap struct {
 
 	mu   sync.Mutex
 	free time.Duration // when it has sent all that it holds
+	last time.Duration // the latest arrival
 }
 
 // admit gives the time at which a packet that comes at the given time has passed. A nil cap takes no time.
@@ -36,6 +37,9 @@ func (c *Cap) admit(at time.Duration, size int) (passed time.Duration, ok bool) 
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	// Workers run late by different amounts. Judged by its own time, a late one's packet would find the queue that much longer.
+	at = max(at, c.last)
+	c.last = at
 	if c.free-at > c.Queue {
 		return 0, false
 	}
