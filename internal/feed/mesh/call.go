@@ -54,6 +54,10 @@ func (n *Node) call(address string, to callee) *call {
 					to.down(now, address, l, err)
 				}
 			})
+			if errors.Is(err, errRevived) {
+				pause = firstPause / 2
+				continue
+			}
 			if l != nil && time.Since(began) > mostPause {
 				pause = firstPause
 			}
@@ -81,7 +85,8 @@ func (n *Node) converse(ctx context.Context, c *call, address string, to callee)
 			to.up(now, l)
 		}
 	})
-	return l, l.listen(to.handle)
+	err = l.listen(to.handle)
+	return l, errors.Join(err, context.Cause(l.ctx))
 }
 
 func (n *Node) dial(ctx context.Context, address string) (*link, error) {

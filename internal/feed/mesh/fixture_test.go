@@ -181,7 +181,11 @@ func (c *cluster) start(cfg Config) *testNode {
 		cfg.Skip = func(context.Context, []feed.Holder) {}
 	}
 	n.Node = New(cfg)
-	t.Handle(transport.Mesh, func(conn *transport.Conn) { n.Serve(&transport.Conn{Conn: tapped{conn, n}, Peer: conn.Peer}) })
+	t.Handle(transport.Mesh, func(conn *transport.Conn) {
+		outside := *conn
+		outside.Conn = tapped{conn, n}
+		n.Serve(&outside)
+	})
 	c.ports.Store(cfg.Address, pkitest.Serve(c, t, nil))
 	ctx, cancel := context.WithCancel(c.Context())
 	var running sync.WaitGroup

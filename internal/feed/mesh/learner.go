@@ -32,6 +32,7 @@ type learner struct {
 	position roster.Position
 	timer    *time.Timer
 	timerAt  time.Duration
+	starving chan struct{} // wakes the goroutine that revives links
 	ready    chan struct{} // wakes the goroutine that applies parcels
 
 	parcels  []*parcel
@@ -53,7 +54,7 @@ type learner struct {
 func newLearner(n *Node) *learner {
 	l := &learner{
 		Node: n, held: n.holding(n.cfg.Log.Head()), timer: time.NewTimer(0), ready: make(chan struct{}, 1),
-		liars: map[string]time.Duration{}, grieved: make(chan struct{}, 1),
+		liars: map[string]time.Duration{}, grieved: make(chan struct{}, 1), starving: make(chan struct{}, 1),
 	}
 	l.policy = route.NewLearner(l, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), l.held, n.cfg.Seeds)
 	l.policy.Frugal = n.cfg.Proxied
@@ -77,6 +78,7 @@ func (l *learner) start() {
 	})
 	l.tasks.Go(l.applyParcels)
 	l.tasks.Go(l.sendNonces)
+	l.tasks.Go(l.revive)
 	l.tasks.Go(l.sendComplaints)
 	l.every(reportTime, func() { l.step(l.tend) })
 	l.every(reportTime, l.lookElsewhere)
@@ -162,6 +164,9 @@ func (l *learner) up(now time.Duration, k *link) {
 func (l *learner) down(now time.Duration, address string, k *link, cause error) {
 	if k != nil && errors.Is(cause, errForged) {
 		l.accuse(now, k)
+	} else if errors.Is(cause, errRevived) {
+		l.policy.Redialling(address)
+		return
 	}
 	l.policy.Down(now, address)
 }
@@ -215,6 +220,9 @@ func (l *learner) Subscribe(address string, s route.Subscription) {
 	c.subscription = s
 	if c.link != nil {
 		c.link.send(subscribe(s))
+	}
+	if s.Watch {
+		wait.Nudge(l.starving)
 	}
 }
 

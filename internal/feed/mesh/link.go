@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tally/internal/base/wait"
@@ -46,9 +47,13 @@ type link struct {
 	conn   *transport.Conn
 	reader *bufio.Reader
 	ctx    context.Context
-	close  context.CancelFunc
+	end    context.CancelCauseFunc
 	hello         // the peer's
 	called string // the address that this end dialled; empty if the peer did
+
+	openedAt time.Duration
+	readAt   atomic.Int64 // when its last message came
+	pacing   pacing       // the writer's own
 
 	wake chan struct{}
 	mu   sync.Mutex
@@ -73,6 +78,8 @@ type queued struct {
 	sent chan struct{} // closed once it is written, unless nil
 }
 
+func (l *link) close() { l.end(nil) }
+
 func (l *link) name() string { return l.conn.Peer.Name }
 
 func (l *link) voter() bool { return l.conn.Peer.Roles.Has(pki.Voter) }
@@ -80,7 +87,9 @@ func (l *link) voter() bool { return l.conn.Peer.Roles.Has(pki.Voter) }
 // open exchanges hellos. The link lasts until its close, or the end of ctx.
 func (n *Node) open(ctx context.Context, conn *transport.Conn, called string) (*link, error) {
 	l := &link{node: n, conn: conn, reader: bufio.NewReader(conn), called: called, wake: make(chan struct{}, 1), requests: map[uint32]*request{}}
-	l.ctx, l.close = context.WithCancel(ctx)
+	conn.Paced()
+	l.ctx, l.end = context.WithCancelCause(ctx)
+	l.openedAt = n.now()
 	context.AfterFunc(l.ctx, func() { _ = conn.Close() })
 	defer time.AfterFunc(helloTime, l.close).Stop()
 	_, err := conn.Write(appendFrame(nil, hello{n.cfg.Address, n.cfg.Thin, n.history().Membership().Epoch}))
@@ -107,6 +116,7 @@ func (l *link) read() (message, error) {
 	if err != nil {
 		return nil, err
 	}
+	l.readAt.Store(int64(l.node.now()))
 	m, err := decode(raw)
 	if err != nil {
 		return nil, forged(err)
@@ -236,6 +246,9 @@ func (l *link) flush(out []byte) error {
 	}
 	if err := l.conn.SetWriteDeadline(time.Now().Add(stuckTime)); err != nil {
 		return err
+	}
+	if l.called == "" && !l.voter() {
+		l.pace(len(out))
 	}
 	_, err := l.conn.Write(out)
 	return err

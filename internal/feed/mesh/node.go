@@ -96,7 +96,9 @@ type Node struct {
 	voters      []string
 	callers     []*link                  // the links that peers opened, oldest first
 	subscribers [2][stripe.Count][]*link // by forest
-	calls       map[string]*call         // by address
+	edges       int                      // how many those are
+	uplink      route.Uplink
+	calls       map[string]*call // by address
 	blocks      map[blockID]*block
 	reports     map[string]heardReport // by name
 

@@ -148,15 +148,14 @@ func (s *sealer) look(now time.Duration) (sh shift, again time.Duration) {
 }
 
 func (s *sealer) countHeads(now time.Duration, size uint64) {
-	var heads [2][]uint64
-	var reportedAt [2]time.Duration
+	var heads [2][]route.Head
 	for _, l := range s.callers {
 		if f := forest(l.Thin); l.admitted != 0 && l.heardAt != 0 && now-l.heardAt < headSilence {
-			heads[f], reportedAt[f] = append(heads[f], l.holding.Size), max(reportedAt[f], l.heardAt)
+			heads[f] = append(heads[f], route.Head{Size: l.holding.Size, ReportedAt: l.heardAt, LinkedAt: l.openedAt})
 		}
 	}
 	for f := range s.herds {
-		s.herds[f].Update(now, heads[f], reportedAt[f], size)
+		s.herds[f].Update(now, heads[f], size)
 	}
 }
 
@@ -271,7 +270,7 @@ func (s *sealer) advance(now time.Duration, st *stream, sh shift) {
 		st.tail = c.Certificate.Tail
 		if count := c.Certificate.Size - c.First; backlog && c.Certificate.Size < head.Size {
 			st.next = now + st.budget.Spend(st.credit.Charge(count, head.Size, 1), entrySize(count, sealed))
-			st.next, st.sentAt = max(st.next, now+time.Millisecond), now
+			st.next, st.sentAt = max(st.next, now+max(time.Millisecond, st.flow.Spacing(sealed))), now
 			continue
 		}
 		bytes += sealed

@@ -95,7 +95,7 @@ func (n *Node) admit() {
 	if n.learner != nil {
 		self, room = n.cfg.Name, spareChildren+n.learner.position.Children
 	}
-	n.subscribers = [2][stripe.Count][]*link{}
+	n.subscribers, n.edges = [2][stripe.Count][]*link{}, 0
 	callers := slices.DeleteFunc(slices.Clone(n.callers), func(l *link) bool { return n.learner != nil && l.Thin != n.cfg.Thin })
 	named := map[string]bool{}
 	for _, l := range slices.Backward(callers) { // Of two links under one name, the older is likely dead.
@@ -114,17 +114,23 @@ func (n *Node) admit() {
 			}
 		}
 	}
+	// Relays come first. And each stripe has another order, or a child's twenty chunks would all reach it at once.
+	for f, layout := range n.layouts {
+		for s, links := range n.subscribers[f] {
+			slices.SortFunc(links, func(a, b *link) int { return layout.Rank(a.name(), s) - layout.Rank(b.name(), s) })
+		}
+	}
 }
 
 func (n *Node) feed(l *link, stripes stripe.Set) {
-	l.admitted |= stripes
+	l.admitted, n.edges = l.admitted|stripes, n.edges+stripes.Len()
 	for s := range stripes.Each {
 		list := &n.subscribers[forest(l.Thin)][s]
 		*list = append(*list, l)
 	}
 }
 
-// takers lists the subscribers that want one chunk of a block. The caller holds mu.
+// takers lists the subscribers that want one chunk of a block, which the caller must send them. The caller holds mu.
 func (n *Node) takers(seal *stripe.Seal, index int) (links []*link) {
 	s := seal.Stripe(index)
 	for _, l := range n.subscribers[forest(seal.Thin)][s] {
@@ -132,6 +138,7 @@ func (n *Node) takers(seal *stripe.Seal, index int) (links []*link) {
 			links = append(links, l)
 		}
 	}
+	n.uplink.Offer(len(links)*int(seal.Length)/int(seal.Data), seal.Time)
 	return links
 }
 

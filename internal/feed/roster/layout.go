@@ -269,6 +269,15 @@ func (l *Layout) guest(name string) Position {
 // Len is the number of learners in the forest.
 func (l *Layout) Len() int { return len(l.members) }
 
+// Rank is a learner's place in one stripe's row, which has the relays first and the leaves in an order of its own. Guests come last.
+func (l *Layout) Rank(name string, s int) int {
+	member, listed := l.index[name]
+	if !listed {
+		return len(l.members)
+	}
+	return int(l.trees[s].rank[member])
+}
+
 // Fed is the stripes that a learner gets from a parent, both by name. Voters names the voters.
 func (l *Layout) Fed(child, parent string) (stripes stripe.Set) {
 	member, listed := l.index[child]

@@ -11,7 +11,9 @@ const (
 	leastFlight = 768 << 10
 	// The sealer runs ahead by what the heads have lately applied in flightTime. That is several times the way
 	// through the forest, so it holds back no live block, and it bounds the queues that a backlog builds.
-	flightTime = 200 * time.Millisecond
+	flightTime = 300 * time.Millisecond
+	// mostLive is flightTime of a log at twice the rate that Tally is built for.
+	mostLive = 16 << 20
 	// backlogAge is longer than the voters' own stalls and a block's gathering together.
 	backlogAge = 100 * time.Millisecond
 	// What is on its way is taken for lost when the heads have applied none of it for lostAfter, beyond their usual time,
@@ -49,20 +51,22 @@ type Flow struct {
 	// Cursor is the next entry to seal.
 	Cursor uint64
 
-	flight   []flight
-	bytes    int
-	quickest time.Duration // from sealing to the heads' report
-	slowest  time.Duration // of late
-	lately   int           // the most bytes that they have applied in one period
-	period   int           // and in this one
-	since    time.Duration
-	heardAt  time.Duration // since when some head has been heard from
-	applied  uint64
-	movedAt  time.Duration // when that last grew
-	backoff  int
-	calmAt   time.Duration // when the back-off ends
-	backlog  bool
-	silent   bool
+	flight    []flight
+	bytes     int
+	quickest  time.Duration // from sealing to the heads' report
+	slowest   time.Duration // of late
+	lately    int           // the most bytes that they have applied in one period
+	period    int           // and in this one
+	since     time.Duration
+	heardAt   time.Duration // since when some head has been heard from
+	applied   uint64
+	movedAt   time.Duration // when that last grew
+	backoff   int
+	calmAt    time.Duration // when the back-off ends
+	backlog   bool
+	usual     time.Duration // from sealing to the heads' report
+	silent    bool
+	restartAt time.Duration
 }
 
 type flight struct {
@@ -82,7 +86,7 @@ func (f *Flow) Sent(now time.Duration, end uint64, bytes int) {
 // Backlog reports whether the next block is backlog, given how far the log has gone on since its end.
 // The blocks after a backlog are so too until its queues have drained, since they meet the same ones.
 func (f *Flow) Backlog(now, age time.Duration) bool {
-	f.backlog = age > backlogAge || f.backlog && len(f.flight) > 0 && now-f.flight[0].at > f.quickest+backlogAge*3/4
+	f.backlog = age > backlogAge || f.backlog && len(f.flight) > 0 && now-f.flight[0].at > f.quickest+backlogAge/2
 	return f.backlog
 }
 
@@ -92,6 +96,18 @@ func (f *Flow) Open(now time.Duration, herd Herd, own Holding) bool {
 		f.silent = true
 		return false
 	}
+	// New links after a stall have lost what was queued on the old ones, and the rest of the forest is still opening its own.
+	stalled := f.silent || len(f.flight) > 0 && now-f.flight[0].at > lostAfter
+	if stalled && f.restartAt == 0 && now-herd.LinkedAt < LinkTime {
+		f.restartAt = herd.LinkedAt + LinkTime
+	}
+	if now < f.restartAt {
+		return false
+	}
+	if f.restartAt != 0 && herd.Applied >= own.Oldest {
+		f.Cursor, f.flight, f.bytes = herd.Applied, nil, 0
+	}
+	f.restartAt = 0
 	if f.silent {
 		f.silent, f.heardAt, f.since = false, now, now
 	}
@@ -109,7 +125,9 @@ func (f *Flow) Open(now time.Duration, herd Herd, own Holding) bool {
 	case f.Cursor < own.Oldest:
 		f.Cursor, f.flight, f.bytes = own.Size, nil, 0
 	}
-	return f.bytes < leastFlight+max(f.lately, f.period)
+	// When the log gets busy, the heads have applied little of late. Live blocks go all the same, until they are overdue.
+	live := !f.backlog && f.bytes < mostLive && len(f.flight) > 0 && now-f.flight[0].at < f.quickest+flightTime
+	return live || f.bytes < leastFlight+max(f.lately, f.period)
 }
 
 // lost goes by the time of the latest report, since heads that have fallen silent may yet get everything.
@@ -121,8 +139,14 @@ func (f *Flow) lost(now time.Duration) bool {
 	return min(waited, now-f.movedAt) > patience || waited > 5*patience
 }
 
+// Spacing is the least time from a block of backlog to the next. The heads' reports open the window in steps, and
+// blocks that followed each other at once would overflow short queues all the way down.
+func (f *Flow) Spacing(bytes int) time.Duration {
+	return f.usual * time.Duration(bytes) / time.Duration(leastFlight+max(f.lately, f.period)) * 2 / 3
+}
+
 // BlockBytes is the most that the next block should hold.
-func (f *Flow) BlockBytes() int { return min(mostBlock, max(leastBlock, max(f.lately, f.period)/8)) }
+func (f *Flow) BlockBytes() int { return min(mostBlock, max(leastBlock, max(f.lately, f.period)/12)) }
 
 func (f *Flow) settle(now time.Duration, applied uint64) {
 	if applied > f.applied {
@@ -138,6 +162,7 @@ func (f *Flow) settle(now time.Duration, applied uint64) {
 	for len(f.flight) > 0 && f.flight[0].end <= applied {
 		done := f.flight[0]
 		f.slowest = max(f.slowest-f.slowest/32, min(now-max(done.at, f.heardAt), 2*lostAfter))
+		f.usual += (min(now-done.at, flightTime) - f.usual) / 4
 		switch took := now - done.at; {
 		case done.bytes == 0:
 		case f.quickest == 0 || took < f.quickest:

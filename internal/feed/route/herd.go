@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -13,21 +14,37 @@ type Herd struct {
 	Heads      int    // that are heard from
 	Applied    uint64 // by a quarter of them: slow ones hold nobody back, and a few liars move nothing
 	ReportedAt time.Duration
+	LinkedAt   time.Duration // a quarter of their links are no older
 
 	movedAt time.Duration
 }
 
-// Update takes the sizes of the heads that are heard from, the time of the latest report, and the size of the voter's own log.
-func (h *Herd) Update(now time.Duration, heads []uint64, reportedAt time.Duration, own uint64) {
+// Head is what a voter knows of a learner that it feeds.
+type Head struct {
+	Size                 uint64
+	ReportedAt, LinkedAt time.Duration
+}
+
+// topQuarter is the value that a quarter of the heads reach.
+func topQuarter[T cmp.Ordered](heads []Head, value func(Head) T) T {
+	slices.SortFunc(heads, func(a, b Head) int { return cmp.Compare(value(b), value(a)) })
+	return value(heads[len(heads)/4])
+}
+
+// Update takes the heads that are heard from, and the size of the voter's own log.
+func (h *Herd) Update(now time.Duration, heads []Head, own uint64) {
 	applied := h.Applied
 	if len(heads) > 0 {
-		slices.Sort(heads)
-		applied = min(own, heads[len(heads)-1-len(heads)/4])
+		applied = min(own, topQuarter(heads, func(h Head) uint64 { return h.Size }))
+		h.LinkedAt = topQuarter(heads, func(h Head) time.Duration { return h.LinkedAt })
+	}
+	for _, head := range heads {
+		h.ReportedAt = max(h.ReportedAt, head.ReportedAt)
 	}
 	if applied != h.Applied || applied == own || h.Heads == 0 {
 		h.movedAt = now
 	}
-	h.Heads, h.Applied, h.ReportedAt = len(heads), applied, reportedAt
+	h.Heads, h.Applied = len(heads), applied
 }
 
 // Awaits reports whether the whole forest lacks an entry, and will get it down the stripes. A voter serves no range of

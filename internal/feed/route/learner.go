@@ -134,11 +134,20 @@ func (l *Learner) Down(now time.Duration, address string) {
 	if p == nil {
 		return
 	}
-	p.up, p.failed, p.holding, p.fetches = false, true, Holding{}, 0
-	l.dropRanges(func(r *Range) bool { return r.peer == p && !r.done })
+	l.Redialling(address)
+	p.failed = true
 	l.lifeline.lost(address, len(l.voters)+len(l.seeds))
-	l.stale = true
 	l.reroute(now)
+}
+
+// Redialling reports that the link to a peer is being replaced, through no fault of the peer's. Up or Down follows.
+func (l *Learner) Redialling(address string) {
+	p := l.peer(address)
+	if p == nil {
+		return
+	}
+	p.up, p.holding, p.fetches, l.stale = false, Holding{}, 0, true
+	l.dropRanges(func(r *Range) bool { return r.peer == p && !r.done })
 }
 
 // Holds reports what a peer says that it can serve to this learner. It may be a lie.

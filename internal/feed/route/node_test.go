@@ -32,11 +32,11 @@ type node struct {
 }
 
 type connection struct {
-	caller, server *node
-	open           bool
-	subscription   Subscription
-	applied        uint64
-	heardAt        time.Duration
+	caller, server    *node
+	open              bool
+	subscription      Subscription
+	applied           uint64
+	heardAt, openedAt time.Duration
 }
 
 // copyOf is one node's copy of a sealed block.
@@ -243,6 +243,7 @@ func (n *node) dial(address string, pause time.Duration) {
 		case n.silent || c.server.silent || c.server.hidden:
 			n.dial(address, 500*ms)
 		default:
+			c.openedAt = n.now
 			c.open, c.subscription, c.server.callers = true, n.policy.peer(address).subscribed, append(c.server.callers, c)
 			n.step(func() { n.policy.Up(n.now, address) })
 			c.answer(30, func() {})

@@ -125,14 +125,13 @@ func (w *world) certify() {
 
 func (w *world) seal() {
 	sealer, head := w.voters[0], w.head()
-	var heads []uint64
-	var reportedAt time.Duration
+	var heads []Head
 	for _, c := range sealer.callers {
 		if c.subscription.Stripes != 0 && w.now-c.heardAt < 600*ms && c.heardAt > 0 {
-			heads, reportedAt = append(heads, c.applied), max(reportedAt, c.heardAt)
+			heads = append(heads, Head{c.applied, c.heardAt, c.openedAt})
 		}
 	}
-	w.herd.Update(w.now, heads, reportedAt, head.Size)
+	w.herd.Update(w.now, heads, head.Size)
 	if !w.flow.Open(w.now, w.herd, head) || w.flow.Cursor == head.Size {
 		return
 	}

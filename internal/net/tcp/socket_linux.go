@@ -3,6 +3,7 @@ package tcp
 import (
 	"cmp"
 	"errors"
+	"math"
 	"net"
 	"syscall"
 
@@ -50,9 +51,22 @@ func SendingOn(conn net.Conn) (s Sending) {
 	_ = control(conn, func(fd int) error {
 		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 		if err == nil {
-			s = Sending{int(info.Notsent_bytes), float64(info.Snd_cwnd) * float64(info.Snd_mss) * 1e6 / float64(max(info.Rtt, 1))}
+			s = Sending{
+				Unsent: int(info.Notsent_bytes), Rate: float64(info.Snd_cwnd) * float64(info.Snd_mss) * 1e6 / float64(max(info.Rtt, 1)),
+				Packets: info.Data_segs_out, Lost: info.Total_retrans - info.Dsack_dups, TimedOut: info.Retransmits > 0,
+			}
 		}
 		return err
 	})
 	return s
+}
+
+// Limit has the kernel space conn's packets, at no more than some bytes a second. Zero lifts the limit.
+func Limit(conn net.Conn, rate float64) {
+	if rate == 0 || rate > math.MaxInt32 {
+		rate = -1
+	}
+	_ = control(conn, func(fd int) error { // what is not a socket goes as fast as it can
+		return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, int(rate))
+	})
 }

@@ -16,5 +16,11 @@ func Offer(net.Conn, []byte) int { return 0 }
 // SendingOn gives zeros, since only Linux is asked.
 func SendingOn(net.Conn) Sending { return Sending{} }
 
+// Limit does nothing, since only Linux paces a connection.
+func Limit(net.Conn, float64) {}
+
+// Paced does nothing, like Steer.
+func (*Steering) Paced(net.Conn) {}
+
 // Steer does nothing, since only Linux lets a connection choose.
 func (*Steering) Steer(net.Conn, int) {}

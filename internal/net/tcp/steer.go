@@ -14,6 +14,8 @@ const (
 	queueLimit = time.Second
 	// nearby is a round trip so short that CUBIC makes up for any likely loss.
 	nearby = time.Millisecond
+	// A paced connection that resends one packet in crowded is on a link too narrow for it, and is left to BBR.
+	crowded = 50
 )
 
 // Steering chooses one connection's congestion control. CUBIC takes each loss for congestion, so over a long path
@@ -22,6 +24,7 @@ const (
 //
 // The zero value is ready to use. It is not safe for concurrent use.
 type Steering struct {
+	paced    bool
 	written  int
 	lookedAt time.Time
 	resent   uint32
@@ -29,12 +32,13 @@ type Steering struct {
 	usual            string // the congestion control to go back to; empty unless it is on BBR
 	refused          bool   // the host does not allow BBR
 	leasedAt, lostAt time.Time
+	leased           reading   // at leasedAt
 	clearAt          time.Time // when it last had no queue
 }
 
 // reading is what the kernel knows of a connection.
 type reading struct {
-	resent         uint32 // packets, since it began
+	sent, resent   uint32 // packets, since it began
 	unsent         int
 	trip, quickest time.Duration
 }
@@ -59,6 +63,9 @@ func (s *Steering) due(bytes int) bool {
 }
 
 func (s *Steering) decide(now time.Time, r reading) move {
+	if s.paced {
+		return s.decidePaced(now, r)
+	}
 	lost, clear := r.resent != s.resent, r.trip < r.quickest+queued
 	s.resent = r.resent
 	if lost {
@@ -81,4 +88,31 @@ func (s *Steering) decide(now time.Time, r reading) move {
 		return renew
 	}
 	return stay
+}
+
+// decidePaced differs in two ways. A steady stream never fills its path, so its longer round trips are no sign of congestion.
+// And BBR leaves its first phase when a loss has made the stream wait, and then sends no faster than the stream does,
+// which never clears that wait. A renewal starts it afresh.
+func (s *Steering) decidePaced(now time.Time, r reading) move {
+	lost, calm := r.resent != s.resent, now.Sub(s.lostAt)
+	s.resent = r.resent
+	if lost {
+		s.lostAt = now
+	}
+	roomy := r.trip < 2*r.quickest+queued && (r.resent-s.leased.resent)*crowded < r.sent-s.leased.sent
+	m := stay
+	switch age := now.Sub(s.leasedAt); {
+	case s.usual == "":
+		if r.quickest > nearby && (lost && calm < time.Second || r.unsent > 0 && now.Sub(s.lostAt) < 4*r.trip) {
+			m = toBBR
+		}
+	case now.Sub(s.lostAt) > lease:
+		m = toUsual
+	case age > lease, r.unsent > 0 && age > 4*r.trip && roomy:
+		m = renew
+	}
+	if m != stay {
+		s.leasedAt, s.leased = now, r
+	}
+	return m
 }

@@ -20,6 +20,9 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 type Sending struct {
 	Unsent int     // bytes that the kernel holds and has not sent
 	Rate   float64 // the bytes a second that its congestion window allows
+	// Packets of data since it began, and how many had to be sent again. Both wrap around, and Lost falls when a repeat proves needless.
+	Packets, Lost uint32
+	TimedOut      bool // nothing has been acknowledged since the last timeout
 }
 
 // Detached is a connection whose socket was taken by Detach. Control calls use with its descriptor, if it is open.
