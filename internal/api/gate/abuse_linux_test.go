@@ -1,19 +1,15 @@
 package gate_test
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/prometheus/procfs"
 
@@ -32,14 +28,15 @@ type target struct {
 	memory int64
 }
 
-func startTarget(t testing.TB, memory int64, limits string) *target {
+// startTarget runs a line of Bash before each voter, which limits gives for the voter's place.
+func startTarget(t testing.TB, memory int64, limits func(voter int) string) *target {
 	c := &target{Cluster: testcluster.Start(t, testcluster.Options{}), t: t, memory: memory}
 	for _, a := range abuses {
 		c.AddUser(a.name, a.role)
 	}
-	for _, n := range c.Voters {
+	for i, n := range c.Voters {
 		n.Stop()
-		c.pids = append(c.pids, n.StartUnder(limits, nil, "--memory", fmt.Sprint(memory, "B")).Process.Pid)
+		c.pids = append(c.pids, n.StartUnder(limits(i), nil, "--memory", fmt.Sprint(memory, "B")).Process.Pid)
 		c.AwaitVoting()
 	}
 	c.MustRun("open", "1", "--issuing")
@@ -125,7 +122,7 @@ func (c *target) awaitAllGivenBack(n *testcluster.Node) {
 }
 
 func TestEveryAbuseAtOnceIsRefusedAndHurtsNobodyElse(t *testing.T) {
-	c := startTarget(t, 1<<30, "ulimit -n 1024")
+	c := startTarget(t, 1<<30, func(int) string { return "ulimit -n 1024" })
 	a := c.Voters[0]
 	var stops []func()
 	for _, abuse := range abuses {
@@ -161,64 +158,4 @@ func TestAVoterLinksUpThroughBareConnections(t *testing.T) {
 	load.Finish(b)
 	testkit.Must(t, c.Operator.Probe(c.Context(), a.Address, operator.Ready))
 	testkit.Must(t, process.Process.Signal(os.Interrupt))
-}
-
-// BenchmarkBesideAbuse times 500 commands a second for eight seconds, while two of the voters are abused at
-// ten times the size that once stopped a cluster. Each voter has 2 GiB, 4,096 files and the threads named.
-func BenchmarkBesideAbuse(b *testing.B) {
-	sets := [][]abuse{nil, abuses}
-	for _, a := range abuses {
-		sets = append(sets, []abuse{a})
-	}
-	for _, threads := range []int{1, 4} {
-		for i, set := range sets {
-			name := []string{"none", "all", ""}[min(i, 2)]
-			if name == "" {
-				name = set[0].name
-			}
-			b.Run(fmt.Sprintf("%d-threads/%s", threads, name), func(b *testing.B) {
-				timeBeside(b, startTarget(b, 2<<30, fmt.Sprintf("ulimit -n 4096; export GOMAXPROCS=%d", threads)), set)
-			})
-		}
-	}
-}
-
-func timeBeside(b *testing.B, c *target, set []abuse) {
-	timed := c.startTimer()
-	var abusers []*abuser
-	for _, a := range set {
-		for _, n := range c.Voters[:2] {
-			under, stop := c.start(a, n, 10*a.count)
-			defer stop()
-			abusers = append(abusers, under)
-		}
-	}
-	p50, p99 := timed()
-	var refused int64
-	for _, a := range abusers {
-		refused += a.refused.Load()
-	}
-	b.ReportMetric(p50, "p50-ms")
-	b.ReportMetric(p99, "p99-ms")
-	b.ReportMetric(float64(c.peak()>>20), "peak-MiB")
-	b.ReportMetric(float64(refused), "refusals")
-}
-
-// startTimer starts tally bench in a process of its own, which the abusers' goroutines cannot delay.
-func (c *target) startTimer() (finish func() (p50, p99 float64)) {
-	self, err := os.Executable()
-	testkit.Must(c.t, err)
-	var output bytes.Buffer
-	args := []string{"tally", "bench", "--connection", c.UserDir("admin"), "--rate", "500", "--duration", "8s", "--json"}
-	bench := &exec.Cmd{Path: self, Args: args, Stdout: &output, Stderr: os.Stderr}
-	testkit.Must(c.t, bench.Start())
-	time.Sleep(time.Second / 2) // for its connections, which it makes before it starts its clock
-	return func() (p50, p99 float64) {
-		var result struct {
-			P50 float64 `json:"p50_ms"`
-			P99 float64 `json:"p99_ms"`
-		}
-		testkit.Must(c.t, errors.Join(bench.Wait(), json.Unmarshal(output.Bytes(), &result)))
-		return result.P50, result.P99
-	}
 }
