@@ -5,13 +5,14 @@ import (
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/base/budget"
+	"tally/verify"
 )
 
 func (n *node) credentialStatus(lapsed int) *tallyv1.CredentialStatus {
 	credential := n.Credentials.Status()
 	return &tallyv1.CredentialStatus{
 		Serial: credential.Serial, ExpiresMs: credential.Expires.UnixMilli(), CaExpiresMs: credential.CAExpires.UnixMilli(), CaDigest: credential.CADigest,
-		LapsedConnections: uint32(lapsed),
+		LapsedConnections: uint32(lapsed), TrustIndex: n.replica.Facts().Changed(verify.FactTrust), Revocations: uint32(len(n.Credentials.Trust().Revoked)),
 	}
 }
 

@@ -144,7 +144,8 @@ func (s *Service) Revoke(ctx context.Context, m *tallyv1.RevokeRequest) (*tallyv
 			}
 			if row := facts.Get(verify.FactHolder, text); len(row.Value) > 0 {
 				response.Name = text
-				return append(addRevocations(facts, logged.Revoked.RevokeName(text, newestStart(row))), row.Set(nil)), nil
+				changes := addRevocations(facts, logged.Revoked.RevokeName(text, newestStart(row)))
+				return slices.Concat(changes, []verify.Change{row.Set(nil)}, offTheRoster(facts, text)), nil
 			}
 			for row := range facts.Of(verify.FactHolder) {
 				if holder, _ := enrol.ParseHolder(row); slices.ContainsFunc(holder.Keys, func(key enrol.Key) bool { return key.Serial == text }) {
@@ -160,6 +161,14 @@ func (s *Service) Revoke(ctx context.Context, m *tallyv1.RevokeRequest) (*tallyv
 				"For one that the operator's folder issued, give --dir", text)
 		})
 	})
+}
+
+// offTheRoster takes out a revoked learner, which would otherwise keep its stripe and raise an alarm for a week.
+func offTheRoster(facts *state.Facts, name string) []verify.Change {
+	if row := facts.Get(verify.FactRoster, name); len(row.Value) > 0 {
+		return []verify.Change{row.Set(nil)}
+	}
+	return nil
 }
 
 // newestStart is now, or the issue of a holder's newest certificate if that was by a faster clock.
@@ -247,6 +256,15 @@ func published(facts *state.Facts, stated pki.Trust, m *tallyv1.PublishRequest) 
 	}
 	for _, name := range slices.Sorted(maps.Keys(rows)) {
 		changes = append(changes, facts.Get(verify.FactHolder, name).Set(rows[name]))
+	}
+	for row := range facts.Of(verify.FactRoster) {
+		holder, changed := rows[row.Key]
+		if !changed {
+			holder = facts.Get(verify.FactHolder, row.Key).Value
+		}
+		if len(holder) == 0 && revoked.NameWasRevoked(row.Key) {
+			changes = append(changes, offTheRoster(facts, row.Key)...)
+		}
 	}
 	return changes, nil
 }

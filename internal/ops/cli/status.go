@@ -61,7 +61,7 @@ func (a *app) statusCommand() *cobra.Command {
 		},
 	}
 	command.Flags().BoolVar(&all, "all", false, "list every learner, not only those furthest behind")
-	command.Flags().BoolVar(&wait, "wait", false, "wait, up to --timeout, until every voter votes, every learner serves and all have one CA file; other alarms then leave the exit code 0")
+	command.Flags().BoolVar(&wait, "wait", false, "wait, up to --timeout, until every voter votes, every learner serves and all have the newest revocations; other alarms then leave the exit code 0")
 	command.Flags().BoolVar(&web, "web", false, "serve a live page to a browser on this machine, until Ctrl-C")
 	command.Flags().Uint16Var(&port, "port", 0, "the page's port on 127.0.0.1 (default any free one)")
 	command.MarkFlagsMutuallyExclusive("web", "wait")
@@ -137,6 +137,13 @@ func printCluster(w io.Writer, c operator.Cluster, all bool) {
 	t.flush()
 	if len(learners) < len(c.Learners) {
 		fmt.Fprintf(w, "These are the %d of %d learners that are furthest behind; --all lists every one.\n", len(learners), len(c.Learners))
+	}
+	if lacking := c.LackTrust; len(lacking) > 0 {
+		rest := ""
+		if !all && len(lacking) > most {
+			lacking, rest = lacking[:most], fmt.Sprintf(" and %d more; --all lists every one", len(lacking)-most)
+		}
+		fmt.Fprintf(w, "\nNot known to have the newest revocations and CAs: %s%s.\n", plain(strings.Join(lacking, ", ")), rest)
 	}
 	if c.UpgradeUnfinished() {
 		fmt.Fprintln(w, "\nAn upgrade is not finished: a voter's build has newer rules than those in force. Once every node runs it: tally upgrade finish")

@@ -2,12 +2,9 @@ package operator
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 )
-
-const alarmCAFilesDiffer = "ca_files_differ"
 
 func (c *Cluster) raise(node, code, detail, action string) {
 	c.Alarms = append(c.Alarms, Alarm{Node: node, Code: code, Detail: detail, Action: action})
@@ -17,14 +14,9 @@ func (c *Cluster) raise(node, code, detail, action string) {
 func (c *Cluster) collectAlarms() {
 	c.checkVoters()
 	c.checkLearners()
-	byCA := map[string][]string{}
 	for _, node := range slices.Concat(c.Voters, c.Unseated, c.Learners) {
 		if node.Status == nil {
 			continue
-		}
-		if node.State != Retired {
-			digest := node.Status.GetCredential().GetCaDigest()
-			byCA[digest] = append(byCA[digest], node.Name)
 		}
 		for _, alarm := range node.Status.GetAlarms() {
 			if !c.repeats(alarm.GetCode()) {
@@ -32,14 +24,7 @@ func (c *Cluster) collectAlarms() {
 			}
 		}
 	}
-	if len(byCA) > 1 {
-		var groups []string
-		for _, digest := range slices.Sorted(maps.Keys(byCA)) {
-			groups = append(groups, digest+" on "+someOf(byCA[digest]))
-		}
-		c.raise("", alarmCAFilesDiffer, "the nodes know different revocations or CAs: "+strings.Join(groups, "; "),
-			"A node that is behind the log catches up by itself. Otherwise run tally credentials publish, or copy the current ca.pem to every node. Until then, some may accept a revoked credential.")
-	}
+	c.checkTrust()
 }
 
 // repeats reports whether a node's alarm only says again that a voter is down.

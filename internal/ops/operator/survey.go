@@ -34,6 +34,8 @@ type Cluster struct {
 	Unseated      []Node           `json:"unseated"` // candidates and retired voters
 	Learners      []Node           `json:"learners"`
 	Alarms        []Alarm          `json:"alarms"`
+	// LackTrust names the nodes that are not known to have the newest revocations and CAs.
+	LackTrust []string `json:"lack_trust"`
 
 	Memberships []*tallyv1.Membership `json:"-"` // the newest ones, oldest first
 }
@@ -81,7 +83,7 @@ func (o *Operator) SurveyVoters(ctx context.Context, also ...string) (Cluster, e
 }
 
 func (o *Operator) describe(answers map[string]answer) (Cluster, error) {
-	c := Cluster{ID: o.genesis.ID(), Unseated: []Node{}, Learners: []Node{}, Alarms: []Alarm{}}
+	c := Cluster{ID: o.genesis.ID(), Unseated: []Node{}, Learners: []Node{}, Alarms: []Alarm{}, LackTrust: []string{}}
 	guide := bestInformed(answers)
 	if guide == nil {
 		return c, o.whyNoAnswer(answers)
@@ -218,7 +220,7 @@ func (c *Cluster) node(address string, a answer, answers map[string]answer) Node
 }
 
 // AwaitSettled waits until all three voters vote, every learner that is expected or found serves, and all of
-// them have the same CA file.
+// them have the same revocations and CAs.
 func (o *Operator) AwaitSettled(ctx context.Context) error {
 	return Await(ctx, func() error {
 		c, err := o.Survey(ctx)
@@ -230,10 +232,8 @@ func (o *Operator) AwaitSettled(ctx context.Context) error {
 				return fmt.Errorf("%s is %s: %s", node.Name, node.State, node.Detail)
 			}
 		}
-		for _, alarm := range c.Alarms {
-			if alarm.Code == alarmCAFilesDiffer {
-				return errors.New(alarm.Detail)
-			}
+		if len(c.LackTrust) > 0 {
+			return errors.New("these nodes' revocations or CAs differ from the newest: " + someOf(c.LackTrust))
 		}
 		return nil
 	})

@@ -30,8 +30,12 @@ type CredentialStatus struct {
 	CaDigest string `protobuf:"bytes,4,opt,name=ca_digest,json=caDigest,proto3" json:"ca_digest,omitempty"`
 	// Open connections whose certificate that CA file has not accepted. They close within 15 s.
 	LapsedConnections uint32 `protobuf:"varint,5,opt,name=lapsed_connections,json=lapsedConnections,proto3" json:"lapsed_connections,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The verified index from which a log holds the newest revocations and CAs that this node's log has.
+	TrustIndex uint64 `protobuf:"varint,6,opt,name=trust_index,json=trustIndex,proto3" json:"trust_index,omitempty"`
+	// How many revocations the node knows, from the log and from its CA file.
+	Revocations   uint32 `protobuf:"varint,7,opt,name=revocations,proto3" json:"revocations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CredentialStatus) Reset() {
@@ -95,6 +99,20 @@ func (x *CredentialStatus) GetCaDigest() string {
 func (x *CredentialStatus) GetLapsedConnections() uint32 {
 	if x != nil {
 		return x.LapsedConnections
+	}
+	return 0
+}
+
+func (x *CredentialStatus) GetTrustIndex() uint64 {
+	if x != nil {
+		return x.TrustIndex
+	}
+	return 0
+}
+
+func (x *CredentialStatus) GetRevocations() uint32 {
+	if x != nil {
+		return x.Revocations
 	}
 	return 0
 }
@@ -300,14 +318,17 @@ var File_tally_v1_status_edge_proto protoreflect.FileDescriptor
 
 const file_tally_v1_status_edge_proto_rawDesc = "" +
 	"\n" +
-	"\x1atally/v1/status_edge.proto\x12\btally.v1\"\xb9\x01\n" +
+	"\x1atally/v1/status_edge.proto\x12\btally.v1\"\xfc\x01\n" +
 	"\x10CredentialStatus\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x1d\n" +
 	"\n" +
 	"expires_ms\x18\x02 \x01(\x03R\texpiresMs\x12\"\n" +
 	"\rca_expires_ms\x18\x03 \x01(\x03R\vcaExpiresMs\x12\x1b\n" +
 	"\tca_digest\x18\x04 \x01(\tR\bcaDigest\x12-\n" +
-	"\x12lapsed_connections\x18\x05 \x01(\rR\x11lapsedConnections\"\xdf\x02\n" +
+	"\x12lapsed_connections\x18\x05 \x01(\rR\x11lapsedConnections\x12\x1f\n" +
+	"\vtrust_index\x18\x06 \x01(\x04R\n" +
+	"trustIndex\x12 \n" +
+	"\vrevocations\x18\a \x01(\rR\vrevocations\"\xdf\x02\n" +
 	"\rTrafficStatus\x12 \n" +
 	"\vconnections\x18\x01 \x01(\rR\vconnections\x12\x1d\n" +
 	"\n" +
