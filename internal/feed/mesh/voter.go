@@ -131,6 +131,7 @@ func (s *sealer) keepRoster() (members int) {
 	s.step(func(now time.Duration) {
 		s.noteLog(now)
 		maps.DeleteFunc(s.askers, func(_ string, m roster.Member) bool { return time.Since(time.UnixMilli(m.Since)) > roster.Silence })
+		s.keeper.Follow(time.Now(), s.roster)
 		if s.sealing && s.cfg.Voter.Switched() {
 			plan, version = s.keeper.Plan(time.Now(), s.roster), s.roster.Version
 		}

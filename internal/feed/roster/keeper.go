@@ -28,6 +28,7 @@ const (
 type Keeper struct {
 	started  time.Time
 	learners map[string]*dossier
+	followed Roster
 }
 
 // dossier is what a voter has heard of one name.
@@ -35,6 +36,7 @@ type dossier struct {
 	heardAt    time.Time
 	asked      Member // its address and kind, by its own authenticated word
 	askedAt    time.Time
+	removedAt  time.Time // when its row was last taken out
 	probe      probe
 	complaints map[string]complaint // by accuser
 	accused    map[string]time.Time
@@ -71,6 +73,24 @@ func (k *Keeper) Heard(now time.Time, name string) { k.of(name).heardAt = now }
 func (k *Keeper) Asked(now time.Time, m Member) {
 	d := k.of(m.Name)
 	d.heardAt, d.asked, d.askedAt = now, m, now
+}
+
+// Follow notes whose rows are gone. A learner that is revoked loses its row, and asks for a new one before
+// its connections close, so a name's requests count only from Silence after that.
+func (k *Keeper) Follow(now time.Time, r Roster) {
+	if r.Version == k.followed.Version {
+		return
+	}
+	listed := map[string]bool{}
+	for _, m := range r.Members {
+		listed[m.Name] = true
+	}
+	for _, m := range k.followed.Members {
+		if !listed[m.Name] {
+			k.of(m.Name).removedAt = now
+		}
+	}
+	k.followed = r
 }
 
 // Probed notes whether a member that Plan listed answered at its address, under its name.
@@ -137,7 +157,7 @@ func (k *Keeper) Plan(now time.Time, r Roster) Plan {
 	for _, name := range slices.Sorted(maps.Keys(k.learners)) {
 		if d := k.learners[name]; !listed[name] && p.asks(d) {
 			p.admit(d.asked, false)
-		} else if !listed[name] && now.Sub(d.heardAt) > penalty && len(d.accused) == 0 {
+		} else if !listed[name] && min(now.Sub(d.heardAt), now.Sub(d.removedAt)) > penalty && len(d.accused) == 0 {
 			delete(k.learners, name)
 		}
 	}
@@ -161,7 +181,9 @@ type planner struct {
 
 func (p *planner) silent(m Member) bool { return p.now.Sub(p.of(m.Name).heardAt) > Silence }
 
-func (p *planner) asks(d *dossier) bool { return p.now.Sub(d.askedAt) < Silence }
+func (p *planner) asks(d *dossier) bool {
+	return p.now.Sub(d.askedAt) < Silence && d.askedAt.After(d.removedAt.Add(Silence))
+}
 
 func (p *planner) review(m Member) {
 	d, age := p.of(m.Name), p.now.Sub(time.UnixMilli(m.Since))

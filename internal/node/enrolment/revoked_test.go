@@ -8,9 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
-	"tally/internal/feed/roster"
 	"tally/internal/node/config"
 	"tally/internal/ops/operator"
 	"tally/internal/testing/kit"
@@ -29,13 +27,16 @@ func (c cluster) awaitStatus(holds func(operator.Cluster) bool) {
 	})
 }
 
+// allRelay reports whether there are just so many learners, and each serves, relays and lacks no revocation.
+func allRelay(s operator.Cluster, count int) bool {
+	other := func(n operator.Node) bool { return n.Standing != operator.Relay || n.State != operator.Serving }
+	return len(s.Learners) == count && len(s.LackTrust) == 0 && !slices.ContainsFunc(s.Learners, other)
+}
+
 func TestStatusNamesWhoLacksARevocationAndDropsTheRevokedLearner(t *testing.T) {
 	c := start(t)
 	revoked, away, revokedAtBank := c.learner("branch-1"), c.learner("branch-2"), c.learner("branch-3")
-	c.awaitStatus(func(s operator.Cluster) bool {
-		return len(s.Learners) == 3 && !slices.ContainsFunc(s.Learners, func(n operator.Node) bool { return n.Standing != operator.Relay })
-	})
-	time.Sleep(roster.Silence) // A learner's request for its row stands for so long.
+	c.awaitStatus(func(s operator.Cluster) bool { return allRelay(s, 3) })
 	away.Stop()
 
 	c.MustRun("credentials", "revoke", "branch-1")
@@ -50,13 +51,11 @@ func TestStatusNamesWhoLacksARevocationAndDropsTheRevokedLearner(t *testing.T) {
 	}
 
 	away.Start()
-	c.awaitStatus(func(s operator.Cluster) bool { return len(s.LackTrust) == 0 && len(s.Alarms) == 0 })
+	c.awaitStatus(func(s operator.Cluster) bool { return allRelay(s, 1) })
 
 	// The alarm on a revoked node says how to bring it back.
 	testkit.Must(t, os.Remove(filepath.Join(revoked.Dir, config.CredentialFile)))
 	c.MustRun("join", c.Invite("branch-1", "--role", "learner", "--address", revoked.Address), revoked.Dir)
 	revoked.Start()
-	c.awaitStatus(func(s operator.Cluster) bool {
-		return len(s.Learners) == 2 && len(s.LackTrust) == 0 && len(s.Alarms) == 0
-	})
+	c.awaitStatus(func(s operator.Cluster) bool { return allRelay(s, 2) })
 }
