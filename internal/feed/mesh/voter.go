@@ -124,6 +124,12 @@ func (s *sealer) takeComplaint(l *link, m complaint) {
 	s.keeper.Complain(time.Now(), m.Accuser, m.Accused, m.Lied)
 }
 
+// noteLog also shows each roster to the keeper. The caller holds mu.
+func (s *sealer) noteLog(now time.Duration) {
+	s.Node.noteLog(now)
+	s.keeper.Follow(time.Now(), s.roster)
+}
+
 // keepRoster logs one batch of changes, if this voter is the one that seals. It returns the roster's size.
 func (s *sealer) keepRoster() (members int) {
 	var plan roster.Plan
@@ -131,7 +137,6 @@ func (s *sealer) keepRoster() (members int) {
 	s.step(func(now time.Duration) {
 		s.noteLog(now)
 		maps.DeleteFunc(s.askers, func(_ string, m roster.Member) bool { return time.Since(time.UnixMilli(m.Since)) > roster.Silence })
-		s.keeper.Follow(time.Now(), s.roster)
 		if s.sealing && s.cfg.Voter.Switched() {
 			plan, version = s.keeper.Plan(time.Now(), s.roster), s.roster.Version
 		}

@@ -1,7 +1,9 @@
 package doctest
 
 import (
+	"cmp"
 	"context"
+	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,6 +20,8 @@ import (
 )
 
 const repository = "../../../.."
+
+var program = flag.String("program", "", "the absolute path of a released tally, with which to follow the docs")
 
 type block struct{ section, text string }
 
@@ -44,12 +48,12 @@ func blocksOf(t *testing.T, page string) (blocks []block) {
 	return blocks
 }
 
-// newUser returns a folder like an unpacked release. Its tally is this test binary; see package testcluster.
+// newUser returns a folder like an unpacked release. Unless -program names one, its tally is this test binary; see package testcluster.
 func newUser(t *testing.T) string {
 	dir := t.TempDir()
 	self, err := os.Executable()
 	testkit.Must(t, err)
-	testkit.Must(t, os.Symlink(self, filepath.Join(dir, "tally")))
+	testkit.Must(t, os.Symlink(cmp.Or(*program, self), filepath.Join(dir, "tally")))
 	testkit.Must(t, os.CopyFS(filepath.Join(dir, "deploy"), os.DirFS(filepath.Join(repository, "deploy"))))
 	return dir
 }
