@@ -15,6 +15,9 @@ const (
 	learnerNice = 10
 	// fewLearners cannot crowd anyone out, and on a machine that is busy with other work they would only starve.
 	fewLearners = 2
+	// A herd of learners wakes together for each block. However nice they are, a voter then waits behind some of them,
+	// unless they are in the scheduler's idle class.
+	herd = 100
 )
 
 // Crowded reports whether a machine has so many learners that they must be kept out of the voters' way.
@@ -40,7 +43,7 @@ func (n *Node) share(service *process.Service) {
 	if n.Role != Learner || !c.Layout.Crowded(c.Machine) {
 		return
 	}
-	service.Nice = learnerNice
+	service.Nice, service.Idle = learnerNice, len(Local(c.Learners)) >= herd
 	// Hundreds of runtimes that each think the whole machine theirs spend it on waking threads.
 	if threads := max(2, runtime.NumCPU()/len(Local(c.Learners))); threads < min(8, runtime.NumCPU()) {
 		service.Env = append(service.Env, "GOMAXPROCS="+strconv.Itoa(threads))

@@ -12,6 +12,8 @@ const (
 	// garbagePerCommand is about what a command leaves behind in this process, besides its own bytes.
 	garbagePerCommand = 4 << 10
 	garbagePerRead    = 6 << 10
+	// garbagePerLearner is the buffers of the lines that carry its connections.
+	garbagePerLearner = 6 << 20
 	maxRoom           = 4 << 30
 	// roomShare is the part of the machine's free memory that the room may take.
 	roomShare = 8
@@ -27,6 +29,7 @@ func (g *Generator) MakeRoom() {
 		weights += class.Weight
 	}
 	garbage := float64(len(g.commands))*(size/weights+garbagePerCommand) + g.sc.Reads.PerSecond*g.sc.Duration.D().Seconds()*garbagePerRead
+	garbage += float64(g.sc.AllLearners()) * garbagePerLearner
 	room := int(min(uint64(garbage), maxRoom, process.FreeMemory()/roomShare))
 	// The heap may grow by as much as is live, and the ballast counts as live though it is never touched.
 	// Past the room, the heap would grow into memory that is slow at first.

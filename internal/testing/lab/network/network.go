@@ -81,6 +81,7 @@ type Network struct {
 	packets  *packets // nil if it relays streams
 	filter   *filter  // nil unless it is direct
 	lateness histogram
+	healing  wire
 	relays   sync.Map // each key is a *relayed
 	current  atomic.Pointer[conditions]
 	ctx      context.Context // ends at Close
@@ -212,6 +213,7 @@ func (l link) transit() time.Duration {
 // cross waits as long as a packet from one host takes to reach another, however often it must be resent.
 func (n *Network) cross(ctx context.Context, from, to *Host) error {
 	l := n.link(from, to)
+	held := l.dropped
 	for ; l.dropped; l = n.link(from, to) {
 		select {
 		case <-l.under.replaced:
@@ -219,8 +221,16 @@ func (n *Network) cross(ctx context.Context, from, to *Host) error {
 			return ctx.Err()
 		}
 	}
-	return n.clock.newSleeper().sleepUntil(ctx, n.clock.now()+l.transit())
+	now := n.clock.now()
+	if held && (from.Region() == "" || to.Region() == "") {
+		now = n.healing.book(now, healTurn)
+	}
+	return n.clock.newSleeper().sleepUntil(ctx, now+l.transit())
 }
+
+// healTurn lies between two of the learners' connections that go on after a drop. A herd has thousands,
+// and all at once they would stand ahead of the voters' and the clients' in this process's queues.
+const healTurn = 25 * time.Microsecond
 
 // wire is one direction of a capped link, shared by all of a host's connections.
 type wire struct {
@@ -233,8 +243,13 @@ func (w *wire) occupy(now time.Duration, bytes int, mbit float64) time.Duration 
 	if mbit == 0 {
 		return now
 	}
+	return w.book(now, time.Duration(float64(bytes)*8*float64(time.Microsecond)/mbit))
+}
+
+// book takes the wire's next free stretch of a length, and returns its end.
+func (w *wire) book(now, length time.Duration) time.Duration {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.free = max(w.free, now) + time.Duration(float64(bytes)*8*float64(time.Microsecond)/mbit)
+	w.free = max(w.free, now) + length
 	return w.free
 }

@@ -57,6 +57,7 @@ type Service struct {
 	Args    []string
 	Env     []string // on top of the lab's own
 	Nice    int      // on top of the lab's own
+	Idle    bool     // it gets a processor only while nothing else wants one
 	CPUs    []int    // the only processors that it may use, if any are listed
 	// Start starts each run; nil starts it here.
 	Start Starter
@@ -93,6 +94,9 @@ func (s *Service) Release() error {
 	}
 	defer log.Close()
 	argv := onProcessors(s.CPUs, append([]string{s.Program}, s.Args...))
+	if s.Idle {
+		argv = append([]string{"chrt", "--idle", "0"}, argv...)
+	}
 	cmd := Command(context.Background(), argv[0], argv[1:]...)
 	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), s.Env...), log, log
 	start := s.Start
