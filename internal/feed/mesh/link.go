@@ -65,6 +65,8 @@ type link struct {
 	heardAt    time.Duration // when that came
 	subscribed route.Subscription
 	admitted   stripe.Set
+	queued     int // bytes that it had yet to send
+	queuedAt   time.Duration
 	requests   map[uint32]*request // that this end has made
 	answering  int                 // the peer's
 	audits     int                 // testimonies that may still come

@@ -96,7 +96,6 @@ type Node struct {
 	voters      []string
 	callers     []*link                  // the links that peers opened, oldest first
 	subscribers [2][stripe.Count][]*link // by forest
-	edges       int                      // how many those are
 	uplink      route.Uplink
 	calls       map[string]*call // by address
 	blocks      map[blockID]*block

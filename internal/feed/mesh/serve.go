@@ -95,7 +95,7 @@ func (n *Node) admit() {
 	if n.learner != nil {
 		self, room = n.cfg.Name, spareChildren+n.learner.position.Children
 	}
-	n.subscribers, n.edges = [2][stripe.Count][]*link{}, 0
+	n.subscribers = [2][stripe.Count][]*link{}
 	callers := slices.DeleteFunc(slices.Clone(n.callers), func(l *link) bool { return n.learner != nil && l.Thin != n.cfg.Thin })
 	named := map[string]bool{}
 	for _, l := range slices.Backward(callers) { // Of two links under one name, the older is likely dead.
@@ -123,7 +123,7 @@ func (n *Node) admit() {
 }
 
 func (n *Node) feed(l *link, stripes stripe.Set) {
-	l.admitted, n.edges = l.admitted|stripes, n.edges+stripes.Len()
+	l.admitted |= stripes
 	for s := range stripes.Each {
 		list := &n.subscribers[forest(l.Thin)][s]
 		*list = append(*list, l)

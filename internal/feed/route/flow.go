@@ -105,7 +105,7 @@ func (f *Flow) Open(now time.Duration, herd Herd, own Holding) bool {
 		return false
 	}
 	if f.restartAt != 0 && herd.Applied >= own.Oldest {
-		f.Cursor, f.flight, f.bytes = herd.Applied, nil, 0
+		f.Cursor, f.flight, f.bytes, f.usual = herd.Applied, nil, 0, flightTime
 	}
 	f.restartAt = 0
 	if f.silent {

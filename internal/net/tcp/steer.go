@@ -106,7 +106,7 @@ func (s *Steering) decidePaced(now time.Time, r reading) move {
 		if r.quickest > nearby && (lost && calm < time.Second || r.unsent > 0 && now.Sub(s.lostAt) < 4*r.trip) {
 			m = toBBR
 		}
-	case now.Sub(s.lostAt) > lease:
+	case now.Sub(s.lostAt) > lease/4:
 		m = toUsual
 	case age > lease, r.unsent > 0 && age > 4*r.trip && roomy:
 		m = renew
