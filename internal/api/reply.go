@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"tally/internal/api/gen/tallyv1"
+	"tally/internal/storage/store"
 	"tally/verify"
 )
 
@@ -13,6 +14,7 @@ type reply struct {
 	outcomes    []*tallyv1.Outcome
 	certificate []byte
 	credit      uint32
+	prover      store.Prover
 }
 
 var replies = sync.Pool{New: func() any { return new(reply) }}
@@ -36,16 +38,16 @@ func (n *session) respond(r *reply, answers []answer, pong, fit bool) *tallyv1.S
 	for i, a := range answers {
 		o := response.GetOutcomes()[i]
 		*o = tallyv1.Outcome{Sequence: a.sequence, Expected: a.expected, Proof: o.GetProof()[:0]}
-		result, proof, err := n.receipt(view, a.Outcome)
+		result, err := n.receipt(a.Outcome, func() (err error) {
+			o.Proof, err = r.prover.Append(o.GetProof(), n.store, a.Index, &view.Certificate.Tail)
+			return err
+		})
 		if err != nil {
 			o.Refusal, _ = n.refuse(err)
-			o.Detail = err.Error()
+			o.Detail, o.Proof = err.Error(), nil
 			continue
 		}
 		o.Index, o.Result = a.Index, result
-		for i := range proof {
-			o.Proof = append(o.Proof, proof[i][:]...)
-		}
 		if view.Certificate != n.sent {
 			n.sent, r.certificate = view.Certificate, view.Certificate.Append(r.certificate[:0])
 			response.Certificate = r.certificate

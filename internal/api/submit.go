@@ -10,7 +10,6 @@ import (
 
 	"tally/internal/api/admission"
 	"tally/internal/api/gen/tallyv1"
-	"tally/internal/replica"
 	"tally/internal/storage/store"
 	"tally/internal/voter"
 	"tally/verify"
@@ -54,24 +53,23 @@ func (s *Server) submit(entries []verify.Entry, sums []uint64, done func([]voter
 	return s.Voter.SubmitSummed(entries, sums, done)
 }
 
-// receipt returns the result and the proof, in a view, of a command that the voter has answered.
-func (s *Server) receipt(view *replica.View, o voter.Outcome) (result []byte, proof []verify.Hash, err error) {
+// receipt returns the result of a command that the voter has answered, and has its proof made.
+func (s *Server) receipt(o voter.Outcome, prove func() error) (result []byte, err error) {
 	if o.Err != nil {
-		return nil, nil, o.Err
+		return nil, o.Err
 	}
 	leaf, err := s.store.Leaf(o.Index)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if leaf != o.Leaf {
-		return nil, nil, errClash
+		return nil, errClash
 	}
-	result, resultErr := s.store.Result(o.Index)
-	proof, proofErr := s.store.ProveInclusion(store.EntryTree, o.Index, view.Size)
-	if err = errors.Join(resultErr, proofErr); err == nil {
+	result, err = s.store.Result(o.Index)
+	if err = errors.Join(err, prove()); err == nil {
 		s.receipts.Add(1)
 	}
-	return result, proof, err
+	return result, err
 }
 
 // refuse says what a client should do about an error, as a stream and a single call put it.
@@ -129,7 +127,11 @@ func (s *Server) submitOne(ctx context.Context, command *tallyv1.Command, submit
 		return nil, errors.New("the command has no receipt yet and may still be saved; send it again under the same id, to any voter")
 	}
 	view := s.Replica.View()
-	result, proof, err := s.receipt(view, outcome)
+	var proof []verify.Hash
+	result, err := s.receipt(outcome, func() (err error) {
+		proof, err = s.store.ProveInclusion(store.EntryTree, outcome.Index, view.Size)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
