@@ -6,14 +6,18 @@ import (
 	"encoding/binary"
 	"io"
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
 	"tally/internal/net/frame"
 )
 
-// keptBuffer is the most memory that an idle direction of a Messages holds on to.
+// keptBuffer is the most memory that an idle Messages holds on to.
 const keptBuffer = 64 << 10
+
+// outgoing is shared by all connections, so that a message is written in memory that is still in the processor's cache.
+var outgoing = sync.Pool{New: func() any { return new([]byte) }}
 
 // Messages is one end of a connection. One goroutine may send while another receives.
 type Messages[Out proto.Message, In any, InPointer interface {
@@ -24,19 +28,19 @@ type Messages[Out proto.Message, In any, InPointer interface {
 	// Limit is the largest frame to receive.
 	Limit int
 
-	out, in []byte
+	in []byte
 }
 
 // Send writes a message with one call to Write.
 func (m *Messages[Out, In, InPointer]) Send(message Out) error {
 	const header = 4
-	framed, err := marshal(append(m.out[:0], make([]byte, header)...), message)
+	out := outgoing.Get().(*[]byte)
+	defer outgoing.Put(out)
+	framed, err := marshal(append((*out)[:0], make([]byte, header)...), message)
 	if err != nil {
 		return err
 	}
-	if cap(framed) <= keptBuffer {
-		m.out = framed
-	}
+	*out = framed
 	binary.BigEndian.PutUint32(framed, uint32(len(framed)-header))
 	_, err = m.Conn.Write(framed)
 	return err
