@@ -178,7 +178,7 @@ func (r *Replica) Trust() verify.Trust { return r.View().Trust }
 
 const (
 	// dutyEvery is how often Run looks for something to log.
-	dutyEvery = 25 * time.Millisecond
+	dutyEvery = 50 * time.Millisecond
 	// retryEvery is the pause after trying to get a state or ids from peers.
 	retryEvery = 250 * time.Millisecond
 )
@@ -190,17 +190,16 @@ func (r *Replica) Run(ctx context.Context) error {
 	defer r.end() // Nobody is left to bring a state back, so Accept must not wait for one.
 	tasks.Go(func() { r.barriers.send(ctx, r.cfg.Log) })
 	tasks.Go(func() { r.snapshots.tend(ctx) })
-	tick := time.NewTicker(dutyEvery)
-	defer tick.Stop()
+	period := dutyEvery
 	if !r.cfg.Voter {
-		tick.Reset(retryEvery) // A learner logs nothing here, and hundreds may share a machine.
+		period = retryEvery // A learner logs nothing here, and hundreds may share a machine.
 	}
 	var duty seatDuty
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-tick.C:
+		case <-time.After(wait.UntilNext(period)):
 		case <-r.wake:
 		}
 		switch s := r.state.Load(); {

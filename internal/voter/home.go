@@ -97,7 +97,7 @@ func (s *session) keepHome(ctx context.Context) error {
 		if err := s.settleHome(ctx); err != nil {
 			return err
 		}
-		wait.Sleep(ctx, homeEvery)
+		wait.Tick(ctx, homeEvery)
 	}
 	return nil
 }

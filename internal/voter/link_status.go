@@ -84,6 +84,6 @@ func (l *peerLink) keepAlarm(ctx context.Context) {
 		case time.Since(since) >= fallbackAlarmAfter:
 			l.cfg.Alarms.Raise(code, fmt.Sprintf("the link to seat %s at %s is on TCP, where each lost packet delays commands: %s", l.seat.Name, l.seat.Address, reason), actions[reason])
 		}
-		wait.Sleep(ctx, untilNext(ackEvery))
+		wait.Tick(ctx, ackEvery)
 	}
 }

@@ -60,13 +60,8 @@ func acknowledge(ctx context.Context, conn *transport.Conn) {
 		if _, err := conn.Write([]byte{ackCurrent}); err != nil {
 			return
 		}
-		wait.Sleep(ctx, untilNext(ackEvery))
+		wait.Tick(ctx, ackEvery)
 	}
-}
-
-// untilNext is the time until the next multiple of a period, so that all who wait for one wake an idle process once.
-func untilNext(period time.Duration) time.Duration {
-	return time.Until(time.Now().Truncate(period).Add(period))
 }
 
 func (v *Voter) receive(conn net.Conn, from string) error {

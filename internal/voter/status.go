@@ -72,7 +72,7 @@ func (s *session) keepWatch(ctx context.Context) error {
 		}
 		clearEnded(v, since, holding)
 		since = holding
-		wait.Sleep(ctx, watchEvery)
+		wait.Tick(ctx, watchEvery)
 	}
 	clearEnded(v, since, nil)
 	return nil

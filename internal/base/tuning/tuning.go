@@ -8,6 +8,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"tally/internal/base/wait"
 )
 
 // maxHeadroom bounds the garbage between collections, beyond the part of the heap that holds pointers.
@@ -75,12 +77,7 @@ func boundHeap(ctx context.Context, percentFor func(heap) int) {
 	const looksPerSecond = 10
 	metrics.Read(samples)
 	var h heap
-	for current := 100; ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(time.Second / looksPerSecond):
-		}
+	for current := 100; wait.Tick(ctx, time.Second/looksPerSecond); {
 		before := samples[2].Value.Uint64()
 		metrics.Read(samples)
 		h = heap{samples[0].Value.Uint64(), samples[1].Value.Uint64(), h.perSecond - h.perSecond/looksPerSecond + samples[2].Value.Uint64() - before}

@@ -17,6 +17,14 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 	return ctx.Err() == nil
 }
 
+var started = time.Now()
+
+// UntilNext is the time until the process's age is a multiple of a period, so that all who wait for one wake an idle process once.
+func UntilNext(period time.Duration) time.Duration { return period - time.Since(started)%period }
+
+// Tick is Sleep until the next multiple of a period.
+func Tick(ctx context.Context, period time.Duration) bool { return Sleep(ctx, UntilNext(period)) }
+
 // Nudge wakes the goroutine that receives from a channel of capacity one. It never blocks:
 // nudges that come before that goroutine looks count as one.
 func Nudge(c chan<- struct{}) {
