@@ -13,7 +13,7 @@ A power cut near a swap stalled the cluster for good in 9 runs of 30, and the si
 |---|---|
 | Put term and slot in the offer | The first release decodes offers strictly, and a false offer could still hold a voter for ever. |
 | Count each source's failures, and take the least | A source that appears late has the lowest count, and is then tried alone for as long as the others have failed. |
-| Give the candidate's address to the voters | The voters do not need that certificate: they hold the votes, and decide the slot again. And any holder of a voter's credential could still stop them with one claim. |
+| Give the candidate's address to the voters | The voters do not need that certificate: they hold the votes, and decide the slot again. And any holder of a voter's credential could still stop them with one claim. It was [added later](a-million-seeds.md), for a certificate without which they have no quorum. |
 
 ## Decision
 While a voter gains nothing, each source that answers gets one turn, the promising ones first. A source that has had its turn cannot end a search early. That is

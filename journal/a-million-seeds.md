@@ -1,91 +1,74 @@
-# A million seeds: 53 failures, and no fork
+# What a million seeds found
 
-At commit 7387262 the simulator ran 1,020,850 seeds of `any` and 921,759 of `sitting`. Each share of the seeds stopped at its first failure,
-so the counts below are not rates. No seed forked. 50 seeds of `sitting` broke `liveness`, and 3 of `any` broke `veto`.
-All 53 fail again under `tally-sim replay --faults MODEL --seed N`. **None is fixed.**
+At commit 7387262 the simulator ran 1,020,850 seeds of `any` and 921,759 of `sitting`. No seed forked. 50 seeds of `sitting` broke `liveness`, and 3 of `any` broke `veto`.
+Each share of the seeds had stopped at its first failure, so those are not rates.
 
-| kind | seeds | what is wrong | saved entries |
+| kind | seeds | at fault | mended by |
 |---|---|---|---|
-| 1. A key made on an empty mount is listed | 28 | the product | none seen lost, but the cluster stops |
-| 2. The newest certificate never reaches the voters | 17 | the simulator's operator | none seen lost |
-| 3. A candidate is rolled back before its swap | 5 | the fault model | none seen lost, but the cluster stops |
-| 4. A revived disk is taken as current | 3 | the simulator's operator | at risk if the veto is overridden |
+| 1. A key made on an empty mount is listed | 28 | the product | the process that wants a key judges whether to ask |
+| 2. Only a candidate holds the newest certificate | 3 | the product | the candidate introduces itself |
+| 3. Nobody holds the newest certificate | 14 | the simulator's operator | it goes by what the machines know |
+| 4. A candidate is put back on its old host before its swap | 5 | the fault model | that counts as a loss in the seat |
+| 5. A copy of a revived disk has signed | 3 | the `veto` check | it leaves out that one certificate |
 
-A script sorted the seeds by their faults and final states. Only a few stories were read message by message, and none of kind 3.
-**Every cause in the code, every remedy and every fix below is from reading only.** No fix or remedy was tried.
+## How the causes were proved
+
+A change to the core gives every seed another story, so a seed that passes afterwards proves nothing. Each cause was therefore tested on the failing commit,
+with one change that draws no random number before the point in question, or with a probe that changes nothing.
+
+| kind | experiment | result |
+|---|---|---|
+| 1 | Report a membership that lists a key of a discarded empty folder | In 28 of 28 |
+| 2 | The operator of kind 3; then also introductions, once the faults have ended | 3 of 3 still stall; then 3 of 3 recover with no permit |
+| 3 | Ask every voter, candidate and learner for its epoch; let the operator go by that | Nobody has the newest in 14 of 14, and one permit recovers each |
+| 4 | Report a swap that seats a key which a revival discarded, and the seat that the model takes as the losing one | In 5 of 5, and it is always another seat |
+| 5 | Note which tails a disk signed on its other host before the old one was revived | The vetoing certificate is one of them in 3 of 3 |
+
+All 53 seeds pass now. Kinds 1 and 2 are pinned by tests that depend on no seed.
 
 ## 1. A key made on an empty mount is listed
 
-**Seen.** Two voters start on empty folders, and their true disks come back untouched. One voter then loses data, which the model allows.
-A new membership is certified after the empty start. In all 28, a voter that started on an empty folder, and had no other loss,
-ends with `Lost:true`. 20 seeds end with two voters lost. In the other 8 only the sound one says so, and the real loss goes unnoticed.
-In 51932561 the spared voter proposes new members at 316.8 ms, before either true disk has started again.
+Two voters went down together, and one was back on an empty folder within 300 ms. The third still had a recent status of the other, counted two proven voters,
+and proposed the empty folder's key. A proposal outlives its process, so it won after the true disks were back. That seat's true disk then rightly counted as lost,
+and a mistake that had lost nothing had used up the one loss that the cluster can bear. The same happened with one mistaken start, if the second voter came back just after it had ended.
 
-**From reading.** The membership lists the key that was made on the empty folder. The true disk does not hold it, so `lost` in `role.go`
-is true, and rightly: that key may have promised something. `mayList` in `permit.go` exists to stop such a proposal. It counts a peer
-as proven by its last status, which can be that of a process that has died. The likely cause is that it counts one such peer while the other asks for a key.
-A mistake that loses nothing thus uses up the one loss that the cluster can bear.
+Only the last option was built. The others fell to a counterexample on paper.
 
-**Operator.** With two voters lost, no permit makes a quorum (R10), so it takes a successor cluster. With one lost and another rolled back unnoticed,
-only one disk is current, so it also takes a successor. A permit there would be a false word, which only R13 could catch.
+| option | verdict |
+|---|---|
+| The proposer counts only statuses that arrived after the request | One of a dead process can arrive late. |
+| The proposer challenges the third voter | That shows the third voter alive after the request, but not the requester alive after that, so the second story stays. A second challenge closes it, at two round trips for each readmission and some state for each seat. |
+| The true disk takes over a key that never voted, on the word of the mark | A reboot erases the mark, and a mount is often mended by one. |
+| The new key confirms its listing in a second slot | The second proposal outlives its process just as the first did. |
+| **The requester asks only while both proven peers echo its own random id** | Every status already carries that echo, the second release's too. It needs no new message or state, and catching up takes longer than the round trip. |
 
-**Fix.** In `internal/consensus/permit.go`, let `mayList` count only statuses known to be newer than the request for the key, and add that to R9.
-A narrower window may remain. Do not excuse these seeds in the model.
+Until then its status names a generation that no seat has, which every build takes as void. The proposer's check is gone.
+The stories `mounts_forgotten_together` and `a_mistaken_start_ends` failed before the change.
 
-Seeds (`sitting`):
-51932561, 52234180, 52272058, 52350966, 52444121, 52481061, 52494524, 52502841, 52561298, 52632489, 52673911, 52744680, 52791388, 53011153,
-53034328, 53090317, 53171575, 53180392, 53444374, 53621377, 53841020, 53902807, 53914627, 53981429, 53992773, 54114233, 54211782, 54502872.
+**What is left cannot be avoided.** A process that both proven peers have answered is, to everybody, a wiped voter, and that must be readmitted with no operator.
+`mounts_forgotten_in_turn` shows that `tally resume` is still enough after one such start, and that two which were both readmitted must be undone one at a time.
 
-## 2. The newest certificate never reaches the voters
+**The price.** A voter that is cut off from one peer is not readmitted until that link heals; the other two are a quorum meanwhile. And a voter of the second release
+can no longer readmit two upgraded ones by its rule of all three. That rule is the one that forked, so the runbook upgrades the third and resumes.
 
-**Seen.** A membership is certified, yet the seated voters end one epoch behind it, with one proven and two unproven. No permit is issued after the faults end.
-In 52023267 and 52203762, only one voter forms the certificate, and it is then wiped. The other signer repeats its signature in vain.
+## 2. Only a candidate holds the newest certificate
 
-**From reading.** `attend` in `operator.go` issues no permit while `provenSeats` is two or more. That counts in the newest membership ever certified,
-which no seated voter knows. In the membership that they do know, R10 needs a permit, so the product is right to wait.
-The surviving signer holds the slot (R1, R5).
+One voter formed the certificate that readmitted another, passed it to a candidate, and lost it. Two sitting voters were then unproven, and knew no address of the candidate.
+We had [decided](a-laggards-source.md) that voters never need such a certificate, since they can decide the slot again. That takes a quorum, and this certificate was what would have made one.
 
-**Operator.** `tally resume`, as the voters' state suggests.
+A follower with the voter role that gets nothing from a source which is behind it now sends that source its address. The address is good for one search, so a dead
+candidate slows nobody. Learners do not introduce themselves: a voter waits for whatever it tries, and a thousand of them may lie. If a learner alone holds the certificate,
+status shows two unproven voters, and `tally resume` is the documented step.
 
-**Fix.** In `internal/testing/sim/operator.go`, count a voter as proven only if it has reached the newest membership itself.
+## 3 to 5. The simulator asked too much
 
-Seeds (`sitting`):
-52023267, 52203762, 52320223, 52330356, 52544197, 52610448, 52911523, 53000958, 53072193, 53100065, 53420886, 53663366, 53942424, 54283851.
+- **3.** After the faults its operator gives no permit while two voters are proven, so that it cannot hide a failed readmission. It counted them in the newest membership ever certified.
+  With that certificate wiped, the surviving signer cannot know that the slot was decided, and R10 needs a permit. The first proposal was to count only voters that had reached
+  the membership themselves. That would have hidden kind 2.
+- **4.** A wiped candidate's pending swap already counted as a loss in its seat, and a revived one's did not. With another seat's loss that makes two, where stopping is right. `any` still plays it.
+- **5.** A disk moves to another host, signs a decided slot there, and comes back as it was, proven by its old mark. It has forgotten no answer, so a permit is safe. But a copy of it has run,
+  so the operator's word is false, and a witness may veto it. The first proposal was to give no permit then. The product would give one if no witness objected, so the simulator still does, and checks it for forks.
 
-In three more, 53332435, 53463953 and 53513341, a machine outside those seats does report the newer epoch. They are put here by their final state alone,
-and whether the voters should have learned from that machine is open.
+## Fresh seeds
 
-## 3. A candidate is rolled back before its swap
-
-**Seen.** A candidate's disk moves to another host, and the old host is revived with the old copy. Another seat loses data.
-The swap goes through, and the new holder ends lost. Four seeds end with two voters lost, and 52521365 with one lost and one unproven.
-
-**From reading.** That is two losses, which `sitting` should not allow. `loseData` in `faults.go` marks a pending swap as orphaned,
-so that the loss falls on the seat. `failOver` does not. The product is right to stop.
-
-**Operator.** A successor cluster, unless two seated disks are truly current.
-
-**Fix.** In `internal/testing/sim/accidents.go`, have a move and a revival orphan the candidate's swaps as `loseData` does.
-
-Seeds (`sitting`): 52521365, 52874399, 53400073, 53503319, 53860105.
-
-## 4. A revived disk is taken as current
-
-**Seen.** A disk moves to another host, and signs there. The old host is revived with the old copy and its mark, and the start keeps its key.
-The other signer is down (52081003), rolled back (52904487) or revived too (52420156). A permit then names no disk that accounts for the certificate.
-No mount is empty in 52420156: "it last ran on another data folder" comes from the moves between hosts.
-
-**From reading.** `start` in `machine.go` counts a kept key as whole, so the operator takes the revived disk as current. By the protocol's definition it is not,
-since a copy of it has run. So the word is false, and R13 is right to refuse. `callRoll` allows for a second process, but not for a revived host.
-Where both signers' disks are gone, the certified slot may survive only with a witness. That is beyond the one loss that Tally promises to bear.
-
-**Operator.** Bring back a disk that signed and run `tally resume` again, or else start a successor. Never override the veto.
-
-**Fix.** In `internal/testing/sim/operator.go`, a revived disk must not count as current in `resume`. Leave the `veto` check as it is.
-
-Seeds (`any`): 52081003, 52420156, 52904487.
-
-## What is left
-
-Kinds 2 to 4 change a fault test, so someone who did not write each change must check that the test is as strict. Then replay all 53,
-and run the seeds that the stopped shares never reached. A changed model may give a seed another story, so pin kind 1 in a test of its own first.
+`tally-sim run --faults MODEL --first N --seeds 1000000 --failures 1000000` goes on past any failure. A million takes five to seven core-hours.

@@ -12,15 +12,10 @@ apart from behaviour that was changed on purpose.
 | `TestDescendantsGetPastABadRelay` | Its successor, `TestLearnersGetPastABadRelay`, had no relay that stalls inside a frame, and none that claims to have pruned. | `TestLearnersGetPastARelayThatOnlyPretends`. The feed passed it unchanged. |
 | `TestWhatEarlierVersionsStoredStillOpens` | It took exit code 7, "result not proved", for the receipts of every release. | Only the first release's may give 7, and they must. |
 | Upgrades of learners | No test had a learner of the last release under upgraded voters. Every such learner went stale, unseen by `tally status`. | Voters [feed them](feeding-old-learners.md). `TestLearnersOfTheLastReleaseServeThroughARollingUpgrade` runs the real old binary. |
+| The checker's cuts | A healed cut used to reset the connections half of the time, and no longer did. | It does again, with real packets too. |
+| The checker's upgrade | No voter lost its data or its mark while another ran the old build. | Voters are rebooted, wiped, rolled back, restored, corrupted and swapped between the upgrade's steps. |
 
-## Milder, and still so
-
-| test | what is lost |
-|---|---|
-| The checker's cuts | A healed cut used to reset the connections half of the time. Now only kills and restarts end them. |
-| The checker's upgrade | No voter loses its data or its mark while another runs the old build, as the runbook asks. At 536a348 that was played. Each upgrade and each step back still makes one voter unproven. In a separate trial, under load and with retention, an old and a new voter and learner were each wiped in a mixed cluster, and came back alone. |
-
-Its other changes are stricter: faults come more often, a stop has 10 s and not 20, and `resume` needs witnesses.
+The checker's other changes are stricter: faults come more often, a stop has 10 s and not 20, and `resume` needs witnesses.
 
 ## Changed with the behaviour, and as strict
 
@@ -82,7 +77,7 @@ Several answered a failure, often on an overloaded machine, by changing the test
 | `TestNoErrorThatDeniesSavingMatchesACommandThatWasSent` | The client need no longer take 2,000 commands at once. The check that the test is named for is the same. |
 | `TestAnArchiveThatIsUnmountedLaterIsNotFilledAgain` | A barrier now precedes the unmount, so no voter meets the empty mount point before it has the archive's fact. That race is untested, and no test aims at the fix that came with it, `KnownNow`. |
 | CI's parallel steps | Their files are in memory, and fewer packages run at once, so they meet no slow syncs. A power cut there cannot see a sync that the lowest layer only pretended. `tracedisk`, `diskfaults -full` and the lab's race run still use the disk. |
-| The checker's rig | The two losses under "Milder, and still so" are confirmed. Also, the test of independence no longer covers the rig, which now shares the lab's code. |
+| The checker's rig | The test of independence no longer covers the rig, which now shares the lab's code. |
 
 ### Made strict again
 

@@ -31,7 +31,7 @@ stopping, a person, or a fourth voter tells them apart. An exhaustive model of f
 ## What went wrong on the way
 | wrong guess | what showed it | fix |
 |---|---|---|
-| With the floor, a mistaken start leaves no trace | A scripted story: the healthy voter had proposed a membership with the mistaken processes' keys. Proposals outlive processes, so it won under the permit, and a true disk became a lost one. The test on real processes had passed by luck | a key is proposed only with a quorum in sight |
+| With the floor, a mistaken start leaves no trace | A scripted story: the healthy voter had proposed a membership with the mistaken processes' keys. Proposals outlive processes, so it won under the permit, and a true disk became a lost one. The test on real processes had passed by luck | a key is asked for only once both proven peers have answered that very process; [a first fix](a-million-seeds.md) left a window |
 | Only what a disk held at its start accounts for a certificate | The simulator demands that a true word is never vetoed. In one of 2,000 seeds a restarted voter had learned a decision and signed it, and the other signer was left out | slots that the process has signed count too |
 | A voter back on its old host, with its old disk and mark, has recovered once it votes | One stall in 2,000 seeds: the key that its other disk had asked for was listed later, which made a second loss | the simulator's model; the product rightly stopped |
 | Dropping a retired voter's batches touches only other lanes | A panic in 5,000 seeds, when a peer had sent a voter its own batch back | a voter's own lane takes nobody's batches |

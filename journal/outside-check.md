@@ -88,12 +88,12 @@ With fault 4 mended too, ten rolling upgrades from 536a348 passed under 758 faul
 
 At 7387262, with faults 5 and 6 mended: one schedule on each of 114 VMs, most of three cores. 90 ran a minute of faults, and 24 were rolling upgrades from 536a348 of 40 s. In all there were 9,975 faults,
 56 old clusters and 30 successors. No history forked, no confirmed entry was lost and no answer was wrong. Every upgrade passed. Three of the other schedules failed, and none was run again.
-Their causes are from reading the logs. The first is mended, and the checker's two are not:
+All three are mended:
 
 | seed | what was seen | cause |
 |---|---|---|
 | 512357201454 | `tally resume` refused a true word, and advised a successor. A second later it judged the right voters | **The product's.** Three retired machines had come back with old disks at the genesis's addresses, while the sitting voters were restarting. The command took the retired ones for the cluster, and a learner's later certificate vetoed them. It now names the sitting voters and looks for them, with a test |
-| 493358063905 | No recovery in time | The checker's. It kept c dead, cut a's power again after `resume --without c`, and never gave that command a second time. The product waited, as it must |
-| 954613623043 | `lstat` of a voter's data folder failed | The checker's own file operation, on a folder that was not there. Which of its faults had removed it is not known |
+| 493358063905 | No recovery in time | The checker's. It kept c dead, cut a's power again after `resume --without c`, and never gave that command a second time. The product waited, as it must. The operator now gives it whenever one of the two is unproven |
+| 954613623043 | `lstat` of a voter's data folder failed | The checker's. It cut a newcomer's power 14 ms after its first start, before the folder was made, and the traced disk took that for an error. A test provokes it |
 
 After that mend, at e364b0d, eight more schedules of a minute passed, with 764 faults. That is far short of the hour that a full check takes.
