@@ -56,13 +56,11 @@ func (h *Hasher) Hash(c *Checkpoint) error {
 	}
 	trees := map[string]*tree{}
 	for _, table := range frozen.Provable {
-		var version tableVersion
-		var err error
-		if t := h.trees[table.Name]; t != nil && !table.First {
-			version, err = t.update(table)
-		} else {
-			version, err = newTree(table, c.Facts.cipher("table "+table.Name))
+		t := h.trees[table.Name]
+		if t == nil || table.First {
+			t = newTree(c.Facts.cipher("table " + table.Name))
 		}
+		version, err := t.update(table)
 		if err != nil {
 			return fmt.Errorf("hash the table %q: %w", table.Name, err)
 		}

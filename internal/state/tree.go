@@ -2,6 +2,7 @@ package state
 
 import (
 	"crypto/cipher"
+	"errors"
 	"runtime"
 	"slices"
 	"sync"
@@ -109,24 +110,20 @@ func (t *tree) hashGroups(table *machine.FrozenTable, nodes []verify.Hash, worke
 	return nil
 }
 
-// newTree hashes every row. No reader has proofs until it is done, so it takes half of the processors.
-func newTree(table *machine.FrozenTable, salts cipher.Block) (tableVersion, error) {
-	t, workers := &tree{salts: salts, newest: &undo{}}, max(1, runtime.GOMAXPROCS(0)/2)
-	level := newLevel(groups(table.Len))
-	if err := t.hashGroups(table, level, workers, func(g int) int { return g }); err != nil {
-		return tableVersion{}, err
+// hashLevel is hashGroups for any height. The level below must be up to date.
+func (t *tree) hashLevel(table *machine.FrozenTable, height int, nodes []verify.Hash, workers int, place func(int) int) error {
+	if height == 0 {
+		return t.hashGroups(table, nodes, workers, place)
 	}
-	for t.levels = append(t.levels, level); len(level) > 1; t.levels = append(t.levels, level) {
-		below := level
-		level = newLevel((len(below) + 1) / 2)
-		share(len(level), workers, func(from, to int) {
-			for i := from; i < to; i++ {
-				level[i] = verify.Parent(below, i)
-			}
-		})
-	}
-	return tableVersion{table, t, t.newest, level[0]}, nil
+	share(len(nodes), workers, func(from, to int) {
+		for i := from; i < to; i++ {
+			nodes[i] = verify.Parent(t.levels[height-1], place(i))
+		}
+	})
+	return nil
 }
+
+func newTree(salts cipher.Block) *tree { return &tree{salts: salts, newest: &undo{}} }
 
 // newLevel leaves room to grow. A large one has huge pages, since it is read at random.
 func newLevel(nodes int) []verify.Hash {
@@ -136,24 +133,35 @@ func newLevel(nodes int) []verify.Hash {
 	return make([]verify.Hash, nodes, 2*nodes)
 }
 
-// update hashes what has changed since the version before, which must have been the last one given.
-// It takes an eighth of the processors at most, so that it leaves a node's other work alone.
+// update hashes what has changed since the version before, which must have been the last one given. It takes an eighth
+// of the processors at most, so that it leaves a node's other work alone, but half while no reader has proofs yet.
 func (t *tree) update(table *machine.FrozenTable) (tableVersion, error) {
-	var p patch
-	for g := range table.Changed() {
-		p.places = append(p.places, uint32(g))
-	}
 	workers := max(1, runtime.GOMAXPROCS(0)/8)
-	p.nodes = make([]verify.Hash, len(p.places))
-	if err := t.hashGroups(table, p.nodes, workers, func(i int) int { return int(p.places[i]) }); err != nil {
-		return tableVersion{}, err
+	if len(t.levels) == 0 {
+		workers = max(1, runtime.GOMAXPROCS(0)/2)
 	}
-	for height, width := 0, groups(table.Len); len(p.places) > 0; height, width = height+1, (width+1)/2 {
-		t.swap(height, width, p)
+	var places []uint32
+	for g := range table.Changed() {
+		if len(t.levels) == 0 || g >= len(t.levels[0]) {
+			break
+		}
+		places = append(places, uint32(g))
+	}
+	for height, width := 0, groups(table.Len); ; height, width = height+1, (width+1)/2 {
+		// No earlier version has the nodes that are added, so they are hashed in place and need no undoing.
+		old := t.grow(height, width)
+		p := patch{places, make([]verify.Hash, len(places))}
+		err := errors.Join(
+			t.hashLevel(table, height, p.nodes, workers, func(i int) int { return int(p.places[i]) }),
+			t.hashLevel(table, height, t.levels[height][old:], workers, func(i int) int { return old + i }))
+		if err != nil {
+			return tableVersion{}, err
+		}
+		t.swap(height, p)
 		if width == 1 {
 			break
 		}
-		p = above(t.levels[height], p.places, workers)
+		places = t.parents(height, places, old < width, old)
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -162,24 +170,23 @@ func (t *tree) update(table *machine.FrozenTable) (tableVersion, error) {
 	return tableVersion{table, t, t.newest, t.levels[len(t.levels)-1][0]}, nil
 }
 
-// above gives the parents of some nodes of a level.
-func above(level []verify.Hash, places []uint32, workers int) patch {
-	parents := make([]uint32, len(places))
+// parents lists the nodes that are already above some changed places of a level, or above the first that was added to it.
+func (t *tree) parents(height int, places []uint32, grown bool, added int) []uint32 {
+	if height+1 == len(t.levels) {
+		return nil
+	}
+	parents := make([]uint32, len(places), len(places)+1)
 	for i, place := range places {
 		parents[i] = place / 2
 	}
-	parents = slices.Compact(parents)
-	nodes := make([]verify.Hash, len(parents))
-	share(len(nodes), workers, func(from, to int) {
-		for i := from; i < to; i++ {
-			nodes[i] = verify.Parent(level, int(parents[i]))
-		}
-	})
-	return patch{parents, nodes}
+	if grown && added%2 == 1 {
+		parents = append(parents, uint32(added/2))
+	}
+	return slices.Compact(parents)
 }
 
-// swap writes a patch into a level of a width. The patch gets the nodes that it replaces, and joins the undo.
-func (t *tree) swap(height, width int, p patch) {
+// grow gives a level a width, and returns the one that it had.
+func (t *tree) grow(height, width int) (old int) {
 	var level []verify.Hash
 	if height < len(t.levels) {
 		level = t.levels[height]
@@ -187,13 +194,20 @@ func (t *tree) swap(height, width int, p patch) {
 	if width > cap(level) {
 		level = append(newLevel(width)[:0], level...)
 	}
-	level = level[:width]
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if height == len(t.levels) {
 		t.levels = append(t.levels, nil)
 	}
-	t.levels[height] = level
+	t.levels[height] = level[:width]
+	return len(level)
+}
+
+// swap writes a patch into a level. The patch gets the nodes that it replaces, and joins the undo.
+func (t *tree) swap(height int, p patch) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	level := t.levels[height]
 	for i, place := range p.places {
 		level[place], p.nodes[i] = p.nodes[i], level[place]
 	}
