@@ -1,6 +1,8 @@
 package stripe
 
 import (
+	"bytes"
+	"math/bits"
 	"sync"
 
 	"github.com/klauspost/reedsolomon"
@@ -30,20 +32,26 @@ func Split(s Seal, payload []byte) *Block {
 // Join rebuilds a block from at least Data different chunks of one seal, which Genuine has accepted.
 func Join(chunks []*Chunk) *Block {
 	s := chunks[0].Seal
-	b := newBlock(s, chunks[0].Bytes)
-	if s.Data > 1 || s.Parity(chunks[0].Index) {
-		b.data = make([]byte, s.chunkBytes()*int(s.Data))
-	}
-	shards := make([][]byte, s.Total)
-	for i := range int(s.Data) {
-		shards[i] = b.dataChunk(i)[:0] // The library rebuilds into the room behind an empty slice.
-	}
+	b, shards := newBlock(s, chunks[0].Bytes), make([][]byte, s.Total)
 	for _, c := range chunks {
-		b.tree[len(b.tree)/2+c.Index], b.hashed = c.leaf, b.hashed|1<<c.Index
-		if s.Parity(c.Index) || s.Data == 1 && c == chunks[0] {
-			shards[c.Index] = c.Bytes
-		} else {
-			shards[c.Index] = append(shards[c.Index], c.Bytes...)
+		shards[c.Index], b.tree[len(b.tree)/2+c.Index], b.hashed = c.Bytes, c.leaf, b.hashed|1<<c.Index
+	}
+	if s.Data == 1 {
+		b.hashed = 1 << chunks[0].Index // Only that one is known to be the payload.
+		return b
+	}
+	// Any chunk keeps the place of a missing one, so that the payload is written once and need not be zeroed first.
+	pieces := make([][]byte, s.Data)
+	for i := range pieces {
+		pieces[i] = shards[i]
+		if pieces[i] == nil {
+			pieces[i] = chunks[0].Bytes
+		}
+	}
+	b.data = bytes.Join(pieces, nil)
+	for i := range pieces {
+		if shards[i] == nil {
+			shards[i] = b.dataChunk(i)[:0] // The library rebuilds into the room behind an empty slice.
 		}
 	}
 	must(coderFor(s.Code).ReconstructData(shards))
@@ -79,6 +87,30 @@ func (b *Block) dataChunk(i int) []byte {
 // code makes the parity and the tree. Most learners never need either.
 func (b *Block) code() {
 	b.chunks = make([][]byte, b.Total)
+	if leaves := b.tree[len(b.tree)/2:][:b.Total]; b.Data == 1 {
+		b.repeat(leaves)
+	} else {
+		b.encode(leaves)
+	}
+	for at := len(b.tree)/2 - 1; at > 0; at-- {
+		b.tree[at] = nodeOf(b.tree[2*at], b.tree[2*at+1])
+	}
+}
+
+// repeat codes a block that travels whole: each chunk is the payload itself, and so all have one leaf.
+func (b *Block) repeat(leaves []Digest) {
+	var leaf Digest
+	if b.hashed == 0 {
+		leaf = leafOf(b.data)
+	} else {
+		leaf = leaves[bits.TrailingZeros32(uint32(b.hashed))]
+	}
+	for i := range b.chunks {
+		b.chunks[i], leaves[i] = b.data, leaf
+	}
+}
+
+func (b *Block) encode(leaves []Digest) {
 	for i := range b.chunks {
 		if b.Parity(i) {
 			b.chunks[i] = make([]byte, b.chunkBytes())
@@ -88,10 +120,7 @@ func (b *Block) code() {
 	}
 	must(coderFor(b.Code).Encode(b.chunks))
 	for i := range (b.Chunks() &^ b.hashed).Each {
-		b.tree[len(b.tree)/2+i] = leafOf(b.chunks[i])
-	}
-	for at := len(b.tree)/2 - 1; at > 0; at-- {
-		b.tree[at] = nodeOf(b.tree[2*at], b.tree[2*at+1])
+		leaves[i] = leafOf(b.chunks[i])
 	}
 }
 
