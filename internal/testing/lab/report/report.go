@@ -94,7 +94,7 @@ type Resources struct {
 	PeakMemoryBytes int64   `json:"peak_memory_bytes"`
 	BytesSent       int64   `json:"bytes_sent"`
 	BytesWritten    int64   `json:"bytes_written"`
-	// LogBytesWritten is the part of a voter's BytesWritten that is in its log files.
+	// LogBytesWritten is the part of a voter's BytesWritten that is in its log files, without the index and the snapshots.
 	LogBytesWritten int64 `json:"log_bytes_written,omitempty"`
 }
 

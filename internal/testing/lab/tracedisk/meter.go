@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"time"
 )
@@ -17,6 +16,7 @@ const (
 
 // Written is what has gone to a node's disk over all its runs, in whole pages and apart from the file system's own records.
 // The kernel's count for a process is several times too high, since it charges a whole large folio for each small write.
+// Log is the part in the files of the log stream, without the index and the snapshots.
 type Written struct{ All, Log int64 }
 
 // meter counts a node's writes, and publishes the counts in its control folder.
@@ -58,7 +58,7 @@ type fileMeter struct {
 }
 
 func (m *meter) forFile(name string) *fileMeter {
-	return &fileMeter{meter: m, isLog: strings.HasSuffix(name, ".seg")}
+	return &fileMeter{meter: m, isLog: filepath.Base(filepath.Dir(name)) == "log"}
 }
 
 // write counts the pages that a write adds to those waiting for the disk, and returns their bytes.

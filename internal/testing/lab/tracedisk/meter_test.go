@@ -12,7 +12,7 @@ func TestAPageCountsOnceForEachSync(t *testing.T) {
 	log.write(5000, 100)
 	log.synced()
 	log.write(5100, 100)
-	m.forFile("index").write(0, 1)
+	m.forFile("index/0.seg").write(0, 1)
 	if want := (Written{All: 4 * pageBytes, Log: 3 * pageBytes}); m.written != want {
 		t.Errorf("got %+v, want %+v", m.written, want)
 	}
