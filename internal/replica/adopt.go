@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 
 	"tally/internal/replica/snapshot"
@@ -80,7 +79,7 @@ func (a *adoption) run(ctx context.Context, folder *snapshot.Folder) (verify.Sta
 	if err != nil {
 		return state, err
 	}
-	draft, err := folder.Take(ctx, manifest, arriving{next: a.next}, math.MaxInt32)
+	draft, err := folder.Take(ctx, manifest, arriving{next: a.next}, snapshot.AtOnce)
 	if err != nil {
 		return state, err
 	}

@@ -1,18 +1,20 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
-	"golang.org/x/time/rate"
-
+	"tally/internal/base/wait"
 	"tally/internal/storage/disk"
 	"tally/machine"
 )
@@ -137,21 +139,25 @@ func (f *Folder) draft(name string) (*Draft, error) {
 	return &Draft{f, name, file}, nil
 }
 
-// Take writes a machine's snapshot at no more than the given bytes a second, so that the log's syncs
-// never queue behind much of it. It checks each part against the manifest on the way.
+// AtOnce is the rate for a disk that has nothing else to do.
+const AtOnce = math.MaxInt64
+
+// diskShare is the part of the disk's time that a paced snapshot may take: one in so many.
+const diskShare = 4
+
+// Take writes a machine's snapshot at no more than the given bytes a second, and more slowly if the disk is slow or
+// busy, so that the log's syncs never queue behind much of it. It checks each part against the manifest on the way.
 func (f *Folder) Take(ctx context.Context, m Manifest, s machine.Snapshot, bytesPerSecond int64) (*Draft, error) {
 	d, err := f.draft(takingName)
 	if err != nil {
 		return nil, err
 	}
-	pace, buf := rate.NewLimiter(rate.Limit(bytesPerSecond), machine.PartSize), make([]byte, machine.PartSize)
+	buf := make([]byte, machine.PartSize)
 	for part := range m.Parts {
 		data, err := readPart(s, m, part, buf)
 		if err == nil {
-			err = pace.WaitN(ctx, len(data))
-		}
-		if err == nil {
-			err = d.writePart(m, part, data)
+			offset, _ := m.span(part)
+			err = d.writePaced(ctx, offset, data, bytesPerSecond)
 		}
 		if err != nil {
 			return nil, errors.Join(err, d.Discard())
@@ -160,8 +166,30 @@ func (f *Folder) Take(ctx context.Context, m Manifest, s machine.Snapshot, bytes
 	return d, nil
 }
 
+func (d *Draft) writePaced(ctx context.Context, offset int64, data []byte, bytesPerSecond int64) error {
+	if bytesPerSecond == AtOnce {
+		return cmp.Or(ctx.Err(), d.write(offset, data))
+	}
+	for piece := range slices.Chunk(data, disk.Piece) {
+		began := time.Now()
+		if err := d.write(offset, piece); err != nil {
+			return err
+		}
+		took, due := time.Since(began), time.Duration(int64(len(piece))*int64(time.Second)/bytesPerSecond)
+		if !wait.Sleep(ctx, min(max(due, diskShare*took)-took, time.Second)) {
+			return ctx.Err()
+		}
+		offset += int64(len(piece))
+	}
+	return nil
+}
+
 func (d *Draft) writePart(m Manifest, part int, data []byte) error {
 	offset, _ := m.span(part)
+	return d.write(offset, data)
+}
+
+func (d *Draft) write(offset int64, data []byte) error {
 	_, err := d.file.WriteAt(data, offset)
 	disk.Drain(d.folder.fs, filepath.Join(d.folder.dir, d.name), offset, int64(len(data)))
 	return err

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -62,6 +63,12 @@ func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 	}
 	f.lastWrite.Store(&unix.CachestatRange{Off: uint64(offset), Len: uint64(len(p))})
 	return f.File.WriteAt(p, offset)
+}
+
+// WriteOut waits for the disk, as the kernel's does.
+func (f *file) WriteOut(offset, length int64) {
+	time.Sleep(f.fs.platter.busyFor())
+	f.File.WriteOut(offset, length)
 }
 
 func (f *file) Truncate(to int64) error {
