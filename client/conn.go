@@ -50,14 +50,21 @@ func (c *Client) keepConnected(place int) {
 		if c.ctx.Err() != nil {
 			return
 		}
+		var others int
 		c.update(func(now time.Time) {
 			c.conns[place] = nil
 			c.router.disconnected(c.router.routes[place], fmt.Errorf("voter %s at %s: %w", seat.Name, seat.Address, err), now)
+			others = c.router.willing()
 		})
 		if time.Since(start) > maxRedial {
 			pause = minRedial
 		}
-		if !wait.Sleep(c.ctx, pause/2+rand.N(pause/2)) { //nolint:gosec // only spreads out the dials
+		// A crowd's handshakes would hold up its commands if they all came at once, so with two voters left there is no hurry.
+		spread := pause / 2
+		if others == verify.Seats-1 {
+			spread = pingInterval
+		}
+		if !wait.Sleep(c.ctx, pause/2+rand.N(spread)) { //nolint:gosec // only spreads out the dials
 			return
 		}
 	}

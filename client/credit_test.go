@@ -98,6 +98,17 @@ func TestABacklogWaitsInTheClientUntilThereIsCredit(t *testing.T) {
 	}
 }
 
+func TestReturnsAtOnceAfterAShortPause(t *testing.T) {
+	atRates(t, func(w *world, perSecond int) {
+		w.grantAll(1000)
+		w.voters[near].pausedUntil = w.now.Add(90 * ms)
+		w.load(perSecond, 100*ms)
+		w.run(100 * ms)
+		w.load(perSecond, time.Second)
+		w.wantHomes(near)
+	})
+}
+
 // A starved voter saves in fits, and withdraws its credit in between.
 func TestASmallQueueIsNeverRefusedForItsAge(t *testing.T) {
 	w := newWorld(t)

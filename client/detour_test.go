@@ -59,3 +59,16 @@ func TestACommandNeedsNoAnswerFromTheVoterThatExpectsIt(t *testing.T) {
 		}
 	})
 }
+
+// A voter that has come back, and was never needed since, has had no trial.
+func TestTheDetourMayUseAVoterThatWasOutEarlier(t *testing.T) {
+	atRates(t, func(w *world, perSecond int) {
+		w.kill(second, time.Second)
+		w.load(perSecond, 5*time.Second)
+		w.leader, w.voters[second].commit, w.voters[far].commit = far, 28*ms, 28*ms
+		w.run(pingInterval)
+		w.kill(near, 3*time.Second)
+		w.load(perSecond, 500*ms)
+		w.wantWorstUnder(31 * ms)
+	})
+}

@@ -12,6 +12,7 @@ import "time"
 //     and now and then when it has become slow.
 //   - A benched voter that is nearer than the present one gets a copy of a command now and then.
 //     It returns when it has kept up with the present voter several times in a row.
+//   - One that only missed a ping returns at once if it soon answers promptly again, and still grants credit.
 const (
 	trialsToPass = 3
 	// receiptsPerRace keeps the races against a slow voter in proportion to the load, however many clients share that.
@@ -41,10 +42,13 @@ func (r *router) chooseHome(now time.Time) {
 		if route.untried && !route.isBenched() && r.home.fit() && route.nearer(r.home) {
 			route.benched, route.passes = now, 0 // its first pongs were slow; it is worth a trial after all
 		}
+	}
+	for _, route := range r.routes {
 		if better(route, r.home, now) {
 			r.home = route
 		}
 	}
+	r.home.untried = false
 	r.chooseDetour()
 	r.home.untried = false
 }
@@ -83,7 +87,11 @@ func (r *router) watch(route *route, now time.Time) {
 		r.bench(route, now)
 	}
 	switch {
-	case r.ignoresPing(route, now), route == r.home && len(r.queue) > 0 && route.stuck(now):
+	case r.ignoresPing(route, now):
+		excusable := !route.isBenched() || route.excusable
+		r.bench(route, now)
+		route.excusable = excusable
+	case route == r.home && len(r.queue) > 0 && route.stuck(now):
 		r.bench(route, now)
 	case route.isBenched() && route != r.home && !route.nearer(r.home) && now.Sub(route.benched) > 2*pingInterval &&
 		route.ponged.After(route.benched) && route.silence(now) == 0:
@@ -133,7 +141,7 @@ func (r *router) ignoresPing(suspect *route, now time.Time) bool {
 // bench stops using a voter while any other is in good standing, and moves its commands.
 func (r *router) bench(route *route, now time.Time) {
 	moved := route.isBenched() && route != r.home
-	route.benched, route.passes = now, 0
+	route.benched, route.passes, route.excusable = now, 0, false
 	if moved {
 		return
 	}

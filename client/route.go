@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -80,6 +81,8 @@ type route struct {
 	passes  int       // trials passed in a row while benched
 	trial   *flight
 	untried bool // it left the bench with no trial, because it seemed no nearer than home
+
+	excusable bool // it is benched for its silence alone
 
 	rival    *flight   // a copy that another voter has answered,
 	rivalDue time.Time // and when this voter must have answered it too
@@ -165,6 +168,20 @@ func (r *route) pong(now time.Time) {
 	r.nextPing = now.Add(min(firstGuess<<min(r.pings, 8), pingInterval))
 	r.pings++
 	r.ponged, r.pinged = r.pinged, time.Time{}
+	r.excuse(now)
+}
+
+// excuse takes back a voter that only paused for a moment. Its first pong is late, so it is asked for another.
+func (r *route) excuse(now time.Time) {
+	switch {
+	case !r.excusable:
+	case !r.isBenched() || !r.grants || r.credit == 0 || now.Sub(r.benched) > maxPause:
+		r.excusable = false
+	case now.Sub(r.ponged) < r.overdue():
+		r.benched, r.excusable = time.Time{}, false
+	default:
+		r.ping(now)
+	}
 }
 
 // distance is the least of the latest round trips, which leaves out queueing and pauses.
@@ -175,12 +192,19 @@ func (r *route) distance() time.Duration {
 	return slices.Min(r.roundTrips[:min(r.pings, len(r.roundTrips))])
 }
 
-// patience is how long a pong may take. The slowest of the latest shows how busy both ends are.
-// One from a known fault does not, and would hide the next fault for seconds.
-func (r *route) patience() time.Duration { return 2*slices.Max(r.usual[:]) + margin }
+// slowPong shows how busy both ends are. It is the slowest of the latest but one: a pong from a hiccup or
+// a known fault would hide the next fault for seconds.
+func (r *route) slowPong() time.Duration {
+	sorted := r.usual
+	slices.Sort(sorted[:])
+	return cmp.Or(sorted[len(sorted)-2], sorted[len(sorted)-1])
+}
+
+// patience is how long a pong may take.
+func (r *route) patience() time.Duration { return 2*r.slowPong() + margin }
 
 // overdue is how long a pong takes before it is worth asking the other voters, to compare.
-func (r *route) overdue() time.Duration { return slices.Max(r.usual[:]) + minPause }
+func (r *route) overdue() time.Duration { return r.slowPong() + minPause }
 
 // nearer reports whether r is nearer than other by more than measurement noise.
 func (r *route) nearer(other *route) bool {
@@ -228,7 +252,11 @@ func (r *route) lateAfter() time.Duration {
 
 // pingDueFor is when a copy that stays unanswered calls for a ping.
 func (r *route) pingDueFor(f *flight) time.Time {
-	return latest(f.sent.Add(r.lateAfter()), r.heard.Add(margin), r.doubted.Add(maxPause))
+	due := latest(f.sent.Add(r.lateAfter()), r.heard.Add(margin))
+	if r.served.After(r.doubted) {
+		return due // only the pings of one stall are spaced
+	}
+	return latest(due, r.doubted.Add(maxPause))
 }
 
 // raceDueFor is when it calls for a race. A voter that grants credit withdraws it when it cannot save, so

@@ -88,10 +88,10 @@ func (r *router) submit(k *call, now time.Time) error {
 	return nil
 }
 
-// overloaded is never true of a queue that one credit would take. A pause makes even the smallest queue old,
+// overloaded is never true of a queue that is small beside the credit. A pause makes even the smallest queue old,
 // and a voter cuts its credit only in a real overload.
 func (r *router) overloaded(now time.Time) bool {
-	if len(r.queue) <= r.share(r.home) {
+	if len(r.queue) <= r.share(r.home)/2 {
 		return false
 	}
 	serving := now.Sub(r.home.served) < max(maxPause*3/4, r.home.latency)
@@ -245,6 +245,16 @@ func (r *router) connected(to *route, now time.Time) {
 	to.ping(now)
 	r.chooseHome(now)
 	r.drain(now)
+}
+
+// willing counts the voters that take commands.
+func (r *router) willing() (n int) {
+	for _, route := range r.routes {
+		if route.willing() {
+			n++
+		}
+	}
+	return n
 }
 
 // disconnected forgets a connection. The voter comes back benched: one that has just restarted
