@@ -180,6 +180,9 @@ func (q *Queue) fill(b *Batch) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	now := time.Since(q.started)
+	if backedUp {
+		q.window.heldByLinks(now)
+	}
 	paced := window{limit: q.limit(now), base: q.window.base}
 	q.allowed, q.pacedAt = min(q.allowed+paced.pace(now-q.pacedAt), paced.pace(2*paceStep)), now
 	for !backedUp && b.cost < min(q.room(now), q.allowed) && !b.Full() {

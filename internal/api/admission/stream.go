@@ -9,9 +9,11 @@ import (
 )
 
 const (
-	// All streams together are offered this many windows. One is in the lane, and the others cover the trip to far
+	// All streams together are offered this many windows. One is in the lane, and the other covers the trip to far
 	// clients, so that the lane never runs dry.
-	creditWindows = 3
+	creditWindows = 2
+	// restingCredit is the least that they are offered until there is an overload.
+	restingCredit = 12 << 20
 	// A stream that uses its credit gets up to this many times as much with its next answer.
 	creditGain = 4
 	// Each stream may have this much in hand however many there are, and this many commands however large.
@@ -104,7 +106,7 @@ func (s *Stream) credit(now time.Duration) int {
 	q, used := s.queue, s.inHand
 	offered := creditWindows * q.window.limit
 	if !q.strain.overloaded(now) {
-		offered = max(offered, creditWindows*restingWindow)
+		offered = max(offered, restingCredit)
 	}
 	if now-s.peakAt < peakMemory {
 		used = max(used, s.peak)

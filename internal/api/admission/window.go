@@ -6,8 +6,9 @@ import (
 )
 
 const (
-	// The window rests at a size that takes the backlog of a change of leader, or a burst, all at once.
+	// The window rests at a size that takes a burst, or the backlog of a stall of restingStall, all at once.
 	restingWindow = 4 << 20
+	restingStall  = 60 * time.Millisecond
 	minWindow     = 32 << 10
 	maxWindow     = 12 << 20
 	// spareWindow is added to what the measured rate calls for. Where the three lanes share a bottleneck,
@@ -21,10 +22,17 @@ const (
 	standingDelay = 30 * time.Millisecond
 	standingFor   = 50 * time.Millisecond
 
+	// While the links hold a lane back they keep their own queues short, and each lane's commands wait behind
+	// the others' too. So its delay says nothing of the base, and the window only guards against a worse limit.
+	narrowDelay  = 45 * time.Millisecond
+	narrowMemory = 2 * time.Second
+
 	// A full lane halves its window at each turn of the second, for two rounds, to see the latency without a queue.
 	// All three do that together, since they may share the queue.
+	// One that has only just filled is working off a stall, and would fall further behind.
 	probeEvery  = time.Second
 	probeRounds = 2
+	probeAfter  = 200 * time.Millisecond
 )
 
 // window is how much a voter may have in its lane. It follows the delay of the commands, so it finds the limit
@@ -36,6 +44,8 @@ type window struct {
 	base  time.Duration // the latency without a queue
 
 	lateSince time.Duration // zero unless every command since then was late
+	easeAt    time.Duration // when a round last ended with room to spare
+	narrowTo  time.Duration // until when the links count as the limit
 	round     round
 	recent    [3]round // before that one
 	before    round    // the last before the cuts or the probe that are under way, or zero
@@ -47,7 +57,8 @@ type round struct {
 	total             float64 // of the latencies, weighted by cost
 	saved             int
 	full              bool
-	rate              float64 // a second, over this round and a few before it
+	steady            float64 // what is saved a second, over this round and a few before it
+	rate              float64 // that, or this round's if it is better
 }
 
 func (r *round) add(now, latency time.Duration, cost int) {
@@ -103,7 +114,8 @@ func (w *window) measure() {
 			saved, seconds = saved+earlier.saved, seconds+length(earlier)
 		}
 	}
-	r.rate = max(float64(r.saved)/max(length(*r), r.least.Seconds()), float64(saved)/seconds)
+	r.steady = float64(saved) / seconds
+	r.rate = max(float64(r.saved)/max(length(*r), r.least.Seconds()), r.steady)
 	copy(w.recent[1:], w.recent[:])
 	w.recent[0] = *r
 }
@@ -126,8 +138,10 @@ func (w *window) judge(r round) {
 			w.limit, w.before = w.before.sustaining(w.base+targetDelay)+spareWindow, round{}
 		}
 	case !r.full && !standing:
-		w.limit, w.before = w.limit+(restingWindow-w.limit)/32, round{}
-	case r.end/probeEvery != r.start/probeEvery:
+		w.rest(r)
+	case r.end < w.narrowTo:
+		w.limit, w.before = max(int(r.steady*(w.base+narrowDelay).Seconds())+spareWindow, w.limit*7/8), round{}
+	case r.end/probeEvery != r.start/probeEvery && r.end-w.easeAt > probeAfter:
 		w.limit, w.before, w.probe = r.sustaining(min(aim, r.least))/2, cmp.Or(w.before, r), probe{probeRounds, round{start: r.end}}
 	case r.least <= aim:
 		w.limit, w.before = max(w.limit, r.sustaining(aim)+spareWindow), round{}
@@ -135,6 +149,19 @@ func (w *window) judge(r round) {
 		w.shrink(r, aim)
 	}
 }
+
+// rest lets the window of a lane that has room drift to its resting size, and keeps it well above the lane's use.
+func (w *window) rest(r round) {
+	needed := r.sustaining(w.base + restingStall)
+	w.limit += (max(restingWindow, needed) - w.limit) / 32
+	if needed > restingWindow {
+		w.limit = max(w.limit, (w.limit+needed)/2)
+	}
+	w.before, w.easeAt = round{}, r.end
+}
+
+// heldByLinks notes that the lane has had to wait for its links.
+func (w *window) heldByLinks(now time.Duration) { w.narrowTo = now + narrowMemory }
 
 // shrink aims at the round's rate with less delay. Once cuts have halved the window, what delay is left is
 // not this lane's doing, and starving the lane would not end it. If that is much, the way has got longer.
