@@ -60,9 +60,13 @@ func (c *Core) hedgeDue() (suspect int, due bool) {
 		Leading: leader == c.me, Busy: c.busy(), Quiet: quiet, Lateness: c.lateness(), Stalled: c.stalled(),
 		Deaf: c.since(c.progress.deafAt), Excused: c.since(c.progress.excusedAt), Margin: c.margin(), Patience: c.patience(),
 	}
+	if c.queueing().Crowded {
+		w.Patience *= 2
+	}
 	if !w.Leading {
 		w.LeaderSilent, w.ThirdSilence = c.silent(leader), c.since(c.peers[third(c.me, leader)].heard)-c.restSlack()
-		w.LeaderAiling = c.late(leader) || c.syncTimeOf(leader) > 2*w.Margin
+		w.Relayed = c.since(c.peers[leader].heard) > c.cfg.Timing.Patience && quiet < w.Margin
+		w.LeaderAiling = c.late(leader) && !c.queueing().Crowded || c.syncTimeOf(leader) > 2*w.Margin
 	}
 	switch c.cfg.Timing.Judge(w) {
 	case policy.Hedge:

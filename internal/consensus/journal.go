@@ -43,7 +43,7 @@ type journal struct {
 	syncingBytes     int
 	held             []heldMessage
 
-	askedAt, syncTime time.Duration
+	askedAt, syncTime time.Duration // when the last sync began, and how long the last finished one took
 }
 
 type heldMessage struct {
@@ -101,7 +101,7 @@ func (c *Core) Synced(now Clock) {
 	assert(j.syncing > j.durable, "R9: a sync is reported once, after it was asked for")
 	j.durable, j.syncing = j.syncing, 0
 	j.unsynced -= j.syncingBytes
-	j.syncTime = smooth(j.syncTime, c.since(j.askedAt))
+	j.syncTime = c.since(j.askedAt) // not smoothed, or disks that slow down together would each blame another
 	n := 0
 	for ; n < len(j.held) && j.held[n].record <= j.durable; n++ {
 		c.send(j.held[n].Peer, j.held[n].Message)

@@ -122,7 +122,10 @@ func (c *Core) Receiving() (receiving [seats]bool) {
 	if !c.seated() || !c.admitted() {
 		return receiving
 	}
-	l := c.lane(c.boot)
+	l, slack := c.lane(c.boot), 2*c.margin()
+	if c.queueing().Crowded {
+		slack += c.cfg.Timing.Lagging()
+	}
 	for _, seat := range [...]int{(c.me + 1) % seats, (c.me + 2) % seats} {
 		p, delivered := &c.peers[seat], &l.delivered[seat]
 		if p.status.Lanes[c.me] == c.boot {
@@ -132,7 +135,7 @@ func (c *Core) Receiving() (receiving [seats]bool) {
 		if next := l.batches[delivered.count+1]; next != nil {
 			waited = max(waited, next.at)
 		}
-		receiving[seat] = c.fresh(seat) && (delivered.count >= l.have || c.since(waited) < min(p.quickest, c.cfg.Timing.Fresh())+2*c.margin())
+		receiving[seat] = c.fresh(seat) && (delivered.count >= l.have || c.since(waited) < min(p.quickest, c.cfg.Timing.Fresh())+slack)
 	}
 	return receiving
 }

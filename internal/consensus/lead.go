@@ -54,6 +54,8 @@ func (c *Core) leaderValue() Value {
 	t, passed := &c.term, min(c.since(c.term.judgedAt), c.cfg.Timing.Idle)
 	if m := c.survey(); rival == c.me || c.queueing().Crowded || !m.ClearlyBetter(rival, c.me) {
 		passed = -passed
+	} else if c.unheard() {
+		passed *= unheardHaste
 	}
 	t.outdone, t.judgedAt = max(t.outdone+passed, 0), c.now.Mono
 	if t.outdone > c.cfg.Timing.Settle || c.leaving && rival != NoLeader || !c.fitToLead(c.me, v.Next, members) && v.Members != "" {
@@ -64,6 +66,19 @@ func (c *Core) leaderValue() Value {
 	}
 	v.Cut, v.Now = c.cut(), c.currentTime()
 	return v
+}
+
+// unheardHaste shortens the wait of a leader that a peer no longer hears. That is no noise, and costs the peer a detour.
+const unheardHaste = 4
+
+// unheard reports that a peer speaks, and has long answered nothing that this voter said.
+func (c *Core) unheard() bool {
+	for seat := range seats {
+		if seat != c.me && !c.silent(seat) && c.roundTrip(c.me, seat) > c.usual(seat)+c.cfg.Timing.Jump() {
+			return true
+		}
+	}
+	return false
 }
 
 // cut takes in every batch in hand. Of a seat that is very distant from both others it takes only what the near one

@@ -26,7 +26,7 @@ type progress struct {
 	own          Status
 }
 
-// wake forgets how far the peers are, after a long pause of this process. What waited in its sockets is old news.
+// wake forgets how far the peers are, after a long pause of this process or its links. What waited in its sockets is old news.
 func (p *progress) wake(now time.Duration) {
 	p.wokeAt, p.lagging, p.heard, p.furthest, p.target = now, true, false, Position{}, Position{}
 }
@@ -50,6 +50,9 @@ func (c *Core) see(s *Status) {
 
 func (c *Core) judgeProgress() {
 	p, timing := &c.progress, c.cfg.Timing
+	if c.isolated() {
+		p.wake(c.now.Mono)
+	}
 	if c.seated() && c.current() {
 		p.graceUntil = c.now.Mono + timing.Grace()
 	}
@@ -57,7 +60,7 @@ func (c *Core) judgeProgress() {
 	c.excuse(c.base.order.next.Before(p.target) && waited > timing.Behind())
 	if c.base.order.next.Before(p.target) {
 		// While its peers' messages carry it forward, the feed would only bring the same bytes again.
-		p.following = p.following || waited > timing.Lagging() || min(waited, c.since(p.at)) > timing.Behind()
+		p.following = p.following || waited > timing.Lagging() || min(waited, c.since(p.at)) > timing.Behind() && !c.queueing().Crowded
 		p.lagging = p.lagging || waited > timing.Lagging()
 		return
 	}
@@ -68,6 +71,15 @@ func (c *Core) judgeProgress() {
 	}
 	p.following = p.following && !p.selfReliant
 	p.target, p.since = p.furthest, c.now.Mono
+}
+
+// isolated reports that no peer has been heard for long. What comes first after that has waited on the way.
+func (c *Core) isolated() bool {
+	if !c.seated() {
+		return false
+	}
+	heard := max(c.peers[(c.me+1)%seats].statusAt, c.peers[(c.me+2)%seats].statusAt)
+	return heard != longAgo && c.since(heard) > c.cfg.Timing.Keep
 }
 
 // excuse starts the wait for this voter's batches afresh while it is behind, and when its links recover.

@@ -49,11 +49,11 @@ func (c *Core) sendSlot(to string, s recentSlot) {
 	c.send(to, s.Decided)
 }
 
-// relaySlots passes each certified slot, once, to a peer that has asked for the leader's lane, since it misses the leader's
-// cuts too. That goes on until the peer has the end of that leader's term.
+// relaySlots passes each certified slot, once, to a peer that has asked for the third voter's lane, since it misses that
+// one's cuts and signatures too. Once that one is gone, it goes on only until the peer has the end of its term.
 func (c *Core) relaySlots(seat int) {
 	p, owner := &c.peers[seat], third(c.me, seat)
-	misses := p.status.Relay[owner] && (owner == c.term.plan.Leader || p.status.Certified.Term < c.term.number)
+	misses := p.status.Relay[owner] && (!c.silent(owner) || owner == c.term.plan.Leader || p.status.Certified.Term < c.term.number)
 	if !misses || !c.fresh(seat) || c.late(seat) || len(c.recent) == 0 || p.status.Certified.Before(c.recent[0].At) {
 		return
 	}

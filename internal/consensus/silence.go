@@ -29,17 +29,41 @@ func (c *Core) margin() time.Duration {
 	if leader := c.term.plan.Leader; leader != NoLeader {
 		noise = c.peers[leader].noise
 	}
-	return c.cfg.Timing.Margin(noise, min(c.peers[0].quickest, c.peers[1].quickest, c.peers[2].quickest), c.now.Mono)
+	return c.cfg.Timing.Margin(noise, c.quickest(), c.now.Mono)
+}
+
+func (c *Core) quickest() time.Duration {
+	return min(c.peers[0].quickest, c.peers[1].quickest, c.peers[2].quickest)
 }
 
 // CrowdedUntil says until when this voter's links are full.
-func (c *Core) CrowdedUntil(t time.Duration) { c.progress.crowdedUntil = t }
+func (c *Core) CrowdedUntil(t time.Duration) {
+	c.progress.crowdedUntil = max(c.progress.crowdedUntil, t)
+}
+
+// Mending says that a peer's messages keep coming, and wait behind one that was lost. So it is not silent.
+// Parity mends a stray loss at once, and a wait that lasts is the first sign of a full link.
+func (c *Core) Mending(now Clock, identity string) {
+	c.tick(now)
+	seat, ok := c.members.SeatOf(identity)
+	if !ok || c.since(c.peers[seat].heard) < c.cfg.Timing.Silence/2 {
+		return
+	}
+	c.peers[seat].heard = now.Mono
+	c.CrowdedUntil(now.Mono + 2*c.cfg.Timing.Silence)
+}
 
 func (c *Core) queueing() policy.Queueing {
 	return policy.Queueing{Deaf: c.since(c.progress.deafAt), Crowded: c.now.Mono < c.progress.crowdedUntil}
 }
 
-func (c *Core) silent(seat int) bool { return c.since(c.peers[seat].heard) > c.margin()+c.restSlack() }
+func (c *Core) silent(seat int) bool {
+	p, limit := &c.peers[seat], c.margin()
+	if seat == c.term.plan.Leader {
+		limit = c.cfg.Timing.Absence(p.noise, c.quickest(), c.now.Mono)
+	}
+	return c.since(p.heard) > limit+c.restSlack()
+}
 
 // LinkDown says that the last connection from a transport identity has ended, so that its silence need not be waited out.
 func (c *Core) LinkDown(identity string) {

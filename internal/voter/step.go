@@ -32,7 +32,11 @@ func (s *session) step(e event) {
 		s.mu.Lock()
 	}
 	if !s.over() {
-		out := s.core.Flush(s.voter.clock())
+		now := s.voter.clock()
+		for peer := range s.voter.links.endpoint.Mending() {
+			s.core.Mending(now, peer)
+		}
+		out := s.core.Flush(now)
 		todo = s.dispatch(out, todo)
 		s.prepare(out)
 	}

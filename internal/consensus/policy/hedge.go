@@ -15,6 +15,7 @@ type Watch struct {
 	Excused time.Duration // since its batches were late through its own fault
 
 	LeaderSilent bool
+	Relayed      bool // its cuts still come, through the third voter
 	ThirdSilence time.Duration
 	// LeaderAiling: its link or disk has got much slower. One that is merely outdone hands over by itself,
 	// which costs far less than a hedge that races its proposals.
@@ -41,6 +42,8 @@ func (t Timing) Judge(w Watch) Verdict {
 	case w.Quiet > t.Idle+w.Patience || w.Stalled > w.Patience:
 		return Hedge
 	case w.Leading || w.Deaf < t.Silence:
+		return Wait
+	case w.LeaderSilent && w.Relayed && w.Lateness < t.Jump(): // the leader will hand over, which costs less
 		return Wait
 	case w.LeaderSilent && w.Busy && w.ThirdSilence < t.Silence:
 		return Replace

@@ -19,6 +19,13 @@ func (t Timing) Margin(leader Noise, quickest, now time.Duration) time.Duration 
 	return max(t.Silence, min(quickest/2, t.Patience), leader.twice.left(now, t.NoiseLife())*3/2)
 }
 
+// Absence is the silence after which a peer is taken to be gone. It is the margin, or a little less for a peer whose
+// messages have come without a hiccup, since each millisecond of it is added to a takeover.
+func (t Timing) Absence(peer Noise, quickest, now time.Duration) time.Duration {
+	steady := max(t.Silence*3/4, quickest/2, peer.twice.left(now, t.NoiseLife())+t.Silence/2)
+	return min(steady, t.Margin(peer, quickest, now))
+}
+
 // fading is the longest of some recent durations. It halves with every life that passes.
 type fading struct{ length, at time.Duration }
 

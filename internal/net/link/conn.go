@@ -32,6 +32,7 @@ type Conn struct {
 	send     engine.Send
 
 	due, worksUntil    atomic.Int64 // by the endpoint's clock
+	mendingUntil       atomic.Int64
 	readable, writable *gate
 
 	mu      sync.Mutex
@@ -157,6 +158,9 @@ func (c *Conn) publish(now time.Duration) {
 	s := c.engine.Status(now)
 	c.secure.Count(s.BytesSent-c.counted.BytesSent, s.BytesReceived-c.counted.BytesReceived)
 	c.counted = s.Counts
+	if arrived, waits := c.engine.Mending(); waits {
+		c.mendingUntil.Store(int64(arrived + mendingFor))
+	}
 	switch {
 	case !s.Ready:
 	case s.Unacknowledged == 0:

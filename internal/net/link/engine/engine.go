@@ -157,3 +157,8 @@ func (e *Engine) Status(now time.Duration) Status {
 		Stalled: s.stalled(now), Loss: s.control.lossy(), Flows: s.flows.working(), PacketSize: s.sizes.largest,
 	}
 }
+
+// Mending says when the last packet came, and whether what has come waits for one that was lost.
+func (e *Engine) Mending() (arrived time.Duration, waits bool) {
+	return e.receiver.arrived, len(e.receiver.early) > 0
+}
