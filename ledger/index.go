@@ -11,13 +11,23 @@ const groupSize = 256
 // wideSize is the same for accounts that were opened in bulk. Their entries are few enough to stay in the processor's cache.
 const wideSize = 4096
 
+// widePlaces is room for the wide entries of 134 million consecutive accounts.
+const widePlaces = 1 << 15
+
 // index finds an account's slot. Accounts are mostly opened in order, so each group of numbers
 // keeps one run of consecutive numbers in consecutive slots, and only the others cost an entry
 // each. It is derived from the rows, and its layout is no part of the state.
 type index struct {
-	wide   map[uint64]slot // of the first of wideSize accounts in consecutive slots, which are in groups too
+	wide   []wideRun // each in the one place that its number gives it, until a later one takes that
 	groups map[uint64]group
 	strays map[uint64]slot
+}
+
+// wideRun is wideSize accounts in consecutive slots, which are in groups too.
+type wideRun struct {
+	first uint64
+	slot  slot // of the first
+	count uint32
 }
 
 type group struct {
@@ -28,12 +38,14 @@ type group struct {
 }
 
 func newIndex() index {
-	return index{wide: map[uint64]slot{}, groups: map[uint64]group{}, strays: map[uint64]slot{}}
+	return index{groups: map[uint64]group{}, strays: map[uint64]slot{}}
 }
 
 func (x *index) find(number uint64) (slot, bool) {
-	if at, found := x.wide[number/wideSize]; found {
-		return at + slot(number%wideSize), true
+	if place := number / wideSize % widePlaces; place < uint64(len(x.wide)) {
+		if run := x.wide[place]; number-run.first < uint64(run.count) {
+			return run.slot + slot(number-run.first), true
+		}
 	}
 	g := x.groups[number/groupSize]
 	if offset := number%groupSize - uint64(g.start); offset < uint64(g.length) {
@@ -65,7 +77,9 @@ func (x *index) overlaps(first, last uint64) bool {
 // add enters count free numbers from first, in the slots from at.
 func (x *index) add(first, count uint64, at slot) {
 	for skip := -first % wideSize; skip+wideSize <= count; skip += wideSize {
-		x.wide[(first+skip)/wideSize] = at + slot(skip)
+		place := int((first + skip) / wideSize % widePlaces)
+		x.wide = append(x.wide, make([]wideRun, max(0, place+1-len(x.wide)))...)
+		x.wide[place] = wideRun{first + skip, at + slot(skip), wideSize}
 	}
 	for count > 0 {
 		key, start := first/groupSize, first%groupSize
