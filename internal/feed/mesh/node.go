@@ -122,7 +122,7 @@ func New(cfg Config) *Node {
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.heard.Store(cfg.Log.Head().Trust.History())
 	if cfg.Voter != nil {
-		n.sealer, n.serving, n.budget = newSealer(n), semaphore.NewWeighted(voterRanges), pace.NewGentleBudget(rangeFloor, mostRate)
+		n.sealer, n.serving, n.budget = newSealer(n), semaphore.NewWeighted(voterRanges), pace.NewGentleBudget(rangeFloor, route.MostRate)
 	} else {
 		n.learner = newLearner(n)
 	}

@@ -63,7 +63,7 @@ type stream struct {
 func newSealer(n *Node) *sealer {
 	s := &sealer{Node: n, wake: make(chan struct{}, 1), cuts: make(chan cut, waitingCuts), keeper: roster.NewKeeper(time.Now()), askers: map[string]roster.Member{}}
 	for _, thin := range []bool{false, true} {
-		s.streams[forest(thin)] = stream{thin: thin, budget: pace.NewGentleBudget(rangeFloor, mostRate)}
+		s.streams[forest(thin)] = stream{thin: thin, budget: pace.NewGentleBudget(rangeFloor, route.MostRate)}
 	}
 	return s
 }
@@ -296,7 +296,7 @@ func (s *sealer) seal(now time.Duration, st *stream, sh shift, c local.Span, bac
 		payload := segment.payload()
 		s.lastSent = max(s.lastSent+1, s.now().Microseconds())
 		if sparse {
-			st.code = st.code.NextSparse(backlog)
+			st.code = st.code.NextSparse(len(payload), backlog)
 		} else {
 			st.code = st.code.Next(len(payload), now-st.sentAt, backlog)
 		}
@@ -308,7 +308,7 @@ func (s *sealer) seal(now time.Duration, st *stream, sh shift, c local.Span, bac
 		b := &block{seal: whole.Seal, whole: whole}
 		s.step(func(now time.Duration) {
 			s.remember(now, b)
-			if len(list) == 1 && st.code.Data > 1 && (st.rate > route.ShareRate || backlog) {
+			if len(list) == 1 && !sparse && st.code.Data > 1 && (st.rate > route.ShareRate || backlog) {
 				s.share(now, b, segment)
 			}
 		})

@@ -24,9 +24,8 @@ const (
 	voterRanges   = 8
 	linkRanges    = 8
 	// Beyond the stream, a voter spends rangeFloor bytes a second on learners' ranges, and as much on a backlog.
-	// While its commands are no slower for it, each may grow until it makes mostRate together with the log.
+	// While its commands are no slower for it, each may grow until it makes route.MostRate together with the log.
 	rangeFloor = 24e6
-	mostRate   = 96e6
 	// rangeBytes ends a range at the next certificate, however many entries were asked for.
 	rangeBytes = 8 << 20
 	// partTime is how long a peer may take to read a megabyte of the range that it asked for.

@@ -33,7 +33,7 @@ func (l *Learner) reconsider(now time.Duration) {
 	if l.latest == nil {
 		return
 	}
-	waiting, waited := 0, l.window.queue
+	waiting, waited := 0, 2*l.window.queue // which goes on growing until the parents have heard
 	for _, b := range l.blocks {
 		if l.held.covers(b.End, b.Time) {
 			continue

@@ -37,6 +37,7 @@ type Block struct {
 	expected               stripe.Set // by the subscriptions, when it was first seen
 	fromParent, fromDetour stripe.Set
 	firstAt, lastAt        time.Duration
+	delayed                time.Duration // beyond the usual, when it was first seen
 	judged                 bool
 	wants                  int
 	wantedAt               time.Duration
@@ -52,7 +53,7 @@ func (h Holding) covers(end uint64, time int64) bool {
 
 // Saw reports a block whose seal is good. It is followed by Got for the chunk that brought it.
 func (l *Learner) Saw(now time.Duration, b *Block) {
-	b.firstAt, b.lastAt = now, now
+	b.firstAt, b.lastAt, b.delayed = now, now, l.window.delayOf(now, b)
 	for i := range b.Chunks().Each {
 		if s := b.Stripe(i); l.takenStripes().Has(s) && (!b.Parity(i) || !l.leanStripes().Has(s)) {
 			b.expected |= 1 << i
@@ -128,8 +129,9 @@ func (b *Block) slack() time.Duration {
 }
 
 // overdue is when it is no longer worth waiting for the rest of a block, or for whatever lies before it.
+// A block that was held up on its way comes in a crowd, which takes a while to pass the relays.
 func (l *Learner) overdue(b *Block) time.Duration {
-	return max(b.lastAt+(hedge+l.spread/2)*b.slack(), b.firstAt+l.tardy.common*5/4)
+	return max(b.lastAt+(hedge+l.spread/2)*b.slack(), b.firstAt+max(l.tardy.common*5/4, min(mostQueue, b.delayed/3)))
 }
 
 // age judges the sources of the blocks that have had their time, and forgets those that are of no more use.

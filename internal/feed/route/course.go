@@ -14,6 +14,7 @@ const (
 	missWeight = 4
 	lateMarks  = 8
 	// settle is how long a new source is not judged after its link is up: a round trip across a continent.
+	// The queue on the learner's own link comes on top.
 	settle = 100 * time.Millisecond
 	// dialTime is how long a new source may take to answer before it is judged all the same.
 	dialTime = 500 * time.Millisecond
@@ -129,7 +130,7 @@ func (l *Learner) markSource(now time.Duration, b *Block, r *record, onTime bool
 		if p := l.peer(r.source); p != nil && p.up {
 			ready = max(r.since, p.upAt) + settle
 		}
-		if b.firstAt < ready || r.bringing(now, b) {
+		if b.firstAt < ready+2*l.window.queue || r.bringing(now, b) {
 			return false
 		}
 	}

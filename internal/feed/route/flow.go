@@ -12,7 +12,9 @@ const (
 	// The sealer runs ahead by what the heads have lately applied in flightTime. That is several times the way
 	// through the forest, so it holds back no live block, and it bounds the queues that a backlog builds.
 	flightTime = 300 * time.Millisecond
-	// mostLive is flightTime of a log at twice the rate that Tally is built for.
+	// MostRate, in bytes a second, is as far as a voter lets a busy log and its backlog go together. It fits a link of 1 Gbit/s.
+	MostRate = 96e6
+	// mostLive bounds the live blocks that go beyond that window. It is flightTime of a log at 55 MB/s.
 	mostLive = 16 << 20
 	// backlogAge is longer than the voters' own stalls and a block's gathering together.
 	backlogAge = 100 * time.Millisecond
@@ -97,7 +99,7 @@ func (f *Flow) Open(now time.Duration, herd Herd, own Holding) bool {
 		return false
 	}
 	// New links after a stall have lost what was queued on the old ones, and the rest of the forest is still opening its own.
-	stalled := f.silent || len(f.flight) > 0 && now-f.flight[0].at > lostAfter
+	stalled := len(f.flight) > 0 && now-f.flight[0].at > lostAfter
 	if stalled && f.restartAt == 0 && now-herd.LinkedAt < LinkTime {
 		f.restartAt = herd.LinkedAt + LinkTime
 	}

@@ -126,7 +126,9 @@ func (n *node) place() { n.step(func() { n.policy.Place(n.now, n.layout.Position
 
 func (n *node) step(report func()) {
 	report()
-	n.apply()
+	if n.policy.stale { // Otherwise nothing has become whole.
+		n.apply()
+	}
 	n.policy.Step(n.now)
 	if due := n.policy.Due(); n.timerAt <= n.now || due < n.timerAt {
 		n.timerAt = due

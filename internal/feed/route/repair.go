@@ -92,7 +92,11 @@ type stretch struct {
 
 // repair asks for what the stripes have not brought, oldest first.
 func (l *Learner) repair(now time.Duration) {
-	l.window.adjust(now)
+	target := queueTarget
+	if l.position.Listed && l.position.Children == 0 {
+		target = leafTarget
+	}
+	l.window.adjust(now, target)
 	l.dropRanges(func(r *Range) bool {
 		return r.done && l.held.covers(r.end, r.time) && (r.first < r.end || r.To <= l.held.Size)
 	})
@@ -229,11 +233,14 @@ func (l *Learner) coming(now time.Duration, b *Block) (chunks stripe.Set) {
 // holders lists, in random order, the peers that have something. It has voters only if no learner has it.
 func (l *Learner) holders(now time.Duration, has func(*peer) bool) []*peer {
 	var learners, voters []*peer
+	dialling := slices.ContainsFunc(l.peers, func(p *peer) bool { return !p.voter && !p.up && !p.failed })
 	for _, p := range l.peers {
 		switch {
 		case !p.up || !has(p):
 		case now < p.restUntil:
 			l.wakeAt(p.restUntil)
+		case p.voter && dialling && now < p.upAt+dialTime: // It has only been the quickest to answer.
+			l.wakeAt(p.upAt + dialTime)
 		case p.voter:
 			voters = append(voters, p)
 		case !l.onlyLate(p):

@@ -107,6 +107,7 @@ func TestAHerdCatchesUpAtTheCostOfOneLearner(t *testing.T) {
 			var took time.Duration
 			_, voter := w.busiest(func() { took = w.awaitCurrent(time.Minute) })
 			atMost(t, "catching up", took, limit)
+			atMost(t, "a voter's uplink", voter, 2.6) // MostRate, and a backlog's parity
 			atMost(t, "what a voter sent, in times what one learner got", voter*took.Seconds()/(took+1250*ms).Seconds(), 1.4)
 		})
 	}
@@ -148,12 +149,17 @@ func TestUnequalLinks(t *testing.T) {
 	}
 }
 
-// Each second some learners fall silent, some restart, some return and some join.
-func TestChurn(t *testing.T) {
+func TestChurn(t *testing.T) { churn(t, *churnLearners, 5e6, 12.5e6) }
+
+// On twenty stripes this many take a quarter of an hour. A light log has the same layout, roster and detours, and a twentieth of the chunks.
+func TestChurnOfTenThousand(t *testing.T) { churn(t, 10_000, 300e3, 3e6) }
+
+// Each second some learners fall silent, some restart, some return and some join. Rates are in bytes a second.
+func churn(t *testing.T, learners int, rate, learnerLimit float64) {
 	t.Parallel()
-	w := newWorld(*churnSeed, *churnLearners, 5e6, 0)
+	w := newWorld(*churnSeed, learners, rate, 0)
 	w.run(2 * time.Second)
-	churning, each := true, max(1, *churnLearners/200)
+	churning, each := true, max(1, learners/200)
 	w.every(time.Second, func() {
 		for i, n := range w.some(2 * each) {
 			if !churning {
@@ -168,8 +174,8 @@ func TestChurn(t *testing.T) {
 		}
 	})
 	learner, voter := w.busiest(func() { atMost(t, "staleness", w.measure(*churnTime), 130*ms) })
-	atMost(t, "a learner's uplink", learner, 2.5)
-	atMost(t, "a voter's uplink", voter, 2)
+	atMost(t, "a learner's uplink", learner*rate, learnerLimit)
+	atMost(t, "a voter's uplink", voter*rate, 10e6)
 	churning = false
 	w.run(13 * time.Second)
 	atMost(t, "catching up at the end", w.awaitCurrent(time.Minute), 0)
@@ -191,7 +197,7 @@ func TestALightLogKeepsFewLinksUntilItGetsBusy(t *testing.T) {
 	}
 	learner, _ := w.busiest(func() { atMost(t, "staleness", w.measure(3*time.Second), 120*ms) })
 	atMost(t, "links for each learner", links(), 7)
-	atMost(t, "a learner's uplink", learner, 8) // A head has twenty children, and two blocks in five pass through it.
+	atMost(t, "a learner's uplink", learner, 5)
 	w.rate = fullRate / 2
 	atMost(t, "staleness as the log gets busy", w.measure(2*time.Second), 700*ms)
 	atMost(t, "staleness after that", w.measure(time.Second), 100*ms)

@@ -6,8 +6,8 @@ import (
 	"tally/internal/feed/stripe"
 )
 
-// While the log is light, a large forest is sparse: each block travels whole on eight stripes, and a learner takes every
-// fourth stripe. So it gets two copies, over five links in place of twenty.
+// While the log is light, a large forest is sparse: each block is coded so that every fourth stripe is enough to rebuild it.
+// So a learner needs five links in place of twenty.
 const (
 	sparseFrom = 100 // learners
 	// The log is busy once it has run sparseBurst bytes ahead of the light rate, and light again after sparseAfter without that.
@@ -48,7 +48,7 @@ func (d *Density) Sparse(learners, bytes int, logTime int64) (sparse, woke bool)
 
 // noteDensity follows the sealer: at once if a block needs all stripes, and after a while of sparse ones.
 func (l *Learner) noteDensity(now time.Duration, b *Block) {
-	if b.Data > 1 || !b.Sparse() && now < l.appetite.denseUntil {
+	if !b.Sparse() && (b.Data > 1 || now < l.appetite.denseUntil) {
 		l.appetite.denseUntil = now + sparseDelay
 	}
 	l.setSparse(now)

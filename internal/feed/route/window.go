@@ -14,6 +14,8 @@ const (
 	mostWindow  = 32 << 20
 	// queueTarget is the delay that ranges may add to the learner's own stripes, and so to its children.
 	queueTarget = 10 * time.Millisecond
+	// One without children delays only itself, and can apply none of those blocks before its ranges have come.
+	leafTarget = 250 * time.Millisecond
 	// windowPeriod covers two blocks, so that one block's burst is not taken for a queue.
 	windowPeriod = 40 * time.Millisecond
 
@@ -56,7 +58,20 @@ func (w *window) observe(now time.Duration, b *Block, s int) {
 	w.usual[s] += (delay - w.usual[s]) / 512
 }
 
-func (w *window) adjust(now time.Duration) {
+// delayOf is how much later a block has come than on the slowest stripe's usual way.
+func (w *window) delayOf(now time.Duration, b *Block) (delay time.Duration) {
+	if b.Sealer != w.sealer || w.known == 0 {
+		return 0
+	}
+	delay = never
+	for s := range w.known.Each {
+		delay = min(delay, now-b.Sent-w.usual[s])
+	}
+	return delay
+}
+
+// adjust takes the delay that ranges may add.
+func (w *window) adjust(now, target time.Duration) {
 	if now-w.since < max(windowPeriod, w.answerTime/2) {
 		return
 	}
@@ -65,10 +80,10 @@ func (w *window) adjust(now time.Duration) {
 		w.queue = 0
 	}
 	switch {
-	case w.queue > queueTarget:
-		w.bytes = max(leastWindow, w.bytes*max(0.5, 0.9-float64(w.queue)/float64(20*queueTarget)))
+	case w.queue > target:
+		w.bytes = max(leastWindow, w.bytes*max(0.5, 0.9-float64(w.queue)/float64(20*target)))
 	case w.full:
-		w.bytes = min(mostWindow, w.bytes*(1.3-0.3*float64(w.queue)/float64(queueTarget)))
+		w.bytes = min(mostWindow, w.bytes*(1.3-0.3*float64(w.queue)/float64(target)))
 	default:
 		w.bytes += (firstWindow - w.bytes) / 16
 	}

@@ -1,7 +1,6 @@
 package route
 
 import (
-	"container/heap"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -17,8 +16,7 @@ import (
 type world struct {
 	random *rand.Rand
 	now    time.Duration
-	events eventQueue
-	serial uint64
+	events [][]func() // by their time, in grains
 
 	rate, link float64 // bytes a second: of the log, and of each learner's link
 	logged     float64
@@ -32,6 +30,7 @@ type world struct {
 	herd    Herd
 	code    stripe.Code
 	sealed  time.Duration
+	next    time.Duration // no block goes before this
 	keeper  *roster.Keeper
 	roster  roster.Roster
 	layout  *roster.Layout
@@ -43,31 +42,12 @@ const (
 	entryBytes = 1000
 	oneWay     = 5 * time.Millisecond
 	ms         = time.Millisecond
+	grain      = 20 * time.Microsecond
 )
-
-type event struct {
-	at     time.Duration
-	serial uint64
-	do     func()
-}
-
-type eventQueue []event
-
-func (q eventQueue) Len() int      { return len(q) }
-func (q eventQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
-func (q eventQueue) Less(i, j int) bool {
-	return q[i].at < q[j].at || q[i].at == q[j].at && q[i].serial < q[j].serial
-}
-func (q *eventQueue) Push(e any) { *q = append(*q, e.(event)) }
-func (q *eventQueue) Pop() any {
-	last := (*q)[len(*q)-1]
-	*q = (*q)[:len(*q)-1]
-	return last
-}
 
 // newWorld has its learners in the roster from the start. A link of zero is as good as unlimited.
 func newWorld(seed uint64, learners int, rate, link float64) *world {
-	w := &world{random: rand.New(rand.NewPCG(seed, 0)), now: 1, rate: rate, link: link, nodes: map[string]*node{}, ends: []uint64{0}, stale: make([]int, 5000)}
+	w := &world{random: rand.New(rand.NewPCG(seed, 0)), now: grain, rate: rate, link: link, nodes: map[string]*node{}, ends: []uint64{0}, stale: make([]int, 5000)}
 	w.keeper = roster.NewKeeper(w.clock())
 	for _, name := range []string{"a", "b", "c"} {
 		w.voters = append(w.voters, w.newNode(name, 0))
@@ -86,20 +66,23 @@ func newWorld(seed uint64, learners int, rate, link float64) *world {
 func (w *world) clock() time.Time { return time.Unix(1e9, 0).Add(w.now) }
 
 func (w *world) after(d time.Duration, do func()) {
-	w.serial++
-	heap.Push(&w.events, event{w.now + d, w.serial, do})
+	at := int((w.now + max(0, d) + grain - 1) / grain)
+	for len(w.events) <= at {
+		w.events = append(w.events, nil)
+	}
+	w.events[at] = append(w.events[at], do)
 }
 
 func (w *world) every(d time.Duration, do func()) { w.after(d, func() { do(); w.every(d, do) }) }
 
 func (w *world) run(d time.Duration) {
-	end := w.now + d
-	for w.events[0].at <= end {
-		e := heap.Pop(&w.events).(event)
-		w.now = e.at
-		e.do()
+	for end := w.now + d; w.now < end; w.now += grain {
+		at := int(w.now / grain)
+		for i := 0; i < len(w.events[at]); i++ { // An event may add another to this very moment.
+			w.events[at][i]()
+		}
+		w.events[at] = nil
 	}
-	w.now = end
 }
 
 func (w *world) head() Holding {
@@ -132,25 +115,28 @@ func (w *world) seal() {
 		}
 	}
 	w.herd.Update(w.now, heads, head.Size)
-	if !w.flow.Open(w.now, w.herd, head) || w.flow.Cursor == head.Size {
+	if w.now < w.next || !w.flow.Open(w.now, w.herd, head) || w.flow.Cursor == head.Size {
 		return
 	}
 	end := w.certificateAt(min(head.Size, w.flow.Cursor+uint64(w.flow.BlockBytes()/entryBytes)))
-	if wait := Gather(w.layout.Len(), w.rate); w.now-w.sealed < wait && (end == head || w.now-w.sealed < wait*time.Duration(end.Size-w.flow.Cursor)/2000) {
-		return
-	}
 	backlog := w.flow.Backlog(w.now, time.Duration(head.Time-end.Time)*ms)
 	b := &Block{First: w.flow.Cursor, End: end.Size, Time: end.Time, Backlog: backlog, Sent: w.now}
 	b.Bytes = int(b.End-b.First) * entryBytes
 	sparse, woke := w.density.Sparse(w.layout.Len(), b.Bytes, b.Time)
 	b.Code = w.code.Next(b.Bytes, w.now-w.sealed, backlog)
 	if sparse {
-		b.Code = w.code.NextSparse(backlog)
+		b.Code = w.code.NextSparse(b.Bytes, backlog)
 	}
 	w.code, w.sealed = b.Code, w.now
-	if woke {
-		w.sealed += LinkTime
-	} else {
+	switch {
+	case woke:
+		w.next = w.now + LinkTime
+	case end.Size == head.Size:
+		w.next = w.now + Gather(w.layout.Len(), w.rate)
+	case backlog: // The voters' latency is not simulated, so their budget stands at its ceiling.
+		w.next = w.now + max(w.flow.Spacing(b.Bytes), time.Duration(float64(b.Bytes)/MostRate*float64(time.Second)))
+	}
+	if !woke {
 		w.flow.Sent(w.now, b.End, b.Bytes)
 	}
 	sealer.blocks[b] = &copyOf{sealed: b, whole: true}

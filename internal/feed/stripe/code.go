@@ -33,19 +33,22 @@ func (c Code) Next(length int, gathered time.Duration, backlog bool) Code {
 	return next
 }
 
-const sparseCopies = 8
-
-// NextSparse is the code for a block that travels whole, such that any EveryFourth has two copies of it. Of a backlog it has one.
-func (c Code) NextSparse(backlog bool) Code {
-	next := Code{Data: 1, Total: sparseCopies, Offset: uint8(c.Stripe(int(c.Total)))}
-	if backlog {
-		next.Total /= 2
+// NextSparse is the code for a block that any EveryFourth can rebuild with a chunk to spare. Of a backlog it has none to spare.
+// A small block travels whole, which saves messages. A head would send eight times a larger one that way, and sends five.
+func (c Code) NextSparse(length int, backlog bool) Code {
+	next := Code{Data: 1, Offset: uint8(c.Stripe(int(c.Total)))}
+	if length >= 4*leastChunk {
+		next.Data = 4
+	}
+	next.Total = 4 * next.Data
+	if !backlog {
+		next.Total += 4
 	}
 	return next
 }
 
 // Sparse reports whether NextSparse made the code.
-func (c Code) Sparse() bool { return c.Data == 1 && c.Total >= sparseCopies/2 }
+func (c Code) Sparse() bool { return c.Total >= 4*c.Data }
 
 // EveryFourth is the five stripes that one of them belongs with.
 func EveryFourth(with int) Set { return 0x11111 << (with % 4) }

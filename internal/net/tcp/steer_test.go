@@ -40,3 +40,35 @@ func TestAConnectionIsOnBBROnlyWhileLossesWithoutAQueueHoldItBack(t *testing.T) 
 		}
 	}
 }
+
+func TestAPacedConnectionIsOnBBRWhileItLosesPackets(t *testing.T) {
+	const ms = time.Millisecond
+	type look struct {
+		at           time.Duration
+		sent, resent uint32
+		unsent       int
+		trip         time.Duration
+		want         move
+	}
+	lossy := look{0, 1000, 1, 1000, 35 * ms, toBBR}
+	for name, looks := range map[string][]look{
+		"one loss":              {{0, 1000, 1, 0, 21 * ms, stay}, {2 * time.Second, 2000, 2, 0, 21 * ms, stay}},
+		"two close together":    {{0, 1000, 1, 0, 21 * ms, stay}, {500 * ms, 2000, 2, 0, 21 * ms, toBBR}},
+		"BBR holds it back":     {lossy, {50 * ms, 1100, 1, 1000, 21 * ms, stay}, {500 * ms, 2000, 2, 1000, 21 * ms, renew}},
+		"a narrow link, losing": {lossy, {500 * ms, 2000, 100, 1000, 21 * ms, stay}},
+		"a narrow link, queued": {lossy, {500 * ms, 2000, 2, 1000, 60 * ms, stay}},
+		"before BBR's pause":    {lossy, {7 * time.Second, 9000, 9, 0, 21 * ms, stay}, {8500 * ms, 9900, 9, 0, 21 * ms, renew}},
+		"the losses end":        {lossy, {3 * time.Second, 9000, 1, 0, 21 * ms, toUsual}},
+	} {
+		s, start := Steering{paced: true}, time.Now()
+		for i, l := range looks {
+			got := s.decide(start.Add(l.at), reading{sent: l.sent, resent: l.resent, unsent: l.unsent, trip: l.trip, quickest: 20 * ms})
+			if got != l.want {
+				t.Errorf("%s: look %d gives move %d, want %d", name, i, got, l.want)
+			}
+			if got == toBBR {
+				s.usual = "cubic"
+			}
+		}
+	}
+}

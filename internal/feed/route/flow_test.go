@@ -1,0 +1,26 @@
+package route
+
+import (
+	"testing"
+	"time"
+)
+
+func TestWhatWasQueuedOnReplacedLinksIsSentAgain(t *testing.T) {
+	const outage = 2 * time.Second
+	own := Holding{Size: 9000}
+	for name, c := range map[string]struct {
+		linkedAt time.Duration
+		cursor   uint64
+	}{"old links": {1, 2000}, "new links": {outage, 1000}} {
+		f := Flow{Cursor: 1000}
+		f.Sent(time.Second, 2000, 1000)
+		f.Open(outage-ms, Herd{}, own)
+		herd := Herd{Heads: 20, Applied: 1000, ReportedAt: outage, LinkedAt: c.linkedAt}
+		if open := f.Open(outage, herd, own); open != (c.cursor == 2000) {
+			t.Errorf("%s: the flow is open at once: %v", name, open)
+		}
+		if !f.Open(outage+LinkTime, herd, own) || f.Cursor != c.cursor {
+			t.Errorf("%s: it does not go on from %d, and its cursor is %d", name, c.cursor, f.Cursor)
+		}
+	}
+}
