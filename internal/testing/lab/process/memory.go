@@ -42,10 +42,11 @@ func Touch(memory []byte) {
 	threads.Wait()
 }
 
-// WarmMemory touches and frees as much memory as the nodes' files will take, or half of what is free.
+// WarmMemory touches and frees as much memory as nodes will take to store some bytes of commands, or half of what is free.
 // A VM gets each page from its host at first use, which makes that write five to ten times slower.
 func WarmMemory(bytes uint64) error {
-	size := int(min(bytes, FreeMemory()/2))
+	const heaps = 6 << 30 // of three nodes at their highest rate
+	size := int(min(bytes+bytes/3+min(bytes, heaps), FreeMemory()/2))
 	if size == 0 {
 		return nil
 	}
