@@ -261,10 +261,14 @@ func TestAccountsOpenedInBulkAreFoundAndTheirNeighboursAreNot(t *testing.T) {
 	}
 }
 
+// firstEncoding starts the commands and results of rules 1.
+const firstEncoding = 1
+
 func FuzzApply(f *testing.F) {
 	f.Add(ledger.Transfer{From: 1, To: 10, Amount: 5}.Encode())
 	f.Add(ledger.Transfer{From: 99, To: 1 << 63, Amount: 5}.Encode())
 	f.Add(ledger.Open{Account: 20, Count: 2, Owner: "bob", Amount: 3, From: 1}.Encode())
+	f.Add(ledger.Close{Account: 10}.Encode())
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		l := sample(t)
 		if l.Prefetch(slices.Repeat([][]byte{raw, nil}, 100)); !bytes.Equal(stateOf(t, l), stateOf(t, sample(t))) {
@@ -272,7 +276,8 @@ func FuzzApply(f *testing.F) {
 		}
 		result, err := ledger.ParseResult(l.Apply(2, issuer, raw))
 		c, parseErr := ledger.ParseCommand(raw)
-		if err != nil || (result.Code == ledger.Malformed) != (parseErr != nil) || c != nil && !bytes.Equal(c.Encode(), raw) {
+		unknown := parseErr != nil || raw[0] != firstEncoding // Rules 1 know no later one.
+		if err != nil || (result.Code == ledger.Malformed) != unknown || c != nil && !bytes.Equal(c.Encode(), raw) {
 			t.Fatalf("result %v, %v for the command %+v, %v", result, err, c, parseErr)
 		}
 	})
@@ -280,12 +285,13 @@ func FuzzApply(f *testing.F) {
 
 func FuzzAnswers(f *testing.F) {
 	f.Add(ledger.Result{Debited: 1}.Encode())
+	f.Add(ledger.Result{Code: ledger.Duplicate, Entry: 1}.EncodeLike([]byte{firstEncoding + 1}))
 	f.Add(ledger.AccountQuery(10))
 	f.Add(ledger.LocationQuery(10))
 	f.Add(ledger.LocationQuery(99))
 	l := sample(f)
 	f.Fuzz(func(t *testing.T, raw []byte) {
-		if r, err := ledger.ParseResult(raw); err == nil && !bytes.Equal(r.Encode(), raw) {
+		if r, err := ledger.ParseResult(raw); err == nil && !bytes.Equal(r.EncodeLike(raw), raw) {
 			t.Fatalf("%x is a second encoding of %+v", raw, r)
 		}
 		_, _ = ledger.ParseAccount(raw)
