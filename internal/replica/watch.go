@@ -38,7 +38,7 @@ func (w *watch) run(r *Replica) {
 	patience := cmp.Or(r.cfg.Patience, defaultPatience)
 	var seen uint64
 	var since time.Time
-	for wait.Sleep(r.life, patience/5) {
+	for wait.Tick(r.life, patience/5) {
 		busy := w.busy.Load()
 		switch {
 		case busy == 0 || busy != seen:

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"tally/internal/base/wait"
 	"tally/internal/net/pki"
 )
 
@@ -16,21 +17,14 @@ const lapseGrace, lapseSpread = 5 * time.Second, 10 * time.Second
 
 // police closes connections whose certificate is no longer valid, or whose caller has been barred, until ctx ends.
 func (t *Transport) police(ctx context.Context) {
-	ticker := time.NewTicker(pki.ReloadInterval / 4)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case now := <-ticker.C:
-			digest := t.config.Credentials.Status().TrustDigest
-			for _, l := range t.openLinks() {
-				if l.inDoubt(digest, now) {
-					t.recheck(l, digest, now)
-				}
-				if l.admitted.Load() && t.bars.reason(l.peer) != nil {
-					_ = l.Close()
-				}
+	for wait.Tick(ctx, pki.ReloadInterval/4) {
+		now, digest := time.Now(), t.config.Credentials.Status().TrustDigest
+		for _, l := range t.openLinks() {
+			if l.inDoubt(digest, now) {
+				t.recheck(l, digest, now)
+			}
+			if l.admitted.Load() && t.bars.reason(l.peer) != nil {
+				_ = l.Close()
 			}
 		}
 	}

@@ -55,7 +55,7 @@ func New(c Config) *Archivist {
 
 // Run follows the facts, and on a voter logs them, until ctx ends.
 func (a *Archivist) Run(ctx context.Context) error {
-	for wait.Sleep(ctx, lookEvery) {
+	for wait.Tick(ctx, lookEvery) {
 		logged := a.record()
 		a.follow(logged)
 		if a.Voter != nil {
