@@ -6,6 +6,8 @@ import "time"
 const (
 	maxSpan      = 255
 	maxSpanBytes = 384 << 10
+	// quietSpan takes half the sums. It is enough for a stalled flow or one clump, and the first loss ends it.
+	quietSpan = 80
 )
 
 const (
@@ -84,6 +86,13 @@ func (c *cover) plan(now time.Duration, t *trips, loss float64) plan {
 	// A queue may be somebody else's, or only a longer route. A path that loses packets still needs this much.
 	p.share = max(p.share, min(12*loss, fullShare))
 	return p
+}
+
+func (c *cover) span() uint8 {
+	if c.sinceLoss > lossMemory {
+		return quietSpan
+	}
+	return maxSpan
 }
 
 // packetSize keeps the packets of a slow stream small, since a repair is as long as the longest symbol that it covers.

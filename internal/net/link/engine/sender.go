@@ -166,7 +166,7 @@ func (s *sender) nextSymbol(now time.Duration, length int) (number uint64) {
 
 func (s *sender) planRepair() packet {
 	p := packet{kind: kindRepair, symbol: s.symbols.end}
-	for p.symbol > s.symbols.first && p.count < maxSpan {
+	for p.symbol > s.symbols.first && p.count < s.cover.span() {
 		x := s.symbols.at(p.symbol - 1)
 		if s.cutTo-x.offset > maxSpanBytes {
 			break

@@ -78,6 +78,30 @@ func TestAStalledFlowDelaysLessThanARoundTrip(t *testing.T) {
 	}
 }
 
+func TestTroubleAfterALongCleanSpellDelaysLittle(t *testing.T) {
+	for name, begin := range map[string]func(*end){
+		"1% in clumps":   func(a *end) { a.out.loss, a.out.clump = 0.01, 8 },
+		"1%":             func(a *end) { a.out.loss = 0.01 },
+		"a stalled flow": func(a *end) { a.out.stalled[3] = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, a := ready(t, wide(path{}))
+			a.vote(voterRate, 4*time.Second)
+			w.run(3 * time.Second)
+			if a.sender.cover.span() != quietSpan {
+				t.Fatal("repairs still cover all that they may")
+			}
+			a.delays = nil
+			begin(a)
+			w.run(2 * time.Second)
+			t.Logf("p99 %v, slowest %v", a.delay(0.99), a.delay(1))
+			if s := a.Status(a.clock()); a.delay(0.99) > 8*ms || a.delay(1) > 14*ms || s.Lost == 0 {
+				t.Errorf("%+v", s)
+			}
+		})
+	}
+}
+
 func TestAnOutageCostsLittleMoreThanItsLength(t *testing.T) {
 	for _, outage := range []time.Duration{20 * ms, 250 * ms} {
 		t.Run(outage.String(), func(t *testing.T) {
