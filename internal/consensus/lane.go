@@ -150,7 +150,7 @@ func (c *Core) NeedsRoom(id verify.ID) bool {
 // batch goes out with its cut. Any other waits again at the leader, for the next cut, so two of those go out for each.
 func (c *Core) BatchDue() (from, by time.Duration) {
 	if c.leading() {
-		from = max(c.term.cutAt, c.term.batchAt) + c.cfg.Timing.EarlyCut()
+		from = c.term.batchAt + c.cfg.Timing.EarlyCut()
 		return from, max(from, c.cutDue())
 	}
 	return c.term.batchAt + c.cfg.Timing.FollowerBatch(), c.term.batchAt + c.cfg.Timing.Cut

@@ -38,7 +38,7 @@ func (c *Core) lead() {
 func (c *Core) cutDue() time.Duration {
 	switch t := &c.term; {
 	case c.lane(c.boot).have > t.lastCut[c.me]:
-		return t.cutAt + c.cfg.Timing.EarlyCut()
+		return t.cutAt // BatchDue has paced it
 	case t.carried:
 		return t.cutAt + c.cfg.Timing.LateCut()
 	default:

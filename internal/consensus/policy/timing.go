@@ -41,7 +41,7 @@ func DefaultTiming() Timing {
 // Far is the round trip of a link that does not work.
 const Far = 2 * time.Second
 
-// EarlyCut is how soon a cut may follow the last if the leader has a batch for it, which would otherwise wait a whole one.
+// EarlyCut is the least time between the leader's batches. Each has a cut at once, so that it does not wait twice.
 func (t Timing) EarlyCut() time.Duration { return t.Cut * 4 / 5 }
 
 // LateCut is how long a cut waits for the leader's next batch, while those keep coming.
