@@ -3,7 +3,8 @@ package api
 import (
 	"context"
 	"errors"
-	"fmt"
+	"strconv"
+	"strings"
 
 	"connectrpc.com/connect/v2"
 	"github.com/google/uuid"
@@ -21,11 +22,27 @@ var (
 	errLearner = errors.New("this node is a learner; submit to a voter")
 )
 
+// invalidError and badIDError get their words only when they are sent. One goroutine reads all clients' commands,
+// and formatting took three quarters of what a bad one cost it.
+type (
+	invalidError struct{ cause error }
+	badIDError   string
+)
+
+const maxQuotedID = 64
+
+func (e invalidError) Error() string { return errInvalid.Error() + ": " + e.cause.Error() }
+func (invalidError) Unwrap() error   { return errInvalid }
+
+func (e badIDError) Error() string {
+	return "the id must be a UUID of version 7, such as tally id prints, not " + strconv.Quote(string(e))
+}
+
 func parseID(text string) (id verify.ID, err error) {
 	parsed, err := uuid.Parse(text)
 	id = verify.ID(parsed)
 	if err != nil || !id.Valid() {
-		return id, fmt.Errorf("the id must be a UUID of version 7, such as tally id prints, not %.64q", text)
+		return id, badIDError(strings.Clone(text[:min(len(text), maxQuotedID)])) // The text may lie in a read buffer.
 	}
 	return id, nil
 }
@@ -41,7 +58,7 @@ func toEntry(m *tallyv1.Command, submitter string) (verify.Entry, error) {
 		err = e.Check()
 	}
 	if err != nil {
-		return e, fmt.Errorf("%w: %w", errInvalid, err)
+		return e, invalidError{err}
 	}
 	return e, nil
 }
