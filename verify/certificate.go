@@ -5,10 +5,8 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/base64"
-	"encoding/binary"
 	"fmt"
 	"strconv"
-	"sync/atomic"
 	"unicode"
 	"unicode/utf8"
 
@@ -43,34 +41,7 @@ func (m Membership) NoteKey(seat int) string {
 
 // Sign signs a tail for a seat.
 func Sign(t Tail, seat int, key ed25519.PrivateKey) Signature {
-	s := Signature{uint8(seat), KeyID(seat, PublicKeyOf(key)), [ed25519.SignatureSize]byte(ed25519.Sign(key, t.Text()))}
-	if s.Bytes[2]%ownChecked != 0 {
-		s.ownPlace().Store(&signed{t, PublicKeyOf(key), s})
-	}
-	return s
-}
-
-// signed is a signature with all that it stands for.
-type signed struct {
-	tail      Tail
-	key       PublicKey
-	signature Signature
-}
-
-// own has copies of the latest signatures that this process made. One of them is in nearly every certificate that
-// a voter checks, and is good if no bit of it, its tail or its key has changed since.
-var own [1024]atomic.Pointer[signed]
-
-// One in ownChecked is left out, and so checked in full. That finds a private key that has changed in memory.
-const ownChecked = 8
-
-func (s Signature) ownPlace() *atomic.Pointer[signed] {
-	return &own[int(binary.LittleEndian.Uint16(s.Bytes[:]))%len(own)]
-}
-
-func (s Signature) isOwn(t Tail, key PublicKey) bool {
-	made := s.ownPlace().Load()
-	return made != nil && *made == signed{t, key, s}
+	return Signature{uint8(seat), KeyID(seat, PublicKeyOf(key)), [ed25519.SignatureSize]byte(ed25519.Sign(key, t.Text()))}
 }
 
 // Certificate is a tail with the signatures of two seats. As text it is a C2SP signed note.
@@ -99,7 +70,7 @@ func (c Certificate) check(cluster ClusterID, m Membership) error {
 			return fmt.Errorf("%w: there is no seat %d", ErrSignature, int(s.Seat)+1)
 		}
 		seat := m.Seats[s.Seat]
-		if s.KeyID != KeyID(int(s.Seat), seat.Key) || !s.isOwn(c.Tail, seat.Key) && !ed25519.Verify(seat.Key[:], text, s.Bytes[:]) {
+		if s.KeyID != KeyID(int(s.Seat), seat.Key) || !ed25519.Verify(seat.Key[:], text, s.Bytes[:]) {
 			return fmt.Errorf("%w: the signature at size %d is not that of seat %q, generation %d", ErrSignature, c.Size, seat.Name, seat.Generation)
 		}
 	}
