@@ -84,9 +84,10 @@ func Start(t testing.TB, options Options) *Cluster {
 	return c
 }
 
-// New makes a cluster and starts nothing.
+// New makes a cluster and starts nothing. It waits while too many tests have one.
 func New(t testing.TB, options Options) *Cluster {
 	t.Helper()
+	awaitPlace(t)
 	c := &Cluster{Dir: t.TempDir(), t: t, host: Loopback(), markDir: MemoryDir(t), args: options.Args, unattended: options.Unattended, nodes: map[string]*Node{}}
 	plan := site.Plan{Clients: options.Clients, Horizon: options.Horizon, Machine: options.Machine}
 	for _, name := range []string{"a", "b", "c"} {

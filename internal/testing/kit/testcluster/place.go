@@ -1,0 +1,46 @@
+package testcluster
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	testkit "tally/internal/testing/kit"
+)
+
+// places is how many tests may run clusters at once, over all test binaries. Left alone, go test runs the square of
+// the number of cores, and hundreds of nodes that sync to one disk stall each other for seconds.
+var places = min(2*runtime.NumCPU(), 32)
+
+var placed sync.Map // of the tests that have a place
+
+// awaitPlace returns once the test has a place, which it keeps until it ends. The kernel frees that of a process that dies.
+func awaitPlace(t testing.TB) {
+	t.Helper()
+	_, has := placed.LoadOrStore(t, true)
+	if has {
+		return
+	}
+	dir := filepath.Join(os.TempDir(), fmt.Sprint("tally-test-places-", os.Getuid()))
+	testkit.Must(t, os.MkdirAll(dir, 0o700))
+	for ; ; time.Sleep(100 * time.Millisecond) {
+		for i := range places {
+			place := flock.New(filepath.Join(dir, fmt.Sprint(i)))
+			free, err := place.TryLock()
+			testkit.Must(t, err)
+			if free {
+				t.Cleanup(func() {
+					placed.Delete(t)
+					_ = place.Close()
+				})
+				return
+			}
+		}
+	}
+}
