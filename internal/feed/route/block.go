@@ -63,6 +63,7 @@ func (l *Learner) Saw(now time.Duration, b *Block) {
 	l.blocks = slices.Insert(l.blocks, at, b)
 	if !l.held.covers(b.End, b.Time) {
 		l.latest = b
+		l.window.log.add(b.Bytes, b.Time)
 	}
 	l.noteDensity(now, b)
 	l.window.learn(b.End-b.First, b.Bytes)

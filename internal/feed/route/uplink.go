@@ -10,8 +10,8 @@ const (
 	overflowLoss = 0.02
 	// One link's losses count up to linkLoss of its packets, so that one bad child among twenty slows nobody.
 	linkLoss = 0.25
-	// demandTime, of log time, evens out the sizes of blocks.
-	demandTime = 100 * time.Millisecond
+	// leastRate, in times what the log needs, covers headers and lets a queue drain.
+	leastRate = 1.15
 	// At ampleRate times what is written, a limit spaces nothing that matters.
 	ampleRate = 8
 )
@@ -23,8 +23,7 @@ type Uplink struct {
 	rate float64 // bytes a second; zero for no limit
 	calm float64 // periods since the last overflow
 
-	offered float64 // bytes, in about the last demandTime
-	logTime int64
+	demand meter
 
 	since   time.Duration
 	bytes   int
@@ -33,20 +32,14 @@ type Uplink struct {
 }
 
 // Offer reports the bytes of a chunk that is due to one child, and the log time of its block.
-func (u *Uplink) Offer(bytes int, logTime int64) {
-	// An earlier time is a chunk out of order, unless the sealer has gone back.
-	if passed := time.Duration(logTime-u.logTime) * time.Millisecond; passed > 0 || passed < -time.Second {
-		u.offered, u.logTime = u.offered*max(0, 1-passed.Abs().Seconds()/demandTime.Seconds()), logTime
-	}
-	u.offered += float64(bytes)
-}
+func (u *Uplink) Offer(bytes int, logTime int64) { u.demand.add(bytes, logTime) }
 
 // Rate is in bytes a second, or zero for no limit.
 func (u *Uplink) Rate() float64 {
 	if u.rate == 0 {
 		return 0
 	}
-	return max(u.rate, 1.15*u.offered/demandTime.Seconds())
+	return max(u.rate, leastRate*u.demand.rate())
 }
 
 // Sent reports what one link has sent since its last report, and how many of those packets were lost.

@@ -27,6 +27,7 @@ const (
 type window struct {
 	bytes      float64
 	entryBytes float64
+	log        meter
 	full       bool          // it has held a request back in this period
 	answerTime time.Duration // the usual time that a range takes
 	queue      time.Duration // the least extra delay in the last period
@@ -81,13 +82,18 @@ func (w *window) adjust(now, target time.Duration) {
 	}
 	switch {
 	case w.queue > target:
-		w.bytes = max(leastWindow, w.bytes*max(0.5, 0.9-float64(w.queue)/float64(20*target)))
+		w.bytes = max(w.floor(), w.bytes*max(0.5, 0.9-float64(w.queue)/float64(20*target)))
 	case w.full:
 		w.bytes = min(mostWindow, w.bytes*(1.3-0.3*float64(w.queue)/float64(target)))
 	default:
 		w.bytes += (firstWindow - w.bytes) / 16
 	}
 	w.least, w.since, w.full = never, now, false
+}
+
+// floor leaves ranges a quarter of the log's rate, which a learner without parity has room for. The delay may not be theirs at all.
+func (w *window) floor() float64 {
+	return max(leastWindow, w.log.rate()/4*min(w.answerTime, mostQueue).Seconds())
 }
 
 // span is how many entries to ask one peer for: an eighth of the window, so that many peers share the work.

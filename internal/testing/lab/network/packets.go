@@ -15,8 +15,8 @@ import (
 	"tally/internal/testing/lab/scenario"
 )
 
-// learnersPerWorker keeps a worker under about 200 MB/s, or 60,000 frames a second through caps, which pass packets singly.
-const learnersPerWorker = 4
+// learnersPerWorker keeps a worker under about 100 MB/s. Caps and paced connections send a few packets in each frame, which costs far more than bursts.
+const learnersPerWorker = 2
 
 // packets is the part of a Network that carries real packets.
 type packets struct {
