@@ -61,7 +61,8 @@ func (l *Learner) Saw(now time.Duration, b *Block) {
 	}
 	at := sort.Search(len(l.blocks), func(i int) bool { return l.blocks[i].First > b.First })
 	l.blocks = slices.Insert(l.blocks, at, b)
-	if !l.held.covers(b.End, b.Time) {
+	// A block that a range has only just outrun counts too. Otherwise ranges from a voter would go on outrunning them all.
+	if !l.held.covers(b.End, b.Time) || l.held.Time-b.Time < leastGrace.Milliseconds() && (l.latest == nil || b.Time > l.latest.Time) {
 		l.latest = b
 		l.window.log.add(b.Bytes, b.Time)
 	}

@@ -233,7 +233,7 @@ func (l *Learner) coming(now time.Duration, b *Block) (chunks stripe.Set) {
 // holders lists, in random order, the peers that have something. It has voters only if no learner has it.
 func (l *Learner) holders(now time.Duration, has func(*peer) bool) []*peer {
 	var learners, voters []*peer
-	dialling := slices.ContainsFunc(l.peers, func(p *peer) bool { return !p.voter && !p.up && !p.failed })
+	dialling := slices.ContainsFunc(l.peers, func(p *peer) bool { return !p.voter && p.holding == Holding{} })
 	for _, p := range l.peers {
 		switch {
 		case !p.up || !has(p):
