@@ -67,14 +67,17 @@ func pace(perSecond int, work func(due time.Time, done func())) {
 	running.Wait()
 }
 
-func submitAtFullRate(ctx context.Context, c *client.Client, opaque bool) *samples {
+func plain(t ledger.Transfer, _ time.Time) ledger.Command { return t }
+
+func referenced(t ledger.Transfer, date time.Time) ledger.Command {
+	return ledger.Referenced{Reference: ledger.Reference{Text: strconv.FormatUint(rand.Uint64(), 36), Date: date}, Command: t}
+}
+
+func submitAtFullRate(ctx context.Context, c *client.Client, wrap func(ledger.Transfer, time.Time) ledger.Command, opaque bool) *samples {
 	latency, pick, memo := new(samples), accountPicker(), strings.Repeat("m", 900)
 	pace(40_000, func(due time.Time, done func()) {
 		from := pick()
-		command := client.LedgerCommand(ledger.Referenced{
-			Reference: ledger.Reference{Text: strconv.FormatUint(rand.Uint64(), 36), Date: due},
-			Command:   ledger.Transfer{From: from, To: 1 + (from+pick()%(*benchAccounts-1))%*benchAccounts, Amount: 1},
-		}, memo)
+		command := client.LedgerCommand(wrap(ledger.Transfer{From: from, To: 1 + (from+pick()%(*benchAccounts-1))%*benchAccounts, Amount: 1}, due), memo)
 		command.Opaque = opaque
 		finish := func(receipt client.Receipt, err error) {
 			if result, _ := ledger.ParseResult(receipt.Result); err == nil && !opaque && result.Code != ledger.OK {
@@ -113,6 +116,41 @@ func usage(n *testcluster.Node) (memory, cpu float64) {
 	return field(21) * float64(os.Getpagesize()) / 1e6, (field(11) + field(12)) / 100
 }
 
+// openAccounts returns once the state that holds them all has been hashed.
+func openAccounts(b *testing.B, c *testcluster.Cluster, admin *client.Client) {
+	logtest.Must(admin.Submit(b.Context(), client.LedgerCommand(ledger.Open{Issuing: true}, "")))
+	for first := uint64(1); first <= *benchAccounts; first += ledger.MaxOpen {
+		logtest.Must(admin.Submit(b.Context(), client.LedgerCommand(ledger.Open{Account: first, Count: ledger.MaxOpen, Amount: 1 << 30}, "")))
+	}
+	awaitStateHash(b, c, admin)
+}
+
+// awaitStateHash waits until the learner proves the result of a new entry.
+func awaitStateHash(b *testing.B, c *testcluster.Cluster, admin *client.Client) {
+	last := logtest.Must(admin.Submit(b.Context(), client.LedgerCommand(ledger.Transfer{From: 1, To: 2, Amount: 1}, "")))
+	reader := logtest.Must(client.NewReader(c.ClientConfig("admin", c.Learners[0])))
+	defer reader.Close()
+	c.Await(func() error {
+		_, err := reader.ProveResult(b.Context(), last.Index)
+		return err
+	})
+}
+
+// measure reports a load's latency, and what a voter and the learner used meanwhile.
+func measure(b *testing.B, c *testcluster.Cluster, load func() *samples) {
+	_, voterBefore := usage(c.Voters[0])
+	_, learnerBefore := usage(c.Learners[0])
+	latency := load()
+	voterMB, voterCPU := usage(c.Voters[0])
+	learnerMB, learnerCPU := usage(c.Learners[0])
+	for unit, value := range map[string]float64{
+		"ns/op": 0, "p50-ms": latency.ms(0.5), "p99-ms": latency.ms(0.99), "failed": float64(latency.failed), "voter-MB": voterMB, "learner-MB": learnerMB,
+		"voter-cores": (voterCPU - voterBefore) / benchPhase.Seconds(), "learner-cores": (learnerCPU - learnerBefore) / benchPhase.Seconds(),
+	} {
+		b.ReportMetric(value, unit)
+	}
+}
+
 // BenchmarkLargeState submits 40,000 commands a second over ten million accounts: first commands that are only
 // logged, then transfers with references, and then those beside 20,000 proved balances a second from one learner, over eight connections.
 func BenchmarkLargeState(b *testing.B) {
@@ -124,18 +162,9 @@ func BenchmarkLargeState(b *testing.B) {
 		readers[i] = logtest.Must(client.NewReader(settings))
 		defer readers[i].Close()
 	}
-	last := logtest.Must(admin.Submit(ctx, client.LedgerCommand(ledger.Open{Issuing: true}, "")))
-	for first := uint64(1); first <= *benchAccounts; first += ledger.MaxOpen {
-		last = logtest.Must(admin.Submit(ctx, client.LedgerCommand(ledger.Open{Account: first, Count: ledger.MaxOpen, Amount: 1 << 30}, "")))
-	}
-	c.Await(func() error {
-		_, err := readers[0].ProveResult(ctx, last.Index)
-		return err
-	})
+	openAccounts(b, c, admin)
 	for _, phase := range []string{"warm-up", "opaque", "transfers", "reads"} {
 		b.Run(phase, func(b *testing.B) {
-			_, voterBefore := usage(c.Voters[0])
-			_, learnerBefore := usage(c.Learners[0])
 			var reading sync.WaitGroup
 			if phase == "reads" {
 				reading.Go(func() {
@@ -145,16 +174,26 @@ func BenchmarkLargeState(b *testing.B) {
 					b.ReportMetric(age.ms(1), "oldest-proof-ms")
 				})
 			}
-			latency := submitAtFullRate(ctx, admin, phase == "opaque")
-			reading.Wait()
-			voterMB, voterCPU := usage(c.Voters[0])
-			learnerMB, learnerCPU := usage(c.Learners[0])
-			for unit, value := range map[string]float64{
-				"ns/op": 0, "p50-ms": latency.ms(0.5), "p99-ms": latency.ms(0.99), "failed": float64(latency.failed), "voter-MB": voterMB, "learner-MB": learnerMB,
-				"voter-cores": (voterCPU - voterBefore) / benchPhase.Seconds(), "learner-cores": (learnerCPU - learnerBefore) / benchPhase.Seconds(),
-			} {
-				b.ReportMetric(value, unit)
-			}
+			measure(b, c, func() *samples {
+				defer reading.Wait()
+				return submitAtFullRate(ctx, admin, referenced, phase == "opaque")
+			})
 		})
 	}
+}
+
+// BenchmarkBothRules submits plain transfers at that rate and over as many accounts, before the switch and after it.
+func BenchmarkBothRules(b *testing.B) {
+	defer debug.SetGCPercent(debug.SetGCPercent(2000))
+	c := testcluster.Start(b, testcluster.Options{Learners: 1, Unswitched: true})
+	admin := c.Client("admin")
+	phase := func(b *testing.B) {
+		measure(b, c, func() *samples { return submitAtFullRate(b.Context(), admin, plain, false) })
+	}
+	openAccounts(b, c, admin)
+	b.Run("warm-up", phase)
+	b.Run("first", phase)
+	c.MustRun("upgrade", "finish")
+	awaitStateHash(b, c, admin)
+	b.Run("second", phase)
 }

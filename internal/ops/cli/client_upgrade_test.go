@@ -1,39 +1,17 @@
 package cli_test
 
 import (
-	"io/fs"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
-	"tally/internal/base/jsonfile"
 	"tally/internal/testing/kit/testcluster"
-	"tally/verify"
 )
 
-// startUnswitched starts a cluster whose genesis is like one of the second release, so that it runs rules 1.
 func startUnswitched(t *testing.T) session {
 	t.Parallel()
-	c := testcluster.New(t, testcluster.Options{})
-	genesis := c.Genesis
-	genesis.Nonce = verify.Hash{1}
-	err := filepath.WalkDir(c.Dir, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.Name() != "genesis.json" {
-			return err
-		}
-		return jsonfile.Write(path, genesis, 0o600)
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	c.Reload()
-	for _, voter := range c.Voters {
-		voter.Start()
-	}
-	for _, voter := range c.Voters {
-		voter.AwaitReady()
-	}
+	c := testcluster.Start(t, testcluster.Options{Unswitched: true})
 	return session{c, t, t.TempDir()}
 }
 

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -20,6 +21,7 @@ import (
 	"time"
 
 	"tally/client"
+	"tally/internal/base/jsonfile"
 	"tally/internal/net/pki"
 	"tally/internal/node/config"
 	"tally/internal/ops/cli"
@@ -51,6 +53,8 @@ type Options struct {
 	Args     []string // more flags for every node
 	// Unattended leaves it to the test to resume the cluster at its first start.
 	Unattended bool
+	// Unswitched gives it a genesis like one of the second release, so that it runs rules 1 until its upgrade is finished.
+	Unswitched bool
 }
 
 // Cluster is a cluster that ends with its test. Call its methods from the test's goroutine.
@@ -101,8 +105,23 @@ func New(t testing.TB, options Options) *Cluster {
 	_, err := site.Init(c.Dir, plan)
 	c.must(err)
 	c.Reload()
+	if options.Unswitched {
+		c.unswitch()
+	}
 	t.Cleanup(c.end)
 	return c
+}
+
+func (c *Cluster) unswitch() {
+	genesis := c.Genesis
+	genesis.Nonce = verify.Hash{1}
+	c.must(filepath.WalkDir(c.Dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.Name() != "genesis.json" {
+			return err
+		}
+		return jsonfile.Write(path, genesis, 0o600)
+	}))
+	c.Reload()
 }
 
 // Loopback returns a random address of 127.0.0.0/8. Outgoing connections take their ports from 127.0.0.1, so
