@@ -15,7 +15,7 @@ import (
 const (
 	maxPendingBytes = 64 << 20
 
-	// Once the queue is over its share and older than maxPause, although receipts keep coming, two receipts pay for one new command.
+	// Once the queue is over its share and older than half of maxPause, although receipts keep coming, two receipts pay for one new command.
 	// An overload so leaves a backlog that clears in a moment, and the backlog of an outage drains
 	// without a refusal unless the load is over half of what the cluster can take.
 	receiptTokens = 0.5
@@ -95,10 +95,7 @@ func (r *router) overloaded(now time.Time) bool {
 		return false
 	}
 	serving := now.Sub(r.home.served) < max(maxPause*3/4, r.home.latency)
-	age := now.Sub(r.queue[0].queued)
-	// A queue that grows fast will be much older by the time that its end is reached.
-	expected := time.Duration(len(r.queue)) * r.home.latency / time.Duration(max(r.home.inFlight, 1))
-	return serving && (age > maxPause || age > maxPause/2 && expected > maxPause)
+	return serving && now.Sub(r.queue[0].queued) > maxPause/2
 }
 
 var (

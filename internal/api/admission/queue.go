@@ -87,7 +87,7 @@ func (q *Queue) fits(b *Batch) bool {
 func (q *Queue) forward(b *Batch) {
 	origins, cost, sent := append([]origin(nil), b.origins...), b.cost, time.Since(q.started)
 	done := func(outcomes []voter.Outcome) {
-		q.release(origins, cost, sent, outcomes[0].Err == nil)
+		q.release(origins, cost, sent, outcomes)
 		for _, o := range origins {
 			o.stream.answer(o.first, outcomes[:o.count])
 			outcomes = outcomes[o.count:]
@@ -106,11 +106,12 @@ func refusals(count int, err error) []voter.Outcome {
 	return outcomes
 }
 
-func (q *Queue) release(origins []origin, cost int, sent time.Duration, saved bool) {
+func (q *Queue) release(origins []origin, cost int, sent time.Duration, outcomes []voter.Outcome) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if saved {
-		q.window.observe(sent, time.Since(q.started), cost, q.turns.waiting())
+	if now := time.Since(q.started); outcomes[0].Err == nil {
+		q.window.share.note(len(outcomes), outcomes[len(outcomes)-1].Index, now)
+		q.window.observe(sent, now, cost, q.turns.waiting())
 	}
 	q.inLane, q.inHand = q.inLane-cost, q.inHand-cost
 	for _, o := range origins {

@@ -17,8 +17,10 @@ const (
 	// A stream that uses its credit gets up to this many times as much with its next answer.
 	creditGain = 4
 	// Each stream may have this much in hand however many there are, and this many commands however large.
-	minCredit         = 16 << 10
+	minCredit         = 8 << 10
 	minCreditCommands = 2
+	// In an overload a stream's credit falls while its commands wait longer than this. More would bring it no more turns.
+	enoughWait = 50 * time.Millisecond
 	// peakMemory is how long a stream's credit rests on the most that it had in hand.
 	peakMemory = 250 * time.Millisecond
 
@@ -107,6 +109,8 @@ func (s *Stream) credit(now time.Duration) int {
 	offered := creditWindows * q.window.limit
 	if !q.strain.overloaded(now) {
 		offered = max(offered, restingCredit)
+	} else if len(s.waiting) > 0 && now-s.waiting[0].since > enoughWait {
+		return max(used*3/4, minCredit)
 	}
 	if now-s.peakAt < peakMemory {
 		used = max(used, s.peak)

@@ -13,6 +13,7 @@ type turns struct {
 
 type caller struct {
 	name    string
+	fresh   []*Stream // those that have not yet used up a turn go first, so that a light stream waits for no round
 	streams []*Stream
 	debt    int
 }
@@ -25,7 +26,7 @@ func (t *turns) join(s *Stream) {
 		c = &caller{name: s.name}
 		t.byName[s.name], t.callers = c, append(t.callers, c)
 	}
-	s.debt, c.streams = 0, append(c.streams, s)
+	s.debt, c.fresh = 0, append(c.fresh, s)
 }
 
 // next takes the command whose turn it is.
@@ -38,7 +39,7 @@ func (t *turns) next() (*Stream, held, bool) {
 			continue
 		}
 		s, command, ok := c.next()
-		if len(c.streams) == 0 {
+		if len(c.fresh)+len(c.streams) == 0 {
 			delete(t.byName, c.name)
 			t.callers = shift(t.callers)
 		}
@@ -50,20 +51,25 @@ func (t *turns) next() (*Stream, held, bool) {
 }
 
 func (c *caller) next() (*Stream, held, bool) {
-	for len(c.streams) > 0 {
-		s := c.streams[0]
+	for len(c.fresh)+len(c.streams) > 0 {
+		line := &c.streams
+		if len(c.fresh) > 0 {
+			line = &c.fresh
+		}
+		s := (*line)[0]
 		switch {
 		case len(s.waiting) == 0: // it was closed
-			c.streams = shift(c.streams)
+			*line = shift(*line)
 		case s.debt >= quantum:
 			s.debt -= quantum
-			c.streams = append(shift(c.streams), s)
+			*line = shift(*line)
+			c.streams = append(c.streams, s)
 		default:
 			command := s.waiting[0]
 			cost := voter.Cost(command.entry)
 			s.waiting, s.debt, c.debt = shift(s.waiting), s.debt+cost, c.debt+cost
 			if len(s.waiting) == 0 {
-				c.streams = shift(c.streams)
+				*line = shift(*line)
 			}
 			return s, command, true
 		}

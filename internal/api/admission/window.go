@@ -24,7 +24,7 @@ const (
 
 	// While the links hold a lane back they keep their own queues short, and each lane's commands wait behind
 	// the others' too. So its delay says nothing of the base, and the window only guards against a worse limit.
-	narrowDelay  = 45 * time.Millisecond
+	narrowDelay  = 70 * time.Millisecond
 	narrowMemory = 2 * time.Second
 
 	// A full lane halves its window at each turn of the second, for two rounds, to see the latency without a queue.
@@ -42,6 +42,8 @@ const (
 type window struct {
 	limit int
 	base  time.Duration // the latency without a queue
+
+	share share
 
 	lateSince time.Duration // zero unless every command since then was late
 	easeAt    time.Duration // when a round last ended with room to spare
@@ -128,14 +130,14 @@ func (w *window) judge(r round) {
 	} else if !r.full && w.lateSince == 0 {
 		w.base += min(mean-w.base, targetDelay) / 32
 	}
-	aim := w.base + targetDelay
+	aim := w.aim()
 	standing := w.lateSince != 0 && r.end-w.lateSince > standingFor
 	switch {
 	case w.probe.rounds > 0:
 		w.probe.rounds--
 		if w.probe.rounds == 0 {
 			w.base, w.lateSince = w.probe.seen.mean(), 0
-			w.limit, w.before = w.before.sustaining(w.base+targetDelay)+spareWindow, round{}
+			w.limit, w.before = w.before.sustaining(w.aim())+spareWindow, round{}
 		}
 	case !r.full && !standing:
 		w.rest(r)
@@ -148,6 +150,12 @@ func (w *window) judge(r round) {
 	default:
 		w.shrink(r, aim)
 	}
+}
+
+// aim is the latency that a full lane is held to. Each lane knows its base only roughly, so by delay alone one of
+// them would starve the others. One that gets less than its third of the log therefore puts up with more.
+func (w *window) aim() time.Duration {
+	return w.base + time.Duration(float64(targetDelay)*min(max(w.share.fairness(), 0.75), 3))
 }
 
 // rest lets the window of a lane that has room drift to its resting size, and keeps it well above the lane's use.
