@@ -66,7 +66,7 @@ func (c *Core) hedgeDue() (suspect int, due bool) {
 	if !w.Leading {
 		w.LeaderSilent, w.ThirdSilence = c.silent(leader), c.since(c.peers[third(c.me, leader)].heard)-c.restSlack()
 		w.Relayed = c.since(c.peers[leader].heard) > c.cfg.Timing.Patience && quiet < w.Margin
-		w.LeaderAiling = c.late(leader) && !c.queueing().Crowded || c.syncTimeOf(leader) > 2*w.Margin
+		w.LeaderAiling = c.late(leader) && !c.queueing().Crowded || c.syncTimeOf(leader) > c.cfg.Timing.Patience+c.quorumSync()
 	}
 	switch c.cfg.Timing.Judge(w) {
 	case policy.Hedge:

@@ -168,7 +168,11 @@ func (c *Core) Submit(now Clock, run verify.Run, sum Checksum) *Batch {
 	l.put(b, now.Mono)
 	c.stir()
 	c.pending, c.term.batchAt = append(c.pending, b), now.Mono
-	c.tell(c.send, b)
+	for seat, s := range c.members.Seats {
+		if seat != c.me && !c.farBehind(seat) {
+			c.send(s.Identity, b)
+		}
+	}
 	return b
 }
 
@@ -291,10 +295,6 @@ func (c *Core) keepCertified(l *lane) time.Duration {
 func (c *Core) keeps(l *lane, h *held, certified time.Duration) bool {
 	if h.Number <= l.certified {
 		return c.since(h.at) < certified
-	}
-	if c.progress.lagging && c.progress.following && !c.progress.selfReliant {
-		// The feed brings these too, at a pace. Kept, they would all go to the disk at once when it reached the oldest.
-		return h.Boot == c.boot || c.since(h.at) < c.cfg.Timing.Patience/2
 	}
 	return h.Boot == c.boot || c.since(h.at) < c.cfg.Timing.Keep
 }

@@ -16,6 +16,17 @@ type recentSlot struct {
 	signatures []Signature // of its certificate, if it has its own
 }
 
+// farBehind reports that a peer is catching up, and will not reach this voter's next batches while it keeps them.
+// The feed brings them to it later, and needs the room on the link. One that the quorum may need gets them anyway.
+func (c *Core) farBehind(seat int) bool {
+	s := c.statusOf(seat)
+	if s == nil || s.Ready || len(c.recent) == 0 || c.since(c.progress.at) > c.margin() {
+		return false
+	}
+	middle := c.recent[len(c.recent)/2]
+	return s.Certified.Before(middle.At) && c.since(middle.at) > c.cfg.Timing.Fresh()
+}
+
 // retell gives a near peer the certified slots that it lacks, while this voter is stalled. If the quorum waits
 // for that peer, each slot's batches go ahead of it. Otherwise the peer fetches them as it would any others.
 func (c *Core) retell(seat int) {

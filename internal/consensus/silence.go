@@ -59,7 +59,10 @@ func (c *Core) queueing() policy.Queueing {
 
 func (c *Core) silent(seat int) bool {
 	p, limit := &c.peers[seat], c.margin()
-	if seat == c.term.plan.Leader {
+	switch {
+	case c.queueing().Crowded:
+		limit = max(limit, c.cfg.Timing.Patience)
+	case seat == c.term.plan.Leader:
 		limit = c.cfg.Timing.Absence(p.noise, c.quickest(), c.now.Mono)
 	}
 	return c.since(p.heard) > limit+c.restSlack()
