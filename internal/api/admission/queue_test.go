@@ -222,3 +222,22 @@ func TestALastingOverloadCutsTheCreditUntilItEnds(t *testing.T) {
 		}
 	})
 }
+
+func TestALightStreamWaitsForNoRoundOfBusyOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var l lane
+		q := New(l.submit, func(bool) bool { return false }, nil)
+		for range 100 {
+			open(t, q, "all").send(16, 16<<10)
+		}
+		l.answerAll()
+		light := open(t, q, "all")
+		light.send(1, 1)
+		if first := l.answerAll()[0]; len(first.Attachment) != 1 {
+			t.Error("a busy stream's command went first")
+		}
+		for len(l.answerAll()) > 0 {
+			continue
+		}
+	})
+}

@@ -140,3 +140,12 @@ func TestANoisyHostIsNotTakenForOverload(t *testing.T) {
 		t.Errorf("of 39,000 commands a second, %.0f were saved", used*m.capacity)
 	}
 }
+
+func TestTheWindowStaysOutOfTheWayOfAHighRate(t *testing.T) {
+	m := newModel(900_000)
+	m.run(150, 2*time.Second)
+	m.freeAt = m.now + 25*ms
+	if used, _, waits := m.run(150, 3*time.Second); used < 0.499 || waits > 0 {
+		t.Errorf("of 450,000 commands a second %.0f were saved, and waited %d times", used*m.capacity, waits)
+	}
+}
