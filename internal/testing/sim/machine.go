@@ -21,7 +21,8 @@ type machine struct {
 	standby    host // where the disk can fail over to
 	backups    []disk
 	skew       int64
-	syncTime   time.Duration
+	syncTime   time.Duration // the most that chance adds to leastSync
+	leastSync  time.Duration
 	crashAfter int // the process dies between the sync and the mark, this many syncs from now
 	off        bool
 	revived    bool               // it is back on its old host, and the disk that ran on the other one is gone
@@ -206,7 +207,7 @@ func (m *machine) dispatch(out consensus.Output) {
 
 func (m *machine) sync(mark consensus.Mark) {
 	through, size := len(m.disk.writes), last(m.blocks).Size
-	m.later(m.w.upTo(m.syncTime), func() {
+	m.later(m.leastSync+m.w.upTo(m.syncTime), func() {
 		m.disk.synced = through
 		m.crashAfter--
 		if m.crashAfter == 0 {

@@ -14,7 +14,7 @@ func TestDisksThatSlowDownTogetherBringNoHedge(t *testing.T) {
 	s := newBench(t, 12*ms, 22*ms, 28*ms)
 	before := s.hedges()
 	for _, m := range s.machines {
-		m.syncTime = 300 * ms
+		m.leastSync = 300 * ms
 	}
 	if s.measure(3 * time.Second); s.hedges() != before || slices.Max(s.worst[:]) > 700*ms {
 		t.Errorf("there were %d hedges, and latencies of %v", s.hedges()-before, s.worst)
@@ -24,7 +24,7 @@ func TestDisksThatSlowDownTogetherBringNoHedge(t *testing.T) {
 func TestALeaderWhoseDiskIsSomewhatSlowHandsOverByItself(t *testing.T) {
 	s := newBench(t, 12*ms, 22*ms, 28*ms)
 	before := s.hedges()
-	s.machines[a].syncTime = 60 * ms
+	s.machines[a].leastSync = 60 * ms
 	if s.measure(2 * time.Second); s.hedges() != before || s.report(c).Leader == a {
 		t.Errorf("there were %d hedges, and seat %d leads", s.hedges()-before, s.report(c).Leader)
 	}
