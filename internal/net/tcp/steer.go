@@ -16,6 +16,8 @@ const (
 	nearby = time.Millisecond
 	// A paced connection that resends one packet in crowded is on a link too narrow for it, and is left to BBR.
 	crowded = 50
+	// One with room is renewed every pacedLease. That triples its pace, so its bursts take less time and fewer wake-ups.
+	pacedLease = time.Second
 )
 
 // Steering chooses one connection's congestion control. CUBIC takes each loss for congestion, so over a long path
@@ -108,7 +110,7 @@ func (s *Steering) decidePaced(now time.Time, r reading) move {
 		}
 	case now.Sub(s.lostAt) > lease/4:
 		m = toUsual
-	case age > lease, r.unsent > 0 && age > 4*r.trip && roomy:
+	case age > lease, roomy && (age > pacedLease || r.unsent > 0 && age > 4*r.trip):
 		m = renew
 	}
 	if m != stay {

@@ -57,7 +57,8 @@ func TestAPacedConnectionIsOnBBRWhileItLosesPackets(t *testing.T) {
 		"BBR holds it back":     {lossy, {50 * ms, 1100, 1, 1000, 21 * ms, stay}, {500 * ms, 2000, 2, 1000, 21 * ms, renew}},
 		"a narrow link, losing": {lossy, {500 * ms, 2000, 100, 1000, 21 * ms, stay}},
 		"a narrow link, queued": {lossy, {500 * ms, 2000, 2, 1000, 60 * ms, stay}},
-		"before BBR's pause":    {lossy, {7 * time.Second, 9000, 9, 0, 21 * ms, stay}, {8500 * ms, 9900, 9, 0, 21 * ms, renew}},
+		"before BBR's pause":    {lossy, {7 * time.Second, 9000, 9, 0, 60 * ms, stay}, {8500 * ms, 9900, 9, 0, 60 * ms, renew}},
+		"it has room":           {lossy, {900 * ms, 2000, 2, 0, 21 * ms, stay}, {1100 * ms, 3000, 2, 0, 21 * ms, renew}},
 		"the losses end":        {lossy, {3 * time.Second, 9000, 1, 0, 21 * ms, toUsual}},
 	} {
 		s, start := Steering{paced: true}, time.Now()
