@@ -164,11 +164,11 @@ type frozenPart struct {
 	changed pageSet // between the snapshot before and this one
 
 	mu        sync.Mutex
-	preserved pageSet                  // the pages in old; only the writer changes it, so the writer reads it unlocked
-	old       atomic.Pointer[oldPages] // atomic only so that Prefetch need not lock
+	preserved pageSet // the pages in old; only the writer changes it, so the writer reads it unlocked
+	old       []*[PageSize]byte
+	// places says where each is in old. A pointer for every page would be 5 MB to make after each snapshot of ten million accounts.
+	places *[pagesInPart]uint16
 }
-
-type oldPages [pagesInPart]*[PageSize]byte
 
 // pagesPerLock bounds how long a reader of a snapshot can keep the writer waiting.
 const pagesPerLock = 32
@@ -182,10 +182,10 @@ func (f *frozen) preserve(offset int64, saved *[PageSize]byte) {
 	p, page := &f.parts[offset/PartSize], pageAt(offset)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.old.Load() == nil {
-		p.old.Store(new(oldPages))
+	if p.places == nil {
+		p.places = new([pagesInPart]uint16)
 	}
-	p.old.Load()[page] = saved
+	p.places[page], p.old = uint16(len(p.old)), append(p.old, saved)
 	p.preserved.add(page)
 }
 
@@ -204,7 +204,7 @@ func (f *frozen) page(i, page int) []byte {
 	p := &f.parts[i]
 	b := p.live(page)
 	if p.preserved.has(page) {
-		b = p.old.Load()[page]
+		b = p.old[p.places[page]]
 	}
 	return b[:min(PageSize, f.size-int64(i)*PartSize-int64(page)*PageSize)]
 }
@@ -285,7 +285,7 @@ func (f *frozen) Release() {
 	for i := range f.parts {
 		p := &f.parts[i]
 		p.mu.Lock()
-		p.old.Store(nil)
+		p.old, p.places = nil, nil
 		p.mu.Unlock()
 	}
 }

@@ -60,6 +60,32 @@ func TestSnapshotsStayFrozenWhileWritesGoOn(t *testing.T) {
 	readers.Wait()
 }
 
+func TestAnAppendDoesNotHideTheRestOfItsPageFromASnapshot(t *testing.T) {
+	var m machine.Memory
+	m.Append(record)[0] = 1
+	s := m.Snapshot()
+	m.Append(record)[0] = 2
+	m.Write(0, record)[0] = 3
+	checkBytes(t, s, append([]byte{1}, make([]byte, record-1)...))
+}
+
+func TestPrefetchingLeavesTheStateAndItsChangesAlone(t *testing.T) {
+	var tables machine.Tables
+	rows := tables.DeclareProvable("rows", record)
+	var slots []machine.Slot
+	for range 5000 {
+		slot, row := rows.Append()
+		row[0], slots = 1, append(slots, slot)
+	}
+	before := tables.Snapshot()
+	digests := before.Digests()
+	rows.Prefetch(slots)
+	after := tables.Snapshot().(*machine.TableSnapshot)
+	if changed := slices.Collect(after.Provable[0].Changed()); len(changed) > 0 || !slices.Equal(after.Digests(), digests) {
+		t.Errorf("the digests differ, or the groups %v count as changed", changed)
+	}
+}
+
 func TestRestoreGivesTheSameDigests(t *testing.T) {
 	for _, size := range []int{0, record, machine.PageSize, machine.PartSize, machine.PartSize + record, 41 * machine.PartSize} {
 		state := bytes.Repeat([]byte{7}, size)

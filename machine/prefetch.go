@@ -46,23 +46,5 @@ func (m *Memory) prefetch(offsets []int64) (sum uint64) {
 			sum += uint64(page[line])
 		}
 	}
-	for _, f := range m.held {
-		sum += f.prefetch(unsaved)
-	}
-	return sum
-}
-
-// prefetch reads the places in which preserve will note some pages.
-func (f *frozen) prefetch(offsets []int64) (sum uint64) {
-	for _, offset := range offsets {
-		if offset >= f.size {
-			continue
-		}
-		p, page := &f.parts[offset/PartSize], pageAt(offset)
-		sum += p.preserved[page/64]
-		if old := p.old.Load(); old != nil && old[page] != nil {
-			sum++
-		}
-	}
 	return sum
 }
