@@ -195,5 +195,6 @@ func BenchmarkBothRules(b *testing.B) {
 	b.Run("first", phase)
 	c.MustRun("upgrade", "finish")
 	awaitStateHash(b, c, admin)
+	b.Run("warm-up again", phase)
 	b.Run("second", phase)
 }

@@ -318,6 +318,17 @@ func TestConcurrentUse(t *testing.T) {
 			return nil
 		})
 	}
+	repeat(func() error { // The results are hashed by whoever needs them first.
+		size := s.Size()
+		if size == 0 {
+			return nil
+		}
+		proof, err := s.ProveInclusion(ResultTree, size-1, size)
+		if !slices.Equal(proof, h.results.Inclusion(size-1, size)) {
+			return errors.Join(fmt.Errorf("a wrong proof of result %d", size-1), err)
+		}
+		return nil
+	})
 	h.fill(t, s)
 	close(done)
 	group.Wait()
