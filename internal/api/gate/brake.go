@@ -7,16 +7,12 @@ import (
 	"time"
 )
 
-// A name stays braked for brakeTime after it last went over its share. Braked names' connections get brakedPart of the cores.
-const (
-	brakeTime  = 500 * time.Millisecond
-	brakedPart = 1.0 / 6
-)
+// A name stays braked for brakeTime after it last went over its share.
+const brakeTime = 500 * time.Millisecond
 
 // brakes slows the connections of names that are over their share. Even a refusal takes some 50 µs, so
 // ten thousand calls that arrive together would otherwise hold a core for half a second.
 type brakes struct {
-	cores float64
 	until atomic.Pointer[time.Time] // when the last brake ends; nil if none has been on
 
 	mu    sync.Mutex
@@ -24,9 +20,12 @@ type brakes struct {
 }
 
 type brake struct {
-	until    time.Time
-	schedule schedule
-	quiet    int // reads since its last call
+	until time.Time
+	quiet int // reads since its last call
+
+	// line is held by the one connection of the name that waits for a turn. It guards owed.
+	line sync.Mutex
+	owed time.Duration // work that has not been booked yet
 }
 
 func (b *brakes) apply(name string) {
@@ -62,12 +61,19 @@ func (b *brakes) noteCall(name string) {
 }
 
 // wait releases the lock that of took, and waits until the name may cause so much work.
-func (b *brakes) wait(own *brake, work time.Duration) {
-	cores := b.cores / float64(len(b.names))
-	b.mu.Unlock()
-	// With thousands of connections the schedule runs far ahead, and it must not outlast the brake by much.
-	time.Sleep(min(own.schedule.book(work, cores), 4*brakeTime))
+func (g *Gate) wait(own *brake, work time.Duration) {
+	g.brakes.mu.Unlock()
+	own.line.Lock()
+	defer own.line.Unlock()
+	own.owed += work
+	if own.owed >= brakedTurn {
+		time.Sleep(g.turns.book(own.owed))
+		own.owed = 0
+	}
 }
+
+// brakedTurn is how much work a braked name's connections get in one turn.
+const brakedTurn = 2 * slice
 
 // While a braked name's bytes are new calls, it is read in pieces of perhaps ten calls. Once a few reads
 // have brought none, they are bodies, which cost far less.
@@ -86,10 +92,10 @@ func (g *Gate) BeforeRead(name string, bytes int) int {
 	}
 	own.quiet++
 	if own.quiet > quietReads {
-		g.brakes.wait(own, bodyRead>>10*workPerKiB)
+		g.wait(own, bodyRead>>10*workPerKiB)
 		return min(bytes, bodyRead)
 	}
-	g.brakes.wait(own, callsWork)
+	g.wait(own, callsWork)
 	return min(bytes, callsRead)
 }
 
@@ -99,6 +105,12 @@ func (g *Gate) BeforeWrite(name string, bytes int) {
 		return
 	}
 	if own := g.brakes.of(name); own != nil {
-		g.brakes.wait(own, time.Duration(bytes>>10)*workPerKiB)
+		g.wait(own, time.Duration(bytes>>10)*workPerKiB)
 	}
 }
+
+// handshakeWork is what a node spends on one TLS handshake.
+const handshakeWork = 700 * time.Microsecond
+
+// BeforeHandshake implements [transport.Brake].
+func (g *Gate) BeforeHandshake() { time.Sleep(g.turns.book(handshakeWork)) }

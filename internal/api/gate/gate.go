@@ -50,7 +50,7 @@ type Gate struct {
 	patience time.Duration
 }
 
-// New returns the gate of a node. A voter's long reads get a quarter of its cores, and a learner's nearly all.
+// New returns the gate of a node. The work that takes turns gets a quarter of a voter's cores, and nearly all of a learner's.
 func New(pools budget.Node, voter bool) *Gate {
 	cores, share := runtime.GOMAXPROCS(0), 0.9
 	if voter {
@@ -58,7 +58,7 @@ func New(pools budget.Node, voter bool) *Gate {
 	}
 	return &Gate{
 		budget: pools, turns: newTurns(share*float64(cores), cores+1), patience: 20 * time.Second,
-		brakes: brakes{cores: brakedPart * float64(cores), names: map[string]*brake{}},
+		brakes: brakes{names: map[string]*brake{}},
 	}
 }
 

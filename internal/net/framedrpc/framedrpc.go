@@ -31,8 +31,10 @@ type outbox struct {
 
 	mu      sync.Mutex
 	drained sync.Cond
+	long    [][]byte // to be written before waiting
 	waiting wire.Writer
-	paid    int // bytes of waiting that are on the tab
+	paid    int // bytes of both that are on the tab
+	unsent  int // bytes of both
 	spare   []byte
 	writing bool
 }
@@ -59,12 +61,17 @@ func (o *outbox) add(tag uint64, paid int, fill func(*wire.Writer)) {
 	o.waiting.U64(tag)
 	fill(&o.waiting)
 	binary.BigEndian.PutUint32(o.waiting[start:], uint32(len(o.waiting)-start-4))
+	o.unsent += len(o.waiting) - start
+	// One buffer for all that a caller leaves unread would be copied as it grew, and nothing can preempt a copy.
+	if len(o.waiting) > keptBuffer {
+		o.long, o.waiting = append(o.long, o.waiting), nil
+	}
 }
 
 // flush has the waiting frames written. A failed write closes the connection, which its reader then reports.
 func (o *outbox) flush() {
 	o.mu.Lock()
-	first := !o.writing && len(o.waiting) > 0
+	first := !o.writing && o.unsent > 0
 	o.writing = o.writing || first
 	o.mu.Unlock()
 	// The first write is this goroutine's, which saves a wake-up. It does not stay for other people's.
@@ -79,11 +86,14 @@ func (o *outbox) flush() {
 
 func (o *outbox) writeWaiting() (more bool) {
 	o.mu.Lock()
-	frames, paid := o.waiting, o.paid
-	o.waiting, o.paid, o.spare = o.spare, 0, nil
+	long, frames, paid := o.long, o.waiting, o.paid
+	o.long, o.waiting, o.paid, o.unsent, o.spare = nil, o.spare, 0, 0, nil
 	o.mu.Unlock()
-	if _, err := o.conn.Write(frames); err != nil {
-		_ = o.conn.Close()
+	for _, part := range long {
+		o.write(part)
+	}
+	if len(frames) > 0 {
+		o.write(frames)
 	}
 	if paid > 0 {
 		o.tab.Release(outboxCopies * int64(paid))
@@ -93,16 +103,22 @@ func (o *outbox) writeWaiting() (more bool) {
 	if cap(frames) <= keptBuffer {
 		o.spare = frames[:0]
 	}
-	o.writing = len(o.waiting) > 0
+	o.writing = o.unsent > 0
 	o.drained.Signal()
 	return o.writing
+}
+
+func (o *outbox) write(frames []byte) {
+	if _, err := o.conn.Write(frames); err != nil {
+		_ = o.conn.Close()
+	}
 }
 
 // awaitRoom returns once no more than limit bytes that nobody has paid for wait to be written.
 func (o *outbox) awaitRoom(limit int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for len(o.waiting)-o.paid > limit {
+	for o.unsent-o.paid > limit {
 		o.drained.Wait()
 	}
 }

@@ -1,14 +1,32 @@
 package transport
 
-// Brake slows the HTTP and Read connections of callers that are over their share. Its methods may wait.
+import "context"
+
+// Brake slows the HTTP and Read connections of callers that are over their share, and a flood of handshakes. Its methods may wait.
 type Brake interface {
 	// BeforeRead returns how many of so many bytes may be read from a name.
 	BeforeRead(name string, bytes int) int
 	BeforeWrite(name string, bytes int)
+	// BeforeHandshake comes before the costly part of a client's handshake, for one of each host at a time.
+	BeforeHandshake()
 }
 
 // SetBrake gives the transport its brake. Call it before Serve.
 func (t *Transport) SetBrake(brake Brake) { t.brake = brake }
+
+// brakeHandshake waits in a host's line, and then for the brake.
+func (t *Transport) brakeHandshake(ctx context.Context, line chan struct{}) error {
+	select {
+	case line <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if t.brake != nil {
+		t.brake.BeforeHandshake()
+	}
+	<-line
+	return nil
+}
 
 // brakeRead returns the part of p that may be read.
 func (l *link) brakeRead(p []byte) []byte {
