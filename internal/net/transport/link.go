@@ -37,6 +37,8 @@ type link struct {
 
 	brakes atomic.Bool // its caller is subject to the brake
 
+	batcher *batcher // set before the connection is served, if that is with HTTP/2
+
 	writeMu  sync.Mutex
 	steering tcp.Steering
 	gathered *[]byte // non-nil while writes are held back
@@ -77,6 +79,9 @@ func (l *link) Read(p []byte) (int, error) {
 }
 
 func (l *link) Write(p []byte) (int, error) {
+	if l.batcher != nil {
+		return l.batcher.Write(p)
+	}
 	l.writeMu.Lock()
 	defer l.writeMu.Unlock()
 	if l.gathered != nil {

@@ -159,6 +159,9 @@ func (s *server) serve(ctx context.Context, l *link) error {
 	protocol := secure.ConnectionState().NegotiatedProtocol
 	_, own := callers[protocol]
 	l.brakes.Store(s.brake != nil && (!own || protocol == Read))
+	if protocol == "h2" {
+		l.batcher = newBatcher(l)
+	}
 	if !own {
 		_ = l.SetDeadline(time.Time{})
 		select {
@@ -218,7 +221,7 @@ func (t *Transport) httpServer(web http.Handler) *http.Server {
 		IdleTimeout:       5 * time.Minute,
 		MaxHeaderBytes:    16 << 10,
 		ErrorLog:          slog.NewLogLogger(t.config.Logger.Handler(), slog.LevelDebug),
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 1024, MaxReadFrameSize: 16 << 10, SendPingTimeout: 30 * time.Second, WriteByteTimeout: time.Minute},
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 1024, MaxReadFrameSize: 16 << 10, SendPingTimeout: 30 * time.Second},
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			l := conn.(*tls.Conn).NetConn().(*link)
 			return context.WithValue(pki.WithIdentity(ctx, l.peer), linkKey{}, l)

@@ -1,0 +1,85 @@
+package transport
+
+import (
+	"runtime"
+	"sync"
+	"time"
+)
+
+const (
+	// A writer waits while batchBytes are waiting, so a caller that does not read holds little.
+	batchBytes = 16 << 10
+	// batchTimeout ends a connection that takes no batch for so long.
+	batchTimeout = time.Minute
+)
+
+// batcher joins the writes of an HTTP/2 connection. net/http sends an answer's headers, body and trailers
+// in a system call each, and serves none of the connection's other calls meanwhile.
+type batcher struct {
+	link *link
+
+	mu      sync.Mutex
+	taken   sync.Cond
+	waiting *[]byte // nil if nothing waits
+	sending bool
+	err     error
+}
+
+var batchBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func newBatcher(l *link) *batcher {
+	b := &batcher{link: l}
+	b.taken.L = &b.mu
+	return b
+}
+
+// Write leaves p to be sent. Its error is that of an earlier write.
+func (b *batcher) Write(p []byte) (int, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for b.err == nil && b.waiting != nil && len(*b.waiting) >= batchBytes {
+		b.taken.Wait()
+	}
+	if b.err != nil {
+		return 0, b.err
+	}
+	if b.waiting == nil {
+		b.waiting = batchBuffers.Get().(*[]byte)
+	}
+	*b.waiting = append(*b.waiting, p...)
+	if !b.sending {
+		b.sending = true
+		go b.send()
+	}
+	return len(p), nil
+}
+
+func (b *batcher) send() {
+	var err error
+	for {
+		runtime.Gosched() // for the rest of the answer
+		batch := b.take(err)
+		if batch == nil {
+			return
+		}
+		_ = b.link.Conn.SetWriteDeadline(time.Now().Add(batchTimeout)) // if it fails, so does the write
+		_, err = b.link.send(*batch)
+		*batch = (*batch)[:0]
+		batchBuffers.Put(batch)
+		if err != nil {
+			_ = b.link.Close()
+		}
+	}
+}
+
+// take returns what waits, unless the last write has failed.
+func (b *batcher) take(failure error) (batch *[]byte) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if failure == nil {
+		batch = b.waiting
+	}
+	b.waiting, b.sending, b.err = nil, batch != nil, failure
+	b.taken.Broadcast()
+	return batch
+}
