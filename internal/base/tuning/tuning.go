@@ -24,6 +24,13 @@ const (
 	maxVoterHeadroom = 1 << 30
 )
 
+// A learner with a small heap that answers many calls would collect a hundred times a second, and stop all its
+// threads each time. It lets learnerRest of garbage build up, so one that is idle stays small.
+const (
+	learnerRest        = time.Second / 4
+	maxLearnerHeadroom = 96 << 20
+)
+
 // A voter runs on voterThreads at most: it keeps about four busy at its highest rate,
 // and each idle one is woken for a moment's work, which costs more than the work.
 const voterThreads = 8
@@ -41,7 +48,7 @@ func Start(ctx context.Context, voter bool, memory int64) {
 		preferHugePages(min(memory/2, hugeHeap))
 		go boundHeap(ctx, voterGCPercent)
 	} else {
-		go boundHeap(ctx, gcPercent)
+		go boundHeap(ctx, learnerGCPercent)
 	}
 }
 
@@ -69,9 +76,16 @@ func limitThreads() {
 	}
 }
 
-// voterGCPercent is at most 800, which bounds the harm if the heap grows between two looks at it.
 func voterGCPercent(h heap) int {
-	headroom := min(max(h.perSecond*uint64(voterRest/time.Second), minVoterHeadroom), maxVoterHeadroom)
+	return withHeadroom(h, min(max(h.perSecond*uint64(voterRest/time.Second), minVoterHeadroom), maxVoterHeadroom))
+}
+
+func learnerGCPercent(h heap) int {
+	return withHeadroom(h, min(h.perSecond/uint64(time.Second/learnerRest), maxLearnerHeadroom))
+}
+
+// withHeadroom is at most 800, which bounds the harm if the heap grows between two looks at it.
+func withHeadroom(h heap, headroom uint64) int {
 	return max(gcPercent(h), int(min(800, 100*headroom/max(h.live, 1))))
 }
 

@@ -23,3 +23,14 @@ func TestAVoterWithASmallHeapCollectsLessOften(t *testing.T) {
 		}
 	}
 }
+
+func TestALearnerCollectsLessOftenOnlyWhileItIsBusyAndSmall(t *testing.T) {
+	for h, want := range map[heap]int{
+		{live: 8 << 20}: 100, {live: 8 << 20, perSecond: 128 << 20}: 400, {live: 8 << 20, perSecond: 1 << 30}: 800,
+		{live: 768 << 20, perSecond: 1 << 30}: 25,
+	} {
+		if got := learnerGCPercent(h); got != want {
+			t.Errorf("%+v: got %d, want %d", h, got, want)
+		}
+	}
+}
