@@ -83,7 +83,6 @@ func (g *Gate) newCall(ctx context.Context) (*call, context.Context) {
 	if name == "" {
 		name = budget.Anonymous
 	}
-	g.brakes.noteCall(name)
 	c := &call{gate: g, name: name, in: g.budget.Bytes.Open(name), out: g.budget.Bytes.Open(name)}
 	return c, context.WithValue(ctx, callKey{}, c)
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net"
 	"runtime"
 	"sync"
 	"time"
@@ -11,12 +12,14 @@ const (
 	batchBytes = 16 << 10
 	// batchTimeout ends a connection that takes no batch for so long.
 	batchTimeout = time.Minute
+	// drainTimeout is how long a connection that is being closed has for its last batches.
+	drainTimeout = time.Second
 )
 
 // batcher joins the writes of an HTTP/2 connection. net/http sends an answer's headers, body and trailers
 // in a system call each, and serves none of the connection's other calls meanwhile.
 type batcher struct {
-	link *link
+	conn net.Conn
 
 	mu      sync.Mutex
 	taken   sync.Cond
@@ -27,8 +30,8 @@ type batcher struct {
 
 var batchBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-func newBatcher(l *link) *batcher {
-	b := &batcher{link: l}
+func newBatcher(conn net.Conn) *batcher {
+	b := &batcher{conn: conn}
 	b.taken.L = &b.mu
 	return b
 }
@@ -62,13 +65,24 @@ func (b *batcher) send() {
 		if batch == nil {
 			return
 		}
-		_ = b.link.Conn.SetWriteDeadline(time.Now().Add(batchTimeout)) // if it fails, so does the write
-		_, err = b.link.send(*batch)
+		_ = b.conn.SetWriteDeadline(time.Now().Add(batchTimeout)) // if it fails, so does the write
+		_, err = b.conn.Write(*batch)
 		*batch = (*batch)[:0]
 		batchBuffers.Put(batch)
 		if err != nil {
-			_ = b.link.Close()
+			_ = b.conn.Close()
 		}
+	}
+}
+
+// drain waits until all is sent, or the connection is closed for taking too long.
+func (b *batcher) drain(patience time.Duration) {
+	impatience := time.AfterFunc(patience, func() { _ = b.conn.Close() })
+	defer impatience.Stop()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for b.sending {
+		b.taken.Wait()
 	}
 }
 

@@ -4,8 +4,8 @@ import "context"
 
 // Brake slows the HTTP and Read connections of callers that are over their share, and a flood of handshakes. Its methods may wait.
 type Brake interface {
-	// BeforeRead returns how many of so many bytes may be read from a name.
-	BeforeRead(name string, bytes int) int
+	// BeforeRead reports whether the name is being slowed.
+	BeforeRead(name string, bytes int) bool
 	BeforeWrite(name string, bytes int)
 	// BeforeHandshake comes before the costly part of a client's handshake, for one of each host at a time.
 	BeforeHandshake()
@@ -28,12 +28,8 @@ func (t *Transport) brakeHandshake(ctx context.Context, line chan struct{}) erro
 	return nil
 }
 
-// brakeRead returns the part of p that may be read.
-func (l *link) brakeRead(p []byte) []byte {
-	if !l.brakes.Load() {
-		return p
-	}
-	return p[:l.transport.brake.BeforeRead(l.peer.Name, len(p))]
+func (l *link) brakeRead(bytes int) (braked bool) {
+	return l.brakes.Load() && l.transport.brake.BeforeRead(l.peer.Name, bytes)
 }
 
 func (l *link) brakeWrite(bytes int) {

@@ -37,8 +37,6 @@ type link struct {
 
 	brakes atomic.Bool // its caller is subject to the brake
 
-	batcher *batcher // set before the connection is served, if that is with HTTP/2
-
 	writeMu  sync.Mutex
 	steering tcp.Steering
 	gathered *[]byte // non-nil while writes are held back
@@ -73,15 +71,12 @@ func (l *link) handshake(ctx context.Context, secure *tls.Conn) (err error) {
 }
 
 func (l *link) Read(p []byte) (int, error) {
-	n, err := l.Conn.Read(l.brakeRead(p))
+	n, err := l.Conn.Read(p)
 	l.transport.received.Add(uint64(n))
 	return n, err
 }
 
 func (l *link) Write(p []byte) (int, error) {
-	if l.batcher != nil {
-		return l.batcher.Write(p)
-	}
 	l.writeMu.Lock()
 	defer l.writeMu.Unlock()
 	if l.gathered != nil {
@@ -174,6 +169,16 @@ type stream struct {
 func newConn(secure *tls.Conn, l *link) *Conn {
 	s := &stream{Conn: secure, link: l}
 	return &Conn{Conn: s, Peer: l.peer, stream: s}
+}
+
+// brakedRead holds about two calls.
+const brakedRead = 128
+
+func (s *stream) Read(p []byte) (int, error) {
+	if s.link.brakeRead(min(len(p), brakedRead)) {
+		p = p[:min(len(p), brakedRead)]
+	}
+	return s.Conn.Read(p)
 }
 
 func (s *stream) Write(p []byte) (int, error) {

@@ -159,13 +159,10 @@ func (s *server) serve(ctx context.Context, l *link) error {
 	protocol := secure.ConnectionState().NegotiatedProtocol
 	_, own := callers[protocol]
 	l.brakes.Store(s.brake != nil && (!own || protocol == Read))
-	if protocol == "h2" {
-		l.batcher = newBatcher(l)
-	}
 	if !own {
 		_ = l.SetDeadline(time.Time{})
 		select {
-		case s.web.conns <- secure:
+		case s.web.conns <- newWebConn(secure, l):
 			return nil
 		case <-ctx.Done():
 			return ctx.Err()
@@ -216,14 +213,18 @@ func (t *Transport) httpServer(web http.Handler) *http.Server {
 	if web == nil {
 		web = http.NotFoundHandler()
 	}
+	protocols := new(http.Protocols)
+	protocols.SetHTTP1(true)
+	protocols.SetUnencryptedHTTP2(true) // see webConn
 	return &http.Server{
+		Protocols:         protocols,
 		ReadHeaderTimeout: handshakeTimeout,
 		IdleTimeout:       5 * time.Minute,
 		MaxHeaderBytes:    16 << 10,
 		ErrorLog:          slog.NewLogLogger(t.config.Logger.Handler(), slog.LevelDebug),
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 1024, MaxReadFrameSize: 16 << 10, SendPingTimeout: 30 * time.Second},
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			l := conn.(*tls.Conn).NetConn().(*link)
+			l := conn.(*webConn).link
 			return context.WithValue(pki.WithIdentity(ctx, l.peer), linkKey{}, l)
 		},
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

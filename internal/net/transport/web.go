@@ -1,0 +1,44 @@
+package transport
+
+import (
+	"crypto/tls"
+	"net"
+)
+
+// webConn is an HTTP connection above its TLS, where single calls can be seen: one record may hold five hundred.
+// net/http takes it for an unencrypted one, and tells HTTP/2 by its first bytes.
+type webConn struct {
+	net.Conn
+	link    *link
+	batcher *batcher // nil for HTTP/1.1
+}
+
+func newWebConn(secure *tls.Conn, l *link) *webConn {
+	c := &webConn{Conn: secure, link: l}
+	if secure.ConnectionState().NegotiatedProtocol == "h2" {
+		c.batcher = newBatcher(secure)
+	}
+	return c
+}
+
+func (c *webConn) Read(p []byte) (int, error) {
+	c.link.brakeRead(min(len(p), recordSize))
+	return c.Conn.Read(p)
+}
+
+func (c *webConn) Write(p []byte) (int, error) {
+	if c.batcher != nil {
+		return c.batcher.Write(p)
+	}
+	return c.Conn.Write(p)
+}
+
+func (c *webConn) Close() error {
+	if c.batcher != nil {
+		c.batcher.drain(drainTimeout)
+	}
+	return c.Conn.Close()
+}
+
+// CloseWrite lets net/http answer a request whose body it has not read, with no reset that would lose the answer.
+func (c *webConn) CloseWrite() error { return c.Conn.(*tls.Conn).CloseWrite() }
