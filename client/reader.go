@@ -77,6 +77,24 @@ type node struct {
 	ledger  tallyv1connect.LedgerServiceClient
 	frames  *framedrpc.Transport            // carries log and ledger
 	streams tallyv1connect.LogServiceClient // over HTTP/2, for its flow control
+	last    atomic.Pointer[parsedNote]
+}
+
+type parsedNote struct {
+	text        string
+	certificate verify.Certificate
+}
+
+// parse remembers the last note, which a busy reader gets many times over. It checks no signature.
+func (n *node) parse(note string) (verify.Certificate, error) {
+	if last := n.last.Load(); last != nil && last.text == note {
+		return last.certificate, nil
+	}
+	parsed, err := verify.ParseNote([]byte(note))
+	if err == nil {
+		n.last.Store(&parsedNote{note, parsed})
+	}
+	return parsed, err
 }
 
 // NewReader returns a reader. It connects when it is first used.
@@ -233,7 +251,7 @@ type certified interface {
 
 // certify checks an answer's certificate, and returns the prefix that it proves.
 func (r *Reader) certify(ctx context.Context, n *node, answer certified, fresh Freshness) (*verify.Certificate, Verified, error) {
-	parsed, err := verify.ParseNote([]byte(answer.GetCertificate()))
+	parsed, err := n.parse(answer.GetCertificate())
 	if err != nil {
 		return nil, Verified{}, unverified(err)
 	}
