@@ -115,20 +115,31 @@ func (c *Client) start(ctx context.Context, command Command, done func(Receipt, 
 }
 
 // update changes the router under the lock, then carries out what it asked for.
+// Waking a writer can take longer than all the rest, and callers that wait for the lock meanwhile go to sleep.
 func (c *Client) update(change func(now time.Time)) {
+	for _, conn := range c.apply(change) {
+		if conn != nil {
+			conn.wakeWriter()
+		}
+	}
+}
+
+// apply returns the connections that have something to send.
+func (c *Client) apply(change func(now time.Time)) (sending [verify.Seats]*conn) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
 	change(now)
 	for seat, conn := range c.conns {
-		if conn != nil && c.router.routes[seat].hasOutput() {
-			conn.wakeWriter()
+		if c.router.routes[seat].hasOutput() {
+			sending[seat] = conn
 		}
 	}
 	if due := c.router.nextTick(now); due.Before(c.due) {
 		c.due = due
 		c.timer.Reset(due.Sub(now))
 	}
+	return sending
 }
 
 // keepTime gives the router its ticks until the client closes.
