@@ -218,9 +218,10 @@ func (w *Workload) Run(ctx context.Context, start time.Time) error {
 	if w.rec.Driver {
 		sendCtx, giveUp := context.WithCancel(ctx)
 		defer giveUp()
+		funnels := make([]funnel, len(w.clients))
 		running.Go(func() { w.paceOwnWriteReads(ctx) })
 		w.rec.Commands, w.rec.Resends = w.generator.Run(ctx, w.clock.start, func(offer Offer, done func(record.Answer)) {
-			w.submit(sendCtx, offer, done)
+			funnels[offer.Client].pass(func() { w.submit(sendCtx, offer, done) })
 		})
 	}
 	running.Wait()
