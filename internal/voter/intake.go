@@ -45,7 +45,7 @@ type parcel struct {
 // intake gathers submitted entries until the core takes them as a batch.
 type intake struct {
 	mu          sync.Mutex
-	raw         []byte   // reused: a batch gets a copy of just its size
+	raw, spare  []byte   // reused in turn: a batch gets a copy of just its size
 	sums        []uint64 // of raw's entries
 	submissions []submission
 	backlog     int
@@ -187,11 +187,17 @@ func (in *intake) windowRefusedLately() bool {
 	return time.Since(in.windowRefused) < alarmAfter
 }
 
+// take copies outside the lock, so that the next batch's entries need not wait.
 func (in *intake) take() (raw []byte, sums []uint64, p parcel) {
 	in.mu.Lock()
+	gathered := in.raw
+	sums, p = slices.Clone(in.sums), parcel{submissions: in.submissions}
+	in.raw, in.spare, in.sums, in.submissions = in.spare, nil, in.sums[:0], nil
+	in.mu.Unlock()
+	raw = bytes.Clone(gathered)
+	in.mu.Lock()
 	defer in.mu.Unlock()
-	raw, sums, p = bytes.Clone(in.raw), slices.Clone(in.sums), parcel{submissions: in.submissions}
-	in.raw, in.sums, in.submissions = in.raw[:0], in.sums[:0], nil
+	in.spare = gathered[:0]
 	return raw, sums, p
 }
 

@@ -35,11 +35,13 @@ type Conn struct {
 	mendingUntil       atomic.Int64
 	readable, writable *gate
 
-	mu      sync.Mutex
-	engine  *engine.Engine
-	routes  [engine.Flows]route
-	counted engine.Counts // what the transport has been told of
-	err     error
+	mu     sync.Mutex
+	engine *engine.Engine
+	routes [engine.Flows]route
+	err    error
+
+	showing sync.Mutex
+	shown   Status // changed under both locks
 }
 
 // route is where one flow's packets go.
@@ -51,11 +53,11 @@ type route struct {
 // Works reports that packets get through both ways. It takes no lock.
 func (c *Conn) Works() bool { return c.endpoint.now() < time.Duration(c.worksUntil.Load()) }
 
-// Status describes the link now.
+// Status describes the link as of its last packet or timer. It does not wait for one that is being sent.
 func (c *Conn) Status() Status {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.engine.Status(c.endpoint.now())
+	c.showing.Lock()
+	defer c.showing.Unlock()
+	return c.shown
 }
 
 // Read gives what has arrived, even once the link has ended.
@@ -156,8 +158,10 @@ func (c *Conn) flush() {
 
 func (c *Conn) publish(now time.Duration) {
 	s := c.engine.Status(now)
-	c.secure.Count(s.BytesSent-c.counted.BytesSent, s.BytesReceived-c.counted.BytesReceived)
-	c.counted = s.Counts
+	c.secure.Count(s.BytesSent-c.shown.BytesSent, s.BytesReceived-c.shown.BytesReceived)
+	c.showing.Lock()
+	c.shown = s
+	c.showing.Unlock()
 	if arrived, waits := c.engine.Mending(); waits {
 		c.mendingUntil.Store(int64(arrived + mendingFor))
 	}
