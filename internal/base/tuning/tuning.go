@@ -9,7 +9,6 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"tally/internal/base/hugepage"
 	"tally/internal/base/wait"
 )
 
@@ -45,22 +44,10 @@ func Start(ctx context.Context, voter bool, memory int64) {
 	}
 	if voter {
 		limitThreads()
-		preferHugePages(min(memory/2, hugeHeap))
 		go boundHeap(ctx, voterGCPercent)
 	} else {
 		go boundHeap(ctx, learnerGCPercent)
 	}
-}
-
-// hugeHeap is about the most that a voter's heap grows to, apart from the state machine's tables.
-const hugeHeap = 3 << 30
-
-// preferHugePages has the first bytes of the heap lie in huge pages, as all of it does on many systems. A voter's garbage
-// passes through all of that memory, and on a VM the misses in the processor's table of pages cost a twentieth of its time.
-// The advice stays with the addresses, which the heap uses again. Nothing is touched here.
-func preferHugePages(bytes int64) {
-	hugepage.Make[byte](int(bytes))
-	debug.FreeOSMemory()
 }
 
 // heap is in bytes.
