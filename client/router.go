@@ -19,7 +19,7 @@ const (
 	// An overload so leaves a backlog that clears in a moment, and the backlog of an outage drains
 	// without a refusal unless the load is over half of what the cluster can take.
 	receiptTokens = 0.5
-	minTokens     = 32 // that can be saved up
+	minTokens     = 64 // that can be saved up
 
 	minWindow    = 2
 	windowGrowth = 1.0 / 32 // for each receipt

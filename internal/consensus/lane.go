@@ -118,6 +118,7 @@ func (c *Core) Fit() bool {
 }
 
 // Receiving reports which other seats have all of this voter's batches that they can have, or still get more of them.
+// It leaves out one that was lately behind, if the other will do.
 func (c *Core) Receiving() (receiving [seats]bool) {
 	if !c.seated() || !c.admitted() {
 		return receiving
@@ -136,6 +137,12 @@ func (c *Core) Receiving() (receiving [seats]bool) {
 			waited = max(waited, next.at)
 		}
 		receiving[seat] = c.fresh(seat) && (delivered.count >= l.have || c.since(waited) < min(p.quickest, c.cfg.Timing.Fresh())+slack)
+	}
+	// A peer that has only just caught up shares its link with the feed's last bytes, and is not worth waiting for.
+	for _, seat := range [...]int{(c.me + 1) % seats, (c.me + 2) % seats} {
+		if receiving[third(c.me, seat)] && c.since(c.peers[seat].behindAt) < 2*c.cfg.Timing.Settle {
+			receiving[seat] = false
+		}
 	}
 	return receiving
 }
@@ -185,7 +192,7 @@ func (c *Core) takeBatch(b *Batch) {
 	c.stir()
 	for owner, boot := range c.term.plan.Boots {
 		if boot == b.Boot && c.seated() && owner != c.me {
-			if to := third(c.me, owner); c.fresh(to) && c.peers[to].status.Relay[owner] {
+			if to := third(c.me, owner); c.fresh(to) && c.peers[to].status.Relay[owner] && !c.farBehind(to) {
 				c.send(c.members.Seats[to].Identity, b)
 			}
 		}

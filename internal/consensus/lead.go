@@ -71,10 +71,10 @@ func (c *Core) leaderValue() Value {
 // unheardHaste shortens the wait of a leader that a peer no longer hears. That is no noise, and costs the peer a detour.
 const unheardHaste = 4
 
-// unheard reports that a peer speaks, and has long answered nothing that this voter said.
+// unheard reports that a peer speaks and keeps up, and has long answered nothing that this voter said.
 func (c *Core) unheard() bool {
 	for seat := range seats {
-		if seat != c.me && !c.silent(seat) && c.roundTrip(c.me, seat) > c.usual(seat)+c.cfg.Timing.Jump() {
+		if seat != c.me && !c.silent(seat) && c.roundTrip(c.me, seat) > c.usual(seat)+c.cfg.Timing.Jump() && !c.trails(seat, c.usual(seat)) {
 			return true
 		}
 	}

@@ -16,6 +16,7 @@ type peer struct {
 	status   *Status
 	statusAt time.Duration
 	heard    time.Duration // anything at all
+	behindAt time.Duration // when it last said that it was not ready
 	holderAt time.Duration // from the process that has the listed key
 
 	retoldAt  time.Duration
@@ -33,7 +34,7 @@ type peer struct {
 
 func newPeer() peer {
 	return peer{
-		status: &Status{}, statusAt: longAgo, heard: longAgo, holderAt: longAgo, retoldAt: longAgo, echoed: longAgo,
+		status: &Status{}, statusAt: longAgo, heard: longAgo, behindAt: longAgo, holderAt: longAgo, retoldAt: longAgo, echoed: longAgo,
 		roundTrip: far, quickest: far, reroutedAt: longAgo,
 	}
 }
@@ -88,6 +89,9 @@ func (c *Core) takeStatus(from string, s *Status) {
 	}
 	if !s.Ready || s.Run != p.status.Run {
 		c.stir()
+	}
+	if !s.Ready {
+		p.behindAt = c.now.Mono
 	}
 	relayed := p.status.Relay
 	p.status, p.statusAt = s, c.now.Mono

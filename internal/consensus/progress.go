@@ -61,6 +61,9 @@ func (c *Core) judgeProgress() {
 	if c.base.order.next.Before(p.target) {
 		// While its peers' messages carry it forward, the feed would only bring the same bytes again.
 		p.following = p.following || waited > timing.Lagging() || min(waited, c.since(p.at)) > timing.Behind() && !c.queueing().Crowded
+		if p.following {
+			c.stir() // it may get no batches, but the log is not idle
+		}
 		p.lagging = p.lagging || waited > timing.Lagging()
 		return
 	}

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"tally/verify"
@@ -23,8 +25,14 @@ func (c *Core) farBehind(seat int) bool {
 	if s == nil || s.Ready || len(c.recent) == 0 || c.since(c.progress.at) > c.margin() {
 		return false
 	}
-	middle := c.recent[len(c.recent)/2]
-	return s.Certified.Before(middle.At) && c.since(middle.at) > c.cfg.Timing.Fresh()
+	// Over a slow link its status is old news, and it may be nearer than that says.
+	return c.trails(seat, c.cfg.Timing.Keep/2+c.roundTrip(c.me, seat)-c.peers[seat].quickest)
+}
+
+// trails reports that a peer's last status lacks a slot that this voter certified longer ago than some time.
+func (c *Core) trails(seat int, by time.Duration) bool {
+	i, _ := slices.BinarySearchFunc(c.recent, c.now.Mono-by, func(r recentSlot, at time.Duration) int { return cmp.Compare(r.at, at) })
+	return i > 0 && c.peers[seat].status.Certified.Before(c.recent[i-1].At)
 }
 
 // retell gives a near peer the certified slots that it lacks, while this voter is stalled. If the quorum waits
