@@ -296,7 +296,7 @@ func (s *sealer) seal(now time.Duration, st *stream, sh shift, c local.Span, bac
 		payload := segment.payload()
 		s.lastSent = max(s.lastSent+1, s.now().Microseconds())
 		if sparse {
-			st.code = st.code.NextSparse(len(payload), backlog)
+			st.code = st.code.NextSparse(len(payload))
 		} else {
 			st.code = st.code.Next(len(payload), now-st.sentAt, backlog)
 		}

@@ -33,16 +33,12 @@ func (c Code) Next(length int, gathered time.Duration, backlog bool) Code {
 	return next
 }
 
-// NextSparse is the code for a block that any EveryFourth can rebuild with a chunk to spare. Of a backlog it has none to spare.
-// A small block travels whole, which saves messages. A head would send eight times a larger one that way, and sends five.
-func (c Code) NextSparse(length int, backlog bool) Code {
-	next := Code{Data: 1, Offset: uint8(c.Stripe(int(c.Total)))}
+// NextSparse is the code for a block that any EveryFourth can rebuild with a chunk to spare. A small block travels whole,
+// which saves messages. A head would send eight times a larger one that way, and sends five.
+func (c Code) NextSparse(length int) Code {
+	next := Code{Data: 1, Total: 8, Offset: uint8(c.Stripe(int(c.Total)))}
 	if length >= 4*leastChunk {
-		next.Data = 4
-	}
-	next.Total = 4 * next.Data
-	if !backlog {
-		next.Total += 4
+		next.Data, next.Total = 4, Count
 	}
 	return next
 }
