@@ -9,8 +9,8 @@
 | None; found on the way | A peer refused a whole block for one damaged entry, so three nodes with different damage in one block could not mend each other. | A peer lends the entries before its damage. |
 | A log lost its end with no alarm | One of the label's three copies lagged by a turn after a clean stop. The test's damage spares only one copy, which could be that one. | A clean stop brings every copy up to date. |
 | A damaged index with no alarm | The test's tile was in the cache, so the test passed only if it did its damage within the scrub's first 5 s. | The test's log is longer than the cache. |
-| An empty mount point was written to | A voter looked at the facts only every 250 ms, and claimed the place within that time of its becoming the archive. | It looks again before it claims. |
-| "Too busy", `REFUSAL_FULL`, expired filler | Refusals that tell a user to try again. | The tests try again. |
+| An empty mount point was written to | A voter looked at the facts only every 250 ms, and claimed the place within that time of its becoming the archive. | It waits for a barrier before it claims; see below. |
+| "Too busy", `REFUSAL_FULL`, expired filler | Admission took a pause for an overload. | Admission was mended, and the tests are strict again. |
 | About 20 tests: "the barrier has not come back" | Hundreds of nodes synced to one disk, and nothing was certified for over 5 s at a time. | See below. |
 
 **The wrong guess.** The first suspect for "no good copy" was the peer's refusal of a whole block. That fault was real, but not this one:
@@ -19,3 +19,30 @@ the message had no cause joined to it, so every fetch and every patch had succee
 **The shared disk.** Longer timeouts would hide real stalls, and the 5 s that a node waits for a barrier is the product's. CI now keeps the
 files of its parallel steps in memory and runs fewer packages at a time. Little is lost, since tests cut the power on a traced disk and
 never on the real one. The full disk faults and the lab's run still use the disk, and so does a plain `go test ./...`.
+
+## The second hunt
+
+CI then refused the work for one test in a thousand. This time every step of CI was repeated, on cores that other work kept at a load of 100 to 400.
+
+| Failure | How often | Cause | Change |
+|---|---|---|---|
+| `TestDeadlinesFreeAReaderAndAWriter` | 7 of 500, under the race detector on two cores | The test's. Its wait read two statuses, and joined the backlog before the first packet to the count of packets after it. | It waits for each buffer in turn: 0 of 1,500. |
+| `FuzzAnswers` | After 161 inputs | The test's. It took the empty answer for an account that is not open for a leak. | That answer must be empty, and any other still fails. |
+| `FuzzAnswers`, `FuzzApply` | After about 25,000 and 19,000 inputs | The tests'. They knew only the first encoding. | They demand the exact outcome for the second too. |
+| `TestDeafStreamsHoldUpNoReceipt` | 4 of 6, under the race detector at a load of 200 to 400 | The product's. One goroutine reads all clients, and spent three quarters of a bad command's cost on wording its refusal. The honest stream waited behind 1.5 million of them, until it was closed as idle. | Refusals are worded when they are sent. The test takes 10 CPU-seconds, not 24. |
+| An empty mount point was written to | 1 of 2, once a test aimed at it | The product's. The second look at the facts helped only a node that was current. One that was new, wiped or behind still claimed the place. | A node labels nothing until a barrier has come back. |
+
+**Fuzzing is the step that fails by chance.** CI gives each target 2,000 random inputs, so an assertion that is out of date fails once in
+many runs. Reading the targets did not show those three, and `tools/fuzz.sh 100000x` did. Run that after any change to a format.
+Dropping the step would have made CI deterministic, but it is what found them.
+
+**Clusters at once.** `go test` runs as many packages as there are cores, and as many tests in each: 16 clusters on four cores, and over a hundred on 32.
+
+| Option | Verdict |
+|---|---|
+| Longer limits | They would hide real stalls. |
+| Files in memory | Kept for CI's parallel steps. It does nothing for the README's command. |
+| A lower `-parallel`, set by the test kit | Not built. It bounds one package, and the disk is shared by all. |
+| Places, as file locks that all test binaries share | Chosen: two for each core, and 32 at most, since a disk does not grow with the cores. A test waits for one before it makes a cluster, so none of its limits is running yet. |
+
+The suite takes about 25 CPU-minutes. No package has more than a tenth of that, so there was no one thing to make cheaper.
