@@ -20,6 +20,9 @@ const (
 	heavyExcess = 100 // packets lost beyond that share before it counts; a clump is shorter
 	heavyPerAck = 40  // of those, the most that one ack adds, so that a brief outage does not count
 
+	// A sender with this little in flight has not filled the queue. Its rate would be taken for all that the path carries.
+	trickle = 24 * ethernetPacket
+
 	backgroundMemory = 20000 // packets
 
 	minWindow    = 8 * ethernetPacket
@@ -61,7 +64,7 @@ func (r round) over(now, sent time.Duration) bool { return sent > r.start && now
 
 // outcome is what one ack, or one timeout, has shown.
 type outcome struct {
-	bytes             int
+	bytes, flying     int // acknowledged, and still in flight
 	acked, lost, runs int // of packets sent since the last slowdown; a run is lost packets with consecutive numbers
 }
 
@@ -94,10 +97,11 @@ func (c *control) judge(now time.Duration, o outcome, t *trips) bool {
 	r, queue, packets := &c.round, t.queue(), o.acked+o.lost
 	r.shortest, r.peak = min(r.shortest, queue), max(r.peak, queue)
 	pressing := now-c.pressedAt < 2*t.smooth+ackBusy && (c.calm || c.window > 1.05*c.cut.keep*c.limit)
-	if queue >= queued || pressing {
-		r.packets, r.runs = r.packets+packets, r.runs+o.runs
-	} else {
+	switch {
+	case queue < queued && !pressing:
 		c.background.add(o)
+	case pressing || o.flying > trickle:
+		r.packets, r.runs = r.packets+packets, r.runs+o.runs
 	}
 	c.excess = max(c.excess+min(float64(o.lost)-heavyLoss*float64(packets), heavyPerAck), 0)
 	switch {

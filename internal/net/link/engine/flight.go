@@ -163,6 +163,7 @@ func (s *sender) giveUp(p *packet) {
 }
 
 func (s *sender) judge(now time.Duration, o outcome) {
+	o.flying = s.flying
 	s.cover.judge(o)
 	slowed := s.control.judge(now, o, &s.trips)
 	if slowed {
