@@ -19,7 +19,8 @@ const (
 	// An overload so leaves a backlog that clears in a moment, and the backlog of an outage drains
 	// without a refusal unless the load is over half of what the cluster can take.
 	receiptTokens = 0.5
-	minTokens     = 64 // that can be saved up
+	// That many can be saved up, but few soon after a refusal, or each lull would be followed by a long queue.
+	minTokens, scarceTokens = 64, 8
 
 	minWindow    = 2
 	windowGrowth = 1.0 / 32 // for each receipt
@@ -38,6 +39,7 @@ type router struct {
 
 	window float64   // the most copies in flight at a voter that grants no credit; it shrinks when that is full
 	full   time.Time // when commands last had to wait for room
+	shed   time.Time // when a command was last refused for want of a token
 	tokens float64   // new commands that may join an old queue
 
 	receipts  int // since the last trial
@@ -77,6 +79,7 @@ func (r *router) submit(k *call, now time.Time) error {
 		return errBacklog
 	case r.overloaded(now):
 		if r.tokens < 1 {
+			r.shed = now
 			return errOverload
 		}
 		r.tokens--
@@ -194,7 +197,11 @@ func (r *router) saved(from *route, f *flight, now time.Time) bool {
 	from.timeReceipt(now.Sub(f.sent), now, from.isBenched() && from != r.home && f.call.finished)
 	r.judge(from, f, now)
 	r.receipts++
-	r.tokens = min(r.tokens+receiptTokens, float64(max(minTokens, r.pending/8)))
+	most := minTokens
+	if now.Sub(r.shed) < 2*pingInterval {
+		most = scarceTokens
+	}
+	r.tokens = min(r.tokens+receiptTokens, float64(max(most, r.pending/8)))
 	r.window = min(r.window+windowGrowth, float64(r.maxPending))
 	return r.finish(f.call)
 }
