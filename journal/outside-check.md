@@ -97,3 +97,17 @@ All three are mended:
 | 954613623043 | `lstat` of a voter's data folder failed | The checker's. It cut a newcomer's power 14 ms after its first start, before the folder was made, and the traced disk took that for an error. A test provokes it |
 
 After that mend, at e364b0d, eight more schedules of a minute passed, with 764 faults. That is far short of the hour that a full check takes.
+
+## Giving back what the rewrite had lost
+
+- **Resets.** The lab's network only held bytes back during a cut. It now also ends a link's connections: relayed ones directly, and real ones with `ss --kill` at both ends, before the cut is lifted.
+  Forging a reset in the packet network would have needed each connection's sequence numbers.
+- **Losses during an upgrade.** The upgrade held the one permitted loss from its first step to its last. It now takes it for one voter's step at a time, and is spread over half of the schedule.
+  Two upgraded voters that are rebooted beside one of the old build wait for a permit, which that build cannot take. The runbook had no step for it. It now upgrades the third, and `tally resume` says so.
+
+On one 32-core VM at a load of 60 to 370, with fresh seeds, nothing failed:
+
+| | schedules | faults |
+|---|---|---|
+| rolling upgrades from 536a348 | 30 | 2,238 |
+| others | 22 | 1,919 |
