@@ -109,6 +109,22 @@ func TestReturnsAtOnceAfterAShortPause(t *testing.T) {
 	})
 }
 
+// In an overload a stream's turn comes seldom, and a lone copy at another voter always passes it.
+func TestAVoterWithALongQueueIsNotLeftForALoneCopy(t *testing.T) {
+	w := newWorld(t)
+	w.grantAll(1000)
+	w.voters[near].commit = 150 * ms
+	w.voters[second].commit, w.voters[far].commit = 150*ms, 150*ms
+	w.load(100, 3*time.Second)
+	w.voters[second].commit, w.voters[near].stalledUntil = 14*ms, w.now.Add(250*ms)
+	w.router.nextTrial = w.now.Add(time.Hour)
+	w.load(100, time.Second)
+	w.wantHomes(near)
+	if w.router.hedged == 0 {
+		t.Error("no race was run")
+	}
+}
+
 // A starved voter saves in fits, and withdraws its credit in between.
 func TestASmallQueueIsNeverRefusedForItsAge(t *testing.T) {
 	w := newWorld(t)

@@ -277,8 +277,13 @@ func (r *route) lose(own, winner *flight, now time.Time) {
 	if r.rival != nil || r.isBenched() || own.sent.After(winner.sent) {
 		return
 	}
-	due := latest(now, own.sent.Add(2*now.Sub(winner.sent))) // twice as long
-	if r.served.Before(winner.sent) && own.sent.Before(winner.sent) {
+	took := now.Sub(winner.sent)
+	due := latest(now, own.sent.Add(2*took)) // twice as long
+	switch {
+	case !own.sent.Before(winner.sent):
+	case r.grants && now.Sub(r.heard) < maxPause && r.latency > maxPause/2:
+		due = now.Add(2 * r.latency) // it has a queue, which a lone copy elsewhere passes
+	case r.served.Before(winner.sent):
 		due = now // its receipts had stopped, and the winner shows that no stall explains that any more
 	}
 	r.rival, r.rivalDue = own, due.Add(margin)

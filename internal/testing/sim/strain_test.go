@@ -16,7 +16,8 @@ func TestDisksThatSlowDownTogetherBringNoHedge(t *testing.T) {
 	for _, m := range s.machines {
 		m.leastSync = 300 * ms
 	}
-	if s.measure(3 * time.Second); s.hedges() != before || slices.Max(s.worst[:]) > 700*ms {
+	s.measure(3 * time.Second)
+	if s.hedges() != before || slices.Max(s.worst[:]) > 700*ms {
 		t.Errorf("there were %d hedges, and latencies of %v", s.hedges()-before, s.worst)
 	}
 }
@@ -25,7 +26,8 @@ func TestALeaderWhoseDiskIsSomewhatSlowHandsOverByItself(t *testing.T) {
 	s := newBench(t, 12*ms, 22*ms, 28*ms)
 	before := s.hedges()
 	s.machines[a].leastSync = 60 * ms
-	if s.measure(2 * time.Second); s.hedges() != before || s.report(c).Leader == a {
+	s.measure(2 * time.Second)
+	if s.hedges() != before || s.report(c).Leader == a {
 		t.Errorf("there were %d hedges, and seat %d leads", s.hedges()-before, s.report(c).Leader)
 	}
 }
@@ -40,7 +42,8 @@ func TestALeaderWhosePacketsKeepComingIsNotSilent(t *testing.T) {
 			s.after(time.Duration(at)*ms, func() { m.core.Mending(m.clock(), s.machines[a].identity) })
 		}
 	}
-	if s.measure(time.Second); s.hedges() != before {
+	s.measure(time.Second)
+	if s.hedges() != before {
 		t.Errorf("there were %d hedges", s.hedges()-before)
 	}
 }
@@ -65,10 +68,12 @@ func TestAVoterStillTakesCommandsJustAfterAPause(t *testing.T) {
 	s := newBench(t, 12*ms, 22*ms, 28*ms)
 	s.machines[a].pausedUntil, s.machines[b].pausedUntil = s.now+time.Hour, s.now+time.Hour
 	alone := s.machines[c].core
-	if s.measure(1500 * ms); alone.Fit() || alone.Taking() != nil {
+	s.measure(1500 * ms)
+	if alone.Fit() || alone.Taking() != nil {
 		t.Errorf("soon after its peers stopped, fit is %v and commands get %v", alone.Fit(), alone.Taking())
 	}
-	if s.measure(consensus.DefaultTiming().Grace()); alone.Taking() == nil {
+	s.measure(consensus.DefaultTiming().Grace())
+	if alone.Taking() == nil {
 		t.Error("it takes commands long after its peers stopped")
 	}
 }
