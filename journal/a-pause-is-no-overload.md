@@ -24,6 +24,7 @@ The price is that such a caller waits longer at a voter that really is cut off.
 
 The same run then saved all 1,939. It still had a gap of 3.6 s, since each voter took the others' slow disks for a fault: a smoothed sync time lags,
 so whoever had just finished a sync saw itself as quick. Voters now report their last sync as it was, and their patience includes a quorum's.
+The gap was then 303 ms, with no change of term.
 
 ## A test that was wrong
 With `Fill` strict again, one test failed under pauses. It made 400 ids for 40 MB at once under a horizon of 5 s, and the last ones rightly expired.

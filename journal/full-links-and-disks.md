@@ -24,11 +24,14 @@ on a 32-core VM that had other work. Each row is one run. The links carry about 
   A snapshot now rests three times as long as each write took. The lab's disk had let a write-out return at once, so no pacing by the disk could have worked there.
 - The lanes got 23, 3 and 12 MB/s, since an error of 5 ms in a lane's base outweighs the 16 KiB that should even them out. A lane now sees its share
   of the log in its own commands' indexes, and aims at more delay while that is under a third. The shares are still up to three to one for a second.
+- Clients raced their busy voter with one copy at another, which passed that one's queue and won. They moved 570 times in a run, and the duplicates were
+  written too. A voter with a long queue now gets twice its latency to answer: 22,500 saved a second became 24,900.
 
 ## A voter that could not catch up
 In `mixed-tight.json`, a voter that had been down for 3 s was not back 20 s later, and the next fault stopped the cluster. It came within a second of the others
 and stayed there. Its links of 24 MB/s had to carry the log's 21 from the feed, and beside that the live batches, which it [threw away](failover.md#a-return-that-shakes-a-shared-disk).
-Now its peers hold those back until it is within half a second, and it keeps what it gets. It was back after 2.6 s.
+Now its peers hold those back until it is within half a second, and it keeps what it gets. It was back after 2.6 s in one run and 9.4 in the next, and after 4.1 once
+[a fault of the link](shorter-faults.md) was mended too.
 
 A link that is narrower than the whole log still cannot do that under load. Fetching only what the live batches lack would mend it, and was not built.
 
