@@ -20,6 +20,8 @@ const (
 	idleSleep = 50 * time.Millisecond
 	// workerNice puts the wire ahead of the nodes, where the caller may ask for that.
 	workerNice = -15
+	// workerSlice lets a worker that wakes take its processor at once. With the usual slice it may wait for the kernel's next tick.
+	workerSlice = 100 * time.Microsecond
 )
 
 // worker carries all that some hosts send.
@@ -69,6 +71,10 @@ func (w *worker) close() {
 func (w *worker) run(started func()) {
 	runtime.LockOSThread()
 	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), workerNice)
+	if attributes, err := unix.SchedGetAttr(0, 0); err == nil {
+		attributes.Runtime = uint64(workerSlice)
+		_ = unix.SchedSetAttr(0, attributes, 0)
+	}
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0)
 	w.thread = unix.Gettid()
 	started()
