@@ -181,7 +181,7 @@ func (s *Store) AppendApplying(v verify.Verified, at []Position, apply func() []
 }
 
 // overlapFrom is the number of entries from which a second goroutine saves more than waking it costs.
-const overlapFrom = 128
+const overlapFrom = 512
 
 func (s *Store) appendBlock(b blockRecord, runs []verify.Run, at []Position, apply func() [][]byte) error {
 	return s.change(func(next *view) error {
