@@ -44,9 +44,9 @@ func Start(ctx context.Context, voter bool, memory int64) {
 	}
 	if voter {
 		limitThreads()
-		go boundHeap(ctx, voterGCPercent)
+		go boundHeap(ctx, voterGCPercent, 10)
 	} else {
-		go boundHeap(ctx, learnerGCPercent)
+		go boundHeap(ctx, learnerGCPercent, 4) // An idle learner wakes that often anyway.
 	}
 }
 
@@ -83,15 +83,14 @@ func gcPercent(h heap) int {
 }
 
 // boundHeap follows the heap's size with percentFor until ctx ends, unless the operator has set GOGC.
-func boundHeap(ctx context.Context, percentFor func(heap) int) {
+func boundHeap(ctx context.Context, percentFor func(heap) int, looksPerSecond uint64) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
-	const looksPerSecond = 10
 	metrics.Read(samples)
 	var h heap
-	for current := 100; wait.Tick(ctx, time.Second/looksPerSecond); {
+	for current := 100; wait.Tick(ctx, time.Second/time.Duration(looksPerSecond)); {
 		before := samples[2].Value.Uint64()
 		metrics.Read(samples)
 		h = heap{samples[0].Value.Uint64(), samples[1].Value.Uint64(), h.perSecond - h.perSecond/looksPerSecond + samples[2].Value.Uint64() - before}
