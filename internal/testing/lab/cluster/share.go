@@ -43,9 +43,13 @@ func (n *Node) share(service *process.Service) {
 	if n.Role != Learner || !c.Layout.Crowded(c.Machine) {
 		return
 	}
-	service.Nice, service.Idle = learnerNice, len(Local(c.Learners)) >= herd
+	learners, leastThreads := len(Local(c.Learners)), 2
+	service.Nice = learnerNice
+	if learners >= herd {
+		service.Idle, leastThreads = true, 1
+	}
 	// Hundreds of runtimes that each think the whole machine theirs spend it on waking threads.
-	if threads := max(2, runtime.NumCPU()/len(Local(c.Learners))); threads < min(8, runtime.NumCPU()) {
+	if threads := max(leastThreads, runtime.NumCPU()/learners); threads < min(8, runtime.NumCPU()) {
 		service.Env = append(service.Env, "GOMAXPROCS="+strconv.Itoa(threads))
 	}
 }
