@@ -68,3 +68,17 @@ A first run read over one connection and fell two seconds behind, since a node a
 Doubting only a log time that the node had seen in the future was not enough. A node that is eight hours behind voters whose clocks were eight hours
 ahead meets that time as it comes true, and nothing in the block tells it from a new one. But it must first meet the leap, or start. So either makes it
 doubt log time until a barrier has passed, which it asks for at once. The price: a node that restarts while no two voters are up refuses reads with a staleness limit.
+
+## The rise in p99, measured again
+After [results were hashed later](what-a-learner-costs.md) and saved pages were prefetched: three runs on a 32-core VM of their own, with Zipf 1.1, phases of 6 s and the data in memory.
+
+| p99, ms | | | |
+|---|---|---|---|
+| `BenchmarkLargeState`: commands that are only logged | 7.5 | 6.7 | 5.8 |
+| transfers with references | 8.7 | 9.3 | 7.6 |
+| `BenchmarkBothRules`: plain transfers under rules 1 | 6.5 | 7.4 | 6.8 |
+| under rules 2 | 18.9 | 9.6 | 8.5 |
+
+The first rise is now 1.2 to 2.6 ms, and the second 1.7 to 2.2 but for one run of 12. **Both miss the target of 1 ms.** On a busy VM, single runs gave 0.5 for the first, and 0.5 and 1.8 for the second.
+The median rises by 0.1 to 0.7 ms, about what applying a block takes. Under rules 2 a voter hashes its state every second, for 115 ms, where rules 1 took 70 ms every fourth second.
+We looked for slow receipts in those 115 ms, and the busy VM's noise hid whatever is there. The cause of the 18.9 was not found. Each phase follows the last in one cluster, so the later ones also have the larger heap and log.

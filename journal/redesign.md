@@ -63,7 +63,7 @@ All changes together, features included, took a voter at 40,000 commands/s from 
 - **The `timerfd`** left the voter, and now paces the UDP links.
 - **Spare TCP connections** are the links' fallback, and were not timed again.
 - **The connection that asks for spare learners** was there for the first release. It is still needed, since the other one is busy with a range.
-- **Plain frames, write-back in pieces, eviction from the page cache, gradual deletion and the detour** had earned their places earlier. None was put to an alternating run on separate machines again.
+- **Plain frames, write-back in pieces, eviction from the page cache, gradual deletion and the detour** had earned their places earlier. None was put to an alternating run on separate machines again. [Those of the store](tricks-in-the-store.md) were on one.
 - **The feed still has a third of the timing constants.** They are spread over `route`, `mesh` and `feed`, and only `consensus/policy` has its durations in one table.
 - **Three words keep two meanings,** because they name stored files: checkpoint, head and seal. "Turn" and "window" still have several in the code.
 

@@ -26,7 +26,7 @@ log's block records can give each tile again.
 A learner that catches up is limited by the one goroutine that applies and appends, and the store took 44% of its
 time. Hashing a large block's tiles on four goroutines took `Append`'s caller from 1.37 to 1.09 µs an entry
 (`BenchmarkAppend`, medians of three on a busy 32-core VM; the serial version is `sharesToSpread` set out of reach).
-Today only the results are hashed there: see [cost-of-an-entry.md](cost-of-an-entry.md).
+Today the results are hashed later, and those goroutines are gone: see [what-a-learner-costs.md](what-a-learner-costs.md).
 
 ## A torn tail or damage
 

@@ -60,9 +60,14 @@ That is one profile. It puts the cap at 600,000 to 800,000/s, which no run has r
 | `minio/sha256-simd` for short messages | 125 ns, so about 4%, for a second SHA-256 under the verifier. |
 | BLAKE3 for chunks | 3.2 GB/s against 1.6, so 2%, for a new dependency. |
 | A timer slack of 0.5 or 2 ms, to quieten the monitor thread | 0.72 to 0.74 core against 0.70 and 0.77, side by side in one cluster. It halves the context switches. |
+| Huge pages for a learner's whole heap | 0.585 core against 0.602, side by side. Voters had just given them up, since a VM stalls at each new one. |
+| Using the chunks' buffers again | 0.567 core against 0.572, side by side. |
+| Resting between pieces of the state hash, to flatten each second's burst | Staleness p99 141 ms against 151 on a crowded machine, one run each, for older proofs. |
 | Reading a level's children before hashing their parents | 160 ms a state hash against 169, which is under 1% of a learner. |
 
 Not built: checking only the chunk that a learner relays, and leaving the rest to the certificate. It saves 4%, but a false chunk would then spoil its block, and the policy would have to take a whole block back.
 Shorter leaves and salts for results would save 2%, which does not pay for changing a hashed format.
 
 What is left to gain is in the number of blocks. With two learners there are 350 a second, and messages, wake-ups and signatures are nearly half of a learner's cost. From forty learners on there are 62.
+
+An idle learner at the head of its stripes takes 1.2% of a core, nearly all in waking threads. Putting its periodic checks on common instants saved a sixth of its context switches, and no time that we could measure.

@@ -61,3 +61,9 @@ average of 50 to 150, so the spread is the machine's, and neither build is shown
 The files now hold each byte once (`TestABusyVoterWritesEachByteOnce`). Counted in the 4 KiB pages that reach the disk, a voter at 40,000
 commands/s wrote 427 MB for about 333 MB of log, which is 1.28 times. Each sync writes the last page of the one before again.
 Padding each sync to a whole page would halve that waste, but put it into the files. We did not try it.
+
+## The 1.28 had the index in it
+The lab's meter took every segment file for the log's, and the index is kept in segments too. Nothing in the store changed. In one run of 8 s at 40,000 commands/s on ext4,
+for 330 MB of entries, a voter sent its disk 377 MB of log (1.14 times), 47 MB of index (0.14) and one snapshot of 33 MB. So the log alone is within 1.2, and with its index it is still 1.28.
+Of the log's own 0.14, 0.09 is in the files, mostly the results, and 0.05 is pages written again. That last part goes by syncs and not by bytes, so a light log pays far more:
+at 2,000 commands/s of 250 bytes, with syncs that cost nothing, log and index came to seven times the entries.
