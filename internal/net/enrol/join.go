@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"net"
+	"regexp"
 	"strings"
 	"time"
 
@@ -55,14 +56,16 @@ func (t Token) Text() string {
 	return tokenPrefix + base64.RawURLEncoding.EncodeToString(w)
 }
 
-// ParseToken reads a token, even one that a mail has broken into lines.
+// besideTokens matches what a token cannot hold, such as the line breaks and quote marks of a mail.
+var besideTokens = regexp.MustCompile(`[^A-Za-z0-9_-]`)
+
+// ParseToken finds a token in a text, even one that a mail has quoted and broken into lines.
 func ParseToken(text string) (t Token, _ error) {
-	text = strings.Join(strings.Fields(strings.TrimPrefix(text, "\ufeff")), "")
-	encoded, ok := strings.CutPrefix(text, tokenPrefix)
-	if !ok {
+	_, encoded, found := strings.Cut(besideTokens.ReplaceAllString(text, ""), tokenPrefix)
+	if !found {
 		return t, fmt.Errorf("that is no token; one starts with %s, as tally credentials invite prints it", tokenPrefix)
 	}
-	raw, _ := base64.RawURLEncoding.DecodeString(encoded)
+	raw, _ := base64.RawURLEncoding.DecodeString(encoded) // what follows the token need not decode
 	const fixed = len(t.Cluster) + len(t.secret)
 	if len(raw) > fixed {
 		copy(t.Cluster[:], raw)
@@ -71,8 +74,12 @@ func ParseToken(text string) (t Token, _ error) {
 		t.Name = r.Text()
 		t.Addresses = strings.Split(r.Text(), ",")
 	}
-	if t.Text() != text {
+	rest, whole := strings.CutPrefix(tokenPrefix+encoded, t.Text())
+	switch {
+	case !whole:
 		return Token{}, errors.New("the token is cut short or mistyped; copy it again")
+	case strings.Contains(rest, tokenPrefix):
+		return Token{}, errors.New("that is several tokens; give only the one for this host")
 	}
 	return t, nil
 }

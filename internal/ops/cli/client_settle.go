@@ -31,7 +31,7 @@ func (a *app) holdCommand() *cobra.Command {
 	}, cobra.ExactArgs(3), func(p *arguments) ledger.Command {
 		return ledger.Hold{From: p.number(0, "FROM"), To: p.number(1, "TO"), Amount: p.amount(2, "AMOUNT"), Payee: payee, Timeout: timeout}
 	}), &payee)
-	command.Flags().DurationVar(&timeout, "for", 0, "how long the funds stay reserved")
+	daysVar(command, &timeout, "for", 0, "how long the funds stay reserved")
 	_ = command.MarkFlagRequired("for")
 	return command
 }

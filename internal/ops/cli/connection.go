@@ -81,6 +81,8 @@ func (a *app) connection() (connection, error) {
 	c, err := loadConnection(path)
 	if err == nil {
 		c.keepCurrent()
+	} else if _, missing := os.Stat(path); missing != nil {
+		err = fmt.Errorf("%w; name a user's folder with --connection, or save one with: tally use FOLDER", err)
 	}
 	return c, err
 }

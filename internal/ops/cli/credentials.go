@@ -37,7 +37,7 @@ func withSite(run func(ctx context.Context, s *site.Site, dir string, args []str
 }
 
 func lifetimeFlag(command *cobra.Command, lifetime *time.Duration) {
-	command.Flags().DurationVar(lifetime, "lifetime", pki.DefaultLifetime, "how long the certificate lasts")
+	daysVar(command, lifetime, "lifetime", pki.DefaultLifetime, "how long the certificate lasts")
 }
 
 func (a *app) issueCommand() *cobra.Command {

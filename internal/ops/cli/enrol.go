@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"tally/internal/api/gen/tallyv1"
+	"tally/internal/base/jsonfile"
 	"tally/internal/net/enrol"
 	"tally/internal/net/pki"
 	"tally/internal/node/config"
@@ -61,8 +63,8 @@ Whoever has the token can take the name, so pass it on privately. Inviting a nam
 		},
 	}
 	holderFlags(command, &request.Roles, &request.Address, &request.SameHolder)
-	command.Flags().DurationVar(&valid, "valid", 24*time.Hour, "how long the token can be used")
-	command.Flags().DurationVar(&lifetime, "lifetime", pki.DefaultLifetime, "under a year, when the credential ends; otherwise it renews itself")
+	daysVar(command, &valid, "valid", 24*time.Hour, "how long the token can be used")
+	daysVar(command, &lifetime, "lifetime", pki.DefaultLifetime, "under a year, when the credential ends; otherwise it renews itself")
 	return command
 }
 
@@ -111,13 +113,17 @@ A TOKEN of - is read from standard input, which keeps it out of the list of proc
 
 func (a *app) readToken(text string) (enrol.Token, error) {
 	if text == "-" {
-		raw, err := io.ReadAll(io.LimitReader(a.stdin, 64<<10))
+		raw, err := io.ReadAll(jsonfile.Text(io.LimitReader(a.stdin, 64<<10)))
 		if err != nil {
 			return enrol.Token{}, err
 		}
 		text = string(raw)
 	}
-	return enrol.ParseToken(text)
+	token, err := enrol.ParseToken(text)
+	if info, statErr := os.Stat(text); err != nil && statErr == nil && !info.IsDir() {
+		return token, fmt.Errorf("%s is a file, and not a token; run: tally join - FOLDER < %[1]s", text)
+	}
+	return token, err
 }
 
 func (a *app) join(ctx context.Context, token enrol.Token, folder string, joiner site.Joiner) error {

@@ -18,7 +18,7 @@ type Registrar = tallyv1connect.CredentialServiceClient
 
 // Refusals of a [Registrar].
 var (
-	ErrNoHolder  = errors.New("unknown")
+	ErrNoHolder  = errors.New("nothing was revoked")
 	ErrNameTaken = errors.New("the name is taken")
 )
 
