@@ -110,9 +110,9 @@ func (j *Job) run(ctx context.Context, s *Summary) error {
 		defer progress.close()
 		return j.sendByIDs(ctx, progress, s)
 	}
-	if _, hasLedger := j.find(func(l line) bool { return l.ledger != nil }); hasLedger {
+	if _, hasLedger := j.find(func(l line) bool { return l.isLedgers }); hasLedger {
 		round, err := j.askProgress(ctx)
-		newer, needsRules2 := j.find(func(l line) bool { return l.ledger != nil && ledger.NeedsRules2(l.command.Data) })
+		newer, needsRules2 := j.find(func(l line) bool { return l.isLedgers && ledger.NeedsRules2(l.command.Data) })
 		switch rules1 := errors.Is(err, client.ErrInvalid); {
 		case err != nil && !rules1:
 			return err

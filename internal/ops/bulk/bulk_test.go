@@ -114,7 +114,7 @@ func TestWavesKeepTheMeaningOfTheFile(t *testing.T) {
 		}
 		lines := make([]line, len(commands))
 		for i, command := range commands {
-			lines[i] = line{ledger: command}
+			lines[i] = line{isLedgers: true, command: client.Command{Data: command.Encode()}}
 		}
 		codes := func(grouped [][]int) []ledger.Code {
 			book, codes := ledger.New("issuer"), make([]ledger.Code, len(lines))

@@ -75,7 +75,7 @@ func newSchedule(inOrder bool) *schedule {
 func (s *schedule) add(l line) int {
 	var debits, credits []uint64
 	known := l.command.Opaque
-	plain, _ := ledger.Unwrap(l.ledger)
+	plain, _ := ledger.Unwrap(l.parsed())
 	switch c := plain.(type) {
 	case ledger.Transfer:
 		known, debits, credits = true, []uint64{c.From}, []uint64{c.To}

@@ -71,7 +71,7 @@ func TestACellThatCouldBeReadInTwoWaysIsRefusedByName(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if c, reference := ledger.Unwrap(lines[0].ledger); c != (ledger.Transfer{From: 1, To: 2, Amount: 1234}) || reference.Date.Month() != 2 {
+	if c, reference := ledger.Unwrap(lines[0].parsed()); c != (ledger.Transfer{From: 1, To: 2, Amount: 1234}) || reference.Date.Month() != 2 {
 		t.Errorf("with the options: %v, %v", c, reference)
 	}
 }
@@ -87,7 +87,7 @@ freeze,2
 `)
 	var got []string
 	for _, l := range lines {
-		got = append(got, ledger.Describe(l.ledger))
+		got = append(got, ledger.Describe(l.parsed()))
 	}
 	const want = `open 1 in EUR as issuing|2 legs, reference "C"|hold 5 from 1 to 2 for 72h0m0s, reference "H"|post 4 of hold "H"|freeze 2`
 	if err != nil || strings.Join(got, "|") != want {

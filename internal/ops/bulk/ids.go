@@ -58,7 +58,7 @@ func (j *Job) compare(progress *progressFile) (needsIDs bool, err error) {
 			return changed(span(lines))
 		}
 		done := place < len(progress.chunks) && progress.chunks[place].Done
-		needsIDs, chunks = needsIDs || !done && slices.ContainsFunc(lines, func(l line) bool { return !l.ownID && !l.referenced() }), place+1
+		needsIDs, chunks = needsIDs || !done && slices.ContainsFunc(lines, func(l line) bool { return !l.ownID && !l.referenced }), place+1
 		return nil
 	})
 	if err == nil && chunks < len(progress.chunks) {
@@ -93,7 +93,7 @@ func (j *Job) submit(ctx context.Context, progress *progressFile, place int, lin
 	done := chunk{Place: place, Count: record.Count, Digest: record.Digest, Done: true}
 	for i, o := range outcomes {
 		switch result, err := ledger.ParseResult(o.receipt.Result); {
-		case lines[i].ledger == nil:
+		case !lines[i].isLedgers:
 		case err != nil:
 			return fmt.Errorf("line %d is saved as entry %d, but: %w", lines[i].number, o.receipt.Index, err)
 		case result.Code == ledger.Duplicate:

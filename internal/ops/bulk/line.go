@@ -29,7 +29,17 @@ type line struct {
 	number  int
 	command client.Command // its ID is set only if ownID is
 	ownID   bool
-	ledger  ledger.Command // nil for opaque text, and for another state machine's command
+	// isLedgers is false for opaque text, and for another state machine's command.
+	isLedgers, referenced bool
+}
+
+// parsed is nil unless the line is the ledger's. To keep it would double what a file takes in memory.
+func (l line) parsed() ledger.Command {
+	if !l.isLedgers {
+		return nil
+	}
+	command, _ := ledger.ParseCommand(l.command.Data) // toLine has parsed these bytes once
+	return command
 }
 
 func (l line) id() verify.ID {
@@ -39,20 +49,15 @@ func (l line) id() verify.ID {
 	return client.NewID()
 }
 
-func (l line) referenced() bool {
-	_, referenced := l.ledger.(ledger.Referenced)
-	return referenced
-}
-
 // anonymous says that nothing but its contents would show that this line was paid before.
-func (l line) anonymous() bool { return l.ledger != nil && !l.ownID && !l.referenced() }
+func (l line) anonymous() bool { return l.isLedgers && !l.ownID && !l.referenced }
 
 // inLedger is the line as a command of the ledger.
 func (l line) inLedger() ledger.Command {
-	if l.ledger == nil {
+	if !l.isLedgers {
 		return ledger.Note(l.command.Data)
 	}
-	return l.ledger
+	return l.parsed()
 }
 
 // File is the checked commands of a bulk file.
@@ -112,7 +117,7 @@ func (f *File) add(number int, m *tallyv1.LedgerCommand) error {
 	if size := len(l.command.Data) + len(l.command.Attachment); size > verify.MaxPayload-lineOverhead {
 		return fmt.Errorf("its command and memo have %d bytes, which is over the limit of %d", size, verify.MaxPayload-lineOverhead)
 	}
-	if _, reference := ledger.Unwrap(l.ledger); reference.Text != "" {
+	if _, reference := ledger.Unwrap(l.parsed()); reference.Text != "" {
 		if first, used := f.references[reference.Text]; used {
 			return fmt.Errorf("line %d has the reference %q too, and only one of the two could be booked", first, reference.Text)
 		}
@@ -134,25 +139,29 @@ func (f *File) toLine(m *tallyv1.LedgerCommand) (l line, err error) {
 	case m.GetKind() != nil && !f.forLedger:
 		return l, errors.New(`the cluster does not run the ledger, so it takes only "command" and "opaque", with no reference`)
 	}
-	if l.ledger, err = ledgerfields.Read(m); err != nil {
+	command, err := ledgerfields.Read(m)
+	if err != nil {
 		return l, err
 	}
-	switch l.ledger.(type) {
+	switch command.(type) {
 	case ledger.FileLine, ledger.BeginFile:
 		return l, errors.New(`"line" and "begin_file" are what tally bulk itself sends; leave them out`)
+	case ledger.Referenced:
+		l.referenced = true
 	}
-	l.command.Data = l.ledger.Encode()
+	l.isLedgers, l.command.Data = true, bytes.Clone(command.Encode()) // without the encoder's spare room
 	if raw && bare {
 		l.command.Data = m.GetCommand()
 	}
-	return l, nil
+	_, err = ledger.ParseCommand(l.command.Data)
+	return l, err
 }
 
 // Fields gives visit each command as it was understood.
 func (f *File) Fields(visit func(*tallyv1.LedgerCommand) error) error {
 	for _, l := range f.lines {
 		m := ledgerfields.Write(l.inLedger())
-		if l.ledger == nil && !l.command.Opaque {
+		if !l.isLedgers && !l.command.Opaque {
 			m.Kind = &tallyv1.LedgerCommand_Command{Command: l.command.Data}
 		}
 		m.Memo = string(l.command.Attachment)
@@ -171,7 +180,7 @@ func (f *File) Legs() (ledger.Legs, error) {
 	legs := make(ledger.Legs, len(f.lines))
 	for i, l := range f.lines {
 		var isTransfer bool
-		legs[i], isTransfer = l.ledger.(ledger.Transfer)
+		legs[i], isTransfer = l.parsed().(ledger.Transfer)
 		if !isTransfer || l.ownID || len(l.command.Attachment) > 0 {
 			return nil, fmt.Errorf("%s line %d: a leg is a transfer with no reference, id or memo of its own", f.path, l.number)
 		}

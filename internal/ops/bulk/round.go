@@ -94,7 +94,7 @@ func contentsOf(lines []line) []ledger.Digest {
 		if !l.anonymous() {
 			continue
 		}
-		b = ledger.AppendContents(b[:0], l.ledger)
+		b = ledger.AppendContents(b[:0], l.parsed())
 		sum := sha256.Sum256(b)
 		first := ledger.Digest(sum[:])
 		sum = sha256.Sum256(binary.BigEndian.AppendUint32(append(b[:0], first[:]...), seen[first]))
@@ -129,7 +129,7 @@ func (r *round) checkOverlap(ctx context.Context, p ledger.FileProgress, s *Summ
 	}
 	for i, entry := range r.paid {
 		if entry != 0 {
-			s.Overlaps = append(s.Overlaps, Overlap{r.File.lines[i].number, entry, ledger.Describe(r.File.lines[i].ledger)})
+			s.Overlaps = append(s.Overlaps, Overlap{r.File.lines[i].number, entry, ledger.Describe(r.File.lines[i].parsed())})
 		}
 	}
 	switch {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -43,6 +44,9 @@ It is CSV, or JSON with --json or an --output that ends in .json. tally verify c
 				query.Since = *since.point
 			}
 			extension := strings.ToLower(filepath.Ext(output))
+			if err := checkStatementFlags(query, extension); err != nil {
+				return err
+			}
 			return a.withReader(f.node, func(r *client.Reader) error {
 				var summary client.StatementSummary
 				write := func(w io.Writer) (err error) {
@@ -68,6 +72,16 @@ It is CSV, or JSON with --json or an --output that ends in .json. tally verify c
 	flags.Var(&since, "since", "start at this index, date or time (default the account's opening)")
 	flags.Var(&until, "until", "stop before this index, date or time (default now)")
 	return command
+}
+
+func checkStatementFlags(query client.StatementQuery, extension string) error {
+	switch since := query.Since.Time; {
+	case slices.Contains([]string{".xlsx", ".xls", ".ods", ".pdf"}, extension):
+		return usageError("a statement is CSV or JSON, and nothing would open it as %s; end its name in .csv", extension)
+	case query.Until != nil && !since.IsZero() && since.Equal(query.Until.Time):
+		return usageError("a statement stops before --until, so this one would be empty; for one day, give the next day as --until")
+	}
+	return nil
 }
 
 // writeStatement allows the timeout for each answer of a node, and not for the whole.
