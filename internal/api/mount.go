@@ -41,7 +41,7 @@ type plainMux struct {
 }
 
 func (p plainMux) Handle(pattern string, handler http.Handler) {
-	streams := false
+	handler, streams := explainMisuse(handler), false
 	for spec := range p.rpc.Specs() {
 		streams = streams || spec.Procedure == pattern && spec.StreamType == connect.StreamTypeServer
 	}
@@ -56,6 +56,22 @@ func (p plainMux) Handle(pattern string, handler http.Handler) {
 		}
 		lines := &jsonLines{w: w, r: r, codec: p.codec}
 		lines.finish(p.rpc.Call(r.Context(), pattern, nil, lines))
+	})
+}
+
+// explainMisuse gives a reason with the two refusals that plain curl and curl -d get, which have no body otherwise.
+func explainMisuse(next http.Handler) http.Handler {
+	const advice = "post the request with Content-Type: application/json, as curl --json does"
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.Method == http.MethodGet && r.URL.RawQuery == "":
+			w.Header().Set("Allow", http.MethodPost)
+			http.Error(w, advice, http.StatusMethodNotAllowed)
+		case r.Header.Get("Content-Type") == "application/x-www-form-urlencoded":
+			http.Error(w, advice, http.StatusUnsupportedMediaType)
+		default:
+			next.ServeHTTP(w, r)
+		}
 	})
 }
 

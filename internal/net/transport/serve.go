@@ -143,6 +143,9 @@ func (s *server) serve(ctx context.Context, l *link) error {
 	secure := tls.Server(l, s.tls)
 	_ = l.SetDeadline(time.Now().Add(handshakeTimeout))
 	if err := l.handshake(context.Background(), secure); err != nil {
+		if header, ok := errors.AsType[tls.RecordHeaderError](err); ok && header.Conn != nil { // it does not speak TLS
+			_, _ = io.WriteString(l, "HTTP/1.0 400 Bad Request\r\n\r\nThis port needs https, and a client certificate.\n")
+		}
 		linger(l)
 		return err
 	}

@@ -132,6 +132,10 @@ func holderOf(m *tallyv1.InviteRequest) (holder enrol.Holder, roles pki.Roles, e
 func (s *Service) Revoke(ctx context.Context, m *tallyv1.RevokeRequest) (*tallyv1.RevokeResponse, error) {
 	response, text := new(tallyv1.RevokeResponse), m.GetNameOrSerial()
 	return response, s.asAdmin(ctx, func(ctx context.Context, asker string) error {
+		// It could be the last admin, and the revocation would end the call before its answer.
+		if text == asker {
+			return connect.Errorf(connect.CodeFailedPrecondition, "%s cannot revoke itself; have another admin do it, whom you can invite with --role admin", text)
+		}
 		if err := s.current(ctx); err != nil {
 			return err
 		}
@@ -143,10 +147,6 @@ func (s *Service) Revoke(ctx context.Context, m *tallyv1.RevokeRequest) (*tallyv
 				return nil, err
 			}
 			if row := facts.Get(verify.FactHolder, text); len(row.Value) > 0 {
-				if text == asker && !hasOtherAdmin(facts, asker) {
-					return nil, connect.Errorf(connect.CodeFailedPrecondition, "%s is the only admin, and nobody could invite another; first do so with: "+
-						"tally credentials invite NAME --role admin, or revoke with --dir", text)
-				}
 				response.Name = text
 				changes := addRevocations(facts, logged.Revoked.RevokeName(text, newestStart(row)))
 				return slices.Concat(changes, []verify.Change{row.Set(nil)}, offTheRoster(facts, text)), nil
@@ -165,18 +165,6 @@ func (s *Service) Revoke(ctx context.Context, m *tallyv1.RevokeRequest) (*tallyv
 				"For one that the operator's folder issued, give --dir", text)
 		})
 	})
-}
-
-// hasOtherAdmin does not count one who is only invited.
-func hasOtherAdmin(facts *state.Facts, than string) bool {
-	for row := range facts.Of(verify.FactHolder) {
-		holder, _ := enrol.ParseHolder(row)
-		roles, _ := pki.ParseRoles(holder.Roles...)
-		if row.Key != than && roles.Has(pki.Admin) && (len(holder.Keys) > 0 || len(holder.Token) == 0) {
-			return true
-		}
-	}
-	return false
 }
 
 // offTheRoster takes out a revoked learner, which would otherwise keep its stripe and raise an alarm for a week.

@@ -9,18 +9,17 @@ import (
 	"tally/internal/testing/kit"
 )
 
-func TestTheOnlyAdminCannotRevokeItself(t *testing.T) {
+func TestOnlyAnotherAdminRevokesAnAdmin(t *testing.T) {
 	c := start(t)
-	c.Invite("invited", "--role", "admin", "--valid", "7d")
-	c.MustFail(exitFailed, []string{"credentials", "revoke", "admin"}, "only admin")
+	c.MustFail(exitFailed, []string{"credentials", "revoke", "admin"}, "cannot revoke itself")
 	deputy := c.JoinUser("deputy", pki.Admin)
-	c.MustRun("credentials", "revoke", "admin")
-	c.MustRun("--connection", deputy, "credentials", "holders")
+	c.MustRun("--connection", deputy, "credentials", "revoke", "admin")
+	c.awaitRefusedBy(c.UserDir("admin"), c.Voters...)
 }
 
 func TestATokenIsFoundInAMail(t *testing.T) {
 	c := start(t)
-	token, folder, file := c.Invite("alice", "--role", "client"), t.TempDir(), filepath.Join(t.TempDir(), "token.txt")
+	token, folder, file := c.Invite("alice", "--role", "client", "--valid", "7d"), t.TempDir(), filepath.Join(t.TempDir(), "token.txt")
 	testkit.Must(t, os.WriteFile(file, []byte(token), 0o600))
 	c.MustFail(exitUsage, []string{"join", file, folder}, "is a file")
 	c.MustFail(exitUsage, []string{"join", token + "\n" + c.Invite("bob", "--role", "client"), folder}, "several tokens")
