@@ -39,6 +39,14 @@ The token is a signing key and not a password, so the newcomer need not know who
   If `ca.pem` went back at the same time, a revocation that was never logged is lost.
 - `tally health --config` uses the node's credential, perhaps as root. Had it renewed, the node could not have read its own file. Tools only borrow a node's folder.
 
+- Status grouped the nodes by a digest of their trust. That did not say which group was behind, named ten at most, and left out every node that did not answer,
+  which is the one that matters. It now compares each with the voter that knows most, and judges a silent one by the index that it last reported.
+- A revoked learner kept its row in the roster, and raised "Start it" for a week. Deleting the row with the revocation was not enough: the learner saw its
+  row go, and asked for a new one in the quarter of a second before its connections closed. A removed name's requests now count only after five seconds.
+- The only admin could revoke itself. Allowing that only beside another admin failed its test once in a few runs, since the revocation closed the connection before
+  the answer, and the command reported a failure. No admin revokes itself now.
+- The test's check of a revocation used the revoked node's own folder, and passed on the message "is revoked", which needs no node to be asked. It uses curl now.
+
 ## At size
 
 `TestEnrolmentWorksAsWritten` follows the manual with three learners, and takes `-branches 400`. Two tries at that size on a busy 32-core VM

@@ -36,3 +36,19 @@ would take 2,000. A time becomes an index first, proved by the times of two neig
   The test that crosses the switch found it.
 - A node that lagged behind the switch called a sound read of a hold invalid, so no other node was asked. It is unavailable now.
 - Checking a file on one goroutine gave 17,000 lines a second, half of it in JSON. Decoding and hashing now run several pages ahead.
+
+## At ten million lines
+One run each on a busy 32-core VM, against one account with 10,000,001 movements, each with a reference and a short memo. The peaks are those of `/usr/bin/time`.
+
+| command | seconds | peak MB |
+|---|---|---|
+| `tally statement`, as CSV | 106 | 63 |
+| `tally statement --json`, piped into `tally verify /dev/stdin` | 173 | 95 and 64 |
+| the same for 100,000 memos of 3 KB and 400 of 1 MB | 20 | 171 and 79; 131 as CSV |
+
+`tally balance` took 542 ms in one call, and takes 1.0 s each when run back to back. It is option 1 above: only a state hash after the barrier
+shows that no debit is hidden, and those come once a second. `--unproved` does not wait. Letting a quiet log save up checkpoints would hide the wait
+from a person and not from a script, and was not built.
+
+`tally bulk` holds its file so that what is sent is what was checked, which took 1.0 GB for a million lines. Keeping each line's bytes, and parsing them
+again when needed, took a dry run of that file from 961 to 713 MB with the same output. It still grows with the file.
