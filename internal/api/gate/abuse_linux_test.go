@@ -136,7 +136,7 @@ func TestEveryAbuseAtOnceIsRefusedAndHurtsNobodyElse(t *testing.T) {
 		stop()
 	}
 	c.awaitAllGivenBack(a)
-	if peak := c.peak(); peak > uint64(c.memory) && !raceDetector {
+	if peak := c.peak(); peak > uint64(c.memory) && !testkit.RaceDetector {
 		t.Errorf("a voter took %d MiB", peak>>20)
 	}
 }

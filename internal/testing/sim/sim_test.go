@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"tally/internal/testing/sim"
+
+	testkit "tally/internal/testing/kit"
 )
 
 func TestPromisesHoldOverManySeeds(t *testing.T) {
@@ -21,7 +23,7 @@ func TestNoNumberOfLossesForksTheLog(t *testing.T) {
 func playSeeds(t *testing.T, faults sim.Faults, reached ...string) {
 	t.Helper()
 	seeds := uint64(3000)
-	if testing.Short() || raceDetector {
+	if testing.Short() || testkit.RaceDetector {
 		seeds = 300
 	}
 	stats, failures := sim.RunMany(0, seeds, faults, 3)

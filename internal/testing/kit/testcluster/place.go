@@ -16,7 +16,12 @@ import (
 
 // places is how many tests may run clusters at once, over all test binaries. Left alone, go test runs the square of
 // the number of cores, and hundreds of nodes that sync to one disk stall each other for seconds.
-var places = min(2*runtime.NumCPU(), 32)
+func places() int {
+	if testkit.RaceDetector {
+		return max(runtime.NumCPU()/2, 1)
+	}
+	return min(2*runtime.NumCPU(), 32)
+}
 
 var placed sync.Map // of the tests that have a place
 
@@ -30,7 +35,7 @@ func awaitPlace(t testing.TB) {
 	dir := filepath.Join(os.TempDir(), fmt.Sprint("tally-test-places-", os.Getuid()))
 	testkit.Must(t, os.MkdirAll(dir, 0o700))
 	for ; ; time.Sleep(100 * time.Millisecond) {
-		for i := range places {
+		for i := range places() {
 			place := flock.New(filepath.Join(dir, fmt.Sprint(i)))
 			free, err := place.TryLock()
 			testkit.Must(t, err)

@@ -1,6 +1,0 @@
-//go:build race
-
-package gate_test
-
-// The race detector multiplies a process's memory.
-const raceDetector = true
