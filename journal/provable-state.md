@@ -81,4 +81,5 @@ After [results were hashed later](what-a-learner-costs.md) and saved pages were 
 
 The first rise is now 1.2 to 2.6 ms, and the second 1.7 to 2.2 but for one run of 12. **Both miss the target of 1 ms.** On a busy VM, single runs gave 0.5 for the first, and 0.5 and 1.8 for the second.
 The median rises by 0.1 to 0.7 ms, about what applying a block takes. Under rules 2 a voter hashes its state every second, for 115 ms, where rules 1 took 70 ms every fourth second.
-We looked for slow receipts in those 115 ms, and the busy VM's noise hid whatever is there. The cause of the 18.9 was not found. Each phase follows the last in one cluster, so the later ones also have the larger heap and log.
+On the busy VM, p99 was 12.8 and 9.9 during those 115 ms, and 8.9 and 9.2 outside them. Prefetching the index of references, by guessing that the last submitter
+sends the next commands too, took a referenced transfer from 2.06 to 1.86 µs. That is 0.02 ms for a block, so it was not kept. The cause of the 18.9 was not found. Each phase follows the last in one cluster, so the later ones also have the larger heap and log.
