@@ -173,7 +173,7 @@ func (l *Learner) reroute(now time.Duration) {
 				c.detour, c.tried, l.dirty = nil, 0, true
 			}
 		case c.detour != nil && !c.detour.late:
-		case c.Relayed || len(c.Fallbacks) > 0 || late > l.spare():
+		case c.Relayed || late > l.spare():
 			l.detour(now, c)
 		}
 		// If many are late, the fault is more likely here.
@@ -184,12 +184,12 @@ func (l *Learner) reroute(now time.Duration) {
 	}
 }
 
-// spare is how many stripes a leaf goes without, which spares other relays' uplinks. Most of the parity stays in hand.
+// spare is how many stripes a leaf goes without, which spares other relays' uplinks. Half of the parity stays in hand.
 func (l *Learner) spare() int {
 	if l.latest == nil || l.appetite.lean || l.appetite.sparse {
 		return 0
 	}
-	return int(l.latest.Total-l.latest.Data) / 3
+	return int(l.latest.Total-l.latest.Data) / 2
 }
 
 // detour tries the stripe's fallbacks in turn, and then a parent of another stripe, which gets or rebuilds this one too.
