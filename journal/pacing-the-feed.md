@@ -63,5 +63,5 @@ It first waits 250 ms, or it would send into a forest that is half open. We firs
 | seen | cause | rule now |
 |---|---|---|
 | After a hold, a voter sent 210 MB in 100 ms | The queued blocks came at once, and each head asked for their other chunks after 20 ms | A block that was held up gets a third of its delay as patience |
-| A learner on 1.15 times the log lagged by 5.8 s | It took new parents for late, because of its own queue, and the hole's repair yielded to that same queue | Its queue counts; it drops parity at 200 ms; ranges keep a quarter of the log's rate |
+| A learner on 1.15 times the log lagged by 5.8 s | It took new parents for late, because of its own queue, and the hole's repair yielded to that same queue | Its queue counts; it drops parity at 200 ms; ranges keep a third of the log's rate |
 | With 10,000 learners under churn the sealer sent 2.19 times the log | Returning learners asked whoever answered first, and a voter's ranges outran the stripes for good | Parents get 500 ms to answer, and an outrun block shows that the stripes flow |

@@ -296,7 +296,7 @@ func (s *sealer) seal(now time.Duration, st *stream, sh shift, c local.Span, bac
 		payload := segment.payload()
 		s.lastSent = max(s.lastSent+1, s.now().Microseconds())
 		if sparse {
-			st.code = st.code.NextSparse(len(payload))
+			st.code = st.code.NextSparse(len(payload), now-st.sentAt)
 		} else {
 			st.code = st.code.Next(len(payload), now-st.sentAt, backlog)
 		}

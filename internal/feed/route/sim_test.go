@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	churnLearners = flag.Int("churn.learners", 300, "learners in TestChurn")
+	churnLearners = flag.Int("churn.learners", 1000, "learners in TestChurn")
 	churnSeed     = flag.Uint64("churn.seed", 1, "seed of TestChurn")
 	churnTime     = flag.Duration("churn.time", 15*time.Second, "simulated time of TestChurn")
 )
@@ -149,13 +149,13 @@ func TestUnequalLinks(t *testing.T) {
 	}
 }
 
-func TestChurn(t *testing.T) { churn(t, *churnLearners, 5e6, 12.5e6) }
+func TestChurn(t *testing.T) { churn(t, *churnLearners, 5e6, 12.5e6, 10e6) }
 
-// On twenty stripes this many take a quarter of an hour. A light log has the same layout, roster and detours, and a twentieth of the chunks.
-func TestChurnOfTenThousand(t *testing.T) { churn(t, 10_000, 300e3, 3e6) }
+// On twenty stripes this many take twenty minutes. A light log has the same layout, roster and detours, and a twentieth of the chunks.
+func TestChurnOfTenThousand(t *testing.T) { churn(t, 10_000, 300e3, 3e6, 3e6) }
 
 // Each second some learners fall silent, some restart, some return and some join. Rates are in bytes a second.
-func churn(t *testing.T, learners int, rate, learnerLimit float64) {
+func churn(t *testing.T, learners int, rate, learnerLimit, voterLimit float64) {
 	t.Parallel()
 	w := newWorld(*churnSeed, learners, rate, 0)
 	w.run(2 * time.Second)
@@ -175,7 +175,7 @@ func churn(t *testing.T, learners int, rate, learnerLimit float64) {
 	})
 	learner, voter := w.busiest(func() { atMost(t, "staleness", w.measure(*churnTime), 130*ms) })
 	atMost(t, "a learner's uplink", learner*rate, learnerLimit)
-	atMost(t, "a voter's uplink", voter*rate, 10e6)
+	atMost(t, "a voter's uplink", voter*rate, voterLimit)
 	churning = false
 	w.run(13 * time.Second)
 	atMost(t, "catching up at the end", w.awaitCurrent(time.Minute), 0)

@@ -91,9 +91,9 @@ func (w *window) adjust(now, target time.Duration) {
 	w.least, w.since, w.full = never, now, false
 }
 
-// floor leaves ranges a quarter of the log's rate, which a learner without parity has room for. The delay may not be theirs at all.
+// floor leaves ranges a third of the log's rate, which a learner without parity has room for. The delay may not be theirs at all.
 func (w *window) floor() float64 {
-	return max(leastWindow, w.log.rate()/4*min(w.answerTime, mostQueue).Seconds())
+	return max(leastWindow, w.log.rate()/3*min(w.answerTime, mostQueue).Seconds())
 }
 
 // span is how many entries to ask one peer for: an eighth of the window, so that many peers share the work.

@@ -125,7 +125,7 @@ func (w *world) seal() {
 	sparse, woke := w.density.Sparse(w.layout.Len(), b.Bytes, b.Time)
 	b.Code = w.code.Next(b.Bytes, w.now-w.sealed, backlog)
 	if sparse {
-		b.Code = w.code.NextSparse(b.Bytes)
+		b.Code = w.code.NextSparse(b.Bytes, w.now-w.sealed)
 	}
 	w.code, w.sealed = b.Code, w.now
 	switch {

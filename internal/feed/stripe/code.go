@@ -33,11 +33,12 @@ func (c Code) Next(length int, gathered time.Duration, backlog bool) Code {
 	return next
 }
 
-// NextSparse is the code for a block that any EveryFourth can rebuild with a chunk to spare. A small block travels whole,
-// which saves messages. A head would send eight times a larger one that way, and sends five.
-func (c Code) NextSparse(length int) Code {
+// NextSparse is the code for a block that any EveryFourth can rebuild with a chunk to spare. Whole copies take fewer messages,
+// and wait for one parent in two and not four in five. But a head sends eight times the log that way, in place of five.
+// So they are used while that is no more than it must send anyway when the log reaches LightRate.
+func (c Code) NextSparse(length int, gathered time.Duration) Code {
 	next := Code{Data: 1, Total: 8, Offset: uint8(c.Stripe(int(c.Total)))}
-	if length >= 4*leastChunk {
+	if length > min(mostWhole, max(2*leastChunk, int(gathered.Seconds()*LightRate*5/8))) {
 		next.Data, next.Total = 4, Count
 	}
 	return next
