@@ -54,6 +54,10 @@ A learner that can only dial out could relay by calling its children. That is no
 Twenty links a learner are 8,000 for 400 learners, which ran the lab's proxy out of its 20,000 descriptors before the load began. Using only six stripes would have
 loaded their relays with ten times the log. A light block now travels whole on eight stripes, and a learner takes every fourth: five links, and two copies.
 
+A head then sends eight times the log. Coded as 4 of 20, over the same five links, it sends five times, but a learner needs four parents of five and not one of two. With 400 learners
+short of processors on a quiet VM, one run each, that took the staleness p50 from 98 to 426 ms, and the catching up from 20 to 29 s. So blocks are coded only from 640 KiB/s on,
+where whole copies would ask more of a head than the heaviest light log does. A backlog is coded too, which favours narrow links over that crowded machine.
+
 ## On separate VMs
 
 37 learners of 2 cores, 10 ms apart, and voters of 8. Each row is one run; the reports are in [pool/](pool). Every check held.
@@ -89,4 +93,5 @@ which loaded the rest further. A backlog now starts at 100 MB/s over the whole f
 What remains is probably that all 400 now wake for a block within two hops, where the tree spread them over seven.
 
 In the simulator, 10,000 learners at 5 MB/s, with 100 falling silent and 50 joining each second for 8 s, had a staleness p99 of 52 ms. The busiest learner sent 1.88 times
-the log, and the sealer 1.45. The run was stopped after 14 minutes, before its check that all had caught up; at 300 learners that check passes.
+the log, and the sealer 1.45. That run was stopped after 14 minutes. Two later ones ran to their ends, in 21 minutes each, with 15 s of churn, and all learners caught up in both.
+The first failed, as its sealer sent 2.19 times the log against a limit of 2. After [a fix](pacing-the-feed.md#what-the-simulator-found-once-its-sealer-was-the-real-one) it sent 1.50, with a staleness p99 of 77 ms and 1.82 at the busiest learner.

@@ -32,4 +32,4 @@ A host that refuses BBR to the node's user is as in the first row.
 The bursts do not survive it. With links of 1.5 times the log that queue for 5 ms, 22 learners got about a third of the log's rate. The UDP link did no better, though it was tried before the rules above.
 We take it that most of a burst of twenty chunks is dropped, and each flow then waits for a timeout. We tried spreading a relay's chunks over a block's time, always and when its children asked.
 That saved nothing, on a machine that was itself overloaded by the lab's packets, and on separate VMs it added 50 ms. It went in "Stop spreading a relay's bursts, and send a backlog faster".
-Pacing packets, and not chunks, at a rate shared by all of a node's connections, is what we would try next.
+Pacing packets, and not chunks, at a rate shared by all of a node's connections, came next, and [worked](pacing-the-feed.md). The lab's own network was also much at fault.

@@ -65,3 +65,18 @@ It first waits 250 ms, or it would send into a forest that is half open. We firs
 | After a hold, a voter sent 210 MB in 100 ms | The queued blocks came at once, and each head asked for their other chunks after 20 ms | A block that was held up gets a third of its delay as patience |
 | A learner on 1.15 times the log lagged by 5.8 s | It took new parents for late, because of its own queue, and the hole's repair yielded to that same queue | Its queue counts; it drops parity at 200 ms; ranges keep a third of the log's rate |
 | With 10,000 learners under churn the sealer sent 2.19 times the log | Returning learners asked whoever answered first, and a voter's ranges outran the stripes for good | Parents get 500 ms to answer, and an outrun block shows that the stripes flow |
+
+## Where it stands
+
+A quiet 32-core VM, the scenarios as they are. Every check held. None of this has run on separate machines.
+
+| scenario | staleness p50 / p99 | notes |
+|---|---|---|
+| `narrow-links` | 44 / 97 | current 4.0 s after the release |
+| that, with 5% lying, paused and killed in turn, and then a voter paused | 46 / 84 | the killed ones took 12 s to be current, with ranges at a quarter of the log's rate |
+| `shallow-buffers` | 65 / 147 | |
+| `lossy-learners`, the old feed, a worker for four learners | 2,340 / 7,610 | rising throughout |
+| the new feed, a worker for four | 1,330 / 4,740; 79 / 367; 856 / 4,360 | the lab's network was 65 to 141 ms late at p99 |
+| the new feed, a worker for two | 97 / 537; 89 / 410; 80 / 437 | 4 ms late. The target is 200 |
+
+In the last row the run takes 27 of the 32 processors, and the learners have the lowest priority. In the traces single learners stall while the others do not, so we take the tail for the machine's. That is not proved.

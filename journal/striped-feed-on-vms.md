@@ -19,8 +19,12 @@ We asked for 404 learners, and 326 started. 1,000 machines were not tried, since
 - **Part of it is ours.** With no learners, on the same voters, 20 s of this load had a p99 of 33, 40 and 56 in a, b and c, beside a bare p99 of 19, 33 and 45.
   A voter used 2.3 to 2.6 cores, where the last release used 1.1 to 1.4 on other VMs. The profile has no single peak: syncs 11%, applying 14%, the links' sending 12%, receipts 11%, clients' sockets 18%.
 - **A voter's cost does not grow with the herd.** Voter a used 242 CPU seconds with 37 learners and 233 with 326, and sent 5.5 and 5.8 GB. Voter c sent 6.0 and 7.0.
+  That compares badly: the 37 were saturated, so they got a backlog's thinner code, and a median learner sent 8% less. All voters together sent 10% less.
 - **Two cores are too few for a learner** at this rate, with the tunnel and the lab beside it. It fell seconds behind, and a herd did not recover until the load ended. With three, the median one used 0.82 core and 950 MB.
 - **The busiest learner sent 5.6 GB,** 1.35 times the log, with two herds' catch-up and IP headers.
-- **Staleness p99 was 105 to 120 in nearly every calm second,** against a p50 of 36. So steady a figure suggests a few learners that always wait for a repair. We did not find which.
+- **Staleness p99 was 105 to 120 in nearly every calm second,** against a p50 of 36. We took that for a few learners that always wait for a repair, and were wrong.
+  Each learner's own spread was the same, about 23 ms from p5 to p90, but dozens were shifted as a whole, by -50 to +75 ms, in step with their clock offsets. Some showed entries before their receipts.
+  Their wall clocks must have been stepped after the lab had measured those offsets. The others' p90 was about 48. The lab now aligns by monotonic clocks, so the true p99 of this run is not known.
+- **The last learner's 8.7 and 12.5 s were a few slow machines,** the same ones both times. The median learner was current after 3.5 and 2.7 s, of which 0.9 were [TCP's back-off](pacing-the-feed.md#the-end-of-an-outage).
 - **The swap** caused the first row's spike: see [a swap without a gap](a-swap-without-a-gap.md).
 - Clocks were up to 116 ms apart, which the lab now corrects for.
