@@ -124,11 +124,16 @@ func (c *Core) patience() time.Duration {
 
 // quorumSync is how long the disks of the quickest quorum take. No other leader would get round that.
 func (c *Core) quorumSync() time.Duration {
-	var times [seats]time.Duration
+	times := make([]time.Duration, 0, seats)
 	for seat := range seats {
-		times[seat] = c.syncTimeOf(seat)
+		if seat == c.me || c.fresh(seat) && c.peers[seat].status.Ready {
+			times = append(times, c.syncTimeOf(seat))
+		}
 	}
-	slices.Sort(times[:])
+	if len(times) < 2 {
+		return 0
+	}
+	slices.Sort(times)
 	return times[1]
 }
 

@@ -22,6 +22,18 @@ func TestDisksThatSlowDownTogetherBringNoHedge(t *testing.T) {
 	}
 }
 
+func TestASlowDiskInABareQuorumBringsNoHedge(t *testing.T) {
+	s := newBench(t, 12*ms, 22*ms, 28*ms)
+	s.machines[c].pausedUntil = s.now + time.Hour
+	s.measure(time.Second)
+	before := s.hedges()
+	s.machines[a].leastSync = 150 * ms
+	s.measure(2 * time.Second)
+	if s.hedges() != before {
+		t.Errorf("there were %d hedges, and latencies of %v", s.hedges()-before, s.worst)
+	}
+}
+
 func TestALeaderWhoseDiskIsSomewhatSlowHandsOverByItself(t *testing.T) {
 	s := newBench(t, 12*ms, 22*ms, 28*ms)
 	before := s.hedges()
