@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,12 +19,13 @@ import (
 )
 
 const (
-	maxRequest  = 64 << 10
-	maxCalls    = 1024    // in progress on one connection; more are refused
-	callBytes   = 8 << 10 // for a call's goroutine, and an answer of up to smallAnswer
-	smallAnswer = 2 << 10
-	maxUnsent   = 32 << 10 // of small answers; past this, a caller that does not read is not read from
-	maxIdle     = time.Minute
+	maxRequest    = 64 << 10
+	maxCalls      = 1024    // in progress on one connection; more are refused
+	callBytes     = 8 << 10 // for a call's goroutine, and an answer of up to smallAnswer
+	smallAnswer   = 2 << 10
+	maxUnsent     = 32 << 10 // of small answers; past this, a caller that does not read is not read from
+	callsPerYield = 8
+	maxIdle       = time.Minute
 )
 
 // Quick reports whether a call is sure to be answered in a moment. Such calls run one after another
@@ -99,7 +101,10 @@ func (s *server) start(tag uint64, procedure string, request []byte) {
 			s.respond(tag, nil, connect.NewError(connect.CodeResourceExhausted, err.Error()))
 			return
 		}
-		s.calls.Add(1)
+		// The calls so far run first, and may have the connection braked. Or a thousand goroutines would be ahead of all others.
+		if s.calls.Add(1)%callsPerYield == 0 {
+			runtime.Gosched()
+		}
 		s.handlers.Go(func() {
 			defer s.out.tab.Release(cost)
 			err := s.rpc.Call(s.ctx, procedure, nil, call)
