@@ -49,6 +49,18 @@ The token is a signing key and not a password, so the newcomer need not know who
 
 ## At size
 
-`TestEnrolmentWorksAsWritten` follows the manual with three learners, and takes `-branches 400`. Two tries at that size on a busy 32-core VM
-were stopped for lack of processors, the longer after 364 learners had joined under load with no failed command. Rotation and revocation are
-not yet shown at that size. Hundreds of learners on one machine need `GOMAXPROCS=1`: with 32 threads each they took about 8% of a core apiece.
+`TestEnrolmentWorksAsWritten` follows the manual in a folder of its own, with stand-ins for SSH and systemd that refuse to copy anything but the program and its unit.
+With `-branches 400 -program` and the binary of a release archive, it passed in its one run on a quiet 32-core VM, with data in memory and 200 commands a second.
+
+| step | time |
+|---|---|
+| inviting, joining and starting 400 learners one after another, until all were ready | 90 s |
+| both steps of the rotation, with every node's renewal | 3 s |
+| from the start of `revoke` until a node ended the revoked learner's open tail: the first, the median and the last of 402 | 56, 278 and 430 ms |
+| until `tally status --wait` had seen every node with the revocation | 1.4 s |
+
+No command failed, and every node then refused a new handshake. The 403 nodes kept the machine more than busy, so the load's p99 was 26 ms in the median second and 370 in the worst.
+It has not been run across separate machines. That status names a node which lacks a revocation was shown with three learners, and with one that can only dial out.
+
+Two earlier tries had run out of time on a busy VM, and I expected to find enrolment slow. It is not: an invitation and a join take 80 ms together.
+Hundreds of learners on one machine need `GOMAXPROCS=1`: with 32 threads each they took about 8% of a core apiece.

@@ -28,28 +28,44 @@ Memory was the easy half. Go preempts after 10 ms and looks at the network only 
 Long reads therefore book slices of 0.4 ms on a schedule. They hold no lock while they run, so one that waits for the archive stalls nobody.
 
 I expected quick refusals to be enough. They were not: a refusal costs some 50 µs, and 10,000 at once are half a second.
-So a name that is over its share has its connections read 512 bytes at a time, under TLS, where waiting holds no state.
+So a name that is over its share has its connections read slowly, where waiting holds no state.
 
 ## Measured
 
 `BenchmarkBesideAbuse` in `internal/api/gate` sets each abuse, at ten times its first size, on two voters with 2 GiB and 4,096 files, while
-`tally bench` submits 500 commands a second. These are single runs of 8 s on a 32-core VM that other work kept busy, with the abusers on it too.
-The table gives p99 in milliseconds. The last column is from after tails and writes were booked at their true cost, with the machine busier.
+`tally bench` submits 500 commands a second for 8 s. The goal is a p99 at most 5 ms above the usual.
 
-| abuse | one thread, refusals only | one thread, first brake | four threads, present brake | the same, later |
-|---|---|---|---|---|
-| none | 4.3 | 8.3 | 2.6 | |
-| empty commands | 47 | 15 | 2.7 | |
-| bare connections | 40 | 22 | 2.5 | |
-| history readers | 47 | 37 | 5.5 | |
-| unfinished bodies | 124 | 146 | 14 | 6.4 |
-| unread tails | 74 | 139 | 22 | 7.7 |
-| unread pages | 112 | 150 | 11 | 9.9 |
-| unread pages over frames | 327 | 63 | 10 | 14 |
-| all at once | 2,486 | 560 | 74 | 73 |
+The first figures were 74 ms for all abuses at once on four threads, 560 on one, and up to 22 for one abuse. Most of that was the benchmark: the abusers shared
+the voters' cores. With cores set apart, the same build had 11.4. Execution traces then showed four causes.
 
-No voter passed 1.6 GiB or exited. The goal of 5 ms more at most is missed for the unread pages, for all at once, and on one thread.
-On one thread, traces showed collections of 50 to 170 ms and a file opened for each entry of a history page. The cause on four threads was not traced.
+| what the trace showed | cause | change |
+|---|---|---|
+| A voter used 2.9 of its 4 cores | Long reads, braked names and each host's handshakes had a share each, and the shares added up | One schedule with a quarter of the cores, on which each name or host has a few places: 2.0 cores |
+| Copies of 25 ms that nothing could preempt, while the collector waited | Unread answers over frames piled up in one growing buffer | A list of buffers |
+| 700 goroutines in the run queues | The brake sat under TLS, and one record holds 500 calls over HTTP/2 | The brake sits above TLS: about 100 |
+| 869 there in the first 100 ms of unread frames | Every call was started before the first had run far enough to be braked | The reader yields after eight: 58 |
 
-Two tries lost. The first brake read bodies as slowly as calls, so only 63 of 640 oversized requests had their refusal within the run; it now tells the two apart.
+The average was right all along, and the bursts were the harm: Go's run queues have no priorities. The single schedule alone gave no gain that stood out.
+To brake above TLS, net/http is given a connection that it takes for unencrypted. That also removed the guess at whether bytes were calls or bodies.
+
+These are p99 in ms on a quiet 32-core VM with four cores for each voter, one run each, before the last of the four changes.
+
+| abuse | before | after three changes |
+|---|---|---|
+| none | | 2.9 |
+| empty commands | | 3.1 |
+| bare connections | | 2.9 |
+| unfinished bodies | 2.8 | 3.2 |
+| unread tails | | 3.9 |
+| unread pages | | 4.1 |
+| history readers | | 5.2 |
+| unread pages over frames | 9.2 | **63** |
+| all at once | 11.4 | 4.3 |
+
+The 63 led to the fourth change. It did not recur in a traced run, which showed the 869 goroutines and a wait of 20 ms, so that this was its cause is an inference.
+With that change, on 18 cores of a busy VM, unread frames had 4.9 and 4.3, and all at once 6.4, beside 4.5 with no abuse. No voter passed 1.3 GiB or exited.
+
+A voter with one core still misses the goal: 108 for all at once, against 2.4. Its collections take 75 to 85 ms there, with no other core to run on.
+
+Two earlier tries lost. The first brake read bodies as slowly as calls, so only 63 of 640 oversized requests had their refusal within the run.
 Halving the callers' memory gave no gain that stood out of the noise, and was dropped.
