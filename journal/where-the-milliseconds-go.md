@@ -7,7 +7,8 @@ At cb0ab09 `steady.json` had a p99 of 29 / 29 / 38 ms where the last release had
 A throwaway patch stamped one command in 16 at each stage, in a file that all processes mapped. Loads lasted 7 to 9 s, with the data in memory. The VMs had 32 cores and
 no other work, but their hosts did, and each series was on another VM. "Wait" is the CPU seconds for which a VM waited for its host during a run.
 
-Each cell is p50 / p99 in ms, beyond the link's nominal delay, for `steady.json` with five cores to a voter. Each column is one run with a wait under 4.
+Each cell is p50 / p99 in ms, beyond the link's nominal delay, for `steady.json` with five cores to a voter. Each side is one run with a wait under 4, and the best of its series.
+"After" still had huge pages, which were then taken out.
 
 | stage | before: a | b | after: a | b |
 |---|---|---|---|---|
@@ -49,6 +50,21 @@ None was timed apart. Shares are of a process's profile before the change.
 | The client wakes its writer outside its lock, and the sweep waits for no copy or send | They held others up |
 | [The window](admission.md) at rest follows the rate | At 300,000/s a healthy lane needs 5 MB, and commands waited 27 to 59 ms at p99 for room in 4 |
 
+## Result
+Runs alternated on one VM with the last release under the same lab.
+
+| | p99 in a / b / c | the voters' CPU s for 100,000 |
+|---|---|---|
+| the last release | 19.2 / 20.2 / 28.6; 19.4 / 19.6 / 29.7; 19.2 / 19.2 / 29.4 | 13.2; 13.0; 12.5 |
+| now | 19.7 / 20.8 / 30.5; 20.9 / 21.0 / 31.4; and 50 / 48 / 58 in a turn with a wait of 109 | 16.9; 16.9; 15.7 |
+
+So about a millisecond of the regression is left, and nearly all of its CPU. Under `lossier-wan` and `clumped-loss` p99 was 28.4 and 30.1, in one run each.
+An idle voter takes 6.3% of a core. None of this was run on separate machines.
+
+Offered 300,000/s by three clients, voters with six cores saved 279,000/s. No one stage is the limit there: the voters use 4.4 cores each and the network's workers
+half of one, and every hand-off waits 2 to 4 ms for a processor. At 200,000/s a quarter of a voter's time is SHA-256, and an eighth is the results' tree.
+A learner that falls behind adds another tenth.
+
 ## Options that lost
 Each is in the history.
 
@@ -59,8 +75,9 @@ Each is in the history.
 | "Keep a voter's heap in huge pages" | CPU of 18.8 s against 20.0, 20.8 against 21.0 and 18.6 against 21.0 | Where the host provides memory at first use, each new page stopped a thread for about 2 ms. Those faults were 11% of a voter's first seconds, and at 200,000/s the lead moved |
 
 Not committed: two more threads than cores cost 8% more CPU at 200,000/s, and p99 was better in one pair of runs and worse in the other.
+Short slices for all the voters' threads gave a p99 in a of 19.6 and 24.4, against 19.8 and 20.7.
 
 ## Wrong guesses
-- That the feed's bursts were the regression. With the lab mended, no learners and eight gave the same p99.
+- That the feed's bursts were the regression. With the workers moved, p99 in a was 21.0 with no learners and with eight, in one run each.
 - That the clients' sockets were the CPU. Three clients in place of 300 save under a tenth. Over half of a voter's time at 40,000/s is paid for each slot and batch:
   wake-ups 15%, packets and parity 14%, signatures 11%, the sealer 9%. Only longer cuts would remove much of it, and [they cost latency](cut-interval.md).
