@@ -58,6 +58,9 @@ At 326 learners nothing moved for 0.9 s after a hold of 1.3 s. TCP resends after
 So a starved learner knocks with new connections, and replaces the old ones when one gets through. That loses what was queued on them, so the sealer goes back to what the heads have applied.
 It first waits 250 ms, or it would send into a forest that is half open. We first made it wait after every silence, and the simulator showed each start 250 ms later.
 
+On separate VMs, with eight learners at the full rate, a herd was then current after 1.7 s. But with a swap inside the hold it took 11.3 s, gaining 8 MB/s. The new voter had taken over the sealing,
+and as a candidate it had learnt a usual latency of zero, so its budget took any latency for doubled. Its first half second now stands for the usual. That fix is tested, but was not run there.
+
 ## What the simulator found once its sealer was the real one
 
 | seen | cause | rule now |
@@ -68,7 +71,7 @@ It first waits 250 ms, or it would send into a forest that is half open. We firs
 
 ## Where it stands
 
-A quiet 32-core VM, the scenarios as they are. Every check held. None of this has run on separate machines.
+A quiet 32-core VM, the scenarios as they are. Every check held. None of these has run on separate machines.
 
 | scenario | staleness p50 / p99 | notes |
 |---|---|---|

@@ -20,6 +20,8 @@ const (
 	restTicks = 20
 	// A log that has not grown for idleTicks has no commands to delay.
 	idleTicks = 6
+	// A voter that has just begun to vote has no usual latency yet. The highest of its first learnTicks stands for it.
+	learnTicks = 10
 	// maxCredit is the longest pause in which the log's growth still counts as free.
 	maxCredit = 250 * time.Millisecond
 )
@@ -42,6 +44,7 @@ type Budget struct {
 	share     float64 // of that rate, which the floor is never below
 	spent     bool
 	rests     int           // ticks since it was last spent
+	learnt    int           // ticks with a latency
 	calm      time.Duration // the latency without catch-up traffic
 }
 
@@ -115,6 +118,9 @@ func (b *Budget) adjust(latency time.Duration, size uint64) {
 	b.size, b.idle = size, b.idle+1
 	if grown > 0 {
 		b.idle = 0
+	}
+	if latency > time.Millisecond && b.learnt < learnTicks {
+		b.learnt, b.calm = b.learnt+1, max(b.calm, latency)
 	}
 	limit := float64(b.limiter.Limit())
 	inUse := b.spent || b.limiter.Tokens() < 0

@@ -62,3 +62,26 @@ func TestAGentleBudgetLeavesRoomOnTheUplink(t *testing.T) {
 		}
 	}
 }
+
+// A candidate has no commands, so its latency is zero. It may be seated in the middle of a herd's catching up.
+func TestANewVoterDoesNotYieldToItsUsualLatency(t *testing.T) {
+	b, size := NewGentleBudget(1e6, 96e6), uint64(1)
+	after := func(ticks int, latency time.Duration) int {
+		for range ticks {
+			if latency > 0 {
+				b.Spend(100_000, 1000)
+			}
+			size += 2000
+			b.adjust(latency, size)
+		}
+		return int(b.limiter.Limit()/1e6 + 0.5)
+	}
+	after(200, 0)
+	after(1, 8*time.Millisecond)
+	if got := after(20, 14*time.Millisecond); got != 56 {
+		t.Errorf("a second after it was seated it allows %d MB/s, want 56", got)
+	}
+	if got := after(20, 40*time.Millisecond); got != 9 {
+		t.Errorf("once its latency has tripled it allows %d MB/s, want 9", got)
+	}
+}
