@@ -28,3 +28,25 @@ Why the slower VM still misses was not found. A likely cause is that its learner
 
 We were wrong that a learner with a machine to itself never waits: see [a link that is only just wide enough](bridging-a-stall.md#a-link-that-is-only-just-wide-enough).
 The figures above are from before that was corrected.
+
+## The lab keeps them apart
+The reading of the host's load left the product with the relay tree, and p99 was then 64.5, and 143 after the release. Sharing a machine is the lab's problem, so we tried what it can do.
+Each row is one run of a 36 s cut of the scenario, on a 32-core VM of their own whose host was busy.
+
+| the learners | p99 | p99 in the second of the release | staleness p50 | the last is current after, s |
+|---|---|---|---|---|
+| at nice 10, as before | 2,320 | 1,970 | 1,250 | 23 |
+| and kept off eight processors | 124 | 225 | 107 | 22 |
+| in the scheduler's idle class | 40.5 | 97 | 927 | 18 |
+| and kept off eight processors | 36.0 | 132 | 1,580 | 21 |
+| **in the idle class, with one thread** | 35.8 | 116 | 646 | 16 |
+| and kept off twelve processors | 31.4 | 153 | 1,210 | 19 |
+
+A nice value only shares time out, and a voter that wakes still waits its turn. It takes the processor from the idle class at once. Processors set apart add little, and waste what the herd needs.
+The price is staleness, which on one machine now shows mostly how much of it is left over.
+
+The second of the release was as bad in every row. We suspected the learners' handshakes at the voters, but those came 150 ms later. The lab's own process stood still for 70 ms:
+it woke thousands of held lines ahead of the voters' and the clients', and their buffers set off a collection. Now learners' lines go on 25 µs apart, which counts against
+their catching up, and the lab leaves room for those buffers. In one run on a busy VM that second's p99 fell from 143 to 32.
+
+Catching up is limited by processors. With cold caches a learner takes about 8 µs an entry, so 50,000 entries on 400 learners are 160 CPU seconds, beside about 11 cores for the live log and the reads.
