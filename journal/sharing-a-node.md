@@ -40,7 +40,7 @@ the voters' cores. With cores set apart, the same build had 11.4. Execution trac
 
 | what the trace showed | cause | change |
 |---|---|---|
-| A voter used 2.9 of its 4 cores | Long reads, braked names and each host's handshakes had a share each, and the shares added up | One schedule with a quarter of the cores, on which each name or host has a few places: 2.0 cores |
+| A voter used 2.9 of its 4 cores | Long reads, braked names and each host's handshakes had a share each, and the shares added up | One schedule with a quarter of the cores, on which each name has a few places: 2.0 cores |
 | Copies of 25 ms that nothing could preempt, while the collector waited | Unread answers over frames piled up in one growing buffer | A list of buffers |
 | 700 goroutines in the run queues | The brake sat under TLS, and one record holds 500 calls over HTTP/2 | The brake sits above TLS: about 100 |
 | 869 there in the first 100 ms of unread frames | Every call was started before the first had run far enough to be braked | The reader yields after eight: 58 |
@@ -64,6 +64,9 @@ These are p99 in ms on a quiet 32-core VM with four cores for each voter, one ru
 
 The 63 led to the fourth change. It did not recur in a traced run, which showed the 869 goroutines and a wait of 20 ms, so that this was its cause is an inference.
 With that change, on 18 cores of a busy VM, unread frames had 4.9 and 4.3, and all at once 6.4, beside 4.5 with no abuse. No voter passed 1.3 GiB or exited.
+
+Handshakes at first waited on that schedule too, one for each host at a time, and the figures above are with that. The test of every abuse at once then failed
+on busy cores: an honest handshake stood behind its host's others, each of which waited a whole round. They have their own rate again, and only push other work back.
 
 A voter with one core still misses the goal: 108 for all at once, against 2.4. Its collections take 75 to 85 ms there, with no other core to run on.
 

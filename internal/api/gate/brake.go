@@ -92,5 +92,11 @@ func (g *Gate) BeforeWrite(name string, bytes int) {
 	}
 }
 
-// BeforeHandshake implements [transport.Brake].
-func (g *Gate) BeforeHandshake() { time.Sleep(g.turns.book(handshakeWork)) }
+// NoteHandshake implements [transport.Brake]. Other work makes way for handshakes, but only up to
+// mostAhead, so that a flood of them cannot stop it.
+func (g *Gate) NoteHandshake() {
+	const mostAhead = 50 * time.Millisecond
+	if g.turns.book(handshakeWork) > mostAhead {
+		g.turns.book(-handshakeWork)
+	}
+}

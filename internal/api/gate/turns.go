@@ -124,10 +124,11 @@ func (c *call) takeTurn(ctx context.Context, length time.Duration) error {
 			return err
 		}
 	}
-	if delay := c.gate.turns.book(length); delay > 0 {
-		wait.Sleep(ctx, delay)
-	} else {
+	switch delay := c.gate.turns.book(length); {
+	case delay <= 0:
 		runtime.Gosched()
+	case !wait.Sleep(ctx, delay):
+		c.gate.turns.book(-length) // or calls that give up would push the schedule ever further ahead
 	}
 	return ctx.Err()
 }

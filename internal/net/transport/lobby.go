@@ -3,7 +3,10 @@ package transport
 import (
 	"container/list"
 	"net"
+	"runtime"
 	"sync"
+
+	"golang.org/x/time/rate"
 )
 
 // lobby holds the connections whose caller is not yet known, or is being told that there is no room.
@@ -22,8 +25,11 @@ type lobby struct {
 // visitors is the links from one host, oldest first.
 type visitors struct {
 	silent, speaking list.List
-	handshakes       chan struct{} // full while one of them waits for its turn
+	handshakes       *rate.Limiter
 }
+
+// handshakesPerCore is how many one host gets each second, which takes about a fifth of each core.
+const handshakesPerCore = 300
 
 func (v *visitors) count() int { return v.silent.Len() + v.speaking.Len() }
 
@@ -48,7 +54,8 @@ func (y *lobby) enter(l *link) (evicted *link) {
 	host, _, _ := net.SplitHostPort(l.address.String())
 	from := y.hosts[host]
 	if from == nil {
-		from = &visitors{handshakes: make(chan struct{}, 1)}
+		cores := runtime.GOMAXPROCS(0)
+		from = &visitors{handshakes: rate.NewLimiter(rate.Limit(handshakesPerCore*cores), 2*cores)}
 		y.hosts[host] = from
 	}
 	y.places[l] = &place{host, &from.silent, from.silent.PushBack(l)}
@@ -69,8 +76,8 @@ func (y *lobby) leastDeserving() *link {
 	return most.speaking.Front().Value.(*link)
 }
 
-// spoke notes that l has begun a handshake, and returns its host's line, or nil if l has had to make way.
-func (y *lobby) spoke(l *link) chan struct{} {
+// spoke notes that l has begun a handshake, and returns its host's limiter, or nil if l has had to make way.
+func (y *lobby) spoke(l *link) *rate.Limiter {
 	y.mu.Lock()
 	defer y.mu.Unlock()
 	p := y.places[l]

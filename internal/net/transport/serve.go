@@ -66,7 +66,7 @@ func (t *Transport) Serve(ctx context.Context, listener net.Listener, web http.H
 
 // noteHello is called as each handshake begins. It delays learners' handshakes before their costly part,
 // so that a herd takes a fraction of one core and never stands in the way of a voter or a client.
-// Any other host's take turns.
+// Any other host's are spread out too.
 func (t *Transport) noteHello(ctx context.Context) func(*tls.ClientHelloInfo) (*tls.Config, error) {
 	const perSecond, burst = 500, 32
 	learners, joiners := rate.NewLimiter(perSecond, burst), rate.NewLimiter(perSecond, burst)
@@ -86,7 +86,11 @@ func (t *Transport) noteHello(ctx context.Context) func(*tls.ClientHelloInfo) (*
 		case host == nil:
 			return nil, net.ErrClosed
 		}
-		return nil, t.brakeHandshake(ctx, host)
+		err := host.Wait(ctx)
+		if err == nil && t.brake != nil {
+			t.brake.NoteHandshake()
+		}
+		return nil, err
 	}
 }
 
