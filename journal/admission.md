@@ -55,7 +55,9 @@ One 32-core VM, data in memory, no learners. Times are in milliseconds. Where th
 | `capped-disks.json`, saved under overload | | 24,000/s, about all that 32 MiB/s holds |
 | `capped-links.json`, saved under overload | | 15,000/s with the window alone, 18,000 with the wait for links, 23,000 with no second copies |
 
-## Not solved
+## Not solved then
+[Later work](full-links-and-disks.md) took up the links, the disks and the lanes' shares.
+
 - Links of 100 Mbit/s could carry about 32,000/s. The first second of overload overflows the path's queue before any delay shows, and a change of term follows.
   Afterwards p99 takes about 2 s to come under 50 ms.
 - Under a processor limit the lanes do not share equally. A voter whose applier is slower than the others' sees more delay, so its lane shrinks, and its clients stay.

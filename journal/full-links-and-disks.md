@@ -1,7 +1,7 @@
 # Using what a full link or disk can carry
 
 `capped-links.json` and `capped-disks.json` offer twice the capacity for six seconds. We traced each hedge, slowdown, window and client's move,
-on a 32-core VM that had other work. Each row is one run. The links carry about 34,600 commands/s with nothing else on them.
+on a 32-core VM that had other work. Each row is one run. By their rate and the packets' overhead, the links can carry about 34,600 commands/s.
 
 ## Links
 | step | saved a second | changes of term | over 50 ms, after the end |
@@ -26,13 +26,14 @@ on a 32-core VM that had other work. Each row is one run. The links carry about 
   of the log in its own commands' indexes, and aims at more delay while that is under a third. The shares are still up to three to one for a second.
 - Clients raced their busy voter with one copy at another, which passed that one's queue and won. They moved 570 times in a run, and the duplicates were
   written too. A voter with a long queue now gets twice its latency to answer: 22,500 saved a second became 24,900.
-  That rule also kept clients at a voter that was simply slow, so it was narrowed to voters whose receipts had stopped. Part of the moves then came back.
+  That rule also kept clients at a voter that was simply slow, so it was narrowed to voters whose receipts had stopped. Part of the moves then came back,
+  and three runs saved 22,700 to 23,500, about 84% of what the disk could take.
 
 ## A voter that could not catch up
 In `mixed-tight.json`, a voter that had been down for 3 s was not back 20 s later, and the next fault stopped the cluster. It came within a second of the others
 and stayed there. Its links of 24 MB/s had to carry the log's 21 from the feed, and beside that the live batches, which it [threw away](failover.md#a-return-that-shakes-a-shared-disk).
 Now its peers hold those back until it is within half a second, and it keeps what it gets. With [a fault of the link](shorter-faults.md) mended too,
-it was back after 4.1, 10.1 and 3.7 s.
+it was back after 4.1, 10.1, 3.7 and 9.7 s.
 
 The end of a catch-up is still unsteady there, since the feed and the batches share the link for a while, and a second fault in that time stalls the cluster.
 Holding the batches back until the voter was within 100 ms was tried: one catch-up of two then never got that near. Fetching only what the live batches lack would mend it, and was not built.

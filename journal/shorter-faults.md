@@ -15,8 +15,14 @@ region's latency in slices of 10 ms. The VM had other work, so these are single 
 | A leader's sync of 36 ms brought a hedge that cost 1,600 commands, though the others could certify without it. | It hands over by itself, unless its syncs take 100 ms longer than a quorum's. |
 | A link that carried only a trickle beside the feed took its own rate for the path's, and cut its window from 3 MB to 26 KB. The next fault then stopped the cluster for a second. | A sender with under 24 packets in flight takes no loss for its own doing. |
 
+The shorter silence has not shown in the longest gap of `failover.json`, which was 75.0 and 75.8 afterwards. Under load each trip of a takeover took 15 to 17 ms,
+and a leader's small hiccups raise its margin again.
+
 ## What was not the cause
-In `stalled-path.json` no slow command fell in a stall. Parity over eight flows already hides it, and what is over 40 ms is the machine's own pauses.
+In `stalled-path.json` no slow command fell in a stall. Parity over eight flows already hides it, and the slowest commands came when the lab itself sent late.
+
+On separate VMs, a restored voter went over to learners within 120 ms of starting to fetch, so its peers hardly served it. The worst seconds of three runs came with stalls of the bare probe
+between the two remaining voters, or in the last second of the catch-up. While a voter is out the median there is about 40 ms, which leaves no room for either.
 
 ## What failed
 - The hastened handover at first applied to any peer with a long round trip. Under `slow-leader.json` the lead then wandered over all three seats,
