@@ -67,6 +67,7 @@ With that change, on 18 cores of a busy VM, unread frames had 4.9 and 4.3, and a
 
 Handshakes at first waited on that schedule too, one for each host at a time, and the figures above are with that. The test of every abuse at once then failed
 on busy cores: an honest handshake stood behind its host's others, each of which waited a whole round. They have their own rate again, and only push other work back.
+The final code, on a VM with a load average of 480, had 7.2 with no abuse, 15 for all at once, 19.5 for unread frames and 11 for unfinished bodies.
 
 A voter with one core still misses the goal: 108 for all at once, against 2.4. Its collections take 75 to 85 ms there, with no other core to run on.
 
