@@ -50,3 +50,16 @@ it woke thousands of held lines ahead of the voters' and the clients', and their
 their catching up, and the lab leaves room for those buffers. In one run on a busy VM that second's p99 fell from 143 to 32.
 
 Catching up is limited by processors. With cold caches a learner takes about 8 µs an entry, so 50,000 entries on 400 learners are 160 CPU seconds, beside about 11 cores for the live log and the reads.
+
+The whole scenario at f21c12a, three times on such a VM. Every check held.
+
+| | | | |
+|---|---|---|---|
+| receipts' p99 | 38.6 | 50.1 | 36.0 |
+| in the 5 s after the release | 37.7 | 40.2 | 39.1 |
+| the last learner is current after, s | 44.5 | 41.2 | 41.2 |
+| the median learner sent, MB | 74 | 82 | 83 |
+| the host kept the VM waiting, CPU s | 18 | 96 | 27 |
+
+**The receipts are protected, at the learners' expense.** The last of them was current only after the load had ended, where one run on another VM had 28 s before.
+Some were 4 s stale even before the hold, and up to 16 s after it. Each sent twice the log of about 40 MB, so the feed adds work when its learners are short of processors. That was not cured.
