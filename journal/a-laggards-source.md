@@ -20,3 +20,17 @@ While a voter gains nothing, each source that answers gets one turn, the promisi
 `internal/feed/source`, which has no I/O, and the simulator runs it with only the addresses that a voter would know. Voters ignore the status of anybody without a seat.
 
 `tools/repeat-recoveries.sh` then recovered in 200 of 200 runs of each scenario, and of a power cut 0 to 1,000 ms after a swap was asked for, on a 32-core VM with a load average over 100.
+
+## Later runs
+
+Each run allows 5 s for the recovery. All were on one 32-core VM at a load of 200 to 380.
+
+| commit | where | recovered in time |
+|---|---|---|
+| ff843ae | 6 side by side, on 14 busy cores | 30 of 30 of each |
+| 65f2730 | 16 side by side, on those cores, then busier | **248 of 391**, when we stopped it |
+| 65f2730 | 36 side by side, on 18 cores at raised priority | 200 of 200 of each |
+
+The second row is a miss, and its cause is starvation: in the failed runs the lab's own network was late by 82 ms at p99, in the median. Most ran out of time inside `tally replace`.
+To tell slow from stalled, 30 of them were played on two busy cores with 90 s to recover. All did, after gaps of 3.5 to 8.6 s, and all 143 passed within 5 s on the cores of the third row.
+No check found a fork or a lost entry, but in 18 of the failed runs the log could not be read back in time to be judged. The limit stays at 5 s.

@@ -71,4 +71,18 @@ status shows two unproven voters, and `tally resume` is the documented step.
 
 ## Fresh seeds
 
-`tally-sim run --faults MODEL --first N --seeds 1000000 --failures 1000000` goes on past any failure. A million takes five to seven core-hours.
+`tally-sim run --faults MODEL --first N --seeds 1000000 --failures 1000000` goes on past any failure. A million takes six to eight core-hours on a busy machine.
+
+No seed of these failed. They ran on the spare time of one busy 32-core VM, which did not reach a million of each. Hedging and leading changed between the commits.
+
+| commit | `sitting` | `any` |
+|---|---|---|
+| 593f0fa | 100,000 | 100,000 |
+| f30bffb | 20,000 | 20,000 |
+| 2b48c73 | 90,000 | 120,000 |
+| ff843ae | 333,000 | 319,000 |
+| 65f2730 | 150,000 | 145,000 |
+| in all | 693,000 | 704,000 |
+
+At the earlier rate of one in 18,000, `sitting` would have failed about 40 times. `any` had failed three times in a million, so its count says less.
+At 9502ec8 one run of `tally-sim plant` caught all 58 planted bugs.
