@@ -67,9 +67,11 @@ With that change, on 18 cores of a busy VM, unread frames had 4.9 and 4.3, and a
 
 Handshakes at first waited on that schedule too, one for each host at a time, and the figures above are with that. The test of every abuse at once then failed
 on busy cores: an honest handshake stood behind its host's others, each of which waited a whole round. They have their own rate again, and only push other work back.
-The final code, on a VM with a load average of 480, had 7.2 with no abuse, 15 for all at once, 19.5 for unread frames and 11 for unfinished bodies.
+That gave the gain back, and **the goal is missed**. On the quiet VM the final code had 2.7 and 2.5 with no abuse, 15.4 and 9.6 for all at once, and 5.6 and 9.0 for unread frames.
+Unread pages had 4.6, unfinished bodies 2.8, history readers 4.1 and unread tails 5.4. With a load average of 480 the first three were 7.2, 15 and 19.5.
+The next thing to try is to let a host's first few handshakes pass, and have only the rest take turns.
 
-A voter with one core still misses the goal: 108 for all at once, against 2.4. Its collections take 75 to 85 ms there, with no other core to run on.
+A voter with one core misses it by far: 108 for all at once, against 2.4. Its collections take 75 to 85 ms there, with no other core to run on.
 
 Two earlier tries lost. The first brake read bodies as slowly as calls, so only 63 of 640 oversized requests had their refusal within the run.
 Halving the callers' memory gave no gain that stood out of the noise, and was dropped.
