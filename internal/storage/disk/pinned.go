@@ -52,17 +52,30 @@ func (p *Pinned) change(do func() error) error {
 	if err := p.check(); err != nil {
 		return err
 	}
-	return do()
+	return p.explain(do())
+}
+
+// explain names the cause of a missing name, if the whole folder has gone since the last check.
+func (p *Pinned) explain(err error) error {
+	if !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if cause := p.check(); errors.Is(cause, ErrReplaced) {
+		return cause
+	}
+	return err
 }
 
 // OpenFile implements FS. What is read is checked by its reader.
 func (p *Pinned) OpenFile(name string, flag int) (File, error) {
-	if flag != os.O_RDONLY {
-		if err := p.check(); err != nil {
-			return nil, err
-		}
+	if flag == os.O_RDONLY {
+		return p.FS.OpenFile(name, flag)
 	}
-	return p.FS.OpenFile(name, flag)
+	if err := p.check(); err != nil {
+		return nil, err
+	}
+	file, err := p.FS.OpenFile(name, flag)
+	return file, p.explain(err)
 }
 
 // List implements FS.
@@ -70,8 +83,12 @@ func (p *Pinned) List(dir string) ([]Info, error) {
 	if err := p.check(); err != nil {
 		return nil, err
 	}
-	return p.FS.List(dir)
+	infos, err := p.FS.List(dir)
+	return infos, p.explain(err)
 }
+
+// SyncDir implements FS.
+func (p *Pinned) SyncDir(dir string) error { return p.explain(p.FS.SyncDir(dir)) }
 
 // Remove implements FS.
 func (p *Pinned) Remove(name string) error {

@@ -30,3 +30,13 @@ func TestNothingIsChangedInAFolderThatTookThePinnedOnesPlace(t *testing.T) {
 		t.Fatalf("the file holds %q: %v", data, err)
 	}
 }
+
+func TestASyncNamesTheCauseWhenThePinnedFolderHasGone(t *testing.T) {
+	dir, fsys := t.TempDir(), Pin(OS{})
+	lock, err := fsys.Lock(filepath.Join(dir, "lock"))
+	testkit.Must(t, err)
+	defer lock.Close()
+	testkit.WantError(t, fsys.SyncDir(filepath.Join(dir, "missing")), os.ErrNotExist)
+	testkit.Must(t, os.Rename(dir, dir+"-moved"))
+	testkit.WantError(t, fsys.SyncDir(dir), ErrReplaced)
+}
