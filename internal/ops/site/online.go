@@ -54,6 +54,7 @@ func Holders(ctx context.Context, cluster *operator.Operator) (listing *tallyv1.
 // Delegate has the seated voters make a new generation of issuing CAs, publishes those beside the earlier
 // ones, and waits until they issue. It returns the generation and the names of its voters.
 func (s *Site) Delegate(ctx context.Context, cluster *operator.Operator) (generation int, voters []string, _ error) {
+	cluster.AwaitRenewals(ctx)
 	trust, trustErr := s.authority.Trust()
 	listing, err := Holders(ctx, cluster)
 	if err = errors.Join(trustErr, err); err != nil {
