@@ -31,6 +31,9 @@ CI then refused the work for one test in a thousand. This time every step of CI 
 | `FuzzAnswers`, `FuzzApply` | After about 25,000 and 19,000 inputs | The tests'. They knew only the first encoding. | They demand the exact outcome for the second too. |
 | `TestDeafStreamsHoldUpNoReceipt` | 4 of 6, under the race detector at a load of 200 to 400 | The product's. One goroutine reads all clients, and spent three quarters of a bad command's cost on wording its refusal. The honest stream waited behind 1.5 million of them, until it was closed as idle. | Refusals are worded when they are sent. The test takes 10 CPU-seconds, not 24. |
 | Five tests at once, all with `unavailable` | 1 of 7 runs of the race step | Starvation. Some 25 clusters ran under the detector on a share of cores at a load of 270, where a sync to memory took 2.5 s. Nodes gave up after their own limits, as they should. | Fewer clusters at once; see below. |
+| `TestEveryAbuseAtOnceIsRefusedAndHurtsNobodyElse` | 2 of 3, under the detector on starved cores; 0 of 5 before handshakes were put on the schedule of long reads | Most likely that change: the honest user's handshake timed out. In the other failure its connection went silent, and no separate cause was found. | Handshakes no longer wait on that schedule. |
+| `TestAVoterJoinsByTokenAndAWipedOneStillLinksUp` | Once; 8 of 50 in a test aimed at it | The product's. After a voter is revoked, those that it certified take up to 2.5 s to renew, and `delegate` believed none of them meanwhile. | It waits for them: 0 of 30. |
+| `TestVotersWhoseFoldersAreRemovedStopAndGiveNoReceipt` | Once | The product's. The voter stopped, but a sync of the folder met the loss first and did not name it. | Every change that finds a name missing looks at the folder's lock file. |
 | An empty mount point was written to | 1 of 2, once a test aimed at it | The product's. The second look at the facts helped only a node that was current. One that was new, wiped or behind still claimed the place. | A node labels nothing until a barrier has come back. |
 
 **Fuzzing is the step that fails by chance.** CI gives each target 2,000 random inputs, so an assertion that is out of date fails once in
@@ -45,5 +48,7 @@ Dropping the step would have made CI deterministic, but it is what found them.
 | Files in memory | Kept for CI's parallel steps. It does nothing for the README's command. |
 | A lower `-parallel`, set by the test kit | Not built. It bounds one package, and the disk is shared by all. |
 | Places, as file locks that all test binaries share | Chosen: two for each core, and 32 at most, since a disk does not grow with the cores. Under the race detector a cluster gets two cores. A test waits for one before it makes a cluster, so none of its limits is running yet. |
+
+Copies of a test binary that share a temporary folder share its places. Pinned to two cores each under the detector, they take turns at one place, which once passed for a hang.
 
 The suite takes about 25 CPU-minutes. No package has more than a tenth of that, so there was no one thing to make cheaper.
