@@ -28,6 +28,12 @@ A name in quotes is a line of `tally-check`'s output. "Not here" means that only
 | When two voters lose data the log stops; learners veto three restored disks | promises, R10, R13 | "P6 two losses stop the log", "recovery after the schedule" |
 | A successor starts on pruned survivors, inherits their ids, and loses only what the lost voters alone held | successor | "P1 a successor keeps what survived", and the P7 checks across it |
 | A rolling upgrade works, any node can go back, and rules 1 hold until `finish` | runbooks, ledger | all checks, with `--upgrade-from` |
+| Voters may be rebooted, lose data or be swapped during it; if two upgraded ones wait, upgrading the third lets them resume | runbooks | the faults "beside the earlier build" |
+| A voter asks for a key only beside two proven peers or under a permit; a candidate passes on a certificate that it alone holds | protocol | "recovery after the schedule", where chance brings it. The simulator aims at both |
+| A voter that is far behind gets no batches, and still catches up under load | protocol, overload | "recovery after the schedule", at 500 commands/s only |
+| Connections that a cut has reset, or left silent, are replaced | learners, links | the same, with "reset after a cut" |
+| A refusal says whether the command may be saved, also from a voter that has just lost touch | api, overload | "error codes say what happened", "P7 once, and only if sent" |
+| Nodes keep their data while the archive's folder is gone | archive | every node must serve the whole log at the end. An empty mount point: not here |
 | Assets, legs, holds, expiry, mandates, returns, limits, freezes, closing, ranges, payees, bounds, and the order of refusals | ledger-formats | "results follow the ledger", "holds and mandates" |
 | Every entry's time, salts and lines | state-proofs | "lines and times follow the ledger" |
 | A reference is booked once, also when it is forgotten; returns never pass the payment | ledger | "references are booked once", "finding a reference" |
@@ -35,8 +41,11 @@ A name in quotes is a line of `tally-check`'s output. "Not here" means that only
 | A client reads only its own, and no other name's legs | security, ledger | "clients read only their own", "expected receipts are one's own" |
 | An abusive caller harms no answer, and no node ends | security, overload | all checks. Others' latency meanwhile: not here |
 | Voters talk over UDP under loss, and over TCP behind a proxy | links | all checks, on both networks |
+| All that a release stored opens; a program written from the last release's docs works | changelog | by hand, [below](#formats-and-old-programs) |
 | P8 and all other figures; budgets by name; alarms' texts | performance, security | not here |
-| Enrolment, renewal, revocation within 5 s, rotation; trust never moves backwards | enrolment, security | not here |
+| A pause is no overload; turns by name; credit; a snapshot's share of the disk | overload | not here |
+| The feed's pacing, its codes for light logs, and anything that needs more than four learners | learners | not here |
+| Enrolment, renewal, revocation within 5 s, rotation; trust never moves backwards; status names who lacks a revocation | enrolment, security | not here |
 | Bulk files, `Execute`, statements, the Go client's errors, exit codes, audit, S3 | cli, api, auditing | not here |
 | Wrong clocks, flipped bits in memory, failing and full disks, moved voters | promises, storage | not here |
 
