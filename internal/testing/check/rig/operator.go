@@ -108,7 +108,10 @@ func (s step) resumeWithout() bool {
 	release(rebooted)
 	s.absent.Store(absent) // another fault may take a mark again, so the word may be needed more than once
 	s.awaitReturn(rebooted, &loss)
+	// A command that still runs says that both disks are current, so no voter may lose data until it has ended.
+	s.word.Lock()
 	s.absent.Store(nil)
+	s.word.Unlock()
 	s.start(absent)
 	release(absent)
 	return true
