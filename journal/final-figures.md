@@ -1,11 +1,69 @@
 # The final figures
 
-[performance.md](../docs/performance.md) gives the method. No trial was repeated or left out.
+[performance.md](../docs/performance.md) gives the method. No trial was repeated or left out. Times are in ms. A "wait" is the CPU seconds for which a VM waited for its host.
+
+## The comparison at 87bd13b
+
+Every trial is in [trials.csv](../docs/comparison/trials.csv), in order, with each round's wait. The baseline is the one described [below](#the-figures-at-cb0ab09), with the lab's later fixes to
+its workers, threads and warming of memory. There was time for one series, and its host was busy for the first half: the latency trials waited 962, 430 and 16, and the rate trials 402, 21 and 43.
+We could have given the third round alone, which agrees with [the calm runs of slightly earlier builds](where-the-milliseconds-go.md#result). But a cluster on shared hosts will meet such spells, so all count.
+
+In both bad rounds Tally's `steady` was much slower than the baseline's, which ran next, and than the peers'. At cb0ab09 it had been so in both rounds with long waits too.
+A command meets about eleven wake-ups of threads, which would explain the gap to the peers, but we do not know why the baseline suffers less. It is the first thing to look into.
+
+The trial at 150,000/s that saved 72% was the first of a spell with a wait of 402. The one at 200,000/s, straight after it, had a p99 of 35. We take it for the host's doing, which is not proved.
+The rates had seven cores a node and three clients, where cb0ab09 had six and 300, so the gain in rate is not all the product's.
+
+`stalled-path.json`, cut to 15 s so that each path stalls once, ran at the end of each round. All 600,599 commands were saved, and every check held.
+
+| round | p50 / p99 / slowest | slowest in each stall's window | the lab's send lag, p99 / most |
+|---|---|---|---|
+| 1 | 22.1 / 47.5 / 91.4 | 91.4, 46.7, 46.7 | 4.7 / 30.6 |
+| 2 | 16.3 / 28.2 / 39.9 | 39.9, 39.9, 33.1 | 0.6 / 2.7 |
+| 3 | 16.3 / 28.2 / 35.6 | 34.7, 35.6, 35.6 | 0.6 / 2.2 |
+
+Higher rates were tried once each on slightly earlier builds, on other VMs.
+
+| offered | clients | cores a voter | saved a second |
+|---|---|---|---|
+| 250,000 | 300 | 6 | 231,000 |
+| 300,000 | 3 | 6 | 279,000, with a p50 of 45 |
+| 300,000 | 3 | 7 | 286,000, with a p99 of 130 |
+| 450,000 | 3 | 6 | 279,000 |
+| 450,000 | 3 | 7, with huge pages | 343,000, with the lab a second late |
+
+## Faults and overload
+
+On a VM with no other work. The earlier build had tracing, and ran before the lab's packet workers were mended.
+
+| scenario | at 67bb8d0 | the earlier build |
+|---|---|---|
+| `failover`: p99 / slowest / gap | 42.6 / 144 / 75.8 (wait 33) | 41.0 / 129 / 75.0 (wait 2) |
+| that with 0.1% loss | 42.7 / 272 / 83.1 (wait 23) | 54.4 / 169 / 76.8 (wait 152) |
+| `stalled-path`: p99 / slowest | 28.2 / 42.9; 28.8 / 47.0 | 30.6 / 49.0 |
+| `region-returns`: p99 in a / c | 41.7 / 37.5; 41.7 / 34.4 | 55.3 / 44.4 (wait 38) |
+| `crowd-grey`: p99 / slowest | 55.9 / 113; 57.1 / 114 | 309 / 1,051, with the lab 155 late at p99; 67.8 / 134 |
+
+Before 12d7176, on a busy VM, p99 was 45.7 and 49.1 in `mixed-lossy`, 47.1 in `mixed-lopsided`, and never, never and 2,250 in `mixed-tight`.
+`capped-disks` saved 23,900/s there before the changes, and 25,000 at cb0ab09 with five cores a voter, so it has not gained. One run of `capped-links` on another build saved 23,300/s on average.
+
+On separate VMs, `kestrel.json` was cut to 32 s, with eight learners and voters of six cores. The bare probe between the voters stalled for up to 107, 176 and 98.
+
+| p99 | traced, just before 67bb8d0 | 67bb8d0 | 67bb8d0 |
+|---|---|---|---|
+| in the 5 s after a release with a swap | 47.3 | 58.2 | 58.7 |
+| in the 5 s after a restore | 53.1 | 171 | 107 |
+| the whole run | 55.2 | 102 | 91.8 |
+
+The other runs are with their designs: [the feed](pacing-the-feed.md#where-it-stands), [the herd](a-herd-on-one-machine.md), [a learner's cost](what-a-learner-costs.md),
+[single calls](single-calls.md) and [abuse](sharing-a-node.md).
+
+## The figures at cb0ab09
 
 **The baseline** is 5b81bce (536a348 with its folders moved) plus d0f440f and the lab's part of 384f0a1. Its product differs from 536a348 in import paths and in the build tag for the lab's switches.
 d0f440f itself would not do: it already has a slower check of signatures and the batches' checksums.
 
-**The comparison.** Every trial is in [trials.csv](../docs/comparison/trials.csv), in order. The VM waited 102, 13 and 60 CPU seconds for its host in the three rounds' latency trials,
+**The comparison.** Every trial is in [trials.csv](../docs/comparison/trials.csv), after those of 87bd13b. The VM waited 102, 13 and 60 CPU seconds for its host in the three rounds' latency trials,
 and 68, 66 and 49 in their rate trials. Tally's `steady` was slow in the two rounds with long waits, but the baseline's, which ran next, was much less so. The cause is not known.
 A system that missed 220,000/s was tried at 150,000, and one that held it at 300,000. With large buffers and etcd's timing Dragonboat no longer collapses.
 hashicorp/raft did worse than it had on streams, in single trials, so no ratio against it is claimed.
