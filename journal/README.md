@@ -10,6 +10,7 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [slow-steps](slow-steps.md) | Why a slow decision takes one trip a step, and not a round trip | |
 | [cut-interval](cut-interval.md) | When the leader cuts | |
 | [failover](failover.md) | Where a failover's milliseconds went | |
+| [shorter-faults](shorter-faults.md) | What still lengthened a failover, a stall and a swap | |
 | [a-stalled-connection](a-stalled-connection.md) | Why one stalled connection does not move the lead | |
 | [a-fault-that-moves](a-fault-that-moves.md) | Spare connections, against a fault that follows the leader | **In part replaced.** They are now the fallback from [UDP](link-parity.md). |
 | [checksums](checksums.md) | Guarding a command against flipped bits | |
@@ -45,6 +46,9 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [client-transport](client-transport.md) | Plain frames in place of HTTP/2 | |
 | [client-sweeps](client-sweeps.md) | Reading many clients on one wake-up | |
 | [admission](admission.md) | Where the queue forms under overload | |
+| [a-pause-is-no-overload](a-pause-is-no-overload.md) | Why a stalled voter refuses nothing | |
+| [full-links-and-disks](full-links-and-disks.md) | Using what a full link or disk can carry | |
+| [single-calls](single-calls.md) | The cost of one call over gRPC and JSON | |
 | [sharing-a-node](sharing-a-node.md) | Budgets by name, so that no caller hurts the rest | |
 
 ## The feed
@@ -53,6 +57,7 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 |---|---|---|
 | [a-striped-feed](a-striped-feed.md) | Sealed Reed-Solomon stripes | |
 | [congestion-in-the-feed](congestion-in-the-feed.md) | What collapsed on narrow and lossy links | |
+| [pacing-the-feed](pacing-the-feed.md) | One paced rate for a relay's connections | |
 | [feeding-old-learners](feeding-old-learners.md) | The top of the old tree, kept for upgrades | |
 | [relay-trees](relay-trees.md) | One relay tree, or stripes | **Replaced** by [stripes](a-striped-feed.md). |
 | [relay-repair](relay-repair.md) | How the tree noticed and repaired a fault | **Replaced** by [stripes](a-striped-feed.md). |
@@ -65,6 +70,7 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 |---|---|---|
 | [store-layout](store-layout.md) | One stream, and a tree of tiles | |
 | [writing-segments](writing-segments.md) | How the log's files are written | **In part replaced.** The zeros ahead of the log are gone. |
+| [tricks-in-the-store](tricks-in-the-store.md) | Which tricks of the store and the state earn their place | |
 | [a-shared-disk](a-shared-disk.md) | Learners on the voters' disk, and the page cache | **In part replaced.** Turns and rests are gone. |
 | [nothing-is-deleted](nothing-is-deleted.md) | Read errors, and setting damage aside | |
 | [retention-and-latency](retention-and-latency.md) | What pruning costs the commands | |
@@ -113,6 +119,9 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [hand-offs](hand-offs.md) | Fewer changes of thread in a voter | **In part replaced.** A plain lock and Go's timer are back. |
 | [two-hashes-at-a-time](two-hashes-at-a-time.md) | SHA-256 in pairs | **Replaced** by the standard library again. |
 | [second-round-of-speed](second-round-of-speed.md) | Which gains held up in alternating runs | |
+| [where-the-milliseconds-go](where-the-milliseconds-go.md) | One command's stages on real packets, and the gains that were taken back | |
+| [what-a-learner-costs](what-a-learner-costs.md) | A learner's CPU, and the goroutine that applies | |
+| [kestrel-on-poor-links](kestrel-on-poor-links.md) | 8, 43 and 400 learners on VMs as they came, beside the last release | |
 | [striped-feed-on-vms](striped-feed-on-vms.md) | Up to 326 learners, with stripes and UDP links | |
 | [pool-runs](pool-runs.md) | Up to 1,000 machines, with the relay tree; the reports are in [pool/](pool) | |
 | [peer-settings](peer-settings.md) | How the other systems were set up | |
@@ -124,7 +133,7 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 |---|---|---|
 | [simulator](simulator.md) | Driving the real core, a million seeds over | |
 | [final-figures](final-figures.md) | Every run behind the performance page | |
-| [a-million-seeds](a-million-seeds.md) | The 53 seeds that failed, by cause, and the fixes proposed | |
+| [a-million-seeds](a-million-seeds.md) | The 53 seeds that failed, how each cause was proved, and the fixes | |
 | [lab-network](lab-network.md) | Delaying streams | |
 | [packet-lab](packet-lab.md) | Losing real packets | |
 | [lab-power-cuts](lab-power-cuts.md) | Cutting the power to a real process | |

@@ -73,7 +73,7 @@ status shows two unproven voters, and `tally resume` is the documented step.
 
 `tally-sim run --faults MODEL --first N --seeds 1000000 --failures 1000000` goes on past any failure. A million takes six to eight core-hours on a busy machine.
 
-No seed of these failed. They ran on the spare time of one busy 32-core VM, which did not reach a million of each. Hedging and leading changed between the commits.
+No seed of these failed. Hedging and leading changed between the commits, so no one commit has had a million.
 
 | commit | `sitting` | `any` |
 |---|---|---|
@@ -82,7 +82,8 @@ No seed of these failed. They ran on the spare time of one busy 32-core VM, whic
 | 2b48c73 | 90,000 | 120,000 |
 | ff843ae | 333,000 | 319,000 |
 | 65f2730 | 150,000 | 145,000 |
-| in all | 693,000 | 704,000 |
+| 4ae0428 | 332,000 | 457,000 |
+| in all | 1,025,000 | 1,161,000 |
 
-At the earlier rate of one in 18,000, `sitting` would have failed about 40 times. `any` had failed three times in a million, so its count says less.
+At the earlier rate of one in 18,000, `sitting` would have failed about 55 times. `any` had failed three times in a million, so its count says less.
 At 9502ec8 one run of `tally-sim plant` caught all 58 planted bugs.
