@@ -26,6 +26,8 @@ The folders moved first, in 5b81bce, which changed no line count. The rest lande
 | the longest product file, in lines | 374 | | 358 |
 | `if`, `switch` and `for` heads that hide an effect, other than an assignment to `err` | 130 | | 1 |
 
+The work on overload, pacing and cost that followed left 73,845 lines and 274 timing constants, in the same 12 folders and 72 packages. The longest file has 383 lines.
+
 **The redesign took out 3% of the code, and the features then added three quarters.** Tally is easier to find one's way in, and it is not smaller.
 
 | area | lines at 536a348 | now | timing constants at 536a348 | now | what grew it |
