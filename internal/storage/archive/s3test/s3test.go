@@ -82,7 +82,7 @@ func Start(t testing.TB) string {
 // could take one before the server does. It holds the port before them, which keeps other callers away.
 func freePorts(t testing.TB, n int) (ports []int) {
 	t.Helper()
-	const low, high = 20_000, 32_000
+	const low, high = 14_000, 16_000 // Some hosts hand out ports from 16,384 on.
 	listen := func(port int) (net.Listener, error) {
 		return new(net.ListenConfig).Listen(t.Context(), "tcp", fmt.Sprintf("127.0.0.1:%d", port))
 	}
