@@ -31,6 +31,10 @@ func (f *facts) dropped(c *record.Call) bool {
 	if f.founding == 0 || c.Start > f.Disaster.Founded {
 		return false
 	}
+	// A state comes under a certificate of its own, which may be later than the answer's.
+	if s := c.Answer.State; s != nil && slices.ContainsFunc(s.Witnesses, func(w record.Witness) bool { return w.Index >= f.inherited }) {
+		return true
+	}
 	tail, _ := spec.ParseTail(c.Answer.Certificate) // it has the size 0 if there is none
 	return tail.Size > f.inherited || c.Answer.Verified != nil && c.Answer.Verified.Index > f.inherited
 }

@@ -154,6 +154,10 @@ var breaches = []struct {
 	}},
 	{"P6 two", "a barrier", func(s sample) { s.last(record.GetBalance, s.inTheStop).Request.Freshness.Barrier = true }},
 	{"P1 a successor", "lacks what a learner showed", func(s sample) { s.beforeTheLoss(s.balance(), "full-1") }},
+	{"P1 a successor", "lacks a state that a learner proved", func(s sample) {
+		c := s.beforeTheLoss(s.proved(), "full-1")
+		c.Answer = record.Answer{State: c.Answer.State}
+	}},
 	{"P1 a successor", "lacks what the survivor signed", func(s sample) {
 		c := s.beforeTheLoss(s.receipt(), s.Disaster.Lost[0])
 		s.Disaster.Survivor = slices.IndexFunc([]int{0, 1, 2}, func(place int) bool { return spec.SignedBy(c.Answer.Certificate, place) })
