@@ -11,10 +11,10 @@ Several had one cause, a fault of the product: admission took a starved voter fo
 
 | test | how | what makes up for it |
 |---|---|---|
-| `TestChurn` | 300 learners by default. The relay tree's simulation had 10,000. | `TestChurnOfTenThousand` runs always, on a light log. `-churn.learners` runs the heavy one. |
+| `TestChurn` | 1,000 learners by default, the most that Tally promises. The relay tree's simulation had 10,000. | `TestChurnOfTenThousand` runs always, on a light log. `-churn.learners` runs the heavy one. |
 | `TestEveryStorageCallFailsInTurn` | 6 of 12 cases by default | Every phase and call is still failed, and CI runs all twelve. |
 | CI's parallel steps | Their files are in memory, and fewer packages run at once, so they meet no slow syncs. | `tracedisk` and `diskfaults -full` use the disk. The checker slows syncs on purpose. |
-| Every test with real nodes | At most two clusters a core run at once, over all packages. No test's load or limit changed, but they disturb each other less. | Starvation has tests of its own, in admission, the client and the simulator. |
+| Every test with real nodes | After failures on a starved machine, at most two clusters a core run at once, and one for two cores under the race detector. No test's own load or limit changed, but they disturb each other less. | Starvation has tests of its own, in admission, the client and the simulator. |
 | The simulator's operator | After the faults it may give a permit if the certificate of a readmission is held by no running voter or candidate. It does not ask the learners. | In the 14 seeds that led to this, no learner held it either. The 3 in which a candidate did still failed, and the product was mended. |
 | The checker's rig | The test of independence no longer covers it, since it shares the lab's runner, network and disk. | It covers the clients and the judge. |
 
@@ -49,8 +49,10 @@ Several had one cause, a fault of the product: admission took a starved voter fo
 | The simulator's roll call | It demanded no veto where a copy of a disk had signed. | Right. The operator's word is false there. The permit is still given, so a fork would show. |
 | The checker's `resume --without` | It was given once, though a later fault took another mark. | Right. It is given only after the checker's own faults, and recovery still has 60 s. |
 | The checker's `resume` | It took the refusal for a fault while the archive was down. | Right. That refusal is on purpose. |
+| The checker's `resume --without`, again | The next fault could roll a voter back while the command still ran. | As strict, by a second reader. No limit or check changed. |
+| The judge, at a successor | It looked for a state in the successor's log, although that had rightly been dropped. | A thin learner's or a lost voter's such answer is set aside, as their others are. From any other node it is now a violation. |
 | The traced disk's power cut | A folder that did not exist yet was an error. | Right. Nothing can be lost from it. |
-| `TestChurnOfTenThousand` | New. Its first limit for a voter, 1.8 MB/s, failed at 7.4 and became `TestChurn`'s 10. | It replaces no test. But that is 33 times its log, so it does not show that a voter's cost is independent of churn. |
+| `TestChurnOfTenThousand` | New. Its first limit for a voter, 1.8 MB/s, failed at 7.4. After a change to the product it is 3. | It replaces no test. But that is ten times its log, so it does not show that a voter's cost is independent of churn. |
 
 ## Changed with the behaviour, and as strict
 
@@ -99,10 +101,10 @@ so two builds can be compared only under one build of the lab.
 
 | change | what it improves | verdict |
 |---|---|---|
-| From 100 learners on, they run in the scheduler's idle class | Receipts' p99 beside a herd on one machine | Fair as a stand-in for separate machines, and no proof of them. Staleness pays for it. |
+| From 100 learners on, they run in the scheduler's idle class, on one thread each | Receipts' p99 beside a herd on one machine | Fair as a stand-in for separate machines, and no proof of them. Staleness pays for it. |
 | After a drop, learners' connections go on 25 µs apart | The same, at a release | A milder herd: 0.2 s for 400 learners. It counts against their catch-up. |
 | `log_bytes_written` leaves out the index | A voter's writes, by 0.14 times the log | Fair only beside the count of all files. |
 | A shared cap judges each packet by the latest arrival | Losses on narrow links | Fair. The rate is the same, and the drops that it ends were the lab's own lateness. |
-| Packets are carried on their senders' processors, and memory is warmed for heaps too | Rate and p99 | Fair. The peers get both. |
+| Packets are carried on their senders' processors with a short time slice, and memory is warmed for heaps too | Rate and p99 | Fair. The peers get both. |
 | Senders share a client through a funnel | The highest rate | Fair to the cluster. A program that calls one client from many threads gets less. |
 | `BenchmarkBesideAbuse` gives voters, abusers and the timer their own cores | An honest client's p99 | Fair, but not comparable with earlier runs. |

@@ -120,3 +120,34 @@ On one 32-core VM at a load of 60 to 370, with fresh seeds, nothing failed:
 |---|---|---|
 | rolling upgrades from 536a348 | 30 | 2,238 |
 | others | 22 | 1,919 |
+
+## The check of the final code
+
+A model that had written none of the product read each change since 60a45ae for wrong answers, lost data, broken formats and the return of what the redesign had deleted. It found none.
+Each of two runs had fresh seeds, and 13 clusters on 24 cores of a shared VM: nine with 90 s of faults, and four upgrades from 536a348 with 60 s.
+
+| commit | schedules | old clusters | upgrades | minutes under faults | faults | failed |
+|---|---|---|---|---|---|---|
+| cc25be6, beside the whole test suite and its fuzzing | 42 | 21 | 15 | 55.5 | 5,375 | 9 |
+| 9e53aac, after two more fixes of the product, mostly alone | 55 | 27 | 20 | 72.5 | 7,360 | 2 |
+
+Neither showed a fork, a lost entry or a wrong answer. No limit was changed, and no seed was run again.
+
+| seed | what was seen | cause |
+|---|---|---|
+| 17175469122, -123, -124, -128, -130; 422300564480 | The final reads took over 60 s | Starvation, at a load of 250 to 360. Every node that was reached served steadily, with no pause over 1.6 s. The same tail takes 1.0 to 1.2 s on a free core, at 60a45ae too. Judged against the first node's copy of the log, their records pass all but the three checks that need the handovers, which were never fetched |
+| 422300564473, -475 | The upgrade was at its last nodes when the time ended | Starvation: the checker itself stood still for over 80 s of 120. Only the checks that need no final log were judged |
+| 422300564476 | A swap found no quorum while the cluster grew old | The same. Every node still ran 536a348 |
+| 53192447775 | `tally resume --without` refused the operator's word | The checker's. The command still ran when the next fault rolled one of its two voters back, so the word had become false. No loss now begins until it has ended |
+| 53192447802 | A thin learner proved a state that is not in the log | The judge's. A voter had shown the same state. All three voters were then lost, and the successor rightly dropped those entries. The judge went by the answer's certificate, but a state has a later one of its own. The saved record now passes |
+
+**A wrong guess.** The slow final reads were first blamed on the new joining of HTTP/2 writes. Both builds took the same time, alternately.
+
+### Formats and old programs
+
+| check | result |
+|---|---|
+| The final code opens both pinned sets, and a fresh one written by 536a348: data folders, backup, archive and receipts | whole |
+| The build that pinned `v2.zip` opens what the final code writes | whole, with the same kinds of files |
+| 536a348's Go examples, and the program in its `api.md` | They compile. That program submits and reads, built against either release |
+| Its Node.js example, its `tally transfer`, `verify` and `balance`, and its README's `curl` and three voters | They work against the final code |
