@@ -50,7 +50,7 @@ Several had one cause, a fault of the product: admission took a starved voter fo
 | The checker's `resume --without` | It was given once, though a later fault took another mark. | Right. It is given only after the checker's own faults, and recovery still has 60 s. |
 | The checker's `resume` | It took the refusal for a fault while the archive was down. | Right. That refusal is on purpose. |
 | The checker's `resume --without`, again | The next fault could roll a voter back while the command still ran. | As strict, by a second reader. No limit or check changed. |
-| The judge, at a successor | It looked for a state in the successor's log, although that had rightly been dropped. | A thin learner's or a lost voter's such answer is set aside, as their others are. From any other node it is now a violation. |
+| The judge, at a successor | It looked for a state in the successor's log, although that had rightly been dropped. | As strict, by a second reader. Such an answer of a thin learner or a lost voter is set aside, as their others are. From any other node it is now a violation. |
 | The traced disk's power cut | A folder that did not exist yet was an error. | Right. Nothing can be lost from it. |
 | `TestChurnOfTenThousand` | New. Its first limit for a voter, 1.8 MB/s, failed at 7.4. After a change to the product it is 3. | It replaces no test. But that is ten times its log, so it does not show that a voter's cost is independent of churn. |
 

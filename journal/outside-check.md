@@ -124,14 +124,15 @@ On one 32-core VM at a load of 60 to 370, with fresh seeds, nothing failed:
 ## The check of the final code
 
 A model that had written none of the product read each change since 60a45ae for wrong answers, lost data, broken formats and the return of what the redesign had deleted. It found none.
-Each of two runs had fresh seeds, and 13 clusters on 24 cores of a shared VM: nine with 90 s of faults, and four upgrades from 536a348 with 60 s.
+Each of three runs had fresh seeds, and 10 or 13 clusters on 18 or 24 cores of a shared VM. A schedule had 90 s of faults, or 60 s if it was an upgrade from 536a348.
 
 | commit | schedules | old clusters | upgrades | minutes under faults | faults | failed |
 |---|---|---|---|---|---|---|
 | cc25be6, beside the whole test suite and its fuzzing | 42 | 21 | 15 | 55.5 | 5,375 | 9 |
 | 9e53aac, after two more fixes of the product, mostly alone | 55 | 27 | 20 | 72.5 | 7,360 | 2 |
+| The same product, with the checker mended | 53 | 27 | 20 | 69.5 | 7,008 | 3 |
 
-Neither showed a fork, a lost entry or a wrong answer. No limit was changed, and no seed was run again.
+None showed a fork or a wrong answer, or lost an entry while at most one voter lost data. **Two findings of the last run are open.** No limit was changed, and no seed was run again.
 
 | seed | what was seen | cause |
 |---|---|---|
@@ -140,6 +141,9 @@ Neither showed a fork, a lost entry or a wrong answer. No limit was changed, and
 | 422300564476 | A swap found no quorum while the cluster grew old | The same. Every node still ran 536a348 |
 | 53192447775 | `tally resume --without` refused the operator's word | The checker's. The command still ran when the next fault rolled one of its two voters back, so the word had become false. No loss now begins until it has ended |
 | 53192447802 | A thin learner proved a state that is not in the log | The judge's. A voter had shown the same state. All three voters were then lost, and the successor rightly dropped those entries. The judge went by the answer's certificate, but a state has a later one of its own. The saved record now passes |
+| 800450953938 | A voter panicked as it was swapped out | 536a348's, which it still ran. It is fault 2 above |
+| 800450953955 | An upgrade stopped after a power cut of all nodes | **Open.** The voters were upgraded and the learners were not. No rebooted learner of 536a348 answered the roll call, so `tally resume` refused, and advised starting them or `--no-witnesses`. The checker never gives that flag. The runbook now says to upgrade the learners; the checker does not yet do so |
+| 109522086849 | A successor lacked four receipts' entries, which the surviving voter had signed | **Open, and the product's.** The survivor was cut off as it signed them, so by the timing only the two lost voters had their certificate. A successor inherits only what a survivor holds a certificate for, and not its votes. That is less than "only entries that those two alone held can be lost" |
 
 **A wrong guess.** The slow final reads were first blamed on the new joining of HTTP/2 writes. Both builds took the same time, alternately.
 
