@@ -52,3 +52,7 @@ Dropping the step would have made CI deterministic, but it is what found them.
 Copies of a test binary that share a temporary folder share its places. Pinned to two cores each under the detector, they take turns at one place, which once passed for a hang.
 
 The suite takes about 25 CPU-minutes. No package has more than a tenth of that, so there was no one thing to make cheaper.
+
+**Ten runs on four busy cores.** At 01864f2, ten runs of `go test ./...` went side by side on VMs, each on four cores beside two spinning processes, with a cold cache and a real disk.
+They took 13 to 20 minutes. None was clean. The registry example failed in each, since those VMs had no module proxy and our copy of the modules lacked one that it needs.
+In two, SeaweedFS found a port taken: those hosts hand out ports from 16,384, and the test took its own from 20,000. It now takes them from 14,000. Nothing else failed.
