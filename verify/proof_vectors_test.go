@@ -77,7 +77,7 @@ func newBooks() *books {
 		b.add(verify.KindFacts, "a", verify.Amendment{Changes: changes}.Append(nil))
 	}
 	book(ledger.Open{Account: 1, Issuing: true})
-	amend(b.applier.Facts().Upgrade(2, logtest.Start, verify.Hash([]byte("the secret of the vectors' books")))...)
+	amend(b.applier.Facts().UpgradeTo(verify.SecondRules, 2, logtest.Start, verify.Hash([]byte("the secret of the vectors' books")))...)
 	book(ledger.Open{Account: 100, Count: 6, Amount: 50, From: 1})
 	amend(state.TimeChange(logtest.Start+3), b.applier.Facts().Get(verify.FactBounds, "holds").Set(verify.Number(9)))
 	book(ledger.Transfer{From: 100, To: 101, Amount: 20})

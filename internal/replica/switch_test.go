@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"tally/internal/replica"
@@ -80,5 +81,22 @@ func TestFactsAndTablesComeThroughRestartsAndSnapshots(t *testing.T) {
 		if got := n.provedBalance("new"); got != want {
 			t.Errorf("%s proves a balance of %d, want %d", n.cfg.Name, got, want)
 		}
+	}
+}
+
+// A voter of the release that wrote the genesis would stop at later rules.
+func TestANewClustersSwitchGoesNoFurtherThanItsGenesisSays(t *testing.T) {
+	var second verify.Hash
+	copy(second[:], "rules 2\n")
+	for want, nonce := range map[uint64]verify.Hash{2: second, 3: verify.NewNonce(verify.Hash{})} {
+		t.Run(fmt.Sprint("rules ", want), func(t *testing.T) {
+			w := newWorld(t)
+			w.log.Genesis.Nonce = nonce
+			preamble := logtest.Must(verify.ParseAmendment(w.add("voter-a").Preamble()))
+			facts, _, err := (*state.Facts)(nil).Amend(0, preamble.Changes)
+			if err != nil || facts.Rules() != want || facts.MachineVersion() != want || !w.log.Genesis.BornSwitched() {
+				t.Errorf("it logs rules %d and ledger version %d: %v", facts.Rules(), facts.MachineVersion(), err)
+			}
+		})
 	}
 }

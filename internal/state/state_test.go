@@ -152,9 +152,10 @@ func TestTheMachineIsToldOfItsTerms(t *testing.T) {
 func TestWhatCannotBeAppliedIsNamed(t *testing.T) {
 	for _, key := range []string{verify.RulesKey, verify.MachineKey} {
 		l := switched()
-		_, err := l.try(verify.KindFacts, verify.Amendment{Changes: []verify.Change{l.Facts().Get(verify.FactRules, key).Set(verify.Number(3))}}.Append(nil))
+		inForce := l.Facts().Get(verify.FactRules, key)
+		_, err := l.try(verify.KindFacts, verify.Amendment{Changes: []verify.Change{inForce.Set(verify.Number(inForce.Number() + 1))}}.Append(nil))
 		if failure, _ := errors.AsType[*state.Failure](err); !errors.Is(err, state.ErrTooNew) || failure.Index != 1 {
-			t.Errorf("%s 3: %v", key, err)
+			t.Errorf("%s %d: %v", key, inForce.Number()+1, err)
 		}
 	}
 	for name, execute := range map[string]func(*machine.Step) []byte{

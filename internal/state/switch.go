@@ -11,9 +11,14 @@ import (
 // Upgrade returns the changes that put this build's rules and a version of the state machine in force,
 // or none if they are. The time is a certified one, and random is used only at the switch.
 func (f *Facts) Upgrade(version uint64, time int64, random verify.Hash) []verify.Change {
+	return f.UpgradeTo(verify.Rules, version, time, random)
+}
+
+// UpgradeTo is Upgrade for any rules after the first.
+func (f *Facts) UpgradeTo(rules, version uint64, time int64, random verify.Hash) []verify.Change {
 	var changes []verify.Change
-	if f.Rules() < verify.Rules {
-		changes = append(changes, f.Get(verify.FactRules, verify.RulesKey).Set(verify.Number(verify.Rules)))
+	if f.Rules() < rules {
+		changes = append(changes, f.Get(verify.FactRules, verify.RulesKey).Set(verify.Number(rules)))
 	}
 	if f.MachineVersion() < version {
 		changes = append(changes, f.Get(verify.FactRules, verify.MachineKey).Set(verify.Number(version)))

@@ -22,7 +22,10 @@ import (
 
 var pin = flag.String("pin", "", "write what this build stores to a new zip `file`")
 
-// Each file in testdata holds what one version wrote. Every later version must read them all.
+// Each file in testdata holds what one version wrote. Every later version must read them all,
+// and replay them to the same results and state hashes. The log in v2-9bca2f6.zip also holds commands
+// that version 3 of the ledger decides in another way: a file's later rounds, a line past its file's end,
+// and legs that fail both a debit and a credit.
 func TestWhatEarlierVersionsStoredStillOpens(t *testing.T) {
 	if *pin != "" {
 		writePinned(t, *pin)
