@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tally/verify"
+)
+
+// These tests demand progress of two voters while the third stays down, however slow their link or their disks.
+
+// newPair returns a cluster whose seat c is down, and whose ids outlast any wait.
+func newPair() *story {
+	s := newStory()
+	s.truth.genesis.HorizonMS = 600_000
+	s.truth.histories = []*verify.History{must(verify.NewHistory(s.truth.genesis))}
+	all := []string{"a", "b", "c"}
+	verbs["start"](s, all)
+	s.runUntil(s.now+time.Second, nil)
+	s.resume(all)
+	s.runUntil(s.now+2*time.Second, nil)
+	verbs["kill"](s, []string{"c"})
+	s.runUntil(s.now+2*time.Second, nil)
+	return s
+}
+
+func TestTwoVotersSaveABacklogThatIsSlowToCrossTheirLink(t *testing.T) {
+	const commands = 4
+	for _, megabits := range []int{24, 16, 8, 3} {
+		for _, outage := range []time.Duration{0, 2 * time.Second} {
+			t.Run(fmt.Sprint(megabits, " Mbit/s, cut for ", outage), func(t *testing.T) {
+				s := newPair()
+				s.net.rate = megabits * 1_000_000 / 8
+				healthy := s.net.delay
+				if outage > 0 {
+					s.net.delay[a][b], s.net.delay[b][a] = cut, cut
+				}
+				for range commands {
+					var random [10]byte
+					s.fill(random[:])
+					s.world.submit(s.machines[a], verify.Entry{ID: verify.NewID(s.trueTime(), random), Kind: verify.KindOpaque, Attachment: make([]byte, verify.MaxPayload)})
+				}
+				s.runUntil(s.now+outage, nil)
+				s.net.delay = healthy
+				if !s.runUntil(s.now+2*time.Minute, func() bool { return s.result.Stats["receipts"] == commands }) {
+					t.Fatalf("%d of %d receipts after two minutes %s", s.result.Stats["receipts"], commands, s.result.Detail)
+				}
+				var random [10]byte
+				s.fill(random[:])
+				s.world.submit(s.machines[a], verify.Entry{ID: verify.NewID(s.trueTime(), random), Kind: verify.KindOpaque})
+				if !s.runUntil(s.now+2*time.Minute, func() bool { return s.result.Stats["receipts"] > commands }) {
+					t.Fatal("the next command is not saved", s.result.Detail)
+				}
+			})
+		}
+	}
+}
+
+func TestTwoVotersSaveEveryFewSyncsOrRoundTrips(t *testing.T) {
+	for _, slow := range []struct{ syncA, syncB, roundTrip time.Duration }{
+		{syncA: 3 * time.Second, syncB: 3 * time.Second},
+		{syncA: 5 * time.Second, syncB: 5 * time.Second},
+		{syncA: 10 * time.Second},
+		{syncB: 10 * time.Second},
+		{roundTrip: 3 * time.Second},
+		{roundTrip: 6 * time.Second},
+	} {
+		t.Run(fmt.Sprint(slow.syncA, slow.syncB, slow.roundTrip), func(t *testing.T) {
+			s := newPair()
+			last, gap := s.now, time.Duration(0)
+			s.clients.receipt = func(*machine, time.Duration) { gap, last = max(gap, s.now-last), s.now }
+			s.every(100*ms, func() bool { s.submit([]string{pick(s.world, "a", "b"), "x"}); return true })
+			s.machines[a].leastSync, s.machines[b].leastSync = slow.syncA, slow.syncB
+			s.net.delay[a][b] += slow.roundTrip / 2
+			s.net.delay[b][a] += slow.roundTrip / 2
+			s.runUntil(s.now+2*time.Minute, nil)
+			if gap = max(gap, s.now-last); gap > 3*max(slow.syncA, slow.syncB, slow.roundTrip) || s.result.Promise != "" {
+				t.Errorf("no receipt for %v, with %d hedges %s", gap, s.machines[a].core.Report().Hedges, s.result.Detail)
+			}
+		})
+	}
+}
