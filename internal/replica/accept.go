@@ -103,10 +103,13 @@ func (r *Replica) commit(s *instance, v verify.Verified, at []store.Position) er
 		s.retire() // It is ahead of the view for good.
 		return r.haltOn(err)
 	}
+	s.stored()
+	if len(passed) > 0 {
+		s.fixTarget()
+	}
 	for _, p := range passed {
 		close(p.passed)
 	}
-	s.stored()
 	return nil
 }
 

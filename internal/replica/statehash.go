@@ -97,6 +97,8 @@ func (s *instance) settle(v rules.Verdict, reached bool) {
 	r := s.r
 	if v.Match() {
 		s.agree(v)
+		s.continuity.movedAt = time.Now()
+		s.followTarget()
 		r.store.SetAgreed(v.Own.Size)
 		if r.outvoted.Load() <= v.Own.Size+1 {
 			r.outvoted.Store(0)
@@ -109,6 +111,12 @@ func (s *instance) settle(v rules.Verdict, reached bool) {
 		}
 		return
 	}
+	s.reject(v)
+}
+
+// reject retires a state whose hash is not the one that counts.
+func (s *instance) reject(v rules.Verdict) {
+	r := s.r
 	cause := fmt.Errorf("this node's state hash at index %d is %v, but seats %q and %q logged %v",
 		v.Own.Size, v.Own.Hash(), v.Votes[0].Seat, v.Votes[1].Seat, v.Votes[0].Hash)
 	if r.cfg.Voter && r.outvoted.CompareAndSwap(0, v.Own.Size+1) {

@@ -108,6 +108,7 @@ func (r *Replica) Fresh(ctx context.Context, f Freshness) (*View, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.awaitContinuity(ctx, v)
 	if err := r.checkReadable(v); err != nil {
 		return nil, err
 	}
@@ -136,6 +137,9 @@ func (r *Replica) checkReadable(v *View) error {
 	if s := r.state.Load(); v.exposed && s != nil {
 		if d := s.dispute.Load(); d != nil {
 			return d.err()
+		}
+		if !s.continuity.shown() {
+			return errUnmatched
 		}
 		return nil
 	}

@@ -26,7 +26,7 @@ const (
 
 // watch notices a state machine that does not return, and a dispute that does not end.
 type watch struct {
-	// busy is one more than the index that is being applied, or zero. For a machine.Quick it is the block's first.
+	// busy is one more than the index that is being applied, or zero.
 	busy  atomic.Uint64
 	stuck atomic.Pointer[error]
 
@@ -58,9 +58,6 @@ func (w *watch) run(r *Replica) {
 
 func (w *watch) reportStuck(r *Replica, index uint64) {
 	detail := fmt.Sprintf("the state machine does not return, at entry %d", index)
-	if r.quick {
-		detail += " or a later one of its block"
-	}
 	w.stuck.Store(new(fmt.Errorf("%w: %s", ErrNotReady, detail)))
 	stacks := make([]byte, 256<<10)
 	r.cfg.Logger.Error("the state machine is stuck", "index", index, "stacks", string(stacks[:runtime.Stack(stacks, true)]))

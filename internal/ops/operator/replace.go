@@ -19,6 +19,8 @@ type Replacement struct {
 	Patience time.Duration
 	// Progress, if set, hears how far the candidate has copied the log.
 	Progress func(verified, target uint64)
+
+	stateHash uint64 // the index of the newest that a voter had matched when the replacement began
 }
 
 // Replaced describes a finished replacement.
@@ -46,6 +48,9 @@ func (o *Operator) Replace(ctx context.Context, r Replacement) (Replaced, error)
 		return Replaced{}, err
 	}
 	if !view.done() {
+		for _, voter := range view.cluster.Voters {
+			r.stateHash = max(r.stateHash, voter.Status.GetState().GetStateHashIndex())
+		}
 		if err := o.catchUp(ctx, r, view); err != nil {
 			return Replaced{}, err
 		}
@@ -152,7 +157,7 @@ func (o *Operator) catchUp(ctx context.Context, r Replacement, v swapView) error
 			if next.candidate.GetVerifiedIndex() != verified {
 				verified, moved = next.candidate.GetVerifiedIndex(), time.Now()
 			}
-			err = next.caughtUp()
+			err = next.caughtUp(r.stateHash)
 		}
 		if err != nil && time.Since(moved) > r.Patience {
 			return finalError{fmt.Errorf("nothing was changed: %w", err)}
@@ -161,7 +166,13 @@ func (o *Operator) catchUp(ctx context.Context, r Replacement, v swapView) error
 	})
 }
 
-func (v swapView) caughtUp() error {
+// caughtUp also wants the candidate's state to have matched the hash at an index, or a later one.
+func (v swapView) caughtUp(stateHash uint64) error {
+	for _, alarm := range v.candidate.GetAlarms() {
+		if alarm.GetCode() == "state_mismatch" {
+			return finalError{fmt.Errorf("nothing was changed, since the state of %s is not the voters': %s. %s", v.candidate.GetName(), alarm.GetDetail(), alarm.GetAction())}
+		}
+	}
 	newest := int64(0)
 	for _, voter := range v.cluster.Voters {
 		newest = max(newest, voter.Status.GetLogTimeMs())
@@ -169,6 +180,10 @@ func (v swapView) caughtUp() error {
 	if newest-v.candidate.GetLogTimeMs() > closeEnough.Milliseconds() || len(v.candidate.GetVoter().GetKey()) == 0 {
 		return fmt.Errorf("%w: %s has verified %d of %d entries and is not catching up; read its log",
 			ErrUnreachable, v.candidate.GetName(), v.candidate.GetVerifiedIndex(), v.cluster.VerifiedIndex)
+	}
+	// A build of the second release reports no state.
+	if own := v.candidate.GetState(); own != nil && own.GetStateHashIndex() < stateHash {
+		return fmt.Errorf("%w: %s has yet to compare its state with the voters' hash at index %d; read its log", ErrUnreachable, v.candidate.GetName(), stateHash)
 	}
 	return nil
 }
@@ -188,7 +203,7 @@ func (o *Operator) swap(ctx context.Context, r Replacement, outgoing string) err
 				ErrUnreachable, voter.Seat, voter.State, voter.Detail)
 		}
 	}
-	if err := v.caughtUp(); err != nil {
+	if err := v.caughtUp(r.stateHash); err != nil {
 		return err
 	}
 	request := &tallyv1.SwapRequest{

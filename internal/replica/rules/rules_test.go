@@ -88,8 +88,38 @@ func TestSeatOwesItsClaimUntilItIsLogged(t *testing.T) {
 	a.Checkpoint(5)
 	a.Own(own)
 	a.Vote(5, rules.Vote{Seat: "a", Hash: own.Hash()})
-	if owed := a.Owed("b"); len(a.Owed("a")) != 0 || len(owed) != 1 || owed[0] != (verify.Claim{Size: 5, Hash: own.Hash()}) {
-		t.Fatalf("a owes %v, and b owes %v", a.Owed("a"), owed)
+	if owed := a.Owed("b", true); len(a.Owed("a", true)) != 0 || len(owed) != 1 || owed[0] != (verify.Claim{Size: 5, Hash: own.Hash()}) {
+		t.Fatalf("a owes %v, and b owes %v", a.Owed("a", true), owed)
+	}
+}
+
+func TestAStateThatHasShownNothingOnlySecondsAClaim(t *testing.T) {
+	var a rules.Agreement
+	own := verify.State{Size: 5}
+	a.Checkpoint(5)
+	a.Own(own)
+	a.Vote(5, rules.Vote{Seat: "c", Hash: verify.Hash{1}})
+	if owed := a.Owed("b", false); len(owed) != 0 {
+		t.Fatalf("it is the first to claim %v", owed)
+	}
+	a.Vote(5, rules.Vote{Seat: "a", Hash: own.Hash()})
+	if owed := a.Owed("b", false); len(owed) != 1 {
+		t.Fatalf("it owes %v", owed)
+	}
+}
+
+func TestACheckpointThatIsBeingHashedOutlastsAnyNumberOfLaterOnes(t *testing.T) {
+	var a rules.Agreement
+	own := verify.State{Size: 5}
+	a.Hashing(5)
+	a.Checkpoint(5)
+	a.Vote(5, rules.Vote{Seat: "a", Hash: own.Hash()})
+	a.Vote(5, rules.Vote{Seat: "b", Hash: own.Hash()})
+	for size := range uint64(1000) {
+		a.Checkpoint(10 + size)
+	}
+	if _, reached := a.Own(own); !reached || !a.Matches(5) || a.Matches(6) {
+		t.Fatal("its hash found no verdict")
 	}
 }
 
