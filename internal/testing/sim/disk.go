@@ -14,6 +14,7 @@ type disk struct {
 	synced  int
 	keys    []verify.PublicKey
 	home    *consensus.Home
+	trail   consensus.Trail
 	damaged bool
 }
 
