@@ -241,3 +241,28 @@ func TestALightStreamWaitsForNoRoundOfBusyOnes(t *testing.T) {
 		}
 	})
 }
+
+// A slow spell has shut the window, and then the lane answers in 10 ms again.
+func TestABacklogOfExpiredIDsOpensTheWindowAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const backlog = 8000
+		expired := func(entries []verify.Entry, _ []uint64, done func([]voter.Outcome)) error {
+			outcomes := refusals(len(entries), voter.ErrUnknown)
+			time.AfterFunc(10*ms, func() { done(outcomes) })
+			return nil
+		}
+		q := New(expired, func(bool) bool { return false }, budget.NewPool("bytes", 96<<20))
+		q.window.limit, q.window.base = minWindow, 300*ms
+		alice, began := open(t, q, "alice"), time.Now()
+		alice.send(backlog, 1000)
+		q.mu.Lock()
+		q.strain.passed = overloadBytes + 1
+		q.mu.Unlock()
+		for alice.count(voter.ErrUnknown)+alice.count(voter.ErrFull) < backlog {
+			time.Sleep(100 * ms)
+		}
+		if took := time.Since(began); took > 5*time.Second {
+			t.Errorf("a fresh command would have waited %v of simulated time", took)
+		}
+	})
+}
