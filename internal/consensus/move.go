@@ -1,23 +1,91 @@
 package consensus
 
-import "tally/verify"
+import (
+	"fmt"
+	"slices"
+	"time"
 
-// A voter asks for a new address by a Swap from itself to itself. As a swap that is void, since no identity is seated twice.
+	"tally/verify"
+)
 
-func (c *Core) askToMove() {
-	if c.cfg.Address != "" && c.seated() {
-		c.swap = &Swap{Seat: c.members.Seats[c.me].Name, Outgoing: c.cfg.Identity, Identity: c.cfg.Identity, Address: c.cfg.Address, Key: c.key}
-	}
+// move is a proven voter's request for a new address, and for the new key that must come with one. It travels as a Swap
+// from the voter to itself. As a swap that is void, since no identity is seated twice.
+//
+// The voter has forgotten nothing meanwhile, so it is proven under the old key until the new one is listed, and then under that.
+type move struct {
+	Swap
+	askedAt time.Duration
 }
 
-// moved gives a seat that is getting a new key the address that its holder asks for with it, if the result is a valid membership.
-func moved(members verify.Membership, seat int, request *Swap) verify.Membership {
-	next := members
-	if request == nil || request.Identity != next.Seats[seat].Identity || request.Key != next.Seats[seat].Key {
-		return members
+// MayMove reports whether this voter would take an AskMove, and has any need of one.
+func (c *Core) MayMove(address string) (needed bool, err error) {
+	if !c.voting() || !c.proven() {
+		return false, ErrUnavailable
 	}
-	next.Seats[seat].Address = request.Address
-	if next.Check() != nil {
+	next := c.members
+	if next.Seats[c.me].Address == address || c.move != nil {
+		return false, nil
+	}
+	for i, seat := range next.Seats {
+		if s := c.statusOf(i); s == nil || !s.Ready || s.Key != seat.Key {
+			return false, fmt.Errorf("%w: seat %q is unreachable, behind or unproven", ErrQuorum, seat.Name)
+		}
+	}
+	next.Seats[c.me].Address = address
+	return true, next.Check()
+}
+
+// AskMove has this voter ask for an address until it is listed. This very process must have just made the key, and made it durable (R8).
+func (c *Core) AskMove(address string, key verify.PublicKey) error {
+	needed, err := c.MayMove(address)
+	if err == nil && needed {
+		c.cfg.Keys = append(slices.Clip(c.cfg.Keys), key)
+		c.move = &move{Swap{Seat: c.members.Seats[c.me].Name, Outgoing: c.cfg.Identity, Identity: c.cfg.Identity, Address: address, Key: key}, c.now.Mono}
+	}
+	return err
+}
+
+// asks is the swap or move that this voter's statuses carry, or nil.
+func (c *Core) asks() *Swap {
+	if c.swap == nil && c.move != nil {
+		return &c.move.Swap
+	}
+	return c.swap
+}
+
+// moveOverdue reports that the leader passes this voter's move over, as one whose build lists only unproven voters' moves does.
+func (c *Core) moveOverdue() bool {
+	return c.move != nil && c.swap == nil && c.ready() && c.since(max(c.move.askedAt, c.term.startedAt)) > c.cfg.Timing.Settle
+}
+
+// finishMove takes up the new key once the membership lists it. A request that any other key has overtaken is void.
+func (c *Core) finishMove() {
+	if c.move == nil || c.proven() {
+		return
+	}
+	if c.seated() && c.members.Seats[c.me].Key == c.move.Key {
+		c.key = c.move.Key
+	}
+	c.move = nil
+}
+
+// rekeyed gives a seat the key and the address that its holder's status asks for. A request names the generation
+// that it replaces, by its number or, if it is a proven voter's move, by its key. It is otherwise void (R8).
+func rekeyed(members verify.Membership, i int, s *Status) verify.Membership {
+	next := members
+	seat := &next.Seats[i]
+	moves := s.Swap != nil && s.Swap.Identity == seat.Identity && s.Swap.Outgoing == seat.Identity
+	switch {
+	case s.Key == seat.Key && moves:
+		seat.Key = s.Swap.Key
+	case s.Key != seat.Key && s.Generation == seat.Generation:
+		seat.Key = s.Key
+	}
+	if moves && s.Swap.Key == seat.Key {
+		seat.Address = s.Swap.Address
+	}
+	seat.Generation++
+	if lists(members, seat.Key) || next.Check() != nil {
 		return members
 	}
 	return next

@@ -62,5 +62,5 @@ func refusal(ctx context.Context, err error) error {
 
 func (c voterControl) Move(ctx context.Context) error {
 	c.Logger.Info("asked to list this voter's address", "by", pki.IdentityFrom(ctx).Name, "address", c.Settings.Address)
-	return refusal(ctx, c.voter.Move(ctx))
+	return refusal(ctx, c.voter.Move())
 }

@@ -25,6 +25,8 @@ type keyring struct {
 	path    string
 	damaged bool // the file failed its checksum, so its keys are lost
 
+	changing sync.Mutex // held from reading the keys to saving them
+
 	mu   sync.Mutex
 	keys []ed25519.PrivateKey
 }
@@ -102,11 +104,15 @@ func (k *keyring) add() (verify.PublicKey, error) {
 	if err != nil {
 		return verify.PublicKey{}, err
 	}
+	k.changing.Lock()
+	defer k.changing.Unlock()
 	return verify.PublicKeyOf(key), k.save(append(k.private(), key))
 }
 
 // prune erases the keys that a durable history has superseded (R8). It also writes a file again that was removed or replaced.
 func (k *keyring) prune(history *verify.History) error {
+	k.changing.Lock()
+	defer k.changing.Unlock()
 	keys, keep := k.private(), consensus.KeysToKeep(k.public(), history)
 	if len(keep) == len(keys) && (len(keys) == 0 || k.isStored(keys)) {
 		return nil

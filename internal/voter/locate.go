@@ -2,10 +2,13 @@ package voter
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"tally/internal/base/wait"
+	"tally/internal/consensus"
+	"tally/internal/consensus/policy"
 	"tally/internal/net/transport"
 )
 
@@ -61,6 +64,47 @@ func (w *whereabouts) lost() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.failing
+}
+
+// pass moves on to the next of these addresses, and reports whether there is one but the present.
+func (w *whereabouts) pass(addresses []string) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	ring := slices.Compact(slices.Sorted(slices.Values(append(addresses, w.current))))
+	w.current = ring[(slices.Index(ring, w.current)+1)%len(ring)]
+	return len(ring) > 1
+}
+
+// seekHolders turns a link to another process of its seat, if the one that the core hears has long answered nothing.
+// A handshake names only the credential, so a link may lead to an old copy of the voter that still runs.
+func (ls *links) seekHolders(r consensus.Report) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	for place, seat := range r.Seats {
+		identity := r.Membership.Seats[place].Identity
+		switch l := ls.out[identity]; {
+		case l == nil:
+		case !seat.Heard || seat.RoundTrip < policy.Far:
+			l.ignoredSince = time.Time{}
+		case l.ignoredSince.IsZero():
+			l.ignoredSince = time.Now()
+		case time.Since(l.ignoredSince) > linkSilence:
+			l.ignoredSince = time.Time{}
+			if l.where.pass(ls.claimed(identity, place)) {
+				l.redial()
+			}
+		}
+	}
+}
+
+// claimed lists where the processes that are connected under an identity say that they are. The caller holds mu.
+func (ls *links) claimed(identity string, place int) (addresses []string) {
+	for _, c := range ls.incoming[identity] {
+		if place < len(c.said) {
+			addresses = append(addresses, c.said[place])
+		}
+	}
+	return addresses
 }
 
 // keepLocating looks for the peer among the addresses in this voter's settings. That is how voters that have all moved find each other.

@@ -20,7 +20,7 @@ const (
 // A link that was dialled only at the swap would drop the new term's first messages. The newcomer would then
 // have to catch up by the feed, on top of its peers' lanes, while its region had no voter.
 func (v *Voter) PrepareSwap(ctx context.Context, swap Swap) {
-	l := v.links.openEarly(swap, v.identity)
+	l := v.links.openEarly(swap)
 	if l == nil {
 		return
 	}
@@ -40,7 +40,7 @@ func (l *peerLink) ready() bool {
 }
 
 // openEarly returns the link to a swap's candidate, or nil if this voter will need none. Nothing is sent on it before the swap.
-func (ls *links) openEarly(swap Swap, self string) *peerLink {
+func (ls *links) openEarly(swap Swap) *peerLink {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	next := ls.members
@@ -53,7 +53,7 @@ func (ls *links) openEarly(swap Swap, self string) *peerLink {
 	seat.Identity, seat.Address = swap.Identity, swap.Address
 	if !ls.early.leadsTo(*seat) {
 		ls.dropEarly()
-		l := ls.open(*seat, ls.hello(next, self))
+		l := ls.open(*seat)
 		ls.early = l
 		time.AfterFunc(earlyLinkLife, func() {
 			ls.mu.Lock()
@@ -71,10 +71,10 @@ func (l *peerLink) leadsTo(seat verify.Seat) bool {
 }
 
 // linkTo takes up the early link if it is the seat's, and otherwise opens one. The caller holds mu.
-func (ls *links) linkTo(seat verify.Seat, hello []byte) *peerLink {
+func (ls *links) linkTo(seat verify.Seat) *peerLink {
 	l := ls.early
 	if !l.leadsTo(seat) {
-		return ls.open(seat, hello)
+		return ls.open(seat)
 	}
 	ls.early = nil
 	return l

@@ -56,6 +56,7 @@ func (s *session) keepWatch(ctx context.Context) error {
 	for ctx.Err() == nil {
 		r := v.Status().Report
 		v.latency.Store(int64(r.Latency))
+		v.links.seekHolders(r)
 		if r.State != last.State || r.Leader != last.Leader || r.Membership.Epoch != last.Membership.Epoch {
 			v.cfg.Logger.Info("voter", "state", r.State, "leader", leaderName(r), "epoch", r.Membership.Epoch, "term", r.Term, "size", r.Certified.Size, "hedges", r.Hedges)
 		}
@@ -104,7 +105,7 @@ func ownConditions(r consensus.Report, cause consensus.Cause) []condition {
 		return []condition{{"voter_retired", "this voter's seat has gone to another machine", "Stop this node. Keep its disk until both staying voters are current."}}
 	case consensus.StateDisplaced:
 		return []condition{{"voter_displaced", "another process was admitted to this voter's seat, so this one has stopped voting",
-			"Find the second process that uses this credential, and stop one of the two."}}
+			"Find the second process that uses this credential, and stop one of the two. If that one is gone, this one asks for the seat again by itself."}}
 	case consensus.StateStopped:
 		if r.Quiet < lostAfter {
 			return nil

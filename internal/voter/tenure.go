@@ -3,7 +3,10 @@ package voter
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"tally/internal/base/wait"
 	"tally/internal/consensus"
@@ -13,8 +16,7 @@ import (
 // tenure is what an operator or another node has changed about this voter's hold on its seat.
 type tenure struct {
 	retiredBy atomic.Pointer[verify.History]
-	renew     atomic.Bool // the next session asks for a new key, and has this voter's own address listed with it
-	moves     chan struct{}
+	moving    sync.Mutex
 }
 
 // Retire ends this voter's part for good, once Run has returned. The history proves that its seat has gone to another.
@@ -27,40 +29,42 @@ func (v *Voter) Retire(history *verify.History) error {
 	return v.keys.save(nil)
 }
 
-// Move has the other two voters list the address in this voter's settings. A membership takes a new address only
-// with a new key, so this voter is unproven for a moment.
-func (v *Voter) Move(ctx context.Context) error {
-	r := v.Status().Report
-	if r.Seat < 0 {
-		return ErrUnavailable
+// Move has the voters list the address in this voter's settings. A membership takes a new address only with a new key,
+// so this voter asks for one, and votes under its present key until that is listed.
+func (v *Voter) Move() error {
+	v.tenure.moving.Lock()
+	defer v.tenure.moving.Unlock()
+	var needsKey bool
+	err := v.ask(func(c *consensus.Core) (err error) {
+		needsKey, err = c.MayMove(v.cfg.Address)
+		return err
+	})
+	if err != nil || !needsKey {
+		return err
 	}
-	moved := r.Membership
-	if moved.Seats[r.Seat].Address == v.cfg.Address {
-		return nil
+	key, err := v.keys.add()
+	if err != nil {
+		return err
 	}
-	moved.Seats[r.Seat].Address = v.cfg.Address
-	if err := moved.Check(); err != nil {
-		return fmt.Errorf("%w; move the seat that is listed at this address first", err)
-	}
-	for i, seat := range r.Seats {
-		if !seat.Heard || !seat.Proven || !seat.Current {
-			return fmt.Errorf("%w: seat %q is unreachable, behind or unproven", ErrQuorum, r.Membership.Seats[i].Name)
-		}
-	}
-	v.Leave(ctx)
-	v.tenure.renew.Store(true)
-	wait.Nudge(v.tenure.moves)
-	return nil
+	return v.ask(func(c *consensus.Core) error { return c.AskMove(v.cfg.Address, key) })
 }
 
-// awaitMove ends the session when the voter is to move.
-func (s *session) awaitMove(ctx context.Context) error {
-	select {
-	case <-ctx.Done():
-		return nil
-	case <-s.voter.tenure.moves:
-		return fmt.Errorf("%w: %s", ErrReload, consensus.CauseMoved)
+// vacancy is for how long both peers send to a displaced process before it takes the seat's holder for gone.
+// They turn back to a holder that they hear within about twice linkSilence.
+const vacancy = 4 * linkSilence
+
+// awaitVacancy ends the session of a displaced process once the holder has gone. The next one asks for a new key, as after a restart.
+func (s *session) awaitVacancy(ctx context.Context) error {
+	for since := time.Now(); wait.Sleep(ctx, watchEvery); {
+		r := s.voter.Status().Report
+		if r.State != consensus.StateDisplaced || slices.ContainsFunc(r.Seats[:], func(seat consensus.SeatReport) bool { return !seat.Heard }) {
+			since = time.Now()
+		}
+		if time.Since(since) > vacancy {
+			return fmt.Errorf("%w: %s", ErrReload, consensus.CauseReplaced)
+		}
 	}
+	return nil
 }
 
 // addressConditions tells of a voter that runs at another address than the one that clients and learners know.

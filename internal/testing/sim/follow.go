@@ -100,7 +100,7 @@ func (m *machine) addresses() (distinct []string) {
 
 func addressesOf(members verify.Membership) (addresses []string) {
 	for _, seat := range members.Seats {
-		addresses = append(addresses, seat.Address)
+		addresses = append(addresses, seat.Identity)
 	}
 	return addresses
 }

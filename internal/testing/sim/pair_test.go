@@ -81,3 +81,23 @@ func TestTwoVotersSaveEveryFewSyncsOrRoundTrips(t *testing.T) {
 		})
 	}
 }
+
+func TestAMoveSurvivesTheLossOfAPeerAtAnyMoment(t *testing.T) {
+	for mover := range verify.Seats {
+		for after := time.Duration(0); after < 100*ms; after += 17 * ms {
+			s := newBench(t, 12*ms, 22*ms, 28*ms)
+			s.pace = 20 * ms
+			lost := s.machines[(mover+1+int(after/ms)%2)%verify.Seats]
+			s.move(s.machines[mover])
+			s.runUntil(s.now+after, nil)
+			lost.off = true
+			lost.crash()
+			s.runUntil(s.now+time.Second, nil)
+			r := s.report(mover)
+			if seat := r.Membership.Seats[mover]; s.now-s.last > 100*ms || seat.Address == seat.Identity || seat.Key != r.Key || s.result.Promise != "" {
+				t.Fatalf("%s died %v after %s asked to move, which is now %s at %s; the last receipt was %v ago %s",
+					lost.identity, after, seat.Name, r.State, seat.Address, s.now-s.last, s.result.Detail)
+			}
+		}
+	}
+}
