@@ -30,7 +30,7 @@ type Machine interface {
 	Apply(index uint64, submitter string, command []byte) (result []byte)
 
 	// Query answers a read without changing the state. It decides what the caller may see.
-	// Its errors should wrap ErrDenied, ErrNotFound or ErrBadQuery.
+	// Its errors should wrap ErrDenied, ErrNotFound or ErrBadQuery. The answer may be a slice of the state: the node copies it.
 	Query(caller Caller, query []byte) ([]byte, error)
 
 	// Snapshot freezes the present state. Commands wait for this call, so it should be quick.

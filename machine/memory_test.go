@@ -120,3 +120,26 @@ func TestAccessAcrossAPagePanics(t *testing.T) {
 	}()
 	m.Append(2)
 }
+
+func TestAnEmptyAccessChangesNothing(t *testing.T) {
+	var m machine.Memory
+	for _, size := range []int64{0, machine.PartSize} {
+		for m.Size() < size {
+			m.Append(machine.PageSize)
+		}
+		got := len(m.Append(0)) + len(m.Read(size, 0)) + len(m.Write(size, 0))
+		if parts := len(m.Snapshot().Digests()); got != 0 || int64(parts) != size/machine.PartSize {
+			t.Errorf("%d bytes have %d digests", size, parts)
+		}
+	}
+}
+
+func TestPrefetchPassesOverSlotsThatTheTableLacks(t *testing.T) {
+	var tables machine.Tables
+	table := tables.DeclareProvable("rows", 16)
+	table.Prefetch([]machine.Slot{0, 1 << 30})
+	table.Add()
+	if table.Prefetch([]machine.Slot{1 << 30, 0}); table.Len() != 1 {
+		t.Errorf("the table has %d rows", table.Len())
+	}
+}

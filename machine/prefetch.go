@@ -9,13 +9,17 @@ const (
 
 // Prefetch reads all that a Write of each slot will wait for: the row, the notes of what has changed,
 // and the whole page if a snapshot needs it saved. It is for a Prefetcher, and changes nothing.
+// It passes over slots that the table lacks, since an earlier one of the commands may have yet to add them.
 func (t *Table) Prefetch(slots []Slot) {
 	var room [prefetchBatch]int64
 	var sum uint64
 	for batch := range slices.Chunk(slots, prefetchBatch) {
-		offsets := room[:len(batch)]
-		for i, slot := range batch {
-			offsets[i] = rowOffset(t.extents, t.widthBits, slot)
+		offsets := room[:0]
+		for _, slot := range batch {
+			if slot >= t.length {
+				continue
+			}
+			offsets = append(offsets, rowOffset(t.extents, t.widthBits, slot))
 			if t.provable {
 				sum += t.written[slot/GroupRows/64]
 			}

@@ -11,6 +11,11 @@ import (
 	"time"
 
 	"tally/client"
+	"tally/internal/net/pki"
+	"tally/internal/testing/kit/counter"
+	"tally/internal/testing/kit/logtest"
+	"tally/internal/testing/kit/testcluster"
+	"tally/ledger"
 	"tally/machine"
 )
 
@@ -184,4 +189,46 @@ func TestAVoterThatNoReplayCanMendTakesAHealthyNodesState(t *testing.T) {
 	if found, err := c.Client("admin", "c").AwaitResult(c.ctx, index); err != nil || string(found.Result) != "7" {
 		t.Errorf("c has the result %s, %v", found.Result, err)
 	}
+}
+
+func TestANodeStopsWhileItsMachineHangs(t *testing.T) {
+	gate := make(chan struct{})
+	c := start(t, build{Odd: func() int { return 1 }}, 1)
+	c.Restart("learner-1", build{Odd: func() int { <-gate; return 1 }}.Factory)
+	c.AwaitReady("learner-1")
+	c.submit("odd")
+	c.alarm("learner-1", "machine_stuck")
+	release := context.AfterFunc(c.ctx, func() { close(gate) })
+	if c.Stop("learner-1"); !release() {
+		t.Error("it stopped only once the machine had returned")
+	}
+}
+
+func TestAFullLearnerTakesNoEntriesFromAThinOne(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Learners: 1})
+	full, thin := c.Learners[0], c.AddNode("thin", pki.Learner)
+	thin.Start("--thin")
+	full.Stop()
+	saved := logtest.Must(c.Client("admin").Submit(c.Context(), client.LedgerCommand(ledger.Open{Account: 1}, strings.Repeat("m", 2000))))
+	thin.AwaitReady()
+	logtest.Must(c.Client("admin", thin).Certificate(c.Context(), saved.Fresh()))
+	c.MustFail(1, []string{"state", "adopt", "--config", full.Dir, "--from", thin.Address}, "the other node is thin")
+}
+
+func TestACandidateWhoseReplayDiffersGetsNoSeatUntilItHasAdoptedTheState(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Machine: counter.Name, Args: []string{counter.Flag + "sound"}})
+	admin := c.Client("admin")
+	for _, command := range []string{"add", "odd", "add"} {
+		saved := logtest.Must(admin.Submit(c.Context(), client.NewCommand([]byte(command), nil)))
+		logtest.Must(admin.AwaitResult(c.Context(), saved.Index))
+	}
+	n := c.AddNode("a2", pki.Voter)
+	n.Start(counter.Flag + "differs")
+	c.MustFail(1, []string{"replace", "a", "--with", n.Address}, "nothing was changed", "tally state adopt")
+	n.Stop()
+	c.MustRun("state", "adopt", "--config", n.Dir, "--from", c.Voters[1].Address)
+	n.Start(counter.Flag + "sound")
+	c.MustRun("replace", "a", "--with", n.Address)
 }

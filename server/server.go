@@ -38,8 +38,8 @@ type Config struct {
 // It leaves the program's threads and collector alone, and never waits for the logger. While it runs, a
 // closed standard error does not end the program.
 //
-// An error means that the node could not start, or that its disk failed a write. Exit then, and let a
-// supervisor start the program again: only a new start can tell what is really on the disk.
+// An error means that the node could not start, that its disk failed a write, or that it cannot stop because its state
+// machine hangs. Exit then, and let a supervisor start the program again: only a new start can tell what is really on the disk.
 func Run(ctx context.Context, c Config) error {
 	return node.Run(ctx, node.Config{Settings: c.Settings, MachineName: c.MachineName, Machine: c.Machine, Logger: c.Logger})
 }

@@ -127,13 +127,22 @@ func (r reading) proveResult(entry *tallyv1.Entry, state *tallyv1.StateProof) er
 }
 
 // handoversAfter encodes the next membership changes that follow an epoch.
-func handoversAfter(history *verify.History, epoch uint64) (encoded [][]byte) {
+func handoversAfter(history *verify.History, epoch uint64) [][]byte {
+	return handoversBetween(history, epoch, history.Membership().Epoch)
+}
+
+// handoversWithin leaves out those past a verified prefix, which a snapshot may have brought.
+func handoversWithin(prefix verify.Trust, epoch uint64) [][]byte {
+	return handoversBetween(prefix.History(), epoch, prefix.Era().Membership.Epoch)
+}
+
+func handoversBetween(history *verify.History, epoch uint64, last verify.Epoch) (encoded [][]byte) {
 	const most = 1000
-	if epoch >= uint64(history.Membership().Epoch) {
+	if epoch >= uint64(last) {
 		return nil
 	}
 	for _, h := range history.Handovers() {
-		if uint64(h.Membership.Epoch) > epoch && len(encoded) < most {
+		if uint64(h.Membership.Epoch) > epoch && h.Membership.Epoch <= last && len(encoded) < most {
 			encoded = append(encoded, h.Append(nil))
 		}
 	}

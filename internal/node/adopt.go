@@ -34,7 +34,7 @@ func AdoptState(ctx context.Context, settings config.Node, address string) (_ ve
 	defer web.CloseIdleConnections()
 	source := tallyv1connect.NewStateServiceClient(connect.NewClient(
 		connecthttp.NewTransport(web, "https://"+address, connecthttp.WithReadMaxBytes(2*verify.MaxBlock))))
-	cfg := replica.Config{Genesis: party.Genesis, Store: s, FS: disk.OS{}, Dir: settings.Data}
+	cfg := replica.Config{Genesis: party.Genesis, Store: s, FS: disk.OS{}, Dir: settings.Data, Thin: settings.Thin}
 	return replica.AdoptState(ctx, cfg, func(from uint64) (func() (replica.Piece, error), error) {
 		stream, err := source.ExportState(ctx, &tallyv1.ExportStateRequest{From: from})
 		return func() (replica.Piece, error) { return toPiece(stream.Receive()) }, err

@@ -2,12 +2,16 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"tally/internal/api/gen/tallyv1"
+	"tally/internal/base/alarm"
 	"tally/internal/base/wait"
+	"tally/internal/replica"
 )
 
 // stuckAfter is how long a node's own work may stand still before the node no longer counts as alive.
@@ -48,4 +52,26 @@ func (l *liveness) stuck() string {
 }
 
 // stuckAlarms are raised while work of the node's own does not return.
-var stuckAlarms = map[string]bool{"machine_stuck": true}
+var stuckAlarms = map[string]bool{replica.AlarmStuck: true}
+
+// ErrStuck means that a node was told to stop while its state machine hung. It keeps its data folder until that returns, or the process ends.
+var ErrStuck = errors.New("the node cannot stop cleanly, since a call into its state machine does not return")
+
+// awaitEnd gives up on a node that should have ended, once it is clear that it waits for its state machine.
+func (n *node) awaitEnd(ctx context.Context, ended <-chan error) error {
+	select {
+	case err := <-ended:
+		return err
+	case <-ctx.Done():
+	}
+	for {
+		select {
+		case err := <-ended:
+			return err
+		case <-time.After(2 * leaveTime):
+		}
+		if slices.ContainsFunc(n.alarms.List(), func(a alarm.Alarm) bool { return a.Code == replica.AlarmStuck }) {
+			return ErrStuck
+		}
+	}
+}

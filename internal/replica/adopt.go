@@ -19,7 +19,7 @@ import (
 type Exporter func(from uint64) (next func() (Piece, error), _ error)
 
 // AdoptState makes the data folder of a stopped node start from another node's state, and returns that state.
-// It needs cfg's Genesis, Store, FS and Dir. The log stays, and entries that it lacks are verified as ever.
+// It needs cfg's Genesis, Store, FS, Dir and Thin. The log stays, and entries that it lacks are verified as ever.
 // The state and the results are the other node's word until two seats have logged their hash.
 //
 // The snapshot is named last. If this stops before that, the node's next start replays its log and so undoes the rest.
@@ -47,7 +47,7 @@ func AdoptState(ctx context.Context, cfg Config, export Exporter) (verify.State,
 	if err != nil {
 		return verify.State{}, err
 	}
-	a := adoption{store: cfg.Store, trust: view.Trust, next: next}
+	a := adoption{store: cfg.Store, thin: cfg.Thin, trust: view.Trust, next: next}
 	state, err := a.run(ctx, folder)
 	for _, size := range own {
 		if err == nil && size > state.Size {
@@ -59,6 +59,7 @@ func AdoptState(ctx context.Context, cfg Config, export Exporter) (verify.State,
 
 type adoption struct {
 	store *store.Store
+	thin  bool
 	trust verify.Trust
 	next  func() (Piece, error)
 
@@ -141,8 +142,12 @@ func (a *adoption) takeSpan(piece Piece) error {
 	if err != nil {
 		return err
 	}
+	block = block.From(size)
+	if !a.thin && slices.ContainsFunc(block.Runs, verify.Run.Thin) {
+		return errors.New("the other node is thin, and this one needs the attachments of the entries that it lacks; take the state from a full node")
+	}
 	var verified verify.Verified
-	if a.trust, verified, err = a.trust.Extend(block.From(size)); err != nil {
+	if a.trust, verified, err = a.trust.Extend(block); err != nil {
 		return err
 	}
 	if err := a.correct(); err != nil {

@@ -1,17 +1,20 @@
 package replica_test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"tally/client"
 	"tally/internal/ops/operator"
 	"tally/internal/replica/snapshot"
 	"tally/internal/testing/kit"
 	"tally/internal/testing/kit/counter"
+	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 )
 
@@ -127,4 +130,21 @@ func TestAlarmOfAPrunedNodeWithNoSnapshot(t *testing.T) {
 		voter.Resume()
 	}
 	n.AwaitCleared("state_missing")
+}
+
+func TestAVoterWhoseCopyForQueriesIsWrongRefusesThem(t *testing.T) {
+	c, _ := startCounters(t)
+	n := c.Voters[0]
+	restartAs(n, "forgets")
+	admin := c.Client("admin", n)
+	saved := logtest.Must(admin.Submit(c.Context(), client.NewCommand([]byte("add"), nil)))
+	logtest.Must(admin.AwaitResult(c.Context(), saved.Index))
+	brief, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if answer, err := admin.Query(brief, nil, client.Freshness{}); err == nil {
+		t.Errorf("it answers %s from a copy that has lost its count", answer.Data)
+	}
+	n.AwaitOwnAlarm("machine_faulty")
+	restartAs(n, "sound")
+	n.AwaitCleared("machine_faulty")
 }

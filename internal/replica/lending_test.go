@@ -18,6 +18,7 @@ import (
 	"tally/internal/storage/disk"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
+	"tally/verify"
 )
 
 const pack = archive.PackSize
@@ -176,4 +177,21 @@ func TestOnlyAPlainLearnerSkipsEntriesThatMayBeInNoArchive(t *testing.T) {
 	if w.borrow(voters[0]) == 0 {
 		t.Error("a plain learner got no snapshot")
 	}
+}
+
+func TestAForkFromBeforeThePrunedPartIsFound(t *testing.T) {
+	w := newWorld(t)
+	w.voters()
+	n := w.add("learner", newGated(t).retaining)
+	w.log.Fill(5)
+	fork := w.log.Fork()
+	fork.Append(logtest.Entry(999))
+	w.until("the learner has pruned", func() bool {
+		w.snapshotAfterPack(n)
+		return n.Store().First() > fork.Tail.Size
+	})
+	w.until("it keeps the evidence", func() bool {
+		n.Confront(fork.Certificate(), verify.Hash{}, nil)
+		return n.alarmed("conflict")
+	})
 }

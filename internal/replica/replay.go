@@ -7,7 +7,6 @@ import (
 
 	"tally/internal/base/pipeline"
 	"tally/internal/replica/rules"
-	"tally/internal/replica/snapshot"
 	"tally/internal/storage/store"
 	"tally/verify"
 )
@@ -71,17 +70,14 @@ func (s *instance) judgeResults(results verify.Frontier, votes [2]rules.Vote) er
 	if err != nil {
 		return err
 	}
+	frozen := s.r.watch.call(stateCall, "Snapshot", 1)
 	c, err := s.applier.Freeze(results.Size())
-	if err != nil {
+	if frozen(); err != nil {
 		return err
 	}
 	defer c.Release()
-	manifest, err := snapshot.Describe(trees.Entries, results, c, &s.tables)
-	if err != nil {
-		return err
-	}
 	v := rules.Verdict{Votes: votes}
-	if v.Own, err = manifest.State(); err != nil {
+	if _, v.Own, err = s.describeWith(trees.Entries, results, c); err != nil {
 		return err
 	}
 	if v.Match() {
@@ -138,12 +134,16 @@ func (s *instance) readAhead(from, to uint64, yield func(uint64, store.Record) e
 			return err
 		}
 		command := func(i int) (verify.Kind, []byte) { return batch[i].Entry.Kind, batch[i].Entry.Command }
+		s.r.watch.busy.Store(index + 1) // for Prefetch
 		for i := range s.lookahead.Over(s.applier.Machine(), len(batch), command) {
+			s.r.watch.busy.Store(0)
 			if err := yield(index, batch[i]); err != nil {
 				return err
 			}
 			index++
+			s.r.watch.busy.Store(index + 1)
 		}
+		s.r.watch.busy.Store(0)
 	}
 	return nil
 }

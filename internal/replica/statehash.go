@@ -6,6 +6,7 @@ import (
 
 	"tally/internal/replica/rules"
 	"tally/internal/replica/snapshot"
+	"tally/internal/state"
 	"tally/internal/storage/store"
 	"tally/verify"
 )
@@ -31,6 +32,9 @@ func (s *instance) hash(f *frozen) {
 		return
 	}
 	s.r.times.hash.add(started)
+	if s.mirror != nil {
+		s.mirror.follow(f.checkpoint, manifest.Parts)
+	}
 	s.r.offerExport(manifest, f.checkpoint)
 	if len(manifest.Tables) > 0 {
 		s.hashTook.Store(int64(time.Since(started)))
@@ -70,12 +74,18 @@ func (s *instance) describe(f *frozen) (m snapshot.Manifest, own verify.State, e
 	if err != nil {
 		return m, own, err
 	}
-	m, err = snapshot.Describe(trees.Entries, trees.Results, f.checkpoint, &s.tables)
-	if err != nil {
+	return s.describeWith(trees.Entries, trees.Results, f.checkpoint)
+}
+
+func (s *instance) describeWith(log, results verify.Frontier, c *state.Checkpoint) (m snapshot.Manifest, own verify.State, err error) {
+	defer s.r.watch.call(stateCall, "Digests", slackFor(c.Snapshot.Size()))()
+	if m, err = snapshot.Describe(log, results, c, &s.tables); err != nil {
 		return m, own, err
 	}
-	own, err = m.State()
-	return m, own, err
+	if own, err = m.State(); err != nil {
+		return m, own, &state.Failure{Index: c.Size, Cause: fmt.Errorf("the state machine's digests do not fit its snapshot: %w", err)}
+	}
+	return m, own, nil
 }
 
 func witnesses(v rules.Verdict) (w [2]verify.Witness) {

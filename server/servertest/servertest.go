@@ -7,6 +7,7 @@ package servertest
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	"tally/client"
+	tallynode "tally/internal/node"
 	"tally/internal/ops/cli"
 	"tally/internal/ops/operator"
 	"tally/internal/ops/site"
@@ -145,7 +147,9 @@ func (c *Cluster) Stop(name string) {
 	if n := c.nodes[name]; n != nil && n.stop != nil {
 		stop := n.stop
 		n.stop = nil
-		if err := stop(); err != nil {
+		if err := stop(); errors.Is(err, tallynode.ErrStuck) { // A test may well make its machine hang.
+			c.t.Logf("node %s: %v", name, err)
+		} else if err != nil {
 			c.t.Errorf("node %s: %v", name, err)
 		}
 	}

@@ -27,7 +27,7 @@ func everyThirdOpaque(i int) (verify.Kind, []byte) {
 
 func TestEachCommandIsShownOnceBeforeItsTurn(t *testing.T) {
 	var w prefetch.Lookahead
-	for _, n := range []int{0, 1, len(w), len(w) + 1, 200} {
+	for _, n := range []int{0, 1, prefetch.Shown, prefetch.Shown + 1, 200} {
 		m, next := new(shown), 0
 		var want []byte
 		for i := range w.Over(m, n, everyThirdOpaque) {
@@ -49,5 +49,17 @@ func TestOtherMachinesAreShownNothing(t *testing.T) {
 	var w prefetch.Lookahead
 	if got := slices.Collect(w.Over(nil, 3, nil)); !slices.Equal(got, []int{0, 1, 2}) {
 		t.Errorf("the turns were %v", got)
+	}
+}
+
+type panicking struct{ machine.Machine }
+
+func (panicking) Prefetch([][]byte) { panic("no such row") }
+
+func TestEveryEntryHasItsTurnAfterAPanicInPrefetch(t *testing.T) {
+	var told []any
+	w := prefetch.Lookahead{Panicked: func(value any) { told = append(told, value) }}
+	if turns := slices.Collect(w.Over(panicking{}, 200, everyThirdOpaque)); len(turns) != 200 || len(told) != 1 {
+		t.Errorf("%d entries had a turn, and the panics were %v", len(turns), told)
 	}
 }

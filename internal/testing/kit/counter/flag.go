@@ -12,6 +12,7 @@ import (
 //	sound    version 1, where "odd" adds nothing
 //	next     version 2
 //	panics   at the command "odd", and at the query "odd"
+//	forgets  loses the count when it restores a snapshot
 //	differs  adds its process id for "odd"
 //	hangs=F  at "odd", until the file F exists
 //	slips=F  adds one for "odd" the first time, and when that is replayed hangs likewise
@@ -49,6 +50,7 @@ func named(name string) Build {
 		"sound":   {Odd: nothing},
 		"next":    {Odd: nothing, Newest: 2},
 		"panics":  {Odd: func() int { panic("odd") }, OddQuery: func() { panic("odd") }},
+		"forgets": {Odd: nothing, Forgetful: true},
 		"differs": {Odd: os.Getpid},
 		"hangs":   {Odd: hang},
 		"slips":   {Odd: slip},

@@ -1,0 +1,239 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"tally/internal/state"
+	"tally/internal/storage/store"
+	"tally/machine"
+	"tally/verify"
+)
+
+// remakeEvery is the pause after a new copy has failed.
+const remakeEvery = time.Second
+
+// mirror is a voter's second copy of the state machine. Commands wait for every query of the machine that applies them,
+// so a voter asks this one instead. The first query makes it from that machine's newest checkpoint, and each brings it
+// up to date from the stored log. It is held to that machine's results, and to its hash at every checkpoint.
+type mirror struct {
+	r        *Replica
+	restored bool // the other machine started from a snapshot, which no replay from index 0 may give
+
+	// turns is a lock that a query holds one of, and that a change holds all of. It guards the fields below it.
+	turns    *semaphore.Weighted
+	applier  *state.Applier // nil until it is needed, and after a failure
+	view     *View
+	digests  map[uint64][]machine.Digest // the copy's, at the checkpoints that it has still to be compared at
+	failure  error
+	failedAt time.Time
+
+	mu      sync.Mutex
+	source  source
+	retired bool
+}
+
+const allTurns = math.MaxInt32
+
+// source is the newest checkpoint of the machine that applies the log.
+type source struct {
+	*state.Checkpoint // nil if none has been hashed yet
+	digests           []machine.Digest
+}
+
+func newMirror(r *Replica) *mirror { return &mirror{r: r, turns: semaphore.NewWeighted(allTurns)} }
+
+// follow keeps a hashed checkpoint in place of the last.
+func (m *mirror) follow(c *state.Checkpoint, parts []verify.Hash) {
+	next := source{Checkpoint: c}
+	for _, part := range parts {
+		next.digests = append(next.digests, part)
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.retired {
+		c.Hold()
+		m.source.release()
+		m.source = next
+	}
+}
+
+func (m *mirror) retire() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.source.release()
+	m.source, m.retired = source{}, true
+}
+
+// newest gives the source, which the caller releases.
+func (m *mirror) newest() source {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.source.Checkpoint != nil {
+		m.source.Hold()
+	}
+	return m.source
+}
+
+func (s source) release() {
+	if s.Checkpoint != nil {
+		s.Release()
+	}
+}
+
+func (s source) size() uint64 {
+	if s.Checkpoint == nil {
+		return 0
+	}
+	return s.Size
+}
+
+func (m *mirror) query(caller machine.Caller, query []byte) ([]byte, *View, error) {
+	wanted := m.r.View()
+	if err := m.enter(wanted.Size); err != nil {
+		return nil, nil, fmt.Errorf("%w: its copy of the state for queries: %w", ErrNotReady, err)
+	}
+	defer m.turns.Release(1)
+	view := m.view
+	if view.Size == wanted.Size {
+		view = wanted // It may have a later certificate.
+	}
+	answer, err := m.r.ask(m.applier.Machine(), caller, query)
+	return answer, view, err
+}
+
+// enter takes one turn on a copy that has at least size entries, and is not known to be wrong.
+func (m *mirror) enter(size uint64) error {
+	ctx, cancel := context.WithTimeoutCause(m.r.life, m.r.patience(), errors.New("it is busy"))
+	defer cancel()
+	if m.turns.Acquire(ctx, 1) != nil {
+		return context.Cause(ctx)
+	}
+	from := m.newest()
+	usable := m.applier != nil && m.view.Size >= size && m.compare(from) == nil
+	if from.release(); usable {
+		return nil
+	}
+	m.turns.Release(1)
+	if m.turns.Acquire(ctx, allTurns) != nil {
+		return context.Cause(ctx)
+	}
+	if err := m.update(); err != nil {
+		m.turns.Release(allTurns)
+		return err
+	}
+	m.turns.Release(allTurns - 1)
+	return nil
+}
+
+// errDiffers is the machine's fault.
+var errDiffers = errors.New("so the state machine is not deterministic, or its Restore does not undo its Snapshot")
+
+func (m *mirror) compare(from source) error {
+	if own, taken := m.digests[from.size()]; taken && from.Checkpoint != nil && !slices.Equal(own, from.digests) {
+		return fmt.Errorf("it has another state at index %d, %w", from.Size, errDiffers)
+	}
+	return nil
+}
+
+// update brings the copy up to the view, or else makes a new one. It needs all turns.
+func (m *mirror) update() error {
+	from := m.newest()
+	defer from.release()
+	view := m.r.View() // It is no older than the source.
+	// A newer snapshot may delete the log before it.
+	if m.applier != nil && m.view.Size >= m.r.snapshots.newest.Load() && m.report(m.advance(m.view.Size, view, from)) == nil {
+		return nil
+	}
+	if time.Since(m.failedAt) < remakeEvery {
+		return m.failure
+	}
+	if from.Checkpoint == nil && m.restored {
+		m.applier = nil
+		return errors.New("the state has yet to be hashed")
+	}
+	err := m.restore(from)
+	if err == nil {
+		err = m.advance(from.size(), view, from)
+	}
+	if m.failure = m.report(err); err != nil {
+		m.failedAt = time.Now()
+	}
+	return err
+}
+
+// report drops a copy that has failed.
+func (m *mirror) report(err error) error {
+	if err != nil {
+		m.applier = nil
+	}
+	if _, failed := errors.AsType[*state.Failure](err); failed || errors.Is(err, errDiffers) {
+		m.r.watch.mishap(m.r, alarmFaulty, "this voter's copy of the state for queries failed: "+err.Error(),
+			"Mend the state machine. The voter makes the copy again from its next checkpoint, and refuses queries while that fails too.")
+	}
+	return err
+}
+
+// restore makes the copy from a checkpoint, or in its first state if the log has had none.
+func (m *mirror) restore(from source) (err error) {
+	defer state.Rescue(from.size(), &err)
+	m.applier, m.digests = state.NewApplier(m.r.cfg.Machine(m.r.cfg.Genesis.Issuer)), map[uint64][]machine.Digest{}
+	if from.Checkpoint == nil {
+		return nil
+	}
+	defer m.r.watch.call(queryCall, "Restore", slackFor(from.Snapshot.Size()))()
+	return m.applier.Restore(from.Size, from.Facts, from.Time, func(fresh machine.Machine) error {
+		if err := fresh.Restore(io.NewSectionReader(from.Snapshot, 0, from.Snapshot.Size())); err != nil {
+			return &state.Failure{Index: from.Size, Cause: fmt.Errorf("the state machine does not restore its own snapshot: %w", err)}
+		}
+		return nil
+	})
+}
+
+// advance applies the stored log from an index on. The other machine may come to hash any checkpoint from its newest on.
+func (m *mirror) advance(first uint64, view *View, from source) error {
+	maps.DeleteFunc(m.digests, func(size uint64, _ []machine.Digest) bool { return size < from.size() })
+	err := m.r.store.Records(first, view.Size, func(index uint64, record store.Record) error {
+		if err := m.apply(index, record); err != nil || record.Entry.Kind != verify.KindCheckpoint || index < from.size() {
+			return err
+		}
+		return m.digest(index)
+	})
+	if err != nil {
+		return err
+	}
+	m.view = view
+	return m.compare(from)
+}
+
+func (m *mirror) apply(index uint64, record store.Record) error {
+	defer m.r.watch.call(queryCall, "an entry, in the copy for queries", 1)()
+	outcome, err := m.applier.Apply(index, record.Entry)
+	if err == nil && !bytes.Equal(outcome, record.Result) {
+		return fmt.Errorf("it gives another result for entry %d, %w", index, errDiffers)
+	}
+	return err
+}
+
+func (m *mirror) digest(index uint64) (err error) {
+	defer state.Rescue(index, &err)
+	frozen := m.r.watch.call(queryCall, "Snapshot, in the copy for queries", 1)
+	c, err := m.applier.Freeze(index)
+	if frozen(); err != nil {
+		return err
+	}
+	defer c.Release()
+	defer m.r.watch.call(queryCall, "Digests, in the copy for queries", slackFor(c.Snapshot.Size()))()
+	m.digests[index] = c.Snapshot.Digests()
+	return nil
+}
