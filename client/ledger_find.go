@@ -67,7 +67,7 @@ func absentReference(reference ledger.Reference, response *tallyv1.FindReference
 
 func (r *Record) booked(submitter, text string) error {
 	command, _ := ledger.ParseCommand(r.Entry.Command)
-	result, err := ledger.ParseResult(r.Result)
+	result, err := ledger.ResultOf(r.Entry.Command, r.Result)
 	if _, reference := ledger.Unwrap(command); err != nil || result.Code != ledger.OK || reference.Text != text || r.Entry.Submitter != submitter {
 		return fmt.Errorf("entry %d did not book the reference %q", r.Index, text)
 	}

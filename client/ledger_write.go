@@ -50,7 +50,7 @@ func (c *Client) Book(ctx context.Context, command ledger.Command, memo string) 
 	if err != nil {
 		return Booking{Receipt: Receipt{ID: saved.ID}}, err
 	}
-	outcome, err := ledger.ParseResult(receipt.Result)
+	outcome, err := ledger.ResultOf(saved.Data, receipt.Result)
 	if err != nil {
 		return Booking{Receipt: receipt}, fmt.Errorf("%w: entry %d is saved, but: %w", ErrUnknown, receipt.Index, err)
 	}

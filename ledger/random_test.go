@@ -61,7 +61,7 @@ func (d *drawer) command(submitter string) ledger.Command {
 	case 1, 2:
 		return ledger.FileLine{File: file, Round: p.Round, After: p.Done, Number: p.Done + 1 + d.Uint32N(2), Contents: ledger.Digest{byte(d.IntN(200))}, Command: c}
 	case 3, 4, 5:
-		return dated(fmt.Sprint(d.IntN(3000)), time.UnixMilli(d.b.step.Time), c)
+		return dated(fmt.Sprint(d.IntN(3000)), time.UnixMilli(d.b.step.Time).Add(pick(d.Rand, 0, 0, 0, 20*time.Hour)), c)
 	default:
 		return c
 	}
@@ -114,10 +114,14 @@ func checkBooks(t *testing.T, d *drawer, newest map[uint64]machine.Line) {
 func TestMoneyIsKeptAndARestoredNodeAgrees(t *testing.T) {
 	seen := map[ledger.Code]bool{}
 	for seed := range uint64(12) {
-		b := switched(t, ledger.New(issuer), map[string]uint64{"references": 256, "holds": 3})
+		b := switchedTo(t, 2, ledger.New(issuer), map[string]uint64{"references": 256, "holds": 3})
 		d := &drawer{rand.New(rand.NewPCG(seed, 2)), b, []uint64{0}, []ledger.Payment{{}}}
 		other, newest := b.restored(), map[uint64]machine.Line{}
 		for i := range 8000 {
+			if i == int(seed)*700 {
+				b.upgrade()
+				other.upgrade()
+			}
 			if d.IntN(100) == 0 {
 				days := time.Duration(d.IntN(10)) * 24 * time.Hour
 				b.pass(days)

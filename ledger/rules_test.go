@@ -17,7 +17,7 @@ import (
 
 var today = time.Date(2027, 1, 5, 0, 0, 0, 0, time.UTC)
 
-// bank drives a ledger under rules 2, as a node does.
+// bank drives a ledger past the switch, as a node does.
 type bank struct {
 	*ledger.Ledger
 	t     testing.TB
@@ -26,15 +26,29 @@ type bank struct {
 }
 
 func switched(t testing.TB, l *ledger.Ledger, bounds map[string]uint64) *bank {
+	return switchedTo(t, l.Version(), l, bounds)
+}
+
+func switchedTo(t testing.TB, version uint64, l *ledger.Ledger, bounds map[string]uint64) *bank {
 	b := &bank{Ledger: l, t: t, step: machine.Step{Index: 1000, Time: today.UnixMilli()}}
-	b.terms = machine.Terms{Version: 2, Previous: 1, Index: b.step.Index, Time: b.step.Time, Secret: [32]byte{1}, Bounds: bounds}
+	b.terms = machine.Terms{Version: version, Previous: 1, Index: b.step.Index, Time: b.step.Time, Secret: [32]byte{1}, Bounds: bounds}
 	l.Begin(b.terms)
+	b.terms.Previous = version
 	return b
 }
 
+// upgrade puts the newest version in force.
+func (b *bank) upgrade() {
+	b.terms.Version, b.terms.Index, b.terms.Time = b.Version(), b.step.Index, b.step.Time
+	b.Begin(b.terms)
+	b.terms.Previous = b.terms.Version
+}
+
 // newBank has the issuing account 1, and 100 in each of ann's account 10, bob's 20 and the house's 30.
-func newBank(t testing.TB, bounds map[string]uint64) *bank {
-	b := switched(t, ledger.New(issuer), bounds)
+func newBank(t testing.TB, bounds map[string]uint64) *bank { return newBankOf(t, 3, bounds) }
+
+func newBankOf(t testing.TB, version uint64, bounds map[string]uint64) *bank {
+	b := switchedTo(t, version, ledger.New(issuer), bounds)
 	b.want(ledger.OK, issuer, ledger.Open{Account: 1, Issuing: true})
 	for i, owner := range []string{"ann", "bob", "house"} {
 		b.want(ledger.OK, issuer, ledger.Open{Account: uint64(10 + 10*i), Owner: owner, Amount: 100, From: 1})
@@ -292,8 +306,8 @@ func TestEachNameIsBounded(t *testing.T) {
 	b.want(ledger.Full, issuer, ledger.Open{Account: 70, Count: 2})
 }
 
-func TestAFileTakesItsLinesOnceAndInOrder(t *testing.T) {
-	b := newBank(t, nil)
+func TestAFileOfVersion2TakesItsLinesOnceAndInOrder(t *testing.T) {
+	b := newBankOf(t, 2, nil)
 	line := func(file byte, round, number uint32, amount int64) ledger.FileLine {
 		return ledger.FileLine{File: ledger.Digest{file}, Round: round, After: number - 1, Number: number, Contents: ledger.Digest{byte(amount)}, Command: pay(10, 20, amount)}
 	}
@@ -317,7 +331,7 @@ func TestAFileTakesItsLinesOnceAndInOrder(t *testing.T) {
 	if p := ask[ledger.FileProgress](b, "ann", ledger.FileQuery(ledger.Digest{2})); p.Done != 1 || p.Refused != 1 || !p.Unseen || p.Forgotten == 0 {
 		t.Errorf("the older file: %+v", p)
 	}
-	if p := ask[ledger.FileProgress](b, "ann", ledger.FileQuery(ledger.Digest{1})); p.Round != 2 || p.Booked != 1 || p.Unseen {
+	if p := ask[ledger.FileProgress](b, "ann", ledger.FileQuery(ledger.Digest{1})); p.Round != 2 || p.Booked != 1 || !p.Unseen { // the older one could have booked since
 		t.Errorf("the newest file: %+v", p)
 	}
 }
@@ -354,4 +368,56 @@ func FuzzAnOwnerIsANameThatACredentialCanHave(f *testing.F) {
 			t.Errorf("%q: %v, and for a credential: %v", name, ours, theirs)
 		}
 	})
+}
+
+func TestRefusedLegsTellNothingOfAnothersBalance(t *testing.T) {
+	for version, leaked := range map[uint64]ledger.Code{2: ledger.Overflow, 3: ledger.Overdraft} {
+		b := newBankOf(t, version, nil)
+		b.want(ledger.OK, "bob", ledger.Open{Account: 21})
+		probe := func(amount int64) ledger.Legs { return ledger.Legs{pay(20, 10, amount), pay(21, 20, amount)} }
+		b.want(ledger.Overdraft, "bob", probe(math.MaxInt64-100))
+		b.want(leaked, "bob", probe(math.MaxInt64-99))
+		b.want(ledger.OK, issuer, ledger.Open{Account: 2, Issuing: true})
+		b.want(ledger.Overflow, issuer, ledger.Legs{pay(2, 10, math.MaxInt64-99)})
+	}
+}
+
+func TestAHoldKeepsItsReferenceWhileItLasts(t *testing.T) {
+	b := newBankOf(t, 2, nil)
+	hold := ledger.Hold{From: 10, To: 20, Amount: 5, Timeout: ledger.MaxTimeout}
+	b.want(ledger.OK, "ann", ref("before", hold))
+	b.upgrade()
+	b.want(ledger.OK, "ann", ref("after", hold))
+	b.pass(ledger.Remembered)
+	b = b.restored()
+	for _, text := range []string{"before", "after"} {
+		id := ledger.HoldID{Reference: text}
+		entry := ask[ledger.HoldState](b, "ann", ledger.HoldQuery(id)).Entry
+		if found := ask[ledger.ReferenceState](b, "ann", ledger.ReferenceQuery("ann", text)); found.Entry != entry || found.Forgotten == 0 {
+			t.Errorf("%s: %+v, want entry %d", text, found, entry)
+		}
+		b.want(ledger.Duplicate, "ann", ref(text, hold))
+		b.want(ledger.ReferenceReused, "ann", dated(text, today.Add(time.Hour), hold))
+		b.want(ledger.OK, "ann", ledger.Post{Hold: id, Amount: 5})
+		b.want(ledger.NoHold, "ann", ledger.Post{Hold: id, Amount: 5})
+		b.want(ledger.TooOld, "ann", ref(text, hold))
+	}
+	b.has(10, 90, 0)
+}
+
+func TestAReferenceDatedAheadDoesNotBlockItsName(t *testing.T) {
+	b := newBank(t, map[string]uint64{"references": 256})
+	early := dated("early", today.Add(20*time.Hour), ledger.Note(""))
+	b.want(ledger.OK, "ann", early)
+	for i := range 1000 {
+		b.pass(time.Millisecond)
+		b.want(ledger.OK, "ann", dated(fmt.Sprint(i), time.UnixMilli(b.step.Time), ledger.Note("")))
+	}
+	b.want(ledger.Duplicate, "ann", early)
+	b.pass(21 * time.Hour)
+	for i := range 1000 {
+		b.pass(time.Millisecond)
+		b.want(ledger.OK, "ann", dated(fmt.Sprint("next ", i), time.UnixMilli(b.step.Time), ledger.Note("")))
+	}
+	b.want(ledger.TooOld, "ann", early)
 }

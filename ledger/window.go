@@ -2,6 +2,8 @@ package ledger
 
 // References are remembered and forgotten in blocks. The block in slot n is the references in the slots from n*blockRows.
 // Each belongs to one name, which fills it in order, so forgetting costs one name's oldest references and nobody else's.
+// References that are dated ahead have blocks of their own, which are forgotten after the others of their time.
+// Otherwise one of them would lift the name's floor over all that it sends until that date.
 const (
 	blockRows = 64
 
@@ -12,6 +14,10 @@ const (
 	blockNewestAt = 16 // the latest of its dates and booking times
 	blockDateAt   = 24 // the latest date of a reference
 	blockLineAt   = 32 // the latest booking time of a line
+	blockAheadAt  = 40
+
+	// aheadMS is how far a date must be past the log's time to count as ahead. It is above the error of a sender's clock.
+	aheadMS = 60_000
 
 	// maxForgettings bounds the work of one entry that logs the time.
 	maxForgettings = 64
@@ -29,16 +35,18 @@ func (b *book) maxBlocks() int { return int(max(1, b.bounds[boundReferences]/blo
 
 // remember adds a key that is not there, and raises the block's field at stampAt to stamp.
 func (b *book) remember(n *name, key Digest, contents uint64, stampAt int, stamp int64) {
-	if len(n.blocks) == 0 || row(b.blocks.Read(n.blocks[len(n.blocks)-1])).u32(blockCountAt) == blockRows {
-		b.addBlock(n)
+	ahead := b.version >= 3 && stamp > b.step.Time+aheadMS
+	queue := n.queue(ahead)
+	if len(*queue) == 0 || row(b.blocks.Read((*queue)[len(*queue)-1])).u32(blockCountAt) == blockRows {
+		b.addBlock(n, ahead)
 	}
-	newest := n.blocks[len(n.blocks)-1]
+	newest := (*queue)[len(*queue)-1]
 	block := row(b.blocks.Write(newest))
 	count := block.u32(blockCountAt)
 	block.setU32(blockCountAt, count+1)
 	block.setI64(stampAt, max(block.i64(stampAt), stamp))
 	block.setI64(blockNewestAt, max(block.i64(blockNewestAt), stamp, b.step.Time))
-	if len(n.blocks) == 1 {
+	if len(*queue) == 1 {
 		b.schedule(n)
 	}
 	at := newest*blockRows + slot(count)
@@ -49,11 +57,11 @@ func (b *book) remember(n *name, key Digest, contents uint64, stampAt int, stamp
 	b.referenceSlots.add(at)
 }
 
-func (b *book) addBlock(n *name) {
+func (b *book) addBlock(n *name, ahead bool) {
 	if b.blocks.Used() >= b.maxBlocks() {
 		// A name takes room only from one that would still have as much.
 		victim := b.biggestHolder()
-		if len(n.blocks) > 0 && len(n.blocks)+1 >= len(victim.blocks) {
+		if n.blockCount() > 0 && n.blockCount()+1 >= victim.blockCount() {
 			victim = n
 		}
 		b.cut(victim)
@@ -62,16 +70,26 @@ func (b *book) addBlock(n *name) {
 	block := row(bytes)
 	block.setSlot(blockNameAt, n.at)
 	block.setU64(blockEntryAt, b.step.Index)
+	if ahead {
+		block[blockAheadAt] = 1
+	}
 	for b.references.Len() < (at+1)*blockRows {
 		b.references.Append()
 	}
-	n.blocks = append(n.blocks, at)
+	*n.queue(ahead) = append(*n.queue(ahead), at)
+}
+
+// oldest gives the queue whose first block a name forgets next, and that block's newest time. The name must have a block.
+func (b *book) oldest(n *name) (queue *[]slot, newest int64) {
+	first := func(queue []slot) int64 { return row(b.blocks.Read(queue[0])).i64(blockNewestAt) }
+	queue = n.queue(len(n.blocks) == 0 || len(n.ahead) > 0 && first(n.ahead) < first(n.blocks))
+	return queue, first(*queue)
 }
 
 // biggestHolder gives the name with the most blocks, and of several the one that got its row first.
 func (b *book) biggestHolder() (biggest *name) {
 	for _, n := range b.namesBySlot {
-		if biggest == nil || len(n.blocks) > len(biggest.blocks) {
+		if biggest == nil || n.blockCount() > biggest.blockCount() {
 			biggest = n
 		}
 	}
@@ -85,14 +103,16 @@ func (b *book) cut(n *name) {
 	}
 	r := row(b.cuts.Write(0))
 	r.setI64(cutTimeAt, b.step.Time)
-	r.setI64(cutReachAt, row(b.blocks.Read(n.blocks[0])).i64(blockNewestAt))
+	_, reach := b.oldest(n)
+	r.setI64(cutReachAt, reach)
 	r.setSlot(cutNameAt, n.at)
 	b.forget(n)
 }
 
 // forget drops a name's oldest block, and raises its floors so that nothing in it can be booked again unnoticed.
 func (b *book) forget(n *name) {
-	oldest := n.blocks[0]
+	queue, _ := b.oldest(n)
+	oldest := (*queue)[0]
 	block, floors := row(b.blocks.Read(oldest)), row(b.names.Write(n.at))
 	floors.setI64(nameFloorAt, max(floors.i64(nameFloorAt), block.i64(blockDateAt)))
 	floors.setI64(nameLinesFloorAt, max(floors.i64(nameLinesFloorAt), block.i64(blockLineAt)))
@@ -100,7 +120,7 @@ func (b *book) forget(n *name) {
 		b.erase(oldest*blockRows + i)
 	}
 	b.blocks.Free(oldest)
-	n.blocks = n.blocks[1:]
+	*queue = (*queue)[1:]
 	b.schedule(n)
 }
 
@@ -121,8 +141,9 @@ func (b *book) erase(at slot) {
 // schedule notes when a name's oldest block is to be forgotten.
 func (b *book) schedule(n *name) {
 	b.forgettings.Delete(deadline{n.due, uint64(n.at)})
-	if len(n.blocks) > 0 {
-		n.due = row(b.blocks.Read(n.blocks[0])).i64(blockNewestAt) + Remembered.Milliseconds()
+	if n.blockCount() > 0 {
+		_, newest := b.oldest(n)
+		n.due = newest + Remembered.Milliseconds()
 		b.forgettings.Set(deadline{n.due, uint64(n.at)})
 	}
 }

@@ -1,8 +1,10 @@
 package api_test
 
 import (
+	"encoding/base64"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -56,6 +58,23 @@ func TestAMissingAccountIsNeverAccountZero(t *testing.T) {
 	} {
 		if answer := post(call[0], call[1]); !strings.Contains(answer, call[2]) {
 			t.Errorf("%s %s: %s, want %s", call[0], call[1], answer, call[2])
+		}
+	}
+}
+
+func TestExecuteKeepsACommandsBytesAndCallsOnlyABookingOK(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{SecondRules: true})
+	post := ledgerPoster(t, c)
+	// A transfer with no payee in the second encoding, for which Encode would give the first.
+	raw := base64.StdEncoding.EncodeToString(slices.Concat([]byte{2}, ledger.Transfer{From: 1, To: 2, Amount: 5}.Encode()[1:], make([]byte, 4)))
+	for _, call := range [][2]string{
+		{`{ID, "command": "` + raw + `"}`, raw},
+		{`{ID, "begin_file": {"round": 1, "lines": 1}}`, `"ok"`},
+		{`{ID, "line": {"round": 1, "number": 2}, "transfer": {"from": 1, "to": 2, "amount": 9000}}`, `"invalid"`},
+	} {
+		if answer := post("Execute", call[0]); !strings.Contains(answer, call[1]) {
+			t.Errorf("%s: %s, want %s", call[0], answer, call[1])
 		}
 	}
 }

@@ -15,15 +15,15 @@ func (s *Server) Execute(ctx context.Context, m *tallyv1.LedgerCommand) (*tallyv
 	if _, err := admit(ctx, submitters); err != nil {
 		return nil, err
 	}
-	command, err := ledgerfields.Read(m)
+	data, err := ledgerfields.Encode(m)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
-	saved, err := s.Submit(ctx, &tallyv1.SubmitRequest{Command: &tallyv1.Command{Id: m.GetId(), Data: command.Encode(), Attachment: []byte(m.GetMemo())}})
+	saved, err := s.Submit(ctx, &tallyv1.SubmitRequest{Command: &tallyv1.Command{Id: m.GetId(), Data: data, Attachment: []byte(m.GetMemo())}})
 	if err != nil {
 		return nil, err
 	}
-	result, err := ledger.ParseResult(saved.GetEntry().GetResult())
+	result, err := ledger.ResultOf(data, saved.GetEntry().GetResult())
 	if err != nil {
 		return nil, failure(err)
 	}

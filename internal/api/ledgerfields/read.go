@@ -36,6 +36,18 @@ func Read(m *tallyv1.LedgerCommand) (ledger.Command, error) {
 	return c, nil
 }
 
+// Encode gives the bytes to submit for the fields. A command that is given as bytes, with nothing around it, keeps them.
+func Encode(m *tallyv1.LedgerCommand) ([]byte, error) {
+	c, err := Read(m)
+	switch raw := m.GetCommand(); {
+	case err != nil:
+		return nil, err
+	case raw != nil && m.GetReference() == nil && m.GetLine() == nil:
+		return raw, nil
+	}
+	return c.Encode(), nil
+}
+
 // reader keeps the first fault, so that a command's fields can be read in one expression.
 type reader struct{ err error }
 

@@ -92,7 +92,7 @@ func (s *schedule) add(l line) int {
 	}
 	wave := s.alone + 1
 	for _, account := range debits {
-		wave = max(wave, s.credited[account]+1, s.debited[account])
+		wave = max(wave, s.credited[account]+1, s.debited[account]+1)
 	}
 	for _, account := range credits {
 		wave = max(wave, s.debited[account]+1)

@@ -49,6 +49,8 @@ func (l line) id() verify.ID {
 	return client.NewID()
 }
 
+func (l line) hasID() bool { return l.ownID }
+
 // anonymous says that nothing but its contents would show that this line was paid before.
 func (l line) anonymous() bool { return l.isLedgers && !l.ownID && !l.referenced }
 
@@ -62,10 +64,16 @@ func (l line) inLedger() ledger.Command {
 
 // File is the checked commands of a bulk file.
 type File struct {
-	path       string
-	forLedger  bool
-	lines      []line
-	references map[string]int // the line of each, while the file is read
+	path      string
+	forLedger bool
+	lines     []line
+	// The line of each reference and id, while the file is read.
+	references map[string]int
+	ids        map[verify.ID]int
+}
+
+func newFile(path string, forLedger bool) *File {
+	return &File{path: path, forLedger: forLedger, references: map[string]int{}, ids: map[verify.ID]int{}}
 }
 
 // Load reads and checks a whole file, as JSON Lines or CSV. forLedger says whether the cluster runs the ledger.
@@ -77,7 +85,7 @@ func Load(path string, forLedger bool, format CSVFormat) (*File, error) {
 	defer func() { _ = file.Close() }()
 	limited := &io.LimitedReader{R: file, N: maxFileBytes + 1}
 	in := bufio.NewReaderSize(jsonfile.Text(limited), 64<<10)
-	f := &File{path: path, forLedger: forLedger, references: map[string]int{}}
+	f := newFile(path, forLedger)
 	start, _ := in.Peek(in.Size()) // Reading meets any error again.
 	start = bytes.TrimSpace(start)
 	switch {
@@ -88,7 +96,7 @@ func Load(path string, forLedger bool, format CSVFormat) (*File, error) {
 	default:
 		err = readCSV(in, format, f.add)
 	}
-	f.references = nil
+	f.references, f.ids = nil, nil
 	switch {
 	case limited.N == 0:
 		return nil, fmt.Errorf("%s is over the limit of %d bytes; split it", path, int64(maxFileBytes))
@@ -113,6 +121,11 @@ func (f *File) add(number int, m *tallyv1.LedgerCommand) error {
 	l.number, l.command.Attachment, l.ownID = number, []byte(m.GetMemo()), m.GetId() != ""
 	if l.ownID && (l.command.ID.UnmarshalText([]byte(m.GetId())) != nil || !l.command.ID.Valid()) {
 		return fmt.Errorf("an id is a UUID of version 7, such as tally id prints, not %.64q; other text goes in a reference", m.GetId())
+	}
+	if first, used := f.ids[l.command.ID]; used {
+		return fmt.Errorf("line %d has the id %v too, and only one of the two could be saved", first, l.command.ID)
+	} else if l.ownID {
+		f.ids[l.command.ID] = number
 	}
 	if size := len(l.command.Data) + len(l.command.Attachment); size > verify.MaxPayload-lineOverhead {
 		return fmt.Errorf("its command and memo have %d bytes, which is over the limit of %d", size, verify.MaxPayload-lineOverhead)
@@ -139,21 +152,18 @@ func (f *File) toLine(m *tallyv1.LedgerCommand) (l line, err error) {
 	case m.GetKind() != nil && !f.forLedger:
 		return l, errors.New(`the cluster does not run the ledger, so it takes only "command" and "opaque", with no reference`)
 	}
-	command, err := ledgerfields.Read(m)
+	data, err := ledgerfields.Encode(m)
 	if err != nil {
 		return l, err
 	}
+	command, err := ledger.ParseCommand(data)
 	switch command.(type) {
 	case ledger.FileLine, ledger.BeginFile:
 		return l, errors.New(`"line" and "begin_file" are what tally bulk itself sends; leave them out`)
 	case ledger.Referenced:
 		l.referenced = true
 	}
-	l.isLedgers, l.command.Data = true, bytes.Clone(command.Encode()) // without the encoder's spare room
-	if raw && bare {
-		l.command.Data = m.GetCommand()
-	}
-	_, err = ledger.ParseCommand(l.command.Data)
+	l.isLedgers, l.command.Data = true, bytes.Clone(data) // without the encoder's spare room
 	return l, err
 }
 

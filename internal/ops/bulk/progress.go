@@ -2,12 +2,14 @@ package bulk
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/gofrs/flock"
 
@@ -23,6 +25,7 @@ type header struct {
 	Version   int              `json:"version"`
 	Cluster   verify.ClusterID `json:"cluster"`
 	Submitter string           `json:"submitter"`
+	Batch     string           `json:"batch,omitempty"`
 }
 
 // chunk is the state of some consecutive commands: sent under IDs, or Done.
@@ -34,6 +37,9 @@ type chunk struct {
 	Done     bool        `json:"done,omitempty"`
 	Repeated int         `json:"repeated,omitempty"`
 	Refused  []Refusal   `json:"refused,omitempty"`
+	// A chunk that is done lies in the first End entries of this cluster's log. Earlier releases wrote neither.
+	Cluster verify.ClusterID `json:"cluster,omitzero"`
+	End     uint64           `json:"end,omitempty"`
 }
 
 // tokenLine names the run, for its claim.
@@ -44,15 +50,17 @@ type tokenLine struct {
 type progressFile struct {
 	file   *os.File
 	lock   *flock.Flock
-	header header
+	header header           // of this run
+	eras   []verify.Era     // of its cluster and that one's ancestors
+	began  verify.ClusterID // the cluster in the file's own header
 	empty  bool
 	token  string
 	chunks []chunk
 }
 
 // openProgress locks and reads a progress file, which it creates if there is none.
-func openProgress(path string, want header) (*progressFile, error) {
-	p := &progressFile{lock: flock.New(path), header: want}
+func openProgress(path string, want header, eras []verify.Era) (*progressFile, error) {
+	p := &progressFile{lock: flock.New(path), header: want, eras: eras}
 	locked, err := p.lock.TryLock()
 	if err != nil {
 		return nil, fmt.Errorf("the progress file: %w", err)
@@ -105,9 +113,16 @@ func (p *progressFile) checkHeader(text []byte) error {
 	if err := json.Unmarshal(text, &got); err != nil || got.Version != progressVersion {
 		return fmt.Errorf("it is not a progress file of version %d", progressVersion)
 	}
+	p.began = got.Cluster
+	if slices.ContainsFunc(p.eras, func(e verify.Era) bool { return e.Cluster == got.Cluster }) {
+		got.Cluster = p.header.Cluster
+	}
+	if got.Batch != p.header.Batch {
+		return fmt.Errorf("it belongs to the batch %q, and this is %q", got.Batch, p.header.Batch)
+	}
 	if got != p.header {
 		return fmt.Errorf("it belongs to a run by %q on cluster %v, and this is %q on cluster %v",
-			got.Submitter, got.Cluster, p.header.Submitter, p.header.Cluster)
+			got.Submitter, p.began, p.header.Submitter, p.header.Cluster)
 	}
 	return nil
 }
@@ -126,8 +141,25 @@ func (p *progressFile) replay(text []byte) error {
 	if err != nil || c.Place < 0 || c.Place > len(p.chunks) || c.Count < 1 || c.Count > maxChunkLines || !c.Done && len(c.IDs) != c.Count {
 		return fmt.Errorf("it is damaged after chunk %d", len(p.chunks))
 	}
+	if c.Done && !p.inherits(cmp.Or(c.Cluster, p.began), c.End) {
+		// The ids stay, so that the log itself says which of the lines it has kept.
+		if c.Place == len(p.chunks) {
+			return fmt.Errorf("it has no ids for chunk %d, which this cluster may not have inherited", c.Place)
+		}
+		return nil
+	}
 	p.note(c)
 	return nil
+}
+
+// inherits says whether this run's log starts with the first end entries of a cluster's. An end of zero is unknown.
+func (p *progressFile) inherits(cluster verify.ClusterID, end uint64) bool {
+	for i := 1; i < len(p.eras); i++ {
+		if p.eras[i-1].Cluster == cluster && p.eras[i].Cluster != cluster {
+			return end != 0 && end <= p.eras[i].Start
+		}
+	}
+	return cluster == p.header.Cluster
 }
 
 func (p *progressFile) note(c chunk) {
@@ -151,15 +183,17 @@ func (p *progressFile) writeToken(token string) error {
 	return p.append(tokenLine{token})
 }
 
-// finished says that every chunk that was begun is done.
-func (p *progressFile) finished() bool {
-	return len(p.chunks) > 0 && p.chunks[len(p.chunks)-1].Done
+// unfinished says that a chunk was begun and is not done.
+func (p *progressFile) unfinished() bool {
+	return slices.ContainsFunc(p.chunks, func(c chunk) bool { return !c.Done })
 }
 
-// restart forgets the earlier runs.
-func (p *progressFile) restart() error {
-	p.chunks, p.token, p.empty = nil, "", true
-	return p.file.Truncate(0)
+// recorded is how many commands earlier runs may have sent.
+func (p *progressFile) recorded() (count int) {
+	for _, c := range p.chunks {
+		count += c.Count
+	}
+	return count
 }
 
 // abandon has close delete the file, unless a line was sent under it.

@@ -65,10 +65,12 @@ func (a *app) withReader(node string, use func(*client.Reader) error) error {
 	return clientExit(keepConflict(r.Trust(), use(r)))
 }
 
+func isAny(err error, kinds ...error) bool {
+	return slices.ContainsFunc(kinds, func(kind error) bool { return errors.Is(err, kind) })
+}
+
 func clientExit(err error) error {
-	is := func(kinds ...error) bool {
-		return slices.ContainsFunc(kinds, func(kind error) bool { return errors.Is(err, kind) })
-	}
+	is := func(kinds ...error) bool { return isAny(err, kinds...) }
 	switch {
 	case is(client.ErrUnknown):
 		return withExit(exitUnknown, err)
@@ -76,7 +78,7 @@ func clientExit(err error) error {
 		return withExit(exitRefused, err)
 	case is(client.ErrUnverified):
 		return withExit(exitUnhealthy, err)
-	case is(client.ErrUnavailable, client.ErrFull, client.ErrUnproved):
+	case is(client.ErrUnavailable, client.ErrFull, client.ErrUnproved, context.Canceled, context.DeadlineExceeded):
 		return withExit(exitUnavailable, err)
 	default:
 		return err

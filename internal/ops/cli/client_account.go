@@ -147,8 +147,8 @@ func (a *app) findReferenceCommand() *cobra.Command {
 	command := f.add(&cobra.Command{
 		Use:   "reference TEXT",
 		Short: "Find the entry that booked a reference",
-		Long: `Find the entry that booked a reference. The exit code is 4 if none did, and 5 if the ledger has
-forgotten the references of that date and cannot know.`,
+		Long: `Find the entry that booked a reference. The exit code is 4 if none did, or none under --date. It is 5 if the
+ledger has forgotten the references of that date and cannot know.`,
 		Example: "  tally find reference INV-17 --date 2027-01-05",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) (err error) {
@@ -166,6 +166,10 @@ forgotten the references of that date and cannot know.`,
 					return err
 				}
 				_, err = a.showRecord(ctx, r, found.Record, &found.Verified, receipt)
+				booked, _ := ledger.ParseCommand(found.Entry.Command)
+				if _, under := ledger.Unwrap(booked); date != "" && under.Date.UnixMilli() != reference.Date.UnixMilli() {
+					return errors.Join(withExit(exitRefused, fmt.Errorf("entry %d booked that text under another date, %s", found.Index, ledgerfields.FormatDate(under.Date))), err)
+				}
 				return err
 			})
 		},

@@ -14,10 +14,11 @@ func TestAFileThatTheLastReleaseSentIsNotPaidAgain(t *testing.T) {
 	s.MustRun("open", claim)
 	s.MustRun("transfer", "1", "2", "7")
 	path := s.write("rent", transferLine(1, 2, 7))
-	for _, flag := range []string{"--json", "--new", "--skip-paid"} {
+	for _, flag := range []string{"--json", "--new", "--again"} {
 		s.want(4, "was submitted before", "bulk", path, flag)
 	}
+	s.want(4, "nothing", "bulk", path, "--skip-paid")
 	s.wantBalance(2, 7)
-	s.want(0, "1 booked", "bulk", path, "--again")
+	s.want(0, "1 booked", "bulk", path, "--batch", "second")
 	s.wantBalance(2, 14)
 }

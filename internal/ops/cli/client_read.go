@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -52,8 +53,8 @@ func (a *app) lookupCommand() *cobra.Command {
 	command := f.add(&cobra.Command{
 		Use:   "lookup ID",
 		Short: "Find a command by its id",
-		Long: `Find a command by its id. "Not found" may change while the command is on its way,
-unless the message says that it never will be in the log.`,
+		Long: `Find a command by its id. The exit code is 0 if it is saved and was not refused. It is 4 if the ledger refused it,
+or if it never will be in the log. It is 5 if it is not there and may still be saved: send it again with the same --id.`,
 		Example: "  tally lookup 01943b2e-7c10-7a55-9d0e-3f6f1c2b8a41",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
@@ -63,8 +64,14 @@ unless the message says that it never will be in the log.`,
 			}
 			return a.read(command, &f, func(ctx context.Context, r *client.Reader, fresh client.Freshness) error {
 				found, err := r.Lookup(ctx, id, fresh)
-				if err == nil {
-					_, err = a.showRecord(ctx, r, found.Record, &found.Verified, receipt)
+				if errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrExpired) {
+					return fmt.Errorf("%w: %w\nIt may still be saved. Send it again only with --id %v", client.ErrUnknown, err, id)
+				} else if err != nil {
+					return err
+				}
+				view, err := a.showRecord(ctx, r, found.Record, &found.Verified, receipt)
+				if view.refused() {
+					return errors.Join(view.refusal(), err)
 				}
 				return err
 			})
@@ -121,9 +128,10 @@ func (a *app) tail(ctx context.Context, r *client.Reader, query client.TailQuery
 	genesis := r.Trust().History().Genesis()
 	out := bufio.NewWriter(a.stdout)
 	encoder := jsonEncoder(out)
+	next := query.From
 	for batch, err := range r.Tail(ctx, query) {
 		if ctx.Err() != nil {
-			break // being interrupted is how a tail ends
+			break // being interrupted is how a tail with no end ends
 		}
 		if err != nil {
 			return err
@@ -143,6 +151,10 @@ func (a *app) tail(ctx context.Context, r *client.Reader, query client.TailQuery
 		if err := out.Flush(); err != nil {
 			return err
 		}
+		next = batch.First + uint64(len(batch.Results))
+	}
+	if query.Until != nil && next < *query.Until {
+		return withExit(exitUnavailable, fmt.Errorf("stopped before index %d was reached; carry on with --from %d", *query.Until, next))
 	}
 	return nil
 }

@@ -31,7 +31,7 @@ func TestASubmitWhoseOutputFailsStillGivesItsIDAndOutcome(t *testing.T) {
 		if code != want || !saved {
 			t.Fatalf("tally %q: exit code %d, want %d:\n%s", args, code, want, &stderr)
 		}
-		s.want(0, "transfer", "lookup", before[len(before)-36:])
+		s.want(map[int]int{8: 0, 4: 4}[want], "transfer", "lookup", before[len(before)-36:])
 	}
 }
 

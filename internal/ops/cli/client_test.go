@@ -91,7 +91,7 @@ func TestSubmitAndReadCommands(t *testing.T) {
 	s.want(2, "UUID", "transfer", "2", "1", "1", "--id", "")
 	s.want(4, "overdraft", "transfer", "2", "1", "71", "--connection", s.UserDir("alice"))
 	s.want(4, "not open", "balance", "9")
-	s.want(4, "not found", "lookup", client.NewID().String())
+	s.want(5, "not found", "lookup", client.NewID().String())
 	s.want(6, "have root", "prove", "consistency", "2", "--root", verify.Hash{}.String())
 	s.want(5, "tally lookup", "submit", "early", "--id", verify.NewID(time.Now().Add(time.Hour).UnixMilli(), [10]byte{}).String())
 

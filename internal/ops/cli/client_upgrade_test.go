@@ -47,11 +47,11 @@ func TestAccountsFilesAndStatementsCrossTheSwitch(t *testing.T) {
 	s.want(1, "no time of their own", "statement", "2", "--since", "2025-01-01")
 	s.want(0, "balance of 121", "balance", "2", "--before", time.Now().Add(time.Second).Format(time.RFC3339))
 
-	s.want(0, "42 of them by an earlier run", "bulk", old)
+	s.want(4, "42 of them by an earlier run", "bulk", old)
 	monthly := s.write("monthly", transferLine(1, 2, 5))
 	s.want(4, "could overlap", "bulk", monthly)
 	s.want(0, "1 booked", "bulk", monthly, "--new")
-	s.want(4, "0 of them by an earlier run: 40 booked, 0 booked before, 2 refused", "bulk", old, "--again")
+	s.want(4, "0 of them by an earlier run: 40 booked, 0 booked before, 2 refused", "bulk", old, "--batch", "second")
 }
 
 func TestAStatementOfTheLastReleaseStillVerifies(t *testing.T) {

@@ -63,13 +63,16 @@ func viewEntry(genesis verify.Genesis, index uint64, e verify.Entry, result []by
 		v.Command, v.Summary = describeFacts(e.Command)
 	}
 	if e.Kind == verify.KindCommand && genesis.Machine == ledger.Name {
-		if command, err := ledger.ParseCommand(e.Command); err == nil {
-			v.Summary, v.Ledger = ledger.Describe(command), ledgerfields.JSON(command)
-		}
-		if r, err := ledger.ParseResult(result); err == nil {
+		if r, err := ledger.ResultOf(e.Command, result); err == nil {
 			v.Outcome, v.code, v.FirstEntry, v.Leg = r.Code.String(), r.Code, r.Entry, r.Leg
 		} else if len(result) > 0 {
 			v.code = math.MaxUint8 // A result that this build cannot read must not pass for booked.
+		}
+		if command, err := ledger.ParseCommand(e.Command); err == nil {
+			if v.code == ledger.Duplicate {
+				command = ledger.WithoutPayees(command)
+			}
+			v.Summary, v.Ledger = ledger.Describe(command), ledgerfields.JSON(command)
 		}
 	}
 	return v
@@ -86,8 +89,12 @@ func viewRecord(genesis verify.Genesis, r client.Record) entryView {
 
 func (v entryView) refused() bool { return !v.code.Booked() }
 
-// refusal is the error for an entry that the ledger refused.
+// refusal is the error for an entry that the ledger did not book.
 func (v entryView) refusal() error {
+	if v.code == ledger.TooOld {
+		return withExit(exitUnknown, fmt.Errorf("entry %d moved nothing, but an earlier one may have booked its command: %v (%s). "+
+			"Look in the account's history before you send it under another reference", v.Index, v.code, v.code.Meaning()))
+	}
 	detail := ""
 	if v.Leg != 0 {
 		detail = fmt.Sprintf("; see leg %d", v.Leg)

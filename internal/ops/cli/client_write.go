@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tally/client"
+	"tally/ledger"
 	"tally/verify"
 )
 
@@ -100,9 +101,6 @@ func (a *app) submit(command *cobra.Command, f writeFlags, c client.Command) (er
 			return err
 		}
 	}
-	if err := checkReceiptPath(f.receipt, func(e client.SavedEntry) bool { return e.ID == c.ID }); err != nil {
-		return fmt.Errorf("nothing was sent: %w", err)
-	}
 	if f.attach != "" {
 		if c.Attachment, err = a.readPayload(f.attach); err != nil {
 			return err
@@ -111,10 +109,39 @@ func (a *app) submit(command *cobra.Command, f writeFlags, c client.Command) (er
 	return a.withClient(func(cl *client.Client) error { return a.save(command.Context(), cl, c, f) })
 }
 
+// receiptOfReference gives the entry in a receipt file, if that is an earlier booking of this command's reference.
+// The file is then kept, since it proves more than the receipt of a repeat would.
+func receiptOfReference(cl *client.Client, c client.Command, path string) (client.Record, bool) {
+	referenceOf := func(data []byte) ledger.Reference {
+		command, _ := ledger.ParseCommand(data)
+		_, reference := ledger.Unwrap(command)
+		return reference
+	}
+	genesis, reference := cl.Trust().History().Genesis(), referenceOf(c.Data)
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() || reference.Text == "" || c.Opaque || genesis.Machine != ledger.Name {
+		return client.Record{}, false
+	}
+	evidence, err := readEvidence(path)
+	if err != nil {
+		return client.Record{}, false
+	}
+	records, err := evidence.Check(genesis)
+	if err != nil || len(records) != 1 {
+		return client.Record{}, false
+	}
+	r := records[0]
+	result, err := ledger.ResultOf(r.Entry.Command, r.Result)
+	return r, err == nil && result.Code.Booked() && r.Entry.Submitter == cl.Name() && referenceOf(r.Entry.Command) == reference
+}
+
 // exitUnreported means that the command is saved and was not refused, but its output or receipt could not be written.
 const exitUnreported = 8
 
 func (a *app) save(ctx context.Context, cl *client.Client, c client.Command, f writeFlags) error {
+	earlier, repeats := receiptOfReference(cl, c, f.receipt)
+	if err := checkReceiptPath(f.receipt, func(e client.SavedEntry) bool { return repeats || e.ID == c.ID }); err != nil {
+		return fmt.Errorf("nothing was sent: %w", err)
+	}
 	// A hang-up or a closed pipe must not end the process between sending and reporting. The timeout still does.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP, syscall.SIGPIPE)
 	if f.id == "" && !a.json {
@@ -123,13 +150,23 @@ func (a *app) save(ctx context.Context, cl *client.Client, c client.Command, f w
 	ctx, cancel := a.deadline(ctx)
 	defer cancel()
 	receipt, err := cl.Submit(ctx, c)
-	if errors.Is(err, client.ErrUnknown) {
-		return fmt.Errorf("%w\nRun the same command with --id %v, or: tally lookup %v", err, c.ID, c.ID)
-	}
-	if err != nil {
+	switch {
+	case errors.Is(err, client.ErrUnknown):
+		return fmt.Errorf("%w\nRun the same command with --id %v, which is always safe, or: tally lookup %v", err, c.ID, c.ID)
+	case errors.Is(err, client.ErrExpired):
+		// Not wrapped, since "not found" would exit as a refusal does.
+		return fmt.Errorf("%v; nothing is saved, so send the command under a new id", err) //nolint:errorlint
+	case err != nil:
 		return err
 	}
-	view, err := a.showRecord(context.WithoutCancel(ctx), cl.Reader, client.Record{Entry: c.Entry(cl.Name()), Receipt: receipt}, nil, f.receipt)
+	ctx = context.WithoutCancel(ctx)
+	var keeping error
+	if result, _ := ledger.ParseResult(receipt.Result); repeats && result.Code != ledger.OK {
+		_, keeping = a.saveProvedReceipt(ctx, cl.Reader, earlier, f.receipt)
+		f.receipt = ""
+	}
+	view, err := a.showRecord(ctx, cl.Reader, client.Record{Entry: c.Entry(cl.Name()), Receipt: receipt}, nil, f.receipt)
+	err = errors.Join(keeping, err)
 	code := exitUnreported
 	if exit, coded := errors.AsType[exitError](err); coded && exit.code == exitUnproved {
 		code = exitUnproved

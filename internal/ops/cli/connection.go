@@ -37,8 +37,11 @@ func savedChoicePath() (string, error) {
 // findConnection returns the path of the settings in force: the flag, the variable, the saved choice, or
 // those of a tally dev cluster in the current folder.
 func (a *app) findConnection() (string, error) {
-	if path := cmp.Or(a.connectionPath, os.Getenv(connectionVariable)); path != "" {
+	variable, set := os.LookupEnv(connectionVariable)
+	if path := cmp.Or(a.connectionPath, variable); path != "" {
 		return path, nil
+	} else if set {
+		return "", usageError("$%s is set and empty; give it the connection settings, or unset it", connectionVariable)
 	}
 	var saved savedChoice
 	if path, err := savedChoicePath(); err == nil {

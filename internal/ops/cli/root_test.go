@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -39,7 +40,10 @@ func TestEveryCommandHasExamplesWithRealFlags(t *testing.T) {
 func TestMistakesOnTheCommandLineAreExplained(t *testing.T) {
 	t.Chdir(t.TempDir())
 	t.Setenv("XDG_CONFIG_HOME", t.TempDir())
-	t.Setenv(connectionVariable, "")
+	t.Setenv(connectionVariable, "") // so that it is put back afterwards
+	if err := os.Unsetenv(connectionVariable); err != nil {
+		t.Fatal(err)
+	}
 	const voters = " --voter a=h:1,b=h:2,c=h:3"
 	for _, c := range []struct {
 		line string

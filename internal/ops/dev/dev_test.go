@@ -32,7 +32,10 @@ func run(t *testing.T, args ...string) (code int, output string) {
 func inNewFolder(t *testing.T) (listen string) {
 	t.Chdir(t.TempDir())
 	t.Setenv("XDG_CONFIG_HOME", t.TempDir())
-	t.Setenv("TALLY_CONNECTION", "")
+	t.Setenv("TALLY_CONNECTION", "") // so that it is put back afterwards
+	if err := os.Unsetenv("TALLY_CONNECTION"); err != nil {
+		t.Fatal(err)
+	}
 	return testcluster.Loopback() + ":7400"
 }
 

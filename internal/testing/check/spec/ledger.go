@@ -73,6 +73,8 @@ type Hold struct {
 	Index   uint64
 	Placer  string
 	Expires int64
+
+	outlasts *Booking // its reference, once that is known only through the hold
 }
 
 type grant struct {

@@ -10,12 +10,22 @@ type Booking struct {
 	Index    uint64
 	essence  string
 	returned int64
+	newest   int64 // of its date and its booking time
 }
 
 type namespace struct {
 	bookings map[string]past[*Booking]
-	blocks   [][]*Booking
+	blocks   [2][][]*Booking // the second are those that were dated ahead
 	floor    past[int64]
+}
+
+func (n *namespace) size() int { return len(n.blocks[0]) + len(n.blocks[1]) }
+
+func newest(block []*Booking) (time int64) {
+	for _, b := range block {
+		time = max(time, b.newest)
+	}
+	return time
 }
 
 // memory is the references. No schedule lasts the 90 days after which they are forgotten by age.
@@ -67,40 +77,54 @@ func (l *Ledger) referenced(c Command) Code {
 	}
 	code := l.execute(c)
 	if code == OK {
-		l.remember(&Booking{Reference: *c.Under, Index: l.index, essence: c.essence()})
+		l.remember(&Booking{Reference: *c.Under, Index: l.index, essence: c.essence(), newest: max(c.Under.Date, l.time)})
 	}
 	return code
 }
 
 func (l *Ledger) remember(b *Booking) {
 	own := l.meet(l.submitter)
-	if len(own.blocks) == 0 || len(own.blocks[len(own.blocks)-1]) == blockSize {
+	blocks := &own.blocks[0]
+	if l.version >= 3 && b.Date > l.time+60_000 {
+		blocks = &own.blocks[1]
+	}
+	if len(*blocks) == 0 || len((*blocks)[len(*blocks)-1]) == blockSize {
 		if l.count >= l.mostBlocks() {
 			loser := l.largest()
-			if len(own.blocks) > 0 && len(own.blocks)+1 >= len(loser.blocks) {
+			if own.size() > 0 && own.size()+1 >= loser.size() {
 				loser = own
 			}
 			l.forget(loser)
 		}
-		own.blocks = append(own.blocks, nil)
+		*blocks = append(*blocks, nil)
 		l.count++
 	}
-	own.blocks[len(own.blocks)-1] = append(own.blocks[len(own.blocks)-1], b)
+	last := &(*blocks)[len(*blocks)-1]
+	*last = append(*last, b)
 	own.bookings[b.Text] = own.bookings[b.Text].with(l.index, b)
 }
 
 func (l *Ledger) mostBlocks() uint64 { return max(l.bound("references")/blockSize, 1) }
 
 func (m *memory) largest() *namespace {
-	return slices.MaxFunc(m.order, func(a, b *namespace) int { return len(a.blocks) - len(b.blocks) }) // the first of several
+	return slices.MaxFunc(m.order, func(a, b *namespace) int { return a.size() - b.size() }) // the first of several
 }
 
 func (l *Ledger) forget(n *namespace) {
-	floor := n.floor.at(latest)
-	for _, b := range n.blocks[0] {
-		n.bookings[b.Text], floor = n.bookings[b.Text].with(l.index, nil), max(floor, b.Date)
+	blocks := &n.blocks[0]
+	if ahead := n.blocks[1]; len(*blocks) == 0 || len(ahead) > 0 && newest(ahead[0]) < newest((*blocks)[0]) {
+		blocks = &n.blocks[1]
 	}
-	n.blocks, n.floor = n.blocks[1:], n.floor.with(l.index, floor)
+	floor := n.floor.at(latest)
+	for _, b := range (*blocks)[0] {
+		floor = max(floor, b.Date)
+		if h := l.Hold(b.Index, latest); h != nil && l.version >= 3 {
+			h.outlasts = b
+		} else {
+			n.bookings[b.Text] = n.bookings[b.Text].with(l.index, nil)
+		}
+	}
+	*blocks, n.floor = (*blocks)[1:], n.floor.with(l.index, floor)
 	l.count--
 }
 

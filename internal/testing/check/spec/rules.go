@@ -109,6 +109,9 @@ func (l *Ledger) open(c Command) Code {
 		l.opened[l.submitter]++
 		l.meet(l.submitter)
 	}
+	if l.version >= 3 && c.Plain && c.Account >= 1<<63 && count == 1 && c.Name == "" && !c.Flag && c.Amount == 0 && c.From == 0 {
+		l.meet(l.submitter) // a claim, which is never denied here, since no schedule begins a file
+	}
 	return OK
 }
 
@@ -142,7 +145,13 @@ func (l *Ledger) legs(legs []Leg) Code {
 			}
 		}
 	}
-	for _, number := range named {
+	checked := slices.Clone(named)
+	if l.version >= 3 {
+		pays := func(number uint64) bool { return debits[number] > credits[number] }
+		payers := slices.DeleteFunc(slices.Clone(named), func(number uint64) bool { return !pays(number) })
+		checked = append(payers, slices.DeleteFunc(checked, pays)...)
+	}
+	for _, number := range checked {
 		l.leg = firstLeg[number]
 		net, check := credits[number]-debits[number], l.credit
 		if net < 0 {
@@ -213,6 +222,10 @@ func (l *Ledger) settle(c Command) Code {
 func (l *Ledger) end(h *Hold) {
 	l.holds[h.Index] = l.holds[h.Index].with(l.index, nil)
 	l.standing = slices.DeleteFunc(l.standing, func(other *Hold) bool { return other == h })
+	if b := h.outlasts; b != nil {
+		n := l.names[h.Placer]
+		n.bookings[b.Text] = n.bookings[b.Text].with(l.index, nil)
+	}
 }
 
 func (l *Ledger) expire() {

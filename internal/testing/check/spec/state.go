@@ -28,10 +28,11 @@ type fact struct {
 }
 
 type facts struct {
-	rows   map[fact]uint64 // the index of each
-	secret []byte          // nil before the switch
-	time   int64
-	bounds map[string]uint64
+	rows    map[fact]uint64 // the index of each
+	secret  []byte          // nil before the switch
+	time    int64
+	version uint64 // of the ledger
+	bounds  map[string]uint64
 }
 
 func (f *facts) bound(name string) uint64 {
@@ -60,6 +61,10 @@ func (f *facts) change(e record.Entry) (result []byte, timed bool) {
 	for row, value := range values {
 		f.rows[row] = e.Index + 1
 		switch number := (&cursor{rest: value}).u64(); row.kind {
+		case factRules:
+			if row.key == "machine" {
+				f.version = number
+			}
 		case factSecret:
 			f.secret = value
 		case factTime:

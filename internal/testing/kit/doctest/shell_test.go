@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -68,7 +69,8 @@ func runScript(t *testing.T, dir, script string, env ...string) string {
 	defer log.Close()
 	shell := exec.CommandContext(ctx, testprogram.Find(t, "bash"), "-euo", "pipefail", "-c", `trap 'echo "FAILED: $BASH_COMMAND"' ERR; set -E`+"\n"+script)
 	shell.Dir, shell.Stdout, shell.Stderr = dir, log, log
-	shell.Env = append(os.Environ(), append(env, "PATH="+dir+":"+os.Getenv("PATH"), "XDG_CONFIG_HOME="+filepath.Join(dir, "config"), "TALLY_CONNECTION=")...)
+	inherited := slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "TALLY_CONNECTION=") })
+	shell.Env = append(inherited, append(env, "PATH="+dir+":"+os.Getenv("PATH"), "XDG_CONFIG_HOME="+filepath.Join(dir, "config"))...)
 	shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM} // so that a killed test leaves no nodes
 	shell.Cancel, shell.WaitDelay = func() error { return syscall.Kill(-shell.Process.Pid, syscall.SIGTERM) }, time.Minute
 	if err := shell.Run(); err != nil {

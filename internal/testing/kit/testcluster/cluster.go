@@ -55,6 +55,8 @@ type Options struct {
 	Unattended bool
 	// Unswitched gives it a genesis like one of the second release, so that it runs rules 1 until its upgrade is finished.
 	Unswitched bool
+	// SecondRules gives it a genesis like one of the third release, so that it runs rules 2 until its upgrade is finished.
+	SecondRules bool
 }
 
 // Cluster is a cluster that ends with its test. Call its methods from the test's goroutine.
@@ -106,15 +108,19 @@ func New(t testing.TB, options Options) *Cluster {
 	c.must(err)
 	c.Reload()
 	if options.Unswitched {
-		c.unswitch()
+		c.setNonce(verify.Hash{1})
+	} else if options.SecondRules {
+		var nonce verify.Hash
+		copy(nonce[:], "rules 2\n")
+		c.setNonce(nonce)
 	}
 	t.Cleanup(c.end)
 	return c
 }
 
-func (c *Cluster) unswitch() {
+func (c *Cluster) setNonce(nonce verify.Hash) {
 	genesis := c.Genesis
-	genesis.Nonce = verify.Hash{1}
+	genesis.Nonce = nonce
 	c.must(filepath.WalkDir(c.Dir, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.Name() != "genesis.json" {
 			return err

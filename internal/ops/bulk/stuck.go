@@ -1,0 +1,97 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tally/client"
+	"tally/verify"
+)
+
+// stop explains why a chunk, whose first command is at start, was not saved whole. If the same command would stop
+// there again, it names what became of every line that is not done. Waves do not follow the file's order,
+// so "from here on" would be wrong in both directions.
+func (j *Job) stop(ctx context.Context, start int, outcomes []outcome, resumed bool, s *Summary) error {
+	first := slices.IndexFunc(outcomes, func(o outcome) bool { return o.err != nil })
+	named := func(i int) error {
+		return fmt.Errorf("%s line %d: %w", j.File.path, j.File.lines[start+i].number, outcomes[i].err)
+	}
+	asking, cancel := context.WithTimeout(ctx, j.Patience)
+	defer cancel()
+	now, err := j.Client.Certificate(asking, client.Freshness{})
+	if err != nil {
+		return errors.Join(named(first), err)
+	}
+	var unsaved, faulty, inDoubt []int
+	for place := start; place < len(j.File.lines); place++ {
+		l, i := j.File.lines[place], place-start
+		if i >= len(outcomes) {
+			unsaved = append(unsaved, place)
+			continue
+		}
+		switch o := outcomes[i]; {
+		case o.saved:
+		case o.err == nil && resumed && !l.ownID && !l.referenced: // An earlier run may have got further.
+			inDoubt = append(inDoubt, place)
+		case o.err == nil, errors.Is(o.err, client.ErrExpired):
+			unsaved = append(unsaved, place)
+		case errors.Is(o.err, client.ErrClash), errors.Is(o.err, client.ErrInvalid):
+			unsaved, faulty = append(unsaved, place), append(faulty, place)
+		case errors.Is(o.err, client.ErrUnknown) && !takesID(now, o.id):
+			inDoubt = append(inDoubt, place)
+		default:
+			return named(i)
+		}
+	}
+	expired := j.expiredAmong(asking, unsaved, now)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	s.Unsaved, s.Expired, s.InDoubt = j.File.linesAt(unsaved), j.File.linesAt(expired), j.File.linesAt(inDoubt)
+	var advice strings.Builder
+	for _, a := range []struct {
+		lines Lines
+		text  string
+	}{
+		{s.Unsaved, "Put the commands in these lines, and no others, in a new file, with the ids that they have: %v."},
+		{s.Expired, "Only in these, whose ids are too old ever to be saved, put a reference or a new id in place of the id: %v."},
+		{j.File.linesAt(faulty), "Mend these there: %v."},
+		{s.InDoubt, "These may be saved, and the voters cannot say; look with tally lookup or in the accounts' histories before you send them again: %v."},
+	} {
+		if len(a.lines) > 0 {
+			fmt.Fprintf(&advice, "\n"+a.text, a.lines)
+		}
+	}
+	// The cause is not wrapped, so that it does not choose the exit code.
+	return fmt.Errorf("%w: %s%s", ErrStuck, named(first).Error(), &advice)
+}
+
+func takesID(now *verify.Certificate, id verify.ID) bool {
+	return now.Forgotten < id.Time() && id.Time() <= now.Time+time.Minute.Milliseconds()
+}
+
+// expiredAmong gives the places whose own ids a voter says will never be saved. Any other line is safe to send under its id.
+func (j *Job) expiredAmong(ctx context.Context, places []int, now *verify.Certificate) []int {
+	expired := make([]int, len(places))
+	var asking errgroup.Group
+	asking.SetLimit(16)
+	for i, place := range places {
+		expired[i] = -1
+		if l := j.File.lines[place]; l.ownID && l.command.ID.Time() <= now.Forgotten && ctx.Err() == nil {
+			asking.Go(func() error {
+				if _, err := j.Client.Lookup(ctx, l.command.ID, client.Freshness{MinIndex: now.Size}); errors.Is(err, client.ErrExpired) {
+					expired[i] = place
+				}
+				return nil
+			})
+		}
+	}
+	_ = asking.Wait() // none fails
+	return slices.DeleteFunc(expired, func(place int) bool { return place < 0 })
+}

@@ -1,0 +1,72 @@
+package ledger
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+)
+
+// ContentsOf is what a bulk line without a reference is known by. It leaves out what does not change the payment:
+// the payees that it expects, and the order of legs.
+func ContentsOf(c Command) Digest {
+	if legs, are := c.(Legs); are {
+		c = Legs(slices.SortedFunc(slices.Values(legs), func(a, b Transfer) int {
+			return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To), cmp.Compare(a.Amount, b.Amount))
+		}))
+	}
+	var room [64]byte
+	sum := sha256.Sum256(AppendContents(room[:0], c))
+	// Senders under version 2 put a count of equal lines here, so this is also their name for the first.
+	sum = sha256.Sum256(binary.BigEndian.AppendUint32(sum[:len(Digest{})], 0))
+	return Digest(sum[:])
+}
+
+// bookLine carries out the command of a line whose turn it is. Its contents may refuse it, and never pass for having paid it.
+func (b *book) bookLine(submitter string, l FileLine, at slot, file row) Result {
+	if _, referenced := l.Command.(Referenced); referenced || l.Contents == (Digest{}) {
+		return b.run(submitter, l.Command)
+	}
+	given := b.lineKey(submitter, l.Contents)
+	key, own := given, uint64(0)
+	if b.version >= 3 {
+		key, own = b.lineKey(submitter, ContentsOf(l.Command)), uint64(at)+1
+	}
+	if OverlapChoice(file[fileOverlapAt]) != PayAgain {
+		if entry, found := b.overlap(key, given, own, file); found {
+			return Result{Code: Overlap, Entry: entry}
+		}
+		if b.version >= 3 && unseen(file, b.nameRow(submitter)) {
+			return Result{Code: TooOld}
+		}
+	}
+	result := b.run(submitter, l.Command)
+	if result.Code != OK {
+		return result
+	}
+	if earlier, known := b.referenceSlots.find(key); known {
+		b.erase(earlier)
+	}
+	n := b.name(submitter)
+	b.remember(n, key, own, blockLineAt, b.step.Time)
+	if b.version >= 3 {
+		counts := row(b.names.Write(n.at))
+		counts.setU64(nameLinesAt, counts.u64(nameLinesAt)+1)
+		file.setU64(fileSeenAt, file.u64(fileSeenAt)+1)
+	}
+	return result
+}
+
+// overlap gives the entry that booked a line's contents from another file than own. Version 2 kept a line under
+// the key that its sender gave, and without its file, so one that it booked since this file began may be an equal line of this file.
+func (b *book) overlap(key, given Digest, own uint64, file row) (entry uint64, found bool) {
+	entry, from, known := b.booking(key)
+	if known && (from != 0 && from != own || from == 0 && (key == given || entry < file.u64(fileBeganAt))) {
+		return entry, true
+	}
+	if key == given {
+		return 0, false
+	}
+	entry, from, known = b.booking(given)
+	return entry, known && from != own
+}
