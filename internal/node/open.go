@@ -67,6 +67,7 @@ func (n *node) open() (err error) {
 func (n *node) openStore(fetch store.Fetch) (err error) {
 	s := n.Settings
 	options := store.Options{FS: n.FS, Dir: s.Data, Host: hostOf(s.Address, n.name), Genesis: n.Genesis, Alarms: n.alarms, Fetch: fetch, Retain: uint64(s.Retain), Thin: s.Thin}
+	options.OpenArchive = n.openArchive
 	if s.Archive != "" {
 		if options.Archive, err = n.openArchive(s.Archive); err != nil {
 			return err

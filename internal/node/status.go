@@ -12,6 +12,9 @@ import (
 
 const maxMemberships = 64
 
+// mending is why a voter does not count although it votes: whoever waits for it is about to do without another's copy of the log.
+const mending = "it is copying back files of its log that were lost"
+
 // status gathers what every part says of itself.
 func (n *node) status() *tallyv1.NodeStatus {
 	view, stored := n.replica.View(), n.store.Status()
@@ -31,6 +34,9 @@ func (n *node) status() *tallyv1.NodeStatus {
 	}
 	if n.voter != nil {
 		s.Voter = voterStatus(n.voter.Status(), n.voter.Links())
+		if s.Voter.WaitingFor == "" && !n.store.Whole() {
+			s.Voter.State, s.Voter.WaitingFor = tallyv1.VoterState_VOTER_STATE_WAITING, mending
+		}
 		s.Voter.CommitLatency = n.timed.histogram()
 	}
 	return s
@@ -41,7 +47,9 @@ func (n *node) status() *tallyv1.NodeStatus {
 func (n *node) notReady() string {
 	reason := ""
 	if n.voter != nil {
-		reason = waitingFor(n.voter.Status())
+		if reason = waitingFor(n.voter.Status()); reason == "" && !n.store.Whole() {
+			reason = mending
+		}
 	}
 	s := n.replica.Status()
 	return cmp.Or(s.Halted, reason, s.NotReady)

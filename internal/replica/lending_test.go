@@ -26,9 +26,10 @@ const pack = archive.PackSize
 // gated is an archive's folder that is down, or that keeps writers of the packs from an index on waiting.
 type gated struct {
 	bucket.Bucket
-	down    atomic.Bool
-	closed  atomic.Uint64
-	waiting atomic.Bool
+	down     atomic.Bool
+	closed   atomic.Uint64
+	waiting  atomic.Bool
+	refusing atomic.Bool // those writers fail instead
 
 	unreadable atomic.Bool
 }
@@ -49,6 +50,9 @@ func (g *gated) Holds(ctx context.Context, name string, data []byte) (bool, erro
 	for index := logtest.Must(strconv.ParseUint(digits, 10, 64)); !g.down.Load(); {
 		if index < g.closed.Load() || !strings.Contains(name, "/packs/") {
 			return g.Bucket.Holds(ctx, name, data)
+		}
+		if g.refusing.Load() {
+			break
 		}
 		if g.waiting.Store(true); !wait.Sleep(ctx, time.Millisecond) {
 			return false, ctx.Err()
@@ -112,7 +116,7 @@ func TestRetentionFreesTheLogWhileTheArchiveIsStillFarBehind(t *testing.T) {
 	w.until("no more than six snapshots are kept", func() bool { return len(n.snapshotSizes()) <= 6 })
 	objects.closed.Store(4 * pack)
 	w.until("they are archived", func() bool { return n.Store().Status().Archived == 4*pack })
-	objects.down.Store(true)
+	objects.refusing.Store(true)
 	w.until("some of the four packs are dropped", func() bool { return n.Store().First() >= pack })
 	if lent := w.borrow(n); lent < n.Store().First() || lent > 4*pack {
 		t.Fatalf("with the log from index %d and four packs archived, it lends the snapshot at %d", n.Store().First(), lent)
@@ -194,4 +198,43 @@ func TestAForkFromBeforeThePrunedPartIsFound(t *testing.T) {
 		n.Confront(fork.Certificate(), verify.Hash{}, nil)
 		return n.alarmed("conflict")
 	})
+}
+
+func TestALearnersWordMakesNoNodeSkipWhatMayBeInNoArchive(t *testing.T) {
+	w, private := newWorld(t), newGated(t)
+	voters := w.voters()
+	holder, pruner := w.add("holder"), w.add("pruner", private.retaining)
+	w.openAccounts(2)
+	w.agree(holder)
+	holder.cut(true)
+	w.snapshotAfterPack(pruner)
+	w.snapshotAfterPack(pruner)
+	w.until("it lends", func() bool { return w.borrow(pruner) > 0 })
+	wiped := voters[2]
+	wiped.cut(true)
+	wiped.restart(func() { wiped.fs = disk.NewMem() })
+	refuses := func(n *node) {
+		t.Helper()
+		if err := n.fetch(pruner.address()); err == nil || !strings.Contains(err.Error(), "no voter") || n.Store().First() > 0 {
+			t.Fatalf("%s starts at index %d: %v", n.cfg.Name, n.Store().First(), err)
+		}
+	}
+	refuses(holder)
+	refuses(wiped)
+	empty := logtest.Must(archive.New(newGated(t), w.log.Genesis))
+	testkit.Must(t, empty.Label(t.Context()))
+	wiped.restart(func() { wiped.archive = empty })
+	refuses(wiped)
+	wiped.restart(func() { private.retaining(wiped) })
+	testkit.Must(t, wiped.fetch(pruner.address()))
+}
+
+func TestTheLentSnapshotOutlastsAStartThatDoesNotKnowTheArchiveYet(t *testing.T) {
+	w := newWorld(t)
+	n := prunedAndIdle(w, newGated(t))[0]
+	lent := w.borrow(n)
+	n.restart(func() { n.archive = nil })
+	if sizes := n.snapshotSizes(); lent == 0 || !slices.ContainsFunc(sizes, func(size uint64) bool { return size >= lent && size <= 2*pack }) {
+		t.Fatalf("it lent the snapshot at index %d, and now has %v", lent, sizes)
+	}
 }

@@ -51,7 +51,7 @@ func (s *snapshots) replace(ctx context.Context) (failures error) {
 	s.fetching.Lock()
 	defer s.fetching.Unlock()
 	for _, address := range s.r.otherSeats() {
-		got, err := s.r.fetchFrom(ctx, address, snapshot.Request{MinSize: s.r.store.First(), Refuse: s.refuseReplacement})
+		got, err := s.r.fetchFrom(ctx, address, snapshot.Request{MinSize: s.r.store.First()}, s.refuseReplacement)
 		if err == nil {
 			return s.keep(got)
 		}
@@ -60,7 +60,7 @@ func (s *snapshots) replace(ctx context.Context) (failures error) {
 	return failures
 }
 
-func (s *snapshots) refuseReplacement(o snapshot.Offer) error {
+func (s *snapshots) refuseReplacement(_ context.Context, _ string, o snapshot.Offer) error {
 	if size := s.r.View().Size; o.Manifest.Size > size {
 		return fmt.Errorf("its snapshot at index %d is past this node's %d entries", o.Manifest.Size, size)
 	} else if o.Unarchived && s.r.store.HasArchive() {

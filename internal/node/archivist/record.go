@@ -9,7 +9,6 @@ import (
 
 // The facts of type archive are the place, as text, and a finding for each seat.
 const (
-	placeKey       = "place"
 	seatKeyPrefix  = "seat/"
 	findingVersion = 1
 )
@@ -49,11 +48,8 @@ type record struct {
 	findings map[string]finding // by seat
 }
 
-// Place is the archive that a cluster has logged, or "".
-func Place(facts *state.Facts) string { return string(facts.Get(verify.FactArchive, placeKey).Value) }
-
 func readRecord(facts *state.Facts, m verify.Membership) record {
-	r := record{facts, Place(facts), map[string]finding{}}
+	r := record{facts, facts.ArchivePlace(), map[string]finding{}}
 	for _, seat := range m.Seats {
 		r.findings[seat.Name] = parseFinding(facts.Get(verify.FactArchive, seatKeyPrefix+seat.Name).Value)
 	}
@@ -83,7 +79,7 @@ func (r record) changes(seat, place string, configured bool, found store.Archive
 		changes = append(changes, r.facts.Get(verify.FactArchive, seatKeyPrefix+seat).Set(own.encode()))
 	}
 	if configured && place != r.place && !found.Incomplete && !r.heldByAnother(seat) {
-		changes = append(changes, r.facts.Get(verify.FactArchive, placeKey).Set([]byte(place)))
+		changes = append(changes, r.facts.Get(verify.FactArchive, state.ArchivePlaceKey).Set([]byte(place)))
 	}
 	return changes
 }

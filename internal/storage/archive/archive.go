@@ -39,6 +39,8 @@ var (
 	ErrMissing = bucket.ErrMissing
 	// ErrDamaged means that an object is not what was saved.
 	ErrDamaged = errors.New("damaged or tampered with")
+	// ErrNoStart means that packs cannot be saved, since the one before them is gone or damaged.
+	ErrNoStart = errors.New("the archive lacks the log")
 	// ErrConflict means that the archive holds other entries at the same indexes.
 	ErrConflict = errors.New("the archive holds another history")
 )
@@ -85,6 +87,7 @@ type Archive struct {
 	lastTable atomic.Uint64
 
 	partCounts *lru.Cache[uint64, int] // of the packs that Check has seen with several
+	spoiltHead atomic.Pointer[uint64]  // the pack whose head Check has found damaged, until it reads well again
 }
 
 // Open returns the archive at a folder or at s3://BUCKET/PREFIX?region=REGION&endpoint=URL.

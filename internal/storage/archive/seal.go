@@ -91,7 +91,7 @@ func (a *Archive) saveSeal(ctx context.Context, source Source, anchor Anchor) er
 	s, _, found := a.readSeal(ctx, a.history, anchor.Entries)
 	if found == nil {
 		return a.ensure(ctx, name, s.encode(), nil) // Its writer may not have made it durable yet.
-	} else if !lost(found) {
+	} else if !unusable(found) {
 		return found
 	}
 	s, err := source.Seal(anchor.Size())

@@ -34,7 +34,7 @@ const (
 // ArchiveUse is how a store uses an archive.
 type ArchiveUse struct {
 	Archive *archive.Archive
-	// Keep has the store save its log there and check it. Any other store only reads it, and takes Checked on trust.
+	// Keep has the store save its log there and check it. Any other store takes Checked for the bytes, and lists what it drops.
 	Keep bool
 	// Known says that the place has had a label before, so one that has none is not the archive.
 	Known bool
@@ -58,7 +58,7 @@ type ArchiveReport struct {
 type archiving struct {
 	use      atomic.Pointer[ArchiveUse]
 	report   atomic.Pointer[ArchiveReport]
-	archived atomic.Uint64             // the archive holds all before this index
+	archived atomic.Uint64             // this store has itself found that the archive holds all before this index
 	waiting  atomic.Pointer[time.Time] // since when a call to the archive has made no progress, or nil
 
 	// These are keepBounded's own.
@@ -68,14 +68,13 @@ type archiving struct {
 	checkedAt  time.Time
 	nextCheck  uint64 // an index in the group whose turn it is
 	vanished   *archive.VanishedError
+	retention
 }
 
 // UseArchive changes the archive, or what the cluster says of it.
 func (s *Store) UseArchive(use ArchiveUse) {
 	s.archiving.use.Store(&use)
-	if !use.Keep {
-		s.archiving.archived.Store(use.Checked)
-	} else if s.options.Retain == 0 && !s.ArchiveReport().Incomplete { // It deletes nothing, so it need not compare its whole log after each start.
+	if use.Keep && s.options.Retain == 0 && !s.ArchiveReport().Incomplete { // It deletes nothing, so it need not compare its whole log after each start.
 		s.archiving.archived.CompareAndSwap(0, use.Checked)
 	}
 }
@@ -118,6 +117,8 @@ func (s *Store) keepArchive(use ArchiveUse) (more bool, err error) {
 		if held > from {
 			k.archived.Store(held)
 			k.stepped, more = to-from, held < limit
+		} else if errors.Is(err, archive.ErrNoStart) && from >= s.First()+archive.PackSize {
+			k.archived.Store(from - archive.PackSize) // The next step saves the pack before again.
 		}
 	}
 	if k.identified && checkDue {
@@ -165,12 +166,17 @@ func (s *Store) nextStep() (from, to, limit uint64) {
 	v := s.view.Load()
 	limit = min(max(s.floor.Load(), s.agreed.Load()), v.size)
 	from, limit = max(s.archiving.archived.Load(), v.first()), limit-limit%archive.PackSize
+	return from, s.stepEnd(v, from, limit, s.archiving.stepped), limit
+}
+
+// stepEnd returns the end of a step from an index towards the end of a pack, given the length of the step before.
+func (s *Store) stepEnd(v *view, from, limit, before uint64) uint64 {
 	start := from - from%archive.PackSize
-	to = min(limit, start+min(max(firstArchiveStep, 2*s.archiving.stepped), maxArchiveStep))
+	to := min(limit, start+min(max(firstArchiveStep, 2*before), maxArchiveStep))
 	for to > start+archive.PackSize && s.bytesBetween(v, from, to) > maxArchiveBytes {
 		to -= archive.PackSize
 	}
-	return from, to, limit
+	return to
 }
 
 // bytesBetween estimates the log from an index to the end of a pack, or gives zero.
@@ -197,8 +203,16 @@ func (s *Store) archive(a *archive.Archive, from, to uint64) (held uint64, err e
 	return to, nil
 }
 
+// foundSize is how far this store, or the voters whose word it takes, have found the archive whole.
+func (s *Store) foundSize() uint64 {
+	if use := s.archiveUse(); !use.Keep {
+		return max(s.archiving.archived.Load(), use.Checked)
+	}
+	return s.archiving.archived.Load()
+}
+
 // archivedSize is the index before which the archive must hold every entry.
-func (s *Store) archivedSize() uint64 { return max(s.archiving.archived.Load(), s.First()) }
+func (s *Store) archivedSize() uint64 { return max(s.foundSize(), s.First()) }
 
 // checkInTurn checks the newest group and one other. It stays with a group that lacks objects.
 func (s *Store) checkInTurn() error {
@@ -229,26 +243,38 @@ func (s *Store) checkInTurn() error {
 	return err
 }
 
-// check checks the group of an index. What has vanished is saved again if this store still holds it.
+// check checks the group of an index.
 func (s *Store) check(index uint64) error {
-	k := &s.archiving
-	defer k.await()()
-	err := k.current.Check(s.ctx, index, s.archivedSize())
+	defer s.archiving.await()()
+	return s.noteVanished(s.archiving.current.Check(s.ctx, index, s.archivedSize()))
+}
+
+// noteVanished has what a check has missed saved again, if this store still holds it.
+func (s *Store) noteVanished(err error) error {
 	if gone, ok := errors.AsType[archive.VanishedError](err); ok {
+		k := &s.archiving
 		k.vanished = &gone
 		if gone.First >= s.First() {
-			k.archived.Store(gone.First)
+			k.archived.Store(min(gone.First, k.archived.Load()))
 		}
 	}
 	return err
+}
+
+// mendAdvice says what to do about packs that have vanished.
+func (s *Store) mendAdvice(gone *archive.VanishedError) string {
+	advice := "Put the missing objects back from a copy or an older version; tally audit checks the archive. A node that still holds those entries saves them again by itself."
+	if held := (s.First() + archive.PackSize - 1) / archive.PackSize * archive.PackSize; gone.First < held {
+		advice += fmt.Sprintf(" If they are lost for good, run tally archive give-up with --from %d --to %d.", gone.First, min(gone.End, held))
+	}
+	return advice
 }
 
 // reportArchive sets the alarms after a step. failing is how long steps have failed.
 func (s *Store) reportArchive(err error, failing time.Duration) {
 	alarms, vanished := s.options.Alarms, s.archiving.vanished
 	if vanished != nil {
-		alarms.Raise(alarmArchiveIncomplete, "No node prunes its log, since "+vanished.Error(),
-			"Put the missing objects back from a copy or an older version; tally audit checks the archive. A node that still holds those entries saves them again by itself.")
+		alarms.Raise(alarmArchiveIncomplete, "No node prunes its log, since "+vanished.Error(), s.mendAdvice(vanished))
 	} else {
 		alarms.Clear(alarmArchiveIncomplete)
 	}
@@ -278,8 +304,8 @@ func (s *Store) watchArchive() {
 	}
 }
 
-// archiveSource gives the archive the log at twice the rate of its growth. The floor moves
-// in leaps, and following it at full speed would take the disk from the syncs.
+// archiveSource gives the archive the log at four times the rate of its growth, since each entry is read to be saved and
+// again to be dropped. The floor moves in leaps, and following it at full speed would take the disk from the syncs.
 type archiveSource struct{ *Store }
 
 func (s archiveSource) Records(from, to uint64, yield func(Record) error) error {
@@ -289,7 +315,7 @@ func (s archiveSource) Records(from, to uint64, yield func(Record) error) error 
 	return s.Store.Records(from, to, func(_ uint64, r Record) error {
 		bytes += len(r.Entry.Command) + len(r.Entry.Attachment)
 		if bytes >= stride {
-			due := time.Duration(bytes) * time.Second / time.Duration(minArchiveRate+2*s.growth.Load())
+			due := time.Duration(bytes) * time.Second / time.Duration(minArchiveRate+4*s.growth.Load())
 			if !s.pause(due-time.Since(since), nil) {
 				return ErrClosed
 			}

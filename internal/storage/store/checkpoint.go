@@ -18,6 +18,9 @@ const (
 	checkpointEntries = 256 << 10
 )
 
+// minCheckpointBytes is the least log that is worth a checkpoint for the sake of retention.
+const minCheckpointBytes = 1 << 20
+
 // checkpointSlack lets retention rewrite a checkpoint on a full disk, which is how it frees space.
 const checkpointSlack = 8 << 10
 

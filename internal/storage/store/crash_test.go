@@ -10,6 +10,7 @@ import (
 
 	"tally/internal/storage/disk"
 	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )
 
@@ -192,6 +193,12 @@ func TestInstallOnAFullDiskFinishesLater(t *testing.T) {
 	h := newHistory(900, 40)
 	fsys, _ := h.stopped(t)
 	s := open(t, h.options(fsys))
+	fsys.SetCapacity(0)
+	if err := s.Install(h.anchor(800), h.Handovers); !disk.IsFull(err) || s.First() != 0 {
+		t.Fatalf("with no room to set the log aside, it starts at %d: %v", s.First(), err)
+	}
+	fsys.SetCapacity(1 << 30)
+	logtest.Must(s.PrepareInstall())
 	fsys.SetCapacity(0)
 	testkit.Must(t, s.Install(h.anchor(800), h.Handovers))
 	fsys.SetCapacity(1 << 30)

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"sort"
+	"maps"
 	"time"
 
 	"tally/internal/storage/disk"
@@ -59,10 +59,7 @@ func (g *guard) check(s *Store) (time.Duration, error) {
 	if len(tiles) > 0 { // The next start builds the index again.
 		return took, fmt.Errorf("%s: %w", s.tiles.name(tiles[0].at-tiles[0].at%s.tiles.length), disk.ErrReplaced)
 	}
-	if len(log) > 0 {
-		s.scrubSoon(log[0].at, log[len(log)-1].end())
-	}
-	return took, s.mendCheckpoints()
+	return took, errors.Join(s.noteLacking(startsOf(log)...), s.mendCheckpoints())
 }
 
 // newlyLost lists the written bytes that the files lack, but for those that known has already. It adds them there.
@@ -72,18 +69,14 @@ func (s *stream) newlyLost(known shortfalls) (lost []extent, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	lengths := make(map[Position]Position, len(files))
-	for _, f := range files {
-		lengths[f.at] = Position(f.length)
-	}
-	for start := p.start - p.start%s.length; start < p.written; start += s.length {
-		want, has := min(s.length, p.written-start), lengths[start]
-		if before, short := known[start]; has >= want {
-			delete(known, start)
-		} else if !short || has < before {
-			known[start] = has
-			lost = append(lost, extent{start + has, uint32(want - has)})
+	before := maps.Clone(known)
+	clear(known)
+	for _, e := range s.shortOf(files, p.start, p.written) {
+		has := e.at % s.length
+		if had, short := before[e.at-has]; !short || has < had {
+			lost = append(lost, e)
 		}
+		known[e.at-has] = has
 	}
 	return lost, nil
 }
@@ -115,22 +108,4 @@ func (s *Store) labelOfCheckpoint(name string, length int) []byte {
 		return nil
 	}
 	return label
-}
-
-// scrubSoon has the scrub go next to the entries that lie between two positions.
-func (s *Store) scrubSoon(from, to Position) {
-	v := s.view.Load()
-	oldest, newest := v.first()/tileWidth, v.size/tileWidth
-	tileAfter := func(at Position) uint64 {
-		return oldest + uint64(sort.Search(int(newest-oldest), func(i int) bool {
-			c, err := s.child(v, 0, oldest+uint64(i))
-			return err == nil && c.lowest >= at
-		}))
-	}
-	// A voter's entries lie a little out of order, so the stretch is widened by a file at each end.
-	first, end := tileAfter(max(from, s.log.length)-s.log.length), tileAfter(to+s.log.length)+1
-	select {
-	case s.repairs.stretches <- pass{next: (max(first, 1) - 1) * tileWidth, end: min(end*tileWidth, v.size)}:
-	default:
-	}
 }

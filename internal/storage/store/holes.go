@@ -89,7 +89,8 @@ func (s *Store) punchStretch(c checkpoint, st stretch) error {
 	}
 	gap := extent{from + headerSize, uint32(to - from - headerSize)}
 	header := encodeHeader(kindGap, gap, 0)
-	if err := s.log.patch(from, header[:]); err != nil {
+	s.log.patchChunks(from, header[:])
+	if err := s.log.overwrite([]piece{{from, header[:]}}, nil); err != nil {
 		return s.classify(err)
 	}
 	s.gap = gap

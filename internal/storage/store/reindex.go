@@ -21,10 +21,16 @@ func (s *Store) planReindex(r *recovery) error {
 			return err
 		}
 	}
-	r.checkpoint, r.intact = checkpoint{view: emptyView()}, false
+	s.forgetCheckpoint(r)
+	return nil
+}
+
+// forgetCheckpoint has the replay start at the log's first byte.
+func (s *Store) forgetCheckpoint(r *recovery) {
+	s.cache = tileCache{}
+	r.checkpoint, r.intact, r.reindexed, r.droppedIDs = checkpoint{view: emptyView()}, false, false, false
 	s.tiles.resume(0, 0, 0)
 	s.view.Store(r.view)
-	return nil
 }
 
 // checkIndex gives ErrDamaged unless the files hold every tile that the checkpoint needs.

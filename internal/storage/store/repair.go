@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"tally/verify"
 )
@@ -21,15 +24,11 @@ const (
 
 // repairs is the state of mending.
 type repairs struct {
-	mending   sync.Mutex  // one repair at a time
-	requests  chan uint64 // tiles with a damaged entry
-	stretches chan pass   // entries whose file has gone
+	mending  singleflight.Group // by tile, so that its readers share one attempt
+	patching sync.Mutex
+	requests chan uint64 // tiles with a damaged entry
 
 	repaired, scrubbed atomic.Uint64
-}
-
-func (r *repairs) init() {
-	r.requests, r.stretches = make(chan uint64, maxRequests), make(chan pass, maxRequests)
 }
 
 func (r *repairs) request(index uint64) {
@@ -78,7 +77,7 @@ func (s *Store) mendTile(v *view, level int, n uint64, c *child) (data []byte, e
 		return nil, fmt.Errorf("the index of the entries from %d on, and what it can be rebuilt from, are %w: %w", n<<((level+1)*tileHeight), ErrDamaged, err)
 	}
 	s.options.Alarms.Clear(alarmIndexDamaged)
-	_ = s.patch(s.tiles, c.bytes.at, data) // The reader has its answer, and the scrub tries again.
+	_ = s.patch(s.tiles, piece{c.bytes.at, data}) // The reader has its answer, and the scrub tries again.
 	return data, nil
 }
 
@@ -123,7 +122,7 @@ func (s *Store) rebuildTile(v *view, n uint64, c *child, runsOf func(*reader, bl
 
 // fetchRuns is runsOf with a peer's entries.
 func (s *Store) fetchRuns(fetch Fetch, b blockRecord) ([]verify.Run, error) {
-	ctx, cancel := context.WithTimeout(s.ctx, fetchTimeout)
+	ctx, cancel := context.WithTimeout(s.fetching, fetchTimeout)
 	defer cancel()
 	var entries []verify.Entry
 	for len(entries) < len(b.results) {
@@ -152,22 +151,37 @@ func (s *Store) fetchRuns(fetch Fetch, b blockRecord) ([]verify.Run, error) {
 	return runs, b.checkCount(runs)
 }
 
-func (s *Store) patch(in *stream, at Position, data []byte) error {
-	if err := s.Err(); err != nil {
+// patch writes verified bytes over damaged ones. If that fails they stay damaged, which is no reason to stop the node.
+func (s *Store) patch(in *stream, pieces ...piece) error {
+	if err := s.Err(); err != nil || len(pieces) == 0 {
 		return err
 	}
-	defer in.reachBack(at)
-	if err := in.patch(at, data); err != nil {
-		return s.classify(err)
+	s.repairs.patching.Lock()
+	defer s.repairs.patching.Unlock()
+	for _, p := range pieces {
+		defer in.reachBack(p.at)
+		in.patchChunks(p.at, p.data)
 	}
-	s.repairs.repaired.Add(1)
+	if in == s.log { // A reader may meet a lost file before the guard does.
+		known := s.lacking.list()
+		if err := s.noteLacking(slices.DeleteFunc(in.pastTheirFiles(pieces), func(start Position) bool { return known[start] > 0 })...); err != nil {
+			return err
+		}
+	}
+	if err := in.overwrite(pieces, clearUnreadable); err != nil {
+		return fmt.Errorf("writing a good copy back: %w", err)
+	}
+	s.repairs.repaired.Add(uint64(len(pieces)))
 	return nil
 }
 
 // mendEntries rewrites the damaged entries of tile n of level 0, from copies that have the same leaf hash.
 func (s *Store) mendEntries(n uint64) error {
-	s.repairs.mending.Lock()
-	defer s.repairs.mending.Unlock()
+	_, err, _ := s.repairs.mending.Do(strconv.FormatUint(n, 10), func() (any, error) { return nil, s.tryMending(n) })
+	return err
+}
+
+func (s *Store) tryMending(n uint64) error {
 	v := s.view.Load()
 	from, to := max(n*tileWidth, v.first()), min((n+1)*tileWidth, v.size)
 	err := s.eachTile(v, from, to, func(t *tile, first uint64, slots []slot) (err error) {
@@ -205,18 +219,12 @@ func (s *Store) damagedAmong(w row) (damaged []uint64) {
 
 // fetchInto replaces the damaged entries of a tile, until a peer gives a useless answer.
 func (s *Store) fetchInto(fetch Fetch, t *tile, damaged []uint64) error {
-	ctx, cancel := context.WithTimeout(s.ctx, fetchTimeout)
+	ctx, cancel := context.WithTimeout(s.fetching, fetchTimeout)
 	defer cancel()
 	var copies []verify.Entry
 	var from uint64
-	var good []byte // adjacent entries, which are written together
-	var at Position
-	flush := func() (err error) {
-		if len(good) > 0 {
-			err, good = s.patch(s.log, at, good), nil
-		}
-		return err
-	}
+	var good []piece // Adjacent entries are one piece, and one sync covers them all.
+	flush := func() error { return s.patch(s.log, good...) }
 	for _, index := range damaged {
 		if index-from >= uint64(len(copies)) {
 			var err error
@@ -231,13 +239,11 @@ func (s *Store) fetchInto(fetch Fetch, t *tile, damaged []uint64) error {
 		if !ok {
 			return errors.Join(fmt.Errorf("a peer's copy of entry %d is not the same", index), flush())
 		}
-		if entry.bytes.at != at+Position(len(good)) {
-			if err := flush(); err != nil {
-				return err
-			}
-			at = entry.bytes.at
+		if n := len(good) - 1; n >= 0 && good[n].at+Position(len(good[n].data)) == entry.bytes.at {
+			good[n].data = append(good[n].data, raw...)
+		} else {
+			good = append(good, piece{entry.bytes.at, raw})
 		}
-		good = append(good, raw...)
 	}
 	return flush()
 }

@@ -9,12 +9,15 @@ import (
 	"tally/verify"
 )
 
-// Install drops every entry, and starts the log anew at a snapshot's size, which may lie inside a block.
-// The caller has verified the anchor and the handovers. The journal stays.
-// It is durable on return, or on a full disk once there is room.
+// Install sets every entry aside, and starts the log anew at a snapshot's size, which may lie inside a block.
+// The caller has verified the anchor and the handovers, and appends nothing meanwhile. The journal stays.
+// After PrepareInstall it needs no room: it is durable on return, or on a full disk once there is room.
 func (s *Store) Install(a Anchor, handovers []verify.Handover) error {
 	if a.Entries.Size() != a.Results.Size() {
 		return fmt.Errorf("a snapshot has %d entries and %d results", a.Entries.Size(), a.Results.Size())
+	}
+	if _, err := s.PrepareInstall(); err != nil {
+		return err
 	}
 	data := appendHandovers(appendAnchor(nil, a), handovers)
 	err := s.change(func(next *view) error {

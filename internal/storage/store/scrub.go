@@ -42,8 +42,6 @@ func (s *Store) keepIntact(p pass) {
 			if s.reportRepair(s.mendEntries(n)) != nil {
 				s.pause(retryDelay, nil)
 			}
-		case stretch := <-s.repairs.stretches:
-			s.mendStretch(stretch)
 		case <-timer.C:
 			if resting {
 				p = s.newPass()
@@ -59,24 +57,12 @@ func (s *Store) keepIntact(p pass) {
 	}
 }
 
-// mendStretch does not wait for the scrub's pace. It leaves the rest to the queue of requests if a repair fails.
-func (s *Store) mendStretch(p pass) {
-	var err error
-	for n := p.next / tileWidth; n*tileWidth < p.end && s.ctx.Err() == nil; n++ {
-		if err != nil {
-			s.repairs.request(n * tileWidth)
-			continue
-		}
-		err = s.reportRepair(s.mendEntries(n))
-	}
-}
-
 func (s *Store) reportRepair(err error) error {
 	if err != nil && !errors.Is(err, ErrPruned) {
-		s.options.Alarms.Raise("disk_damaged", "Part of the log is damaged, and is not served: "+err.Error(),
+		s.options.Alarms.Raise(alarmDamaged, "Part of the log is damaged, and is not served: "+err.Error(),
 			"Check the disk. The node repairs itself once a peer that holds these entries can be reached.")
-	} else if len(s.repairs.requests) == 0 {
-		s.options.Alarms.Clear("disk_damaged")
+	} else if len(s.repairs.requests) == 0 && s.Whole() {
+		s.options.Alarms.Clear(alarmDamaged)
 	}
 	return err
 }
@@ -136,7 +122,7 @@ func (s *Store) scrubTiles(v *view, n uint64) (*tile, error) {
 			return nil, err
 		}
 		if _, err := s.tileBytes(extent{c.bytes.end(), c.bytes.length}, c.sum); errors.Is(err, ErrDamaged) {
-			_ = s.patch(s.tiles, c.bytes.end(), t.append(nil, tileWidth)) // The first copy is good.
+			_ = s.patch(s.tiles, piece{c.bytes.end(), t.append(nil, tileWidth)}) // The first copy is good.
 		}
 	}
 	c, err := s.child(v, 0, n)

@@ -11,8 +11,8 @@ import (
 	"tally/internal/storage/disk"
 )
 
-// SetAsideDir holds, in numbered folders, the files that a node gave up because they were damaged.
-// What follows the damage may be the last copy of saved entries, so only the operator deletes them.
+// SetAsideDir holds, in numbered folders, the files that a node gave up because they were damaged, or for a snapshot.
+// What follows damage may be the last copy of saved entries, so only the operator deletes it.
 const SetAsideDir = "set-aside"
 
 // setAside keeps all that settle is about to cut off, and returns the folder, or "" if nothing is to go.
@@ -21,20 +21,24 @@ func (s *Store) setAside(r *recovery) (dir string, err error) {
 	if _, end := bounds(r.log); end <= r.end {
 		return "", nil
 	}
-	fsys := s.options.FS
 	if dir, err = s.newSetAside(); err != nil {
 		return "", err
 	}
 	if err := s.log.setAside(r.log, r.end, filepath.Join(dir, logDir)); err != nil {
 		return "", err
 	}
+	return dir, s.keepLabels(dir)
+}
+
+// keepLabels adds what makes files that are set aside a store again.
+func (s *Store) keepLabels(dir string) error {
 	for _, name := range checkpointNames {
-		if err := copyFile(fsys, s.path(name), filepath.Join(dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return "", err
+		if err := copyFile(s.options.FS, s.path(name), filepath.Join(dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
 		}
 	}
 	// The node may take part without these files. If they are put back, this empty head makes it count as having lost data.
-	return dir, disk.WriteFile(fsys, filepath.Join(dir, headName), nil)
+	return disk.WriteFile(s.options.FS, filepath.Join(dir, headName), nil)
 }
 
 func (s *Store) newSetAside() (string, error) {

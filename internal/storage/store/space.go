@@ -56,3 +56,9 @@ func (w *spaceWatch) check(s *Store, upkeepErr error, now time.Time) {
 		alarms.Clear("disk_filling")
 	}
 }
+
+// isFull reports that the last write or upkeep found no room.
+func (s *Store) isFull() bool {
+	upkept := s.upkept.Load()
+	return s.log.progress().full || upkept != nil && errors.Is(*upkept, ErrFull)
+}

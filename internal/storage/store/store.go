@@ -73,6 +73,8 @@ type Options struct {
 	Host string
 	// Archive answers reads from before First. The store saves to it and prunes only as UseArchive says.
 	Archive *archive.Archive
+	// OpenArchive opens the place that a snapshot's facts name, for a store that knows no archive yet.
+	OpenArchive func(place string) (*archive.Archive, error)
 	// Retain, which needs Archive, is how many bytes of log to keep. Older entries go once the
 	// archive holds them and SetFloor allows it. Zero keeps all.
 	Retain uint64
@@ -113,6 +115,7 @@ type Store struct {
 	growth  atomic.Uint64         // of the log stream, in bytes a second
 	upkept  atomic.Pointer[error] // how upkeep last ended
 	repairs repairs
+	lacking lacking
 
 	archiving archiving
 
@@ -123,6 +126,9 @@ type Store struct {
 	urgent  chan struct{} // a buffer's worth was
 	flushed chan struct{} // something was written
 	closed  func() error
+
+	fetching     context.Context // of what reads ask of peers and the archive
+	stopFetching context.CancelFunc
 }
 
 // Open opens or makes the store in a folder. All that it then holds is durable.
@@ -146,10 +152,12 @@ func openOnce(o Options, firstLook bool) (*Store, error) {
 	}
 	s := &Store{options: o, cluster: o.Genesis.ID(), dirty: make(chan struct{}, 1), urgent: make(chan struct{}, 1), flushed: make(chan struct{}, 1)}
 	s.idle = make(idleReaders, maxIdleReaders)
-	s.repairs.init()
+	s.repairs.requests = make(chan uint64, maxRequests)
+	s.lacking.files, s.lacking.found = map[Position]uint64{}, make(chan struct{}, 1)
 	s.archiving.report.Store(new(ArchiveReport))
 	s.UseArchive(ArchiveUse{Archive: o.Archive, Known: o.Retain > 0})
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.fetching, s.stopFetching = context.WithCancel(s.ctx)
 	s.closed = sync.OnceValue(s.close)
 	if err := s.recover(firstLook); err != nil {
 		s.cancel()
@@ -160,6 +168,9 @@ func openOnce(o Options, firstLook bool) (*Store, error) {
 	}
 	return s, nil
 }
+
+// StopFetching ends every read's wait for a peer or the archive, now and from now on. It is for a node that has begun to stop.
+func (s *Store) StopFetching() { s.stopFetching() }
 
 // Close syncs, writes a checkpoint so that the next Open has nothing to replay, and unlocks the folder.
 func (s *Store) Close() error { return s.closed() }
@@ -274,7 +285,7 @@ func (s *Store) Status() Status {
 	v, log, tiles := s.view.Load(), s.log.progress(), s.tiles.progress()
 	space, _ := s.options.FS.Space(s.options.Dir) // Zero shows that it is unknown.
 	return Status{
-		First: v.first(), Size: v.size, Archived: s.archiving.archived.Load(),
+		First: v.first(), Size: v.size, Archived: s.foundSize(),
 		Bytes:    uint64(log.end - log.start + tiles.end - tiles.start),
 		Written:  uint64(log.written - log.opened + tiles.written - tiles.opened),
 		Unsynced: uint64(log.end - log.synced),

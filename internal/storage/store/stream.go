@@ -193,12 +193,7 @@ func (s *stream) refuseWaiters() {
 	s.drained.Broadcast()
 }
 
-// patch overwrites damaged bytes with what they were, in memory too: the newest are read, and perhaps still to be written, from there.
-func (s *stream) patch(at Position, data []byte) error {
-	s.patchChunks(at, data)
-	return s.segments.patch(at, data)
-}
-
+// patchChunks repairs bytes in memory: the newest are read, and perhaps still to be written, from there.
 func (s *stream) patchChunks(at Position, data []byte) {
 	s.writing.Lock()
 	defer s.writing.Unlock()

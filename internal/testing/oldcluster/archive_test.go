@@ -150,7 +150,7 @@ func TestBarrierReadsAloneLetRetentionAct(t *testing.T) {
 	logtest.Must(reader.Entry(c.Context(), c.receipt.Index, client.Freshness{}))
 }
 
-func TestLearnersSendTheArchiveNothingAndEachObjectIsStoredOnce(t *testing.T) {
+func TestLearnersOnlyListTheArchiveAndEachObjectIsStoredOnce(t *testing.T) {
 	s3test.SetKeys(t)
 	server := s3test.NewMock(t)
 	c := testcluster.New(t, testcluster.Options{Learners: 3})
@@ -164,9 +164,9 @@ func TestLearnersSendTheArchiveNothingAndEachObjectIsStoredOnce(t *testing.T) {
 		n.Start(flags...)
 		n.AwaitReady()
 	}
-	before := server.Requests("learner")
+	before := server.RequestsOnEntries("learner")
 	c.Prune(c.Voters[0].Status().GetVerifiedIndex(), c.Learners...)
-	if sent, again := server.Requests("learner")-before, server.Overwrites(); sent > 0 || again > 0 {
-		t.Fatalf("the learners sent %d requests, and %d objects were stored again", sent, again)
+	if sent, again := server.RequestsOnEntries("learner")-before, server.Overwrites(); sent > 0 || again > 0 {
+		t.Fatalf("the learners sent %d requests on entries, and %d objects were stored again", sent, again)
 	}
 }

@@ -2,6 +2,7 @@ package oldcluster_test
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 
 	"tally/client"
@@ -13,6 +14,19 @@ import (
 func (c *old) takeArchiveAway(t *testing.T) (putBack func()) {
 	testkit.Must(t, os.Rename(c.archive, c.archive+".away"))
 	return func() { testkit.Must(t, os.Rename(c.archive+".away", c.archive)) }
+}
+
+// takePartsAway leaves the archive its label and its heads, and returns what puts the entries back.
+func (c *old) takePartsAway(t *testing.T) (putBack func()) {
+	parts, away := logtest.Must(filepath.Glob(filepath.Join(c.archive, "*/packs/*/[0-9]*.[0-9a-f]*"))), t.TempDir()
+	for _, part := range parts {
+		testkit.Must(t, os.Rename(part, filepath.Join(away, filepath.Base(part))))
+	}
+	return func() {
+		for _, part := range parts {
+			testkit.Must(t, os.Rename(filepath.Join(away, filepath.Base(part)), part))
+		}
+	}
 }
 
 func TestALearnerStaysStaleUntilASnapshotIsProvedToContinueItsLog(t *testing.T) {
@@ -44,7 +58,7 @@ func TestAVoterSaysWhenNobodyCanGiveItTheRecentIDs(t *testing.T) {
 	for _, n := range c.Voters {
 		n.Stop()
 	}
-	putBack := c.takeArchiveAway(t)
+	putBack := c.takePartsAway(t)
 	a.Wipe()
 	a.LoseMark()
 	a.Start("--peer", learner.Address)

@@ -23,7 +23,7 @@ var ErrExists = errors.New("the object exists")
 type Dial = func(ctx context.Context, network, address string) (net.Conn, error)
 
 // Bucket is a set of objects. Names are paths with slashes. It is safe for concurrent use,
-// also by several processes.
+// also by several processes. A call may outlive its caller's wait, so data must not be changed afterwards.
 type Bucket interface {
 	// Put stores data under name, replacing what was there.
 	Put(ctx context.Context, name string, data []byte) error
@@ -51,6 +51,6 @@ func OpenVia(location string, proxy Dial) (Bucket, error) {
 	case location == "" || strings.Contains(location, "://"):
 		return nil, fmt.Errorf("%q is neither a folder nor s3://BUCKET/PREFIX", location)
 	default:
-		return folder(location), nil
+		return &detached{inner: folder(location)}, nil
 	}
 }

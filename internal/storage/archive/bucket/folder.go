@@ -3,6 +3,7 @@ package bucket
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -20,8 +21,11 @@ import (
 // mounted, creating its path would put the only copy of the log on the wrong disk.
 type folder string
 
-// unfinished starts the name of a file that is still being written, or whose writer died.
-const unfinished = ".unfinished-"
+// Files whose names start with a dot are no objects.
+const (
+	unfinished = ".unfinished-" // it is still being written, or its writer died
+	unreadable = ".unreadable-" // it has been replaced
+)
 
 const pieceSize = 512 << 10
 
@@ -69,7 +73,7 @@ func (f folder) Put(ctx context.Context, name string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	err = errors.Join(writeInPieces(file, data), file.Chmod(0o640), file.Sync(), file.Close())
+	err = errors.Join(writeInPieces(ctx, file, data), file.Chmod(0o640), file.Sync(), file.Close(), f.keepIfUnreadable(name), ctx.Err())
 	if err == nil {
 		// A crash before this leaves only an unfinished file, which nothing reads.
 		err = os.Rename(file.Name(), f.path(name))
@@ -80,8 +84,16 @@ func (f folder) Put(ctx context.Context, name string, data []byte) error {
 	return f.syncParents(name)
 }
 
+// keepIfUnreadable gives a second name to a file that is about to be replaced unread. It may be another history's, or readable tomorrow.
+func (f folder) keepIfUnreadable(name string) error {
+	if _, err := os.ReadFile(f.path(name)); !disk.IsUnreadable(err) {
+		return nil
+	}
+	return os.Link(f.path(name), f.path(path.Join(path.Dir(name), unreadable+path.Base(name)+"-"+rand.Text())))
+}
+
 // writeInPieces waits for the disk after each piece, so that a log on the same disk never has to wait behind a whole object.
-func writeInPieces(file *os.File, data []byte) error {
+func writeInPieces(ctx context.Context, file *os.File, data []byte) error {
 	offset := int64(0)
 	for piece := range slices.Chunk(data, pieceSize) {
 		if _, err := file.Write(piece); err != nil {
@@ -91,6 +103,7 @@ func writeInPieces(file *os.File, data []byte) error {
 			return err
 		}
 		offset += int64(len(piece))
+		noteProgress(ctx)
 	}
 	return nil
 }
@@ -157,7 +170,7 @@ func (f folder) List(_ context.Context, dir string) ([]string, error) {
 	}
 	var names []string
 	for _, file := range files {
-		if !strings.HasPrefix(file.Name(), unfinished) {
+		if !strings.HasPrefix(file.Name(), ".") {
 			names = append(names, file.Name())
 		}
 	}

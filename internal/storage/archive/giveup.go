@@ -1,0 +1,54 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+)
+
+// ranges are runs of packs, each from its first up to its end.
+type ranges [][2]uint64
+
+func (r ranges) holds(pack uint64) bool {
+	return slices.ContainsFunc(r, func(run [2]uint64) bool { return run[0] <= pack && pack < run[1] })
+}
+
+func (a *Archive) givenUpFolder() string { return a.origin.String() + "/given-up" }
+
+// GiveUp records an operator's word that the entries from one index up to another are lost for good, so that their
+// absence no longer stops saving and pruning. It deletes nothing, and no node drops its own copy because of it.
+// The word is kept in the archive and not in the log, since full disks may have stopped the log.
+func (a *Archive) GiveUp(ctx context.Context, from, to uint64) error {
+	if from >= to || from%PackSize != 0 || to%PackSize != 0 {
+		return fmt.Errorf("%d up to %d is not a range of whole packs: both must be multiples of %d, the first less than the second", from, to, PackSize)
+	}
+	if err := a.Identify(ctx); err != nil {
+		return err
+	}
+	return a.ensure(ctx, fmt.Sprintf("%s/%020d-%020d", a.givenUpFolder(), from, to), []byte("given up\n"), nil)
+}
+
+func (a *Archive) givenUp(ctx context.Context) (given ranges, _ error) {
+	names, err := a.objects.List(ctx, a.givenUpFolder())
+	for _, name := range names {
+		var from, to uint64
+		if _, err := fmt.Sscanf(name, "%d-%d", &from, &to); err == nil {
+			given = append(given, [2]uint64{from / PackSize, to / PackSize})
+		}
+	}
+	return given, err
+}
+
+// unknown stands in a summary for a subtree that was given up, and that no later proof needs by itself.
+var unknown = node{ids: span{math.MinInt64, math.MaxInt64}}
+
+// standIn is the summary of a lost pack, as far as the anchor at its end tells it. Any id may lie in what was lost.
+func standIn(anchor Anchor) summary {
+	s := slices.Repeat(summary{unknown}, summaryLength(anchor.Size()/PackSize-1))
+	results := anchor.Results.Peaks()
+	for i, peak := range anchor.Entries.Peaks() {
+		s[i].hashes[EntryTree], s[i].hashes[ResultTree] = peak, results[i]
+	}
+	return s
+}

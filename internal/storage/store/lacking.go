@@ -1,0 +1,204 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"tally/internal/base/wait"
+	"tally/internal/storage/disk"
+)
+
+// A file of the log that is gone or short gets an empty one beside it, with this suffix, until its entries are all back.
+// A repair gives the file its length before that, so the next start could not tell.
+const mendingSuffix = ".mending"
+
+const alarmDamaged = "disk_damaged"
+
+// lacking is the files of the log that are being mended, by first position.
+type lacking struct {
+	mu    sync.Mutex
+	files map[Position]uint64 // how often each was found short, so that a new loss is not taken for the one just mended
+	found chan struct{}
+}
+
+func (l *lacking) list() map[Position]uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return maps.Clone(l.files)
+}
+
+// Whole reports that no file of the log is known to lack entries. Until then the node does not count as a copy of the log.
+func (s *Store) Whole() bool {
+	s.lacking.mu.Lock()
+	defer s.lacking.mu.Unlock()
+	return len(s.lacking.files) == 0
+}
+
+func (s *Store) mendingName(start Position) string {
+	return strings.TrimSuffix(s.log.name(start), segmentSuffix) + mendingSuffix
+}
+
+// noteLacking has the files that hold some positions mended. On a full disk only this run remembers them.
+func (s *Store) noteLacking(positions ...Position) error {
+	l := &s.lacking
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, at := range positions {
+		start := at - at%s.log.length
+		if l.files[start]++; l.files[start] > 1 {
+			continue
+		}
+		s.options.Alarms.Raise(alarmDamaged, fmt.Sprintf("%d files of the log are gone or cut short, such as %s.", len(l.files), s.log.name(start)),
+			"The node copies their entries back from its peers or the archive. Take no other voter's data away until this alarm has ended.")
+		wait.Nudge(l.found)
+		if err := disk.Overwrite(s.options.FS, s.mendingName(start), nil); err != nil && !disk.IsFull(err) {
+			return err
+		}
+	}
+	return nil
+}
+
+// shortFiles compares the files with a checkpoint. It returns what they lack of the part of the stream that it needs, and where that starts.
+func (s *Store) shortFiles(r *recovery) (short []extent, from Position) {
+	if r.view.first() > 0 {
+		var err error
+		if from, err = s.lowestFrom(r.view, r.view.first()); err != nil {
+			from, _ = bounds(r.log) // The index has raised its own alarm.
+		}
+	}
+	from = min(from, r.label.synced)
+	return s.log.shortOf(r.log, from, r.label.synced), from
+}
+
+// shortOf returns what the files lack between two positions.
+func (s *segments) shortOf(files []extent, from, to Position) (short []extent) {
+	lengths := make(map[Position]Position, len(files))
+	for _, f := range files {
+		lengths[f.at] = Position(f.length)
+	}
+	for start := from - from%s.length; from < to && start < to; start += s.length {
+		if want, has := min(s.length, to-start), lengths[start]; has < want {
+			short = append(short, extent{start + has, uint32(want - has)})
+		}
+	}
+	return short
+}
+
+func startsOf(extents []extent) (starts []Position) {
+	for _, e := range extents {
+		starts = append(starts, e.at)
+	}
+	return starts
+}
+
+// isMostlyGone reports that the files have lost so much that copying the log anew is the better way back. That also brings its certificates.
+func (s *Store) isMostlyGone(r *recovery) bool {
+	short, from := s.shortFiles(r)
+	lost := Position(0)
+	for _, e := range short {
+		lost += Position(e.length)
+	}
+	return lost > (r.label.synced-from)/2
+}
+
+// resumeMending notes the files that a start has found short, and those that an earlier run had not finished.
+func (s *Store) resumeMending(r *recovery) error {
+	files, err := s.options.FS.List(s.log.dir)
+	starts := startsOf(r.short)
+	for _, f := range files {
+		digits, marks := strings.CutSuffix(f.Name, mendingSuffix)
+		if start, err := strconv.ParseUint(digits, 16, 63); marks && err == nil {
+			starts = append(starts, Position(start))
+		}
+	}
+	return errors.Join(err, s.noteLacking(starts...))
+}
+
+// keepWhole mends the files that lack entries, as fast as copies come.
+func (s *Store) keepWhole() {
+	for s.pause(retryDelay, s.lacking.found) {
+		if !s.Whole() {
+			_ = s.reportRepair(s.mendFiles())
+		}
+	}
+}
+
+// mendFiles tries each file once, in order.
+func (s *Store) mendFiles() (failures error) {
+	files := s.lacking.list()
+	for _, start := range slices.Sorted(maps.Keys(files)) {
+		err := s.mendFile(start)
+		if err == nil {
+			err = s.noteMended(start, files[start])
+		}
+		if failures == nil {
+			failures = err
+		}
+	}
+	return failures
+}
+
+// mendFile goes on past a tile that it cannot mend, since the others may still have a copy.
+func (s *Store) mendFile(start Position) (failed error) {
+	v := s.view.Load()
+	mayLieIn := func(level int, n uint64) bool {
+		if n >= v.size>>((level+1)*tileHeight) {
+			return true
+		}
+		c, err := s.child(v, level, n)
+		return err != nil || c.lowest < start+s.log.length && (c.block == 0 || c.block >= start)
+	}
+	for n := v.first() / tileWidth; n*tileWidth < v.size && s.ctx.Err() == nil; n++ {
+		if !mayLieIn(1, n/tileWidth) {
+			n |= tileWidth - 1
+		} else if mayLieIn(0, n) {
+			if err := s.mendEntries(n); failed == nil && err != nil {
+				failed = s.reportRepair(err)
+			}
+		}
+	}
+	return errors.Join(failed, s.ctx.Err())
+}
+
+// noteMended gives a file its length, since its end may have held no entry, and then removes its mark.
+func (s *Store) noteMended(start Position, losses uint64) error {
+	s.checkpointing.Lock() // Retention deletes files under it.
+	defer s.checkpointing.Unlock()
+	if p := s.log.progress(); start >= p.start-p.start%s.log.length && start < p.written {
+		if err := s.log.lengthen(start, min(s.log.length, p.written-start)); err != nil {
+			return err
+		}
+	}
+	l := &s.lacking
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.files[start] != losses {
+		return nil
+	}
+	if err := s.options.FS.Remove(s.mendingName(start)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	delete(l.files, start)
+	return s.options.FS.SyncDir(s.log.dir)
+}
+
+// lengthen makes a file at least so long.
+func (s *stream) lengthen(start, length Position) error {
+	s.writing.Lock() // A flush may be making it longer still.
+	defer s.writing.Unlock()
+	f, err := s.create(start)
+	if err != nil {
+		return err
+	}
+	size, err := f.Size()
+	if err == nil && size < int64(length) {
+		err = errors.Join(f.Truncate(int64(length)), f.Sync())
+	}
+	return errors.Join(err, f.Close())
+}

@@ -1,0 +1,67 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"tally/internal/storage/disk"
+	testkit "tally/internal/testing/kit"
+	"tally/verify"
+)
+
+func TestAStoreIsNotWholeUntilItsLostFilesAreBack(t *testing.T) {
+	h := newHistory(2000, 30)
+	fsys, s := h.stopped(t)
+	testkit.Must(t, errors.Join(fsys.Remove(s.log.name(0)), fsys.Remove(s.log.name(s.log.length))))
+	o, withheld := h.options(fsys), true
+	o.Fetch = func(ctx context.Context, from, to uint64) ([]verify.Entry, error) {
+		if withheld && from == 0 {
+			return nil, errors.New("no peer")
+		}
+		return h.fetch(ctx, from, to)
+	}
+	for range 2 { // The second start finds files of the right length, with a hole.
+		if s = open(t, o); s.Whole() || !hasAlarm(o, alarmDamaged) {
+			t.Fatalf("it counts as whole; %v", o.Alarms.List())
+		}
+		if s.mendFiles() == nil || s.Whole() {
+			t.Fatal("it counts as whole without its first entries")
+		}
+		testkit.Must(t, errors.Join(s.log.lengthen(0, s.log.length), s.Close()))
+	}
+	withheld, s = false, open(t, o)
+	if testkit.Must(t, s.reportRepair(s.mendFiles())); !s.Whole() || hasAlarm(o, alarmDamaged) {
+		t.Fatalf("it does not count as whole; %v", o.Alarms.List())
+	}
+	if s = open(t, h.options(fsys.Crash(nil))); !s.Whole() {
+		t.Fatal("the next start misses the files again")
+	}
+	h.check(t, s, 0)
+}
+
+func TestAPrunedStoreMissesOnlyTheFilesThatItKeeps(t *testing.T) {
+	h, fsys, first := prunedPastAHighTile(t, 16<<10)
+	s := open(t, h.options(fsys))
+	if !s.Whole() {
+		t.Fatal("it misses what it has pruned")
+	}
+	at := slotOf(t, s, first).bytes.at
+	testkit.Must(t, errors.Join(s.Close(), fsys.Remove(s.log.name(at-at%s.log.length))))
+	if open(t, h.options(fsys)).Whole() {
+		t.Fatal("it counts as whole without its first file")
+	}
+}
+
+func TestAStoreThatHasLostItsLogClaimsNoEntries(t *testing.T) {
+	h, fsys := newHistory(900, 30), disk.NewMem()
+	s := open(t, h.options(fsys))
+	h.fill(t, s)
+	s.Stage([]byte("vote"))
+	testkit.Must(t, errors.Join(s.Close(), disk.RemoveAll(fsys, logPath)))
+	if s = open(t, h.options(fsys)); !s.Damaged() || s.Size() != 0 {
+		t.Fatalf("it claims %d entries; damaged: %v", s.Size(), s.Damaged())
+	}
+	h.fill(t, s)
+	h.checkFeed(t, s, 1)
+}

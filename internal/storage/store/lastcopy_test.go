@@ -1,0 +1,180 @@
+package store
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tally/internal/storage/archive"
+	"tally/internal/storage/disk"
+	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
+)
+
+// archived returns an archive with all five packs, and the store that has saved them and dropped none.
+func (h *history) archived(t *testing.T) (*flaky, *Store) {
+	objects := newBucket(t)
+	s := h.keeping(t, "a", objects)
+	s.SetAgreed(s.Size())
+	testkit.Must(t, retainAll(s))
+	return objects, s
+}
+
+// follow has a store go by the voters' finding, as a learner does.
+func follow(s *Store, checked uint64, doubted bool) {
+	s.UseArchive(ArchiveUse{Archive: s.options.Archive, Known: true, Checked: checked, Doubted: doubted})
+	s.SetFloor(s.Size())
+}
+
+// retainAWhile takes a dozen steps, with time for every retry. It needs a bubble.
+func retainAWhile(s *Store) (err error) {
+	for range 12 {
+		err = retainAll(s)
+		time.Sleep(checkInterval)
+	}
+	return err
+}
+
+func TestWhatIsSpoiltBeforeItIsPrunedIsSavedAgain(t *testing.T) {
+	h := forgetfulHistory(100)
+	for _, pattern := range []string{"*04096.[0-9a-f]*", "*04096.head", "*16384.head"} {
+		synctest.Test(t, func(t *testing.T) {
+			objects, s := h.archived(t)
+			testkit.Must(t, os.Truncate(objects.objects("packs/*/" + pattern)[0], 0))
+			s.SetFloor(s.Size())
+			if testkit.Must(t, retainAWhile(s)); s.First() != 4*pack {
+				t.Fatalf("with %s spoilt: %+v", pattern, s.Status())
+			}
+			h.check(t, s, 0)
+		})
+	}
+}
+
+func TestAFollowerDropsNothingOnAnOldFinding(t *testing.T) {
+	h := forgetfulHistory(100)
+	synctest.Test(t, func(t *testing.T) {
+		objects, _ := h.archived(t)
+		s := h.keeping(t, "learner", objects)
+		follow(s, 5*pack, false)
+		origin := objects.objects("")[0]
+		testkit.Must(t, os.Rename(origin, origin+".away"))
+		if testkit.WantError(t, retainAWhile(s), archive.ErrUnlabelled); s.First() > 0 {
+			t.Fatalf("it pruned into a bare mount point: %+v", s.Status())
+		}
+		testkit.Must(t, os.Rename(origin+".away", origin))
+		testkit.Must(t, os.Remove(objects.objects("packs/*/*04096.[0-9a-f]*")[0]))
+		if testkit.Must(t, retainAWhile(s)); s.First() != 4*pack {
+			t.Fatalf("%+v", s.Status())
+		}
+		h.check(t, s, 0) // It has put its copy of the missing part back.
+	})
+}
+
+func TestAKeepersOwnCheckOverridesALoggedDoubt(t *testing.T) {
+	h := forgetfulHistory(100)
+	_, s := h.archived(t)
+	s.UseArchive(ArchiveUse{Archive: s.options.Archive, Keep: true, Known: true, Doubted: true})
+	s.SetFloor(s.Size())
+	if testkit.Must(t, retainAll(s)); s.First() != 4*pack {
+		t.Fatalf("%+v", s.Status())
+	}
+}
+
+func TestAFullFollowerComparesForItself(t *testing.T) {
+	h, fsys := forgetfulHistory(100), disk.NewMem()
+	objects, _ := h.archived(t)
+	s := open(t, h.retaining(fsys, objects))
+	for n := range 40 {
+		testkit.Must(t, h.add(s, n))
+	}
+	testkit.Must(t, s.checkpoint())
+	follow(s, 0, true)
+	if testkit.Must(t, retainAll(s)); s.First() > 0 {
+		t.Fatalf("%+v", s.Status())
+	}
+	_, used := files(t, fsys, testDir)
+	fsys.SetCapacity(used)
+	h.fill(t, s)
+	testkit.WantError(t, s.Sync(), ErrFull)
+	testkit.Must(t, errors.Join(retainAll(s), s.Sync()))
+	h.check(t, s, 0)
+}
+
+func TestASmallDiskThatFillsHasACheckpointToPruneTo(t *testing.T) {
+	h, fsys := forgetfulHistory(100), disk.NewMem()
+	fsys.SetCapacity(3 << 20)
+	s := open(t, h.retaining(fsys, newBucket(t)))
+	n := 0
+	for ; s.upkeep(true) == nil && n < len(h.verified); n++ {
+		testkit.Must(t, h.add(s, n))
+	}
+	_, used := files(t, fsys, testDir)
+	fsys.SetCapacity(used)
+	s.Stage(make([]byte, 64<<10))
+	testkit.WantError(t, s.Sync(), ErrFull)
+	s.SetFloor(s.Size())
+	if testkit.Must(t, retainAll(s)); s.First() == 0 {
+		t.Fatalf("%+v", s.Status())
+	}
+}
+
+func TestASnapshotSetsTheOldLogAsideUntilTheArchiveHasIt(t *testing.T) {
+	h := forgetfulHistory(100)
+	for _, role := range []string{"no retention", "keeper", "follower"} {
+		synctest.Test(t, func(t *testing.T) {
+			objects, _ := h.archived(t)
+			fsys, aside := disk.NewMem(), filepath.Join(testDir, SetAsideDir, "1")
+			o := h.retaining(fsys, objects)
+			if role == "no retention" {
+				o.Retain = 0
+			}
+			s := open(t, o)
+			for n := range 30 {
+				testkit.Must(t, h.add(s, n))
+			}
+			held, part := s.Size(), objects.objects("packs/*/*04096.[0-9a-f]*")[0]
+			s.Release(endless)
+			testkit.Must(t, errors.Join(os.Rename(part, objects.dir+"/away"), s.Install(h.anchor(4*pack+7), h.Handovers)))
+			if h.fill(t, s); role == "follower" {
+				follow(s, 5*pack, false)
+			}
+			_ = retainAWhile(s)
+			old := h.options(fsys.Crash(nil))
+			old.Dir = aside
+			if kept := open(t, old); kept.Size() != held {
+				t.Fatalf("%s: %d of %d entries are set aside", role, kept.Size(), held)
+			} else {
+				h.check(t, kept, 0)
+			}
+			testkit.Must(t, errors.Join(os.Rename(objects.dir+"/away", part), retainAWhile(s)))
+			if left := len(logtest.Must(fsys.List(filepath.Dir(aside)))) > 0; left != (o.Retain == 0) {
+				t.Fatalf("%s: the old log is still there: %v", role, left)
+			}
+		})
+	}
+}
+
+func TestANewArchiveIsUsedOnceWhatWasLostIsGivenUp(t *testing.T) {
+	h := forgetfulHistory(100)
+	for _, lost := range []uint64{pack, 2 * pack, 3 * pack} {
+		synctest.Test(t, func(t *testing.T) {
+			objects, s := h.archived(t)
+			s.SetFloor(lost)
+			testkit.Must(t, errors.Join(retainAll(s), os.RemoveAll(objects.objects("")[0]), s.options.Archive.Label(t.Context())))
+			s.SetFloor(s.Size())
+			if testkit.WantError(t, retainAWhile(s), archive.ErrMissing); s.First() != lost {
+				t.Fatalf("%+v", s.Status())
+			}
+			testkit.Must(t, errors.Join(s.options.Archive.GiveUp(t.Context(), 0, lost), retainAWhile(s), s.Close()))
+			if s = open(t, h.retaining(s.options.FS, objects)); s.First() != 4*pack {
+				t.Fatalf("%+v", s.Status())
+			}
+			h.check(t, s, lost)
+			_, _, err := s.Lookup(h.Entries[7].ID)
+			testkit.WantError(t, err, ErrPruned)
+		})
+	}
+}

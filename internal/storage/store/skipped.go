@@ -1,0 +1,210 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"tally/internal/base/wire"
+	"tally/internal/storage/archive"
+	"tally/internal/storage/disk"
+)
+
+// A snapshot takes the place of a log that may be the last copy of some entries. So that log is set aside, with a note,
+// and only retention deletes it, by the rule by which it prunes. The note has the first name until the log's files have been moved.
+const (
+	skippingName = "skipping"
+	skippedName  = "skipped"
+	skipVersion  = 1
+)
+
+// skip is a log that a snapshot has replaced, or is about to.
+type skip struct {
+	dir        string
+	moved      bool
+	first      uint64
+	end        Anchor
+	log, tiles Position // the files that end by these positions are moved, and the later ones were copied
+}
+
+func (k skip) encode() []byte {
+	w := wire.Writer{skipVersion}
+	w.U64(k.first)
+	w.U64(uint64(k.log))
+	w.U64(uint64(k.tiles))
+	return seal(appendAnchor(w, k.end))
+}
+
+func parseSkip(file []byte) (k skip, ok bool) {
+	data, ok := unseal(file)
+	r := wire.NewReader(data)
+	r.Version("the note of a skipped log", skipVersion)
+	k.first, k.log, k.tiles, k.end = r.U64(), Position(r.U64()), Position(r.U64()), readAnchor(r)
+	return k, ok && r.Done() == nil
+}
+
+// skips lists them, oldest first. A folder with a damaged note is left to the operator.
+func (s *Store) skips() (skips []skip, _ error) {
+	folders, err := s.options.FS.List(s.path(SetAsideDir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	var numbers []int
+	for _, f := range folders {
+		if n, err := strconv.Atoi(f.Name); err == nil && f.IsDir {
+			numbers = append(numbers, n)
+		}
+	}
+	slices.Sort(numbers)
+	for _, n := range numbers {
+		dir := filepath.Join(s.path(SetAsideDir), strconv.Itoa(n))
+		for _, name := range []string{skippingName, skippedName} {
+			file, err := disk.ReadFile(s.options.FS, filepath.Join(dir, name))
+			if err != nil && !disk.IsLost(err) {
+				return nil, err
+			}
+			if k, ok := parseSkip(file); ok {
+				k.dir, k.moved = dir, name == skippedName
+				skips = append(skips, k)
+			}
+		}
+	}
+	return skips, err
+}
+
+// PrepareInstall does the part of Install that needs room, and changes nothing in the log.
+// It returns the folder that will keep the entries, or "" if there are none.
+func (s *Store) PrepareInstall() (dir string, err error) {
+	v := s.view.Load()
+	if v.first() == v.size {
+		return "", nil
+	}
+	end, err := s.Anchor(v.size)
+	if err != nil {
+		return "", err
+	}
+	skips, err := s.skips()
+	if err != nil {
+		return "", err
+	}
+	if i := slices.IndexFunc(skips, func(k skip) bool { return !k.moved && k.end.Size() == v.size }); i >= 0 {
+		return skips[i].dir, nil
+	}
+	if err := s.checkpoint(); err != nil {
+		return "", err
+	}
+	s.checkpointing.Lock()
+	defer s.checkpointing.Unlock()
+	if dir, err = s.newSetAside(); err != nil {
+		return "", err
+	}
+	c := s.saved
+	k := skip{dir: dir, first: c.view.first(), end: end, log: c.journal, tiles: c.tiles}
+	err = errors.Join(s.log.copyFrom(k.log, filepath.Join(dir, logDir)), s.tiles.copyFrom(k.tiles, filepath.Join(dir, indexDir)), s.keepLabels(dir))
+	if err == nil { // A crash before this leaves only copies.
+		err = disk.WriteFile(s.options.FS, filepath.Join(dir, skippingName), k.encode())
+	}
+	if err != nil {
+		return "", errors.Join(err, disk.RemoveAll(s.options.FS, dir))
+	}
+	return dir, nil
+}
+
+// copyFrom copies the files from the one that holds a position on into dir.
+func (s *segments) copyFrom(at Position, dir string) error {
+	files, err := listSegments(s.fs, s.dir)
+	err = errors.Join(err, s.fs.MkdirAll(dir))
+	for _, f := range files {
+		if name := s.name(f.at); err == nil && f.at+s.length > at && f.length > 0 {
+			err = copyFile(s.fs, name, filepath.Join(dir, filepath.Base(name)))
+		}
+	}
+	return err
+}
+
+// moveSkipped takes the files of skipped logs away from before two positions, where all is about to be deleted.
+// A crash part of the way leaves the note, and the next Open moves the rest. The caller holds checkpointing.
+func (s *Store) moveSkipped(first uint64, log, tiles Position) error {
+	skips, err := s.skips()
+	if err != nil {
+		return err
+	}
+	for _, k := range skips {
+		if k.moved {
+			continue
+		}
+		err := errors.Join(s.log.moveBefore(min(log, k.log), filepath.Join(k.dir, logDir)), s.tiles.moveBefore(min(tiles, k.tiles), filepath.Join(k.dir, indexDir)))
+		if err == nil && first >= k.end.Size() && log >= k.log {
+			err = errors.Join(s.options.FS.Rename(filepath.Join(k.dir, skippingName), filepath.Join(k.dir, skippedName)), s.options.FS.SyncDir(k.dir))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// moveBefore moves the files that end at or before a position into dir.
+func (s *segments) moveBefore(at Position, dir string) error {
+	files, err := listSegments(s.fs, s.dir)
+	err = errors.Join(err, s.fs.MkdirAll(dir))
+	for _, f := range files {
+		if name := s.name(f.at); err == nil && f.at+s.length <= at {
+			err = s.fs.Rename(name, filepath.Join(dir, filepath.Base(name)))
+		}
+	}
+	return errors.Join(err, s.fs.SyncDir(dir), s.fs.SyncDir(s.dir))
+}
+
+// readBack is how far the archive has been seen to hold a skipped log.
+type readBack struct {
+	dir  string
+	next uint64
+}
+
+// dropSkipped takes a step towards deleting the oldest skipped log.
+func (s *Store) dropSkipped(use ArchiveUse) (more bool, err error) {
+	skips, err := s.skips()
+	i := slices.IndexFunc(skips, func(k skip) bool { return k.moved && k.end.Size() <= s.archivedSize() })
+	if i < 0 {
+		return false, err
+	}
+	k, state := skips[i], &s.archiving
+	switch {
+	case use.Keep && !s.options.Thin:
+		more, err = s.readBackPack(use.Archive, k)
+	case state.skipped.due(true):
+		err = s.list(&state.skipped, use.Archive, k.first, k.end.Size())
+	default:
+		err = state.skipped.err
+	}
+	if err != nil {
+		return false, fmt.Errorf("the entries in %s: %w", k.dir, err)
+	} else if more {
+		return true, nil
+	}
+	state.readBack = readBack{}
+	s.checkpointing.Lock()
+	defer s.checkpointing.Unlock()
+	return false, disk.RemoveAll(s.options.FS, k.dir) // It goes by name, so the note is last.
+}
+
+// readBackPack reads the next pack of a skipped log from the archive, and reports whether any is left.
+func (s *Store) readBackPack(a *archive.Archive, k skip) (more bool, err error) {
+	defer s.archiving.await()()
+	r := &s.archiving.readBack
+	if r.dir != k.dir {
+		*r = readBack{k.dir, k.first}
+	}
+	to := min(k.end.Size(), r.next-r.next%archive.PackSize+archive.PackSize)
+	if err := a.ReadBack(s.ctx, k.end, r.next, to); err != nil {
+		return false, err
+	}
+	if r.next = to; to < k.end.Size() {
+		return true, nil
+	}
+	return false, a.CheckRange(s.ctx, k.first, to) // The first packs were read a while ago.
+}
