@@ -137,7 +137,7 @@ type Counts struct {
 // Status describes the sending half of a link.
 type Status struct {
 	Counts
-	Ready          bool          // packets have got through both ways
+	Ready          bool          // packets have got through both ways, and a full one this way
 	Unacknowledged int           // bytes sent
 	Backlog        int           // bytes written and not yet sent
 	Rate           float64       // the bytes a second that it may send
@@ -153,7 +153,7 @@ type Status struct {
 func (e *Engine) Status(now time.Duration) Status {
 	s := &e.sender
 	return Status{
-		Counts: e.counts, Ready: s.trips.known(), Unacknowledged: int(s.cutTo - s.stream.first), Backlog: s.unsent(), Rate: s.control.rate(&s.trips), Congested: !s.control.calm, RoundTrip: s.trips.smooth,
+		Counts: e.counts, Ready: s.sizes.tested, Unacknowledged: int(s.cutTo - s.stream.first), Backlog: s.unsent(), Rate: s.control.rate(&s.trips), Congested: !s.control.calm, RoundTrip: s.trips.smooth,
 		Stalled: s.stalled(now), Loss: s.control.lossy(), Flows: s.flows.working(), PacketSize: s.sizes.largest,
 	}
 }

@@ -193,3 +193,32 @@ func BenchmarkBothEnds(b *testing.B) {
 		})
 	}
 }
+
+func withAVotersPatience(c *Config) { c.Buffer, c.Patience = 16<<20, 2500*ms }
+
+func TestFlowsWhoseRoutesDropFullPacketsStayRested(t *testing.T) {
+	for tunnelled := 2; tunnelled < Flows; tunnelled++ {
+		var p path
+		for flow := range tunnelled {
+			p.narrower[Flows-1-flow] = 1400
+		}
+		w := newWorld(t, 1, wide(p), withAVotersPatience)
+		a := w.ends[0]
+		w.run(time.Second)
+		a.vote(voterRate, 10*time.Second)
+		w.run(10 * time.Second)
+		if rate := float64(a.peer.read) / 10; a.Err() != nil || rate < 0.95*voterRate {
+			t.Errorf("with %d flows in a tunnel it carries %.1f MB/s: %v", tunnelled, rate/1e6, a.Err())
+		}
+	}
+}
+
+func TestALinkIsNotReadyUntilAFullPacketHasCrossedIt(t *testing.T) {
+	w := newWorld(t, 1, wide(path{mtu: BasePacket - 100}), withAVotersPatience)
+	for range 100 {
+		w.run(100 * ms)
+		if a := w.ends[0]; a.Status(a.clock()).Ready {
+			t.Fatal("it is ready, and would swallow a voter's messages")
+		}
+	}
+}

@@ -21,6 +21,11 @@ type flow struct {
 	struckTurn uint32
 	strikes    int
 
+	// A flow's route may take only smaller packets than the others'. A bare probe would then end each rest in vain.
+	crossed int // its largest packet that was acknowledged since its last rest
+	doubted int // the size that it lost before that rest, unless as large a one had crossed
+	needs   int // the size that ends this rest: one that it has lost before two rests in a row, and never carried between them
+
 	sentAt, probeAfter time.Duration
 	heard              [2]uint64 // one more than the newest number that came on it, of data and of acks
 }
@@ -59,9 +64,10 @@ func (fs *flows) working() (n int) {
 
 func (fs *flows) acknowledged(p *packet, number uint64) {
 	f := &fs[p.flow]
-	if number < f.acked {
+	if number < f.acked || p.size < f.needs {
 		return
 	}
+	f.crossed, f.needs = max(f.crossed, p.size), 0
 	if !f.works {
 		f.load = fs[fs.pick()].load
 	}
@@ -75,8 +81,21 @@ func (fs *flows) lost(p *packet, number uint64) {
 	}
 	f.struckTurn, f.strikes = p.turn, f.strikes+1
 	if f.strikes == maxStrikes {
-		f.works, f.probeAfter = false, firstProbe
+		f.rest(p.size)
 	}
+}
+
+// rest takes a flow out of use, after the loss of a packet of this size.
+func (f *flow) rest(size int) {
+	switch {
+	case size <= f.crossed:
+		f.doubted = 0
+	case f.doubted > f.crossed:
+		f.needs = max(size, f.doubted)
+	default:
+		f.doubted = size
+	}
+	f.works, f.crossed, f.probeAfter = false, 0, firstProbe
 }
 
 func (f *flow) probeDue() time.Duration {

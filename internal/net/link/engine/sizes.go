@@ -21,6 +21,7 @@ const (
 // because a symbol keeps its size when it is sent again. If the path shrinks, the link stalls and fails.
 type sizes struct {
 	largest int
+	tested  bool // a probe of at least BasePacket has got through
 	tries   int
 	due     time.Duration
 }
@@ -32,8 +33,14 @@ func (s *sizes) try(now time.Duration, limit int) (sizes []int) {
 	}
 	s.tries++
 	s.due = now + sizeRevisit
-	if s.tries < sizeTries {
+	switch {
+	case s.tries < sizeTries:
 		s.due = now + sizeRetry
+	case !s.tested:
+		s.due = now + sizeTries*sizeRetry
+	}
+	if !s.tested && (s.tries > 1 || limit < ladder[0]) {
+		sizes = append(sizes, BasePacket)
 	}
 	for _, size := range ladder {
 		if size > s.largest && size <= limit {
@@ -41,4 +48,9 @@ func (s *sizes) try(now time.Duration, limit int) (sizes []int) {
 		}
 	}
 	return sizes
+}
+
+// crossed notes a probe that got through.
+func (s *sizes) crossed(size int) {
+	s.largest, s.tested = max(s.largest, size), s.tested || size >= BasePacket
 }
