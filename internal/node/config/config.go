@@ -49,6 +49,14 @@ type Access struct {
 const minMemory Size = 256 << 20
 
 // Node is the settings of a voter or learner.
+//
+// Thin saves a learner the link and disk that attachments take: 16 thin learners kept up on links of 50 Mbit/s
+// (journal/pool-runs.md), and the saving itself was not measured. It is off because a thin learner must ask another
+// node for each attachment, and its backup restores no full node. Turn it on for a branch with a narrow link.
+//
+// Retain bounds the disk that the log takes. It gains no speed: one run with it had a p99 of 55.6 ms, against 36 at
+// best without, before its deletions were paced (journal/retention-and-latency.md). It is off because the archive then
+// holds the only copy of old entries. Turn it on, with an archive that is itself backed up, before the log outgrows the disk.
 type Node struct {
 	Access
 	Data    string   `json:"data"`               // the data folder

@@ -99,6 +99,8 @@ func (f *readFlags) addNode(command *cobra.Command) {
 func (f *readFlags) add(command *cobra.Command) *cobra.Command {
 	f.addNode(command)
 	flags := command.Flags()
+	// This saves a barrier, about 25 ms (journal/proved-statements.md), and needs no quorum. It is off because the
+	// answer may miss saved commands. Turn it on while no two voters are up, or where an old answer does no harm.
 	flags.BoolVar(&f.stale, "stale", false, "take what the node has now, without the barrier that makes a read see every saved command")
 	flags.Uint64Var(&f.limit.MinIndex, "min-index", 0, "in place of the barrier, wait until the node has verified this many entries")
 	flags.DurationVar(&f.limit.MaxStaleness, "max-staleness", 0, "in place of the barrier, refuse a node that is further behind than this")

@@ -47,6 +47,8 @@ With --unproved or --stale it answers at once, and says which part is only the n
   tally balance 100 --unproved --max-staleness 1s --json`,
 	}
 	command.Flags().Var(&at, "before", "the balance just before this index, date or time")
+	// This saves the wait for a state hash: 542 ms in one call, and 1.0 s each back to back (journal/proved-statements.md).
+	// It is off because the newest part of the balance is then one node's word. Turn it on where nothing is paid on the answer.
 	command.Flags().BoolVar(&unproved, "unproved", false, "do not wait for the next state hash")
 	command.MarkFlagsMutuallyExclusive("before", "unproved")
 	return a.readByNumber(command, "ACCOUNT", func(account uint64) readFunc {

@@ -26,6 +26,8 @@ type labSwitches struct {
 }
 
 func (s *labSwitches) bind(flags *pflag.FlagSet) {
+	// This gains nothing for users, and so is off: it raises the median to about 69 ms (journal/slow-steps.md).
+	// Turn it on to measure or test the randomized rounds, which otherwise run only after a fault.
 	flags.BoolVar(&s.noFastPath, "no-fast-path", false, "decide every slot by randomized rounds")
 	flags.StringVar(&s.disk, "lab-disk", "", "let the lab's controller in this folder trace and slow the disk")
 	flags.StringVar(&s.lie, "lab-lie", "", "from each SIGUSR2, spoil what is relayed if this file holds a seed")
