@@ -20,3 +20,4 @@ run:
   allow-parallel-runners: true
   build-tags:
     - lab
+    - knownbugs
