@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"context"
 	"encoding/json"
@@ -17,20 +18,38 @@ import (
 	"connectrpc.com/grpcreflect/v2"
 
 	"tally/internal/api/gate"
+	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/health"
+	"tally/internal/api/ledgerfields"
 )
 
 // Mount serves the services of rpc, and reflection on them, as gRPC, Connect and JSON.
 func Mount(mux *http.ServeMux, rpc *connect.Server) {
 	grpcreflect.Register(rpc, grpcreflect.WithDescriptorResolver(health.Schemas{}))
-	text := connectproto.NewJSONCodec()
-	text.UnmarshalOptions.DiscardUnknown = false // a misspelt "amount" must not become zero
-	text.MarshalOptions.EmitDefaultValues = true // nor a balance or index of zero be left out
+	fields := connectproto.NewJSONCodec()
+	fields.UnmarshalOptions.DiscardUnknown = false // a misspelt "amount" must not become zero
+	fields.MarshalOptions.EmitDefaultValues = true // nor a balance or index of zero be left out
+	text := plainDigits{fields}
 	connecthttp.Mount(plainMux{mux, rpc, gate.Codec(text)}, rpc,
 		connecthttp.WithCodecs(gate.Codec(connectproto.NewBinaryCodec()), gate.Codec(text)),
 		connecthttp.WithReadMaxBytes(maxRequest),
 		connecthttp.WithCompressMinBytes(math.MaxInt), // requests may come in gzip, but hashes and attachments do not compress
 	)
+}
+
+// plainDigits holds the numbers of a ledger command in JSON to the rule of a bulk file.
+type plainDigits struct{ connect.Codec }
+
+func (p plainDigits) UnmarshalRead(ctx context.Context, source io.Reader, message any) error {
+	switch message.(type) {
+	case *tallyv1.LedgerCommand, *tallyv1.OpenRequest, *tallyv1.TransferRequest:
+		text, err := io.ReadAll(source)
+		if err := cmp.Or(err, ledgerfields.CheckDigits(text)); err != nil {
+			return err
+		}
+		source = bytes.NewBuffer(text)
+	}
+	return p.Codec.UnmarshalRead(ctx, source, message)
 }
 
 // plainMux also serves each stream of answers to callers that post plain JSON, such as curl, a line for each answer.

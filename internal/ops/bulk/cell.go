@@ -67,9 +67,19 @@ func (f CSVFormat) whole(cell string, bits int) (uint64, error) {
 	return n, nil
 }
 
+func withoutCurrency(cell string) string {
+	return strings.TrimFunc(cell, func(r rune) bool { return unicode.In(r, unicode.Sc, unicode.Zs) })
+}
+
+// smallUnits are the currency signs of cents, mills and pfennigs.
+const smallUnits = "¢￠₥₰"
+
 // amount reads an amount, and gives it in the ledger's unit.
 func (f CSVFormat) amount(cell string) (int64, error) {
-	bare := strings.TrimFunc(cell, func(r rune) bool { return unicode.In(r, unicode.Sc, unicode.Zs) })
+	if strings.ContainsAny(cell, smallUnits) {
+		return 0, fmt.Errorf("%.64q has the sign of a small unit; write it in the unit of the other amounts", cell)
+	}
+	bare := withoutCurrency(cell)
 	r, err := onlyReading(cell, f.readings(bare))
 	if err != nil {
 		return 0, err
@@ -101,15 +111,21 @@ func parseBool(cell string) (bool, error) {
 	return false, fmt.Errorf("write true or false, not %.64q", cell)
 }
 
-// dayLayouts are the ways that spreadsheets write a day, by the order that each takes. Only slashes and dashes leave that open.
+// dayLayouts are the ways that spreadsheets write a day, by the order that each takes.
 var dayLayouts = map[string][]string{
 	"": {
-		"2006-1-2", "2006/1/2", "2006.1.2", "20060102", "2.1.2006", "2.1.06", "2-Jan-2006", "2-Jan-06",
+		"2006-1-2", "2006/1/2", "2006.1.2", "20060102", "2-Jan-2006", "2-Jan-06",
 		"2 Jan 2006", "2 January 2006", "Jan 2, 2006", "January 2, 2006",
 	},
 	"dmy": {"2/1/2006", "2/1/06", "2-1-2006"},
 	"mdy": {"1/2/2006", "1/2/06", "1-2-2006"},
 }
+
+// With dots the day comes first, unless the user says otherwise.
+var dottedLayouts = map[string][]string{"dmy": {"2.1.2006", "2.1.06"}, "mdy": {"1.2.2006", "1.2.06"}}
+
+// yearFirst is never taken, but it makes a year of two digits ambiguous.
+var yearFirst = []string{"06/1/2", "06.1.2"}
 
 // A time with no zone is in UTC, so that it is the same wherever the file is sent from.
 var timeLayouts = []string{"", " 15:04", " 15:04:05", "T15:04:05", "T15:04", " 15:04:05Z07:00", " 3:04 PM", " 3:04:05 PM"}
@@ -119,16 +135,20 @@ func (f CSVFormat) date(cell string) (string, error) {
 	if _, err := ledgerfields.ParseDate(cell); err == nil {
 		return cell, nil
 	}
+	if date, parsed := parseAny(dayLayouts[""], cell); parsed {
+		return date, nil
+	}
 	var found []string
-	for _, order := range []string{"", "dmy", "mdy"} {
-		if order != "" && f.DateOrder != "" && order != f.DateOrder {
-			continue
-		}
-		if date, parsed := parseAny(dayLayouts[order], cell); parsed && !slices.Contains(found, date) {
+	try := func(layouts []string) {
+		if date, parsed := parseAny(layouts, cell); parsed && !slices.Contains(found, date) {
 			found = append(found, date)
 		}
-		if order == "" && found != nil {
-			break
+	}
+	try(dottedLayouts[cmp.Or(f.DateOrder, "dmy")])
+	try(dayLayouts[cmp.Or(f.DateOrder, "dmy")])
+	if f.DateOrder == "" {
+		if try(dayLayouts["mdy"]); found != nil {
+			try(yearFirst)
 		}
 	}
 	switch len(found) {
@@ -137,7 +157,7 @@ func (f CSVFormat) date(cell string) (string, error) {
 	case 1:
 		return found[0], nil
 	}
-	return "", fmt.Errorf("%q could be %s or %s; add --date-order dmy or --date-order mdy", cell, found[0], found[1])
+	return "", fmt.Errorf("%q could be %s or %s; add --date-order dmy or --date-order mdy, or format the column as 2027-01-05", cell, found[0], found[1])
 }
 
 func parseAny(days []string, cell string) (string, bool) {

@@ -72,9 +72,10 @@ func findHeader(text []byte) (skipped, offset int, separator rune, _ error) {
 	numbers := regexp.MustCompile(`(^|[,;\t|])[\s"]*\d+[\s"]*[,;\t|][\s"]*\d+[\s"]*([,;\t|]|$)`)
 	for line := range bytes.Lines(text) {
 		for _, separator := range ",;\t|" {
-			cells, _ := newCSVReader(line, separator).Read()
+			cells := filledCells(line, separator)
+			width := len(cells)
 			if len(slices.DeleteFunc(cells, func(cell string) bool { return !slices.Contains(knownColumns, columnName(cell)) })) >= 2 {
-				return skipped, offset, separator, nil
+				return skipped, offset, separator, checkTitles(text[:offset], separator, width)
 			}
 		}
 		if skipped == maxTitleLines || numbers.Match(line) {
@@ -85,11 +86,36 @@ func findHeader(text []byte) (skipped, offset int, separator rune, _ error) {
 	return 0, 0, 0, errors.New("is not JSON Lines, and has no CSV header above its rows; the first row must name the columns, such as: from,to,amount,reference,date,memo")
 }
 
+func filledCells(line []byte, separator rune) []string {
+	cells, _ := newCSVReader(line, separator).Read() // A title need not be CSV.
+	return slices.DeleteFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) == "" })
+}
+
+// checkTitles refuses what may be a row above the header, as in a sheet that was sorted with it.
+func checkTitles(titles []byte, separator rune, width int) error {
+	number := 0
+	for line := range bytes.Lines(titles) {
+		number++
+		cells, likeRow := filledCells(line, separator), 0
+		for _, cell := range cells {
+			if cell = withoutCurrency(cell); (CSVFormat{}).readings(cell) != nil || slices.Contains(rowTypes, strings.ToLower(cell)) {
+				likeRow++
+			}
+		}
+		if likeRow >= 2 || likeRow == 1 && len(cells) >= width {
+			return lineError(number, errors.New("it is above the header, and looks like a row; move the header to the top, or delete this line if it is a title"))
+		}
+	}
+	return nil
+}
+
 // sheet reads the rows of one CSV file.
 type sheet struct {
 	CSVFormat
 	columns []string // empty for one without a name, and ignored for one to leave out
 	add     func(number int, m *tallyv1.LedgerCommand) error
+
+	currency string // the sign that its amounts have had
 
 	cycle     *tallyv1.LedgerCommand // the legs so far
 	cycleLine int
@@ -128,8 +154,18 @@ func readCSV(in io.Reader, format CSVFormat, add func(number int, m *tallyv1.Led
 		if err := s.row(skipped+number, cells); err != nil {
 			return err
 		}
+		if offset+int(r.InputOffset()) == len(text) && text[len(text)-1] != '\n' && s.isShort(cells) {
+			return lineError(skipped+number, errors.New("it is the last, lacks cells and has no line end, so the file may be cut off; if it is whole, end the line"))
+		}
 	}
 }
+
+// isShort says that a row has a value, and ends before a column that has a name.
+func (s *sheet) isShort(cells []string) bool {
+	return slices.ContainsFunc(cells, isFilled) && slices.ContainsFunc(s.columns[min(len(cells), len(s.columns)):], isFilled)
+}
+
+func isFilled(cell string) bool { return cell != "" }
 
 func (s *sheet) header(cells []string) error {
 	for _, cell := range cells {
@@ -157,7 +193,7 @@ func (s *sheet) row(number int, cells []string) error {
 	switch {
 	case s.columns == nil:
 		err = s.header(cells)
-	case !slices.ContainsFunc(cells, func(cell string) bool { return cell != "" }), s.repeatsHeader(cells):
+	case !slices.ContainsFunc(cells, isFilled), s.repeatsHeader(cells):
 	case len(cells) > len(s.columns):
 		err = fmt.Errorf("it has %d cells and the header %d; put a cell that holds the separator in quotes", len(cells), len(s.columns))
 	default:
@@ -196,6 +232,10 @@ func (s *sheet) cell(cells []string, column string) string {
 // addLeg joins consecutive legs that have one reference.
 func (s *sheet) addLeg(number int, m *tallyv1.LedgerCommand) error {
 	leg := m.GetTransfer()
+	if s.cycle != nil && (s.cycle.GetReference() == nil) != (m.GetReference() == nil) {
+		// As merged cells leave it. Two commands could be booked one without the other.
+		return lineError(number, fmt.Errorf("either it or the leg in line %d has no reference; give each leg of a command that command's reference and date", s.cycleLine))
+	}
 	if c := s.cycle; c == nil || c.GetReference().GetText() != m.GetReference().GetText() {
 		if err := s.endCycle(); err != nil {
 			return err
@@ -269,6 +309,10 @@ func (s *sheet) command(cells []string) (*tallyv1.LedgerCommand, error) {
 func (s *sheet) value(field protoreflect.FieldDescriptor, cell string) (protoreflect.Value, error) {
 	switch name := string(field.Name()); {
 	case slices.Contains(amountColumns, name):
+		sign := strings.TrimSpace(strings.Replace(cell, withoutCurrency(cell), "", 1))
+		if s.currency = cmp.Or(s.currency, sign); sign != "" && sign != s.currency {
+			return protoreflect.Value{}, fmt.Errorf("%.64q has another sign than the %s above, and one --decimals may not fit both; take the signs out, or split the file", cell, s.currency)
+		}
 		amount, err := s.amount(cell)
 		return protoreflect.ValueOfInt64(amount), err
 	case field.Kind() == protoreflect.Uint64Kind:
@@ -276,6 +320,9 @@ func (s *sheet) value(field protoreflect.FieldDescriptor, cell string) (protoref
 		return protoreflect.ValueOfUint64(n), err
 	case field.Kind() == protoreflect.Uint32Kind:
 		n, err := s.whole(cell, 32)
+		if err == nil && n == 0 && name == "count" {
+			err = errNoCount
+		}
 		return protoreflect.ValueOfUint32(uint32(n)), err
 	case field.Kind() == protoreflect.BoolKind:
 		yes, err := parseBool(cell)

@@ -1,8 +1,10 @@
 package bulk
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"tally/ledger"
 )
@@ -92,5 +94,46 @@ freeze,2
 	const want = `open 1 in EUR as issuing|2 legs, reference "C"|hold 5 from 1 to 2 for 72h0m0s, reference "H"|post 4 of hold "H"|freeze 2`
 	if err != nil || strings.Join(got, "|") != want {
 		t.Errorf("%q, %v", got, err)
+	}
+}
+
+func TestWhatCouldBeMisreadIsRefusedOrObeysItsFlag(t *testing.T) {
+	const header = "from,to,amount,reference,date\n"
+	cents := CSVFormat{Decimals: new(2)}
+	for _, c := range []struct {
+		text   string
+		format CSVFormat
+		want   string // in the error, or else the last line's fields
+	}{
+		{header + "100,101,1250,A,2027-01-05\n100,102,70", CSVFormat{}, "line 3: it is the last"},
+		{header + "100,102,70\n", CSVFormat{}, "transfer 70 "},
+		{"from,to,amount,\n100,102,70", CSVFormat{}, "transfer 70 "},
+		{header + "1,2,5,A,01.02.2027", CSVFormat{DateOrder: "mdy"}, "on 2027-01-02"},
+		{header + "1,2,5,A,01.02.2027", CSVFormat{}, "on 2027-02-01"},
+		{header + "1,2,5,A,27/01/05", CSVFormat{}, "could be 2005-01-27 or 2027-01-05"},
+		{header + "1,2,5,A,25.01.27", CSVFormat{}, "could be 2027-01-25 or 2025-01-27"},
+		{header + "1,2,5,A,25.01.27", CSVFormat{DateOrder: "dmy"}, "on 2027-01-25"},
+		{"from,to,amount\n1,2,50¢", cents, "small unit"},
+		{"from,to,amount\n1,2,$50\n1,2,50 ¥", cents, "line 3: amount: \"50 ¥\" has another sign"},
+		{"A-1,100,12.50,101\nmemo,from,amount,to\nZ-1,100,1.00,103", cents, "line 1: it is above the header"},
+		{"close,5\ntype,account\nclose,6", CSVFormat{}, "line 1: it is above the header"},
+		{"Payments of January 5, 2027\nfrom,to,amount\n1,2,3", CSVFormat{}, "transfer 3 "},
+		{"type,account,count\nopen,5,0", CSVFormat{}, "count of 0"},
+		{`{"open": {"account": 5, "count": 0}}`, CSVFormat{}, "count of 0"},
+		{`{"open": {"account": 5, "count": 10}}`, CSVFormat{}, "open 5 to 14"},
+		{`{"reserve": {"first": 1, "last": "2.000"}}`, CSVFormat{}, `"last" must be a whole number`},
+		{`{"transfer": {"from": 1, "to": 2, "amount": 5}}`, cents, "--decimals is for CSV"},
+		{"type," + header + "leg,1,2,5,C,2027-01-05\nleg,2,3,5,,", CSVFormat{}, "line 3: either it or the leg in line 2"},
+		{"type," + header + "leg,1,2,5,,\nleg,2,3,5,C,2027-01-05", CSVFormat{}, "line 3: either it or the leg in line 2"},
+	} {
+		lines, err := parseAs(t, c.text, c.format)
+		got := fmt.Sprint(err)
+		if err == nil {
+			command, reference := ledger.Unwrap(lines[len(lines)-1].parsed())
+			got = ledger.Describe(command) + " on " + reference.Date.Format(time.DateOnly)
+		}
+		if !strings.Contains(got, c.want) {
+			t.Errorf("%q: %s, want %q", c.text, got, c.want)
+		}
 	}
 }

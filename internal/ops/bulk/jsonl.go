@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/ledgerfields"
 )
 
 // maxLine leaves room for the largest command with every byte escaped.
@@ -49,8 +50,10 @@ func readJSONLines(in io.Reader, add func(number int, m *tallyv1.LedgerCommand) 
 	return scanner.Err()
 }
 
-// fraction finds a number such as 1.000, which protobuf would read as 1.
-var fraction = regexp.MustCompile(`"(amount|paid|limit|credit|from|to|account)"\s*:\s*("?-?[0-9]+[.eE][-+0-9]*"?)`)
+// noCount finds a count of zero, which protobuf cannot tell from none.
+var noCount = regexp.MustCompile(`"count"\s*:\s*"?0+"?\s*[,}]`)
+
+var errNoCount = errors.New("a count of 0 opens no account; leave the line out, or the count for one account")
 
 // protoPrefix is how protobuf starts an error, with a place that is always in line 1.
 var protoPrefix = regexp.MustCompile(`^proto:.(syntax error )?\(line \d+:\d+\): `)
@@ -61,30 +64,21 @@ func parseJSONLine(text []byte) (*tallyv1.LedgerCommand, error) {
 		return nil, errEncoding
 	case text[0] == '[' || string(text) == "{":
 		return nil, errors.New("JSON Lines has one whole object on each line, with no array around them")
-	case hasFraction(text):
-		if found := fraction.FindSubmatch(text); found != nil {
-			return nil, fmt.Errorf("%q must be a whole number in plain digits, not %s", found[1], found[2])
-		}
+	}
+	if err := ledgerfields.CheckDigits(text); err != nil {
+		return nil, err
 	}
 	m := new(tallyv1.LedgerCommand)
 	err := protojson.Unmarshal(text, m)
 	switch {
+	case err == nil && m.GetOpen() != nil && noCount.Match(text):
+		return nil, errNoCount
 	case err == nil:
 		return m, nil
 	case strings.Contains(err.Error(), "oneof"):
 		return nil, errors.New("it needs exactly one command")
 	}
 	return nil, errors.New(protoPrefix.ReplaceAllString(err.Error(), "$1"))
-}
-
-// hasFraction spares most lines the regular expression, which takes longer than all the rest.
-func hasFraction(text []byte) bool {
-	for i := 1; i < len(text); i++ {
-		if b := text[i]; (b == '.' || b == 'e' || b == 'E') && '0' <= text[i-1] && text[i-1] <= '9' {
-			return true
-		}
-	}
-	return false
 }
 
 // scanLines is bufio.ScanLines for files whose lines may also end with a bare carriage return.

@@ -91,6 +91,8 @@ func Load(path string, forLedger bool, format CSVFormat) (*File, error) {
 	switch {
 	case bytes.HasPrefix(start, []byte("PK\x03\x04")), bytes.HasPrefix(start, []byte("\xd0\xcf\x11\xe0")):
 		err = errors.New("is a workbook; save its sheet as CSV UTF-8")
+	case bytes.HasPrefix(start, []byte("{")) && format.Decimals != nil && *format.Decimals != 0:
+		err = errors.New("is JSON Lines, whose amounts are always in the ledger's smallest unit; --decimals is for CSV")
 	case len(start) == 0 || start[0] == '{' || start[0] == '[':
 		err = readJSONLines(in, f.add)
 	default:

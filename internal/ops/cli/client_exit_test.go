@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -113,4 +114,24 @@ func TestALinePastItsFilesEndIsNeverShownAsBooked(t *testing.T) {
 		s.want(4, "invalid", "verify", receipt)
 	}
 	s.wantBalance(2, 0)
+}
+
+func TestFollowWritesAnEntrysLinesTogether(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2")
+	index := s.field("index", "transfer", "1", "2", "5")
+	ctx, cancel := context.WithCancel(s.Context())
+	defer cancel()
+	var out firstWrite
+	cli.Main(ctx, []string{"follow", "1", "2", "--from", index, "--connection", s.UserDir("admin"), "--timeout", "1m"}, nil, io.MultiWriter(&out, interrupter(cancel)), io.Discard)
+	if strings.Count(string(out), "transfer 5") != 2 {
+		t.Errorf("the first write: %q", out)
+	}
+}
+
+type firstWrite string
+
+func (w *firstWrite) Write(b []byte) (int, error) {
+	*w = cmp.Or(*w, firstWrite(b))
+	return len(b), nil
 }

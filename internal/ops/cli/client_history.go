@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -130,16 +131,21 @@ func (a *app) follow(ctx context.Context, r *client.Reader, accounts []uint64, f
 		if err != nil {
 			return err
 		}
+		// An entry's lines go out in one write, so that a reader that resumes after the last index misses none.
+		var lines bytes.Buffer
 		for _, account := range slices.Sorted(maps.Keys(posting.Movements)) {
 			v := viewMovement(genesis, account, posting.Movements[account])
 			if a.json {
-				err = jsonEncoder(a.stdout).Encode(v)
+				err = jsonEncoder(&lines).Encode(v)
 			} else {
-				_, err = fmt.Fprintln(a.stdout, plain(fmt.Sprintf("%d  %d  %+d  %d  %s  %s", v.Index, account, v.Change, posting.Movements[account].Balance, v.Summary, v.note())))
+				_, err = fmt.Fprintln(&lines, plain(fmt.Sprintf("%d  %d  %+d  %d  %s  %s", v.Index, account, v.Change, posting.Movements[account].Balance, v.Summary, v.note())))
 			}
 			if err != nil {
 				return err
 			}
+		}
+		if _, err := lines.WriteTo(a.stdout); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -48,6 +49,9 @@ It is CSV, or JSON with --json or an --output that ends in .json. tally verify c
 				return err
 			}
 			return a.withReader(f.node, func(r *client.Reader) error {
+				if err := a.checkNoDate(command.Context(), r, query.Since.Index); err != nil {
+					return err
+				}
 				var summary client.StatementSummary
 				write := func(w io.Writer) (err error) {
 					summary, err = a.writeStatement(command.Context(), r, query, f.freshness(), w, extension == ".json" || a.json && extension != ".csv")
@@ -82,6 +86,21 @@ func checkStatementFlags(query client.StatementQuery, extension string) error {
 		return usageError("a statement stops before --until, so this one would be empty; for one day, give the next day as --until")
 	}
 	return nil
+}
+
+// checkNoDate refuses an index past the log's end that reads as a day, such as 20270105. Its statement would be empty.
+func (a *app) checkNoDate(ctx context.Context, r *client.Reader, index uint64) error {
+	day, notDay := time.Parse("20060102", strconv.FormatUint(index, 10))
+	if notDay != nil || day.Year()/100 != 20 {
+		return nil //nolint:nilerr // it can only be an index
+	}
+	ctx, cancel := a.deadline(ctx)
+	defer cancel()
+	c, err := r.Certificate(ctx, client.Freshness{})
+	if err == nil && index > c.Size {
+		return usageError("--since %d is an index past the log's end; write a date as %s", index, day.Format(time.DateOnly))
+	}
+	return err
 }
 
 // writeStatement allows the timeout for each answer of a node, and not for the whole.

@@ -116,6 +116,7 @@ func TestAStatementProvesItsBalancesAndOverwritesNothingUnasked(t *testing.T) {
 	s.want(0, "balance of 0, that leaves 12", "statement", "2", "--output", path)
 	s.want(1, "--overwrite", "statement", "2", "--output", path, "--since", last)
 	s.want(2, "end its name in .csv", "statement", "2", "--output", path+".xlsx")
+	s.want(2, "write a date as 2025-01-05", "statement", "2", "--since", "20250105")
 	s.want(2, "the next day", "statement", "2", "--since", "2025-01-05", "--until", "2025-01-05")
 	s.want(0, "balance of 0, that leaves 12", "verify", path)
 	s.MustRun("statement", "2", "--output", path, "--since", last, "--overwrite")
