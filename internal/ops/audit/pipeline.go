@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"iter"
 	"runtime"
 
@@ -19,7 +20,7 @@ func sideBySide[T any](ctx context.Context, jobs iter.Seq[pipeline.Job[T]]) iter
 
 // run replays batches of certified records.
 func (r *replay) run(ctx context.Context, batches iter.Seq2[[]record, error]) error {
-	var ids recentIDs
+	ids := newRecentIDs(idGeneration, r.options.Genesis.HorizonMS)
 	marked := func(yield func([]record, error) bool) {
 		for records, err := range pipeline.Ahead(ctx, batches) {
 			ids.mark(records)
@@ -35,6 +36,9 @@ func (r *replay) run(ctx context.Context, batches iter.Seq2[[]record, error]) er
 		if err != nil {
 			return cmp.Or(r.settle(), err) // The checkpoint came first.
 		}
+	}
+	if ids.unchecked > 0 {
+		r.report.Gaps = append(r.report.Gaps, fmt.Sprintf("%d commands came so long after their ids were made that the audit cannot tell whether they are repeats", ids.unchecked))
 	}
 	return r.settle()
 }

@@ -45,6 +45,8 @@ type Manifest struct {
 	Size    uint64         `json:"size"`           // the number of entries in the log
 	Thin    bool           `json:"thin,omitempty"` // attachments are left out
 	Files   []File         `json:"files"`
+	// Unvouched lists the snapshots, by index, whose state a check could not compare with two seats' hashes.
+	Unvouched []uint64 `json:"-"`
 }
 
 // File is one file of a backup.

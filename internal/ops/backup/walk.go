@@ -2,9 +2,7 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"iter"
-	"slices"
 
 	"tally/internal/base/pipeline"
 	"tally/internal/storage/store"
@@ -16,31 +14,10 @@ const (
 	spansAhead = 4       // in a check, which nothing paces
 )
 
-// start proves from the genesis that the store's base is a prefix of the certified log.
-func start(s *store.Store, genesis verify.Genesis) (verify.Trust, error) {
-	history, err := verify.NewHistory(genesis)
-	if err != nil || s.First() == 0 {
-		return verify.NewTrust(history), err
-	}
-	last, ok := s.Last()
-	if !ok {
-		return verify.Trust{}, errors.New("the node has just taken a snapshot, and holds no certificate yet; try again once it has caught up")
-	}
-	c := last.Certificate
-	ahead := func(h verify.Handover) bool { return h.Membership.Epoch > c.Epoch }
-	history, historyErr := history.Advance(slices.DeleteFunc(s.Handovers(), ahead)...)
-	base, baseErr := s.Anchor(s.First())
-	proof, proofErr := s.ProveConsistency(store.EntryTree, s.First(), c.Size)
-	if err := errors.Join(historyErr, baseErr, proofErr); err != nil {
-		return verify.Trust{}, err
-	}
-	return verify.Resume(history, base.Entries, proof, c)
-}
-
 // walk verifies all of the store's blocks, and gives each to yield with its results.
 // Up to ahead further blocks are read and hashed meanwhile.
 func walk(ctx context.Context, s *store.Store, genesis verify.Genesis, ahead int, yield func(verify.Verified, [][]byte) error) error {
-	trust, err := start(s, genesis)
+	trust, err := s.ProveStart(genesis)
 	if err != nil {
 		return err
 	}
