@@ -28,3 +28,71 @@ func TestAStatusThatWasHeldUpDoesNotSetTheTimeBack(t *testing.T) {
 		}
 	}
 }
+
+// clockBench is a core whose peers say what time it is.
+type clockBench struct {
+	*Core
+	log  *logtest.Log
+	mono time.Duration
+}
+
+func newClockBench() *clockBench {
+	log := logtest.New("clocks")
+	c, _ := unproven(log)
+	return &clockBench{c, log, time.Hour}
+}
+
+func (b *clockBench) trueTime() int64 { return logtest.Start + b.mono.Milliseconds() }
+
+// after lets time pass, and returns how far the current time is then from the true one. It is given the errors of this
+// voter's clock, and of as many peers' as are heard.
+func (b *clockBench) after(passed, own time.Duration, peers ...time.Duration) time.Duration {
+	b.mono += passed
+	now := Clock{Mono: b.mono, Wall: b.trueTime() + own.Milliseconds()}
+	for i, off := range peers {
+		b.Receive(now, b.log.Membership.Seats[1+i].Identity, &Status{
+			Run: 7, Sent: b.mono, Wall: b.trueTime() + off.Milliseconds(), EchoRun: b.journal.run, Echo: b.mono,
+		})
+	}
+	b.Flush(now)
+	return time.Duration(b.currentTime()-b.trueTime()) * time.Millisecond
+}
+
+func TestOneWrongClockOfTwoLeavesTheTimeRight(t *testing.T) {
+	for _, off := range []time.Duration{-2 * time.Minute, 24 * time.Hour} {
+		b := newClockBench()
+		b.after(0, off, 0, 0)
+		if got := b.after(time.Hour, off, 0); got != 0 {
+			t.Errorf("with one clock %v off and one unheard, the time is %v off", off, got)
+		}
+	}
+}
+
+func TestAStepOfTheClockIsBelievedOnlyOnceItLastsOrIsConfirmed(t *testing.T) {
+	for _, step := range []time.Duration{-time.Hour, 365 * 24 * time.Hour} {
+		b := newClockBench()
+		reported := func() time.Duration { return time.Duration(b.now.Wall-b.trueTime()) * time.Millisecond }
+		b.after(0, 0, 0, 0)
+		if b.after(time.Second, step, 0, 0); reported() != 0 {
+			t.Errorf("a step of %v was believed at once", step)
+		}
+		if b.after(4*time.Minute, step, 0, 0); reported() != 0 {
+			t.Errorf("a step of %v was believed within four minutes", step)
+		}
+		if b.after(2*time.Minute, step, 0, 0); reported() != step {
+			t.Errorf("a step of %v was never believed", step)
+		}
+		if b.after(time.Second, 0, 0, 0); reported() != 0 {
+			t.Errorf("its correction, which both peers confirm, left the clock %v off", reported())
+		}
+	}
+}
+
+func TestASuspensionIsNoStep(t *testing.T) {
+	b := newClockBench()
+	b.after(0, 0)
+	woken := Clock{Mono: b.mono, Suspended: time.Hour, Wall: b.trueTime() + time.Hour.Milliseconds()}
+	if b.Flush(woken); b.now.Wall != woken.Wall || b.Report().Clock.Step != 0 {
+		t.Errorf("after an hour's sleep it goes by %d, and its clock has %d", b.now.Wall, woken.Wall)
+	}
+}

@@ -45,6 +45,7 @@ type Report struct {
 	Quiet      time.Duration // since the last certificate
 	Latency    time.Duration // from batch to certificate, smoothed
 	IDs        int
+	Clock      ClockReport
 	Seats      [seats]SeatReport
 	Counts
 }
@@ -65,6 +66,7 @@ func (c *Core) Report() Report {
 	r := Report{
 		Membership: c.members, Seat: c.me, Leader: c.term.plan.Leader, Admitted: c.admitted(), Term: c.term.number,
 		Certified: c.base.tail, Quiet: c.since(c.progress.at), Latency: c.progress.latency, IDs: c.window.size, Counts: c.counts,
+		Clock: c.clockReport(),
 	}
 	if c.journal.started() {
 		r.Key = c.key

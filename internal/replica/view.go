@@ -58,6 +58,7 @@ func (r *Replica) publish(v View) (err error) {
 		v.nextFacts = make(chan struct{})
 	}
 	r.view.Store(&v)
+	r.timeliness.note(v.Time, !r.exposure.gate.NeedsBarrier())
 	if old != nil && old.Facts != v.Facts {
 		close(old.nextFacts)
 	}

@@ -73,25 +73,6 @@ func (v *Voter) ownEntry(kind verify.Kind, command []byte) (verify.Entry, error)
 	return verify.Entry{ID: verify.NewID(time.Now().UnixMilli(), random), Kind: kind, Submitter: members.Seats[seat].Name, Command: command}, nil
 }
 
-// afterPreamble puts the replica's preamble, if it has one, ahead of a submission, and keeps its outcome from done.
-func (v *Voter) afterPreamble(entries []verify.Entry, sums []uint64, done func([]Outcome)) ([]verify.Entry, []uint64, func([]Outcome)) {
-	var command []byte
-	if v.cfg.Replica != nil { // The intake also works alone.
-		command = v.cfg.Replica.Preamble()
-	}
-	if command == nil {
-		return entries, sums, done
-	}
-	e, err := v.ownEntry(verify.KindFacts, command)
-	if err != nil {
-		return entries, sums, done // With no seat, the intake refuses them.
-	}
-	if sums != nil {
-		sums = append([]uint64{0}, sums...)
-	}
-	return append([]verify.Entry{e}, entries...), sums, func(o []Outcome) { done(o[1:]) }
-}
-
 func (v *Voter) checkCommands() error {
 	if v.cfg.Replica == nil {
 		return nil

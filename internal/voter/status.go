@@ -62,7 +62,7 @@ func (s *session) keepWatch(ctx context.Context) error {
 		}
 		last = r
 		holding := map[string]time.Time{}
-		for _, c := range slices.Concat(append(ownConditions(r, s.cause), v.addressConditions(r)...), seatConditions(r), v.intakeConditions(r)) {
+		for _, c := range slices.Concat(append(ownConditions(r, s.cause), v.addressConditions(r)...), seatConditions(r), clockConditions(r), v.intakeConditions(r)) {
 			holding[c.code] = since[c.code]
 			if since[c.code].IsZero() {
 				holding[c.code] = time.Now()
@@ -173,7 +173,7 @@ func seatConditions(r consensus.Report) (list []condition) {
 		}
 		if seat.ClockAhead.Abs() > clockApart+seat.RoundTrip {
 			list = append(list, condition{"clock_apart_" + name, describeClock(r, i),
-				"Set the wrong clock. Log time follows the median clock, or the earlier of two."})
+				"Set the wrong clock. Log time follows the median clock, or runs on between the two that are heard."})
 		}
 	}
 	return list
