@@ -20,7 +20,7 @@ func (n *node) recallTrust() error {
 }
 
 func (n *node) newEnrolment() *enrolment.Service {
-	config := enrolment.Config{Keeper: n.Keeper, Replica: n.replica, Dir: n.Settings.Data, Bytes: n.budget.Bytes, Logger: n.Logger}
+	config := enrolment.Config{Unlisted: n.noteUnlisted, Keeper: n.Keeper, Replica: n.replica, Dir: n.Settings.Data, Bytes: n.budget.Bytes, Logger: n.Logger}
 	if n.voter != nil {
 		config.Amend = n.voter.Amend
 	}

@@ -6,9 +6,11 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	"tally/internal/api/admin"
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/consensus"
 	"tally/internal/net/pki"
+	"tally/internal/node/witness"
 	"tally/internal/storage/mark"
 	"tally/verify"
 )
@@ -24,6 +26,9 @@ func (n *node) keepMarks(ctx context.Context) error {
 
 // testify shows the newest certificate of the log or of the archive. It exposes no entry, so it waits for no barrier.
 func (n *node) testify(ctx context.Context, request *tallyv1.TestifyRequest) (*tallyv1.TestifyResponse, error) {
+	if n.memory != nil && !request.GetArchive() {
+		return n.memory.Testify(request.GetKnownEpoch()), nil
+	}
 	view := n.replica.View()
 	certificate, history := view.Certificate, view.Trust.History()
 	if request.GetArchive() {
@@ -36,18 +41,35 @@ func (n *node) testify(ctx context.Context, request *tallyv1.TestifyRequest) (*t
 		}
 		certificate, history = sealed.Certificate, sealed.History
 	}
-	response := &tallyv1.TestifyResponse{}
-	if certificate == (verify.Certificate{}) {
-		return response, nil
-	}
-	response.Certificate = certificate.Append(nil)
-	for _, handover := range history.Handovers() {
-		if uint64(handover.Membership.Epoch) > request.GetKnownEpoch() {
-			response.Handovers = append(response.Handovers, handover.Append(nil))
-		}
-	}
-	return response, nil
+	return admin.Testimony(certificate, history, request.GetKnownEpoch()), nil
 }
+
+// attend gives the node its part in roll calls. It comes just before the node listens.
+func (n *node) attend() {
+	if n.isVoter() {
+		n.register = witness.Open(n.replica, n.FS, n.Settings.Data, n.Logger)
+	} else {
+		n.memory = witness.Remember(n.replica, n.FS, n.Settings.Data, n.Logger)
+	}
+	n.feed.Attend(n.register, n.memory)
+}
+
+// noteUnlisted tells a voter's register of a learner that it refuses.
+func (n *node) noteUnlisted(id pki.Identity) {
+	if n.register != nil && id.Roles.Has(pki.Learner) {
+		n.register.Refused(id.Name)
+	}
+}
+
+func (c voterControl) Depose(ctx context.Context, request *tallyv1.DeposeRequest) *tallyv1.DeposeResponse {
+	var learner string
+	if id := pki.IdentityFrom(ctx); id.Roles.Has(pki.Learner) {
+		learner = id.Name
+	}
+	return c.register.Depose(learner, request.GetTestimony())
+}
+
+func (c voterControl) ListCallers() *tallyv1.ListCallersResponse { return c.register.List() }
 
 func (c voterControl) Examine(ctx context.Context, request *tallyv1.ExamineRequest) (*tallyv1.ExamineResponse, error) {
 	certificates := make([]verify.Certificate, len(request.GetCertificates()))

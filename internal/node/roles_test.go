@@ -27,6 +27,7 @@ const (
 var allowed = map[string]pki.Roles{
 	"AdminService/GetStatus": watchers, "AdminService/Swap": pki.Admin, "AdminService/PrepareSwap": pki.Admin, "AdminService/Move": pki.Admin,
 	"AdminService/Testify": watchers | pki.Voter, "AdminService/Examine": pki.Admin, "AdminService/Resume": pki.Admin,
+	"AdminService/Depose": pki.Admin | pki.Learner, "AdminService/ListCallers": pki.Admin,
 	"LedgerService/Execute": pki.Client, "LedgerService/Open": pki.Client, "LedgerService/Transfer": pki.Client,
 	"LogService/Submit": pki.Client, "LogService/SubmitStream": pki.Client,
 	"LedgerService/GetBalance": readers, "LedgerService/GetHistory": readers, "LedgerService/SeekHistory": readers, "LedgerService/FindTime": readers,

@@ -13,6 +13,9 @@ func waitingFor(s voter.Status) string {
 	const noQuorumAfter = 2 * time.Second
 	switch s.State {
 	case consensus.StateVoting:
+		if s.Seats[s.Seat].SyncTime >= consensus.StuckSync {
+			return "its disk is full, hung or very slow, so it signs nothing"
+		}
 		if s.Accepting && s.Quiet < noQuorumAfter {
 			return ""
 		}

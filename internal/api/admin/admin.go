@@ -37,6 +37,8 @@ type Voter interface {
 	Swap(context.Context, *tallyv1.SwapRequest) (index uint64, err error)
 	PrepareSwap(context.Context, *tallyv1.SwapRequest) error
 	Move(context.Context) error
+	Depose(context.Context, *tallyv1.DeposeRequest) *tallyv1.DeposeResponse
+	ListCallers() *tallyv1.ListCallersResponse
 	Examine(context.Context, *tallyv1.ExamineRequest) (*tallyv1.ExamineResponse, error)
 	Resume(context.Context, *tallyv1.ResumeRequest) error
 }
@@ -90,7 +92,11 @@ func (s *Service) GetStatus(ctx context.Context, _ *tallyv1.GetStatusRequest) (*
 }
 
 func (s *Service) requireAdminAndVoter(ctx context.Context) error {
-	err := require(ctx, pki.Admin)
+	return s.requireOnVoter(ctx, pki.Admin)
+}
+
+func (s *Service) requireOnVoter(ctx context.Context, roles pki.Roles) error {
+	err := require(ctx, roles)
 	if err == nil && s.Voter == nil {
 		return connect.NewError(connect.CodeFailedPrecondition, "this node is a learner; ask a voter")
 	}

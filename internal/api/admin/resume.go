@@ -16,6 +16,22 @@ func (s *Service) Testify(ctx context.Context, request *tallyv1.TestifyRequest) 
 	return s.Witness(ctx, request)
 }
 
+// Depose implements the admin service.
+func (s *Service) Depose(ctx context.Context, request *tallyv1.DeposeRequest) (*tallyv1.DeposeResponse, error) {
+	if err := s.requireOnVoter(ctx, pki.Admin|pki.Learner); err != nil {
+		return nil, err
+	}
+	return s.Voter.Depose(ctx, request), nil
+}
+
+// ListCallers implements the admin service.
+func (s *Service) ListCallers(ctx context.Context, _ *tallyv1.ListCallersRequest) (*tallyv1.ListCallersResponse, error) {
+	if err := s.requireAdminAndVoter(ctx); err != nil {
+		return nil, err
+	}
+	return s.Voter.ListCallers(), nil
+}
+
 // Examine implements the admin service.
 func (s *Service) Examine(ctx context.Context, request *tallyv1.ExamineRequest) (*tallyv1.ExamineResponse, error) {
 	if err := s.requireAdminAndVoter(ctx); err != nil {
@@ -30,6 +46,21 @@ func (s *Service) Resume(ctx context.Context, request *tallyv1.ResumeRequest) (*
 		return nil, err
 	}
 	return &tallyv1.ResumeResponse{}, s.Voter.Resume(ctx, request)
+}
+
+// Testimony shows a certificate, if there is one, with the handovers after an epoch.
+func Testimony(certificate verify.Certificate, history *verify.History, knownEpoch uint64) *tallyv1.TestifyResponse {
+	response := &tallyv1.TestifyResponse{}
+	if certificate == (verify.Certificate{}) {
+		return response
+	}
+	response.Certificate = certificate.Append(nil)
+	for _, handover := range history.Handovers() {
+		if uint64(handover.Membership.Epoch) > knownEpoch {
+			response.Handovers = append(response.Handovers, handover.Append(nil))
+		}
+	}
+	return response
 }
 
 // CheckTestimony verifies a certificate that Testify gave, starting from the memberships that the caller knows.

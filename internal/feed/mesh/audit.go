@@ -56,6 +56,9 @@ func (n *Node) testify(l *link, m audit) {
 	if soon {
 		return
 	}
+	if v := n.cfg.Voter; v != nil && v.Starved != nil && !l.voter() {
+		v.Starved(l.name(), reachable(l.Address, l.conn.RemoteAddr()), m.Size)
+	}
 	head := n.cfg.Log.Head()
 	certificates, handovers := []verify.Certificate{head.Certificate}, head.Trust.History().Handovers()
 	for _, h := range handovers[max(0, len(handovers)-auditedEpochs):] {

@@ -73,6 +73,8 @@ type Voter struct {
 	Amend func(ctx context.Context, version uint64, set []roster.Member, remove []string) error
 	// Latency is how long its commands have taken to be saved of late. Serving old entries slows down when it rises.
 	Latency func() time.Duration
+	// Starved, if set, hears of each learner whose log stands still, and at what size.
+	Starved func(name, address string, size uint64)
 }
 
 // Node is one node's end of the mesh.

@@ -28,6 +28,8 @@ type Config struct {
 	Replica *replica.Replica
 	// Amend logs changes of facts. It is nil on a learner.
 	Amend func(ctx context.Context, asker string, changes ...verify.Change) (uint64, error)
+	// Unlisted, if set, hears of each holder that is refused because the log does not list its key.
+	Unlisted func(pki.Identity)
 	// Dir holds a voter's issuing keys.
 	Dir    string
 	Bytes  *budget.Pool
@@ -50,8 +52,12 @@ func New(config Config) *Service {
 }
 
 func (s *Service) lists(certificate *x509.Certificate) bool {
-	return certificate.Equal(s.credentials.Certificate()) ||
+	listed := certificate.Equal(s.credentials.Certificate()) ||
 		s.Keeper.Listed(s.Replica.Facts().Get(verify.FactHolder, certificate.Subject.CommonName), certificate)
+	if id, err := pki.IdentityOf(certificate); !listed && err == nil && s.Unlisted != nil {
+		s.Unlisted(id)
+	}
+	return listed
 }
 
 func trustIn(facts *state.Facts) (pki.Trust, error) {

@@ -18,6 +18,7 @@ import (
 	"tally/internal/feed"
 	"tally/internal/feed/mesh"
 	"tally/internal/net/transport"
+	"tally/internal/node/witness"
 	"tally/internal/replica"
 	"tally/internal/voter"
 	"tally/verify"
@@ -39,8 +40,10 @@ type Config struct {
 // Learner is a node's feed, bound to its replica.
 type Learner struct {
 	*feed.Node
-	mesh *mesh.Node
-	cfg  Config
+	mesh     *mesh.Node
+	cfg      Config
+	log      *replicaLog
+	register *witness.Register
 }
 
 // skipBeyond is about ten seconds of catching up. With no archive a node never skips what it can
@@ -50,9 +53,10 @@ const skipBeyond = 4_000_000
 // New registers the feed on the transport. Call Run to take part in it.
 func New(cfg Config) *Learner {
 	l, log, name := &Learner{cfg: cfg}, &replicaLog{replica: cfg.Replica, logger: cfg.Logger}, cfg.Transport.Identity().Name
+	l.log = log
 	ranges := feed.Config{
 		Log: log, Dial: cfg.Transport.Dial, Name: name, Address: cfg.Address, Seeds: cfg.Seeds, Thin: cfg.Thin,
-		Learners: func() []string { return l.mesh.Peers() }, Snapshot: cfg.Replica.FetchSnapshot, Alarms: cfg.Alarms, Logger: cfg.Logger,
+		Learners: func() []string { return l.mesh.Peers() }, Snapshot: l.replaceLog, Alarms: cfg.Alarms, Logger: cfg.Logger,
 	}
 	stripes := mesh.Config{
 		Proxied: !cfg.Transport.Direct(),
@@ -65,6 +69,7 @@ func New(cfg Config) *Learner {
 		ranges.Switched = func() bool { return cfg.Replica.Facts().Switched() }
 		stripes.Voter = &mesh.Voter{
 			Sealer: v.Sealer, Amend: l.amendRoster, Latency: v.Latency,
+			Starved: func(name, address string, size uint64) { l.register.Starved(name, address, size) },
 			Barrier: ranges.Barrier, Switched: ranges.Switched,
 		}
 	}
@@ -74,6 +79,11 @@ func New(cfg Config) *Learner {
 	cfg.Transport.Handle(transport.Feed, l.Serve)
 	cfg.Transport.Handle(transport.Mesh, l.mesh.Serve)
 	return l
+}
+
+// Attend gives the feed a voter's register or a learner's memory, before it runs or serves.
+func (l *Learner) Attend(register *witness.Register, memory *witness.Memory) {
+	l.register, l.log.memory = register, memory
 }
 
 // Run takes part in the feed until ctx ends. When it returns, a learner's replica is given no more blocks.
@@ -116,6 +126,11 @@ func (l *Learner) Follow(ctx context.Context, accept func(verify.Block) error) e
 	tasks.Go(func() error { return l.Node.Follow(ctx, accept) })
 	tasks.Go(func() error { return cmp.Or(l.cfg.Replica.FetchIDs(ctx), voter.ErrReload) })
 	return tasks.Wait()
+}
+
+func (l *Learner) replaceLog(ctx context.Context, sources []string) error {
+	l.log.memory.Taking()
+	return l.cfg.Replica.FetchSnapshot(ctx, sources)
 }
 
 func (l *Learner) replaceVotersLog(ctx context.Context, sources []string) error {

@@ -7,6 +7,7 @@ import (
 
 	"tally/internal/feed/local"
 	"tally/internal/feed/roster"
+	"tally/internal/node/witness"
 	"tally/internal/replica"
 	"tally/internal/state"
 	"tally/verify"
@@ -15,6 +16,7 @@ import (
 // replicaLog shows a replica as the feed and the mesh want it.
 type replicaLog struct {
 	replica *replica.Replica
+	memory  *witness.Memory
 	logger  *slog.Logger
 
 	mu     sync.Mutex
@@ -35,6 +37,7 @@ func (r *replicaLog) Read(from uint64, maxBytes int) (local.Span, error) {
 }
 
 func (r *replicaLog) Accept(b verify.Block) error {
+	r.memory.Taking()
 	_, err := r.replica.Accept(b, nil)
 	return err
 }

@@ -89,7 +89,7 @@ func (a *app) dev(ctx context.Context, options devOptions) (err error) {
 		starting, cancel := context.WithTimeout(ctx, max(a.timeout, 2*time.Minute))
 		defer cancel()
 		// Nobody restores a demonstration's disks, and this process holds their lock.
-		if _, err := o.Resume(starting, operator.Resumption{OldHostOff: true, Folder: operator.Folder(report.Connection)}); err != nil {
+		if _, err := o.Resume(starting, operator.Resumption{OldHostOff: true, AtOnce: true, Folder: operator.Folder(report.Connection)}); err != nil {
 			return fmt.Errorf("the cluster did not start: %w", err)
 		}
 		if err := o.AwaitSettled(starting); err != nil {

@@ -80,6 +80,8 @@ func (a *app) invite(ctx context.Context, request *tallyv1.InviteRequest) error 
 		if err != nil {
 			return err
 		}
+		roles, _ := pki.ParseRoles(request.GetRoles()...) // The command has checked them.
+		a.enrol(c.Genesis.ID(), pki.Identity{Name: token.Name, Roles: roles}, request.GetAddress())
 		return a.print(map[string]any{"name": token.Name, "token": token.Text()}, func(w io.Writer) { fmt.Fprintln(w, token.Text()) })
 	})
 }

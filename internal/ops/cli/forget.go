@@ -20,6 +20,9 @@ One that still runs, or starts again, joins again by itself. To keep it out, rev
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
 			return a.withOperator(command.Context(), func(ctx context.Context, o *operator.Operator) error {
+				if folder, err := a.folder(); err == nil {
+					_ = folder.Forget(o.ClusterID(), args[0]) // as for sight
+				}
 				index, err := o.ForgetLearner(ctx, args[0])
 				if err != nil {
 					return err

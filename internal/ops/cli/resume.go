@@ -17,6 +17,7 @@ import (
 	"tally/internal/net/pki"
 	"tally/internal/ops/operator"
 	"tally/internal/ops/site"
+	"tally/verify"
 )
 
 func (a *app) resumeCommand() *cobra.Command {
@@ -60,6 +61,7 @@ refusal, and 3 if a voter does not answer.`,
 	flags.BoolVar(&r.OldHostOff, "old-host-off", false, "your word that each host that a disk has left is switched off, or has been rebooted since")
 	flags.IntVar(&r.Witnesses, "witnesses", 1, "how many learners must answer from near the end of the log")
 	flags.BoolVar(&alone, "no-witnesses", false, "resume even if no learner answers; one that does can still object")
+	flags.StringSliceVar(&r.WithoutLearners, "without-learner", nil, "pass over this `learner`, which may be ahead of the disks and cannot show its certificate")
 	flags.BoolVar(&r.NoArchive, "without-archive", false, "resume even if the cluster's archive does not answer")
 	flags.BoolVar(&r.DryRun, "dry-run", false, "make every check, show what was found, and issue no permit")
 	command.MarkFlagsMutuallyExclusive("witnesses", "no-witnesses")
@@ -105,6 +107,18 @@ func (a *app) sight(ctx context.Context, o *operator.Operator, cluster operator.
 	}
 }
 
+// enrol has the operator's folder, if it is of this cluster, call a new learner in its roll calls.
+func (a *app) enrol(cluster verify.ClusterID, id pki.Identity, address string) {
+	path, err := a.findConnection()
+	if err != nil || !id.Roles.Has(pki.Learner) {
+		return
+	}
+	if c, err := loadConnection(path); err == nil && c.Genesis.ID() == cluster {
+		folder, _ := a.folder()                     // It was just found.
+		_ = folder.Enrol(cluster, id.Name, address) // as for sight
+	}
+}
+
 // remember is sight for what an admin's client has verified.
 func (a *app) remember(settings client.Config) {
 	certificate, seen := settings.Trust.Longest()
@@ -137,6 +151,9 @@ func printResumed(w io.Writer, r operator.Resumed, succeeded bool) {
 	}
 	if len(r.Silent) > 0 {
 		fmt.Fprintf(w, " %d did not answer, such as %s.", len(r.Silent), plain(strings.Join(r.Silent[:min(len(r.Silent), 5)], ", ")))
+	}
+	if len(r.Outdated) > 0 {
+		fmt.Fprintf(w, " %d run an earlier build, and can only object.", len(r.Outdated))
 	}
 	fmt.Fprintln(w)
 	switch {

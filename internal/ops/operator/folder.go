@@ -71,19 +71,20 @@ func (f Folder) witness(genesis verify.Genesis) (Witness, error) {
 	return w, nil
 }
 
-// Sight has the folder keep the newest certificate of a surveyed cluster.
+// Sight has the folder keep the learners and the newest certificate of a surveyed cluster.
 func (o *Operator) Sight(ctx context.Context, c Cluster, f Folder) error {
+	err := f.enrolSurveyed(c)
 	i := slices.IndexFunc(c.Voters, func(n Node) bool {
 		return n.VerifiedIndex == c.VerifiedIndex && !n.predatesPermits() && n.Status != nil
 	})
 	if i < 0 {
-		return nil
-	}
-	certificate, history, err := o.testimony(ctx, c.Voters[i].Address, nil, false)
-	if certificate == nil {
 		return err
 	}
-	return f.Remember(*certificate, history)
+	w := Witness{Address: c.Voters[i].Address}
+	if o.testimony(ctx, &w, nil, false); w.Certificate == nil {
+		return errors.Join(err, w.Err)
+	}
+	return errors.Join(err, f.Remember(*w.Certificate, w.history))
 }
 
 // permits records which disk the last permit took as current, for each seat. The key of the process that it named is

@@ -8,6 +8,7 @@ import (
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
+	"tally/internal/feed/roster"
 )
 
 // Relay is the standing of a learner that feeds others.
@@ -48,6 +49,29 @@ func (c *Cluster) checkLearners() {
 				"Nothing false was stored. Check its host, and revoke its credential if that was broken into. A lone accuser may be the liar.")
 		}
 	}
+}
+
+// reportTrip allows for a report's time on the wire, which its age leaves out.
+const reportTrip = 250 * time.Millisecond
+
+// checkReports fails if a learner that does not answer has made no report within a time. An older one may be its last.
+func (c *Cluster) checkReports(within time.Duration) error {
+	fresh := map[string]bool{}
+	for _, voter := range c.Voters {
+		for _, f := range followers(voter.Status) {
+			age := time.Duration(f.GetReportAgeMs()) * time.Millisecond
+			if f.ReportAgeMs == nil { // An earlier build tells only of a report that is overdue.
+				age = max(roster.Silence, time.Duration(f.GetSilentMs())*time.Millisecond)
+			}
+			fresh[f.GetName()] = fresh[f.GetName()] || age >= 0 && age+reportTrip < within
+		}
+	}
+	for _, learner := range c.Learners {
+		if learner.State == Reported && !fresh[learner.Name] {
+			return fmt.Errorf("%s does not answer at %s, and has not reported since this wait began", learner.Name, learner.Address)
+		}
+	}
+	return nil
 }
 
 // ForgetLearner takes a learner out of the roster, and returns the index at which it did.

@@ -18,19 +18,19 @@ type Moved struct {
 // Move has the membership list the address at which a seat's holder now runs. All three voters must be voting.
 // Other addresses help to find voters that have moved too. After any failure it is safe to run again.
 func (o *Operator) Move(ctx context.Context, seat, address string, others []string) (Moved, error) {
-	done := Moved{Seat: seat, Address: address}
+	done, syncs := Moved{Seat: seat, Address: address}, syncWatch{}
 	err := Await(ctx, func() error {
 		cluster, err := o.SurveyVoters(ctx, append(slices.Clone(others), address)...)
 		if err != nil {
 			return unlessSilent(err)
 		}
 		done.Epoch = cluster.Epoch
-		return unlessSilent(o.move(ctx, cluster, seat, address))
+		return unlessSilent(o.move(ctx, cluster, syncs, seat, address))
 	})
 	return done, err
 }
 
-func (o *Operator) move(ctx context.Context, cluster Cluster, seat, address string) error {
+func (o *Operator) move(ctx context.Context, cluster Cluster, syncs syncWatch, seat, address string) error {
 	i := slices.IndexFunc(cluster.Voters, func(n Node) bool { return n.Seat == seat })
 	if i < 0 {
 		return fmt.Errorf("there is no seat %q", seat)
@@ -45,10 +45,8 @@ func (o *Operator) move(ctx context.Context, cluster Cluster, seat, address stri
 	case status.GetAddress() != address:
 		return fmt.Errorf(`voter %s gives its own address as %s; set "address" in its node.json to %s, and restart it`, holder.Name, status.GetAddress(), address)
 	}
-	for _, voter := range cluster.Voters {
-		if voter.State != Voting {
-			return fmt.Errorf("%w: all three voters must be voting, and %s is %s (%s)", ErrUnreachable, voter.Name, voter.State, voter.Detail)
-		}
+	if err := syncs.check(cluster.Voters...); err != nil {
+		return fmt.Errorf("%w: all three voters must be voting, and %w", ErrUnreachable, err)
 	}
 	if cluster.listedAddress(seat) == address {
 		return nil

@@ -40,9 +40,9 @@ func TestStatusSaysThatAnOldBuildVoidsTheGuarantee(t *testing.T) {
 }
 
 // startOld runs a node with an earlier release's program, and returns what stops it.
-func startOld(t *testing.T, program, role string, n *testcluster.Node) (stop func()) {
+func startOld(t *testing.T, program, role string, n *testcluster.Node, flags ...string) (stop func()) {
 	t.Helper()
-	old := exec.CommandContext(t.Context(), program, role, "--config", n.Dir, "--mark-dir", n.MarkDir)
+	old := exec.CommandContext(t.Context(), program, append([]string{role, "--config", n.Dir, "--mark-dir", n.MarkDir}, flags...)...)
 	testkit.Must(t, old.Start())
 	return func() {
 		testkit.Must(t, old.Process.Kill())

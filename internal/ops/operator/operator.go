@@ -53,6 +53,9 @@ func New(via *transport.Transport, genesis verify.Genesis, voters, learners []st
 	return &Operator{genesis: genesis, http: via.HTTPClient(), voters: voters, learners: learners}
 }
 
+// ClusterID is that of the operator's genesis.
+func (o *Operator) ClusterID() verify.ClusterID { return o.genesis.ID() }
+
 // Close drops the operator's connections.
 func (o *Operator) Close() { o.http.CloseIdleConnections() }
 
@@ -124,41 +127,29 @@ const (
 
 // Probe returns nil if the node is live, or ready. Any role may call it.
 func (o *Operator) Probe(ctx context.Context, address, probe string) error {
+	return o.probe(ctx, address, probe, "")
+}
+
+// probe also checks who answers, if it is given a name.
+func (o *Operator) probe(ctx context.Context, address, probe, name string) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+probe, nil)
 	if err != nil {
 		return err
 	}
-	response, err := o.http.Do(request)
+	client := &witness{http: o.http}
+	response, err := client.Do(request)
 	if err != nil {
 		return explain(address, rootCause(err))
 	}
 	defer response.Body.Close()
+	if name != "" && client.peer.Name != name {
+		return fmt.Errorf("%s answers at %s, and not voter %s", client.peer.Name, address, name)
+	}
 	reason, _ := io.ReadAll(io.LimitReader(response.Body, 4096))
 	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("%s is not ready: %s", address, strings.TrimSpace(string(reason)))
 	}
 	return nil
-}
-
-// AwaitOthersVoting waits until two seats vote that the named voter does not hold. Any role may call it.
-func (o *Operator) AwaitOthersVoting(ctx context.Context, membership verify.Membership, voter string) error {
-	return Await(ctx, func() (failures error) {
-		voting := 0
-		for _, seat := range membership.Seats {
-			if seat.Identity == voter {
-				continue
-			}
-			if err := o.Probe(ctx, seat.Address, Ready); err != nil {
-				failures = errors.Join(failures, err)
-				continue
-			}
-			voting++
-			if voting == 2 {
-				return nil
-			}
-		}
-		return failures
-	})
 }
 
 const pollInterval = 25 * time.Millisecond

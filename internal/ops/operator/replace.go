@@ -54,16 +54,23 @@ func (o *Operator) Replace(ctx context.Context, r Replacement) (Replaced, error)
 		if err := o.catchUp(ctx, r, view); err != nil {
 			return Replaced{}, err
 		}
-		outgoing := view.holder.Name
-		if err := within(ctx, r.Patience, func(ctx context.Context) error { return o.swap(ctx, r, outgoing) }); err != nil {
+		outgoing, syncs := view.holder.Name, syncWatch{}
+		if err := within(ctx, r.Patience, func(ctx context.Context) error { return o.swap(ctx, r, outgoing, syncs) }); err != nil {
 			return Replaced{}, err
 		}
 	}
+	syncs := syncWatch{}
 	err := within(ctx, r.Patience, func(ctx context.Context) error {
 		if err := look(ctx); err != nil {
 			return err
 		}
-		return view.settled()
+		if err := view.settled(); err != nil {
+			return err
+		}
+		if err := syncs.check(view.cluster.Voters...); err != nil { // A sync after the change has put it on the disk.
+			return fmt.Errorf("%w: %w", ErrUnreachable, err)
+		}
+		return nil
 	})
 	if err != nil {
 		return Replaced{}, fmt.Errorf("the seat has changed hands, but keep the outgoing voter and its disk for now, and run this again: %w", err)
@@ -189,7 +196,7 @@ func (v swapView) caughtUp(stateHash uint64) error {
 }
 
 // swap makes one attempt. A request whose answer was lost shows as done at the next look.
-func (o *Operator) swap(ctx context.Context, r Replacement, outgoing string) error {
+func (o *Operator) swap(ctx context.Context, r Replacement, outgoing string, syncs syncWatch) error {
 	v, err := o.lookAt(ctx, r)
 	switch {
 	case err != nil || v.done():
@@ -202,6 +209,9 @@ func (o *Operator) swap(ctx context.Context, r Replacement, outgoing string) err
 			return fmt.Errorf("%w: refused, since the swap could lose the quorum: voter %s must stay, and is %s (%s); bring it back or replace it first",
 				ErrUnreachable, voter.Seat, voter.State, voter.Detail)
 		}
+	}
+	if err := syncs.check(v.staying...); err != nil {
+		return fmt.Errorf("%w: refused, since the swap could lose the quorum: %w", ErrUnreachable, err)
 	}
 	if err := v.caughtUp(r.stateHash); err != nil {
 		return err

@@ -8,10 +8,12 @@ import (
 	"sync"
 
 	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
 	"golang.org/x/sync/errgroup"
 
 	"tally/internal/api/admin"
 	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1/tallyv1connect"
 	"tally/verify"
 )
 
@@ -20,11 +22,16 @@ type Witness struct {
 	Name, Address string
 	// Status is nil if it did not answer, or is no node.
 	Status *tallyv1.NodeStatus
-	// Certificate is its newest, verified from the genesis. It is nil if it has none, or with an Err.
+	// Certificate is its newest, verified from the genesis. It is nil if it has none. With an Err it is one that it showed earlier, if any.
 	Certificate *verify.Certificate
 	Err         error
+	// CopiedMS is how much of its log's end a learner may have copied from the very disks that are in doubt.
+	// One that is Outdated runs a build that cannot tell.
+	CopiedMS int64
+	Outdated bool
 
-	history *verify.History // reaches the certificate's epoch
+	history *verify.History // reaches the certificate's epoch; nil if a voter has verified it instead
+	rumour  rumour
 }
 
 // Roll is one look at the cluster and at every enrolled learner.
@@ -36,7 +43,7 @@ type Roll struct {
 // Enrol adds learners that every roll call asks, whatever the other nodes say of them.
 func (o *Operator) Enrol(addresses ...string) {
 	for _, address := range addresses {
-		if !slices.Contains(o.learners, address) {
+		if address != "" && !slices.Contains(o.learners, address) && !slices.Contains(o.enrolled, address) {
 			o.enrolled = append(o.enrolled, address)
 		}
 	}
@@ -94,9 +101,9 @@ func (c *court) hear(ctx context.Context, node Node, archive bool) Witness {
 	c.mu.Lock()
 	known := c.known
 	c.mu.Unlock()
-	w.Certificate, w.history, w.Err = c.testimony(ctx, node.Address, known, archive)
+	c.testimony(ctx, &w, known, archive)
 	if errors.Is(w.Err, errUnproved) { // it may be on another history, which only its own handovers prove
-		w.Certificate, w.history, w.Err = c.testimony(ctx, node.Address, nil, archive)
+		c.testimony(ctx, &w, nil, archive)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -111,27 +118,57 @@ var (
 	errNoArchive = errors.New("it has no archive")
 )
 
-// testimony verifies a node's certificate from the known memberships, or from the genesis if known is nil.
-func (o *Operator) testimony(ctx context.Context, address string, known *verify.History, archive bool) (_ *verify.Certificate, _ *verify.History, err error) {
+// testimony fills in what a witness shows, verified from the known memberships, or from the genesis if known is nil.
+func (o *Operator) testimony(ctx context.Context, w *Witness, known *verify.History, archive bool) {
 	if known == nil {
-		if known, err = verify.NewHistory(o.genesis); err != nil {
-			return nil, nil, err
+		if known, w.Err = verify.NewHistory(o.genesis); w.Err != nil {
+			return
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout(ctx))
 	defer cancel()
-	response, err := service(o.http, address).Testify(ctx, &tallyv1.TestifyRequest{KnownEpoch: uint64(known.Membership().Epoch), Archive: archive})
-	switch {
-	case connect.CodeOf(err) == connect.CodeNotFound:
-		return nil, nil, errNoArchive
+	epoch := uint64(known.Membership().Epoch)
+	response, err := service(o.http, w.Address).Testify(ctx, &tallyv1.TestifyRequest{KnownEpoch: epoch, Archive: archive})
+	w.Outdated = connect.CodeOf(err) == connect.CodeUnimplemented || err == nil && response.CopiedMs == nil
+	if err != nil && w.Outdated && !archive && w.Status.GetNotReady() == "" {
+		response, err = o.readTestimony(ctx, w.Address, epoch)
+	}
+	switch w.Err = nil; {
+	case archive && connect.CodeOf(err) == connect.CodeNotFound:
+		w.Err = errNoArchive
 	case err != nil:
-		return nil, nil, explain(address, err)
-	case len(response.GetCertificate()) == 0:
-		return nil, nil, nil
+		w.Err = explain(w.Address, err)
+	case len(response.GetCertificate()) > 0:
+		certificate, history, err := admin.CheckTestimony(response, known)
+		if err != nil {
+			w.Err = fmt.Errorf("%w: %w", errUnproved, err)
+			return
+		}
+		w.Certificate, w.history, w.CopiedMS = &certificate, history, response.GetCopiedMs()
 	}
-	certificate, history, err := admin.CheckTestimony(response, known)
-	if err != nil {
-		return nil, nil, fmt.Errorf("%w: %w", errUnproved, err)
-	}
-	return &certificate, history, nil
 }
+
+// readTestimony asks a node of the second release, which has no Testify, and answers only past its barrier.
+func (o *Operator) readTestimony(ctx context.Context, address string, epoch uint64) (*tallyv1.TestifyResponse, error) {
+	log := tallyv1connect.NewLogServiceClient(connect.NewClient(connecthttp.NewTransport(o.http, "https://"+address)))
+	newest, err := log.GetCertificate(ctx, &tallyv1.GetCertificateRequest{})
+	if err != nil {
+		return nil, err
+	}
+	var certificate verify.Certificate
+	if err := certificate.UnmarshalText([]byte(newest.GetCertificate())); err != nil {
+		return nil, err
+	}
+	testimony := &tallyv1.TestifyResponse{Certificate: certificate.Append(nil)}
+	for epoch < uint64(certificate.Epoch) && len(testimony.GetHandovers()) < maxHandovers {
+		page, err := log.GetHandovers(ctx, &tallyv1.GetHandoversRequest{AfterEpoch: epoch})
+		if err != nil || len(page.GetHandovers()) == 0 {
+			return testimony, err
+		}
+		testimony.Handovers, epoch = append(testimony.Handovers, page.GetHandovers()...), epoch+uint64(len(page.GetHandovers()))
+	}
+	return testimony, nil
+}
+
+// maxHandovers bounds what a lying learner can make a roll call read.
+const maxHandovers = 10_000

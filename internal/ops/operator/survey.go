@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/verify"
@@ -219,14 +220,17 @@ func (c *Cluster) node(address string, a answer, answers map[string]answer) Node
 	return node
 }
 
-// AwaitSettled waits until all three voters vote, every learner that is expected or found serves, and all of
+// AwaitSettled waits until all three voters vote and sync, every learner that is expected or found serves, and all of
 // them have the same revocations and CAs.
 func (o *Operator) AwaitSettled(ctx context.Context) error {
+	began, syncs := time.Now(), syncWatch{}
 	return Await(ctx, func() error {
+		waited := time.Since(began)
 		c, err := o.Survey(ctx)
 		if err != nil {
 			return unlessSilent(err)
 		}
+		signing := syncs.check(c.Voters...)
 		for _, node := range slices.Concat(c.Voters, c.Learners) {
 			if node.Detail != "" {
 				return fmt.Errorf("%s is %s: %s", node.Name, node.State, node.Detail)
@@ -235,6 +239,9 @@ func (o *Operator) AwaitSettled(ctx context.Context) error {
 		if len(c.LackTrust) > 0 {
 			return errors.New("these nodes' revocations or CAs differ from the newest: " + someOf(c.LackTrust))
 		}
-		return nil
+		if signing != nil {
+			return signing
+		}
+		return c.checkReports(waited)
 	})
 }

@@ -487,7 +487,9 @@ type TestifyResponse struct {
 	// Empty if there is none yet.
 	Certificate []byte `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// The changes of membership after the known epoch.
-	Handovers     [][]byte `protobuf:"bytes,2,rep,name=handovers,proto3" json:"handovers,omitempty"`
+	Handovers [][]byte `protobuf:"bytes,2,rep,name=handovers,proto3" json:"handovers,omitempty"`
+	// How much of its log's end, in log time, a learner has taken since it last saw the log go on. Earlier builds do not say.
+	CopiedMs      *int64 `protobuf:"varint,3,opt,name=copied_ms,json=copiedMs,proto3,oneof" json:"copied_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -536,6 +538,288 @@ func (x *TestifyResponse) GetHandovers() [][]byte {
 	return nil
 }
 
+func (x *TestifyResponse) GetCopiedMs() int64 {
+	if x != nil && x.CopiedMs != nil {
+		return *x.CopiedMs
+	}
+	return 0
+}
+
+type DeposeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Testimony     *TestifyResponse       `protobuf:"bytes,1,opt,name=testimony,proto3" json:"testimony,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeposeRequest) Reset() {
+	*x = DeposeRequest{}
+	mi := &file_tally_v1_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeposeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeposeRequest) ProtoMessage() {}
+
+func (x *DeposeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeposeRequest.ProtoReflect.Descriptor instead.
+func (*DeposeRequest) Descriptor() ([]byte, []int) {
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *DeposeRequest) GetTestimony() *TestifyResponse {
+	if x != nil {
+		return x.Testimony
+	}
+	return nil
+}
+
+type DeposeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest epoch that the voter has verified. A certificate of a later one needs the handovers after it.
+	KnownEpoch    uint64 `protobuf:"varint,1,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeposeResponse) Reset() {
+	*x = DeposeResponse{}
+	mi := &file_tally_v1_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeposeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeposeResponse) ProtoMessage() {}
+
+func (x *DeposeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeposeResponse.ProtoReflect.Descriptor instead.
+func (*DeposeResponse) Descriptor() ([]byte, []int) {
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *DeposeResponse) GetKnownEpoch() uint64 {
+	if x != nil {
+		return x.KnownEpoch
+	}
+	return 0
+}
+
+type ListCallersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListCallersRequest) Reset() {
+	*x = ListCallersRequest{}
+	mi := &file_tally_v1_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListCallersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListCallersRequest) ProtoMessage() {}
+
+func (x *ListCallersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListCallersRequest.ProtoReflect.Descriptor instead.
+func (*ListCallersRequest) Descriptor() ([]byte, []int) {
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{12}
+}
+
+type ListCallersResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Callers []*Caller              `protobuf:"bytes,1,rep,name=callers,proto3" json:"callers,omitempty"`
+	// The newest certificate that the voter was ever shown beyond its log, with every handover.
+	Kept *TestifyResponse `protobuf:"bytes,2,opt,name=kept,proto3" json:"kept,omitempty"`
+	// The voter has only just started, so a running learner may not have called yet.
+	Gathering     bool `protobuf:"varint,3,opt,name=gathering,proto3" json:"gathering,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListCallersResponse) Reset() {
+	*x = ListCallersResponse{}
+	mi := &file_tally_v1_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListCallersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListCallersResponse) ProtoMessage() {}
+
+func (x *ListCallersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListCallersResponse.ProtoReflect.Descriptor instead.
+func (*ListCallersResponse) Descriptor() ([]byte, []int) {
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ListCallersResponse) GetCallers() []*Caller {
+	if x != nil {
+		return x.Callers
+	}
+	return nil
+}
+
+func (x *ListCallersResponse) GetKept() *TestifyResponse {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
+func (x *ListCallersResponse) GetGathering() bool {
+	if x != nil {
+		return x.Gathering
+	}
+	return false
+}
+
+// Caller is a node that has called a voter.
+type Caller struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// By its own word, if it gave any.
+	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	VerifiedIndex uint64 `protobuf:"varint,3,opt,name=verified_index,json=verifiedIndex,proto3" json:"verified_index,omitempty"`
+	// Its last call was refused, because the log does not list its key.
+	Refused bool `protobuf:"varint,4,opt,name=refused,proto3" json:"refused,omitempty"`
+	// The last that it deposed and the voter verified, without handovers.
+	Testimony      *TestifyResponse `protobuf:"bytes,5,opt,name=testimony,proto3" json:"testimony,omitempty"`
+	TestimonyAgeMs int64            `protobuf:"varint,6,opt,name=testimony_age_ms,json=testimonyAgeMs,proto3" json:"testimony_age_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Caller) Reset() {
+	*x = Caller{}
+	mi := &file_tally_v1_admin_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Caller) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Caller) ProtoMessage() {}
+
+func (x *Caller) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_admin_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Caller.ProtoReflect.Descriptor instead.
+func (*Caller) Descriptor() ([]byte, []int) {
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Caller) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Caller) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Caller) GetVerifiedIndex() uint64 {
+	if x != nil {
+		return x.VerifiedIndex
+	}
+	return 0
+}
+
+func (x *Caller) GetRefused() bool {
+	if x != nil {
+		return x.Refused
+	}
+	return false
+}
+
+func (x *Caller) GetTestimony() *TestifyResponse {
+	if x != nil {
+		return x.Testimony
+	}
+	return nil
+}
+
+func (x *Caller) GetTestimonyAgeMs() int64 {
+	if x != nil {
+		return x.TestimonyAgeMs
+	}
+	return 0
+}
+
 type ExamineRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Certificates  [][]byte               `protobuf:"bytes,1,rep,name=certificates,proto3" json:"certificates,omitempty"`
@@ -545,7 +829,7 @@ type ExamineRequest struct {
 
 func (x *ExamineRequest) Reset() {
 	*x = ExamineRequest{}
-	mi := &file_tally_v1_admin_proto_msgTypes[10]
+	mi := &file_tally_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +841,7 @@ func (x *ExamineRequest) String() string {
 func (*ExamineRequest) ProtoMessage() {}
 
 func (x *ExamineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[10]
+	mi := &file_tally_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +854,7 @@ func (x *ExamineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExamineRequest.ProtoReflect.Descriptor instead.
 func (*ExamineRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ExamineRequest) GetCertificates() [][]byte {
@@ -607,7 +891,7 @@ type ExamineResponse struct {
 
 func (x *ExamineResponse) Reset() {
 	*x = ExamineResponse{}
-	mi := &file_tally_v1_admin_proto_msgTypes[11]
+	mi := &file_tally_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +903,7 @@ func (x *ExamineResponse) String() string {
 func (*ExamineResponse) ProtoMessage() {}
 
 func (x *ExamineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[11]
+	mi := &file_tally_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +916,7 @@ func (x *ExamineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExamineResponse.ProtoReflect.Descriptor instead.
 func (*ExamineResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExamineResponse) GetEpoch() uint64 {
@@ -732,7 +1016,7 @@ type ResumeRequest struct {
 
 func (x *ResumeRequest) Reset() {
 	*x = ResumeRequest{}
-	mi := &file_tally_v1_admin_proto_msgTypes[12]
+	mi := &file_tally_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +1028,7 @@ func (x *ResumeRequest) String() string {
 func (*ResumeRequest) ProtoMessage() {}
 
 func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[12]
+	mi := &file_tally_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +1041,7 @@ func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
 func (*ResumeRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ResumeRequest) GetPermit() uint64 {
@@ -789,7 +1073,7 @@ type ResumeResponse struct {
 
 func (x *ResumeResponse) Reset() {
 	*x = ResumeResponse{}
-	mi := &file_tally_v1_admin_proto_msgTypes[13]
+	mi := &file_tally_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +1085,7 @@ func (x *ResumeResponse) String() string {
 func (*ResumeResponse) ProtoMessage() {}
 
 func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[13]
+	mi := &file_tally_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +1098,7 @@ func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
 func (*ResumeResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 var File_tally_v1_admin_proto protoreflect.FileDescriptor
@@ -841,10 +1125,30 @@ const file_tally_v1_admin_proto_rawDesc = "" +
 	"\x0eTestifyRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\x12\x18\n" +
-	"\aarchive\x18\x02 \x01(\bR\aarchive\"Q\n" +
+	"\aarchive\x18\x02 \x01(\bR\aarchive\"\x81\x01\n" +
 	"\x0fTestifyResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x1c\n" +
-	"\thandovers\x18\x02 \x03(\fR\thandovers\"4\n" +
+	"\thandovers\x18\x02 \x03(\fR\thandovers\x12 \n" +
+	"\tcopied_ms\x18\x03 \x01(\x03H\x00R\bcopiedMs\x88\x01\x01B\f\n" +
+	"\n" +
+	"_copied_ms\"H\n" +
+	"\rDeposeRequest\x127\n" +
+	"\ttestimony\x18\x01 \x01(\v2\x19.tally.v1.TestifyResponseR\ttestimony\"1\n" +
+	"\x0eDeposeResponse\x12\x1f\n" +
+	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
+	"knownEpoch\"\x14\n" +
+	"\x12ListCallersRequest\"\x8e\x01\n" +
+	"\x13ListCallersResponse\x12*\n" +
+	"\acallers\x18\x01 \x03(\v2\x10.tally.v1.CallerR\acallers\x12-\n" +
+	"\x04kept\x18\x02 \x01(\v2\x19.tally.v1.TestifyResponseR\x04kept\x12\x1c\n" +
+	"\tgathering\x18\x03 \x01(\bR\tgathering\"\xda\x01\n" +
+	"\x06Caller\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
+	"\x0everified_index\x18\x03 \x01(\x04R\rverifiedIndex\x12\x18\n" +
+	"\arefused\x18\x04 \x01(\bR\arefused\x127\n" +
+	"\ttestimony\x18\x05 \x01(\v2\x19.tally.v1.TestifyResponseR\ttestimony\x12(\n" +
+	"\x10testimony_age_ms\x18\x06 \x01(\x03R\x0etestimonyAgeMs\"4\n" +
 	"\x0eExamineRequest\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\"\xc0\x02\n" +
 	"\x0fExamineResponse\x12\x14\n" +
@@ -869,13 +1173,15 @@ const file_tally_v1_admin_proto_rawDesc = "" +
 	"\aFinding\x12\x17\n" +
 	"\x13FINDING_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11FINDING_ACCOUNTED\x10\x01\x12\x13\n" +
-	"\x0fFINDING_DIFFERS\x10\x022\xd5\x03\n" +
+	"\x0fFINDING_DIFFERS\x10\x022\xe3\x04\n" +
 	"\fAdminService\x12I\n" +
 	"\tGetStatus\x12\x1a.tally.v1.GetStatusRequest\x1a\x1b.tally.v1.GetStatusResponse\"\x03\x90\x02\x01\x125\n" +
 	"\x04Swap\x12\x15.tally.v1.SwapRequest\x1a\x16.tally.v1.SwapResponse\x12J\n" +
 	"\vPrepareSwap\x12\x1c.tally.v1.PrepareSwapRequest\x1a\x1d.tally.v1.PrepareSwapResponse\x125\n" +
 	"\x04Move\x12\x15.tally.v1.MoveRequest\x1a\x16.tally.v1.MoveResponse\x12C\n" +
-	"\aTestify\x12\x18.tally.v1.TestifyRequest\x1a\x19.tally.v1.TestifyResponse\"\x03\x90\x02\x01\x12>\n" +
+	"\aTestify\x12\x18.tally.v1.TestifyRequest\x1a\x19.tally.v1.TestifyResponse\"\x03\x90\x02\x01\x12;\n" +
+	"\x06Depose\x12\x17.tally.v1.DeposeRequest\x1a\x18.tally.v1.DeposeResponse\x12O\n" +
+	"\vListCallers\x12\x1c.tally.v1.ListCallersRequest\x1a\x1d.tally.v1.ListCallersResponse\"\x03\x90\x02\x01\x12>\n" +
 	"\aExamine\x12\x18.tally.v1.ExamineRequest\x1a\x19.tally.v1.ExamineResponse\x12;\n" +
 	"\x06Resume\x12\x17.tally.v1.ResumeRequest\x1a\x18.tally.v1.ResumeResponseB Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
 
@@ -892,7 +1198,7 @@ func file_tally_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tally_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tally_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_tally_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_tally_v1_admin_proto_goTypes = []any{
 	(Finding)(0),                // 0: tally.v1.Finding
 	(*GetStatusRequest)(nil),    // 1: tally.v1.GetStatusRequest
@@ -905,35 +1211,48 @@ var file_tally_v1_admin_proto_goTypes = []any{
 	(*MoveResponse)(nil),        // 8: tally.v1.MoveResponse
 	(*TestifyRequest)(nil),      // 9: tally.v1.TestifyRequest
 	(*TestifyResponse)(nil),     // 10: tally.v1.TestifyResponse
-	(*ExamineRequest)(nil),      // 11: tally.v1.ExamineRequest
-	(*ExamineResponse)(nil),     // 12: tally.v1.ExamineResponse
-	(*ResumeRequest)(nil),       // 13: tally.v1.ResumeRequest
-	(*ResumeResponse)(nil),      // 14: tally.v1.ResumeResponse
-	(*NodeStatus)(nil),          // 15: tally.v1.NodeStatus
+	(*DeposeRequest)(nil),       // 11: tally.v1.DeposeRequest
+	(*DeposeResponse)(nil),      // 12: tally.v1.DeposeResponse
+	(*ListCallersRequest)(nil),  // 13: tally.v1.ListCallersRequest
+	(*ListCallersResponse)(nil), // 14: tally.v1.ListCallersResponse
+	(*Caller)(nil),              // 15: tally.v1.Caller
+	(*ExamineRequest)(nil),      // 16: tally.v1.ExamineRequest
+	(*ExamineResponse)(nil),     // 17: tally.v1.ExamineResponse
+	(*ResumeRequest)(nil),       // 18: tally.v1.ResumeRequest
+	(*ResumeResponse)(nil),      // 19: tally.v1.ResumeResponse
+	(*NodeStatus)(nil),          // 20: tally.v1.NodeStatus
 }
 var file_tally_v1_admin_proto_depIdxs = []int32{
-	15, // 0: tally.v1.GetStatusResponse.node:type_name -> tally.v1.NodeStatus
+	20, // 0: tally.v1.GetStatusResponse.node:type_name -> tally.v1.NodeStatus
 	3,  // 1: tally.v1.PrepareSwapRequest.swap:type_name -> tally.v1.SwapRequest
-	0,  // 2: tally.v1.ExamineResponse.findings:type_name -> tally.v1.Finding
-	1,  // 3: tally.v1.AdminService.GetStatus:input_type -> tally.v1.GetStatusRequest
-	3,  // 4: tally.v1.AdminService.Swap:input_type -> tally.v1.SwapRequest
-	4,  // 5: tally.v1.AdminService.PrepareSwap:input_type -> tally.v1.PrepareSwapRequest
-	7,  // 6: tally.v1.AdminService.Move:input_type -> tally.v1.MoveRequest
-	9,  // 7: tally.v1.AdminService.Testify:input_type -> tally.v1.TestifyRequest
-	11, // 8: tally.v1.AdminService.Examine:input_type -> tally.v1.ExamineRequest
-	13, // 9: tally.v1.AdminService.Resume:input_type -> tally.v1.ResumeRequest
-	2,  // 10: tally.v1.AdminService.GetStatus:output_type -> tally.v1.GetStatusResponse
-	6,  // 11: tally.v1.AdminService.Swap:output_type -> tally.v1.SwapResponse
-	5,  // 12: tally.v1.AdminService.PrepareSwap:output_type -> tally.v1.PrepareSwapResponse
-	8,  // 13: tally.v1.AdminService.Move:output_type -> tally.v1.MoveResponse
-	10, // 14: tally.v1.AdminService.Testify:output_type -> tally.v1.TestifyResponse
-	12, // 15: tally.v1.AdminService.Examine:output_type -> tally.v1.ExamineResponse
-	14, // 16: tally.v1.AdminService.Resume:output_type -> tally.v1.ResumeResponse
-	10, // [10:17] is the sub-list for method output_type
-	3,  // [3:10] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	10, // 2: tally.v1.DeposeRequest.testimony:type_name -> tally.v1.TestifyResponse
+	15, // 3: tally.v1.ListCallersResponse.callers:type_name -> tally.v1.Caller
+	10, // 4: tally.v1.ListCallersResponse.kept:type_name -> tally.v1.TestifyResponse
+	10, // 5: tally.v1.Caller.testimony:type_name -> tally.v1.TestifyResponse
+	0,  // 6: tally.v1.ExamineResponse.findings:type_name -> tally.v1.Finding
+	1,  // 7: tally.v1.AdminService.GetStatus:input_type -> tally.v1.GetStatusRequest
+	3,  // 8: tally.v1.AdminService.Swap:input_type -> tally.v1.SwapRequest
+	4,  // 9: tally.v1.AdminService.PrepareSwap:input_type -> tally.v1.PrepareSwapRequest
+	7,  // 10: tally.v1.AdminService.Move:input_type -> tally.v1.MoveRequest
+	9,  // 11: tally.v1.AdminService.Testify:input_type -> tally.v1.TestifyRequest
+	11, // 12: tally.v1.AdminService.Depose:input_type -> tally.v1.DeposeRequest
+	13, // 13: tally.v1.AdminService.ListCallers:input_type -> tally.v1.ListCallersRequest
+	16, // 14: tally.v1.AdminService.Examine:input_type -> tally.v1.ExamineRequest
+	18, // 15: tally.v1.AdminService.Resume:input_type -> tally.v1.ResumeRequest
+	2,  // 16: tally.v1.AdminService.GetStatus:output_type -> tally.v1.GetStatusResponse
+	6,  // 17: tally.v1.AdminService.Swap:output_type -> tally.v1.SwapResponse
+	5,  // 18: tally.v1.AdminService.PrepareSwap:output_type -> tally.v1.PrepareSwapResponse
+	8,  // 19: tally.v1.AdminService.Move:output_type -> tally.v1.MoveResponse
+	10, // 20: tally.v1.AdminService.Testify:output_type -> tally.v1.TestifyResponse
+	12, // 21: tally.v1.AdminService.Depose:output_type -> tally.v1.DeposeResponse
+	14, // 22: tally.v1.AdminService.ListCallers:output_type -> tally.v1.ListCallersResponse
+	17, // 23: tally.v1.AdminService.Examine:output_type -> tally.v1.ExamineResponse
+	19, // 24: tally.v1.AdminService.Resume:output_type -> tally.v1.ResumeResponse
+	16, // [16:25] is the sub-list for method output_type
+	7,  // [7:16] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_admin_proto_init() }
@@ -942,13 +1261,14 @@ func file_tally_v1_admin_proto_init() {
 		return
 	}
 	file_tally_v1_status_proto_init()
+	file_tally_v1_admin_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_admin_proto_rawDesc), len(file_tally_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -175,7 +175,9 @@ type Follower struct {
 	// The time since its last report, if that is overdue.
 	SilentMs int64 `protobuf:"varint,11,opt,name=silent_ms,json=silentMs,proto3" json:"silent_ms,omitempty"`
 	// The learners that say that it has sent them something false.
-	Accusers      []string `protobuf:"bytes,12,rep,name=accusers,proto3" json:"accusers,omitempty"`
+	Accusers []string `protobuf:"bytes,12,rep,name=accusers,proto3" json:"accusers,omitempty"`
+	// How long ago it made its last report, or -1 if there has been none. Earlier builds do not say.
+	ReportAgeMs   *int64 `protobuf:"varint,33,opt,name=report_age_ms,json=reportAgeMs,proto3,oneof" json:"report_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +296,13 @@ func (x *Follower) GetAccusers() []string {
 	return nil
 }
 
+func (x *Follower) GetReportAgeMs() int64 {
+	if x != nil && x.ReportAgeMs != nil {
+		return *x.ReportAgeMs
+	}
+	return 0
+}
+
 var File_tally_v1_status_feed_proto protoreflect.FileDescriptor
 
 const file_tally_v1_status_feed_proto_rawDesc = "" +
@@ -312,7 +321,7 @@ const file_tally_v1_status_feed_proto_rawDesc = "" +
 	"\adetours\x18\t \x01(\rR\adetours\x12\x12\n" +
 	"\x04lean\x18\n" +
 	" \x01(\bR\x04lean\x12\x14\n" +
-	"\x05liars\x18\v \x03(\tR\x05liars\"\xda\x02\n" +
+	"\x05liars\x18\v \x03(\tR\x05liars\"\x95\x03\n" +
 	"\bFollower\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
@@ -326,7 +335,9 @@ const file_tally_v1_status_feed_proto_rawDesc = "" +
 	"\flate_stripes\x18\n" +
 	" \x01(\rR\vlateStripes\x12\x1b\n" +
 	"\tsilent_ms\x18\v \x01(\x03R\bsilentMs\x12\x1a\n" +
-	"\baccusers\x18\f \x03(\tR\baccusersB Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
+	"\baccusers\x18\f \x03(\tR\baccusers\x12'\n" +
+	"\rreport_age_ms\x18! \x01(\x03H\x00R\vreportAgeMs\x88\x01\x01B\x10\n" +
+	"\x0e_report_age_msB Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
 
 var (
 	file_tally_v1_status_feed_proto_rawDescOnce sync.Once
@@ -360,6 +371,7 @@ func file_tally_v1_status_feed_proto_init() {
 	if File_tally_v1_status_feed_proto != nil {
 		return
 	}
+	file_tally_v1_status_feed_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -104,7 +104,9 @@ type VoterStatus struct {
 	// How long its syncs have taken of late.
 	SyncMs float64 `protobuf:"fixed64,13,opt,name=sync_ms,json=syncMs,proto3" json:"sync_ms,omitempty"`
 	// Bytes of commands taken and not yet answered.
-	BacklogBytes  uint64 `protobuf:"varint,14,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
+	BacklogBytes uint64 `protobuf:"varint,14,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
+	// How many syncs it has finished. The count may start again.
+	Syncs         uint64 `protobuf:"varint,33,opt,name=syncs,proto3" json:"syncs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,6 +235,13 @@ func (x *VoterStatus) GetSyncMs() float64 {
 func (x *VoterStatus) GetBacklogBytes() uint64 {
 	if x != nil {
 		return x.BacklogBytes
+	}
+	return 0
+}
+
+func (x *VoterStatus) GetSyncs() uint64 {
+	if x != nil {
+		return x.Syncs
 	}
 	return 0
 }
@@ -470,7 +479,7 @@ var File_tally_v1_status_voter_proto protoreflect.FileDescriptor
 
 const file_tally_v1_status_voter_proto_rawDesc = "" +
 	"\n" +
-	"\x1btally/v1/status_voter.proto\x12\btally.v1\"\xc7\x03\n" +
+	"\x1btally/v1/status_voter.proto\x12\btally.v1\"\xdd\x03\n" +
 	"\vVoterStatus\x12*\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x14.tally.v1.VoterStateR\x05state\x12\x1f\n" +
 	"\vwaiting_for\x18\x02 \x01(\tR\n" +
@@ -487,7 +496,8 @@ const file_tally_v1_status_voter_proto_rawDesc = "" +
 	"\x06hedges\x18\v \x01(\x04R\x06hedges\x12%\n" +
 	"\x0eslow_decisions\x18\f \x01(\x04R\rslowDecisions\x12\x17\n" +
 	"\async_ms\x18\r \x01(\x01R\x06syncMs\x12#\n" +
-	"\rbacklog_bytes\x18\x0e \x01(\x04R\fbacklogBytes\"\xda\x03\n" +
+	"\rbacklog_bytes\x18\x0e \x01(\x04R\fbacklogBytes\x12\x14\n" +
+	"\x05syncs\x18! \x01(\x04R\x05syncs\"\xda\x03\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\tR\x04seat\x12\x0e\n" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x12\"\n" +

@@ -50,6 +50,12 @@ func (r *Rig) resume(ctx context.Context, flags ...string) {
 	case says(err, "--old-host-off") && !slices.Contains(flags, "--old-host-off"):
 		// Deleting the marks is no reboot, so the voters take it for a move to another host.
 		r.resume(ctx, append(flags, "--old-host-off")...)
+	case says(err, "upgrade them") || says(err, "--without-learner"):
+		for _, n := range r.ofRole(true) {
+			if n.earlier.Load() {
+				r.hurry(ctx, n)
+			}
+		}
 	case says(err, "--no-witnesses") || says(err, "--without-archive") && says(err, "is not there"):
 		// The learners and the archive come back when their faults end.
 	case says(err, "nothing was resumed"):

@@ -34,6 +34,10 @@ const (
 	AdminServiceMoveProcedure = "/tally.v1.AdminService/Move"
 	// AdminServiceTestifyProcedure is the procedure name of the AdminService's Testify RPC.
 	AdminServiceTestifyProcedure = "/tally.v1.AdminService/Testify"
+	// AdminServiceDeposeProcedure is the procedure name of the AdminService's Depose RPC.
+	AdminServiceDeposeProcedure = "/tally.v1.AdminService/Depose"
+	// AdminServiceListCallersProcedure is the procedure name of the AdminService's ListCallers RPC.
+	AdminServiceListCallersProcedure = "/tally.v1.AdminService/ListCallers"
 	// AdminServiceExamineProcedure is the procedure name of the AdminService's Examine RPC.
 	AdminServiceExamineProcedure = "/tally.v1.AdminService/Examine"
 	// AdminServiceResumeProcedure is the procedure name of the AdminService's Resume RPC.
@@ -78,6 +82,21 @@ var (
 			IdempotencyLevel: connect.IdempotencyNoSideEffects,
 		}
 	})
+	adminServiceDeposeSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tallyv1.File_tally_v1_admin_proto.Services().ByName("AdminService").Methods().ByName("Depose"),
+			Procedure:  AdminServiceDeposeProcedure,
+		}
+	})
+	adminServiceListCallersSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           tallyv1.File_tally_v1_admin_proto.Services().ByName("AdminService").Methods().ByName("ListCallers"),
+			Procedure:        AdminServiceListCallersProcedure,
+			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+		}
+	})
 	adminServiceExamineSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -109,6 +128,11 @@ type AdminServiceClient interface {
 	// Testify shows this node's newest certificate, even while it refuses reads. It takes the role admin, reader,
 	// monitor or voter. It is all that a retired voter may ask, and proves to it that it is retired.
 	Testify(context.Context, *tallyv1.TestifyRequest) (*tallyv1.TestifyResponse, error)
+	// Depose shows a voter a certificate, which it keeps for later roll calls. A learner calls it while its log stands still.
+	// It takes the role learner or admin.
+	Depose(context.Context, *tallyv1.DeposeRequest) (*tallyv1.DeposeResponse, error)
+	// ListCallers gives what a voter has heard from learners whose logs stand still. It takes the role admin.
+	ListCallers(context.Context, *tallyv1.ListCallersRequest) (*tallyv1.ListCallersResponse, error)
 	// Examine describes a voter's disk, and holds witnesses' certificates against it. It takes the role admin.
 	Examine(context.Context, *tallyv1.ExamineRequest) (*tallyv1.ExamineResponse, error)
 	// Resume gives a voter a permit: the caller's word that two of the processes that it names run on current
@@ -137,6 +161,11 @@ type AdminServiceHandler interface {
 	// Testify shows this node's newest certificate, even while it refuses reads. It takes the role admin, reader,
 	// monitor or voter. It is all that a retired voter may ask, and proves to it that it is retired.
 	Testify(context.Context, *tallyv1.TestifyRequest) (*tallyv1.TestifyResponse, error)
+	// Depose shows a voter a certificate, which it keeps for later roll calls. A learner calls it while its log stands still.
+	// It takes the role learner or admin.
+	Depose(context.Context, *tallyv1.DeposeRequest) (*tallyv1.DeposeResponse, error)
+	// ListCallers gives what a voter has heard from learners whose logs stand still. It takes the role admin.
+	ListCallers(context.Context, *tallyv1.ListCallersRequest) (*tallyv1.ListCallersResponse, error)
 	// Examine describes a voter's disk, and holds witnesses' certificates against it. It takes the role admin.
 	Examine(context.Context, *tallyv1.ExamineRequest) (*tallyv1.ExamineResponse, error)
 	// Resume gives a voter a permit: the caller's word that two of the processes that it names run on current
@@ -153,6 +182,8 @@ func RegisterAdminServiceHandler(server *connect.Server, svc AdminServiceHandler
 		connect.Method{Spec: adminServicePrepareSwapSpec(), Handler: adapter.prepareSwap},
 		connect.Method{Spec: adminServiceMoveSpec(), Handler: adapter.move},
 		connect.Method{Spec: adminServiceTestifySpec(), Handler: adapter.testify},
+		connect.Method{Spec: adminServiceDeposeSpec(), Handler: adapter.depose},
+		connect.Method{Spec: adminServiceListCallersSpec(), Handler: adapter.listCallers},
 		connect.Method{Spec: adminServiceExamineSpec(), Handler: adapter.examine},
 		connect.Method{Spec: adminServiceResumeSpec(), Handler: adapter.resume},
 	)
@@ -179,6 +210,14 @@ func (UnimplementedAdminServiceHandler) Move(context.Context, *tallyv1.MoveReque
 
 func (UnimplementedAdminServiceHandler) Testify(context.Context, *tallyv1.TestifyRequest) (*tallyv1.TestifyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.AdminService.Testify is not implemented")
+}
+
+func (UnimplementedAdminServiceHandler) Depose(context.Context, *tallyv1.DeposeRequest) (*tallyv1.DeposeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.AdminService.Depose is not implemented")
+}
+
+func (UnimplementedAdminServiceHandler) ListCallers(context.Context, *tallyv1.ListCallersRequest) (*tallyv1.ListCallersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.AdminService.ListCallers is not implemented")
 }
 
 func (UnimplementedAdminServiceHandler) Examine(context.Context, *tallyv1.ExamineRequest) (*tallyv1.ExamineResponse, error) {
@@ -228,6 +267,22 @@ func (c *adminServiceClient) Move(ctx context.Context, req *tallyv1.MoveRequest)
 func (c *adminServiceClient) Testify(ctx context.Context, req *tallyv1.TestifyRequest) (*tallyv1.TestifyResponse, error) {
 	var res tallyv1.TestifyResponse
 	if err := c.client.CallUnary(ctx, adminServiceTestifySpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *adminServiceClient) Depose(ctx context.Context, req *tallyv1.DeposeRequest) (*tallyv1.DeposeResponse, error) {
+	var res tallyv1.DeposeResponse
+	if err := c.client.CallUnary(ctx, adminServiceDeposeSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *adminServiceClient) ListCallers(ctx context.Context, req *tallyv1.ListCallersRequest) (*tallyv1.ListCallersResponse, error) {
+	var res tallyv1.ListCallersResponse
+	if err := c.client.CallUnary(ctx, adminServiceListCallersSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -305,6 +360,30 @@ func (h adminServiceHandler) testify(ctx context.Context, _ connect.Spec, stream
 		return err
 	}
 	res, err := h.svc.Testify(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h adminServiceHandler) depose(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tallyv1.DeposeRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Depose(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h adminServiceHandler) listCallers(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tallyv1.ListCallersRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ListCallers(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,121 @@
+package witness
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"tally/internal/api/admin"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/base/wait"
+	"tally/internal/base/wire"
+	"tally/internal/replica"
+	"tally/internal/storage/disk"
+)
+
+const (
+	heldFile    = "held"
+	heldVersion = 1
+	// stillAfter is how long a log must stand for the voters to be in doubt. Even an idle one moves five times a second.
+	stillAfter = 1500 * time.Millisecond
+	// liveWithin is how soon a barrier must come back. A slower one may have been logged before the voters went back.
+	liveWithin = 5 * time.Second
+)
+
+// Memory tells what a learner has seen for itself from what it may have copied from restored voters, for which it is no witness.
+// All that it takes after a start or a standstill is in doubt, until a barrier shows that the log goes on.
+type Memory struct {
+	replica *replica.Replica
+	fs      disk.FS
+	path    string
+	logger  *slog.Logger
+	doubted chan struct{}
+
+	mu      sync.Mutex
+	takenAt time.Time
+	inDoubt bool
+	held    int64 // the log's time when the doubt began
+}
+
+// Remember reads a learner's memory. Call it before the learner takes any block.
+func Remember(r *replica.Replica, fsys disk.FS, dir string, logger *slog.Logger) *Memory {
+	m := &Memory{replica: r, fs: fsys, path: filepath.Join(dir, heldFile), logger: logger, doubted: make(chan struct{}, 1), held: r.View().Certificate.Time}
+	raw, err := disk.ReadFile(fsys, m.path)
+	stored := wire.NewReader(raw)
+	stored.Version(m.path, heldVersion)
+	switch inDoubt, held := stored.Bool(), stored.I64(); {
+	case r.Store().Restored() || stored.Done() != nil && !errors.Is(err, fs.ErrNotExist):
+		m.held = 0
+	case inDoubt:
+		m.held = min(m.held, held)
+	}
+	m.set(true)
+	return m
+}
+
+// set is durable before the next block is, so that a restart does not make a copy the learner's own. The caller holds mu.
+func (m *Memory) set(inDoubt bool) {
+	m.inDoubt = inDoubt
+	w := wire.Writer{heldVersion}
+	w.Bool(inDoubt)
+	w.I64(m.held)
+	// In place, so that it needs no room. A torn record says that the learner held nothing.
+	if err := disk.Overwrite(m.fs, m.path, w); err != nil {
+		m.logger.Warn("this learner could not note how far its log had come", "cause", err)
+	}
+	if inDoubt {
+		wait.Nudge(m.doubted)
+	}
+}
+
+// Taking comes before each block or snapshot. A voter's memory is nil, and notes nothing.
+func (m *Memory) Taking() {
+	if m == nil {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.inDoubt && time.Since(m.takenAt) > stillAfter {
+		m.held = m.replica.View().Certificate.Time
+		m.set(true)
+	}
+	m.takenAt = time.Now()
+}
+
+// Run ends each doubt once the log is seen to go on, until ctx ends.
+func (m *Memory) Run(ctx context.Context) error {
+	for wait.For(ctx, m.doubted) {
+		for !m.seesLogGoOn(ctx) {
+			if !wait.Sleep(ctx, lookEvery) {
+				return nil
+			}
+		}
+		m.mu.Lock()
+		m.set(false)
+		m.mu.Unlock()
+	}
+	return nil
+}
+
+func (m *Memory) seesLogGoOn(ctx context.Context) bool {
+	asked := time.Now()
+	_, err := m.replica.Fresh(ctx, replica.Freshness{Barrier: true})
+	return err == nil && time.Since(asked) < liveWithin
+}
+
+// Testify shows the node's newest certificate, with the handovers after an epoch.
+func (m *Memory) Testify(knownEpoch uint64) *tallyv1.TestifyResponse {
+	view := m.replica.View()
+	testimony := admin.Testimony(view.Certificate, view.Trust.History(), knownEpoch)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	testimony.CopiedMs = new(int64(0))
+	if m.inDoubt {
+		*testimony.CopiedMs = max(0, view.Certificate.Time-m.held)
+	}
+	return testimony
+}

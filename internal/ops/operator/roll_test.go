@@ -1,0 +1,205 @@
+package operator_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tally/internal/net/pki"
+	"tally/internal/testing/kit"
+	"tally/internal/testing/kit/testcluster"
+)
+
+// beforeDepositions is the third release, whose learners show their certificates only to a caller.
+const beforeDepositions = "9bca2f6"
+
+// apart copies the admin's folder to where it knows no learner, as the timer's is, and returns the flags that use it.
+func apart(t *testing.T, c *testcluster.Cluster) []string {
+	t.Helper()
+	dir := filepath.Join(t.TempDir(), "timer")
+	testkit.Must(t, os.CopyFS(dir, os.DirFS(c.UserDir("admin"))))
+	for _, name := range []string{"witness.json", "permits.json", "learners.json"} {
+		testkit.Must(t, os.RemoveAll(filepath.Join(dir, name)))
+	}
+	return []string{"--connection", dir}
+}
+
+// dialOnly is the flags with which nothing answers at a node's address, as behind a firewall.
+func dialOnly(n *testcluster.Node) []string {
+	return []string{"--listen", testcluster.Loopback() + n.Address[strings.LastIndex(n.Address, ":"):]}
+}
+
+// awaitReport waits until a learner has reported to a voter that it holds an index.
+func awaitReport(c *testcluster.Cluster, n *testcluster.Node, index uint64) {
+	c.Await(func() error {
+		cluster, err := c.Operator.Survey(c.Context())
+		for _, learner := range cluster.Learners {
+			if learner.Name == n.Name && learner.VerifiedIndex > index {
+				return nil
+			}
+		}
+		return errors.Join(err, errors.New(n.Name+" is behind"))
+	})
+}
+
+// awaitRefusal runs tally resume until it refuses with one of the texts, and fails the test if it ever passes.
+func awaitRefusal(t *testing.T, c *testcluster.Cluster, flags []string, texts ...string) {
+	t.Helper()
+	c.Await(func() error {
+		out := c.Run(resume(append(flags[:len(flags):len(flags)], "--timeout", "6s")...)...)
+		if out.Code == 0 {
+			t.Fatalf("it resumed:\n%s", out.Stdout)
+		}
+		for _, text := range texts {
+			if out.Code == exitVetoed && strings.Contains(out.Stderr, text) {
+				return nil
+			}
+		}
+		return fmt.Errorf("%+v", out)
+	})
+}
+
+// awaitCaller waits until a voter has heard from a learner whose log stands still.
+func awaitCaller(c *testcluster.Cluster, folder []string) {
+	c.Await(func() error {
+		if out := c.Run(append([]string{"resume", "--dry-run", "--no-witnesses", "--timeout", "6s"}, folder...)...); out.Code != exitVetoed {
+			return fmt.Errorf("%+v", out)
+		}
+		return nil
+	})
+}
+
+func TestALearnerOfAnyKindThatIsAheadStopsEveryResume(t *testing.T) {
+	t.Parallel()
+	for seed, kind := range []string{"new", "invited", "dials out", "new and dials out", "of a later epoch", "of the third release"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			random, program := rand.New(rand.NewPCG(uint64(seed), 0)), ""
+			if kind == "of the third release" {
+				program = buildRelease(t, beforeDepositions)
+			}
+			c := testcluster.Start(t, testcluster.Options{Learners: 1, SecondRules: program != ""})
+			site, timer, other := c.Learners[0], apart(t, c), apart(t, c)
+			var branch *testcluster.Node
+			switch kind {
+			case "invited":
+				c.MustRun("credentials", "delegate", "--dir", c.Dir)
+			case "dials out":
+				branch = c.AddNode("branch", pki.Learner)
+				branch.Start(dialOnly(branch)...)
+				awaitReport(c, branch, mustSave(t, c, "open").Index)
+			}
+			mustSave(t, c, "open", site)
+			site.Stop() // It shares the voters' backups.
+			rollBack := copyVoters(t, c)
+			c.AwaitVoting()
+
+			stop := func() { branch.Kill() }
+			switch kind {
+			case "invited":
+				branch = c.JoinNode("branch", pki.Learner)
+				branch.Start()
+			case "new", "of a later epoch":
+				branch = c.AddNode("branch", pki.Learner)
+				branch.Start()
+			case "new and dials out":
+				branch = c.AddNode("branch", pki.Learner)
+				branch.Start(dialOnly(branch)...)
+			case "of the third release":
+				branch = c.AddNode("branch", pki.Learner)
+				stop = startOld(t, program, "learner", branch, dialOnly(branch)...)
+			}
+			if kind == "of a later epoch" {
+				n := c.Voters[random.IntN(3)]
+				n.Kill()
+				reboot(t, n)
+				n.Start()
+				c.AwaitVoting()
+			}
+			for range random.IntN(5) {
+				mustSave(t, c, "more")
+			}
+			awaitReport(c, branch, mustSave(t, c, "pay Alice").Index)
+
+			rollBack()
+			awaitCaller(c, timer)
+			refusals := []string{"holds a certificate", "has lost data", "branch says that it holds", "branch runs, and the disks do not list its key"}
+			awaitRefusal(t, c, append(timer, "--no-witnesses"), refusals...)
+			stop()
+			site.Start()
+			awaitRefusal(t, c, other, refusals...) // The voters remember for a folder that saw nothing.
+			each(c.Voters, func(n *testcluster.Node) { n.Kill(); n.Start() })
+			awaitRefusal(t, c, timer, refusals...)
+			if program == "" && kind != "invited" { // A certificate outlasts the voters' restart too, and no flag passes it.
+				awaitRefusal(t, c, append(apart(t, c), "--without-learner", "branch"), refusals[:2]...)
+			} else {
+				c.MustRun(resume(append(timer, "--dry-run", "--no-witnesses", "--without-learner", "branch")...)...)
+			}
+		})
+	}
+}
+
+func TestALearnerIsNoWitnessOfWhatItCopiedFromTheSuspects(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Learners: 3})
+	stale, wiped, current := c.Learners[0], c.Learners[1], c.Learners[2]
+	mustSave(t, c, "open", c.Learners...)
+	left := stale.Status().GetLogTimeMs()
+	stale.Stop()
+	wiped.Stop()
+	wiped.Wipe()
+	c.Await(func() error {
+		if current.Status().GetLogTimeMs() < left+10_000 {
+			return errors.New("the log has not yet left the stale learner behind")
+		}
+		return nil
+	})
+	mustSave(t, c, "pay Alice", current)
+	each(c.Voters, func(n *testcluster.Node) { n.Kill(); reboot(t, n) })
+	current.Stop()
+	each(c.Voters, start)
+	for range 2 { // A restart does not make the copy their own.
+		for _, n := range c.Learners[:2] {
+			n.Start()
+			c.Await(func() error {
+				if n.Status().GetLogTimeMs() < left+10_000 {
+					return errors.New(n.Name + " has not copied the log")
+				}
+				return nil
+			})
+		}
+		awaitRefusal(t, c, nil, "shows nothing: learner-1, learner-2")
+		each(c.Learners[:2], (*testcluster.Node).Stop)
+	}
+	current.Start(dialOnly(current)...) // A true word needs neither every learner, nor a way to call one.
+	if out := c.MustRun(resume()...); !strings.Contains(out, "1 of 3 learners") {
+		t.Errorf("it says %q", out)
+	}
+	mustSave(t, c, "pay Bob")
+}
+
+func TestALearnerOfTheSecondReleaseCanVetoAndIsToldToUpgrade(t *testing.T) {
+	t.Parallel()
+	program := buildRelease(t, beforePermits)
+	c := testcluster.New(t, testcluster.Options{Learners: 1, Unattended: true})
+	initOld(t, program, c)
+	each(c.Voters, start)
+	c.MustRun(resume("--no-witnesses")...)
+	old := c.Learners[0]
+	defer startOld(t, program, "learner", old)()
+	mustSave(t, c, "open", old)
+	each(c.Voters, func(n *testcluster.Node) { n.Kill(); reboot(t, n) })
+	each(c.Voters, start)
+	awaitRefusal(t, c, nil, "so upgrade them: learner-1")
+	c.MustRun(resume("--no-witnesses")...)
+	c.AwaitVoting()
+
+	rollBack := copyVoters(t, c)
+	mustSave(t, c, "pay Alice", old)
+	rollBack()
+	awaitRefusal(t, c, append(apart(t, c), "--no-witnesses"), "learner-1 holds a certificate")
+}
