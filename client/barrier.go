@@ -39,8 +39,8 @@ func (r *Reader) passBarrier(ctx context.Context, n *node, fresh Freshness) (Fre
 	_, _ = rand.Read(challenge[:]) // It never fails.
 	response, err := n.log.Barrier(ctx, &tallyv1.BarrierRequest{Challenge: challenge[:]})
 	if err != nil {
-		if connect.CodeOf(err) == connect.CodeUnimplemented && !r.trust.switched() {
-			return fresh, nil // A node of the previous release has only its word to give.
+		if connect.CodeOf(err) == connect.CodeUnimplemented && !r.trust.Switched() {
+			return r.votersBarrier(ctx, n, fresh)
 		}
 		return Freshness{}, err
 	}

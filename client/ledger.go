@@ -80,15 +80,21 @@ func (r *Reader) balance(ctx context.Context, account, least uint64, fresh Fresh
 	if err := r.requireLedger(); err != nil {
 		return balanceAnswer{}, err
 	}
+	barrier := fresh.Barrier
 	return askFresh(ctx, r, fresh, func(ctx context.Context, n *node, fresh Freshness) (a balanceAnswer, err error) {
 		request := &tallyv1.GetBalanceRequest{Freshness: fresh.message(), Account: &account, Prove: true, ProvedIndex: least}
 		if least == asFreshAsAsked {
-			request.ProvedIndex, request.Wait = max(fresh.MinIndex, 1), fresh.MinIndex == 0 || fresh.Barrier || fresh.MaxStaleness > 0
+			request.ProvedIndex, request.Wait = max(fresh.MinIndex, 1), fresh.MinIndex == 0 || fresh.MaxStaleness > 0
 		}
 		if a.response, err = n.ledger.GetBalance(ctx, request); err != nil {
 			return a, err
 		}
-		mustProve := r.trust.switched()
+		if request.GetProvedIndex() > 0 && a.response.GetState().GetLayout() == nil || barrier && a.response.GetCertificate() == "" {
+			if err := r.learnSwitch(ctx, n, account); err != nil {
+				return balanceAnswer{}, err
+			}
+		}
+		mustProve := r.trust.Switched()
 		if a.response.GetCertificate() == "" && !mustProve {
 			a.Verified, err = stated(a.response.GetVerified(), fresh) // The second release sends none.
 		} else {
@@ -103,7 +109,7 @@ func (r *Reader) balance(ctx context.Context, account, least uint64, fresh Fresh
 		switch least := request.GetProvedIndex(); {
 		case err != nil:
 			return balanceAnswer{}, err
-		case least > 0 && a.Proved == nil && mustProve:
+		case least > 0 && a.Proved == nil && r.trust.Switched(): // The answer itself may have shown that.
 			return balanceAnswer{}, fmt.Errorf("%w: it has no state hash from after the switch", ErrUnproved)
 		case a.Proved != nil && a.Proved.Index < least:
 			return balanceAnswer{}, unverified(errors.New("its state hash is older than was asked for"))

@@ -104,9 +104,6 @@ func (t *Trust) check(c verify.Certificate) (*verify.Certificate, error) {
 	return &verdict.certificate, cmp.Or(verdict.err, t.conflictError())
 }
 
-// switched reports whether the cluster is known to be past the switch, so that no node runs the previous release.
-func (t *Trust) switched() bool { return t.sawSwitch.Load() || t.History().Genesis().BornSwitched() }
-
 // verdictOf takes no lock, since all the clients of a process come here at the same moment.
 func (t *Trust) verdictOf(c *verify.Certificate) *checked {
 	random := binary.LittleEndian.Uint16(c.Signatures[0].Bytes[:]) ^ binary.LittleEndian.Uint16(c.Signatures[1].Bytes[2:])

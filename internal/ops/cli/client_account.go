@@ -71,7 +71,7 @@ func readBalance(ctx context.Context, r *client.Reader, account uint64, fresh cl
 	if !atOnce {
 		b, err := r.ProvedBalance(ctx, account, fresh)
 		// A cluster that began on the second release proves no balance until its upgrade is finished.
-		if !errors.Is(err, client.ErrUnproved) || r.Trust().History().Genesis().BornSwitched() {
+		if !errors.Is(err, client.ErrUnproved) || r.Trust().Switched() {
 			return b, err
 		}
 	}
