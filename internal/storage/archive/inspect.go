@@ -20,9 +20,12 @@ type Sealed struct {
 
 // Seals yields every sealed prefix, shortest first. It is how a reader that has only the
 // genesis gets anchors. After an error it ends.
-func (a *Archive) Seals(ctx context.Context) iter.Seq2[Sealed, error] {
+func (a *Archive) Seals(ctx context.Context) iter.Seq2[Sealed, error] { return a.SealsAfter(ctx, 0) }
+
+// SealsAfter is Seals without the prefixes up to a size.
+func (a *Archive) SealsAfter(ctx context.Context, size uint64) iter.Seq2[Sealed, error] {
 	return func(yield func(Sealed, error) bool) {
-		root, sealed := a.origin.String()+"/seals", Sealed{History: a.history}
+		root, known := a.origin.String()+"/seals", a.history
 		folders, err := a.objects.List(ctx, root)
 		if err == nil && len(folders) == 0 {
 			err = a.explainEmpty(ctx)
@@ -30,8 +33,13 @@ func (a *Archive) Seals(ctx context.Context) iter.Seq2[Sealed, error] {
 		for ; err == nil && len(folders) > 0; folders = folders[1:] {
 			var names []string
 			for names, err = a.objects.List(ctx, root+"/"+folders[0]); err == nil && len(names) > 0; names = names[1:] {
-				sealed, err = a.unseal(ctx, sealed.History, names[0])
-				if err == nil && !yield(sealed, nil) {
+				if n, _ := strconv.ParseUint(names[0], 10, 64); n > 0 && n <= size {
+					continue
+				}
+				var sealed Sealed
+				if sealed, err = a.unseal(ctx, known, names[0]); errors.Is(err, errAbandoned) {
+					err = nil
+				} else if known = sealed.History; err == nil && !yield(sealed, nil) {
 					return
 				}
 			}
@@ -64,11 +72,11 @@ func (a *Archive) unseal(ctx context.Context, known *verify.History, name string
 	pack := size/PackSize - 1
 	s, err := a.summary(ctx, pack)
 	if err != nil {
-		return Sealed{}, err
+		return Sealed{}, a.excuse(ctx, size, err)
 	}
 	anchor := s.anchor(pack)
 	seal, history, err := a.readSeal(ctx, known, anchor.Entries)
-	return Sealed{anchor, seal.Certificate, history}, err
+	return Sealed{anchor, seal.Certificate, history}, a.excuse(ctx, size, err)
 }
 
 // Inspect passes on one pack's verified records, and then checks that its head is exactly

@@ -1,0 +1,34 @@
+package archive_test
+
+import (
+	"errors"
+	"testing"
+
+	"tally/internal/storage/archive"
+	"tally/internal/testing/kit/logtest"
+)
+
+func TestASuccessorPassesOverTheSealsOfWhatItAbandoned(t *testing.T) {
+	folder, log := t.TempDir(), logtest.New("abandoned")
+	log.Fill(pack + 5)
+	ancestor := logtest.Must(archive.Open(folder, log.Genesis))
+	save(t, ancestor, sourceOf(log), 0, pack)
+	log.Fill(pack)
+	successor, forger := log.Successor(), log.Fork()
+	log.Readmit(1)
+	log.Fill(pack)
+	save(t, ancestor, sourceOf(log), pack, 2*pack) // Its packs are inherited, and its certificate is not.
+	save(t, ancestor, sourceOf(log), 2*pack, 3*pack)
+
+	a := logtest.Must(archive.Open(folder, successor.Genesis))
+	if newest, err := a.Newest(t.Context()); err != nil || newest.Anchor.Size() != pack {
+		t.Errorf("the newest seal has size %d: %v", newest.Anchor.Size(), err)
+	}
+	checkSeals(t, a, pack)
+
+	// The same seals are damage to a successor whose ancestor had other keys.
+	forger.Readmit(2)
+	if _, err := logtest.Must(archive.Open(folder, forger.Successor().Genesis)).Newest(t.Context()); !errors.Is(err, archive.ErrDamaged) {
+		t.Errorf("a seal that the ancestor never signed gave %v", err)
+	}
+}
