@@ -22,7 +22,7 @@ base, which only a learner held. A voter that lacks the base is now no source fo
 A learner's mark is named for the first cluster of the line, not the present one. Otherwise a new genesis would find no mark, pass a barrier,
 and quietly take back what the learner had served. A mark that belongs to another boot cannot open the gate, but is still kept as a lower bound.
 
-## What is not recovered
+## What is carried
 
-The survivor's journal may hold entries that it co-signed with a lost voter, whose certificate only a client saw. It cannot tell those from
-votes that lost, so they are dropped, and `found` prints the index past which receipts are void.
+At first a successor took only the longest full log, and dropped the survivor's votes, the archive's entries and the thin learners'.
+[bugs/consensus-1.md](bugs/consensus-1.md) says how they are kept now.

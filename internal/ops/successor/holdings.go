@@ -1,13 +1,11 @@
 package successor
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 
-	"tally/internal/node/archivist"
 	"tally/internal/replica/snapshot"
 	"tally/internal/storage/archive"
 	"tally/internal/storage/disk"
@@ -41,8 +39,7 @@ func (n *stopped) describeHoldings(ctx context.Context, s *Survivor) {
 
 // checkPruned looks for a sound snapshot that the log continues, with all the entries before it in the archive.
 func (n *stopped) checkPruned(ctx context.Context) error {
-	noted, err := archivist.Noted(disk.OS{}, n.Data)
-	place := cmp.Or(n.Archive, noted)
+	place, err := n.archivePlace()
 	if place == "" {
 		return errors.Join(errors.New("it knows of no archive; fence it again with --archive"), err)
 	}

@@ -171,3 +171,19 @@ func TestEvidenceCommand(t *testing.T) {
 	d.MustRun("evidence", file, "--genesis", genesis)
 	d.MustFail(6, []string{"evidence", file, "--genesis", filepath.Join(d.Dir, config.GenesisFile)}, "proves no conflict")
 }
+
+func TestASuccessorIsBornUnderItsAncestorsRules(t *testing.T) {
+	t.Parallel()
+	for name, unswitched := range map[string]bool{"new": false, "of the second release": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := newDrill(t, testcluster.Options{Unswitched: unswitched})
+			born := d.Genesis.BirthRules()
+			d.Voters[0].Stop()
+			d.fence(d.Voters[0])
+			if f := d.mustFound(d.found(d.PlanVoter("d"), d.PlanVoter("e"))); f.Genesis.BirthRules() != born {
+				t.Errorf("a cluster born under rules %d has a successor born under rules %d", born, f.Genesis.BirthRules())
+			}
+		})
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"tally/client"
@@ -155,5 +156,11 @@ func TestALearnerThatIsThinOnlyByItsFlagIsNoSourceOfASuccessor(t *testing.T) {
 	voters := c.plan("d", "e", "f")
 	c.MustFail(1, c.fence(t, []*testcluster.Node{thin}, voters...), "with its attachments")
 	survivors := []*testcluster.Node{a, thin}
-	c.succeed(t, c.fence(t, survivors, voters[:2]...), survivors, voters[:2], "--override")
+	found := append(c.fence(t, survivors, voters[:2]...), "--without-archive") // It is too new to be sure of a label.
+	refusal := c.Run(found...)
+	_, lacking, _ := strings.Cut(refusal.Stderr, "--give-up ")
+	if !strings.Contains(refusal.Stderr, "no survivor has the attachment") {
+		t.Fatalf("found did not miss the attachments: %+v", refusal)
+	}
+	c.succeed(t, append(found, "--give-up", strings.TrimSpace(lacking)), survivors, voters[:2], "--override")
 }

@@ -58,7 +58,7 @@ func (f *facts) clashes(v *Verdict) {
 	for _, c := range f.Calls {
 		if c.Method == record.Submit && c.Code == "already_exists" {
 			index, found := f.indexOf[c.Request.Command.ID]
-			mayBeDropped := f.founding > 0 && c.End < f.Disaster.Founded && slices.Contains(f.Disaster.Lost, c.Node.Name) && (!found || index >= f.inherited)
+			mayBeDropped := f.founding > 0 && c.End < f.Disaster.Founded && slices.Contains(f.Disaster.Lost, c.Node.Name) && (!found || index >= f.certified)
 			v.of(c, mayBeDropped || found && f.leaves[index] != sentLeaf(c), "%s clashes with nothing in the log", c.Request.Command.ID)
 		}
 	}

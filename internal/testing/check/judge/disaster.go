@@ -1,13 +1,19 @@
 package judge
 
 import (
+	"cmp"
+	"encoding/hex"
 	"errors"
 	"reflect"
 	"slices"
+	"strings"
 
 	"tally/internal/testing/check/record"
 	"tally/internal/testing/check/spec"
 )
+
+// carriedEra starts the id of an era in which the founding certified the entries that it carried over.
+var carriedEra = hex.EncodeToString([]byte("carried\n"))
 
 // succeed takes the successor's eras, if they continue those of the first cluster.
 func (f *facts) succeed() error {
@@ -15,28 +21,44 @@ func (f *facts) succeed() error {
 	if err != nil {
 		return err
 	}
-	base, err := f.trust.Check(successor.Base)
 	own := len(successor.Eras) - 1
-	if err != nil || !reflect.DeepEqual(f.trust.Eras, successor.Eras[:own]) {
+	old, signers := own, f.trust
+	if own > 0 && strings.HasPrefix(successor.Eras[own-1].Cluster, carriedEra) {
+		old, signers = own-1, successor
+	} else {
+		f.see(successor.Base)
+	}
+	f.base, err = signers.Check(successor.Base)
+	if err != nil || !reflect.DeepEqual(f.trust.Eras, successor.Eras[:old]) {
 		f.badHandover = errors.Join(f.badHandover, errors.New("the successor does not continue the first cluster's memberships"), err)
 	}
-	f.trust, f.inherited, f.founding = successor, base.Size, own
-	f.see(successor.Base)
+	f.former, f.trust, f.founding = f.trust, successor, own
+	f.certified, f.inherited = successor.Eras[old].Start, f.base.Size
 	return nil
 }
 
-// dropped reports whether an answer showed entries that the successor did not inherit.
-// Only [facts.inherits] judges such an answer.
-func (f *facts) dropped(c *record.Call) bool {
+// shown is how many entries an answer from before the successor showed. It is 0 for any other call.
+func (f *facts) shown(c *record.Call) (size uint64) {
 	if f.founding == 0 || c.Start > f.Disaster.Founded {
-		return false
+		return 0
 	}
 	// A state comes under a certificate of its own, which may be later than the answer's.
-	if s := c.Answer.State; s != nil && slices.ContainsFunc(s.Witnesses, func(w record.Witness) bool { return w.Index >= f.inherited }) {
-		return true
+	for _, w := range cmp.Or(c.Answer.State, &record.State{}).Witnesses {
+		size = max(size, w.Index+1)
 	}
 	tail, _ := spec.ParseTail(c.Answer.Certificate) // it has the size 0 if there is none
-	return tail.Size > f.inherited || c.Answer.Verified != nil && c.Answer.Verified.Index > f.inherited
+	return max(size, tail.Size, cmp.Or(c.Answer.Verified, &record.Verified{}).Index)
+}
+
+// dropped reports whether an answer showed entries that the successor does not have. [facts.inherits] says who may have
+// given such an answer. Any other meets every check, also one of entries that were carried over.
+func (f *facts) dropped(c *record.Call) bool {
+	if shown := f.shown(c); shown <= f.certified || shown > f.inherited {
+		return shown > f.inherited
+	}
+	tail, err := spec.ParseTail(c.Answer.Certificate)
+	at := c.Answer.Verified
+	return err == nil && !f.tree.HasRoot(tail.Size, tail.Root) || at != nil && !f.tree.HasRoot(at.Index, spec.Hash(at.Root))
 }
 
 // stops demands that nothing new is certified between the loss of two voters' data and the successor.
@@ -52,24 +74,22 @@ func (f *facts) stops(v *Verdict) {
 	}
 }
 
-// inherits demands that a successor lacks only entries that no full survivor had shown.
+// inherits demands that a successor lacks only entries that the lost voters alone held. Of one that a thin learner
+// showed, that is the attachment, and the operator must have given it up by name.
 func (f *facts) inherits(v *Verdict) {
 	if f.founding == 0 {
 		return
 	}
 	d := f.Disaster
-	v.that(f.inherited <= uint64(len(f.Log)), "the successor has %d entries, and inherited %d", len(f.Log), f.inherited)
+	v.that(f.inherited <= uint64(len(f.Log)) && f.tree.HasRoot(f.inherited, f.base.Root), "the successor's %d entries do not start with the %d that it inherited", len(f.Log), f.inherited)
 	for _, c := range f.Calls {
 		if c.Code != "" || !f.dropped(c) {
 			continue
 		}
-		v.of(c, c.Node.Thin || slices.Contains(d.Lost, c.Node.Name), "a survivor showed more than the %d entries that were inherited", f.inherited)
-		if e := c.Answer.Entry; c.Request.Command != nil && e != nil {
-			if e.Index < f.inherited {
-				v.of(c, f.holds(e.Index, sentLeaf(c)), "the successor has another entry at %d", e.Index)
-			} else {
-				v.of(c, d.Survivor < 0 || !spec.SignedBy(c.Answer.Certificate, d.Survivor), "entry %d is lost, although the surviving voter held and signed it", e.Index)
-			}
+		v.of(c, slices.Contains(d.Lost, c.Node.Name) || c.Node.Thin && f.shown(c) <= d.GivenUpTo, "a survivor showed more than the %d entries that were inherited", f.inherited)
+		if e := c.Answer.Entry; c.Request.Command != nil && e != nil && (e.Index >= f.inherited || !f.holds(e.Index, sentLeaf(c))) {
+			v.of(c, e.Index >= f.certified, "the successor has another entry at %d", e.Index)
+			v.of(c, d.Survivor < 0 || !spec.SignedBy(c.Answer.Certificate, d.Survivor), "entry %d is lost, although the surviving voter held and signed it", e.Index)
 		}
 	}
 }

@@ -65,8 +65,8 @@ func (f *facts) handovers(v *Verdict) {
 	for i, e := range f.Log {
 		if e.Kind == record.KindMembership {
 			epoch++
-			if epoch == f.founding { // its membership is in the genesis file
-				epoch++
+			if f.former != nil && epoch == len(f.former.Eras) { // the memberships between are in the genesis file
+				epoch = f.founding + 1
 			}
 			eras := f.trust.Eras
 			proved := epoch < len(eras) && eras[epoch].Start == uint64(i+1) && bytes.Equal(eras[epoch].Encode(), e.Command)
@@ -89,6 +89,9 @@ func (f *facts) handovers(v *Verdict) {
 func (f *facts) signed(v *Verdict) {
 	for certificate := range f.tails {
 		_, err := f.trust.Check(certificate)
+		if err != nil && f.former != nil && f.tails[certificate].Size <= f.inherited { // of entries that were carried over
+			_, err = f.former.Check(certificate)
+		}
 		v.that(err == nil, "%v: %q", err, certificate)
 	}
 }

@@ -116,8 +116,11 @@ type facts struct {
 	outcomes      []spec.Outcome
 	savedBefore   func(at int64) uint64 // the entries up to the last that had a receipt by then
 
-	founding  int    // the successor's first epoch, or 0
-	inherited uint64 // by the successor
+	founding  int         // the successor's first epoch, or 0
+	former    *spec.Trust // of the first cluster, once there is a successor
+	base      spec.Tail   // that the successor continues from
+	certified uint64      // the entries that the successor inherits under the first cluster's certificates
+	inherited uint64      // with those that were carried over
 }
 
 func gather(r *record.Record) (*facts, error) {
@@ -134,12 +137,6 @@ func gather(r *record.Record) (*facts, error) {
 		}
 	}
 	f.follow(r.Handovers)
-	for _, c := range r.Calls {
-		if c.Code == "" && !f.dropped(c) {
-			f.sort(c)
-		}
-	}
-	f.savedBefore = largestBefore(f.receipts, func(c *record.Call) uint64 { return c.Answer.Entry.Index + 1 })
 	for i, e := range r.Log {
 		e.Index = uint64(i)
 		f.leaves = append(f.leaves, spec.Leaf(e))
@@ -150,6 +147,12 @@ func gather(r *record.Record) (*facts, error) {
 			f.indexOf[e.ID] = e.Index
 		}
 	}
+	for _, c := range r.Calls {
+		if c.Code == "" && !f.dropped(c) {
+			f.sort(c)
+		}
+	}
+	f.savedBefore = largestBefore(f.receipts, func(c *record.Call) uint64 { return c.Answer.Entry.Index + 1 })
 	return f, nil
 }
 

@@ -73,6 +73,7 @@ type Disaster struct {
 	Survivor  int      // the place of the other voter's seat, or -1
 	Handovers [][]byte // of the first cluster
 	Founded   int64
+	GivenUpTo uint64          `json:",omitempty"` // the size of a thin learner's log that was given up for lack of an attachment
 	Successor json.RawMessage `json:",omitempty"` // its genesis file
 }
 

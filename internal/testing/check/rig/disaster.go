@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -108,7 +110,8 @@ func (r *Rig) Succeed(ctx context.Context) error {
 	for _, target := range newcomers {
 		found = append(found, "--voter", target.Name+"="+target.Address)
 	}
-	if err := r.tally(ctx, found...); err != nil {
+	givenUpTo, err := r.found(ctx, found, survivors)
+	if err != nil {
 		return err
 	}
 	genesis, err := os.ReadFile(r.bank("genesis.json"))
@@ -118,7 +121,7 @@ func (r *Rig) Succeed(ctx context.Context) error {
 	if err = errors.Join(err, json.Unmarshal(genesis, &successor)); err != nil {
 		return err
 	}
-	r.record.Update(func() { disaster.Successor, disaster.Founded = genesis, record.Now() })
+	r.record.Update(func() { disaster.Successor, disaster.Founded, disaster.GivenUpTo = genesis, record.Now(), givenUpTo })
 	r.record.Step("successor")
 	r.mu.Lock()
 	r.backups, r.scrapped = nil, len(r.nodes)
@@ -138,7 +141,34 @@ func (r *Rig) Succeed(ctx context.Context) error {
 	return nil
 }
 
-// join overrides only for a thin learner, which may be ahead of every log that has its attachments.
+var (
+	adviceToFence  = regexp.MustCompile(`(\S+) has \d+ entries, but its file .* --from (\d+)`)
+	adviceToGiveUp = regexp.MustCompile(`--give-up (\d+-(\d+))`)
+)
+
+// found does as a refusal advises, and gives entries up only for lack of an attachment. It returns their end, or 0.
+func (r *Rig) found(ctx context.Context, args []string, survivors []*node) (givenUpTo uint64, _ error) {
+	err := r.tally(ctx, args...)
+	for range survivors {
+		advice := adviceToFence.FindStringSubmatch(fmt.Sprint(err))
+		if advice == nil {
+			break
+		}
+		n := survivors[slices.IndexFunc(survivors, func(n *node) bool { return n.Name == advice[1] })]
+		if err = r.tally(ctx, "successor", "fence", filepath.Join(n.folder, "fenced.json"), "--config", n.folder, "--from", advice[2]); err == nil {
+			err = r.tally(ctx, args...)
+		}
+	}
+	advice := adviceToGiveUp.FindStringSubmatch(fmt.Sprint(err))
+	if advice == nil || !says(err, "no survivor has the attachment") {
+		return 0, err
+	}
+	r.record.Tell("the operator gives entries up: %v", err)
+	last, err := strconv.ParseUint(advice[2], 10, 64)
+	return last + 1, errors.Join(err, r.tally(ctx, append(args, "--give-up", advice[1])...))
+}
+
+// join overrides only for a thin learner that has entries which were given up.
 func (r *Rig) join(ctx context.Context, n *node) error {
 	authority, err := os.ReadFile(r.bank("ca.pem"))
 	if err = errors.Join(err, os.WriteFile(filepath.Join(n.folder, "ca.pem"), authority, 0o600)); err != nil {
@@ -146,7 +176,7 @@ func (r *Rig) join(ctx context.Context, n *node) error {
 	}
 	args := []string{"successor", "join", r.bank("genesis.json"), "--config", n.folder}
 	err = r.tally(ctx, args...)
-	if n.Thin && says(err, "inherits") {
+	if n.Thin && r.record.Disaster.GivenUpTo > 0 && says(err, "inherits") {
 		r.record.Tell("%s joins by override: %v", n.Name, err)
 		n.overridden.Store(true)
 		err = r.tally(ctx, append(args, "--override")...)

@@ -1,0 +1,142 @@
+package successor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+	"time"
+
+	"tally/internal/node/archivist"
+	"tally/internal/storage/archive"
+	"tally/internal/storage/archive/bucket"
+	"tally/internal/storage/disk"
+	"tally/verify"
+)
+
+// ArchiveSighting is what a survivor found of the archive.
+type ArchiveSighting struct {
+	Place  string `json:"place"`
+	Sealed uint64 `json:"sealed"`
+	Unread string `json:"unread,omitempty"` // why it could not tell how many entries are sealed
+}
+
+// sealPatience is how long the archive has to give its newest seal.
+const sealPatience = time.Minute
+
+func (n *stopped) archivePlace() (string, error) {
+	noted, err := archivist.Noted(disk.OS{}, n.Data)
+	return cmp.Or(n.Archive, noted), err
+}
+
+func (n *stopped) sightArchive(ctx context.Context) *ArchiveSighting {
+	place, _ := n.archivePlace()
+	if place == "" {
+		return nil
+	}
+	a, err := openSealed(ctx, place, n.genesis, n.dial)
+	if err != nil {
+		return &ArchiveSighting{Place: place, Unread: err.Error()}
+	}
+	return &ArchiveSighting{Place: place, Sealed: a.Anchor.Size()}
+}
+
+// sealed is an archive with its longest proved prefix.
+type sealed struct {
+	archive *archive.Archive
+	archive.Sealed
+}
+
+func openSealed(ctx context.Context, place string, genesis verify.Genesis, dial bucket.Dial) (s sealed, err error) {
+	ctx, cancel := context.WithTimeout(ctx, sealPatience)
+	defer cancel()
+	if s.archive, err = archive.OpenVia(place, genesis, dial); err != nil {
+		return s, err
+	}
+	if s.Sealed, err = s.archive.Newest(ctx); err == nil && s.Anchor.Size() == 0 {
+		err = s.archive.Identify(ctx) // A mount point with nothing mounted has no seals either.
+	}
+	return s, err
+}
+
+// consultArchive returns the archive if it continues the log, and tells the estate how far it goes.
+// The survivors' sightings stand in for an archive that only the nodes can reach.
+func (e *estate) consultArchive(ctx context.Context, r Request) (*sealed, error) {
+	var places []string
+	var sighted bool
+	var most uint64
+	var failures error
+	for _, s := range r.Survivors {
+		if a := s.Archive; a != nil {
+			sighted, most = sighted || a.Unread == "", max(most, a.Sealed)
+			if !slices.Contains(places, a.Place) {
+				places = append(places, a.Place)
+			}
+		}
+	}
+	if r.WithoutArchive {
+		e.owe(most, fmt.Errorf("a survivor saw %d entries in the archive", most))
+		return nil, nil //nolint:nilnil // The operator has given it up.
+	}
+	if r.Archive != "" {
+		places, sighted = []string{r.Archive}, false
+	} else if sighted && most <= e.frontier.Size() {
+		return nil, nil //nolint:nilnil // It has nothing to add.
+	}
+	var best *sealed
+	for _, place := range places {
+		s, err := openSealed(ctx, place, e.trust.History().Genesis(), nil)
+		if err != nil {
+			failures = errors.Join(failures, fmt.Errorf("%s: %w", place, err))
+		} else if best == nil || s.Anchor.Size() > best.Anchor.Size() {
+			best = &s
+		}
+	}
+	if best == nil && len(places) > 0 && !sighted {
+		return nil, fmt.Errorf("%w: the archive may hold more than the survivors, and cannot be read: %w\n"+
+			"Bring it back, say where it is with --archive, or add --without-archive", ErrWouldDrop, failures)
+	}
+	if best == nil || best.Anchor.Size() < most {
+		e.owe(most, errors.Join(fmt.Errorf("a survivor saw %d entries in the archive, which cannot be read from here; say where it is with --archive", most), failures))
+	}
+	if best == nil || best.Anchor.Size() <= e.frontier.Size() {
+		return nil, ctx.Err()
+	}
+	if err := best.checkContinues(ctx, e.frontier); err != nil {
+		e.owe(best.Anchor.Size(), fmt.Errorf("the archive has %d entries: %w", best.Anchor.Size(), err))
+		return nil, ctx.Err()
+	}
+	return best, nil
+}
+
+func (s *sealed) checkContinues(ctx context.Context, prefix verify.Frontier) error {
+	rest := prefix.Size()
+	for _, peak := range slices.Backward(prefix.Peaks()) {
+		level := bits.TrailingZeros64(rest)
+		rest -= 1 << level
+		hash, err := s.archive.Hash(ctx, s.Anchor, archive.EntryTree, level, rest>>level)
+		if err != nil {
+			return err
+		} else if hash != peak {
+			return archive.ErrConflict
+		}
+	}
+	return nil
+}
+
+// each passes on the entries from an index to the sealed size.
+func (s *sealed) each(ctx context.Context, from uint64, yield func(verify.Entry) error) error {
+	for from < s.Anchor.Size() {
+		records, err := s.archive.Records(ctx, s.Anchor, from, archive.PackSize)
+		for i := 0; i < len(records) && err == nil; i++ {
+			err = yield(records[i].Entry)
+		}
+		if err != nil {
+			return err
+		}
+		from += uint64(len(records))
+	}
+	return nil
+}

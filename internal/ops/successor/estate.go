@@ -1,0 +1,235 @@
+package successor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tally/verify"
+)
+
+// ErrWouldDrop means that the successor would lack entries which may still be had, and that the operator has not given them up.
+var ErrWouldDrop = errors.New("the successor would drop entries")
+
+// estate is the longest log that the survivors and the archive give together. It has three parts, of which
+// the last two may be empty: the source's log, then the archive's entries, then those of the survivors' stretches.
+type estate struct {
+	source  Survivor
+	trust   verify.Trust // at the end of the source's log
+	peers   []string     // that the voters copy that log from
+	archive *sealed
+	extra   []verify.Entry
+
+	frontier verify.Frontier   // at the end
+	proved   uint64            // the entries before this index lie under a certificate; the others are one voter's votes
+	endings  map[uint64]Ending // certificates past the source's log, by size. The archive's have no Order
+	latest   verify.Tail       // the latest certificate within the estate
+	clock    verify.Tail       // has the greatest term, time and boundary of all that vouch for it
+	debts    []debt
+}
+
+// debt is a prefix that is known to exist, with the reason why it might not be inherited.
+type debt struct {
+	size  uint64
+	cause error
+}
+
+func (e *estate) owe(size uint64, cause error) { e.debts = append(e.debts, debt{size, cause}) }
+
+func (e *estate) vouch(t verify.Tail) {
+	e.clock.Term, e.clock.Time, e.clock.Forgotten = max(e.clock.Term, t.Term), max(e.clock.Time, t.Time), max(e.clock.Forgotten, t.Forgotten)
+}
+
+// gather puts certificates before votes: a vote counts only where it continues all that is certified.
+func gather(ctx context.Context, genesis verify.Genesis, r Request) (*estate, error) {
+	e := &estate{endings: map[uint64]Ending{}}
+	stretches, err := e.chooseSource(genesis, r.Survivors)
+	if err != nil {
+		return nil, err
+	}
+	if e.peers, err = checkWhole(e.source, r.Survivors); err != nil {
+		return nil, err
+	}
+	e.frontier, e.latest = e.trust.Frontier(), e.trust.Tail()
+	e.vouch(e.latest)
+	if e.archive, err = e.consultArchive(ctx, r); err != nil {
+		return nil, err
+	}
+	if e.archive != nil {
+		e.frontier = e.archive.Anchor.Entries.Clone()
+		e.vouch(e.archive.Certificate.Tail)
+	}
+	slices.SortStableFunc(stretches, func(a, b *held) int { return compareTails(a.last, b.last) })
+	for size := ^uint64(0); size != e.frontier.Size(); { // A longer stretch may start where a shorter one ends, or the other way round.
+		size = e.frontier.Size()
+		for _, h := range stretches {
+			e.takeCertified(h, stretches)
+		}
+	}
+	e.proved = e.frontier.Size()
+	for _, h := range stretches {
+		e.noteCertificates(h)
+	}
+	e.takeVotes(stretches)
+	return e, nil
+}
+
+func compareTails(a, b verify.Tail) int {
+	switch {
+	case a.After(b):
+		return 1
+	case b.After(a):
+		return -1
+	}
+	return 0
+}
+
+// chooseSource checks the files, takes the longest full log, and returns the stretches that go on past it.
+func (e *estate) chooseSource(genesis verify.Genesis, survivors []Survivor) (stretches []*held, _ error) {
+	for i, s := range survivors {
+		if s.Certificate == nil {
+			continue
+		}
+		trust, err := s.trust(genesis)
+		if err != nil {
+			return nil, fmt.Errorf("the file of %s: %w", s.Name, err)
+		}
+		for _, other := range survivors[:i] {
+			if s.Size() > 0 && other.Size() == s.Size() && other.Certificate.Root != s.Certificate.Root {
+				return nil, fmt.Errorf("%s and %s hold different logs of %d entries; leave out the one to give up", other.Name, s.Name, s.Size())
+			}
+		}
+		if !s.Thin && (e.source.Certificate == nil || s.Certificate.After(e.source.Certificate.Tail)) {
+			e.source, e.trust = s, trust
+		}
+	}
+	if e.source.Certificate == nil {
+		return nil, errors.New("no survivor holds a certified log with its attachments; restore a backup into one, and fence it again")
+	}
+	for _, s := range survivors {
+		if s.Certificate == nil || s.Stretch == nil || s.Thin && !s.Certificate.After(e.source.Certificate.Tail) {
+			continue
+		}
+		h, err := s.checkStretch(genesis)
+		if err != nil {
+			return nil, fmt.Errorf("the file of %s: %w", s.Name, err)
+		}
+		stretches = append(stretches, h)
+	}
+	return stretches, nil
+}
+
+func (e *estate) take(entry verify.Entry) {
+	e.extra = append(e.extra, entry)
+	e.frontier.Push(entry.Leaf())
+}
+
+func (e *estate) isContinuedBy(h *held) bool {
+	return h.continues(e.frontier.Size(), e.frontier.Root())
+}
+
+// takeCertified goes on with a stretch's certified entries, up to the first whose attachment nobody has.
+func (e *estate) takeCertified(h *held, all []*held) {
+	if h.last.Size <= e.frontier.Size() || !e.isContinuedBy(h) {
+		return
+	}
+	for index := e.frontier.Size(); index < h.last.Size; index++ {
+		entry, whole := complete(h.entries[index-h.First], index, all)
+		if !whole {
+			return
+		}
+		e.take(entry)
+		e.vouch(h.last)
+	}
+}
+
+// complete finds an entry's attachment, if it lacks that.
+func complete(entry verify.Entry, index uint64, all []*held) (_ verify.Entry, whole bool) {
+	for i := 0; i < len(all) && entry.Withheld != nil; i++ {
+		if h := all[i]; h.First <= index && index < h.end() && h.entries[index-h.First].Leaf() == entry.Leaf() {
+			entry = h.entries[index-h.First]
+		}
+	}
+	return entry, entry.Withheld == nil
+}
+
+// noteCertificates keeps those of a stretch that lie within the estate, and says why it ends before the others.
+func (e *estate) noteCertificates(h *held) {
+	for _, ending := range h.Endings {
+		if c := ending.Certificate; c.Size <= e.proved {
+			e.addEnding(ending)
+			if c.After(e.latest) {
+				e.latest = c.Tail
+			}
+		}
+	}
+	switch {
+	case h.last.Size <= e.proved:
+	case h.First > e.proved:
+		e.owe(h.last.Size, fmt.Errorf("%s has %d entries, but its file has only those from index %d on; if its log goes back that far, fence it again with --from %d",
+			h.name, h.last.Size, h.First, e.proved))
+	case e.isContinuedBy(h):
+		e.owe(h.last.Size, fmt.Errorf("%s has %d entries, but no survivor has the attachment of entry %d", h.name, h.last.Size, e.proved))
+	default:
+		e.owe(h.last.Size, fmt.Errorf("%s has %d entries, of another history", h.name, h.last.Size))
+	}
+}
+
+// addEnding keeps the earliest epoch's of each size. A later one certified an empty block after a change of membership.
+func (e *estate) addEnding(ending Ending) {
+	c := ending.Certificate
+	if known, found := e.endings[c.Size]; c.Size > e.trust.Size() && c.Size <= e.proved && (!found || c.Epoch < known.Certificate.Epoch) {
+		e.endings[c.Size] = ending
+	}
+}
+
+// takeVotes goes on with the slots of one voter, as far as nothing shows that they were decided otherwise.
+func (e *estate) takeVotes(stretches []*held) {
+	voters := slices.DeleteFunc(slices.Clone(stretches), func(h *held) bool {
+		return len(h.Tails) == 0 || !h.agrees(e.latest) || !e.isContinuedBy(h)
+	})
+	// A certified entry that stopped takeCertified is not the one that any voter has there.
+	if len(voters) == 0 || slices.ContainsFunc(stretches, func(h *held) bool { return h.last.Size > e.proved && e.isContinuedBy(h) }) {
+		return
+	}
+	decided := e.latest
+	for _, h := range voters {
+		if h.Decided > 0 && h.Tails[h.Decided-1].After(decided) {
+			decided = h.Tails[h.Decided-1]
+		}
+	}
+	voters = slices.DeleteFunc(voters, func(h *held) bool { return !h.agrees(decided) }) // One stays: the one that knew it.
+	best := slices.MaxFunc(voters, func(a, b *held) int { return compareTails(a.tip(), b.tip()) })
+	for _, entry := range best.entries[e.proved-best.First:] {
+		e.take(entry)
+		e.vouch(best.tip())
+	}
+}
+
+// Range is the entries from First to Last, both included.
+type Range struct {
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
+}
+
+func (r Range) String() string { return fmt.Sprintf("%d-%d", r.First, r.Last) }
+
+// settle refuses to drop entries that are known to exist, unless the operator names exactly those.
+func (e *estate) settle(giveUp string) (*Range, error) {
+	size, lost := e.frontier.Size(), (*Range)(nil)
+	var causes []error
+	for _, d := range e.debts {
+		if d.size <= size {
+			continue
+		}
+		if lost == nil || d.size-1 > lost.Last {
+			lost = &Range{size, d.size - 1}
+		}
+		causes = append(causes, d.cause)
+	}
+	if lost != nil && giveUp != lost.String() {
+		return nil, fmt.Errorf("%w %d to %d:\n%w\nTo found it without them, add --give-up %v", ErrWouldDrop, lost.First, lost.Last, errors.Join(causes...), lost)
+	}
+	return lost, nil
+}

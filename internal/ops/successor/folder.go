@@ -1,0 +1,163 @@
+package successor
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"tally/internal/base/jsonfile"
+	"tally/internal/net/pki"
+	"tally/internal/node/config"
+	"tally/internal/ops/site"
+	"tally/internal/storage/carried"
+	"tally/internal/storage/disk"
+	"tally/internal/voter"
+	"tally/verify"
+)
+
+// recordFile, in the operator's folder, describes the last founding. That is finished once the folder has its genesis.
+const recordFile = "founded.json"
+
+type record struct {
+	Founded Founded     `json:"founded"`
+	Request verify.Hash `json:"request"` // of the survivors' files and the new voters
+	// Voters are those that it, or an unfinished one before it, has made a folder for.
+	Voters []site.Node `json:"voters"`
+}
+
+// folder writes a founding into the operator's folder.
+type folder struct {
+	*site.Site
+	dir     string
+	present verify.Genesis
+	request Request
+	record  record
+}
+
+// readRecord reports whether this very founding is finished already.
+func (w *folder) readRecord() (done bool, _ error) {
+	digest := sha256.New()
+	if err := json.NewEncoder(digest).Encode([]any{w.request.Survivors, w.request.Voters}); err != nil {
+		return false, err
+	}
+	if err := jsonfile.Read(filepath.Join(w.dir, recordFile), &w.record); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return false, err
+	}
+	request := verify.Hash(digest.Sum(nil))
+	if w.record.Founded.Cluster == w.present.ID() {
+		if w.record.Request == request {
+			return true, nil
+		}
+		w.record.Voters = nil
+	}
+	w.record.Request = request
+	return false, nil
+}
+
+func (w *folder) issued(name string) (ever, valid bool) {
+	for _, issued := range w.Issued() {
+		if issued.Name == name {
+			ever, valid = true, valid || issued.Revoked.IsZero()
+		}
+	}
+	return ever, valid
+}
+
+func (w *folder) checkNames(source string) error {
+	for _, v := range w.request.Voters {
+		if ever, _ := w.issued(v.Name); ever && !slices.Contains(w.record.Voters, v) {
+			return fmt.Errorf("the name %s has been used; a new voter needs a new one", v.Name)
+		}
+	}
+	if ever, valid := w.issued(source); ever && !valid {
+		return fmt.Errorf("%s has the longest log, but it is revoked, so no voter could copy that; restore a backup of it into a survivor, and fence that again", source)
+	}
+	return nil
+}
+
+// writeCarried fills the file under another name, so that a refusal leaves the last successor's alone.
+func (w *folder) writeCarried(fill func(io.Writer) error) error {
+	return disk.WriteWith(disk.OS{}, filepath.Join(w.dir, carried.Name), fill)
+}
+
+// write changes the folder's own genesis last. Until then the same command starts anew.
+func (w *folder) write(f Founded) error {
+	w.record.Founded = f
+	for _, v := range w.request.Voters {
+		if !slices.Contains(w.record.Voters, v) {
+			w.record.Voters = append(w.record.Voters, v)
+		}
+	}
+	if err := jsonfile.Write(filepath.Join(w.dir, recordFile), w.record, 0o644); err != nil {
+		return err
+	}
+	for _, name := range f.Lost {
+		if err := w.RevokeLost(name); err != nil {
+			return err
+		}
+	}
+	for _, v := range w.request.Voters {
+		if err := w.writeVoter(f, v); err != nil {
+			return err
+		}
+	}
+	users, _ := os.ReadDir(site.UserDir(w.dir, "")) // The operator may have moved them away.
+	for _, user := range users {
+		if !user.IsDir() {
+			continue
+		}
+		if err := replaceGenesis(filepath.Join(site.UserDir(w.dir, user.Name()), config.GenesisFile), w.present, f.Genesis); err != nil {
+			return err
+		}
+	}
+	return replaceGenesis(filepath.Join(w.dir, config.GenesisFile), w.present, f.Genesis)
+}
+
+func (w *folder) writeVoter(f Founded, v site.Node) error {
+	if _, valid := w.issued(v.Name); valid { // An unfinished run got this far, or part of the way.
+		if _, err := w.Revoke(w.serialOf(v.Name)); err != nil {
+			return err
+		}
+	}
+	dir, err := w.Issue(site.Holder{Identity: pki.Identity{Name: v.Name, Roles: pki.Voter}, Address: v.Address})
+	if err != nil {
+		return err
+	}
+	// Not config.ReadNode, which would make the file's relative paths absolute.
+	var settings config.Node
+	path := filepath.Join(dir, config.NodeFile)
+	if err := jsonfile.Read(path, &settings); err != nil {
+		return err
+	}
+	settings.Peers = f.peers
+	data := filepath.Join(dir, settings.Data)
+	return errors.Join(
+		jsonfile.Write(path, settings, 0o644),
+		jsonfile.Write(filepath.Join(dir, config.GenesisFile), f.Genesis, 0o644),
+		voter.SeedKey(disk.OS{}, data, f.keys[v.Name]),
+		copyCarried(w.dir, data),
+	)
+}
+
+// serialOf is that of a name's valid certificate. Revoking the name itself would reach the next one too.
+func (w *folder) serialOf(name string) string {
+	issued := w.Issued()
+	return issued[slices.IndexFunc(issued, func(i pki.Issued) bool { return i.Name == name && i.Revoked.IsZero() })].Serial
+}
+
+func copyCarried(from, to string) error {
+	file, err := os.Open(filepath.Join(from, carried.Name))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return disk.WriteWith(disk.OS{}, filepath.Join(to, carried.Name), func(w io.Writer) error {
+		_, err := io.Copy(w, file)
+		return err
+	})
+}

@@ -1,0 +1,100 @@
+package successor
+
+import (
+	"fmt"
+	"slices"
+
+	"tally/verify"
+)
+
+// Stretch is consecutive entries that a survivor holds and cannot serve to a voter: the end of a thin
+// learner's log, or what a voter has only in its journal.
+type Stretch struct {
+	First   uint64        `json:"first"`
+	Peaks   []verify.Hash `json:"peaks"` // of the tree at First
+	Entries []byte        `json:"entries"`
+	Root    verify.Hash   `json:"root"` // of the tree after them
+	// Endings are certificates among the entries, oldest first.
+	Endings []Ending `json:"endings,omitempty"`
+	// Tails are those of the slots after the last certificate. The voter knew the first Decided of them to be decided.
+	Tails   []verify.Tail `json:"tails,omitempty"`
+	Decided int           `json:"decided,omitempty"`
+}
+
+// Ending is what a block ends with.
+type Ending struct {
+	Certificate verify.Certificate `json:"certificate"`
+	Order       []byte             `json:"order"`
+}
+
+func (s *Stretch) add(runs []verify.Run) {
+	for _, run := range runs {
+		s.Entries = append(s.Entries, run.Bytes()...)
+	}
+}
+
+// held is a stretch that has been checked.
+type held struct {
+	*Stretch
+	name    string
+	start   verify.Frontier
+	entries []verify.Entry
+	last    verify.Tail // the survivor's latest certificate
+}
+
+// checkStretch proves the survivor's stretch as far as it has certificates.
+func (s Survivor) checkStretch(genesis verify.Genesis) (*held, error) {
+	history, err := verify.NewHistory(genesis, s.Handovers...)
+	if err != nil {
+		return nil, err
+	}
+	h := &held{Stretch: s.Stretch, name: s.Name, last: s.Certificate.Tail}
+	if h.start, err = verify.NewFrontier(h.First, h.Peaks); err != nil {
+		return nil, err
+	}
+	frontier, endings := h.start.Clone(), h.Endings
+	for raw := h.Entries; ; {
+		for ; len(endings) > 0 && endings[0].Certificate.Size == frontier.Size() && endings[0].Certificate.Root == frontier.Root(); endings = endings[1:] {
+			if err := history.CheckSignatures(endings[0].Certificate); err != nil {
+				return nil, err
+			}
+			h.last = endings[0].Certificate.Tail
+		}
+		if len(raw) == 0 {
+			break
+		}
+		length, err := verify.EntrySize(raw)
+		if err != nil {
+			return nil, err
+		}
+		entry, _ := verify.ParseEntry(raw[:length]) // It has just been measured.
+		frontier.Push(entry.Leaf())
+		h.entries, raw = append(h.entries, entry), raw[length:]
+	}
+	if len(endings) > 0 || frontier.Root() != h.Root || h.Decided < 0 || h.Decided > len(h.Tails) || !h.continues(h.last.Size, h.last.Root) {
+		return nil, fmt.Errorf("the stretch of its entries from index %d %w", h.First, verify.ErrProof)
+	}
+	return h, nil
+}
+
+func (h *held) end() uint64 { return h.First + uint64(len(h.entries)) }
+
+// continues reports whether the stretch passes through a prefix.
+func (h *held) continues(size uint64, root verify.Hash) bool {
+	if size < h.First || size > h.end() {
+		return false
+	}
+	frontier := h.start.Clone()
+	for _, e := range h.entries[:size-h.First] {
+		frontier.Push(e.Leaf())
+	}
+	return frontier.Root() == root
+}
+
+// agrees reports whether a voter's slots may have been decided as it has them, given one that was decided.
+func (h *held) agrees(decided verify.Tail) bool {
+	return !decided.After(h.last) || slices.Contains(h.Tails, decided)
+}
+
+// tip is the last of a voter's slots.
+func (h *held) tip() verify.Tail { return h.Tails[len(h.Tails)-1] }

@@ -1,0 +1,111 @@
+package voter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"time"
+
+	"tally/internal/base/wait"
+	"tally/internal/consensus"
+	"tally/internal/storage/carried"
+	"tally/internal/storage/store"
+	"tally/verify"
+)
+
+// Journal is a stopped voter's records.
+type Journal struct {
+	store   *store.Store
+	records []consensus.Record
+}
+
+// ReadJournal changes nothing.
+func ReadJournal(s *store.Store) (Journal, error) {
+	j := Journal{store: s}
+	err := s.Replay(func(_ store.Position, raw []byte) error {
+		r, err := consensus.DecodeRecord(raw)
+		j.records = append(j.records, r)
+		return err
+	})
+	return j, err
+}
+
+// Cluster is the one in which the voter wrote the records, or zero if it has synced none.
+func (j Journal) Cluster() verify.ClusterID { return consensus.LastStamp(j.records).Cluster }
+
+// Finish returns what the records add to the stored log, which trust and order describe.
+func (j Journal) Finish(trust verify.Trust, order []byte) (consensus.Unfinished, error) {
+	return consensus.Finish(consensus.Config{Trust: trust, Order: order, IDs: (&session{store: j.store}).storedIDs, Verify: isSigned}, j.records)
+}
+
+const (
+	alarmInheritance = "inheritance_missing"
+	// inheritancePatience is how long the inherited log may stand still before that alarm.
+	inheritancePatience = 10 * time.Second
+)
+
+// inherit gets the log that a successor starts with: first from the survivors, and then from the file of carried blocks.
+// A voter with no such file gets those blocks from one that has it.
+func (v *Voter) inherit(ctx context.Context) error {
+	log, genesis := v.cfg.Replica.Store(), v.cfg.Replica.Trust().History().Genesis()
+	path := filepath.Join(v.cfg.Dir, carried.Name)
+	if log.Size() >= genesis.Inherited() {
+		if last, _ := log.Last(); genesis.Base != nil && last.Certificate.Cluster == v.cluster() {
+			_ = v.cfg.FS.Remove(path) // Two voters hold its blocks. One that stays only takes room.
+		}
+		return nil
+	}
+	defer v.watchInheritance(ctx, genesis.Inherited())()
+	file, err := carried.Open(v.cfg.FS, path, genesis)
+	if err == nil {
+		defer file.Close()
+		v.sources.Store(&file.Sources)
+		defer v.sources.Store(nil)
+		if err := v.followUntil(ctx, func() bool { return !log.LacksIDs() && log.Size() >= file.First }); err != nil {
+			return err
+		}
+		err = v.acceptCarried(ctx, file)
+	}
+	if err != nil {
+		v.cfg.Logger.Warn("this voter must get the inherited log from its peers", "cause", err)
+	}
+	return v.followUntil(ctx, func() bool { return log.Size() >= genesis.Inherited() })
+}
+
+func (v *Voter) acceptCarried(ctx context.Context, file *carried.File) error {
+	for ctx.Err() == nil {
+		block, err := file.Next()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err == nil && block.Certificate.Size > v.cfg.Replica.Store().Size() {
+			_, err = v.cfg.Replica.Accept(block, nil)
+		}
+		if err != nil {
+			return fmt.Errorf("the file %q: %w", carried.Name, err)
+		}
+	}
+	return nil
+}
+
+// watchInheritance keeps an alarm raised while the log stands still, until stop is called.
+func (v *Voter) watchInheritance(ctx context.Context, inherited uint64) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		defer v.cfg.Alarms.Clear(alarmInheritance)
+		for size := v.cfg.Replica.Store().Size(); wait.Sleep(ctx, inheritancePatience); {
+			if now := v.cfg.Replica.Store().Size(); now != size {
+				size = now
+				v.cfg.Alarms.Clear(alarmInheritance)
+				continue
+			}
+			v.cfg.Alarms.Raise(alarmInheritance, fmt.Sprintf("no node has given this voter the inherited entries %d to %d, so it does not vote", size, inherited-1),
+				"Start the survivor that tally successor found named, and the new voters. If they run, join this voter again, with the file \"carried\" beside the genesis.")
+		}
+	}()
+	return func() { cancel(); <-done }
+}
