@@ -39,6 +39,7 @@ func (n *node) status() *tallyv1.NodeStatus {
 		}
 		s.Voter.CommitLatency = n.timed.histogram()
 	}
+	mendText(s.ProtoReflect())
 	return s
 }
 
