@@ -14,7 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"tally/internal/base/alarm"
@@ -67,7 +66,7 @@ type Node struct {
 	// A voter paces what it serves to other voters, and to anyone else. A learner has no budgets.
 	forVoters, forOthers *pace.Budget
 
-	rangeSlots   *semaphore.Weighted
+	rangeSlots   *pace.Slots
 	skippedAt    atomic.Int64           // when SkipBeyond was last acted on, in Unix seconds
 	searches     atomic.Uint32          // for a source, since one was last found
 	introduced   atomic.Pointer[string] // a follower's address, for the next search alone
@@ -80,7 +79,7 @@ type Node struct {
 
 // New returns a node that serves at once.
 func New(cfg Config) *Node {
-	n := &Node{cfg: cfg, rangeSlots: semaphore.NewWeighted(rangeStreams), tree: treeTop{slots: map[*conn][]TreeLearner{}}}
+	n := &Node{cfg: cfg, rangeSlots: pace.NewSlots(rangeStreams, 1), tree: treeTop{slots: map[*conn][]TreeLearner{}}}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	if cfg.Voter {
 		// The two voters that serve a third are a bare quorum, so a queue on either delays every command.

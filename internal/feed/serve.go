@@ -75,10 +75,10 @@ func (n *Node) serveRange(ctx context.Context, c *conn, r request) error {
 	if !c.Peer.Roles.Has(pki.Voter) {
 		s.budget = n.forOthers
 		if small := r.Bare && r.To-r.From == 1; !small {
-			if !n.rangeSlots.TryAcquire(1) {
+			if !n.rangeSlots.Take(c.Peer.Name) {
 				return c.write(nil, end{r.Serial, endBusy})
 			}
-			defer n.rangeSlots.Release(1)
+			defer n.rangeSlots.Release(c.Peer.Name)
 		}
 	} else if r.To == forever {
 		return s.answer(ctx, s.feedVoter)

@@ -45,3 +45,20 @@ func TestPollingFollowsTheLogPastALiar(t *testing.T) {
 		t.Error("only the full learner should hold attachments")
 	}
 }
+
+func TestANodeThatStopsEndsTheSnapshotThatPollingBegan(t *testing.T) {
+	c := newLoneCluster(t)
+	c.fill(farBehind + 1)
+	c.withVoters()
+	begun := make(chan context.Context, 1)
+	n := c.start(Config{Name: "late", SkipBeyond: farBehind, MaySkip: func() bool { return true }, Snapshot: func(ctx context.Context, _ []string) error {
+		begun <- ctx
+		<-t.Context().Done()
+		return context.Canceled
+	}})
+	go n.keepPolling()
+	transfer := <-begun
+	if n.stop(); transfer.Err() == nil {
+		t.Error("the transfer goes on")
+	}
+}

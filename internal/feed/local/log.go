@@ -55,6 +55,21 @@ type Span struct {
 	Order       []byte
 }
 
+// Thin reports whether an entry of the span lacks its attachment.
+func (s Span) Thin() bool {
+	for rest := s.Entries; len(rest) > 0; {
+		size, err := verify.EntrySize(rest)
+		if err != nil {
+			break
+		}
+		if entry, _ := verify.ParseEntry(rest[:size]); entry.Withheld != nil { // EntrySize has checked it.
+			return true
+		}
+		rest = rest[size:]
+	}
+	return false
+}
+
 // Thinned returns the span without its attachments. It stops at an entry that does not parse,
 // which leaves a block that its receiver refuses.
 func (s Span) Thinned() Span {

@@ -52,7 +52,7 @@ type link struct {
 	called string // the address that this end dialled; empty if the peer did
 
 	openedAt time.Duration
-	readAt   atomic.Int64 // when its last message came
+	readAt   atomic.Int64 // when its last bytes came
 	pacing   pacing       // the writer's own
 
 	wake chan struct{}
@@ -61,17 +61,18 @@ type link struct {
 	slow []queued // the parts of ranges
 
 	// Guarded by Node.mu.
-	holding    route.Holding
-	heardAt    time.Duration // when that came
-	subscribed route.Subscription
-	admitted   stripe.Set
-	queued     int // bytes that it had yet to send
-	queuedAt   time.Duration
-	requests   map[uint32]*request // that this end has made
-	answering  int                 // the peer's
-	audits     int                 // testimonies that may still come
-	auditedAt  time.Duration
-	hinted     uint64 // the version of the last roster sent
+	holding     route.Holding
+	heardAt     time.Duration // when that came
+	subscribed  route.Subscription
+	admitted    stripe.Set
+	queued      int // bytes that it had yet to send
+	queuedAt    time.Duration
+	requests    map[uint32]*request // that this end has made
+	laidOut     bool                // the layout gives it some of the admitted stripes
+	silentLooks int                 // since it was pinged
+	audits      int                 // testimonies that may still come
+	auditedAt   time.Duration
+	hinted      uint64 // the version of the last roster sent
 }
 
 type queued struct {
@@ -88,7 +89,8 @@ func (l *link) voter() bool { return l.conn.Peer.Roles.Has(pki.Voter) }
 
 // open exchanges hellos. The link lasts until its close, or the end of ctx.
 func (n *Node) open(ctx context.Context, conn *transport.Conn, called string) (*link, error) {
-	l := &link{node: n, conn: conn, reader: bufio.NewReader(conn), called: called, wake: make(chan struct{}, 1), requests: map[uint32]*request{}}
+	l := &link{node: n, conn: conn, called: called, wake: make(chan struct{}, 1), requests: map[uint32]*request{}}
+	l.reader = bufio.NewReader(arrivals{l})
 	conn.Paced()
 	l.ctx, l.end = context.WithCancelCause(ctx)
 	l.openedAt = n.now()
@@ -118,7 +120,6 @@ func (l *link) read() (message, error) {
 	if err != nil {
 		return nil, err
 	}
-	l.readAt.Store(int64(l.node.now()))
 	m, err := decode(raw)
 	if err != nil {
 		return nil, forged(err)

@@ -16,8 +16,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"tally/internal/base/alarm"
 	"tally/internal/base/wait"
 	"tally/internal/feed"
@@ -87,7 +85,7 @@ type Node struct {
 
 	// heard is the newest history that handovers from peers have shown. It serves only to check seals.
 	heard   atomic.Pointer[verify.History]
-	serving *semaphore.Weighted
+	serving *pace.Slots
 	budget  *pace.Budget  // for ranges; nil on a learner
 	watched chan struct{} // a peer has begun to watch
 	nonces  nonces
@@ -118,13 +116,13 @@ func forest(thin bool) int {
 // New returns a node that serves at once, and follows or seals the log once Run is called.
 func New(cfg Config) *Node {
 	n := &Node{
-		cfg: cfg, started: time.Now(), watched: make(chan struct{}, 1), nonces: newNonces(), serving: semaphore.NewWeighted(learnerRanges),
+		cfg: cfg, started: time.Now(), watched: make(chan struct{}, 1), nonces: newNonces(), serving: pace.NewSlots(learnerRanges, route.PerPeer),
 		calls: map[string]*call{}, blocks: map[blockID]*block{}, reports: map[string]heardReport{},
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.heard.Store(cfg.Log.Head().Trust.History())
 	if cfg.Voter != nil {
-		n.sealer, n.serving, n.budget = newSealer(n), semaphore.NewWeighted(voterRanges), pace.NewGentleBudget(rangeFloor, route.MostRate)
+		n.sealer, n.serving, n.budget = newSealer(n), pace.NewSlots(voterRanges, route.PerPeer), pace.NewGentleBudget(rangeFloor, route.MostRate)
 	} else {
 		n.learner = newLearner(n)
 	}
@@ -135,6 +133,7 @@ func New(cfg Config) *Node {
 // Run takes part in the mesh until ctx ends. When it returns, the mesh no longer calls Log.Accept.
 func (n *Node) Run(ctx context.Context) error {
 	n.tasks.Go(n.tellWatchers)
+	n.every(lookTime, func() { n.step(n.pingCalls) })
 	if n.sealer != nil {
 		n.sealer.start()
 	} else {

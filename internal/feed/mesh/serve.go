@@ -19,10 +19,9 @@ const (
 	spareChildren = 2 * stripe.Count
 	spareHeads    = 3
 
-	// A node answers so many ranges at once, and no more than linkRanges of them for one peer.
+	// A node answers so many ranges at once, and for one name no more than an honest learner asks for.
 	learnerRanges = 32
 	voterRanges   = 8
-	linkRanges    = 8
 	// Beyond the stream, a voter spends rangeFloor bytes a second on learners' ranges, and as much on a backlog.
 	// While its commands are no slower for it, each may grow until it makes route.MostRate together with the log.
 	rangeFloor = 24e6
@@ -103,12 +102,14 @@ func (n *Node) admit() {
 			named[l.name()] = true
 			n.feed(l, l.subscribed.Stripes&n.layouts[forest(l.Thin)].Fed(l.name(), self))
 		}
+		l.laidOut = l.admitted != 0
 	}
 	var spares [2][stripe.Count]int
+	spared := map[string]stripe.Set{} // A name gets one spare place in a stripe.
 	for _, l := range callers {
-		for s := range (l.subscribed.Stripes &^ l.admitted).Each {
+		for s := range (l.subscribed.Stripes &^ l.admitted &^ spared[l.name()]).Each {
 			if taken := &spares[forest(l.Thin)][s]; room > 0 || n.sealer != nil && *taken < spareHeads {
-				*taken, room = *taken+1, room-1
+				*taken, room, spared[l.name()] = *taken+1, room-1, spared[l.name()]|1<<s
 				n.feed(l, 1<<s)
 			}
 		}
@@ -190,16 +191,13 @@ func entrySize(count uint64, bytes int) uint64 { return uint64(bytes) / max(1, c
 
 // startRange answers a fetch on a goroutine of its own, if there is room. The caller holds mu.
 func (n *Node) startRange(l *link, m fetch) {
-	if n.cfg.Thin && !l.Thin || n.sealer != nil && n.sealer.leavesToStripes(l, m) || l.answering == linkRanges || !n.serving.TryAcquire(1) {
+	if m == ping || n.cfg.Thin && !l.Thin || n.sealer != nil && n.sealer.leavesToStripes(l, m) || !n.serving.Take(l.name()) {
 		l.send(refusal{m.Serial})
 		return
 	}
-	l.answering++
 	n.tasks.Go(func() {
-		defer n.serving.Release(1)
-		err := n.sendRange(l, m)
-		n.step(func(time.Duration) { l.answering-- })
-		if err != nil {
+		defer n.serving.Release(l.name())
+		if err := n.sendRange(l, m); err != nil {
 			n.cfg.Logger.Debug("cannot serve entries", "from", m.From, "cause", err)
 			l.send(refusal{m.Serial})
 		}
@@ -220,6 +218,9 @@ func (n *Node) sendRange(l *link, m fetch) error {
 		more, err := n.cfg.Log.Read(from, int(min(guess, rangeBytes)))
 		if err != nil {
 			return err
+		}
+		if !l.Thin && n.learner != nil && more.Thin() { // This learner was thin when it stored them.
+			return errStripped
 		}
 		if bytes > 0 && !local.Mergeable(spans[len(spans)-1].Certificate, more.Certificate) {
 			break
@@ -242,7 +243,8 @@ func (n *Node) sendSpan(l *link, serial uint32, span local.Span, last bool) erro
 	first := span.First
 	for _, s := range parts {
 		s.Certified = s.Certified && last
-		wait.Sleep(l.ctx, n.budget.Spend(s.count, entrySize(s.count, len(s.Entries))))
+		// A peer that hangs up keeps its slot until what it has spent is paid off, or it could run the budget into any debt.
+		wait.Sleep(n.ctx, n.budget.Spend(s.count, entrySize(s.count, len(s.Entries))))
 		if !l.sendSlowly(part{serial, first, s}, partTime) {
 			l.close()
 			return errUnread

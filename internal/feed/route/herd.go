@@ -41,7 +41,7 @@ func (h *Herd) Update(now time.Duration, heads []Head, own uint64) {
 	for _, head := range heads {
 		h.ReportedAt = max(h.ReportedAt, head.ReportedAt)
 	}
-	if applied != h.Applied || applied == own || h.Heads == 0 {
+	if applied > h.Applied || applied == own || h.Heads == 0 {
 		h.movedAt = now
 	}
 	h.Heads, h.Applied = len(heads), applied

@@ -132,3 +132,15 @@ func TestAHelperThatIsLateLosesItsStripes(t *testing.T) {
 		t.Errorf("the sealer took back %+v", back)
 	}
 }
+
+func TestOneVoterKeepsSealingHoweverManyHeadsThereAre(t *testing.T) {
+	for _, heads := range []uint8{127, 128, 140, 255} {
+		c := newCouncil(14 * ms)
+		c.heads = [3]uint8{heads, heads, heads}
+		c.run(time.Second)
+		before := c.takeovers
+		if c.run(10 * time.Second); c.takeovers != before {
+			t.Errorf("with %d heads the sealer changed %d times", heads, c.takeovers-before)
+		}
+	}
+}

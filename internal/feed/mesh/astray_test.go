@@ -1,0 +1,78 @@
+package mesh
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"tally/internal/feed/local"
+	"tally/internal/net/pki"
+	"tally/internal/net/pki/pkitest"
+	"tally/internal/net/transport"
+)
+
+// In these tests nobody lies, and a learner must still find its way.
+
+func TestLearnersThatASeedFeedsStillGetTheirRows(t *testing.T) {
+	c := newCluster(t).running()
+	seed := c.listed(1, false)[0]
+	var nodes []*testNode
+	for i := range 20 { // A third of them turn to the seed first.
+		nodes = append(nodes, c.start(Config{Name: fmt.Sprint("branch-", i), Seeds: []string{seed.cfg.Address}}))
+	}
+	for _, n := range nodes {
+		c.await(n.cfg.Name+" is listed", func() bool { c.fill(1); return n.Status().Listed })
+	}
+}
+
+// forgotten is a connection through a balancer, which takes all that it is sent and passes nothing on once it has lost its flows.
+type forgotten struct {
+	net.Conn
+	since  int64
+	losses *atomic.Int64
+}
+
+func (f forgotten) Write(p []byte) (int, error) {
+	if f.losses.Load() > f.since {
+		return len(p), nil
+	}
+	return f.Conn.Write(p)
+}
+
+func TestALearnerReplacesLinksThatABalancerHasForgotten(t *testing.T) {
+	c := newCluster(t).running()
+	var losses atomic.Int64
+	for _, v := range c.voters {
+		balancer := c.network.Transport(v.cfg.Name, pki.Voter)
+		balancer.Handle(transport.Mesh, func(conn *transport.Conn) {
+			outside := *conn
+			outside.Conn = forgotten{conn, losses.Load(), &losses}
+			v.Serve(&outside)
+		})
+		c.ports.Store(v.cfg.Address, pkitest.Serve(c, balancer, nil))
+	}
+	n := c.listed(1, false)[0]
+	c.await("it has a link to each voter", func() bool {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		return !slices.ContainsFunc(n.Node.voters, func(address string) bool { return n.linkTo(address) == nil })
+	})
+	losses.Add(1)
+	c.awaitSize(c.fill(10), n)
+}
+
+func TestALearnerServesNoFullOneTheEntriesThatItKeptThin(t *testing.T) {
+	c := newCluster(t).running()
+	once := c.listed(1, false)[0]
+	size := c.fillLarge(10, 100)
+	c.awaitSize(size, once)
+	once.Spoil.Store(new(func(s *local.Span) { *s = s.Thinned() }))
+	for _, thin := range []bool{false, true} {
+		answer := c.impostor(fmt.Sprint("thin-", thin), thin).callOn(once).fetchOnce(size-10, size)
+		if _, served := answer.(part); served != thin {
+			t.Errorf("a peer that is thin (%v) got a %T", thin, answer)
+		}
+	}
+}

@@ -1,0 +1,44 @@
+package mesh
+
+import (
+	"math"
+	"time"
+)
+
+// A proxy or balancer may forget a connection and tell neither end. It goes on acknowledging, so TCP never times out.
+const (
+	// A link that this node has called is pinged once it has been silent for pingAfter.
+	pingAfter = 2 * time.Second
+	// It is dialled again if it is still silent so many looks later. Counting looks leaves out the node's own pauses.
+	pingLooks = 4
+	lookTime  = time.Second
+)
+
+// ping is a range that no log has. Every release answers it, in order, with a refusal.
+var ping = fetch{From: math.MaxUint64}
+
+// pingCalls ends the calls that have died in silence. The caller holds mu.
+func (n *Node) pingCalls(now time.Duration) {
+	for _, c := range n.calls {
+		switch l := c.link; {
+		case l == nil:
+		case now-time.Duration(l.readAt.Load()) < pingAfter:
+			l.silentLooks = 0
+		case l.silentLooks == pingLooks:
+			l.end(errRevived)
+		default:
+			if l.silentLooks++; l.silentLooks == 1 {
+				l.send(ping)
+			}
+		}
+	}
+}
+
+// arrivals reads a link's socket, and notes when bytes last came. One frame may take a narrow link longer than any silence.
+type arrivals struct{ *link }
+
+func (a arrivals) Read(p []byte) (int, error) {
+	n, err := a.conn.Read(p)
+	a.readAt.Store(int64(a.node.now()))
+	return n, err
+}
