@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"flag"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -101,3 +103,41 @@ func TestAMoveSurvivesTheLossOfAPeerAtAnyMoment(t *testing.T) {
 		}
 	}
 }
+
+// The random schedules have short faults and empty commands. These have long ones and large ones.
+func TestTwoVotersGoOnAfterLongFaultsOnAnyLink(t *testing.T) {
+	for seed := range uint64(*pairSeeds) {
+		s := newPair()
+		s.rand = rand.New(rand.NewPCG(seed, 3))
+		w := s.world
+		s.net.rate = pick(w, 3, 8, 24, 100) * 1_000_000 / 8
+		s.net.delay[a][b] += pick(w, 0, 20*ms, 150*ms)
+		s.net.delay[b][a] = s.net.delay[a][b]
+		s.machines[a].leastSync, s.machines[b].leastSync = pick(w, 0, 0, 100*ms, 2*time.Second), pick(w, 0, 0, 100*ms, 2*time.Second)
+		submit := func(size int) {
+			var random [10]byte
+			s.fill(random[:])
+			w.submit(s.machines[pick(w, a, b)], verify.Entry{ID: verify.NewID(s.trueTime(), random), Kind: verify.KindOpaque, Attachment: make([]byte, size)})
+		}
+		healthy := s.net.delay
+		for range 3 {
+			m, lasts := s.machines[pick(w, a, b)], pick(w, 500*ms, 2*time.Second, 10*time.Second)
+			pick(w, func() { s.net.delay[a][b], s.net.delay[b][a] = cut, cut }, func() { s.net.delay[m.place][a+b-m.place] = cut },
+				func() { m.pausedUntil = s.now + lasts }, m.crash)()
+			for range 3 {
+				submit(pick(w, 100, 64<<10, verify.MaxPayload))
+			}
+			s.runUntil(s.now+lasts, nil)
+			s.net.delay = healthy
+			s.runUntil(s.now+s.upTo(2*time.Second), nil)
+		}
+		healed, saved := s.now, false
+		s.clients.receipt = func(_ *machine, submitted time.Duration) { saved = saved || submitted > healed }
+		s.every(time.Second, func() bool { submit(100); return true })
+		if !s.runUntil(healed+3*time.Minute, func() bool { return saved }) {
+			t.Errorf("seed %d: nothing new is saved in three minutes %s\n%s", seed, s.result.Detail, s.describe())
+		}
+	}
+}
+
+var pairSeeds = flag.Int("pair.seeds", 30, "how many schedules of long faults to play")
