@@ -5,4 +5,4 @@
 - **Cause.** A line numbered past its file's end was `ok` whatever it carried.
 - **Fix.** Version 3 answers `invalid` unless the line is a bare note. Entries of version 2 keep their bytes, and `ledger.ResultOf` reads them as `invalid`; the client, `Execute` and every command that shows an entry use it.
 - **Test.** `TestOnlyANoteMayStandPastAFilesEnd`, `TestALinePastItsFilesEndIsNeverShownAsBooked`, `TestExecuteKeepsACommandsBytesAndCallsOnlyABookingOK`.
-- **Cost.** A program that decodes others' results by itself must apply the same rule to entries of version 2, and so must an old `tally verify` be replaced. Speed not measured.
+- **Cost.** For entries of version 2, a program that decodes results by itself must apply the same rule, and an earlier release's `tally verify` is still fooled. Speed not measured.
