@@ -44,6 +44,7 @@ func (c Config) transport() (*transport.Transport, *enrol.Keeper, error) {
 		Credentials: c.Credentials, Genesis: c.Trust.History().Genesis(), Dial: c.Dial, Seeds: slices.Clone(c.Nodes),
 		Borrowed: c.Credentials.Identity().Roles.Has(pki.Node),
 	}
+	keeper.AskForListings()
 	return transport.New(transport.Config{
 		Credentials: c.Credentials,
 		Cluster:     c.Trust.History().Cluster().String(),

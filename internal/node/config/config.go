@@ -241,6 +241,7 @@ func (a Access) Load() (p Party, err error) {
 	}
 	p.Dial, err = transport.Proxy(a.Proxy)
 	p.Keeper = &enrol.Keeper{Credentials: p.Credentials, Genesis: p.Genesis, Dial: p.Dial, Borrowed: p.Credentials.Identity().Roles.Has(pki.Node)}
+	p.Keeper.AskForListings() // A running node also looks in its own log.
 	return p, err
 }
 

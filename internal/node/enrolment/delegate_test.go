@@ -2,13 +2,16 @@ package enrolment_test
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
+	"tally/client"
 	"tally/internal/net/pki"
 	"tally/internal/node/config"
 	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 )
 
@@ -40,4 +43,22 @@ func TestDelegatingRightAfterAVoterIsRevokedWaitsForRenewals(t *testing.T) {
 	})
 	c.atBank("delegate")
 	c.awaitGeneration(3, next)
+}
+
+func TestAClientTakesAListedServerWhoseIssuerIsRevoked(t *testing.T) {
+	c := start(t)
+	survivor := c.learner("branch")
+	admin := c.Client("admin", survivor)
+	saved := logtest.Must(admin.Submit(c.Context(), client.NewCommand(nil, nil)))
+	logtest.Must(admin.AwaitResult(c.Context(), saved.Index))
+	for _, n := range c.Voters {
+		n.Stop()
+	}
+	certificate := logtest.Must(pki.ReadCertificate(filepath.Join(survivor.Dir, config.CredentialFile)))
+	c.atBank("revoke", certificate.Issuer.CommonName, "--timeout", "1s")
+	file := logtest.Must(os.ReadFile(filepath.Join(c.bank, pki.CAFile)))
+	testkit.Must(t, os.WriteFile(filepath.Join(c.UserDir("admin"), pki.CAFile), file, 0o600))
+	if _, err := c.Client("admin", survivor).Certificate(c.Context(), client.Freshness{}); err != nil {
+		t.Errorf("the only node that is left cannot be read: %v", err)
+	}
 }
