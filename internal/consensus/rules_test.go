@@ -54,8 +54,8 @@ func TestAssess(t *testing.T) {
 	retired := log.History().Membership().Seats[0].Key
 	log.Readmit(0)
 	key := log.History().Membership().Seats[0].Key
-	mark := &Mark{key, Write{7, 100}, Write{7, 100}}
-	stray, first := &Mark{verify.PublicKey{9}, Write{9, 5}, mark.Floor}, FirstMark(key)
+	mark := &Mark{Key: key, Write: Write{7, 100}, Floor: Write{7, 100}}
+	stray, first := &Mark{Key: verify.PublicKey{9}, Write: Write{9, 5}, Floor: mark.Floor}, FirstMark(key)
 	for name, c := range map[string]struct {
 		mark    *Mark
 		stamp   Stamp
@@ -71,14 +71,14 @@ func TestAssess(t *testing.T) {
 		"a longer run of another process":         {mark, Stamp{Write: Write{6, 500}}, []verify.PublicKey{key}, false, CauseRollback, true},
 		"a loss that a crash interrupted":         {&Mark{Floor: mark.Floor}, Stamp{}, []verify.PublicKey{key}, false, CauseRollback, true},
 		"back from an empty mount":                {stray, Stamp{Write: Write{7, 100}}, []verify.PublicKey{key}, false, CauseStray, false},
-		"the same after a reboot":                 {&Mark{stray.Key, stray.Write, Write{}}, Stamp{Write: Write{7, 100}}, []verify.PublicKey{key}, false, CauseStray, false},
+		"the same after a reboot":                 {&Mark{Key: stray.Key, Write: stray.Write, Floor: Write{}}, Stamp{Write: Write{7, 100}}, []verify.PublicKey{key}, false, CauseStray, false},
 		"an old copy after an empty mount":        {stray, Stamp{Write: Write{7, 99}}, []verify.PublicKey{key}, false, CauseRollback, true},
 		"a first mark":                            {&first, Stamp{}, []verify.PublicKey{key}, false, "", false},
 		"a first mark, and a folder that has run": {&first, Stamp{Write: Write{7, 100}}, []verify.PublicKey{key}, false, CauseStray, false},
 		"reboot":       {nil, Stamp{Write: Write{7, 100}}, []verify.PublicKey{key}, false, CauseNoMark, false},
 		"restore":      {mark, Stamp{}, nil, false, CauseNoKeys, true},
 		"damage":       {mark, Stamp{Write: Write{7, 100}}, []verify.PublicKey{key}, true, CauseDamaged, true},
-		"replaced key": {&Mark{retired, mark.Write, mark.Floor}, Stamp{Write: Write{7, 100}}, []verify.PublicKey{retired}, false, CauseReplaced, false},
+		"replaced key": {&Mark{Key: retired, Write: mark.Write, Floor: mark.Floor}, Stamp{Write: Write{7, 100}}, []verify.PublicKey{retired}, false, CauseReplaced, false},
 	} {
 		got := Assess(c.mark, []Record{c.stamp}, c.keys, c.damaged, log.History())
 		if got.Cause != c.want || got.Lost != c.lost || (got.Key == key) != (c.want == "") {

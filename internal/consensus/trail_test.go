@@ -12,7 +12,7 @@ import (
 func TestAnOldMarkStillShowsACopyThatHasBeenElsewhere(t *testing.T) {
 	log := logtest.New("trail")
 	key := log.Genesis.Membership.Seats[0].Key
-	mark := &Mark{key, Write{3, 20}, Write{3, 20}}
+	mark := &Mark{Key: key, Write: Write{3, 20}, Floor: Write{3, 20}}
 	for left, lost := range map[Write]bool{{3, 19}: true, {3, 20}: false, {3, 21}: false, {5, 40}: true} {
 		trail := ParseTrail(Trail{}.After(Standing{Cause: CauseNoMark}, []Record{Stamp{Write: left}}).Encode())
 		records := []Record{Stamp{Write: Write{7, 2}}}

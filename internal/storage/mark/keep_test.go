@@ -111,10 +111,15 @@ func TestAMarkIsNotMadeAgainOverAnotherProcessOrAnErasure(t *testing.T) {
 func TestANewVMGenerationErasesTheMarks(t *testing.T) {
 	dir := marktest.Dir(t)
 	m := opened(t, dir)
-	testkit.Must(t, m.Write([]byte("mark")))
+	votesDir := marktest.Dir(t)
+	votes := opened(t, votesDir)
+	votes.IfResumed([]byte("a loss"))
+	testkit.Must(t, errors.Join(m.Write([]byte("mark")), votes.Write([]byte("mark"))))
 	events, kernel := io.Pipe()
 	ended := make(chan error)
-	go func() { ended <- keep(t.Context(), slog.New(slog.DiscardHandler), newGeneration(events), []*Mark{m}) }()
+	go func() {
+		ended <- keep(t.Context(), slog.New(slog.DiscardHandler), newGeneration(events), []*Mark{m, votes})
+	}()
 	for _, event := range []string{"add@/devices/virtual/net/tap0\x00ACTION=add\x00", "change@/devices/platform/VMGENCTR:00\x00ACTION=change\x00NEW_VMGENID=1\x00"} {
 		_, err := io.WriteString(kernel, event)
 		testkit.Must(t, err)
@@ -125,5 +130,12 @@ func TestANewVMGenerationErasesTheMarks(t *testing.T) {
 	testkit.Must(t, m.Close())
 	if got := opened(t, dir).Read(); got != nil {
 		t.Errorf("the mark reads %q", got)
+	}
+	if votes.Write([]byte("later")) == nil {
+		t.Error("a voided mark took a write")
+	}
+	testkit.Must(t, votes.Close())
+	if got := opened(t, votesDir).Read(); string(got) != "a loss" {
+		t.Errorf("a voter's mark reads %q", got)
 	}
 }

@@ -60,6 +60,7 @@ type Mark struct {
 	place, binding Digest
 	value          []byte // nil if there is none; the file's own bytes may be overwritten from outside
 	erased         bool
+	ifResumed      []byte
 }
 
 // Open locks the mark called name in dir, or in DefaultDir if dir is empty, and makes it if there is none.
@@ -176,6 +177,25 @@ func (m *Mark) Erase() {
 	if m.memory != nil && m.selector().Load() != noSlot {
 		m.selector().Store(noSlot)
 	}
+}
+
+// IfResumed sets what the mark is left to say if the machine is resumed from a snapshot. By default it is erased, which says only "rebooted".
+func (m *Mark) IfResumed(value []byte) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.ifResumed = value
+}
+
+func (m *Mark) resumed() {
+	m.mu.Lock()
+	if m.ifResumed == nil || m.memory == nil {
+		m.mu.Unlock()
+		m.Erase()
+		return
+	}
+	defer m.mu.Unlock()
+	m.value, m.erased = m.ifResumed, true
+	m.store()
 }
 
 // Mend makes the mark again if its file has been removed, replaced or written to from outside, and reports whether it had.
