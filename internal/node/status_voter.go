@@ -39,7 +39,7 @@ func waitingFor(s voter.Status) string {
 func voterStatus(s voter.Status, links map[string]voter.LinkStatus) *tallyv1.VoterStatus {
 	v := &tallyv1.VoterStatus{
 		State: tallyv1.VoterState_VOTER_STATE_WAITING, WaitingFor: waitingFor(s), Term: uint64(s.Term),
-		Certificates: s.Certificates, Hedges: s.Hedges, SlowDecisions: s.SlowDecisions, BacklogBytes: uint64(s.Backlog),
+		Certificates: s.Certificates, Hedges: s.Hedges, SlowDecisions: s.SlowDecisions, Syncs: s.Syncs, BacklogBytes: uint64(s.Backlog),
 	}
 	switch {
 	case v.WaitingFor == "":

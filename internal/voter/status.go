@@ -14,8 +14,9 @@ import (
 // Status is a voter's view of the cluster.
 type Status struct {
 	consensus.Report
-	Accepting bool // it orders commands, though a full id window may keep new ones out
-	Backlog   int  // bytes taken and not yet reported on
+	Accepting bool   // it orders commands, though a full id window may keep new ones out
+	Syncs     uint64 // finished by its present core
+	Backlog   int    // bytes taken and not yet reported on
 }
 
 // Status describes the voter now. Whatever it waits for is on the alarm board.
@@ -23,7 +24,7 @@ func (v *Voter) Status() Status {
 	status := Status{Report: consensus.Report{State: consensus.StateCatchingUp, Seat: -1, Leader: consensus.NoLeader}}
 	if s := v.session.Load(); s != nil {
 		s.mu.Lock()
-		status.Report = s.core.Report()
+		status.Report, status.Syncs = s.core.Report(), s.core.Syncs()
 		s.mu.Unlock()
 	} else if history := v.tenure.retiredBy.Load(); history != nil {
 		status.State, status.Membership = consensus.StateRetired, history.Membership()

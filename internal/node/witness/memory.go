@@ -89,8 +89,8 @@ func (m *Memory) Taking() {
 // Run ends each doubt once the log is seen to go on, until ctx ends.
 func (m *Memory) Run(ctx context.Context) error {
 	for wait.For(ctx, m.doubted) {
-		for !m.seesLogGoOn(ctx) {
-			if !wait.Sleep(ctx, lookEvery) {
+		for pause := lookEvery; !m.seesLogGoOn(ctx); pause = min(2*pause, liveWithin) {
+			if !wait.Sleep(ctx, pause) {
 				return nil
 			}
 		}
