@@ -126,13 +126,14 @@ func (h *History) add(o Handover) error {
 	return nil
 }
 
-// Check accepts a certificate of the newest membership, and the one that handed over to it.
+// Check accepts a certificate of the newest membership, and the one that handed over to it. In a successor
+// that may be one of the log from which entries were carried over.
 // Any other gives ErrUnknownEpoch or ErrOldEpoch.
 func (h *History) Check(c Certificate) error {
 	if err := h.CheckSignatures(c); err != nil {
 		return err
 	}
-	if c.Epoch == h.Membership().Epoch || c.Tail == h.boundary() {
+	if c.Epoch == h.Membership().Epoch || c.Tail == h.boundary() || h.carriesFrom(c.Tail) {
 		return nil
 	}
 	return fmt.Errorf("%w: epoch %d has given way to epoch %d", ErrOldEpoch, c.Epoch, h.Membership().Epoch)

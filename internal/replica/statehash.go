@@ -158,7 +158,7 @@ func (r *Replica) StateProof() (verify.StateProof, error) {
 func (r *Replica) prove(v *View, p verify.StateProof) (_ verify.StateProof, err error) {
 	p.Certificate = v.Certificate
 	// After a snapshot, the node may know of memberships that its log has yet to reach.
-	if era := v.Trust.Era(); era.Membership.Epoch != v.Trust.History().Membership().Epoch ||
+	if h := v.Trust.History(); v.Trust.Era().Membership.Epoch != h.Membership().Epoch && h.Check(v.Certificate) != nil ||
 		max(p.Witnesses[0].Index, p.Witnesses[1].Index) >= v.Certificate.Size {
 		return verify.StateProof{}, ErrNoStateHash
 	}

@@ -9,7 +9,6 @@ import (
 
 	"tally/internal/base/jsonfile"
 	"tally/internal/node/config"
-	"tally/internal/storage/carried"
 	"tally/verify"
 )
 
@@ -64,7 +63,7 @@ func lastToCertify(dir string, g verify.Genesis, survivors []Survivor) (verify.G
 		return g, nil
 	}
 	for _, era := range slices.Backward(g.Base.Eras) {
-		if carried.IsEra(era.Cluster) {
+		if era.Cluster.Carried() {
 			if anyCertifiedBy(survivors, era.Cluster) {
 				break
 			}

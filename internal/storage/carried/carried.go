@@ -6,8 +6,6 @@ package carried
 
 import (
 	"bufio"
-	"bytes"
-	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -25,18 +23,7 @@ const (
 	magic    = "tally carried\n"
 	version  = 1
 	maxFrame = verify.MaxBlock + 1<<16
-	eraLabel = "carried\n"
 )
-
-// NewEra makes the cluster id of an era in which the founding itself certifies entries, with keys that it never stores.
-func NewEra() (id verify.ClusterID) {
-	_, _ = rand.Read(id[:]) // It never fails.
-	copy(id[:], eraLabel)
-	return id
-}
-
-// IsEra reports whether an id is one of NewEra's.
-func IsEra(id verify.ClusterID) bool { return bytes.HasPrefix(id[:], []byte(eraLabel)) }
 
 // Head starts the file.
 type Head struct {
