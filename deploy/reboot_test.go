@@ -18,6 +18,9 @@ func TestEveryUnitWaitsForItsVolume(t *testing.T) {
 				t.Errorf("%s lacks %q", unit, want)
 			}
 		}
+		if regexp.MustCompile(`(?m)^Requires.*archive`).MatchString(read(t, unit)) {
+			t.Errorf("%s does not start without the archive", unit)
+		}
 	}
 }
 

@@ -24,8 +24,8 @@ import (
 // open makes the parts, each from those before it. They call back into later ones only once they run.
 func (n *node) open() (err error) {
 	n.FS = disk.Pin(n.FS)
-	s, fetch := n.Settings, feed.NewFetcher(n.transport.Dial, n.sources).Fetch
-	if err := n.openStore(fetch); err != nil {
+	s := n.Settings
+	if err := n.openStore(feed.NewFetcher(n.transport.Dial, n.sources)); err != nil {
 		return err
 	}
 	if n.replica, err = replica.Open(replica.Config{
@@ -64,10 +64,16 @@ func (n *node) open() (err error) {
 	return nil
 }
 
-func (n *node) openStore(fetch store.Fetch) (err error) {
+func (n *node) openStore(peers *feed.Fetcher) (err error) {
 	s := n.Settings
-	options := store.Options{FS: n.FS, Dir: s.Data, Host: hostOf(s.Address, n.name), Genesis: n.Genesis, Alarms: n.alarms, Fetch: fetch, Retain: uint64(s.Retain), Thin: s.Thin}
-	options.OpenArchive = n.openArchive
+	boot, err := mark.Boot()
+	if err != nil {
+		return err
+	}
+	options := store.Options{
+		FS: n.FS, Dir: s.Data, Genesis: n.Genesis, Alarms: n.alarms, Host: hostOf(s.Address, n.name, boot), Boot: boot, Spare: true,
+		Fetch: peers.Fetch, FetchEnding: peers.FetchEnding, OpenArchive: n.openArchive, Retain: uint64(s.Retain), Thin: s.Thin,
+	}
 	if s.Archive != "" {
 		if options.Archive, err = n.openArchive(s.Archive); err != nil {
 			return err
@@ -84,13 +90,14 @@ func (n *node) openStore(fetch store.Fetch) (err error) {
 	return mark.CheckApart(s.MarkDir, s.Data)
 }
 
-// hostOf names a node's machine. Nodes on loopback addresses can only play separate ones, so each counts as its own.
-func hostOf(address, name string) string {
+// hostOf names a node's machine by its kernel's boot, which containers share whatever their addresses.
+// Nodes on loopback addresses can only play separate machines, so each counts as its own.
+func hostOf(address, name string, boot mark.Digest) string {
 	host, _, _ := net.SplitHostPort(address) // The settings were checked.
 	if host == "localhost" || net.ParseIP(host).IsLoopback() {
 		return name
 	}
-	return host
+	return fmt.Sprintf("%x", boot)
 }
 
 // recallArchive comes before the replica opens, which decides then which snapshot to lend, and deletes the others.

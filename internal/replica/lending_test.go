@@ -238,3 +238,28 @@ func TestTheLentSnapshotOutlastsAStartThatDoesNotKnowTheArchiveYet(t *testing.T)
 		t.Fatalf("it lent the snapshot at index %d, and now has %v", lent, sizes)
 	}
 }
+
+func TestAFullDiskIsFreedUpToASnapshotInTheUnfinishedPack(t *testing.T) {
+	w, objects := newWorld(t), newGated(t)
+	w.voters()
+	n := w.add("learner")
+	w.openAccounts(2)
+	w.log.Fill(2 * pack)
+	w.agree(n)
+	n.restart(func() { snapshotOften(n) })
+	w.snapshot(n)
+	live := n.fs
+	n.kill()
+	n.fs = live // Its clean close has left a checkpoint there.
+	objects.retaining(n)
+	n.cfg.SnapshotEvery = 0
+	testkit.Must(t, n.start())
+	w.until("both packs are archived", func() bool { return n.Store().Status().Archived == 2*pack })
+	n.fs.SetCapacity(0)
+	n.Store().Stage(make([]byte, 1<<20))
+	for deadline := time.Now().Add(time.Minute); n.Store().First() == 0; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("nothing is freed: %+v", n.Store().Status())
+		}
+	}
+}

@@ -95,3 +95,13 @@ func TestThePlaceMovesOnceNoVoterNamesTheOldOne(t *testing.T) {
 	c.report("b", "/new", whole(8192))
 	c.want("/new", 8192, false)
 }
+
+func TestAVoterThatCannotReachItsPlaceStillLetsGoOfTheOldOne(t *testing.T) {
+	c := newCluster(t)
+	c.report("a", "/old", whole(4096))
+	c.report("b", "/old", whole(4096))
+	c.report("b", "/not-mounted", store.ArchiveReport{})
+	c.want("/old", 4096, false)
+	c.report("a", "/new", whole(4096))
+	c.want("/new", 4096, false)
+}

@@ -70,7 +70,11 @@ func (r record) checked() (size uint64, doubted bool) {
 func (r record) changes(seat, place string, configured bool, found store.ArchiveReport) (changes []verify.Change) {
 	was, own := r.findings[seat], finding{place, configured, found.Size, found.Incomplete}
 	if !found.Identified {
-		return nil
+		if !was.configured || configured && was.place == place {
+			return nil
+		}
+		was.configured = false // It can say nothing of its place, but it no longer holds the cluster to the old one.
+		return []verify.Change{r.facts.Get(verify.FactArchive, seatKeyPrefix+seat).Set(was.encode())}
 	}
 	checked, _ := r.checked()
 	ahead := place == r.place && own.size > checked

@@ -286,6 +286,9 @@ func TestAThinBackupRestoresOnlyAThinNode(t *testing.T) {
 	if err := n.restore(Target{FS: n.fs, Data: "/new"}); err == nil || !strings.Contains(err.Error(), "lacks attachments") {
 		t.Fatalf("a full node took a thin backup: %v", err)
 	}
+	if n.restore(Target{FS: n.fs, Data: "/new", Thin: true, Voter: true}) == nil {
+		t.Fatal("a voter took a thin backup")
+	}
 	testkit.Must(t, n.restore(Target{FS: n.fs, Data: "/new", Thin: true}))
 }
 

@@ -78,3 +78,14 @@ func TestTheOnlyCopyOfASavedCommandIsNotOverwritten(t *testing.T) {
 	_, err = c.Client("admin", wiped).Balance(c.Context(), 7, receipt.Fresh())
 	testkit.Must(t, err)
 }
+
+func TestAFolderThatARunningNodeHasLeftBehindIsNotBackedUp(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Learners: 1})
+	n, moved, dir := c.Learners[0], filepath.Join(t.TempDir(), "data"), filepath.Join(t.TempDir(), "monday")
+	n.Stop()
+	testkit.Must(t, os.CopyFS(moved, os.DirFS(n.DataDir)))
+	n.Start("--data", moved)
+	n.AwaitReady()
+	c.MustFail(1, []string{"backup", dir, "--config", n.Dir}, "--data")
+	c.MustRun("backup", dir, "--config", n.Dir, "--data", moved)
+}

@@ -102,6 +102,9 @@ func parseManifest(data []byte) (m Manifest, err error) {
 }
 
 func readManifest(fsys disk.FS, dir string) (Manifest, error) {
+	if dir == "" {
+		return Manifest{}, errNoFolder
+	}
 	data, err := disk.ReadFile(fsys, filepath.Join(dir, manifestName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return Manifest{}, fmt.Errorf("%s is not a finished backup: it has no %s", dir, manifestName)

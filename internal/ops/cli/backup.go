@@ -9,14 +9,16 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"tally/internal/net/pki"
 	"tally/internal/node/config"
 	"tally/internal/ops/backup"
+	"tally/internal/storage/archive"
 	"tally/internal/storage/disk"
 	"tally/verify"
 )
 
 func (a *app) backupCommand() *cobra.Command {
-	var node, genesisFile string
+	var node, data, genesisFile string
 	var check bool
 	var rate config.Size
 	command := &cobra.Command{
@@ -36,11 +38,12 @@ With --check, read a backup to its end and verify it. That needs no node and no 
 			if rate == 0 && command.Flags().Changed("rate") {
 				return usageError("--rate must be more than zero")
 			}
-			return a.takeBackup(command, args[0], node, int64(rate))
+			return a.takeBackup(command, args[0], node, data, int64(rate))
 		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&node, "config", "", "the node's folder, or its node.json")
+	flags.StringVar(&data, "data", "", "the data `folder`, if the node is run with that flag")
 	flags.Var(&rate, "rate", "the most bytes to copy in a second (default: as many as the machine has to spare)")
 	flags.BoolVar(&check, "check", false, "check the backup in FOLDER")
 	flags.StringVar(&genesisFile, "genesis", "", "with --check: the genesis `file` that the backup must belong to (default that of the connection settings)")
@@ -50,10 +53,17 @@ With --check, read a backup to its end and verify it. That needs no node and no 
 	return command
 }
 
-func readNodeAndGenesis(node string) (config.Node, verify.Genesis, error) {
+// readNodeAndGenesis reads a node's settings. data, unless empty, overrides its data folder.
+func readNodeAndGenesis(ctx context.Context, node, data string) (config.Node, verify.Genesis, error) {
 	settings, err := config.ReadNode(node)
-	if err == nil && settings.Data == "" {
+	switch {
+	case err != nil:
+	case data != "":
+		settings.Data = data
+	case settings.Data == "":
 		err = fmt.Errorf(`%s: the field "data" is missing`, node)
+	default:
+		err = checkRunsInItsFolder(ctx, settings)
 	}
 	if err != nil {
 		return settings, verify.Genesis{}, err
@@ -71,8 +81,8 @@ func (a *app) entryProgress(description string) (progress backup.Progress, finis
 	}, bar.Finish
 }
 
-func (a *app) takeBackup(command *cobra.Command, dir, node string, rate int64) error {
-	settings, genesis, err := readNodeAndGenesis(node)
+func (a *app) takeBackup(command *cobra.Command, dir, node, data string, rate int64) error {
+	settings, genesis, err := readNodeAndGenesis(command.Context(), node, data)
 	if err != nil {
 		return err
 	}
@@ -99,11 +109,14 @@ func (a *app) checkBackup(command *cobra.Command, dir, genesisFile string) error
 	}
 	return a.print(backupSummary(dir, m), func(w io.Writer) {
 		fmt.Fprintf(w, "The backup is sound: %s, taken %v from cluster %v.\n", describeBackup(m), m.Taken, m.Genesis.ID())
+		for _, index := range m.Unvouched {
+			fmt.Fprintf(w, "Not checked: the state in the snapshot at index %d, for which no two seats in this log vouch. Run tally audit.\n", index)
+		}
 	})
 }
 
 func (a *app) restoreCommand() *cobra.Command {
-	var node string
+	var node, data string
 	var risk bool
 	target := backup.Target{FS: disk.OS{}}
 	command := &cobra.Command{
@@ -112,16 +125,23 @@ func (a *app) restoreCommand() *cobra.Command {
 		Long: `Check the backup in FOLDER, and make it the node's log. Then start the node as usual: it copies the rest
 from its peers, and a voter is readmitted under a new generation. A backup of any full node will do.
 
-A voter's log is replaced only while both other voters vote, since it may otherwise hold the only copy of a command.`,
+A voter's log is replaced only while both other voters vote, since it may otherwise hold the only copy of a command.
+A backup that starts later than the node's log replaces it only once the archive has been seen to hold the entries between.`,
 		Example: `  tally restore /backups/monday --config bank/nodes/a --overwrite --dry-run
   tally restore /backups/monday --config bank/nodes/a --overwrite`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			settings, genesis, err := readNodeAndGenesis(node)
+			settings, genesis, err := readNodeAndGenesis(command.Context(), node, data)
+			if err != nil {
+				return err
+			}
+			party, err := settings.Load()
 			if err != nil {
 				return err
 			}
 			target.Data, target.Thin, target.Genesis = settings.Data, settings.Thin, genesis
+			target.Voter, target.Archive, target.RiskLoss = party.Credentials.Identity().Roles.Has(pki.Voter), settings.Archive, risk
+			target.OpenArchive = func(place string) (*archive.Archive, error) { return archive.OpenVia(place, genesis, party.Dial) }
 			if !risk {
 				target.MayReplace = func(ctx context.Context, m verify.Membership) error { return a.checkOtherVoters(ctx, settings, m) }
 			}
@@ -129,8 +149,9 @@ A voter's log is replaced only while both other voters vote, since it may otherw
 		},
 	}
 	command.Flags().StringVar(&node, "config", "", "the node's folder, or its node.json")
+	command.Flags().StringVar(&data, "data", "", "the data `folder`, if the node is run with that flag")
 	command.Flags().BoolVar(&target.Overwrite, "overwrite", false, "delete the log that the node has now")
-	command.Flags().BoolVar(&risk, "risk-data-loss", false, "with --overwrite: delete a voter's log even if the other two voters do not both vote")
+	command.Flags().BoolVar(&risk, "risk-data-loss", false, "with --overwrite: delete the log even if it may hold the only copy of some entries")
 	command.Flags().BoolVar(&target.DryRun, "dry-run", false, "make every check, say what would happen, and change nothing")
 	_ = command.MarkFlagRequired("config")
 	return command
@@ -158,6 +179,8 @@ func backupError(err error) error {
 	switch {
 	case errors.Is(err, backup.ErrNotEmpty):
 		return fmt.Errorf("%w; add --overwrite to delete it", err)
+	case errors.Is(err, backup.ErrLastCopy):
+		return fmt.Errorf("%w\nMake the archive reachable, or use a backup that starts earlier. If the log is beyond use, add --risk-data-loss", err)
 	case errors.Is(err, backup.ErrDamaged):
 		return withExit(exitUnhealthy, err)
 	}
@@ -165,7 +188,7 @@ func backupError(err error) error {
 }
 
 func backupSummary(dir string, m backup.Manifest) map[string]any {
-	return map[string]any{"backup": dir, "cluster": m.Genesis.ID(), "taken": m.Taken, "first": m.First, "size": m.Size, "bytes": m.Bytes()}
+	return map[string]any{"backup": dir, "cluster": m.Genesis.ID(), "taken": m.Taken, "first": m.First, "size": m.Size, "bytes": m.Bytes(), "unchecked_snapshots": append([]uint64{}, m.Unvouched...)}
 }
 
 func describeBackup(m backup.Manifest) string {

@@ -15,6 +15,7 @@ import (
 	"tally/internal/net/pki"
 	"tally/internal/node/config"
 	"tally/internal/storage/disk"
+	"tally/internal/storage/store"
 	"tally/internal/voter"
 	"tally/ledger"
 	"tally/verify"
@@ -77,7 +78,11 @@ func (s *Site) populate(genesis verify.Genesis, keys []ed25519.PrivateKey, holde
 		}
 	}
 	for i, seat := range genesis.Membership.Seats {
-		if err := voter.SeedKey(disk.OS{}, filepath.Join(NodeDir(s.dir, seat.Identity), "data"), keys[i]); err != nil {
+		data := filepath.Join(NodeDir(s.dir, seat.Identity), "data")
+		if err := voter.SeedKey(disk.OS{}, data, keys[i]); err != nil {
+			return err
+		}
+		if err := store.Reserve(disk.OS{}, data, genesis.ID()); err != nil {
 			return err
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"tally/internal/ops/site"
 	"tally/internal/storage/carried"
 	"tally/internal/storage/disk"
+	"tally/internal/storage/store"
 	"tally/internal/voter"
 	"tally/verify"
 )
@@ -140,6 +141,7 @@ func (w *folder) writeVoter(f Founded, v site.Node) error {
 		jsonfile.Write(path, settings, 0o644),
 		jsonfile.Write(filepath.Join(dir, config.GenesisFile), f.Genesis, 0o644),
 		voter.SeedKey(disk.OS{}, data, f.keys[v.Name]),
+		store.Reserve(disk.OS{}, data, f.Genesis.ID()),
 		copyCarried(w.dir, data),
 	)
 }

@@ -83,6 +83,7 @@ type Archive struct {
 	proved    *lru.Cache[subtree, verify.Hash]
 	singles   *lru.Cache[single, Record]
 
+	claim     claim
 	fetches   singleflight.Group // of heads
 	lastTable atomic.Uint64
 

@@ -2,16 +2,17 @@ package archive
 
 import (
 	"context"
+	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
-
-	"tally/internal/storage/archive/bucket"
+	"slices"
+	"strings"
+	"sync"
 )
 
 // ErrUnlabelled means that nothing shows a place to be the archive. It may be a mount point with nothing mounted.
 var ErrUnlabelled = errors.New("it has no label of this cluster")
-
-const maxFinderName = 256
 
 func (a *Archive) labelName() string { return a.origin.String() + "/label" }
 
@@ -29,22 +30,35 @@ func (a *Archive) Label(ctx context.Context) error {
 	return a.ensure(ctx, a.labelName(), fmt.Appendf(nil, "tally archive\n%d\n%v\n", formatVersion, a.origin), nil)
 }
 
+// claim is one process's mark in a place that has no label.
+type claim struct {
+	mu    sync.Mutex
+	own   string
+	older []string // the marks that were there before it
+}
+
 // Claim labels a new place for a host, or gives ErrUnlabelled while only that host has found it. A mount point
-// with nothing mounted looks like a new folder, but no node on another host can see it.
+// with nothing mounted looks like a new folder, but no node on another host can see it. A host may be named anew at
+// each boot, so only a mark that has come since this process left its own shows a second host.
 func (a *Archive) Claim(ctx context.Context, host string) error {
 	if a.objects.Remote() {
 		return a.Label(ctx)
 	}
-	name := a.origin.String() + "/found-by"
-	if err := a.objects.Create(ctx, name, []byte(host)); err != nil && !errors.Is(err, bucket.ErrExists) {
-		return err
-	}
-	finder, err := a.objects.Get(ctx, name, 0, maxFinderName)
+	c, folder, prefix := &a.claim, a.origin.String()+"/finders", fmt.Sprintf("%.8x-", sha256.Sum256([]byte(host)))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	marks, err := a.objects.List(ctx, folder)
 	if err != nil {
 		return err
 	}
-	if string(finder) == host {
-		return fmt.Errorf("%w, and no other host has found it", ErrUnlabelled)
+	isAnothers := func(mark string) bool { return !strings.HasPrefix(mark, prefix) && !slices.Contains(c.older, mark) }
+	if !slices.Contains(marks, c.own) {
+		c.own, c.older = prefix+rand.Text(), marks
+		if err := a.objects.Put(ctx, folder+"/"+c.own, nil); err != nil {
+			return err
+		}
+	} else if slices.ContainsFunc(marks, isAnothers) {
+		return a.Label(ctx)
 	}
-	return a.Label(ctx)
+	return fmt.Errorf("%w, and no other host has found it", ErrUnlabelled)
 }

@@ -72,6 +72,7 @@ type Info struct {
 type Space struct {
 	Free, Total             uint64 // in bytes
 	FreeInodes, TotalInodes uint64 // both zero if their number has no limit
+	CopyOnWrite             bool   // writing over a file takes room
 }
 
 // IsFull reports whether err means that the disk or a quota is full.

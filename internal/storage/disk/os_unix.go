@@ -37,6 +37,12 @@ func (OS) Space(dir string) (Space, error) {
 	}
 	return Space{
 		Free: stat.Bavail * uint64(stat.Bsize), Total: stat.Blocks * uint64(stat.Bsize),
-		FreeInodes: stat.Ffree, TotalInodes: stat.Files,
+		FreeInodes: stat.Ffree, TotalInodes: stat.Files, CopyOnWrite: copiesOnWrite(uint32(stat.Type)),
 	}, nil
+}
+
+// copiesOnWrite knows such file systems by the numbers that Linux gives them.
+func copiesOnWrite(kind uint32) bool {
+	const btrfs, zfs, bcachefs = 0x9123683e, 0x2fc12fc1, 0xca451a4e
+	return kind == btrfs || kind == zfs || kind == bcachefs
 }

@@ -41,7 +41,10 @@ func TestAFolderIsUsedOnlyOnceTwoHostsHaveFoundIt(t *testing.T) {
 	if a.First() > 0 || len(objects.objects("packs")) > 0 {
 		t.Fatalf("%+v", a.Status())
 	}
-	testkit.Must(t, errors.Join(retainAll(b), retainAll(a)))
+	for range 2 { // For all that it can tell, the first mark is its own host's, from before a reboot.
+		testkit.WantError(t, retainAll(b), archive.ErrUnlabelled)
+	}
+	testkit.Must(t, errors.Join(retainAll(a), retainAll(b)))
 	if a.First() == 0 {
 		t.Fatalf("%+v", a.Status())
 	}

@@ -27,6 +27,7 @@ type label struct {
 	segmentSize uint64
 	synced      Position
 	switched    bool
+	boot        [32]byte // in which it was written; only the head holds this, after the rest
 }
 
 func (l label) append(w wire.Writer) wire.Writer {
@@ -56,7 +57,7 @@ func readLabel(r *wire.Reader) (l label) {
 }
 
 func (l label) sector() []byte {
-	return seal(l.append(make([]byte, 0, disk.SectorSize))[:disk.SectorSize-4])
+	return seal(append(l.append(make([]byte, 0, disk.SectorSize)), l.boot[:]...)[:disk.SectorSize-4])
 }
 
 // parseHead returns the newest intact label of a head file.
@@ -65,6 +66,7 @@ func parseHead(data []byte) (newest label, found bool, err error) {
 		if body, ok := unseal(data[:disk.SectorSize]); ok {
 			r := wire.NewReader(body)
 			l := readLabel(r)
+			r.Fill(l.boot[:])
 			if r.Err() != nil {
 				return label{}, false, fmt.Errorf("%s: %w", headName, r.Err())
 			}

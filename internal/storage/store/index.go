@@ -47,10 +47,18 @@ type tileCache struct {
 	newest [64]atomic.Pointer[tile]
 	read   [32]atomic.Pointer[tile]
 	upper  [19]atomic.Pointer[tile]
+	large  [2]atomic.Pointer[tile] // the newest, and the last that was read
 }
 
-func (c *tileCache) place(level int, n uint64, newest bool) *atomic.Pointer[tile] {
+// largeTile bounds the cache in bytes. A tile holds its entries' whole outcomes, and those can be a thousand times the usual size.
+const largeTile = 1 << 20
+
+func (c *tileCache) place(level int, n uint64, bytes uint32, newest bool) *atomic.Pointer[tile] {
 	switch {
+	case bytes > largeTile && newest:
+		return &c.large[0]
+	case bytes > largeTile:
+		return &c.large[1]
 	case level > 0:
 		return &c.upper[(n+uint64(level)*31)%uint64(len(c.upper))]
 	case newest:
@@ -69,7 +77,7 @@ func (s *Store) tile(v *view, level int, n uint64) (*tile, error) {
 		return nil, err
 	}
 	for _, newest := range [...]bool{true, false} {
-		if t := s.cache.place(level, n, newest).Load(); t != nil && t.at == c.bytes.at {
+		if t := s.cache.place(level, n, c.bytes.length, newest).Load(); t != nil && t.at == c.bytes.at {
 			return t, nil
 		}
 	}
@@ -77,7 +85,7 @@ func (s *Store) tile(v *view, level int, n uint64) (*tile, error) {
 	if err != nil {
 		return nil, s.reportIndex(s.overtaken(v, err))
 	}
-	s.cache.place(level, n, false).Store(t)
+	s.cache.place(level, n, c.bytes.length, false).Store(t)
 	return t, nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"maps"
 	"slices"
 	"strconv"
@@ -146,6 +147,22 @@ func (s *Store) mendFiles() (failures error) {
 
 // mendFile goes on past a tile that it cannot mend, since the others may still have a copy.
 func (s *Store) mendFile(start Position) (failed error) {
+	for n := range s.tilesIn(start) {
+		if err := s.mendEntries(n); failed == nil && err != nil {
+			failed = s.reportRepair(err)
+		}
+	}
+	if failed == nil && s.options.FetchEnding != nil {
+		c := recertifier{store: s, start: start}
+		for n := range s.tilesIn(start) {
+			c.tile(n)
+		}
+	}
+	return errors.Join(failed, s.fetching.Err())
+}
+
+// tilesIn yields the tiles of level 0 that may have entries or block records in a file.
+func (s *Store) tilesIn(start Position) iter.Seq[uint64] {
 	v := s.view.Load()
 	mayLieIn := func(level int, n uint64) bool {
 		if n >= v.size>>((level+1)*tileHeight) {
@@ -154,16 +171,15 @@ func (s *Store) mendFile(start Position) (failed error) {
 		c, err := s.child(v, level, n)
 		return err != nil || c.lowest < start+s.log.length && (c.block == 0 || c.block >= start)
 	}
-	for n := v.first() / tileWidth; n*tileWidth < v.size && s.ctx.Err() == nil; n++ {
-		if !mayLieIn(1, n/tileWidth) {
-			n |= tileWidth - 1
-		} else if mayLieIn(0, n) {
-			if err := s.mendEntries(n); failed == nil && err != nil {
-				failed = s.reportRepair(err)
+	return func(yield func(uint64) bool) {
+		for n := v.first() / tileWidth; n*tileWidth < v.size && s.fetching.Err() == nil; n++ {
+			if !mayLieIn(1, n/tileWidth) {
+				n |= tileWidth - 1
+			} else if mayLieIn(0, n) && !yield(n) {
+				return
 			}
 		}
 	}
-	return errors.Join(failed, s.ctx.Err())
 }
 
 // noteMended gives a file its length, since its end may have held no entry, and then removes its mark.

@@ -7,6 +7,7 @@ import (
 
 	"tally/internal/storage/disk"
 	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )
 
@@ -64,4 +65,34 @@ func TestAStoreThatHasLostItsLogClaimsNoEntries(t *testing.T) {
 	}
 	h.fill(t, s)
 	h.checkFeed(t, s, 1)
+}
+
+func TestMendedFilesGetCertificatesBack(t *testing.T) {
+	h := &history{Log: logtest.New("recertify")}
+	for range 300 {
+		h.Fill(9)
+	}
+	h.catchUp()
+	fsys, s := h.stopped(t)
+	peer := open(t, h.options(fsys.Clone()))
+	for n := range Position(6) {
+		testkit.Must(t, fsys.Remove(s.log.name(n*s.log.length)))
+	}
+	o := h.options(fsys)
+	o.Fetch, o.FetchEnding = h.fetch, func(_ context.Context, size uint64) (verify.Certificate, []byte, error) {
+		span, err := peer.Read(size-1, 1)
+		if size%5 == 0 {
+			span.Certificate.Time++ // So its signatures are false.
+		}
+		return span.Certificate, span.Order, err
+	}
+	s = open(t, o)
+	testkit.Must(t, s.mendFiles())
+	h.check(t, s, 0)
+	h.checkFeed(t, s, 1)
+	for from := uint64(0); from < s.Size(); from += 50 {
+		if span, err := s.Read(from, 1); err != nil || len(span.Entries) > int(s.log.length) {
+			t.Fatalf("from index %d, %d bytes come before a certificate: %v", from, len(span.Entries), err)
+		}
+	}
 }

@@ -57,8 +57,8 @@ func (w *spaceWatch) check(s *Store, upkeepErr error, now time.Time) {
 	}
 }
 
-// isFull reports that the last write or upkeep found no room.
-func (s *Store) isFull() bool {
+// Full reports that the last write or upkeep found no room.
+func (s *Store) Full() bool {
 	upkept := s.upkept.Load()
 	return s.log.progress().full || upkept != nil && errors.Is(*upkept, ErrFull)
 }

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 
 	"tally/verify"
 )
@@ -32,8 +34,23 @@ func (s *Store) Read(from uint64, maxBytes int) (Span, error) {
 		if err != nil {
 			return Span{}, err
 		}
+		if l.bytes > maxSpan {
+			return l.readUncertified()
+		}
 		return l.Read()
 	})
+}
+
+// maxSpan is the most that a peer takes under one certificate. Only the loss of certificates makes a span so long.
+const maxSpan = 256 << 20
+
+// readUncertified gives the start of a span as the entries before some damage, so that a peer asks another for the range.
+func (l Located) readUncertified() (Span, error) {
+	w := l.rows[0]
+	w.slots, l.bytes = leading(w.slots, tileWidth)
+	l.rows = []row{w}
+	span, err := l.Read()
+	return span, cmp.Or(err, fmt.Errorf("the certificates after index %d are %w", l.First, ErrDamaged))
 }
 
 // Located is a span whose entries are still to be read.

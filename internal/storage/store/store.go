@@ -68,9 +68,15 @@ type Options struct {
 	SegmentSize uint64
 	// Fetch gets copies of damaged entries from peers.
 	Fetch Fetch
+	// FetchEnding gets a peer's certificate of a size or a little more, with its block's Order. They need not be verified.
+	FetchEnding func(ctx context.Context, size uint64) (verify.Certificate, []byte, error)
 
 	// Host tells this node's machine from the others, when they claim a new archive.
 	Host string
+	// Boot names this boot of the kernel, or is zero. Within one boot, the head says exactly how far the log was synced.
+	Boot [32]byte
+	// Spare has the store hold some room back, on a file system where writing over a file takes room.
+	Spare bool
 	// Archive answers reads from before First. The store saves to it and prunes only as UseArchive says.
 	Archive *archive.Archive
 	// OpenArchive opens the place that a snapshot's facts name, for a store that knows no archive yet.
@@ -133,15 +139,19 @@ type Store struct {
 
 // Open opens or makes the store in a folder. All that it then holds is durable.
 func Open(o Options) (*Store, error) {
-	s, err := openOnce(o, true)
-	if errors.Is(err, errLookAgain) {
-		return openOnce(o, false)
+	o.FS = cmp.Or[disk.FS](o.FS, disk.OS{})
+	for {
+		s, err := openOnce(o, true)
+		if errors.Is(err, errLookAgain) {
+			s, err = openOnce(o, false)
+		}
+		if !disk.IsFull(err) || o.ReadOnly || !spendSpare(o) {
+			return s, err
+		}
 	}
-	return s, err
 }
 
 func openOnce(o Options, firstLook bool) (*Store, error) {
-	o.FS = cmp.Or[disk.FS](o.FS, disk.OS{})
 	o.Alarms = cmp.Or(o.Alarms, alarm.NewBoard(slog.New(slog.DiscardHandler)))
 	o.SegmentSize = cmp.Or(o.SegmentSize, segmentSizeFor(o.Retain))
 	if o.Retain > 0 && o.Archive == nil {

@@ -2,9 +2,11 @@ package oldcluster_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -169,4 +171,23 @@ func TestLearnersOnlyListTheArchiveAndEachObjectIsStoredOnce(t *testing.T) {
 	if sent, again := server.RequestsOnEntries("learner")-before, server.Overwrites(); sent > 0 || again > 0 {
 		t.Fatalf("the learners sent %d requests on entries, and %d objects were stored again", sent, again)
 	}
+}
+
+func TestAVoterThatLacksAFileOfItsLogDoesNotCountAsVoting(t *testing.T) {
+	c := startOld(t, 0)
+	a := c.Voters[0]
+	c.Fill(1000, 300) // too little to prune
+	a.Stop()
+	second := logtest.Must(filepath.Glob(filepath.Join(a.DataDir, "log", "*.seg")))[1]
+	testkit.Must(t, errors.Join(os.Remove(second), os.Symlink("no/where", second))) // The link keeps it from being mended.
+	a.Start(c.retaining...)
+	c.Await(func() error {
+		if s := a.Status(); !strings.Contains(s.GetNotReady(), "copying back") || s.GetVoter().GetWaitingFor() == "" {
+			return fmt.Errorf("it says %q", s.GetNotReady())
+		}
+		return nil
+	})
+	testkit.Must(t, os.Remove(second))
+	a.AwaitReady()
+	a.AwaitCleared("disk_damaged")
 }

@@ -51,6 +51,6 @@ func OpenVia(location string, proxy Dial) (Bucket, error) {
 	case location == "" || strings.Contains(location, "://"):
 		return nil, fmt.Errorf("%q is neither a folder nor s3://BUCKET/PREFIX", location)
 	default:
-		return &detached{inner: folder(location)}, nil
+		return newDetached(folder(location)), nil
 	}
 }

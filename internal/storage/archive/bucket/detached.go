@@ -10,8 +10,8 @@ import (
 const (
 	// maxSilence is how long a folder may leave every call without an answer before it counts as hung.
 	maxSilence = 15 * time.Second
-	// maxCalls bounds the threads that a hung folder can keep.
-	maxCalls = 256
+	// maxCalls bounds the threads that a hung folder can keep. Further calls wait for a place.
+	maxCalls = 64
 )
 
 var errHung = fmt.Errorf("the archive's folder has not answered for %v", maxSilence)
@@ -20,12 +20,17 @@ var errHung = fmt.Errorf("the archive's folder has not answered for %v", maxSile
 // server is gone blocks them all. The caller leaves when its context ends or the folder has fallen silent.
 // A call that it has left finds its context ended, and so gives no object a name.
 type detached struct {
-	inner Bucket
+	inner  Bucket
+	places chan struct{}
 
 	mu      sync.Mutex
 	running int
 	heard   time.Time // when a call last made progress, or began with none running
 	probed  time.Time // when one was last let through to a silent folder
+}
+
+func newDetached(inner Bucket) *detached {
+	return &detached{inner: inner, places: make(chan struct{}, maxCalls)}
 }
 
 // enter admits a call. While the folder is silent it admits one now and then, since only one file may be stuck.
@@ -35,8 +40,6 @@ func (d *detached) enter() error {
 	switch now := time.Now(); {
 	case d.running == 0:
 		d.heard = now
-	case d.running >= maxCalls:
-		return fmt.Errorf("%d calls to the archive's folder are waiting for an answer", maxCalls)
 	case now.Sub(d.heard) < maxSilence:
 	case now.Sub(d.probed) < maxSilence:
 		return errHung
@@ -47,11 +50,17 @@ func (d *detached) enter() error {
 	return nil
 }
 
-// hear notes progress, with which some calls have ended.
-func (d *detached) hear(ended int) {
+func (d *detached) leave() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.heard, d.running = time.Now(), d.running-ended
+	d.running--
+}
+
+// hear notes progress.
+func (d *detached) hear() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.heard = time.Now()
 }
 
 func (d *detached) silence() time.Duration {
@@ -65,7 +74,7 @@ type progressKey struct{}
 // noteProgress says that a long call is getting on.
 func noteProgress(ctx context.Context) {
 	if d, ok := ctx.Value(progressKey{}).(*detached); ok {
-		d.hear(0)
+		d.hear()
 	}
 }
 
@@ -76,20 +85,29 @@ func detach[T any](ctx context.Context, d *detached, call func(context.Context) 
 	if err := d.enter(); err != nil {
 		return none, err
 	}
-	ctx, leave := context.WithCancel(context.WithValue(ctx, progressKey{}, d))
-	defer leave()
+	ctx, abandon := context.WithCancel(context.WithValue(ctx, progressKey{}, d))
+	defer abandon()
 	var value T
 	done := make(chan error, 1)
-	go func() {
-		var err error
-		value, err = call(ctx)
-		d.hear(1)
-		done <- err
-	}()
-	look := time.NewTicker(time.Second)
+	look, place := time.NewTicker(time.Second), d.places
 	defer look.Stop()
+	defer func() {
+		if place != nil { // It never ran.
+			d.leave()
+		}
+	}()
 	for {
 		select {
+		case place <- struct{}{}:
+			place = nil
+			go func() {
+				var err error
+				value, err = call(ctx)
+				<-d.places
+				d.hear()
+				d.leave()
+				done <- err
+			}()
 		case err := <-done:
 			return value, err
 		case <-ctx.Done():

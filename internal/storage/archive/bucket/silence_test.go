@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/iotest"
@@ -30,18 +31,24 @@ func (h *hanging) Get(context.Context, string, int64, int64) ([]byte, error) {
 func TestAHungFolderKeepsNoCallerAndFewThreads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		inner := &hanging{resume: make(chan struct{})}
-		d := &detached{inner: inner}
+		d := newDetached(inner)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		if _, err := d.Get(ctx, "a", 0, 1); !errors.Is(err, context.DeadlineExceeded) {
-			t.Errorf("a caller that gave up got %v", err)
+		var callers sync.WaitGroup
+		for range 3 * maxCalls {
+			callers.Go(func() {
+				if _, err := d.Get(ctx, "a", 0, 1); !errors.Is(err, context.DeadlineExceeded) {
+					t.Errorf("a caller that gave up got %v", err)
+				}
+			})
 		}
+		callers.Wait()
 		for range 1000 {
 			if _, err := d.Get(t.Context(), "a", 0, 1); !errors.Is(err, errHung) {
 				t.Errorf("a patient caller got %v", err)
 			}
 		}
-		if calls := inner.calls.Load(); calls > 3 {
+		if calls := inner.calls.Load(); calls > maxCalls {
 			t.Errorf("%d calls hang", calls)
 		}
 		close(inner.resume)

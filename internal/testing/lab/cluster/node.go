@@ -117,8 +117,8 @@ func (n *Node) writeSettings() error {
 	settings.MarkDir, settings.Thin = filepath.Join(c.Workspace.MemoryDir, n.Name), n.Thin
 	if settings.Retain = config.Size(c.Scenario.Retain); settings.Retain > 0 {
 		settings.Archive = cmp.Or(c.Archive, filepath.Join(c.Workspace.Dir, "archive"))
-		if c.Archive == "" { // A node never makes its archive's folder.
-			if err := os.MkdirAll(settings.Archive, 0o700); err != nil {
+		if c.Archive == "" { // A node never makes its archive's folder, and nodes of one machine never label it.
+			if err := makeArchive(settings.Archive, filepath.Join(n.dir, config.GenesisFile)); err != nil {
 				return err
 			}
 		}

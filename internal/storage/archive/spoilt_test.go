@@ -1,0 +1,98 @@
+package archive_test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"syscall"
+	"testing"
+
+	"tally/internal/storage/archive"
+	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
+	"tally/verify"
+)
+
+// twoHistories returns logs of two packs that part after ten entries.
+func twoHistories() (log, other *logtest.Log) {
+	log = logtest.New("archive")
+	log.Fill(10)
+	other = log.Fork()
+	log.Fill(2 * pack)
+	var others []verify.Entry
+	for n := range 2 * pack {
+		others = append(others, logtest.Entry(10*pack+n))
+	}
+	other.Append(others...)
+	return log, other
+}
+
+// unconditional is a server that ignores the condition of a Create.
+type unconditional struct{ *memory }
+
+func (u unconditional) Create(ctx context.Context, name string, data []byte) error {
+	return u.Put(ctx, name, data)
+}
+
+func TestAnotherHistoryIsKeptOnAServerThatIgnoresConditions(t *testing.T) {
+	log, other := twoHistories()
+	m := saved(t, sourceOf(log))
+	_, err := logtest.Must(archive.New(unconditional{m}, log.Genesis)).Save(t.Context(), sourceOf(other), 0, pack)
+	testkit.WantError(t, err, archive.ErrConflict)
+	logtest.Must(readBack(t, m.open(), sourceOf(log), 0, 2*pack))
+}
+
+func TestALookupNeverSaysNotFoundOnTheWordOfAFalseHead(t *testing.T) {
+	source := sample()
+	misplaced := saved(t, source)
+	misplaced.objects[misplaced.named(3, true)[0]] = misplaced.objects[misplaced.named(4, true)[0]]
+	_, _, err := misplaced.open().Lookup(t.Context(), anchorAt(source, 5*pack), source.Entries[3*pack+5].ID)
+	testkit.WantError(t, err, archive.ErrDamaged)
+
+	log, other := twoHistories()
+	for _, size := range []uint64{2 * pack, pack + 100} {
+		_, _, err = saved(t, sourceOf(other)).open().Lookup(t.Context(), anchorAt(sourceOf(log), size), log.Entries[pack+5].ID)
+		testkit.WantError(t, err, archive.ErrDamaged)
+	}
+}
+
+// unreadable is a device that cannot read one object, until that is replaced.
+type unreadable struct {
+	*memory
+	name string
+}
+
+func (u unreadable) fault(name string) error {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if name == u.name && strings.HasPrefix(string(u.objects[name]), "bad block") {
+		return syscall.EIO
+	}
+	return nil
+}
+
+func (u unreadable) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	if err := u.fault(name); err != nil {
+		return nil, err
+	}
+	return u.memory.Get(ctx, name, offset, length)
+}
+
+func (u unreadable) Holds(ctx context.Context, name string, data []byte) (bool, error) {
+	held, err := u.memory.Holds(ctx, name, data)
+	return held, errors.Join(err, u.fault(name))
+}
+
+func TestAnUnreadableHeadCostsOnePackAndIsReplaced(t *testing.T) {
+	source := sample()
+	m := saved(t, source)
+	head := m.named(3, true)[0]
+	m.objects[head] = []byte("bad block")
+	a := logtest.Must(archive.New(unreadable{m, head}, source.Genesis))
+	testkit.Must(t, a.Label(t.Context()))
+	if reached, _ := readBack(t, a, source, 0, 5*pack); reached != 3*pack {
+		t.Fatalf("reads end at index %d", reached)
+	}
+	save(t, a, source, 0, 5*pack)
+	logtest.Must(readBack(t, a, source, 0, 5*pack))
+}
