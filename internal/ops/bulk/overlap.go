@@ -14,35 +14,45 @@ import (
 	"tally/ledger"
 )
 
-// contentsOf gives what version 2 of the ledger knows each line by, or zero for a line that needs none. It tells equal lines
-// of one file apart by counting them, so that a file may pay the same amount twice. The memo is left out: mending it
-// must not make a payment new.
-func contentsOf(lines []line) []ledger.Digest {
-	contents, seen := make([]ledger.Digest, len(lines)), map[ledger.Digest]uint32{}
+// counted is what version 2 of the ledger knows a line by. It tells equal lines of one file apart by counting them,
+// so that a file may pay the same amount twice. The memo is left out: mending it must not make a payment new.
+type counted struct {
+	contents ledger.Digest
+	before   uint32
+}
+
+func (c counted) key() ledger.Digest {
+	sum := sha256.Sum256(binary.BigEndian.AppendUint32(c.contents[:], c.before))
+	return ledger.Digest(sum[:])
+}
+
+// contentsOf gives zero for a line that is not known by its contents.
+func contentsOf(lines []line) []counted {
+	all, seen := make([]counted, len(lines)), map[ledger.Digest]uint32{}
 	var b []byte
 	for i, l := range lines {
-		if !l.anonymous() {
-			continue
+		if l.anonymous() {
+			b = ledger.AppendContents(b[:0], l.parsed())
+			sum := sha256.Sum256(b)
+			contents := ledger.Digest(sum[:])
+			all[i] = counted{contents, seen[contents]}
+			seen[contents]++
 		}
-		b = ledger.AppendContents(b[:0], l.parsed())
-		sum := sha256.Sum256(b)
-		first := ledger.Digest(sum[:])
-		sum = sha256.Sum256(binary.BigEndian.AppendUint32(append(b[:0], first[:]...), seen[first]))
-		contents[i] = ledger.Digest(sum[:])
-		seen[first]++
 	}
-	return contents
+	return all
 }
 
 // findOverlaps lists the wanted lines that are equal to one which the ledger has booked, under either version.
-func (j *Job) findOverlaps(ctx context.Context, contents []ledger.Digest, wanted func(place int) bool) (overlaps []Overlap, _ error) {
+func (j *Job) findOverlaps(ctx context.Context, contents []counted, wanted func(place int) bool) (overlaps []Overlap, _ error) {
 	var places []int
 	var keys []ledger.Digest
-	for place, counted := range contents {
-		if counted == (ledger.Digest{}) || !wanted(place) {
+	for place, c := range contents {
+		l := j.File.lines[place]
+		if !l.anonymous() || !wanted(place) {
 			continue
 		}
-		for _, key := range slices.Compact([]ledger.Digest{counted, ledger.ContentsOf(j.File.lines[place].parsed())}) {
+		// Version 2 may know it under the next count, if an equal line before it was refused and has been taken out.
+		for _, key := range slices.Compact([]ledger.Digest{ledger.ContentsOf(l.parsed()), c.key(), counted{c.contents, c.before + 1}.key()}) {
 			places, keys = append(places, place), append(keys, key)
 		}
 	}

@@ -17,9 +17,9 @@ type round struct {
 	*Job
 	earlier  record // the attempts before this one
 	key      ledger.Digest
-	number   uint32          // 1, unless an earlier release began it
-	contents []ledger.Digest // of each line, or zero if it is not known by them
-	wanted   []bool          // for each line, whether this attempt sends it
+	number   uint32    // 1, unless an earlier release began it
+	contents []counted // of each line, or zero if it is not known by them
+	wanted   []bool    // for each line, whether this attempt sends it
 	refusals map[uint64]ledger.Result
 }
 

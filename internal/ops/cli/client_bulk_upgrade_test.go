@@ -22,3 +22,15 @@ func TestAFileThatTheLastReleaseSentIsNotPaidAgain(t *testing.T) {
 	s.want(0, "1 booked", "bulk", path, "--batch", "second")
 	s.wantBalance(2, 14)
 }
+
+func TestALineThatVersion2BookedAfterAnEqualRefusalOverlaps(t *testing.T) {
+	s := startSession(t, testcluster.Options{SecondRules: true})
+	s.MustRun("open", "2")
+	pay := transferLine(2, 1, 60)
+	s.want(4, "2 booked, 0 booked before, 1 refused", "bulk", s.write("pay", pay+transferLine(1, 2, 200)+pay))
+	mended := s.write("pay", transferLine(2, 1, 6)+pay)
+	s.want(4, "transfer 60 from 2 to 1", "bulk", mended)
+	s.MustRun("upgrade", "finish")
+	s.want(4, "transfer 60 from 2 to 1", "bulk", mended)
+	s.wantBalance(2, 140)
+}
