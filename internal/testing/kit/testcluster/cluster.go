@@ -27,6 +27,8 @@ import (
 	"tally/internal/ops/cli"
 	"tally/internal/ops/operator"
 	"tally/internal/ops/site"
+	"tally/internal/storage/disk"
+	"tally/internal/storage/store"
 	"tally/internal/testing/kit/counter"
 	"tally/verify"
 )
@@ -127,6 +129,9 @@ func (c *Cluster) setNonce(nonce verify.Hash) {
 		}
 		return jsonfile.Write(path, genesis, 0o600)
 	}))
+	for _, n := range c.Voters {
+		c.must(store.Reserve(disk.OS{}, n.DataDir, genesis.ID()))
+	}
 	c.Reload()
 }
 
