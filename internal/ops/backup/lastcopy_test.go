@@ -7,13 +7,16 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"tally/internal/storage/archive"
 	"tally/internal/storage/archive/archivetest"
 	"tally/internal/storage/disk"
+	"tally/internal/storage/disk/disktest"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
+	"tally/verify"
 )
 
 func TestAPrunedBackupReplacesOnlyWhatTheArchiveHolds(t *testing.T) {
@@ -75,4 +78,55 @@ func TestABackupNeedsNothingOfTheNodeOnceItsLogIsCopied(t *testing.T) {
 		}
 	})
 	testkit.Must(t, err)
+}
+
+func TestOfTwoBackupsIntoOneFolderOneSucceedsAndStays(t *testing.T) {
+	n := newNode(t)
+	slow, raced := disktest.Wrap(n.fs), false
+	var second error
+	slow.Set(func(op, name string) error {
+		if !raced && op == "open" && name == data+"/head" {
+			raced = true
+			_, second = n.take(nil)
+		}
+		return nil
+	})
+	if _, first := Take(t.Context(), Source{slow, data, n.Genesis, 0}, copied, nil); (first == nil) == (second == nil) {
+		t.Fatalf("they gave %v and %v", first, second)
+	}
+	logtest.Must(Check(t.Context(), n.fs, copied, nil, nil))
+}
+
+// sparse is a full disk whose files are nearly all holes.
+type sparse struct{ disk.FS }
+
+func (s sparse) List(dir string) ([]disk.Info, error) {
+	files, err := s.FS.List(dir)
+	for i := range files {
+		files[i].Holes = files[i].Size * 9 / 10
+	}
+	return files, err
+}
+
+func (sparse) Space(string) (disk.Space, error) { return disk.Space{Total: 1 << 30}, nil }
+
+func TestHolesInTheOldLogAreNoRoomForARestore(t *testing.T) {
+	n := newNode(t)
+	logtest.Must(n.take(nil))
+	n.grow()
+	testkit.Must(t, n.store.Close())
+	if err := n.restore(Target{FS: sparse{n.fs}, Data: data, Overwrite: true}); err == nil || !strings.Contains(err.Error(), "has room for") {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestARestoreThatHasDeletedNothingYetIsGuardedAgain(t *testing.T) {
+	n := newNode(t)
+	logtest.Must(n.take(nil))
+	testkit.Must(t, n.store.Close())
+	failing, refusal := disktest.Wrap(n.fs), errors.New("the last copy")
+	failing.Set(func(op, _ string) error { return map[string]error{"remove": os.ErrPermission}[op] })
+	testkit.WantError(t, n.restore(Target{FS: failing, Data: data, Overwrite: true}), os.ErrPermission)
+	guard := func(context.Context, verify.Membership) error { return refusal }
+	testkit.WantError(t, n.restore(Target{FS: n.fs, Data: data, Overwrite: true, MayReplace: guard}), refusal)
 }

@@ -54,6 +54,8 @@ type File struct {
 	Name   string      `json:"name"` // inside the backup, with slashes
 	Bytes  int64       `json:"bytes"`
 	SHA256 verify.Hash `json:"sha256"`
+
+	holes int64 // the bytes that take no room where it lies
 }
 
 // Bytes is the backup's size on disk.
@@ -133,7 +135,7 @@ func listFiles(fsys disk.FS, dir string) (files []File, err error) {
 		}
 		for _, f := range below {
 			if !f.IsDir && !strings.HasPrefix(f.Name, ".") { // File managers leave hidden files about.
-				files = append(files, File{Name: path.Join(e.Name, f.Name), Bytes: f.Size})
+				files = append(files, File{Name: path.Join(e.Name, f.Name), Bytes: f.Size, holes: f.Holes})
 			}
 		}
 	}

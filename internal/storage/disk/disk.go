@@ -65,6 +65,7 @@ type File interface {
 type Info struct {
 	Name  string
 	Size  int64
+	Holes int64 // the bytes of Size that take no room
 	IsDir bool
 }
 

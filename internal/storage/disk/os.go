@@ -58,7 +58,7 @@ func (OS) List(dir string) ([]Info, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		list = append(list, Info{Name: e.Name(), Size: info.Size(), IsDir: e.IsDir()})
+		list = append(list, Info{Name: e.Name(), Size: info.Size(), Holes: holesIn(info), IsDir: e.IsDir()})
 	}
 	return list, nil
 }

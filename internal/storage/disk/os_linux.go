@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -69,4 +70,9 @@ func Memory() uint64 {
 		return 0
 	}
 	return uint64(info.Totalram) * uint64(info.Unit) //nolint:unconvert // The field is narrower on 32-bit machines.
+}
+
+func holesIn(info fs.FileInfo) int64 {
+	const blockSize = 512
+	return max(0, info.Size()-info.Sys().(*syscall.Stat_t).Blocks*blockSize)
 }

@@ -17,3 +17,5 @@ func (osFile) isLastUser() bool { return false }
 
 // Memory is the size of the machine's memory, or 0 if it is unknown.
 func Memory() uint64 { return 0 }
+
+func holesIn(os.FileInfo) int64 { return 0 }
