@@ -1,6 +1,7 @@
 package oldcluster_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -190,4 +191,23 @@ func TestAVoterThatLacksAFileOfItsLogDoesNotCountAsVoting(t *testing.T) {
 	testkit.Must(t, os.Remove(second))
 	a.AwaitReady()
 	a.AwaitCleared("disk_damaged")
+}
+
+func TestALearnerWithNoSettingsMendsFromTheArchiveWhatItsStateNeeds(t *testing.T) {
+	c := startOld(t, 0)
+	plain := c.AddNode("plain", pki.Learner)
+	plain.Start()
+	plain.AwaitReady()
+	c.Prune(1, c.Voters...)
+	c.Await(func() error {
+		_, err := os.Stat(filepath.Join(plain.DataDir, "archive"))
+		return err
+	})
+	plain.Stop()
+	first := logtest.Must(filepath.Glob(filepath.Join(plain.DataDir, "log", "*.seg")))[0]
+	spoilt := bytes.Replace(logtest.Must(os.ReadFile(first)), c.payment.Data, bytes.ToUpper(c.payment.Data), 1)
+	testkit.Must(t, os.WriteFile(first, spoilt, 0o600))
+	plain.Start()
+	plain.AwaitReady()
+	c.checkPayment(t, plain)
 }
