@@ -101,10 +101,14 @@ func (m *Memory) Run(ctx context.Context) error {
 	return nil
 }
 
+// seesLogGoOn sends barriers until one comes back soon, or fails.
 func (m *Memory) seesLogGoOn(ctx context.Context) bool {
-	asked := time.Now()
-	_, err := m.replica.Fresh(ctx, replica.Freshness{Barrier: true})
-	return err == nil && time.Since(asked) < liveWithin
+	for {
+		asked := time.Now()
+		if _, err := m.replica.Fresh(ctx, replica.Freshness{Barrier: true}); err != nil || time.Since(asked) < liveWithin {
+			return err == nil
+		}
+	}
 }
 
 // Testify shows the node's newest certificate, with the handovers after an epoch.

@@ -1,6 +1,7 @@
 package operator_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -38,8 +39,14 @@ func TestVotersOnEachOthersVolumesRefuseThemAndSpoilNothing(t *testing.T) {
 	for i, n := range mixed {
 		other := mixed[1-i]
 		n.Start("--data", other.DataDir)
-		if err := n.Wait(); err == nil || !strings.Contains(n.Log(), "is that of voter "+other.Name+", and this is voter "+n.Name) {
-			t.Fatalf("%s ended with %v:\n%s", n.Name, err, n.Log())
+		c.Await(func() error {
+			if !strings.Contains(n.Log(), "is that of voter "+other.Name+", and this is voter "+n.Name) {
+				return errors.New(n.Name + " has not refused the folder")
+			}
+			return nil
+		})
+		if n.Wait() == nil {
+			t.Errorf("%s ended as if all were well", n.Name)
 		}
 	}
 	each(mixed, start)

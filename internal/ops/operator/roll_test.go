@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -63,7 +64,7 @@ func awaitRefusal(t *testing.T, c *testcluster.Cluster, flags []string, texts ..
 	})
 }
 
-// awaitCaller waits until a voter has heard from a learner whose log stands still.
+// awaitCaller waits until a dry run refuses, which shows that the voters have heard the learner.
 func awaitCaller(c *testcluster.Cluster, folder []string) {
 	c.Await(func() error {
 		if out := c.Run(append([]string{"resume", "--dry-run", "--no-witnesses", "--timeout", "6s"}, folder...)...); out.Code != exitVetoed {
@@ -106,6 +107,12 @@ func TestALearnerOfAnyKindThatIsAheadStopsEveryResume(t *testing.T) {
 			case "new", "of a later epoch":
 				branch = c.AddNode("branch", pki.Learner)
 				branch.Start()
+				c.Await(func() error { // With a row in its own log, it no longer asks the voters for one.
+					if !branch.Status().GetFeed().GetListed() {
+						return errors.New("the branch has no row yet")
+					}
+					return nil
+				})
 			case "new and dials out":
 				branch = c.AddNode("branch", pki.Learner)
 				branch.Start(dialOnly(branch)...)
@@ -126,16 +133,25 @@ func TestALearnerOfAnyKindThatIsAheadStopsEveryResume(t *testing.T) {
 			awaitReport(c, branch, mustSave(t, c, "pay Alice").Index)
 
 			rollBack()
+			named, fresh := c.Voters, apart(t, c)
+			if seed%2 == 1 { // Only two disks come back.
+				out := random.IntN(3)
+				c.Voters[out].Kill()
+				named = slices.Delete(slices.Clone(named), out, out+1)
+				for _, flags := range []*[]string{&timer, &other, &fresh} {
+					*flags = slices.Concat(*flags, []string{"--without", c.Voters[out].Name})
+				}
+			}
 			awaitCaller(c, timer)
 			refusals := []string{"holds a certificate", "has lost data", "branch says that it holds", "branch runs, and the disks do not list its key"}
 			awaitRefusal(t, c, append(timer, "--no-witnesses"), refusals...)
 			stop()
 			site.Start()
 			awaitRefusal(t, c, other, refusals...) // The voters remember for a folder that saw nothing.
-			each(c.Voters, func(n *testcluster.Node) { n.Kill(); n.Start() })
+			each(named, func(n *testcluster.Node) { n.Kill(); n.Start() })
 			awaitRefusal(t, c, timer, refusals...)
 			if program == "" && kind != "invited" { // A certificate outlasts the voters' restart too, and no flag passes it.
-				awaitRefusal(t, c, append(apart(t, c), "--without-learner", "branch"), refusals[:2]...)
+				awaitRefusal(t, c, append(fresh, "--without-learner", "branch"), refusals[:2]...)
 			} else {
 				c.MustRun(resume(append(timer, "--dry-run", "--no-witnesses", "--without-learner", "branch")...)...)
 			}
