@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"tally/internal/base/wait"
 	"tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
+	"tally/verify"
 )
 
 func TestATimeIsFoundWithinTheVerifiedIndex(t *testing.T) {
@@ -51,9 +54,19 @@ func TestAProofThatIsWaitedForIsFromAfterTheSwitch(t *testing.T) {
 		}
 		return nil
 	})
-	c.MustRun("upgrade", "finish")
-	answer := post("GetBalance", `{"account": 1, "prove": true, "provedIndex": 1, "freshness": {"barrier": true}}`)
-	if !strings.Contains(answer, `"rows"`) && !strings.Contains(answer, `"code"`) {
+	var finishing sync.WaitGroup
+	defer finishing.Wait()
+	ctx := c.Context()
+	finishing.Go(func() {
+		for c.Run("upgrade", "finish").Code != 0 && wait.Sleep(ctx, 100*time.Millisecond) {
+		}
+	})
+	// Commands keep the checkpoints a second apart, so that the newest is from before the switch.
+	for ; c.Voters[0].Status().GetState().GetRules() == verify.FirstRules; testkit.Must(t, ctx.Err()) {
+		post("Open", `{ID, "account": 1}`)
+	}
+	answer := post("GetBalance", `{"account": 1, "prove": true, "provedIndex": 1}`)
+	if !strings.Contains(answer, `"table"`) && !strings.Contains(answer, `"code"`) {
 		t.Errorf("it proves no row: %s", answer)
 	}
 }
