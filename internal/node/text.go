@@ -13,7 +13,10 @@ func mendText(m protoreflect.Message) {
 		switch {
 		case field.IsList():
 			for i := range v.List().Len() {
-				v.List().Set(i, mended(v.List().Get(i)))
+				// A list of numbers may be shared between messages, as a histogram's bounds are.
+				if element := mended(v.List().Get(i)); field.Kind() == protoreflect.StringKind {
+					v.List().Set(i, element)
+				}
 			}
 		case field.IsMap():
 			whole := m.NewField(field)
