@@ -31,11 +31,16 @@ func Noted(fsys disk.FS, dir string) (string, error) {
 	return "", nil
 }
 
+// Note tells the node of a data folder where the archive is, until its log does.
+func Note(fsys disk.FS, dir, place string) error {
+	return disk.WriteFile(fsys, filepath.Join(dir, noteName), encodeNote(place))
+}
+
 func (a *Archivist) note() {
 	if a.noted == a.place {
 		return
 	}
-	if err := disk.WriteFile(a.FS, filepath.Join(a.Dir, noteName), encodeNote(a.place)); err != nil {
+	if err := Note(a.FS, a.Dir, a.place); err != nil {
 		a.Logger.Debug("the archive's place is not noted yet", "error", err)
 		return
 	}

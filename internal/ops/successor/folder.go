@@ -12,6 +12,7 @@ import (
 
 	"tally/internal/base/jsonfile"
 	"tally/internal/net/pki"
+	"tally/internal/node/archivist"
 	"tally/internal/node/config"
 	"tally/internal/ops/site"
 	"tally/internal/storage/carried"
@@ -143,7 +144,19 @@ func (w *folder) writeVoter(f Founded, v site.Node) error {
 		voter.SeedKey(disk.OS{}, data, f.keys[v.Name]),
 		store.Reserve(disk.OS{}, data, f.Genesis.ID()),
 		copyCarried(w.dir, data),
+		w.noteArchive(f.Source, data),
 	)
+}
+
+// noteArchive gives a new voter the place at which the source found the archive. The voter takes
+// a learner's snapshot only once it has looked there, and the snapshot may be too old to name it.
+func (w *folder) noteArchive(source, data string) error {
+	for _, s := range w.request.Survivors {
+		if s.Name == source && s.First > 0 && s.Archive != nil && s.Archive.Unread == "" {
+			return archivist.Note(disk.OS{}, data, s.Archive.Place)
+		}
+	}
+	return nil
 }
 
 // serialOf is that of a name's valid certificate. Revoking the name itself would reach the next one too.
