@@ -11,6 +11,7 @@ import (
 	"tally/internal/net/pki"
 	"tally/internal/net/pki/pkitest"
 	"tally/internal/net/transport"
+	"tally/verify"
 )
 
 // In these tests nobody lies, and a learner must still find its way.
@@ -75,4 +76,17 @@ func TestALearnerServesNoFullOneTheEntriesThatItKeptThin(t *testing.T) {
 			t.Errorf("a peer that is thin (%v) got a %T", thin, answer)
 		}
 	}
+}
+
+func TestALearnerThatMissedEveryReplacementAsksAnyLearnerThatItKnows(t *testing.T) {
+	c := newCluster(t).running()
+	thin, full := c.listed(1, true)[0], c.listed(1, false)[0]
+	full.stop()
+	for seat := range verify.Seats {
+		retired := c.replace(seat)
+		c.awaitSize(c.fill(10), thin)
+		retired.stop()
+		c.ports.Delete(retired.cfg.Address)
+	}
+	c.awaitSize(c.fill(10), c.learner(full.cfg.Name))
 }

@@ -15,13 +15,14 @@ const (
 	mostLifelineTime = 8 * time.Second
 )
 
-// lifeline is a link to a voter or a seed, outside the layout. A learner has one while it is not listed or not fed.
+// lifeline is a link to a voter, a seed or any other learner, outside the layout. A learner has one while it is not listed or not fed.
 type lifeline struct {
 	address    string
 	turn       int
 	tries      int // since it last brought something
 	chosenAt   time.Duration
 	failed     bool
+	others     []string // the roster's learners
 	luck       float64
 	fedAt      time.Duration // when a block or range last came from anyone else
 	progressAt time.Duration // when the log last grew
@@ -31,6 +32,10 @@ func (f *lifeline) lost(address string, candidates int) {
 	// Each candidate gets one quick try. After that, the link's own back-off sets the pace.
 	f.failed = f.failed || address == f.address && f.tries < candidates
 }
+
+// SetOthers gives the addresses of the roster's other learners, of both forests. When every voter that this learner
+// knows has been replaced, any of them can tell it of the new ones.
+func (l *Learner) SetOthers(addresses []string) { l.lifeline.others = addresses }
 
 func (l *Learner) holdLifeline(now time.Duration) {
 	f, candidates := &l.lifeline, slices.Concat(l.voters, l.seeds)
@@ -47,10 +52,16 @@ func (l *Learner) holdLifeline(now time.Duration) {
 		f.tries = 0
 	}
 	allowed := min(mostLifelineTime, lifelineTime<<min(8, f.tries/len(candidates)))
-	if slices.Contains(candidates, f.address) && !f.failed && now-max(f.chosenAt, f.progressAt) < allowed {
+	if known := slices.Contains(candidates, f.address) || slices.Contains(f.others, f.address); known && !f.failed && now-max(f.chosenAt, f.progressAt) < allowed {
 		return
 	}
-	f.turn++
-	f.address, f.chosenAt, f.failed, f.tries = candidates[f.turn%len(candidates)], now, false, f.tries+1
+	// Once voters and seeds have each failed twice, every other try goes to a learner.
+	if len(f.others) > 0 && f.tries >= 2*len(candidates) && f.tries%2 == 0 {
+		f.address = f.others[l.random.IntN(len(f.others))]
+	} else {
+		f.turn++
+		f.address = candidates[f.turn%len(candidates)]
+	}
+	f.chosenAt, f.failed, f.tries = now, false, f.tries+1
 	l.dirty = true
 }
