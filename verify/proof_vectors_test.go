@@ -202,6 +202,14 @@ func (b *books) varyTail() {
 		{"another result", func(p m) { p.Entries[2].Result[1] = 0 }},
 		{"an entry left out", func(p m) { p.Entries = slices.Delete(p.GetEntries(), 1, 2) }},
 		{"another start", func(p m) { p.First = 5 }},
+		{"an entry under another index", func(p m) { p.Entries[0].Index++ }},
+		{"the next entry's result, behind hashes of other lengths", func(p m) {
+			p.First, p.Entries = paid, p.GetEntries()[1:2]
+			p.Entries[0].Result, p.Entries[0].Stamp = b.entry(refused).GetResult(), b.entry(refused).GetStamp()
+			p.Frontier, p.Proof = proofpb.List(b.Tree.Frontier(paid).Peaks()), proofpb.List(b.Tree.Consistency(paid+1, b.Tree.Size()))
+			peak, proof := proofpb.List(b.results.Frontier(paid).Peaks())[0], proofpb.List(b.results.Consistency(paid+1, b.proof.State.Size))
+			p.ResultsFrontier, p.ResultsProof = [][]byte{slices.Concat(peak, proof[0])}, append([][]byte{slices.Concat(proof[0], proof[1]), {}}, proof[2:]...)
+		}},
 	}...)
 }
 

@@ -31,3 +31,11 @@ test('a row shows only its own account', () => {
   assert.equal(checkBalance(state, 100n, rows), 30n);
   assert.throws(() => checkBalance(state, 101n, rows), { name: 'Error' });
 });
+
+test('refuses a number that only wraps around to the true one', () => {
+  for (const field of ['balance', 'change', 'previous', 'account']) {
+    const { index, proof } = structuredClone(vectors.proofs.find(({ name }) => name === 'a debit'));
+    proof.line[field] = `${BigInt(proof.line[field]) + 2n ** 64n}`;
+    assert.throws(() => state.checkLine(BigInt(index), proof), { name: 'Error' });
+  }
+});

@@ -7,8 +7,13 @@ export function require(condition, problem) {
 
 export const join = (...parts) => Buffer.concat(parts.map((part) => Buffer.from(part)));
 export const sha256 = (...parts) => createHash('sha256').update(join(...parts)).digest();
-const integer = (size) => (n) => Buffer.from(BigInt.asUintN(8 * size, BigInt(n)).toString(16).padStart(2 * size, '0'), 'hex');
-export const [u32, u64] = [integer(4), integer(8)];
+const integer = (size, fit) => (value) => {
+  const n = BigInt(value);
+  require(fit(8 * size, n) === n, 'a number is out of range');
+  return Buffer.from(BigInt.asUintN(8 * size, n).toString(16).padStart(2 * size, '0'), 'hex');
+};
+export const [u8, u32, u64] = [1, 4, 8].map((size) => integer(size, BigInt.asUintN));
+export const i64 = integer(8, BigInt.asIntN);
 export const bytes = (value) => join(u32(Buffer.byteLength(value)), value);
 export const base64 = (text) => Buffer.from(text, 'base64');
 
@@ -34,7 +39,7 @@ export function leafHash({ id, kind, submitter, command, attachment }) {
   const name = Buffer.from(submitter);
   const idBytes = Buffer.from(id.replaceAll('-', ''), 'hex');
   require(idBytes.length === 16 && name.length <= 64 && command.length + attachment.length <= 2 ** 20, 'an invalid entry');
-  return sha256([0, 1], idBytes, [kind, name.length], name, bytes(command), u32(attachment.length), sha256(attachment));
+  return sha256([0, 1], idBytes, u8(kind), [name.length], name, bytes(command), u32(attachment.length), sha256(attachment));
 }
 
 // climb returns the root that an inclusion proof leads to.
@@ -114,7 +119,7 @@ export function clusterID({ version, nonce, machine, issuer, horizon_ms: horizon
     const c = parseNote(base.certificate);
     parts.push(u32(base.eras.length));
     for (const era of base.eras) parts.push(Buffer.from(era.cluster, 'hex'), u64(era.start), bytes(encodeMembership(era.membership)));
-    parts.push(Buffer.from(c.cluster, 'hex'), ...[c.epoch, c.term, c.slot].map(u64), c.chain, ...[c.time, c.forgotten, c.size].map(u64), c.root);
+    parts.push(Buffer.from(c.cluster, 'hex'), ...[c.epoch, c.term, c.slot].map(u64), c.chain, i64(c.time), i64(c.forgotten), u64(c.size), c.root);
   }
   return sha256(...parts).toString('hex');
 }
