@@ -12,6 +12,7 @@ import (
 	"tally/internal/api/gate"
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/proofpb"
+	"tally/internal/replica"
 	"tally/internal/storage/store"
 	"tally/ledger"
 	"tally/verify"
@@ -29,7 +30,7 @@ const (
 // GetHistory implements LedgerService. An account's owner sees every entry that touched it, whoever sent that,
 // but only its own line of another name's legs.
 func (s *Server) GetHistory(ctx context.Context, request *tallyv1.GetHistoryRequest) (*tallyv1.GetHistoryResponse, error) {
-	r, err := s.beginProof(ctx, readsOwn, freshness(request.GetFreshness()))
+	r, err := s.beginProof(ctx, readsOwn, reaching(request.GetFreshness(), request.Start))
 	if err != nil {
 		return nil, err
 	}
@@ -49,6 +50,16 @@ func (s *Server) GetHistory(ctx context.Context, request *tallyv1.GetHistoryRequ
 	}
 	page.Next = cmp.Or(request.Start, &p.location.Account.Last)
 	return page, r.fillPage(ctx, page, request)
+}
+
+// reaching has a read wait for the entry that it starts at, which may come from a node that is further on.
+// Behind a barrier, an entry that the node lacks does not exist.
+func reaching(m *tallyv1.Freshness, start *uint64) replica.Freshness {
+	fresh := freshness(m)
+	if start != nil && !fresh.Barrier {
+		fresh.MinSize = max(fresh.MinSize, *start+1) // The largest number wraps, and is in no history.
+	}
+	return fresh
 }
 
 func (r reading) fillPage(ctx context.Context, page *tallyv1.GetHistoryResponse, request *tallyv1.GetHistoryRequest) error {

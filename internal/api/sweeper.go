@@ -18,6 +18,8 @@ const (
 	sweepBytes = 1 << 20
 	// recordBytes is the most that one read from TLS gives.
 	recordBytes = 16 << 10
+	// A client is told that a request is arriving once it has taken slowRequest, and then every receivingEvery.
+	slowRequest, receivingEvery = 10 * time.Millisecond, 100 * time.Millisecond
 )
 
 // swept is a framed stream that the sweeper reads.
@@ -27,6 +29,10 @@ type swept struct {
 	session *session
 	partial []byte // the start of a frame
 	charged int    // for that frame's whole length
+
+	requests uint64
+	inHand   time.Time // since when a part of a request has been, or zero
+	toldSlow time.Time
 }
 
 // sweeper reads the commands of all framed streams, and gives the voter those of one sweep together.
@@ -65,6 +71,7 @@ func (p *sweeper) read(w *swept) {
 	if p.received == nil {
 		p.received = make([]byte, 0, sweepBytes)
 	}
+	defer w.watchLine(w.requests)
 	for {
 		if cap(p.received)-len(p.received) < recordBytes {
 			p.forward()
@@ -79,6 +86,24 @@ func (p *sweeper) read(w *swept) {
 			_ = w.socket.Close()
 			return
 		}
+	}
+}
+
+// watchLine follows a read, before which so many requests had come. One that ended none has left bytes in TLS, or in partial.
+func (w *swept) watchLine(before uint64) {
+	unfinished := w.requests == before || len(w.partial) > 0
+	if !unfinished && w.inHand.IsZero() {
+		return
+	}
+	now := time.Now()
+	if !w.inHand.IsZero() && now.Sub(w.inHand) >= slowRequest && now.Sub(w.toldSlow) >= receivingEvery {
+		w.toldSlow = now
+		w.session.sayReceiving()
+	}
+	if !unfinished {
+		w.inHand = time.Time{}
+	} else if w.requests != before || w.inHand.IsZero() {
+		w.inHand = now
 	}
 }
 
@@ -104,6 +129,7 @@ func (p *sweeper) gather(w *swept, raw []byte) error {
 	if err := decodeRequest(&p.request, raw); err != nil {
 		return err
 	}
+	w.requests++
 	w.notePing(&p.request)
 	return w.session.gather(&p.gathered, &p.request)
 }

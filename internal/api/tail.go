@@ -32,6 +32,9 @@ func (s *Server) Tail(ctx context.Context, request *tallyv1.TailRequest, stream 
 		until = request.GetUntil()
 	}
 	for next, sent := request.GetFrom(), time.Now(); ; {
+		if err := ctx.Err(); err != nil { // A caller that has closed its half of the connection can still be written to.
+			return err
+		}
 		r, err := s.beginProof(ctx, readsAll, replica.Freshness{})
 		if err != nil || next >= until {
 			return err
@@ -46,6 +49,9 @@ func (s *Server) Tail(ctx context.Context, request *tallyv1.TailRequest, stream 
 		// Under load the log and the state hashes never pause, but what this tail waits for may still not come.
 		if next == first && time.Since(sent) < tailHeartbeat && r.awaitMore(ctx, next, tailHeartbeat-time.Since(sent)) {
 			continue
+		}
+		if next == first && !wait.Sleep(ctx, tailHeartbeat-time.Since(sent)) { // A node that has halted waits for nothing.
+			return ctx.Err()
 		}
 		if err := stream.Send(response); err != nil {
 			return err

@@ -22,6 +22,9 @@ const (
 	// A connection is pinged this often, and closed after silentPings that bring nothing.
 	pingInterval = time.Second
 	silentPings  = 3
+	// A response that takes longer than slowFrame to arrive shows that the line is full, for the next slowSpell.
+	slowFrame = 50 * time.Millisecond
+	slowSpell = time.Second
 )
 
 var errSilent = errors.New("the connection went silent")
@@ -45,6 +48,12 @@ func NewTransport(dial func(context.Context) (net.Conn, error)) *Transport {
 
 // Close ends the connection, and fails every later call.
 func (t *Transport) Close() { t.close() }
+
+// Receiving reports whether the line from the server is full: responses are arriving, and each takes its time.
+func (t *Transport) Receiving() bool {
+	l := t.link.Load()
+	return l != nil && l.ctx.Err() == nil && time.Since(l.opened) < time.Duration(l.fullUntil.Load())
+}
 
 // NewClientStream implements [connect.Transport].
 func (t *Transport) NewClientStream(ctx context.Context, spec connect.Spec) (connect.ClientStream, error) {
@@ -135,13 +144,16 @@ type link struct {
 	out   *outbox
 	heard atomic.Bool
 
+	opened    time.Time
+	fullUntil atomic.Int64 // as a time since opened
+
 	mu      sync.Mutex
 	lastTag uint64
 	calls   map[uint64]chan<- response
 }
 
 func newLink(ctx context.Context, conn net.Conn) *link {
-	l := &link{out: newOutbox(conn), calls: map[uint64]chan<- response{}}
+	l := &link{out: newOutbox(conn), opened: time.Now(), calls: map[uint64]chan<- response{}}
 	l.ctx, l.end = context.WithCancelCause(ctx)
 	context.AfterFunc(l.ctx, func() { _ = conn.Close() })
 	go func() { l.end(l.read(conn)) }()
@@ -179,8 +191,29 @@ func (l *link) forget(tag uint64) chan<- response {
 	return answered
 }
 
+// arrivals tells a link of each byte that comes, since a response may take long.
+type arrivals struct {
+	net.Conn
+	link  *link
+	began time.Time // of the response in hand, if any
+}
+
+func (a *arrivals) Read(p []byte) (int, error) {
+	n, err := a.Conn.Read(p)
+	a.link.heard.Store(true)
+	if !a.began.IsZero() && time.Since(a.began) > slowFrame {
+		a.link.fullUntil.Store(int64(time.Since(a.link.opened) + slowSpell))
+	}
+	return n, err
+}
+
 func (l *link) read(conn net.Conn) error {
-	for in := bufio.NewReader(conn); ; {
+	from := &arrivals{Conn: conn, link: l}
+	for in := bufio.NewReader(from); ; from.began = (time.Time{}) {
+		if _, err := in.Peek(1); err != nil {
+			return err
+		}
+		from.began = time.Now()
 		raw, err := frame.Read(in, nil, maxResponse)
 		if err != nil {
 			return err
@@ -190,7 +223,6 @@ func (l *link) read(conn net.Conn) error {
 		if err := r.Err(); err != nil {
 			return err
 		}
-		l.heard.Store(true)
 		if answered := l.forget(tag); answered != nil {
 			answered <- got
 		}

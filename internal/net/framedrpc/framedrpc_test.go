@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -121,6 +122,42 @@ func FuzzServe(f *testing.F) {
 		Serve(t.Context(), far, echo(), saysNo)
 		if _, err := far.Write([]byte{0}); err == nil {
 			t.Error("the connection is still open")
+		}
+	})
+}
+
+// slowLine takes a second for each kilobyte that it writes.
+type slowLine struct{ net.Conn }
+
+func (l slowLine) Write(p []byte) (int, error) {
+	for part := range slices.Chunk(p, 100) {
+		time.Sleep(100 * time.Millisecond)
+		if _, err := l.Conn.Write(part); err != nil {
+			return 0, err
+		}
+	}
+	return len(p), nil
+}
+
+func TestALongAnswerOnASlowLineIsNoSilence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		call := connectTo(t, func(conn net.Conn) { Serve(t.Context(), slowLine{conn}, echo(), saysNo) })
+		if err := call(strings.Repeat("x", 20_000)); err != nil {
+			t.Error(err)
+		}
+		time.Sleep(time.Second / 2) // so that no write is left asleep
+	})
+}
+
+func TestAnAnswerOverTheLimitFailsOnlyItsOwnCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rpc := connect.NewServer()
+		rpc.Register(connect.Method{Spec: echoSpec, Handler: func(_ context.Context, _ connect.Spec, stream connect.ServerStream) error {
+			return errors.Join(stream.Receive(new(wrapperspb.StringValue)), stream.Send(wrapperspb.Bytes(make([]byte, maxResponse))))
+		}})
+		call := connectTo(t, func(conn net.Conn) { Serve(t.Context(), conn, rpc, saysNo) })
+		if err := call("all"); connect.CodeOf(err) != connect.CodeInvalidArgument {
+			t.Errorf("got %v", err)
 		}
 	})
 }

@@ -19,13 +19,14 @@ import (
 )
 
 const (
-	maxRequest    = 64 << 10
-	maxCalls      = 1024    // in progress on one connection; more are refused
-	callBytes     = 8 << 10 // for a call's goroutine, and an answer of up to smallAnswer
-	smallAnswer   = 2 << 10
-	maxUnsent     = 32 << 10 // of small answers; past this, a caller that does not read is not read from
-	callsPerYield = 8
-	maxIdle       = time.Minute
+	maxRequest     = 64 << 10
+	responseHeader = 12
+	maxCalls       = 1024    // in progress on one connection; more are refused
+	callBytes      = 8 << 10 // for a call's goroutine, and an answer of up to smallAnswer
+	smallAnswer    = 2 << 10
+	maxUnsent      = 32 << 10 // of small answers; past this, a caller that does not read is not read from
+	callsPerYield  = 8
+	maxIdle        = time.Minute
 )
 
 // Quick reports whether a call is sure to be answered in a moment. Such calls run one after another
@@ -119,6 +120,9 @@ func (s *server) start(tag uint64, procedure string, request []byte) {
 func (s *server) respond(tag uint64, body []byte, err error) {
 	var code connect.Code
 	paid := 0
+	if size := responseHeader + len(body); err == nil && size > maxResponse { // The caller would close the connection, with all its calls.
+		err = connect.Errorf(connect.CodeInvalidArgument, "an answer of %d bytes is over the limit of %d", len(body), maxResponse-responseHeader)
+	}
 	if err == nil && len(body) > smallAnswer {
 		if refusal := s.out.tab.Charge(outboxCopies * int64(len(body))); refusal != nil {
 			err = connect.NewError(connect.CodeResourceExhausted, refusal.Error())

@@ -260,7 +260,9 @@ type SubmitStreamResponse struct {
 	Leader uint32 `protobuf:"varint,5,opt,name=leader,proto3" json:"leader,omitempty"`
 	// How many commands the stream should have unanswered at most, from now on. Zero means that this voter cannot
 	// save commands now; it says so when it can again. Commands beyond the credit may be refused as full.
-	Credit        *uint32 `protobuf:"varint,6,opt,name=credit,proto3,oneof" json:"credit,omitempty"`
+	Credit *uint32 `protobuf:"varint,6,opt,name=credit,proto3,oneof" json:"credit,omitempty"`
+	// A request is arriving slowly, so any ping behind it will be late. Only the Go client's framing says this.
+	Receiving     bool `protobuf:"varint,7,opt,name=receiving,proto3" json:"receiving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -335,6 +337,13 @@ func (x *SubmitStreamResponse) GetCredit() uint32 {
 		return *x.Credit
 	}
 	return 0
+}
+
+func (x *SubmitStreamResponse) GetReceiving() bool {
+	if x != nil {
+		return x.Receiving
+	}
+	return false
 }
 
 // Outcome is the answer to one command of a stream.
@@ -452,14 +461,15 @@ const file_tally_v1_submit_proto_rawDesc = "" +
 	"\bcommands\x18\x01 \x03(\v2\x11.tally.v1.CommandR\bcommands\x12\x12\n" +
 	"\x04ping\x18\x02 \x01(\bR\x04ping\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06expect\x18\x04 \x03(\fR\x06expect\"\xd9\x01\n" +
+	"\x06expect\x18\x04 \x03(\fR\x06expect\"\xf7\x01\n" +
 	"\x14SubmitStreamResponse\x12-\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x11.tally.v1.OutcomeR\boutcomes\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\fR\vcertificate\x12\x12\n" +
 	"\x04pong\x18\x03 \x01(\bR\x04pong\x12\x1c\n" +
 	"\thandovers\x18\x04 \x03(\fR\thandovers\x12\x16\n" +
 	"\x06leader\x18\x05 \x01(\rR\x06leader\x12\x1b\n" +
-	"\x06credit\x18\x06 \x01(\rH\x00R\x06credit\x88\x01\x01B\t\n" +
+	"\x06credit\x18\x06 \x01(\rH\x00R\x06credit\x88\x01\x01\x12\x1c\n" +
+	"\treceiving\x18\a \x01(\bR\treceivingB\t\n" +
 	"\a_credit\"\xca\x01\n" +
 	"\aOutcome\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12+\n" +

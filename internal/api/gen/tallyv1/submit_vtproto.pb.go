@@ -190,6 +190,16 @@ func (m *SubmitStreamResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Receiving {
+		i--
+		if m.Receiving {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Credit != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Credit))
 		i--
@@ -513,6 +523,9 @@ func (m *SubmitStreamResponse) SizeVT() (n int) {
 	}
 	if m.Credit != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Credit))
+	}
+	if m.Receiving {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1084,6 +1097,26 @@ func (m *SubmitStreamResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Credit = &v
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Receiving", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Receiving = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
