@@ -20,15 +20,36 @@ func (r *Reader) Barrier(ctx context.Context) (Freshness, error) {
 	})
 }
 
-// askFresh is ask for a read with a freshness. It has checked any barrier, and gives read the index to wait for in its place.
-func askFresh[T any](ctx context.Context, r *Reader, fresh Freshness, read func(context.Context, *node, Freshness) (T, error)) (T, error) {
-	return ask(ctx, r, func(ctx context.Context, n *node) (none T, _ error) {
+// freshReading is a reading whose barrier has been checked. It is given the index to wait for in its place.
+type freshReading[T any] = func(context.Context, *node, Freshness) (T, error)
+
+// askFresh is ask for a read with a freshness. A "not found" that is final, or behind a barrier, is confirmed by a voter.
+func askFresh[T any](ctx context.Context, r *Reader, fresh Freshness, read freshReading[T]) (T, error) {
+	value, err := ask(ctx, r, behind(r, fresh, read))
+	switch word, absent := errors.AsType[hearsay](err); {
+	case absent && fresh.Barrier && r.seated(word.from):
+		return value, word.vouched()
+	case absent && (fresh.Barrier || word.final):
+		return confirmAbsence(ctx, r, value, word, behind(r, Freshness{MinIndex: fresh.MinIndex, Barrier: true}, read))
+	}
+	return value, err
+}
+
+func behind[T any](r *Reader, fresh Freshness, read freshReading[T]) reading[T] {
+	once := func(ctx context.Context, n *node, fresh Freshness) (none T, _ error) {
 		checked, err := r.passBarrier(ctx, n, fresh)
 		if err != nil {
 			return none, err
 		}
 		return read(ctx, n, checked)
-	})
+	}
+	return func(ctx context.Context, n *node) (T, error) {
+		value, err := once(ctx, n, fresh)
+		if errors.Is(err, errLooksStale) {
+			return once(ctx, n, Freshness{MinIndex: fresh.MinIndex, Barrier: true})
+		}
+		return value, err
+	}
 }
 
 func (r *Reader) passBarrier(ctx context.Context, n *node, fresh Freshness) (Freshness, error) {

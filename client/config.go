@@ -27,8 +27,12 @@ type Config struct {
 	Trust       *Trust
 	Credentials *Credentials
 	// Nodes are the host:port addresses to read from, best first. Empty means the voters.
+	// If one of them is a voter that has left, the present voters are added.
 	// A Client also asks them for the membership when it can reach no voter that it knows.
 	Nodes []string
+	// Alone keeps reads from turning to the voters when Nodes lack old entries or refuse. It is for checking those nodes.
+	// Voters are still asked to confirm what a node cannot prove.
+	Alone bool
 	// Dial opens every connection. Nil means plain TCP.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// MaxPending is the most commands that may wait for a receipt. Zero means 16,384.

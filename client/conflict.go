@@ -91,7 +91,7 @@ func (t *Trust) crossCheck() {
 func (r *Reader) extendsBoth(a, b verify.Certificate) bool {
 	ctx, cancel := context.WithTimeout(r.life, crossCheckTime)
 	defer cancel()
-	_, _, err := race(ctx, r, r.candidates(), int(r.favourite.Load()), func(ctx context.Context, n *node) (none struct{}, _ error) {
+	_, _, err := race(ctx, r, course{targets: r.candidates(), start: int(r.favourite.Load())}, func(ctx context.Context, n *node) (none struct{}, _ error) {
 		if err := r.extends(ctx, n, a); err != nil {
 			return none, err
 		}

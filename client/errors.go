@@ -43,10 +43,22 @@ var (
 
 var errBehind = fmt.Errorf("%w: it is behind a membership change", ErrUnavailable)
 
+// ended is a context's error, with its cause as text alone. The cause may be any error, such as that of another call in an errgroup.
+func ended(ctx context.Context) error {
+	err := ctx.Err()
+	if err == nil {
+		return nil
+	}
+	if cause := context.Cause(ctx); cause != err { //nolint:errorlint // one that wraps it has more to say
+		return fmt.Errorf("%w: %s", err, cause.Error())
+	}
+	return err
+}
+
 // explain turns the error of a call to a node into one of this package's.
 func explain(ctx context.Context, address string, err error) error {
 	if ctx.Err() != nil {
-		return fmt.Errorf("%w: no answer from %s: %w", ErrUnavailable, address, context.Cause(ctx))
+		return fmt.Errorf("%w: no answer from %s: %w", ErrUnavailable, address, ended(ctx))
 	}
 	remote, ok := errors.AsType[*connect.Error](err)
 	if !ok {

@@ -68,8 +68,18 @@ func noAccount(account uint64, verified Verified) error {
 // balanceAnswer is a checked balance with what it was checked from.
 type balanceAnswer struct {
 	Balance
-	state    *agreedState
-	response *tallyv1.GetBalanceResponse
+	certificate *verify.Certificate // nil from the second release
+	state       *agreedState
+	response    *tallyv1.GetBalanceResponse
+}
+
+// oldState is the error for a state hash that is older than was asked for. The second release does not wait for one, so it has not lied.
+func oldState(m *tallyv1.StateProof) error {
+	kind := ErrUnverified
+	if m.GetLayout() == nil {
+		kind = ErrUnavailable
+	}
+	return fmt.Errorf("%w: its state hash is older than was asked for", kind)
 }
 
 // asFreshAsAsked has balance wait for a state hash that meets the read's freshness.
@@ -98,7 +108,7 @@ func (r *Reader) balance(ctx context.Context, account, least uint64, fresh Fresh
 		if a.response.GetCertificate() == "" && !mustProve {
 			a.Verified, err = stated(a.response.GetVerified(), fresh) // The second release sends none.
 		} else {
-			_, a.Verified, err = r.certify(ctx, n, a.response, fresh)
+			a.certificate, a.Verified, err = r.certify(ctx, n, a.response, fresh)
 		}
 		if err == nil {
 			a.state, err = r.optionalState(ctx, n, a.response.GetState())
@@ -106,15 +116,21 @@ func (r *Reader) balance(ctx context.Context, account, least uint64, fresh Fresh
 		if err == nil {
 			err = unverified(a.fill(account, a.response, a.state))
 		}
+		current := least == asFreshAsAsked && a.Proved != nil
+		if err == nil && current {
+			err = fresh.admits(a.state.Time())
+		}
 		switch least := request.GetProvedIndex(); {
 		case err != nil:
 			return balanceAnswer{}, err
 		case least > 0 && a.Proved == nil && r.trust.Switched(): // The answer itself may have shown that.
 			return balanceAnswer{}, fmt.Errorf("%w: it has no state hash from after the switch", ErrUnproved)
 		case a.Proved != nil && a.Proved.Index < least:
-			return balanceAnswer{}, unverified(errors.New("its state hash is older than was asked for"))
-		case a.response.GetAccount() == nil:
+			return balanceAnswer{}, oldState(a.response.GetState())
+		case a.response.GetAccount() == nil && (current || a.AllProved()):
 			return a, noAccount(account, a.Verified)
+		case a.response.GetAccount() == nil:
+			return a, hearsay{error: noAccount(account, a.Verified), from: n}
 		}
 		return a, nil
 	})
@@ -166,14 +182,20 @@ func checkRows(number uint64, proofs []*tallyv1.RowProof, state verify.ProvedSta
 	if len(proofs) == 0 {
 		return nil, fmt.Errorf("nothing proves account %d or its absence", number)
 	}
+	checked := make([][]byte, len(proofs))
+	for i, m := range proofs {
+		proof, err := proofpb.ToRow(m)
+		if err == nil {
+			checked[i], err = state.CheckRow(proof)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
 	rows := ledger.Rows(func(table string, at machine.Slot) ([]byte, error) {
-		for _, m := range proofs {
+		for i, m := range proofs {
 			if m.GetTable() == table && m.GetSlot() == uint64(at) {
-				proof, err := proofpb.ToRow(m)
-				if err != nil {
-					return nil, err
-				}
-				return state.CheckRow(proof)
+				return checked[i], nil
 			}
 		}
 		return nil, fmt.Errorf("nothing proves row %d of the table %s", at, table)

@@ -15,7 +15,8 @@ import (
 var ErrForgotten = errors.New("reference may be forgotten")
 
 // FindReference returns the entry that booked a submitter's reference. An empty submitter is the caller, and the date may be zero.
-// [ErrNotFound] is the node's word. That is enough to send the command again, since the ledger still books it only once.
+// That it was booked is confirmed by a state hash or a voter. [ErrNotFound] is a node's word, and behind a barrier a voter's if one answers.
+// Either is enough to send the command again, since the ledger still books it only once.
 func (r *Reader) FindReference(ctx context.Context, submitter string, reference ledger.Reference, fresh Freshness) (Found, error) {
 	if err := r.requireLedger(); err != nil {
 		return Found{}, err
@@ -27,34 +28,36 @@ func (r *Reader) FindReference(ctx context.Context, submitter string, reference 
 	if !reference.Date.IsZero() {
 		wanted.Date = ledgerfields.FormatDate(reference.Date)
 	}
-	type answer struct {
-		Found
-		absent error
-	}
-	a, err := askFresh(ctx, r, fresh, func(ctx context.Context, n *node, fresh Freshness) (a answer, _ error) {
+	return askFresh(ctx, r, fresh, func(ctx context.Context, n *node, fresh Freshness) (none Found, _ error) {
 		response, err := n.ledger.FindReference(ctx, &tallyv1.FindReferenceRequest{Freshness: fresh.message(), Submitter: submitter, Reference: wanted})
 		if err != nil {
-			return a, err
+			return none, err
 		}
 		if response.GetEntry() == nil {
-			_, a.Verified, err = r.certify(ctx, n, response, fresh)
-			a.absent = absentReference(reference, response, a.Verified)
-			return a, err
+			_, verified, err := r.certify(ctx, n, response, fresh)
+			if err != nil {
+				return none, err
+			}
+			return Found{Verified: verified}, hearsay{error: absentReference(reference, response, verified), from: n}
 		}
-		if a.Found, err = r.checkEntry(ctx, n, response, response.GetEntry().GetIndex(), fresh); err != nil {
-			return a, err
+		found, err := r.checkEntry(ctx, n, response, response.GetEntry().GetIndex(), true, fresh)
+		if errors.Is(err, ErrNotFound) {
+			return none, unverified(errors.New("its entry lies past its certificate"))
+		} else if err != nil {
+			return none, err
 		}
 		state, err := r.checkState(ctx, n, response.GetState())
 		if err != nil {
-			return a, err
+			return none, err
 		}
-		err = a.proveResult(state, response.GetEntry())
-		return unless(a, err, a.booked(submitter, reference.Text))
+		if err := errors.Join(found.proveResult(state, response.GetEntry()), found.booked(submitter, reference.Text)); err != nil {
+			return none, unverified(err)
+		}
+		if err := r.confirmResult(ctx, n, found.Record); err != nil {
+			return none, err
+		}
+		return found, nil
 	})
-	if err != nil {
-		return Found{}, err
-	}
-	return a.Found, a.absent
 }
 
 func absentReference(reference ledger.Reference, response *tallyv1.FindReferenceResponse, verified Verified) error {

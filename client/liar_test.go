@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"reflect"
 	"sync"
 	"testing"
@@ -30,12 +31,14 @@ import (
 // liar is a learner that passes on a real node's answers with one field changed.
 type liar struct {
 	upstream *connect.Client
+	address  string
 
 	mu      sync.Mutex
 	honest  map[string]proto.Message // by request, so that every lie starts from the same answer
 	target  int                      // which field to change, in the order of a walk; negative for none
 	changed string
 	edit    func(response proto.Message) // a lie of more than one field
+	refuse  func(method string) error    // which may also keep the caller waiting
 }
 
 func (l *liar) server() *connect.Server {
@@ -53,9 +56,14 @@ func (l *liar) server() *connect.Server {
 }
 
 func (l *liar) answer(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
+	method := spec.Schema.(protoreflect.MethodDescriptor)
+	if l.refuse != nil {
+		if err := l.refuse(string(method.Name())); err != nil {
+			return err
+		}
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	method := spec.Schema.(protoreflect.MethodDescriptor)
 	request := dynamicpb.NewMessage(method.Input())
 	if err := stream.Receive(request); err != nil {
 		return err
@@ -64,6 +72,7 @@ func (l *liar) answer(ctx context.Context, spec connect.Spec, stream connect.Ser
 	if l.honest[key] == nil {
 		l.honest[key] = dynamicpb.NewMessage(method.Output())
 		if err := l.upstream.CallUnary(ctx, spec, request, l.honest[key]); err != nil {
+			delete(l.honest, key)
 			return err
 		}
 	}
@@ -127,20 +136,27 @@ func (l *liar) aim(target int) (lastChanged string) {
 	return lastChanged
 }
 
-// startLiar returns a reader whose only node is a liar in front of the first voter.
-func startLiar(t *testing.T, c *testcluster.Cluster, trust *client.Trust) (*liar, *client.Reader) {
+// serve starts the liar in front of the first voter, under a name of its own.
+func (l *liar) serve(t *testing.T, c *testcluster.Cluster, name string) *liar {
 	ctx := c.Context()
-	party := logtest.Must(logtest.Must(config.ReadNode(c.AddNode("liar", pki.Learner).Dir)).Load())
+	party := logtest.Must(logtest.Must(config.ReadNode(c.AddNode(name, pki.Learner).Dir)).Load())
 	node := party.Transport(nil)
 	web := node.HTTPClient()
 	t.Cleanup(web.CloseIdleConnections)
-	l := &liar{upstream: connect.NewClient(connecthttp.NewTransport(web, "https://"+c.Voters[0].Address)), honest: map[string]proto.Message{}}
+	l.upstream, l.honest, l.target = connect.NewClient(connecthttp.NewTransport(web, "https://"+c.Voters[0].Address)), map[string]proto.Message{}, -1
 	node.Handle(transport.Read, func(conn *transport.Conn) {
 		framedrpc.Serve(ctx, conn, l.server(), func(string, []byte) bool { return false })
 	})
-	r := logtest.Must(client.NewReader(client.Config{
-		Trust: trust, Credentials: c.ClientConfig("admin").Credentials, Nodes: []string{pkitest.Serve(t, node, nil)},
-	}))
+	mux := http.NewServeMux()
+	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) })
+	l.address = pkitest.Serve(t, node, mux)
+	return l
+}
+
+// startLiar returns a reader whose only node is a liar.
+func startLiar(t *testing.T, c *testcluster.Cluster, trust *client.Trust) (*liar, *client.Reader) {
+	l := new(liar).serve(t, c, "liar")
+	r := logtest.Must(client.NewReader(client.Config{Trust: trust, Credentials: c.ClientConfig("admin").Credentials, Nodes: []string{l.address}}))
 	t.Cleanup(r.Close)
 	return l, r
 }
@@ -165,7 +181,7 @@ func TestNoChangeToAnAnswerGetsPastTheReader(t *testing.T) {
 	}{
 		"certificate": {read: func() (any, error) { return r.Certificate(ctx, fresh) }},
 		"entry":       {func() (any, error) { return r.Entry(ctx, paid.Index, fresh) }, ".entry.result"},
-		"lookup":      {func() (any, error) { return r.Lookup(ctx, paid.ID, fresh) }, ".entry.result"},
+		"lookup":      {read: func() (any, error) { return r.Lookup(ctx, paid.ID, fresh) }},
 		"inclusion":   {read: func() (any, error) { return r.ProveInclusion(ctx, paid.Index, fresh) }},
 		"consistency": {read: func() (any, error) { return r.ProveConsistency(ctx, 3, fresh) }},
 		"result":      {read: func() (any, error) { return r.ProveResult(ctx, paid.Index) }},

@@ -23,12 +23,17 @@ type Posting struct {
 
 // Movements follows accounts from an index on, and yields each entry that touched any of them once a state hash proves it:
 // in order, with no gap and no repeat. To resume, pass the last Index plus one. An account need not be open yet.
-// A client may follow only its own. It ends with an error if no node has answered for ten seconds, or ctx ends.
+// A client may follow only its own. It leaves a node that is cut off from the voters, as [Reader.Tail] does.
+// It ends with an error if no node has answered for ten seconds, if none has moved on for a minute, or if ctx ends.
 func (r *Reader) Movements(ctx context.Context, accounts []uint64, from uint64) iter.Seq2[Posting, error] {
 	accounts = slices.Compact(slices.Sorted(slices.Values(accounts)))
 	return func(yield func(Posting, error) bool) {
+		progress := newHeadway()
 		for next := from; ; {
-			moved, until, err := r.movedSince(ctx, accounts, next)
+			moved, until, err := r.movedSince(ctx, accounts, next, progress)
+			if err == nil {
+				err = progress.judge(r)
+			}
 			if err != nil {
 				yield(Posting{}, err)
 				return
@@ -40,7 +45,7 @@ func (r *Reader) Movements(ctx context.Context, accounts []uint64, from uint64) 
 			}
 			next = max(next, until)
 			if !wait.Sleep(ctx, movementsPoll) {
-				yield(Posting{}, context.Cause(ctx))
+				yield(Posting{}, ended(ctx))
 				return
 			}
 		}
@@ -48,13 +53,13 @@ func (r *Reader) Movements(ctx context.Context, accounts []uint64, from uint64) 
 }
 
 // movedSince lists the accounts that have proved movements at or after from. All the accounts are proved up to until.
-func (r *Reader) movedSince(ctx context.Context, accounts []uint64, from uint64) (moved []uint64, until uint64, _ error) {
+func (r *Reader) movedSince(ctx context.Context, accounts []uint64, from uint64, progress *headway) (moved []uint64, until uint64, _ error) {
 	if len(accounts) == 0 {
 		return nil, 0, fmt.Errorf("%w: there is no account to follow", ErrInvalid)
 	}
 	until = math.MaxUint64
 	for _, account := range accounts {
-		b, err := patiently(ctx, 0, func(ctx context.Context) (balanceAnswer, error) {
+		b, err := patiently(ctx, r, 0, func(ctx context.Context) (balanceAnswer, error) {
 			return r.balance(ctx, account, 1, Freshness{})
 		})
 		switch {
@@ -66,6 +71,7 @@ func (r *Reader) movedSince(ctx context.Context, accounts []uint64, from uint64)
 			moved = append(moved, account)
 		}
 		until = min(until, b.Proved.Index)
+		progress.note(b)
 	}
 	if until <= from {
 		return nil, from, nil

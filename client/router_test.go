@@ -237,3 +237,45 @@ func TestAQuietClientAddsLittleToAStall(t *testing.T) {
 		t.Errorf("%d pings, %d hedges and %d ticks for 10 commands", pings, w.router.hedged, w.ticks)
 	}
 }
+
+// A voter with a full disk answers pings, and one that is cut off soon withdraws its credit.
+func TestNoCommandIsLeftAtAFormerHome(t *testing.T) {
+	for name, reconnecting := range map[string]bool{"its disk is full": false, "it is cut off": true} {
+		t.Run(name, func(t *testing.T) {
+			start := time.Unix(1_800_000_000, 0)
+			w := &world{t: t, start: start, now: start, router: newRouter(defaultMaxPending), due: start.Add(time.Hour), leader: -1}
+			w.voters[far] = &modelVoter{roundTrip: 22 * ms, commit: 24 * ms, credit: new(100)}
+			w.voters[near] = &modelVoter{roundTrip: ms / 4, commit: 14 * ms, credit: new(100)}
+			w.voters[second] = &modelVoter{roundTrip: 12 * ms, commit: 14 * ms, credit: new(100), stalledUntil: start.Add(time.Hour)}
+			for seat, handshake := range [...]time.Duration{second: 24 * ms, near: 30 * ms, far: 44 * ms} {
+				if reconnecting {
+					w.router.disconnected(w.router.routes[seat], errSilent, start)
+				}
+				w.after(handshake, func() { w.router.connected(w.router.routes[seat], w.now) })
+			}
+			if reconnecting {
+				w.after(50*ms, func() { *w.voters[second].credit = 0 })
+			}
+			if err := w.router.submit(&call{ctx: t.Context(), done: func(Receipt, error) {}}, w.now); err != nil {
+				t.Fatal(err)
+			}
+			w.run(time.Second)
+			if w.voters[second].received != 1 || w.router.pending != 0 {
+				t.Errorf("the failed voter got %d commands, and %d have no receipt", w.voters[second].received, w.router.pending)
+			}
+		})
+	}
+}
+
+func TestSendsNoCopiesWhileItsOwnLineIsFull(t *testing.T) {
+	w := newWorld(t)
+	w.load(133, 2*time.Second)
+	w.voters[near].pausedUntil = w.now.Add(2 * time.Second) // as its pings wait behind a long request
+	for i := range 21 {
+		w.after(time.Duration(i)*100*ms, func() { w.router.lineFull = w.now.Add(lineFullFor) })
+	}
+	w.load(133, 2*time.Second)
+	if w.router.hedged+w.router.resent > 0 {
+		t.Errorf("%d hedges and %d resends", w.router.hedged, w.router.resent)
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"iter"
 	"slices"
 
@@ -87,17 +86,16 @@ func (p historyPage) reaches(downTo uint64) bool {
 }
 
 func (s statementReader) page(ctx context.Context, start, downTo uint64) (historyPage, error) {
-	page, err := patiently(ctx, s.patience, func(ctx context.Context) (historyPage, error) {
+	page, err := patiently(ctx, s.Reader, s.patience, func(ctx context.Context) (historyPage, error) {
 		request := &tallyv1.GetHistoryRequest{
 			Account: &s.account, Start: &start, Limit: pageStride + 1, Attachments: true, ProvedIndex: start + 1, DownTo: downTo, Hurry: true,
 		}
 		return s.history(ctx, request, Freshness{MinIndex: start + 1})
 	})
-	if errors.Is(err, ErrNotFound) {
-		return page, fmt.Errorf("%w: a node denies account %d, which is proved to be open", ErrUnverified, s.account)
-	}
 	if err == nil && s.saving {
-		page.response.State = page.state.message()
+		m := page.response
+		m.State, m.Next, m.Account = page.state.message(), page.Next, savedAccount(m.GetAccount(), page.Proved)
+		m.Certificate, m.Verified = string(page.certificate.Note()), savedVerified(page.certificate)
 		page.saved, err = json.Marshal(statementPart{Page: &message[*tallyv1.GetHistoryResponse]{page.response}})
 	}
 	return page, err
@@ -127,7 +125,7 @@ func (s statementReader) seek(ctx context.Context, start, index uint64, stride u
 	var marks []uint64
 	for {
 		request := &tallyv1.SeekHistoryRequest{Freshness: Freshness{MinIndex: start + 1}.message(), Account: &s.account, Start: start, Index: index, Stride: stride}
-		found, err := patiently(ctx, s.patience, func(ctx context.Context) (*tallyv1.SeekHistoryResponse, error) {
+		found, err := patiently(ctx, s.Reader, s.patience, func(ctx context.Context) (*tallyv1.SeekHistoryResponse, error) {
 			return ask(ctx, s.Reader, func(ctx context.Context, n *node) (*tallyv1.SeekHistoryResponse, error) {
 				found, err := n.ledger.SeekHistory(ctx, request)
 				if err != nil {

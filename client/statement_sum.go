@@ -59,6 +59,9 @@ func (s *statementSum) addPage(movements []Movement) error {
 			continue
 		}
 		s.Movements++
+		if m.Hidden {
+			s.Withheld++
+		}
 		if s.visit != nil {
 			if err := s.visit(m); err != nil {
 				return err

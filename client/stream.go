@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/net/frame/protoframe"
@@ -16,16 +15,11 @@ type stream = protoframe.Messages[*tallyv1.SubmitStreamRequest, tallyv1.SubmitSt
 
 // openStream connects to the holder of a seat. The connection ends with ctx.
 func (c *Client) openStream(ctx context.Context, seat verify.Seat) (*stream, error) {
-	conn, err := c.transport.Dial(ctx, seat.Address, transport.Submit)
+	// Results are taken on a voter's word, so no other node will do.
+	conn, err := c.dial(ctx, target{seat.Address, seat.Identity}, transport.Submit)
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	if conn.Peer.Name != seat.Identity {
-		// Results are taken on a voter's word, so no other node will do. But a new holder of the
-		// seat may have the old address, and it can prove that.
-		_ = c.learnHandovers(ctx, c.node(seat.Address))
-		return nil, fmt.Errorf("%q answers there, not %q", conn.Peer.Name, seat.Identity)
-	}
 	return &stream{Conn: conn, Limit: maxResponse}, nil
 }

@@ -16,6 +16,8 @@ const (
 	maxPause = 200 * time.Millisecond
 	// pingInterval keeps each voter's distance and credit current.
 	pingInterval = time.Second
+	// lineFullFor outlasts the pauses between a voter's words that it is receiving a request.
+	lineFullFor = 2 * maxPause
 	// deadAfter is the silence after which a connection is dialled again. It outlasts several of TCP's retransmissions.
 	deadAfter = 3 * time.Second
 )

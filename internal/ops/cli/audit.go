@@ -162,7 +162,7 @@ func (a *app) auditNode(ctx context.Context, flags auditFlags, options audit.Opt
 	if err != nil {
 		return audit.Report{}, err
 	}
-	reader, err := client.NewReader(client.Config{Trust: trust, Credentials: c.Credentials, Dial: c.Dial, Nodes: []string{flags.node}})
+	reader, err := client.NewReader(client.Config{Trust: trust, Credentials: c.Credentials, Dial: c.Dial, Nodes: []string{flags.node}, Alone: true})
 	if err != nil {
 		return audit.Report{}, err
 	}

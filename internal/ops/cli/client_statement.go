@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -170,6 +171,9 @@ func writeSummary(w io.Writer, s client.StatementSummary) {
 	} else {
 		fmt.Fprintln(w, "Each movement is proved. That no later one is missing is one node's word, until tally upgrade finish has been run.")
 	}
+	if s.Withheld > 0 {
+		fmt.Fprintf(w, "Withheld: the entries behind %d of the movements. The file proves their amounts and times, and not what they were for.\n", s.Withheld)
+	}
 }
 
 // verifyStatement returns client.ErrNotStatement for a file of any other kind.
@@ -179,21 +183,15 @@ func (a *app) verifyStatement(genesis verify.Genesis, path string) error {
 		return err
 	}
 	defer func() { _ = file.Close() }()
-	summary, err := client.CheckStatement(genesis, bufio.NewReaderSize(jsonfile.Text(file), 1<<20), nil)
-	if errors.Is(err, client.ErrNotStatement) {
-		return err
-	} else if err != nil {
-		return withExit(exitUnhealthy, fmt.Errorf("%s does not verify: %w", path, err))
-	}
-	if !summary.Proved && summary.Movements == 0 {
+	summary, verdict := client.CheckStatement(genesis, bufio.NewReaderSize(jsonfile.Text(file), 1<<20), nil)
+	switch {
+	case errors.Is(verdict, client.ErrNotStatement):
+		return verdict
+	case verdict != nil && !errors.Is(verdict, client.ErrUnproved):
+		return withExit(exitUnhealthy, fmt.Errorf("%s does not verify: %w", path, verdict))
+	case !summary.Proved && summary.Movements == 0:
 		return withExit(exitUnproved, fmt.Errorf("%s has no movement, and its balances are not proved; export it again after tally upgrade finish", path))
 	}
-	if !summary.Proved {
-		summary.Owner = ""
-	}
 	err = a.print(map[string]any{"cluster": genesis.ID(), "statement": summary, "opening_proved": true}, func(w io.Writer) { writeSummary(w, summary) })
-	if err == nil && !summary.Proved {
-		return withExit(exitUnproved, errors.New("nothing proves that the statement is complete; export it again after tally upgrade finish"))
-	}
-	return err
+	return cmp.Or(err, withExit(exitUnproved, verdict))
 }

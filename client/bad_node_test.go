@@ -1,0 +1,237 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	"tally/client"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/net/pki"
+	"tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
+	"tally/internal/testing/kit/testcluster"
+	"tally/ledger"
+)
+
+// mute is a node that answers pings and no call.
+func mute(t *testing.T, c *testcluster.Cluster) *liar {
+	l := &liar{refuse: func(string) error {
+		<-t.Context().Done()
+		return t.Context().Err()
+	}}
+	return l.serve(t, c, "mute")
+}
+
+func TestASilentNodeHoldsUpNoProofOfAResult(t *testing.T) {
+	b := startBank(t)
+	var ready atomic.Bool
+	slow := &liar{edit: func(m proto.Message) {
+		if answer, is := m.(*tallyv1.ProveResultResponse); is && !ready.Swap(true) {
+			answer.State = nil
+		}
+	}}
+	r := readerAt(t, b.Cluster, "alice", slow.serve(t, b.Cluster, "slow").address, mute(t, b.Cluster).address)
+	index := b.book(b.alice, ledger.Transfer{From: 10, To: 20, Amount: 1}, "")
+	logtest.Must(b.Client("alice", b.Voters[0]).AwaitResult(b.Context(), index))
+	for name, prove := range map[string]func(context.Context, uint64) (client.Found, error){"await": r.AwaitResult, "prove": r.ProveResult} {
+		ready.Store(false)
+		if _, err := prove(b.Context(), index); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestATailGetsPastASilentNode(t *testing.T) {
+	b := startBank(t)
+	hole := logtest.Must(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
+	defer hole.Close()
+	silent := hole.Addr().String()
+	for _, err := range readerAt(t, b.Cluster, "admin", silent, silent, silent, b.Voters[0].Address).Tail(b.Context(), client.TailQuery{Until: new(uint64(1))}) {
+		testkit.Must(t, err)
+	}
+}
+
+func TestMovementsLeaveANodeThatIsCutOff(t *testing.T) {
+	b := startBank(t)
+	logtest.Must(b.Client("alice", b.Voters[0]).ProvedBalance(b.Context(), 10, barrier))
+	frozen := new(liar).serve(t, b.Cluster, "frozen") // It gives the same answer to the same request.
+	r, paid := readerAt(t, b.Cluster, "alice", frozen.address, b.Voters[1].Address), uint64(0)
+	for posting, err := range r.Movements(b.Context(), []uint64{10}, 0) {
+		testkit.Must(t, err)
+		if posting.Index == paid {
+			break
+		}
+		paid = b.book(b.alice, ledger.Transfer{From: 10, To: 20, Amount: 1}, "")
+	}
+}
+
+func TestTheNextPageOfAHistoryWaitsForANodeThatLags(t *testing.T) {
+	b := startBank(t)
+	ctx := b.Context()
+	size := logtest.Must(b.admin.Certificate(ctx, barrier)).Size
+	short, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	// To this client, a node that has not reached an entry looks the same as one that lags.
+	if _, err := b.alice.History(short, client.HistoryQuery{Account: 10, Start: new(size + 1000)}, client.Freshness{}); !errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("with no barrier: %v", err)
+	}
+	if _, err := b.alice.History(ctx, client.HistoryQuery{Account: 10, Start: new(size + 1000)}, barrier); !errors.Is(err, client.ErrInvalid) {
+		t.Errorf("behind a barrier: %v", err)
+	}
+}
+
+func TestANodeThatCannotShowItsMembershipHasNotLied(t *testing.T) {
+	b := startBank(t)
+	l := &liar{edit: func(m proto.Message) {
+		if answer, is := m.(*tallyv1.GetHandoversResponse); is {
+			answer.Handovers = nil // as another node behind the same address would answer
+		}
+	}}
+	c, err := readerAt(t, b.Cluster, "alice", l.serve(t, b.Cluster, "balancer").address).Certificate(b.Context(), client.Freshness{})
+	if err != nil || c.Epoch == 0 {
+		t.Errorf("got %v, %v", c, err)
+	}
+}
+
+func TestAStateFromANodeThatCannotWaitIsNoLie(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Unswitched: true})
+	logtest.Must(c.Client("admin").Book(c.Context(), ledger.Open{Account: 1}, ""))
+	var waited atomic.Bool
+	l := &liar{edit: func(m proto.Message) {
+		if page, is := m.(*tallyv1.GetHistoryResponse); is && !waited.Swap(true) {
+			page.State = nil
+		}
+	}}
+	query := client.StatementQuery{Account: 1, Patience: testcluster.Patience}
+	_, err := readerAt(t, c, "admin", l.serve(t, c, "old").address).Statement(c.Context(), query, barrier, nil)
+	testkit.Must(t, err)
+}
+
+func TestARetiredVoterKeepsNoClientFromTheSeatedOnes(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	stale := new(liar).serve(t, c, "stale")
+	testkit.Must(t, readerAt(t, c, "admin", stale.address).Refresh(c.Context()))
+	var seated []*testcluster.Node
+	for _, old := range c.Voters[:2] {
+		old.Kill()
+		next := c.AddNode(old.Name+"2", pki.Voter)
+		next.Start()
+		c.MustRun("replace", old.Name, "--with", next.Address)
+		next.AwaitReady()
+		seated = append(seated, next)
+	}
+	c.Voters[2].Kill()
+	c.Voters[0].Start()
+	c.Await(func() error { // until it takes connections, and before any client has asked for handovers
+		_, err := readerAt(t, c, "admin", c.Voters[0].Address).Query(c.Context(), nil, client.Freshness{})
+		if err != nil && strings.Contains(err.Error(), "refused") {
+			return err
+		}
+		return nil
+	})
+	settings := c.ClientConfig("admin")
+	settings.Nodes = []string{stale.address, seated[0].Address}
+	user := logtest.Must(client.New(settings))
+	defer user.Close()
+	_, err := user.Submit(c.Context(), note("after"))
+	testkit.Must(t, err)
+}
+
+func TestAReaderOfTheVotersFollowsThemToTheirSuccessors(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	old := c.Voters[2]
+	running, started := readerAt(t, c, "admin", old.Address), readerAt(t, c, "admin", old.Address)
+	next := c.AddNode("c2", pki.Voter)
+	next.Start()
+	c.MustRun("replace", old.Name, "--with", next.Address)
+	next.AwaitReady()
+	c.Await(func() error {
+		_, err := started.Certificate(c.Context(), barrier)
+		return err
+	})
+	testkit.Must(t, running.Trust().Advance(started.Trust().History().Handovers()...))
+	old.Kill()
+	size := logtest.Must(running.Certificate(c.Context(), barrier)).Size
+	for _, err := range running.Tail(c.Context(), client.TailQuery{Until: &size}) {
+		testkit.Must(t, err)
+	}
+}
+
+func TestAResendThatWaitsForItsLookUpEndsWithItsContext(t *testing.T) {
+	c, saved, _ := withForgottenID(t)
+	var streams sync.Map
+	var reads atomic.Int32
+	settings := c.ClientConfig("admin")
+	settings.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if _, again := streams.LoadOrStore(address, true); again { // Every read hangs, and so keeps its turn.
+			reads.Add(1)
+			<-t.Context().Done()
+			return nil, t.Context().Err()
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	user := logtest.Must(client.New(settings))
+	defer user.Close()
+	for range 200 {
+		testkit.Must(t, user.SubmitAsync(t.Context(), saved, func(client.Receipt, error) {}))
+	}
+	c.Await(func() error {
+		if reads.Load() < 3 {
+			return errors.New("the look-ups have not begun")
+		}
+		return nil
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	ended := make(chan error, 1)
+	testkit.Must(t, user.SubmitAsync(ctx, saved, func(_ client.Receipt, err error) { ended <- err }))
+	select {
+	case err := <-ended:
+		if !errors.Is(err, client.ErrUnknown) || errors.Is(err, client.ErrUnavailable) {
+			t.Errorf("got %v", err)
+		}
+	case <-c.Context().Done():
+		t.Error("it outlasts its context")
+	}
+}
+
+func TestAnotherCallsErrorAsTheCauseOfAContextMatchesNothing(t *testing.T) {
+	c, saved, _ := withForgottenID(t)
+	for i, cause := range []error{client.ErrExpired, client.ErrNotFound, client.ErrDenied} {
+		ctx, cancel := context.WithCancelCause(c.Context())
+		l := &liar{refuse: func(string) error {
+			cancel(cause)
+			return connect.NewError(connect.CodeUnavailable, "later")
+		}}
+		r := readerAt(t, c, "admin", l.serve(t, c, "node-"+string(rune('a'+i))).address)
+		_, lookup := r.Lookup(ctx, saved.ID, client.Freshness{})
+		_, statement := r.Statement(ctx, client.StatementQuery{Account: 1}, client.Freshness{}, nil)
+		for _, err := range []error{lookup, statement} {
+			if errors.Is(err, cause) || !errors.Is(err, context.Canceled) || !strings.Contains(err.Error(), cause.Error()) {
+				t.Errorf("with the cause %q: %v", cause, err)
+			}
+		}
+	}
+}
+
+func TestAClosedReaderReadsNoMore(t *testing.T) {
+	b := startBank(t)
+	r := readerAt(t, b.Cluster, "alice")
+	logtest.Must(r.Certificate(b.Context(), client.Freshness{}))
+	r.Close()
+	if _, err := r.Certificate(b.Context(), client.Freshness{}); !errors.Is(err, client.ErrClosed) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -1,0 +1,202 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	// readHedgeDelay is how long a node may take before the next one is asked too.
+	readHedgeDelay = 250 * time.Millisecond
+	// slowLineDelay takes its place while a long answer is coming down the line, which a copy would only slow. It doubles with each copy.
+	slowLineDelay = 5 * time.Second
+)
+
+// reading is one node's part in a read.
+type reading[T any] = func(context.Context, *node) (T, error)
+
+// ask runs a read against the reader's nodes, and returns the first settled answer.
+func ask[T any](ctx context.Context, r *Reader, read reading[T]) (T, error) {
+	for {
+		own := r.candidates()
+		value, place, err := race(ctx, r, course{own, int(r.favourite.Load()), r.otherVoters}, read)
+		if place < len(own) && answered(err) {
+			r.favourite.Store(int32(place))
+		}
+		if passing(err) && !r.alone && ctx.Err() == nil { // A voter that has left can still say who has its seat.
+			asking, cancel := context.WithTimeout(ctx, pingInterval)
+			_, _ = r.askHandovers(asking, own, 0)
+			cancel()
+		}
+		if settled(err) || slices.Equal(own, r.candidates()) {
+			return value, err
+		}
+	}
+}
+
+// askHandovers learns what the first node to answer knows of the memberships, and returns that node's place.
+func (r *Reader) askHandovers(ctx context.Context, targets []target, start int) (int, error) {
+	_, place, err := race(ctx, r, course{targets: targets, start: start}, func(ctx context.Context, n *node) (none struct{}, _ error) {
+		return none, r.learnHandovers(ctx, n.log)
+	})
+	return place, err
+}
+
+// answered reports whether a node has done what it was asked to.
+func answered(err error) bool {
+	return err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrForgotten)
+}
+
+// refusal is true of the errors that blame the caller. Nothing proves them.
+func refusal(err error) bool { return errors.Is(err, ErrDenied) || errors.Is(err, ErrInvalid) }
+
+// settled reports whether asking again would give the same outcome of a race, or an equally good one.
+func settled(err error) bool {
+	return answered(err) || refusal(err) || errors.Is(err, ErrConflict) || errors.Is(err, ErrClosed)
+}
+
+// passing reports whether the same node may well answer in a moment.
+func passing(err error) bool {
+	return (errors.Is(err, ErrUnavailable) || errors.Is(err, ErrFull)) && !errors.Is(err, ErrUnverified)
+}
+
+// course is whom a race asks.
+type course struct {
+	targets []target
+	start   int
+	reserve func() []target // if set, who joins at the end once a node lacks old entries or refuses
+}
+
+// race asks the nodes in turn, each when the one before has failed or is slow. It returns the first settled answer and its node's place.
+// A refusal is settled once a voter or a second node has given it. While the last nodes keep it waiting, it asks the others again.
+func race[T any](ctx context.Context, r *Reader, c course, read reading[T]) (none T, place int, _ error) {
+	if err := r.usable(); err != nil {
+		return none, 0, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type outcome struct {
+		value T
+		err   error
+		runner
+	}
+	outcomes, over := make(chan outcome), make(chan struct{})
+	defer close(over)
+	f := field{course: c, own: len(c.targets), began: time.Now(), patience: slowLineDelay}
+	slow := time.NewTimer(readHedgeDelay)
+	defer slow.Stop()
+	for due := true; ; {
+		if next, ok := f.next(r, due); ok {
+			go func() {
+				value, err := read(ctx, next.node)
+				if !answered(err) {
+					err = explain(ctx, next.node.address, err)
+				}
+				select {
+				case outcomes <- outcome{value, err, next}:
+				case <-over:
+				}
+			}()
+			slow.Reset(readHedgeDelay)
+		}
+		if len(f.running) == 0 {
+			return none, 0, f.failure()
+		}
+		select {
+		case <-slow.C:
+			due = f.mayHedge()
+			slow.Reset(readHedgeDelay)
+		case got := <-outcomes:
+			if err := r.usable(); err != nil {
+				return none, 0, err
+			}
+			if f.settles(r, got.runner, got.err) {
+				return got.value, got.place, got.err
+			}
+			due = f.started < len(f.targets)
+		}
+	}
+}
+
+// runner is one attempt of a race.
+type runner struct {
+	node  *node
+	place int
+	again bool
+}
+
+// field keeps the books of a race.
+type field struct {
+	course
+	own, started int
+	running      []runner // first attempts
+	resting      []runner // those that are worth another
+	failures     []error
+	refused      error
+
+	began    time.Time
+	patience time.Duration
+}
+
+func (f *field) next(r *Reader, due bool) (next runner, ok bool) {
+	switch {
+	case !due:
+		return next, false
+	case f.started < len(f.targets):
+		if next.place = f.started; f.started < f.own {
+			next.place = (f.start + f.started) % f.own
+		}
+		next.node = r.node(f.targets[next.place])
+		f.started, f.running = f.started+1, append(f.running, next)
+		return next, true
+	case len(f.resting) > 0 && len(f.running) > 0:
+		next, f.resting = f.resting[0], f.resting[1:]
+		next.again = true
+		return next, true
+	}
+	return next, false
+}
+
+func (f *field) mayHedge() bool {
+	if !slices.ContainsFunc(f.running, func(a runner) bool { return a.node.frames.Receiving() }) {
+		return true
+	}
+	if time.Since(f.began) < f.patience {
+		return false
+	}
+	f.began, f.patience = time.Now(), 2*f.patience
+	return true
+}
+
+// settles notes an attempt's end, and reports whether that is the race's answer.
+func (f *field) settles(r *Reader, a runner, err error) bool {
+	switch {
+	case refusal(err) && f.refused == nil && !r.seated(a.node):
+		f.refused = err
+	case settled(err):
+		return true
+	case !a.again:
+		f.failures = append(f.failures, err)
+	}
+	f.running = slices.DeleteFunc(f.running, func(other runner) bool { return other == a })
+	if pruned := errors.Is(err, ErrPruned); !pruned && passing(err) || errors.Is(err, ErrUnproved) {
+		f.resting = append(f.resting, a)
+	} else if f.reserve != nil && (pruned || refusal(err)) {
+		f.targets, f.reserve = slices.Concat(f.targets, f.reserve()), nil
+	}
+	return false
+}
+
+// failure is the error of a race that nobody has settled. The refusal of the only node listed stands.
+func (f *field) failure() error {
+	switch {
+	case f.refused == nil:
+		return errors.Join(f.failures...)
+	case f.own == 1:
+		return f.refused
+	}
+	return errors.Join(append(f.failures, fmt.Errorf("%w: no other node confirms this: %s", ErrUnavailable, f.refused.Error()))...)
+}

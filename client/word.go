@@ -1,0 +1,98 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tally/internal/base/wait"
+	"tally/verify"
+)
+
+// Learners may lie. So an answer that invites paying again, or skipping a payment, is proved or is a seated voter's word.
+
+// askVoters runs a read against the holders of the seats, from the one at start. via, if set, is a node that may know of newer seats.
+func askVoters[T any](ctx context.Context, r *Reader, via *node, start int, read reading[T]) (T, error) {
+	if via != nil {
+		asking, cancel := context.WithTimeout(ctx, pingInterval)
+		_ = r.learnHandovers(asking, via.log) // The seats that this process knows of may all have changed hands.
+		cancel()
+	}
+	for {
+		epoch := r.trust.epoch()
+		value, _, err := race(ctx, r, course{targets: r.voters(), start: start}, func(ctx context.Context, n *node) (none T, _ error) {
+			value, err := read(ctx, n)
+			if !r.seated(n) { // Its own answer may have shown that.
+				return none, fmt.Errorf("%w: %w", ErrUnavailable, errReplaced)
+			}
+			return value, err
+		})
+		if settled(err) || r.trust.epoch() == epoch {
+			return value, err
+		}
+	}
+}
+
+// hearsay is an [ErrNotFound] or [ErrForgotten] that nothing proves.
+type hearsay struct {
+	error
+	from  *node
+	final bool // the node says that the id never will be in the log
+}
+
+func (h hearsay) Unwrap() error { return h.error }
+
+func (h hearsay) Error() string { return fmt.Sprintf("%v, on the word of %s", h.error, h.from.address) }
+
+// vouched is the error once a seated voter has given it behind a barrier.
+func (h hearsay) vouched() error {
+	if h.final {
+		return fmt.Errorf("%w; %w: it never will be", h.error, ErrExpired)
+	}
+	return h.error
+}
+
+// confirmPatience is how long a read that has a node's word waits for a voter's.
+const confirmPatience = 6 * time.Second
+
+// confirmAbsence puts a read to the voters, behind a barrier. If none answers, the first node's word stands as such, and is not final.
+func confirmAbsence[T any](ctx context.Context, r *Reader, value T, word hearsay, behindBarrier reading[T]) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, confirmPatience)
+	defer cancel()
+	confirmed, err := askVoters(ctx, r, word.from, r.anySeat, behindBarrier)
+	if again, absent := errors.AsType[hearsay](err); absent {
+		return confirmed, again.vouched()
+	}
+	if !settled(err) {
+		return value, fmt.Errorf("%w, which no voter has confirmed", word)
+	}
+	return confirmed, err
+}
+
+// confirmResult holds the result that a node has given to a state hash or, while there is none, to a voter's word.
+func (r *Reader) confirmResult(ctx context.Context, n *node, record Record) error {
+	if record.State != nil || record.Entry.Kind != verify.KindCommand || r.seated(n) {
+		return nil
+	}
+	index := record.Index
+	sources := []func(context.Context) (Found, error){
+		func(ctx context.Context) (Found, error) { return r.proveResultAt(ctx, n, index, false) },
+		func(ctx context.Context) (Found, error) {
+			return askVoters(ctx, r, n, r.anySeat, func(ctx context.Context, voter *node) (Found, error) {
+				return r.entryAt(ctx, voter, index, false, Freshness{MinIndex: index + 1})
+			})
+		},
+		func(ctx context.Context) (Found, error) { return r.awaitResultAt(ctx, n, index, false, func(error) {}) },
+	}
+	known, err := wait.Hedge(ctx, len(sources), readHedgeDelay, func(err error) bool { return err == nil },
+		func(ctx context.Context, i int) (Found, error) { return sources[i](ctx) })
+	switch {
+	case err != nil:
+		return fmt.Errorf("%w: entry %d is saved, but neither a state hash nor a voter confirms its result: %s", ErrUnavailable, index, err.Error())
+	case !bytes.Equal(known.Result, record.Result):
+		return unverified(fmt.Errorf("the result of entry %d is not the true one", index))
+	}
+	return nil
+}
