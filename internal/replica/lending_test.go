@@ -240,14 +240,22 @@ func TestTheLentSnapshotOutlastsAStartThatDoesNotKnowTheArchiveYet(t *testing.T)
 }
 
 func TestAFullDiskIsFreedUpToASnapshotInTheUnfinishedPack(t *testing.T) {
+	checkFullDiskIsFreed(t, true)
+}
+
+func TestAFullDiskIsFreedBeforeTheFirstSnapshot(t *testing.T) { checkFullDiskIsFreed(t, false) }
+
+func checkFullDiskIsFreed(t *testing.T, withSnapshot bool) {
 	w, objects := newWorld(t), newGated(t)
 	w.voters()
 	n := w.add("learner")
 	w.openAccounts(2)
 	w.log.Fill(2 * pack)
 	w.agree(n)
-	n.restart(func() { snapshotOften(n) })
-	w.snapshot(n)
+	if withSnapshot {
+		n.restart(func() { snapshotOften(n) })
+		w.snapshot(n)
+	}
 	live := n.fs
 	n.kill()
 	n.fs = live // Its clean close has left a checkpoint there.
@@ -262,4 +270,7 @@ func TestAFullDiskIsFreedUpToASnapshotInTheUnfinishedPack(t *testing.T) {
 			t.Fatalf("nothing is freed: %+v", n.Store().Status())
 		}
 	}
+	n.fs.SetCapacity(1 << 40)
+	n.restart()
+	n.checkLedger()
 }

@@ -1,10 +1,13 @@
 # disks-2: turning retention on freed nothing on full disks
 
-Partly fixed: by reading, a disk that fills before its first snapshot, or whose only snapshot lies in the last unfinished pack, still needs room for one snapshot or one pack before retention frees it.
+**Found by** a model tester of disks, retention and the archive.
 
-- **Found by** a model tester of disks and their faults.
-- **How it showed.** Three full voters were restarted with an archive. They archived up to just short of their snapshot, and stayed full.
-- **Cause.** The archive takes only packs below the newest agreed hash, and after a start that was the snapshot's, as in [design-1](design-1.md).
-- **Fix.** That of design-1.
-- **Test.** `TestARestartWithNoQuorumProvesTheNewestStateOfItsLog` in `internal/replica`.
-- **Cost.** As for design-1.
+**How it showed.** The archive stopped just short of the only snapshot, and the log stayed stopped.
+
+**Cause.** A node pruned only up to a snapshot that the archive had passed, and a replay ended short of the newest agreed state.
+
+**Fix.** A replay now ends at the newest agreed state, as in [design-1](design-1.md). A full node with no snapshot to lend prunes up to its newest. With none at all it prunes what the archive has, which it can replay from there, and writes one as soon as there is room.
+
+**Test.** `TestARestartWithNoQuorumProvesTheNewestStateOfItsLog`, `TestAFullDiskIsFreedUpToASnapshotInTheUnfinishedPack`, `TestAFullDiskIsFreedBeforeTheFirstSnapshot` in `internal/replica`.
+
+**Cost.** Such a node lends nothing until the log has run on to the end of that pack.

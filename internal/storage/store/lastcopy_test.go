@@ -149,7 +149,12 @@ func TestASnapshotSetsTheOldLogAsideUntilTheArchiveHasIt(t *testing.T) {
 			} else {
 				h.check(t, kept, 0)
 			}
+			use := s.archiveUse()
+			s.UseArchive(ArchiveUse{Archive: o.Archive, Known: true}) // as at a start
 			testkit.Must(t, errors.Join(os.Rename(objects.dir+"/away", part), retainAWhile(s)))
+			logtest.Must(fsys.List(aside))
+			s.UseArchive(use)
+			testkit.Must(t, retainAWhile(s))
 			if left := len(logtest.Must(fsys.List(filepath.Dir(aside)))) > 0; left != (o.Retain == 0) {
 				t.Fatalf("%s: the old log is still there: %v", role, left)
 			}

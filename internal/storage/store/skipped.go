@@ -168,7 +168,8 @@ type readBack struct {
 // dropSkipped takes a step towards deleting the oldest skipped log.
 func (s *Store) dropSkipped(use ArchiveUse) (more bool, err error) {
 	skips, err := s.skips()
-	i := slices.IndexFunc(skips, func(k skip) bool { return k.moved && k.end.Size() <= s.archivedSize() })
+	// A voter too goes by the log at first, until it has its state. It then has no finding, and so deletes nothing on a listing alone.
+	i := slices.IndexFunc(skips, func(k skip) bool { return k.moved && (use.Keep || k.end.Size() <= use.Checked) })
 	if i < 0 {
 		return false, err
 	}
