@@ -22,6 +22,9 @@ func (c voterControl) Swap(ctx context.Context, request *tallyv1.SwapRequest) (u
 	if err != nil {
 		return 0, err
 	}
+	if err := c.api.Vouch(ctx); err != nil {
+		return 0, err
+	}
 	c.Logger.Info("asked to swap a seat", "by", pki.IdentityFrom(ctx).Name, "seat", swap.Seat, "to", swap.Identity)
 	index, err := c.voter.Swap(ctx, swap)
 	return index, refusal(ctx, err)
@@ -61,6 +64,9 @@ func refusal(ctx context.Context, err error) error {
 }
 
 func (c voterControl) Move(ctx context.Context) error {
+	if err := c.api.Vouch(ctx); err != nil {
+		return err
+	}
 	c.Logger.Info("asked to list this voter's address", "by", pki.IdentityFrom(ctx).Name, "address", c.Settings.Address)
 	return refusal(ctx, c.voter.Move())
 }

@@ -42,6 +42,9 @@ func (s stateService) admit(ctx context.Context, roles pki.Roles) error {
 	if roles == pki.Admin && s.voter == nil {
 		return connect.NewError(connect.CodeFailedPrecondition, "this node is a learner; ask a voter")
 	}
+	if roles == pki.Admin {
+		return s.api.Vouch(ctx)
+	}
 	return nil
 }
 

@@ -24,7 +24,7 @@ func sealAndReport(t *testing.T, entries []verify.Entry, sums []uint64, harm fun
 	t.Helper()
 	v := &Voter{}
 	v.intake.set(nil, 0)
-	testkit.Must(t, v.SubmitSummed(entries, sums, func(o []Outcome) { outcomes = o }))
+	testkit.Must(t, v.SubmitSummed(entries, sums, nil, func(o []Outcome) { outcomes = o }))
 	raw, sums, p := v.intake.take()
 	harm(raw)
 	b := sealed{parcel: p}

@@ -38,6 +38,9 @@ type Answer func(first uint64, outcomes []voter.Outcome)
 
 // Stream is one caller's sequence of commands. Only one goroutine at a time may pass them.
 type Stream struct {
+	// Vet, if it is set before the first command, says why the caller may no longer submit. It must not block.
+	Vet func() error
+
 	queue   *Queue
 	name    string
 	answer  Answer

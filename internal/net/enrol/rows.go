@@ -60,6 +60,7 @@ type Holder struct {
 	Address string   `json:"address,omitempty"`
 	Hosts   []string `json:"hosts,omitempty"`
 	// Start is the NotBefore, in Unix seconds, of the certificate that the invitation or the folder gives.
+	// It is zero while the folder has only reserved the name.
 	Start int64 `json:"start,omitempty"`
 	// Token is the public half of an invitation.
 	Token        []byte        `json:"token,omitempty"`
@@ -76,6 +77,8 @@ type Key struct {
 	End         int64  `json:"end"`
 	// Generation is that of the issuing CA of its newest certificate.
 	Generation int `json:"generation"`
+	// Root is the number of the root whose certificate got the key listed. It is zero for a token's, and if an earlier release listed it.
+	Root int `json:"root,omitempty"`
 }
 
 // ParseHolder reads a row. One that is empty, or of a later version, lists nothing.
@@ -92,6 +95,9 @@ func (h Holder) Encode() []byte {
 	encoded, _ := json.Marshal(h) // it holds only plain values
 	return encoded
 }
+
+// IsReserved reports whether the operator's folder has asked for the name, and has not said that it issued it.
+func (h Holder) IsReserved() bool { return len(h.Token) == 0 && len(h.Keys) == 0 && h.Start == 0 }
 
 // NewestStart is the latest NotBefore among the holder's certificates.
 func (h Holder) NewestStart() time.Time {

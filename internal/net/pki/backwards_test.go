@@ -1,8 +1,10 @@
 package pki
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	testkit "tally/internal/testing/kit"
@@ -102,4 +104,41 @@ func TestAnAuthorityFromBeforeARotationIsRefused(t *testing.T) {
 	testkit.Must(f, f.BeginRotation())
 	putBack()
 	testkit.WantMessage(f, f.reopen(), "Use the newest copy")
+}
+
+func TestAnotherClustersCAFileRevokesNobody(t *testing.T) {
+	f, dir := newFixture(t), t.TempDir()
+	authority, err := CreateAuthority(dir, "two")
+	testkit.Must(t, err)
+	t.Cleanup(authority.Close)
+	other := fixture{t, authority, filepath.Join(dir, CAFile)}
+	node, alice, stranger := f.load("node"), f.load("alice"), other.load("stranger")
+	for _, name := range []string{"node", "alice"} {
+		other.issue(name, 0)
+		other.revoke(name)
+	}
+	own, ownErr := os.ReadFile(f.ca)
+	foreign, foreignErr := os.ReadFile(other.ca)
+	testkit.Must(t, errors.Join(ownErr, foreignErr))
+	for _, file := range [][]byte{foreign, slices.Concat(own, foreign)} {
+		testkit.Must(t, os.WriteFile(f.ca, file, 0o600))
+		testkit.WantMessage(f, node.Reload(), "another cluster")
+		testkit.Must(f, f.accepts(node, alice))
+		testkit.WantMessage(f, f.accepts(node, stranger), "another cluster")
+	}
+
+	// Nor does what was kept in a folder that served the other cluster.
+	testkit.Must(t, errors.Join(os.WriteFile(f.ca, own, 0o600), stranger.Reload(), stranger.Keep(), node.KeepIn(dir)))
+	testkit.Must(f, f.accepts(node, alice))
+}
+
+func TestARevokedSerialNumberOutlastsItsCA(t *testing.T) {
+	f := newFixture(t)
+	node := f.load("node")
+	f.issue("alice", 0)
+	f.revoke("alice")
+	testkit.Must(f, errors.Join(node.Reload(), f.BeginRotation()))
+	f.issue("node", 0)
+	testkit.Must(f, f.FinishRotation())
+	testkit.Must(f, node.Reload())
 }

@@ -113,6 +113,19 @@ func WithIdentity(ctx context.Context, id Identity) context.Context {
 	return context.WithValue(ctx, identityKey{}, id)
 }
 
+type certificateKey struct{}
+
+// WithCertificate adds the certificate that the caller has shown, so that it can be checked again later.
+func WithCertificate(ctx context.Context, certificate *x509.Certificate) context.Context {
+	return context.WithValue(ctx, certificateKey{}, certificate)
+}
+
+// CertificateFrom returns what WithCertificate was given, or nil for a call that came over no connection.
+func CertificateFrom(ctx context.Context) *x509.Certificate {
+	certificate, _ := ctx.Value(certificateKey{}).(*x509.Certificate)
+	return certificate
+}
+
 // IdentityFrom returns the authenticated caller of a request. With none, it returns an identity with no role.
 func IdentityFrom(ctx context.Context) Identity {
 	id, _ := ctx.Value(identityKey{}).(Identity)

@@ -1,9 +1,11 @@
 package pki
 
 import (
+	"context"
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -76,21 +78,48 @@ func (j *judge) checkStanding(certificate *x509.Certificate, now time.Time) erro
 		return err
 	}
 	clock := now.UTC().Format(time.RFC3339)
+	if err := j.Revoked.Check(certificate); err != nil {
+		return err
+	}
 	switch {
-	case j.Revoked.Covers(certificate):
-		return fmt.Errorf("the certificate of %s (serial %s) is %w", id.Name, Serial(certificate), ErrRevoked)
 	case now.After(certificate.NotAfter):
-		remedy := "renew it with: tally credentials renew "
-		if Generation(certificate) > 0 {
-			remedy = "revoke it, and join again after: tally credentials invite "
-		}
-		return fmt.Errorf("the certificate of %s expired on %s, and this host's clock says %s; if that is right, %s%[1]s",
-			id.Name, certificate.NotAfter.UTC().Format(time.RFC3339), clock, remedy)
+		return fmt.Errorf("the certificate of %s expired on %s, and this host's clock says %s; if that is right, %s",
+			id.Name, certificate.NotAfter.UTC().Format(time.RFC3339), clock, AfterExpiry(certificate))
 	case now.Before(certificate.NotBefore):
 		return fmt.Errorf("this host's clock says %s, over a day before the certificate of %s was issued (%s); set the clock of this host, or of the one that issued it",
 			clock, id.Name, certificate.NotBefore.Add(backdate).UTC().Format(time.RFC3339))
 	}
 	return nil
+}
+
+// AfterExpiry says how the holder of an expired certificate gets another. A voter's way needs no log, which may need that voter.
+func AfterExpiry(certificate *x509.Certificate) string {
+	id, _ := IdentityOf(certificate) // the callers have checked it
+	switch {
+	case Generation(certificate) == 0:
+		return "renew it with: tally credentials renew " + id.Name
+	case id.Roles.Has(Voter):
+		return "copy a new credential.pem here after: tally credentials issue " + id.Name + " --role voter --address HOST:PORT --same-holder --dir FOLDER"
+	}
+	return "revoke it, and join again after: tally credentials invite " + id.Name
+}
+
+// Retired reports whether a certificate comes from a root that t has left behind. It checks no signature.
+func (t Trust) Retired(certificate *x509.Certificate) bool {
+	root := RootOf(certificate)
+	return root > 0 && len(t.Authorities) > 0 && root < number(slices.MinFunc(t.Authorities, byNumber))
+}
+
+// CheckCaller checks again a caller that passed its handshake under older trust.
+func (t Trust) CheckCaller(ctx context.Context) error {
+	certificate := CertificateFrom(ctx)
+	switch {
+	case certificate == nil:
+		return nil
+	case t.Retired(certificate):
+		return fmt.Errorf("the certificate of %s comes from %q, which is retired", certificate.Subject.CommonName, describeIssuer(certificate))
+	}
+	return t.Revoked.Check(certificate)
 }
 
 func describeIssuer(certificate *x509.Certificate) string {

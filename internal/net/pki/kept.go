@@ -18,7 +18,7 @@ import (
 )
 
 // KeptFile holds what a holder has learned, so that an older CA file undoes none of it after a restart.
-// A node keeps it in its data folder, and a user beside the CA file.
+// It lies beside the CA file. A node also keeps it in its data folder, so that the loss of either copy undoes nothing.
 const KeptFile = "trust.json"
 
 // ErrKeptDamaged marks a kept file that was set aside.
@@ -37,7 +37,7 @@ func (k keptForm) digest() string { return k.Trust.Digest() + k.Logged.Digest() 
 func (c *Credentials) KeepIn(dir string) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.keptPath, c.keptDigest = filepath.Join(dir, KeptFile), ""
+	c.keptPath = filepath.Join(dir, KeptFile)
 	err := c.recall()
 	c.reload()
 	return err
@@ -55,7 +55,9 @@ func (c *Credentials) recall() error {
 	if json.Unmarshal(data, &kept) != nil || kept.digest() != kept.Digest {
 		return errors.Join(fmt.Errorf("%s %w", c.keptPath, ErrKeptDamaged), os.Rename(c.keptPath, c.keptPath+".damaged"))
 	}
-	c.keptDigest = kept.Digest
+	if len(kept.Trust.Authorities) > 0 && kept.Trust.Lineage() != c.current.judge.Lineage() {
+		return nil // the folder has served another cluster, and the next Keep replaces the file
+	}
 	c.current = c.current.with(kept.Trust.Then(c.current.judge.Trust), kept.Logged.Then(c.current.logged))
 	return nil
 }
@@ -84,15 +86,28 @@ func (c *Credentials) Keep() error {
 	kept.Digest = kept.digest()
 	if kept.Digest != c.keptDigest {
 		data, err := json.Marshal(kept)
-		if err == nil {
-			err = atomicfile.Write(c.keptPath, data, 0o644)
-		}
 		if err != nil {
+			return err
+		}
+		if beside := c.besideCA(); beside != c.keptPath {
+			_ = writeChanged(beside, data) // that folder may be read-only
+		}
+		if err := writeChanged(c.keptPath, data); err != nil {
 			return fmt.Errorf("keeping the revocations for the next start: %w", err)
 		}
 		c.keptDigest = kept.Digest
 	}
 	return c.updateCAFile()
+}
+
+func (c *Credentials) besideCA() string { return filepath.Join(filepath.Dir(c.caPath), KeptFile) }
+
+// writeChanged writes a public file, unless it holds that already.
+func writeChanged(path string, data []byte) error {
+	if before, _ := os.ReadFile(path); bytes.Equal(before, data) {
+		return nil
+	}
+	return atomicfile.Write(path, data, 0o644)
 }
 
 func (c *Credentials) updateCAFile() error {

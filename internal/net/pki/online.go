@@ -96,6 +96,17 @@ func (t Trust) Generation() int {
 	return number(slices.MaxFunc(t.Issuers, byNumber))
 }
 
+// Recent returns the issuing CAs of the last few generations.
+func (t Trust) Recent(generations int) []*x509.Certificate {
+	oldest := t.Generation() - generations + 1
+	return slices.DeleteFunc(slices.Clone(t.Issuers), func(issuer *x509.Certificate) bool { return number(issuer) < oldest })
+}
+
+// Finished returns the CAs that are left once a rotation is finished.
+func (t Trust) Finished() Trust {
+	return Trust{Authorities: []*x509.Certificate{slices.MaxFunc(t.Authorities, byNumber)}, Issuers: t.Recent(1)}
+}
+
 // IsNewest reports whether an issuing CA is of the newest generation.
 func (t Trust) IsNewest(issuer *x509.Certificate) bool { return number(issuer) == t.Generation() }
 
@@ -109,7 +120,12 @@ const renewAhead = 120 * 24 * time.Hour
 
 // IsLasting reports whether renewals extend a certificate. One that was issued for less than the usual
 // lifetime ends when its issuer said.
-func IsLasting(start, end time.Time) bool { return end.Sub(start) >= DefaultLifetime }
+func IsLasting(start, end time.Time) bool { return end.After(LatestShortEnd(start)) }
+
+// LatestShortEnd is the last end at which a certificate is not lasting. The slack is for the seconds that issuing takes.
+func LatestShortEnd(start time.Time) time.Time {
+	return IssuedAt(start).Add(DefaultLifetime - 10*time.Minute)
+}
 
 // Due reports whether a holder should ask for a renewal: the cluster issues online, and the certificate
 // nears its end or comes from a CA that is on its way out.

@@ -12,6 +12,8 @@ import (
 	"hash"
 	"io"
 	"os"
+	"slices"
+	"strings"
 )
 
 const (
@@ -56,10 +58,11 @@ func ReadCAFile(path string) (Trust, error) {
 func parseCAFile(data []byte) (trust Trust, digest string, err error) {
 	trust.Revoked = Revocations{}
 	hash := sha256.New()
+	var lists []*x509.RevocationList
 	// pem.Decode skips a damaged block in silence, which here could drop a revocation list.
 	blocks := bytes.Count(data, []byte("-----BEGIN"))
 	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
-		if err := trust.addBlock(block); err != nil {
+		if err := trust.addBlock(block, &lists); err != nil {
 			return Trust{}, "", err
 		}
 		hash.Write(block.Bytes)
@@ -71,12 +74,32 @@ func parseCAFile(data []byte) (trust Trust, digest string, err error) {
 	if len(trust.Authorities) == 0 {
 		return Trust{}, "", errors.New("it holds no PEM certificate; use the ca.pem that tally init wrote")
 	}
+	if err := trust.checkWhole(lists); err != nil {
+		return Trust{}, "", err
+	}
 	return trust, shortDigest(hash), nil
+}
+
+// checkWhole refuses a file that mixes clusters, or has a list that its CA did not sign. The list of a retired CA outlasts it.
+func (t Trust) checkWhole(lists []*x509.RevocationList) error {
+	mixed := slices.ContainsFunc(t.all(), func(authority *x509.Certificate) bool { return lineage(authority) != t.Lineage() })
+	for _, list := range lists {
+		mixed = mixed || strings.Join(list.Issuer.Organization, ",") != t.Lineage()
+		for _, root := range t.Authorities {
+			if bytes.Equal(root.SubjectKeyId, list.AuthorityKeyId) && list.CheckSignatureFrom(root) != nil {
+				return errors.New("a revocation list is damaged, since its CA has not signed it; copy the file again")
+			}
+		}
+	}
+	if mixed {
+		return errors.New("a part of it belongs to another cluster")
+	}
+	return nil
 }
 
 func shortDigest(h hash.Hash) string { return hex.EncodeToString(h.Sum(nil)[:6]) }
 
-func (t *Trust) addBlock(block *pem.Block) error {
+func (t *Trust) addBlock(block *pem.Block, lists *[]*x509.RevocationList) error {
 	switch block.Type {
 	case blockCertificate:
 		return t.addAuthority(block.Bytes)
@@ -85,6 +108,7 @@ func (t *Trust) addBlock(block *pem.Block) error {
 		if err != nil {
 			return err
 		}
+		*lists = append(*lists, list)
 		for _, entry := range list.RevokedCertificateEntries {
 			t.Revoked.add(entry.SerialNumber.Text(16), entry.RevocationTime.Unix())
 		}

@@ -1,14 +1,12 @@
 package pki
 
 import (
-	"bytes"
 	"crypto/rand"
 	"crypto/x509"
 	"encoding/json"
 	"fmt"
 	"maps"
 	"math/big"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -31,12 +29,28 @@ func (a *Authority) CatchUp(caPath string) error {
 	if !slices.EqualFunc(later(own.Authorities, file.Authorities), own.Authorities, (*x509.Certificate).Equal) {
 		return fmt.Errorf("%s is older than %s: the CA has been rotated since. Use the newest copy of %[1]s", AuthorityFile, caPath)
 	}
-	a.Absorb(file.Revoked)
+	a.takeOver(own, file)
+	return nil
+}
+
+// Learn is CatchUp for the trust that the log holds.
+func (a *Authority) Learn(logged Trust) error {
+	own, err := a.Trust()
+	if err == nil {
+		err = own.CheckCurrent(logged)
+	}
+	if err == nil {
+		a.takeOver(own, logged)
+	}
+	return err
+}
+
+func (a *Authority) takeOver(own, other Trust) {
+	a.Absorb(other.Revoked)
 	a.state.Issuers = nil
-	for _, issuer := range later(own.Issuers, file.Issuers) {
+	for _, issuer := range later(own.Issuers, other.Issuers) {
 		a.state.Issuers = append(a.state.Issuers, issuer.Raw)
 	}
-	return nil
 }
 
 // Absorb adds revocations that were made elsewhere. The next change saves them.
@@ -63,7 +77,7 @@ func (a *Authority) Recognize(certificate *x509.Certificate) {
 	}
 	for _, s := range a.state.Signers {
 		if parent, _, err := s.parse(); err == nil && certificate.CheckSignatureFrom(parent) == nil {
-			issued := Issued{Name: id.Name, Roles: id.Roles.Names(), Hosts: HostsOf(certificate), Serial: Serial(certificate), CA: s.Number, Start: certificate.NotBefore, Expires: certificate.NotAfter}
+			issued := Issued{Name: id.Name, Roles: id.Roles.Names(), Hosts: HostsOf(certificate), Serial: Serial(certificate), CA: s.Number, Start: certificate.NotBefore, Expires: certificate.NotAfter, Fingerprint: Fingerprint(certificate)}
 			if a.state.Revoked.Covers(certificate) {
 				issued.Revoked = time.Now().UTC().Truncate(time.Second)
 			}
@@ -121,11 +135,8 @@ func (a *Authority) Publish() error {
 	if err != nil {
 		return err
 	}
-	plain := filepath.Join(a.dir, CertificatesFile)
-	if before, _ := os.ReadFile(plain); !bytes.Equal(before, trust.CertificatesPEM()) {
-		if err := atomicfile.Write(plain, trust.CertificatesPEM(), 0o644); err != nil {
-			return err
-		}
+	if err := writeChanged(filepath.Join(a.dir, CertificatesFile), trust.CertificatesPEM()); err != nil {
+		return err
 	}
 	// Signatures are random, so rewriting an unchanged list would make every copy of the file look stale.
 	path := filepath.Join(a.dir, CAFile)

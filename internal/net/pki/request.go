@@ -20,6 +20,8 @@ type Request struct {
 	// A node's certificate always covers the loopback names too.
 	Hosts    []string
 	Lifetime time.Duration // zero means DefaultLifetime
+	// Start, unless zero, is that of the certificate which this one renews. Any revocation of the name then covers both.
+	Start time.Time
 }
 
 func (r Request) template() (*x509.Certificate, error) {

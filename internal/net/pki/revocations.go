@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"maps"
 	"math/big"
 	"time"
@@ -32,7 +33,15 @@ func (r Revocations) RevokeName(name string, until time.Time) Revocations {
 	return r.With(Revocations{nameSerial(name): r.StartFor(name, until).Add(backdate).Unix()})
 }
 
-// NameWasRevoked reports whether a name has ever been revoked as a whole.
+// onlyUsed is the time of a name's revocation that covers no certificate.
+const onlyUsed = 1
+
+// MarkUsed returns r with a name marked as one that has had a holder. That revokes nothing.
+func (r Revocations) MarkUsed(name string) Revocations {
+	return r.With(Revocations{nameSerial(name): onlyUsed})
+}
+
+// NameWasRevoked reports whether a name has ever been revoked as a whole, or marked as used.
 func (r Revocations) NameWasRevoked(name string) bool { return r[nameSerial(name)] != 0 }
 
 // IssuedAt is when a certificate with this start was first issued.
@@ -56,10 +65,18 @@ func (r Revocations) Covers(certificate *x509.Certificate) bool {
 	return bySerial || r.CoversName(certificate.Subject.CommonName, certificate.NotBefore)
 }
 
+// Check returns an error that matches [ErrRevoked] if a certificate is revoked.
+func (r Revocations) Check(certificate *x509.Certificate) error {
+	if r.Covers(certificate) {
+		return fmt.Errorf("the certificate of %s (serial %s) is %w", certificate.Subject.CommonName, Serial(certificate), ErrRevoked)
+	}
+	return nil
+}
+
 // CoversName reports whether a revocation of a whole name covers its certificates of this NotBefore.
 func (r Revocations) CoversName(name string, start time.Time) bool {
-	until, revoked := r[nameSerial(name)]
-	return revoked && IssuedAt(start).Unix() <= until
+	until := r[nameSerial(name)]
+	return until > onlyUsed && IssuedAt(start).Unix() <= until
 }
 
 // StartFor returns the NotBefore of a new certificate, late enough that no earlier revocation of its name covers it.

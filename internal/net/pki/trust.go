@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -65,6 +66,27 @@ func number(authority *x509.Certificate) (n int) {
 	}
 	_, _ = fmt.Sscanf(authority.Subject.CommonName, rootName, &n)
 	return n
+}
+
+// RootOf is the number of the root that signed a certificate, or zero if an issuing CA did.
+func RootOf(certificate *x509.Certificate) (n int) {
+	if Generation(certificate) == 0 {
+		_, _ = fmt.Sscanf(certificate.Issuer.CommonName, rootName, &n)
+	}
+	return n
+}
+
+// ErrOldCopy marks an operator's folder that has missed a rotation.
+var ErrOldCopy = errors.New(AuthorityFile + " is an old copy")
+
+// CheckCurrent fails if the log trusts a root that t, an operator's folder, neither holds nor has retired.
+func (t Trust) CheckCurrent(logged Trust) error {
+	for _, root := range logged.Authorities {
+		if !slices.ContainsFunc(t.Authorities, root.Equal) && !t.Retired(root) {
+			return fmt.Errorf("%w: the cluster trusts a %q whose key it lacks; use the newest copy of the operator's folder", ErrOldCopy, root.Subject.CommonName)
+		}
+	}
+	return nil
 }
 
 // Then returns the trust of somebody who held t and is now given next, which may be older. Revocations add

@@ -70,6 +70,13 @@ func (l *link) handshake(ctx context.Context, secure *tls.Conn) (err error) {
 	return err
 }
 
+func (l *link) actFor(ctx context.Context) context.Context {
+	return pki.WithCertificate(pki.WithIdentity(ctx, l.peer), l.certificate.Load())
+}
+
+// Caller returns a context that acts for the far end.
+func (c *Conn) Caller() context.Context { return c.stream.link.actFor(context.Background()) }
+
 func (l *link) Read(p []byte) (int, error) {
 	n, err := l.Conn.Read(p)
 	l.transport.received.Add(uint64(n))

@@ -55,7 +55,7 @@ func TestAClientTakesAListedServerWhoseIssuerIsRevoked(t *testing.T) {
 		n.Stop()
 	}
 	certificate := logtest.Must(pki.ReadCertificate(filepath.Join(survivor.Dir, config.CredentialFile)))
-	c.atBank("revoke", certificate.Issuer.CommonName, "--timeout", "1s")
+	c.MustFail(exitUnavailable, []string{"credentials", "--dir", c.bank, "revoke", certificate.Issuer.CommonName, "--timeout", "1s"}, "NOT logged")
 	file := logtest.Must(os.ReadFile(filepath.Join(c.bank, pki.CAFile)))
 	testkit.Must(t, os.WriteFile(filepath.Join(c.UserDir("admin"), pki.CAFile), file, 0o600))
 	if _, err := c.Client("admin", survivor).Certificate(c.Context(), client.Freshness{}); err != nil {

@@ -41,6 +41,7 @@ type Service struct {
 	Config
 	credentials *pki.Credentials
 	issuerFiles sync.Mutex
+	unlogged    sync.Map // of fingerprint to *x509.Certificate
 }
 
 // New puts in force what the node's log says so far.
@@ -79,6 +80,7 @@ func (s *Service) Run(ctx context.Context) error {
 	defer renewing.Wait()
 	renewing.Go(func() { s.keepRenewed(ctx) })
 	renewing.Go(func() { s.keepAheadOfTheLog(ctx) })
+	renewing.Go(func() { s.keepLoggingRenewals(ctx) })
 	for facts := range s.Replica.WatchFacts(ctx, verify.FactTrust) {
 		s.learn(facts)
 	}
@@ -105,7 +107,7 @@ func (s *Service) keepRenewed(ctx context.Context) {
 	for pause := renewalPause; wait.Sleep(ctx, pause/2+rand.N(pause)); {
 		before := s.credentials.Certificate()
 		s.Keeper.Follow(s.Replica.Trust().History().Membership())
-		if !s.credentials.Trust().Due(before, time.Now()) {
+		if !s.Keeper.Due() {
 			pause = renewalPause
 			continue
 		}

@@ -19,7 +19,7 @@ import (
 	"tally/internal/testing/kit/testcluster"
 )
 
-const exitFailed, exitUsage, exitUnhealthy = 1, 2, 6
+const exitFailed, exitUsage, exitUnavailable, exitNotFound, exitUnhealthy = 1, 2, 3, 4, 6
 
 // cluster is one whose operator's folder is apart from every folder in use, so no file reaches anybody.
 type cluster struct {
@@ -29,12 +29,18 @@ type cluster struct {
 }
 
 func start(t *testing.T) cluster {
+	c := startPlain(t)
+	c.atBank("delegate")
+	return c
+}
+
+// startPlain is start for a cluster whose voters issue no certificates.
+func startPlain(t *testing.T) cluster {
 	t.Parallel()
 	c := cluster{testcluster.Start(t, testcluster.Options{}), t, t.TempDir()}
 	for _, file := range []string{pki.AuthorityFile, pki.CAFile, pki.CertificatesFile, config.GenesisFile} {
 		testkit.Must(t, os.Rename(filepath.Join(c.Dir, file), filepath.Join(c.bank, file)))
 	}
-	c.atBank("delegate")
 	return c
 }
 
@@ -205,9 +211,7 @@ func TestTheCAFileRevokesAnEnrolledNameWhileTheLogIsStopped(t *testing.T) {
 	})
 	c.Voters[1].Stop()
 	c.Voters[2].Stop()
-	if out := c.atBank("revoke", "alice", "--timeout", "2s"); !strings.Contains(out, "NOT logged") {
-		t.Errorf("got %s", out)
-	}
+	c.MustFail(exitUnavailable, []string{"credentials", "--dir", c.bank, "revoke", "alice", "--timeout", "2s"}, "NOT logged")
 	file, err := os.ReadFile(filepath.Join(c.bank, pki.CAFile))
 	testkit.Must(t, errors.Join(err, os.WriteFile(filepath.Join(a.Dir, pki.CAFile), file, 0o600)))
 	c.awaitRefusedBy(alice, a)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -9,7 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tally/internal/api/gen/tallyv1"
 	"tally/internal/net/pki"
+	"tally/internal/node/config"
+	"tally/internal/ops/operator"
 	"tally/internal/ops/site"
 )
 
@@ -54,10 +58,7 @@ func (a *app) issueCommand() *cobra.Command {
 			if holder.Roles, err = pki.ParseRoles(roles...); err != nil {
 				return withExit(exitUsage, err)
 			}
-			if err := a.reserve(ctx, s, dir, holder); err != nil {
-				return err
-			}
-			folder, err := s.Issue(holder)
+			folder, err := a.issue(ctx, s, dir, holder)
 			if err != nil {
 				return err
 			}
@@ -69,6 +70,49 @@ func (a *app) issueCommand() *cobra.Command {
 	holderFlags(command, &roles, &holder.Address, &holder.SameHolder)
 	lifetimeFlag(command, &holder.Lifetime)
 	return command
+}
+
+// issue asks the log first, since the folder may be an old copy, and tells it afterwards when the certificate starts.
+func (a *app) issue(ctx context.Context, s *site.Site, dir string, holder site.Holder) (string, error) {
+	if err := config.CheckHolder(holder.Identity, holder.Address); err != nil {
+		return "", err
+	}
+	untold := a.tell(ctx, s, dir)
+	if errors.Is(untold, pki.ErrOldCopy) {
+		return "", untold
+	}
+	if err := s.CheckIssue(holder); err != nil {
+		return "", err
+	}
+	var unreserved error
+	if untold == nil {
+		if unreserved = a.reserve(ctx, s, dir, holder); errors.Is(unreserved, operator.ErrNameTaken) {
+			return "", unreserved
+		}
+	}
+	folder, err := s.Issue(holder)
+	if err != nil {
+		return "", err
+	}
+	if untold == nil {
+		untold = a.tell(ctx, s, dir)
+	}
+	if untold != nil && !errors.Is(untold, operator.ErrCannotLog) || unreserved != nil && delegated(s) {
+		fmt.Fprintf(a.stderr, "The log could not be asked whether %s is in use. Once it runs: tally credentials publish --dir %s\n", plain(holder.Name), plain(dir))
+	}
+	return folder, nil
+}
+
+// reserve keeps the log from inviting a name that the folder is about to issue, and the folder from issuing one that the log knows.
+func (a *app) reserve(ctx context.Context, s *site.Site, dir string, holder site.Holder) error {
+	ctx, cancel := context.WithTimeout(ctx, maxTelling)
+	defer cancel()
+	return a.asFoldersAdmin(ctx, s, dir, func(ctx context.Context, _ connection, cluster *operator.Operator) error {
+		return cluster.AskAVoter(ctx, func(voter operator.Registrar) error {
+			_, err := voter.Invite(ctx, &tallyv1.InviteRequest{Name: holder.Name, Roles: holder.Roles.Names(), Address: holder.Address, SameHolder: holder.SameHolder})
+			return err
+		})
+	})
 }
 
 func holderFlags(command *cobra.Command, roles *[]string, address *string, sameHolder *bool) {
@@ -107,18 +151,30 @@ func printIssued(w io.Writer, list []pki.Issued) {
 func (a *app) renewCommand() *cobra.Command {
 	var lifetime time.Duration
 	var all bool
+	var address string
 	command := &cobra.Command{
 		Use:   "renew NAME... | --all",
 		Short: "Give holders a new key and certificate",
 		Example: `  tally credentials renew a b c --dir bank
-  tally credentials renew --all --dir bank`,
+  tally credentials renew --all --dir bank
+  tally credentials renew branch-2 --address nice.example:7400 --dir bank`,
 		RunE: withSite(func(ctx context.Context, s *site.Site, dir string, names []string) error {
 			if all == (len(names) > 0) || lifetime <= 0 {
 				return usageError("give either names or --all, and a positive lifetime")
 			}
-			// The log may hold a revocation that this folder lacks, and a renewal would undo that.
-			if logged, _ := a.spread(ctx, s, dir); !logged && !a.json {
-				fmt.Fprintln(a.stderr, "The log could not be asked for revocations that were made without this folder. Renew nobody who was revoked so.")
+			if address != "" && (len(names) != 1 || config.CheckAddress(address) != nil) {
+				return usageError("--address takes a HOST:PORT, and the name of one node")
+			}
+			// A holder whom the log has revoked is left out. If the log cannot be asked, that holder's renewal is revoked from its start.
+			untold := a.tell(ctx, s, dir)
+			if errors.Is(untold, pki.ErrOldCopy) {
+				return untold
+			}
+			if address != "" {
+				s.Locate(names[0], address)
+			}
+			if all && delegated(s) {
+				fmt.Fprintln(a.stderr, leftOut)
 			}
 			folders, err := s.Renew(lifetime, names...)
 			if err != nil {
@@ -133,6 +189,10 @@ func (a *app) renewCommand() *cobra.Command {
 		}),
 	}
 	command.Flags().BoolVar(&all, "all", false, "renew every credential that is not revoked")
+	command.Flags().StringVar(&address, "address", "", "HOST:PORT to which one node has moved, for tools that check host names")
 	lifetimeFlag(command, &lifetime)
 	return command
 }
+
+const leftOut = `Holders that joined with a token, or went through a rotation online, are left out: they renew by themselves.
+For such a voter that has expired, run: tally credentials issue NAME --role voter --address HOST:PORT --same-holder`

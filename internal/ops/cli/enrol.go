@@ -150,7 +150,7 @@ func (a *app) join(ctx context.Context, token enrol.Token, folder string, joiner
 func (a *app) holdersCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "holders",
-		Short:   "List the names in the log, with the issuing CA that each has reached",
+		Short:   "List the names and keys in the log, with the issuing CA that each has reached",
 		Example: "  tally credentials holders",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -168,17 +168,23 @@ func (a *app) holdersCommand() *cobra.Command {
 func printHolders(w io.Writer, listing *tallyv1.ListHoldersResponse) {
 	t := newTable(w, "NAME", "ROLES", "STATE", "EXPIRES", "ISSUING CA", "SERIAL")
 	for _, holder := range listing.GetHolders() {
-		expires, ca, serial := "-", "-", "-"
-		if holder.GetExpiresMs() > 0 {
-			expires = time.UnixMilli(holder.GetExpiresMs()).UTC().Format(time.DateOnly)
+		keys := holder.GetKeys()
+		if len(keys) == 0 {
+			keys = []*tallyv1.HolderKey{{Serial: holder.GetSerial(), ExpiresMs: holder.GetExpiresMs(), Generation: holder.GetGeneration()}}
 		}
-		if holder.GetGeneration() > 0 {
-			ca, serial = fmt.Sprint(holder.GetGeneration()), holder.GetSerial()
+		for _, key := range keys {
+			expires, ca, serial := "-", "-", "-"
+			if key.GetExpiresMs() > 0 {
+				expires = time.UnixMilli(key.GetExpiresMs()).UTC().Format(time.DateOnly)
+			}
+			if key.GetGeneration() > 0 {
+				ca, serial = fmt.Sprint(key.GetGeneration()), key.GetSerial()
+			}
+			if key.GetGeneration() > 0 && key.GetGeneration() < listing.GetGeneration() {
+				ca += ", behind"
+			}
+			t.row(holder.GetName(), strings.Join(holder.GetRoles(), ","), holder.GetState(), expires, ca, serial)
 		}
-		if holder.GetGeneration() > 0 && holder.GetGeneration() < listing.GetGeneration() {
-			ca += ", behind"
-		}
-		t.row(holder.GetName(), strings.Join(holder.GetRoles(), ","), holder.GetState(), expires, ca, serial)
 	}
 	t.flush()
 }

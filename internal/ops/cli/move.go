@@ -10,6 +10,7 @@ import (
 
 	"tally/internal/node/config"
 	"tally/internal/ops/operator"
+	"tally/internal/ops/site"
 )
 
 func (a *app) moveCommand() *cobra.Command {
@@ -55,9 +56,15 @@ func (a *app) move(ctx context.Context, seats, addresses []string) error {
 			return orUnavailable(err, exitFailed)
 		}
 	}
+	if path, err := a.findConnection(); err == nil {
+		if err := site.AddVoters(path, addresses); err != nil {
+			fmt.Fprintln(a.stderr, "Add the new address to the connection settings yourself:", plainLines(err.Error()))
+		}
+	}
 	return a.print(done, func(w io.Writer) {
 		for _, m := range done {
 			fmt.Fprintf(w, "Seat %s is listed at %s in epoch %d, and is voting.\n", plain(m.Seat), plain(m.Address), m.Epoch)
 		}
+		fmt.Fprintln(w, "Give users the new address for their connection.json. On another host, a voter that has not enrolled also needs: tally credentials renew NAME")
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"tally/internal/base/wait"
@@ -42,6 +43,7 @@ type Operator struct {
 	voters   []string
 	learners []string
 	enrolled []string // more learners, for a roll call
+	seats    *atomic.Pointer[tallyv1.Membership]
 }
 
 // New returns an operator that starts from the voters in the genesis, and from any other addresses given.
@@ -50,7 +52,7 @@ func New(via *transport.Transport, genesis verify.Genesis, voters, learners []st
 	for _, seat := range genesis.Membership.Seats {
 		voters = append(voters, seat.Address)
 	}
-	return &Operator{genesis: genesis, http: via.HTTPClient(), voters: voters, learners: learners}
+	return &Operator{genesis: genesis, http: via.HTTPClient(), voters: voters, learners: learners, seats: new(atomic.Pointer[tallyv1.Membership])}
 }
 
 // ClusterID is that of the operator's genesis.

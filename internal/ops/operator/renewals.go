@@ -2,8 +2,14 @@ package operator
 
 import (
 	"context"
+	"crypto/x509"
+	"net/http"
+	"slices"
 	"strings"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"tally/internal/net/pki"
 )
@@ -12,7 +18,8 @@ import (
 // Until then they cannot be told from impostors. Whatever still fails afterwards is left to the caller's own calls.
 func (o *Operator) AwaitRenewals(ctx context.Context) {
 	const patience = 15 * time.Second
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	deadline, _ := ctx.Deadline()
+	ctx, cancel := context.WithTimeout(ctx, min(patience, time.Until(deadline)/3))
 	defer cancel()
 	_ = Await(ctx, func() error {
 		for _, a := range o.crawl(ctx, o.voters, seatAddresses) {
@@ -23,4 +30,68 @@ func (o *Operator) AwaitRenewals(ctx context.Context) {
 		}
 		return nil
 	})
+}
+
+// Reliance names the nodes that a change of trust would shut out, by the certificates that they show now.
+type Reliance struct {
+	Seated, Others []string
+	// Silent are the seated voters that could not be asked.
+	Silent []string
+}
+
+// Reliance surveys the cluster for the nodes whose certificates the next trust does not accept.
+func (o *Operator) Reliance(ctx context.Context, next pki.Trust) (r Reliance, _ error) {
+	o.Close() // an open connection shows the certificate that it began with
+	answers := o.crawl(ctx, slices.Concat(o.voters, o.learners), neighbours)
+	best := bestInformed(answers)
+	if best == nil {
+		return r, o.whyNoAnswer(answers)
+	}
+	var mu sync.Mutex
+	shown := map[string]*x509.Certificate{}
+	var asking errgroup.Group
+	asking.SetLimit(parallel)
+	for address, a := range answers {
+		asking.Go(func() error {
+			if a.status == nil {
+				return nil
+			}
+			if certificate := o.certificateAt(ctx, address); certificate != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				shown[certificate.Subject.CommonName] = certificate
+			}
+			return nil
+		})
+	}
+	_ = asking.Wait() // none fails
+	for _, seat := range newestMembership(best).GetSeats() {
+		if certificate := shown[seat.GetIdentity()]; certificate == nil {
+			r.Silent = append(r.Silent, seat.GetIdentity())
+		} else if next.Check(certificate) != nil {
+			r.Seated = append(r.Seated, seat.GetIdentity())
+		}
+		delete(shown, seat.GetIdentity())
+	}
+	for name, certificate := range shown {
+		if next.Check(certificate) != nil {
+			r.Others = append(r.Others, name)
+		}
+	}
+	return r, nil
+}
+
+func (o *Operator) certificateAt(ctx context.Context, address string) *x509.Certificate {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout(ctx))
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+Live, nil)
+	if err != nil {
+		return nil
+	}
+	response, err := o.http.Do(request)
+	if err != nil {
+		return nil
+	}
+	defer response.Body.Close()
+	return response.TLS.PeerCertificates[0]
 }

@@ -1,13 +1,11 @@
 package site
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
-	"time"
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/net/pki"
@@ -17,6 +15,9 @@ import (
 
 // Trust returns what the folder's CA file says.
 func (s *Site) Trust() (pki.Trust, error) { return s.authority.Trust() }
+
+// Learn takes over the logged revocations and issuing CAs. It fails if the folder has missed a rotation.
+func (s *Site) Learn(logged pki.Trust) error { return s.authority.Learn(logged) }
 
 // Publish logs the folder's CAs, revocations and names, so that every node and client learns them, and
 // takes over the revocations that were logged without this folder.
@@ -30,13 +31,20 @@ func (s *Site) Publish(ctx context.Context, cluster *operator.Operator) error {
 	for _, issued := range s.authority.Latest() {
 		request.Names = append(request.Names, &tallyv1.Holder{Name: issued.Name, Roles: issued.Roles, StartMs: issued.Start.UnixMilli()})
 	}
+	for _, name := range s.authority.Former() {
+		request.Names = append(request.Names, &tallyv1.Holder{Name: name})
+	}
 	var response *tallyv1.PublishResponse
 	err := cluster.AskAVoter(ctx, func(voter operator.Registrar) (err error) {
 		response, err = voter.Publish(ctx, request)
 		return err
 	})
-	if err != nil {
+	s.informed = err == nil || errors.Is(err, operator.ErrCannotLog)
+	if !s.informed {
 		return err
+	}
+	if unfollowed := s.follow(cluster.Seats()); err != nil || unfollowed != nil {
+		return cmp.Or(err, unfollowed)
 	}
 	s.authority.Absorb(response.GetRevoked())
 	return s.spreadCA(s.authority.Save())
@@ -51,20 +59,29 @@ func Holders(ctx context.Context, cluster *operator.Operator) (listing *tallyv1.
 	return listing, err
 }
 
+// currentTrust returns the folder's, unless the log has later issuing CAs.
+func (s *Site) currentTrust(ctx context.Context, cluster *operator.Operator) (pki.Trust, error) {
+	trust, trustErr := s.authority.Trust()
+	listing, err := Holders(ctx, cluster)
+	if trust.Generation() < int(listing.GetGeneration()) {
+		return trust, fmt.Errorf("%w: the log holds issuing CAs that it lacks; use its newest copy", pki.ErrOldCopy)
+	}
+	return trust, errors.Join(trustErr, err)
+}
+
+// maxGenerations of issuing CAs fill half of the one fact that holds them. The holder of an older one renews when it returns.
+const maxGenerations = 12
+
 // Delegate has the seated voters make a new generation of issuing CAs, publishes those beside the earlier
 // ones, and waits until they issue. It returns the generation and the names of its voters.
 func (s *Site) Delegate(ctx context.Context, cluster *operator.Operator) (generation int, voters []string, _ error) {
 	cluster.AwaitRenewals(ctx)
-	trust, trustErr := s.authority.Trust()
-	listing, err := Holders(ctx, cluster)
-	if err = errors.Join(trustErr, err); err != nil {
+	trust, err := s.currentTrust(ctx, cluster)
+	if err != nil {
 		return 0, nil, err
 	}
 	generation = trust.Generation() + 1
-	if trust.Generation() < int(listing.GetGeneration()) {
-		return 0, nil, fmt.Errorf("%s is older than the log, which holds issuing CAs that it lacks; use its newest copy", pki.AuthorityFile)
-	}
-	issuers := trust.Issuers
+	issuers := trust.Recent(maxGenerations - 1)
 	done, err := cluster.AskEveryVoter(ctx, func(voter operator.Registrar) error {
 		made, err := voter.MakeIssuer(ctx, &tallyv1.MakeIssuerRequest{Generation: uint32(generation)})
 		if err != nil {
@@ -98,77 +115,6 @@ func awaitIssuing(ctx context.Context, cluster *operator.Operator) error {
 	})
 }
 
-// BeginOnline makes a new root and new issuing CAs, from which every holder then renews by itself.
-// If it is interrupted, it can be run again.
-func (s *Site) BeginOnline(ctx context.Context, cluster *operator.Operator) error {
-	trust, err := s.authority.Trust()
-	if err == nil {
-		err = s.Publish(ctx, cluster) // this shows that the log moves, before any file changes
-	}
-	if err == nil && len(trust.Authorities) == 1 {
-		err = s.BeginRotation()
-	}
-	if err == nil {
-		_, _, err = s.Delegate(ctx, cluster)
-	}
-	return err
-}
-
-// FinishOnline retires every CA but the newest root and the newest issuing CAs. Unless it is forced, it
-// first waits for each node that has enrolled to renew. A holder that is away renews when it returns.
-func (s *Site) FinishOnline(ctx context.Context, cluster *operator.Operator, force bool) error {
-	trust, err := s.authority.Trust()
-	if err != nil {
-		return err
-	}
-	newest := slices.DeleteFunc(slices.Clone(trust.Issuers), func(issuer *x509.Certificate) bool { return !trust.IsNewest(issuer) })
-	if len(trust.Authorities) == 1 && len(newest) == len(trust.Issuers) {
-		return s.Publish(ctx, cluster) // an earlier run may have got no further than the files
-	}
-	// Half of the time is for waiting, and the rest for the change itself.
-	deadline, _ := ctx.Deadline()
-	waiting, cancel := context.WithTimeout(ctx, time.Until(deadline)/2)
-	defer cancel()
-	var enrolled []string
-	err = operator.Await(waiting, func() error {
-		listing, err := Holders(waiting, cluster)
-		if err != nil {
-			return err
-		}
-		var behind []string
-		enrolled, behind = s.progress(listing)
-		if len(behind) > 0 && !force {
-			return fmt.Errorf("these nodes have not renewed yet: %s; start them or revoke them, or add --force: one that has enrolled renews when it returns", strings.Join(behind, ", "))
-		}
-		return nil
-	})
-	if err == nil && len(trust.Authorities) > 1 {
-		err = s.authority.FinishRotation(enrolled...)
-	}
-	if err == nil {
-		err = s.authority.SetIssuers(newest)
-	}
-	if err := s.spreadCA(err); err != nil {
-		return err
-	}
-	return s.Publish(ctx, cluster)
-}
-
-// progress returns the names whose keys the log lists, and the nodes that still need a CA that is to be retired.
-func (s *Site) progress(listing *tallyv1.ListHoldersResponse) (enrolled, behind []string) {
-	for _, holder := range listing.GetHolders() {
-		roles, _ := pki.ParseRoles(holder.GetRoles()...)
-		renewed := !s.authority.NeedsOldRoot(holder.GetName())
-		if holder.GetState() == "enrolled" {
-			enrolled, renewed = append(enrolled, holder.GetName()), holder.GetGeneration() == listing.GetGeneration()
-		}
-		if roles.Has(pki.Node) && !renewed {
-			behind = append(behind, holder.GetName())
-		}
-	}
-	return enrolled, behind
-}
-
 // RevokeLost revokes a voter by the CA file, whether this folder issued its credential or it enrolled online.
 func (s *Site) RevokeLost(name string) error {
 	_, err := s.Revoke(name)
@@ -178,5 +124,5 @@ func (s *Site) RevokeLost(name string) error {
 	return err
 }
 
-// RevokeUnlisted revokes a name that enrolled online, by the CA file.
+// RevokeUnlisted revokes a name or serial number that enrolled online, by the CA file.
 func (s *Site) RevokeUnlisted(name string) error { return s.spreadCA(s.authority.RevokeUnlisted(name)) }

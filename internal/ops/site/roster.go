@@ -1,9 +1,6 @@
 package site
 
 import (
-	"os"
-	"path/filepath"
-
 	"tally/internal/net/pki"
 	"tally/internal/node/config"
 	"tally/internal/voter"
@@ -13,8 +10,8 @@ import (
 // LearnersBeside lists the addresses of the learners whose folders lie in the same operator's folder as a user's.
 // It finds none for a user's folder that was moved away.
 func LearnersBeside(userDir string) (addresses []string) {
-	dir := filepath.Join(userDir, "..", "..")
-	if _, err := os.Stat(filepath.Join(dir, pki.AuthorityFile)); err != nil {
+	dir, found := siteOf(userDir)
+	if !found {
 		return nil
 	}
 	for _, folder := range subfolders(NodeDir(dir, "")) {

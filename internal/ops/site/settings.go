@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"tally/internal/api/gen/tallyv1"
 	"tally/internal/base/jsonfile"
 	"tally/internal/net/pki"
 	"tally/internal/node/config"
@@ -34,19 +35,70 @@ func (s *Site) peersFor(h Holder) []string {
 	return slices.DeleteFunc(s.addresses(pki.Voter), func(address string) bool { return address == h.Address })
 }
 
-// addresses returns those of the newest few nodes with a role, read from the folders that are still here.
+// addresses returns those of the newest few nodes with a role, read from the folders that are still here, and of the seats.
 func (s *Site) addresses(role pki.Roles) []string {
 	var addresses []string
 	for _, issued := range slices.Backward(s.authority.Latest()) {
 		if len(addresses) == maxAddresses || !slices.Equal(issued.Roles, role.Names()) {
 			continue
 		}
-		if node, err := config.ReadNode(NodeDir(s.dir, issued.Name)); err == nil {
-			addresses = append(addresses, node.Address)
+		if address := s.addressOf(issued.Name); address != "" {
+			addresses = append(addresses, address)
 		}
 	}
 	slices.Reverse(addresses)
+	if role == pki.Voter {
+		return adding(addresses, s.seated)
+	}
 	return addresses
+}
+
+// addressOf is the one in a node's folder, if that is still here.
+func (s *Site) addressOf(name string) string {
+	node, _ := config.ReadNode(NodeDir(s.dir, name))
+	return node.Address
+}
+
+func adding(list, more []string) []string {
+	for _, address := range more {
+		if !slices.Contains(list, address) {
+			list = append(list, address)
+		}
+	}
+	return list
+}
+
+// follow notes where the log lists the voters, which may have moved or have no folder here, and tells the users' settings.
+func (s *Site) follow(seats []*tallyv1.Seat) error {
+	s.seated = nil
+	for _, seat := range seats {
+		s.Locate(seat.GetIdentity(), seat.GetAddress())
+		s.seated = append(s.seated, seat.GetAddress())
+	}
+	return s.editConnections(addVoters(s.seated))
+}
+
+func addVoters(addresses []string) func(*config.Connection) {
+	return func(c *config.Connection) { c.Voters = adding(c.Voters, addresses) }
+}
+
+// AddVoters adds addresses to a user's settings, given as a file or its folder. If that lies in an operator's folder, every user there gets them.
+func AddVoters(path string, addresses []string) error {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		path = filepath.Join(path, config.ConnectionFile)
+	}
+	err := editConnection(path, addVoters(addresses))
+	if dir, found := siteOf(filepath.Dir(path)); found {
+		err = errors.Join(err, (&Site{dir: dir}).editConnections(addVoters(addresses)))
+	}
+	return err
+}
+
+// siteOf returns the operator's folder in which a user's lies.
+func siteOf(userDir string) (dir string, found bool) {
+	dir = filepath.Join(userDir, "..", "..")
+	_, err := os.Stat(filepath.Join(dir, pki.AuthorityFile))
+	return dir, err == nil
 }
 
 func addressesIn(c *config.Connection, role pki.Roles) *[]string {
@@ -60,18 +112,22 @@ func addressesIn(c *config.Connection, role pki.Roles) *[]string {
 // after every voter in the genesis has been replaced.
 func (s *Site) editConnections(edit func(*config.Connection)) (err error) {
 	for _, folder := range subfolders(UserDir(s.dir, "")) {
-		var c config.Connection
-		path := filepath.Join(folder, config.ConnectionFile)
-		if jsonfile.Read(path, &c) != nil {
-			continue // not ours to mend; its user is told what is wrong with it
-		}
-		before := slices.Concat(c.Voters, c.Learners)
-		edit(&c)
-		if !slices.Equal(before, slices.Concat(c.Voters, c.Learners)) {
-			err = errors.Join(err, jsonfile.Write(path, c, 0o644))
-		}
+		err = errors.Join(err, editConnection(filepath.Join(folder, config.ConnectionFile), edit))
 	}
 	return err
+}
+
+func editConnection(path string, edit func(*config.Connection)) error {
+	var c config.Connection
+	if jsonfile.Read(path, &c) != nil {
+		return nil // not ours to mend; its user is told what is wrong with it
+	}
+	before := slices.Concat(c.Voters, c.Learners)
+	edit(&c)
+	if slices.Equal(before, slices.Concat(c.Voters, c.Learners)) {
+		return nil
+	}
+	return jsonfile.Write(path, c, 0o644)
 }
 
 // subfolders may find none: the operator may have moved them to their holders.

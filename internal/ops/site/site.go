@@ -29,6 +29,9 @@ import (
 type Site struct {
 	dir       string
 	authority *pki.Authority
+	informed  bool              // the log has just said whom it has revoked
+	located   map[string]string // nodes' present addresses, by the log or the operator
+	seated    []string          // the addresses that the log lists
 }
 
 // Holder describes a node or user to issue a credential to.
@@ -105,18 +108,25 @@ func (h Holder) check() error {
 	return config.CheckHolder(h.Identity, h.Address)
 }
 
-// Issue makes the folder of a new node or user, and returns its path.
-// A name owns accounts and seats, so one that is in use is refused.
-func (s *Site) Issue(h Holder) (string, error) {
+// CheckIssue refuses a name that is in use, since it owns accounts and seats.
+func (s *Site) CheckIssue(h Holder) error {
 	if err := h.check(); err != nil {
-		return "", err
+		return err
 	}
 	if slices.ContainsFunc(s.authority.Latest(), func(issued pki.Issued) bool { return issued.Name == h.Name }) {
-		return "", fmt.Errorf("%[1]s already has a credential; replace it with: tally credentials renew %[1]s (or revoke it first, to change its roles)", h.Name)
+		return fmt.Errorf("%[1]s already has a credential; replace it with: tally credentials renew %[1]s (or revoke it first, to change its roles)", h.Name)
 	}
 	if h.Roles.Has(pki.Client) && !h.SameHolder && s.authority.EverIssued(h.Name) {
-		return "", fmt.Errorf("%s had a credential before, and a new one would own that holder's accounts and read their commands; "+
+		return fmt.Errorf("%s had a credential before, and a new one would own that holder's accounts and read their commands; "+
 			"choose another name, or add --same-holder if it is for the same user", h.Name)
+	}
+	return nil
+}
+
+// Issue makes the folder of a new node or user, and returns its path.
+func (s *Site) Issue(h Holder) (string, error) {
+	if err := s.CheckIssue(h); err != nil {
+		return "", err
 	}
 	folder := s.folder(h.Identity)
 	request := pki.Request{Identity: h.Identity, Lifetime: h.Lifetime}
@@ -174,33 +184,6 @@ func (s *Site) copyInto(folder, name string) error {
 // Issued lists the certificates of the authorities still trusted, oldest first.
 func (s *Site) Issued() []pki.Issued { return s.authority.Issued() }
 
-// Renew gives the named holders, or all if none is named, a new key and certificate. It returns their folders.
-// Their earlier certificates stay valid until they expire or are revoked.
-func (s *Site) Renew(lifetime time.Duration, names ...string) ([]string, error) {
-	latest := s.authority.Latest()
-	for _, name := range names {
-		if !slices.ContainsFunc(latest, func(issued pki.Issued) bool { return issued.Name == name }) {
-			return nil, fmt.Errorf("%q has no credential to renew; see: tally credentials list", name)
-		}
-	}
-	var folders []string
-	for _, issued := range latest {
-		if len(names) > 0 && !slices.Contains(names, issued.Name) {
-			continue
-		}
-		roles, err := pki.ParseRoles(issued.Roles...)
-		if err != nil {
-			return folders, err
-		}
-		id := pki.Identity{Name: issued.Name, Roles: roles}
-		if err := s.certify(pki.Request{Identity: id, Hosts: issued.Hosts, Lifetime: lifetime}); err != nil {
-			return folders, err
-		}
-		folders = append(folders, s.folder(id))
-	}
-	return folders, nil
-}
-
 // Revoke revokes every certificate of a name, or the one with a serial number.
 func (s *Site) Revoke(nameOrSerial string) ([]pki.Issued, error) {
 	revoked, err := s.authority.Revoke(nameOrSerial)
@@ -209,20 +192,14 @@ func (s *Site) Revoke(nameOrSerial string) ([]pki.Issued, error) {
 	}
 	name := revoked[0].Name
 	node, err := config.ReadNode(NodeDir(s.dir, name))
-	if err != nil || slices.ContainsFunc(s.authority.Latest(), func(issued pki.Issued) bool { return issued.Name == name }) {
-		return revoked, nil // it is no node, or it still has a credential
+	if err != nil || slices.ContainsFunc(s.authority.Latest(), func(issued pki.Issued) bool { return s.addressOf(issued.Name) == node.Address }) {
+		return revoked, nil // it is no node, or a node with a credential still has its address
 	}
 	return revoked, s.editConnections(func(c *config.Connection) {
 		gone := func(address string) bool { return address == node.Address }
 		c.Voters, c.Learners = slices.DeleteFunc(c.Voters, gone), slices.DeleteFunc(c.Learners, gone)
 	})
 }
-
-// BeginRotation makes a new authority key and has every folder trust both.
-func (s *Site) BeginRotation() error { return s.spreadCA(s.authority.BeginRotation()) }
-
-// FinishRotation has every folder trust only the new key.
-func (s *Site) FinishRotation() error { return s.spreadCA(s.authority.FinishRotation()) }
 
 // spreadCA copies the CA file into every holder's folder, unless the change to it failed.
 func (s *Site) spreadCA(err error) error {

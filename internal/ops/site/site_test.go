@@ -82,3 +82,15 @@ func TestARevokedNamesAccountsGoOnlyToTheSameHolder(t *testing.T) {
 	_, err = s.Issue(holder)
 	testkit.Must(t, err)
 }
+
+func TestRevokingAVoterKeepsTheAddressOfItsSuccessorOnTheSameHost(t *testing.T) {
+	s := newSite(t)
+	_, err := s.Issue(Holder{Identity: pki.Identity{Name: "b2", Roles: pki.Voter}, Address: "h:2"})
+	testkit.Must(t, err)
+	_, err = s.Revoke("b")
+	testkit.Must(t, err)
+	settings, err := config.ReadConnection(UserDir(s.dir, Admin))
+	if err != nil || !slices.Contains(settings.Voters, "h:2") {
+		t.Errorf("got %v, %v", settings.Voters, err)
+	}
+}

@@ -32,7 +32,7 @@ type InviteRequest struct {
 	ValidMs int64  `protobuf:"varint,5,opt,name=valid_ms,json=validMs,proto3" json:"valid_ms,omitempty"`
 	// Under a year, the credential ends then. Otherwise it renews itself.
 	LifetimeMs int64 `protobuf:"varint,6,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
-	// Give a revoked client's name, and so its accounts, to the newcomer.
+	// Give a revoked client's name, and so its accounts, to the newcomer. With no token, the name may also be in use.
 	SameHolder    bool `protobuf:"varint,7,opt,name=same_holder,json=sameHolder,proto3" json:"same_holder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -258,7 +258,7 @@ type PublishRequest struct {
 	Signatures  [][]byte `protobuf:"bytes,2,rep,name=signatures,proto3" json:"signatures,omitempty"`
 	// Unix seconds, by serial number.
 	Revoked map[string]int64 `protobuf:"bytes,3,rep,name=revoked,proto3" json:"revoked,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// The names whose folders the operator has made.
+	// The names whose folders the operator has made. One with no roles has no valid certificate any more.
 	Names         []*Holder `protobuf:"bytes,4,rep,name=names,proto3" json:"names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -559,7 +559,7 @@ type Holder struct {
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Roles   []string               `protobuf:"bytes,2,rep,name=roles,proto3" json:"roles,omitempty"`
 	Address string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	// "folder", "invited", "lapsed", "enrolled" or "expired".
+	// "folder", "invited", "lapsed", "enrolled", "expired" or "revoked".
 	State string `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
 	// When its certificate, or its token, ends.
 	ExpiresMs int64 `protobuf:"varint,5,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
@@ -567,7 +567,9 @@ type Holder struct {
 	Generation uint32 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
 	Serial     string `protobuf:"bytes,7,opt,name=serial,proto3" json:"serial,omitempty"`
 	// In a PublishRequest, the start of its newest certificate.
-	StartMs       int64 `protobuf:"varint,8,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
+	StartMs int64 `protobuf:"varint,8,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
+	// Every listed key that is not revoked, oldest first. The fields above describe the last.
+	Keys          []*HolderKey `protobuf:"bytes,9,rep,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -658,6 +660,90 @@ func (x *Holder) GetStartMs() int64 {
 	return 0
 }
 
+func (x *Holder) GetKeys() []*HolderKey {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+type HolderKey struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Serial      string                 `protobuf:"bytes,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Fingerprint []byte                 `protobuf:"bytes,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	ExpiresMs   int64                  `protobuf:"varint,3,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
+	Generation  uint32                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The number of the root whose certificate got the key listed, or zero.
+	Root          uint32 `protobuf:"varint,5,opt,name=root,proto3" json:"root,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HolderKey) Reset() {
+	*x = HolderKey{}
+	mi := &file_tally_v1_credentials_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HolderKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HolderKey) ProtoMessage() {}
+
+func (x *HolderKey) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_credentials_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HolderKey.ProtoReflect.Descriptor instead.
+func (*HolderKey) Descriptor() ([]byte, []int) {
+	return file_tally_v1_credentials_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *HolderKey) GetSerial() string {
+	if x != nil {
+		return x.Serial
+	}
+	return ""
+}
+
+func (x *HolderKey) GetFingerprint() []byte {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return nil
+}
+
+func (x *HolderKey) GetExpiresMs() int64 {
+	if x != nil {
+		return x.ExpiresMs
+	}
+	return 0
+}
+
+func (x *HolderKey) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *HolderKey) GetRoot() uint32 {
+	if x != nil {
+		return x.Root
+	}
+	return 0
+}
+
 var File_tally_v1_credentials_proto protoreflect.FileDescriptor
 
 const file_tally_v1_credentials_proto_rawDesc = "" +
@@ -706,7 +792,7 @@ const file_tally_v1_credentials_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\rR\n" +
 	"generation\x12\x18\n" +
-	"\aissuing\x18\x03 \x01(\bR\aissuing\"\xd4\x01\n" +
+	"\aissuing\x18\x03 \x01(\bR\aissuing\"\xfd\x01\n" +
 	"\x06Holder\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05roles\x18\x02 \x03(\tR\x05roles\x12\x18\n" +
@@ -718,7 +804,17 @@ const file_tally_v1_credentials_proto_rawDesc = "" +
 	"generation\x18\x06 \x01(\rR\n" +
 	"generation\x12\x16\n" +
 	"\x06serial\x18\a \x01(\tR\x06serial\x12\x19\n" +
-	"\bstart_ms\x18\b \x01(\x03R\astartMs2\xe2\x02\n" +
+	"\bstart_ms\x18\b \x01(\x03R\astartMs\x12'\n" +
+	"\x04keys\x18\t \x03(\v2\x13.tally.v1.HolderKeyR\x04keys\"\x98\x01\n" +
+	"\tHolderKey\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\tR\x06serial\x12 \n" +
+	"\vfingerprint\x18\x02 \x01(\fR\vfingerprint\x12\x1d\n" +
+	"\n" +
+	"expires_ms\x18\x03 \x01(\x03R\texpiresMs\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\rR\n" +
+	"generation\x12\x12\n" +
+	"\x04root\x18\x05 \x01(\rR\x04root2\xe2\x02\n" +
 	"\x11CredentialService\x12;\n" +
 	"\x06Invite\x12\x17.tally.v1.InviteRequest\x1a\x18.tally.v1.InviteResponse\x12;\n" +
 	"\x06Revoke\x12\x17.tally.v1.RevokeRequest\x1a\x18.tally.v1.RevokeResponse\x12>\n" +
@@ -739,7 +835,7 @@ func file_tally_v1_credentials_proto_rawDescGZIP() []byte {
 	return file_tally_v1_credentials_proto_rawDescData
 }
 
-var file_tally_v1_credentials_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_tally_v1_credentials_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_tally_v1_credentials_proto_goTypes = []any{
 	(*InviteRequest)(nil),       // 0: tally.v1.InviteRequest
 	(*InviteResponse)(nil),      // 1: tally.v1.InviteResponse
@@ -752,29 +848,31 @@ var file_tally_v1_credentials_proto_goTypes = []any{
 	(*ListHoldersRequest)(nil),  // 8: tally.v1.ListHoldersRequest
 	(*ListHoldersResponse)(nil), // 9: tally.v1.ListHoldersResponse
 	(*Holder)(nil),              // 10: tally.v1.Holder
-	nil,                         // 11: tally.v1.PublishRequest.RevokedEntry
-	nil,                         // 12: tally.v1.PublishResponse.RevokedEntry
+	(*HolderKey)(nil),           // 11: tally.v1.HolderKey
+	nil,                         // 12: tally.v1.PublishRequest.RevokedEntry
+	nil,                         // 13: tally.v1.PublishResponse.RevokedEntry
 }
 var file_tally_v1_credentials_proto_depIdxs = []int32{
-	11, // 0: tally.v1.PublishRequest.revoked:type_name -> tally.v1.PublishRequest.RevokedEntry
+	12, // 0: tally.v1.PublishRequest.revoked:type_name -> tally.v1.PublishRequest.RevokedEntry
 	10, // 1: tally.v1.PublishRequest.names:type_name -> tally.v1.Holder
-	12, // 2: tally.v1.PublishResponse.revoked:type_name -> tally.v1.PublishResponse.RevokedEntry
+	13, // 2: tally.v1.PublishResponse.revoked:type_name -> tally.v1.PublishResponse.RevokedEntry
 	10, // 3: tally.v1.ListHoldersResponse.holders:type_name -> tally.v1.Holder
-	0,  // 4: tally.v1.CredentialService.Invite:input_type -> tally.v1.InviteRequest
-	2,  // 5: tally.v1.CredentialService.Revoke:input_type -> tally.v1.RevokeRequest
-	4,  // 6: tally.v1.CredentialService.Publish:input_type -> tally.v1.PublishRequest
-	6,  // 7: tally.v1.CredentialService.MakeIssuer:input_type -> tally.v1.MakeIssuerRequest
-	8,  // 8: tally.v1.CredentialService.ListHolders:input_type -> tally.v1.ListHoldersRequest
-	1,  // 9: tally.v1.CredentialService.Invite:output_type -> tally.v1.InviteResponse
-	3,  // 10: tally.v1.CredentialService.Revoke:output_type -> tally.v1.RevokeResponse
-	5,  // 11: tally.v1.CredentialService.Publish:output_type -> tally.v1.PublishResponse
-	7,  // 12: tally.v1.CredentialService.MakeIssuer:output_type -> tally.v1.MakeIssuerResponse
-	9,  // 13: tally.v1.CredentialService.ListHolders:output_type -> tally.v1.ListHoldersResponse
-	9,  // [9:14] is the sub-list for method output_type
-	4,  // [4:9] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	11, // 4: tally.v1.Holder.keys:type_name -> tally.v1.HolderKey
+	0,  // 5: tally.v1.CredentialService.Invite:input_type -> tally.v1.InviteRequest
+	2,  // 6: tally.v1.CredentialService.Revoke:input_type -> tally.v1.RevokeRequest
+	4,  // 7: tally.v1.CredentialService.Publish:input_type -> tally.v1.PublishRequest
+	6,  // 8: tally.v1.CredentialService.MakeIssuer:input_type -> tally.v1.MakeIssuerRequest
+	8,  // 9: tally.v1.CredentialService.ListHolders:input_type -> tally.v1.ListHoldersRequest
+	1,  // 10: tally.v1.CredentialService.Invite:output_type -> tally.v1.InviteResponse
+	3,  // 11: tally.v1.CredentialService.Revoke:output_type -> tally.v1.RevokeResponse
+	5,  // 12: tally.v1.CredentialService.Publish:output_type -> tally.v1.PublishResponse
+	7,  // 13: tally.v1.CredentialService.MakeIssuer:output_type -> tally.v1.MakeIssuerResponse
+	9,  // 14: tally.v1.CredentialService.ListHolders:output_type -> tally.v1.ListHoldersResponse
+	10, // [10:15] is the sub-list for method output_type
+	5,  // [5:10] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_credentials_proto_init() }
@@ -788,7 +886,7 @@ func file_tally_v1_credentials_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_credentials_proto_rawDesc), len(file_tally_v1_credentials_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,69 @@
+package api
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"tally/internal/base/wait"
+	"tally/internal/net/enrol"
+	"tally/internal/net/pki"
+	"tally/verify"
+)
+
+// A handshake shows only that this node knew of no revocation then, and it may have been far behind the log.
+// So whatever is to be logged is checked again, once the voter's view is as new as the call.
+
+// loggedTrust is the trust in the facts, as of the index at which it last changed.
+type loggedTrust struct {
+	pki.Trust
+	changed uint64
+}
+
+// trust reads the newest view, and waits for nothing.
+func (s *Server) trust() *loggedTrust {
+	facts := s.Replica.Facts()
+	changed, known := facts.Changed(verify.FactTrust), s.logged.Load()
+	if known == nil || known.changed != changed {
+		trust, _ := enrol.ParseTrust(slices.Collect(facts.Of(verify.FactTrust))) // enrolment reports what cannot be read
+		known = &loggedTrust{trust, changed}
+		s.logged.Store(known)
+	}
+	return known
+}
+
+// vetter returns the function that says whether the log has revoked a caller. It is cheap while the trust stays the same.
+func (s *Server) vetter(ctx context.Context) func() error {
+	certificate := pki.CertificateFrom(ctx)
+	var passed atomic.Pointer[loggedTrust]
+	return func() error {
+		trust := s.trust()
+		if certificate == nil || passed.Load() == trust {
+			return nil
+		}
+		err := trust.Revoked.Check(certificate)
+		if err == nil {
+			passed.Store(trust)
+		}
+		return err
+	}
+}
+
+// Vouch waits until this voter has caught up with the moment of a call, and then checks its caller again.
+func (s *Server) Vouch(ctx context.Context) error {
+	const lookEvery = 5 * time.Millisecond
+	waiting, cancel := context.WithTimeout(ctx, maxWait)
+	defer cancel()
+	for came := time.Now(); !s.Replica.Timely(came); {
+		if !wait.Sleep(waiting, lookEvery) {
+			return connect.NewError(connect.CodeUnavailable, "this voter is behind the log, or has no quorum, so it cannot tell who has been revoked")
+		}
+	}
+	if err := s.trust().CheckCaller(ctx); err != nil {
+		return connect.NewError(connect.CodePermissionDenied, err.Error())
+	}
+	return nil
+}

@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/base/wait"
+	"tally/internal/net/pki"
+	"tally/internal/ops/operator"
+	"tally/internal/ops/site"
+)
+
+// settling is longer than a voter's view may lag behind a command that it takes. So after it, every voter refuses the holder.
+const settling = time.Second
+
+func (a *app) revokeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "revoke NAME|SERIAL",
+		Short: "Revoke every certificate of a name, or one certificate",
+		Long: `Revoke through the log, which reaches every node within seconds. In the operator's folder, or with --dir, it also
+goes into ca.pem, which revokes on any node that it is copied to, even while the log is stopped.
+The command then fails all the same, since the holder is still served until that is done.`,
+		Example: `  tally credentials revoke branch-7
+  tally credentials revoke alice --dir bank`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			if exists(pki.AuthorityFile) || command.Flag("dir").Changed {
+				return withSite(a.revokeInFolder)(command, args)
+			}
+			err := a.asAdmin(command.Context(), func(ctx context.Context, _ connection, cluster *operator.Operator) error {
+				return revokeInLog(ctx, cluster, args[0])
+			})
+			if err != nil {
+				return err
+			}
+			wait.Sleep(command.Context(), settling)
+			return a.print(map[string]any{"revoked": args[0], "logged": true}, func(w io.Writer) {
+				fmt.Fprintf(w, "Revoked %s. It reaches every node by itself. tally status names any that lacks it.\n", plain(args[0]))
+			})
+		},
+	}
+}
+
+func revokeInLog(ctx context.Context, cluster *operator.Operator, nameOrSerial string) error {
+	return cluster.AskAVoter(ctx, func(voter operator.Registrar) error {
+		_, err := voter.Revoke(ctx, &tallyv1.RevokeRequest{NameOrSerial: nameOrSerial})
+		return err
+	})
+}
+
+// revokeInFolder asks the log too, which knows the certificates that the folder does not, and a misspelt name.
+func (a *app) revokeInFolder(ctx context.Context, s *site.Site, dir string, args []string) error {
+	target := args[0]
+	revoked, unrecorded := s.Revoke(target)
+	if unrecorded != nil && !errors.Is(unrecorded, pki.ErrNoRecord) {
+		return unrecorded
+	}
+	asking, cancel := context.WithTimeout(ctx, maxTelling)
+	defer cancel()
+	untold := a.asFoldersAdmin(asking, s, dir, func(ctx context.Context, _ connection, cluster *operator.Operator) error {
+		return revokeInLog(ctx, cluster, target)
+	})
+	switch unlisted := errors.Is(untold, operator.ErrNoHolder); {
+	case untold == nil:
+		_ = a.tell(ctx, s, dir) // the folder's next command takes over what this one does not
+	case unrecorded == nil && unlisted:
+		untold = a.tell(ctx, s, dir)
+	case unrecorded == nil:
+	case !delegated(s):
+		return unrecorded
+	case unlisted:
+		return untold
+	default:
+		if err := s.RevokeUnlisted(target); err != nil {
+			return err
+		}
+	}
+	return a.reportRevoked(ctx, dir, target, append([]pki.Issued{}, revoked...), untold)
+}
+
+// reportRevoked fails if the log should have taken the revocation and has not. Where there is no log to ask, the file is all there is.
+func (a *app) reportRevoked(ctx context.Context, dir, target string, revoked []pki.Issued, untold error) error {
+	text := fmt.Sprintf("Revoked %s. %s", plain(target), spreading(dir, nil))
+	if untold == nil {
+		wait.Sleep(ctx, settling)
+	} else {
+		text = fmt.Sprintf("The CA file revokes %s. %s", plain(target), spreading(dir, untold))
+		if !errors.Is(untold, errNoAdmin) && !errors.Is(untold, operator.ErrCannotLog) {
+			return withExit(exitUnavailable, errors.New(text))
+		}
+		if a.json {
+			fmt.Fprintln(a.stderr, text)
+		}
+	}
+	return a.print(revoked, func(w io.Writer) {
+		if len(revoked) > 0 {
+			printIssued(w, revoked)
+		}
+		fmt.Fprintln(w, text)
+	})
+}

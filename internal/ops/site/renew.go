@@ -1,0 +1,72 @@
+package site
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"tally/internal/net/pki"
+)
+
+// Renew gives the named holders, or all if none is named, a new key and certificate. It returns their folders.
+// Their earlier certificates stay valid until they expire or are revoked.
+func (s *Site) Renew(lifetime time.Duration, names ...string) ([]string, error) {
+	latest := s.authority.Latest()
+	for _, name := range names {
+		if !slices.ContainsFunc(latest, func(issued pki.Issued) bool { return issued.Name == name }) {
+			return nil, fmt.Errorf("%q has no credential to renew; see: tally credentials list", name)
+		}
+	}
+	var requests []pki.Request
+	for _, issued := range latest {
+		if len(names) > 0 && !slices.Contains(names, issued.Name) {
+			continue
+		}
+		request, err := s.renewalOf(issued, cmp.Or(lifetime, pki.DefaultLifetime))
+		if err != nil {
+			return nil, err
+		}
+		requests = append(requests, request)
+	}
+	if len(requests) == 0 {
+		return nil, errors.New("this folder has no credential to renew")
+	}
+	var folders []string
+	for _, request := range requests {
+		if err := s.certify(request); err != nil {
+			return folders, err
+		}
+		folders = append(folders, s.folder(request.Identity))
+	}
+	return folders, s.dropRetired()
+}
+
+// renewalOf keeps the start, so that the renewal outranks no revocation of which this folder has not heard.
+func (s *Site) renewalOf(issued pki.Issued, lifetime time.Duration) (pki.Request, error) {
+	roles, err := pki.ParseRoles(issued.Roles...)
+	request := pki.Request{Identity: pki.Identity{Name: issued.Name, Roles: roles}, Hosts: issued.Hosts, Lifetime: lifetime, Start: s.authority.StartOf(issued)}
+	for _, address := range []string{s.located[issued.Name], s.addressOf(issued.Name)} {
+		if host, _, err := net.SplitHostPort(address); err == nil && !slices.Contains(request.Hosts, host) {
+			request.Hosts = append(slices.Clone(request.Hosts), host)
+		}
+	}
+	// From its old start, a short certificate would pass for one that renews itself.
+	if lifetime < pki.DefaultLifetime && pki.IsLasting(request.Start, time.Now().Add(lifetime)) {
+		if !s.informed {
+			return request, fmt.Errorf("a short renewal of %s could undo a revocation, and the log cannot be asked; leave out --lifetime, or try again once it runs", issued.Name)
+		}
+		request.Start = time.Time{}
+	}
+	return request, err
+}
+
+// Locate has the renewal of a node's certificate name the host of an address too.
+func (s *Site) Locate(name, address string) {
+	if s.located == nil {
+		s.located = map[string]string{}
+	}
+	s.located[name] = address
+}

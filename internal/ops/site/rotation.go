@@ -1,0 +1,213 @@
+package site
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/net/pki"
+	"tally/internal/node/config"
+	"tally/internal/ops/operator"
+)
+
+// BeginRotation makes a new authority key and has every folder trust both.
+func (s *Site) BeginRotation() error { return s.spreadCA(s.authority.BeginRotation()) }
+
+// CheckFinish refuses while the folder's records show a holder who needs the old key.
+func (s *Site) CheckFinish() error { return s.authority.CheckFinish() }
+
+// FinishRotation has every folder trust only the new key.
+func (s *Site) FinishRotation() error {
+	if err := s.spreadCA(s.authority.FinishRotation()); err != nil {
+		return err
+	}
+	return s.dropRetired()
+}
+
+// dropRetired deletes the credentials of a retired root, so that nobody copies one over its holder's renewal.
+func (s *Site) dropRetired() error {
+	trust, err := s.authority.Trust()
+	for _, folder := range s.folders() {
+		path := filepath.Join(folder, config.CredentialFile)
+		if certificate, unread := pki.ReadCertificate(path); unread == nil && trust.Retired(certificate) {
+			err = errors.Join(err, os.Remove(path))
+		}
+	}
+	return err
+}
+
+// awaitHalf leaves half of the time for the change itself.
+func awaitHalf(ctx context.Context, check func(context.Context) error) error {
+	deadline, _ := ctx.Deadline()
+	waiting, cancel := context.WithTimeout(ctx, time.Until(deadline)/2)
+	defer cancel()
+	return operator.Await(waiting, func() error { return check(waiting) })
+}
+
+// AwaitCopies waits until no node that answers shows a certificate of the old root. Unless it is forced, every seated voter must answer.
+func (s *Site) AwaitCopies(ctx context.Context, cluster *operator.Operator, force bool) error {
+	trust, err := s.authority.Trust()
+	if err != nil {
+		return err
+	}
+	return awaitHalf(ctx, func(ctx context.Context) error {
+		r, err := cluster.Reliance(ctx, trust.Finished())
+		switch behind := slices.Concat(r.Seated, r.Others); {
+		case len(behind) > 0:
+			return fmt.Errorf("%w: %s; copy credential.pem to each", ErrInUse, listOf(behind))
+		case len(r.Silent) > 0:
+			err = fmt.Errorf("%w from the voters %s", operator.ErrUnreachable, listOf(r.Silent))
+		}
+		if force && ctx.Err() == nil { // a survey that was cut short shows nothing
+			return nil
+		}
+		return err
+	})
+}
+
+// ErrInUse marks a CA that cannot be retired yet.
+var ErrInUse = errors.New("these nodes still use a certificate of the old CA")
+
+func listOf(names []string) string {
+	return strings.Join(slices.Compact(slices.Sorted(slices.Values(names))), ", ")
+}
+
+// BeginOnline makes a new root and new issuing CAs, from which every holder then renews by itself.
+// If it is interrupted, it can be run again.
+func (s *Site) BeginOnline(ctx context.Context, cluster *operator.Operator) error {
+	trust, err := s.currentTrust(ctx, cluster)
+	if err == nil {
+		err = s.Publish(ctx, cluster) // this shows that the log moves, before any key is made
+	}
+	if err == nil && len(trust.Authorities) == 1 {
+		err = s.BeginRotation()
+	}
+	if err == nil {
+		_, _, err = s.Delegate(ctx, cluster)
+	}
+	return err
+}
+
+// Stray is a key that the log lists on the word of a root, and of which the operator's folder has no record.
+type Stray struct {
+	Name   string `json:"name"`
+	Serial string `json:"serial"`
+	node   bool
+}
+
+// FinishOnline retires every CA but the newest root and the newest issuing CAs. It first waits for each node to renew, or if
+// it is forced, for the seated voters that answer. A holder that is away renews when it returns.
+// It revokes and returns the old root's strays, which a thief of that key may have made. The admin's own serial number is never among them.
+func (s *Site) FinishOnline(ctx context.Context, cluster *operator.Operator, force bool, ownSerial string) ([]Stray, error) {
+	trust, err := s.currentTrust(ctx, cluster)
+	if err != nil {
+		return nil, err
+	}
+	next, records := trust.Finished(), s.authority.Issued()
+	if next.Digest() == (pki.Trust{Authorities: trust.Authorities, Issuers: trust.Issuers}).Digest() {
+		return nil, s.Publish(ctx, cluster) // an earlier run may have got no further than the files
+	}
+	listing, enrolled, err := s.awaitRenewed(ctx, cluster, next, force)
+	if err != nil {
+		return nil, err
+	}
+	strays := straysOf(trust, records, listing)
+	for _, stray := range strays {
+		if stray.node || stray.Serial == ownSerial {
+			return nil, fmt.Errorf("the log lists a key of %s that this folder did not issue; use the newest copy of the folder, or first run: tally credentials revoke %s", stray.Name, stray.Serial)
+		}
+	}
+	if len(trust.Authorities) > 1 {
+		if err := s.authority.CheckFinish(enrolled...); err != nil {
+			return nil, err
+		}
+		s.absorb(strays)
+		err = s.authority.FinishRotation(enrolled...)
+	}
+	if err == nil {
+		err = s.authority.SetIssuers(next.Issuers)
+	}
+	if err := s.spreadCA(err); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(s.dropRetired(), s.Publish(ctx, cluster)); err != nil {
+		return strays, err
+	}
+	// Until that was logged, the old root could still have a key listed.
+	listing, err = Holders(ctx, cluster)
+	if late := straysOf(trust, records, listing); len(late) > 0 {
+		s.absorb(late)
+		return append(strays, late...), errors.Join(s.spreadCA(s.authority.Save()), s.Publish(ctx, cluster))
+	}
+	return strays, err
+}
+
+func (s *Site) absorb(strays []Stray) {
+	for _, stray := range strays {
+		s.authority.Absorb(pki.Revocations{stray.Serial: time.Now().Unix()})
+	}
+}
+
+// straysOf finds those of the root that a rotation is to retire.
+func straysOf(trust pki.Trust, records []pki.Issued, listing *tallyv1.ListHoldersResponse) (strays []Stray) {
+	if len(trust.Authorities) < 2 {
+		return nil
+	}
+	for _, holder := range listing.GetHolders() {
+		roles, _ := pki.ParseRoles(holder.GetRoles()...)
+		for _, key := range holder.GetKeys() {
+			recorded := slices.ContainsFunc(records, func(issued pki.Issued) bool {
+				return issued.Name == holder.GetName() && issued.Serial == key.GetSerial() && (issued.Fingerprint == nil || bytes.Equal(issued.Fingerprint, key.GetFingerprint()))
+			})
+			if int(key.GetRoot()) == pki.RootOf(trust.Authorities[0]) && !recorded {
+				strays = append(strays, Stray{holder.GetName(), key.GetSerial(), roles.Has(pki.Node)})
+			}
+		}
+	}
+	return strays
+}
+
+func (s *Site) awaitRenewed(ctx context.Context, cluster *operator.Operator, next pki.Trust, force bool) (listing *tallyv1.ListHoldersResponse, enrolled []string, err error) {
+	err = awaitHalf(ctx, func(ctx context.Context) error {
+		// A node's certificate is in its row before the node shows it.
+		r, err := cluster.Reliance(ctx, next)
+		if err == nil {
+			listing, err = Holders(ctx, cluster)
+		}
+		if err != nil {
+			return err
+		}
+		var behind []string
+		enrolled, behind = s.progress(listing)
+		switch behind = slices.Concat(behind, r.Seated, r.Others); {
+		case len(behind) > 0 && !force:
+			return fmt.Errorf("these nodes have not renewed yet: %s; start them or revoke them, or add --force: one that has enrolled renews when it returns", listOf(behind))
+		case len(r.Seated) > 0:
+			return fmt.Errorf("%w: %s; they hold seats, and their logs say why they do not renew", ErrInUse, listOf(r.Seated))
+		}
+		return nil
+	})
+	return listing, enrolled, err
+}
+
+// progress returns the names whose keys the log lists, and the nodes that still need a CA that is to be retired.
+func (s *Site) progress(listing *tallyv1.ListHoldersResponse) (enrolled, behind []string) {
+	for _, holder := range listing.GetHolders() {
+		roles, _ := pki.ParseRoles(holder.GetRoles()...)
+		renewed := !s.authority.NeedsOldRoot(holder.GetName())
+		if holder.GetState() == "enrolled" {
+			enrolled, renewed = append(enrolled, holder.GetName()), holder.GetGeneration() == listing.GetGeneration()
+		}
+		if roles.Has(pki.Node) && !renewed {
+			behind = append(behind, holder.GetName())
+		}
+	}
+	return enrolled, behind
+}
