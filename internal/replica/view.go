@@ -119,6 +119,9 @@ func (r *Replica) Fresh(ctx context.Context, f Freshness) (*View, error) {
 	return v, nil
 }
 
+// SeeLogGoOn waits until a nonce that is chosen after the call comes back through the log, whatever the state is in.
+func (r *Replica) SeeLogGoOn(ctx context.Context) error { return r.awaitBarrier(ctx) }
+
 func (r *Replica) awaitBarrier(ctx context.Context) error {
 	if err := r.haltError(); err != nil {
 		return err

@@ -105,7 +105,7 @@ func (m *Memory) Run(ctx context.Context) error {
 func (m *Memory) seesLogGoOn(ctx context.Context) bool {
 	for {
 		asked := time.Now()
-		if _, err := m.replica.Fresh(ctx, replica.Freshness{Barrier: true}); err != nil || time.Since(asked) < liveWithin {
+		if err := m.replica.SeeLogGoOn(ctx); err != nil || time.Since(asked) < liveWithin {
 			return err == nil
 		}
 	}

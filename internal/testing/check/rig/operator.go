@@ -40,7 +40,7 @@ func (r *Rig) lookIn(ctx context.Context) {
 	}
 }
 
-// resume follows the runbook's table of what the command says. There are learners, so it never does without witnesses.
+// resume follows the runbook's table of what the command says. It does without witnesses only if no learner can become one.
 func (r *Rig) resume(ctx context.Context, flags ...string) {
 	err := r.operate(ctx, slices.Concat([]string{"resume", "--never-restored", "--timeout", "10s"}, flags)...)
 	r.record.Tell("resume %v: %v", flags, err)
@@ -56,6 +56,10 @@ func (r *Rig) resume(ctx context.Context, flags ...string) {
 				r.hurry(ctx, n)
 			}
 		}
+	case says(err, "shows nothing") && !says(err, "did not answer"):
+		// Every learner has answered, and the faults have left none that saw the end of the log for itself.
+		r.record.Step("resume without witnesses")
+		r.resume(ctx, append(flags, "--no-witnesses")...)
 	case says(err, "--no-witnesses") || says(err, "--without-archive") && says(err, "is not there"):
 		// The learners and the archive come back when their faults end.
 	case says(err, "nothing was resumed"):
