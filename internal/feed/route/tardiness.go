@@ -10,6 +10,9 @@ import (
 // A stripe's worst delay is remembered for one to two tardyPeriods, which spans TCP's stalls after a loss.
 const tardyPeriod = time.Second
 
+// mostTardy is as far back as a parent's queue reaches. A later chunk has lain in a socket through a pause, and shows no congestion.
+const mostTardy = 2 * time.Second
+
 // tardiness tells congestion from failure. A dead source never delivers, and a congested one delivers late. When more stripes
 // are late than parity covers, second copies would only deepen the congestion, so the learner waits that much longer for everything.
 type tardiness struct {
@@ -18,7 +21,9 @@ type tardiness struct {
 	common        time.Duration // what a quarter of the stripes have been as late as
 }
 
-func (t *tardiness) observe(s int, late time.Duration) { t.worst[s] = max(t.worst[s], late) }
+func (t *tardiness) observe(s int, late time.Duration) {
+	t.worst[s] = max(t.worst[s], min(late, mostTardy))
+}
 
 func (t *tardiness) update(now time.Duration) {
 	var both [stripe.Count]time.Duration
