@@ -16,6 +16,7 @@ import (
 )
 
 func TestAReadWaitsForAsLongAsItsFrameKeepsComing(t *testing.T) {
+	const leastRate = 32 << 10
 	for name, test := range map[string]struct {
 		role  pki.Roles
 		piece int

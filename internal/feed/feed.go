@@ -67,6 +67,7 @@ type Node struct {
 	forVoters, forOthers *pace.Budget
 
 	rangeSlots   *pace.Slots
+	singleSlots  *pace.Slots
 	skippedAt    atomic.Int64           // when SkipBeyond was last acted on, in Unix seconds
 	searches     atomic.Uint32          // for a source, since one was last found
 	introduced   atomic.Pointer[string] // a follower's address, for the next search alone
@@ -79,7 +80,10 @@ type Node struct {
 
 // New returns a node that serves at once.
 func New(cfg Config) *Node {
-	n := &Node{cfg: cfg, rangeSlots: pace.NewSlots(rangeStreams, 1), tree: treeTop{slots: map[*conn][]TreeLearner{}}}
+	n := &Node{
+		cfg: cfg, rangeSlots: pace.NewSlots(rangeStreams, 1), singleSlots: pace.NewSlots(singleReads, singleReadsEach),
+		tree: treeTop{slots: map[*conn][]TreeLearner{}},
+	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	if cfg.Voter {
 		// The two voters that serve a third are a bare quorum, so a queue on either delays every command.

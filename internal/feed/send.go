@@ -9,6 +9,7 @@ import (
 	"tally/internal/base/wait"
 	"tally/internal/feed/local"
 	"tally/internal/feed/pace"
+	"tally/internal/net/transport"
 	"tally/verify"
 )
 
@@ -161,10 +162,7 @@ func (s *sender) send(c local.Span) error {
 }
 
 func (s *sender) write(raw []byte, m any) error {
-	if err := s.conn.SetWriteDeadline(time.Now().Add(idleTime)); err != nil {
-		return err
-	}
-	return s.conn.write(raw, m)
+	return s.conn.writeThrough(transport.PatientWriter{Conn: s.conn.Conn, Silence: idleTime}, raw, m)
 }
 
 // leading returns the first count entries of raw.

@@ -14,6 +14,8 @@ const (
 	idleTime = 30 * time.Second
 	// rangeStreams is how many learners may fetch ranges from one node at once.
 	rangeStreams = 2
+	// A request for one entry holds a whole block. So many are answered at once, and so many for one name; the rest wait.
+	singleReads, singleReadsEach = 32, 4
 )
 
 // Serve answers one connection of the feed protocol, until it ends.
@@ -21,7 +23,7 @@ func (n *Node) Serve(tc *transport.Conn) {
 	ctx, cancel := context.WithCancel(n.ctx)
 	defer cancel()
 	c := newConn(ctx, tc)
-	c.patience = firstWordTime
+	c.patience, c.serving = firstWordTime, true
 	first, _ := c.read() // A failure is no ask either.
 	switch m := first.(type) {
 	case ask:
@@ -74,22 +76,30 @@ func (n *Node) serveRange(ctx context.Context, c *conn, r request) error {
 	s := sender{node: n, conn: c, request: r, budget: n.forVoters}
 	if !c.Peer.Roles.Has(pki.Voter) {
 		s.budget = n.forOthers
-		if small := r.Bare && r.To-r.From == 1; !small {
-			if !n.rangeSlots.Take(c.Peer.Name) {
-				return c.write(nil, end{r.Serial, endBusy})
-			}
-			defer n.rangeSlots.Release(c.Peer.Name)
+		release, free := n.takeSlot(ctx, c.Peer.Name, r)
+		if !free {
+			return s.write(nil, end{r.Serial, endBusy})
 		}
+		defer release()
 	} else if r.To == forever {
 		return s.answer(ctx, s.feedVoter)
 	}
 	if r.To > n.cfg.Log.Head().Size {
-		return c.write(nil, end{r.Serial, endMissing})
+		return s.write(nil, end{r.Serial, endMissing})
 	}
 	if r.Bare {
 		return s.answer(ctx, s.sendBare)
 	}
 	return s.answer(ctx, s.sendRange)
+}
+
+func (n *Node) takeSlot(ctx context.Context, name string, r request) (release func(), free bool) {
+	if !r.Bare || r.To-r.From != 1 {
+		return func() { n.rangeSlots.Release(name) }, n.rangeSlots.Take(name)
+	}
+	ctx, cancel := context.WithTimeout(ctx, sourcePatience)
+	defer cancel()
+	return func() { n.singleSlots.Release(name) }, n.singleSlots.Await(ctx, name)
 }
 
 func (n *Node) offer() offer {

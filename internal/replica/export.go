@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"tally/internal/net/pki"
 	"tally/internal/replica/snapshot"
 	"tally/internal/state"
 	"tally/internal/storage/store"
@@ -47,6 +48,11 @@ func (r *Replica) promptCheckpoint() {
 
 // ExportState sends the state at the next checkpoint, whether or not the voters agree on it, with the outcomes from an index on.
 func (r *Replica) ExportState(ctx context.Context, from uint64, send func(Piece) error) error {
+	release, err := r.snapshots.server.Exports.Take(pki.IdentityFrom(ctx))
+	if err != nil {
+		return fmt.Errorf("this node cannot export its state now: %w", err)
+	}
+	defer release()
 	e, err := r.awaitExport(ctx)
 	if err != nil {
 		return err

@@ -7,19 +7,16 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"tally/internal/net/frame/protoframe"
 )
 
 const (
-	// Two bytes of a request can decode to an element of about elementBytes.
-	elementBytes = 192
 	// maxElements is well above what the largest valid request holds.
 	maxElements = 1 << 17
 	// A request with more than manyElements takes turns with the long reads, at about so many in a slice.
 	manyElements, elementsPerSlice = 2048, 2048
-	maxDepth                       = 16
 )
 
 // Codec counts what a request would decode to, and charges for that before codec decodes it.
@@ -39,7 +36,7 @@ func (cc countingCodec) UnmarshalRead(ctx context.Context, source io.Reader, mes
 	if cc.Name() == connect.CodecNameJSON {
 		elements = jsonElements(raw.Bytes())
 	} else {
-		elements = binaryElements(raw.Bytes(), message.(proto.Message).ProtoReflect().Descriptor(), maxDepth)
+		elements = protoframe.Elements(raw.Bytes(), message.(proto.Message), maxElements)
 	}
 	if c, guarded := ctx.Value(callKey{}).(*call); guarded {
 		if err := c.payDecoding(ctx, raw.Len(), elements); err != nil {
@@ -61,39 +58,7 @@ func (c *call) payDecoding(ctx context.Context, size, elements int) error {
 	if err := c.web.pay(int64(size)); err != nil {
 		return err
 	}
-	return exhausted(c.in.Charge(int64(elements) * elementBytes))
-}
-
-// binaryElements counts the nested messages and list elements of a message, and stops once they are too many.
-// It leaves malformed input for the decoder to name.
-func binaryElements(raw []byte, descriptor protoreflect.MessageDescriptor, depth int) (count int) {
-	for len(raw) > 0 && count <= maxElements {
-		number, kind, length := protowire.ConsumeField(raw)
-		if length < 0 {
-			return count
-		}
-		encoded := raw[:length]
-		raw = raw[length:]
-		field := descriptor.Fields().ByNumber(number)
-		if field == nil || !field.IsList() && field.Message() == nil {
-			continue
-		}
-		count++
-		if kind != protowire.BytesType {
-			continue
-		}
-		_, _, tag := protowire.ConsumeTag(encoded)
-		value, _ := protowire.ConsumeBytes(encoded[tag:])
-		switch {
-		case field.Message() != nil && depth == 0:
-			return maxElements + 1
-		case field.Message() != nil:
-			count += binaryElements(value, field.Message(), depth-1)
-		case field.Kind() != protoreflect.BytesKind && field.Kind() != protoreflect.StringKind:
-			count += len(value) * 16 / elementBytes // packed numbers
-		}
-	}
-	return count
+	return exhausted(c.in.Charge(int64(elements) * protoframe.ElementBytes))
 }
 
 // jsonElements counts the values of a JSON text, roughly, and stops once they are too many.

@@ -19,6 +19,7 @@ import (
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
+	"tally/internal/api/gen/tallyv1/tallyv1connect"
 	"tally/internal/base/budget"
 	"tally/internal/base/wait"
 	"tally/internal/net/framedrpc"
@@ -114,6 +115,8 @@ func (c *call) run(ctx context.Context, spec connect.Spec, stream connect.Server
 	guarded := &guardedStream{ServerStream: stream, call: c, ctx: ctx, kind: spec.StreamType}
 	if c.web != nil {
 		c.web.kind = spec.StreamType
+		// An export holds a checkpoint, which no share counts.
+		c.web.mayPause = spec.StreamType != connect.StreamTypeUnary && spec.Procedure != tallyv1connect.StateServiceExportStateProcedure
 	}
 	var lasting int64
 	switch spec.StreamType {

@@ -12,6 +12,9 @@ import (
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
+
+	"tally/internal/base/budget"
+	"tally/internal/net/webreply"
 )
 
 // MaxRequest holds the largest command in base64, with room to spare.
@@ -38,13 +41,18 @@ func (g *Gate) Guard(next http.Handler) http.Handler {
 		x := newExchange(c, w, r)
 		defer x.end()
 		c.web, c.json = x, strings.HasSuffix(mediaType(r), "json")
-		release, err := x.admit(r)
+		release, err := g.budget.Bytes.Take(c.name, callBytes)
 		if err != nil {
+			c.slowDown(ctx)
+			webreply.Refuse(w, r, g.budget.Refusals, c.name, exhausted(err))
+			return
+		}
+		defer func() { webreply.End(w, r, x.writeDeadline(), release) }()
+		if err := x.admit(r); err != nil {
 			c.slowDown(ctx)
 			_ = refusals.Write(w, r, err) // a caller that is gone needs no reason
 			return
 		}
-		defer release()
 		guarded := r.WithContext(ctx)
 		guarded.Body = body{x, r.Body}
 		next.ServeHTTP(writer{w, x}, guarded)
@@ -65,10 +73,12 @@ type exchange struct {
 	enveloped  bool
 	unread     bool // the server will read the rest of this HTTP/1.1 request
 	kind       connect.StreamType
+	mayPause   bool // its reader may, for as long as it likes
 
-	received int64 // bytes of the present message
-	paid     int64 // of those, or of those announced
-	inflated int64 // charged for what they may inflate to
+	upload   *budget.Tab // holds the present message until it is whole
+	received int64       // bytes of the present message
+	paid     int64       // of those, or of those announced
+	inflated int64       // charged for what they may inflate to
 	began    time.Time
 
 	mu                sync.Mutex
@@ -79,6 +89,7 @@ type exchange struct {
 
 func newExchange(c *call, w http.ResponseWriter, r *http.Request) *exchange {
 	x := &exchange{ctx: r.Context(), call: c, control: http.NewResponseController(w), began: time.Now()}
+	x.upload = c.gate.budget.Uploads.Open(c.name)
 	x.enveloped = strings.HasPrefix(mediaType(r), "application/grpc") || strings.HasPrefix(mediaType(r), "application/connect+")
 	x.unread = r.ProtoMajor == 1 && r.ContentLength != 0
 	for _, header := range []string{"Content-Encoding", "Grpc-Encoding", "Connect-Content-Encoding"} {
@@ -91,19 +102,15 @@ func newExchange(c *call, w http.ResponseWriter, r *http.Request) *exchange {
 	return x
 }
 
-// admit charges the call, and the body if its length is announced.
-func (x *exchange) admit(r *http.Request) (release func(), err error) {
+// admit charges the body if its length is announced.
+func (x *exchange) admit(r *http.Request) error {
 	if r.ContentLength > MaxRequest {
 		// An HTTP/2 stream that is answered in mid-upload is reset, and curl then shows a broken transfer and not the reason.
 		x.expect(&x.readDue, time.Now().Add(x.call.gate.patience/4))
 		_, _ = io.CopyN(io.Discard, r.Body, 16*MaxRequest)
-		return nil, connect.Errorf(connect.CodeResourceExhausted, "a request of %d bytes is larger than the limit of %d", r.ContentLength, MaxRequest)
+		return connect.Errorf(connect.CodeResourceExhausted, "a request of %d bytes is larger than the limit of %d", r.ContentLength, MaxRequest)
 	}
-	if err := x.pay(r.ContentLength); err != nil {
-		return nil, err
-	}
-	release, err = x.call.gate.budget.Bytes.Take(x.call.name, callBytes)
-	return release, exhausted(err)
+	return x.pay(r.ContentLength)
 }
 
 // pay charges for the present message, up to so many bytes of it.
@@ -111,7 +118,12 @@ func (x *exchange) pay(bytes int64) error {
 	if bytes <= x.paid {
 		return nil
 	}
-	if err := x.call.in.Charge(requestCopies * (bytes - x.paid)); err != nil {
+	owed := requestCopies * (bytes - x.paid)
+	if err := x.upload.Charge(owed); err != nil {
+		return exhausted(err)
+	}
+	if err := x.call.in.Charge(owed); err != nil {
+		x.upload.Release(owed)
 		return exhausted(err)
 	}
 	x.paid = bytes
@@ -139,6 +151,7 @@ func (x *exchange) beginMessage() {
 }
 
 func (x *exchange) endMessage() {
+	x.upload.Release(1 << 62)
 	x.call.in.Release(x.inflated)
 	x.inflated = 0
 }
@@ -169,7 +182,16 @@ func (x *exchange) watch() {
 	x.watchdog.Reset(x.call.gate.patience / 4)
 }
 
+// writeDeadline is for a write that begins now. It is zero if there is none.
+func (x *exchange) writeDeadline() time.Time {
+	if x.mayPause {
+		return time.Time{}
+	}
+	return time.Now().Add(x.call.gate.patience)
+}
+
 func (x *exchange) end() {
+	x.upload.Close()
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.ended = true
@@ -232,19 +254,19 @@ func (b body) announced(read []byte) int64 {
 // Close leaves the rest to the server. Over HTTP/1.1 it would read on, for as long as the caller stalls.
 func (body) Close() error { return nil }
 
-// writer gives a single answer a deadline. A stream's reader may pause, and its share bounds what that holds.
+// writer gives a single answer or an export a deadline. Another stream's reader may pause, and its share bounds what that holds.
 type writer struct {
 	http.ResponseWriter
 	*exchange
 }
 
 func (w writer) Write(p []byte) (written int, err error) {
-	if w.kind != connect.StreamTypeUnary || len(p) == 0 {
+	if w.mayPause || len(p) == 0 {
 		return w.ResponseWriter.Write(p)
 	}
 	defer w.expect(&w.writeDue, time.Time{})
 	for written < len(p) && err == nil {
-		w.expect(&w.writeDue, time.Now().Add(w.call.gate.patience))
+		w.expect(&w.writeDue, w.writeDeadline())
 		var n int
 		n, err = w.ResponseWriter.Write(p[written:min(len(p), written+writePiece)])
 		written += n
@@ -253,8 +275,8 @@ func (w writer) Write(p []byte) (written int, err error) {
 }
 
 func (w writer) Flush() {
-	if w.kind == connect.StreamTypeUnary {
-		w.expect(&w.writeDue, time.Now().Add(w.call.gate.patience))
+	if !w.mayPause {
+		w.expect(&w.writeDue, w.writeDeadline())
 		defer w.expect(&w.writeDue, time.Time{})
 	}
 	_ = w.control.Flush() // the next write reports it

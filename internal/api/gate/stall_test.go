@@ -13,6 +13,7 @@ import (
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/base/budget"
+	"tally/internal/net/frame/protoframe"
 	"tally/internal/net/pki"
 )
 
@@ -72,7 +73,7 @@ func FuzzCountingNeverFails(f *testing.F) {
 	f.Add([]byte(`{"a": [1, "\",", {}]}`))
 	f.Add([]byte{0x0a, 2, 0x0a, 0, 0x22, 0})
 	f.Fuzz(func(t *testing.T, raw []byte) {
-		if max(jsonElements(raw), binaryElements(raw, new(tallyv1.SubmitStreamRequest).ProtoReflect().Descriptor(), maxDepth)) > len(raw) {
+		if max(jsonElements(raw), protoframe.Elements(raw, new(tallyv1.SubmitStreamRequest), maxElements)) > len(raw) {
 			t.Error("counted more elements than bytes")
 		}
 	})

@@ -40,6 +40,9 @@ const (
 	maxConnections = 32768
 	tails          = 1024
 	reads          = 4096
+	refusals       = 4096
+	// One name's unfinished requests then hold about 300 MB at most, however large the node.
+	uploadBytes = 768 << 20
 )
 
 // Node is the pools of one node. The zero value has no limits.
@@ -58,6 +61,10 @@ type Node struct {
 	Tails *Pool
 	// Reads is the reads that are running, or waiting for their turn.
 	Reads *Pool
+	// Uploads is the part of Bytes that is for requests which have not come whole.
+	Uploads *Pool
+	// Refusals is the calls that were refused with no charge, and whose callers have not taken the answer.
+	Refusals *Pool
 }
 
 // Statuses describes the pools that callers share.
@@ -76,5 +83,7 @@ func ForNode(limits Limits) Node {
 		Strangers:   int(strangers),
 		Tails:       NewPool("tails", tails),
 		Reads:       NewPool("reads", reads),
+		Uploads:     NewPool("bytes of unfinished requests", uploadBytes),
+		Refusals:    NewPool("refusals", refusals),
 	}
 }

@@ -46,6 +46,7 @@ type link struct {
 	node   *Node
 	conn   *transport.Conn
 	reader *bufio.Reader
+	socket transport.PatientReader // under reader
 	ctx    context.Context
 	end    context.CancelCauseFunc
 	hello         // the peer's
@@ -68,6 +69,7 @@ type link struct {
 	queued      int // bytes that it had yet to send
 	queuedAt    time.Duration
 	requests    map[uint32]*request // that this end has made
+	long        *request            // the one of those that may hold more than longRange
 	laidOut     bool                // the layout gives it some of the admitted stripes
 	silentLooks int                 // since it was pinged
 	audits      int                 // testimonies that may still come
@@ -90,7 +92,7 @@ func (l *link) voter() bool { return l.conn.Peer.Roles.Has(pki.Voter) }
 // open exchanges hellos. The link lasts until its close, or the end of ctx.
 func (n *Node) open(ctx context.Context, conn *transport.Conn, called string) (*link, error) {
 	l := &link{node: n, conn: conn, called: called, wake: make(chan struct{}, 1), requests: map[uint32]*request{}}
-	l.reader = bufio.NewReader(arrivals{l})
+	l.socket.Conn, l.reader = conn, bufio.NewReader(arrivals{l})
 	conn.Paced()
 	l.ctx, l.end = context.WithCancelCause(ctx)
 	l.openedAt = n.now()
@@ -115,8 +117,16 @@ func (n *Node) open(ctx context.Context, conn *transport.Conn, called string) (*
 	return l, nil
 }
 
+// readFrame has a caller pay for what it sends. The links that this end opens are few.
+func (l *link) readFrame() ([]byte, error) {
+	if l.called == "" {
+		return l.conn.ReadCharged(l.reader, &l.socket, maxFrame)
+	}
+	return frame.Read(l.reader, nil, maxFrame)
+}
+
 func (l *link) read() (message, error) {
-	raw, err := frame.Read(l.reader, nil, maxFrame)
+	raw, err := l.readFrame()
 	if err != nil {
 		return nil, err
 	}

@@ -85,7 +85,8 @@ type Node struct {
 
 	// heard is the newest history that handovers from peers have shown. It serves only to check seals.
 	heard   atomic.Pointer[verify.History]
-	serving *pace.Slots
+	serving *pace.Slots   // for ranges
+	wanting *pace.Slots   // for chunks, one request at a time for each name
 	budget  *pace.Budget  // for ranges; nil on a learner
 	watched chan struct{} // a peer has begun to watch
 	nonces  nonces
@@ -117,7 +118,7 @@ func forest(thin bool) int {
 func New(cfg Config) *Node {
 	n := &Node{
 		cfg: cfg, started: time.Now(), watched: make(chan struct{}, 1), nonces: newNonces(), serving: pace.NewSlots(learnerRanges, route.PerPeer),
-		calls: map[string]*call{}, blocks: map[blockID]*block{}, reports: map[string]heardReport{},
+		wanting: pace.NewSlots(roster.MaxPlaces, 1), calls: map[string]*call{}, blocks: map[blockID]*block{}, reports: map[string]heardReport{},
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.heard.Store(cfg.Log.Head().Trust.History())

@@ -38,7 +38,7 @@ func (n *Node) pingCalls(now time.Duration) {
 type arrivals struct{ *link }
 
 func (a arrivals) Read(p []byte) (int, error) {
-	n, err := a.conn.Read(p)
+	n, err := a.socket.Read(p)
 	a.readAt.Store(int64(a.node.now()))
 	return n, err
 }

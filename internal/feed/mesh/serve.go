@@ -19,6 +19,9 @@ const (
 	spareChildren = 2 * stripe.Count
 	spareHeads    = 3
 
+	// linksEach bounds the queues and buffers that one name can fill. An honest one has one link, or two while it dials again.
+	linksEach = 32
+
 	// A node answers so many ranges at once, and for one name no more than an honest learner asks for.
 	learnerRanges = 32
 	voterRanges   = 8
@@ -41,7 +44,7 @@ func (n *Node) Serve(conn *transport.Conn) {
 	if err != nil {
 		return
 	}
-	n.step(func(time.Duration) { n.callers = append(n.callers, l) })
+	n.step(func(time.Duration) { n.addCaller(l) })
 	_ = l.listen(n.answer) // A caller that hangs up or talks nonsense has only itself to tell.
 	n.step(func(time.Duration) {
 		n.callers = slices.DeleteFunc(n.callers, func(other *link) bool { return other == l })
@@ -49,6 +52,15 @@ func (n *Node) Serve(conn *transport.Conn) {
 			n.admit()
 		}
 	})
+}
+
+// addCaller ends the oldest link of a name that has too many. The caller holds mu.
+func (n *Node) addCaller(l *link) {
+	namesakes := slices.DeleteFunc(slices.Clone(n.callers), func(other *link) bool { return other.name() != l.name() || other.ctx.Err() != nil })
+	if len(namesakes) >= linksEach {
+		namesakes[0].close()
+	}
+	n.callers = append(n.callers, l)
 }
 
 func (n *Node) answer(l *link, m message) error {
@@ -175,11 +187,13 @@ func (n *Node) answerWant(l *link, m want) {
 		whole = b.whole
 	}
 	n.mu.Unlock()
-	if whole == nil {
+	if whole == nil || !n.wanting.Await(l.ctx, l.name()) {
 		return
 	}
+	// As with a range, a peer that hangs up keeps its slot until what it has spent is paid off.
+	defer n.wanting.Release(l.name())
 	chunks := m.Chunks & whole.Chunks()
-	if !wait.Sleep(l.ctx, n.budget.Spend(uint64(chunks.Len())*(whole.End-whole.First)/uint64(whole.Data), entrySize(whole.End-whole.First, int(whole.Length)))) {
+	if !wait.Sleep(n.ctx, n.budget.Spend(uint64(chunks.Len())*(whole.End-whole.First)/uint64(whole.Data), entrySize(whole.End-whole.First, int(whole.Length)))) {
 		return
 	}
 	for i := range chunks.Each {

@@ -15,6 +15,7 @@ import (
 
 	"tally/internal/base/wire"
 	"tally/internal/net/frame"
+	"tally/internal/net/frame/protoframe"
 )
 
 const (
@@ -120,6 +121,9 @@ func (c *clientCall) Send(message any) (err error) {
 	return err
 }
 
+// maxElements bounds what an answer decodes to. Two bytes can make an element, and the longest page of history has under a third as many.
+const maxElements = 1 << 18
+
 func (c *clientCall) Receive(message any) error {
 	r, err := c.transport.call(c.ctx, c.procedure, c.request)
 	switch {
@@ -127,6 +131,8 @@ func (c *clientCall) Receive(message any) error {
 		return connect.NewError(connect.CodeUnavailable, err.Error()).WithCause(err)
 	case r.code != 0:
 		return connect.NewError(r.code, string(r.body)).WithRemote()
+	case len(r.body) > 2*maxElements && protoframe.Elements(r.body, message.(proto.Message), maxElements) > maxElements:
+		return connect.Errorf(connect.CodeUnavailable, "the node's answer holds more than %d elements, which no true one does", maxElements)
 	default:
 		return proto.Unmarshal(r.body, message.(proto.Message))
 	}

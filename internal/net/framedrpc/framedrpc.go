@@ -104,7 +104,7 @@ func (o *outbox) writeWaiting() (more bool) {
 		o.spare = frames[:0]
 	}
 	o.writing = o.unsent > 0
-	o.drained.Signal()
+	o.drained.Broadcast()
 	return o.writing
 }
 

@@ -113,6 +113,7 @@ func (s *server) start(tag uint64, procedure string, request []byte) {
 			s.respond(tag, call.response, err)
 			call.response = nil // the flush may wait for the caller
 			s.out.flush()
+			s.out.awaitRoom(maxUnsent) // until then the call pays for a small answer
 		})
 	}
 }

@@ -30,6 +30,9 @@ type link struct {
 	validUnder  atomic.Pointer[string]           // the digest of the CA file that last accepted the certificate
 	closeAt     atomic.Pointer[time.Time]        // set once the certificate is found to be no longer valid
 
+	allowance *int // the bytes that a caller's handshake may yet take; nil at any other time
+
+	memory   *budget.Tab   // one of tabs
 	tabs     []*budget.Tab // guarded by the transport's mu
 	barred   error         // why the caller was barred when it connected, if so
 	admitted atomic.Bool   // it is a caller that was not
@@ -77,8 +80,18 @@ func (l *link) actFor(ctx context.Context) context.Context {
 // Caller returns a context that acts for the far end.
 func (c *Conn) Caller() context.Context { return c.stream.link.actFor(context.Background()) }
 
-func (l *link) Read(p []byte) (int, error) {
-	n, err := l.Conn.Read(p)
+var errLongHandshake = errors.New("its handshake is longer than any credential")
+
+func (l *link) Read(p []byte) (n int, err error) {
+	switch left := l.allowance; {
+	case left == nil:
+		n, err = l.Conn.Read(p)
+	case *left == 0:
+		err = errLongHandshake
+	default:
+		n, err = l.Conn.Read(p[:min(len(p), *left)])
+		*left -= n
+	}
 	l.transport.received.Add(uint64(n))
 	return n, err
 }

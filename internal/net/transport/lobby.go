@@ -3,10 +3,7 @@ package transport
 import (
 	"container/list"
 	"net"
-	"runtime"
 	"sync"
-
-	"golang.org/x/time/rate"
 )
 
 // lobby holds the connections whose caller is not yet known, or is being told that there is no room.
@@ -25,11 +22,8 @@ type lobby struct {
 // visitors is the links from one host, oldest first.
 type visitors struct {
 	silent, speaking list.List
-	handshakes       *rate.Limiter
+	handshakes       *hellos
 }
-
-// handshakesPerCore is how many one host gets each second, which takes about a fifth of each core.
-const handshakesPerCore = 300
 
 func (v *visitors) count() int { return v.silent.Len() + v.speaking.Len() }
 
@@ -54,8 +48,7 @@ func (y *lobby) enter(l *link) (evicted *link) {
 	host, _, _ := net.SplitHostPort(l.address.String())
 	from := y.hosts[host]
 	if from == nil {
-		cores := runtime.GOMAXPROCS(0)
-		from = &visitors{handshakes: rate.NewLimiter(rate.Limit(handshakesPerCore*cores), 2*cores)}
+		from = &visitors{handshakes: newHellos()}
 		y.hosts[host] = from
 	}
 	y.places[l] = &place{host, &from.silent, from.silent.PushBack(l)}
@@ -76,8 +69,8 @@ func (y *lobby) leastDeserving() *link {
 	return most.speaking.Front().Value.(*link)
 }
 
-// spoke notes that l has begun a handshake, and returns its host's limiter, or nil if l has had to make way.
-func (y *lobby) spoke(l *link) *rate.Limiter {
+// spoke notes that l has begun a handshake, and returns its host's turns, or nil if l has had to make way.
+func (y *lobby) spoke(l *link) *hellos {
 	y.mu.Lock()
 	defer y.mu.Unlock()
 	p := y.places[l]

@@ -25,7 +25,7 @@ func (l *link) makeRoom(name string, vital bool) error {
 	}
 	l.transport.mu.Lock()
 	defer l.transport.mu.Unlock()
-	l.tabs = []*budget.Tab{descriptor, memory}
+	l.memory, l.tabs = memory, []*budget.Tab{descriptor, memory}
 	if _, open := l.transport.links[l]; !open {
 		l.closeTabs()
 	}

@@ -148,7 +148,8 @@ type Conn struct {
 	net.Conn
 	Peer pki.Identity
 
-	stream *stream
+	stream  *stream
+	charged int64 // for the last frame that ReadCharged gave
 }
 
 // Dial connects to the node at address. The context bounds the dial only, and so does a 10 s limit.

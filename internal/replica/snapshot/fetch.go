@@ -64,7 +64,10 @@ func (l *link) receiveOffer(request Request) (*Fetched, error) {
 
 func parseOffer(text []byte, request Request) (got *Fetched, err error) {
 	got = &Fetched{}
-	if err := json.Unmarshal(text, &got.Offer); err != nil {
+	if err = weigh(text); err == nil {
+		err = json.Unmarshal(text, &got.Offer)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("the offer is unreadable: %w", err)
 	}
 	if got.Trust, err = got.Check(request.History); err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"tally/internal/base/wire"
 	"tally/internal/net/frame"
+	"tally/internal/net/transport"
 )
 
 // A connection carries one transfer, in frames that start with one of these bytes:
@@ -34,7 +35,7 @@ const (
 	msgPrefix
 )
 
-// frameTimeout drops a peer that stalls or trickles. It allows a link of 1 Mbit/s.
+// frameTimeout is how long a peer may be silent, or not read. One that is no voter may not trickle either.
 const frameTimeout = 10 * time.Second
 
 func encodeWant(parts []int) []byte {
@@ -60,17 +61,16 @@ func parseWant(body []byte, count int) (parts []int, err error) {
 
 // link is one end of a transfer.
 type link struct {
-	conn net.Conn
-	w    *bufio.Writer
-	buf  []byte
+	r   transport.PatientReader
+	w   *bufio.Writer
+	buf []byte
 }
 
-func newLink(conn net.Conn) *link { return &link{conn: conn, w: bufio.NewWriter(conn)} }
+func newLink(conn net.Conn) *link {
+	return &link{r: transport.PatientReader{Conn: conn}, w: bufio.NewWriter(transport.PatientWriter{Conn: conn, Silence: frameTimeout})}
+}
 
 func (l *link) send(kind uint8, body []byte) error {
-	if err := l.conn.SetWriteDeadline(time.Now().Add(frameTimeout)); err != nil {
-		return err
-	}
 	if err := frame.Write(l.w, []byte{kind}, body); err != nil {
 		return err
 	}
@@ -79,10 +79,10 @@ func (l *link) send(kind uint8, body []byte) error {
 
 // next returns a frame, whose body is good until the next call.
 func (l *link) next(limit int, timeout time.Duration) (kind uint8, body []byte, err error) {
-	if err := l.conn.SetReadDeadline(time.Now().Add(timeout)); err != nil {
+	if err := l.r.Expect(timeout); err != nil {
 		return 0, nil, err
 	}
-	l.buf, err = frame.Read(l.conn, l.buf, 1+limit)
+	l.buf, err = frame.Read(&l.r, l.buf, 1+limit)
 	switch {
 	case err != nil:
 		return 0, nil, err

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"tally/internal/base/wire"
+	"tally/internal/net/transport"
 	"tally/internal/storage/store"
 	"tally/machine"
 )
@@ -31,14 +32,17 @@ type Source interface {
 
 // Server sends snapshots to peers, under one budget for all of them.
 type Server struct {
+	// Exports is for transfers of a state from memory, each of which holds a checkpoint.
+	Exports Places
+
 	source Source
-	places chan struct{}
+	places Places
 	pace   *rate.Limiter
 }
 
-// NewServer serves that many transfers at once, and refuses more.
+// NewServer serves that many transfers at once besides voters', and refuses more.
 func NewServer(source Source, transfers int, bytesPerSecond int64) *Server {
-	return &Server{source, make(chan struct{}, transfers), rate.NewLimiter(rate.Limit(bytesPerSecond), machine.PartSize)}
+	return &Server{NewPlaces(2), source, NewPlaces(transfers), rate.NewLimiter(rate.Limit(bytesPerSecond), machine.PartSize)}
 }
 
 // Serve carries out one transfer. The caller closes conn.
@@ -52,12 +56,11 @@ func (s *Server) Serve(conn net.Conn) error {
 		r := wire.NewReader(body)
 		return s.sendPrefix(l, r.U64(), r.U64())
 	}
-	select {
-	case s.places <- struct{}{}:
-		defer func() { <-s.places }()
-	default:
-		return l.refuse(errors.New("it is busy with other transfers"))
+	release, err := s.places.Take(transport.PeerOf(conn))
+	if err != nil {
+		return l.refuse(err)
 	}
+	defer release()
 	switch {
 	case kind == msgAskSnapshot && len(body) == 0:
 		return s.sendSnapshot(l)
