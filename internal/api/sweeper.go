@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"tally/internal/api/admission"
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/sweep"
@@ -18,6 +20,11 @@ const (
 	sweepBytes = 1 << 20
 	// recordBytes is the most that one read from TLS gives.
 	recordBytes = 16 << 10
+
+	// Two bytes make an invalid command, so one socket's part of a sweep may hold 32,000. A stream may send a few for nothing.
+	// Beyond that all streams share floodRate a second, and each is not read until its turn.
+	strayRate, strayBurst = 100, 1000
+	floodRate             = 100_000
 	// A client is told that a request is arriving once it has taken slowRequest, and then every receivingEvery.
 	slowRequest, receivingEvery = 10 * time.Millisecond, 100 * time.Millisecond
 )
@@ -27,8 +34,9 @@ type swept struct {
 	*framed
 	socket  *sweep.Socket
 	session *session
-	partial []byte // the start of a frame
-	charged int    // for that frame's whole length
+	partial []byte        // the start of a frame
+	charged int           // for that frame's whole length
+	strays  *rate.Limiter // nil until it has sent an invalid command
 
 	requests uint64
 	inHand   time.Time // since when a part of a request has been, or zero
@@ -44,6 +52,7 @@ type sweeper struct {
 	received []byte // what the entries of gathered point into
 	request  tallyv1.SubmitStreamRequest
 	gathered admission.Batch
+	flooded  time.Time // until when the shared rate of invalid commands is spent
 }
 
 func newSweeper(s *Server) *sweeper {
@@ -80,6 +89,7 @@ func (p *sweeper) read(w *swept) {
 		n, err := w.Conn.Read(room)
 		p.received = p.received[:len(p.received)+n]
 		if errors.Is(err, sweep.ErrDry) && n == 0 {
+			p.restAfterFlood(w)
 			return
 		}
 		if err != nil && !errors.Is(err, sweep.ErrDry) || p.take(w, room[:n]) != nil {
@@ -104,6 +114,23 @@ func (w *swept) watchLine(before uint64) {
 		w.inHand = time.Time{}
 	} else if w.requests != before || w.inHand.IsZero() {
 		w.inHand = now
+	}
+}
+
+// restAfterFlood has a stream pay for the invalid commands that it has sent in this sweep.
+func (p *sweeper) restAfterFlood(w *swept) {
+	count := w.session.invalid
+	if count == 0 {
+		return
+	}
+	now := time.Now()
+	if w.session.invalid = 0; w.strays == nil {
+		w.strays = rate.NewLimiter(strayRate, strayBurst)
+	}
+	if !w.strays.AllowN(now, count) {
+		rest := max(0, p.flooded.Sub(now)) + time.Duration(count)*time.Second/floodRate
+		p.flooded = now.Add(rest)
+		w.socket.Pause(rest)
 	}
 }
 
