@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -13,6 +14,9 @@ import (
 
 // keepTime is how long a Fetcher keeps a connection that it has no use for.
 const keepTime = idleTime / 3
+
+// callNext lets a thin learner's read get past seven silent learners, and to a voter, within its five seconds.
+const callNext = 250 * time.Millisecond
 
 // Fetcher gets entries that a node has verified before, and has since lost or left out, from
 // whichever node has them. It needs no Node, so a store can be repaired before anything else runs.
@@ -40,7 +44,11 @@ func (f *Fetcher) Fetch(ctx context.Context, from, to uint64) ([]verify.Entry, e
 		return nil, nil
 	}
 	addresses, kept := f.addresses(), f.keep(nil)
-	turn := f.turnFor(from) % max(1, len(addresses))
+	asked := f.turnFor(from)
+	turn, stagger := asked%max(1, len(addresses)), callNext
+	if asked > 0 { // The last answer may have been false, and a quick liar must not get ahead of every honest node.
+		stagger = 2 * offerTime
+	}
 	if kept != nil && turn > 0 {
 		kept.hangUp()
 	} else if kept != nil {
@@ -49,21 +57,61 @@ func (f *Fetcher) Fetch(ctx context.Context, from, to uint64) ([]verify.Entry, e
 		}
 	}
 	failures := []error{errNoSource}
-	for _, address := range slices.Concat(addresses[turn:], addresses[:turn]) {
-		if ctx.Err() != nil {
-			return nil, ctx.Err()
-		}
-		s, err := open(context.WithoutCancel(ctx), f.dial, address)
-		if err == nil {
+	for called := range f.call(ctx, slices.Concat(addresses[turn:], addresses[:turn]), stagger) {
+		if called.err == nil {
 			var list []verify.Entry
-			list, err = f.try(ctx, s, from, to)
-			if len(list) > 0 {
+			if list, called.err = f.try(ctx, called.source, from, to); len(list) > 0 {
 				return list, nil
 			}
 		}
-		failures = append(failures, fmt.Errorf("%s: %w", address, err))
+		failures = append(failures, fmt.Errorf("%s: %w", called.address, called.err))
+	}
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
 	}
 	return nil, fmt.Errorf("fetching entry %d: %w", from, errors.Join(failures...))
+}
+
+// callResult is a source, or why it could not be opened.
+type callResult struct {
+	address string
+	source  *source
+	err     error
+}
+
+// call opens the nodes in order, and gives each as it answers or fails. It calls the next once they have been silent for stagger.
+func (f *Fetcher) call(ctx context.Context, addresses []string, stagger time.Duration) iter.Seq[callResult] {
+	return func(yield func(callResult) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		results := make(chan callResult)
+		for waiting := 0; waiting+len(addresses) > 0 && ctx.Err() == nil; {
+			if len(addresses) > 0 {
+				go f.open(ctx, addresses[0], results)
+				addresses, waiting = addresses[1:], waiting+1
+			}
+			select {
+			case result := <-results:
+				if waiting--; !yield(result) {
+					return
+				}
+			case <-time.After(stagger):
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// open hands over a source that may outlast ctx, or hangs up if that ends first.
+func (f *Fetcher) open(ctx context.Context, address string, results chan<- callResult) {
+	s, err := open(context.WithoutCancel(ctx), f.dial, address)
+	select {
+	case results <- callResult{address, s, err}:
+	case <-ctx.Done():
+		if err == nil {
+			s.hangUp()
+		}
+	}
 }
 
 // turnFor counts how often an index has been asked for of late.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tally/internal/feed/roster"
@@ -60,4 +61,17 @@ func TestALongNonceIsRefused(t *testing.T) {
 	if _, err := decode(append(frame, make([]byte, 16)...)); err == nil {
 		t.Error("32 bytes passed for a nonce")
 	}
+}
+
+func TestALearnerChoosesNoncesNoFasterThanItMaySendThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, _ := idle(t, nil)
+		began := time.Now()
+		for i := range nonceBurst + nonceRate {
+			n.Barrier(bytes.Repeat([]byte{byte(i)}, 16))
+		}
+		if took := time.Since(began); took < time.Second-time.Millisecond {
+			t.Errorf("a second's nonces were taken in %v, so most were replaced before they left", took)
+		}
+	})
 }

@@ -1,0 +1,30 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+
+	"tally/internal/net/transport"
+)
+
+func TestFetcherDoesNotWaitOutASilentNodeBeforeItAsksTheNext(t *testing.T) {
+	c := newCluster(t).withVoters()
+	c.fill(10)
+	var silent, most atomic.Int64
+	answering := c.learner("asker").cfg.Dial
+	dial := func(ctx context.Context, address, protocol string) (*transport.Conn, error) {
+		if address != "paused" {
+			return answering(ctx, address, protocol)
+		}
+		most.Store(max(most.Load(), silent.Add(1)))
+		defer silent.Add(-1)
+		<-ctx.Done()
+		return nil, errors.New("it says nothing")
+	}
+	f := NewFetcher(dial, func() []string { return []string{"paused", "paused", "paused", c.voters[0].cfg.Address} })
+	if list, err := f.Fetch(t.Context(), 1, 2); err != nil || len(list) != 1 || most.Load() < 2 {
+		t.Errorf("got %d entries, with %d silent nodes called at once: %v", len(list), most.Load(), err)
+	}
+}
