@@ -3,7 +3,10 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -167,6 +170,26 @@ func TestAReaderOfTheVotersFollowsThemToTheirSuccessors(t *testing.T) {
 	for _, err := range running.Tail(c.Context(), client.TailQuery{Until: &size}) {
 		testkit.Must(t, err)
 	}
+}
+
+func TestAReceiptFetchedAgainFromANodeThatLagsStillVerifies(t *testing.T) {
+	b := startBank(t)
+	index, path := fmt.Sprint(b.book(b.admin, ledger.Open{Account: 30}, "")), filepath.Join(t.TempDir(), "receipt")
+	frozen := new(liar).serve(t, b.Cluster, "frozen") // It gives the same answer to the same request.
+	b.MustRun("entry", index, "--stale", "--node", frozen.address)
+	next := b.AddNode("c2", pki.Voter)
+	next.Start()
+	b.MustRun("replace", "c", "--with", next.Address)
+	next.AwaitReady()
+	b.Await(func() error { // until the receipt is wholly of the new membership
+		testkit.Must(t, os.RemoveAll(path))
+		if out := b.Run("entry", index, "--node", next.Address, "--receipt", path); out.Code != 0 {
+			return errors.New(out.Stderr)
+		}
+		return nil
+	})
+	b.MustRun("entry", index, "--stale", "--node", frozen.address, "--receipt", path)
+	b.MustRun("verify", path)
 }
 
 func TestAResendThatWaitsForItsLookUpEndsWithItsContext(t *testing.T) {

@@ -178,7 +178,11 @@ func TestALearnerCannotWithholdAPayment(t *testing.T) {
 			page.Movements[0].Hidden, page.Entries[0] = true, &tallyv1.Entry{Index: e.GetIndex(), Proof: e.GetProof(), ResultProof: e.GetResultProof()}
 		}
 	}}
-	r := readerAt(t, b.Cluster, "alice", l.serve(t, b.Cluster, "liar").address)
+	l.serve(t, b.Cluster, "liar")
+	if _, err := readerAt(t, b.Cluster, "alice", l.address).History(b.Context(), client.HistoryQuery{Account: 10}, barrier); !errors.Is(err, client.ErrUnverified) {
+		t.Errorf("with no other node: %v", err)
+	}
+	r := readerAt(t, b.Cluster, "alice", l.address, b.Voters[1].Address)
 	var memo string
 	summary, err := r.Statement(b.Context(), client.StatementQuery{Account: 10}, barrier, func(m client.Movement) error {
 		memo = string(m.Entry.Attachment)

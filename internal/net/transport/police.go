@@ -15,6 +15,9 @@ import (
 // A revoked certificate gets neither.
 const lapseGrace, lapseSpread = 5 * time.Second, 10 * time.Second
 
+// PoliceDialed does for a transport that serves nothing what Serve does: it closes the connections to revoked nodes, until ctx ends.
+func (t *Transport) PoliceDialed(ctx context.Context) { t.police(ctx) }
+
 // police closes connections whose certificate is no longer valid, or whose caller has been barred, until ctx ends.
 func (t *Transport) police(ctx context.Context) {
 	for wait.Tick(ctx, pki.ReloadInterval/4) {

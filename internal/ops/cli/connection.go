@@ -98,8 +98,11 @@ const refreshEvery, refreshPatience = time.Hour, 3 * time.Second
 func (c connection) keepCurrent() {
 	trust := c.Credentials.Trust()
 	info, err := os.Stat(c.keptPath())
+	if len(trust.Issuers) == 0 { // The cluster had no issuing CAs when the folder last asked, but may have by now.
+		info, err = os.Stat(c.askedPath())
+	}
 	fresh := err == nil && time.Since(info.ModTime()) < refreshEvery
-	if len(trust.Issuers) > 0 && (!fresh || trust.Due(c.Credentials.Certificate(), time.Now())) {
+	if !fresh || len(trust.Issuers) > 0 && trust.Due(c.Credentials.Certificate(), time.Now()) {
 		c.refresh()
 	}
 }
@@ -108,11 +111,21 @@ func (c connection) keptPath() string {
 	return filepath.Join(filepath.Dir(c.Settings.CA), pki.KeptFile)
 }
 
+// askedPath is an empty file, whose time stands in for that of the kept trust while there is none.
+func (c connection) askedPath() string {
+	return filepath.Join(filepath.Dir(c.Settings.CA), "trust.asked")
+}
+
 func (c connection) refresh() {
 	ctx, cancel := context.WithTimeout(context.Background(), refreshPatience)
 	defer cancel()
-	if c.Keeper.Refresh(ctx) == nil {
-		_ = os.Chtimes(c.keptPath(), time.Now(), time.Now())
+	err := c.Keeper.Refresh(ctx)
+	if len(c.Credentials.Trust().Issuers) > 0 {
+		if err == nil {
+			_ = os.Chtimes(c.keptPath(), time.Now(), time.Now())
+		}
+	} else if !c.Keeper.Borrowed { // Nodes of the second release give no answer, and must not cost each command the wait.
+		_ = os.WriteFile(c.askedPath(), nil, 0o600)
 	}
 }
 
