@@ -10,6 +10,7 @@ import (
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
 	"tally/internal/base/wait"
 	"tally/internal/base/wire"
+	"tally/internal/net/transport"
 	"tally/internal/replica"
 	"tally/internal/storage/store"
 	"tally/verify"
@@ -27,6 +28,10 @@ var errBatchFull = errors.New("the batch is full")
 func (s *Server) Tail(ctx context.Context, request *tallyv1.TailRequest, stream tallyv1connect.LogServiceTailServerStream) error {
 	s.tails.Add(1)
 	defer s.tails.Add(-1)
+	if _, err := admit(ctx, readsAll); err != nil {
+		return err
+	}
+	transport.LetPause(ctx)
 	until := uint64(math.MaxUint64)
 	if request.Until != nil {
 		until = request.GetUntil()

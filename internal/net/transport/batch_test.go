@@ -2,9 +2,16 @@ package transport
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"io"
 	"net"
+	"net/http"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/net/http2"
 )
 
 func TestABatcherSendsAllInOrderBeforeItIsDrained(t *testing.T) {
@@ -50,4 +57,51 @@ func TestABatcherTakesLittleForACallerThatDoesNotRead(t *testing.T) {
 	if total := <-taken; total > 2*batchBytes {
 		t.Errorf("it took %d bytes", total)
 	}
+}
+
+func TestOnlyACallerThatMayPauseOutlastsTheBatchTimeout(t *testing.T) {
+	for _, mayPause := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			near, far := net.Pipe()
+			defer far.Close()
+			c := &webConn{Conn: near, batcher: newBatcher(near)}
+			if mayPause {
+				LetPause(context.WithValue(t.Context(), webKey{}, c))
+			}
+			_, _ = c.Write([]byte{1})
+			time.Sleep(time.Hour)
+			if _, err := far.Read(make([]byte, 1)); (err == nil) != mayPause {
+				t.Errorf("may pause: %t, and the read gives %v", mayPause, err)
+			}
+		})
+	}
+}
+
+// curl sends no frame while it takes a long answer slowly, and answers a ping only after all that is ahead of it.
+func TestAnHTTP2CallerThatSendsNothingKeepsItsAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		server := New(Config{}).httpServer(nil)
+		server.ConnContext, server.Handler = nil, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
+		listener := &handoff{conns: make(chan net.Conn, 1), done: t.Context().Done(), addr: near.LocalAddr()}
+		listener.conns <- near
+		go func() { _ = server.Serve(listener) }()
+		closed := make(chan struct{})
+		go func() {
+			defer close(closed)
+			_, _ = io.Copy(io.Discard, far)
+		}()
+		_, _ = io.WriteString(far, http2.ClientPreface)
+		frames := http2.NewFramer(far, nil)
+		get := []byte{0x82, 0x86, 0x84} // GET, http and /, from HPACK's static table
+		if err := errors.Join(frames.WriteSettings(), frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: get, EndStream: true, EndHeaders: true})); err != nil {
+			t.Fatal(err)
+		}
+		select {
+		case <-closed:
+			t.Error("the node has closed the connection")
+		case <-time.After(time.Hour):
+		}
+		_ = far.Close()
+	})
 }

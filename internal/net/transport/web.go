@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"crypto/tls"
 	"net"
 )
@@ -19,6 +20,15 @@ func newWebConn(secure *tls.Conn, l *link) *webConn {
 		c.batcher = newBatcher(secure)
 	}
 	return c
+}
+
+type webKey struct{}
+
+// LetPause lets the caller of an HTTP request stop reading its connection for as long as it likes.
+func LetPause(ctx context.Context) {
+	if c, ok := ctx.Value(webKey{}).(*webConn); ok && c.batcher != nil {
+		c.batcher.mayPause.Store(true)
+	}
 }
 
 func (c *webConn) Read(p []byte) (int, error) {
