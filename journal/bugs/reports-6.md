@@ -6,7 +6,7 @@
 
 **Cause.** Snapshots were sorted out while the state loaded, before the store knew of the logged archive.
 
-**Fix.** A `.covered` note shows that there is an archive, so the snapshots are kept as if it were known.
+**Fix.** A `.covered` note shows that there is an archive, so the snapshots are kept as if it were known. `successor found` also notes the archive for the new voters, since they [must find it](network-1.md) to start from a learner, and the snapshot may be older than the logged place.
 
 **Test.** `TestTheLentSnapshotOutlastsAStartThatDoesNotKnowTheArchiveYet` in `internal/replica`.
 
