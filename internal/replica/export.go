@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"time"
 
 	"tally/internal/net/pki"
@@ -57,7 +58,8 @@ func (r *Replica) ExportState(ctx context.Context, from uint64, send func(Piece)
 	if err != nil {
 		return err
 	}
-	defer e.checkpoint.Release()
+	parts, done := r.spool(ctx, e)
+	defer done()
 	r.snapshotSoon.Store(true) // If no replay gives this state, a restart needs a snapshot of it.
 	manifest, err := json.Marshal(e.manifest)
 	if err == nil {
@@ -65,7 +67,7 @@ func (r *Replica) ExportState(ctx context.Context, from uint64, send func(Piece)
 	}
 	for offset := int64(0); err == nil && offset < e.manifest.Bytes; offset += machine.PartSize {
 		part := make([]byte, min(machine.PartSize, e.manifest.Bytes-offset))
-		if n, failure := e.checkpoint.Snapshot.ReadAt(part, offset); n < len(part) {
+		if n, failure := parts.ReadAt(part, offset); n < len(part) {
 			return fmt.Errorf("read the snapshot: %w", failure)
 		}
 		err = send(Piece{Part: part})
@@ -77,6 +79,19 @@ func (r *Replica) ExportState(ctx context.Context, from uint64, send func(Piece)
 		}
 	}
 	return err
+}
+
+// spool moves an export's state to the disk and releases its checkpoint, which under load would soon cost a second copy of the
+// state in memory. If the disk has no room to spare, the checkpoint is held until done, since an export may be a node's only way back.
+func (r *Replica) spool(ctx context.Context, e exported) (parts io.ReaderAt, done func()) {
+	const spareCopies = 8
+	if size := e.manifest.Bytes; r.store.Status().Space.Free/spareCopies > uint64(size) {
+		if file, err := r.snapshots.folder.Spool(ctx, e.manifest, e.checkpoint.Snapshot, max(takeRate, size/takeSeconds)); err == nil {
+			e.checkpoint.Release()
+			return file, func() { _ = file.Discard() } // The next start deletes what is left.
+		}
+	}
+	return e.checkpoint.Snapshot, e.checkpoint.Release
 }
 
 func (r *Replica) span(from uint64) (Piece, error) {

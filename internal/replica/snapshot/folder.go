@@ -37,13 +37,13 @@ type Folder struct {
 	dir string
 }
 
-// OpenFolder makes the folder if need be, and drops a snapshot that was being taken.
+// OpenFolder makes the folder if need be, and drops a snapshot that was being taken or exported.
 func OpenFolder(fsys disk.FS, dataDir string) (*Folder, error) {
 	f := &Folder{fsys, filepath.Join(dataDir, Dir)}
 	if err := fsys.MkdirAll(f.dir); err != nil {
 		return nil, err
 	}
-	return f, f.remove(takingName)
+	return f, errors.Join(f.remove(takingName), f.dropSpools())
 }
 
 func indexedName(size uint64, suffix string) string { return fmt.Sprintf("%020d%s", size, suffix) }
@@ -148,7 +148,11 @@ const diskShare = 4
 // Take writes a machine's snapshot at no more than the given bytes a second, and more slowly if the disk is slow or
 // busy, so that the log's syncs never queue behind much of it. It checks each part against the manifest on the way.
 func (f *Folder) Take(ctx context.Context, m Manifest, s machine.Snapshot, bytesPerSecond int64) (*Draft, error) {
-	d, err := f.draft(takingName)
+	return f.take(ctx, takingName, m, s, bytesPerSecond)
+}
+
+func (f *Folder) take(ctx context.Context, name string, m Manifest, s machine.Snapshot, bytesPerSecond int64) (*Draft, error) {
+	d, err := f.draft(name)
 	if err != nil {
 		return nil, err
 	}
