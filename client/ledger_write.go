@@ -46,6 +46,7 @@ func (c *Client) Book(ctx context.Context, command ledger.Command, memo string) 
 		return Booking{}, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	saved := LedgerCommand(command, memo)
+	saved.Data = ledger.NameOwner(saved.Data, c.Name())
 	receipt, err := c.Submit(ctx, saved)
 	if err != nil {
 		return Booking{Receipt: Receipt{ID: saved.ID}}, err

@@ -8,6 +8,20 @@ func (o Open) couldClaimFile() bool {
 	return o.Account >= firstClaim && o == Open{Account: o.Account, Count: 1}
 }
 
+// NameOwner gives the bytes under which the submitter should send a command. They are the same, except that
+// an open which would be taken for the start of an earlier release's bulk file names its owner.
+func NameOwner(command []byte, submitter string) []byte {
+	if len(command) < 2 || command[0] != firstEncoding || command[1] != opOpen {
+		return command
+	}
+	parsed, _ := ParseCommand(command)
+	if o, isOpen := parsed.(Open); isOpen && o.couldClaimFile() {
+		o.Owner = submitter
+		return o.Encode()
+	}
+	return command
+}
+
 // openClaim keeps the two ways of sending files apart, since neither can see the other's lines.
 func (b *book) openClaim(submitter string, o Open) Result {
 	if b.nameRow(submitter).u32(nameRoundsAt) != 0 && !b.index.overlaps(o.Account, o.Account) {
@@ -29,4 +43,25 @@ func (b *book) missLines(owner string) {
 func (b *book) claimant(number uint64, balance int64, terms slot) (string, bool) {
 	owner := b.termsBySlot[terms].owner
 	return owner, number >= firstClaim && balance == 0 && checkName("owner", owner) == nil
+}
+
+// noteClaimsOfVersion2 has the next files of each name with a claim vouched for. A file that is begun
+// goes on, unless a claim came after its beginning: that run may have paid the lines that are left.
+func (b *book) noteClaimsOfVersion2() {
+	newest := map[slot]uint64{} // of each name's claims
+	for _, r := range used(b.accounts) {
+		if r.u64(keyAt) < firstClaim {
+			continue
+		}
+		if owner, claims := b.claimant(r.u64(keyAt), r.i64(accountBalanceAt), r.slot(accountTermsAt)); claims {
+			at := b.name(owner).at
+			row(b.names.Write(at)).setI64(nameMissedAt, b.step.Time)
+			newest[at] = max(newest[at], r.u64(changedAt))
+		}
+	}
+	for at, r := range used(b.files) {
+		if newest[r.slot(fileNameAt)] > r.u64(fileBeganAt) {
+			row(b.files.Write(at)).setI64(fileFloorAt, -1) // which no floor equals
+		}
+	}
 }

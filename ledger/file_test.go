@@ -149,3 +149,38 @@ func TestTheSecondReleasesFilesAndTheLedgersAreKeptApart(t *testing.T) {
 	b.want(ledger.OK, "ann", ledger.Open{Account: claim + 2, Owner: "ann"})
 	b.want(ledger.OK, "ann", ledger.Open{Account: claim - 1})
 }
+
+func TestTheSwitchStopsOnlyAFileThatAClaimMayHaveOverlapped(t *testing.T) {
+	b := newBankOf(t, 2, nil)
+	b.begin(9, 1, ledger.RefuseOverlap).send(ledger.OK, pay(10, 20, 9))
+	b.pass(ledger.Remembered) // so that the name has a floor
+	before := b.begin(1, 1, ledger.RefuseOverlap)
+	b.want(ledger.OK, "ann", ledger.Open{Account: 1 << 63})
+	after := b.begin(2, 3, ledger.RefuseOverlap)
+	after.send(ledger.OK, pay(10, 20, 1))
+	b.pass(time.Hour)
+	b.upgrade()
+	if p := ask[ledger.FileProgress](b, "ann", ledger.FileQuery(ledger.Digest{})); p.Forgotten != b.step.Time {
+		t.Errorf("the claimed file's lines pass for known: %+v", p)
+	}
+	before.send(ledger.TooOld, pay(10, 20, 2))
+	after.send(ledger.OK, pay(10, 20, 3))
+	b.pass(ledger.Remembered)
+	after.send(ledger.TooOld, pay(10, 20, 4))
+}
+
+func TestAFileGoesOnAcrossTheSwitchIfNothingIsForgotten(t *testing.T) {
+	b := newBankOf(t, 2, nil)
+	b.want(ledger.OK, "ann", ledger.Open{Account: 1 << 63})
+	f := b.begin(1, 1, ledger.RefuseOverlap)
+	b.upgrade()
+	f.send(ledger.OK, pay(10, 20, 1))
+}
+
+func TestALineWithoutContentsIsNotCheckedAndIsRemembered(t *testing.T) {
+	b := newBank(t, nil)
+	b.begin(1, 1, ledger.RefuseOverlap).sendAs(ledger.OK, ledger.Digest{}, pay(10, 20, 1))
+	next := b.begin(2, 2, ledger.RefuseOverlap)
+	next.send(ledger.Overlap, pay(10, 20, 1))
+	next.sendAs(ledger.OK, ledger.Digest{}, pay(10, 20, 1))
+}

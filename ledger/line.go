@@ -24,7 +24,10 @@ func ContentsOf(c Command) Digest {
 
 // bookLine carries out the command of a line whose turn it is. Its contents may refuse it, and never pass for having paid it.
 func (b *book) bookLine(submitter string, l FileLine, at slot, file row) Result {
-	if _, referenced := l.Command.(Referenced); referenced || l.Contents == (Digest{}) {
+	_, referenced := l.Command.(Referenced)
+	_, isNote := l.Command.(Note)
+	unchecked := l.Contents == Digest{}
+	if referenced || unchecked && (isNote || b.version < 3) {
 		return b.run(submitter, l.Command)
 	}
 	given := b.lineKey(submitter, l.Contents)
@@ -32,7 +35,7 @@ func (b *book) bookLine(submitter string, l FileLine, at slot, file row) Result 
 	if b.version >= 3 {
 		key, own = b.lineKey(submitter, ContentsOf(l.Command)), uint64(at)+1
 	}
-	if OverlapChoice(file[fileOverlapAt]) != PayAgain {
+	if !unchecked && OverlapChoice(file[fileOverlapAt]) != PayAgain {
 		if entry, found := b.overlap(key, given, own, file); found {
 			return Result{Code: Overlap, Entry: entry}
 		}

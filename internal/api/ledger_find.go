@@ -40,8 +40,9 @@ func (s *Server) FindReference(ctx context.Context, request *tallyv1.FindReferen
 		return nil, err
 	}
 	response := &tallyv1.FindReferenceResponse{Verified: r.verified(), Certificate: r.note(), Status: "not_booked", ForgottenMs: known.Forgotten}
+	forgotten := known.Forgotten != 0 && date <= known.Forgotten
 	if !known.Booked {
-		if known.Forgotten != 0 && date <= known.Forgotten {
+		if forgotten {
 			response.Status = "unknown"
 		}
 		return response, nil
@@ -49,6 +50,11 @@ func (s *Server) FindReference(ctx context.Context, request *tallyv1.FindReferen
 	response.Status = "booked"
 	if response.Entry, err = r.entry(ctx, known.Entry, true); err != nil {
 		return nil, err
+	}
+	booked, _ := ledger.ParseCommand(response.GetEntry().GetCommand())
+	if _, under := ledger.Unwrap(booked); forgotten && date != 0 && date != under.Date.UnixMilli() {
+		response.Status, response.Entry = "unknown", nil // The text may have had a booking before this one.
+		return response, nil
 	}
 	state, err := r.state()
 	if err != nil || known.Entry >= state.GetSize() {

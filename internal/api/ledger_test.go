@@ -82,6 +82,25 @@ func TestExecuteKeepsACommandsBytesAndCallsOnlyABookingOK(t *testing.T) {
 	}
 }
 
+func TestAnOpenOfAHighNumberIsNotTakenForAFilesClaim(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{SecondRules: true})
+	post := ledgerPoster(t, c)
+	wantOK := func(method, body string) {
+		t.Helper()
+		if answer := post(method, body); !strings.Contains(answer, `"ok"`) {
+			t.Errorf("%s %s: %s", method, body, answer)
+		}
+	}
+	early := `{"id": "` + client.NewID().String() + `", "account": "9223372036854775808"}`
+	wantOK("Open", early)
+	wantOK("Execute", `{ID, "begin_file": {"round": 1, "lines": 1}}`)
+	c.MustRun("upgrade", "finish")
+	wantOK("Execute", `{ID, "open": {"account": 1}}`) // so that this node has passed the switch
+	wantOK("Open", early)
+	wantOK("Open", `{ID, "account": "9223372036854775809"}`)
+}
+
 func TestEveryCommandWorksOverPlainJSON(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{})

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"context"
 
 	"connectrpc.com/connect/v2"
@@ -8,22 +9,32 @@ import (
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/ledgerfields"
 	"tally/ledger"
+	"tally/verify"
 )
 
 // Execute implements LedgerService.
 func (s *Server) Execute(ctx context.Context, m *tallyv1.LedgerCommand) (*tallyv1.ExecuteResponse, error) {
-	if _, err := admit(ctx, submitters); err != nil {
+	caller, err := admit(ctx, submitters)
+	if err != nil {
 		return nil, err
 	}
 	data, err := ledgerfields.Encode(m)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
-	saved, err := s.Submit(ctx, &tallyv1.SubmitRequest{Command: &tallyv1.Command{Id: m.GetId(), Data: data, Attachment: []byte(m.GetMemo())}})
+	command := &tallyv1.Command{Id: m.GetId(), Data: data, Attachment: []byte(m.GetMemo())}
+	if m.GetOpen() != nil && s.Replica.View().Facts.Rules() >= verify.ThirdRules {
+		command.Data = ledger.NameOwner(data, caller.Name)
+	}
+	saved, err := s.Submit(ctx, &tallyv1.SubmitRequest{Command: command})
+	if connect.CodeOf(err) == connect.CodeAlreadyExists && !bytes.Equal(command.GetData(), data) { // It may be a resend from before the switch.
+		command.Data = data
+		saved, err = s.Submit(ctx, &tallyv1.SubmitRequest{Command: command})
+	}
 	if err != nil {
 		return nil, err
 	}
-	result, err := ledger.ResultOf(data, saved.GetEntry().GetResult())
+	result, err := ledger.ResultOf(command.GetData(), saved.GetEntry().GetResult())
 	if err != nil {
 		return nil, failure(err)
 	}

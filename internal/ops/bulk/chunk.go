@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"crypto/sha256"
+	"math"
 
 	"tally/internal/base/wire"
 	"tally/ledger"
@@ -16,22 +17,18 @@ const (
 )
 
 // eachChunk cuts the file into chunks: first the ones that earlier runs cut, then new ones.
-func eachChunk(all []line, earlier []chunk, inOrder bool, visit func(place int, lines []line) error) error {
-	start, place, size, order := 0, 0, 0, newSchedule(inOrder)
-	for i, l := range all {
-		lines := all[start : i+1]
-		size += len(l.command.Data) + len(l.command.Attachment)
-		order.add(l)
-		complete := len(lines) == maxChunkLines || size >= maxChunkBytes || order.waves == maxChunkWaves
+// visit gets the most lines that a chunk may have, and says how many it took.
+func eachChunk(all []line, earlier []chunk, visit func(place, start int, lines []line) (int, error)) error {
+	for start, place := 0, 0; start < len(all); place++ {
+		most := maxChunkLines
 		if place < len(earlier) {
-			complete = len(lines) == earlier[place].Count
+			most = earlier[place].Count
 		}
-		if complete || i == len(all)-1 {
-			if err := visit(place, lines); err != nil {
-				return err
-			}
-			start, place, size, order = i+1, place+1, 0, newSchedule(inOrder)
+		took, err := visit(place, start, all[start:min(start+most, len(all))])
+		if err != nil {
+			return err
 		}
+		start += took
 	}
 	return nil
 }
@@ -47,62 +44,85 @@ func digest(lines []line) verify.Hash {
 	return verify.Hash(sum.Sum(nil))
 }
 
-// waves groups a chunk's lines, by their place in it, so that no line depends on one in its own or a later wave.
-func waves(lines []line, inOrder bool) (grouped [][]int) {
-	order := newSchedule(inOrder)
+// waves groups lines, by their place, so that no line depends on one in its own or a later wave.
+// With cut, it takes only as many as make a chunk.
+func (s *schedule) waves(lines []line, cut bool) (grouped [][]int, took int) {
+	size := 0
 	for i, l := range lines {
-		wave := order.add(l)
+		wave := s.add(l)
 		if wave > len(grouped) {
 			grouped = append(grouped, nil)
 		}
 		grouped[wave-1] = append(grouped[wave-1], i)
+		if size += len(l.command.Data) + len(l.command.Attachment); cut && (size >= maxChunkBytes || s.last == maxChunkWaves) {
+			return grouped, i + 1
+		}
 	}
-	return grouped
+	return grouped, len(lines)
 }
 
 // schedule gives each line the earliest wave, counted from 1, that keeps the file's meaning.
 type schedule struct {
 	inOrder           bool
-	waves             int
+	funds             map[uint64]*funds // of the accounts for which they are known
+	last              int
 	alone             int            // the last wave of a line that everything after it waits for
 	debited, credited map[uint64]int // the last wave that did so to each account; opening counts as both
 }
 
-func newSchedule(inOrder bool) *schedule {
-	return &schedule{inOrder: inOrder, debited: map[uint64]int{}, credited: map[uint64]int{}}
+func newSchedule(inOrder bool, known map[uint64]*funds) *schedule {
+	return &schedule{inOrder: inOrder, funds: known, debited: map[uint64]int{}, credited: map[uint64]int{}}
 }
 
-func (s *schedule) add(l line) int {
-	var debits, credits []uint64
-	known := l.command.Opaque
+// moves is what a transfer, or the open of one account, does.
+type moves struct {
+	from, to uint64
+	amount   int64
+	opens    bool
+}
+
+func movesOf(l line) (m moves, known bool) {
 	plain, _ := ledger.Unwrap(l.parsed())
 	switch c := plain.(type) {
 	case ledger.Transfer:
-		known, debits, credits = true, []uint64{c.From}, []uint64{c.To}
+		return moves{c.From, c.To, c.Amount, false}, true
 	case ledger.Open:
-		known, debits, credits = c.Count <= 1, []uint64{c.Account}, []uint64{c.Account}
-		if c.Amount != 0 {
-			debits = append(debits, c.From)
-		}
+		return moves{c.From, c.Account, c.Amount, true}, c.Count <= 1
 	}
-	if s.inOrder || !known {
-		s.waves++
-		s.alone = s.waves
-		return s.waves
-	}
+	return moves{}, false
+}
+
+func (s *schedule) add(l line) int {
 	wave := s.alone + 1
-	for _, account := range debits {
-		wave = max(wave, s.credited[account]+1, s.debited[account]+1)
+	switch m, known := movesOf(l); {
+	case s.inOrder || !known && !l.command.Opaque:
+		wave = s.last + 1
+		s.alone, s.funds = wave, nil
+	case known:
+		wave = s.addMoves(m, wave)
 	}
-	for _, account := range credits {
-		wave = max(wave, s.debited[account]+1)
+	s.last = max(s.last, wave)
+	return wave
+}
+
+func (s *schedule) addMoves(m moves, wave int) int {
+	wave = max(wave, s.debited[m.to]+1)
+	if m.opens {
+		wave = max(wave, s.credited[m.to]+1)
 	}
-	for _, account := range debits {
-		s.debited[account] = wave
+	if m.amount != 0 || !m.opens {
+		wave = max(wave, s.credited[m.from]+1)
+		if !s.funds[m.from].decide(m.amount) {
+			wave = max(wave, s.debited[m.from]+1)
+		}
+		s.debited[m.from] = max(s.debited[m.from], wave)
 	}
-	for _, account := range credits {
-		s.credited[account] = max(s.credited[account], wave)
+	if m.opens {
+		s.debited[m.to] = wave
 	}
-	s.waves = max(s.waves, wave)
+	s.credited[m.to] = max(s.credited[m.to], wave)
+	if f := s.funds[m.to]; f != nil {
+		f.most = math.MaxInt64
+	}
 	return wave
 }

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -24,37 +25,87 @@ func (j *Job) sendByIDs(ctx context.Context, progress *progressFile, s *Summary)
 		return err
 	}
 	s.Started = true
-	finishes := progress.unfinished() // This run is more than a repeat.
-	err = eachChunk(j.File.lines, progress.chunks, j.InOrder, func(place int, lines []line) error {
-		start, resumed := s.Done, place < len(progress.chunks)
-		if resumed && progress.chunks[place].Done {
-			s.Earlier += len(lines)
-			s.add(progress.chunks[place])
-			return nil
-		}
-		outcomes, err := j.submit(ctx, progress, place, lines)
-		saved, unreadable := countSaved(lines, outcomes)
-		s.add(saved)
-		for _, o := range outcomes {
-			if o.saved && o.receipt.Index < before.Size {
-				s.Earlier++
-			} else if result, _ := ledger.ParseResult(o.receipt.Result); !j.File.forLedger || result.Code != ledger.Duplicate {
-				finishes = true
-			}
-		}
-		if err := cmp.Or(err, unreadable); err != nil {
-			return err
-		}
-		if saved.Count < len(lines) {
-			return j.stop(ctx, start, outcomes, resumed, s)
-		}
-		j.report(s.Done)
-		saved.Place, saved.Digest, saved.Done, saved.Cluster = place, progress.chunks[place].Digest, true, progress.header.Cluster
-		return progress.write(saved)
-	})
-	if err != nil || finishes || s.Earlier == 0 {
+	r := idRun{Job: j, progress: progress, s: s, before: before.Size, mayHandOver: j.canHandOver(progress), finishes: progress.unfinished()}
+	err = eachChunk(j.File.lines, progress.chunks, func(place, start int, lines []line) (int, error) { return r.take(ctx, place, start, lines) })
+	switch {
+	case err == nil && len(r.rest) > 0:
+		return j.sendRest(ctx, progress.token, r.rest, s)
+	case err != nil || r.finishes || s.Earlier == 0:
 		return err
 	}
+	return j.sentByIDs(s)
+}
+
+// idRun is one run over a file that goes by ids.
+type idRun struct {
+	*Job
+	progress *progressFile
+	s        *Summary
+	before   uint64 // the log's size when it began
+	finishes bool   // It is more than a repeat.
+
+	mayHandOver, handsOver bool
+	rest                   []int // the places of the lines that are left to the ledger's count
+}
+
+// take deals with a chunk that starts with these lines, and says how many it has.
+func (r *idRun) take(ctx context.Context, place, start int, lines []line) (int, error) {
+	resumed := place < len(r.progress.chunks)
+	if resumed && r.progress.chunks[place].Done {
+		r.s.Earlier += len(lines)
+		r.s.add(r.progress.chunks[place])
+		return len(lines), nil
+	}
+	if err := r.handOver(ctx); err != nil {
+		return 0, err
+	}
+	var outcomes []outcome
+	var err error
+	switch {
+	case !r.handsOver:
+		outcomes, err = r.submit(ctx, r.progress, place, lines)
+	case resumed:
+		outcomes = r.withdraw(ctx, r.progress.chunks[place], lines)
+	default:
+		outcomes = slices.Repeat([]outcome{{withdrawn: true}}, len(lines))
+	}
+	saved, unreadable := countSaved(lines, outcomes)
+	r.s.add(saved)
+	withdrawn := 0
+	for i, o := range outcomes {
+		if o.withdrawn {
+			r.rest, withdrawn = append(r.rest, start+i), withdrawn+1
+		} else if o.saved && o.receipt.Index < r.before {
+			r.s.Earlier++
+		} else if result, _ := ledger.ParseResult(o.receipt.Result); !r.File.forLedger || result.Code != ledger.Duplicate {
+			r.finishes = true
+		}
+	}
+	switch err := cmp.Or(err, unreadable); {
+	case err != nil:
+		return 0, err
+	case saved.Count+withdrawn < len(outcomes):
+		return 0, r.stop(ctx, start, outcomes, resumed, r.s)
+	case withdrawn > 0:
+		return len(outcomes), nil
+	}
+	r.report(r.s.Done)
+	saved.Place, saved.Digest, saved.Done, saved.Cluster = place, r.progress.chunks[place].Digest, true, r.progress.header.Cluster
+	return len(outcomes), r.progress.write(saved)
+}
+
+// handOver finds out, before each chunk, whether the ledger has begun to count.
+func (r *idRun) handOver(ctx context.Context) (err error) {
+	if !r.mayHandOver || r.handsOver {
+		return nil
+	}
+	if r.handsOver, err = r.ledgerCounts(ctx); err != nil || !r.handsOver {
+		return err
+	}
+	return r.progress.writeHandedOver(r.commands)
+}
+
+func (j *Job) sentByIDs(s *Summary) error {
 	advice := j.payAgain()
 	if _, hasID := find(j.File.lines, line.hasID); hasID {
 		advice = "A line is saved only once under its id"
@@ -99,16 +150,16 @@ func (j *Job) compare(progress *progressFile) (needsIDs bool, err error) {
 		return fmt.Errorf("%s has changed %s since an earlier run sent it, and this run has sent nothing; "+
 			"to resume, put it back as it was; if it is another file, and repeats no line that was sent, delete %s", j.File.path, where, j.Progress)
 	}
-	err = eachChunk(j.File.lines, progress.chunks, j.InOrder, func(place int, lines []line) error {
+	err = eachChunk(j.File.lines, progress.chunks, func(place, _ int, lines []line) (int, error) {
 		if place < len(progress.chunks) && progress.chunks[place].Digest != digest(lines) {
-			return changed(span(lines))
+			return 0, changed(span(lines))
 		}
 		done := place < len(progress.chunks) && progress.chunks[place].Done
 		needsIDs, chunks = needsIDs || !done && slices.ContainsFunc(lines, func(l line) bool { return !l.ownID && !l.referenced }), place+1
-		return nil
+		return len(lines), nil
 	})
-	if err == nil && chunks < len(progress.chunks) {
-		err = changed("at its end")
+	if err == nil && (chunks < len(progress.chunks) || cmp.Or(progress.handedOver, j.commands) != j.commands) {
+		err = changed("towards its end")
 	}
 	return needsIDs, err
 }
@@ -117,8 +168,15 @@ func span(lines []line) string {
 	return fmt.Sprintf("in lines %d to %d", lines[0].number, lines[len(lines)-1].number)
 }
 
-// submit saves one chunk, up to the first wave in which a line fails. Its error is that of the progress file.
+// submit saves a chunk that starts with these lines, up to the first wave in which a line fails.
+// It gives an outcome for each line of the chunk, and no line's failure as its error.
 func (j *Job) submit(ctx context.Context, progress *progressFile, place int, lines []line) ([]outcome, error) {
+	known, err := j.readFunds(ctx, lines)
+	if err != nil {
+		return nil, err
+	}
+	waves, count := newSchedule(j.InOrder, known).waves(lines, place >= len(progress.chunks))
+	lines = lines[:count]
 	record := chunk{Place: place, Count: len(lines), Digest: digest(lines)}
 	if place < len(progress.chunks) {
 		record = progress.chunks[place]
@@ -131,7 +189,7 @@ func (j *Job) submit(ctx context.Context, progress *progressFile, place int, lin
 		}
 	}
 	outcomes := make([]outcome, len(lines))
-	for _, wave := range waves(lines, j.InOrder) {
+	for _, wave := range waves {
 		err := j.submitWave(ctx, progress, record, lines, wave, outcomes)
 		if err != nil || slices.ContainsFunc(wave, func(i int) bool { return !outcomes[i].saved }) {
 			return outcomes, err
@@ -146,6 +204,8 @@ type outcome struct {
 	saved   bool
 	receipt client.Receipt
 	err     error
+	// withdrawn says that no id will ever save the line.
+	withdrawn bool
 }
 
 // submitWave saves lines that do not depend on each other.
@@ -176,9 +236,12 @@ func (j *Job) send(ctx context.Context, record chunk, lines []line, wave []int, 
 	for _, i := range wave {
 		command := lines[i].command
 		command.ID = record.IDs[i]
+		if lines[i].ownID && lines[i].isLedgers {
+			command.Data = ledger.NameOwner(command.Data, j.Client.Name())
+		}
 		pending.Add(1)
 		done := func(receipt client.Receipt, err error) {
-			outcomes[i] = outcome{command.ID, err == nil, receipt, err}
+			outcomes[i] = outcome{id: command.ID, saved: err == nil, receipt: receipt, err: err}
 			pending.Done()
 		}
 		switch err := j.Client.SubmitAsync(ctx, command, done); {
@@ -189,4 +252,12 @@ func (j *Job) send(ctx context.Context, record chunk, lines []line, wave []int, 
 		}
 	}
 	pending.Wait()
+	for _, i := range wave {
+		// An earlier release sent an open as it stands in the file.
+		if l, o := lines[i], &outcomes[i]; errors.Is(o.err, client.ErrClash) && l.ownID && l.isLedgers &&
+			!bytes.Equal(ledger.NameOwner(l.command.Data, j.Client.Name()), l.command.Data) {
+			o.receipt, o.err = j.Client.Submit(ctx, l.command)
+			o.saved = o.err == nil
+		}
+	}
 }

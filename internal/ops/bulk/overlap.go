@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -43,6 +44,7 @@ func contentsOf(lines []line) []counted {
 }
 
 // findOverlaps lists the wanted lines that are equal to one which the ledger has booked, under either version.
+// A line is listed once for each entry.
 func (j *Job) findOverlaps(ctx context.Context, contents []counted, wanted func(place int) bool) (overlaps []Overlap, _ error) {
 	var places []int
 	var keys []ledger.Digest
@@ -62,7 +64,7 @@ func (j *Job) findOverlaps(ctx context.Context, contents []counted, wanted func(
 			overlaps = append(overlaps, Overlap{l.number, entry, ledger.Describe(l.parsed())})
 		}
 	}
-	return slices.CompactFunc(overlaps, func(a, b Overlap) bool { return a.Line == b.Line }), err
+	return overlaps, err
 }
 
 // findBooked gives the entry that booked each key, or zero.
@@ -96,12 +98,64 @@ func (j *Job) askLines(ctx context.Context, keys []ledger.Digest, fresh client.F
 	return ledger.ParseLines(answer.Data, len(keys))
 }
 
+// listOverlaps notes each line once, and says how many there are.
+func (s *Summary) listOverlaps(overlaps []Overlap) int {
+	slices.SortStableFunc(overlaps, func(a, b Overlap) int { return a.Line - b.Line })
+	s.Overlaps = slices.CompactFunc(overlaps, func(a, b Overlap) bool { return a.Line == b.Line })
+	return len(s.Overlaps)
+}
+
+// excuse takes out of a retry's overlaps the lines that cannot have been paid since they were refused: those whose equals
+// this file booked itself, or were there when the user chose to pay again. The ledger knows each attempt as a file of its own,
+// so they are sent without their contents, which spares them its check.
+func (r *round) excuse(ctx context.Context, overlaps []Overlap) ([]Overlap, error) {
+	r.excused = map[int]bool{}
+	harmless := map[uint64]bool{}
+	for _, o := range overlaps {
+		is, known := harmless[o.Index]
+		if !known {
+			var err error
+			if is, err = r.isHarmless(ctx, o.Index); err != nil {
+				return nil, err
+			}
+			harmless[o.Index] = is
+		}
+		others, seen := r.excused[o.Line]
+		r.excused[o.Line] = is && (others || !seen)
+	}
+	return slices.DeleteFunc(overlaps, func(o Overlap) bool { return harmless[o.Index] }), nil
+}
+
+func (r *round) isHarmless(ctx context.Context, index uint64) (bool, error) {
+	if slices.ContainsFunc(r.earlier, func(p ledger.FileProgress) bool { return p.Overlap == ledger.PayAgain && index < p.Began }) {
+		return true, nil
+	}
+	if len(r.earlier) == 0 || index < r.earlier[0].Began {
+		return false, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.Patience)
+	defer cancel()
+	found, err := r.Client.Entry(ctx, index, client.Freshness{MinIndex: index + 1})
+	if errors.Is(err, client.ErrPruned) {
+		return false, nil
+	} else if err != nil {
+		return false, fmt.Errorf("find out which file booked entry %d: %w", index, err)
+	}
+	command, _ := ledger.ParseCommand(found.Entry.Command)
+	booked, _ := command.(ledger.FileLine)
+	for attempt := range r.earlier {
+		if booked.File == r.Job.key(attempt) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
 // overlapping stops a run. The user alone knows whether an equal line is the same payment.
 func (j *Job) overlapping(overlaps []Overlap, s *Summary, without string) error {
-	s.Overlaps = overlaps
 	return fmt.Errorf("%s %w in %d of its %d lines, and this run has sent nothing. If they are the payments that were booked, %s. "+
 		"If they are further payments, add --again. Of equal lines all are listed, even if fewer were booked: tally history shows how many",
-		j.File.path, ErrOverlap, len(overlaps), len(j.File.lines), cmp.Or(without, "take them out of the file"))
+		j.File.path, ErrOverlap, s.listOverlaps(overlaps), len(j.File.lines), cmp.Or(without, j.without, "take them out of the file"))
 }
 
 func (j *Job) unseen(why string) error {

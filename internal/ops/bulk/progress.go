@@ -20,7 +20,7 @@ import (
 const progressVersion = 1
 
 // header is the first line of a progress file. Each later line is a chunk, which replaces any
-// earlier line of the same Place, or the token.
+// earlier line of the same Place, or the token, or the handover.
 type header struct {
 	Version   int              `json:"version"`
 	Cluster   verify.ClusterID `json:"cluster"`
@@ -47,6 +47,12 @@ type tokenLine struct {
 	Token string `json:"token"`
 }
 
+// handoverLine says that the ledger counts the rest of the file that has this digest.
+// Earlier releases, which would send those lines again, take it for damage.
+type handoverLine struct {
+	HandedOver verify.Hash `json:"handed_over"`
+}
+
 type progressFile struct {
 	file   *os.File
 	lock   *flock.Flock
@@ -56,6 +62,8 @@ type progressFile struct {
 	empty  bool
 	token  string
 	chunks []chunk
+
+	handedOver verify.Hash // zero, or as in a handoverLine
 }
 
 // openProgress locks and reads a progress file, which it creates if there is none.
@@ -131,10 +139,15 @@ func (p *progressFile) replay(text []byte) error {
 	var read struct {
 		chunk
 		tokenLine
+		handoverLine
 	}
 	err := json.Unmarshal(text, &read)
 	if err == nil && read.Token != "" {
 		p.token = read.Token
+		return nil
+	}
+	if err == nil && read.HandedOver != (verify.Hash{}) {
+		p.handedOver = read.HandedOver
 		return nil
 	}
 	c := read.chunk
@@ -181,6 +194,25 @@ func (p *progressFile) write(c chunk) error {
 func (p *progressFile) writeToken(token string) error {
 	p.token = token
 	return p.append(tokenLine{token})
+}
+
+func (p *progressFile) writeHandedOver(commands verify.Hash) error {
+	if p.handedOver == commands {
+		return nil
+	}
+	p.handedOver = commands
+	return p.append(handoverLine{commands})
+}
+
+// settled is how many commands come before the first that is not done.
+func (p *progressFile) settled() (count int) {
+	for _, c := range p.chunks {
+		if !c.Done {
+			break
+		}
+		count += c.Count
+	}
+	return count
 }
 
 // unfinished says that a chunk was begun and is not done.

@@ -17,9 +17,10 @@ type round struct {
 	*Job
 	earlier  record // the attempts before this one
 	key      ledger.Digest
-	number   uint32    // 1, unless an earlier release began it
-	contents []counted // of each line, or zero if it is not known by them
-	wanted   []bool    // for each line, whether this attempt sends it
+	number   uint32       // 1, unless an earlier release began it
+	contents []counted    // of each line, or zero if it is not known by them
+	wanted   []bool       // for each line, whether this attempt sends it
+	excused  map[int]bool // by their numbers in the text, the lines that overlap harmlessly
 	refusals map[uint64]ledger.Result
 }
 
@@ -135,8 +136,11 @@ func (r *round) check(ctx context.Context, refused []refusal, s *Summary) (ledge
 	if err != nil || r.Waived() || p.Overlap == ledger.PayAgain {
 		return ledger.PayAgain, err
 	}
-	if p.Done == 0 && r.anyAnonymous(0) {
+	if (p.Done == 0 || len(r.earlier) > 0) && r.anyAnonymous(0) {
 		overlaps, err := r.findOverlaps(ctx, r.contents, func(place int) bool { return r.wanted[place] })
+		if err == nil {
+			overlaps, err = r.excuse(ctx, overlaps)
+		}
 		if err != nil {
 			return 0, err
 		}
@@ -181,8 +185,6 @@ func (r *round) judge(overlaps []Overlap, refused []refusal, forgotten int64, s 
 			unknown = append(unknown, earlier.place())
 		}
 	}
-	slices.SortStableFunc(overlaps, func(a, b Overlap) int { return a.Line - b.Line })
-	overlaps = slices.CompactFunc(overlaps, func(a, b Overlap) bool { return a.Line == b.Line })
 	switch {
 	case len(overlaps) > 0 && len(r.earlier) > 0:
 		return r.overlapping(overlaps, s, "put the other refused lines in a new file")

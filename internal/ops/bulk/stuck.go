@@ -37,6 +37,8 @@ func (j *Job) stop(ctx context.Context, start int, outcomes []outcome, resumed b
 		}
 		switch o := outcomes[i]; {
 		case o.saved:
+		case o.withdrawn:
+			unsaved = append(unsaved, place)
 		case o.err == nil && resumed && !l.ownID && !l.referenced: // An earlier run may have got further.
 			inDoubt = append(inDoubt, place)
 		case o.err == nil, errors.Is(o.err, client.ErrExpired):

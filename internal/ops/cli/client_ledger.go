@@ -34,7 +34,7 @@ func (p *arguments) amount(place int, what string) int64 {
 
 // ledgerCommand completes a command that submits what build makes of its arguments.
 func (a *app) ledgerCommand(command *cobra.Command, count cobra.PositionalArgs, build func(*arguments) ledger.Command) *cobra.Command {
-	var f writeFlags
+	f := writeFlags{forLedger: true}
 	var reference, date string
 	command.Args = count
 	command.RunE = func(command *cobra.Command, args []string) error {

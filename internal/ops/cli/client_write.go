@@ -18,6 +18,7 @@ import (
 
 // writeFlags are common to the commands that submit one command.
 type writeFlags struct {
+	forLedger                 bool // the command is built from fields, and not given as bytes
 	id, memo, attach, receipt string
 }
 
@@ -106,7 +107,12 @@ func (a *app) submit(command *cobra.Command, f writeFlags, c client.Command) (er
 			return err
 		}
 	}
-	return a.withClient(func(cl *client.Client) error { return a.save(command.Context(), cl, c, f) })
+	return a.withClient(func(cl *client.Client) error {
+		if f.forLedger {
+			c.Data = ledger.NameOwner(c.Data, cl.Name())
+		}
+		return a.save(command.Context(), cl, c, f)
+	})
 }
 
 // receiptOfReference gives the entry in a receipt file, if that is an earlier booking of this command's reference.

@@ -147,7 +147,7 @@ func (f *facts) findings(v *Verdict) {
 		name, size, got := c.Request.Submitter, c.Answer.Verified.Index, c.Answer
 		date, _ := time.Parse(time.RFC3339, c.Request.Reference.Date) // the checker wrote it
 		switch booking := f.ledger.Booking(name, c.Request.Reference.Text, size); {
-		case booking != nil:
+		case booking != nil && (booking.Date == date.UnixMilli() || date.UnixMilli() > f.ledger.Floor(name, size)):
 			v.of(c, got.Status == "booked" && got.Entry != nil && got.Entry.Index == booking.Index, "at %d it said %q of what %d booked", size, got.Status, booking.Index)
 		case date.UnixMilli() <= f.ledger.Floor(name, size):
 			v.of(c, got.Status == "unknown", "at %d it said %q, and cannot know", size, got.Status)

@@ -67,7 +67,7 @@ func (l *Ledger) referenced(c Command) Code {
 	case known != nil && known.essence == c.essence():
 		l.entry = known.Index
 		return duplicate
-	case known != nil:
+	case known != nil && (l.version < 3 || c.Under.Date > l.Floor(l.submitter, latest)):
 		l.entry = known.Index
 		return referenceReused
 	case c.Under.Date > l.time+dayMs:

@@ -1,0 +1,68 @@
+package bulk
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tally/client"
+	"tally/verify"
+)
+
+// A file that went by ids under rules 1 is finished under the ledger's count, once there is one.
+// Otherwise the ledger would neither remember its remaining lines, nor hold them against those of other files.
+
+// withdrawal is logged under a recorded id in place of its line, which can then never be saved under it.
+var withdrawal = line{command: client.Command{Data: []byte("tally bulk: this id is withdrawn"), Opaque: true}}
+
+// canHandOver says whether the ledger should count the lines that are left, as soon as it can.
+func (j *Job) canHandOver(progress *progressFile) bool {
+	_, hasID := find(j.File.lines, line.hasID)
+	_, hasAnonymous := find(j.File.lines[progress.settled():], line.anonymous)
+	return !hasID && (hasAnonymous || progress.handedOver != verify.Hash{})
+}
+
+// withdraw settles for each line of an interrupted chunk that it is saved, or that its id never will be.
+func (j *Job) withdraw(ctx context.Context, record chunk, lines []line) []outcome {
+	outcomes, all := make([]outcome, len(lines)), make([]int, len(lines))
+	for i := range all {
+		all[i] = i
+	}
+	j.send(ctx, record, slices.Repeat([]line{withdrawal}, len(lines)), all, outcomes)
+	var taken []int
+	for i, o := range outcomes {
+		if o.saved || errors.Is(o.err, client.ErrExpired) {
+			outcomes[i] = outcome{withdrawn: true}
+		} else if errors.Is(o.err, client.ErrClash) {
+			taken = append(taken, i)
+		}
+	}
+	j.send(ctx, record, lines, taken, outcomes) // for their receipts
+	return outcomes
+}
+
+// sendRest sends the lines that no id has saved as a counted file of their own, and adds their outcome to s.
+func (j *Job) sendRest(ctx context.Context, token string, places []int, s *Summary) error {
+	file := &File{path: j.File.path, forLedger: true}
+	for _, place := range places {
+		file.lines = append(file.lines, j.File.lines[place])
+	}
+	commands, before := digest(file.lines), s.Done
+	rest := Job{
+		Client: j.Client, File: file, Again: j.Waived(), Retry: j.Retry, Patience: j.Patience,
+		New:      true, // The run was let begin on all that was sent before the switch.
+		Report:   func(done, _ int) { j.report(before + done) },
+		commands: sha256.Sum256(fmt.Appendf(nil, "tally bulk rest\n%s\n%v\n%v", token, j.commands, commands)),
+		without:  fmt.Sprintf("put the others of the lines that are left (%v) in a new file", j.File.linesAt(places)),
+	}
+	var its Summary
+	err := rest.sendCounted(ctx, &its)
+	if errors.Is(err, ErrSentBefore) && s.RefusedCount > 0 && its.RefusedCount == 0 {
+		err = j.sentByIDs(s)
+	}
+	s.Done, s.Earlier, s.Booked, s.BookedBefore = s.Done+its.Done, s.Earlier+its.Earlier, s.Booked+its.Booked, s.BookedBefore+its.BookedBefore
+	s.Refused, s.RefusedCount, s.Overlaps = append(s.Refused, its.Refused...), s.RefusedCount+its.RefusedCount, append(s.Overlaps, its.Overlaps...)
+	return err
+}

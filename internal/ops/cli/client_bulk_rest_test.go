@@ -1,0 +1,172 @@
+package cli_test
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"tally/client"
+	"tally/internal/testing/kit/logtest"
+	"tally/internal/testing/kit/testcluster"
+	"tally/ledger"
+	"tally/verify"
+)
+
+// byIDs is a file that pays account 2 the amounts from first on, and a progress file with ids for the first four of its six lines.
+type byIDs struct {
+	path, text string
+	lines      []string
+	commands   []client.Command
+	claim      uint64
+}
+
+func digestOf(commands []client.Command) verify.Hash {
+	sum := sha256.New()
+	for _, c := range commands {
+		sum.Write(client.Command{Data: c.Data}.Entry("").Append(nil))
+	}
+	return verify.Hash(sum.Sum(nil))
+}
+
+func (s session) recordIDs(name string, first int) (f byIDs) {
+	var ids []verify.ID
+	for amount := first; amount < first+6; amount++ {
+		c := client.LedgerCommand(ledger.Transfer{From: 1, To: 2, Amount: int64(amount)}, "")
+		f.lines, f.commands, ids = append(f.lines, transferLine(1, 2, amount)), append(f.commands, c), append(ids, c.ID)
+	}
+	all := digestOf(f.commands)
+	claim := sha256.Sum256(slices.Concat([]byte("tally bulk\n"), all[:], []byte("admin")))
+	f.claim, f.text = binary.BigEndian.Uint64(claim[:])|1<<63, strings.Join(f.lines, "")
+	f.path = s.write(name, f.text)
+	var progress []byte
+	for _, line := range []map[string]any{
+		{"version": 1, "cluster": s.Client("admin").Trust().History().Cluster(), "submitter": "admin"},
+		{"token": "T"},
+		{"chunk": 0, "count": 4, "digest": digestOf(f.commands[:4]), "ids": ids[:4]},
+	} {
+		progress = append(append(progress, logtest.Must(json.Marshal(line))...), '\n')
+	}
+	s.write(filepath.Base(f.path)+".progress", string(progress))
+	return f
+}
+
+// interruptedByIDs is such a file whose first and third lines are saved, and which the run with that token has claimed.
+func (s session) interruptedByIDs(name string, first int, token string) byIDs {
+	f, admin := s.recordIDs(name, first), s.Client("admin")
+	logtest.Must(admin.Book(s.Context(), ledger.Open{Account: f.claim}, "tally bulk run "+token))
+	logtest.Must(admin.Submit(s.Context(), f.commands[0]))
+	logtest.Must(admin.Submit(s.Context(), f.commands[2]))
+	return f
+}
+
+func TestAFileThatWasInterruptedBeforeTheSwitchIsFinishedUnderTheLedgersCount(t *testing.T) {
+	s := startUnswitched(t)
+	s.MustRun("open", "1", "--issuing")
+	s.MustRun("open", "2")
+	a, b, again := s.interruptedByIDs("a", 1, "T"), s.interruptedByIDs("b", 101, "T"), s.interruptedByIDs("again", 1001, "an earlier run")
+	s.MustRun("upgrade", "finish")
+
+	s.want(0, "1 booked", "bulk", s.write("of a", a.lines[1]), "--new")
+	s.MustFail(4, []string{"bulk", a.path}, "transfer 2 from 1 to 2", "the lines that are left (2, 4 to 6)")
+	s.wantBalance(2, 1+2+3+101+103+1001+1003)
+
+	s.want(0, "6 of 6 commands are done, 2 of them by an earlier run: 6 booked, 0 booked before", "bulk", b.path)
+	s.want(4, "6 of them by an earlier run: 6 booked", "bulk", b.path)
+	s.want(4, "overlaps", "bulk", s.write("of b", b.lines[1]), "--new")
+	s.want(4, "overlaps", "bulk", s.write("of b", b.lines[5]), "--new")
+	s.want(1, "has changed", "bulk", s.write("b", b.text+transferLine(1, 2, 9)))
+	if _, err := s.Client("admin").Submit(s.Context(), b.commands[1]); err == nil {
+		t.Error("a line that was still on its way is saved too")
+	}
+
+	s.want(1, "first run this again without them", "bulk", again.path)
+	s.want(0, "6 booked", "bulk", again.path, "--again")
+	s.want(4, "was submitted before", "bulk", again.path, "--again")
+	s.wantBalance(2, 6+621+6021)
+}
+
+// A successor that has inherited nothing of a run is in this state.
+func TestAProgressFileWhoseClaimIsLostDoesNotRepeatACopy(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2")
+	text := strings.Join(s.recordIDs("pay", 1).lines[:4], "")
+	s.want(0, "4 booked", "bulk", s.write("copy", text))
+	s.want(4, "by a run that had no progress file", "bulk", s.write("pay", text))
+	s.want(4, "by a run that had no progress file", "bulk", s.write("pay", text), "--again")
+	s.wantBalance(2, 10)
+}
+
+func TestARetrySendsALineWhoseEqualsCannotBeItsPayment(t *testing.T) {
+	bothVersions(t, func(s session) {
+		s.MustRun("open", "2", "--amount", "150", "--from", "1")
+		s.MustRun("open", "3")
+		rent := transferLine(2, 3, 100)
+		january := s.write("january", rent+rent+transferLine(2, 3, 70))
+		s.want(4, "1 booked, 0 booked before, 2 refused", "bulk", january)
+		s.MustRun("transfer", "1", "2", "120")
+		s.want(0, "3 booked", "bulk", january, "--skip-paid")
+
+		february, march := s.write("february", rent+transferLine(1, 3, 1)), s.write("march", rent+transferLine(1, 3, 2))
+		s.want(4, "1 refused", "bulk", february, "--again")
+		s.want(4, "1 refused", "bulk", march, "--again")
+		s.MustRun("transfer", "1", "2", "1000")
+		s.want(0, "2 booked", "bulk", february, "--skip-paid")
+		s.want(0, "1 booked", "bulk", s.write("mended march", rent), "--again")
+		s.want(4, "overlaps", "bulk", march, "--skip-paid")
+		s.wantBalance(3, 473)
+	})
+}
+
+func TestAPayrollWithIDsTravelsTogetherAndIsRefusedInOrder(t *testing.T) {
+	const lines, covered = 3000, 2000
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2", "--amount", fmt.Sprint(covered), "--from", "1")
+	s.MustRun("open", "3")
+	var text strings.Builder
+	for range lines {
+		text.WriteString(withID(client.NewID(), transferLine(2, 3, 1)))
+	}
+	path := s.write("payroll", text.String())
+	s.want(4, "2000 booked, 0 booked before, 1000 refused", "bulk", path)
+	progress := s.read(path + ".progress")
+	if chunks := strings.Count(progress, `"done"`); chunks > 2 {
+		t.Errorf("it took %d chunks", chunks)
+	}
+	if !strings.Contains(progress, fmt.Sprintf(`"refused":[{"line":%d,`, covered+1)) {
+		t.Error("a line that the funds cover was refused")
+	}
+}
+
+func TestAForgottenReferenceIsUnknownThoughItsTextIsUsedAgain(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2")
+	s.MustRun("bounds", "references=64")
+	pay := func(n int) []string {
+		return []string{"transfer", "1", "2", "5", "--reference", "INV-1", "--date", dated(n)}
+	}
+	s.MustRun(pay(0)...)
+	s.forgetLines(1)
+	s.MustRun(pay(100)...)
+	s.want(5, "cannot know", "find", "reference", "INV-1", "--date", dated(0))
+	s.want(5, "too_old", pay(0)...)
+	s.want(4, "under another date", "find", "reference", "INV-1", "--date", dated(101))
+	s.want(4, "reference_reused", pay(101)...)
+	s.MustRun("find", "reference", "INV-1")
+}
+
+func TestANameThatHasSentAFileOpensHighNumbers(t *testing.T) {
+	const high uint64 = 1 << 63
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", fmt.Sprint(high))
+	s.want(0, "1 booked", "bulk", s.write("pay", transferLine(1, high, 5)))
+	s.MustRun("open", fmt.Sprint(high+1))
+	s.want(0, "1 booked", "bulk", s.write("open", withID(client.NewID(), fmt.Sprintf(`{"open": {"account": "%d"}}`, high+2))))
+	if code := logtest.Must(s.Client("admin").Book(s.Context(), ledger.Open{Account: high + 3}, "")).Outcome.Code; code != ledger.OK {
+		t.Errorf("Book: %v", code)
+	}
+}
