@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect/v2/connecthttp"
 
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
+	"tally/internal/net/frame/protoframe"
 	"tally/internal/net/framedrpc"
 	"tally/internal/net/transport"
 	"tally/verify"
@@ -54,7 +55,7 @@ func (r *Reader) node(at target) *node {
 	frames := framedrpc.NewTransport(func(ctx context.Context) (net.Conn, error) { return r.dial(ctx, at, transport.Read) })
 	unary := connect.NewClient(frames)
 	streams := connect.NewClient(connecthttp.NewTransport(r.http, "https://"+at.address,
-		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(maxResponse)))
+		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(maxResponse), protoframe.CheckingAnswers()))
 	n, known := r.nodes.LoadOrStore(at, &node{
 		target: at, frames: frames, streams: tallyv1connect.NewLogServiceClient(streams),
 		log: tallyv1connect.NewLogServiceClient(unary), ledger: tallyv1connect.NewLedgerServiceClient(unary),

@@ -6,8 +6,8 @@
 
 **Cause.** The decoders make a whole element of every two bytes.
 
-**Fix.** An offer is walked first, and refused if an element of a list is too short to be one. The client counts an answer's elements first.
+**Fix.** An offer is walked first, and refused if an element of a list is too short to be one. The client's reads and tails, and the operator's calls to learners, count an answer's elements first.
 
-**Test.** `TestAnOfferDecodesToLittleMoreThanItsLength` in `internal/replica/snapshot`; `TestAnAnswerOfEmptyElementsIsNotDecoded` in `internal/net/framedrpc`.
+**Test.** `TestAnOfferDecodesToLittleMoreThanItsLength` in `internal/replica/snapshot`; `TestAnAnswerOfEmptyElementsIsNotDecoded` in `internal/net/framedrpc`, and its like in `internal/net/frame/protoframe`.
 
 **Cost.** One more pass over an offer, and over an answer of more than 512 KiB. Not measured.

@@ -1,7 +1,6 @@
 package gate
 
 import (
-	"bytes"
 	"context"
 	"io"
 	"time"
@@ -25,12 +24,9 @@ func Codec(codec connect.Codec) connect.Codec { return countingCodec{codec} }
 type countingCodec struct{ connect.Codec }
 
 func (cc countingCodec) UnmarshalRead(ctx context.Context, source io.Reader, message any) error {
-	raw, buffered := source.(*bytes.Buffer)
-	if !buffered {
-		raw = new(bytes.Buffer)
-		if _, err := raw.ReadFrom(source); err != nil {
-			return err
-		}
+	raw, err := protoframe.Buffer(source)
+	if err != nil {
+		return err
 	}
 	var elements int
 	if cc.Name() == connect.CodecNameJSON {

@@ -121,9 +121,6 @@ func (c *clientCall) Send(message any) (err error) {
 	return err
 }
 
-// maxElements bounds what an answer decodes to. Two bytes can make an element, and the longest page of history has under a third as many.
-const maxElements = 1 << 18
-
 func (c *clientCall) Receive(message any) error {
 	r, err := c.transport.call(c.ctx, c.procedure, c.request)
 	switch {
@@ -131,11 +128,11 @@ func (c *clientCall) Receive(message any) error {
 		return connect.NewError(connect.CodeUnavailable, err.Error()).WithCause(err)
 	case r.code != 0:
 		return connect.NewError(r.code, string(r.body)).WithRemote()
-	case len(r.body) > 2*maxElements && protoframe.Elements(r.body, message.(proto.Message), maxElements) > maxElements:
-		return connect.Errorf(connect.CodeUnavailable, "the node's answer holds more than %d elements, which no true one does", maxElements)
-	default:
-		return proto.Unmarshal(r.body, message.(proto.Message))
 	}
+	if err := protoframe.CheckAnswer(r.body, message.(proto.Message)); err != nil {
+		return connect.NewError(connect.CodeUnavailable, err.Error())
+	}
+	return proto.Unmarshal(r.body, message.(proto.Message))
 }
 
 type response struct {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"tally/internal/base/wait"
+	"tally/internal/net/frame/protoframe"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
@@ -76,7 +77,7 @@ func (w *witness) Do(request *http.Request) (*http.Response, error) {
 }
 
 func service(client connecthttp.HTTPClient, address string) tallyv1connect.AdminServiceClient {
-	return tallyv1connect.NewAdminServiceClient(connect.NewClient(connecthttp.NewTransport(client, "https://"+address)))
+	return tallyv1connect.NewAdminServiceClient(connect.NewClient(connecthttp.NewTransport(client, "https://"+address, protoframe.CheckingAnswers())))
 }
 
 // Status asks one node to describe itself.

@@ -14,6 +14,7 @@ import (
 	"tally/internal/api/admin"
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
+	"tally/internal/net/frame/protoframe"
 	"tally/verify"
 )
 
@@ -150,7 +151,7 @@ func (o *Operator) testimony(ctx context.Context, w *Witness, known *verify.Hist
 
 // readTestimony asks a node of the second release, which has no Testify, and answers only past its barrier.
 func (o *Operator) readTestimony(ctx context.Context, address string, epoch uint64) (*tallyv1.TestifyResponse, error) {
-	log := tallyv1connect.NewLogServiceClient(connect.NewClient(connecthttp.NewTransport(o.http, "https://"+address)))
+	log := tallyv1connect.NewLogServiceClient(connect.NewClient(connecthttp.NewTransport(o.http, "https://"+address, protoframe.CheckingAnswers())))
 	newest, err := log.GetCertificate(ctx, &tallyv1.GetCertificateRequest{})
 	if err != nil {
 		return nil, err
