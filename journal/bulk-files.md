@@ -15,8 +15,9 @@ Mending them one by one made new double payments in a model of the design, so th
 - A line is `too_old` if another file has booked since its own began, and the floor has reached that beginning. Without the second condition, two files
   that run together would be stopped by the routine forgetting of lines that are 90 days old.
 - The second release's claim is a plain open with no owner. The present command names the owner, which works under rules 1 too.
-- In a file that goes by ids, debits of one account go one at a time. They had travelled together, and busy cores were enough to have the wrong ones refused.
-  That costs a round trip for each such line; it was not measured.
+- In a file that goes by ids, debits of one account travel together only where its funds decide them. They had always done so, and busy cores were enough
+  to have the wrong ones refused. Sending all of them singly was too slow for their ids ([payments-4](bugs/payments-4.md)).
+- A file that was begun by ids under rules 1 is finished under the ledger's count ([payments-5](bugs/payments-5.md)).
 
 `TestAClerkWhoFollowsTheAdvicePaysEachBillOnce` sends, mends, re-sorts, extends and repeats files from two folders, with kills, overdrafts, forgetting,
 expired ids and a successor, and does what each message says.

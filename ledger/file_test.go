@@ -48,6 +48,16 @@ func TestAFileTakesItsLinesOnceAndInOrder(t *testing.T) {
 	b.want(ledger.Invalid, "ann", ledger.BeginFile{File: ledger.Digest{2}, Round: 1, Lines: 2, Overlap: ledger.SkipOverlap})
 	b.has(10, 90, 0)
 
+	b.want(ledger.OutOfTurn, "ann", ledger.FileLine{File: ledger.Digest{4}, Round: 1, Number: 1, Command: pay(10, 20, 1)})
+	mixed := b.begin(4, 4, ledger.RefuseOverlap)
+	mixed.send(ledger.Overdraft, pay(10, 20, 200))
+	mixed.send(ledger.Overlap, pay(10, 20, 5))
+	mixed.send(ledger.OK, pay(10, 20, 7))
+	if p := ask[ledger.FileProgress](b, "ann", ledger.FileQuery(mixed.digest)); p.Done != 3 || p.Booked != 1 || p.Refused != 2 || p.Unseen {
+		t.Errorf("a file with refusals: %+v", p)
+	}
+	b.has(10, 83, 0)
+
 	waived := b.begin(3, 1, ledger.PayAgain)
 	b.begin(3, 1, ledger.RefuseOverlap)
 	waived.send(ledger.OK, pay(10, 20, 5))

@@ -1,6 +1,8 @@
 package ledgerfields
 
 import (
+	"bytes"
+	"encoding/hex"
 	"fmt"
 	"regexp"
 	"slices"
@@ -14,6 +16,9 @@ import (
 // fraction finds a number such as 1.000, which protobuf would read as 1.
 var fraction = regexp.MustCompile(`"(` + strings.Join(numberFields(new(tallyv1.LedgerCommand).ProtoReflect().Descriptor()), "|") +
 	`)"\s*:\s*("?-?[0-9]+[.eE][-+0-9]*"?)`)
+
+// escapedASCII finds the escapes that may spell a field's name or a number. A quote and a backslash are not among them.
+var escapedASCII = regexp.MustCompile(`(?i)\\u00(2[b-e]|5[0-9af]|[3467][0-9a-f])`)
 
 func numberFields(message protoreflect.MessageDescriptor) (names []string) {
 	for i := range message.Fields().Len() {
@@ -30,6 +35,12 @@ func numberFields(message protoreflect.MessageDescriptor) (names []string) {
 
 // CheckDigits refuses a command in JSON that has a number with a point or an exponent. Its sender may mean a thousand by 1.000.
 func CheckDigits(text []byte) error {
+	if bytes.Contains(text, []byte(`\u00`)) {
+		text = escapedASCII.ReplaceAllFunc(text, func(escape []byte) []byte {
+			plain, _ := hex.DecodeString(string(escape[4:])) // The pattern has checked it.
+			return plain
+		})
+	}
 	if !hasFraction(text) {
 		return nil
 	}

@@ -121,6 +121,8 @@ func TestWhatCouldBeMisreadIsRefusedOrObeysItsFlag(t *testing.T) {
 		{"type,account,count\nopen,5,0", CSVFormat{}, "count of 0"},
 		{`{"open": {"account": 5, "count": 0}}`, CSVFormat{}, "count of 0"},
 		{`{"open": {"account": 5, "count": 10}}`, CSVFormat{}, "open 5 to 14"},
+		{`{"transfer": {"from": 1, "to": 2, "amount": "1\u002e000"}}`, CSVFormat{}, "plain digits"},
+		{`{"transfer": {"from": 1, "to": 2, "\u0061mount": 1.000}}`, CSVFormat{}, "plain digits"},
 		{`{"reserve": {"first": 1, "last": "2.000"}}`, CSVFormat{}, `"last" must be a whole number`},
 		{`{"transfer": {"from": 1, "to": 2, "amount": 5}}`, cents, "--decimals is for CSV"},
 		{"type," + header + "leg,1,2,5,C,2027-01-05\nleg,2,3,5,,", CSVFormat{}, "line 3: either it or the leg in line 2"},

@@ -9,8 +9,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tally/client"
+	"tally/internal/ops/bulk"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"
@@ -88,6 +90,39 @@ func TestAFileThatWasInterruptedBeforeTheSwitchIsFinishedUnderTheLedgersCount(t 
 	s.want(0, "6 booked", "bulk", again.path, "--again")
 	s.want(4, "was submitted before", "bulk", again.path, "--again")
 	s.wantBalance(2, 6+621+6021)
+}
+
+func TestARunByIDsNoticesTheSwitch(t *testing.T) {
+	s := startUnswitched(t)
+	s.MustRun("open", "1", "--issuing")
+	path, last := s.write("pay", payments(50)+transferLine(1, 2, 1000)), transferLine(1, 2, 1000)
+	switching := true
+	job := bulk.Job{
+		Client: s.Client("admin"), File: logtest.Must(bulk.Load(path, true, bulk.CSVFormat{})), Progress: path + ".progress", New: true, Patience: time.Minute,
+		Report: func(int, int) {
+			if switching {
+				switching = false
+				s.MustRun("upgrade", "finish")
+			}
+		},
+	}
+	if got, err := job.Run(s.Context()); err != nil || got.Booked != 103 || got.Done != 103 || got.Earlier != 0 {
+		t.Fatalf("%+v, %v", got, err)
+	}
+	s.want(4, "overlaps", "bulk", s.write("last", last), "--new")
+	s.want(4, "103 of them by an earlier run", "bulk", path, "--new")
+	s.wantBalance(2, 1050)
+}
+
+func TestLinesThatWereSavedUnderIDsNowExpiredAreNotSentAgain(t *testing.T) {
+	s := startSession(t, testcluster.Options{Horizon: 5 * time.Second})
+	s.MustRun("open", "2")
+	f := s.interruptedByIDs("pay", 1, "T")
+	s.awaitIDsForgotten()
+	s.want(0, "2 of them by an earlier run: 6 booked", "bulk", f.path)
+	s.want(4, "6 of them by an earlier run", "bulk", f.path)
+	s.want(4, "overlaps", "bulk", s.write("part", f.lines[1]), "--new")
+	s.wantBalance(2, 21)
 }
 
 // A successor that has inherited nothing of a run is in this state.

@@ -1,0 +1,8 @@
+# payments-2: `--skip-paid` called a refused line booked
+
+- **Found by** a model tester, on the fixes to payments and bulk files.
+- **How it showed.** Of two equal lines one was an overdraft, and the retry stopped with "overlaps an earlier file". So did the retry of a file that was sent with `--again`. It came with the redesign in [bulk-files.md](../bulk-files.md).
+- **Cause.** Each attempt is a row of its own, so the file's earlier attempt passed for another file. A retry did not know what `--again` had waived.
+- **Fix.** An equal line is no overlap if an earlier attempt booked it, or if it was there before an attempt with `--again` began. Only such lines are sent without contents, which spares them the ledger's check. Version 3 remembers them all the same.
+- **Test.** `TestARetrySendsALineWhoseEqualsCannotBeItsPayment`, `TestALineWithoutContentsIsNotCheckedAndIsRemembered`.
+- **Cost.** A retry reads the entry of each equal line; not measured. If that entry is pruned, the line still needs `--again`.
