@@ -58,7 +58,7 @@ func TestALearnerReplacesLinksThatABalancerHasForgotten(t *testing.T) {
 	c.await("it has a link to each voter", func() bool {
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		return !slices.ContainsFunc(n.Node.voters, func(address string) bool { return n.linkTo(address) == nil })
+		return !slices.ContainsFunc(n.voters, func(address string) bool { return n.linkTo(address) == nil })
 	})
 	losses.Add(1)
 	c.awaitSize(c.fill(10), n)
