@@ -176,9 +176,10 @@ func (w *world) dial(_ context.Context, address string) (*transport.Conn, error)
 	near, far := net.Pipe()
 	ended := make(chan struct{})
 	w.transfers = append(w.transfers, ended)
+	caller := pki.Identity{Name: fmt.Sprint("caller-", len(w.transfers))} // A name gets one place.
 	go func() {
 		defer close(ended)
-		serve(far)
+		serve(&transport.Conn{Conn: far, Peer: caller})
 		_ = far.Close()
 	}()
 	return &transport.Conn{Conn: near, Peer: pki.Identity{Name: peer}}, nil

@@ -104,3 +104,13 @@ func TestAnOfferDecodesToLittleMoreThanItsLength(t *testing.T) {
 		}
 	}
 }
+
+func TestAPeerWaitsAMomentForItsOwnLastTransfer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		places, peer := NewPlaces(2), pki.Identity{Name: "x", Roles: pki.Learner}
+		time.AfterFunc(time.Millisecond, logtest.Must(places.Take(peer)))
+		if _, err := places.Take(peer); err != nil {
+			t.Error(err)
+		}
+	})
+}

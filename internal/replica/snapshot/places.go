@@ -1,14 +1,20 @@
 package snapshot
 
 import (
+	"context"
 	"fmt"
+	"time"
 
 	"tally/internal/feed/pace"
 	"tally/internal/net/pki"
 )
 
-// A voter's next transfer may begin before its last has given up its place.
-const voterPlaces, placesOfAVoter = 3, 2
+const (
+	// A voter whose transfer has broken in silence gets another place at once.
+	voterPlaces, placesOfAVoter = 3, 2
+	// A peer's next transfer may begin just before its last has given up its place.
+	placeWait = time.Second
+)
 
 // Places bounds the transfers of a state that a node serves at once. Voters have their own, and any other name gets one.
 type Places struct{ voters, others *pace.Slots }
@@ -24,7 +30,9 @@ func (p Places) Take(peer pki.Identity) (release func(), err error) {
 	if peer.Roles.Has(pki.Voter) {
 		slots = p.voters
 	}
-	if !slots.Take(peer.Name) {
+	ctx, cancel := context.WithTimeout(context.Background(), placeWait)
+	defer cancel()
+	if !slots.Await(ctx, peer.Name) {
 		return nil, fmt.Errorf("it is busy with other transfers, for %s or for others", peer.Name)
 	}
 	return func() { slots.Release(peer.Name) }, nil
