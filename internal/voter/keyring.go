@@ -7,9 +7,11 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"tally/internal/base/wire"
 	"tally/internal/consensus"
@@ -25,7 +27,8 @@ type keyring struct {
 	path    string
 	damaged bool // the file failed its checksum, so its keys are lost
 
-	changing sync.Mutex // held from reading the keys to saving them
+	changing sync.Mutex  // held from reading the keys to saving them
+	erased   atomic.Bool // the voter is retired, so no key is saved again
 
 	mu   sync.Mutex
 	keys []ed25519.PrivateKey
@@ -72,7 +75,49 @@ func encodeKeys(keys []ed25519.PrivateKey) []byte {
 	return append(w, sum[:]...)
 }
 
+// erase drops every key for good. It writes over the file in place, which needs no free room.
+func (k *keyring) erase() error {
+	k.changing.Lock()
+	defer k.changing.Unlock()
+	k.erased.Store(true)
+	k.mu.Lock()
+	k.keys = nil
+	k.mu.Unlock()
+	if k.overwrite() == nil {
+		return nil
+	}
+	// A file system that copies on write needs room even for that.
+	if err := k.fs.Remove(k.path); err != nil {
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	}
+	return k.fs.SyncDir(filepath.Dir(k.path))
+}
+
+// overwrite leaves a list of no keys. A crash leaves a damaged file, which holds none either.
+func (k *keyring) overwrite() error {
+	file, err := k.fs.OpenFile(k.path, os.O_RDWR)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	size, err := file.Size()
+	if err != nil {
+		return err
+	}
+	empty := encodeKeys(nil)
+	if _, err := file.WriteAt(append(empty, make([]byte, max(0, int(size)-len(empty)))...), 0); err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Truncate(int64(len(empty))), file.Sync())
+}
+
 func (k *keyring) save(keys []ed25519.PrivateKey) error {
+	if k.erased.Load() {
+		return nil
+	}
 	if err := k.fs.MkdirAll(filepath.Dir(k.path)); err != nil {
 		return err
 	}

@@ -22,12 +22,12 @@ type Status struct {
 // Status describes the voter now. Whatever it waits for is on the alarm board.
 func (v *Voter) Status() Status {
 	status := Status{Report: consensus.Report{State: consensus.StateCatchingUp, Seat: -1, Leader: consensus.NoLeader}}
-	if s := v.session.Load(); s != nil {
+	if history := v.tenure.retiredBy.Load(); history != nil {
+		status.State, status.Membership = consensus.StateRetired, history.Membership()
+	} else if s := v.session.Load(); s != nil {
 		s.mu.Lock()
 		status.Report, status.Syncs = s.core.Report(), s.core.Syncs()
 		s.mu.Unlock()
-	} else if history := v.tenure.retiredBy.Load(); history != nil {
-		status.State, status.Membership = consensus.StateRetired, history.Membership()
 	} else {
 		status.Membership = v.cfg.Replica.Trust().History().Membership()
 	}

@@ -19,14 +19,18 @@ type tenure struct {
 	moving    sync.Mutex
 }
 
-// Retire ends this voter's part for good, once Run has returned. The history proves that its seat has gone to another.
-func (v *Voter) Retire(history *verify.History) error {
+// Disarm erases this voter's signing keys at once, even if Run is stuck. The history proves that its seat has gone to another.
+func (v *Voter) Disarm(history *verify.History) error {
 	v.tenure.retiredBy.Store(history)
-	v.intake.set(ErrRetired, 0)
 	v.cfg.Alarms.Raise("voter_retired", fmt.Sprintf("this voter's seat has gone to another machine, and the voters of epoch %d go on without it", history.Membership().Epoch),
 		"Stop this node, and revoke its credential.")
+	return v.keys.erase()
+}
+
+// Retire ends the part of a disarmed voter for good, once Run has returned.
+func (v *Voter) Retire() {
+	v.intake.set(ErrRetired, 0)
 	v.mark.Erase()
-	return v.keys.save(nil)
 }
 
 // Move has the voters list the address in this voter's settings. A membership takes a new address only with a new key,

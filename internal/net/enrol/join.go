@@ -126,11 +126,11 @@ func joinAt(ctx context.Context, dial transport.DialFunc, address string, reques
 	if response.Genesis == nil || response.Genesis.ID() != request.Cluster {
 		return j, fmt.Errorf("%s sent the genesis of another cluster", address)
 	}
-	rows, membership, err := response.proved(*response.Genesis)
+	rows, history, err := response.proved(*response.Genesis)
 	if err != nil {
 		return j, fmt.Errorf("%s: %w", address, err)
 	}
-	j = Joined{Genesis: *response.Genesis, Address: response.Address, Voters: addressesOf(membership)}
+	j = Joined{Genesis: *response.Genesis, Address: response.Address, Voters: addressesOf(history.Membership())}
 	if j.Trust, err = ParseTrust(rows); err != nil {
 		return j, err
 	}

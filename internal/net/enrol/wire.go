@@ -121,22 +121,22 @@ func firstOf[T any](ctx context.Context, addresses []string, ask func(context.Co
 	})
 }
 
-// proved checks a response's proofs, and returns their rows and the newest membership.
-func (r Response) proved(genesis verify.Genesis) (rows []verify.Fact, _ verify.Membership, err error) {
+// proved checks a response's proofs, and returns their rows and the memberships.
+func (r Response) proved(genesis verify.Genesis) (rows []verify.Fact, _ *verify.History, err error) {
 	history, err := verify.NewHistory(genesis)
 	if err == nil {
 		history, err = history.Advance(r.Handovers...)
 	}
 	if err != nil {
-		return nil, verify.Membership{}, err
+		return nil, nil, err
 	}
 	for _, proof := range r.Proofs {
 		if _, err := history.CheckFact(proof); err != nil {
-			return nil, verify.Membership{}, err
+			return nil, nil, err
 		}
 		rows = append(rows, proof.Fact)
 	}
-	return rows, history.Membership(), nil
+	return rows, history, nil
 }
 
 func addressesOf(membership verify.Membership) (addresses []string) {

@@ -1,6 +1,7 @@
 package enrolment_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -8,6 +9,7 @@ import (
 	"crypto/x509"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptrace"
@@ -244,4 +246,24 @@ func TestACredentialForADayLessThanAYearEndsThen(t *testing.T) {
 			t.Errorf("the credential of %s would renew itself", certificate.Subject.CommonName)
 		}
 	}
+}
+
+func TestAVoterThatWasReplacedAndRevokedWhileAwayErasesItsKeys(t *testing.T) {
+	c := start(t)
+	away := c.Voters[2]
+	away.Kill()
+	next := c.JoinNode("c2", pki.Voter)
+	next.Start()
+	c.MustRun("replace", "c", "--with", next.Address)
+	c.MustRun("credentials", "revoke", "c")
+	signing := filepath.Join(away.DataDir, "keys", "signing")
+	seed := logtest.Must(os.ReadFile(signing))[5:][:32] // after the version and the count
+	away.Start()
+	c.Await(func() error {
+		keys, _ := os.ReadFile(signing)
+		if _, err := os.Stat(filepath.Join(away.DataDir, "issuer-1.pem")); err == nil || bytes.Contains(keys, seed) {
+			return errors.New("a key is still there")
+		}
+		return nil
+	})
 }
