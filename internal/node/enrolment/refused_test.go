@@ -229,6 +229,7 @@ func TestAnOldCopyOfTheFolderIssuesNoNameThatIsInUse(t *testing.T) {
 	c.atBank("delegate")
 	c.JoinUser("alice", pki.Client)
 	old.failsAtBank(exitFailed, "issue alice --role client", "already has a credential")
+	c.failsAtBank(exitFailed, "issue alice --role client --connection nowhere", "cannot be asked")
 }
 
 func TestNoAdminRevokesItsOwnSerialNumber(t *testing.T) {

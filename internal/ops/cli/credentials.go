@@ -84,11 +84,16 @@ func (a *app) issue(ctx context.Context, s *site.Site, dir string, holder site.H
 	if err := s.CheckIssue(holder); err != nil {
 		return "", err
 	}
-	var unreserved error
+	unreserved := untold
 	if untold == nil {
-		if unreserved = a.reserve(ctx, s, dir, holder); errors.Is(unreserved, operator.ErrNameTaken) {
-			return "", unreserved
-		}
+		unreserved = a.reserve(ctx, s, dir, holder)
+	}
+	switch {
+	case errors.Is(unreserved, operator.ErrNameTaken):
+		return "", unreserved
+	case unreserved != nil && delegated(s) && holder.Roles.Has(pki.Client) && !holder.SameHolder:
+		return "", fmt.Errorf("the log cannot be asked whether a client named %s has enrolled, whose accounts this one would own; "+
+			"try again once it runs, or add --same-holder: %w", holder.Name, unreserved)
 	}
 	folder, err := s.Issue(holder)
 	if err != nil {
@@ -97,7 +102,7 @@ func (a *app) issue(ctx context.Context, s *site.Site, dir string, holder site.H
 	if untold == nil {
 		untold = a.tell(ctx, s, dir)
 	}
-	if untold != nil && !errors.Is(untold, operator.ErrCannotLog) || unreserved != nil && delegated(s) {
+	if untold != nil && !errors.Is(untold, operator.ErrCannotLog) {
 		fmt.Fprintf(a.stderr, "The log could not be asked whether %s is in use. Once it runs: tally credentials publish --dir %s\n", plain(holder.Name), plain(dir))
 	}
 	return folder, nil
