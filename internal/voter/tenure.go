@@ -22,15 +22,21 @@ type tenure struct {
 // Disarm erases this voter's signing keys at once, even if Run is stuck. The history proves that its seat has gone to another.
 func (v *Voter) Disarm(history *verify.History) error {
 	v.tenure.retiredBy.Store(history)
-	v.cfg.Alarms.Raise("voter_retired", fmt.Sprintf("this voter's seat has gone to another machine, and the voters of epoch %d go on without it", history.Membership().Epoch),
-		"Stop this node, and revoke its credential.")
+	v.sayRetired()
 	return v.keys.erase()
 }
 
 // Retire ends the part of a disarmed voter for good, once Run has returned.
 func (v *Voter) Retire() {
 	v.intake.set(ErrRetired, 0)
+	v.sayRetired() // the last session has cleared its alarms
 	v.mark.Erase()
+}
+
+func (v *Voter) sayRetired() {
+	epoch := v.tenure.retiredBy.Load().Membership().Epoch
+	v.cfg.Alarms.Raise("voter_retired", fmt.Sprintf("this voter's seat has gone to another machine, and the voters of epoch %d go on without it", epoch),
+		"Stop this node, and revoke its credential.")
 }
 
 // Move has the voters list the address in this voter's settings. A membership takes a new address only with a new key,

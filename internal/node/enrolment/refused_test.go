@@ -268,3 +268,21 @@ func TestAVoterThatWasReplacedAndRevokedWhileAwayErasesItsKeys(t *testing.T) {
 		return nil
 	})
 }
+
+func TestAProgramThatRunsForAMomentRenewsAndLearnsOfRevocations(t *testing.T) {
+	c := start(t)
+	alice, branch := c.issue("alice"), c.JoinNode("branch", pki.Learner)
+	c.redate(alice, func(certificate *x509.Certificate) {
+		certificate.NotBefore, certificate.NotAfter = certificate.NotBefore.AddDate(0, -11, 0), certificate.NotAfter.AddDate(0, -11, 0)
+	})
+	c.MustRun("credentials", "revoke", "branch")
+	c.Await(func() error {
+		_ = os.Remove(filepath.Join(alice, "trust.asked")) // as if half a minute had passed
+		c.clientOf(alice).Close()
+		kept := logtest.Must(pki.Load(filepath.Join(alice, config.CredentialFile), filepath.Join(alice, pki.CAFile)))
+		if time.Until(kept.Status().Expires) < 300*24*time.Hour || !kept.Trust().Revoked.Covers(certificateIn(branch.Dir)) {
+			return errors.New("the folder is not current")
+		}
+		return nil
+	})
+}

@@ -11,12 +11,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"tally/internal/base/jsonfile"
-	"tally/internal/net/pki"
 	"tally/internal/node/config"
 	"tally/internal/ops/dev"
 	"tally/internal/ops/site"
@@ -82,51 +80,12 @@ func (a *app) connection() (connection, error) {
 		return connection{}, err
 	}
 	c, err := loadConnection(path)
-	if err == nil {
-		c.keepCurrent()
-	} else if _, missing := os.Stat(path); missing != nil {
+	if err == nil && c.Keeper.ClaimStale() {
+		c.Keeper.RefreshBriefly()
+	} else if _, missing := os.Stat(path); err != nil && missing != nil {
 		err = fmt.Errorf("%w; name a user's folder with --connection, or save one with: tally use FOLDER", err)
 	}
 	return c, err
-}
-
-// A command asks for newly logged trust once in refreshEvery, and gives that refreshPatience.
-const refreshEvery, refreshPatience = time.Hour, 3 * time.Second
-
-// keepCurrent does for a user's folder what a lasting client does in the background. If that fails, the
-// command's own calls will say what is wrong, or the next command tries again.
-func (c connection) keepCurrent() {
-	trust := c.Credentials.Trust()
-	info, err := os.Stat(c.keptPath())
-	if len(trust.Issuers) == 0 { // The cluster had no issuing CAs when the folder last asked, but may have by now.
-		info, err = os.Stat(c.askedPath())
-	}
-	fresh := err == nil && time.Since(info.ModTime()) < refreshEvery
-	if !fresh || len(trust.Issuers) > 0 && trust.Due(c.Credentials.Certificate(), time.Now()) {
-		c.refresh()
-	}
-}
-
-func (c connection) keptPath() string {
-	return filepath.Join(filepath.Dir(c.Settings.CA), pki.KeptFile)
-}
-
-// askedPath is an empty file, whose time stands in for that of the kept trust while there is none.
-func (c connection) askedPath() string {
-	return filepath.Join(filepath.Dir(c.Settings.CA), "trust.asked")
-}
-
-func (c connection) refresh() {
-	ctx, cancel := context.WithTimeout(context.Background(), refreshPatience)
-	defer cancel()
-	err := c.Keeper.Refresh(ctx)
-	if len(c.Credentials.Trust().Issuers) > 0 {
-		if err == nil {
-			_ = os.Chtimes(c.keptPath(), time.Now(), time.Now())
-		}
-	} else if !c.Keeper.Borrowed { // Nodes of the second release give no answer, and must not cost each command the wait.
-		_ = os.WriteFile(c.askedPath(), nil, 0o600)
-	}
 }
 
 func loadConnection(path string) (c connection, err error) {

@@ -53,7 +53,7 @@ func exists(path string) bool {
 func (a *app) online(ctx context.Context, s *site.Site, dir string, use func(context.Context, *operator.Operator) error) error {
 	return a.asFoldersAdmin(ctx, s, dir, func(ctx context.Context, c connection, cluster *operator.Operator) error {
 		// A rotation waits for this admin too. If the refresh fails, so does what follows, with its reason.
-		c.refresh()
+		c.Keeper.RefreshBriefly()
 		if err := s.Learn(c.Credentials.Logged()); err != nil {
 			return err
 		}
