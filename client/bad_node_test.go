@@ -197,6 +197,7 @@ func TestAResendThatWaitsForItsLookUpEndsWithItsContext(t *testing.T) {
 	var streams sync.Map
 	var reads atomic.Int32
 	settings := c.ClientConfig("admin")
+	settings.Credentials.ClaimRefresh(time.Minute) // That would take a first connection.
 	settings.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
 		if _, again := streams.LoadOrStore(address, true); again { // Every read hangs, and so keeps its turn.
 			reads.Add(1)

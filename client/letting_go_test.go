@@ -19,8 +19,10 @@ import (
 
 // withIdleVoter is a client whose one connection takes commands and writes none of them.
 func withIdleVoter(t *testing.T, log *logtest.Log) *Client {
+	credentials := pkitest.New(t, log.Genesis.ID().String()).Credentials("ann", pki.Client)
+	credentials.ClaimRefresh(time.Minute) // There is nobody to ask.
 	c := logtest.Must(New(Config{
-		Trust: logtest.Must(NewTrust(log.Genesis)), Credentials: pkitest.New(t, log.Genesis.ID().String()).Credentials("ann", pki.Client),
+		Trust: logtest.Must(NewTrust(log.Genesis)), Credentials: credentials,
 		Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
 			<-t.Context().Done()
 			return nil, ctx.Err()

@@ -43,6 +43,7 @@ func withLargeCommand(t *testing.T, down, up time.Duration) (*testcluster.Cluste
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{})
 	settings := c.ClientConfig("admin", c.Voters...)
+	settings.Credentials.ClaimRefresh(time.Minute) // Its connections would count as those of reads.
 	settings.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, network, address)
 		return slowLine{conn, down, up}, err

@@ -102,8 +102,17 @@ func TestAVoterThatMissedARevocationLogsNothingFromItsHolder(t *testing.T) {
 		}
 		return nil
 	})
+	_, admin := c.Party("admin")
+	own := admin.Transport(nil).HTTPClient()
+	defer own.CloseIdleConnections()
 	late.Pause()
-	c.MustRun("credentials", "revoke", "former")
+	c.Await(func() error { // The command would wait for the paused voter until the connection had timed out.
+		if code := post(ctx, own, c.Voters[0], "CredentialService/Revoke", `{"name_or_serial": "former"}`, func() {}); code != http.StatusOK {
+			return fmt.Errorf("the revocation gives %d", code)
+		}
+		return nil
+	})
+	time.Sleep(time.Second) // as the command does
 
 	// The calls wait in the open connection, and the voter reads them before it can catch up.
 	var sent, answered sync.WaitGroup
@@ -118,9 +127,6 @@ func TestAVoterThatMissedARevocationLogsNothingFromItsHolder(t *testing.T) {
 	sent.Wait()
 	late.Resume()
 	answered.Wait()
-	_, admin := c.Party("admin")
-	own := admin.Transport(nil).HTTPClient()
-	defer own.CloseIdleConnections()
 	c.Await(func() error { // This one goes behind them, in the same lane.
 		if code := post(ctx, own, late, "LedgerService/Open", open(101), func() {}); code != http.StatusOK {
 			return fmt.Errorf("the admin's call gives %d", code)
