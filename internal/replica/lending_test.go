@@ -209,7 +209,7 @@ func TestALearnersWordMakesNoNodeSkipWhatMayBeInNoArchive(t *testing.T) {
 	holder.cut(true)
 	w.snapshotAfterPack(pruner)
 	w.snapshotAfterPack(pruner)
-	w.until("it lends", func() bool { return w.borrow(pruner) > 0 })
+	w.until("it lends a snapshot past the holder's log", func() bool { return w.borrow(pruner) > holder.View().Size })
 	wiped := voters[2]
 	wiped.cut(true)
 	wiped.restart(func() { wiped.fs = disk.NewMem() })
