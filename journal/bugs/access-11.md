@@ -8,6 +8,6 @@
 
 **Fix.** The name is looked up once, with no copy, and all watches share one look at the node.
 
-**Test.** `TestIdleWatchesCostNoMoreThanOne` in `internal/api/health`.
+**Test.** `TestIdleWatchesCostNoMoreThanOne` in `internal/api/health`. The tester's own test was rerun unchanged, on three other cores.
 
 **Cost.** None.

@@ -10,4 +10,4 @@
 
 **Test.** `TestNoLearnerTakesAVotersPlaceOrTwoOfItsOwn` and `TestAPartMayTakeAsLongAsItKeepsComing` in `internal/replica/snapshot`; `TestWantsOfACallerThatHangsUpLeaveLittleDebt` in `internal/feed/mesh`.
 
-**Cost.** A node may serve three more transfers at once, within the same rate. A learner whose transfer broke in silence waits up to 10 s for its place.
+**Cost.** A refusal takes a second, in which a name waits for its last place. A node may serve three more transfers at once, within the same rate. A learner whose transfer broke in silence waits up to 10 s for its place.
