@@ -149,14 +149,15 @@ func (c *Credentials) ClaimRefresh(every time.Duration) bool {
 // askedPath is an empty file, whose time tells one short process when another last asked for the logged trust.
 func (c *Credentials) askedPath() string { return filepath.Join(filepath.Dir(c.caPath), "trust.asked") }
 
-// AskedWithin reports whether some process has called NoteAsked on this folder so lately.
-func (c *Credentials) AskedWithin(d time.Duration) bool {
+// AskedWithin reports whether some process has called NoteAsked on a holder's folder so lately.
+// Neither is a method, since those of Credentials are part of the client's public API.
+func AskedWithin(c *Credentials, d time.Duration) bool {
 	info, err := os.Stat(c.askedPath())
 	return err == nil && time.Since(info.ModTime()).Abs() < d
 }
 
 // NoteAsked records that the log has been asked. In a folder that is read-only, each process asks for itself.
-func (c *Credentials) NoteAsked() { _ = os.WriteFile(c.askedPath(), nil, 0o600) }
+func NoteAsked(c *Credentials) { _ = os.WriteFile(c.askedPath(), nil, 0o600) }
 
 // Certificate returns the holder's own.
 func (c *Credentials) Certificate() *x509.Certificate { return c.own().Leaf }
