@@ -199,3 +199,24 @@ func TestANewAccountHasAStatementOfAnEarlierPeriod(t *testing.T) {
 		}
 	}
 }
+
+func TestALearnersFalseMarksStopNoStatement(t *testing.T) {
+	b := startBank(t)
+	var paid []uint64
+	for range 4 {
+		paid = append(paid, b.book(b.alice, ledger.Transfer{From: 10, To: 20, Amount: 1}, ""))
+	}
+	foreign := b.book(b.admin, ledger.Transfer{From: 1, To: 20, Amount: 1}, "")
+	b.book(b.alice, ledger.Transfer{From: 10, To: 20, Amount: 1}, "")
+	logtest.Must(b.Client("admin", b.Voters[0]).ProvedBalance(b.Context(), 10, barrier))
+	l := &liar{edit: func(m proto.Message) {
+		if found, is := m.(*tallyv1.SeekHistoryResponse); is {
+			found.Reached = foreign
+		}
+	}}
+	r := readerAt(t, b.Cluster, "alice", l.serve(t, b.Cluster, "liar").address)
+	query := client.StatementQuery{Account: 10, Since: client.Point{Index: paid[0]}, Until: &client.Point{Index: paid[2]}}
+	if s, _, err := b.statement(r, query, barrier); err != nil || s.Movements != 2 || s.Closing != 98 {
+		t.Errorf("got %+v, %v", s, err)
+	}
+}

@@ -13,7 +13,7 @@ import (
 
 // Links lead back, and a statement runs forward. So a node first walks back and names where each page
 // starts, and the pages are then read oldest first. Those marks are its word, which a wrong one cannot abuse:
-// the pages would not join.
+// the pages would not join, and a voter is then asked for the rest.
 const (
 	// pageStride keeps a page of entries with memos of 1 KB within a node's limit.
 	pageStride = 500
@@ -126,13 +126,18 @@ func (s statementReader) seek(ctx context.Context, start, index uint64, stride u
 	for {
 		request := &tallyv1.SeekHistoryRequest{Freshness: Freshness{MinIndex: start + 1}.message(), Account: &s.account, Start: start, Index: index, Stride: stride}
 		found, err := patiently(ctx, s.Reader, s.patience, func(ctx context.Context) (*tallyv1.SeekHistoryResponse, error) {
-			return ask(ctx, s.Reader, func(ctx context.Context, n *node) (*tallyv1.SeekHistoryResponse, error) {
+			read := func(ctx context.Context, n *node) (*tallyv1.SeekHistoryResponse, error) {
 				found, err := n.ledger.SeekHistory(ctx, request)
 				if err != nil {
 					return nil, err
 				}
+				s.sought.Store(true)
 				return unless(found, checkSeek(request, found))
-			})
+			}
+			if s.guided {
+				return askVoters(ctx, s.Reader, nil, s.anySeat, read)
+			}
+			return ask(ctx, s.Reader, read)
 		})
 		if err != nil {
 			return nil, err

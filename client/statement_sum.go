@@ -46,6 +46,15 @@ func newStatementSum(head statementHead, anchor Balance, visit func(Movement) er
 	return s, nil
 }
 
+// joins reports whether a page, which is newest first and unbroken, can come next.
+func (s *statementSum) joins(movements []Movement) bool {
+	m := movements[len(movements)-1]
+	if !s.started {
+		return m.Step.Opened || m.Index < s.Since
+	}
+	return m.Index == s.last || !m.Step.Opened && m.Step.Previous == s.last
+}
+
 // addPage takes movements that are newest first. The oldest may be the newest of the page before.
 func (s *statementSum) addPage(movements []Movement) error {
 	for i, m := range slices.Backward(movements) {
