@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -19,6 +19,7 @@ import (
 	"tally/client"
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/net/pki"
+	"tally/internal/net/transport"
 	"tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
@@ -192,22 +193,32 @@ func TestAReceiptFetchedAgainFromANodeThatLagsStillVerifies(t *testing.T) {
 	b.MustRun("verify", path)
 }
 
+// hangsReads calls hang before the handshake of a connection for reads.
+type hangsReads struct {
+	net.Conn
+	hang func()
+}
+
+func (c hangsReads) Write(p []byte) (int, error) {
+	if bytes.Contains(p, []byte(transport.Read)) {
+		c.hang()
+	}
+	return c.Conn.Write(p)
+}
+
 func TestAResendThatWaitsForItsLookUpEndsWithItsContext(t *testing.T) {
 	c, saved, _ := withForgottenID(t)
-	var streams sync.Map
 	var reads atomic.Int32
 	settings := c.ClientConfig("admin")
-	settings.Credentials.ClaimRefresh(time.Minute) // That would take a first connection.
 	settings.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
-		if _, again := streams.LoadOrStore(address, true); again { // Every read hangs, and so keeps its turn.
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		return hangsReads{conn, func() { // Each look-up so keeps its turn.
 			reads.Add(1)
 			<-t.Context().Done()
-			return nil, t.Context().Err()
-		}
-		return new(net.Dialer).DialContext(ctx, network, address)
+		}}, err
 	}
 	user := logtest.Must(client.New(settings))
-	defer user.Close()
+	t.Cleanup(user.Close)
 	for range 200 {
 		testkit.Must(t, user.SubmitAsync(t.Context(), saved, func(client.Receipt, error) {}))
 	}

@@ -23,9 +23,9 @@ func withIdleVoter(t *testing.T, log *logtest.Log) *Client {
 	credentials.ClaimRefresh(time.Minute) // There is nobody to ask.
 	c := logtest.Must(New(Config{
 		Trust: logtest.Must(NewTrust(log.Genesis)), Credentials: credentials,
-		Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		Dial: func(context.Context, string, string) (net.Conn, error) {
 			<-t.Context().Done()
-			return nil, ctx.Err()
+			return nil, t.Context().Err()
 		},
 	}))
 	t.Cleanup(c.Close)

@@ -74,8 +74,10 @@ func TestAnAnswerThatIsStillArrivingIsNotAskedOfEveryNode(t *testing.T) {
 	receipt := logtest.Must(c.Client("admin").Submit(c.Context(), command))
 	var dials atomic.Int32
 	dial := settings.Dial
-	settings.Dial = func(ctx context.Context, network, _ string) (net.Conn, error) {
-		dials.Add(1)
+	settings.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if strings.HasPrefix(address, "node:") {
+			dials.Add(1)
+		}
 		return dial(ctx, network, c.Voters[0].Address)
 	}
 	settings.Nodes = nil
