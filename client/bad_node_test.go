@@ -156,11 +156,31 @@ func TestAReaderOfTheVotersFollowsThemToTheirSuccessors(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{})
 	old := c.Voters[2]
-	running, started := readerAt(t, c, "admin", old.Address), readerAt(t, c, "admin", old.Address)
+	// A voter that has left may never have seen its own handover. This one has.
+	retired := (&liar{refuse: func(method string) error {
+		if method == "GetHandovers" {
+			return nil
+		}
+		return connect.NewError(connect.CodeUnavailable, "retired")
+	}}).serve(t, c, "retired")
+	settings := c.ClientConfig("admin", old)
+	settings.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address == old.Address {
+			address = retired.address
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	running, started := readerAt(t, c, "admin", old.Address), logtest.Must(client.NewReader(settings))
+	defer started.Close()
 	next := c.AddNode("c2", pki.Voter)
 	next.Start()
 	c.MustRun("replace", old.Name, "--with", next.Address)
 	next.AwaitReady()
+	upstream := readerAt(t, c, "admin", c.Voters[0].Address)
+	c.Await(func() error { // until the voter behind the mock has the handover
+		_, err := upstream.Barrier(c.Context())
+		return err
+	})
 	c.Await(func() error {
 		_, err := started.Certificate(c.Context(), barrier)
 		return err
