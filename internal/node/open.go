@@ -22,13 +22,13 @@ import (
 )
 
 // open makes the parts, each from those before it. They call back into later ones only once they run.
-func (n *node) open() (err error) {
+func (n *node) open(ctx context.Context) (err error) {
 	n.FS = disk.Pin(n.FS)
 	s := n.Settings
 	if err := n.openStore(feed.NewFetcher(n.transport.Dial, n.sources)); err != nil {
 		return err
 	}
-	if n.replica, err = replica.Open(replica.Config{
+	if n.replica, err = replica.Open(ctx, replica.Config{
 		Genesis: n.Genesis, Store: n.store, FS: n.FS, Dir: s.Data, Machine: n.Machine,
 		Name: n.name, MarkDir: s.MarkDir, Voter: n.isVoter(), SnapshotEvery: int64(s.Retain / 2),
 		Log: func(kind verify.Kind, command []byte) error { return n.feed.Log(kind, command) },

@@ -48,6 +48,11 @@ func AdoptState(ctx context.Context, cfg Config, export Exporter) (verify.State,
 		return verify.State{}, err
 	}
 	a := adoption{store: cfg.Store, thin: cfg.Thin, trust: view.Trust, next: next}
+	for _, size := range own {
+		if size <= view.Size {
+			a.least = max(a.least, size)
+		}
+	}
 	state, err := a.run(ctx, folder)
 	for _, size := range own {
 		if err == nil && size > state.Size {
@@ -62,6 +67,7 @@ type adoption struct {
 	thin  bool
 	trust verify.Trust
 	next  func() (Piece, error)
+	least uint64 // this node's newest snapshot, which no replay from an older state may give again
 
 	corrected     [][]byte // the outcomes from the first that differs here
 	correctedFrom uint64
@@ -79,6 +85,9 @@ func (a *adoption) run(ctx context.Context, folder *snapshot.Folder) (verify.Sta
 	state, err := manifest.State()
 	if err != nil {
 		return state, err
+	}
+	if state.Size < a.least {
+		return state, fmt.Errorf("the other node is at index %d, behind the snapshot here at %d; let it catch up, or choose another", state.Size, a.least)
 	}
 	draft, err := folder.Take(ctx, manifest, arriving{next: a.next}, snapshot.AtOnce)
 	if err != nil {

@@ -38,7 +38,7 @@ func newBank(b *testing.B) *bank {
 	}
 	k.cfg.Alarms, k.cfg.Store = alarm.NewBoard(k.cfg.Logger), logtest.Must(store.Open(store.Options{Dir: k.cfg.Dir, Genesis: k.log.Genesis}))
 	b.Cleanup(func() { testkit.Must(b, k.cfg.Store.Close()) })
-	k.replica = logtest.Must(replica.Open(k.cfg))
+	k.replica = logtest.Must(replica.Open(b.Context(), k.cfg))
 	upgrade := verify.Amendment{Changes: (*state.Facts)(nil).Upgrade(2, 1000, verify.Hash{1})}
 	logtest.Must(k.replica.Accept(k.log.Append(verify.Entry{Kind: verify.KindFacts, Command: upgrade.Append(nil)}), nil))
 	logtest.Must(k.replica.Accept(k.block(bankAccounts/ledger.MaxOpen, func(i uint64) ledger.Command {
@@ -113,6 +113,6 @@ func BenchmarkReplay(b *testing.B) {
 	}
 	testkit.Must(b, k.replica.Close())
 	for b.Loop() {
-		testkit.Must(b, logtest.Must(replica.Open(k.cfg)).Close())
+		testkit.Must(b, logtest.Must(replica.Open(b.Context(), k.cfg)).Close())
 	}
 }

@@ -10,6 +10,9 @@ import (
 // and for three checkpoints more, before it gives up on a later hash.
 const matchPatience = 2 * time.Second
 
+// maxDoublings lets that wait grow to over an hour.
+const maxDoublings = 10
+
 // continuity is what a state has to show before it answers reads, or is the first to claim a hash: that it continues all
 // that was proved before it was made. Its target is the newest hash that counts when the node's first barrier
 // passes, or when it is loaded if that is later. To match that hash, or any later one, shows it.
@@ -58,13 +61,20 @@ func (s *instance) lacksTarget() bool {
 
 // replayIfPassedOver retires a state that has passed over its target while it caught up, if no later hash has come
 // to count. None may, without a quorum or without this voter's claim. A replay does not pass over it.
+//
+// Until its first barrier a node cannot tell the end of the log from a stall on its way there. So each replay doubles the wait for the next.
 func (s *instance) replayIfPassedOver() {
 	if s.continuity.shown() || s.hashing.Load() {
 		return
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if c := &s.continuity; s.lacksTarget() && time.Since(c.movedAt) > matchPatience+3*s.checkpointEvery() {
+	c, patience := &s.continuity, matchPatience+3*s.checkpointEvery()
+	if !c.fixed {
+		patience <<= min(s.r.replays, maxDoublings)
+	}
+	if s.lacksTarget() && time.Since(c.movedAt) > patience {
+		s.r.replays++
 		s.r.cfg.Logger.Info("replaying the log, to compare the state with the newest hash that counts", "index", c.target)
 		s.retire()
 	}

@@ -47,7 +47,8 @@ func (r *Replica) promptCheckpoint() {
 	}
 }
 
-// ExportState sends the state at the next checkpoint, whether or not the voters agree on it, with the outcomes from an index on.
+// ExportState sends the state at the next checkpoint, or as it stands if none comes, with the outcomes from an index on.
+// The voters need not agree on it.
 func (r *Replica) ExportState(ctx context.Context, from uint64, send func(Piece) error) error {
 	release, err := r.snapshots.server.Exports.Take(pki.IdentityFrom(ctx))
 	if err != nil {
@@ -72,7 +73,7 @@ func (r *Replica) ExportState(ctx context.Context, from uint64, send func(Piece)
 		}
 		err = send(Piece{Part: part})
 	}
-	for from = max(from, r.store.First()); err == nil && from <= e.manifest.Size; {
+	for from = max(from, r.store.First()); err == nil && from < min(e.manifest.Size+1, r.store.Size()); {
 		var piece Piece
 		if piece, err = r.span(from); err == nil {
 			from, err = piece.Span.Certificate.Size, send(piece)
@@ -112,10 +113,56 @@ func (r *Replica) awaitExport(ctx context.Context) (exported, error) {
 		select {
 		case e := <-r.exports:
 			return e, nil
-		case <-time.After(time.Second):
+		case <-time.After(checkpointPatience):
+			if e, taken := r.exportPresent(); taken {
+				return e, nil
+			}
 		case <-ctx.Done():
-			return exported{}, fmt.Errorf("no checkpoint has come through the log, which takes two voters that vote: %w", context.Cause(ctx))
+			return exported{}, fmt.Errorf("this node is still loading or hashing its own state: %w", context.Cause(ctx))
 		}
 	}
 	return exported{}, r.haltError()
+}
+
+// checkpointPatience is how long an export waits for a checkpoint. That takes a quorum, which may be what the export is to bring back.
+const checkpointPatience = 3 * time.Second
+
+// exportPresent hashes the state at the end of the log. No seat logs that hash.
+func (r *Replica) exportPresent() (e exported, taken bool) {
+	s := r.state.Load()
+	if s == nil {
+		return e, false
+	}
+	if e.checkpoint = s.freezePresent(); e.checkpoint == nil {
+		return e, false
+	}
+	var err error
+	if e.manifest, _, err = s.describe(e.checkpoint); err != nil {
+		e.checkpoint.Release()
+		return exported{}, false
+	}
+	s.hashing.Store(false)
+	r.nudge()
+	return e, true
+}
+
+// freezePresent sets hashing. It gives nil if that is set, or if the state has yet to match a hash that it has passed over.
+func (s *instance) freezePresent() *state.Checkpoint {
+	s.r.writing.Lock()
+	defer s.r.writing.Unlock()
+	s.r.reading.Lock()
+	defer s.r.reading.Unlock()
+	s.mu.Lock()
+	unmatched := s.lacksTarget()
+	s.mu.Unlock()
+	if unmatched || s.retired.Load() || s.r.haltError() != nil || !s.hashing.CompareAndSwap(false, true) {
+		return nil
+	}
+	defer s.r.watch.call(stateCall, "Snapshot", 1)()
+	c, err := s.applier.Freeze(s.r.View().Size)
+	if err != nil {
+		s.retire()
+		_ = s.r.haltOn(err)
+	}
+	return c
 }

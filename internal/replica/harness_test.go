@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,6 +56,7 @@ type node struct {
 	fs      *disk.Mem
 	archive *archive.Archive // if set, the node retains as little as it can
 	seat    string           // if it is a voter
+	opening context.Context  //nolint:containedctx // If set, it ends a start.
 	cutOff  bool
 	running func() // stops it; nil while it is down
 }
@@ -95,7 +97,7 @@ func (n *node) start() (err error) {
 		return err
 	}
 	n.cfg.Store.UseArchive(store.ArchiveUse{Archive: n.archive, Keep: n.archive != nil})
-	r, err := replica.Open(n.cfg)
+	r, err := replica.Open(cmp.Or(n.opening, context.Background()), n.cfg)
 	if err != nil {
 		return errors.Join(err, n.cfg.Store.Close())
 	}

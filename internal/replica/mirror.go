@@ -23,20 +23,29 @@ import (
 // remakeEvery is the pause after a new copy has failed.
 const remakeEvery = time.Second
 
+// A copy that is behind the newest checkpoint replays the log for about as long as it would take to restore that, and then restores it.
+const (
+	leastReplay = 100 * time.Millisecond
+	restoreRate = 200 << 20 // bytes a second, unless the last restore shows it to be slower
+)
+
+var errFarBehind = errors.New("it is quicker to restore the newest checkpoint")
+
 // mirror is a voter's second copy of the state machine. Commands wait for every query of the machine that applies them,
 // so a voter asks this one instead. The first query makes it from that machine's newest checkpoint, and each brings it
-// up to date from the stored log. It is held to that machine's results, and to its hash at every checkpoint.
+// up to date from the stored log, or makes it again if that is quicker. It is held to that machine's results, and to its hash at every checkpoint.
 type mirror struct {
 	r        *Replica
 	restored bool // the other machine started from a snapshot, which no replay from index 0 may give
 
 	// turns is a lock that a query holds one of, and that a change holds all of. It guards the fields below it.
-	turns    *semaphore.Weighted
-	applier  *state.Applier // nil until it is needed, and after a failure
-	view     *View
-	digests  map[uint64][]machine.Digest // the copy's, at the checkpoints that it has still to be compared at
-	failure  error
-	failedAt time.Time
+	turns       *semaphore.Weighted
+	applier     *state.Applier // nil until it is needed, and after a failure
+	view        *View
+	digests     map[uint64][]machine.Digest // the copy's, at the checkpoints that it has still to be compared at
+	restoreTook time.Duration
+	failure     error
+	failedAt    time.Time
 
 	mu      sync.Mutex
 	source  source
@@ -192,6 +201,7 @@ func (m *mirror) restore(from source) (err error) {
 		return nil
 	}
 	defer m.r.watch.call(queryCall, "Restore", slackFor(from.Snapshot.Size()))()
+	defer func(started time.Time) { m.restoreTook = time.Since(started) }(time.Now())
 	return m.applier.Restore(from.Size, from.Facts, from.Time, func(fresh machine.Machine) error {
 		if err := fresh.Restore(io.NewSectionReader(from.Snapshot, 0, from.Snapshot.Size())); err != nil {
 			return &state.Failure{Index: from.Size, Cause: fmt.Errorf("the state machine does not restore its own snapshot: %w", err)}
@@ -203,7 +213,17 @@ func (m *mirror) restore(from source) (err error) {
 // advance applies the stored log from an index on. The other machine may come to hash any checkpoint from its newest on.
 func (m *mirror) advance(first uint64, view *View, from source) error {
 	maps.DeleteFunc(m.digests, func(size uint64, _ []machine.Digest) bool { return size < from.size() })
+	var until time.Time
+	if first < from.size() {
+		until = time.Now().Add(max(leastReplay, m.restoreTook, time.Duration(from.Snapshot.Size())*(time.Second/restoreRate)))
+	}
 	err := m.r.store.Records(first, view.Size, func(index uint64, record store.Record) error {
+		switch {
+		case m.r.life.Err() != nil:
+			return errClosing
+		case index < from.size() && time.Now().After(until):
+			return errFarBehind
+		}
 		if err := m.apply(index, record); err != nil || record.Entry.Kind != verify.KindCheckpoint || index < from.size() {
 			return err
 		}

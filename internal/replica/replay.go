@@ -137,6 +137,9 @@ func (s *instance) readAhead(from, to uint64, yield func(uint64, store.Record) e
 		s.r.watch.busy.Store(index + 1) // for Prefetch
 		for i := range s.lookahead.Over(s.applier.Machine(), len(batch), command) {
 			s.r.watch.busy.Store(0)
+			if s.r.life.Err() != nil {
+				return errClosing
+			}
 			if err := yield(index, batch[i]); err != nil {
 				return err
 			}

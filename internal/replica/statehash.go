@@ -23,12 +23,8 @@ const verdictTimeout = 10 * time.Second
 func (s *instance) hash(f *frozen) {
 	defer f.checkpoint.Release()
 	started := time.Now()
-	manifest, own, err := s.describe(f)
+	manifest, own, err := s.describe(f.checkpoint)
 	if err != nil {
-		// hashing stays set: the machine's next digests would lack what changed before this one.
-		if !s.retired.Load() && s.r.life.Err() == nil {
-			_ = s.r.haltOn(fmt.Errorf("take the state hash at index %d: %w", f.size, err))
-		}
 		return
 	}
 	s.r.times.hash.add(started)
@@ -69,12 +65,16 @@ func (s *instance) hash(f *frozen) {
 	}
 }
 
-func (s *instance) describe(f *frozen) (m snapshot.Manifest, own verify.State, err error) {
-	trees, err := s.r.store.Anchor(f.size)
-	if err != nil {
-		return m, own, err
+// describe halts the replica if it fails. Then hashing must stay set: the machine's next digests would lack what changed before this one.
+func (s *instance) describe(c *state.Checkpoint) (m snapshot.Manifest, own verify.State, err error) {
+	trees, err := s.r.store.Anchor(c.Size)
+	if err == nil {
+		m, own, err = s.describeWith(trees.Entries, trees.Results, c)
 	}
-	return s.describeWith(trees.Entries, trees.Results, f.checkpoint)
+	if err != nil && !s.retired.Load() && s.r.life.Err() == nil {
+		_ = s.r.haltOn(fmt.Errorf("take the state hash at index %d: %w", c.Size, err))
+	}
+	return m, own, err
 }
 
 func (s *instance) describeWith(log, results verify.Frontier, c *state.Checkpoint) (m snapshot.Manifest, own verify.State, err error) {
@@ -134,6 +134,7 @@ func (s *instance) reject(v rules.Verdict) {
 		r.cfg.Alarms.Raise(alarmOutvoted, cause.Error(), "It is rebuilding its state from the log. Check this machine's memory.")
 	} else {
 		_ = r.halt(alarmMismatch, cause, "Check that it runs the voters' version of the state machine, and check its memory. A restart rebuilds the state from the log. If that fails again, give it a healthy node's state with `tally state adopt`.")
+		r.cfg.Alarms.Clear(alarmOutvoted) // It is rebuilding no more.
 	}
 	s.retire()
 }
