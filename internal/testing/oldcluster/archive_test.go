@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"tally/client"
 	"tally/internal/net/pki"
@@ -167,10 +168,15 @@ func TestLearnersOnlyListTheArchiveAndEachObjectIsStoredOnce(t *testing.T) {
 		n.Start(flags...)
 		n.AwaitReady()
 	}
-	before := server.RequestsOnEntries("learner")
+	before, all, began := server.RequestsOnEntries("learner"), server.Requests("learner"), time.Now()
 	c.Prune(c.Voters[0].Status().GetVerifiedIndex(), c.Learners...)
 	if sent, again := server.RequestsOnEntries("learner")-before, server.Overwrites(); sent > 0 || again > 0 {
 		t.Fatalf("the learners sent %d requests on entries, and %d objects were stored again", sent, again)
+	}
+	// A learner looks at most once for each pack, and once a minute: at the label, and at the listing.
+	looks := int(c.Voters[0].Status().GetVerifiedIndex()/archive.PackSize) + int(time.Since(began)/time.Minute) + 1
+	if sent := server.Requests("learner") - all; sent > 2*looks*len(c.Learners) {
+		t.Fatalf("the learners sent %d requests, where each had cause for %d looks", sent, looks)
 	}
 }
 

@@ -52,19 +52,29 @@ func TestALearnerStaysStaleUntilASnapshotIsProvedToContinueItsLog(t *testing.T) 
 }
 
 func TestAVoterSaysWhenNobodyCanGiveItTheRecentIDs(t *testing.T) {
+	awaitsTheArchive(t, (*old).takePartsAway, "ids_missing")
+}
+
+// Without the archive it cannot tell that the learner's snapshot is of this log, so it does not get as far as the ids.
+func TestAVoterSaysWhenALearnersSnapshotNeedsTheArchive(t *testing.T) {
+	awaitsTheArchive(t, (*old).takeArchiveAway, "feed_entries_gone")
+}
+
+// awaitsTheArchive starts a wiped voter beside a pruned learner alone. It must raise the alarm until the archive is whole.
+func awaitsTheArchive(t *testing.T, takeAway func(*old, *testing.T) (putBack func()), alarm string) {
 	c := startOld(t, 1)
 	a, learner := c.Voters[0], c.Learners[0]
 	c.Prune(1, learner)
 	for _, n := range c.Voters {
 		n.Stop()
 	}
-	putBack := c.takePartsAway(t)
+	putBack := takeAway(c, t)
 	a.Wipe()
 	a.LoseMark()
 	a.Start("--peer", learner.Address)
-	a.AwaitOwnAlarm("ids_missing")
+	a.AwaitOwnAlarm(alarm)
 	putBack()
-	a.AwaitCleared("ids_missing")
+	a.AwaitCleared(alarm)
 	for _, n := range c.Voters[1:] {
 		n.Start(c.retaining...)
 	}

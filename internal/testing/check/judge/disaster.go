@@ -33,7 +33,7 @@ func (f *facts) succeed() error {
 		f.badHandover = errors.Join(f.badHandover, errors.New("the successor does not continue the first cluster's memberships"), err)
 	}
 	f.former, f.trust, f.founding = f.trust, successor, own
-	f.certified, f.inherited = successor.Eras[old].Start, f.base.Size
+	f.certified, f.inherited = max(successor.Eras[old].Start, f.Disaster.Certified, f.Disaster.Sealed), f.base.Size
 	return nil
 }
 
@@ -82,6 +82,8 @@ func (f *facts) inherits(v *Verdict) {
 	}
 	d := f.Disaster
 	v.that(f.inherited <= uint64(len(f.Log)) && f.tree.HasRoot(f.inherited, f.base.Root), "the successor's %d entries do not start with the %d that it inherited", len(f.Log), f.inherited)
+	v.that(f.inherited >= d.Sealed, "the successor inherits %d entries, and the archive had sealed %d", f.inherited, d.Sealed)
+	v.that(f.inherited >= d.Certified, "the successor inherits %d entries, and the founding called %d certified", f.inherited, d.Certified)
 	for _, c := range f.Calls {
 		if c.Code != "" || !f.dropped(c) {
 			continue

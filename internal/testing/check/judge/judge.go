@@ -119,7 +119,7 @@ type facts struct {
 	founding  int         // the successor's first epoch, or 0
 	former    *spec.Trust // of the first cluster, once there is a successor
 	base      spec.Tail   // that the successor continues from
-	certified uint64      // the entries that the successor inherits under the first cluster's certificates
+	certified uint64      // the entries that the successor inherits and the first cluster is known to have certified
 	inherited uint64      // with those that were carried over
 }
 

@@ -163,6 +163,8 @@ var breaches = []struct {
 		s.Disaster.Survivor = slices.IndexFunc([]int{0, 1, 2}, func(place int) bool { return spec.SignedBy(c.Answer.Certificate, place) })
 	}},
 	{"P1 a successor", "has another entry", func(s sample) { s.beforeTheLoss(s.receipt(), s.Disaster.Lost[0]).Answer.Entry.Index = 5 }},
+	{"P1 a successor", "lacks what the archive had sealed", func(s sample) { s.Disaster.Sealed = s.facts().inherited + 1 }},
+	{"P1 a successor", "lacks what it called certified", func(s sample) { s.Disaster.Certified = s.facts().inherited + 1 }},
 	{"P4 handovers", "a successor of other memberships", func(s sample) { s.Disaster.Handovers = s.Disaster.Handovers[:1] }},
 	{"R7 horizon", "appended from the future", func(s sample) { s.receipt().Request.Command.ID = spec.ID(1<<47, 0, 0) }},
 	{"barrier", "another challenge", func(s sample) { s.last(record.Barrier).Request.Challenge[0] ^= 1 }},

@@ -73,6 +73,8 @@ type Disaster struct {
 	Survivor  int      // the place of the other voter's seat, or -1
 	Handovers [][]byte // of the first cluster
 	Founded   int64
+	Sealed    uint64          `json:",omitempty"` // the entries under the archive's newest seal, before the founding
+	Certified uint64          `json:",omitempty"` // those that the founding called certified
 	GivenUpTo uint64          `json:",omitempty"` // the size of a thin learner's log that was given up for lack of an attachment
 	Successor json.RawMessage `json:",omitempty"` // its genesis file
 }

@@ -110,6 +110,7 @@ func (r *Rig) Succeed(ctx context.Context) error {
 	for _, target := range newcomers {
 		found = append(found, "--voter", target.Name+"="+target.Address)
 	}
+	sealed := r.sealed()
 	givenUpTo, err := r.found(ctx, found, survivors)
 	if err != nil {
 		return err
@@ -121,7 +122,15 @@ func (r *Rig) Succeed(ctx context.Context) error {
 	if err = errors.Join(err, json.Unmarshal(genesis, &successor)); err != nil {
 		return err
 	}
-	r.record.Update(func() { disaster.Successor, disaster.Founded, disaster.GivenUpTo = genesis, record.Now(), givenUpTo })
+	raw, err := os.ReadFile(r.bank("founded.json"))
+	var report struct{ Founded struct{ Certified uint64 } }
+	if err = errors.Join(err, json.Unmarshal(raw, &report)); err != nil {
+		return err
+	}
+	r.record.Update(func() {
+		disaster.Successor, disaster.Founded = genesis, record.Now()
+		disaster.Sealed, disaster.Certified, disaster.GivenUpTo = sealed, report.Founded.Certified, givenUpTo
+	})
 	r.record.Step("successor")
 	r.mu.Lock()
 	r.backups, r.scrapped = nil, len(r.nodes)
@@ -139,6 +148,17 @@ func (r *Rig) Succeed(ctx context.Context) error {
 	}
 	r.stopped.Store(false)
 	return nil
+}
+
+// sealed is the size that the archive's newest seal is named for.
+func (r *Rig) sealed() (size uint64) {
+	seals, _ := filepath.Glob(r.bank("packs", "*", "seals", "*", "*")) // The pattern is well-formed.
+	for _, seal := range seals {
+		if n, err := strconv.ParseUint(filepath.Base(seal), 10, 64); err == nil {
+			size = max(size, n)
+		}
+	}
+	return size
 }
 
 var (
