@@ -3,6 +3,7 @@ package verify
 import (
 	"bytes"
 	"crypto/sha256"
+	"fmt"
 	"slices"
 
 	"tally/internal/base/wire"
@@ -43,4 +44,25 @@ func (h *History) carriesFrom(t Tail) bool {
 		}
 	}
 	return false
+}
+
+// extendStandingIn takes a block that starts before the carried era which certified it. A founding does that where the old
+// cluster's certificates are lost, or too far apart for a block. The genesis lists every change of membership in such a block.
+func (t Trust) extendStandingIn(b Block) (Trust, Verified, error) {
+	c := b.Certificate
+	if err := t.history.CheckSignatures(c); err != nil {
+		return t, Verified{}, err
+	}
+	next := Trust{t.history, t.frontier.Clone(), c.Tail}
+	b.Runs = slices.Clone(b.Runs)
+	for i, run := range b.Runs {
+		b.Runs[i] = next.frontier.PushRun(run)
+	}
+	if len(b.Order) > 0 || next.frontier.Root() != c.Root {
+		return t, Verified{}, fmt.Errorf("the log with entries %d to %d %w", b.First, c.Size, ErrProof)
+	}
+	if err := next.checkBase(); err != nil {
+		return t, Verified{}, err
+	}
+	return next, Verified{block: b, trust: next}, nil
 }

@@ -163,7 +163,7 @@ func (h *History) CheckPrefix(c Certificate, proof []Hash, later Certificate) er
 }
 
 // CheckSignatures checks that two seats of a known epoch signed c, inside that epoch's range
-// of indexes. That makes c evidence of what they signed. To believe it, use Check or CheckPrefix.
+// of indexes, or before it if that is a founding's. That makes c evidence of what they signed. To believe it, use Check or CheckPrefix.
 func (h *History) CheckSignatures(c Certificate) error {
 	newest := h.Membership().Epoch
 	if c.Epoch > newest {
@@ -176,7 +176,7 @@ func (h *History) CheckSignatures(c Certificate) error {
 	if err := c.check(era.Cluster, era.Membership); err != nil {
 		return err
 	}
-	if c.Size < era.Start || c.Epoch < newest && c.Size > h.eras[c.Epoch+1].Start {
+	if c.Size < era.Start && !c.Cluster.Carried() || c.Epoch < newest && c.Size > h.eras[c.Epoch+1].Start {
 		return fmt.Errorf("%w: size %d lies outside epoch %d", ErrSignature, c.Size, c.Epoch)
 	}
 	return nil

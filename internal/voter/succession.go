@@ -104,7 +104,8 @@ func (v *Voter) watchInheritance(ctx context.Context, inherited uint64) (stop fu
 				continue
 			}
 			v.cfg.Alarms.Raise(alarmInheritance, fmt.Sprintf("no node has given this voter the inherited entries %d to %d, so it does not vote", size, inherited-1),
-				"Start the survivor that tally successor found named, and the new voters. If they run, join this voter again, with the file \"carried\" beside the genesis.")
+				"Start the survivor that tally successor found named, without --thin and where the voters can dial it, and the new voters. "+
+					"If it can only dial out, fence it again with --from, and found again. Otherwise join this voter again, with the file \"carried\" beside the genesis.")
 		}
 	}()
 	return func() { cancel(); <-done }

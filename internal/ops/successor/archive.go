@@ -20,7 +20,9 @@ import (
 type ArchiveSighting struct {
 	Place  string `json:"place"`
 	Sealed uint64 `json:"sealed"`
-	Unread string `json:"unread,omitempty"` // why it could not tell how many entries are sealed
+	// SealedBy is the cluster that certified the newest seal.
+	SealedBy verify.ClusterID `json:"sealed_by,omitzero"`
+	Unread   string           `json:"unread,omitempty"` // why it could not tell how many entries are sealed
 }
 
 // sealPatience is how long the archive has to give its newest seal.
@@ -40,7 +42,7 @@ func (n *stopped) sightArchive(ctx context.Context) *ArchiveSighting {
 	if err != nil {
 		return &ArchiveSighting{Place: place, Unread: err.Error()}
 	}
-	return &ArchiveSighting{Place: place, Sealed: a.Anchor.Size()}
+	return &ArchiveSighting{Place: place, Sealed: a.Anchor.Size(), SealedBy: a.Certificate.Cluster}
 }
 
 // sealed is an archive with its longest proved prefix.
@@ -61,19 +63,40 @@ func openSealed(ctx context.Context, place string, genesis verify.Genesis, dial 
 	return s, err
 }
 
+// archivePlaces are where the archive may be, as seen from here.
+func (r Request) archivePlaces() (places []string) {
+	if r.Archive != "" {
+		return []string{r.Archive}
+	}
+	for _, s := range r.Survivors {
+		if s.Archive != nil && !slices.Contains(places, s.Archive.Place) {
+			places = append(places, s.Archive.Place)
+		}
+	}
+	return places
+}
+
+// isSealedBy reports whether a cluster has sealed the archive. If that cannot be read, consultArchive says so.
+func isSealedBy(ctx context.Context, g verify.Genesis, r Request) bool {
+	if slices.ContainsFunc(r.Survivors, func(s Survivor) bool { return s.Archive != nil && s.Archive.SealedBy == g.ID() }) {
+		return true
+	}
+	return !r.WithoutArchive && slices.ContainsFunc(r.archivePlaces(), func(place string) bool {
+		s, err := openSealed(ctx, place, g, nil)
+		return err == nil && s.Certificate.Cluster == g.ID()
+	})
+}
+
 // consultArchive returns the archive if it continues the log, and tells the estate how far it goes.
 // The survivors' sightings stand in for an archive that only the nodes can reach.
 func (e *estate) consultArchive(ctx context.Context, r Request) (*sealed, error) {
-	var places []string
+	places := r.archivePlaces()
 	var sighted bool
 	var most uint64
 	var failures error
 	for _, s := range r.Survivors {
 		if a := s.Archive; a != nil {
 			sighted, most = sighted || a.Unread == "", max(most, a.Sealed)
-			if !slices.Contains(places, a.Place) {
-				places = append(places, a.Place)
-			}
 		}
 	}
 	if r.WithoutArchive {
@@ -81,7 +104,7 @@ func (e *estate) consultArchive(ctx context.Context, r Request) (*sealed, error)
 		return nil, nil //nolint:nilnil // The operator has given it up.
 	}
 	if r.Archive != "" {
-		places, sighted = []string{r.Archive}, false
+		sighted = false
 	} else if sighted && most <= e.frontier.Size() {
 		return nil, nil //nolint:nilnil // It has nothing to add.
 	}

@@ -18,15 +18,17 @@ type estate struct {
 	source  Survivor
 	trust   verify.Trust // at the end of the source's log
 	peers   []string     // that the voters copy that log from
+	givers  []string     // the survivors whose stretches go on from it
 	archive *sealed
 	extra   []verify.Entry
 
-	frontier verify.Frontier   // at the end
-	proved   uint64            // the entries before this index lie under a certificate; the others are one voter's votes
-	endings  map[uint64]Ending // certificates past the source's log, by size. The archive's have no Order
-	latest   verify.Tail       // the latest certificate within the estate
-	clock    verify.Tail       // has the greatest term, time and boundary of all that vouch for it
-	debts    []debt
+	frontier  verify.Frontier   // at the end
+	proved    uint64            // the entries before this index lie under a certificate; the others are one voter's votes
+	handovers []verify.Handover // that the stretches' holders know
+	endings   map[uint64]Ending // certificates past the source's log, by size. The archive's have no Order
+	latest    verify.Tail       // the latest certificate within the estate
+	clock     verify.Tail       // has the greatest term, time and boundary of all that vouch for it
+	debts     []debt
 }
 
 // debt is a prefix that is known to exist, with the reason why it might not be inherited.
@@ -42,13 +44,10 @@ func (e *estate) vouch(t verify.Tail) {
 }
 
 // gather puts certificates before votes: a vote counts only where it continues all that is certified.
-func gather(ctx context.Context, genesis verify.Genesis, r Request) (*estate, error) {
+func gather(ctx context.Context, l lineage, r Request) (*estate, error) {
 	e := &estate{endings: map[uint64]Ending{}}
-	stretches, err := e.chooseSource(genesis, r.Survivors)
+	stretches, err := e.chooseSource(l, r.Survivors)
 	if err != nil {
-		return nil, err
-	}
-	if e.peers, err = checkWhole(e.source, r.Survivors); err != nil {
 		return nil, err
 	}
 	e.frontier, e.latest = e.trust.Frontier(), e.trust.Tail()
@@ -72,6 +71,9 @@ func gather(ctx context.Context, genesis verify.Genesis, r Request) (*estate, er
 		e.noteCertificates(h)
 	}
 	e.takeVotes(stretches)
+	for _, h := range stretches {
+		e.takeCarried(h, stretches)
+	}
 	return e, nil
 }
 
@@ -85,44 +87,12 @@ func compareTails(a, b verify.Tail) int {
 	return 0
 }
 
-// chooseSource checks the files, takes the longest full log, and returns the stretches that go on past it.
-func (e *estate) chooseSource(genesis verify.Genesis, survivors []Survivor) (stretches []*held, _ error) {
-	for i, s := range survivors {
-		if s.Certificate == nil {
-			continue
-		}
-		trust, err := s.trust(genesis)
-		if err != nil {
-			return nil, fmt.Errorf("the file of %s: %w", s.Name, err)
-		}
-		for _, other := range survivors[:i] {
-			if s.Size() > 0 && other.Size() == s.Size() && other.Certificate.Root != s.Certificate.Root {
-				return nil, fmt.Errorf("%s and %s hold different logs of %d entries; leave out the one to give up", other.Name, s.Name, s.Size())
-			}
-		}
-		if !s.Thin && (e.source.Certificate == nil || s.Certificate.After(e.source.Certificate.Tail)) {
-			e.source, e.trust = s, trust
-		}
-	}
-	if e.source.Certificate == nil {
-		return nil, errors.New("no survivor holds a certified log with its attachments; restore a backup into one, and fence it again")
-	}
-	for _, s := range survivors {
-		if s.Certificate == nil || s.Stretch == nil || s.Thin && !s.Certificate.After(e.source.Certificate.Tail) {
-			continue
-		}
-		h, err := s.checkStretch(genesis)
-		if err != nil {
-			return nil, fmt.Errorf("the file of %s: %w", s.Name, err)
-		}
-		stretches = append(stretches, h)
-	}
-	return stretches, nil
-}
-
-func (e *estate) take(entry verify.Entry) {
+func (e *estate) take(entry verify.Entry, from *held) {
 	e.extra = append(e.extra, entry)
 	e.frontier.Push(entry.Leaf())
+	if from.name != e.source.Name && !slices.Contains(e.givers, from.name) {
+		e.givers = append(e.givers, from.name)
+	}
 }
 
 func (e *estate) isContinuedBy(h *held) bool {
@@ -139,7 +109,7 @@ func (e *estate) takeCertified(h *held, all []*held) {
 		if !whole {
 			return
 		}
-		e.take(entry)
+		e.take(entry, h)
 		e.vouch(h.last)
 	}
 }
@@ -156,6 +126,7 @@ func complete(entry verify.Entry, index uint64, all []*held) (_ verify.Entry, wh
 
 // noteCertificates keeps those of a stretch that lie within the estate, and says why it ends before the others.
 func (e *estate) noteCertificates(h *held) {
+	e.handovers = append(e.handovers, h.handovers...)
 	for _, ending := range h.Endings {
 		if c := ending.Certificate; c.Size <= e.proved {
 			e.addEnding(ending)
@@ -167,8 +138,7 @@ func (e *estate) noteCertificates(h *held) {
 	switch {
 	case h.last.Size <= e.proved:
 	case h.First > e.proved:
-		e.owe(h.last.Size, fmt.Errorf("%s has %d entries, but its file has only those from index %d on; if its log goes back that far, fence it again with --from %d",
-			h.name, h.last.Size, h.First, e.proved))
+		e.owe(h.last.Size, h.startsLate(h.last.Size, e.proved))
 	case e.isContinuedBy(h):
 		e.owe(h.last.Size, fmt.Errorf("%s has %d entries, but no survivor has the attachment of entry %d", h.name, h.last.Size, e.proved))
 	default:
@@ -189,8 +159,7 @@ func (e *estate) takeVotes(stretches []*held) {
 	voters := slices.DeleteFunc(slices.Clone(stretches), func(h *held) bool {
 		return len(h.Tails) == 0 || !h.agrees(e.latest) || !e.isContinuedBy(h)
 	})
-	// A certified entry that stopped takeCertified is not the one that any voter has there.
-	if len(voters) == 0 || slices.ContainsFunc(stretches, func(h *held) bool { return h.last.Size > e.proved && e.isContinuedBy(h) }) {
+	if len(voters) == 0 || e.lacksAttachment(stretches) {
 		return
 	}
 	decided := e.latest
@@ -202,9 +171,36 @@ func (e *estate) takeVotes(stretches []*held) {
 	voters = slices.DeleteFunc(voters, func(h *held) bool { return !h.agrees(decided) }) // One stays: the one that knew it.
 	best := slices.MaxFunc(voters, func(a, b *held) int { return compareTails(a.tip(), b.tip()) })
 	for _, entry := range best.entries[e.proved-best.First:] {
-		e.take(entry)
+		e.take(entry, best)
 		e.vouch(best.tip())
 	}
+}
+
+// lacksAttachment reports whether a certified entry stopped takeCertified. It is not the one that any voter has there.
+func (e *estate) lacksAttachment(stretches []*held) bool {
+	return slices.ContainsFunc(stretches, func(h *held) bool { return h.last.Size > e.proved && e.isContinuedBy(h) })
+}
+
+// takeCarried goes on with the entries that an earlier founding carried over, unless the estate has others there.
+func (e *estate) takeCarried(h *held, all []*held) {
+	switch size := e.frontier.Size(); {
+	case h.carried.Size <= size || e.lacksAttachment(all):
+	case h.First > size:
+		e.owe(h.carried.Size, h.startsLate(h.carried.Size, size))
+	case e.isContinuedBy(h):
+		for index := size; index < h.carried.Size; index++ {
+			entry, whole := complete(h.entries[index-h.First], index, all)
+			if !whole {
+				return
+			}
+			e.take(entry, h)
+			e.vouch(h.carried)
+		}
+	}
+}
+
+func (h *held) startsLate(size, from uint64) error {
+	return fmt.Errorf("%s has %d entries, but its file has only those from index %d on; if its log goes back that far, fence it again with --from %d", h.name, size, h.First, from)
 }
 
 // Range is the entries from First to Last, both included.

@@ -27,7 +27,7 @@ const recordFile = "founded.json"
 
 type record struct {
 	Founded Founded     `json:"founded"`
-	Request verify.Hash `json:"request"` // of the survivors' files and the new voters
+	Request verify.Hash `json:"request"` // of the survivors' files, the new voters, and the flags that say what is inherited
 	// Voters are those that it, or an unfinished one before it, has made a folder for.
 	Voters []site.Node `json:"voters"`
 }
@@ -44,7 +44,7 @@ type folder struct {
 // readRecord reports whether this very founding is finished already.
 func (w *folder) readRecord() (done bool, _ error) {
 	digest := sha256.New()
-	if err := json.NewEncoder(digest).Encode([]any{w.request.Survivors, w.request.Voters}); err != nil {
+	if err := json.NewEncoder(digest).Encode([]any{w.request.Survivors, w.request.Voters, w.request.Archive, w.request.WithoutArchive, w.request.GiveUp}); err != nil {
 		return false, err
 	}
 	if err := jsonfile.Read(filepath.Join(w.dir, recordFile), &w.record); err != nil && !errors.Is(err, os.ErrNotExist) {

@@ -88,6 +88,8 @@ func (n *stopped) oldestSnapshot() (oldest uint64, _ error) {
 	return oldest, nil
 }
 
+func (s Survivor) isWhole() bool { return !s.Thin && s.Unreadable == "" && s.Missing == "" }
+
 // checkWhole refuses a source from which the new voters could never get the log. It returns the nodes to copy from.
 func checkWhole(source Survivor, survivors []Survivor) (peers []string, _ error) {
 	const advice = "Put that back and fence it again, restore a backup into a survivor, or leave its file out to give up what only it holds"
@@ -98,7 +100,7 @@ func checkWhole(source Survivor, survivors []Survivor) (peers []string, _ error)
 		return []string{source.Address}, nil
 	}
 	for _, s := range survivors {
-		if !s.Thin && s.Unreadable == "" && s.Missing == "" && s.Size() >= source.First {
+		if s.isWhole() && s.Size() >= source.First {
 			return []string{source.Address, s.Address}, nil
 		}
 	}

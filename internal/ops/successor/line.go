@@ -1,6 +1,7 @@
 package successor
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -26,24 +27,46 @@ func replaceGenesis(path string, old, genesis verify.Genesis) error {
 	return jsonfile.Write(path, genesis, 0o644)
 }
 
+// readKept reads the genesis of an earlier cluster.
+func readKept(dir string, cluster verify.ClusterID) (verify.Genesis, error) {
+	g, err := config.ReadGenesis(keptGenesis(dir, cluster))
+	if err == nil && g.ID() != cluster {
+		err = errors.New("it is of another cluster")
+	}
+	if err != nil {
+		return g, fmt.Errorf("the genesis of cluster %v is needed: %w", cluster, err)
+	}
+	return g, nil
+}
+
+// ancestorOf is the history of an earlier cluster, as far as a later one's genesis lists it.
+// A node that has taken a snapshot in the later one no longer has the earlier one's handovers.
+func ancestorOf(later, earlier verify.Genesis) (*verify.History, error) {
+	history, err := verify.NewHistory(later)
+	if err != nil {
+		return nil, err
+	}
+	return history.Ancestor(earlier)
+}
+
 func anyCertifiedBy(survivors []Survivor, cluster verify.ClusterID) bool {
 	return slices.ContainsFunc(survivors, func(s Survivor) bool { return s.certifiedBy(cluster) })
 }
 
-// hasStalled reports whether the folder's cluster is a successor of which no survivor holds a certificate.
-func hasStalled(present verify.Genesis, survivors []Survivor) bool {
-	return present.Base != nil && !anyCertifiedBy(survivors, present.ID())
+// hasStalled reports whether a cluster is a successor of which neither a survivor nor the archive holds a certificate.
+func hasStalled(ctx context.Context, g verify.Genesis, r Request) bool {
+	return g.Base != nil && !anyCertifiedBy(r.Survivors, g.ID()) && !isSealedBy(ctx, g, r)
 }
 
-// checkFiles refuses files that are not of the folder's cluster. If that has stalled, they may be of an earlier one.
+// checkFiles refuses files that are not of the folder's cluster. If no survivor has a certificate of that, they may be of an earlier one.
 func checkFiles(dir string, present verify.Genesis, r Request) error {
-	stalled := hasStalled(present, r.Survivors)
+	early := present.Base != nil && !anyCertifiedBy(r.Survivors, present.ID())
 	for i, s := range r.Survivors {
 		_, unknown := os.Stat(keptGenesis(dir, s.Cluster))
 		switch {
 		case s.Version != survivorVersion:
 			return fmt.Errorf("the file of %s has version %d, and this build reads version %d; fence the node again with this build", s.Name, s.Version, survivorVersion)
-		case s.Cluster != present.ID() && (!stalled || unknown != nil):
+		case s.Cluster != present.ID() && (!early || unknown != nil):
 			return fmt.Errorf("the file of %s: %w: it is of cluster %v, and the operator's folder of cluster %v", s.Name, verify.ErrCluster, s.Cluster, present.ID())
 		case slices.ContainsFunc(r.Survivors[:i], func(other Survivor) bool { return other.Name == s.Name }):
 			return fmt.Errorf("there are two files of %s; give only its latest", s.Name)
@@ -57,26 +80,26 @@ func checkFiles(dir string, present verify.Genesis, r Request) error {
 	return nil
 }
 
-// lastToCertify passes over the successors of which no survivor holds anything, so that one which is ahead of them still counts.
-func lastToCertify(dir string, g verify.Genesis, survivors []Survivor) (verify.Genesis, error) {
-	if !hasStalled(g, survivors) {
+// lastToCertify passes over the successors that have stalled, so that a survivor which is ahead of them still counts.
+// One whose carried entries a survivor has stored is passed over only for such a survivor, since a certificate beats a vote.
+func lastToCertify(ctx context.Context, dir string, g verify.Genesis, r Request) (verify.Genesis, error) {
+	if !hasStalled(ctx, g, r) {
 		return g, nil
 	}
+	end, stored := g.Inherited(), false
 	for _, era := range slices.Backward(g.Base.Eras) {
 		if era.Cluster.Carried() {
-			if anyCertifiedBy(survivors, era.Cluster) {
-				break
-			}
+			end, stored = era.Start, stored || anyCertifiedBy(r.Survivors, era.Cluster)
 			continue
 		}
-		parent, err := config.ReadGenesis(keptGenesis(dir, era.Cluster))
-		if err == nil && parent.ID() != era.Cluster {
-			err = errors.New("it is of another cluster")
+		if stored && !slices.ContainsFunc(r.Survivors, func(s Survivor) bool { return s.certifiedPast(era.Cluster, end) }) {
+			break
 		}
+		parent, err := readKept(dir, era.Cluster)
 		if err != nil {
-			return g, fmt.Errorf("the genesis of cluster %v is needed: %w", era.Cluster, err)
+			return g, err
 		}
-		return lastToCertify(dir, parent, survivors)
+		return lastToCertify(ctx, dir, parent, r)
 	}
 	return g, nil
 }

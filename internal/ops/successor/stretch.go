@@ -7,7 +7,7 @@ import (
 	"tally/verify"
 )
 
-// Stretch is consecutive entries that a survivor holds and cannot serve to a voter: the end of a thin
+// Stretch is consecutive entries that a survivor holds and may be unable to serve to a voter: the end of a
 // learner's log, or what a voter has only in its journal.
 type Stretch struct {
 	First   uint64        `json:"first"`
@@ -36,19 +36,22 @@ func (s *Stretch) add(runs []verify.Run) {
 // held is a stretch that has been checked.
 type held struct {
 	*Stretch
-	name    string
-	start   verify.Frontier
-	entries []verify.Entry
-	last    verify.Tail // the survivor's latest certificate
+	name      string
+	start     verify.Frontier
+	entries   []verify.Entry
+	last      verify.Tail // the survivor's latest certificate
+	handovers []verify.Handover
+	// carried ends the entries after last that an earlier founding certified, if its successor is passed over.
+	carried verify.Tail
 }
 
 // checkStretch proves the survivor's stretch as far as it has certificates.
-func (s Survivor) checkStretch(genesis verify.Genesis) (*held, error) {
-	history, err := verify.NewHistory(genesis, s.Handovers...)
+func (s Survivor) checkStretch(listed *verify.History) (*held, error) {
+	history, err := listed.Advance(s.Handovers...)
 	if err != nil {
 		return nil, err
 	}
-	h := &held{Stretch: s.Stretch, name: s.Name, last: s.Certificate.Tail}
+	h := &held{Stretch: s.Stretch, name: s.Name, last: s.Certificate.Tail, handovers: s.Handovers}
 	if h.start, err = verify.NewFrontier(h.First, h.Peaks); err != nil {
 		return nil, err
 	}
@@ -75,6 +78,16 @@ func (s Survivor) checkStretch(genesis verify.Genesis) (*held, error) {
 		return nil, fmt.Errorf("the stretch of its entries from index %d %w", h.First, verify.ErrProof)
 	}
 	return h, nil
+}
+
+// passOver forgets the certificates of the clusters after the one that is continued.
+func (h *held) passOver(continued *verify.History) {
+	stretch := *h.Stretch
+	stretch.Endings = slices.DeleteFunc(slices.Clone(h.Endings), func(e Ending) bool { return !continued.Descends(e.Certificate.Cluster) })
+	h.Stretch, h.carried, h.last = &stretch, h.last, verify.Tail{}
+	if n := len(h.Endings); n > 0 {
+		h.last = h.Endings[n-1].Certificate.Tail
+	}
 }
 
 func (h *held) end() uint64 { return h.First + uint64(len(h.entries)) }

@@ -20,10 +20,7 @@ type Sealed struct {
 
 // Seals yields every sealed prefix, shortest first. It is how a reader that has only the
 // genesis gets anchors. After an error it ends.
-func (a *Archive) Seals(ctx context.Context) iter.Seq2[Sealed, error] { return a.SealsAfter(ctx, 0) }
-
-// SealsAfter is Seals without the prefixes up to a size.
-func (a *Archive) SealsAfter(ctx context.Context, size uint64) iter.Seq2[Sealed, error] {
+func (a *Archive) Seals(ctx context.Context) iter.Seq2[Sealed, error] {
 	return func(yield func(Sealed, error) bool) {
 		root, known := a.origin.String()+"/seals", a.history
 		folders, err := a.objects.List(ctx, root)
@@ -33,9 +30,6 @@ func (a *Archive) SealsAfter(ctx context.Context, size uint64) iter.Seq2[Sealed,
 		for ; err == nil && len(folders) > 0; folders = folders[1:] {
 			var names []string
 			for names, err = a.objects.List(ctx, root+"/"+folders[0]); err == nil && len(names) > 0; names = names[1:] {
-				if n, _ := strconv.ParseUint(names[0], 10, 64); n > 0 && n <= size {
-					continue
-				}
 				var sealed Sealed
 				if sealed, err = a.unseal(ctx, known, names[0]); errors.Is(err, errAbandoned) {
 					err = nil
