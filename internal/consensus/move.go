@@ -12,6 +12,7 @@ import (
 // from the voter to itself. As a swap that is void, since no identity is seated twice.
 //
 // The voter has forgotten nothing meanwhile, so it is proven under the old key until the new one is listed, and then under that.
+// The mark names both, so that holds through a restart too, which ends only the asking.
 type move struct {
 	Swap
 	askedAt time.Duration
@@ -19,7 +20,7 @@ type move struct {
 
 // MayMove reports whether this voter would take an AskMove, and has any need of one.
 func (c *Core) MayMove(address string) (needed bool, err error) {
-	if !c.voting() || !c.proven() {
+	if !c.voting() || !c.proven() || c.journal.mark.Key != c.key { // The mark has room for one further key.
 		return false, ErrUnavailable
 	}
 	next := c.members
@@ -35,11 +36,23 @@ func (c *Core) MayMove(address string) (needed bool, err error) {
 	return true, next.Check()
 }
 
-// AskMove has this voter ask for an address until it is listed. This very process must have just made the key, and made it durable (R8).
+// PendingKey is the key of a move that is not listed yet, or zero. A proposal may still list it, even after a restart.
+func (c *Core) PendingKey() verify.PublicKey {
+	if c.nextKey == c.key {
+		return verify.PublicKey{}
+	}
+	return c.nextKey
+}
+
+// AskMove has this voter ask for an address until it is listed. The key must be PendingKey.
+// If there is none, this very process must have just made it, and made it durable (R8).
 func (c *Core) AskMove(address string, key verify.PublicKey) error {
 	needed, err := c.MayMove(address)
 	if err == nil && needed {
-		c.cfg.Keys = append(slices.Clip(c.cfg.Keys), key)
+		if !c.holdsKey(key) {
+			c.cfg.Keys = append(slices.Clip(c.cfg.Keys), key)
+		}
+		c.nextKey = key
 		c.move = &move{Swap{Seat: c.members.Seats[c.me].Name, Outgoing: c.cfg.Identity, Identity: c.cfg.Identity, Address: address, Key: key}, c.now.Mono}
 	}
 	return err
@@ -59,14 +72,14 @@ func (c *Core) moveOverdue() bool {
 }
 
 // finishMove takes up the new key once the membership lists it. A request that any other key has overtaken is void.
-func (c *Core) finishMove() {
-	if c.move == nil || c.proven() {
-		return
+func (c *Core) finishMove(wasProven bool) {
+	switch {
+	case c.proven():
+	case c.seated() && c.members.Seats[c.me].Key == c.nextKey:
+		c.key, c.move = c.nextKey, nil
+	case wasProven:
+		c.nextKey, c.move = verify.PublicKey{}, nil
 	}
-	if c.seated() && c.members.Seats[c.me].Key == c.move.Key {
-		c.key = c.move.Key
-	}
-	c.move = nil
 }
 
 // rekeyed gives a seat the key and the address that its holder's status asks for. A request names the generation

@@ -36,11 +36,11 @@ type Counted struct {
 
 // rounds is the core's part in this.
 type rounds struct {
-	on              bool
-	next            Rounds        // for the next mark
-	syncing, marked [seats]uint64 // own counts
-	raisedAt        [seats]time.Duration
-	reverted        bool
+	on       bool
+	next     Rounds        // for the next mark
+	marked   [seats]uint64 // own counts
+	raisedAt [seats]time.Duration
+	reverted bool
 }
 
 // UseCounts says that every voter runs a build that reads them. Nothing takes that back.

@@ -44,17 +44,20 @@ func (v *Voter) sayRetired() {
 func (v *Voter) Move() error {
 	v.tenure.moving.Lock()
 	defer v.tenure.moving.Unlock()
-	var needsKey bool
+	var needed bool
+	var key verify.PublicKey
 	err := v.ask(func(c *consensus.Core) (err error) {
-		needsKey, err = c.MayMove(v.cfg.Address)
+		needed, err = c.MayMove(v.cfg.Address)
+		key = c.PendingKey()
 		return err
 	})
-	if err != nil || !needsKey {
+	if err != nil || !needed {
 		return err
 	}
-	key, err := v.keys.add()
-	if err != nil {
-		return err
+	if key == (verify.PublicKey{}) {
+		if key, err = v.keys.add(); err != nil {
+			return err
+		}
 	}
 	return v.ask(func(c *consensus.Core) error { return c.AskMove(v.cfg.Address, key) })
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tally/internal/consensus"
 	"tally/verify"
 )
 
@@ -99,6 +100,37 @@ func TestAMoveSurvivesTheLossOfAPeerAtAnyMoment(t *testing.T) {
 			if seat := r.Membership.Seats[mover]; s.now-s.last > 100*ms || seat.Address == seat.Identity || seat.Key != r.Key || s.result.Promise != "" {
 				t.Fatalf("%s died %v after %s asked to move, which is now %s at %s; the last receipt was %v ago %s",
 					lost.identity, after, seat.Name, r.State, seat.Address, s.now-s.last, s.result.Detail)
+			}
+		}
+	}
+}
+
+func TestTwoMovesSurviveARestartOfEveryProcessAtAnyMoment(t *testing.T) {
+	for stayer := range verify.Seats {
+		for after := time.Duration(0); after < 250*ms; after += 11 * ms {
+			s := newBench(t, 12*ms, 22*ms, 28*ms)
+			s.pace = 20 * ms
+			moveBoth := func() {
+				s.move(s.machines[(stayer+1)%verify.Seats])
+				s.move(s.machines[(stayer+2)%verify.Seats])
+			}
+			for _, m := range s.machines {
+				m.leastSync = 20 * ms
+			}
+			moveBoth()
+			s.runUntil(s.now+after, nil)
+			for _, m := range s.machines {
+				m.crash()
+			}
+			s.every(50*ms, func() bool { // The operator asks again.
+				moveBoth()
+				return s.result.Stats["moves"] < 4
+			})
+			s.runUntil(s.now+3*time.Second, nil)
+			for i := range verify.Seats {
+				if r := s.report(i); r.State != consensus.StateVoting || s.now-s.last > 500*ms || s.result.Promise != "" {
+					t.Fatalf("restarted %v after two moves began; the last receipt was %v ago %s\n%s", after, s.now-s.last, s.result.Detail, s.describe())
+				}
 			}
 		}
 	}

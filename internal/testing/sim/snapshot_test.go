@@ -10,7 +10,8 @@ import (
 
 // playSnapshot takes a snapshot of one voter's disk and mark, and lets all three go on. One peer is then cut off or stopped,
 // while the other two certify more. Then the voter goes back, beside only the peer that has missed those slots.
-func playSnapshot(seed uint64, noCounts bool) Result {
+// A peer that is stuck finishes no sync from before the snapshot until it is stopped.
+func playSnapshot(seed uint64, noCounts, stuck bool) Result {
 	w := newWorld(seed, nil)
 	w.timing, w.calm, w.noCounts, w.noFastPath = consensus.DefaultTiming(), true, noCounts, w.oneIn(10)
 	w.net.heal(w)
@@ -29,14 +30,20 @@ func playSnapshot(seed uint64, noCounts bool) Result {
 	order := w.rand.Perm(len(w.machines))
 	goer, partner, witness := w.machines[order[0]], w.machines[order[1]], w.machines[order[2]]
 	pass(pick(w, 0, 300*ms))
+	if stuck {
+		pass(100 * ms)
+		witness.leastSync = time.Hour
+		pass(100 * ms)
+	}
 	kept, mark := goer.disk.torn(w), goer.mark
 	if w.oneIn(2) {
 		goer.crash()
 	}
 	pass(time.Second)
 
-	if witness.off = w.oneIn(2); witness.off {
+	if witness.off = w.oneIn(2) || stuck; witness.off {
 		witness.crash()
+		witness.leastSync = 0
 	}
 	for _, other := range []*machine{goer, partner} {
 		w.net.delay[witness.place][other.place], w.net.delay[other.place][witness.place] = cut, cut
@@ -72,7 +79,16 @@ func playSnapshot(seed uint64, noCounts bool) Result {
 func TestAVoterThatGoesBackWithItsMarkIsFoundOutByAPeer(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(40) {
-		if r := playSnapshot(seed, false); r.Promise != "" || r.Stats["snapshots found out"] != 1 {
+		if r := playSnapshot(seed, false, false); r.Promise != "" || r.Stats["snapshots found out"] != 1 {
+			t.Errorf("seed %d: %s %s, with %v", seed, r.Promise, r.Detail, r.Stats)
+		}
+	}
+}
+
+func TestAPeerThatCannotSyncRemembersWhatItHeardThroughARestart(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		if r := playSnapshot(seed, false, true); r.Promise != "" || r.Stats["snapshots found out"] != 1 {
 			t.Errorf("seed %d: %s %s, with %v", seed, r.Promise, r.Detail, r.Stats)
 		}
 	}
@@ -81,7 +97,7 @@ func TestAVoterThatGoesBackWithItsMarkIsFoundOutByAPeer(t *testing.T) {
 func TestWithoutCountsASnapshotOfMemoryForksTheLog(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(20) {
-		if r := playSnapshot(seed, true); r.Promise != "" {
+		if r := playSnapshot(seed, true, false); r.Promise != "" {
 			t.Logf("seed %d: %s %s", seed, r.Promise, r.Detail)
 			return
 		}
