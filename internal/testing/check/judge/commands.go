@@ -31,6 +31,29 @@ func (f *facts) once(v *Verdict) {
 	}
 }
 
+// mostEarlyMs is how long before it was first sent a command may be dated.
+const mostEarlyMs = 1000
+
+// dated keeps a payment out of the statement of a period that was over, and a hold from ending early.
+func (f *facts) dated(v *Verdict) {
+	sent := map[tlog.Hash]int64{}
+	for _, c := range f.Calls {
+		if c.Method != record.Submit {
+			continue
+		}
+		leaf := sentLeaf(c)
+		if first, seen := sent[leaf]; !seen || c.Start < first {
+			sent[leaf] = c.Start
+		}
+	}
+	for i, e := range f.Log {
+		if first := sent[f.leaves[i]]; e.Stamp != nil && first > f.Upgraded {
+			early := first/1e6 - e.Stamp.TimeMs
+			v.that(early <= mostEarlyMs, "entry %d is dated %d ms before it was first sent, at %d ns", i, early, first)
+		}
+	}
+}
+
 func (f *facts) resends(v *Verdict) {
 	first := map[string]*record.Entry{}
 	for _, c := range f.receipts {

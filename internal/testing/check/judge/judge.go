@@ -71,6 +71,7 @@ var checks = []struct {
 	{"barrier reads miss nothing", false, (*facts).barriers},
 	{"minimum index and staleness", false, (*facts).freshness},
 	{"log time never goes back", true, (*facts).logTime},
+	{"a command is dated when sent", true, (*facts).dated},
 	{"results follow the ledger", true, (*facts).ledgerResults},
 	{"lines and times follow the ledger", true, (*facts).stamps},
 	{"references are booked once", true, (*facts).bookedOnce},

@@ -225,6 +225,14 @@ var breaches = []struct {
 		c.Request.Freshness.MaxStalenessMs, c.Answer.Verified.LogTimeMs = 400, c.Start/1e6-401
 	}},
 	{"log time", "a step back", func(s sample) { s.editLines(func(l []string) { l[7] = "time 5" }) }},
+	{"a command is dated", "a time from before an outage", func(s sample) {
+		late := s.receipt()
+		for _, c := range s.Calls {
+			if c.Method == record.Submit && c.Request.Command.ID == late.Request.Command.ID {
+				c.Start = (s.Log[late.Answer.Entry.Index].Stamp.TimeMs + mostEarlyMs + 1) * 1e6
+			}
+		}
+	}},
 	{"results", "a false overdraft", func(s sample) { s.Log[s.last(record.Submit, booked).Answer.Entry.Index].Result = []byte{1, 6} }},
 	{"results", "another result in a receipt", func(s sample) { s.last(record.Submit, booked).Answer.Entry.Result[9] ^= 1 }},
 	{"state hashes", "one witness twice", func(s sample) {

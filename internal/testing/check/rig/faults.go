@@ -150,7 +150,7 @@ func (s step) lie() bool {
 func (s step) revive(machines []*node) bool {
 	machines = slices.DeleteFunc(machines, func(n *node) bool { return !n.busy.TryLock() })
 	defer release(machines...)
-	if len(machines) == 0 || !s.Switched() {
+	if len(machines) == 0 || !s.upgraded.Load() {
 		return false
 	}
 	s.hold += time.Second

@@ -26,14 +26,14 @@ func (r *Rig) attend(ctx context.Context) {
 	}
 }
 
-// lookIn counts only voters of this build as waiting. Those of the earlier one readmit themselves, if all three answer.
+// lookIn counts no voter of the second release as waiting. Those readmit themselves, if all three answer.
 func (r *Rig) lookIn(ctx context.Context) {
 	waiting := r.countWaiting(ctx)
 	switch absent, earlier := r.absent.Load(), r.earlierVoters(); {
 	case absent != nil && waiting > 0:
 		r.resume(ctx, "--without", absent.seat())
 	case waiting < 2:
-	case len(earlier) > 0:
+	case r.fromSecond && len(earlier) > 0:
 		r.hurry(ctx, earlier[0])
 	default:
 		r.resume(ctx)
@@ -72,7 +72,7 @@ func says(err error, words string) bool { return err != nil && strings.Contains(
 func (r *Rig) countWaiting(ctx context.Context) (waiting int) {
 	for _, n := range r.ofRole(false) {
 		faults := n.shaken.Load()
-		if faults == 0 || n.earlier.Load() {
+		if faults == 0 || r.takesNoPermit(n) {
 			continue
 		}
 		switch status, err := r.status(ctx, n); {
@@ -106,7 +106,7 @@ func (s step) resumeWithout() bool {
 	defer s.loss.Unlock()
 	v := s.shuffled(s.ofRole(false))
 	absent, rebooted := v[0], v[1]
-	if slices.ContainsFunc(v[1:], func(n *node) bool { return n.earlier.Load() }) || !claim(absent, rebooted) { // that build takes no permit
+	if slices.ContainsFunc(v[1:], s.takesNoPermit) || !claim(absent, rebooted) {
 		return false
 	}
 	s.begin(absent, rebooted)

@@ -52,6 +52,7 @@ type Rig struct {
 
 	plan            Plan
 	labBuild        bool
+	fromSecond      bool // the earlier build is the second release, which has no permits, labels or logged rules
 	loopback, marks string
 	record          *record.Record
 	network         *network.Network
@@ -66,8 +67,8 @@ type Rig struct {
 	absent   atomic.Pointer[node] // a voter that stays down until the other two vote
 	mixed    atomic.Bool          // a node may run the earlier build
 	rolling  atomic.Bool          // the operator has unpacked the new release
-	switched atomic.Bool
-	harms    uint64 // calls of Harm so far
+	upgraded atomic.Bool          // the switch to this build's rules is made
+	harms    uint64               // calls of Harm so far
 
 	mu       sync.Mutex
 	backups  []string
@@ -80,7 +81,7 @@ func Start(ctx context.Context, plan Plan, dir string, rec *record.Record) (*Rig
 	r := &Rig{Dir: dir, plan: plan, record: rec}
 	r.mixed.Store(plan.Earlier != "")
 	r.rolling.Store(plan.Earlier == "")
-	r.switched.Store(plan.Earlier == "")
+	r.upgraded.Store(plan.Earlier == "")
 	if plan.Earlier != "" {
 		rec.Upgraded = math.MaxInt64
 	}
@@ -110,6 +111,7 @@ func (r *Rig) create(ctx context.Context) (err error) {
 	if err := r.openNetwork(); err != nil {
 		return err
 	}
+	r.fromSecond = r.plan.Earlier != "" && says(r.run(ctx, r.plan.Earlier, "resume"), "unknown command")
 	if r.marks, err = os.MkdirTemp("/dev/shm", "tally-check-"); err != nil {
 		return err
 	}
@@ -125,7 +127,7 @@ func (r *Rig) create(ctx context.Context) (err error) {
 	if err := errors.Join(r.tally(ctx, args...), os.Mkdir(r.bank("packs"), 0o700), r.mountArchive("packs")); err != nil {
 		return err
 	}
-	if r.record.Retention && r.plan.Earlier == "" {
+	if r.record.Retention && !r.fromSecond {
 		if err := r.tally(ctx, "archive", "init", r.bank("archive"), "--genesis", r.bank("genesis.json")); err != nil {
 			return err
 		}

@@ -8,15 +8,18 @@ import (
 	"tally/internal/testing/check/record"
 )
 
-// Switched reports whether the cluster runs the present rules on every node.
-func (r *Rig) Switched() bool { return r.switched.Load() }
+// Switched reports whether every node runs rules 2 or later, and so knows every command and call.
+func (r *Rig) Switched() bool { return r.upgraded.Load() || !r.fromSecond }
+
+// takesNoPermit reports whether the node runs the second release.
+func (r *Rig) takesNoPermit(n *node) bool { return r.fromSecond && n.earlier.Load() }
 
 func (r *Rig) earlierVoters() []*node {
 	return slices.DeleteFunc(r.ofRole(false), func(n *node) bool { return !n.earlier.Load() })
 }
 
 // roll follows the runbook "A rolling upgrade" while other faults go on, for about half of their length.
-// One node in four goes back once before it stays.
+// One node in four goes back once before it stays, and one more does when all have been upgraded.
 func (r *Rig) roll(ctx context.Context, length time.Duration) {
 	s := r.newStep(ctx, 6, "upgrade")
 	s.hold = length / 10
@@ -24,18 +27,23 @@ func (r *Rig) roll(ctx context.Context, length time.Duration) {
 	for _, n := range s.shuffled(r.present()) {
 		s.install(n, r.plan.Binary)
 		if s.random.IntN(4) == 0 {
-			back := s
-			back.kind = "go back"
-			back.install(n, r.plan.Earlier)
-			s.install(n, r.plan.Binary)
+			s.goBack(n)
 		}
 	}
+	s.goBack(s.pick())
 	r.mixed.Store(false)
 	if r.insist(ctx, "upgrade", "finish") == nil {
 		r.record.Step("upgrade finish")
 		r.record.Update(func() { r.record.Upgraded = record.Now() })
-		r.switched.Store(true)
+		r.upgraded.Store(true)
 	}
+}
+
+func (s step) goBack(n *node) {
+	back := s
+	back.kind = "go back"
+	back.install(n, s.plan.Earlier)
+	s.install(n, s.plan.Binary)
 }
 
 // install waits its turn among the voters' losses, so those come between its steps.
@@ -68,7 +76,7 @@ func (s step) restartWith(n *node, binary string) {
 	s.terminate(n)
 	s.setBuild(n, binary)
 	s.must(n.disk.Reset())
-	n.shake() // neither build trusts the other's mark
+	n.shake() // a build may not trust the other's mark
 	s.start(n)
 }
 

@@ -21,7 +21,7 @@ type Nodes interface {
 	Learners() []record.Target
 	Returned() []record.Target // retired voters that run again
 	User(name string) (*record.Client, error)
-	// Switched reports whether every node knows the present rules and calls.
+	// Switched reports whether every node knows rules 2 or later, and their calls.
 	Switched() bool
 	LowerBounds(context.Context) error
 }
@@ -111,7 +111,7 @@ func (t *Traffic) open(ctx context.Context, source spec.Command, offset uint64) 
 	return nil
 }
 
-// widen adds what needs the present rules, as soon as the cluster has them.
+// widen adds what needs rules 2, as soon as the cluster has them.
 func (t *Traffic) widen(ctx context.Context) {
 	for !t.widened && pause(ctx, 10*time.Millisecond) {
 		t.widened = t.Nodes.Switched() && t.open(ctx, spec.Command{Account: issuingEuros, Count: 1, Asset: "EUR"}, euros) == nil && t.Nodes.LowerBounds(ctx) == nil
