@@ -37,6 +37,17 @@ func TestACommandWithNoReceiptMayBeInTheLogOrNot(t *testing.T) {
 	}
 }
 
+func TestARefusedCommandMayBeSavedByAnotherTry(t *testing.T) {
+	r := honestRun()
+	full := record.Answer{Failure: record.Full}
+	r.rec.Commands[3].Answer, r.rec.Resends[3].Answer = full, record.Answer{}
+	r.rec.Commands[4].Answer, r.rec.Resends[4].Answer = record.Answer{Failure: record.Unknown}, full
+	r.rec.Resends[5].Answer = full
+	if violations := r.verdict().Violations; len(violations) > 0 {
+		t.Errorf("violations: %v", violations)
+	}
+}
+
 // broken lists ways to break a promise, each with words that its violation must have.
 var broken = []struct {
 	check record.Check
@@ -96,6 +107,11 @@ var broken = []struct {
 
 	{record.Once, "in the log again", func(r *run) { r.append(r.log[7]) }},
 	{record.Once, "in the log again", func(r *run) { r.append(r.log[1]) }},
+	{record.Once, "reported as not saved", func(r *run) { r.rec.Commands[3].Answer, r.rec.Resends = record.Answer{Failure: record.Full}, nil }},
+	{record.Once, "reported as not saved", func(r *run) {
+		r.rec.Commands[3].Answer, r.rec.Resends[3].Answer = record.Answer{Failure: record.Unavailable}, record.Answer{Failure: record.Other}
+	}},
+	{record.Once, "reported as not saved", func(r *run) { r.rec.Resends[3].Answer = record.Answer{Failure: record.Expired} }},
 	{record.Once, "another receipt", func(r *run) { r.rec.Resends[2].Index++ }},
 
 	{record.Ledger, "a balance of", func(r *run) { r.last(record.AskBalance, record.Traffic).Value++ }},

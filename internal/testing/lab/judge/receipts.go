@@ -31,9 +31,7 @@ func newReceipts(f *record.Findings, rec *record.Record) receipts {
 		logged: make([]bool, rec.Before+uint64(len(rec.Commands))+rec.After), honoured: make([]bool, len(rec.Commands)),
 	}
 	for _, resend := range rec.Resends {
-		if resend.Saved {
-			r.resends[resend.Number] = append(r.resends[resend.Number], resend.Answer)
-		}
+		r.resends[resend.Number] = append(r.resends[resend.Number], resend.Answer)
 	}
 	return r
 }
@@ -68,7 +66,11 @@ func (r *receipts) command(number uint64, truth record.Answer) {
 		r.checkResult(c.Answer, truth)
 		r.checkOrder(c.Answer)
 	}
+	r.checkRefusals(c.Answer, r.resends[number], truth.Index)
 	for _, again := range r.resends[number] {
+		if !again.Saved {
+			continue
+		}
 		r.Count(record.Once, 1)
 		if again.Index != truth.Index || again.Leaf != truth.Leaf {
 			r.Fail(record.Once, "the command at index %d was resent and got another receipt, for index %d", truth.Index, again.Index)
@@ -79,6 +81,17 @@ func (r *receipts) command(number uint64, truth record.Answer) {
 	}
 	if c.Sent > r.latest.sent {
 		r.latest.sent, r.latest.index = c.Sent, truth.Index
+	}
+}
+
+// checkRefusals demands that some try may have saved a command of the log. A caller who is told otherwise pays again.
+func (r *receipts) checkRefusals(first record.Answer, resends []record.Answer, index uint64) {
+	refused, expired := first.Refused(), first.Failure == record.Expired
+	for _, again := range resends {
+		refused, expired = refused && again.Refused(), expired || again.Failure == record.Expired
+	}
+	if refused || expired {
+		r.Fail(record.Once, "the command at index %d was reported as not saved", index)
 	}
 }
 

@@ -153,7 +153,8 @@ func (g *Generator) drain(ctx context.Context) {
 	}
 }
 
-// close ends the record. An id counts as saved if either of its tries got a receipt.
+// close ends the record. An id counts as saved if either of its tries got a receipt,
+// unless the first was told that it never would be: the judge must see that.
 func (g *Generator) close() (resends []record.Resend) {
 	for _, s := range g.senders {
 		s.mu.Lock()
@@ -162,7 +163,7 @@ func (g *Generator) close() (resends []record.Resend) {
 		s.mu.Unlock()
 	}
 	for _, resend := range resends {
-		if c := &g.commands[resend.Number]; resend.Saved && !c.Saved {
+		if c := &g.commands[resend.Number]; resend.Saved && !c.Saved && c.Failure != record.Expired {
 			c.Answer = resend.Answer
 		}
 	}
@@ -213,9 +214,13 @@ func (s *sender) resend(offer Offer, number uint64, at time.Duration) {
 		delay %= left
 	}
 	s.waiting.Add(1)
+	s.mu.Lock()
+	place := len(s.resends)
+	s.resends = append(s.resends, record.Resend{Number: number})
+	s.mu.Unlock()
 	time.AfterFunc(delay, func() {
 		s.submit(offer, func(answer record.Answer) {
-			s.note(answer, func(a record.Answer) { s.resends = append(s.resends, record.Resend{Number: number, Answer: a}) })
+			s.note(answer, func(a record.Answer) { s.resends[place].Answer = a })
 		})
 	})
 }

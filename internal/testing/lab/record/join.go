@@ -48,6 +48,9 @@ func (e *Epoch) add(other Epoch) {
 // that were waiting during a slice, the one with the shortest gap counts.
 func (t *Timing) add(other *Timing) {
 	t.Submitted, t.Saved = t.Submitted+other.Submitted, t.Saved+other.Saved
+	for kind, n := range other.Unsaved {
+		t.countUnsaved(kind, n)
+	}
 	for region := range t.ByRegion {
 		t.ByRegion[region].Merge(other.ByRegion[region])
 		t.GapByRegion[region] = max(t.GapByRegion[region], other.GapByRegion[region])

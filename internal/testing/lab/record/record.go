@@ -50,6 +50,8 @@ type Answer struct {
 	Index        uint64
 	Leaf, Result Digest
 	Saved        bool
+	// Failure says why not.
+	Failure Failure
 }
 
 // Command is one distinct id that was offered.
@@ -59,7 +61,7 @@ type Command struct {
 	Region uint8
 }
 
-// Resend is the outcome of sending a command again under its id.
+// Resend is the outcome of sending a command again under its id. One that never ended is there too.
 type Resend struct {
 	Number uint64
 	Answer

@@ -14,6 +14,8 @@ const (
 type Timing struct {
 	Submitted int64 `json:"submitted"`
 	Saved     int64 `json:"saved"`
+	// Unsaved counts the rest, by the [Failure] of their first try.
+	Unsaved map[string]int64 `json:"unsaved,omitempty"`
 	// ByRegion holds latencies from after the warm-up, in seat order.
 	ByRegion [3]Histogram `json:"by_region"`
 	// SendLag is how late the generator handed commands to their clients. It is part of every latency.
@@ -50,6 +52,8 @@ func Time(commands []Command, warmup time.Duration) *Timing {
 		if c.Saved {
 			t.Saved++
 			t.Slices[c.Ended/SliceWidth].Receipts++
+		} else {
+			t.countUnsaved(c.Failure.String(), 1)
 		}
 	}
 	findGaps(commands, end, func(*Command) bool { return true }, t.addGap)
@@ -59,6 +63,13 @@ func Time(commands []Command, warmup time.Duration) *Timing {
 		})
 	}
 	return t
+}
+
+func (t *Timing) countUnsaved(kind string, n int64) {
+	if t.Unsaved == nil {
+		t.Unsaved = map[string]int64{}
+	}
+	t.Unsaved[kind] += n
 }
 
 func (c *Command) countLatency(h *Histogram) {

@@ -18,6 +18,9 @@ func (r *Report) Print(w io.Writer) error {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%s: saved %d of %d commands (%.0f/s), longest gap %.1f ms; answered %d of %d reads\n",
 		r.Name, r.Saved, r.Submitted, r.SavedPerSecond, r.LongestGap, r.Reads.Answered, r.Reads.Offered)
+	for _, kind := range slices.Sorted(maps.Keys(r.Unsaved)) {
+		fmt.Fprintf(&text, "  no receipt, %s: %d\n", kind, r.Unsaved[kind])
+	}
 	r.printSpreads(&text)
 	r.printEvents(&text)
 	r.printResources(&text)

@@ -42,6 +42,8 @@ type Report struct {
 type Commands struct {
 	Submitted int64 `json:"submitted"`
 	Saved     int64 `json:"saved"`
+	// Unsaved counts the commands with no receipt, by the kind of error.
+	Unsaved map[string]int64 `json:"unsaved,omitempty"`
 	// SavedPerSecond counts only the receipts that came during the load.
 	SavedPerSecond     float64            `json:"saved_per_second"`
 	Latency            Spread             `json:"latency_ms"`
@@ -152,7 +154,7 @@ func (r *Report) Fail(promise, detail string) {
 // Summarise works out the figures of a scenario's commands.
 func Summarise(sc *scenario.Scenario, timing *record.Timing) Commands {
 	c := Commands{
-		Submitted: timing.Submitted, Saved: timing.Saved,
+		Submitted: timing.Submitted, Saved: timing.Saved, Unsaved: timing.Unsaved,
 		SavedPerSecond:  float64(timing.Between(0, sc.Duration.D()).Receipts) / sc.Duration.D().Seconds(),
 		LatencyByRegion: map[string]Spread{}, LongestGapByRegion: map[string]float64{},
 		LongestGap: Millis(timing.Between(0, timing.End()).Gap),

@@ -2,6 +2,7 @@ package report
 
 import (
 	"encoding/json"
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -44,6 +45,17 @@ func heldRun(spoil func([]record.Command)) *Report {
 	}
 	usage := Usage{Learners: []Resources{{CPUSeconds: 9, BytesSent: 1}, {CPUSeconds: 1, BytesSent: 2}, {CPUSeconds: 2, BytesSent: 7}}}
 	return Build(sc, []*record.Part{{Driver: driver}, {Learners: []record.Progress{learner}}}, events, usage)
+}
+
+func TestCommandsWithNoReceiptAreCountedByKind(t *testing.T) {
+	r := heldRun(func(commands []record.Command) {
+		for i, kind := range []record.Failure{record.Full, record.Full, record.Unknown, record.Unanswered} {
+			commands[i].Saved, commands[i].Failure = false, kind
+		}
+	})
+	if want := map[string]int64{"full": 2, "unknown": 1, "unanswered": 1}; !maps.Equal(r.Unsaved, want) {
+		t.Errorf("got %v, want %v", r.Unsaved, want)
+	}
 }
 
 func TestFigures(t *testing.T) {
