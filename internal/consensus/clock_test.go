@@ -34,12 +34,13 @@ type clockBench struct {
 	*Core
 	log  *logtest.Log
 	mono time.Duration
+	run  uint64 // the peers'
 }
 
 func newClockBench() *clockBench {
 	log := logtest.New("clocks")
 	c, _ := unproven(log)
-	return &clockBench{c, log, time.Hour}
+	return &clockBench{c, log, time.Hour, 7}
 }
 
 func (b *clockBench) trueTime() int64 { return logtest.Start + b.mono.Milliseconds() }
@@ -51,7 +52,7 @@ func (b *clockBench) after(passed, own time.Duration, peers ...time.Duration) ti
 	now := Clock{Mono: b.mono, Wall: b.trueTime() + own.Milliseconds()}
 	for i, off := range peers {
 		b.Receive(now, b.log.Membership.Seats[1+i].Identity, &Status{
-			Run: 7, Sent: b.mono, Wall: b.trueTime() + off.Milliseconds(), EchoRun: b.journal.run, Echo: b.mono,
+			Run: b.run, Sent: b.mono, Wall: b.trueTime() + off.Milliseconds(), EchoRun: b.journal.run, Echo: b.mono,
 		})
 	}
 	b.Flush(now)
@@ -85,6 +86,41 @@ func TestAStepOfTheClockIsBelievedOnlyOnceItLastsOrIsConfirmed(t *testing.T) {
 		if b.after(time.Second, 0, 0, 0); reported() != 0 {
 			t.Errorf("its correction, which both peers confirm, left the clock %v off", reported())
 		}
+	}
+}
+
+func TestAPeerThatHasTakenTheSameLeapDoesNotConfirmIt(t *testing.T) {
+	const leap = 365 * 24 * time.Hour
+	for name, tc := range map[string]struct {
+		run   uint64
+		third []time.Duration
+	}{
+		"it has restarted":                  {8, []time.Duration{0}},
+		"it has restarted, and one is down": {8, nil},
+		"its own doubt is over":             {7, []time.Duration{0}},
+	} {
+		b := newClockBench()
+		b.after(0, 0, 0, 0)
+		b.run = tc.run
+		for range 3 {
+			if got := b.after(time.Second, leap, append([]time.Duration{leap}, tc.third...)...); got != 0 {
+				t.Errorf("%s: the time is %v off", name, got)
+			}
+		}
+	}
+}
+
+func TestOnePeerConfirmsATrueStep(t *testing.T) {
+	b := newClockBench()
+	b.after(0, -time.Hour, 0)
+	if got := b.after(time.Second, 0, 0); got != 0 {
+		t.Errorf("after a slow clock was mended, the time is %v off", got)
+	}
+	// The host is paused for an hour, which its monotonic clock misses.
+	now := Clock{Mono: b.mono, Wall: b.trueTime() + time.Hour.Milliseconds()}
+	b.Receive(now, b.log.Membership.Seats[1].Identity, &Status{Run: b.run, Sent: b.mono + time.Hour, Wall: now.Wall, EchoRun: b.journal.run, Echo: b.mono})
+	if b.Flush(now); b.currentTime() != now.Wall {
+		t.Errorf("after a pause the time is %d, not %d", b.currentTime(), now.Wall)
 	}
 }
 
