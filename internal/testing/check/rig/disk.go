@@ -274,22 +274,3 @@ func digestTree(dir string) string {
 	})
 	return string(sum.Sum(nil))
 }
-
-// mountArchive points the nodes' archive location at a folder.
-func (r *Rig) mountArchive(folder string) error {
-	return errors.Join(os.Symlink(folder, r.bank("mount")), os.Rename(r.bank("mount"), r.bank("archive")))
-}
-
-// archiveDown lasts longer than other faults, so that snapshots and losses of data fall inside it.
-func (s step) archiveDown() bool {
-	if !s.record.Retention || !s.outage.TryLock() {
-		return false
-	}
-	defer s.outage.Unlock()
-	s.hold *= 3
-	s.begin()
-	s.must(s.mountArchive("nowhere"))
-	sleep(s.ctx, s.hold)
-	s.must(s.mountArchive("packs"))
-	return true
-}

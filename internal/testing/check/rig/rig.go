@@ -28,7 +28,8 @@ import (
 // Horizon is the cluster's id horizon. It is short so that resends outlive it.
 const Horizon = 6 * time.Second
 
-const retain = "1MiB"
+// The first voters keep more of the log, so that seconds pass between saving a pack and dropping it.
+const retain, firstVotersRetain = "1MiB", "4MiB"
 
 // Binaries is the builds of tally that a cluster runs.
 type Binaries struct {
@@ -61,7 +62,7 @@ type Rig struct {
 	stop            context.CancelFunc
 
 	loss     sync.Mutex           // held from a voter's loss of data, change of build or the start of its swap, until the seat votes again
-	outage   sync.Mutex           // held while the archive is down
+	outage   sync.Mutex           // held while the archive is harmed
 	word     sync.Mutex           // held while the operator decides on a resume
 	stopped  atomic.Bool          // two voters have lost data, so the operator has no true word to give
 	absent   atomic.Pointer[node] // a voter that stays down until the other two vote
@@ -170,6 +171,9 @@ func (r *Rig) add(target record.Target, place int) (*node, error) {
 	learns := r.Admin != nil && place == 1 && r.Switched() && r.record.Disaster == nil
 	if r.record.Retention && !learns {
 		settings["archive"], settings["retain"] = r.bank("archive"), retain
+		if r.Admin == nil && !n.Learner && r.plan.Earlier == "" {
+			settings["retain"] = firstVotersRetain
+		}
 	}
 	path := filepath.Join(n.folder, "node.json")
 	text, err := os.ReadFile(path)
