@@ -232,6 +232,7 @@ type Witness struct {
 type Status struct {
 	NotReady      string `json:"notReady"`
 	VerifiedIndex uint64 `json:"verifiedIndex,string"`
+	LogTimeMs     int64  `json:"logTimeMs,string"`
 	Alarms        []struct {
 		Code   string `json:"code"`
 		Detail string `json:"detail"`

@@ -33,7 +33,7 @@ func (s step) stopOne() bool {
 
 func (s step) reboot(n *node) {
 	s.must(os.RemoveAll(n.marks))
-	n.shake()
+	n.shaken.Add(1)
 }
 
 // cutPower is a reboot that also loses or tears what the node had not synced.
@@ -42,6 +42,7 @@ func (s step) cutPower(n *node) {
 		loss, err := n.disk.PowerCut(n.data(), s.random)
 		s.record.Tell("%s loses %+v", n.Name, loss)
 		s.must(err)
+		n.shake()
 	}
 	s.reboot(n)
 }

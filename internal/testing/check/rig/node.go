@@ -40,6 +40,10 @@ type node struct {
 	overridden atomic.Bool  // it joined a successor that lacks what it had served
 	lying      atomic.Bool  // it spoils what it relays
 	shaken     atomic.Int32 // faults that have cost it its mark or data since it was last seen proven
+
+	harms    atomic.Int32 // faults that may have cost it data, or changed its build
+	troubled atomic.Int64 // Unix milliseconds: when its latest fault ends, or it last started
+	saw      atomic.Pointer[sighting]
 }
 
 func (n *node) data() string    { return filepath.Join(n.folder, "data") }
@@ -61,6 +65,7 @@ func (r *Rig) start(n *node) {
 	}
 	n.service.Args, n.up = args, true
 	r.must(n.service.Release())
+	n.trouble(0)
 	r.record.Update(func() { r.record.Starts++ })
 	r.record.Tell("%s starts", n.Name)
 }

@@ -10,8 +10,11 @@ import (
 	"tally/internal/testing/check/record"
 )
 
-// shake notes that a node that is down has lost its mark or its data, and so may start unproven.
-func (n *node) shake() { n.shaken.Add(1) }
+// shake notes that a node that is down may have lost data or changed its build. A voter may then start unproven, and a learner as no witness.
+func (n *node) shake() {
+	n.shaken.Add(1)
+	n.harms.Add(1)
+}
 
 // attend plays the operator, who resumes the cluster only when the schedule itself has left two voters unproven.
 // After any other fault the voters must recover alone. The word is true, since faults keep two disks current,
@@ -40,8 +43,9 @@ func (r *Rig) lookIn(ctx context.Context) {
 	}
 }
 
-// resume follows the runbook's table of what the command says. It does without witnesses only if no learner can become one.
+// resume follows the runbook's table of what the command says. What its own faults do not explain fails the schedule.
 func (r *Rig) resume(ctx context.Context, flags ...string) {
+	began, sightings := time.Now(), r.sightings()
 	err := r.operate(ctx, slices.Concat([]string{"resume", "--never-restored", "--timeout", "10s"}, flags)...)
 	r.record.Tell("resume %v: %v", flags, err)
 	switch {
@@ -50,18 +54,15 @@ func (r *Rig) resume(ctx context.Context, flags ...string) {
 	case says(err, "--old-host-off") && !slices.Contains(flags, "--old-host-off"):
 		// Deleting the marks is no reboot, so the voters take it for a move to another host.
 		r.resume(ctx, append(flags, "--old-host-off")...)
-	case says(err, "upgrade them") || says(err, "--without-learner"):
-		for _, n := range r.ofRole(true) {
-			if n.earlier.Load() {
-				r.hurry(ctx, n)
-			}
+	case says(err, "--without-learner"):
+		r.judgeUnheard(ctx, err, began)
+	case says(err, "learners answered from near the end"):
+		if r.lacksWitnesses(ctx, err, sightings) {
+			r.record.Step("resume without witnesses")
+			r.resume(ctx, append(flags, "--no-witnesses")...)
 		}
-	case says(err, "shows nothing") && !says(err, "did not answer"):
-		// Every learner has answered, and the faults have left none that saw the end of the log for itself.
-		r.record.Step("resume without witnesses")
-		r.resume(ctx, append(flags, "--no-witnesses")...)
-	case says(err, "--no-witnesses") || says(err, "--without-archive") && says(err, "is not there"):
-		// The learners and the archive come back when their faults end.
+	case says(err, "--without-archive") && says(err, "is not there"):
+		// The archive comes back when its fault ends.
 	case says(err, "nothing was resumed"):
 		r.must(fmt.Errorf("a true word was refused: %w", err))
 	}

@@ -100,6 +100,7 @@ func Start(ctx context.Context, plan Plan, dir string, rec *record.Record) (*Rig
 		}
 	})
 	r.background.Go(func() { r.attend(ctx) })
+	r.background.Go(func() { r.watchLearners(ctx) })
 	return r, nil
 }
 
