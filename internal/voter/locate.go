@@ -2,6 +2,7 @@ package voter
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -75,8 +76,20 @@ func (w *whereabouts) pass(addresses []string) bool {
 	return len(ring) > 1
 }
 
+// prefer goes back to the listed address if processes speak from both that and the present one, and reports whether it did.
+func (w *whereabouts) prefer(speaking []string) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.current == w.listed || !slices.Contains(speaking, w.listed) || !slices.Contains(speaking, w.current) {
+		return false
+	}
+	w.current = w.listed
+	return true
+}
+
 // seekHolders turns a link to another process of its seat, if the one that the core hears has long answered nothing.
 // A handshake names only the credential, so a link may lead to an old copy of the voter that still runs.
+// While no process holds the listed key, the one at the listed address comes first: that is the one that a permit names.
 func (ls *links) seekHolders(r consensus.Report) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
@@ -84,23 +97,27 @@ func (ls *links) seekHolders(r consensus.Report) {
 		identity := r.Membership.Seats[place].Identity
 		switch l := ls.out[identity]; {
 		case l == nil:
+		case seat.Heard && !seat.Proven && l.where.prefer(ls.claimed(identity, place, linkSilence)):
+			l.ignoredSince = time.Time{}
+			l.redial()
 		case !seat.Heard || seat.RoundTrip < policy.Far:
 			l.ignoredSince = time.Time{}
 		case l.ignoredSince.IsZero():
 			l.ignoredSince = time.Now()
 		case time.Since(l.ignoredSince) > linkSilence:
 			l.ignoredSince = time.Time{}
-			if l.where.pass(ls.claimed(identity, place)) {
+			if l.where.pass(ls.claimed(identity, place, math.MaxInt64)) {
 				l.redial()
 			}
 		}
 	}
 }
 
-// claimed lists where the processes that are connected under an identity say that they are. The caller holds mu.
-func (ls *links) claimed(identity string, place int) (addresses []string) {
+// claimed lists where the processes that are connected under an identity say that they are, of those that have spoken within a time.
+// The caller holds mu.
+func (ls *links) claimed(identity string, place int, within time.Duration) (addresses []string) {
 	for _, c := range ls.incoming[identity] {
-		if place < len(c.said) {
+		if place < len(c.said) && time.Since(time.Unix(0, c.spokeAt.Load())) < within {
 			addresses = append(addresses, c.said[place])
 		}
 	}

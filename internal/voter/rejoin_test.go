@@ -91,6 +91,38 @@ func TestASeatsHolderRejoinsBesideItsDisplacedProcess(t *testing.T) {
 	mustSaveWithout(t, c, c.Voters[0], holder)
 }
 
+func TestAfterAPowerCutTheProcessAtTheListedAddressGetsTheSeat(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	a, b, old := c.Voters[0], c.Voters[1], c.Voters[2]
+	old.Stop()
+	holder := standby(t, c, old)
+	holder.Start("--address", holder.Address)
+	holder.AwaitReady()
+	c.MustRun("move", "c="+holder.Address)
+	c.MustRun("status", "--wait")
+	for _, n := range []*testcluster.Node{a, b, holder} {
+		n.Kill()
+	}
+	for _, n := range []*testcluster.Node{a, b, holder, old} {
+		n.LoseMark()
+	}
+	for _, n := range []*testcluster.Node{a, b, old} {
+		n.Start()
+	}
+	c.Await(func() error { // The links have turned to the old host once it hears both peers.
+		links := old.Status().GetVoter().GetLinks()
+		if len(links) < 2 || !links[0].GetUp() || !links[1].GetUp() {
+			return errors.New("the old host does not hear both peers")
+		}
+		return nil
+	})
+	holder.Start("--address", holder.Address)
+	c.MustRun("resume", "--never-restored", "--no-witnesses", "--old-host-off")
+	holder.AwaitReady()
+	mustSaveWithout(t, c, a, holder)
+}
+
 func TestAVoterThatFailsBackToItsFirstDiskRejoins(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{})

@@ -6,7 +6,7 @@
 
 **Cause.** A link kept any address whose handshake named the credential, and both processes have that.
 
-**Fix.** A link whose seat is heard, and has echoed nothing for 2.5 s, turns to the next address that a connected process of that seat claims (`links.seekHolders`). That needs no new message, and also covers a copy that is unproven and not displaced, which refusing links in the displaced process would not. No alarm names the second process on its peers: a connection from a host that lost power looks the same for two minutes. The process itself raises `voter_displaced`.
+**Fix.** A link whose seat is heard, and has echoed nothing for 2.5 s, turns to the next address that a connected process of that seat claims (`links.seekHolders`). That needs no new message, and also covers a copy that is unproven and not displaced, which refusing links in the displaced process would not. For when neither process is proven, see [witness-2](witness-2.md). No alarm names the second process on its peers: a connection from a host that lost power looks the same for two minutes. The process itself raises `voter_displaced`.
 
 **Test.** `TestASeatsHolderRejoinsBesideItsDisplacedProcess` in `internal/voter`.
 

@@ -10,4 +10,4 @@
 
 **Test.** `TestAMoveSurvivesTheLossOfAPeerAtAnyMoment` in `internal/testing/sim`, whose random schedules now have moves too. It needs the new calls, so the failure on the old code was seen with the tester's script.
 
-**Cost.** None in messages or formats. A mover that is itself killed between asking and the listing comes back displaced, and rejoins after 10 s.
+**Cost.** None in messages or formats. For a mover that is itself killed between asking and the listing, see [witness-4](witness-4.md).
