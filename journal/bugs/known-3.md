@@ -8,6 +8,6 @@
 
 **Fix.** It falls back on `GetCertificate` and `GetHandovers`, and verifies them alike. One that refuses those is held to the size in its status. See [reports-1](reports-1.md).
 
-**Test.** `TestALearnerOfTheSecondReleaseCanVetoAndIsToldToUpgrade` in `internal/ops/operator`, and the case "of the third release" of `TestALearnerOfAnyKindThatIsAheadStopsEveryResume` in `internal/ops/operator`.
+**Test.** `TestALearnerOfTheSecondReleaseCanOnlyVeto` in `internal/ops/operator`, and the case "of the third release" of `TestALearnerOfAnyKindThatIsAheadStopsEveryResume` in `internal/ops/operator`.
 
 **Cost.** None beyond that of reports-1.

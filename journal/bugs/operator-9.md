@@ -6,7 +6,7 @@
 
 **Cause.** Learners were counted by their present certificate.
 
-**Fix.** At a start, and before the first block after a standstill of 1.5 s, a learner syncs its log's time to the file `held`. It is counted by that until a barrier comes back within 5 s, which no copy can bring about. Its newest certificate still vetoes. A learner of an earlier build cannot tell, so it does not count. One that copies first and is upgraded afterwards does count: nothing on its disk shows the difference. The checker had leaned on this bug: one schedule wiped all four learners just before the log stopped, and never recovered. Its operator now follows the runbook there, and adds `--no-witnesses`.
+**Fix.** At a start, and before the first block after a standstill of 1.5 s, a learner syncs its log's time to the file `held`. It is counted by that until a barrier comes back within 5 s, which no copy can bring about. Its newest certificate still vetoes. A learner of an earlier build cannot tell, so it does not count. For one that copies first and is upgraded afterwards, see [witness-5](witness-5.md). The checker had leaned on this bug: one schedule wiped all four learners just before the log stopped, and never recovered. Its operator now follows the runbook there, and adds `--no-witnesses`.
 
 **Test.** `TestALearnerIsNoWitnessOfWhatItCopiedFromTheSuspects` in `internal/ops/operator`.
 

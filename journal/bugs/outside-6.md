@@ -6,8 +6,8 @@
 
 **Cause.** As for [known-3](known-3.md).
 
-**Fix.** It names the learners of an earlier build, says to upgrade them, and does not offer `--no-witnesses` while one runs. The checker's operator takes that step.
+**Fix.** It names the learners of an earlier build, and says that they can only object. It first advised upgrading them, which led to [witness-5](witness-5.md).
 
-**Test.** `TestALearnerOfTheSecondReleaseCanVetoAndIsToldToUpgrade` in `internal/ops/operator`.
+**Test.** `TestALearnerOfTheSecondReleaseCanOnlyVeto` in `internal/ops/operator`.
 
 **Cost.** None.

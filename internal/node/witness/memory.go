@@ -2,8 +2,6 @@ package witness
 
 import (
 	"context"
-	"errors"
-	"io/fs"
 	"log/slog"
 	"path/filepath"
 	"sync"
@@ -44,11 +42,11 @@ type Memory struct {
 // Remember reads a learner's memory. Call it before the learner takes any block.
 func Remember(r *replica.Replica, fsys disk.FS, dir string, logger *slog.Logger) *Memory {
 	m := &Memory{replica: r, fs: fsys, path: filepath.Join(dir, heldFile), logger: logger, doubted: make(chan struct{}, 1), held: r.View().Certificate.Time}
-	raw, err := disk.ReadFile(fsys, m.path)
+	raw, _ := disk.ReadFile(fsys, m.path) // With no record, an earlier build may have copied any part of the log.
 	stored := wire.NewReader(raw)
 	stored.Version(m.path, heldVersion)
 	switch inDoubt, held := stored.Bool(), stored.I64(); {
-	case r.Store().Restored() || stored.Done() != nil && !errors.Is(err, fs.ErrNotExist):
+	case r.Store().Restored() || stored.Done() != nil:
 		m.held = 0
 	case inDoubt:
 		m.held = min(m.held, held)
@@ -79,15 +77,27 @@ func (m *Memory) Taking() {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if !m.inDoubt && time.Since(m.takenAt) > stillAfter {
-		m.held = m.replica.View().Certificate.Time
-		m.set(true)
+	if time.Since(m.takenAt) > stillAfter {
+		m.doubt()
 	}
 	m.takenAt = time.Now()
 }
 
+// doubt puts whatever the learner takes from now on in doubt. The caller holds mu.
+func (m *Memory) doubt() {
+	if !m.inDoubt {
+		m.held = m.replica.View().Certificate.Time
+		m.set(true)
+	}
+}
+
 // Run ends each doubt once the log is seen to go on, until ctx ends.
 func (m *Memory) Run(ctx context.Context) error {
+	defer func() { // The next process may be of an earlier build, which would leave the record as it is.
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.doubt()
+	}()
 	for wait.For(ctx, m.doubted) {
 		for pause := lookEvery; !m.seesLogGoOn(ctx); pause = min(2*pause, liveWithin) {
 			if !wait.Sleep(ctx, pause) {

@@ -33,7 +33,11 @@ func (a *app) asAdmin(ctx context.Context, use func(context.Context, connection,
 	defer cluster.Close()
 	ctx, cancel := a.deadline(ctx)
 	defer cancel()
-	return orUnavailable(use(ctx, c, cluster), exitFailed)
+	err = use(ctx, c, cluster)
+	if folder, missing := a.folder(); missing == nil {
+		_ = cluster.SightChanges(ctx, folder) // as for sight
+	}
+	return orUnavailable(err, exitFailed)
 }
 
 func (a *app) inviteCommand() *cobra.Command {

@@ -55,6 +55,9 @@ func (a *app) move(ctx context.Context, seats, addresses []string) error {
 		if done[i], err = o.Move(ctx, seat, addresses[i], addresses); err != nil {
 			return orUnavailable(err, exitFailed)
 		}
+		if folder, err := a.folder(); err == nil {
+			_ = o.SightAt(ctx, addresses[i], folder) // as for sight
+		}
 	}
 	if path, err := a.findConnection(); err == nil {
 		if err := site.AddVoters(path, addresses); err != nil {

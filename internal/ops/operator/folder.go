@@ -80,11 +80,25 @@ func (o *Operator) Sight(ctx context.Context, c Cluster, f Folder) error {
 	if i < 0 {
 		return err
 	}
-	w := Witness{Address: c.Voters[i].Address}
-	if o.testimony(ctx, &w, nil, false); w.Certificate == nil {
-		return errors.Join(err, w.Err)
+	return errors.Join(err, o.SightAt(ctx, c.Voters[i].Address, f))
+}
+
+// SightChanges has the folder keep a certificate of what this operator has had a voter log. Disks from before
+// a new CA cannot hear the learners that it has issued for, so the folder must speak for those.
+func (o *Operator) SightChanges(ctx context.Context, f Folder) error {
+	if address := o.served.Load(); address != nil {
+		return o.SightAt(ctx, *address, f)
 	}
-	return errors.Join(err, f.Remember(*w.Certificate, w.history))
+	return nil
+}
+
+// SightAt has the folder keep one node's newest certificate.
+func (o *Operator) SightAt(ctx context.Context, address string, f Folder) error {
+	w := Witness{Address: address}
+	if o.testimony(ctx, &w, nil, false); w.Certificate == nil {
+		return w.Err
+	}
+	return f.Remember(*w.Certificate, w.history)
 }
 
 // permits records which disk the last permit took as current, for each seat. The key of the process that it named is

@@ -45,6 +45,7 @@ type Operator struct {
 	learners []string
 	enrolled []string // more learners, for a roll call
 	seats    *atomic.Pointer[tallyv1.Membership]
+	served   *atomic.Pointer[string] // the voter that last did what it was asked
 }
 
 // New returns an operator that starts from the voters in the genesis, and from any other addresses given.
@@ -53,7 +54,10 @@ func New(via *transport.Transport, genesis verify.Genesis, voters, learners []st
 	for _, seat := range genesis.Membership.Seats {
 		voters = append(voters, seat.Address)
 	}
-	return &Operator{genesis: genesis, http: via.HTTPClient(), voters: voters, learners: learners, seats: new(atomic.Pointer[tallyv1.Membership])}
+	return &Operator{
+		genesis: genesis, http: via.HTTPClient(), voters: voters, learners: learners,
+		seats: new(atomic.Pointer[tallyv1.Membership]), served: new(atomic.Pointer[string]),
+	}
 }
 
 // ClusterID is that of the operator's genesis.

@@ -198,7 +198,7 @@ func TestALearnerIsNoWitnessOfWhatItCopiedFromTheSuspects(t *testing.T) {
 	mustSave(t, c, "pay Bob")
 }
 
-func TestALearnerOfTheSecondReleaseCanVetoAndIsToldToUpgrade(t *testing.T) {
+func TestALearnerOfTheSecondReleaseCanOnlyVeto(t *testing.T) {
 	t.Parallel()
 	program := buildRelease(t, beforePermits)
 	c := testcluster.New(t, testcluster.Options{Learners: 1, Unattended: true})
@@ -210,7 +210,7 @@ func TestALearnerOfTheSecondReleaseCanVetoAndIsToldToUpgrade(t *testing.T) {
 	mustSave(t, c, "open", old)
 	each(c.Voters, func(n *testcluster.Node) { n.Kill(); reboot(t, n) })
 	each(c.Voters, start)
-	awaitRefusal(t, c, nil, "so upgrade them: learner-1")
+	awaitRefusal(t, c, nil, "only once the log goes on again: learner-1")
 	c.MustRun(resume("--no-witnesses")...)
 	c.AwaitVoting()
 
@@ -218,4 +218,92 @@ func TestALearnerOfTheSecondReleaseCanVetoAndIsToldToUpgrade(t *testing.T) {
 	mustSave(t, c, "pay Alice", old)
 	rollBack()
 	awaitRefusal(t, c, append(apart(t, c), "--no-witnesses"), "learner-1 holds a certificate")
+}
+
+func TestAnUpgradeMakesNoWitnessOfALearnerThatHasCopiedFromTheSuspects(t *testing.T) {
+	t.Parallel()
+	program := buildRelease(t, beforeDepositions)
+	c := testcluster.Start(t, testcluster.Options{Learners: 2, SecondRules: true})
+	never, wentBack := c.Learners[0], c.Learners[1]
+	mustSave(t, c, "open", c.Learners...)
+	each(c.Learners, (*testcluster.Node).Stop)
+	testkit.Must(t, os.Remove(filepath.Join(never.DataDir, "held"))) // Only this build writes it.
+	awaitLogTime := func(n *testcluster.Node, ms int64) {
+		c.Await(func() error {
+			if n.Status().GetLogTimeMs() < ms {
+				return errors.New(n.Name + "'s log has not come that far")
+			}
+			return nil
+		})
+	}
+	end := c.Voters[0].Status().GetLogTimeMs() + 10_000
+	awaitLogTime(c.Voters[0], end)
+	mustSave(t, c, "pay Alice", c.Voters...)
+	each(c.Voters, func(n *testcluster.Node) { n.Kill(); reboot(t, n) })
+	each(c.Voters, start)
+	for _, n := range []*testcluster.Node{never, wentBack} {
+		stop := startOld(t, program, "learner", n)
+		awaitReport(c, n, c.Voters[0].Status().GetVerifiedIndex()-1)
+		stop()
+		n.Start()
+		awaitLogTime(n, end)
+	}
+	awaitRefusal(t, c, nil, "shows nothing: learner-1, learner-2")
+}
+
+func TestTheFolderVetoesDisksFromBeforeAChangeThatHidesLearnersFromThem(t *testing.T) {
+	t.Parallel()
+	for _, change := range []string{"delegate", "invite", "move"} {
+		t.Run(change, func(t *testing.T) {
+			t.Parallel()
+			c := testcluster.Start(t, testcluster.Options{})
+			if change == "invite" {
+				c.MustRun("credentials", "delegate", "--dir", c.Dir)
+			}
+			rollBack := copyVoters(t, c)
+			c.AwaitVoting()
+			mustSave(t, c, "pay Alice", c.Voters...)
+			folder := apart(t, c)
+			switch n := c.Voters[2]; change {
+			case "delegate":
+				c.MustRun(append([]string{"credentials", "delegate", "--dir", c.Dir}, folder...)...)
+			case "invite":
+				c.MustRun(append([]string{"credentials", "invite", "alice", "--role", "client"}, folder...)...)
+			case "move":
+				listed := n.Address
+				n.Stop()
+				n.Address = dialOnly(n)[1]
+				n.Start("--address", n.Address)
+				n.AwaitReady()
+				c.MustRun(append([]string{"move", "c=" + n.Address}, folder...)...)
+				n.Address = listed
+			}
+			rollBack()
+			awaitRefusal(t, c, append(folder, "--no-witnesses"), "the operator's folder holds a certificate")
+		})
+	}
+}
+
+func TestTheFolderKeepsALearnersClaimBesideAnotherObjection(t *testing.T) {
+	t.Parallel()
+	program := buildRelease(t, beforeDepositions)
+	c := testcluster.Start(t, testcluster.Options{SecondRules: true})
+	folder := append(apart(t, c), "--no-witnesses")
+	rollBack := copyVoters(t, c)
+	c.AwaitVoting()
+	branch := c.AddNode("branch", pki.Learner)
+	stop := startOld(t, program, "learner", branch, dialOnly(branch)...)
+	awaitReport(c, branch, mustSave(t, c, "pay Alice").Index)
+	rollBack()
+	each(c.Voters, func(n *testcluster.Node) { n.Kill(); n.LoseMark(); n.Start() }) // With no reboot, that is another host.
+	c.Await(func() error {
+		out := c.Run(append([]string{"resume", "--dry-run", "--json"}, folder...)...)
+		if !strings.Contains(out.Stderr, "--old-host-off") || !strings.Contains(out.Stdout, `"unheard"`) {
+			return fmt.Errorf("%+v", out)
+		}
+		return nil
+	})
+	stop()
+	each(c.Voters, func(n *testcluster.Node) { n.Kill(); n.Start() })
+	awaitRefusal(t, c, append(folder, "--old-host-off"), "branch says that it holds")
 }

@@ -1,0 +1,15 @@
+# witness-5: an upgrade turned a stale learner into a false witness
+
+**Found by** a model tester of the fixes to resume, marks and moves.
+
+**How it showed.** A stale learner of 9bca2f6 copied from restored voters. `tally resume` said to upgrade it, then counted it as a witness, and the log forked.
+
+**Cause.** A learner with no `held` file took its whole log for what it had seen itself.
+
+**Fix.** With no record it has seen nothing, until a barrier shows that the log goes on. The command no longer advises the upgrade. A learner also writes its record when it stops, so what an earlier build copies after going back is in doubt too.
+What is left: a learner that is killed, started on the earlier build beside restored voters, and upgraded again before the resume, still counts.
+
+**Test.** `TestAnUpgradeMakesNoWitnessOfALearnerThatHasCopiedFromTheSuspects` in `internal/ops/operator`.
+
+**Cost.** Availability: after a power cut with no learner upgraded yet, a true word needs `--no-witnesses`, where upgrading a learner used to do. Nothing on an earlier build's disk tells a current learner from one that has just copied.
+The runbook now upgrades some learners right after the first voter, which leaves one step of the upgrade open to that. One more small sync when a learner stops.
