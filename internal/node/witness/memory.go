@@ -13,6 +13,7 @@ import (
 	"tally/internal/base/wire"
 	"tally/internal/replica"
 	"tally/internal/storage/disk"
+	"tally/verify"
 )
 
 const (
@@ -22,6 +23,8 @@ const (
 	stillAfter = 1500 * time.Millisecond
 	// liveWithin is how soon a barrier must come back. A slower one may have been logged before the voters went back.
 	liveWithin = 5 * time.Second
+	// raiseEvery paces the record while it must be a bound.
+	raiseEvery = time.Second
 )
 
 // Memory tells what a learner has seen for itself from what it may have copied from restored voters, for which it is no witness.
@@ -36,7 +39,8 @@ type Memory struct {
 	mu      sync.Mutex
 	takenAt time.Time
 	inDoubt bool
-	held    int64 // the log's time when the doubt began
+	open    bool  // the record sets no bound
+	held    int64 // the log's time when the doubt began, or a bound was last raised
 }
 
 // Remember reads a learner's memory. Call it before the learner takes any block.
@@ -45,10 +49,10 @@ func Remember(r *replica.Replica, fsys disk.FS, dir string, logger *slog.Logger)
 	raw, _ := disk.ReadFile(fsys, m.path) // With no record, an earlier build may have copied any part of the log.
 	stored := wire.NewReader(raw)
 	stored.Version(m.path, heldVersion)
-	switch inDoubt, held := stored.Bool(), stored.I64(); {
+	switch bounded, held := stored.Bool(), stored.I64(); {
 	case r.Store().Restored() || stored.Done() != nil:
 		m.held = 0
-	case inDoubt:
+	case bounded:
 		m.held = min(m.held, held)
 	}
 	m.set(true)
@@ -57,16 +61,25 @@ func Remember(r *replica.Replica, fsys disk.FS, dir string, logger *slog.Logger)
 
 // set is durable before the next block is, so that a restart does not make a copy the learner's own. The caller holds mu.
 func (m *Memory) set(inDoubt bool) {
-	m.inDoubt = inDoubt
+	m.inDoubt, m.open = inDoubt, !inDoubt && !m.mayGoBack()
+	m.write(!m.open, m.held)
+	if inDoubt {
+		wait.Nudge(m.doubted)
+	}
+}
+
+// mayGoBack reports that the next process may be of an earlier build, which copies and leaves the record as it is.
+// The record must then always be a bound.
+func (m *Memory) mayGoBack() bool { return m.replica.View().Facts.Rules() < verify.ThirdRules }
+
+// write records that the learner's own log ends at held, or, unless bounded, that all of it is its own.
+func (m *Memory) write(bounded bool, held int64) {
 	w := wire.Writer{heldVersion}
-	w.Bool(inDoubt)
-	w.I64(m.held)
+	w.Bool(bounded)
+	w.I64(held)
 	// In place, so that it needs no room. A torn record says that the learner held nothing.
 	if err := disk.Overwrite(m.fs, m.path, w); err != nil {
 		m.logger.Warn("this learner could not note how far its log had come", "cause", err)
-	}
-	if inDoubt {
-		wait.Nudge(m.doubted)
 	}
 }
 
@@ -77,38 +90,48 @@ func (m *Memory) Taking() {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if time.Since(m.takenAt) > stillAfter {
-		m.doubt()
+	if !m.inDoubt && time.Since(m.takenAt) > stillAfter {
+		m.held = m.replica.View().Certificate.Time
+		m.set(true)
 	}
 	m.takenAt = time.Now()
 }
 
-// doubt puts whatever the learner takes from now on in doubt. The caller holds mu.
-func (m *Memory) doubt() {
-	if !m.inDoubt {
-		m.held = m.replica.View().Certificate.Time
-		m.set(true)
+// Run ends each doubt once the log is seen to go on, until ctx ends.
+func (m *Memory) Run(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(raiseEvery):
+			m.raise(false)
+		case <-m.doubted:
+			for pause := lookEvery; !m.seesLogGoOn(ctx); pause = min(2*pause, liveWithin) {
+				if !wait.Sleep(ctx, pause) {
+					return nil
+				}
+			}
+			m.raise(true)
+		}
 	}
 }
 
-// Run ends each doubt once the log is seen to go on, until ctx ends.
-func (m *Memory) Run(ctx context.Context) error {
-	defer func() { // The next process may be of an earlier build, which would leave the record as it is.
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		m.doubt()
-	}()
-	for wait.For(ctx, m.doubted) {
-		for pause := lookEvery; !m.seesLogGoOn(ctx); pause = min(2*pause, liveWithin) {
-			if !wait.Sleep(ctx, pause) {
-				return nil
-			}
-		}
-		m.mu.Lock()
+// raise moves a bound up to the log's end, unless that is still in doubt.
+func (m *Memory) raise(doubtEnds bool) {
+	m.mu.Lock()
+	end := m.replica.View().Certificate.Time
+	if doubtEnds || !m.inDoubt && !m.open && !m.mayGoBack() {
+		m.held = end
 		m.set(false)
-		m.mu.Unlock()
 	}
-	return nil
+	due := !m.inDoubt && !m.open && end > m.held
+	if due {
+		m.held = end
+	}
+	m.mu.Unlock()
+	if due {
+		m.write(true, end) // No block waits for this: whichever bound is written last is true.
+	}
 }
 
 // seesLogGoOn sends barriers until one comes back soon, or fails.

@@ -1,6 +1,7 @@
 package operator_test
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -226,7 +227,7 @@ func TestAnUpgradeMakesNoWitnessOfALearnerThatHasCopiedFromTheSuspects(t *testin
 	c := testcluster.Start(t, testcluster.Options{Learners: 2, SecondRules: true})
 	never, wentBack := c.Learners[0], c.Learners[1]
 	mustSave(t, c, "open", c.Learners...)
-	each(c.Learners, (*testcluster.Node).Stop)
+	each(c.Learners, (*testcluster.Node).Kill)
 	testkit.Must(t, os.Remove(filepath.Join(never.DataDir, "held"))) // Only this build writes it.
 	awaitLogTime := func(n *testcluster.Node, ms int64) {
 		c.Await(func() error {
@@ -249,6 +250,31 @@ func TestAnUpgradeMakesNoWitnessOfALearnerThatHasCopiedFromTheSuspects(t *testin
 		awaitLogTime(n, end)
 	}
 	awaitRefusal(t, c, nil, "shows nothing: learner-1, learner-2")
+}
+
+func TestBeforeTheSwitchALearnerThatWasCurrentIsAWitnessAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Learners: 1, SecondRules: true})
+	n := c.Learners[0]
+	mustSave(t, c, "open", n)
+	began := n.Status().GetLogTimeMs()
+	var held int64
+	c.Await(func() error { // The record ends with its bound.
+		record, err := os.ReadFile(filepath.Join(n.DataDir, "held"))
+		if err != nil || len(record) < 8 {
+			return errors.Join(err, errors.New("it has no record"))
+		}
+		if held = int64(binary.BigEndian.Uint64(record[len(record)-8:])); held < began+6000 {
+			return errors.New("its record does not follow its log")
+		}
+		return nil
+	})
+	all := append(slices.Clone(c.Voters), n)
+	each(all, (*testcluster.Node).Kill)
+	each(all, func(n *testcluster.Node) { reboot(t, n); n.Start() })
+	if out := c.MustRun(resume()...); !strings.Contains(out, "1 of 1 learners") {
+		t.Errorf("with a bound of %d it says %q", held, out)
+	}
 }
 
 func TestTheFolderVetoesDisksFromBeforeAChangeThatHidesLearnersFromThem(t *testing.T) {
