@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+
+	"tally/internal/base/wire"
 )
 
 // GroupSize is the number of entries whose objects share a folder, and which one Check covers.
@@ -34,7 +38,7 @@ func (VanishedError) Unwrap() error { return ErrMissing }
 func (a *Archive) Check(ctx context.Context, index, size uint64) error {
 	first := index - index%GroupSize
 	from, to := first/PackSize, min(first+GroupSize, size)/PackSize
-	err := a.checkGroup(ctx, from, to, nil)
+	_, err := a.checkGroup(ctx, from, to, nil)
 	if _, gone := errors.AsType[VanishedError](err); !gone {
 		return err
 	}
@@ -42,14 +46,43 @@ func (a *Archive) Check(ctx context.Context, index, size uint64) error {
 	if listErr != nil || len(given) == 0 {
 		return errors.Join(err, listErr)
 	}
-	return a.checkGroup(ctx, from, to, given)
+	_, err = a.checkGroup(ctx, from, to, given)
+	return err
 }
 
-// CheckRange is Check for the packs that hold the entries from one index up to another, given up or not.
+// CheckRange gives a VanishedError unless every object is there of the packs that hold the entries from one index up to another,
+// given up or not. It is for a caller that is about to delete its copy, so it asks each pack's head for its parts.
 func (a *Archive) CheckRange(ctx context.Context, from, to uint64) error {
+	return a.checkRange(ctx, from, to, nil)
+}
+
+// CheckWanted is CheckRange but for the packs that were given up.
+func (a *Archive) CheckWanted(ctx context.Context, from, to uint64) error {
+	given, err := a.givenUp(ctx)
+	if err != nil {
+		return err
+	}
+	return a.checkRange(ctx, from, to, given)
+}
+
+func (a *Archive) checkRange(ctx context.Context, from, to uint64, except ranges) error {
 	for from < to {
 		end := min(to, from-from%GroupSize+GroupSize)
-		if err := a.checkGroup(ctx, from/PackSize, (end+PackSize-1)/PackSize, nil); err != nil {
+		first, last := from/PackSize, (end+PackSize-1)/PackSize
+		names, err := a.checkGroup(ctx, first, last, except)
+		for batch := range slices.Chunk(except.without(first, last), uploads) {
+			if err != nil {
+				break
+			}
+			errs := make([]error, len(batch))
+			var reading sync.WaitGroup
+			for i, pack := range batch {
+				reading.Go(func() { errs[i] = a.checkParts(ctx, pack, names) })
+			}
+			reading.Wait()
+			err = cmp.Or(errs...)
+		}
+		if err != nil {
 			return err
 		}
 		from = end
@@ -57,29 +90,40 @@ func (a *Archive) CheckRange(ctx context.Context, from, to uint64) error {
 	return nil
 }
 
-// checkGroup checks some packs of one group. A listing does not say how many parts a pack should have.
+// checkGroup checks some packs of one group, and returns its listing. That does not say how many parts a pack should have.
 // So one pack, drawn at random, is compared with its head, and the others with the last listing.
-func (a *Archive) checkGroup(ctx context.Context, from, to uint64, except ranges) error {
-	var packs []uint64
-	for pack := from; pack < to; pack++ {
-		if !except.holds(pack) {
-			packs = append(packs, pack)
-		}
-	}
+func (a *Archive) checkGroup(ctx context.Context, from, to uint64, except ranges) (names []string, err error) {
+	packs := except.without(from, to)
 	if len(packs) == 0 {
-		return nil
+		return nil, nil
 	}
-	names, err := a.objects.List(ctx, path.Dir(a.headName(from)))
-	if err != nil {
-		return err
+	if names, err = a.objects.List(ctx, path.Dir(a.headName(from))); err != nil {
+		return nil, err
 	}
 	if err := a.checkCounts(names, packs); err != nil {
-		return err
+		return nil, err
 	}
 	pack, spoilt := packs[rand.IntN(len(packs))], a.spoiltHead.Load() //nolint:gosec // It only spreads the checks.
 	if spoilt != nil && slices.Contains(packs, *spoilt) {
 		pack = *spoilt
 	}
+	return names, a.checkHead(ctx, pack, names)
+}
+
+// checkParts is checkHead, but reads only the end of the head if all is well.
+func (a *Archive) checkParts(ctx context.Context, pack uint64, names []string) error {
+	raw, err := a.objects.Get(ctx, a.headName(pack), prefaceSize(pack)+idsSize+int64(leafRowsSize), int64(maxTableSize-leafRowsSize))
+	if err != nil && !unusable(err) {
+		return err
+	}
+	if parts, err := parseParts(wire.NewReader(raw)); err == nil && a.unlisted(pack, parts, names) == "" {
+		return nil
+	}
+	return a.checkHead(ctx, pack, names)
+}
+
+// checkHead checks that a pack's head is sound, and that a listing has all the parts that it names.
+func (a *Archive) checkHead(ctx context.Context, pack uint64, names []string) error {
 	t, err := a.readHead(ctx, pack)
 	if unusable(err) {
 		a.spoiltHead.Store(&pack)
@@ -87,16 +131,25 @@ func (a *Archive) checkGroup(ctx context.Context, from, to uint64, except ranges
 	} else if err != nil {
 		return err
 	}
-	if spoilt != nil && *spoilt == pack {
-		a.spoiltHead.Store(nil)
+	if spoilt := a.spoiltHead.Load(); spoilt != nil && *spoilt == pack {
+		a.spoiltHead.CompareAndSwap(spoilt, nil)
 	}
-	for _, p := range t.parts {
-		if name := a.partName(pack, p.digest); !slices.Contains(names, path.Base(name)) {
-			a.noteParts(pack, len(t.parts))
-			return vanished(pack, name)
-		}
+	if name := a.unlisted(pack, t.parts, names); name != "" {
+		a.noteParts(pack, len(t.parts))
+		return vanished(pack, name)
 	}
 	return nil
+}
+
+// unlisted names the first of a pack's parts that a listing lacks, or gives "".
+func (a *Archive) unlisted(pack uint64, parts []part, names []string) string {
+	for _, p := range parts {
+		name := a.partName(pack, p.digest)
+		if _, listed := slices.BinarySearch(names, path.Base(name)); !listed {
+			return name
+		}
+	}
+	return ""
 }
 
 // checkCounts names the first run of packs that lack an object.

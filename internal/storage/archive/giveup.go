@@ -14,10 +14,20 @@ func (r ranges) holds(pack uint64) bool {
 	return slices.ContainsFunc(r, func(run [2]uint64) bool { return run[0] <= pack && pack < run[1] })
 }
 
+// without lists the packs from one up to another that r does not hold.
+func (r ranges) without(from, to uint64) (packs []uint64) {
+	for pack := from; pack < to; pack++ {
+		if !r.holds(pack) {
+			packs = append(packs, pack)
+		}
+	}
+	return packs
+}
+
 func (a *Archive) givenUpFolder() string { return a.origin.String() + "/given-up" }
 
 // GiveUp records an operator's word that the entries from one index up to another are lost for good, so that their
-// absence no longer stops saving and pruning. It deletes nothing, and no node drops its own copy because of it.
+// absence no longer stops saving and pruning. It deletes nothing, and only a thin node, which cannot save its copy, drops that because of it.
 // The word is kept in the archive and not in the log, since full disks may have stopped the log.
 func (a *Archive) GiveUp(ctx context.Context, from, to uint64) error {
 	if from >= to || from%PackSize != 0 || to%PackSize != 0 {

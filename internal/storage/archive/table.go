@@ -15,7 +15,8 @@ const (
 
 	idsSize      = PackSize*4 + sha256.Size
 	partRowSize  = 4 + sha256.Size
-	maxTableSize = PackSize*(int(trees)*sha256.Size+4+partRowSize) + 4 + sha256.Size
+	leafRowsSize = PackSize * (int(trees)*sha256.Size + 4)
+	maxTableSize = leafRowsSize + 4 + PackSize*partRowSize + sha256.Size
 )
 
 // table is the third section of a head: the leaves, and where each record lies.
@@ -83,24 +84,37 @@ func parseTable(raw []byte) (*table, error) {
 		}
 		t.sizes[i] = r.U32()
 	}
+	t.parts, _ = parseParts(r) // Done gives the error.
 	placed := 0
-	for range r.Count(partRowSize) {
-		p := part{records: int(r.U32())}
-		r.Fill(p.digest[:])
-		if p.records <= 0 || p.records > PackSize-placed || t.length(placed, placed+p.records) > partSize+maxRecord {
-			r.Fail("part %d is empty or too large", len(t.parts))
-			break
+	for i, p := range t.parts {
+		if t.length(placed, placed+p.records) > partSize+maxRecord {
+			r.Fail("part %d is too large", i)
 		}
-		placed, t.parts = placed+p.records, append(t.parts, p)
-	}
-	if placed != PackSize {
-		r.Fail("its parts hold %d records", placed)
+		placed += p.records
 	}
 	if err := r.Done(); err != nil {
 		return nil, err
 	}
 	t.grow()
 	return t, nil
+}
+
+// parseParts reads the list of parts, which follows the leaves' rows.
+func parseParts(r *wire.Reader) (parts []part, _ error) {
+	placed := 0
+	for range r.Count(partRowSize) {
+		p := part{records: int(r.U32())}
+		r.Fill(p.digest[:])
+		if p.records <= 0 || p.records > PackSize-placed {
+			r.Fail("part %d is empty or too large", len(parts))
+			break
+		}
+		placed, parts = placed+p.records, append(parts, p)
+	}
+	if placed != PackSize {
+		r.Fail("its parts hold %d records", placed)
+	}
+	return parts, r.Err()
 }
 
 func (r Record) append(dst []byte) []byte {

@@ -191,7 +191,11 @@ func (s *Store) bytesBetween(v *view, from, to uint64) Position {
 
 func (s *Store) archive(a *archive.Archive, from, to uint64) (held uint64, err error) {
 	if !s.options.Thin {
-		return a.Save(s.ctx, archiveSource{s}, from, to)
+		held, err = a.Save(s.ctx, archiveSource{s}, from, to)
+		if unsealed, ok := errors.AsType[archive.UnsealedError](err); ok && !s.archiveUse().Keep {
+			return unsealed.Size, nil // It only stands in for the voters, who seal these packs too, and it may have no right to write.
+		}
+		return held, err
 	}
 	anchor, err := s.Anchor(to)
 	if err == nil {
@@ -275,6 +279,9 @@ func (s *Store) reportArchive(err error, failing time.Duration) {
 	alarms, vanished := s.options.Alarms, s.archiving.vanished
 	if vanished != nil {
 		alarms.Raise(alarmArchiveIncomplete, "No node prunes its log, since "+vanished.Error(), s.mendAdvice(vanished))
+	} else if dir, why := s.archiving.stranded(); why != nil {
+		alarms.Raise(alarmArchiveIncomplete, fmt.Sprintf("%s holds entries that the archive lacks, and this node cannot save them: %v", dir, why),
+			"Put the missing objects back from a copy, or let this node write to the archive. Failing that, the folder may be the last copy: move it elsewhere, and keep it.")
 	} else {
 		alarms.Clear(alarmArchiveIncomplete)
 	}

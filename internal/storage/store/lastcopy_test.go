@@ -141,7 +141,9 @@ func TestASnapshotSetsTheOldLogAsideUntilTheArchiveHasIt(t *testing.T) {
 			if h.fill(t, s); role == "follower" {
 				follow(s, 5*pack, false)
 			}
+			objects.down.Store(true) // Or it would save the part again.
 			_ = retainAWhile(s)
+			objects.down.Store(false)
 			old := h.options(fsys.Crash(nil))
 			old.Dir = aside
 			if kept := open(t, old); kept.Size() != held {

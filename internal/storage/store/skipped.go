@@ -2,14 +2,12 @@ package store
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"path/filepath"
 	"slices"
 	"strconv"
 
 	"tally/internal/base/wire"
-	"tally/internal/storage/archive"
 	"tally/internal/storage/disk"
 )
 
@@ -157,55 +155,4 @@ func (s *segments) moveBefore(at Position, dir string) error {
 		}
 	}
 	return errors.Join(err, s.fs.SyncDir(dir), s.fs.SyncDir(s.dir))
-}
-
-// readBack is how far the archive has been seen to hold a skipped log.
-type readBack struct {
-	dir  string
-	next uint64
-}
-
-// dropSkipped takes a step towards deleting the oldest skipped log.
-func (s *Store) dropSkipped(use ArchiveUse) (more bool, err error) {
-	skips, err := s.skips()
-	// A voter too goes by the log at first, until it has its state. It then has no finding, and so deletes nothing on a listing alone.
-	i := slices.IndexFunc(skips, func(k skip) bool { return k.moved && (use.Keep || k.end.Size() <= use.Checked) })
-	if i < 0 {
-		return false, err
-	}
-	k, state := skips[i], &s.archiving
-	switch {
-	case use.Keep && !s.options.Thin:
-		more, err = s.readBackPack(use.Archive, k)
-	case state.skipped.due(true):
-		err = s.list(&state.skipped, use.Archive, k.first, k.end.Size())
-	default:
-		err = state.skipped.err
-	}
-	if err != nil {
-		return false, fmt.Errorf("the entries in %s: %w", k.dir, err)
-	} else if more {
-		return true, nil
-	}
-	state.readBack = readBack{}
-	s.checkpointing.Lock()
-	defer s.checkpointing.Unlock()
-	return false, disk.RemoveAll(s.options.FS, k.dir) // It goes by name, so the note is last.
-}
-
-// readBackPack reads the next pack of a skipped log from the archive, and reports whether any is left.
-func (s *Store) readBackPack(a *archive.Archive, k skip) (more bool, err error) {
-	defer s.archiving.await()()
-	r := &s.archiving.readBack
-	if r.dir != k.dir {
-		*r = readBack{k.dir, k.first}
-	}
-	to := min(k.end.Size(), r.next-r.next%archive.PackSize+archive.PackSize)
-	if err := a.ReadBack(s.ctx, k.end, r.next, to); err != nil {
-		return false, err
-	}
-	if r.next = to; to < k.end.Size() {
-		return true, nil
-	}
-	return false, a.CheckRange(s.ctx, k.first, to) // The first packs were read a while ago.
 }

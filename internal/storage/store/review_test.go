@@ -1,0 +1,144 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"tally/internal/storage/archive"
+	"tally/internal/storage/archive/bucket"
+	"tally/internal/storage/disk"
+	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
+)
+
+// readOnly is an archive as a learner sees it that may not write.
+type readOnly struct{ bucket.Bucket }
+
+func (readOnly) Put(context.Context, string, []byte) error    { return fs.ErrPermission }
+func (readOnly) Create(context.Context, string, []byte) error { return fs.ErrPermission }
+
+func (f *flaky) lose(t *testing.T, patterns ...string) {
+	for _, pattern := range patterns {
+		for _, name := range f.objects("packs/*/" + pattern) {
+			testkit.Must(t, os.Remove(name))
+		}
+	}
+}
+
+// jump sets the log up to a block aside, for a snapshot.
+func (h *history) jump(t *testing.T, s *Store, blocks int, to uint64) {
+	short := *h
+	short.verified = h.verified[:blocks]
+	short.fill(t, s)
+	s.Release(endless)
+	testkit.Must(t, s.Install(h.anchor(to), h.Handovers))
+}
+
+func setAsideIn(fsys disk.FS) (names []string) {
+	for _, f := range logtest.Must(fsys.List(filepath.Join(testDir, SetAsideDir))) {
+		names = append(names, f.Name)
+	}
+	return names
+}
+
+func TestWhatTheArchiveLosesIsSavedAgainFromALogThatWasSetAside(t *testing.T) {
+	h := forgetfulHistory(100)
+	for _, role := range []string{"keeper", "follower", "follower in doubt"} {
+		synctest.Test(t, func(t *testing.T) {
+			objects, _ := h.archived(t)
+			s := open(t, h.retaining(disk.NewMem(), objects))
+			h.jump(t, s, 30, 4*pack+7)
+			objects.lose(t, "*00000.*", "*04096.*")
+			if h.fill(t, s); role != "keeper" {
+				follow(s, 5*pack, role == "follower in doubt")
+			}
+			testkit.Must(t, retainAWhile(s))
+			h.check(t, s, 0)
+			if left := setAsideIn(s.options.FS); len(left) > 0 != (role == "follower in doubt") {
+				t.Fatalf("%s: %v is set aside", role, left)
+			}
+		})
+	}
+}
+
+func TestALogThatWasSetAsideWithOtherResultsIsNotSaved(t *testing.T) {
+	h := forgetfulHistory(100)
+	synctest.Test(t, func(t *testing.T) {
+		objects, _ := h.archived(t)
+		s := open(t, h.retaining(disk.NewMem(), objects))
+		for _, v := range h.verified[:30] {
+			testkit.Must(t, s.Append(v, nil, slices.Repeat([][]byte{[]byte("wrong")}, int(v.Block().Len()))))
+		}
+		h.jump(t, s, 30, 4*pack+7)
+		objects.lose(t, "*00000.*")
+		follow(s, 5*pack, false)
+		if _ = retainAWhile(s); len(objects.objects("packs/*/*00000.*")) > 0 || len(setAsideIn(s.options.FS)) == 0 {
+			t.Fatalf("the archive holds %v", objects.objects("packs/*/*00000.*"))
+		}
+	})
+}
+
+func TestALastCopyThatCannotBeSavedStaysAndHoldsUpNoOther(t *testing.T) {
+	h := forgetfulHistory(100)
+	synctest.Test(t, func(t *testing.T) {
+		objects, _ := h.archived(t)
+		s := open(t, h.retaining(disk.NewMem(), objects))
+		h.jump(t, s, 8, 2*pack+7) // Less than a pack.
+		h.jump(t, s, 40, 4*pack+7)
+		objects.lose(t, "*00000.*")
+		testkit.Must(t, s.options.Archive.GiveUp(t.Context(), 0, pack))
+		follow(s, 5*pack, false)
+		s.reportArchive(retainAWhile(s), 2*archiveGrace)
+		if left := setAsideIn(s.options.FS); !slices.Equal(left, []string{"1"}) || !hasAlarm(s.options, alarmArchiveIncomplete) || hasAlarm(s.options, alarmArchiveFailing) {
+			t.Fatalf("%v is set aside; %v", left, s.options.Alarms.List())
+		}
+	})
+}
+
+func TestAThinFollowerPrunesOnceWhatIsLostIsGivenUp(t *testing.T) {
+	h := forgetfulHistory(100)
+	for _, keeps := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			objects, _ := h.archived(t)
+			o := h.retaining(disk.NewMem(), objects)
+			o.Thin = true
+			s := open(t, o)
+			h.fill(t, s)
+			if s.SetFloor(s.Size()); !keeps {
+				follow(s, 5*pack, false)
+			}
+			objects.lose(t, "*12288.*", "*16384.*")
+			if s.reportArchive(retainAWhile(s), 2*archiveGrace); s.First() > 3*pack || len(o.Alarms.List()) == 0 {
+				t.Fatalf("%+v; %v", s.Status(), o.Alarms.List())
+			}
+			testkit.Must(t, errors.Join(o.Archive.GiveUp(t.Context(), 3*pack, 5*pack), retainAWhile(s)))
+			if s.First() != 4*pack {
+				t.Fatalf("%+v", s.Status())
+			}
+		})
+	}
+}
+
+func TestAFullFollowerNeedsNoRightToWrite(t *testing.T) {
+	h, fsys := forgetfulHistory(100), disk.NewMem()
+	objects, _ := h.archived(t)
+	s := open(t, h.retaining(fsys, readOnly{objects}))
+	for n := range 40 { // The voter has sealed no size that this log has.
+		testkit.Must(t, h.add(s, n))
+	}
+	testkit.Must(t, s.checkpoint())
+	s.UseArchive(ArchiveUse{Archive: s.options.Archive, Known: true, Doubted: true})
+	s.SetFloor(3 * archive.PackSize)
+	_, used := files(t, fsys, testDir)
+	fsys.SetCapacity(used)
+	h.fill(t, s)
+	testkit.WantError(t, s.Sync(), ErrFull)
+	testkit.Must(t, errors.Join(retainAll(s), s.Sync()))
+	h.check(t, s, 0)
+}
