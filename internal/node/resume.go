@@ -41,7 +41,11 @@ func (n *node) testify(ctx context.Context, request *tallyv1.TestifyRequest) (*t
 		}
 		certificate, history = sealed.Certificate, sealed.History
 	}
-	return admin.Testimony(certificate, history, request.GetKnownEpoch()), nil
+	testimony := admin.Testimony(certificate, history, request.GetKnownEpoch())
+	if !request.GetArchive() && n.store.Whole() {
+		testimony.FirstIndex = new(n.store.First())
+	}
+	return testimony, nil
 }
 
 // attend gives the node its part in roll calls. It comes just before the node listens.

@@ -10,7 +10,7 @@ import (
 
 // Testify implements the admin service.
 func (s *Service) Testify(ctx context.Context, request *tallyv1.TestifyRequest) (*tallyv1.TestifyResponse, error) {
-	if err := require(ctx, Watchers|pki.Voter); err != nil {
+	if err := require(ctx, Watchers|pki.Voter|pki.Learner); err != nil {
 		return nil, err
 	}
 	return s.Witness(ctx, request)

@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"tally/client"
 	"tally/internal/ops/operator"
+	"tally/internal/storage/archive"
 	"tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"
@@ -88,4 +90,46 @@ func TestAFolderThatARunningNodeHasLeftBehindIsNotBackedUp(t *testing.T) {
 	n.AwaitReady()
 	c.MustFail(1, []string{"backup", dir, "--config", n.Dir}, "--data")
 	c.MustRun("backup", dir, "--config", n.Dir, "--data", moved)
+}
+
+func TestAnOldBackupDoesNotReplaceWhatOnlyTheNodeHolds(t *testing.T) {
+	c, place := testcluster.New(t, testcluster.Options{Learners: 1}), filepath.Join(t.TempDir(), "archive")
+	testkit.Must(t, os.Mkdir(place, 0o700))
+	c.MustRun("archive", "init", place)
+	whole, learner, pruning := c.Voters[0], c.Learners[0], c.Voters[1:]
+	for _, n := range pruning {
+		n.Start("--archive", place, "--retain", "1MiB")
+	}
+	whole.Start("--archive", place)
+	c.Resume()
+	learner.Start("--archive", place)
+	learner.AwaitReady()
+	c.MustRun("open", "1")
+	dir := filepath.Join(t.TempDir(), "monday")
+	c.MustRun("backup", dir, "--config", whole.Dir)
+	c.Prune(archive.PackSize, pruning...)
+	c.Await(func() error {
+		if learner.Status().GetVerifiedIndex() < archive.PackSize {
+			return errors.New("the learner lags")
+		}
+		return nil
+	})
+	restore := func(n *testcluster.Node) []string {
+		return []string{"restore", dir, "--config", n.Dir, "--overwrite", "--dry-run", "--timeout", "1m"}
+	}
+	testkit.Must(t, os.Rename(place, place+".away"))
+	learner.Stop()
+	c.MustRun(restore(learner)...) // One voter still has the whole log.
+	whole.Stop()
+	for _, n := range []*testcluster.Node{whole, learner} {
+		c.MustFail(1, restore(n), "no other copy")
+	}
+	testkit.Must(t, os.Rename(place+".away", place))
+	for _, n := range []*testcluster.Node{whole, learner} {
+		c.MustRun(restore(n)...)
+	}
+	for _, n := range pruning {
+		n.Stop()
+	}
+	c.MustFail(3, append(restore(learner), "--timeout", "1s"), "only copy")
 }

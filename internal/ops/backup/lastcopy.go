@@ -8,11 +8,12 @@ import (
 	"path/filepath"
 
 	"tally/internal/state"
+	"tally/internal/storage/archive"
 	"tally/internal/storage/store"
 )
 
 // ErrLastCopy means that a restore would leave a node without entries that may be nowhere else.
-var ErrLastCopy = errors.New("the backup starts later than the node's log, and the entries between may have no other copy")
+var ErrLastCopy = errors.New("the node's log has entries that the backup lacks, and they may have no other copy")
 
 // checkStart lets a pruned backup take the place of earlier entries only by the rule of retention: the archive has just been seen to hold them.
 func (to Target) checkStart(ctx context.Context, dir string, m Manifest, replaces bool) error {
@@ -34,6 +35,63 @@ func (to Target) checkStart(ctx context.Context, dir string, m Manifest, replace
 		return fmt.Errorf("%w, so nothing was changed: %w", ErrLastCopy, err)
 	}
 	return nil
+}
+
+// checkEnd lets a backup take the place of later entries only if another node holds them, or the archive is seen to.
+// That the other voters vote says nothing of where their logs start.
+func (to Target) checkEnd(ctx context.Context, dir string, m Manifest) error {
+	if to.RiskLoss || to.HeldFrom == nil {
+		return nil
+	}
+	from, size := m.Size, m.Size
+	old, unreadable := store.Open(store.Options{FS: to.FS, Dir: to.Data, Genesis: to.Genesis, ReadOnly: true})
+	if unreadable == nil {
+		defer old.Close()
+		if from, size = max(from, old.First()), old.Size(); from >= size && !old.Damaged() {
+			return nil
+		}
+	}
+	end, err := to.HeldFrom(ctx, to.newestMembership(dir, to.Data), size)
+	if err != nil {
+		return err
+	}
+	readable := unreadable == nil && !old.Damaged() // Or the folder cannot say where its entries end.
+	if readable {
+		end = min(end, size)
+	}
+	if from >= end {
+		return nil
+	}
+	place, err := to.archivePlace(dir, m)
+	if err != nil {
+		return err
+	}
+	a, err := to.openArchive(place)
+	if err == nil && readable {
+		err = readBack(ctx, a, old, from, end, end)
+	} else if err == nil {
+		err = a.CheckRange(ctx, from, end)
+	}
+	if err != nil {
+		return fmt.Errorf("%w, so nothing was changed: no voter that answers holds those from index %d up to %d, and the archive does not give them: %w", ErrLastCopy, from, end, err)
+	}
+	return nil
+}
+
+func (to Target) openArchive(place string) (*archive.Archive, error) {
+	if place == "" {
+		return nil, errors.New("the node knows of no archive")
+	}
+	return to.OpenArchive(place)
+}
+
+// readBack reads some entries from the archive, and verifies them against a log's trees at a size.
+func readBack(ctx context.Context, a *archive.Archive, log *store.Store, from, to, size uint64) error {
+	anchor, err := log.Anchor(size)
+	if err != nil {
+		return err
+	}
+	return a.ReadBack(ctx, anchor, from, to)
 }
 
 // archivePlace is the archive that the node will use, or "".
@@ -60,10 +118,8 @@ func (to Target) findInArchive(ctx context.Context, dir string, m Manifest, plac
 	}
 	if from >= end {
 		return nil
-	} else if place == "" {
-		return errors.New("the node knows of no archive")
 	}
-	a, err := to.OpenArchive(place)
+	a, err := to.openArchive(place)
 	if err != nil {
 		return err
 	} else if unreadable != nil {
@@ -74,9 +130,5 @@ func (to Target) findInArchive(ctx context.Context, dir string, m Manifest, plac
 		return err
 	}
 	defer copied.Close()
-	base, err := copied.Anchor(m.First)
-	if err != nil {
-		return err
-	}
-	return a.ReadBack(ctx, base, from, end)
+	return readBack(ctx, a, copied, from, end, m.First)
 }

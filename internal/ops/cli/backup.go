@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tally/internal/net/pki"
+	"tally/internal/node/archivist"
 	"tally/internal/node/config"
 	"tally/internal/ops/backup"
 	"tally/internal/storage/archive"
@@ -126,7 +128,7 @@ func (a *app) restoreCommand() *cobra.Command {
 from its peers, and a voter is readmitted under a new generation. A backup of any full node will do.
 
 A voter's log is replaced only while both other voters vote, since it may otherwise hold the only copy of a command.
-A backup that starts later than the node's log replaces it only once the archive has been seen to hold the entries between.`,
+Entries that the node has and the backup lacks are deleted only once the archive, or for later ones a voter, is seen to hold them.`,
 		Example: `  tally restore /backups/monday --config bank/nodes/a --overwrite --dry-run
   tally restore /backups/monday --config bank/nodes/a --overwrite`,
 		Args: cobra.ExactArgs(1),
@@ -140,10 +142,14 @@ A backup that starts later than the node's log replaces it only once the archive
 				return err
 			}
 			target.Data, target.Thin, target.Genesis = settings.Data, settings.Thin, genesis
-			target.Voter, target.Archive, target.RiskLoss = party.Credentials.Identity().Roles.Has(pki.Voter), settings.Archive, risk
+			noted, _ := archivist.Noted(target.FS, settings.Data) // If that cannot be read, the backup names the archive.
+			target.Voter, target.Archive, target.RiskLoss = party.Credentials.Identity().Roles.Has(pki.Voter), cmp.Or(settings.Archive, noted), risk
 			target.OpenArchive = func(place string) (*archive.Archive, error) { return archive.OpenVia(place, genesis, party.Dial) }
 			if !risk {
 				target.MayReplace = func(ctx context.Context, m verify.Membership) error { return a.checkOtherVoters(ctx, settings, m) }
+				target.HeldFrom = func(ctx context.Context, m verify.Membership, size uint64) (uint64, error) {
+					return a.heldByVoters(ctx, party, m, size)
+				}
 			}
 			return a.restore(command, args[0], target)
 		},
@@ -180,7 +186,7 @@ func backupError(err error) error {
 	case errors.Is(err, backup.ErrNotEmpty):
 		return fmt.Errorf("%w; add --overwrite to delete it", err)
 	case errors.Is(err, backup.ErrLastCopy):
-		return fmt.Errorf("%w\nMake the archive reachable, or use a backup that starts earlier. If the log is beyond use, add --risk-data-loss", err)
+		return fmt.Errorf("%w\nMake the archive reachable, or use a backup that has those entries. If the log is beyond use, add --risk-data-loss", err)
 	case errors.Is(err, backup.ErrDamaged):
 		return withExit(exitUnhealthy, err)
 	}

@@ -1,9 +1,11 @@
 package archive_test
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 	"maps"
+	"path"
 	"slices"
 	"testing"
 
@@ -53,6 +55,42 @@ func TestLargeEntriesAreSplitIntoParts(t *testing.T) {
 	if _, err := readBack(t, m.open(), source, 0, pack); err != nil || len(m.named(0, false)) != 2 {
 		t.Fatalf("parts %v: %v", m.named(0, false), err)
 	}
+}
+
+func TestARangeIsNotFoundWhileAnyPackLacksOneOfItsParts(t *testing.T) {
+	log := logtest.New("archive")
+	log.Fill(3 * pack)
+	for i := range 10 {
+		e := logtest.Entry(-1 - i)
+		e.Attachment = make([]byte, verify.MaxPayload-len(e.Command))
+		log.Append(e)
+	}
+	log.Fill(9 * pack)
+	m := saved(t, sourceOf(log))
+	check := func() error {
+		return logtest.Must(archive.New(listed{m}, log.Genesis)).CheckRange(t.Context(), 0, 12*pack)
+	}
+	if err := check(); err != nil || len(m.named(3, false)) != 2 {
+		t.Fatalf("parts %v: %v", m.named(3, false), err)
+	}
+	delete(m.objects, m.named(3, false)[1])
+	for range 10 { // No process has seen the pack whole, and none may depend on drawing it.
+		if gone, ok := errors.AsType[archive.VanishedError](check()); !ok || gone.First != 3*pack {
+			t.Fatalf("it misses %+v", gone)
+		}
+	}
+}
+
+// listed is a bucket in memory that can be listed.
+type listed struct{ *memory }
+
+func (l listed) List(_ context.Context, folder string) (names []string, _ error) {
+	for _, name := range slices.Sorted(maps.Keys(l.objects)) {
+		if path.Dir(name) == folder {
+			names = append(names, path.Base(name))
+		}
+	}
+	return names, nil
 }
 
 func TestLookup(t *testing.T) {

@@ -489,7 +489,9 @@ type TestifyResponse struct {
 	// The changes of membership after the known epoch.
 	Handovers [][]byte `protobuf:"bytes,2,rep,name=handovers,proto3" json:"handovers,omitempty"`
 	// How much of its log's end, in log time, a learner has taken since it last saw the log go on. Earlier builds do not say.
-	CopiedMs      *int64 `protobuf:"varint,3,opt,name=copied_ms,json=copiedMs,proto3,oneof" json:"copied_ms,omitempty"`
+	CopiedMs *int64 `protobuf:"varint,3,opt,name=copied_ms,json=copiedMs,proto3,oneof" json:"copied_ms,omitempty"`
+	// The first entry on a voter's disk. Earlier builds do not say, nor does a voter that lacks files of its log.
+	FirstIndex    *uint64 `protobuf:"varint,4,opt,name=first_index,json=firstIndex,proto3,oneof" json:"first_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -541,6 +543,13 @@ func (x *TestifyResponse) GetHandovers() [][]byte {
 func (x *TestifyResponse) GetCopiedMs() int64 {
 	if x != nil && x.CopiedMs != nil {
 		return *x.CopiedMs
+	}
+	return 0
+}
+
+func (x *TestifyResponse) GetFirstIndex() uint64 {
+	if x != nil && x.FirstIndex != nil {
+		return *x.FirstIndex
 	}
 	return 0
 }
@@ -1125,13 +1134,16 @@ const file_tally_v1_admin_proto_rawDesc = "" +
 	"\x0eTestifyRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\x12\x18\n" +
-	"\aarchive\x18\x02 \x01(\bR\aarchive\"\x81\x01\n" +
+	"\aarchive\x18\x02 \x01(\bR\aarchive\"\xb7\x01\n" +
 	"\x0fTestifyResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x1c\n" +
 	"\thandovers\x18\x02 \x03(\fR\thandovers\x12 \n" +
-	"\tcopied_ms\x18\x03 \x01(\x03H\x00R\bcopiedMs\x88\x01\x01B\f\n" +
+	"\tcopied_ms\x18\x03 \x01(\x03H\x00R\bcopiedMs\x88\x01\x01\x12$\n" +
+	"\vfirst_index\x18\x04 \x01(\x04H\x01R\n" +
+	"firstIndex\x88\x01\x01B\f\n" +
 	"\n" +
-	"_copied_ms\"H\n" +
+	"_copied_msB\x0e\n" +
+	"\f_first_index\"H\n" +
 	"\rDeposeRequest\x127\n" +
 	"\ttestimony\x18\x01 \x01(\v2\x19.tally.v1.TestifyResponseR\ttestimony\"1\n" +
 	"\x0eDeposeResponse\x12\x1f\n" +

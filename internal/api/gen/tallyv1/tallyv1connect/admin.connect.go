@@ -126,7 +126,7 @@ type AdminServiceClient interface {
 	// Move has a voter ask the other two to list the address in its settings. It takes the role admin. Use tally move.
 	Move(context.Context, *tallyv1.MoveRequest) (*tallyv1.MoveResponse, error)
 	// Testify shows this node's newest certificate, even while it refuses reads. It takes the role admin, reader,
-	// monitor or voter. It is all that a retired voter may ask, and proves to it that it is retired.
+	// monitor, voter or learner. It is all that a retired voter may ask, and proves to it that it is retired.
 	Testify(context.Context, *tallyv1.TestifyRequest) (*tallyv1.TestifyResponse, error)
 	// Depose shows a voter a certificate, which it keeps for later roll calls. A learner calls it while its log stands still.
 	// It takes the role learner or admin.
@@ -159,7 +159,7 @@ type AdminServiceHandler interface {
 	// Move has a voter ask the other two to list the address in its settings. It takes the role admin. Use tally move.
 	Move(context.Context, *tallyv1.MoveRequest) (*tallyv1.MoveResponse, error)
 	// Testify shows this node's newest certificate, even while it refuses reads. It takes the role admin, reader,
-	// monitor or voter. It is all that a retired voter may ask, and proves to it that it is retired.
+	// monitor, voter or learner. It is all that a retired voter may ask, and proves to it that it is retired.
 	Testify(context.Context, *tallyv1.TestifyRequest) (*tallyv1.TestifyResponse, error)
 	// Depose shows a voter a certificate, which it keeps for later roll calls. A learner calls it while its log stands still.
 	// It takes the role learner or admin.
