@@ -6,7 +6,7 @@
 
 **Cause.** Retention only read the archive, and only for the oldest folder.
 
-**Fix.** Each folder is reviewed by itself, also while a loss stops pruning. Packs that the archive lacks are saved from it, once its trees are proved to be a prefix of the node's, since wrong results may be why it was replaced. A folder with entries that cannot be saved stays, and `archive_incomplete` names it.
+**Fix.** Each folder is reviewed by itself, also while a loss stops pruning. Packs that the archive lacks are saved from it, once its trees are proved to be a prefix of the node's, since wrong results may be why it was replaced. A folder with entries that cannot be saved stays, and `archive_incomplete` names it. An audit or a backup no longer takes such a folder's empty head for damage.
 
 **Test.** `TestWhatTheArchiveLosesIsSavedAgainFromALogThatWasSetAside`, `TestALastCopyThatCannotBeSavedStaysAndHoldsUpNoOther` and `TestALogThatWasSetAsideWithOtherResultsIsNotSaved` in `internal/storage/store`.
 

@@ -91,6 +91,33 @@ func (m Manifest) State() (verify.State, error) {
 	return s, nil
 }
 
+// Log is a node's verified log.
+type Log interface {
+	Size() uint64
+	Leaf(index uint64) (verify.Hash, error)
+}
+
+// CheckWitnesses fails if the log shows that the two entries named do not vouch for this state, and reports whether it shows that they do.
+// A snapshot from tally state adopt names none, and a node that has just taken a peer's may not have reached them.
+func (m Manifest) CheckWitnesses(log Log) (vouched bool, _ error) {
+	state, err := m.State()
+	if err != nil || m.Witnesses[0].Seat == "" || max(m.Witnesses[0].Index, m.Witnesses[1].Index) >= log.Size() {
+		return false, err
+	}
+	claim := verify.Claim{Size: state.Size, Hash: state.Hash()}.Append(nil)
+	for _, w := range m.Witnesses {
+		leaf, err := log.Leaf(max(w.Index, m.Size))
+		if err != nil {
+			return false, err
+		}
+		vote := verify.Entry{ID: w.ID, Kind: verify.KindStateHash, Submitter: w.Seat, Command: claim}
+		if leaf != vote.Leaf() || m.Witnesses[0].Seat == m.Witnesses[1].Seat {
+			return false, fmt.Errorf("%w: its state is not one that two seats have logged", ErrDamaged)
+		}
+	}
+	return true, nil
+}
+
 // span is where a part lies in the machine's bytes.
 func (m Manifest) span(part int) (offset int64, length int) {
 	offset = int64(part) * machine.PartSize

@@ -101,6 +101,19 @@ func TestALastCopyThatCannotBeSavedStaysAndHoldsUpNoOther(t *testing.T) {
 	})
 }
 
+func TestALogThatWasSetAsideIsSoundToAReaderAndALossToANode(t *testing.T) {
+	h := forgetfulHistory(100)
+	o := h.options(disk.NewMem())
+	h.jump(t, open(t, o), 30, 4*pack+7)
+	o.Dir = filepath.Join(testDir, SetAsideDir, "1")
+	for _, o.ReadOnly = range []bool{true, false} {
+		s := open(t, o)
+		if h.check(t, s, 0); s.Damaged() == o.ReadOnly || s.Size() < 2*pack {
+			t.Fatalf("read only: %v; damaged: %v; %+v", o.ReadOnly, s.Damaged(), s.Status())
+		}
+	}
+}
+
 func TestAThinFollowerPrunesOnceWhatIsLostIsGivenUp(t *testing.T) {
 	h := forgetfulHistory(100)
 	for _, keeps := range []bool{false, true} {

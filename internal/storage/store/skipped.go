@@ -73,6 +73,13 @@ func (s *Store) skips() (skips []skip, _ error) {
 	return skips, err
 }
 
+// readsSkipped reports that the store only reads, and that its folder is a skipped log, whose head is empty on purpose.
+func (s *Store) readsSkipped() bool {
+	file, _ := disk.ReadFile(s.options.FS, s.path(skippedName)) // Without the note it is any other folder.
+	_, noted := parseSkip(file)
+	return noted && s.options.ReadOnly
+}
+
 // PrepareInstall does the part of Install that needs room, and changes nothing in the log.
 // It returns the folder that will keep the entries, or "" if there are none.
 func (s *Store) PrepareInstall() (dir string, err error) {

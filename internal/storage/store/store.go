@@ -86,6 +86,8 @@ type Options struct {
 	Retain uint64
 	// Thin says that entries may lack their attachments, so other nodes must fill the archive.
 	Thin bool
+	// Voter has Open refuse a folder in which a thin store has left such entries.
+	Voter bool
 
 	manual bool // tests do the background work themselves
 }
