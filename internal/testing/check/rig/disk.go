@@ -122,7 +122,7 @@ func (s step) restore(n *node, loss record.Return) *record.Return {
 	s.setBuild(n, s.plan.Binary) // the backup may be of this build
 	// Another voter may be in a fault of its own, and the fault model allows this loss even then.
 	err := s.tryRestore(n, backup)
-	if refused(err) && !n.Learner {
+	if refused(err) {
 		err = s.tryRestore(n, backup, riskFlag)
 	}
 	s.must(err)
@@ -135,7 +135,7 @@ func (s step) tryRestore(n *node, backup string, flags ...string) error {
 	return s.tally(s.ctx, append([]string{"restore", backup, "--config", n.folder, "--overwrite", "--timeout", "200ms"}, flags...)...)
 }
 
-// refused reports whether a restore failed only because the other voters do not both vote.
+// refused reports whether a restore failed only because the node may hold the last copy of some entries.
 func refused(err error) bool { return says(err, riskFlag) }
 
 func (s step) rollBack(n *node, loss record.Return) *record.Return {
