@@ -2,7 +2,7 @@
 
 **Found by** a model that was fixing storage, by reading the code.
 
-**How it showed.** Only in a test: a snapshot that was sound in itself, but held another state, was loaded.
+**How it showed.** Only in a test: a snapshot that was sound in itself, but held another state, was loaded, and the node then served no reads.
 
 **Cause.** A start compared a snapshot's log root with the log, and not its witnesses.
 
