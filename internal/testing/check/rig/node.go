@@ -56,9 +56,6 @@ func (r *Rig) start(n *node) {
 	args := []string{"voter", "--config", n.folder}
 	if n.Learner {
 		args[0] = "learner"
-		for _, peer := range r.ofRole(false) { // the voters of the genesis may all have gone
-			args = append(args, "--peer", peer.Address)
-		}
 	}
 	if r.hasSwitches(n) {
 		args = append(args, "--lab-disk", n.disk.Dir, "--lab-lie", n.lieFile())

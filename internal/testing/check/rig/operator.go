@@ -160,6 +160,7 @@ func (s step) replace(outgoing *node) {
 	}
 	s.begin(outgoing, newcomer)
 	_ = s.insist(s.ctx, "replace", outgoing.seat(), "--with", target.Address) // it fails only once the schedule has
+	s.tellLearners(outgoing, newcomer)
 	if s.coin() {
 		sleep(s.ctx, s.hold)
 	}

@@ -5,9 +5,9 @@ package rig
 import (
 	"context"
 	"debug/buildinfo"
-	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"net"
 	"os"
@@ -176,13 +176,7 @@ func (r *Rig) add(target record.Target, place int) (*node, error) {
 			settings["retain"] = firstVotersRetain
 		}
 	}
-	path := filepath.Join(n.folder, "node.json")
-	text, err := os.ReadFile(path)
-	if err = errors.Join(err, json.Unmarshal(text, &settings)); err != nil {
-		return nil, err
-	}
-	text, err = json.Marshal(settings)
-	if err = errors.Join(err, os.WriteFile(path, text, 0o600)); err != nil {
+	if err := editSettings(n, func(issued map[string]any) { maps.Copy(issued, settings) }); err != nil {
 		return nil, err
 	}
 	n.shake()
