@@ -24,6 +24,7 @@ import (
 	"tally/internal/base/wait"
 	"tally/internal/net/framedrpc"
 	"tally/internal/net/pki"
+	"tally/internal/net/transport"
 )
 
 const (
@@ -126,7 +127,7 @@ func (c *call) run(ctx context.Context, spec connect.Spec, stream connect.Server
 		if strings.HasPrefix(spec.Procedure, "/grpc.") { // a watch of health, which every stock client may hold
 			return next(ctx, spec, guarded)
 		}
-		release, err := c.gate.budget.Tails.Take(c.name, 1)
+		release, err := c.take(ctx, c.gate.budget.Tails, 1)
 		if err != nil {
 			return exhausted(err)
 		}
@@ -135,7 +136,7 @@ func (c *call) run(ctx context.Context, spec connect.Spec, stream connect.Server
 	case connect.StreamTypeClient, connect.StreamTypeBidi:
 		lasting = windowBytes
 	}
-	release, err := c.gate.budget.Bytes.Take(c.name, lasting)
+	release, err := c.take(ctx, c.gate.budget.Bytes, lasting)
 	if err != nil {
 		return exhausted(err)
 	}
@@ -146,6 +147,16 @@ func (c *call) run(ctx context.Context, spec connect.Spec, stream connect.Server
 		}
 	}
 	return next(ctx, spec, guarded)
+}
+
+// take waits for room only if the caller's own dead connections are giving theirs back.
+func (c *call) take(ctx context.Context, pool *budget.Pool, n int64) (release func(), err error) {
+	for {
+		release, err = pool.Take(c.name, n)
+		if err == nil || !transport.DropSilent(ctx) || !wait.Sleep(ctx, refusalDelay) {
+			return release, err
+		}
+	}
 }
 
 // verdict gives a failed call the code that stock clients expect.
@@ -166,6 +177,7 @@ func (c *call) verdict(ctx context.Context, err error) error {
 // slowDown comes before a refusal.
 func (c *call) slowDown(ctx context.Context) {
 	g := c.gate
+	transport.DropSilent(ctx)
 	g.brakes.apply(c.name)
 	defer g.delayed.Add(-1)
 	if g.delayed.Add(1) <= maxDelayed {

@@ -41,7 +41,7 @@ func (g *Gate) Guard(next http.Handler) http.Handler {
 		x := newExchange(c, w, r)
 		defer x.end()
 		c.web, c.json = x, strings.HasSuffix(mediaType(r), "json")
-		release, err := g.budget.Bytes.Take(c.name, callBytes)
+		release, err := c.take(ctx, g.budget.Bytes, callBytes)
 		if err != nil {
 			c.slowDown(ctx)
 			webreply.Refuse(w, r, g.budget.Refusals, c.name, exhausted(err))

@@ -7,11 +7,14 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"golang.org/x/net/http2"
+
+	"tally/internal/base/wait"
 )
 
 func TestABatcherSendsAllInOrderBeforeItIsDrained(t *testing.T) {
@@ -103,5 +106,56 @@ func TestAnHTTP2CallerThatSendsNothingKeepsItsAnswer(t *testing.T) {
 		case <-time.After(time.Hour):
 		}
 		_ = far.Close()
+	})
+}
+
+func TestARefusedCallerLosesOnlyItsConnectionsThatAProxyHasForgotten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := New(Config{})
+		server := node.httpServer(nil)
+		server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			for LetPause(r.Context()); wait.Sleep(r.Context(), time.Second); w.(http.Flusher).Flush() {
+				_, _ = io.WriteString(w, "heartbeat")
+			}
+		})
+		listener := &handoff{conns: make(chan net.Conn), done: t.Context().Done(), addr: new(net.TCPAddr)}
+		go func() { _ = server.Serve(listener) }()
+		tail := func(name string, answers bool, reads time.Duration) *link {
+			near, far := net.Pipe()
+			t.Cleanup(func() { _ = far.Close() })
+			l := node.track(near)
+			l.peer.Name = name
+			listener.conns <- newHTTP2Conn(l, l)
+			_, _ = io.WriteString(far, http2.ClientPreface)
+			frames, get := http2.NewFramer(far, far), []byte{0x82, 0x86, 0x84}
+			if err := errors.Join(frames.WriteSettings(), frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: get, EndStream: true, EndHeaders: true})); err != nil {
+				t.Fatal(err)
+			}
+			_ = far.SetReadDeadline(time.Now().Add(reads))
+			go func() {
+				for frame, err := frames.ReadFrame(); err == nil; frame, err = frames.ReadFrame() {
+					if ping, ok := frame.(*http2.PingFrame); ok && answers {
+						_ = frames.WritePing(true, ping.Data)
+					}
+				}
+			}()
+			return l
+		}
+		forgotten := tail("service", false, time.Hour)
+		kept := map[string]*link{
+			"idle": tail("service", true, time.Hour), "paused": tail("service", true, 5*time.Second), "another name's": tail("other", false, time.Hour),
+		}
+		time.Sleep(5 * time.Minute)
+		if !slices.Contains(node.openLinks(), forgotten) {
+			t.Error("a silent connection was closed with no need")
+		}
+		if !DropSilent(tail("service", true, time.Hour).actFor(t.Context())) || slices.Contains(node.openLinks(), forgotten) {
+			t.Error("the forgotten connection is still open")
+		}
+		for kind, l := range kept {
+			if !slices.Contains(node.openLinks(), l) {
+				t.Errorf("the %s connection was closed", kind)
+			}
+		}
 	})
 }

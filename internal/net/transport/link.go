@@ -38,6 +38,8 @@ type link struct {
 	admitted atomic.Bool   // it is a caller that was not
 	refusal  error         // why an HTTP caller gets no room, if so
 
+	web atomic.Pointer[webConn] // set if it carries HTTP/2
+
 	brakes atomic.Bool // its caller is subject to the brake
 
 	writeMu  sync.Mutex
@@ -74,7 +76,7 @@ func (l *link) handshake(ctx context.Context, secure *tls.Conn) (err error) {
 }
 
 func (l *link) actFor(ctx context.Context) context.Context {
-	return pki.WithCertificate(pki.WithIdentity(ctx, l.peer), l.certificate.Load())
+	return context.WithValue(pki.WithCertificate(pki.WithIdentity(ctx, l.peer), l.certificate.Load()), linkKey{}, l)
 }
 
 // Caller returns a context that acts for the far end.

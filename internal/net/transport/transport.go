@@ -88,6 +88,8 @@ type Transport struct {
 	handlers map[string]func(*Conn)
 	join     func(net.Conn)
 	links    map[*link]struct{}
+
+	sweeps sweeps
 }
 
 // New returns a transport. It starts nothing.
@@ -107,6 +109,7 @@ func New(config Config) *Transport {
 		refusals: rate.Sometimes{First: 10, Interval: time.Second},
 		handlers: map[string]func(*Conn){},
 		links:    map[*link]struct{}{},
+		sweeps:   sweeps{recent: map[string]sweep{}},
 	}
 }
 

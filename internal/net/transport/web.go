@@ -4,21 +4,30 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"sync/atomic"
+	"time"
 )
 
 // webConn is an HTTP connection above its TLS, where single calls can be seen: one record may hold five hundred.
 // net/http takes it for an unencrypted one, and tells HTTP/2 by its first bytes.
 type webConn struct {
 	net.Conn
-	link    *link
-	batcher *batcher // nil for HTTP/1.1
+	link     *link
+	batcher  *batcher // nil for HTTP/1.1
+	openedAt time.Time
+	heardAt  atomic.Int64 // the time from then to the last read
 }
 
 func newWebConn(secure *tls.Conn, l *link) *webConn {
-	c := &webConn{Conn: secure, link: l}
 	if secure.ConnectionState().NegotiatedProtocol == "h2" {
-		c.batcher = newBatcher(secure)
+		return newHTTP2Conn(secure, l)
 	}
+	return &webConn{Conn: secure, link: l, openedAt: time.Now()}
+}
+
+func newHTTP2Conn(conn net.Conn, l *link) *webConn {
+	c := &webConn{Conn: conn, link: l, batcher: newBatcher(conn), openedAt: time.Now()}
+	l.web.Store(c)
 	return c
 }
 
@@ -33,6 +42,7 @@ func LetPause(ctx context.Context) {
 
 func (c *webConn) Read(p []byte) (int, error) {
 	c.link.brakeRead(min(len(p), recordSize))
+	defer func() { c.heardAt.Store(int64(time.Since(c.openedAt))) }()
 	return c.Conn.Read(p)
 }
 
