@@ -8,6 +8,7 @@ import (
 	"tally/internal/api/gate"
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/proofpb"
+	"tally/internal/feed"
 	"tally/internal/replica"
 	"tally/internal/storage/store"
 	"tally/verify"
@@ -77,7 +78,11 @@ func (s *Server) fetchAttachments(ctx context.Context, first uint64, records []s
 		index, entry := first+uint64(i), &records[i].Entry
 		var err error
 		if entry.Withheld != nil {
-			if fetched, err = s.fetchOne(ctx, entry, fetched, index, first+uint64(len(records))); err != nil {
+			try := ctx
+			if failures == 0 {
+				try = feed.FirstTry(ctx)
+			}
+			if fetched, err = s.fetchOne(try, entry, fetched, index, first+uint64(len(records))); err != nil {
 				failures++
 				if failures == attempts {
 					return failure(fmt.Errorf("this node lacks the attachment of entry %d, and could not fetch it: %w", index, err))

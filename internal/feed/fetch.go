@@ -36,6 +36,13 @@ func NewFetcher(dial Dialer, addresses func() []string) *Fetcher {
 	return &Fetcher{dial: dial, addresses: addresses}
 }
 
+type firstTryKey struct{}
+
+// FirstTry marks a Fetch whose caller has refused no answer yet, however often others have asked for the same index.
+func FirstTry(ctx context.Context) context.Context {
+	return context.WithValue(ctx, firstTryKey{}, true)
+}
+
 // Fetch returns entries from index from on, with their attachments: up to index to, or about 16 MiB.
 // The caller must compare them with the leaves that it has verified. If they differ it asks for
 // the same index again, and that goes to another node.
@@ -45,6 +52,9 @@ func (f *Fetcher) Fetch(ctx context.Context, from, to uint64) ([]verify.Entry, e
 	}
 	addresses, kept := f.addresses(), f.keep(nil)
 	asked := f.turnFor(from)
+	if ctx.Value(firstTryKey{}) != nil {
+		asked = 0
+	}
 	turn, stagger := asked%max(1, len(addresses)), callNext
 	if asked > 0 { // The last answer may have been false, and a quick liar must not get ahead of every honest node.
 		stagger = 2 * offerTime

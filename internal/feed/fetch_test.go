@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tally/internal/net/transport"
 )
@@ -24,7 +25,16 @@ func TestFetcherDoesNotWaitOutASilentNodeBeforeItAsksTheNext(t *testing.T) {
 		return nil, errors.New("it says nothing")
 	}
 	f := NewFetcher(dial, func() []string { return []string{"paused", "paused", "paused", c.voters[0].cfg.Address} })
-	if list, err := f.Fetch(t.Context(), 1, 2); err != nil || len(list) != 1 || most.Load() < 2 {
-		t.Errorf("got %d entries, with %d silent nodes called at once: %v", len(list), most.Load(), err)
+	for reader, ctx := range []context.Context{t.Context(), FirstTry(t.Context())} { // Both want the same entry.
+		if list, err := f.Fetch(ctx, 1, 2); err != nil || len(list) != 1 || most.Load() < 2 {
+			t.Errorf("reader %d got %d entries, with %d silent nodes called at once: %v", reader, len(list), most.Load(), err)
+		}
+		if kept := f.keep(nil); kept != nil {
+			kept.hangUp()
+		}
+		for silent.Load() > 0 {
+			time.Sleep(time.Millisecond)
+		}
+		most.Store(0)
 	}
 }

@@ -62,3 +62,24 @@ func TestANodeThatStopsEndsTheSnapshotThatPollingBegan(t *testing.T) {
 		t.Error("the transfer goes on")
 	}
 }
+
+func TestPollingLeavesAPrunedEntryToAMeshThatComesBack(t *testing.T) {
+	c := newCluster(t).withVoters()
+	c.fill(100)
+	for _, v := range c.voters {
+		v.log.Pruned.Store(50)
+	}
+	var tries atomic.Int64
+	n := c.start(Config{Name: "late", Snapshot: func(context.Context, []string) error {
+		tries.Add(1)
+		return errors.New("nobody has one")
+	}})
+	outage, meshIsBack := context.WithTimeout(t.Context(), meshTime/5)
+	defer meshIsBack()
+	if n.Poll(outage); tries.Load() > 0 {
+		t.Error("it turned to a snapshot at the word of the first voter")
+	}
+	for tries.Load() == 0 { // With no mesh it must.
+		n.Poll(t.Context())
+	}
+}

@@ -5,8 +5,16 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"tally/internal/feed"
+	"tally/internal/feed/feedtest"
+	"tally/internal/feed/roster"
+	"tally/internal/feed/route"
+	"tally/internal/net/pki"
+	"tally/internal/net/transport"
+	"tally/internal/testing/kit/logtest"
 )
 
 // These relays prove nothing false, so nobody can name them. The others must still get every entry, and take no snapshot.
@@ -52,4 +60,35 @@ func TestLearnersGetPastARelayThatOnlyPretends(t *testing.T) {
 			c.awaitSize(c.fillLarge(100, 1000), append(nodes[1:], late)...)
 		})
 	}
+}
+
+func TestALearnerBackFromAnOutageAsksTheLearnersBeforeItTakesASnapshot(t *testing.T) {
+	pruned := feed.Holder{Address: "voter", Oldest: 50, Size: 100}
+	synctest.Test(t, func(t *testing.T) {
+		c := &cluster{T: t, log: logtest.New("mesh")}
+		c.roster.Store(new(roster.Roster))
+		skips := 0
+		l := New(Config{Log: &testNode{Log: feedtest.NewLog(c.log.Genesis), cluster: c}, Skip: func(_ context.Context, sources []feed.Holder) {
+			if slices.Equal(sources, []feed.Holder{pruned}) {
+				skips++
+			}
+		}}).learner
+		answer := func(address string, role pki.Roles, oldest uint64) {
+			k := &link{conn: new(transport.Conn), holding: route.Holding{Oldest: oldest, Size: 100}}
+			k.conn.Peer.Roles, l.calls[address] = role, &call{link: k}
+		}
+		time.Sleep(time.Minute)
+		l.voters, l.calls["keeper"] = []string{"voter"}, new(call)
+		answer("voter", pki.Voter, 50)
+		l.lookElsewhere()
+		time.Sleep(alarmAfter / 2)
+		answer("keeper", pki.Learner, 0)
+		if l.lookElsewhere(); skips > 0 {
+			t.Error("it gave the learner that holds the entries no time")
+		}
+		time.Sleep(2 * alarmAfter)
+		if l.lookElsewhere(); skips == 0 {
+			t.Error("it waits on for a learner that sends nothing")
+		}
+	})
 }
