@@ -116,7 +116,7 @@ func TestAnArchiveThatCannotBeWritten(t *testing.T) {
 func TestAnArchiveThatGivesAFalseAnswer(t *testing.T) {
 	c, archive := startRetaining(t)
 	paid, a := pay(c), c.Voters[0]
-	c.Prune(paid.Index+1, a)
+	c.Prune(paid.Index+1, c.Voters...) // A voter that still held the entry would mend the archive.
 	for _, n := range c.Voters {
 		n.Pause()
 	}
