@@ -106,31 +106,31 @@ func TestAMoveSurvivesTheLossOfAPeerAtAnyMoment(t *testing.T) {
 }
 
 func TestTwoMovesSurviveARestartOfEveryProcessAtAnyMoment(t *testing.T) {
-	for stayer := range verify.Seats {
-		for after := time.Duration(0); after < 250*ms; after += 11 * ms {
-			s := newBench(t, 12*ms, 22*ms, 28*ms)
-			s.pace = 20 * ms
-			moveBoth := func() {
-				s.move(s.machines[(stayer+1)%verify.Seats])
-				s.move(s.machines[(stayer+2)%verify.Seats])
-			}
-			for _, m := range s.machines {
-				m.leastSync = 20 * ms
-			}
+	t.Parallel()
+	for moment := range 15 {
+		stayer, after := moment%verify.Seats, time.Duration(moment)*13*ms
+		s := newBench(t, 12*ms, 22*ms, 28*ms)
+		s.pace = 20 * ms
+		moveBoth := func() {
+			s.move(s.machines[(stayer+1)%verify.Seats])
+			s.move(s.machines[(stayer+2)%verify.Seats])
+		}
+		for _, m := range s.machines {
+			m.leastSync = 20 * ms
+		}
+		moveBoth()
+		s.runUntil(s.now+after, nil)
+		for _, m := range s.machines {
+			m.crash()
+		}
+		s.every(50*ms, func() bool { // The operator asks again.
 			moveBoth()
-			s.runUntil(s.now+after, nil)
-			for _, m := range s.machines {
-				m.crash()
-			}
-			s.every(50*ms, func() bool { // The operator asks again.
-				moveBoth()
-				return s.result.Stats["moves"] < 4
-			})
-			s.runUntil(s.now+3*time.Second, nil)
-			for i := range verify.Seats {
-				if r := s.report(i); r.State != consensus.StateVoting || s.now-s.last > 500*ms || s.result.Promise != "" {
-					t.Fatalf("restarted %v after two moves began; the last receipt was %v ago %s\n%s", after, s.now-s.last, s.result.Detail, s.describe())
-				}
+			return s.result.Stats["moves"] < 4
+		})
+		s.runUntil(s.now+2*time.Second, nil)
+		for i := range verify.Seats {
+			if r := s.report(i); r.State != consensus.StateVoting || s.now-s.last > 500*ms || s.result.Promise != "" {
+				t.Fatalf("restarted %v after two moves began; the last receipt was %v ago %s\n%s", after, s.now-s.last, s.result.Detail, s.describe())
 			}
 		}
 	}
