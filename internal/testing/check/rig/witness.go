@@ -90,6 +90,7 @@ func (r *Rig) lacksWitnesses(ctx context.Context, refusal error, sightings map[*
 		return false
 	}
 	for n, seen := range sightings {
+		r.record.Tell("%s was last seen current %v before the end of the log, and harmed %d times since", n.Name, end.Sub(seen.at).Round(time.Millisecond), n.harms.Load()-seen.harms)
 		if seen.harms != n.harms.Load() || end.Sub(seen.at) > nearEnd {
 			continue
 		}
