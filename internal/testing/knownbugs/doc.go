@@ -1,6 +1,6 @@
-// Package knownbugs holds only tests that are expected to fail: one for each bug in the README's known issues.
+// Package knownbugs runs the tests that are expected to fail: those of the bugs in the README's known issues.
 //
-// open_test.go lists them. Each is a script in testdata, or a Go test behind the build tag knownbugs. Run them with
+// open_test.go lists them. Each is a script in testdata, or a Go test in its own package's knownbugs_test.go. Run them with
 //
 //	go test -tags knownbugs -v ./internal/testing/knownbugs
 //

@@ -53,7 +53,7 @@ func (b bug) try(t *testing.T, tally string) (verdict, []byte) {
 	}
 	said, _ := run(t, tally, "go", "test", "-tags", "knownbugs", "-count=1", "-v", "-run", "^"+b.test+"$", b.pkg)
 	ended := func(how string) bool { return bytes.Contains(said, []byte("--- "+how+": "+b.test+" ")) }
-	return judge(ended("FAIL"), ended("PASS")), said
+	return judge(ended("FAIL") && bytes.Contains(said, []byte(shows)), ended("PASS")), said
 }
 
 func judge(failed, passed bool) verdict {
