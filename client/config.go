@@ -33,6 +33,9 @@ type Config struct {
 	// Alone keeps reads from turning to the voters when Nodes lack old entries or refuse. It is for checking those nodes.
 	// Voters are still asked to confirm what a node cannot prove.
 	Alone bool
+	// Unconfirmed, if set, lets a read take a node's word for a result, a hidden entry or an unfinished upgrade when no voter confirms it.
+	// It is told of each such word, perhaps from several goroutines. Do not pay on one. Nil fails the read with [ErrUnavailable].
+	Unconfirmed func(word string)
 	// Dial opens every connection. Nil means plain TCP.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// MaxPending is the most commands that may wait for a receipt. Zero means 16,384.

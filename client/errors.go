@@ -57,6 +57,9 @@ func ended(ctx context.Context) error {
 
 // explain turns the error of a call to a node into one of this package's.
 func explain(ctx context.Context, address string, err error) error {
+	if ctx.Err() != nil && errors.Is(err, errOnlySaved) {
+		return fmt.Errorf("node %s: %w: %w", address, err, ended(ctx))
+	}
 	if ctx.Err() != nil {
 		return fmt.Errorf("%w: no answer from %s: %w", ErrUnavailable, address, ended(ctx))
 	}

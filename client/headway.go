@@ -15,6 +15,7 @@ type headway struct {
 	grew      time.Time // when the log first grew after that state came, or zero
 	owed      time.Time // since when an account has had an entry past that state, or zero
 	arrived   time.Time // at this node
+	left      int       // the nodes that it has left since one last moved on
 }
 
 func newHeadway() *headway { return &headway{certified: time.Now(), arrived: time.Now()} }
@@ -39,14 +40,18 @@ func (h *headway) note(b balanceAnswer) {
 // The voters' own entries prompt no state hash, so a log that merely grows without one is no failure.
 func (h *headway) judge(r *Reader) error {
 	over := func(since time.Time, limit time.Duration) bool { return !since.IsZero() && time.Since(since) > limit }
-	if over(h.certified, tailStandstill) || over(h.owed, tailStandstill) {
+	if !over(h.certified, tailCutOff) && !over(h.owed, tailHeldBack) {
+		h.left = 0
+	}
+	// The time may have passed in the caller's hands, so every node has its turn first.
+	if (over(h.certified, tailStandstill) || over(h.owed, tailStandstill)) && h.left >= len(r.candidates()) {
 		return errStandstill
 	}
 	cutOff := over(h.certified, tailCutOff) && over(h.arrived, tailCutOff)
 	heldBack := (over(h.grew, tailHeldBack) || over(h.owed, tailHeldBack)) && over(h.arrived, tailHeldBack)
 	if cutOff || heldBack {
 		r.favourite.Store((r.favourite.Load() + 1) % int32(len(r.candidates())))
-		h.arrived, h.grew = time.Now(), time.Time{}
+		h.arrived, h.grew, h.left = time.Now(), time.Time{}, h.left+1
 	}
 	return nil
 }

@@ -100,7 +100,7 @@ func (r *Reader) balance(ctx context.Context, account, least uint64, fresh Fresh
 			return a, err
 		}
 		if request.GetProvedIndex() > 0 && a.response.GetState().GetLayout() == nil || barrier && a.response.GetCertificate() == "" {
-			if err := r.learnSwitch(ctx, n, account); err != nil {
+			if err := r.learnSwitch(ctx, n, account, barrier); err != nil {
 				return balanceAnswer{}, err
 			}
 		}

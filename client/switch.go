@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"tally/internal/api/gen/tallyv1"
@@ -21,17 +22,25 @@ func (r *Reader) votersBarrier(ctx context.Context, n *node, fresh Freshness) (F
 
 // learnSwitch is for when a node has given no proof of an account. Nothing proves that a log has no switch, and a learner
 // could hide it, so only a voter's word behind a barrier excuses the node. That word is good for one read.
-func (r *Reader) learnSwitch(ctx context.Context, n *node, account uint64) error {
+func (r *Reader) learnSwitch(ctx context.Context, n *node, account uint64, barrier bool) error {
 	if r.trust.Switched() {
 		return nil
 	}
 	request := &tallyv1.GetBalanceRequest{Freshness: Freshness{Barrier: true}.message(), Account: &account, Prove: true, ProvedIndex: 1, Wait: true}
-	switched, err := askSeated(ctx, r, n, func(ctx context.Context, voter *node) (bool, error) {
+	asking, cancel := ctx, context.CancelFunc(func() {})
+	if !barrier {
+		asking, cancel = r.confirming(ctx)
+	}
+	defer cancel()
+	switched, err := askSeated(asking, r, n, func(ctx context.Context, voter *node) (bool, error) {
 		response, err := voter.ledger.GetBalance(ctx, request)
 		return response.GetState().GetLayout() != nil, err
 	})
 	if switched {
 		r.trust.sawSwitch.Store(true)
+	}
+	if !barrier && errors.Is(err, ErrUnavailable) && r.takesWord(ctx, n, "that balances cannot be proved yet") {
+		return nil
 	}
 	return err
 }

@@ -71,6 +71,28 @@ func confirmAbsence[T any](ctx context.Context, r *Reader, value T, word hearsay
 	return confirmed, err
 }
 
+// spareTime is how long a read waits for a confirmation that it can do without.
+const spareTime = 2 * time.Second
+
+// confirming is the context in which to ask for a confirmation.
+func (r *Reader) confirming(ctx context.Context) (context.Context, context.CancelFunc) {
+	if r.unconfirmed == nil {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, spareTime)
+}
+
+// takesWord reports whether a node's word may stand although no voter has confirmed it, and if so tells the caller.
+func (r *Reader) takesWord(ctx context.Context, n *node, what string) bool {
+	if r.unconfirmed == nil || ctx.Err() != nil || r.usable() != nil {
+		return false
+	}
+	r.unconfirmed(fmt.Sprintf("%s is the word of %s, which no voter has confirmed", what, n.address))
+	return true
+}
+
+var errOnlySaved = errors.New("is saved, but neither a state hash nor a voter confirms its result")
+
 // confirmResult holds the result that a node has given to a state hash or, while there is none, to a voter's word.
 func (r *Reader) confirmResult(ctx context.Context, n *node, record Record) error {
 	if record.State != nil || record.Entry.Kind != verify.KindCommand || r.seated(n) {
@@ -86,11 +108,14 @@ func (r *Reader) confirmResult(ctx context.Context, n *node, record Record) erro
 		},
 		func(ctx context.Context) (Found, error) { return r.awaitResultAt(ctx, n, index, false, func(error) {}) },
 	}
-	known, err := wait.Hedge(ctx, len(sources), readHedgeDelay, func(err error) bool { return err == nil },
+	asking, cancel := r.confirming(ctx)
+	defer cancel()
+	known, err := wait.Hedge(asking, len(sources), readHedgeDelay, func(err error) bool { return err == nil },
 		func(ctx context.Context, i int) (Found, error) { return sources[i](ctx) })
 	switch {
+	case err != nil && !errors.Is(err, ErrUnverified) && r.takesWord(ctx, n, fmt.Sprintf("the result of entry %d", index)):
 	case err != nil:
-		return fmt.Errorf("%w: entry %d is saved, but neither a state hash nor a voter confirms its result: %s", ErrUnavailable, index, err.Error())
+		return fmt.Errorf("%w: entry %d %w: %s", ErrUnavailable, index, errOnlySaved, err.Error())
 	case !bytes.Equal(known.Result, record.Result):
 		return unverified(fmt.Errorf("the result of entry %d is not the true one", index))
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -52,9 +53,17 @@ func (a *app) withClient(use func(*client.Client) error) error {
 }
 
 func (a *app) withReader(node string, use func(*client.Reader) error) error {
-	settings, err := a.clientConfig(node)
+	return a.withReaderFor(&readFlags{node: node}, use)
+}
+
+func (a *app) withReaderFor(f *readFlags, use func(*client.Reader) error) error {
+	settings, err := a.clientConfig(f.node)
 	if err != nil {
 		return err
+	}
+	if f.stale {
+		var once sync.Once
+		settings.Unconfirmed = func(word string) { once.Do(func() { fmt.Fprintln(a.stderr, "tally:", word) }) }
 	}
 	r, err := client.NewReader(settings)
 	if err != nil {
@@ -117,7 +126,7 @@ type readFunc func(context.Context, *client.Reader, client.Freshness) error
 
 // read runs one read within the timeout, and prints its answer.
 func (a *app) read(command *cobra.Command, f *readFlags, get readFunc) error {
-	return a.withReader(f.node, func(r *client.Reader) error {
+	return a.withReaderFor(f, func(r *client.Reader) error {
 		ctx, cancel := a.deadline(command.Context())
 		defer cancel()
 		err := get(ctx, r, f.freshness())

@@ -49,7 +49,7 @@ It is CSV, or JSON with --json or an --output that ends in .json. tally verify c
 			if err := checkStatementFlags(query, extension); err != nil {
 				return err
 			}
-			return a.withReader(f.node, func(r *client.Reader) error {
+			return a.withReaderFor(&f, func(r *client.Reader) error {
 				if err := a.checkNoDate(command.Context(), r, query.Since.Index); err != nil {
 					return err
 				}

@@ -1,0 +1,40 @@
+package client
+
+import (
+	"context"
+	"testing"
+	"time"
+)
+
+func TestLeavesASlowPathButNotASlowLine(t *testing.T) {
+	const commands, size = 2000, 1000
+	for _, wholeLine := range []bool{false, true} {
+		w := newWorld(t)
+		w.load(100, time.Second)
+		arrives := w.now.Add(8 * time.Second)
+		for seat, v := range w.voters {
+			if seat == near || wholeLine {
+				v.stalledUntil = arrives
+			}
+		}
+		for i := range 80 {
+			w.after(time.Duration(i)*100*ms, func() { w.router.receiving(w.router.routes[near], w.now) })
+		}
+		w.run(ms)
+		saved := 0
+		for range commands {
+			k := &call{ctx: context.Background(), done: func(Receipt, error) { saved++ }}
+			k.message.Data = make([]byte, size)
+			if err := w.router.submit(k, w.now); err != nil {
+				t.Fatal(err)
+			}
+		}
+		w.carryOut()
+		w.run(5 * time.Second)
+		if copies := w.router.hedged + w.router.resent; wholeLine && copies*size > maxRequest {
+			t.Errorf("%d copies were sent down a full line", copies)
+		} else if !wholeLine && saved < commands {
+			t.Errorf("%d of %d commands got past one slow path", saved, commands)
+		}
+	}
+}
