@@ -3,13 +3,16 @@
 package store
 
 import (
+	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"tally/internal/storage/disk"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/knownbugs"
+	"tally/verify"
 )
 
 func TestDamageToTheLastSyncedRecordsBeforeAPowerCutIsNoticed(t *testing.T) {
@@ -48,5 +51,38 @@ func TestALearnerKeepsTheLastGoodCopyOfAChangedObject(t *testing.T) {
 			knownbugs.Show(t, "its log starts at %d, and entry %d is nowhere: %v", learner.First(), index, err)
 			return
 		}
+	}
+}
+
+func TestAVoterRefusesTheFolderOfAnEarlierReleasesThinLearner(t *testing.T) {
+	h, e := &history{Log: logtest.New("thin")}, logtest.Entry(1)
+	e.Attachment = make([]byte, 1000)
+	_, block, err := verify.NewTrust(h.History()).Extend(h.Append(e.Thin()))
+	testkit.Must(t, err)
+	o := h.options(disk.NewMem())
+	o.Thin = true
+	s := open(t, o)
+	testkit.Must(t, errors.Join(s.Append(block, nil, nil), s.Close(), o.FS.Remove(filepath.Join(testDir, thinName)))) // Earlier releases left no such file.
+	o.Thin, o.Voter = false, true
+	if s, err = Open(o); err == nil {
+		knownbugs.Show(t, "a log that lacks an attachment opened for a voter")
+		testkit.Must(t, s.Close())
+	}
+}
+
+func TestAMendedLogOutlivesItsIndex(t *testing.T) {
+	h := newHistory(2700, 9)
+	fsys, s := h.stopped(t)
+	testkit.Must(t, fsys.Remove(s.log.name(s.log.length)))
+	o := h.options(fsys)
+	o.Fetch = h.fetch
+	s = open(t, o)
+	testkit.Must(t, errors.Join(s.mendFiles(), s.Close()))
+	index := filepath.Join(testDir, indexDir)
+	for _, file := range logtest.Must(fsys.List(index)) {
+		testkit.Must(t, fsys.Remove(filepath.Join(index, file.Name)))
+	}
+	if size := open(t, h.options(fsys)).Size(); size < h.Tree.Size() {
+		knownbugs.Show(t, "the log was cut from %d entries to %d", h.Tree.Size(), size)
 	}
 }
