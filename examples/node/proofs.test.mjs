@@ -2,7 +2,7 @@ import assert from 'node:assert/strict';
 import { readFileSync } from 'node:fs';
 import test from 'node:test';
 import { State, checkBalance, checkBarrier, checkTail } from './state.mjs';
-import { Trust, base64 } from './tally.mjs';
+import { Trust, base64, leafHash } from './tally.mjs';
 
 const vectors = JSON.parse(readFileSync(new URL('../../verify/testdata/proofs.json', import.meta.url)));
 const trust = new Trust(vectors.genesis);
@@ -38,4 +38,10 @@ test('refuses a number that only wraps around to the true one', () => {
     proof.line[field] = `${BigInt(proof.line[field]) + 2n ** 64n}`;
     assert.throws(() => state.checkLine(BigInt(index), proof), { name: 'Error' });
   }
+});
+
+test('refuses an id with text after it', () => {
+  const entry = { id: '01890a5d-ac96-774b-bcce-b302099a8057', kind: 1, submitter: 'alice', command: Buffer.of(1), attachment: Buffer.of() };
+  leafHash(entry);
+  for (const rest of ['x', '0', ' and more']) assert.throws(() => leafHash({ ...entry, id: entry.id + rest }), { name: 'Error' });
 });

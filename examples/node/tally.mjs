@@ -37,8 +37,9 @@ function reader(buffer) {
 
 export function leafHash({ id, kind, submitter, command, attachment }) {
   const name = Buffer.from(submitter);
-  const idBytes = Buffer.from(id.replaceAll('-', ''), 'hex');
-  require(idBytes.length === 16 && name.length <= 64 && command.length + attachment.length <= 2 ** 20, 'an invalid entry');
+  const digits = id.replaceAll('-', '');
+  const idBytes = Buffer.from(digits, 'hex'); // which stops at the first pair that is not hex
+  require(digits.length === 32 && idBytes.length === 16 && name.length <= 64 && command.length + attachment.length <= 2 ** 20, 'an invalid entry');
   return sha256([0, 1], idBytes, u8(kind), [name.length], name, bytes(command), u32(attachment.length), sha256(attachment));
 }
 
