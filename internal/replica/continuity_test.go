@@ -94,8 +94,12 @@ func TestNewVotersWithAnotherStateClaimNothing(t *testing.T) {
 		}
 		return newcomers[0].alarmed("state_mismatch") && newcomers[1].alarmed("state_mismatch")
 	})
-	if slices.ContainsFunc(w.log.Entries[first:], func(e verify.Entry) bool { return e.Kind == verify.KindStateHash }) {
-		t.Fatal("one of them logged a hash")
+	// On its way a newcomer may second the hash of the first checkpoint, where its state is still right.
+	right := w.log.Entries[slices.IndexFunc(w.log.Entries, func(e verify.Entry) bool { return e.Kind == verify.KindStateHash })]
+	if slices.ContainsFunc(w.log.Entries[first:], func(e verify.Entry) bool {
+		return e.Kind == verify.KindStateHash && !slices.Equal(e.Command, right.Command)
+	}) {
+		t.Fatal("one of them logged a hash of its own state")
 	}
 }
 

@@ -217,15 +217,18 @@ func TestARelaysClaimKeepsNoLearnerFromItsSnapshot(t *testing.T) {
 		}
 		return appendFrame(nil, m)
 	}))
-	late := make(chan *testNode, 1)
-	var claimed atomic.Bool
+	var late atomic.Pointer[testNode]
+	claims := func(sources []feed.Holder) bool {
+		return slices.ContainsFunc(sources, func(h feed.Holder) bool { return h.Oldest == 0 })
+	}
 	n := c.start(Config{Name: "late", Skip: func(_ context.Context, sources []feed.Holder) {
-		held := slices.ContainsFunc(sources, func(h feed.Holder) bool { return h.Oldest == 0 })
-		if claimed.Store(claimed.Load() || held); claimed.Load() && !held && len(late) > 0 {
-			c.check((<-late).Copy(snapshot))
+		if n := late.Load(); n != nil && !claims(sources) {
+			if heard, _ := n.learner.sources(); claims(heard) {
+				c.check(n.Copy(snapshot))
+			}
 		}
 	}})
-	late <- n
+	late.Store(n)
 	c.awaitSize(c.fill(10), n)
 }
 

@@ -8,6 +8,7 @@ import (
 	"tally/client"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
+	"tally/internal/testing/kit/testcluster"
 )
 
 // takeArchiveAway returns what puts it back.
@@ -52,19 +53,24 @@ func TestALearnerStaysStaleUntilASnapshotIsProvedToContinueItsLog(t *testing.T) 
 }
 
 func TestAVoterSaysWhenNobodyCanGiveItTheRecentIDs(t *testing.T) {
-	awaitsTheArchive(t, (*old).takePartsAway, "ids_missing")
+	a, mend := startWithoutTheArchive(t, (*old).takePartsAway)
+	a.AwaitOwnAlarm("ids_missing")
+	mend(func() { a.AwaitCleared("ids_missing") })
 }
 
 // Without the archive it cannot tell that the learner's snapshot is of this log, so it does not get as far as the ids.
 func TestAVoterSaysWhenALearnersSnapshotNeedsTheArchive(t *testing.T) {
-	awaitsTheArchive(t, (*old).takeArchiveAway, "feed_entries_gone")
+	a, mend := startWithoutTheArchive(t, (*old).takeArchiveAway)
+	a.AwaitOwnAlarm("feed_entries_gone")
+	mend(func() { a.AwaitCleared("feed_entries_gone") })
 }
 
-// awaitsTheArchive starts a wiped voter beside a pruned learner alone. It must raise the alarm until the archive is whole.
-func awaitsTheArchive(t *testing.T, takeAway func(*old, *testing.T) (putBack func()), alarm string) {
+// startWithoutTheArchive starts a wiped voter beside a pruned learner alone. Mend makes the archive whole, waits, and then starts the other voters.
+func startWithoutTheArchive(t *testing.T, takeAway func(*old, *testing.T) (putBack func())) (_ *testcluster.Node, mend func(await func())) {
 	c := startOld(t, 1)
 	a, learner := c.Voters[0], c.Learners[0]
 	c.Prune(1, learner)
+	c.Prune(learner.Status().GetVerifiedIndex(), learner) // Only a later snapshot is sure to name the archive.
 	for _, n := range c.Voters {
 		n.Stop()
 	}
@@ -72,11 +78,12 @@ func awaitsTheArchive(t *testing.T, takeAway func(*old, *testing.T) (putBack fun
 	a.Wipe()
 	a.LoseMark()
 	a.Start("--peer", learner.Address)
-	a.AwaitOwnAlarm(alarm)
-	putBack()
-	a.AwaitCleared(alarm)
-	for _, n := range c.Voters[1:] {
-		n.Start(c.retaining...)
+	return a, func(await func()) {
+		putBack()
+		await()
+		for _, n := range c.Voters[1:] {
+			n.Start(c.retaining...)
+		}
+		c.checkPayment(t, a)
 	}
-	c.checkPayment(t, a)
 }
