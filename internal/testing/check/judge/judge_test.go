@@ -233,6 +233,7 @@ var breaches = []struct {
 			}
 		}
 	}},
+	{"results", "an older ledger for good", func(s sample) { s.Ledger = s.facts().ledger.Version() + 1 }},
 	{"results", "a false overdraft", func(s sample) { s.Log[s.last(record.Submit, booked).Answer.Entry.Index].Result = []byte{1, 6} }},
 	{"results", "another result in a receipt", func(s sample) { s.last(record.Submit, booked).Answer.Entry.Result[9] ^= 1 }},
 	{"state hashes", "one witness twice", func(s sample) {

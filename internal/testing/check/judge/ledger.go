@@ -13,6 +13,7 @@ import (
 )
 
 func (f *facts) ledgerResults(v *Verdict) {
+	v.that(f.ledger.Version() >= f.Ledger, "the log ends under version %d of the ledger, and not %d", f.ledger.Version(), f.Ledger)
 	for i, e := range f.Log {
 		c, _ := spec.Decode(e.Command)
 		v.that(bytes.Equal(e.Result, f.outcomes[i].Result), "entry %d of %s has the result %x, and not %x: %+v", i, e.Submitter, e.Result, f.outcomes[i].Result, c)

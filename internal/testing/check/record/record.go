@@ -84,6 +84,7 @@ type Record struct {
 	Version   int
 	Seed      uint64
 	Retention bool
+	Ledger    uint64 // the version that must be in force at the end
 	Genesis   json.RawMessage
 	Calls     []*Call
 	Faults    map[string]int

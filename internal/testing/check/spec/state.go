@@ -35,6 +35,12 @@ type facts struct {
 	bounds  map[string]uint64
 }
 
+// NewestVersion is the ledger's in a new cluster, and after an upgrade.
+const NewestVersion = 3
+
+// Version is the one that the log has put in force.
+func (l *Ledger) Version() uint64 { return l.version }
+
 func (f *facts) bound(name string) uint64 {
 	if name == "references" {
 		return cmp.Or(f.bounds[name], 1<<24)
