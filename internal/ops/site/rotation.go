@@ -163,15 +163,19 @@ func straysOf(trust pki.Trust, records []pki.Issued, listing *tallyv1.ListHolder
 	for _, holder := range listing.GetHolders() {
 		roles, _ := pki.ParseRoles(holder.GetRoles()...)
 		for _, key := range holder.GetKeys() {
-			recorded := slices.ContainsFunc(records, func(issued pki.Issued) bool {
-				return issued.Name == holder.GetName() && issued.Serial == key.GetSerial() && (issued.Fingerprint == nil || bytes.Equal(issued.Fingerprint, key.GetFingerprint()))
-			})
-			if int(key.GetRoot()) == pki.RootOf(trust.Authorities[0]) && !recorded {
+			if int(key.GetRoot()) == pki.RootOf(trust.Authorities[0]) && !recorded(records, holder.GetName(), key) {
 				strays = append(strays, Stray{holder.GetName(), key.GetSerial(), roles.Has(pki.Node)})
 			}
 		}
 	}
 	return strays
+}
+
+// recorded reports whether a listed key is that of one of the records.
+func recorded(records []pki.Issued, name string, key *tallyv1.HolderKey) bool {
+	return slices.ContainsFunc(records, func(issued pki.Issued) bool {
+		return issued.Name == name && issued.Serial == key.GetSerial() && (issued.Fingerprint == nil || key.GetFingerprint() == nil || bytes.Equal(issued.Fingerprint, key.GetFingerprint()))
+	})
 }
 
 func (s *Site) awaitRenewed(ctx context.Context, cluster *operator.Operator, next pki.Trust, force bool) (listing *tallyv1.ListHoldersResponse, enrolled []string, err error) {
@@ -197,13 +201,21 @@ func (s *Site) awaitRenewed(ctx context.Context, cluster *operator.Operator, nex
 	return listing, enrolled, err
 }
 
-// progress returns the names whose keys the log lists, and the nodes that still need a CA that is to be retired.
+// progress returns the names whose newest key from this folder the log lists, and the nodes that still need a CA that is to be retired.
 func (s *Site) progress(listing *tallyv1.ListHoldersResponse) (enrolled, behind []string) {
+	latest := s.authority.Latest()
 	for _, holder := range listing.GetHolders() {
 		roles, _ := pki.ParseRoles(holder.GetRoles()...)
 		renewed := !s.authority.NeedsOldRoot(holder.GetName())
 		if holder.GetState() == "enrolled" {
-			enrolled, renewed = append(enrolled, holder.GetName()), holder.GetGeneration() == listing.GetGeneration()
+			keys := holder.GetKeys()
+			if len(keys) == 0 { // a voter of the second release describes only the last
+				keys = []*tallyv1.HolderKey{{Serial: holder.GetSerial()}}
+			}
+			if slices.ContainsFunc(keys, func(key *tallyv1.HolderKey) bool { return recorded(latest, holder.GetName(), key) }) {
+				enrolled, renewed = append(enrolled, holder.GetName()), true
+			}
+			renewed = renewed && holder.GetGeneration() == listing.GetGeneration()
 		}
 		if roles.Has(pki.Node) && !renewed {
 			behind = append(behind, holder.GetName())

@@ -1,0 +1,18 @@
+package enrolment_test
+
+import (
+	"testing"
+
+	"tally/internal/net/pki"
+)
+
+func TestARotationWaitsForTheNewKeyOfANameThatOnceEnrolled(t *testing.T) {
+	c := start(t)
+	c.JoinUser("alice", pki.Client)
+	alice := c.issue("alice", "--same-holder")
+	c.atBank("rotate-ca", "begin")
+	c.failsAtBank(exitFailed, "rotate-ca finish --force", "only from the old CA", "alice")
+	c.MustRun("credentials", "refresh", "--connection", alice)
+	c.atBank("rotate-ca", "finish")
+	c.MustRun("--connection", alice, "submit", "still here")
+}
