@@ -83,3 +83,11 @@ func (r Revocations) CoversName(name string, start time.Time) bool {
 func (r Revocations) StartFor(name string, now time.Time) time.Time {
 	return time.Unix(max(now.Unix(), r[nameSerial(name)]+1), 0).Add(-backdate)
 }
+
+// CheckNotOwn refuses an admin's revocation of its own name or serial number, since it could be the last admin.
+func CheckNotOwn(nameOrSerial string, own *x509.Certificate) error {
+	if own != nil && (nameOrSerial == own.Subject.CommonName || nameOrSerial == Serial(own)) {
+		return fmt.Errorf("%s cannot revoke itself; have another admin do it, whom you can invite or issue with --role admin", nameOrSerial)
+	}
+	return nil
+}

@@ -16,3 +16,14 @@ func TestARotationWaitsForTheNewKeyOfANameThatOnceEnrolled(t *testing.T) {
 	c.atBank("rotate-ca", "finish")
 	c.MustRun("--connection", alice, "submit", "still here")
 }
+
+func TestTheOnlyAdminIsNotRevokedByWayOfTheFolder(t *testing.T) {
+	c := start(t)
+	c.failsAtBank(exitFailed, "revoke admin", "cannot revoke itself")
+	c.issue("alice")
+	c.MustRun("submit", "after the refusal")
+
+	c.atBank("revoke", "admin", "--connection", "nowhere")
+	c.failsAtBank(exitFailed, "publish", "cannot revoke itself")
+	c.MustRun("submit", "after the second")
+}

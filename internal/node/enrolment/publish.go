@@ -27,6 +27,9 @@ func (s *Service) Publish(ctx context.Context, m *tallyv1.PublishRequest) (*tall
 		if err != nil {
 			return connect.NewError(connect.CodeFailedPrecondition, err.Error())
 		}
+		if own := pki.CertificateFrom(ctx); own != nil && pki.Revocations(m.GetRevoked()).Covers(own) {
+			return connect.Errorf(connect.CodeFailedPrecondition, "the folder revokes %s, who cannot revoke itself; have another admin publish it, whom you can issue with --role admin", asker)
+		}
 		s.Logger.Info("asked to log the operator's CAs and revocations", "by", asker)
 		err = s.change(ctx, asker, func(facts *state.Facts) ([]verify.Change, error) { return publishedHolders(facts, m) })
 		if err == nil {

@@ -57,6 +57,15 @@ func revokeInLog(ctx context.Context, cluster *operator.Operator, nameOrSerial s
 // revokeInFolder asks the log too, which knows the certificates that the folder does not, and a misspelt name.
 func (a *app) revokeInFolder(ctx context.Context, s *site.Site, dir string, args []string) error {
 	target := args[0]
+	// Once the folder holds a revocation, nothing takes it back. Why the log cannot be asked shows below.
+	var own error
+	_ = a.asFoldersAdmin(ctx, s, dir, func(_ context.Context, c connection, _ *operator.Operator) error {
+		own = pki.CheckNotOwn(target, c.Credentials.Certificate())
+		return nil
+	})
+	if own != nil {
+		return own
+	}
 	revoked, unrecorded := s.Revoke(target)
 	if unrecorded != nil && !errors.Is(unrecorded, pki.ErrNoRecord) {
 		return unrecorded
