@@ -1,6 +1,7 @@
 package enrolment_test
 
 import (
+	"path/filepath"
 	"testing"
 
 	"tally/internal/net/pki"
@@ -26,4 +27,21 @@ func TestTheOnlyAdminIsNotRevokedByWayOfTheFolder(t *testing.T) {
 	c.atBank("revoke", "admin", "--connection", "nowhere")
 	c.failsAtBank(exitFailed, "publish", "cannot revoke itself")
 	c.MustRun("submit", "after the second")
+}
+
+func TestAnEnrolledHolderKeepsANameThatTheFolderIssuedForOtherRoles(t *testing.T) {
+	c := start(t)
+	alice := c.JoinUser("alice", pki.Client)
+	c.atBank("issue", "alice", "--role", "monitor", "--connection", "nowhere")
+	monitor := c.copyOf(filepath.Join(c.bank, "users", "alice"))
+	serial := pki.Serial(certificateIn(monitor))
+	c.failsAtBank(exitFailed, "publish", "another holder", serial)
+	c.atBank("rotate-ca", "begin")
+	if out := c.Run("credentials", "refresh", "--connection", monitor); out.Code == 0 {
+		t.Error("the monitor has taken the name")
+	}
+	c.atBank("revoke", serial)
+	c.atBank("publish")
+	c.atBank("rotate-ca", "finish")
+	c.MustRun("--connection", alice, "submit", "still here")
 }

@@ -149,8 +149,11 @@ func (s *Service) standing(row verify.Fact, old *x509.Certificate) (holder enrol
 	if err != nil {
 		return holder, 0, denied("%v", err)
 	}
-	// The root's word replaces a row of other roles.
+	// The root's word replaces a row of other roles, unless that would lock out its holder.
 	if !slices.Equal(holder.Roles, id.Roles.Names()) {
+		if describe(row.Key, holder, s.credentials.Trust().Revoked).GetState() == "enrolled" {
+			return holder, 0, denied("another holder has enrolled as %s, with other roles; revoke the serial number of one of the two", row.Key)
+		}
 		holder = enrol.Holder{Roles: id.Roles.Names(), Start: holder.NewestStart().Unix()}
 	}
 	holder.Hosts = pki.HostsOf(old)

@@ -84,7 +84,13 @@ func (a *app) publishCommand() *cobra.Command {
 		Example: "  tally credentials publish --dir bank",
 		Args:    cobra.NoArgs,
 		RunE: withSite(func(ctx context.Context, s *site.Site, dir string, _ []string) error {
-			if err := a.online(ctx, s, dir, s.Publish); err != nil {
+			err := a.online(ctx, s, dir, func(ctx context.Context, cluster *operator.Operator) error {
+				if err := s.Publish(ctx, cluster); err != nil {
+					return err
+				}
+				return s.CheckNames(ctx, cluster)
+			})
+			if err != nil {
 				return err
 			}
 			return a.print(map[string]any{"logged": true}, func(w io.Writer) { fmt.Fprintln(w, "The log holds the folder's CAs and revocations.") })

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"slices"
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/net/pki"
@@ -57,6 +58,24 @@ func Holders(ctx context.Context, cluster *operator.Operator) (listing *tallyv1.
 		return err
 	})
 	return listing, err
+}
+
+// CheckNames fails if the folder has issued a name that the log gives to a holder of other roles, as it can while the log is stopped.
+func (s *Site) CheckNames(ctx context.Context, cluster *operator.Operator) error {
+	listing, err := Holders(ctx, cluster)
+	roles := map[string][]string{}
+	for _, holder := range listing.GetHolders() {
+		if holder.GetState() == "enrolled" || holder.GetState() == "invited" {
+			roles[holder.GetName()] = holder.GetRoles()
+		}
+	}
+	for _, issued := range s.authority.Latest() {
+		if logged, taken := roles[issued.Name]; taken && !slices.Equal(logged, issued.Roles) {
+			err = errors.Join(err, fmt.Errorf("the folder is published, but it has issued %s, which is the name of another holder (%s); "+
+				"issue another name, and run: tally credentials revoke %s --dir %s", issued.Name, listOf(logged), issued.Serial, s.dir))
+		}
+	}
+	return err
 }
 
 // currentTrust returns the folder's, unless the log has later issuing CAs.
