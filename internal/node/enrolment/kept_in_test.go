@@ -45,3 +45,16 @@ func TestAnEnrolledHolderKeepsANameThatTheFolderIssuedForOtherRoles(t *testing.T
 	c.atBank("rotate-ca", "finish")
 	c.MustRun("--connection", alice, "submit", "still here")
 }
+
+func TestARotationFromAnOldCopyOfTheFolderWaitsForThoseIssuedSince(t *testing.T) {
+	c := start(t)
+	old := cluster{c.Cluster, t, c.copyOf(c.bank)}
+	c.issue("alice")
+	c.issue("bob")
+	old.atBank("rotate-ca", "begin")
+	old.failsAtBank(exitFailed, "rotate-ca finish --force", "no record", "alice, bob")
+	alice := old.issue("alice", "--same-holder")
+	old.atBank("revoke", "bob")
+	old.atBank("rotate-ca", "finish")
+	c.MustRun("--connection", alice, "submit", "still here")
+}

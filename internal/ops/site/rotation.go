@@ -125,7 +125,7 @@ func (s *Site) FinishOnline(ctx context.Context, cluster *operator.Operator, for
 		}
 	}
 	if len(trust.Authorities) > 1 {
-		if err := s.authority.CheckFinish(enrolled...); err != nil {
+		if err := errors.Join(s.authority.CheckFinish(enrolled...), s.checkRecords(trust, listing)); err != nil {
 			return nil, err
 		}
 		s.absorb(strays)
@@ -147,6 +147,29 @@ func (s *Site) FinishOnline(ctx context.Context, cluster *operator.Operator, for
 		return append(strays, late...), errors.Join(s.spreadCA(s.authority.Save()), s.Publish(ctx, cluster))
 	}
 	return strays, err
+}
+
+// checkRecords refuses while the log knows of a certificate that another copy of the folder issued, and that has not renewed online.
+func (s *Site) checkRecords(trust pki.Trust, listing *tallyv1.ListHoldersResponse) error {
+	var unknown []string
+	records := s.authority.Issued()
+	for _, holder := range listing.GetHolders() {
+		name, start := holder.GetName(), time.UnixMilli(holder.GetStartMs())
+		switch {
+		case holder.GetStartMs() == 0 && holder.GetState() != "folder":
+		case slices.ContainsFunc(records, func(issued pki.Issued) bool {
+			return issued.Name == name && (issued.Start.IsZero() || !issued.Start.Before(start))
+		}):
+		case s.authority.EverIssued(name) && !start.After(trust.Authorities[0].NotBefore): // its record went with an earlier root
+		default:
+			unknown = append(unknown, name)
+		}
+	}
+	if len(unknown) > 0 {
+		return fmt.Errorf("this folder has no record of the newest credentials of %s, who would be locked out; "+
+			"use its newest copy, or revoke each, or give each a new one here: renew, or issue with --same-holder", listOf(unknown))
+	}
+	return nil
 }
 
 func (s *Site) absorb(strays []Stray) {

@@ -566,7 +566,7 @@ type Holder struct {
 	// Of the issuing CA of its newest certificate.
 	Generation uint32 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
 	Serial     string `protobuf:"bytes,7,opt,name=serial,proto3" json:"serial,omitempty"`
-	// In a PublishRequest, the start of its newest certificate.
+	// The start of its newest certificate from the operator's folder. In a listing it is zero once a key as new is listed.
 	StartMs int64 `protobuf:"varint,8,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
 	// Every listed key that is not revoked, oldest first. The fields above describe the last.
 	Keys          []*HolderKey `protobuf:"bytes,9,rep,name=keys,proto3" json:"keys,omitempty"`
