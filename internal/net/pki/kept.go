@@ -3,6 +3,7 @@ package pki
 import (
 	"bytes"
 	"crypto"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
 	"encoding/pem"
@@ -97,7 +98,24 @@ func (c *Credentials) Keep() error {
 		}
 		c.keptDigest = kept.Digest
 	}
-	return c.updateCAFile()
+	return errors.Join(c.updateCAFile(), c.writeRenewal())
+}
+
+func (c *Credentials) writeRenewal() error {
+	if m, _ := c.fresh(); !m.unwritten {
+		return nil
+	}
+	_ = c.Reload() // the operator may have replaced the file a moment ago
+	m, _ := c.fresh()
+	if onDisk, err := readPEM(c.credentialPath); err != nil || !bytes.Equal(onDisk, m.credentialPEM) || !m.unwritten {
+		return nil // a file that is not in force has its own problem in Status
+	}
+	err := WriteCredential(c.credentialPath, m.certificate.Leaf, m.certificate.PrivateKey)
+	_ = c.Reload()
+	if err != nil {
+		return fmt.Errorf("keeping the renewed certificate for the next start: %w", err)
+	}
+	return nil
 }
 
 func (c *Credentials) besideCA() string { return filepath.Join(filepath.Dir(c.caPath), KeptFile) }
@@ -169,7 +187,8 @@ func (c *Credentials) Sign(purpose string, message []byte) (*x509.Certificate, [
 	return own.Leaf, signature, err
 }
 
-// Install replaces the holder's certificate by a renewal of it.
+// Install replaces the holder's certificate by a renewal of it. The log counts the holder as renewed by then,
+// so one that cannot be written is in force all the same, and Keep tries again.
 func (c *Credentials) Install(renewed *x509.Certificate) error {
 	c.writing.Lock()
 	defer c.writing.Unlock()
@@ -182,7 +201,14 @@ func (c *Credentials) Install(renewed *x509.Certificate) error {
 		return err
 	}
 	err := WriteCredential(c.credentialPath, renewed, m.certificate.PrivateKey)
-	_ = c.Reload()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err != nil && bytes.Equal(c.current.credentialPEM, m.credentialPEM) {
+		next := *c.current
+		next.certificate, next.unwritten = &tls.Certificate{Certificate: [][]byte{renewed.Raw}, PrivateKey: m.certificate.PrivateKey, Leaf: renewed}, true
+		c.current = &next
+	}
+	c.reload()
 	return err
 }
 

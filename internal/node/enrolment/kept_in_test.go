@@ -1,10 +1,15 @@
 package enrolment_test
 
 import (
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"tally/client"
 	"tally/internal/net/pki"
+	"tally/internal/node/config"
+	testkit "tally/internal/testing/kit"
 )
 
 func TestARotationWaitsForTheNewKeyOfANameThatOnceEnrolled(t *testing.T) {
@@ -57,4 +62,31 @@ func TestARotationFromAnOldCopyOfTheFolderWaitsForThoseIssuedSince(t *testing.T)
 	old.atBank("revoke", "bob")
 	old.atBank("rotate-ca", "finish")
 	c.MustRun("--connection", alice, "submit", "still here")
+}
+
+// freeze keeps even the superuser from replacing a folder's files: each is a link to a name that leaves no room for a temporary one.
+func (c cluster) freeze(folder string) {
+	for _, file := range []string{config.CredentialFile, pki.CAFile, pki.KeptFile} {
+		path := filepath.Join(folder, file)
+		long := path + strings.Repeat("x", 250-len(file))
+		if err := os.Rename(path, long); !os.IsNotExist(err) {
+			testkit.Must(c.t, err)
+		}
+		testkit.Must(c.t, os.Symlink(long, path))
+	}
+}
+
+func TestAUserWithAReadOnlyFolderGetsThroughARotation(t *testing.T) {
+	c := start(t)
+	alice := c.issue("alice")
+	c.freeze(alice)
+	c.atBank("rotate-ca", "begin")
+	c.MustFail(exitUnavailable, []string{"credentials", "refresh", "--connection", alice}, "for the next start")
+	c.atBank("rotate-ca", "finish")
+	c.MustRun("--connection", alice, "submit", "by the command")
+	_, err := c.clientOf(alice).Submit(c.Context(), client.NewCommand([]byte("by the client"), nil))
+	testkit.Must(t, err)
+	if c.generation(alice) != 0 {
+		t.Error("the folder was written")
+	}
 }
