@@ -1,6 +1,7 @@
 package enrolment_test
 
 import (
+	"crypto/x509"
 	"os"
 	"path/filepath"
 	"strings"
@@ -89,4 +90,12 @@ func TestAUserWithAReadOnlyFolderGetsThroughARotation(t *testing.T) {
 	if c.generation(alice) != 0 {
 		t.Error("the folder was written")
 	}
+}
+
+func TestARenewalMendsACertificateThatStartsInTheFuture(t *testing.T) {
+	c := start(t)
+	c.redate(c.issue("alice"), func(certificate *x509.Certificate) { certificate.NotBefore = certificate.NotBefore.AddDate(0, 0, 30) })
+	c.failsAtBank(exitFailed, "renew alice --connection nowhere", "in the future")
+	c.atBank("renew", "alice")
+	c.MustRun("--connection", c.copyOf(filepath.Join(c.bank, "users", "alice")), "submit", "today")
 }

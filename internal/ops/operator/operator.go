@@ -45,6 +45,7 @@ type Operator struct {
 	learners []string
 	enrolled []string // more learners, for a roll call
 	seats    *atomic.Pointer[tallyv1.Membership]
+	lead     *atomic.Int64           // see ClockLead
 	served   *atomic.Pointer[string] // the voter that last did what it was asked
 }
 
@@ -56,7 +57,7 @@ func New(via *transport.Transport, genesis verify.Genesis, voters, learners []st
 	}
 	return &Operator{
 		genesis: genesis, http: via.HTTPClient(), voters: voters, learners: learners,
-		seats: new(atomic.Pointer[tallyv1.Membership]), served: new(atomic.Pointer[string]),
+		seats: new(atomic.Pointer[tallyv1.Membership]), lead: new(atomic.Int64), served: new(atomic.Pointer[string]),
 	}
 }
 

@@ -40,6 +40,7 @@ func (s *Site) Publish(ctx context.Context, cluster *operator.Operator) error {
 		response, err = voter.Publish(ctx, request)
 		return err
 	})
+	s.lead = cluster.ClockLead()
 	s.informed = err == nil || errors.Is(err, operator.ErrCannotLog)
 	if !s.informed {
 		return err

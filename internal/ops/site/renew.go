@@ -60,7 +60,14 @@ func (s *Site) renewalOf(issued pki.Issued, lifetime time.Duration) (pki.Request
 		}
 		request.Start = time.Time{}
 	}
-	return request, err
+	// A clock that was ahead has dated it, and a renewal from that start would be of no use yet.
+	if request.Start.After(time.Now()) {
+		if !s.informed {
+			return request, fmt.Errorf("the certificate of %s starts in the future; check this host's clock, and try again once the log can be asked", issued.Name)
+		}
+		request.Start = time.Time{}
+	}
+	return request, cmp.Or(err, s.checkClock())
 }
 
 // Locate has the renewal of a node's certificate name the host of an address too.

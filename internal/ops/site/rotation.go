@@ -18,7 +18,12 @@ import (
 )
 
 // BeginRotation makes a new authority key and has every folder trust both.
-func (s *Site) BeginRotation() error { return s.spreadCA(s.authority.BeginRotation()) }
+func (s *Site) BeginRotation() error {
+	if err := s.checkClock(); err != nil {
+		return err
+	}
+	return s.spreadCA(s.authority.BeginRotation())
+}
 
 // CheckFinish refuses while the folder's records show a holder who needs the old key.
 func (s *Site) CheckFinish() error { return s.authority.CheckFinish() }

@@ -12,6 +12,7 @@ package site
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -30,6 +31,7 @@ type Site struct {
 	dir       string
 	authority *pki.Authority
 	informed  bool              // the log has just said whom it has revoked
+	lead      time.Duration     // of this host's clock over the voters', if they were asked
 	located   map[string]string // nodes' present addresses, by the log or the operator
 	seated    []string          // the addresses that the log lists
 }
@@ -108,9 +110,17 @@ func (h Holder) check() error {
 	return config.CheckHolder(h.Identity, h.Address)
 }
 
+// checkClock refuses to date a certificate so late that the voters would not take it yet. Its name's revocations would reach as far.
+func (s *Site) checkClock() error {
+	if now := time.Now(); now.Add(s.lead).After(pki.IssuedAt(now)) {
+		return fmt.Errorf("this host's clock is %s ahead of the voters'; set the one that is wrong", s.lead.Round(time.Minute))
+	}
+	return nil
+}
+
 // CheckIssue refuses a name that is in use, since it owns accounts and seats.
 func (s *Site) CheckIssue(h Holder) error {
-	if err := h.check(); err != nil {
+	if err := cmp.Or(h.check(), s.checkClock()); err != nil {
 		return err
 	}
 	if slices.ContainsFunc(s.authority.Latest(), func(issued pki.Issued) bool { return issued.Name == h.Name }) {

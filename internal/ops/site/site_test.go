@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tally/internal/net/pki"
 	"tally/internal/node/config"
@@ -92,5 +93,19 @@ func TestRevokingAVoterKeepsTheAddressOfItsSuccessorOnTheSameHost(t *testing.T) 
 	settings, err := config.ReadConnection(UserDir(s.dir, Admin))
 	if err != nil || !slices.Contains(settings.Voters, "h:2") {
 		t.Errorf("got %v, %v", settings.Voters, err)
+	}
+}
+
+func TestNothingIsSignedByAClockOverADayAheadOfTheVoters(t *testing.T) {
+	s := newSite(t)
+	for _, hours := range []time.Duration{25, 23} {
+		s.lead = hours * time.Hour
+		_, issueErr := s.Issue(Holder{Identity: pki.Identity{Name: "alice", Roles: pki.Client}})
+		_, renewErr := s.Renew(0, "treasury")
+		for _, err := range []error{issueErr, renewErr, s.BeginRotation()} {
+			if (err != nil) != (hours > 24) {
+				t.Errorf("%s ahead: %v", s.lead, err)
+			}
+		}
 	}
 }
