@@ -51,8 +51,9 @@ func (j *Job) sendRest(ctx context.Context, token string, places []int, s *Summa
 	}
 	commands, before := digest(file.lines), s.Done
 	rest := Job{
-		Client: j.Client, File: file, Again: j.Waived(), Retry: j.Retry, Patience: j.Patience,
-		New:      true, // The run was let begin on all that was sent before the switch.
+		Client: j.Client, File: file, Again: j.Waived(), Patience: j.Patience,
+		Retry:    j.Retry,
+		New:      j.New, // Other files may have paid these lines since the run began, and be forgotten.
 		Report:   func(done, _ int) { j.report(before + done) },
 		commands: sha256.Sum256(fmt.Appendf(nil, "tally bulk rest\n%s\n%v\n%v", token, j.commands, commands)),
 		without:  fmt.Sprintf("put the others of the lines that are left (%v) in a new file", j.File.linesAt(places)),
@@ -61,6 +62,8 @@ func (j *Job) sendRest(ctx context.Context, token string, places []int, s *Summa
 	err := rest.sendCounted(ctx, &its)
 	if errors.Is(err, ErrSentBefore) && s.RefusedCount > 0 && its.RefusedCount == 0 {
 		err = j.sentByIDs(s)
+	} else if errors.Is(err, ErrUnseen) && !its.Started {
+		err = fmt.Errorf("%w. This concerns only the lines that are left (%v): look whether another file has paid one since this file was begun", err, j.File.linesAt(places))
 	}
 	s.Done, s.Earlier, s.Booked, s.BookedBefore = s.Done+its.Done, s.Earlier+its.Earlier, s.Booked+its.Booked, s.BookedBefore+its.BookedBefore
 	s.Refused, s.RefusedCount, s.Overlaps = append(s.Refused, its.Refused...), s.RefusedCount+its.RefusedCount, append(s.Overlaps, its.Overlaps...)

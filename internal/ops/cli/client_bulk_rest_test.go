@@ -77,7 +77,7 @@ func TestAFileThatWasInterruptedBeforeTheSwitchIsFinishedUnderTheLedgersCount(t 
 	s.MustFail(4, []string{"bulk", a.path}, "transfer 2 from 1 to 2", "the lines that are left (2, 4 to 6)")
 	s.wantBalance(2, 1+2+3+101+103+1001+1003)
 
-	s.want(0, "6 of 6 commands are done, 2 of them by an earlier run: 6 booked, 0 booked before", "bulk", b.path)
+	s.want(0, "6 of 6 commands are done, 2 of them by an earlier run: 6 booked, 0 booked before", "bulk", b.path, "--new")
 	s.want(4, "6 of them by an earlier run: 6 booked", "bulk", b.path)
 	s.want(4, "overlaps", "bulk", s.write("of b", b.lines[1]), "--new")
 	s.want(4, "overlaps", "bulk", s.write("of b", b.lines[5]), "--new")
@@ -90,6 +90,19 @@ func TestAFileThatWasInterruptedBeforeTheSwitchIsFinishedUnderTheLedgersCount(t 
 	s.want(0, "6 booked", "bulk", again.path, "--again")
 	s.want(4, "was submitted before", "bulk", again.path, "--again")
 	s.wantBalance(2, 6+621+6021)
+}
+
+func TestTheRestOfAFileIsNotPaidUnaskedOnceLinesAreForgotten(t *testing.T) {
+	s := startUnswitched(t)
+	s.MustRun("open", "1", "--issuing")
+	s.MustRun("open", "2")
+	f := s.interruptedByIDs("pay", 1, "T")
+	s.MustRun("upgrade", "finish")
+	s.MustRun("bounds", "references=64")
+	s.want(0, "1 booked", "bulk", s.write("part", f.lines[1]), "--new")
+	s.forgetLines(1)
+	s.MustFail(4, []string{"bulk", f.path}, "could overlap", "the lines that are left (2, 4 to 6)")
+	s.wantBalance(2, 1+2+3)
 }
 
 func TestARunByIDsNoticesTheSwitch(t *testing.T) {
@@ -119,7 +132,7 @@ func TestLinesThatWereSavedUnderIDsNowExpiredAreNotSentAgain(t *testing.T) {
 	s.MustRun("open", "2")
 	f := s.interruptedByIDs("pay", 1, "T")
 	s.awaitIDsForgotten()
-	s.want(0, "2 of them by an earlier run: 6 booked", "bulk", f.path)
+	s.want(0, "2 of them by an earlier run: 6 booked", "bulk", f.path, "--new")
 	s.want(4, "6 of them by an earlier run", "bulk", f.path)
 	s.want(4, "overlaps", "bulk", s.write("part", f.lines[1]), "--new")
 	s.wantBalance(2, 21)
