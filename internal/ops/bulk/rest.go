@@ -52,15 +52,15 @@ func (j *Job) sendRest(ctx context.Context, token string, places []int, s *Summa
 	commands, before := digest(file.lines), s.Done
 	rest := Job{
 		Client: j.Client, File: file, Again: j.Waived(), Patience: j.Patience,
-		Retry:    j.Retry,
-		New:      j.New, // Other files may have paid these lines since the run began, and be forgotten.
+		Retry:    j.Retry && s.RefusedCount == 0, // It would leave out the lines that were refused under their ids.
+		New:      j.New,                          // Other files may have paid these lines since the run began, and be forgotten.
 		Report:   func(done, _ int) { j.report(before + done) },
 		commands: sha256.Sum256(fmt.Appendf(nil, "tally bulk rest\n%s\n%v\n%v", token, j.commands, commands)),
 		without:  fmt.Sprintf("put the others of the lines that are left (%v) in a new file", j.File.linesAt(places)),
 	}
 	var its Summary
 	err := rest.sendCounted(ctx, &its)
-	if errors.Is(err, ErrSentBefore) && s.RefusedCount > 0 && its.RefusedCount == 0 {
+	if errors.Is(err, ErrSentBefore) && s.RefusedCount > 0 {
 		err = j.sentByIDs(s)
 	} else if errors.Is(err, ErrUnseen) && !its.Started {
 		err = fmt.Errorf("%w. This concerns only the lines that are left (%v): look whether another file has paid one since this file was begun", err, j.File.linesAt(places))

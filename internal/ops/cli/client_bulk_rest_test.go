@@ -105,6 +105,20 @@ func TestTheRestOfAFileIsNotPaidUnaskedOnceLinesAreForgotten(t *testing.T) {
 	s.wantBalance(2, 1+2+3)
 }
 
+func TestNoRetryIsAdvisedOrMadeThatLeavesOutRefusalsFromBeforeTheSwitch(t *testing.T) {
+	s := startUnswitched(t)
+	s.MustRun("open", "1", "--issuing")
+	f := s.interruptedByIDs("pay", 1, "T") // Account 2 is not open, so every line is refused.
+	s.MustRun("upgrade", "finish")
+	s.want(4, "6 refused", "bulk", f.path, "--new")
+	s.MustRun("open", "2")
+	s.want(4, "put them in a new file", "bulk", f.path, "--new")
+	s.want(4, "put them in a new file", "bulk", f.path, "--new", "--skip-paid")
+	s.wantBalance(2, 0)
+	s.want(0, "6 booked", "bulk", s.write("refused", strings.Join(f.lines[1:], "")+f.lines[0]), "--new")
+	s.wantBalance(2, 21)
+}
+
 func TestARunByIDsNoticesTheSwitch(t *testing.T) {
 	s := startUnswitched(t)
 	s.MustRun("open", "1", "--issuing")
