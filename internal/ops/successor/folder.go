@@ -70,13 +70,18 @@ func (w *folder) issued(name string) (ever, valid bool) {
 	return ever, valid
 }
 
+func (w *folder) revoked(name string) bool {
+	ever, valid := w.issued(name)
+	return ever && !valid
+}
+
 func (w *folder) checkNames(source string) error {
 	for _, v := range w.request.Voters {
 		if ever, _ := w.issued(v.Name); ever && !slices.Contains(w.record.Voters, v) {
 			return fmt.Errorf("the name %s has been used; a new voter needs a new one", v.Name)
 		}
 	}
-	if ever, valid := w.issued(source); ever && !valid {
+	if w.revoked(source) {
 		return fmt.Errorf("%s has the longest log, but it is revoked, so no voter could copy that; restore a backup of it into a survivor, and fence that again", source)
 	}
 	return nil

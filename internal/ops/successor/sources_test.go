@@ -11,6 +11,7 @@ import (
 
 	"tally/client"
 	"tally/internal/node/config"
+	"tally/internal/ops/site"
 	"tally/internal/ops/successor"
 	"tally/internal/storage/carried"
 	"tally/internal/storage/disk"
@@ -145,6 +146,26 @@ func TestASuccessorStartsThoughTheLongestLogIsAtALearnerThatFeedsNoVoter(t *test
 			d.begin(d.Voters[:1], voters...)
 			d.mustKeep(payment, kept.Index, 5, a, voters[0])
 		})
+	}
+}
+
+func TestARevokedVoterIsNotPreferredToALearnerWithALongerLog(t *testing.T) {
+	t.Parallel()
+	d := newDrill(t, testcluster.Options{Learners: 1})
+	a, learner := d.Voters[0], d.Learners[0]
+	a.Stop()
+	d.submit(pay(5), learner)
+	d.fenceAnew(learner)
+	d.Voters[1].Kill()
+	d.Voters[2].Kill()
+	d.fence(a)
+	folder := logtest.Must(site.Open(d.Dir))
+	if err := folder.RevokeLost(a.Name); err != nil {
+		t.Fatal(err)
+	}
+	folder.Close()
+	if f := d.mustFound(d.found(d.planVoters("d", "e")...)); f.Source != learner.Name {
+		t.Errorf("the voters are to copy the log from %s", f.Source)
 	}
 }
 
