@@ -57,13 +57,12 @@ func (j *Job) readFunds(ctx context.Context, lines []line) (map[uint64]*funds, e
 	asking.SetLimit(16)
 	for _, number := range busy {
 		asking.Go(func() error {
-			answer, unread := j.Client.Query(ctx, ledger.LocationQuery(number), fresh)
-			l, malformed := ledger.ParseLocation(answer.Data)
+			b, unread := j.Client.Balance(ctx, number, fresh) // The second release answers no query for it.
 			// Where the funds are not known, or a mandate may run out first, debits go one at a time.
-			if unread == nil && malformed == nil && l.Open && l.Account.Owner == j.Client.Name() {
+			if unread == nil && b.Owner == j.Client.Name() {
 				mu.Lock()
 				defer mu.Unlock()
-				all[number] = fundsOf(l.Account)
+				all[number] = fundsOf(b.Account)
 			}
 			return nil
 		})
