@@ -44,6 +44,20 @@ func TestASnapshotThatNoStateHashCoversIsNotSound(t *testing.T) {
 	}
 }
 
+// A state that was adopted with no quorum is such a snapshot.
+func TestASnapshotAtTheEndOfTheLogIsComparedWithTheReplay(t *testing.T) {
+	b := newBank(10)
+	b.transfers(10, 10)
+	data, state := b.folder(t, 0), []byte("another state")
+	forged := frozen{snapshot.NewManifest(b.Tree.Frontier(b.Tree.Size()), b.resultTree, machine.Bytes(state)), state}
+	b.checkpoint().write(t, data)
+	if r := logtest.Must(audit.Folder(t.Context(), data, b.options())); r.Fault != nil || len(r.Gaps) > 0 {
+		t.Errorf("got %+v", r)
+	}
+	forged.write(t, data)
+	faultAt(forged.Size, "not the state")(t, logtest.Must(audit.Folder(t.Context(), data, b.options())))
+}
+
 func TestASuccessorsGenesisAcceptsJustTheCopiesThatItInherits(t *testing.T) {
 	b := newBank(10)
 	b.transfers(20, 10)
