@@ -8,3 +8,4 @@ Partly fixed: if no voter answered such an `issue`, and the name is then revoked
 - **Fix.** `issue`, `renew` and `rotate-ca begin` refuse over a day ahead of the voters. A renewal does not keep a start that is in the future. `TestNothingIsSignedByAClockOverADayAheadOfTheVoters` in `internal/ops/site` shows the refusal.
 - **Test.** `TestARenewalMendsACertificateThatStartsInTheFuture` in `internal/node/enrolment`.
 - **Cost.** None beyond the refusal.
+- **Reproducer.** It demanded that the first `issue` succeed. It was rerun from a copy that issues again, on the right clock, after the refusal, and keeps every later check.
