@@ -3,6 +3,9 @@
 One file for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. A file describes the code of its day,
 so its paths and figures may be out of date. [The docs](../README.md#documentation) describe the present.
 
+[bugs/](bugs) has one file for each fault that was found in 9bca2f6 or in its fixes, and then mended. [testers](testers.md) says who looked for them, and which fixes nobody has tried to break.
+[promises-at-9bca2f6](promises-at-9bca2f6.md) has a verdict for each promise before those fixes.
+
 ## Agreement
 
 | file | about | since then |
@@ -97,6 +100,7 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [references](references.md) | Booking a payment once, within a bound | |
 | [proved-statements](proved-statements.md) | A statement as a chain of proved lines | |
 | [bulk-files-in-the-ledger](bulk-files-in-the-ledger.md) | A file's progress, kept by the ledger | |
+| [bulk-files](bulk-files.md) | Why contents may refuse a line, and never skip one | |
 | [bulk-submit](bulk-submit.md) | A file's progress, kept as ids | **In part replaced.** Only files that the ledger cannot count go this way. |
 
 ## Operating
