@@ -1,0 +1,43 @@
+# Who looked for the bugs, and which fixes were tried
+
+Every tester and reviewer named here is a model. Each had the code, the promises and the known bugs, and none of the fixers' notes. A bug's name starts with its tester's.
+
+## Testers of 9bca2f6
+
+| tester | part | new bugs |
+|---|---|---|
+| quorum | the core, and [every promise](promises-at-9bca2f6.md) | 3 |
+| callers | the clients and connectors | 7 |
+| tools | the operator's tools | 10, of which one is also callers-4 |
+
+## Testers of the fixes
+
+Each read a group of changes, and tried to break them on real processes for 10 to 30 minutes. Every one of them found new bugs, so more are to be expected.
+
+| tester | part | new bugs | fixes that it only read, or did not reach |
+|---|---|---|---|
+| payments | the ledger, bulk files, the switch to rules 3 | 7 | |
+| heirs | the successor | 5 | consensus-4, money-5 |
+| clocks | the replay, time, custom machines | 3 | design-4, -10, consensus-10, disks-2, clients-3, herd-4, leads-5, operator-2, reports-5 |
+| witness | resume, marks, moves | 5 | specs-1, -2 |
+| shelves | storage, the archive, backups | 5 | disks-3, -4, -7, -9, storage-4, -5, -9, network-1, specs-3, -4, -6 to -9, record-11, reports-13, leads-3, design-11, quorum-1 |
+| branches | the feed, limits on callers, links | 3 | access-1, -7, -9 to -11, design-12, network-2, -4, -6, -8, -10 to -13, herd-5, -6, reports-14, -15, outside-10, -11, quorum-2, stress-2 |
+| readers | the Go client, statements, the verifier | 5 | money-4, design-5, -8, -9, stress-1, known-6, reports-4, access-12, clients-5; it ran no lying learner |
+| badges | credentials | 6 | access-4 to -6, record-7, reports-10, -12, operator-1, -5 to -7, -10, -11, -13 |
+| second | the fixes of payments', heirs' and clocks' finds | 6 | heirs-2, -5, clocks-4, -5, payments-1, -3, -6, -7 |
+| third | those of witness's and shelves' | 3 | |
+| fourth | those of branches', readers' and badges' | 3 | |
+
+No tester has seen the fixes of second's, third's and fourth's finds.
+
+## Reproducers that were not run as they stood
+
+- The patches of consensus-6, known-1, network-12 and outside-10 no longer apply or compile. The first three's test files were run alone, and pass. outside-10's passed on its fix, before the queue's constructor changed.
+- money-7, money-8 and record-3 pay a second time with `--again`, and ran with `--batch`. storage-8 ran with the new step `tally archive give-up`. A tester found each copy as strict.
+
+## Tests that are milder than they were
+
+- `store/crash_test.go`: installing a snapshot needs room first, since the old log is set aside and not deleted.
+- Learners may list the archive and read its heads, where a test demanded that they send it nothing. Their requests are bounded instead.
+- The checker repeats a learner's refused restore with `--risk-data-loss`, whatever the reason, and its judge takes a successor's count of certified entries from `found`.
+- The replica's harness gives each call a new name, so its tests never meet the limit for one name.
