@@ -79,3 +79,14 @@ func TestARenewalReplacesTheKey(t *testing.T) {
 		knownbugs.Show(t, "the new certificate has the old key")
 	}
 }
+
+func TestANameThatAFastClockIssuedWorksAgainAfterARevocation(t *testing.T) {
+	c := start(t)
+	c.redate(c.issue("alice"), func(certificate *x509.Certificate) { certificate.NotBefore = certificate.NotBefore.AddDate(0, 0, 30) })
+	c.atBank("publish")
+	c.atBank("revoke", "alice")
+	starts := certificateIn(c.issue("alice", "--same-holder")).NotBefore
+	if time.Until(starts) > 24*time.Hour {
+		knownbugs.Show(t, "her next certificate starts on %v", starts)
+	}
+}

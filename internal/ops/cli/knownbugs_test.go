@@ -4,6 +4,7 @@ package cli_test
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -77,5 +78,39 @@ func TestAProgramOpensAHighNumberAfterItsNameHasSentAFile(t *testing.T) {
 	receipt := logtest.Must(s.Client("admin").Submit(s.Context(), open))
 	if code := logtest.Must(ledger.ParseResult(receipt.Result)).Code; code != ledger.OK {
 		knownbugs.Show(t, "the open is %v", code)
+	}
+}
+
+func TestTheRestOfAFileIsNotPaidAgainForALeftOverNew(t *testing.T) {
+	s := startUnswitched(t)
+	s.MustRun("open", "1", "--issuing")
+	s.MustRun("open", "2")
+	f := s.interruptedByIDs("pay", 1, "T")
+	s.MustRun("upgrade", "finish")
+	s.MustRun("bounds", "references=64")
+	s.MustRun("bulk", s.write("part", f.lines[1]), "--new")
+	s.forgetLines(1)
+	s.Run("bulk", f.path, "--new")
+	if paid := logtest.Must(strconv.Atoi(s.field("balance", "balance", "2"))); paid > 1+2+3+4+5+6 {
+		knownbugs.Show(t, "lines of 1 to 6 have paid %d", paid)
+	}
+}
+
+func TestALongFileWithIDsIsPaidThoughItHasLegs(t *testing.T) {
+	const lines = 20_000
+	s := startSession(t, testcluster.Options{Horizon: 5 * time.Second})
+	s.MustRun("open", "2", "--amount", fmt.Sprint(lines), "--from", "1")
+	s.MustRun("open", "3")
+	var text strings.Builder
+	for i := range lines {
+		line := transferLine(2, 3, 1)
+		if i%100 == 0 {
+			line = `{"legs": {"transfers": [{"from": 2, "to": 3, "amount": 1}]}}` + "\n"
+		}
+		text.WriteString(withID(client.NewID(), line))
+	}
+	out := s.Run("bulk", s.write("payroll", text.String()))
+	if paid := s.field("balance", "balance", "3"); paid != fmt.Sprint(lines) {
+		knownbugs.Show(t, "%s of %d lines were paid: %.300s", paid, lines, out.Stderr)
 	}
 }

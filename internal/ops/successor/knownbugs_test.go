@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"tally/internal/net/pki"
 	"tally/internal/node/config"
 	"tally/internal/testing/kit/testcluster"
 	"tally/internal/testing/knownbugs"
@@ -53,4 +54,22 @@ func TestASuccessorStartsThoughALearnerThatOnlyDialsOutIsFarAhead(t *testing.T) 
 		}
 		return nil
 	})
+}
+
+func TestARetiredVoterIsNotPreferredToALearnerWithALongerLog(t *testing.T) {
+	d := newDrill(t, testcluster.Options{Learners: 1})
+	a, learner, next := d.Voters[0], d.Learners[0], d.AddNode("next", pki.Voter)
+	a.Stop()
+	next.Start()
+	next.Status()
+	d.MustRun("replace", a.Name, "--with", next.Address)
+	d.submit(pay(5), learner)
+	d.fenceAnew(learner)
+	for _, n := range []*testcluster.Node{d.Voters[1], d.Voters[2], next} {
+		n.Kill()
+	}
+	d.fence(a)
+	if f := d.mustFound(d.found(d.planVoters("d", "e", "f")...)); f.Source == a.Name {
+		knownbugs.Show(t, "the voters are to copy the log from the retired %s", f.Source)
+	}
 }
