@@ -8,6 +8,7 @@ import (
 // A voter that says that requests are arriving slowly is not judged, since the client's own line may be the cause.
 // But it may be the path to that voter alone. So now and then a request's worth of a long backlog is copied to
 // another voter. If those get through many times faster, the line has room, and the first voter is benched.
+// So many copies would double a request's time on a full line, so a small sample has to get through quickly first.
 const (
 	// slowPathAfter is how long a voter that is receiving may give no receipt before its path is tested.
 	slowPathAfter = 250 * time.Millisecond
@@ -17,11 +18,15 @@ const (
 	pathTestBacklog = 4
 	// pathGain is more than a line that two connections share could give to one of them.
 	pathGain = 4
+	// A line that carries pathSample bytes within pathSampleTime carries a request and its copy in 8 s.
+	pathSample     = maxRequest / 16
+	pathSampleTime = 250 * time.Millisecond
 )
 
 // pathTest is a race of home's oldest commands at another voter.
 type pathTest struct {
 	of      *route
+	sample  bool
 	calls   []*call   // those that have no receipt yet
 	since   time.Time // home's silence began
 	started time.Time
@@ -44,11 +49,19 @@ func (r *router) testPath(now time.Time) {
 		}
 		t.of, t.calls, t.took = nil, nil, 0
 		if now.Sub(t.started) >= pathTestEvery {
-			r.startPathTest(now)
+			r.startPathTest(pathSample, now)
 		}
 		return
 	}
 	t.calls = slices.DeleteFunc(t.calls, func(k *call) bool { return k.saved })
+	if len(t.calls) == 0 && t.sample {
+		t.of = nil
+		if now.Sub(t.started) <= pathSampleTime {
+			t.started = now.Add(pingInterval - pathTestEvery)
+			r.startPathTest(maxRequest, now)
+		}
+		return
+	}
 	if len(t.calls) == 0 && t.took == 0 {
 		t.took = now.Sub(t.started)
 	}
@@ -58,7 +71,7 @@ func (r *router) testPath(now time.Time) {
 	}
 }
 
-func (r *router) startPathTest(now time.Time) {
+func (r *router) startPathTest(bytes int, now time.Time) {
 	oldest := r.home.oldestWanted()
 	if oldest == nil || r.bytes < pathTestBacklog*maxRequest {
 		return
@@ -70,14 +83,14 @@ func (r *router) startPathTest(now time.Time) {
 	var calls []*call
 	size := 0
 	for _, f := range r.home.flights {
-		if size >= maxRequest {
+		if size >= bytes {
 			break
 		}
 		if !f.answered && !f.call.finished && f.call.copies[spare.seat] == nil {
 			calls, size = append(calls, f.call), size+f.call.size()+commandOverhead
 		}
 	}
-	if size < maxRequest || r.bytes < pathTestBacklog*size || spare.inFlight+len(calls) > spare.credit {
+	if size < bytes || r.bytes < pathTestBacklog*size || spare.inFlight+len(calls) > spare.credit {
 		r.path.started = now.Add(slowPathAfter - pathTestEvery) // so as not to walk them on every tick
 		return
 	}
@@ -85,5 +98,5 @@ func (r *router) startPathTest(now time.Time) {
 		r.hedged++
 		spare.send(k, now)
 	}
-	r.path = pathTest{of: r.home, calls: calls, since: since, started: now}
+	r.path = pathTest{of: r.home, sample: bytes == pathSample, calls: calls, since: since, started: now}
 }

@@ -38,3 +38,31 @@ func TestLeavesASlowPathButNotASlowLine(t *testing.T) {
 		}
 	}
 }
+
+func TestCopiesLittleDownALineThatHasNoRoom(t *testing.T) {
+	const commands, size = 2000, 1000
+	for _, copiesArrive := range []time.Duration{time.Second, 8 * time.Second} {
+		w := newWorld(t)
+		w.load(100, time.Second)
+		for _, v := range w.voters {
+			v.stalledUntil = w.now.Add(copiesArrive)
+		}
+		w.voters[near].stalledUntil = w.now.Add(8 * time.Second)
+		for i := range 80 {
+			w.after(time.Duration(i)*100*ms, func() { w.router.receiving(w.router.routes[near], w.now) })
+		}
+		w.run(ms)
+		for range commands {
+			k := &call{ctx: context.Background(), done: func(Receipt, error) {}}
+			k.message.Data = make([]byte, size)
+			if err := w.router.submit(k, w.now); err != nil {
+				t.Fatal(err)
+			}
+		}
+		w.carryOut()
+		w.run(5 * time.Second)
+		if copies := w.router.hedged + w.router.resent; copies*size > maxRequest/16 {
+			t.Errorf("%d copies were sent, though the first took until %v", copies, copiesArrive)
+		}
+	}
+}
