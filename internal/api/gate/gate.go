@@ -50,6 +50,8 @@ type Gate struct {
 	delayed atomic.Int64
 	// patience is how long a caller may stall in the middle of a request, or of taking its answer.
 	patience time.Duration
+	// dropSilent also closes tails whose readers have paused, so it is only for a caller that lacks room.
+	dropSilent func(context.Context) bool
 }
 
 // New returns the gate of a node. The work that takes turns gets a quarter of a voter's cores, and nearly all of a learner's.
@@ -60,7 +62,7 @@ func New(pools budget.Node, voter bool) *Gate {
 	}
 	return &Gate{
 		budget: pools, turns: newTurns(share*float64(cores), cores+1), patience: 20 * time.Second,
-		brakes: brakes{names: map[string]*brake{}},
+		brakes: brakes{names: map[string]*brake{}}, dropSilent: transport.DropSilent,
 	}
 }
 
@@ -153,7 +155,7 @@ func (c *call) run(ctx context.Context, spec connect.Spec, stream connect.Server
 func (c *call) take(ctx context.Context, pool *budget.Pool, n int64) (release func(), err error) {
 	for {
 		release, err = pool.Take(c.name, n)
-		if err == nil || !transport.DropSilent(ctx) || !wait.Sleep(ctx, refusalDelay) {
+		if err == nil || !c.gate.dropSilent(ctx) || !wait.Sleep(ctx, refusalDelay) {
 			return release, err
 		}
 	}
@@ -165,7 +167,7 @@ func (c *call) verdict(ctx context.Context, err error) error {
 	case errors.Is(err, budget.ErrExhausted):
 		c.in.Close()
 		c.out.Close()
-		c.slowDown(ctx)
+		c.slowDown(ctx, err)
 	case err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded):
 		if coded, ok := errors.AsType[*connect.Error](err); ok && coded.Code() == connect.CodeUnavailable {
 			return connect.NewError(connect.CodeDeadlineExceeded, coded.Message())
@@ -175,9 +177,11 @@ func (c *call) verdict(ctx context.Context, err error) error {
 }
 
 // slowDown comes before a refusal.
-func (c *call) slowDown(ctx context.Context) {
+func (c *call) slowDown(ctx context.Context, reason error) {
 	g := c.gate
-	transport.DropSilent(ctx)
+	if errors.Is(reason, budget.ErrExhausted) {
+		g.dropSilent(ctx)
+	}
 	g.brakes.apply(c.name)
 	defer g.delayed.Add(-1)
 	if g.delayed.Add(1) <= maxDelayed {

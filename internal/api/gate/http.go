@@ -43,13 +43,13 @@ func (g *Gate) Guard(next http.Handler) http.Handler {
 		c.web, c.json = x, strings.HasSuffix(mediaType(r), "json")
 		release, err := c.take(ctx, g.budget.Bytes, callBytes)
 		if err != nil {
-			c.slowDown(ctx)
+			c.slowDown(ctx, err)
 			webreply.Refuse(w, r, g.budget.Refusals, c.name, exhausted(err))
 			return
 		}
 		defer func() { webreply.End(w, r, x.writeDeadline(), release) }()
 		if err := x.admit(r); err != nil {
-			c.slowDown(ctx)
+			c.slowDown(ctx, err)
 			_ = refusals.Write(w, r, err) // a caller that is gone needs no reason
 			return
 		}

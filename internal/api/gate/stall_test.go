@@ -78,3 +78,17 @@ func FuzzCountingNeverFails(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyALackOfRoomClosesSilentConnections(t *testing.T) {
+	for length, want := range map[int64]bool{MaxRequest: true, MaxRequest + 1: false} {
+		g := New(budget.Node{Bytes: budget.NewPool("bytes", MaxRequest)}, false)
+		dropped := false
+		g.dropSilent = func(context.Context) bool { dropped = true; return false }
+		r, w := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", http.NoBody), httptest.NewRecorder()
+		r.ContentLength = length
+		g.Guard(http.HandlerFunc(sayOK)).ServeHTTP(w, r)
+		if w.Code == http.StatusOK || dropped != want {
+			t.Errorf("a request of %d bytes got status %d, and silent connections were closed: %v", length, w.Code, dropped)
+		}
+	}
+}
