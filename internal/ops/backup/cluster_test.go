@@ -1,11 +1,13 @@
 package backup_test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"tally/client"
 	"tally/internal/ops/operator"
@@ -13,6 +15,7 @@ import (
 	"tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"
+	"tally/verify"
 )
 
 func TestAVoterAndALearnerAreRestoredUnderLoad(t *testing.T) {
@@ -132,4 +135,21 @@ func TestAnOldBackupDoesNotReplaceWhatOnlyTheNodeHolds(t *testing.T) {
 		n.Stop()
 	}
 	c.MustFail(3, append(restore(learner), "--timeout", "1s"), "only copy")
+}
+
+func TestAVoterWithAnotherRootIsNoHolder(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{})
+	c.MustRun("open", "1")
+	_, err := c.Operator.AwaitHolder(c.Context(), c.Genesis.Membership, "", 1, nil)
+	testkit.Must(t, err)
+	for patience := time.Second; ; patience *= 2 { // A refusal takes all the time given, and a slow voter may not answer within it.
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		_, err := c.Operator.AwaitHolder(ctx, c.Genesis.Membership, "", 1, &verify.Hash{1})
+		cancel()
+		if err != nil && strings.Contains(err.Error(), "another history") {
+			return
+		} else if err == nil || patience > time.Minute {
+			t.Fatalf("got %v", err)
+		}
+	}
 }

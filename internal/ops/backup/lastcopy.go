@@ -10,6 +10,7 @@ import (
 	"tally/internal/state"
 	"tally/internal/storage/archive"
 	"tally/internal/storage/store"
+	"tally/verify"
 )
 
 // ErrLastCopy means that a restore would leave a node without entries that may be nowhere else.
@@ -45,17 +46,24 @@ func (to Target) checkEnd(ctx context.Context, dir string, m Manifest) error {
 	}
 	from, size := m.Size, m.Size
 	old, unreadable := store.Open(store.Options{FS: to.FS, Dir: to.Data, Genesis: to.Genesis, ReadOnly: true})
+	readable := unreadable == nil && !old.Damaged() // Or the folder cannot say where its entries end.
 	if unreadable == nil {
 		defer old.Close()
+		if err := to.checkHistory(dir, m, old); err != nil {
+			return err
+		}
 		if from, size = max(from, old.First()), old.Size(); from >= size && !old.Damaged() {
 			return nil
 		}
 	}
-	end, err := to.HeldFrom(ctx, to.newestMembership(dir, to.Data), size)
+	var root *verify.Hash
+	if readable {
+		root = rootAt(old, size)
+	}
+	end, err := to.HeldFrom(ctx, to.newestMembership(dir, to.Data), size, root)
 	if err != nil {
 		return err
 	}
-	readable := unreadable == nil && !old.Damaged() // Or the folder cannot say where its entries end.
 	if readable {
 		end = min(end, size)
 	}
@@ -76,6 +84,32 @@ func (to Target) checkEnd(ctx context.Context, dir string, m Manifest) error {
 		return fmt.Errorf("%w, so nothing was changed: no voter that answers holds those from index %d up to %d, and the archive does not give them: %w", ErrLastCopy, from, end, err)
 	}
 	return nil
+}
+
+// checkHistory refuses a backup that has other entries than the node at the same indexes.
+func (to Target) checkHistory(dir string, m Manifest, old *store.Store) error {
+	size := min(old.Size(), m.Size)
+	if old.Damaged() || size < max(old.First(), m.First) {
+		return nil
+	}
+	copied, err := store.Open(store.Options{FS: to.FS, Dir: dir, Genesis: to.Genesis, ReadOnly: true})
+	if err != nil {
+		return err
+	}
+	defer copied.Close()
+	if ours, theirs := rootAt(old, size), rootAt(copied, size); ours != nil && theirs != nil && *ours != *theirs {
+		return fmt.Errorf("%w, so nothing was changed: the backup is of another history, which differs within the first %d entries", ErrLastCopy, size)
+	}
+	return nil
+}
+
+// rootAt is nil if the log cannot say, since damage is a reason to restore.
+func rootAt(log *store.Store, size uint64) *verify.Hash {
+	anchor, err := log.Anchor(size)
+	if err != nil {
+		return nil
+	}
+	return new(anchor.Entries.Root())
 }
 
 func (to Target) openArchive(place string) (*archive.Archive, error) {

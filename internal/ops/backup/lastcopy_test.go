@@ -130,3 +130,32 @@ func TestARestoreThatHasDeletedNothingYetIsGuardedAgain(t *testing.T) {
 	guard := func(context.Context, verify.Membership) error { return refusal }
 	testkit.WantError(t, n.restore(Target{FS: n.fs, Data: data, Overwrite: true, MayReplace: guard}), refusal)
 }
+
+func TestABackupOfAnotherHistoryReplacesNothing(t *testing.T) {
+	n, other := newNode(t), newNode(t)
+	b := other.Fill(1)
+	next, v, err := other.trust.Extend(b)
+	other.trust = next
+	testkit.Must(t, errors.Join(err, other.store.Append(v, nil, [][]byte{[]byte("ok")}), other.store.Sync()))
+	n.grow()
+	other.grow()
+	testkit.Must(t, errors.Join(n.store.Close(), other.store.Close()))
+	logtest.Must(other.take(nil))
+	var bring func(dir string)
+	bring = func(dir string) {
+		testkit.Must(t, n.fs.MkdirAll(dir))
+		for _, e := range logtest.Must(other.fs.List(dir)) {
+			if name := filepath.Join(dir, e.Name); e.IsDir {
+				bring(name)
+			} else {
+				testkit.Must(t, disk.WriteFile(n.fs, name, logtest.Must(disk.ReadFile(other.fs, name))))
+			}
+		}
+	}
+	bring(copied)
+	to := Target{FS: n.fs, Data: data, Overwrite: true}
+	to.HeldFrom = func(context.Context, verify.Membership, uint64, *verify.Hash) (uint64, error) { return 0, nil }
+	testkit.WantError(t, n.restore(to), ErrLastCopy)
+	to.RiskLoss = true
+	testkit.Must(t, n.restore(to))
+}

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,14 +9,20 @@ import (
 	"slices"
 	"sync"
 
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+
 	"tally/internal/api/admin"
 	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1/tallyv1connect"
+	"tally/internal/net/frame/protoframe"
 	"tally/verify"
 )
 
 // AwaitHolder waits until a voter, other than the node named, shows that its log has reached a size. It returns
-// the lowest index at which such a log starts. It takes the role of a node or a watcher.
-func (o *Operator) AwaitHolder(ctx context.Context, membership verify.Membership, without string, size uint64) (first uint64, _ error) {
+// the lowest index at which such a log starts. Unless root is nil, a voter that holds any of those entries
+// must have that root at that size. It takes the role of a node or a watcher.
+func (o *Operator) AwaitHolder(ctx context.Context, membership verify.Membership, without string, size uint64, root *verify.Hash) (first uint64, _ error) {
 	seats := slices.DeleteFunc(slices.Clone(membership.Seats[:]), func(s verify.Seat) bool { return s.Identity == without })
 	err := Await(ctx, func() error {
 		round, enough := context.WithTimeout(ctx, answerTimeout(ctx))
@@ -24,7 +31,7 @@ func (o *Operator) AwaitHolder(ctx context.Context, membership verify.Membership
 		var asking sync.WaitGroup
 		for i, seat := range seats {
 			asking.Go(func() {
-				if starts[i], failures[i] = o.heldFrom(round, seat, size); failures[i] == nil && starts[i] == 0 {
+				if starts[i], failures[i] = o.heldFrom(round, seat, size, root); failures[i] == nil && starts[i] == 0 {
 					enough()
 				}
 			})
@@ -44,7 +51,7 @@ func (o *Operator) AwaitHolder(ctx context.Context, membership verify.Membership
 	return first, err
 }
 
-func (o *Operator) heldFrom(ctx context.Context, seat verify.Seat, size uint64) (uint64, error) {
+func (o *Operator) heldFrom(ctx context.Context, seat verify.Seat, size uint64, root *verify.Hash) (uint64, error) {
 	known, err := verify.NewHistory(o.genesis)
 	if err != nil {
 		return 0, err
@@ -64,5 +71,17 @@ func (o *Operator) heldFrom(ctx context.Context, seat verify.Seat, size uint64) 
 	} else if certificate.Size < size {
 		return 0, fmt.Errorf("%s has %d of the %d entries", client.peer.Name, certificate.Size, size)
 	}
+	if root != nil && response.GetFirstIndex() < size {
+		proof, err := o.logService(seat.Address).ProveConsistency(ctx, &tallyv1.ProveConsistencyRequest{OldSize: size})
+		if err != nil {
+			return 0, explain(seat.Address, err)
+		} else if !bytes.Equal(proof.GetOldRoot(), root[:]) {
+			return 0, fmt.Errorf("%s holds another history: its first %d entries are not this node's", client.peer.Name, size)
+		}
+	}
 	return response.GetFirstIndex(), nil
+}
+
+func (o *Operator) logService(address string) tallyv1connect.LogServiceClient {
+	return tallyv1connect.NewLogServiceClient(connect.NewClient(connecthttp.NewTransport(o.http, "https://"+address, protoframe.CheckingAnswers())))
 }

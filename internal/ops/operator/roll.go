@@ -8,13 +8,10 @@ import (
 	"sync"
 
 	"connectrpc.com/connect/v2"
-	"connectrpc.com/connect/v2/connecthttp"
 	"golang.org/x/sync/errgroup"
 
 	"tally/internal/api/admin"
 	"tally/internal/api/gen/tallyv1"
-	"tally/internal/api/gen/tallyv1/tallyv1connect"
-	"tally/internal/net/frame/protoframe"
 	"tally/verify"
 )
 
@@ -151,7 +148,7 @@ func (o *Operator) testimony(ctx context.Context, w *Witness, known *verify.Hist
 
 // readTestimony asks a node of the second release, which has no Testify, and answers only past its barrier.
 func (o *Operator) readTestimony(ctx context.Context, address string, epoch uint64) (*tallyv1.TestifyResponse, error) {
-	log := tallyv1connect.NewLogServiceClient(connect.NewClient(connecthttp.NewTransport(o.http, "https://"+address, protoframe.CheckingAnswers())))
+	log := o.logService(address)
 	newest, err := log.GetCertificate(ctx, &tallyv1.GetCertificateRequest{})
 	if err != nil {
 		return nil, err
