@@ -67,9 +67,10 @@ func (n *node) grow() {
 }
 
 // snapshot takes one of the whole log, and with prune drops all before it.
-func (n *node) snapshot(prune bool) {
+func (n *node) snapshot(prune bool, facts ...verify.Fact) {
 	a, state := logtest.Must(n.store.Anchor(n.store.Size())), machine.Bytes([]byte("the state"))
 	m, folder := snapshot.NewManifest(a.Entries, a.Results, state), logtest.Must(snapshot.OpenFolder(n.fs, data))
+	m.Facts = facts
 	testkit.Must(n.t, logtest.Must(folder.Take(context.Background(), m, state, 1<<30)).Commit(m))
 	if prune {
 		e := n.Entries[a.Size()-1]

@@ -1,11 +1,11 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"tally/internal/state"
 	"tally/internal/storage/archive"
@@ -21,18 +21,18 @@ func (to Target) checkStart(ctx context.Context, dir string, m Manifest, replace
 	if m.First == 0 {
 		return nil
 	}
-	place, err := to.archivePlace(dir, m)
+	places, err := to.archivePlaces(dir, m)
 	if err != nil {
 		return err
 	}
-	if place == "" && to.Voter {
+	if len(places) == 0 && to.Voter {
 		return fmt.Errorf("the backup starts at index %d, and neither this voter's settings nor the cluster name an archive with the entries before that; "+
 			"use a backup of the whole log, or start the voter on an empty folder", m.First)
 	}
 	if !replaces || to.RiskLoss {
 		return nil
 	}
-	if err := to.findInArchive(ctx, dir, m, place); err != nil {
+	if err := to.findInArchive(ctx, dir, m, places); err != nil {
 		return fmt.Errorf("%w, so nothing was changed: %w", ErrLastCopy, err)
 	}
 	return nil
@@ -70,16 +70,16 @@ func (to Target) checkEnd(ctx context.Context, dir string, m Manifest) error {
 	if from >= end {
 		return nil
 	}
-	place, err := to.archivePlace(dir, m)
+	places, err := to.archivePlaces(dir, m)
 	if err != nil {
 		return err
 	}
-	a, err := to.openArchive(place)
-	if err == nil && readable {
-		err = readBack(ctx, a, old, from, end, end)
-	} else if err == nil {
-		err = a.CheckRange(ctx, from, end)
-	}
+	err = to.inAnyArchive(places, func(a *archive.Archive) error {
+		if readable {
+			return readBack(ctx, a, old, from, end, end)
+		}
+		return a.CheckRange(ctx, from, end)
+	})
 	if err != nil {
 		return fmt.Errorf("%w, so nothing was changed: no voter that answers holds those from index %d up to %d, and the archive does not give them: %w", ErrLastCopy, from, end, err)
 	}
@@ -112,11 +112,22 @@ func rootAt(log *store.Store, size uint64) *verify.Hash {
 	return new(anchor.Entries.Root())
 }
 
-func (to Target) openArchive(place string) (*archive.Archive, error) {
-	if place == "" {
-		return nil, errors.New("the node knows of no archive")
+// inAnyArchive succeeds if the archive at one of the places passes a check.
+func (to Target) inAnyArchive(places []string, check func(*archive.Archive) error) (failures error) {
+	if len(places) == 0 {
+		return errors.New("the node knows of no archive")
 	}
-	return to.OpenArchive(place)
+	for _, place := range places {
+		a, err := to.OpenArchive(place)
+		if err == nil {
+			err = check(a)
+		}
+		if err == nil {
+			return nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return failures
 }
 
 // readBack reads some entries from the archive, and verifies them against a log's trees at a size.
@@ -128,22 +139,26 @@ func readBack(ctx context.Context, a *archive.Archive, log *store.Store, from, t
 	return a.ReadBack(ctx, anchor, from, to)
 }
 
-// archivePlace is the archive that the node will use, or "".
-func (to Target) archivePlace(dir string, m Manifest) (logged string, _ error) {
+// archivePlaces is where the node's archive may be. Without a setting, it may have moved since the node stopped, or since the backup.
+func (to Target) archivePlaces(dir string, m Manifest) ([]string, error) {
+	if to.Archive != "" {
+		return []string{to.Archive}, nil
+	}
+	var logged string
 	for _, f := range m.Files {
-		if isSnapshot(f.Name) && to.Archive == "" {
+		if isSnapshot(f.Name) {
 			taken, err := readSnapshot(to.FS, filepath.Join(dir, f.Name))
 			if err != nil {
-				return "", err
+				return nil, err
 			}
 			logged = state.NewFacts(taken.Facts).ArchivePlace() // The newest comes last.
 		}
 	}
-	return cmp.Or(to.Archive, logged), nil
+	return slices.DeleteFunc(slices.Compact([]string{to.Noted, logged}), func(place string) bool { return place == "" }), nil
 }
 
 // findInArchive reads the entries that the node holds before the backup's start. If its folder cannot say which, it lists them all.
-func (to Target) findInArchive(ctx context.Context, dir string, m Manifest, place string) error {
+func (to Target) findInArchive(ctx context.Context, dir string, m Manifest, places []string) error {
 	from, end := uint64(0), m.First
 	old, unreadable := store.Open(store.Options{FS: to.FS, Dir: to.Data, Genesis: to.Genesis, ReadOnly: true})
 	if unreadable == nil {
@@ -153,16 +168,13 @@ func (to Target) findInArchive(ctx context.Context, dir string, m Manifest, plac
 	if from >= end {
 		return nil
 	}
-	a, err := to.openArchive(place)
-	if err != nil {
-		return err
-	} else if unreadable != nil {
-		return a.CheckRange(ctx, from, end)
+	if unreadable != nil {
+		return to.inAnyArchive(places, func(a *archive.Archive) error { return a.CheckRange(ctx, from, end) })
 	}
 	copied, err := store.Open(store.Options{FS: to.FS, Dir: dir, Genesis: to.Genesis, ReadOnly: true})
 	if err != nil {
 		return err
 	}
 	defer copied.Close()
-	return readBack(ctx, a, copied, from, end, m.First)
+	return to.inAnyArchive(places, func(a *archive.Archive) error { return readBack(ctx, a, copied, from, end, m.First) })
 }

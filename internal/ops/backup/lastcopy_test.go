@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"tally/internal/state"
 	"tally/internal/storage/archive"
 	"tally/internal/storage/archive/archivetest"
 	"tally/internal/storage/disk"
@@ -158,4 +159,27 @@ func TestABackupOfAnotherHistoryReplacesNothing(t *testing.T) {
 	testkit.WantError(t, n.restore(to), ErrLastCopy)
 	to.RiskLoss = true
 	testkit.Must(t, n.restore(to))
+}
+
+func TestARestoreFindsTheArchiveWhereTheNodeOrTheBackupSays(t *testing.T) {
+	place, gone := t.TempDir(), filepath.Join(t.TempDir(), "gone")
+	for noted, logged := range map[string]string{gone: place, place: gone} {
+		n := newNode(t)
+		testkit.Must(t, n.fs.MkdirAll("/whole"))
+		logtest.Must(n.take(nil))
+		to := Target{FS: n.fs, Data: "/whole", Overwrite: true, Noted: noted}
+		testkit.Must(t, errors.Join(n.restore(to), disk.RemoveAll(n.fs, copied)))
+		row := state.NewFacts(nil).Get(verify.FactArchive, state.ArchivePlaceKey)
+		row.Value = []byte(logged)
+		n.snapshot(true, row)
+		for len(n.Entries) < archive.PackSize {
+			n.grow()
+		}
+		logtest.Must(n.take(nil))
+		to.OpenArchive = func(place string) (*archive.Archive, error) { return archive.Open(place, n.Genesis) }
+		testkit.WantError(t, n.restore(to), ErrLastCopy)
+		source := archivetest.NewSource(n.Log, slices.Repeat([][]byte{[]byte("ok")}, len(n.Entries)))
+		logtest.Must(logtest.Must(to.OpenArchive(place)).Save(t.Context(), source, 0, archive.PackSize))
+		testkit.Must(t, errors.Join(n.restore(to), os.RemoveAll(place), os.Mkdir(place, 0o700)))
+	}
 }

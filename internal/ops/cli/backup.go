@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -142,8 +141,8 @@ Entries that the node has and the backup lacks are deleted only once the archive
 				return err
 			}
 			target.Data, target.Thin, target.Genesis = settings.Data, settings.Thin, genesis
-			noted, _ := archivist.Noted(target.FS, settings.Data) // If that cannot be read, the backup names the archive.
-			target.Voter, target.Archive, target.RiskLoss = party.Credentials.Identity().Roles.Has(pki.Voter), cmp.Or(settings.Archive, noted), risk
+			target.Noted, _ = archivist.Noted(target.FS, settings.Data) // If that cannot be read, the backup names the archive.
+			target.Voter, target.Archive, target.RiskLoss = party.Credentials.Identity().Roles.Has(pki.Voter), settings.Archive, risk
 			target.OpenArchive = func(place string) (*archive.Archive, error) { return archive.OpenVia(place, genesis, party.Dial) }
 			if !risk {
 				target.MayReplace = func(ctx context.Context, m verify.Membership) error { return a.checkOtherVoters(ctx, settings, m) }
