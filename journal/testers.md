@@ -32,7 +32,7 @@ No tester has seen the fixes of second's, third's and fourth's finds.
 
 ## Reproducers that were not run as they stood
 
-- The patches of consensus-6, known-1, network-12 and outside-10 no longer apply or compile. The first three's test files were run alone, and pass. outside-10's passed on its fix, before the queue's constructor changed.
+- The patches of consensus-6, known-1, network-12 and outside-10 no longer apply or compile. Their test files were run alone, outside-10's with one more parameter, and pass.
 - money-7, money-8 and record-3 pay a second time with `--again`, and ran with `--batch`. storage-8 ran with the new step `tally archive give-up`. A tester found each copy as strict.
 
 ## Tests that are milder than they were
