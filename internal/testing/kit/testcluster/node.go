@@ -2,11 +2,14 @@ package testcluster
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/base/child"
@@ -84,8 +87,23 @@ func (n *Node) Wait() error {
 // PID is the id of the node's running process.
 func (n *Node) PID() int { return n.process.PID() }
 
-// Pause freezes the node.
-func (n *Node) Pause() { n.process.Signal(syscall.SIGSTOP) }
+// Pause freezes the node, and returns once it is frozen. On a busy machine its threads run on for a while after the signal.
+func (n *Node) Pause() {
+	n.process.Signal(syscall.SIGSTOP)
+	for began := time.Now(); !n.frozen() && time.Since(began) < 5*time.Second; { // A thread in a hung system call never stops.
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func (n *Node) frozen() bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", n.PID())) // The pattern is well formed.
+	return !slices.ContainsFunc(threads, func(path string) bool {
+		status, _ := os.ReadFile(path) // A thread that has ended runs no more.
+		return awake.Match(status)
+	})
+}
+
+var awake = regexp.MustCompile(`(?m)^State:\s+[RSD]`)
 
 // Resume undoes Pause.
 func (n *Node) Resume() { n.process.Signal(syscall.SIGCONT) }
