@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tally/client"
-	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/internal/testing/knownbugs"
 )
@@ -20,9 +19,14 @@ func overtake(t *testing.T, c *testcluster.Cluster, first client.Receipt) {
 	for last.Index < first.Index {
 		last = mustSave(t, c, "pay Bob")
 	}
-	if found := logtest.Must(c.Client("admin", c.Voters[0]).Entry(c.Context(), first.Index, last.Fresh())); found.Leaf != first.Leaf {
-		knownbugs.Show(t, "index %d has a receipt, and now holds another entry", first.Index)
-	}
+	reader := c.Client("admin", c.Voters[0])
+	c.Await(func() error {
+		found, err := reader.Entry(c.Context(), first.Index, last.Fresh())
+		if err == nil && found.Leaf != first.Leaf {
+			knownbugs.Show(t, "index %d has a receipt, and now holds another entry", first.Index)
+		}
+		return err
+	})
 }
 
 func TestAVoterThatGoesBackWithItsMemoryForksNothingBesideAPeerThatWasAway(t *testing.T) {

@@ -8,8 +8,6 @@ def settings(c, name, **fields):
     s = json.load(open(path)); s.update(fields)
     s = {k: v for k, v in s.items() if v is not None}
     write(path, json.dumps(s, indent=1)); return s
-def node(c, name):
-    return c.call(name, "AdminService/GetStatus", {})[1].get("node", {})
 def metric(c, name, key):
     for line in c.call(name, "/metrics")[1].get("text", "").splitlines():
         if line.startswith(key + " "): return float(line.split()[1])
