@@ -8,10 +8,12 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"tally/internal/net/pki"
+	"tally/internal/node/config"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/knownbugs"
@@ -88,5 +90,24 @@ func TestANameThatAFastClockIssuedWorksAgainAfterARevocation(t *testing.T) {
 	starts := certificateIn(c.issue("alice", "--same-holder")).NotBefore
 	if time.Until(starts) > 24*time.Hour {
 		knownbugs.Show(t, "her next certificate starts on %v", starts)
+	}
+}
+
+func TestAUserWithAReadOnlyCredentialGetsThroughARotation(t *testing.T) {
+	c := start(t)
+	alice := c.issue("alice")
+	path := filepath.Join(alice, config.CredentialFile)
+	long := path + strings.Repeat("x", 250-len(config.CredentialFile)) // As in freeze.
+	testkit.Must(t, errors.Join(os.Rename(path, long), os.Symlink(long, path)))
+	c.atBank("rotate-ca", "begin")
+	c.Run("credentials", "refresh", "--connection", alice)
+	c.atBank("rotate-ca", "finish")
+	c.Run("credentials", "refresh", "--connection", alice)
+	for range 3 { // until she has heard that the old root is retired
+		time.Sleep(2 * time.Second)
+		c.Run("credentials", "refresh", "--connection", alice)
+	}
+	if out := c.Run("--connection", alice, "submit", "hello"); out.Code != 0 {
+		knownbugs.Show(t, "she is locked out: %s", out.Stderr)
 	}
 }

@@ -18,7 +18,5 @@ def new_archive():
     archive = os.path.abspath("archive"); os.mkdir(archive)
     must(tally("archive", "init", archive, "--genesis", "bank/genesis.json")); return archive
 def size(c, name): return int(metric(c, name, "tally_verified_entries_total") or 0)
-def entry(c, n, index): return c.run("entry", index, "--node", c.address[n], "--timeout", "3s")
 def prune_past(c, names, index, seconds=40):
     if not until(lambda: bench(c, 2).ok and all(first(c, n) > index for n in names), seconds): raise Setup("nothing was pruned")
-def told(c): return [(a.get("node"), a["code"], json.dumps(a)[:420]) for a in c.alarms()]
