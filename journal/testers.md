@@ -12,7 +12,7 @@ Every tester and reviewer named here is a model. Each had the code, the promises
 
 ## Testers of the fixes
 
-Each read a group of changes, and tried to break them on real processes for 10 to 30 minutes. Every one of them found new bugs, so more are to be expected.
+Each read a group of changes, and tried to break them on real processes for 7 to 20 minutes, which is less than the 30 that were asked for. Every one of them found new bugs, so more are to be expected.
 
 | tester | part | new bugs | fixes that it only read, or did not reach |
 |---|---|---|---|
@@ -42,6 +42,6 @@ At f644d7b the simulator passed 100,000 fresh seeds of each fault model, from se
 
 - `store/crash_test.go`: installing a snapshot needs room first, since the old log is set aside and not deleted.
 - Learners may list the archive and read its heads, where a test demanded that they send it nothing. Their requests are bounded instead.
-- The checker repeats a learner's refused restore with `--risk-data-loss`, whatever the reason, and its judge takes a successor's count of certified entries from `found`.
+- The checker repeats a learner's refused restore with `--risk-data-loss`, since its other faults may hide the voters or the archive. A refusal that names another history fails the run.
 - `TestNewVotersWithAnotherStateClaimNothing` allows a newcomer to second the first, right hash. It had failed once, and that is the likely cause, though it did not repeat.
 - The replica's harness gives each call a new name, so its tests never meet the limit for one name.

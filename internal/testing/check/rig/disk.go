@@ -136,7 +136,8 @@ func (s step) tryRestore(n *node, backup string, flags ...string) error {
 }
 
 // refused reports whether a restore failed only because the node may hold the last copy of some entries.
-func refused(err error) bool { return says(err, riskFlag) }
+// No node or backup of a true run has another history, so that refusal is never overridden.
+func refused(err error) bool { return says(err, riskFlag) && !says(err, "another history") }
 
 func (s step) rollBack(n *node, loss record.Return) *record.Return {
 	s.must(copyTree(n.data(), n.copyDir))
