@@ -13,7 +13,8 @@ import (
 
 // Barrier returns a freshness under which a read, at any node, sees every command saved before this call began.
 // That is proved: the log holds an entry that depends on random bytes which the reader has just chosen.
-// A read with [Freshness].Barrier does this by itself.
+// A read with [Freshness].Barrier does this by itself. A read under the freshness returned leaves the voters alone,
+// so what a learner cannot prove stays its word: see [Verified].
 func (r *Reader) Barrier(ctx context.Context) (Freshness, error) {
 	return ask(ctx, r, func(ctx context.Context, n *node) (Freshness, error) {
 		return r.passBarrier(ctx, n, Freshness{Barrier: true})
@@ -23,7 +24,7 @@ func (r *Reader) Barrier(ctx context.Context) (Freshness, error) {
 // freshReading is a reading whose barrier has been checked. It is given the index to wait for in its place.
 type freshReading[T any] = func(context.Context, *node, Freshness) (T, error)
 
-// askFresh is ask for a read with a freshness. A "not found" that is final, or behind a barrier, is confirmed by a voter.
+// askFresh is ask for a read with a freshness. A "not found" is confirmed by a voter if it is final, or the read asks for any freshness.
 func askFresh[T any](ctx context.Context, r *Reader, fresh Freshness, read freshReading[T]) (T, error) {
 	value, err := ask(ctx, r, behind(r, fresh, read))
 	switch word, absent := errors.AsType[hearsay](err); {
@@ -31,6 +32,12 @@ func askFresh[T any](ctx context.Context, r *Reader, fresh Freshness, read fresh
 		return value, word.vouched()
 	case absent && (fresh.Barrier || word.final):
 		return confirmAbsence(ctx, r, value, word, behind(r, Freshness{MinIndex: fresh.MinIndex, Barrier: true}, read))
+	case absent && fresh != Freshness{} && r.checks(word.from):
+		ctx, cancel := context.WithTimeout(ctx, spareTime)
+		defer cancel()
+		if confirmed, err := askVoters(ctx, r, word.from, r.anySeat, behind(r, fresh, read)); settled(err) {
+			return confirmed, err
+		}
 	}
 	return value, err
 }

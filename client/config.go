@@ -30,11 +30,12 @@ type Config struct {
 	// If one of them is a voter that has left, the present voters are added.
 	// A Client also asks them for the membership when it can reach no voter that it knows.
 	Nodes []string
-	// Alone keeps reads from turning to the voters when Nodes lack old entries or refuse. Voters are still asked to confirm what a node cannot prove.
-	// It gains answers that are those nodes' own; no gain in speed was measured. It is off because a read then fails where a voter could
-	// have served it. Turn it on to check those nodes. See journal/bugs/reports-4.md.
+	// Alone keeps reads from turning to the voters when Nodes lack old entries or refuse. It also leaves a query, the newest part of an account
+	// and the result from [Reader.Entry] to their word, which [Verified] then says. Voters still confirm the rest.
+	// It gains answers that are those nodes' own; no gain in speed was measured. It is off because a read then fails where a voter could have
+	// served it, and a learner's lie can stand. Turn it on to check those nodes. See journal/bugs/reports-4.md and journal/bugs/K11.md.
 	Alone bool
-	// Unconfirmed, if set, lets a read take a node's word for a result, a hidden entry or an unfinished upgrade when no voter confirms it.
+	// Unconfirmed, if set, lets a read take a node's word when a voter should confirm it and none does.
 	// It is told of each such word, perhaps from several goroutines. Nil fails the read with [ErrUnavailable].
 	// It gains answers while no voter is in reach, each after up to 2 s; how often that helps was not measured. It is off because a lying
 	// learner is then believed. Turn it on where an answer is only shown, and nothing is paid on it. See journal/bugs/readers-2.md.

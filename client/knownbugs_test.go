@@ -14,18 +14,18 @@ import (
 	"tally/ledger"
 )
 
-func TestALearnerCannotForgeTheAnswerToAQuery(t *testing.T) {
+func TestALearnerCannotForgeTheAnswerToAQueryWithNoBarrier(t *testing.T) {
 	b := startBank(t)
 	query := ledger.LocationQuery(10)
 	before := logtest.Must(readerAt(t, b.Cluster, "admin", b.Voters[0].Address).Query(b.Context(), query, barrier))
-	logtest.Must(b.admin.Book(b.Context(), ledger.Transfer{From: 1, To: 10, Amount: 5}, ""))
+	paid := logtest.Must(b.admin.Book(b.Context(), ledger.Transfer{From: 1, To: 10, Amount: 5}, ""))
 	l := &liar{edit: func(m proto.Message) {
 		if answer, ok := m.(*tallyv1.QueryResponse); ok {
 			answer.Answer = before.Data
 		}
 	}}
-	after, err := readerAt(t, b.Cluster, "admin", l.serve(t, b.Cluster, "liar").address).Query(b.Context(), query, barrier)
+	after, err := readerAt(t, b.Cluster, "admin", l.serve(t, b.Cluster, "liar").address).Query(b.Context(), query, paid.Fresh())
 	if err == nil && bytes.Equal(after.Data, before.Data) {
-		knownbugs.Show(t, "behind a barrier, the reader took the account as it was before a payment")
+		knownbugs.Show(t, "the reader gave the account as it was before a payment, as the word of %q", after.Verified.Unconfirmed)
 	}
 }

@@ -36,7 +36,7 @@ type ProvedAccount struct {
 func (b Balance) AllProved() bool { return b.Proved != nil && b.Proved.Index >= b.Verified.Index }
 
 // Balance reads an account of the ledger without waiting for a state hash. A client may read only its own.
-// It refuses an answer that contradicts the proved part. The error for an account that is not open is
+// It refuses an answer that contradicts the proved part, and behind a barrier a voter confirms the rest. The error for an account that is not open is
 // [ErrNotFound], and the Balance then still says how far that is proved.
 func (r *Reader) Balance(ctx context.Context, account uint64, fresh Freshness) (Balance, error) {
 	answer, err := r.balance(ctx, account, 0, fresh)
@@ -91,49 +91,83 @@ func (r *Reader) balance(ctx context.Context, account, least uint64, fresh Fresh
 		return balanceAnswer{}, err
 	}
 	barrier := fresh.Barrier
-	return askFresh(ctx, r, fresh, func(ctx context.Context, n *node, fresh Freshness) (a balanceAnswer, err error) {
-		request := &tallyv1.GetBalanceRequest{Freshness: fresh.message(), Account: &account, Prove: true, ProvedIndex: least}
-		if least == asFreshAsAsked {
-			request.ProvedIndex, request.Wait = max(fresh.MinIndex, 1), fresh.MinIndex == 0 || fresh.MaxStaleness > 0
+	return askFresh(ctx, r, fresh, func(ctx context.Context, n *node, fresh Freshness) (balanceAnswer, error) {
+		said, err := r.balanceAt(ctx, n, account, least, fresh, barrier)
+		if err != nil || least > 0 || !barrier || said.AllProved() || !r.checks(n) {
+			return said, err
 		}
-		if a.response, err = n.ledger.GetBalance(ctx, request); err != nil {
-			return a, err
-		}
-		if request.GetProvedIndex() > 0 && a.response.GetState().GetLayout() == nil || barrier && a.response.GetCertificate() == "" {
-			if err := r.learnSwitch(ctx, n, account, barrier); err != nil {
-				return balanceAnswer{}, err
-			}
-		}
-		mustProve := r.trust.Switched()
-		if a.response.GetCertificate() == "" && !mustProve {
-			a.Verified, err = stated(a.response.GetVerified(), fresh) // The second release sends none.
-		} else {
-			a.certificate, a.Verified, err = r.certify(ctx, n, a.response, fresh)
-		}
-		if err == nil {
-			a.state, err = r.optionalState(ctx, n, a.response.GetState())
-		}
-		if err == nil {
-			err = unverified(a.fill(account, a.response, a.state))
-		}
-		current := least == asFreshAsAsked && a.Proved != nil
-		if err == nil && current {
-			err = fresh.admits(a.state.Time())
-		}
-		switch least := request.GetProvedIndex(); {
-		case err != nil:
-			return balanceAnswer{}, err
-		case least > 0 && a.Proved == nil && r.trust.Switched(): // The answer itself may have shown that.
-			return balanceAnswer{}, fmt.Errorf("%w: it has no state hash from after the switch", ErrUnproved)
-		case a.Proved != nil && a.Proved.Index < least:
-			return balanceAnswer{}, oldState(a.response.GetState())
-		case a.response.GetAccount() == nil && (current || a.AllProved()):
-			return a, noAccount(account, a.Verified)
-		case a.response.GetAccount() == nil:
-			return a, hearsay{error: noAccount(account, a.Verified), from: n}
-		}
-		return a, nil
+		confirmed, err := r.confirmBalance(ctx, n, said.Balance)
+		return balanceAnswer{Balance: confirmed}, err
 	})
+}
+
+// confirmBalance holds what a learner says of an open account to a voter's word. It gives the voter's balance if the account has moved on since.
+func (r *Reader) confirmBalance(ctx context.Context, n *node, said Balance) (Balance, error) {
+	known, err := askAgain(ctx, r, n, fmt.Sprintf("the newest state of account %d", said.Number), said, func(ctx context.Context, voter *node) (Balance, error) {
+		answer, err := r.balanceAt(ctx, voter, said.Number, 0, Freshness{MinIndex: said.Verified.Index}, false)
+		return answer.Balance, err
+	})
+	if err != nil || known.Last >= said.Verified.Index {
+		return known, err
+	}
+	said.Verified.Unconfirmed = known.Verified.Unconfirmed
+	return unless(said, contradiction(said.Account, said.Verified, known.Account))
+}
+
+// contradiction compares an account at a verified index with a voter's word from then or later.
+func contradiction(said ledger.Account, at Verified, known ledger.Account) error {
+	if known.Last >= at.Index || known == said {
+		return nil
+	}
+	return fmt.Errorf("what it says of account %d at verified index %d contradicts a voter", said.Number, at.Index)
+}
+
+// balanceAt is one node's part in balance. barrier says that fresh stands for one.
+func (r *Reader) balanceAt(ctx context.Context, n *node, account, least uint64, fresh Freshness, barrier bool) (a balanceAnswer, err error) {
+	request := &tallyv1.GetBalanceRequest{Freshness: fresh.message(), Account: &account, Prove: true, ProvedIndex: least}
+	if least == asFreshAsAsked {
+		request.ProvedIndex, request.Wait = max(fresh.MinIndex, 1), fresh.MinIndex == 0 || fresh.MaxStaleness > 0
+	}
+	if a.response, err = n.ledger.GetBalance(ctx, request); err != nil {
+		return a, err
+	}
+	if request.GetProvedIndex() > 0 && a.response.GetState().GetLayout() == nil || barrier && a.response.GetCertificate() == "" {
+		if err := r.learnSwitch(ctx, n, account, barrier); err != nil {
+			return balanceAnswer{}, err
+		}
+	}
+	mustProve := r.trust.Switched()
+	if a.response.GetCertificate() == "" && !mustProve {
+		a.Verified, err = stated(a.response.GetVerified(), fresh) // The second release sends none.
+	} else {
+		a.certificate, a.Verified, err = r.certify(ctx, n, a.response, fresh)
+	}
+	if err == nil {
+		a.state, err = r.optionalState(ctx, n, a.response.GetState())
+	}
+	if err == nil {
+		err = unverified(a.fill(account, a.response, a.state))
+	}
+	if !a.AllProved() {
+		a.Verified = r.wordOf(n, a.Verified)
+	}
+	current := least == asFreshAsAsked && a.Proved != nil
+	if err == nil && current {
+		err = fresh.admits(a.state.Time())
+	}
+	switch least := request.GetProvedIndex(); {
+	case err != nil:
+		return balanceAnswer{}, err
+	case least > 0 && a.Proved == nil && r.trust.Switched(): // The answer itself may have shown that.
+		return balanceAnswer{}, fmt.Errorf("%w: it has no state hash from after the switch", ErrUnproved)
+	case a.Proved != nil && a.Proved.Index < least:
+		return balanceAnswer{}, oldState(a.response.GetState())
+	case a.response.GetAccount() == nil && (current || a.AllProved()):
+		return a, noAccount(account, a.Verified)
+	case a.response.GetAccount() == nil:
+		return a, hearsay{error: noAccount(account, a.Verified), from: n}
+	}
+	return a, nil
 }
 
 func (r *Reader) optionalState(ctx context.Context, n *node, m *tallyv1.StateProof) (*agreedState, error) {

@@ -15,7 +15,7 @@ import (
 var ErrForgotten = errors.New("reference may be forgotten")
 
 // FindReference returns the entry that booked a submitter's reference. An empty submitter is the caller, and the date may be zero.
-// That it was booked is confirmed by a state hash or a voter. [ErrNotFound] is a node's word, and behind a barrier a voter's if one answers.
+// That it was booked is confirmed by a state hash or a voter. [ErrNotFound] is a node's word, and under any freshness a voter's if one answers.
 // Either is enough to send the command again, since the ledger still books it only once.
 func (r *Reader) FindReference(ctx context.Context, submitter string, reference ledger.Reference, fresh Freshness) (Found, error) {
 	if err := r.requireLedger(); err != nil {
@@ -38,7 +38,7 @@ func (r *Reader) FindReference(ctx context.Context, submitter string, reference 
 			if err != nil {
 				return none, err
 			}
-			return Found{Verified: verified}, hearsay{error: absentReference(reference, response, verified), from: n}
+			return Found{Verified: r.wordOf(n, verified)}, hearsay{error: absentReference(reference, response, verified), from: n}
 		}
 		found, err := r.checkEntry(ctx, n, response, response.GetEntry().GetIndex(), true, fresh)
 		if errors.Is(err, ErrNotFound) {
@@ -53,10 +53,7 @@ func (r *Reader) FindReference(ctx context.Context, submitter string, reference 
 		if err := errors.Join(found.proveResult(state, response.GetEntry()), found.booked(submitter, reference.Text)); err != nil {
 			return none, unverified(err)
 		}
-		if err := r.confirmResult(ctx, n, found.Record); err != nil {
-			return none, err
-		}
-		return found, nil
+		return r.confirmResult(ctx, n, found)
 	})
 }
 
@@ -77,7 +74,7 @@ func (r *Record) booked(submitter, text string) error {
 	return nil
 }
 
-// AskLedger puts one of the ledger's queries whose answer has a fixed size. The answer is the node's word.
+// AskLedger puts one of the ledger's queries whose answer has a fixed size. Nothing proves the answer; see [Reader.Query].
 func AskLedger[A ledger.Answers](ctx context.Context, r *Reader, query []byte, fresh Freshness) (none A, _ Verified, _ error) {
 	if err := r.requireLedger(); err != nil {
 		return none, Verified{}, err
@@ -90,12 +87,12 @@ func AskLedger[A ledger.Answers](ctx context.Context, r *Reader, query []byte, f
 	return answer, raw.Verified, unverified(err)
 }
 
-// Hold reads a hold, on the node's word. The error is [ErrNotFound] if it has ended.
+// Hold reads a hold, by a [Reader.Query]. The error is [ErrNotFound] if it has ended.
 func (r *Reader) Hold(ctx context.Context, hold ledger.HoldID, fresh Freshness) (ledger.HoldState, Verified, error) {
 	return AskLedger[ledger.HoldState](ctx, r, ledger.HoldQuery(hold), fresh)
 }
 
-// Mandate reads how much a name may still take from an account, on the node's word.
+// Mandate reads how much a name may still take from an account, by a [Reader.Query].
 func (r *Reader) Mandate(ctx context.Context, account uint64, name string, fresh Freshness) (ledger.MandateState, Verified, error) {
 	return AskLedger[ledger.MandateState](ctx, r, ledger.MandateQuery(account, name), fresh)
 }

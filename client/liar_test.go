@@ -175,29 +175,26 @@ func TestNoChangeToAnAnswerGetsPastTheReader(t *testing.T) {
 	l, r := startLiar(t, c, admin.Trust())
 
 	var fresh client.Freshness
-	for name, test := range map[string]struct {
-		read     func() (any, error)
-		nodeWord string // the one field that nothing proves
-	}{
-		"certificate": {read: func() (any, error) { return r.Certificate(ctx, fresh) }},
-		"entry":       {func() (any, error) { return r.Entry(ctx, paid.Index, fresh) }, ".entry.result"},
-		"lookup":      {read: func() (any, error) { return r.Lookup(ctx, paid.ID, fresh) }},
-		"inclusion":   {read: func() (any, error) { return r.ProveInclusion(ctx, paid.Index, fresh) }},
-		"consistency": {read: func() (any, error) { return r.ProveConsistency(ctx, 3, fresh) }},
-		"result":      {read: func() (any, error) { return r.ProveResult(ctx, paid.Index) }},
+	for name, read := range map[string]func() (any, error){
+		"certificate": func() (any, error) { return r.Certificate(ctx, fresh) },
+		"entry":       func() (any, error) { return r.Entry(ctx, paid.Index, fresh) },
+		"lookup":      func() (any, error) { return r.Lookup(ctx, paid.ID, fresh) },
+		"inclusion":   func() (any, error) { return r.ProveInclusion(ctx, paid.Index, fresh) },
+		"consistency": func() (any, error) { return r.ProveConsistency(ctx, 3, fresh) },
+		"result":      func() (any, error) { return r.ProveResult(ctx, paid.Index) },
 	} {
 		l.aim(-1)
-		truth, refused := logtest.Must(test.read()), 0
+		truth, refused := logtest.Must(read()), 0
 		for target := 0; ; target++ {
 			l.aim(target)
-			got, err := test.read()
+			got, err := read()
 			changed := l.aim(-1)
 			if changed == "" {
 				break
 			}
 			if errors.Is(err, client.ErrUnverified) {
 				refused++
-			} else if changed != test.nodeWord && (err != nil || !reflect.DeepEqual(got, truth)) {
+			} else if err != nil || !reflect.DeepEqual(got, truth) {
 				t.Errorf("%s with %s changed: %.200s, %v", name, changed, fmt.Sprint(got), err)
 			}
 		}

@@ -38,10 +38,11 @@ func poseAsSecondRelease(t *testing.T, c *testcluster.Cluster) string {
 	return pkitest.Serve(t, learner, nil)
 }
 
-// newProcess is a reader that has learned nothing yet.
+// newProcess is a reader that has learned nothing yet. It is alone, or a voter's balance would hide what it makes of the node's.
 func newProcess(t *testing.T, c *testcluster.Cluster, address string) *client.Reader {
 	settings := c.ClientConfig("alice")
 	settings.Trust, settings.Nodes = logtest.Must(client.NewTrust(c.Genesis)), []string{address}
+	settings.Alone = true
 	r := logtest.Must(client.NewReader(settings))
 	t.Cleanup(r.Close)
 	return r

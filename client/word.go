@@ -35,6 +35,28 @@ func askVoters[T any](ctx context.Context, r *Reader, via *node, start int, read
 	}
 }
 
+// wordOf marks an answer that n has not proved.
+func (r *Reader) wordOf(n *node, v Verified) Verified {
+	if !r.seated(n) {
+		v.Unconfirmed = n.address
+	}
+	return v
+}
+
+// checks reports whether another node's answer may take the place of n's word.
+func (r *Reader) checks(n *node) bool { return !r.alone && !r.seated(n) }
+
+// askAgain puts to a voter a read that n has answered with said, which stands only if the reader takes its word.
+func askAgain[T any](ctx context.Context, r *Reader, n *node, what string, said T, read reading[T]) (T, error) {
+	asking, cancel := r.confirming(ctx)
+	defer cancel()
+	value, err := askSeated(asking, r, n, read)
+	if errors.Is(err, ErrUnavailable) && r.takesWord(ctx, n, what) {
+		return said, nil
+	}
+	return value, err
+}
+
 // hearsay is an [ErrNotFound] or [ErrForgotten] that nothing proves.
 type hearsay struct {
 	error
@@ -93,10 +115,15 @@ func (r *Reader) takesWord(ctx context.Context, n *node, what string) bool {
 
 var errOnlySaved = errors.New("is saved, but neither a state hash nor a voter confirms its result")
 
+// needsWord reports whether nothing proves the record's result. Only commands and facts have one.
+func (r *Record) needsWord() bool {
+	return r.State == nil && (r.Entry.Kind == verify.KindCommand || r.Entry.Kind == verify.KindFacts || len(r.Result) > 0)
+}
+
 // confirmResult holds the result that a node has given to a state hash or, while there is none, to a voter's word.
-func (r *Reader) confirmResult(ctx context.Context, n *node, record Record) error {
-	if record.State != nil || record.Entry.Kind != verify.KindCommand || r.seated(n) {
-		return nil
+func (r *Reader) confirmResult(ctx context.Context, n *node, record Found) (Found, error) {
+	if !record.needsWord() || r.seated(n) {
+		return record, nil
 	}
 	index := record.Index
 	sources := []func(context.Context) (Found, error){
@@ -114,10 +141,11 @@ func (r *Reader) confirmResult(ctx context.Context, n *node, record Record) erro
 		func(ctx context.Context, i int) (Found, error) { return sources[i](ctx) })
 	switch {
 	case err != nil && !errors.Is(err, ErrUnverified) && r.takesWord(ctx, n, fmt.Sprintf("the result of entry %d", index)):
+		record.Verified = r.wordOf(n, record.Verified)
 	case err != nil:
-		return fmt.Errorf("%w: entry %d %w: %s", ErrUnavailable, index, errOnlySaved, err.Error())
+		return Found{}, fmt.Errorf("%w: entry %d %w: %s", ErrUnavailable, index, errOnlySaved, err.Error())
 	case !bytes.Equal(known.Result, record.Result):
-		return unverified(fmt.Errorf("the result of entry %d is not the true one", index))
+		return Found{}, unverified(fmt.Errorf("the result of entry %d is not the true one", index))
 	}
-	return nil
+	return record, nil
 }

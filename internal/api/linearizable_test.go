@@ -13,6 +13,7 @@ import (
 	"github.com/anishathalye/porcupine"
 
 	"tally/client"
+	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"
 )
@@ -126,10 +127,13 @@ func TestSubmitsAndBarrierReadsAreLinearizableUnderFaults(t *testing.T) {
 	nodes := slices.Concat(c.Voters, c.Learners)
 	for i := range 2 * len(nodes) {
 		// Half the workers are tied to one node, so that a node is asked while it wakes up.
-		worker := c.Client("admin", nodes...)
+		settings := c.ClientConfig("admin", nodes...)
 		if i < len(nodes) {
-			worker = c.Client("admin", nodes[i])
+			settings = c.ClientConfig("admin", nodes[i])
 		}
+		settings.Alone = true // A voter's confirmation would hide a stale answer.
+		worker := logtest.Must(client.New(settings))
+		t.Cleanup(worker.Close)
 		workers.Go(func() {
 			if err := r.work(ctx, stop, worker, rand.New(rand.NewPCG(1, uint64(i)))); err != nil {
 				t.Error(err)

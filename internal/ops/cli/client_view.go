@@ -162,6 +162,9 @@ func (v entryView) write(w io.Writer, c *verify.Certificate) {
 
 func writeVerified(w io.Writer, v client.Verified) {
 	fmt.Fprintf(w, "As of verified index %d, log time %s\n", v.Index, v.LogTime.Format(timeLayout))
+	if v.Unconfirmed != "" {
+		fmt.Fprintf(w, "Unconfirmed: what is not proved here is the word of %s alone\n", v.Unconfirmed)
+	}
 }
 
 const timeLayout = "2006-01-02 15:04:05.000 MST"

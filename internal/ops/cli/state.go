@@ -68,7 +68,7 @@ func (a *app) queryCommand() *cobra.Command {
 	command := f.add(&cobra.Command{
 		Use:   "query [TEXT]",
 		Short: "Ask any state machine a question in its own terms",
-		Long: `Give bytes to the state machine's Query, and print its answer, which is the node's word.
+		Long: `Give bytes to the state machine's Query, and print its answer. Nothing proves it; behind the default barrier it is a voter's word.
 An answer that is not text is printed in hex. With --json it is also there in base64.`,
 		Example: `  tally query bond-17
   tally query --file query.bin --json`,

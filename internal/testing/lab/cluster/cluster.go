@@ -150,7 +150,7 @@ func (c *Cluster) Reader(name string) client.Config {
 	if seat, ok := strings.CutPrefix(name, "voter:"); ok {
 		node = c.Holder(scenario.Region(seat))
 	}
-	return client.Config{Credentials: c.admin.Credentials, Nodes: []string{node.Address}, Dial: network.Beside(node.Host)}
+	return client.Config{Credentials: c.admin.Credentials, Nodes: []string{node.Address}, Alone: true, Dial: network.Beside(node.Host)}
 }
 
 func (c *Cluster) named(name string) *Node {
