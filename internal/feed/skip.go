@@ -85,7 +85,7 @@ func (n *Node) takeSnapshot(ctx context.Context, gone goneError) error {
 		return nil // The entries are still there to copy.
 	} else if err != nil && ctx.Err() == nil {
 		n.cfg.Alarms.Raise(goneAlarm, gone.Error()+", and no snapshot could be taken: "+err.Error(),
-			"it keeps trying; check that a node with a recent snapshot can be reached, or restore a recent backup")
+			"it keeps trying; check that a node with a recent snapshot can be reached. Keep the data folder, which may be the last copy of its entries")
 	}
 	return err
 }

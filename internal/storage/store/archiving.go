@@ -56,10 +56,11 @@ type ArchiveReport struct {
 
 // archiving is the state of saving to the archive and of checking it.
 type archiving struct {
-	use      atomic.Pointer[ArchiveUse]
-	report   atomic.Pointer[ArchiveReport]
-	archived atomic.Uint64             // this store has itself found that the archive holds all before this index
-	waiting  atomic.Pointer[time.Time] // since when a call to the archive has made no progress, or nil
+	use        atomic.Pointer[ArchiveUse]
+	report     atomic.Pointer[ArchiveReport]
+	archived   atomic.Uint64             // this store has itself found that the archive holds all before this index
+	waiting    atomic.Pointer[time.Time] // since when a call to the archive has made no progress, or nil
+	strandedAt atomic.Uint64             // the size from which the log could not go on
 
 	// These are keepBounded's own.
 	current    *archive.Archive

@@ -1,11 +1,14 @@
 package oldcluster_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"tally/client"
+	"tally/internal/net/pki"
+	"tally/internal/storage/archive"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
@@ -50,6 +53,42 @@ func TestALearnerStaysStaleUntilASnapshotIsProvedToContinueItsLog(t *testing.T) 
 	putBack()
 	learner.AwaitCleared("snapshot_unjoined")
 	logtest.Must(c.Client("admin", learner).Certificate(c.Context(), client.Freshness{Barrier: true}))
+}
+
+func TestALearnerThatWasDownWhenTheArchiveWasLostSavesItsCopy(t *testing.T) {
+	c := startOld(t, 0)
+	learner := c.AddNode("whole", pki.Learner)
+	learner.Start()
+	c.Fill(archive.PackSize, 0) // too little to prune
+	saved := logtest.Must(archive.Open(c.archive, c.Genesis))
+	holdsPayment := func() error {
+		for sealed, err := range saved.Seals(t.Context()) {
+			if err == nil {
+				err = saved.ReadBack(t.Context(), sealed.Anchor, 0, c.receipt.Index+1)
+			}
+			return err
+		}
+		return errors.New("nothing is sealed")
+	}
+	c.Await(holdsPayment)
+	c.Await(func() error {
+		_, err := os.Stat(filepath.Join(learner.DataDir, "archive")) // It has learnt the place.
+		return err
+	})
+	logtest.Must(c.Client("admin", learner).Certificate(c.Context(), client.Freshness{Barrier: true}))
+	end := learner.Status().GetVerifiedIndex()
+	learner.Stop()
+	c.Prune(end+2*archive.PackSize, c.Voters...)
+	for _, n := range c.Voters { // They may hold the proof's hashes in memory.
+		n.Stop()
+	}
+	testkit.Must(t, errors.Join(os.RemoveAll(c.archive), os.Mkdir(c.archive, 0o700)))
+	c.MustRun("archive", "init", c.archive)
+	for _, n := range c.Voters {
+		n.Start(c.retaining...)
+	}
+	learner.Start()
+	c.Await(holdsPayment)
 }
 
 func TestAVoterSaysWhenNobodyCanGiveItTheRecentIDs(t *testing.T) {

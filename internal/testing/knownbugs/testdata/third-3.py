@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """The archive is lost while a full learner is down, and the voters have pruned past its end. The learner has the last copy of whole packs.
-It never saves or serves them, before or after the give-up that the alarm names, and never catches up.
+It saves them, but never serves them, before or after the give-up that the alarm names, and never catches up.
 CONTROL=1 keeps the learner up, with the same loss and give-up."""
 from shelveslib import *
 import re
@@ -22,7 +22,7 @@ def scenario():
     until(lambda: bench(c, 2, 500) and served() and c.ready("l1", 1).ok, 65)
     say("saved again:", any(f.endswith("%020d.head" % 0) for f in files_in(archive)))
     for a in c.alarms(): say(a["node"], a["code"], "->", a.get("action"))
-    expect(served(), "l1 holds the first %d entries, and no node serves or saves payment %d" % (end, index))
+    expect(served(), "l1 holds the first %d entries, and no node serves payment %d" % (end, index))
     r = c.ready("l1", 1); expect(r.ok, r)
     return "the payment is served, and l1 is ready"
 main(scenario, seconds=140)
