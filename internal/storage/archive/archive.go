@@ -43,6 +43,8 @@ var (
 	ErrNoStart = errors.New("the archive lacks the log")
 	// ErrConflict means that the archive holds other entries at the same indexes.
 	ErrConflict = errors.New("the archive holds another history")
+	// ErrThin means that the source has an entry without its attachment.
+	ErrThin = errors.New("a thin entry cannot be archived")
 )
 
 // Tree names one of the log's two Merkle trees.

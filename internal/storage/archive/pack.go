@@ -29,7 +29,7 @@ func (p *packer) add(r Record) error {
 	case p.added == PackSize:
 		return errors.New("more records than were asked for")
 	case r.Entry.Withheld != nil:
-		return errors.New("a thin entry cannot be archived")
+		return ErrThin
 	case len(r.Result) > maxRecord-2*verify.MaxPayload:
 		return fmt.Errorf("a result of %d bytes is too large to archive", len(r.Result))
 	}

@@ -34,7 +34,7 @@ const (
 // ArchiveUse is how a store uses an archive.
 type ArchiveUse struct {
 	Archive *archive.Archive
-	// Keep has the store save its log there and check it. Any other store takes Checked for the bytes, and lists what it drops.
+	// Keep has the store save its log there and check it. Any other store goes by Checked, and compares only what it drops.
 	Keep bool
 	// Known says that the place has had a label before, so one that has none is not the archive.
 	Known bool

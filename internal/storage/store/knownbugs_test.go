@@ -4,7 +4,6 @@ package store
 
 import (
 	"errors"
-	"os"
 	"path/filepath"
 	"testing"
 
@@ -30,27 +29,6 @@ func TestDamageToTheLastSyncedRecordsBeforeAPowerCutIsNoticed(t *testing.T) {
 	o.Boot[0] = 2
 	if !open(t, o).Damaged() {
 		knownbugs.Show(t, "a synced record was cut off as a torn tail")
-	}
-}
-
-func TestALearnerKeepsTheLastGoodCopyOfAChangedObject(t *testing.T) {
-	h, objects := forgetfulHistory(100), newBucket(t)
-	voter, learner := h.keeping(t, "voter", objects), h.keeping(t, "learner", objects)
-	voter.SetFloor(voter.Size())
-	testkit.Must(t, retainAll(voter))
-	for _, part := range objects.objects("packs/*/*0000.[0-9a-f]*") {
-		data := logtest.Must(os.ReadFile(part))
-		data[len(data)/2] ^= 1
-		testkit.Must(t, os.WriteFile(part, data, 0o600))
-	}
-	learner.UseArchive(ArchiveUse{Archive: learner.options.Archive, Known: true, Checked: voter.ArchiveReport().Size})
-	learner.SetFloor(learner.Size())
-	_ = retainAll(learner)
-	for index := range uint64(pack) {
-		if _, err := learner.Record(index); err != nil {
-			knownbugs.Show(t, "its log starts at %d, and entry %d is nowhere: %v", learner.First(), index, err)
-			return
-		}
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"tally/internal/storage/disk"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
+	"tally/verify"
 )
 
 // archived returns an archive with all five packs, and the store that has saved them and dropped none.
@@ -71,6 +72,56 @@ func TestAFollowerDropsNothingOnAnOldFinding(t *testing.T) {
 		}
 		h.check(t, s, 0) // It has put its copy of the missing part back.
 	})
+}
+
+func TestAFollowerDropsNoGoodCopyOfAChangedObject(t *testing.T) {
+	h := forgetfulHistory(100)
+	for _, setAside := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			objects, _ := h.archived(t)
+			edit(t, disk.OS{}, objects.objects("packs/*/*04096.[0-9a-f]*")[0], func(data []byte) []byte { data[len(data)/2] ^= 1; return data })
+			o := h.retaining(disk.NewMem(), readOnly{objects})
+			s := open(t, o)
+			if setAside {
+				h.jump(t, s, 30, 4*pack+7)
+			}
+			h.fill(t, s)
+			follow(s, 5*pack, false)
+			s.reportArchive(retainAWhile(s), 2*archiveGrace)
+			if kept := s.First() <= pack || setAside && len(setAsideIn(o.FS)) > 0; !kept || len(o.Alarms.List()) == 0 {
+				t.Fatalf("with no right to write: %+v; %v", s.Status(), o.Alarms.List())
+			}
+			testkit.Must(t, s.Close())
+			s = open(t, h.retaining(o.FS, objects))
+			follow(s, 5*pack, false)
+			if testkit.Must(t, retainAWhile(s)); s.First() < 4*pack {
+				t.Fatalf("%+v", s.Status())
+			}
+			h.check(t, s, 0)
+		})
+	}
+}
+
+func TestAFollowerThatWasThinPrunes(t *testing.T) {
+	h := &history{Log: logtest.New("thin")}
+	e := logtest.Entry(0)
+	e.Attachment = make([]byte, 1000)
+	h.Append(e)
+	for len(h.Entries) < 5*pack {
+		h.Fill(500)
+	}
+	h.catchUp()
+	objects, _ := h.archived(t)
+	s, first := open(t, h.retaining(disk.NewMem(), objects)), h.Blocks[0]
+	first.Runs = []verify.Run{logtest.Must(verify.ParseRun(e.Thin().Append(nil)))}
+	_, thin, err := verify.NewTrust(h.History()).Extend(first)
+	testkit.Must(t, errors.Join(err, s.Append(thin, nil, resultsOf(first))))
+	h.fill(t, s)
+	follow(s, 5*pack, false)
+	if testkit.Must(t, retainAll(s)); s.First() == 0 {
+		t.Fatalf("%+v", s.Status())
+	}
+	h.check(t, s, 0)
 }
 
 func TestAKeepersOwnCheckOverridesALoggedDoubt(t *testing.T) {

@@ -41,7 +41,7 @@ func (k *retention) stranded() (dir string, why error) {
 // reviewSkipped takes a step in each skipped log, so that one which must stay holds up no other.
 func (s *Store) reviewSkipped(use ArchiveUse, mayDrop bool) (more bool, err error) {
 	skips, err := s.skips()
-	// A voter too goes by the log at first, until it has its state. It then has no finding, and so deletes nothing on a listing alone.
+	// A voter too goes by the log at first, until it has its state. It then has no finding, and so deletes nothing.
 	archived := use.Checked
 	if use.Keep {
 		archived = max(archived, s.archivedSize())
@@ -52,7 +52,7 @@ func (s *Store) reviewSkipped(use ArchiveUse, mayDrop bool) (more bool, err erro
 		if !k.moved || k.end.Size() > packStart(archived) {
 			continue
 		}
-		key := reviewKey{k.dir, k.first, k.end.Size(), mayDrop && use.Keep && !s.options.Thin, mayDrop}
+		key := reviewKey{k.dir, k.first, k.end.Size(), mayDrop && !s.options.Thin, mayDrop}
 		r := cmp.Or(before[key], &review{next: k.first})
 		if s.archiving.reviews[key] = r; !time.Now().Before(r.due) {
 			if r.err = s.reviewStep(use.Archive, k, key, r); r.err != nil {

@@ -21,7 +21,7 @@ type Mock struct {
 	mu         sync.Mutex
 	objects    map[string]object
 	requests   map[string]int // by access key
-	onEntries  map[string]int // those of them that write, or that touch a part
+	onEntries  map[string]int // those of them that write, or that read a part
 	overwrites int
 }
 
@@ -48,7 +48,7 @@ func (m *Mock) Requests(key string) int {
 	return m.requests[key]
 }
 
-// RequestsOnEntries counts those of them that wrote anything, or asked about a part of a pack.
+// RequestsOnEntries counts those of them that wrote anything, or read a part of a pack.
 func (m *Mock) RequestsOnEntries(key string) int {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -73,7 +73,7 @@ func (m *Mock) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.requests[key]++
-	if r.Method == http.MethodPut || strings.Contains(name, "/packs/") && !strings.HasSuffix(name, ".head") {
+	if r.Method == http.MethodPut || r.Method == http.MethodGet && strings.Contains(name, "/packs/") && !strings.HasSuffix(name, ".head") {
 		m.onEntries[key]++
 	}
 	switch o, exists := m.objects[name]; {
