@@ -6,8 +6,9 @@
 
 **Cause.** Backup and restore read only `node.json`.
 
-**Fix.** Both have `--data`. Without it they refuse a folder that is not locked while a node answers at the address. For a stopped node nothing can tell.
+**Fix.** Both have `--data`. Without it they refuse a folder that is not locked while a node answers at the address. A node that starts with `--data` leaves a note in the folder of its settings,
+which they and `tally successor` then refuse, also once the node has stopped. If that folder cannot be written, the node logs a warning.
 
-**Test.** `TestAFolderThatARunningNodeHasLeftBehindIsNotBackedUp` in `internal/ops/backup`.
+**Test.** `TestAFolderThatARunningNodeHasLeftBehindIsNotBackedUp` and `TestAFolderThatAStoppedNodeHasLeftBehindIsNotTakenForItsOwn` in `internal/ops/backup`.
 
-**Cost.** A fifth of a second for each backup of a running node.
+**Cost.** A fifth of a second for each backup of a running node. One new file, `left-for`.

@@ -95,6 +95,22 @@ func TestAFolderThatARunningNodeHasLeftBehindIsNotBackedUp(t *testing.T) {
 	c.MustRun("backup", dir, "--config", n.Dir, "--data", moved)
 }
 
+func TestAFolderThatAStoppedNodeHasLeftBehindIsNotTakenForItsOwn(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Learners: 1})
+	n, moved, dir := c.Learners[0], filepath.Join(t.TempDir(), "data"), filepath.Join(t.TempDir(), "monday")
+	n.Stop()
+	testkit.Must(t, os.CopyFS(moved, os.DirFS(n.DataDir)))
+	n.Start("--data", moved)
+	n.AwaitReady()
+	n.Stop()
+	for _, command := range [][]string{{"backup", dir}, {"restore", dir, "--overwrite"}, {"successor", "fence", dir}} {
+		c.MustFail(1, append(command, "--config", n.Dir), moved, "--data")
+	}
+	n.Start()
+	n.AwaitReady()
+	c.MustRun("backup", dir, "--config", n.Dir)
+}
+
 func TestAnOldBackupDoesNotReplaceWhatOnlyTheNodeHolds(t *testing.T) {
 	c, place := testcluster.New(t, testcluster.Options{Learners: 1}), filepath.Join(t.TempDir(), "archive")
 	testkit.Must(t, os.Mkdir(place, 0o700))

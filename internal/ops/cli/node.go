@@ -59,9 +59,11 @@ func (a *app) nodeCommand(role pki.Roles, command *cobra.Command) *cobra.Command
 		if err != nil {
 			return err
 		}
+		usual := settings.Data
 		if err := override(settingFlags(role, &settings), command.Flags()); err != nil {
 			return err
 		}
+		noteFolderOrWarn(a.logger(options.verbose), usual, settings.Data)
 		return a.runNode(command.Context(), role, settings, options)
 	}
 	return command
