@@ -43,6 +43,12 @@ func SeedKey(fsys disk.FS, dataDir string, key ed25519.PrivateKey) error {
 	return newKeyring(fsys, dataDir).save([]ed25519.PrivateKey{key})
 }
 
+// HasKeys reports whether a data folder is a voter's.
+func HasKeys(fsys disk.FS, dataDir string) bool {
+	_, err := disk.ReadFile(fsys, newKeyring(fsys, dataDir).path)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
 func openKeyring(fsys disk.FS, dataDir string) (*keyring, error) {
 	k := newKeyring(fsys, dataDir)
 	raw, err := disk.ReadFile(fsys, k.path)

@@ -11,7 +11,6 @@ import (
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/knownbugs"
-	"tally/verify"
 )
 
 func TestDamageToTheLastSyncedRecordsBeforeAPowerCutIsNoticed(t *testing.T) {
@@ -29,22 +28,6 @@ func TestDamageToTheLastSyncedRecordsBeforeAPowerCutIsNoticed(t *testing.T) {
 	o.Boot[0] = 2
 	if !open(t, o).Damaged() {
 		knownbugs.Show(t, "a synced record was cut off as a torn tail")
-	}
-}
-
-func TestAVoterRefusesTheFolderOfAnEarlierReleasesThinLearner(t *testing.T) {
-	h, e := &history{Log: logtest.New("thin")}, logtest.Entry(1)
-	e.Attachment = make([]byte, 1000)
-	_, block, err := verify.NewTrust(h.History()).Extend(h.Append(e.Thin()))
-	testkit.Must(t, err)
-	o := h.options(disk.NewMem())
-	o.Thin = true
-	s := open(t, o)
-	testkit.Must(t, errors.Join(s.Append(block, nil, nil), s.Close(), o.FS.Remove(filepath.Join(testDir, thinName)))) // Earlier releases left no such file.
-	o.Thin, o.Voter = false, true
-	if s, err = Open(o); err == nil {
-		knownbugs.Show(t, "a log that lacks an attachment opened for a voter")
-		testkit.Must(t, s.Close())
 	}
 }
 

@@ -88,6 +88,8 @@ type Options struct {
 	Thin bool
 	// Voter has Open refuse a folder in which a thin store has left such entries.
 	Voter bool
+	// HasKeys says that the folder is a voter's already.
+	HasKeys bool
 
 	manual bool // tests do the background work themselves
 }
