@@ -154,7 +154,7 @@ func TestBarrierReadsAloneLetRetentionAct(t *testing.T) {
 	logtest.Must(reader.Entry(c.Context(), c.receipt.Index, client.Freshness{}))
 }
 
-func TestLearnersMoveNoEntriesToOrFromS3AndEachObjectIsStoredOnce(t *testing.T) {
+func TestLearnersWriteNothingToTheArchiveAndEachObjectIsStoredOnce(t *testing.T) {
 	s3test.SetKeys(t)
 	server := s3test.NewMock(t)
 	c := testcluster.New(t, testcluster.Options{Learners: 3})
@@ -168,10 +168,10 @@ func TestLearnersMoveNoEntriesToOrFromS3AndEachObjectIsStoredOnce(t *testing.T) 
 		n.Start(flags...)
 		n.AwaitReady()
 	}
-	before, all, began := server.RequestsOnEntries("learner"), server.Requests("learner"), time.Now()
+	before, all, began := server.Writes("learner"), server.Requests("learner"), time.Now()
 	c.Prune(c.Voters[0].Status().GetVerifiedIndex(), c.Learners...)
-	if sent, again := server.RequestsOnEntries("learner")-before, server.Overwrites(); sent > 0 || again > 0 {
-		t.Fatalf("the learners sent %d requests on entries, and %d objects were stored again", sent, again)
+	if sent, again := server.Writes("learner")-before, server.Overwrites(); sent > 0 || again > 0 {
+		t.Fatalf("the learners sent %d writes, and %d objects were stored again", sent, again)
 	}
 	// A learner looks at most once for each pack, and once a minute: at the label, the listing and the pack's checksums.
 	looks := int(c.Voters[0].Status().GetVerifiedIndex()/archive.PackSize) + int(time.Since(began)/time.Minute) + 1
