@@ -68,6 +68,12 @@ func (r reading) fillPage(ctx context.Context, page *tallyv1.GetHistoryResponse,
 	var proof, resultProof [][]byte // of the entry before
 	for more := true; more; {
 		index := page.GetNext()
+		if first := r.store.First(); request.GetSkipArchive() && index < first {
+			if len(page.GetEntries()) == 0 {
+				return failure(store.PrunedError{First: first})
+			}
+			break
+		}
 		entry, movement, step, err := r.movement(ctx, request, index, page.GetState())
 		if err != nil {
 			return err

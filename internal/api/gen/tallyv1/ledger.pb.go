@@ -701,7 +701,9 @@ type GetHistoryRequest struct {
 	// Leave out the hashes that a proof shares with the one before it. See Movement.
 	Compact bool `protobuf:"varint,9,opt,name=compact,proto3" json:"compact,omitempty"`
 	// End the page early if it takes the node over a second, as entries in the archive can.
-	Hurry         bool `protobuf:"varint,10,opt,name=hurry,proto3" json:"hurry,omitempty"`
+	Hurry bool `protobuf:"varint,10,opt,name=hurry,proto3" json:"hurry,omitempty"`
+	// End the page before an entry that the node has pruned. If that is the page's first, the error is OUT_OF_RANGE.
+	SkipArchive   bool `protobuf:"varint,11,opt,name=skip_archive,json=skipArchive,proto3" json:"skip_archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -802,6 +804,13 @@ func (x *GetHistoryRequest) GetCompact() bool {
 func (x *GetHistoryRequest) GetHurry() bool {
 	if x != nil {
 		return x.Hurry
+	}
+	return false
+}
+
+func (x *GetHistoryRequest) GetSkipArchive() bool {
+	if x != nil {
+		return x.SkipArchive
 	}
 	return false
 }
@@ -1852,7 +1861,7 @@ const file_tally_v1_ledger_proto_rawDesc = "" +
 	"\aaccount\x18\x02 \x01(\v2\x11.tally.v1.AccountR\aaccount\x12 \n" +
 	"\vcertificate\x18\x03 \x01(\tR\vcertificate\x12*\n" +
 	"\x05state\x18\x04 \x01(\v2\x14.tally.v1.StateProofR\x05state\x12&\n" +
-	"\x04rows\x18\x05 \x03(\v2\x12.tally.v1.RowProofR\x04rows\"\xdf\x02\n" +
+	"\x04rows\x18\x05 \x03(\v2\x12.tally.v1.RowProofR\x04rows\"\x82\x03\n" +
 	"\x11GetHistoryRequest\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\x12\x1d\n" +
 	"\aaccount\x18\x02 \x01(\x04H\x00R\aaccount\x88\x01\x01\x12\x19\n" +
@@ -1864,7 +1873,8 @@ const file_tally_v1_ledger_proto_rawDesc = "" +
 	"\adown_to\x18\b \x01(\x04R\x06downTo\x12\x18\n" +
 	"\acompact\x18\t \x01(\bR\acompact\x12\x14\n" +
 	"\x05hurry\x18\n" +
-	" \x01(\bR\x05hurryB\n" +
+	" \x01(\bR\x05hurry\x12!\n" +
+	"\fskip_archive\x18\v \x01(\bR\vskipArchiveB\n" +
 	"\n" +
 	"\b_accountB\b\n" +
 	"\x06_start\"\xe6\x02\n" +
