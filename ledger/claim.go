@@ -36,7 +36,11 @@ func (b *book) openClaim(submitter string, o Open) Result {
 
 // missLines notes that a name has sent lines up to now which the ledger does not know.
 func (b *book) missLines(owner string) {
-	row(b.names.Write(b.name(owner).at)).setI64(nameLinesFloorAt, b.step.Time)
+	at := nameMissedAt
+	if b.version < 3 {
+		at = nameLinesFloorAt
+	}
+	row(b.names.Write(b.name(owner).at)).setI64(at, b.step.Time)
 }
 
 // claimant gives the name whose file an account may stand for.

@@ -194,3 +194,16 @@ func TestALineWithoutContentsIsNotCheckedAndIsRemembered(t *testing.T) {
 	next.send(ledger.Overlap, pay(10, 20, 1))
 	next.sendAs(ledger.OK, ledger.Digest{}, pay(10, 20, 1))
 }
+
+func TestOnlyLinesThatTheLedgerHasBookedAreLost(t *testing.T) {
+	b := newBank(t, nil)
+	b.want(ledger.OK, "ann", ledger.Open{Account: 1 << 63})
+	b.begin(1, 1, ledger.RefuseOverlap).send(ledger.OK, pay(10, 20, 1))
+	lost := func(file byte) bool { return ask[bool](b, "ann", ledger.LostQuery(ledger.Digest{file})) }
+	if lost(2) {
+		t.Error("a claim passes for a forgotten line")
+	}
+	if b.pass(ledger.Remembered); lost(1) || !lost(2) {
+		t.Errorf("for the file itself %t, and for another %t", lost(1), lost(2))
+	}
+}

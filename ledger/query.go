@@ -19,6 +19,8 @@ const (
 	queryFile
 	queryLines
 	queryCut
+	queryLost
+	queryCover
 )
 
 func newQuery(kind uint16) wire.Writer {
@@ -96,7 +98,7 @@ func (l Location) encode() []byte {
 
 // Answers are the answers of fixed size.
 type Answers interface {
-	ReferenceState | HoldState | MandateState | FileProgress | Cut
+	ReferenceState | HoldState | MandateState | FileProgress | Cut | bool
 }
 
 // ParseAnswer decodes one of them.
@@ -148,6 +150,19 @@ func MandateQuery(account uint64, name string) []byte {
 	w.Text(name)
 	return w
 }
+
+// CoverQuery asks whether the caller could debit an account by a positive amount now, as far as its funds and the caller's mandate go.
+// The answer is a bool, and tells no more than the result of such a debit would.
+func CoverQuery(account uint64, amount int64) []byte {
+	w := newQuery(queryCover)
+	w.U64(account)
+	w.I64(amount)
+	return w
+}
+
+// LostQuery asks whether the ledger may have booked a line from another of the caller's files, and forgotten it. The answer is a bool.
+// Unlike [FileProgress.Forgotten], it leaves out the lines that the ledger never knew.
+func LostQuery(file Digest) []byte { return append(newQuery(queryLost), file[:]...) }
 
 // FileQuery asks for the FileProgress of one of the caller's files.
 func FileQuery(file Digest) []byte { return append(newQuery(queryFile), file[:]...) }

@@ -34,7 +34,7 @@ func (b *book) payBack(submitter string, r Return) Code {
 	if r.Amount > p.Amount-returned {
 		return OverLimit
 	}
-	if code := cmp.Or(checkRoute(&payee, &payer, ""), b.checkDebit(&payee, noSlot, r.Amount), checkCredit(&payer, r.Amount)); code != OK {
+	if code := cmp.Or(checkRoute(&payee, &payer, ""), b.checkDebit(&payee, noSlot, r.Amount), b.checkCredit(&payer, r.Amount)); code != OK {
 		return code
 	}
 	if !returnedBefore {

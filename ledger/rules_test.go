@@ -382,6 +382,38 @@ func TestRefusedLegsTellNothingOfAnothersBalance(t *testing.T) {
 	}
 }
 
+func TestAnOverflowTellsAnIssuerNothingOfAnOrdinaryBalance(t *testing.T) {
+	for version, fits := range map[uint64]ledger.Code{2: ledger.OK, 3: ledger.Overflow} {
+		for _, probe := range []func(int64) ledger.Command{
+			func(amount int64) ledger.Command { return pay(2, 10, amount) },
+			func(amount int64) ledger.Command { return ledger.Legs{pay(2, 10, 1<<62), pay(3, 10, amount-1<<62)} },
+		} {
+			b := newBankOf(t, version, nil)
+			b.want(ledger.OK, issuer, ledger.Open{Account: 2, Count: 2, Owner: "bob", Issuing: true})
+			b.want(ledger.Overflow, "bob", probe(math.MaxInt64-99))
+			b.want(fits, "bob", probe(math.MaxInt64-100))
+			b.want(fits, issuer, ledger.Hold{From: 1, To: 20, Amount: 1<<62 + 1, Timeout: time.Hour})
+			b.want(ledger.OK, "bob", pay(3, 30, 1<<62))
+		}
+	}
+}
+
+func TestOnlyAMandatesHolderLearnsWhatItCovers(t *testing.T) {
+	b := newBank(t, nil)
+	b.want(ledger.OK, "ann", ledger.Mandate{Account: 10, Name: "house", Limit: 60})
+	b.want(ledger.OK, "bob", ledger.Mandate{Account: 20, Name: "house", Limit: 600})
+	for _, c := range []struct {
+		name    string
+		account uint64
+		amount  int64
+		want    bool
+	}{{"house", 10, 60, true}, {"house", 10, 61, false}, {"house", 20, 100, true}, {"house", 20, 101, false}, {"bob", 10, 1, false}, {"house", 10, math.MinInt64, false}, {"house", 11, 1, false}} {
+		if ask[bool](b, c.name, ledger.CoverQuery(c.account, c.amount)) != c.want {
+			t.Errorf("not %+v", c)
+		}
+	}
+}
+
 func TestAHoldKeepsItsReferenceWhileItLasts(t *testing.T) {
 	b := newBankOf(t, 2, nil)
 	hold := ledger.Hold{From: 10, To: 20, Amount: 5, Timeout: ledger.MaxTimeout}

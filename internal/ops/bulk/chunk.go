@@ -98,22 +98,15 @@ func (s *schedule) add(l line) int {
 	case s.inOrder || !known && !l.command.Opaque:
 		wave = s.last + 1
 		s.alone = wave
-		s.spend(l)
+		plain, _ := ledger.Unwrap(l.parsed())
+		for account, f := range s.funds {
+			f.pass(account, plain)
+		}
 	case known:
 		wave = s.addMoves(m, wave)
 	}
 	s.last = max(s.last, wave)
 	return wave
-}
-
-// spend keeps the funds true across a line that travels alone. Only of a hold is it known what it can take.
-func (s *schedule) spend(l line) {
-	plain, _ := ledger.Unwrap(l.parsed())
-	if hold, ok := plain.(ledger.Hold); ok {
-		s.funds[hold.From].decide(hold.Amount)
-	} else {
-		s.funds = nil
-	}
 }
 
 func (s *schedule) addMoves(m moves, wave int) int {

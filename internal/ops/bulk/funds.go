@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tally/client"
 	"tally/ledger"
 )
 
@@ -21,7 +22,7 @@ func (f *funds) decide(amount int64) bool {
 	switch {
 	case f == nil:
 		return false
-	case amount > f.most:
+	case amount <= 0, amount > f.most:
 		return true
 	case amount > f.least:
 		f.least = -1
@@ -31,12 +32,42 @@ func (f *funds) decide(amount int64) bool {
 	return true
 }
 
-// readFunds gives the funds of the submitter's own accounts that many of the lines debit.
+// pass keeps an account's funds true across a command that travels alone, and may be booked or refused.
+func (f *funds) pass(account uint64, command ledger.Command) {
+	if command == nil {
+		return
+	}
+	change, touched := command.Change(account)
+	switch c := command.(type) {
+	case ledger.Hold:
+		if c.From == account {
+			change = -c.Amount
+		}
+	case ledger.Post, ledger.Void:
+		f.most = math.MaxInt64
+	case ledger.Limit:
+		if touched {
+			*f = funds{-1, math.MaxInt64}
+		}
+	case ledger.Return: // which needs no mandate, and so may take more than most
+		if change < 0 {
+			f.most = math.MaxInt64
+		}
+	}
+	if change > 0 {
+		f.most = math.MaxInt64
+	} else if change < 0 {
+		f.decide(-max(change, -math.MaxInt64))
+	}
+}
+
+// readFunds gives the funds of the accounts that many of the lines debit.
 func (j *Job) readFunds(ctx context.Context, lines []line) (map[uint64]*funds, error) {
 	var busy []uint64
-	debits := map[uint64]int{}
+	debits, totals := map[uint64]int{}, map[uint64]int64{}
 	for _, l := range lines {
-		if m, known := movesOf(l); known && m.amount != 0 {
+		if m, known := movesOf(l); known && m.amount > 0 {
+			totals[m.from] += min(m.amount, math.MaxInt64-totals[m.from])
 			if debits[m.from]++; debits[m.from] == manyDebits {
 				busy = append(busy, m.from)
 			}
@@ -57,17 +88,36 @@ func (j *Job) readFunds(ctx context.Context, lines []line) (map[uint64]*funds, e
 	asking.SetLimit(16)
 	for _, number := range busy {
 		asking.Go(func() error {
-			b, unread := j.Client.Balance(ctx, number, fresh) // The second release answers no query for it.
-			// Where the funds are not known, or a mandate may run out first, debits go one at a time.
-			if unread == nil && b.Owner == j.Client.Name() {
+			// Where the funds are not known, debits go one at a time.
+			if f, unread := j.fundsAt(ctx, number, totals[number], fresh); unread == nil {
 				mu.Lock()
 				defer mu.Unlock()
-				all[number] = fundsOf(b.Account)
+				all[number] = f
 			}
 			return nil
 		})
 	}
 	return all, asking.Wait()
+}
+
+// fundsAt gives what the submitter can take from an account. The holder of a mandate may not read the balance,
+// and asks whether it covers enough for the lines, and if not, how much less.
+func (j *Job) fundsAt(ctx context.Context, number uint64, enough int64, fresh client.Freshness) (*funds, error) {
+	b, err := j.Client.Balance(ctx, number, fresh) // The second release answers no query for it.
+	if err == nil && b.Owner == j.Client.Name() {
+		return fundsOf(b.Account), nil
+	}
+	mandate, _, err := j.Client.Mandate(ctx, number, j.Client.Name(), fresh)
+	f := &funds{0, mandate.Left}
+	for amount := min(f.most, enough); err == nil && f.least < min(f.most, enough); amount = f.most - (f.most-f.least)/2 {
+		var covered bool
+		if covered, _, err = client.AskLedger[bool](ctx, j.Client.Reader, ledger.CoverQuery(number, amount), fresh); covered {
+			f.least = amount
+		} else {
+			f.most = amount - 1
+		}
+	}
+	return f, err
 }
 
 func fundsOf(a ledger.Account) *funds {

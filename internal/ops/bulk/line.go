@@ -54,6 +54,12 @@ func (l line) hasID() bool { return l.ownID }
 // anonymous says that nothing but its contents would show that this line was paid before.
 func (l line) anonymous() bool { return l.isLedgers && !l.ownID && !l.referenced }
 
+// payment is what the line would be known by without its id or reference.
+func (l line) payment() ledger.Digest {
+	plain, _ := ledger.Unwrap(l.parsed())
+	return ledger.ContentsOf(plain)
+}
+
 // inLedger is the line as a command of the ledger.
 func (l line) inLedger() ledger.Command {
 	if !l.isLedgers {

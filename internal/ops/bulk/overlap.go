@@ -44,13 +44,16 @@ func contentsOf(lines []line) []counted {
 }
 
 // findOverlaps lists the wanted lines that are equal to one which the ledger has booked, under either version.
-// A line is listed once for each entry.
+// A line is listed once for each entry. One with an id or a reference may have been given that since it was booked.
 func (j *Job) findOverlaps(ctx context.Context, contents []counted, wanted func(place int) bool) (overlaps []Overlap, _ error) {
 	var places []int
 	var keys []ledger.Digest
 	for place, c := range contents {
 		l := j.File.lines[place]
-		if !l.anonymous() || !wanted(place) {
+		if !l.isLedgers || !wanted(place) {
+			continue
+		} else if !l.anonymous() {
+			places, keys = append(places, place), append(keys, l.payment())
 			continue
 		}
 		// Version 2 may know it under the next count, if an equal line before it was refused and has been taken out.
@@ -155,7 +158,7 @@ func (r *round) isHarmless(ctx context.Context, index uint64) (bool, error) {
 func (j *Job) overlapping(overlaps []Overlap, s *Summary, without string) error {
 	return fmt.Errorf("%s %w in %d of its %d lines, and this run has sent nothing. If they are the payments that were booked, %s. "+
 		"If they are further payments, add --again. Of equal lines all are listed, even if fewer were booked: tally history shows how many",
-		j.File.path, ErrOverlap, s.listOverlaps(overlaps), len(j.File.lines), cmp.Or(without, j.without, "take them out of the file"))
+		j.File.path, ErrOverlap, s.listOverlaps(overlaps), len(j.File.lines), cmp.Or(without, j.rest.without(), "take them out of the file"))
 }
 
 func (j *Job) unseen(why string) error {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"tally/client"
+	"tally/ledger"
 	"tally/verify"
 )
 
@@ -16,6 +17,42 @@ import (
 
 // withdrawal is logged under a recorded id in place of its line, which can then never be saved under it.
 var withdrawal = line{command: client.Command{Data: []byte("tally bulk: this id is withdrawn"), Opaque: true}}
+
+// rest describes the lines that are left of such a file.
+type rest struct {
+	lines Lines
+	saved map[ledger.Digest]bool // the contents of the file's other lines, which look like payments made in another way
+}
+
+func (j *Job) restAt(places []int) *rest {
+	r := &rest{lines: j.File.linesAt(places), saved: map[ledger.Digest]bool{}}
+	for place, l := range j.File.lines {
+		if _, left := slices.BinarySearch(places, place); !left && l.isLedgers {
+			r.saved[l.payment()] = true
+		}
+	}
+	return r
+}
+
+// without says how to leave overlaps out, since the file itself must not change.
+func (r *rest) without() string {
+	if r == nil {
+		return ""
+	}
+	return fmt.Sprintf("put the others of the lines that are left (%v) in a new file", r.lines)
+}
+
+// checkNoneLost stops the rest of a file if another may have paid some of it since the switch, and the ledger has forgotten that.
+// The user's --new is no answer: it was given before, when the file was begun.
+func (r *round) checkNoneLost(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, r.Patience)
+	defer cancel()
+	lost, _, err := client.AskLedger[bool](ctx, r.Client.Reader, ledger.LostQuery(r.key), client.Freshness{Barrier: true})
+	if lost || errors.Is(err, client.ErrInvalid) { // The third release cannot say.
+		return r.unseenSince(0)
+	}
+	return err
+}
 
 // canHandOver says whether the ledger should count the lines that are left, as soon as it can.
 func (j *Job) canHandOver(progress *progressFile) bool {
@@ -50,16 +87,16 @@ func (j *Job) sendRest(ctx context.Context, token string, places []int, s *Summa
 		file.lines = append(file.lines, j.File.lines[place])
 	}
 	commands, before := digest(file.lines), s.Done
-	rest := Job{
+	left := Job{
 		Client: j.Client, File: file, Again: j.Waived(), Patience: j.Patience,
 		Retry:    j.Retry && s.RefusedCount == 0, // It would leave out the lines that were refused under their ids.
 		New:      j.New,                          // Other files may have paid these lines since the run began, and be forgotten.
 		Report:   func(done, _ int) { j.report(before + done) },
 		commands: sha256.Sum256(fmt.Appendf(nil, "tally bulk rest\n%s\n%v\n%v", token, j.commands, commands)),
-		without:  fmt.Sprintf("put the others of the lines that are left (%v) in a new file", j.File.linesAt(places)),
+		rest:     j.restAt(places),
 	}
 	var its Summary
-	err := rest.sendCounted(ctx, &its)
+	err := left.sendCounted(ctx, &its)
 	if errors.Is(err, ErrSentBefore) && s.RefusedCount > 0 {
 		err = j.sentByIDs(s)
 	} else if errors.Is(err, ErrUnseen) && !its.Started {

@@ -80,6 +80,9 @@ func (r *round) send(ctx context.Context, s *Summary) error {
 	if err != nil {
 		return err
 	}
+	if err := r.checkHistories(ctx, s); err != nil {
+		return err
+	}
 	begun, err := r.book(ctx, ledger.BeginFile{File: r.key, Round: r.number, Lines: uint32(len(r.wanted)), Overlap: choice})
 	if err := refusedToBegin(begun, err); err != nil {
 		return err
@@ -136,7 +139,7 @@ func (r *round) check(ctx context.Context, refused []refusal, s *Summary) (ledge
 	if err != nil || r.Waived() || p.Overlap == ledger.PayAgain {
 		return ledger.PayAgain, err
 	}
-	if (p.Done == 0 || len(r.earlier) > 0) && r.anyAnonymous(0) {
+	if p.Done == 0 || len(r.earlier) > 0 {
 		overlaps, err := r.findOverlaps(ctx, r.contents, func(place int) bool { return r.wanted[place] })
 		if err == nil {
 			overlaps, err = r.excuse(ctx, overlaps)
@@ -149,7 +152,7 @@ func (r *round) check(ctx context.Context, refused []refusal, s *Summary) (ledge
 		}
 		// Once a line is done, some run has passed this check, and what was found may be the attempt's own lines.
 		if p.Done == 0 {
-			if err := r.judge(overlaps, refused, p.Forgotten, s); err != nil {
+			if err := r.judge(ctx, overlaps, refused, p.Forgotten, s); err != nil {
 				return 0, err
 			}
 		}
@@ -157,11 +160,15 @@ func (r *round) check(ctx context.Context, refused []refusal, s *Summary) (ledge
 	if p.Unseen && r.anyAnonymous(int(p.Done)) {
 		r.summarize(ctx, append(r.earlier, p), r.refusals, s)
 		s.Earlier = s.Done
-		return 0, fmt.Errorf("%s %w: since it was begun, the ledger may have booked and forgotten lines of your other files. Nothing was sent. "+
-			"Look in the accounts' histories for its lines that are left, from line %d on. If none is paid, add --again; otherwise put the unpaid ones in a new file",
-			r.File.path, ErrUnseen, r.File.lines[p.Done].number)
+		return 0, r.unseenSince(p.Done)
 	}
 	return ledger.RefuseOverlap, nil
+}
+
+func (r *round) unseenSince(done uint32) error {
+	return fmt.Errorf("%s %w: since it was begun, the ledger may have booked and forgotten lines of your other files. Nothing was sent. "+
+		"Look in the accounts' histories for its lines that are left, from line %d on. If none is paid, add --again; otherwise put the unpaid ones in a new file",
+		r.File.path, ErrUnseen, r.File.lines[done].number)
 }
 
 // anyAnonymous says whether a line that is left from start on is known only by its contents.
@@ -174,7 +181,7 @@ func (r *round) anyAnonymous(start int) bool {
 	return false
 }
 
-func (r *round) judge(overlaps []Overlap, refused []refusal, forgotten int64, s *Summary) error {
+func (r *round) judge(ctx context.Context, overlaps []Overlap, refused []refusal, forgotten int64, s *Summary) error {
 	// What the ledger found when it refused a line still counts after it has forgotten why.
 	var unknown []int
 	for _, earlier := range refused {
@@ -193,8 +200,16 @@ func (r *round) judge(overlaps []Overlap, refused []refusal, forgotten int64, s 
 	case len(unknown) > 0:
 		return fmt.Errorf("%s %w: the ledger cannot know whether it has booked the lines %v. Nothing was sent. "+
 			"Look in the accounts' histories. If none is paid, add --again; otherwise put the unpaid lines in a new file", r.File.path, ErrUnseen, r.File.linesAt(unknown))
-	case forgotten != 0 && !r.New:
-		return r.unseen("the ledger no longer knows the lines that you sent up to " + time.UnixMilli(forgotten).UTC().Format(time.RFC3339))
+	case forgotten == 0 || !r.anyAnonymous(0):
+		return nil
+	case r.rest != nil && len(r.earlier) == 0:
+		if err := r.checkNoneLost(ctx); err != nil {
+			return err
+		}
+	}
+	if !r.New {
+		return r.unseen("the ledger no longer knows the lines that you sent up to " + time.UnixMilli(forgotten).UTC().Format(time.RFC3339) +
+			", nor any that a run from before an upgrade has sent since")
 	}
 	return nil
 }

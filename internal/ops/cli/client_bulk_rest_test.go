@@ -101,7 +101,9 @@ func TestTheRestOfAFileIsNotPaidUnaskedOnceLinesAreForgotten(t *testing.T) {
 	s.MustRun("bounds", "references=64")
 	s.want(0, "1 booked", "bulk", s.write("part", f.lines[1]), "--new")
 	s.forgetLines(1)
-	s.MustFail(4, []string{"bulk", f.path}, "could overlap", "the lines that are left (2, 4 to 6)")
+	for _, flag := range []string{"--json", "--new"} { // which is left over from the first run
+		s.MustFail(4, []string{"bulk", f.path, flag}, "could overlap", "add --again", "the lines that are left (2, 4 to 6)")
+	}
 	s.wantBalance(2, 1+2+3)
 }
 
@@ -195,13 +197,55 @@ func TestAPayrollWithIDsTravelsTogetherAndIsRefusedInOrder(t *testing.T) {
 	}
 	path := s.write("payroll", text.String())
 	s.want(4, "2000 booked, 0 booked before, 1000 refused", "bulk", path)
-	progress := s.read(path + ".progress")
-	if chunks := strings.Count(progress, `"done"`); chunks > 2 {
-		t.Errorf("it took %d chunks", chunks)
-	}
-	if !strings.Contains(progress, fmt.Sprintf(`"refused":[{"line":%d,`, covered+1)) {
+	if !strings.Contains(s.wantChunks(path, 2), fmt.Sprintf(`"refused":[{"line":%d,`, covered+1)) {
 		t.Error("a line that the funds cover was refused")
 	}
+}
+
+// wantChunks holds a file's progress against a run that sends its lines one at a time.
+func (s session) wantChunks(path string, most int) (progress string) {
+	progress = s.read(path + ".progress")
+	if chunks := strings.Count(progress, `"done"`); chunks > most {
+		s.t.Errorf("it took %d chunks", chunks)
+	}
+	return progress
+}
+
+func TestDebitsUnderAMandateTravelTogetherAndAreRefusedInOrder(t *testing.T) {
+	const lines, covered = 3000, 2000
+	s := startSession(t, testcluster.Options{Clients: []string{"house"}})
+	s.MustRun("open", "9")
+	for account, limits := range map[uint64][2]int{2: {covered, lines}, 3: {lines, covered}} {
+		s.MustRun("open", fmt.Sprint(account), "--amount", fmt.Sprint(limits[0]), "--from", "1")
+		s.MustRun("mandate", fmt.Sprint(account), "house", fmt.Sprint(limits[1]))
+		var text strings.Builder
+		for range lines {
+			text.WriteString(withID(client.NewID(), transferLine(account, 9, 1)))
+		}
+		path := s.write(fmt.Sprint(account), text.String())
+		s.want(4, "2000 booked, 0 booked before, 1000 refused", "bulk", path, "--connection", s.UserDir("house"))
+		if !strings.Contains(s.wantChunks(path, 2), fmt.Sprintf(`"refused":[{"line":%d,`, covered+1)) {
+			t.Error("a line that the funds and the mandate cover was refused")
+		}
+	}
+}
+
+func TestAPayrollWithIDsTravelsTogetherThoughItHasLegs(t *testing.T) {
+	const lines = 3000
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2", "--amount", fmt.Sprint(lines), "--from", "1")
+	s.MustRun("open", "3")
+	var text strings.Builder
+	for i := range lines {
+		line := transferLine(2, 3, 1)
+		if i%100 == 0 {
+			line = `{"legs": {"transfers": [{"from": 2, "to": 3, "amount": 1}]}}` + "\n"
+		}
+		text.WriteString(withID(client.NewID(), line))
+	}
+	path := s.write("payroll", text.String())
+	s.want(0, "3000 booked", "bulk", path)
+	s.wantChunks(path, 2)
 }
 
 func TestAForgottenReferenceIsUnknownThoughItsTextIsUsedAgain(t *testing.T) {

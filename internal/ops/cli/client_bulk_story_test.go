@@ -20,6 +20,7 @@ import (
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
+	"tally/ledger"
 	"tally/verify"
 )
 
@@ -75,6 +76,7 @@ type bill struct {
 	payee     int
 	id        verify.ID
 	reference string // its JSON
+	labelled  bool   // It has got its id or reference since it was paid.
 }
 
 // sheet is a file with the flags that its clerk has come to.
@@ -95,6 +97,7 @@ type clerk struct {
 	booked map[string]int   // the newest count of each file and batch
 	byText map[string]sheet // every file that was sent
 	clock  int              // for dates
+	byHand int              // how many payments no file made
 }
 
 func (c *clerk) newBills(count int) (bills []bill) {
@@ -112,12 +115,35 @@ func (c *clerk) paid(b bill) int {
 	return balance
 }
 
+func (c *clerk) payByHand(b bill) {
+	c.MustRun("transfer", "1", fmt.Sprint(payer), "1")
+	c.MustRun("transfer", fmt.Sprint(payer), fmt.Sprint(b.payee), "1")
+	c.byHand++
+}
+
+// label gives an id or a reference to those of the bills that the ledger remembers.
+func (c *clerk) label(bills []bill) (labelled []bill) {
+	for _, b := range bills {
+		query := ledger.LinesQuery([]ledger.Digest{ledger.ContentsOf(ledger.Transfer{From: payer, To: uint64(b.payee), Amount: 1})})
+		if logtest.Must(ledger.ParseLines(logtest.Must(c.admin.Query(c.Context(), query, client.Freshness{Barrier: true})).Data, 1))[0] == 0 {
+			continue
+		}
+		if c.clock, b.labelled = c.clock+1, true; c.IntN(2) == 0 {
+			b.id = client.NewID()
+		} else {
+			b.reference = fmt.Sprintf(`, "reference": {"text": "%d", "date": %q}`, b.payee, dated(c.clock))
+		}
+		labelled = append(labelled, b)
+	}
+	return labelled
+}
+
 // run sends a file once, and may kill the run. It holds the counts against the balances.
 func (c *clerk) run(f sheet, kill bool) (code int, summary bulk.Summary, message string) {
 	var text strings.Builder
 	for _, b := range f.bills {
 		from := uint64(payer)
-		if b != (bill{payee: b.payee}) {
+		if b != (bill{payee: b.payee}) && !b.labelled {
 			from = 1 // which never lacks funds
 		}
 		line := strings.Replace(transferLine(from, uint64(b.payee), 1), "}}", "}"+b.reference+"}", 1)
@@ -204,6 +230,9 @@ func (c *clerk) settle(f sheet) {
 			f = f.only(func(line int, b bill) bool {
 				return !slices.ContainsFunc(summary.Overlaps, func(o bulk.Overlap) bool { return o.Line == line }) && (!retrying || slices.Contains(unpaid.bills, b))
 			})
+			if c.clock++; says("a --batch of its own") {
+				f.batch = fmt.Sprint("rest-", c.clock)
+			}
 		case says("add --new") && len(unpaid.bills) == len(f.bills):
 			f = f.with("--new")
 		case says("Look in the accounts' histories") && len(unpaid.bills) == len(f.bills) && !slices.Contains(f.flags, "--again"):
@@ -211,6 +240,9 @@ func (c *clerk) settle(f sheet) {
 		case says("add --new"), says("Look in the accounts' histories"):
 			f = unpaid
 		case says("add --skip-paid"), says("the ledger refused"):
+			if len(unpaid.bills) > 0 && !slices.Contains(f.flags, "--again") && c.IntN(3) == 0 {
+				c.payByHand(unpaid.bills[0])
+			}
 			c.MustRun("transfer", "1", fmt.Sprint(payer), "2")
 			f = f.with("--skip-paid")
 		default:
@@ -228,7 +260,7 @@ func (c *clerk) settle(f sheet) {
 func (c *clerk) step(payroll *sheet, expired int64) {
 	f := c.sheets[len(c.sheets)-1-c.IntN(min(len(c.sheets), 4))]
 	f.bills = slices.Clone(f.bills)
-	switch c.IntN(10) {
+	switch c.IntN(12) {
 	case 0:
 		c.forgetLines(c.clock + 1)
 		c.clock += 65
@@ -259,6 +291,13 @@ func (c *clerk) step(payroll *sheet, expired int64) {
 		f.bills[c.IntN(len(f.bills))] = c.newBills(1)[0]
 	case 6, 7:
 		f.bills = c.newBills(1 + c.IntN(4))
+	case 8:
+		f.bills = c.newBills(3)
+		c.payByHand(f.bills[c.IntN(3)])
+	case 9:
+		f.bills = c.label(f.bills)
+		c.settle(f)
+		return
 	default: // the same file again
 	}
 	if c.sheets = append(c.sheets, f); c.IntN(3) == 0 {
@@ -299,9 +338,9 @@ func TestAClerkWhoFollowsTheAdvicePaysEachBillOnce(t *testing.T) {
 
 // audit asks each file for its counts once more. Together they must be all that was paid.
 func (c *clerk) audit() {
-	reported, paid := 0, 0
+	reported, paid := c.byHand, 0
 	for key, f := range c.byText {
-		if f.flags = nil; !strings.Contains(key, `"id"`) {
+		if f.flags = nil; !strings.Contains(key, `"id"`) && !f.bills[0].labelled {
 			c.run(f, false)
 		}
 		reported += c.booked[key]

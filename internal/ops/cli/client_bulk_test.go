@@ -275,9 +275,12 @@ func TestLinesWithIDsResumeByTheirProgressFileAndGetAdviceThatWorks(t *testing.T
 	text := withID(client.NewID(), `{"open": {"account": 2}}`+"\n") + `{"opaque": "note"}` + "\n"
 	path := s.write("own", text)
 	s.want(0, "2 of 2", "bulk", path)
-	s.want(0, "2 of them by an earlier run", "bulk", s.write("own", text+withID(client.NewID(), transferLine(1, 2, 3))))
+	grown := text + withID(client.NewID(), transferLine(1, 2, 3))
+	s.want(0, "2 of them by an earlier run", "bulk", s.write("own", grown))
 	s.want(1, "has changed", "bulk", s.write("own", old))
-	s.want(1, "take the ids out", "bulk", path, "--again")
+	s.want(1, "take the ids out", "bulk", path, "--batch", "second")
+	s.want(4, "saved only once under its id", "bulk", s.write("own", grown), "--again")
+	s.write("own", old)
 	s.want(1, "neither an id nor a reference", "bulk", s.write("mixed", old+transferLine(1, 2, 5)))
 	s.awaitIDsForgotten()
 	if err := os.Remove(path + ".progress"); err != nil {

@@ -66,8 +66,10 @@ func funds(a *record.Account, amount int64) Code {
 }
 
 func (l *Ledger) credit(number uint64, amount int64) Code {
-	return when(!sum(l.now(number).Balance, amount).IsInt64(), overflow)
+	return cmp.Or(l.size(amount), when(!sum(l.now(number).Balance, amount).IsInt64(), overflow))
 }
+
+func (l *Ledger) size(amount int64) Code { return when(l.version >= 3 && amount > 1<<62, overflow) }
 
 // spend uses up some of the submitter's mandate, if the debit needed one.
 func (l *Ledger) spend(number uint64, amount int64) {
@@ -182,7 +184,7 @@ func (l *Ledger) hold(c Command) Code {
 			own++
 		}
 	}
-	if code := cmp.Or(l.debit(c.From, c.Amount), when(!sum(l.now(c.From).Held, c.Amount).IsInt64(), overflow), when(own >= l.bound("holds"), full)); code != OK {
+	if code := cmp.Or(l.debit(c.From, c.Amount), when(!sum(l.now(c.From).Held, c.Amount).IsInt64(), overflow), l.size(c.Amount), when(own >= l.bound("holds"), full)); code != OK {
 		return code
 	}
 	h := &Hold{Leg: c.Leg, Index: l.index, Placer: l.submitter, Expires: l.time + c.Number}
