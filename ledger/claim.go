@@ -2,14 +2,18 @@ package ledger
 
 // The second release's tally bulk keeps its progress on the sender's machine. All that the ledger sees of one of its
 // files is the claim that comes first: a plain open of an empty account, whose number is at least firstClaim.
-const firstClaim = 1 << 63
+// Its memo is "tally bulk run " and a token of 26 letters.
+const (
+	firstClaim    = 1 << 63
+	claimMemoSize = 41
+)
 
 func (o Open) couldClaimFile() bool {
 	return o.Account >= firstClaim && o == Open{Account: o.Account, Count: 1}
 }
 
 // NameOwner gives the bytes under which the submitter should send a command. They are the same, except that
-// an open which would be taken for the start of an earlier release's bulk file names its owner.
+// an open which could be taken for the start of an earlier release's bulk file names its owner.
 func NameOwner(command []byte, submitter string) []byte {
 	if len(command) < 2 || command[0] != firstEncoding || command[1] != opOpen {
 		return command

@@ -1,12 +1,15 @@
 package ledger_test
 
 import (
+	"crypto/rand"
 	"fmt"
 	"testing"
 	"time"
 
 	"tally/ledger"
 )
+
+var claimMemoSize = len("tally bulk run " + rand.Text())
 
 // file sends the lines of one of ann's files in turn.
 type file struct {
@@ -147,6 +150,7 @@ func TestTheSecondReleasesFilesAndTheLedgersAreKeptApart(t *testing.T) {
 	b := newBankOf(t, 2, nil)
 	b.want(ledger.OK, "house", ledger.Open{Account: claim})
 	b.upgrade()
+	b.step.AttachmentSize = claimMemoSize
 	b.want(ledger.OK, "bob", ledger.Open{Account: claim + 1})
 	for _, name := range []string{"house", "bob"} {
 		if p := ask[ledger.FileProgress](b, name, ledger.FileQuery(ledger.Digest{})); p.Forgotten == 0 {
@@ -158,6 +162,8 @@ func TestTheSecondReleasesFilesAndTheLedgersAreKeptApart(t *testing.T) {
 	b.want(ledger.Exists, "ann", ledger.Open{Account: claim})
 	b.want(ledger.OK, "ann", ledger.Open{Account: claim + 2, Owner: "ann"})
 	b.want(ledger.OK, "ann", ledger.Open{Account: claim - 1})
+	b.step.AttachmentSize = 0
+	b.want(ledger.OK, "ann", ledger.Open{Account: claim + 3})
 }
 
 func TestTheSwitchStopsOnlyAFileThatAClaimMayHaveOverlapped(t *testing.T) {
@@ -197,6 +203,7 @@ func TestALineWithoutContentsIsNotCheckedAndIsRemembered(t *testing.T) {
 
 func TestOnlyLinesThatTheLedgerHasBookedAreLost(t *testing.T) {
 	b := newBank(t, nil)
+	b.step.AttachmentSize = claimMemoSize
 	b.want(ledger.OK, "ann", ledger.Open{Account: 1 << 63})
 	b.begin(1, 1, ledger.RefuseOverlap).send(ledger.OK, pay(10, 20, 1))
 	lost := func(file byte) bool { return ask[bool](b, "ann", ledger.LostQuery(ledger.Digest{file})) }

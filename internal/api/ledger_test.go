@@ -2,15 +2,21 @@ package api_test
 
 import (
 	"encoding/base64"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"tally/client"
 	"tally/internal/net/pki"
 	"tally/internal/net/transport"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"
@@ -145,4 +151,43 @@ func TestAPageOfHistoryKeepsItsBound(t *testing.T) {
 	if len(page.Movements) != 2 || page.Next == nil {
 		t.Errorf("a page has %d memos, and three are over 2 MiB with their proofs", len(page.Movements))
 	}
+}
+
+func TestAPageOfHistoryIsWholeThoughItsNodeStalls(t *testing.T) {
+	t.Parallel()
+	const movements = 500
+	c := testcluster.Start(t, testcluster.Options{})
+	c.MustRun("open", "1", "--issuing")
+	c.MustRun("open", "2")
+	node := c.Voters[0]
+	admin := c.Client("admin", node)
+	var all errgroup.Group
+	for range movements {
+		all.Go(func() error {
+			_, err := admin.Book(c.Context(), ledger.Transfer{From: 1, To: 2, Amount: 1}, "")
+			return err
+		})
+	}
+	testkit.Must(t, all.Wait())
+	fresh := logtest.Must(admin.Barrier(c.Context()))
+	var stalled atomic.Bool
+	for range 8 {
+		all.Go(func() error {
+			for !stalled.Load() {
+				page, err := admin.History(c.Context(), client.HistoryQuery{Account: 2, Limit: movements}, fresh)
+				if err == nil && len(page.Movements) != movements {
+					return fmt.Errorf("a page has %d movements", len(page.Movements))
+				}
+			}
+			return nil
+		})
+	}
+	for range 5 {
+		time.Sleep(100 * time.Millisecond)
+		node.Pause()
+		time.Sleep(1100 * time.Millisecond) // which is longer than a page in a hurry takes
+		node.Resume()
+	}
+	stalled.Store(true)
+	testkit.Must(t, all.Wait())
 }

@@ -131,6 +131,9 @@ func Rescue(index uint64, err *error) {
 
 func (a *Applier) execute(e verify.Entry) (result []byte) {
 	if a.versioned != nil && a.facts.Switched() {
+		if a.step.AttachmentSize = len(e.Attachment); e.Withheld != nil {
+			a.step.AttachmentSize = int(e.Withheld.Size)
+		}
 		result = a.versioned.Execute(&a.step, e.Submitter, e.Command)
 	} else {
 		result = a.machine.Apply(a.step.Index, e.Submitter, e.Command)

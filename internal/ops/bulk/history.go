@@ -83,7 +83,7 @@ func (f *search) choose(start int) (payees map[uint64][]uint64) {
 	for place := start; place < len(f.wanted); place++ {
 		l := f.File.lines[place]
 		t, repeats := firstTransfer(l)
-		if !f.wanted[place] || !repeats || f.since == 0 && (l.referenced || f.rest != nil && f.rest.saved[l.payment()]) {
+		if !f.wanted[place] || !repeats || f.since == 0 && f.rest != nil && f.rest.saved[l.payment()] {
 			continue
 		}
 		if _, known := payees[t.From]; known || len(f.earlier) > 0 || len(payees) < glanceAccounts {

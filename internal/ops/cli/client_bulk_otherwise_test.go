@@ -43,6 +43,7 @@ func TestALineThatWasPaidInAnotherWayStopsItsFile(t *testing.T) {
 	for _, amount := range []int{1, 2, 4} {
 		s.want(4, "overlaps", "bulk", s.write("pay", transferLine(1, 2, 100)+transferLine(1, 2, amount)), "--new")
 	}
+	s.want(4, "overlaps", "bulk", s.write("pay", withReference("T", transferLine(1, 2, 1))))
 	s.wantBalance(2, 7)
 	collection := s.write("collection", transferLine(1, 3, 8))
 	s.want(4, "overlaps", append([]string{"bulk", collection}, house...)...) // by the credited account

@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
@@ -274,5 +275,19 @@ func TestANameThatHasSentAFileOpensHighNumbers(t *testing.T) {
 	s.want(0, "1 booked", "bulk", s.write("open", withID(client.NewID(), fmt.Sprintf(`{"open": {"account": "%d"}}`, high+2))))
 	if code := logtest.Must(s.Client("admin").Book(s.Context(), ledger.Open{Account: high + 3}, "")).Outcome.Code; code != ledger.OK {
 		t.Errorf("Book: %v", code)
+	}
+}
+
+func TestOnlyAnOpenWithTheMemoOfAClaimIsTakenForOne(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2")
+	s.MustRun("bulk", s.write("pay", transferLine(1, 2, 5)))
+	number := uint64(1 << 63)
+	for memo, want := range map[string]ledger.Code{"": ledger.OK, "savings": ledger.OK, "tally bulk run " + rand.Text(): ledger.Denied} {
+		number++
+		receipt := logtest.Must(s.Client("admin").Submit(s.Context(), client.NewCommand(ledger.Open{Account: number}.Encode(), []byte(memo))))
+		if got := logtest.Must(ledger.ParseResult(receipt.Result)).Code; got != want {
+			t.Errorf("with the memo %q it is %v", memo, got)
+		}
 	}
 }

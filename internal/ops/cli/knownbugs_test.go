@@ -27,11 +27,11 @@ func TestAReferenceIsRememberedForNinetyDaysAtAnyRate(t *testing.T) {
 	}
 }
 
-func TestAProgramOpensAHighNumberAfterItsNameHasSentAFile(t *testing.T) {
+func TestAProgramOpensAHighNumberWithAMemoAsLongAsAClaims(t *testing.T) {
 	s := startSession(t, testcluster.Options{})
 	s.MustRun("open", "2")
 	s.MustRun("bulk", s.write("pay", transferLine(1, 2, 5)))
-	open := client.Command{ID: client.NewID(), Data: ledger.Open{Account: 1 << 63}.Encode()}
+	open := client.NewCommand(ledger.Open{Account: 1 << 63}.Encode(), []byte(strings.Repeat("m", 41)))
 	receipt := logtest.Must(s.Client("admin").Submit(s.Context(), open))
 	if code := logtest.Must(ledger.ParseResult(receipt.Result)).Code; code != ledger.OK {
 		knownbugs.Show(t, "the open is %v", code)
@@ -46,5 +46,20 @@ func TestALineThatWasPaidByHandIsNotPaidAgainHoweverBusyItsAccountIs(t *testing.
 	s.Run("bulk", s.write("pay", transferLine(1, 5, 7)))
 	if balance := s.field("balance", "balance", "5"); balance != "7" {
 		knownbugs.Show(t, "one bill of 7 has paid %s", balance)
+	}
+}
+
+func TestALineFromBeforeTheSwitchIsNotPaidAgainHoweverBusyItsAccountIs(t *testing.T) {
+	s := startUnswitched(t)
+	s.MustRun("open", "1", "--issuing")
+	s.MustRun("open", "5")
+	f := s.interruptedByIDs("pay", 7, "T") // to account 2, which is opened below
+	s.MustRun("upgrade", "finish")
+	s.MustRun("open", "2")
+	logtest.Must(s.Client("admin").Submit(s.Context(), f.commands[1])) // as the second release's command goes on
+	s.MustRun("bulk", s.write("others", strings.Repeat(transferLine(1, 5, 1), 1000)), "--new")
+	s.Run("bulk", s.write("again", f.lines[1]), "--new")
+	if balance := s.field("balance", "balance", "2"); balance != "8" {
+		knownbugs.Show(t, "one line of 8 has paid %s", balance)
 	}
 }

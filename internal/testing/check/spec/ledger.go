@@ -102,6 +102,7 @@ type Ledger struct {
 	// Of the entry that is being applied:
 	index     uint64
 	submitter string
+	memoSize  int
 	lines     []record.Line
 	entry     uint64 // and leg: the fields of its result
 	leg       uint32
@@ -148,6 +149,7 @@ func (l *Ledger) Apply(e record.Entry) (o Outcome) {
 	l.index, l.submitter, l.lines, l.entry, l.leg = e.Index, e.Submitter, nil, 0, 0
 	switch e.Kind {
 	case record.KindCommand:
+		l.memoSize = max(len(e.Attachment), int(e.AttachmentSize))
 		o.Code, o.Result = l.command(e.Command)
 	case record.KindFacts:
 		var timed bool

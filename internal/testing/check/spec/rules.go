@@ -111,7 +111,7 @@ func (l *Ledger) open(c Command) Code {
 		l.opened[l.submitter]++
 		l.meet(l.submitter)
 	}
-	if l.version >= 3 && c.Plain && c.Account >= 1<<63 && count == 1 && c.Name == "" && !c.Flag && c.Amount == 0 && c.From == 0 {
+	if l.version >= 3 && c.Plain && l.memoSize == 41 && c.Account >= 1<<63 && count == 1 && c.Name == "" && !c.Flag && c.Amount == 0 && c.From == 0 {
 		l.meet(l.submitter) // a claim, which is never denied here, since no schedule begins a file
 	}
 	return OK

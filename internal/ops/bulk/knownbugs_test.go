@@ -1,0 +1,31 @@
+//go:build knownbugs
+
+package bulk
+
+import (
+	"slices"
+	"testing"
+
+	"tally/client"
+	"tally/internal/testing/knownbugs"
+	"tally/ledger"
+)
+
+// The lines of a wave reach the log in any order, and another sender's may come between them.
+func TestNoDebitOvertakesAnotherWhileASecondSenderTakesTheMoney(t *testing.T) {
+	book, debit := ledger.New("issuer"), ledger.Transfer{From: 1, To: 0, Amount: 1}.Encode()
+	book.Apply(0, "issuer", ledger.Open{Issuing: true}.Encode())
+	book.Apply(1, "issuer", ledger.Open{Account: 1, Amount: 2}.Encode())
+	account, _ := book.Account(1)
+	lines := slices.Repeat([]line{{isLedgers: true, command: client.Command{Data: debit}}}, 2)
+	waves, _ := newSchedule(false, map[uint64]*funds{1: fundsOf(account)}).waves(lines, false)
+	book.Apply(2, "issuer", debit)
+	for _, wave := range waves {
+		slices.Reverse(wave)
+	}
+	for at, i := range slices.Concat(waves...) {
+		if result, _ := ledger.ParseResult(book.Apply(uint64(3+at), "issuer", debit)); i == 0 && result.Code != ledger.OK {
+			knownbugs.Show(t, "the second line is booked, and the first is %v", result.Code)
+		}
+	}
+}
