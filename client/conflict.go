@@ -78,7 +78,7 @@ func (t *Trust) crossCheck() {
 	w.mu.Lock()
 	anchor, latest, readers := w.anchor, w.latest, slices.Clone(w.readers)
 	w.mu.Unlock()
-	passed := len(readers) > 0 && readers[0].extendsBoth(anchor, latest)
+	passed := slices.ContainsFunc(readers, func(r *Reader) bool { return r.extendsBoth(anchor, latest) })
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if passed && latest.Size > anchor.Size {

@@ -4,11 +4,14 @@ package client_test
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
+	"tally/client"
 	"tally/internal/api/gen/tallyv1"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/knownbugs"
 	"tally/ledger"
@@ -27,5 +30,18 @@ func TestALearnerCannotForgeTheAnswerToAQueryWithNoBarrier(t *testing.T) {
 	after, err := readerAt(t, b.Cluster, "admin", l.serve(t, b.Cluster, "liar").address).Query(b.Context(), query, paid.Fresh())
 	if err == nil && bytes.Equal(after.Data, before.Data) {
 		knownbugs.Show(t, "the reader gave the account as it was before a payment, as the word of %q", after.Verified.Unconfirmed)
+	}
+}
+
+func TestAnAccountIsFollowedPastAHiddenEntryWhileNoVoterAnswers(t *testing.T) {
+	b := startBank(t)
+	r, hidden, _ := cutOffAfterHiddenEntry(b)
+	for _, err := range r.Movements(b.Context(), []uint64{10}, hidden) {
+		if errors.Is(err, client.ErrUnavailable) {
+			knownbugs.Show(t, "the stream ends at the hidden entry: %v", err)
+			return
+		}
+		testkit.Must(t, err)
+		break
 	}
 }

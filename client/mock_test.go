@@ -216,6 +216,9 @@ func TestAReaderKeepsEvidenceOfTwoHistories(t *testing.T) {
 
 			network, node := pkitest.New(t, first.Genesis.ID().String()), new(rolledBack)
 			trust := logtest.Must(client.NewTrust(first.Genesis))
+			// An earlier reader of this trust, whose node gives no proofs, must not keep the other from looking.
+			mute := serveMock(t, network.Transport("mute", pki.Learner), new(tallyv1connect.UnimplementedLogServiceHandler))
+			defer logtest.Must(client.NewReader(client.Config{Trust: trust, Credentials: network.Credentials("ben", pki.Client), Nodes: []string{mute}})).Close()
 			reader := logtest.Must(client.NewReader(client.Config{
 				Trust: trust, Credentials: network.Credentials("ann", pki.Client), Nodes: []string{serveMock(t, network.Transport("learner", pki.Learner), node)},
 			}))

@@ -1,12 +1,15 @@
 package client_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
+	"tally/client"
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
@@ -48,6 +51,43 @@ func TestAStaleReadWithNoVoterTakesALearnersWordAndSaysSo(t *testing.T) {
 	}
 	if out := b.Run("history", "10", "--min-index", "1", "--node", l.address); out.Code == 0 {
 		t.Errorf("without --stale it took the learner's word: %s", out.Stdout)
+	}
+}
+
+// cutOffAfterHiddenEntry gives alice a reader that reaches one honest learner. Her account 10 has a hidden entry, and then a plain one.
+func cutOffAfterHiddenEntry(b bank) (r *client.Reader, hidden, plain uint64) {
+	b.book(b.alice, ledger.Mandate{Account: 10, Name: "bob", Limit: 50}, "")
+	hidden = b.book(b.bob, ledger.Legs{{From: 10, To: 20, Amount: 7}, {From: 20, To: 1, Amount: 1}}, "")
+	plain = b.book(b.alice, ledger.Transfer{From: 10, To: 20, Amount: 3}, "")
+	logtest.Must(b.Client("alice", b.Voters[0]).ProvedBalance(b.Context(), 10, barrier))
+	l := &liar{edit: func(m proto.Message) { // The mock reads as a node, from which nothing is hidden.
+		page, _ := m.(*tallyv1.GetHistoryResponse)
+		for i, e := range page.GetEntries() {
+			if e.GetIndex() == hidden {
+				page.Movements[i].Hidden, page.Entries[i] = true, &tallyv1.Entry{Index: hidden, Proof: e.GetProof(), ResultProof: e.GetResultProof()}
+			}
+		}
+	}}
+	return readerWith(b, "alice", noVoters, l.serve(b.t, b.Cluster, "learner").address), hidden, plain
+}
+
+func TestAHiddenEntryThatIsNotShownNeedsNoVoter(t *testing.T) {
+	b := startBank(t)
+	r, hidden, plain := cutOffAfterHiddenEntry(b)
+	for at, want := range map[uint64]int64{hidden: 100, plain: 93} {
+		if got, err := r.BalanceAt(b.Context(), 10, client.Point{Index: at}); err != nil || got.Balance != want {
+			t.Errorf("before entry %d: %+v, %v", at, got, err)
+		}
+	}
+	for posting, err := range r.Movements(b.Context(), []uint64{10}, hidden+1) {
+		if err != nil || posting.Index != plain {
+			t.Errorf("following from after it: entry %d, %v", posting.Index, err)
+		}
+		break
+	}
+	query := client.StatementQuery{Account: 10, Since: client.Point{Index: hidden}, Until: &client.Point{Index: hidden + 1}, Patience: time.Second}
+	if s, err := r.Statement(b.Context(), query, client.Freshness{}, nil); !errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("a statement that shows it: %+v, %v", s, err)
 	}
 }
 

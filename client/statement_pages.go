@@ -90,7 +90,7 @@ func (s statementReader) page(ctx context.Context, start, downTo uint64) (histor
 		request := &tallyv1.GetHistoryRequest{
 			Account: &s.account, Start: &start, Limit: pageStride + 1, Attachments: true, ProvedIndex: start + 1, DownTo: downTo, Hurry: true,
 		}
-		return s.history(ctx, request, Freshness{MinIndex: start + 1})
+		return s.history(ctx, request, Freshness{MinIndex: start + 1}, s.shown)
 	})
 	if err == nil && s.saving {
 		m := page.response

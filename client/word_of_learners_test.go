@@ -50,13 +50,23 @@ func amounts(b bank) map[string]func(*client.Reader, client.Freshness) (int64, c
 	}
 }
 
-func readerWith(b bank, change func(*client.Config), addresses ...string) *client.Reader {
-	settings := b.ClientConfig("admin")
-	settings.Nodes = addresses
+func readerWith(b bank, user string, change func(*client.Config), address string) *client.Reader {
+	settings := b.ClientConfig(user)
+	settings.Nodes = []string{address}
 	change(&settings)
 	r := logtest.Must(client.NewReader(settings))
 	b.t.Cleanup(r.Close)
 	return r
+}
+
+// noVoters leaves a reader only the first of its nodes in reach.
+func noVoters(c *client.Config) {
+	c.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address != c.Nodes[0] {
+			return nil, errors.New("out of reach")
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
 }
 
 func TestALearnerForgesNothingBehindABarrier(t *testing.T) {
@@ -105,14 +115,6 @@ func TestALearnerCannotLeaveOutTheNewestPaymentBehindABarrier(t *testing.T) {
 func TestAnAnswerSaysWhoseWordItRestsOn(t *testing.T) {
 	b := startBank(t)
 	l := (&liar{edit: inflate}).serve(t, b.Cluster, "liar")
-	noVoters := func(c *client.Config) {
-		c.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
-			if address != l.address {
-				return nil, errors.New("out of reach")
-			}
-			return new(net.Dialer).DialContext(ctx, network, address)
-		}
-	}
 	trusting := func(c *client.Config) {
 		noVoters(c)
 		c.Unconfirmed = func(string) {}
@@ -123,7 +125,7 @@ func TestAnAnswerSaysWhoseWordItRestsOn(t *testing.T) {
 		if _, verified, err := read(b.admin.Reader, past); err != nil || verified.Unconfirmed != "" {
 			t.Errorf("%s from a voter: %+v, %v", name, verified, err)
 		}
-		if _, _, err := read(readerWith(b, noVoters, l.address), barrier); !errors.Is(err, client.ErrUnavailable) {
+		if _, _, err := read(readerWith(b, "admin", noVoters, l.address), barrier); !errors.Is(err, client.ErrUnavailable) {
 			t.Errorf("%s behind a barrier, with no voter in reach: %v", name, err)
 		}
 		for how, test := range map[string]struct {
@@ -134,7 +136,7 @@ func TestAnAnswerSaysWhoseWordItRestsOn(t *testing.T) {
 			"taken without any voter": {trusting, barrier},
 			"from that node alone":    {func(c *client.Config) { c.Alone = true }, barrier},
 		} {
-			if _, verified, err := read(readerWith(b, test.change, l.address), test.fresh); err != nil || verified.Unconfirmed != l.address {
+			if _, verified, err := read(readerWith(b, "admin", test.change, l.address), test.fresh); err != nil || verified.Unconfirmed != l.address {
 				t.Errorf("%s %s: %+v, %v", name, how, verified, err)
 			}
 		}
