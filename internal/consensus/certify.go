@@ -57,7 +57,8 @@ func (c *Core) takeSignature(m Signature) {
 
 // sign is R5, and the second half of R10.
 func (c *Core) sign() {
-	if !c.voting() {
+	// A copy of a disk holds its keys. If it signed on nobody's word, the true voter would take that for a loss of its own.
+	if !c.voting() || c.rounds.on && !c.proven() && c.permit.ID == 0 {
 		return
 	}
 	for k, l := range c.chain {
@@ -72,7 +73,7 @@ func (c *Core) sign() {
 				return
 			}
 			l.signature, l.signedAt = &signature, c.await()
-			c.origin.noteSigned(positionOf(l.tail))
+			c.origin.noteSigned(positionOf(l.tail), l.tail.Chain)
 			c.offer(l)
 		}
 	}
@@ -125,6 +126,7 @@ func (c *Core) certifyBest() bool {
 	for k, l := range slices.Backward(c.chain) {
 		if cert, ok := c.certificate(l); ok {
 			c.progress.selfReliant = true
+			c.noteLogGoesOn()
 			c.certify(k+1, cert)
 			return true
 		}

@@ -8,7 +8,7 @@ func (c *Core) leading() bool { return c.term.plan.Leader == c.me && c.admitted(
 // lead proposes the next cut, at once if the last one is old enough. It waits for no sync and no earlier slot.
 func (c *Core) lead() {
 	t := &c.term
-	if !c.leading() || t.number != c.open().Term || c.clogged() || len(c.chain) >= maxOpenSlots || t.nextCut >= c.open().Slot+maxOpenSlots {
+	if !c.leading() || t.number != c.open().Term || c.abstains() || len(c.chain) >= maxOpenSlots || t.nextCut >= c.open().Slot+maxOpenSlots {
 		return
 	}
 	// The term may rest on this voter's own unsynced answer, which a crash would take back.

@@ -163,3 +163,14 @@ func TestADiskAwayFromHomeIsKnown(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEchoBeyondTheMarkShowsARevertByItself(t *testing.T) {
+	log := logtest.New("echo")
+	core, own := unproven(log)
+	for _, echo := range []uint64{0, 1} {
+		core.Receive(Clock{}, log.Genesis.Membership.Seats[1].Identity, Counted{Echo: Count{shortKey(own), echo}, Message: &Status{}})
+		if core.Reverted() != (echo > 0) {
+			t.Errorf("after an echo of %d, reverted is %v", echo, core.Reverted())
+		}
+	}
+}

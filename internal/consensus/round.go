@@ -23,14 +23,17 @@ type Count struct {
 }
 
 // Rounds is what a mark keeps for each seat: this voter's own count, and the highest that it has heard from the listed key.
+// Told is the highest that the third voter says it has heard from that key, for when only that one's link to it worked.
 type Rounds struct {
-	Own   [seats]uint64
-	Heard [seats]Count
+	Own         [seats]uint64
+	Heard, Told [seats]Count
 }
 
 // Counted is how every message but a batch travels under rules 3.
 type Counted struct {
 	Count, Echo Count
+	// Third is what the sender has heard from the third voter, and Told what that one says it has heard from the receiver.
+	Third, Told Count
 	Message     Message
 }
 
@@ -58,7 +61,12 @@ func (c *Core) counted(to string, m Message) Message {
 	if _, batch := m.(*Batch); batch || !seated || !c.rounds.on {
 		return m
 	}
-	return Counted{Count{shortKey(c.key), c.rounds.marked[seat]}, c.rounds.next.Heard[seat], m}
+	r := &c.rounds.next
+	counted := Counted{Count: Count{shortKey(c.key), c.rounds.marked[seat]}, Echo: r.Heard[seat], Told: r.Told[seat], Message: m}
+	if c.seated() && seat != c.me {
+		counted.Third = r.Heard[third(c.me, seat)]
+	}
+	return counted
 }
 
 // checkCounts returns the message itself, or nil if its sender or this voter has gone back.
@@ -77,9 +85,8 @@ func (c *Core) checkCounts(seat int, m Message) Message {
 	}
 	r.on = true
 	mine := counted.Echo.Key == shortKey(c.key)
-	if mine && counted.Echo.Value > r.marked[seat] {
-		r.reverted, c.displaced = true, true
-		c.journal.held, c.out.Messages = nil, nil
+	if mine && counted.Echo.Value > r.marked[seat] || c.checkThird(seat, counted) {
+		c.revert()
 		return nil
 	}
 	// A message that was merely overtaken is one behind.
@@ -99,7 +106,25 @@ func (c *Core) checkCounts(seat int, m Message) Message {
 	return counted.Message
 }
 
-// Reverted reports that a peer has heard more from this voter's key than its mark holds. The core has then stopped.
+// checkThird takes what a peer has heard from the third voter, and reports whether that one has heard more from this voter than it knows.
+func (c *Core) checkThird(seat int, m Counted) (reverted bool) {
+	if !c.seated() || seat == c.me {
+		return false
+	}
+	other := third(c.me, seat)
+	told := &c.rounds.next.Told[other]
+	if m.Third.Key == shortKey(c.members.Seats[other].Key) && (told.Key != m.Third.Key || m.Third.Value > told.Value) {
+		*told = m.Third
+	}
+	return m.Told.Key == shortKey(c.key) && m.Told.Value > c.rounds.marked[other]
+}
+
+func (c *Core) revert() {
+	c.rounds.reverted, c.displaced = true, true
+	c.journal.held, c.out.Messages = nil, nil
+}
+
+// Reverted reports that this voter's key has said or signed more than its mark and its disk hold. The core has then stopped.
 // The caller must record a loss of data, and start another.
 func (c *Core) Reverted() bool { return c.rounds.reverted }
 
@@ -115,11 +140,13 @@ func (m Counted) put(w *wire.Writer) {
 	w.U8(tagCounted)
 	m.Count.put(w)
 	m.Echo.put(w)
+	m.Third.put(w)
+	m.Told.put(w)
 	m.Message.put(w)
 }
 
 func readCounted(r *wire.Reader) (_ Message, err error) {
-	m := Counted{Count: readCount(r), Echo: readCount(r)}
+	m := Counted{Count: readCount(r), Echo: readCount(r), Third: readCount(r), Told: readCount(r)}
 	inner := r.Rest()
 	if len(inner) == 0 || inner[0] == tagCounted || inner[0] == tagBatch || inner[0] == tagSummedBatch {
 		r.Fail("counts stand in front of one message that is no batch")
@@ -142,12 +169,13 @@ func (r Rounds) put(w *wire.Writer) {
 	for i := range seats {
 		w.U64(r.Own[i])
 		r.Heard[i].put(w)
+		r.Told[i].put(w)
 	}
 }
 
 func readRounds(r *wire.Reader) (rounds Rounds) {
 	for i := range seats {
-		rounds.Own[i], rounds.Heard[i] = r.U64(), readCount(r)
+		rounds.Own[i], rounds.Heard[i], rounds.Told[i] = r.U64(), readCount(r), readCount(r)
 	}
 	return rounds
 }

@@ -112,7 +112,7 @@ func (c *Core) try(from string, m slotMessage) bool {
 		}
 		return true
 	}
-	if at.Term != c.term.number || c.clogged() {
+	if at.Term != c.term.number || c.abstains() {
 		return false
 	}
 	seat, member := c.members.SeatOf(from)

@@ -23,9 +23,9 @@ type waiting struct {
 
 // readiness is all that a waiting message can be waiting for.
 type readiness struct {
-	term    verify.Term
-	have    [seats]uint64
-	clogged bool
+	term     verify.Term
+	have     [seats]uint64
+	abstains bool
 }
 
 func (c *Core) park(from string, m slotMessage) {
@@ -34,7 +34,7 @@ func (c *Core) park(from string, m slotMessage) {
 		room.list = room.list[1:]
 	}
 	room.list = append(room.list, waiting{from, m, m.position().Term, m.cut(), c.now.Mono})
-	room.tried.clogged = room.tried.clogged || c.clogged()
+	room.tried.abstains = room.tried.abstains || c.abstains()
 }
 
 // retryWaiting reports whether any waiting message could be handled.
@@ -45,8 +45,8 @@ func (c *Core) retryWaiting() bool {
 		room.tried = readiness{}
 		return false
 	}
-	now := readiness{c.term.number, c.have(), c.clogged()}
-	if now == room.tried || now.clogged {
+	now := readiness{c.term.number, c.have(), c.abstains()}
+	if now == room.tried || now.abstains {
 		return false
 	}
 	room.tried = now
@@ -63,8 +63,12 @@ func (c *Core) retryWaiting() bool {
 	return len(room.list) < before
 }
 
+func (c *Core) dropWaiting(from string) {
+	c.waiting.list = slices.DeleteFunc(c.waiting.list, func(w waiting) bool { return w.from == from })
+}
+
 func (c *Core) collectWaiting() {
 	c.waiting.list = slices.DeleteFunc(c.waiting.list, func(w waiting) bool {
-		return c.since(w.at) > c.cfg.Timing.Keep || w.m.position().Before(c.base.order.next)
+		return c.since(w.at) > c.cfg.Timing.Keep && !c.mustering() || w.m.position().Before(c.base.order.next)
 	})
 }

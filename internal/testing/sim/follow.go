@@ -117,6 +117,9 @@ func (m *machine) adopt(e ending) {
 	if cert := verified.Block().Certificate; m.core.Exposes(cert) {
 		w.note("losses that a certificate exposed", m.identity)
 		m.step(func(consensus.Clock) { m.core.Meet(cert) })
+		if m.process == nil {
+			return
+		}
 	}
 	m.store(e)
 	m.step(func(now consensus.Clock) { must(0, m.core.Adopt(now, verified)) })

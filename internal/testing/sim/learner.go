@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"tally/internal/consensus"
 	"tally/internal/replica/rules"
 	"tally/verify"
 )
@@ -80,6 +81,7 @@ func (l *learner) follow() {
 	if l.gate.NeedsBarrier() {
 		w.submit(pick(w, w.machines...), verify.Entry{Kind: verify.KindBarrier, Command: l.nonce[:]})
 	}
+	w.depose(l.at)
 	source := pick(w, w.machines...)
 	if source.process == nil {
 		return
@@ -100,6 +102,15 @@ func (l *learner) follow() {
 		w.fail("P2", "a learner cannot follow %s: %v", source.identity, err)
 	default:
 		l.take(b, e, trust)
+	}
+}
+
+// depose shows a witness's certificate to each voter whose log lacks it.
+func (w *world) depose(e ending, but ...*machine) {
+	for _, m := range w.machines {
+		if m.running() && e.After(last(m.blocks).Tail) && !slices.Contains(but, m) {
+			m.step(func(consensus.Clock) { m.core.Meet(e.Certificate) })
+		}
 	}
 }
 

@@ -8,12 +8,21 @@ import (
 	"tally/internal/consensus"
 )
 
+// snapshotPlay says how much the peer that misses the last slots knows of the time after the snapshot.
+type snapshotPlay struct {
+	noCounts bool
+	stuck    bool // it finishes no sync from before the snapshot until it is stopped
+	away     bool // it hears nobody from before the snapshot on
+	indirect bool // it hears only the third voter meanwhile
+	// deposed has a learner show it the last certificate, soon after the log has stopped. The learner reaches no other voter.
+	deposed bool
+}
+
 // playSnapshot takes a snapshot of one voter's disk and mark, and lets all three go on. One peer is then cut off or stopped,
 // while the other two certify more. Then the voter goes back, beside only the peer that has missed those slots.
-// A peer that is stuck finishes no sync from before the snapshot until it is stopped.
-func playSnapshot(seed uint64, noCounts, stuck bool) Result {
+func playSnapshot(seed uint64, play snapshotPlay) Result {
 	w := newWorld(seed, nil)
-	w.timing, w.calm, w.noCounts, w.noFastPath = consensus.DefaultTiming(), true, noCounts, w.oneIn(10)
+	w.timing, w.calm, w.noCounts, w.noFastPath = consensus.DefaultTiming(), true, play.noCounts, w.oneIn(10)
 	w.net.heal(w)
 	w.net.encodes = true
 	pass := func(d time.Duration) { w.runUntil(w.now+d+w.upTo(d/2), nil) }
@@ -30,10 +39,20 @@ func playSnapshot(seed uint64, noCounts, stuck bool) Result {
 	order := w.rand.Perm(len(w.machines))
 	goer, partner, witness := w.machines[order[0]], w.machines[order[1]], w.machines[order[2]]
 	pass(pick(w, 0, 300*ms))
-	if stuck {
+	if play.stuck {
 		pass(100 * ms)
 		witness.leastSync = time.Hour
 		pass(100 * ms)
+	}
+	part := func(from *machine) {
+		w.net.delay[witness.place][from.place], w.net.delay[from.place][witness.place] = cut, cut
+	}
+	if play.away || play.indirect {
+		pass(100 * ms)
+		if part(goer); play.away {
+			part(partner)
+		}
+		pass(300 * ms)
 	}
 	kept, mark := goer.disk.torn(w), goer.mark
 	if w.oneIn(2) {
@@ -41,14 +60,25 @@ func playSnapshot(seed uint64, noCounts, stuck bool) Result {
 	}
 	pass(time.Second)
 
-	if witness.off = w.oneIn(2) || stuck; witness.off {
+	if witness.off = w.oneIn(2) || play.stuck; witness.off {
 		witness.crash()
 		witness.leastSync = 0
 	}
-	for _, other := range []*machine{goer, partner} {
-		w.net.delay[witness.place][other.place], w.net.delay[other.place][witness.place] = cut, cut
-	}
+	part(goer)
+	part(partner)
 	pass(400 * ms)
+	if play.away || play.indirect {
+		pass(w.timing.Muster())
+	}
+	if newest := last(partner.blocks); play.deposed {
+		w.after(1750*ms, func() {
+			w.every(250*ms, func() bool {
+				w.depose(newest, goer, partner)
+				return true
+			})
+			w.depose(newest, goer, partner)
+		})
+	}
 	partner.off = true
 	partner.crash()
 	goer.crash()
@@ -62,12 +92,15 @@ func playSnapshot(seed uint64, noCounts, stuck bool) Result {
 	witness.off = false
 	witness.start()
 	pass(2 * time.Second)
+	if play.away || play.indirect {
+		pass(w.timing.Muster())
+	}
 
 	w.net.heal(w)
 	partner.off = false
 	partner.start()
 	from := w.now
-	if !noCounts && !w.runUntil(from+recoverFor, func() bool {
+	if !play.noCounts && !w.runUntil(from+recoverFor, func() bool {
 		return !slices.ContainsFunc(w.machines, func(m *machine) bool { return !w.fit(m) || m.placedAt <= from })
 	}) {
 		w.fail("liveness", "no recovery:\n%s", w.describe())
@@ -79,7 +112,7 @@ func playSnapshot(seed uint64, noCounts, stuck bool) Result {
 func TestAVoterThatGoesBackWithItsMarkIsFoundOutByAPeer(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(40) {
-		if r := playSnapshot(seed, false, false); r.Promise != "" || r.Stats["snapshots found out"] != 1 {
+		if r := playSnapshot(seed, snapshotPlay{}); r.Promise != "" || r.Stats["snapshots found out"] != 1 {
 			t.Errorf("seed %d: %s %s, with %v", seed, r.Promise, r.Detail, r.Stats)
 		}
 	}
@@ -88,7 +121,7 @@ func TestAVoterThatGoesBackWithItsMarkIsFoundOutByAPeer(t *testing.T) {
 func TestAPeerThatCannotSyncRemembersWhatItHeardThroughARestart(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(20) {
-		if r := playSnapshot(seed, false, true); r.Promise != "" || r.Stats["snapshots found out"] != 1 {
+		if r := playSnapshot(seed, snapshotPlay{stuck: true}); r.Promise != "" || r.Stats["snapshots found out"] != 1 {
 			t.Errorf("seed %d: %s %s, with %v", seed, r.Promise, r.Detail, r.Stats)
 		}
 	}
@@ -97,10 +130,73 @@ func TestAPeerThatCannotSyncRemembersWhatItHeardThroughARestart(t *testing.T) {
 func TestWithoutCountsASnapshotOfMemoryForksTheLog(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(20) {
-		if r := playSnapshot(seed, true, false); r.Promise != "" {
+		if r := playSnapshot(seed, snapshotPlay{noCounts: true}); r.Promise != "" {
 			t.Logf("seed %d: %s %s", seed, r.Promise, r.Detail)
 			return
 		}
 	}
 	t.Error("the schedule forks nothing, so it tests nothing")
+}
+
+func TestAVoterThatGoesBackBesideAPeerThatWasAwayIsFoundOutByALearner(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		if r := playSnapshot(seed, snapshotPlay{away: true, deposed: true}); r.Promise != "" || r.Stats["snapshots found out"] != 1 {
+			t.Errorf("seed %d: %s %s, with %v", seed, r.Promise, r.Detail, r.Stats)
+		}
+	}
+}
+
+func TestAVoterThatGoesBackIsFoundOutByAPeerThatHeardOnlyTheThird(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		if r := playSnapshot(seed, snapshotPlay{indirect: true}); r.Promise != "" || r.Stats["snapshots found out"] != 1 {
+			t.Errorf("seed %d: %s %s, with %v", seed, r.Promise, r.Detail, r.Stats)
+		}
+	}
+}
+
+// A leader that goes back while it runs proposes and signs at once, before anybody can tell it.
+func TestWhatARunningLeaderSaysBeforeItIsFoundOutCountsForNothing(t *testing.T) {
+	t.Parallel()
+	for _, deposedAfter := range []time.Duration{100 * ms, 900 * ms, 1750 * ms} {
+		s := newBench(t, 12*ms, 22*ms, 28*ms)
+		s.net.streams = nil
+		leader, partner, away := s.machines[a], s.machines[b], s.machines[c]
+		join := func(x, y *machine, roundTrip time.Duration) { s.link(x.place, y.place, roundTrip) }
+		s.pace = 50 * ms
+		s.measure(time.Second)
+		join(leader, partner, cut)
+		join(leader, away, cut)
+		join(partner, away, cut)
+		away.off = true
+		away.crash()
+		leader.pausedUntil = s.now + time.Hour
+		takenAt := s.now
+
+		// The machine's first life after the snapshot.
+		first := s.addMachine(leader.identity)
+		first.disk, first.host, first.whole = leader.disk.copy(), leader.host, slices.Clone(leader.whole)
+		join(first, leader, cut)
+		join(first, away, cut)
+		join(first, partner, ms)
+		first.start()
+		s.runUntil(s.now+4*time.Second, nil)
+		newest := last(partner.blocks)
+		for _, m := range []*machine{first, partner} {
+			m.off = true
+			m.crash()
+		}
+
+		away.off = false
+		away.start()
+		join(leader, away, ms)
+		leader.reverted, leader.lostTime, leader.pausedUntil, leader.wake = true, s.now-takenAt, 0, 0
+		s.after(deposedAfter, func() { s.depose(newest, leader) })
+		s.runUntil(s.now+5*time.Second, nil)
+		s.truth.checkCertificates()
+		if r := s.result; r.Promise != "" || r.Stats["snapshots found out"] != 1 {
+			t.Errorf("told after %v: %s %s, with %v", deposedAfter, r.Promise, r.Detail, r.Stats)
+		}
+	}
 }
