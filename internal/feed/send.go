@@ -42,7 +42,7 @@ func (s *sender) answer(ctx context.Context, send func(context.Context) error) e
 	switch {
 	case s.From == s.To:
 		return nil
-	case s.node.cfg.Thin && !s.Thin:
+	case !s.Thin && s.node.servesThin():
 		err = errMissing
 	default:
 		err = send(ctx)

@@ -102,9 +102,15 @@ func (n *Node) takeSlot(ctx context.Context, name string, r request) (release fu
 	return func() { n.singleSlots.Release(name) }, n.singleSlots.Await(ctx, name)
 }
 
+// servesThin is false for a thin learner that has taken nothing from its successor cluster yet. Its log may be whole, and the voters' only source.
+func (n *Node) servesThin() bool {
+	head := n.cfg.Log.Head()
+	return n.cfg.Thin && (head.Inherited() == 0 || head.Certificate.Cluster == head.Trust.History().Cluster())
+}
+
 func (n *Node) offer() offer {
 	head := n.cfg.Log.Head()
-	o := offer{Oldest: n.cfg.Log.Oldest(), Size: head.Size, Time: head.Certificate.Time, Thin: n.cfg.Thin, Voter: n.cfg.Voter}
+	o := offer{Oldest: n.cfg.Log.Oldest(), Size: head.Size, Time: head.Certificate.Time, Thin: n.servesThin(), Voter: n.cfg.Voter}
 	for _, seat := range head.Seats() {
 		o.Voters = append(o.Voters, seat.Address)
 	}

@@ -22,7 +22,7 @@ func (n *node) recallTrust() error {
 func (n *node) newEnrolment() *enrolment.Service {
 	config := enrolment.Config{Unlisted: n.noteUnlisted, Keeper: n.Keeper, Replica: n.replica, Dir: n.Settings.Data, Bytes: n.budget.Bytes, Logger: n.Logger}
 	if n.voter != nil {
-		config.Amend = n.voter.Amend
+		config.Amend, config.Hear = n.voter.Amend, n.hearStranger
 	}
 	return enrolment.New(config)
 }

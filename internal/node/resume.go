@@ -3,12 +3,16 @@ package node
 import (
 	"context"
 	"fmt"
+	"path/filepath"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
 	"tally/internal/api/admin"
 	"tally/internal/api/gen/tallyv1"
+	"tally/internal/base/wait"
 	"tally/internal/consensus"
+	"tally/internal/net/enrol"
 	"tally/internal/net/pki"
 	"tally/internal/node/witness"
 	"tally/internal/storage/mark"
@@ -22,6 +26,23 @@ func (n *node) keepMarks(ctx context.Context) error {
 		marks = append(marks, n.voter.Mark())
 	}
 	return mark.Keep(ctx, n.Logger, marks...)
+}
+
+// checkVolume comes before anything is written to the data folder.
+func (n *node) checkVolume() error {
+	if !n.isVoter() {
+		return nil
+	}
+	return mark.CheckVolume(filepath.Dir(n.Settings.Credential), n.Settings.Data, "keys")
+}
+
+func (n *node) noteVolume() {
+	if !n.isVoter() {
+		return
+	}
+	if err := mark.NoteVolume(filepath.Dir(n.Settings.Credential), n.Settings.Data); err != nil {
+		n.Logger.Warn("this voter cannot note its volume, so it would take a bare mount point for a wiped disk; start it only once that is mounted", "cause", err)
+	}
 }
 
 // testify shows the newest certificate of the log or of the archive. It exposes no entry, so it waits for no barrier.
@@ -58,11 +79,53 @@ func (n *node) attend() {
 	n.feed.Attend(n.register, n.memory)
 }
 
+const (
+	hearEvery = 100 * time.Millisecond
+	// askArchiveAfter leaves the archive time to answer while a voter that has been away waits for witnesses.
+	askArchiveAfter = 700 * time.Millisecond
+)
+
+// hearWitnesses gives the voter what they have shown beyond its log. That may bear a signature that it or a peer has forgotten (R9).
+func (n *node) hearWitnesses(ctx context.Context) error {
+	for wait.Sleep(ctx, hearEvery) {
+		if c, found := n.register.Newest(); found && c.After(n.replica.View().Certificate.Tail) {
+			n.voter.Hear(c)
+		}
+	}
+	return nil
+}
+
+// hearArchive asks the archive once in each standstill of the log. Two voters go on without its answer.
+func (n *node) hearArchive(ctx context.Context) error {
+	last, since, asked := n.replica.View().Certificate, time.Now(), false
+	for wait.Sleep(ctx, hearEvery) {
+		if now := n.replica.View().Certificate; now != last {
+			last, since, asked = now, time.Now(), false
+		}
+		if !asked && time.Since(since) > askArchiveAfter && n.store.HasArchive() {
+			asked = true
+			if sealed, err := n.store.NewestArchived(ctx); err == nil && sealed.History != nil {
+				n.voter.Hear(sealed.Certificate)
+			}
+		}
+	}
+	return nil
+}
+
 // noteUnlisted tells a voter's register of a learner that it refuses.
 func (n *node) noteUnlisted(id pki.Identity) {
 	if n.register != nil && id.Roles.Has(pki.Learner) {
 		n.register.Refused(id.Name)
 	}
+}
+
+func (n *node) deposeAsStranger(ctx context.Context, address string, testimony enrol.Testimony) (knownEpoch uint64, _ error) {
+	return enrol.Depose(ctx, n.Dial, address, n.Genesis.ID(), testimony)
+}
+
+// hearStranger takes a certificate from a learner that this voter's files may be too old to know.
+func (n *node) hearStranger(t enrol.Testimony) (knownEpoch uint64) {
+	return n.register.Depose("", &tallyv1.TestifyResponse{Certificate: t.Certificate, Handovers: t.Handovers}).GetKnownEpoch()
 }
 
 func (c voterControl) Depose(ctx context.Context, request *tallyv1.DeposeRequest) *tallyv1.DeposeResponse {

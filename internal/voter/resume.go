@@ -69,14 +69,31 @@ func (v *Voter) Resume(permit consensus.Permit) error {
 	return v.ask(func(c *consensus.Core) error { return c.Resume(permit) })
 }
 
+// Hear takes a witness's certificate, which the caller has verified. One that exposes a loss of data is recorded as that.
+func (v *Voter) Hear(c verify.Certificate) {
+	if s := v.session.Load(); s != nil {
+		s.hear(c)
+	}
+}
+
 // meet journals the loss that a certificate exposes, if it does and is valid.
 func (s *session) meet(c verify.Certificate) {
 	s.mu.Lock()
 	exposes := s.core.Exposes(c)
 	s.mu.Unlock()
 	if exposes && s.voter.cfg.Replica.Trust().History().CheckSignatures(c) == nil {
+		s.hear(c)
+	}
+}
+
+func (s *session) hear(c verify.Certificate) {
+	var exposes bool
+	s.step(func(consensus.Clock) {
+		exposes = s.core.Exposes(c)
+		s.core.Meet(c)
+	})
+	if exposes {
 		s.voter.cfg.Logger.Warn("a certificate bears this voter's signature on a slot that its disk never held, so that disk has lost data", "size", c.Size)
-		s.step(func(consensus.Clock) { s.core.Meet(c) })
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"tally/internal/base/wait"
@@ -74,6 +75,12 @@ func (v *Voter) inherit(ctx context.Context) error {
 	return v.followUntil(ctx, func() bool { return log.Size() >= genesis.Inherited() })
 }
 
+// InheritsFrom reports whether this voter still needs the log of the survivor at an address.
+func (v *Voter) InheritsFrom(address string) bool {
+	sources := v.sources.Load()
+	return sources != nil && slices.Contains(*sources, address)
+}
+
 func (v *Voter) acceptCarried(ctx context.Context, file *carried.File) error {
 	for ctx.Err() == nil {
 		block, err := file.Next()
@@ -104,8 +111,8 @@ func (v *Voter) watchInheritance(ctx context.Context, inherited uint64) (stop fu
 				continue
 			}
 			v.cfg.Alarms.Raise(alarmInheritance, fmt.Sprintf("no node has given this voter the inherited entries %d to %d, so it does not vote", size, inherited-1),
-				"Start the survivor that tally successor found named, without --thin and where the voters can dial it, and the new voters. "+
-					"If it can only dial out, fence it again with --from, and found again. Otherwise join this voter again, with the file \"carried\" beside the genesis.")
+				"Start the survivor that tally successor found named, on this build and with the address that it was fenced with, and the new voters. "+
+					"Otherwise join this voter again, with the file \"carried\" beside the genesis.")
 		}
 	}()
 	return func() { cancel(); <-done }

@@ -1,6 +1,6 @@
 # consensus-2: a voter that went back to a snapshot of its memory kept its key
 
-Partly fixed: a peer that has heard the voter since the snapshot finds it out. Beside one that has not, no rule can.
+Partly fixed: it is found out wherever a peer, a learner or the archive in reach knows of its later life. Where none does, no rule can.
 
 **Found by** a model tester, who tested consensus.
 
@@ -12,8 +12,25 @@ Partly fixed: a peer that has heard the voter since the snapshot finds it out. B
 The counts travel with every message but batches, not once a connection, so that the rule is in the core and the simulator runs it. They live in the mark alone: a reboot makes a new key anyway.
 A peer drops what is two or more behind, and a voter that is echoed more than it has erases its keys and starts again as lost.
 
-What is left: a peer that has not heard two rounds since the snapshot, or was rebooted and resumed since, cannot tell it from a suspension, and nor can the voter. A running voter that is reverted can also act on messages that it had already received. The second case was not simulated.
+A second pass closed four cases in which the evidence was in reach:
 
-**Test.** `TestAVoterThatGoesBackWithItsMarkIsFoundOutByAPeer` in `internal/testing/sim`, whose schedule forks the log without counts, and `TestAVoterThatGoesBackWithItsMemoryWaitsForBothPeers` in `internal/ops/operator`. Three in four of the simulator's ordinary runs now use counts, and fail on a false alarm.
+- A proven voter passed over its own signature on a slot that it had never signed. It now records a loss. It compares chains, since a reverted leader signs the same slots again.
+  For that, an unproven process signs only under a permit; a stray copy of a disk would otherwise frame the true voter.
+- A peer that had heard only the third voter knew nothing. Each message now also carries what the third has heard.
+- A learner's or the archive's certificate reached only `tally resume`. The core now gets it, and passes it to its signers.
+- The pair voted before any of that could arrive. A voter that has been away now waits 2 s beside a single peer (`internal/consensus/muster.go`).
+  What that peer sends meanwhile is dropped if any doubt arises, or a reverted leader's proposal would be taken after that leader had been found out.
 
-**Cost.** Protocol: 33 more bytes on each message but batches, and a longer mark, both from the switch on. A message that others overtake by 100 to 200 ms or more may be dropped. Speed not measured.
+**What is left, and why.**
+
+- *No peer, learner or archive in reach has had word of the voter since the snapshot.* Take a second run in which the voter is suspended at the instant of the snapshot, and the partner dies then.
+  Every node in reach has the same state and gets the same messages in both runs. Two healthy voters must go on in the second, so they do in the first. A clock that has lost time shows only the suspension, which both runs have.
+  A witness that speaks later than any fixed wait is one that is out of reach. A rebooted peer has forgotten its counts, but needs a permit, and so a roll call.
+- *Messages under way at the snapshot.* A voter that holds a peer's signature can complete a certificate with no further message, so nothing reaches it first. That forks only if the slot was decided otherwise in its first life,
+  which takes a failed leader at that very instant. Another round trip before each receipt would prevent it, at about twice the latency; that was not tried. This case was not simulated.
+
+**Test.** `TestAVoterThatGoesBackWithItsMarkIsFoundOutByAPeer` in `internal/testing/sim`, whose schedule forks the log without counts, and `TestAVoterThatGoesBackWithItsMemoryWaitsForBothPeers` in `internal/ops/operator`. The second pass added `TestAVoterThatGoesBackBesideAPeerThatWasAwayIsFoundOutByALearner`, `TestAVoterThatGoesBackIsFoundOutByAPeerThatHeardOnlyTheThird` and `TestWhatARunningLeaderSaysBeforeItIsFoundOutCountsForNothing` there,
+each with a planted bug, and `TestALearnerFindsOutAVoterThatGoesBackBesideAPeerThatWasAway` on processes. The archive as the only witness has no test. Three in four of the simulator's ordinary runs now use counts, and fail on a false alarm.
+
+**Cost.** Protocol: 65 more bytes on each message but batches, and a longer mark, both from the switch on. A message that others overtake by 100 to 200 ms or more may be dropped. Speed not measured.
+Availability: with one voter away, the log goes on 2 s later after a restart of another, or after they have been apart for 2 s. If a permit names a copy of a disk while the true one runs elsewhere, the true one may record a loss.

@@ -10,6 +10,9 @@ Partly fixed: voters no longer depend on the event, within the limits of consens
 
 **Fix.** The counts of [consensus-2](consensus-2.md) need no help from the kernel. Where the event does come, the voter's mark now shows a loss, where it used to look like a reboot. The docs no longer promise the event. `/dev/vmclock0` and the kernel's log were not tried, for lack of a hypervisor.
 
+No rule can do the same for a running learner. It must answer while it is cut off, and after a revert its memory, disk and mark are those of a learner that was suspended and cut off.
+It can be asked before any message reaches it. Its answers name their index and are true of that, and a reader that gives a receipt or asks for a barrier gets no older one. A learner that starts again waits for a barrier anyway.
+
 **Test.** Those of consensus-2, and `TestANewVMGenerationErasesTheMarks` in `internal/storage/mark`.
 
 **Cost.** Two voters that both get the event count as two losses.

@@ -7,7 +7,7 @@
 **Cause.** The restored voters refuse that learner's handshake before they know its name, as they must a stranger's. The commands that had made it unknown to them left no certificate in the operator's folder.
 
 **Fix.** Every `tally credentials` command that a voter serves, and `tally move`, now leaves that voter's newest certificate in the folder, as `replace` and `status` did. So the folder vetoes disks from before a new CA or a new address.
-A folder that has run no command since that change still cannot hear such a learner. Also, a learner's claim without a certificate is now kept in the folder even when the command stops at another objection.
+Since [K7](K7.md), such a learner is heard from any folder. Also, a learner's claim without a certificate is now kept in the folder even when the command stops at another objection.
 
 **Test.** `TestTheFolderVetoesDisksFromBeforeAChangeThatHidesLearnersFromThem` and `TestTheFolderKeepsALearnersClaimBesideAnotherObjection` in `internal/ops/operator`.
 

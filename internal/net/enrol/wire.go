@@ -34,6 +34,26 @@ type Request struct {
 	Listing *Listing `json:"listing,omitempty"`
 	Join    *Joining `json:"join,omitempty"`
 	Renew   *Renewal `json:"renew,omitempty"`
+	// Testimony asks for nothing. It comes from a learner whose credential the node may refuse.
+	Testimony *Testimony `json:"testimony,omitempty"`
+}
+
+// Testimony is an encoded certificate of the log, with the handovers that lead to it.
+type Testimony struct {
+	Certificate []byte   `json:"certificate"`
+	Handovers   [][]byte `json:"handovers,omitempty"`
+}
+
+// MaxHandovers is how many bytes of them fit in a request.
+const MaxHandovers = MaxRequest / 2
+
+// Depose shows a testimony to a node that nothing authenticates. It returns the newest epoch that this one claims to know.
+func Depose(ctx context.Context, dial transport.DialFunc, address string, cluster verify.ClusterID, t Testimony) (knownEpoch uint64, _ error) {
+	response, err := call(ctx, dial, address, Request{Cluster: cluster, Testimony: &t})
+	if err != nil || response.Epoch == nil {
+		return 0, errors.Join(errors.New("it took no testimony"), err)
+	}
+	return *response.Epoch, nil
 }
 
 // Listing names a certificate that was issued online.
@@ -74,6 +94,8 @@ type Response struct {
 	Certificate []byte `json:"certificate,omitempty"`
 	// Address is the one in a node's invitation.
 	Address string `json:"address,omitempty"`
+	// Epoch answers a Testimony.
+	Epoch *uint64 `json:"epoch,omitempty"`
 }
 
 // ErrRefused marks a request that asking again will not get through.

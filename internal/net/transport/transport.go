@@ -36,6 +36,7 @@ const (
 	Submit   = "tally-submit/1"
 	Read     = "tally-read/1"
 	Snapshot = "tally-snapshot/1"
+	Tunnel   = "tally-tunnel/1"
 )
 
 // callers says which roles may open each protocol. Handlers may be stricter.
@@ -45,6 +46,7 @@ var callers = map[string]pki.Roles{
 	Feed:     pki.Node | pki.Reader,
 	Mesh:     pki.Node,
 	Snapshot: pki.Node,
+	Tunnel:   pki.Learner,
 	Submit:   pki.Client,
 	Read:     pki.Node | pki.Client | pki.Reader | pki.Admin,
 }
@@ -88,6 +90,9 @@ type Transport struct {
 	handlers map[string]func(*Conn)
 	join     func(net.Conn)
 	links    map[*link]struct{}
+	tunnels  map[string]tunnels
+
+	tunnelled chan net.Conn // for Serve to accept
 
 	sweeps sweeps
 }
@@ -102,14 +107,16 @@ func New(config Config) *Transport {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	return &Transport{
-		config:   config,
-		direct:   direct,
-		lobby:    newLobby(cmp.Or(config.Budget.Strangers, defaultStrangers)),
-		bars:     bars{refusers: make(chan string, 1)},
-		refusals: rate.Sometimes{First: 10, Interval: time.Second},
-		handlers: map[string]func(*Conn){},
-		links:    map[*link]struct{}{},
-		sweeps:   sweeps{recent: map[string]sweep{}},
+		config:    config,
+		direct:    direct,
+		lobby:     newLobby(cmp.Or(config.Budget.Strangers, defaultStrangers)),
+		bars:      bars{refusers: make(chan string, 1)},
+		refusals:  rate.Sometimes{First: 10, Interval: time.Second},
+		handlers:  map[string]func(*Conn){},
+		links:     map[*link]struct{}{},
+		tunnels:   map[string]tunnels{},
+		tunnelled: make(chan net.Conn),
+		sweeps:    sweeps{recent: map[string]sweep{}},
 	}
 }
 
@@ -186,7 +193,7 @@ func (t *Transport) dialOnce(ctx context.Context, address, protocol string) (*Co
 }
 
 func (t *Transport) dialTLS(ctx context.Context, address, protocol string) (*tls.Conn, *link, error) {
-	raw, err := t.config.Dial(ctx, "tcp", address)
+	raw, err := t.dialRaw(ctx, address)
 	if err != nil {
 		return nil, nil, explainDial(address, err)
 	}

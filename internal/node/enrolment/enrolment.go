@@ -30,6 +30,8 @@ type Config struct {
 	Amend func(ctx context.Context, asker string, changes ...verify.Change) (uint64, error)
 	// Unlisted, if set, hears of each holder that is refused because the log does not list its key.
 	Unlisted func(pki.Identity)
+	// Hear takes a testimony, and returns the newest epoch that the node knows. It is nil on a learner.
+	Hear func(enrol.Testimony) uint64
 	// Dir holds a voter's issuing keys.
 	Dir    string
 	Bytes  *budget.Pool

@@ -57,6 +57,11 @@ func (s *Service) answer(ctx context.Context, request enrol.Request) (response e
 	switch {
 	case request.Cluster != genesis.ID():
 		return response, errors.New("this node belongs to another cluster")
+	case request.Testimony != nil && s.Hear == nil:
+		return response, nil
+	case request.Testimony != nil:
+		response.Epoch = new(s.Hear(*request.Testimony))
+		return response, nil
 	case request.Have == s.credentials.Logged().Digest() && s.Replica.Status().NotReady == "":
 		return response, nil
 	case request.Renew != nil:

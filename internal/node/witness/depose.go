@@ -13,6 +13,7 @@ import (
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
 	"tally/internal/base/wait"
+	"tally/internal/net/enrol"
 	"tally/verify"
 )
 
@@ -22,8 +23,11 @@ const (
 	deposeTime  = 5 * time.Second
 )
 
+// AsStranger shows a testimony with no credential, and returns the newest epoch that the node knows.
+type AsStranger func(ctx context.Context, address string, t enrol.Testimony) (knownEpoch uint64, err error)
+
 // Depose shows the learner's certificate to the voters and the seeds for as long as its log stands still, until ctx ends.
-func (m *Memory) Depose(ctx context.Context, web *http.Client, seeds []string) error {
+func (m *Memory) Depose(ctx context.Context, web *http.Client, asStranger AsStranger, seeds []string) error {
 	for ctx.Err() == nil {
 		view := m.replica.View()
 		moved := func() bool { return m.replica.View().Certificate != view.Certificate }
@@ -43,7 +47,7 @@ func (m *Memory) Depose(ctx context.Context, web *http.Client, seeds []string) e
 		standing, stop := context.WithCancel(ctx)
 		var calls sync.WaitGroup
 		for _, address := range slices.Compact(addresses) {
-			calls.Go(func() { m.deposeAt(standing, web, address) })
+			calls.Go(func() { m.deposeAt(standing, web, asStranger, address) })
 		}
 		for !moved() && wait.Sleep(ctx, lookEvery) {
 		}
@@ -55,16 +59,39 @@ func (m *Memory) Depose(ctx context.Context, web *http.Client, seeds []string) e
 }
 
 // deposeAt repeats itself, since the voter may restart. It ignores failures: the voter may be down, or of an earlier build.
-func (m *Memory) deposeAt(ctx context.Context, web *http.Client, address string) {
+// A voter that was restored from before a new CA refuses this learner, or is refused by it. But a certificate proves itself.
+func (m *Memory) deposeAt(ctx context.Context, web *http.Client, asStranger AsStranger, address string) {
 	voter := tallyv1connect.NewAdminServiceClient(connect.NewClient(connecthttp.NewTransport(web, "https://"+address)))
 	for known := uint64(m.replica.Trust().History().Membership().Epoch); ctx.Err() == nil; {
 		calling, cancel := context.WithTimeout(ctx, deposeTime)
 		response, err := voter.Depose(calling, &tallyv1.DeposeRequest{Testimony: m.Testify(known)})
+		theirs := response.GetKnownEpoch()
+		if code := connect.CodeOf(err); err != nil && code != connect.CodeUnimplemented && code != connect.CodeResourceExhausted {
+			theirs, err = asStranger(calling, address, m.briefTestimony(known))
+		}
 		cancel()
-		if err == nil && response.GetKnownEpoch() < known {
-			known = response.GetKnownEpoch()
+		if err == nil && theirs < known {
+			known = theirs
 			continue
 		}
 		wait.Sleep(ctx, deposeEvery)
 	}
+}
+
+// briefTestimony ends with the certificate of the first handover that a stranger's request has no room for.
+func (m *Memory) briefTestimony(knownEpoch uint64) enrol.Testimony {
+	view := m.replica.View()
+	t, room := enrol.Testimony{Certificate: view.Certificate.Append(nil)}, enrol.MaxHandovers
+	for _, h := range view.Trust.History().Handovers() {
+		if uint64(h.Membership.Epoch) <= knownEpoch {
+			continue
+		}
+		raw := h.Append(nil)
+		if room -= len(raw); room < 0 {
+			t.Certificate = h.Certificate.Append(nil)
+			break
+		}
+		t.Handovers = append(t.Handovers, raw)
+	}
+	return t
 }

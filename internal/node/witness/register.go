@@ -45,7 +45,7 @@ type Register struct {
 
 	keeping sync.Mutex // held while the file is written
 	kept    *tallyv1.TestifyResponse
-	newest  verify.Tail // of kept
+	newest  verify.Certificate // of kept
 }
 
 type caller struct {
@@ -67,7 +67,7 @@ func Open(r *replica.Replica, fsys disk.FS, dir string, logger *slog.Logger) *Re
 		return g
 	}
 	if c, history, err := admin.CheckTestimony(kept, r.Trust().History()); err == nil && c.Cluster == history.Cluster() {
-		g.kept, g.newest = kept, c.Tail
+		g.kept, g.newest = kept, c
 	}
 	return g
 }
@@ -121,10 +121,10 @@ func (g *Register) keep(c verify.Certificate, history *verify.History) {
 	g.keeping.Lock()
 	defer g.keeping.Unlock()
 	own := g.replica.View().Certificate
-	if c.Cluster != history.Cluster() || own.Cluster == c.Cluster && !c.After(own.Tail) || g.kept != nil && !c.After(g.newest) {
+	if c.Cluster != history.Cluster() || own.Cluster == c.Cluster && !c.After(own.Tail) || g.kept != nil && !c.After(g.newest.Tail) {
 		return
 	}
-	g.kept, g.newest = admin.Testimony(c, history, 0), c.Tail
+	g.kept, g.newest = admin.Testimony(c, history, 0), c
 	raw, err := proto.Marshal(g.kept)
 	if err == nil {
 		err = disk.WriteFile(g.fs, g.path, raw)
@@ -132,6 +132,13 @@ func (g *Register) keep(c verify.Certificate, history *verify.History) {
 	if err != nil {
 		g.logger.Warn("a witness's certificate is kept only until this voter restarts", "cause", err)
 	}
+}
+
+// Newest is the latest certificate beyond its log that the voter was ever shown.
+func (g *Register) Newest() (_ verify.Certificate, found bool) {
+	g.keeping.Lock()
+	defer g.keeping.Unlock()
+	return g.newest, g.kept != nil
 }
 
 // List gives the register to a roll call.

@@ -310,6 +310,42 @@ func TestTheFolderVetoesDisksFromBeforeAChangeThatHidesLearnersFromThem(t *testi
 	}
 }
 
+func TestALearnerOfACAThatTheDisksDoNotKnowStopsAResumeFromAnyFolder(t *testing.T) {
+	t.Parallel()
+	for _, epochs := range []int{0, 8} { // The handovers of that many do not fit in a stranger's request.
+		t.Run(fmt.Sprint(epochs, " later epochs"), func(t *testing.T) {
+			t.Parallel()
+			c := testcluster.Start(t, testcluster.Options{})
+			folder := append(apart(t, c), "--no-witnesses")
+			var putBacks []func()
+			for _, n := range c.Voters {
+				n.Kill()
+				putBacks = append(putBacks, rawCopy(t, n.Dir), rawCopy(t, n.DataDir))
+			}
+			each(c.Voters, start)
+			c.AwaitVoting()
+			for range epochs {
+				n := c.Voters[0]
+				n.Kill()
+				reboot(t, n)
+				n.Start()
+				c.AwaitVoting()
+			}
+			c.MustRun("credentials", "delegate", "--dir", c.Dir)
+			branch := c.JoinNode("branch", pki.Learner)
+			branch.Start(dialOnly(branch)...)
+			awaitReport(c, branch, mustSave(t, c, "pay Alice").Index)
+			each(c.Voters, (*testcluster.Node).Kill)
+			for _, putBack := range putBacks {
+				putBack()
+			}
+			each(c.Voters, func(n *testcluster.Node) { reboot(t, n); n.Start() })
+			awaitCaller(c, folder)
+			awaitRefusal(t, c, folder, "holds a certificate")
+		})
+	}
+}
+
 func TestTheFolderKeepsALearnersClaimBesideAnotherObjection(t *testing.T) {
 	t.Parallel()
 	program := buildRelease(t, beforeDepositions)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tally/client"
+	"tally/internal/net/pki"
 	"tally/internal/node/config"
 	"tally/internal/ops/site"
 	"tally/internal/ops/successor"
@@ -146,6 +147,49 @@ func TestASuccessorStartsThoughTheLongestLogIsAtALearnerThatFeedsNoVoter(t *test
 			d.begin(d.Voters[:1], voters...)
 			d.mustKeep(payment, kept.Index, 5, a, voters[0])
 		})
+	}
+}
+
+func TestASuccessorCopiesAWholeLogFromALearnerThatFeedsNoVoter(t *testing.T) {
+	t.Parallel()
+	for name, flags := range map[string][]string{"it only dials out": {"--listen", testcluster.Loopback() + ":7400"}, "it is thin by a flag": {"--thin"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := newDrill(t, testcluster.Options{Learners: 1})
+			learner := d.Learners[0]
+			d.Fill(12, 512<<10)
+			payment := pay(5)
+			kept := d.submit(payment, learner)
+			d.fenceAnew(learner)
+			for _, n := range d.Voters {
+				n.Kill()
+			}
+			voters := d.planVoters("d", "e", "f")
+			d.mustFound(d.found(voters...))
+			d.MustRun(d.join(learner)...)
+			learner.Start(flags...)
+			d.begin(nil, voters...)
+			d.mustKeep(payment, kept.Index, 5, voters...)
+		})
+	}
+}
+
+func TestARetiredVoterIsNotPreferredToALearnerWithALongerLog(t *testing.T) {
+	t.Parallel()
+	d := newDrill(t, testcluster.Options{Learners: 1})
+	a, learner, next := d.Voters[0], d.Learners[0], d.AddNode("next", pki.Voter)
+	a.Stop()
+	next.Start()
+	next.Status()
+	d.MustRun("replace", a.Name, "--with", next.Address)
+	d.submit(pay(5), learner)
+	d.fenceAnew(learner)
+	for _, n := range []*testcluster.Node{d.Voters[1], d.Voters[2], next} {
+		n.Kill()
+	}
+	d.fence(a)
+	if f := d.mustFound(d.found(d.planVoters("d", "e", "f")...)); f.Source != learner.Name {
+		t.Errorf("the voters are to copy the log from %s", f.Source)
 	}
 }
 

@@ -26,6 +26,12 @@ func inodeAt(path string) (inode, error) {
 	return inodeOf(&stat), err
 }
 
+func deviceOf(path string) (uint64, error) {
+	var stat unix.Stat_t
+	err := unix.Stat(path, &stat)
+	return stat.Dev, err
+}
+
 func mapFile(file *os.File) ([]byte, error) {
 	return unix.Mmap(int(file.Fd()), 0, fileSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 }

@@ -1,0 +1,86 @@
+package mark
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"tally/internal/base/jsonfile"
+)
+
+// A mount point with nothing mounted looks like a wiped disk, and a voter that is readmitted on it makes its true disk a lost one.
+// So a voter whose settings lie on another file system than its data notes there which volume it needs.
+
+// VolumeFile is that note's name.
+const VolumeFile = "volume.json"
+
+type volume struct {
+	Data    string `json:"data"`
+	Mounted string `json:"mounted_at"`
+}
+
+// NoteVolume records in a folder of settings where the data folder's file system is mounted.
+func NoteVolume(settings, data string) error {
+	path := filepath.Join(settings, VolumeFile)
+	data, err := filepath.Abs(data)
+	if err != nil {
+		return err
+	}
+	at, err := mountOf(data)
+	if err != nil {
+		return err
+	}
+	own, err := mountOf(settings)
+	if err != nil {
+		return err
+	}
+	var noted volume
+	switch unread := jsonfile.Read(path, &noted); {
+	case at != own && at != "/" && noted != volume{data, at}:
+		return jsonfile.Write(path, volume{data, at}, 0o644)
+	case (at == own || at == "/") && unread == nil:
+		return os.Remove(path)
+	}
+	return nil
+}
+
+// CheckVolume refuses a data folder whose noted volume is not mounted, unless it holds the file that shows that it was moved off that.
+func CheckVolume(settings, data, sign string) error {
+	path := filepath.Join(settings, VolumeFile)
+	data, err := filepath.Abs(data)
+	if err != nil {
+		return err
+	}
+	var noted volume
+	if jsonfile.Read(path, &noted) != nil || noted.Data != data {
+		return nil
+	}
+	if _, err := os.Stat(filepath.Join(data, sign)); !errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if at, _ := mountOf(noted.Mounted); at == noted.Mounted {
+		return nil
+	}
+	return fmt.Errorf("the data folder %s was on a volume at %s, and nothing is mounted there; mount it. If that volume is gone for good, delete %s",
+		data, noted.Mounted, path)
+}
+
+// mountOf returns the topmost folder above a path, or the path itself, that is on the same device.
+func mountOf(path string) (string, error) {
+	path, err := filepath.Abs(path)
+	if err == nil {
+		path, err = filepath.EvalSymlinks(path)
+	}
+	if err != nil {
+		return "", err
+	}
+	own, err := deviceOf(path)
+	for ; err == nil && path != filepath.Dir(path); path = filepath.Dir(path) {
+		if above, err := deviceOf(filepath.Dir(path)); err != nil || above != own {
+			return path, err
+		}
+	}
+	return path, err
+}

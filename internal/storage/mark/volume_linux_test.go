@@ -1,0 +1,37 @@
+package mark
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"tally/internal/base/jsonfile"
+	"tally/internal/testing/kit"
+)
+
+func TestAVolumeThatWasNotedMustBeMounted(t *testing.T) {
+	settings, data := t.TempDir(), filepath.Join(t.TempDir(), "data")
+	testkit.Must(t, os.Symlink("/proc/sys", data)) // a folder of another file system, which any user has
+	testkit.Must(t, NoteVolume(settings, data))
+	path, noted := filepath.Join(settings, VolumeFile), volume{}
+	testkit.Must(t, jsonfile.Read(path, &noted))
+	if noted != (volume{data, "/proc"}) {
+		t.Fatalf("it noted %+v", noted)
+	}
+	testkit.Must(t, CheckVolume(settings, data, "keys")) // as on a wiped volume
+
+	testkit.Must(t, os.Remove(data))
+	testkit.Must(t, os.Mkdir(data, 0o700))
+	testkit.Must(t, jsonfile.Write(path, volume{data, data}, 0o644))
+	if CheckVolume(settings, data, "keys") == nil {
+		t.Error("a bare mount point passes")
+	}
+	testkit.Must(t, CheckVolume(settings, t.TempDir(), "keys"))
+
+	testkit.Must(t, os.Mkdir(filepath.Join(data, "keys"), 0o700))
+	testkit.Must(t, CheckVolume(settings, data, "keys"))
+	testkit.Must(t, NoteVolume(settings, data))
+	if _, err := os.Stat(path); err == nil {
+		t.Error("the note outlives a move off the volume")
+	}
+}

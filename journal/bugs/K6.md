@@ -1,0 +1,16 @@
+# K6: a voter that started before its volume was mounted was readmitted as wiped
+
+Partly fixed: not if it cannot write beside its credential, has not yet run this build on that volume, or is given another, empty `--data`. The last is also how a disk is replaced.
+
+**Found by** a model, in an earlier review of the project's known issues.
+
+**How it showed.** It got a new key on the bare mount point, and its true disk then counted as a loss.
+
+**Cause.** All that said that there had been a volume was on that volume.
+
+**Fix.** A voter whose data lies on another file system than its credential notes the mount point in `volume.json` beside the credential. It refuses to start on a folder with no keys while nothing is mounted there.
+A wiped or new volume is mounted, so it rejoins by itself as before. With the shipped units the settings lie on the volume, so a node never started without it.
+
+**Test.** `TestAVolumeThatWasNotedMustBeMounted` in `internal/storage/mark`.
+
+**Cost.** To go on without a volume that is gone for good, the operator deletes that file.
