@@ -38,6 +38,22 @@ func readEnding(r *wire.Reader) Ending {
 	return Ending{c, bytes.Clone(r.Bytes())}
 }
 
+func appendEndings(w wire.Writer, endings []Ending) wire.Writer {
+	w.U32(uint32(len(endings)))
+	for _, e := range endings {
+		w = e.append(w)
+	}
+	return w
+}
+
+func readEndings(r *wire.Reader) []Ending {
+	endings := make([]Ending, r.Count(64))
+	for i := range endings {
+		endings[i] = readEnding(r)
+	}
+	return endings
+}
+
 func readHandover(r *wire.Reader) verify.Handover {
 	h, err := verify.ParseHandover(r.Bytes())
 	if err != nil {

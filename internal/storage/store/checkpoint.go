@@ -123,10 +123,7 @@ func (c checkpoint) encode() []byte {
 	if v.last != nil {
 		w = v.last.append(w)
 	}
-	w.U32(uint32(len(v.closings)))
-	for _, closing := range v.closings {
-		w = closing.append(w)
-	}
+	w = appendEndings(w, v.closings)
 	w.U32(uint32(len(v.imported)))
 	for _, batch := range v.imported {
 		w.U64(uint64(batch.at))
@@ -151,10 +148,7 @@ func parseCheckpoint(data []byte) (checkpoint, error) {
 	if r.Bool() {
 		v.last = new(readEnding(r))
 	}
-	v.closings = make([]Ending, r.Count(64))
-	for i := range v.closings {
-		v.closings[i] = readEnding(r)
-	}
+	v.closings = readEndings(r)
 	v.imported = make([]idBatch, r.Count(40))
 	for i := range v.imported {
 		v.imported[i] = idBatch{Position(r.U64()), readTimes(r), r.U64(), r.U64()}

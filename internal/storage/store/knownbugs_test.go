@@ -3,13 +3,10 @@
 package store
 
 import (
-	"errors"
-	"path/filepath"
 	"testing"
 
 	"tally/internal/storage/disk"
 	testkit "tally/internal/testing/kit"
-	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/knownbugs"
 )
 
@@ -28,22 +25,5 @@ func TestDamageToTheLastSyncedRecordsBeforeAPowerCutIsNoticed(t *testing.T) {
 	o.Boot[0] = 2
 	if !open(t, o).Damaged() {
 		knownbugs.Show(t, "a synced record was cut off as a torn tail")
-	}
-}
-
-func TestAMendedLogOutlivesItsIndex(t *testing.T) {
-	h := newHistory(2700, 9)
-	fsys, s := h.stopped(t)
-	testkit.Must(t, fsys.Remove(s.log.name(s.log.length)))
-	o := h.options(fsys)
-	o.Fetch = h.fetch
-	s = open(t, o)
-	testkit.Must(t, errors.Join(s.mendFiles(), s.Close()))
-	index := filepath.Join(testDir, indexDir)
-	for _, file := range logtest.Must(fsys.List(index)) {
-		testkit.Must(t, fsys.Remove(filepath.Join(index, file.Name)))
-	}
-	if size := open(t, h.options(fsys)).Size(); size < h.Tree.Size() {
-		knownbugs.Show(t, "the log was cut from %d entries to %d", h.Tree.Size(), size)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"iter"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 
@@ -113,9 +112,8 @@ func (s *Store) resumeMending(r *recovery) error {
 	files, err := s.options.FS.List(s.log.dir)
 	starts := startsOf(r.short)
 	for _, f := range files {
-		digits, marks := strings.CutSuffix(f.Name, mendingSuffix)
-		if start, err := strconv.ParseUint(digits, 16, 63); marks && err == nil {
-			starts = append(starts, Position(start))
+		if start, marks := startOf(f.Name, mendingSuffix); marks {
+			starts = append(starts, start)
 		}
 	}
 	return errors.Join(err, s.noteLacking(starts...))
@@ -135,6 +133,9 @@ func (s *Store) mendFiles() (failures error) {
 	files := s.lacking.list()
 	for _, start := range slices.Sorted(maps.Keys(files)) {
 		err := s.mendFile(start)
+		if err == nil {
+			err = s.writeBridge(start)
+		}
 		if err == nil {
 			err = s.noteMended(start, files[start])
 		}

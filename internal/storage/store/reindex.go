@@ -62,24 +62,25 @@ func (s *Store) checkIndex(r *recovery) error {
 func (s *Store) restartAtBase(r *recovery) error {
 	in, old := s.log.reader(), r.view
 	defer in.close()
-	at, b, err := in.blockOf(old.first(), old.lastBlock)
-	if err != nil {
-		return err
-	}
-	end := at + Position(len(b.encode()))
-	b, runs, err := in.runsFrom(b, old.first())
+	at, b, over, err := s.blockOf(r, in, old.first(), old.lastBlock)
 	if err != nil {
 		return err
 	}
 	v := &view{size: old.first(), base: newBase(old.base.Anchor), indexed: old.first(), handovers: old.handovers}
-	v.imported = slices.DeleteFunc(slices.Clone(old.imported), func(batch idBatch) bool { return batch.at > end })
 	start, _ := bounds(r.tiles)
 	fresh := s.tiles.segmentEnd(r.checkpoint.tiles)
 	s.tiles.resume(start, fresh, fresh)
 	r.frontier = v.base.Entries.Clone()
-	if err := s.indexBlock(r, v, at, b, runs); err != nil {
+	var end Position
+	if over != nil {
+		end, err = over.resume, s.cross(r, in, v, over)
+	} else {
+		end, err = s.indexRest(r, in, v, at, b)
+	}
+	if err != nil {
 		return err
 	}
+	v.imported = slices.DeleteFunc(slices.Clone(old.imported), func(batch idBatch) bool { return batch.at > end })
 	r.reindexed, r.droppedIDs = true, old.lacksIDs || old.indexed < old.first()
 	v.lacksIDs = r.droppedIDs
 	r.view, r.label.synced, r.journal = v, end, min(r.journal, end)
@@ -87,16 +88,40 @@ func (s *Store) restartAtBase(r *recovery) error {
 	return nil
 }
 
-// blockOf walks back from the block at a position to the one that holds an index.
-func (r *reader) blockOf(index uint64, at Position) (Position, blockRecord, error) {
-	for at != 0 {
-		b, err := r.block(at)
-		if err != nil || b.first <= index {
-			return at, b, err
-		}
-		at = b.previous
+// indexRest adds to v what it lacks of the block at a position, and returns where that block's record ends.
+func (s *Store) indexRest(r *recovery, in *reader, v *view, at Position, b blockRecord) (Position, error) {
+	end := at + Position(len(b.encode()))
+	b, runs, err := in.runsFrom(b, v.size)
+	if err != nil {
+		return 0, err
 	}
-	return 0, blockRecord{}, fmt.Errorf("the block of entry %d is %w", index, ErrDamaged)
+	return end, s.indexBlock(r, v, at, b, runs)
+}
+
+// blockOf walks back from the block at a position to the one that holds an index, or to the bridge that does.
+func (s *Store) blockOf(r *recovery, in *reader, index uint64, at Position) (Position, blockRecord, *bridge, error) {
+	for at != 0 {
+		b, err := in.block(at)
+		if err == nil && len(b.results) > 0 { // One with none is a certificate that a mended file got back.
+			if b.first <= index {
+				return at, b, nil, nil
+			}
+			at = b.previous
+			continue
+		} else if err != nil && !errors.Is(err, ErrDamaged) {
+			return 0, b, nil, err
+		}
+		over, err := s.bridgeAt(at - headerSize)
+		if err != nil {
+			return 0, b, nil, err
+		} else if over == nil || !r.bridging {
+			break
+		} else if over.first <= index {
+			return 0, b, over, nil
+		}
+		at = over.before
+	}
+	return 0, blockRecord{}, nil, fmt.Errorf("the block of entry %d is %w", index, ErrDamaged)
 }
 
 // runsFrom is runsOf for the part of a block from an index on, whose earlier entries retention may have dropped.
