@@ -34,6 +34,8 @@ type Report struct {
 	Size    uint64           `json:"size"`
 	Root    verify.Hash      `json:"root"`  // of the log at Size
 	Bytes   int64            `json:"bytes"` // of commands and attachments
+	// GivenUp counts the entries between First and Size that an archive has lost for good.
+	GivenUp uint64 `json:"given_up,omitempty"`
 	// Withheld counts the entries whose attachment was there only as a hash.
 	Withheld uint64 `json:"withheld"`
 	// Replayed counts the last entries before Size, whose results the state machine gave again.
@@ -103,9 +105,9 @@ func (r *replay) conclude() error {
 	if r.report.Size == r.report.First {
 		r.report.Gaps = append(r.report.Gaps, "the copy holds no entries")
 	}
-	if r.applier == nil {
+	if r.options.Machine == nil {
 		r.report.Gaps = append(r.report.Gaps, fmt.Sprintf("no result or state hash was checked: this build has no state machine %q", r.options.Genesis.Machine))
-	} else if r.options.Rehearse {
+	} else if r.options.Rehearse && r.applier != nil {
 		return r.rehearse()
 	}
 	return nil

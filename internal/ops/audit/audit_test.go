@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -15,6 +17,7 @@ import (
 	"tally/internal/ops/audit"
 	"tally/internal/storage/archive"
 	"tally/internal/storage/store"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/ledger"
 	"tally/verify"
@@ -205,6 +208,30 @@ func TestAnArchivesOtherObjectsAreAuditedToo(t *testing.T) {
 			}
 			faultAt(pack, "")(t, logtest.Must(audit.Archive(t.Context(), dir, b.options())))
 		})
+	}
+}
+
+func TestAnArchiveIsAuditedPastWhatWasGivenUp(t *testing.T) {
+	b := sample()
+	for lost := range uint64(2) {
+		dir := b.archive(t)
+		objects := func(n uint64) []string {
+			return logtest.Must(filepath.Glob(filepath.Join(dir, fmt.Sprintf("*/packs/*/%020d.*", n*pack))))
+		}
+		for _, name := range objects(lost) {
+			testkit.Must(t, os.Remove(name))
+		}
+		a := logtest.Must(archive.Open(dir, b.Genesis))
+		testkit.Must(t, errors.Join(a.Label(t.Context()), a.GiveUp(t.Context(), lost*pack, (lost+1)*pack)))
+		r := logtest.Must(audit.Archive(t.Context(), dir, b.options()))
+		if r.Verdict != audit.Incomplete || r.Size != 3*pack || r.GivenUp != pack || r.Root != b.Tree.Frontier(3*pack).Root() {
+			t.Fatalf("without pack %d: %+v; %v", lost, r, r.Fault)
+		}
+		part := slices.DeleteFunc(objects(2), func(name string) bool { return strings.HasSuffix(name, ".head") })[0]
+		testkit.Must(t, os.Truncate(part, 0))
+		if r = logtest.Must(audit.Archive(t.Context(), dir, b.options())); r.Verdict != audit.Bad || r.Fault.Index != 2*pack {
+			t.Fatalf("with later damage: %+v", r)
+		}
 	}
 }
 

@@ -177,7 +177,7 @@ func (a *app) auditNode(ctx context.Context, flags auditFlags, options audit.Opt
 func printAudit(w io.Writer, r audit.Report, took time.Duration) {
 	t := newTable(w)
 	t.row("Cluster", r.Cluster)
-	t.row("Certified", fmt.Sprintf("%s entries from index %d (%s in %s)", count(r.Size-r.First), r.First, humanize.Bytes(uint64(r.Bytes)), took.Round(time.Millisecond)))
+	t.row("Certified", fmt.Sprintf("%s entries from index %d (%s in %s)", count(r.Size-r.First-r.GivenUp), r.First, humanize.Bytes(uint64(r.Bytes)), took.Round(time.Millisecond)))
 	t.row("Root", fmt.Sprintf("%v at size %d", r.Root, r.Size))
 	if !r.CertifiedAt.IsZero() {
 		t.row("Log time", r.CertifiedAt.Format(timeLayout))

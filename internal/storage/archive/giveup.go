@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -48,6 +49,28 @@ func (a *Archive) givenUp(ctx context.Context) (given ranges, _ error) {
 		}
 	}
 	return given, err
+}
+
+// GivenUpTo returns the end of what was given up from the pack that holds an index on, or zero if that pack was not.
+func (a *Archive) GivenUpTo(ctx context.Context, index uint64) (end uint64, _ error) {
+	given, err := a.givenUp(ctx)
+	slices.SortFunc(given, func(a, b [2]uint64) int { return cmp.Compare(a[0], b[0]) })
+	for _, run := range given {
+		if pack := max(index, end) / PackSize; run[0] <= pack && pack < run[1] {
+			end = run[1] * PackSize
+		}
+	}
+	return end, err
+}
+
+// AnchorAt returns both trees at the start of a pack, verified by a later anchor. It can do without the packs before.
+func (a *Archive) AnchorAt(ctx context.Context, later Anchor, size uint64) (Anchor, error) {
+	p, err := a.readPreface(ctx, size/PackSize)
+	if err != nil || size == 0 {
+		return Anchor{}, err
+	}
+	anchor := p.previous.anchor(size/PackSize - 1)
+	return anchor, a.Extends(ctx, later, anchor)
 }
 
 // unknown stands in a summary for a subtree that was given up, and that no later proof needs by itself.

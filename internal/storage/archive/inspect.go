@@ -31,7 +31,7 @@ func (a *Archive) Seals(ctx context.Context) iter.Seq2[Sealed, error] {
 			var names []string
 			for names, err = a.objects.List(ctx, root+"/"+folders[0]); err == nil && len(names) > 0; names = names[1:] {
 				var sealed Sealed
-				if sealed, err = a.unseal(ctx, known, names[0]); errors.Is(err, errAbandoned) {
+				if sealed, err = a.unseal(ctx, known, names[0]); errors.Is(err, errAbandoned) || errors.Is(err, errGivenUp) {
 					err = nil
 				} else if known = sealed.History; err == nil && !yield(sealed, nil) {
 					return
@@ -58,6 +58,9 @@ func (a *Archive) explainEmpty(ctx context.Context) error {
 	return fmt.Errorf("nothing of cluster %v has been archived here", a.origin)
 }
 
+// errGivenUp is a seal that ends in lost packs. A later one covers those that are left.
+var errGivenUp = errors.New("its last pack was given up")
+
 func (a *Archive) unseal(ctx context.Context, known *verify.History, name string) (Sealed, error) {
 	size, err := strconv.ParseUint(name, 10, 64)
 	if err != nil || size == 0 || size%PackSize != 0 {
@@ -65,6 +68,11 @@ func (a *Archive) unseal(ctx context.Context, known *verify.History, name string
 	}
 	pack := size/PackSize - 1
 	s, err := a.summary(ctx, pack)
+	if lost(err) {
+		if end, _ := a.GivenUpTo(ctx, size-1); end > 0 { // If that is not known, the loss stands.
+			return Sealed{}, fmt.Errorf("%w: %w", errGivenUp, err)
+		}
+	}
 	if err != nil {
 		return Sealed{}, a.excuse(ctx, size, err)
 	}
