@@ -57,7 +57,7 @@ func (to Target) checkEnd(ctx context.Context, dir string, m Manifest) error {
 		}
 	}
 	var root *verify.Hash
-	if readable {
+	if unreadable == nil { // A damaged log still has a verified start.
 		root = rootAt(old, size)
 	}
 	end, err := to.HeldFrom(ctx, to.newestMembership(dir, to.Data), size, root)
@@ -78,6 +78,11 @@ func (to Target) checkEnd(ctx context.Context, dir string, m Manifest) error {
 		if readable {
 			return readBack(ctx, a, old, from, end, end)
 		}
+		if sound := min(end, size); root != nil && from < sound {
+			if err := readBack(ctx, a, old, from, sound, sound); err != nil {
+				return err
+			}
+		}
 		return a.CheckRange(ctx, from, end)
 	})
 	if err != nil {
@@ -89,7 +94,7 @@ func (to Target) checkEnd(ctx context.Context, dir string, m Manifest) error {
 // checkHistory refuses a backup that has other entries than the node at the same indexes.
 func (to Target) checkHistory(dir string, m Manifest, old *store.Store) error {
 	size := min(old.Size(), m.Size)
-	if old.Damaged() || size < max(old.First(), m.First) {
+	if size < max(old.First(), m.First) {
 		return nil
 	}
 	copied, err := store.Open(store.Options{FS: to.FS, Dir: dir, Genesis: to.Genesis, ReadOnly: true})
@@ -98,9 +103,13 @@ func (to Target) checkHistory(dir string, m Manifest, old *store.Store) error {
 	}
 	defer copied.Close()
 	if ours, theirs := rootAt(old, size), rootAt(copied, size); ours != nil && theirs != nil && *ours != *theirs {
-		return fmt.Errorf("%w, so nothing was changed: the backup is of another history, which differs within the first %d entries", ErrLastCopy, size)
+		return fmt.Errorf("%w, so nothing was changed: %w", ErrLastCopy, anotherHistory(size))
 	}
 	return nil
+}
+
+func anotherHistory(size uint64) error {
+	return fmt.Errorf("the backup is of another history, which differs within the first %d entries", size)
 }
 
 // rootAt is nil if the log cannot say, since damage is a reason to restore.
@@ -157,24 +166,36 @@ func (to Target) archivePlaces(dir string, m Manifest) ([]string, error) {
 	return slices.DeleteFunc(slices.Compact([]string{to.Noted, logged}), func(place string) bool { return place == "" }), nil
 }
 
-// findInArchive reads the entries that the node holds before the backup's start. If its folder cannot say which, it lists them all.
+// findInArchive reads the entries that the node holds before the backup's start. Where its folder cannot say which, it lists them all.
 func (to Target) findInArchive(ctx context.Context, dir string, m Manifest, places []string) error {
-	from, end := uint64(0), m.First
-	old, unreadable := store.Open(store.Options{FS: to.FS, Dir: to.Data, Genesis: to.Genesis, ReadOnly: true})
-	if unreadable == nil {
-		from, end = old.First(), min(old.Size(), m.First)
-		_ = old.Close() // It was only read.
+	old, err := store.Open(store.Options{FS: to.FS, Dir: to.Data, Genesis: to.Genesis, ReadOnly: true})
+	if err != nil {
+		return to.inAnyArchive(places, func(a *archive.Archive) error { return a.CheckRange(ctx, 0, m.First) })
 	}
-	if from >= end {
+	defer old.Close()
+	from, end := old.First(), min(old.Size(), m.First)
+	if from >= m.First || from >= end && !old.Damaged() {
 		return nil
 	}
-	if unreadable != nil {
-		return to.inAnyArchive(places, func(a *archive.Archive) error { return a.CheckRange(ctx, from, end) })
-	}
-	copied, err := store.Open(store.Options{FS: to.FS, Dir: dir, Genesis: to.Genesis, ReadOnly: true})
-	if err != nil {
-		return err
-	}
-	defer copied.Close()
-	return to.inAnyArchive(places, func(a *archive.Archive) error { return readBack(ctx, a, copied, from, end, m.First) })
+	return to.inAnyArchive(places, func(a *archive.Archive) error {
+		copied, err := store.Open(store.Options{FS: to.FS, Dir: dir, Genesis: to.Genesis, ReadOnly: true, Archive: a})
+		if err != nil {
+			return err
+		}
+		defer copied.Close()
+		if err := readBack(ctx, a, copied, from, end, m.First); err != nil {
+			return err
+		}
+		if ours := rootAt(old, end); ours != nil && from < end {
+			if theirs, err := copied.Root(store.EntryTree, 0, end); err != nil {
+				return err
+			} else if theirs != *ours {
+				return anotherHistory(end)
+			}
+		}
+		if old.Damaged() {
+			return a.CheckRange(ctx, end, m.First)
+		}
+		return nil
+	})
 }

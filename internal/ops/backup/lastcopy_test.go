@@ -132,14 +132,21 @@ func TestARestoreThatHasDeletedNothingYetIsGuardedAgain(t *testing.T) {
 	testkit.WantError(t, n.restore(Target{FS: n.fs, Data: data, Overwrite: true, MayReplace: guard}), refusal)
 }
 
-func TestABackupOfAnotherHistoryReplacesNothing(t *testing.T) {
-	n, other := newNode(t), newNode(t)
+// forked returns two nodes whose logs part in the middle.
+func forked(t *testing.T) (n, other *node) {
+	n, other = newNode(t), newNode(t)
 	b := other.Fill(1)
 	next, v, err := other.trust.Extend(b)
 	other.trust = next
 	testkit.Must(t, errors.Join(err, other.store.Append(v, nil, [][]byte{[]byte("ok")}), other.store.Sync()))
 	n.grow()
 	other.grow()
+	return n, other
+}
+
+// bringBackup stops both nodes, and gives n a backup of the other. It returns a target for which a voter holds everything.
+func (n *node) bringBackup(other *node) Target {
+	t := n.t
 	testkit.Must(t, errors.Join(n.store.Close(), other.store.Close()))
 	logtest.Must(other.take(nil))
 	var bring func(dir string)
@@ -156,8 +163,67 @@ func TestABackupOfAnotherHistoryReplacesNothing(t *testing.T) {
 	bring(copied)
 	to := Target{FS: n.fs, Data: data, Overwrite: true}
 	to.HeldFrom = func(context.Context, verify.Membership, uint64, *verify.Hash) (uint64, error) { return 0, nil }
+	to.OpenArchive = func(place string) (*archive.Archive, error) { return archive.Open(place, n.Genesis) }
+	return to
+}
+
+// pruneIntoArchive drops all that the node holds now, and returns the archive that has it.
+func (n *node) pruneIntoArchive() (place string) {
+	n.snapshot(true)
+	for len(n.Entries) < 2*archive.PackSize {
+		n.grow()
+	}
+	place = n.t.TempDir()
+	source := archivetest.NewSource(n.Log, slices.Repeat([][]byte{[]byte("ok")}, len(n.Entries)))
+	logtest.Must(logtest.Must(archive.Open(place, n.Genesis)).Save(n.t.Context(), source, 0, 2*archive.PackSize))
+	return place
+}
+
+func TestABackupOfAnotherHistoryReplacesNothing(t *testing.T) {
+	for _, kind := range []string{"sound", "damaged", "pruned"} {
+		n, other := forked(t)
+		var place string
+		if kind == "pruned" {
+			other.grow()
+			place = other.pruneIntoArchive()
+		}
+		to := n.bringBackup(other)
+		if to.Archive = place; kind == "damaged" {
+			testkit.Must(t, n.fs.Remove(data+"/head"))
+		}
+		if err := n.restore(to); !errors.Is(err, ErrLastCopy) || !strings.Contains(err.Error(), "another history") {
+			t.Errorf("%s: got %v", kind, err)
+		}
+		to.RiskLoss = true
+		testkit.Must(t, n.restore(to))
+	}
+}
+
+func TestAVoterIsAskedForTheRootOfADamagedLog(t *testing.T) {
+	n, other := newNode(t), newNode(t)
+	n.grow()
+	to := n.bringBackup(other)
+	testkit.Must(t, n.fs.Remove(data+"/head"))
+	to.HeldFrom = func(_ context.Context, _ verify.Membership, size uint64, root *verify.Hash) (uint64, error) {
+		if root == nil || size != n.Tree.Size() || *root != n.Certificate().Root {
+			t.Errorf("it is asked for the root %v at size %d", root, size)
+		}
+		return 0, nil
+	}
+	testkit.Must(t, n.restore(to))
+}
+
+func TestWhatFollowsDamageIsFoundInTheArchiveBeforeAPrunedBackupReplacesIt(t *testing.T) {
+	n, other := newNode(t), newNode(t)
+	other.grow()
+	place := other.pruneIntoArchive()
+	to := n.bringBackup(other)
+	for _, name := range []string{"checkpoint.1", "checkpoint.2", "log/0000000000000000.seg"} { // The log now seems empty.
+		testkit.Must(t, n.fs.Remove(filepath.Join(data, name)))
+	}
+	to.Archive = t.TempDir()
 	testkit.WantError(t, n.restore(to), ErrLastCopy)
-	to.RiskLoss = true
+	to.Archive = place
 	testkit.Must(t, n.restore(to))
 }
 
