@@ -119,7 +119,7 @@ func (r *Replica) reportUnjoined(own prefix, err error) {
 	r.cfg.Alarms.Raise(alarmUnjoined, fmt.Sprintf("nothing from a snapshot is served until it is proved to continue this node's first %d entries: %v", own.size, err),
 		"Check that this node can reach the voters, that they run this release, and that they can read the archive. "+
 			"If the archive has lost the entries that come next, there is no proof, and this data folder may be the last copy of its own: "+
-			"move it elsewhere, keep it, and start the node on an empty one.")
+			"move it elsewhere, keep it, reboot the host so that the node forgets what it served, and start it on an empty one.")
 }
 
 func (r *Replica) haltUnjoinable(own prefix, theirs verify.Hash) error {

@@ -1,6 +1,6 @@
 # third-3: a learner that was down when the archive was lost did not save its last copy
 
-Partly fixed: it saves its copy, but serves nothing and does not catch up until the operator moves its folder away.
+Partly fixed: it saves its copy, but serves nothing and does not catch up until the operator moves its folder away and reboots its host.
 
 **Found by** a model tester of the fixes to storage, the archive and restore.
 
