@@ -146,12 +146,15 @@ func TestALearnerOfAnyKindThatIsAheadStopsEveryResume(t *testing.T) {
 			awaitCaller(c, timer)
 			refusals := []string{"holds a certificate", "has lost data", "branch says that it holds", "branch runs, and the disks do not list its key"}
 			awaitRefusal(t, c, append(timer, "--no-witnesses"), refusals...)
+			if program == "" { // Even a learner that the voters refuse gets its certificate to them.
+				awaitRefusal(t, c, append(timer, "--no-witnesses"), refusals[0])
+			}
 			stop()
 			site.Start()
 			awaitRefusal(t, c, other, refusals...) // The voters remember for a folder that saw nothing.
 			each(named, func(n *testcluster.Node) { n.Kill(); n.Start() })
 			awaitRefusal(t, c, timer, refusals...)
-			if program == "" && kind != "invited" { // A certificate outlasts the voters' restart too, and no flag passes it.
+			if program == "" { // A certificate outlasts the voters' restart too, and no flag passes it.
 				awaitRefusal(t, c, append(fresh, "--without-learner", "branch"), refusals[:2]...)
 			} else {
 				c.MustRun(resume(append(timer, "--dry-run", "--no-witnesses", "--without-learner", "branch")...)...)
