@@ -31,7 +31,7 @@ func askFresh[T any](ctx context.Context, r *Reader, fresh Freshness, read fresh
 	case absent && fresh.Barrier && r.seated(word.from):
 		return value, word.vouched()
 	case absent && (fresh.Barrier || word.final):
-		return confirmAbsence(ctx, r, value, word, behind(r, Freshness{MinIndex: fresh.MinIndex, Barrier: true}, read))
+		return confirmAbsence(ctx, r, fresh, value, word, read)
 	case absent && fresh != Freshness{} && r.checks(word.from):
 		ctx, cancel := context.WithTimeout(ctx, spareTime)
 		defer cancel()

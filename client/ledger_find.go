@@ -15,7 +15,7 @@ import (
 var ErrForgotten = errors.New("reference may be forgotten")
 
 // FindReference returns the entry that booked a submitter's reference. An empty submitter is the caller, and the date may be zero.
-// That it was booked is confirmed by a state hash or a voter. [ErrNotFound] is a node's word, and under any freshness a voter's if one answers.
+// That it was booked is confirmed by a state hash or a voter. [ErrNotFound] is a node's word, behind a barrier a voter's, and under any other freshness a voter's if one answers.
 // Either is enough to send the command again, since the ledger still books it only once.
 func (r *Reader) FindReference(ctx context.Context, submitter string, reference ledger.Reference, fresh Freshness) (Found, error) {
 	if err := r.requireLedger(); err != nil {

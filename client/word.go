@@ -79,18 +79,26 @@ func (h hearsay) vouched() error {
 // confirmPatience is how long a read that has a node's word waits for a voter's.
 const confirmPatience = 6 * time.Second
 
-// confirmAbsence puts a read to the voters, behind a barrier. If none answers, the first node's word stands as such, and is not final.
-func confirmAbsence[T any](ctx context.Context, r *Reader, value T, word hearsay, behindBarrier reading[T]) (T, error) {
-	ctx, cancel := context.WithTimeout(ctx, confirmPatience)
+// confirmAbsence puts a read to the voters, behind a barrier. If none answers, the first node's word is not final,
+// and a read that asked for a barrier itself fails unless the reader takes that word.
+func confirmAbsence[T any](ctx context.Context, r *Reader, fresh Freshness, value T, word hearsay, read freshReading[T]) (none T, _ error) {
+	asking, cancel := r.confirming(ctx)
 	defer cancel()
-	confirmed, err := askVoters(ctx, r, word.from, r.anySeat, behindBarrier)
+	if !fresh.Barrier {
+		asking, cancel = context.WithTimeout(ctx, confirmPatience)
+		defer cancel()
+	}
+	confirmed, err := askVoters(asking, r, word.from, r.anySeat, behind(r, Freshness{MinIndex: fresh.MinIndex, Barrier: true}, read))
 	if again, absent := errors.AsType[hearsay](err); absent {
 		return confirmed, again.vouched()
 	}
-	if !settled(err) {
-		return value, fmt.Errorf("%w, which no voter has confirmed", word)
+	switch {
+	case settled(err):
+		return confirmed, err
+	case fresh.Barrier && !r.takesWord(ctx, word.from, "that it is not found"):
+		return none, fmt.Errorf("%w: %s does not find it, which no voter has confirmed: %s", ErrUnavailable, word.from.address, err.Error())
 	}
-	return confirmed, err
+	return value, fmt.Errorf("%w, which no voter has confirmed", word)
 }
 
 // spareTime is how long a read waits for a confirmation that it can do without.

@@ -93,7 +93,10 @@ func TestOnlyASeatedVoterSaysThatAnIDHasExpired(t *testing.T) {
 	}
 	cutOff := logtest.Must(client.NewReader(settings))
 	defer cutOff.Close()
-	if _, err := cutOff.Lookup(c.Context(), saved.ID, barrier); !errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrExpired) || !strings.Contains(err.Error(), "no voter has confirmed") {
+	if _, err := cutOff.Lookup(c.Context(), saved.ID, barrier); !errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrExpired) {
+		t.Errorf("behind a barrier, with no voter in reach: %v", err)
+	}
+	if _, err := cutOff.Lookup(c.Context(), saved.ID, client.Freshness{}); !errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrExpired) || !strings.Contains(err.Error(), "no voter has confirmed") {
 		t.Errorf("with no voter in reach: %v", err)
 	}
 }

@@ -7,9 +7,9 @@ Partly fixed: with no barrier, or with `Config.Alone`, a learner can still forge
   and deny an account to a reader that held its receipt. [money-6](money-6.md) has the first part of the fix.
 - **Cause.** A barrier proves that the log has reached an index, and nothing about the state there. A state hash proves no query, and nothing of the last second.
 - **Fix.** Behind a barrier, a query's answer is a voter's, and a balance or a page of history is held to a voter's. `Entry` holds its result to a state hash, or to a voter while there is none,
-  and so does `Lookup` for the result of a facts entry. A voter checks a "not found" under any freshness. The command reads behind a barrier by default.
+  and so does `Lookup` for the result of a facts entry. A voter checks a "not found" under any freshness, and behind a barrier the read fails if none answers. The command reads behind a barrier by default.
 - **Test.** `TestALearnerForgesNothingBehindABarrier`, `TestALearnerCannotLeaveOutTheNewestPaymentBehindABarrier`, `TestALearnerCannotDenyWhatAReceiptHasShown`,
-  `TestAnAnswerSaysWhoseWordItRestsOn`, and `TestNoChangeToAnAnswerGetsPastTheReader`, which no longer excuses the result from `Entry`.
+  `TestAnAnswerSaysWhoseWordItRestsOn`, `TestOnlyASeatedVoterSaysThatAnIDHasExpired`, and `TestNoChangeToAnAnswerGetsPastTheReader`, which no longer excuses the result from `Entry`.
 - **Cost.** Not measured. Each of those reads behind a barrier is one more read at a voter, which may be in another region, and fails if no voter is in reach.
   `Entry` takes one more round trip, and asks a voter about the last second's entries. While the voters are silent, a "not found" under a freshness comes 2 s late.
 
