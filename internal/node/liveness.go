@@ -51,6 +51,16 @@ func (l *liveness) stuck() string {
 	return ""
 }
 
+// stuckAtStart is stuck for a node that has no status yet. A replay may take any time, as long as the state machine returns.
+func (n *node) stuckAtStart() string {
+	for _, a := range n.alarms.List() {
+		if stuckAlarms[a.Code] && time.Since(a.Since) > stuckAfter {
+			return a.Detail
+		}
+	}
+	return ""
+}
+
 // stuckAlarms are raised while work of the node's own does not return.
 var stuckAlarms = map[string]bool{replica.AlarmStuck: true}
 

@@ -3,6 +3,7 @@ package replica_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -59,6 +60,30 @@ func TestAMachineThatHangsFailsLiveness(t *testing.T) {
 	testkit.Must(t, os.WriteFile(release, nil, 0o600))
 	n.AwaitCleared("machine_stuck")
 	n.AwaitReady()
+}
+
+func TestANodeThatReplaysIsAliveAndNotReady(t *testing.T) {
+	c, n := startCounters(t)
+	receipt := logtest.Must(c.Client("admin").Submit(c.Context(), client.Command{ID: client.NewID(), Data: []byte("odd")}))
+	logtest.Must(c.Client("admin", n).Query(c.Context(), nil, receipt.Fresh()))
+	n.Stop()
+	release := filepath.Join(t.TempDir(), "release")
+	n.Start(counter.Flag + "hangs=" + release)
+	says := func(probe, want string) {
+		t.Helper()
+		c.Await(func() error {
+			if err := c.Operator.Probe(c.Context(), n.Address, probe); !strings.Contains(fmt.Sprint(err), want) {
+				return fmt.Errorf("%s gives %w", probe, err)
+			}
+			return nil
+		})
+	}
+	c.Await(func() error { return c.Operator.Probe(c.Context(), n.Address, operator.Live) })
+	says(operator.Ready, "is not ready: it is starting")
+	says(operator.Live, "does not return")
+	testkit.Must(t, os.WriteFile(release, nil, 0o600))
+	n.AwaitReady()
+	n.AwaitCleared("machine_stuck")
 }
 
 func TestAlarmOfAnOverlongResult(t *testing.T) {

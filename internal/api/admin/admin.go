@@ -8,6 +8,7 @@ import (
 	"net/http"
 
 	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
@@ -47,7 +48,25 @@ type Voter interface {
 func (s *Service) Register(rpc *connect.Server, mux *http.ServeMux) {
 	tallyv1connect.RegisterAdminServiceHandler(rpc, s)
 	mux.Handle("GET /metrics", Restrict(Watchers, metricsHandler(s.Status)))
-	health.Service{NotReady: s.NotReady, Stuck: s.Stuck}.Register(rpc)
+	registerProbes(health.Service{NotReady: s.NotReady, Stuck: s.Stuck}, rpc, mux)
+}
+
+// maxProbe is far more than a probe's request takes, in bytes.
+const maxProbe = 1 << 10
+
+// Starting answers the probes of a node that is not open yet. stuck is as in [Service].
+func Starting(stuck func() string) *http.ServeMux {
+	mux, rpc := http.NewServeMux(), connect.NewServer()
+	notReady := func() string { return "it is starting, and has yet to open its log and replay it" }
+	registerProbes(health.Service{NotReady: notReady, Stuck: stuck, Starting: true}, rpc, mux)
+	calls := http.NewServeMux()
+	connecthttp.Mount(calls, rpc, connecthttp.WithReadMaxBytes(maxProbe))
+	mux.Handle("/grpc.health.v1.Health/Check", calls) // A watch begun here would never see the node become ready.
+	return mux
+}
+
+func registerProbes(s health.Service, rpc *connect.Server, mux *http.ServeMux) {
+	s.Register(rpc)
 	mux.Handle("GET /livez", probe("alive", s.Stuck))
 	mux.Handle("GET /readyz", probe("ready", s.Stuck, s.NotReady))
 }

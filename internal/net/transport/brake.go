@@ -9,15 +9,15 @@ type Brake interface {
 	NoteHandshake()
 }
 
-// SetBrake gives the transport its brake. Call it before Serve.
-func (t *Transport) SetBrake(brake Brake) { t.brake = brake }
+// SetBrake gives the transport its brake. Call it before Serve, or while callers are held.
+func (t *Transport) SetBrake(brake Brake) { t.brake.Store(&brake) }
 
 func (l *link) brakeRead(bytes int) (braked bool) {
-	return l.brakes.Load() && l.transport.brake.BeforeRead(l.peer.Name, bytes)
+	return l.brakes.Load() && (*l.transport.brake.Load()).BeforeRead(l.peer.Name, bytes)
 }
 
 func (l *link) brakeWrite(bytes int) {
 	if l.brakes.Load() {
-		l.transport.brake.BeforeWrite(l.peer.Name, bytes)
+		(*l.transport.brake.Load()).BeforeWrite(l.peer.Name, bytes)
 	}
 }

@@ -64,8 +64,8 @@ func (t *Transport) noteHello(ctx context.Context) func(*tls.ClientHelloInfo) (*
 			return nil, host.learners.wait(ctx, learners)
 		}
 		err := host.others.Wait(ctx)
-		if err == nil && t.brake != nil {
-			t.brake.NoteHandshake()
+		if brake := t.brake.Load(); err == nil && brake != nil {
+			(*brake).NoteHandshake()
 		}
 		return nil, err
 	}

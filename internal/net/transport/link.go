@@ -36,6 +36,7 @@ type link struct {
 	tabs     []*budget.Tab // guarded by the transport's mu
 	barred   error         // why the caller was barred when it connected, if so
 	admitted atomic.Bool   // it is a caller that was not
+	early    bool          // it is an HTTP caller that connected while callers were held
 	refusal  error         // why an HTTP caller gets no room, if so
 
 	web atomic.Pointer[webConn] // set if it carries HTTP/2

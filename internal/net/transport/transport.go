@@ -78,7 +78,8 @@ type Config struct {
 type Transport struct {
 	config   Config
 	direct   bool
-	brake    Brake
+	brake    atomic.Pointer[Brake]
+	hold     *hold // nil if callers never wait
 	lobby    *lobby
 	bars     bars
 	refusals rate.Sometimes // keeps a flood of bad callers out of the log

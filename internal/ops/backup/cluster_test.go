@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"tally/client"
-	"tally/internal/ops/operator"
 	"tally/internal/storage/archive"
 	"tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
@@ -69,7 +68,7 @@ func TestTheOnlyCopyOfASavedCommandIsNotOverwritten(t *testing.T) {
 	c.MustRun(append(restore, "--risk-data-loss", "--dry-run")...)
 	for _, n := range []*testcluster.Node{wiped, behind} {
 		n.Start()
-		c.Await(func() error { return c.Operator.Probe(c.Context(), n.Address, operator.Live) })
+		n.Status()
 	}
 	if out := c.Run(restore...); out.Code == 0 || !strings.Contains(out.Stderr, "only copy") {
 		t.Fatalf("with another voter unproven, the restore gave %+v", out)

@@ -98,7 +98,7 @@ func (d *drill) failAtStart() {
 	d.eachVictim(func(v *voter) {
 		v.arm(d.lasting)
 		v.start()
-		for !v.hasEnded() && d.probe(v, operator.Live) != nil {
+		for !v.hasEnded() && !d.hasStarted(v) {
 			time.Sleep(10 * time.Millisecond)
 		}
 	})
@@ -125,10 +125,18 @@ func (d *drill) failAtStop() {
 	})
 }
 
-func (d *drill) probe(v *voter, kind string) error {
+// hasStarted asks for the status, since a node answers probes before it is open.
+func (d *drill) hasStarted(v *voter) bool {
 	ctx, cancel := context.WithTimeout(d.t.Context(), time.Second)
 	defer cancel()
-	return d.Operator.Probe(ctx, v.Address, kind)
+	_, err := d.Operator.Status(ctx, v.Address)
+	return err == nil
+}
+
+func (d *drill) checkReady(v *voter) error {
+	ctx, cancel := context.WithTimeout(d.t.Context(), time.Second)
+	defer cancel()
+	return d.Operator.Probe(ctx, v.Address, operator.Ready)
 }
 
 // recover takes the documented steps: it starts a voter that has stopped, restarts one whose alarm says so, and resumes if asked to.
@@ -139,7 +147,7 @@ func (d *drill) recover() {
 			if v.hasEnded() {
 				v.start()
 			}
-			notReady = errors.Join(notReady, d.probe(v, operator.Ready))
+			notReady = errors.Join(notReady, d.checkReady(v))
 		}
 		if notReady == nil {
 			return nil
