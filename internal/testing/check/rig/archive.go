@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -40,7 +41,12 @@ func (s step) archiveDown() bool {
 // archiveEmptied is a mount point with nothing mounted. What a node saves there is hidden when the volume returns.
 func (s step) archiveEmptied() bool {
 	return s.upgraded.Load() && s.harmArchive(func() (func() error, error) {
-		return func() error { return s.mountArchive("packs") }, errors.Join(os.MkdirAll(s.bank("empty"), 0o700), s.mountArchive("empty"))
+		s.emptied.Store(math.MaxInt64)
+		undo := func() error {
+			defer func() { s.emptied.Store(time.Now().UnixMilli()) }()
+			return s.mountArchive("packs")
+		}
+		return undo, errors.Join(os.MkdirAll(s.bank("empty"), 0o700), s.mountArchive("empty"))
 	})
 }
 

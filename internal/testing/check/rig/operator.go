@@ -61,7 +61,7 @@ func (r *Rig) resume(ctx context.Context, flags ...string) {
 			r.record.Step("resume without witnesses")
 			r.resume(ctx, append(flags, "--no-witnesses")...)
 		}
-	case says(err, "--without-archive") && says(err, "is not there"):
+	case says(err, "--without-archive") && (says(err, "is not there") || says(err, "has no label") && r.emptied.Load() >= began.UnixMilli()):
 		// The archive comes back when its fault ends.
 	case says(err, "nothing was resumed"):
 		r.must(fmt.Errorf("a true word was refused: %w", err))

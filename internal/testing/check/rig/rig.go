@@ -63,6 +63,7 @@ type Rig struct {
 
 	loss     sync.Mutex           // held from a voter's loss of data, change of build or the start of its swap, until the seat votes again
 	outage   sync.Mutex           // held while the archive is harmed
+	emptied  atomic.Int64         // Unix milliseconds: until when an empty folder stood in its place
 	word     sync.Mutex           // held while the operator decides on a resume
 	stopped  atomic.Bool          // two voters have lost data, so the operator has no true word to give
 	absent   atomic.Pointer[node] // a voter that stays down until the other two vote
