@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -37,6 +38,8 @@ type swept struct {
 	partial []byte        // the start of a frame
 	charged int           // for that frame's whole length
 	strays  *rate.Limiter // nil until it has sent an invalid command
+	floods  bool
+	owed    atomic.Int64 // the cost of its last flood but the first, as a duration
 
 	requests uint64
 	inHand   time.Time // since when a part of a request has been, or zero
@@ -46,7 +49,8 @@ type swept struct {
 // sweeper reads the commands of all framed streams, and gives the voter those of one sweep together.
 type sweeper struct {
 	*Server
-	set *sweep.Set
+	set      *sweep.Set
+	flooders flooders
 
 	// These belong to the set's goroutine.
 	received []byte // what the entries of gathered point into
@@ -56,7 +60,7 @@ type sweeper struct {
 }
 
 func newSweeper(s *Server) *sweeper {
-	p := &sweeper{Server: s}
+	p := &sweeper{Server: s, flooders: flooders{until: map[string]time.Time{}}}
 	p.set = sweep.NewSet(sweepPeriod, p.finish)
 	return p
 }
@@ -128,10 +132,25 @@ func (p *sweeper) restAfterFlood(w *swept) {
 		w.strays = rate.NewLimiter(strayRate, strayBurst)
 	}
 	if !w.strays.AllowN(now, count) {
-		rest := max(0, p.flooded.Sub(now)) + time.Duration(count)*time.Second/floodRate
+		cost := time.Duration(count) * time.Second / floodRate
+		rest := max(0, p.flooded.Sub(now)) + cost
 		p.flooded = now.Add(rest)
+		if w.floods {
+			w.owed.Store(int64(cost))
+		} else {
+			w.floods = true
+			p.flooders.charge(w.session.submitter, cost)
+		}
 		w.socket.Pause(rest)
 	}
+}
+
+// firstWait keeps a stream's first request waiting while its name pays for a flood.
+func (p *sweeper) firstWait(w *swept) time.Duration {
+	if w.requests > 0 {
+		return 0
+	}
+	return p.flooders.wait(w.session.submitter)
 }
 
 // take gathers the commands of the requests that these bytes complete.
