@@ -19,7 +19,9 @@ import (
 	"tally/internal/base/alarm"
 	"tally/internal/feed/local"
 	"tally/internal/feed/pace"
+	"tally/internal/net/pki"
 	"tally/internal/net/transport"
+	"tally/verify"
 )
 
 // Dialer opens a connection to another node, as transport.Transport.Dial does.
@@ -45,6 +47,8 @@ type Config struct {
 	Hints func() []string
 	// Learners lists full learners that are likely to hold the log. It may be nil.
 	Learners func() []string
+	// Doubts reports whether a certificate from the peer at an address may be the work of retired keys. It may be nil.
+	Doubts func(c verify.Certificate, address string, peer pki.Identity) bool
 	// Snapshot replaces the node's state with a later one from sources, when none of them holds
 	// the entries that it needs next. It may be nil.
 	Snapshot func(ctx context.Context, sources []string) error

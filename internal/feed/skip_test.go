@@ -5,9 +5,12 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tally/internal/feed/feedtest"
+	"tally/internal/net/pki"
 	"tally/internal/testing/kit/logtest"
+	"tally/verify"
 )
 
 func TestFarBehindNodeTriesASnapshotOnceAndThenCopies(t *testing.T) {
@@ -81,5 +84,20 @@ func TestPollingLeavesAPrunedEntryToAMeshThatComesBack(t *testing.T) {
 	}
 	for tries.Load() == 0 { // With no mesh it must.
 		n.Poll(t.Context())
+	}
+}
+
+func TestPollingTakesNothingThatMayComeFromRetiredKeys(t *testing.T) {
+	c := newCluster(t).withVoters()
+	c.fill(10)
+	var asked atomic.Bool
+	n := c.start(Config{Name: "late", Doubts: func(verify.Certificate, string, pki.Identity) bool { asked.Store(true); return true }})
+	for !asked.Load() && n.log.Head().Size == 0 {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		n.Poll(ctx)
+		cancel()
+	}
+	if size := n.log.Head().Size; size > 0 {
+		t.Errorf("it took %d entries", size)
 	}
 }

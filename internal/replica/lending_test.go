@@ -3,6 +3,7 @@ package replica_test
 import (
 	"context"
 	"errors"
+	"net"
 	"path"
 	"slices"
 	"strconv"
@@ -273,4 +274,32 @@ func checkFullDiskIsFreed(t *testing.T, withSnapshot bool) {
 	n.fs.SetCapacity(1 << 40)
 	n.restart()
 	n.checkLedger()
+}
+
+func TestAForkFromBeforeALearnersSnapshotIsFound(t *testing.T) {
+	for name, later := range map[string]bool{"by a voter's proof": false, "by its time, when every voter has gone over to it": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.log.Fill(5)
+			honest, fork := w.log.Certificate(), w.log.Fork()
+			voters := withSnapshot(w)
+			n := w.add("learner", offline)
+			testkit.Must(t, n.fetch(voters[0].address()))
+			n.follow(w.size())
+			if later {
+				fork.Tail.Time = w.log.Tail.Time + 1000
+				for _, v := range voters {
+					w.mock(v.address(), func(net.Conn) {})
+				}
+			}
+			fork.Append(logtest.Entry(999))
+			if n.Confront(honest, verify.Hash{}, nil); n.alarmed("conflict") {
+				t.Fatal("its own history is a conflict")
+			}
+			w.until("it keeps the evidence", func() bool {
+				n.Confront(fork.Certificate(), verify.Hash{}, nil)
+				return n.alarmed("conflict")
+			})
+		})
+	}
 }

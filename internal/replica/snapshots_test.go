@@ -328,3 +328,16 @@ func TestVoterGetsItsIDWindowWithASnapshot(t *testing.T) {
 		t.Fatalf("it knows %d ids", len(got)/49)
 	}
 }
+
+func TestASnapshotMustBeProvedUnderTheNewestMembershipHeardOf(t *testing.T) {
+	w := newWorld(t)
+	source := withSnapshot(w)[0]
+	n := w.add("learner", offline)
+	w.log.Readmit(0) // The source has not seen this, so two keys of its epoch could have made all that it offers.
+	if err := n.FetchSnapshot(t.Context(), []string{source.address()}, w.log.Handovers...); !errors.Is(err, verify.ErrOldEpoch) {
+		t.Fatalf("got %v", err)
+	}
+	source.follow(w.size())
+	w.awaitTransfers()
+	testkit.Must(t, n.FetchSnapshot(t.Context(), []string{source.address()}, w.log.Handovers...))
+}

@@ -3,6 +3,7 @@
 - **Found by** a model tester of large herds of learners.
 - **How it showed.** It went on serving the other history, with only `feed_no_source`.
 - **Cause.** A certificate below the store's first index was passed over.
-- **Fix.** It is compared with the archive's root, one at a time and outside the lock. A learner that has no archive, and started from a snapshot past the fork, still has no root to compare it with.
-- **Test.** `TestAForkFromBeforeThePrunedPartIsFound` in `internal/replica`.
-- **Cost.** A read of the archive for each such certificate.
+- **Fix.** It is compared with the node's own certificates, since voters that went back certify fewer entries at a later time. Otherwise it is compared with the archive's root,
+  or with one that a voter proves, one at a time and outside the lock. If both histories have run on and nobody holds that root, there is no evidence to be had.
+- **Tests.** `TestAForkFromBeforeThePrunedPartIsFound` and `TestAForkFromBeforeALearnersSnapshotIsFound` in `internal/replica`.
+- **Cost.** A read of the archive, or a call to a voter, for each such certificate that is not one of its own handovers.

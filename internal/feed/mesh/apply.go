@@ -26,6 +26,10 @@ func (l *learner) applyParcels() {
 			wait.For(l.ctx, l.ready)
 			continue
 		}
+		if last := chain[len(chain)-1]; l.doubts(last) {
+			l.step(func(now time.Duration) { l.passOver(now, last) })
+			continue
+		}
 		err := l.cfg.Log.Accept(join(chain))
 		l.step(func(now time.Duration) { l.applied(now, chain, err) })
 		if err != nil && !errors.Is(err, verify.ErrStale) && !local.IsRefusal(err) {

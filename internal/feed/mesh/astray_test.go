@@ -1,13 +1,16 @@
 package mesh
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"slices"
 	"sync/atomic"
 	"testing"
 
+	"tally/internal/feed"
 	"tally/internal/feed/local"
+	"tally/internal/feed/roster"
 	"tally/internal/net/pki"
 	"tally/internal/net/pki/pkitest"
 	"tally/internal/net/transport"
@@ -89,4 +92,33 @@ func TestALearnerThatMissedEveryReplacementAsksAnyLearnerThatItKnows(t *testing.
 		c.ports.Delete(retired.cfg.Address)
 	}
 	c.awaitSize(c.fill(10), c.learner(full.cfg.Name))
+}
+
+// The keeper is a leaf, so no layout makes it anybody's parent.
+func TestALearnerAsksTheRostersLearnersBeforeItTakesASnapshot(t *testing.T) {
+	c := newCluster(t)
+	c.unswitched = true // So the roster stays as it is.
+	c.running()
+	keeper := c.learner("keeper")
+	c.awaitSize(c.fill(100), keeper)
+	c.roster.Store(&roster.Roster{Version: 1, Members: []roster.Member{{Name: "keeper", Address: keeper.cfg.Address, Standing: roster.Slow}}})
+	for _, v := range c.voters {
+		v.Pruned.Store(50)
+	}
+	var skipped atomic.Bool
+	n := c.start(Config{Name: "back", Skip: func(_ context.Context, sources []feed.Holder) {
+		if !slices.ContainsFunc(sources, func(h feed.Holder) bool { return h.Oldest == 0 }) {
+			skipped.Store(true)
+		}
+	}})
+	c.await("it has the log, or has given it up", func() bool { return n.Head().Size > 0 || skipped.Load() })
+	if n.Head().Size == 0 {
+		t.Fatal("it turned to a snapshot, though the keeper holds every entry")
+	}
+	c.await("it has let the keeper go", func() bool {
+		c.fill(1)
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		return n.learner.held.Size >= 100 && n.calls[keeper.cfg.Address] == nil
+	})
 }

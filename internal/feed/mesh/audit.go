@@ -35,6 +35,7 @@ func (l *learner) askTestimony(k *link) {
 }
 
 func (l *learner) hearTestimony(k *link, m testimony) {
+	k.testimony = m
 	l.mu.Lock()
 	asked := k.audits > 0
 	k.audits--

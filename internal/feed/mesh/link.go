@@ -52,9 +52,10 @@ type link struct {
 	hello         // the peer's
 	called string // the address that this end dialled; empty if the peer did
 
-	openedAt time.Duration
-	readAt   atomic.Int64 // when its last bytes came
-	pacing   pacing       // the writer's own
+	openedAt  time.Duration
+	readAt    atomic.Int64 // when its last bytes came
+	pacing    pacing       // the writer's own
+	testimony testimony    // the last that came; the reader's own
 
 	wake chan struct{}
 	mu   sync.Mutex
@@ -79,8 +80,9 @@ type link struct {
 
 type queued struct {
 	message
-	at   time.Duration // when a chunk was queued; zero for what is never dropped
-	sent chan struct{} // closed once it is written, unless nil
+	ahead message       // goes just before it, unless nil
+	at    time.Duration // when a chunk was queued; zero for what is never dropped
+	sent  chan struct{} // closed once it is written, unless nil
 }
 
 func (l *link) close() { l.end(nil) }
@@ -174,10 +176,10 @@ func (l *link) enqueue(q queued) {
 }
 
 // sendSlowly sends a message when no other is waiting, and reports whether that happened in time.
-func (l *link) sendSlowly(m message, limit time.Duration) bool {
+func (l *link) sendSlowly(ahead, m message, limit time.Duration) bool {
 	sent := make(chan struct{})
 	l.mu.Lock()
-	l.slow = append(l.slow, queued{message: m, sent: sent})
+	l.slow = append(l.slow, queued{message: m, ahead: ahead, sent: sent})
 	l.mu.Unlock()
 	wait.Nudge(l.wake)
 	ctx, cancel := context.WithTimeout(l.ctx, limit)
@@ -218,6 +220,9 @@ func (l *link) write() {
 			}
 		}
 		for _, q := range batch {
+			if q.ahead != nil {
+				out = appendFrame(out, q.ahead)
+			}
 			out = l.appendOutgoing(out, q.message)
 		}
 		err := l.flush(out)

@@ -99,6 +99,7 @@ type (
 		Reach stripe.Set // the stripes whose heads the voter hears from
 	}
 	// audit asks for certificates to compare with a log of a size. Each comes as a testimony.
+	// One also goes unasked just before a part with a certificate of an earlier epoch, and has the proof from there.
 	audit     struct{ Size uint64 }
 	testimony struct {
 		Certificate verify.Certificate

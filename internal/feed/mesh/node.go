@@ -95,6 +95,7 @@ type Node struct {
 	roster      roster.Roster
 	layouts     [2]*roster.Layout // full and thin
 	voters      []string
+	epoch       verify.Epoch             // theirs
 	callers     []*link                  // the links that peers opened, oldest first
 	subscribers [2][stripe.Count][]*link // by forest
 	uplink      route.Uplink
@@ -190,7 +191,12 @@ func (n *Node) history() *verify.History {
 // noteLog brings the voters and the layout into line with the log. The caller holds mu.
 func (n *Node) noteLog(now time.Duration) {
 	var voters []string
-	for _, seat := range n.history().Membership().Seats {
+	history := n.history()
+	if epoch := history.Membership().Epoch; n.learner != nil && epoch != n.epoch {
+		n.epoch = epoch
+		n.learner.policy.SetEpochStart(history.Eras()[epoch].Start)
+	}
+	for _, seat := range history.Membership().Seats {
 		if seat.Identity != n.cfg.Name {
 			voters = append(voters, seat.Address)
 		}

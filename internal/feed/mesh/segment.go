@@ -74,6 +74,7 @@ type parcel struct {
 	end       uint64
 	bytes     int
 	certified bool
+	onward    testimony // what came just before a range's certificate
 
 	sealed  *block // where it came from: one of these two
 	fetched *request

@@ -259,7 +259,11 @@ func (n *Node) sendSpan(l *link, serial uint32, span local.Span, last bool) erro
 		s.Certified = s.Certified && last
 		// A peer that hangs up keeps its slot until what it has spent is paid off, or it could run the budget into any debt.
 		wait.Sleep(n.ctx, n.budget.Spend(s.count, entrySize(s.count, len(s.Entries))))
-		if !l.sendSlowly(part{serial, first, s}, partTime) {
+		var ahead message
+		if s.Certified {
+			ahead = n.onward(s.Certificate)
+		}
+		if !l.sendSlowly(ahead, part{serial, first, s}, partTime) {
 			l.close()
 			return errUnread
 		}

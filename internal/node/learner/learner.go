@@ -17,6 +17,7 @@ import (
 	"tally/internal/base/alarm"
 	"tally/internal/feed"
 	"tally/internal/feed/mesh"
+	"tally/internal/net/pki"
 	"tally/internal/net/transport"
 	"tally/internal/node/witness"
 	"tally/internal/replica"
@@ -63,6 +64,9 @@ func New(cfg Config) *Learner {
 		Log:     log, Dial: cfg.Transport.Dial, Name: name, Address: cfg.Address, Seeds: cfg.Seeds, Thin: cfg.Thin, Alarms: cfg.Alarms, Logger: cfg.Logger,
 	}
 	ranges.SkipBeyond, ranges.MaySkip = skipBeyond, cfg.Replica.Store().HasArchive
+	ranges.Doubts = func(c verify.Certificate, address string, peer pki.Identity) bool {
+		return l.mesh.Doubts(c, address, peer)
+	}
 	if v := cfg.Voter; v != nil {
 		ranges.Voter, ranges.Latency, ranges.Hints, ranges.Snapshot = true, v.Latency, l.otherVoters, l.replaceVotersLog
 		ranges.Barrier = func(nonces []byte) error { return v.Log(verify.KindBarrier, nonces) }
@@ -130,7 +134,7 @@ func (l *Learner) Follow(ctx context.Context, accept func(verify.Block) error) e
 
 func (l *Learner) replaceLog(ctx context.Context, sources []string) error {
 	l.log.memory.Taking()
-	return l.cfg.Replica.FetchSnapshot(ctx, sources)
+	return l.cfg.Replica.FetchSnapshot(ctx, sources, l.mesh.Handovers()...)
 }
 
 func (l *Learner) replaceVotersLog(ctx context.Context, sources []string) error {

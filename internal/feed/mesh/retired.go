@@ -1,0 +1,71 @@
+package mesh
+
+import (
+	"slices"
+	"time"
+
+	"tally/internal/net/pki"
+	"tally/verify"
+)
+
+// Whoever finds two discarded disks of one epoch can certify anything in it. So once a learner knows that an epoch is over,
+// it takes that epoch's entries only with a proof that they lead to the newest, or from a voter of the newest (R11).
+
+// Handovers are those that the node knows, from its log or from its peers.
+func (n *Node) Handovers() []verify.Handover { return n.history().Handovers() }
+
+// Doubts reports whether a certificate that came with no proof, from the peer at an address, may be the work of retired keys.
+func (n *Node) Doubts(c verify.Certificate, address string, peer pki.Identity) bool {
+	history := n.history()
+	return n.retired(history, c) && !seated(history, address, peer)
+}
+
+// retired is false for the certificate that handed over to the newest membership, and for an epoch that the log has left, which it refuses itself.
+func (n *Node) retired(history *verify.History, c verify.Certificate) bool {
+	return c.Epoch < history.Membership().Epoch && c.Epoch >= n.cfg.Log.Head().Trust.Era().Membership.Epoch && history.Check(c) != nil
+}
+
+// seated goes by the address too, since a readmitted voter's old disk has a credential in its name.
+func seated(history *verify.History, address string, peer pki.Identity) bool {
+	membership := history.Membership()
+	seat, found := membership.SeatOf(peer.Name)
+	return found && peer.Roles.Has(pki.Voter) && membership.Seats[seat].Address == address
+}
+
+// doubts is Doubts for a parcel that ends in a certificate.
+func (l *learner) doubts(p *parcel) bool {
+	history := l.history()
+	if b := p.sealed; b != nil {
+		seats := history.Membership().Seats
+		return !slices.ContainsFunc(seats[:], func(s verify.Seat) bool { return s.Key == b.sealer }) && l.retired(history, p.Certificate)
+	}
+	k := p.fetched.link
+	return l.Doubts(p.Certificate, k.called, k.conn.Peer) && history.CheckPrefix(p.Certificate, p.onward.Proof, p.onward.Certificate) != nil
+}
+
+// passOver drops a parcel that is in doubt, to be fetched again. Nobody is accused, since earlier releases send no proofs. The caller holds mu.
+func (l *learner) passOver(now time.Duration, p *parcel) {
+	l.parcels = slices.DeleteFunc(l.parcels, func(other *parcel) bool { return other == p })
+	switch q := p.fetched; {
+	case q == nil:
+		l.policy.Spoilt(&p.sealed.record)
+		l.Forget(&p.sealed.record)
+	case q.epoch < l.history().Membership().Epoch: // Its source may not have known.
+		l.policy.Drop(q.Range)
+	default:
+		l.policy.False(now, q.Range)
+	}
+}
+
+// onward proves that a certificate of an earlier epoch leads to the log's end. It is nil for any other, or if there is no proof.
+func (n *Node) onward(c verify.Certificate) message {
+	newest := n.cfg.Log.Head().Certificate
+	if c.Epoch >= n.history().Membership().Epoch || c.Size == 0 || c.Size > newest.Size {
+		return nil
+	}
+	root, proof, err := n.cfg.Log.Prove(c.Size, newest.Size)
+	if err != nil {
+		return nil
+	}
+	return testimony{newest, root, proof}
+}

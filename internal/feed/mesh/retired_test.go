@@ -1,0 +1,127 @@
+package mesh
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"tally/internal/feed/stripe"
+	"tally/internal/net/pki"
+	"tally/internal/net/pki/pkitest"
+	"tally/internal/net/transport"
+	"tally/internal/testing/kit/logtest"
+	"tally/verify"
+)
+
+// retire readmits seats a and b in turn, so that two discarded disks hold two keys of epoch 0. It returns a false log on those keys, as one segment.
+func (c *cluster) retire(falseEntries int) segment {
+	forger := c.log.Fork()
+	c.log.Fill(10)
+	c.log.Readmit(0)
+	c.log.Readmit(1)
+	c.log.Fill(1)
+	forger.Append(logtest.Entry(777))
+	forger.Fill(falseEntries - 1)
+	span := spanOf(forger.Blocks[0])
+	span.Entries = append(span.Entries, spanOf(forger.Blocks[1]).Entries...)
+	span.Certificate, span.Order = forger.Certify(forger.Tail, 0, 1), forger.Blocks[1].Order
+	return logtest.Must(segments(span, false))[0]
+}
+
+// thief sends the true handovers, and answers the first range with what forge gives. The flag is set then.
+func (c *cluster) thief(name string, role pki.Roles, forge func(fetch) []message) (address string, sent *atomic.Bool) {
+	shell := c.learner("thief")
+	shell.stop()
+	sent, handovers := new(atomic.Bool), slices.Clone(c.log.Handovers)
+	t := c.network.Transport(name, role)
+	t.Handle(transport.Mesh, func(conn *transport.Conn) {
+		k, err := shell.open(c.Context(), conn, "as if it had called, so that it claims nothing by itself")
+		if err != nil {
+			return
+		}
+		for _, h := range handovers {
+			k.send(handover(h))
+		}
+		k.send(holding{Size: 1000, Time: 1})
+		_ = k.listen(func(_ *link, m message) error {
+			f, asked := m.(fetch)
+			switch {
+			case !asked:
+			case f.From == 0 && !sent.Load():
+				for _, m := range forge(f) {
+					k.send(m)
+				}
+				sent.Store(true)
+			default:
+				k.send(refusal{f.Serial})
+			}
+			return nil
+		})
+	})
+	c.ports.Store(shell.cfg.Address, pkitest.Serve(c, t, nil))
+	return shell.cfg.Address, sent
+}
+
+func TestALearnerThatKnowsTheHandoversTakesNothingFromRetiredKeys(t *testing.T) {
+	asRange := func(_ *cluster, f fetch, s segment) []message { return []message{part{f.Serial, 0, s}} }
+	for name, tc := range map[string]struct {
+		entries int
+		voter   bool
+		send    func(*cluster, fetch, segment) []message
+	}{
+		"inside the epoch":               {5, false, asRange},
+		"past its end":                   {500, false, asRange},
+		"with a seated voter's old name": {5, true, asRange},
+		"with the true log's proof": {5, false, func(c *cluster, f fetch, s segment) []message {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			return []message{testimony{c.log.Certificate(), s.Certificate.Root, c.log.Tree.Consistency(5, c.log.Tail.Size)}, part{f.Serial, 0, s}}
+		}},
+		"under a retired key's seal": {5, false, func(c *cluster, f fetch, s segment) []message {
+			whole := stripe.Split(stripe.Seal{End: 5, Time: s.Certificate.Time, Code: stripe.Code{Data: 1, Total: 2}}, s.payload())
+			sealerOf(verify.PublicKeyOf(logtest.Key(0, c.log.Genesis.Membership.Seats[0].Generation)))(&whole.Seal, c.log.Genesis.ID())
+			return []message{chunk{whole.Chunk(0), true}, refusal{f.Serial}}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			forged := c.retire(tc.entries)
+			identity, role := "thief", pki.Learner
+			if tc.voter {
+				identity, role = c.log.Membership.Seats[0].Identity, pki.Voter
+			}
+			address, sent := c.thief(identity, role, func(f fetch) []message { return tc.send(c, f, forged) })
+			n := c.start(Config{Name: "lagging", Seeds: []string{address}})
+			c.await("the thief has been asked", sent.Load)
+			c.running()
+			c.await("it has taken something", func() bool { return n.Head().Size > 0 })
+			if first := n.Entry(0); first.Leaf() != c.voters[0].Entry(0).Leaf() {
+				t.Fatalf("it took %q on two retired keys", first.Command)
+			}
+			c.awaitSize(c.fill(10), n)
+		})
+	}
+}
+
+func TestALearnerTakesOldEpochsFromAnotherWithItsProofs(t *testing.T) {
+	c := newCluster(t)
+	c.retire(5)
+	keeper := c.learner("keeper")
+	c.check(keeper.Copy(c.log.Blocks))
+	c.awaitSize(c.log.Tail.Size, c.start(Config{Name: "lagging", Seeds: []string{keeper.cfg.Address}}))
+}
+
+func TestALearnerTakesOldEpochsFromVotersThatSendNoProofs(t *testing.T) {
+	c := newCluster(t)
+	c.unswitched = true
+	c.retire(5)
+	for _, v := range c.running().voters {
+		v.tamper.Store(new(func(m message) []byte {
+			if _, isProof := m.(testimony); isProof {
+				return nil
+			}
+			return appendFrame(nil, m)
+		}))
+	}
+	c.awaitSize(c.fill(1), c.learner("lagging"))
+}
