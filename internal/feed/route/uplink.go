@@ -12,6 +12,9 @@ const (
 	linkLoss = 0.25
 	// leastRate, in times what the log needs, covers headers and lets a queue drain.
 	leastRate = 1.15
+	// leastLimit, in bytes a second, is a link of 32 Mbit/s. A light log's blocks are so small that their headers take all of
+	// leastRate's room, and a node that only serves ranges has no need to go by. Nor do their bursts fill a queue.
+	leastLimit = 4e6
 	// At ampleRate times what is written, a limit spaces nothing that matters.
 	ampleRate = 8
 )
@@ -39,7 +42,7 @@ func (u *Uplink) Rate() float64 {
 	if u.rate == 0 {
 		return 0
 	}
-	return max(u.rate, leastRate*u.demand.rate())
+	return max(u.rate, leastLimit, leastRate*u.demand.rate())
 }
 
 // Sent reports what one link has sent since its last report, and how many of those packets were lost.

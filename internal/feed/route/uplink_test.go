@@ -3,6 +3,8 @@ package route
 import (
 	"testing"
 	"time"
+
+	"tally/internal/feed/stripe"
 )
 
 // relay sends each block of a log at 8 MB/s to twenty children, through a link that queues for 5 ms.
@@ -54,4 +56,17 @@ func TestOtherLossesDoNotSlowAnUplink(t *testing.T) {
 	atMost(t, "the limit with a child that loses everything", r.Rate(), 0)
 	r.run(5*time.Second, 100*relayDemand, evenLoss(0.1))
 	atMost(t, "the log's need, in times the limit on paths that lose a tenth", relayDemand/r.Rate(), 1)
+}
+
+func TestLossesLeaveRoomToCatchUpOnALightLog(t *testing.T) {
+	for name, chunk := range map[string]int{"it passes the log on": 1000, "it only serves ranges": 0} {
+		var u Uplink
+		for now := time.Duration(0); now < time.Minute; now += 10 * ms {
+			u.Offer(3*chunk, now.Milliseconds())
+			u.Sent(now, 100_000, 100, 3)
+		}
+		if rate := u.Rate(); rate != 0 && rate < 3*stripe.LightRate {
+			t.Errorf("%s, and is held to %.0f bytes a second", name, rate)
+		}
+	}
 }
