@@ -30,7 +30,7 @@ would take 2,000. A time becomes an index first, proved by the times of two neig
 - The client skips the check of a state proof if it knows that state already. The statement saved the node's copy of it, unchecked, so a liar
   could make an export succeed whose file did not verify. The test that changes every field of every answer found it. The checked proof is saved now.
 - Pages ended after a second of work, for histories in the archive. A fault run then reported a history that differed from the reference
-  ledger's, on a machine so busy that reads took 2 s. A short page is the likely cause; the run's record was not kept. Only statements ask for
+  ledger's, on a machine so busy that reads took 2 s. A short page [does that](bugs/K16.md). Only statements ask for
   early ends now.
 - Waiting for a state hash relied on a barrier to prompt one. Under rules 1 it does not, and a statement of an idle cluster waited for ever.
   The test that crosses the switch found it.

@@ -1,10 +1,8 @@
-# second-1: a payroll with ids and a few holds stopped part-way for good
-
-Partly fixed: after any other command that is no transfer or open, such as legs, the chunk's later debits still go one at a time.
+# second-1: a payroll with ids and a few holds or legs stopped part-way for good
 
 - **Found by** a model tester of the later fixes to bulk files, successors and clocks.
-- **How it showed.** With one hold in each 100 of 100,000 lines, under 40% were paid before the ids expired.
+- **How it showed.** With one hold in each 100 of 100,000 lines, under 40% were paid before the ids expired. Legs did the same. 9bca2f6 had paid such files.
 - **Cause.** The known funds were dropped at every line that is no transfer or open.
-- **Fix.** A hold counts against the funds like a debit, and they stay known. The tester's script pays all in 8 s.
-- **Test.** `TestDebitsTravelTogetherAfterAHoldWhileTheFundsCoverThem`.
+- **Fix.** Every command now adjusts the bounds on the funds by what it could take or add. Only a new credit limit on the account itself drops them. A negative amount, which is refused, no longer raises them.
+- **Test.** `TestAPayrollWithIDsTravelsTogetherThoughItHasLegs`, `TestDebitsKeepTheirResultsAmongCommandsThatTravelAlone`, `TestDebitsTravelTogetherAfterAHoldWhileTheFundsCoverThem`.
 - **Cost.** None.

@@ -20,6 +20,7 @@ const (
 	glanceAccounts  = 256
 	glanceMovements = 1000   // of each account
 	glanceTotal     = 16_000 // of all
+	movementBytes   = 512    // A longer command counts as several movements.
 
 	// maxSearch is how many of an account's movements a retry reads, besides the file's own, before it asks the user.
 	maxSearch = 100_000
@@ -28,10 +29,11 @@ const (
 // search looks in histories for payments that equal the lines which an attempt has left.
 type search struct {
 	*round
-	since  uint64                  // no earlier entry counts
-	glance int                     // how many movements of an account to read; zero for a retry, which needs all
-	own    []ledger.Digest         // the rows of the file's attempts
-	places map[ledger.Digest][]int // of the lines, by their payment
+	since  uint64                    // no earlier entry counts
+	glance int                       // how many movements of an account to read; zero for a retry, which needs all
+	own    []ledger.Digest           // the rows of the file's attempts
+	places map[ledger.Digest][]int   // of the lines, by their payment
+	legs   map[ledger.Transfer][]int // of the lines that have each leg, in order
 
 	mu       sync.Mutex
 	overlaps []Overlap
@@ -45,7 +47,7 @@ func (r *round) checkHistories(ctx context.Context, s *Summary) error {
 	if err != nil || r.Again || !retries && (r.Waived() || p.Overlap == ledger.PayAgain) {
 		return err
 	}
-	f := &search{round: r, places: map[ledger.Digest][]int{}}
+	f := &search{round: r, places: map[ledger.Digest][]int{}, legs: map[ledger.Transfer][]int{}}
 	for attempt := range len(r.earlier) + 1 {
 		f.own = append(f.own, r.Job.key(attempt))
 	}
@@ -83,12 +85,16 @@ func (f *search) choose(start int) (payees map[uint64][]uint64) {
 	for place := start; place < len(f.wanted); place++ {
 		l := f.File.lines[place]
 		t, repeats := firstTransfer(l)
-		if !f.wanted[place] || !repeats || f.since == 0 && f.rest != nil && f.rest.saved[l.payment()] {
+		if !f.wanted[place] || !repeats || f.since == 0 && (l.referenced || f.rest != nil && f.rest.saved[l.payment()]) {
 			continue
 		}
 		if _, known := payees[t.From]; known || len(f.earlier) > 0 || len(payees) < glanceAccounts {
 			payment := l.payment()
 			f.places[payment], payees[t.From] = append(f.places[payment], place), append(payees[t.From], t.To)
+			plain, _ := ledger.Unwrap(l.parsed())
+			for _, leg := range legsOf(plain) {
+				f.legs[leg] = append(f.legs[leg], place)
+			}
 		}
 	}
 	if len(f.earlier) == 0 && len(payees) > 0 {
@@ -112,6 +118,11 @@ func firstTransfer(l line) (ledger.Transfer, bool) {
 		}
 	}
 	return ledger.Transfer{}, false
+}
+
+func legsOf(plain ledger.Command) ledger.Legs {
+	legs, _ := ledger.WithoutPayees(plain).(ledger.Legs)
+	return legs
 }
 
 // run reads the debited accounts, or the credited ones where those are another name's.
@@ -173,11 +184,12 @@ func (f *search) read(ctx context.Context, account uint64, fresh client.Freshnes
 			return false, err
 		}
 		for _, m := range page.Movements {
-			if m.Index < f.since || f.glance > 0 && (seen == f.glance || m.Lined && page.Verified.LogTime.Sub(m.Time) > ledger.Remembered) {
+			if m.Index < f.since || f.glance > 0 && (seen >= f.glance || m.Lined && page.Verified.LogTime.Sub(m.Time) > ledger.Remembered) {
 				return true, nil
 			}
-			if seen++; !f.note(m) {
-				others++
+			weight := 1 + len(m.Entry.Command)/movementBytes
+			if seen += weight; !f.note(m) {
+				others += weight
 			}
 		}
 		if query.Start = page.Next; page.Next == nil || *page.Next < f.since {
@@ -199,6 +211,9 @@ func (f *search) note(m client.Movement) (own bool) {
 	}
 	plain, reference := ledger.Unwrap(command)
 	payment, referenced := ledger.ContentsOf(plain), reference.Text != ""
+	if referenced && f.since == 0 {
+		return false // Before a file is begun, a reference on either side is taken to name another payment.
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.places[payment] = slices.DeleteFunc(f.places[payment], func(place int) bool {
@@ -210,5 +225,24 @@ func (f *search) note(m client.Movement) (own bool) {
 		f.overlaps = append(f.overlaps, Overlap{l.number, m.Index, ledger.Describe(l.parsed())})
 		return true
 	})
+	for _, place := range f.extending(legsOf(plain), payment, referenced) {
+		l := f.File.lines[place]
+		f.overlaps = append(f.overlaps, Overlap{l.number, m.Index, "some of " + ledger.Describe(l.parsed())})
+	}
 	return false
+}
+
+// extending gives the lines that have all of these legs and more, as when rows were added to a file that had been paid.
+func (f *search) extending(booked ledger.Legs, payment ledger.Digest, referenced bool) []int {
+	if len(booked) == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Compact(slices.Clone(f.legs[booked[0]])), func(place int) bool {
+		lacks := func(leg ledger.Transfer) bool {
+			_, has := slices.BinarySearch(f.legs[leg], place)
+			return !has
+		}
+		l := f.File.lines[place]
+		return l.referenced && referenced || slices.ContainsFunc(booked, lacks) || l.payment() == payment
+	})
 }

@@ -40,16 +40,16 @@ func TestALineThatWasPaidInAnotherWayStopsItsFile(t *testing.T) {
 	s.MustRun("transfer", "1", "2", "2", "--reference", "R", "--date", "2025-12-21")
 	s.MustRun("bulk", s.write("by id", withID(client.NewID(), transferLine(1, 2, 4))))
 	s.MustRun(append([]string{"transfer", "1", "3", "8"}, house...)...)
-	for _, amount := range []int{1, 2, 4} {
+	for _, amount := range []int{1, 4} {
 		s.want(4, "overlaps", "bulk", s.write("pay", transferLine(1, 2, 100)+transferLine(1, 2, amount)), "--new")
 	}
-	s.want(4, "overlaps", "bulk", s.write("pay", withReference("T", transferLine(1, 2, 1))))
 	s.wantBalance(2, 7)
 	collection := s.write("collection", transferLine(1, 3, 8))
 	s.want(4, "overlaps", append([]string{"bulk", collection}, house...)...) // by the credited account
 	s.want(0, "1 booked", "bulk", collection)                                // Another name's payment is another payment.
 	s.want(0, "1 booked", "bulk", s.write("pay", transferLine(1, 2, 1)), "--again")
-	s.want(0, "1 booked", "bulk", s.write("pay", withReference("S", transferLine(1, 2, 2))))
+	s.want(0, "1 booked", "bulk", s.write("pay", withReference("S", transferLine(1, 2, 4))))
+	s.want(0, "1 booked", "bulk", s.write("pay", transferLine(1, 2, 2)))
 }
 
 func TestARetryDoesNotPayALineThatWasPaidInAnotherWaySince(t *testing.T) {
@@ -122,4 +122,14 @@ func TestLinesThatWentByIDsAroundTheSwitchAreNotPaidAgain(t *testing.T) {
 	s.want(4, "overlaps", "bulk", s.write("again", transferLine(1, 2, 50)), "--new")
 	s.want(4, "overlaps", "bulk", s.write("again", f.lines[1]), "--new")
 	s.wantBalance(2, 50+1+2+3)
+}
+
+func TestLegsThatWerePaidAreNotPaidAgainWhenRowsAreAdded(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2", "--count", "2")
+	const paid = "type,from,to,amount\nleg,1,2,7\nleg,1,3,3\n"
+	s.want(0, "1 booked", "bulk", s.write("legs", paid))
+	s.MustFail(4, []string{"bulk", s.write("legs", paid+"leg,1,2,100\n")}, "overlaps", "some of 3 legs")
+	s.want(0, "1 booked", "bulk", s.write("legs", "type,from,to,amount\nleg,1,2,7\nleg,1,3,4\n"))
+	s.wantBalance(2, 14)
 }

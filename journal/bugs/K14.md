@@ -1,0 +1,17 @@
+# K14: a bulk line was paid again if it had been paid in another way
+
+Partly fixed: a new file sees only recent history, and none if the line or the payment has a reference or the file has ids, and the last two points below are open.
+
+- **Found by** a model, in an earlier review of the project's known issues.
+- **How it showed.** A line was paid twice, with exit 0, if it had been paid by `tally transfer`, had since got a reference or an id, or was retried in a `--batch` after being paid otherwise. So were legs with no reference to which a row was added, as a model tester of bulk files noted.
+- **Cause.** Only lines with no reference or id were compared, and only with other such lines. A batch waived even that for its retries.
+- **Fix.** Lines with references and ids are held against the remembered lines too. A file without ids also looks for equal payments in its accounts' histories. A retry reads back to its last attempt, or asks for `--new`. A first attempt reads a fixed amount, and not from the archive, whose outage would stop every file.
+- **Test.** `client_bulk_otherwise_test.go` in `internal/ops/cli`. The seeded clerk now pays bills by hand, before a file and before a retry, and labels paid ones.
+- **Cost.** A file that repeats a recent payment on purpose needs `--again`. A run reads up to 16,000 movements, and asks for one more key for each line with a reference or an id.
+
+What is left, and why:
+
+- **An older payment.** To remember every plain transfer would fill the table of references in minutes, and then refuse today's payments ([K15](K15.md)). To read a whole history has no bound. To ask whenever it is long would put `--new` in every script. In a file with ids, last month's equal lines would stop every payroll.
+  Comparing earlier payments where one side has a reference was tried, and stopped ordinary files for equal amounts.
+- **Another state machine.** The log forgets ids after its horizon, and keeps nothing else of a client's. Only the machine could remember a file.
+- **The order of debits with ids, beside another sender.** A line's own id can be logged once, so it cannot be turned away and sent again as a counted line is. Commands in flight together are saved in any order, and the later line is booked before anything shows that the money has gone. One at a time keeps the order, but long files then outlast their ids ([payments-4](payments-4.md)). That is `--in-order`.
