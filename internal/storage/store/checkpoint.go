@@ -51,9 +51,6 @@ func (s *Store) checkpoint() error {
 	if err := s.syncTo(c.label.synced); err != nil {
 		return err
 	}
-	if err := s.head.settle(); err != nil {
-		return s.classify(err)
-	}
 	return s.save(c, checkpointSlack)
 }
 

@@ -78,17 +78,19 @@ func parseHead(data []byte) (newest label, found bool, err error) {
 	return newest, found, nil
 }
 
-// head is the file that holds the label, in three sectors. The first is overwritten after every
-// sync of the log and costs no sync of its own. The other two take turns at being synced, about
-// once a second, so that a power cut always leaves one of them whole.
+// head is the file that holds the label, in three sectors. It is synced after every sync of the log, since
+// nothing else tells damage to the last records from a torn write. The first sector is written each time,
+// and the other two take turns, so that a power cut always leaves one of them whole.
 type head struct {
 	file     disk.File
 	switched atomic.Bool // so that an append need not wait for mu
 
-	mu      sync.Mutex
-	label   label
-	settled Position // the newest synced position that is itself durable
-	turn    int64
+	mu    sync.Mutex
+	label label
+
+	settling sync.Mutex // apart from mu, so that a sync that hangs holds up no append
+	settled  Position   // the newest synced position that is itself durable
+	turn     int64
 }
 
 // open rewrites all three sectors, which heals them, and may lower the synced position.
@@ -149,8 +151,10 @@ func (h *head) raise(synced Position) error {
 	return err
 }
 
-// settle makes the label durable. Calls must not overlap.
+// settle makes the label durable.
 func (h *head) settle() error {
+	h.settling.Lock()
+	defer h.settling.Unlock()
 	l := h.current()
 	if l.synced == h.settled {
 		return nil
@@ -158,7 +162,14 @@ func (h *head) settle() error {
 	return h.takeTurn(l)
 }
 
-// takeTurn makes the older of the two durable copies say l.
+// repeat makes the other durable copy current too.
+func (h *head) repeat() error {
+	h.settling.Lock()
+	defer h.settling.Unlock()
+	return h.takeTurn(h.current())
+}
+
+// takeTurn makes the older of the two durable copies say l. The caller holds settling.
 func (h *head) takeTurn(l label) error {
 	if _, err := h.file.WriteAt(l.sector(), (1+h.turn)*disk.SectorSize); err != nil {
 		return err

@@ -67,7 +67,10 @@ func (s *Store) syncTo(goal Position) error {
 	if err != nil {
 		return err
 	}
-	return s.classify(s.head.raise(synced))
+	if err = s.head.raise(synced); err == nil {
+		err = s.head.settle()
+	}
+	return s.classify(err)
 }
 
 // classify turns an error from writing into ErrFull, or into the store's final failure.

@@ -204,9 +204,7 @@ func (s *Store) lastCheckpoint() error {
 	if err := s.checkpoint(); err != nil {
 		return err
 	}
-	s.checkpointing.Lock()
-	defer s.checkpointing.Unlock()
-	return s.classify(s.head.takeTurn(s.head.current()))
+	return s.classify(s.head.repeat())
 }
 
 // release closes whatever Open got as far as opening.
