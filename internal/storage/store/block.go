@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"sync"
 
 	"tally/internal/base/wait"
@@ -183,11 +184,14 @@ func (s *Store) Append(v verify.Verified, at []Position, results [][]byte) error
 	if uint64(len(results)) != entries {
 		return fmt.Errorf("a block of %d entries came with %d results", entries, len(results))
 	}
+	if err := s.log.awaitRoom(maxUnwritten, false); err != nil {
+		return err
+	}
 	return s.AppendApplying(v, at, func() [][]byte { return results })
 }
 
 // AppendApplying is Append with the results from apply, which must not call the store.
-// It writes and indexes a large block's entries while apply runs.
+// It writes and indexes a large block's entries while apply runs. It waits for no disk, so call Ready before each block.
 func (s *Store) AppendApplying(v verify.Verified, at []Position, apply func() [][]byte) error {
 	b := v.Block()
 	if at != nil && len(at) != len(b.Runs) {
@@ -200,7 +204,7 @@ func (s *Store) AppendApplying(v verify.Verified, at []Position, apply func() []
 const overlapFrom = 512
 
 func (s *Store) appendBlock(b blockRecord, runs []verify.Run, at []Position, apply func() [][]byte) error {
-	return s.change(func(next *view) error {
+	return s.changeWithin(math.MaxUint64, func(next *view) error {
 		if b.first != next.size {
 			return fmt.Errorf("%w: a block from index %d cannot follow %d stored entries", verify.ErrGap, b.first, next.size)
 		}
@@ -252,8 +256,11 @@ func (s *Store) place(x *indexer, runs []verify.Run, at []Position) []extent {
 }
 
 // change lets edit append records and change a copy of the view, which readers then get.
-func (s *Store) change(edit func(next *view) error) error {
-	if err := s.log.awaitRoom(maxUnwritten, false); err != nil {
+func (s *Store) change(edit func(next *view) error) error { return s.changeWithin(maxUnwritten, edit) }
+
+// changeWithin first waits until at most so many bytes are unwritten.
+func (s *Store) changeWithin(unwritten Position, edit func(next *view) error) error {
+	if err := s.log.awaitRoom(unwritten, false); err != nil {
 		return err
 	}
 	s.appending.Lock()
