@@ -16,6 +16,9 @@ import (
 // Their lender may be gone with its last certificates, while the third voter waits for this one.
 const idPatience = time.Second
 
+// firstDial is how long a seat has to answer before the next one is asked.
+const firstDial = time.Second
+
 const alarmIDsMissing = "ids_missing"
 
 // archiveAfter is how long the other voters have to lend the ids. Reading them from the archive takes whole entries.
@@ -53,13 +56,9 @@ func (s *snapshots) RecentIDs(before uint64, each func(store.Known)) (forgotten 
 func (r *Replica) FetchIDs(ctx context.Context) error {
 	defer r.cfg.Alarms.Clear(alarmIDsMissing)
 	for began := time.Now(); r.store.LacksIDs(); {
-		var failures error
-		for _, address := range r.otherSeats() {
-			err := r.fetchIDsFrom(ctx, address)
-			if err == nil {
-				return nil
-			}
-			failures = errors.Join(failures, fmt.Errorf("%s: %w", address, err))
+		failures := r.fetchIDsFromSeats(ctx)
+		if failures == nil {
+			return nil
 		}
 		if time.Since(began) >= archiveAfter {
 			err := r.readArchivedIDs(ctx)
@@ -95,10 +94,36 @@ func (r *Replica) readArchivedIDs(ctx context.Context) error {
 	return r.store.AddIDs(ids, true)
 }
 
-func (r *Replica) fetchIDsFrom(ctx context.Context, address string) error {
+// fetchIDsFromSeats asks each other seat once. The log may be waiting for this voter because one of them is silent,
+// so a seat that does not answer at once is put off until the others have been asked.
+func (r *Replica) fetchIDsFromSeats(ctx context.Context) error {
+	failures, seats := errors.New("no voter has lent them"), r.otherSeats()
+	for i, all := 0, len(seats); i < len(seats); i++ {
+		dialling, stop := ctx, func() {}
+		if i < all {
+			dialling, stop = context.WithTimeout(ctx, firstDial)
+		}
+		conn, err := r.dialSeat(dialling, seats[i])
+		putOff := err != nil && dialling.Err() != nil && ctx.Err() == nil
+		stop()
+		if putOff {
+			seats = append(seats, seats[i])
+			continue
+		}
+		if err == nil {
+			if err = r.fetchIDsFrom(ctx, conn); err == nil {
+				return nil
+			}
+		}
+		failures = errors.Join(failures, fmt.Errorf("%s: %w", seats[i], err))
+	}
+	return failures
+}
+
+func (r *Replica) fetchIDsFrom(ctx context.Context, conn *transport.Conn) error {
 	r.snapshots.fetching.Lock() // No other snapshot may be installed meanwhile.
 	defer r.snapshots.fetching.Unlock()
-	window, err := r.borrowIDs(ctx, address)
+	window, err := snapshot.FetchIDs(ctx, conn, r.store.First())
 	if err != nil {
 		return err
 	}
@@ -107,14 +132,6 @@ func (r *Replica) fetchIDsFrom(ctx context.Context, address string) error {
 	}
 	// This record follows the blocks on the disk, so no crash can leave it with an older boundary.
 	return r.store.AddIDs(window.IDs, true)
-}
-
-func (r *Replica) borrowIDs(ctx context.Context, address string) (window snapshot.Window, err error) {
-	conn, err := r.dialSeat(ctx, address)
-	if err != nil {
-		return window, err
-	}
-	return snapshot.FetchIDs(ctx, conn, r.store.First())
 }
 
 func (r *Replica) dialSeat(ctx context.Context, address string) (*transport.Conn, error) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tally/internal/base/wait"
 	"tally/internal/net/transport"
 	"tally/internal/storage/disk"
 	"tally/internal/storage/store"
@@ -140,4 +141,39 @@ func TestAVoterThatCanGetNoIDsSaysSo(t *testing.T) {
 	if b.alarmed("ids_missing") {
 		t.Fatal("the alarm stays")
 	}
+}
+
+func TestAVoterBorrowsIDsWithoutWaitingOutASilentSeat(t *testing.T) {
+	w := newWorld(t)
+	b := newBorrower(w)
+	dial := b.cfg.Dial
+	b.restart(func() {
+		b.cfg.Dial = func(ctx context.Context, address string) (*transport.Conn, error) {
+			if address == b.lenders[0].address() {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			return dial(ctx, address)
+		}
+	})
+	b.borrow(0)
+	w.until("it has the ids", func() bool { return len(b.ended) > 0 })
+	b.awaitWindow()
+}
+
+func TestAVoterBorrowsIDsFromASeatThatIsSlowToAnswer(t *testing.T) {
+	w := newWorld(t)
+	b := newBorrower(w)
+	dial := b.cfg.Dial
+	b.restart(func() {
+		b.cfg.Dial = func(ctx context.Context, address string) (*transport.Conn, error) {
+			if !wait.Sleep(ctx, 1500*time.Millisecond) {
+				return nil, ctx.Err()
+			}
+			return dial(ctx, address)
+		}
+	})
+	b.borrow(0)
+	w.until("it has the ids", func() bool { return len(b.ended) > 0 })
+	b.awaitWindow()
 }
