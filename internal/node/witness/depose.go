@@ -62,7 +62,7 @@ func (m *Memory) Depose(ctx context.Context, web *http.Client, asStranger AsStra
 // A voter that was restored from before a new CA refuses this learner, or is refused by it. But a certificate proves itself.
 func (m *Memory) deposeAt(ctx context.Context, web *http.Client, asStranger AsStranger, address string) {
 	voter := tallyv1connect.NewAdminServiceClient(connect.NewClient(connecthttp.NewTransport(web, "https://"+address)))
-	for known := uint64(m.replica.Trust().History().Membership().Epoch); ctx.Err() == nil; {
+	for known := uint64(m.replica.View().Trust.History().Membership().Epoch); ctx.Err() == nil; {
 		calling, cancel := context.WithTimeout(ctx, deposeTime)
 		response, err := voter.Depose(calling, &tallyv1.DeposeRequest{Testimony: m.Testify(known)})
 		theirs := response.GetKnownEpoch()

@@ -27,17 +27,26 @@ const (
 	raiseEvery = time.Second
 )
 
+// log is what a Memory needs of a replica.
+type log interface {
+	View() *replica.View
+	SeeLogGoOn(ctx context.Context) error
+}
+
 // Memory tells what a learner has seen for itself from what it may have copied from restored voters, for which it is no witness.
 // All that it takes after a start or a standstill is in doubt, until a barrier shows that the log goes on.
 type Memory struct {
-	replica *replica.Replica
+	replica log
 	fs      disk.FS
 	path    string
 	logger  *slog.Logger
 	doubted chan struct{}
 
-	mu      sync.Mutex
+	taking  sync.Mutex
 	takenAt time.Time
+
+	saving  sync.Mutex // taken after taking, and before mu
+	mu      sync.Mutex
 	inDoubt bool
 	open    bool  // the record sets no bound
 	held    int64 // the log's time when the doubt began, or a bound was last raised
@@ -56,13 +65,13 @@ func Remember(r *replica.Replica, fsys disk.FS, dir string, logger *slog.Logger)
 		m.held = min(m.held, held)
 	}
 	m.set(true)
+	m.save()
 	return m
 }
 
-// set is durable before the next block is, so that a restart does not make a copy the learner's own. The caller holds mu.
+// set changes what save will write. The caller holds mu.
 func (m *Memory) set(inDoubt bool) {
 	m.inDoubt, m.open = inDoubt, !inDoubt && !m.mayGoBack()
-	m.write(!m.open, m.held)
 	if inDoubt {
 		wait.Nudge(m.doubted)
 	}
@@ -72,8 +81,14 @@ func (m *Memory) set(inDoubt bool) {
 // The record must then always be a bound.
 func (m *Memory) mayGoBack() bool { return m.replica.View().Facts.Rules() < verify.ThirdRules }
 
-// write records that the learner's own log ends at held, or, unless bounded, that all of it is its own.
-func (m *Memory) write(bounded bool, held int64) {
+// save records that the learner's own log ends at held, or, if open, that all of it is its own. Whichever call is last writes the newest state.
+// It must not hold mu while it syncs: a block that waited for that would take the wait for another standstill.
+func (m *Memory) save() {
+	m.saving.Lock()
+	defer m.saving.Unlock()
+	m.mu.Lock()
+	bounded, held := !m.open, m.held
+	m.mu.Unlock()
 	w := wire.Writer{heldVersion}
 	w.Bool(bounded)
 	w.I64(held)
@@ -88,11 +103,17 @@ func (m *Memory) Taking() {
 	if m == nil {
 		return
 	}
+	m.taking.Lock()
+	defer m.taking.Unlock()
 	m.mu.Lock()
-	defer m.mu.Unlock()
-	if !m.inDoubt && time.Since(m.takenAt) > stillAfter {
+	doubts := !m.inDoubt && time.Since(m.takenAt) > stillAfter
+	if doubts {
 		m.held = m.replica.View().Certificate.Time
 		m.set(true)
+	}
+	m.mu.Unlock()
+	if doubts {
+		m.save() // before the block is durable, so that a restart does not make a copy the learner's own
 	}
 	m.takenAt = time.Now()
 }
@@ -120,17 +141,14 @@ func (m *Memory) Run(ctx context.Context) error {
 func (m *Memory) raise(doubtEnds bool) {
 	m.mu.Lock()
 	end := m.replica.View().Certificate.Time
-	if doubtEnds || !m.inDoubt && !m.open && !m.mayGoBack() {
+	due := doubtEnds || !m.inDoubt && !m.open && (end > m.held || !m.mayGoBack())
+	if due {
 		m.held = end
 		m.set(false)
 	}
-	due := !m.inDoubt && !m.open && end > m.held
-	if due {
-		m.held = end
-	}
 	m.mu.Unlock()
 	if due {
-		m.write(true, end) // No block waits for this: whichever bound is written last is true.
+		m.save()
 	}
 }
 
