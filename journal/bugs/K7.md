@@ -13,7 +13,7 @@ A voter now also holds each such certificate against its own signatures at once,
 
 **What is left, and why.** If every holder of a later certificate is off, went back too, or knows no address of the restored voters, then all that is in reach is, bit for bit, a site that lost power when the copies were made.
 That site must be resumed, also while some learners are off. `--witnesses N` lets an operator demand more of them. Only a person knows the rest, and the timer is the choice not to ask one.
-For the same reason a learner of an earlier release, or one that saw the log stop twice with no barrier in between, counts for no witness: it may have copied its last entries from the disks in doubt.
+For the same reason a learner of an earlier release, or one that saw the log stop twice with no barrier in between (but see [ledgerbook-5](ledgerbook-5.md)), counts for no witness: it may have copied its last entries from the disks in doubt.
 
 **Test.** `TestALearnerOfACAThatTheDisksDoNotKnowStopsAResumeFromAnyFolder` in `internal/ops/operator`.
 

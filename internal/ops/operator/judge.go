@@ -66,11 +66,10 @@ func (r *resumption) checkStillSeated(cluster Cluster, witnesses []Witness) erro
 // judge notes what the disks and the learners have shown, and returns the objection to a permit, if there is one.
 func (r *resumption) judge(cluster Cluster, disks []Disk, claims []claim, learners []Witness, record permits) string {
 	var doubts []string
-	var tip int64
 	for i := range disks {
 		d := &disks[i]
 		d.Doubt = r.doubt(*d, record)
-		d.Current, tip = d.Doubt == "", max(tip, d.found.GetLogTimeMs())
+		d.Current = d.Doubt == ""
 		if !d.Proven {
 			d.Cause = d.found.GetCause()
 		}
@@ -78,7 +77,7 @@ func (r *resumption) judge(cluster Cluster, disks []Disk, claims []claim, learne
 			doubts = append(doubts, fmt.Sprintf("\n  %s: %s", d.Name, d.Doubt))
 		}
 	}
-	r.countLearners(learners, tip)
+	r.countLearners(learners, r.tip)
 	for i, c := range claims {
 		found := func(finding tallyv1.Finding) bool {
 			return slices.ContainsFunc(disks, func(d Disk) bool { return d.found.GetFindings()[i] == finding })
