@@ -11,4 +11,4 @@ An object that changes after the last node has dropped it is beyond any node: th
 
 **Test.** `TestAFollowerDropsNoGoodCopyOfAChangedObject` and `TestAFollowerThatWasThinPrunes` in `internal/storage/store`.
 
-**Cost.** Each full learner that prunes reads and hashes its log once more. On S3 that is a HEAD for each object. From a folder it reads every byte, so that 400 such learners read 400 times the log. Not measured.
+**Cost.** Each full learner that prunes reads and hashes its log once more. It reads every byte from the archive too (see [vaults-1](vaults-1.md)), so that 400 such learners read 400 times the log. Not measured.

@@ -8,6 +8,7 @@ import (
 
 	"tally/internal/base/pipeline"
 	"tally/internal/storage/archive"
+	"tally/internal/storage/disk"
 	"tally/verify"
 )
 
@@ -109,6 +110,8 @@ var errLost = errors.New("an object is gone or damaged")
 func archiveFault(index uint64, err error) error {
 	if errors.Is(err, archive.ErrDamaged) || errors.Is(err, archive.ErrMissing) {
 		return errors.Join(faultAt(index, "%v", err), errLost)
+	} else if disk.IsUnreadable(err) {
+		return fmt.Errorf("at index %d: %w", index, err)
 	}
 	return err
 }

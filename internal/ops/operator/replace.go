@@ -47,7 +47,9 @@ func (o *Operator) Replace(ctx context.Context, r Replacement) (Replaced, error)
 	if err := within(ctx, r.Patience, look); err != nil {
 		return Replaced{}, err
 	}
+	var outgoingFirst uint64 // unless it says otherwise, it may hold the whole log
 	if !view.done() {
+		outgoingFirst = view.holder.Status.GetStorage().GetFirstIndex()
 		for _, voter := range view.cluster.Voters {
 			r.stateHash = max(r.stateHash, voter.Status.GetState().GetStateHashIndex())
 		}
@@ -65,6 +67,9 @@ func (o *Operator) Replace(ctx context.Context, r Replacement) (Replaced, error)
 			return err
 		}
 		if err := view.settled(); err != nil {
+			return err
+		}
+		if err := view.archiveHas(outgoingFirst); err != nil {
 			return err
 		}
 		if err := syncs.check(view.cluster.Voters...); err != nil { // A sync after the change has put it on the disk.
@@ -251,6 +256,30 @@ func (v swapView) settled() error {
 		}
 	}
 	return nil
+}
+
+// archiveHas fails if the entries from an index up to where the voters' logs start may be in no archive.
+// One staying voter that finds the archive in order shows that it is there, but not that it is complete.
+func (v swapView) archiveHas(from uint64) error {
+	held := v.holder.Status.GetStorage().GetFirstIndex()
+	var missed int
+	var trouble *tallyv1.Alarm
+	for _, voter := range v.staying {
+		held = min(held, voter.Status.GetStorage().GetFirstIndex())
+		for _, code := range []string{"archive_incomplete", "archive_unknown", "archive_failing"} {
+			alarms := voter.Status.GetAlarms()
+			if i := slices.IndexFunc(alarms, func(a *tallyv1.Alarm) bool { return a.GetCode() == code }); i >= 0 {
+				if trouble, missed = alarms[i], missed+1; code == "archive_incomplete" {
+					missed += len(v.staying)
+				}
+				break
+			}
+		}
+	}
+	if from >= held || missed < len(v.staying) {
+		return nil
+	}
+	return fmt.Errorf("it may have the last copy of entries before index %d, since the voters raise %s: %s", held, trouble.GetCode(), trouble.GetAction())
 }
 
 // result finds the membership that first lists the newcomer.

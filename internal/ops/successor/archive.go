@@ -128,6 +128,10 @@ func (e *estate) consultArchive(ctx context.Context, r Request) (*sealed, error)
 		return nil, ctx.Err()
 	}
 	if err := best.checkContinues(ctx, e.frontier); err != nil {
+		if !errors.Is(err, archive.ErrConflict) && !errors.Is(err, archive.ErrMissing) && !errors.Is(err, archive.ErrDamaged) {
+			return nil, fmt.Errorf("%w: the archive holds more than the survivors, and a read of it failed: %w\n"+
+				"Run this again, or if the archive is beyond use, add --without-archive", ErrWouldDrop, err)
+		}
 		e.owe(best.Anchor.Size(), fmt.Errorf("the archive has %d entries: %w", best.Anchor.Size(), err))
 		return nil, ctx.Err()
 	}

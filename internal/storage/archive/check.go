@@ -100,7 +100,7 @@ func (a *Archive) checkGroup(ctx context.Context, from, to uint64, except ranges
 	if names, err = a.objects.List(ctx, path.Dir(a.headName(from))); err != nil {
 		return nil, err
 	}
-	if err := a.checkCounts(names, packs); err != nil {
+	if err := a.checkCounts(ctx, names, packs); err != nil {
 		return nil, err
 	}
 	pack, spoilt := packs[rand.IntN(len(packs))], a.spoiltHead.Load() //nolint:gosec // It only spreads the checks.
@@ -153,7 +153,7 @@ func (a *Archive) unlisted(pack uint64, parts []part, names []string) string {
 }
 
 // checkCounts names the first run of packs that lack an object.
-func (a *Archive) checkCounts(names []string, packs []uint64) error {
+func (a *Archive) checkCounts(ctx context.Context, names []string, packs []uint64) error {
 	heads, parts := map[uint64]bool{}, map[uint64]int{}
 	for _, name := range names {
 		digits, kind, _ := strings.Cut(name, ".")
@@ -163,12 +163,26 @@ func (a *Archive) checkCounts(names []string, packs []uint64) error {
 			parts[first/PackSize]++
 		}
 	}
+	var unread error
 	lacks := func(pack uint64) bool {
-		before, _ := a.partCounts.Get(pack)
-		return !heads[pack] || parts[pack] < max(before, 1)
+		if before, _ := a.partCounts.Get(pack); !heads[pack] || parts[pack] == 0 {
+			return true
+		} else if parts[pack] >= before {
+			return false
+		}
+		err := a.checkHead(ctx, pack, names) // What has gone may have been no part of it.
+		if _, gone := errors.AsType[VanishedError](err); gone {
+			return true
+		} else if unread = cmp.Or(unread, err); err == nil {
+			a.partCounts.Remove(pack)
+		}
+		return false
 	}
 	for _, pack := range packs {
 		if !lacks(pack) {
+			if unread != nil {
+				return unread
+			}
 			a.noteParts(pack, parts[pack])
 			continue
 		}

@@ -3,11 +3,17 @@ package archive_test
 import (
 	"context"
 	"errors"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"tally/internal/storage/archive"
+	"tally/internal/storage/archive/s3test"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"
@@ -95,4 +101,41 @@ func TestAnUnreadableHeadCostsOnePackAndIsReplaced(t *testing.T) {
 	}
 	save(t, a, source, 0, 5*pack)
 	logtest.Must(readBack(t, a, source, 0, 5*pack))
+}
+
+func TestAComparisonMendsAPartThatHasGoneBadBehindItsChecksum(t *testing.T) {
+	s3test.SetKeys(t)
+	source := sample()
+	for name, answer := range map[string]func(w http.ResponseWriter){
+		"other bytes":     func(w http.ResponseWriter) { _, _ = w.Write([]byte("bad")) },
+		"a broken answer": func(w http.ResponseWriter) { w.Header().Set("Content-Length", "9") },
+	} {
+		mock, bad := s3test.NewMock(t), atomic.Bool{}
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			isPart := strings.Contains(r.URL.Path, "/packs/") && !strings.HasSuffix(r.URL.Path, ".head")
+			if isPart && r.Method == http.MethodGet && bad.Load() {
+				answer(w)
+				return
+			} else if isPart && r.Method == http.MethodPut && r.Header.Get("If-None-Match") == "" {
+				bad.Store(false)
+			}
+			mock.ServeHTTP(w, r)
+		}))
+		t.Cleanup(server.Close)
+		a := logtest.Must(archive.Open("s3://"+s3test.Bucket+"/archive?endpoint="+server.URL, source.Genesis))
+		testkit.Must(t, a.Label(t.Context()))
+		logtest.Must(a.Save(t.Context(), source, 0, pack))
+		bad.Store(true)
+		if err := errors.Join(a.Compare(t.Context(), source, 0, pack), a.ReadBack(t.Context(), anchorAt(source, pack), 0, pack)); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestASpareFileThatComesAndGoesIsNoLoss(t *testing.T) {
+	source, dir := sample(), t.TempDir()
+	a := logtest.Must(archive.Open(dir, source.Genesis))
+	logtest.Must(a.Save(t.Context(), source, 0, pack))
+	spare := logtest.Must(filepath.Glob(filepath.Join(dir, "*/packs/*/*.head")))[0] + ".bak"
+	testkit.Must(t, errors.Join(os.WriteFile(spare, nil, 0o600), a.Check(t.Context(), 0, pack), os.Remove(spare), a.Check(t.Context(), 0, pack)))
 }

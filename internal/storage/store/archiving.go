@@ -44,6 +44,8 @@ type ArchiveUse struct {
 	// Checked is the size up to which voters have found the archive whole. Doubted says that one misses objects.
 	Checked uint64
 	Doubted bool
+
+	unopened error
 }
 
 // ArchiveReport is what a store that keeps an archive has found.
@@ -78,6 +80,13 @@ func (s *Store) UseArchive(use ArchiveUse) {
 	if use.Keep && s.options.Retain == 0 && !s.ArchiveReport().Incomplete { // It deletes nothing, so it need not compare its whole log after each start.
 		s.archiving.archived.CompareAndSwap(0, use.Checked)
 	}
+}
+
+// LackArchive says why the archive that the store should keep cannot be opened. That stands until UseArchive.
+func (s *Store) LackArchive(why error) {
+	use := s.archiveUse()
+	use.unopened = why
+	s.archiving.use.Store(&use)
 }
 
 // ArchiveReport describes the archive that the store keeps.

@@ -1,18 +1,14 @@
 package store
 
 import (
-	"context"
 	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"tally/internal/storage/archive"
-	"tally/internal/storage/archive/bucket"
 	"tally/internal/storage/disk"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
@@ -106,20 +102,10 @@ func TestAFollowerDropsNoGoodCopyOfAChangedObject(t *testing.T) {
 	}
 }
 
-// headsOnly is an archive from which no entry may be fetched. S3 compares an object by its checksum.
-type headsOnly struct{ bucket.Bucket }
-
-func (b headsOnly) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
-	if strings.Contains(name, "/packs/") && !strings.HasSuffix(name, ".head") {
-		return nil, fs.ErrPermission
-	}
-	return b.Bucket.Get(ctx, name, offset, length)
-}
-
-func TestAFollowerPrunesWithoutFetchingOrWritingEntries(t *testing.T) {
+func TestAFollowerPrunesWithoutWriting(t *testing.T) {
 	h := forgetfulHistory(100)
 	objects, _ := h.archived(t)
-	s := h.keeping(t, "learner", headsOnly{readOnly{objects}})
+	s := h.keeping(t, "learner", readOnly{objects})
 	follow(s, 5*pack, false)
 	if testkit.Must(t, retainAll(s)); s.First() != 4*pack {
 		t.Fatalf("%+v", s.Status())

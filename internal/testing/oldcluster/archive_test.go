@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"tally/internal/net/pki"
 	"tally/internal/storage/archive"
 	"tally/internal/storage/archive/s3test"
+	"tally/internal/storage/store"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
@@ -173,19 +175,41 @@ func TestLearnersWriteNothingToTheArchiveAndEachObjectIsStoredOnce(t *testing.T)
 	if sent, again := server.Writes("learner")-before, server.Overwrites(); sent > 0 || again > 0 {
 		t.Fatalf("the learners sent %d writes, and %d objects were stored again", sent, again)
 	}
-	// A learner looks at most once for each pack, and once a minute: at the label, the listing and the pack's checksums.
+	// A learner looks at most once for each pack, and once a minute: at the label, the listing and the pack's objects.
 	looks := int(c.Voters[0].Status().GetVerifiedIndex()/archive.PackSize) + int(time.Since(began)/time.Minute) + 1
 	if sent := server.Requests("learner") - all; sent > 9*looks*len(c.Learners) {
 		t.Fatalf("the learners sent %d requests, where each had cause for %d looks", sent, looks)
 	}
 }
 
+// journalStart returns where the oldest record lies that a stopped voter has not released.
+func journalStart(c *testcluster.Cluster, n *testcluster.Node) (start int64) {
+	s := logtest.Must(store.Open(store.Options{Dir: n.DataDir, Genesis: c.Genesis, ReadOnly: true}))
+	defer s.Close()
+	_ = s.Replay(func(at store.Position, _ []byte) error { // The first is enough.
+		start = int64(at)
+		return io.EOF
+	})
+	return start
+}
+
 func TestAVoterThatLacksAFileOfItsLogDoesNotCountAsVoting(t *testing.T) {
 	c := startOld(t, 0)
 	a := c.Voters[0]
 	c.Fill(1000, 300) // too little to prune
-	a.Stop()
-	second := logtest.Must(filepath.Glob(filepath.Join(a.DataDir, "log", "*.seg")))[1]
+	var second string
+	c.Await(func() error { // A file with votes that still count would be a loss of another kind.
+		a.Stop()
+		files := logtest.Must(filepath.Glob(filepath.Join(a.DataDir, "log", "*.seg")))
+		if len(files) > 2 && journalStart(c.Cluster, a) > 2*logtest.Must(os.Stat(files[0])).Size() {
+			second = files[1]
+			return nil
+		}
+		a.Start(c.retaining...)
+		a.AwaitReady()
+		c.Fill(10, 0)
+		return errors.New("its journal still reaches into its second file")
+	})
 	testkit.Must(t, errors.Join(os.Remove(second), os.Symlink("no/where", second))) // The link keeps it from being mended.
 	a.Start(c.retaining...)
 	c.Await(func() error {
@@ -216,4 +240,42 @@ func TestALearnerWithNoSettingsMendsFromTheArchiveWhatItsStateNeeds(t *testing.T
 	plain.Start()
 	plain.AwaitReady()
 	c.checkPayment(t, plain)
+}
+
+func TestAVoterThatCannotOpenTheClustersArchiveSaysSoAndTriesAgain(t *testing.T) {
+	s3test.SetKeys(t)
+	server, profile := s3test.NewMock(t), filepath.Join(t.TempDir(), "credentials")
+	c := testcluster.New(t, testcluster.Options{})
+	for _, n := range c.Voters[1:] {
+		n.Start("--archive", server.Location)
+	}
+	t.Setenv("AWS_PROFILE", "late")
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", profile)
+	late := c.Voters[0]
+	late.Start()
+	late.AwaitOwnAlarm("archive_failing")
+	testkit.Must(t, os.WriteFile(profile, []byte("[late]\naws_access_key_id=late\naws_secret_access_key=s\n"), 0o600))
+	late.AwaitCleared("archive_failing")
+	c.Await(func() error {
+		_, err := os.Stat(filepath.Join(late.DataDir, "archive")) // It has opened the place.
+		return err
+	})
+}
+
+func TestAnOutgoingVotersDiskIsKeptWhileTheArchiveIsLost(t *testing.T) {
+	c := startOld(t, 0)
+	c.Prune(1, c.Voters...)
+	newcomer := c.replace("a", c.Voters[0], "d")
+	putBack := c.takeArchiveAway(t)
+	for _, n := range c.Voters[1:] {
+		n.AwaitOwnAlarm("archive_failing")
+	}
+	c.Await(func() error {
+		if out := c.Run("replace", "a", "--with", newcomer.Address, "--timeout", "2s"); out.Code == 0 || !strings.Contains(out.Stderr, "last copy") {
+			return fmt.Errorf("replace says %+v", out)
+		}
+		return nil
+	})
+	putBack()
+	c.MustRun("replace", "a", "--with", newcomer.Address)
 }

@@ -2,16 +2,20 @@ package bucket
 
 import (
 	"context"
+	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 )
 
-// reloading reads the AWS settings again after a refusal. The SDK takes a profile's keys for static, but a tool may be renewing them.
+// reloading reads the AWS settings again after a refusal, and until it has found keys. The SDK takes a profile's keys for static, but a tool may be renewing them.
 type reloading struct {
 	load    func(context.Context) (aws.Config, error)
 	doubted atomic.Bool
+	found   atomic.Bool // some source has given keys
 
 	mu       sync.Mutex
 	provider aws.CredentialsProvider
@@ -25,16 +29,28 @@ func (r *reloading) Retrieve(ctx context.Context) (aws.Credentials, error) {
 	provider := r.provider
 	r.mu.Unlock()
 	keys, err := provider.Retrieve(ctx)
-	if err != nil || keys.CanExpire || !r.doubted.Swap(false) { // The SDK renews those that it knows to expire.
+	if err == nil {
+		r.found.Store(true)
+	}
+	found := r.found.Load()
+	if found && (err != nil || keys.CanExpire || !r.doubted.Swap(false)) { // The SDK renews those that it knows to expire.
 		return keys, err
 	}
 	// The file may be half written. Then the old keys stay, and no other source of the SDK's chain takes their place.
-	if settings, err := r.load(ctx); err == nil {
-		if renewed, err := settings.Credentials.Retrieve(ctx); err == nil && renewed.Source == keys.Source {
+	if settings, loadErr := r.load(ctx); loadErr == nil {
+		if renewed, err := settings.Credentials.Retrieve(ctx); err == nil && (!found || renewed.Source == keys.Source) {
 			r.mu.Lock()
 			defer r.mu.Unlock()
-			r.provider, keys = settings.Credentials, renewed
+			r.provider = settings.Credentials
+			return renewed, nil
 		}
 	}
-	return keys, nil
+	return keys, err
+}
+
+// forgetfulSigner derives each request's key anew. The SDK's keeps it for a day by the key's id, though the secret has changed.
+type forgetfulSigner struct{}
+
+func (forgetfulSigner) SignHTTP(ctx context.Context, keys aws.Credentials, r *http.Request, payloadHash, service, region string, at time.Time, options ...func(*v4.SignerOptions)) error {
+	return v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }).SignHTTP(ctx, keys, r, payloadHash, service, region, at, options...)
 }

@@ -10,6 +10,10 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
 	"tally/internal/storage/archive/s3test"
 	testkit "tally/internal/testing/kit"
@@ -54,4 +58,40 @@ func TestRequestsToS3ShareNoConnection(t *testing.T) {
 	if version.Load() != 1 {
 		t.Fatalf("it spoke HTTP/%d", version.Load())
 	}
+}
+
+func TestAProfileIsReadOnceItIsWrittenOrItsSecretIsCorrected(t *testing.T) {
+	s3test.Isolate(t)
+	profile := filepath.Join(t.TempDir(), "credentials")
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", profile)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !isSignedWith(r, "right") {
+			s3test.Refuse(w, http.StatusForbidden, "SignatureDoesNotMatch")
+		}
+	}))
+	defer server.Close()
+	b := open(t, "s3://"+s3test.Bucket+"/archive?endpoint="+server.URL)
+	for _, secret := range []string{"", "mistyped", "right"} {
+		if secret != "" {
+			testkit.Must(t, os.WriteFile(profile, []byte("[default]\naws_access_key_id=k\naws_secret_access_key="+secret+"\n"), 0o600))
+		}
+		if _, err := b.Get(t.Context(), "a", 0, 1); (err == nil) != (secret == "right") {
+			t.Fatalf("with the secret %q: %v", secret, err)
+		}
+	}
+}
+
+// isSignedWith signs the headers that a request has signed, and compares.
+func isSignedWith(r *http.Request, secret string) bool {
+	_, signed, _ := strings.Cut(r.Header.Get("Authorization"), "SignedHeaders=")
+	signed, _, _ = strings.Cut(signed, ",")
+	again := &http.Request{Method: r.Method, URL: r.URL, Host: r.Host, Header: http.Header{}}
+	for name := range strings.SplitSeq(signed, ";") {
+		if name != "host" {
+			again.Header.Set(name, r.Header.Get(name))
+		}
+	}
+	at, _ := time.Parse("20060102T150405Z", r.Header.Get("X-Amz-Date")) // Any other time gives another signature.
+	err := v4.NewSigner().SignHTTP(r.Context(), aws.Credentials{AccessKeyID: "k", SecretAccessKey: secret}, again, r.Header.Get("X-Amz-Content-Sha256"), "s3", "us-east-1", at)
+	return err == nil && again.Header.Get("Authorization") == r.Header.Get("Authorization")
 }

@@ -12,6 +12,7 @@ import (
 
 	"tally/internal/storage/archive/bucket"
 	"tally/internal/storage/archive/s3test"
+	"tally/internal/storage/disk"
 )
 
 // The tests here play answers that S3 documents and a healthy server does not give on demand.
@@ -97,5 +98,23 @@ func TestHoldsDownloadsNothingWhenTheChecksumMatches(t *testing.T) {
 	})
 	if held, err := b.Holds(t.Context(), "a", []byte("abc")); !held || err != nil {
 		t.Fatalf("got %v, %v", held, err)
+	}
+}
+
+func TestABodyThatBreaksOffIsFetchedAgain(t *testing.T) {
+	var breaks atomic.Int64
+	b := mockS3(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Length", "3")
+		if _, _ = io.WriteString(w, "ab"); breaks.Add(-1) < 0 {
+			_, _ = io.WriteString(w, "c")
+		}
+	})
+	breaks.Store(2)
+	if data, err := b.Get(t.Context(), "part", 0, 3); string(data) != "abc" || err != nil {
+		t.Fatalf("got %q, %v", data, err)
+	}
+	breaks.Store(100)
+	if _, err := b.Get(t.Context(), "part", 0, 3); !disk.IsUnreadable(err) || !strings.Contains(err.Error(), "part") {
+		t.Fatalf("one that always breaks off gives %v", err)
 	}
 }
