@@ -12,6 +12,7 @@ import (
 	"tally/internal/base/alarm"
 	"tally/internal/base/wait"
 	"tally/internal/replica"
+	"tally/internal/storage/store"
 )
 
 // stuckAfter is how long a node's own work may stand still before the node no longer counts as alive.
@@ -44,7 +45,7 @@ func (l *liveness) stuck() string {
 		return fmt.Sprintf("a sync of the disk takes %v", sync.Round(time.Second))
 	}
 	for _, alarm := range status.GetAlarms() {
-		if stuckAlarms[alarm.GetCode()] && status.GetClockMs()-alarm.GetSinceMs() > stuckAfter.Milliseconds() {
+		if limit, listed := stuckAlarms[alarm.GetCode()]; listed && status.GetClockMs()-alarm.GetSinceMs() > limit.Milliseconds() {
 			return alarm.GetDetail()
 		}
 	}
@@ -54,15 +55,15 @@ func (l *liveness) stuck() string {
 // stuckAtStart is stuck for a node that has no status yet. A replay may take any time, as long as the state machine returns.
 func (n *node) stuckAtStart() string {
 	for _, a := range n.alarms.List() {
-		if stuckAlarms[a.Code] && time.Since(a.Since) > stuckAfter {
+		if limit, listed := stuckAlarms[a.Code]; listed && time.Since(a.Since) > limit {
 			return a.Detail
 		}
 	}
 	return ""
 }
 
-// stuckAlarms are raised while work of the node's own does not return.
-var stuckAlarms = map[string]bool{replica.AlarmStuck: true}
+// stuckAlarms are raised while work of the node's own does not return. Each may stand for so long.
+var stuckAlarms = map[string]time.Duration{replica.AlarmStuck: stuckAfter, store.AlarmStuck: stuckAfter - store.StuckAfter}
 
 // ErrStuck means that a node was told to stop while its state machine hung. It keeps its data folder until that returns, or the process ends.
 var ErrStuck = errors.New("the node cannot stop cleanly, since a call into its state machine does not return")

@@ -33,6 +33,10 @@ func TestLivenessFailsOnlyWhileTheNodesOwnWorkStandsStill(t *testing.T) {
 		expect("sync of the disk")
 		statuses <- &tallyv1.NodeStatus{ClockMs: 60_000, Alarms: []*tallyv1.Alarm{{Code: "machine_stuck", Detail: "Apply hangs"}}}
 		expect("Apply hangs")
+		statuses <- &tallyv1.NodeStatus{ClockMs: 21_000, Alarms: []*tallyv1.Alarm{{Code: "disk_stuck", Detail: "a sync hangs"}}}
+		expect("a sync hangs")
+		statuses <- &tallyv1.NodeStatus{ClockMs: 19_000, Alarms: []*tallyv1.Alarm{{Code: "disk_stuck", Detail: "a sync hangs"}}}
+		expect("")
 		statuses <- &tallyv1.NodeStatus{ClockMs: 60_000, NotReady: "no quorum", Alarms: []*tallyv1.Alarm{{Code: "no_quorum"}}}
 		expect("")
 	})

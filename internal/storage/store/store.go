@@ -29,6 +29,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tally/internal/base/alarm"
 	"tally/internal/storage/archive"
@@ -126,6 +127,8 @@ type Store struct {
 	upkept  atomic.Pointer[error] // how upkeep last ended
 	repairs repairs
 	lacking lacking
+
+	syncBegan atomic.Pointer[time.Time] // set during upkeep's sync, which also waits for a voter's own
 
 	archiving archiving
 

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -145,4 +146,25 @@ func TestALogThatLostItsEnd(t *testing.T) {
 	learner.Stop()
 	learner.Start()
 	learner.AwaitCleared("disk_lost_data")
+}
+
+func TestALearnerWhoseSyncHangs(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	learner := newHost(t, c, c.AddNode("branch", pki.Learner))
+	learner.start()
+	learner.awaitReady()
+	load, healed := c.StartLoad(), make(chan struct{})
+	heal := sync.OnceFunc(func() { close(healed) })
+	defer heal()
+	learner.disk.Set(func(op, name string) error {
+		if op == "sync" && filepath.Base(filepath.Dir(name)) == "log" {
+			<-healed
+		}
+		return nil
+	})
+	learner.AwaitOwnAlarm("disk_stuck")
+	heal()
+	learner.AwaitCleared("disk_stuck")
+	load.Finish()
 }

@@ -1,0 +1,13 @@
+# ledgerbook-1: a learner whose syncs hung passed every probe, with no alarm
+
+**Found by** a model tester of the core.
+
+**How it showed.** After 45 s in one `fsync`, `/livez` gave 200 and `tally status --wait` exited 0.
+
+**Cause.** Only a voter's syncs were timed.
+
+**Fix.** The store times its background sync, and raises `disk_stuck` after 10 s. `/livez` fails after 30 s.
+
+**Test.** `TestALearnerWhoseSyncHangs` in `internal/testing/alarms`, and `TestLivenessFailsOnlyWhileTheNodesOwnWorkStandsStill`.
+
+**Cost.** One new alarm.
