@@ -5,4 +5,4 @@
 - **Cause.** The known funds were dropped at every line that is no transfer or open.
 - **Fix.** Every command now adjusts the bounds on the funds by what it could take or add. Only a new credit limit on the account itself drops them. A negative amount, which is refused, no longer raises them.
 - **Test.** `TestAPayrollWithIDsTravelsTogetherThoughItHasLegs`, `TestDebitsKeepTheirResultsAmongCommandsThatTravelAlone`, `TestDebitsTravelTogetherAfterAHoldWhileTheFundsCoverThem`.
-- **Cost.** None.
+- **Cost.** 100,000 lines with legs in each 100 took 16.5 s, and 14.9 s with the command of 9bca2f6 (one run each).
