@@ -3,6 +3,7 @@ package client_test
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -124,7 +125,12 @@ func TestAStateFromANodeThatCannotWaitIsNoLie(t *testing.T) {
 func TestARetiredVoterKeepsNoClientFromTheSeatedOnes(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{})
-	stale := new(liar).serve(t, c, "stale")
+	stale := (&liar{refuse: func(method string) error {
+		if method == "Barrier" {
+			return connect.NewError(connect.CodeUnavailable, "it is cut off")
+		}
+		return nil
+	}}).serve(t, c, "stale")
 	testkit.Must(t, readerAt(t, c, "admin", stale.address).Refresh(c.Context()))
 	var seated []*testcluster.Node
 	for _, old := range c.Voters[:2] {
@@ -150,6 +156,15 @@ func TestARetiredVoterKeepsNoClientFromTheSeatedOnes(t *testing.T) {
 	defer user.Close()
 	_, err := user.Submit(c.Context(), note("after"))
 	testkit.Must(t, err)
+
+	// A file's run reads only from the voters, and has to find them by the same two nodes.
+	connection, file := filepath.Join(c.UserDir("admin"), "connection.json"), filepath.Join(t.TempDir(), "open.jsonl")
+	var saved map[string]any
+	testkit.Must(t, json.Unmarshal(logtest.Must(os.ReadFile(connection)), &saved))
+	saved["learners"], saved["voters"] = []string{stale.address}, []string{seated[0].Address}
+	testkit.Must(t, os.WriteFile(connection, logtest.Must(json.Marshal(saved)), 0o600))
+	testkit.Must(t, os.WriteFile(file, []byte(`{"open": {"account": 5}}`+"\n"), 0o600))
+	c.MustRun("bulk", file, "--timeout", "1m")
 }
 
 func TestAReaderOfTheVotersFollowsThemToTheirSuccessors(t *testing.T) {

@@ -33,10 +33,12 @@ func askFresh[T any](ctx context.Context, r *Reader, fresh Freshness, read fresh
 	case absent && (fresh.Barrier || word.final):
 		return confirmAbsence(ctx, r, fresh, value, word, read)
 	case absent && fresh != Freshness{} && r.checks(word.from):
-		ctx, cancel := context.WithTimeout(ctx, spareTime)
+		asking, cancel := context.WithTimeout(ctx, spareTime)
 		defer cancel()
-		if confirmed, err := askVoters(ctx, r, word.from, r.anySeat, behind(r, fresh, read)); settled(err) {
+		if confirmed, err := askVoters(asking, r, word.from, r.anySeat, behind(r, fresh, read)); settled(err) {
 			return confirmed, err
+		} else if ctx.Err() != nil { // The node may have kept its answer until the voters had no time.
+			return confirmed, word.unheard(err)
 		}
 	}
 	return value, err

@@ -24,9 +24,10 @@ type witness struct {
 	conflict atomic.Pointer[verify.Conflict]
 
 	mu        sync.Mutex
-	longest   verify.Certificate // seen
-	anchor    verify.Certificate // the longest that a cross-check has passed, or else the first
-	latest    verify.Certificate // seen, whatever its size
+	longest   verify.Certificate   // seen
+	anchor    verify.Certificate   // the longest that a cross-check has passed, or else the first
+	latest    verify.Certificate   // seen, whatever its size
+	closing   []verify.Certificate // the longest seen of each membership that has ended, until a cross-check has passed it
 	checking  bool
 	checkedAt time.Time
 	readers   []*Reader // that are open
@@ -73,29 +74,57 @@ func (t *Trust) see(c verify.Certificate) {
 	}
 }
 
+// seeHandover takes the certificate that ends the newest membership, before the history moves on: after that, one past
+// that end would no longer count as evidence. A false resume forks the log just there.
+func (t *Trust) seeHandover(end verify.Certificate) error {
+	w := &t.witness
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.longest.Cluster != end.Cluster || w.longest.Epoch != end.Epoch {
+		return nil
+	}
+	if evidence, found := verify.Contradiction(w.longest, end); found {
+		t.convict(evidence)
+	}
+	switch {
+	case t.Conflict() != nil:
+		return t.conflictError()
+	case w.longest.Size > end.Size: // Their times make no evidence of it, but nothing after this handover will ever be believed.
+		return fmt.Errorf("%w: epoch %d ends at %d entries, and has certified %d", ErrConflict, end.Epoch, end.Size, w.longest.Size)
+	case w.longest.Size > w.anchor.Size && w.longest.Size < end.Size:
+		w.closing = append(w.closing, w.longest)
+	}
+	return nil
+}
+
 func (t *Trust) crossCheck() {
 	w := &t.witness
 	w.mu.Lock()
-	anchor, latest, readers := w.anchor, w.latest, slices.Clone(w.readers)
+	anchor, latest, closing, readers := w.anchor, w.latest, w.closing, slices.Clone(w.readers)
 	w.mu.Unlock()
-	passed := slices.ContainsFunc(readers, func(r *Reader) bool { return r.extendsBoth(anchor, latest) })
+	passed := slices.ContainsFunc(readers, func(r *Reader) bool { return r.extendsAll(append([]verify.Certificate{anchor, latest}, closing...)) })
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if passed && latest.Size > anchor.Size {
 		w.anchor = latest
 	}
+	if passed {
+		w.closing = w.closing[len(closing):]
+	}
 	w.checking, w.checkedAt = false, time.Now()
 }
 
-// extendsBoth reports whether one node's log has been proved to start with that of each certificate.
-func (r *Reader) extendsBoth(a, b verify.Certificate) bool {
+// extendsAll reports whether one node's log has been proved to start with that of each certificate.
+func (r *Reader) extendsAll(certificates []verify.Certificate) bool {
 	ctx, cancel := context.WithTimeout(r.life, crossCheckTime)
 	defer cancel()
 	_, _, err := race(ctx, r, course{targets: r.candidates(), start: int(r.favourite.Load())}, func(ctx context.Context, n *node) (none struct{}, _ error) {
-		if err := r.extends(ctx, n, a); err != nil {
-			return none, err
+		for _, c := range certificates {
+			if err := r.extends(ctx, n, c); err != nil {
+				return none, err
+			}
 		}
-		return none, r.extends(ctx, n, b)
+		return none, nil
 	})
 	return err == nil
 }

@@ -9,13 +9,15 @@ import (
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/ledgerfields"
 	"tally/ledger"
+	"tally/verify"
 )
 
 // ErrForgotten means that the ledger has forgotten the submitter's references of that date, and cannot know whether it booked this one.
 var ErrForgotten = errors.New("reference may be forgotten")
 
 // FindReference returns the entry that booked a submitter's reference. An empty submitter is the caller, and the date may be zero.
-// That it was booked is confirmed by a state hash or a voter. [ErrNotFound] is a node's word, behind a barrier a voter's, and under any other freshness a voter's if one answers.
+// That it was booked is confirmed by a state hash or a voter. The entry may have the text under another date: that is a voter's word.
+// [ErrNotFound] is a node's word, behind a barrier a voter's, and under any other freshness a voter's if one answers.
 // Either is enough to send the command again, since the ledger still books it only once.
 func (r *Reader) FindReference(ctx context.Context, submitter string, reference ledger.Reference, fresh Freshness) (Found, error) {
 	if err := r.requireLedger(); err != nil {
@@ -24,37 +26,49 @@ func (r *Reader) FindReference(ctx context.Context, submitter string, reference 
 	if submitter == "" {
 		submitter = r.transport.Identity().Name
 	}
+	return askFresh(ctx, r, fresh, func(ctx context.Context, n *node, fresh Freshness) (Found, error) {
+		said, err := r.referenceAt(ctx, n, submitter, reference, fresh)
+		if err != nil || reference.Date.IsZero() || said.reference().Date.UnixMilli() == reference.Date.UnixMilli() || r.seated(n) {
+			return said, err
+		}
+		// Its proofs hold as well for a booking that the ledger has forgotten, and so do not show that this date has none.
+		said.Verified = r.wordOf(n, said.Verified)
+		return askAgain(ctx, r, n, "that the reference is booked under another date", said, func(ctx context.Context, voter *node) (Found, error) {
+			return r.referenceAt(ctx, voter, submitter, reference, Freshness{MinIndex: said.Verified.Index})
+		})
+	})
+}
+
+func (r *Reader) referenceAt(ctx context.Context, n *node, submitter string, reference ledger.Reference, fresh Freshness) (none Found, _ error) {
 	wanted := &tallyv1.Reference{Text: reference.Text}
 	if !reference.Date.IsZero() {
 		wanted.Date = ledgerfields.FormatDate(reference.Date)
 	}
-	return askFresh(ctx, r, fresh, func(ctx context.Context, n *node, fresh Freshness) (none Found, _ error) {
-		response, err := n.ledger.FindReference(ctx, &tallyv1.FindReferenceRequest{Freshness: fresh.message(), Submitter: submitter, Reference: wanted})
+	response, err := n.ledger.FindReference(ctx, &tallyv1.FindReferenceRequest{Freshness: fresh.message(), Submitter: submitter, Reference: wanted})
+	if err != nil {
+		return none, err
+	}
+	if response.GetEntry() == nil {
+		_, verified, err := r.certify(ctx, n, response, fresh)
 		if err != nil {
 			return none, err
 		}
-		if response.GetEntry() == nil {
-			_, verified, err := r.certify(ctx, n, response, fresh)
-			if err != nil {
-				return none, err
-			}
-			return Found{Verified: r.wordOf(n, verified)}, hearsay{error: absentReference(reference, response, verified), from: n}
-		}
-		found, err := r.checkEntry(ctx, n, response, response.GetEntry().GetIndex(), true, fresh)
-		if errors.Is(err, ErrNotFound) {
-			return none, unverified(errors.New("its entry lies past its certificate"))
-		} else if err != nil {
-			return none, err
-		}
-		state, err := r.checkState(ctx, n, response.GetState())
-		if err != nil {
-			return none, err
-		}
-		if err := errors.Join(found.proveResult(state, response.GetEntry()), found.booked(submitter, reference.Text)); err != nil {
-			return none, unverified(err)
-		}
-		return r.confirmResult(ctx, n, found)
-	})
+		return Found{Verified: r.wordOf(n, verified)}, hearsay{error: absentReference(reference, response, verified), from: n}
+	}
+	found, err := r.checkEntry(ctx, n, response, response.GetEntry().GetIndex(), true, fresh)
+	if errors.Is(err, ErrNotFound) {
+		return none, unverified(errors.New("its entry lies past its certificate"))
+	} else if err != nil {
+		return none, err
+	}
+	state, err := r.checkState(ctx, n, response.GetState())
+	if err != nil {
+		return none, err
+	}
+	if err := errors.Join(found.proveResult(state, response.GetEntry()), found.booked(submitter, reference.Text)); err != nil {
+		return none, unverified(err)
+	}
+	return r.confirmResult(ctx, n, found)
 }
 
 func absentReference(reference ledger.Reference, response *tallyv1.FindReferenceResponse, verified Verified) error {
@@ -65,10 +79,15 @@ func absentReference(reference ledger.Reference, response *tallyv1.FindReference
 		reference.Text, ledgerfields.FormatDate(time.UnixMilli(response.GetForgottenMs())))
 }
 
-func (r *Record) booked(submitter, text string) error {
+func (r *Record) reference() ledger.Reference {
 	command, _ := ledger.ParseCommand(r.Entry.Command)
+	_, reference := ledger.Unwrap(command)
+	return reference
+}
+
+func (r *Record) booked(submitter, text string) error {
 	result, err := ledger.ResultOf(r.Entry.Command, r.Result)
-	if _, reference := ledger.Unwrap(command); err != nil || result.Code != ledger.OK || reference.Text != text || r.Entry.Submitter != submitter {
+	if err != nil || result.Code != ledger.OK || r.Entry.Kind != verify.KindCommand || r.reference().Text != text || r.Entry.Submitter != submitter {
 		return fmt.Errorf("entry %d did not book the reference %q", r.Index, text)
 	}
 	return nil

@@ -185,7 +185,8 @@ func TestABarrierIsNotTakenOnANodesWord(t *testing.T) {
 // rolledBack is a node whose log a test can swap for another history.
 type rolledBack struct {
 	tallyv1connect.UnimplementedLogServiceHandler
-	log atomic.Pointer[logtest.Log]
+	log  atomic.Pointer[logtest.Log]
+	mute atomic.Bool // it gives no proofs
 }
 
 func (n *rolledBack) GetCertificate(context.Context, *tallyv1.GetCertificateRequest) (*tallyv1.GetCertificateResponse, error) {
@@ -194,13 +195,57 @@ func (n *rolledBack) GetCertificate(context.Context, *tallyv1.GetCertificateRequ
 
 func (n *rolledBack) ProveConsistency(_ context.Context, m *tallyv1.ProveConsistencyRequest) (*tallyv1.ProveConsistencyResponse, error) {
 	log := n.log.Load()
-	if m.GetOldSize() > log.Tree.Size() {
+	if m.GetOldSize() > log.Tree.Size() || n.mute.Load() {
 		return nil, connect.NewError(connect.CodeUnavailable, "not that long")
 	}
 	root := log.Tree.Frontier(m.GetOldSize()).Root()
 	return &tallyv1.ProveConsistencyResponse{
 		Certificate: string(log.Certificate().Note()), OldRoot: root[:], Proof: proofpb.List(log.Tree.Consistency(m.GetOldSize(), log.Tree.Size())),
 	}, nil
+}
+
+func (n *rolledBack) GetHandovers(context.Context, *tallyv1.GetHandoversRequest) (*tallyv1.GetHandoversResponse, error) {
+	response := new(tallyv1.GetHandoversResponse)
+	for _, h := range n.log.Load().Handovers {
+		response.Handovers = append(response.Handovers, h.Append(nil))
+	}
+	return response, nil
+}
+
+func TestTheLastCertificateBeforeAHandoverIsCrossChecked(t *testing.T) {
+	t.Parallel()
+	common := logtest.New(t.Name())
+	common.Fill(3)
+	first, resumed := common.Fork(), common.Fork()
+	first.Fill(2)
+	resumed.Append(logtest.Entry(100))
+	resumed.Fill(5)
+	resumed.Readmit(0)
+	resumed.Fill(1)
+
+	network, node := pkitest.New(t, first.Genesis.ID().String()), new(rolledBack)
+	trust := logtest.Must(client.NewTrust(first.Genesis))
+	reader := logtest.Must(client.NewReader(client.Config{
+		Trust: trust, Credentials: network.Credentials("ann", pki.Client), Nodes: []string{serveMock(t, network.Transport("learner", pki.Learner), node)},
+	}))
+	defer reader.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Patience)
+	defer cancel()
+	node.mute.Store(true) // The voters went down before the last certificate was checked.
+	for _, log := range []*logtest.Log{common, first, resumed} {
+		node.log.Store(log)
+		logtest.Must(reader.Certificate(ctx, client.Freshness{}))
+	}
+	node.mute.Store(false)
+	for trust.Conflict() == nil && wait.Sleep(ctx, 10*time.Millisecond) {
+		resumed = resumed.Fork()
+		resumed.Fill(1)
+		node.log.Store(resumed)
+		_, _ = reader.Certificate(ctx, client.Freshness{})
+	}
+	if trust.Conflict() == nil {
+		t.Fatal("it found no conflict")
+	}
 }
 
 func TestAReaderKeepsEvidenceOfTwoHistories(t *testing.T) {

@@ -28,7 +28,7 @@ type Posting struct {
 func (r *Reader) Movements(ctx context.Context, accounts []uint64, from uint64) iter.Seq2[Posting, error] {
 	accounts = slices.Compact(slices.Sorted(slices.Values(accounts)))
 	return func(yield func(Posting, error) bool) {
-		progress := newHeadway()
+		progress, given := newHeadway(), links{}
 		for next := from; ; {
 			moved, until, err := r.movedSince(ctx, accounts, next, progress)
 			if err == nil {
@@ -39,6 +39,9 @@ func (r *Reader) Movements(ctx context.Context, accounts []uint64, from uint64) 
 				return
 			}
 			for posting, err := range r.postings(ctx, moved, next, until) {
+				if err == nil {
+					posting, err = given.extend(posting)
+				}
 				if !yield(posting, err) || err != nil {
 					return
 				}
@@ -50,6 +53,25 @@ func (r *Reader) Movements(ctx context.Context, accounts []uint64, from uint64) 
 			}
 		}
 	}
+}
+
+// links holds the last movement that a stream has given of each account.
+type links map[uint64]link
+
+type link struct {
+	index   uint64
+	balance int64
+}
+
+// extend refuses a posting that does not follow those. Each is proved, so it is then of another history.
+func (l links) extend(p Posting) (Posting, error) {
+	for account, m := range p.Movements {
+		if last, known := l[account]; known && (m.Step.Opened || m.Step.Previous != last.index || m.Balance-m.Step.Change != last.balance) {
+			return Posting{}, fmt.Errorf("%w: entry %d of account %d does not follow entry %d, which this stream has given", ErrConflict, m.Index, account, last.index)
+		}
+		l[account] = link{m.Index, m.Balance}
+	}
+	return p, nil
 }
 
 // movedSince lists the accounts that have proved movements at or after from. All the accounts are proved up to until.

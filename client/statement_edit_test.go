@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -218,5 +220,63 @@ func TestALearnersFalseMarksStopNoStatement(t *testing.T) {
 	query := client.StatementQuery{Account: 10, Since: client.Point{Index: paid[0]}, Until: &client.Point{Index: paid[2]}}
 	if s, _, err := b.statement(r, query, barrier); err != nil || s.Movements != 2 || s.Closing != 98 {
 		t.Errorf("got %+v, %v", s, err)
+	}
+}
+
+func TestALearnersFalsePagesAndWalksStopNoStatement(t *testing.T) {
+	b := startBank(t)
+	first := b.book(b.alice, ledger.Transfer{From: 10, To: 20, Amount: 1}, "")
+	last := b.book(b.alice, ledger.Transfer{From: 10, To: 20, Amount: 1}, "")
+	logtest.Must(b.Client("admin", b.Voters[0]).ProvedBalance(b.Context(), 10, barrier))
+	walk := func(change func(*tallyv1.SeekHistoryResponse)) func(proto.Message) {
+		return func(m proto.Message) {
+			if found, is := m.(*tallyv1.SeekHistoryResponse); is {
+				change(found)
+			}
+		}
+	}
+	for name, lie := range map[string]func(proto.Message){
+		"no-lines": func(m proto.Message) {
+			if page, is := m.(*tallyv1.GetHistoryResponse); is {
+				page.Movements = nil
+				page.Entries = page.GetEntries()[:1] // The others' paths are shared through the movements.
+			}
+		},
+		"far-index": walk(func(found *tallyv1.SeekHistoryResponse) {
+			found.Done, found.Reached, found.Index = false, last-1, 1<<40
+		}),
+	} {
+		r := readerAt(t, b.Cluster, "alice", (&liar{edit: lie}).serve(t, b.Cluster, name).address, b.Voters[1].Address)
+		if s, _, err := b.statement(r, client.StatementQuery{Account: 10, Until: &client.Point{Index: first}}, barrier); err != nil || s.Closing != 100 {
+			t.Errorf("%s: %+v, %v", name, s, err)
+		}
+	}
+}
+
+func TestALearnerCannotDragOutAWalk(t *testing.T) {
+	b := startBank(t)
+	const payments, patience = 300, 3 * time.Second
+	var paid []uint64
+	for range payments {
+		paid = append(paid, b.book(b.admin, ledger.Transfer{From: 1, To: 10, Amount: 1}, ""))
+	}
+	logtest.Must(b.Client("admin", b.Voters[0]).ProvedBalance(b.Context(), 10, barrier))
+	var steps atomic.Int32
+	l := &liar{edit: func(m proto.Message) {
+		if found, is := m.(*tallyv1.SeekHistoryResponse); is {
+			time.Sleep(10 * patience / payments)
+			if left := payments - 1 - int(steps.Add(1)); left > 0 {
+				found.Done, found.Reached, found.Index = false, paid[left], paid[0]
+			}
+		}
+	}}
+	r := readerAt(t, b.Cluster, "alice", l.serve(t, b.Cluster, "liar").address)
+	b.Await(func() error { // On a busy machine a page may take longer than this patience.
+		steps.Store(0)
+		_, err := r.Statement(b.Context(), client.StatementQuery{Account: 10, Until: &client.Point{Index: paid[0]}, Patience: patience}, client.Freshness{}, nil)
+		return err
+	})
+	if steps.Load() >= payments-1 {
+		t.Error("it followed the learner back through every payment, one at a time")
 	}
 }

@@ -1,11 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"iter"
 	"slices"
+	"time"
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/base/pipeline"
@@ -123,7 +125,7 @@ func (s statementReader) stretch(ctx context.Context, start, downTo uint64, join
 
 func (s statementReader) seek(ctx context.Context, start, index uint64, stride uint32) (*tallyv1.SeekHistoryResponse, error) {
 	var marks []uint64
-	for {
+	for began := time.Now(); ; {
 		request := &tallyv1.SeekHistoryRequest{Freshness: Freshness{MinIndex: start + 1}.message(), Account: &s.account, Start: start, Index: index, Stride: stride}
 		found, err := patiently(ctx, s.Reader, s.patience, func(ctx context.Context) (*tallyv1.SeekHistoryResponse, error) {
 			read := func(ctx context.Context, n *node) (*tallyv1.SeekHistoryResponse, error) {
@@ -136,6 +138,14 @@ func (s statementReader) seek(ctx context.Context, start, index uint64, stride u
 			}
 			if s.guided {
 				return askVoters(ctx, s.Reader, nil, s.anySeat, read)
+			}
+			if time.Since(began) > cmp.Or(s.patience, tailPatience) { // A learner could go back one index at a time.
+				asking, cancel := context.WithTimeout(ctx, confirmPatience)
+				defer cancel()
+				if found, err := askVoters(asking, s.Reader, nil, s.anySeat, read); settled(err) {
+					return found, err
+				}
+				began = time.Now()
 			}
 			return ask(ctx, s.Reader, read)
 		})
@@ -161,6 +171,9 @@ func checkSeek(request *tallyv1.SeekHistoryRequest, found *tallyv1.SeekHistoryRe
 	}
 	if reached := found.GetReached(); reached > at || reached < request.GetIndex() || !found.GetDone() && reached == request.GetStart() {
 		return errors.New("its walk does not lead back to the index")
+	}
+	if !found.GetDone() && (found.GetIndex() < request.GetIndex() || found.GetIndex() > found.GetReached()) {
+		return errors.New("its walk would go on to an index outside what is left of it")
 	}
 	return nil
 }

@@ -88,8 +88,6 @@ func (s *statementSum) add(m *Movement) error {
 		return errors.New("it does not follow the one before")
 	case !s.started && !m.Step.Opened && m.Index >= s.Since:
 		return errors.New("the movements before it are missing")
-	case !m.Lined && m.Stamp != nil && m.Stamp.Lines > 0:
-		return errors.New("its line is missing")
 	}
 	s.known = s.known || m.Step.Opened
 	if before := m.Balance - m.Step.Change; m.Lined {

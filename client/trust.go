@@ -67,11 +67,15 @@ func (t *Trust) History() *verify.History { return t.history.Load() }
 func (t *Trust) epoch() verify.Epoch { return t.History().Membership().Epoch }
 
 // Advance follows membership changes. It passes over those that it knows.
+// One that drops entries which this process has seen certified is [ErrConflict].
 func (t *Trust) Advance(handovers ...verify.Handover) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	next, err := t.History().Advance(handovers...)
 	if err != nil || next.Membership().Epoch == t.epoch() {
+		return err
+	}
+	if err := t.seeHandover(next.Handovers()[len(t.History().Handovers())].Certificate); err != nil {
 		return err
 	}
 	t.history.Store(next)

@@ -15,11 +15,15 @@ import (
 
 // askVoters runs a read against the holders of the seats, from the one at start. via, if set, is a node that may know of newer seats.
 func askVoters[T any](ctx context.Context, r *Reader, via *node, start int, read reading[T]) (T, error) {
-	if via != nil {
-		asking, cancel := context.WithTimeout(ctx, pingInterval)
-		_ = r.learnHandovers(asking, via.log) // The seats that this process knows of may all have changed hands.
-		cancel()
-	}
+	asking, learned := context.WithTimeout(ctx, pingInterval)
+	defer learned()
+	go func() {
+		defer learned()
+		if via != nil {
+			_ = r.learnHandovers(asking, via.log) // The seats that this process knows of may all have changed hands.
+		}
+	}()
+	wait.Sleep(asking, readHedgeDelay) // It is the node in doubt, so it may not use up the caller's time.
 	for {
 		epoch := r.trust.epoch()
 		value, _, err := race(ctx, r, course{targets: r.voters(), start: start}, func(ctx context.Context, n *node) (none T, _ error) {
@@ -29,7 +33,10 @@ func askVoters[T any](ctx context.Context, r *Reader, via *node, start int, read
 			}
 			return value, err
 		})
-		if settled(err) || r.trust.epoch() == epoch {
+		if settled(err) {
+			return value, err
+		}
+		if <-asking.Done(); r.trust.epoch() == epoch {
 			return value, err
 		}
 	}
@@ -76,6 +83,11 @@ func (h hearsay) vouched() error {
 	return h.error
 }
 
+// unheard is the error of a read that may not rest on this word, given why no voter has answered.
+func (h hearsay) unheard(why error) error {
+	return fmt.Errorf("%w: %s does not find it, which no voter has confirmed: %s", ErrUnavailable, h.from.address, why.Error())
+}
+
 // confirmPatience is how long a read that has a node's word waits for a voter's.
 const confirmPatience = 6 * time.Second
 
@@ -95,8 +107,8 @@ func confirmAbsence[T any](ctx context.Context, r *Reader, fresh Freshness, valu
 	switch {
 	case settled(err):
 		return confirmed, err
-	case fresh.Barrier && !r.takesWord(ctx, word.from, "that it is not found"):
-		return none, fmt.Errorf("%w: %s does not find it, which no voter has confirmed: %s", ErrUnavailable, word.from.address, err.Error())
+	case ctx.Err() != nil, fresh.Barrier && !r.takesWord(ctx, word.from, "that it is not found"):
+		return none, word.unheard(err)
 	}
 	return value, fmt.Errorf("%w, which no voter has confirmed", word)
 }

@@ -3,6 +3,7 @@ package replica_test
 import (
 	"errors"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"tally/internal/testing/kit/logtest"
 	"tally/ledger"
 	"tally/machine"
+	"tally/verify"
 )
 
 // dial is a machine of one byte. Each command sets it to what read gives, and has no result. Any query gets that very byte.
@@ -65,6 +67,11 @@ func (s dialSnapshot) Digests() []machine.Digest {
 func (s dialSnapshot) ReadAt(b []byte, offset int64) (int, error) {
 	s.hook("ReadAt")
 	return s.Snapshot.ReadAt(b, offset)
+}
+
+func (s dialSnapshot) Release() {
+	s.hook("Release")
+	s.Snapshot.Release()
 }
 
 // knob is what a dial reads, which no deterministic machine would.
@@ -161,6 +168,70 @@ func TestAnyCallThatHangsRaisesTheAlarm(t *testing.T) {
 			n.reading()
 		})
 	}
+}
+
+func TestASnapshotThatHangsRaisesTheAlarm(t *testing.T) {
+	for _, method := range []string{"Release", "ReadAt"} {
+		t.Run(method, func(t *testing.T) {
+			w := newWorld(t)
+			var k knob
+			var entered atomic.Bool
+			gate := make(chan struct{})
+			defer close(gate)
+			hangs := dial{read: k.read, hook: func(m string) {
+				if m == method {
+					entered.Store(true)
+					<-gate
+				}
+			}}
+			voters := w.voters(dial{read: k.read}.of)
+			w.agree(voters...)
+			n := voters[0]
+			n.restart(func() {
+				hangs.of(n)
+				snapshotOften(n)
+				n.cfg.Patience = 100 * time.Millisecond
+			})
+			w.until("it hangs", func() bool {
+				if !entered.Load() {
+					w.transfer()
+				}
+				return entered.Load()
+			})
+			w.until("it says so", func() bool { return n.alarmed("machine_stuck") })
+		})
+	}
+}
+
+func TestQueriesDoNotWaitForSlowDigests(t *testing.T) {
+	w := newWorld(t)
+	var k knob
+	var hangs atomic.Bool
+	gate := make(chan struct{})
+	defer close(gate)
+	voters := w.voters(func(n *node) { n.cfg.Patience = time.Hour }, dial{read: k.read, hook: func(m string) {
+		if m == "Digests" && hangs.Load() {
+			<-gate
+		} else if m == "Digests" {
+			time.Sleep(600 * time.Millisecond)
+		}
+	}}.of)
+	w.agree(voters...)
+	n := voters[0]
+	n.reading()
+	hangs.Store(true)
+	first := len(w.log.Entries)
+	w.transfer()
+	w.until("a checkpoint is logged", func() bool {
+		return slices.ContainsFunc(w.log.Entries[first:], func(e verify.Entry) bool { return e.Kind == verify.KindCheckpoint })
+	})
+	answered := make(chan error, 1)
+	go func() {
+		_, _, err := n.Query(machine.Caller{}, nil)
+		answered <- err
+	}()
+	w.until("it answers", func() bool { return len(answered) > 0 })
+	testkit.Must(t, <-answered)
 }
 
 func TestAPanicInPrefetchOrInReadingASnapshotEndsNoNode(t *testing.T) {

@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -33,7 +33,7 @@ var errFarBehind = errors.New("it is quicker to restore the newest checkpoint")
 
 // mirror is a voter's second copy of the state machine. Commands wait for every query of the machine that applies them,
 // so a voter asks this one instead. The first query makes it from that machine's newest checkpoint, and each brings it
-// up to date from the stored log, or makes it again if that is quicker. It is held to that machine's results, and to its hash at every checkpoint.
+// up to date from the stored log, or makes it again if that is quicker. It is held to that machine's results, and to its hashes.
 type mirror struct {
 	r        *Replica
 	restored bool // the other machine started from a snapshot, which no replay from index 0 may give
@@ -42,10 +42,12 @@ type mirror struct {
 	turns       *semaphore.Weighted
 	applier     *state.Applier // nil until it is needed, and after a failure
 	view        *View
-	digests     map[uint64][]machine.Digest // the copy's, at the checkpoints that it has still to be compared at
+	digests     *copyDigests
 	restoreTook time.Duration
 	failure     error
 	failedAt    time.Time
+
+	frozen atomic.Uint64 // the newest checkpoint that the other machine has begun to hash
 
 	mu      sync.Mutex
 	source  source
@@ -58,13 +60,14 @@ const allTurns = math.MaxInt32
 type source struct {
 	*state.Checkpoint // nil if none has been hashed yet
 	digests           []machine.Digest
+	quick             bool // they took under quickDigests
 }
 
 func newMirror(r *Replica) *mirror { return &mirror{r: r, turns: semaphore.NewWeighted(allTurns)} }
 
 // follow keeps a hashed checkpoint in place of the last.
-func (m *mirror) follow(c *state.Checkpoint, parts []verify.Hash) {
-	next := source{Checkpoint: c}
+func (m *mirror) follow(c *state.Checkpoint, parts []verify.Hash, took time.Duration) {
+	next := source{Checkpoint: c, quick: took < quickDigests}
 	for _, part := range parts {
 		next.digests = append(next.digests, part)
 	}
@@ -149,7 +152,7 @@ func (m *mirror) enter(size uint64) error {
 var errDiffers = errors.New("so the state machine is not deterministic, or its Restore does not undo its Snapshot")
 
 func (m *mirror) compare(from source) error {
-	if own, taken := m.digests[from.size()]; taken && from.Checkpoint != nil && !slices.Equal(own, from.digests) {
+	if own, taken := m.digests.at(from.size()); taken && from.Checkpoint != nil && !slices.Equal(own, from.digests) {
 		return fmt.Errorf("it has another state at index %d, %w", from.Size, errDiffers)
 	}
 	return nil
@@ -196,7 +199,8 @@ func (m *mirror) report(err error) error {
 // restore makes the copy from a checkpoint, or in its first state if the log has had none.
 func (m *mirror) restore(from source) (err error) {
 	defer state.Rescue(from.size(), &err)
-	m.applier, m.digests = state.NewApplier(m.r.cfg.Machine(m.r.cfg.Genesis.Issuer)), map[uint64][]machine.Digest{}
+	m.applier, m.digests = state.NewApplier(m.r.cfg.Machine(m.r.cfg.Genesis.Issuer)), newCopyDigests(from)
+	m.applier.Watch = m.r.watchSnapshot(queryCall)
 	if from.Checkpoint == nil {
 		return nil
 	}
@@ -212,7 +216,7 @@ func (m *mirror) restore(from source) (err error) {
 
 // advance applies the stored log from an index on. The other machine may come to hash any checkpoint from its newest on.
 func (m *mirror) advance(first uint64, view *View, from source) error {
-	maps.DeleteFunc(m.digests, func(size uint64, _ []machine.Digest) bool { return size < from.size() })
+	m.digests.dropBefore(from.size())
 	var until time.Time
 	if first < from.size() {
 		until = time.Now().Add(max(leastReplay, m.restoreTook, time.Duration(from.Snapshot.Size())*(time.Second/restoreRate)))
@@ -227,7 +231,7 @@ func (m *mirror) advance(first uint64, view *View, from source) error {
 		if err := m.apply(index, record); err != nil || record.Entry.Kind != verify.KindCheckpoint || index < from.size() {
 			return err
 		}
-		return m.digest(index)
+		return m.digest(index, from)
 	})
 	if err != nil {
 		return err
@@ -243,17 +247,4 @@ func (m *mirror) apply(index uint64, record store.Record) error {
 		return fmt.Errorf("it gives another result for entry %d, %w", index, errDiffers)
 	}
 	return err
-}
-
-func (m *mirror) digest(index uint64) (err error) {
-	defer state.Rescue(index, &err)
-	frozen := m.r.watch.call(queryCall, "Snapshot, in the copy for queries", 1)
-	c, err := m.applier.Freeze(index)
-	if frozen(); err != nil {
-		return err
-	}
-	defer c.Release()
-	defer m.r.watch.call(queryCall, "Digests, in the copy for queries", slackFor(c.Snapshot.Size()))()
-	m.digests[index] = c.Snapshot.Digests()
-	return nil
 }

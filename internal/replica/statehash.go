@@ -29,7 +29,7 @@ func (s *instance) hash(f *frozen) {
 	}
 	s.r.times.hash.add(started)
 	if s.mirror != nil {
-		s.mirror.follow(f.checkpoint, manifest.Parts)
+		s.mirror.follow(f.checkpoint, manifest.Parts, time.Since(started))
 	}
 	s.r.offerExport(manifest, f.checkpoint)
 	if len(manifest.Tables) > 0 {

@@ -78,6 +78,11 @@ func (w *watch) call(kind callKind, what string, slack int64) (returned func()) 
 	}
 }
 
+// watchSnapshot is a state.Applier's Watch.
+func (r *Replica) watchSnapshot(kind callKind) func(method string, bytes int64) func() {
+	return func(method string, bytes int64) func() { return r.watch.call(kind, method, slackFor(bytes)) }
+}
+
 // overdue names a call of each kind that has taken too long.
 func (w *watch) overdue() map[callKind]string {
 	w.mu.Lock()

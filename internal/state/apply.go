@@ -30,6 +30,8 @@ func (f *Failure) Unwrap() error { return f.Cause }
 type Applier struct {
 	// Overlong, if set, is told of each result that was over machine.MaxResult.
 	Overlong func(index uint64, length int)
+	// Watch is told of each call of ReadAt or Release on a machine's own snapshot of so many bytes, and of its return.
+	Watch func(method string, bytes int64) (returned func())
 
 	machine   machine.Machine
 	versioned machine.Versioned
@@ -46,7 +48,7 @@ type Applier struct {
 
 // NewApplier takes a machine in its first state.
 func NewApplier(m machine.Machine) *Applier {
-	a := &Applier{machine: m}
+	a := &Applier{machine: m, Watch: func(string, int64) func() { return func() {} }}
 	a.versioned, _ = m.(machine.Versioned)
 	if a.versioned != nil {
 		a.timed, _ = m.(machine.Timed)

@@ -32,28 +32,31 @@ func (a *Applier) Freeze(index uint64) (_ *Checkpoint, err error) {
 	defer Rescue(index, &err)
 	c := &Checkpoint{Size: index, Time: a.time, Facts: a.facts, Snapshot: a.machine.Snapshot()}
 	if _, own := c.Snapshot.(*machine.TableSnapshot); !own {
-		c.Snapshot = guarded{c.Snapshot, index, c.Snapshot.Size()}
+		c.Snapshot = guarded{c.Snapshot, index, c.Snapshot.Size(), a.Watch}
 	}
 	c.holders.Store(1)
 	return c, nil
 }
 
-// guarded is a machine's snapshot whose methods do not panic on whatever goroutine reads it. Digests is left to its one caller.
+// guarded is a machine's snapshot whose methods are watched, and do not panic on whatever goroutine reads it. Digests is left to its one caller.
 type guarded struct {
 	machine.Snapshot
 	index uint64
 	size  int64
+	watch func(method string, bytes int64) (returned func())
 }
 
 func (g guarded) Size() int64 { return g.size }
 
 func (g guarded) ReadAt(b []byte, offset int64) (_ int, err error) {
 	defer Rescue(g.index, &err)
+	defer g.watch("ReadAt", g.size)()
 	return g.Snapshot.ReadAt(b, offset)
 }
 
 func (g guarded) Release() {
 	defer Rescue(g.index, new(error)) // Nothing depends on it.
+	defer g.watch("Release", g.size)()
 	g.Snapshot.Release()
 }
 
