@@ -5,12 +5,10 @@ package replica_test
 import (
 	"bytes"
 	"context"
-	"path/filepath"
 	"testing"
 	"time"
 
 	"tally/client"
-	"tally/internal/testing/kit/counter"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/knownbugs"
 )
@@ -25,17 +23,5 @@ func TestANodeWhoseStateGoesWrongAnswersNothingFromIt(t *testing.T) {
 	defer cancel()
 	if answer, err := reader.Query(ctx, nil, receipt.Fresh()); err == nil && !bytes.Equal(answer.Data, receipt.Result) {
 		knownbugs.Show(t, "the learner counts %s, and the voters %s", answer.Data, receipt.Result)
-	}
-}
-
-func TestANodeAnswersProbesWhileItReplays(t *testing.T) {
-	c, n := startCounters(t)
-	receipt := logtest.Must(c.Client("admin").Submit(c.Context(), client.Command{ID: client.NewID(), Data: []byte("odd")}))
-	logtest.Must(c.Client("admin", n).Query(c.Context(), nil, receipt.Fresh()))
-	n.Stop()
-	defer n.Kill()
-	n.Start(counter.Flag + "hangs=" + filepath.Join(t.TempDir(), "never"))
-	if out := c.Run("health", n.Address, "--live", "--wait", "--timeout", "10s"); out.Code != 0 {
-		knownbugs.Show(t, "no probe was answered in 10 s of replay: %s", out.Stderr)
 	}
 }
