@@ -10,9 +10,12 @@ import (
 	"time"
 
 	"tally/internal/node/archivist"
+	"tally/internal/replica/snapshot"
+	"tally/internal/state"
 	"tally/internal/storage/archive"
 	"tally/internal/storage/archive/bucket"
 	"tally/internal/storage/disk"
+	"tally/internal/storage/store"
 	"tally/verify"
 )
 
@@ -28,9 +31,34 @@ type ArchiveSighting struct {
 // sealPatience is how long the archive has to give its newest seal.
 const sealPatience = time.Minute
 
+// archivePlace also asks the log, since a node that has not run since a restore has noted nothing.
 func (n *stopped) archivePlace() (string, error) {
 	noted, err := archivist.Noted(disk.OS{}, n.Data)
-	return cmp.Or(n.Archive, noted), err
+	if place := cmp.Or(n.Archive, noted, n.logged); place != "" {
+		return place, err
+	}
+	folder := snapshot.ReadFolder(disk.OS{}, n.Data)
+	sizes, listErr := folder.List()
+	for _, size := range sizes {
+		if file, err := folder.Open(size); err == nil {
+			_ = file.Close() // It was only read.
+			return state.NewFacts(file.Manifest.Facts).ArchivePlace(), nil
+		}
+	}
+	return "", errors.Join(err, listErr)
+}
+
+// noteArchive remembers the place that a record gives the archive, if it does.
+func (n *stopped) noteArchive(r store.Record) {
+	if r.Entry.Kind != verify.KindFacts || state.Verdict(verify.ResultOf(r.Result)) != nil {
+		return
+	}
+	amendment, _ := verify.ParseAmendment(r.Entry.Command) // It was not refused.
+	for _, c := range amendment.Changes {
+		if c.Type == verify.FactArchive && c.Key == state.ArchivePlaceKey {
+			n.logged = string(c.Value)
+		}
+	}
 }
 
 func (n *stopped) sightArchive(ctx context.Context) *ArchiveSighting {
@@ -91,33 +119,36 @@ func isSealedBy(ctx context.Context, g verify.Genesis, r Request) bool {
 // The survivors' sightings stand in for an archive that only the nodes can reach.
 func (e *estate) consultArchive(ctx context.Context, r Request) (*sealed, error) {
 	places := r.archivePlaces()
-	var sighted bool
+	unsighted := slices.Clone(places)
 	var most uint64
 	var failures error
 	for _, s := range r.Survivors {
 		if a := s.Archive; a != nil {
-			sighted, most = sighted || a.Unread == "", max(most, a.Sealed)
+			most = max(most, a.Sealed)
+			if a.Unread == "" && r.Archive == "" {
+				unsighted = slices.DeleteFunc(unsighted, func(place string) bool { return place == a.Place })
+			}
 		}
 	}
 	if r.WithoutArchive {
 		e.owe(most, fmt.Errorf("a survivor saw %d entries in the archive", most))
 		return nil, nil //nolint:nilnil // The operator has given it up.
 	}
-	if r.Archive != "" {
-		sighted = false
-	} else if sighted && most <= e.frontier.Size() {
+	if len(unsighted) == 0 && most <= e.frontier.Size() {
 		return nil, nil //nolint:nilnil // It has nothing to add.
 	}
 	var best *sealed
+	var unread bool // by the survivors too
 	for _, place := range places {
 		s, err := openSealed(ctx, place, e.trust.History().Genesis(), nil)
 		if err != nil {
 			failures = errors.Join(failures, fmt.Errorf("%s: %w", place, err))
+			unread = unread || slices.Contains(unsighted, place)
 		} else if best == nil || s.Anchor.Size() > best.Anchor.Size() {
 			best = &s
 		}
 	}
-	if best == nil && len(places) > 0 && !sighted {
+	if unread {
 		return nil, fmt.Errorf("%w: the archive may hold more than the survivors, and cannot be read: %w\n"+
 			"Bring it back, say where it is with --archive, or add --without-archive", ErrWouldDrop, failures)
 	}

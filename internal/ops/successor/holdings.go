@@ -12,21 +12,16 @@ import (
 	"tally/internal/storage/store"
 )
 
-var errThin = errors.New("an entry lacks its attachment")
-
 // describeHoldings says whether new voters could start from this node. It goes by the bytes, since
 // the flags that the node was run with are not known here.
 func (n *stopped) describeHoldings(ctx context.Context, s *Survivor) {
 	s.First = n.store.First()
 	err := n.store.Records(s.First, n.store.Size(), func(_ uint64, r store.Record) error {
-		if r.Entry.Withheld != nil {
-			return errThin
-		}
+		s.Thin = s.Thin || r.Entry.Withheld != nil
+		n.noteArchive(r)
 		return ctx.Err()
 	})
-	if errors.Is(err, errThin) {
-		s.Thin = true
-	} else if err != nil {
+	if err != nil {
 		s.Unreadable = err.Error()
 	}
 	if s.First == 0 || s.Thin {
@@ -60,7 +55,8 @@ func (n *stopped) checkPruned(ctx context.Context) error {
 		err = a.Check(ctx, index, size)
 	}
 	if err != nil {
-		return fmt.Errorf("the archive %s must hold the entries before its snapshot at index %d: %w", place, size, err)
+		return fmt.Errorf("the archive %s must hold the entries before its snapshot at index %d: %w. "+
+			"If that archive is lost for good, label a new one, give up what no node holds, run this node until it has saved the rest, and fence it again", place, size, err)
 	}
 	return nil
 }

@@ -328,3 +328,29 @@ func TestFenceSaysThatALogHasLostItsEnd(t *testing.T) {
 		t.Errorf("the file of %d entries says nothing of the damage", s.Size())
 	}
 }
+
+func TestARestoredBackupNamesTheArchiveThatItsLogHas(t *testing.T) {
+	t.Parallel()
+	d, place := archivingDrill(t)
+	learner := d.Learners[0]
+	note := filepath.Join(learner.DataDir, "archive")
+	d.sealAPack(place)
+	d.awaitSize(learner, d.submit(pay(1)).Index+1)
+	learner.Stop()
+	testkit.Must(t, os.RemoveAll(note)) // No backup has it.
+	d.fence(learner)
+	if s := logtest.Must(successor.ReadSurvivor(d.files[0])); s.Archive == nil || s.Archive.Place != place {
+		t.Fatalf("its file has the archive %+v", s.Archive)
+	}
+}
+
+func TestALookAtOneArchiveSaysNothingOfAnother(t *testing.T) {
+	t.Parallel()
+	d, _ := archivingDrill(t)
+	d.fenceAnew(d.Voters[0])
+	learner, file := d.Learners[0], filepath.Join(t.TempDir(), "learner.json")
+	learner.Stop()
+	d.MustRun("successor", "fence", file, "--config", learner.Dir, "--archive", filepath.Join(t.TempDir(), "unmounted"))
+	d.files = append(d.files, file)
+	d.MustFail(4, d.found(d.planVoters("d", "e")...), "may hold more", "unmounted")
+}

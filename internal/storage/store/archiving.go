@@ -144,10 +144,10 @@ func (s *Store) identify(use ArchiveUse) (identified bool, err error) {
 	}
 	if use.KnownNow != nil {
 		known, behind := use.KnownNow(s.ctx)
-		if behind != nil {
+		if behind != nil && !s.Full() { // A full disk stops the log until the place is labelled, so the operator must do that.
 			return false, nil //nolint:nilerr // That is no fault of the archive, and has its own alarms.
 		}
-		if known {
+		if known || behind != nil {
 			return false, err
 		}
 	}

@@ -71,6 +71,19 @@ func TestAPlaceIsLabelledOnlyOnceTheCurrentFactsDoNotNameIt(t *testing.T) {
 	}
 }
 
+func TestAFullNodeThatCannotLabelAPlaceSaysSo(t *testing.T) {
+	h, fsys := forgetfulHistory(100), disk.NewMem()
+	o := h.retaining(fsys, newBucket(t))
+	s := open(t, o)
+	s.UseArchive(ArchiveUse{Archive: o.Archive, Keep: true, KnownNow: func(context.Context) (bool, error) { return false, context.DeadlineExceeded }})
+	fsys.SetCapacity(1 << 20)
+	h.fill(t, s)
+	testkit.WantError(t, s.Sync(), ErrFull)
+	if s.reportArchive(retainAll(s), 2*labelGrace); !hasAlarm(o, alarmArchiveUnknown) {
+		t.Fatalf("it raises %v", o.Alarms.List())
+	}
+}
+
 func TestAnArchiveWithNoLabelIsKnownByWhatItHolds(t *testing.T) {
 	h, fsys, objects, empty := forgetfulHistory(100), disk.NewMem(), newBucket(t), newBucket(t)
 	s := open(t, h.retaining(fsys, objects))
