@@ -6,7 +6,7 @@
 
 **Cause.** Only a voter's syncs were timed.
 
-**Fix.** The store times its background sync, and raises `disk_stuck` after 10 s. `/livez` fails after 30 s.
+**Fix.** The store times its background sync, and raises `disk_stuck` after 10 s. `tally status --wait` then waits, and `/livez` fails after 30 s.
 
 **Test.** `TestALearnerWhoseSyncHangs` in `internal/testing/alarms`, and `TestLivenessFailsOnlyWhileTheNodesOwnWorkStandsStill`.
 

@@ -2,12 +2,14 @@
 
 **Found by** a model tester of the core.
 
-**How it showed.** About one hang in ten, at 8,000 commands a second or more: every query waited for the disk, past its deadline.
+**How it showed.** About one hang in 25, at 8,000 commands a second or more: every query waited for the disk, past its deadline.
 
 **Cause.** The replica waits for room before it locks queries out. The voter's journal could take that room meanwhile, and the store then waited again, under the lock.
 
 **Fix.** `AppendApplying` waits for no disk. The bound on unwritten bytes can be passed by one block for each caller.
 
 **Test.** `TestABlockThatWasReadyWaitsForNoDisk` in `internal/storage/store`.
+
+The tester's script passes too, but it can pass by chance.
 
 **Cost.** None.

@@ -54,6 +54,22 @@ func (c *Cluster) checkLearners() {
 // reportTrip allows for a report's time on the wire, which its age leaves out.
 const reportTrip = 250 * time.Millisecond
 
+// answerers are the learners that have answered during a wait, by name.
+type answerers map[string]bool
+
+// check fails if one of them is now known only by its report, which does not say whether it works.
+// The wait's last survey is cut short by the deadline, and would otherwise pass a learner that has failed all the others.
+func (a answerers) check(learners []Node) (failure error) {
+	for _, learner := range learners {
+		if learner.Status != nil {
+			a[learner.Name] = true
+		} else if a[learner.Name] {
+			failure = fmt.Errorf("%s no longer answers at %s", learner.Name, learner.Address)
+		}
+	}
+	return failure
+}
+
 // checkReports fails if a learner that does not answer has made no report within a time. An older one may be its last.
 func (c *Cluster) checkReports(within time.Duration) error {
 	fresh := map[string]bool{}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tally/internal/api/gen/tallyv1"
+	"tally/internal/storage/store"
 	"tally/verify"
 )
 
@@ -223,25 +224,27 @@ func (c *Cluster) node(address string, a answer, answers map[string]answer) Node
 // AwaitSettled waits until all three voters vote and sync, every learner that is expected or found serves, and all of
 // them have the same revocations and CAs.
 func (o *Operator) AwaitSettled(ctx context.Context) error {
-	began, syncs := time.Now(), syncWatch{}
+	began, syncs, heard := time.Now(), syncWatch{}, answerers{}
 	return Await(ctx, func() error {
 		waited := time.Since(began)
 		c, err := o.Survey(ctx)
 		if err != nil {
 			return unlessSilent(err)
 		}
-		signing := syncs.check(c.Voters...)
+		signing, answering := syncs.check(c.Voters...), heard.check(c.Learners)
 		for _, node := range slices.Concat(c.Voters, c.Learners) {
 			if node.Detail != "" {
 				return fmt.Errorf("%s is %s: %s", node.Name, node.State, node.Detail)
 			}
 		}
+		for _, a := range c.Alarms {
+			if a.Code == store.AlarmStuck {
+				return fmt.Errorf("%s: %s", a.Node, a.Detail)
+			}
+		}
 		if len(c.LackTrust) > 0 {
 			return errors.New("these nodes' revocations or CAs differ from the newest: " + someOf(c.LackTrust))
 		}
-		if signing != nil {
-			return signing
-		}
-		return c.checkReports(waited)
+		return cmp.Or(signing, answering, c.checkReports(waited))
 	})
 }

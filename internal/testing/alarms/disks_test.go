@@ -164,6 +164,9 @@ func TestALearnerWhoseSyncHangs(t *testing.T) {
 		return nil
 	})
 	learner.AwaitOwnAlarm("disk_stuck")
+	if out := c.Run("status", "--wait", "--timeout", "5s"); out.Code == 0 {
+		t.Errorf("every node is said to work: %s", out.Stdout)
+	}
 	heal()
 	learner.AwaitCleared("disk_stuck")
 	load.Finish()
