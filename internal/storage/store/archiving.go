@@ -202,7 +202,7 @@ func (s *Store) bytesBetween(v *view, from, to uint64) Position {
 func (s *Store) archive(a *archive.Archive, from, to uint64) (held uint64, err error) {
 	if !s.options.Thin {
 		held, err = a.Save(s.ctx, archiveSource{s}, from, to)
-		if unsealed, ok := errors.AsType[archive.UnsealedError](err); ok && !s.archiveUse().Keep {
+		if unsealed, ok := errors.AsType[archive.UnsealedError](err); ok && (!s.archiveUse().Keep || s.isSealed(a, unsealed.Size)) {
 			return unsealed.Size, nil // It only stands in for the voters, who seal these packs too, and it may have no right to write.
 		}
 		return held, err
@@ -215,6 +215,12 @@ func (s *Store) archive(a *archive.Archive, from, to uint64) (held uint64, err e
 		return from, err
 	}
 	return to, nil
+}
+
+// isSealed reports that some seal covers a size. A learner may keep the voters' archive under another spelling of its place.
+func (s *Store) isSealed(a *archive.Archive, size uint64) bool {
+	newest, err := a.Newest(s.ctx)
+	return err == nil && newest.Anchor.Size() >= size
 }
 
 // foundSize is how far this store, or the voters whose word it takes, have found the archive whole.

@@ -112,6 +112,16 @@ func TestAFollowerPrunesWithoutWriting(t *testing.T) {
 	}
 }
 
+func TestAKeeperNeedsNoRightToSealWhatOthersHaveSealedPast(t *testing.T) {
+	h := forgetfulHistory(100)
+	objects, _ := h.archived(t)
+	s := h.keeping(t, "learner", readOnly{objects})
+	s.SetFloor(3 * pack) // The voter has no seal of this size.
+	if testkit.Must(t, retainAll(s)); s.First() != 3*pack {
+		t.Fatalf("%+v", s.Status())
+	}
+}
+
 func TestAFollowerThatWasThinPrunes(t *testing.T) {
 	h := &history{Log: logtest.New("thin")}
 	e := logtest.Entry(0)
