@@ -59,6 +59,12 @@ func (s *Server) begin(ctx context.Context, roles pki.Roles, fresh replica.Fresh
 	if r.view, err = s.Replica.Fresh(ctx, fresh); err != nil {
 		return r, connect.Errorf(connect.CodeUnavailable, "no answer fresh enough, at verified index %d: %v", s.Replica.View().Size, err)
 	}
+	// A node that has just caught up may not have closed a revoked holder's connection yet.
+	if certificate, revoked := pki.CertificateFrom(ctx), s.trust().Revoked; certificate != nil && len(revoked) > 0 {
+		if err := revoked.Check(certificate); err != nil {
+			return r, connect.NewError(connect.CodePermissionDenied, err.Error())
+		}
+	}
 	return r, nil
 }
 

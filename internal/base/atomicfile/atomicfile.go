@@ -12,6 +12,11 @@ import (
 
 // Write durably replaces path with data, creating its folder if needed.
 func Write(path string, data []byte, mode fs.FileMode) error {
+	return WriteAfter(path, data, mode, func() error { return nil })
+}
+
+// WriteAfter is Write with a step that must come first. It takes that step only once the data has found room on the disk.
+func WriteAfter(path string, data []byte, mode fs.FileMode, first func() error) error {
 	// The rename would put a file in the place of a link or a device, such as /dev/null.
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target
@@ -29,6 +34,9 @@ func Write(path string, data []byte, mode fs.FileMode) error {
 	}
 	_, err = file.Write(data)
 	if err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err == nil {
+		err = first()
+	}
+	if err == nil {
 		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {

@@ -67,6 +67,42 @@ type Holder struct {
 	TokenExpires int64         `json:"token_expires,omitempty"`
 	Lifetime     time.Duration `json:"lifetime,omitempty"`
 	Keys         []Key         `json:"keys,omitempty"`
+	// Inviter is the admin who made the invitation, until it is used.
+	Inviter *Inviter `json:"inviter,omitempty"`
+	// Noted are the folder's certificates that Start does not stand for: its renewals, which keep an earlier start,
+	// and those that had not started when they were logged.
+	Noted []Noted `json:"noted,omitempty"`
+}
+
+// Inviter is what a revocation can name of an admin's certificate.
+type Inviter struct {
+	Name   string `json:"name"`
+	Serial string `json:"serial"`
+	Start  int64  `json:"start"`
+}
+
+// RevokedIn reports whether the inviter, if one is known, has been revoked.
+func (i *Inviter) RevokedIn(revoked pki.Revocations) bool {
+	return i != nil && (revoked[i.Serial] != 0 || revoked.CoversName(i.Name, time.Unix(i.Start, 0)))
+}
+
+// Noted is a certificate from a root, by its number.
+type Noted struct {
+	Serial string `json:"serial"`
+	Root   int    `json:"root"`
+	// Early says that it had not started.
+	Early bool `json:"early,omitempty"`
+}
+
+// Early returns the revocations of the certificates that a revocation of the name does not reach.
+func (h Holder) Early(now time.Time) pki.Revocations {
+	early := pki.Revocations{}
+	for _, noted := range h.Noted {
+		if noted.Early {
+			early[noted.Serial] = now.Unix()
+		}
+	}
+	return early
 }
 
 // Key is one listed credential of a holder. Its times are Unix seconds.

@@ -8,12 +8,10 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
 	"tally/internal/net/pki"
-	"tally/internal/node/config"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/knownbugs"
@@ -21,13 +19,13 @@ import (
 
 func TestAnOldCopyOfTheFolderIssuesNoNameThatIsInUseWhileNoNodeAnswers(t *testing.T) {
 	c := startPlain(t)
-	old := c.copyOf(c.bank)
+	old, oldAdmin := c.copyOf(c.bank), c.copyOf(c.UserDir("admin"))
 	c.atBank("delegate")
 	c.JoinUser("alice", pki.Client)
 	for _, n := range c.Voters {
 		n.Stop()
 	}
-	if out := c.Run("credentials", "--dir", old, "issue", "alice", "--role", "client", "--timeout", "2s"); out.Code == 0 {
+	if out := c.Run("credentials", "--dir", old, "issue", "alice", "--role", "client", "--connection", oldAdmin, "--timeout", "2s"); out.Code == 0 {
 		knownbugs.Show(t, "a second holder has alice's name: %s", out.Stderr)
 	}
 }
@@ -82,32 +80,17 @@ func TestARenewalReplacesTheKey(t *testing.T) {
 	}
 }
 
-func TestANameThatAFastClockIssuedWorksAgainAfterARevocation(t *testing.T) {
+func TestANameThatAFastClockRevokedWhileNoVoterAnsweredWorksAgain(t *testing.T) {
 	c := start(t)
-	c.redate(c.issue("alice"), func(certificate *x509.Certificate) { certificate.NotBefore = certificate.NotBefore.AddDate(0, 0, 30) })
-	c.atBank("publish")
-	c.atBank("revoke", "alice")
+	c.issue("alice")
+	func() { // as the command leaves the folder on such a host
+		authority := logtest.Must(pki.OpenAuthority(c.bank))
+		defer authority.Close()
+		authority.Absorb(pki.Revocations{}.RevokeName("alice", time.Now().AddDate(0, 0, 30)))
+		testkit.Must(t, authority.Save())
+	}()
 	starts := certificateIn(c.issue("alice", "--same-holder")).NotBefore
 	if time.Until(starts) > 24*time.Hour {
 		knownbugs.Show(t, "her next certificate starts on %v", starts)
-	}
-}
-
-func TestAUserWithAReadOnlyCredentialGetsThroughARotation(t *testing.T) {
-	c := start(t)
-	alice := c.issue("alice")
-	path := filepath.Join(alice, config.CredentialFile)
-	long := path + strings.Repeat("x", 250-len(config.CredentialFile)) // As in freeze.
-	testkit.Must(t, errors.Join(os.Rename(path, long), os.Symlink(long, path)))
-	c.atBank("rotate-ca", "begin")
-	c.Run("credentials", "refresh", "--connection", alice)
-	c.atBank("rotate-ca", "finish")
-	c.Run("credentials", "refresh", "--connection", alice)
-	for range 3 { // until she has heard that the old root is retired
-		time.Sleep(2 * time.Second)
-		c.Run("credentials", "refresh", "--connection", alice)
-	}
-	if out := c.Run("--connection", alice, "submit", "hello"); out.Code != 0 {
-		knownbugs.Show(t, "she is locked out: %s", out.Stderr)
 	}
 }

@@ -35,6 +35,11 @@ func (s *Service) Publish(ctx context.Context, m *tallyv1.PublishRequest) (*tall
 		if err == nil {
 			err = s.change(ctx, asker, func(facts *state.Facts) ([]verify.Change, error) { return publishedCAs(facts, stated, m) })
 		}
+		for names := range slices.Chunk(m.GetNames(), notesPerEntry) {
+			if err == nil {
+				err = s.change(ctx, asker, func(facts *state.Facts) ([]verify.Change, error) { return notedRenewals(facts, names), nil })
+			}
+		}
 		s.learn(s.Replica.Facts())
 		response.Revoked = s.credentials.Logged().Revoked
 		return err
@@ -69,6 +74,7 @@ func publishedHolders(facts *state.Facts, m *tallyv1.PublishRequest) ([]verify.C
 	for row := range facts.Of(verify.FactHolder) {
 		if holder, _ := enrol.ParseHolder(row); !holder.IsReserved() && revoked.CoversName(row.Key, holder.NewestStart()) {
 			rows[row.Key] = nil
+			maps.Copy(revoked, holder.Early(time.Now()))
 		}
 	}
 	for _, named := range m.GetNames() {
@@ -78,7 +84,15 @@ func publishedHolders(facts *state.Facts, m *tallyv1.PublishRequest) ([]verify.C
 		switch {
 		case len(named.GetRoles()) == 0 && !listed:
 			revoked = revoked.MarkUsed(name)
-		case len(named.GetRoles()) == 0, revoked.CoversName(name, start):
+		case len(named.GetRoles()) == 0, revoked.CoversName(name, start), len(named.GetNoted()) > 0 && revoked[named.GetNoted()[0].GetSerial()] != 0:
+		case start.After(time.Now()) && len(named.GetNoted()) > 0 && facts.Rules() >= verify.ThirdRules:
+			// A revocation of the name that reached this far would keep it from any credential until then.
+			if freed || !listed || holder.IsReserved() {
+				holder = enrol.Holder{Roles: named.GetRoles(), Address: holder.Address, Start: revoked.StartFor(name, time.Now()).Unix()}
+			}
+			if note(&holder, named.GetNoted()[0], true) {
+				rows[name] = holder.Encode()
+			}
 		case freed || !listed || holder.IsReserved():
 			rows[name] = enrol.Holder{Roles: named.GetRoles(), Address: holder.Address, Start: start.Unix()}.Encode()
 		case start.Unix() > holder.Start: // a revocation of the name must reach this far, whichever clock was ahead
@@ -100,4 +114,33 @@ func publishedHolders(facts *state.Facts, m *tallyv1.PublishRequest) ([]verify.C
 		}
 	}
 	return changes, nil
+}
+
+// notesPerEntry keeps the renewal of every holder at once under the limit on an entry.
+const notesPerEntry = 500
+
+// notedRenewals records the folder's renewals, so that no other copy of it retires their root unawares.
+func notedRenewals(facts *state.Facts, names []*tallyv1.Holder) (changes []verify.Change) {
+	for _, named := range names {
+		row := facts.Get(verify.FactHolder, named.GetName())
+		holder, listed := enrol.ParseHolder(row)
+		if listed && len(named.GetNoted()) > 0 && note(&holder, named.GetNoted()[0], false) {
+			changes = append(changes, row.Set(holder.Encode()))
+		}
+	}
+	return changes
+}
+
+// note reports whether a certificate is news to a row. A row keeps the last few, and every early one.
+func note(holder *enrol.Holder, key *tallyv1.HolderKey, early bool) bool {
+	if slices.ContainsFunc(holder.Noted, func(noted enrol.Noted) bool { return noted.Serial == key.GetSerial() }) {
+		return false
+	}
+	if len(holder.Noted) >= maxKeys {
+		if oldest := slices.IndexFunc(holder.Noted, func(noted enrol.Noted) bool { return !noted.Early }); oldest >= 0 {
+			holder.Noted = slices.Delete(holder.Noted, oldest, oldest+1)
+		}
+	}
+	holder.Noted = append(holder.Noted, enrol.Noted{Serial: key.GetSerial(), Root: int(key.GetRoot()), Early: early})
+	return true
 }

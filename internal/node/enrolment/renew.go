@@ -151,10 +151,10 @@ func (s *Service) standing(row verify.Fact, old *x509.Certificate) (holder enrol
 	}
 	// The root's word replaces a row of other roles, unless that would lock out its holder.
 	if !slices.Equal(holder.Roles, id.Roles.Names()) {
-		if describe(row.Key, holder, s.credentials.Trust().Revoked).GetState() == "enrolled" {
+		if describe(row.Key, holder, s.credentials.Trust()).GetState() == "enrolled" {
 			return holder, 0, denied("another holder has enrolled as %s, with other roles; revoke the serial number of one of the two", row.Key)
 		}
-		holder = enrol.Holder{Roles: id.Roles.Names(), Start: holder.NewestStart().Unix()}
+		holder = enrol.Holder{Roles: id.Roles.Names(), Start: holder.NewestStart().Unix(), Noted: holder.Noted}
 	}
 	holder.Hosts = pki.HostsOf(old)
 	holder.Keys = append(holder.Keys[max(0, len(holder.Keys)-maxKeys+1):], keyOf(old))

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,7 +78,11 @@ func (a *app) issue(ctx context.Context, s *site.Site, dir string, holder site.H
 	if err := config.CheckHolder(holder.Identity, holder.Address); err != nil {
 		return "", err
 	}
+	inForce, unloaded := a.settingsInForce(s)
 	untold := a.tell(ctx, s, dir)
+	if untold != nil && unloaded == nil { // They may have been in use since the folder was copied, unlike its own admin's.
+		untold = cmp.Or(s.Learn(inForce.Credentials.Logged()), untold)
+	}
 	if errors.Is(untold, pki.ErrOldCopy) {
 		return "", untold
 	}
@@ -106,6 +111,18 @@ func (a *app) issue(ctx context.Context, s *site.Site, dir string, holder site.H
 		fmt.Fprintf(a.stderr, "The log could not be asked whether %s is in use. Once it runs: tally credentials publish --dir %s\n", plain(holder.Name), plain(dir))
 	}
 	return folder, nil
+}
+
+// settingsInForce loads those that other commands would use, if they are of the folder's cluster.
+func (a *app) settingsInForce(s *site.Site) (c connection, _ error) {
+	path, err := a.findConnection()
+	if err == nil {
+		c, err = loadConnection(path)
+	}
+	if err != nil {
+		return c, err
+	}
+	return c, checkLineage(s, c)
 }
 
 // reserve keeps the log from inviting a name that the folder is about to issue, and the folder from issuing one that the log knows.
@@ -184,6 +201,12 @@ func (a *app) renewCommand() *cobra.Command {
 			folders, err := s.Renew(lifetime, names...)
 			if err != nil {
 				return err
+			}
+			if untold == nil {
+				untold = a.tell(ctx, s, dir)
+			}
+			if untold != nil && !errors.Is(untold, operator.ErrCannotLog) && delegated(s) {
+				fmt.Fprintf(a.stderr, "Only this folder knows of the renewal. Once the log runs: tally credentials publish --dir %s\n", plain(dir))
 			}
 			return a.print(map[string]any{"folders": folders}, func(w io.Writer) {
 				fmt.Fprintln(w, "Renewed. Copy credential.pem from each folder to its holder; nothing needs a restart.")

@@ -37,11 +37,19 @@ func (a *app) asFoldersAdmin(ctx context.Context, s *site.Site, dir string, use 
 		return fmt.Errorf("%w: %s does not exist", errNoAdmin, path)
 	}
 	return a.asAdmin(ctx, func(ctx context.Context, c connection, cluster *operator.Operator) error {
-		if trust, err := s.Trust(); err != nil || trust.Lineage() != c.Credentials.Trust().Lineage() {
-			return errors.Join(err, fmt.Errorf("the connection settings are not of the cluster in %s", dir))
+		if err := checkLineage(s, c); err != nil {
+			return fmt.Errorf("%w in %s", err, dir)
 		}
+		s.Suggest(c.Settings)
 		return use(ctx, c, cluster)
 	})
+}
+
+func checkLineage(s *site.Site, c connection) error {
+	if trust, err := s.Trust(); err != nil || trust.Lineage() != c.Credentials.Trust().Lineage() {
+		return errors.Join(err, errors.New("the connection settings are not of the cluster"))
+	}
+	return nil
 }
 
 func exists(path string) bool {
@@ -111,6 +119,9 @@ revoking need no operator's folder. Run it again after replacing voters; every e
 				generation, voters, err := s.Delegate(ctx, cluster)
 				if err != nil {
 					return err
+				}
+				if c, err := a.connection(); err == nil {
+					c.Keeper.RefreshBriefly() // so that these settings can tell an old copy of the folder, even while no node answers
 				}
 				return a.print(map[string]any{"generation": generation, "voters": voters}, func(w io.Writer) {
 					fmt.Fprintf(w, "Issuing CA %d is on %s. Invite with: tally credentials invite NAME --role ROLE\n", generation, plain(strings.Join(voters, ", ")))

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,9 @@ import (
 
 // settling is longer than a voter's view may lag behind a command that it takes. So after it, every voter refuses the holder.
 const settling = time.Second
+
+// clockPatience is how long a revocation in the folder waits to compare this host's clock with the voters'.
+const clockPatience = 2 * time.Second
 
 func (a *app) revokeCommand() *cobra.Command {
 	return &cobra.Command{
@@ -58,13 +62,15 @@ func revokeInLog(ctx context.Context, cluster *operator.Operator, nameOrSerial s
 func (a *app) revokeInFolder(ctx context.Context, s *site.Site, dir string, args []string) error {
 	target := args[0]
 	// Once the folder holds a revocation, nothing takes it back. Why the log cannot be asked shows below.
-	var own error
-	_ = a.asFoldersAdmin(ctx, s, dir, func(_ context.Context, c connection, _ *operator.Operator) error {
-		own = pki.CheckNotOwn(target, c.Credentials.Certificate())
+	var refusal error
+	_ = a.asFoldersAdmin(ctx, s, dir, func(ctx context.Context, c connection, cluster *operator.Operator) error {
+		ctx, cancel := context.WithTimeout(ctx, clockPatience)
+		defer cancel()
+		refusal = cmp.Or(pki.CheckNotOwn(target, c.Credentials.Certificate()), s.CheckClock(ctx, cluster))
 		return nil
 	})
-	if own != nil {
-		return own
+	if refusal != nil {
+		return refusal
 	}
 	revoked, unrecorded := s.Revoke(target)
 	if unrecorded != nil && !errors.Is(unrecorded, pki.ErrNoRecord) {

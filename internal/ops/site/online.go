@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/net/pki"
@@ -29,8 +30,16 @@ func (s *Site) Publish(ctx context.Context, cluster *operator.Operator) error {
 		return err
 	}
 	request := &tallyv1.PublishRequest{Authorities: statement.Trust, Signatures: statement.Signatures, Revoked: trust.Revoked}
+	records := map[string]int{}
+	for _, issued := range s.authority.Issued() {
+		records[issued.Name]++
+	}
 	for _, issued := range s.authority.Latest() {
-		request.Names = append(request.Names, &tallyv1.Holder{Name: issued.Name, Roles: issued.Roles, StartMs: issued.Start.UnixMilli()})
+		named := &tallyv1.Holder{Name: issued.Name, Roles: issued.Roles, StartMs: issued.Start.UnixMilli()}
+		if records[issued.Name] > 1 || issued.Start.After(time.Now()) {
+			named.Noted = []*tallyv1.HolderKey{{Serial: issued.Serial, Root: uint32(issued.CA)}}
+		}
+		request.Names = append(request.Names, named)
 	}
 	for _, name := range s.authority.Former() {
 		request.Names = append(request.Names, &tallyv1.Holder{Name: name})
@@ -50,6 +59,13 @@ func (s *Site) Publish(ctx context.Context, cluster *operator.Operator) error {
 	}
 	s.authority.Absorb(response.GetRevoked())
 	return s.spreadCA(s.authority.Save())
+}
+
+// CheckClock refuses on a host whose clock is over a day ahead of every voter that answers.
+func (s *Site) CheckClock(ctx context.Context, cluster *operator.Operator) error {
+	_ = cluster.AskAVoter(ctx, func(operator.Registrar) error { return nil }) // with no answer there is nothing to compare
+	s.lead = cluster.ClockLead()
+	return s.checkClock()
 }
 
 // Holders returns what the log says of each name.

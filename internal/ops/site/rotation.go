@@ -157,10 +157,14 @@ func (s *Site) FinishOnline(ctx context.Context, cluster *operator.Operator, for
 // checkRecords refuses while the log knows of a certificate that another copy of the folder issued, and that has not renewed online.
 func (s *Site) checkRecords(trust pki.Trust, listing *tallyv1.ListHoldersResponse) error {
 	var unknown []string
-	records := s.authority.Issued()
+	records, old := s.authority.Issued(), pki.RootOf(trust.Authorities[0])
 	for _, holder := range listing.GetHolders() {
 		name, start := holder.GetName(), time.UnixMilli(holder.GetStartMs())
 		switch {
+		case slices.ContainsFunc(holder.GetNoted(), func(key *tallyv1.HolderKey) bool {
+			return int(key.GetRoot()) == old && !recorded(records, name, key)
+		}) && !s.hasFrom(old+1, name):
+			unknown = append(unknown, name)
 		case holder.GetStartMs() == 0 && holder.GetState() != "folder":
 		case slices.ContainsFunc(records, func(issued pki.Issued) bool {
 			return issued.Name == name && (issued.Start.IsZero() || !issued.Start.Before(start))
@@ -175,6 +179,11 @@ func (s *Site) checkRecords(trust pki.Trust, listing *tallyv1.ListHoldersRespons
 			"use its newest copy, or revoke each, or give each a new one here: renew, or issue with --same-holder", listOf(unknown))
 	}
 	return nil
+}
+
+// hasFrom reports whether a name's newest certificate from this folder is from a root.
+func (s *Site) hasFrom(root int, name string) bool {
+	return slices.ContainsFunc(s.authority.Latest(), func(issued pki.Issued) bool { return issued.Name == name && issued.CA == root })
 }
 
 func (s *Site) absorb(strays []Stray) {
@@ -217,7 +226,7 @@ func (s *Site) awaitRenewed(ctx context.Context, cluster *operator.Operator, nex
 			return err
 		}
 		var behind []string
-		enrolled, behind = s.progress(listing)
+		enrolled, behind = s.progress(listing, pki.RootOf(next.Authorities[0]))
 		switch behind = slices.Concat(behind, r.Seated, r.Others); {
 		case len(behind) > 0 && !force:
 			return fmt.Errorf("these nodes have not renewed yet: %s; start them or revoke them, or add --force: one that has enrolled renews when it returns", listOf(behind))
@@ -230,7 +239,7 @@ func (s *Site) awaitRenewed(ctx context.Context, cluster *operator.Operator, nex
 }
 
 // progress returns the names whose newest key from this folder the log lists, and the nodes that still need a CA that is to be retired.
-func (s *Site) progress(listing *tallyv1.ListHoldersResponse) (enrolled, behind []string) {
+func (s *Site) progress(listing *tallyv1.ListHoldersResponse, newestRoot int) (enrolled, behind []string) {
 	latest := s.authority.Latest()
 	for _, holder := range listing.GetHolders() {
 		roles, _ := pki.ParseRoles(holder.GetRoles()...)
@@ -240,10 +249,12 @@ func (s *Site) progress(listing *tallyv1.ListHoldersResponse) (enrolled, behind 
 			if len(keys) == 0 { // a voter of the second release describes only the last
 				keys = []*tallyv1.HolderKey{{Serial: holder.GetSerial()}}
 			}
+			current := holder.GetGeneration() == listing.GetGeneration()
 			if slices.ContainsFunc(keys, func(key *tallyv1.HolderKey) bool { return recorded(latest, holder.GetName(), key) }) {
-				enrolled, renewed = append(enrolled, holder.GetName()), true
+				enrolled, renewed = append(enrolled, holder.GetName()), current
+			} else { // with a certificate from the newest root it has no need to renew, and its row stays as it is
+				renewed = renewed && (current || s.hasFrom(newestRoot, holder.GetName()))
 			}
-			renewed = renewed && holder.GetGeneration() == listing.GetGeneration()
 		}
 		if roles.Has(pki.Node) && !renewed {
 			behind = append(behind, holder.GetName())

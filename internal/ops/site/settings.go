@@ -47,11 +47,19 @@ func (s *Site) addresses(role pki.Roles) []string {
 		}
 	}
 	slices.Reverse(addresses)
-	if role == pki.Voter {
+	switch {
+	case role == pki.Voter && len(s.seated) > 0:
 		return adding(addresses, s.seated)
+	case role == pki.Voter:
+		return adding(addresses, s.suggested.Voters)
+	case len(addresses) == 0:
+		return s.suggested.Learners
 	}
 	return addresses
 }
+
+// Suggest gives the folder an admin's addresses, for new settings that it has none for: a rotation online drops the nodes' records.
+func (s *Site) Suggest(admin config.Connection) { s.suggested = admin }
 
 // addressOf is the one in a node's folder, if that is still here.
 func (s *Site) addressOf(name string) string {

@@ -34,6 +34,7 @@ type Site struct {
 	lead      time.Duration     // of this host's clock over the voters', if they were asked
 	located   map[string]string // nodes' present addresses, by the log or the operator
 	seated    []string          // the addresses that the log lists
+	suggested config.Connection // an admin's settings
 }
 
 // Holder describes a node or user to issue a credential to.
@@ -143,17 +144,18 @@ func (s *Site) Issue(h Holder) (string, error) {
 	if host, _, err := net.SplitHostPort(h.Address); err == nil {
 		request.Hosts = []string{host}
 	}
-	if err := s.writeSettings(h, folder); err != nil {
+	err := s.writeSettings(h, folder)
+	if err == nil && h.Address != "" {
+		err = s.editConnections(func(c *config.Connection) {
+			if list := addressesIn(c, h.Roles); (h.Roles == pki.Voter || len(*list) < maxAddresses) && !slices.Contains(*list, h.Address) {
+				*list = append(*list, h.Address)
+			}
+		})
+	}
+	if err != nil {
 		return "", err
 	}
-	if err := s.certify(request); err != nil || h.Address == "" {
-		return folder, err
-	}
-	return folder, s.editConnections(func(c *config.Connection) {
-		if list := addressesIn(c, h.Roles); (h.Roles == pki.Voter || len(*list) < maxAddresses) && !slices.Contains(*list, h.Address) {
-			*list = append(*list, h.Address)
-		}
-	})
+	return folder, s.certify(request) // last, since all before it can be done again
 }
 
 func (s *Site) certify(request pki.Request) error {

@@ -109,3 +109,25 @@ func TestNothingIsSignedByAClockOverADayAheadOfTheVoters(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIssueThatCannotWriteAFileCanBeRunAgain(t *testing.T) {
+	for _, file := range []string{"nodes/branch/" + config.CredentialFile, "users/admin/" + config.ConnectionFile} {
+		s, holder := newSite(t), Holder{Identity: pki.Identity{Name: "branch", Roles: pki.Learner}, Address: "h:5"}
+		// A link to so long a name leaves no room for a temporary one.
+		path := filepath.Join(s.dir, file)
+		long := filepath.Join(filepath.Dir(path), strings.Repeat("x", 250))
+		content, _ := os.ReadFile(path)
+		testkit.Must(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(long, content, 0o600), os.RemoveAll(path), os.Symlink(long, path)))
+		if _, err := s.Issue(holder); err == nil {
+			t.Fatalf("%s was written", file)
+		}
+		s.Close()
+		testkit.Must(t, os.Rename(long, path))
+		again, err := Open(s.dir)
+		testkit.Must(t, err)
+		if _, err := again.Issue(holder); err != nil {
+			t.Errorf("once %s can be written: %v", file, err)
+		}
+		again.Close()
+	}
+}

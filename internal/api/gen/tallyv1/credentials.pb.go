@@ -569,7 +569,10 @@ type Holder struct {
 	// The start of its newest certificate from the operator's folder. In a listing it is zero once a key as new is listed.
 	StartMs int64 `protobuf:"varint,8,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
 	// Every listed key that is not revoked, oldest first. The fields above describe the last.
-	Keys          []*HolderKey `protobuf:"bytes,9,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys []*HolderKey `protobuf:"bytes,9,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Certificates from the operator's folder that start_ms does not stand for: renewals, and those that start in the future.
+	// Each has only its serial number and root. A listing leaves out those that are revoked or listed.
+	Noted         []*HolderKey `protobuf:"bytes,10,rep,name=noted,proto3" json:"noted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -663,6 +666,13 @@ func (x *Holder) GetStartMs() int64 {
 func (x *Holder) GetKeys() []*HolderKey {
 	if x != nil {
 		return x.Keys
+	}
+	return nil
+}
+
+func (x *Holder) GetNoted() []*HolderKey {
+	if x != nil {
+		return x.Noted
 	}
 	return nil
 }
@@ -792,7 +802,7 @@ const file_tally_v1_credentials_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\rR\n" +
 	"generation\x12\x18\n" +
-	"\aissuing\x18\x03 \x01(\bR\aissuing\"\xfd\x01\n" +
+	"\aissuing\x18\x03 \x01(\bR\aissuing\"\xa8\x02\n" +
 	"\x06Holder\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05roles\x18\x02 \x03(\tR\x05roles\x12\x18\n" +
@@ -805,7 +815,9 @@ const file_tally_v1_credentials_proto_rawDesc = "" +
 	"generation\x12\x16\n" +
 	"\x06serial\x18\a \x01(\tR\x06serial\x12\x19\n" +
 	"\bstart_ms\x18\b \x01(\x03R\astartMs\x12'\n" +
-	"\x04keys\x18\t \x03(\v2\x13.tally.v1.HolderKeyR\x04keys\"\x98\x01\n" +
+	"\x04keys\x18\t \x03(\v2\x13.tally.v1.HolderKeyR\x04keys\x12)\n" +
+	"\x05noted\x18\n" +
+	" \x03(\v2\x13.tally.v1.HolderKeyR\x05noted\"\x98\x01\n" +
 	"\tHolderKey\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\fR\vfingerprint\x12\x1d\n" +
@@ -858,21 +870,22 @@ var file_tally_v1_credentials_proto_depIdxs = []int32{
 	13, // 2: tally.v1.PublishResponse.revoked:type_name -> tally.v1.PublishResponse.RevokedEntry
 	10, // 3: tally.v1.ListHoldersResponse.holders:type_name -> tally.v1.Holder
 	11, // 4: tally.v1.Holder.keys:type_name -> tally.v1.HolderKey
-	0,  // 5: tally.v1.CredentialService.Invite:input_type -> tally.v1.InviteRequest
-	2,  // 6: tally.v1.CredentialService.Revoke:input_type -> tally.v1.RevokeRequest
-	4,  // 7: tally.v1.CredentialService.Publish:input_type -> tally.v1.PublishRequest
-	6,  // 8: tally.v1.CredentialService.MakeIssuer:input_type -> tally.v1.MakeIssuerRequest
-	8,  // 9: tally.v1.CredentialService.ListHolders:input_type -> tally.v1.ListHoldersRequest
-	1,  // 10: tally.v1.CredentialService.Invite:output_type -> tally.v1.InviteResponse
-	3,  // 11: tally.v1.CredentialService.Revoke:output_type -> tally.v1.RevokeResponse
-	5,  // 12: tally.v1.CredentialService.Publish:output_type -> tally.v1.PublishResponse
-	7,  // 13: tally.v1.CredentialService.MakeIssuer:output_type -> tally.v1.MakeIssuerResponse
-	9,  // 14: tally.v1.CredentialService.ListHolders:output_type -> tally.v1.ListHoldersResponse
-	10, // [10:15] is the sub-list for method output_type
-	5,  // [5:10] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	11, // 5: tally.v1.Holder.noted:type_name -> tally.v1.HolderKey
+	0,  // 6: tally.v1.CredentialService.Invite:input_type -> tally.v1.InviteRequest
+	2,  // 7: tally.v1.CredentialService.Revoke:input_type -> tally.v1.RevokeRequest
+	4,  // 8: tally.v1.CredentialService.Publish:input_type -> tally.v1.PublishRequest
+	6,  // 9: tally.v1.CredentialService.MakeIssuer:input_type -> tally.v1.MakeIssuerRequest
+	8,  // 10: tally.v1.CredentialService.ListHolders:input_type -> tally.v1.ListHoldersRequest
+	1,  // 11: tally.v1.CredentialService.Invite:output_type -> tally.v1.InviteResponse
+	3,  // 12: tally.v1.CredentialService.Revoke:output_type -> tally.v1.RevokeResponse
+	5,  // 13: tally.v1.CredentialService.Publish:output_type -> tally.v1.PublishResponse
+	7,  // 14: tally.v1.CredentialService.MakeIssuer:output_type -> tally.v1.MakeIssuerResponse
+	9,  // 15: tally.v1.CredentialService.ListHolders:output_type -> tally.v1.ListHoldersResponse
+	11, // [11:16] is the sub-list for method output_type
+	6,  // [6:11] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_credentials_proto_init() }
