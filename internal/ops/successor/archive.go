@@ -31,21 +31,30 @@ type ArchiveSighting struct {
 // sealPatience is how long the archive has to give its newest seal.
 const sealPatience = time.Minute
 
-// archivePlace also asks the log, since a node that has not run since a restore has noted nothing.
+// archivePlace is where the node looks for the archive. One that has not run since a restore has noted nothing.
 func (n *stopped) archivePlace() (string, error) {
 	noted, err := archivist.Noted(disk.OS{}, n.Data)
-	if place := cmp.Or(n.Archive, noted, n.logged); place != "" {
+	if place := cmp.Or(n.Archive, noted); place != "" {
 		return place, err
 	}
+	place, logErr := n.loggedPlace()
+	return place, errors.Join(err, logErr)
+}
+
+// loggedPlace is where the voters kept the archive, as far as this node's log knows.
+func (n *stopped) loggedPlace() (string, error) {
+	if n.logged != "" {
+		return n.logged, nil
+	}
 	folder := snapshot.ReadFolder(disk.OS{}, n.Data)
-	sizes, listErr := folder.List()
+	sizes, err := folder.List()
 	for _, size := range sizes {
 		if file, err := folder.Open(size); err == nil {
 			_ = file.Close() // It was only read.
 			return state.NewFacts(file.Manifest.Facts).ArchivePlace(), nil
 		}
 	}
-	return "", errors.Join(err, listErr)
+	return "", err
 }
 
 // noteArchive remembers the place that a record gives the archive, if it does.
@@ -61,8 +70,28 @@ func (n *stopped) noteArchive(r store.Record) {
 	}
 }
 
-func (n *stopped) sightArchive(ctx context.Context) *ArchiveSighting {
-	place, _ := n.archivePlace()
+// sightArchives looks at the node's own archive, and at the voters' if that is elsewhere.
+func (n *stopped) sightArchives(ctx context.Context, s *Survivor) {
+	own, _ := n.archivePlace()
+	s.Archive = n.sight(ctx, own)
+	if logged, _ := n.loggedPlace(); logged != own {
+		s.VotersArchive = n.sight(ctx, logged)
+	}
+}
+
+// sightings are those of all survivors.
+func (r Request) sightings() (all []ArchiveSighting) {
+	for _, s := range r.Survivors {
+		for _, a := range []*ArchiveSighting{s.Archive, s.VotersArchive} {
+			if a != nil {
+				all = append(all, *a)
+			}
+		}
+	}
+	return all
+}
+
+func (n *stopped) sight(ctx context.Context, place string) *ArchiveSighting {
 	if place == "" {
 		return nil
 	}
@@ -96,9 +125,9 @@ func (r Request) archivePlaces() (places []string) {
 	if r.Archive != "" {
 		return []string{r.Archive}
 	}
-	for _, s := range r.Survivors {
-		if s.Archive != nil && !slices.Contains(places, s.Archive.Place) {
-			places = append(places, s.Archive.Place)
+	for _, a := range r.sightings() {
+		if !slices.Contains(places, a.Place) {
+			places = append(places, a.Place)
 		}
 	}
 	return places
@@ -106,7 +135,7 @@ func (r Request) archivePlaces() (places []string) {
 
 // isSealedBy reports whether a cluster has sealed the archive. If that cannot be read, consultArchive says so.
 func isSealedBy(ctx context.Context, g verify.Genesis, r Request) bool {
-	if slices.ContainsFunc(r.Survivors, func(s Survivor) bool { return s.Archive != nil && s.Archive.SealedBy == g.ID() }) {
+	if slices.ContainsFunc(r.sightings(), func(a ArchiveSighting) bool { return a.SealedBy == g.ID() }) {
 		return true
 	}
 	return !r.WithoutArchive && slices.ContainsFunc(r.archivePlaces(), func(place string) bool {
@@ -122,12 +151,10 @@ func (e *estate) consultArchive(ctx context.Context, r Request) (*sealed, error)
 	unsighted := slices.Clone(places)
 	var most uint64
 	var failures error
-	for _, s := range r.Survivors {
-		if a := s.Archive; a != nil {
-			most = max(most, a.Sealed)
-			if a.Unread == "" && r.Archive == "" {
-				unsighted = slices.DeleteFunc(unsighted, func(place string) bool { return place == a.Place })
-			}
+	for _, a := range r.sightings() {
+		most = max(most, a.Sealed)
+		if a.Unread == "" && r.Archive == "" {
+			unsighted = slices.DeleteFunc(unsighted, func(place string) bool { return place == a.Place })
 		}
 	}
 	if r.WithoutArchive {

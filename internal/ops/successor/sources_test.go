@@ -14,6 +14,7 @@ import (
 	"tally/internal/node/config"
 	"tally/internal/ops/site"
 	"tally/internal/ops/successor"
+	"tally/internal/storage/archive"
 	"tally/internal/storage/carried"
 	"tally/internal/storage/disk"
 	testkit "tally/internal/testing/kit"
@@ -341,6 +342,33 @@ func TestARestoredBackupNamesTheArchiveThatItsLogHas(t *testing.T) {
 	d.fence(learner)
 	if s := logtest.Must(successor.ReadSurvivor(d.files[0])); s.Archive == nil || s.Archive.Place != place {
 		t.Fatalf("its file has the archive %+v", s.Archive)
+	}
+}
+
+func TestASurvivorWithAnotherArchiveNamesTheClustersToo(t *testing.T) {
+	t.Parallel()
+	d, place := archivingDrill(t)
+	learner, file, own := d.Learners[0], filepath.Join(t.TempDir(), "learner.json"), t.TempDir()
+	d.sealAPack(place)
+	d.awaitSize(learner, d.submit(pay(1)).Index+1)
+	learner.Stop()
+	paid := d.submit(pay(2)).Index
+	d.Fill(archive.PackSize+10, 8)
+	archived := logtest.Must(archive.Open(place, d.Genesis))
+	d.Await(func() error {
+		if sealed, err := archived.Newest(d.Context()); err != nil || sealed.Anchor.Size() <= paid {
+			return errors.Join(errors.New("the payment is not sealed"), err)
+		}
+		return nil
+	})
+	for _, voter := range d.Voters {
+		voter.Kill()
+	}
+	d.MustRun("archive", "init", own, "--genesis", filepath.Join(d.Dir, config.GenesisFile))
+	d.MustRun("successor", "fence", file, "--config", learner.Dir, "--archive", own)
+	d.files = append(d.files, file)
+	if f := d.mustFound(d.found(d.planVoters("d", "e", "f")...)); f.Genesis.Inherited() <= paid {
+		t.Fatalf("the successor inherits %d entries, and the archive has sealed entry %d", f.Genesis.Inherited(), paid)
 	}
 }
 
