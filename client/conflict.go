@@ -30,6 +30,8 @@ type witness struct {
 	closing   []verify.Certificate // the longest seen of each membership that has ended, until a cross-check has passed it
 	checking  bool
 	checkedAt time.Time
+	doubting  bool
+	doubtedAt time.Time
 	readers   []*Reader // that are open
 }
 
@@ -45,10 +47,11 @@ func (t *Trust) conflictError() error {
 }
 
 // convict keeps evidence that a third party would accept.
-func (t *Trust) convict(c verify.Conflict) {
-	history := t.History()
-	c.Version, c.Handovers = verify.ConflictVersion, history.Handovers()
-	if c.Check(history.Genesis()) == nil {
+func (t *Trust) convict(c verify.Conflict) { t.convictUnder(t.History().Handovers(), c) }
+
+func (t *Trust) convictUnder(handovers []verify.Handover, c verify.Conflict) {
+	c.Version, c.Handovers = verify.ConflictVersion, handovers
+	if c.Check(t.History().Genesis()) == nil {
 		t.witness.conflict.CompareAndSwap(nil, &c)
 	}
 }
@@ -131,24 +134,31 @@ func (r *Reader) extendsAll(certificates []verify.Certificate) bool {
 
 // extends has a node prove that its log starts with a certificate's. Proof of the opposite is kept as evidence.
 func (r *Reader) extends(ctx context.Context, n *node, old verify.Certificate) error {
-	response, err := n.log.ProveConsistency(ctx, &tallyv1.ProveConsistencyRequest{OldSize: old.Size})
+	evidence, err := compare(ctx, n, old)
 	if err != nil {
 		return err
-	}
-	evidence := verify.Conflict{Shorter: old}
-	if evidence.Longer, err = verify.ParseNote([]byte(response.GetCertificate())); err != nil {
-		return unverified(err)
-	}
-	if evidence.Root, err = toHash(response.GetOldRoot()); err != nil {
-		return unverified(err)
-	}
-	if evidence.Proof, err = toHashes(response.GetProof()); err != nil {
-		return unverified(err)
 	}
 	if evidence.Root != old.Root {
 		r.trust.convict(evidence)
 	}
 	return unverified(r.trust.History().CheckPrefix(old, evidence.Proof, evidence.Longer))
+}
+
+// compare asks a node what its log is at a certificate's size. It checks nothing.
+func compare(ctx context.Context, n *node, old verify.Certificate) (verify.Conflict, error) {
+	evidence := verify.Conflict{Shorter: old}
+	response, err := n.log.ProveConsistency(ctx, &tallyv1.ProveConsistencyRequest{OldSize: old.Size})
+	if err != nil {
+		return evidence, err
+	}
+	if evidence.Longer, err = verify.ParseNote([]byte(response.GetCertificate())); err != nil {
+		return evidence, unverified(err)
+	}
+	if evidence.Root, err = toHash(response.GetOldRoot()); err != nil {
+		return evidence, unverified(err)
+	}
+	evidence.Proof, err = toHashes(response.GetProof())
+	return evidence, unverified(err)
 }
 
 // enlist lets cross-checks use a reader until its life ends.

@@ -73,6 +73,7 @@ func (t *Trust) Advance(handovers ...verify.Handover) error {
 	defer t.mu.Unlock()
 	next, err := t.History().Advance(handovers...)
 	if err != nil || next.Membership().Epoch == t.epoch() {
+		t.doubt(err)
 		return err
 	}
 	if err := t.seeHandover(next.Handovers()[len(t.History().Handovers())].Certificate); err != nil {
@@ -83,17 +84,21 @@ func (t *Trust) Advance(handovers ...verify.Handover) error {
 }
 
 func (t *Trust) advanceEncoded(encoded [][]byte) error {
-	if len(encoded) == 0 {
-		return nil
-	}
-	handovers := make([]verify.Handover, len(encoded))
-	for i, raw := range encoded {
-		var err error
-		if handovers[i], err = verify.ParseHandover(raw); err != nil {
-			return err
-		}
+	handovers, err := parseHandovers(encoded)
+	if err != nil || len(handovers) == 0 {
+		return err
 	}
 	return t.Advance(handovers...)
+}
+
+func parseHandovers(encoded [][]byte) (_ []verify.Handover, err error) {
+	handovers := make([]verify.Handover, len(encoded))
+	for i, raw := range encoded {
+		if handovers[i], err = verify.ParseHandover(raw); err != nil {
+			return nil, err
+		}
+	}
+	return handovers, nil
 }
 
 // check is History.Check, done once for each certificate. It returns a copy that callers share.
@@ -105,6 +110,7 @@ func (t *Trust) check(c verify.Certificate) (*verify.Certificate, error) {
 			t.see(verdict.certificate)
 		}
 	})
+	t.doubt(verdict.err)
 	return &verdict.certificate, cmp.Or(verdict.err, t.conflictError())
 }
 
