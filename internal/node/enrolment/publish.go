@@ -84,13 +84,13 @@ func publishedHolders(facts *state.Facts, m *tallyv1.PublishRequest) ([]verify.C
 		switch {
 		case len(named.GetRoles()) == 0 && !listed:
 			revoked = revoked.MarkUsed(name)
-		case len(named.GetRoles()) == 0, revoked.CoversName(name, start), len(named.GetNoted()) > 0 && revoked[named.GetNoted()[0].GetSerial()] != 0:
-		case start.After(time.Now()) && len(named.GetNoted()) > 0 && facts.Rules() >= verify.ThirdRules:
+		case len(named.GetRoles()) == 0, revoked.CoversName(name, start), len(named.GetKeys()) > 0 && revoked[named.GetKeys()[0].GetSerial()] != 0:
+		case start.After(time.Now()) && len(named.GetKeys()) > 0 && facts.Rules() >= verify.ThirdRules:
 			// A revocation of the name that reached this far would keep it from any credential until then.
 			if freed || !listed || holder.IsReserved() {
 				holder = enrol.Holder{Roles: named.GetRoles(), Address: holder.Address, Start: revoked.StartFor(name, time.Now()).Unix()}
 			}
-			if note(&holder, named.GetNoted()[0], true) {
+			if note(&holder, named.GetKeys()[0], true) {
 				rows[name] = holder.Encode()
 			}
 		case freed || !listed || holder.IsReserved():

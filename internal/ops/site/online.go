@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/net/pki"
@@ -36,8 +35,9 @@ func (s *Site) Publish(ctx context.Context, cluster *operator.Operator) error {
 	}
 	for _, issued := range s.authority.Latest() {
 		named := &tallyv1.Holder{Name: issued.Name, Roles: issued.Roles, StartMs: issued.Start.UnixMilli()}
-		if records[issued.Name] > 1 || issued.Start.After(time.Now()) {
-			named.Noted = []*tallyv1.HolderKey{{Serial: issued.Serial, Root: uint32(issued.CA)}}
+		named.Keys = []*tallyv1.HolderKey{{Serial: issued.Serial, Root: uint32(issued.CA)}}
+		if records[issued.Name] > 1 {
+			named.Noted = named.GetKeys()
 		}
 		request.Names = append(request.Names, named)
 	}

@@ -569,6 +569,7 @@ type Holder struct {
 	// The start of its newest certificate from the operator's folder. In a listing it is zero once a key as new is listed.
 	StartMs int64 `protobuf:"varint,8,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
 	// Every listed key that is not revoked, oldest first. The fields above describe the last.
+	// In a PublishRequest it is the folder's newest certificate, by its serial number and root.
 	Keys []*HolderKey `protobuf:"bytes,9,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Certificates from the operator's folder that start_ms does not stand for: renewals, and those that start in the future.
 	// Each has only its serial number and root. A listing leaves out those that are revoked or listed.
