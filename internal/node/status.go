@@ -12,9 +12,6 @@ import (
 
 const maxMemberships = 64
 
-// mending is why a voter does not count although it votes: whoever waits for it is about to do without another's copy of the log.
-const mending = "it is copying back files of its log that were lost"
-
 // status gathers what every part says of itself.
 func (n *node) status() *tallyv1.NodeStatus {
 	view, stored := n.replica.View(), n.store.Status()
@@ -33,10 +30,7 @@ func (n *node) status() *tallyv1.NodeStatus {
 		s.Alarms = append(s.Alarms, &tallyv1.Alarm{Code: alarm.Code, Detail: alarm.Detail, Action: alarm.Action, SinceMs: alarm.Since.UnixMilli()})
 	}
 	if n.voter != nil {
-		s.Voter = voterStatus(n.voter.Status(), n.voter.Links())
-		if s.Voter.WaitingFor == "" && !n.store.Whole() {
-			s.Voter.State, s.Voter.WaitingFor = tallyv1.VoterState_VOTER_STATE_WAITING, mending
-		}
+		s.Voter = voterStatus(n.voter.Status(), n.voter.Links(), n.store.Whole())
 		s.Voter.CommitLatency = n.timed.histogram()
 	}
 	mendText(s.ProtoReflect())
@@ -48,9 +42,7 @@ func (n *node) status() *tallyv1.NodeStatus {
 func (n *node) notReady() string {
 	reason := ""
 	if n.voter != nil {
-		if reason = waitingFor(n.voter.Status()); reason == "" && !n.store.Whole() {
-			reason = mending
-		}
+		reason = waitingFor(n.voter.Status(), n.store.Whole())
 	}
 	s := n.replica.Status()
 	return cmp.Or(s.Halted, reason, s.NotReady)

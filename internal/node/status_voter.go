@@ -9,18 +9,28 @@ import (
 	"tally/verify"
 )
 
-func waitingFor(s voter.Status) string {
+// mending is why a voter does not count although it votes: whoever waits for it is about to do without another's copy of the log.
+const mending = "it is copying back files of its log that were lost"
+
+// waitingFor says why a voter does not count. whole is whether its log has all of its files.
+func waitingFor(s voter.Status, whole bool) string {
 	const noQuorumAfter = 2 * time.Second
 	switch s.State {
 	case consensus.StateVoting:
 		if s.Seats[s.Seat].SyncTime >= consensus.StuckSync {
 			return "its disk is full, hung or very slow, so it signs nothing"
 		}
-		if s.Accepting && s.Quiet < noQuorumAfter {
-			return ""
+		if !s.Accepting || s.Quiet >= noQuorumAfter {
+			return "it waits for a quorum"
 		}
-		return "it waits for a quorum"
+		if !whole {
+			return mending
+		}
+		return ""
 	case consensus.StateCatchingUp:
+		if !whole { // If its state needs the lost entries, it takes no block until they are back.
+			return mending
+		}
 		return "it is catching up"
 	case consensus.StateUnproven:
 		return "it waits for the other two voters to admit it under a new generation, or for tally resume --never-restored if they cannot"
@@ -36,9 +46,9 @@ func waitingFor(s voter.Status) string {
 	return string(s.State)
 }
 
-func voterStatus(s voter.Status, links map[string]voter.LinkStatus) *tallyv1.VoterStatus {
+func voterStatus(s voter.Status, links map[string]voter.LinkStatus, whole bool) *tallyv1.VoterStatus {
 	v := &tallyv1.VoterStatus{
-		State: tallyv1.VoterState_VOTER_STATE_WAITING, WaitingFor: waitingFor(s), Term: uint64(s.Term),
+		State: tallyv1.VoterState_VOTER_STATE_WAITING, WaitingFor: waitingFor(s, whole), Term: uint64(s.Term),
 		Certificates: s.Certificates, Hedges: s.Hedges, SlowDecisions: s.SlowDecisions, Syncs: s.Syncs, BacklogBytes: uint64(s.Backlog),
 	}
 	switch {

@@ -213,7 +213,11 @@ func TestAVoterThatLacksAFileOfItsLogDoesNotCountAsVoting(t *testing.T) {
 	testkit.Must(t, errors.Join(os.Remove(second), os.Symlink("no/where", second))) // The link keeps it from being mended.
 	a.Start(c.retaining...)
 	c.Await(func() error {
-		if s := a.Status(); !strings.Contains(s.GetNotReady(), "copying back") || s.GetVoter().GetWaitingFor() == "" {
+		s := a.Status()
+		if s.GetVoter().GetWaitingFor() == "" {
+			t.Fatal("it counts as voting")
+		}
+		if !strings.Contains(s.GetNotReady(), "copying back") {
 			return fmt.Errorf("it says %q", s.GetNotReady())
 		}
 		return nil
