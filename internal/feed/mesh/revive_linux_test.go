@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -13,21 +14,24 @@ import (
 )
 
 // deafen has the kernel drop every packet that comes for a link, for good. Its path stays open to new connections.
-func (c *cluster) deafen(k *link) {
+// It reports false for a link that has closed meanwhile.
+func (c *cluster) deafen(k *link) (open bool) {
 	_, err := transport.Replace(k.conn, func(raw net.Conn) (net.Conn, error) {
 		socket, err := raw.(*net.TCPConn).SyscallConn()
 		if err != nil {
 			return nil, err
 		}
 		dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-		c.check(socket.Control(func(fd uintptr) {
+		err = socket.Control(func(fd uintptr) {
 			c.check(unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll))
-		}))
-		return nil, net.ErrClosed // so that nothing is replaced
+			open = true
+		})
+		return nil, cmp.Or(err, net.ErrClosed) // so that nothing is replaced
 	})
 	if !errors.Is(err, net.ErrClosed) {
 		c.Fatal(err)
 	}
+	return open
 }
 
 // TCP would try these connections for a quarter of an hour.
@@ -44,9 +48,7 @@ func TestAHerdReplacesConnectionsThatAnOutageHasCut(t *testing.T) {
 		}
 		n.mu.Unlock()
 	}
-	for _, k := range cut {
-		c.deafen(k)
-	}
+	cut = slices.DeleteFunc(cut, func(k *link) bool { return !c.deafen(k) })
 	size := c.fillLarge(100, 1000)
 	c.await("a link has been revived", func() bool {
 		return slices.ContainsFunc(cut, func(k *link) bool { return errors.Is(context.Cause(k.ctx), errRevived) })

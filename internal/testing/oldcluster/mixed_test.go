@@ -88,7 +88,7 @@ func TestNoPaymentIsLostToAnyRunOfFaultsOfTheArchiveAndTheLog(t *testing.T) {
 		t.Log(name)
 		mend := faults[name]()
 		c.Fill(archive.PackSize, 300)
-		paid = append(paid, logtest.Must(c.Client("admin").Submit(c.Context(), client.Command{ID: client.NewID(), Opaque: true, Data: []byte(name)})).Index)
+		paid = append(paid, c.Save(&client.Command{ID: client.NewID(), Opaque: true, Data: []byte(name)}).Index)
 		mend()
 		for _, n := range nodes {
 			n.AwaitReady()
