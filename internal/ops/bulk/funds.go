@@ -66,8 +66,16 @@ func (j *Job) readFunds(ctx context.Context, lines []line) (map[uint64]*funds, e
 	var busy []uint64
 	debits, totals := map[uint64]int{}, map[uint64]int64{}
 	for _, l := range lines {
+		plain, _ := ledger.Unwrap(l.parsed())
+		taken := transfersOf(plain) // Those that travel alone use up funds too.
+		if open, is := plain.(ledger.Open); is {
+			change, _ := open.Change(open.From)
+			taken = []ledger.Transfer{{From: open.From, Amount: -change}}
+		}
+		for _, t := range taken {
+			totals[t.From] += min(max(t.Amount, 0), math.MaxInt64-totals[t.From])
+		}
 		if m, known := movesOf(l); known && m.amount > 0 {
-			totals[m.from] += min(m.amount, math.MaxInt64-totals[m.from])
 			if debits[m.from]++; debits[m.from] == manyDebits {
 				busy = append(busy, m.from)
 			}

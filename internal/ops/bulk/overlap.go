@@ -136,6 +136,11 @@ func (r *round) isHarmless(ctx context.Context, index uint64) (bool, error) {
 	if len(r.earlier) == 0 || index < r.earlier[0].Began {
 		return false, nil
 	}
+	return r.bookedBy(ctx, index, len(r.earlier))
+}
+
+// bookedBy says whether an entry is known to be a line of one of the file's first attempts.
+func (r *round) bookedBy(ctx context.Context, index uint64, attempts int) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, r.Patience)
 	defer cancel()
 	found, err := r.Client.Entry(ctx, index, client.Freshness{MinIndex: index + 1})
@@ -146,7 +151,7 @@ func (r *round) isHarmless(ctx context.Context, index uint64) (bool, error) {
 	}
 	command, _ := ledger.ParseCommand(found.Entry.Command)
 	booked, _ := command.(ledger.FileLine)
-	for attempt := range r.earlier {
+	for attempt := range attempts {
 		if booked.File == r.Job.key(attempt) {
 			return true, nil
 		}
@@ -154,11 +159,79 @@ func (r *round) isHarmless(ctx context.Context, index uint64) (bool, error) {
 	return false, nil
 }
 
-// overlapping stops a run. The user alone knows whether an equal line is the same payment.
-func (j *Job) overlapping(overlaps []Overlap, s *Summary, without string) error {
-	return fmt.Errorf("%s %w in %d of its %d lines, and this run has sent nothing. If they are the payments that were booked, %s. "+
+// dropOwn takes out the overlaps with lines that this attempt has booked since it began. Only anonymous ones are remembered.
+func (r *round) dropOwn(ctx context.Context, overlaps []Overlap, began uint64) (_ []Overlap, err error) {
+	if !r.anyAnonymous(0) {
+		return overlaps, nil
+	}
+	own := map[uint64]bool{}
+	for _, o := range overlaps {
+		if _, known := own[o.Index]; !known && o.Index > began {
+			if own[o.Index], err = r.bookedBy(ctx, o.Index, len(r.earlier)+1); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return slices.DeleteFunc(overlaps, func(o Overlap) bool { return own[o.Index] }), nil
+}
+
+// stopFor stops a run if a line that was found could still move money. The user alone knows whether an equal line is the same payment.
+func (j *Job) stopFor(ctx context.Context, found findings, without string, s *Summary) error {
+	overlaps, err := j.dropSpent(ctx, found.overlaps)
+	if err != nil || len(overlaps) == 0 {
+		return err
+	}
+	count, caution := fmt.Sprint(s.listOverlaps(overlaps)), ""
+	if found.partial && len(s.Overlaps) < len(j.File.lines) {
+		count, caution = "at least "+count, "Not all of your earlier payments were compared, so first look with tally history whether other lines are paid too. "
+	}
+	return fmt.Errorf("%s %w in %s of its %d lines, and this run has sent nothing. %sIf they are the payments that were booked, %s. "+
 		"If they are further payments, add --again. Of equal lines all are listed, even if fewer were booked: tally history shows how many",
-		j.File.path, ErrOverlap, s.listOverlaps(overlaps), len(j.File.lines), cmp.Or(without, j.rest.without(), "take them out of the file"))
+		j.File.path, ErrOverlap, count, len(j.File.lines), caution, cmp.Or(without, "take them out of the file"))
+}
+
+// dropSpent takes out the lines that can move nothing, because their reference is booked or their id is saved.
+func (j *Job) dropSpent(ctx context.Context, overlaps []Overlap) (kept []Overlap, _ error) {
+	if len(overlaps) == 0 {
+		return nil, nil
+	}
+	barrier, cancel := context.WithTimeout(ctx, j.Patience)
+	defer cancel()
+	fresh, err := j.Client.Barrier(barrier)
+	if err != nil {
+		return nil, err
+	}
+	spent := make([]bool, len(overlaps))
+	asking, ctx := errgroup.WithContext(ctx)
+	asking.SetLimit(32)
+	for i, o := range overlaps {
+		if l := j.File.lines[j.File.placeOf(o.Line)]; !l.anonymous() {
+			asking.Go(func() (err error) {
+				spent[i], err = j.isSpent(ctx, l, fresh)
+				return err
+			})
+		}
+	}
+	err = asking.Wait()
+	for i, o := range overlaps {
+		if !spent[i] {
+			kept = append(kept, o)
+		}
+	}
+	return kept, err
+}
+
+func (j *Job) isSpent(ctx context.Context, l line, fresh client.Freshness) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, j.Patience)
+	defer cancel()
+	if _, reference := ledger.Unwrap(l.parsed()); l.referenced {
+		state, _, err := client.AskLedger[ledger.ReferenceState](ctx, j.Client.Reader, ledger.ReferenceQuery(j.Client.Name(), reference.Text), fresh)
+		if err != nil || state.Booked || !l.ownID {
+			return state.Booked, err
+		}
+	}
+	_, err := j.Client.Lookup(ctx, l.command.ID, fresh) // A line stays listed if the voters cannot say.
+	return err == nil, ctx.Err()
 }
 
 func (j *Job) unseen(why string) error {

@@ -20,27 +20,23 @@ var withdrawal = line{command: client.Command{Data: []byte("tally bulk: this id 
 
 // rest describes the lines that are left of such a file.
 type rest struct {
-	lines Lines
-	saved map[ledger.Digest]bool // the contents of the file's other lines, which look like payments made in another way
+	of     *File
+	places []int
+	saved  map[ledger.Digest]bool // the file's other lines, which look like payments made in another way
 }
 
 func (j *Job) restAt(places []int) *rest {
-	r := &rest{lines: j.File.linesAt(places), saved: map[ledger.Digest]bool{}}
+	r := &rest{of: j.File, places: places, saved: map[ledger.Digest]bool{}}
 	for place, l := range j.File.lines {
 		if _, left := slices.BinarySearch(places, place); !left && l.isLedgers {
-			r.saved[l.payment()] = true
+			r.saved[ledger.ContentsOf(l.parsed())] = true
 		}
 	}
 	return r
 }
 
-// without says how to leave overlaps out, since the file itself must not change.
-func (r *rest) without() string {
-	if r == nil {
-		return ""
-	}
-	return fmt.Sprintf("put the others of the lines that are left (%v) in a new file", r.lines)
-}
+// left gives the lines that are left once so many are done.
+func (r *rest) left(done int) Lines { return r.of.linesAt(r.places[done:]) }
 
 // checkNoneLost stops the rest of a file if another may have paid some of it since the switch, and the ledger has forgotten that.
 // The user's --new is no answer: it was given before, when the file was begun.

@@ -75,19 +75,20 @@ func (r *round) send(ctx context.Context, s *Summary) error {
 	if err != nil {
 		return err
 	}
-	// The first check spares the ledger a row. The second sees all that was booked before the row began, and the ledger the rest.
-	choice, err := r.check(ctx, refused, s)
+	inHistories, err := r.searchHistories(ctx)
 	if err != nil {
 		return err
 	}
-	if err := r.checkHistories(ctx, s); err != nil {
+	// The first check spares the ledger a row. The second sees all that was booked before the row began, and the ledger the rest.
+	choice, err := r.check(ctx, refused, inHistories, s)
+	if err != nil {
 		return err
 	}
 	begun, err := r.book(ctx, ledger.BeginFile{File: r.key, Round: r.number, Lines: uint32(len(r.wanted)), Overlap: choice})
 	if err := refusedToBegin(begun, err); err != nil {
 		return err
 	}
-	if _, err := r.check(ctx, refused, s); err != nil {
+	if _, err := r.check(ctx, refused, findings{partial: inHistories.partial}, s); err != nil {
 		return err
 	}
 	s.Earlier = len(r.wanted)
@@ -127,89 +128,4 @@ func (r *round) choose(ctx context.Context) ([]refusal, error) {
 		r.wanted[refusal.place()] = true
 	}
 	return refused, nil
-}
-
-// check stops an attempt that could pay another file's line again, unless the user has chosen that.
-// The ledger checks each line again in its turn, so a race with another run pays nothing twice.
-func (r *round) check(ctx context.Context, refused []refusal, s *Summary) (ledger.OverlapChoice, error) {
-	p, err := r.askProgress(ctx, r.key)
-	if err == nil && p.Done == 0 && len(r.earlier) == 0 {
-		err = r.checkUnclaimed(ctx)
-	}
-	if err != nil || r.Waived() || p.Overlap == ledger.PayAgain {
-		return ledger.PayAgain, err
-	}
-	if p.Done == 0 || len(r.earlier) > 0 {
-		overlaps, err := r.findOverlaps(ctx, r.contents, func(place int) bool { return r.wanted[place] })
-		if err == nil {
-			overlaps, err = r.excuse(ctx, overlaps)
-		}
-		if err != nil {
-			return 0, err
-		}
-		if p, err = r.askProgress(ctx, r.key); err != nil {
-			return 0, err
-		}
-		// Once a line is done, some run has passed this check, and what was found may be the attempt's own lines.
-		if p.Done == 0 {
-			if err := r.judge(ctx, overlaps, refused, p.Forgotten, s); err != nil {
-				return 0, err
-			}
-		}
-	}
-	if p.Unseen && r.anyAnonymous(int(p.Done)) {
-		r.summarize(ctx, append(r.earlier, p), r.refusals, s)
-		s.Earlier = s.Done
-		return 0, r.unseenSince(p.Done)
-	}
-	return ledger.RefuseOverlap, nil
-}
-
-func (r *round) unseenSince(done uint32) error {
-	return fmt.Errorf("%s %w: since it was begun, the ledger may have booked and forgotten lines of your other files. Nothing was sent. "+
-		"Look in the accounts' histories for its lines that are left, from line %d on. If none is paid, add --again; otherwise put the unpaid ones in a new file",
-		r.File.path, ErrUnseen, r.File.lines[done].number)
-}
-
-// anyAnonymous says whether a line that is left from start on is known only by its contents.
-func (r *round) anyAnonymous(start int) bool {
-	for place := start; place < len(r.wanted); place++ {
-		if r.wanted[place] && r.File.lines[place].anonymous() {
-			return true
-		}
-	}
-	return false
-}
-
-func (r *round) judge(ctx context.Context, overlaps []Overlap, refused []refusal, forgotten int64, s *Summary) error {
-	// What the ledger found when it refused a line still counts after it has forgotten why.
-	var unknown []int
-	for _, earlier := range refused {
-		switch l := r.File.lines[earlier.place()]; {
-		case earlier.result.Code == ledger.Overlap:
-			overlaps = append(overlaps, Overlap{l.number, earlier.result.Entry, ledger.Describe(l.parsed())})
-		case earlier.result.Code == ledger.TooOld && l.anonymous():
-			unknown = append(unknown, earlier.place())
-		}
-	}
-	switch {
-	case len(overlaps) > 0 && len(r.earlier) > 0:
-		return r.overlapping(overlaps, s, "put the other refused lines in a new file")
-	case len(overlaps) > 0:
-		return r.overlapping(overlaps, s, "")
-	case len(unknown) > 0:
-		return fmt.Errorf("%s %w: the ledger cannot know whether it has booked the lines %v. Nothing was sent. "+
-			"Look in the accounts' histories. If none is paid, add --again; otherwise put the unpaid lines in a new file", r.File.path, ErrUnseen, r.File.linesAt(unknown))
-	case forgotten == 0 || !r.anyAnonymous(0):
-		return nil
-	case r.rest != nil && len(r.earlier) == 0:
-		if err := r.checkNoneLost(ctx); err != nil {
-			return err
-		}
-	}
-	if !r.New {
-		return r.unseen("the ledger no longer knows the lines that you sent up to " + time.UnixMilli(forgotten).UTC().Format(time.RFC3339) +
-			", nor any that a run from before an upgrade has sent since")
-	}
-	return nil
 }

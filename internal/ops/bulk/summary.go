@@ -61,6 +61,12 @@ func (s *Summary) setUnknownApart() {
 // Lines are ranges of a file's lines, each with its first and its last.
 type Lines [][2]int
 
+// placeOf gives the place of the command that starts in a line of the text.
+func (f *File) placeOf(number int) int {
+	place, _ := slices.BinarySearchFunc(f.lines, number, func(l line, number int) int { return l.number - number })
+	return place
+}
+
 // linesAt gives the lines of the commands at these places, which are in order.
 func (f *File) linesAt(places []int) (ranges Lines) {
 	for i, place := range places {

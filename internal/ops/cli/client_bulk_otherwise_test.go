@@ -1,14 +1,21 @@
 package cli_test
 
 import (
+	"crypto/sha256"
+	"encoding/json"
 	"errors"
+	"fmt"
+	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"tally/client"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"
+	"tally/verify"
 )
 
 func withReference(text, line string) string {
@@ -80,10 +87,7 @@ func TestARetryAsksWhereItCanReadNeitherAccount(t *testing.T) {
 func TestAnInterruptedFileDoesNotPayALineThatWasPaidByHandMeanwhile(t *testing.T) {
 	s := startSession(t, testcluster.Options{})
 	s.MustRun("open", "2")
-	admin, first := s.Client("admin"), ledger.Transfer{From: 1, To: 2, Amount: 1}
-	all := digestOf([]client.Command{{Data: first.Encode()}, {Data: ledger.Transfer{From: 1, To: 2, Amount: 10}.Encode()}})
-	logtest.Must(admin.Book(s.Context(), ledger.BeginFile{File: ledger.Digest(all[:]), Round: 1, Lines: 2}, ""))
-	logtest.Must(admin.Book(s.Context(), ledger.FileLine{File: ledger.Digest(all[:]), Round: 1, Number: 1, Command: first}, ""))
+	s.begin(1, ledger.Transfer{From: 1, To: 2, Amount: 1}, ledger.Transfer{From: 1, To: 2, Amount: 10})
 	s.MustRun("transfer", "1", "2", "10")
 	s.MustFail(4, []string{"bulk", s.write("pay", transferLine(1, 2, 1)+transferLine(1, 2, 10))}, "overlaps", "from line 2 on")
 	s.wantBalance(2, 11)
@@ -132,4 +136,159 @@ func TestLegsThatWerePaidAreNotPaidAgainWhenRowsAreAdded(t *testing.T) {
 	s.MustFail(4, []string{"bulk", s.write("legs", paid+"leg,1,2,100\n")}, "overlaps", "some of 3 legs")
 	s.want(0, "1 booked", "bulk", s.write("legs", "type,from,to,amount\nleg,1,2,7\nleg,1,3,4\n"))
 	s.wantBalance(2, 14)
+}
+
+func TestLegsAreLookedForInTheAccountsOfEveryLeg(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2", "--count", "4", "--amount", "100", "--from", "1")
+	const header, paid = "type,from,to,amount\n", "leg,4,5,7\nleg,4,5,3\n"
+	s.want(0, "1 booked", "bulk", s.write("legs", header+paid))
+	s.MustFail(4, []string{"bulk", s.write("legs", header+"leg,2,3,1\n"+paid)}, "overlaps", "some of 3 legs")
+	s.wantBalance(5, 110)
+}
+
+func TestALegIsTheSamePaymentAsAnEqualTransfer(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2", "--count", "2")
+	lines, legs := s.write("lines", transferLine(2, 3, 1)+transferLine(2, 3, 2)), s.write("legs", "type,from,to,amount\nleg,2,3,4\nleg,2,3,8\n")
+	s.want(4, "2 refused", "bulk", lines)
+	s.want(4, "1 refused", "bulk", legs)
+	s.MustRun("transfer", "1", "2", "100")
+	s.MustRun("legs", lines)
+	s.want(4, "in 2 of its 2 lines", "bulk", lines, "--skip-paid")
+	s.want(4, "overlaps", "bulk", s.write("one", transferLine(2, 3, 2)))
+	s.MustRun("legs", s.write("other legs", transferLine(2, 3, 8)+transferLine(2, 3, 16)))
+	s.want(4, "some of 2 legs", "bulk", legs, "--skip-paid")
+	s.wantBalance(3, 27)
+}
+
+func TestACollectionFromManyAccountsIsLookedForInTheCreditedOne(t *testing.T) {
+	const customers = 300
+	s := startSession(t, testcluster.Options{Clients: []string{"house"}})
+	s.MustRun("open", "9", "--owner", "house")
+	s.MustRun("open", "100", "--count", fmt.Sprint(customers), "--amount", "10", "--from", "1")
+	s.MustRun("mandate", "380", "house", "10")
+	s.MustRun("transfer", "380", "9", "3", "--connection", s.UserDir("house"))
+	var text strings.Builder
+	for i := range uint64(customers) {
+		text.WriteString(transferLine(100+i, 9, 3))
+	}
+	s.MustFail(4, []string{"bulk", s.write("collect", text.String()), "--connection", s.UserDir("house")}, "overlaps", "transfer 3 from 380 to 9")
+	s.wantBalance(9, 3)
+}
+
+func TestAListOfOverlapsIsWholeOrSaysThatItIsNot(t *testing.T) {
+	const lines = 1200
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2")
+	s.MustRun("open", "3", "--issuing")
+	var plain, withIDs strings.Builder
+	for amount := range lines {
+		plain.WriteString(transferLine(1, 2, amount+1))
+		withIDs.WriteString(withID(client.NewID(), transferLine(1, 2, amount+1)))
+	}
+	s.MustRun("bulk", s.write("with ids", withIDs.String()))
+	s.MustRun("bulk", s.write("remembered", transferLine(3, 2, 1)))
+	path := s.write("plain", plain.String()+transferLine(3, 2, 1)+transferLine(3, 2, 2))
+	s.want(4, "in 1201 of its 1202 lines", "bulk", path)
+	s.MustRun("bulk", s.write("busy", strings.Repeat(transferLine(1, 2, 5000), 1000)))
+	s.MustFail(4, []string{"bulk", path}, "in at least 1 of its 1202 lines", "whether other lines are paid too")
+}
+
+func TestALineWhoseReferenceIsBookedStopsNoFile(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2")
+	text := withReference("A", transferLine(1, 2, 5))
+	s.want(0, "1 booked", "bulk", s.write("invoices", text))
+	s.want(0, "1 booked", "bulk", s.write("rent", transferLine(1, 2, 5)))
+	text += withReference("B", transferLine(1, 2, 7))
+	s.want(0, "1 booked, 1 booked before", "bulk", s.write("invoices", text))
+	path := s.write("invoices", text+withReference("C", transferLine(1, 2, 5)))
+	s.want(4, "1 of its 3 lines", "bulk", path)
+	s.want(0, "1 booked, 2 booked before", "bulk", path, "--again")
+	s.wantBalance(2, 22)
+}
+
+func TestALineWhoseIDIsRecordedIsCheckedUntilItIsSaved(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2")
+	admin, sum, text := s.Client("admin"), sha256.New(), ""
+	var commands []client.Command
+	for amount := range 3 {
+		c := client.LedgerCommand(ledger.Transfer{From: 1, To: 2, Amount: 1 << amount}, "")
+		commands, text = append(commands, c), text+withID(c.ID, transferLine(1, 2, 1<<amount))
+		sum.Write(c.Entry("").Append(nil))
+	}
+	header := logtest.Must(json.Marshal(map[string]any{"version": 1, "cluster": admin.Trust().History().Cluster(), "submitter": "admin"}))
+	chunk := logtest.Must(json.Marshal(map[string]any{
+		"chunk": 0, "count": 3, "digest": verify.Hash(sum.Sum(nil)), "ids": []verify.ID{commands[0].ID, commands[1].ID, commands[2].ID},
+	}))
+	s.write("pay.progress", fmt.Sprintf("%s\n%s\n", header, chunk))
+	logtest.Must(admin.Submit(s.Context(), commands[0]))
+	s.want(0, "2 booked", "bulk", s.write("urgent", transferLine(1, 2, 1)+transferLine(1, 2, 4)), "--again")
+	s.MustFail(4, []string{"bulk", s.write("pay", text)}, "1 of its 3 lines", "transfer 4 from", "from line 1 on in a new file")
+	s.wantBalance(2, 6)
+	s.want(0, "2 booked", "bulk", s.write("others", strings.Join(strings.SplitAfter(text, "\n")[:2], "")))
+	s.wantBalance(2, 8)
+}
+
+// begin leaves a file of these commands as a run does that is cut off after so many.
+func (s session) begin(done uint32, commands ...ledger.Command) {
+	var encoded []client.Command
+	for _, c := range commands {
+		encoded = append(encoded, client.Command{Data: c.Encode()})
+	}
+	admin, all := s.Client("admin"), digestOf(encoded)
+	logtest.Must(admin.Book(s.Context(), ledger.BeginFile{File: ledger.Digest(all[:]), Round: 1, Lines: uint32(len(commands))}, ""))
+	for i := range done {
+		logtest.Must(admin.Book(s.Context(), ledger.FileLine{File: ledger.Digest(all[:]), Round: 1, After: i, Number: i + 1, Command: commands[i]}, ""))
+	}
+}
+
+func TestAnInterruptedFileWithReferencesIsComparedWithRememberedLines(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2")
+	interrupted := func(name string, first, second int) string {
+		s.begin(1, ledger.Transfer{From: 1, To: 2, Amount: int64(first)}, ledger.Referenced{
+			Reference: ledger.Reference{Text: name, Date: time.Date(2025, 12, 21, 0, 0, 0, 0, time.UTC)}, Command: ledger.Transfer{From: 1, To: 2, Amount: int64(second)},
+		})
+		return s.write(name, transferLine(1, 2, first)+withReference(name, transferLine(1, 2, second)))
+	}
+	s.want(0, "2 booked", "bulk", interrupted("twins", 100, 100)) // The equal line is its own.
+	path := interrupted("pay", 10, 20)
+	s.MustRun("bulk", s.write("urgent", transferLine(1, 2, 20)))
+	s.MustRun("bulk", s.write("busy", strings.Repeat(transferLine(1, 2, 1), 1000)))
+	s.MustFail(4, []string{"bulk", path}, "overlaps", "from line 2 on")
+	s.wantBalance(2, 1230)
+}
+
+func TestAFileThatIsBegunNoticesPaymentsWithReferencesBeforeItsFirstLineIsCounted(t *testing.T) {
+	s := startUnswitched(t)
+	s.MustRun("open", "1", "--issuing")
+	s.MustRun("open", "2")
+	f := s.interruptedByIDs("rest", 1, "T")
+	s.MustRun("upgrade", "finish")
+	s.begin(0, ledger.Transfer{From: 1, To: 2, Amount: 100})
+	s.MustRun("bulk", s.write("urgent", withReference("A", f.lines[5])+withReference("B", transferLine(1, 2, 100))))
+	s.MustFail(4, []string{"bulk", f.path, "--new"}, "transfer 6 from 1 to 2", "(2, 4 to 6)")
+	s.want(4, "overlaps", "bulk", s.write("begun", transferLine(1, 2, 100)), "--new")
+	s.wantBalance(2, 1+3+6+100)
+}
+
+func TestARetryNeedsNoArchiveForEntriesBeforeItsLastAttempt(t *testing.T) {
+	archive := t.TempDir() + "/archive"
+	testkit.Must(t, os.Mkdir(archive, 0o700))
+	s := startSession(t, testcluster.Options{Args: []string{"--archive", archive, "--retain", "1MiB"}})
+	s.MustRun("open", "2", "--count", "3")
+	s.Prune(logtest.Must(s.Client("admin").Barrier(s.Context())).MinIndex, s.Voters...)
+	testkit.Must(t, os.Rename(archive, archive+".away"))
+	for _, n := range s.Voters { // which empties its cache
+		n.Stop()
+		n.Start()
+		n.AwaitReady()
+	}
+	path := s.write("pay", transferLine(2, 3, 5)+transferLine(4, 3, 5))
+	s.want(4, "2 refused", "bulk", path)
+	s.MustRun("transfer", "1", "2", "100")
+	s.want(4, "1 booked, 0 booked before, 1 refused", "bulk", path, "--skip-paid")
 }

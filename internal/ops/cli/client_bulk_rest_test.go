@@ -249,6 +249,24 @@ func TestAPayrollWithIDsTravelsTogetherThoughItHasLegs(t *testing.T) {
 	s.wantChunks(path, 2)
 }
 
+func TestDebitsUnderAMandateTravelTogetherThoughHoldsTakeMore(t *testing.T) {
+	s := startSession(t, testcluster.Options{Clients: []string{"house"}})
+	s.MustRun("open", "2", "--amount", "1000000", "--from", "1")
+	s.MustRun("open", "3")
+	s.MustRun("mandate", "2", "house", "1000000")
+	var text strings.Builder
+	for i := range 1000 {
+		line := transferLine(2, 3, 1)
+		if i%100 == 0 {
+			line = `{"hold": {"from": 2, "to": 3, "amount": 5000, "timeout": "1h"}}` + "\n"
+		}
+		text.WriteString(withID(client.NewID(), line))
+	}
+	path := s.write("payroll", text.String())
+	s.want(0, "1000 booked", "bulk", path, "--connection", s.UserDir("house"))
+	s.wantChunks(path, 2)
+}
+
 func TestAForgottenReferenceIsUnknownThoughItsTextIsUsedAgain(t *testing.T) {
 	s := startSession(t, testcluster.Options{})
 	s.MustRun("open", "2")

@@ -67,6 +67,7 @@ func TestASuccessorFinishesAProgressFileAndSendsAgainWhatItLost(t *testing.T) {
 
 const (
 	payer      = 2
+	spare      = 3
 	firstPayee = 100
 	payees     = 400
 )
@@ -117,8 +118,11 @@ func (c *clerk) paid(b bill) int {
 
 func (c *clerk) payByHand(b bill) {
 	c.MustRun("transfer", "1", fmt.Sprint(payer), "1")
-	c.MustRun("transfer", fmt.Sprint(payer), fmt.Sprint(b.payee), "1")
-	c.byHand++
+	if c.byHand++; c.byHand%2 == 0 {
+		c.MustRun("transfer", fmt.Sprint(payer), fmt.Sprint(b.payee), "1")
+	} else { // as the second of two legs
+		c.MustRun("legs", c.write("legs", transferLine(1, spare, 1)+transferLine(payer, uint64(b.payee), 1)))
+	}
 }
 
 // label gives an id or a reference to those of the bills that the ledger remembers.
@@ -227,6 +231,12 @@ func (c *clerk) settle(f sheet) {
 			f = f.only(func(line int, _ bill) bool { return among(summary.Unsaved, line) })
 		case says("If they are the payments that were booked"):
 			retrying := says("the other refused lines")
+			for i, b := range f.bills {
+				listed := slices.ContainsFunc(summary.Overlaps, func(o bulk.Overlap) bool { return o.Line == i+1 })
+				if whole := !says("at least") && says("take them out"); whole && !listed && !slices.Contains(unpaid.bills, b) {
+					c.t.Fatalf("line %d is paid, and is missing from a list that passes for whole", i+1)
+				}
+			}
 			f = f.only(func(line int, b bill) bool {
 				return !slices.ContainsFunc(summary.Overlaps, func(o bulk.Overlap) bool { return o.Line == line }) && (!retrying || slices.Contains(unpaid.bills, b))
 			})
@@ -314,6 +324,7 @@ func TestAClerkWhoFollowsTheAdvicePaysEachBillOnce(t *testing.T) {
 			s := startSession(t, testcluster.Options{Horizon: 5 * time.Second})
 			expired := client.NewID().Time()
 			s.MustRun("open", fmt.Sprint(payer))
+			s.MustRun("open", fmt.Sprint(spare))
 			s.MustRun("open", fmt.Sprint(firstPayee), "--count", fmt.Sprint(payees))
 			s.MustRun("bounds", "references=64")
 			testkit.Must(t, os.Mkdir(filepath.Join(s.dir, "0"), 0o700))
