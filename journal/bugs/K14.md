@@ -6,6 +6,7 @@ Partly fixed: a new file sees only recent history, and none if the line or the p
 - **How it showed.** A line was paid twice, with exit 0, if it had been paid by `tally transfer`, had since got a reference or an id, or was retried in a `--batch` after being paid otherwise. So were legs with no reference to which a row was added, as a model tester of bulk files noted.
 - **Cause.** Only lines with no reference or id were compared, and only with other such lines. A batch waived even that for its retries.
 - **Fix.** Lines with references and ids are held against the remembered lines too. A file without ids also looks for equal payments in its accounts' histories. A retry reads back to its last attempt, or asks for `--new`. A first attempt reads a fixed amount, and not from the archive, whose outage would stop every file.
+  Later fixes closed gaps between these checks: [tills-8](tills-8.md) and those beside it.
 - **Test.** `client_bulk_otherwise_test.go` in `internal/ops/cli`. The seeded clerk now pays bills by hand, before a file and before a retry, and labels paid ones.
 - **Cost.** A file that repeats a recent payment on purpose needs `--again`. A run reads up to 16,000 movements, and asks for one more key for each line with a reference or an id.
   On loopback, a file of one line for a busy account took 257, 200 and 198 ms, against 100, 123 and 113 ms with the command of 9bca2f6. A retry past 300,000 lines of its own file took 18 s.

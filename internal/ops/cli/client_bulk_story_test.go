@@ -212,6 +212,7 @@ func among(lines bulk.Lines, line int) bool {
 func (c *clerk) settle(f sheet) {
 	all := f
 	for tries := 0; len(f.bills) > 0; tries++ {
+		paid := f.only(func(_ int, b bill) bool { return c.paid(b) >= f.month }) // A killed run's lines may land later.
 		code, summary, message := c.run(f, c.IntN(3) == 0)
 		says := func(advice string) bool { return strings.Contains(message, advice) }
 		unpaid := f.only(func(_ int, b bill) bool { return c.paid(b) < f.month }) // as the histories show
@@ -233,7 +234,7 @@ func (c *clerk) settle(f sheet) {
 			retrying := says("the other refused lines")
 			for i, b := range f.bills {
 				listed := slices.ContainsFunc(summary.Overlaps, func(o bulk.Overlap) bool { return o.Line == i+1 })
-				if whole := !says("at least") && says("take them out"); whole && !listed && !slices.Contains(unpaid.bills, b) {
+				if whole := !says("at least") && says("take them out"); whole && !listed && slices.Contains(paid.bills, b) {
 					c.t.Fatalf("line %d is paid, and is missing from a list that passes for whole", i+1)
 				}
 			}
