@@ -15,6 +15,8 @@ import (
 const (
 	idSize      = 16 + 8 + 32
 	idFrameSize = machine.PartSize / idSize * idSize
+	// maxIDFrames hold a full window three times over. With more queued, the listing waits for the peer.
+	maxIDFrames = 4096
 )
 
 // boundaryIndex marks the last id of a list, a stand-in whose timestamp is the source's forgotten boundary.
@@ -72,27 +74,45 @@ func parseIDs(body []byte) ([]store.Known, error) {
 	return ids, r.Done()
 }
 
-// sendIDs lists the ids before it sends any, so that a slow peer holds up nothing in the store.
-func (s *Server) sendIDs(l *link, before uint64) error {
-	var frames []wire.Writer
-	add := func(k store.Known) {
-		if len(frames) == 0 || len(frames[len(frames)-1]) == idFrameSize {
-			frames = append(frames, make(wire.Writer, 0, idFrameSize))
+// sendIDs sends the ids while they are being listed, since a full window may take longer to read than the peer waits for a frame.
+// The frames queue in between, so that a slow peer holds up nothing in the store.
+func (s *Server) sendIDs(l *link, before uint64) (err error) {
+	frames := make(chan wire.Writer, maxIDFrames)
+	var unlisted error
+	go func() {
+		defer close(frames)
+		unlisted = s.listIDs(before, frames)
+	}()
+	for body := range frames {
+		if err == nil {
+			err = s.sendPaced(l, msgIDs, body)
 		}
-		w := &frames[len(frames)-1]
+	}
+	switch {
+	case err != nil:
+		return err
+	case unlisted != nil:
+		return l.refuse(unlisted)
+	}
+	return l.send(msgIDs, nil)
+}
+
+func (s *Server) listIDs(before uint64, frames chan<- wire.Writer) error {
+	w := make(wire.Writer, 0, idFrameSize)
+	add := func(k store.Known) {
+		if len(w) == idFrameSize {
+			frames <- w
+			w = make(wire.Writer, 0, idFrameSize)
+		}
 		w.Raw(k.ID[:])
 		w.U64(k.Index)
 		w.Raw(k.Leaf[:])
 	}
 	forgotten, err := s.source.RecentIDs(before, add)
 	if err != nil {
-		return l.refuse(err)
+		return err
 	}
 	add(store.Known{ID: verify.NewID(forgotten, [10]byte{}), Index: boundaryIndex})
-	for _, body := range append(frames, nil) {
-		if err := s.sendPaced(l, msgIDs, body); err != nil {
-			return err
-		}
-	}
+	frames <- w
 	return nil
 }

@@ -1,0 +1,86 @@
+package snapshot
+
+import (
+	"errors"
+	"net"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tally/internal/net/pki"
+	"tally/internal/net/transport"
+	"tally/internal/storage/store"
+)
+
+const idsPerFrame = idFrameSize / idSize
+
+// slowIDs takes a quarter of a peer's patience over each frame of ids, and then ends with err.
+type slowIDs struct {
+	Source
+	count  int
+	err    error
+	listed chan struct{}
+}
+
+func (s slowIDs) RecentIDs(_ uint64, each func(store.Known)) (int64, error) {
+	defer close(s.listed)
+	for i := range s.count {
+		if i%idsPerFrame == 0 {
+			time.Sleep(frameTimeout / 4)
+		}
+		each(store.Known{Index: uint64(i)})
+	}
+	return 7, s.err
+}
+
+// lendSlowly returns the borrower's end of a connection, and a channel that is closed once the ids are listed.
+func lendSlowly(t *testing.T, count int, err error) (net.Conn, <-chan struct{}) {
+	source, served := slowIDs{count: count, err: err, listed: make(chan struct{})}, make(chan struct{})
+	near, far := net.Pipe()
+	go func() {
+		defer close(served)
+		_ = NewServer(source, 2, 1<<30).Serve(&transport.Conn{Conn: far, Peer: pki.Identity{Name: "c", Roles: pki.Voter}})
+	}()
+	t.Cleanup(func() { _ = near.Close(); <-served })
+	return near, source.listed
+}
+
+func TestIDsAreBorrowedHoweverLongTheyTakeToList(t *testing.T) {
+	for _, count := range []int{0, 6*idsPerFrame - 1, 6 * idsPerFrame} {
+		synctest.Test(t, func(t *testing.T) {
+			conn, _ := lendSlowly(t, count, nil)
+			window, err := FetchIDs(t.Context(), conn, 1)
+			if err != nil || len(window.IDs) != count || window.Forgotten != 7 {
+				t.Fatalf("%d of %d ids, forgotten up to %d: %v", len(window.IDs), count, window.Forgotten, err)
+			}
+			for i, k := range window.IDs {
+				if k.Index != uint64(i) {
+					t.Fatalf("id %d has index %d", i, k.Index)
+				}
+			}
+		})
+	}
+}
+
+func TestAListOfIDsThatFailsPartWayGivesNone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, _ := lendSlowly(t, 3*idsPerFrame, errors.New("it has dropped some"))
+		if window, err := FetchIDs(t.Context(), conn, 1); err == nil || !strings.Contains(err.Error(), "dropped some") || len(window.IDs) > 0 {
+			t.Fatalf("%d ids: %v", len(window.IDs), err)
+		}
+	})
+}
+
+func TestABorrowerThatReadsNothingDoesNotHoldUpTheListing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, listed := lendSlowly(t, 3*idsPerFrame, nil)
+		began := time.Now()
+		if _, _, err := ask(t.Context(), conn, msgAskIDs, make([]byte, 8)); err != nil {
+			t.Fatal(err)
+		}
+		if <-listed; time.Since(began) != 3*frameTimeout/4 {
+			t.Fatalf("the listing took %v", time.Since(began))
+		}
+	})
+}
