@@ -36,8 +36,9 @@ CI then refused the work for one test in a thousand. This time every step of CI 
 | `TestVotersWhoseFoldersAreRemovedStopAndGiveNoReceipt` | Once | The product's. The voter stopped, but a sync of the folder met the loss first and did not name it. | Every change that finds a name missing looks at the folder's lock file. |
 | An empty mount point was written to | 1 of 2, once a test aimed at it | The product's. The second look at the facts helped only a node that was current. One that was new, wiped or behind still claimed the place. | A node labels nothing until a barrier has come back. |
 | `TestAVoterThatLacksAFileOfItsLogDoesNotCountAsVoting` | Three times, on starved cores | The product's: [steady-1](bugs/steady-1.md). | Status names the lost files of a voter that is behind. |
-| `TestNoPaymentIsLostToAnyRunOfFaultsOfTheArchiveAndTheLog` | Once, on starved cores | Most likely the test's. With a horizon of 5 s it demanded each receipt within 5 s, and starved fills were seen to take 4.6 s. The failure itself did not repeat in nine runs. | The kit's `Fill` and `Save` send a new id if one is refused that is older than the horizon. The refusal of a younger one still fails. |
+| `TestNoPaymentIsLostToAnyRunOfFaultsOfTheArchiveAndTheLog` | Once, on starved cores | Not proved. One command was refused under a horizon of 5 s, which by reading takes a stall of that long. It did not repeat. Starved fills of a pack took up to 4.6 s. | The pack goes in eight parts, with no retry. A stall of 5 s still fails the test. |
 | `TestAHerdReplacesConnectionsThatAnOutageHasCut` | Once | The test's. A link closed between being listed and being cut. | That link is left out. |
+| `TestDeafStreamsHoldUpNoReceipt`, again | Once, under the detector at a load of over 100 | The test's. Its honest stream never pinged, and was closed after a minute while receipts were still coming. | A command sent after 30 s carries a ping. A receipt that sticks before then fails it as before. |
 
 **Fuzzing is the step that fails by chance.** CI gives each target 2,000 random inputs, so an assertion that is out of date fails once in
 many runs. Reading the targets did not show those three, and `tools/fuzz.sh 100000x` did. Run that after any change to a format.

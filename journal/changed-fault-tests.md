@@ -43,6 +43,9 @@ Several had one cause, a fault of the product: admission took a starved voter fo
 | test | what was wrong | verdict |
 |---|---|---|
 | `TestALearnerThatRetentionOutruns` | It made 400 ids at once under a horizon of 5 s, so a slow machine rightly refused them. | As strict. The same 40 MB go in ten parts, with no retry, and the checks are the same. |
+| `TestNoPaymentIsLostToAnyRunOfFaultsOfTheArchiveAndTheLog` | It made 4,096 ids at once under that horizon. | Not yet read by a second reader. The same commands go in eight parts, with no retry. |
+| `TestDeafStreamsHoldUpNoReceipt` | Its honest stream never pinged, so it was closed after a minute. | Not yet read by a second reader. A command sent after 30 s carries a ping, so a receipt that first sticks after that can be missed. |
+| `TestAHerdReplacesConnectionsThatAnOutageHasCut` | It failed on cutting a link that had just closed. | Not yet read by a second reader. Every open link is still cut. |
 | `TestDeadlinesFreeAReaderAndAWriter` | Its wait raced with the writer. | As strict. It waits for both buffers, and asserts the same. |
 | `FuzzApply`, `FuzzAnswers` | They knew one encoding, and took a public proof of absence for a leak. | As strict. Each input has one exact outcome. |
 | The simulator's failover | It let a swap seat a key that a revival had discarded, while another seat lost data. | Right. That is two losses, which `sitting` excludes and `any` still plays. |

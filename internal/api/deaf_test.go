@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"tally/client"
 	"tally/internal/api/gen/tallyv1"
@@ -21,8 +22,12 @@ func TestDeafStreamsHoldUpNoReceipt(t *testing.T) {
 		s := dialRaw(t, c)
 		go func() { _, _ = s.Conn.Write(junk) }()
 	}
+	began := time.Now()
 	for sequence := range uint64(50) {
-		_, _ = other.Conn.Write(frameOf(&tallyv1.Command{Id: client.NewID().String(), Opaque: true}))
+		// A stream with no ping is closed after a minute, and the end of the deaf ones would free a stuck receipt.
+		// So this one pings only if a starved machine is still giving receipts after half of that.
+		command := &tallyv1.Command{Id: client.NewID().String(), Opaque: true}
+		_, _ = other.Conn.Write(requestFrame(&tallyv1.SubmitStreamRequest{Commands: []*tallyv1.Command{command}, Ping: time.Since(began) > 30*time.Second}))
 		for answered := false; !answered; {
 			response, err := other.Receive()
 			if err != nil {

@@ -38,7 +38,11 @@ func dialRaw(t testing.TB, c *testcluster.Cluster) *rawStream {
 }
 
 func frameOf(commands ...*tallyv1.Command) []byte {
-	raw, _ := proto.Marshal(&tallyv1.SubmitStreamRequest{Commands: commands})
+	return requestFrame(&tallyv1.SubmitStreamRequest{Commands: commands})
+}
+
+func requestFrame(request *tallyv1.SubmitStreamRequest) []byte {
+	raw, _ := proto.Marshal(request)
 	return append(binary.BigEndian.AppendUint32(nil, uint32(len(raw))), raw...)
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"tally/client"
 	"tally/internal/net/pki"
+	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 )
 
@@ -32,7 +33,9 @@ func startOld(t *testing.T, learners int) *old {
 		n.AwaitReady()
 	}
 	c.payment = client.Command{ID: client.NewID(), Opaque: true, Data: []byte("a payment"), Attachment: []byte("its memo")}
-	c.receipt = c.Save(&c.payment)
+	user := c.Client("admin")
+	defer user.Close()
+	c.receipt = logtest.Must(user.Submit(c.Context(), c.payment))
 	return c
 }
 

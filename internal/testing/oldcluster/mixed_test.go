@@ -87,8 +87,10 @@ func TestNoPaymentIsLostToAnyRunOfFaultsOfTheArchiveAndTheLog(t *testing.T) {
 	for _, name := range order {
 		t.Log(name)
 		mend := faults[name]()
-		c.Fill(archive.PackSize, 300)
-		paid = append(paid, c.Save(&client.Command{ID: client.NewID(), Opaque: true, Data: []byte(name)}).Index)
+		for range 8 { // A starved machine may take longer than the horizon over a whole pack of ids that were made at once.
+			c.Fill(archive.PackSize/8, 300)
+		}
+		paid = append(paid, logtest.Must(c.Client("admin").Submit(c.Context(), client.Command{ID: client.NewID(), Opaque: true, Data: []byte(name)})).Index)
 		mend()
 		for _, n := range nodes {
 			n.AwaitReady()
