@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"math"
 
@@ -62,7 +63,11 @@ func (s *schedule) waves(lines []line, cut bool) (grouped [][]int, took int) {
 }
 
 // schedule gives each line the earliest wave, counted from 1, that keeps the file's meaning.
+// It takes credits for booked, and so holds only until one of those is not.
 type schedule struct {
+	submitter         string
+	credits           map[int]bool // the places of the lines that it counts on
+	added             int
 	inOrder           bool
 	funds             map[uint64]*funds // of the accounts for which they are known
 	last              int
@@ -71,7 +76,7 @@ type schedule struct {
 }
 
 func newSchedule(inOrder bool, known map[uint64]*funds) *schedule {
-	return &schedule{inOrder: inOrder, funds: known, debited: map[uint64]int{}, credited: map[uint64]int{}}
+	return &schedule{inOrder: inOrder, funds: known, credits: map[int]bool{}, debited: map[uint64]int{}, credited: map[uint64]int{}}
 }
 
 // moves is what a transfer, or the open of one account, does.
@@ -101,12 +106,34 @@ func (s *schedule) add(l line) int {
 		plain, _ := ledger.Unwrap(l.parsed())
 		for account, f := range s.funds {
 			f.pass(account, plain)
+			s.countOn(plain, account)
 		}
 	case known:
 		wave = s.addMoves(m, wave)
+		if s.funds[m.to] != nil {
+			plain, _ := ledger.Unwrap(l.parsed())
+			s.countOn(plain, m.to)
+		}
 	}
-	s.last = max(s.last, wave)
+	s.last, s.added = max(s.last, wave), s.added+1
 	return wave
+}
+
+// countOn adds what a command pays into an account to its funds. Its later debits wait for the command.
+func (s *schedule) countOn(command ledger.Command, account uint64) {
+	if command == nil || s.submitter == "" {
+		return
+	}
+	f := s.funds[account]
+	change, touched := command.Change(account)
+	if open, is := command.(ledger.Open); is && touched && change >= 0 && account != open.From && cmp.Or(open.Owner, s.submitter) == s.submitter {
+		*f = funds{most: math.MaxInt64, room: math.MaxInt64}
+	} else if change <= 0 || f.room <= 0 || f.least < 0 {
+		return
+	}
+	gain := min(change, f.room, math.MaxInt64-f.least)
+	f.least, f.room = f.least+gain, f.room-gain
+	s.credits[s.added] = true
 }
 
 func (s *schedule) addMoves(m moves, wave int) int {

@@ -15,7 +15,12 @@ import (
 const manyDebits = 16
 
 // funds bound what an account has to spend, whichever of the lines so far are booked.
-type funds struct{ least, most int64 }
+type funds struct {
+	least, most int64
+	room        int64 // how much of what is paid in could be spent too, since a mandate has its limit
+}
+
+var unknownFunds = funds{least: -1, most: math.MaxInt64}
 
 // decide says whether a debit is covered, or beyond the account's means, in any order.
 func (f *funds) decide(amount int64) bool {
@@ -47,7 +52,7 @@ func (f *funds) pass(account uint64, command ledger.Command) {
 		f.most = math.MaxInt64
 	case ledger.Limit:
 		if touched {
-			*f = funds{-1, math.MaxInt64}
+			*f = unknownFunds
 		}
 	case ledger.Return: // which needs no mandate, and so may take more than most
 		if change < 0 {
@@ -96,12 +101,13 @@ func (j *Job) readFunds(ctx context.Context, lines []line) (map[uint64]*funds, e
 	asking.SetLimit(16)
 	for _, number := range busy {
 		asking.Go(func() error {
-			// Where the funds are not known, debits go one at a time.
-			if f, unread := j.fundsAt(ctx, number, totals[number], fresh); unread == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				all[number] = f
+			f, unread := j.fundsAt(ctx, number, totals[number], fresh)
+			if unread != nil {
+				f = new(unknownFunds) // Its debits go one at a time.
 			}
+			mu.Lock()
+			defer mu.Unlock()
+			all[number] = f
 			return nil
 		})
 	}
@@ -116,7 +122,7 @@ func (j *Job) fundsAt(ctx context.Context, number uint64, enough int64, fresh cl
 		return fundsOf(b.Account), nil
 	}
 	mandate, _, err := j.Client.Mandate(ctx, number, j.Client.Name(), fresh)
-	f := &funds{0, mandate.Left}
+	f := &funds{most: mandate.Left}
 	for amount := min(f.most, enough); err == nil && f.least < min(f.most, enough); amount = f.most - (f.most-f.least)/2 {
 		var covered bool
 		if covered, _, err = client.AskLedger[bool](ctx, j.Client.Reader, ledger.CoverQuery(number, amount), fresh); covered {
@@ -125,14 +131,15 @@ func (j *Job) fundsAt(ctx context.Context, number uint64, enough int64, fresh cl
 			f.most = amount - 1
 		}
 	}
+	f.room = mandate.Left - f.least
 	return f, err
 }
 
 func fundsOf(a ledger.Account) *funds {
 	free := a.Balance - a.Held
 	if a.Issuing {
-		return &funds{math.MaxInt64 + min(free, 0), math.MaxInt64}
+		return &funds{math.MaxInt64 + min(free, 0), math.MaxInt64, math.MaxInt64}
 	}
 	free = min(free, math.MaxInt64-a.Credit) + a.Credit
-	return &funds{free, free}
+	return &funds{free, free, math.MaxInt64}
 }

@@ -171,12 +171,11 @@ func span(lines []line) string {
 // submit saves a chunk that starts with these lines, up to the first wave in which a line fails.
 // It gives an outcome for each line of the chunk, and no line's failure as its error.
 func (j *Job) submit(ctx context.Context, progress *progressFile, place int, lines []line) ([]outcome, error) {
-	known, err := j.readFunds(ctx, lines)
+	next, err := j.plan(ctx, lines, place >= len(progress.chunks))
 	if err != nil {
 		return nil, err
 	}
-	waves, count := newSchedule(j.InOrder, known).waves(lines, place >= len(progress.chunks))
-	lines = lines[:count]
+	lines = lines[:next.count]
 	record := chunk{Place: place, Count: len(lines), Digest: digest(lines)}
 	if place < len(progress.chunks) {
 		record = progress.chunks[place]
@@ -189,13 +188,9 @@ func (j *Job) submit(ctx context.Context, progress *progressFile, place int, lin
 		}
 	}
 	outcomes := make([]outcome, len(lines))
-	for _, wave := range waves {
-		err := j.submitWave(ctx, progress, record, lines, wave, outcomes)
-		if err != nil || slices.ContainsFunc(wave, func(i int) bool { return !outcomes[i].saved }) {
-			return outcomes, err
-		}
-	}
-	return outcomes, nil
+	return outcomes, next.follow(lines, outcomes,
+		func(wave []int) error { return j.submitWave(ctx, progress, record, lines, wave, outcomes) },
+		func(left []line) (plan, error) { return j.plan(ctx, left, false) })
 }
 
 // outcome is zero for a line that this run has not sent.

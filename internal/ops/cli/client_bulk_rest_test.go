@@ -267,6 +267,41 @@ func TestDebitsUnderAMandateTravelTogetherThoughHoldsTakeMore(t *testing.T) {
 	s.wantChunks(path, 2)
 }
 
+func TestDebitsTravelTogetherFromAccountsThatTheFileFunds(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2", "--count", "6")
+	var text strings.Builder
+	for account := uint64(3); account < 13; account++ {
+		funding := transferLine(1, account, 99)
+		if account > 7 {
+			funding = fmt.Sprintf(`{"open": {"account": %d, "amount": 99, "from": 1}}`+"\n", account)
+		}
+		text.WriteString(withID(client.NewID(), funding))
+		for range 99 {
+			text.WriteString(withID(client.NewID(), transferLine(account, 2, 1)))
+		}
+	}
+	path := s.write("payroll", text.String())
+	s.want(0, "1000 booked", "bulk", path)
+	s.wantChunks(path, 1)
+}
+
+func TestWhatAFilePaysInIsSpentTogetherUpToTheMandate(t *testing.T) {
+	s := startSession(t, testcluster.Options{Clients: []string{"house"}})
+	s.MustRun("open", "2", "--owner", "house", "--amount", "1000", "--from", "1")
+	s.MustRun("open", "3")
+	s.MustRun("mandate", "3", "house", "500")
+	text := withID(client.NewID(), transferLine(2, 3, 1000))
+	for range 1000 {
+		text += withID(client.NewID(), transferLine(3, 1, 1))
+	}
+	path := s.write("payroll", text)
+	s.want(4, "501 booked, 0 booked before, 500 refused", "bulk", path, "--connection", s.UserDir("house"))
+	if !strings.Contains(s.wantChunks(path, 2), `"refused":[{"line":502,`) {
+		t.Error("a line that the mandate covers was refused")
+	}
+}
+
 func TestAForgottenReferenceIsUnknownThoughItsTextIsUsedAgain(t *testing.T) {
 	s := startSession(t, testcluster.Options{})
 	s.MustRun("open", "2")
