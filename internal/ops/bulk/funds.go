@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"errors"
 	"math"
 	"sync"
 
@@ -120,6 +121,8 @@ func (j *Job) fundsAt(ctx context.Context, number uint64, enough int64, fresh cl
 	b, err := j.Client.Balance(ctx, number, fresh) // The second release answers no query for it.
 	if err == nil && b.Owner == j.Client.Name() {
 		return fundsOf(b.Account), nil
+	} else if err != nil && !errors.Is(err, client.ErrDenied) && !errors.Is(err, client.ErrNotFound) {
+		return nil, err // An owner has no mandate, which would pass for having no funds.
 	}
 	mandate, _, err := j.Client.Mandate(ctx, number, j.Client.Name(), fresh)
 	f := &funds{most: mandate.Left}

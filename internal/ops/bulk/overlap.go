@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -184,6 +185,9 @@ func (j *Job) stopFor(ctx context.Context, found findings, without string, s *Su
 	count, caution := fmt.Sprint(s.listOverlaps(overlaps)), ""
 	if found.partial && len(s.Overlaps) < len(j.File.lines) {
 		count, caution = "at least "+count, "Not all of your earlier payments were compared, so first look with tally history whether other lines are paid too. "
+	}
+	if slices.ContainsFunc(s.Overlaps, func(o Overlap) bool { return strings.HasPrefix(o.Command, someOf) }) {
+		caution += `Where "some of" a line's legs are listed, its other legs may still be owed: compare it with the histories, and keep those. `
 	}
 	return fmt.Errorf("%s %w in %s of its %d lines, and this run has sent nothing. %sIf they are the payments that were booked, %s. "+
 		"If they are further payments, add --again. Of equal lines all are listed, even if fewer were booked: tally history shows how many",

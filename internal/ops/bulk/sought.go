@@ -92,9 +92,12 @@ func (s sought) sharing(booked ledger.Command) (matches []match) {
 	return matches
 }
 
+// someOf marks a line of which only some legs were found.
+const someOf = "some of "
+
 func (m match) describe(l line) string {
 	if m.covered {
 		return ledger.Describe(l.parsed())
 	}
-	return "some of " + ledger.Describe(l.parsed())
+	return someOf + ledger.Describe(l.parsed())
 }

@@ -143,7 +143,7 @@ func TestLegsAreLookedForInTheAccountsOfEveryLeg(t *testing.T) {
 	s.MustRun("open", "2", "--count", "4", "--amount", "100", "--from", "1")
 	const header, paid = "type,from,to,amount\n", "leg,4,5,7\nleg,4,5,3\n"
 	s.want(0, "1 booked", "bulk", s.write("legs", header+paid))
-	s.MustFail(4, []string{"bulk", s.write("legs", header+"leg,2,3,1\n"+paid)}, "overlaps", "some of 3 legs")
+	s.MustFail(4, []string{"bulk", s.write("legs", header+"leg,2,3,1\n"+paid)}, "overlaps", "some of 3 legs", "other legs may still be owed")
 	s.wantBalance(5, 110)
 }
 
