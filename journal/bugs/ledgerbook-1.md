@@ -6,8 +6,8 @@
 
 **Cause.** Only a voter's syncs were timed.
 
-**Fix.** The store times its background sync, and raises `disk_stuck` after 10 s. `tally status --wait` then waits, and `/livez` fails after 30 s.
+**Fix.** The store times its syncs, and raises `disk_stuck` after 10 s. `tally status --wait` then waits, and `/livez` fails after 30 s.
 
-**Test.** `TestALearnerWhoseSyncHangs` in `internal/testing/alarms`, and `TestLivenessFailsOnlyWhileTheNodesOwnWorkStandsStill`.
+**Test.** `TestALearnerWhoseSyncHangs` in `internal/testing/alarms`, `TestASyncThatHangsInACheckpointRaisesTheAlarm`, and `TestLivenessFailsOnlyWhileTheNodesOwnWorkStandsStill`.
 
 **Cost.** One new alarm.

@@ -45,7 +45,9 @@ func (s *Store) checkpoint() error {
 	if s.saved.covers(c) {
 		return s.Err()
 	}
-	if _, err := s.tiles.sync(c.tiles); err != nil {
+	s.syncs.begin()
+	_, err := s.tiles.sync(c.tiles)
+	if s.syncs.end(); err != nil {
 		return err
 	}
 	if err := s.syncTo(c.label.synced); err != nil {
@@ -64,7 +66,9 @@ func (s *Store) save(c checkpoint, slack int) error {
 	data.Bytes(seal(c.encode()))
 	data.Raw(make([]byte, slack))
 	for range checkpointNames {
-		if err := disk.Overwrite(s.options.FS, s.path(checkpointNames[s.doubtful]), data); err != nil {
+		s.syncs.begin()
+		err := disk.Overwrite(s.options.FS, s.path(checkpointNames[s.doubtful]), data)
+		if s.syncs.end(); err != nil {
 			return s.classify(err)
 		}
 		s.doubtful = 1 - s.doubtful

@@ -85,10 +85,10 @@ type head struct {
 	file     disk.File
 	switched atomic.Bool // so that an append need not wait for mu
 
-	mu    sync.Mutex
+	mu    sync.Mutex // never held during I/O, so that a disk that hangs holds up no append
 	label label
 
-	settling sync.Mutex // apart from mu, so that a sync that hangs holds up no append
+	settling sync.Mutex // held to write the file
 	settled  Position   // the newest synced position that is itself durable
 	turn     int64
 }
@@ -138,16 +138,18 @@ func (h *head) noteOutcomes(outcomes [][]byte) {
 
 // raise records that the log is durable up to synced.
 func (h *head) raise(synced Position) error {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if synced <= h.label.synced {
+	h.settling.Lock()
+	defer h.settling.Unlock()
+	if synced <= h.current().synced {
 		return nil
 	}
 	if err := h.file.Linked(); err != nil { // A new segment may have been made in a folder that took this one's place.
 		return err
 	}
+	h.mu.Lock()
 	h.label.synced = synced
-	_, err := h.file.WriteAt(h.label.sector(), 0)
+	h.mu.Unlock()
+	_, err := h.file.WriteAt(h.current().sector(), 0)
 	return err
 }
 

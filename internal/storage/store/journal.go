@@ -63,6 +63,8 @@ func (s *Store) Stage(parts ...[]byte) Position {
 func (s *Store) Sync() error { return s.syncTo(s.log.progress().end) }
 
 func (s *Store) syncTo(goal Position) error {
+	s.syncs.begin()
+	defer s.syncs.end()
 	synced, err := s.log.sync(goal)
 	if err != nil {
 		return err

@@ -1,10 +1,15 @@
 package store
 
 import (
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"tally/internal/base/alarm"
 	"tally/internal/storage/disk"
 	testkit "tally/internal/testing/kit"
 )
@@ -34,5 +39,60 @@ func TestABlockThatWasReadyWaitsForNoDisk(t *testing.T) {
 		testkit.Must(t, err)
 	case <-time.After(time.Minute):
 		t.Fatal("it waits for the disk")
+	}
+}
+
+func TestNoBlockWaitsForACheckpointThatWaitsForTheHead(t *testing.T) {
+	h, fsys := newHistory(100, 20), disk.NewMem()
+	s := open(t, h.options(fsys))
+	hung, healed := make(chan struct{}), make(chan struct{})
+	hang := sync.OnceFunc(func() { close(hung) })
+	var waiting sync.WaitGroup
+	defer waiting.Wait()
+	defer close(healed)
+	fsys.SetHook(func(op disk.Op, name string) error {
+		if op == disk.OpWrite && filepath.Base(name) == headName {
+			hang()
+			<-healed
+		}
+		return nil
+	})
+	s.Stage([]byte("vote"))
+	waiting.Go(func() { _ = s.Sync() })
+	<-hung
+	added := make(chan error, 1)
+	waiting.Go(func() {
+		s.capture()
+		added <- h.add(s, 0)
+	})
+	select {
+	case err := <-added:
+		testkit.Must(t, err)
+	case <-time.After(time.Minute):
+		t.Fatal("it waits for the disk")
+	}
+}
+
+func TestASyncThatHangsInACheckpointRaisesTheAlarm(t *testing.T) {
+	t.Parallel()
+	h, fsys := newHistory(100, 20), disk.NewMem()
+	options := h.options(fsys)
+	options.manual, options.Alarms = false, alarm.NewBoard(slog.New(slog.DiscardHandler))
+	healed := make(chan struct{})
+	s := open(t, options)
+	defer close(healed)
+	fsys.SetHook(func(op disk.Op, name string) error {
+		if op == disk.OpSync && strings.HasPrefix(filepath.Base(name), "checkpoint") {
+			<-healed
+		}
+		return nil
+	})
+	h.fill(t, s)
+	go func() { _ = s.checkpoint() }()
+	isStuck := func(a alarm.Alarm) bool { return a.Code == AlarmStuck }
+	for began := time.Now(); !slices.ContainsFunc(options.Alarms.List(), isStuck); time.Sleep(upkeepInterval) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("there is no alarm")
+		}
 	}
 }

@@ -29,7 +29,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"tally/internal/base/alarm"
 	"tally/internal/storage/archive"
@@ -128,7 +127,7 @@ type Store struct {
 	repairs repairs
 	lacking lacking
 
-	syncBegan atomic.Pointer[time.Time] // set during upkeep's sync, which also waits for a voter's own
+	syncs syncWatch
 
 	archiving archiving
 

@@ -1,0 +1,48 @@
+package store
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"tally/internal/base/alarm"
+)
+
+// AlarmStuck is raised once syncs are under way, and none has returned for StuckAfter.
+const (
+	AlarmStuck = "disk_stuck"
+	StuckAfter = 10 * time.Second
+)
+
+// syncWatch times the syncs that are under way.
+type syncWatch struct {
+	mu      sync.Mutex
+	running int
+	since   time.Time
+}
+
+func (w *syncWatch) begin() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.running++; w.running == 1 {
+		w.since = time.Now()
+	}
+}
+
+func (w *syncWatch) end() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.running, w.since = w.running-1, time.Now()
+}
+
+func (w *syncWatch) watch(alarms *alarm.Board) {
+	w.mu.Lock()
+	stuck := w.running > 0 && time.Since(w.since) > StuckAfter
+	w.mu.Unlock()
+	if !stuck {
+		alarms.Clear(AlarmStuck)
+		return
+	}
+	alarms.Raise(AlarmStuck, fmt.Sprintf("a sync has not returned for over %v, so nothing new is durable here", StuckAfter),
+		"Check the data disk. The node goes on by itself once the sync returns.")
+}
