@@ -40,15 +40,34 @@ func (c *Core) beginMuster(seat int) {
 }
 
 // endMuster ends the wait for a peer that is trusted with nothing, or whose counts the third voter has checked.
+// That one's word is about its own membership, so it is no use to a voter that lacks a term.
 func (c *Core) endMuster() {
 	for _, seat := range [...]int{(c.me + 1) % seats, (c.me + 2) % seats} {
 		other := third(c.me, seat)
 		s, word := c.statusOf(seat), c.statusOf(other)
 		if s != nil && s.Key != c.members.Seats[seat].Key ||
-			word != nil && word.Key == c.members.Seats[other].Key && word.RoundTrips[seat] < c.cfg.Timing.Keep {
+			word != nil && word.Key == c.members.Seats[other].Key && word.RoundTrips[seat] < c.cfg.Timing.Keep && !c.lacksTerm() {
 			c.dismiss(seat)
 		}
 	}
+}
+
+// vouchesFor is false while this voter waits for that peer itself, since all three may have gone back.
+// The voters of a cluster that has just been made on one host have nothing to go back from.
+func (c *Core) vouchesFor(seat int) bool {
+	return c.muster.until[seat] == 0 || c.cfg.Standing.From == unwritten && c.base.tail.Size == 0
+}
+
+// lacksTerm reports that a peer has certified the end of this voter's term, and so may have another membership.
+func (c *Core) lacksTerm() bool {
+	ahead := func(seat int) bool { return c.fresh(seat) && c.peers[seat].status.Certified.Term > c.term.number }
+	return c.seated() && (ahead((c.me+1)%seats) || ahead((c.me+2)%seats))
+}
+
+// lacksEpoch reports that a witness has proved this voter's membership superseded. Whatever that still certified would be a fork.
+func (c *Core) lacksEpoch() bool {
+	w := &c.muster.witnessed
+	return w.Cluster == c.cluster && w.Epoch > c.members.Epoch
 }
 
 // dismiss ends a wait. What the peer has sent meanwhile is dropped, since it may have been found out since.
@@ -62,7 +81,7 @@ func (c *Core) dismiss(seat int) {
 // expireMuster keeps what a peer has sent during the wait only if nothing has cast doubt on it.
 func (c *Core) expireMuster() {
 	for seat, until := range c.muster.until {
-		if until == 0 || c.now.Mono < until {
+		if until == 0 || c.now.Mono < until || c.lacksTerm() {
 			continue
 		}
 		if c.fresh(seat) && !c.lacksWitnessed() {
@@ -86,7 +105,7 @@ func (c *Core) noteLogGoesOn() {
 
 func (c *Core) mustering() bool {
 	m, i, j := &c.muster, (c.me+1)%seats, (c.me+2)%seats
-	return c.proven() && (m.owed[i] && m.owed[j] || m.until[i] != 0 || m.until[j] != 0)
+	return c.proven() && (m.owed[i] && m.owed[j] || m.until[i] != 0 || m.until[j] != 0 || c.lacksEpoch())
 }
 
 // abstains reports that this voter neither leads nor takes its peers' votes for now. It may hedge, since that signs nothing.

@@ -88,8 +88,8 @@ const (
 // hearWitnesses gives the voter what they have shown beyond its log. That may bear a signature that it or a peer has forgotten (R9).
 func (n *node) hearWitnesses(ctx context.Context) error {
 	for wait.Sleep(ctx, hearEvery) {
-		if c, found := n.register.Newest(); found && c.After(n.replica.View().Certificate.Tail) {
-			n.voter.Hear(c)
+		if c, history := n.register.Newest(); history != nil && c.After(n.replica.View().Certificate.Tail) {
+			n.voter.Hear(c, history)
 		}
 	}
 	return nil
@@ -104,12 +104,18 @@ func (n *node) hearArchive(ctx context.Context) error {
 		}
 		if !asked && time.Since(since) > askArchiveAfter && n.store.HasArchive() {
 			asked = true
-			if sealed, err := n.store.NewestArchived(ctx); err == nil && sealed.History != nil {
-				n.voter.Hear(sealed.Certificate)
+			if sealed, err := n.store.NewestArchived(ctx); err == nil && sealed.History != nil && n.sharesHistory(sealed.History) {
+				n.voter.Hear(sealed.Certificate, sealed.History)
 			}
 		}
 	}
 	return nil
+}
+
+// sharesHistory is false for one that has parted from this node's, after an operator's false word. No wait would bring its memberships.
+func (n *node) sharesHistory(other *verify.History) bool {
+	_, err := n.replica.Trust().History().Advance(other.Handovers()...)
+	return err == nil
 }
 
 // noteUnlisted tells a voter's register of a learner that it refuses.

@@ -70,9 +70,18 @@ func (v *Voter) Resume(permit consensus.Permit) error {
 }
 
 // Hear takes a witness's certificate, which the caller has verified. One that exposes a loss of data is recorded as that.
-func (v *Voter) Hear(c verify.Certificate) {
-	if s := v.session.Load(); s != nil {
-		s.hear(c)
+// So is the handover that ended this voter's epoch, since later certificates may bear none of the keys that it knows.
+func (v *Voter) Hear(c verify.Certificate, history *verify.History) {
+	s := v.session.Load()
+	if s == nil {
+		return
+	}
+	s.hear(c)
+	own := v.cfg.Replica.Trust().History().Membership().Epoch
+	for _, h := range history.Handovers() {
+		if h.Certificate.Epoch == own {
+			s.hear(h.Certificate)
+		}
 	}
 }
 

@@ -8,7 +8,7 @@ Partly fixed: not if it cannot write beside its credential, has not yet run this
 
 **Cause.** All that said that there had been a volume was on that volume.
 
-**Fix.** A voter whose data lies on another file system than its credential notes the mount point in `volume.json` beside the credential. It refuses to start on a folder with no keys while nothing is mounted there.
+**Fix.** A voter whose data lies on another file system than its credential notes the mount point in `volume.json` beside the credential. It refuses to start there while nothing is mounted there.
 A wiped or new volume is mounted, so it rejoins by itself as before. With the shipped units the settings lie on the volume, so a node never started without it.
 
 **Test.** `TestAVolumeThatWasNotedMustBeMounted` in `internal/storage/mark`.

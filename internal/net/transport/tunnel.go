@@ -66,7 +66,7 @@ func (t *Transport) dialRaw(ctx context.Context, address string) (net.Conn, erro
 	from := t.tunnels[address]
 	t.mu.Unlock()
 	if time.Now().After(from.until) {
-		return t.config.Dial(ctx, "tcp", address)
+		return t.connect(ctx, address)
 	}
 	brief, cancel := context.WithTimeout(ctx, directTime)
 	defer cancel()

@@ -14,6 +14,7 @@ import (
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
 	"tally/internal/base/wait"
 	"tally/internal/net/enrol"
+	"tally/internal/net/transport"
 	"tally/verify"
 )
 
@@ -63,7 +64,7 @@ func (m *Memory) Depose(ctx context.Context, web *http.Client, asStranger AsStra
 func (m *Memory) deposeAt(ctx context.Context, web *http.Client, asStranger AsStranger, address string) {
 	voter := tallyv1connect.NewAdminServiceClient(connect.NewClient(connecthttp.NewTransport(web, "https://"+address)))
 	for known := uint64(m.replica.View().Trust.History().Membership().Epoch); ctx.Err() == nil; {
-		calling, cancel := context.WithTimeout(ctx, deposeTime)
+		calling, cancel := context.WithTimeout(transport.Eagerly(ctx, deposeEvery), deposeTime)
 		response, err := voter.Depose(calling, &tallyv1.DeposeRequest{Testimony: m.Testify(known)})
 		theirs := response.GetKnownEpoch()
 		if code := connect.CodeOf(err); err != nil && code != connect.CodeUnimplemented && code != connect.CodeResourceExhausted {

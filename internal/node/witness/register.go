@@ -46,6 +46,7 @@ type Register struct {
 	keeping sync.Mutex // held while the file is written
 	kept    *tallyv1.TestifyResponse
 	newest  verify.Certificate // of kept
+	history *verify.History    // likewise
 }
 
 type caller struct {
@@ -67,7 +68,7 @@ func Open(r *replica.Replica, fsys disk.FS, dir string, logger *slog.Logger) *Re
 		return g
 	}
 	if c, history, err := admin.CheckTestimony(kept, r.Trust().History()); err == nil && c.Cluster == history.Cluster() {
-		g.kept, g.newest = kept, c
+		g.kept, g.newest, g.history = kept, c, history
 	}
 	return g
 }
@@ -124,7 +125,7 @@ func (g *Register) keep(c verify.Certificate, history *verify.History) {
 	if c.Cluster != history.Cluster() || own.Cluster == c.Cluster && !c.After(own.Tail) || g.kept != nil && !c.After(g.newest.Tail) {
 		return
 	}
-	g.kept, g.newest = admin.Testimony(c, history, 0), c
+	g.kept, g.newest, g.history = admin.Testimony(c, history, 0), c, history
 	raw, err := proto.Marshal(g.kept)
 	if err == nil {
 		err = disk.WriteFile(g.fs, g.path, raw)
@@ -134,11 +135,11 @@ func (g *Register) keep(c verify.Certificate, history *verify.History) {
 	}
 }
 
-// Newest is the latest certificate beyond its log that the voter was ever shown.
-func (g *Register) Newest() (_ verify.Certificate, found bool) {
+// Newest is the latest certificate beyond its log that the voter was ever shown, with the history that proves it. That is nil if there is none.
+func (g *Register) Newest() (verify.Certificate, *verify.History) {
 	g.keeping.Lock()
 	defer g.keeping.Unlock()
-	return g.newest, g.kept != nil
+	return g.newest, g.history
 }
 
 // List gives the register to a roll call.

@@ -16,6 +16,8 @@ type outage struct {
 	Cluster verify.ClusterID `json:"cluster"`
 	FromMS  int64            `json:"from_ms"` // log time
 	ToMS    int64            `json:"to_ms"`   // by this host's clock
+	// AgainMS is where the log had stopped again, if the last permit was given there. That permit may have ended nothing.
+	AgainMS int64 `json:"again_ms,omitempty"`
 }
 
 // witnessTip is the time that a witness must have come near, for disks whose log ends at tip.
@@ -23,12 +25,18 @@ type outage struct {
 func (f Folder) witnessTip(cluster verify.ClusterID, tip int64) (int64, error) {
 	var o outage
 	err := f.read(outageFile, &o, &o.Version)
-	if ran := time.Duration(tip-o.ToMS) * time.Millisecond; o.Cluster == cluster && o.FromMS > 0 && ran.Abs() <= nearTip {
+	near := func(ms int64) bool { return (time.Duration(tip-ms) * time.Millisecond).Abs() <= nearTip }
+	if o.Cluster == cluster && o.FromMS > 0 && (near(o.ToMS) || near(o.AgainMS)) {
 		tip = min(tip, o.FromMS)
 	}
 	return tip, err
 }
 
-func (f Folder) saveOutage(cluster verify.ClusterID, from int64, to time.Time) error {
-	return jsonfile.Write(filepath.Join(string(f), outageFile), outage{folderVersion, cluster, from, to.UnixMilli()}, 0o644)
+// saveOutage comes with a permit for disks whose log ends at end. From is what witnessTip gave for that.
+func (f Folder) saveOutage(cluster verify.ClusterID, from, end int64, to time.Time) error {
+	o := outage{Version: folderVersion, Cluster: cluster, FromMS: from, ToMS: to.UnixMilli()}
+	if end != from {
+		o.AgainMS = end
+	}
+	return jsonfile.Write(filepath.Join(string(f), outageFile), o, 0o644)
 }

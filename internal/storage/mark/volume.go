@@ -1,11 +1,10 @@
 package mark
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"tally/internal/base/jsonfile"
 )
@@ -46,7 +45,8 @@ func NoteVolume(settings, data string) error {
 	return nil
 }
 
-// CheckVolume refuses a data folder whose noted volume is not mounted, unless it holds the file that shows that it was moved off that.
+// CheckVolume refuses a data folder whose noted volume is not mounted, unless a link now leads to the named file in another place.
+// What lies beneath the mount point itself shows nothing: it may be left from before the volume.
 func CheckVolume(settings, data, sign string) error {
 	path := filepath.Join(settings, VolumeFile)
 	data, err := filepath.Abs(data)
@@ -57,13 +57,13 @@ func CheckVolume(settings, data, sign string) error {
 	if jsonfile.Read(path, &noted) != nil || noted.Data != data {
 		return nil
 	}
-	if _, err := os.Stat(filepath.Join(data, sign)); !errors.Is(err, fs.ErrNotExist) {
+	if found, err := filepath.EvalSymlinks(filepath.Join(data, sign)); err == nil && !strings.HasPrefix(found, noted.Mounted+string(filepath.Separator)) {
 		return nil
 	}
 	if at, _ := mountOf(noted.Mounted); at == noted.Mounted {
 		return nil
 	}
-	return fmt.Errorf("the data folder %s was on a volume at %s, and nothing is mounted there; mount it. If that volume is gone for good, delete %s",
+	return fmt.Errorf("the data folder %s was on a volume at %s, and nothing is mounted there; mount it. If that volume is gone for good, or the data was moved off it, delete %s",
 		data, noted.Mounted, path)
 }
 

@@ -29,6 +29,13 @@ func TestAVolumeThatWasNotedMustBeMounted(t *testing.T) {
 	testkit.Must(t, CheckVolume(settings, t.TempDir(), "keys"))
 
 	testkit.Must(t, os.Mkdir(filepath.Join(data, "keys"), 0o700))
+	if CheckVolume(settings, data, "keys") == nil {
+		t.Error("an old copy beneath the mount point passes")
+	}
+
+	moved := filepath.Join(t.TempDir(), "moved")
+	testkit.Must(t, os.Rename(data, moved))
+	testkit.Must(t, os.Symlink(moved, data))
 	testkit.Must(t, CheckVolume(settings, data, "keys"))
 	testkit.Must(t, NoteVolume(settings, data))
 	if _, err := os.Stat(path); err == nil {

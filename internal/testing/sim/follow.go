@@ -116,7 +116,7 @@ func (m *machine) adopt(e ending) {
 	w.note("blocks adopted", m.identity, e.Term, e.Slot)
 	if cert := verified.Block().Certificate; m.core.Exposes(cert) {
 		w.note("losses that a certificate exposed", m.identity)
-		m.step(func(consensus.Clock) { m.core.Meet(cert) })
+		m.meet(cert)
 		if m.process == nil {
 			return
 		}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"tally/internal/consensus"
 	"tally/internal/replica/rules"
 	"tally/verify"
 )
@@ -81,7 +80,9 @@ func (l *learner) follow() {
 	if l.gate.NeedsBarrier() {
 		w.submit(pick(w, w.machines...), verify.Entry{Kind: verify.KindBarrier, Command: l.nonce[:]})
 	}
-	w.depose(l.at)
+	if !w.noWitnesses {
+		w.depose(l.at)
+	}
 	source := pick(w, w.machines...)
 	if source.process == nil {
 		return
@@ -109,7 +110,7 @@ func (l *learner) follow() {
 func (w *world) depose(e ending, but ...*machine) {
 	for _, m := range w.machines {
 		if m.running() && e.After(last(m.blocks).Tail) && !slices.Contains(but, m) {
-			m.step(func(consensus.Clock) { m.core.Meet(e.Certificate) })
+			m.meet(e.Certificate)
 		}
 	}
 }

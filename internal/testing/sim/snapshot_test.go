@@ -200,3 +200,114 @@ func TestWhatARunningLeaderSaysBeforeItIsFoundOutCountsForNothing(t *testing.T) 
 		}
 	}
 }
+
+// snapshot stops a voter, and returns what takes it back to that moment, stopped.
+func (m *machine) snapshot() (revert func()) {
+	m.halt()
+	kept, host, whole := m.disk.copy(), m.host, slices.Clone(m.whole)
+	return func() {
+		m.halt()
+		m.disk, m.host, m.whole, m.reverted = kept, host, whole, true
+	}
+}
+
+func (m *machine) halt() {
+	if m.off = true; m.process != nil {
+		m.crash()
+	}
+}
+
+func switchOn(machines ...*machine) {
+	for _, m := range machines {
+		m.off = false
+		m.start()
+	}
+}
+
+// goBackBeforeAReboot stops every voter. The first is back at its old key, and only the second knows of the new one.
+func goBackBeforeAReboot(t *testing.T) (_ *bench, newest ending) {
+	t.Helper()
+	s := newBench(t, 28*ms, 12*ms, 28*ms)
+	s.pace = 50 * ms
+	goer, partner := s.machines[a], s.machines[b]
+	s.machines[c].halt()
+	s.pass(time.Second)
+	revert, epoch := goer.snapshot(), last(partner.blocks).Epoch
+	goer.reboot()
+	switchOn(goer)
+	s.pass(time.Second)
+	s.resume(goer)
+	s.pass(5 * time.Second)
+	if newest = last(partner.blocks); newest.Epoch == epoch {
+		t.Fatal("the rebooted voter got no new key")
+	}
+	partner.halt()
+	revert()
+	return s, newest
+}
+
+// wantOneHistory brings back what is off, and demands that all three go on.
+func (s *bench) wantOneHistory(foundOut int) {
+	s.t.Helper()
+	switchOn(slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return !m.off })...)
+	from := s.now
+	recovered := s.runUntil(from+recoverFor, func() bool {
+		return !slices.ContainsFunc(s.machines, func(m *machine) bool { return !s.fit(m) || m.placedAt <= from })
+	})
+	s.truth.checkCertificates()
+	if r := s.result; !recovered || r.Promise != "" || r.Stats["snapshots found out"] != foundOut {
+		s.t.Errorf("%s %s, with %v:\n%s", r.Promise, r.Detail, r.Stats, s.describe())
+	}
+}
+
+func TestAVoterTakesNoPartInAnEpochThatAWitnessHasProvedOver(t *testing.T) {
+	t.Parallel()
+	for _, told := range []int{a, c} {
+		s, newest := goBackBeforeAReboot(t)
+		switchOn(s.machines[a], s.machines[c])
+		s.after(time.Second, func() { s.depose(newest, s.machines[a+c-told]) })
+		s.pass(8 * time.Second)
+		s.wantOneHistory(1)
+	}
+}
+
+func TestAPeerInALaterMembershipEndsNoWait(t *testing.T) {
+	t.Parallel()
+	s, _ := goBackBeforeAReboot(t)
+	s.noFeed = true // as if catching up took long
+	switchOn(s.machines[b])
+	s.pass(time.Second)
+	switchOn(s.machines[a], s.machines[c])
+	s.link(b, a, cut)
+	s.pass(5 * time.Second)
+	s.link(b, a, 28*ms)
+	s.pass(5 * time.Second)
+	s.noFeed = false
+	s.wantOneHistory(1)
+}
+
+func TestThreeVotersThatGoBackTogetherWaitForALearner(t *testing.T) {
+	t.Parallel()
+	s := newBench(t, 12*ms, 22*ms, 28*ms)
+	s.pace = 50 * ms
+	var reverts []func()
+	for _, m := range s.machines {
+		reverts = append(reverts, m.snapshot())
+	}
+	switchOn(s.machines...)
+	s.pass(5 * time.Second)
+	newest := last(s.machines[a].blocks)
+	for _, revert := range reverts {
+		revert()
+	}
+	s.pass(time.Second) // until no message of their first lives is under way
+	switchOn(s.machines...)
+	s.after(1750*ms, func() { s.depose(newest) })
+	s.pass(5 * time.Second)
+	s.truth.checkCertificates()
+	if r := s.result; r.Promise != "" || r.Stats["snapshots found out"] != 2 {
+		t.Errorf("%s %s, with %v", r.Promise, r.Detail, r.Stats)
+	}
+}
+
+func (s *bench) pass(d time.Duration) { s.runUntil(s.now+d, nil) }
