@@ -97,6 +97,26 @@ func (n *Node) dial(ctx context.Context, address string) (*link, error) {
 	return n.open(ctx, conn, address)
 }
 
+// exchange sends messages on a link of their own, and passes on what comes back. It reports whether the peer has dealt with them all.
+func (n *Node) exchange(ctx context.Context, address string, messages []message, hear func(message)) bool {
+	k, err := n.dial(ctx, address)
+	if err != nil {
+		return false
+	}
+	for _, m := range messages {
+		k.send(m)
+	}
+	k.send(ping) // The peer answers in order, so its refusal comes last.
+	done := errors.New("done")
+	return errors.Is(k.listen(func(_ *link, m message) error {
+		if _, refused := m.(refusal); refused {
+			return done
+		}
+		hear(m)
+		return nil
+	}), done)
+}
+
 // hangUp ends a call. The caller holds mu.
 func (n *Node) hangUp(address string) {
 	if c := n.calls[address]; c != nil {

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -43,7 +44,29 @@ func (l *learner) doubts(p *parcel) bool {
 	return l.Doubts(p.Certificate, k.called, k.conn.Peer) && history.CheckPrefix(p.Certificate, p.onward.Proof, p.onward.Certificate) != nil
 }
 
-// passOver drops a parcel that is in doubt, to be fetched again. Nobody is accused, since earlier releases send no proofs. The caller holds mu.
+// awaitProof asks the source of a range for the proof that did not come with it, as earlier releases send none unasked.
+// The range counts as unanswered meanwhile. A link has only two audits a second answered, so each takes one of its own.
+func (l *learner) awaitProof(p *parcel) {
+	q := p.fetched
+	ctx, cancel := context.WithTimeout(q.link.ctx, partTime)
+	defer cancel()
+	proved := false
+	answered := l.exchange(ctx, q.link.called, []message{audit{p.end}}, func(m message) {
+		if t, is := m.(testimony); is && !proved {
+			p.onward = t
+			proved = !l.doubts(p)
+		}
+	})
+	l.step(func(now time.Duration) {
+		if (proved || answered) && !q.spilt {
+			l.takeRange(now, p)
+		} else {
+			l.takeRefusal(now, q.link, refusal{q.serial})
+		}
+	})
+}
+
+// passOver drops a parcel that is in doubt, to be fetched again. Nobody is accused, since its source may be behind too. The caller holds mu.
 func (l *learner) passOver(now time.Duration, p *parcel) {
 	l.parcels = slices.DeleteFunc(l.parcels, func(other *parcel) bool { return other == p })
 	switch q := p.fetched; {

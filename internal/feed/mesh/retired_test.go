@@ -125,3 +125,28 @@ func TestALearnerTakesOldEpochsFromVotersThatSendNoProofs(t *testing.T) {
 	}
 	c.awaitSize(c.fill(1), c.learner("lagging"))
 }
+
+func TestALearnerAsksForTheProofsThatAnEarlierReleaseDoesNotSend(t *testing.T) {
+	c := newCluster(t)
+	c.retire(5)
+	keeper := c.learner("keeper")
+	c.check(keeper.Copy(c.log.Blocks))
+	earlier := c.network.Transport("keeper", pki.Learner)
+	earlier.Handle(transport.Mesh, func(conn *transport.Conn) {
+		k, err := keeper.open(c.Context(), conn, "")
+		if err != nil {
+			return
+		}
+		_ = k.listen(func(_ *link, m message) error {
+			f, asked := m.(fetch)
+			if !asked || f.From >= f.To {
+				return keeper.answer(k, m)
+			}
+			span := logtest.Must(keeper.Read(f.From, 1))
+			k.send(part{f.Serial, f.From, logtest.Must(segments(span, false))[0]})
+			return nil
+		})
+	})
+	c.ports.Store(keeper.cfg.Address, pkitest.Serve(c, earlier, nil))
+	c.awaitSize(c.log.Tail.Size, c.start(Config{Name: "lagging", Seeds: []string{keeper.cfg.Address}}))
+}
