@@ -51,6 +51,7 @@ func (r *Replica) join(ctx context.Context, got *snapshot.Fetched, source string
 	case err != nil:
 		r.store.Stranded()
 		r.reportUnjoined(own, err)
+		r.snapshots.stayedAt.Store(&view.Size)
 		return prefix{}, err
 	case theirs.Root == own.root:
 		r.cfg.Alarms.Clear(alarmUnjoined)
@@ -111,6 +112,14 @@ func (r *Replica) joinLate(ctx context.Context) {
 		_ = r.haltUnjoinable(*own, root)
 	default:
 		r.snapshots.unjoined.Store(nil)
+		r.cfg.Alarms.Clear(alarmUnjoined)
+	}
+}
+
+// forgetUnjoined clears the alarm of a learner whose log has gone on without the snapshot.
+func (r *Replica) forgetUnjoined() {
+	s := r.snapshots
+	if at := s.stayedAt.Load(); at != nil && r.View().Size > *at && s.stayedAt.CompareAndSwap(at, nil) && s.unjoined.Load() == nil {
 		r.cfg.Alarms.Clear(alarmUnjoined)
 	}
 }

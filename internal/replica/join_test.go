@@ -87,6 +87,22 @@ func TestWithNoProofALearnerStaysStaleAndAVoterServesNothing(t *testing.T) {
 	}
 }
 
+func TestALearnerThatGoesOnFromTheLogStopsAskingForAProof(t *testing.T) {
+	w, objects := newWorld(t), newGated(t)
+	learner := w.add("learner")
+	w.log.Fill(3)
+	w.step()
+	learner.awaitReady()
+	learner.cut(true)
+	source := prunedAndIdle(w, objects)[0]
+	objects.unreadable.Store(true)
+	if err := learner.fetch(source.address()); err == nil || !learner.alarmed("snapshot_unjoined") {
+		t.Fatalf("alarms %v: %v", learner.cfg.Alarms.List(), err)
+	}
+	learner.cut(false)
+	w.until("the alarm has cleared", func() bool { return !learner.alarmed("snapshot_unjoined") })
+}
+
 func (g *gated) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
 	if g.unreadable.Load() {
 		return nil, errors.New("the archive is down")
