@@ -54,6 +54,8 @@ type link struct {
 
 	openedAt  time.Duration
 	readAt    atomic.Int64 // when its last bytes came
+	partAt    atomic.Int64 // when the last bytes of a range came
+	inPart    bool         // the frame that is being read is one; the reader's own
 	pacing    pacing       // the writer's own
 	testimony testimony    // the last that came; the reader's own
 
@@ -62,9 +64,13 @@ type link struct {
 	fast []queued
 	slow []queued // the parts of ranges
 
+	sent   float64 // the bytes of those, of late; mu guards it
+	sentAt time.Duration
+
 	// Guarded by Node.mu.
 	holding     route.Holding
 	heardAt     time.Duration // when that came
+	nearedAt    time.Duration // when it last grew towards the newest epoch
 	subscribed  route.Subscription
 	admitted    stripe.Set
 	queued      int // bytes that it had yet to send
@@ -75,7 +81,7 @@ type link struct {
 	silentLooks int                 // since it was pinged
 	audits      int                 // testimonies that may still come
 	auditedAt   time.Duration
-	hinted      uint64 // the version of the last roster sent
+	hinted      uint64 // the version of the last roster sent, or heard
 }
 
 type queued struct {
@@ -123,6 +129,14 @@ func (n *Node) open(ctx context.Context, conn *transport.Conn, called string) (*
 func (l *link) readFrame() ([]byte, error) {
 	if l.called == "" {
 		return l.conn.ReadCharged(l.reader, &l.socket, maxFrame)
+	}
+	l.inPart = false
+	start, err := l.reader.Peek(5) // the length and the tag
+	if err != nil {
+		return nil, err
+	}
+	if l.inPart = start[4] == tagPart; l.inPart {
+		l.partAt.Store(l.readAt.Load())
 	}
 	return frame.Read(l.reader, nil, maxFrame)
 }

@@ -194,7 +194,7 @@ func (n *Node) noteLog(now time.Duration) {
 	history := n.history()
 	if epoch := history.Membership().Epoch; n.learner != nil && epoch != n.epoch {
 		n.epoch = epoch
-		n.learner.policy.SetEpochStart(history.Eras()[epoch].Start)
+		n.learner.policy.SetEpochStart(n.epochStart())
 	}
 	for _, seat := range history.Membership().Seats {
 		if seat.Identity != n.cfg.Name {

@@ -39,6 +39,10 @@ type arrivals struct{ *link }
 
 func (a arrivals) Read(p []byte) (int, error) {
 	n, err := a.socket.Read(p)
-	a.readAt.Store(int64(a.node.now()))
+	now := int64(a.node.now())
+	a.readAt.Store(now)
+	if a.inPart && n > 0 {
+		a.partAt.Store(now)
+	}
 	return n, err
 }

@@ -15,6 +15,12 @@ import (
 // Handovers are those that the node knows, from its log or from its peers.
 func (n *Node) Handovers() []verify.Handover { return n.history().Handovers() }
 
+// epochStart is the index at which the newest membership began. Only a learner that has come so far can prove the entries before it.
+func (n *Node) epochStart() uint64 {
+	eras := n.history().Eras()
+	return eras[len(eras)-1].Start
+}
+
 // Doubts reports whether a certificate that came with no proof, from the peer at an address, may be the work of retired keys.
 func (n *Node) Doubts(c verify.Certificate, address string, peer pki.Identity) bool {
 	history := n.history()

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -30,6 +31,10 @@ const (
 	rangeFloor = 24e6
 	// rangeBytes ends a range at the next certificate, however many entries were asked for.
 	rangeBytes = 8 << 20
+	// A peer asks for a count of entries, and cannot know their size. So a range also ends once it is
+	// leastRange longer than what its link has carried in about the last rangeTime.
+	leastRange = 512 << 10
+	rangeTime  = time.Second
 	// partTime is how long a peer may take to read a megabyte of the range that it asked for.
 	partTime = 30 * time.Second
 
@@ -226,10 +231,10 @@ func (n *Node) sendRange(l *link, m fetch) error {
 	if err != nil {
 		return err
 	}
-	spans := []local.Span{span}
-	for from, bytes := span.First, 0; from < m.To && bytes < rangeBytes; {
+	spans, limit := []local.Span{span}, min(rangeBytes, leastRange+l.carried(0))
+	for from, bytes := span.First, 0; from < m.To && bytes < limit; {
 		guess := min(m.To-from, rangeBytes) * max(64, entrySize(from-span.First, bytes))
-		more, err := n.cfg.Log.Read(from, int(min(guess, rangeBytes)))
+		more, err := n.cfg.Log.Read(from, min(int(min(guess, rangeBytes)), limit-bytes))
 		if err != nil {
 			return err
 		}
@@ -267,9 +272,19 @@ func (n *Node) sendSpan(l *link, serial uint32, span local.Span, last bool) erro
 			l.close()
 			return errUnread
 		}
+		l.carried(len(s.Entries))
 		first += s.count
 	}
 	return err
+}
+
+// carried adds to the bytes of ranges that a link has sent of late, and returns them.
+func (l *link) carried(bytes int) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := l.node.now()
+	l.sent, l.sentAt = l.sent*math.Exp(-float64(now-l.sentAt)/float64(rangeTime))+float64(bytes), now
+	return int(l.sent)
 }
 
 // rangeStart is where a range begins: as asked, or at the first certificate from there on. That certificate is the span's.
