@@ -11,5 +11,5 @@
   A voter that catches up is always such a node, since it takes handovers only from its log. Asking its peers for them first was not tried.
 - **Tests.** `TestALearnerThatKnowsTheHandoversTakesNothingFromRetiredKeys`, `TestPollingTakesNothingThatMayComeFromRetiredKeys`, `TestASnapshotMustBeProvedUnderTheNewestMembershipHeardOf`.
   The first was written anew, since it waited for a refusal by the log, which the block no longer reaches. It has the same two cases and three more.
-- **Cost.** Not measured. A proof and four signature checks for each range of a past epoch. Learners that are both behind a handover no longer fetch ranges from each other,
-  and learners of earlier releases cannot serve past epochs. The last blocks that a retiring voter sealed may be fetched again. No new message.
+- **Cost.** Not measured. A proof and four signature checks for each range of a past epoch. Learners that are both behind a handover no longer fetch ranges from each other ([streams-1](streams-1.md)).
+  Learners of earlier releases must be asked for the proof ([streams-3](streams-3.md)). The last blocks that a retiring voter sealed may be fetched again. No new message.
