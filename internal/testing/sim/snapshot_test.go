@@ -274,13 +274,10 @@ func TestAVoterTakesNoPartInAnEpochThatAWitnessHasProvedOver(t *testing.T) {
 func TestAPeerInALaterMembershipEndsNoWait(t *testing.T) {
 	t.Parallel()
 	s, _ := goBackBeforeAReboot(t)
-	s.noFeed = true // as if catching up took long
-	switchOn(s.machines[b])
-	s.pass(time.Second)
 	switchOn(s.machines[a], s.machines[c])
-	s.link(b, a, cut)
-	s.pass(5 * time.Second)
-	s.link(b, a, 28*ms)
+	s.pass(1500 * ms)
+	s.noFeed = true // as if catching up with the true voter took long
+	switchOn(s.machines[b])
 	s.pass(5 * time.Second)
 	s.noFeed = false
 	s.wantOneHistory(1)
