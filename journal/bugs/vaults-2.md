@@ -6,7 +6,7 @@
 
 **Cause.** Only a folder's I/O error counted as an unreadable object. Any error of S3 counted as an outage.
 
-**Fix.** An object whose every try breaks off or meets a server's error is unreadable, and its error names it. If the label reads and a second round fails too, it is written again.
+**Fix.** An object whose every try breaks off or meets a server's error (but see crypts-3 and crypts-4) is unreadable, and its error names it. If the label reads and a second round fails too, it is written again.
 
 **Test.** `TestAComparisonMendsAPartThatHasGoneBadBehindItsChecksum` in `internal/storage/archive`, and `TestABodyThatBreaksOffIsFetchedAgain` in `internal/storage/archive/bucket`.
 

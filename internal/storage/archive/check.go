@@ -125,7 +125,7 @@ func (a *Archive) checkParts(ctx context.Context, pack uint64, names []string) e
 // checkHead checks that a pack's head is sound, and that a listing has all the parts that it names.
 func (a *Archive) checkHead(ctx context.Context, pack uint64, names []string) error {
 	t, err := a.readHead(ctx, pack)
-	if unusable(err) {
+	if lost(err) || unusable(err) && !a.objects.Remote() { // A server's errors are no ground to give a pack up.
 		a.spoiltHead.Store(&pack)
 		return vanished(pack, a.headName(pack))
 	} else if err != nil {

@@ -51,6 +51,18 @@ func (a *Archive) givenUp(ctx context.Context) (given ranges, _ error) {
 	return given, err
 }
 
+// Gap is the entries from First up to End, which were given up. A node may have saved some of them again.
+type Gap struct{ First, End uint64 }
+
+// Gaps lists what was given up, in order of First.
+func (a *Archive) Gaps(ctx context.Context) (gaps []Gap, _ error) {
+	given, err := a.givenUp(ctx)
+	for _, run := range given {
+		gaps = append(gaps, Gap{run[0] * PackSize, run[1] * PackSize})
+	}
+	return gaps, err
+}
+
 // GivenUpTo returns the end of what was given up from the pack that holds an index on, or zero if that pack was not.
 func (a *Archive) GivenUpTo(ctx context.Context, index uint64) (end uint64, _ error) {
 	given, err := a.givenUp(ctx)
@@ -84,4 +96,12 @@ func standIn(anchor Anchor) summary {
 		s[i].hashes[EntryTree], s[i].hashes[ResultTree] = peak, results[i]
 	}
 	return s
+}
+
+// builtOn returns the summary that a pack's head starts from. If that was written while the pack before was lost, it is the stand-in.
+func (a *Archive) builtOn(ctx context.Context, pack uint64, previous summary) summary {
+	if p, err := a.readPreface(ctx, pack); err == nil && slices.Equal(p.previous, standIn(previous.anchor(pack-1))) {
+		return p.previous
+	}
+	return previous
 }

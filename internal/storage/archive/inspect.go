@@ -106,6 +106,9 @@ func (a *Archive) Inspect(ctx context.Context, anchor Anchor, pack uint64, yield
 	}
 	_, head := encodeHead(pack, previous, ids, t)
 	stored, err := a.objects.Get(ctx, a.headName(pack), 0, int64(len(head))+1)
+	if err == nil && !slices.Equal(stored, head) && pack > 0 {
+		_, head = encodeHead(pack, standIn(previous.anchor(pack-1)), ids, t)
+	}
 	if err == nil && !slices.Equal(stored, head) {
 		return damaged(a.headName(pack), errors.New("it is not the head of its records"))
 	}

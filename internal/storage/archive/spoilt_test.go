@@ -1,8 +1,10 @@
 package archive_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -138,4 +140,68 @@ func TestASpareFileThatComesAndGoesIsNoLoss(t *testing.T) {
 	logtest.Must(a.Save(t.Context(), source, 0, pack))
 	spare := logtest.Must(filepath.Glob(filepath.Join(dir, "*/packs/*/*.head")))[0] + ".bak"
 	testkit.Must(t, errors.Join(os.WriteFile(spare, nil, 0o600), a.Check(t.Context(), 0, pack), os.Remove(spare), a.Check(t.Context(), 0, pack)))
+}
+
+func TestAServersErrorsAreNoLossAndOverwriteNoOtherHistory(t *testing.T) {
+	s3test.SetKeys(t)
+	log, other := twoHistories()
+	for code, status := range map[string]int{"SlowDown": http.StatusServiceUnavailable, "InternalError": http.StatusInternalServerError} {
+		mock, failing := s3test.NewMock(t), atomic.Bool{}
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, ".head") && failing.Load() {
+				s3test.Refuse(w, status, code)
+			} else if r.Method == http.MethodHead && strings.HasSuffix(r.URL.Path, ".head") && failing.Load() {
+				w.WriteHeader(http.StatusNotImplemented) // It is not tried again, and a GET then asks why.
+			} else {
+				mock.ServeHTTP(w, r)
+			}
+		}))
+		t.Cleanup(server.Close)
+		a := logtest.Must(archive.Open("s3://"+s3test.Bucket+"/archive?endpoint="+server.URL, log.Genesis))
+		testkit.Must(t, a.Label(t.Context()))
+		save(t, a, sourceOf(log), 0, pack)
+		failing.Store(true)
+		if err := a.Check(t.Context(), 0, pack); err == nil || errors.Is(err, archive.ErrMissing) {
+			t.Errorf("%s: a check says %v", code, err)
+		}
+		if _, err := a.Save(t.Context(), sourceOf(other), 0, pack); err == nil || mock.Overwrites() > 0 {
+			t.Errorf("%s: another history has overwritten %d objects: %v", code, mock.Overwrites(), err)
+		}
+	}
+}
+
+// lose moves some packs out of a folder, and gives them up.
+func lose(t *testing.T, a *archive.Archive, dir string, from, to uint64) (putBack func()) {
+	var names []string
+	for n := from; n < to; n++ {
+		names = append(names, logtest.Must(filepath.Glob(fmt.Sprintf("%s/*/packs/*/%020d.*", dir, n*pack)))...)
+	}
+	away := t.TempDir()
+	for _, name := range names {
+		testkit.Must(t, os.Rename(name, filepath.Join(away, filepath.Base(name))))
+	}
+	testkit.Must(t, errors.Join(a.Label(t.Context()), a.GiveUp(t.Context(), from*pack, to*pack)))
+	return func() {
+		for _, name := range names {
+			testkit.Must(t, os.Rename(filepath.Join(away, filepath.Base(name)), name))
+		}
+	}
+}
+
+func TestAHeadWrittenAfterAGiveUpStaysSoundOnceTheObjectsAreBack(t *testing.T) {
+	source, dir := sample(), t.TempDir()
+	a := logtest.Must(archive.Open(dir, source.Genesis))
+	save(t, a, source, 0, 2*pack)
+	putBack := lose(t, a, dir, 0, 2)
+	save(t, a, source, 2*pack, 5*pack)
+	putBack()
+	a = logtest.Must(archive.Open(dir, source.Genesis))
+	for n := range uint64(5) {
+		testkit.Must(t, a.Inspect(t.Context(), anchorAt(source, 5*pack), n, func([]archive.Record) error { return nil }))
+	}
+	head := logtest.Must(filepath.Glob(dir + "/*/packs/*/*08192.head"))[0]
+	before := logtest.Must(os.ReadFile(head))
+	if testkit.Must(t, a.Compare(t.Context(), source, 0, 5*pack)); !bytes.Equal(before, logtest.Must(os.ReadFile(head))) {
+		t.Fatal("a comparison needs the right to write")
+	}
 }
