@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"tally/internal/base/pipeline"
@@ -25,37 +26,71 @@ func Archive(ctx context.Context, location string, o Options) (Report, error) {
 		if !bad || !errors.Is(err, errLost) {
 			break
 		}
-		end, listErr := a.GivenUpTo(ctx, fault.Index)
-		if end == 0 || listErr != nil {
+		gap, found := gapBehind(ctx, a, fault.Index, errors.Is(err, errGone))
+		if !found {
 			break
 		}
-		if more, err = r.skipTo(ctx, a, end); more && err == nil {
+		if more, err = r.skip(ctx, a, gap); more && err == nil {
 			err = r.readArchive(ctx, a)
 		}
 	}
 	return r.finish(err)
 }
 
-// skipTo goes on after entries that were given up, if any later ones are sealed. No state can be had there.
-func (r *replay) skipTo(ctx context.Context, a *archive.Archive, end uint64) (more bool, _ error) {
-	from := r.entries.Size()
-	r.report.Gaps = append(r.report.Gaps, fmt.Sprintf("the entries from index %d up to %d, which were given up, and any result after them", from, end))
-	r.applier = nil
-	for sealed, err := range a.Seals(ctx) {
-		if err == nil && sealed.Anchor.Size() <= end {
-			continue
-		}
-		var start archive.Anchor
-		if err == nil {
-			start, err = a.AnchorAt(ctx, sealed.Anchor, end)
-		}
-		if err != nil {
-			return false, archiveFault(end, err)
-		}
-		r.entries, r.results, r.report.GivenUp = start.Entries, start.Results, r.report.GivenUp+end-from
-		return true, nil
+// gapBehind finds what was given up, and explains a fault. That may lie ahead, since the proof of a pack leads through later heads.
+func gapBehind(ctx context.Context, a *archive.Archive, index uint64, gone bool) (_ archive.Gap, found bool) {
+	gaps, err := a.Gaps(ctx)
+	next := slices.IndexFunc(gaps, func(gap archive.Gap) bool { return gap.End > index })
+	if err != nil || next < 0 {
+		return archive.Gap{}, false
 	}
-	return false, nil
+	first := max(gaps[next].First, index-index%archive.PackSize)
+	if first > index && (!gone || a.CheckRange(ctx, index, first) != nil) {
+		return archive.Gap{}, false
+	}
+	end, err := a.GivenUpTo(ctx, first)
+	return archive.Gap{First: first, End: end}, err == nil && end > first
+}
+
+// skip goes on after entries that were given up, or where a node has saved them again, if any later ones are sealed. No state can be had there.
+func (r *replay) skip(ctx context.Context, a *archive.Archive, gap archive.Gap) (more bool, err error) {
+	from, end := r.entries.Size(), gap.End
+	start, err := resumeAfter(ctx, a, gap)
+	if more = err == nil && start.Size() > 0; more {
+		end = start.Size()
+		r.entries, r.results, r.report.GivenUp = start.Entries, start.Results, r.report.GivenUp+end-from
+	}
+	why := "were given up"
+	if from < gap.First {
+		why = fmt.Sprintf("were given up from index %d on, with the proofs of the others", gap.First)
+	}
+	r.report.Gaps = append(r.report.Gaps, fmt.Sprintf("the entries from index %d up to %d, which %s, and any result after them", from, end, why))
+	r.applier = nil
+	return more, err
+}
+
+// resumeAfter returns the trees at the first pack, past a gap's first, that a seal proves. With none they are empty.
+func resumeAfter(ctx context.Context, a *archive.Archive, gap archive.Gap) (archive.Anchor, error) {
+	for sealed, err := range a.Seals(ctx) {
+		if err != nil {
+			return archive.Anchor{}, archiveFault(gap.End, err)
+		}
+		size := sealed.Anchor.Size()
+		saved := min(size, gap.End)
+		for saved > gap.First+archive.PackSize && a.CheckRange(ctx, saved-archive.PackSize, saved) == nil {
+			saved -= archive.PackSize
+		}
+		if saved < min(size, gap.End) {
+			if start, err := a.AnchorAt(ctx, sealed.Anchor, saved); err == nil {
+				return start, nil
+			}
+		}
+		if size > gap.End {
+			start, err := a.AnchorAt(ctx, sealed.Anchor, gap.End)
+			return start, archiveFault(gap.End, err)
+		}
+	}
+	return archive.Anchor{}, nil
 }
 
 // readArchive replays the packs from where r stands.
@@ -107,8 +142,13 @@ func readPack(ctx context.Context, a *archive.Archive, anchor archive.Anchor, pa
 // errLost marks a fault of the objects, and not of the log that they hold.
 var errLost = errors.New("an object is gone or damaged")
 
+// errGone is errLost for an object that is not there.
+var errGone = fmt.Errorf("%w: it is missing", errLost)
+
 func archiveFault(index uint64, err error) error {
-	if errors.Is(err, archive.ErrDamaged) || errors.Is(err, archive.ErrMissing) {
+	if errors.Is(err, archive.ErrMissing) {
+		return errors.Join(faultAt(index, "%v", err), errGone)
+	} else if errors.Is(err, archive.ErrDamaged) {
 		return errors.Join(faultAt(index, "%v", err), errLost)
 	} else if disk.IsUnreadable(err) {
 		return fmt.Errorf("at index %d: %w", index, err)

@@ -327,3 +327,36 @@ func BenchmarkAudit(b *testing.B) {
 		})
 	}
 }
+
+func TestAnAuditPassesOverPacksWhoseProofsWereGivenUp(t *testing.T) {
+	b := newBank(20)
+	b.transfers(6*pack, 500)
+	dir := b.archive(t)
+	for _, pattern := range []string{"*12288.*", "*16384.*"} {
+		for _, name := range logtest.Must(filepath.Glob(dir + "/*/packs/*/" + pattern)) {
+			testkit.Must(t, os.Remove(name))
+		}
+	}
+	a := logtest.Must(archive.Open(dir, b.Genesis))
+	testkit.Must(t, errors.Join(a.Label(t.Context()), a.GiveUp(t.Context(), 3*pack, 5*pack)))
+	if r := logtest.Must(audit.Archive(t.Context(), dir, b.options())); r.Verdict != audit.Incomplete || r.Size != 6*pack || r.GivenUp != 4*pack {
+		t.Fatalf("%+v; %v", r, r.Fault)
+	}
+	testkit.Must(t, os.Remove(logtest.Must(filepath.Glob(dir + "/*/packs/*/*08192.[0-9a-f]*"))[0]))
+	if r := logtest.Must(audit.Archive(t.Context(), dir, b.options())); r.Verdict != audit.Bad {
+		t.Fatalf("with a loss that was not given up: %+v", r)
+	}
+}
+
+func TestAnAuditReadsWhatWasSavedAgainInsideAGivenUpRange(t *testing.T) {
+	b := sample()
+	dir := b.archive(t)
+	for _, name := range logtest.Must(filepath.Glob(dir + "/*/packs/*/*00000.*")) {
+		testkit.Must(t, os.Remove(name))
+	}
+	a := logtest.Must(archive.Open(dir, b.Genesis))
+	testkit.Must(t, errors.Join(a.Label(t.Context()), a.GiveUp(t.Context(), 0, 4*pack)))
+	if r := logtest.Must(audit.Archive(t.Context(), dir, b.options())); r.Verdict != audit.Incomplete || r.Size != 3*pack || r.GivenUp != pack {
+		t.Fatalf("%+v; %v", r, r.Fault)
+	}
+}
