@@ -76,6 +76,8 @@ func (n *stopped) sightArchives(ctx context.Context, s *Survivor) {
 	s.Archive = n.sight(ctx, own)
 	if logged, _ := n.loggedPlace(); logged != own {
 		s.VotersArchive = n.sight(ctx, logged)
+	} else if earlier := n.sight(ctx, n.stale); earlier != nil && earlier.Unread == "" {
+		s.VotersArchive = earlier
 	}
 }
 

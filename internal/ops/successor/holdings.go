@@ -38,6 +38,16 @@ func (n *stopped) checkPruned(ctx context.Context) error {
 	if place == "" {
 		return errors.Join(errors.New("it knows of no archive; fence it again with --archive"), err)
 	}
+	err = n.checkPrunedIn(ctx, place)
+	// A note outlasts a restore. The node itself would go by its log.
+	if logged, _ := n.loggedPlace(); err != nil && n.Archive == "" && logged != "" && logged != place && n.checkPrunedIn(ctx, logged) == nil {
+		n.Archive, n.stale = logged, place
+		return nil
+	}
+	return err
+}
+
+func (n *stopped) checkPrunedIn(ctx context.Context, place string) error {
 	a, err := archive.OpenVia(place, n.genesis, n.dial)
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 
 	"tally/client"
 	"tally/internal/net/pki"
+	"tally/internal/node/archivist"
 	"tally/internal/node/config"
 	"tally/internal/ops/site"
 	"tally/internal/ops/successor"
@@ -381,4 +382,18 @@ func TestALookAtOneArchiveSaysNothingOfAnother(t *testing.T) {
 	d.MustRun("successor", "fence", file, "--config", learner.Dir, "--archive", filepath.Join(t.TempDir(), "unmounted"))
 	d.files = append(d.files, file)
 	d.MustFail(4, d.found(d.planVoters("d", "e")...), "may hold more", "unmounted")
+}
+
+func TestAPrunedSurvivorWithAStaleNoteGoesByItsLog(t *testing.T) {
+	t.Parallel()
+	place := t.TempDir()
+	d := newDrill(t, testcluster.Options{Learners: 1, Horizon: 5 * time.Second, Args: []string{"--archive", place, "--retain", "1MiB"}})
+	learner := d.Learners[0]
+	d.Prune(1, learner)
+	learner.Stop()
+	testkit.Must(t, archivist.Note(disk.OS{}, learner.DataDir, t.TempDir()))
+	d.fence(learner)
+	if s := logtest.Must(successor.ReadSurvivor(d.files[0])); s.Missing != "" || s.Archive == nil || s.Archive.Place != place {
+		t.Fatalf("its file has the archive %+v: %s", s.Archive, s.Missing)
+	}
 }
