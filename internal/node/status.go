@@ -21,7 +21,7 @@ func (n *node) status() *tallyv1.NodeStatus {
 		VerifiedIndex: view.Size, LogTimeMs: view.Time, Memberships: memberships(view.Trust.History()), Feed: n.feedStatus(),
 		Storage: &tallyv1.StorageStatus{
 			FirstIndex: stored.First, LogBytes: stored.Bytes, DiskFreeBytes: stored.Space.Free, DiskTotalBytes: stored.Space.Total,
-			WrittenBytes: stored.Written, Repairs: stored.Repaired,
+			WrittenBytes: stored.Written, Repairs: stored.Repaired, GivenUpTo: n.store.ArchiveReport().GivenUpTo,
 		},
 	}
 	n.addEdgeStatus(s)

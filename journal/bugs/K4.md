@@ -6,9 +6,12 @@
 
 **Cause.** Learners took the voters' word for the bytes, and only listed the objects, so that hundreds of them would not all read the archive.
 
-**Fix.** Every full node compares what it is about to drop, and reads a set-aside log back before it deletes it. Nothing tells a learner that a voter will look again, so none is excused.
-An object that changes after the last node has dropped it is beyond any node: that takes versions of the archive. Tally has still not been run against Amazon's own S3.
+**Fix.** Each voter logs where its log starts, as a fact that older nodes store and ignore. A full learner compares what it is about to drop, unless two voters held it within the last five minutes of the log's time: they compare it as they drop it.
+It reads a set-aside log back before it deletes it. A first fix had every learner compare everything, so that 400 would have read 16 GB/s and stopped pruning.
+An object that changes after the last comparison is beyond any node: that takes versions of the archive. Tally has still not been run against Amazon's own S3.
 
-**Test.** `TestAFollowerDropsNoGoodCopyOfAChangedObject` and `TestAFollowerThatWasThinPrunes` in `internal/storage/store`.
+**Test.** `TestAFollowerDropsNoGoodCopyOfAChangedObject`, `TestAFollowerComparesOnlyWhatTheVotersDroppedAWhileAgo` and `TestAFollowerThatWasThinPrunes` in `internal/storage/store`,
+the tests of `starts.go` in `internal/node/archivist`, and `TestLearnersOnlyListTheArchiveAndEachObjectIsStoredOnce` in `internal/testing/oldcluster`.
 
-**Cost.** Each full learner that prunes reads and hashes its log once more. It reads every byte from the archive too (see [vaults-1](vaults-1.md)), so that 400 such learners read 400 times the log. Not measured.
+**Cost.** One small entry for each prune of a voter. A learner fetches what it drops if it retains over five minutes more than the voters, while it works off a backlog (after a restart, what the voters had dropped by then),
+if its clock is five minutes off, and while two voters run an older release. Not measured.

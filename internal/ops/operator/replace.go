@@ -31,13 +31,15 @@ type Replaced struct {
 	Outgoing string `json:"outgoing"`
 	Epoch    uint64 `json:"epoch"` // the first that lists the newcomer
 	Index    uint64 `json:"index"` // of the membership entry
+	// KeepDisk says that the outgoing voter may hold entries that were given up in the archive.
+	KeepDisk bool `json:"keep_disk,omitempty"`
 }
 
 // closeEnough is how far a candidate's log time may trail the voters' when it takes the seat.
 const closeEnough = 500 * time.Millisecond
 
 // Replace lets the candidate catch up, swaps it in, and waits until it votes and both staying voters hold
-// the change. From then on the outgoing voter's disk is not needed. After any failure it is safe to run again.
+// the change. From then on the outgoing voter's disk is not needed, but for KeepDisk. After any failure it is safe to run again.
 func (o *Operator) Replace(ctx context.Context, r Replacement) (Replaced, error) {
 	var view swapView
 	look := func(ctx context.Context) (err error) {
@@ -80,7 +82,9 @@ func (o *Operator) Replace(ctx context.Context, r Replacement) (Replaced, error)
 	if err != nil {
 		return Replaced{}, fmt.Errorf("the seat has changed hands, but keep the outgoing voter and its disk for now, and run this again: %w", err)
 	}
-	return view.result(), nil
+	done := view.result()
+	done.KeepDisk = view.givenUpSince(outgoingFirst)
+	return done, nil
 }
 
 func within(ctx context.Context, patience time.Duration, step func(context.Context) error) error {
@@ -280,6 +284,11 @@ func (v swapView) archiveHas(from uint64) error {
 		return nil
 	}
 	return fmt.Errorf("it may have the last copy of entries before index %d, since the voters raise %s: %s", held, trouble.GetCode(), trouble.GetAction())
+}
+
+// givenUpSince reports that entries from an index on may have been given up, which silences the alarms that archiveHas goes by.
+func (v swapView) givenUpSince(from uint64) bool {
+	return slices.ContainsFunc(v.cluster.Voters, func(voter Node) bool { return voter.Status.GetStorage().GetGivenUpTo() > from })
 }
 
 // result finds the membership that first lists the newcomer.

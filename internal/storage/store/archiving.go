@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -34,7 +35,7 @@ const (
 // ArchiveUse is how a store uses an archive.
 type ArchiveUse struct {
 	Archive *archive.Archive
-	// Keep has the store save its log there and check it. Any other store goes by Checked, and compares only what it drops.
+	// Keep has the store save its log there and check it. Any other store goes by Checked, and checks only what it drops.
 	Keep bool
 	// Known says that the place has had a label before, so one that has none is not the archive.
 	Known bool
@@ -44,6 +45,8 @@ type ArchiveUse struct {
 	// Checked is the size up to which voters have found the archive whole. Doubted says that one misses objects.
 	Checked uint64
 	Doubted bool
+	// Watched, if known, is where the voters' logs started a moment ago. They compare what follows, so a listing of it is enough.
+	Watched *uint64
 
 	unopened error
 }
@@ -54,6 +57,7 @@ type ArchiveReport struct {
 	Identified bool   // it had its label at the last look
 	Size       uint64 // it holds all before this index
 	Incomplete bool   // objects have vanished
+	GivenUpTo  uint64 // the end of the last range that was given up
 }
 
 // archiving is the state of saving to the archive and of checking it.
@@ -71,6 +75,7 @@ type archiving struct {
 	checkedAt  time.Time
 	nextCheck  uint64 // an index in the group whose turn it is
 	vanished   *archive.VanishedError
+	gaps       []archive.Gap
 	retention
 }
 
@@ -102,7 +107,11 @@ func (k *archiving) await() (done func()) {
 	k.waiting.Store(new(time.Now()))
 	return func() {
 		k.waiting.Store(nil)
-		k.report.Store(&ArchiveReport{k.current, k.identified, k.archived.Load(), k.vanished != nil})
+		report := ArchiveReport{k.current, k.identified, k.archived.Load(), k.vanished != nil, 0}
+		for _, gap := range k.gaps {
+			report.GivenUpTo = max(report.GivenUpTo, gap.End)
+		}
+		k.report.Store(&report)
 	}
 }
 
@@ -113,7 +122,7 @@ func (s *Store) keepArchive(use ArchiveUse) (more bool, err error) {
 		if k.current != nil {
 			k.archived.Store(0)
 		}
-		k.current, k.identified, k.vanished, k.checkedAt = use.Archive, false, nil, time.Time{}
+		k.current, k.identified, k.vanished, k.gaps, k.checkedAt = use.Archive, false, nil, nil, time.Time{}
 	}
 	defer k.await()()
 	from, to, limit := s.nextStep()
@@ -258,9 +267,28 @@ func (s *Store) checkInTurn() error {
 		err = s.check(newest)
 	}
 	if err == nil {
+		err = s.noteGaps()
+	}
+	if err == nil {
 		k.vanished = nil
 	}
 	return err
+}
+
+// noteGaps has what this store holds of a range that was given up saved again, since no check will miss it.
+func (s *Store) noteGaps() error {
+	k, held := &s.archiving, packStart(s.First()+archive.PackSize-1)
+	gaps, err := k.current.Gaps(s.ctx)
+	if err != nil {
+		return err
+	}
+	for _, gap := range gaps {
+		if gap.End > held && !slices.Contains(k.gaps, gap) {
+			k.archived.Store(min(max(gap.First, held), k.archived.Load()))
+		}
+	}
+	k.gaps = gaps
+	return nil
 }
 
 // check checks the group of an index.
@@ -286,6 +314,9 @@ func (s *Store) mendAdvice(gone *archive.VanishedError) string {
 	advice := "Put the missing objects back from a copy or an older version; tally audit checks the archive. A node that still holds those entries saves them again by itself."
 	if held := (s.First() + archive.PackSize - 1) / archive.PackSize * archive.PackSize; gone.First < held {
 		advice += fmt.Sprintf(" If they are lost for good, run tally archive give-up with --from %d --to %d.", gone.First, min(gone.End, held))
+		if gone.First > 0 && gone.End-gone.First > archive.PackSize {
+			advice += " Without their heads, nodes may be unable to prove and serve earlier entries too."
+		}
 	}
 	return advice
 }

@@ -256,3 +256,31 @@ func TestANewArchiveIsUsedOnceWhatWasLostIsGivenUp(t *testing.T) {
 		})
 	}
 }
+
+func TestAKeeperSavesItsPartOfWhatIsGivenUpWithoutAPrune(t *testing.T) {
+	h := forgetfulHistory(100)
+	synctest.Test(t, func(t *testing.T) {
+		objects, s := h.archived(t)
+		s.SetFloor(pack)
+		a := s.options.Archive
+		testkit.Must(t, errors.Join(retainAll(s), os.RemoveAll(objects.objects("")[0]), a.Label(t.Context()), a.GiveUp(t.Context(), 0, 5*pack), retainAWhile(s)))
+		testkit.Must(t, a.CheckRange(t.Context(), pack, 5*pack))
+		if found := s.ArchiveReport(); found.GivenUpTo != 5*pack || s.First() != pack {
+			t.Fatalf("%+v; %+v", found, s.Status())
+		}
+	})
+}
+
+func TestAFollowerComparesOnlyWhatTheVotersDroppedAWhileAgo(t *testing.T) {
+	h := forgetfulHistory(100)
+	for watched, drops := range map[uint64]bool{0: true, 2 * pack: false} {
+		objects, _ := h.archived(t)
+		testkit.Must(t, os.Truncate(objects.objects("packs/*/*04096.[0-9a-f]*")[0], 1)) // Only its bytes show that.
+		s := h.keeping(t, "learner", readOnly{objects})
+		s.UseArchive(ArchiveUse{Archive: s.options.Archive, Known: true, Checked: 5 * pack, Watched: &watched})
+		s.SetFloor(s.Size())
+		if err := retainAll(s); (s.First() > pack) != drops {
+			t.Fatalf("with the voters' logs from %d: %+v; %v", watched, s.Status(), err)
+		}
+	}
+}

@@ -156,7 +156,7 @@ func TestBarrierReadsAloneLetRetentionAct(t *testing.T) {
 	logtest.Must(reader.Entry(c.Context(), c.receipt.Index, client.Freshness{}))
 }
 
-func TestLearnersWriteNothingToTheArchiveAndEachObjectIsStoredOnce(t *testing.T) {
+func TestLearnersOnlyListTheArchiveAndEachObjectIsStoredOnce(t *testing.T) {
 	s3test.SetKeys(t)
 	server := s3test.NewMock(t)
 	c := testcluster.New(t, testcluster.Options{Learners: 3})
@@ -170,14 +170,14 @@ func TestLearnersWriteNothingToTheArchiveAndEachObjectIsStoredOnce(t *testing.T)
 		n.Start(flags...)
 		n.AwaitReady()
 	}
-	before, all, began := server.Writes("learner"), server.Requests("learner"), time.Now()
+	before, all, began := server.RequestsOnEntries("learner"), server.Requests("learner"), time.Now()
 	c.Prune(c.Voters[0].Status().GetVerifiedIndex(), c.Learners...)
-	if sent, again := server.Writes("learner")-before, server.Overwrites(); sent > 0 || again > 0 {
-		t.Fatalf("the learners sent %d writes, and %d objects were stored again", sent, again)
+	if sent, again := server.RequestsOnEntries("learner")-before, server.Overwrites(); sent > 0 || again > 0 {
+		t.Fatalf("the learners sent %d requests on entries, and %d objects were stored again", sent, again)
 	}
-	// A learner looks at most once for each pack, and once a minute: at the label, the listing and the pack's objects.
+	// A learner looks at most once for each pack, and once a minute: at the label, and at the listing.
 	looks := int(c.Voters[0].Status().GetVerifiedIndex()/archive.PackSize) + int(time.Since(began)/time.Minute) + 1
-	if sent := server.Requests("learner") - all; sent > 9*looks*len(c.Learners) {
+	if sent := server.Requests("learner") - all; sent > 2*looks*len(c.Learners) {
 		t.Fatalf("the learners sent %d requests, where each had cause for %d looks", sent, looks)
 	}
 }
@@ -282,4 +282,17 @@ func TestAnOutgoingVotersDiskIsKeptWhileTheArchiveIsLost(t *testing.T) {
 	})
 	putBack()
 	c.MustRun("replace", "a", "--with", newcomer.Address)
+}
+
+func TestAnOutgoingVotersDiskIsKeptAfterAGiveUp(t *testing.T) {
+	c := startOld(t, 0)
+	c.Prune(1, c.Voters...)
+	newcomer := c.replace("a", c.Voters[0], "d")
+	c.MustRun("archive", "give-up", c.archive, "--from", "0", "--to", "4096")
+	c.Await(func() error {
+		if out := c.Run("replace", "a", "--with", newcomer.Address); !strings.Contains(out.Stdout, "keep its disk") {
+			return fmt.Errorf("replace says %+v", out)
+		}
+		return nil
+	})
 }

@@ -29,8 +29,10 @@ type StorageStatus struct {
 	DiskFreeBytes  uint64 `protobuf:"varint,3,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
 	DiskTotalBytes uint64 `protobuf:"varint,4,opt,name=disk_total_bytes,json=diskTotalBytes,proto3" json:"disk_total_bytes,omitempty"`
 	// Counts since the start.
-	WrittenBytes  uint64 `protobuf:"varint,5,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
-	Repairs       uint64 `protobuf:"varint,6,opt,name=repairs,proto3" json:"repairs,omitempty"`
+	WrittenBytes uint64 `protobuf:"varint,5,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
+	Repairs      uint64 `protobuf:"varint,6,opt,name=repairs,proto3" json:"repairs,omitempty"`
+	// The end of the last range that was given up, if this node checks the archive.
+	GivenUpTo     uint64 `protobuf:"varint,7,opt,name=given_up_to,json=givenUpTo,proto3" json:"given_up_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -107,11 +109,18 @@ func (x *StorageStatus) GetRepairs() uint64 {
 	return 0
 }
 
+func (x *StorageStatus) GetGivenUpTo() uint64 {
+	if x != nil {
+		return x.GivenUpTo
+	}
+	return 0
+}
+
 var File_tally_v1_status_storage_proto protoreflect.FileDescriptor
 
 const file_tally_v1_status_storage_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtally/v1/status_storage.proto\x12\btally.v1\"\xde\x01\n" +
+	"\x1dtally/v1/status_storage.proto\x12\btally.v1\"\xfe\x01\n" +
 	"\rStorageStatus\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x1b\n" +
@@ -119,7 +128,8 @@ const file_tally_v1_status_storage_proto_rawDesc = "" +
 	"\x0fdisk_free_bytes\x18\x03 \x01(\x04R\rdiskFreeBytes\x12(\n" +
 	"\x10disk_total_bytes\x18\x04 \x01(\x04R\x0ediskTotalBytes\x12#\n" +
 	"\rwritten_bytes\x18\x05 \x01(\x04R\fwrittenBytes\x12\x18\n" +
-	"\arepairs\x18\x06 \x01(\x04R\arepairsB Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
+	"\arepairs\x18\x06 \x01(\x04R\arepairs\x12\x1e\n" +
+	"\vgiven_up_to\x18\a \x01(\x04R\tgivenUpToB Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
 
 var (
 	file_tally_v1_status_storage_proto_rawDescOnce sync.Once

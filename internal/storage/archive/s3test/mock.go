@@ -21,7 +21,7 @@ type Mock struct {
 	mu         sync.Mutex
 	objects    map[string]object
 	requests   map[string]int // by access key
-	writes     map[string]int
+	onEntries  map[string]int // those of them that write, or that touch a part
 	overwrites int
 }
 
@@ -34,7 +34,7 @@ const checksumHeader = "X-Amz-Checksum-Sha256"
 
 // NewMock starts a server that ends with the test.
 func NewMock(t testing.TB) *Mock {
-	m := &Mock{objects: map[string]object{}, requests: map[string]int{}, writes: map[string]int{}}
+	m := &Mock{objects: map[string]object{}, requests: map[string]int{}, onEntries: map[string]int{}}
 	server := httptest.NewServer(m)
 	t.Cleanup(server.Close)
 	m.Location = "s3://" + Bucket + "/archive?endpoint=" + server.URL
@@ -48,11 +48,11 @@ func (m *Mock) Requests(key string) int {
 	return m.requests[key]
 }
 
-// Writes counts those of them that wrote anything.
-func (m *Mock) Writes(key string) int {
+// RequestsOnEntries counts those of them that wrote anything, or asked about a part of a pack.
+func (m *Mock) RequestsOnEntries(key string) int {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.writes[key]
+	return m.onEntries[key]
 }
 
 // Overwrites counts the further versions that a bucket with versioning would keep.
@@ -73,8 +73,8 @@ func (m *Mock) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.requests[key]++
-	if r.Method == http.MethodPut {
-		m.writes[key]++
+	if r.Method == http.MethodPut || strings.Contains(name, "/packs/") && !strings.HasSuffix(name, ".head") {
+		m.onEntries[key]++
 	}
 	switch o, exists := m.objects[name]; {
 	case r.URL.Query().Has("list-type"):
