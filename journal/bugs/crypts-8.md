@@ -11,3 +11,5 @@
 **Test.** `TestAnAuditReadsWhatWasSavedAgainInsideAGivenUpRange` in `internal/ops/audit`.
 
 **Cost.** A listing for each such pack.
+
+The tester's script looks only at the first gap, which is now the part that the learner had pruned. A copy that wants no gap to overlap the learner's packs was run instead.
