@@ -44,6 +44,7 @@ type mirror struct {
 	view        *View
 	digests     *copyDigests
 	restoreTook time.Duration
+	doubted     bool // a copy has gone wrong before
 	failure     error
 	failedAt    time.Time
 
@@ -60,31 +61,38 @@ const allTurns = math.MaxInt32
 type source struct {
 	*state.Checkpoint // nil if none has been hashed yet
 	digests           []machine.Digest
-	quick             bool // they took under quickDigests
+	took              time.Duration // to hash it
 }
 
 func newMirror(r *Replica) *mirror { return &mirror{r: r, turns: semaphore.NewWeighted(allTurns)} }
 
 // follow keeps a hashed checkpoint in place of the last.
 func (m *mirror) follow(c *state.Checkpoint, parts []verify.Hash, took time.Duration) {
-	next := source{Checkpoint: c, quick: took < quickDigests}
+	next := source{Checkpoint: c, took: took}
 	for _, part := range parts {
 		next.digests = append(next.digests, part)
 	}
+	c.Hold()
+	m.replace(next, false).release()
+}
+
+func (m *mirror) retire() { m.replace(source{}, true).release() }
+
+// replace gives the source that is no longer needed. Its release may be slow, and so must not hold the lock.
+func (m *mirror) replace(next source, retire bool) source {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if !m.retired {
-		c.Hold()
-		m.source.release()
-		m.source = next
+		m.source, next, m.retired = next, m.source, retire
 	}
+	return next
 }
 
-func (m *mirror) retire() {
+// peek gives the source, whose snapshot the caller may not read.
+func (m *mirror) peek() source {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.source.release()
-	m.source, m.retired = source{}, true
+	return m.source
 }
 
 // newest gives the source, which the caller releases.
@@ -131,9 +139,7 @@ func (m *mirror) enter(size uint64) error {
 	if m.turns.Acquire(ctx, 1) != nil {
 		return context.Cause(ctx)
 	}
-	from := m.newest()
-	usable := m.applier != nil && m.view.Size >= size && m.compare(from) == nil
-	if from.release(); usable {
+	if m.applier != nil && m.view.Size >= size && m.compare(m.peek()) == nil {
 		return nil
 	}
 	m.turns.Release(1)
@@ -152,8 +158,10 @@ func (m *mirror) enter(size uint64) error {
 var errDiffers = errors.New("so the state machine is not deterministic, or its Restore does not undo its Snapshot")
 
 func (m *mirror) compare(from source) error {
-	if own, taken := m.digests.at(from.size()); taken && from.Checkpoint != nil && !slices.Equal(own, from.digests) {
-		return fmt.Errorf("it has another state at index %d, %w", from.Size, errDiffers)
+	for _, other := range []source{m.digests.origin, from} {
+		if own, taken := m.digests.at(other.size()); taken && other.Checkpoint != nil && !slices.Equal(own, other.digests) {
+			return fmt.Errorf("it has another state at index %d, %w", other.Size, errDiffers)
+		}
 	}
 	return nil
 }
@@ -161,10 +169,10 @@ func (m *mirror) compare(from source) error {
 // update brings the copy up to the view, or else makes a new one. It needs all turns.
 func (m *mirror) update() error {
 	from := m.newest()
-	defer from.release()
+	defer m.r.background.Go(from.release)
 	view := m.r.View() // It is no older than the source.
 	// A newer snapshot may delete the log before it.
-	if m.applier != nil && m.view.Size >= m.r.snapshots.newest.Load() && m.report(m.advance(m.view.Size, view, from)) == nil {
+	if m.applier != nil && m.report(m.compare(from)) == nil && m.view.Size >= m.r.snapshots.newest.Load() && m.report(m.advance(m.view.Size, view, from)) == nil {
 		return nil
 	}
 	if time.Since(m.failedAt) < remakeEvery {
@@ -190,6 +198,7 @@ func (m *mirror) report(err error) error {
 		m.applier = nil
 	}
 	if _, failed := errors.AsType[*state.Failure](err); failed || errors.Is(err, errDiffers) {
+		m.doubted = true
 		m.r.watch.mishap(m.r, alarmFaulty, "this voter's copy of the state for queries failed: "+err.Error(),
 			"Mend the state machine. The voter makes the copy again from its next checkpoint, and refuses queries while that fails too.")
 	}
@@ -199,7 +208,7 @@ func (m *mirror) report(err error) error {
 // restore makes the copy from a checkpoint, or in its first state if the log has had none.
 func (m *mirror) restore(from source) (err error) {
 	defer state.Rescue(from.size(), &err)
-	m.applier, m.digests = state.NewApplier(m.r.cfg.Machine(m.r.cfg.Genesis.Issuer)), newCopyDigests(from)
+	m.applier, m.digests = state.NewApplier(m.r.newMachine(queryCall)), newCopyDigests(from)
 	m.applier.Watch = m.r.watchSnapshot(queryCall)
 	if from.Checkpoint == nil {
 		return nil
@@ -220,6 +229,9 @@ func (m *mirror) advance(first uint64, view *View, from source) error {
 	var until time.Time
 	if first < from.size() {
 		until = time.Now().Add(max(leastReplay, m.restoreTook, time.Duration(from.Snapshot.Size())*(time.Second/restoreRate)))
+		if m.awaitsRestored(from) {
+			until = until.Add(from.took)
+		}
 	}
 	err := m.r.store.Records(first, view.Size, func(index uint64, record store.Record) error {
 		switch {

@@ -14,7 +14,8 @@ const quickDigests = 500 * time.Millisecond
 
 // copyDigests are those of one copy for queries, at the checkpoints that it has still to be compared at.
 type copyDigests struct {
-	unchecked bool // the copy is restored, and has yet to be hashed; guarded by the mirror's turns
+	origin    source // what the copy was restored from, without its snapshot
+	unchecked bool   // the copy is restored, and has yet to be hashed; guarded by the mirror's turns
 
 	mu    sync.Mutex
 	taken map[uint64][]machine.Digest
@@ -22,7 +23,11 @@ type copyDigests struct {
 }
 
 func newCopyDigests(from source) *copyDigests {
-	return &copyDigests{unchecked: from.Checkpoint != nil, taken: map[uint64][]machine.Digest{}}
+	d := &copyDigests{unchecked: from.Checkpoint != nil, taken: map[uint64][]machine.Digest{}}
+	if d.unchecked {
+		d.origin = source{Checkpoint: &state.Checkpoint{Size: from.Size}, digests: from.digests}
+	}
+	return d
 }
 
 func (d *copyDigests) at(size uint64) ([]machine.Digest, bool) {
@@ -35,7 +40,7 @@ func (d *copyDigests) at(size uint64) ([]machine.Digest, bool) {
 func (d *copyDigests) dropBefore(least uint64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	maps.DeleteFunc(d.taken, func(size uint64, _ []machine.Digest) bool { return size < least })
+	maps.DeleteFunc(d.taken, func(size uint64, _ []machine.Digest) bool { return size < least && size != d.origin.size() })
 }
 
 func (d *copyDigests) begin() (idle bool) {
@@ -51,11 +56,15 @@ func (d *copyDigests) end(size uint64, digests []machine.Digest) {
 	d.taken[size], d.busy = digests, false
 }
 
-// digest hashes the copy at a checkpoint. Queries wait for that if it is quick, or the copy has just been restored.
+// awaitsRestored reports whether queries wait for the first digests of a restored copy. If those outlast a query's patience,
+// no occasional query would ever be answered, so they then wait only for a machine that has shown itself faulty.
+func (m *mirror) awaitsRestored(from source) bool { return m.doubted || from.took < m.r.patience() }
+
+// digest hashes the copy at a checkpoint. Queries wait for that if it is quick, and mostly if the copy has just been restored.
 // Otherwise it goes on beside them, and only at checkpoints that the other machine hashes too.
 func (m *mirror) digest(index uint64, from source) error {
 	d := m.digests
-	await := from.quick || d.unchecked
+	await := from.Checkpoint != nil && from.took < quickDigests || d.unchecked && m.awaitsRestored(from)
 	if !await && index != from.size() && index != m.frozen.Load() || !d.begin() {
 		return nil
 	}
@@ -76,7 +85,7 @@ func (m *mirror) takeDigests(d *copyDigests, c *state.Checkpoint) (err error) {
 	var digests []machine.Digest
 	defer func() { d.end(c.Size, digests) }()
 	defer state.Rescue(c.Size, &err)
-	defer c.Release()
+	defer m.r.background.Go(c.Release) // No query waits for that.
 	defer m.r.watch.call(queryCall, "Digests, in the copy for queries", slackFor(c.Snapshot.Size()))()
 	digests = c.Snapshot.Digests()
 	return nil

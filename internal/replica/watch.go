@@ -78,6 +78,12 @@ func (w *watch) call(kind callKind, what string, slack int64) (returned func()) 
 	}
 }
 
+// newMachine makes a state machine in its first state.
+func (r *Replica) newMachine(kind callKind) machine.Machine {
+	defer r.watch.call(kind, "the function that makes it", slackFor(0))()
+	return r.cfg.Machine(r.cfg.Genesis.Issuer)
+}
+
 // watchSnapshot is a state.Applier's Watch.
 func (r *Replica) watchSnapshot(kind callKind) func(method string, bytes int64) func() {
 	return func(method string, bytes int64) func() { return r.watch.call(kind, method, slackFor(bytes)) }
