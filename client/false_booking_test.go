@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"tally/client"
 	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1/tallyv1connect"
 	"tally/internal/testing/kit/logtest"
 	"tally/ledger"
 )
@@ -107,5 +109,33 @@ func TestALearnerThatUsesUpAReadsTimeDeniesNothing(t *testing.T) {
 			t.Errorf("under %+v: %v", fresh, err)
 		}
 		expire()
+	}
+}
+
+func TestAReferenceFoundWithNoDateIsAVotersWordBehindABarrier(t *testing.T) {
+	b := startBank(t)
+	b.MustRun("bounds", "references=128")
+	now := time.Now()
+	first := b.book(b.admin, rent("RENT", now.AddDate(0, 0, -30)), "")
+	for i := range 200 {
+		b.book(b.admin, rent(fmt.Sprint(i), now.AddDate(0, 0, i/20-29)), "")
+	}
+	again := b.book(b.admin, rent("RENT", now), "")
+	l := new(liar)
+	l.heed = func(_ protoreflect.Message, m proto.Message) error {
+		found, is := m.(*tallyv1.FindReferenceResponse)
+		if !is {
+			return nil
+		}
+		old, err := tallyv1connect.NewLogServiceClient(l.upstream).GetEntry(b.Context(), &tallyv1.GetEntryRequest{Index: first, Attachment: true})
+		found.Entry, found.Certificate, found.State = old.GetEntry(), old.GetCertificate(), nil
+		return err
+	}
+	r, undated := readerAt(t, b.Cluster, "admin", l.serve(t, b.Cluster, "liar").address), ledger.Reference{Text: "RENT"}
+	if found, err := r.FindReference(b.Context(), "", undated, barrier); err != nil || found.Index != again {
+		t.Errorf("it gives entry %d, not %d: %v", found.Index, again, err)
+	}
+	if found, err := r.FindReference(b.Context(), "", undated, client.Freshness{}); err != nil || found.Verified.Unconfirmed != l.address {
+		t.Errorf("with no barrier the answer must name the learner: %+v, %v", found.Verified, err)
 	}
 }

@@ -50,7 +50,7 @@ func (h *headway) judge(r *Reader) error {
 	cutOff := over(h.certified, tailCutOff) && over(h.arrived, tailCutOff)
 	heldBack := (over(h.grew, tailHeldBack) || over(h.owed, tailHeldBack)) && over(h.arrived, tailHeldBack)
 	if cutOff || heldBack {
-		r.favourite.Store((r.favourite.Load() + 1) % int32(len(r.candidates())))
+		r.moveOn(r.arrive())
 		h.arrived, h.grew, h.left = time.Now(), time.Time{}, h.left+1
 	}
 	return nil

@@ -45,3 +45,14 @@ func TestAnAccountIsFollowedPastAHiddenEntryWhileNoVoterAnswers(t *testing.T) {
 		break
 	}
 }
+
+func TestAnEntryPastTheLastStateHashIsReadWhileNoVoterAnswers(t *testing.T) {
+	b := startBank(t)
+	r, index := cutOffBeforeStateHash(b)
+	_, err := r.Entry(b.Context(), index, client.Freshness{MinIndex: index + 1})
+	if errors.Is(err, client.ErrUnavailable) {
+		knownbugs.Show(t, "the learner has verified the entry, and the read fails: %v", err)
+		return
+	}
+	testkit.Must(t, err)
+}

@@ -17,6 +17,7 @@ var ErrForgotten = errors.New("reference may be forgotten")
 
 // FindReference returns the entry that booked a submitter's reference. An empty submitter is the caller, and the date may be zero.
 // That it was booked is confirmed by a state hash or a voter. The entry may have the text under another date: that is a voter's word.
+// With no date, that the ledger has not forgotten the booking is a node's word, and behind a barrier a voter's.
 // [ErrNotFound] is a node's word, behind a barrier a voter's, and under any other freshness a voter's if one answers.
 // Either is enough to send the command again, since the ledger still books it only once.
 func (r *Reader) FindReference(ctx context.Context, submitter string, reference ledger.Reference, fresh Freshness) (Found, error) {
@@ -26,14 +27,18 @@ func (r *Reader) FindReference(ctx context.Context, submitter string, reference 
 	if submitter == "" {
 		submitter = r.transport.Identity().Name
 	}
+	barrier, dated := fresh.Barrier, !reference.Date.IsZero()
 	return askFresh(ctx, r, fresh, func(ctx context.Context, n *node, fresh Freshness) (Found, error) {
 		said, err := r.referenceAt(ctx, n, submitter, reference, fresh)
-		if err != nil || reference.Date.IsZero() || said.reference().Date.UnixMilli() == reference.Date.UnixMilli() || r.seated(n) {
+		if err != nil || dated && said.reference().Date.UnixMilli() == reference.Date.UnixMilli() || r.seated(n) {
 			return said, err
 		}
-		// Its proofs hold as well for a booking that the ledger has forgotten, and so do not show that this date has none.
+		// Its proofs hold as well for a booking that the ledger has forgotten, and so do not show that this is the one that it remembers.
 		said.Verified = r.wordOf(n, said.Verified)
-		return askAgain(ctx, r, n, "that the reference is booked under another date", said, func(ctx context.Context, voter *node) (Found, error) {
+		if !dated && (!barrier || r.alone) {
+			return said, nil
+		}
+		return askAgain(ctx, r, n, "that the ledger remembers this booking of the reference", said, func(ctx context.Context, voter *node) (Found, error) {
 			return r.referenceAt(ctx, voter, submitter, reference, Freshness{MinIndex: said.Verified.Index})
 		})
 	})

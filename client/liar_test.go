@@ -37,8 +37,9 @@ type liar struct {
 	honest  map[string]proto.Message // by request, so that every lie starts from the same answer
 	target  int                      // which field to change, in the order of a walk; negative for none
 	changed string
-	edit    func(response proto.Message) // a lie of more than one field
-	refuse  func(method string) error    // which may also keep the caller waiting
+	edit    func(response proto.Message)                                     // a lie of more than one field
+	refuse  func(method string) error                                        // which may also keep the caller waiting
+	heed    func(request protoreflect.Message, response proto.Message) error // a lie that depends on the request
 }
 
 func (l *liar) server() *connect.Server {
@@ -80,6 +81,11 @@ func (l *liar) answer(ctx context.Context, spec connect.Spec, stream connect.Ser
 	proto.Merge(response, l.honest[key])
 	if l.edit != nil {
 		l.edit(response)
+	}
+	if l.heed != nil {
+		if err := l.heed(request, response); err != nil {
+			return err
+		}
 	}
 	l.walk(response.ProtoReflect(), "")
 	return stream.Send(response)
@@ -138,8 +144,12 @@ func (l *liar) aim(target int) (lastChanged string) {
 
 // serve starts the liar in front of the first voter, under a name of its own.
 func (l *liar) serve(t *testing.T, c *testcluster.Cluster, name string) *liar {
+	return l.serveAs(t, c, c.AddNode(name, pki.Learner))
+}
+
+func (l *liar) serveAs(t *testing.T, c *testcluster.Cluster, as *testcluster.Node) *liar {
 	ctx := c.Context()
-	party := logtest.Must(logtest.Must(config.ReadNode(c.AddNode(name, pki.Learner).Dir)).Load())
+	party := logtest.Must(logtest.Must(config.ReadNode(as.Dir)).Load())
 	node := party.Transport(nil)
 	web := node.HTTPClient()
 	t.Cleanup(web.CloseIdleConnections)

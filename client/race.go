@@ -21,9 +21,9 @@ type reading[T any] = func(context.Context, *node) (T, error)
 // ask runs a read against the reader's nodes, and returns the first settled answer.
 func ask[T any](ctx context.Context, r *Reader, read reading[T]) (T, error) {
 	for {
-		own := r.candidates()
-		value, place, err := race(ctx, r, course{own, int(r.favourite.Load()), r.otherVoters}, read)
-		if place < len(own) && answered(err) {
+		own, start := r.candidates(), int(r.favourite.Load())
+		value, place, err := race(ctx, r, course{own, start, r.otherVoters}, read)
+		if place != start && place < len(own) && answered(err) {
 			r.favourite.Store(int32(place))
 		}
 		if passing(err) && !r.alone && ctx.Err() == nil { // A voter that has left can still say who has its seat.
@@ -35,6 +35,20 @@ func ask[T any](ctx context.Context, r *Reader, read reading[T]) (T, error) {
 			return value, err
 		}
 	}
+}
+
+// stay is the time that a walk of many reads has spent with one node, which may answer each at once and yet make no headway.
+type stay struct {
+	place int32
+	began time.Time
+}
+
+func (r *Reader) arrive() stay { return stay{r.favourite.Load(), time.Now()} }
+
+// moveOn has reads start at the next node, unless they have left this one already.
+func (r *Reader) moveOn(from stay) stay {
+	r.favourite.CompareAndSwap(from.place, int32((int(from.place)+1)%len(r.candidates()))) //nolint:gosec // a place in a short list
+	return r.arrive()
 }
 
 // askHandovers learns what the first node to answer knows of the memberships, and returns that node's place.

@@ -75,6 +75,13 @@ func (s statementReader) plan(ctx context.Context, top, since uint64) (last hist
 			return last, nil, 0, err
 		}
 		marks, lined = append(marks, found.GetMarks()...), found.GetLined()
+		if lined && since > 0 && !s.trust.History().Genesis().BornSwitched() { // That is the node's word, and the movement itself shows it.
+			first, err := s.page(ctx, found.GetReached(), since)
+			if err != nil {
+				return last, nil, 0, err
+			}
+			lined = first.Movements[0].Lined && (first.Movements[0].Step.Opened || first.Movements[0].Step.Previous < since)
+		}
 	}
 	if !lined && since > 0 {
 		// Entries from before the switch hold no balance, so it is summed from the opening.
@@ -108,11 +115,13 @@ func (s statementReader) page(ctx context.Context, start, downTo uint64) (histor
 // memory stays bounded whatever the memos.
 func (s statementReader) stretch(ctx context.Context, start, downTo uint64, joined bool) pipeline.Job[historyPage] {
 	return func(yield func(historyPage, error) bool) {
-		for starts := []uint64{start}; len(starts) > 0; {
+		for starts, here := []uint64{start}, s.arrive(); len(starts) > 0; {
 			start := starts[len(starts)-1]
 			page, err := s.page(ctx, start, downTo)
 			if err == nil && !page.reaches(downTo) && (!joined || *page.Next >= downTo) {
-				starts = append(starts, *page.Next)
+				if starts = append(starts, *page.Next); s.overstays(here) { // A learner could cut each page to one movement.
+					here = s.moveOn(here)
+				}
 				continue
 			}
 			if !yield(page, err) || err != nil {
@@ -123,9 +132,13 @@ func (s statementReader) stretch(ctx context.Context, start, downTo uint64, join
 	}
 }
 
+func (s statementReader) overstays(here stay) bool {
+	return time.Since(here.began) > cmp.Or(s.patience, tailPatience)
+}
+
 func (s statementReader) seek(ctx context.Context, start, index uint64, stride uint32) (*tallyv1.SeekHistoryResponse, error) {
 	var marks []uint64
-	for began := time.Now(); ; {
+	for here := s.arrive(); ; {
 		request := &tallyv1.SeekHistoryRequest{Freshness: Freshness{MinIndex: start + 1}.message(), Account: &s.account, Start: start, Index: index, Stride: stride}
 		found, err := patiently(ctx, s.Reader, s.patience, func(ctx context.Context) (*tallyv1.SeekHistoryResponse, error) {
 			read := func(ctx context.Context, n *node) (*tallyv1.SeekHistoryResponse, error) {
@@ -139,13 +152,13 @@ func (s statementReader) seek(ctx context.Context, start, index uint64, stride u
 			if s.guided {
 				return askVoters(ctx, s.Reader, nil, s.anySeat, read)
 			}
-			if time.Since(began) > cmp.Or(s.patience, tailPatience) { // A learner could go back one index at a time.
+			if s.overstays(here) { // A learner could go back one index at a time.
 				asking, cancel := context.WithTimeout(ctx, confirmPatience)
 				defer cancel()
 				if found, err := askVoters(asking, s.Reader, nil, s.anySeat, read); settled(err) {
 					return found, err
 				}
-				began = time.Now()
+				here = s.moveOn(here)
 			}
 			return ask(ctx, s.Reader, read)
 		})

@@ -153,7 +153,11 @@ func (r *Reader) confirmResult(ctx context.Context, n *node, record Found) (Foun
 				return r.entryAt(ctx, voter, index, false, Freshness{MinIndex: index + 1})
 			})
 		},
-		func(ctx context.Context) (Found, error) { return r.awaitResultAt(ctx, n, index, false, func(error) {}) },
+		func(ctx context.Context) (Found, error) {
+			ctx, cancel := context.WithTimeout(ctx, tailPatience) // No state hash comes while the voters are down.
+			defer cancel()
+			return r.awaitResultAt(ctx, n, index, false, func(error) {})
+		},
 	}
 	asking, cancel := r.confirming(ctx)
 	defer cancel()

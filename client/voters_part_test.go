@@ -1,0 +1,84 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync/atomic"
+	"testing"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"tally/client"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/testing/kit/logtest"
+	"tally/ledger"
+)
+
+func TestAQueryBehindABarrierIsPutOnlyToVoters(t *testing.T) {
+	b := startBank(t)
+	l := &liar{refuse: func(method string) error {
+		if method == "Query" {
+			t.Error("the learner was given work whose answer would not count")
+		}
+		return nil
+	}}
+	r := readerAt(t, b.Cluster, "admin", l.serve(t, b.Cluster, "learner").address)
+	if answer, err := r.Query(b.Context(), ledger.LocationQuery(10), barrier); err != nil || answer.Verified.Unconfirmed != "" {
+		t.Errorf("%+v, %v", answer.Verified, err)
+	}
+}
+
+// cutOffBeforeStateHash books an entry, and gives a reader that gets neither a state hash past it nor a voter.
+func cutOffBeforeStateHash(b bank) (_ *client.Reader, index uint64) {
+	index = b.book(b.alice, ledger.Transfer{From: 10, To: 20, Amount: 5}, "")
+	l := &liar{edit: func(m proto.Message) {
+		if m, is := m.(*tallyv1.ProveResultResponse); is {
+			m.State = nil
+		}
+	}}
+	return readerWith(b, "admin", noVoters, l.serve(b.t, b.Cluster, "learner").address), index
+}
+
+func TestAReadGivesUpOnAResultThatNobodyConfirms(t *testing.T) {
+	b := startBank(t)
+	ctx := b.Context()
+	r, index := cutOffBeforeStateHash(b)
+	if _, err := r.Entry(ctx, index, client.Freshness{MinIndex: index + 1}); !errors.Is(err, client.ErrUnavailable) || ctx.Err() != nil {
+		t.Errorf("it must fail before its context ends: %v", err)
+	}
+}
+
+func TestAVoterConfirmsAHistoryWhoseOldEntriesItHasPruned(t *testing.T) {
+	b := startBank(t)
+	logtest.Must(b.Client("admin", b.Voters[0]).ProvedBalance(b.Context(), 10, barrier))
+	var asked atomic.Bool
+	voter := (&liar{heed: func(request protoreflect.Message, m proto.Message) error { // It lacks the account's opening.
+		if page, is := m.(*tallyv1.GetHistoryResponse); is {
+			asked.Store(true)
+			if !request.Get(request.Descriptor().Fields().ByName("skip_archive")).Bool() {
+				return connect.NewError(connect.CodeOutOfRange, "pruned")
+			}
+			kept := len(page.GetEntries()) - 1
+			page.Entries, page.Movements = page.GetEntries()[:kept], page.GetMovements()[:kept]
+		}
+		return nil
+	}}).serveAs(t, b.Cluster, b.Voters[1])
+	r := readerWith(b, "admin", func(c *client.Config) {
+		c.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+			if address != c.Nodes[0] {
+				address = voter.address
+			}
+			return new(net.Dialer).DialContext(ctx, network, address)
+		}
+	}, new(liar).serve(t, b.Cluster, "learner").address)
+	for paid := 1; !asked.Load(); paid++ { // until a read comes before the payment's state hash
+		last := b.book(b.admin, ledger.Transfer{From: 1, To: 10, Amount: 1}, "")
+		page, err := r.History(b.Context(), client.HistoryQuery{Account: 10, Limit: 1000}, barrier)
+		if err != nil || len(page.Movements) != paid+1 || page.Movements[0].Index != last || page.Next != nil || page.Verified.Unconfirmed != "" {
+			t.Fatalf("after %d payments, %d movements at %+v: %v", paid, len(page.Movements), page.Verified, err)
+		}
+	}
+}
