@@ -152,7 +152,7 @@ func MandateQuery(account uint64, name string) []byte {
 }
 
 // CoverQuery asks whether the caller could debit an account by a positive amount now, as far as its funds and the caller's mandate go.
-// The answer is a bool, and tells no more than the result of such a debit would.
+// A frozen or closed account covers nothing. The answer is a bool, and tells no more than the result of such a debit would.
 func CoverQuery(account uint64, amount int64) []byte {
 	w := newQuery(queryCover)
 	w.U64(account)

@@ -453,3 +453,28 @@ func TestAReferenceDatedAheadDoesNotBlockItsName(t *testing.T) {
 	}
 	b.want(ledger.TooOld, "ann", early)
 }
+
+func TestAHoldOfVersion2IsPostedWhateverItsSize(t *testing.T) {
+	b := newBankOf(t, 2, nil)
+	b.want(ledger.OK, issuer, ledger.Open{Account: 2, Count: 2, Issuing: true})
+	for _, from := range []uint64{2, 3} {
+		b.want(ledger.OK, issuer, ref(fmt.Sprint(from), ledger.Hold{From: from, To: 20, Amount: 1<<62 + 1, Timeout: time.Hour}))
+	}
+	b.upgrade()
+	b.want(ledger.OK, issuer, ledger.Post{Hold: ledger.HoldID{Reference: "2"}, Amount: 1<<62 + 1})
+	b.want(ledger.Overflow, issuer, ledger.Post{Hold: ledger.HoldID{Reference: "3"}, Amount: 1<<62 + 1})
+	b.has(20, 1<<62+101, 0)
+}
+
+func TestAnAccountThatCannotBeDebitedCoversNothing(t *testing.T) {
+	b := newBank(t, nil)
+	b.want(ledger.OK, "ann", ledger.Open{Account: 11})
+	b.want(ledger.OK, issuer, ledger.Limit{Account: 11, Credit: 50})
+	b.want(ledger.OK, "ann", ledger.Mandate{Account: 11, Name: "house", Limit: 60})
+	for _, c := range []ledger.Command{ledger.Freeze{Account: 11, Frozen: true}, ledger.Freeze{Account: 11}, ledger.Close{Account: 11}} {
+		b.want(ledger.OK, issuer, c)
+		if got := ask[bool](b, "house", ledger.CoverQuery(11, 50)); got != (c == ledger.Freeze{Account: 11}) {
+			t.Errorf("%t after %s", got, ledger.Describe(c))
+		}
+	}
+}

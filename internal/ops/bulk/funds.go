@@ -51,6 +51,10 @@ func (f *funds) pass(account uint64, command ledger.Command) {
 		}
 	case ledger.Post, ledger.Void:
 		f.most = math.MaxInt64
+	case ledger.Freeze: // A frozen account covers nothing, whatever it holds.
+		if touched {
+			f.most = math.MaxInt64
+		}
 	case ledger.Limit:
 		if touched {
 			*f = unknownFunds
@@ -122,7 +126,7 @@ func (j *Job) fundsAt(ctx context.Context, number uint64, enough int64, fresh cl
 	if err == nil && b.Owner == j.Client.Name() {
 		return fundsOf(b.Account), nil
 	} else if err != nil && !errors.Is(err, client.ErrDenied) && !errors.Is(err, client.ErrNotFound) {
-		return nil, err // An owner has no mandate, which would pass for having no funds.
+		return nil, err // It may be the owner, whom a mandate does not bind.
 	}
 	mandate, _, err := j.Client.Mandate(ctx, number, j.Client.Name(), fresh)
 	f := &funds{most: mandate.Left}

@@ -11,7 +11,7 @@ import (
 // Op is an operation of docs/ledger-formats.md.
 type Op byte
 
-// The operations, but for those of bulk files.
+// The operations, but for the lines of bulk files.
 const (
 	OpOpen Op = 1 + iota
 	OpTransfer
@@ -27,6 +27,7 @@ const (
 	OpReserve
 	OpNote
 	opReferenced
+	OpBeginFile // only for the first round, and refusing overlaps
 )
 
 const dayMs = 24 * 60 * 60 * 1000
@@ -52,7 +53,7 @@ type Command struct {
 
 	Leg           // of a transfer or hold, or the payment of a return; an open uses From and Amount
 	Legs          []Leg
-	Account, Last uint64 // the first and last number, or a hold's index
+	Account, Last uint64 // the first and last number, a hold's index, or a file's digest
 	Count         uint32
 	Flag          bool  // issuing, frozen or release
 	Number        int64 // a timeout, a limit, a credit, or the amount to post or return
@@ -155,6 +156,9 @@ func (c *Command) visit(x *codec) bool {
 		x.fields(&c.Account, &c.Last, &c.Name, &c.Flag)
 	case OpNote:
 		x.fields(&c.Name)
+	case OpBeginFile:
+		x.fields(&c.Account, &c.Last, new(uint32(1)), &c.Count, new(false))
+		return !c.Plain && c.Under == nil
 	default:
 		return false
 	}
@@ -242,6 +246,8 @@ func (c Command) valid() bool {
 		return c.Number >= 0
 	case OpReserve:
 		return owner && c.Account <= c.Last
+	case OpBeginFile:
+		return c.Count > 0
 	default:
 		return true
 	}

@@ -97,6 +97,7 @@ type Ledger struct {
 	mandates map[grant]past[*int64]
 	ranges   []numbers
 	opened   map[string]uint64
+	files    map[string]map[[2]uint64]uint32 // how many lines each of a name's files has
 	memory
 
 	// Of the entry that is being applied:
@@ -113,7 +114,7 @@ func NewLedger(issuer string) *Ledger {
 	return &Ledger{
 		issuer: issuer, facts: facts{rows: map[fact]uint64{}, bounds: map[string]uint64{}},
 		accounts: map[uint64]past[*record.Account]{}, holds: map[uint64]past[*Hold]{}, mandates: map[grant]past[*int64]{}, opened: map[string]uint64{},
-		memory: memory{names: map[string]*namespace{}},
+		files: map[string]map[[2]uint64]uint32{}, memory: memory{names: map[string]*namespace{}},
 	}
 }
 

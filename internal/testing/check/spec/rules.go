@@ -38,6 +38,8 @@ func (l *Ledger) execute(c Command) Code {
 		return l.control(c)
 	case OpReserve:
 		return l.reserve(c)
+	case OpBeginFile:
+		return l.beginFile(c)
 	default:
 		return OK
 	}
@@ -66,7 +68,11 @@ func funds(a *record.Account, amount int64) Code {
 }
 
 func (l *Ledger) credit(number uint64, amount int64) Code {
-	return cmp.Or(l.size(amount), when(!sum(l.now(number).Balance, amount).IsInt64(), overflow))
+	return cmp.Or(l.size(amount), l.room(number, amount))
+}
+
+func (l *Ledger) room(number uint64, amount int64) Code {
+	return when(!sum(l.now(number).Balance, amount).IsInt64(), overflow)
 }
 
 func (l *Ledger) size(amount int64) Code { return when(l.version >= 3 && amount > 1<<62, overflow) }
@@ -81,7 +87,8 @@ func (l *Ledger) spend(number uint64, amount int64) {
 func (l *Ledger) open(c Command) Code {
 	a := record.Account{Owner: cmp.Or(c.Name, l.submitter), Issuing: c.Flag, Asset: c.Asset, Balance: c.Amount, Last: l.index}
 	count, client := uint64(c.Count), l.submitter != l.issuer
-	code := when(client && (a.Issuing || count > 1 || a.Owner != l.submitter), denied)
+	claim := l.version >= 3 && c.Plain && l.memoSize == 41 && c.Account >= 1<<63 && count == 1 && c.Name == "" && !c.Flag && c.Amount == 0 && c.From == 0
+	code := when(client && (a.Issuing || count > 1 || a.Owner != l.submitter) || claim && l.now(c.Account) == nil && l.files[l.submitter] != nil, denied)
 	for i := range count {
 		code = cmp.Or(code, when(l.now(c.Account+i) != nil, exists))
 	}
@@ -111,9 +118,24 @@ func (l *Ledger) open(c Command) Code {
 		l.opened[l.submitter]++
 		l.meet(l.submitter)
 	}
-	if l.version >= 3 && c.Plain && l.memoSize == 41 && c.Account >= 1<<63 && count == 1 && c.Name == "" && !c.Flag && c.Amount == 0 && c.From == 0 {
-		l.meet(l.submitter) // a claim, which is never denied here, since no schedule begins a file
+	if claim {
+		l.meet(l.submitter)
 	}
+	return OK
+}
+
+func (l *Ledger) beginFile(c Command) Code {
+	own, digest := l.files[l.submitter], [2]uint64{c.Account, c.Last}
+	if lines, begun := own[digest]; begun {
+		return when(lines != c.Count, invalid)
+	} else if uint64(len(own)) >= l.bound("files") {
+		return full
+	}
+	if own == nil {
+		own = map[[2]uint64]uint32{}
+	}
+	own[digest], l.files[l.submitter] = c.Count, own
+	l.meet(l.submitter)
 	return OK
 }
 
@@ -211,7 +233,7 @@ func (l *Ledger) settle(c Command) Code {
 	}
 	code := when(l.submitter != h.Placer && l.submitter != l.now(h.To).Owner && l.submitter != l.issuer, denied)
 	if c.Op == OpPost {
-		code = cmp.Or(when(l.submitter != h.Placer, denied), when(c.Number > h.Amount, overLimit), state(l.now(h.From), l.now(h.To), ""), l.credit(h.To, c.Number))
+		code = cmp.Or(when(l.submitter != h.Placer, denied), when(c.Number > h.Amount, overLimit), state(l.now(h.From), l.now(h.To), ""), l.room(h.To, c.Number))
 	}
 	if code == OK {
 		l.end(h)

@@ -15,6 +15,7 @@ const (
 	euros                        = 50       // is added to those for their accounts in that asset
 	accountsEach                 = 6
 	unopened, laterOpens         = 1000, 120 // accounts that clients open during the run
+	firstClaim, claimMemoSize    = 1 << 63, 41
 )
 
 // sent is a ledger command that later ones may refer to.
@@ -73,6 +74,12 @@ func (t *Traffic) drawLeg(user *User) spec.Leg {
 func (t *Traffic) drawCommand() (*User, spec.Command) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	switch rand.IntN(80) {
+	case 0:
+		return t.Admin, drawHuge()
+	case 1:
+		return t.drawClaim()
+	}
 	user := anyOf(t.Alice, t.Bob)
 	c := spec.Command{Op: spec.OpTransfer, Leg: t.drawLeg(user)}
 	switch kind := rand.IntN(100); {
@@ -114,6 +121,26 @@ func (t *Traffic) drawCommand() (*User, spec.Command) {
 		c.Under = &spec.Reference{Text: fmt.Sprintf("Nº %x", rand.Uint64()), Date: date}
 	}
 	return user, c
+}
+
+// drawHuge pays or holds the most that one command may, or one more. What the vault is paid, it pays back in drawControl.
+func drawHuge() spec.Command {
+	leg := spec.Leg{From: issuing, To: vault, Amount: 1<<62 + rand.Int64N(2)}
+	first, second := leg, leg
+	first.Amount, second.Amount = 1<<61, leg.Amount-1<<61
+	return anyOf(
+		spec.Command{Op: spec.OpTransfer, Plain: oneIn(2), Leg: leg},
+		spec.Command{Op: spec.OpLegs, Legs: []spec.Leg{first, second}},
+		spec.Command{Op: spec.OpHold, Leg: leg, Number: rand.Int64N(300)},
+	)
+}
+
+// drawClaim is an open that only its memo tells from a claim, or the start of a file, after which a claim is denied. Alice begins none.
+func (t *Traffic) drawClaim() (*User, spec.Command) {
+	if oneIn(5) {
+		return anyOf(t.Admin, t.Bob), spec.Command{Op: spec.OpBeginFile, Account: rand.Uint64N(4), Count: anyOf[uint32](1, 1, 2)}
+	}
+	return anyOf(t.Admin, t.Admin, t.Alice, t.Bob), spec.Command{Op: spec.OpOpen, Plain: !oneIn(6), Account: firstClaim + rand.Uint64N(2000), Count: 1}
 }
 
 // drawLegs is a few payments, or a cycle whose legs are far larger than the funds.

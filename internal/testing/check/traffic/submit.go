@@ -34,6 +34,9 @@ func (t *Traffic) draw() (*User, *record.Command) {
 		age = rand.N(2 * t.Horizon) // on either side of the forgotten boundary
 	}
 	command := t.command(data, age)
+	if c.Op == spec.OpOpen && c.Account >= firstClaim {
+		command.Attachment = bytes.Repeat([]byte(command.ID), 2)[:claimMemoSize+anyOf(-1, 0, 0, 1)]
+	}
 	command.Opaque = oneIn(30)
 	if oneIn(2) && t.Nodes.Switched() {
 		command.Checksum = spec.Checksum(command.Entry(client.Name))
