@@ -57,6 +57,8 @@ func (s *schedule) waves(lines []line, cut bool) (grouped [][]int, took int) {
 		grouped[wave-1] = append(grouped[wave-1], i)
 		if size += len(l.command.Data) + len(l.command.Attachment); cut && (size >= maxChunkBytes || s.last == maxChunkWaves) {
 			return grouped, i + 1
+		} else if cut && s.outdated > 0 && s.last > s.alone+manyDebits {
+			return grouped[:s.alone], s.outdated // The next chunk reads the funds again.
 		}
 	}
 	return grouped, len(lines)
@@ -72,6 +74,7 @@ type schedule struct {
 	funds             map[uint64]*funds // of the accounts for which they are known
 	last              int
 	alone             int            // the last wave of a line that everything after it waits for
+	outdated          int            // how many lines end with that one, if it or an earlier one outdates the funds
 	debited, credited map[uint64]int // the last wave that did so to each account; opening counts as both
 }
 
@@ -104,6 +107,9 @@ func (s *schedule) add(l line) int {
 		wave = s.last + 1
 		s.alone = wave
 		plain, _ := ledger.Unwrap(l.parsed())
+		if s.outdated > 0 || len(s.funds) > 0 && outdatesFunds(plain) {
+			s.outdated = s.added + 1
+		}
 		for account, f := range s.funds {
 			f.pass(account, plain)
 			s.countOn(plain, account)
@@ -127,7 +133,9 @@ func (s *schedule) countOn(command ledger.Command, account uint64) {
 	f := s.funds[account]
 	change, touched := command.Change(account)
 	if open, is := command.(ledger.Open); is && touched && change >= 0 && account != open.From && cmp.Or(open.Owner, s.submitter) == s.submitter {
-		*f = funds{most: math.MaxInt64, room: math.MaxInt64}
+		if *f = (funds{most: change, room: math.MaxInt64}); open.Issuing {
+			f.most = math.MaxInt64
+		}
 	} else if change <= 0 || f.room <= 0 || f.least < 0 {
 		return
 	}
@@ -153,7 +161,7 @@ func (s *schedule) addMoves(m moves, wave int) int {
 	}
 	s.credited[m.to] = max(s.credited[m.to], wave)
 	if f := s.funds[m.to]; f != nil {
-		f.most = math.MaxInt64
+		f.mayGain(m.amount)
 	}
 	return wave
 }

@@ -64,17 +64,30 @@ func (f *funds) pass(account uint64, command ledger.Command) {
 			f.most = math.MaxInt64
 		}
 	}
-	if change > 0 {
-		f.most = math.MaxInt64
-	} else if change < 0 {
+	if change < 0 {
 		f.decide(-max(change, -math.MaxInt64))
 	}
+	f.mayGain(change)
 }
 
-// readFunds gives the funds of the accounts that many of the lines debit.
+// mayGain allows for a credit that may be booked or refused.
+func (f *funds) mayGain(amount int64) { f.most += min(max(amount, 0), math.MaxInt64-max(f.most, 0)) }
+
+// outdatesFunds says whether a command may free funds by an amount that only reading them again shows.
+func outdatesFunds(command ledger.Command) bool {
+	switch command.(type) {
+	case ledger.Post, ledger.Void, ledger.Limit, ledger.Freeze:
+		return true
+	}
+	return false
+}
+
+// readFunds gives the funds of the accounts that many of the lines debit, and of the first few that they fund and then debit twice.
+// Those can wait for each other, so that their debits would add up to many waves.
 func (j *Job) readFunds(ctx context.Context, lines []line) (map[uint64]*funds, error) {
-	var busy []uint64
+	busy := map[uint64]bool{}
 	debits, totals := map[uint64]int{}, map[uint64]int64{}
+	funded, chained := map[uint64]bool{}, 0
 	for _, l := range lines {
 		plain, _ := ledger.Unwrap(l.parsed())
 		taken := transfersOf(plain) // Those that travel alone use up funds too.
@@ -86,8 +99,12 @@ func (j *Job) readFunds(ctx context.Context, lines []line) (map[uint64]*funds, e
 			totals[t.From] += min(max(t.Amount, 0), math.MaxInt64-totals[t.From])
 		}
 		if m, known := movesOf(l); known && m.amount > 0 {
-			if debits[m.from]++; debits[m.from] == manyDebits {
-				busy = append(busy, m.from)
+			funded[m.to] = true
+			switch debits[m.from]++; {
+			case debits[m.from] == manyDebits:
+				busy[m.from] = true
+			case debits[m.from] > 1 && funded[m.from] && !busy[m.from] && chained < maxChunkWaves:
+				busy[m.from], chained = true, chained+1
 			}
 		}
 	}
@@ -104,7 +121,7 @@ func (j *Job) readFunds(ctx context.Context, lines []line) (map[uint64]*funds, e
 	var mu sync.Mutex
 	var asking errgroup.Group
 	asking.SetLimit(16)
-	for _, number := range busy {
+	for number := range busy {
 		asking.Go(func() error {
 			f, unread := j.fundsAt(ctx, number, totals[number], fresh)
 			if unread != nil {

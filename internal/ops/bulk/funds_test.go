@@ -56,7 +56,9 @@ func startRelay(t *testing.T, c *testcluster.Cluster, failing *atomic.Bool) stri
 		}
 	}
 	ctx := c.Context()
-	node.Handle(transport.Read, func(conn *transport.Conn) { framedrpc.Serve(ctx, conn, rpc, func(string, []byte) bool { return false }) })
+	node.Handle(transport.Read, func(conn *transport.Conn) {
+		framedrpc.Serve(ctx, conn, rpc, func(string, []byte) bool { return false })
+	})
 	return pkitest.Serve(t, node, http.NewServeMux())
 }
 

@@ -286,6 +286,36 @@ func TestDebitsTravelTogetherFromAccountsThatTheFileFunds(t *testing.T) {
 	s.wantChunks(path, 1)
 }
 
+func TestDebitsTravelTogetherHoweverTheFileFundsTheirAccounts(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2")
+	s.MustRun("open", "100", "--count", "300")
+	branches := func(name string, first uint64, count, exit int, want string, lines func(branch uint64) string) string {
+		var text strings.Builder
+		for branch := range uint64(count) {
+			for line := range strings.Lines(lines(first + branch)) {
+				text.WriteString(withID(client.NewID(), line))
+			}
+		}
+		path := s.write(name, text.String())
+		s.want(exit, want, "bulk", path)
+		return path
+	}
+	s.wantChunks(branches("small", 100, 20, 0, "320 booked", func(b uint64) string {
+		return transferLine(1, b, 20) + strings.Repeat(transferLine(b, 2, 1), 14) + transferLine(b, 1, 6)
+	}), 1)
+	s.wantChunks(branches("beyond", 200, 5, 4, "500 booked, 0 booked before, 5 refused", func(b uint64) string {
+		return transferLine(1, b, 99) + transferLine(b, 2, 500) + strings.Repeat(transferLine(b, 2, 1), 99)
+	}), 1)
+	path := branches("credit", 300, 2, 0, "200 booked", func(b uint64) string {
+		return fmt.Sprintf(`{"limit": {"account": %d, "credit": 99}}`+"\n", b) + strings.Repeat(transferLine(b, 2, 1), 99)
+	})
+	if progress := s.wantChunks(path, 3); !strings.Contains(progress, `"count":100,`) {
+		t.Errorf("the funds were not read again after each limit: %s", progress)
+	}
+	s.wantBalance(2, 20*14+5*99+2*99)
+}
+
 func TestWhatAFilePaysInIsSpentTogetherUpToTheMandate(t *testing.T) {
 	s := startSession(t, testcluster.Options{Clients: []string{"house"}})
 	s.MustRun("open", "2", "--owner", "house", "--amount", "1000", "--from", "1")
