@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -19,11 +20,19 @@ func (r *round) check(ctx context.Context, refused []refusal, found findings, s 
 	choice := ledger.PayAgain
 	if err == nil && !r.Waived() && p.Overlap != ledger.PayAgain {
 		var remembered []Overlap
-		remembered, p, err = r.findRemembered(ctx, p, refused)
+		remembered, p, err = r.findRemembered(ctx, p, refused, false)
 		choice, found.overlaps, found.partial = ledger.RefuseOverlap, append(remembered, found.overlaps...), found.partial || p.Forgotten != 0
 	}
 	if err == nil {
 		err = r.stopFor(ctx, found, r.without(int(p.Done)), s)
+	}
+	if errors.Is(err, ErrOverlap) && p.Done > 0 && choice == ledger.RefuseOverlap {
+		// The user's answer may be --again, which also waives what the ledger would have found.
+		var remembered []Overlap
+		if remembered, p, err = r.findRemembered(ctx, p, refused, true); err == nil {
+			found.overlaps = append(remembered, found.overlaps...)
+			err = r.stopFor(ctx, found, r.without(int(p.Done)), s)
+		}
 	}
 	if err == nil && choice == ledger.RefuseOverlap {
 		err = r.checkForgotten(ctx, p, refused, s)
@@ -36,9 +45,11 @@ func (r *round) check(ctx context.Context, refused []refusal, found findings, s 
 }
 
 // findRemembered lists the lines that are left and equal one of another file, and says how far the attempt has got by then.
-func (r *round) findRemembered(ctx context.Context, p ledger.FileProgress, refused []refusal) ([]Overlap, ledger.FileProgress, error) {
-	// Once a line is done, some run has passed this check, and the ledger sees to the anonymous ones.
-	ours := func(place int) bool { return p.Done == 0 || place >= int(p.Done) && !r.File.lines[place].anonymous() }
+func (r *round) findRemembered(ctx context.Context, p ledger.FileProgress, refused []refusal, all bool) ([]Overlap, ledger.FileProgress, error) {
+	// Once a line is done, some run has passed this check, and the ledger sees to the anonymous ones, unless all are asked for.
+	ours := func(place int) bool {
+		return p.Done == 0 || place >= int(p.Done) && (all || !r.File.lines[place].anonymous())
+	}
 	overlaps, err := r.findOverlaps(ctx, r.contents, func(place int) bool { return r.wanted[place] && (len(r.earlier) > 0 || ours(place)) })
 	if err == nil {
 		overlaps, err = r.excuse(ctx, overlaps)

@@ -1,11 +1,6 @@
 package bulk
 
-import (
-	"bytes"
-	"slices"
-
-	"tally/ledger"
-)
+import "tally/ledger"
 
 // transfersOf gives what a command moves or holds, if it is of a kind that could be booked twice.
 func transfersOf(plain ledger.Command) []ledger.Transfer {
@@ -22,17 +17,22 @@ func transfersOf(plain ledger.Command) []ledger.Transfer {
 	return nil
 }
 
-// partsOf gives the different payments that a command makes. A leg is the same payment as an equal transfer.
-func partsOf(plain ledger.Command) (parts []ledger.Digest) {
+// partsOf gives the different payments that a command makes, and how many times more it makes some. A leg is the same payment as an equal transfer.
+func partsOf(plain ledger.Command) (parts []ledger.Digest, repeats map[ledger.Digest]int) {
 	legs, are := plain.(ledger.Legs)
 	if !are {
-		return []ledger.Digest{ledger.ContentsOf(plain)}
+		return []ledger.Digest{ledger.ContentsOf(plain)}, nil
 	}
+	repeats = map[ledger.Digest]int{}
+	seen := map[ledger.Digest]bool{}
 	for _, leg := range legs {
-		parts = append(parts, ledger.ContentsOf(leg))
+		if part := ledger.ContentsOf(leg); seen[part] {
+			repeats[part]++
+		} else {
+			parts, seen[part] = append(parts, part), true
+		}
 	}
-	slices.SortFunc(parts, func(a, b ledger.Digest) int { return bytes.Compare(a[:], b[:]) })
-	return slices.Compact(parts)
+	return parts, repeats
 }
 
 // kind is all that tells lines apart in a history.
@@ -44,8 +44,9 @@ type kind struct {
 // equals are the lines of one kind.
 type equals struct {
 	kind
-	parts  int
-	places []int // nil once they are found
+	parts   int
+	repeats map[ledger.Digest]int
+	places  []int // nil once they are found
 }
 
 // sought holds the lines that are looked for in histories.
@@ -60,8 +61,8 @@ func (s sought) add(place int, plain ledger.Command, referenced bool) {
 	k := kind{ledger.ContentsOf(plain), referenced}
 	e := s.byKind[k]
 	if e == nil {
-		parts := partsOf(plain)
-		e = &equals{kind: k, parts: len(parts)}
+		parts, repeats := partsOf(plain)
+		e = &equals{kind: k, parts: len(parts), repeats: repeats}
 		s.byKind[k] = e
 		for _, part := range parts {
 			s.byPart[part] = append(s.byPart[part], e)
@@ -74,11 +75,12 @@ func (s sought) add(place int, plain ledger.Command, referenced bool) {
 type match struct {
 	*equals
 	nested  bool // One of the two has every part of the other.
-	covered bool // The booked one has.
+	covered bool // The booked one has, and as often.
 }
 
 func (s sought) sharing(booked ledger.Command) (matches []match) {
-	parts, shared := partsOf(booked), map[*equals]int{}
+	parts, repeats := partsOf(booked)
+	shared := map[*equals]int{}
 	for _, part := range parts {
 		for _, e := range s.byPart[part] {
 			if e.places != nil {
@@ -87,7 +89,11 @@ func (s sought) sharing(booked ledger.Command) (matches []match) {
 		}
 	}
 	for e, count := range shared {
-		matches = append(matches, match{e, count == min(e.parts, len(parts)), count == e.parts})
+		covered := count == e.parts
+		for part, more := range e.repeats {
+			covered = covered && repeats[part] >= more
+		}
+		matches = append(matches, match{e, count == min(e.parts, len(parts)), covered})
 	}
 	return matches
 }

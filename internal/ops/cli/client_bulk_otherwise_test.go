@@ -93,6 +93,31 @@ func TestAnInterruptedFileDoesNotPayALineThatWasPaidByHandMeanwhile(t *testing.T
 	s.wantBalance(2, 11)
 }
 
+func TestAnInterruptedFileThatStopsListsItsRememberedLinesToo(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2")
+	var commands []ledger.Command
+	var text string
+	for _, amount := range []int{1, 1, 70, 50} {
+		commands, text = append(commands, ledger.Transfer{From: 1, To: 2, Amount: int64(amount)}), text+transferLine(1, 2, amount)
+	}
+	s.begin(1, commands...)
+	s.MustRun("bulk", s.write("urgent", transferLine(1, 2, 70)))
+	s.MustRun("transfer", "1", "2", "50")
+	s.MustFail(4, []string{"bulk", s.write("pay", text)}, "in 2 of its 4 lines", "transfer 70 from", "transfer 50 from")
+}
+
+func TestEqualLegsAreNotAllTakenForPaidWhenFewerWere(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2")
+	const header, fee = "type,from,to,amount\n", "leg,1,2,5\n"
+	s.MustRun("legs", s.write("by hand", strings.Repeat(transferLine(1, 2, 5), 2)))
+	s.want(4, "some of 3 legs", "bulk", s.write("three", header+fee+fee+fee))
+	if out := s.Run("bulk", s.write("two", header+fee+fee)); out.Code != 4 || strings.Contains(fmt.Sprint(out), "some of") {
+		t.Errorf("both legs are paid: %v", out)
+	}
+}
+
 func TestOnlyARetryLooksForPaymentsInTheArchive(t *testing.T) {
 	s := startSession(t, testcluster.Options{Args: []string{"--archive", t.TempDir(), "--retain", "1MiB"}})
 	s.MustRun("open", "2", "--count", "2")
@@ -205,7 +230,7 @@ func TestALineWhoseReferenceIsBookedStopsNoFile(t *testing.T) {
 	s.want(0, "1 booked, 1 booked before", "bulk", s.write("invoices", text))
 	path := s.write("invoices", text+withReference("C", transferLine(1, 2, 5)))
 	s.want(4, "1 of its 3 lines", "bulk", path)
-	s.want(0, "1 booked, 2 booked before", "bulk", path, "--again")
+	s.MustFail(4, []string{"bulk", path, "--again"}, "1 booked, 2 booked before", "2 lines were not paid again", "They are paid")
 	s.wantBalance(2, 22)
 }
 
