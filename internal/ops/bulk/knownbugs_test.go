@@ -29,3 +29,15 @@ func TestNoDebitOvertakesAnotherWhileASecondSenderTakesTheMoney(t *testing.T) {
 		}
 	}
 }
+
+// Had the first debit been refused, the funds would cover the second.
+func TestDebitsTravelTogetherAfterOneThatTheFundsDoNotDecide(t *testing.T) {
+	var lines []line
+	for _, amount := range append([]int64{100, 120}, slices.Repeat([]int64{1}, 100)...) {
+		lines = append(lines, line{isLedgers: true, command: client.Command{Data: ledger.Transfer{From: 1, To: 2, Amount: amount}.Encode()}})
+	}
+	waves, took := newSchedule(false, map[uint64]*funds{1: fundsOf(ledger.Account{Balance: 200})}).waves(lines, true)
+	if len(waves) > manyDebits {
+		knownbugs.Show(t, "%d lines take %d round trips", took, len(waves))
+	}
+}
