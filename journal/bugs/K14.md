@@ -1,6 +1,6 @@
 # K14: a bulk line was paid again if it had been paid in another way
 
-Partly fixed: a new file sees only recent history, and none if the line or the payment has a reference or the file has ids, and the last two points below are open.
+Partly fixed: a new file sees only recent history, and none if the line or the payment has a reference or the file has ids, and the last three points below are open.
 
 - **Found by** a model, in an earlier review of the project's known issues.
 - **How it showed.** A line was paid twice, with exit 0, if it had been paid by `tally transfer`, had since got a reference or an id, or was retried in a `--batch` after being paid otherwise. So were legs with no reference to which a row was added, as a model tester of bulk files noted.
@@ -16,5 +16,6 @@ What is left, and why:
 
 - **An older payment.** To remember every plain transfer would fill the table of references in minutes, and then refuse today's payments ([K15](K15.md)). To read a whole history has no bound. To ask whenever it is long would put `--new` in every script. In a file with ids, last month's equal lines would stop every payroll.
   Comparing earlier payments where one side has a reference was tried, and stopped ordinary files for equal amounts.
+- **A file with references beside one without.** The ledger does not compare a line with a reference in its turn. That alone would not end the race: if the line with the reference comes first, the other is paid as above.
 - **Another state machine.** The log forgets ids after its horizon, and keeps nothing else of a client's. Only the machine could remember a file.
 - **The order of debits with ids, beside another sender.** A line's own id can be logged once, so it cannot be turned away and sent again as a counted line is. Commands in flight together are saved in any order, and the later line is booked before anything shows that the money has gone. One at a time keeps the order, but long files then outlast their ids ([payments-4](payments-4.md)). That is `--in-order`.
