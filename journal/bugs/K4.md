@@ -8,7 +8,7 @@
 
 **Fix.** Each voter logs where its log starts, as a fact that older nodes store and ignore. A full learner compares what it is about to drop, unless two voters held it within the last five minutes of the log's time: they compare it as they drop it.
 It reads a set-aside log back before it deletes it. A first fix had every learner compare everything, so that 400 would have read 16 GB/s and stopped pruning.
-An object that changes after the last comparison is beyond any node: that takes versions of the archive. Tally has still not been run against Amazon's own S3.
+An object that changes after the last comparison goes unnoticed, also by a learner that drops it within those five minutes: that takes versions of the archive. Tally has still not been run against Amazon's own S3.
 
 **Test.** `TestAFollowerDropsNoGoodCopyOfAChangedObject`, `TestAFollowerComparesOnlyWhatTheVotersDroppedAWhileAgo` and `TestAFollowerThatWasThinPrunes` in `internal/storage/store`,
 the tests of `starts.go` in `internal/node/archivist`, and `TestLearnersOnlyListTheArchiveAndEachObjectIsStoredOnce` in `internal/testing/oldcluster`.
