@@ -26,6 +26,8 @@ import (
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
+	"tally/ledger"
+	"tally/verify"
 )
 
 // startRelay gives the address of a learner that passes on the first voter's answers, but for balances while failing is set.
@@ -73,9 +75,7 @@ func TestDebitsKeepTheirOrderWhenTheBalanceCannotBeRead(t *testing.T) {
 	settings.Nodes, settings.Alone = []string{startRelay(t, c, &failing)}, true
 	admin := logtest.Must(client.New(settings))
 	defer admin.Close()
-	path := filepath.Join(t.TempDir(), "pay")
-	testkit.Must(t, os.WriteFile(path, []byte(strings.Repeat(`{"transfer": {"from": 2, "to": 1, "amount": 5}}`+"\n", debits)), 0o600))
-	job := bulk.Job{Client: admin, File: logtest.Must(bulk.Load(path, true, bulk.CSVFormat{})), Patience: testcluster.Patience}
+	job := debitsOf(t, admin, debits, 5)
 	if waves := logtest.Must(job.Waves(c.Context())); len(waves[0]) != 10 {
 		t.Errorf("with funds for 10, the waves are %v", waves)
 	}
@@ -83,4 +83,32 @@ func TestDebitsKeepTheirOrderWhenTheBalanceCannotBeRead(t *testing.T) {
 	if waves := logtest.Must(job.Waves(c.Context())); len(waves) != debits {
 		t.Errorf("with no balance, the waves are %v", waves)
 	}
+}
+
+func TestDebitsThatAnEarlierRunSavedAreNotTakenFromTheFundsTwice(t *testing.T) {
+	const debits, saved = 100, 60
+	c := testcluster.Start(t, testcluster.Options{})
+	c.MustRun("open", "1", "--issuing")
+	c.MustRun("open", "2", "--amount", fmt.Sprint(debits), "--from", "1")
+	admin := c.Client("admin")
+	var ids []verify.ID
+	for i := range debits {
+		command := client.LedgerCommand(ledger.Transfer{From: 2, To: 1, Amount: 1}, "")
+		if ids = append(ids, command.ID); i < saved {
+			logtest.Must(admin.Submit(c.Context(), command))
+		}
+	}
+	if waves := logtest.Must(debitsOf(t, admin, debits, 1).Resume(c.Context(), ids)); waves != 2 {
+		t.Errorf("it took %d waves", waves)
+	}
+	if left := logtest.Must(admin.Balance(c.Context(), 2, client.Freshness{Barrier: true})); left.Balance != 0 {
+		t.Errorf("%d is not paid", left.Balance)
+	}
+}
+
+// debitsOf is a file of equal payments from account 2.
+func debitsOf(t *testing.T, sender *client.Client, count, amount int) *bulk.Job {
+	path, line := filepath.Join(t.TempDir(), "pay"), fmt.Sprintf(`{"transfer": {"from": 2, "to": 1, "amount": %d}}`+"\n", amount)
+	testkit.Must(t, os.WriteFile(path, []byte(strings.Repeat(line, count)), 0o600))
+	return &bulk.Job{Client: sender, File: logtest.Must(bulk.Load(path, true, bulk.CSVFormat{})), Patience: testcluster.Patience}
 }

@@ -235,6 +235,7 @@ func (f *search) note(m client.Movement) (own, matches bool) {
 		switch {
 		case match.referenced && paid.referenced: // The ledger compares two references,
 		case match.kind == paid && isLine && len(f.earlier) == 0: // and two lines without them, unless a retry inherits a waiver.
+			matches = matches || since // The rest of the file may have gone in another, behind a payment by hand.
 		case !since && (match.referenced || paid.referenced || !match.nested): // Before a file is begun, these are taken for other payments.
 		default:
 			for _, place := range match.places {

@@ -179,6 +179,7 @@ func (j *Job) submit(ctx context.Context, progress *progressFile, place int, lin
 	record := chunk{Place: place, Count: len(lines), Digest: digest(lines)}
 	if place < len(progress.chunks) {
 		record = progress.chunks[place]
+		next = j.savedFirst(ctx, next, lines, record.IDs)
 	} else {
 		for _, l := range lines {
 			record.IDs = append(record.IDs, l.id())

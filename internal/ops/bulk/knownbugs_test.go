@@ -3,8 +3,10 @@
 package bulk
 
 import (
+	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"tally/client"
 	"tally/internal/testing/knownbugs"
@@ -39,5 +41,17 @@ func TestDebitsTravelTogetherAfterOneThatTheFundsDoNotDecide(t *testing.T) {
 	waves, took := newSchedule(false, map[uint64]*funds{1: fundsOf(ledger.Account{Balance: 200})}).waves(lines, true)
 	if len(waves) > manyDebits {
 		knownbugs.Show(t, "%d lines take %d round trips", took, len(waves))
+	}
+}
+
+// A grown file starts with lines whose references are booked, which move nothing.
+func TestDebitsThatWereBookedBeforeTravelTogetherOnASmallFloat(t *testing.T) {
+	var lines []line
+	for i := range 99 {
+		paid := ledger.Referenced{Reference: ledger.Reference{Text: fmt.Sprint(i), Date: time.UnixMilli(1)}, Command: ledger.Transfer{From: 1, To: 2, Amount: 1}}
+		lines = append(lines, line{isLedgers: true, referenced: true, command: client.Command{Data: paid.Encode()}})
+	}
+	if waves, _ := newSchedule(false, map[uint64]*funds{1: fundsOf(ledger.Account{Balance: 10})}).waves(lines, false); len(waves) > manyDebits {
+		knownbugs.Show(t, "they take %d round trips", len(waves))
 	}
 }

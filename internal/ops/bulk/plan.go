@@ -1,11 +1,16 @@
 package bulk
 
 import (
+	"bytes"
 	"context"
+	"math"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"tally/client"
 	"tally/ledger"
+	"tally/verify"
 )
 
 // plan is the order in which some lines are sent, for as long as the credits that it counts on are booked.
@@ -30,6 +35,37 @@ func (j *Job) plan(ctx context.Context, lines []line, cut bool) (plan, error) {
 		p.from = fresh.MinIndex
 	}
 	return p, err
+}
+
+// savedFirst replaces a plan that could be slow, for a chunk that an earlier run began. The funds already show the lines that it saved,
+// so those lines only fetch their receipts, and the others are then planned without them.
+func (j *Job) savedFirst(ctx context.Context, p plan, lines []line, ids []verify.ID) plan {
+	if j.InOrder || len(p.waves) <= manyDebits && len(p.credits) == 0 {
+		return p
+	}
+	ctx, cancel := context.WithTimeout(ctx, j.Patience)
+	defer cancel()
+	saved := make([]bool, len(lines))
+	var asking errgroup.Group
+	asking.SetLimit(32)
+	for i, l := range lines {
+		asking.Go(func() error {
+			found, err := j.Client.Lookup(ctx, ids[i], client.Freshness{}) // One that is missed is only sent in its turn.
+			saved[i] = err == nil && bytes.Equal(found.Entry.Command, l.command.Data)
+			return nil
+		})
+	}
+	_ = asking.Wait()
+	var wave []int
+	for i := range lines {
+		if saved[i] {
+			wave = append(wave, i)
+		}
+	}
+	if len(wave) == 0 {
+		return p
+	}
+	return plan{waves: [][]int{wave}, count: p.count, credits: map[int]bool{wave[0]: true}, from: math.MaxUint64} // as after a credit that failed
 }
 
 func newPlan(submitter string, s *schedule, lines []line, cut bool) plan {

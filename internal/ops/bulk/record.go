@@ -60,7 +60,8 @@ func (j *Job) bindBatch(ctx context.Context) error {
 		return err
 	}
 	if unnamed.Round > 0 && !finished(unnamed) && unnamed.Overlap != ledger.SkipOverlap {
-		return fmt.Errorf("%s %w without --batch, and that run is not finished. Nothing was sent. Finish it first: run this without --batch", j.File.path, ErrSentBefore)
+		return fmt.Errorf("%s %w without --batch, and that run is not finished. Nothing was sent. Finish it first: run this without --batch. "+
+			"But if you have paid its other lines from a new file, leave it unfinished: change a memo in it, and send it with --batch", j.File.path, ErrSentBefore)
 	}
 	result, err := j.book(ctx, ledger.BeginFile{File: keyOf("batch", []byte(j.Batch)), Round: 1, Lines: binary.BigEndian.Uint32(j.commands[:]) | 1})
 	if err == nil && result.Code == ledger.Invalid {

@@ -107,6 +107,23 @@ func TestAnInterruptedFileThatStopsListsItsRememberedLinesToo(t *testing.T) {
 	s.MustFail(4, []string{"bulk", s.write("pay", text)}, "in 2 of its 4 lines", "transfer 70 from", "transfer 50 from")
 }
 
+func TestAFileWhoseRestWentInAnotherIsNotFinishedAgain(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2")
+	commands, rest := []ledger.Command{ledger.Transfer{From: 1, To: 2, Amount: 1}, ledger.Transfer{From: 1, To: 2, Amount: 70}}, ""
+	for range 1100 {
+		commands, rest = append(commands, ledger.Transfer{From: 1, To: 2, Amount: 2}), rest+transferLine(1, 2, 2)
+	}
+	s.begin(1, commands...)
+	s.MustRun("transfer", "1", "2", "70")
+	s.MustRun("bulk", s.write("rest", rest))
+	text := transferLine(1, 2, 1) + transferLine(1, 2, 70) + rest
+	s.want(4, "in 1101 of its 1102 lines", "bulk", s.write("pay", text))
+	s.want(4, "change a memo", "bulk", s.write("pay", text), "--batch", "next")
+	s.want(0, "1102 booked", "bulk", s.write("pay", strings.Replace(text, "}}", `}, "memo": "next"}`, 1)), "--batch", "next")
+	s.wantBalance(2, 2*2271)
+}
+
 func TestEqualLegsAreNotAllTakenForPaidWhenFewerWere(t *testing.T) {
 	s := startSession(t, testcluster.Options{})
 	s.MustRun("open", "2")
