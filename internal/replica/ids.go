@@ -16,13 +16,15 @@ import (
 // Their lender may be gone with its last certificates, while the third voter waits for this one.
 const idPatience = time.Second
 
-// firstDial is how long a seat has to answer before the next one is asked.
-const firstDial = time.Second
+// nextLenderAfter is how long a loan may take before the next seat is asked too.
+const nextLenderAfter = time.Second
 
 const alarmIDsMissing = "ids_missing"
 
 // archiveAfter is how long the other voters have to lend the ids. Reading them from the archive takes whole entries.
 const archiveAfter = 2 * time.Second
+
+var errListed = errors.New("all ids before the index are listed")
 
 // RecentIDs implements snapshot.Source.
 func (s *snapshots) RecentIDs(before uint64, each func(store.Known)) (forgotten int64, err error) {
@@ -34,9 +36,14 @@ func (s *snapshots) RecentIDs(before uint64, each func(store.Known)) (forgotten 
 	err = r.store.IDsAfter(view.Certificate.Forgotten, func(k store.Known) error {
 		if k.Index < before {
 			each(k)
+		} else if k.Index >= r.store.First() { // From there on they come in the log's order, and reading them would send nothing.
+			return errListed
 		}
 		return nil
 	})
+	if errors.Is(err, errListed) {
+		err = nil
+	}
 	// Since the view was taken, retention may have dropped more ids, or a snapshot all of them.
 	if r.store.LacksIDs() {
 		return 0, unfit
@@ -94,41 +101,38 @@ func (r *Replica) readArchivedIDs(ctx context.Context) error {
 	return r.store.AddIDs(ids, true)
 }
 
-// fetchIDsFromSeats asks each other seat once. The log may be waiting for this voter because one of them is silent,
-// so a seat that does not answer at once is put off until the others have been asked.
+// fetchIDsFromSeats asks each other seat once. The log may be waiting for this voter because one of them is silent or slow.
 func (r *Replica) fetchIDsFromSeats(ctx context.Context) error {
-	failures, seats := errors.New("no voter has lent them"), r.otherSeats()
-	for i, all := 0, len(seats); i < len(seats); i++ {
-		dialling, stop := ctx, func() {}
-		if i < all {
-			dialling, stop = context.WithTimeout(ctx, firstDial)
+	seats, succeeded := r.otherSeats(), func(err error) bool { return err == nil }
+	_, err := wait.Hedge(ctx, len(seats), nextLenderAfter, succeeded, func(ctx context.Context, i int) (none struct{}, _ error) {
+		if err := r.fetchIDsFrom(ctx, seats[i]); err != nil {
+			return none, fmt.Errorf("%s: %w", seats[i], err)
 		}
-		conn, err := r.dialSeat(dialling, seats[i])
-		putOff := err != nil && dialling.Err() != nil && ctx.Err() == nil
-		stop()
-		if putOff {
-			seats = append(seats, seats[i])
-			continue
-		}
-		if err == nil {
-			if err = r.fetchIDsFrom(ctx, conn); err == nil {
-				return nil
-			}
-		}
-		failures = errors.Join(failures, fmt.Errorf("%s: %w", seats[i], err))
-	}
-	return failures
+		return none, nil
+	})
+	return err
 }
 
-func (r *Replica) fetchIDsFrom(ctx context.Context, conn *transport.Conn) error {
-	r.snapshots.fetching.Lock() // No other snapshot may be installed meanwhile.
-	defer r.snapshots.fetching.Unlock()
-	window, err := snapshot.FetchIDs(ctx, conn, r.store.First())
+func (r *Replica) fetchIDsFrom(ctx context.Context, address string) error {
+	conn, err := r.dialSeat(ctx, address)
+	if err != nil {
+		return err
+	}
+	before := r.store.First()
+	window, err := snapshot.FetchIDs(ctx, conn, before)
 	if err != nil {
 		return err
 	}
 	if err := r.awaitBoundary(ctx, window.Forgotten); err != nil {
 		return err
+	}
+	r.snapshots.fetching.Lock() // No other snapshot may be installed meanwhile.
+	defer r.snapshots.fetching.Unlock()
+	switch {
+	case !r.store.LacksIDs():
+		return nil
+	case r.store.First() != before:
+		return errors.New("the log's start has moved meanwhile")
 	}
 	// This record follows the blocks on the disk, so no crash can leave it with an older boundary.
 	return r.store.AddIDs(window.IDs, true)

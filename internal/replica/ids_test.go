@@ -2,7 +2,9 @@ package replica_test
 
 import (
 	"context"
+	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -171,6 +173,43 @@ func TestAVoterBorrowsIDsFromASeatThatIsSlowToAnswer(t *testing.T) {
 				return nil, ctx.Err()
 			}
 			return dial(ctx, address)
+		}
+	})
+	b.borrow(0)
+	w.until("it has the ids", func() bool { return len(b.ended) > 0 })
+	b.awaitWindow()
+}
+
+// unheard takes a request, and answers once it is closed.
+type unheard struct {
+	net.Conn
+	closed chan struct{}
+	close  func()
+}
+
+func (u unheard) Read([]byte) (int, error) {
+	<-u.closed
+	return 0, net.ErrClosed
+}
+
+func (u unheard) Close() error {
+	u.close()
+	return u.Conn.Close()
+}
+
+// A lender whose disk is slow keeps every deadline for a frame, so this one has none.
+func TestAVoterBorrowsIDsWithoutWaitingOutASlowLender(t *testing.T) {
+	w := newWorld(t)
+	b := newBorrower(w)
+	dial := b.cfg.Dial
+	b.restart(func() {
+		b.cfg.Dial = func(ctx context.Context, address string) (*transport.Conn, error) {
+			conn, err := dial(ctx, address)
+			if err == nil && address == b.lenders[0].address() {
+				closed := make(chan struct{})
+				conn.Conn = unheard{conn.Conn, closed, sync.OnceFunc(func() { close(closed) })}
+			}
+			return conn, err
 		}
 	})
 	b.borrow(0)
