@@ -45,9 +45,10 @@ func (s *Store) checkpoint() error {
 	if s.saved.covers(c) {
 		return s.Err()
 	}
-	s.syncs.begin()
-	_, err := s.tiles.sync(c.tiles)
-	if s.syncs.end(); err != nil {
+	if err := s.syncs.time(func() error {
+		_, err := s.tiles.sync(c.tiles)
+		return err
+	}); err != nil {
 		return err
 	}
 	if err := s.syncTo(c.label.synced); err != nil {
@@ -66,9 +67,7 @@ func (s *Store) save(c checkpoint, slack int) error {
 	data.Bytes(seal(c.encode()))
 	data.Raw(make([]byte, slack))
 	for range checkpointNames {
-		s.syncs.begin()
-		err := disk.Overwrite(s.options.FS, s.path(checkpointNames[s.doubtful]), data)
-		if s.syncs.end(); err != nil {
+		if err := s.syncs.time(func() error { return disk.Overwrite(s.options.FS, s.path(checkpointNames[s.doubtful]), data) }); err != nil {
 			return s.classify(err)
 		}
 		s.doubtful = 1 - s.doubtful

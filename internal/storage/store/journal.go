@@ -63,16 +63,16 @@ func (s *Store) Stage(parts ...[]byte) Position {
 func (s *Store) Sync() error { return s.syncTo(s.log.progress().end) }
 
 func (s *Store) syncTo(goal Position) error {
-	s.syncs.begin()
-	defer s.syncs.end()
-	synced, err := s.log.sync(goal)
-	if err != nil {
-		return err
-	}
-	if err = s.head.raise(synced); err == nil {
-		err = s.head.settle()
-	}
-	return s.classify(err)
+	return s.syncs.time(func() error {
+		synced, err := s.log.sync(goal)
+		if err != nil {
+			return err
+		}
+		if err = s.head.raise(synced); err == nil {
+			err = s.head.settle()
+		}
+		return s.classify(err)
+	})
 }
 
 // classify turns an error from writing into ErrFull, or into the store's final failure.

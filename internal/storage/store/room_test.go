@@ -89,8 +89,37 @@ func TestASyncThatHangsInACheckpointRaisesTheAlarm(t *testing.T) {
 	})
 	h.fill(t, s)
 	go func() { _ = s.checkpoint() }()
+	awaitStuck(t, options.Alarms)
+}
+
+func TestASyncThatHangsAtTheStartRaisesTheAlarm(t *testing.T) {
+	t.Parallel()
+	h, fsys := newHistory(100, 20), disk.NewMem()
+	options := h.options(fsys)
+	testkit.Must(t, open(t, options).Close())
+	options.manual, options.Alarms = false, alarm.NewBoard(slog.New(slog.DiscardHandler))
+	healed := make(chan struct{})
+	fsys.SetHook(func(op disk.Op, _ string) error {
+		if op == disk.OpSync {
+			<-healed
+		}
+		return nil
+	})
+	var opening sync.WaitGroup
+	defer opening.Wait()
+	defer close(healed)
+	opening.Go(func() {
+		if s, err := Open(options); err == nil {
+			_ = s.Close()
+		}
+	})
+	awaitStuck(t, options.Alarms)
+}
+
+func awaitStuck(t *testing.T, alarms *alarm.Board) {
+	t.Helper()
 	isStuck := func(a alarm.Alarm) bool { return a.Code == AlarmStuck }
-	for began := time.Now(); !slices.ContainsFunc(options.Alarms.List(), isStuck); time.Sleep(upkeepInterval) {
+	for began := time.Now(); !slices.ContainsFunc(alarms.List(), isStuck); time.Sleep(upkeepInterval) {
 		if time.Since(began) > time.Minute {
 			t.Fatal("there is no alarm")
 		}

@@ -175,6 +175,9 @@ func openOnce(o Options, firstLook bool) (*Store, error) {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.fetching, s.stopFetching = context.WithCancel(s.ctx)
 	s.closed = sync.OnceValue(s.close)
+	if !o.ReadOnly && !o.manual {
+		s.workers.Go(s.keepTimingSyncs)
+	}
 	if err := s.recover(firstLook); err != nil {
 		s.cancel()
 		return nil, errors.Join(fmt.Errorf("data folder %s: %w", o.Dir, err), s.release())

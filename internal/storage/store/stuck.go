@@ -21,18 +21,27 @@ type syncWatch struct {
 	since   time.Time
 }
 
-func (w *syncWatch) begin() {
+// time runs some work that ends in a sync.
+func (w *syncWatch) time(work func() error) error {
 	w.mu.Lock()
-	defer w.mu.Unlock()
 	if w.running++; w.running == 1 {
 		w.since = time.Now()
 	}
+	w.mu.Unlock()
+	defer func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.running, w.since = w.running-1, time.Now()
+	}()
+	return work()
 }
 
-func (w *syncWatch) end() {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.running, w.since = w.running-1, time.Now()
+// keepTimingSyncs also runs while the store is being opened.
+func (s *Store) keepTimingSyncs() {
+	defer s.options.Alarms.Clear(AlarmStuck)
+	for s.pause(upkeepInterval, nil) {
+		s.syncs.watch(s.options.Alarms)
+	}
 }
 
 func (w *syncWatch) watch(alarms *alarm.Board) {
