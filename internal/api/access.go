@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"time"
 
@@ -32,8 +33,9 @@ const maxWait = 5 * time.Second
 // reading is one read that has been let in.
 type reading struct {
 	*Server
-	caller machine.Caller
-	view   *replica.View
+	caller      machine.Caller
+	certificate *x509.Certificate
+	view        *replica.View
 }
 
 func admit(ctx context.Context, roles pki.Roles) (machine.Caller, error) {
@@ -59,13 +61,18 @@ func (s *Server) begin(ctx context.Context, roles pki.Roles, fresh replica.Fresh
 	if r.view, err = s.Replica.Fresh(ctx, fresh); err != nil {
 		return r, connect.Errorf(connect.CodeUnavailable, "no answer fresh enough, at verified index %d: %v", s.Replica.View().Size, err)
 	}
-	// A node that has just caught up may not have closed a revoked holder's connection yet.
-	if certificate, revoked := pki.CertificateFrom(ctx), s.trust().Revoked; certificate != nil && len(revoked) > 0 {
-		if err := revoked.Check(certificate); err != nil {
-			return r, connect.NewError(connect.CodePermissionDenied, err.Error())
+	r.certificate = pki.CertificateFrom(ctx)
+	return r, r.checkHolder()
+}
+
+// checkHolder follows each move to a newer view. A node that has just caught up may not have closed a revoked holder's connection yet.
+func (r reading) checkHolder() error {
+	if revoked := r.trust().Revoked; r.certificate != nil && len(revoked) > 0 {
+		if err := revoked.Check(r.certificate); err != nil {
+			return connect.NewError(connect.CodePermissionDenied, err.Error())
 		}
 	}
-	return r, nil
+	return nil
 }
 
 // beginProof is begin for a read whose answer needs a certificate.

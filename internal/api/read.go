@@ -150,5 +150,8 @@ func (r *reading) query(query []byte) (answer []byte, found bool, err error) {
 		return nil, false, failure(err)
 	}
 	r.view = view
+	if err := r.checkHolder(); err != nil {
+		return nil, false, err
+	}
 	return answer, err == nil, nil
 }

@@ -80,7 +80,13 @@ func TestAVoterThatMissedARevocationShowsItsHolderNothingLater(t *testing.T) {
 	await(own, c.Voters[0], "CredentialService/Revoke", `{"name_or_serial": "former"}`)
 
 	var sent, answered sync.WaitGroup
-	sent.Add(1)
+	sent.Add(2)
+	proved := fmt.Sprintf(`{"account": 1, "prove": true, "provedIndex": %d}`, c.Voters[0].Status().GetVerifiedIndex())
+	answered.Go(func() {
+		if post(ctx, web, late, "LedgerService/GetBalance", proved, sent.Done) == http.StatusOK {
+			t.Error("the revoked holder has waited for a later state")
+		}
+	})
 	answered.Go(func() {
 		if post(ctx, web, late, method, body, sent.Done) == http.StatusOK {
 			t.Error("the revoked holder has read behind a barrier")

@@ -1,0 +1,13 @@
+# seals-3: a learner that caught up showed a revoked client her later balance
+
+**Found by** a model tester of the fixes to credentials.
+
+**How it showed.** She asked for a proved state past the revocation, and the link returned within 5 s.
+
+**Cause.** The holder was checked as the read began, and not after its wait for a state hash.
+
+**Fix.** Each move of a read to a newer view checks her again.
+
+**Test.** `TestAVoterThatMissedARevocationShowsItsHolderNothingLater` in `internal/node/enrolment` now asks that too, but it needs a race, and passed four times without the fix. The tester's script failed before and passes now.
+
+**Cost.** One more look at the revocations for each query. Not measured.
