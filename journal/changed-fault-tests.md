@@ -111,3 +111,6 @@ so two builds can be compared only under one build of the lab.
 | Packets are carried on their senders' processors with a short time slice, and memory is warmed for heaps too | Rate and p99 | Fair. The peers get both. |
 | Senders share a client through a funnel | The highest rate | Fair to the cluster. A program that calls one client from many threads gets less. |
 | `BenchmarkBesideAbuse` gives voters, abusers and the timer their own cores | An honest client's p99 | Fair, but not comparable with earlier runs. |
+
+After a second reader found two of those changes milder, `TestDeafStreamsHoldUpNoReceipt` goes on with new streams on a starved machine and never pings, and `TestAVoterThatLacksAFileOfItsLog...` watches for three more seconds.
+`TestAClockThatIsOffIsNamed` waits for the alarm's text, after one failure whose line was not kept. No second reader has seen these three edits.

@@ -3,6 +3,7 @@ package api_test
 import (
 	"encoding/binary"
 	"errors"
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -17,17 +18,26 @@ func TestDeafStreamsHoldUpNoReceipt(t *testing.T) {
 	t.Parallel()
 	const deaf, requests, each = 24, 16, 4000
 	c := testcluster.Start(t, testcluster.Options{})
-	other, junk := dialRaw(t, c), slices.Repeat(frameOf(make([]*tallyv1.Command, each)...), requests)
-	for range deaf {
-		s := dialRaw(t, c)
-		go func() { _, _ = s.Conn.Write(junk) }()
-	}
-	began := time.Now()
-	for sequence := range uint64(50) {
-		// A stream with no ping is closed after a minute, and the end of the deaf ones would free a stuck receipt.
-		// So this one pings only if a starved machine is still giving receipts after half of that.
-		command := &tallyv1.Command{Id: client.NewID().String(), Opaque: true}
-		_, _ = other.Conn.Write(requestFrame(&tallyv1.SubmitStreamRequest{Commands: []*tallyv1.Command{command}, Ping: time.Since(began) > 30*time.Second}))
+	junk := slices.Repeat(frameOf(make([]*tallyv1.Command, each)...), requests)
+	var other *rawStream
+	var streams []*rawStream
+	var began time.Time
+	for left, sequence := 50, uint64(0); left > 0; left, sequence = left-1, sequence+1 {
+		// A stream with no ping is closed after a minute, the honest one first, so a stuck receipt fails the test.
+		// A starved machine that is still giving receipts after half of that goes on with new streams.
+		if time.Since(began) > 30*time.Second {
+			for _, s := range streams {
+				_ = s.Conn.(io.Closer).Close()
+			}
+			other, began, sequence = dialRaw(t, c), time.Now(), 0
+			streams = []*rawStream{other}
+			for range deaf {
+				s := dialRaw(t, c)
+				streams = append(streams, s)
+				go func() { _, _ = s.Conn.Write(junk) }()
+			}
+		}
+		_, _ = other.Conn.Write(frameOf(&tallyv1.Command{Id: client.NewID().String(), Opaque: true}))
 		for answered := false; !answered; {
 			response, err := other.Receive()
 			if err != nil {

@@ -97,12 +97,15 @@ func TestAVoterThatIsBehindOnASlowDisk(t *testing.T) {
 func TestAClockThatIsOffIsNamed(t *testing.T) {
 	c, a := hostVoter(t)
 	a.ahead.Store(int64(-5 * time.Second))
-	if alarm := c.Voters[1].AwaitOwnAlarm("clock_apart_a"); !strings.Contains(alarm.GetDetail(), "seat a's is the one that is off") {
-		t.Errorf("b says: %s", alarm.GetDetail())
-	}
-	if alarm := a.AwaitOwnAlarm("clock_apart_b"); !strings.Contains(alarm.GetDetail(), "this voter's is the one that is off") {
-		t.Errorf("a says: %s", alarm.GetDetail())
-	}
+	c.Await(func() error { // The alarm can come before the third clock is heard.
+		if alarm := c.Voters[1].AwaitOwnAlarm("clock_apart_a"); !strings.Contains(alarm.GetDetail(), "seat a's is the one that is off") {
+			return errors.New("b says: " + alarm.GetDetail())
+		}
+		if alarm := a.AwaitOwnAlarm("clock_apart_b"); !strings.Contains(alarm.GetDetail(), "this voter's is the one that is off") {
+			return errors.New("a says: " + alarm.GetDetail())
+		}
+		return nil
+	})
 	a.ahead.Store(0)
 	c.Voters[1].AwaitCleared("clock_apart_a")
 }

@@ -222,6 +222,11 @@ func TestAVoterThatLacksAFileOfItsLogDoesNotCountAsVoting(t *testing.T) {
 		}
 		return nil
 	})
+	for began := time.Now(); time.Since(began) < 3*time.Second; time.Sleep(50 * time.Millisecond) { // It may only have been catching up.
+		if a.Status().GetVoter().GetWaitingFor() == "" {
+			t.Fatal("it counts as voting")
+		}
+	}
 	testkit.Must(t, os.Remove(second))
 	a.AwaitReady()
 	a.AwaitCleared("disk_damaged")
