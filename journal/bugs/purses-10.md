@@ -1,8 +1,10 @@
 # purses-10: the advice for next month's batch could pay a line twice
 
+Partly fixed: the line is no longer paid twice, but the unchanged file cannot be paid under a batch, since nothing shows that its first run was given up.
+
 - **Found by** a model tester of the last fixes to bulk files.
 - **How it showed.** An interrupted payroll had one line paid by hand, and its rest from a new file, as advised. Next month `--batch` asked to finish the first run. That stopped for ever, or paid the line again if the rest had over 1,000 lines.
 - **Cause.** The message knew only one way on. And the rest's lines used up the search's 1,000 movements, though they matched.
 - **Fix.** The message says to leave such a run unfinished, and to change a memo. Since a file was begun, equal lines of other files count as matches, so the search goes on past them.
 - **Test.** `TestAFileWhoseRestWentInAnotherIsNotFinishedAgain`.
-- **Cost.** The unchanged file still cannot be paid under a batch. A run that stops reads one entry for each line that another file has paid since. Not measured.
+- **Cost.** A run that stops reads one entry for each line that another file has paid since. Not measured.

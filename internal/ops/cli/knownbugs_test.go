@@ -63,3 +63,14 @@ func TestALineFromBeforeTheSwitchIsNotPaidAgainHoweverBusyItsAccountIs(t *testin
 		knownbugs.Show(t, "one line of 8 has paid %s", balance)
 	}
 }
+
+func TestAFileWhoseRestWentInAnotherIsPaidUnchangedUnderABatch(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2")
+	s.begin(1, ledger.Transfer{From: 1, To: 2, Amount: 1}, ledger.Transfer{From: 1, To: 2, Amount: 2})
+	s.MustRun("bulk", s.write("rest", transferLine(1, 2, 2)))
+	s.MustRun("transfer", "1", "2", "2")
+	if out := s.Run("bulk", s.write("pay", transferLine(1, 2, 1)+transferLine(1, 2, 2)), "--batch", "next"); out.Code != 0 {
+		knownbugs.Show(t, "next month's payment is refused: %v", out)
+	}
+}
