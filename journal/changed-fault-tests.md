@@ -43,9 +43,13 @@ Several had one cause, a fault of the product: admission took a starved voter fo
 | test | what was wrong | verdict |
 |---|---|---|
 | `TestALearnerThatRetentionOutruns` | It made 400 ids at once under a horizon of 5 s, so a slow machine rightly refused them. | As strict. The same 40 MB go in ten parts, with no retry, and the checks are the same. |
-| `TestNoPaymentIsLostToAnyRunOfFaultsOfTheArchiveAndTheLog` | It made 4,096 ids at once under that horizon. | Not yet read by a second reader. The same commands go in eight parts, with no retry. |
-| `TestDeafStreamsHoldUpNoReceipt` | Its honest stream never pinged, so it was closed after a minute. | Not yet read by a second reader. A command sent after 30 s carries a ping, so a receipt that first sticks after that can be missed. |
-| `TestAHerdReplacesConnectionsThatAnOutageHasCut` | It failed on cutting a link that had just closed. | Not yet read by a second reader. Every open link is still cut. |
+| `TestNoPaymentIsLostToAnyRunOfFaultsOfTheArchiveAndTheLog` | It made 4,096 ids at once under that horizon. | As strict, by a second reader. The same commands go in eight parts, with no retry. |
+| `TestDeafStreamsHoldUpNoReceipt` | Its honest stream never pinged, so it was closed after a minute. | A second reader found the first repair milder. It now goes on with new streams after 30 s, and never pings; nobody has read that. |
+| `TestAVoterThatLacksAFileOfItsLogDoesNotCountAsVoting` | It could remove a file that held live votes. Its other failure was [the product's](bugs/steady-1.md). | A second reader found that it could end too early, so it watches for three more seconds. |
+| `TestAClockThatIsOffIsNamed` | It failed once, and the line was not kept. By reading, it took the alarm's first text, from before the third clock was heard. | Not yet read by a second reader. It waits for the same texts. |
+| `TestTwoMovesSurviveARestartOfEveryProcessAtAnyMoment` | Voters that restart together [now wait](bugs/ballots-2.md). | Longer, and not yet read by a second reader. Its 2 s count from the end of that wait. |
+| The checker's `resume`, beside an emptied archive | It took "has no label" for a fault. | As strict, by a second reader. That passes only during the checker's own fault. |
+| `TestAHerdReplacesConnectionsThatAnOutageHasCut` | It failed on cutting a link that had just closed. | As strict, by a second reader. Every open link is still cut. |
 | `TestDeadlinesFreeAReaderAndAWriter` | Its wait raced with the writer. | As strict. It waits for both buffers, and asserts the same. |
 | `FuzzApply`, `FuzzAnswers` | They knew one encoding, and took a public proof of absence for a leak. | As strict. Each input has one exact outcome. |
 | The simulator's failover | It let a swap seat a key that a revival had discarded, while another seat lost data. | Right. That is two losses, which `sitting` excludes and `any` still plays. |
@@ -111,6 +115,3 @@ so two builds can be compared only under one build of the lab.
 | Packets are carried on their senders' processors with a short time slice, and memory is warmed for heaps too | Rate and p99 | Fair. The peers get both. |
 | Senders share a client through a funnel | The highest rate | Fair to the cluster. A program that calls one client from many threads gets less. |
 | `BenchmarkBesideAbuse` gives voters, abusers and the timer their own cores | An honest client's p99 | Fair, but not comparable with earlier runs. |
-
-After a second reader found two of those changes milder, `TestDeafStreamsHoldUpNoReceipt` goes on with new streams on a starved machine and never pings, and `TestAVoterThatLacksAFileOfItsLog...` watches for three more seconds.
-`TestAClockThatIsOffIsNamed` waits for the alarm's text, after one failure whose line was not kept. No second reader has seen these three edits.

@@ -28,12 +28,40 @@ Each read a group of changes, and tried to break them on real processes for 7 to
 | third | those of witness's and shelves' | 3 | |
 | fourth | those of branches', readers' and badges' | 3 | |
 
-No tester has seen the fixes of second's, third's and fourth's finds.
+## Testers of d73e908
+
+Each had about an hour.
+
+| tester | part | new bugs |
+|---|---|---|
+| ledgerbook | the core, with lost writes and hung disks, and [every promise](promises-at-d73e908.md) | 6 |
+| wires | the clients and connectors, beside a lying learner | 10 |
+| vaults | the operator's tools, S3 and upgrades | 12 |
+
+## Testers of the later fixes
+
+Each had about 30 minutes. Again every one found new bugs, and many of those had come with a fix.
+
+| tester | part | new bugs | fixes that it only read, or did not reach |
+|---|---|---|---|
+| streams | the feed | 7 | leads-1 with forged entries, K25, herd-5, -6, most of network-N |
+| tills | bulk files and the ledger, with the fixes of second's finds | 11 | |
+| mirrors | the client, probes, custom machines | 11 | |
+| crypts | storage and the archive | 10 | vaults-9, restore-1 |
+| ballots | memory snapshots, resume, the successor | 6 | |
+| seals | credentials, hung disks, mirrors-1, crypts-1 | 4 | |
+| gauges | borrowed ids, and the changed tests | 2 | |
+| purses | the fixes of tills' finds | 10 | |
+
+No tester has seen the fixes of the finds of streams, ballots, seals, gauges or purses, those of mirrors-2 to -11 and crypts-2 to -10, tills-12 and -13, or the narrowing of K4.
 
 ## The reproducers, and the simulator
 
-All 198 reproducers of the bugs that were known at 9bca2f6 ran at 45ef5e8, and 189 showed the right behaviour. That of leads-1 still shows its bug. The other eight are below.
+All 198 reproducers of the bugs that were known at 9bca2f6 ran at 45ef5e8, and 189 showed the right behaviour. That of leads-1 still showed its bug. The other eight are below.
 At f644d7b the simulator passed 100,000 fresh seeds of each fault model, from seed 2,169,000,000.
+
+They ran again at 4848568, with the same nine exceptions. leads-3b could not be set up on the busy machine, and was right when run alone.
+leads-1's test no longer gets as far as a verdict, since the learner takes nothing; [its successor](bugs/leads-1.md) has the same cases.
 
 - The patches of consensus-6, known-1, network-12 and outside-10 no longer apply or compile. Their test files were run alone, outside-10's with one more parameter, and pass.
 - money-7, money-8 and record-3 pay a second time with `--again`, and ran with `--batch`. storage-8 ran with the new step `tally archive give-up`. A tester found each copy as strict.
