@@ -49,7 +49,7 @@ Each had about 30 minutes. Again every one found new bugs, and many of those had
 | mirrors | the client, probes, custom machines | 11 | |
 | crypts | storage and the archive | 10 | vaults-9, restore-1 |
 | ballots | memory snapshots, resume, the successor | 6 | |
-| seals | credentials, hung disks, mirrors-1, crypts-1 | 4 | |
+| seals | credentials, hung disks, mirrors-1, crypts-1 | 5 | K25, access-1, -9, part of access-7 |
 | gauges | borrowed ids, and the changed tests | 2 | |
 | purses | the fixes of tills' finds | 10 | |
 
