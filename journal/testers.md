@@ -53,7 +53,7 @@ Each had about 30 minutes. Again every one found new bugs, and many of those had
 | gauges | borrowed ids, and the changed tests | 2 | |
 | purses | the fixes of tills' finds | 10 | |
 
-No tester has seen the fixes of the finds of streams, ballots, seals, gauges or purses, those of mirrors-2 to -11 and crypts-2 to -10, tills-12 and -13, or the narrowing of K4.
+No tester has seen the fixes of the finds of streams, ballots, seals or purses, those of mirrors-2 to -11 and crypts-2 to -10, tills-12 and -13, gauges-1 and -2 but for their finder, or the narrowing of K4.
 
 ## The reproducers, and the simulator
 
@@ -62,6 +62,7 @@ At f644d7b the simulator passed 100,000 fresh seeds of each fault model, from se
 
 They ran again at 4848568, with the same nine exceptions. leads-3b could not be set up on the busy machine, and was right when run alone.
 leads-1's test no longer gets as far as a verdict, since the learner takes nothing; [its successor](bugs/leads-1.md) has the same cases.
+The earlier testers' recorder passed four strict runs with 256 faults at 28d66f1 and a9d1ca2, once it knew rules 3's `too_old` and a successor's carried era. Its matrix of 363 commands passed too.
 
 - The patches of consensus-6, known-1, network-12 and outside-10 no longer apply or compile. Their test files were run alone, outside-10's with one more parameter, and pass.
 - money-7, money-8 and record-3 pay a second time with `--again`, and ran with `--batch`. storage-8 ran with the new step `tally archive give-up`. A tester found each copy as strict.

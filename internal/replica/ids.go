@@ -118,7 +118,9 @@ func (r *Replica) fetchIDsFrom(ctx context.Context, address string) error {
 	if err != nil {
 		return err
 	}
-	before := r.store.First()
+	r.snapshots.fetching.Lock()
+	before, jumps := r.store.First(), r.snapshots.jumps
+	r.snapshots.fetching.Unlock()
 	window, err := snapshot.FetchIDs(ctx, conn, before)
 	if err != nil {
 		return err
@@ -131,8 +133,8 @@ func (r *Replica) fetchIDsFrom(ctx context.Context, address string) error {
 	switch {
 	case !r.store.LacksIDs():
 		return nil
-	case r.store.First() != before:
-		return errors.New("the log's start has moved meanwhile")
+	case r.snapshots.jumps != jumps:
+		return errors.New("the log has moved to another snapshot meanwhile")
 	}
 	// This record follows the blocks on the disk, so no crash can leave it with an older boundary.
 	return r.store.AddIDs(window.IDs, true)

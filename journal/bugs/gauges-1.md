@@ -6,7 +6,7 @@
 
 **Cause.** [steady-2](steady-2.md)'s fix removed the only bound on a loan, and the seats were asked one after the other.
 
-**Fix.** After a second the other seat is asked too, and the first complete loan counts. That also replaces [ledgerbook-3](ledgerbook-3.md)'s rule for dials.
+**Fix.** After a second the other seat is asked too, and the first complete loan counts. That also replaces [ledgerbook-3](ledgerbook-3.md)'s rule for dials. A loan is void if another snapshot came meanwhile; no test shows that.
 
 **Test.** `TestAVoterBorrowsIDsWithoutWaitingOutASlowLender` in `internal/replica`.
 
