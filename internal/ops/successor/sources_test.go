@@ -15,6 +15,7 @@ import (
 	"tally/internal/node/config"
 	"tally/internal/ops/site"
 	"tally/internal/ops/successor"
+	"tally/internal/state"
 	"tally/internal/storage/archive"
 	"tally/internal/storage/carried"
 	"tally/internal/storage/disk"
@@ -22,6 +23,7 @@ import (
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"
+	"tally/verify"
 )
 
 func (d *drill) planVoters(names ...string) (voters []*testcluster.Node) {
@@ -331,13 +333,29 @@ func TestFenceSaysThatALogHasLostItsEnd(t *testing.T) {
 	}
 }
 
+// awaitLoggedPlace waits until a node's log names the archive, which the voters may log only after their first seal.
+func (d *drill) awaitLoggedPlace(n *testcluster.Node, place string) {
+	for batch, err := range d.Client("admin").Tail(d.Context(), client.TailQuery{}) {
+		testkit.Must(d.t, err)
+		for i := range batch.Entries.Len() {
+			amendment, _ := verify.ParseAmendment(batch.Entries.Command(i))
+			if batch.Entries.Kind(i) == verify.KindFacts && slices.ContainsFunc(amendment.Changes, func(c verify.Change) bool {
+				return c.Type == verify.FactArchive && c.Key == state.ArchivePlaceKey && string(c.Value) == place
+			}) {
+				d.awaitSize(n, d.submit(pay(1)).Index+1)
+				return
+			}
+		}
+	}
+}
+
 func TestARestoredBackupNamesTheArchiveThatItsLogHas(t *testing.T) {
 	t.Parallel()
 	d, place := archivingDrill(t)
 	learner := d.Learners[0]
 	note := filepath.Join(learner.DataDir, "archive")
 	d.sealAPack(place)
-	d.awaitSize(learner, d.submit(pay(1)).Index+1)
+	d.awaitLoggedPlace(learner, place)
 	learner.Stop()
 	testkit.Must(t, os.RemoveAll(note)) // No backup has it.
 	d.fence(learner)
@@ -351,7 +369,7 @@ func TestASurvivorWithAnotherArchiveNamesTheClustersToo(t *testing.T) {
 	d, place := archivingDrill(t)
 	learner, file, own := d.Learners[0], filepath.Join(t.TempDir(), "learner.json"), t.TempDir()
 	d.sealAPack(place)
-	d.awaitSize(learner, d.submit(pay(1)).Index+1)
+	d.awaitLoggedPlace(learner, place)
 	learner.Stop()
 	paid := d.submit(pay(2)).Index
 	d.Fill(archive.PackSize+10, 8)
