@@ -46,6 +46,7 @@ Several had one cause, a fault of the product: admission took a starved voter fo
 | `TestNoPaymentIsLostToAnyRunOfFaultsOfTheArchiveAndTheLog` | It made 4,096 ids at once under that horizon. | As strict, by a second reader. The same commands go in eight parts, with no retry. |
 | `TestDeafStreamsHoldUpNoReceipt` | Its honest stream never pinged, so it was closed after a minute. | A second reader found the first repair milder. It now goes on with new streams after 30 s, and never pings, which that reader found as strict. |
 | `TestAVoterThatLacksAFileOfItsLogDoesNotCountAsVoting` | It could remove a file that held live votes. Its other failure was [the product's](bugs/steady-1.md). | A second reader found that it could end too early, so it watches for three more seconds. |
+| `TestARestoredBackupNamesTheArchiveThatItsLogHas` | It stopped the learner before the voters had logged the archive's place. | Not yet read by a second reader. It waits for that entry, and asserts the same. |
 | `TestAClockThatIsOffIsNamed` | It failed once, and the line was not kept. By reading, it took the alarm's first text, from before the third clock was heard. | Not yet read by a second reader. It waits for the same texts. |
 | `TestTwoMovesSurviveARestartOfEveryProcessAtAnyMoment` | Voters that restart together [now wait](bugs/ballots-2.md). | Longer, and not yet read by a second reader. Its 2 s count from the end of that wait. |
 | The checker's `resume`, beside an emptied archive | It took "has no label" for a fault. | As strict, by a second reader. That passes only during the checker's own fault. |

@@ -62,6 +62,7 @@ At f644d7b the simulator passed 100,000 fresh seeds of each fault model, from se
 
 They ran again at 4848568, with the same nine exceptions. leads-3b could not be set up on the busy machine, and was right when run alone.
 leads-1's test no longer gets as far as a verdict, since the learner takes nothing; [its successor](bugs/leads-1.md) has the same cases.
+At ca9bc5f `tally-check` passed 32 fresh schedules with 1,906 faults, 12 of them upgrades from 9bca2f6.
 The earlier testers' recorder passed four strict runs with 256 faults at 28d66f1 and a9d1ca2, once it knew rules 3's `too_old` and a successor's carried era. Its matrix of 363 commands passed too.
 
 - The patches of consensus-6, known-1, network-12 and outside-10 no longer apply or compile. Their test files were run alone, outside-10's with one more parameter, and pass.

@@ -171,13 +171,14 @@ func (x *exchange) watch() {
 		return
 	}
 	now := time.Now()
+	past := now.Add(-time.Nanosecond) // also under a clock that stands still, where net/http would start a timer of no length
 	if !x.readDue.IsZero() && now.After(x.readDue) {
 		x.stalled = true
-		_ = x.control.SetReadDeadline(now) // it fails only on a connection that has ended
+		_ = x.control.SetReadDeadline(past) // it fails only on a connection that has ended
 	}
 	if !x.writeDue.IsZero() && now.After(x.writeDue) {
-		_ = x.control.SetWriteDeadline(now)
-		_ = x.control.SetReadDeadline(now) // HTTP/1.1 reads the rest of a request before it answers
+		_ = x.control.SetWriteDeadline(past)
+		_ = x.control.SetReadDeadline(past) // HTTP/1.1 reads the rest of a request before it answers
 	}
 	x.watchdog.Reset(x.call.gate.patience / 4)
 }
