@@ -33,7 +33,7 @@ func toFrontier(size uint64, peaks [][]byte) (verify.Frontier, error) {
 }
 
 // checkBatch proves that a response holds the entries from query.From on.
-func checkBatch(response *tallyv1.TailResponse, query TailQuery, c *verify.Certificate) (Batch, error) {
+func checkBatch(response *tallyv1.TailResponse, query TailQuery, c *verify.Certificate, lost verify.Lost) (Batch, error) {
 	run, runErr := verify.ParseRun(response.GetPackedEntries())
 	proof, proofErr := toHashes(response.GetProof())
 	frontier, frontierErr := toFrontier(query.From, response.GetFrontier())
@@ -51,7 +51,7 @@ func checkBatch(response *tallyv1.TailResponse, query TailQuery, c *verify.Certi
 		}
 		batch.Results[i] = verify.ResultOf(batch.Outcomes[i])
 	}
-	if query.Attachments && run.Thin() || query.Until != nil && frontier.Size() > *query.Until {
+	if query.Attachments && lost.Stripped(query.From, run) || query.Until != nil && frontier.Size() > *query.Until {
 		return Batch{}, errors.New("a batch lacks attachments or runs past its end")
 	}
 	batch.after = frontier.Root()

@@ -154,7 +154,7 @@ func FuzzTailBatch(f *testing.F) {
 		response.Proof, _ = flatten(log.Tree.Consistency(to, c.Size))
 		return response
 	}
-	if _, err := checkBatch(batch(5, 9), TailQuery{From: 5}, &c); err != nil {
+	if _, err := checkBatch(batch(5, 9), TailQuery{From: 5}, &c, nil); err != nil {
 		f.Fatal(err)
 	}
 	flipped := batch(5, 9)
@@ -167,7 +167,7 @@ func FuzzTailBatch(f *testing.F) {
 		if proto.Unmarshal(raw, &response) != nil {
 			return
 		}
-		got, err := checkBatch(&response, TailQuery{From: 5}, &c)
+		got, err := checkBatch(&response, TailQuery{From: 5}, &c, nil)
 		for i := range got.Entries.Len() {
 			if err == nil && got.Entries.Leaf(i) != log.Entries[5+i].Leaf() {
 				t.Fatalf("accepted a false entry at index %d", 5+i)

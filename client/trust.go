@@ -64,6 +64,8 @@ func LoadTrust(genesisPath string) (*Trust, error) {
 // History is the memberships known so far.
 func (t *Trust) History() *verify.History { return t.history.Load() }
 
+func (t *Trust) lost() verify.Lost { return t.History().Genesis().Lost() }
+
 func (t *Trust) epoch() verify.Epoch { return t.History().Membership().Epoch }
 
 // Advance follows membership changes. It passes over those that it knows.

@@ -121,6 +121,8 @@ export function clusterID({ version, nonce, machine, issuer, horizon_ms: horizon
     parts.push(u32(base.eras.length));
     for (const era of base.eras) parts.push(Buffer.from(era.cluster, 'hex'), u64(era.start), bytes(encodeMembership(era.membership)));
     parts.push(Buffer.from(c.cluster, 'hex'), ...[c.epoch, c.term, c.slot].map(u64), c.chain, i64(c.time), i64(c.forgotten), u64(c.size), c.root);
+    const lost = base.lost_attachments ?? [];
+    if (lost.length > 0) parts.push(u32(lost.length), ...lost.flatMap(({ first, last }) => [u64(first), u64(last)]));
   }
   return sha256(...parts).toString('hex');
 }

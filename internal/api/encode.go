@@ -74,10 +74,11 @@ func (s *Server) fetchAttachments(ctx context.Context, first uint64, records []s
 	defer cancel()
 	const attempts = 3 // Fetch tries another peer each time
 	var fetched []verify.Entry
+	lost := s.Replica.Trust().History().Genesis().Lost()
 	for i, failures := 0, 0; i < len(records); {
 		index, entry := first+uint64(i), &records[i].Entry
 		var err error
-		if entry.Withheld != nil {
+		if entry.Withheld != nil && !lost.Has(index) {
 			try := ctx
 			if failures == 0 {
 				try = feed.FirstTry(ctx)

@@ -55,7 +55,7 @@ func (s *source) ending(size uint64) (seal, error) {
 	}
 	a, err := readArrival(s.conn)
 	if err == nil {
-		_, err = a.block(true)
+		_, err = a.block(true, nil)
 	}
 	if err != nil {
 		return seal{}, err

@@ -22,6 +22,9 @@ const callNext = 250 * time.Millisecond
 // whichever node has them. It needs no Node, so a store can be repaired before anything else runs.
 // It is safe for concurrent use.
 type Fetcher struct {
+	// Lost are the entries that may come without their attachments. Set it before the first Fetch.
+	Lost verify.Lost
+
 	dial      Dialer
 	addresses func() []string
 
@@ -141,7 +144,7 @@ func (f *Fetcher) turnFor(index uint64) int {
 // try keeps the source if it served everything, and hangs up otherwise.
 func (f *Fetcher) try(ctx context.Context, s *source, from, to uint64) ([]verify.Entry, error) {
 	stop := context.AfterFunc(ctx, s.hangUp)
-	list, err := s.bare(from, to)
+	list, err := s.bare(from, to, f.Lost)
 	if stop() && err == nil {
 		s = f.keep(s)
 	}
@@ -167,7 +170,7 @@ func (f *Fetcher) keep(s *source) *source {
 }
 
 // bare reads a range without certificates. With an error it returns the entries before that.
-func (s *source) bare(from, to uint64) (list []verify.Entry, err error) {
+func (s *source) bare(from, to uint64, lost verify.Lost) (list []verify.Entry, err error) {
 	if err := s.ask(request{From: from, To: to, Bare: true}); err != nil {
 		return nil, err
 	}
@@ -180,7 +183,7 @@ func (s *source) bare(from, to uint64) (list []verify.Entry, err error) {
 		if a.end != nil && left == 0 {
 			return list, nil
 		}
-		block, err := a.block(false)
+		block, err := a.block(false, lost)
 		if err != nil {
 			return list, err
 		}

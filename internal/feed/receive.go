@@ -73,7 +73,7 @@ func (a *arrival) place() {
 }
 
 // block waits for the hashes. A thin entry hashes like a full one, so only here can it be refused.
-func (a *arrival) block(thin bool) (verify.Block, error) {
+func (a *arrival) block(thin bool, lost verify.Lost) (verify.Block, error) {
 	if a.end != nil {
 		return verify.Block{}, *a.end
 	}
@@ -84,13 +84,15 @@ func (a *arrival) block(thin bool) (verify.Block, error) {
 		if p.err != nil {
 			return verify.Block{}, forged(p.err)
 		}
-		if !thin && p.run.Thin() {
-			return verify.Block{}, forged(errors.New("attachments were left out"))
-		}
 		b.Runs = append(b.Runs, p.run)
+	}
+	if !thin && lost.Stripped(b.First, b.Runs...) {
+		return verify.Block{}, forged(errors.New("attachments were left out"))
 	}
 	return b, nil
 }
+
+func (n *Node) lost() verify.Lost { return n.cfg.Log.Head().Trust.History().Genesis().Lost() }
 
 // closesEpoch waits for the hashes, and reports whether the block ends with a membership entry.
 func (a *arrival) closesEpoch() bool {

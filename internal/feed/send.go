@@ -142,7 +142,7 @@ func (s *sender) read(ctx context.Context, from uint64, maxBytes int) (local.Spa
 	if err != nil && (!s.Bare || len(block.Entries) == 0) {
 		return local.Span{}, err
 	}
-	if !s.Thin && !s.node.cfg.Voter && block.Thin() { // This learner was thin when it stored them.
+	if !s.Thin && !s.node.cfg.Voter && block.Stripped(s.node.lost()) { // This learner was thin when it stored them.
 		return local.Span{}, errMissing
 	}
 	count := max(1, block.Certificate.Size-from)

@@ -25,7 +25,9 @@ import (
 func (n *node) open(ctx context.Context) (err error) {
 	n.FS = disk.Pin(n.FS)
 	s := n.Settings
-	if err := n.openStore(feed.NewFetcher(n.transport.Dial, n.sources)); err != nil {
+	peers := feed.NewFetcher(n.transport.Dial, n.sources)
+	peers.Lost = n.Genesis.Lost()
+	if err := n.openStore(peers); err != nil {
 		return err
 	}
 	if n.replica, err = replica.Open(ctx, replica.Config{

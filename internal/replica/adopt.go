@@ -152,7 +152,7 @@ func (a *adoption) takeSpan(piece Piece) error {
 		return err
 	}
 	block = block.From(size)
-	if !a.thin && slices.ContainsFunc(block.Runs, verify.Run.Thin) {
+	if !a.thin && a.trust.History().Genesis().Lost().Stripped(block.First, block.Runs...) {
 		return errors.New("the other node is thin, and this one needs the attachments of the entries that it lacks; take the state from a full node")
 	}
 	var verified verify.Verified

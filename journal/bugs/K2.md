@@ -1,15 +1,20 @@
-# K2: a successor drops a thin learner's entries from the first lost attachment on
+# K2: a successor dropped a thin learner's entries from the first lost attachment on
 
-Open: a fix is possible, but it changes the archive's format and the genesis. It was surveyed, and not written.
+Partly fixed: it takes a finished upgrade, and one full survivor or backup, which the loss of two voters always leaves.
 
 **Found by** a model, in an earlier review of the project's known issues.
 
-**How it shows.** Only a thin learner and the two lost voters had an entry with an attachment. `found` refuses until `--give-up` names that entry and all after it. The learner keeps them in `abandoned-ID/`.
+**How it showed.** Only a thin learner and the two lost voters had an entry with an attachment. `found` refused until `--give-up` named that entry and all after it.
 
-**Cause.** The attachment is gone for good, and the entry's leaf commits to its hash. So later receipts hold only if the successor's full nodes keep that entry thin, and they all refuse to.
+**Cause.** The attachment is gone for good, and the entry's leaf commits to its hash. So later receipts hold only if full nodes keep that entry thin, and they all refused to.
+A thin entry hashes like a full one, so those refusals are all that keeps a relay from stripping attachments.
 
-**What a fix takes.** A thin entry hashes like a full one, so those refusals are all that keeps a relay from stripping attachments. They are in the ranges, the stripes, the store, adoption, backups, the archive's packs and the Go client.
-Each would need a signed list of the excused indexes. That belongs in the genesis, whose new field would lock out all earlier learners and clients, and packs that hold such entries would be unreadable to earlier auditors.
-Booking the same commands again under new leaves needs none of that, but it voids the same receipts and forks from what the learner has served.
+**Fix.** `found --without-attachments` carries such entries as they are, and lists their indexes in the genesis, under the cluster id. Each refusal now excepts just those:
+in the feed, the store, adoption, backups, the archive, the API and the Go client. Later successors inherit the list. Packs always hold those entries thin, so that all nodes write the same bytes.
+It takes a flag, since a full learner that nobody has fenced may have the bytes.
 
-**Test.** `TestASuccessorKeepsAThinLearnersEntryWhoseAttachmentIsLost`, which is expected to fail.
+**What is left.** Earlier releases cannot read the list, so it waits for rules 3. With no full log at all, `found` has no source to carry entries from; that was not attempted.
+
+**Test.** `internal/ops/successor/lost_test.go` and `verify/lost_test.go`. `TestASuccessorIsFoundedOnAThinLearnerAlone` is expected to fail.
+
+**Cost.** Format: a genesis with the list, and packs with such entries, are unreadable to earlier releases. Other genesis files and their ids are unchanged. Speed was not measured.

@@ -55,14 +55,14 @@ type Span struct {
 	Order       []byte
 }
 
-// Thin reports whether an entry of the span lacks its attachment.
-func (s Span) Thin() bool {
-	for rest := s.Entries; len(rest) > 0; {
+// Stripped reports whether an entry of the span lacks an attachment that is not lost.
+func (s Span) Stripped(lost verify.Lost) bool {
+	for index, rest := s.First, s.Entries; len(rest) > 0; index++ {
 		size, err := verify.EntrySize(rest)
 		if err != nil {
 			break
 		}
-		if entry, _ := verify.ParseEntry(rest[:size]); entry.Withheld != nil { // EntrySize has checked it.
+		if entry, _ := verify.ParseEntry(rest[:size]); entry.Withheld != nil && !lost.Has(index) { // EntrySize has checked it.
 			return true
 		}
 		rest = rest[size:]

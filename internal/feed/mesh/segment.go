@@ -82,13 +82,15 @@ type parcel struct {
 
 var errStripped = errors.New("attachments were left out")
 
+func (n *Node) lost() verify.Lost { return n.cfg.Log.Head().Trust.History().Genesis().Lost() }
+
 // add hashes a segment. A thin entry hashes like a full one, so only here can it be refused.
-func (p *parcel) add(s segment, thin bool) error {
+func (p *parcel) add(s segment, thin bool, lost verify.Lost) error {
 	run, err := verify.ParseRun(s.Entries)
 	if err != nil {
 		return err
 	}
-	if !thin && run.Thin() {
+	if !thin && lost.Stripped(p.end, run) {
 		return errStripped
 	}
 	p.Runs, p.end, p.bytes = append(p.Runs, run.At(p.end)), p.end+uint64(run.Len()), p.bytes+len(s.Entries)

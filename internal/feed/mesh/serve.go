@@ -238,7 +238,7 @@ func (n *Node) sendRange(l *link, m fetch) error {
 		if err != nil {
 			return err
 		}
-		if !l.Thin && n.learner != nil && more.Thin() { // This learner was thin when it stored them.
+		if !l.Thin && n.learner != nil && more.Stripped(n.lost()) { // This learner was thin when it stored them.
 			return errStripped
 		}
 		if bytes > 0 && !local.Mergeable(spans[len(spans)-1].Certificate, more.Certificate) {

@@ -145,6 +145,8 @@ func writeStatementRow(w *bufio.Writer, m client.Movement) error {
 	memo := string(m.Entry.Attachment)
 	if !utf8.ValidString(memo) {
 		memo = excerpt(m.Entry.Attachment)
+	} else if lost := m.Entry.Withheld; lost != nil {
+		memo = fmt.Sprintf("(%d bytes, lost)", lost.Size)
 	}
 	_, reference := ledger.Unwrap(m.Step.Command)
 	fmt.Fprintf(w, "%d,%s", m.Index, id)

@@ -10,12 +10,9 @@ import (
 	"time"
 
 	"tally/internal/node/archivist"
-	"tally/internal/replica/snapshot"
-	"tally/internal/state"
 	"tally/internal/storage/archive"
 	"tally/internal/storage/archive/bucket"
 	"tally/internal/storage/disk"
-	"tally/internal/storage/store"
 	"tally/verify"
 )
 
@@ -46,28 +43,8 @@ func (n *stopped) loggedPlace() (string, error) {
 	if n.logged != "" {
 		return n.logged, nil
 	}
-	folder := snapshot.ReadFolder(disk.OS{}, n.Data)
-	sizes, err := folder.List()
-	for _, size := range sizes {
-		if file, err := folder.Open(size); err == nil {
-			_ = file.Close() // It was only read.
-			return state.NewFacts(file.Manifest.Facts).ArchivePlace(), nil
-		}
-	}
-	return "", err
-}
-
-// noteArchive remembers the place that a record gives the archive, if it does.
-func (n *stopped) noteArchive(r store.Record) {
-	if r.Entry.Kind != verify.KindFacts || state.Verdict(verify.ResultOf(r.Result)) != nil {
-		return
-	}
-	amendment, _ := verify.ParseAmendment(r.Entry.Command) // It was not refused.
-	for _, c := range amendment.Changes {
-		if c.Type == verify.FactArchive && c.Key == state.ArchivePlaceKey {
-			n.logged = string(c.Value)
-		}
-	}
+	facts, err := n.snapshotFacts()
+	return facts.ArchivePlace(), err
 }
 
 // sightArchives looks at the node's own archive, and at the voters' if that is elsewhere.

@@ -21,6 +21,9 @@ type estate struct {
 	givers  []string     // the survivors whose stretches go on from it
 	archive *sealed
 	extra   []verify.Entry
+	// lost are the attachments that earlier foundings gave up. With takesThin, this one gives up any other that nobody has.
+	lost                   verify.Lost
+	takesThin, mayTakeThin bool
 
 	frontier  verify.Frontier   // at the end
 	proved    uint64            // the entries before this index lie under a certificate; the others are one voter's votes
@@ -46,6 +49,9 @@ func (e *estate) vouch(t verify.Tail) {
 // gather puts certificates before votes: a vote counts only where it continues all that is certified.
 func gather(ctx context.Context, l lineage, r Request) (*estate, error) {
 	e := &estate{endings: map[uint64]Ending{}}
+	if err := e.noteLost(l, r); err != nil {
+		return nil, err
+	}
 	stretches, err := e.chooseSource(l, r.Survivors)
 	if err != nil {
 		return nil, err
@@ -99,14 +105,14 @@ func (e *estate) isContinuedBy(h *held) bool {
 	return h.continues(e.frontier.Size(), e.frontier.Root())
 }
 
-// takeCertified goes on with a stretch's certified entries, up to the first whose attachment nobody has.
+// takeCertified goes on with a stretch's certified entries, up to the first whose attachment nobody has, unless that is given up.
 func (e *estate) takeCertified(h *held, all []*held) {
 	if h.last.Size <= e.frontier.Size() || !e.isContinuedBy(h) {
 		return
 	}
 	for index := e.frontier.Size(); index < h.last.Size; index++ {
-		entry, whole := complete(h.entries[index-h.First], index, all)
-		if !whole {
+		entry, fit := e.complete(h.entries[index-h.First], index, all)
+		if !fit {
 			return
 		}
 		e.take(entry, h)
@@ -114,14 +120,14 @@ func (e *estate) takeCertified(h *held, all []*held) {
 	}
 }
 
-// complete finds an entry's attachment, if it lacks that.
-func complete(entry verify.Entry, index uint64, all []*held) (_ verify.Entry, whole bool) {
+// complete finds an entry's attachment, if it lacks that, and reports whether the entry can be inherited.
+func (e *estate) complete(entry verify.Entry, index uint64, all []*held) (_ verify.Entry, fit bool) {
 	for i := 0; i < len(all) && entry.Withheld != nil; i++ {
 		if h := all[i]; h.First <= index && index < h.end() && h.entries[index-h.First].Leaf() == entry.Leaf() {
 			entry = h.entries[index-h.First]
 		}
 	}
-	return entry, entry.Withheld == nil
+	return entry, entry.Withheld == nil || e.takesThin || e.lost.Has(index)
 }
 
 // noteCertificates keeps those of a stretch that lie within the estate, and says why it ends before the others.
@@ -140,7 +146,7 @@ func (e *estate) noteCertificates(h *held) {
 	case h.First > e.proved:
 		e.owe(h.last.Size, h.startsLate(h.last.Size, e.proved))
 	case e.isContinuedBy(h):
-		e.owe(h.last.Size, fmt.Errorf("%s has %d entries, but no survivor has the attachment of entry %d", h.name, h.last.Size, e.proved))
+		e.owe(h.last.Size, e.lacking(h, h.last.Size))
 	default:
 		e.owe(h.last.Size, fmt.Errorf("%s has %d entries, of another history", h.name, h.last.Size))
 	}
@@ -189,8 +195,9 @@ func (e *estate) takeCarried(h *held, all []*held) {
 		e.owe(h.carried.Size, h.startsLate(h.carried.Size, size))
 	case e.isContinuedBy(h):
 		for index := size; index < h.carried.Size; index++ {
-			entry, whole := complete(h.entries[index-h.First], index, all)
-			if !whole {
+			entry, fit := e.complete(h.entries[index-h.First], index, all)
+			if !fit {
+				e.owe(h.carried.Size, e.lacking(h, h.carried.Size))
 				return
 			}
 			e.take(entry, h)
@@ -203,24 +210,16 @@ func (h *held) startsLate(size, from uint64) error {
 	return fmt.Errorf("%s has %d entries, but its file has only those from index %d on; if its log goes back that far, fence it again with --from %d", h.name, size, h.First, from)
 }
 
-// Range is the entries from First to Last, both included.
-type Range struct {
-	First uint64 `json:"first"`
-	Last  uint64 `json:"last"`
-}
-
-func (r Range) String() string { return fmt.Sprintf("%d-%d", r.First, r.Last) }
-
 // settle refuses to drop entries that are known to exist, unless the operator names exactly those.
-func (e *estate) settle(giveUp string) (*Range, error) {
-	size, lost := e.frontier.Size(), (*Range)(nil)
+func (e *estate) settle(giveUp string) (*verify.Range, error) {
+	size, lost := e.frontier.Size(), (*verify.Range)(nil)
 	var causes []error
 	for _, d := range e.debts {
 		if d.size <= size {
 			continue
 		}
 		if lost == nil || d.size-1 > lost.Last {
-			lost = &Range{size, d.size - 1}
+			lost = &verify.Range{First: size, Last: d.size - 1}
 		}
 		causes = append(causes, d.cause)
 	}

@@ -7,20 +7,33 @@ import (
 	"io"
 
 	"tally/internal/replica/snapshot"
+	"tally/internal/state"
 	"tally/internal/storage/archive"
 	"tally/internal/storage/disk"
 	"tally/internal/storage/store"
+	"tally/verify"
 )
 
 // describeHoldings says whether new voters could start from this node. It goes by the bytes, since
 // the flags that the node was run with are not known here.
 func (n *stopped) describeHoldings(ctx context.Context, s *Survivor) {
-	s.First = n.store.First()
-	err := n.store.Records(s.First, n.store.Size(), func(_ uint64, r store.Record) error {
-		s.Thin = s.Thin || r.Entry.Withheld != nil
-		n.noteArchive(r)
+	s.First, s.Rules = n.store.First(), n.genesis.BirthRules()
+	if facts, err := n.snapshotFacts(); err == nil {
+		s.Rules = max(s.Rules, facts.Rules())
+	}
+	lost := n.genesis.Lost()
+	err := n.store.Records(s.First, n.store.Size(), func(index uint64, r store.Record) error {
+		if r.Entry.Withheld != nil && lost.Has(index) {
+			s.Lost = lost
+		} else if r.Entry.Withheld != nil {
+			s.Thin = true
+		}
+		n.noteFacts(r, s)
 		return ctx.Err()
 	})
+	if s.Thin {
+		s.Lost = nil
+	}
 	if err != nil {
 		s.Unreadable = err.Error()
 	}
@@ -29,6 +42,35 @@ func (n *stopped) describeHoldings(ctx context.Context, s *Survivor) {
 	}
 	if err := n.checkPruned(ctx); err != nil {
 		s.Missing = err.Error()
+	}
+}
+
+// snapshotFacts are those of the newest snapshot that can be read, or nil.
+func (n *stopped) snapshotFacts() (*state.Facts, error) {
+	folder := snapshot.ReadFolder(disk.OS{}, n.Data)
+	sizes, err := folder.List()
+	for _, size := range sizes {
+		if file, err := folder.Open(size); err == nil {
+			_ = file.Close() // It was only read.
+			return state.NewFacts(file.Manifest.Facts), nil
+		}
+	}
+	return nil, err
+}
+
+// noteFacts remembers the rules that a record puts in force, and the place that it gives the archive.
+func (n *stopped) noteFacts(r store.Record, s *Survivor) {
+	if r.Entry.Kind != verify.KindFacts || state.Verdict(verify.ResultOf(r.Result)) != nil {
+		return
+	}
+	amendment, _ := verify.ParseAmendment(r.Entry.Command) // It was not refused.
+	for _, c := range amendment.Changes {
+		switch {
+		case c.Type == verify.FactArchive && c.Key == state.ArchivePlaceKey:
+			n.logged = string(c.Value)
+		case c.Type == verify.FactRules && c.Key == verify.RulesKey:
+			s.Rules = max(s.Rules, verify.Fact{Value: c.Value}.Number())
+		}
 	}
 }
 

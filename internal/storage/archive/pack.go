@@ -12,6 +12,7 @@ import (
 // packer turns one pack's records into its objects.
 type packer struct {
 	pack  uint64
+	lost  verify.Lost
 	emit  func(digest verify.Hash, part []byte) error // takes each part as it fills
 	table table
 	ids   idIndex
@@ -20,18 +21,20 @@ type packer struct {
 	part          []byte
 }
 
-func newPacker(pack uint64, emit func(verify.Hash, []byte) error) *packer {
-	return &packer{pack: pack, emit: emit, ids: newIDIndex()}
+func newPacker(pack uint64, lost verify.Lost, emit func(verify.Hash, []byte) error) *packer {
+	return &packer{pack: pack, lost: lost, emit: emit, ids: newIDIndex()}
 }
 
 func (p *packer) add(r Record) error {
 	switch {
 	case p.added == PackSize:
 		return errors.New("more records than were asked for")
-	case r.Entry.Withheld != nil:
-		return ErrThin
 	case len(r.Result) > maxRecord-2*verify.MaxPayload:
 		return fmt.Errorf("a result of %d bytes is too large to archive", len(r.Result))
+	case p.lost.Has(p.pack*PackSize + uint64(p.added)):
+		r.Entry = r.Entry.Thin() // Every node must write the same bytes, even one that has the attachment after all.
+	case r.Entry.Withheld != nil:
+		return ErrThin
 	}
 	start := len(p.part)
 	p.part = r.append(p.part)

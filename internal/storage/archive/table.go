@@ -121,11 +121,11 @@ func (r Record) append(dst []byte) []byte {
 	return r.Entry.Append(AppendOutcome(dst, r.Result))
 }
 
-func parseRecord(raw []byte) (record Record, err error) {
+func parseRecord(raw []byte, mayBeThin bool) (record Record, err error) {
 	r := wire.NewReader(raw)
 	record.Result = ReadOutcome(r)
 	record.Entry, err = verify.ParseEntry(r.Rest())
-	if record.Entry.Withheld != nil {
+	if record.Entry.Withheld != nil && !mayBeThin {
 		r.Fail("the attachment is left out")
 	}
 	if r.Err() != nil {

@@ -1,0 +1,59 @@
+package successor
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tally/verify"
+)
+
+// noteLost decides which entries may be inherited without their attachments. What a stalled successor gave up
+// stays lost only if a full survivor has stored that, so that founding again can bring the attachments back.
+func (e *estate) noteLost(l lineage, r Request) error {
+	e.lost = slices.Clone(l.continued.Genesis().Lost())
+	for _, s := range r.Survivors {
+		e.mayTakeThin = e.mayTakeThin || s.Rules >= verify.ThirdRules
+		for _, lost := range s.Lost {
+			if !slices.Contains(e.lost, lost) {
+				e.lost = append(e.lost, lost)
+			}
+		}
+	}
+	if e.takesThin = r.WithoutAttachments; e.takesThin && !e.mayTakeThin {
+		return errors.New("--without-attachments needs a cluster that has finished its upgrade, since earlier releases cannot read such a genesis")
+	}
+	return nil
+}
+
+// lacking explains why the estate ends before a stretch's entries do.
+func (e *estate) lacking(h *held, size uint64) error {
+	advice := "fence a full learner or a backup that has it"
+	if e.mayTakeThin {
+		advice += ", or add --without-attachments to keep the entries without the attachments that nobody has"
+	}
+	return fmt.Errorf("%s has %d entries, but no survivor has the attachment of entry %d; %s", h.name, size, e.frontier.Size(), advice)
+}
+
+// allLost lists the estate's entries that lack their attachments. A range runs on over entries that never had one.
+func (e *estate) allLost() (all verify.Lost) {
+	size := e.frontier.Size()
+	for _, r := range e.lost {
+		if r.First < size {
+			all = append(all, verify.Range{First: r.First, Last: min(r.Last, size-1)})
+		}
+	}
+	inRange := false
+	for i, entry := range e.extra {
+		switch index := size - uint64(len(e.extra)-i); {
+		case len(entry.Attachment) > 0:
+			inRange = false
+		case entry.Withheld == nil || e.lost.Has(index):
+		case inRange:
+			all[len(all)-1].Last = index
+		default:
+			all, inRange = append(all, verify.Range{First: index, Last: index}), true
+		}
+	}
+	return all
+}

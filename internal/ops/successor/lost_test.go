@@ -1,0 +1,153 @@
+package successor_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tally/client"
+	"tally/internal/node/config"
+	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/testcluster"
+	"tally/ledger"
+	"tally/verify"
+)
+
+// leaveAThinLearnerAhead loses two voters. Only the first learner, which is thin, then has a payment of 70 with a memo, and one of 5 after it.
+func (d *drill) leaveAThinLearnerAhead() (payment client.Command, index uint64) {
+	thin := d.Learners[0]
+	thin.Stop()
+	d.edit(thin, func(settings *config.Node) { settings.Thin = true })
+	thin.Start()
+	d.submit(pay(1), slices.Concat(d.Voters, d.Learners)...)
+	for _, n := range slices.Concat(d.Voters[:1], d.Learners[1:]) {
+		n.Stop()
+	}
+	payment = pay(70)
+	index = d.submit(payment).Index
+	d.submit(client.LedgerCommand(ledger.Transfer{To: 1, Amount: 5}, ""), thin)
+	thin.Stop()
+	d.Voters[1].Kill()
+	d.Voters[2].Kill()
+	return payment, index
+}
+
+// mustServeThin reads, in every way, an entry whose attachment is lost.
+func (d *drill) mustServeThin(payment client.Command, index uint64, nodes ...*testcluster.Node) {
+	d.t.Helper()
+	for _, n := range nodes {
+		reader := d.Client("admin", n)
+		found, err := reader.Entry(d.Context(), index, client.Freshness{Barrier: true})
+		if err != nil || found.Entry.Withheld == nil || found.Entry.Leaf() != payment.Entry("admin").Leaf() {
+			d.t.Fatalf("%s serves %+v: %v", n.Name, found.Entry, err)
+		}
+		for _, err := range reader.Tail(d.Context(), client.TailQuery{Until: new(index + 1), Attachments: true}) {
+			testkit.Must(d.t, err)
+		}
+		reader.Close()
+	}
+	if out := d.MustRun("statement", "1"); !strings.Contains(out, "(4 bytes, lost)") || !strings.Contains(out, ",memo,") {
+		d.t.Errorf("the statement is %s", out)
+	}
+}
+
+func TestASuccessorKeepsAThinLearnersEntryWhoseAttachmentIsLost(t *testing.T) {
+	t.Parallel()
+	d := newDrill(t, testcluster.Options{Learners: 2})
+	a, thin, full := d.Voters[0], d.Learners[0], d.Learners[1]
+	payment, index := d.leaveAThinLearnerAhead()
+	voters := d.planVoters("d", "e")
+	d.fence(a, thin)
+	d.MustFail(4, d.found(voters...), fmt.Sprintf("no survivor has the attachment of entry %d", index), "--without-attachments")
+	f := d.mustFound(d.found(voters...), "--without-attachments")
+	if !slices.Equal(f.Genesis.Lost(), verify.Lost{{First: index, Last: index}}) || f.GivenUp != nil || len(f.Ahead) > 0 {
+		t.Fatalf("it gives up the attachments of %v and the entries %v, and %q are ahead", f.Genesis.Lost(), f.GivenUp, f.Ahead)
+	}
+	d.begin([]*testcluster.Node{a, thin, full}, voters...)
+	all := []*testcluster.Node{a, thin, full, voters[0], voters[1]}
+	d.mustKeep(payment, index, 76, all...)
+	d.mustServeThin(payment, index, all...)
+
+	// A full node that holds such an entry still counts as full: for a backup, and for the next successor.
+	backup := filepath.Join(t.TempDir(), "backup")
+	d.MustRun("backup", backup, "--config", full.Dir)
+	full.Stop()
+	d.MustRun("restore", backup, "--config", full.Dir, "--overwrite")
+	for _, n := range []*testcluster.Node{a, thin, voters[1]} {
+		n.Stop()
+	}
+	d.fenceAnew(voters[0])
+	next := d.planVoters("f", "g")
+	d.mustFound(d.found(next...))
+	d.begin(voters[:1], next...)
+	d.mustKeep(payment, index, 76, next...)
+	d.mustServeThin(payment, index, next...)
+}
+
+func TestAnEntryWhoseAttachmentIsLostIsArchivedAndPruned(t *testing.T) {
+	t.Parallel()
+	place := t.TempDir()
+	d := newDrill(t, testcluster.Options{Learners: 1, Horizon: 5 * time.Second, Args: []string{"--archive", place, "--retain", "1MiB"}})
+	d.MustRun("archive", "init", place, "--genesis", filepath.Join(d.Dir, config.GenesisFile))
+	a, thin := d.Voters[0], d.Learners[0]
+	payment, index := d.leaveAThinLearnerAhead()
+	voters := d.planVoters("d", "e")
+	d.fence(a, thin)
+	d.mustFound(d.found(voters...), "--without-attachments")
+	d.begin([]*testcluster.Node{a, thin}, voters...)
+	d.Prune(index+1, a)
+	d.mustServeThin(payment, index, a)
+	d.MustRun("audit", place, "--genesis", filepath.Join(d.Dir, config.GenesisFile))
+}
+
+func TestFoundingAgainBringsAttachmentsBackUnlessAVoterHasDoneWithout(t *testing.T) {
+	t.Parallel()
+	d := newDrill(t, testcluster.Options{Learners: 2})
+	a, thin, full := d.Voters[0], d.Learners[0], d.Learners[1]
+	thin.Stop()
+	d.edit(thin, func(settings *config.Node) { settings.Thin = true })
+	thin.Start()
+	a.Stop()
+	payment := pay(70)
+	index := d.submit(payment, thin, full).Index
+	for _, n := range slices.Concat(d.Voters[1:], d.Learners) {
+		n.Stop()
+	}
+	d.fence(a, thin)
+	d.mustFound(d.found(d.planVoters("d", "e")...), "--without-attachments")
+	d.MustRun(d.join(a)...)
+	d.fence(full)
+	d.files = d.files[1:]
+	d.fence(a)
+	if f := d.mustFound(d.found(d.planVoters("f", "g")...), "--dry-run"); len(f.Genesis.Lost()) > 0 {
+		t.Errorf("it gives up the attachments of %v, which a survivor has", f.Genesis.Lost())
+	}
+
+	a.Start()
+	d.awaitSize(a, d.Genesis.Inherited())
+	d.fenceAnew(a)
+	d.fence(thin, full)
+	voters := d.planVoters("h", "i")
+	if f := d.mustFound(d.found(voters...)); !f.Genesis.Lost().Has(index) {
+		t.Fatal("a voter's log lacks an attachment that the genesis does not give up")
+	}
+	d.begin([]*testcluster.Node{a, thin, full}, voters...)
+	d.mustKeep(payment, index, 70, a, thin, full, voters[0])
+}
+
+func TestAttachmentsAreGivenUpOnlyOnceTheUpgradeIsFinished(t *testing.T) {
+	t.Parallel()
+	d := newDrill(t, testcluster.Options{Unswitched: true})
+	d.fenceAnew(d.Voters[0])
+	args := append(d.found(d.planVoters("d", "e")...), "--without-attachments", "--dry-run")
+	d.MustFail(1, args, "finished its upgrade")
+
+	d = newDrill(t, testcluster.Options{Unswitched: true})
+	d.MustRun("upgrade", "finish")
+	d.submit(pay(1), d.Voters[0])
+	d.fenceAnew(d.Voters[0])
+	d.mustFound(d.found(d.planVoters("d", "e")...), "--without-attachments", "--dry-run")
+}
