@@ -42,7 +42,7 @@ func (n *node) status() *tallyv1.NodeStatus {
 func (n *node) notReady() string {
 	reason := ""
 	if n.voter != nil {
-		reason = waitingFor(n.voter.Status(), n.store.Whole())
+		reason = cmp.Or(waitingFor(n.voter.Status(), n.store.Whole()), n.archivist.NotReady())
 	}
 	s := n.replica.Status()
 	return cmp.Or(s.Halted, reason, s.NotReady)

@@ -23,12 +23,30 @@ func (r record) startChanges(seat string, first uint64) []verify.Change {
 	return []verify.Change{was.Set(now)}
 }
 
+func (r record) startOf(seat string) (_ uint64, said bool) {
+	value := r.facts.Get(verify.FactArchive, startKeyPrefix+seat).Value
+	if len(value) != 8 {
+		return 0, false
+	}
+	return binary.BigEndian.Uint64(value), true
+}
+
+// heldFrom is the lowest start that the seats other than one have logged, or nil.
+func (r record) heldFrom(own string) (lowest *uint64) {
+	for seat := range r.findings {
+		if index, said := r.startOf(seat); said && seat != own && (lowest == nil || index < *lowest) {
+			lowest = &index
+		}
+	}
+	return lowest
+}
+
 // start is the index from which two voters of the cluster's archive hold the log. One alone may be dead, and its word old.
 func (r record) start() (_ uint64, known bool) {
 	var starts []uint64
 	for seat, f := range r.findings {
-		if said := r.facts.Get(verify.FactArchive, startKeyPrefix+seat).Value; len(said) == 8 && f.place == r.place {
-			starts = append(starts, binary.BigEndian.Uint64(said))
+		if index, said := r.startOf(seat); said && f.place == r.place {
+			starts = append(starts, index)
 		}
 	}
 	if slices.Sort(starts); len(starts) < 2 {

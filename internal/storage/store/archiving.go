@@ -47,6 +47,8 @@ type ArchiveUse struct {
 	Doubted bool
 	// Watched, if known, is where the voters' logs started a moment ago. They compare what follows, so a listing of it is enough.
 	Watched *uint64
+	// HeldFrom, if known, is where the longest log of the other voters starts.
+	HeldFrom *uint64
 
 	unopened error
 }
@@ -126,7 +128,8 @@ func (s *Store) keepArchive(use ArchiveUse) (more bool, err error) {
 	}
 	defer k.await()()
 	from, to, limit := s.nextStep()
-	checkDue := time.Since(k.checkedAt) >= checkInterval || k.vanished != nil
+	first, unbacked := s.First(), s.Unbacked()
+	checkDue := time.Since(k.checkedAt) >= checkInterval || k.vanished != nil || unbacked
 	if to > from || checkDue || !k.identified {
 		k.identified, err = s.identify(use)
 	}
@@ -141,7 +144,11 @@ func (s *Store) keepArchive(use ArchiveUse) (more bool, err error) {
 		}
 	}
 	if k.identified && checkDue {
-		err = errors.Join(err, s.checkInTurn())
+		checkErr := s.checkInTurn()
+		if checkErr == nil && unbacked {
+			checkErr = s.confirmBacked(use, first)
+		}
+		err = errors.Join(err, checkErr)
 	}
 	return more && err == nil, err
 }

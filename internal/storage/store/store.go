@@ -86,7 +86,7 @@ type Options struct {
 	Retain uint64
 	// Thin says that entries may lack their attachments, so other nodes must fill the archive.
 	Thin bool
-	// Voter has Open refuse a folder in which a thin store has left such entries.
+	// Voter has Open refuse a folder in which a thin store has left such entries. A voter is also Unbacked after Install.
 	Voter bool
 	// HasKeys says that the folder is a voter's already.
 	HasKeys bool
@@ -130,6 +130,8 @@ type Store struct {
 	syncs syncWatch
 
 	archiving archiving
+	backing   sync.Mutex // held to change unbacked, and from then until the log has moved to its snapshot
+	unbacked  atomic.Bool
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
@@ -182,6 +184,7 @@ func openOnce(o Options, firstLook bool) (*Store, error) {
 		s.cancel()
 		return nil, errors.Join(fmt.Errorf("data folder %s: %w", o.Dir, err), s.release())
 	}
+	s.loadUnbacked()
 	if !o.ReadOnly && !o.manual {
 		s.startUpkeep()
 	}
