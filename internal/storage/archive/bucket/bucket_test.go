@@ -14,6 +14,7 @@ import (
 
 	"tally/internal/storage/archive/bucket"
 	"tally/internal/storage/archive/s3test"
+	testkit "tally/internal/testing/kit"
 )
 
 func open(t *testing.T, location string) bucket.Bucket {
@@ -132,5 +133,24 @@ func TestBadLocationsAreNamed(t *testing.T) {
 		if _, err := bucket.Open(location); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gave %v, want %q", location, err, want)
 		}
+	}
+}
+
+// Opening sends nothing, so no request leaves for either server.
+func TestAnEndpointOutsideTheLocationIsRefused(t *testing.T) {
+	const endpoint, amazon = "http://127.0.0.1:1", "s3://b/p?region=eu-central-1"
+	profile := filepath.Join(t.TempDir(), "config")
+	testkit.Must(t, os.WriteFile(profile, []byte("[default]\nendpoint_url = "+endpoint+"\n"), 0o600))
+	for variable, value := range map[string]string{"AWS_ENDPOINT_URL": endpoint, "AWS_ENDPOINT_URL_S3": endpoint, "AWS_CONFIG_FILE": profile} {
+		t.Run(variable, func(t *testing.T) {
+			s3test.SetKeys(t)
+			t.Setenv(variable, value)
+			if _, err := bucket.Open(amazon); err == nil || !strings.Contains(err.Error(), "endpoint=URL") {
+				t.Errorf("the endpoint is passed over: %v", err)
+			}
+			open(t, amazon+"&endpoint="+endpoint)
+			t.Setenv("AWS_IGNORE_CONFIGURED_ENDPOINT_URLS", "true")
+			open(t, amazon)
+		})
 	}
 }
