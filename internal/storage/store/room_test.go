@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tally/internal/base/alarm"
@@ -90,6 +91,23 @@ func TestASyncThatHangsInACheckpointRaisesTheAlarm(t *testing.T) {
 	h.fill(t, s)
 	go func() { _ = s.checkpoint() }()
 	awaitStuck(t, options.Alarms)
+}
+
+func TestSyncsThatReturnHideNoneThatHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var w syncWatch
+		alarms := alarm.NewBoard(slog.New(slog.DiscardHandler))
+		sleep := func(d time.Duration) { _ = w.time(func() error { time.Sleep(d); return nil }) }
+		var hung sync.WaitGroup
+		hung.Go(func() { sleep(3 * StuckAfter) })
+		defer hung.Wait()
+		for i, want := range []int{0, 1, 1, 1, 0} {
+			sleep(StuckAfter * 7 / 10)
+			if w.watch(alarms); len(alarms.List()) != want {
+				t.Errorf("after %d other syncs the alarms are %v", i+1, alarms.List())
+			}
+		}
+	})
 }
 
 func TestASyncThatHangsAtTheStartRaisesTheAlarm(t *testing.T) {

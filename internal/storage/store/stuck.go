@@ -2,13 +2,14 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"tally/internal/base/alarm"
 )
 
-// AlarmStuck is raised once syncs are under way, and none has returned for StuckAfter.
+// AlarmStuck is raised once a sync has been under way for StuckAfter, though those of other files may return.
 const (
 	AlarmStuck = "disk_stuck"
 	StuckAfter = 10 * time.Second
@@ -17,21 +18,20 @@ const (
 // syncWatch times the syncs that are under way.
 type syncWatch struct {
 	mu      sync.Mutex
-	running int
-	since   time.Time
+	running []time.Time // when each began, oldest first
 }
 
 // time runs some work that ends in a sync.
 func (w *syncWatch) time(work func() error) error {
 	w.mu.Lock()
-	if w.running++; w.running == 1 {
-		w.since = time.Now()
-	}
+	began := time.Now()
+	w.running = append(w.running, began)
 	w.mu.Unlock()
 	defer func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		w.running, w.since = w.running-1, time.Now()
+		i := slices.Index(w.running, began)
+		w.running = slices.Delete(w.running, i, i+1)
 	}()
 	return work()
 }
@@ -46,12 +46,12 @@ func (s *Store) keepTimingSyncs() {
 
 func (w *syncWatch) watch(alarms *alarm.Board) {
 	w.mu.Lock()
-	stuck := w.running > 0 && time.Since(w.since) > StuckAfter
+	stuck := len(w.running) > 0 && time.Since(w.running[0]) > StuckAfter
 	w.mu.Unlock()
 	if !stuck {
 		alarms.Clear(AlarmStuck)
 		return
 	}
-	alarms.Raise(AlarmStuck, fmt.Sprintf("a sync has not returned for over %v, so nothing new is durable here", StuckAfter),
+	alarms.Raise(AlarmStuck, fmt.Sprintf("a sync has not returned for over %v, so what it covers is not durable here", StuckAfter),
 		"Check the data disk. The node goes on by itself once the sync returns.")
 }
