@@ -95,21 +95,32 @@ func (n *node) hearWitnesses(ctx context.Context) error {
 	return nil
 }
 
-// hearArchive asks the archive once in each standstill of the log. Two voters go on without its answer.
+// hearArchive gets the archive's answer once in each standstill of the log. Two voters go on without it.
 func (n *node) hearArchive(ctx context.Context) error {
-	last, since, asked := n.replica.View().Certificate, time.Now(), false
-	for wait.Sleep(ctx, hearEvery) {
-		if now := n.replica.View().Certificate; now != last {
-			last, since, asked = now, time.Now(), false
+	inEachStandstill(ctx, func() verify.Certificate { return n.replica.View().Certificate }, func() bool {
+		if !n.store.HasArchive() {
+			return false
 		}
-		if !asked && time.Since(since) > askArchiveAfter && n.store.HasArchive() {
-			asked = true
-			if sealed, err := n.store.NewestArchived(ctx); err == nil && sealed.History != nil && n.sharesHistory(sealed.History) {
-				n.voter.Hear(sealed.Certificate, sealed.History)
-			}
+		sealed, err := n.store.NewestArchived(ctx)
+		if err == nil && sealed.History != nil && n.sharesHistory(sealed.History) {
+			n.voter.Hear(sealed.Certificate, sealed.History)
+		}
+		return err == nil
+	})
+	return nil
+}
+
+// inEachStandstill asks whenever the newest certificate has stood for a while, and again until there is an answer.
+func inEachStandstill(ctx context.Context, newest func() verify.Certificate, ask func() (answered bool)) {
+	last, since, answered := newest(), time.Now(), false
+	for wait.Sleep(ctx, hearEvery) {
+		if now := newest(); now != last {
+			last, since, answered = now, time.Now(), false
+		}
+		if !answered && time.Since(since) > askArchiveAfter {
+			answered, since = ask(), time.Now()
 		}
 	}
-	return nil
 }
 
 // sharesHistory is false for one that has parted from this node's, after an operator's false word. No wait would bring its memberships.
