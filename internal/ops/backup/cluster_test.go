@@ -102,7 +102,7 @@ func TestAFolderThatAStoppedNodeHasLeftBehindIsNotTakenForItsOwn(t *testing.T) {
 	n.Start("--data", moved)
 	n.AwaitReady()
 	n.Stop()
-	for _, command := range [][]string{{"backup", dir}, {"restore", dir, "--overwrite"}, {"successor", "fence", dir}} {
+	for _, command := range [][]string{{"backup", dir}, {"restore", dir, "--overwrite"}, {"successor", "fence", dir}, {"state", "adopt", "--from", c.Voters[0].Address}} {
 		c.MustFail(1, append(command, "--config", n.Dir), moved, "--data")
 	}
 	n.Start()

@@ -44,6 +44,8 @@ Choose one healthy node, keep it running, and give its state to each of the othe
 			}
 			if data != "" {
 				settings.Data = data
+			} else if err := checkNotLeft(settings.Data); err != nil {
+				return err
 			}
 			state, err := node.AdoptState(command.Context(), settings, from)
 			if err != nil {
