@@ -50,6 +50,7 @@ func newWorld(t *testing.T) *world {
 }
 
 type node struct {
+	storeFS func(disk.FS) disk.FS // if set, it stands between the store and the disk
 	*replica.Replica
 	w       *world
 	cfg     replica.Config
@@ -90,6 +91,9 @@ func snapshotOften(n *node) { n.cfg.SnapshotEvery = 1 }
 func (n *node) start() (err error) {
 	n.cfg.FS, n.cfg.Alarms = n.fs, alarm.NewBoard(n.cfg.Logger)
 	options := store.Options{FS: n.fs, Dir: dataDir, Genesis: n.cfg.Genesis}
+	if n.storeFS != nil {
+		options.FS = n.storeFS(n.fs)
+	}
 	if n.archive != nil {
 		options.Archive, options.Retain = n.archive, 1
 	}

@@ -2,8 +2,11 @@ package replica_test
 
 import (
 	"context"
+	"io"
+	"math"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,6 +14,7 @@ import (
 
 	"tally/internal/base/wait"
 	"tally/internal/net/transport"
+	"tally/internal/replica/snapshot"
 	"tally/internal/storage/disk"
 	"tally/internal/storage/store"
 	testkit "tally/internal/testing/kit"
@@ -215,4 +219,56 @@ func TestAVoterBorrowsIDsWithoutWaitingOutASlowLender(t *testing.T) {
 	b.borrow(0)
 	w.until("it has the ids", func() bool { return len(b.ended) > 0 })
 	b.awaitWindow()
+}
+
+// gatedIndex holds up reads of the index while its gate is locked.
+type gatedIndex struct {
+	disk.FS
+	gate *sync.RWMutex
+}
+
+type gatedFile struct {
+	disk.File
+	gate *sync.RWMutex
+}
+
+func (g gatedIndex) OpenFile(name string, flag int) (disk.File, error) {
+	f, err := g.FS.OpenFile(name, flag)
+	if err == nil && strings.Contains(name, "/index/") {
+		f = gatedFile{f, g.gate}
+	}
+	return f, err
+}
+
+func (g gatedFile) ReadAt(p []byte, at int64) (int, error) {
+	g.gate.RLock()
+	defer g.gate.RUnlock()
+	return g.File.ReadAt(p, at)
+}
+
+// Reading the later ids would send the borrower no frame, so on a slow disk the loan would time out.
+func TestALenderReadsNoIDsAfterTheSnapshot(t *testing.T) {
+	const before = 300
+	w := newWorld(t)
+	w.log.Fill(5000)
+	lender, gate := withSnapshot(w)[0], new(sync.RWMutex)
+	lender.restart()
+	lender.restart(func() { // The last start wrote the index, so this one caches none of it.
+		lender.storeFS = func(fsys disk.FS) disk.FS { return gatedIndex{fsys, gate} }
+	})
+	lender.awaitReady()
+	var want []store.Known
+	_ = lender.Store().IDsAfter(math.MinInt64, func(k store.Known) error { // It caches what the loan needs, and ends on purpose.
+		if k.Index >= before {
+			return io.EOF
+		}
+		want = append(want, k)
+		return nil
+	})
+	gate.Lock()
+	defer gate.Unlock()
+	conn := logtest.Must(w.dial(t.Context(), lender.address()))
+	if window, err := snapshot.FetchIDs(t.Context(), conn, before); err != nil || len(want) == 0 || !slices.Equal(window.IDs, want) {
+		t.Fatalf("%d of %d ids: %v", len(window.IDs), len(want), err)
+	}
 }
