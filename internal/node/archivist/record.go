@@ -1,6 +1,8 @@
 package archivist
 
 import (
+	"time"
+
 	"tally/internal/base/wire"
 	"tally/internal/state"
 	"tally/internal/storage/store"
@@ -84,6 +86,19 @@ func (r record) changes(seat, place string, configured bool, found store.Archive
 	}
 	if configured && place != r.place && !found.Incomplete && !r.heldByAnother(seat) {
 		changes = append(changes, r.facts.Get(verify.FactArchive, state.ArchivePlaceKey).Set([]byte(place)))
+	}
+	return changes
+}
+
+// lapses takes back the loss that a silent seat has logged, once this voter has been through the whole archive since it fell silent.
+// Otherwise no learner would prune until that seat's voter is back. It then logs again what it still misses.
+func (r record) lapses(silentSince map[string]time.Time, found store.ArchiveReport) (changes []verify.Change) {
+	for seat, since := range silentSince {
+		f := r.findings[seat]
+		if f.incomplete && f.place == r.place && found.Identified && !found.Incomplete && found.Size >= f.size && found.WholeAt.After(since) {
+			f.incomplete = false
+			changes = append(changes, r.facts.Get(verify.FactArchive, seatKeyPrefix+seat).Set(f.encode()))
+		}
 	}
 	return changes
 }

@@ -60,6 +60,8 @@ type ArchiveReport struct {
 	Size       uint64 // it holds all before this index
 	Incomplete bool   // objects have vanished
 	GivenUpTo  uint64 // the end of the last range that was given up
+	// WholeAt is when the last round of all groups began that missed nothing.
+	WholeAt time.Time
 }
 
 // archiving is the state of saving to the archive and of checking it.
@@ -78,7 +80,26 @@ type archiving struct {
 	nextCheck  uint64 // an index in the group whose turn it is
 	vanished   *archive.VanishedError
 	gaps       []archive.Gap
+	round      round
 	retention
+}
+
+// round counts the checks in a row that have missed nothing.
+type round struct {
+	checks         uint64
+	began, wholeAt time.Time
+}
+
+// count notes a check that began at a time, of an archive with some size.
+func (r *round) count(at time.Time, size uint64, err error) {
+	if r.checks++; r.checks == 1 {
+		r.began = at
+	}
+	if err != nil {
+		r.checks = 0
+	} else if r.checks > size/archive.GroupSize {
+		r.checks, r.wholeAt = 0, r.began
+	}
 }
 
 // UseArchive changes the archive, or what the cluster says of it.
@@ -109,7 +130,7 @@ func (k *archiving) await() (done func()) {
 	k.waiting.Store(new(time.Now()))
 	return func() {
 		k.waiting.Store(nil)
-		report := ArchiveReport{k.current, k.identified, k.archived.Load(), k.vanished != nil, 0}
+		report := ArchiveReport{k.current, k.identified, k.archived.Load(), k.vanished != nil, 0, k.round.wholeAt}
 		for _, gap := range k.gaps {
 			report.GivenUpTo = max(report.GivenUpTo, gap.End)
 		}
@@ -125,6 +146,7 @@ func (s *Store) keepArchive(use ArchiveUse) (more bool, err error) {
 			k.archived.Store(0)
 		}
 		k.current, k.identified, k.vanished, k.gaps, k.checkedAt = use.Archive, false, nil, nil, time.Time{}
+		k.round = round{}
 	}
 	defer k.await()()
 	from, to, limit := s.nextStep()
@@ -145,7 +167,7 @@ func (s *Store) keepArchive(use ArchiveUse) (more bool, err error) {
 	}
 	if k.identified && checkDue {
 		checkErr := s.checkInTurn()
-		if checkErr == nil && unbacked {
+		if k.round.count(k.checkedAt, s.archivedSize(), checkErr); checkErr == nil && unbacked {
 			checkErr = s.confirmBacked(use, first)
 		}
 		err = errors.Join(err, checkErr)

@@ -21,6 +21,7 @@ import (
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
+	"tally/verify"
 )
 
 func firstIndexes(nodes ...*testcluster.Node) (firsts []uint64) {
@@ -331,4 +332,33 @@ func TestAWipedVoterIsNotBackWhileTheArchiveIsLost(t *testing.T) {
 	c.MustRun("archive", "init", c.archive)
 	c.MustRun("archive", "give-up", c.archive, "--from", "0", "--to", fmt.Sprint(last+4096))
 	a.AwaitReady()
+}
+
+func TestLearnersPruneOnceALossThatADeadVoterLoggedIsMended(t *testing.T) {
+	c := startOld(t, 1)
+	a, learner := c.Voters[0], c.Learners[0]
+	c.Prune(1, a, c.Voters[1], c.Voters[2], learner)
+	head := logtest.Must(filepath.Glob(filepath.Join(c.archive, "*/packs/*/*.head")))[0]
+	next := a.Status().GetVerifiedIndex()
+	testkit.Must(t, os.Rename(head, c.archive+".head"))
+	a.AwaitOwnAlarm("archive_incomplete")
+	reader := c.Client("admin", a)
+	c.Await(func() error {
+		for ; next < a.Status().GetVerifiedIndex(); next++ {
+			found, err := reader.Entry(c.Context(), next, client.Freshness{})
+			if err != nil {
+				return err
+			}
+			amendment, _ := verify.ParseAmendment(found.Entry.Command) // Other entries have no changes.
+			for _, change := range amendment.Changes {
+				if change.Key == "seat/a" && bytes.HasSuffix(change.Value, []byte{1}) {
+					return nil
+				}
+			}
+		}
+		return errors.New("the loss is not logged yet")
+	})
+	a.Kill()
+	testkit.Must(t, os.Rename(c.archive+".head", head))
+	c.Prune(learner.Status().GetVerifiedIndex(), learner)
 }

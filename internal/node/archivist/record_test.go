@@ -1,0 +1,26 @@
+package archivist
+
+import (
+	"testing"
+	"time"
+
+	"tally/internal/state"
+	"tally/internal/storage/store"
+)
+
+func TestASilentVotersLossLapsesOnlyAfterAWholeRound(t *testing.T) {
+	r := record{facts: state.NewFacts(nil), place: "here", findings: map[string]finding{"a": {place: "here", size: 8192, incomplete: true}}}
+	since := time.Now()
+	later := since.Add(time.Second)
+	for found, want := range map[store.ArchiveReport]int{
+		{Identified: true, Size: 8192, WholeAt: later}:                   1,
+		{Identified: true, Size: 8192, WholeAt: since.Add(-time.Second)}: 0,
+		{Identified: true, Size: 4096, WholeAt: later}:                   0,
+		{Identified: true, Size: 8192, WholeAt: later, Incomplete: true}: 0,
+		{Size: 8192, WholeAt: later}:                                     0,
+	} {
+		if got := r.lapses(map[string]time.Time{"a": since}, found); len(got) != want || len(r.lapses(nil, found)) > 0 {
+			t.Errorf("with %+v, %d findings lapse", found, len(got))
+		}
+	}
+}
