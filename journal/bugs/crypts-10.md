@@ -1,15 +1,14 @@
-# crypts-10: a dead voter's finding of a loss stops learners' pruning
-
-Partly fixed: if a true loss is mended while the voter that logged it is down, its finding stands until it is back or replaced.
+# crypts-10: a dead voter's finding of a loss stopped learners' pruning
 
 **Found by** a model tester of the changes to storage and the archive.
 
 **How it showed.** A voter took throttling for a loss, logged that, and died. Learners stopped pruning, and only `voter_unreachable` stood.
 
-**Cause.** Only a seat can take its own finding back.
+**Cause.** Only a seat could take its own finding back.
 
-**Fix.** The false finding is gone with crypts-3. The other voters' later findings cannot overrule a true one, since their round of the archive may take hours to reach that group.
+**Fix.** The false finding is gone with crypts-3. A true one is taken back by another voter, once that has checked every group since the seat fell silent, and missed nothing.
+The voter logs it again on its return, if it still misses objects. Learners check what they drop in any case.
 
-**Test.** That of crypts-3, and `TestADeadVotersFindingOfALossLapses` in `internal/node/archivist`, an expected failure.
+**Test.** That of crypts-3, `TestLearnersPruneOnceALossThatADeadVoterLoggedIsMended` in `internal/testing/oldcluster`, and `TestASilentVotersLossLapsesOnlyAfterAWholeRound` in `internal/node/archivist`.
 
-**Cost.** None.
+**Cost.** A round takes 5 s for each 16.7 million entries. It samples heads, so a damaged one that only the dead voter met is forgotten, as at that voter's restart.

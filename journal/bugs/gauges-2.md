@@ -8,6 +8,6 @@
 
 **Fix.** The listing ends at the snapshot.
 
-**Test.** None in the project. The tester's script no longer shows a failed loan or `ids_missing`, but still fails its limit of 45 s: the voter then copies 900,000 entries from the two slowed voters, at 7,000 a second.
+**Test.** `TestALenderReadsNoIDsAfterTheSnapshot` in `internal/replica`. The tester's script no longer shows a failed loan or `ids_missing`, but still fails its limit of 45 s: the voter then copies 900,000 entries from the two slowed voters, at 7,000 a second.
 
 **Cost.** None.

@@ -1,16 +1,20 @@
-# vaults-7: `tally replace` let the last copy go while the archive was lost
-
-Partly fixed: a wiped voter still starts at a snapshot while the archive is lost, so three lost disks in turn lose what came before it.
+# vaults-7: while the archive was lost, the last copy was let go
 
 **Found by** a model tester of the archive on S3 servers and in folders.
 
 **How it showed.** All voters raised `archive_unknown`. The one that still held a payment was replaced, and the command said that its disk was no longer needed.
+Or all three were wiped in turn, each after `status --wait` had passed.
 
-**Cause.** A newcomer starts at a snapshot, on the word that the archive has what came before. `replace` looked neither at the archive's alarms nor at where the logs start.
+**Cause.** A new or wiped voter starts at a snapshot, on the word that the archive has what came before. Neither it nor `replace` checked that word.
 
-**Fix.** It fails, and says to keep the disk, while the staying voters miss the archive and the outgoing log may start before all the others.
-A wiped voter is not held back likewise: it could then not return until the archive is mended, and the log would run on two voters, or a successor not start.
+**Fix.** `replace` fails, and says to keep the disk, while the staying voters miss the archive and the outgoing log may start before all the others.
+A voter that starts at a snapshot is not ready, also after a restart, until it has found the label, missed no object, and seen the last pack before its log if another voter holds that.
+So a give-up alone does not release it.
 
-**Test.** `TestAnOutgoingVotersDiskIsKeptWhileTheArchiveIsLost` in `internal/testing/oldcluster`.
+It still votes. Keeping it out would stop the log at the next lost disk, and leave one copy of the state. It does not copy the earlier entries, whose results it cannot compute from a later snapshot.
+So they are still lost if the archive and all three disks fail with no voter back in between. A voter that knows of no archive, as one with no setting before `tally upgrade finish`, cannot look, and is ready.
 
-**Cost.** Replacing a dead voter during an outage of the archive gives the seat away, but ends with an error until the archive is back.
+**Test.** `TestAnOutgoingVotersDiskIsKeptWhileTheArchiveIsLost` and `TestAWipedVoterIsNotBackWhileTheArchiveIsLost` in `internal/testing/oldcluster`, and `TestAVoterIsUnbackedUntilTheArchiveHasWhatOthersHoldBeforeItsSnapshot` in `internal/storage/store`.
+
+**Cost.** An outage of the archive looks like a loss. During one, replacing a dead voter gives the seat away but ends with an error, and a wiped voter stays not ready.
+Otherwise a voter is ready up to 1.5 s later after a snapshot. One new empty file, `unbacked`.

@@ -55,7 +55,8 @@ func (s *Store) noteLacking(positions ...Position) error {
 			continue
 		}
 		s.options.Alarms.Raise(alarmDamaged, fmt.Sprintf("%d files of the log are gone or cut short, such as %s.", len(l.files), s.log.name(start)),
-			"The node copies their entries back from its peers or the archive. Take no other voter's data away until this alarm has ended.")
+			"The node copies their entries back from its peers or the archive. Take no other voter's data away until this alarm has ended. "+
+				"If no copy is left anywhere, move this data folder elsewhere, keep that, and start the node on an empty one.")
 		wait.Nudge(l.found)
 		if err := disk.Overwrite(s.options.FS, s.mendingName(start), nil); err != nil && !disk.IsFull(err) {
 			return err
