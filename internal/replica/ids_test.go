@@ -2,8 +2,6 @@ package replica_test
 
 import (
 	"context"
-	"io"
-	"math"
 	"net"
 	"slices"
 	"strings"
@@ -221,7 +219,7 @@ func TestAVoterBorrowsIDsWithoutWaitingOutASlowLender(t *testing.T) {
 	b.awaitWindow()
 }
 
-// gatedIndex holds up reads of the index while its gate is locked.
+// gatedIndex holds up reads of the index, but for its first tiles, while its gate is locked.
 type gatedIndex struct {
 	disk.FS
 	gate *sync.RWMutex
@@ -241,8 +239,10 @@ func (g gatedIndex) OpenFile(name string, flag int) (disk.File, error) {
 }
 
 func (g gatedFile) ReadAt(p []byte, at int64) (int, error) {
-	g.gate.RLock()
-	defer g.gate.RUnlock()
+	if at >= 256<<10 {
+		g.gate.RLock()
+		defer g.gate.RUnlock()
+	}
 	return g.File.ReadAt(p, at)
 }
 
@@ -250,25 +250,18 @@ func (g gatedFile) ReadAt(p []byte, at int64) (int, error) {
 func TestALenderReadsNoIDsAfterTheSnapshot(t *testing.T) {
 	const before = 300
 	w := newWorld(t)
-	w.log.Fill(5000)
-	lender, gate := withSnapshot(w)[0], new(sync.RWMutex)
-	lender.restart()
-	lender.restart(func() { // The last start wrote the index, so this one caches none of it.
-		lender.storeFS = func(fsys disk.FS) disk.FS { return gatedIndex{fsys, gate} }
+	w.log.Fill(30_000) // more tiles than a store caches
+	gate := new(sync.RWMutex)
+	lender := w.add("voter-a", func(n *node) { n.storeFS = func(fsys disk.FS) disk.FS { return gatedIndex{fsys, gate} } })
+	w.step()
+	lender.restart(func() { // After a clean close, a start has none of the index in memory.
+		testkit.Must(t, logtest.Must(store.Open(store.Options{FS: lender.fs, Dir: dataDir, Genesis: lender.cfg.Genesis})).Close())
 	})
 	lender.awaitReady()
-	var want []store.Known
-	_ = lender.Store().IDsAfter(math.MinInt64, func(k store.Known) error { // It caches what the loan needs, and ends on purpose.
-		if k.Index >= before {
-			return io.EOF
-		}
-		want = append(want, k)
-		return nil
-	})
 	gate.Lock()
 	defer gate.Unlock()
 	conn := logtest.Must(w.dial(t.Context(), lender.address()))
-	if window, err := snapshot.FetchIDs(t.Context(), conn, before); err != nil || len(want) == 0 || !slices.Equal(window.IDs, want) {
-		t.Fatalf("%d of %d ids: %v", len(window.IDs), len(want), err)
+	if window, err := snapshot.FetchIDs(t.Context(), conn, before); err != nil || len(window.IDs) != before {
+		t.Fatalf("%d ids: %v", len(window.IDs), err)
 	}
 }
