@@ -61,7 +61,7 @@ func checkNotLeft(data string) error {
 	if err != nil {
 		return nil //nolint:nilerr // There is no note, or the command is about to say what is wrong with the folder.
 	}
-	return fmt.Errorf("the node was last started in %s, and not in %s; give the folder that you mean with --data", used, data)
+	return fmt.Errorf("the node was last started in %s, and not in %s, unless an earlier release has run it since; give the folder that you mean with --data", used, data)
 }
 
 // checkRunsInItsFolder refuses the folder in a node's settings if that node runs, and does not hold it.
