@@ -1,5 +1,8 @@
-# seals-5: a node's pause between renewals doubles even after a success
+# seals-5: a node's pause between renewals doubled even after a success
 
-Open: it was found too late to mend.
-
-**Found by** a model tester of the fixes to credentials. `keepRenewed` resets its pause only when nothing is due.
+- **Found by** a model tester of the fixes to credentials.
+- **How it showed.** After several runs of `delegate` or `rotate-ca begin` within seconds, nodes took up to 30 s to renew, and `finish` waited for them.
+- **Cause.** `keepRenewed` reset its pause only if nothing was due at its next look.
+- **Fix.** It also looks right after each try. A new certificate alone does not reset it: while the log is stopped, one that nears its end comes back just as due.
+- **Test.** `TestOnlyARenewalThatFailsLengthensThePause` in `internal/node/enrolment`.
+- **Cost.** None.

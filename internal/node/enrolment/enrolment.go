@@ -80,7 +80,7 @@ func (s *Service) learn(facts *state.Facts) {
 func (s *Service) Run(ctx context.Context) error {
 	var renewing sync.WaitGroup
 	defer renewing.Wait()
-	renewing.Go(func() { s.keepRenewed(ctx) })
+	renewing.Go(func() { keepRenewed(ctx, s.due, s.renewOwn) })
 	renewing.Go(func() { s.keepAheadOfTheLog(ctx) })
 	renewing.Go(func() { s.keepLoggingRenewals(ctx) })
 	for facts := range s.Replica.WatchFacts(ctx, verify.FactTrust) {
@@ -104,22 +104,32 @@ func (s *Service) keepAheadOfTheLog(ctx context.Context) {
 // After a failure the next renewal waits twice as long, up to maxRenewalPause.
 const renewalPause, maxRenewalPause = time.Second, time.Minute
 
-func (s *Service) keepRenewed(ctx context.Context) {
+// keepRenewed calls renew whenever a renewal is due, and tells it whether several tries have failed.
+func keepRenewed(ctx context.Context, due func() bool, renew func(ctx context.Context, overdue bool)) {
 	// The random part spreads the renewals of hundreds of learners.
 	for pause := renewalPause; wait.Sleep(ctx, pause/2+rand.N(pause)); {
-		before := s.credentials.Certificate()
-		s.Keeper.Follow(s.Replica.Trust().History().Membership())
-		if !s.Keeper.Due() {
+		if due() {
+			renew(ctx, pause >= 8*renewalPause)
+		}
+		// A new certificate is no success if it is due as well, as one is that the log could not extend.
+		if pause = min(2*pause, maxRenewalPause); !due() {
 			pause = renewalPause
-			continue
 		}
-		// Refresh and not just a renewal, since this node may be behind the log.
-		err := s.Keeper.Refresh(ctx)
-		if after := s.credentials.Certificate(); !after.Equal(before) {
-			s.Logger.Info("renewed this node's certificate", "issuing_ca", pki.Generation(after), "expires", after.NotAfter)
-		} else if pause >= 8*renewalPause && ctx.Err() == nil {
-			s.Logger.Warn("this node's certificate is due for renewal, and no voter has renewed it", "error", err)
-		}
-		pause = min(2*pause, maxRenewalPause)
+	}
+}
+
+func (s *Service) due() bool {
+	s.Keeper.Follow(s.Replica.Trust().History().Membership())
+	return s.Keeper.Due()
+}
+
+func (s *Service) renewOwn(ctx context.Context, overdue bool) {
+	before := s.credentials.Certificate()
+	// Refresh and not just a renewal, since this node may be behind the log.
+	err := s.Keeper.Refresh(ctx)
+	if after := s.credentials.Certificate(); !after.Equal(before) {
+		s.Logger.Info("renewed this node's certificate", "issuing_ca", pki.Generation(after), "expires", after.NotAfter)
+	} else if overdue && ctx.Err() == nil {
+		s.Logger.Warn("this node's certificate is due for renewal, and no voter has renewed it", "error", err)
 	}
 }
