@@ -40,6 +40,20 @@ func TestAnOldCopyOfTheFolderLearnsFromTheAdminsSettingsThatTheVotersIssue(t *te
 	old.failsAtBank(exitUnavailable, "issue alice --role client --timeout 1s", "cannot be asked")
 }
 
+func TestAFolderThatIsOverADayOldIssuesNoClientWhileNoNodeAnswers(t *testing.T) {
+	c := startPlain(t)
+	c.redate(c.issue("bob"), func(certificate *x509.Certificate) { certificate.NotBefore = certificate.NotBefore.Add(-25 * time.Hour) })
+	old, oldAdmin := cluster{c.Cluster, t, c.copyOf(c.bank)}, c.copyOf(c.UserDir("admin"))
+	c.atBank("delegate")
+	c.JoinUser("alice", pki.Client)
+	for _, n := range c.Voters {
+		n.Stop()
+	}
+	old.failsAtBank(exitUnavailable, "issue alice --role client --timeout 1s --connection "+oldAdmin, "cannot be asked")
+	old.issue("alice", "--same-holder", "--timeout", "1s", "--connection", oldAdmin)
+	old.atBank("issue", "watcher", "--role", "monitor", "--timeout", "1s", "--connection", oldAdmin)
+}
+
 func TestAnInvitationEndsWithTheRevocationOfItsAdmin(t *testing.T) {
 	c := start(t)
 	deputy := c.JoinUser("deputy", pki.Admin)

@@ -93,10 +93,13 @@ func (a *app) issue(ctx context.Context, s *site.Site, dir string, holder site.H
 	if untold == nil {
 		unreserved = a.reserve(ctx, s, dir, holder)
 	}
+	// A folder that knows of no issuing CAs may be a copy from before them, unless it is too new for that.
+	unanswered := !errors.Is(unreserved, errNoAdmin) && !errors.Is(unreserved, operator.ErrCannotLog)
+	mayHaveEnrolled := delegated(s) || unanswered && !s.IsNew()
 	switch {
 	case errors.Is(unreserved, operator.ErrNameTaken):
 		return "", unreserved
-	case unreserved != nil && delegated(s) && holder.Roles.Has(pki.Client) && !holder.SameHolder:
+	case unreserved != nil && mayHaveEnrolled && holder.Roles.Has(pki.Client) && !holder.SameHolder:
 		return "", fmt.Errorf("the log cannot be asked whether a client named %s has enrolled, whose accounts this one would own; "+
 			"try again once it runs, or add --same-holder: %w", holder.Name, unreserved)
 	}

@@ -119,6 +119,13 @@ func (s *Site) checkClock() error {
 	return nil
 }
 
+// IsNew reports whether the folder was made within a day, as that of a first install is, whose nodes do not run yet.
+func (s *Site) IsNew() bool {
+	return !slices.ContainsFunc(s.authority.Issued(), func(issued pki.Issued) bool {
+		return time.Since(pki.IssuedAt(s.authority.StartOf(issued))) > 24*time.Hour
+	})
+}
+
 // CheckIssue refuses a name that is in use, since it owns accounts and seats.
 func (s *Site) CheckIssue(h Holder) error {
 	if err := cmp.Or(h.check(), s.checkClock()); err != nil {
