@@ -67,12 +67,10 @@ func (s *Server) begin(ctx context.Context, roles pki.Roles, fresh replica.Fresh
 
 // checkHolder follows each move to a newer view. A node that has just caught up may not have closed a revoked holder's connection yet.
 func (r reading) checkHolder() error {
-	if revoked := r.trust().Revoked; r.certificate != nil && len(revoked) > 0 {
-		if err := revoked.Check(r.certificate); err != nil {
-			return connect.NewError(connect.CodePermissionDenied, err.Error())
-		}
+	if r.certificate == nil {
+		return nil
 	}
-	return nil
+	return turnAway(r.trust().check(r.certificate, r.view.Time))
 }
 
 // beginProof is begin for a read whose answer needs a certificate.

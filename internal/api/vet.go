@@ -2,6 +2,8 @@ package api
 
 import (
 	"context"
+	"crypto/x509"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"tally/internal/base/wait"
 	"tally/internal/net/enrol"
 	"tally/internal/net/pki"
+	"tally/internal/net/transport"
 	"tally/verify"
 )
 
@@ -20,7 +23,41 @@ import (
 // loggedTrust is the trust in the facts, as of the index at which it last changed.
 type loggedTrust struct {
 	pki.Trust
-	changed uint64
+	changed   uint64
+	retiredAt int64 // see [enrol.Authorities]
+}
+
+// errRetired is no denial, since the caller may hold a newer certificate than its connection shows.
+var errRetired = errors.New("this connection's certificate comes from a CA that is retired; connect again")
+
+// retires reports whether a certificate comes from a root whose retirement has a time.
+func (t *loggedTrust) retires(certificate *x509.Certificate) bool {
+	return t.retiredAt != 0 && t.Retired(certificate)
+}
+
+// check refuses a revoked certificate, and one of a retired root once its grace is over. The transport counts that
+// from when this node learned of the retirement, which may have been much later.
+func (t *loggedTrust) check(certificate *x509.Certificate, logTime int64) error {
+	if len(t.Revoked) > 0 {
+		if err := t.Revoked.Check(certificate); err != nil {
+			return err
+		}
+	}
+	if logTime > t.retiredAt+transport.LongestGrace.Milliseconds() && t.retires(certificate) {
+		return errRetired
+	}
+	return nil
+}
+
+// turnAway gives an error of check its code.
+func turnAway(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, errRetired):
+		return connect.NewError(connect.CodeUnavailable, err.Error())
+	}
+	return connect.NewError(connect.CodePermissionDenied, err.Error())
 }
 
 // trust reads the newest view, and waits for nothing.
@@ -29,13 +66,13 @@ func (s *Server) trust() *loggedTrust {
 	changed, known := facts.Changed(verify.FactTrust), s.logged.Load()
 	if known == nil || known.changed != changed {
 		trust, _ := enrol.ParseTrust(slices.Collect(facts.Of(verify.FactTrust))) // enrolment reports what cannot be read
-		known = &loggedTrust{trust, changed}
+		known = &loggedTrust{trust, changed, enrol.RetiredAt(facts.Get(verify.FactTrust, enrol.AuthoritiesKey))}
 		s.logged.Store(known)
 	}
 	return known
 }
 
-// vetter returns the function that says whether the log has revoked a caller. It is cheap while the trust stays the same.
+// vetter returns the function that says whether the log has shut a caller out. It is cheap while the trust stays the same.
 func (s *Server) vetter(ctx context.Context) func() error {
 	certificate := pki.CertificateFrom(ctx)
 	var passed atomic.Pointer[loggedTrust]
@@ -44,8 +81,8 @@ func (s *Server) vetter(ctx context.Context) func() error {
 		if certificate == nil || passed.Load() == trust {
 			return nil
 		}
-		err := trust.Revoked.Check(certificate)
-		if err == nil {
+		err := trust.check(certificate, s.Replica.View().Time)
+		if err == nil && !trust.retires(certificate) {
 			passed.Store(trust)
 		}
 		return err

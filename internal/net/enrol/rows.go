@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"crypto/x509"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -29,6 +30,15 @@ type Authorities struct {
 	Trust pki.Trust `json:"trust"`
 	// Signatures are the root's, on the statement that made the last change.
 	Signatures [][]byte `json:"signatures"`
+	// Retired is the log's time, in Unix milliseconds, when a root was last retired. An earlier release leaves it out.
+	Retired int64 `json:"retired,omitempty"`
+}
+
+// RetiredAt gives [Authorities.Retired] of the row under AuthoritiesKey.
+func RetiredAt(row verify.Fact) int64 {
+	var value Authorities
+	_ = json.Unmarshal(row.Value, &value) // ParseTrust reports what cannot be read
+	return value.Retired
 }
 
 // ParseTrust adds up rows of [verify.FactTrust]. It passes over keys that it does not know.
@@ -81,9 +91,16 @@ type Inviter struct {
 	Start  int64  `json:"start"`
 }
 
-// RevokedIn reports whether the inviter, if one is known, has been revoked.
-func (i *Inviter) RevokedIn(revoked pki.Revocations) bool {
-	return i != nil && (revoked[i.Serial] != 0 || revoked.CoversName(i.Name, time.Unix(i.Start, 0)))
+// CheckInviter refuses an unused invitation whose admin has been revoked. An earlier release did not name the admin,
+// so any later revocation ends its invitations.
+func (h Holder) CheckInviter(revoked pki.Revocations) error {
+	switch i := h.Inviter; {
+	case i == nil && revoked.AnySince(pki.IssuedAt(time.Unix(h.Start, 0))):
+		return errors.New("the token is from an earlier release, which did not log whose it is, and somebody has been revoked since")
+	case i != nil && (revoked[i.Serial] != 0 || revoked.CoversName(i.Name, time.Unix(i.Start, 0))):
+		return fmt.Errorf("the token is from %s, who has been revoked since", i.Name)
+	}
+	return nil
 }
 
 // Noted is a certificate from a root, by its number.

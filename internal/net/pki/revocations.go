@@ -44,6 +44,16 @@ func (r Revocations) MarkUsed(name string) Revocations {
 // NameWasRevoked reports whether a name has ever been revoked as a whole, or marked as used.
 func (r Revocations) NameWasRevoked(name string) bool { return r[nameSerial(name)] != 0 }
 
+// AnySince reports whether anything was revoked in the second of a time, or later.
+func (r Revocations) AnySince(t time.Time) bool {
+	for _, at := range r {
+		if at >= t.Unix() {
+			return true
+		}
+	}
+	return false
+}
+
 // IssuedAt is when a certificate with this start was first issued.
 func IssuedAt(start time.Time) time.Time { return start.Add(backdate) }
 

@@ -15,6 +15,9 @@ import (
 // A revoked certificate gets neither.
 const lapseGrace, lapseSpread = 5 * time.Second, 10 * time.Second
 
+// LongestGrace is the most that such a connection lasts.
+const LongestGrace = lapseGrace + lapseSpread
+
 // PoliceDialed does for a transport that serves nothing what Serve does: it closes the connections to revoked nodes, until ctx ends.
 func (t *Transport) PoliceDialed(ctx context.Context) { t.police(ctx) }
 

@@ -33,7 +33,9 @@ func (s *Service) Publish(ctx context.Context, m *tallyv1.PublishRequest) (*tall
 		s.Logger.Info("asked to log the operator's CAs and revocations", "by", asker)
 		err = s.change(ctx, asker, func(facts *state.Facts) ([]verify.Change, error) { return publishedHolders(facts, m) })
 		if err == nil {
-			err = s.change(ctx, asker, func(facts *state.Facts) ([]verify.Change, error) { return publishedCAs(facts, stated, m) })
+			err = s.change(ctx, asker, func(facts *state.Facts) ([]verify.Change, error) {
+				return publishedCAs(facts, stated, m, s.Replica.View().Time)
+			})
 		}
 		for names := range slices.Chunk(m.GetNames(), notesPerEntry) {
 			if err == nil {
@@ -46,7 +48,7 @@ func (s *Service) Publish(ctx context.Context, m *tallyv1.PublishRequest) (*tall
 	})
 }
 
-func publishedCAs(facts *state.Facts, stated pki.Trust, m *tallyv1.PublishRequest) ([]verify.Change, error) {
+func publishedCAs(facts *state.Facts, stated pki.Trust, m *tallyv1.PublishRequest, logTime int64) ([]verify.Change, error) {
 	logged, err := trustIn(facts)
 	if err != nil {
 		return nil, err
@@ -59,8 +61,13 @@ func publishedCAs(facts *state.Facts, stated pki.Trust, m *tallyv1.PublishReques
 	if next.Digest() == logged.Digest() {
 		return nil, nil
 	}
-	value, err := json.Marshal(enrol.Authorities{Trust: next, Signatures: m.GetSignatures()})
-	return []verify.Change{facts.Get(verify.FactTrust, enrol.AuthoritiesKey).Set(value)}, err
+	row := facts.Get(verify.FactTrust, enrol.AuthoritiesKey)
+	authorities := enrol.Authorities{Trust: next, Signatures: m.GetSignatures(), Retired: enrol.RetiredAt(row)}
+	if slices.ContainsFunc(logged.Authorities, next.Retired) {
+		authorities.Retired = logTime
+	}
+	value, err := json.Marshal(authorities)
+	return []verify.Change{row.Set(value)}, err
 }
 
 func publishedHolders(facts *state.Facts, m *tallyv1.PublishRequest) ([]verify.Change, error) {
