@@ -1,6 +1,7 @@
 # K18: an audit missed an id that was repeated millions of commands later
 
 Partly fixed: a copy that is cut short at a certificate is a true log, so only `--against` can show that. The audit says so.
+It has the same bytes as a whole copy that was made earlier. `TestACopyThatIsCutAtACertificateIsNotSound` in `internal/ops/audit` is expected to fail.
 
 **Found by** a model, in an earlier review of the project's known issues.
 

@@ -6,6 +6,4 @@
 - **Fix.** Each call carries its certificate. The intake asks about a command's sender once the voter's view is as new as the command (`api/vet.go`), and an admin's call is checked again after the same wait, or after its barrier. So is the listing of a root's certificate. That view may be 0.75 s old, so `revoke` waits a second before it succeeds. A read is checked against the view that answers it. `trust.json` is also kept beside `ca.pem`.
 - **Test.** `TestAVoterThatMissedARevocationLogsNothingFromItsHolder`, `TestAVoterThatMissedARevocationShowsItsHolderNothingLater` and `TestAWipedVoterStillKnowsWhoIsRevoked` in `internal/node/enrolment`.
 - **Cost.** A look at the facts for each request, batch and read; not measured. Commands that share a batch with a holder's at its revocation are refused as unavailable, and sent again. A node that has learned of its own revocation no longer starts.
-- **Left.** A command that a voter had taken before the revocation can still be logged after it. It was sent with a right to, a voter cannot withdraw a batch that others hold, and an entry names no certificate by which replay could refuse it.
-  A node that lags answers a read with no barrier from the log before the revocation, which that holder was allowed to read. It cannot know better.
-  A voter that missed `rotate-ca finish` gives open connections the usual 5 to 15 s from when it learns of it. The fact has no time, so it cannot tell how late it is, and no grace would fail requests in every rotation.
+- **Left.** [revoked-1](revoked-1.md), [revoked-2](revoked-2.md) and [seals-4](seals-4.md). [rotation-1](rotation-1.md) was fixed later.

@@ -8,6 +8,6 @@
 
 **Fix.** Each move of a read to a newer view checks her again.
 
-**Test.** `TestAVoterThatMissedARevocationShowsItsHolderNothingLater` in `internal/node/enrolment` now asks that too, but it needs a race, and passed four times without the fix. The tester's script failed before and passes now.
+**Test.** `TestAReadThatWaitsPastItsCallersRevocationIsRefused` in `internal/replica`, which failed 10 times of 10 without the fix. The tester's script failed before and passes now.
 
 **Cost.** One more look at the revocations for each query. Not measured.

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -92,5 +93,67 @@ func TestANameThatAFastClockRevokedWhileNoVoterAnsweredWorksAgain(t *testing.T) 
 	starts := certificateIn(c.issue("alice", "--same-holder")).NotBefore
 	if time.Until(starts) > 24*time.Hour {
 		knownbugs.Show(t, "her next certificate starts on %v", starts)
+	}
+}
+
+func TestACommandThatAVoterTookBeforeARevocationIsNotLoggedAfterIt(t *testing.T) {
+	c := start(t)
+	web, taker := c.webOf(c.JoinUser("alice", pki.Client)), c.Voters[2]
+	c.awaitAnswer(web, taker, "LedgerService/Open", opening(99))
+	c.Voters[0].Kill()
+	c.Voters[1].Kill()
+	post(c.Context(), web, taker, "LedgerService/Open", opening(100), func() {})
+	taker.Pause()
+	c.Voters[0].Start()
+	c.Voters[1].Start()
+	own := c.webOf(c.UserDir("admin"))
+	c.awaitAnswer(own, c.Voters[0], "CredentialService/Revoke", `{"name_or_serial": "alice"}`)
+	c.MustFail(exitNotFound, []string{"balance", "100"})
+	taker.Resume()
+	c.awaitAnswer(own, taker, "LedgerService/Open", opening(101))
+	if c.Run("balance", "100").Code == 0 {
+		knownbugs.Show(t, "her account was opened after her revocation")
+	}
+}
+
+func TestAVoterThatMissedALearnersRevocationFeedsItNothingLater(t *testing.T) {
+	c := start(t)
+	late, others := c.Voters[2], c.Voters[:2]
+	for turn := 0; turn < 5 && !t.Failed(); turn++ {
+		former, memo := c.learner(fmt.Sprint("branch-", turn)), fmt.Sprint("after revocation ", turn)
+		former.Stop()
+		late.Stop()
+		c.MustRun("credentials", "revoke", former.Name)
+		c.MustRun("open", fmt.Sprint(100+turn), "--memo", memo)
+		for _, n := range others {
+			n.Stop()
+		}
+		late.Start()
+		former.Start()
+		time.Sleep(3 * time.Second)
+		for _, n := range others {
+			n.Start()
+		}
+		c.AwaitVoting()
+		time.Sleep(time.Second)
+		former.Stop()
+		testkit.Must(t, filepath.WalkDir(former.DataDir, func(path string, _ os.DirEntry, err error) error {
+			if held, _ := os.ReadFile(path); bytes.Contains(held, []byte(memo)) {
+				knownbugs.Show(t, "%s holds an entry from after its revocation", path)
+			}
+			return err
+		}))
+	}
+}
+
+func TestARotationWaitsForARenewalThatALostCopyOfTheFolderNeverLogged(t *testing.T) {
+	c := start(t)
+	first := c.issue("alice")
+	lost := cluster{c.Cluster, t, c.copyOf(c.bank)}
+	lost.atBank("renew", "alice", "--connection", "nowhere")
+	c.atBank("rotate-ca", "begin")
+	c.MustRun("credentials", "refresh", "--connection", first)
+	if c.Run("credentials", "--dir", c.bank, "rotate-ca", "finish").Code == 0 && !c.letsIn(filepath.Join(lost.bank, "users", "alice")) {
+		knownbugs.Show(t, "alice is locked out")
 	}
 }
