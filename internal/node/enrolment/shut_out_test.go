@@ -42,7 +42,9 @@ func TestAnOldCopyOfTheFolderLearnsFromTheAdminsSettingsThatTheVotersIssue(t *te
 
 func TestAFolderThatIsOverADayOldIssuesNoClientWhileNoNodeAnswers(t *testing.T) {
 	c := startPlain(t)
-	c.redate(c.issue("bob"), func(certificate *x509.Certificate) { certificate.NotBefore = certificate.NotBefore.Add(-25 * time.Hour) })
+	c.redate(c.issue("bob"), func(certificate *x509.Certificate) {
+		certificate.NotBefore = certificate.NotBefore.Add(-25 * time.Hour)
+	})
 	old, oldAdmin := cluster{c.Cluster, t, c.copyOf(c.bank)}, c.copyOf(c.UserDir("admin"))
 	c.atBank("delegate")
 	c.JoinUser("alice", pki.Client)
