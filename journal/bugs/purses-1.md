@@ -3,6 +3,6 @@
 - **Found by** a model tester of the last fixes to bulk files.
 - **How it showed.** The treasury funded a branch, which paid 14 people and returned the rest. Of 32,000 lines, 31% were paid before the ids expired. 9bca2f6 had paid such files.
 - **Cause.** Funds were read only for an account with 16 debits, so these went singly, and each branch waited for the last.
-- **Fix.** They are also read for a chunk's first 64 accounts that it funds and then debits twice.
-- **Test.** `TestDebitsTravelTogetherHoweverTheFileFundsTheirAccounts`.
-- **Cost.** Up to 64 more accounts are read for each chunk. Their debits now travel together, so another sender can upset their order, as in [K14](K14.md). The tester's file took 21 s (one run).
+- **Fix.** Before each wave they are also read for the first 32 accounts that the chunk funds and that have two debits ready. See [purses-8](purses-8.md).
+- **Test.** `TestAPayrollTakesFewWavesHoweverItFundsItsBranches`.
+- **Cost.** Those debits now travel together, so another sender can upset their order, as in [K14](K14.md).

@@ -5,4 +5,4 @@
 - **Cause.** The query checked the funds, and not the account's state.
 - **Fix.** Such an account covers nothing. So `tally bulk` no longer trusts that bound past a line that thaws it.
 - **Test.** `TestAnAccountThatCannotBeDebitedCoversNothing`, `TestDebitsKeepTheirOrderOnceTheirAccountIsThawed`.
-- **Cost.** A thaw by another sender in the middle of a chunk can upset the order of debits with ids, as its payments can ([K14](K14.md)).
+- **Cost.** A thaw by another sender in the middle of a wave can upset the order of debits with ids, as its payments can ([K14](K14.md)).

@@ -6,24 +6,30 @@ import (
 	"tally/verify"
 )
 
-// Waves gives the order in which a job would send its lines by ids.
-func (j *Job) Waves(ctx context.Context) ([][]int, error) {
-	p, err := j.plan(ctx, j.File.lines, false)
-	return p.waves, err
+// SendWaves sends a file as one chunk, under the ids of an earlier run if there are any, and gives the waves that it took.
+func (j *Job) SendWaves(ctx context.Context, ids []verify.ID) (waves [][]int, _ error) {
+	now, err := j.Client.Barrier(ctx)
+	if err != nil {
+		return nil, err
+	}
+	lines, record := j.File.lines, chunk{IDs: ids}
+	for _, l := range lines[len(ids):] {
+		record.IDs = append(record.IDs, l.id())
+	}
+	p := (&idRun{Job: j, seen: now.MinIndex}).plan(ctx, lines, record.IDs, ids != nil)
+	err = p.follow(func(wave []int) error {
+		waves = append(waves, wave)
+		j.send(ctx, record, lines, wave, p.outcomes)
+		return nil
+	})
+	return waves, err
 }
 
-// Resume finishes a file whose only chunk has these ids, and says how many waves that took.
-func (j *Job) Resume(ctx context.Context, ids []verify.ID) (waves int, _ error) {
-	lines, record := j.File.lines, chunk{IDs: ids}
-	outcomes, again := make([]outcome, len(lines)), func(left []line) (plan, error) { return j.plan(ctx, left, false) }
-	p, err := again(lines)
-	if err != nil {
-		return 0, err
-	}
-	err = j.savedFirst(ctx, p, lines, ids).follow(lines, outcomes, func(wave []int) error {
-		waves++
-		j.send(ctx, record, lines, wave, outcomes)
+// FirstWave gives the lines that a job would send first.
+func (j *Job) FirstWave(ctx context.Context, seen uint64) (first []int) {
+	_ = (&idRun{Job: j, seen: seen}).plan(ctx, j.File.lines, nil, false).follow(func(wave []int) error {
+		first = wave
 		return nil
-	}, again)
-	return waves, err
+	})
+	return first
 }

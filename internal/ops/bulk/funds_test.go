@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
@@ -30,7 +31,7 @@ import (
 	"tally/verify"
 )
 
-// startRelay gives the address of a learner that passes on the first voter's answers, but for balances while failing is set.
+// startRelay gives the address of a learner that passes on the first voter's answers, but for queries, as an earlier release, and for balances while failing is set.
 func startRelay(t *testing.T, c *testcluster.Cluster, failing *atomic.Bool) string {
 	node := logtest.Must(logtest.Must(config.ReadNode(c.AddNode("relay", pki.Learner).Dir)).Load()).Transport(nil)
 	web := node.HTTPClient()
@@ -41,7 +42,7 @@ func startRelay(t *testing.T, c *testcluster.Cluster, failing *atomic.Bool) stri
 		request, response := dynamicpb.NewMessage(method.Input()), dynamicpb.NewMessage(method.Output())
 		if err := stream.Receive(request); err != nil {
 			return err
-		} else if method.Name() == "GetBalance" && failing.Load() {
+		} else if method.Name() == "Query" || method.Name() == "GetBalance" && failing.Load() {
 			return connect.NewError(connect.CodeInternal, "the disk has failed")
 		} else if err := upstream.CallUnary(ctx, spec, request, response); err != nil {
 			return err
@@ -75,13 +76,42 @@ func TestDebitsKeepTheirOrderWhenTheBalanceCannotBeRead(t *testing.T) {
 	settings.Nodes, settings.Alone = []string{startRelay(t, c, &failing)}, true
 	admin := logtest.Must(client.New(settings))
 	defer admin.Close()
-	job := debitsOf(t, admin, debits, 5)
-	if waves := logtest.Must(job.Waves(c.Context())); len(waves[0]) != 10 {
-		t.Errorf("with funds for 10, the waves are %v", waves)
+	job, now := debitsOf(t, admin, debits, 5), logtest.Must(admin.Barrier(c.Context()))
+	if wave := job.FirstWave(c.Context(), now.MinIndex); len(wave) != 10 {
+		t.Errorf("with funds for 10, the first wave is %v", wave)
 	}
 	failing.Store(true)
-	if waves := logtest.Must(job.Waves(c.Context())); len(waves) != debits {
-		t.Errorf("with no balance, the waves are %v", waves)
+	if wave := job.FirstWave(c.Context(), now.MinIndex); len(wave) != 1 {
+		t.Errorf("with no balance, the first wave is %v", wave)
+	}
+}
+
+func TestAMandatesHolderSendsTogetherWhatItsMandateAndTheFundsCover(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Clients: []string{"house"}})
+	c.MustRun("open", "1", "--issuing")
+	c.MustRun("open", "2", "--amount", "37", "--from", "1")
+	house := c.Client("house")
+	for _, step := range []struct{ mandate, covered int }{{23, 23}, {1000, 14}} {
+		c.MustRun("mandate", "2", "house", fmt.Sprint(step.mandate))
+		if waves := logtest.Must(debitsOf(t, house, 100, 1).SendWaves(c.Context(), nil)); len(waves) != 2 || len(waves[0]) != step.covered {
+			t.Errorf("%+v: the waves are %v", step, waves)
+		}
+	}
+}
+
+func TestDebitsThatWereBookedBeforeTravelTogetherOnASmallFloat(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{})
+	c.MustRun("open", "1", "--issuing")
+	c.MustRun("open", "2", "--amount", "101", "--from", "1")
+	var text strings.Builder
+	for i := range 99 {
+		fmt.Fprintf(&text, `{"transfer": {"from": 2, "to": 1, "amount": 1}, "reference": {"text": "%d", "date": %q}}`+"\n", i, time.Now().UTC().Format(time.DateOnly))
+	}
+	job := jobOf(t, c.Client("admin"), text.String())
+	for _, want := range []int{1, 2} {
+		if waves := logtest.Must(job.SendWaves(c.Context(), nil)); len(waves) != want {
+			t.Errorf("it took %d waves, want %d", len(waves), want)
+		}
 	}
 }
 
@@ -98,8 +128,8 @@ func TestDebitsThatAnEarlierRunSavedAreNotTakenFromTheFundsTwice(t *testing.T) {
 			logtest.Must(admin.Submit(c.Context(), command))
 		}
 	}
-	if waves := logtest.Must(debitsOf(t, admin, debits, 1).Resume(c.Context(), ids)); waves != 2 {
-		t.Errorf("it took %d waves", waves)
+	if waves := logtest.Must(debitsOf(t, admin, debits, 1).SendWaves(c.Context(), ids)); len(waves) != 2 {
+		t.Errorf("it took %d waves", len(waves))
 	}
 	if left := logtest.Must(admin.Balance(c.Context(), 2, client.Freshness{Barrier: true})); left.Balance != 0 {
 		t.Errorf("%d is not paid", left.Balance)
@@ -108,7 +138,11 @@ func TestDebitsThatAnEarlierRunSavedAreNotTakenFromTheFundsTwice(t *testing.T) {
 
 // debitsOf is a file of equal payments from account 2.
 func debitsOf(t *testing.T, sender *client.Client, count, amount int) *bulk.Job {
-	path, line := filepath.Join(t.TempDir(), "pay"), fmt.Sprintf(`{"transfer": {"from": 2, "to": 1, "amount": %d}}`+"\n", amount)
-	testkit.Must(t, os.WriteFile(path, []byte(strings.Repeat(line, count)), 0o600))
+	return jobOf(t, sender, strings.Repeat(fmt.Sprintf(`{"transfer": {"from": 2, "to": 1, "amount": %d}}`+"\n", amount), count))
+}
+
+func jobOf(t *testing.T, sender *client.Client, text string) *bulk.Job {
+	path := filepath.Join(t.TempDir(), "pay")
+	testkit.Must(t, os.WriteFile(path, []byte(text), 0o600))
 	return &bulk.Job{Client: sender, File: logtest.Must(bulk.Load(path, true, bulk.CSVFormat{})), Patience: testcluster.Patience}
 }

@@ -231,19 +231,16 @@ func (f *search) note(m client.Movement) (own, matches bool) {
 	since := f.begun > 0 && m.Index >= f.begun
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, match := range f.sought.sharing(plain) {
-		switch {
-		case match.referenced && paid.referenced: // The ledger compares two references,
-		case match.kind == paid && isLine && len(f.earlier) == 0: // and two lines without them, unless a retry inherits a waiver.
+	for _, match := range f.sought.matching(plain, paid.referenced, since) {
+		if match.kind == paid && isLine && len(f.earlier) == 0 { // The ledger compares two such lines, unless a retry inherits a waiver.
 			matches = matches || since // The rest of the file may have gone in another, behind a payment by hand.
-		case !since && (match.referenced || paid.referenced || !match.nested): // Before a file is begun, these are taken for other payments.
-		default:
-			for _, place := range match.places {
-				l := f.File.lines[place]
-				f.overlaps = append(f.overlaps, Overlap{l.number, m.Index, match.describe(l)})
-			}
-			match.places, matches = nil, true
+			continue
 		}
+		for _, place := range match.places {
+			l := f.File.lines[place]
+			f.overlaps = append(f.overlaps, Overlap{l.number, m.Index, match.describe(l)})
+		}
+		match.places, matches = nil, true
 	}
 	return false, matches
 }

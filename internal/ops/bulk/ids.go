@@ -25,7 +25,7 @@ func (j *Job) sendByIDs(ctx context.Context, progress *progressFile, s *Summary)
 		return err
 	}
 	s.Started = true
-	r := idRun{Job: j, progress: progress, s: s, before: before.Size, mayHandOver: j.canHandOver(progress), finishes: progress.unfinished()}
+	r := idRun{Job: j, progress: progress, s: s, before: before.Size, seen: before.Size, mayHandOver: j.canHandOver(progress), finishes: progress.unfinished()}
 	err = eachChunk(j.File.lines, progress.chunks, func(place, start int, lines []line) (int, error) { return r.take(ctx, place, start, lines) })
 	switch {
 	case err == nil && len(r.rest) > 0:
@@ -42,6 +42,7 @@ type idRun struct {
 	progress *progressFile
 	s        *Summary
 	before   uint64 // the log's size when it began
+	seen     uint64 // the size that it has at least, by the receipts
 	finishes bool   // It is more than a repeat.
 
 	mayHandOver, handsOver bool
@@ -63,7 +64,7 @@ func (r *idRun) take(ctx context.Context, place, start int, lines []line) (int, 
 	var err error
 	switch {
 	case !r.handsOver:
-		outcomes, err = r.submit(ctx, r.progress, place, lines)
+		outcomes, err = r.submit(ctx, place, lines)
 	case resumed:
 		outcomes = r.withdraw(ctx, r.progress.chunks[place], lines)
 	default:
@@ -170,28 +171,45 @@ func span(lines []line) string {
 
 // submit saves a chunk that starts with these lines, up to the first wave in which a line fails.
 // It gives an outcome for each line of the chunk, and no line's failure as its error.
-func (j *Job) submit(ctx context.Context, progress *progressFile, place int, lines []line) ([]outcome, error) {
-	next, err := j.plan(ctx, lines, place >= len(progress.chunks))
-	if err != nil {
-		return nil, err
-	}
-	lines = lines[:next.count]
-	record := chunk{Place: place, Count: len(lines), Digest: digest(lines)}
-	if place < len(progress.chunks) {
-		record = progress.chunks[place]
-		next = j.savedFirst(ctx, next, lines, record.IDs)
+func (r *idRun) submit(ctx context.Context, place int, lines []line) ([]outcome, error) {
+	var record chunk
+	resumed := place < len(r.progress.chunks)
+	if resumed {
+		record = r.progress.chunks[place]
 	} else {
+		lines = lines[:cut(lines, r.InOrder)]
+		record = chunk{Place: place, Count: len(lines), Digest: digest(lines)}
 		for _, l := range lines {
 			record.IDs = append(record.IDs, l.id())
 		}
-		if err := progress.write(record); err != nil {
+		if err := r.progress.write(record); err != nil {
 			return nil, err
 		}
 	}
-	outcomes := make([]outcome, len(lines))
-	return outcomes, next.follow(lines, outcomes,
-		func(wave []int) error { return j.submitWave(ctx, progress, record, lines, wave, outcomes) },
-		func(left []line) (plan, error) { return j.plan(ctx, left, false) })
+	p := r.plan(ctx, lines, record.IDs, resumed)
+	err := p.follow(func(wave []int) error { return r.submitWave(ctx, r.progress, record, lines, wave, p.outcomes) })
+	r.seen = p.seen
+	for _, i := range p.overtaken {
+		r.s.Overtaken = append(r.s.Overtaken, lines[i].number)
+	}
+	slices.Sort(r.s.Overtaken)
+	return p.outcomes, err
+}
+
+func (r *idRun) plan(ctx context.Context, lines []line, ids []verify.ID, resumed bool) *plan {
+	p := newPlan(lines, r.InOrder, r.seen, resumed)
+	p.funds = func(account uint64, enough int64) (int64, error) {
+		return r.fundsAt(ctx, account, enough, client.Freshness{MinIndex: p.seen})
+	}
+	p.spent = func(place int) (bool, error) {
+		l := lines[place]
+		l.command.ID, l.ownID = ids[place], l.ownID || resumed
+		if !l.ownID && !l.referenced {
+			return false, nil
+		}
+		return r.isSpent(ctx, l, client.Freshness{MinIndex: p.seen})
+	}
+	return p
 }
 
 // outcome is zero for a line that this run has not sent.

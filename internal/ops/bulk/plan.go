@@ -1,112 +1,189 @@
 package bulk
 
 import (
-	"bytes"
 	"context"
 	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
-	"tally/client"
 	"tally/ledger"
-	"tally/verify"
 )
 
-// plan is the order in which some lines are sent, for as long as the credits that it counts on are booked.
+const (
+	// manyDebits is how many debits of one account make it worth asking for its funds.
+	manyDebits = 16
+	// atOnce is how many questions share a round trip.
+	atOnce = 32
+)
+
+// plan sends a chunk in waves, whose lines have the same results in any order. It chooses each wave only when the one before
+// is saved, by the funds that the accounts then have. So it never has to foresee what a line will do to them.
 type plan struct {
-	waves   [][]int
-	count   int // of its lines
-	credits map[int]bool
-	from    uint64 // An earlier entry may be in the funds that were read.
+	// Both answer for a log that has at least the size seen.
+	funds func(account uint64, enough int64) (int64, error)
+	spent func(place int) (bool, error) // The line can move nothing, since its id is saved or its reference booked.
+
+	moves     []moves
+	outcomes  []outcome
+	overtaken []int
+	seen      uint64
+	repeats   bool            // Some lines may be spent.
+	busy      map[uint64]bool // the accounts with many debits, or that the chunk funds. Those of any other add few waves if they go singly.
+	unread    map[uint64]bool // the accounts whose funds could not be read lately
 }
 
-func (j *Job) plan(ctx context.Context, lines []line, cut bool) (plan, error) {
-	known, err := j.readFunds(ctx, lines)
-	if err != nil {
-		return plan{}, err
-	}
-	p := newPlan(j.Client.Name(), newSchedule(j.InOrder, known), lines, cut)
-	if len(p.credits) > 0 {
-		ctx, cancel := context.WithTimeout(ctx, j.Patience)
-		defer cancel()
-		var fresh client.Freshness
-		fresh, err = j.Client.Barrier(ctx)
-		p.from = fresh.MinIndex
-	}
-	return p, err
-}
-
-// savedFirst replaces a plan that could be slow, for a chunk that an earlier run began. The funds already show the lines that it saved,
-// so those lines only fetch their receipts, and the others are then planned without them.
-func (j *Job) savedFirst(ctx context.Context, p plan, lines []line, ids []verify.ID) plan {
-	if j.InOrder || len(p.waves) <= manyDebits && len(p.credits) == 0 {
-		return p
-	}
-	ctx, cancel := context.WithTimeout(ctx, j.Patience)
-	defer cancel()
-	saved := make([]bool, len(lines))
-	var asking errgroup.Group
-	asking.SetLimit(32)
-	for i, l := range lines {
-		asking.Go(func() error {
-			found, err := j.Client.Lookup(ctx, ids[i], client.Freshness{}) // One that is missed is only sent in its turn.
-			saved[i] = err == nil && bytes.Equal(found.Entry.Command, l.command.Data)
-			return nil
-		})
-	}
-	_ = asking.Wait()
-	var wave []int
-	for i := range lines {
-		if saved[i] {
-			wave = append(wave, i)
+func newPlan(lines []line, inOrder bool, seen uint64, resumed bool) *plan {
+	p := &plan{outcomes: make([]outcome, len(lines)), seen: seen, repeats: resumed, busy: map[uint64]bool{}, unread: map[uint64]bool{}}
+	debits, credited := map[uint64]int{}, map[uint64]bool{}
+	for _, l := range lines {
+		m := movesOf(l, inOrder)
+		p.moves = append(p.moves, m)
+		if m.debits {
+			if debits[m.from]++; debits[m.from] >= manyDebits || credited[m.from] {
+				p.busy[m.from] = true
+			}
 		}
+		credited[m.to] = credited[m.to] || m.credits
 	}
-	if len(wave) == 0 {
-		return p
-	}
-	return plan{waves: [][]int{wave}, count: p.count, credits: map[int]bool{wave[0]: true}, from: math.MaxUint64} // as after a credit that failed
-}
-
-func newPlan(submitter string, s *schedule, lines []line, cut bool) plan {
-	s.submitter = submitter
-	waves, count := s.waves(lines, cut)
-	return plan{waves: waves, count: count, credits: s.credits}
+	return p
 }
 
 // follow has send fill in the outcomes, up to the first wave in which a line is not saved.
-// Once a credit has brought no new money, it plans the lines that are left again.
-func (p plan) follow(lines []line, outcomes []outcome, send func(wave []int) error, again func(left []line) (plan, error)) error {
-	places := make([]int, len(lines)) // among the lines, of each that the plan has
-	for i := range places {
-		places[i] = i
+func (p *plan) follow(send func(wave []int) error) error {
+	left := make([]int, len(p.moves))
+	for i := range left {
+		left[i] = i
 	}
-	for len(p.waves) > 0 {
-		var wave []int
-		for _, i := range p.waves[0] {
-			wave = append(wave, places[i])
+	for waves, sifted := 0, false; len(left) > 0; waves++ {
+		if waves%maxChunkWaves == 0 {
+			clear(p.unread)
 		}
-		if err := send(wave); err != nil || slices.ContainsFunc(wave, func(place int) bool { return !outcomes[place].saved }) {
+		ready := p.ready(left)
+		wave, covered := p.decided(ready)
+		if len(wave) < len(ready) && p.repeats && !sifted { // Spent lines would be held against the funds, a few in each wave.
+			if spent := p.spentAmong(left); len(spent) > 0 {
+				wave = spent
+			}
+			sifted = true
+		}
+		if err := send(wave); err != nil || slices.ContainsFunc(wave, func(place int) bool { return !p.outcomes[place].saved }) {
 			return err
 		}
-		missed := slices.ContainsFunc(p.waves[0], func(i int) bool { return p.credits[i] && !outcomes[places[i]].bookedFrom(p.from) })
-		if p.waves = p.waves[1:]; !missed {
-			continue
-		}
-		places = slices.DeleteFunc(places, func(place int) bool { return outcomes[place].saved })
-		left := make([]line, len(places))
-		for i, place := range places {
-			left[i] = lines[place]
-		}
-		var err error
-		if p, err = again(left); err != nil {
-			return err
-		}
+		p.note(wave, covered)
+		left = slices.DeleteFunc(left, func(place int) bool { return p.outcomes[place].saved })
 	}
 	return nil
 }
 
-func (o outcome) bookedFrom(index uint64) bool {
-	result, err := ledger.ParseResult(o.receipt.Result)
-	return err == nil && result.Code == ledger.OK && o.receipt.Index >= index
+// ready gives the lines that wait for no other, unless for an earlier debit of the same account among them.
+func (p *plan) ready(left []int) (ready []int) {
+	order := newSchedule()
+	for _, place := range left {
+		if order.add(p.moves[place]) == 1 {
+			ready = append(ready, place)
+		}
+		if order.alone > 0 {
+			break
+		}
+	}
+	return ready
+}
+
+// decided takes each account's debits for as long as its funds cover them, or could not even if the others were refused.
+func (p *plan) decided(ready []int) (wave []int, covered map[int]bool) {
+	funds, covered := p.readFunds(ready), map[int]bool{}
+	taken, closed := map[uint64]int64{}, map[uint64]bool{}
+	for _, place := range ready {
+		m := p.moves[place]
+		switch has, known := funds[m.from]; {
+		case !m.debits:
+		case closed[m.from]:
+			continue
+		case !known:
+			closed[m.from] = true
+		case m.amount <= 0, m.amount > has:
+		case m.amount <= has-taken[m.from]:
+			taken[m.from], covered[place] = taken[m.from]+m.amount, true
+		default:
+			closed[m.from] = true
+			continue
+		}
+		wave = append(wave, place)
+	}
+	return wave, covered
+}
+
+// readFunds asks about the busy accounts that many of the lines debit, and the first few that two do.
+func (p *plan) readFunds(ready []int) map[uint64]int64 {
+	var accounts []uint64
+	debits, totals := map[uint64]int{}, map[uint64]int64{}
+	for _, place := range ready {
+		if m := p.moves[place]; m.debits && p.busy[m.from] && !p.unread[m.from] {
+			totals[m.from] += min(max(m.amount, 0), math.MaxInt64-totals[m.from])
+			if debits[m.from]++; debits[m.from] == 2 {
+				accounts = append(accounts, m.from)
+			}
+		}
+	}
+	accounts = slices.Concat(accounts[:min(atOnce, len(accounts))],
+		slices.DeleteFunc(accounts[min(atOnce, len(accounts)):], func(account uint64) bool { return debits[account] < manyDebits }))
+	amounts, failures := make([]int64, len(accounts)), make([]error, len(accounts))
+	var asking errgroup.Group
+	asking.SetLimit(atOnce)
+	for i, account := range accounts {
+		asking.Go(func() error {
+			amounts[i], failures[i] = p.funds(account, totals[account])
+			return nil
+		})
+	}
+	_ = asking.Wait() // none fails
+	funds := map[uint64]int64{}
+	for i, account := range accounts {
+		if failures[i] != nil {
+			p.unread[account] = true
+		} else {
+			funds[account] = amounts[i]
+		}
+	}
+	return funds
+}
+
+// spentAmong stops asking at the first failure. A line that it misses is only sent in its turn.
+func (p *plan) spentAmong(left []int) []int {
+	spent := make([]bool, len(p.moves))
+	asking, failed := errgroup.WithContext(context.Background())
+	asking.SetLimit(atOnce)
+	for _, place := range left {
+		asking.Go(func() error {
+			if failed.Err() != nil {
+				return nil
+			}
+			is, err := p.spent(place)
+			spent[place] = is && err == nil
+			return err
+		})
+	}
+	_ = asking.Wait()
+	return slices.DeleteFunc(slices.Clone(left), func(place int) bool { return !spent[place] })
+}
+
+// note learns from a wave's receipts. If another sender has taken the funds meanwhile, a debit may have lost the rest to a later one.
+func (p *plan) note(wave []int, covered map[int]bool) {
+	planned, ahead := p.seen, map[uint64]uint64{} // of each account, the first entry that booked a later debit
+	for _, place := range slices.Backward(wave) {
+		from, receipt := p.moves[place].from, p.outcomes[place].receipt
+		p.seen = max(p.seen, receipt.Index+1)
+		first, known := ahead[from]
+		behind := known && first < receipt.Index
+		switch result, err := ledger.ParseResult(receipt.Result); {
+		case receipt.Index < planned, result.Code == ledger.Duplicate, result.Code == ledger.ReferenceReused:
+			p.repeats = true
+		case err != nil, !covered[place]:
+		case result.Code == ledger.OK && !behind:
+			ahead[from] = receipt.Index
+		case behind && (result.Code == ledger.Overdraft || result.Code == ledger.OverLimit):
+			p.overtaken = append(p.overtaken, place)
+		}
+	}
 }

@@ -2,18 +2,18 @@ package bulk
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
-	"tally/client"
 	"tally/ledger"
-	"tally/machine"
 )
 
-func randomFunding(random *rand.Rand) []line {
-	lines := make([]line, 40)
-	for i := range lines {
+func randomFunding(random *rand.Rand) []ledger.Command {
+	commands := make([]ledger.Command, 40)
+	for i := range commands {
 		account, other := 2+random.Uint64N(3), 2+random.Uint64N(3) // Account 4 is not open at first.
 		credit := ledger.Transfer{From: 1, To: account, Amount: random.Int64N(40)}
 		var c ledger.Command = ledger.Transfer{From: account, To: 9, Amount: 1 + random.Int64N(9)}
@@ -24,64 +24,150 @@ func randomFunding(random *rand.Rand) []line {
 			}
 			c = rare[random.IntN(len(rare))]
 		}
-		lines[i] = line{isLedgers: true, command: client.Command{Data: c.Encode()}}
+		commands[i] = c
 	}
-	return lines
+	return commands
 }
 
 func TestDebitsKeepTheirResultsWhetherACreditIsBookedRefusedOrWasSavedBefore(t *testing.T) {
+	setup := []ledger.Command{ledger.Open{Issuing: true}, ledger.Open{Account: 1, Amount: 90}, ledger.Open{Account: 2, Count: 2, Amount: 8}, ledger.Open{Account: 9}}
 	for seed := range uint64(1000) {
-		lines := randomFunding(rand.New(rand.NewPCG(seed, 0)))
-		codes := func(inOrder bool) []ledger.Code {
-			book, step := ledger.New("issuer"), machine.Step{Time: 1}
-			book.Begin(machine.Terms{Version: book.Version(), Previous: 1, Time: 1})
-			run := func(command []byte) outcome {
-				step.Index++
-				return outcome{saved: true, receipt: client.Receipt{Index: step.Index, Result: slices.Clone(book.Execute(&step, "issuer", command))}}
+		commands := randomFunding(rand.New(rand.NewPCG(seed, 0)))
+		m := newModel(t, seed, setup)
+		m.run(commands, int(seed%8))
+		m.run(commands, -1)
+		m.want(newModel(t, seed, setup).inOrder(commands))
+	}
+}
+
+// Account 2 is another's, under a mandate, and starts overdrawn beyond its limit.
+func randomLine(random *rand.Rand) ledger.Command {
+	account, other, amount := 1+random.Uint64N(3), 1+random.Uint64N(5), 1+random.Int64N(9)
+	if random.IntN(4) > 0 {
+		return ledger.Transfer{From: account, To: 9, Amount: amount}
+	}
+	rare := []ledger.Command{
+		ledger.Transfer{From: 0, To: account, Amount: 6 * amount}, ledger.Transfer{From: 0, To: account, Amount: 3 * amount},
+		ledger.Transfer{From: account, To: other, Amount: amount}, ledger.Transfer{From: other, To: account, Amount: amount},
+		ledger.Transfer{From: account, To: 9, Amount: 5 * amount}, ledger.Transfer{From: account, To: 9, Amount: amount, Payee: "another"},
+		ledger.Open{Account: other, From: account, Amount: amount - 1}, ledger.Legs{{From: account, To: other, Amount: amount}},
+		ledger.Hold{From: account, To: 9, Amount: amount, Timeout: time.Hour}, ledger.Void{Hold: ledger.HoldID{Reference: fmt.Sprint(random.IntN(20))}},
+		ledger.Limit{Account: account, Credit: 2 * amount}, ledger.Freeze{Account: other, Frozen: amount < 3},
+	}
+	return rare[random.IntN(len(rare))]
+}
+
+func TestFilesThatOverlapAndAreInterruptedHaveTheResultsOfTheirOrder(t *testing.T) {
+	for seed := range uint64(1000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var bills []ledger.Command
+		for i := range 60 {
+			bill := randomLine(random)
+			if random.IntN(3) > 0 {
+				bill = referenced(fmt.Sprint(i), bill)
 			}
-			for _, c := range []ledger.Open{{Issuing: true}, {Account: 1, Amount: 90}, {Account: 2, Count: 2, Amount: 8}, {Account: 9}} {
-				run(c.Encode())
-			}
-			planOf := func(left []line) (plan, error) {
-				known := map[uint64]*funds{}
-				for number := uint64(1); number <= 4; number++ {
-					known[number] = new(unknownFunds)
-					if account, open := book.Account(number); open {
-						known[number] = fundsOf(account)
-					}
-				}
-				p := newPlan("issuer", newSchedule(inOrder, known), left, false)
-				p.from = step.Index + 1
-				return p, nil
-			}
-			log, codes := make([]outcome, len(lines)), make([]ledger.Code, len(lines))
-			for _, waves := range []int{int(seed % 8), len(lines)} { // The first run is interrupted.
-				outcomes := make([]outcome, len(lines))
-				p, _ := planOf(lines)
-				_ = p.follow(lines, outcomes, func(wave []int) error {
-					if waves--; waves < 0 {
-						return errors.New("interrupted")
-					}
-					for _, i := range slices.Backward(wave) {
-						if !log[i].saved {
-							log[i] = run(lines[i].command.Data)
-						}
-						outcomes[i] = log[i]
-					}
-					return nil
-				}, planOf)
-			}
-			for i, o := range log {
-				result, err := ledger.ParseResult(o.receipt.Result)
-				if err != nil {
-					t.Fatalf("seed %d: line %d: %v", seed, i, err)
-				}
-				codes[i] = result.Code
-			}
-			return codes
+			bills = append(bills, bill)
 		}
-		if got, want := codes(false), codes(true); !slices.Equal(got, want) {
-			t.Fatalf("seed %d: %v, and in the file's order %v", seed, got, want)
+		balance, mandate := random.Int64N(60), 1+random.Int64N(120)
+		start := func() *model {
+			m := newModel(t, seed, []ledger.Command{
+				ledger.Open{Issuing: true}, ledger.Open{Account: 1, Amount: balance}, ledger.Open{Account: 2, Owner: "ann"}, ledger.Open{Account: 9},
+				ledger.Limit{Account: 2, Credit: 10},
+			})
+			m.must("ann", ledger.Transfer{From: 2, To: 9, Amount: 10}, ledger.Mandate{Account: 2, Name: sender, Limit: mandate})
+			m.must(sender, ledger.Limit{Account: 2})
+			return m
 		}
+		m, plain := start(), start()
+		m.unreadable = random.Uint64N(12)
+		for range 3 {
+			file := slices.Clone(bills[random.IntN(20) : 30+random.IntN(31)])
+			if random.IntN(3) == 0 {
+				random.Shuffle(len(file), func(a, b int) { file[a], file[b] = file[b], file[a] })
+			}
+			m.saved = nil
+			for range random.IntN(4) {
+				m.run(file, random.IntN(12))
+			}
+			m.run(file, -1)
+			m.want(plain.inOrder(file))
+			for account := range uint64(10) {
+				got, _ := m.book.Account(account)
+				if want, _ := plain.book.Account(account); got.Balance != want.Balance || got.Held != want.Held {
+					t.Fatalf("seed %d: account %d is %+v, want %+v", seed, account, got, want)
+				}
+			}
+		}
+	}
+}
+
+func TestDebitsTravelTogetherAfterOneThatTheFundsDoNotDecide(t *testing.T) {
+	commands := slices.Concat(debits(1, 1, 100), debits(1, 1, 120), debits(1, 100, 1))
+	if waves := wantFileOrder(t, 0, accountWith(200), commands); len(waves) != 2 {
+		t.Errorf("the waves are %v", waves)
+	}
+}
+
+func TestAPayrollTakesFewWavesHoweverItFundsItsBranches(t *testing.T) {
+	const branches = 20
+	type part = []ledger.Command
+	fund := func(branch uint64, amount int64) part {
+		return part{ledger.Transfer{From: 0, To: branch, Amount: amount}}
+	}
+	hold := func(branch uint64) ledger.Command {
+		return ledger.Hold{From: 0, To: branch, Amount: 99, Timeout: time.Hour}
+	}
+	for name, c := range map[string]struct {
+		waves  int
+		branch func(b uint64) part
+	}{
+		"transfer": {2, func(b uint64) part { return slices.Concat(fund(b, 99), debits(b, 99, 1)) }},
+		"open": {2, func(b uint64) part {
+			return slices.Concat(part{ledger.Open{Account: 100 + b, Amount: 99}}, debits(100+b, 99, 1))
+		}},
+		"beyond":   {2, func(b uint64) part { return slices.Concat(fund(b, 99), debits(b, 1, 500), debits(b, 99, 1)) }},
+		"short":    {3, func(b uint64) part { return slices.Concat(fund(b, 200), debits(b, 2, 120), debits(b, 80, 1)) }},
+		"clearing": {2 * branches, func(uint64) part { return slices.Concat(fund(1, 99), debits(1, 99, 1)) }},
+		"limit": {2 * branches, func(b uint64) part {
+			return slices.Concat(part{ledger.Limit{Account: b, Credit: 99}}, debits(b, 99, 1))
+		}},
+		"legs": {2 * branches, func(b uint64) part {
+			return slices.Concat(part{ledger.Legs{{From: 0, To: b, Amount: 99}}}, debits(b, 99, 1))
+		}},
+		"return": {2 * branches, func(b uint64) part {
+			return slices.Concat(fund(b, 20), debits(b, 14, 1), part{ledger.Transfer{From: b, To: 0, Amount: 6}})
+		}},
+		"post": {3 * branches, func(b uint64) part {
+			return slices.Concat(part{referenced(fmt.Sprint(b), hold(b)), ledger.Post{Hold: ledger.HoldID{Reference: fmt.Sprint(b)}, Amount: 99}}, debits(b, 99, 1))
+		}},
+	} {
+		var commands part
+		for b := range uint64(branches) {
+			commands = append(commands, c.branch(10+b)...)
+		}
+		if waves := wantFileOrder(t, 1, append(accountWith(0), ledger.Open{Account: 10, Count: branches}), commands); len(waves) != c.waves {
+			t.Errorf("%s: it took %d waves, want %d", name, len(waves), c.waves)
+		}
+	}
+}
+
+func TestFundsThatCannotBeReadAreAskedForSeldom(t *testing.T) {
+	m, asked := newModel(t, 0, accountWith(1000)), 0
+	p := m.plan(debits(1, 200, 1))
+	funds := p.funds
+	p.funds = func(account uint64, enough int64) (int64, error) {
+		if asked++; asked == 1 {
+			return 0, errors.New("no answer")
+		}
+		return funds(account, enough)
+	}
+	if waves := m.follow(p, debits(1, 200, 1), -1); asked != 2 || len(waves) != maxChunkWaves+1 {
+		t.Errorf("it asked %d times in %d waves", asked, len(waves))
+	}
+}
+
+func TestADebitThatLosesItsFundsToALaterOneIsNamed(t *testing.T) {
+	if p := overtake(t); !slices.Equal(p.overtaken, []int{0}) {
+		t.Errorf("the lines that are named are %v", p.overtaken)
 	}
 }

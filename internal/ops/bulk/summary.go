@@ -40,6 +40,8 @@ type Summary struct {
 	Refused  []Refusal `json:"refused"`
 	Unknown  []Refusal `json:"unknown"`
 	Overlaps []Overlap `json:"overlaps"`
+	// Overtaken are lines of a file with ids that this run saw refused for their funds, after a later line had been booked.
+	Overtaken []int `json:"overtaken,omitempty"`
 	// After ErrStuck in a file that goes by ids, each line that is not done is Unsaved or InDoubt. Expired are among the Unsaved.
 	Unsaved Lines `json:"unsaved,omitempty"`
 	Expired Lines `json:"expired,omitempty"`

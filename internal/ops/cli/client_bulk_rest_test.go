@@ -203,7 +203,7 @@ func TestAPayrollWithIDsTravelsTogetherAndIsRefusedInOrder(t *testing.T) {
 	}
 }
 
-// wantChunks holds a file's progress against a run that sends its lines one at a time.
+// wantChunks holds a file's progress against a run that cuts it into small parts. The package bulk counts the waves in each.
 func (s session) wantChunks(path string, most int) (progress string) {
 	progress = s.read(path + ".progress")
 	if chunks := strings.Count(progress, `"done"`); chunks > most {
@@ -307,12 +307,9 @@ func TestDebitsTravelTogetherHoweverTheFileFundsTheirAccounts(t *testing.T) {
 	s.wantChunks(branches("beyond", 200, 5, 4, "500 booked, 0 booked before, 5 refused", func(b uint64) string {
 		return transferLine(1, b, 99) + transferLine(b, 2, 500) + strings.Repeat(transferLine(b, 2, 1), 99)
 	}), 1)
-	path := branches("credit", 300, 2, 0, "200 booked", func(b uint64) string {
+	s.wantChunks(branches("credit", 300, 2, 0, "200 booked", func(b uint64) string {
 		return fmt.Sprintf(`{"limit": {"account": %d, "credit": 99}}`+"\n", b) + strings.Repeat(transferLine(b, 2, 1), 99)
-	})
-	if progress := s.wantChunks(path, 3); !strings.Contains(progress, `"count":100,`) {
-		t.Errorf("the funds were not read again after each limit: %s", progress)
-	}
+	}), 1)
 	s.wantBalance(2, 20*14+5*99+2*99)
 }
 
