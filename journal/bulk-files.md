@@ -15,7 +15,7 @@ Mending them one by one made new double payments in a model of the design, so th
 - A line is `too_old` if another file has booked since its own began, and the floor has reached that beginning. Without the second condition, two files
   that run together would be stopped by the routine forgetting of lines that are 90 days old.
 - The second release's claim is a plain open with no owner. The present command names the owner, which works under rules 1 too.
-- In a file that goes by ids, debits of one account travel together only where its funds decide them. They had always done so, and busy cores were enough
+- In a file that goes by ids, debits of one account travel together only where its funds, read before each wave ([purses-8](bugs/purses-8.md)), decide them. They had always done so, and busy cores were enough
   to have the wrong ones refused. Sending all of them singly was too slow for their ids ([payments-4](bugs/payments-4.md)).
 - A file that was begun by ids under rules 1 is finished under the ledger's count ([payments-5](bugs/payments-5.md)).
 

@@ -214,3 +214,20 @@ func TestOnlyLinesThatTheLedgerHasBookedAreLost(t *testing.T) {
 		t.Errorf("for the file itself %t, and for another %t", lost(1), lost(2))
 	}
 }
+
+// Both senders have made their checks before either has a line booked.
+func TestALineWithAReferenceIsNotPaidBesideAnEqualOneWithout(t *testing.T) {
+	b := newBank(t, nil)
+	plain, referenced, waived := b.begin(1, 2, ledger.RefuseOverlap), b.begin(2, 6, ledger.RefuseOverlap), b.begin(3, 1, ledger.PayAgain)
+	b.want(ledger.OK, "ann", ref("paid", pay(10, 20, 5)))
+	plain.send(ledger.OK, pay(10, 20, 5))
+	referenced.send(ledger.Overlap, ref("rent", pay(10, 20, 5)))
+	referenced.send(ledger.Duplicate, ref("paid", pay(10, 20, 5)))
+	b.has(10, 90, 0)
+	plain.send(ledger.OK, ref("twin", pay(10, 20, 5)))
+	waived.send(ledger.OK, ref("further", pay(10, 20, 5)))
+	referenced.sendAs(ledger.OK, ledger.Digest{}, ref("rent", pay(10, 20, 5)))
+	referenced.send(ledger.OK, ref("one", pay(10, 20, 1)))
+	referenced.send(ledger.OK, ref("another", pay(10, 20, 1)))
+	b.has(10, 73, 0)
+}

@@ -24,9 +24,14 @@ func ContentsOf(c Command) Digest {
 
 // bookLine carries out the command of a line whose turn it is. Its contents may refuse it, and never pass for having paid it.
 func (b *book) bookLine(submitter string, l FileLine, at slot, file row) Result {
-	_, referenced := l.Command.(Referenced)
+	r, referenced := l.Command.(Referenced)
 	_, isNote := l.Command.(Note)
 	unchecked := l.Contents == Digest{}
+	if referenced && !unchecked && b.version >= 3 && OverlapChoice(file[fileOverlapAt]) != PayAgain && r.check() == nil {
+		if entry, found := b.paidWithout(submitter, r, at, file); found {
+			return Result{Code: Overlap, Entry: entry}
+		}
+	}
 	if referenced || unchecked && (isNote || b.version < 3) {
 		return b.run(submitter, l.Command)
 	}
@@ -58,6 +63,16 @@ func (b *book) bookLine(submitter string, l FileLine, at slot, file row) Result 
 		file.setU64(fileSeenAt, file.u64(fileSeenAt)+1)
 	}
 	return result
+}
+
+// paidWithout gives the entry at which another file booked a line's command without a reference, unless the reference decides the line.
+func (b *book) paidWithout(submitter string, r Referenced, at slot, file row) (entry uint64, found bool) {
+	entry, from, known := b.booking(b.lineKey(submitter, ContentsOf(r.Command)))
+	if !known || from == uint64(at)+1 || from == 0 && entry > file.u64(fileBeganAt) {
+		return 0, false
+	}
+	_, _, used := b.booking(b.referenceKey(submitter, r.Reference.Text))
+	return entry, !used && r.Reference.Date.UnixMilli() > b.nameRow(submitter).i64(nameFloorAt)
 }
 
 // overlap gives the entry that booked a line's contents from another file than own. Version 2 kept a line under

@@ -11,7 +11,7 @@ import (
 )
 
 // check stops an attempt that could make a payment again, unless the user has chosen that.
-// The ledger checks each anonymous line again in its turn, so a race with another run pays none twice.
+// The ledger checks each line again in its turn, so none repeats an anonymous line of a run that races with this one.
 func (r *round) check(ctx context.Context, refused []refusal, found findings, s *Summary) (ledger.OverlapChoice, error) {
 	p, err := r.askProgress(ctx, r.key)
 	if err == nil && p.Done == 0 && len(r.earlier) == 0 {

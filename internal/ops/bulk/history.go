@@ -45,6 +45,7 @@ type search struct {
 
 	mu     sync.Mutex
 	sought sought
+	busy   []uint64 // the accounts whose histories go on beyond a glance
 	findings
 }
 
@@ -72,7 +73,7 @@ func (r *round) searchHistories(ctx context.Context) (findings, error) {
 	if err := f.run(ctx); err != nil {
 		return findings{}, fmt.Errorf("look in the accounts' histories for payments that equal lines of %s, which --again waives: %w", r.File.path, err)
 	}
-	if f.partial = f.partial || len(f.unread) > 0; !retries {
+	if f.partial = f.partial || len(f.unread) > 0 || len(f.busy) > 0; !retries {
 		f.unread = nil
 	}
 	return f.findings, nil
@@ -103,7 +104,7 @@ func (f *search) choose(start int) {
 	}
 }
 
-// run reads the debited accounts, and the credited ones in place of those that it could not.
+// run reads the debited accounts, and the credited ones in place of those that it could not read to the end.
 func (f *search) run(ctx context.Context) error {
 	if len(f.debited) == 0 {
 		return nil
@@ -115,7 +116,7 @@ func (f *search) run(ctx context.Context) error {
 		err = f.readAll(ctx, f.debited, fresh)
 	}
 	var credited []uint64
-	for _, from := range f.unread {
+	for _, from := range slices.Concat(f.unread, f.busy) {
 		credited = append(credited, f.payees[from]...)
 	}
 	slices.Sort(credited)
@@ -125,9 +126,9 @@ func (f *search) run(ctx context.Context) error {
 	return f.readAll(ctx, slices.Compact(credited), fresh)
 }
 
-// readAll leaves in unread those of the accounts that it has not read.
+// readAll leaves in unread and busy those of the accounts that it has not read to the end.
 func (f *search) readAll(ctx context.Context, accounts []uint64, fresh client.Freshness) error {
-	if f.unread = nil; len(f.earlier) == 0 {
+	if f.unread, f.busy = nil, nil; len(f.earlier) == 0 {
 		count := min(len(accounts), glanceAccounts)
 		accounts, f.unread, f.glance = accounts[:count], slices.Clone(accounts[count:]), min(glanceMovements, glanceTotal/count)
 	}
@@ -141,7 +142,7 @@ func (f *search) readAll(ctx context.Context, accounts []uint64, fresh client.Fr
 			if got == readNone || got == readSome && f.glance == 0 {
 				f.unread = append(f.unread, account)
 			} else if got == readSome {
-				f.partial = true
+				f.busy = append(f.busy, account)
 			}
 			return err
 		})

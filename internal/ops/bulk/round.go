@@ -91,7 +91,7 @@ func (r *round) send(ctx context.Context, s *Summary) error {
 	if _, err := r.check(ctx, refused, findings{partial: inHistories.partial}, s); err != nil {
 		return err
 	}
-	s.Earlier = len(r.wanted)
+	s.Earlier, s.PartlyCompared = len(r.wanted), inHistories.partial && r.anyAnonymous(int(begun.Done))
 	for _, wanted := range r.wanted[min(int(begun.Done), len(r.wanted)):] {
 		if wanted {
 			s.Earlier--

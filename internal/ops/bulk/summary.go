@@ -40,6 +40,8 @@ type Summary struct {
 	Refused  []Refusal `json:"refused"`
 	Unknown  []Refusal `json:"unknown"`
 	Overlaps []Overlap `json:"overlaps"`
+	// PartlyCompared says that this run sent lines without references, and had not read all the payments that could equal them.
+	PartlyCompared bool `json:"partly_compared,omitempty"`
 	// Overtaken are lines of a file with ids that this run saw refused for their funds, after a later line had been booked.
 	Overtaken []int `json:"overtaken,omitempty"`
 	// After ErrStuck in a file that goes by ids, each line that is not done is Unsaved or InDoubt. Expired are among the Unsaved.

@@ -59,6 +59,33 @@ func TestALineThatWasPaidInAnotherWayStopsItsFile(t *testing.T) {
 	s.want(0, "1 booked", "bulk", s.write("pay", transferLine(1, 2, 2)))
 }
 
+func TestAPaymentFromABusyAccountIsLookedForInItsPayees(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "4", "--count", "2")
+	s.MustRun("transfer", "1", "5", "7")
+	s.MustRun("bulk", s.write("others", strings.Repeat(transferLine(1, 4, 1), 1001)))
+	s.want(4, "in 1 of its 2 lines", "bulk", s.write("pay", transferLine(1, 5, 7)+transferLine(1, 5, 8)))
+	s.wantBalance(5, 7)
+	for payee, partly := range map[uint64]bool{4: true, 5: false} {
+		out := s.Run("bulk", s.write("more", transferLine(1, payee, 9)))
+		if out.Code != 0 || strings.Contains(out.Stdout, "Not all of your earlier payments could be compared") != partly {
+			t.Errorf("a payment to %d: %v", payee, out)
+		}
+	}
+}
+
+func TestTheLedgerIsAskedToCompareALineWithAReferenceInItsTurn(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2")
+	s.MustRun("bulk", s.write("pay", withReference("A", transferLine(1, 2, 5))))
+	admin := s.Client("admin")
+	paid := logtest.Must(admin.Balance(s.Context(), 2, client.Freshness{Barrier: true})).Last
+	entry := logtest.Must(admin.Entry(s.Context(), paid, client.Freshness{MinIndex: paid + 1})).Entry
+	if line := logtest.Must(ledger.ParseCommand(entry.Command)).(ledger.FileLine); line.Contents == (ledger.Digest{}) {
+		t.Errorf("it is sent with no contents: %+v", line)
+	}
+}
+
 func TestARetryDoesNotPayALineThatWasPaidInAnotherWaySince(t *testing.T) {
 	s := startSession(t, testcluster.Options{})
 	s.MustRun("open", "2", "--count", "2")
