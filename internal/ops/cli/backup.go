@@ -171,12 +171,18 @@ func (a *app) restore(command *cobra.Command, dir string, target backup.Target) 
 	}
 	summary := backupSummary(dir, r.Manifest)
 	summary["data"], summary["replaced_bytes"], summary["dry_run"] = target.Data, r.ReplacedBytes, target.DryRun
+	if r.KeptIn != "" {
+		summary["kept_in"] = r.KeptIn
+	}
 	return a.print(summary, func(w io.Writer) {
 		format := "Restored %s to %s, in place of %v. Start the node: it catches up by itself.\n"
 		if target.DryRun {
 			format = "Would restore %s to %s, in place of %v. Nothing was changed.\n"
 		}
 		fmt.Fprintf(w, format, describeBackup(r.Manifest), plain(target.Data), humanize.IBytes(uint64(r.ReplacedBytes)))
+		if r.KeptIn != "" {
+			fmt.Fprintf(w, "The old log is damaged, so not all of it can be compared. It goes to %s; delete that once the node has caught up, unless the log has forked.\n", plain(r.KeptIn))
+		}
 	})
 }
 

@@ -1,0 +1,81 @@
+package backup
+
+import (
+	"errors"
+	"io/fs"
+	"path"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tally/internal/storage/disk"
+	"tally/internal/storage/store"
+)
+
+// What the note of a restore says until the old log is out of the way. The second goes on with the number of a folder.
+const (
+	deletingNote = "the old log is being deleted\n"
+	keepingNote  = "the old log is being moved to " + store.SetAsideDir + "/"
+)
+
+// keptIn names the folder that gets a log which cannot be compared to its end, since the rest may be
+// of another history, and its last copy. It is "" if the log may be deleted.
+func (to Target) keptIn(m Manifest) (string, error) {
+	aside := filepath.Join(to.Data, store.SetAsideDir)
+	if note, err := disk.ReadFile(to.FS, filepath.Join(to.Data, store.RestoringName)); err == nil {
+		if number, keeping := strings.CutPrefix(string(note), keepingNote); keeping && !to.RiskLoss {
+			return filepath.Join(aside, filepath.Base(number)), nil
+		}
+		return "", nil
+	}
+	if to.RiskLoss || to.isComparable(m) {
+		return "", nil
+	}
+	taken, err := to.FS.List(aside)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", err
+	}
+	for n := 1; ; n++ {
+		if name := strconv.Itoa(n); !slices.ContainsFunc(taken, func(f disk.Info) bool { return f.Name == name }) {
+			return filepath.Join(aside, name), nil
+		}
+	}
+}
+
+// isComparable reports whether the old log knows where it ends, and has every root that the checks ask for.
+func (to Target) isComparable(m Manifest) bool {
+	old, err := store.Open(store.Options{FS: to.FS, Dir: to.Data, Genesis: to.Genesis, ReadOnly: true})
+	if err != nil {
+		return false
+	}
+	defer old.Close()
+	return !old.Damaged() && !slices.ContainsFunc([]uint64{m.First, m.Size, old.Size()}, func(size uint64) bool {
+		return old.First() < size && size <= old.Size() && rootAt(old, size) == nil
+	})
+}
+
+// keep moves the old log's files into a folder.
+func (to Target) keep(existing []File, dir string) error {
+	folders := []string{dir, filepath.Dir(dir), to.Data}
+	for _, f := range existing {
+		if path.Dir(f.Name) == evidenceDir {
+			continue
+		}
+		name := filepath.Join(dir, f.Name)
+		if folder := filepath.Dir(name); !slices.Contains(folders, folder) {
+			folders = slices.Insert(folders, 0, folder)
+		}
+		if err := to.FS.MkdirAll(filepath.Dir(name)); err != nil {
+			return err
+		}
+		if err := to.FS.Rename(filepath.Join(to.Data, f.Name), name); err != nil {
+			return err
+		}
+	}
+	var err error
+	for _, folder := range folders {
+		err = errors.Join(err, to.FS.SyncDir(folder))
+	}
+	return err
+}
