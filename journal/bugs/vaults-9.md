@@ -1,15 +1,13 @@
 # vaults-9: no documented step founded a successor on pruned survivors once the archive was lost
 
-Partly fixed: it takes a second fence.
-
 **Found by** a model tester of the archive on S3 servers and in folders.
 
 **How it showed.** `found` refused with every flag, and after `archive give-up`.
 
-**Cause.** A source must have its snapshot's pack in the archive, though it holds that pack itself.
+**Cause.** A source had to have its snapshot's pack in the archive, though it held that pack itself.
 
-**Fix.** The refusal and the manual give the steps: run the fenced voter until it has saved its packs, and fence it again. Founding without them was not attempted.
+**Fix.** A voter is a source if all that it has pruned was given up. It saves the rest once it runs, and then lends its snapshot. A learner does not save unasked, so it is still refused.
 
-**Test.** `vaults-9.py` in `internal/testing/knownbugs`, which is expected to fail.
+**Test.** `TestAPrunedVoterFoundsASuccessorOnceALostArchiveIsGivenUp` in `internal/ops/successor`. The tester's script passes.
 
 **Cost.** None.

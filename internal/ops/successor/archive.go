@@ -78,13 +78,15 @@ func (n *stopped) sight(ctx context.Context, place string) *ArchiveSighting {
 	if err != nil {
 		return &ArchiveSighting{Place: place, Unread: err.Error()}
 	}
-	return &ArchiveSighting{Place: place, Sealed: a.Anchor.Size(), SealedBy: a.Certificate.Cluster}
+	return &ArchiveSighting{Place: place, Sealed: max(a.Anchor.Size(), a.unproved.size), SealedBy: a.Certificate.Cluster}
 }
 
 // sealed is an archive with its longest proved prefix.
 type sealed struct {
 	archive *archive.Archive
 	archive.Sealed
+	unproved debt   // the newest seal, if it is damaged
+	end      uint64 // of the entries that are taken from it
 }
 
 func openSealed(ctx context.Context, place string, genesis verify.Genesis, dial bucket.Dial) (s sealed, err error) {
@@ -93,7 +95,13 @@ func openSealed(ctx context.Context, place string, genesis verify.Genesis, dial 
 	if s.archive, err = archive.OpenVia(place, genesis, dial); err != nil {
 		return s, err
 	}
-	if s.Sealed, err = s.archive.Newest(ctx); err == nil && s.Anchor.Size() == 0 {
+	s.Sealed, err = s.archive.NewestPast(ctx, func(size uint64, _ archive.Sealed, loss error) bool {
+		if loss != nil && s.unproved.cause == nil {
+			s.unproved = debt{size, fmt.Errorf("the archive had %d entries, and their seal proves nothing; put back a sound copy, or else move it away once the successor is founded: %w", size, loss)}
+		}
+		return loss != nil
+	})
+	if s.end = s.Anchor.Size(); err == nil && s.end == 0 {
 		err = s.archive.Identify(ctx) // A mount point with nothing mounted has no seals either.
 	}
 	return s, err
@@ -123,7 +131,7 @@ func isSealedBy(ctx context.Context, g verify.Genesis, r Request) bool {
 	})
 }
 
-// consultArchive returns the archive if it continues the log, and tells the estate how far it goes.
+// consultArchive goes on with the entries of the archive, and returns it if there are any.
 // The survivors' sightings stand in for an archive that only the nodes can reach.
 func (e *estate) consultArchive(ctx context.Context, r Request) (*sealed, error) {
 	places := r.archivePlaces()
@@ -145,12 +153,16 @@ func (e *estate) consultArchive(ctx context.Context, r Request) (*sealed, error)
 	}
 	var best *sealed
 	var unread bool // by the survivors too
+	var seen uint64
 	for _, place := range places {
 		s, err := openSealed(ctx, place, e.trust.History().Genesis(), nil)
 		if err != nil {
 			failures = errors.Join(failures, fmt.Errorf("%s: %w", place, err))
 			unread = unread || slices.Contains(unsighted, place)
-		} else if best == nil || s.Anchor.Size() > best.Anchor.Size() {
+			continue
+		}
+		e.debts, seen = append(e.debts, s.unproved), max(seen, s.end, s.unproved.size)
+		if best == nil || s.end > best.end {
 			best = &s
 		}
 	}
@@ -158,18 +170,27 @@ func (e *estate) consultArchive(ctx context.Context, r Request) (*sealed, error)
 		return nil, fmt.Errorf("%w: the archive may hold more than the survivors, and cannot be read: %w\n"+
 			"Bring it back, say where it is with --archive, or add --without-archive", ErrWouldDrop, failures)
 	}
-	if best == nil || best.Anchor.Size() < most {
+	if seen < most {
 		e.owe(most, errors.Join(fmt.Errorf("a survivor saw %d entries in the archive, which cannot be read from here; say where it is with --archive", most), failures))
 	}
 	if best == nil || best.Anchor.Size() <= e.frontier.Size() {
 		return nil, ctx.Err()
 	}
-	if err := best.checkContinues(ctx, e.frontier); err != nil {
+	err := best.checkContinues(ctx, e.frontier)
+	if err == nil { // What comes before a damaged entry is still proved.
+		err = best.each(ctx, e.frontier.Size(), func(entry verify.Entry) error {
+			e.frontier.Push(entry.Leaf())
+			return nil
+		})
+	}
+	if err != nil {
 		if !errors.Is(err, archive.ErrConflict) && !errors.Is(err, archive.ErrMissing) && !errors.Is(err, archive.ErrDamaged) {
 			return nil, fmt.Errorf("%w: the archive holds more than the survivors, and a read of it failed: %w\n"+
 				"Run this again, or if the archive is beyond use, add --without-archive", ErrWouldDrop, err)
 		}
 		e.owe(best.Anchor.Size(), fmt.Errorf("the archive has %d entries: %w", best.Anchor.Size(), err))
+	}
+	if best.end = e.frontier.Size(); best.end == e.trust.Size() {
 		return nil, ctx.Err()
 	}
 	return best, nil
@@ -190,12 +211,14 @@ func (s *sealed) checkContinues(ctx context.Context, prefix verify.Frontier) err
 	return nil
 }
 
-// each passes on the entries from an index to the sealed size.
+// each passes on the entries from an index to the end.
 func (s *sealed) each(ctx context.Context, from uint64, yield func(verify.Entry) error) error {
-	for from < s.Anchor.Size() {
-		records, err := s.archive.Records(ctx, s.Anchor, from, archive.PackSize)
-		for i := 0; i < len(records) && err == nil; i++ {
-			err = yield(records[i].Entry)
+	for from < s.end {
+		records, err := s.archive.Records(ctx, s.Anchor, from, int(min(archive.PackSize, s.end-from)))
+		for _, r := range records {
+			if err := yield(r.Entry); err != nil {
+				return err
+			}
 		}
 		if err != nil {
 			return err

@@ -62,7 +62,6 @@ func gather(ctx context.Context, l lineage, r Request) (*estate, error) {
 		return nil, err
 	}
 	if e.archive != nil {
-		e.frontier = e.archive.Anchor.Entries.Clone()
 		e.vouch(e.archive.Certificate.Tail)
 	}
 	slices.SortStableFunc(stretches, func(a, b *held) int { return compareTails(a.last, b.last) })

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"tally/internal/net/pki"
 	"tally/internal/replica/snapshot"
 	"tally/internal/state"
 	"tally/internal/storage/archive"
@@ -102,13 +103,18 @@ func (n *stopped) checkPrunedIn(ctx context.Context, place string) error {
 	if err != nil {
 		return err
 	}
-	_, err = a.Records(ctx, anchor, size-1, 1)
+	if _, err = a.Records(ctx, anchor, size-1, 1); err != nil && n.identity.Roles.Has(pki.Voter) {
+		// Once it runs, a voter saves what it holds after a range that was given up, and then lends its snapshot.
+		if end, _ := a.GivenUpTo(ctx, 0); end >= n.store.First() {
+			return nil
+		}
+	}
 	for index := uint64(0); index < size && err == nil; index += archive.GroupSize {
 		err = a.Check(ctx, index, size)
 	}
 	if err != nil {
 		return fmt.Errorf("the archive %s must hold the entries before its snapshot at index %d: %w. "+
-			"If that archive is lost for good, label a new one, give up what no node holds, run this node until it has saved the rest, and fence it again", place, size, err)
+			"If that archive is lost for good, label a new one, give up what no node holds, and fence the voter again", place, size, err)
 	}
 	return nil
 }
