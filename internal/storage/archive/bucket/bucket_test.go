@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -136,21 +138,23 @@ func TestBadLocationsAreNamed(t *testing.T) {
 	}
 }
 
-// Opening sends nothing, so no request leaves for either server.
+// The location has no region, so that it can never be opened as one of Amazon's.
 func TestAnEndpointOutsideTheLocationIsRefused(t *testing.T) {
-	const endpoint, amazon = "http://127.0.0.1:1", "s3://b/p?region=eu-central-1"
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
 	profile := filepath.Join(t.TempDir(), "config")
-	testkit.Must(t, os.WriteFile(profile, []byte("[default]\nendpoint_url = "+endpoint+"\n"), 0o600))
-	for variable, value := range map[string]string{"AWS_ENDPOINT_URL": endpoint, "AWS_ENDPOINT_URL_S3": endpoint, "AWS_CONFIG_FILE": profile} {
+	testkit.Must(t, os.WriteFile(profile, []byte("[default]\nendpoint_url = "+server.URL+"\n"), 0o600))
+	for variable, value := range map[string]string{"AWS_ENDPOINT_URL": server.URL, "AWS_ENDPOINT_URL_S3": server.URL, "AWS_CONFIG_FILE": profile} {
 		t.Run(variable, func(t *testing.T) {
 			s3test.SetKeys(t)
 			t.Setenv(variable, value)
-			if _, err := bucket.Open(amazon); err == nil || !strings.Contains(err.Error(), "endpoint=URL") {
-				t.Errorf("the endpoint is passed over: %v", err)
+			open(t, "s3://b/p?endpoint="+server.URL)
+			for ignore, want := range map[string]string{"false": "names an endpoint", "true": "?region="} {
+				t.Setenv("AWS_IGNORE_CONFIGURED_ENDPOINT_URLS", ignore)
+				if _, err := bucket.Open("s3://b/p"); err == nil || !strings.Contains(err.Error(), want) {
+					t.Errorf("got %v, want %q", err, want)
+				}
 			}
-			open(t, amazon+"&endpoint="+endpoint)
-			t.Setenv("AWS_IGNORE_CONFIGURED_ENDPOINT_URLS", "true")
-			open(t, amazon)
 		})
 	}
 }
