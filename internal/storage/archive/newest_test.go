@@ -1,6 +1,7 @@
 package archive_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -16,22 +17,20 @@ func TestASealShowsThatWhatWasGivenUpHadNoRecentIDs(t *testing.T) {
 	var source *archivetest.Source
 	var times []int64
 	for n := range uint64(5) {
+		if a := logtest.Must(archive.Open(folder, l.Genesis)); n == 3 {
+			testkit.Must(t, errors.Join(os.RemoveAll(filepath.Join(folder, l.Genesis.ID().String())), a.Label(t.Context()), a.GiveUp(t.Context(), 0, n*archive.PackSize)))
+		}
 		l.Tail.Time += 2 * l.Genesis.HorizonMS
 		times = append(times, l.Fill(archive.PackSize).Certificate.Time)
 		source = archivetest.NewSource(l, make([][]byte, len(l.Entries)))
 		logtest.Must(logtest.Must(archive.Open(folder, l.Genesis)).Save(t.Context(), source, n*archive.PackSize, (n+1)*archive.PackSize))
 	}
-	for _, name := range logtest.Must(filepath.Glob(folder + "/*/packs/*/*08192.*")) {
-		testkit.Must(t, os.Remove(name))
-	}
 	a, anchor := logtest.Must(archive.Open(folder, l.Genesis)), logtest.Must(source.Anchor(5*archive.PackSize))
-	testkit.Must(t, a.Label(t.Context()))
-	testkit.Must(t, a.GiveUp(t.Context(), 2*archive.PackSize, 3*archive.PackSize))
 	cleared := times[3] + l.Genesis.HorizonMS
 	if from, err := a.IDsFrom(t.Context(), anchor, cleared); err != nil || from != 4*archive.PackSize {
 		t.Errorf("the ids start at %d: %v", from, err)
 	}
-	if from, err := a.IDsFrom(t.Context(), anchor, times[2]+l.Genesis.HorizonMS-1); err == nil && from > 2*archive.PackSize {
-		t.Errorf("the ids start at %d, though no seal clears the lost pack", from)
+	if from, err := a.IDsFrom(t.Context(), anchor, cleared-1); err == nil && from > 0 {
+		t.Errorf("the ids start at %d, though no seal clears the lost packs", from)
 	}
 }
