@@ -154,7 +154,7 @@ func (f *fetch) stretch(l *lane, stop uint64) error {
 		if a.Serial != l.serial || a.end == nil && a.Certificate.Size <= f.at {
 			continue
 		}
-		block, err := a.block(false, f.node.lost())
+		block, err := f.node.vetted(a, l.source)
 		if err != nil {
 			return err
 		}

@@ -49,6 +49,8 @@ type Config struct {
 	Learners func() []string
 	// Doubts reports whether a certificate from the peer at an address may be the work of retired keys. It may be nil.
 	Doubts func(c verify.Certificate, address string, peer pki.Identity) bool
+	// Vetter does that job for Follow. It may be nil.
+	Vetter Vetter
 	// Snapshot replaces the node's state with a later one from sources, when none of them holds
 	// the entries that it needs next. It may be nil.
 	Snapshot func(ctx context.Context, sources []string) error

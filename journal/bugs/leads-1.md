@@ -8,7 +8,7 @@
   releases pass over. Polling takes such a block only from a seated voter, and a snapshot must be proved under the newest membership that was heard of.
   The client has refused old epochs all along. `audit` and `backup --check` know only the genesis and the copy, whose later certificates cover the earlier entries; `audit --against` ties it to another.
 - **What no fix can reach.** A node that has heard of no later handover, or of the thief's own first, has nothing to tell the false log by. That stays outside the [promises](../../docs/promises.md).
-  A voter that catches up is always such a node, since it takes handovers only from its log. Asking its peers for them first was not tried.
+  For a voter that catches up, see [leads-1-voter](leads-1-voter.md).
 - **Tests.** `TestALearnerThatKnowsTheHandoversTakesNothingFromRetiredKeys`, `TestPollingTakesNothingThatMayComeFromRetiredKeys`, `TestASnapshotMustBeProvedUnderTheNewestMembershipHeardOf`.
   The first was written anew, since it waited for a refusal by the log, which the block no longer reaches. It has the same two cases and three more.
 - **Cost.** Not measured. A proof and four signature checks for each range of a past epoch. Learners that are both behind a handover no longer fetch ranges from each other ([streams-1](streams-1.md)).

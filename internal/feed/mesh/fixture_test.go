@@ -46,6 +46,7 @@ type testNode struct {
 	*Node
 	*feedtest.Log
 	cluster  *cluster
+	tree     *logtest.Tree // if its log is not the cluster's; the cluster's mu guards it
 	stop     func()
 	conflict atomic.Pointer[verify.Conflict]
 	// tamper, once set, gives the bytes that are sent in place of each message to a caller.
@@ -209,7 +210,7 @@ func (n *testNode) Roster() roster.Roster { return *n.cluster.roster.Load() }
 func (n *testNode) Prove(old, size uint64) (verify.Hash, []verify.Hash, error) {
 	n.cluster.mu.Lock()
 	defer n.cluster.mu.Unlock()
-	tree := &n.cluster.log.Tree
+	tree := cmp.Or(n.tree, &n.cluster.log.Tree)
 	return tree.Frontier(old).Root(), tree.Consistency(old, size), nil
 }
 

@@ -16,8 +16,10 @@ import (
 func (n *Node) Handovers() []verify.Handover { return n.history().Handovers() }
 
 // epochStart is the index at which the newest membership began. Only a learner that has come so far can prove the entries before it.
-func (n *Node) epochStart() uint64 {
-	eras := n.history().Eras()
+func (n *Node) epochStart() uint64 { return startOfNewest(n.history()) }
+
+func startOfNewest(history *verify.History) uint64 {
+	eras := history.Eras()
 	return eras[len(eras)-1].Start
 }
 

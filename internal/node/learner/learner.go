@@ -42,6 +42,7 @@ type Config struct {
 type Learner struct {
 	*feed.Node
 	mesh     *mesh.Node
+	inquiry  *mesh.Inquiry // used only by a voter
 	cfg      Config
 	log      *replicaLog
 	register *witness.Register
@@ -77,9 +78,12 @@ func New(cfg Config) *Learner {
 			Barrier: ranges.Barrier, Switched: ranges.Switched,
 		}
 	}
-	l.Node = feed.New(ranges)
-	stripes.Skip, stripes.Poll = l.Skip, l.Poll
+	stripes.Skip = func(ctx context.Context, sources []feed.Holder) { l.Skip(ctx, sources) }
+	stripes.Poll = func(ctx context.Context) { l.Poll(ctx) }
 	l.mesh = mesh.New(stripes)
+	l.inquiry = mesh.NewInquiry(l.mesh)
+	ranges.Vetter = l.inquiry
+	l.Node = feed.New(ranges)
 	cfg.Transport.Handle(transport.Feed, l.Serve)
 	cfg.Transport.Handle(transport.Mesh, l.mesh.Serve)
 	return l
@@ -138,7 +142,7 @@ func (l *Learner) replaceLog(ctx context.Context, sources []string) error {
 }
 
 func (l *Learner) replaceVotersLog(ctx context.Context, sources []string) error {
-	return cmp.Or(l.cfg.Replica.FetchSnapshot(ctx, sources), voter.ErrReload)
+	return cmp.Or(l.cfg.Replica.FetchSnapshot(ctx, sources, l.inquiry.Handovers()...), voter.ErrReload)
 }
 
 // otherVoters lists voters beyond the newest membership here: the ones that peers name, and the

@@ -1,0 +1,44 @@
+package feed
+
+import (
+	"context"
+	"slices"
+
+	"tally/internal/net/pki"
+	"tally/verify"
+)
+
+// Vetter knows of memberships that a voter's log has not reached, so that the keys which they retired cannot feed it (R11).
+type Vetter interface {
+	// Inquire starts asking nodes for those, and returns what waits for their answers.
+	Inquire(addresses []string) (await func(context.Context))
+	// MayProve is false for a source whose log ends too early for its next blocks to be believed.
+	MayProve(address string, peer pki.Identity, size uint64) bool
+	// Vouches reports whether a source's certificate can be believed.
+	Vouches(ctx context.Context, c verify.Certificate, address string, peer pki.Identity) bool
+}
+
+// searchVetted is search, less the sources that can prove nothing. They would otherwise stand in the way of a snapshot.
+func (n *Node) searchVetted(ctx context.Context, addresses []string, useful func(*source) bool) []*source {
+	vetter := n.cfg.Vetter
+	if vetter == nil {
+		return n.search(ctx, addresses, useful)
+	}
+	mayProve := func(s *source) bool { return vetter.MayProve(s.address, s.Peer, s.Size) }
+	await := vetter.Inquire(addresses)
+	sources := n.search(ctx, addresses, func(s *source) bool { return useful(s) && mayProve(s) })
+	await(ctx)
+	return slices.DeleteFunc(sources, func(s *source) bool { return !mayProve(s) })
+}
+
+// vetted is an arrival's block, unless retired keys may have made it.
+func (n *Node) vetted(a *arrival, s *source) (verify.Block, error) {
+	block, err := a.block(false, n.lost())
+	if err == nil && n.cfg.Vetter != nil && !n.cfg.Vetter.Vouches(s.ctx, block.Certificate, s.address, s.Peer) {
+		if s.ctx.Err() == nil {
+			Complain(n.cfg.Logger, s.address, verify.ErrOldEpoch)
+		}
+		return verify.Block{}, verify.ErrOldEpoch
+	}
+	return block, err
+}
