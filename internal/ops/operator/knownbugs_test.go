@@ -4,10 +4,16 @@ package operator_test
 
 import (
 	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"tally/client"
+	"tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
 	"tally/internal/testing/knownbugs"
 )
@@ -69,5 +75,74 @@ func TestAStartOnAnEmptyMountCostsAVoterNothing(t *testing.T) {
 	defer cancel()
 	if _, err := save(ctx, c, "pay Alice"); err != nil {
 		knownbugs.Show(t, "back on its true disk, it makes no quorum with a peer: %v", err)
+	}
+}
+
+// mustTakeTheWord shows the bug if tally resume misses its witness.
+func mustTakeTheWord(t *testing.T, c *testcluster.Cluster) {
+	t.Helper()
+	c.Await(func() error {
+		switch out := c.Run(resume("--old-host-off", "--timeout", "15s")...); {
+		case strings.Contains(out.Stderr, "0 of 1 learners"):
+			knownbugs.Show(t, "a true word is refused: %s", out.Stderr)
+		case out.Code != 0:
+			return errors.New(out.Stderr)
+		}
+		return nil
+	})
+}
+
+func TestALearnerThatMissedOnlyAMomentBetweenTwoStandstillsIsAWitness(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Learners: 1})
+	mustSave(t, c, "open", c.Learners...)
+	each(c.Voters, (*testcluster.Node).Pause)
+	c.Learners[0].Pause()
+	time.Sleep(12 * time.Second) // The log's time leaps over this.
+	each(c.Voters, (*testcluster.Node).Resume)
+	mustSave(t, c, "pay Alice")
+	each(c.Voters, func(n *testcluster.Node) { n.Kill(); reboot(t, n) })
+	c.Learners[0].Resume()
+	each(c.Voters, start)
+	mustTakeTheWord(t, c)
+}
+
+func TestAPowerCutAfterTheFirstStepFromTheSecondReleaseIsResumedWithAWitness(t *testing.T) {
+	u := startUpgrading(t, beforePermits)
+	u.MustRun("status", "--wait")
+	mustSave(t, u.Cluster, "open", u.Learners...)
+	u.upgrade(u.Voters[0])
+	u.old[u.Voters[1]]()
+	u.old[u.Voters[2]]()
+	u.old[u.Learners[0]]()
+	clear(u.old)
+	u.Voters[0].Kill()
+	each(u.nodes(), func(n *testcluster.Node) { reboot(t, n); n.Start() })
+	mustTakeTheWord(t, u.Cluster)
+}
+
+// A paused process plays the snapshot, and a second one on a copy of its folder the machine's first life after it.
+func TestALearnerThatGoesBackWithItsMemoryExposesNoLessThanBefore(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Learners: 1})
+	n := c.Learners[0]
+	mustSave(t, c, "open", n)
+	n.Pause()
+	data, elsewhere := filepath.Join(t.TempDir(), "data"), dialOnly(n)
+	testkit.Must(t, os.CopyFS(data, os.DirFS(n.DataDir)))
+	firstLife := n.StartUnder("", nil, append(elsewhere, "--data", data, "--mark-dir", testcluster.MemoryDir(t))...)
+	for range 8 { // More than the paused one's sockets hold.
+		c.Fill(8, 512<<10)
+	}
+	index := mustSave(t, c, "pay Alice").Index
+	c.Await(func() error {
+		if out := c.Run("entry", strconv.FormatUint(index, 10), "--node", elsewhere[1], "--stale", "--timeout", "2s"); out.Code != 0 {
+			return errors.New(out.Stderr)
+		}
+		return nil
+	})
+	testkit.Must(t, firstLife.Process.Kill())
+	each(c.Voters, (*testcluster.Node).Kill)
+	n.Resume()
+	if c.Run("entry", "0", "--node", n.Address, "--stale", "--timeout", "10s").Code == 0 && n.Status().GetVerifiedIndex() <= index {
+		knownbugs.Show(t, "it has served entry %d, and now serves a log that ends before it", index)
 	}
 }
