@@ -65,3 +65,35 @@ func TestAVoterSurvivesSigningItsOwnRetirementLast(t *testing.T) {
 		t.Errorf("it commits %v, and is %s", out.Commits, c.Report().State)
 	}
 }
+
+// Its disk may have lost another vote in that slot.
+func TestAnUnprovenVoterSignsNoMereVote(t *testing.T) {
+	log := logtest.New("vote")
+	seat, vote := log.Genesis.Membership.Seats[0], Proposal{topPriority, 1, Value{Now: logtest.Start}}
+	for name, tc := range map[string]struct {
+		standing Standing
+		signs    bool
+	}{
+		"proven":   {Standing{Key: seat.Key}, true},
+		"unproven": {Standing{Key: verify.PublicKey{1}, Cause: CauseNoMark}, false},
+	} {
+		signed := false
+		c := must(New(Config{
+			Identity: seat.Identity, Standing: tc.standing, Keys: []verify.PublicKey{seat.Key, tc.standing.Key}, Trust: verify.NewTrust(log.History()),
+			Sign: func(t verify.Tail, seat int, _ verify.PublicKey) (verify.Signature, bool) {
+				signed = true
+				return verify.Sign(t, seat, log.Keys[seat]), true
+			},
+			IDs: func(int64, func(verify.ID, uint64)) error { return nil }, Rand: rand.New(rand.NewPCG(1, 1)), Timing: DefaultTiming(),
+		}, []Record{Recorder{}.record(firstStep, vote)}, Clock{}))
+		c.UseCounts()
+		if err := c.Resume(Permit{ID: 7, Keys: [seats]verify.PublicKey{tc.standing.Key, {2}}}); err != nil {
+			t.Fatal(err)
+		}
+		c.Flush(Clock{})
+		c.Synced(Clock{})
+		if c.Flush(Clock{}); signed != tc.signs {
+			t.Errorf("%s: it signs: %v", name, signed)
+		}
+	}
+}

@@ -86,10 +86,14 @@ const (
 )
 
 // hearWitnesses gives the voter what they have shown beyond its log. That may bear a signature that it or a peer has forgotten (R9).
+// It repeats itself, since a voter hears nothing while its core is starting.
 func (n *node) hearWitnesses(ctx context.Context) error {
 	for wait.Sleep(ctx, hearEvery) {
 		if c, history := n.register.Newest(); history != nil && c.After(n.replica.View().Certificate.Tail) {
 			n.voter.Hear(c, history)
+		}
+		if sealed := n.archived.Load(); sealed != nil && sealed.Certificate.After(n.replica.View().Certificate.Tail) && n.sharesHistory(sealed.History) {
+			n.voter.Hear(sealed.Certificate, sealed.History)
 		}
 	}
 	return nil
@@ -103,6 +107,7 @@ func (n *node) hearArchive(ctx context.Context) error {
 		}
 		sealed, err := n.store.NewestArchived(ctx)
 		if err == nil && sealed.History != nil && n.sharesHistory(sealed.History) {
+			n.archived.Store(&sealed)
 			n.voter.Hear(sealed.Certificate, sealed.History)
 		}
 		return err == nil

@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -17,6 +18,7 @@ import (
 	"tally/internal/base/alarm"
 	"tally/internal/feed"
 	"tally/internal/feed/mesh"
+	"tally/internal/feed/roster"
 	"tally/internal/net/pki"
 	"tally/internal/net/transport"
 	"tally/internal/node/witness"
@@ -113,6 +115,23 @@ func (l *Learner) Status() mesh.Status {
 		status.Learners = append(status.Learners, row)
 	}
 	return status
+}
+
+// Witnesses picks some of the seeds and of the roster's learners at random, whether or not they have been heard of late.
+func (l *Learner) Witnesses(most int) []string {
+	addresses := slices.Clone(l.cfg.Seeds)
+	for _, m := range l.log.Roster().Members {
+		if m.Standing != roster.Unreachable {
+			addresses = append(addresses, m.Address)
+		}
+	}
+	slices.Sort(addresses)
+	seats := l.log.Head().Seats()
+	addresses = slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { // It calls its peers anyway.
+		return address == l.cfg.Address || slices.ContainsFunc(seats[:], func(s verify.Seat) bool { return s.Address == address })
+	})
+	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	return addresses[:min(len(addresses), most)]
 }
 
 // Log is the replica's way into the log: through the voter, or up a stripe.

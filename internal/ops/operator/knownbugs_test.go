@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tally/client"
+	"tally/internal/net/pki"
 	"tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
 	"tally/internal/testing/knownbugs"
@@ -144,5 +145,27 @@ func TestALearnerThatGoesBackWithItsMemoryExposesNoLessThanBefore(t *testing.T) 
 	n.Resume()
 	if c.Run("entry", "0", "--node", n.Address, "--stale", "--timeout", "10s").Code == 0 && n.Status().GetVerifiedIndex() <= index {
 		knownbugs.Show(t, "it has served entry %d, and now serves a log that ends before it", index)
+	}
+}
+
+func TestALearnerThatARetiredVoterNeverKnewKeepsItFromGoingOn(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{})
+	a, away := c.Voters[0], c.Voters[2]
+	away.Stop()
+	a.Stop()
+	revert := copyWithMemory(t, a)
+	a.Start()
+	learner := c.AddNode("later", pki.Learner)
+	learner.Start()
+	replaceAll(t, c, learner)
+	revert()
+	before := learner.Status().GetLogTimeMs()
+	a.Start()
+	away.Start()
+	for deadline := time.Now().Add(15 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		if away.Status().GetLogTimeMs() > before {
+			knownbugs.Show(t, "two retired voters certify a second history")
+			return
+		}
 	}
 }
