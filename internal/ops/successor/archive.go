@@ -120,6 +120,15 @@ func (r Request) archivePlaces() (places []string) {
 	return places
 }
 
+func (r Request) hasVoter() bool {
+	return slices.ContainsFunc(r.Survivors, func(s Survivor) bool { return s.Key != nil })
+}
+
+// MayMissArchive reports that only learners or backups say that there is no archive. One may have been set up after their end.
+func (r Request) MayMissArchive() bool {
+	return len(r.archivePlaces()) == 0 && !r.WithoutArchive && !r.hasVoter()
+}
+
 // isSealedBy reports whether a cluster has sealed the archive. If that cannot be read, consultArchive says so.
 func isSealedBy(ctx context.Context, g verify.Genesis, r Request) bool {
 	if slices.ContainsFunc(r.sightings(), func(a ArchiveSighting) bool { return a.SealedBy == g.ID() }) {
@@ -147,6 +156,10 @@ func (e *estate) consultArchive(ctx context.Context, r Request) (*sealed, error)
 	if r.WithoutArchive {
 		e.owe(most, fmt.Errorf("a survivor saw %d entries in the archive", most))
 		return nil, nil //nolint:nilnil // The operator has given it up.
+	}
+	if len(places) == 0 && e.rules == verify.FirstRules && !r.hasVoter() {
+		return nil, fmt.Errorf("%w, if the cluster had an archive: no voter has survived, and these logs are from before the switch, so they cannot name one.\n"+
+			"Say where it is with --archive, or add --without-archive", ErrWouldDrop)
 	}
 	if len(unsighted) == 0 && most <= e.frontier.Size() {
 		return nil, nil //nolint:nilnil // It has nothing to add.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -82,6 +83,56 @@ func TestAPrunedVoterFoundsASuccessorOnceALostArchiveIsGivenUp(t *testing.T) {
 	for _, n := range append(voters, a, learner) {
 		if got := d.balance(n, last); got != 15 {
 			t.Errorf("%s has the balance %d", n.Name, got)
+		}
+	}
+}
+
+// foundPastACopy founds a successor on the first learner and the archive. The second learner and a backup end between the two, after a payment of 9.
+func foundPastACopy(t *testing.T, unswitched bool) (d *drill, backup string) {
+	place := t.TempDir()
+	d = newDrill(t, testcluster.Options{Learners: 2, Unswitched: unswitched, Args: []string{"--archive", place}})
+	source, between := d.Learners[0], d.Learners[1]
+	d.MustRun("archive", "init", place, "--genesis", filepath.Join(d.Dir, config.GenesisFile))
+	source.Stop()
+	d.submit(pay(9), between)
+	between.Stop()
+	backup = filepath.Join(t.TempDir(), "backup")
+	d.MustRun("backup", backup, "--config", between.Dir)
+	d.sealAPack(place)
+	for _, n := range d.Voters {
+		n.Kill()
+	}
+	d.fence(source)
+	d.mustFound(d.found(d.planVoters("d", "e", "f")...), "--archive", place)
+	return d, backup
+}
+
+func TestACopyThatEndsAmongTheArchivesEntriesIsInherited(t *testing.T) {
+	t.Parallel()
+	d, backup := foundPastACopy(t, false)
+	genesis := filepath.Join(d.Dir, config.GenesisFile)
+	d.MustRun("backup", backup, "--check", "--genesis", genesis)
+	d.MustRun("audit", backup, "--genesis", genesis)
+	d.begin(d.Learners, d.Node("d"), d.Node("e"), d.Node("f"))
+	last := d.submit(pay(1))
+	for _, n := range d.Learners {
+		if got := d.balance(n, last); got != 10 {
+			t.Errorf("%s has the balance %d", n.Name, got)
+		}
+	}
+}
+
+func TestALearnerCannotSayThatThereIsNoArchive(t *testing.T) {
+	t.Parallel()
+	for _, unswitched := range []bool{true, false} {
+		d := newDrill(t, testcluster.Options{Learners: 1, Unswitched: unswitched})
+		d.fenceAnew(d.Learners[0])
+		args := append(d.found(d.planVoters("d", "e", "f")...), "--dry-run")
+		if unswitched {
+			d.MustFail(4, args, "if the cluster had an archive")
+			d.MustRun(append(args, "--without-archive")...)
+		} else if out := d.MustRun(args...); !strings.Contains(out, "No archive was read") {
+			t.Errorf("it says %s", out)
 		}
 	}
 }

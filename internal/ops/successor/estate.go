@@ -18,12 +18,13 @@ type estate struct {
 	source  Survivor
 	trust   verify.Trust // at the end of the source's log
 	peers   []string     // that the voters copy that log from
+	rules   uint64       // the newest that a survivor has seen in force
 	givers  []string     // the survivors whose stretches go on from it
 	archive *sealed
 	extra   []verify.Entry
 	// lost are the attachments that earlier foundings gave up. With takesThin, this one gives up any other that nobody has.
-	lost                   verify.Lost
-	takesThin, mayTakeThin bool
+	lost      verify.Lost
+	takesThin bool
 
 	frontier  verify.Frontier   // at the end
 	proved    uint64            // the entries before this index lie under a certificate; the others are one voter's votes
@@ -49,6 +50,9 @@ func (e *estate) vouch(t verify.Tail) {
 // gather puts certificates before votes: a vote counts only where it continues all that is certified.
 func gather(ctx context.Context, l lineage, r Request) (*estate, error) {
 	e := &estate{endings: map[uint64]Ending{}}
+	for _, s := range r.Survivors {
+		e.rules = max(e.rules, s.Rules)
+	}
 	if err := e.noteLost(l, r); err != nil {
 		return nil, err
 	}

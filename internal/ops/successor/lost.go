@@ -13,14 +13,13 @@ import (
 func (e *estate) noteLost(l lineage, r Request) error {
 	e.lost = slices.Clone(l.continued.Genesis().Lost())
 	for _, s := range r.Survivors {
-		e.mayTakeThin = e.mayTakeThin || s.Rules >= verify.ThirdRules
 		for _, lost := range s.Lost {
 			if !slices.Contains(e.lost, lost) {
 				e.lost = append(e.lost, lost)
 			}
 		}
 	}
-	if e.takesThin = r.WithoutAttachments; e.takesThin && !e.mayTakeThin {
+	if e.takesThin = r.WithoutAttachments; e.takesThin && e.rules < verify.ThirdRules {
 		return errors.New("--without-attachments needs a cluster that has finished its upgrade, since earlier releases cannot read such a genesis")
 	}
 	return nil
@@ -29,7 +28,7 @@ func (e *estate) noteLost(l lineage, r Request) error {
 // lacking explains why the estate ends before a stretch's entries do.
 func (e *estate) lacking(h *held, size uint64) error {
 	advice := "fence a full learner or a backup that has it"
-	if e.mayTakeThin {
+	if e.rules >= verify.ThirdRules {
 		advice += ", or add --without-attachments to keep the entries without the attachments that nobody has"
 	}
 	return fmt.Errorf("%s has %d entries, but no survivor has the attachment of entry %d; %s", h.name, size, e.frontier.Size(), advice)
