@@ -169,6 +169,10 @@ var (
 // found does as a refusal advises, and gives entries up only for lack of an attachment. It returns their end, or 0.
 func (r *Rig) found(ctx context.Context, args []string, survivors []*node) (givenUpTo uint64, _ error) {
 	err := r.tally(ctx, args...)
+	if says(err, "if the cluster had an archive") && !r.record.Retention {
+		args = append(args, "--without-archive")
+		err = r.tally(ctx, args...)
+	}
 	for range survivors {
 		advice := adviceToFence.FindStringSubmatch(fmt.Sprint(err))
 		if advice == nil {
