@@ -169,8 +169,12 @@ var (
 // found does as a refusal advises, and gives entries up only for lack of an attachment. It returns their end, or 0.
 func (r *Rig) found(ctx context.Context, args []string, survivors []*node) (givenUpTo uint64, _ error) {
 	err := r.tally(ctx, args...)
-	if says(err, "if the cluster had an archive") && !r.record.Retention {
-		args = append(args, "--without-archive")
+	if says(err, "if the cluster had an archive") {
+		if r.record.Retention {
+			args = append(args, "--archive", r.bank("archive"))
+		} else {
+			args = append(args, "--without-archive")
+		}
 		err = r.tally(ctx, args...)
 	}
 	for range survivors {
