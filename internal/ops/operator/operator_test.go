@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tally/internal/net/pki"
 	"tally/internal/ops/operator"
@@ -126,4 +127,23 @@ func TestReplaceRefusesWhatWouldDoHarm(t *testing.T) {
 		t.Errorf("seat a is now held by %+v (%v)", survey.Voters, err)
 	}
 	c.MustRun(replace("b", newcomer)...)
+}
+
+func TestAReplacementThatBeginsWhileTheVotersAreDownTakesNoCandidatesWordForTheSeats(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	holder := candidate(c, "c2")
+	c.MustRun("replace", "c", "--with", holder.Address)
+	c.Voters[2].Kill()
+	sitting := []*testcluster.Node{c.Voters[0], c.Voters[1], holder}
+	each(sitting, (*testcluster.Node).Kill)
+	next := candidate(c, "c3")
+	next.Status()
+	ended := make(chan testcluster.Output)
+	go func() { ended <- c.Run("replace", "c", "--with", next.Address) }()
+	time.Sleep(time.Second) // for its first look
+	each(sitting, start)
+	if out := <-ended; out.Code != 0 {
+		t.Errorf("exit code %d: %s", out.Code, out.Stderr)
+	}
 }

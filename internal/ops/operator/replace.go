@@ -46,7 +46,14 @@ func (o *Operator) Replace(ctx context.Context, r Replacement) (Replaced, error)
 		view, err = o.lookAt(ctx, r)
 		return err
 	}
-	if err := within(ctx, r.Patience, look); err != nil {
+	// The first look names the outgoing voter. With no voter at work, it may have only the candidate's word for that.
+	firstLook := func(ctx context.Context) error {
+		if err := look(ctx); err != nil || view.done() || slices.ContainsFunc(view.staying, func(n Node) bool { return n.State == Voting }) {
+			return err
+		}
+		return view.checkStaying()
+	}
+	if err := within(ctx, r.Patience, firstLook); err != nil {
 		return Replaced{}, err
 	}
 	var outgoingFirst uint64 // unless it says otherwise, it may hold the whole log
@@ -204,6 +211,16 @@ func (v swapView) caughtUp(stateHash uint64) error {
 	return nil
 }
 
+func (v swapView) checkStaying() error {
+	for _, voter := range v.staying {
+		if voter.State != Voting {
+			return fmt.Errorf("%w: refused, since the swap could lose the quorum: voter %s must stay, and is %s (%s); bring it back or replace it first",
+				ErrUnreachable, voter.Seat, voter.State, voter.Detail)
+		}
+	}
+	return nil
+}
+
 // swap makes one attempt. A request whose answer was lost shows as done at the next look.
 func (o *Operator) swap(ctx context.Context, r Replacement, outgoing string, syncs syncWatch) error {
 	v, err := o.lookAt(ctx, r)
@@ -213,11 +230,8 @@ func (o *Operator) swap(ctx context.Context, r Replacement, outgoing string, syn
 	case v.holder.Name != outgoing:
 		return finalError{fmt.Errorf("seat %s went from %s to %s meanwhile; nothing was changed", r.Seat, outgoing, v.holder.Name)}
 	}
-	for _, voter := range v.staying {
-		if voter.State != Voting {
-			return fmt.Errorf("%w: refused, since the swap could lose the quorum: voter %s must stay, and is %s (%s); bring it back or replace it first",
-				ErrUnreachable, voter.Seat, voter.State, voter.Detail)
-		}
+	if err := v.checkStaying(); err != nil {
+		return err
 	}
 	if err := syncs.check(v.staying...); err != nil {
 		return fmt.Errorf("%w: refused, since the swap could lose the quorum: %w", ErrUnreachable, err)

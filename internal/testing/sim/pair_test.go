@@ -173,3 +173,38 @@ func TestTwoVotersGoOnAfterLongFaultsOnAnyLink(t *testing.T) {
 }
 
 var pairSeeds = flag.Int("pair.seeds", 30, "how many schedules of long faults to play")
+
+// playStranding restarts two voters in turn under load. The third may be left with a certificate that neither has kept, and they cannot call it.
+// It reports whether it was, and whether the two went on.
+func playStranding(t *testing.T, gap time.Duration, meanwhile func(third *machine)) (ahead, wentOn bool) {
+	t.Helper()
+	s := newBench(t, 12*ms, 22*ms, 28*ms)
+	s.pace = 20 * ms
+	s.machines[c].halt()
+	s.pass(gap)
+	s.machines[b].halt()
+	s.pass(2 * time.Second)
+	meanwhile(s.machines[a])
+	s.net.delay[b][a], s.net.delay[c][a] = cut, cut
+	switchOn(s.machines...)
+	ahead, from := s.report(a).Certified.After(s.report(b).Certified), s.now
+	wentOn = s.runUntil(from+15*time.Second, func() bool { return s.machines[b].placedAt > from && s.machines[c].placedAt > from })
+	if s.truth.checkCertificates(); s.result.Promise != "" {
+		t.Fatal(s.result.Promise, s.result.Detail)
+	}
+	return ahead, wentOn
+}
+
+func TestTwoVotersGoOnBesideAThirdWhoseLastCertificateTheyCannotFetch(t *testing.T) {
+	t.Parallel()
+	stranded := 0
+	for _, gap := range []time.Duration{5 * ms, 42 * ms, 116 * ms, 301 * ms} {
+		ahead, wentOn := playStranding(t, gap, func(*machine) {})
+		if stranded += count(ahead); !wentOn {
+			t.Errorf("stopped %v apart, they save nothing", gap)
+		}
+	}
+	if stranded == 0 {
+		t.Error("the third was never ahead, so this tests nothing")
+	}
+}
