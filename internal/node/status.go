@@ -24,6 +24,9 @@ func (n *node) status() *tallyv1.NodeStatus {
 			WrittenBytes: stored.Written, Repairs: stored.Repaired, GivenUpTo: n.store.ArchiveReport().GivenUpTo,
 		},
 	}
+	if n.store.KeepsArchive() {
+		s.Storage.ArchiveFoundMs = new(max(0, n.store.ArchiveReport().FoundAt.UnixMilli()))
+	}
 	n.addEdgeStatus(s)
 	s.State = n.stateStatus()
 	for _, alarm := range n.alarms.List() {

@@ -55,6 +55,14 @@ func (r record) start() (_ uint64, known bool) {
 	return starts[1], true
 }
 
+// watchedStart is start, once no voter can go back to a release that prunes without comparing, and leaves its word standing.
+func (r record) watchedStart() (_ uint64, known bool) {
+	if r.facts.Rules() < verify.ThirdRules {
+		return 0, false
+	}
+	return r.start()
+}
+
 // starts is where the voters' logs have started of late, oldest first.
 type starts []start
 

@@ -33,3 +33,17 @@ func TestOnlyARecentStartSparesAComparison(t *testing.T) {
 		t.Fatalf("%d, and later %d", early, late)
 	}
 }
+
+func TestNoWordSparesAComparisonWhileVotersCanGoBackARelease(t *testing.T) {
+	r := record{place: "here", findings: map[string]finding{"a": {place: "here"}, "b": {place: "here"}}}
+	for _, rules := range []uint64{2, verify.ThirdRules} {
+		rows := []verify.Fact{{Type: verify.FactRules, Key: verify.RulesKey, Index: 1, Value: verify.Number(rules)}}
+		for _, seat := range []string{"a", "b"} {
+			rows = append(rows, verify.Fact{Type: verify.FactArchive, Key: startKeyPrefix + seat, Index: 1, Value: make([]byte, 8)})
+		}
+		r.facts = state.NewFacts(rows)
+		if _, known := r.watchedStart(); known != (rules == verify.ThirdRules) {
+			t.Errorf("under rules %d the voters' word counts: %v", rules, known)
+		}
+	}
+}

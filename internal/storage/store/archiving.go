@@ -47,7 +47,7 @@ type ArchiveUse struct {
 	Doubted bool
 	// Watched, if known, is where the voters' logs started a moment ago. They compare what follows, so a listing of it is enough.
 	Watched *uint64
-	// HeldFrom, if known, is where the longest log of the other voters starts.
+	// HeldFrom, if known, is where the longest log of the voters starts, but for this node's.
 	HeldFrom *uint64
 
 	unopened error
@@ -62,6 +62,8 @@ type ArchiveReport struct {
 	GivenUpTo  uint64 // the end of the last range that was given up
 	// WholeAt is when the last round of all groups began that missed nothing.
 	WholeAt time.Time
+	// FoundAt is when the last check began, of those that missed nothing.
+	FoundAt time.Time
 }
 
 // archiving is the state of saving to the archive and of checking it.
@@ -86,8 +88,8 @@ type archiving struct {
 
 // round counts the checks in a row that have missed nothing.
 type round struct {
-	checks         uint64
-	began, wholeAt time.Time
+	checks                  uint64
+	began, wholeAt, foundAt time.Time
 }
 
 // count notes a check that began at a time, of an archive with some size.
@@ -97,7 +99,7 @@ func (r *round) count(at time.Time, size uint64, err error) {
 	}
 	if err != nil {
 		r.checks = 0
-	} else if r.checks > size/archive.GroupSize {
+	} else if r.foundAt = at; r.checks > size/archive.GroupSize {
 		r.checks, r.wholeAt = 0, r.began
 	}
 }
@@ -122,6 +124,12 @@ func (s *Store) ArchiveReport() ArchiveReport { return *s.archiving.report.Load(
 
 func (s *Store) archiveUse() ArchiveUse { return *s.archiving.use.Load() }
 
+// KeepsArchive reports whether the store is meant to check an archive.
+func (s *Store) KeepsArchive() bool {
+	use := s.archiveUse()
+	return use.Keep || use.unopened != nil
+}
+
 // HasArchive reports whether an archive is set, whether or not this store writes to it.
 func (s *Store) HasArchive() bool { return s.archiveUse().Archive != nil }
 
@@ -130,7 +138,7 @@ func (k *archiving) await() (done func()) {
 	k.waiting.Store(new(time.Now()))
 	return func() {
 		k.waiting.Store(nil)
-		report := ArchiveReport{k.current, k.identified, k.archived.Load(), k.vanished != nil, 0, k.round.wholeAt}
+		report := ArchiveReport{k.current, k.identified, k.archived.Load(), k.vanished != nil, 0, k.round.wholeAt, k.round.foundAt}
 		for _, gap := range k.gaps {
 			report.GivenUpTo = max(report.GivenUpTo, gap.End)
 		}
@@ -150,7 +158,7 @@ func (s *Store) keepArchive(use ArchiveUse) (more bool, err error) {
 	}
 	defer k.await()()
 	from, to, limit := s.nextStep()
-	first, unbacked := s.First(), s.Unbacked()
+	began, first, unbacked := time.Now(), s.First(), s.Unbacked()
 	checkDue := time.Since(k.checkedAt) >= checkInterval || k.vanished != nil || unbacked
 	if to > from || checkDue || !k.identified {
 		k.identified, err = s.identify(use)
@@ -167,7 +175,7 @@ func (s *Store) keepArchive(use ArchiveUse) (more bool, err error) {
 	}
 	if k.identified && checkDue {
 		checkErr := s.checkInTurn()
-		if k.round.count(k.checkedAt, s.archivedSize(), checkErr); checkErr == nil && unbacked {
+		if k.round.count(began, s.archivedSize(), checkErr); checkErr == nil && unbacked {
 			checkErr = s.confirmBacked(use, first)
 		}
 		err = errors.Join(err, checkErr)
@@ -340,7 +348,7 @@ func (s *Store) noteVanished(err error) error {
 
 // mendAdvice says what to do about packs that have vanished.
 func (s *Store) mendAdvice(gone *archive.VanishedError) string {
-	advice := "Put the missing objects back from a copy or an older version; tally audit checks the archive. A node that still holds those entries saves them again by itself."
+	advice := "Put the missing objects back from a copy or an older version; tally audit checks the archive. A full node that still holds those entries saves them again by itself, if it runs and may write there."
 	if held := (s.First() + archive.PackSize - 1) / archive.PackSize * archive.PackSize; gone.First < held {
 		advice += fmt.Sprintf(" If they are lost for good, run tally archive give-up with --from %d --to %d.", gone.First, min(gone.End, held))
 		if gone.First > 0 && gone.End-gone.First > archive.PackSize {

@@ -53,3 +53,13 @@ func TestPartOfALostPackIsServedFromALogThatWasSetAside(t *testing.T) {
 		knownbugs.Show(t, "%v is set aside, and entry 0 is not served: %v", setAsideIn(s.options.FS), err)
 	}
 }
+
+func TestALearnerThatWasAwayAtAGiveUpSavesWhatItHolds(t *testing.T) {
+	objects, s := forgetfulHistory(100).archived(t)
+	objects.lose(t, "*00000.*")
+	testkit.Must(t, s.options.Archive.GiveUp(t.Context(), 0, pack))
+	s.UseArchive(ArchiveUse{Archive: s.options.Archive, Known: true, Checked: 5 * pack, HeldFrom: new(uint64(4 * pack))})
+	if err := retainAll(s); len(objects.objects("packs/*/*00000.head")) == 0 {
+		knownbugs.Show(t, "it holds the first pack, and has not saved it: %v", err)
+	}
+}

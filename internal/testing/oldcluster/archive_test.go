@@ -362,3 +362,37 @@ func TestLearnersPruneOnceALossThatADeadVoterLoggedIsMended(t *testing.T) {
 	testkit.Must(t, os.Rename(c.archive+".head", head))
 	c.Prune(learner.Status().GetVerifiedIndex(), learner)
 }
+
+func TestAnOutgoingVotersDiskIsKeptWhileTheArchiveHangsWithNoAlarmYet(t *testing.T) {
+	c := startOld(t, 0)
+	c.Prune(1, c.Voters...)
+	newcomer := c.replace("a", c.Voters[0], "d")
+	end := c.hangArchive(t)
+	c.Await(func() error {
+		if out := c.Run("replace", "a", "--with", newcomer.Address, "--timeout", "2s"); out.Code == 0 {
+			t.Fatalf("replace says %+v", out)
+		} else if !strings.Contains(out.Stderr, "last copy") {
+			return fmt.Errorf("replace says %+v", out)
+		}
+		return nil
+	})
+	end()
+}
+
+func TestALearnerSavesAgainWhatTheVotersHaveDroppedAndMiss(t *testing.T) {
+	c := startOld(t, 1)
+	learner := c.Learners[0]
+	learner.Stop()
+	learner.Start("--archive", c.archive) // It keeps the whole log.
+	learner.AwaitReady()
+	c.Prune(1, c.Voters...)
+	head := c.glob("*/packs/*/*.head")[0]
+	testkit.Must(t, os.Remove(head))
+	c.Await(func() error {
+		_, err := os.Stat(head)
+		return err
+	})
+	for _, n := range c.Voters {
+		n.AwaitCleared("archive_incomplete")
+	}
+}

@@ -32,9 +32,11 @@ type StorageStatus struct {
 	WrittenBytes uint64 `protobuf:"varint,5,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
 	Repairs      uint64 `protobuf:"varint,6,opt,name=repairs,proto3" json:"repairs,omitempty"`
 	// The end of the last range that was given up, if this node checks the archive.
-	GivenUpTo     uint64 `protobuf:"varint,7,opt,name=given_up_to,json=givenUpTo,proto3" json:"given_up_to,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GivenUpTo uint64 `protobuf:"varint,7,opt,name=given_up_to,json=givenUpTo,proto3" json:"given_up_to,omitempty"`
+	// When the last check of the archive began that missed nothing, by this node's clock, or zero. Absent if it does not check one.
+	ArchiveFoundMs *int64 `protobuf:"varint,8,opt,name=archive_found_ms,json=archiveFoundMs,proto3,oneof" json:"archive_found_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StorageStatus) Reset() {
@@ -116,11 +118,18 @@ func (x *StorageStatus) GetGivenUpTo() uint64 {
 	return 0
 }
 
+func (x *StorageStatus) GetArchiveFoundMs() int64 {
+	if x != nil && x.ArchiveFoundMs != nil {
+		return *x.ArchiveFoundMs
+	}
+	return 0
+}
+
 var File_tally_v1_status_storage_proto protoreflect.FileDescriptor
 
 const file_tally_v1_status_storage_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtally/v1/status_storage.proto\x12\btally.v1\"\xfe\x01\n" +
+	"\x1dtally/v1/status_storage.proto\x12\btally.v1\"\xc2\x02\n" +
 	"\rStorageStatus\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x1b\n" +
@@ -129,7 +138,9 @@ const file_tally_v1_status_storage_proto_rawDesc = "" +
 	"\x10disk_total_bytes\x18\x04 \x01(\x04R\x0ediskTotalBytes\x12#\n" +
 	"\rwritten_bytes\x18\x05 \x01(\x04R\fwrittenBytes\x12\x18\n" +
 	"\arepairs\x18\x06 \x01(\x04R\arepairs\x12\x1e\n" +
-	"\vgiven_up_to\x18\a \x01(\x04R\tgivenUpToB Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
+	"\vgiven_up_to\x18\a \x01(\x04R\tgivenUpTo\x12-\n" +
+	"\x10archive_found_ms\x18\b \x01(\x03H\x00R\x0earchiveFoundMs\x88\x01\x01B\x13\n" +
+	"\x11_archive_found_msB Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
 
 var (
 	file_tally_v1_status_storage_proto_rawDescOnce sync.Once
@@ -160,6 +171,7 @@ func file_tally_v1_status_storage_proto_init() {
 	if File_tally_v1_status_storage_proto != nil {
 		return
 	}
+	file_tally_v1_status_storage_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
