@@ -14,4 +14,4 @@ An object that changes after the last comparison goes unnoticed, also by a learn
 the tests of `starts.go` in `internal/node/archivist`, and `TestLearnersOnlyListTheArchiveAndEachObjectIsStoredOnce` in `internal/testing/oldcluster`.
 
 **Cost.** One small entry for each prune of a voter. A learner fetches what it drops if it retains over five minutes more than the voters, while it works off a backlog (after a restart, what the voters had dropped by then),
-if its clock is five minutes off, and while two voters run an older release. Not measured.
+if its clock is five minutes off, and until `tally upgrade finish` ([stewards-1](stewards-1.md)). Not measured.
