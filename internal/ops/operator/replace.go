@@ -56,6 +56,8 @@ func (o *Operator) Replace(ctx context.Context, r Replacement) (Replaced, error)
 	if err := within(ctx, r.Patience, firstLook); err != nil {
 		return Replaced{}, err
 	}
+	heard := archiveWatch{}
+	heard.note(view.staying)
 	var outgoingFirst uint64 // unless it says otherwise, it may hold the whole log
 	if !view.done() {
 		outgoingFirst = view.holder.Status.GetStorage().GetFirstIndex()
@@ -78,7 +80,7 @@ func (o *Operator) Replace(ctx context.Context, r Replacement) (Replaced, error)
 		if err := view.settled(); err != nil {
 			return err
 		}
-		if err := view.archiveHas(outgoingFirst); err != nil {
+		if err := view.archiveHas(outgoingFirst, heard); err != nil {
 			return err
 		}
 		if err := syncs.check(view.cluster.Voters...); err != nil { // A sync after the change has put it on the disk.
@@ -278,7 +280,7 @@ func (v swapView) settled() error {
 
 // archiveHas fails if the entries from an index up to where the voters' logs start may be in no archive.
 // One staying voter that finds the archive in order shows that it is there, but not that it is complete.
-func (v swapView) archiveHas(from uint64) error {
+func (v swapView) archiveHas(from uint64, heard archiveWatch) error {
 	held := v.holder.Status.GetStorage().GetFirstIndex()
 	var missed int
 	var trouble *tallyv1.Alarm
@@ -294,10 +296,17 @@ func (v swapView) archiveHas(from uint64) error {
 			}
 		}
 	}
-	if from >= held || missed < len(v.staying) {
+	if from >= held {
 		return nil
 	}
-	return fmt.Errorf("it may have the last copy of entries before index %d, since the voters raise %s: %s", held, trouble.GetCode(), trouble.GetAction())
+	why := heard.check(v.staying)
+	if missed >= len(v.staying) {
+		why = fmt.Errorf("the voters raise %s: %s", trouble.GetCode(), trouble.GetAction())
+	}
+	if why != nil {
+		return fmt.Errorf("it may have the last copy of entries before index %d, since %w", held, why)
+	}
+	return nil
 }
 
 // givenUpSince reports that entries from an index on may have been given up, which silences the alarms that archiveHas goes by.
