@@ -26,6 +26,7 @@ func (j *Job) sendByIDs(ctx context.Context, progress *progressFile, s *Summary)
 	}
 	s.Started = true
 	r := idRun{Job: j, progress: progress, s: s, before: before.Size, seen: before.Size, mayHandOver: j.canHandOver(progress), finishes: progress.unfinished()}
+	r.recorded, r.counted = progress.recorded(), progress.handedOver != verify.Hash{}
 	err = eachChunk(j.File.lines, progress.chunks, func(place, start int, lines []line) (int, error) { return r.take(ctx, place, start, lines) })
 	switch {
 	case err == nil && len(r.rest) > 0:
@@ -44,6 +45,8 @@ type idRun struct {
 	before   uint64 // the log's size when it began
 	seen     uint64 // the size that it has at least, by the receipts
 	finishes bool   // It is more than a repeat.
+	recorded int    // how many lines earlier runs gave ids
+	counted  bool   // An earlier run may have sent lines under the ledger's count.
 
 	mayHandOver, handsOver bool
 	rest                   []int // the places of the lines that are left to the ledger's count
@@ -66,7 +69,7 @@ func (r *idRun) take(ctx context.Context, place, start int, lines []line) (int, 
 	case !r.handsOver:
 		outcomes, err = r.submit(ctx, place, lines)
 	case resumed:
-		outcomes = r.withdraw(ctx, r.progress.chunks[place], lines)
+		outcomes, err = r.withdraw(ctx, r.progress, r.progress.chunks[place], lines)
 	default:
 		outcomes = slices.Repeat([]outcome{{withdrawn: true}}, len(lines))
 	}
@@ -86,7 +89,7 @@ func (r *idRun) take(ctx context.Context, place, start int, lines []line) (int, 
 	case err != nil:
 		return 0, err
 	case saved.Count+withdrawn < len(outcomes):
-		return 0, r.stop(ctx, start, outcomes, resumed, r.s)
+		return 0, r.stop(ctx, start, outcomes)
 	case withdrawn > 0:
 		return len(outcomes), nil
 	}
@@ -182,6 +185,9 @@ func (r *idRun) submit(ctx context.Context, place int, lines []line) ([]outcome,
 		for _, l := range lines {
 			record.IDs = append(record.IDs, l.id())
 		}
+	}
+	if !resumed || record.Withdrawn != nil { // A successor from before the switch takes withdrawn ids again.
+		record.Withdrawn = nil
 		if err := r.progress.write(record); err != nil {
 			return nil, err
 		}

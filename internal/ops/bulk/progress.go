@@ -37,6 +37,8 @@ type chunk struct {
 	Done     bool        `json:"done,omitempty"`
 	Repeated int         `json:"repeated,omitempty"`
 	Refused  []Refusal   `json:"refused,omitempty"`
+	// Withdrawn are the places among IDs that never saved their lines. The log may not be able to say so a second time.
+	Withdrawn []int `json:"withdrawn,omitempty"`
 	// A chunk that is done lies in the first End entries of this cluster's log. Earlier releases wrote neither.
 	Cluster verify.ClusterID `json:"cluster,omitzero"`
 	End     uint64           `json:"end,omitempty"`

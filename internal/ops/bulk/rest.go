@@ -58,22 +58,27 @@ func (j *Job) canHandOver(progress *progressFile) bool {
 }
 
 // withdraw settles for each line of an interrupted chunk that it is saved, or that its id never will be.
-func (j *Job) withdraw(ctx context.Context, record chunk, lines []line) []outcome {
-	outcomes, all := make([]outcome, len(lines)), make([]int, len(lines))
-	for i := range all {
-		all[i] = i
+func (j *Job) withdraw(ctx context.Context, progress *progressFile, record chunk, lines []line) ([]outcome, error) {
+	outcomes, known := make([]outcome, len(lines)), len(record.Withdrawn)
+	var open, taken []int
+	for i := range lines {
+		if outcomes[i].withdrawn = slices.Contains(record.Withdrawn, i); !outcomes[i].withdrawn {
+			open = append(open, i)
+		}
 	}
-	j.send(ctx, record, slices.Repeat([]line{withdrawal}, len(lines)), all, outcomes)
-	var taken []int
-	for i, o := range outcomes {
-		if o.saved || errors.Is(o.err, client.ErrExpired) {
-			outcomes[i] = outcome{withdrawn: true}
+	j.send(ctx, record, slices.Repeat([]line{withdrawal}, len(lines)), open, outcomes)
+	for _, i := range open {
+		if o := outcomes[i]; o.saved || errors.Is(o.err, client.ErrExpired) {
+			outcomes[i], record.Withdrawn = outcome{withdrawn: true}, append(record.Withdrawn, i)
 		} else if errors.Is(o.err, client.ErrClash) {
 			taken = append(taken, i)
 		}
 	}
 	j.send(ctx, record, lines, taken, outcomes) // for their receipts
-	return outcomes
+	if len(record.Withdrawn) == known {
+		return outcomes, nil
+	}
+	return outcomes, progress.write(record)
 }
 
 // sendRest sends the lines that no id has saved as a counted file of their own, and adds their outcome to s.

@@ -17,29 +17,30 @@ import (
 // stop explains why a chunk, whose first command is at start, was not saved whole. If the same command would stop
 // there again, it names what became of every line that is not done. Waves do not follow the file's order,
 // so "from here on" would be wrong in both directions.
-func (j *Job) stop(ctx context.Context, start int, outcomes []outcome, resumed bool, s *Summary) error {
+func (r *idRun) stop(ctx context.Context, start int, outcomes []outcome) error {
 	first := slices.IndexFunc(outcomes, func(o outcome) bool { return o.err != nil })
 	named := func(i int) error {
-		return fmt.Errorf("%s line %d: %w", j.File.path, j.File.lines[start+i].number, outcomes[i].err)
+		return fmt.Errorf("%s line %d: %w", r.File.path, r.File.lines[start+i].number, outcomes[i].err)
 	}
-	asking, cancel := context.WithTimeout(ctx, j.Patience)
+	asking, cancel := context.WithTimeout(ctx, r.Patience)
 	defer cancel()
-	now, err := j.Client.Certificate(asking, client.Freshness{})
+	now, err := r.Client.Certificate(asking, client.Freshness{})
 	if err != nil {
 		return errors.Join(named(first), err)
 	}
-	var unsaved, faulty, inDoubt []int
-	for place := start; place < len(j.File.lines); place++ {
-		l, i := j.File.lines[place], place-start
-		if i >= len(outcomes) {
-			unsaved = append(unsaved, place)
-			continue
+	unsaved := slices.Clone(r.rest)
+	var faulty, inDoubt []int
+	for place := start; place < len(r.File.lines); place++ {
+		l, i := r.File.lines[place], place-start
+		var o outcome
+		if i < len(outcomes) {
+			o = outcomes[i]
 		}
-		switch o := outcomes[i]; {
+		switch {
 		case o.saved:
 		case o.withdrawn:
 			unsaved = append(unsaved, place)
-		case o.err == nil && resumed && !l.ownID && !l.referenced: // An earlier run may have got further.
+		case o.err == nil && place < r.recorded && !l.ownID && !l.referenced: // An earlier run may have got further.
 			inDoubt = append(inDoubt, place)
 		case o.err == nil, errors.Is(o.err, client.ErrExpired):
 			unsaved = append(unsaved, place)
@@ -51,20 +52,23 @@ func (j *Job) stop(ctx context.Context, start int, outcomes []outcome, resumed b
 			return named(i)
 		}
 	}
-	expired := j.expiredAmong(asking, unsaved, now)
+	if r.counted { // That no id saved a line says nothing of that.
+		unsaved, faulty, inDoubt = nil, nil, slices.Sorted(slices.Values(append(inDoubt, unsaved...)))
+	}
+	expired := r.expiredAmong(asking, unsaved, now)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	s.Unsaved, s.Expired, s.InDoubt = j.File.linesAt(unsaved), j.File.linesAt(expired), j.File.linesAt(inDoubt)
+	r.s.Unsaved, r.s.Expired, r.s.InDoubt = r.File.linesAt(unsaved), r.File.linesAt(expired), r.File.linesAt(inDoubt)
 	var advice strings.Builder
 	for _, a := range []struct {
 		lines Lines
 		text  string
 	}{
-		{s.Unsaved, "Put the commands in these lines, and no others, in a new file, with the ids that they have: %v."},
-		{s.Expired, "Only in these, whose ids are too old ever to be saved, put a reference or a new id in place of the id: %v."},
-		{j.File.linesAt(faulty), "Mend these there: %v."},
-		{s.InDoubt, "These may be saved, and the voters cannot say; look with tally lookup or in the accounts' histories before you send them again: %v."},
+		{r.s.Unsaved, "Put the commands in these lines, and no others, in a new file, with the ids that they have: %v."},
+		{r.s.Expired, "Only in these, whose ids are too old ever to be saved, put a reference or a new id in place of the id: %v."},
+		{r.File.linesAt(faulty), "Mend these there: %v."},
+		{r.s.InDoubt, "These may be saved, and the voters cannot say; look in the accounts' histories, or in the log with tally tail, before you send them again: %v."},
 	} {
 		if len(a.lines) > 0 {
 			fmt.Fprintf(&advice, "\n"+a.text, a.lines)

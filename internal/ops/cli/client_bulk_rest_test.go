@@ -31,7 +31,7 @@ type byIDs struct {
 func digestOf(commands []client.Command) verify.Hash {
 	sum := sha256.New()
 	for _, c := range commands {
-		sum.Write(client.Command{Data: c.Data}.Entry("").Append(nil))
+		sum.Write(client.Command{Data: c.Data, Opaque: c.Opaque}.Entry("").Append(nil))
 	}
 	return verify.Hash(sum.Sum(nil))
 }
@@ -153,6 +153,55 @@ func TestLinesThatWereSavedUnderIDsNowExpiredAreNotSentAgain(t *testing.T) {
 	s.want(4, "6 of them by an earlier run", "bulk", f.path)
 	s.want(4, "overlaps", "bulk", s.write("part", f.lines[1]), "--new")
 	s.wantBalance(2, 21)
+}
+
+// handedOver is a file that a run has finished under the ledger's count, after its ids had expired. The voters have pruned since.
+func handedOver(t *testing.T) (session, byIDs) {
+	s := startPruning(t)
+	f := s.interruptedByIDs("pay", 1, "T")
+	s.awaitIDsForgotten()
+	s.want(0, "6 booked", "bulk", f.path, "--new")
+	s.pruneAll()
+	return s, f
+}
+
+func startPruning(t *testing.T) session {
+	s := startSession(t, testcluster.Options{Horizon: 5 * time.Second, Args: []string{"--archive", t.TempDir(), "--retain", "1MiB"}})
+	s.MustRun("open", "2")
+	return s
+}
+
+func (s session) pruneAll() { s.Prune(s.Voters[0].Status().GetVerifiedIndex(), s.Voters...) }
+
+func TestLinesThatTheLedgerCountsAreNeverCalledUnsaved(t *testing.T) {
+	s, f := handedOver(t)
+	s.want(4, "6 of them by an earlier run: 6 booked", "bulk", f.path, "--new")
+
+	lines := slices.Collect(strings.Lines(s.read(f.path + ".progress")))
+	s.write("pay.progress", strings.Join(slices.DeleteFunc(lines, func(l string) bool { return strings.Contains(l, "withdrawn") }), ""))
+	if out := s.Run("bulk", f.path, "--new"); out.Code != 5 || !strings.Contains(out.Stderr, "again: 2, 4 to 6.") || strings.Contains(out.Stderr, "new file") {
+		t.Errorf("with no record of its withdrawals: %+v", out)
+	}
+	s.wantBalance(2, 21)
+}
+
+func TestLinesOfALaterChunkThatHasIDsAreNotCalledUnsaved(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	admin := s.Client("admin")
+	taken, first, second := client.NewID(), client.Command{Data: []byte("first"), Opaque: true}, client.Command{ID: client.NewID(), Data: []byte("second"), Opaque: true}
+	logtest.Must(admin.Submit(s.Context(), client.Command{ID: taken, Data: []byte("another"), Opaque: true}))
+	logtest.Must(admin.Submit(s.Context(), second))
+	var progress []byte
+	for _, line := range []map[string]any{ // as a successor reads it, if it cannot tell which chunks it has inherited
+		{"version": 1, "cluster": admin.Trust().History().Cluster(), "submitter": "admin"},
+		{"chunk": 0, "count": 1, "digest": digestOf([]client.Command{first}), "ids": []verify.ID{taken}},
+		{"chunk": 1, "count": 1, "digest": digestOf([]client.Command{second}), "ids": []verify.ID{second.ID}},
+	} {
+		progress = append(append(progress, logtest.Must(json.Marshal(line))...), '\n')
+	}
+	s.write("day.progress", string(progress))
+	path := s.write("day", `{"opaque": "first"}`+"\n"+`{"opaque": "second"}`+"\n")
+	s.MustFail(5, []string{"bulk", path, "--new"}, "with the ids that they have: 1.", "again: 2.")
 }
 
 // A successor that has inherited nothing of a run is in this state.

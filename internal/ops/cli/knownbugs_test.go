@@ -73,3 +73,15 @@ func TestAFileWhoseRestWentInAnotherIsPaidUnchangedUnderABatch(t *testing.T) {
 		knownbugs.Show(t, "next month's payment is refused: %v", out)
 	}
 }
+
+func TestAFileWhoseIDsHaveExpiredIsFinishedAfterTheVotersHavePruned(t *testing.T) {
+	s := startPruning(t)
+	f := s.interruptedByIDs("pay", 1, "T")
+	s.awaitIDsForgotten()
+	s.pruneAll()
+	if out := s.Run("bulk", f.path, "--new"); strings.Contains(out.Stderr, "the voters cannot say") {
+		knownbugs.Show(t, "it stops: %s", out.Stderr)
+		return
+	}
+	s.wantBalance(2, 21)
+}
