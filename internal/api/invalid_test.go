@@ -52,3 +52,16 @@ func TestNewConnectionsShareTheSmallRateOfInvalidCommands(t *testing.T) {
 		t.Errorf("the one goroutine that reads all streams gave these all that they asked for, in %v", took)
 	}
 }
+
+// The bound is a least time, so a slow machine cannot fail it.
+func TestEmptyRequestsShareTheSmallRateOfInvalidCommands(t *testing.T) {
+	t.Parallel()
+	const requests, perSecond = 400_000, 100_000
+	s := dialRaw(t, testcluster.Start(t, testcluster.Options{}))
+	began, junk := time.Now(), append(slices.Repeat(frameOf(), requests), frameOf(new(tallyv1.Command))...)
+	go func() { _, _ = s.Conn.Write(junk) }()
+	s.outcomes(1)
+	if took := time.Since(began); took < requests/2*time.Second/perSecond {
+		t.Errorf("the one goroutine that reads all streams read these in %v", took)
+	}
+}

@@ -181,10 +181,15 @@ func (l *link) call(ctx context.Context, procedure string, request []byte) (resp
 	case <-l.ctx.Done():
 		return response{}, context.Cause(l.ctx)
 	case <-ctx.Done():
-		l.forget(tag)
+		if l.forget(tag) != nil {
+			go l.ping(tag) // or the call would keep its place at the server
+		}
 		return response{}, ctx.Err()
 	}
 }
+
+// ping may block.
+func (l *link) ping(tag uint64) { l.out.send(tag, func(w *wire.Writer) { w.Text("") }) }
 
 func (l *link) forget(tag uint64) chan<- response {
 	l.mu.Lock()
@@ -246,7 +251,7 @@ func (l *link) watch() {
 		if l.heard.Swap(false) {
 			silent = 0
 		}
-		go l.out.send(0, func(w *wire.Writer) { w.Text("") }) // the write may block
+		go l.ping(0)
 	}
 	l.end(errSilent)
 }

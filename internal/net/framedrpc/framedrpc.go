@@ -4,7 +4,7 @@
 //
 // A request is a tag of eight bytes, the procedure behind its length, and the message. A response
 // is that tag, a code of four bytes, and the message or the error's text. Responses come in any
-// order. A request with no procedure is a ping.
+// order. A request with no procedure is a ping, which also cancels the call of its tag, if that is in progress.
 //
 // Calls must be safe to repeat: one that meets a broken connection is sent once more.
 package framedrpc

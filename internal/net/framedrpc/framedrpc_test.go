@@ -88,6 +88,37 @@ func TestCallsShareAConnectionUpToTheBound(t *testing.T) {
 	})
 }
 
+func TestACancelledCallGivesUpItsPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport := NewTransport(func(context.Context) (net.Conn, error) {
+			near, far := net.Pipe()
+			go Serve(t.Context(), far, echo(), saysNo)
+			return near, nil
+		})
+		defer transport.Close()
+		call := func(patience time.Duration, text string) error {
+			ctx, cancel := context.WithTimeout(t.Context(), patience)
+			defer cancel()
+			return connect.NewClient(transport).CallUnary(ctx, echoSpec, wrapperspb.String(text), new(wrapperspb.StringValue))
+		}
+		began := time.Now()
+		var patient sync.WaitGroup
+		patient.Go(func() {
+			if err := call(time.Minute, "....."); err != nil || time.Since(began) < 5*time.Second {
+				t.Errorf("the call that nobody cancelled, after %v: %v", time.Since(began), err)
+			}
+		})
+		for range maxCalls {
+			_ = call(time.Millisecond, ".....")
+		}
+		synctest.Wait()
+		if err := call(time.Minute, "one more"); err != nil {
+			t.Error(err)
+		}
+		patient.Wait()
+	})
+}
+
 func TestASilentConnectionIsNoticed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		start := time.Now()

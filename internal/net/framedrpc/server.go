@@ -47,6 +47,7 @@ type server struct {
 	out           *outbox
 	handlers      sync.WaitGroup
 	calls         atomic.Int32 // in progress
+	cancels       sync.Map     // of those, by tag
 }
 
 // Serve answers calls to the unary methods of rpc, until the connection fails.
@@ -88,6 +89,9 @@ func (s *server) start(tag uint64, procedure string, request []byte) {
 	call := &serverCall{request: request}
 	switch {
 	case procedure == "":
+		if cancel, running := s.cancels.Load(tag); running {
+			cancel.(context.CancelFunc)()
+		}
 		s.respond(tag, nil, nil)
 	case !s.unary[procedure]:
 		s.respond(tag, nil, connect.Errorf(connect.CodeUnimplemented, "this node has no call %.100q", procedure))
@@ -106,9 +110,13 @@ func (s *server) start(tag uint64, procedure string, request []byte) {
 		if s.calls.Add(1)%callsPerYield == 0 {
 			runtime.Gosched()
 		}
+		ctx, cancel := context.WithCancel(s.ctx)
+		s.cancels.Store(tag, cancel)
 		s.handlers.Go(func() {
 			defer s.out.tab.Release(cost)
-			err := s.rpc.Call(s.ctx, procedure, nil, call)
+			err := s.rpc.Call(ctx, procedure, nil, call)
+			s.cancels.Delete(tag)
+			cancel()
 			s.calls.Add(-1)
 			s.respond(tag, call.response, err)
 			call.response = nil // the flush may wait for the caller
