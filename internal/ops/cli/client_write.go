@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -140,6 +141,12 @@ func receiptOfReference(cl *client.Client, c client.Command, path string) (clien
 	return r, err == nil && result.Code.Booked() && r.Entry.Submitter == cl.Name() && referenceOf(r.Entry.Command) == reference
 }
 
+// expiredAtOnce explains the expiry of an id that this process has made. It wraps nothing, since "not found" would exit as a refusal does.
+func expiredAtOnce(err error, advice string) error {
+	return fmt.Errorf("%s\nThat id was new, so this host's clock is behind the voters', unless the command was held up for longer than the cluster's horizon. "+
+		"Check the clock, which shows %s. %s", err.Error(), time.Now().UTC().Format(time.RFC3339), advice)
+}
+
 // exitUnreported means that the command is saved and was not refused, but its output or receipt could not be written.
 const exitUnreported = 8
 
@@ -159,6 +166,8 @@ func (a *app) save(ctx context.Context, cl *client.Client, c client.Command, f w
 	switch {
 	case errors.Is(err, client.ErrUnknown):
 		return fmt.Errorf("%w\nRun the same command with --id %v, which is always safe, or: tally lookup %v", err, c.ID, c.ID)
+	case errors.Is(err, client.ErrExpired) && f.id == "":
+		return expiredAtOnce(err, "Nothing is saved, so then send the command again")
 	case errors.Is(err, client.ErrExpired):
 		// Not wrapped, since "not found" would exit as a refusal does.
 		return fmt.Errorf("%v; nothing is saved, so send the command under a new id", err) //nolint:errorlint
