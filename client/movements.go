@@ -23,11 +23,16 @@ type Posting struct {
 
 // Movements follows accounts from an index on, and yields each entry that touched any of them once a state hash proves it:
 // in order, with no gap and no repeat. To resume, pass the last Index plus one. An account need not be open yet.
+// An index is of one cluster: in a successor, go back to what it has inherited. One that is past a successor's end is [ErrInvalid].
 // A client may follow only its own. It leaves a node that is cut off from the voters, as [Reader.Tail] does.
 // It ends with an error if no node has answered for ten seconds, if none has moved on for a minute, or if ctx ends.
 func (r *Reader) Movements(ctx context.Context, accounts []uint64, from uint64) iter.Seq2[Posting, error] {
 	accounts = slices.Compact(slices.Sorted(slices.Values(accounts)))
 	return func(yield func(Posting, error) bool) {
+		if err := r.checkCursor(ctx, from); err != nil {
+			yield(Posting{}, err)
+			return
+		}
 		progress, given := newHeadway(), links{}
 		for next := from; ; {
 			moved, until, err := r.movedSince(ctx, accounts, next, progress)
@@ -53,6 +58,20 @@ func (r *Reader) Movements(ctx context.Context, accounts []uint64, from uint64) 
 			}
 		}
 	}
+}
+
+// checkCursor refuses an index that a successor has not reached. It was read in an ancestor, and the entries up to it would be skipped.
+func (r *Reader) checkCursor(ctx context.Context, from uint64) error {
+	if genesis := r.trust.History().Genesis(); genesis.Base == nil || from <= genesis.Inherited() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, spareTime)
+	defer cancel()
+	if end, err := r.Barrier(ctx); err == nil && from > end.MinIndex {
+		return fmt.Errorf("%w: index %d is past the end of this successor, which has not inherited all that you have read. "+
+			"Go back to the number of certified entries that tally successor found gave, and void what you read from there on", ErrInvalid, from)
+	}
+	return nil
 }
 
 // links holds the last movement that a stream has given of each account.

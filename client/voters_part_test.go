@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
@@ -13,6 +14,7 @@ import (
 
 	"tally/client"
 	"tally/internal/api/gen/tallyv1"
+	"tally/internal/net/pki"
 	"tally/internal/testing/kit/logtest"
 	"tally/ledger"
 )
@@ -28,6 +30,27 @@ func TestAQueryBehindABarrierIsPutOnlyToVoters(t *testing.T) {
 	r := readerAt(t, b.Cluster, "admin", l.serve(t, b.Cluster, "learner").address)
 	if answer, err := r.Query(b.Context(), ledger.LocationQuery(10), barrier); err != nil || answer.Verified.Unconfirmed != "" {
 		t.Errorf("%+v, %v", answer.Verified, err)
+	}
+}
+
+func TestOnlyAnotherSubmittersEntryIsADenialThatClashes(t *testing.T) {
+	b := startBank(t)
+	saved := note("saved")
+	logtest.Must(b.alice.Submit(b.Context(), saved))
+	if err := b.bob.LookUpOutcome(b.Context(), saved); !errors.Is(err, client.ErrClash) {
+		t.Errorf("another submitter: %v", err)
+	}
+	voter := (&liar{refuse: func(string) error {
+		return connect.NewError(connect.CodePermissionDenied, pki.ErrRevoked.Error())
+	}}).serveAs(t, b.Cluster, b.Voters[1])
+	settings := b.ClientConfig("alice")
+	settings.Dial = func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, network, voter.address)
+	}
+	revoked := logtest.Must(client.New(settings))
+	defer revoked.Close()
+	if err := revoked.LookUpOutcome(b.Context(), saved); !errors.Is(err, client.ErrUnknown) || errors.Is(err, client.ErrClash) || errors.Is(err, client.ErrDenied) {
+		t.Errorf("its own submitter, once revoked: %v", err)
 	}
 }
 
@@ -48,6 +71,34 @@ func TestAReadGivesUpOnAResultThatNobodyConfirms(t *testing.T) {
 	r, index := cutOffBeforeStateHash(b)
 	if _, err := r.Entry(ctx, index, client.Freshness{MinIndex: index + 1}); !errors.Is(err, client.ErrUnavailable) || ctx.Err() != nil {
 		t.Errorf("it must fail before its context ends: %v", err)
+	}
+}
+
+func TestAReaderOfAllNeedsNoVoterForAHoldThatExpired(t *testing.T) {
+	b := startBank(t)
+	hold := b.book(b.alice, ledger.Hold{From: 10, To: 20, Amount: 5, Timeout: time.Second}, "")
+	b.Await(func() error {
+		page, err := b.Client("admin", b.Voters[0]).History(b.Context(), client.HistoryQuery{Account: 10}, barrier)
+		if err == nil && (!page.Movements[0].Hidden || !page.Movements[0].Proved) {
+			err = errors.New("the hold's expiry is not proved yet")
+		}
+		return err
+	})
+	r := readerWith(b, "admin", noVoters, new(liar).serve(t, b.Cluster, "learner").address)
+	page, err := r.History(b.Context(), client.HistoryQuery{Account: 10}, client.Freshness{})
+	if err != nil || len(page.Movements) != 3 {
+		t.Errorf("%d movements: %v", len(page.Movements), err)
+	}
+
+	l := &liar{edit: func(m proto.Message) {
+		if page, is := m.(*tallyv1.GetHistoryResponse); is {
+			e := page.GetEntries()[1]
+			page.Movements[1].Hidden, page.Entries[1] = true, &tallyv1.Entry{Index: hold, Proof: e.GetProof(), ResultProof: e.GetResultProof()}
+		}
+	}}
+	r = readerWith(b, "admin", noVoters, l.serve(t, b.Cluster, "liar").address)
+	if _, err := r.History(b.Context(), client.HistoryQuery{Account: 10}, client.Freshness{}); !errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("a command that is passed off as hidden: %v", err)
 	}
 }
 

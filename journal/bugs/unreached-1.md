@@ -9,4 +9,4 @@ Partly fixed: a statement, a history or `tally follow` that has to show a hidden
 - **Test.** `TestAHiddenEntryThatIsNotShownNeedsNoVoter`.
 - **Cost.** None.
 - **What is left.** No hash says that an entry is of a kind that its account's owner may not see. Without a voter, a true hidden entry and a payment whose memo a learner withholds are the same bytes
-  ([money-2](money-2.md)), so the client refuses. A proof would need the kind in each line, which is a new format and covers no entry that exists. `--stale` and `Config.Unconfirmed` take the learner's word, and say so.
+  ([money-2](money-2.md)), so the client refuses. The reader role can read the entry, and needs no voter ([porters-3](porters-3.md)). For others a proof would need the kind in each line, which is a new format and covers no entry that exists. `--stale` and `Config.Unconfirmed` take the learner's word, and say so.

@@ -103,7 +103,8 @@ func (a *app) followCommand() *cobra.Command {
 		Use:   "follow ACCOUNT...",
 		Short: "Follow your accounts' movements, verifying each",
 		Long: `Print each movement of the accounts on a line, as text or as JSON Lines, once a state hash proves it.
-None is missing or repeated. To resume later, give --from the last index plus one.`,
+None is missing or repeated. To resume later, give --from the last index plus one.
+An index is of one cluster: on moving to a successor, go back to the number of certified entries that it has inherited.`,
 		Example: "  tally follow 100 101 --from 5000 --json",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
@@ -124,6 +125,10 @@ None is missing or repeated. To resume later, give --from the last index plus on
 
 func (a *app) follow(ctx context.Context, r *client.Reader, accounts []uint64, from uint64) error {
 	genesis := r.Trust().History().Genesis()
+	if genesis.Base != nil && from > genesis.Inherited() {
+		fmt.Fprintf(a.stderr, "This cluster is a successor. If index %d was read before it was founded, movements can be missed: "+
+			"go back to the number of certified entries that it has inherited.\n", from)
+	}
 	for posting, err := range r.Movements(ctx, accounts, from) {
 		if ctx.Err() != nil {
 			break // being interrupted is how it ends
