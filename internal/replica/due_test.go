@@ -1,6 +1,11 @@
 package replica
 
-import "testing"
+import (
+	"math"
+	"testing"
+
+	"tally/verify"
+)
 
 func TestSnapshotsAreSpacedByTheirSizeWhateverIsRetained(t *testing.T) {
 	const MiB = 1 << 20
@@ -25,5 +30,14 @@ func TestADiskThatRunsShortGetsItsSnapshotWhileOneStillFits(t *testing.T) {
 	}
 	if got := snapshotEvery(size, 0, 2*size); got != logPerSnapshot*size {
 		t.Errorf("with no retention, where a snapshot frees nothing, due after %d", got)
+	}
+}
+
+func TestWorkAtTheEndOfTimeIsDueAtNoSeat(t *testing.T) {
+	const now = 1_800_000_000_000
+	for seat := range verify.Seats {
+		if isDue(math.MaxInt64, now, seat) || !isDue(now-verify.Seats*timeStep, now, seat) {
+			t.Errorf("seat %d is wrong about what is due", seat)
+		}
 	}
 }
