@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -26,6 +27,7 @@ type witness struct {
 	mu        sync.Mutex
 	longest   verify.Certificate   // seen
 	anchor    verify.Certificate   // the longest that a cross-check has passed, or else the first
+	unpassed  verify.Certificate   // the longest at the last cross-check, if that failed, as all do while no node can prove the anchor
 	latest    verify.Certificate   // seen, whatever its size
 	closing   []verify.Certificate // the longest seen of each membership that has ended, until a cross-check has passed it
 	checking  bool
@@ -103,31 +105,33 @@ func (t *Trust) seeHandover(end verify.Certificate) error {
 func (t *Trust) crossCheck() {
 	w := &t.witness
 	w.mu.Lock()
-	anchor, latest, closing, readers := w.anchor, w.latest, w.closing, slices.Clone(w.readers)
+	anchor, latest, longest, closing, readers := w.anchor, w.latest, w.longest, w.closing, slices.Clone(w.readers)
+	all := slices.Concat([]verify.Certificate{latest, w.unpassed}, closing, []verify.Certificate{anchor}) // The oldest may wait for an archive.
 	w.mu.Unlock()
-	passed := slices.ContainsFunc(readers, func(r *Reader) bool { return r.extendsAll(append([]verify.Certificate{anchor, latest}, closing...)) })
+	all = slices.Compact(slices.DeleteFunc(all, func(c verify.Certificate) bool { return c.Size == 0 }))
+	passed := slices.ContainsFunc(readers, func(r *Reader) bool { return r.extendsAll(all) })
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if passed && latest.Size > anchor.Size {
 		w.anchor = latest
 	}
+	w.unpassed = longest
 	if passed {
-		w.closing = w.closing[len(closing):]
+		w.closing, w.unpassed = w.closing[len(closing):], verify.Certificate{}
 	}
 	w.checking, w.checkedAt = false, time.Now()
 }
 
 // extendsAll reports whether one node's log has been proved to start with that of each certificate.
+// One that it cannot prove does not keep the others from giving evidence.
 func (r *Reader) extendsAll(certificates []verify.Certificate) bool {
 	ctx, cancel := context.WithTimeout(r.life, crossCheckTime)
 	defer cancel()
-	_, _, err := race(ctx, r, course{targets: r.candidates(), start: int(r.favourite.Load())}, func(ctx context.Context, n *node) (none struct{}, _ error) {
+	_, _, err := race(ctx, r, course{targets: r.candidates(), start: int(r.favourite.Load())}, func(ctx context.Context, n *node) (none struct{}, err error) {
 		for _, c := range certificates {
-			if err := r.extends(ctx, n, c); err != nil {
-				return none, err
-			}
+			err = cmp.Or(err, r.extends(ctx, n, c))
 		}
-		return none, nil
+		return none, err
 	})
 	return err == nil
 }

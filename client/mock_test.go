@@ -187,6 +187,8 @@ type rolledBack struct {
 	tallyv1connect.UnimplementedLogServiceHandler
 	log  atomic.Pointer[logtest.Log]
 	mute atomic.Bool // it gives no proofs
+
+	first, refused atomic.Uint64 // it gives none from a smaller size, and counts those
 }
 
 func (n *rolledBack) GetCertificate(context.Context, *tallyv1.GetCertificateRequest) (*tallyv1.GetCertificateResponse, error) {
@@ -195,6 +197,10 @@ func (n *rolledBack) GetCertificate(context.Context, *tallyv1.GetCertificateRequ
 
 func (n *rolledBack) ProveConsistency(_ context.Context, m *tallyv1.ProveConsistencyRequest) (*tallyv1.ProveConsistencyResponse, error) {
 	log := n.log.Load()
+	if m.GetOldSize() < n.first.Load() {
+		n.refused.Add(1)
+		return nil, connect.NewError(connect.CodeUnavailable, "the archive is away")
+	}
 	if m.GetOldSize() > log.Tree.Size() || n.mute.Load() {
 		return nil, connect.NewError(connect.CodeUnavailable, "not that long")
 	}
@@ -241,6 +247,44 @@ func TestTheLastCertificateBeforeAHandoverIsCrossChecked(t *testing.T) {
 		resumed = resumed.Fork()
 		resumed.Fill(1)
 		node.log.Store(resumed)
+		_, _ = reader.Certificate(ctx, client.Freshness{})
+	}
+	if trust.Conflict() == nil {
+		t.Fatal("it found no conflict")
+	}
+}
+
+func TestCrossChecksGoOnWhileTheFirstCertificateCannotBeProved(t *testing.T) {
+	t.Parallel()
+	pruned := logtest.New(t.Name())
+	pruned.Fill(3)
+	first := pruned.Fork()
+	first.Fill(3)
+	second := first.Fork()
+	first.Fill(2)
+	second.Append(logtest.Entry(100))
+	second.Fill(5)
+
+	network, node := pkitest.New(t, first.Genesis.ID().String()), new(rolledBack)
+	trust := logtest.Must(client.NewTrust(first.Genesis))
+	reader := logtest.Must(client.NewReader(client.Config{
+		Trust: trust, Credentials: network.Credentials("ann", pki.Client), Nodes: []string{serveMock(t, network.Transport("learner", pki.Learner), node)},
+	}))
+	defer reader.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Patience)
+	defer cancel()
+	node.first.Store(pruned.Tree.Size() + 1)
+	for _, log := range []*logtest.Log{pruned, first} {
+		node.log.Store(log)
+		logtest.Must(reader.Certificate(ctx, client.Freshness{}))
+	}
+	for node.refused.Load() == 0 && wait.Sleep(ctx, 10*time.Millisecond) {
+		continue
+	}
+	for trust.Conflict() == nil && wait.Sleep(ctx, 10*time.Millisecond) {
+		second = second.Fork()
+		second.Fill(1)
+		node.log.Store(second)
 		_, _ = reader.Certificate(ctx, client.Freshness{})
 	}
 	if trust.Conflict() == nil {
