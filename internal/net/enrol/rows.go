@@ -72,6 +72,8 @@ type Holder struct {
 	// Start is the NotBefore, in Unix seconds, of the certificate that the invitation or the folder gives.
 	// It is zero while the folder has only reserved the name.
 	Start int64 `json:"start,omitempty"`
+	// Reserver is the copy of the folder that has reserved it. Earlier releases name none.
+	Reserver string `json:"reserver,omitempty"`
 	// Token is the public half of an invitation.
 	Token        []byte        `json:"token,omitempty"`
 	TokenExpires int64         `json:"token_expires,omitempty"`

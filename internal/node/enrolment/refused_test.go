@@ -238,6 +238,17 @@ func TestAnOldCopyOfTheFolderIssuesNoNameThatIsInUse(t *testing.T) {
 	c.failsAtBank(exitFailed, "issue alice --role client --connection nowhere", "cannot be asked")
 }
 
+func TestANameThatOneCopyOfTheFolderHasReservedIsRefusedToAnother(t *testing.T) {
+	c := startPlain(t)
+	other, obstacle := cluster{c.Cluster, t, c.copyOf(c.bank)}, filepath.Join(c.bank, "users", "bob")
+	testkit.Must(t, os.MkdirAll(filepath.Dir(obstacle), 0o700))
+	testkit.Must(t, os.WriteFile(obstacle, nil, 0o600)) // So the first gets no further than the reservation.
+	c.failsAtBank(exitFailed, "issue bob --role client", "not a directory")
+	other.failsAtBank(exitFailed, "issue bob --role client", "already has a credential")
+	testkit.Must(t, os.Remove(obstacle))
+	c.issue("bob")
+}
+
 func TestNoAdminRevokesItsOwnSerialNumber(t *testing.T) {
 	c := start(t)
 	deputy := c.JoinUser("deputy", pki.Admin)

@@ -134,7 +134,9 @@ func (a *app) reserve(ctx context.Context, s *site.Site, dir string, holder site
 	defer cancel()
 	return a.asFoldersAdmin(ctx, s, dir, func(ctx context.Context, _ connection, cluster *operator.Operator) error {
 		return cluster.AskAVoter(ctx, func(voter operator.Registrar) error {
-			_, err := voter.Invite(ctx, &tallyv1.InviteRequest{Name: holder.Name, Roles: holder.Roles.Names(), Address: holder.Address, SameHolder: holder.SameHolder})
+			_, err := voter.Invite(ctx, &tallyv1.InviteRequest{
+				Name: holder.Name, Roles: holder.Roles.Names(), Address: holder.Address, SameHolder: holder.SameHolder, Reserver: s.Copy(),
+			})
 			return err
 		})
 	})

@@ -13,6 +13,7 @@ package site
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net"
@@ -76,6 +77,13 @@ func (s *Site) catchUp() error {
 // folders lists the holders' folders that are still here.
 func (s *Site) folders() []string {
 	return slices.Concat(subfolders(NodeDir(s.dir, "")), subfolders(UserDir(s.dir, "")))
+}
+
+// Copy tells this copy of the folder from others, by its host and path.
+func (s *Site) Copy() string {
+	host, _ := os.Hostname() // What cannot be read stays empty.
+	path, _ := filepath.Abs(s.dir)
+	return fmt.Sprintf("%.8x", sha256.Sum256([]byte(host+"\x00"+path)))
 }
 
 // Close unlocks the folder.

@@ -33,7 +33,9 @@ type InviteRequest struct {
 	// Under a year, the credential ends then. Otherwise it renews itself.
 	LifetimeMs int64 `protobuf:"varint,6,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
 	// Give a revoked client's name, and so its accounts, to the newcomer. With no token, the name may also be in use.
-	SameHolder    bool `protobuf:"varint,7,opt,name=same_holder,json=sameHolder,proto3" json:"same_holder,omitempty"`
+	SameHolder bool `protobuf:"varint,7,opt,name=same_holder,json=sameHolder,proto3" json:"same_holder,omitempty"`
+	// With no token: tells one copy of the operator's folder from another. Only that one may reserve the name again.
+	Reserver      string `protobuf:"bytes,8,opt,name=reserver,proto3" json:"reserver,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -115,6 +117,13 @@ func (x *InviteRequest) GetSameHolder() bool {
 		return x.SameHolder
 	}
 	return false
+}
+
+func (x *InviteRequest) GetReserver() string {
+	if x != nil {
+		return x.Reserver
+	}
+	return ""
 }
 
 type InviteResponse struct {
@@ -759,7 +768,7 @@ var File_tally_v1_credentials_proto protoreflect.FileDescriptor
 
 const file_tally_v1_credentials_proto_rawDesc = "" +
 	"\n" +
-	"\x1atally/v1/credentials.proto\x12\btally.v1\"\xc6\x01\n" +
+	"\x1atally/v1/credentials.proto\x12\btally.v1\"\xe2\x01\n" +
 	"\rInviteRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05roles\x18\x02 \x03(\tR\x05roles\x12\x18\n" +
@@ -769,7 +778,8 @@ const file_tally_v1_credentials_proto_rawDesc = "" +
 	"\vlifetime_ms\x18\x06 \x01(\x03R\n" +
 	"lifetimeMs\x12\x1f\n" +
 	"\vsame_holder\x18\a \x01(\bR\n" +
-	"sameHolder\"(\n" +
+	"sameHolder\x12\x1a\n" +
+	"\breserver\x18\b \x01(\tR\breserver\"(\n" +
 	"\x0eInviteResponse\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\tR\x06voters\"5\n" +
 	"\rRevokeRequest\x12$\n" +
