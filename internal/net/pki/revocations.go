@@ -54,6 +54,22 @@ func (r Revocations) AnySince(t time.Time) bool {
 	return false
 }
 
+// Until returns the well-formed revocations, with none dated after a time.
+func (r Revocations) Until(t time.Time) Revocations {
+	sound := Revocations{}
+	for text, at := range r {
+		if serial, ok := new(big.Int).SetString(text, 16); ok && serial.Sign() > 0 && serial.BitLen() <= 160 && at > 0 {
+			sound.add(serial.Text(16), min(at, t.Unix()))
+		}
+	}
+	return sound
+}
+
+// TimeOf is that of the revocation of a name or a serial number, or zero.
+func (r Revocations) TimeOf(nameOrSerial string) int64 {
+	return max(r[nameOrSerial], r[nameSerial(nameOrSerial)])
+}
+
 // IssuedAt is when a certificate with this start was first issued.
 func IssuedAt(start time.Time) time.Time { return start.Add(backdate) }
 

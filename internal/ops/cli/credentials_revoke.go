@@ -20,6 +20,9 @@ import (
 // settling is longer than a voter's view may lag behind a command that it takes. So after it, every voter refuses the holder.
 const settling = time.Second
 
+// provingTime bounds the wait for the proof of a revocation.
+const provingTime, provingPoll = 5 * time.Second, 100 * time.Millisecond
+
 // clockPatience is how long a revocation in the folder waits to compare this host's clock with the voters'.
 const clockPatience = 2 * time.Second
 
@@ -37,13 +40,18 @@ The command then fails all the same, since the holder is still served until that
 			if exists(pki.AuthorityFile) || command.Flag("dir").Changed {
 				return withSite(a.revokeInFolder)(command, args)
 			}
-			err := a.asAdmin(command.Context(), func(ctx context.Context, _ connection, cluster *operator.Operator) error {
-				return revokeInLog(ctx, cluster, args[0])
+			err := a.asAdmin(command.Context(), func(ctx context.Context, c connection, cluster *operator.Operator) error {
+				before := c.Credentials.Logged().Revoked.TimeOf(args[0])
+				if err := revokeInLog(ctx, cluster, args[0]); err != nil {
+					return err
+				}
+				wait.Sleep(command.Context(), settling)
+				keepRevocation(ctx, c, args[0], before)
+				return nil
 			})
 			if err != nil {
 				return err
 			}
-			wait.Sleep(command.Context(), settling)
 			return a.print(map[string]any{"revoked": args[0], "logged": true}, func(w io.Writer) {
 				fmt.Fprintf(w, "Revoked %s. It reaches every node by itself. tally status names any that lacks it.\n", plain(args[0]))
 			})
@@ -56,6 +64,19 @@ func revokeInLog(ctx context.Context, cluster *operator.Operator, nameOrSerial s
 		_, err := voter.Revoke(ctx, &tallyv1.RevokeRequest{NameOrSerial: nameOrSerial})
 		return err
 	})
+}
+
+// keepRevocation has the admin's settings learn a revocation, so that a successor gets it even if the entry is lost.
+// A node can prove it only from the next state hash on.
+func keepRevocation(ctx context.Context, c connection, nameOrSerial string, before int64) {
+	ctx, cancel := context.WithTimeout(ctx, provingTime)
+	defer cancel()
+	for {
+		_ = c.Keeper.Refresh(ctx) // The revocation holds all the same.
+		if c.Credentials.Logged().Revoked.TimeOf(nameOrSerial) != before || !wait.Sleep(ctx, provingPoll) {
+			return
+		}
+	}
 }
 
 // revokeInFolder asks the log too, which knows the certificates that the folder does not, and a misspelt name.

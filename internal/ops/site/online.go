@@ -57,9 +57,15 @@ func (s *Site) Publish(ctx context.Context, cluster *operator.Operator) error {
 	if unfollowed := s.follow(cluster.Seats()); err != nil || unfollowed != nil {
 		return cmp.Or(err, unfollowed)
 	}
-	s.authority.Absorb(response.GetRevoked())
-	return s.spreadCA(s.authority.Save())
+	s.Absorb(response.GetRevoked())
+	return s.Save()
 }
+
+// Absorb adds revocations that were made elsewhere, until Save in memory only.
+func (s *Site) Absorb(revoked pki.Revocations) { s.authority.Absorb(revoked) }
+
+// Save writes what the folder has learned, and gives every holder's folder the CA file.
+func (s *Site) Save() error { return s.spreadCA(s.authority.Save()) }
 
 // CheckClock refuses on a host whose clock is over a day ahead of every voter that answers.
 func (s *Site) CheckClock(ctx context.Context, cluster *operator.Operator) error {

@@ -103,6 +103,9 @@ func (w *folder) write(f Founded) error {
 	if err := jsonfile.Write(filepath.Join(w.dir, recordFile), w.record, 0o644); err != nil {
 		return err
 	}
+	if err := w.Save(); err != nil {
+		return err
+	}
 	for _, name := range f.Lost {
 		if err := w.RevokeLost(name); err != nil {
 			return err

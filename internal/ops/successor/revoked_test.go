@@ -1,0 +1,78 @@
+package successor_test
+
+import (
+	"crypto/x509"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"tally/internal/net/pki"
+	"tally/internal/node/config"
+	"tally/internal/ops/site"
+	"tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
+	"tally/internal/testing/kit/testcluster"
+)
+
+func (d *drill) issueEve() *x509.Certificate {
+	d.MustRun("credentials", "issue", "eve", "--role", "client", "--dir", d.Dir)
+	return logtest.Must(pki.ReadCertificate(filepath.Join(site.UserDir(d.Dir, "eve"), config.CredentialFile)))
+}
+
+// copyAdmin gives the admin's settings on another host.
+func (d *drill) copyAdmin() string {
+	folder := d.t.TempDir()
+	testkit.Must(d.t, os.CopyFS(folder, os.DirFS(site.UserDir(d.Dir, site.Admin))))
+	testkit.Must(d.t, os.Chmod(filepath.Join(folder, config.CredentialFile), 0o600))
+	return folder
+}
+
+func TestASuccessorKeepsARevocationWhoseEntryIsLost(t *testing.T) {
+	for _, knower := range []string{"a survivor", "the admin's settings", "the folder's admin"} {
+		t.Run(knower, func(t *testing.T) {
+			t.Parallel()
+			d := newDrill(t, testcluster.Options{})
+			a, admin := d.Voters[0], site.UserDir(d.Dir, site.Admin)
+			eve, own, other := d.issueEve(), d.copyAdmin(), d.copyAdmin()
+			revoker := map[string]string{"a survivor": other, "the admin's settings": own, "the folder's admin": admin}[knower]
+			a.Stop()
+			d.MustRun("credentials", "revoke", "eve", "--connection", revoker)
+			if knower == "a survivor" { // As after a restore, it knows more than its log.
+				kept := filepath.Join(logtest.Must(config.ReadNode(d.Voters[1].Dir)).Data, pki.KeptFile)
+				d.Await(func() error {
+					c := logtest.Must(pki.Load(filepath.Join(a.Dir, config.CredentialFile), filepath.Join(a.Dir, pki.CAFile)))
+					testkit.Must(t, c.KeepIn(filepath.Dir(kept)))
+					if !c.Trust().Revoked.Covers(eve) {
+						return os.ErrNotExist
+					}
+					return nil
+				})
+				testkit.Must(t, os.WriteFile(filepath.Join(logtest.Must(config.ReadNode(a.Dir)).Data, pki.KeptFile), logtest.Must(os.ReadFile(kept)), 0o600))
+			}
+			d.Voters[1].Kill()
+			d.Voters[2].Kill()
+			d.fence(a)
+			voters := d.planVoters("d", "e")
+			revokes := func(dir string) bool {
+				return logtest.Must(pki.ReadCAFile(filepath.Join(dir, pki.CAFile))).Revoked.Covers(eve)
+			}
+			if d.MustRun(append(d.found(voters...), "--dry-run", "--connection", own)...); revokes(d.Dir) {
+				t.Error("a dry run has changed the CA file")
+			}
+			f := d.mustFound(d.found(voters...), "--connection", own)
+			if !slices.Equal(f.Revoked, []string{"eve"}) || !revokes(d.Dir) || !revokes(voters[0].Dir) {
+				t.Errorf("eve is not revoked in the successor's CA file; found names %q", f.Revoked)
+			}
+		})
+	}
+}
+
+func TestASurvivorsRevocationsReachNoLaterCertificate(t *testing.T) {
+	now := time.Now()
+	claimed := pki.Revocations{"no serial": 5, "-1f": 5}.RevokeName("eve", now.Add(1000*time.Hour))
+	if taken := claimed.Until(now); len(taken) != 1 || taken.TimeOf("eve") != now.Unix() {
+		t.Errorf("of %v it takes %v", claimed, taken)
+	}
+}
