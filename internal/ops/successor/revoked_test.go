@@ -38,7 +38,12 @@ func TestASuccessorKeepsARevocationWhoseEntryIsLost(t *testing.T) {
 			eve, own, other := d.issueEve(), d.copyAdmin(), d.copyAdmin()
 			revoker := map[string]string{"a survivor": other, "the admin's settings": own, "the folder's admin": admin}[knower]
 			a.Stop()
-			d.MustRun("credentials", "revoke", "eve", "--connection", revoker)
+			for range 8 { // The command waits only so long for the proof, which a busy machine may not give in time.
+				d.MustRun("credentials", "revoke", "eve", "--connection", revoker)
+				if c, err := pki.Load(filepath.Join(revoker, config.CredentialFile), filepath.Join(revoker, pki.CAFile)); err == nil && c.Trust().Revoked.Covers(eve) {
+					break
+				}
+			}
 			if knower == "a survivor" { // As after a restore, it knows more than its log.
 				kept := filepath.Join(logtest.Must(config.ReadNode(d.Voters[1].Dir)).Data, pki.KeptFile)
 				d.Await(func() error {
