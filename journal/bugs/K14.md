@@ -11,12 +11,12 @@ Partly fixed: a new file sees only recent history, and none if the line or the p
 - **Test.** `client_bulk_otherwise_test.go` in `internal/ops/cli`. The seeded clerk now pays bills by hand, before a file and before a retry, and labels paid ones. `TestALineWithAReferenceIsNotPaidBesideAnEqualOneWithout` in `ledger`.
 - **Cost.** A file that repeats a recent payment on purpose needs `--again`. A run reads up to 16,000 movements, and asks for one more key for each line with a reference or an id.
   On loopback, a file of one line for a busy account took 257, 200 and 198 ms, against 100, 123 and 113 ms with the command of 9bca2f6. A retry past 300,000 lines of its own file took 18 s.
-  A busy account can double the movements that are read. A line with a reference costs the sender two more hashes, and the ledger three (not measured).
+  The payees of busy and of unreadable accounts can each add as many. A line with a reference costs the sender two more hashes, and the ledger three (not measured).
   Nodes of the third release do not stop at the archive, so until they are upgraded its outage can hold up a file.
 
 What is left, and why:
 
-- **An older payment,** behind 1,000 movements in both of its accounts, or in the only one that the sender may read. An exact answer needs either a record of every plain transfer, or a read of the whole history.
+- **An older payment,** behind 1,000 movements in both of its accounts, or in the only one that the sender may read. Over 16 accounts share 16,000 movements, down to 62 each, and those past the first 256 are not read. An exact answer needs either a record of every plain transfer, or a read of the whole history.
   The record would fill the table of references in minutes, and then refuse today's payments ([K15](K15.md)). A history has no bound, and its old part may be only in the archive.
   To refuse whenever it is long would stop every file from a busy account, and put `--new` in every script, where it would also waive the checks that work. So the run pays, and says that it could not compare all.
 - **A reference or an id on one side.** Nothing in two equal commands says whether they are one payment. A line with a reference or an id is held against the remembered lines, since a file may have been given those.

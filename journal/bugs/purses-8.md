@@ -8,7 +8,7 @@
   If the funds hold a debit back in a chunk that is resumed or has shown a repeat, the lines whose id is saved or whose reference is booked go first, all together.
   This also ends a fault that the tester saw by reading: under a mandate, a credit to an account that was overdrawn beyond its limit was counted in full.
 - **Test.** `TestDebitsThatWereBookedBeforeTravelTogetherOnASmallFloat`. `TestFilesThatOverlapAndAreInterruptedHaveTheResultsOfTheirOrder` holds random files against their lines one at a time, with kills, lines that arrive late, mandates and funds that cannot be read.
-- **Cost.** A round trip for a read before each wave that has two debits of a busy account. Where the funds run short it is two, and under a mandate up to 65. Up to 8,192 look-ups for a chunk with repeats.
+- **Cost.** A round trip for a read before each wave that has two debits of a busy account. Where the funds run short it is two, and under a mandate a few more ([wallets-7](wallets-7.md)). Up to 8,192 look-ups for a chunk with repeats.
   The tester's file took 3.2 s. At a round trip of 12 ms, 100 rounds of a credit and 99 debits took 10.5 s, against 8.9 s before and 8.8 s with the command of 9bca2f6 (one run each).
   So the longest file of that shape that ends before its ids expire is about a sixth shorter.
   Debits that are refused for their payees still count against the funds within a wave, so on a small float they go a few at a time. Any of them might have been booked, so that is the price of the order.

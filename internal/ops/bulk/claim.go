@@ -11,6 +11,7 @@ import (
 
 	"tally/client"
 	"tally/ledger"
+	"tally/verify"
 )
 
 // claimAccount is the number that stands for one submitter's file or batch. It lies in the upper half, far from numbers that people choose.
@@ -76,12 +77,13 @@ func (j *Job) holdsClaim(ctx context.Context, progress *progressFile) (bool, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, j.Patience)
 	defer cancel()
-	history, err := j.Client.History(ctx, client.HistoryQuery{Account: j.claimAccount(), Memos: true}, client.Freshness{Barrier: true})
+	history, err := j.Client.History(ctx, client.HistoryQuery{Account: j.claimAccount()}, client.Freshness{Barrier: true})
 	if err != nil {
 		return false, fmt.Errorf("find out which run claimed %s: %w", j.File.path, err)
 	}
+	memo := verify.Entry{Attachment: []byte(j.claimMemo(progress.token))}.Digest() // A successor may have no more of it than that.
 	return slices.ContainsFunc(history.Movements, func(m client.Movement) bool {
-		return m.Entry.Submitter == j.Client.Name() && string(m.Entry.Attachment) == j.claimMemo(progress.token)
+		return m.Entry.Submitter == j.Client.Name() && m.Entry.Digest() == memo
 	}), nil
 }
 

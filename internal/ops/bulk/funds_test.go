@@ -2,10 +2,13 @@ package bulk_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -81,8 +84,11 @@ func TestDebitsKeepTheirOrderWhenTheBalanceCannotBeRead(t *testing.T) {
 		t.Errorf("with funds for 10, the first wave is %v", wave)
 	}
 	failing.Store(true)
-	if wave := job.FirstWave(c.Context(), now.MinIndex); len(wave) != 1 {
-		t.Errorf("with no balance, the first wave is %v", wave)
+	waves := logtest.Must(job.SendWaves(c.Context(), nil))
+	for place := range debits {
+		if len(waves) != debits || !slices.Equal(waves[place], []int{place}) {
+			t.Fatalf("with no balance, the waves are %v", waves)
+		}
 	}
 }
 
@@ -134,6 +140,80 @@ func TestDebitsThatAnEarlierRunSavedAreNotTakenFromTheFundsTwice(t *testing.T) {
 	if left := logtest.Must(admin.Balance(c.Context(), 2, client.Freshness{Barrier: true})); left.Balance != 0 {
 		t.Errorf("%d is not paid", left.Balance)
 	}
+}
+
+func TestPayrollsTakeFewWavesByTheFundsThatVotersTell(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Clients: []string{"house"}})
+	c.MustRun("open", "1", "--issuing")
+	c.MustRun("open", "2", "--owner", "house", "--amount", "1000000", "--from", "1")
+	c.MustRun("open", "10", "--count", "6", "--owner", "house")
+	c.MustRun("open", "20", "--count", "6")
+	house := c.Client("house")
+	transfer := func(from, to, amount string) string {
+		return `{"transfer": {"from": ` + from + `, "to": ` + to + `, "amount": ` + amount + "}}\n"
+	}
+	fund, pay := transfer("2", "@", "99"), func(count int) string { return strings.Repeat(transfer("@", "1", "1"), count) }
+	for i, payroll := range []struct {
+		text  string
+		waves int // for three rounds of it
+	}{
+		{fund + pay(99), 6},
+		{fund + pay(14) + transfer("@", "2", "85"), 6},
+		{fund + transfer("@", "1", "500") + pay(99), 6},
+		{`{"legs": {"transfers": [{"from": 2, "to": @, "amount": 99}]}}` + "\n" + pay(99), 6},
+		{fund + `{"hold": {"from": @, "to": 1, "amount": 50, "timeout": "1h"}}` + "\n" + pay(49), 9},
+		{fund + pay(150), 9},
+	} {
+		c.MustRun("mandate", fmt.Sprint(20+i), "house", "10000")
+		for _, account := range []int{10 + i, 20 + i} {
+			text := strings.Repeat(strings.ReplaceAll(payroll.text, "@", fmt.Sprint(account)), 3)
+			if waves := logtest.Must(jobOf(t, house, text).SendWaves(c.Context(), nil)); len(waves) != payroll.waves {
+				t.Errorf("the payroll of account %d took %d waves, want %d", account, len(waves), payroll.waves)
+			}
+		}
+	}
+}
+
+func TestDebitsOfAFrozenAccountTravelTogether(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{})
+	c.MustRun("open", "1", "--issuing")
+	c.MustRun("open", "2", "--amount", "1", "--from", "1")
+	c.MustRun("freeze", "2")
+	if waves := logtest.Must(debitsOf(t, c.Client("admin"), 20, 1).SendWaves(c.Context(), nil)); len(waves) != 1 {
+		t.Errorf("it took %d waves", len(waves))
+	}
+}
+
+// farConn is late with all that it sends.
+type farConn struct{ net.Conn }
+
+func (c farConn) Write(p []byte) (int, error) {
+	time.Sleep(20 * time.Millisecond)
+	return c.Conn.Write(p)
+}
+
+func TestFundsAreNotReadFromAFarVoter(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{})
+	c.MustRun("open", "1", "--issuing")
+	c.MustRun("open", "2", "--amount", "1000000", "--from", "1")
+	var near atomic.Int32
+	settings := c.ClientConfig("admin")
+	settings.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err == nil && address == c.Voters[0].Address {
+			return farConn{conn}, nil
+		}
+		near.Add(1)
+		return conn, err
+	}
+	admin := logtest.Must(client.New(settings))
+	defer admin.Close()
+	c.Await(func() error {
+		if _, err := debitsOf(t, admin, 20, 1).SendWaves(c.Context(), nil); err != nil || near.Load() > 2 {
+			return err
+		}
+		return errors.New("the near voters have only their connections for commands")
+	})
 }
 
 // debitsOf is a file of equal payments from account 2.

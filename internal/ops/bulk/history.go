@@ -115,22 +115,29 @@ func (f *search) run(ctx context.Context) error {
 	if err == nil {
 		err = f.readAll(ctx, f.debited, fresh)
 	}
-	var credited []uint64
-	for _, from := range slices.Concat(f.unread, f.busy) {
+	unread, busy := f.payeesOf(f.unread), f.payeesOf(f.busy)
+	f.unread, f.busy = nil, nil
+	for _, credited := range [][]uint64{unread, busy} { // Each has a glance of its own, or the second could crowd out the first.
+		if err == nil && len(credited) > 0 {
+			err = f.readAll(ctx, credited, fresh)
+		}
+	}
+	return err
+}
+
+func (f *search) payeesOf(debited []uint64) (credited []uint64) {
+	for _, from := range debited {
 		credited = append(credited, f.payees[from]...)
 	}
 	slices.Sort(credited)
-	if err != nil || len(credited) == 0 {
-		return err
-	}
-	return f.readAll(ctx, slices.Compact(credited), fresh)
+	return slices.Compact(credited)
 }
 
-// readAll leaves in unread and busy those of the accounts that it has not read to the end.
+// readAll adds to unread and busy those of the accounts that it has not read to the end.
 func (f *search) readAll(ctx context.Context, accounts []uint64, fresh client.Freshness) error {
-	if f.unread, f.busy = nil, nil; len(f.earlier) == 0 {
+	if len(f.earlier) == 0 {
 		count := min(len(accounts), glanceAccounts)
-		accounts, f.unread, f.glance = accounts[:count], slices.Clone(accounts[count:]), min(glanceMovements, glanceTotal/count)
+		accounts, f.unread, f.glance = accounts[:count], append(f.unread, accounts[count:]...), min(glanceMovements, glanceTotal/count)
 	}
 	reading, ctx := errgroup.WithContext(ctx)
 	reading.SetLimit(8)
@@ -196,12 +203,14 @@ func (f *search) read(ctx context.Context, account uint64, fresh client.Freshnes
 
 // page turns to the archive only for a retry, and only once an entry that it needs is there.
 func (f *search) page(ctx context.Context, query *client.HistoryQuery, fresh client.Freshness) (client.History, error) {
-	ctx, cancel := context.WithTimeout(ctx, f.Patience)
+	first, cancel := context.WithTimeout(ctx, f.Patience)
 	defer cancel()
-	page, err := f.Client.History(ctx, *query, fresh)
+	page, err := f.Client.History(first, *query, fresh)
 	if !errors.Is(err, client.ErrPruned) || !query.SkipArchive {
 		return page, err
 	}
+	ctx, cancel = context.WithTimeout(ctx, f.Patience) // A silent voter may have used up the first.
+	defer cancel()
 	if query.Start == nil && f.floor > 0 {
 		if now, err := f.Client.Balance(ctx, query.Account, fresh); err != nil || now.Last < f.floor {
 			return client.History{}, err

@@ -204,8 +204,8 @@ func (r *idRun) submit(ctx context.Context, place int, lines []line) ([]outcome,
 
 func (r *idRun) plan(ctx context.Context, lines []line, ids []verify.ID, resumed bool) *plan {
 	p := newPlan(lines, r.InOrder, r.seen, resumed)
-	p.funds = func(account uint64, enough int64) (int64, error) {
-		return r.fundsAt(ctx, account, enough, client.Freshness{MinIndex: p.seen})
+	p.funds = func(account uint64, debits []int64) (int64, error) {
+		return r.fundsAt(ctx, account, debits, client.Freshness{MinIndex: p.seen})
 	}
 	p.spent = func(place int) (bool, error) {
 		l := lines[place]

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
-	"sort"
 	"sync"
 	"testing"
 	"time"
@@ -24,7 +23,9 @@ type model struct {
 	random     *rand.Rand
 	book       *ledger.Ledger
 	step       machine.Step
-	unreadable uint64 // an account whose funds are not told, unless it is zero
+	unreadable uint64       // an account whose funds are not told, unless it is zero
+	allBusy    bool         // Short files stand for long ones.
+	mandated   map[int]bool // the places of the debits under a mandate
 
 	mu    sync.Mutex // for the plan's questions
 	saved map[int]client.Receipt
@@ -85,17 +86,17 @@ func (m *model) plan(commands []ledger.Command) *plan {
 		lines[i] = line{isLedgers: true, command: client.Command{Data: c.Encode()}}
 	}
 	p := newPlan(lines, false, m.step.Index+1, m.saved != nil)
-	for _, moves := range p.moves { // Short files stand for long ones, unless the seed is odd.
-		p.busy[moves.from] = p.busy[moves.from] || m.seed%2 == 0
+	for _, moves := range p.moves {
+		p.busy[moves.from] = p.busy[moves.from] || m.allBusy
 	}
 	if m.saved == nil {
 		m.saved, m.late = map[int]client.Receipt{}, nil
 	}
-	p.funds = func(account uint64, enough int64) (int64, error) {
+	p.funds = func(account uint64, debits []int64) (int64, error) {
 		if account == m.unreadable && account != 0 {
 			return 0, errors.New("no answer")
 		}
-		return int64(sort.Search(int(enough), func(less int) bool { return m.ask(ledger.CoverQuery(account, int64(less)+1))[0] == 0 })), nil
+		return narrow(debits, func(amount int64) (bool, error) { return m.ask(ledger.CoverQuery(account, amount))[0] == 1, nil })
 	}
 	p.spent = func(place int) (bool, error) {
 		_, saved := m.saved[place]
@@ -137,32 +138,43 @@ func (m *model) follow(p *plan, commands []ledger.Command, interrupted int) (wav
 	return waves
 }
 
-// want allows a line that its mandate refuses too, if the mandate has shrunk or is used up by then, to have that reason.
+// want holds the results against these. Only a debit of the mandated account may be refused for another reason: its mandate
+// refuses it too, if that has shrunk or is used up by then.
 func (m *model) want(codes []ledger.Code) {
 	m.t.Helper()
 	mandate := func(code ledger.Code) bool { return code == ledger.Denied || code == ledger.OverLimit }
 	for place, want := range codes {
-		if got := codeOf(m.saved[place]); got != want && (got.Booked() || want.Booked() || !mandate(got) && !mandate(want)) {
+		if got := codeOf(m.saved[place]); got != want && (got.Booked() || want.Booked() || !m.mandated[place] || !mandate(got) && !mandate(want)) {
 			m.t.Fatalf("seed %d: line %d is %v, and in the file's order %v", m.seed, place, got, want)
 		}
 	}
 }
 
-// wantFileOrder holds the results of a file against those of its lines one at a time, and gives its waves.
-func wantFileOrder(t *testing.T, seed uint64, setup, commands []ledger.Command) [][]int {
+// wantFileOrder holds the results of a file against those of its lines one at a time, with and without allBusy.
+// It gives the waves with it if the seed is even.
+func wantFileOrder(t *testing.T, seed uint64, setup, commands []ledger.Command) (waves [][]int) {
 	t.Helper()
-	m := newModel(t, seed, setup)
-	waves := m.run(commands, -1)
-	m.want(newModel(t, seed, setup).inOrder(commands))
+	want := newModel(t, seed, setup).inOrder(commands)
+	for _, allBusy := range []bool{seed%2 == 1, seed%2 == 0} {
+		m := newModel(t, seed, setup)
+		m.allBusy = allBusy
+		waves = m.run(commands, -1)
+		m.want(want)
+	}
 	return waves
 }
 
 // overtake has two debits arrive in reverse, after another sender has taken the funds of one.
 func overtake(t *testing.T) *plan {
-	m, commands := newModel(t, 0, accountWith(4)), debits(1, 2, 2)
+	return newModel(t, 0, accountWith(4)).reversedAfter(ledger.Transfer{From: 1, To: 0, Amount: 2}, debits(1, 2, 2))
+}
+
+// reversedAfter has a wave arrive in reverse, behind a command that its plan has not seen.
+func (m *model) reversedAfter(unseen ledger.Command, commands []ledger.Command) *plan {
+	m.allBusy = true
 	p := m.plan(commands)
 	_ = p.follow(func(wave []int) error {
-		m.must(sender, ledger.Transfer{From: 1, To: 0, Amount: 2})
+		m.must(sender, unseen)
 		for _, place := range slices.Backward(wave) {
 			p.outcomes[place] = outcome{saved: true, receipt: m.execute(sender, commands[place])}
 		}

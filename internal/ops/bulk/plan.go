@@ -2,7 +2,6 @@ package bulk
 
 import (
 	"context"
-	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -21,15 +20,15 @@ const (
 // is saved, by the funds that the accounts then have. So it never has to foresee what a line will do to them.
 type plan struct {
 	// Both answer for a log that has at least the size seen.
-	funds func(account uint64, enough int64) (int64, error)
-	spent func(place int) (bool, error) // The line can move nothing, since its id is saved or its reference booked.
+	funds func(account uint64, debits []int64) (int64, error) // It need be no more exact than those debits can tell.
+	spent func(place int) (bool, error)                       // The line can move nothing, since its id is saved or its reference booked.
 
 	moves     []moves
 	outcomes  []outcome
 	overtaken []int
 	seen      uint64
 	repeats   bool            // Some lines may be spent.
-	busy      map[uint64]bool // the accounts with many debits, or that the chunk funds. Those of any other add few waves if they go singly.
+	busy      map[uint64]bool // the accounts with many debits, or that the chunk funds. Those of any other go singly, but only in the first waves.
 	unread    map[uint64]bool // the accounts whose funds could not be read lately
 }
 
@@ -58,6 +57,11 @@ func (p *plan) follow(send func(wave []int) error) error {
 	for waves, sifted := 0, false; len(left) > 0; waves++ {
 		if waves%maxChunkWaves == 0 {
 			clear(p.unread)
+		}
+		if waves == manyDebits { // Accounts that wait for each other would add as many again, each.
+			for _, m := range p.moves {
+				p.busy[m.from] = true
+			}
 		}
 		ready := p.ready(left)
 		wave, covered := p.decided(ready)
@@ -117,23 +121,22 @@ func (p *plan) decided(ready []int) (wave []int, covered map[int]bool) {
 // readFunds asks about the busy accounts that many of the lines debit, and the first few that two do.
 func (p *plan) readFunds(ready []int) map[uint64]int64 {
 	var accounts []uint64
-	debits, totals := map[uint64]int{}, map[uint64]int64{}
+	debits := map[uint64][]int64{}
 	for _, place := range ready {
 		if m := p.moves[place]; m.debits && p.busy[m.from] && !p.unread[m.from] {
-			totals[m.from] += min(max(m.amount, 0), math.MaxInt64-totals[m.from])
-			if debits[m.from]++; debits[m.from] == 2 {
+			if debits[m.from] = append(debits[m.from], max(m.amount, 0)); len(debits[m.from]) == 2 {
 				accounts = append(accounts, m.from)
 			}
 		}
 	}
 	accounts = slices.Concat(accounts[:min(atOnce, len(accounts))],
-		slices.DeleteFunc(accounts[min(atOnce, len(accounts)):], func(account uint64) bool { return debits[account] < manyDebits }))
+		slices.DeleteFunc(accounts[min(atOnce, len(accounts)):], func(account uint64) bool { return len(debits[account]) < manyDebits }))
 	amounts, failures := make([]int64, len(accounts)), make([]error, len(accounts))
 	var asking errgroup.Group
 	asking.SetLimit(atOnce)
 	for i, account := range accounts {
 		asking.Go(func() error {
-			amounts[i], failures[i] = p.funds(account, totals[account])
+			amounts[i], failures[i] = p.funds(account, debits[account])
 			return nil
 		})
 	}
@@ -179,10 +182,10 @@ func (p *plan) note(wave []int, covered map[int]bool) {
 		switch result, err := ledger.ParseResult(receipt.Result); {
 		case receipt.Index < planned, result.Code == ledger.Duplicate, result.Code == ledger.ReferenceReused:
 			p.repeats = true
-		case err != nil, !covered[place]:
+		case err != nil, !p.moves[place].debits:
 		case result.Code == ledger.OK && !behind:
 			ahead[from] = receipt.Index
-		case behind && (result.Code == ledger.Overdraft || result.Code == ledger.OverLimit):
+		case behind && covered[place] && (result.Code == ledger.Overdraft || result.Code == ledger.OverLimit):
 			p.overtaken = append(p.overtaken, place)
 		}
 	}

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"tally/client"
 	"tally/ledger"
 )
 
@@ -33,10 +35,14 @@ func TestDebitsKeepTheirResultsWhetherACreditIsBookedRefusedOrWasSavedBefore(t *
 	setup := []ledger.Command{ledger.Open{Issuing: true}, ledger.Open{Account: 1, Amount: 90}, ledger.Open{Account: 2, Count: 2, Amount: 8}, ledger.Open{Account: 9}}
 	for seed := range uint64(1000) {
 		commands := randomFunding(rand.New(rand.NewPCG(seed, 0)))
-		m := newModel(t, seed, setup)
-		m.run(commands, int(seed%8))
-		m.run(commands, -1)
-		m.want(newModel(t, seed, setup).inOrder(commands))
+		want := newModel(t, seed, setup).inOrder(commands)
+		for _, allBusy := range []bool{true, false} {
+			m := newModel(t, seed, setup)
+			m.allBusy = allBusy
+			m.run(commands, int(seed%8))
+			m.run(commands, -1)
+			m.want(want)
+		}
 	}
 }
 
@@ -79,13 +85,17 @@ func TestFilesThatOverlapAndAreInterruptedHaveTheResultsOfTheirOrder(t *testing.
 			return m
 		}
 		m, plain := start(), start()
-		m.unreadable = random.Uint64N(12)
+		m.unreadable, m.allBusy = random.Uint64N(12), seed%2 == 0
 		for range 3 {
 			file := slices.Clone(bills[random.IntN(20) : 30+random.IntN(31)])
 			if random.IntN(3) == 0 {
 				random.Shuffle(len(file), func(a, b int) { file[a], file[b] = file[b], file[a] })
 			}
-			m.saved = nil
+			m.saved, m.mandated = nil, map[int]bool{}
+			for place, c := range file {
+				moves := movesOf(line{isLedgers: true, command: client.Command{Data: c.Encode()}}, false)
+				m.mandated[place] = moves.debits && moves.from == 2
+			}
 			for range random.IntN(4) {
 				m.run(file, random.IntN(12))
 			}
@@ -155,11 +165,11 @@ func TestFundsThatCannotBeReadAreAskedForSeldom(t *testing.T) {
 	m, asked := newModel(t, 0, accountWith(1000)), 0
 	p := m.plan(debits(1, 200, 1))
 	funds := p.funds
-	p.funds = func(account uint64, enough int64) (int64, error) {
+	p.funds = func(account uint64, amounts []int64) (int64, error) {
 		if asked++; asked == 1 {
 			return 0, errors.New("no answer")
 		}
-		return funds(account, enough)
+		return funds(account, amounts)
 	}
 	if waves := m.follow(p, debits(1, 200, 1), -1); asked != 2 || len(waves) != maxChunkWaves+1 {
 		t.Errorf("it asked %d times in %d waves", asked, len(waves))
@@ -169,5 +179,58 @@ func TestFundsThatCannotBeReadAreAskedForSeldom(t *testing.T) {
 func TestADebitThatLosesItsFundsToALaterOneIsNamed(t *testing.T) {
 	if p := overtake(t); !slices.Equal(p.overtaken, []int{0}) {
 		t.Errorf("the lines that are named are %v", p.overtaken)
+	}
+}
+
+func TestSmallBranchesThatWaitForEachOtherGoSinglyOnlyAtFirst(t *testing.T) {
+	const branches = 30
+	for name, fund := range map[string]func(b uint64) ledger.Command{
+		"legs":  func(b uint64) ledger.Command { return ledger.Legs{{From: 0, To: b, Amount: 14}} },
+		"limit": func(b uint64) ledger.Command { return ledger.Limit{Account: b, Credit: 14} },
+		"post": func(b uint64) ledger.Command {
+			return ledger.Post{Hold: ledger.HoldID{Reference: fmt.Sprint(b)}, Amount: 14}
+		},
+	} {
+		var commands []ledger.Command
+		setup := append(accountWith(0), ledger.Open{Account: 10, Count: branches})
+		for b := uint64(10); b < 10+branches; b++ {
+			setup = append(setup, referenced(fmt.Sprint(b), ledger.Hold{From: 0, To: b, Amount: 14, Timeout: time.Hour}))
+			commands = append(append(commands, fund(b)), debits(b, 14, 1)...)
+		}
+		if waves := wantFileOrder(t, 1, setup, commands); len(waves) > 2*branches+manyDebits {
+			t.Errorf("%s: it took %d waves", name, len(waves))
+		}
+	}
+}
+
+func TestADebitThatLosesItsFundsToOneThatSeemedBeyondThemIsNamed(t *testing.T) {
+	m, commands := newModel(t, 0, accountWith(2)), slices.Concat(debits(1, 1, 2), debits(1, 1, 3))
+	if p := m.reversedAfter(ledger.Transfer{From: 0, To: 1, Amount: 1}, commands); !slices.Equal(p.overtaken, []int{0}) {
+		t.Errorf("the lines that are named are %v", p.overtaken)
+	}
+}
+
+func TestNarrowedFundsDecideDebitsAsTheTrueOnesDoInFewQuestions(t *testing.T) {
+	m := newModel(t, 0, nil)
+	m.allBusy = true
+	for seed := range uint64(1000) {
+		random, commands := rand.New(rand.NewPCG(seed, 0)), make([]ledger.Command, 15)
+		for i := range commands {
+			commands[i] = ledger.Transfer{From: 1, To: 2, Amount: random.Int64N(1 << (30 + random.IntN(8)))}
+		}
+		has, p := random.Int64N(1<<37), m.plan(commands)
+		var asked atomic.Int32
+		all := p.ready([]int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14})
+		p.funds = func(uint64, []int64) (int64, error) { return has, nil }
+		want, _ := p.decided(all)
+		p.funds = func(_ uint64, amounts []int64) (int64, error) {
+			return narrow(amounts, func(amount int64) (bool, error) {
+				asked.Add(1)
+				return amount <= has, nil
+			})
+		}
+		if got, _ := p.decided(all); !slices.Equal(got, want) || asked.Load() > 2*(probes+1) {
+			t.Fatalf("seed %d: %d questions give the wave %v, want %v", seed, asked.Load(), got, want)
+		}
 	}
 }

@@ -92,6 +92,9 @@ func (r *round) send(ctx context.Context, s *Summary) error {
 		return err
 	}
 	s.Earlier, s.PartlyCompared = len(r.wanted), inHistories.partial && r.anyAnonymous(int(begun.Done))
+	if s.PartlyCompared && r.Caution != nil {
+		r.Caution()
+	}
 	for _, wanted := range r.wanted[min(int(begun.Done), len(r.wanted)):] {
 		if wanted {
 			s.Earlier--

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tally/client"
+	"tally/internal/ops/bulk"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
@@ -72,6 +73,75 @@ func TestAPaymentFromABusyAccountIsLookedForInItsPayees(t *testing.T) {
 			t.Errorf("a payment to %d: %v", payee, out)
 		}
 	}
+}
+
+func TestARunSaysBeforeItsFirstLineThatItCouldNotCompareAll(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2")
+	s.MustRun("bulk", s.write("others", strings.Repeat(transferLine(1, 2, 1), 1001)))
+	cautioned := false
+	job := bulk.Job{Client: s.Client("admin"), Patience: testcluster.Patience, Caution: func() {
+		cautioned = true
+		s.wantBalance(2, 1001)
+	}}
+	job.File, job.Progress = logtest.Must(bulk.Load(s.write("pay", transferLine(1, 2, 7)), true, bulk.CSVFormat{})), t.TempDir()+"/progress"
+	if summary := logtest.Must(job.Run(s.Context())); !cautioned || summary.Booked != 1 {
+		t.Errorf("cautioned is %v: %+v", cautioned, summary)
+	}
+	if out := s.Run("bulk", s.write("more", transferLine(1, 2, 8)), "--json"); out.Code != 0 || !strings.Contains(out.Stderr, "Not all of your earlier payments") {
+		t.Errorf("it waits for the summary: %v", out)
+	}
+}
+
+func TestABusyAccountsPayeesDoNotCrowdOutThoseOfAnUnreadableOne(t *testing.T) {
+	s := startSession(t, testcluster.Options{Clients: []string{"house"}})
+	house := func(args ...string) []string { return append(args, "--connection", s.UserDir("house")) }
+	s.MustRun("mandate", "1", "house", "100")
+	s.MustRun("open", "100", "--count", "300")
+	s.MustRun("open", "900", "--count", "2", "--owner", "house", "--amount", "5000", "--from", "1")
+	s.MustRun(house("bulk", s.write("others", strings.Repeat(transferLine(900, 1, 1), 1001)))...)
+	s.MustRun(house("transfer", "1", "901", "7")...)
+	var text strings.Builder
+	for payee := range uint64(300) {
+		text.WriteString(transferLine(900, 100+payee, 1))
+	}
+	s.want(4, "overlaps", house("bulk", s.write("pay", transferLine(1, 901, 7)+text.String()))...)
+	s.wantBalance(901, 5007)
+}
+
+func TestPrunedHistoriesDoNotMakeAFileWaitForAPausedVoter(t *testing.T) {
+	s := startSession(t, testcluster.Options{Args: []string{"--archive", t.TempDir(), "--retain", "1MiB"}})
+	s.MustRun("open", "2", "--count", "2", "--amount", "100", "--from", "1")
+	s.MustRun("open", "4")
+	s.pruneAll()
+	s.begin(1, ledger.Transfer{From: 1, To: 4, Amount: 1}, ledger.Transfer{From: 2, To: 3, Amount: 10})
+	s.Voters[2].Pause()
+	defer s.Voters[2].Resume()
+	ctx := s.Context()
+	if _, err := s.Client("admin").History(ctx, client.HistoryQuery{Account: 2, SkipArchive: true}, client.Freshness{}); !errors.Is(err, client.ErrPruned) || ctx.Err() != nil {
+		t.Fatalf("a history that two voters have pruned: %v", err)
+	}
+	s.want(0, "2 booked", "bulk", s.write("interrupted", transferLine(1, 4, 1)+transferLine(2, 3, 10)))
+	s.want(0, "1 booked", "bulk", s.write("new", transferLine(3, 2, 1)))
+	s.wantBalance(3, 109)
+}
+
+func TestAHistoryIsReadFromTheOnlyVoterThatHasNotPrunedIt(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	archive := t.TempDir()
+	s.MustRun("archive", "init", archive, "--genesis", s.Dir+"/genesis.json")
+	for _, n := range s.Voters[:2] {
+		n.Stop()
+		n.Start("--archive", archive, "--retain", "1MiB")
+		n.AwaitReady()
+	}
+	s.MustRun("open", "2", "--count", "2", "--amount", "100", "--from", "1")
+	s.MustRun("transfer", "2", "3", "5")
+	s.Prune(logtest.Must(s.Client("admin").Barrier(s.Context())).MinIndex, s.Voters[:2]...)
+	s.Await(func() error { // A starved voter can miss its time.
+		_, err := s.Client("admin").History(s.Context(), client.HistoryQuery{Account: 2, SkipArchive: true}, client.Freshness{Barrier: true})
+		return err
+	})
 }
 
 func TestTheLedgerIsAskedToCompareALineWithAReferenceInItsTurn(t *testing.T) {
