@@ -208,12 +208,23 @@ func TestFundsAreNotReadFromAFarVoter(t *testing.T) {
 	}
 	admin := logtest.Must(client.New(settings))
 	defer admin.Close()
+	sendsNearby := func() bool {
+		stats := admin.Stats()
+		return stats.Connected == len(c.Voters) && stats.Voter != c.Voters[0].Name
+	}
 	c.Await(func() error {
-		if _, err := debitsOf(t, admin, 20, 1).SendWaves(c.Context(), nil); err != nil || near.Load() > 2 {
-			return err
+		before := sendsNearby()
+		if before {
+			logtest.Must(debitsOf(t, admin, 20, 1).SendWaves(c.Context(), nil))
 		}
-		return errors.New("the near voters have only their connections for commands")
+		if !before || !sendsNearby() {
+			return errors.New("commands do not go to a near voter yet")
+		}
+		return nil
 	})
+	if near.Load() <= 2 {
+		t.Error("the near voters have only their connections for commands")
+	}
 }
 
 // debitsOf is a file of equal payments from account 2.

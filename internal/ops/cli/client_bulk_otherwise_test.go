@@ -117,9 +117,9 @@ func TestPrunedHistoriesDoNotMakeAFileWaitForAPausedVoter(t *testing.T) {
 	s.begin(1, ledger.Transfer{From: 1, To: 4, Amount: 1}, ledger.Transfer{From: 2, To: 3, Amount: 10})
 	s.Voters[2].Pause()
 	defer s.Voters[2].Resume()
-	ctx := s.Context()
-	if _, err := s.Client("admin").History(ctx, client.HistoryQuery{Account: 2, SkipArchive: true}, client.Freshness{}); !errors.Is(err, client.ErrPruned) || ctx.Err() != nil {
-		t.Fatalf("a history that two voters have pruned: %v", err)
+	_, err := s.Client("admin").History(s.Context(), client.HistoryQuery{Account: 2, SkipArchive: true}, client.Freshness{})
+	if !errors.Is(err, client.ErrPruned) || strings.Contains(err.Error(), s.Voters[2].Address) {
+		t.Fatalf("a history that two voters have pruned is not over until the third has failed: %v", err)
 	}
 	s.want(0, "2 booked", "bulk", s.write("interrupted", transferLine(1, 4, 1)+transferLine(2, 3, 10)))
 	s.want(0, "1 booked", "bulk", s.write("new", transferLine(3, 2, 1)))
