@@ -132,3 +132,28 @@ func TestASuspensionIsNoStep(t *testing.T) {
 		t.Errorf("after an hour's sleep it goes by %d, and its clock has %d", b.now.Wall, woken.Wall)
 	}
 }
+
+func TestALateStatusIsNotTakenForASlowClock(t *testing.T) {
+	const late = 8 * time.Second
+	for name, tc := range map[string]struct {
+		waited time.Duration
+		echoes bool
+		apart  bool
+	}{
+		"it was late":       {late, true, false},
+		"it may have been":  {0, false, false},
+		"the clock is slow": {0, true, true},
+	} {
+		b := newClockBench()
+		b.after(0, 0, 0, 0)
+		b.mono += 2 * late
+		s := &Status{Run: b.run, Sent: b.mono - tc.waited, Wall: b.trueTime() - late.Milliseconds()}
+		if tc.echoes {
+			s.EchoRun, s.Echo = b.journal.run, b.mono-tc.waited
+		}
+		b.Receive(Clock{Mono: b.mono, Wall: b.trueTime()}, b.log.Membership.Seats[1].Identity, s)
+		if seat := b.Report().Seats[1]; !seat.Heard || (seat.ClockAhead.Abs() > seat.ClockDoubt) != tc.apart {
+			t.Errorf("%s: got %+v", name, seat)
+		}
+	}
+}

@@ -30,6 +30,7 @@ type SeatReport struct {
 	Heard, Proven, Current, Lost bool
 	RoundTrip, SyncTime          time.Duration
 	ClockAhead                   time.Duration // of this voter's clock
+	ClockDoubt                   time.Duration // the most by which that may be wrong
 }
 
 // Report is a voter's view, for operators.
@@ -80,7 +81,7 @@ func (c *Core) Report() Report {
 		seat := SeatReport{Heard: true, Proven: s.Key == c.members.Seats[i].Key, Current: s.Ready, Lost: s.Lost, SyncTime: c.syncTime()}
 		if i != c.me {
 			seat.RoundTrip, seat.SyncTime = c.roundTrip(c.me, i), s.SyncTime
-			seat.ClockAhead = time.Duration(s.Wall-c.now.Wall)*time.Millisecond + c.since(c.peers[i].statusAt) + seat.RoundTrip/2
+			seat.ClockAhead, seat.ClockDoubt = c.clockAhead(&c.peers[i])
 		}
 		r.Seats[i], lost = seat, lost+count(s.Lost && !seat.Proven)
 	}

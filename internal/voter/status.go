@@ -172,7 +172,7 @@ func seatConditions(r consensus.Report) (list []condition) {
 			list = append(list, condition{"voter_slow_disk_" + name, fmt.Sprintf("seat %s takes %v to sync", name, seat.SyncTime.Round(time.Millisecond)),
 				"Check that voter's disk. The other two carry the cluster meanwhile."})
 		}
-		if seat.ClockAhead.Abs() > clockApart+seat.RoundTrip {
+		if seat.ClockAhead.Abs() > clockApart+seat.ClockDoubt {
 			list = append(list, condition{"clock_apart_" + name, describeClock(r, i),
 				"Set the wrong clock. Log time follows the median clock, or runs on between the two that are heard."})
 		}

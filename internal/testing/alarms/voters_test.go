@@ -97,15 +97,21 @@ func TestAVoterThatIsBehindOnASlowDisk(t *testing.T) {
 func TestAClockThatIsOffIsNamed(t *testing.T) {
 	c, a := hostVoter(t)
 	a.ahead.Store(int64(-5 * time.Second))
-	c.Await(func() error { // The alarm can come before the third clock is heard.
-		if alarm := c.Voters[1].AwaitOwnAlarm("clock_apart_a"); !strings.Contains(alarm.GetDetail(), "seat a's is the one that is off") {
-			return errors.New("b says: " + alarm.GetDetail())
+	blames := func(says func() string, whose string) {
+		const verdict = " is the one that is off"
+		var detail string
+		c.Await(func() error {
+			if detail = says(); !strings.Contains(detail, verdict) { // The alarm can come before the third clock is heard.
+				return errors.New(detail)
+			}
+			return nil
+		})
+		if !strings.Contains(detail, whose+verdict) {
+			t.Errorf("%s clock is off, and the alarm says: %s", whose, detail)
 		}
-		if alarm := a.AwaitOwnAlarm("clock_apart_b"); !strings.Contains(alarm.GetDetail(), "this voter's is the one that is off") {
-			return errors.New("a says: " + alarm.GetDetail())
-		}
-		return nil
-	})
+	}
+	blames(func() string { return c.Voters[1].AwaitOwnAlarm("clock_apart_a").GetDetail() }, "seat a's")
+	blames(func() string { return a.AwaitOwnAlarm("clock_apart_b").GetDetail() }, "this voter's")
 	a.ahead.Store(0)
 	c.Voters[1].AwaitCleared("clock_apart_a")
 }
