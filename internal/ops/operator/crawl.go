@@ -29,19 +29,21 @@ const silentGrace = 500 * time.Millisecond
 // crawler asks each address once.
 type crawler struct {
 	*Operator
-	next  func(*tallyv1.NodeStatus) []string
-	tasks sync.WaitGroup
-	slots chan struct{}
+	next   func(*tallyv1.NodeStatus) []string
+	guides []string
+	tasks  sync.WaitGroup
+	slots  chan struct{}
 
 	mu      sync.Mutex
 	answers map[string]answer
 	giveUp  map[string]context.CancelFunc
 }
 
-// crawl asks the seeds, then every address that next finds in an answer.
-func (o *Operator) crawl(ctx context.Context, seeds []string, next func(*tallyv1.NodeStatus) []string) map[string]answer {
+// crawl asks the seeds, then every address that next finds in an answer. Guides are seeds that are of no use once two voters are found to work together.
+func (o *Operator) crawl(ctx context.Context, seeds []string, next func(*tallyv1.NodeStatus) []string, guides ...string) map[string]answer {
 	c := &crawler{Operator: o, next: next, slots: make(chan struct{}, parallel), answers: map[string]answer{}, giveUp: map[string]context.CancelFunc{}}
-	c.visit(ctx, seeds)
+	c.guides = slices.DeleteFunc(slices.Clone(guides), func(address string) bool { return slices.Contains(seeds, address) })
+	c.visit(ctx, slices.Concat(seeds, guides))
 	c.tasks.Wait()
 	return c.answers
 }
@@ -78,7 +80,11 @@ func (c *crawler) record(address string, a answer) {
 	for _, seat := range newestMembership(a.status).GetSeats() {
 		heard[seat.GetAddress()] = slices.ContainsFunc(voter.GetLinks(), func(l *tallyv1.Link) bool { return l.GetSeat() == seat.GetName() && l.GetUp() })
 	}
-	for _, other := range slices.Concat(c.voters, seatAddresses(a.status)) {
+	others := slices.Concat(c.voters, seatAddresses(a.status))
+	if slices.ContainsFunc(voter.GetLinks(), (*tallyv1.Link).GetUp) {
+		others = append(others, c.guides...)
+	}
+	for _, other := range others {
 		if cancel := c.giveUp[other]; cancel != nil && !heard[other] && other != address {
 			time.AfterFunc(silentGrace, cancel)
 		}

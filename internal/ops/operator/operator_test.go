@@ -1,6 +1,7 @@
 package operator_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -55,6 +56,27 @@ func TestStatusFindsLearnersThatNoSettingsName(t *testing.T) {
 		n.Kill()
 	}
 	c.MustFail(exitUnavailable, []string{"status"}, "no node could be reached", c.Voters[0].Address)
+}
+
+func TestALookAtTheVotersDoesNotWaitOutAPausedLearner(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Learners: 1})
+	_, party := c.Party("admin")
+	o := operator.New(party.Transport(nil), c.Genesis, nil, []string{c.Learners[0].Address})
+	defer o.Close()
+	c.Learners[0].Pause()
+	defer c.Learners[0].Resume()
+	const allowed = 10 * time.Second // what a node gets to answer, when the deadline is far
+	c.Await(func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		began := time.Now()
+		survey, err := o.SurveyVoters(ctx)
+		if took := time.Since(began); err != nil || survey.Leader == "" || took >= allowed {
+			return fmt.Errorf("the look took %v: %w", took, err)
+		}
+		return nil
+	})
 }
 
 func addUser(c *testcluster.Cluster, name string, roles pki.Roles) string {

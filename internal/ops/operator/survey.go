@@ -80,8 +80,9 @@ func (o *Operator) Survey(ctx context.Context) (Cluster, error) {
 }
 
 // SurveyVoters is Survey without the walk. It also starts from any addresses given.
+// The learners only lead it to the voters, so it does not wait long for them once it has found those at work.
 func (o *Operator) SurveyVoters(ctx context.Context, also ...string) (Cluster, error) {
-	return o.describe(o.crawl(ctx, slices.Concat(o.voters, o.learners, also), voterAddresses))
+	return o.describe(o.crawl(ctx, slices.Concat(o.voters, also), voterAddresses, o.learners...))
 }
 
 func (o *Operator) describe(answers map[string]answer) (Cluster, error) {
