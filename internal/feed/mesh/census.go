@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"slices"
 	"time"
 
 	"tally/internal/feed/roster"
@@ -35,19 +36,34 @@ func (l *learner) sendCensus(now time.Duration) {
 		}
 	}
 	clear(l.reports)
-	for _, address := range l.policy.Upward(false) {
+	upward := l.policy.Upward(false)
+	for _, address := range upward {
 		if k := l.linkTo(address); k != nil {
 			k.send(list)
 		}
 	}
+	for _, address := range l.voters { // A relay may drop its report.
+		if k := l.linkTo(address); k != nil && !slices.Contains(upward, address) {
+			k.send(list[:1])
+		}
+	}
 }
 
-// takeCensus keeps the reports of the caller itself, and of the learners in the layout. The caller holds mu.
+// speaksFor reports whether a caller may pass on another's report, which nothing proves. Only a relay may, and not for a head,
+// which reports to the voters itself. While the log stands, reports take any way and may stop a resume, so any row will do.
+func speaksFor(layout *roster.Layout, caller, name string, standing bool) bool {
+	relay, known := layout.Seat(caller)
+	seat, listed := layout.Seat(name)
+	return known && listed && (standing || relay.Children > 0 && seat.Parent != roster.Voters)
+}
+
+// takeCensus keeps the reports of the caller itself, and of those that it speaks for. The caller holds mu.
 func (n *Node) takeCensus(now time.Duration, l *link, list census) {
+	standing := now-n.logMovedAt > reportTime
 	for _, r := range list {
-		_, listed := n.layouts[forest(l.Thin)].Seat(r.Name)
+		allowed := r.Name == l.name() || speaksFor(n.layouts[forest(l.Thin)], l.name(), r.Name, standing)
 		old, known := n.reports[r.Name]
-		if !listed && r.Name != l.name() || known && now-r.Age < old.at-old.Age || !known && len(n.reports) >= maxReports {
+		if !allowed || known && now-r.Age < old.at-old.Age || !known && len(n.reports) >= maxReports {
 			continue
 		}
 		n.reports[r.Name] = heardReport{r, now}

@@ -44,3 +44,19 @@ func TestALearnerFindsTheOneHolderInALargeRosterBeforeItTakesASnapshot(t *testin
 		knownbugs.Show(t, "it turned to a snapshot, though the keeper holds every entry")
 	}
 }
+
+func TestARelayCannotInventItsChildsReport(t *testing.T) {
+	c := newCluster(t)
+	relay, _ := c.soleRelay()
+	if claimFor(c.voters[0], relay.cfg.Name, "absent", false) {
+		knownbugs.Show(t, "the voter takes the relay's word that a learner which never ran holds a million entries")
+	}
+}
+
+func TestALearnerCannotInventAnothersReportWhileTheLogStands(t *testing.T) {
+	c := newCluster(t)
+	_, leaf := c.soleRelay()
+	if claimFor(c.voters[0], leaf.cfg.Name, "absent", true) {
+		knownbugs.Show(t, "the voter takes a leaf's word that a stopped learner is ahead of it, which stops a resume")
+	}
+}

@@ -102,6 +102,8 @@ type Node struct {
 	calls       map[string]*call // by address
 	blocks      map[blockID]*block
 	reports     map[string]heardReport // by name
+	logTime     int64
+	logMovedAt  time.Duration // when that was last seen to change
 
 	learner *learner // exactly one of these two is set
 	sealer  *sealer
@@ -190,6 +192,9 @@ func (n *Node) history() *verify.History {
 
 // noteLog brings the voters and the layout into line with the log. The caller holds mu.
 func (n *Node) noteLog(now time.Duration) {
+	if at := n.cfg.Log.Head().Certificate.Time; at != n.logTime {
+		n.logTime, n.logMovedAt = at, now
+	}
 	var voters []string
 	history := n.history()
 	if epoch := history.Membership().Epoch; n.learner != nil && epoch != n.epoch {

@@ -37,6 +37,7 @@ type dossier struct {
 	asked      Member // its address and kind, by its own authenticated word
 	askedAt    time.Time
 	removedAt  time.Time // when its row was last taken out
+	demoted    Member    // its last row as a leaf for complaints
 	probe      probe
 	complaints map[string]complaint // by accuser
 	accused    map[string]time.Time
@@ -75,7 +76,7 @@ func (k *Keeper) Asked(now time.Time, m Member) {
 	d.heardAt, d.asked, d.askedAt = now, m, now
 }
 
-// Follow notes whose rows are gone. A learner that is revoked loses its row, and asks for a new one before
+// Follow notes who is demoted, and whose rows are gone. A learner that is revoked loses its row, and asks for a new one before
 // its connections close, so a name's requests count only from Silence after that.
 func (k *Keeper) Follow(now time.Time, r Roster) {
 	if r.Version == k.followed.Version {
@@ -83,11 +84,14 @@ func (k *Keeper) Follow(now time.Time, r Roster) {
 	}
 	listed := map[string]bool{}
 	for _, m := range r.Members {
-		listed[m.Name] = true
+		if listed[m.Name] = true; m.Standing == Slow || m.Standing == Liar {
+			k.of(m.Name).demoted = m
+		}
 	}
 	for _, m := range k.followed.Members {
 		if !listed[m.Name] {
-			k.of(m.Name).removedAt = now
+			d := k.of(m.Name)
+			d.removedAt, d.demoted = now, Member{}
 		}
 	}
 	k.followed = r
@@ -243,8 +247,11 @@ func (p *planner) admit(m Member, placed bool) {
 		}
 		p.taken[forestPlace{m.Thin, m.Place}] = true
 	}
-	switch {
+	switch was := p.of(m.Name).demoted; {
 	case m.Place >= MaxPlaces:
+	case p.now.Sub(time.UnixMilli(was.Since)) <= penalty: // It is the name's, whatever its address or kind, and outlasts an absence.
+		m.Standing, m.Since = was.Standing, was.Since
+		p.Set = append(p.Set, m)
 	case reachable:
 		p.set(m, Relay)
 	default:

@@ -133,3 +133,33 @@ func TestWhenAllAreSlowFewAreRelieved(t *testing.T) {
 		t.Errorf("%s cannot be called, and the unreachable are %v", name, o.with(Unreachable))
 	}
 }
+
+func TestAPenaltyOutlastsAnotherAddressKindOrAbsence(t *testing.T) {
+	for name, evade := range map[string]func(*office, *Member){
+		"address": func(_ *office, m *Member) { m.Address = "elsewhere" },
+		"kind":    func(_ *office, m *Member) { m.Thin = true },
+		"absence": func(o *office, m *Member) {
+			o.dead[m.Name] = true
+			o.pass(2 * Silence)
+			clear(o.dead)
+		},
+	} {
+		o := newOffice(30)
+		slow := o.Members[10]
+		for _, accuser := range o.Members[:accusers] {
+			o.Complain(o.now, accuser.Name, slow.Name, false)
+		}
+		o.pass(time.Second)
+		o.Version++
+		o.Follow(o.now, o.Roster)
+		evade(o, &slow)
+		o.Asked(o.now, slow)
+		o.pass(Silence)
+		if row := o.Members[len(o.Members)-1]; row.Standing != Slow || row.Address != slow.Address || row.Thin != slow.Thin {
+			t.Errorf("%s: its row is %+v", name, row)
+		}
+		if o.pass(penalty); len(o.with(Relay)) != 30 {
+			t.Errorf("%s: after the penalty, %v are still leaves", name, o.with(Slow))
+		}
+	}
+}

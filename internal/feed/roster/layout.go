@@ -209,6 +209,7 @@ type Source struct {
 type Position struct {
 	// Listed is false for a learner that the layout lacks. If there are relays, it is given some to ask all the same.
 	Listed   bool
+	DialsOut bool     // nobody can call it
 	Sources  []Source // by stripe, or nil
 	Home     int      // the stripe whose sources take its nonces and reports towards the voters
 	Children int
@@ -223,6 +224,7 @@ func (l *Layout) Position(name string) Position {
 		return l.guest(name)
 	}
 	p := Position{Listed: true, Home: int(l.home[member]), Children: int(l.load[member]), Learners: len(l.members)}
+	p.DialsOut = l.members[member].Standing == Unreachable
 	for s := range l.trees {
 		t, hops := &l.trees[s], 0
 		p.Sources = append(p.Sources, l.source(t, t.rank[member]))

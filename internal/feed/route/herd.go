@@ -9,6 +9,9 @@ import (
 // stuckHerd is how long the heads may stand still behind the log before a voter stops counting on the sealer to move them.
 const stuckHerd = 3 * time.Second
 
+// fewHeads are too few to speak for a forest, since one or two liars may be all of them.
+const fewHeads = 3
+
 // Herd is how far a forest has come, by the reports that its heads send to every voter.
 type Herd struct {
 	Heads      int    // that are heard from
@@ -49,6 +52,7 @@ func (h *Herd) Update(now time.Duration, heads []Head, own uint64) {
 
 // Awaits reports whether the whole forest lacks an entry, and will get it down the stripes. A voter serves no range of
 // such entries: twenty heads would each fetch them, and their children after them, on the links that the stripes need.
-func (h *Herd) Awaits(now time.Duration, index uint64) bool {
-	return h.Heads > 0 && index >= h.Applied && now-h.movedAt < stuckHerd
+// The word of a few heads holds back only a head.
+func (h *Herd) Awaits(now time.Duration, index uint64, head bool) bool {
+	return (h.Heads > fewHeads || h.Heads > 0 && head) && index >= h.Applied && now-h.movedAt < stuckHerd
 }

@@ -13,9 +13,12 @@ const (
 	// A lifeline that brings nothing is moved after lifelineTime, which doubles with each round, for slow links.
 	lifelineTime     = time.Second
 	mostLifelineTime = 8 * time.Second
+	// bypassTime is how long a learner that is fed keeps a lifeline for its nonces, after the last that was overdue.
+	bypassTime = time.Minute
 )
 
-// lifeline is a link to a voter, a seed or any other learner, outside the layout. A learner has one while it is not listed or not fed.
+// lifeline is a link to a voter, a seed or any other learner, outside the layout. A learner has one while it is not listed
+// or not fed, or its nonces do not come back.
 type lifeline struct {
 	address    string
 	turn       int
@@ -26,6 +29,7 @@ type lifeline struct {
 	luck       float64
 	fedAt      time.Duration // when a block or range last came from anyone else
 	progressAt time.Duration // when the log last grew
+	bypassTo   time.Duration // until when its nonces need one
 }
 
 func (f *lifeline) lost(address string, candidates int) {
@@ -37,13 +41,35 @@ func (f *lifeline) lost(address string, candidates int) {
 // knows has been replaced, any of them can tell it of the new ones.
 func (l *Learner) SetOthers(addresses []string) { l.lifeline.others = addresses }
 
+func (l *Learner) patience() time.Duration {
+	return starveTime + time.Duration(l.lifeline.luck*float64(l.position.Learners)*float64(starveSpread))
+}
+
+func (l *Learner) fed(now time.Duration) bool {
+	return l.position.Listed && now-min(l.lifeline.fedAt, l.lifeline.progressAt) < l.patience()
+}
+
+// Unanswered reports that the learner's nonces have been overdue since a time. Every parent may be one that drops them.
+// That says nothing while the learner is behind, since they come back only with the rest of the log.
+func (l *Learner) Unanswered(now, since time.Duration) {
+	behind := l.appetite.muted || !l.starved(now) && (l.latest.Backlog || l.latest.Time-l.held.Time > starveTime.Milliseconds())
+	if behind || !l.fed(now) || now-since < l.patience() {
+		return
+	}
+	f, allowed := &l.lifeline, lifelineTime
+	if slices.Contains(l.voters, f.address) {
+		allowed = mostLifelineTime
+	}
+	f.bypassTo, f.failed = now+bypassTime, f.failed || now-max(f.chosenAt, since) > allowed
+	l.stale = true
+}
+
 func (l *Learner) holdLifeline(now time.Duration) {
 	f, candidates := &l.lifeline, slices.Concat(l.voters, l.seeds)
 	if f.luck == 0 {
 		f.luck, f.turn = l.random.Float64(), l.random.IntN(max(1, len(l.voters)))
 	}
-	patience := starveTime + time.Duration(f.luck*float64(l.position.Learners)*float64(starveSpread))
-	if len(candidates) == 0 || l.position.Listed && now-min(f.fedAt, f.progressAt) < patience {
+	if len(candidates) == 0 || l.fed(now) && now >= f.bypassTo {
 		l.dirty = l.dirty || f.address != ""
 		f.address = ""
 		return

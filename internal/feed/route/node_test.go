@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tally/internal/feed/roster"
 	"tally/internal/feed/stripe"
 )
 
@@ -287,7 +288,7 @@ func (n *node) Fetch(address string, r *Range) {
 			first = n.certificateAt(first).Size
 		}
 		bytes := int(end.Size-first) * entryBytes
-		busy := c.server.spent > n.now+50*ms || c.server.policy == nil && n.policy.position.Listed && n.herd.Awaits(n.now, r.From)
+		busy := c.server.spent > n.now+50*ms || c.server.policy == nil && n.policy.position.Listed && n.herd.Awaits(n.now, r.From, n.policy.position.Sources[n.policy.position.Home].Parent == roster.Voters)
 		if busy {
 			bytes = 30
 		} else if c.server.policy == nil { // A voter's budget for ranges is 16 MB/s.
