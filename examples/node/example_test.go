@@ -22,7 +22,7 @@ func node(t *testing.T, args ...string) string {
 }
 
 func TestItAgreesWithThePublishedVectors(t *testing.T) {
-	node(t, "--test", "vectors.test.mjs", "proofs.test.mjs")
+	node(t, "--test", "vectors.test.mjs", "proofs.test.mjs", "lost.test.mjs")
 }
 
 func TestItSavesACommandInARealCluster(t *testing.T) {

@@ -35,12 +35,14 @@ function reader(buffer) {
   };
 }
 
-export function leafHash({ id, kind, submitter, command, attachment }) {
+// An entry whose attachment is left out has its size and hash as withheld.
+export function leafHash({ id, kind, submitter, command, attachment, withheld }) {
+  const { size, hash } = withheld ?? { size: attachment.length, hash: sha256(attachment) };
   const name = Buffer.from(submitter);
   const digits = id.replaceAll('-', '');
   const idBytes = Buffer.from(digits, 'hex'); // which stops at the first pair that is not hex
-  require(digits.length === 32 && idBytes.length === 16 && name.length <= 64 && command.length + attachment.length <= 2 ** 20, 'an invalid entry');
-  return sha256([0, 1], idBytes, u8(kind), [name.length], name, bytes(command), u32(attachment.length), sha256(attachment));
+  require(digits.length === 32 && idBytes.length === 16 && name.length <= 64 && command.length + size <= 2 ** 20, 'an invalid entry');
+  return sha256([0, 1], idBytes, u8(kind), [name.length], name, bytes(command), u32(size), hash);
 }
 
 // climb returns the root that an inclusion proof leads to.
@@ -133,7 +135,11 @@ export class Trust {
     this.cluster = clusterID(genesis);
     this.membership = genesis.membership;
     this.boundary = genesis.base && parseNote(genesis.base.certificate); // the tail that this era continues from
+    this.lost = genesis.base?.lost_attachments ?? [];
   }
+
+  // hasLost says whether an entry may lack its attachment. A thin entry hashes like a full one, so no proof can tell.
+  hasLost(index) { return this.lost.some(({ first, last }) => BigInt(first) <= index && index <= BigInt(last)); }
 
   get epoch() { return BigInt(this.membership.epoch); }
 

@@ -13,6 +13,9 @@ A thin entry hashes like a full one, so those refusals are all that keeps a rela
 in the feed, the store, adoption, backups, the archive, the API and the Go client. Later successors inherit the list. Packs always hold those entries thin, so that all nodes write the same bytes.
 It takes a flag, since a full learner that nobody has fenced may have the bytes.
 
+A model fixer then found that the Node.js example refused a real tail with such an entry, and that the checker computed another cluster id. Both know the list now
+(`examples/node/lost.test.mjs`, and tests in `check/spec` and `check/judge`). The checker's operator passes the flag, and its judge demands that no full survivor had shown a listed entry.
+
 **What is left.** Earlier releases cannot read the list, so it waits for rules 3. With no full log at all, `found` has no source to carry entries from; that was not attempted.
 
 **Test.** `internal/ops/successor/lost_test.go` and `verify/lost_test.go`. `TestASuccessorIsFoundedOnAThinLearnerAlone` is expected to fail.

@@ -75,7 +75,7 @@ func (f *facts) stops(v *Verdict) {
 }
 
 // inherits demands that a successor lacks only entries that the lost voters alone held. Of one that a thin learner
-// showed, that is the attachment, and the operator must have given it up by name.
+// showed, that is the attachment, and the genesis or the operator must have given it up by name.
 func (f *facts) inherits(v *Verdict) {
 	if f.founding == 0 {
 		return
@@ -84,6 +84,12 @@ func (f *facts) inherits(v *Verdict) {
 	v.that(f.inherited <= uint64(len(f.Log)) && f.tree.HasRoot(f.inherited, f.base.Root), "the successor's %d entries do not start with the %d that it inherited", len(f.Log), f.inherited)
 	v.that(f.inherited >= d.Sealed, "the successor inherits %d entries, and the archive had sealed %d", f.inherited, d.Sealed)
 	v.that(f.inherited >= d.Certified, "the successor inherits %d entries, and the founding called %d certified", f.inherited, d.Certified)
+	for _, lost := range f.trust.Lost {
+		v.that(lost.First >= d.Sealed, "the attachment of entry %d is given up, and the archive had sealed it", lost.First)
+		for _, c := range f.answered {
+			v.of(c, f.shown(c) <= lost.First || c.Node.Thin || slices.Contains(d.Lost, c.Node.Name), "the attachment of entry %d is given up, and a full survivor showed it", lost.First)
+		}
+	}
 	for _, c := range f.Calls {
 		if c.Code != "" || !f.dropped(c) {
 			continue

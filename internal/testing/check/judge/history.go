@@ -26,7 +26,8 @@ func (f *facts) oneEntry(v *Verdict) {
 		for _, e := range entriesOf(c) {
 			v.of(c, f.holds(e.Index, spec.Leaf(e)), "the final log has another entry than %s at %d", e.ID, e.Index)
 			if c.Request.Attachment || c.Request.Attachments {
-				v.of(c, len(e.Attachment) > 0 || e.AttachmentSize == 0, "entry %d came without its attachment", e.Index)
+				givenUp := f.founding > 0 && f.trust.HasLost(e.Index) && c.Start > f.Disaster.Founded
+				v.of(c, len(e.Attachment) > 0 || e.AttachmentSize == 0 || givenUp, "entry %d came without its attachment", e.Index)
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"crypto/sha256"
 	"slices"
 	"strings"
 	"testing"
@@ -259,6 +260,30 @@ func TestARealRecordPassesEveryCheck(t *testing.T) {
 		if v.Cases == 0 || v.Violations > 0 {
 			t.Errorf("%+v", v)
 		}
+	}
+}
+
+func TestOnlyASuccessorsListExcusesAMissingAttachment(t *testing.T) {
+	for _, listed := range []bool{false, true} {
+		s := load(t)
+		c := s.repeat(s.last(record.GetEntry, func(c *record.Call) bool { return hasEntry(c) && len(c.Answer.Entry.Attachment) > 0 }))
+		e, hash := c.Answer.Entry, sha256.Sum256(c.Answer.Entry.Attachment)
+		e.Attachment, e.AttachmentSize, e.AttachmentHash, c.Start = nil, uint32(len(e.Attachment)), hash[:], s.Disaster.Founded+1
+		f, v := s.facts(), Verdict{}
+		if listed {
+			f.trust.Lost = []spec.Range{{First: e.Index, Last: e.Index}}
+		}
+		if f.oneEntry(&v); (v.Violations == 0) != listed {
+			t.Errorf("listed is %t: %+v", listed, v)
+		}
+	}
+}
+
+func TestASuccessorMayNotGiveUpAnAttachmentThatAFullSurvivorHad(t *testing.T) {
+	f, v := load(t).facts(), Verdict{}
+	f.trust.Lost = []spec.Range{{First: f.Disaster.Sealed, Last: f.Disaster.Sealed}}
+	if f.inherits(&v); v.Violations == 0 {
+		t.Errorf("it passed %d cases", v.Cases)
 	}
 }
 

@@ -166,7 +166,7 @@ var (
 	adviceToGiveUp = regexp.MustCompile(`--give-up (\d+-(\d+))`)
 )
 
-// found does as a refusal advises, and gives entries up only for lack of an attachment. It returns their end, or 0.
+// found does as a refusal advises, and gives entries up only for lack of an attachment that cannot be given up alone. It returns their end, or 0.
 func (r *Rig) found(ctx context.Context, args []string, survivors []*node) (givenUpTo uint64, _ error) {
 	err := r.tally(ctx, args...)
 	if says(err, "if the cluster had an archive") {
@@ -186,6 +186,10 @@ func (r *Rig) found(ctx context.Context, args []string, survivors []*node) (give
 		if err = r.tally(ctx, "successor", "fence", filepath.Join(n.folder, "fenced.json"), "--config", n.folder, "--from", advice[2]); err == nil {
 			err = r.tally(ctx, args...)
 		}
+	}
+	if says(err, "add --without-attachments") {
+		r.record.Tell("the operator gives attachments up: %v", err)
+		return 0, r.tally(ctx, append(args, "--without-attachments")...)
 	}
 	advice := adviceToGiveUp.FindStringSubmatch(fmt.Sprint(err))
 	if advice == nil || !says(err, "no survivor has the attachment") {

@@ -78,6 +78,15 @@ type Trust struct {
 	Issuer    string
 	HorizonMs int64
 	Eras      []Era
+	Lost      []Range // the inherited entries that may lack their attachments
+}
+
+// Range is the indexes from First to Last, both included.
+type Range struct{ First, Last uint64 }
+
+// HasLost reports whether the genesis gives up an entry's attachment.
+func (t *Trust) HasLost(index uint64) bool {
+	return slices.ContainsFunc(t.Lost, func(r Range) bool { return r.First <= index && index <= r.Last })
 }
 
 // NewTrust reads a genesis file.
@@ -95,12 +104,13 @@ func NewTrust(genesis []byte) (*Trust, error) {
 				Membership Membership
 			}
 			Certificate string
+			Lost        []Range `json:"lost_attachments"`
 		}
 	}
 	if err := json.Unmarshal(genesis, &g); err != nil {
 		return nil, fmt.Errorf("the genesis file: %w", err)
 	}
-	t := &Trust{Issuer: g.Issuer, HorizonMs: g.HorizonMs, Base: g.Base.Certificate}
+	t := &Trust{Issuer: g.Issuer, HorizonMs: g.HorizonMs, Base: g.Base.Certificate, Lost: g.Base.Lost}
 	b := append(be.AppendUint32([]byte("tally genesis\n"), g.Version), g.Nonce...)
 	b = appendBytes(appendBytes(b, []byte(g.Machine)), []byte(g.Issuer))
 	b = append(appendBytes(be.AppendUint64(b, uint64(g.HorizonMs)), g.Membership.Encode()), 0)
@@ -113,6 +123,12 @@ func NewTrust(genesis []byte) (*Trust, error) {
 			t.Eras = append(t.Eras, Era{era.Membership, era.Start, era.Cluster})
 		}
 		b = base.appendBinary(b)
+		if len(t.Lost) > 0 {
+			b = be.AppendUint32(b, uint32(len(t.Lost)))
+		}
+		for _, r := range t.Lost {
+			b = be.AppendUint64(be.AppendUint64(b, r.First), r.Last)
+		}
 	}
 	t.Cluster = fmt.Sprintf("%x", sha256.Sum256(b))
 	t.Eras = append(t.Eras, Era{g.Membership, base.Size, t.Cluster})
