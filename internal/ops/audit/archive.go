@@ -26,8 +26,10 @@ func Archive(ctx context.Context, location string, o Options) (Report, error) {
 		if !bad || !errors.Is(err, errLost) {
 			break
 		}
-		gap, found := gapBehind(ctx, a, fault.Index, errors.Is(err, errGone))
-		if !found {
+		gap, unknown := gapBehind(ctx, a, fault.Index, errors.Is(err, errGone))
+		if unknown != nil {
+			return r.finish(fmt.Errorf("finding out whether entry %d was given up: %w", fault.Index, unknown))
+		} else if gap.End <= gap.First {
 			break
 		}
 		if more, err = r.skip(ctx, a, gap); more && err == nil {
@@ -38,18 +40,26 @@ func Archive(ctx context.Context, location string, o Options) (Report, error) {
 }
 
 // gapBehind finds what was given up, and explains a fault. That may lie ahead, since the proof of a pack leads through later heads.
-func gapBehind(ctx context.Context, a *archive.Archive, index uint64, gone bool) (_ archive.Gap, found bool) {
+// With no such range the gap is empty.
+func gapBehind(ctx context.Context, a *archive.Archive, index uint64, gone bool) (archive.Gap, error) {
 	gaps, err := a.Gaps(ctx)
 	next := slices.IndexFunc(gaps, func(gap archive.Gap) bool { return gap.End > index })
 	if err != nil || next < 0 {
-		return archive.Gap{}, false
+		return archive.Gap{}, err
 	}
 	first := max(gaps[next].First, index-index%archive.PackSize)
-	if first > index && (!gone || a.CheckRange(ctx, index, first) != nil) {
-		return archive.Gap{}, false
+	if first > index {
+		if !gone {
+			return archive.Gap{}, nil
+		}
+		if err := a.CheckRange(ctx, index, first); errors.Is(err, archive.ErrMissing) || errors.Is(err, archive.ErrDamaged) {
+			return archive.Gap{}, nil
+		} else if err != nil {
+			return archive.Gap{}, err
+		}
 	}
 	end, err := a.GivenUpTo(ctx, first)
-	return archive.Gap{First: first, End: end}, err == nil && end > first
+	return archive.Gap{First: first, End: end}, err
 }
 
 // skip goes on after entries that were given up, or where a node has saved them again, if any later ones are sealed. No state can be had there.

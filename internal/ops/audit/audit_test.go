@@ -348,6 +348,20 @@ func TestAnAuditPassesOverPacksWhoseProofsWereGivenUp(t *testing.T) {
 	}
 }
 
+func TestNoVerdictIsGivenOnALossWhileItIsUnknownWhatWasGivenUp(t *testing.T) {
+	b := sample()
+	for _, lost := range []string{"*00000.*", "*04096.[0-9a-f]*"} {
+		dir := b.archive(t)
+		for _, name := range logtest.Must(filepath.Glob(dir + "/*/packs/*/" + lost)) {
+			testkit.Must(t, os.Remove(name))
+		}
+		testkit.Must(t, os.WriteFile(filepath.Join(dir, b.Genesis.ID().String(), "given-up"), nil, 0o600)) // It cannot be listed.
+		if r, err := audit.Archive(t.Context(), dir, b.options()); err == nil || r.Verdict != audit.Incomplete {
+			t.Errorf("without %s: %+v; %v", lost, r, err)
+		}
+	}
+}
+
 func TestAnAuditReadsWhatWasSavedAgainInsideAGivenUpRange(t *testing.T) {
 	b := sample()
 	dir := b.archive(t)

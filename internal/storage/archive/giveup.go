@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"slices"
 )
 
@@ -83,25 +82,4 @@ func (a *Archive) AnchorAt(ctx context.Context, later Anchor, size uint64) (Anch
 	}
 	anchor := p.previous.anchor(size/PackSize - 1)
 	return anchor, a.Extends(ctx, later, anchor)
-}
-
-// unknown stands in a summary for a subtree that was given up, and that no later proof needs by itself.
-var unknown = node{ids: span{math.MinInt64, math.MaxInt64}}
-
-// standIn is the summary of a lost pack, as far as the anchor at its end tells it. Any id may lie in what was lost.
-func standIn(anchor Anchor) summary {
-	s := slices.Repeat(summary{unknown}, summaryLength(anchor.Size()/PackSize-1))
-	results := anchor.Results.Peaks()
-	for i, peak := range anchor.Entries.Peaks() {
-		s[i].hashes[EntryTree], s[i].hashes[ResultTree] = peak, results[i]
-	}
-	return s
-}
-
-// builtOn returns the summary that a pack's head starts from. If that was written while the pack before was lost, it is the stand-in.
-func (a *Archive) builtOn(ctx context.Context, pack uint64, previous summary) summary {
-	if p, err := a.readPreface(ctx, pack); err == nil && slices.Equal(p.previous, standIn(previous.anchor(pack-1))) {
-		return p.previous
-	}
-	return previous
 }

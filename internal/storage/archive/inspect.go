@@ -69,7 +69,9 @@ func (a *Archive) unseal(ctx context.Context, known *verify.History, name string
 	pack := size/PackSize - 1
 	s, err := a.summary(ctx, pack)
 	if lost(err) {
-		if end, _ := a.GivenUpTo(ctx, size-1); end > 0 { // If that is not known, the loss stands.
+		if end, listErr := a.GivenUpTo(ctx, size-1); listErr != nil {
+			return Sealed{}, listErr
+		} else if end > 0 {
 			return Sealed{}, fmt.Errorf("%w: %w", errGivenUp, err)
 		}
 	}
@@ -107,7 +109,8 @@ func (a *Archive) Inspect(ctx context.Context, anchor Anchor, pack uint64, yield
 	_, head := encodeHead(pack, previous, ids, t)
 	stored, err := a.objects.Get(ctx, a.headName(pack), 0, int64(len(head))+1)
 	if err == nil && !slices.Equal(stored, head) && pack > 0 {
-		_, head = encodeHead(pack, standIn(previous.anchor(pack-1)), ids, t)
+		previous, err = a.builtOn(ctx, pack, previous)
+		_, head = encodeHead(pack, previous, ids, t)
 	}
 	if err == nil && !slices.Equal(stored, head) {
 		return damaged(a.headName(pack), errors.New("it is not the head of its records"))
