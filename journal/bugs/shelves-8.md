@@ -1,6 +1,6 @@
-# shelves-8: part of a lost pack is not served from a log that was set aside
+# shelves-8: part of a lost pack was not served from a log that was set aside
 
-Open: if the pack's head is lost, no proof exists. If only its parts are, a fix is possible, and was not made.
+Partly fixed: it is served while the pack's head is left. Without the head no proof exists.
 
 **Found by** a model fixer of storage, by reading.
 
@@ -8,10 +8,11 @@ Open: if the pack's head is lost, no proof exists. If only its parts are, a fix 
 
 **Cause.** The archive takes whole packs, and a snapshot always leaves a gap after the old log.
 
-**Fix.** None. A proof that today's log continues the old one needs the hashes of the gap, which were only in that pack's head. A trial confirmed that: the folder opens and gives
-its entries under its own certificate, and the node cannot join it to its log. With the head kept, reads could open old folders, but that is a second read path for less than one pack
-that has lost all its other copies. Nothing is deleted, and `archive_incomplete` names the folder.
+**Fix.** When the archive misses a part, or has it damaged, a read by index opens that folder. Each entry and result is proved through the pack's head. Nothing is written or deleted.
 
-**Test.** `TestPartOfALostPackIsServedFromALogThatWasSetAside` in `internal/storage/store`, an expected failure.
+**What is left.** A proof that today's log continues the old one needs the hashes of the gap, which were only in that head. A trial confirmed that: the folder opens and gives
+its entries under its own certificate, and the node cannot join it to its log. A look-up by id still reads only the archive. `archive_incomplete` names the folder.
 
-**Cost.** None.
+**Test.** `TestASkippedLogIsReadWhereTheArchiveHasOnlyThePacksHead` in `internal/storage/store`. `TestPartOfALostPackIsServedFromALogThatWasSetAside` loses the head too, and is expected to fail.
+
+**Cost.** Each such read opens the folder anew, one at a time. Not measured.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -73,6 +74,8 @@ type archiving struct {
 	archived   atomic.Uint64             // this store has itself found that the archive holds all before this index
 	waiting    atomic.Pointer[time.Time] // since when a call to the archive has made no progress, or nil
 	strandedAt atomic.Uint64             // the size from which the log could not go on
+
+	readingSkipped sync.Mutex // Readers open one skipped log at a time.
 
 	// These are keepBounded's own.
 	current    *archive.Archive
