@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -20,6 +21,19 @@ func TestTheRecorderAndTheJudgeShareNoCodeWithWhatTheyCheck(t *testing.T) {
 	for path := range strings.FieldsSeq(string(output)) {
 		if strings.HasPrefix(path, "tally/") && !strings.HasPrefix(path, "tally/internal/testing/check/") {
 			t.Errorf("they depend on %s", path)
+		}
+	}
+}
+
+func TestTheRigSharesOnlyTheLabsProcessesNetworkAndDisk(t *testing.T) {
+	output, err := exec.Command("go", "list", "-f", `{{join .Imports " "}}`, "./rig").Output()
+	if err != nil || !strings.Contains(string(output), "tally/") {
+		t.Fatalf("%v: %s", err, output)
+	}
+	allowed := regexp.MustCompile(`^tally/internal/testing/(check/.*|lab/(network|scenario|process|tracedisk))$`)
+	for path := range strings.FieldsSeq(string(output)) {
+		if strings.HasPrefix(path, "tally/") && !allowed.MatchString(path) {
+			t.Errorf("it imports %s", path)
 		}
 	}
 }

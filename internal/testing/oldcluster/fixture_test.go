@@ -22,9 +22,21 @@ type old struct {
 // startOld starts the cluster and saves the payment. Nothing is pruned yet.
 func startOld(t *testing.T, learners int) *old {
 	t.Helper()
+	c := newOld(t, learners)
+	c.start(t)
+	return c
+}
+
+func newOld(t *testing.T, learners int) *old {
+	t.Helper()
 	t.Parallel()
 	c := &old{Cluster: testcluster.New(t, testcluster.Options{Learners: learners, Horizon: 5 * time.Second}), archive: t.TempDir()}
 	c.retaining = []string{"--archive", c.archive, "--retain", "1MiB"}
+	return c
+}
+
+func (c *old) start(t *testing.T) {
+	t.Helper()
 	nodes := append(c.Voters[:3:3], c.Learners...)
 	for _, n := range nodes {
 		n.Start(c.retaining...)
@@ -36,7 +48,6 @@ func startOld(t *testing.T, learners int) *old {
 	user := c.Client("admin")
 	defer user.Close()
 	c.receipt = logtest.Must(user.Submit(c.Context(), c.payment))
-	return c
 }
 
 // replace follows the runbook, so the newcomer has no settings of its own.
