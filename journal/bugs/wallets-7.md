@@ -7,7 +7,7 @@ Partly fixed: the tester's file is paid, but order still costs round trips, so s
 - **Cause.** The holder of the mandate searched for the funds to the cent, in about 25 round trips for each wave.
 - **Fix.** It asks only about the amounts that decide the wave: the debits, and then their running sums, eight at a time.
 - **Test.** `TestNarrowedFundsDecideDebitsAsTheTrueOnesDoInFewQuestions`, `TestPayrollsTakeFewWavesByTheFundsThatVotersTell`. What is left: `TestDebitsThatAreRefusedForTheirPayeesTravelTogetherOnASmallFloat`.
-- **Cost.** Such a wave takes 4 round trips for its reads, and at most 10. The tester's file took 56 and 57 s beside other tests, and 36 s in the tester's run of 9bca2f6's command.
+- **Cost.** Such a wave takes 4 round trips for its reads, and at most 10. The tester's file took 56, 57 and 58 s beside other tests, barely within the horizon of 60 s, and 36 s in the tester's run of 9bca2f6's command.
 
 Why the rest stays. A line's own id must be logged with its own command, once and before it expires, and commands in flight together are saved in any order.
 So the only way to keep the order is to wait, and any file can be long enough to outlast its ids, as it could at 9bca2f6. Three ways to end that were weighed, and none was built:

@@ -5,4 +5,4 @@
 - **Cause.** Commands went to a near voter, but the funds were read from the first, before each wave.
 - **Fix.** They are read from the voter that takes the commands, by the new `Client.ReadNearby`. Other clients read as before.
 - **Test.** `TestFundsAreNotReadFromAFarVoter`.
-- **Cost.** One more exported method. The tester's file took 14.5 s (one run).
+- **Cost.** One more exported method. The tester's file took 14.5 and 23.4 s, beside other tests.
