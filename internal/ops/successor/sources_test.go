@@ -287,7 +287,10 @@ func TestASurvivorThatTookASnapshotInAStalledSuccessorIsFoundedOnAgain(t *testin
 	paid := d.submit(pay(9), a)
 	a.Stop()
 	d.Prune(paid.Index+100, learner)
-	d.Fill(6, 1_000_000) // The learner's file does not go back as far as the archive.
+	// The learner's file does not go back as far as the archive. Each id lives only for the short horizon, so none queues.
+	for range 6 {
+		d.Fill(1, 1_000_000)
+	}
 	d.submit(pay(1), learner)
 	d.Voters[1].Kill()
 	d.Voters[2].Kill()

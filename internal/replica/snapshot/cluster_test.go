@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tally/client"
+	"tally/internal/api/gen/tallyv1"
 	"tally/internal/net/pki"
 	"tally/internal/storage/archive"
 	"tally/internal/testing/kit/testcluster"
@@ -122,12 +123,22 @@ func TestEveryEntryOutlivesWipingEachVoterInTurn(t *testing.T) {
 		n.Kill()
 		n.Wipe()
 		n.Start()
-		if n.AwaitReady(); !strings.Contains(n.Log(), "snapshot installed") {
+		// It is not ready while the archive is away. An operator who goes on regardless must lose nothing either.
+		c.Await(func() error {
+			if state := n.Status().GetVoter().GetState(); state != tallyv1.VoterState_VOTER_STATE_VOTING {
+				return fmt.Errorf("%s is %v", n.Name, state)
+			}
+			return nil
+		})
+		if !strings.Contains(n.Log(), "snapshot installed") {
 			t.Errorf("%s took no snapshot", n.Name)
 		}
 	}
 	if err := os.Rename(away, packs); err != nil {
 		t.Fatal(err)
+	}
+	for _, n := range c.Voters {
+		n.AwaitReady()
 	}
 	for index := uint64(0); index <= last.Load(); index += archive.PackSize {
 		if _, err := admin.Entry(c.Context(), index, client.Freshness{MinIndex: index + 1}); err != nil {
