@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tally/internal/base/wait"
+	"tally/verify"
 )
 
 // movementsPoll is how often a stream asks for a newer state hash. One comes about every second.
@@ -23,13 +24,22 @@ type Posting struct {
 
 // Movements follows accounts from an index on, and yields each entry that touched any of them once a state hash proves it:
 // in order, with no gap and no repeat. To resume, pass the last Index plus one. An account need not be open yet.
-// An index is of one cluster: in a successor, go back to what it has inherited. One that is past a successor's end is [ErrInvalid].
+// In a successor, an index past the inherited entries is [ErrInvalid]: use [Reader.ResumeMovements].
 // A client may follow only its own. It leaves a node that is cut off from the voters, as [Reader.Tail] does.
 // It ends with an error if no node has answered for ten seconds, if none has moved on for a minute, or if ctx ends.
 func (r *Reader) Movements(ctx context.Context, accounts []uint64, from uint64) iter.Seq2[Posting, error] {
+	return r.ResumeMovements(ctx, accounts, from, verify.ClusterID{})
+}
+
+// ResumeMovements is [Reader.Movements] from an index that was read in the given cluster, as with [TailQuery].ReadIn.
+func (r *Reader) ResumeMovements(ctx context.Context, accounts []uint64, from uint64, readIn verify.ClusterID) iter.Seq2[Posting, error] {
 	accounts = slices.Compact(slices.Sorted(slices.Values(accounts)))
 	return func(yield func(Posting, error) bool) {
-		if err := r.checkCursor(ctx, from); err != nil {
+		err := r.checkCursor(from, readIn)
+		if err == nil {
+			err = r.checkReached(ctx, from)
+		}
+		if err != nil {
 			yield(Posting{}, err)
 			return
 		}
@@ -58,20 +68,6 @@ func (r *Reader) Movements(ctx context.Context, accounts []uint64, from uint64) 
 			}
 		}
 	}
-}
-
-// checkCursor refuses an index that a successor has not reached. It was read in an ancestor, and the entries up to it would be skipped.
-func (r *Reader) checkCursor(ctx context.Context, from uint64) error {
-	if genesis := r.trust.History().Genesis(); genesis.Base == nil || from <= genesis.Inherited() {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, spareTime)
-	defer cancel()
-	if end, err := r.Barrier(ctx); err == nil && from > end.MinIndex {
-		return fmt.Errorf("%w: index %d is past the end of this successor, which has not inherited all that you have read. "+
-			"Go back to the number of certified entries that tally successor found gave, and void what you read from there on", ErrInvalid, from)
-	}
-	return nil
 }
 
 // links holds the last movement that a stream has given of each account.
@@ -169,7 +165,7 @@ func (s *source) advance() { s.head, s.err, s.more = s.pull() }
 
 func (r *Reader) statementOf(ctx context.Context, account, from, until uint64) iter.Seq2[Movement, error] {
 	return func(yield func(Movement, error) bool) {
-		query := StatementQuery{Account: account, Since: Point{Index: from}, Until: &Point{Index: until}}
+		query := StatementQuery{Account: account, Since: Point{Index: from}, Until: &Point{Index: until}, ReadIn: r.trust.History().Cluster()}
 		_, err := r.Statement(ctx, query, Freshness{}, func(m Movement) error {
 			if !yield(m, nil) {
 				return errStopped

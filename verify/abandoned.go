@@ -1,6 +1,9 @@
 package verify
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // Abandoned reports whether an ancestor's voters signed c past the entries that were inherited from them.
 // The handovers are that ancestor's, up to the certificate's epoch.
@@ -21,6 +24,16 @@ func (h *History) Ancestor(g Genesis) (*History, error) {
 		ancestor.eras = slices.Clone(h.eras[:end])
 	}
 	return ancestor, err
+}
+
+// SharedWith is the number of entries that a cluster is proved to have in common with this one, which has no bound for itself.
+// It reports false for one that is no ancestor.
+func (h *History) SharedWith(cluster ClusterID) (size uint64, known bool) {
+	end := h.endOf(cluster)
+	if end == len(h.eras) {
+		return math.MaxUint64, true
+	}
+	return h.eras[end].Start, end > 0
 }
 
 // endOf is the epoch after a cluster's last, or 0 if it has none here.

@@ -99,12 +99,13 @@ func (a *app) printHistory(genesis verify.Genesis, page client.History) error {
 func (a *app) followCommand() *cobra.Command {
 	var f readFlags
 	var from uint64
+	var readIn verify.ClusterID
 	command := &cobra.Command{
 		Use:   "follow ACCOUNT...",
 		Short: "Follow your accounts' movements, verifying each",
 		Long: `Print each movement of the accounts on a line, as text or as JSON Lines, once a state hash proves it.
 None is missing or repeated. To resume later, give --from the last index plus one.
-An index is of one cluster: on moving to a successor, go back to the number of certified entries that it has inherited.`,
+In a successor, an index past the inherited entries also needs --read-in.`,
 		Example: "  tally follow 100 101 --from 5000 --json",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
@@ -115,21 +116,18 @@ An index is of one cluster: on moving to a successor, go back to the number of c
 			if p.err != nil {
 				return p.err
 			}
-			return a.withReader(f.node, func(r *client.Reader) error { return a.follow(command.Context(), r, accounts, from) })
+			return a.withReader(f.node, func(r *client.Reader) error { return a.follow(command.Context(), r, accounts, from, readIn) })
 		},
 	}
 	f.addNode(command)
 	command.Flags().Uint64Var(&from, "from", 0, "the first `index`")
+	addReadInFlag(command, &readIn)
 	return command
 }
 
-func (a *app) follow(ctx context.Context, r *client.Reader, accounts []uint64, from uint64) error {
+func (a *app) follow(ctx context.Context, r *client.Reader, accounts []uint64, from uint64, readIn verify.ClusterID) error {
 	genesis := r.Trust().History().Genesis()
-	if genesis.Base != nil && from > genesis.Inherited() {
-		fmt.Fprintf(a.stderr, "This cluster is a successor. If index %d was read before it was founded, movements can be missed: "+
-			"go back to the number of certified entries that it has inherited.\n", from)
-	}
-	for posting, err := range r.Movements(ctx, accounts, from) {
+	for posting, err := range r.ResumeMovements(ctx, accounts, from, readIn) {
 		if ctx.Err() != nil {
 			break // being interrupted is how it ends
 		}

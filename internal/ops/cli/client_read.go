@@ -90,7 +90,8 @@ func (a *app) tailCommand() *cobra.Command {
 		Short: "Follow the log, verifying every entry",
 		Long: `Print each entry on a line, as text or as JSON Lines. It needs the reader role.
 An entry waits, about a second, for the state hash that proves its result.
-It carries on at another node when one fails. To resume later, give --from the next index.`,
+It carries on at another node when one fails. To resume later, give --from the next index.
+In a successor, an index past the inherited entries also needs --read-in.`,
 		Example: `  tally tail
   tally tail --from 0 --until 1000 --json`,
 		Args: cobra.NoArgs,
@@ -110,7 +111,7 @@ It carries on at another node when one fails. To resume later, give --from the n
 					if query.Until != nil {
 						end = min(end, until)
 					}
-					query.From = end - min(end, 10)
+					query.From, query.ReadIn = end-min(end, 10), r.Trust().History().Cluster()
 				}
 				return a.tail(command.Context(), r, query)
 			})
@@ -118,10 +119,17 @@ It carries on at another node when one fails. To resume later, give --from the n
 	}
 	f.addNode(command)
 	command.Flags().Uint64Var(&query.From, "from", 0, "the first `index` (default the tenth from the end)")
+	addReadInFlag(command, &query.ReadIn)
 	command.Flags().Uint64Var(&until, "until", 0, "stop before this `index` (default never)")
 	command.Flags().BoolVar(&query.Attachments, "memos", false, "fetch the attachments too")
 	command.Flags().BoolVar(&query.Unproved, "unproved", false, "print entries as soon as they are saved, with results that are one node's word")
 	return command
+}
+
+func addReadInFlag(command *cobra.Command, cluster *verify.ClusterID) {
+	command.Flags().Func("read-in", "the `id` of the cluster that the first index was read in, which a successor needs", func(id string) error {
+		return cluster.UnmarshalText([]byte(id))
+	})
 }
 
 func (a *app) tail(ctx context.Context, r *client.Reader, query client.TailQuery) error {

@@ -28,6 +28,7 @@ func (a *app) statementCommand() *cobra.Command {
 	var since, until pointFlag
 	var output string
 	var overwrite bool
+	var readIn verify.ClusterID
 	command := f.add(&cobra.Command{
 		Use:   "statement ACCOUNT",
 		Short: "Export an account's proved movements, as CSV or JSON",
@@ -38,7 +39,7 @@ It is CSV, or JSON with --json or an --output that ends in .json. tally verify c
   tally statement 100 --output statement.json && tally verify statement.json`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) (err error) {
-			query := client.StatementQuery{Until: until.point}
+			query := client.StatementQuery{Until: until.point, ReadIn: readIn}
 			if query.Account, err = parseNumber("ACCOUNT", args[0]); err != nil {
 				return err
 			}
@@ -75,6 +76,7 @@ It is CSV, or JSON with --json or an --output that ends in .json. tally verify c
 	flags.StringVarP(&output, "output", "o", "", "write to this `file` (default standard output)")
 	flags.BoolVar(&overwrite, "overwrite", false, "replace the file if it exists")
 	flags.Var(&since, "since", "start at this index, date or time (default the account's opening)")
+	addReadInFlag(command, &readIn)
 	flags.Var(&until, "until", "stop before this index, date or time (default now)")
 	return command
 }

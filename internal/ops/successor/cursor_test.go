@@ -3,11 +3,14 @@ package successor_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"tally/client"
 	"tally/internal/testing/kit/testcluster"
+	"tally/verify"
 )
 
 // outliveACursor founds a successor on a voter that was behind, and gives the index at which a follower of the lost ones would resume.
@@ -31,13 +34,13 @@ func TestAFollowerIsRefusedAnIndexThatTheSuccessorHasNotReached(t *testing.T) {
 	d, cursor := outliveACursor(t)
 	admin := d.Client("admin")
 	d.Await(func() (err error) { // The refusal needs a barrier, which a busy machine may not pass in time.
-		if err = firstPosting(d, admin, cursor); errors.Is(err, client.ErrInvalid) {
+		if err = firstPosting(d, admin, cursor, d.Genesis.ID()); errors.Is(err, client.ErrInvalid) {
 			return nil
 		}
 		return errors.Join(errors.New("it was not refused"), err)
 	})
 	next := d.submit(pay(3)).Index
-	for posting, err := range admin.Movements(d.Context(), []uint64{1}, next) {
+	for posting, err := range admin.ResumeMovements(d.Context(), []uint64{1}, next, d.Genesis.ID()) {
 		if err != nil || posting.Index != next {
 			t.Errorf("from an index of its own: entry %d, %v", posting.Index, err)
 		}
@@ -45,10 +48,45 @@ func TestAFollowerIsRefusedAnIndexThatTheSuccessorHasNotReached(t *testing.T) {
 	}
 }
 
-func firstPosting(d *drill, c *client.Client, from uint64) error {
+func TestAFollowerIsRefusedAnAncestorsIndexThatTheSuccessorHasPassed(t *testing.T) {
+	d, cursor := outliveACursor(t)
+	d.Fill(int(cursor), 0)
+	own := d.submit(pay(3)).Index
+	ancestor, admin := d.Genesis.Base.Eras[0].Cluster, d.Client("admin")
+	for _, readIn := range []verify.ClusterID{{}, ancestor, {1}} {
+		if err := firstPosting(d, admin, cursor, readIn); !errors.Is(err, client.ErrInvalid) {
+			t.Errorf("from an index of cluster %v: %v", readIn, err)
+		}
+	}
+	end, back := fmt.Sprint(own+1), fmt.Sprint(d.shared(ancestor))
+	d.MustFail(1, []string{"follow", "1", "--from", fmt.Sprint(cursor)}, "from index "+back+" on", d.Genesis.ID().String())
+	for _, read := range [][]string{{"tail", "--until", end, "--from"}, {"statement", "1", "--since"}} {
+		d.MustFail(1, append(read, fmt.Sprint(cursor)), "from index "+back+" on", "--read-in")
+		d.MustFail(1, append(read, fmt.Sprint(cursor), "--read-in", ancestor.String()), "from index "+back+" on")
+		for _, start := range [][]string{{back}, {back, "--read-in", ancestor.String()}, {fmt.Sprint(own), "--read-in", d.Genesis.ID().String()}} {
+			if out := d.MustRun(append(read, start...)...); !strings.Contains("\n"+out, fmt.Sprint("\n", own)) {
+				t.Errorf("%s from %q lacks entry %d", read[0], start, own)
+			}
+		}
+	}
+	d.MustRun("tail", "--until", end)
+	d.MustRun("balance", "1", "--before", end)
+}
+
+// shared is the index at which the eras after an ancestor's begin.
+func (d *drill) shared(ancestor verify.ClusterID) uint64 {
+	for _, era := range d.Genesis.Base.Eras {
+		if era.Cluster != ancestor {
+			return era.Start
+		}
+	}
+	return d.Genesis.Inherited()
+}
+
+func firstPosting(d *drill, c *client.Client, from uint64, readIn verify.ClusterID) error {
 	ctx, cancel := context.WithTimeout(d.Context(), 5*time.Second)
 	defer cancel()
-	for _, err := range c.Movements(ctx, []uint64{1}, from) {
+	for _, err := range c.ResumeMovements(ctx, []uint64{1}, from, readIn) {
 		return err
 	}
 	return nil
