@@ -6,9 +6,9 @@
 
 **Cause.** Rules 1 log no place, and no sighting of an archive passed for an archive with nothing to add.
 
-**Fix.** With no voter, no known place and only such logs, `found` refuses until it has `--archive` or `--without-archive`. A later log says that there was no archive when it ended,
+**Fix.** With no known place and only such logs, `found` refuses until it has `--archive` or `--without-archive`. A later log says that there was no archive when it ended,
 which is usual and may be out of date. `found` then goes on, and says that it read none.
 
-**Test.** `TestALearnerCannotSayThatThereIsNoArchive` in `internal/ops/successor`.
+**Test.** `TestNoSurvivorCanSayThatThereIsNoArchive` in `internal/ops/successor`.
 
 **Cost.** One more flag for such a founding.

@@ -120,13 +120,9 @@ func (r Request) archivePlaces() (places []string) {
 	return places
 }
 
-func (r Request) hasVoter() bool {
-	return slices.ContainsFunc(r.Survivors, func(s Survivor) bool { return s.Key != nil })
-}
-
-// MayMissArchive reports that only learners or backups say that there is no archive. One may have been set up after their end.
+// MayMissArchive reports that only the survivors say that there is no archive. One may have been set up after their end.
 func (r Request) MayMissArchive() bool {
-	return len(r.archivePlaces()) == 0 && !r.WithoutArchive && !r.hasVoter()
+	return len(r.archivePlaces()) == 0 && !r.WithoutArchive
 }
 
 // isSealedBy reports whether a cluster has sealed the archive. If that cannot be read, consultArchive says so.
@@ -157,8 +153,8 @@ func (e *estate) consultArchive(ctx context.Context, r Request) (*sealed, error)
 		e.owe(most, fmt.Errorf("a survivor saw %d entries in the archive", most))
 		return nil, nil //nolint:nilnil // The operator has given it up.
 	}
-	if len(places) == 0 && e.rules == verify.FirstRules && !r.hasVoter() {
-		return nil, fmt.Errorf("%w, if the cluster had an archive: no voter has survived, and these logs are from before the switch, so they cannot name one.\n"+
+	if len(places) == 0 && e.rules == verify.FirstRules {
+		return nil, fmt.Errorf("%w, if the cluster had an archive: these logs are from before the switch, so they cannot name one.\n"+
 			"Say where it is with --archive, or add --without-archive", ErrWouldDrop)
 	}
 	if len(unsighted) == 0 && most <= e.frontier.Size() {
@@ -191,8 +187,9 @@ func (e *estate) consultArchive(ctx context.Context, r Request) (*sealed, error)
 	}
 	err := best.checkContinues(ctx, e.frontier)
 	if err == nil { // What comes before a damaged entry is still proved.
-		err = best.each(ctx, e.frontier.Size(), func(entry verify.Entry) error {
-			e.frontier.Push(entry.Leaf())
+		err = best.each(ctx, e.frontier.Size(), func(record archive.Record) error {
+			e.frontier.Push(record.Entry.Leaf())
+			e.rules = max(e.rules, rulesIn(changesOf(record.Entry, record.Result)))
 			return nil
 		})
 	}
@@ -224,12 +221,12 @@ func (s *sealed) checkContinues(ctx context.Context, prefix verify.Frontier) err
 	return nil
 }
 
-// each passes on the entries from an index to the end.
-func (s *sealed) each(ctx context.Context, from uint64, yield func(verify.Entry) error) error {
+// each passes on the records from an index to the end.
+func (s *sealed) each(ctx context.Context, from uint64, yield func(archive.Record) error) error {
 	for from < s.end {
 		records, err := s.archive.Records(ctx, s.Anchor, from, int(min(archive.PackSize, s.end-from)))
 		for _, r := range records {
-			if err := yield(r.Entry); err != nil {
+			if err := yield(r); err != nil {
 				return err
 			}
 		}

@@ -88,12 +88,16 @@ func TestAPrunedVoterFoundsASuccessorOnceALostArchiveIsGivenUp(t *testing.T) {
 }
 
 // foundPastACopy founds a successor on the first learner and the archive. The second learner and a backup end between the two, after a payment of 9.
-func foundPastACopy(t *testing.T, unswitched bool) (d *drill, backup string) {
+// A command may run just before that.
+func foundPastACopy(t *testing.T, unswitched bool, meanwhile ...string) (d *drill, backup string) {
 	place := t.TempDir()
 	d = newDrill(t, testcluster.Options{Learners: 2, Unswitched: unswitched, Args: []string{"--archive", place}})
 	source, between := d.Learners[0], d.Learners[1]
 	d.MustRun("archive", "init", place, "--genesis", filepath.Join(d.Dir, config.GenesisFile))
 	source.Stop()
+	if len(meanwhile) > 0 {
+		d.MustRun(meanwhile...)
+	}
 	d.submit(pay(9), between)
 	between.Stop()
 	backup = filepath.Join(t.TempDir(), "backup")
@@ -122,17 +126,27 @@ func TestACopyThatEndsAmongTheArchivesEntriesIsInherited(t *testing.T) {
 	}
 }
 
-func TestALearnerCannotSayThatThereIsNoArchive(t *testing.T) {
+func TestACopyIsInheritedThoughOnlyTheArchiveShowsTheSwitch(t *testing.T) {
+	t.Parallel()
+	d, backup := foundPastACopy(t, true, "upgrade", "finish", "--leave-learners")
+	d.MustRun("backup", backup, "--check", "--genesis", filepath.Join(d.Dir, config.GenesisFile))
+	d.MustRun(d.join(d.Learners[1])...)
+}
+
+func TestNoSurvivorCanSayThatThereIsNoArchive(t *testing.T) {
 	t.Parallel()
 	for _, unswitched := range []bool{true, false} {
 		d := newDrill(t, testcluster.Options{Learners: 1, Unswitched: unswitched})
-		d.fenceAnew(d.Learners[0])
-		args := append(d.found(d.planVoters("d", "e", "f")...), "--dry-run")
-		if unswitched {
-			d.MustFail(4, args, "if the cluster had an archive")
-			d.MustRun(append(args, "--without-archive")...)
-		} else if out := d.MustRun(args...); !strings.Contains(out, "No archive was read") {
-			t.Errorf("it says %s", out)
+		voters := d.planVoters("d", "e", "f")
+		for i, survivor := range []*testcluster.Node{d.Learners[0], d.Voters[0]} {
+			d.fenceAnew(survivor)
+			args := append(d.found(voters[i:]...), "--dry-run")
+			if unswitched {
+				d.MustFail(4, args, "if the cluster had an archive")
+				d.MustRun(append(args, "--without-archive")...)
+			} else if out := d.MustRun(args...); !strings.Contains(out, "No archive was read") {
+				t.Errorf("on %s it says %s", survivor.Name, out)
+			}
 		}
 	}
 }

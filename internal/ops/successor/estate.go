@@ -18,13 +18,16 @@ type estate struct {
 	source  Survivor
 	trust   verify.Trust // at the end of the source's log
 	peers   []string     // that the voters copy that log from
-	rules   uint64       // the newest that a survivor has seen in force
+	rules   uint64       // the newest that a survivor or the archive has in force
 	givers  []string     // the survivors whose stretches go on from it
 	archive *sealed
 	extra   []verify.Entry
 	// lost are the attachments that earlier foundings gave up. With takesThin, this one gives up any other that nobody has.
 	lost      verify.Lost
 	takesThin bool
+	// salvage finds an entry's attachment in the archive. unsalvaged is why it could not look.
+	salvage    func(index uint64, thin verify.Entry) verify.Entry
+	unsalvaged error
 
 	frontier  verify.Frontier   // at the end
 	proved    uint64            // the entries before this index lie under a certificate; the others are one voter's votes
@@ -53,9 +56,6 @@ func gather(ctx context.Context, l lineage, r Request) (*estate, error) {
 	for _, s := range r.Survivors {
 		e.rules = max(e.rules, s.Rules)
 	}
-	if err := e.noteLost(l, r); err != nil {
-		return nil, err
-	}
 	stretches, err := e.chooseSource(l, r.Survivors)
 	if err != nil {
 		return nil, err
@@ -65,6 +65,10 @@ func gather(ctx context.Context, l lineage, r Request) (*estate, error) {
 	if e.archive, err = e.consultArchive(ctx, r); err != nil {
 		return nil, err
 	}
+	if err := e.noteLost(l, r); err != nil {
+		return nil, err
+	}
+	e.salvage = e.salvageFrom(ctx, r)
 	if e.archive != nil {
 		e.vouch(e.archive.Certificate.Tail)
 	}
@@ -82,6 +86,10 @@ func gather(ctx context.Context, l lineage, r Request) (*estate, error) {
 	e.takeVotes(stretches)
 	for _, h := range stretches {
 		e.takeCarried(h, stretches)
+	}
+	if e.takesThin && e.unsalvaged != nil {
+		return nil, fmt.Errorf("%w, or their attachments: the archive may have those that no survivor has, and cannot be read: %w\n"+
+			"Bring it back, say where it is with --archive, or add --without-archive", ErrWouldDrop, e.unsalvaged)
 	}
 	return e, nil
 }
@@ -129,6 +137,9 @@ func (e *estate) complete(entry verify.Entry, index uint64, all []*held) (_ veri
 		if h := all[i]; h.First <= index && index < h.end() && h.entries[index-h.First].Leaf() == entry.Leaf() {
 			entry = h.entries[index-h.First]
 		}
+	}
+	if entry.Withheld != nil && !e.lost.Has(index) {
+		entry = e.salvage(index, entry)
 	}
 	return entry, entry.Withheld == nil || e.takesThin || e.lost.Has(index)
 }

@@ -61,18 +61,32 @@ func (n *stopped) snapshotFacts() (*state.Facts, error) {
 
 // noteFacts remembers the rules that a record puts in force, and the place that it gives the archive.
 func (n *stopped) noteFacts(r store.Record, s *Survivor) {
-	if r.Entry.Kind != verify.KindFacts || state.Verdict(verify.ResultOf(r.Result)) != nil {
-		return
-	}
-	amendment, _ := verify.ParseAmendment(r.Entry.Command) // It was not refused.
-	for _, c := range amendment.Changes {
-		switch {
-		case c.Type == verify.FactArchive && c.Key == state.ArchivePlaceKey:
+	changes := changesOf(r.Entry, r.Result)
+	s.Rules = max(s.Rules, rulesIn(changes))
+	for _, c := range changes {
+		if c.Type == verify.FactArchive && c.Key == state.ArchivePlaceKey {
 			n.logged = string(c.Value)
-		case c.Type == verify.FactRules && c.Key == verify.RulesKey:
-			s.Rules = max(s.Rules, verify.Fact{Value: c.Value}.Number())
 		}
 	}
+}
+
+// changesOf lists what an entry with that outcome has done to the cluster's facts.
+func changesOf(e verify.Entry, outcome []byte) []verify.Change {
+	if e.Kind != verify.KindFacts || state.Verdict(verify.ResultOf(outcome)) != nil {
+		return nil
+	}
+	amendment, _ := verify.ParseAmendment(e.Command) // It was not refused.
+	return amendment.Changes
+}
+
+// rulesIn returns the rules that the changes put in force, or zero.
+func rulesIn(changes []verify.Change) (rules uint64) {
+	for _, c := range changes {
+		if c.Type == verify.FactRules && c.Key == verify.RulesKey {
+			rules = max(rules, verify.Fact{Value: c.Value}.Number())
+		}
+	}
+	return rules
 }
 
 // checkPruned looks for a sound snapshot that the log continues, with all the entries before it in the archive.

@@ -3,6 +3,7 @@
 package successor_test
 
 import (
+	"fmt"
 	"path/filepath"
 	"testing"
 	"time"
@@ -22,6 +23,16 @@ func TestASuccessorIsFoundedOnAThinLearnerAlone(t *testing.T) {
 	d.fence(d.Learners[0])
 	if out := d.Run(append(d.found(d.planVoters("d", "e", "f")...), "--without-attachments")...); out.Code != 0 {
 		knownbugs.Show(t, "the learner has every payment, and there is no successor: %s", out.Stderr)
+	}
+}
+
+func TestANodeGoesOnWithoutADamagedAttachmentThatWasGivenUp(t *testing.T) {
+	d, full, index := spoilALostAttachmentsEntry(t, 0)
+	for start := time.Now(); d.Run("entry", fmt.Sprint(index), "--node", full.Address).Code != 0; time.Sleep(time.Second) {
+		if time.Since(start) > 20*time.Second {
+			knownbugs.Show(t, "%s cannot serve entry %d", full.Name, index)
+			return
+		}
 	}
 }
 

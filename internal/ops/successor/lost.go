@@ -1,10 +1,13 @@
 package successor
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
+	"tally/internal/storage/archive"
 	"tally/verify"
 )
 
@@ -25,13 +28,40 @@ func (e *estate) noteLost(l lineage, r Request) error {
 	return nil
 }
 
+// salvageFrom looks for attachments past the archive's damage and its last seal, where only a survivor's entries prove them.
+func (e *estate) salvageFrom(ctx context.Context, r Request) func(uint64, verify.Entry) verify.Entry {
+	open := sync.OnceValue(func() (all []*archive.Salvage) {
+		var failures error
+		for _, place := range r.archivePlaces() {
+			if s, err := openSealed(ctx, place, e.trust.History().Genesis(), nil); err == nil {
+				all = append(all, s.archive.Salvage())
+			} else {
+				failures = errors.Join(failures, fmt.Errorf("%s: %w", place, err))
+			}
+		}
+		e.unsalvaged = failures
+		return all
+	})
+	return func(index uint64, entry verify.Entry) verify.Entry {
+		if r.WithoutArchive {
+			return entry
+		}
+		for _, s := range open() {
+			if e.unsalvaged == nil {
+				entry, e.unsalvaged = s.Complete(ctx, index, entry)
+			}
+		}
+		return entry
+	}
+}
+
 // lacking explains why the estate ends before a stretch's entries do.
 func (e *estate) lacking(h *held, size uint64) error {
 	advice := "fence a full learner or a backup that has it"
 	if e.rules >= verify.ThirdRules {
 		advice += ", or add --without-attachments to keep the entries without the attachments that nobody has"
 	}
-	return fmt.Errorf("%s has %d entries, but no survivor has the attachment of entry %d; %s", h.name, size, e.frontier.Size(), advice)
+	return errors.Join(fmt.Errorf("%s has %d entries, but no survivor has the attachment of entry %d; %s", h.name, size, e.frontier.Size(), advice), e.unsalvaged)
 }
 
 // allLost lists the estate's entries that lack their attachments. A range runs on over entries that never had one.

@@ -1,6 +1,7 @@
 package successor_test
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -13,7 +14,9 @@ import (
 
 	"tally/client"
 	"tally/internal/node/config"
+	"tally/internal/storage/archive"
 	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"
 	"tally/verify"
@@ -145,7 +148,7 @@ func TestAttachmentsAreGivenUpOnlyOnceTheUpgradeIsFinished(t *testing.T) {
 	t.Parallel()
 	d := newDrill(t, testcluster.Options{Unswitched: true})
 	d.fenceAnew(d.Voters[0])
-	args := append(d.found(d.planVoters("d", "e")...), "--without-attachments", "--dry-run")
+	args := append(d.found(d.planVoters("d", "e")...), "--without-attachments", "--without-archive", "--dry-run")
 	d.MustFail(1, args, "finished its upgrade")
 
 	d = newDrill(t, testcluster.Options{Unswitched: true})
@@ -184,4 +187,94 @@ func TestABulkRunKnowsItsClaimThoughTheMemoIsLost(t *testing.T) {
 	if out := d.MustRun("bulk", path); !strings.Contains(out, "1 booked") {
 		t.Errorf("it says %s", out)
 	}
+}
+
+// spoil flips a bit in the one file of a pattern that has a text, at an offset from that text.
+func spoil(t *testing.T, pattern string, text []byte, offset int) {
+	t.Helper()
+	for _, name := range logtest.Must(filepath.Glob(pattern)) {
+		raw := logtest.Must(os.ReadFile(name))
+		if at := bytes.Index(raw, text); at >= 0 {
+			raw[at+offset] ^= 1
+			testkit.Must(t, os.WriteFile(name, raw, 0o600))
+			return
+		}
+	}
+	t.Fatalf("nothing in %s has %q", pattern, text)
+}
+
+func TestOnlyAttachmentsThatTheArchiveLacksAreGivenUp(t *testing.T) {
+	t.Parallel()
+	d, place := archivingDrill(t)
+	a, thin := d.Voters[0], d.Learners[0]
+	thin.Stop()
+	d.edit(thin, func(settings *config.Node) { settings.Thin = true })
+	thin.Start()
+	d.awaitLoggedPlace(thin, place)
+	a.Stop()
+	spoilt := d.submit(client.LedgerCommand(ledger.Transfer{To: 1, Amount: 1}, "a spoilt memo")).Index
+	payment := pay(70)
+	index := d.submit(payment).Index
+	d.Fill(archive.PackSize, 0)
+	d.submit(client.LedgerCommand(ledger.Transfer{To: 1, Amount: 5}, ""), thin)
+	d.Await(func() error {
+		if len(logtest.Must(filepath.Glob(place+"/*/seals/*/*4096"))) == 0 {
+			return os.ErrNotExist
+		}
+		return nil
+	})
+	for _, n := range []*testcluster.Node{thin, d.Voters[1], d.Voters[2]} {
+		n.Stop()
+	}
+	spoil(t, place+"/*/packs/*/*", []byte("a spoilt memo"), 0)
+	voters := d.planVoters("d", "e")
+	d.fence(a, thin)
+	d.MustFail(4, append(d.found(voters...), "--without-attachments", "--archive", t.TempDir()), "cannot be read")
+	if f := d.mustFound(d.found(voters...), "--without-attachments"); !f.Genesis.Lost().Has(spoilt) || f.Genesis.Lost().Has(index) {
+		t.Fatalf("it gives up the attachments of %v, and the archive has that of entry %d", f.Genesis.Lost(), index)
+	}
+	d.begin([]*testcluster.Node{a, thin}, voters...)
+	d.mustKeep(payment, index, 77, a, thin, voters[0])
+	if found := logtest.Must(d.Client("admin", a).Entry(d.Context(), index, client.Freshness{})); !bytes.Equal(found.Entry.Attachment, payment.Attachment) {
+		t.Errorf("entry %d is %+v", index, found.Entry)
+	}
+}
+
+// spoilALostAttachmentsEntry restarts a learner that has an attachment which its successor gave up, with a bit flipped at an offset from that.
+func spoilALostAttachmentsEntry(t *testing.T, offset int) (d *drill, full *testcluster.Node, index uint64) {
+	d = newDrill(t, testcluster.Options{Learners: 2})
+	a, thin, full := d.Voters[0], d.Learners[0], d.Learners[1]
+	thin.Stop()
+	d.edit(thin, func(settings *config.Node) { settings.Thin = true })
+	thin.Start()
+	a.Stop()
+	payment := client.LedgerCommand(ledger.Transfer{To: 1, Amount: 70}, "a memo that one node has")
+	index = d.submit(payment, thin, full).Index
+	full.Stop()
+	d.submit(pay(5), thin)
+	for _, n := range []*testcluster.Node{thin, d.Voters[1], d.Voters[2]} {
+		n.Stop()
+	}
+	voters := d.planVoters("d", "e")
+	d.fence(a, thin)
+	d.mustFound(d.found(voters...), "--without-attachments")
+	d.begin([]*testcluster.Node{a, thin, full}, voters...)
+	d.mustKeep(payment, index, 75, full)
+	full.Stop()
+	spoil(t, filepath.Join(full.DataDir, "log", "*.seg"), payment.Attachment, offset)
+	full.Start()
+	return d, full, index
+}
+
+func TestANodeMendsAnEntryWhoseAttachmentItAloneHas(t *testing.T) {
+	t.Parallel()
+	d, full, index := spoilALostAttachmentsEntry(t, -5)
+	reader := d.Client("admin", full)
+	d.Await(func() error {
+		found, err := reader.Entry(d.Context(), index, client.Freshness{})
+		if err == nil && len(found.Entry.Attachment) == 0 { // A voter has answered.
+			return os.ErrNotExist
+		}
+		return err
+	})
 }

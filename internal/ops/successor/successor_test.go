@@ -181,7 +181,7 @@ func TestASuccessorIsBornUnderItsAncestorsRules(t *testing.T) {
 			born := d.Genesis.BirthRules()
 			d.Voters[0].Stop()
 			d.fence(d.Voters[0])
-			if f := d.mustFound(d.found(d.PlanVoter("d"), d.PlanVoter("e"))); f.Genesis.BirthRules() != born {
+			if f := d.mustFound(d.found(d.PlanVoter("d"), d.PlanVoter("e")), "--without-archive"); f.Genesis.BirthRules() != born {
 				t.Errorf("a cluster born under rules %d has a successor born under rules %d", born, f.Genesis.BirthRules())
 			}
 		})

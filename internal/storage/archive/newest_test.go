@@ -34,3 +34,16 @@ func TestASealShowsThatWhatWasGivenUpHadNoRecentIDs(t *testing.T) {
 		t.Errorf("the ids start at %d, though no seal clears the lost packs", from)
 	}
 }
+
+func TestASealPastASnapshotShowsThatWhatWasGivenUpHadNoRecentIDs(t *testing.T) {
+	source, folder := sample(), t.TempDir()
+	a := logtest.Must(archive.Open(folder, source.Genesis))
+	testkit.Must(t, errors.Join(a.Label(t.Context()), a.GiveUp(t.Context(), 0, 3*pack)))
+	save(t, a, source, 3*pack, 5*pack)
+	cleared := logtest.Must(a.Newest(t.Context())).Certificate.Time + source.Genesis.HorizonMS
+	for _, size := range []uint64{3*pack + 77, 4 * pack, 4*pack + 1000} {
+		if from, err := a.IDsFrom(t.Context(), anchorAt(source, size), cleared); err != nil || from != size {
+			t.Errorf("the ids before index %d start at %d: %v", size, from, err)
+		}
+	}
+}

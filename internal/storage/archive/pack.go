@@ -11,28 +11,32 @@ import (
 
 // packer turns one pack's records into its objects.
 type packer struct {
-	pack  uint64
-	lost  verify.Lost
-	emit  func(digest verify.Hash, part []byte) error // takes each part as it fills
-	table table
-	ids   idIndex
+	pack uint64
+	lost verify.Lost
+	// salvage gives back what the archive has of a lost attachment.
+	salvage func(index uint64, thin verify.Entry) (verify.Entry, error)
+	emit    func(digest verify.Hash, part []byte) error // takes each part as it fills
+	table   table
+	ids     idIndex
 
 	added, placed int // records so far, and those of them in emitted parts
 	part          []byte
 }
 
-func newPacker(pack uint64, lost verify.Lost, emit func(verify.Hash, []byte) error) *packer {
-	return &packer{pack: pack, lost: lost, emit: emit, ids: newIDIndex()}
+func newPacker(pack uint64, lost verify.Lost, salvage func(uint64, verify.Entry) (verify.Entry, error), emit func(verify.Hash, []byte) error) *packer {
+	return &packer{pack: pack, lost: lost, salvage: salvage, emit: emit, ids: newIDIndex()}
 }
 
-func (p *packer) add(r Record) error {
-	switch {
+func (p *packer) add(r Record) (err error) {
+	switch index := p.pack*PackSize + uint64(p.added); {
 	case p.added == PackSize:
 		return errors.New("more records than were asked for")
 	case len(r.Result) > maxRecord-2*verify.MaxPayload:
 		return fmt.Errorf("a result of %d bytes is too large to archive", len(r.Result))
-	case p.lost.Has(p.pack*PackSize + uint64(p.added)):
-		r.Entry = r.Entry.Thin() // Every node must write the same bytes, even one that has the attachment after all.
+	case p.lost.Has(index): // Every node must write the same bytes, even one that has the attachment after all.
+		if r.Entry, err = p.salvage(index, r.Entry.Thin()); err != nil {
+			return err
+		}
 	case r.Entry.Withheld != nil:
 		return ErrThin
 	}

@@ -235,7 +235,7 @@ func (s *Store) fetchInto(fetch Fetch, t *tile, damaged []uint64) error {
 			from = index
 		}
 		entry := &t.slots[index%tileWidth]
-		raw, ok := entry.match(copies[index-from], t.leaf(index%tileWidth))
+		raw, ok := entry.match(s.withOwnAttachment(copies[index-from], entry.bytes), t.leaf(index%tileWidth))
 		if !ok {
 			return errors.Join(fmt.Errorf("a peer's copy of entry %d is not the same", index), flush())
 		}
@@ -246,6 +246,22 @@ func (s *Store) fetchInto(fetch Fetch, t *tile, damaged []uint64) error {
 		}
 	}
 	return flush()
+}
+
+// withOwnAttachment completes a thin copy with the end of the damaged entry, if that part is sound.
+// No peer has an attachment that a successor has given up.
+func (s *Store) withOwnAttachment(e verify.Entry, damaged extent) verify.Entry {
+	if e.Withheld == nil || e.Withheld.Size > damaged.length {
+		return e
+	}
+	r := s.log.reader()
+	defer r.close()
+	whole := e
+	whole.Withheld, whole.Attachment = nil, make([]byte, e.Withheld.Size)
+	if r.read(whole.Attachment, damaged.end()-Position(e.Withheld.Size)) != nil || whole.Digest() != *e.Withheld {
+		return e
+	}
+	return whole
 }
 
 // match returns the bytes that the slot stands for, if e is its entry and has them.
