@@ -37,7 +37,7 @@ type chunk struct {
 	Done     bool        `json:"done,omitempty"`
 	Repeated int         `json:"repeated,omitempty"`
 	Refused  []Refusal   `json:"refused,omitempty"`
-	// Withdrawn are the places among IDs that never saved their lines. The log may not be able to say so a second time.
+	// Withdrawn are the places among IDs that never saved their lines in Cluster. Its log may not be able to say so a second time.
 	Withdrawn []int `json:"withdrawn,omitempty"`
 	// A chunk that is done lies in the first End entries of this cluster's log. Earlier releases wrote neither.
 	Cluster verify.ClusterID `json:"cluster,omitzero"`
@@ -162,6 +162,9 @@ func (p *progressFile) replay(text []byte) error {
 			return fmt.Errorf("it has no ids for chunk %d, which this cluster may not have inherited", c.Place)
 		}
 		return nil
+	}
+	if c.Cluster != p.header.Cluster {
+		c.Withdrawn = nil // A successor may have the line in place of its withdrawal.
 	}
 	p.note(c)
 	return nil

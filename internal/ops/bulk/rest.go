@@ -78,6 +78,7 @@ func (j *Job) withdraw(ctx context.Context, progress *progressFile, record chunk
 	if len(record.Withdrawn) == known {
 		return outcomes, nil
 	}
+	record.Cluster = progress.header.Cluster
 	return outcomes, progress.write(record)
 }
 

@@ -420,3 +420,15 @@ func TestOnlyAnOpenWithTheMemoOfAClaimIsTakenForOne(t *testing.T) {
 		}
 	}
 }
+
+// A successor may lack a withdrawal, and carry the line from the one voter that it had reached.
+func TestAnIDThatAnotherClusterWithdrewMayHaveSavedItsLine(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2")
+	f := s.interruptedByIDs("pay", 1, "T")
+	progress := s.read(f.path + ".progress")
+	withdrawn := fmt.Sprintf(`{"withdrawn":[1,2,3],"cluster":%s,`, logtest.Must(json.Marshal(verify.ClusterID{1})))
+	s.write("pay.progress", progress+withdrawn+progress[strings.Index(progress, `"chunk"`):])
+	s.want(0, "2 of them by an earlier run: 6 booked", "bulk", f.path, "--new")
+	s.wantBalance(2, 21)
+}
