@@ -14,3 +14,6 @@ After a founding with `--without-archive` the genesis still lists them, so a nod
 **Test.** `TestOnlyAttachmentsThatTheArchiveLacksAreGivenUp` in `internal/ops/successor`, and `TestAnArchiveKeepsAttachmentsThatASuccessorGaveUp` in `internal/storage/archive`.
 
 **Cost.** Saving or comparing a pack with such entries lists its folder and reads its parts. Not measured.
+
+**The same mistake elsewhere.** The tester read that a learner which was once full has only its last entries in its file, so attachments in its log could be given up.
+Its file now says where it has any, and `found` asks for `--from`. `TestAnAttachmentThatAFencedLearnerHasIsNotGivenUp` shows that.

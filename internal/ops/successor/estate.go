@@ -91,7 +91,7 @@ func gather(ctx context.Context, l lineage, r Request) (*estate, error) {
 		return nil, fmt.Errorf("%w, or their attachments: the archive may have those that no survivor has, and cannot be read: %w\n"+
 			"Bring it back, say where it is with --archive, or add --without-archive", ErrWouldDrop, e.unsalvaged)
 	}
-	return e, nil
+	return e, e.checkNoneLeftOut(r.Survivors)
 }
 
 func compareTails(a, b verify.Tail) int {

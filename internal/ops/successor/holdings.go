@@ -1,6 +1,7 @@
 package successor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,12 +29,17 @@ func (n *stopped) describeHoldings(ctx context.Context, s *Survivor) {
 			s.Lost = lost
 		} else if r.Entry.Withheld != nil {
 			s.Thin = true
+		} else if len(r.Entry.Attachment) > 0 {
+			s.Attached = cmp.Or(s.Attached, &verify.Range{First: index})
+			s.Attached.Last = index
 		}
 		n.noteFacts(r, s)
 		return ctx.Err()
 	})
 	if s.Thin {
 		s.Lost = nil
+	} else {
+		s.Attached = nil
 	}
 	if err != nil {
 		s.Unreadable = err.Error()

@@ -55,6 +55,22 @@ func (e *estate) salvageFrom(ctx context.Context, r Request) func(uint64, verify
 	}
 }
 
+// checkNoneLeftOut refuses to give up an attachment that a survivor may have in its log, before the part that is in its file.
+func (e *estate) checkNoneLeftOut(survivors []Survivor) error {
+	for i, entry := range e.extra {
+		index := e.frontier.Size() - uint64(len(e.extra)-i)
+		if entry.Withheld == nil || e.lost.Has(index) {
+			continue
+		}
+		for _, s := range survivors {
+			if s.Attached != nil && (verify.Lost{*s.Attached}).Has(index) && s.Stretch != nil && index < s.Stretch.First {
+				return fmt.Errorf("%w, or their attachments: %w", ErrWouldDrop, (&held{Stretch: s.Stretch, name: s.Name}).startsLate(s.Size(), index))
+			}
+		}
+	}
+	return nil
+}
+
 // lacking explains why the estate ends before a stretch's entries do.
 func (e *estate) lacking(h *held, size uint64) error {
 	advice := "fence a full learner or a backup that has it"

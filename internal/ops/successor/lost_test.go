@@ -278,3 +278,33 @@ func TestANodeMendsAnEntryWhoseAttachmentItAloneHas(t *testing.T) {
 		return err
 	})
 }
+
+func TestAnAttachmentThatAFencedLearnerHasIsNotGivenUp(t *testing.T) {
+	t.Parallel()
+	d := newDrill(t, testcluster.Options{Learners: 2})
+	a, thin, mixed := d.Voters[0], d.Learners[0], d.Learners[1]
+	makeThin := func(n *testcluster.Node) {
+		n.Stop()
+		d.edit(n, func(settings *config.Node) { settings.Thin = true })
+		n.Start()
+	}
+	makeThin(thin)
+	a.Stop()
+	index := d.submit(pay(70), thin, mixed).Index
+	makeThin(mixed)
+	later := d.submit(pay(5), thin, mixed).Index
+	for _, n := range slices.Concat(d.Learners, d.Voters[1:]) {
+		n.Stop()
+	}
+	voters := d.planVoters("d", "e")
+	d.fence(a, thin, mixed)
+	fenceFrom := func(from uint64) {
+		d.MustRun("successor", "fence", d.files[2], "--config", mixed.Dir, "--mark-dir", mixed.MarkDir, "--from", fmt.Sprint(from))
+	}
+	fenceFrom(later) // as if its last 4 MiB began there
+	d.MustFail(4, append(d.found(voters...), "--without-attachments"), mixed.Name, fmt.Sprint("--from ", index))
+	fenceFrom(index)
+	if f := d.mustFound(d.found(voters...), "--without-attachments"); f.Genesis.Lost().Has(index) || !f.Genesis.Lost().Has(later) {
+		t.Errorf("it gives up the attachments of %v, and only that of entry %d is lost", f.Genesis.Lost(), later)
+	}
+}
