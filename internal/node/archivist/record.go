@@ -48,10 +48,11 @@ type record struct {
 	facts    *state.Facts
 	place    string
 	findings map[string]finding // by seat
+	asOf     uint64             // the log's size, on an unbacked voter that has caught up
 }
 
 func readRecord(facts *state.Facts, m verify.Membership) record {
-	r := record{facts, facts.ArchivePlace(), map[string]finding{}}
+	r := record{facts: facts, place: facts.ArchivePlace(), findings: map[string]finding{}}
 	for _, seat := range m.Seats {
 		r.findings[seat.Name] = parseFinding(facts.Get(verify.FactArchive, seatKeyPrefix+seat.Name).Value)
 	}

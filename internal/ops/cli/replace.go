@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -55,6 +56,11 @@ func (a *app) replace(ctx context.Context, seat, address string) error {
 	}
 	return a.print(done, func(w io.Writer) {
 		fmt.Fprintf(w, "%s at %s holds seat %s from epoch %d (entry %d), and is voting.\n", plain(done.Identity), plain(done.Address), plain(done.Seat), done.Epoch, done.Index)
+		if done.KeepSeconds > 0 {
+			fmt.Fprintf(w, "%[1]s is retired, but keep its disk until the voters have checked the rest of the archive, which takes at least %[2]v, "+
+				"and tally status shows no alarm of the archive. Stop it, then: tally credentials revoke %[1]s\n", plain(done.Outgoing), time.Duration(done.KeepSeconds)*time.Second)
+			return
+		}
 		if done.KeepDisk {
 			fmt.Fprintf(w, "%[1]s is retired, but keep its disk: it may hold entries that were given up in the archive. While it runs, it saves them there, "+
 				"and tally audit of the archive shows what is still lacking. Stop it later, then: tally credentials revoke %[1]s\n", plain(done.Outgoing))

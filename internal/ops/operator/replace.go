@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tally/internal/api/gen/tallyv1"
+	"tally/internal/storage/store"
 )
 
 // Replacement asks to give a seat to the candidate at an address.
@@ -31,8 +32,10 @@ type Replaced struct {
 	Outgoing string `json:"outgoing"`
 	Epoch    uint64 `json:"epoch"` // the first that lists the newcomer
 	Index    uint64 `json:"index"` // of the membership entry
-	// KeepDisk says that the outgoing voter may hold entries that were given up in the archive.
+	// KeepDisk says that the outgoing voter may hold entries that were given up in the archive, or whose loss the voters have yet to notice.
 	KeepDisk bool `json:"keep_disk,omitempty"`
+	// KeepSeconds is set in the second case alone, and is the least time that they take to check the whole archive.
+	KeepSeconds int64 `json:"keep_seconds,omitempty"`
 }
 
 // closeEnough is how far a candidate's log time may trail the voters' when it takes the seat.
@@ -58,9 +61,7 @@ func (o *Operator) Replace(ctx context.Context, r Replacement) (Replaced, error)
 	}
 	heard := archiveWatch{}
 	heard.note(view.staying)
-	var outgoingFirst uint64 // unless it says otherwise, it may hold the whole log
 	if !view.done() {
-		outgoingFirst = view.holder.Status.GetStorage().GetFirstIndex()
 		for _, voter := range view.cluster.Voters {
 			r.stateHash = max(r.stateHash, voter.Status.GetState().GetStateHashIndex())
 		}
@@ -80,7 +81,7 @@ func (o *Operator) Replace(ctx context.Context, r Replacement) (Replaced, error)
 		if err := view.settled(); err != nil {
 			return err
 		}
-		if err := view.archiveHas(outgoingFirst, heard); err != nil {
+		if err := view.archiveHas(heard); err != nil {
 			return err
 		}
 		if err := syncs.check(view.cluster.Voters...); err != nil { // A sync after the change has put it on the disk.
@@ -92,7 +93,7 @@ func (o *Operator) Replace(ctx context.Context, r Replacement) (Replaced, error)
 		return Replaced{}, fmt.Errorf("the seat has changed hands, but keep the outgoing voter and its disk for now, and run this again: %w", err)
 	}
 	done := view.result()
-	done.KeepDisk = view.givenUpSince(outgoingFirst)
+	done.KeepDisk, done.KeepSeconds = view.diskNeeded()
 	return done, nil
 }
 
@@ -278,14 +279,23 @@ func (v swapView) settled() error {
 	return nil
 }
 
-// archiveHas fails if the entries from an index up to where the voters' logs start may be in no archive.
-// One staying voter that finds the archive in order shows that it is there, but not that it is complete.
-func (v swapView) archiveHas(from uint64, heard archiveWatch) error {
+// heldFrom is where the longest log of the voters starts.
+func (v swapView) heldFrom() uint64 {
 	held := v.holder.Status.GetStorage().GetFirstIndex()
+	for _, voter := range v.staying {
+		held = min(held, voter.Status.GetStorage().GetFirstIndex())
+	}
+	return held
+}
+
+// archiveHas fails if entries before the voters' logs may be in no archive. The outgoing disk may hold any of them,
+// wherever its own log starts, since a voter sets its log aside for a snapshot.
+// One staying voter that finds the archive in order shows that it is there, but not that it is complete.
+func (v swapView) archiveHas(heard archiveWatch) error {
+	held := v.heldFrom()
 	var missed int
 	var trouble *tallyv1.Alarm
 	for _, voter := range v.staying {
-		held = min(held, voter.Status.GetStorage().GetFirstIndex())
 		for _, code := range []string{"archive_incomplete", "archive_unknown", "archive_failing"} {
 			alarms := voter.Status.GetAlarms()
 			if i := slices.IndexFunc(alarms, func(a *tallyv1.Alarm) bool { return a.GetCode() == code }); i >= 0 {
@@ -296,7 +306,7 @@ func (v swapView) archiveHas(from uint64, heard archiveWatch) error {
 			}
 		}
 	}
-	if from >= held {
+	if held == 0 {
 		return nil
 	}
 	why := heard.check(v.staying)
@@ -309,9 +319,15 @@ func (v swapView) archiveHas(from uint64, heard archiveWatch) error {
 	return nil
 }
 
-// givenUpSince reports that entries from an index on may have been given up, which silences the alarms that archiveHas goes by.
-func (v swapView) givenUpSince(from uint64) bool {
-	return slices.ContainsFunc(v.cluster.Voters, func(voter Node) bool { return voter.Status.GetStorage().GetGivenUpTo() > from })
+// diskNeeded covers what archiveHas cannot see. A give-up silences the alarms, and one check covers only part of a long log.
+func (v swapView) diskNeeded() (keep bool, seconds int64) {
+	if slices.ContainsFunc(v.cluster.Voters, func(voter Node) bool { return voter.Status.GetStorage().GetGivenUpTo() > 0 }) {
+		return true, 0
+	}
+	if v.heldFrom() > 0 {
+		seconds = int64(store.RoundTime(v.cluster.VerifiedIndex) / time.Second)
+	}
+	return seconds > 0, seconds
 }
 
 // result finds the membership that first lists the newcomer.

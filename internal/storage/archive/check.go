@@ -50,6 +50,13 @@ func (a *Archive) Check(ctx context.Context, index, size uint64) error {
 	return err
 }
 
+// CheckListed is Check for the packs that hold the entries from one index up to another, within the first one's group, given up or not.
+func (a *Archive) CheckListed(ctx context.Context, from, to uint64) error {
+	to = min(to, from-from%GroupSize+GroupSize)
+	_, err := a.checkGroup(ctx, from/PackSize, (to+PackSize-1)/PackSize, nil)
+	return err
+}
+
 // CheckRange gives a VanishedError unless every object is there of the packs that hold the entries from one index up to another,
 // given up or not. It is for a caller that is about to delete its copy, so it asks each pack's head for its parts.
 func (a *Archive) CheckRange(ctx context.Context, from, to uint64) error {

@@ -50,6 +50,10 @@ type ArchiveUse struct {
 	Watched *uint64
 	// HeldFrom, if known, is where the longest log of the voters starts, but for this node's.
 	HeldFrom *uint64
+	// AsOf is the size of the log that says all this, or zero while the node catches up. Only an Unbacked store needs it.
+	AsOf uint64
+	// GivenUpAt is the index of the last entry in which a voter told of a give-up, or zero.
+	GivenUpAt uint64
 
 	unopened error
 }
@@ -61,6 +65,7 @@ type ArchiveReport struct {
 	Size       uint64 // it holds all before this index
 	Incomplete bool   // objects have vanished
 	GivenUpTo  uint64 // the end of the last range that was given up
+	GapsSum    uint64 // changes with each give-up
 	// WholeAt is when the last round of all groups began that missed nothing.
 	WholeAt time.Time
 	// FoundAt is when the last check began, of those that missed nothing.
@@ -80,6 +85,7 @@ type archiving struct {
 	// These are keepBounded's own.
 	current    *archive.Archive
 	identified bool
+	rewound    bool   // archived was set back, so a zero there no longer means that it is unset
 	stepped    uint64 // the last step
 	checkedAt  time.Time
 	nextCheck  uint64 // an index in the group whose turn it is
@@ -87,6 +93,12 @@ type archiving struct {
 	gaps       []archive.Gap
 	round      round
 	retention
+}
+
+// rewind has the entries from an index on saved again.
+func (k *archiving) rewind(to uint64) {
+	k.archived.Store(min(to, k.archived.Load()))
+	k.rewound = true
 }
 
 // round counts the checks in a row that have missed nothing.
@@ -107,13 +119,16 @@ func (r *round) count(at time.Time, size uint64, err error) {
 	}
 }
 
-// UseArchive changes the archive, or what the cluster says of it.
-func (s *Store) UseArchive(use ArchiveUse) {
-	s.archiving.use.Store(&use)
-	if use.Keep && s.options.Retain == 0 && !s.ArchiveReport().Incomplete { // It deletes nothing, so it need not compare its whole log after each start.
-		s.archiving.archived.CompareAndSwap(0, use.Checked)
+// RoundTime is the least time that a voter takes to check an archive of some size, or zero if each check covers all of it.
+func RoundTime(size uint64) time.Duration {
+	if size <= 2*archive.GroupSize {
+		return 0
 	}
+	return time.Duration(size/archive.GroupSize+1) * checkInterval
 }
+
+// UseArchive changes the archive, or what the cluster says of it.
+func (s *Store) UseArchive(use ArchiveUse) { s.archiving.use.Store(&use) }
 
 // LackArchive says why the archive that the store should keep cannot be opened. That stands until UseArchive.
 func (s *Store) LackArchive(why error) {
@@ -141,9 +156,10 @@ func (k *archiving) await() (done func()) {
 	k.waiting.Store(new(time.Now()))
 	return func() {
 		k.waiting.Store(nil)
-		report := ArchiveReport{k.current, k.identified, k.archived.Load(), k.vanished != nil, 0, k.round.wholeAt, k.round.foundAt}
+		report := ArchiveReport{k.current, k.identified, k.archived.Load(), k.vanished != nil, 0, 0, k.round.wholeAt, k.round.foundAt}
 		for _, gap := range k.gaps {
 			report.GivenUpTo = max(report.GivenUpTo, gap.End)
+			report.GapsSum += gap.First + gap.End
 		}
 		k.report.Store(&report)
 	}
@@ -157,7 +173,10 @@ func (s *Store) keepArchive(use ArchiveUse) (more bool, err error) {
 			k.archived.Store(0)
 		}
 		k.current, k.identified, k.vanished, k.gaps, k.checkedAt = use.Archive, false, nil, nil, time.Time{}
-		k.round = round{}
+		k.round, k.rewound = round{}, false
+	}
+	if s.options.Retain == 0 && !k.rewound { // It deletes nothing, so it need not compare its whole log after each start.
+		k.archived.CompareAndSwap(0, use.Checked)
 	}
 	defer k.await()()
 	from, to, limit := s.nextStep()
@@ -173,7 +192,7 @@ func (s *Store) keepArchive(use ArchiveUse) (more bool, err error) {
 			k.archived.Store(held)
 			k.stepped, more = to-from, held < limit
 		} else if errors.Is(err, archive.ErrNoStart) && from >= s.First()+archive.PackSize {
-			k.archived.Store(from - archive.PackSize) // The next step saves the pack before again.
+			k.rewind(from - archive.PackSize) // The next step saves the pack before again.
 		}
 	}
 	if k.identified && checkDue {
@@ -324,7 +343,7 @@ func (s *Store) noteGaps() error {
 	}
 	for _, gap := range gaps {
 		if gap.End > held && !slices.Contains(k.gaps, gap) {
-			k.archived.Store(min(max(gap.First, held), k.archived.Load()))
+			k.rewind(max(gap.First, held))
 		}
 	}
 	k.gaps = gaps
@@ -343,7 +362,7 @@ func (s *Store) noteVanished(err error) error {
 		k := &s.archiving
 		k.vanished = &gone
 		if gone.First >= s.First() {
-			k.archived.Store(min(gone.First, k.archived.Load()))
+			k.rewind(gone.First)
 		}
 	}
 	return err

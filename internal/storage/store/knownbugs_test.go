@@ -54,12 +54,31 @@ func TestPartOfALostPackIsServedFromALogThatWasSetAside(t *testing.T) {
 	}
 }
 
-func TestALearnerThatWasAwayAtAGiveUpSavesWhatItHolds(t *testing.T) {
+func TestALearnerThatIsRestartedJustAfterAGiveUpSavesWhatItHolds(t *testing.T) {
 	objects, s := forgetfulHistory(100).archived(t)
 	objects.lose(t, "*00000.*")
 	testkit.Must(t, s.options.Archive.GiveUp(t.Context(), 0, pack))
-	s.UseArchive(ArchiveUse{Archive: s.options.Archive, Known: true, Checked: 5 * pack, HeldFrom: new(uint64(4 * pack))})
+	testkit.Must(t, s.Close())
+	s = open(t, s.options)
+	s.SetAgreed(s.Size())
+	s.UseArchive(ArchiveUse{Archive: s.options.Archive, Known: true, Checked: 5 * pack, GivenUpAt: s.Size() - 1})
 	if err := retainAll(s); len(objects.objects("packs/*/*00000.head")) == 0 {
 		knownbugs.Show(t, "it holds the first pack, and has not saved it: %v", err)
+	}
+}
+
+// Under rules 1 no voter logs where its log starts, or that it misses objects.
+func TestAWipedVoterWaitsForWhatWasGivenUpUnderTheFirstRules(t *testing.T) {
+	h := forgetfulHistory(100)
+	objects, _ := h.archived(t)
+	o := h.retaining(disk.NewMem(), objects)
+	o.Voter = true
+	s := open(t, o)
+	objects.lose(t, "*04096.*")
+	testkit.Must(t, s.Install(h.anchor(4*pack+7), h.Handovers))
+	testkit.Must(t, o.Archive.GiveUp(t.Context(), pack, 2*pack))
+	s.UseArchive(ArchiveUse{Archive: o.Archive, Keep: true, AsOf: s.Size()})
+	if err := retainAll(s); !s.Unbacked() {
+		knownbugs.Show(t, "it counts as back, and another voter has the last copy of a pack: %v", err)
 	}
 }

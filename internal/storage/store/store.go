@@ -86,7 +86,7 @@ type Options struct {
 	Retain uint64
 	// Thin says that entries may lack their attachments, so other nodes must fill the archive.
 	Thin bool
-	// Voter has Open refuse a folder in which a thin store has left such entries. A voter is also Unbacked after Install.
+	// Voter has Open refuse a folder in which a thin store has left such entries. A voter is also Unbacked after Install, or a pruned restore.
 	Voter bool
 	// HasKeys says that the folder is a voter's already.
 	HasKeys bool
@@ -180,11 +180,15 @@ func openOnce(o Options, firstLook bool) (*Store, error) {
 	if !o.ReadOnly && !o.manual {
 		s.workers.Go(s.keepTimingSyncs)
 	}
-	if err := s.recover(firstLook); err != nil {
+	err := s.recover(firstLook)
+	if err == nil {
+		err = s.loadUnbacked()
+	}
+	if err != nil {
 		s.cancel()
 		return nil, errors.Join(fmt.Errorf("data folder %s: %w", o.Dir, err), s.release())
 	}
-	s.loadUnbacked()
+	s.archiving.heeded = s.Size()
 	if !o.ReadOnly && !o.manual {
 		s.startUpkeep()
 	}

@@ -3,7 +3,9 @@ package store
 import (
 	"errors"
 	"io/fs"
+	"time"
 
+	"tally/internal/storage/archive"
 	"tally/internal/storage/disk"
 )
 
@@ -11,12 +13,17 @@ import (
 // the other voters hold the last copies. So an empty file of this name stands until the voter has seen for itself.
 const unbackedName = "unbacked"
 
-// Unbacked reports that a voter's log starts at a snapshot, and that it has not yet found the entries before that in the archive.
+// Unbacked reports that a voter's log starts at a snapshot or a pruned backup, and that it has not yet found the entries before that in the archive.
 func (s *Store) Unbacked() bool { return s.unbacked.Load() }
 
-func (s *Store) loadUnbacked() {
+// loadUnbacked counts a pruned backup as a snapshot.
+func (s *Store) loadUnbacked() error {
+	if s.Restored() && s.First() > 0 && !s.options.ReadOnly {
+		return s.noteUnbacked()
+	}
 	_, err := disk.ReadFile(s.options.FS, s.path(unbackedName))
 	s.unbacked.Store(s.options.Voter && !errors.Is(err, fs.ErrNotExist))
+	return nil
 }
 
 // noteUnbacked comes before the log moves to a snapshot. On a full disk only this run remembers it. The caller holds backing.
@@ -31,11 +38,14 @@ func (s *Store) noteUnbacked() error {
 	return nil
 }
 
-// confirmBacked follows a check that missed nothing while the log started at an index. A check passes over what was given up,
-// of which another voter may have yet to save its part. It does that in order, so the last pack tells.
+// confirmBacked follows a check that missed nothing while the log started at an index. That check saw two groups at most,
+// and passed over what was given up. So it also takes the other voters' findings, and a look at all that they hold.
 func (s *Store) confirmBacked(use ArchiveUse, first uint64) error {
-	if last := packStart(max(first, 1) - 1); first > 0 && use.HeldFrom != nil && *use.HeldFrom <= last {
-		if err := use.Archive.CheckRange(s.ctx, last, first); err != nil {
+	if use.Doubted || use.AsOf < first {
+		return nil
+	}
+	if use.HeldFrom != nil {
+		if err := s.findHeld(use.Archive, packStart(*use.HeldFrom+archive.PackSize-1), first); err != nil {
 			return err
 		}
 	}
@@ -49,4 +59,22 @@ func (s *Store) confirmBacked(use ArchiveUse, first uint64) error {
 	}
 	s.unbacked.Store(false)
 	return s.options.FS.SyncDir(s.options.Dir)
+}
+
+// findHeld looks for the packs from the start of one up to an index, given up or not.
+func (s *Store) findHeld(a *archive.Archive, from, to uint64) error {
+	for at := from; at < to; at += archive.GroupSize - at%archive.GroupSize {
+		s.archiving.waiting.Store(new(time.Now()))
+		if err := a.CheckListed(s.ctx, at, to); err != nil {
+			return err
+		}
+	}
+	for _, gap := range s.archiving.gaps { // A listing may not show a lost part. Packs are saved in order, so the last one tells.
+		if end := min(gap.End, to); end > max(gap.First, from) {
+			if err := a.CheckRange(s.ctx, end-1, end); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

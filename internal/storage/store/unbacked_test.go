@@ -22,7 +22,7 @@ func TestAVoterIsUnbackedUntilTheArchiveHasWhatOthersHoldBeforeItsSnapshot(t *te
 			t.Helper()
 			testkit.Must(t, s.Close())
 			s = open(t, o)
-			s.UseArchive(ArchiveUse{Archive: o.Archive, Keep: true, Known: true, HeldFrom: new(holder.First())})
+			s.UseArchive(ArchiveUse{Archive: o.Archive, Keep: true, Known: true, HeldFrom: new(holder.First()), AsOf: s.Size()})
 			if err := retainAWhile(s); s.Unbacked() != unbacked {
 				t.Fatalf("%s, Unbacked is %v: %v", when, !unbacked, err)
 			}
@@ -47,8 +47,57 @@ func TestAVoterWaitsForNothingThatNobodyHolds(t *testing.T) {
 	s := open(t, o)
 	objects.lose(t, "*")
 	testkit.Must(t, errors.Join(s.Install(h.anchor(3*pack+7), h.Handovers), o.Archive.GiveUp(t.Context(), 0, 4*pack)))
-	s.UseArchive(ArchiveUse{Archive: o.Archive, Keep: true, Known: true, HeldFrom: new(uint64(3*pack + 1))})
+	s.UseArchive(ArchiveUse{Archive: o.Archive, Keep: true, Known: true, HeldFrom: new(uint64(3*pack + 1)), AsOf: s.Size()})
 	if err := retainAll(s); s.Unbacked() {
 		t.Fatalf("it still waits: %v", err)
+	}
+}
+
+func TestAVoterIsUnbackedUntilOthersHaveSavedAGivenUpRangeThatEndsBeforeItsSnapshot(t *testing.T) {
+	h := forgetfulHistory(100)
+	synctest.Test(t, func(t *testing.T) {
+		objects, holder := h.archived(t)
+		o := h.retaining(disk.NewMem(), objects)
+		o.Voter = true
+		s := open(t, o)
+		objects.lose(t, "*04096.*") // The range is wider than the loss.
+		testkit.Must(t, errors.Join(s.Install(h.anchor(4*pack+7), h.Handovers), o.Archive.GiveUp(t.Context(), 0, 3*pack)))
+		s.UseArchive(ArchiveUse{Archive: o.Archive, Keep: true, Known: true, HeldFrom: new(uint64(7)), AsOf: s.Size()})
+		if err := retainAWhile(s); !s.Unbacked() {
+			t.Fatalf("it does not wait: %v", err)
+		}
+		if err := errors.Join(retainAWhile(holder), retainAWhile(s)); s.Unbacked() {
+			t.Fatalf("it still waits: %v", err)
+		}
+	})
+}
+
+func TestAVoterIsUnbackedWhileAnotherMissesObjectsOrItsFactsAreOld(t *testing.T) {
+	h := forgetfulHistory(100)
+	objects, _ := h.archived(t)
+	o := h.retaining(disk.NewMem(), objects)
+	o.Voter = true
+	s := open(t, o)
+	testkit.Must(t, s.Install(h.anchor(4*pack+7), h.Handovers))
+	for i, use := range []ArchiveUse{{AsOf: pack}, {AsOf: s.Size(), Doubted: true}, {AsOf: s.Size()}} {
+		use.Archive, use.Keep, use.Known = o.Archive, true, true
+		s.UseArchive(use)
+		if err := retainAll(s); s.Unbacked() != (i < 2) {
+			t.Fatalf("with %+v, Unbacked is %v: %v", use, s.Unbacked(), err)
+		}
+	}
+}
+
+func TestAVoterThatIsRestoredFromAPrunedBackupIsUnbacked(t *testing.T) {
+	h := forgetfulHistory(100)
+	for _, floor := range []uint64{0, 2 * pack} {
+		_, s := h.archived(t)
+		s.SetFloor(floor)
+		testkit.Must(t, errors.Join(retainAll(s), s.MarkRestored(), s.Close()))
+		o := s.options
+		o.Voter = true
+		if s = open(t, o); s.Unbacked() != (floor > 0) {
+			t.Errorf("from index %d, Unbacked is %v", s.First(), s.Unbacked())
+		}
 	}
 }
