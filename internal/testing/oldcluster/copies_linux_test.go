@@ -37,8 +37,10 @@ type payments struct {
 }
 
 // pay sends a pack's worth of commands, or gives up once the log has stopped.
-func (p *payments) pay() {
-	const batches, batch = 8, 512
+func (p *payments) pay() { p.payBatches(8) }
+
+func (p *payments) payBatches(batches int) {
+	const batch = 512
 	for range batches {
 		ctx, cancel := context.WithTimeout(p.t.Context(), 2*time.Second)
 		var answered sync.WaitGroup

@@ -115,6 +115,7 @@ func (o *ordeal) run() {
 	behind := o.random.IntN(len(rounds))
 	for i, faults := range rounds {
 		o.random.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
+		faults = slices.Insert(faults, 0, fault{"newest pack rots", o.rot})
 		if i == behind || o.random.IntN(3) == 0 {
 			faults = slices.Insert(faults, 0, fault{"node left behind", o.leaveBehind})
 		}
@@ -231,6 +232,23 @@ func (o *ordeal) leaveBehind() func() {
 func garble(path string) error {
 	data, err := os.ReadFile(path)
 	return errors.Join(err, os.WriteFile(path, bytes.ReplaceAll(data, []byte(memoStart), []byte("<MEMO ")), 0o600))
+}
+
+// rot damages a pack that every running voter has found sound. Voters that restart would look at it again, and these do not.
+func (o *ordeal) rot() func() {
+	size := func() uint64 { return o.running(o.Voters)[0].Status().GetVerifiedIndex() }
+	first := size() / archive.PackSize * archive.PackSize
+	for ctx := o.Context(); size() < first+archive.PackSize && ctx.Err() == nil; {
+		o.payBatches(1)
+	}
+	time.Sleep(3 * time.Second)              // If they have not all archived it by then, the fault is only milder.
+	if size() < first+archive.PackSize*3/2 { // Any later, a voter might have made its last comparison.
+		for _, path := range o.glob(fmt.Sprintf("*/packs/*/%020d.[0-9a-f]*", first)) {
+			o.t.Log("  ", filepath.Base(path))
+			testkit.Must(o.t, garble(path))
+		}
+	}
+	return nil
 }
 
 // spoil harms objects of the packs that no voter has dropped, wherever the archive is now.
