@@ -13,10 +13,10 @@ Several had one cause, a fault of the product: admission took a starved voter fo
 |---|---|---|
 | `TestChurn` | 1,000 learners by default, the most that Tally promises. The relay tree's simulation had 10,000. | `TestChurnOfTenThousand` runs always, on a light log. `-churn.learners` runs the heavy one. |
 | `TestEveryStorageCallFailsInTurn` | 6 of 12 cases by default | Every phase and call is still failed, and CI runs all twelve. |
-| CI's parallel steps | Their files are in memory, and fewer packages run at once, so they meet no slow syncs. | `tracedisk` and `diskfaults -full` use the disk. The checker slows syncs on purpose. |
+| CI's parallel steps | Their files are in memory, and fewer packages run at once, so they meet no slow syncs. | `tracedisk`, `diskfaults -full`, and a second run of `storage` and `oldcluster` use the disk. The checker slows syncs on purpose. |
 | Every test with real nodes | After failures on a starved machine, at most two clusters a core run at once, and one for two cores under the race detector. No test's own load or limit changed, but they disturb each other less. | Starvation has tests of its own, in admission, the client and the simulator. |
 | The simulator's operator | After the faults it may give a permit if the certificate of a readmission is held by no running voter or candidate. It does not ask the learners. | In the 14 seeds that led to this, no learner held it either. The 3 in which a candidate did still failed, and the product was mended. |
-| The checker's rig | The test of independence no longer covers it, since it shares the lab's runner, network and disk. | It covers the clients and the judge. |
+| The checker's rig | The test of independence no longer covers it, since it shares the lab's runner, network and disk. | It covers the clients and the judge. A second test lets the rig import those parts of the lab, and no other. |
 
 ## Milder for a time, and strict again
 
