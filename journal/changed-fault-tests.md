@@ -11,7 +11,7 @@ Several had one cause, a fault of the product: admission took a starved voter fo
 
 | test | how | what makes up for it |
 |---|---|---|
-| `TestChurn` | 1,000 learners by default, the most that Tally promises. The relay tree's simulation had 10,000. | `TestChurnOfTenThousand` runs always, on a light log. `-churn.learners` runs the heavy one. |
+| `TestChurn` | 1,000 learners by default, the most that Tally promises. The relay tree's simulation had 10,000. | `TestChurnOfTenThousand` runs always, on a light log. CI runs the heavy one with 3,000 too, by `-churn.learners`. |
 | `TestEveryStorageCallFailsInTurn` | 6 of 12 cases by default | Every phase and call is still failed, and CI runs all twelve. |
 | CI's parallel steps | Their files are in memory, and fewer packages run at once, so they meet no slow syncs. | `tracedisk`, `diskfaults -full`, and a second run of `storage` and `oldcluster` use the disk. The checker slows syncs on purpose. |
 | Every test with real nodes | After failures on a starved machine, at most two clusters a core run at once, and one for two cores under the race detector. No test's own load or limit changed, but they disturb each other less. | Starvation has tests of its own, in admission, the client and the simulator. |
