@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,7 +17,9 @@ import (
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/net/pki"
 	"tally/internal/testing/kit/logtest"
+	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"
+	"tally/verify"
 )
 
 func TestAQueryBehindABarrierIsPutOnlyToVoters(t *testing.T) {
@@ -54,6 +57,20 @@ func TestOnlyAnotherSubmittersEntryIsADenialThatClashes(t *testing.T) {
 	}
 }
 
+func TestAnIDThatIsForgottenTooSoonNamesTheClock(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Horizon: time.Hour})
+	settings := c.ClientConfig("admin")
+	settings.Dial = func(context.Context, string, string) (net.Conn, error) { return nil, errors.New("out of reach") }
+	cutOff := logtest.Must(client.New(settings))
+	defer cutOff.Close()
+	for age, named := range map[time.Duration]bool{0: true, 2 * time.Hour: false} {
+		err := cutOff.LookUpOutcome(c.Context(), client.Command{ID: verify.NewID(time.Now().Add(-age).UnixMilli(), [10]byte{1})})
+		if !errors.Is(err, client.ErrUnknown) || strings.Contains(err.Error(), "clock") != named {
+			t.Errorf("at the age of %v: %v", age, err)
+		}
+	}
+}
+
 // cutOffBeforeStateHash books an entry, and gives a reader that gets neither a state hash past it nor a voter.
 func cutOffBeforeStateHash(b bank) (_ *client.Reader, index uint64) {
 	index = b.book(b.alice, ledger.Transfer{From: 10, To: 20, Amount: 5}, "")
@@ -74,7 +91,7 @@ func TestAReadGivesUpOnAResultThatNobodyConfirms(t *testing.T) {
 	}
 }
 
-func TestAReaderOfAllNeedsNoVoterForAHoldThatExpired(t *testing.T) {
+func bankWithAnExpiredHold(t *testing.T) (bank, uint64) {
 	b := startBank(t)
 	hold := b.book(b.alice, ledger.Hold{From: 10, To: 20, Amount: 5, Timeout: time.Second}, "")
 	b.Await(func() error {
@@ -84,6 +101,11 @@ func TestAReaderOfAllNeedsNoVoterForAHoldThatExpired(t *testing.T) {
 		}
 		return err
 	})
+	return b, hold
+}
+
+func TestAReaderOfAllNeedsNoVoterForAHoldThatExpired(t *testing.T) {
+	b, hold := bankWithAnExpiredHold(t)
 	r := readerWith(b, "admin", noVoters, new(liar).serve(t, b.Cluster, "learner").address)
 	page, err := r.History(b.Context(), client.HistoryQuery{Account: 10}, client.Freshness{})
 	if err != nil || len(page.Movements) != 3 {
@@ -131,5 +153,20 @@ func TestAVoterConfirmsAHistoryWhoseOldEntriesItHasPruned(t *testing.T) {
 		if err != nil || len(page.Movements) != paid+1 || page.Movements[0].Index != last || page.Next != nil || page.Verified.Unconfirmed != "" {
 			t.Fatalf("after %d payments, %d movements at %+v: %v", paid, len(page.Movements), page.Verified, err)
 		}
+	}
+}
+
+func TestAReaderOfAllAsksAVoterWhileTheProofsOfExpiriesAreSlow(t *testing.T) {
+	b, _ := bankWithAnExpiredHold(t)
+	learner := &liar{refuse: func(method string) error {
+		if method == "GetEntry" {
+			<-t.Context().Done()
+		}
+		return nil
+	}}
+	r := readerAt(t, b.Cluster, "admin", learner.serve(t, b.Cluster, "learner").address)
+	page, err := r.History(b.Context(), client.HistoryQuery{Account: 10}, client.Freshness{})
+	if err != nil || len(page.Movements) != 3 {
+		t.Errorf("%d movements: %v", len(page.Movements), err)
 	}
 }

@@ -33,3 +33,9 @@ func (j *Job) FirstWave(ctx context.Context, seen uint64) (first []int) {
 	})
 	return first
 }
+
+// StopAt ends a run whose only line, which has no id of its own, has failed.
+func (j *Job) StopAt(ctx context.Context, failure error) error {
+	j.File = &File{lines: []line{{number: 1}}}
+	return (&idRun{Job: j, s: new(Summary)}).stop(ctx, 0, []outcome{{err: failure}})
+}

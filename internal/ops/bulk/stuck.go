@@ -30,6 +30,7 @@ func (r *idRun) stop(ctx context.Context, start int, outcomes []outcome) error {
 	}
 	unsaved := slices.Clone(r.rest)
 	var faulty, inDoubt []int
+	mayHavePassed := slices.ContainsFunc(outcomes, func(o outcome) bool { return errors.Is(o.err, client.ErrUnknown) })
 	for place := start; place < len(r.File.lines); place++ {
 		l, i := r.File.lines[place], place-start
 		var o outcome
@@ -40,8 +41,10 @@ func (r *idRun) stop(ctx context.Context, start int, outcomes []outcome) error {
 		case o.saved:
 		case o.withdrawn:
 			unsaved = append(unsaved, place)
-		case o.err == nil && place < r.recorded && !l.ownID && !l.referenced: // An earlier run may have got further.
+		case o.err == nil && place < r.recorded && (mayHavePassed || !l.ownID && !l.referenced): // An earlier run may have got further.
 			inDoubt = append(inDoubt, place)
+		case errors.Is(o.err, client.ErrExpired) && !l.ownID: // Its id was new, and the next run makes another.
+			return named(i)
 		case o.err == nil, errors.Is(o.err, client.ErrExpired):
 			unsaved = append(unsaved, place)
 		case errors.Is(o.err, client.ErrClash), errors.Is(o.err, client.ErrInvalid):

@@ -432,3 +432,33 @@ func TestAnIDThatAnotherClusterWithdrewMayHaveSavedItsLine(t *testing.T) {
 	s.want(0, "2 of them by an earlier run: 6 booked", "bulk", f.path, "--new")
 	s.wantBalance(2, 21)
 }
+
+func TestBookedLinesWithIDsOfTheirOwnAreNotCalledUnsaved(t *testing.T) {
+	s := startPruning(t)
+	admin := s.Client("admin")
+	var commands []client.Command
+	var ids []verify.ID
+	var text string
+	for _, data := range []string{"first", "second"} {
+		c := client.Command{ID: client.NewID(), Data: []byte(data), Opaque: true}
+		commands, ids, text = append(commands, c), append(ids, c.ID), text+withID(c.ID, fmt.Sprintf(`{"opaque": %q}`+"\n", data))
+	}
+	logtest.Must(admin.Submit(s.Context(), commands[1])) // Pruned voters cannot say what became of the first.
+	progress := fmt.Sprintf("%s\n%s\n",
+		logtest.Must(json.Marshal(map[string]any{"version": 1, "cluster": admin.Trust().History().Cluster(), "submitter": "admin"})),
+		logtest.Must(json.Marshal(map[string]any{"chunk": 0, "count": 2, "digest": digestWithIDs(commands), "ids": ids})))
+	s.write("day.progress", progress)
+	s.awaitIDsForgotten()
+	s.pruneAll()
+	if out := s.Run("bulk", s.write("day", text), "--in-order"); out.Code != 5 || !strings.Contains(out.Stderr, "again: 1 to 2.") {
+		t.Errorf("%+v", out)
+	}
+}
+
+func digestWithIDs(commands []client.Command) verify.Hash {
+	sum := sha256.New()
+	for _, c := range commands {
+		sum.Write(c.Entry("").Append(nil))
+	}
+	return verify.Hash(sum.Sum(nil))
+}
