@@ -114,7 +114,7 @@ func race[T any](ctx context.Context, r *Reader, c course, read reading[T]) (non
 				case <-over:
 				}
 			}()
-			slow.Reset(readHedgeDelay)
+			slow.Reset(f.headStart())
 		}
 		if len(f.running) == 0 {
 			return none, 0, f.failure()
@@ -150,6 +150,7 @@ type field struct {
 	resting      []runner // those that are worth another
 	failures     []error
 	refused      error
+	voterPruned  bool
 
 	began    time.Time
 	patience time.Duration
@@ -174,6 +175,15 @@ func (f *field) next(r *Reader, due bool) (next runner, ok bool) {
 	return next, false
 }
 
+// headStart is how long the node just asked has to itself. What one voter has pruned, the other two most likely have too,
+// so they are asked together: a silent one would hold up each of many such reads.
+func (f *field) headStart() time.Duration {
+	if f.voterPruned && f.started == len(f.targets)-1 {
+		return 0
+	}
+	return readHedgeDelay
+}
+
 func (f *field) mayHedge() bool {
 	if !slices.ContainsFunc(f.running, func(a runner) bool { return a.node.frames.Receiving() }) {
 		return true
@@ -196,7 +206,9 @@ func (f *field) settles(r *Reader, a runner, err error) bool {
 		f.failures = append(f.failures, err)
 	}
 	f.running = slices.DeleteFunc(f.running, func(other runner) bool { return other == a })
-	if pruned := errors.Is(err, ErrPruned); !pruned && passing(err) || errors.Is(err, ErrUnproved) {
+	pruned := errors.Is(err, ErrPruned)
+	f.voterPruned = f.voterPruned || pruned && r.seated(a.node)
+	if !pruned && passing(err) || errors.Is(err, ErrUnproved) {
 		f.resting = append(f.resting, a)
 	} else if f.reserve != nil && (pruned || refusal(err)) {
 		f.targets, f.reserve = slices.Concat(f.targets, f.reserve()), nil

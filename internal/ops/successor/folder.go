@@ -72,7 +72,7 @@ func (w *folder) issued(name string) (ever, valid bool) {
 
 func (w *folder) revoked(name string) bool {
 	ever, valid := w.issued(name)
-	return ever && !valid
+	return ever && !valid && !w.goesOn(name)
 }
 
 func (w *folder) checkNames(source string) error {

@@ -1,6 +1,7 @@
 package successor
 
 import (
+	"crypto/x509"
 	"slices"
 	"time"
 
@@ -28,9 +29,21 @@ func (w *folder) gatherRevocations() (names []string, _ error) {
 		w.Absorb(s.Revoked.Until(time.Now())) // Nothing proves these, so none may keep a name from being issued again.
 	}
 	for i, issued := range w.Issued() {
-		if before[i].Revoked.IsZero() && !issued.Revoked.IsZero() && !slices.Contains(names, issued.Name) {
+		if before[i].Revoked.IsZero() && !issued.Revoked.IsZero() && !slices.Contains(names, issued.Name) && !w.goesOn(issued.Name) {
 			names = append(names, issued.Name)
 		}
 	}
 	return names, nil
+}
+
+// goesOn reports whether a survivor of this name holds a certificate that is not revoked, as after a new invitation.
+func (w *folder) goesOn(name string) bool {
+	return slices.ContainsFunc(w.request.Survivors, func(s Survivor) bool {
+		if s.Name != name {
+			return false
+		}
+		held, unread := x509.ParseCertificate(s.Credential)
+		trust, err := w.Trust()
+		return unread == nil && err == nil && !trust.Revoked.Covers(held)
+	})
 }

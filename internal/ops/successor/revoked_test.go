@@ -11,6 +11,7 @@ import (
 	"tally/internal/net/pki"
 	"tally/internal/node/config"
 	"tally/internal/ops/site"
+	"tally/internal/ops/successor"
 	"tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
@@ -80,4 +81,31 @@ func TestASurvivorsRevocationsReachNoLaterCertificate(t *testing.T) {
 	if taken := claimed.Until(now); len(taken) != 1 || taken.TimeOf("eve") != now.Unix() {
 		t.Errorf("of %v it takes %v", claimed, taken)
 	}
+}
+
+func TestALearnerThatWasInvitedAgainCanBeTheSource(t *testing.T) {
+	t.Parallel()
+	d := newDrill(t, testcluster.Options{Learners: 1})
+	d.MustRun("credentials", "delegate", "--dir", d.Dir)
+	old := d.Learners[0]
+	old.Stop()
+	revoked := logtest.Must(pki.ReadCertificate(filepath.Join(old.Dir, config.CredentialFile)))
+	d.MustRun("credentials", "revoke", old.Name)
+	again := d.JoinNode(old.Name, pki.Learner)
+	again.Start()
+	d.submit(pay(5), again)
+	for _, v := range d.Voters {
+		v.Kill()
+	}
+	voters := d.planVoters("d", "e", "f")
+	d.fenceAnew(again)
+	if s := logtest.Must(successor.ReadSurvivor(d.files[0])); !s.Revoked.Covers(revoked) {
+		t.Fatal("the learner does not know that its name was revoked")
+	}
+	if f := d.mustFound(d.found(voters...), "--dry-run"); f.Source != again.Name || len(f.Revoked) > 0 {
+		t.Errorf("the source is %s, and %q are called revoked", f.Source, f.Revoked)
+	}
+	d.files = nil
+	d.fence(old)
+	d.MustFail(1, d.found(voters...), "it is revoked")
 }
