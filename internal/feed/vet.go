@@ -19,13 +19,14 @@ type Vetter interface {
 }
 
 // searchVetted is search, less the sources that can prove nothing. They would otherwise stand in the way of a snapshot.
-func (n *Node) searchVetted(ctx context.Context, addresses []string, useful func(*source) bool) []*source {
+// It inquires at all the known addresses, since the few that one search takes may all be retired.
+func (n *Node) searchVetted(ctx context.Context, known, addresses []string, useful func(*source) bool) []*source {
 	vetter := n.cfg.Vetter
 	if vetter == nil {
 		return n.search(ctx, addresses, useful)
 	}
 	mayProve := func(s *source) bool { return vetter.MayProve(s.address, s.Peer, s.Size) }
-	await := vetter.Inquire(addresses)
+	await := vetter.Inquire(known)
 	sources := n.search(ctx, addresses, func(s *source) bool { return useful(s) && mayProve(s) })
 	await(ctx)
 	return slices.DeleteFunc(sources, func(s *source) bool { return !mayProve(s) })

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"sync"
 	"testing"
@@ -34,18 +35,24 @@ func (c *cluster) holder(name, address string, blocks []verify.Block, delay time
 	return n
 }
 
-// wiped is seat c's voter on an empty disk. It follows once it has the answers of all the addresses that it knows, however slow the host is.
+// patientInquiry waits for all the answers, however slow the host is.
+type patientInquiry struct{ *Inquiry }
+
+func (q patientInquiry) Inquire(addresses []string) func(context.Context) {
+	await := q.Inquiry.Inquire(addresses)
+	for _, a := range q.answers {
+		<-a.done
+	}
+	return await
+}
+
+// wiped is seat c's voter on an empty disk.
 func (c *cluster) wiped(snapshot func(context.Context, []string) error, seeds ...string) *feedtest.Log {
 	seats := c.log.Genesis.Membership.Seats
 	n, logger := c.holder(seats[2].Identity, seats[2].Address, nil, 0), slog.New(slog.DiscardHandler)
-	inquiry := NewInquiry(n.Node)
-	inquiry.Inquire(append([]string{seats[0].Address, seats[1].Address}, seeds...))
-	for _, a := range inquiry.answers {
-		<-a.done
-	}
 	ranges := feed.New(feed.Config{
 		Log: n, Dial: n.cfg.Dial, Name: n.cfg.Name, Address: n.cfg.Address, Seeds: seeds, Voter: true,
-		Vetter: inquiry, Snapshot: snapshot, Alarms: alarm.NewBoard(logger), Logger: logger,
+		Vetter: patientInquiry{NewInquiry(n.Node)}, Snapshot: snapshot, Alarms: alarm.NewBoard(logger), Logger: logger,
 	})
 	var following sync.WaitGroup
 	c.Cleanup(following.Wait)
@@ -83,6 +90,26 @@ func TestAVoterThatCatchesUpTakesNothingFromRetiredKeys(t *testing.T) {
 			c.await("it has caught up", func() bool { return log.Head().Size == c.log.Tail.Size })
 		})
 	}
+}
+
+func TestAVoterInquiresAtEveryPeerHoweverManyAreListedBeforeASittingOne(t *testing.T) {
+	c := newCluster(t)
+	forger, seats := c.log.Fork(), c.log.Membership.Seats
+	c.retire(5)
+	forger.Append(logtest.Entry(777))
+	forger.Fill(4)
+	thief := c.holder(seats[0].Identity, "discarded.example:7400", forger.Blocks, 0)
+	peers := []string{thief.cfg.Address}
+	for i := range 10 {
+		peers = append(peers, fmt.Sprintf("gone-%d.example:7400", i))
+	}
+	honest := c.holder("sitting", "sitting.example:7400", c.log.Blocks, 0)
+	log := c.wiped(nil, append(peers, honest.cfg.Address)...)
+	c.await("it has taken something", func() bool { return log.Head().Size > 0 })
+	if first := log.Entry(0); first.Leaf() != c.log.Entries[0].Leaf() {
+		t.Fatalf("it took %q on two retired keys", first.Command)
+	}
+	c.await("it has caught up", func() bool { return log.Head().Size == c.log.Tail.Size })
 }
 
 func TestAVoterTakesOldEpochsFromANodeWithNoSeatThatProvesThem(t *testing.T) {
