@@ -136,8 +136,11 @@ func (r *Replica) fetchIDsFrom(ctx context.Context, address string) error {
 	case r.snapshots.jumps != jumps:
 		return errors.New("the log has moved to another snapshot meanwhile")
 	}
+	if err := window.Drain(func(ids []store.Known) error { return r.store.AddIDs(ids, false) }); err != nil {
+		return err
+	}
 	// This record follows the blocks on the disk, so no crash can leave it with an older boundary.
-	return r.store.AddIDs(window.IDs, true)
+	return r.store.AddIDs(nil, true)
 }
 
 func (r *Replica) dialSeat(ctx context.Context, address string) (*transport.Conn, error) {

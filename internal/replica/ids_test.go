@@ -261,7 +261,8 @@ func TestALenderReadsNoIDsAfterTheSnapshot(t *testing.T) {
 	gate.Lock()
 	defer gate.Unlock()
 	conn := logtest.Must(w.dial(t.Context(), lender.address()))
-	if window, err := snapshot.FetchIDs(t.Context(), conn, before); err != nil || len(window.IDs) != before {
-		t.Fatalf("%d ids: %v", len(window.IDs), err)
+	window, got := logtest.Must(snapshot.FetchIDs(t.Context(), conn, before)), 0
+	if err := window.Drain(func(ids []store.Known) error { got += len(ids); return nil }); err != nil || got != before {
+		t.Fatalf("%d ids: %v", got, err)
 	}
 }

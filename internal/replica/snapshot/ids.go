@@ -24,8 +24,20 @@ const boundaryIndex = math.MaxUint64
 
 // Window is every id before some index that is newer than the source's forgotten boundary (R7).
 type Window struct {
-	IDs       []store.Known
 	Forgotten int64
+	// batches stay as they came. One list of all the ids would leave several times their size in garbage as it grew.
+	batches [][]store.Known
+}
+
+// Drain gives the ids in batches, and lets go of each.
+func (w *Window) Drain(each func([]store.Known) error) error {
+	for i, ids := range w.batches {
+		w.batches[i] = nil
+		if err := each(ids); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // FetchIDs takes the ids before an index that a voter still remembers, and closes conn.
@@ -39,18 +51,22 @@ func FetchIDs(ctx context.Context, conn net.Conn, before uint64) (Window, error)
 	if err != nil {
 		return Window{}, err
 	}
-	ids, err := l.receiveIDs()
+	batches, err := l.receiveIDs()
 	if err != nil {
 		return Window{}, err
 	}
-	last := len(ids) - 1
-	if last < 0 || ids[last].Index != boundaryIndex {
-		return Window{}, fmt.Errorf("%w: the list of ids names no forgotten boundary", wire.ErrMalformed)
+	if last := len(batches) - 1; last >= 0 {
+		end := len(batches[last]) - 1
+		if boundary := batches[last][end]; boundary.Index == boundaryIndex {
+			batches[last] = batches[last][:end]
+			return Window{boundary.ID.Time(), batches}, nil
+		}
 	}
-	return Window{ids[:last], ids[last].ID.Time()}, nil
+	return Window{}, fmt.Errorf("%w: the list of ids names no forgotten boundary", wire.ErrMalformed)
 }
 
-func (l *link) receiveIDs() (all []store.Known, err error) {
+// receiveIDs returns no empty batch.
+func (l *link) receiveIDs() (batches [][]store.Known, err error) {
 	for {
 		body, err := l.receive(msgIDs, idFrameSize, frameTimeout)
 		if err != nil {
@@ -58,9 +74,9 @@ func (l *link) receiveIDs() (all []store.Known, err error) {
 		}
 		ids, err := parseIDs(body)
 		if err != nil || len(ids) == 0 {
-			return all, err
+			return batches, err
 		}
-		all = append(all, ids...)
+		batches = append(batches, ids)
 	}
 }
 

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"errors"
 	"net"
+	"runtime"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -46,15 +47,41 @@ func lendSlowly(t *testing.T, count int, err error) (net.Conn, <-chan struct{}) 
 	return near, source.listed
 }
 
+func drained(w *Window) (all []store.Known) {
+	_ = w.Drain(func(ids []store.Known) error {
+		all = append(all, ids...)
+		return nil
+	})
+	return all
+}
+
+func TestALoanOfIDsLeavesLittleGarbage(t *testing.T) {
+	const count = 40 * idsPerFrame
+	synctest.Test(t, func(t *testing.T) {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		conn, _ := lendSlowly(t, count, nil)
+		window, err := FetchIDs(t.Context(), conn, 1)
+		got := 0
+		err = errors.Join(err, window.Drain(func(ids []store.Known) error { got += len(ids); return nil }))
+		runtime.ReadMemStats(&after)
+		// The lender, which is in this process too, takes one copy, and the borrower another.
+		if each := (after.TotalAlloc - before.TotalAlloc) / count; err != nil || got != count || each > 4*idSize {
+			t.Fatalf("%d of %d ids took %d bytes each: %v", got, count, each, err)
+		}
+	})
+}
+
 func TestIDsAreBorrowedHoweverLongTheyTakeToList(t *testing.T) {
 	for _, count := range []int{0, 6*idsPerFrame - 1, 6 * idsPerFrame} {
 		synctest.Test(t, func(t *testing.T) {
 			conn, _ := lendSlowly(t, count, nil)
 			window, err := FetchIDs(t.Context(), conn, 1)
-			if err != nil || len(window.IDs) != count || window.Forgotten != 7 {
-				t.Fatalf("%d of %d ids, forgotten up to %d: %v", len(window.IDs), count, window.Forgotten, err)
+			ids := drained(&window)
+			if err != nil || len(ids) != count || window.Forgotten != 7 {
+				t.Fatalf("%d of %d ids, forgotten up to %d: %v", len(ids), count, window.Forgotten, err)
 			}
-			for i, k := range window.IDs {
+			for i, k := range ids {
 				if k.Index != uint64(i) {
 					t.Fatalf("id %d has index %d", i, k.Index)
 				}
@@ -66,8 +93,8 @@ func TestIDsAreBorrowedHoweverLongTheyTakeToList(t *testing.T) {
 func TestAListOfIDsThatFailsPartWayGivesNone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		conn, _ := lendSlowly(t, 3*idsPerFrame, errors.New("it has dropped some"))
-		if window, err := FetchIDs(t.Context(), conn, 1); err == nil || !strings.Contains(err.Error(), "dropped some") || len(window.IDs) > 0 {
-			t.Fatalf("%d ids: %v", len(window.IDs), err)
+		if window, err := FetchIDs(t.Context(), conn, 1); err == nil || !strings.Contains(err.Error(), "dropped some") || len(window.batches) > 0 {
+			t.Fatalf("%d batches: %v", len(window.batches), err)
 		}
 	})
 }
