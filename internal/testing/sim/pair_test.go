@@ -176,9 +176,9 @@ var pairSeeds = flag.Int("pair.seeds", 30, "how many schedules of long faults to
 
 // playStranding restarts two voters in turn under load. The third may be left with a certificate that neither has kept, and they cannot call it.
 // It reports whether it was, and whether the two went on.
-func playStranding(t *testing.T, gap time.Duration, meanwhile func(third *machine)) (ahead, wentOn bool) {
+func playStranding(t *testing.T, gap time.Duration, meanwhile func(third *machine), settings ...func(*world)) (ahead, wentOn bool) {
 	t.Helper()
-	s := newBench(t, 12*ms, 22*ms, 28*ms)
+	s := newBench(t, 12*ms, 22*ms, 28*ms, settings...)
 	s.pace = 20 * ms
 	s.machines[c].halt()
 	s.pass(gap)
@@ -202,6 +202,21 @@ func TestTwoVotersGoOnBesideAThirdWhoseLastCertificateTheyCannotFetch(t *testing
 		ahead, wentOn := playStranding(t, gap, func(*machine) {})
 		if stranded += count(ahead); !wentOn {
 			t.Errorf("stopped %v apart, they save nothing", gap)
+		}
+	}
+	if stranded == 0 {
+		t.Error("the third was never ahead, so this tests nothing")
+	}
+}
+
+// Without counts, the third's claim may be the only sign that one of the two has gone back to a snapshot.
+func TestBeforeRulesThreeTwoVotersWaitForAThirdThatIsAhead(t *testing.T) {
+	t.Parallel()
+	stranded := 0
+	for _, gap := range []time.Duration{5 * ms, 42 * ms, 116 * ms, 301 * ms} {
+		ahead, wentOn := playStranding(t, gap, func(*machine) {}, func(w *world) { w.noCounts = true })
+		if stranded += count(ahead); ahead && wentOn {
+			t.Errorf("stopped %v apart, they go on without it", gap)
 		}
 	}
 	if stranded == 0 {

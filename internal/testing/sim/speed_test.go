@@ -24,10 +24,13 @@ type bench struct {
 }
 
 // newBench returns a settled cluster in which each voter takes a command every millisecond.
-func newBench(t *testing.T, ab, ac, bc time.Duration) *bench {
+func newBench(t *testing.T, ab, ac, bc time.Duration, settings ...func(*world)) *bench {
 	t.Helper()
 	s := &bench{world: newWorld(1, nil), t: t, pace: ms}
 	s.timing, s.calm = consensus.DefaultTiming(), true
+	for _, set := range settings {
+		set(s.world)
+	}
 	s.net.streams = new([maxMachines][maxMachines]streams)
 	s.link(a, b, ab)
 	s.link(a, c, ac)
