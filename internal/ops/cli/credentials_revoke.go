@@ -84,9 +84,11 @@ func (a *app) revokeInFolder(ctx context.Context, s *site.Site, dir string, args
 	target := args[0]
 	// Once the folder holds a revocation, nothing takes it back. Why the log cannot be asked shows below.
 	var refusal error
+	var before int64
 	_ = a.asFoldersAdmin(ctx, s, dir, func(ctx context.Context, c connection, cluster *operator.Operator) error {
 		ctx, cancel := context.WithTimeout(ctx, clockPatience)
 		defer cancel()
+		before = c.Credentials.Trust().Revoked.TimeOf(target)
 		refusal = cmp.Or(pki.CheckNotOwn(target, c.Credentials.Certificate()), s.CheckClock(ctx, cluster))
 		return nil
 	})
@@ -116,6 +118,14 @@ func (a *app) revokeInFolder(ctx context.Context, s *site.Site, dir string, args
 		if err := s.RevokeUnlisted(target); err != nil {
 			return err
 		}
+	}
+	if untold == nil { // Settings outside the folder have not got its CA file.
+		_ = a.asFoldersAdmin(ctx, s, dir, func(ctx context.Context, c connection, _ *operator.Operator) error {
+			if c.Credentials.Trust().Revoked.TimeOf(target) == before {
+				keepRevocation(ctx, c, target, before)
+			}
+			return nil
+		})
 	}
 	return a.reportRevoked(ctx, dir, target, append([]pki.Issued{}, revoked...), untold)
 }

@@ -109,3 +109,33 @@ func TestALearnerThatWasInvitedAgainCanBeTheSource(t *testing.T) {
 	d.fence(old)
 	d.MustFail(1, d.found(voters...), "it is revoked")
 }
+
+func TestFoundRefusesSettingsWhoseRevocationsItCannotTake(t *testing.T) {
+	t.Parallel()
+	d := newDrill(t, testcluster.Options{})
+	d.Voters[1].Kill()
+	d.Voters[2].Kill()
+	d.fenceAnew(d.Voters[0])
+	found := d.found(d.planVoters("d", "e")...)
+	other := filepath.Join(t.TempDir(), "other")
+	d.MustRun("init", other, "--voter", "a=a.example:7400", "--voter", "b=b.example:7400", "--voter", "c=c.example:7400")
+	for _, settings := range []string{filepath.Join(d.Dir, "misspelt"), site.UserDir(other, site.Admin)} {
+		d.MustFail(1, slices.Concat(found, []string{"--connection", settings}), "cannot take over the revocations")
+	}
+	d.mustFound(found, "--connection", d.copyAdmin())
+}
+
+func TestSettingsOutsideTheFolderKeepWhatTheyRevokedInIt(t *testing.T) {
+	t.Parallel()
+	d := newDrill(t, testcluster.Options{})
+	own := d.copyAdmin()
+	for _, name := range []string{"eve", "fay", "gil", "hal"} { // A busy machine may not give the proof in time.
+		d.MustRun("credentials", "issue", name, "--role", "client", "--dir", d.Dir)
+		held := logtest.Must(pki.ReadCertificate(filepath.Join(site.UserDir(d.Dir, name), config.CredentialFile)))
+		d.MustRun("credentials", "revoke", name, "--dir", d.Dir, "--connection", own)
+		if logtest.Must(pki.Load(filepath.Join(own, config.CredentialFile), filepath.Join(own, pki.CAFile))).Trust().Revoked.Covers(held) {
+			return
+		}
+	}
+	t.Error("the settings have kept none of their revocations")
+}
