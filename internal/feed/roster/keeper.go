@@ -84,8 +84,12 @@ func (k *Keeper) Follow(now time.Time, r Roster) {
 	}
 	listed := map[string]bool{}
 	for _, m := range r.Members {
-		if listed[m.Name] = true; m.Standing == Slow || m.Standing == Liar {
-			k.of(m.Name).demoted = m
+		listed[m.Name] = true
+		switch d := k.of(m.Name); {
+		case m.Standing == Slow || m.Standing == Liar:
+			d.demoted = m
+		case d.demoted.Standing == Slow: // An absence ends it: one that stops is late too, and complaints may outrun its silence.
+			d.demoted = Member{}
 		}
 	}
 	for _, m := range k.followed.Members {
@@ -206,8 +210,10 @@ func (p *planner) review(m Member) {
 	case m.Standing == Relay:
 		p.judge(m, p.verdict(m, d))
 	case age > penalty || m.Standing == Unreachable: // A probe may have failed by chance, so the first few come quickly.
-		if reachable, _ := p.reachable(m, min(penalty, Silence+age/2)); reachable {
+		if reachable, known := p.reachable(m, min(penalty, Silence+age/2)); reachable {
 			p.set(m, Relay)
+		} else if known && m.Standing != Unreachable {
+			p.set(m, Unreachable)
 		}
 	}
 }
@@ -249,7 +255,7 @@ func (p *planner) admit(m Member, placed bool) {
 	}
 	switch was := p.of(m.Name).demoted; {
 	case m.Place >= MaxPlaces:
-	case p.now.Sub(time.UnixMilli(was.Since)) <= penalty: // It is the name's, whatever its address or kind, and outlasts an absence.
+	case p.now.Sub(time.UnixMilli(was.Since)) <= penalty: // It is the name's, whatever its address or kind.
 		m.Standing, m.Since = was.Standing, was.Since
 		p.Set = append(p.Set, m)
 	case reachable:

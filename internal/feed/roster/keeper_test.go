@@ -134,25 +134,32 @@ func TestWhenAllAreSlowFewAreRelieved(t *testing.T) {
 	}
 }
 
-func TestAPenaltyOutlastsAnotherAddressKindOrAbsence(t *testing.T) {
-	for name, evade := range map[string]func(*office, *Member){
-		"address": func(_ *office, m *Member) { m.Address = "elsewhere" },
-		"kind":    func(_ *office, m *Member) { m.Thin = true },
-		"absence": func(o *office, m *Member) {
-			o.dead[m.Name] = true
-			o.pass(2 * Silence)
-			clear(o.dead)
-		},
-	} {
-		o := newOffice(30)
-		slow := o.Members[10]
-		for _, accuser := range o.Members[:accusers] {
-			o.Complain(o.now, accuser.Name, slow.Name, false)
-		}
+// complainOf has enough learners say that one is late, or that it lied.
+func (o *office) complainOf(name string, lied bool) {
+	for _, accuser := range o.Members[:accusers] {
+		o.Complain(o.now, accuser.Name, name, lied)
+	}
+}
+
+// follow lets time pass, and shows the keeper each second's roster.
+func (o *office) follow(d time.Duration) {
+	for range d / time.Second {
 		o.pass(time.Second)
 		o.Version++
 		o.Follow(o.now, o.Roster)
-		evade(o, &slow)
+	}
+}
+
+func TestAPenaltyOutlastsAnotherAddressOrKind(t *testing.T) {
+	for name, evade := range map[string]func(*Member){
+		"address": func(m *Member) { m.Address = "elsewhere" },
+		"kind":    func(m *Member) { m.Thin = true },
+	} {
+		o := newOffice(30)
+		slow := o.Members[10]
+		o.complainOf(slow.Name, false)
+		o.follow(time.Second)
+		evade(&slow)
 		o.Asked(o.now, slow)
 		o.pass(Silence)
 		if row := o.Members[len(o.Members)-1]; row.Standing != Slow || row.Address != slow.Address || row.Thin != slow.Thin {
@@ -161,5 +168,33 @@ func TestAPenaltyOutlastsAnotherAddressKindOrAbsence(t *testing.T) {
 		if o.pass(penalty); len(o.with(Relay)) != 30 {
 			t.Errorf("%s: after the penalty, %v are still leaves", name, o.with(Slow))
 		}
+	}
+}
+
+func TestOnlyALiarsPenaltyOutlastsAnAbsence(t *testing.T) {
+	for lied, want := range map[bool]Standing{false: Relay, true: Liar} {
+		o := newOffice(30)
+		stopped := o.Members[10]
+		o.dead[stopped.Name] = true
+		o.complainOf(stopped.Name, lied) // before its silence is noticed
+		o.follow(2 * Silence)
+		clear(o.dead)
+		o.Asked(o.now, stopped)
+		if o.follow(3 * Silence); !slices.Contains(o.with(want), stopped.Name) {
+			t.Errorf("it should be a %v, and its row is %+v", want, o.Members[len(o.Members)-1])
+		}
+		if o.pass(penalty); len(o.with(Relay)) != 30 {
+			t.Errorf("after the penalty, its row is %+v", o.Members[len(o.Members)-1])
+		}
+	}
+}
+
+func TestAPenaltyEndsForOneThatCannotBeCalled(t *testing.T) {
+	o := newOffice(30)
+	o.Members[10].Address, o.dead["behind a firewall"] = "behind a firewall", true
+	hidden := o.Members[10].Name
+	o.complainOf(hidden, false)
+	if o.pass(penalty + Silence); !slices.Equal(o.with(Unreachable), []string{hidden}) {
+		t.Errorf("its row is %+v", o.Members[len(o.Members)-1])
 	}
 }
