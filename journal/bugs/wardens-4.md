@@ -1,6 +1,6 @@
 # wardens-4: a report in another's name hid that a learner was dead and lacked a revocation
 
-Partly fixed: a relay can still invent a report for a learner that heads no stripe, and any listed learner for any other while the log stands.
+Partly fixed: a learner with a row can still invent another's report, and while the log stands any learner can.
 
 **Found by** a model tester of credentials and the feed.
 
@@ -8,11 +8,10 @@ Partly fixed: a relay can still invent a report for a learner that heads no stri
 
 **Cause.** A node took a report for any listed name from any caller.
 
-**Fix.** A caller with no row reports only for itself. While the log moves, only a learner with children may report for another, and not for a head, which reports to the voters itself.
-Up to twenty relays are all heads. While the log stands, any listed learner may: reports then take any way, and one that is dropped could let `tally resume` pass over a learner that is ahead.
+**Fix.** While the log moves, a caller with no row reports only for itself. A stricter rule dropped true reports and let `tally resume` fork the log ([couriers-4](couriers-4.md)), so it is undone.
 
 **What is left.** Reports are not signed. Signing them needs a new message that earlier nodes cannot read, and a signature to check for each learner each second, which is too much machinery for a wrong line in status.
 
-**Test.** `TestOnlyARelayReportsInAnothersName` in `internal/feed/mesh`. `TestARelayCannotInventItsChildsReport` is expected to fail.
+**Test.** `TestAReportIsHeardThroughAnyListedLearner` in `internal/feed/mesh`. `TestARelayCannotInventItsChildsReport` is expected to fail.
 
-**Cost.** A head that no voter hears, and that none can call, is now `away` even if a relay hears it.
+**Cost.** None known.

@@ -1,13 +1,14 @@
-# wardens-7: a forged report made `tally resume` refuse a true word, and blame an honest learner
+# wardens-7: a forged report makes `tally resume` refuse a true word, and blame an honest learner
 
-Partly fixed: a learner with a row can still do so for one that is stopped, until that is started or named with `--without-learner`.
+Open: any learner can do so for one that is stopped, until that is started or named with `--without-learner`.
 
 **Found by** a model tester of credentials and the feed.
 
 **How it showed.** After a power cut, a learner with no row reported 1,000,000 entries for a stopped one. `tally resume` exited 4, and quoted the stopped one.
 
-**Cause and fix.** As [wardens-4](wardens-4.md). The refusal now also says that a relay could have made the report up. To ignore listed learners' reports would drop a guard against a fork, and a faulty learner can stop a resume in its own name anyway.
+**Cause.** Reports are not signed, as in [wardens-4](wardens-4.md). The refusal now says that a relay could have made the report up.
 
-**Test.** `TestOnlyARelayReportsInAnothersName` in `internal/feed/mesh`.
+**What was tried.** Ignoring what a learner with no row says of others. Restored voters then did not hear of a learner through a relay that their old roster lacks.
+That drops a guard against a fork, so it is undone ([couriers-4](couriers-4.md)). A faulty learner can stop a resume in its own name anyway.
 
-**Cost.** Restored voters no longer hear of a learner through a relay that their roster lacks. One that reaches a voter itself, or that the operator can call, is heard as before.
+**Test.** `TestALearnerCannotInventAnothersReportWhileTheLogStands` in `internal/feed/mesh` is expected to fail.

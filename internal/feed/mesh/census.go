@@ -49,12 +49,12 @@ func (l *learner) sendCensus(now time.Duration) {
 	}
 }
 
-// speaksFor reports whether a caller may pass on another's report, which nothing proves. Only a relay may, and not for a head,
-// which reports to the voters itself. While the log stands, reports take any way and may stop a resume, so any row will do.
+// speaksFor reports whether a caller may pass on another's report, which nothing proves. A learner that is cut off from the voters
+// reports through any other. While the log stands its report may stop a fork, and the roster may be an old one, so the caller needs no row.
 func speaksFor(layout *roster.Layout, caller, name string, standing bool) bool {
-	relay, known := layout.Seat(caller)
-	seat, listed := layout.Seat(name)
-	return known && listed && (standing || relay.Children > 0 && seat.Parent != roster.Voters)
+	_, known := layout.Seat(caller)
+	_, listed := layout.Seat(name)
+	return listed && (known || standing)
 }
 
 // takeCensus keeps the reports of the caller itself, and of those that it speaks for. The caller holds mu.

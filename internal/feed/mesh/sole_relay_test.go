@@ -97,7 +97,7 @@ func claimFor(voter *testNode, caller, name string, stands bool) bool {
 	return voter.reports[name].Size == size
 }
 
-func TestOnlyARelayReportsInAnothersName(t *testing.T) {
+func TestAReportIsHeardThroughAnyListedLearner(t *testing.T) {
 	c := newCluster(t)
 	c.soleRelay()
 	members := slices.Concat(c.roster.Load().Members, []roster.Member{{Name: "second", Address: "second.example:7400", Place: 3}})
@@ -108,13 +108,14 @@ func TestOnlyARelayReportsInAnothersName(t *testing.T) {
 		stands, taken bool
 	}{
 		{"stranger", "absent", false, false},
-		{"stranger", "absent", true, false},
+		{"stranger", "absent", true, true},
 		{"stranger", "stranger", false, true},
-		{"leaf", "absent", false, false},
+		{"leaf", "absent", false, true},
 		{"leaf", "absent", true, true},
 		{"relay", "absent", false, true},
-		{"relay", "second", false, false},
+		{"relay", "second", false, true}, // a head that is cut off from the voters
 		{"relay", "second", true, true},
+		{"relay", "stranger", true, false},
 	} {
 		if got := claimFor(voter, tc.caller, tc.name, tc.stands); got != tc.taken {
 			t.Errorf("%+v: taken is %v", tc, got)
