@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"fmt"
 	"path"
 	"strings"
 
@@ -69,8 +70,8 @@ func (s *Salvage) survey(ctx context.Context, pack uint64) error {
 
 func (s *Salvage) load(ctx context.Context, part string) error {
 	raw, err := s.archive.objects.Get(ctx, part, 0, partSize+maxRecord)
-	if err != nil && !unusable(err) {
-		return err
+	if err != nil && !lost(err) { // A read error may pass, and what is not found now is given up for good.
+		return fmt.Errorf("searching %s for attachments (remove it only if it can never be read again): %w", part, err)
 	}
 	s.part, s.entries = part, map[verify.Hash]verify.Entry{}
 	for len(raw) > 0 {

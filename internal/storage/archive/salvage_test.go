@@ -2,8 +2,11 @@ package archive_test
 
 import (
 	"bytes"
+	"context"
 	"os"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 
 	"tally/internal/storage/archive"
@@ -45,5 +48,54 @@ func TestAnArchiveKeepsAttachmentsThatASuccessorGaveUp(t *testing.T) {
 			}
 			index++
 		}
+	}
+}
+
+// flaky can list a pack, and fails to read one object for as long as a test says.
+type flaky struct {
+	*memory
+	name string
+}
+
+func (f *flaky) List(ctx context.Context, folder string) (names []string, _ error) {
+	if !strings.Contains(folder, "/packs/") {
+		return f.memory.List(ctx, folder)
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for name := range f.objects {
+		if base, found := strings.CutPrefix(name, folder+"/"); found {
+			names = append(names, base)
+		}
+	}
+	return names, nil
+}
+
+func (f *flaky) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	if name == f.name {
+		return nil, syscall.EIO
+	}
+	return f.memory.Get(ctx, name, offset, length)
+}
+
+func TestAPartThatCannotBeReadIsNotTakenForEmpty(t *testing.T) {
+	log := logtest.New("archive")
+	log.Fill(pack + 5)
+	m := saved(t, sourceOf(log))
+	head := bytes.Clone(m.objects[m.named(0, true)[0]])
+	successor := log.Successor()
+	successor.Genesis.Base.Lost = verify.Lost{{First: 10, Last: 10}}
+	successor.Entries[10] = successor.Entries[10].Thin()
+	device := &flaky{m, m.named(0, false)[0]}
+	a := logtest.Must(archive.New(device, successor.Genesis))
+	_, err := a.Salvage().Complete(t.Context(), 10, successor.Entries[10])
+	testkit.WantError(t, err, syscall.EIO)
+	_, err = a.Save(t.Context(), sourceOf(successor), 0, pack)
+	testkit.WantError(t, err, syscall.EIO)
+
+	device.name = ""
+	save(t, a, sourceOf(successor), 0, pack)
+	if !bytes.Equal(head, m.objects[m.named(0, true)[0]]) {
+		t.Error("a sound head was replaced")
 	}
 }
