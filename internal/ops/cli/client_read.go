@@ -136,7 +136,7 @@ func (a *app) tail(ctx context.Context, r *client.Reader, query client.TailQuery
 	genesis := r.Trust().History().Genesis()
 	out := bufio.NewWriter(a.stdout)
 	encoder := jsonEncoder(out)
-	next := query.From
+	next, readIn := query.From, query.ReadIn
 	for batch, err := range r.Tail(ctx, query) {
 		if ctx.Err() != nil {
 			break // being interrupted is how a tail with no end ends
@@ -159,10 +159,14 @@ func (a *app) tail(ctx context.Context, r *client.Reader, query client.TailQuery
 		if err := out.Flush(); err != nil {
 			return err
 		}
-		next = batch.First + uint64(len(batch.Results))
+		next, readIn = batch.First+uint64(len(batch.Results)), r.Trust().History().Cluster()
 	}
 	if query.Until != nil && next < *query.Until {
-		return withExit(exitUnavailable, fmt.Errorf("stopped before index %d was reached; carry on with --from %d", *query.Until, next))
+		flags := fmt.Sprint("--from ", next)
+		if genesis.Base != nil && readIn != (verify.ClusterID{}) {
+			flags += " --read-in " + readIn.String()
+		}
+		return withExit(exitUnavailable, fmt.Errorf("stopped before index %d was reached; carry on with %s", *query.Until, flags))
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tally/client"
+	"tally/internal/ops/cli"
 	"tally/internal/testing/kit/testcluster"
 	"tally/verify"
 )
@@ -71,6 +72,36 @@ func TestAFollowerIsRefusedAnAncestorsIndexThatTheSuccessorHasPassed(t *testing.
 	}
 	d.MustRun("tail", "--until", end)
 	d.MustRun("balance", "1", "--before", end)
+}
+
+// interrupter ends a command once it has printed a text.
+type interrupter struct {
+	strings.Builder
+	at        string
+	interrupt func()
+}
+
+func (i *interrupter) Write(b []byte) (int, error) {
+	_, _ = i.Builder.Write(b)
+	if strings.Contains(i.String(), i.at) {
+		i.interrupt()
+	}
+	return len(b), nil
+}
+
+func TestAnInterruptedTailCarriesOnAsItSaysInASuccessor(t *testing.T) {
+	d, _ := outliveACursor(t)
+	own := d.submit(pay(3)).Index
+	ctx, cancel := context.WithCancel(d.Context())
+	defer cancel()
+	var said strings.Builder
+	out := &interrupter{at: fmt.Sprint("\n", own, " "), interrupt: cancel}
+	cli.Main(ctx, []string{"tail", "--from", "0", "--until", "1000000", "--connection", d.UserDir("admin")}, nil, out, &said)
+	_, advice, found := strings.Cut(said.String(), "carry on with ")
+	if !found {
+		t.Fatalf("it says %s", &said)
+	}
+	d.MustRun(append([]string{"tail", "--until", fmt.Sprint(d.submit(pay(4)).Index + 1)}, strings.Fields(advice)...)...)
 }
 
 // shared is the index at which the eras after an ancestor's begin.
