@@ -8,7 +8,7 @@ The same befell an archive that was away during the founding.
 **Cause.** `found` looked for attachments only in the survivors' files, and the packer wrote every listed entry thin.
 
 **Fix.** A thin entry's leaf proves its attachment, so `archive.Salvage` searches a pack's parts with no head or seal. `found` uses it, and with the flag refuses an archive that it cannot read.
-The packer uses it too, so it writes a sound pack again byte for byte, and a damaged one with all that is left. A flipped length can hide the few records that it then spans.
+The packer uses it too, so it writes a sound pack again byte for byte, and a damaged one with all that is left. cousins-1 and cousins-6 mend two faults of this search.
 After a founding with `--without-archive` the genesis still lists them, so a node that holds the thin entry gives only the hash. The tester's script for that case asked such a node. It was rerun against a pruned voter.
 
 **Test.** `TestOnlyAttachmentsThatTheArchiveLacksAreGivenUp` in `internal/ops/successor`, and `TestAnArchiveKeepsAttachmentsThatASuccessorGaveUp` in `internal/storage/archive`.

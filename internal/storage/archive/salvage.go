@@ -1,7 +1,9 @@
 package archive
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"path"
 	"strings"
@@ -35,7 +37,7 @@ func (s *Salvage) Complete(ctx context.Context, index uint64, e verify.Entry) (v
 	}
 	leaf := e.Leaf()
 	if part, found := s.parts[leaf]; found && part != s.part {
-		if err := s.load(ctx, part); err != nil {
+		if err := s.load(ctx, s.pack, part); err != nil {
 			return e, err
 		}
 	}
@@ -57,7 +59,7 @@ func (s *Salvage) survey(ctx context.Context, pack uint64) error {
 		if name == head || !strings.HasPrefix(name, strings.TrimSuffix(head, "head")) {
 			continue
 		}
-		if err := s.load(ctx, folder+name); err != nil {
+		if err := s.load(ctx, pack, folder+name); err != nil {
 			return err
 		}
 		for leaf := range s.entries {
@@ -68,33 +70,44 @@ func (s *Salvage) survey(ctx context.Context, pack uint64) error {
 	return nil
 }
 
-func (s *Salvage) load(ctx context.Context, part string) error {
+func (s *Salvage) load(ctx context.Context, pack uint64, part string) error {
 	raw, err := s.archive.objects.Get(ctx, part, 0, partSize+maxRecord)
 	if err != nil && !lost(err) { // A read error may pass, and what is not found now is given up for good.
 		return fmt.Errorf("searching %s for attachments (remove it only if it can never be read again): %w", part, err)
 	}
 	s.part, s.entries = part, map[verify.Hash]verify.Entry{}
+	// In a damaged part any length may be false, so none is followed.
+	intact := part == s.archive.partName(pack, sha256.Sum256(raw))
 	for len(raw) > 0 {
-		e, rest, sound := nextEntry(raw)
-		if !sound {
-			rest = raw[1:]
-		} else if len(e.Attachment) > 0 {
-			s.entries[e.Leaf()] = e
+		if intact {
+			r := wire.NewReader(raw)
+			r.Raw(int(r.U32() &^ stamped))
+			raw = r.Rest()
+		} else if at := bytes.IndexByte(raw, fullForm); at >= 0 {
+			raw = raw[at:]
+		} else {
+			break
 		}
-		raw = rest
+		size := s.keep(raw)
+		if intact = intact && size > 0; !intact {
+			size = min(1, len(raw))
+		}
+		raw = raw[size:]
 	}
 	return nil
 }
 
-// nextEntry decodes the record that raw starts with.
-func nextEntry(raw []byte) (e verify.Entry, rest []byte, sound bool) {
-	r := wire.NewReader(raw)
-	r.Raw(int(r.U32() &^ stamped))
-	rest = r.Rest()
-	size, err := verify.EntrySize(rest)
-	if r.Err() != nil || err != nil {
-		return e, nil, false
+// fullForm is the first byte of an entry that is not thin.
+var fullForm = verify.Entry{}.Append(nil)[0]
+
+// keep notes the entry that raw starts with, and returns its size, or 0 if there is none.
+func (s *Salvage) keep(raw []byte) int {
+	size, err := verify.EntrySize(raw)
+	if err != nil {
+		return 0
 	}
-	e, err = verify.ParseEntry(rest[:size])
-	return e, rest[size:], err == nil
+	if e, err := verify.ParseEntry(raw[:size]); err == nil && len(e.Attachment) > 0 {
+		s.entries[e.Leaf()] = e
+	}
+	return size
 }

@@ -99,3 +99,18 @@ func TestAPartThatCannotBeReadIsNotTakenForEmpty(t *testing.T) {
 		t.Error("a sound head was replaced")
 	}
 }
+
+func TestAFalseLengthHidesNoOtherAttachment(t *testing.T) {
+	log := logtest.New("archive")
+	log.Fill(pack + 5)
+	m := saved(t, sourceOf(log))
+	const spoilt = 7
+	raw, entry := m.objects[m.named(0, false)[0]], log.Entries[spoilt].Append(nil)
+	raw[bytes.Index(raw, entry)+len(entry)-len(log.Entries[spoilt].Attachment)-2] ^= 0x40 // It is 16 KiB longer.
+	s := logtest.Must(archive.New(&flaky{memory: m}, log.Genesis)).Salvage()
+	for i, e := range log.Entries[:pack] {
+		if found := logtest.Must(s.Complete(t.Context(), uint64(i), e.Thin())); (found.Withheld != nil) != (i == spoilt) {
+			t.Fatalf("entry %d is %+v", i, found)
+		}
+	}
+}
