@@ -5,6 +5,7 @@ package successor_test
 import (
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -40,6 +41,18 @@ func TestACopyThatEndsAmongTheArchivesEntriesIsInheritedBeforeTheSwitch(t *testi
 	d, backup := foundPastACopy(t, true)
 	if out := d.Run("backup", backup, "--check", "--genesis", filepath.Join(d.Dir, config.GenesisFile)); out.Code != 0 {
 		knownbugs.Show(t, "%s", out.Stderr)
+	}
+}
+
+func TestAnIndexAmongTheArchivesEntriesIsResumedAtBeforeTheSwitch(t *testing.T) {
+	d, _ := foundPastACopy(t, true)
+	d.begin(d.Learners[:1], d.Node("d"), d.Node("e"), d.Node("f"))
+	d.submit(pay(1))
+	ancestor := d.Genesis.Base.Eras[0].Cluster.String()
+	if out := d.Run("tail", "--from", "4000", "--until", "4001", "--read-in", ancestor); strings.Contains(out.Stderr, "void what you read") {
+		knownbugs.Show(t, "entry 4000 was sealed and is inherited: %s", out.Stderr)
+	} else if out.Code != 0 {
+		t.Fatal(out.Stderr)
 	}
 }
 
