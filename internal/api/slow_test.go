@@ -38,16 +38,21 @@ func TestAVoterSaysThatASlowRequestIsArriving(t *testing.T) {
 	}
 }
 
-func TestAResendThatWaitsForTheArchiveHoldsUpNoOtherAnswer(t *testing.T) {
-	t.Parallel()
-	archive := t.TempDir()
-	c := testcluster.New(t, testcluster.Options{Horizon: time.Hour, Args: []string{"--archive", archive, "--retain", "1MiB"}})
+func startPruning(t *testing.T) (c *testcluster.Cluster, archive string) {
+	archive = t.TempDir()
+	c = testcluster.New(t, testcluster.Options{Horizon: time.Hour, Args: []string{"--archive", archive, "--retain", "1MiB"}})
 	c.MustRun("archive", "init", archive, "--genesis", filepath.Join(c.Dir, "genesis.json"))
 	for _, n := range c.Voters {
 		n.Start()
 	}
 	c.Resume()
 	c.Fill(1, 0)
+	return c, archive
+}
+
+func TestAResendThatWaitsForTheArchiveHoldsUpNoOtherAnswer(t *testing.T) {
+	t.Parallel()
+	c, archive := startPruning(t)
 	old := frameOf(&tallyv1.Command{Id: client.NewID().String(), Opaque: true})
 	s := dialRaw(t, c)
 	logtest.Must(s.Conn.Write(old))

@@ -1,10 +1,10 @@
-# runners-2: while the archive hung, cancelled reads made other reads fail
+# runners-2: while the archive hangs, cancelled reads make other reads fail
 
-Partly fixed: a much higher rate of such reads still fills its own connection.
+Open: a fix was tried and undone.
 
 - **Found by** a model tester of the newest fixes of the client and of `tally bulk`.
 - **How it showed.** With the S3 server paused, a service cancelled 60 reads of an old entry a second. Over a third of its reads of new entries then failed with `ErrFull`.
-- **Cause.** A read of the archive does not end with its call, which so kept its place for 30 s despite [porters-5](porters-5.md).
-- **Fix.** While 128 reads of the archive have each taken over 2 s, further ones fail at once, as if it were down. Calls are still not cancelled, so about 450 such reads a second on one connection would fill it for up to 30 s.
-- **Test.** `TestReadsDoNotPileUpAtAnArchiveThatHangs` in `internal/storage/store`.
-- **Cost.** An archive that is that slow under load is refused too, and so is one that has come back, for up to 30 s.
+- **Cause.** A read of the archive does not end with its call, which so keeps its place for 30 s despite [porters-5](porters-5.md).
+- **Tried.** Further reads were refused while 128 had each taken over 2 s. That failed patient readers of a healthy archive ([joggers-1](joggers-1.md)), which is worse.
+- **What is left.** The store's reads would have to take their caller's context.
+- **Test.** `TestCancelledReadsOfAnArchiveThatHangsHoldUpNoOthers` in `internal/api` is expected to fail.

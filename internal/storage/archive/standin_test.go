@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 	"os"
 	"path/filepath"
 	"strings"
@@ -90,4 +91,22 @@ func TestAFailedListingHasNoHeadWrittenAgain(t *testing.T) {
 	putBack()
 	a = logtest.Must(archive.New(unlisted{logtest.Must(bucket.OpenVia(dir, nil))}, source.Genesis))
 	testkit.Must(t, errors.Join(a.Compare(t.Context(), source, 0, 3*pack), inspect(t, dir, 0)))
+}
+
+func TestAGivenUpRangeIsReadOnceAnotherNodeHasSavedItAgain(t *testing.T) {
+	source, dir := sample(), t.TempDir()
+	a := logtest.Must(archive.Open(dir, source.Genesis))
+	save(t, a, source, 0, 4*pack)
+	putBack := lose(t, a, dir, 0, 4)
+	save(t, a, source, 4*pack, 5*pack)
+	reader, anchor := logtest.Must(archive.Open(dir, source.Genesis)), anchorAt(source, 5*pack)
+	if _, err := reader.Hash(t.Context(), anchor, archive.EntryTree, bits.TrailingZeros(pack), 3); err == nil {
+		t.Fatal("the hash of a lost pack is known")
+	}
+	putBack()
+	for n := range uint64(4) {
+		if _, err := reader.Records(t.Context(), anchor, n*pack, 1); err != nil {
+			t.Errorf("pack %d: %v", n, err)
+		}
+	}
 }

@@ -79,7 +79,6 @@ type archiving struct {
 	archived   atomic.Uint64             // this store has itself found that the archive holds all before this index
 	waiting    atomic.Pointer[time.Time] // since when a call to the archive has made no progress, or nil
 	strandedAt atomic.Uint64             // the size from which the log could not go on
-	overdue    atomic.Int32              // the reads that are under way, and have taken over archiveReadDue
 
 	readingSkipped sync.Mutex // Readers open one skipped log at a time.
 
