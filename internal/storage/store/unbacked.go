@@ -13,12 +13,12 @@ import (
 // the other voters hold the last copies. So an empty file of this name stands until the voter has seen for itself.
 const unbackedName = "unbacked"
 
-// Unbacked reports that a voter's log starts at a snapshot or a pruned backup, and that it has not yet found the entries before that in the archive.
+// Unbacked reports that a voter's log starts at a snapshot or a pruned copy, and that it has not yet found the entries before that in the archive.
 func (s *Store) Unbacked() bool { return s.unbacked.Load() }
 
-// loadUnbacked counts a pruned backup as a snapshot.
+// loadUnbacked counts a pruned backup, or a learner's pruned folder, as a snapshot.
 func (s *Store) loadUnbacked() error {
-	if s.Restored() && s.First() > 0 && !s.options.ReadOnly {
+	if (s.Restored() || !s.options.HasKeys) && s.First() > 0 && !s.options.ReadOnly {
 		return s.noteUnbacked()
 	}
 	_, err := disk.ReadFile(s.options.FS, s.path(unbackedName))

@@ -15,7 +15,7 @@ func TestAVoterIsUnbackedUntilTheArchiveHasWhatOthersHoldBeforeItsSnapshot(t *te
 	synctest.Test(t, func(t *testing.T) {
 		objects, holder := h.archived(t)
 		o := h.retaining(disk.NewMem(), objects)
-		o.Voter = true
+		o.Voter, o.HasKeys = true, true
 		s := open(t, o)
 		testkit.Must(t, errors.Join(os.RemoveAll(objects.objects("")[0]), s.Install(h.anchor(3*pack+7), h.Handovers)))
 		expect := func(when string, unbacked bool) {
@@ -98,6 +98,26 @@ func TestAVoterThatIsRestoredFromAPrunedBackupIsUnbacked(t *testing.T) {
 		o.Voter = true
 		if s = open(t, o); s.Unbacked() != (floor > 0) {
 			t.Errorf("from index %d, Unbacked is %v", s.First(), s.Unbacked())
+		}
+	}
+}
+
+func TestAVoterOnAPrunedFolderThatWasNotItsOwnIsUnbacked(t *testing.T) {
+	h := forgetfulHistory(100)
+	for _, c := range []struct {
+		floor         uint64
+		own, unbacked bool
+	}{{0, false, false}, {2 * pack, true, false}, {2 * pack, false, true}} {
+		_, s := h.archived(t)
+		s.SetFloor(c.floor)
+		testkit.Must(t, retainAll(s))
+		o := s.options
+		o.Voter = true
+		for _, o.HasKeys = range []bool{c.own, true} { // The first start makes the keys.
+			testkit.Must(t, s.Close())
+			if s = open(t, o); s.Unbacked() != c.unbacked {
+				t.Errorf("%+v: with HasKeys %v, Unbacked is %v", c, o.HasKeys, s.Unbacked())
+			}
 		}
 	}
 }
