@@ -155,3 +155,26 @@ func TestAFullFollowerNeedsNoRightToWrite(t *testing.T) {
 	testkit.Must(t, errors.Join(retainAll(s), s.Sync()))
 	h.check(t, s, 0)
 }
+
+func TestANodeWithNoRetentionSavesWhatWasGivenUpFromALogThatWasSetAside(t *testing.T) {
+	h := forgetfulHistory(100)
+	for _, use := range []ArchiveUse{{Keep: true}, {GivenUpAt: 4 * pack}} {
+		synctest.Test(t, func(t *testing.T) {
+			objects, _ := h.archived(t)
+			o := h.retaining(disk.NewMem(), objects)
+			o.Retain = 0
+			s := open(t, o)
+			h.jump(t, s, 30, 4*pack+7)
+			h.fill(t, s)
+			objects.lose(t, "*00000.*")
+			testkit.Must(t, errors.Join(o.Archive.GiveUp(t.Context(), 0, pack), s.Close()))
+			s = open(t, o)
+			use.Archive, use.Known, use.Checked = o.Archive, true, 5*pack
+			s.UseArchive(use)
+			testkit.Must(t, errors.Join(retainAWhile(s), o.Archive.CheckRange(t.Context(), 0, pack)))
+			if h.check(t, s, 0); len(setAsideIn(o.FS)) == 0 {
+				t.Fatal("the old log is gone")
+			}
+		})
+	}
+}
