@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"testing"
+	"testing/synctest"
 
 	"tally/internal/storage/disk"
 	testkit "tally/internal/testing/kit"
@@ -81,4 +82,18 @@ func TestAWipedVoterWaitsForWhatWasGivenUpUnderTheFirstRules(t *testing.T) {
 	if err := retainAll(s); !s.Unbacked() {
 		knownbugs.Show(t, "it counts as back, and another voter has the last copy of a pack: %v", err)
 	}
+}
+
+func TestWhatWasSavedAgainAfterAGiveUpIsSavedOnceMoreIfItVanishes(t *testing.T) {
+	h := forgetfulHistory(100)
+	synctest.Test(t, func(t *testing.T) {
+		objects, s := h.archived(t)
+		a := s.options.Archive
+		objects.lose(t, "*04096.*")
+		testkit.Must(t, errors.Join(a.GiveUp(t.Context(), pack, 2*pack), retainAWhile(s), a.CheckRange(t.Context(), pack, 2*pack)))
+		objects.lose(t, "*04096.*")
+		if err := retainAWhile(s); len(objects.objects("packs/*/*04096.head")) == 0 {
+			knownbugs.Show(t, "it holds the second pack, and has not saved it: %v", err)
+		}
+	})
 }
