@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"time"
 
 	"tally/internal/api"
+	"tally/internal/base/wait"
 	"tally/internal/feed"
 	"tally/internal/net/transport"
 	"tally/internal/node/archivist"
@@ -27,7 +29,7 @@ func (n *node) open(ctx context.Context) (err error) {
 	s := n.Settings
 	peers := feed.NewFetcher(n.transport.Dial, n.sources)
 	peers.Lost = n.Genesis.Lost()
-	if err := n.openStore(peers); err != nil {
+	if err := n.openStore(ctx, peers); err != nil {
 		return err
 	}
 	if n.replica, err = replica.Open(ctx, replica.Config{
@@ -66,7 +68,7 @@ func (n *node) open(ctx context.Context) (err error) {
 	return nil
 }
 
-func (n *node) openStore(peers *feed.Fetcher) (err error) {
+func (n *node) openStore(ctx context.Context, peers *feed.Fetcher) (err error) {
 	s := n.Settings
 	boot, err := mark.Boot()
 	if err != nil {
@@ -82,7 +84,7 @@ func (n *node) openStore(peers *feed.Fetcher) (err error) {
 			return err
 		}
 	}
-	if n.store, err = store.Open(options); err != nil {
+	if n.store, err = n.openOnceThereIsRoom(ctx, options); err != nil {
 		return err
 	}
 	if s.Archive == "" && n.store.First() > 0 {
@@ -91,6 +93,20 @@ func (n *node) openStore(peers *feed.Fetcher) (err error) {
 		}
 	}
 	return mark.CheckApart(s.MarkDir, s.Data)
+}
+
+// openOnceThereIsRoom waits out a full disk. A start needs room only to set a damaged log aside.
+func (n *node) openOnceThereIsRoom(ctx context.Context, options store.Options) (*store.Store, error) {
+	for pause := time.Second; ; pause = min(2*pause, time.Minute) {
+		s, err := store.Open(options)
+		if !disk.IsFull(err) {
+			return s, err
+		}
+		n.Logger.Error("this node cannot start until its disk has room", "cause", err, "next_try", pause)
+		if !wait.Sleep(ctx, pause) {
+			return nil, context.Cause(ctx)
+		}
+	}
 }
 
 // hostOf names a node's machine by its kernel's boot, which containers share whatever their addresses.

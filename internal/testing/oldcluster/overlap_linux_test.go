@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -34,21 +35,61 @@ func TestEveryPaymentKeepsACopyThroughOverlappingFaults(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			if *mayMount {
-				newOrdeal(t, seed).run()
-				return
-			}
-			t.Parallel()
-			unshare := []string{"--map-root-user", "--mount"}
-			if output, err := exec.CommandContext(t.Context(), "unshare", append(unshare, "mount", "-t", "tmpfs", "disk", t.TempDir())...).CombinedOutput(); err != nil {
-				t.Skipf("disks that fill need a mount namespace: %v: %s", err, output)
-			}
-			args := append(unshare, os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$", "-faults.mount", "-faults.seeds=1", fmt.Sprint("-faults.from=", seed))
-			output, err := exec.CommandContext(t.Context(), "unshare", args...).CombinedOutput()
-			t.Logf("%s", output)
-			testkit.Must(t, err)
+			withMounts(t, seed, (*ordeal).run)
 		})
 	}
+}
+
+func TestAVoterWithADamagedLogOnAFullDiskStartsOnceThereIsRoom(t *testing.T) {
+	withMounts(t, 1, func(o *ordeal) {
+		n := o.Voters[0]
+		n.AwaitReady()
+		o.Fill(100, 3000) // Several files, and too little to prune.
+		size := o.Voters[1].Status().GetVerifiedIndex()
+		o.Await(func() error {
+			if n.Status().GetVerifiedIndex() < size {
+				return errors.New("it is behind")
+			}
+			return nil
+		})
+		o.whileDown(func() {
+			// With no checkpoint the start reads the whole log, and must set aside what follows the damage.
+			for _, path := range logtest.Must(filepath.Glob(filepath.Join(n.DataDir, "checkpoint*"))) {
+				testkit.Must(o.t, os.Remove(path))
+			}
+			files := logtest.Must(filepath.Glob(filepath.Join(n.DataDir, "log", "*.seg")))
+			data := logtest.Must(os.ReadFile(files[0]))
+			copy(data[len(data)/2:], bytes.Repeat([]byte{0xa5}, 4096))
+			testkit.Must(o.t, os.WriteFile(files[0], data, 0o600))
+			o.leaveRoom(n, 0)
+		}, n)
+		o.Await(func() error {
+			if !strings.Contains(n.Log(), "no space left on device") {
+				return errors.New("the start has not met the full disk")
+			}
+			return nil
+		})
+		testkit.Must(o.t, resize(n, roomyDisk))
+		n.AwaitReady()
+		logtest.Must(o.Client("admin", n).Entry(o.Context(), size-1, client.Freshness{MinIndex: size}))
+	})
+}
+
+// withMounts runs the test again in a process that may mount, and there gives it an ordeal.
+func withMounts(t *testing.T, seed uint64, test func(*ordeal)) {
+	if *mayMount {
+		test(newOrdeal(t, seed))
+		return
+	}
+	t.Parallel()
+	unshare := []string{"--map-root-user", "--mount"}
+	if output, err := exec.CommandContext(t.Context(), "unshare", append(unshare, "mount", "-t", "tmpfs", "disk", t.TempDir())...).CombinedOutput(); err != nil {
+		t.Skipf("disks that fill need a mount namespace: %v: %s", err, output)
+	}
+	args := append(unshare, os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$", "-faults.mount", "-faults.seeds=1", fmt.Sprint("-faults.from=", seed))
+	output, err := exec.CommandContext(t.Context(), "unshare", args...).CombinedOutput()
+	t.Logf("%s", output)
+	testkit.Must(t, err)
 }
 
 // ordeal is a pruning cluster whose nodes each have a file system of their own. No fault of it destroys a last copy.
@@ -283,19 +324,22 @@ func (o *ordeal) loseFiles() func() {
 // fillDisks leaves from one to all of the nodes little or no room.
 func (o *ordeal) fillDisks() func() {
 	for _, i := range o.random.Perm(len(o.nodes))[:1+o.random.IntN(len(o.nodes))] {
-		n, room := o.nodes[i], uint64(o.random.IntN(3))*64<<10
-		o.t.Logf("   %s has %d bytes", n.Name, room)
-		o.Await(func() error { // The node may write between the two calls.
-			var stat syscall.Statfs_t
-			err := syscall.Statfs(n.DataDir, &stat)
-			return errors.Join(err, resize(n, (stat.Blocks-stat.Bfree)*uint64(stat.Bsize)+room))
-		})
+		o.leaveRoom(o.nodes[i], uint64(o.random.IntN(3))*64<<10)
 	}
 	return func() {
 		for _, n := range o.nodes {
 			testkit.Must(o.t, resize(n, roomyDisk))
 		}
 	}
+}
+
+func (o *ordeal) leaveRoom(n *testcluster.Node, room uint64) {
+	o.t.Logf("   %s has %d bytes", n.Name, room)
+	o.Await(func() error { // The node may write between the two calls.
+		var stat syscall.Statfs_t
+		err := syscall.Statfs(n.DataDir, &stat)
+		return errors.Join(err, resize(n, (stat.Blocks-stat.Bfree)*uint64(stat.Bsize)+room))
+	})
 }
 
 func resize(n *testcluster.Node, size uint64) error {
