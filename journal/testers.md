@@ -53,7 +53,36 @@ Each had about 30 minutes. Again every one found new bugs, and many of those had
 | gauges | borrowed ids, and the changed tests | 2 | |
 | purses | the fixes of tills' finds | 10 | |
 
-No tester has seen the fixes of the finds of streams, ballots, seals or purses, those of mirrors-2 to -11 and crypts-2 to -10, tills-12 and -13, gauges-1 and -2 but for their finder, or the narrowing of K4.
+## Testers of 0f6caca
+
+Each was given an hour, and took 40 to 52 minutes. They also ran the scripts of the fixes above that nobody had tried, and for most of those did no more than that and read the change.
+
+| tester | part | new bugs |
+|---|---|---|
+| dials | the core, with torn sectors, a full window of ids and custom machines, and [every promise](promises-at-0f6caca.md) | 5 |
+| porters | the clients and connectors, across upgrades, rotations and successors | 8 |
+| stewards | the operator's tools, on data of both earlier releases | 7 |
+
+## Testers of the fixes after 0f6caca
+
+Each was given about 30 minutes, and took 12 to 28. Every one found new bugs.
+
+| tester | part | new bugs | fixes that it only read, or did not reach |
+|---|---|---|---|
+| wardens | credentials and the feed | 7 | parts of access-9 and -10 |
+| wallets | the fixes of purses' finds, and K14 | 8 | payments-5 across the switch |
+| scions | K2, restore-1 and the successor | 5 | restore-1 on a forked log |
+| cellars | vaults-7 and the archive | 7 | vaults-13 |
+| tellers | the fixes of dials' finds | 1 | dials-1, dials-2, dials-due |
+| runners | those of porters' and stewards-6 | 6 | |
+| couriers | those of wardens' in the feed | 4 | the clock alarm under delay and loss |
+| pockets | those of wallets', and revocations in a successor | 4 | porters-10, claim-1 |
+| cousins | those of scions', and porters-2 | 6 | |
+| attics | those of cellars', stewards-9 and shelves-8 | 4 | cellars-8 |
+| joggers | those of runners' | 3 | runners-1 beside a lying learner |
+
+No tester has seen the fixes of the finds of couriers, pockets, cousins or attics, those of tellers-1 and overlap-1, or the narrowing of dials-5.
+Three fixes were undone in whole or part, since what they broke was worse: those of runners-2, wardens-3 and wardens-7, with part of wardens-4.
 
 ## The reproducers, and the simulator
 
@@ -62,6 +91,7 @@ At f644d7b the simulator passed 100,000 fresh seeds of each fault model, from se
 
 They ran again at 4848568, with the same nine exceptions. leads-3b could not be set up on the busy machine, and was right when run alone.
 leads-1's test no longer gets as far as a verdict, since the learner takes nothing; [its successor](bugs/leads-1.md) has the same cases.
+At 22378e7 the simulator again passed 100,000 fresh seeds of each model, from seeds 3,710,000,000 and 3,720,000,000. That was before dials-4's fix was put behind the switch.
 At ca9bc5f `tally-check` passed 32 fresh schedules with 1,906 faults, 12 of them upgrades from 9bca2f6.
 The earlier testers' recorder passed four strict runs with 256 faults at 28d66f1 and a9d1ca2, once it knew rules 3's `too_old` and a successor's carried era. Its matrix of 363 commands passed too.
 
@@ -75,3 +105,8 @@ The earlier testers' recorder passed four strict runs with 256 faults at 28d66f1
 - The checker repeats a learner's refused restore with `--risk-data-loss`, since its other faults may hide the voters or the archive. A refusal that names another history fails the run.
 - `TestNewVotersWithAnotherStateClaimNothing` allows a newcomer to second the first, right hash. It had failed once, and that is the likely cause, though it did not repeat.
 - The replica's harness gives each call a new name, so its tests never meet the limit for one name.
+- `TestTwoMovesSurviveARestart…` allows 2 s more, for the wait of voters that restart together. A tester found that right.
+- `TestEveryEntryOutlivesWipingEachVoterInTurn` waits for a wiped voter's vote, not its readiness, while the archive is away ([vaults-7](bugs/vaults-7.md)).
+  `TestASurvivorThatTookASnapshotInAStalledSuccessor…` sends its six megabytes of filler one by one, since together they outlived their ids on starved cores. A tester found neither weaker in what it protects.
+- `TestAPenaltyOutlastsAnotherAddressOrKind` and `TestAReportIsHeardThroughAnyListedLearner` demand less, with the fixes that were undone. Nobody else has read them.
+- The checker's judge excuses an attachment that the genesis lists as lost. By a tester's reading it does so even if the surviving voter signed that entry's receipt, or the operator never gave `--without-attachments`.
