@@ -174,6 +174,7 @@ func (p *plan) spentAmong(left []int) []int {
 // note learns from a wave's receipts. If another sender has taken the funds meanwhile, a debit may have lost the rest to a later one.
 func (p *plan) note(wave []int, covered map[int]bool) {
 	planned, ahead := p.seen, map[uint64]uint64{} // of each account, the first entry that booked a later debit
+	var denied []int
 	for _, place := range slices.Backward(wave) {
 		from, receipt := p.moves[place].from, p.outcomes[place].receipt
 		p.seen = max(p.seen, receipt.Index+1)
@@ -186,6 +187,24 @@ func (p *plan) note(wave []int, covered map[int]bool) {
 		case result.Code == ledger.OK && !behind:
 			ahead[from] = receipt.Index
 		case behind && covered[place] && (result.Code == ledger.Overdraft || result.Code == ledger.OverLimit):
+			p.overtaken = append(p.overtaken, place)
+		case behind && covered[place] && result.Code == ledger.Denied:
+			denied = append(denied, place)
+		}
+	}
+	p.noteDenied(wave, denied)
+}
+
+// noteDenied tells a mandate that was used up from a frozen payee, since a plain debit is denied for either.
+// A debit that was refused for its payee has left its funds.
+func (p *plan) noteDenied(wave, denied []int) {
+	accounts := map[uint64]bool{}
+	for _, place := range denied {
+		accounts[p.moves[place].from] = true
+	}
+	funds := p.readFunds(slices.DeleteFunc(slices.Clone(wave), func(place int) bool { return !accounts[p.moves[place].from] }))
+	for _, place := range denied {
+		if m := p.moves[place]; funds[m.from] < m.amount {
 			p.overtaken = append(p.overtaken, place)
 		}
 	}

@@ -182,6 +182,23 @@ func TestADebitThatLosesItsFundsToALaterOneIsNamed(t *testing.T) {
 	}
 }
 
+func TestADebitThatIsDeniedBehindALaterOneIsNamedOnlyIfItLostItsMandate(t *testing.T) {
+	for _, c := range []struct {
+		unseen ledger.Command
+		named  []int
+	}{
+		{ledger.Transfer{From: 3, To: 0, Amount: 2}, []int{0}},
+		{ledger.Freeze{Account: 1, Frozen: true}, nil}, // the first line's payee
+	} {
+		m := newModel(t, 0, append(accountWith(0), ledger.Open{Account: 3, Owner: "ann", Amount: 100}))
+		m.must("ann", ledger.Mandate{Account: 3, Name: sender, Limit: 4})
+		p := m.reversedAfter(c.unseen, []ledger.Command{ledger.Transfer{From: 3, To: 1, Amount: 2}, ledger.Transfer{From: 3, To: 2, Amount: 2}})
+		if code := codeOf(p.outcomes[0].receipt); code != ledger.Denied || !slices.Equal(p.overtaken, c.named) {
+			t.Errorf("after %s, the first line is %v, and %v are named", ledger.Describe(c.unseen), code, p.overtaken)
+		}
+	}
+}
+
 func TestSmallBranchesThatWaitForEachOtherGoSinglyOnlyAtFirst(t *testing.T) {
 	const branches = 30
 	for name, fund := range map[string]func(b uint64) ledger.Command{
