@@ -195,6 +195,9 @@ func (r *idRun) submit(ctx context.Context, place int, lines []line) ([]outcome,
 	p := r.plan(ctx, lines, record.IDs, resumed)
 	err := p.follow(func(wave []int) error { return r.submitWave(ctx, r.progress, record, lines, wave, p.outcomes) })
 	r.seen = p.seen
+	if err == nil && resumed {
+		r.recall(ctx, record, lines, p.outcomes)
+	}
 	for _, i := range p.overtaken {
 		r.s.Overtaken = append(r.s.Overtaken, lines[i].number)
 	}
@@ -218,7 +221,7 @@ func (r *idRun) plan(ctx context.Context, lines []line, ids []verify.ID, resumed
 	return p
 }
 
-// outcome is zero for a line that this run has not sent.
+// outcome has no id for a line that this run has not sent.
 type outcome struct {
 	id      verify.ID
 	saved   bool
@@ -226,6 +229,8 @@ type outcome struct {
 	err     error
 	// withdrawn says that no id will ever save the line.
 	withdrawn bool
+	// absent says that the log lacks the id which an earlier run recorded for the line.
+	absent bool
 }
 
 // submitWave saves lines that do not depend on each other.

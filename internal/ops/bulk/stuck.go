@@ -14,6 +14,44 @@ import (
 	"tally/verify"
 )
 
+// recall finds out what an earlier run did with the lines that this one has not reached, if it stops at a line that cannot be saved.
+// That run may have had other waves. Only ids that the log holds are sent, for their receipts.
+func (r *idRun) recall(ctx context.Context, record chunk, lines []line, outcomes []outcome) {
+	if slices.ContainsFunc(outcomes, func(o outcome) bool { return o.err != nil && !errors.Is(o.err, client.ErrExpired) && !isFault(o.err) }) {
+		return
+	}
+	logged := make([]bool, len(outcomes))
+	asking, failed := errgroup.WithContext(ctx)
+	asking.SetLimit(atOnce)
+	for i, o := range outcomes {
+		if o.saved || o.err != nil || failed.Err() != nil {
+			continue
+		}
+		asking.Go(func() error {
+			ctx, cancel := context.WithTimeout(failed, r.Patience)
+			defer cancel()
+			_, err := r.Client.Lookup(ctx, record.IDs[i], client.Freshness{MinIndex: r.seen})
+			if logged[i], outcomes[i].absent = err == nil, errors.Is(err, client.ErrNotFound); outcomes[i].absent {
+				return nil
+			}
+			return err
+		})
+	}
+	_ = asking.Wait() // The lines with no answer are in doubt.
+	var found []int
+	for i := range logged {
+		if logged[i] {
+			found = append(found, i)
+		}
+	}
+	r.send(ctx, record, lines, found, outcomes)
+}
+
+// isFault says that a line must be mended before it can be saved.
+func isFault(err error) bool {
+	return errors.Is(err, client.ErrClash) || errors.Is(err, client.ErrInvalid)
+}
+
 // stop explains why a chunk, whose first command is at start, was not saved whole. If the same command would stop
 // there again, it names what became of every line that is not done. Waves do not follow the file's order,
 // so "from here on" would be wrong in both directions.
@@ -30,7 +68,6 @@ func (r *idRun) stop(ctx context.Context, start int, outcomes []outcome) error {
 	}
 	unsaved := slices.Clone(r.rest)
 	var faulty, inDoubt []int
-	mayHavePassed := slices.ContainsFunc(outcomes, func(o outcome) bool { return errors.Is(o.err, client.ErrUnknown) })
 	for place := start; place < len(r.File.lines); place++ {
 		l, i := r.File.lines[place], place-start
 		var o outcome
@@ -41,13 +78,13 @@ func (r *idRun) stop(ctx context.Context, start int, outcomes []outcome) error {
 		case o.saved:
 		case o.withdrawn:
 			unsaved = append(unsaved, place)
-		case o.err == nil && place < r.recorded && (mayHavePassed || !l.ownID && !l.referenced): // An earlier run may have got further.
+		case o.err == nil && place < r.recorded && (!o.absent || !l.ownID && !l.referenced): // An earlier run may have got further.
 			inDoubt = append(inDoubt, place)
 		case errors.Is(o.err, client.ErrExpired) && !l.ownID: // Its id was new, and the next run makes another.
 			return named(i)
 		case o.err == nil, errors.Is(o.err, client.ErrExpired):
 			unsaved = append(unsaved, place)
-		case errors.Is(o.err, client.ErrClash), errors.Is(o.err, client.ErrInvalid):
+		case isFault(o.err):
 			unsaved, faulty = append(unsaved, place), append(faulty, place)
 		case errors.Is(o.err, client.ErrUnknown) && !takesID(now, o.id):
 			inDoubt = append(inDoubt, place)

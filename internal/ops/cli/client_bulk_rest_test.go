@@ -14,6 +14,7 @@ import (
 
 	"tally/client"
 	"tally/internal/ops/bulk"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"
@@ -202,6 +203,21 @@ func TestLinesOfALaterChunkThatHasIDsAreNotCalledUnsaved(t *testing.T) {
 	s.write("day.progress", string(progress))
 	path := s.write("day", `{"opaque": "first"}`+"\n"+`{"opaque": "second"}`+"\n")
 	s.MustFail(5, []string{"bulk", path, "--new"}, "with the ids that they have: 1.", "again: 2.")
+}
+
+func TestLinesOfALaterChunkWithIDsOfTheirOwnAreNotCalledUnsaved(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	admin := s.Client("admin")
+	progress := logtest.Must(json.Marshal(map[string]any{"version": 1, "cluster": admin.Trust().History().Cluster(), "submitter": "admin"}))
+	var text string
+	for chunk, saved := range []string{"another", "note"} {
+		c := client.Command{ID: client.NewID(), Data: []byte("note"), Opaque: true}
+		logtest.Must(admin.Submit(s.Context(), client.Command{ID: c.ID, Data: []byte(saved), Opaque: true}))
+		record := map[string]any{"chunk": chunk, "count": 1, "digest": digestWithIDs([]client.Command{c}), "ids": []verify.ID{c.ID}}
+		progress, text = fmt.Appendf(progress, "\n%s", logtest.Must(json.Marshal(record))), text+withID(c.ID, `{"opaque": "note"}`+"\n")
+	}
+	s.write("day.progress", string(progress)+"\n")
+	s.MustFail(5, []string{"bulk", s.write("day", text)}, "with the ids that they have: 1.", "again: 2.")
 }
 
 // A successor that has inherited nothing of a run is in this state.
@@ -452,6 +468,26 @@ func TestBookedLinesWithIDsOfTheirOwnAreNotCalledUnsaved(t *testing.T) {
 	s.pruneAll()
 	if out := s.Run("bulk", s.write("day", text), "--in-order"); out.Code != 5 || !strings.Contains(out.Stderr, "again: 1 to 2.") {
 		t.Errorf("%+v", out)
+	}
+}
+
+func TestLinesBookedAfterOneThatCannotBeSavedAreNotCalledUnsavedByARunInOrder(t *testing.T) {
+	s := startSession(t, testcluster.Options{Horizon: 5 * time.Second})
+	expired, taken := client.NewID(), client.NewID()
+	logtest.Must(s.Client("admin").Submit(s.Context(), client.Command{ID: taken, Data: []byte("another"), Opaque: true}))
+	s.awaitIDsForgotten()
+	for _, id := range []verify.ID{expired, taken} {
+		// The third line waits for the first two, so no run sends it.
+		day := s.write(id.String(), withID(id, `{"opaque": "first"}`+"\n")+withID(client.NewID(), `{"opaque": "second"}`+"\n")+
+			withID(client.NewID(), `{"freeze": {"account": 1}}`+"\n"))
+		for _, flag := range []string{"--in-order=false", "--in-order"} {
+			var report bulk.Summary
+			out := s.Run("bulk", day, flag, "--json")
+			testkit.Must(t, json.Unmarshal([]byte(out.Stdout), &report))
+			if report.Booked != 1 || report.Unsaved.String() != "1, 3" || len(report.InDoubt) > 0 {
+				t.Errorf("%s: %+v", flag, out)
+			}
+		}
 	}
 }
 

@@ -3,14 +3,11 @@
 package cli_test
 
 import (
-	"encoding/json"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"tally/client"
-	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/internal/testing/knownbugs"
@@ -87,18 +84,4 @@ func TestAFileWhoseIDsHaveExpiredIsFinishedAfterTheVotersHavePruned(t *testing.T
 		return
 	}
 	s.wantBalance(2, 21)
-}
-
-func TestLinesBookedAfterAnExpiredOneAreNotCalledUnsavedByARunInOrder(t *testing.T) {
-	s := startSession(t, testcluster.Options{Horizon: 5 * time.Second})
-	stale := client.NewID()
-	s.awaitIDsForgotten()
-	day := s.write("day", withID(stale, `{"opaque": "first"}`+"\n")+withID(client.NewID(), `{"opaque": "second"}`+"\n"))
-	s.Run("bulk", day)
-	var report struct{ Unsaved [][2]int }
-	out := s.Run("bulk", day, "--in-order", "--json")
-	testkit.Must(t, json.Unmarshal([]byte(out.Stdout), &report))
-	if !slices.Equal(report.Unsaved, [][2]int{{1, 1}}) {
-		knownbugs.Show(t, "the second line is booked, and these are called unsaved: %v", report.Unsaved)
-	}
 }
