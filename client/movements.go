@@ -166,12 +166,12 @@ func (s *source) advance() { s.head, s.err, s.more = s.pull() }
 func (r *Reader) statementOf(ctx context.Context, account, from, until uint64) iter.Seq2[Movement, error] {
 	return func(yield func(Movement, error) bool) {
 		query := StatementQuery{Account: account, Since: Point{Index: from}, Until: &Point{Index: until}, ReadIn: r.trust.History().Cluster()}
-		_, err := r.Statement(ctx, query, Freshness{}, func(m Movement) error {
+		_, err := r.statement(ctx, query, Freshness{}, func(m Movement) error {
 			if !yield(m, nil) {
 				return errStopped
 			}
 			return nil
-		})
+		}, false)
 		// An account that is proved not to be open at until has no movements before it.
 		if err != nil && !errors.Is(err, errStopped) && !errors.Is(err, ErrNotFound) {
 			yield(Movement{}, err)

@@ -23,7 +23,7 @@ const (
 )
 
 // pages yields, oldest first, an unbroken history from the last movement before since to the first at or after until.
-// It starts at the opening, or ends at the newest movement, if there is no such movement.
+// It starts at the opening, or ends at the newest movement, if there is no such movement. It may leave out the one before since, as the opener allows.
 func (s statementReader) pages(ctx context.Context, newest, since, until uint64) iter.Seq2[historyPage, error] {
 	return func(yield func(historyPage, error) bool) {
 		top := newest
@@ -66,7 +66,7 @@ func (s statementReader) plan(ctx context.Context, top, since uint64) (last hist
 		return last, nil, 0, err
 	}
 	lined := !slices.ContainsFunc(last.Movements, func(m Movement) bool { return m.Index >= since && !m.Lined })
-	if !last.reaches(since) {
+	if !s.reaches(last, since) {
 		marks = []uint64{*last.Next}
 	}
 	if marks != nil && marks[0] >= since {
@@ -90,8 +90,9 @@ func (s statementReader) plan(ctx context.Context, top, since uint64) (last hist
 	return last, marks, since, nil
 }
 
-func (p historyPage) reaches(downTo uint64) bool {
-	return p.Next == nil || p.Movements[len(p.Movements)-1].Index < downTo
+func (s statementReader) reaches(p historyPage, downTo uint64) bool {
+	oldest := p.Movements[len(p.Movements)-1]
+	return p.Next == nil || oldest.Index < downTo || s.opener.opens(oldest, downTo)
 }
 
 func (s statementReader) page(ctx context.Context, start, downTo uint64) (historyPage, error) {
@@ -118,7 +119,7 @@ func (s statementReader) stretch(ctx context.Context, start, downTo uint64, join
 		for starts, here := []uint64{start}, s.arrive(); len(starts) > 0; {
 			start := starts[len(starts)-1]
 			page, err := s.page(ctx, start, downTo)
-			if err == nil && !page.reaches(downTo) && (!joined || *page.Next >= downTo) {
+			if err == nil && !s.reaches(page, downTo) && (!joined || *page.Next >= downTo) {
 				if starts = append(starts, *page.Next); s.overstays(here) { // A learner could cut each page to one movement.
 					here = s.moveOn(here)
 				}

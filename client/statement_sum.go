@@ -14,12 +14,26 @@ type statementSum struct {
 	StatementSummary
 	anchor ledger.Account // at or after Until
 	visit  func(Movement) error
+	opener opener
 
 	started        bool
 	last           uint64
 	balance, held  int64
 	known          bool // the balance; entries from before the switch do not say it
 	entered, ended bool // a movement at or after Since, and Until, has been seen
+}
+
+// opener is the index below which a statement's first movement needs none before it. That one may be only in the archive.
+type opener uint64
+
+// opens reports whether a movement's own line proves that it is the first at or after since, and the balance before it.
+func (o opener) opens(m Movement, since uint64) bool {
+	return m.Lined && m.Index < uint64(o) && m.Step.Previous < since
+}
+
+// starts reports whether no movement before this one is needed.
+func (s *statementSum) starts(m Movement) bool {
+	return m.Step.Opened || m.Index < s.Since || s.opener.opens(m, s.Since)
 }
 
 func newStatementSum(head statementHead, anchor Balance, visit func(Movement) error) (*statementSum, error) {
@@ -50,7 +64,7 @@ func newStatementSum(head statementHead, anchor Balance, visit func(Movement) er
 func (s *statementSum) joins(movements []Movement) bool {
 	m := movements[len(movements)-1]
 	if !s.started {
-		return m.Step.Opened || m.Index < s.Since
+		return s.starts(m)
 	}
 	return m.Index == s.last || !m.Step.Opened && m.Step.Previous == s.last
 }
@@ -86,7 +100,7 @@ func (s *statementSum) add(m *Movement) error {
 		return errors.New("no state hash proves it")
 	case s.started && (m.Step.Opened || m.Step.Previous != s.last):
 		return errors.New("it does not follow the one before")
-	case !s.started && !m.Step.Opened && m.Index >= s.Since:
+	case !s.started && !s.starts(*m):
 		return errors.New("the movements before it are missing")
 	}
 	s.known = s.known || m.Step.Opened

@@ -91,7 +91,9 @@ func (r reading) fillPage(ctx context.Context, page *tallyv1.GetHistoryResponse,
 			page.Next = nil
 		}
 		late := request.GetHurry() && time.Since(began) > maxWalk
-		more = !step.Opened && index >= request.GetDownTo() && len(page.GetEntries()) < limit && !late
+		// A line shows the balance before it, so the caller may not need the archive for the entry below down_to.
+		spare := request.GetHurry() && movement.GetProof() != nil && step.Previous < min(request.GetDownTo(), r.store.First())
+		more = !step.Opened && index >= request.GetDownTo() && len(page.GetEntries()) < limit && !late && !spare
 	}
 	return nil
 }
