@@ -25,4 +25,5 @@ What is left, and why:
 - **Another state machine.** The log forgets ids after its horizon, and keeps nothing else of a client's. Only the machine could remember a file.
 - **The order of debits with ids, beside another sender.** A line's own id can be logged once, so it cannot be turned away and sent again as a counted line is. Commands in flight together are saved in any order, and the later line is booked before anything shows that the money has gone.
   One at a time keeps the order, but long files then outlast their ids ([payments-4](payments-4.md)). That is `--in-order`. The funds are now read before each wave, so the other sender must come within that one round trip.
-  The run then names the lines that lost their funds (`TestADebitThatLosesItsFundsToALaterOneIsNamed`). It does not if it is killed first, or if the refusal is `denied`, which a used-up mandate shares with a frozen account. Nothing is paid twice, and the exit code is 4.
+  The run then names the lines that lost their funds (`TestADebitThatLosesItsFundsToALaterOneIsNamed`). It does not if it is killed first.
+  A used-up mandate shares `denied` with a frozen payee, so the run reads the funds again, and names such a line unless they cover it (`TestADebitThatIsDeniedBehindALaterOneIsNamedOnlyIfItLostItsMandate`). It misses one whose mandate is raised within that round trip. Nothing is paid twice, and the exit code is 4.
