@@ -9,7 +9,7 @@ import (
 	"tally/internal/feed/roster"
 )
 
-// mostCanvassed bounds the calls of a herd that returns to pruned voters.
+// mostCanvassed bounds the links of a herd that returns to pruned voters. A sweep may add as many again.
 const mostCanvassed = 32
 
 // canvass calls the seeds and other learners of the roster while the usual sources have pruned the next entry. A learner that has just
@@ -26,7 +26,7 @@ func (l *learner) canvass(now time.Duration, sources []feed.Holder) {
 		l.canvassTo = slices.Min(resumes)
 	}
 	if l.held.Size >= l.canvassTo {
-		l.canvassed = nil
+		l.canvassed, l.sweep = nil, nil
 	} else {
 		l.askRoster()
 		l.canvassMore()
@@ -65,9 +65,27 @@ func (l *learner) canvassMore() {
 	}
 	for _, i := range rand.Perm(len(l.roster.Members)) {
 		m := l.roster.Members[i]
-		fit := m.Name != l.cfg.Name && m.Standing != roster.Unreachable && m.Standing != roster.Away && (l.cfg.Thin || !m.Thin)
-		if fit && len(l.canvassed) < mostCanvassed && !slices.Contains(l.canvassed, m.Address) {
+		if l.mayHold(m) && len(l.canvassed) < mostCanvassed && !slices.Contains(l.canvassed, m.Address) {
 			l.canvassed = append(l.canvassed, m.Address)
 		}
 	}
+}
+
+// mayHold reports whether a member can be called, and keeps all of an entry that this learner does.
+func (l *learner) mayHold(m roster.Member) bool {
+	return m.Name != l.cfg.Name && m.Standing != roster.Unreachable && m.Standing != roster.Away && (l.cfg.Thin || !m.Thin)
+}
+
+// canvassHolder keeps a link to one that a sweep has found, if need be in place of the oldest. The caller holds mu.
+func (l *learner) canvassHolder(now time.Duration, address string) {
+	if slices.Contains(l.canvassed, address) {
+		return
+	}
+	l.canvassed = append(slices.Clone(l.canvassed), address) // The policy compares it with the old list.
+	oldest := slices.IndexFunc(l.canvassed, func(a string) bool { return !slices.Contains(l.cfg.Seeds, a) })
+	if len(l.canvassed) > 2*mostCanvassed+len(l.cfg.Seeds) {
+		l.canvassed = slices.Delete(l.canvassed, oldest, oldest+1)
+	}
+	l.policy.SetCanvassed(l.canvassed)
+	l.prunedAt = now // It gets the whole time to answer, and to send.
 }
