@@ -89,6 +89,9 @@ func (s *Server) vetter(ctx context.Context) func() error {
 	}
 }
 
+// Vetter is vetter for the protocols that this server does not answer itself.
+func (s *Server) Vetter(ctx context.Context) func() error { return s.vetter(ctx) }
+
 // Vouch waits until this voter has caught up with the moment of a call, and then checks its caller again.
 func (s *Server) Vouch(ctx context.Context) error {
 	const lookEvery = 5 * time.Millisecond

@@ -57,7 +57,7 @@ func (n *node) open(ctx context.Context) (err error) {
 	}
 	n.feed = learner.New(learner.Config{
 		Replica: n.replica, Transport: n.transport, Address: s.Address, Seeds: s.Peers, Thin: s.Thin,
-		Voter: n.voter, Alarms: n.alarms, Logger: n.Logger,
+		Voter: n.voter, Guard: n.untilRevoked, Alarms: n.alarms, Logger: n.Logger,
 	})
 	n.archivist = archivist.New(archivist.Config{
 		Replica: n.replica, Voter: n.voter, FS: n.FS, Dir: s.Data, Name: n.name,

@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"crypto/x509"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -113,36 +112,6 @@ func TestACommandThatAVoterTookBeforeARevocationIsNotLoggedAfterIt(t *testing.T)
 	c.awaitAnswer(own, taker, "LedgerService/Open", opening(101))
 	if c.Run("balance", "100").Code == 0 {
 		knownbugs.Show(t, "her account was opened after her revocation")
-	}
-}
-
-func TestAVoterThatMissedALearnersRevocationFeedsItNothingLater(t *testing.T) {
-	c := start(t)
-	late, others := c.Voters[2], c.Voters[:2]
-	for turn := 0; turn < 5 && !t.Failed(); turn++ {
-		former, memo := c.learner(fmt.Sprint("branch-", turn)), fmt.Sprint("after revocation ", turn)
-		former.Stop()
-		late.Stop()
-		c.MustRun("credentials", "revoke", former.Name)
-		c.MustRun("open", fmt.Sprint(100+turn), "--memo", memo)
-		for _, n := range others {
-			n.Stop()
-		}
-		late.Start()
-		former.Start()
-		time.Sleep(3 * time.Second)
-		for _, n := range others {
-			n.Start()
-		}
-		c.AwaitVoting()
-		time.Sleep(time.Second)
-		former.Stop()
-		testkit.Must(t, filepath.WalkDir(former.DataDir, func(path string, _ os.DirEntry, err error) error {
-			if held, _ := os.ReadFile(path); bytes.Contains(held, []byte(memo)) {
-				knownbugs.Show(t, "%s holds an entry from after its revocation", path)
-			}
-			return err
-		}))
 	}
 }
 

@@ -35,6 +35,8 @@ type Config struct {
 	Seeds     []string // nodes to ask besides the voters that the log names
 	Thin      bool
 	Voter     *voter.Voter // nil on a learner
+	// Guard wraps each handler that sends the log to a caller.
+	Guard func(func(*transport.Conn)) func(*transport.Conn)
 
 	Alarms *alarm.Board
 	Logger *slog.Logger
@@ -86,8 +88,8 @@ func New(cfg Config) *Learner {
 	l.inquiry = mesh.NewInquiry(l.mesh)
 	ranges.Vetter = l.inquiry
 	l.Node = feed.New(ranges)
-	cfg.Transport.Handle(transport.Feed, l.Serve)
-	cfg.Transport.Handle(transport.Mesh, l.mesh.Serve)
+	cfg.Transport.Handle(transport.Feed, cfg.Guard(l.Serve))
+	cfg.Transport.Handle(transport.Mesh, cfg.Guard(l.mesh.Serve))
 	return l
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"time"
 
 	"tally/internal/feed/local"
 	"tally/internal/feed/roster"
@@ -33,7 +34,22 @@ func (r *replicaLog) Oldest() uint64 { return r.replica.Store().First() }
 
 func (r *replicaLog) Read(from uint64, maxBytes int) (local.Span, error) {
 	span, err := r.replica.Store().Read(from, maxBytes)
+	r.awaitView(span.Certificate.Size)
 	return local.Span{First: span.First, Entries: span.Entries, Certificate: span.Certificate, Order: span.Order}, err
+}
+
+// viewTime bounds the wait for a block that is stored, and that a replica which halts never shows.
+const viewTime = time.Second
+
+// awaitView waits for a block to be shown, which it is just after it is stored. Only then do the revocations in it count.
+func (r *replicaLog) awaitView(size uint64) {
+	for v := r.replica.View(); v.Size < size; v = r.replica.View() {
+		select {
+		case <-v.Next:
+		case <-time.After(viewTime):
+			return
+		}
+	}
 }
 
 func (r *replicaLog) Accept(b verify.Block) error {
