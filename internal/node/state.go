@@ -21,6 +21,7 @@ func (n *node) stateStatus() *tallyv1.StateStatus {
 	s := &tallyv1.StateStatus{
 		Rules: facts.Rules(), MachineVersion: facts.MachineVersion(), NewestRules: verify.Rules, NewestMachineVersion: n.replica.MachineVersion(),
 		Bounds: n.replica.Bounds(), StateHashIndex: status.StateHash, SnapshotIndex: status.Snapshot,
+		SnapshotFetchedBytes: uint64(status.Fetched), IdsProgress: status.Borrowed,
 	}
 	for _, t := range status.Times {
 		s.MachineTimes = append(s.MachineTimes, &tallyv1.MachineTime{Work: t.Work, Count: uint64(t.Count), Seconds: t.Total.Seconds()})

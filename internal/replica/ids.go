@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
+	"sync/atomic"
 	"time"
 
 	"tally/internal/base/wait"
@@ -121,7 +123,8 @@ func (r *Replica) fetchIDsFrom(ctx context.Context, address string) error {
 	r.snapshots.fetching.Lock()
 	before, jumps := r.store.First(), r.snapshots.jumps
 	r.snapshots.fetching.Unlock()
-	window, err := snapshot.FetchIDs(ctx, conn, before)
+	loan := &idLoan{Conn: conn, furthest: &r.snapshots.borrowed}
+	window, err := snapshot.FetchIDs(ctx, loan, before)
 	if err != nil {
 		return err
 	}
@@ -136,11 +139,35 @@ func (r *Replica) fetchIDsFrom(ctx context.Context, address string) error {
 	case r.snapshots.jumps != jumps:
 		return errors.New("the log has moved to another snapshot meanwhile")
 	}
-	if err := window.Drain(func(ids []store.Known) error { return r.store.AddIDs(ids, false) }); err != nil {
+	err = window.Drain(func(ids []store.Known) error {
+		loan.advance(len(ids))
+		return r.store.AddIDs(ids, false)
+	})
+	if err != nil {
 		return err
 	}
 	// This record follows the blocks on the disk, so no crash can leave it with an older boundary.
 	return r.store.AddIDs(nil, true)
+}
+
+// idLoan counts one loan's work: the bytes that have come, and the ids that are stored.
+type idLoan struct {
+	net.Conn
+	done     uint64
+	furthest *atomic.Uint64 // of all loans, so one that keeps failing shows no progress
+}
+
+func (l *idLoan) Read(p []byte) (int, error) {
+	n, err := l.Conn.Read(p)
+	l.advance(n)
+	return n, err
+}
+
+func (l *idLoan) advance(by int) {
+	l.done += uint64(by)
+	for most := l.furthest.Load(); most < l.done; most = l.furthest.Load() {
+		l.furthest.CompareAndSwap(most, l.done)
+	}
 }
 
 func (r *Replica) dialSeat(ctx context.Context, address string) (*transport.Conn, error) {

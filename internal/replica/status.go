@@ -10,6 +10,8 @@ type Status struct {
 	StateHash, Snapshot uint64
 	// Fetched of Fetching bytes of a peer's snapshot are here, while Fetching is not zero.
 	Fetched, Fetching int64
+	// Borrowed rises while a loan of ids gets further than any before it.
+	Borrowed uint64
 	// Rebuilds counts the times that this voter was outvoted since it started.
 	Rebuilds uint64
 	Times    []Time
@@ -20,7 +22,7 @@ func (r *Replica) Status() Status {
 	v := r.View()
 	status := Status{
 		Size: v.Size, Time: v.Time, Snapshot: r.snapshots.newest.Load(), Rebuilds: r.rebuilds.Load(),
-		Times: r.times.list(), Fetched: r.snapshots.held.Load(), Fetching: r.snapshots.want.Load(),
+		Times: r.times.list(), Fetched: r.snapshots.held.Load(), Fetching: r.snapshots.want.Load(), Borrowed: r.snapshots.borrowed.Load(),
 	}
 	if err := r.checkReadable(v); err != nil {
 		status.NotReady = err.Error()

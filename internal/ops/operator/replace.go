@@ -173,15 +173,17 @@ func (v swapView) checkCandidate() error {
 
 // catchUp waits until the candidate is close behind the voters.
 func (o *Operator) catchUp(ctx context.Context, r Replacement, v swapView) error {
-	verified, moved := v.candidate.GetVerifiedIndex(), time.Now()
+	var done headway
+	done.note(v.candidate)
+	moved := time.Now()
 	return Await(ctx, func() error {
 		next, err := o.lookAt(ctx, r)
 		if err == nil {
 			if r.Progress != nil {
 				r.Progress(next.candidate.GetVerifiedIndex(), next.cluster.VerifiedIndex)
 			}
-			if next.candidate.GetVerifiedIndex() != verified {
-				verified, moved = next.candidate.GetVerifiedIndex(), time.Now()
+			if done.note(next.candidate) {
+				moved = time.Now()
 			}
 			err = next.caughtUp(r.stateHash)
 		}
@@ -190,6 +192,16 @@ func (o *Operator) catchUp(ctx context.Context, r Replacement, v swapView) error
 		}
 		return err
 	})
+}
+
+// headway is how far a candidate has come. Its log stands still while it fetches a snapshot, and may while it borrows ids.
+type headway struct{ verified, snapshot, ids uint64 }
+
+// note reports whether it has got further. A fetch that starts over has not, until it passes the last.
+func (h *headway) note(candidate *tallyv1.NodeStatus) bool {
+	before, state := *h, candidate.GetState()
+	*h = headway{candidate.GetVerifiedIndex(), max(h.snapshot, state.GetSnapshotFetchedBytes()), max(h.ids, state.GetIdsProgress())}
+	return *h != before
 }
 
 // caughtUp also wants the candidate's state to have matched the hash at an index, or a later one.

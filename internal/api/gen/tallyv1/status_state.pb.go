@@ -36,7 +36,11 @@ type StateStatus struct {
 	StateHashIndex uint64 `protobuf:"varint,6,opt,name=state_hash_index,json=stateHashIndex,proto3" json:"state_hash_index,omitempty"`
 	SnapshotIndex  uint64 `protobuf:"varint,7,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
 	// The time that it has spent in the state machine since it started.
-	MachineTimes  []*MachineTime `protobuf:"bytes,8,rep,name=machine_times,json=machineTimes,proto3" json:"machine_times,omitempty"`
+	MachineTimes []*MachineTime `protobuf:"bytes,8,rep,name=machine_times,json=machineTimes,proto3" json:"machine_times,omitempty"`
+	// The bytes of a peer's snapshot that its last fetch has brought.
+	SnapshotFetchedBytes uint64 `protobuf:"varint,9,opt,name=snapshot_fetched_bytes,json=snapshotFetchedBytes,proto3" json:"snapshot_fetched_bytes,omitempty"`
+	// How far its furthest loan of recent ids has come. It rises as they arrive and are stored, and not by repeating a loan.
+	IdsProgress   uint64 `protobuf:"varint,10,opt,name=ids_progress,json=idsProgress,proto3" json:"ids_progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +131,20 @@ func (x *StateStatus) GetMachineTimes() []*MachineTime {
 	return nil
 }
 
+func (x *StateStatus) GetSnapshotFetchedBytes() uint64 {
+	if x != nil {
+		return x.SnapshotFetchedBytes
+	}
+	return 0
+}
+
+func (x *StateStatus) GetIdsProgress() uint64 {
+	if x != nil {
+		return x.IdsProgress
+	}
+	return 0
+}
+
 // MachineTime sums up one kind of work.
 type MachineTime struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -193,7 +211,7 @@ var File_tally_v1_status_state_proto protoreflect.FileDescriptor
 
 const file_tally_v1_status_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1btally/v1/status_state.proto\x12\btally.v1\"\xa8\x03\n" +
+	"\x1btally/v1/status_state.proto\x12\btally.v1\"\x81\x04\n" +
 	"\vStateStatus\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\x04R\x05rules\x12'\n" +
 	"\x0fmachine_version\x18\x02 \x01(\x04R\x0emachineVersion\x12!\n" +
@@ -202,7 +220,10 @@ const file_tally_v1_status_state_proto_rawDesc = "" +
 	"\x06bounds\x18\x05 \x03(\v2!.tally.v1.StateStatus.BoundsEntryR\x06bounds\x12(\n" +
 	"\x10state_hash_index\x18\x06 \x01(\x04R\x0estateHashIndex\x12%\n" +
 	"\x0esnapshot_index\x18\a \x01(\x04R\rsnapshotIndex\x12:\n" +
-	"\rmachine_times\x18\b \x03(\v2\x15.tally.v1.MachineTimeR\fmachineTimes\x1a9\n" +
+	"\rmachine_times\x18\b \x03(\v2\x15.tally.v1.MachineTimeR\fmachineTimes\x124\n" +
+	"\x16snapshot_fetched_bytes\x18\t \x01(\x04R\x14snapshotFetchedBytes\x12!\n" +
+	"\fids_progress\x18\n" +
+	" \x01(\x04R\vidsProgress\x1a9\n" +
 	"\vBoundsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"Q\n" +
