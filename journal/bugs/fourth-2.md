@@ -5,4 +5,4 @@
 - **Cause.** The fix of [branches-2](branches-2.md) waited only for learners that were being called. One that has just come back may be calling none.
 - **Fix.** While its usual sources have pruned the next entry, it calls up to 32 learners of the roster, and keeps those links until a usual source can take over.
 - **Test.** `TestALearnerAsksTheRostersLearnersBeforeItTakesASnapshot`.
-- **Cost.** A snapshot that is needed starts 1 to 4 s later. In a larger roster the one learner that holds all can be missed; asking all would cost a herd the square of its size.
+- **Cost.** A snapshot that is needed starts 1 to 4 s later. In a larger roster the one learner that holds all could still be missed ([canvass-1](canvass-1.md)).

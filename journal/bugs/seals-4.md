@@ -1,10 +1,13 @@
-# seals-4: a node that catches up feeds a revoked learner for about a second
+# seals-4: a node that caught up fed a revoked learner for about a second
 
-Open: two fixes were weighed by reading, and neither was built.
+Partly fixed: a relay still passes on live chunks until it learns of the revocation.
 
 - **Found by** a model tester of the fixes to credentials, in 6 of 14 turns.
 - **How it showed.** The learner's disk held a payment from after its revocation, fed by a voter that had been paused.
-- **Cause.** The feed relies on the periodic check of connections, so it passes on what its node gains until that has run. The manual had just claimed more, and was corrected.
-- **Why it stays.** A check before each write would stop a voter, which feeds from its own log. It would not stop a learner, which relays chunks before it has decoded them, and so before it can know of a revocation in them.
-  It would also keep from every revoked learner the block that tells it so. To relay only what is applied would add a decoding to each hop, and end the stripes.
-- **Test.** `TestAVoterThatMissedALearnersRevocationFeedsItNothingLater` in `internal/node/enrolment` is expected to fail.
+- **Cause.** The feed relied on the periodic check of connections, so it passed on what its node gained until that had run.
+- **Fix.** Each write of the feed or of a snapshot first checks the caller against the revocations that the node has applied. A read of the store waits until its last block is shown, so the check covers what is sent.
+  That closes all that a voter sends, and a learner's ranges and snapshots.
+- **What is left, and why.** A relay passes on chunks before it has decoded them, also while it lacks earlier entries. To relay only what is applied would add a decoding to each hop, and end the stripes.
+  A relay that held chunks back only while it is behind would be `slow` for ten minutes after a restart, as in [couriers-1](couriers-1.md). Both were weighed by reading, and not built.
+- **Tests.** `TestAVoterThatMissedALearnersRevocationFeedsItNothingLater` in `internal/node/enrolment` fails without the fix. `TestARelayThatIsBehindPassesOnNothingToAChildThatMayBeRevoked` in `internal/feed/mesh` is expected to fail.
+- **Cost.** A few atomic reads for each write, not measured. A revoked learner may not get the block that revokes it, and then learns of that when its next handshake is refused.

@@ -3,7 +3,9 @@
 package mesh
 
 import (
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"tally/internal/testing/knownbugs"
 )
@@ -21,5 +23,31 @@ func TestALearnerCannotInventAnothersReportWhileTheLogStands(t *testing.T) {
 	_, leaf := c.soleRelay()
 	if claimFor(c.voters[0], leaf.cfg.Name, "absent", true) {
 		knownbugs.Show(t, "the voter takes a leaf's word that a stopped learner is ahead of it, which stops a resume")
+	}
+}
+
+// The relay lacks entries that nobody serves, and any of them may revoke the leaf.
+func TestARelayThatIsBehindPassesOnNothingToAChildThatMayBeRevoked(t *testing.T) {
+	c := newCluster(t)
+	relay, leaf := c.soleRelay()
+	relay.stop()
+	leaf.stop()
+	missed := c.fill(100)
+	for _, v := range c.voters {
+		v.Pruned.Store(missed)
+	}
+	relay, leaf = c.learner("relay"), c.learner("leaf")
+	var passed atomic.Bool
+	relay.tamper.Store(new(func(m message) []byte {
+		if sent, is := m.(chunk); is && sent.First >= missed {
+			passed.Store(true)
+		}
+		return appendFrame(nil, m)
+	}))
+	for began := time.Now(); !passed.Load() && time.Since(began) < 20*time.Second; time.Sleep(lookTime / 10) {
+		c.fill(1)
+	}
+	if passed.Load() {
+		knownbugs.Show(t, "the relay holds %d entries, and sends %s chunks of those after %d", relay.Head().Size, leaf.cfg.Name, missed)
 	}
 }
