@@ -74,8 +74,7 @@ func (f *facts) stops(v *Verdict) {
 	}
 }
 
-// inherits demands that a successor lacks only entries that the lost voters alone held. Of one that a thin learner
-// showed, that is the attachment, and the genesis or the operator must have given it up by name.
+// inherits demands that a successor lacks only entries that the lost voters alone held.
 func (f *facts) inherits(v *Verdict) {
 	if f.founding == 0 {
 		return
@@ -85,19 +84,43 @@ func (f *facts) inherits(v *Verdict) {
 	v.that(f.inherited >= d.Sealed, "the successor inherits %d entries, and the archive had sealed %d", f.inherited, d.Sealed)
 	v.that(f.inherited >= d.Certified, "the successor inherits %d entries, and the founding called %d certified", f.inherited, d.Certified)
 	for _, lost := range f.trust.Lost {
-		v.that(lost.First >= d.Sealed, "the attachment of entry %d is given up, and the archive had sealed it", lost.First)
-		for _, c := range f.answered {
-			v.of(c, f.shown(c) <= lost.First || c.Node.Thin || slices.Contains(d.Lost, c.Node.Name), "the attachment of entry %d is given up, and a full survivor showed it", lost.First)
-		}
+		f.mayLose(v, lost)
 	}
 	for _, c := range f.Calls {
 		if c.Code != "" || !f.dropped(c) {
 			continue
 		}
-		v.of(c, slices.Contains(d.Lost, c.Node.Name) || c.Node.Thin && f.shown(c) <= d.GivenUpTo, "a survivor showed more than the %d entries that were inherited", f.inherited)
+		v.of(c, slices.Contains(d.Lost, c.Node.Name), "a survivor showed more than the %d entries that were inherited", f.inherited)
+		if tail, signed := f.signedBySurvivor(c); signed {
+			v.of(c, tail.Size <= f.inherited && f.tree.HasRoot(tail.Size, tail.Root), "some of %d entries are lost, although the surviving voter held and signed them", tail.Size)
+		}
 		if e := c.Answer.Entry; c.Request.Command != nil && e != nil && (e.Index >= f.inherited || !f.holds(e.Index, sentLeaf(c))) {
 			v.of(c, e.Index >= f.certified, "the successor has another entry at %d", e.Index)
-			v.of(c, d.Survivor < 0 || !spec.SignedBy(c.Answer.Certificate, d.Survivor), "entry %d is lost, although the surviving voter held and signed it", e.Index)
 		}
 	}
+}
+
+// mayLose demands that attachments are lost only on the operator's word, and only of inherited entries that no full survivor held.
+func (f *facts) mayLose(v *Verdict, lost spec.Range) {
+	d := f.Disaster
+	v.that(d.Waived, "the attachment of entry %d is given up, and the operator never allowed that", lost.First)
+	v.that(lost.Last < f.inherited, "the attachment of entry %d is given up, and only %d entries are inherited", lost.Last, f.inherited)
+	v.that(lost.First >= d.Sealed, "the attachment of entry %d is given up, and the archive had sealed it", lost.First)
+	for _, c := range f.Calls {
+		if c.Code != "" {
+			continue
+		}
+		v.of(c, f.shown(c) <= lost.First || c.Node.Thin || slices.Contains(d.Lost, c.Node.Name), "the attachment of entry %d is given up, and a full survivor showed it", lost.First)
+		if tail, signed := f.signedBySurvivor(c); signed {
+			v.of(c, tail.Size <= lost.First, "the attachment of entry %d is given up, although the surviving voter held and signed it", lost.First)
+		}
+	}
+}
+
+// signedBySurvivor returns an answer's tail, if it is from before the successor and has the signature of the surviving voter's seat.
+// That voter had caught up just before the loss, so it also held what its seat had signed in earlier epochs.
+func (f *facts) signedBySurvivor(c *record.Call) (_ spec.Tail, signed bool) {
+	d := f.Disaster
+	tail, err := spec.ParseTail(c.Answer.Certificate)
+	return tail, err == nil && c.Start <= d.Founded && d.Survivor >= 0 && spec.SignedBy(c.Answer.Certificate, d.Survivor)
 }

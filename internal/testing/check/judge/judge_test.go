@@ -101,6 +101,11 @@ func (s sample) accepted(op spec.Op) *record.Entry {
 	return nil
 }
 
+// signerOf is the place of a seat that signed a call's certificate.
+func signerOf(c *record.Call) int {
+	return slices.IndexFunc([]int{0, 1, 2}, func(place int) bool { return spec.SignedBy(c.Answer.Certificate, place) })
+}
+
 // beforeTheLoss repeats a call of the successor's as one that a node answered just before two voters were lost.
 func (s sample) beforeTheLoss(c *record.Call, node string) *record.Call {
 	c = s.repeat(c)
@@ -160,9 +165,12 @@ var breaches = []struct {
 		c.Answer = record.Answer{State: c.Answer.State}
 	}},
 	{"P1 a successor", "lacks what the survivor signed", func(s sample) {
-		c := s.beforeTheLoss(s.receipt(), s.Disaster.Lost[0])
-		s.Disaster.Survivor = slices.IndexFunc([]int{0, 1, 2}, func(place int) bool { return spec.SignedBy(c.Answer.Certificate, place) })
+		s.Disaster.Survivor = signerOf(s.beforeTheLoss(s.receipt(), s.Disaster.Lost[0]))
 	}},
+	{"P1 a successor", "lacks what the survivor signed for a read", func(s sample) {
+		s.Disaster.Survivor = signerOf(s.beforeTheLoss(s.last(record.GetCertificate), s.Disaster.Lost[0]))
+	}},
+	{"P1 a successor", "lacks what a thin learner showed", func(s sample) { s.beforeTheLoss(s.balance(), "thin-1").Node.Thin = true }},
 	{"P1 a successor", "has another entry", func(s sample) { s.beforeTheLoss(s.receipt(), s.Disaster.Lost[0]).Answer.Entry.Index = 5 }},
 	{"P1 a successor", "lacks what the archive had sealed", func(s sample) { s.Disaster.Sealed = s.facts().inherited + 1 }},
 	{"P1 a successor", "lacks what it called certified", func(s sample) { s.Disaster.Certified = s.facts().inherited + 1 }},
@@ -279,11 +287,25 @@ func TestOnlyASuccessorsListExcusesAMissingAttachment(t *testing.T) {
 	}
 }
 
-func TestASuccessorMayNotGiveUpAnAttachmentThatAFullSurvivorHad(t *testing.T) {
-	f, v := load(t).facts(), Verdict{}
-	f.trust.Lost = []spec.Range{{First: f.Disaster.Sealed, Last: f.Disaster.Sealed}}
-	if f.inherits(&v); v.Violations == 0 {
-		t.Errorf("it passed %d cases", v.Cases)
+func TestASuccessorMayGiveUpOnlyAnAttachmentThatNoFullSurvivorHadAndOnlyIfAllowed(t *testing.T) {
+	for want, plant := range map[string]func(*facts, *record.Call){
+		"":                 func(*facts, *record.Call) {},
+		"never allowed":    func(f *facts, _ *record.Call) { f.Disaster.Waived = false },
+		"are inherited":    func(f *facts, _ *record.Call) { f.trust.Lost[0].Last = f.inherited },
+		"had sealed it":    func(f *facts, _ *record.Call) { f.Disaster.Sealed = f.trust.Lost[0].First + 1 },
+		"a full survivor":  func(_ *facts, c *record.Call) { c.Node.Name = "full-1" },
+		"held and signed ": func(f *facts, c *record.Call) { f.Disaster.Survivor = signerOf(c) },
+	} {
+		s := load(t)
+		c := s.last(record.Submit, func(c *record.Call) bool { return c.End < s.Disaster.At })
+		c.Node.Name, s.Calls, s.Disaster.Waived = s.Disaster.Lost[0], []*record.Call{c}, true
+		s.Disaster.Survivor = slices.IndexFunc([]int{0, 1, 2}, func(place int) bool { return !spec.SignedBy(c.Answer.Certificate, place) })
+		f, v := s.facts(), Verdict{}
+		f.trust.Lost = []spec.Range{{First: c.Answer.Entry.Index, Last: c.Answer.Entry.Index}}
+		plant(f, c)
+		if f.inherits(&v); (v.Violations == 0) != (want == "") || !strings.Contains(strings.Join(v.Examples, "\n"), want) {
+			t.Errorf("want %q, got %+v", want, v)
+		}
 	}
 }
 

@@ -75,7 +75,7 @@ type Disaster struct {
 	Founded   int64
 	Sealed    uint64          `json:",omitempty"` // the entries under the archive's newest seal, before the founding
 	Certified uint64          `json:",omitempty"` // those that the founding called certified
-	GivenUpTo uint64          `json:",omitempty"` // the size of a thin learner's log that was given up for lack of an attachment
+	Waived    bool            `json:",omitempty"` // the operator gave --without-attachments
 	Successor json.RawMessage `json:",omitempty"` // its genesis file
 }
 

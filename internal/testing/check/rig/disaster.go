@@ -111,7 +111,7 @@ func (r *Rig) Succeed(ctx context.Context) error {
 		found = append(found, "--voter", target.Name+"="+target.Address)
 	}
 	sealed := r.sealed()
-	givenUpTo, err := r.found(ctx, found, survivors)
+	waived, err := r.found(ctx, found, survivors)
 	if err != nil {
 		return err
 	}
@@ -129,7 +129,7 @@ func (r *Rig) Succeed(ctx context.Context) error {
 	}
 	r.record.Update(func() {
 		disaster.Successor, disaster.Founded = genesis, record.Now()
-		disaster.Sealed, disaster.Certified, disaster.GivenUpTo = sealed, report.Founded.Certified, givenUpTo
+		disaster.Sealed, disaster.Certified, disaster.Waived = sealed, report.Founded.Certified, waived
 	})
 	r.record.Step("successor")
 	r.mu.Lock()
@@ -161,13 +161,11 @@ func (r *Rig) sealed() (size uint64) {
 	return size
 }
 
-var (
-	adviceToFence  = regexp.MustCompile(`(\S+) has \d+ entries, but its file .* --from (\d+)`)
-	adviceToGiveUp = regexp.MustCompile(`--give-up (\d+-(\d+))`)
-)
+var adviceToFence = regexp.MustCompile(`(\S+) has \d+ entries, but its file .* --from (\d+)`)
 
-// found does as a refusal advises, and gives entries up only for lack of an attachment that cannot be given up alone. It returns their end, or 0.
-func (r *Rig) found(ctx context.Context, args []string, survivors []*node) (givenUpTo uint64, _ error) {
+// found does as a refusal advises, and reports whether it gave attachments up.
+// It never gives entries up, since every schedule has finished its upgrade by now.
+func (r *Rig) found(ctx context.Context, args []string, survivors []*node) (waived bool, _ error) {
 	err := r.tally(ctx, args...)
 	if says(err, "if the cluster had an archive") {
 		if r.record.Retention {
@@ -189,31 +187,17 @@ func (r *Rig) found(ctx context.Context, args []string, survivors []*node) (give
 	}
 	if says(err, "add --without-attachments") {
 		r.record.Tell("the operator gives attachments up: %v", err)
-		return 0, r.tally(ctx, append(args, "--without-attachments")...)
+		return true, r.tally(ctx, append(args, "--without-attachments")...)
 	}
-	advice := adviceToGiveUp.FindStringSubmatch(fmt.Sprint(err))
-	if advice == nil || !says(err, "no survivor has the attachment") {
-		return 0, err
-	}
-	r.record.Tell("the operator gives entries up: %v", err)
-	last, err := strconv.ParseUint(advice[2], 10, 64)
-	return last + 1, errors.Join(err, r.tally(ctx, append(args, "--give-up", advice[1])...))
+	return false, err
 }
 
-// join overrides only for a thin learner that has entries which were given up.
 func (r *Rig) join(ctx context.Context, n *node) error {
 	authority, err := os.ReadFile(r.bank("ca.pem"))
 	if err = errors.Join(err, os.WriteFile(filepath.Join(n.folder, "ca.pem"), authority, 0o600)); err != nil {
 		return err
 	}
-	args := []string{"successor", "join", r.bank("genesis.json"), "--config", n.folder}
-	err = r.tally(ctx, args...)
-	if n.Thin && r.record.Disaster.GivenUpTo > 0 && says(err, "inherits") {
-		r.record.Tell("%s joins by override: %v", n.Name, err)
-		n.overridden.Store(true)
-		err = r.tally(ctx, append(args, "--override")...)
-	}
-	if err != nil {
+	if err := r.tally(ctx, "successor", "join", r.bank("genesis.json"), "--config", n.folder); err != nil {
 		return fmt.Errorf("%s: %w", n.Name, err)
 	}
 	n.copyDir = ""

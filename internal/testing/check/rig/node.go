@@ -26,20 +26,19 @@ type node struct {
 	host          *network.Host
 	disk          tracedisk.Control
 
-	busy       sync.Mutex
-	service    *process.Service
-	up         bool
-	exit       atomic.Pointer[error] // set when the process ends by itself
-	damaged    bool                  // its files were corrupted, so it may refuse to run
-	exits      int                   // since then
-	copyDir    string
-	copyAt     int64
-	earlier    atomic.Bool  // it runs the earlier build
-	gone       atomic.Bool  // swapped out
-	back       atomic.Bool  // switched on again since
-	overridden atomic.Bool  // it joined a successor that lacks what it had served
-	lying      atomic.Bool  // it spoils what it relays
-	shaken     atomic.Int32 // faults that have cost it its mark or data since it was last seen proven
+	busy    sync.Mutex
+	service *process.Service
+	up      bool
+	exit    atomic.Pointer[error] // set when the process ends by itself
+	damaged bool                  // its files were corrupted, so it may refuse to run
+	exits   int                   // since then
+	copyDir string
+	copyAt  int64
+	earlier atomic.Bool  // it runs the earlier build
+	gone    atomic.Bool  // swapped out
+	back    atomic.Bool  // switched on again since
+	lying   atomic.Bool  // it spoils what it relays
+	shaken  atomic.Int32 // faults that have cost it its mark or data since it was last seen proven
 
 	harms    atomic.Int32 // faults that may have cost it data, or changed its build
 	troubled atomic.Int64 // Unix milliseconds: when its latest fault ends, or it last started

@@ -306,7 +306,7 @@ func (r *Rig) status(ctx context.Context, n *node) (*record.Status, error) {
 		return nil, err
 	}
 	for _, alarm := range call.Answer.Node.Alarms {
-		if slices.Contains(neverRaised, alarm.Code) && (alarm.Code != "exposed_prefix_dropped" || !n.overridden.Load()) {
+		if slices.Contains(neverRaised, alarm.Code) {
 			r.must(fmt.Errorf("%s raised %s: %s", n.Name, alarm.Code, alarm.Detail))
 		}
 	}
