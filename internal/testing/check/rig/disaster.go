@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"tally/internal/testing/check/record"
+	"tally/internal/testing/lab/network"
 )
 
 // Disaster takes the data of two or three voters of a healthy cluster at once, and starts them again beside every
@@ -48,6 +49,7 @@ func (r *Rig) Disaster(ctx context.Context, save func() error) error {
 		heal = s.cut(linksOf(voters[2], true, true))
 		sleep(ctx, 300*time.Millisecond)
 	}
+	rejoin := r.outrunFullSurvivors(ctx, lost)
 	s.begin(lost...)
 	var each sync.WaitGroup
 	for _, n := range lost {
@@ -60,6 +62,7 @@ func (r *Rig) Disaster(ctx context.Context, save func() error) error {
 	each.Wait()
 	disaster.At = record.Now()
 	heal()
+	rejoin()
 	r.record.Update(func() { r.record.Disaster = disaster })
 	for _, n := range lost {
 		do := []harm{step.rollBack, step.rollBack, step.wipe, step.restore}[s.random.IntN(4)]
@@ -80,6 +83,22 @@ func (r *Rig) Disaster(ctx context.Context, save func() error) error {
 		return errors.New("tally resume found nothing against three disks that the learners are ahead of")
 	}
 	return nil
+}
+
+// outrunFullSurvivors cuts them all off, one time in three, so that only the thin learner keeps the last entries.
+func (r *Rig) outrunFullSurvivors(ctx context.Context, lost []*node) (heal func()) {
+	s := r.newStep(ctx, 10, "cut of every full survivor")
+	if s.random.IntN(3) != 0 {
+		return func() {}
+	}
+	full := slices.DeleteFunc(r.present(), func(n *node) bool { return n.Thin || slices.Contains(lost, n) })
+	s.hold = 2500 * time.Millisecond
+	s.begin(full...)
+	heal = s.cut(func(from, to *network.Host) bool {
+		return slices.ContainsFunc(full, func(n *node) bool { return from == n.host || to == n.host })
+	})
+	sleep(ctx, s.hold)
+	return heal
 }
 
 // Succeed follows the runbook "Lose two voters".
