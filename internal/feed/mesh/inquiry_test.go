@@ -18,7 +18,7 @@ import (
 	"tally/verify"
 )
 
-// holder has a voter's credential, and serves the feed and the mesh from its blocks. Its offers come after a delay.
+// holder has a voter's credential, and serves the feed and the mesh from its blocks. Its offers and handovers come after a delay.
 func (c *cluster) holder(name, address string, blocks []verify.Block, delay time.Duration) *testNode {
 	n := c.start(Config{Name: name, Address: address, Voter: &Voter{
 		Sealer: sealerOf, Barrier: c.logNonces, Amend: c.amend, Switched: func() bool { return true }, Latency: func() time.Duration { return 0 },
@@ -26,7 +26,10 @@ func (c *cluster) holder(name, address string, blocks []verify.Block, delay time
 	c.check(n.Copy(blocks))
 	ranges, t := feed.New(feed.Config{Log: n, Name: name, Address: address, Voter: true, Logger: n.cfg.Logger}), c.network.Transport(name, pki.Voter)
 	go func() { _ = ranges.Run(c.Context()) }()
-	t.Handle(transport.Mesh, n.Serve)
+	t.Handle(transport.Mesh, func(conn *transport.Conn) {
+		time.Sleep(delay)
+		n.Serve(conn)
+	})
 	t.Handle(transport.Feed, func(conn *transport.Conn) {
 		time.Sleep(delay)
 		ranges.Serve(conn)
@@ -35,15 +38,17 @@ func (c *cluster) holder(name, address string, blocks []verify.Block, delay time
 	return n
 }
 
-// patientInquiry waits for all the answers, however slow the host is.
+// patientInquiry waits for all the answers, however slow the host is, but only when the voter has it wait.
 type patientInquiry struct{ *Inquiry }
 
 func (q patientInquiry) Inquire(addresses []string) func(context.Context) {
 	await := q.Inquiry.Inquire(addresses)
-	for _, a := range q.answers {
-		<-a.done
+	return func(ctx context.Context) {
+		await(ctx)
+		for _, a := range q.answers {
+			<-a.done
+		}
 	}
-	return await
 }
 
 // wiped is seat c's voter on an empty disk.
@@ -103,7 +108,7 @@ func TestAVoterInquiresAtEveryPeerHoweverManyAreListedBeforeASittingOne(t *testi
 	for i := range 10 {
 		peers = append(peers, fmt.Sprintf("gone-%d.example:7400", i))
 	}
-	honest := c.holder("sitting", "sitting.example:7400", c.log.Blocks, 0)
+	honest := c.holder("sitting", "sitting.example:7400", c.log.Blocks, 300*time.Millisecond) // It answers after the search.
 	log := c.wiped(nil, append(peers, honest.cfg.Address)...)
 	c.await("it has taken something", func() bool { return log.Head().Size > 0 })
 	if first := log.Entry(0); first.Leaf() != c.log.Entries[0].Leaf() {

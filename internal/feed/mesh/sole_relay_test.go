@@ -97,12 +97,17 @@ func claimFor(voter *testNode, caller, name string, stands bool) bool {
 	return voter.reports[name].Size == size
 }
 
-func TestAReportIsHeardThroughAnyListedLearner(t *testing.T) {
-	c := newCluster(t)
+// twoHeads returns a voter whose roster has the learners of [cluster.soleRelay], and a second relay that never ran.
+func (c *cluster) twoHeads() *testNode {
 	c.soleRelay()
 	members := slices.Concat(c.roster.Load().Members, []roster.Member{{Name: "second", Address: "second.example:7400", Place: 3}})
 	voter := c.voters[0]
 	voter.step(func(now time.Duration) { voter.noteRoster(now, roster.Roster{Version: 2, Members: members}) })
+	return voter
+}
+
+func TestAReportIsHeardThroughAnyListedLearner(t *testing.T) {
+	voter := newCluster(t).twoHeads()
 	for _, tc := range []struct {
 		caller, name  string
 		stands, taken bool
@@ -115,6 +120,7 @@ func TestAReportIsHeardThroughAnyListedLearner(t *testing.T) {
 		{"relay", "absent", false, true},
 		{"relay", "second", false, true}, // a head that is cut off from the voters
 		{"relay", "second", true, true},
+		{"relay", "stranger", false, false},
 		{"relay", "stranger", true, false},
 	} {
 		if got := claimFor(voter, tc.caller, tc.name, tc.stands); got != tc.taken {
