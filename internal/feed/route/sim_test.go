@@ -155,7 +155,8 @@ func TestChurn(t *testing.T) { churn(t, *churnLearners, 5e6, 12.5e6, 10e6) }
 func TestChurnOfTenThousand(t *testing.T) { churn(t, 10_000, 300e3, 3e6, 3e6) }
 
 // Each second some learners fall silent, some restart, some return and some join. Rates are in bytes a second.
-func churn(t *testing.T, learners int, rate, learnerLimit, voterLimit float64) {
+// It returns the busiest voter's.
+func churn(t *testing.T, learners int, rate, learnerLimit, voterLimit float64) float64 {
 	t.Parallel()
 	w := newWorld(*churnSeed, learners, rate, 0)
 	w.run(2 * time.Second)
@@ -182,6 +183,7 @@ func churn(t *testing.T, learners int, rate, learnerLimit, voterLimit float64) {
 	if w.layout.Len() != len(w.learners) {
 		t.Errorf("the layout has %d of %d learners; run with -churn.seed=%d", w.layout.Len(), len(w.learners), *churnSeed)
 	}
+	return voter * rate
 }
 
 func TestALightLogKeepsFewLinksUntilItGetsBusy(t *testing.T) {
