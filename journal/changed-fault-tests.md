@@ -3,6 +3,7 @@
 A changed fault test can hide the fault that made it fail. So each change was read by a model that had written none of them, from `git diff -M` and from
 the lists of test names. The question was whether the test is as strict as before, apart from behaviour that was changed on purpose.
 The simulator's operator and fault model, the checker's rig, and the lab's network and judge count as tests. No scenario of 536a348 was changed.
+A test that is named as replaced, or under "then", is only in the history.
 
 There were three reviews. The second found tests that had been eased after a failure, most of them on an overloaded machine.
 Several had one cause, a fault of the product: admission took a starved voter for an overloaded one. [That is mended](a-pause-is-no-overload.md), and the tests have their strict form back.
@@ -36,6 +37,7 @@ Several had one cause, a fault of the product: admission took a starved voter fo
 | Upgrades of learners | No test had an old learner under upgraded voters. Every such learner went stale. | Voters [feed them](feeding-old-learners.md), and a test runs the old binary. |
 | The simulator's liveness check | Its operator gave a permit whenever any voter was unproven. | After the faults, only while fewer than two are proven. |
 | The checker's cuts | None reset its connections. | Half do, with real packets too. |
+| The judge, at a successor | It excused any attachment that the genesis listed, and the rig gave a thin learner's entries up if `found` advised that. | The operator must have given `--without-attachments`, and nothing may be lost under a certificate that the surviving voter signed. The rig gives no entry up. One disaster in three leaves the thin learner ahead, so that these rules meet cases. |
 | The checker's upgrade | No voter lost data or its mark beside the old build. | They are rebooted, wiped, rolled back, restored, corrupted and swapped between its steps. |
 
 ## Changed after a failure, because the test was wrong
@@ -46,8 +48,8 @@ Several had one cause, a fault of the product: admission took a starved voter fo
 | `TestNoPaymentIsLostToAnyRunOfFaultsOfTheArchiveAndTheLog` | It made 4,096 ids at once under that horizon. | As strict, by a second reader. The same commands go in eight parts, with no retry. |
 | `TestDeafStreamsHoldUpNoReceipt` | Its honest stream never pinged, so it was closed after a minute. | A second reader found the first repair milder. It now goes on with new streams after 30 s, and never pings, which that reader found as strict. |
 | `TestAVoterThatLacksAFileOfItsLogDoesNotCountAsVoting` | It could remove a file that held live votes. Its other failure was [the product's](bugs/steady-1.md). | A second reader found that it could end too early, so it watches for three more seconds. |
-| `TestARestoredBackupNamesTheArchiveThatItsLogHas` | It stopped the learner before the voters had logged the archive's place. | Not yet read by a second reader. It waits for that entry, and asserts the same. |
-| `TestAClockThatIsOffIsNamed` | It failed once, and the line was not kept. By reading, it took the alarm's first text, from before the third clock was heard. | Not yet read by a second reader. It waits for the same texts. |
+| `TestARestoredBackupNamesTheArchiveThatItsLogHas` | It stopped the learner before the voters had logged the archive's place. | As strict, by a second reader. It waits for that entry, and asserts the same. |
+| `TestAClockThatIsOffIsNamed` | It failed once, and the line was not kept. By reading, it took the alarm's first text, from before the third clock was heard. | As strict, by a second reader. It waits only for a verdict, and the first one must name the right clock. |
 | `TestTwoMovesSurviveARestartOfEveryProcessAtAnyMoment` | Voters that restart together [now wait](bugs/ballots-2.md). | Longer, and not yet read by a second reader. Its 2 s count from the end of that wait. |
 | The checker's `resume`, beside an emptied archive | It took "has no label" for a fault. | As strict, by a second reader. That passes only during the checker's own fault. |
 | `TestAHerdReplacesConnectionsThatAnOutageHasCut` | It failed on cutting a link that had just closed. | As strict, by a second reader. Every open link is still cut. |
@@ -73,7 +75,7 @@ Several had one cause, a fault of the product: admission took a starved voter fo
 | The simulator's faults | Retired machines lose data at will, disks move, strangers intrude | Wider. A seat that was revived on its old host never counts as settled, so such a run plays no second loss. |
 | The story `rolled_back_voters_catch_up` | Nobody tells the voters where the candidate is | Stricter, with the same outcomes. |
 | The rest of the checker | Faults come more often, a stop has 10 s and not 20, and `resume` needs witnesses | Stricter. An old voter gets no copied mark, which is that build's known fork. |
-| `TestRestartNeedsNoUpstream`, `TestLostWritesAreRefusedUntilTheMarkIsReached`, `TestExposedPrefixNeverShrinks` | Every start needs a barrier | They refuse more, and still end by checking the ledger. |
+| `TestARestartNeedsABarrier`, which replaced `TestRestartNeedsNoUpstream`, `TestLostWritesAreRefusedUntilTheMarkIsReached`, `TestExposedPrefixNeverShrinks` | Every start needs a barrier | They refuse more, and still end by checking the ledger. |
 | `TestFreshness` | Log time after a leap needs a barrier | Its refusals are the same, and a new test has the frozen time. |
 | The runbook test | A reboot empties the marks, and does not delete them | Nearer to a real reboot. It also runs on an old cluster. |
 | `TestEnrolmentWorksAsWritten` | Every node must end a revoked learner's tail, and refuse its handshake | Stricter. The old check was met by the caller's own files. |

@@ -33,7 +33,7 @@ which the store then hashes on one goroutine and not four. In a node the verifie
 | Asking an entry's kind or id read its head, which lies a kilobyte from the last one | `verify.Run` keeps those fields beside the leaf hash, from when the bytes were parsed. |
 | Each transfer waited for two accounts and two map entries in turn | `machine.Prefetcher` shows the ledger 64 commands, and it reads their accounts in short loops. A large state lies in huge pages, and accounts that were opened in bulk have a small index of their own. |
 | The core, the verifier and the store each hashed the tree's inner nodes | `Run.At` hashes them once, and the run carries them. Only `verify` can fill them in, from the run's own leaves. |
-| Two signatures a block, 130 µs together on a voter | A table of each key's multiples: 26 µs a signature against 63 in `BenchmarkVerify`, and about 70 µs a block on a voter, whose tables are mostly out of the cache. |
+| Two signatures a block, 130 µs together on a voter | A table of each key's multiples: 26 µs a signature against 63 in a benchmark that went with the tables, and about 70 µs a block on a voter, whose tables are mostly out of the cache. |
 | The store waited for the machine | From 256 entries on, a block is copied, checksummed and indexed while the machine applies it. |
 
 The tables need point arithmetic, which `filippo.io/edwards25519` gives; it is the code inside `crypto/ed25519`. The equation and the

@@ -2,6 +2,7 @@
 
 The lab and the simulator both lean on `verify`, and the lab on `client`, so a mistake there could pass for agreement.
 [`tally-check`](../docs/checker.md) was written from the design, the README and `docs/`, apart from the code that it checks.
+Tests have the names here that they had then. Some have since gone with the relay tree or been replaced: see [the changed fault tests](changed-fault-tests.md).
 
 ## The approach
 
