@@ -11,18 +11,20 @@ import (
 )
 
 func TestARelayCannotInventItsChildsReport(t *testing.T) {
-	c := newCluster(t)
-	relay, _ := c.soleRelay()
-	if claimFor(c.voters[0], relay.cfg.Name, "absent", false) {
-		knownbugs.Show(t, "the voter takes the relay's word that a learner which never ran holds a million entries")
+	voter := newCluster(t).twoHeads()
+	for _, claim := range [][2]string{{"relay", "absent"}, {"relay", "second"}, {"leaf", "absent"}} {
+		if claimFor(voter, claim[0], claim[1], false) {
+			knownbugs.Show(t, "the voter takes the word of %q that %q, which never ran, holds a million entries", claim[0], claim[1])
+		}
 	}
 }
 
 func TestALearnerCannotInventAnothersReportWhileTheLogStands(t *testing.T) {
-	c := newCluster(t)
-	_, leaf := c.soleRelay()
-	if claimFor(c.voters[0], leaf.cfg.Name, "absent", true) {
-		knownbugs.Show(t, "the voter takes a leaf's word that a stopped learner is ahead of it, which stops a resume")
+	voter := newCluster(t).twoHeads()
+	for _, caller := range []string{"leaf", "stranger"} {
+		if claimFor(voter, caller, "absent", true) {
+			knownbugs.Show(t, "the voter takes the word of %q that a stopped learner is ahead of it, which stops a resume", caller)
+		}
 	}
 }
 
