@@ -39,6 +39,8 @@ type folder struct {
 	present verify.Genesis
 	request Request
 	record  record
+	// soundVoters are the surviving voters of which neither the folder nor the operator's settings know a revocation.
+	soundVoters []string
 }
 
 // readRecord reports whether this very founding is finished already.
@@ -70,11 +72,6 @@ func (w *folder) issued(name string) (ever, valid bool) {
 	return ever, valid
 }
 
-func (w *folder) revoked(name string) bool {
-	ever, valid := w.issued(name)
-	return ever && !valid && !w.goesOn(name)
-}
-
 func (w *folder) checkNames(source string) error {
 	for _, v := range w.request.Voters {
 		if ever, _ := w.issued(v.Name); ever && !slices.Contains(w.record.Voters, v) {
@@ -82,7 +79,7 @@ func (w *folder) checkNames(source string) error {
 		}
 	}
 	if w.revoked(source) {
-		return fmt.Errorf("%s has the longest log, but it is revoked, so no voter could copy that; restore a backup of it into a survivor, and fence that again", source)
+		return fmt.Errorf("%s has the longest log, but it is revoked, so no voter could copy that; restore a backup of it into a survivor, and fence that again. %s", source, unprovedAdvice)
 	}
 	return nil
 }

@@ -2,12 +2,16 @@ package successor
 
 import (
 	"crypto/x509"
+	"fmt"
 	"slices"
 	"time"
 
 	"tally/internal/net/pki"
 	"tally/internal/ops/site"
+	"tally/verify"
 )
+
+const unprovedAdvice = `If you know of no such revocation, delete "revoked" from the survivor's file that claims it`
 
 // gatherRevocations teaches the folder, in memory, every revocation that a survivor or the operator's settings know.
 // The entry that logged one may be lost, and the successor then has it from the CA file. It names the folder's holders that this revokes.
@@ -26,6 +30,11 @@ func (w *folder) gatherRevocations() (names []string, _ error) {
 		}
 	}
 	for _, s := range w.request.Survivors {
+		if s.Key != nil && !w.revoked(s.Name) {
+			w.soundVoters = append(w.soundVoters, s.Name)
+		}
+	}
+	for _, s := range w.request.Survivors {
 		w.Absorb(s.Revoked.Until(time.Now())) // Nothing proves these, so none may keep a name from being issued again.
 	}
 	for i, issued := range w.Issued() {
@@ -36,14 +45,38 @@ func (w *folder) gatherRevocations() (names []string, _ error) {
 	return names, nil
 }
 
+// checkSeats refuses to lock a voter out of its seat on a survivor's word alone. The folder would never take that back.
+func (w *folder) checkSeats(m verify.Membership) error {
+	for _, name := range w.soundVoters {
+		if _, seated := m.SeatOf(name); seated && w.revoked(name) {
+			return fmt.Errorf("%s would keep its seat, but a survivor says that it is revoked. %s. Otherwise found with the settings that revoked it, or without its file", name, unprovedAdvice)
+		}
+	}
+	return nil
+}
+
+// revoked reports whether no valid certificate of a name is known. The folder has no record of one that was enrolled.
+func (w *folder) revoked(name string) bool {
+	ever, valid := w.issued(name)
+	return (ever || w.heldBy(name) != nil) && !valid && !w.goesOn(name)
+}
+
 // goesOn reports whether a survivor of this name holds a certificate that is not revoked, as after a new invitation.
 func (w *folder) goesOn(name string) bool {
-	return slices.ContainsFunc(w.request.Survivors, func(s Survivor) bool {
-		if s.Name != name {
-			return false
+	held := w.heldBy(name)
+	if held == nil {
+		return false
+	}
+	trust, err := w.Trust()
+	return err == nil && !trust.Revoked.Covers(held)
+}
+
+// heldBy is the certificate in the file of the survivor of this name, or nil.
+func (w *folder) heldBy(name string) *x509.Certificate {
+	for _, s := range w.request.Survivors {
+		if held, err := x509.ParseCertificate(s.Credential); s.Name == name && err == nil {
+			return held
 		}
-		held, unread := x509.ParseCertificate(s.Credential)
-		trust, err := w.Trust()
-		return unread == nil && err == nil && !trust.Revoked.Covers(held)
-	})
+	}
+	return nil
 }

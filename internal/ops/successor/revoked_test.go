@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"tally/internal/base/jsonfile"
 	"tally/internal/net/pki"
 	"tally/internal/node/config"
 	"tally/internal/ops/site"
@@ -138,4 +139,42 @@ func TestSettingsOutsideTheFolderKeepWhatTheyRevokedInIt(t *testing.T) {
 		}
 	}
 	t.Error("the settings have kept none of their revocations")
+}
+
+func TestARevokedLearnerThatWasEnrolledCannotBeTheSource(t *testing.T) {
+	t.Parallel()
+	d := newDrill(t, testcluster.Options{})
+	d.MustRun("credentials", "delegate", "--dir", d.Dir)
+	enrolled := d.JoinNode("branch", pki.Learner)
+	enrolled.Start()
+	d.submit(pay(5), enrolled)
+	d.fenceAnew(enrolled)
+	found := append(d.found(d.planVoters("d", "e", "f")...), "--dry-run")
+	d.MustRun(found...)
+	d.MustRun("credentials", "revoke", enrolled.Name, "--dir", d.Dir)
+	d.MustFail(1, found, "it is revoked")
+}
+
+func TestNoSurvivorsListLocksOutAVoterThatKeepsItsSeat(t *testing.T) {
+	t.Parallel()
+	d := newDrill(t, testcluster.Options{Learners: 1})
+	a, learner := d.Voters[0], d.Learners[0]
+	a.Stop()
+	d.submit(pay(5), learner)
+	d.Voters[1].Kill()
+	d.Voters[2].Kill()
+	learner.Stop()
+	d.fence(a, learner)
+	s := logtest.Must(successor.ReadSurvivor(d.files[1]))
+	s.Revoked = s.Revoked.RevokeName(a.Name, time.Now())
+	testkit.Must(t, jsonfile.Write(d.files[1], s, 0o600))
+	voters := d.planVoters("d", "e")
+	d.MustFail(1, d.found(voters...), "would keep its seat, but a survivor says that it is revoked")
+	s.Revoked = nil
+	testkit.Must(t, jsonfile.Write(d.files[1], s, 0o600))
+	if f := d.mustFound(d.found(voters...)); len(f.Revoked) > 0 {
+		t.Errorf("the refused founding has revoked %q", f.Revoked)
+	}
+	d.begin([]*testcluster.Node{a, learner}, voters...)
+	d.balance(a, d.submit(pay(1)))
 }
