@@ -114,3 +114,20 @@ func TestAFalseLengthHidesNoOtherAttachment(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatHasALostAttachmentSavesTheSamePackAsTheOthers(t *testing.T) {
+	log := logtest.New("archive")
+	log.Fill(pack + 5)
+	successor := log.Successor()
+	successor.Genesis.Base.Lost = verify.Lost{{First: 10, Last: 10}}
+	var heads [2][]byte
+	for i := range heads {
+		folder := t.TempDir()
+		save(t, logtest.Must(archive.Open(folder, successor.Genesis)), sourceOf(successor), 0, pack)
+		heads[i] = logtest.Must(os.ReadFile(logtest.Must(filepath.Glob(folder + "/*/packs/*/*0000.head"))[0]))
+		successor.Entries[10] = successor.Entries[10].Thin()
+	}
+	if !bytes.Equal(heads[0], heads[1]) {
+		t.Error("the heads differ")
+	}
+}

@@ -148,6 +148,15 @@ func (l *Log) Successor() *Log {
 	return s
 }
 
+// SuccessorOfThin adds a thin entry to l, and returns a successor that has given its attachment up.
+func (l *Log) SuccessorOfThin() *Log {
+	index := l.Append(Entry(len(l.Entries)).Thin()).First
+	s := l.Successor()
+	s.Genesis.Base.Lost = verify.Lost{{First: index, Last: index}}
+	s.Tail.Cluster = s.Genesis.ID()
+	return s
+}
+
 // History knows every membership so far.
 func (l *Log) History() *verify.History { return Must(verify.NewHistory(l.Genesis, l.Handovers...)) }
 
