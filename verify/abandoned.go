@@ -33,6 +33,9 @@ func (h *History) SharedWith(cluster ClusterID) (size uint64, known bool) {
 	if end == len(h.eras) {
 		return math.MaxUint64, true
 	}
+	if end > 0 && h.eras[end].recertifies() { // The cluster's own era is the last, and never a founding's.
+		end++
+	}
 	return h.eras[end].Start, end > 0
 }
 

@@ -30,6 +30,12 @@ func CarriedEra(salt [4]byte, from Tail) (id ClusterID) {
 // Carried reports whether the id is one of CarriedEra's.
 func (c ClusterID) Carried() bool { return bytes.HasPrefix(c[:], []byte(carriedLabel)) }
 
+// recertifies reports whether a founding's era holds only entries that the cluster before it is proved to have certified.
+// Its salt then starts its first key, a mark that earlier releases read past.
+func (e Era) recertifies() bool {
+	return e.Cluster.Carried() && bytes.HasPrefix(e.Membership.Seats[0].Key[:], e.Cluster[len(carriedLabel):carriedHead])
+}
+
 // carriesFrom reports whether the newest membership is a successor's first, and its genesis names a tail's log as a prefix.
 func (h *History) carriesFrom(t Tail) bool {
 	if len(h.handovers) > 0 {

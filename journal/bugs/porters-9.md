@@ -1,11 +1,16 @@
 # porters-9: in a successor, the index of a void hold names another hold
 
-Open: the ledger cannot tell which hold is meant.
+Open: no fix is possible that keeps correct programs working.
 
 - **Found by** a model tester of the clients and connectors, by reading. It was then shown on real processes.
 - **How it showed.** Hold 86, for account 2, was lost with two voters. The same name placed holds for account 3 in the successor. `tally post 86 7` exited 0 and paid account 3. By its reference the post is `no_hold`.
 - **Cause.** A hold is named by a bare index, and a successor gives the indexes past its inheritance to other entries.
-- **Why it stays.** The mistaken post has the very bytes of a true post of the new hold, so no rule can refuse one and book the other. A successor cannot skip the lost indexes, since nobody knows how many there were.
-  Refusing posts by index in a successor would stop every program that uses them. A post would have to say more, which a reference already does.
+- **What was tried.** The Go client, which the command uses, was made to check a post's index as it checks a cursor. That refused the void hold's post.
+  It also refused a program that placed a hold in the successor and posted its receipt's index, as the manual says to. The client does not know where a cursor was read: the caller says so, with `ReadIn`.
+  Every post by index would stop in every successor, those that run today too, until its program is changed, and holds expire meanwhile. It was not kept.
+- **Why no other fix works.** Take two runs with the same survivors. In one, the lost voters had also saved hold 86. In both, a program starts on the successor's genesis, gets index 86 for a new hold, and posts 86.
+  Its client and every node see the same calls and bytes in both, so they either pay in both or refuse in both. One post is right and the other wrong. A client that remembers its receipts is no help, since it has the new one in both.
+  So either the caller says more, which a reference already does, or no new hold may get a lost index. But by the same argument nothing shows how many were lost, and a log has no gaps:
+  to pass all that two voters could have saved, a successor would have to write 144 million entries for each hour that they may have run, at 40,000 a second.
 - **Meanwhile** `found`, the runbook and the page on successors warn of it. Only the name that placed the new hold can post it, and for no more than it holds.
 - **Test.** `TestAPostOfAVoidHoldPaysNoOtherHold` in `internal/ops/successor` is expected to fail.

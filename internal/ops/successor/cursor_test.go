@@ -4,12 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"tally/client"
+	"tally/internal/base/jsonfile"
+	"tally/internal/node/config"
 	"tally/internal/ops/cli"
+	"tally/internal/ops/successor"
+	"tally/internal/storage/archive"
+	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/verify"
 )
@@ -121,4 +128,45 @@ func firstPosting(d *drill, c *client.Client, from uint64, readIn verify.Cluster
 		return err
 	}
 	return nil
+}
+
+func TestAnIndexAmongTheArchivesEntriesIsResumedAtBeforeTheSwitch(t *testing.T) {
+	t.Parallel()
+	d, _ := foundPastACopy(t, true)
+	d.begin(d.Learners[:1], d.Node("d"), d.Node("e"), d.Node("f"))
+	d.submit(pay(1))
+	ancestor, end := d.Genesis.Base.Eras[0].Cluster.String(), d.Genesis.Inherited()
+	for _, from := range []uint64{4000, end} {
+		d.MustRun("tail", "--from", fmt.Sprint(from), "--until", fmt.Sprint(from+1), "--read-in", ancestor)
+	}
+	d.MustFail(1, []string{"tail", "--from", fmt.Sprint(end + 1), "--read-in", ancestor}, fmt.Sprint("from index ", end, " on"))
+}
+
+func TestAnIndexAmongTheVotesAfterTheArchivesEntriesIsRefused(t *testing.T) {
+	t.Parallel()
+	place := t.TempDir()
+	d := newDrill(t, testcluster.Options{Learners: 1, Unswitched: true, Args: []string{"--archive", place}})
+	d.MustRun("archive", "init", place, "--genesis", filepath.Join(d.Dir, config.GenesisFile))
+	a, learner := d.Voters[0], d.Learners[0]
+	a.Stop()
+	d.sealAPack(place)
+	payment := pay(9)
+	index := d.submit(payment, learner).Index
+	d.Voters[1].Kill()
+	d.Voters[2].Kill()
+	learner.Stop()
+	d.fence(a, learner)
+
+	// As if the voter had voted for all that the learner has, and had seen no certificate of it.
+	voter, votes := logtest.Must(successor.ReadSurvivor(d.files[0])), logtest.Must(successor.ReadSurvivor(d.files[1]))
+	voter.Stretch = votes.Stretch
+	voter.Stretch.Endings, voter.Stretch.Tails = nil, []verify.Tail{votes.Certificate.Tail}
+	d.files = d.files[:1]
+	testkit.Must(t, jsonfile.Write(d.files[0], voter, 0o600))
+	voters := d.planVoters("d", "e")
+	d.mustFound(d.found(voters...), "--archive", place)
+	d.begin(d.Voters[:1], voters...)
+	d.mustKeep(payment, index, 9, append(voters, a)...)
+	d.MustRun("tail", "--from", fmt.Sprint(archive.PackSize), "--until", fmt.Sprint(index))
+	d.MustFail(1, []string{"tail", "--from", fmt.Sprint(archive.PackSize + 1)}, fmt.Sprint("from index ", archive.PackSize, " on"))
 }

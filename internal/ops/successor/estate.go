@@ -13,9 +13,9 @@ import (
 var ErrWouldDrop = errors.New("the successor would drop entries")
 
 // estate is the longest log that the survivors and the archive give together. It has three parts, of which
-// the last two may be empty: the source's log, then the archive's entries, then those of the survivors' stretches.
+// any may be empty: the source's log, then the archive's entries, then those of the survivors' stretches.
 type estate struct {
-	source  Survivor
+	source  Survivor     // zero if every survivor is thin
 	trust   verify.Trust // at the end of the source's log
 	peers   []string     // that the voters copy that log from
 	rules   uint64       // the newest that a survivor or the archive has in force
@@ -65,9 +65,7 @@ func gather(ctx context.Context, l lineage, r Request) (*estate, error) {
 	if e.archive, err = e.consultArchive(ctx, r); err != nil {
 		return nil, err
 	}
-	if err := e.noteLost(l, r); err != nil {
-		return nil, err
-	}
+	e.noteLost(l, r)
 	e.salvage = e.salvageFrom(ctx, r)
 	if e.archive != nil {
 		e.vouch(e.archive.Certificate.Tail)

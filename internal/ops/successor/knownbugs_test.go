@@ -4,26 +4,28 @@ package successor_test
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
 	"tally/client"
 	"tally/internal/net/pki"
 	"tally/internal/node/config"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/internal/testing/knownbugs"
 	"tally/ledger"
 )
 
-func TestASuccessorIsFoundedOnAThinLearnerAlone(t *testing.T) {
-	d := newDrill(t, testcluster.Options{Learners: 1})
-	d.leaveAThinLearnerAhead()
-	d.fence(d.Learners[0])
+func TestASuccessorIsFoundedOnAPrunedLearnerThoughTheArchiveHasLostAPack(t *testing.T) {
+	d, place, _, _, _ := leaveAPrunedThinLearner(t)
+	for _, object := range logtest.Must(filepath.Glob(place + "/*/packs/*/*00000000.*")) {
+		testkit.Must(t, os.Remove(object))
+	}
 	if out := d.Run(append(d.found(d.planVoters("d", "e", "f")...), "--without-attachments")...); out.Code != 0 {
-		knownbugs.Show(t, "the learner has every payment, and there is no successor: %s", out.Stderr)
+		knownbugs.Show(t, "the learner has every balance, and there is no successor: %s", out.Stderr)
 	}
 }
 
@@ -41,18 +43,6 @@ func TestACopyThatEndsAmongTheArchivesEntriesIsInheritedBeforeTheSwitch(t *testi
 	d, backup := foundPastACopy(t, true)
 	if out := d.Run("backup", backup, "--check", "--genesis", filepath.Join(d.Dir, config.GenesisFile)); out.Code != 0 {
 		knownbugs.Show(t, "%s", out.Stderr)
-	}
-}
-
-func TestAnIndexAmongTheArchivesEntriesIsResumedAtBeforeTheSwitch(t *testing.T) {
-	d, _ := foundPastACopy(t, true)
-	d.begin(d.Learners[:1], d.Node("d"), d.Node("e"), d.Node("f"))
-	d.submit(pay(1))
-	ancestor := d.Genesis.Base.Eras[0].Cluster.String()
-	if out := d.Run("tail", "--from", "4000", "--until", "4001", "--read-in", ancestor); strings.Contains(out.Stderr, "void what you read") {
-		knownbugs.Show(t, "entry 4000 was sealed and is inherited: %s", out.Stderr)
-	} else if out.Code != 0 {
-		t.Fatal(out.Stderr)
 	}
 }
 

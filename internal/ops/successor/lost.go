@@ -13,7 +13,7 @@ import (
 
 // noteLost decides which entries may be inherited without their attachments. What a stalled successor gave up
 // stays lost only if a full survivor has stored that, so that founding again can bring the attachments back.
-func (e *estate) noteLost(l lineage, r Request) error {
+func (e *estate) noteLost(l lineage, r Request) {
 	e.lost = slices.Clone(l.continued.Genesis().Lost())
 	for _, s := range r.Survivors {
 		for _, lost := range s.Lost {
@@ -22,10 +22,7 @@ func (e *estate) noteLost(l lineage, r Request) error {
 			}
 		}
 	}
-	if e.takesThin = r.WithoutAttachments; e.takesThin && e.rules < verify.ThirdRules {
-		return errors.New("--without-attachments needs a cluster that has finished its upgrade, since earlier releases cannot read such a genesis")
-	}
-	return nil
+	e.takesThin = r.WithoutAttachments
 }
 
 // salvageFrom looks for attachments past the archive's damage and its last seal, where only a survivor's entries prove them.
@@ -73,9 +70,9 @@ func (e *estate) checkNoneLeftOut(survivors []Survivor) error {
 
 // lacking explains why the estate ends before a stretch's entries do.
 func (e *estate) lacking(h *held, size uint64) error {
-	advice := "fence a full learner or a backup that has it"
-	if e.rules >= verify.ThirdRules {
-		advice += ", or add --without-attachments to keep the entries without the attachments that nobody has"
+	advice := "fence a full learner or a backup that has it, or add --without-attachments to keep the entries without the attachments that nobody has"
+	if e.rules < verify.ThirdRules {
+		advice += "; every node and client must then run this release"
 	}
 	return errors.Join(fmt.Errorf("%s has %d entries, but no survivor has the attachment of entry %d; %s", h.name, size, e.frontier.Size(), advice), e.unsalvaged)
 }

@@ -25,9 +25,7 @@ import (
 // leaveAThinLearnerAhead loses two voters. Only the first learner, which is thin, then has a payment of 70 with a memo, and one of 5 after it.
 func (d *drill) leaveAThinLearnerAhead() (payment client.Command, index uint64) {
 	thin := d.Learners[0]
-	thin.Stop()
-	d.edit(thin, func(settings *config.Node) { settings.Thin = true })
-	thin.Start()
+	d.makeThin(thin)
 	d.submit(pay(1), slices.Concat(d.Voters, d.Learners)...)
 	for _, n := range slices.Concat(d.Voters[:1], d.Learners[1:]) {
 		n.Stop()
@@ -76,6 +74,9 @@ func TestASuccessorKeepsAThinLearnersEntryWhoseAttachmentIsLost(t *testing.T) {
 	all := []*testcluster.Node{a, thin, full, voters[0], voters[1]}
 	d.mustKeep(payment, index, 76, all...)
 	d.mustServeThin(payment, index, all...)
+	statement := filepath.Join(t.TempDir(), "statement.json")
+	d.MustRun("statement", "1", "--output", statement)
+	d.MustRun("verify", statement)
 
 	// A full node that holds such an entry still counts as full: for a backup, and for the next successor.
 	backup := filepath.Join(t.TempDir(), "backup")
@@ -113,9 +114,7 @@ func TestFoundingAgainBringsAttachmentsBackUnlessAVoterHasDoneWithout(t *testing
 	t.Parallel()
 	d := newDrill(t, testcluster.Options{Learners: 2})
 	a, thin, full := d.Voters[0], d.Learners[0], d.Learners[1]
-	thin.Stop()
-	d.edit(thin, func(settings *config.Node) { settings.Thin = true })
-	thin.Start()
+	d.makeThin(thin)
 	a.Stop()
 	payment := pay(70)
 	index := d.submit(payment, thin, full).Index
@@ -144,27 +143,32 @@ func TestFoundingAgainBringsAttachmentsBackUnlessAVoterHasDoneWithout(t *testing
 	d.mustKeep(payment, index, 70, a, thin, full, voters[0])
 }
 
-func TestAttachmentsAreGivenUpOnlyOnceTheUpgradeIsFinished(t *testing.T) {
+func TestAnEntryWhoseAttachmentIsLostIsKeptBeforeTheSwitchToo(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{Unswitched: true})
-	d.fenceAnew(d.Voters[0])
-	args := append(d.found(d.planVoters("d", "e")...), "--without-attachments", "--without-archive", "--dry-run")
-	d.MustFail(1, args, "finished its upgrade")
-
-	d = newDrill(t, testcluster.Options{Unswitched: true})
-	d.MustRun("upgrade", "finish")
-	d.submit(pay(1), d.Voters[0])
-	d.fenceAnew(d.Voters[0])
-	d.mustFound(d.found(d.planVoters("d", "e")...), "--without-attachments", "--dry-run")
+	for name, options := range map[string]testcluster.Options{"rules 1": {Learners: 1, Unswitched: true}, "rules 2": {Learners: 1, SecondRules: true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := newDrill(t, options)
+			a, thin := d.Voters[0], d.Learners[0]
+			payment, index := d.leaveAThinLearnerAhead()
+			voters := d.planVoters("d", "e")
+			d.fence(a, thin)
+			found := append(d.found(voters...), "--without-archive")
+			d.MustFail(4, found, "add --without-attachments", "must then run this release")
+			d.mustFound(found, "--without-attachments")
+			d.begin([]*testcluster.Node{a, thin}, voters...)
+			d.mustKeep(payment, index, 76, append(voters, a, thin)...)
+			d.MustRun("upgrade", "finish")
+			d.mustServeThin(payment, index, a, thin, voters[0])
+		})
+	}
 }
 
 func TestABulkRunKnowsItsClaimThoughTheMemoIsLost(t *testing.T) {
 	t.Parallel()
 	d := newDrill(t, testcluster.Options{Learners: 1})
 	a, thin := d.Voters[0], d.Learners[0]
-	thin.Stop()
-	d.edit(thin, func(settings *config.Node) { settings.Thin = true })
-	thin.Start()
+	d.makeThin(thin)
 	d.submit(pay(1), a, thin)
 	a.Stop()
 
@@ -207,9 +211,7 @@ func TestOnlyAttachmentsThatTheArchiveLacksAreGivenUp(t *testing.T) {
 	t.Parallel()
 	d, place := archivingDrill(t)
 	a, thin := d.Voters[0], d.Learners[0]
-	thin.Stop()
-	d.edit(thin, func(settings *config.Node) { settings.Thin = true })
-	thin.Start()
+	d.makeThin(thin)
 	d.awaitLoggedPlace(thin, place)
 	a.Stop()
 	spoilt := d.submit(client.LedgerCommand(ledger.Transfer{To: 1, Amount: 1}, "a spoilt memo")).Index
@@ -244,9 +246,7 @@ func TestOnlyAttachmentsThatTheArchiveLacksAreGivenUp(t *testing.T) {
 func spoilALostAttachmentsEntry(t *testing.T, offset int) (d *drill, full *testcluster.Node, index uint64) {
 	d = newDrill(t, testcluster.Options{Learners: 2})
 	a, thin, full := d.Voters[0], d.Learners[0], d.Learners[1]
-	thin.Stop()
-	d.edit(thin, func(settings *config.Node) { settings.Thin = true })
-	thin.Start()
+	d.makeThin(thin)
 	a.Stop()
 	payment := client.LedgerCommand(ledger.Transfer{To: 1, Amount: 70}, "a memo that one node has")
 	index = d.submit(payment, thin, full).Index
@@ -283,15 +283,10 @@ func TestAnAttachmentThatAFencedLearnerHasIsNotGivenUp(t *testing.T) {
 	t.Parallel()
 	d := newDrill(t, testcluster.Options{Learners: 2})
 	a, thin, mixed := d.Voters[0], d.Learners[0], d.Learners[1]
-	makeThin := func(n *testcluster.Node) {
-		n.Stop()
-		d.edit(n, func(settings *config.Node) { settings.Thin = true })
-		n.Start()
-	}
-	makeThin(thin)
+	d.makeThin(thin)
 	a.Stop()
 	index := d.submit(pay(70), thin, mixed).Index
-	makeThin(mixed)
+	d.makeThin(mixed)
 	later := d.submit(pay(5), thin, mixed).Index
 	for _, n := range slices.Concat(d.Learners, d.Voters[1:]) {
 		n.Stop()
@@ -307,4 +302,21 @@ func TestAnAttachmentThatAFencedLearnerHasIsNotGivenUp(t *testing.T) {
 	if f := d.mustFound(d.found(voters...), "--without-attachments"); f.Genesis.Lost().Has(index) || !f.Genesis.Lost().Has(later) {
 		t.Errorf("it gives up the attachments of %v, and only that of entry %d is lost", f.Genesis.Lost(), later)
 	}
+}
+
+func TestAFullNodeAdoptsAStateAcrossAnEntryWhoseAttachmentIsLost(t *testing.T) {
+	t.Parallel()
+	d := newDrill(t, testcluster.Options{Learners: 2})
+	a, thin, full := d.Voters[0], d.Learners[0], d.Learners[1]
+	payment, index := d.leaveAThinLearnerAhead()
+	voters := d.planVoters("d", "e")
+	d.fence(a, thin)
+	d.mustFound(d.found(voters...), "--without-attachments")
+	d.begin([]*testcluster.Node{a, thin}, voters...)
+	d.mustKeep(payment, index, 76, a)
+	a.AwaitReady()
+	d.MustRun(d.join(full)...)
+	d.MustRun("state", "adopt", "--config", full.Dir, "--from", a.Address)
+	full.Start()
+	d.mustKeep(payment, index, 76, full)
 }
