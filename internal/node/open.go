@@ -61,7 +61,7 @@ func (n *node) open(ctx context.Context) (err error) {
 	})
 	n.archivist = archivist.New(archivist.Config{
 		Replica: n.replica, Voter: n.voter, FS: n.FS, Dir: s.Data, Name: n.name,
-		Place: s.Archive, Retains: s.Retain > 0, Open: n.openArchive, Logger: n.Logger,
+		Place: s.Archive, Retains: s.Retain > 0, Open: n.openArchive, AskHeldFrom: n.feed.VotersHoldFrom, Logger: n.Logger,
 	})
 	n.api = api.New(serving)
 	n.opened.Store(true)

@@ -6,8 +6,9 @@
 
 **Cause.** Without `retain`, set-aside logs were reviewed only while a voter missed objects, which a give-up ends.
 
-**Fix.** A full node also reviews them once the log or the archive tells it of any give-up. Under rules 1 the log tells of none, so a learner that does not keep the archive is not covered until `tally upgrade finish`.
+**Fix.** A full node also reviews them once the log or the archive tells it of any give-up. Under rules 1 the log tells of none, so a learner with its own `archive` setting lists `given-up/` itself.
 
-**Test.** `TestANodeWithNoRetentionSavesWhatWasGivenUpFromALogThatWasSetAside` in `internal/storage/store`.
+**Test.** `TestANodeWithNoRetentionSavesWhatWasGivenUpFromALogThatWasSetAside` in `internal/storage/store`, and `TestUnderTheFirstRulesALearnerSavesAGivenUpPackThatItHasSetAside` in `internal/testing/oldcluster`.
 
-**Cost.** After a give-up, a node with a set-aside log lists that part of the archive at most every five seconds, and has an alarm if it cannot, until the folder is deleted. Not measured.
+**Cost.** After a give-up, a node with a set-aside log lists that part of the archive at most every five seconds, and has an alarm if it cannot, until the folder is deleted.
+A full learner whose archive the log does not name lists `given-up/` once a minute. Not measured.

@@ -8,7 +8,8 @@ Open: it takes the loss of the archive and of all three voters within about two 
 
 **Cause.** A seal carries the voter's newest certificate, so `sealedBeforeIDs` goes by when the rest was saved again, not by the age of the gap.
 
-**Fix.** None was tried, for lack of time. It needs another proof of the gap's age, and a wrong one would let a command be booked twice.
+**Fix.** None was tried. It needs another proof of the gap's age, and a wrong one would let a command be booked twice. The old seals went with the archive.
+The ids that follow the gap prove nothing: the forgotten boundary moves only past ids that are in the log, so after a quiet spell an id of any age can follow a recent one.
 
 **Test.** `cousins-2.py` in `internal/testing/knownbugs/testdata` is expected to fail.
 

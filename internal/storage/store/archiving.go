@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,10 +49,16 @@ type ArchiveUse struct {
 	Watched *uint64
 	// HeldFrom, if known, is where the longest log of the voters starts, but for this node's.
 	HeldFrom *uint64
+	// AskHeldFrom asks the voters for that, where the log does not say it. It fails unless all answer.
+	AskHeldFrom func(context.Context) (uint64, error)
+	// HeldAside is what the other voters have set aside.
+	HeldAside []Packs
 	// AsOf is the size of the log that says all this, or zero while the node catches up. Only an Unbacked store needs it.
 	AsOf uint64
 	// GivenUpAt is the index of the last entry in which a voter told of a give-up, or zero.
 	GivenUpAt uint64
+	// Unlogged says that the place is only the node's own setting, so the log tells of no give-up there.
+	Unlogged bool
 
 	unopened error
 }
@@ -334,26 +339,15 @@ func (s *Store) checkInTurn() error {
 	return err
 }
 
-// noteGaps has what this store holds of a range that was given up saved again, since no check will miss it.
-func (s *Store) noteGaps() error {
-	k, held := &s.archiving, packStart(s.First()+archive.PackSize-1)
-	gaps, err := k.current.Gaps(s.ctx)
-	if err != nil {
-		return err
-	}
-	for _, gap := range gaps {
-		if gap.End > held && !slices.Contains(k.gaps, gap) {
-			k.rewind(max(gap.First, held))
-		}
-	}
-	k.gaps = gaps
-	return nil
-}
-
-// check checks the group of an index.
+// check checks the group of an index, with what this store has saved again of its gaps.
 func (s *Store) check(index uint64) error {
-	defer s.archiving.await()()
-	return s.noteVanished(s.archiving.current.Check(s.ctx, index, s.archivedSize()))
+	k := &s.archiving
+	defer k.await()()
+	err := k.current.Check(s.ctx, index, s.archivedSize())
+	if err == nil {
+		err = s.checkOwnPart(k.gaps, index, k.archived.Load(), k.current.CheckListed)
+	}
+	return s.noteVanished(err)
 }
 
 // noteVanished has what a check has missed saved again, if this store still holds it.
@@ -371,7 +365,7 @@ func (s *Store) noteVanished(err error) error {
 // mendAdvice says what to do about packs that have vanished.
 func (s *Store) mendAdvice(gone *archive.VanishedError) string {
 	advice := "Put the missing objects back from a copy or an older version; tally audit checks the archive. A full node that still holds those entries saves them again by itself, if it runs and may write there."
-	if held := (s.First() + archive.PackSize - 1) / archive.PackSize * archive.PackSize; gone.First < held {
+	if held := packEnd(s.First()); gone.First < held {
 		advice += fmt.Sprintf(" If they are lost for good, run tally archive give-up with --from %d --to %d.", gone.First, min(gone.End, held))
 		if gone.First > 0 && gone.End-gone.First > archive.PackSize {
 			advice += " Without their heads, nodes may be unable to prove and serve earlier entries too."

@@ -3,6 +3,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"os"
 	"testing"
@@ -55,45 +56,33 @@ func TestPartOfALostPackIsServedFromALogThatWasSetAside(t *testing.T) {
 	}
 }
 
-func TestALearnerThatIsRestartedJustAfterAGiveUpSavesWhatItHolds(t *testing.T) {
-	objects, s := forgetfulHistory(100).archived(t)
-	objects.lose(t, "*00000.*")
-	testkit.Must(t, s.options.Archive.GiveUp(t.Context(), 0, pack))
-	testkit.Must(t, s.Close())
-	s = open(t, s.options)
-	s.SetAgreed(s.Size())
-	s.UseArchive(ArchiveUse{Archive: s.options.Archive, Known: true, Checked: 5 * pack, GivenUpAt: s.Size() - 1})
-	if err := retainAll(s); len(objects.objects("packs/*/*00000.head")) == 0 {
-		knownbugs.Show(t, "it holds the first pack, and has not saved it: %v", err)
-	}
-}
-
-// Under rules 1 no voter logs where its log starts, or that it misses objects.
-func TestAWipedVoterWaitsForWhatWasGivenUpUnderTheFirstRules(t *testing.T) {
+// Under rules 1 the voters say where their logs start, but not what they have set aside.
+func TestAWipedVoterWaitsForWhatAnotherHasSetAsideUnderTheFirstRules(t *testing.T) {
 	h := forgetfulHistory(100)
 	objects, _ := h.archived(t)
-	o := h.retaining(disk.NewMem(), objects)
+	holder, o := open(t, h.retaining(disk.NewMem(), objects)), h.retaining(disk.NewMem(), objects)
+	h.jump(t, holder, 30, 4*pack+7)
 	o.Voter = true
 	s := open(t, o)
-	objects.lose(t, "*04096.*")
-	testkit.Must(t, s.Install(h.anchor(4*pack+7), h.Handovers))
-	testkit.Must(t, o.Archive.GiveUp(t.Context(), pack, 2*pack))
-	s.UseArchive(ArchiveUse{Archive: o.Archive, Keep: true, AsOf: s.Size()})
+	objects.lose(t, "*00000.*")
+	testkit.Must(t, errors.Join(s.Install(h.anchor(4*pack+7), h.Handovers), o.Archive.GiveUp(t.Context(), 0, pack)))
+	s.UseArchive(ArchiveUse{Archive: o.Archive, Keep: true, AsOf: s.Size(), AskHeldFrom: func(context.Context) (uint64, error) { return holder.First(), nil }})
 	if err := retainAll(s); !s.Unbacked() {
 		knownbugs.Show(t, "it counts as back, and another voter has the last copy of a pack: %v", err)
 	}
 }
 
-func TestWhatWasSavedAgainAfterAGiveUpIsSavedOnceMoreIfItVanishes(t *testing.T) {
+func TestTheLossOfAGivenUpPackThatWasSavedAgainAndPrunedRaisesAnAlarm(t *testing.T) {
 	h := forgetfulHistory(100)
 	synctest.Test(t, func(t *testing.T) {
 		objects, s := h.archived(t)
 		a := s.options.Archive
 		objects.lose(t, "*04096.*")
+		s.SetFloor(s.Size())
 		testkit.Must(t, errors.Join(a.GiveUp(t.Context(), pack, 2*pack), retainAWhile(s), a.CheckRange(t.Context(), pack, 2*pack)))
 		objects.lose(t, "*04096.*")
-		if err := retainAWhile(s); len(objects.objects("packs/*/*04096.head")) == 0 {
-			knownbugs.Show(t, "it holds the second pack, and has not saved it: %v", err)
+		if s.reportArchive(retainAWhile(s), 2*archiveGrace); !hasAlarm(s.options, alarmArchiveIncomplete) {
+			knownbugs.Show(t, "its log starts at %d, the second pack is gone, and its alarms are %v", s.First(), s.options.Alarms.List())
 		}
 	})
 }

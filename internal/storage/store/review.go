@@ -43,7 +43,7 @@ func (s *Store) reviewSkipped(use ArchiveUse, mayDrop bool) (more bool, err erro
 	skips, err := s.skips()
 	// A voter too goes by the log at first, until it has its state. It then has no finding, and so deletes nothing.
 	archived := use.Checked
-	if use.Keep {
+	if use.Keep || use.Unlogged {
 		archived = max(archived, s.archivedSize())
 	}
 	before := s.archiving.reviews
@@ -66,6 +66,9 @@ func (s *Store) reviewSkipped(use ArchiveUse, mayDrop bool) (more bool, err erro
 }
 
 func packStart(index uint64) uint64 { return index - index%archive.PackSize }
+
+// packEnd rounds an index up to the start of a pack.
+func packEnd(index uint64) uint64 { return packStart(index + archive.PackSize - 1) }
 
 func (s *Store) reviewStep(a *archive.Archive, k skip, key reviewKey, r *review) error {
 	defer s.archiving.await()()

@@ -158,7 +158,7 @@ func TestAFullFollowerNeedsNoRightToWrite(t *testing.T) {
 
 func TestANodeWithNoRetentionSavesWhatWasGivenUpFromALogThatWasSetAside(t *testing.T) {
 	h := forgetfulHistory(100)
-	for _, use := range []ArchiveUse{{Keep: true}, {GivenUpAt: 4 * pack}} {
+	for _, use := range []ArchiveUse{{Keep: true}, {GivenUpAt: 4 * pack}, {Unlogged: true}} {
 		synctest.Test(t, func(t *testing.T) {
 			objects, _ := h.archived(t)
 			o := h.retaining(disk.NewMem(), objects)
@@ -169,7 +169,9 @@ func TestANodeWithNoRetentionSavesWhatWasGivenUpFromALogThatWasSetAside(t *testi
 			objects.lose(t, "*00000.*")
 			testkit.Must(t, errors.Join(o.Archive.GiveUp(t.Context(), 0, pack), s.Close()))
 			s = open(t, o)
-			use.Archive, use.Known, use.Checked = o.Archive, true, 5*pack
+			if use.Archive = o.Archive; !use.Unlogged {
+				use.Known, use.Checked = true, 5*pack
+			}
 			s.UseArchive(use)
 			testkit.Must(t, errors.Join(retainAWhile(s), o.Archive.CheckRange(t.Context(), 0, pack)))
 			if h.check(t, s, 0); len(setAsideIn(o.FS)) == 0 {

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"io/fs"
+	"slices"
 	"time"
 
 	"tally/internal/storage/archive"
@@ -44,8 +45,12 @@ func (s *Store) confirmBacked(use ArchiveUse, first uint64) error {
 	if use.Doubted || use.AsOf < first {
 		return nil
 	}
-	if use.HeldFrom != nil {
-		if err := s.findHeld(use.Archive, packStart(*use.HeldFrom+archive.PackSize-1), first); err != nil {
+	held, known := s.heldByOthers(use, first)
+	if !known {
+		return nil
+	}
+	for _, run := range held {
+		if err := s.findHeld(use.Archive, run.First, min(run.End, first)); err != nil {
 			return err
 		}
 	}
@@ -59,6 +64,21 @@ func (s *Store) confirmBacked(use ArchiveUse, first uint64) error {
 	}
 	s.unbacked.Store(false)
 	return s.options.FS.SyncDir(s.options.Dir)
+}
+
+// heldByOthers returns what the other voters hold before an index. If they have not logged that, it matters only
+// after a give-up, and they are asked. A voter that does not answer has its own alarm.
+func (s *Store) heldByOthers(use ArchiveUse, first uint64) (_ []Packs, known bool) {
+	held := slices.Clone(use.HeldAside)
+	if use.HeldFrom != nil {
+		return append(held, Packs{packEnd(*use.HeldFrom), first}), true
+	} else if gaps := s.archiving.gaps; len(gaps) == 0 || gaps[0].First >= first {
+		return held, true
+	} else if use.AskHeldFrom == nil {
+		return nil, false
+	}
+	from, err := use.AskHeldFrom(s.ctx)
+	return append(held, Packs{packEnd(from), first}), err == nil
 }
 
 // findHeld looks for the packs from the start of one up to an index, given up or not.

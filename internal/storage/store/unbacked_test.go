@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"os"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"tally/internal/storage/disk"
 	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
 )
 
 func TestAVoterIsUnbackedUntilTheArchiveHasWhatOthersHoldBeforeItsSnapshot(t *testing.T) {
@@ -95,7 +97,7 @@ func TestAVoterThatIsRestoredFromAPrunedBackupIsUnbacked(t *testing.T) {
 		s.SetFloor(floor)
 		testkit.Must(t, errors.Join(retainAll(s), s.MarkRestored(), s.Close()))
 		o := s.options
-		o.Voter = true
+		o.Voter, o.HasKeys = true, true
 		if s = open(t, o); s.Unbacked() != (floor > 0) {
 			t.Errorf("from index %d, Unbacked is %v", s.First(), s.Unbacked())
 		}
@@ -120,4 +122,47 @@ func TestAVoterOnAPrunedFolderThatWasNotItsOwnIsUnbacked(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Under rules 1 no voter logs where its log starts, or that it misses objects.
+func TestAWipedVoterWaitsForWhatWasGivenUpUnderTheFirstRules(t *testing.T) {
+	h := forgetfulHistory(100)
+	objects, _ := h.archived(t)
+	o := h.retaining(disk.NewMem(), objects)
+	o.Voter = true
+	s := open(t, o)
+	objects.lose(t, "*04096.*")
+	testkit.Must(t, errors.Join(s.Install(h.anchor(4*pack+7), h.Handovers), o.Archive.GiveUp(t.Context(), pack, 2*pack)))
+	for _, others := range []struct {
+		from     uint64
+		silence  error
+		unbacked bool
+	}{{3 * pack, errors.New("no answer"), true}, {pack, nil, true}, {pack + 1, nil, false}} {
+		ask := func(context.Context) (uint64, error) { return others.from, others.silence }
+		s.UseArchive(ArchiveUse{Archive: o.Archive, Keep: true, AsOf: s.Size(), AskHeldFrom: ask})
+		if err := retainAll(s); s.Unbacked() != others.unbacked {
+			t.Fatalf("with %+v, Unbacked is %v: %v", others, s.Unbacked(), err)
+		}
+	}
+}
+
+func TestAWipedVoterWaitsForWhatAnotherHasSetAside(t *testing.T) {
+	h := forgetfulHistory(100)
+	synctest.Test(t, func(t *testing.T) {
+		objects, _ := h.archived(t)
+		holder, o := open(t, h.retaining(disk.NewMem(), objects)), h.retaining(disk.NewMem(), objects)
+		h.jump(t, holder, 30, 4*pack+7)
+		h.fill(t, holder)
+		o.Voter = true
+		s := open(t, o)
+		objects.lose(t, "*00000.*")
+		testkit.Must(t, errors.Join(s.Install(h.anchor(4*pack+7), h.Handovers), o.Archive.GiveUp(t.Context(), 0, pack)))
+		s.UseArchive(ArchiveUse{Archive: o.Archive, Keep: true, Known: true, AsOf: s.Size(), HeldFrom: new(holder.First()), HeldAside: logtest.Must(holder.SetAside())})
+		if err := retainAWhile(s); !s.Unbacked() {
+			t.Fatalf("it does not wait: %v", err)
+		}
+		if err := errors.Join(retainAWhile(holder), retainAWhile(s)); s.Unbacked() {
+			t.Fatalf("it still waits: %v", err)
+		}
+	})
 }

@@ -29,8 +29,13 @@ func startOld(t *testing.T, learners int) *old {
 
 func newOld(t *testing.T, learners int) *old {
 	t.Helper()
+	return newOldWith(t, testcluster.Options{Learners: learners, Horizon: 5 * time.Second})
+}
+
+func newOldWith(t *testing.T, options testcluster.Options) *old {
+	t.Helper()
 	t.Parallel()
-	c := &old{Cluster: testcluster.New(t, testcluster.Options{Learners: learners, Horizon: 5 * time.Second}), archive: t.TempDir()}
+	c := &old{Cluster: testcluster.New(t, options), archive: t.TempDir()}
 	c.retaining = []string{"--archive", c.archive, "--retain", "1MiB"}
 	return c
 }

@@ -1,0 +1,114 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"tally/internal/storage/archive"
+)
+
+// A check passes over what was given up, though a node may hold some of it. So each full store watches its own part of those gaps.
+
+// noteGaps has a keeper save its part of each new gap again.
+func (s *Store) noteGaps() error {
+	k, held := &s.archiving, packEnd(s.First())
+	gaps, err := k.current.Gaps(s.ctx)
+	if err != nil {
+		return err
+	}
+	for _, gap := range gaps {
+		if gap.End > held && !slices.Contains(k.gaps, gap) {
+			k.rewind(max(gap.First, held))
+		}
+	}
+	k.gaps = gaps
+	return nil
+}
+
+// checkOwnPart checks the whole packs before size that this store holds of some gaps, within the group of an index.
+func (s *Store) checkOwnPart(gaps []archive.Gap, index, size uint64, check func(ctx context.Context, from, to uint64) error) error {
+	if s.options.Thin {
+		return nil
+	}
+	group := index - index%archive.GroupSize
+	for _, gap := range gaps {
+		from, to := max(gap.First, group, packEnd(s.First())), min(gap.End, group+archive.GroupSize, packStart(size))
+		if from < to {
+			if err := check(s.ctx, from, to); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// gapWatch is the passes of a store that does not keep the archive through its part of the gaps, a group at a time.
+type gapWatch struct {
+	archive *archive.Archive
+	gaps    []archive.Gap
+	next    uint64 // an index in the group whose turn it is
+	passed  bool   // one pass has asked each head for its parts, so listings are enough
+	due     time.Time
+}
+
+// watchGaps takes a step, and reports whether the archive lacks a pack that was given up and that this store holds.
+// It raises no alarm, since a learner need have no access to the archive.
+func (s *Store) watchGaps(use ArchiveUse) (lacks bool) {
+	w := &s.archiving.watch
+	if w.archive != use.Archive {
+		*w = gapWatch{archive: use.Archive}
+	}
+	if use.Keep || s.options.Thin || use.GivenUpAt == 0 && !use.Unlogged || time.Now().Before(w.due) {
+		return false
+	}
+	began := time.Now()
+	err := s.stepThroughGaps(w)
+	_, lacks = errors.AsType[archive.VanishedError](err)
+	rest := listInterval
+	if lacks {
+		rest /= 2 // So the help does not lapse in between.
+	} else if err == nil && !w.passed {
+		rest = reviewRest * time.Since(began)
+	}
+	w.due = time.Now().Add(rest)
+	return lacks
+}
+
+// stepThroughGaps stays with a group that it cannot find whole.
+func (s *Store) stepThroughGaps(w *gapWatch) error {
+	ctx, cancel := context.WithTimeout(s.ctx, archiveReadTimeout)
+	defer cancel()
+	gaps, err := w.archive.Gaps(ctx)
+	if err != nil {
+		return err
+	}
+	if !slices.Equal(gaps, w.gaps) {
+		*w = gapWatch{archive: w.archive, gaps: gaps}
+	}
+	check := w.archive.CheckRange
+	if w.passed {
+		check = w.archive.CheckListed
+	}
+	if at, found := s.nextInGaps(gaps, w.next); found {
+		if err := s.checkOwnPart(gaps, at, s.Size(), check); err != nil {
+			return err
+		}
+		w.next = at - at%archive.GroupSize + archive.GroupSize
+	}
+	if _, found := s.nextInGaps(gaps, w.next); !found {
+		w.next, w.passed = 0, true
+	}
+	return nil
+}
+
+// nextInGaps returns the start of the first whole pack, from an index on, that this store holds of some gaps.
+func (s *Store) nextInGaps(gaps []archive.Gap, from uint64) (at uint64, found bool) {
+	for _, gap := range gaps {
+		if at = max(gap.First, from, packEnd(s.First())); at < min(gap.End, packStart(s.Size())) {
+			return at, true
+		}
+	}
+	return 0, false
+}

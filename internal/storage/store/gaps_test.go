@@ -1,0 +1,80 @@
+package store
+
+import (
+	"errors"
+	"os"
+	"testing"
+	"testing/synctest"
+
+	"tally/internal/storage/archive"
+	"tally/internal/storage/disk"
+	testkit "tally/internal/testing/kit"
+)
+
+func TestWhatWasSavedAgainAfterAGiveUpIsSavedOnceMoreIfItVanishes(t *testing.T) {
+	h := forgetfulHistory(100)
+	for _, use := range []ArchiveUse{{Keep: true, Known: true}, {Known: true, Checked: 5 * pack, GivenUpAt: 5 * pack}, {Unlogged: true}} {
+		synctest.Test(t, func(t *testing.T) {
+			objects, s := h.archived(t)
+			use.Archive = s.options.Archive
+			s.UseArchive(use)
+			for _, lost := range []string{"*04096.*", "*04096.*", "*04096.[0-9a-f]*"} { // The same give-up again tells nobody anything.
+				objects.lose(t, lost)
+				testkit.Must(t, use.Archive.GiveUp(t.Context(), pack, 2*pack))
+				for range 3 { // So any help has ended too.
+					testkit.Must(t, retainAWhile(s))
+				}
+				if err := use.Archive.CheckRange(t.Context(), 0, 5*pack); err != nil {
+					t.Fatalf("with %+v: %v", use, err)
+				}
+			}
+		})
+	}
+}
+
+func TestALearnerThatIsRestartedJustAfterAGiveUpSavesWhatItHolds(t *testing.T) {
+	objects, s := forgetfulHistory(100).archived(t)
+	objects.lose(t, "*00000.*")
+	testkit.Must(t, errors.Join(s.options.Archive.GiveUp(t.Context(), 0, pack), s.Close()))
+	s = open(t, s.options)
+	s.SetAgreed(s.Size())
+	s.UseArchive(ArchiveUse{Archive: s.options.Archive, Known: true, Checked: 5 * pack, GivenUpAt: s.Size() - 1})
+	testkit.Must(t, errors.Join(retainAll(s), s.options.Archive.CheckRange(t.Context(), 0, pack)))
+}
+
+func TestALearnerThatWasKeptFromTheArchiveAtAGiveUpSavesWhatItHolds(t *testing.T) {
+	h := forgetfulHistory(100)
+	synctest.Test(t, func(t *testing.T) {
+		objects, s := h.archived(t)
+		a, origin := s.options.Archive, objects.objects("")[0]
+		objects.lose(t, "*00000.*")
+		testkit.Must(t, errors.Join(a.GiveUp(t.Context(), 0, pack), os.Rename(origin, origin+".away")))
+		s.UseArchive(ArchiveUse{Archive: a, Known: true, Checked: 5 * pack, GivenUpAt: s.Size() - 1})
+		testkit.WantError(t, retainAWhile(s), archive.ErrUnlabelled)
+		testkit.Must(t, retainAWhile(s)) // A learner that never has access is left with no alarm.
+		testkit.Must(t, os.Rename(origin+".away", origin))
+		testkit.Must(t, errors.Join(retainAWhile(s), retainAWhile(s), a.CheckRange(t.Context(), 0, pack)))
+	})
+}
+
+func TestAGapThatANodeCannotFillRaisesNoAlarm(t *testing.T) {
+	h := forgetfulHistory(100)
+	for _, use := range []ArchiveUse{{Keep: true, Known: true}, {Known: true, GivenUpAt: 1}, {Unlogged: true}} {
+		synctest.Test(t, func(t *testing.T) {
+			objects, _ := h.archived(t)
+			o := h.retaining(disk.NewMem(), objects)
+			o.Retain = 0
+			s := open(t, o)
+			testkit.Must(t, s.Install(h.anchor(pack+7), h.Handovers))
+			h.fill(t, s)
+			s.SetAgreed(s.Size())
+			objects.lose(t, "*04096.*")
+			testkit.Must(t, o.Archive.GiveUp(t.Context(), pack, 100*pack))
+			use.Archive = o.Archive
+			s.UseArchive(use)
+			if s.reportArchive(errors.Join(retainAWhile(s), retainAWhile(s)), 2*archiveGrace); len(o.Alarms.List()) > 0 {
+				t.Fatalf("with %+v: %v", use, o.Alarms.List())
+			}
+		})
+	}
+}
