@@ -108,5 +108,18 @@ The earlier testers' recorder passed four strict runs with 256 faults at 28d66f1
 - `TestTwoMovesSurviveARestart…` allows 2 s more, for the wait of voters that restart together. A tester found that right.
 - `TestEveryEntryOutlivesWipingEachVoterInTurn` waits for a wiped voter's vote, not its readiness, while the archive is away ([vaults-7](bugs/vaults-7.md)).
   `TestASurvivorThatTookASnapshotInAStalledSuccessor…` sends its six megabytes of filler one by one, since together they outlived their ids on starved cores. A tester found neither weaker in what it protects.
-- `TestAPenaltyOutlastsAnotherAddressOrKind` and `TestAReportIsHeardThroughAnyListedLearner` demand less, with the fixes that were undone. Nobody else has read them.
-- The checker's judge excuses an attachment that the genesis lists as lost. By a tester's reading it does so even if the surviving voter signed that entry's receipt, or the operator never gave `--without-attachments`.
+- `TestAPenaltyOutlastsAnotherAddressOrKind` and `TestAReportIsHeardThroughAnyListedLearner` demand less, with the fixes that were undone. See below.
+
+## A second reading
+
+A model that had written none of these read each change. No one else has read what it then changed.
+
+| test | verdict | given back |
+|---|---|---|
+| `TestAPenaltyOutlastsAnotherAddressOrKind` | As strict for an address and a kind. Its third case, an absence, is the expected failure of wardens-3. | Nothing was needed. |
+| `TestAReportIsHeardThroughAnyListedLearner` | Milder. Three refusals were turned round, and no expected failure had those cases. | They are in those of wardens-4 and wardens-7. |
+| `wiped`, in `internal/feed/mesh` | Stricter than before, since the voter now chooses whom to ask. But both versions did the voter's waiting for it: its four tests passed with that wait deleted from `searchVetted`. | It waits only when the voter does, and a slow node's handovers are slow too. Two tests now fail without the wait. |
+| `unbacked_test.go` | `AsOf` and `HasKeys` keep the cases as they were. But `TestAVoterThatIsRestoredFromAPrunedBackupIsUnbacked` had come to pass for lack of keys, even with the check for a restore deleted. | Its voter has keys, and it fails without that check. |
+
+The same model made the checker's judge [as strict as a successor's promises](changed-fault-tests.md#milder-for-a-time-and-strict-again). With it, twelve schedules that found a successor passed at b15561f, two of them upgrades from 9bca2f6.
+In nine the thin learner was put ahead of every full survivor, five of those by an earlier form of that fault, and with 8 s of other faults.
