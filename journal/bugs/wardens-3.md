@@ -10,6 +10,7 @@ Partly fixed: a `slow` relay still ends its penalty by going `away`.
 
 **Fix.** The voters remember a name's demotion, and admit it with that standing until its ten minutes are over. Only `liar` outlasts an absence, and a voter that starts meanwhile does not know of it.
 Keeping `slow` too punished plain reboots ([couriers-1](couriers-1.md)), which was worse, and is undone.
+Keeping it only for a relay that went on reporting after its demotion was weighed by reading, and not built: a faulty one would just go away at once.
 
 **Test.** `TestAPenaltyOutlastsAnotherAddressOrKind` and `TestOnlyALiarsPenaltyOutlastsAnAbsence` in `internal/feed/roster`. `TestASlowRelayCannotEndItsPenaltyByGoingAway` is an expected failure.
 

@@ -10,5 +10,6 @@ Open: any learner can do so for one that is stopped, until that is started or na
 
 **What was tried.** Ignoring what a learner with no row says of others. Restored voters then did not hear of a learner through a relay that their old roster lacks.
 That drops a guard against a fork, so it is undone ([couriers-4](couriers-4.md)). A faulty learner can stop a resume in its own name anyway.
+Signed reports were weighed by reading, and not built. A relay of an earlier release could not pass a signature on, so a voter would have to take unsigned ones all the same, or lose true ones.
 
 **Test.** `TestALearnerCannotInventAnothersReportWhileTheLogStands` in `internal/feed/mesh` is expected to fail.

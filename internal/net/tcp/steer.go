@@ -8,8 +8,14 @@ const (
 
 	// lease is how long BBR is kept for. It ends before the pause that BBR makes after ten seconds.
 	lease = 8 * time.Second
-	// queued is a wait on the path that is a queue, and not jitter.
+	// queued is a wait on the path that may be a queue.
 	queued = 4 * time.Millisecond
+	// A wait of up to jittery, or a quarter of the round trip, may also be jitter. It is taken for that while one packet in
+	// seldom or more is resent, which holds CUBIC to a crawl, but not one in overrun, as when BBR overflows a short queue.
+	jittery         = 20 * time.Millisecond
+	seldom, overrun = 2000, 20
+	// Those shares are of about the last recentPackets.
+	recentPackets = 10_000
 	// queueLimit is how long BBR may keep a queue standing.
 	queueLimit = time.Second
 	// nearby is a round trip so short that CUBIC makes up for any likely loss.
@@ -29,7 +35,9 @@ type Steering struct {
 	paced    bool
 	written  int
 	lookedAt time.Time
+	sent     uint32
 	resent   uint32
+	recent   struct{ sent, resent float64 }
 
 	usual            string // the congestion control to go back to; empty unless it is on BBR
 	refused          bool   // the host does not allow BBR
@@ -68,8 +76,8 @@ func (s *Steering) decide(now time.Time, r reading) move {
 	if s.paced {
 		return s.decidePaced(now, r)
 	}
-	lost, clear := r.resent != s.resent, r.trip < r.quickest+queued
-	s.resent = r.resent
+	lost, clear := r.resent != s.resent, s.unqueued(r)
+	s.sent, s.resent = r.sent, r.resent
 	if lost {
 		s.lostAt = now
 	}
@@ -90,6 +98,18 @@ func (s *Steering) decide(now time.Time, r reading) move {
 		return renew
 	}
 	return stay
+}
+
+// unqueued counts the packets since the last look, and reports whether the path seems to have no queue.
+// A round trip does not tell a short queue from jitter, so the losses decide.
+func (s *Steering) unqueued(r reading) bool {
+	recent := &s.recent
+	recent.sent, recent.resent = recent.sent+float64(r.sent-s.sent), recent.resent+float64(r.resent-s.resent)
+	if recent.sent > recentPackets {
+		recent.sent, recent.resent = recentPackets, recent.resent*recentPackets/recent.sent
+	}
+	wait := r.trip - r.quickest
+	return wait < queued || wait < max(jittery, r.quickest/4) && recent.resent*seldom > recent.sent && recent.resent*overrun < recent.sent
 }
 
 // decidePaced differs in two ways. A steady stream never fills its path, so its longer round trips are no sign of congestion.

@@ -41,6 +41,39 @@ func TestAConnectionIsOnBBROnlyWhileLossesWithoutAQueueHoldItBack(t *testing.T) 
 	}
 }
 
+func TestJitterKeepsNoLossyConnectionFromBBR(t *testing.T) {
+	const ms = time.Millisecond
+	for name, tc := range map[string]struct {
+		quickest, trip time.Duration
+		oneIn          uint32
+		bbr            bool
+	}{
+		"jitter":                       {28 * ms, 42 * ms, 200, true},
+		"more jitter on a long path":   {200 * ms, 240 * ms, 200, true},
+		"jitter and heavy loss":        {28 * ms, 42 * ms, 50, true},
+		"a short queue that it fills":  {28 * ms, 42 * ms, 20_000, false},
+		"a short queue that overflows": {28 * ms, 42 * ms, 10, false},
+		"a long queue":                 {28 * ms, 60 * ms, 200, false},
+	} {
+		const clean = 1_000_000 // packets before the losses begin
+		var s Steering
+		start := time.Now()
+		for look := range uint32(3000) {
+			r := reading{sent: clean + 50*look, resent: 50 * look / tc.oneIn, unsent: 1000, trip: tc.trip, quickest: tc.quickest}
+			switch s.decide(start.Add(time.Duration(look)*lookEvery), r) {
+			case toBBR, renew:
+				s.usual = "cubic"
+			case toUsual:
+				s.usual = ""
+			}
+			if look > 500 && (s.usual != "") != tc.bbr {
+				t.Errorf("%s: at look %d, being on BBR is %v", name, look, !tc.bbr)
+				break
+			}
+		}
+	}
+}
+
 func TestAPacedConnectionIsOnBBRWhileItLosesPackets(t *testing.T) {
 	const ms = time.Millisecond
 	type look struct {
