@@ -9,7 +9,9 @@ func TestALoanOfIDsShowsProgressUnlessItOnlyRepeatsItself(t *testing.T) {
 	b.borrow(3)
 	arrived := b.Status().Borrowed
 	b.stop()
-	<-b.ended
+	if <-b.ended == nil {
+		t.Fatal("it took the ids with its log behind the lender's")
+	}
 	b.borrow(3)
 	if again := b.Status().Borrowed; arrived == 0 || again != arrived {
 		t.Errorf("its progress is %d after a loan, and %d after more of the same", arrived, again)
