@@ -22,6 +22,8 @@ With no full survivor, the estate starts from the empty log, and all of it is ca
 The flag at first waited for rules 3, since earlier releases cannot read the list. That dropped confirmed entries to spare an upgrade, so the operator now chooses under any rules.
 Learners and commands of both earlier releases were given such a genesis: they stop at once, and name the unknown field.
 
+It was also tried with learners that end before the archive does, a new voter killed three times as it started, a wiped surviving voter, and founding again.
+
 **What is left.** If the archive has lost entries that the learners have pruned, nothing can be carried past them. The voters would have to start from a learner's snapshot with no archive behind it,
 which `found` refuses of a full learner too. That was not attempted.
 

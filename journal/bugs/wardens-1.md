@@ -8,5 +8,5 @@ Partly fixed: a revocation is still undone if no survivor knows it, nor the sett
 - **Fix.** `revoke` waits until the admin's settings have the proved revocation. `fence` writes down what the node enforces. `found` adds both to `ca.pem`, names the folder's holders that this revokes, and says what it cannot know.
   A survivor's list is unproved, so it counts only up to the time of founding, and a false one costs a new credential at worst.
 - **Test.** `TestASuccessorKeepsARevocationWhoseEntryIsLost` in `internal/ops/successor`. `TestASuccessorKeepsARevocationThatOnlyTheLostVotersKnew` is expected to fail. The tester's script passes.
-- **Cost.** `revoke` without `--dir` takes up to 5 s longer if no node proves the revocation. Fence files have the new field `revoked`. A survivor's host can have any holder revoked at a founding.
+- **Cost.** `revoke` without `--dir` takes up to 5 s longer if no node proves the revocation. Fence files have the new field `revoked`. A survivor's host can have any holder revoked at a founding, except the source and a voter that keeps its seat ([estates-2](estates-2.md)).
 - **What is left.** `found` cannot take over what none of its inputs holds. That includes a revocation that the settings could not keep, as in a read-only folder.
