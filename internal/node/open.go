@@ -77,7 +77,7 @@ func (n *node) openStore(ctx context.Context, peers *feed.Fetcher) (err error) {
 	options := store.Options{
 		FS: n.FS, Dir: s.Data, Genesis: n.Genesis, Alarms: n.alarms, Host: hostOf(s.Address, n.name, boot), Boot: boot, Spare: true,
 		Fetch: peers.Fetch, FetchEnding: peers.FetchEnding, OpenArchive: n.openArchive, Retain: uint64(s.Retain), Thin: s.Thin, Voter: n.isVoter(),
-		HasKeys: n.isVoter() && voter.HasKeys(n.FS, s.Data),
+		HasKeys: n.isVoter() && voter.HasKeys(n.FS, s.Data), Node: n.name,
 	}
 	if s.Archive != "" {
 		if options.Archive, err = n.openArchive(s.Archive); err != nil {

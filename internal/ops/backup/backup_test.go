@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"path/filepath"
@@ -332,4 +333,23 @@ func FuzzParseManifest(f *testing.F) {
 			}
 		}
 	})
+}
+
+// forbidding refuses to open the log's files, as for a user who does not own them.
+type forbidding struct{ disk.FS }
+
+func (f forbidding) OpenFile(name string, flag int) (disk.File, error) {
+	if filepath.Base(filepath.Dir(name)) == "log" {
+		return nil, fs.ErrPermission
+	}
+	return f.FS.OpenFile(name, flag)
+}
+
+func TestABackupThatMayNotBeReadIsNotCalledDamaged(t *testing.T) {
+	n := newNode(t)
+	logtest.Must(n.take(nil))
+	_, err := Check(t.Context(), forbidding{n.fs}, copied, &n.Genesis, nil)
+	if !errors.Is(err, fs.ErrPermission) || errors.Is(err, ErrDamaged) {
+		t.Fatal(err)
+	}
 }

@@ -90,6 +90,8 @@ type Options struct {
 	Voter bool
 	// HasKeys says that the folder is a voter's already.
 	HasKeys bool
+	// Node names the node that runs in the folder. A tool leaves it empty.
+	Node string
 
 	manual bool // tests do the background work themselves
 }
@@ -183,6 +185,9 @@ func openOnce(o Options, firstLook bool) (*Store, error) {
 	err := s.recover(firstLook)
 	if err == nil {
 		err = s.loadUnbacked()
+	}
+	if err == nil {
+		err = s.noteHolder()
 	}
 	if err != nil {
 		s.cancel()

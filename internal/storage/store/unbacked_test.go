@@ -166,3 +166,26 @@ func TestAWipedVoterWaitsForWhatAnotherHasSetAside(t *testing.T) {
 		}
 	})
 }
+
+func TestAVoterIsUnbackedOnAnotherNodesPrunedLogBesideItsOwnKeys(t *testing.T) {
+	h := forgetfulHistory(100)
+	for _, last := range []string{"a", "learner-1"} {
+		_, s := h.archived(t)
+		s.SetFloor(2 * pack)
+		testkit.Must(t, errors.Join(retainAll(s), s.Close()))
+		o := s.options
+		o.Node = last
+		s = open(t, o)
+		o.Node, o.Voter, o.HasKeys = "a", true, true
+		for range 2 {
+			testkit.Must(t, s.Close())
+			if s = open(t, o); s.Unbacked() != (last != "a") {
+				t.Errorf("after %s, Unbacked is %v", last, s.Unbacked())
+			}
+		}
+		testkit.Must(t, errors.Join(s.confirmBacked(ArchiveUse{AsOf: s.Size()}, s.First()), s.Close()))
+		if open(t, o).Unbacked() {
+			t.Errorf("after %s, the log has not become the voter's own", last)
+		}
+	}
+}
