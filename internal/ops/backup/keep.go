@@ -23,13 +23,14 @@ const (
 // of another history, and its last copy. It is "" if the log may be deleted.
 func (to Target) keptIn(m Manifest) (string, error) {
 	aside := filepath.Join(to.Data, store.SetAsideDir)
-	if note, err := disk.ReadFile(to.FS, filepath.Join(to.Data, store.RestoringName)); err == nil {
-		if number, keeping := strings.CutPrefix(string(note), keepingNote); keeping && !to.RiskLoss {
-			return filepath.Join(aside, filepath.Base(number)), nil
-		}
+	if to.RiskLoss || to.unfinished() {
 		return "", nil
 	}
-	if to.RiskLoss || to.isComparable(m) {
+	note, _ := disk.ReadFile(to.FS, filepath.Join(to.Data, store.RestoringName))
+	if number, keeping := strings.CutPrefix(string(note), keepingNote); keeping {
+		return filepath.Join(aside, filepath.Base(number)), nil
+	}
+	if to.isComparable(m) {
 		return "", nil
 	}
 	taken, err := to.FS.List(aside)
@@ -45,7 +46,7 @@ func (to Target) keptIn(m Manifest) (string, error) {
 
 // isComparable reports whether the old log knows where it ends, and has every root that the checks ask for.
 func (to Target) isComparable(m Manifest) bool {
-	old, err := store.Open(store.Options{FS: to.FS, Dir: to.Data, Genesis: to.Genesis, ReadOnly: true})
+	old, err := to.read(to.Data)
 	if err != nil {
 		return false
 	}

@@ -45,7 +45,7 @@ func (to Target) checkEnd(ctx context.Context, dir string, m Manifest) error {
 		return nil
 	}
 	from, size := m.Size, m.Size
-	old, unreadable := store.Open(store.Options{FS: to.FS, Dir: to.Data, Genesis: to.Genesis, ReadOnly: true})
+	old, unreadable := to.read(to.Data)
 	readable := unreadable == nil && !old.Damaged() // Or the folder cannot say where its entries end.
 	if unreadable == nil {
 		defer old.Close()
@@ -97,7 +97,7 @@ func (to Target) checkHistory(dir string, m Manifest, old *store.Store) error {
 	if size < max(old.First(), m.First) {
 		return nil
 	}
-	copied, err := store.Open(store.Options{FS: to.FS, Dir: dir, Genesis: to.Genesis, ReadOnly: true})
+	copied, err := to.read(dir)
 	if err != nil {
 		return err
 	}
@@ -168,7 +168,7 @@ func (to Target) archivePlaces(dir string, m Manifest) ([]string, error) {
 
 // findInArchive reads the entries that the node holds before the backup's start. Where its folder cannot say which, it lists them all.
 func (to Target) findInArchive(ctx context.Context, dir string, m Manifest, places []string) error {
-	old, err := store.Open(store.Options{FS: to.FS, Dir: to.Data, Genesis: to.Genesis, ReadOnly: true})
+	old, err := to.read(to.Data)
 	if err != nil {
 		return to.inAnyArchive(places, func(a *archive.Archive) error { return a.CheckRange(ctx, 0, m.First) })
 	}

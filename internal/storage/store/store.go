@@ -90,6 +90,8 @@ type Options struct {
 	Voter bool
 	// HasKeys says that the folder is a voter's already.
 	HasKeys bool
+	// Restoring, with ReadOnly, lets a restore read the log that an interrupted one was to replace.
+	Restoring bool
 	// Node names the node that runs in the folder. A tool leaves it empty.
 	Node string
 

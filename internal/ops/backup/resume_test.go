@@ -1,0 +1,77 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"tally/internal/storage/disk"
+	"tally/internal/storage/disk/disktest"
+	"tally/internal/storage/store"
+	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
+	"tally/verify"
+)
+
+// interrupted returns a node whose log has grown since its backup, and whose restore failed before it had deleted anything.
+func interrupted(t *testing.T) *node {
+	n := newNode(t)
+	logtest.Must(n.take(nil))
+	n.grow()
+	testkit.Must(t, n.store.Close())
+	failing := disktest.Wrap(n.fs)
+	failing.Set(func(op, _ string) error { return map[string]error{"remove": os.ErrPermission}[op] })
+	testkit.WantError(t, n.restore(Target{FS: failing, Data: data, Overwrite: true}), os.ErrPermission)
+	return n
+}
+
+func TestTheSecondTryOfARestoreAsksForAllOfTheOldLog(t *testing.T) {
+	n, behind := interrupted(t), errors.New("the voter is behind")
+	testkit.WantError(t, n.restore(Target{FS: n.fs, Data: data, HeldFrom: func(_ context.Context, _ verify.Membership, size uint64, root *verify.Hash) (uint64, error) {
+		if size == n.Tree.Size() && root != nil && *root == n.Certificate().Root {
+			return 0, behind
+		}
+		return 0, nil
+	}}), behind)
+}
+
+func TestTheSecondTryOfARestoreKeepsWhatItCannotCompare(t *testing.T) {
+	n := interrupted(t)
+	testkit.Must(t, n.fs.Remove(data+"/head"))
+	testkit.Must(t, n.restore(Target{FS: n.fs, Data: data}))
+	if kept, err := n.fs.List(filepath.Join(data, store.SetAsideDir, "1", "log")); len(kept) == 0 {
+		t.Fatalf("the log is not kept: %v", err)
+	}
+}
+
+func TestNoTryOfARestoreAsksVotersThatWereReplacedSinceTheBackup(t *testing.T) {
+	n, random := newNode(t), rand.New(rand.NewPCG(1, 2))
+	logtest.Must(n.take(nil))
+	n.grow()
+	testkit.Must(t, n.store.Close())
+	to := Target{FS: n.fs, Data: data, Overwrite: true, MayReplace: func(_ context.Context, m verify.Membership) error {
+		if m.Epoch != n.trust.History().Membership().Epoch {
+			return errors.New("those voters are retired")
+		}
+		return nil
+	}}
+	var crashing sync.Mutex
+	n.fs.SetHook(func(disk.Op, string) error {
+		crashing.Lock()
+		defer crashing.Unlock()
+		again := to
+		again.FS = n.fs.Crash(random)
+		if again.begun() {
+			if err := n.restore(again); err != nil {
+				t.Error(err)
+			}
+		}
+		return nil
+	})
+	testkit.Must(t, n.restore(to))
+	n.fs.SetHook(nil)
+}
