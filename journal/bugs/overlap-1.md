@@ -5,4 +5,4 @@
 - **Cause.** Setting the rest of the log aside copies a file and the checkpoints, and a failure to open the store ended the node.
 - **Fix.** The node logs the cause and tries again, after pauses that grow to a minute.
 - **Test.** `TestAVoterWithADamagedLogOnAFullDiskStartsOnceThereIsRoom` in `internal/testing/oldcluster`.
-- **Cost.** Each failed try can leave a folder in `set-aside/`, as each restart by a supervisor did.
+- **Cost.** None is known. A failed try once left a folder in `set-aside/` ([keepers-12](keepers-12.md)).

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -24,10 +25,14 @@ func (s *Store) setAside(r *recovery) (dir string, err error) {
 	if dir, err = s.newSetAside(); err != nil {
 		return "", err
 	}
-	if err := s.log.setAside(r.log, r.end, filepath.Join(dir, logDir)); err != nil {
-		return "", err
+	files := filepath.Join(dir, logDir)
+	if err = s.log.copyCut(r.log, r.end, files); err == nil {
+		err = s.keepLabels(dir)
 	}
-	return dir, s.keepLabels(dir)
+	if err != nil && (r.loss != nil || !disk.IsFull(err)) { // The start fails, and the next sets all aside in one folder. This one has only copies.
+		return "", errors.Join(err, disk.RemoveAll(s.options.FS, dir))
+	}
+	return dir, cmp.Or(err, s.log.moveFrom(r.log, r.end, files))
 }
 
 // keepLabels adds what makes files that are set aside a store again.
@@ -53,20 +58,27 @@ func (s *Store) newSetAside() (string, error) {
 	}
 }
 
-// setAside moves the files from end on into dir, and copies the one that end lies in.
-func (s *segments) setAside(existing []extent, end Position, dir string) error {
-	err := s.fs.MkdirAll(dir)
-	for i := 0; i < len(existing) && err == nil; i++ {
-		e, from := existing[i], s.name(existing[i].at)
-		switch to := filepath.Join(dir, filepath.Base(from)); {
-		case e.at >= end:
-			err = s.fs.Rename(from, to)
-		case e.end() > end:
-			err = copyFile(s.fs, from, to)
+// copyCut makes dir, and copies into it the file that end lies in.
+func (s *segments) copyCut(existing []extent, end Position, dir string) error {
+	if err := s.fs.MkdirAll(dir); err != nil {
+		return err
+	}
+	for _, e := range existing {
+		if from := s.name(e.at); e.at < end && e.end() > end {
+			return copyFile(s.fs, from, filepath.Join(dir, filepath.Base(from)))
 		}
 	}
-	if err != nil {
-		return err
+	return nil
+}
+
+// moveFrom moves the files from end on into dir.
+func (s *segments) moveFrom(existing []extent, end Position, dir string) error {
+	for _, e := range existing {
+		if from := s.name(e.at); e.at >= end {
+			if err := s.fs.Rename(from, filepath.Join(dir, filepath.Base(from))); err != nil {
+				return err
+			}
+		}
 	}
 	return s.fs.SyncDir(dir)
 }
