@@ -33,7 +33,7 @@ func (n *node) checkVolume() error {
 	if !n.isVoter() {
 		return nil
 	}
-	return mark.CheckVolume(filepath.Dir(n.Settings.Credential), n.Settings.Data, "keys")
+	return n.Settings.CheckVolume()
 }
 
 func (n *node) noteVolume() {

@@ -66,6 +66,9 @@ func readNodeAndGenesis(ctx context.Context, node, data string) (config.Node, ve
 	default:
 		err = checkRunsInItsFolder(ctx, settings)
 	}
+	if err == nil {
+		err = settings.CheckVolume()
+	}
 	if err != nil {
 		return settings, verify.Genesis{}, err
 	}

@@ -1,0 +1,12 @@
+package config
+
+import (
+	"path/filepath"
+
+	"tally/internal/storage/mark"
+)
+
+// CheckVolume refuses a data folder that a voter has noted to be on a volume, if that is not mounted.
+func (n Node) CheckVolume() error {
+	return mark.CheckVolume(filepath.Dir(n.Credential), n.Data, "keys")
+}
