@@ -100,6 +100,8 @@ func TestFoundAndJoinGoOnWhereTheyWereKilled(t *testing.T) {
 	}
 
 	// An override was killed when it had moved some of the log.
+	backup := filepath.Join(t.TempDir(), "backup")
+	d.MustRun("backup", backup, "--config", a.Dir)
 	name := "abandoned-" + old.ID().String()[:16]
 	begun := filepath.Join(ahead.DataDir, "abandoning", name)
 	testkit.Must(t, os.MkdirAll(begun, 0o700))
@@ -107,6 +109,8 @@ func TestFoundAndJoinGoOnWhereTheyWereKilled(t *testing.T) {
 	for _, part := range store.Names()[:2] {
 		testkit.Must(t, os.Rename(filepath.Join(ahead.DataDir, part), filepath.Join(begun, part)))
 	}
+	d.MustFail(1, []string{"restore", backup, "--config", ahead.Dir}, "successor join again")
+	d.MustFail(1, []string{"backup", backup + "2", "--config", ahead.Dir}, "successor join again")
 	d.MustRun(d.join(ahead, "--override")...)
 	d.MustRun("audit", filepath.Join(ahead.DataDir, name), "--genesis", logtest.Must(filepath.Glob(filepath.Join(ahead.Dir, "genesis-*.json")))[0])
 

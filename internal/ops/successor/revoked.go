@@ -3,6 +3,7 @@ package successor
 import (
 	"crypto/x509"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -43,6 +44,21 @@ func (w *folder) gatherRevocations() (names []string, _ error) {
 		}
 	}
 	return names, nil
+}
+
+// checkNoneNew refuses to report a finished founding to settings with a revocation that it lacks. Its CA file may have been handed out.
+func (w *folder) checkNoneNew() error {
+	own, err := w.Trust()
+	if err != nil || len(w.request.Known.Authorities) == 0 || w.request.Known.Lineage() != own.Lineage() {
+		return err
+	}
+	before := maps.Clone(own.Revoked)
+	w.Absorb(w.request.Known.Revoked)
+	if own, err = w.Trust(); err != nil || maps.Equal(before, own.Revoked) {
+		return err
+	}
+	return fmt.Errorf("cluster %v is founded already, without a revocation that your settings know. Revoke again in it; "+
+		"or, before you start a node, found again with these settings, new names for the new voters and --last-voters-off", w.present.ID())
 }
 
 // checkSeats refuses to lock a voter out of its seat on a survivor's word alone. The folder would never take that back.

@@ -178,3 +178,28 @@ func TestNoSurvivorsListLocksOutAVoterThatKeepsItsSeat(t *testing.T) {
 	d.begin([]*testcluster.Node{a, learner}, voters...)
 	d.balance(a, d.submit(pay(1)))
 }
+
+func TestAFinishedFoundingIsNotReportedToSettingsThatKnowAnotherRevocation(t *testing.T) {
+	t.Parallel()
+	d := newDrill(t, testcluster.Options{})
+	eve, revoker := d.issueEve(), d.copyAdmin()
+	d.Voters[0].Stop()
+	d.Await(func() error {
+		d.MustRun("credentials", "revoke", "eve", "--connection", revoker)
+		if c := logtest.Must(pki.Load(filepath.Join(revoker, config.CredentialFile), filepath.Join(revoker, pki.CAFile))); !c.Trust().Revoked.Covers(eve) {
+			return os.ErrNotExist
+		}
+		return nil
+	})
+	d.Voters[1].Kill()
+	d.Voters[2].Kill()
+	d.fence(d.Voters[0])
+	found := d.found(d.planVoters("d", "e")...)
+	d.mustFound(found)
+	d.MustFail(1, slices.Concat(found, []string{"--connection", revoker}), "founded already")
+	again := slices.Concat(d.found(d.planVoters("f", "g")...), []string{"--connection", revoker, "--last-voters-off"})
+	if f := d.mustFound(again); !slices.Equal(f.Revoked, []string{"eve"}) {
+		t.Errorf("founding again revokes %q", f.Revoked)
+	}
+	d.mustFound(again)
+}
