@@ -67,9 +67,11 @@ func newCSVReader(text []byte, separator rune) *csv.Reader {
 // maxTitleLines is how far down the header may be.
 const maxTitleLines = 50
 
+// numbers finds two cells side by side that could be accounts.
+var numbers = regexp.MustCompile(`(^|[,;\t|])[\s"]*\d+[\s"]*[,;\t|][\s"]*\d+[\s"]*([,;\t|]|$)`)
+
 // findHeader finds the first line that names two columns, and so the separator. Above it may be titles, but no payment.
 func findHeader(text []byte) (skipped, offset int, separator rune, _ error) {
-	numbers := regexp.MustCompile(`(^|[,;\t|])[\s"]*\d+[\s"]*[,;\t|][\s"]*\d+[\s"]*([,;\t|]|$)`)
 	for line := range bytes.Lines(text) {
 		for _, separator := range ",;\t|" {
 			cells := filledCells(line, separator)
@@ -151,6 +153,9 @@ func readCSV(in io.Reader, format CSVFormat, add func(number int, m *tallyv1.Led
 			return s.endCycle()
 		}
 		number, _ := r.FieldPos(0)
+		if joinsRows(cells, string(separator)) {
+			return lineError(skipped+number, errors.New(`a " in it joins the next rows to it, as a ditto mark does; write the cell out, or take the line ends out of it`))
+		}
 		if err := s.row(skipped+number, cells); err != nil {
 			return err
 		}
@@ -158,6 +163,23 @@ func readCSV(in io.Reader, format CSVFormat, add func(number int, m *tallyv1.Led
 			return lineError(skipped+number, errors.New("it is the last, lacks cells and has no line end, so the file may be cut off; if it is whole, end the line"))
 		}
 	}
+}
+
+// joinsRows says that the quotes around a cell of several lines may be text in two rows: each stands alone in a cell,
+// or the last line is like a row up to that column.
+func joinsRows(cells []string, separator string) bool {
+	for column, cell := range cells {
+		if !strings.Contains(cell, "\n") {
+			continue
+		}
+		edges, last := strings.Trim(strings.ReplaceAll(cell, "\n", separator), " "), cell[strings.LastIndex(cell, "\n")+1:]
+		alone := strings.HasPrefix(edges, separator) && strings.HasSuffix(edges, separator) && strings.Count(last, separator) == column &&
+			strings.Contains(cell, separator)
+		if alone || column >= 2 && strings.Count(last, separator) == column && numbers.MatchString(last) {
+			return true
+		}
+	}
+	return false
 }
 
 // isShort says that a row has a value, and ends before a column that has a name.
@@ -206,6 +228,8 @@ func (s *sheet) row(number int, cells []string) error {
 		return nil
 	case strings.EqualFold(s.cell(cells, "type"), "leg"):
 		return s.addLeg(number, m)
+	case s.cycle != nil && s.cell(cells, "type") == "" && m.GetReference() == nil: // as merged cells leave it
+		return lineError(number, fmt.Errorf("it has no type, and may be a leg of the command in line %d; write leg or transfer in it", s.cycleLine))
 	}
 	if err := s.endCycle(); err != nil {
 		return err

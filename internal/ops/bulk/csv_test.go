@@ -126,6 +126,12 @@ func TestWhatCouldBeMisreadIsRefusedOrObeysItsFlag(t *testing.T) {
 		{`{"reserve": {"first": 1, "last": "2.000"}}`, CSVFormat{}, `"last" must be a whole number`},
 		{`{"transfer": {"from": 1, "to": 2, "amount": 5}}`, cents, "--decimals is for CSV"},
 		{"type," + header + "leg,1,2,5,C,2027-01-05\nleg,2,3,5,,", CSVFormat{}, "line 3: either it or the leg in line 2"},
+		{"type," + header + "leg,1,2,5,C,2027-01-05\n,2,3,5,,", CSVFormat{}, "line 3: it has no type"},
+		{"type," + header + "leg,1,2,5,C,2027-01-05\n,2,3,6,D,2027-01-05", CSVFormat{}, "transfer 6 "},
+		{"from,to,amount,memo\n1,2,1,pay\n1,2,2,\"\n1,2,3,\"\n", CSVFormat{}, "line 3: a \" in it joins"},
+		{"memo;from;to;amount\npay;1;2;1\n\";1;2;2\n\";1;2;3\n", CSVFormat{}, "line 3: a \" in it joins"},
+		{"from,to,amount,memo\n1,2,2,\"pipes\n1,2,3,of 12\"\n", CSVFormat{}, "line 2: a \" in it joins"},
+		{"from,to,amount,memo\n1,2,7,\"\nAnn, Bob\ninvoices 16,17,18\n\"\n", CSVFormat{}, "transfer 7 "},
 		{"type," + header + "leg,1,2,5,,\nleg,2,3,5,C,2027-01-05", CSVFormat{}, "line 3: either it or the leg in line 2"},
 	} {
 		lines, err := parseAs(t, c.text, c.format)
