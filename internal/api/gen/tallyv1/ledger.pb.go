@@ -701,6 +701,7 @@ type GetHistoryRequest struct {
 	// Leave out the hashes that a proof shares with the one before it. See Movement.
 	Compact bool `protobuf:"varint,9,opt,name=compact,proto3" json:"compact,omitempty"`
 	// End the page early if it takes the node over a second, as entries in the archive can.
+	// Also leave out the entry below down_to if the node has pruned it and the next one has a line.
 	Hurry bool `protobuf:"varint,10,opt,name=hurry,proto3" json:"hurry,omitempty"`
 	// End the page before an entry that the node has pruned. If that is the page's first, the error is OUT_OF_RANGE.
 	SkipArchive   bool `protobuf:"varint,11,opt,name=skip_archive,json=skipArchive,proto3" json:"skip_archive,omitempty"`
