@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"time"
 
 	"tally/internal/net/enrol"
 	"tally/internal/net/pki"
@@ -45,6 +46,9 @@ type Config struct {
 	// MaxPending is the most commands that may wait for a receipt. Zero means 16,384.
 	// They may hold 64 MiB between them.
 	MaxPending int
+	// Patience is how long [Reader.Tail] and [Reader.Movements] go on while no node answers. Zero means ten seconds.
+	// If it is over a minute, they also wait that long for a log that stands still.
+	Patience time.Duration
 }
 
 func (c Config) transport() (*transport.Transport, *enrol.Keeper, error) {

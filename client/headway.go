@@ -44,7 +44,7 @@ func (h *headway) judge(r *Reader) error {
 		h.left = 0
 	}
 	// The time may have passed in the caller's hands, so every node has its turn first.
-	if (over(h.certified, tailStandstill) || over(h.owed, tailStandstill)) && h.left >= len(r.candidates()) {
+	if limit := max(r.patience, tailStandstill); (over(h.certified, limit) || over(h.owed, limit)) && h.left >= len(r.candidates()) {
 		return errStandstill
 	}
 	cutOff := over(h.certified, tailCutOff) && over(h.arrived, tailCutOff)

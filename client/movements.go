@@ -27,6 +27,7 @@ type Posting struct {
 // In a successor, an index past the inherited entries is [ErrInvalid]: use [Reader.ResumeMovements].
 // A client may follow only its own. It leaves a node that is cut off from the voters, as [Reader.Tail] does.
 // It ends with an error if no node has answered for ten seconds, if none has moved on for a minute, or if ctx ends.
+// [Config].Patience changes those times.
 func (r *Reader) Movements(ctx context.Context, accounts []uint64, from uint64) iter.Seq2[Posting, error] {
 	return r.ResumeMovements(ctx, accounts, from, verify.ClusterID{})
 }
@@ -96,7 +97,7 @@ func (r *Reader) movedSince(ctx context.Context, accounts []uint64, from uint64,
 	}
 	until = math.MaxUint64
 	for _, account := range accounts {
-		b, err := patiently(ctx, r, 0, func(ctx context.Context) (balanceAnswer, error) {
+		b, err := patiently(ctx, r, r.patience, func(ctx context.Context) (balanceAnswer, error) {
 			return r.balance(ctx, account, 1, Freshness{})
 		})
 		switch {
@@ -165,7 +166,7 @@ func (s *source) advance() { s.head, s.err, s.more = s.pull() }
 
 func (r *Reader) statementOf(ctx context.Context, account, from, until uint64) iter.Seq2[Movement, error] {
 	return func(yield func(Movement, error) bool) {
-		query := StatementQuery{Account: account, Since: Point{Index: from}, Until: &Point{Index: until}, ReadIn: r.trust.History().Cluster()}
+		query := StatementQuery{Account: account, Since: Point{Index: from}, Until: &Point{Index: until}, ReadIn: r.trust.History().Cluster(), Patience: r.patience}
 		_, err := r.statement(ctx, query, Freshness{}, func(m Movement) error {
 			if !yield(m, nil) {
 				return errStopped

@@ -23,6 +23,9 @@ const (
 
 	// maxSearch is how many of an account's movements are read, besides the file's own. A retry then asks the user.
 	maxSearch = 100_000
+
+	// The most movements in a page. A glance reads many accounts at once, and a slow line must carry a page of each.
+	glancePage, retryPage = 256, 1000
 )
 
 // findings are the lines that may have been paid.
@@ -167,8 +170,12 @@ const (
 )
 
 func (f *search) read(ctx context.Context, account uint64, fresh client.Freshness) (reach, error) {
-	query := client.HistoryQuery{Account: account, Limit: 16, SkipArchive: true}
-	for seen, others := 0, 0; others < maxSearch; query.Limit = min(4*query.Limit, glanceMovements) {
+	query := client.HistoryQuery{Account: account, Limit: 16, SkipArchive: true, Patience: f.Patience}
+	longest := retryPage
+	if f.glance > 0 {
+		longest = glancePage
+	}
+	for seen, others := 0, 0; others < maxSearch; query.Limit = min(4*query.Limit, longest) {
 		page, err := f.page(ctx, &query, fresh)
 		switch {
 		case errors.Is(err, client.ErrNotFound):
@@ -203,16 +210,14 @@ func (f *search) read(ctx context.Context, account uint64, fresh client.Freshnes
 
 // page turns to the archive only for a retry, and only once an entry that it needs is there.
 func (f *search) page(ctx context.Context, query *client.HistoryQuery, fresh client.Freshness) (client.History, error) {
-	first, cancel := context.WithTimeout(ctx, f.Patience)
-	defer cancel()
-	page, err := f.Client.History(first, *query, fresh)
+	page, err := f.Client.History(ctx, *query, fresh)
 	if !errors.Is(err, client.ErrPruned) || !query.SkipArchive {
 		return page, err
 	}
-	ctx, cancel = context.WithTimeout(ctx, f.Patience) // A silent voter may have used up the first.
-	defer cancel()
 	if query.Start == nil && f.floor > 0 {
-		if now, err := f.Client.Balance(ctx, query.Account, fresh); err != nil || now.Last < f.floor {
+		asking, cancel := context.WithTimeout(ctx, f.Patience)
+		defer cancel()
+		if now, err := f.Client.Balance(asking, query.Account, fresh); err != nil || now.Last < f.floor {
 			return client.History{}, err
 		}
 	}

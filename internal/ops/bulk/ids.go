@@ -255,8 +255,8 @@ func (j *Job) submitWave(ctx context.Context, progress *progressFile, record chu
 }
 
 func (j *Job) send(ctx context.Context, record chunk, lines []line, wave []int, outcomes []outcome) {
-	ctx, cancel := context.WithTimeout(ctx, j.Patience)
-	defer cancel()
+	ctx, advanced, stop := j.whileAdvancing(ctx)
+	defer stop()
 	var pending sync.WaitGroup
 	for _, i := range wave {
 		command := lines[i].command
@@ -267,13 +267,14 @@ func (j *Job) send(ctx context.Context, record chunk, lines []line, wave []int, 
 		pending.Add(1)
 		done := func(receipt client.Receipt, err error) {
 			outcomes[i] = outcome{id: command.ID, saved: err == nil, receipt: receipt, err: err}
+			advanced()
 			pending.Done()
 		}
 		switch err := j.Client.SubmitAsync(ctx, command, done); {
 		case errors.Is(err, client.ErrFull):
 			done(j.Client.Submit(ctx, command)) // which waits for room
 		case err != nil:
-			done(client.Receipt{}, err)
+			done(client.Receipt{}, cmp.Or(context.Cause(ctx), err))
 		}
 	}
 	pending.Wait()
@@ -283,6 +284,7 @@ func (j *Job) send(ctx context.Context, record chunk, lines []line, wave []int, 
 			!bytes.Equal(ledger.NameOwner(l.command.Data, j.Client.Name()), l.command.Data) {
 			o.receipt, o.err = j.Client.Submit(ctx, l.command)
 			o.saved = o.err == nil
+			advanced()
 		}
 	}
 }

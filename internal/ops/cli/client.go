@@ -34,7 +34,7 @@ func (a *app) clientConfig(node string) (client.Config, error) {
 		nodes = []string{node}
 	}
 	trust, err := client.NewTrust(c.Genesis)
-	return client.Config{Trust: trust, Credentials: c.Credentials, Nodes: nodes, Alone: node != "", Dial: c.Dial}, err
+	return client.Config{Trust: trust, Credentials: c.Credentials, Nodes: nodes, Alone: node != "", Dial: c.Dial, Patience: a.timeout}, err
 }
 
 // withClient runs use with a client, and gives its error the exit code that fits.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -147,9 +148,30 @@ func (a *app) follow(ctx context.Context, r *client.Reader, accounts []uint64, f
 				return err
 			}
 		}
-		if _, err := lines.WriteTo(a.stdout); err != nil {
-			return err
+		if written, err := lines.WriteTo(a.stdout); err != nil {
+			advice := "carry on with " + resumeFlags(genesis, posting.Index, r.Trust().History().Cluster())
+			if written > 0 && !takeBack(a.stdout, written) {
+				advice = "drop what was written of it, and " + advice
+			}
+			return fmt.Errorf("write entry %d: %w; %s", posting.Index, err, advice)
 		}
 	}
 	return nil
+}
+
+// takeBack cuts off the bytes that were last written, if they are the end of a file.
+func takeBack(out io.Writer, written int64) bool {
+	file, isFile := out.(*os.File)
+	if !isFile {
+		return false
+	}
+	start, err := file.Seek(-written, io.SeekCurrent)
+	if err != nil {
+		return false
+	}
+	if info, err := file.Stat(); err == nil && info.Size() == start+written && file.Truncate(start) == nil {
+		return true
+	}
+	_, _ = file.Seek(written, io.SeekCurrent) // Standard error may share the position.
+	return false
 }

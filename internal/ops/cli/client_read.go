@@ -162,11 +162,15 @@ func (a *app) tail(ctx context.Context, r *client.Reader, query client.TailQuery
 		next, readIn = batch.First+uint64(len(batch.Results)), r.Trust().History().Cluster()
 	}
 	if query.Until != nil && next < *query.Until {
-		flags := fmt.Sprint("--from ", next)
-		if genesis.Base != nil && readIn != (verify.ClusterID{}) {
-			flags += " --read-in " + readIn.String()
-		}
-		return withExit(exitUnavailable, fmt.Errorf("stopped before index %d was reached; carry on with %s", *query.Until, flags))
+		return withExit(exitUnavailable, fmt.Errorf("stopped before index %d was reached; carry on with %s", *query.Until, resumeFlags(genesis, next, readIn)))
 	}
 	return nil
+}
+
+func resumeFlags(genesis verify.Genesis, next uint64, readIn verify.ClusterID) string {
+	flags := fmt.Sprint("--from ", next)
+	if genesis.Base != nil && readIn != (verify.ClusterID{}) {
+		flags += " --read-in " + readIn.String()
+	}
+	return flags
 }
