@@ -196,6 +196,8 @@ func (c *Core) Adopt(now Clock, v verify.Verified) error {
 		}
 	}
 	c.progress.selfReliant, c.recent = false, nil
+	// No peer says how far the log is, as when both have been replaced since. The block shows that the feed knows.
+	c.progress.following = c.progress.following || c.seated() && !c.inTouch()
 	c.commit(base, cert, Commit{})
 	c.await() // nothing rests on it, but a catch-up that is synced only at its end holds up the first votes
 	return nil

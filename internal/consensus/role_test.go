@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"crypto/sha256"
 	"math/rand/v2"
 	"testing"
 
@@ -172,5 +173,30 @@ func TestAnEchoBeyondTheMarkShowsARevertByItself(t *testing.T) {
 		if core.Reverted() != (echo > 0) {
 			t.Errorf("after an echo of %d, reverted is %v", echo, core.Reverted())
 		}
+	}
+}
+
+// Both of its peers may have been replaced since the part of the log that it is copying.
+func TestAVoterThatHearsNoPeerKeepsTheFeedThatBringsBlocks(t *testing.T) {
+	log := logtest.New("no peer")
+	trust := verify.NewTrust(log.History())
+	core, _ := unproven(log)
+	now := Clock{Mono: 2 * DefaultTiming().Stuck()}
+	for core.Flush(now).Sync {
+		core.Synced(now)
+	}
+	for block := range 3 {
+		if !core.Flush(now).Follow {
+			t.Fatalf("it does not follow the feed after %d blocks", block)
+		}
+		b, order := log.Fill(1), core.base.order
+		order.next = positionOf(b.Certificate.Tail).plus(1)
+		b.Order = order.encode()
+		b.Certificate.Chain = sha256.Sum256(b.Order)
+		b.Certificate = log.Certify(b.Certificate.Tail, 1, 2)
+		next, verified, err := trust.Extend(b)
+		must(0, err)
+		trust = next
+		must(0, core.Adopt(now, verified))
 	}
 }
