@@ -17,6 +17,7 @@ type muster struct {
 
 	witnessed verify.Certificate // the newest that a witness has shown
 	shownAt   time.Duration
+	answering time.Duration // since when a witness has been answering, or zero
 }
 
 func newMuster() muster { return muster{owed: [seats]bool{true, true, true}, shownAt: longAgo} }
@@ -78,10 +79,17 @@ func (c *Core) dismiss(seat int) {
 	}
 }
 
+// WitnessAnswering says since when the longest of the witnesses' unfinished answers has been coming, or zero if none is.
+// One that began within a wait is heard out, so the caller must bound each.
+func (c *Core) WitnessAnswering(since time.Duration) { c.muster.answering = since }
+
 // expireMuster keeps what a peer has sent during the wait only if nothing has cast doubt on it.
 func (c *Core) expireMuster() {
 	for seat, until := range c.muster.until {
 		if until == 0 || c.now.Mono < until || c.lacksTerm() {
+			continue
+		}
+		if since := c.muster.answering; since != 0 && since < until {
 			continue
 		}
 		if c.fresh(seat) && !c.lacksWitnessed() {

@@ -1,0 +1,120 @@
+package node
+
+import (
+	"context"
+	"net"
+	"net/http/httptrace"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+
+	"tally/internal/api/admin"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1/tallyv1connect"
+	"tally/internal/net/enrol"
+	"tally/internal/net/tcp"
+	"tally/verify"
+)
+
+const (
+	// mostCalled is how many learners a voter calls at a time.
+	mostCalled = 8
+	// answerTime bounds a call, and so how long one witness can prolong a voter's wait.
+	answerTime = 6 * time.Second
+	// maxTestimony holds thousands of handovers.
+	maxTestimony = 16 << 20
+)
+
+// question asks a witness for a verified certificate. It calls alive once the witness has shown that it runs.
+type question func(ctx context.Context, address string, alive func()) (verify.Certificate, *verify.History, error)
+
+// inquire calls some learners at the start, and for as long as the log stands, until ctx ends. A retired voter may know the
+// address of no sitting one, and could go on with a peer that went back to a snapshot. It sends on the memberships that retire it.
+func (n *node) inquire(ctx context.Context, notices chan<- *verify.History) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	call := func() (answered bool) {
+		for _, address := range n.feed.Witnesses(mostCalled) {
+			for _, ask := range []question{n.askAsVoter, n.askAsStranger} {
+				calls.Go(func() { n.hearOut(ctx, ask, address, notices) })
+			}
+		}
+		return false
+	}
+	call()
+	inEachStandstill(ctx, func() verify.Certificate { return n.replica.View().Certificate }, call)
+}
+
+// hearOut keeps the voter waiting from a witness's first sign of life until its answer has had its effect.
+func (n *node) hearOut(ctx context.Context, ask question, address string, notices chan<- *verify.History) {
+	var begun sync.Once
+	done := func() {}
+	defer func() {
+		begun.Do(func() {})
+		done()
+	}()
+	asking, cancel := context.WithTimeout(ctx, answerTime)
+	defer cancel()
+	certificate, history, err := ask(asking, address, func() { begun.Do(func() { done = n.voter.AwaitAnswer() }) })
+	switch {
+	case err != nil || !n.sharesHistory(history):
+	case retiredAt(history, certificate, n.name):
+		select {
+		case notices <- history:
+		case <-ctx.Done():
+		}
+		<-ctx.Done()
+	case certificate.After(n.replica.View().Certificate.Tail):
+		n.voter.Hear(certificate, history)
+	}
+}
+
+// askAsVoter gets a witness's newest certificate, which it shows even to a voter that it bars.
+func (n *node) askAsVoter(ctx context.Context, address string, alive func()) (verify.Certificate, *verify.History, error) {
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { alive() }})
+	known := n.replica.Trust().History()
+	testimony, err := n.fetchTestimony(ctx, address, known)
+	if err != nil {
+		return verify.Certificate{}, nil, err
+	}
+	return admin.CheckTestimony(testimony, known)
+}
+
+// askAsStranger gets an older one, also where this voter has been revoked, or a CA has changed, without its knowledge.
+func (n *node) askAsStranger(ctx context.Context, address string, alive func()) (verify.Certificate, *verify.History, error) {
+	dial := n.Dial
+	if dial == nil {
+		dial = tcp.Dialer().DialContext
+	}
+	return enrol.AskHistory(ctx, func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return heardConn{conn, alive}, nil
+	}, address, n.Genesis)
+}
+
+// heardConn reports each read that brings something. A connection alone shows no life, since a kernel accepts for a frozen process.
+type heardConn struct {
+	net.Conn
+	heard func()
+}
+
+func (c heardConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 {
+		c.heard()
+	}
+	return n, err
+}
+
+func (n *node) fetchTestimony(ctx context.Context, address string, known *verify.History) (*tallyv1.TestifyResponse, error) {
+	web := n.transport.HTTPClient()
+	defer web.CloseIdleConnections()
+	service := tallyv1connect.NewAdminServiceClient(connect.NewClient(
+		connecthttp.NewTransport(web, "https://"+address, connecthttp.WithReadMaxBytes(maxTestimony))))
+	return service.Testify(ctx, &tallyv1.TestifyRequest{KnownEpoch: uint64(known.Membership().Epoch)})
+}
