@@ -55,6 +55,9 @@ func (n *node) open(ctx context.Context) (err error) {
 		}
 		n.timed.Voter, serving.Voter = n.voter, &n.timed
 	}
+	if err := n.store.Claim(); err != nil {
+		return err
+	}
 	n.feed = learner.New(learner.Config{
 		Replica: n.replica, Transport: n.transport, Address: s.Address, Seeds: s.Peers, Thin: s.Thin,
 		Voter: n.voter, Guard: n.untilRevoked, Alarms: n.alarms, Logger: n.Logger,

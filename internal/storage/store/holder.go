@@ -17,11 +17,18 @@ func (s *Store) ownLog() bool {
 	return s.options.HasKeys && !s.Restored() && (errors.Is(err, fs.ErrNotExist) || err == nil && string(holder) == s.options.Node)
 }
 
-// noteHolder follows the checks of a log that is not the node's own. A crash or a full disk leaves the old name, and they are made again.
-func (s *Store) noteHolder() error {
+// Claim makes the folder this node's, once nothing has refused it. A voter is then Unbacked on another node's pruned log.
+// A crash or a full disk leaves the old name, so the next start does the same.
+func (s *Store) Claim() error {
+	s.backing.Lock()
+	defer s.backing.Unlock()
 	name := s.path(holderName)
-	if holder, _ := disk.ReadFile(s.options.FS, name); s.options.Node == "" || string(holder) == s.options.Node {
+	if holder, err := disk.ReadFile(s.options.FS, name); err == nil && string(holder) == s.options.Node {
 		return nil
+	} else if !errors.Is(err, fs.ErrNotExist) && s.First() > 0 {
+		if err := s.noteUnbacked(); err != nil {
+			return err
+		}
 	}
 	if err := disk.WriteFile(s.options.FS, name, []byte(s.options.Node)); !disk.IsFull(err) {
 		return err

@@ -188,9 +188,6 @@ func openOnce(o Options, firstLook bool) (*Store, error) {
 	if err == nil {
 		err = s.loadUnbacked()
 	}
-	if err == nil {
-		err = s.noteHolder()
-	}
 	if err != nil {
 		s.cancel()
 		return nil, errors.Join(fmt.Errorf("data folder %s: %w", o.Dir, err), s.release())

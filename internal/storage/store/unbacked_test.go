@@ -176,15 +176,19 @@ func TestAVoterIsUnbackedOnAnotherNodesPrunedLogBesideItsOwnKeys(t *testing.T) {
 		o := s.options
 		o.Node = last
 		s = open(t, o)
-		o.Node, o.Voter, o.HasKeys = "a", true, true
+		testkit.Must(t, errors.Join(s.Claim(), s.Close()))
+		o.Node, o.Voter, o.HasKeys = "refused", true, true
+		s = open(t, o)
+		o.Node = "a"
 		for range 2 {
 			testkit.Must(t, s.Close())
-			if s = open(t, o); s.Unbacked() != (last != "a") {
+			s = open(t, o)
+			if testkit.Must(t, s.Claim()); s.Unbacked() != (last != "a") {
 				t.Errorf("after %s, Unbacked is %v", last, s.Unbacked())
 			}
 		}
 		testkit.Must(t, errors.Join(s.confirmBacked(ArchiveUse{AsOf: s.Size()}, s.First()), s.Close()))
-		if open(t, o).Unbacked() {
+		if s = open(t, o); s.Claim() != nil || s.Unbacked() {
 			t.Errorf("after %s, the log has not become the voter's own", last)
 		}
 	}
