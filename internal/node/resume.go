@@ -14,6 +14,7 @@ import (
 	"tally/internal/consensus"
 	"tally/internal/net/enrol"
 	"tally/internal/net/pki"
+	"tally/internal/node/config"
 	"tally/internal/node/witness"
 	"tally/internal/storage/mark"
 	"tally/verify"
@@ -33,7 +34,7 @@ func (n *node) checkVolume() error {
 	if !n.isVoter() {
 		return nil
 	}
-	return n.Settings.CheckVolume()
+	return config.CheckVolume(n.Settings)
 }
 
 func (n *node) noteVolume() {

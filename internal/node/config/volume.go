@@ -7,6 +7,6 @@ import (
 )
 
 // CheckVolume refuses a data folder that a voter has noted to be on a volume, if that is not mounted.
-func (n Node) CheckVolume() error {
+func CheckVolume(n Node) error {
 	return mark.CheckVolume(filepath.Dir(n.Credential), n.Data, "keys")
 }

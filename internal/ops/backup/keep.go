@@ -13,10 +13,11 @@ import (
 	"tally/internal/storage/store"
 )
 
-// What the note of a restore says until the old log is out of the way. The second goes on with the number of a folder.
+// What the note of a restore says. The second goes on with the number of a folder. Earlier releases left it empty at every step.
 const (
 	deletingNote = "the old log is being deleted\n"
 	keepingNote  = "the old log is being moved to " + store.SetAsideDir + "/"
+	copyingNote  = "the old log is gone, and the backup is being copied\n"
 )
 
 // keptIn names the folder that gets a log which cannot be compared to its end, since the rest may be

@@ -75,3 +75,11 @@ func TestNoTryOfARestoreAsksVotersThatWereReplacedSinceTheBackup(t *testing.T) {
 	testkit.Must(t, n.restore(to))
 	n.fs.SetHook(nil)
 }
+
+func TestAnEarlierReleasesNoteDoesNotSayThatTheOldLogIsGone(t *testing.T) {
+	n, behind := interrupted(t), errors.New("the voter is behind")
+	testkit.Must(t, disk.WriteFile(n.fs, filepath.Join(data, store.RestoringName), nil))
+	testkit.WantError(t, n.restore(Target{FS: n.fs, Data: data, HeldFrom: func(context.Context, verify.Membership, uint64, *verify.Hash) (uint64, error) {
+		return 0, behind
+	}}), behind)
+}

@@ -67,7 +67,7 @@ func readNodeAndGenesis(ctx context.Context, node, data string) (config.Node, ve
 		err = checkRunsInItsFolder(ctx, settings)
 	}
 	if err == nil {
-		err = settings.CheckVolume()
+		err = config.CheckVolume(settings)
 	}
 	if err != nil {
 		return settings, verify.Genesis{}, err

@@ -52,17 +52,19 @@ func TestAVoterWithADamagedLogOnAFullDiskStartsOnceThereIsRoom(t *testing.T) {
 			}
 			return nil
 		})
-		n.Stop() // A voter that is behind may not have synced its log yet, and damage there would be only a torn tail.
-		// With no checkpoint the start reads the whole log, and must set aside what follows the damage.
-		for _, path := range logtest.Must(filepath.Glob(filepath.Join(n.DataDir, "checkpoint*"))) {
-			testkit.Must(o.t, os.Remove(path))
-		}
-		files := logtest.Must(filepath.Glob(filepath.Join(n.DataDir, "log", "*.seg")))
-		data := logtest.Must(os.ReadFile(files[0]))
-		copy(data[len(data)/2:], bytes.Repeat([]byte{0xa5}, 4096))
-		testkit.Must(o.t, os.WriteFile(files[0], data, 0o600))
-		o.leaveRoom(n, 0)
+		n.Stop() // That syncs its log. Damage in what it had not synced would be only a torn tail.
 		n.Start(o.retaining...)
+		o.whileDown(func() {
+			// With no checkpoint the start reads the whole log, and must set aside what follows the damage.
+			for _, path := range logtest.Must(filepath.Glob(filepath.Join(n.DataDir, "checkpoint*"))) {
+				testkit.Must(o.t, os.Remove(path))
+			}
+			files := logtest.Must(filepath.Glob(filepath.Join(n.DataDir, "log", "*.seg")))
+			data := logtest.Must(os.ReadFile(files[0]))
+			copy(data[len(data)/2:], bytes.Repeat([]byte{0xa5}, 4096))
+			testkit.Must(o.t, os.WriteFile(files[0], data, 0o600))
+			o.leaveRoom(n, 0)
+		}, n)
 		o.Await(func() error {
 			if !strings.Contains(n.Log(), "no space left on device") {
 				return errors.New("the start has not met the full disk")

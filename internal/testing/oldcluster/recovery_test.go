@@ -154,7 +154,7 @@ func TestALearnerThatIsThinOnlyByItsFlagIsNoSourceOfASuccessor(t *testing.T) {
 	c.Voters[1].Kill()
 	c.Voters[2].Kill()
 	voters := c.plan("d", "e", "f")
-	c.MustFail(1, c.fence(t, []*testcluster.Node{thin}, voters...), "with its attachments")
+	c.MustFail(4, c.fence(t, []*testcluster.Node{thin}, voters...), "no survivor has the attachment")
 	survivors := []*testcluster.Node{a, thin}
 	found := append(c.fence(t, survivors, voters[:2]...), "--without-archive") // It is too new to be sure of a label.
 	refusal := c.Run(found...)
