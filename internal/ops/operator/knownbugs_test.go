@@ -41,7 +41,7 @@ func TestAVoterThatGoesBackWithItsMemoryForksNothingBesideAPeerThatWasAway(t *te
 	a, b, away := c.Voters[0], c.Voters[1], c.Voters[2]
 	away.Stop()
 	a.Stop()
-	revert := copyWithMemory(t, a)
+	revert := a.CopyWithMemory()
 	a.Start()
 	first := mustSave(t, c, "pay Alice")
 	a.Kill()
@@ -153,7 +153,7 @@ func TestALearnerThatARetiredVoterNeverKnewKeepsItFromGoingOn(t *testing.T) {
 	a, away := c.Voters[0], c.Voters[2]
 	away.Stop()
 	a.Stop()
-	revert := copyWithMemory(t, a)
+	revert := a.CopyWithMemory()
 	a.Start()
 	learner := c.AddNode("later", pki.Learner)
 	learner.Start()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -22,17 +21,6 @@ const (
 	// stoppedFor is far longer than three voters take to certify an entry, if they are going to.
 	stoppedFor = 3 * time.Second
 )
-
-// rawCopy copies a folder, and returns what puts the copy back.
-func rawCopy(t *testing.T, dir string) (putBack func()) {
-	t.Helper()
-	kept := filepath.Join(t.TempDir(), "copy")
-	testkit.Must(t, exec.CommandContext(t.Context(), "cp", "-a", dir, kept).Run())
-	return func() {
-		testkit.Must(t, os.RemoveAll(dir))
-		testkit.Must(t, exec.CommandContext(t.Context(), "cp", "-a", kept, dir).Run())
-	}
-}
 
 // reboot voids a stopped node's marks in place, as a new boot of the same host does.
 func reboot(t *testing.T, n *testcluster.Node) {
@@ -112,7 +100,7 @@ func copyVoters(t *testing.T, c *testcluster.Cluster) (rollBack func()) {
 	each(c.Voters, (*testcluster.Node).Kill)
 	var putBacks []func()
 	for _, n := range c.Voters {
-		putBacks = append(putBacks, rawCopy(t, n.DataDir))
+		putBacks = append(putBacks, testcluster.RawCopy(t, n.DataDir))
 	}
 	each(c.Voters, start)
 	return func() {
@@ -214,7 +202,7 @@ func TestTwoRolledBackVotersCannotCatchUpPastTheRollCall(t *testing.T) {
 	a, b, third := c.Voters[0], c.Voters[1], c.Voters[2]
 	a.Stop()
 	b.Stop()
-	putBackA, putBackB := rawCopy(t, a.DataDir), rawCopy(t, b.DataDir)
+	putBackA, putBackB := testcluster.RawCopy(t, a.DataDir), testcluster.RawCopy(t, b.DataDir)
 	third.Stop()
 	each(c.Voters[:2], start)
 	mustSave(t, c, "pay Alice")
@@ -258,7 +246,7 @@ func TestARestoredMarkProvesNothing(t *testing.T) {
 	a, b, third := c.Voters[0], c.Voters[1], c.Voters[2]
 	third.Kill()
 	a.Stop()
-	putBackData, putBackMark := rawCopy(t, a.DataDir), rawCopy(t, a.MarkDir)
+	putBackData, putBackMark := testcluster.RawCopy(t, a.DataDir), testcluster.RawCopy(t, a.MarkDir)
 	a.Start()
 	receipt := mustSave(t, c, "pay Alice")
 	a.Kill()
@@ -278,7 +266,7 @@ func TestRetiredMachinesMakeNoGhost(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{})
 	a, b := c.Voters[0], c.Voters[1]
 	a.Stop()
-	putBack := rawCopy(t, a.DataDir)
+	putBack := testcluster.RawCopy(t, a.DataDir)
 	a.Start()
 	a.AwaitReady()
 	c.Voters[2].Kill()
@@ -306,7 +294,7 @@ func TestAFolderIsResumedOnlyOnce(t *testing.T) {
 	c := testcluster.New(t, testcluster.Options{Unattended: true})
 	var putBacks []func()
 	for _, n := range c.Voters {
-		putBacks = append(putBacks, rawCopy(t, n.DataDir))
+		putBacks = append(putBacks, testcluster.RawCopy(t, n.DataDir))
 	}
 	each(c.Voters, start)
 	c.MustRun(resume()...)
@@ -379,7 +367,7 @@ func TestALearnerThatFailsBackNeverExposesLess(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Learners: 1})
 	learner := c.Learners[0]
 	learner.Stop()
-	putBack, oldHost := rawCopy(t, learner.DataDir), learner.MarkDir
+	putBack, oldHost := testcluster.RawCopy(t, learner.DataDir), learner.MarkDir
 	learner.MarkDir += "-standby"
 	learner.Start()
 	receipt := mustSave(t, c, "pay Alice", learner)

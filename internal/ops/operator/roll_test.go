@@ -323,7 +323,7 @@ func TestALearnerOfACAThatTheDisksDoNotKnowStopsAResumeFromAnyFolder(t *testing.
 			var putBacks []func()
 			for _, n := range c.Voters {
 				n.Kill()
-				putBacks = append(putBacks, rawCopy(t, n.Dir), rawCopy(t, n.DataDir))
+				putBacks = append(putBacks, testcluster.RawCopy(t, n.Dir), testcluster.RawCopy(t, n.DataDir))
 			}
 			each(c.Voters, start)
 			c.AwaitVoting()

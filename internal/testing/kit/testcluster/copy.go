@@ -1,0 +1,47 @@
+package testcluster
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
+)
+
+// RawCopy copies a folder, and returns what puts the copy back.
+func RawCopy(t testing.TB, dir string) (putBack func()) {
+	t.Helper()
+	kept := filepath.Join(t.TempDir(), "copy")
+	testkit.Must(t, exec.CommandContext(t.Context(), "cp", "-a", dir, kept).Run())
+	return func() {
+		testkit.Must(t, os.RemoveAll(dir))
+		testkit.Must(t, exec.CommandContext(t.Context(), "cp", "-a", kept, dir).Run())
+	}
+}
+
+// VotesMark is the file of a voter's continuity mark.
+func (n *Node) VotesMark() string {
+	return logtest.Must(filepath.Glob(filepath.Join(n.MarkDir, "*.votes.mark")))[0]
+}
+
+// CopyWithMemory plays a hypervisor's snapshot of a stopped voter. Its mark comes back through a mapping, which leaves the file's change time alone.
+func (n *Node) CopyWithMemory() (revert func()) {
+	t := n.cluster.t
+	t.Helper()
+	putBack, page := RawCopy(t, n.DataDir), logtest.Must(os.ReadFile(n.VotesMark()))
+	return func() {
+		putBack()
+		file := logtest.Must(os.OpenFile(n.VotesMark(), os.O_RDWR, 0))
+		mapped := logtest.Must(unix.Mmap(int(file.Fd()), 0, len(page), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED))
+		if !bytes.Equal(mapped, page) { // A store that faulted the page in would move that time.
+			copy(mapped, page)
+		}
+		testkit.Must(t, errors.Join(unix.Munmap(mapped), file.Close()))
+	}
+}
