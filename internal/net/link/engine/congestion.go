@@ -14,7 +14,7 @@ import (
 //
 // So on a clean path it yields to one loss as TCP does. Delay alone never slows it, so a busy host costs nothing.
 const (
-	queued = 2500 * time.Microsecond // a wait this long is a queue, and not jitter
+	queued = 2500 * time.Microsecond // a wait this long is a queue, unless the path has shown more jitter
 
 	heavyLoss   = 0.2
 	heavyExcess = 100 // packets lost beyond that share before it counts; a clump is shorter
@@ -24,6 +24,7 @@ const (
 	trickle = 24 * ethernetPacket
 
 	backgroundMemory = 20000 // packets
+	leastBackground  = 200   // of those, how many are kept when it is in doubt
 
 	minWindow    = 8 * ethernetPacket
 	shortestTrip = 10 * time.Millisecond // a window is sized for at least this, since hosts take time too
@@ -94,6 +95,10 @@ func (c *control) lossy() float64 { return c.background.lost / max(c.background.
 
 // judge takes an outcome, and reports whether that slowed the sender.
 func (c *control) judge(now time.Duration, o outcome, t *trips) bool {
+	if needless, ok := t.jitter.judge(now, o, t); ok {
+		c.undo(needless)
+		return false
+	}
 	r, queue, packets := &c.round, t.queue(), o.acked+o.lost
 	r.shortest, r.peak = min(r.shortest, queue), max(r.peak, queue)
 	pressing := now-c.pressedAt < 2*t.smooth+ackBusy && (c.calm || c.window > 1.05*c.cut.keep*c.limit)
@@ -106,6 +111,7 @@ func (c *control) judge(now time.Duration, o outcome, t *trips) bool {
 	c.excess = max(c.excess+min(float64(o.lost)-heavyLoss*float64(packets), heavyPerAck), 0)
 	switch {
 	case c.excess > heavyExcess, o.runs > 0 && float64(r.runs) > c.background.mostRuns(r.packets, queue >= queued):
+		t.jitter.cut(now, c, pressing && c.window >= c.limit)
 		c.slow(now, t)
 		return true
 	case r.start == c.slowedAt:
@@ -123,11 +129,19 @@ func (c *control) slow(now time.Duration, t *trips) {
 	if t.queue() < queued {
 		c.cut.keep, c.cut.trip, c.cut.blind = 0.7, t.smooth, now-c.slowedAt < blindFor && c.lossy() < 0.001
 		// Perhaps the background has risen. If so the losses go on at the lower rate, and must soon be believed.
-		c.background.fade(max(c.background.packets/4, 200))
+		c.background.fade(max(c.background.packets/4, leastBackground))
 	}
 	c.settle()
 	c.calm, c.slowedAt, c.clearRounds, c.excess = false, now, 0, 0
 	c.round = round{start: now, shortest: Never}
+}
+
+// undo takes back slowdowns that were needless. The losses behind them were the path's own, and must soon be believed.
+func (c *control) undo(needless trial) {
+	c.window, c.calm = max(c.window, needless.window), c.calm || needless.calm
+	c.cut.blind, c.slowedAt = false, -time.Hour
+	c.round.packets, c.round.runs = 0, 0
+	c.background.fade(leastBackground)
 }
 
 // cut is a slowdown.

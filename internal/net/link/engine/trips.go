@@ -15,6 +15,7 @@ type trips struct {
 
 	queues  [3]time.Duration // the latest samples of the time spent in queues on the way out
 	samples int
+	jitter  jitter
 }
 
 func (t *trips) known() bool { return t.samples > 0 }
@@ -31,12 +32,14 @@ func (t *trips) sample(now, trip, out time.Duration) {
 	t.least.add(now, trip)
 	t.leastOut.add(now, out)
 	// The round trip also grows with the other direction's queue, and the time out with the clocks' drift.
-	t.queues[t.samples%len(t.queues)] = max(min(trip-t.least.value(), out-t.leastOut.value()), 0)
+	wait := max(min(trip-t.least.value(), out-t.leastOut.value()), 0)
+	t.jitter.sample(now, wait, t.smooth)
+	t.queues[t.samples%len(t.queues)] = wait
 	t.samples++
 }
 
-// queue is how long packets have lately waited on the way out. One late packet does not raise it.
-func (t *trips) queue() time.Duration { return slices.Min(t.queues[:]) }
+// queue is how long packets have lately waited on the way out, beyond the path's jitter. One late packet does not raise it.
+func (t *trips) queue() time.Duration { return max(slices.Min(t.queues[:])-t.jitter.allowed, 0) }
 
 // timeout is how long an ack may take.
 func (t *trips) timeout() time.Duration {
