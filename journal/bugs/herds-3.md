@@ -6,4 +6,4 @@
 - **Fix.** It always asks each witness both ways at once (`internal/node/inquiry.go`). So it need not tell one refusal from another, and a change of CA is covered by the same path.
 - **Test.** `TestALearnerThatRefusesARevokedVoterStillProvesToItThatItIsRetired` in `internal/ops/operator` fails without the fix. A change of CA was not run.
 - **Cost.** Up to about 24 handshakes a second from each voter while the log stands, where there were twelve. No new message.
-- **Limit.** A stranger gets the memberships with the proof of the logged trust. A cluster that has logged none, and revokes by files alone, proves nothing to it.
+- **Limit.** A stranger gets the memberships with the proof of the logged trust. A cluster that has logged none, and revokes by files alone, proves nothing to it. That case has no test of its own, and stands in the README with [herds-4](herds-4.md).

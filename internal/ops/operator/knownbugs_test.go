@@ -149,6 +149,17 @@ func TestALearnerThatGoesBackWithItsMemoryExposesNoLessThanBefore(t *testing.T) 
 }
 
 func TestALearnerThatARetiredVoterNeverKnewKeepsItFromGoingOn(t *testing.T) {
+	expectNoSecondHistory(t, func(*testcluster.Node) []string { return nil })
+}
+
+func TestALearnerThatGreetsLateKeepsTwoRetiredVotersFromGoingOn(t *testing.T) {
+	expectNoSecondHistory(t, func(learner *testcluster.Node) []string {
+		return []string{"--peer", slowWayTo(t, learner.Address, 4*time.Second)}
+	})
+}
+
+// expectNoSecondHistory starts two retired voters with some flags, one of them from a snapshot of its memory.
+func expectNoSecondHistory(t *testing.T, flags func(learner *testcluster.Node) []string) {
 	c := testcluster.Start(t, testcluster.Options{})
 	a, away := c.Voters[0], c.Voters[2]
 	away.Stop()
@@ -160,8 +171,8 @@ func TestALearnerThatARetiredVoterNeverKnewKeepsItFromGoingOn(t *testing.T) {
 	replaceAll(t, c, learner)
 	revert()
 	before := learner.Status().GetLogTimeMs()
-	a.Start()
-	away.Start()
+	a.Start(flags(learner)...)
+	away.Start(flags(learner)...)
 	for deadline := time.Now().Add(15 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		if away.Status().GetLogTimeMs() > before {
 			knownbugs.Show(t, "two retired voters certify a second history")
