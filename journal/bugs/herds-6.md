@@ -27,7 +27,7 @@ The lab ran old and new in turn, at 1,500 commands/s for 10 s, with its caps sca
 | scenario | before | after |
 |---|---|---|
 | `lossier-wan` | 34 and 68; 35 and 70 | 36 and 80; 29 and 63 |
-| `shallow-buffers` | 36 and 75; 45 and 126 | 28 and 55; 55 and 230 |
+| `shallow-buffers` | 36 and 75; 45 and 126; 51 and 153; 30 and 56 | 28 and 55; 55 and 230; 33 and 60; 37 and 67 |
 | `narrow-links`, whose voters use TCP | 33 and 59 | 34 and 65 |
 
 `capped-links`, at a tenth of its rates and cap, saved 37,526 commands before and 39,013 after, in one run each.
