@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -56,9 +55,9 @@ func (a *app) replace(ctx context.Context, seat, address string) error {
 	}
 	return a.print(done, func(w io.Writer) {
 		fmt.Fprintf(w, "%s at %s holds seat %s from epoch %d (entry %d), and is voting.\n", plain(done.Identity), plain(done.Address), plain(done.Seat), done.Epoch, done.Index)
-		if done.KeepSeconds > 0 {
-			fmt.Fprintf(w, "%[1]s is retired, but keep its disk until the voters have checked the rest of the archive, which takes at least %[2]v, "+
-				"and tally status shows no alarm of the archive. Stop it, then: tally credentials revoke %[1]s\n", plain(done.Outgoing), time.Duration(done.KeepSeconds)*time.Second)
+		if done.KeepDisk && !done.GivenUp {
+			fmt.Fprintf(w, "%[1]s is retired, but keep its disk until tally audit of the archive has passed: it may hold entries that the other voters have pruned, "+
+				"and their checks do not show damage there. Stop it, then: tally credentials revoke %[1]s\n", plain(done.Outgoing))
 			return
 		}
 		if done.KeepDisk {

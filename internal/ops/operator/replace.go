@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tally/internal/api/gen/tallyv1"
-	"tally/internal/storage/store"
 )
 
 // Replacement asks to give a seat to the candidate at an address.
@@ -32,10 +31,10 @@ type Replaced struct {
 	Outgoing string `json:"outgoing"`
 	Epoch    uint64 `json:"epoch"` // the first that lists the newcomer
 	Index    uint64 `json:"index"` // of the membership entry
-	// KeepDisk says that the outgoing voter may hold entries that were given up in the archive, or whose loss the voters have yet to notice.
+	// KeepDisk says that the outgoing voter may hold entries that the others have dropped. Only an audit shows that the archive's copy is sound.
 	KeepDisk bool `json:"keep_disk,omitempty"`
-	// KeepSeconds is set in the second case alone, and is the least time that they take to check the whole archive.
-	KeepSeconds int64 `json:"keep_seconds,omitempty"`
+	// GivenUp says that some entries were given up in the archive, so the outgoing voter may have its part to save.
+	GivenUp bool `json:"given_up,omitempty"`
 }
 
 // closeEnough is how far a candidate's log time may trail the voters' when it takes the seat.
@@ -93,7 +92,7 @@ func (o *Operator) Replace(ctx context.Context, r Replacement) (Replaced, error)
 		return Replaced{}, fmt.Errorf("the seat has changed hands, but keep the outgoing voter and its disk for now, and run this again: %w", err)
 	}
 	done := view.result()
-	done.KeepDisk, done.KeepSeconds = view.diskNeeded()
+	done.KeepDisk, done.GivenUp = view.diskNeeded()
 	return done, nil
 }
 
@@ -331,15 +330,10 @@ func (v swapView) archiveHas(heard archiveWatch) error {
 	return nil
 }
 
-// diskNeeded covers what archiveHas cannot see. A give-up silences the alarms, and one check covers only part of a long log.
-func (v swapView) diskNeeded() (keep bool, seconds int64) {
-	if slices.ContainsFunc(v.cluster.Voters, func(voter Node) bool { return voter.Status.GetStorage().GetGivenUpTo() > 0 }) {
-		return true, 0
-	}
-	if v.heldFrom() > 0 {
-		seconds = int64(store.RoundTime(v.cluster.VerifiedIndex) / time.Second)
-	}
-	return seconds > 0, seconds
+// diskNeeded covers what archiveHas cannot see. A give-up silences the alarms, and a check lists part of the archive, and reads none of its entries.
+func (v swapView) diskNeeded() (keep, givenUp bool) {
+	givenUp = slices.ContainsFunc(v.cluster.Voters, func(voter Node) bool { return voter.Status.GetStorage().GetGivenUpTo() > 0 })
+	return givenUp || v.heldFrom() > 0, givenUp
 }
 
 // result finds the membership that first lists the newcomer.

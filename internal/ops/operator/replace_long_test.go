@@ -9,10 +9,14 @@ import (
 
 func TestOneCheckOfALongArchiveLetsNoDiskGo(t *testing.T) {
 	pruned := Node{Status: &tallyv1.NodeStatus{Storage: &tallyv1.StorageStatus{FirstIndex: archive.PackSize}}}
-	for size, want := range map[uint64]int64{2 * archive.GroupSize: 0, 100*archive.GroupSize - 1: 500} {
+	for _, size := range []uint64{2 * archive.GroupSize, 100*archive.GroupSize - 1} {
 		v := swapView{cluster: Cluster{VerifiedIndex: size}, holder: pruned, staying: []Node{pruned, pruned}}
-		if keep, seconds := v.diskNeeded(); keep != (want > 0) || seconds != want {
-			t.Errorf("with %d entries: %v, for %d s", size, keep, seconds)
+		if keep, _ := v.diskNeeded(); !keep {
+			t.Errorf("with %d entries the disk is let go", size)
+		}
+		v.holder = Node{}
+		if keep, _ := v.diskNeeded(); keep {
+			t.Errorf("with %d entries the disk is kept, though the newcomer holds all", size)
 		}
 	}
 }

@@ -290,13 +290,22 @@ func TestAnOutgoingVotersDiskIsKeptWhileTheArchiveIsLost(t *testing.T) {
 	c.MustRun("replace", "a", "--with", newcomer.Address)
 }
 
+func TestAnOutgoingVotersDiskIsKeptUntilTheArchiveIsAudited(t *testing.T) {
+	c := startOld(t, 0)
+	c.Prune(1, c.Voters...)
+	newcomer := c.replace("a", c.Voters[0], "d")
+	if out := c.Run("replace", "a", "--with", newcomer.Address); !strings.Contains(out.Stdout, "keep its disk until tally audit") {
+		t.Fatalf("replace says %+v", out)
+	}
+}
+
 func TestAnOutgoingVotersDiskIsKeptAfterAGiveUp(t *testing.T) {
 	c := startOld(t, 0)
 	c.Prune(1, c.Voters...)
 	newcomer := c.replace("a", c.Voters[0], "d")
 	c.MustRun("archive", "give-up", c.archive, "--from", "0", "--to", "4096")
 	c.Await(func() error {
-		if out := c.Run("replace", "a", "--with", newcomer.Address); !strings.Contains(out.Stdout, "keep its disk") {
+		if out := c.Run("replace", "a", "--with", newcomer.Address); !strings.Contains(out.Stdout, "keep its disk: it may hold entries that were given up") {
 			return fmt.Errorf("replace says %+v", out)
 		}
 		return nil
