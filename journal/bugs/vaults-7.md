@@ -12,7 +12,7 @@ A voter that starts at a snapshot is not ready, also after a restart, until it h
 So a give-up alone does not release it.
 
 It still votes. Keeping it out would stop the log at the next lost disk, and leave one copy of the state. It does not copy the earlier entries, whose results it cannot compute from a later snapshot.
-So they are still lost if the archive and all three disks fail with no voter back in between. A voter that knows of no archive, as one with no setting before `tally upgrade finish`, cannot look, and is ready.
+So they are still lost if the archive and all three disks fail with no voter back in between. A voter that knows of no archive, not even by its folder ([granaries-3](granaries-3.md)), cannot look, and is ready.
 
 **Test.** `TestAnOutgoingVotersDiskIsKeptWhileTheArchiveIsLost` and `TestAWipedVoterIsNotBackWhileTheArchiveIsLost` in `internal/testing/oldcluster`, and `TestAVoterIsUnbackedUntilTheArchiveHasWhatOthersHoldBeforeItsSnapshot` in `internal/storage/store`.
 

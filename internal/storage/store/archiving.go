@@ -49,6 +49,8 @@ type ArchiveUse struct {
 	Watched *uint64
 	// HeldFrom, if known, is where the longest log of the voters starts, but for this node's.
 	HeldFrom *uint64
+	// StartUnlogged says that HeldFrom leaves out a voter, which has not logged its start.
+	StartUnlogged bool
 	// AskHeldFrom asks the voters for that, where the log does not say it. It fails unless all answer.
 	AskHeldFrom func(context.Context) (uint64, error)
 	// HeldAside is what the other voters have set aside.
@@ -97,6 +99,7 @@ type archiving struct {
 	vanished   *archive.VanishedError
 	gaps       []archive.Gap
 	round      round
+	detour     detour
 	retention
 }
 
@@ -122,14 +125,6 @@ func (r *round) count(at time.Time, size uint64, err error) {
 	} else if r.foundAt = at; r.checks > size/archive.GroupSize {
 		r.checks, r.wholeAt = 0, r.began
 	}
-}
-
-// RoundTime is the least time that a voter takes to check an archive of some size, or zero if each check covers all of it.
-func RoundTime(size uint64) time.Duration {
-	if size <= 2*archive.GroupSize {
-		return 0
-	}
-	return time.Duration(size/archive.GroupSize+1) * checkInterval
 }
 
 // UseArchive changes the archive, or what the cluster says of it.
@@ -198,6 +193,9 @@ func (s *Store) keepArchive(use ArchiveUse) (more bool, err error) {
 			k.stepped, more = to-from, held < limit
 		} else if errors.Is(err, archive.ErrNoStart) && from >= s.First()+archive.PackSize {
 			k.rewind(from - archive.PackSize) // The next step saves the pack before again.
+		}
+		if unsavable(err) {
+			err = errors.Join(err, s.takeDetour(use.Archive, held, limit))
 		}
 	}
 	if k.identified && checkDue {
@@ -400,8 +398,12 @@ func (s *Store) reportArchive(err error, failing time.Duration) {
 }
 
 func (s *Store) raiseArchiveFailing(err error) {
-	s.options.Alarms.Raise(alarmArchiveFailing, "This node keeps its whole log, since it cannot archive it: "+err.Error(),
-		"Bring the archive back before the disk fills. The node then catches up by itself.")
+	advice := "Bring the archive back before the disk fills. The node then catches up by itself."
+	if unsavable(err) {
+		advice = "The archive lacks a pack, and this node's own copy of it is thin or damaged. Put the objects back from a copy. " +
+			"Failing that, the data folder may have all that is left of the pack: move it elsewhere, keep it, and start the node on an empty one."
+	}
+	s.options.Alarms.Raise(alarmArchiveFailing, "This node keeps its whole log, since it cannot archive it: "+err.Error(), advice)
 }
 
 // watchArchive speaks for keepBounded while that hangs, as it does on a network folder whose server is gone.

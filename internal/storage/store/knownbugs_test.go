@@ -86,3 +86,15 @@ func TestTheLossOfAGivenUpPackThatWasSavedAgainAndPrunedRaisesAnAlarm(t *testing
 		}
 	})
 }
+
+func TestAVoterIsUnbackedOnAnEarlierReleasesLearnersPrunedLogBesideItsOwnKeys(t *testing.T) {
+	_, s := forgetfulHistory(100).archived(t) // It makes no claim, so the folder has no name in it.
+	s.SetFloor(2 * pack)
+	testkit.Must(t, errors.Join(retainAll(s), s.Close()))
+	o := s.options
+	o.Node, o.Voter, o.HasKeys = "voter", true, true
+	s = open(t, o)
+	if testkit.Must(t, s.Claim()); !s.Unbacked() {
+		knownbugs.Show(t, "another node's log from index %d passes for its own", s.First())
+	}
+}

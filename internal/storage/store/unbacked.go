@@ -39,6 +39,27 @@ func (s *Store) noteUnbacked() error {
 	return nil
 }
 
+// lookInNoted checks an archive that only the voter's folder names. The voter writes nothing there, so the place may have
+// no label, and nobody may save the pack in which the log starts.
+func (s *Store) lookInNoted(use ArchiveUse, first uint64) (err error) {
+	k := &s.archiving
+	if use.AsOf < first {
+		return nil
+	}
+	defer k.await()()
+	defer func() { k.gaps = nil }() // It watches none of them.
+	for at := uint64(0); at < first; at += archive.GroupSize {
+		k.waiting.Store(new(time.Now()))
+		if err := use.Archive.Check(s.ctx, at, first); err != nil {
+			return err
+		}
+	}
+	if k.gaps, err = use.Archive.Gaps(s.ctx); err != nil {
+		return err
+	}
+	return s.confirmBacked(use, first)
+}
+
 // confirmBacked follows a check that missed nothing while the log started at an index. That check saw two groups at most,
 // and passed over what was given up. So it also takes the other voters' findings, and a look at all that they hold.
 func (s *Store) confirmBacked(use ArchiveUse, first uint64) error {
@@ -66,13 +87,14 @@ func (s *Store) confirmBacked(use ArchiveUse, first uint64) error {
 	return s.options.FS.SyncDir(s.options.Dir)
 }
 
-// heldByOthers returns what the other voters hold before an index. If they have not logged that, it matters only
+// heldByOthers returns what the other voters hold before an index. If one has not logged that, it matters only
 // after a give-up, and they are asked. A voter that does not answer has its own alarm.
 func (s *Store) heldByOthers(use ArchiveUse, first uint64) (_ []Packs, known bool) {
 	held := slices.Clone(use.HeldAside)
 	if use.HeldFrom != nil {
-		return append(held, Packs{packEnd(*use.HeldFrom), first}), true
-	} else if gaps := s.archiving.gaps; len(gaps) == 0 || gaps[0].First >= first {
+		held = append(held, Packs{packEnd(*use.HeldFrom), first})
+	}
+	if gaps := s.archiving.gaps; use.HeldFrom != nil && !use.StartUnlogged || len(gaps) == 0 || gaps[0].First >= first {
 		return held, true
 	} else if use.AskHeldFrom == nil {
 		return nil, false

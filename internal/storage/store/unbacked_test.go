@@ -193,3 +193,39 @@ func TestAVoterIsUnbackedOnAnotherNodesPrunedLogBesideItsOwnKeys(t *testing.T) {
 		}
 	}
 }
+
+func TestAVoterAsksWhereTheLogsStartIfOneHasNotLoggedThat(t *testing.T) {
+	h := forgetfulHistory(100)
+	objects, _ := h.archived(t)
+	o := h.retaining(disk.NewMem(), objects)
+	o.Voter = true
+	s := open(t, o)
+	objects.lose(t, "*04096.*")
+	testkit.Must(t, errors.Join(s.Install(h.anchor(4*pack+7), h.Handovers), o.Archive.GiveUp(t.Context(), pack, 2*pack)))
+	for _, from := range []uint64{0, 2 * pack} {
+		ask := func(context.Context) (uint64, error) { return from, nil }
+		s.UseArchive(ArchiveUse{Archive: o.Archive, Keep: true, Known: true, AsOf: s.Size(), HeldFrom: new(uint64(3 * pack)), StartUnlogged: true, AskHeldFrom: ask})
+		if err := retainAll(s); s.Unbacked() != (from == 0) {
+			t.Fatalf("beside a log from index %d, Unbacked is %v: %v", from, s.Unbacked(), err)
+		}
+	}
+}
+
+func TestAVoterLooksInAnArchiveThatOnlyItsFolderNames(t *testing.T) {
+	h := forgetfulHistory(100)
+	synctest.Test(t, func(t *testing.T) {
+		objects, _ := h.archived(t)
+		o, origin := h.retaining(disk.NewMem(), objects), objects.objects("")[0]
+		o.Voter, o.Retain = true, 0
+		s := open(t, o)
+		testkit.Must(t, errors.Join(s.Install(h.anchor(5*pack+7), h.Handovers), os.Remove(origin+"/label"), os.Rename(origin, origin+".away"))) // The second release wrote no label.
+		s.UseArchive(ArchiveUse{Archive: o.Archive, AsOf: s.Size()})
+		if err := retainAWhile(s); !s.Unbacked() {
+			t.Fatalf("it does not wait: %v", err)
+		}
+		testkit.Must(t, os.Rename(origin+".away", origin))
+		if err := retainAWhile(s); s.Unbacked() {
+			t.Fatalf("it still waits: %v", err)
+		}
+	})
+}

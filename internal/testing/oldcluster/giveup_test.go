@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -50,9 +52,16 @@ func (c *old) setAside(n *testcluster.Node, others ...*testcluster.Node) {
 // wipeBeside wipes voter b while voter a has the last copy of a pack, and does not use the archive. Then it lets a save that.
 func (c *old) wipeBeside(t *testing.T, saved func() error) {
 	t.Helper()
-	a, b := c.Voters[0], c.Voters[1]
+	b := c.Voters[1]
 	b.Stop()
 	b.Wipe()
+	c.startBeside(t, saved)
+}
+
+// startBeside is the rest of wipeBeside, once b has its new folder.
+func (c *old) startBeside(t *testing.T, saved func() error) {
+	t.Helper()
+	a, b := c.Voters[0], c.Voters[1]
 	b.Start(c.retaining...)
 	checks := map[int64]bool{}
 	c.Await(func() error {
@@ -109,4 +118,52 @@ func TestUnderTheFirstRulesALearnerSavesAGivenUpPackThatItHasSetAside(t *testing
 	saved := c.giveUp(t, 0)
 	learner.Start("--archive", c.archive)
 	c.Await(saved)
+}
+
+func TestARestoredVoterWaitsForAGivenUpPackOfOneThatNeverReachedTheArchive(t *testing.T) {
+	c := newOld(t, 0)
+	b, backup := c.Voters[1], filepath.Join(t.TempDir(), "backup")
+	c.Voters[0].Start("--archive", t.TempDir())
+	for _, n := range c.Voters[1:] {
+		n.Start(c.retaining...)
+	}
+	for _, n := range c.Voters {
+		n.AwaitReady()
+	}
+	c.Prune(1, c.Voters[1:]...)
+	b.Stop()
+	c.MustRun("backup", backup, "--config", b.Dir)
+	b.Wipe()
+	c.MustRun("restore", backup, "--config", b.Dir)
+	c.startBeside(t, c.giveUp(t, 0))
+}
+
+func TestAVoterOnALearnersPrunedFolderWaitsForTheArchiveThatOnlyTheLearnerHas(t *testing.T) {
+	c := newOld(t, 1)
+	a, learner := c.Voters[0], c.Learners[0]
+	c.MustRun("archive", "init", c.archive)
+	for _, n := range c.Voters {
+		n.Start()
+	}
+	learner.Start(c.retaining...)
+	for _, n := range c.Voters {
+		n.AwaitReady()
+	}
+	c.Prune(1, learner)
+	learner.Stop()
+	a.Stop()
+	a.Wipe()
+	testkit.Must(t, os.Rename(learner.DataDir, a.DataDir))
+	putBack := c.takeArchiveAway(t)
+	a.Start()
+	c.Await(func() error {
+		if s := a.Status(); s.GetNotReady() == "" {
+			t.Fatal("it counts as back")
+		} else if s.GetVoter().GetWaitingFor() != "" || !strings.Contains(s.GetNotReady(), "last copies") {
+			return fmt.Errorf("it says %q", s.GetNotReady())
+		}
+		return nil
+	})
+	putBack()
+	a.AwaitReady()
 }
