@@ -36,6 +36,9 @@ func ReadJournal(s *store.Store) (Journal, error) {
 // Cluster is the one in which the voter wrote the records, or zero if it has synced none.
 func (j Journal) Cluster() verify.ClusterID { return consensus.LastStamp(j.records).Cluster }
 
+// Lost reports whether the voter knew of a loss of data that no readmission has made good.
+func (j Journal) Lost() bool { return consensus.LastStamp(j.records).AfterLoss != verify.PublicKey{} }
+
 // Finish returns what the records add to the stored log, which trust and order describe.
 func (j Journal) Finish(trust verify.Trust, order []byte) (consensus.Unfinished, error) {
 	return consensus.Finish(consensus.Config{Trust: trust, Order: order, IDs: (&session{store: j.store}).storedIDs, Verify: isSigned}, j.records)

@@ -6,8 +6,11 @@ import (
 	"tally/verify"
 )
 
-// checkFits refuses the end of a log, with its changes of membership, that a history contradicts.
-func checkFits(h *verify.History, handovers []verify.Handover, end verify.Certificate) error {
+// checkFits refuses the end of a log, with its changes of membership, that a history or one of its certificates contradicts.
+func checkFits(h *verify.History, known verify.Certificate, handovers []verify.Handover, end verify.Certificate) error {
+	if _, found := verify.Contradiction(known, end); found {
+		return fmt.Errorf("the certificates of %d and %d entries cannot be of one log", end.Size, known.Size)
+	}
 	joint, err := h.Advance(handovers...)
 	if err != nil {
 		return err
@@ -18,7 +21,7 @@ func checkFits(h *verify.History, handovers []verify.Handover, end verify.Certif
 // contradicts reports whether c's file proves that the other's log is of another history.
 func (c candidate) contradicts(other candidate) bool {
 	handovers := other.trust.History().Handovers()
-	if checkFits(c.trust.History(), handovers, *other.Certificate) != nil {
+	if checkFits(c.trust.History(), *c.Certificate, handovers, *other.Certificate) != nil {
 		return true
 	}
 	h := c.stretch

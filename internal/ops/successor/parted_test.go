@@ -1,6 +1,7 @@
 package successor_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"tally/internal/base/jsonfile"
 	"tally/internal/ops/successor"
+	"tally/internal/replica"
 	"tally/internal/storage/mark"
 	"tally/internal/storage/store"
 	testkit "tally/internal/testing/kit"
@@ -94,5 +96,89 @@ func TestNoToolTakesABareMountPointForAVotersDisk(t *testing.T) {
 	testkit.Must(t, jsonfile.Write(filepath.Join(a.Dir, mark.VolumeFile), map[string]string{"data": a.DataDir, "mounted_at": a.DataDir}, 0o644))
 	for _, args := range [][]string{fence, d.join(a), {"backup", backup + "2", "--config", a.Dir}, {"restore", backup, "--config", a.Dir, "--overwrite"}} {
 		d.MustFail(1, args, "nothing is mounted")
+	}
+}
+
+// forkByMemory leaves two stopped learners whose histories have the same memberships, since all voters went back with their memory.
+// Each side first saves its number of commands. The longer side's file is fenced too short to reach the other's end.
+func forkByMemory(t *testing.T, first, second int) (d *drill, longer, shorter *testcluster.Node) {
+	d = newDrill(t, testcluster.Options{Learners: 2})
+	for _, n := range d.Voters {
+		n.AwaitReady()
+	}
+	d.submit(pay(1), slices.Concat(d.Learners, d.Voters)...)
+	for _, n := range slices.Concat(d.Learners, d.Voters) {
+		n.Stop()
+	}
+	var reverts []func()
+	for _, n := range d.Voters {
+		reverts = append(reverts, n.CopyWithMemory())
+	}
+	for i, count := range []int{first, second} {
+		side := slices.Concat(d.Learners[i:i+1], d.Voters)
+		for _, n := range side {
+			n.Start()
+		}
+		for range count {
+			d.Fill(2, 10)
+		}
+		d.submit(pay(1), side[0])
+		for _, n := range side {
+			n.Stop()
+		}
+		for j, n := range d.Voters {
+			reverts[j]()
+			testkit.Must(t, os.Remove(mark.Path(n.MarkDir, replica.MarkName(d.Genesis, n.Name)))) // It would show what this side has served.
+		}
+	}
+	if longer, shorter = d.Learners[0], d.Learners[1]; first < second {
+		longer, shorter = shorter, longer
+	}
+	d.files = []string{filepath.Join(t.TempDir(), "longer.json")}
+	d.MustRun("successor", "fence", d.files[0], "--config", longer.Dir, "--from", "1000000")
+	return d, longer, shorter
+}
+
+func TestFewerEntriesAtALaterTimeAreOfAnotherHistory(t *testing.T) {
+	t.Parallel()
+	d, longer, shorter := forkByMemory(t, 100, 0)
+	voters := d.planVoters("d", "e", "f")
+	d.fence(shorter)
+	d.MustFail(4, append(d.found(voters...), "--dry-run"), "two histories")
+	d.files = d.files[:1]
+	d.mustFound(d.found(voters...))
+	d.MustFail(4, d.join(shorter), "another history", "--override")
+	d.MustRun(d.join(shorter, "--override")...)
+	d.begin([]*testcluster.Node{longer}, append(voters, shorter)...)
+	if got := d.balance(shorter, d.submit(pay(100))); got != 102 {
+		t.Errorf("the balance is %d", got)
+	}
+}
+
+func TestFenceSaysThatAVoterLostDataAtAnEarlierStart(t *testing.T) {
+	t.Parallel()
+	d := newDrill(t, testcluster.Options{})
+	a := d.Voters[0]
+	d.Fill(20, 1000)
+	d.submit(pay(1), d.Voters...)
+	for _, n := range d.Voters {
+		n.Stop()
+	}
+	testkit.Must(t, os.Truncate(logtest.Must(filepath.Glob(filepath.Join(a.DataDir, "log", "*")))[0], 12_000))
+	before := len(a.Log())
+	a.Start()
+	d.Await(func() error {
+		if !strings.Contains(a.Log()[before:], "voter_unproven") {
+			return errors.New("the voter has not asked to be readmitted")
+		}
+		return nil
+	})
+	a.Stop()
+	testkit.Must(t, os.RemoveAll(filepath.Join(a.DataDir, store.SetAsideDir)))
+	for range 2 { // The first erases its keys.
+		d.fence(a)
+		if s := logtest.Must(successor.ReadSurvivor(d.files[len(d.files)-1])); !strings.Contains(s.Unseen, "lost data") {
+			t.Errorf("the file says %q", s.Unseen)
+		}
 	}
 }
