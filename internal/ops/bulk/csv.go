@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -121,6 +122,8 @@ type sheet struct {
 
 	cycle     *tallyv1.LedgerCommand // the legs so far
 	cycleLine int
+
+	afterHold bool // Only a hold has the columns of a transfer, so only its rows can pass for one.
 }
 
 const ignored = "-"
@@ -153,8 +156,8 @@ func readCSV(in io.Reader, format CSVFormat, add func(number int, m *tallyv1.Led
 			return s.endCycle()
 		}
 		number, _ := r.FieldPos(0)
-		if joinsRows(cells, string(separator)) {
-			return lineError(skipped+number, errors.New(`a " in it joins the next rows to it, as a ditto mark does; write the cell out, or take the line ends out of it`))
+		if s.joinsRows(cells, string(separator)) {
+			return lineError(skipped+number, errors.New(`a " in it joins the next cells or rows to it, as a ditto mark does; write the cell out, or take the separators out of it`))
 		}
 		if err := s.row(skipped+number, cells); err != nil {
 			return err
@@ -165,21 +168,31 @@ func readCSV(in io.Reader, format CSVFormat, add func(number int, m *tallyv1.Led
 	}
 }
 
-// joinsRows says that the quotes around a cell of several lines may be text in two rows: each stands alone in a cell,
-// or the last line is like a row up to that column.
-func joinsRows(cells []string, separator string) bool {
+// joinsRows says that the quotes around a cell may be text in two cells: each stands alone in its own,
+// or the last of the cell's lines is like a row up to that column.
+func (s *sheet) joinsRows(cells []string, separator string) bool {
 	for column, cell := range cells {
-		if !strings.Contains(cell, "\n") {
+		if !strings.Contains(cell, separator) {
 			continue
 		}
-		edges, last := strings.Trim(strings.ReplaceAll(cell, "\n", separator), " "), cell[strings.LastIndex(cell, "\n")+1:]
-		alone := strings.HasPrefix(edges, separator) && strings.HasSuffix(edges, separator) && strings.Count(last, separator) == column &&
-			strings.Contains(cell, separator)
-		if alone || column >= 2 && strings.Count(last, separator) == column && numbers.MatchString(last) {
+		cell = strings.Trim(cell, " ")
+		edges, last := strings.ReplaceAll(cell, "\n", separator), cell[strings.LastIndex(cell, "\n")+1:]
+		alone, inColumn := strings.HasPrefix(edges, separator) && strings.HasSuffix(edges, separator), strings.Count(last, separator) == column
+		switch {
+		case alone && len(cells) < len(s.columns):
+			return true
+		case last == cell:
+		case alone && (inColumn || strings.HasPrefix(cell, separator) || strings.HasSuffix(cell, separator)):
+			return true
+		case column >= 2 && inColumn && numbers.MatchString(last) && !s.hasWordsForAccounts(strings.Split(last, separator)[:column]):
 			return true
 		}
 	}
 	return false
+}
+
+func (s *sheet) hasWordsForAccounts(cells []string) bool {
+	return strings.ContainsFunc(s.cell(cells, "from")+s.cell(cells, "to"), unicode.IsLetter)
 }
 
 // isShort says that a row has a value, and ends before a column that has a name.
@@ -226,6 +239,11 @@ func (s *sheet) row(number int, cells []string) error {
 		return lineError(number, err)
 	case m == nil:
 		return nil
+	case s.afterHold && s.cell(cells, "type") == "": // as merged cells leave it
+		return lineError(number, errors.New("it has no type, and may be a hold like the row above; write hold or transfer in it"))
+	}
+	s.afterHold = m.GetHold() != nil
+	switch {
 	case strings.EqualFold(s.cell(cells, "type"), "leg"):
 		return s.addLeg(number, m)
 	case s.cycle != nil && s.cell(cells, "type") == "" && m.GetReference() == nil: // as merged cells leave it

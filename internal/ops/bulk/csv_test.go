@@ -132,6 +132,14 @@ func TestWhatCouldBeMisreadIsRefusedOrObeysItsFlag(t *testing.T) {
 		{"memo;from;to;amount\npay;1;2;1\n\";1;2;2\n\";1;2;3\n", CSVFormat{}, "line 3: a \" in it joins"},
 		{"from,to,amount,memo\n1,2,2,\"pipes\n1,2,3,of 12\"\n", CSVFormat{}, "line 2: a \" in it joins"},
 		{"from,to,amount,memo\n1,2,7,\"\nAnn, Bob\ninvoices 16,17,18\n\"\n", CSVFormat{}, "transfer 7 "},
+		{"from,to,amount,memo,reference,date\n1,2,1,\",R,2027-01-05\n1,2,2,fees,S,\"\n", CSVFormat{}, "line 2: a \" in it joins"},
+		{"from,to,amount,memo,reference,date\n1,2,1,\",R,\"\n", CSVFormat{}, "line 2: a \" in it joins"},
+		{"from,to,amount,reference,date,memo\n1,2,1,R,2027-01-05,\"\n1,2,2,S,\"\n", CSVFormat{}, "line 2: a \" in it joins"},
+		{"from,to,amount,memo\n1,2,7,\",R,\"\n", CSVFormat{}, "transfer 7 "},
+		{"from,to,amount,memo\n1,2,7,\"Acme Ltd\nUnits 4, 5, 6, High Street\"\n", CSVFormat{}, "transfer 7 "},
+		{"type,timeout," + header + "hold,72h,1,2,5,H,2027-01-05\n,,1,2,6,I,2027-01-05\n", CSVFormat{}, "line 3: it has no type, and may be a hold"},
+		{"type,timeout," + header + "hold,72h,1,2,5,H,2027-01-05\ntransfer,,1,2,6,,\n,,1,2,7,,\n", CSVFormat{}, "transfer 7 "},
+		{"type,account,from,to,amount\nopen,2\n,,1,2,7\n", CSVFormat{}, "transfer 7 "},
 		{"type," + header + "leg,1,2,5,,\nleg,2,3,5,C,2027-01-05", CSVFormat{}, "line 3: either it or the leg in line 2"},
 	} {
 		lines, err := parseAs(t, c.text, c.format)

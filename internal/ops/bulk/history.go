@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -32,6 +33,7 @@ const (
 type findings struct {
 	overlaps []Overlap
 	partial  bool     // Other lines may have been, where nobody has looked.
+	skipped  bool     // Lines with references were not looked for.
 	unread   []uint64 // the accounts that a retry needs, and could not read
 }
 
@@ -45,6 +47,8 @@ type search struct {
 
 	debited []uint64            // in the file's order
 	payees  map[uint64][]uint64 // of each of those
+
+	pagesAsked, pagesEnded atomic.Int64
 
 	mu     sync.Mutex
 	sought sought
@@ -94,7 +98,7 @@ func (f *search) choose(start int) {
 		if len(transfers) == 0 {
 			continue
 		} else if l.referenced && f.begun == 0 {
-			f.partial = true
+			f.skipped = true
 			continue
 		}
 		f.sought.add(place, plain, l.referenced)
@@ -210,14 +214,12 @@ func (f *search) read(ctx context.Context, account uint64, fresh client.Freshnes
 
 // page turns to the archive only for a retry, and only once an entry that it needs is there.
 func (f *search) page(ctx context.Context, query *client.HistoryQuery, fresh client.Freshness) (client.History, error) {
-	page, err := f.Client.History(ctx, *query, fresh)
+	page, err := f.history(ctx, *query, fresh)
 	if !errors.Is(err, client.ErrPruned) || !query.SkipArchive {
 		return page, err
 	}
 	if query.Start == nil && f.floor > 0 {
-		asking, cancel := context.WithTimeout(ctx, f.Patience)
-		defer cancel()
-		if now, err := f.Client.Balance(asking, query.Account, fresh); err != nil || now.Last < f.floor {
+		if now, err := f.balance(ctx, query.Account, fresh); err != nil || now.Last < f.floor {
 			return client.History{}, err
 		}
 	}
@@ -225,7 +227,27 @@ func (f *search) page(ctx context.Context, query *client.HistoryQuery, fresh cli
 		return page, err
 	}
 	query.SkipArchive = false
-	return f.Client.History(ctx, *query, fresh)
+	return f.history(ctx, *query, fresh)
+}
+
+func (f *search) history(ctx context.Context, query client.HistoryQuery, fresh client.Freshness) (client.History, error) {
+	f.pagesAsked.Add(1)
+	defer f.pagesEnded.Add(1)
+	return f.Client.History(ctx, query, fresh)
+}
+
+// balance asks again if it may have waited behind other accounts' pages. Those end the search if the nodes are silent.
+func (f *search) balance(ctx context.Context, account uint64, fresh client.Freshness) (client.Balance, error) {
+	for {
+		ended := f.pagesEnded.Load()
+		asking, cancel := context.WithTimeout(ctx, f.Patience)
+		now, err := f.Client.Balance(asking, account, fresh)
+		late := errors.Is(asking.Err(), context.DeadlineExceeded)
+		cancel()
+		if err == nil || !late || ctx.Err() != nil || f.pagesAsked.Load() == ended {
+			return now, err
+		}
+	}
 }
 
 // note lists the lines that a movement may have paid, unless it is one of the file's own.

@@ -183,7 +183,7 @@ func (j *Job) stopFor(ctx context.Context, found findings, without string, s *Su
 		return err
 	}
 	count, caution := fmt.Sprint(s.listOverlaps(overlaps)), ""
-	if found.partial && len(s.Overlaps) < len(j.File.lines) {
+	if (found.partial || found.skipped) && len(s.Overlaps) < len(j.File.lines) {
 		count, caution = "at least "+count, "Not all of your earlier payments were compared, so first look with tally history whether other lines are paid too. "
 	}
 	if slices.ContainsFunc(s.Overlaps, func(o Overlap) bool { return strings.HasPrefix(o.Command, someOf) }) {

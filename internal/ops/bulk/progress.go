@@ -244,7 +244,7 @@ func (p *progressFile) append(line any) error {
 		err = errors.Join(encoder.Encode(p.header), atomicfile.SyncFolder(filepath.Dir(p.file.Name())))
 	}
 	if err = errors.Join(err, encoder.Encode(line), p.file.Sync()); err != nil {
-		return fmt.Errorf("the progress file: %w", err)
+		return fmt.Errorf("%w: %w", ErrUnrecorded, err)
 	}
 	return nil
 }

@@ -88,7 +88,7 @@ func (r *round) send(ctx context.Context, s *Summary) error {
 	if err := refusedToBegin(begun, err); err != nil {
 		return err
 	}
-	if _, err := r.check(ctx, refused, findings{partial: inHistories.partial}, s); err != nil {
+	if _, err := r.check(ctx, refused, findings{partial: inHistories.partial, skipped: inHistories.skipped}, s); err != nil {
 		return err
 	}
 	s.Earlier, s.PartlyCompared = len(r.wanted), inHistories.partial && r.anyAnonymous(int(begun.Done))

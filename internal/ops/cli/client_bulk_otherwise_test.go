@@ -93,6 +93,16 @@ func TestARunSaysBeforeItsFirstLineThatItCouldNotCompareAll(t *testing.T) {
 	}
 }
 
+func TestLinesWithReferencesDoNotMakeAFilePartlyCompared(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2")
+	out := s.Run("bulk", s.write("mixed", transferLine(1, 2, 1)+withReference("R", transferLine(1, 2, 2))))
+	if out.Code != 0 || strings.Contains(out.Stdout+out.Stderr, "Not all of your earlier payments") {
+		t.Error(out)
+	}
+	s.want(4, "at least 1 of its 2 lines", "bulk", s.write("more", transferLine(1, 2, 1)+withReference("S", transferLine(1, 2, 3))))
+}
+
 func TestABusyAccountsPayeesDoNotCrowdOutThoseOfAnUnreadableOne(t *testing.T) {
 	s := startSession(t, testcluster.Options{Clients: []string{"house"}})
 	house := func(args ...string) []string { return append(args, "--connection", s.UserDir("house")) }

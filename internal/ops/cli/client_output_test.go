@@ -31,6 +31,17 @@ func TestAFileThatIsPaidIntoAClosedPipeExitsAsSaved(t *testing.T) {
 	s.wantBalance(2, 5)
 }
 
+func TestAFileWhoseProgressCannotBeWrittenIsToBeRunAgain(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	path := s.write("notes", strings.Repeat(`{"opaque": "note"}`+"\n", 100)) // Their ids pass 1 KiB.
+	run := exec.CommandContext(s.Context(), "bash", "-c", `ulimit -f 1; exec -a tally "$0" "$@"`,
+		logtest.Must(os.Executable()), "bulk", path, "--connection", s.UserDir("admin"), "--timeout", "1m")
+	if out, err := run.CombinedOutput(); run.ProcessState.ExitCode() != 3 || !strings.Contains(string(out), "Run the same command again") {
+		t.Errorf("it ended with %v: %s", err, out)
+	}
+	s.want(0, "100 of 100 commands are done", "bulk", path)
+}
+
 func TestFollowLeavesOnlyWholeEntriesInAFileThatCannotGrow(t *testing.T) {
 	s := startSession(t, testcluster.Options{})
 	s.MustRun("open", "2")
