@@ -5,4 +5,4 @@
 - **Cause.** An empty type meant `transfer` even straight after a leg, and nothing looked into a quoted cell of several lines.
 - **Fix.** Both are refused by line: a row with no type and no reference after a leg, and a cell of several lines whose quotes stand alone in two rows, or whose last line is like a row up to that column.
 - **Test.** `TestWhatCouldBeMisreadIsRefusedOrObeysItsFlag`.
-- **Cost.** Such a row needs `transfer` written out, and a true memo of that shape needs one line, or JSON Lines. After a row of another type, an empty type still means `transfer`.
+- **Cost.** Such a row needs `transfer` written out, and a true memo of that shape needs one line, or JSON Lines. [bursars-1](bursars-1.md) has the rest.

@@ -1,6 +1,8 @@
 # payments-7: after one bulk file, a plain open of a high number was denied
 
 Partly fixed: an open whose memo has just 41 bytes is still denied, if an earlier release or a program encodes it with no owner.
+So the third release's `tally bulk` cannot start a file of only opaque lines once its name has sent another, unless given `--again`.
+Its claim has the same bytes as the second release's, and to allow both would let that release pay a file twice.
 
 - **Found by** a model tester, on the fixes to payments and bulk files.
 - **How it showed.** After any bulk file, `tally open` and `LedgerService/Open` of a number at or above 2⁶³ gave `denied`.
