@@ -98,3 +98,19 @@ func TestAVoterIsUnbackedOnAnEarlierReleasesLearnersPrunedLogBesideItsOwnKeys(t 
 		knownbugs.Show(t, "another node's log from index %d passes for its own", s.First())
 	}
 }
+
+// A replay that stops at a damaged entry leaves the store with the noted archive, no findings, and no agreed size.
+func TestALearnerWithNoStateSavesItsLastCopies(t *testing.T) {
+	h := forgetfulHistory(100)
+	synctest.Test(t, func(t *testing.T) {
+		objects, s := h.archived(t)
+		a := s.options.Archive
+		objects.lose(t, "*08192.*")
+		testkit.Must(t, errors.Join(a.GiveUp(t.Context(), 2*pack, 3*pack), s.Close()))
+		s = open(t, s.options)
+		s.UseArchive(ArchiveUse{Archive: a})
+		if err := errors.Join(retainAWhile(s), a.CheckRange(t.Context(), 2*pack, 3*pack)); err != nil {
+			knownbugs.Show(t, "it holds the third pack whole: %v", err)
+		}
+	})
+}
