@@ -85,8 +85,7 @@ func (n *stopped) sight(ctx context.Context, place string) *ArchiveSighting {
 type sealed struct {
 	archive *archive.Archive
 	archive.Sealed
-	unproved debt   // the newest seal, if it is damaged
-	end      uint64 // of the entries that are taken from it
+	unproved debt // the newest seal, if it is damaged
 }
 
 func openSealed(ctx context.Context, place string, genesis verify.Genesis, dial bucket.Dial) (s sealed, err error) {
@@ -101,7 +100,7 @@ func openSealed(ctx context.Context, place string, genesis verify.Genesis, dial 
 		}
 		return loss != nil
 	})
-	if s.end = s.Anchor.Size(); err == nil && s.end == 0 {
+	if err == nil && s.Anchor.Size() == 0 {
 		err = s.archive.Identify(ctx) // A mount point with nothing mounted has no seals either.
 	}
 	return s, err
@@ -136,7 +135,7 @@ func isSealedBy(ctx context.Context, g verify.Genesis, r Request) bool {
 	})
 }
 
-// consultArchive goes on with the entries of the archive, and returns it if there are any.
+// consultArchive returns the archive, if it has sealed more than the source's log.
 // The survivors' sightings stand in for an archive that only the nodes can reach.
 func (e *estate) consultArchive(ctx context.Context, r Request) (*sealed, error) {
 	places := r.archivePlaces()
@@ -170,8 +169,8 @@ func (e *estate) consultArchive(ctx context.Context, r Request) (*sealed, error)
 			unread = unread || slices.Contains(unsighted, place)
 			continue
 		}
-		e.debts, seen = append(e.debts, s.unproved), max(seen, s.end, s.unproved.size)
-		if best == nil || s.end > best.end {
+		e.debts, seen = append(e.debts, s.unproved), max(seen, s.Anchor.Size(), s.unproved.size)
+		if best == nil || s.Anchor.Size() > best.Anchor.Size() {
 			best = &s
 		}
 	}
@@ -185,9 +184,18 @@ func (e *estate) consultArchive(ctx context.Context, r Request) (*sealed, error)
 	if best == nil || best.Anchor.Size() <= e.frontier.Size() {
 		return nil, ctx.Err()
 	}
-	err := best.checkContinues(ctx, e.frontier)
+	return best, nil
+}
+
+// takeSealed goes on with the archive's entries, as far as they are proved.
+func (e *estate) takeSealed(ctx context.Context, s *sealed) error {
+	from := e.frontier.Size()
+	if s == nil || s.Anchor.Size() <= from {
+		return nil
+	}
+	err := s.checkContinues(ctx, e.frontier)
 	if err == nil { // What comes before a damaged entry is still proved.
-		err = best.each(ctx, e.frontier.Size(), func(record archive.Record) error {
+		err = s.each(ctx, from, s.Anchor.Size(), func(record archive.Record) error {
 			e.frontier.Push(record.Entry.Leaf())
 			e.rules = max(e.rules, rulesIn(changesOf(record.Entry, record.Result)))
 			return nil
@@ -195,15 +203,16 @@ func (e *estate) consultArchive(ctx context.Context, r Request) (*sealed, error)
 	}
 	if err != nil {
 		if !errors.Is(err, archive.ErrConflict) && !errors.Is(err, archive.ErrMissing) && !errors.Is(err, archive.ErrDamaged) {
-			return nil, fmt.Errorf("%w: the archive holds more than the survivors, and a read of it failed: %w\n"+
+			return fmt.Errorf("%w: the archive holds more than the survivors, and a read of it failed: %w\n"+
 				"Run this again, or if the archive is beyond use, add --without-archive", ErrWouldDrop, err)
 		}
-		e.owe(best.Anchor.Size(), fmt.Errorf("the archive has %d entries: %w", best.Anchor.Size(), err))
+		e.owe(s.Anchor.Size(), fmt.Errorf("the archive has %d entries: %w", s.Anchor.Size(), err))
 	}
-	if best.end = e.frontier.Size(); best.end == e.trust.Size() {
-		return nil, ctx.Err()
+	if e.frontier.Size() > from {
+		e.archive = s
+		e.vouch(s.Certificate.Tail)
 	}
-	return best, nil
+	return ctx.Err()
 }
 
 func (s *sealed) checkContinues(ctx context.Context, prefix verify.Frontier) error {
@@ -221,10 +230,10 @@ func (s *sealed) checkContinues(ctx context.Context, prefix verify.Frontier) err
 	return nil
 }
 
-// each passes on the records from an index to the end.
-func (s *sealed) each(ctx context.Context, from uint64, yield func(archive.Record) error) error {
-	for from < s.end {
-		records, err := s.archive.Records(ctx, s.Anchor, from, int(min(archive.PackSize, s.end-from)))
+// each passes on the records from one index up to another.
+func (s *sealed) each(ctx context.Context, from, to uint64, yield func(archive.Record) error) error {
+	for from < to {
+		records, err := s.archive.Records(ctx, s.Anchor, from, int(min(archive.PackSize, to-from)))
 		for _, r := range records {
 			if err := yield(r); err != nil {
 				return err

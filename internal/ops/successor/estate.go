@@ -12,16 +12,16 @@ import (
 // ErrWouldDrop means that the successor would lack entries which may still be had, and that the operator has not given them up.
 var ErrWouldDrop = errors.New("the successor would drop entries")
 
-// estate is the longest log that the survivors and the archive give together. It has three parts, of which
-// any may be empty: the source's log, then the archive's entries, then those of the survivors' stretches.
+// estate is the longest log that the survivors and the archive give together. It is the source's log, and then
+// the archive's entries and those of the survivors' stretches, which take turns where the archive is damaged.
 type estate struct {
 	source  Survivor     // zero if every survivor is thin
 	trust   verify.Trust // at the end of the source's log
 	peers   []string     // that the voters copy that log from
 	rules   uint64       // the newest that a survivor or the archive has in force
 	givers  []string     // the survivors whose stretches go on from it
-	archive *sealed
-	extra   []verify.Entry
+	archive *sealed      // if it gives any entry
+	extra   []taken      // from the stretches; the archive has those between them
 	// lost are the attachments that earlier foundings gave up. With takesThin, this one gives up any other that nobody has.
 	lost      verify.Lost
 	takesThin bool
@@ -36,6 +36,11 @@ type estate struct {
 	latest    verify.Tail       // the latest certificate within the estate
 	clock     verify.Tail       // has the greatest term, time and boundary of all that vouch for it
 	debts     []debt
+}
+
+type taken struct {
+	verify.Entry
+	index uint64
 }
 
 // debt is a prefix that is known to exist, with the reason why it might not be inherited.
@@ -62,16 +67,17 @@ func gather(ctx context.Context, l lineage, r Request) (*estate, error) {
 	}
 	e.frontier, e.latest = e.trust.Frontier(), e.trust.Tail()
 	e.vouch(e.latest)
-	if e.archive, err = e.consultArchive(ctx, r); err != nil {
+	archived, err := e.consultArchive(ctx, r)
+	if err != nil {
 		return nil, err
 	}
 	e.noteLost(l, r)
 	e.salvage = e.salvageFrom(ctx, r)
-	if e.archive != nil {
-		e.vouch(e.archive.Certificate.Tail)
-	}
 	slices.SortStableFunc(stretches, func(a, b *held) int { return compareTails(a.last, b.last) })
 	for size := ^uint64(0); size != e.frontier.Size(); { // A longer stretch may start where a shorter one ends, or the other way round.
+		if err := e.takeSealed(ctx, archived); err != nil {
+			return nil, err
+		}
 		size = e.frontier.Size()
 		for _, h := range stretches {
 			e.takeCertified(h, stretches)
@@ -103,7 +109,7 @@ func compareTails(a, b verify.Tail) int {
 }
 
 func (e *estate) take(entry verify.Entry, from *held) {
-	e.extra = append(e.extra, entry)
+	e.extra = append(e.extra, taken{entry, e.frontier.Size()})
 	e.frontier.Push(entry.Leaf())
 	if from.name != e.source.Name && !slices.Contains(e.givers, from.name) {
 		e.givers = append(e.givers, from.name)

@@ -54,8 +54,8 @@ func (e *estate) salvageFrom(ctx context.Context, r Request) func(uint64, verify
 
 // checkNoneLeftOut refuses to give up an attachment that a survivor may have in its log, before the part that is in its file.
 func (e *estate) checkNoneLeftOut(survivors []Survivor) error {
-	for i, entry := range e.extra {
-		index := e.frontier.Size() - uint64(len(e.extra)-i)
+	for _, entry := range e.extra {
+		index := entry.index
 		if entry.Withheld == nil || e.lost.Has(index) {
 			continue
 		}
@@ -87,7 +87,8 @@ func (e *estate) allLost() (all verify.Lost) {
 	}
 	inRange := false
 	for i, entry := range e.extra {
-		switch index := size - uint64(len(e.extra)-i); {
+		inRange = inRange && e.extra[i-1].index+1 == entry.index // The archive's entries have their attachments.
+		switch index := entry.index; {
 		case len(entry.Attachment) > 0:
 			inRange = false
 		case entry.Withheld == nil || e.lost.Has(index):

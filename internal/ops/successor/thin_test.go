@@ -1,7 +1,9 @@
 package successor_test
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -10,6 +12,8 @@ import (
 	"tally/client"
 	"tally/internal/node/config"
 	"tally/internal/ops/successor"
+	"tally/internal/storage/archive"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 )
@@ -93,4 +97,37 @@ func TestASuccessorIsFoundedOnAPrunedThinLearnerAndTheArchive(t *testing.T) {
 	}
 	d.sealAPack(place)
 	d.MustRun("audit", place, "--genesis", filepath.Join(d.Dir, config.GenesisFile))
+}
+
+func TestTheArchiveIsReadOnPastDamageThatAThinLearnerCovers(t *testing.T) {
+	t.Parallel()
+	d, place := archivingDrill(t)
+	thin := d.Learners[0]
+	d.makeThin(thin)
+	d.sealAPack(place)
+	d.submit(pay(1), thin)
+	thin.Stop()
+	d.changeMembership(d.Voters[2])
+	payment := pay(9)
+	index := d.submit(payment).Index
+	d.Fill(archive.PackSize, 8)
+	d.Await(func() error {
+		if seals := logtest.Must(filepath.Glob(place + "/*/seals/*/*8192")); len(seals) == 0 {
+			return errors.New("the second pack is not sealed")
+		}
+		return nil
+	})
+	for _, n := range d.Voters {
+		n.Kill()
+	}
+	for _, part := range logtest.Must(filepath.Glob(place + "/*/packs/*/*00000000.????????*")) {
+		testkit.Must(t, os.Remove(part))
+	}
+	voters := d.planVoters("d", "e", "f")
+	d.fence(thin)
+	if f := d.mustFound(d.found(voters...), "--without-attachments"); f.Certified != 2*archive.PackSize || f.Genesis.Lost().Has(index) {
+		t.Fatalf("it inherits %d entries, without the attachments of %v", f.Certified, f.Genesis.Lost())
+	}
+	d.begin(d.Learners, voters...)
+	d.mustKeep(payment, index, 10, append(voters, thin)...)
 }
