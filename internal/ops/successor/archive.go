@@ -209,8 +209,33 @@ func (e *estate) takeSealed(ctx context.Context, s *sealed) error {
 		e.owe(s.Anchor.Size(), fmt.Errorf("the archive has %d entries: %w", s.Anchor.Size(), err))
 	}
 	if e.frontier.Size() > from {
-		e.archive = s
+		e.reads = append(e.reads, read{s, e.frontier.Size()})
 		e.vouch(s.Certificate.Tail)
+	}
+	return ctx.Err()
+}
+
+// takeUnsealed goes on with the packs before a thin learner's stretch, if no seal covers them. The stretch's certificate proves them.
+func (e *estate) takeUnsealed(ctx context.Context, r Request, stretches []*held) error {
+	if e.source.Certificate != nil || r.WithoutArchive {
+		return nil
+	}
+	for _, h := range stretches {
+		results, err := verify.NewFrontier(h.First, h.Results)
+		if err != nil || h.First <= e.frontier.Size() || h.last.Size < h.First {
+			continue
+		}
+		proved := archive.Sealed{Anchor: archive.Anchor{Entries: h.start, Results: results}, Certificate: verify.Certificate{Tail: h.last}, History: e.trust.History()}
+		for _, place := range r.archivePlaces() {
+			a, err := archive.OpenVia(place, e.trust.History().Genesis(), nil)
+			if err == nil {
+				err = a.ReadBack(ctx, proved.Anchor, e.frontier.Size(), h.First)
+			}
+			if err == nil {
+				return e.takeSealed(ctx, &sealed{archive: a, Sealed: proved})
+			}
+			e.owe(h.First, fmt.Errorf("the archive %s does not give the entries before index %d: %w", place, h.First, err))
+		}
 	}
 	return ctx.Err()
 }

@@ -15,13 +15,13 @@ var ErrWouldDrop = errors.New("the successor would drop entries")
 // estate is the longest log that the survivors and the archive give together. It is the source's log, and then
 // the archive's entries and those of the survivors' stretches, which take turns where the archive is damaged.
 type estate struct {
-	source  Survivor     // zero if every survivor is thin
-	trust   verify.Trust // at the end of the source's log
-	peers   []string     // that the voters copy that log from
-	rules   uint64       // the newest that a survivor or the archive has in force
-	givers  []string     // the survivors whose stretches go on from it
-	archive *sealed      // if it gives any entry
-	extra   []taken      // from the stretches; the archive has those between them
+	source Survivor     // zero if every survivor is thin
+	trust  verify.Trust // at the end of the source's log
+	peers  []string     // that the voters copy that log from
+	rules  uint64       // the newest that a survivor or the archive has in force
+	givers []string     // the survivors whose stretches go on from it
+	reads  []read
+	extra  []taken // from the stretches; the archive has those between them
 	// lost are the attachments that earlier foundings gave up. With takesThin, this one gives up any other that nobody has.
 	lost      verify.Lost
 	takesThin bool
@@ -36,6 +36,12 @@ type estate struct {
 	latest    verify.Tail       // the latest certificate within the estate
 	clock     verify.Tail       // has the greatest term, time and boundary of all that vouch for it
 	debts     []debt
+}
+
+// read is a run of the archive's entries, which starts where those before it end.
+type read struct {
+	*sealed
+	end uint64
 }
 
 type taken struct {
@@ -81,6 +87,11 @@ func gather(ctx context.Context, l lineage, r Request) (*estate, error) {
 		size = e.frontier.Size()
 		for _, h := range stretches {
 			e.takeCertified(h, stretches)
+		}
+		if size == e.frontier.Size() {
+			if err := e.takeUnsealed(ctx, r, stretches); err != nil {
+				return nil, err
+			}
 		}
 	}
 	e.proved = e.frontier.Size()

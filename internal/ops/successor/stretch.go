@@ -14,6 +14,8 @@ type Stretch struct {
 	Peaks   []verify.Hash `json:"peaks"` // of the tree at First
 	Entries []byte        `json:"entries"`
 	Root    verify.Hash   `json:"root"` // of the tree after them
+	// Results are the peaks of the result tree at First, in a thin learner's file. The archive's packs are read against both trees.
+	Results []verify.Hash `json:"results,omitempty"`
 	// Endings are certificates among the entries, oldest first.
 	Endings []Ending `json:"endings,omitempty"`
 	// Tails are those of the slots after the last certificate. The voter knew the first Decided of them to be decided.

@@ -131,3 +131,15 @@ func TestTheArchiveIsReadOnPastDamageThatAThinLearnerCovers(t *testing.T) {
 	d.begin(d.Learners, voters...)
 	d.mustKeep(payment, index, 10, append(voters, thin)...)
 }
+
+func TestAPrunedThinLearnerProvesAnArchiveThatHasNoSeals(t *testing.T) {
+	t.Parallel()
+	d, place, archived, payment, index := leaveAPrunedThinLearner(t)
+	testkit.Must(t, os.RemoveAll(logtest.Must(filepath.Glob(place + "/*/seals"))[0]))
+	voters := d.planVoters("d", "e", "f")
+	if f := d.mustFound(d.found(voters...), "--without-attachments"); f.GivenUp != nil || f.Genesis.Lost().Has(archived) {
+		t.Fatalf("it gives up the entries %v, and the attachments of %v", f.GivenUp, f.Genesis.Lost())
+	}
+	d.begin(d.Learners, voters...)
+	d.mustKeep(payment, index, 85, append(voters, d.Learners[0])...)
+}
