@@ -18,6 +18,18 @@ const VolumeFile = "volume.json"
 type volume struct {
 	Data    string `json:"data"`
 	Mounted string `json:"mounted_at"`
+	// Folder lets a tool know the data folder from outside the voter's container, where the mounts differ.
+	Folder string `json:"folder,omitempty"`
+}
+
+// folderAt names a folder by its device and inode, which another can have after a reboot. It is empty if that fails.
+func folderAt(path string) string {
+	boot, unknown := Boot()
+	found, err := inodeAt(path + "/.")
+	if err != nil || unknown != nil {
+		return ""
+	}
+	return fmt.Sprintf("%s in boot %x", found.place, boot[:8])
 }
 
 // NoteVolume records in a folder of settings where the data folder's file system is mounted.
@@ -35,10 +47,10 @@ func NoteVolume(settings, data string) error {
 	if err != nil {
 		return err
 	}
-	var noted volume
+	noted, now := volume{}, volume{data, at, folderAt(data)}
 	switch unread := jsonfile.Read(path, &noted); {
-	case at != own && at != "/" && noted != volume{data, at}:
-		return jsonfile.Write(path, volume{data, at}, 0o644)
+	case at != own && at != "/" && noted != now:
+		return jsonfile.Write(path, now, 0o644)
 	case (at == own || at == "/") && unread == nil:
 		return os.Remove(path)
 	}
@@ -54,7 +66,7 @@ func CheckVolume(settings, data, sign string) error {
 		return err
 	}
 	var noted volume
-	if jsonfile.Read(path, &noted) != nil || noted.Data != data {
+	if jsonfile.Read(path, &noted) != nil || noted.Data != data || noted.Folder != "" && noted.Folder == folderAt(data) {
 		return nil
 	}
 	if found, err := filepath.EvalSymlinks(filepath.Join(data, sign)); err == nil && !strings.HasPrefix(found, noted.Mounted+string(filepath.Separator)) {

@@ -15,14 +15,14 @@ func TestAVolumeThatWasNotedMustBeMounted(t *testing.T) {
 	testkit.Must(t, NoteVolume(settings, data))
 	path, noted := filepath.Join(settings, VolumeFile), volume{}
 	testkit.Must(t, jsonfile.Read(path, &noted))
-	if noted != (volume{data, "/proc"}) {
+	if noted != (volume{data, "/proc", folderAt(data)}) {
 		t.Fatalf("it noted %+v", noted)
 	}
 	testkit.Must(t, CheckVolume(settings, data, "keys")) // as on a wiped volume
 
 	testkit.Must(t, os.Remove(data))
 	testkit.Must(t, os.Mkdir(data, 0o700))
-	testkit.Must(t, jsonfile.Write(path, volume{data, data}, 0o644))
+	testkit.Must(t, jsonfile.Write(path, volume{data, data, noted.Folder}, 0o644))
 	if CheckVolume(settings, data, "keys") == nil {
 		t.Error("a bare mount point passes")
 	}
@@ -40,5 +40,22 @@ func TestAVolumeThatWasNotedMustBeMounted(t *testing.T) {
 	testkit.Must(t, NoteVolume(settings, data))
 	if _, err := os.Stat(path); err == nil {
 		t.Error("the note outlives a move off the volume")
+	}
+}
+
+func TestTheFolderThatWasNotedPassesWhereItIsNoMountPoint(t *testing.T) {
+	settings, data := t.TempDir(), filepath.Join(t.TempDir(), "data")
+	testkit.Must(t, os.Symlink("/proc/sys", data))
+	testkit.Must(t, NoteVolume(settings, data))
+	path, noted := filepath.Join(settings, VolumeFile), volume{}
+	testkit.Must(t, jsonfile.Read(path, &noted))
+	noted.Mounted = "/proc/sys" // as a container saw it
+	testkit.Must(t, jsonfile.Write(path, noted, 0o644))
+	testkit.Must(t, CheckVolume(settings, data, "kernel"))
+
+	testkit.Must(t, os.Remove(data))
+	testkit.Must(t, os.Symlink("/proc/sys/vm", data))
+	if CheckVolume(settings, data, "kernel") == nil {
+		t.Error("another folder passes")
 	}
 }
