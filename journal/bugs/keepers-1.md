@@ -12,4 +12,6 @@
 
 **Cost.** `fence` does not read those folders, so it names one even if the node has caught up since.
 
-**Not covered,** by reading: a loss that left nothing to set aside, or a folder that was deleted, leaves no sign after a restart.
+**A loss with nothing in `set-aside/`** left no sign after a restart: reproduced by cutting a voter's log, starting it and deleting that folder.
+`fence` now reads the journal's last stamp, which tells of a loss until the voter is readmitted. `TestFenceSaysThatAVoterLostDataAtAnEarlierStart` fails without that.
+A learner has no such stamp, and `fence` cannot name a loss of which its folder keeps no trace. By reading, `join` then refuses it if the successor lacks what it has served, or its continuity mark is gone.

@@ -12,4 +12,9 @@
 
 **Cost.** The operator must leave out one side's files.
 
-**Not covered,** by reading: if the sides have the same memberships, and the longer is the later, and its file does not reach back to the other's end, the files show no fork. The longer is taken.
+**With the same memberships,** reproduced by taking all voters back with their memory, the longer side was still taken if its file did not reach back to the other's end.
+`found` now also refuses if the shorter side has the later log time: `TestFewerEntriesAtALaterTimeAreOfAnotherHistory` fails without that.
+
+**Open** if the longer side is the later in time too: `TestFoundDoesNotChooseBetweenTwoHistoriesWhoseFilesDoNotMeet`. The files then look like those of a node that is merely behind.
+Refusing every pair that is not proved to be one log was considered, and not built: a voter's file has none of its stored entries, so ordinary foundings would be refused.
+A fix needs a second round of `fence`, for a consistency proof from each shorter size.

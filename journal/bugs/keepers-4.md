@@ -12,4 +12,8 @@
 
 **Cost.** None: such a log could not start.
 
-**Not covered,** by reading: the genesis cannot contradict a shorter fork with the same memberships, so `join` passes that.
+**With the same memberships,** reproduced by taking all voters back with their memory, `join` still passed the node. It then halted with `conflict` and answered no read, and `--override` moved nothing.
+`join` now also compares the node's last certificate with the genesis's, since fewer entries at a later time are of another log: `TestFewerEntriesAtALaterTimeAreOfAnotherHistory` fails without that.
+
+**Open** if the shorter side is the earlier, or the genesis ends with a certificate of the founding's own: `TestALearnerOfAShorterAndEarlierHistoryJoinsOnlyByGivingItUp` shows the first.
+`join` reads only the genesis, which has no root at the node's size.
