@@ -187,3 +187,15 @@ func TestASuccessorIsBornUnderItsAncestorsRules(t *testing.T) {
 		})
 	}
 }
+
+func TestFenceReadsAFinishedUpgradeFromTheLog(t *testing.T) {
+	t.Parallel()
+	d := newDrill(t, testcluster.Options{Unswitched: true})
+	d.MustRun("upgrade", "finish")
+	d.submit(pay(1), d.Voters[0])
+	d.fenceAnew(d.Voters[0])
+	if s := logtest.Must(successor.ReadSurvivor(d.files[0])); s.Rules != verify.ThirdRules {
+		t.Errorf("the file has rules %d", s.Rules)
+	}
+	d.MustRun(append(d.found(d.planVoters("d", "e")...), "--dry-run")...) // Under rules 1 it would ask for the archive.
+}
