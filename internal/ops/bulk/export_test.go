@@ -34,6 +34,14 @@ func (j *Job) FirstWave(ctx context.Context, seen uint64) (first []int) {
 	return first
 }
 
+// SendAndStop sends the file's only line under an id, calls then, and ends the run.
+func (j *Job) SendAndStop(ctx context.Context, id verify.ID, then func()) error {
+	outcomes := make([]outcome, 1)
+	j.send(ctx, chunk{IDs: []verify.ID{id}}, j.File.lines, []int{0}, outcomes)
+	then()
+	return (&idRun{Job: j, s: new(Summary)}).stop(ctx, 0, outcomes)
+}
+
 // StopAt ends a run whose only line, which has no id of its own, has failed.
 func (j *Job) StopAt(ctx context.Context, failure error) error {
 	j.File = &File{lines: []line{{number: 1}}}

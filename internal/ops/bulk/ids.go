@@ -227,6 +227,8 @@ type outcome struct {
 	saved   bool
 	receipt client.Receipt
 	err     error
+	// cutShort says that the run had stopped waiting, so err is no word of the voters.
+	cutShort bool
 	// withdrawn says that no id will ever save the line.
 	withdrawn bool
 	// absent says that the log lacks the id which an earlier run recorded for the line.
@@ -266,7 +268,7 @@ func (j *Job) send(ctx context.Context, record chunk, lines []line, wave []int, 
 		}
 		pending.Add(1)
 		done := func(receipt client.Receipt, err error) {
-			outcomes[i] = outcome{id: command.ID, saved: err == nil, receipt: receipt, err: err}
+			outcomes[i] = outcome{id: command.ID, saved: err == nil, receipt: receipt, err: err, cutShort: ctx.Err() != nil}
 			advanced()
 			pending.Done()
 		}

@@ -86,7 +86,7 @@ func (r *idRun) stop(ctx context.Context, start int, outcomes []outcome) error {
 			unsaved = append(unsaved, place)
 		case isFault(o.err):
 			unsaved, faulty = append(unsaved, place), append(faulty, place)
-		case errors.Is(o.err, client.ErrUnknown) && !takesID(now, o.id):
+		case errors.Is(o.err, client.ErrUnknown) && !o.cutShort && !takesID(now, o.id):
 			inDoubt = append(inDoubt, place)
 		default:
 			return named(i)
