@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"testing"
 	"time"
@@ -72,5 +73,15 @@ func TestCopiesLittleDownALineThatHasNoRoom(t *testing.T) {
 		if copies := w.router.hedged + w.router.resent; copies*size > maxRequest/16 {
 			t.Errorf("%d copies were sent, though the first took until %v", copies, copiesArrive)
 		}
+	}
+}
+
+func TestAVoterWhoseResponseIsStillArrivingIsNotDead(t *testing.T) {
+	now := time.Now()
+	from := &route{pinged: now.Add(-2 * deadAfter), heard: now.Add(-2 * deadAfter)}
+	half := bytes.NewBuffer([]byte{0, 0, 0, 2, 1})
+	s := stream{Conn: &arrivals{ReadWriter: half, client: new(Client), from: from}, Limit: maxResponse}
+	if _, err := s.ReceiveRaw(); err == nil || from.dead(now) {
+		t.Errorf("after half a response and %v, it has been silent for %v", err, from.silence(now))
 	}
 }

@@ -133,8 +133,9 @@ func (s statementReader) stretch(ctx context.Context, start, downTo uint64, join
 	}
 }
 
+// overstays says that it is another node's turn. A long patience is for outages, and gives no node more time.
 func (s statementReader) overstays(here stay) bool {
-	return time.Since(here.began) > cmp.Or(s.patience, tailPatience)
+	return time.Since(here.began) > min(cmp.Or(s.patience, tailPatience), tailPatience)
 }
 
 func (s statementReader) seek(ctx context.Context, start, index uint64, stride uint32) (*tallyv1.SeekHistoryResponse, error) {

@@ -50,10 +50,12 @@ func TestAStatementLeavesALearnerThatMakesNoHeadway(t *testing.T) {
 	honest := new(liar).serve(t, b.Cluster, "honest")
 	for name, test := range map[string]struct {
 		until *client.Point
+		waits time.Duration
 		drag  func(m proto.Message, left int32) bool
 	}{
-		"pages": {nil, func(m proto.Message, _ int32) bool { return cutPage(m) }},
-		"steps": {&client.Point{Index: paid[0]}, func(m proto.Message, left int32) bool {
+		"pages": {nil, patience, func(m proto.Message, _ int32) bool { return cutPage(m) }},
+		"hours": {nil, time.Hour, func(m proto.Message, _ int32) bool { return cutPage(m) }},
+		"steps": {&client.Point{Index: paid[0]}, patience, func(m proto.Message, left int32) bool {
 			found, is := m.(*tallyv1.SeekHistoryResponse)
 			if is && left > 0 {
 				found.Done, found.Reached, found.Index = false, paid[left], paid[0]
@@ -71,7 +73,7 @@ func TestAStatementLeavesALearnerThatMakesNoHeadway(t *testing.T) {
 		r := readerWith(b, "alice", amongLearners(l.address, honest.address), l.address)
 		b.Await(func() error { // On a busy machine a page may take longer than this patience.
 			steps.Store(0)
-			_, err := r.Statement(b.Context(), client.StatementQuery{Account: 10, Until: test.until, Patience: patience}, client.Freshness{}, nil)
+			_, err := r.Statement(b.Context(), client.StatementQuery{Account: 10, Until: test.until, Patience: test.waits}, client.Freshness{}, nil)
 			return err
 		})
 		if steps.Load() >= payments-1 {

@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"io"
+	"time"
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/net/frame/protoframe"
@@ -14,12 +16,31 @@ import (
 type stream = protoframe.Messages[*tallyv1.SubmitStreamRequest, tallyv1.SubmitStreamResponse, *tallyv1.SubmitStreamResponse]
 
 // openStream connects to the holder of a seat. The connection ends with ctx.
-func (c *Client) openStream(ctx context.Context, seat verify.Seat) (*stream, error) {
+func (c *Client) openStream(ctx context.Context, seat verify.Seat, from *route) (*stream, error) {
 	// Results are taken on a voter's word, so no other node will do.
 	conn, err := c.dial(ctx, target{seat.Address, seat.Identity}, transport.Submit)
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	return &stream{Conn: conn, Limit: maxResponse}, nil
+	return &stream{Conn: &arrivals{ReadWriter: conn, client: c, from: from}, Limit: maxResponse}, nil
+}
+
+// arrivals counts any bytes as a voter's sign of life, since a response may take long on a slow line.
+type arrivals struct {
+	io.ReadWriter
+	client *Client
+	from   *route
+	noted  time.Time
+}
+
+func (a *arrivals) Read(p []byte) (int, error) {
+	n, err := a.ReadWriter.Read(p)
+	if n > 0 && time.Since(a.noted) > minPause {
+		a.client.mu.Lock()
+		a.noted = time.Now()
+		a.from.heard = a.noted
+		a.client.mu.Unlock()
+	}
+	return n, err
 }

@@ -3,6 +3,7 @@ package bulk
 import (
 	"context"
 
+	"tally/client"
 	"tally/verify"
 )
 
@@ -40,6 +41,12 @@ func (j *Job) SendAndStop(ctx context.Context, id verify.ID, then func()) error 
 	j.send(ctx, chunk{IDs: []verify.ID{id}}, j.File.lines, []int{0}, outcomes)
 	then()
 	return (&idRun{Job: j, s: new(Summary)}).stop(ctx, 0, outcomes)
+}
+
+// StopUnsent ends a run whose first line has a fault, and which has sent no other.
+func (j *Job) StopUnsent(ctx context.Context) (s Summary, _ error) {
+	err := (&idRun{Job: j, s: &s}).stop(ctx, 0, []outcome{{err: client.ErrInvalid}})
+	return s, err
 }
 
 // StopAt ends a run whose only line, which has no id of its own, has failed.

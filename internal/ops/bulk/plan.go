@@ -204,7 +204,7 @@ func (p *plan) noteDenied(wave, denied []int) {
 	}
 	funds := p.readFunds(slices.DeleteFunc(slices.Clone(wave), func(place int) bool { return !accounts[p.moves[place].from] }))
 	for _, place := range denied {
-		if m := p.moves[place]; funds[m.from] < m.amount {
+		if left, read := funds[p.moves[place].from]; read && left < p.moves[place].amount {
 			p.overtaken = append(p.overtaken, place)
 		}
 	}

@@ -199,6 +199,14 @@ func TestADebitThatIsDeniedBehindALaterOneIsNamedOnlyIfItLostItsMandate(t *testi
 	}
 }
 
+func TestADeniedDebitIsNotNamedByFundsThatCannotBeRead(t *testing.T) {
+	p := newModel(t, 0, accountWith(1000)).plan(debits(1, 2, 1))
+	p.funds = func(uint64, []int64) (int64, error) { return 0, errors.New("no answer") }
+	if p.noteDenied([]int{0, 1}, []int{0}); p.overtaken != nil {
+		t.Errorf("the lines that are named are %v", p.overtaken)
+	}
+}
+
 func TestSmallBranchesThatWaitForEachOtherGoSinglyOnlyAtFirst(t *testing.T) {
 	const branches = 30
 	for name, fund := range map[string]func(b uint64) ledger.Command{

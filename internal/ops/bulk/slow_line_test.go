@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tally/client"
+	"tally/internal/ops/bulk"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 )
@@ -46,6 +47,17 @@ func (c slowConn) Read(p []byte) (int, error) {
 
 // wantPaidSlowly sends a file over a line on which its answers take longer than the job's patience.
 func wantPaidSlowly(t *testing.T, c *testcluster.Cluster, perByte time.Duration, text string, retry bool) {
+	runSlowly(t, c, perByte, text, func(job *bulk.Job) error {
+		job.Retry = retry
+		summary, err := job.Run(c.Context())
+		if err == nil && summary.Booked != summary.Commands {
+			t.Errorf("%d of %d lines are booked", summary.Booked, summary.Commands)
+		}
+		return err
+	})
+}
+
+func runSlowly(t *testing.T, c *testcluster.Cluster, perByte time.Duration, text string, run func(*bulk.Job) error) {
 	line := &slowLine{perByte: perByte}
 	settings := c.ClientConfig("admin")
 	settings.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
@@ -56,13 +68,13 @@ func wantPaidSlowly(t *testing.T, c *testcluster.Cluster, perByte time.Duration,
 	sender := logtest.Must(client.New(settings))
 	defer sender.Close()
 	job := jobOf(t, sender, text)
-	job.Patience, job.Progress, job.Retry = 5*time.Second, filepath.Join(t.TempDir(), "progress"), retry
-	summary, err := job.Run(c.Context())
+	job.Patience, job.Progress = 5*time.Second, filepath.Join(t.TempDir(), "progress")
+	err := run(job)
 	if silence := line.hear(); err != nil && silence >= job.Patience {
 		t.Skipf("the machine stalled for %v, so the job was right to give up: %v", silence, err)
 	}
-	if err != nil || summary.Booked != summary.Commands {
-		t.Errorf("%d of %d lines are booked: %v", summary.Booked, summary.Commands, err)
+	if err != nil {
+		t.Error(err)
 	}
 }
 
@@ -76,6 +88,12 @@ func TestAWaveGoesOnWhileItsReceiptsArrive(t *testing.T) {
 		fmt.Fprintf(&text, `{"transfer": {"from": 1, "to": 2, "amount": 1}, "id": "%v"}`+"\n", client.NewID())
 	}
 	wantPaidSlowly(t, c, 4*time.Microsecond, text.String(), false)
+}
+
+func TestReceiptsComeInResponsesThatASlowLineCarriesInTime(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	wantPaidSlowly(t, c, 32*time.Microsecond, strings.Repeat(`{"opaque": "note"}`+"\n", 900), false)
 }
 
 func TestASearchWaitsForHistoriesThatAreStillArriving(t *testing.T) {

@@ -68,6 +68,7 @@ func (r *idRun) stop(ctx context.Context, start int, outcomes []outcome) error {
 	}
 	unsaved := slices.Clone(r.rest)
 	var faulty, inDoubt []int
+	refused := map[int]bool{} // for their ids' age
 	for place := start; place < len(r.File.lines); place++ {
 		l, i := r.File.lines[place], place-start
 		var o outcome
@@ -83,7 +84,7 @@ func (r *idRun) stop(ctx context.Context, start int, outcomes []outcome) error {
 		case errors.Is(o.err, client.ErrExpired) && !l.ownID: // Its id was new, and the next run makes another.
 			return named(i)
 		case o.err == nil, errors.Is(o.err, client.ErrExpired):
-			unsaved = append(unsaved, place)
+			unsaved, refused[place] = append(unsaved, place), o.err != nil
 		case isFault(o.err):
 			unsaved, faulty = append(unsaved, place), append(faulty, place)
 		case errors.Is(o.err, client.ErrUnknown) && !o.cutShort && !takesID(now, o.id):
@@ -95,7 +96,7 @@ func (r *idRun) stop(ctx context.Context, start int, outcomes []outcome) error {
 	if r.counted { // That no id saved a line says nothing of that.
 		unsaved, faulty, inDoubt = nil, nil, slices.Sorted(slices.Values(append(inDoubt, unsaved...)))
 	}
-	expired := r.expiredAmong(asking, unsaved, now)
+	expired, unasked := r.expiredAmong(ctx, unsaved, refused, now)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -107,6 +108,7 @@ func (r *idRun) stop(ctx context.Context, start int, outcomes []outcome) error {
 	}{
 		{r.s.Unsaved, "Put the commands in these lines, and no others, in a new file, with the ids that they have: %v."},
 		{r.s.Expired, "Only in these, whose ids are too old ever to be saved, put a reference or a new id in place of the id: %v."},
+		{r.File.linesAt(unasked), "The ids in these may be too old as well, but no voter answered for them; if so, the new file will stop and name them: %v."},
 		{r.File.linesAt(faulty), "Mend these there: %v."},
 		{r.s.InDoubt, "These may be saved, and the voters cannot say; look in the accounts' histories, or in the log with tally tail, before you send them again: %v."},
 	} {
@@ -122,22 +124,41 @@ func takesID(now *verify.Certificate, id verify.ID) bool {
 	return now.Forgotten < id.Time() && id.Time() <= now.Time+time.Minute.Milliseconds()
 }
 
-// expiredAmong gives the places whose own ids a voter says will never be saved. Any other line is safe to send under its id.
-func (j *Job) expiredAmong(ctx context.Context, places []int, now *verify.Certificate) []int {
-	expired := make([]int, len(places))
+// expiredAmong gives the places whose own ids a voter says will never be saved, and those for which none answered.
+// Any other line is safe to send under its id.
+func (j *Job) expiredAmong(ctx context.Context, places []int, refused map[int]bool, now *verify.Certificate) (expired, unanswered []int) {
+	ctx, advanced, stop := j.whileAdvancing(ctx)
+	defer stop()
+	answers := make([]error, len(places))
 	var asking errgroup.Group
-	asking.SetLimit(16)
+	asking.SetLimit(atOnce)
 	for i, place := range places {
-		expired[i] = -1
-		if l := j.File.lines[place]; l.ownID && l.command.ID.Time() <= now.Forgotten && ctx.Err() == nil {
+		switch l := j.File.lines[place]; {
+		case refused[place]:
+			answers[i] = client.ErrExpired
+		case !l.ownID || l.command.ID.Time() > now.Forgotten:
+		case ctx.Err() != nil:
+			answers[i] = ctx.Err()
+		default:
 			asking.Go(func() error {
-				if _, err := j.Client.Lookup(ctx, l.command.ID, client.Freshness{MinIndex: now.Size}); errors.Is(err, client.ErrExpired) {
-					expired[i] = place
+				if _, answers[i] = j.Client.Lookup(ctx, l.command.ID, client.Freshness{MinIndex: now.Size}); !isSilence(answers[i]) {
+					advanced()
 				}
 				return nil
 			})
 		}
 	}
 	_ = asking.Wait() // none fails
-	return slices.DeleteFunc(expired, func(place int) bool { return place < 0 })
+	for i, answer := range answers {
+		if errors.Is(answer, client.ErrExpired) {
+			expired = append(expired, places[i])
+		} else if isSilence(answer) {
+			unanswered = append(unanswered, places[i])
+		}
+	}
+	return expired, unanswered
+}
+
+func isSilence(err error) bool {
+	return errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrFull) || errors.Is(err, context.Canceled)
 }

@@ -2,6 +2,9 @@ package bulk_test
 
 import (
 	"errors"
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,6 +21,31 @@ func TestALineWhoseNewIDHasExpiredIsNotStuck(t *testing.T) {
 	if err := job.StopAt(c.Context(), client.ErrExpired); errors.Is(err, bulk.ErrStuck) || !errors.Is(err, client.ErrExpired) {
 		t.Error(err)
 	}
+}
+
+func TestEveryExpiredIDIsNamedHoweverLongTheLookupsTake(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Horizon: 5 * time.Second})
+	const count = 400
+	var text strings.Builder
+	for range count {
+		fmt.Fprintf(&text, `{"opaque": "note", "id": "%v"}`+"\n", client.NewID())
+	}
+	later, admin := client.NewID(), c.Client("admin")
+	c.Await(func() error {
+		c.Run("submit", "The boundary moves only past ids in the log.")
+		if now, err := admin.Certificate(c.Context(), client.Freshness{}); err != nil || now.Forgotten <= later.Time() {
+			return errors.New("the ids are still taken")
+		}
+		return nil
+	})
+	runSlowly(t, c, 16*time.Microsecond, text.String(), func(job *bulk.Job) error {
+		s, err := job.StopUnsent(c.Context())
+		if errors.Is(err, bulk.ErrStuck) && slices.Equal(s.Expired, bulk.Lines{{1, count}}) {
+			return nil
+		}
+		return err
+	})
 }
 
 // A process that is suspended for longer than the horizon wakes up like this.
