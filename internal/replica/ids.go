@@ -122,8 +122,8 @@ func (r *Replica) fetchIDsFrom(ctx context.Context, address string) error {
 	}
 	r.snapshots.fetching.Lock()
 	before, jumps := r.store.First(), r.snapshots.jumps
+	loan := &idLoan{Conn: conn, done: r.snapshots.loansFrom, furthest: &r.snapshots.borrowed}
 	r.snapshots.fetching.Unlock()
-	loan := &idLoan{Conn: conn, furthest: &r.snapshots.borrowed}
 	window, err := snapshot.FetchIDs(ctx, loan, before)
 	if err != nil {
 		return err

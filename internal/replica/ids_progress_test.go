@@ -1,6 +1,10 @@
 package replica_test
 
-import "testing"
+import (
+	"testing"
+
+	testkit "tally/internal/testing/kit"
+)
 
 func TestALoanOfIDsShowsProgressUnlessItOnlyRepeatsItself(t *testing.T) {
 	w := newWorld(t)
@@ -20,5 +24,25 @@ func TestALoanOfIDsShowsProgressUnlessItOnlyRepeatsItself(t *testing.T) {
 	b.awaitWindow()
 	if stored := b.Status().Borrowed; stored <= arrived {
 		t.Errorf("its progress is %d once they have come, and %d once they are stored", arrived, stored)
+	}
+}
+
+func TestASmallerLoanOfIDsShowsProgressAfterAnotherSnapshot(t *testing.T) {
+	w := newWorld(t)
+	b := newBorrower(w)
+	b.restart(func() { b.cfg.Voter = false }) // As a voter it would want a source with an archive.
+	b.borrow(0)
+	b.awaitWindow()
+	first, lender := b.Status().Borrowed, b.lenders[0]
+	offline(b.node)
+	w.forget(b.lenders...)
+	lender.restart(func() { snapshotOften(lender) })
+	w.snapshot(lender)
+	testkit.Must(t, b.fetch(lender.address()))
+	b.follow(w.size())
+	b.borrow(0)
+	b.awaitWindow()
+	if second := b.Status().Borrowed; second <= first {
+		t.Errorf("its progress is %d after one loan, and %d after the next snapshot's", first, second)
 	}
 }

@@ -10,7 +10,7 @@ type Status struct {
 	StateHash, Snapshot uint64
 	// Fetched of Fetching bytes of a peer's snapshot are here, while Fetching is not zero.
 	Fetched, Fetching int64
-	// Borrowed rises while a loan of ids gets further than any before it.
+	// Borrowed rises while a loan of ids gets further than any other for the same snapshot.
 	Borrowed uint64
 	// Rebuilds counts the times that this voter was outvoted since it started.
 	Rebuilds uint64

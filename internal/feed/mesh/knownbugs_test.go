@@ -3,10 +3,14 @@
 package mesh
 
 import (
+	"context"
+	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"tally/internal/feed"
 	"tally/internal/testing/knownbugs"
 )
 
@@ -52,4 +56,31 @@ func TestARelayThatIsBehindPassesOnNothingToAChildThatMayBeRevoked(t *testing.T)
 	if passed.Load() {
 		knownbugs.Show(t, "the relay holds %d entries, and sends %s chunks of those after %d", relay.Head().Size, leaf.cfg.Name, missed)
 	}
+}
+
+// The keeper has no room for another range. On a narrow uplink that lasts as long as a herd copies from it.
+func TestALearnerWaitsForAHolderThatIsBusy(t *testing.T) {
+	c := newCluster(t)
+	c.running()
+	keeper := c.learner("keeper")
+	c.awaitSize(c.fill(100), keeper)
+	for _, v := range c.voters {
+		v.Pruned.Store(50)
+	}
+	for i := range learnerRanges {
+		c.await("a place is taken", func() bool { return keeper.serving.Take(fmt.Sprint("other-", i)) })
+	}
+	var skipped atomic.Bool
+	back := c.start(Config{Name: "back", Seeds: []string{keeper.cfg.Address}, Skip: func(_ context.Context, sources []feed.Holder) {
+		if !slices.ContainsFunc(sources, func(h feed.Holder) bool { return h.Oldest == 0 }) {
+			skipped.Store(true)
+		}
+	}})
+	began := time.Now()
+	c.await("it has waited, or given up", func() bool { return skipped.Load() || time.Since(began) > 3*sendTime })
+	if skipped.Load() {
+		knownbugs.Show(t, "it turns to a snapshot after %v, though the keeper answers and holds every entry", time.Since(began).Round(time.Second))
+	}
+	keeper.serving.Release("other-0")
+	c.awaitSize(100, back)
 }

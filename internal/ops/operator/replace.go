@@ -194,12 +194,23 @@ func (o *Operator) catchUp(ctx context.Context, r Replacement, v swapView) error
 }
 
 // headway is how far a candidate has come. Its log stands still while it fetches a snapshot, and may while it borrows ids.
-type headway struct{ verified, snapshot, ids uint64 }
+type headway struct {
+	verified, snapshot, ids uint64
+	// mayRefetch says that the log has moved since a fetch last began anew, so the next is another snapshot's.
+	mayRefetch bool
+}
 
-// note reports whether it has got further. A fetch that starts over has not, until it passes the last.
+// note reports whether it has got further. While the log stands, a fetch that keeps starting over has not, until it passes the last.
 func (h *headway) note(candidate *tallyv1.NodeStatus) bool {
 	before, state := *h, candidate.GetState()
-	*h = headway{candidate.GetVerifiedIndex(), max(h.snapshot, state.GetSnapshotFetchedBytes()), max(h.ids, state.GetIdsProgress())}
+	h.verified, h.ids = candidate.GetVerifiedIndex(), max(h.ids, state.GetIdsProgress())
+	h.mayRefetch = h.mayRefetch || h.verified != before.verified
+	// A node shows the bytes of its last snapshot until it begins the next.
+	if fetched := state.GetSnapshotFetchedBytes(); fetched >= h.snapshot {
+		h.snapshot = fetched
+	} else if h.mayRefetch {
+		h.snapshot, h.mayRefetch = fetched, false
+	}
 	return *h != before
 }
 

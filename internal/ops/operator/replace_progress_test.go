@@ -57,11 +57,12 @@ func TestReplaceWaitsWhileTheCandidateFetchesASnapshotOrIDs(t *testing.T) {
 	serving.Go(func() { _ = party.Transport(nil).Serve(t.Context(), listener, web) })
 	t.Cleanup(serving.Wait)
 
+	var looks uint64 // in this try, where a case counts them
 	// On a starved host the command may give up at its first look, and so each case has more tries.
 	ends := func(want string, lasts time.Duration, work func(*tallyv1.StateStatus)) {
 		c.Await(func() error {
 			busy.mu.Lock()
-			busy.work, busy.until = work, time.Now().Add(lasts)
+			busy.work, busy.until, looks = work, time.Now().Add(lasts), 0
 			busy.mu.Unlock()
 			if out := c.Run("replace", "a", "--with", d.Address, "--timeout", "2s"); !strings.Contains(out.Stderr, want) {
 				return errors.New(out.Stderr)
@@ -71,5 +72,17 @@ func TestReplaceWaitsWhileTheCandidateFetchesASnapshotOrIDs(t *testing.T) {
 	}
 	ends("its work is over", 4*time.Second, func(s *tallyv1.StateStatus) { s.SnapshotFetchedBytes++ })
 	ends("its work is over", 4*time.Second, func(s *tallyv1.StateStatus) { s.IdsProgress++ })
+	// A node shows the bytes of its last snapshot until it begins the next, which stays below them here.
+	ends("its work is over", 4*time.Second, func(s *tallyv1.StateStatus) {
+		switch looks++; looks {
+		case 1:
+			s.SnapshotFetchedBytes = 5 << 20
+		case 2:
+			busy.status.VerifiedIndex++
+		case 3:
+		default:
+			s.SnapshotFetchedBytes = looks
+		}
+	})
 	ends("is not catching up", time.Minute, func(s *tallyv1.StateStatus) { s.SnapshotFetchedBytes ^= 1 })
 }
