@@ -23,14 +23,16 @@ const (
 	mostCalled = 8
 	// answerTime bounds a call, and so how long one witness can prolong a voter's wait.
 	answerTime = 6 * time.Second
-	// maxTestimony holds thousands of handovers.
+	// maxTestimony holds thousands of handovers. A false one decodes to many times its size, so the question that is put to every
+	// witness, again and again, takes only maxRoutine. A voter that lacks more than that holds gets the rest as a stranger.
 	maxTestimony = 16 << 20
+	maxRoutine   = 128 << 10
 )
 
 // question asks a witness for a verified certificate. It calls alive once the witness has shown that it runs.
 type question func(ctx context.Context, address string, alive func()) (verify.Certificate, *verify.History, error)
 
-// inquire calls some learners at the start, and for as long as the log stands, until ctx ends. A retired voter may know the
+// inquire calls some learners, and its peers, at the start, and for as long as the log stands, until ctx ends. A retired voter may know the
 // address of no sitting one, and could go on with a peer that went back to a snapshot. It sends on the memberships that retire it.
 func (n *node) inquire(ctx context.Context, notices chan<- *verify.History) {
 	var calls sync.WaitGroup
@@ -39,6 +41,11 @@ func (n *node) inquire(ctx context.Context, notices chan<- *verify.History) {
 		for _, address := range n.feed.Witnesses(mostCalled) {
 			for _, ask := range []question{n.askAsVoter, n.askAsStranger} {
 				calls.Go(func() { n.hearOut(ctx, ask, address, notices) })
+			}
+		}
+		for _, seat := range n.replica.Trust().History().Membership().Seats {
+			if seat.Identity != n.name {
+				calls.Go(func() { n.askPeer(ctx, seat.Address, notices) })
 			}
 		}
 		return false
@@ -71,11 +78,24 @@ func (n *node) hearOut(ctx context.Context, ask question, address string, notice
 	}
 }
 
+// askPeer finds out a retirement from a peer that refuses this voter's revoked credential. All else comes by their link.
+func (n *node) askPeer(ctx context.Context, address string, notices chan<- *verify.History) {
+	asking, cancel := context.WithTimeout(ctx, answerTime)
+	defer cancel()
+	certificate, history, err := n.askAsStranger(asking, address, func() {})
+	if err == nil && n.sharesHistory(history) && retiredAt(history, certificate, n.name) {
+		select {
+		case notices <- history:
+		case <-ctx.Done():
+		}
+	}
+}
+
 // askAsVoter gets a witness's newest certificate, which it shows even to a voter that it bars.
 func (n *node) askAsVoter(ctx context.Context, address string, alive func()) (verify.Certificate, *verify.History, error) {
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { alive() }})
 	known := n.replica.Trust().History()
-	testimony, err := n.fetchTestimony(ctx, address, known)
+	testimony, err := n.fetchTestimony(ctx, address, known, maxRoutine)
 	if err != nil {
 		return verify.Certificate{}, nil, err
 	}
@@ -111,10 +131,10 @@ func (c heardConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (n *node) fetchTestimony(ctx context.Context, address string, known *verify.History) (*tallyv1.TestifyResponse, error) {
+func (n *node) fetchTestimony(ctx context.Context, address string, known *verify.History, maxBytes int) (*tallyv1.TestifyResponse, error) {
 	web := n.transport.HTTPClient()
 	defer web.CloseIdleConnections()
 	service := tallyv1connect.NewAdminServiceClient(connect.NewClient(
-		connecthttp.NewTransport(web, "https://"+address, connecthttp.WithReadMaxBytes(maxTestimony))))
+		connecthttp.NewTransport(web, "https://"+address, connecthttp.WithReadMaxBytes(maxBytes))))
 	return service.Testify(ctx, &tallyv1.TestifyRequest{KnownEpoch: uint64(known.Membership().Epoch)})
 }

@@ -8,6 +8,6 @@ Partly fixed: not beside a learner that takes over 2 s to greet.
 - **Fix.** The voter asks each witness for its newest certificate at once, which takes three round trips, and hears that certificate whether or not it retires it.
   A witness that has shown life within the 2 s, by its part of the handshake, is heard out. A longer fixed wait would have cost every restart beside one peer, and a connection alone would count a frozen process.
 - **Test.** `TestTwoRetiredVotersHearOutALearnerThatIsSlowToAnswer` in `internal/ops/operator` fails without the fix. At 250 ms the tester's script passes with a replacement, with none, and with revocation.
-- **Cost.** With one voter away, a witness that greets and then hangs prolongs the 2 s wait by up to 6 s, or 10 s if it claims that the voter is retired. No new message.
+- **Cost.** At a start, with a voter away or all three restarting, a witness that greets and then hangs prolongs the 2 s wait by up to 6 s, or 10 s if it claims that the voter is retired. No new message.
 - **Limit.** A call begins every 0.7 to 0.8 s, and the greeting takes two round trips. So a learner beyond 300 ms each way, or one whose packets are lost just then, may still be too late.
   Any longer wait has the same limit further out, and one with no end would let a dead learner stop two healthy voters. `TestALearnerThatGreetsLateKeepsTwoRetiredVotersFromGoingOn` is expected to fail.

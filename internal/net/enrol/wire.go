@@ -102,11 +102,24 @@ type Response struct {
 var ErrRefused = errors.New("refused")
 
 func call(ctx context.Context, dial transport.DialFunc, address string, request Request) (response Response, err error) {
+	switch err = exchange(ctx, dial, address, request, &response); {
+	case err != nil:
+		return response, err
+	case response.Final:
+		return response, fmt.Errorf("%s %w: %.500s", address, ErrRefused, response.Error)
+	case response.Error != "":
+		return response, fmt.Errorf("%s: %.500s", address, response.Error)
+	}
+	return response, nil
+}
+
+// exchange sends a request, and decodes the answer into a Response, or a part of one.
+func exchange(ctx context.Context, dial transport.DialFunc, address string, request Request, response any) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	conn, err := transport.DialJoin(ctx, dial, address)
 	if err != nil {
-		return response, err
+		return err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()) })()
@@ -118,17 +131,12 @@ func call(ctx context.Context, dial transport.DialFunc, address string, request 
 		raw, err = frame.Read(conn, nil, maxResponse)
 	}
 	if err == nil {
-		err = json.Unmarshal(raw, &response)
+		err = json.Unmarshal(raw, response)
 	}
-	switch {
-	case err != nil:
-		return response, fmt.Errorf("no answer from %s: %w", address, err)
-	case response.Final:
-		return response, fmt.Errorf("%s %w: %.500s", address, ErrRefused, response.Error)
-	case response.Error != "":
-		return response, fmt.Errorf("%s: %.500s", address, response.Error)
+	if err != nil {
+		return fmt.Errorf("no answer from %s: %w", address, err)
 	}
-	return response, nil
+	return nil
 }
 
 // hedgeDelay is how long a node may take before the next is asked too.
