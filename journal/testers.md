@@ -81,8 +81,34 @@ Each was given about 30 minutes, and took 12 to 28. Every one found new bugs.
 | attics | those of cellars', stewards-9 and shelves-8 | 4 | cellars-8 |
 | joggers | those of runners' | 3 | runners-1 beside a lying learner |
 
-No tester has seen the fixes of the finds of couriers, pockets, cousins or attics, those of tellers-1 and overlap-1, or the narrowing of dials-5.
 Three fixes were undone in whole or part, since what they broke was worse: those of runners-2, wardens-3 and wardens-7, with part of wardens-4.
+
+## Testers of b15561ff
+
+Each was given an hour, and took 40 to 55 minutes. They also ran the fixes above that nobody had tried. porters-10 was only read, and couriers-4, tellers-1 and cousins-4 were run in part.
+
+| tester | part | new bugs |
+|---|---|---|
+| herds | the core, with far and lossy paths, 96 learners and 36 swaps, and [every promise](promises-at-b15561f.md) | 7 |
+| clerks | the clients and connectors, on slow lines and full disks, by the manual | 7 |
+| keepers | the operator's tools, with full disks, forks and copies by hand | 12 |
+
+## Testers of the last fixes
+
+Each was given about 30 minutes. Every one that ran found new bugs.
+
+| tester | part | new bugs | fixes that it only read, or did not show |
+|---|---|---|---|
+| granaries | the archive's gaps, keepers-5 to -8 and -10 | 6 | |
+| heralds | canvass-1, newcomer-1, herds-1, seals-4 | 2 | seals-4 behaved as before in its runs |
+| legacies | K2, cousins-5, estates-1 and -2, and keepers' finds in successors | 3 | two carried eras |
+| bursars | joggers-2, dormant-1, herds-5 and the fixes of clerks' finds | 4 | K14's naming of denied debits |
+| musters | herds-2 to -4 | 2 | |
+| tremors | herds-6, for liveness only | 1 | keepers-12, granaries-4 and -6 |
+
+**No tester has tried** the fixes of those six testers' finds, the later parts of keepers-1, -3 and -4, the small fixes beside bursars-1 to -4, or the new advice of `state_missing`. Three testers were started for most of them, and never ran.
+Nobody else has read the changes to `TestOneCheckOfALongArchiveLetsNoDiskGo`, `TestAnOutgoingVotersDiskIsKeptAfterAGiveUp`, `wipeBeside` or `TestAStatementLeavesALearnerThatMakesNoHeadway`.
+Nor the skips in `TestASearchWaitsForHistoriesThatAreStillArriving` and `TestAWaveGoesOnWhileItsReceiptsArrive`, which apply if the machine really stalled for 5 s.
 
 ## The reproducers, and the simulator
 
@@ -94,6 +120,23 @@ leads-1's test no longer gets as far as a verdict, since the learner takes nothi
 At 22378e7 the simulator again passed 100,000 fresh seeds of each model, from seeds 3,710,000,000 and 3,720,000,000. That was before dials-4's fix was put behind the switch.
 At ca9bc5f `tally-check` passed 32 fresh schedules with 1,906 faults, 12 of them upgrades from 9bca2f6.
 The earlier testers' recorder passed four strict runs with 256 faults at 28d66f1 and a9d1ca2, once it knew rules 3's `too_old` and a successor's carried era. Its matrix of 363 commands passed too.
+
+At 6361460 the 198 reproducers had the same nine exceptions. Seven others could not be set up, for want of `nft` or `mkfs.btrfs` or on the busy machine, and were right when run again.
+consensus-2's patch needs a test helper that has moved, and passes under its new name.
+At 85dd97e, since when the core has not changed, the simulator passed 100,000 fresh seeds of each model, from 4,830,000,000 and 4,840,000,000, and caught every planted fault.
+At 6361460 `tally-check` ran eight clusters for 15 minutes, as long as its default two for an hour: 73 schedules and 4,504 faults, with no violation. 19 were upgrades from 9bca2f6, and 12 from 536a348.
+
+At 5aa2dd7, the last change to the product:
+
+- `tally-check` ran 19 more schedules, with 1,103 faults. **One failed:** with seed 382585913058, upgrading from 9bca2f6, a thin learner still ran 10 s after SIGTERM. No answer was wrong.
+  It had just taken a snapshot, and the log stood. The load average was about 400, and the checker itself stalled for 6 s. Five reruns of that seed passed, and the cause is not known.
+- The recorder ran twice with `-strict`. Seed 4701 passed. Seed 4702 reported four answers of `FindReference`, where its judge is behind rules 3, and nothing else.
+  Two said `booked`, truly, of a hold that was still open. Two said `unknown` for another date than the booking's, at or below the name's floor. Its matrix last ran at a9d1ca2.
+- The brief's three failures ran together, alone on 32 cores: `herd-one-machine` for 80 s, with a backup of voter a at 2 s and its restore at 32 s, as the 400 learners were catching up across the swap.
+  All caught up, all 160,469 commands were saved, and every check held. p99 was 42 ms, but 82 ms during the catch-up, and a fifth of the reads got no answer.
+
+Three tests failed once each at a load average of over 400 on 32 cores, and were not changed. `TestAPowerCutWaitsForTheOperatorAndLosesNothing` and `TestTheOnlyHeadsWordKeepsNoRangeFromAnotherLearner` got no answer within a timeout.
+By reading, the mock of `TestLaggingLearnerRejectsBadOffers` sends its forgery only once, so a request that times out loses it.
 
 - The patches of consensus-6, known-1, network-12 and outside-10 no longer apply or compile. Their test files were run alone, outside-10's with one more parameter, and pass.
 - money-7, money-8 and record-3 pay a second time with `--again`, and ran with `--batch`. storage-8 ran with the new step `tally archive give-up`. A tester found each copy as strict.
