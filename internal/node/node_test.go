@@ -20,6 +20,17 @@ import (
 
 const exitFailed, exitUnavailable, exitUnhealthy = 1, 3, 6
 
+// awaitWitness waits until a learner's record sets no bound. One that has not seen the log go on since its last start may be no witness (ledgerbook-5).
+func awaitWitness(c *testcluster.Cluster, learner *testcluster.Node) {
+	c.Await(func() error {
+		record, err := os.ReadFile(filepath.Join(learner.DataDir, "held"))
+		if err == nil && (len(record) < 2 || record[1] != 0) {
+			return errors.New("the learner has not seen the log go on")
+		}
+		return err
+	})
+}
+
 func TestEveryReceiptOutlivesARestartOfAll(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Learners: 1})
@@ -30,13 +41,17 @@ func TestEveryReceiptOutlivesARestartOfAll(t *testing.T) {
 		(*testcluster.Node).Kill,
 		func(n *testcluster.Node) { n.Kill(); n.LoseMark() },
 	} {
+		rebooted := round == 2
+		if rebooted {
+			awaitWitness(c, c.Learners[0])
+		}
 		for _, n := range all {
 			end(n)
 		}
 		for _, n := range all {
 			n.Start()
 		}
-		if rebooted := round == 2; rebooted {
+		if rebooted {
 			c.AwaitAlarm("", "resume_needed")
 			c.MustRun("resume", "--never-restored", "--old-host-off")
 		}
