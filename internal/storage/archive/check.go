@@ -98,7 +98,7 @@ func (a *Archive) checkRange(ctx context.Context, from, to uint64, except ranges
 }
 
 // checkGroup checks some packs of one group, and returns its listing. That does not say how many parts a pack should have.
-// So one pack, drawn at random, is compared with its head, and the others with the last listing.
+// So one pack in turn is compared with its head, and the others with the last listing.
 func (a *Archive) checkGroup(ctx context.Context, from, to uint64, except ranges) (names []string, err error) {
 	packs := except.without(from, to)
 	if len(packs) == 0 {
@@ -110,11 +110,23 @@ func (a *Archive) checkGroup(ctx context.Context, from, to uint64, except ranges
 	if err := a.checkCounts(ctx, names, packs); err != nil {
 		return nil, err
 	}
-	pack, spoilt := packs[rand.IntN(len(packs))], a.spoiltHead.Load() //nolint:gosec // It only spreads the checks.
+	pack, spoilt := a.packInTurn(packs), a.spoiltHead.Load()
 	if spoilt != nil && slices.Contains(packs, *spoilt) {
 		pack = *spoilt
 	}
 	return names, a.checkHead(ctx, pack, names)
+}
+
+// packInTurn gives each of some packs once before it gives any again.
+func (a *Archive) packInTurn(packs []uint64) uint64 {
+	key := [2]uint64{packs[0], packs[len(packs)-1]}
+	last, known := a.turns.Get(key)
+	if !known {
+		last = rand.IntN(len(packs)) //nolint:gosec // Nodes that often restart should still reach every head.
+	}
+	turn := (last + 1) % len(packs)
+	a.turns.Add(key, turn)
+	return packs[turn]
 }
 
 // checkParts is checkHead, but reads only the end of the head if all is well.

@@ -205,3 +205,14 @@ func TestAHeadWrittenAfterAGiveUpStaysSoundOnceTheObjectsAreBack(t *testing.T) {
 		t.Fatal("a comparison needs the right to write")
 	}
 }
+
+func TestAsManyChecksAsThereArePacksFindASpoiltHead(t *testing.T) {
+	log, _ := twoHistories()
+	dir := t.TempDir()
+	save(t, logtest.Must(archive.Open(dir, log.Genesis)), sourceOf(log), 0, 2*pack)
+	testkit.Must(t, os.Truncate(logtest.Must(filepath.Glob(filepath.Join(dir, "*/packs/*/*.head")))[0], 0))
+	for range 64 { // Each begins with any pack.
+		a := logtest.Must(archive.Open(dir, log.Genesis))
+		testkit.WantError(t, errors.Join(a.Check(t.Context(), 0, 2*pack), a.Check(t.Context(), 0, 2*pack)), archive.ErrMissing)
+	}
+}

@@ -44,9 +44,10 @@ func TestWhatIsSpoiltBeforeItIsPrunedIsSavedAgain(t *testing.T) {
 	for _, pattern := range []string{"*04096.[0-9a-f]*", "*04096.head", "*16384.head"} {
 		synctest.Test(t, func(t *testing.T) {
 			objects, s := h.archived(t)
-			testkit.Must(t, os.Truncate(objects.objects("packs/*/" + pattern)[0], 0))
+			spoilt := objects.objects("packs/*/" + pattern)[0]
+			testkit.Must(t, os.Truncate(spoilt, 0))
 			s.SetFloor(s.Size())
-			if testkit.Must(t, retainAWhile(s)); s.First() != 4*pack {
+			if testkit.Must(t, retainAWhile(s)); s.First() != 4*pack || logtest.Must(os.Stat(spoilt)).Size() == 0 {
 				t.Fatalf("with %s spoilt: %+v", pattern, s.Status())
 			}
 			h.check(t, s, 0)
