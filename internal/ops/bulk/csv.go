@@ -159,11 +159,17 @@ func readCSV(in io.Reader, format CSVFormat, add func(number int, m *tallyv1.Led
 		if s.joinsRows(cells, string(separator)) {
 			return lineError(skipped+number, errors.New(`a " in it joins the next cells or rows to it, as a ditto mark does; write the cell out, or take the separators out of it`))
 		}
+		isHeader := s.columns == nil
 		if err := s.row(skipped+number, cells); err != nil {
 			return err
 		}
-		if offset+int(r.InputOffset()) == len(text) && text[len(text)-1] != '\n' && s.isShort(cells) {
+		switch last := text[len(text)-1]; {
+		case isHeader || offset+int(r.InputOffset()) < len(text) || last == '\n':
+		case s.isShort(cells):
 			return lineError(skipped+number, errors.New("it is the last, lacks cells and has no line end, so the file may be cut off; if it is whole, end the line"))
+		case last != '"' && s.couldGoOn(cells):
+			return lineError(skipped+number, fmt.Errorf("it is the last and has no line end, so the file may be cut off in its %s, %.64q; if it is whole, end the line",
+				s.columns[len(cells)-1], cells[len(cells)-1]))
 		}
 	}
 }
@@ -198,6 +204,24 @@ func (s *sheet) hasWordsForAccounts(cells []string) bool {
 // isShort says that a row has a value, and ends before a column that has a name.
 func (s *sheet) isShort(cells []string) bool {
 	return slices.ContainsFunc(cells, isFilled) && slices.ContainsFunc(s.columns[min(len(cells), len(s.columns)):], isFilled)
+}
+
+var wholeDate = regexp.MustCompile(`^\d{4}-\d\d-\d\d$|[./ -]\d{4}$`)
+
+// couldGoOn says that more text in a row's last cell could make it another command.
+func (s *sheet) couldGoOn(cells []string) bool {
+	if !slices.ContainsFunc(cells, isFilled) {
+		return false
+	}
+	switch cell := cells[len(cells)-1]; s.columns[len(cells)-1] {
+	case "", ignored, "memo":
+		return false
+	case "id": // Part of one is no id.
+		return cell == ""
+	case "date":
+		return cell != "" && !wholeDate.MatchString(cell)
+	}
+	return true
 }
 
 func isFilled(cell string) bool { return cell != "" }

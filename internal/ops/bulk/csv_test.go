@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
@@ -97,6 +98,47 @@ freeze,2
 	}
 }
 
+func TestAFileThatIsCutInsideItsLastRowIsRefusedOrMeansTheSame(t *testing.T) {
+	for _, whole := range []string{
+		"from,to,amount\n100,101,1234",
+		"amount;from;to\n1234;100;101",
+		"from,to,amount,\n100,101,1 234,",
+		"from,to,amount,memo\n100,101,1234,rent",
+		"from,to,amount,date,reference\n100,101,1234,2027-01-25,INV-17",
+		"from,to,amount,reference,date\n100,101,1234,INV-17,25.01.2027",
+		"from,to,amount,reference,date\n100,101,1234,INV-17,2027-01-25",
+		"from,to,amount\n100,101,\"1234\"",
+	} {
+		format := CSVFormat{DateOrder: "dmy"}
+		want, err := parseAs(t, whole+"\n", format)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for end := strings.Index(whole, "\n") + 2; end <= len(whole); end++ {
+			if got, err := parseAs(t, whole[:end], format); err == nil && !bytes.Equal(got[0].command.Data, want[0].command.Data) {
+				t.Errorf("%q passes for %s", whole[:end], ledger.Describe(got[0].parsed()))
+			}
+		}
+	}
+}
+
+func TestALastRowThatIsPlainlyWholeNeedsNoLineEnd(t *testing.T) {
+	for _, text := range []string{
+		"from,to,amount,memo\n100,101,1234,rent",
+		"from,to,amount,name\n100,101,1234,Ann",
+		"from,to,amount\n100,101,\"1234\"",
+		"from,to,amount\n100,101,1234\n,,",
+		"from,to,amount,reference,date\n100,101,1234,INV-17,2027-01-25",
+		"from,to,amount,reference,date\n100,101,1234,INV-17,1/25/2027",
+		"from,to,amount,reference,date\n100,101,1234,,",
+		"from,to,amount,id\n100,101,1234,01a2e314-2642-7645-b5ee-1b5896288b97",
+	} {
+		if _, err := parseAs(t, text, CSVFormat{Ignore: []string{"name"}}); err != nil {
+			t.Errorf("%q: %v", text, err)
+		}
+	}
+}
+
 func TestWhatCouldBeMisreadIsRefusedOrObeysItsFlag(t *testing.T) {
 	const header = "from,to,amount,reference,date\n"
 	cents := CSVFormat{Decimals: new(2)}
@@ -107,17 +149,17 @@ func TestWhatCouldBeMisreadIsRefusedOrObeysItsFlag(t *testing.T) {
 	}{
 		{header + "100,101,1250,A,2027-01-05\n100,102,70", CSVFormat{}, "line 3: it is the last"},
 		{header + "100,102,70\n", CSVFormat{}, "transfer 70 "},
-		{"from,to,amount,\n100,102,70", CSVFormat{}, "transfer 70 "},
+		{"from,to,amount,\n100,102,70,", CSVFormat{}, "transfer 70 "},
 		{header + "1,2,5,A,01.02.2027", CSVFormat{DateOrder: "mdy"}, "on 2027-01-02"},
 		{header + "1,2,5,A,01.02.2027", CSVFormat{}, "on 2027-02-01"},
 		{header + "1,2,5,A,27/01/05", CSVFormat{}, "could be 2005-01-27 or 2027-01-05"},
 		{header + "1,2,5,A,25.01.27", CSVFormat{}, "could be 2027-01-25 or 2025-01-27"},
-		{header + "1,2,5,A,25.01.27", CSVFormat{DateOrder: "dmy"}, "on 2027-01-25"},
+		{header + "1,2,5,A,25.01.27\n", CSVFormat{DateOrder: "dmy"}, "on 2027-01-25"},
 		{"from,to,amount\n1,2,50¢", cents, "small unit"},
 		{"from,to,amount\n1,2,$50\n1,2,50 ¥", cents, "line 3: amount: \"50 ¥\" has another sign"},
 		{"A-1,100,12.50,101\nmemo,from,amount,to\nZ-1,100,1.00,103", cents, "line 1: it is above the header"},
 		{"close,5\ntype,account\nclose,6", CSVFormat{}, "line 1: it is above the header"},
-		{"Payments of January 5, 2027\nfrom,to,amount\n1,2,3", CSVFormat{}, "transfer 3 "},
+		{"Payments of January 5, 2027\nfrom,to,amount\n1,2,3\n", CSVFormat{}, "transfer 3 "},
 		{"type,account,count\nopen,5,0", CSVFormat{}, "count of 0"},
 		{`{"open": {"account": 5, "count": 0}}`, CSVFormat{}, "count of 0"},
 		{`{"open": {"account": 5, "count": 10}}`, CSVFormat{}, "open 5 to 14"},

@@ -76,7 +76,7 @@ func TestAFixedExtendedOrResortedFileIsNotPaidAgain(t *testing.T) {
 	path := s.write("pay", rent+tooMuch)
 	s.want(4, "overdraft", "bulk", path)
 	s.want(4, "was submitted before", "bulk", path)
-	for _, text := range []string{rent + fixed, rent + tooMuch + fixed, tooMuch + rent, strings.Replace(rent, "}}", `}, "memo": "mended"}`, 1), "from;to;amount\n2;1;10"} {
+	for _, text := range []string{rent + fixed, rent + tooMuch + fixed, tooMuch + rent, strings.Replace(rent, "}}", `}, "memo": "mended"}`, 1), "from;to;amount\n2;1;10\n"} {
 		s.want(4, "transfer 10 from 2 to 1", "bulk", s.write("pay", text))
 	}
 	s.wantBalance(2, 90)
