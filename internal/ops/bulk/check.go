@@ -38,10 +38,18 @@ func (r *round) check(ctx context.Context, refused []refusal, found findings, s 
 		err = r.checkForgotten(ctx, p, refused, s)
 	}
 	if err == nil && len(found.unread) > 0 && !r.New {
-		err = fmt.Errorf("%s %w: the history of account %d cannot be read back to entry %d, so a refused line may have been paid in another way since. Nothing was sent. "+
-			"If none was, add --new; otherwise put the unpaid lines in %s", r.File.path, ErrUnseen, slices.Min(found.unread), r.earlier[len(r.earlier)-1].Began, r.newFile())
+		err = r.unreadable(slices.Min(found.unread))
 	}
 	return choice, err
+}
+
+func (r *round) unreadable(account uint64) error {
+	if len(r.earlier) == 0 {
+		return r.unseen(fmt.Sprintf("not all of your payments from account %d could be compared, since its history and a payee's are each too long, "+
+			"closed to you, or partly in an archive that cannot be read", account))
+	}
+	return fmt.Errorf("%s %w: the history of account %d cannot be read back to entry %d, so a refused line may have been paid in another way since. Nothing was sent. "+
+		"If none was, add --new; otherwise put the unpaid lines in %s", r.File.path, ErrUnseen, account, r.earlier[len(r.earlier)-1].Began, r.newFile())
 }
 
 // findRemembered lists the lines that are left and equal one of another file, and says how far the attempt has got by then.

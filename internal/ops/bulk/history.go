@@ -15,18 +15,19 @@ import (
 )
 
 // The ledger remembers only the contents of files' lines. A payment that was made in another way shows in its accounts' histories.
-// A first attempt has no entry to search back to, so it reads only this much, and nothing from the archive.
+// A first attempt has no entry to search back to, so it starts with a glance at this much, and at nothing in the archive.
 const (
 	glanceAccounts  = 256
 	glanceMovements = 1000   // of each account, since the last that matched
 	glanceTotal     = 16_000 // of all
 	movementBytes   = 512    // A longer command counts as several movements.
 
-	// maxSearch is how many of an account's movements are read, besides the file's own. A retry then asks the user.
+	// maxSearch is how many of an account's movements are read, besides the file's own. The run then asks the user.
 	maxSearch = 100_000
 
 	// The most movements in a page. A glance reads many accounts at once, and a slow line must carry a page of each.
 	glancePage, retryPage = 256, 1000
+	firstPage             = 16
 )
 
 // findings are the lines that may have been paid.
@@ -34,7 +35,7 @@ type findings struct {
 	overlaps []Overlap
 	partial  bool     // Other lines may have been, where nobody has looked.
 	skipped  bool     // Lines with references were not looked for.
-	unread   []uint64 // the accounts that a retry needs, and could not read
+	unread   []uint64 // the accounts that the attempt needs, and could not read
 }
 
 // search looks in histories for payments that equal the lines which an attempt has left.
@@ -42,17 +43,21 @@ type search struct {
 	*round
 	floor  uint64          // Earlier entries were looked at by an earlier run.
 	begun  uint64          // From this entry on, a reference on one side does not make a payment another. Zero for a new file.
-	glance int             // how many movements of an account to read; zero for a retry, which needs all
+	glance int             // how many movements of an account to read; zero for all
 	own    []ledger.Digest // the rows of the file's attempts
 
 	debited []uint64            // in the file's order
 	payees  map[uint64][]uint64 // of each of those
 
+	anonymous []ledger.Transfer // what the lines without references move
+	allowance *atomic.Int64     // how many more movements a first attempt may ask for; nil until it goes beyond a glance
+
 	pagesAsked, pagesEnded atomic.Int64
 
-	mu     sync.Mutex
-	sought sought
-	busy   []uint64 // the accounts whose histories go on beyond a glance
+	mu      sync.Mutex
+	sought  sought
+	busy    []uint64 // the accounts whose histories go on beyond a glance
+	reached map[uint64]reach
 	findings
 }
 
@@ -63,7 +68,7 @@ func (r *round) searchHistories(ctx context.Context) (findings, error) {
 	if err != nil || r.Again || !retries && (r.Waived() || p.Overlap == ledger.PayAgain) {
 		return findings{}, err
 	}
-	f := &search{round: r, begun: p.Began, payees: map[uint64][]uint64{}, sought: newSought()}
+	f := &search{round: r, begun: p.Began, payees: map[uint64][]uint64{}, sought: newSought(), reached: map[uint64]reach{}}
 	for attempt := range len(r.earlier) + 1 {
 		f.own = append(f.own, r.Job.key(attempt))
 	}
@@ -80,8 +85,15 @@ func (r *round) searchHistories(ctx context.Context) (findings, error) {
 	if err := f.run(ctx); err != nil {
 		return findings{}, fmt.Errorf("look in the accounts' histories for payments that equal lines of %s, which --again waives: %w", r.File.path, err)
 	}
-	if f.partial = f.partial || len(f.unread) > 0 || len(f.busy) > 0; !retries {
+	for from, payees := range f.payees {
+		f.partial = f.partial || slices.ContainsFunc(payees, func(to uint64) bool { return !f.compared(from, to) })
+	}
+	switch {
+	case retries:
+	case p.Done > 0: // Its own lines may have made the histories long, and the same command must finish it.
 		f.unread = nil
+	default:
+		f.unread, _ = f.uncompared()
 	}
 	return f.findings, nil
 }
@@ -102,6 +114,9 @@ func (f *search) choose(start int) {
 			continue
 		}
 		f.sought.add(place, plain, l.referenced)
+		if !l.referenced {
+			f.anonymous = append(f.anonymous, transfers...)
+		}
 		for _, t := range transfers {
 			if f.payees[t.From] == nil {
 				f.debited = append(f.debited, t.From)
@@ -129,7 +144,10 @@ func (f *search) run(ctx context.Context) error {
 			err = f.readAll(ctx, credited, fresh)
 		}
 	}
-	return err
+	if err != nil || len(f.earlier) > 0 {
+		return err
+	}
+	return f.readOn(ctx, fresh)
 }
 
 func (f *search) payeesOf(debited []uint64) (credited []uint64) {
@@ -142,7 +160,7 @@ func (f *search) payeesOf(debited []uint64) (credited []uint64) {
 
 // readAll adds to unread and busy those of the accounts that it has not read to the end.
 func (f *search) readAll(ctx context.Context, accounts []uint64, fresh client.Freshness) error {
-	if len(f.earlier) == 0 {
+	if len(f.earlier) == 0 && f.allowance == nil {
 		count := min(len(accounts), glanceAccounts)
 		accounts, f.unread, f.glance = accounts[:count], append(f.unread, accounts[count:]...), min(glanceMovements, glanceTotal/count)
 	}
@@ -150,9 +168,13 @@ func (f *search) readAll(ctx context.Context, accounts []uint64, fresh client.Fr
 	reading.SetLimit(8)
 	for _, account := range accounts {
 		reading.Go(func() error {
+			f.spend(firstPage)
 			got, err := f.read(ctx, account, fresh)
 			f.mu.Lock()
 			defer f.mu.Unlock()
+			if f.reached[account] != readWhole {
+				f.reached[account] = got
+			}
 			if got == readNone || got == readSome && f.glance == 0 {
 				f.unread = append(f.unread, account)
 			} else if got == readSome {
@@ -174,12 +196,15 @@ const (
 )
 
 func (f *search) read(ctx context.Context, account uint64, fresh client.Freshness) (reach, error) {
-	query := client.HistoryQuery{Account: account, Limit: 16, SkipArchive: true, Patience: f.Patience}
+	query := client.HistoryQuery{Account: account, Limit: firstPage, SkipArchive: true, Patience: f.Patience}
 	longest := retryPage
 	if f.glance > 0 {
 		longest = glancePage
 	}
 	for seen, others := 0, 0; others < maxSearch; query.Limit = min(4*query.Limit, longest) {
+		if f.allowance != nil && f.allowance.Load() <= 0 {
+			return readSome, nil
+		}
 		page, err := f.page(ctx, &query, fresh)
 		switch {
 		case errors.Is(err, client.ErrNotFound):
@@ -199,6 +224,7 @@ func (f *search) read(ctx context.Context, account uint64, fresh client.Freshnes
 			}
 			weight := 1 + len(m.Entry.Command)/movementBytes
 			own, matches := f.note(m)
+			f.spend(weight)
 			if seen += weight; matches {
 				seen = 0 // Payments of one file lie together.
 			} else if !own {
@@ -208,11 +234,12 @@ func (f *search) read(ctx context.Context, account uint64, fresh client.Freshnes
 		if query.Start = page.Next; page.Next == nil || *page.Next < f.floor {
 			return readWhole, nil
 		}
+		f.spend(query.Limit - len(page.Movements)) // A page that a slow archive cuts short counts in full.
 	}
 	return readSome, nil
 }
 
-// page turns to the archive only for a retry, and only once an entry that it needs is there.
+// page turns to the archive only if all is to be read, and only once an entry that it needs is there.
 func (f *search) page(ctx context.Context, query *client.HistoryQuery, fresh client.Freshness) (client.History, error) {
 	page, err := f.history(ctx, *query, fresh)
 	if !errors.Is(err, client.ErrPruned) || !query.SkipArchive {

@@ -67,28 +67,73 @@ func TestAPaymentFromABusyAccountIsLookedForInItsPayees(t *testing.T) {
 	s.MustRun("bulk", s.write("others", strings.Repeat(transferLine(1, 4, 1), 1001)))
 	s.want(4, "in 1 of its 2 lines", "bulk", s.write("pay", transferLine(1, 5, 7)+transferLine(1, 5, 8)))
 	s.wantBalance(5, 7)
-	for payee, partly := range map[uint64]bool{4: true, 5: false} {
+	for _, payee := range []uint64{4, 5} {
 		out := s.Run("bulk", s.write("more", transferLine(1, payee, 9)))
-		if out.Code != 0 || strings.Contains(out.Stdout, "Not all of your earlier payments could be compared") != partly {
+		if out.Code != 0 || strings.Contains(out.Stdout, "Not all of your earlier payments could be compared") {
 			t.Errorf("a payment to %d: %v", payee, out)
 		}
 	}
 }
 
-func TestARunSaysBeforeItsFirstLineThatItCouldNotCompareAll(t *testing.T) {
+func TestALineThatWasPaidByHandIsNotPaidAgainThoughBothItsAccountsAreBusy(t *testing.T) {
 	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "5")
+	s.MustRun("transfer", "1", "5", "7")
+	s.MustRun("bulk", s.write("others", strings.Repeat(transferLine(1, 5, 1), 1500)))
+	path := s.write("pay", transferLine(1, 5, 7))
+	s.want(4, "overlaps", "bulk", path)
+	s.want(4, "overlaps", "bulk", path, "--new")
+	s.wantBalance(5, 1507)
+}
+
+func TestALineIsComparedHoweverManyAccountsComeBeforeItsOwn(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "100", "--count", "1200", "--amount", "10", "--from", "1")
+	s.MustRun("transfer", "699", "1299", "3")
+	var text strings.Builder
+	for i := range uint64(600) {
+		text.WriteString(transferLine(100+i, 700+i, 3))
+	}
+	s.MustFail(4, []string{"bulk", s.write("pay", text.String())}, "in 1 of its 600 lines", "transfer 3 from 699 to 1299")
+}
+
+func TestAnInterruptedFileIsFinishedThoughItsAccountsCannotBeRead(t *testing.T) {
+	s := startSession(t, testcluster.Options{Clients: []string{"house"}})
 	s.MustRun("open", "2")
-	s.MustRun("bulk", s.write("others", strings.Repeat(transferLine(1, 2, 1), 1001)))
+	s.MustRun("mandate", "1", "house", "100")
+	s.beginAs("house", 1, ledger.Transfer{From: 1, To: 2, Amount: 1}, ledger.Transfer{From: 1, To: 2, Amount: 10})
+	s.want(0, "Not all of your earlier payments", "bulk", s.write("pay", transferLine(1, 2, 1)+transferLine(1, 2, 10)), "--connection", s.UserDir("house"))
+	s.wantBalance(2, 11)
+}
+
+func TestAFileAsksWhereItCanReadNeitherAccountUnlessItsLinesAreNamed(t *testing.T) {
+	s := startSession(t, testcluster.Options{Clients: []string{"house"}})
+	house := func(args ...string) []string { return append(args, "--connection", s.UserDir("house")) }
+	s.MustRun("open", "2")
+	s.MustRun("mandate", "1", "house", "100")
+	s.MustRun(house("transfer", "1", "2", "5")...)
+	s.MustFail(4, house("bulk", s.write("pay", transferLine(1, 2, 5))), "from account 1 could be compared", "--new")
+	s.wantBalance(2, 5)
+	s.want(0, "1 booked", house("bulk", s.write("pay", transferLine(1, 2, 1)), "--new")...)
+	s.want(0, "1 booked", house("bulk", s.write("pay", transferLine(1, 2, 2)), "--batch", "may")...)
+	s.want(0, "1 booked", house("bulk", s.write("pay", withReference("R", transferLine(1, 2, 3))))...)
+}
+
+func TestARunSaysBeforeItsFirstLineThatItCouldNotCompareAll(t *testing.T) {
+	s := startSession(t, testcluster.Options{Clients: []string{"house"}})
+	s.MustRun("open", "2")
+	s.MustRun("mandate", "1", "house", "100")
 	cautioned := false
-	job := bulk.Job{Client: s.Client("admin"), Patience: testcluster.Patience, Caution: func() {
+	job := bulk.Job{Client: s.Client("house"), New: true, Patience: testcluster.Patience, Caution: func() {
 		cautioned = true
-		s.wantBalance(2, 1001)
+		s.wantBalance(2, 0)
 	}}
 	job.File, job.Progress = logtest.Must(bulk.Load(s.write("pay", transferLine(1, 2, 7)), true, bulk.CSVFormat{})), t.TempDir()+"/progress"
 	if summary := logtest.Must(job.Run(s.Context())); !cautioned || summary.Booked != 1 {
 		t.Errorf("cautioned is %v: %+v", cautioned, summary)
 	}
-	if out := s.Run("bulk", s.write("more", transferLine(1, 2, 8)), "--json"); out.Code != 0 || !strings.Contains(out.Stderr, "Not all of your earlier payments") {
+	out := s.Run("bulk", s.write("more", transferLine(1, 2, 8)), "--json", "--new", "--connection", s.UserDir("house"))
+	if out.Code != 0 || !strings.Contains(out.Stderr, "Not all of your earlier payments") {
 		t.Errorf("it waits for the summary: %v", out)
 	}
 }
@@ -185,7 +230,7 @@ func TestARetryAsksWhereItCanReadNeitherAccount(t *testing.T) {
 	s := startSession(t, testcluster.Options{Clients: []string{"house"}})
 	s.MustRun("open", "2")
 	send := []string{"bulk", s.write("pay", transferLine(1, 2, 5)), "--connection", s.UserDir("house")}
-	s.want(4, "denied", send...)
+	s.want(4, "denied", append(send, "--new")...)
 	s.MustRun("mandate", "1", "house", "100")
 	s.want(4, "cannot be read back", append(send, "--skip-paid")...)
 	s.want(0, "1 booked", append(send, "--skip-paid", "--new")...)
@@ -242,7 +287,7 @@ func TestEqualLegsAreNotAllTakenForPaidWhenFewerWere(t *testing.T) {
 	}
 }
 
-func TestOnlyARetryLooksForPaymentsInTheArchive(t *testing.T) {
+func TestPaymentsAreLookedForInTheArchive(t *testing.T) {
 	s := startSession(t, testcluster.Options{Args: []string{"--archive", t.TempDir(), "--retain", "1MiB"}})
 	s.MustRun("open", "2", "--count", "2")
 	refused := s.write("refused", transferLine(2, 3, 5))
@@ -254,6 +299,7 @@ func TestOnlyARetryLooksForPaymentsInTheArchive(t *testing.T) {
 	if _, err := s.Client("admin").History(s.Context(), query, client.Freshness{}); !errors.Is(err, client.ErrPruned) {
 		t.Errorf("a history that is all in the archive: %v", err)
 	}
+	s.want(4, "in 1 of its 2 lines", "bulk", s.write("next", transferLine(2, 3, 5)+transferLine(2, 3, 1)))
 	s.want(0, "1 booked", "bulk", s.write("next", transferLine(2, 3, 1)))
 	s.MustRun("transfer", "2", "3", "2")
 	if page := logtest.Must(s.Client("admin").History(s.Context(), query, client.Freshness{Barrier: true})); len(page.Movements) != 2 || page.Next == nil {
@@ -328,7 +374,7 @@ func TestACollectionFromManyAccountsIsLookedForInTheCreditedOne(t *testing.T) {
 
 func TestAListOfOverlapsIsWholeOrSaysThatItIsNot(t *testing.T) {
 	const lines = 1200
-	s := startSession(t, testcluster.Options{})
+	s := startSession(t, testcluster.Options{Clients: []string{"house"}})
 	s.MustRun("open", "2")
 	s.MustRun("open", "3", "--issuing")
 	var plain, withIDs strings.Builder
@@ -341,7 +387,10 @@ func TestAListOfOverlapsIsWholeOrSaysThatItIsNot(t *testing.T) {
 	path := s.write("plain", plain.String()+transferLine(3, 2, 1)+transferLine(3, 2, 2))
 	s.want(4, "in 1201 of its 1202 lines", "bulk", path)
 	s.MustRun("bulk", s.write("busy", strings.Repeat(transferLine(1, 2, 5000), 1000)))
-	s.MustFail(4, []string{"bulk", path}, "in at least 1 of its 1202 lines", "whether other lines are paid too")
+	s.want(4, "in 1201 of its 1202 lines", "bulk", path)
+	s.MustRun("mandate", "1", "house", "100")
+	s.MustRun("bulk", s.write("first", transferLine(1, 2, 1)), "--new", "--connection", s.UserDir("house"))
+	s.MustFail(4, []string{"bulk", path, "--connection", s.UserDir("house")}, "in at least 1 of its 1202 lines", "whether other lines are paid too")
 }
 
 func TestALineWhoseReferenceIsBookedStopsNoFile(t *testing.T) {
@@ -383,14 +432,18 @@ func TestALineWhoseIDIsRecordedIsCheckedUntilItIsSaved(t *testing.T) {
 
 // begin leaves a file of these commands as a run does that is cut off after so many.
 func (s session) begin(done uint32, commands ...ledger.Command) {
+	s.beginAs("admin", done, commands...)
+}
+
+func (s session) beginAs(name string, done uint32, commands ...ledger.Command) {
 	var encoded []client.Command
 	for _, c := range commands {
 		encoded = append(encoded, client.Command{Data: c.Encode()})
 	}
-	admin, all := s.Client("admin"), digestOf(encoded)
-	logtest.Must(admin.Book(s.Context(), ledger.BeginFile{File: ledger.Digest(all[:]), Round: 1, Lines: uint32(len(commands))}, ""))
+	sender, all := s.Client(name), digestOf(encoded)
+	logtest.Must(sender.Book(s.Context(), ledger.BeginFile{File: ledger.Digest(all[:]), Round: 1, Lines: uint32(len(commands))}, ""))
 	for i := range done {
-		logtest.Must(admin.Book(s.Context(), ledger.FileLine{File: ledger.Digest(all[:]), Round: 1, After: i, Number: i + 1, Command: commands[i]}, ""))
+		logtest.Must(sender.Book(s.Context(), ledger.FileLine{File: ledger.Digest(all[:]), Round: 1, After: i, Number: i + 1, Command: commands[i]}, ""))
 	}
 }
 
@@ -437,7 +490,8 @@ func TestARetryNeedsNoArchiveForEntriesBeforeItsLastAttempt(t *testing.T) {
 		n.AwaitReady()
 	}
 	path := s.write("pay", transferLine(2, 3, 5)+transferLine(4, 3, 5))
-	s.want(4, "2 refused", "bulk", path)
+	s.want(4, "an archive that cannot be read", "bulk", path)
+	s.want(4, "2 refused", "bulk", path, "--new")
 	s.MustRun("transfer", "1", "2", "100")
 	s.want(4, "1 booked, 0 booked before, 1 refused", "bulk", path, "--skip-paid")
 }

@@ -38,17 +38,17 @@ func TestAProgramOpensAHighNumberWithAMemoAsLongAsAClaims(t *testing.T) {
 	}
 }
 
-func TestALineThatWasPaidByHandIsNotPaidAgainHoweverBusyItsAccountIs(t *testing.T) {
+func TestALineWithAReferenceDoesNotRepeatAPaymentByHand(t *testing.T) {
 	s := startSession(t, testcluster.Options{})
 	s.MustRun("open", "5")
 	s.MustRun("transfer", "1", "5", "7")
-	s.MustRun("bulk", s.write("others", strings.Repeat(transferLine(1, 5, 1), 1000)))
-	s.Run("bulk", s.write("pay", transferLine(1, 5, 7)))
-	if balance := s.field("balance", "balance", "5"); balance != "1007" {
-		knownbugs.Show(t, "a thousand bills of 1 and one of 7 have paid %s", balance)
+	s.Run("bulk", s.write("pay", withReference("R", transferLine(1, 5, 7))))
+	if balance := s.field("balance", "balance", "5"); balance != "7" {
+		knownbugs.Show(t, "one bill of 7 has paid %s", balance)
 	}
 }
 
+// The word that --new gives is false here.
 func TestALineFromBeforeTheSwitchIsNotPaidAgainHoweverBusyItsAccountIs(t *testing.T) {
 	s := startUnswitched(t)
 	s.MustRun("open", "1", "--issuing")
@@ -56,10 +56,10 @@ func TestALineFromBeforeTheSwitchIsNotPaidAgainHoweverBusyItsAccountIs(t *testin
 	s.MustRun("upgrade", "finish")
 	s.MustRun("open", "2")
 	logtest.Must(s.Client("admin").Submit(s.Context(), f.commands[1])) // as the second release's command goes on
-	s.MustRun("bulk", s.write("others", strings.Repeat(transferLine(1, 2, 1), 1000)), "--new")
+	s.MustRun("bulk", s.write("others", strings.Repeat(transferLine(1, 2, 1), 17_000)), "--new")
 	s.Run("bulk", s.write("again", f.lines[1]), "--new")
-	if balance := s.field("balance", "balance", "2"); balance != "1008" {
-		knownbugs.Show(t, "a thousand lines of 1 and one of 8 have paid %s", balance)
+	if balance := s.field("balance", "balance", "2"); balance != "17008" {
+		knownbugs.Show(t, "17,000 lines of 1 and one of 8 have paid %s", balance)
 	}
 }
 
