@@ -22,5 +22,5 @@ Mending them one by one made new double payments in a model of the design, so th
 `TestAClerkWhoFollowsTheAdvicePaysEachBillOnce` sends, mends, re-sorts, extends and repeats files from two folders, with kills, overdrafts, forgetting,
 expired ids and a successor, and does what each message says.
 
-What can still pay twice: a new name, `--again` or a false `--new`; and a line that was paid outside a file, beyond the history that a run reads ([K14](bugs/K14.md)).
+What can still pay twice: a new name, `--again` or a false `--new`; and a line that was paid outside a file, with a reference on one side, or beyond the history that a resumed run reads ([K14](bugs/K14.md)).
 Under another state machine, only the progress file prevents it.

@@ -1,6 +1,6 @@
 # payments-5: a file that was interrupted before the switch had lines paid twice after it
 
-Partly fixed: lines that still went by ids around the switch are found only in their accounts' recent histories, as in [K14](K14.md).
+Partly fixed: after a false `--new`, lines that still went by ids around the switch are found only in their accounts' recent histories, as in [K14](K14.md).
 
 - **Found by** a model tester, on the fixes to payments and bulk files.
 - **How it showed.** A file was killed under rules 1, and its 56 unpaid lines were also put in a new file. After the switch both were paid, in either order, with exit 0.
@@ -9,4 +9,5 @@ Partly fixed: lines that still went by ids around the switch are found only in t
 - **Test.** `TestAFileThatWasInterruptedBeforeTheSwitchIsFinishedUnderTheLedgersCount`, `TestARunByIDsNoticesTheSwitch`, `TestLinesThatWereSavedUnderIDsNowExpiredAreNotSentAgain`, `TestAProgressFileWhoseClaimIsLostDoesNotRepeatACopy`. For the lines that are not remembered, `TestLinesThatWentByIDsAroundTheSwitchAreNotPaidAgain`. The tester's script was run with `--in-order` on the run that it interrupts, which [payments-4](payments-4.md) had made too quick to cut. That copy fails without the fix.
 - **Cost.** Up to 4,096 opaque entries and one row for such a file, and a barrier for each chunk under rules 1. Still not remembered are the chunk that is in flight at the switch, lines in a file that also has ids, and what the second release's command sends. To the ledger those are plain transfers. The question that `--new` answers now names them.
 - **Why the rest stays.** Nothing in those entries marks them as lines, and entries must replay as they did, so the ledger cannot remember them. It does know that the name has sent such a file, and so every later file
-  is refused until the user gives `--new` for those lines. One is paid twice only if that word is false, and the line is beyond what is read of each account, which is at most 1,000 movements. The run then says that it could not compare all.
+  is refused until the user gives `--new` for those lines. One is paid twice only if that word is false, and the line is beyond what is then read: 16,000 movements on each side, none of them from the archive. The run says that it could not compare all.
+  The limit was 1,000, and the expected failure now buries its line under 17,000.
