@@ -229,3 +229,36 @@ func TestAReaderThatIsAloneDoesNotTurnToTheVoters(t *testing.T) {
 	}
 	b.MustFail(3, []string{"entry", "0", "--stale", "--node", l.address}, "first index 1000")
 }
+
+func TestTheLookUpOfAForgottenIDOutlastsAPassingFault(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Horizon: 5 * time.Second})
+	unsent, admin := note("never sent"), c.Client("admin")
+	c.Await(func() error {
+		c.Run("submit", "The boundary moves only past ids in the log.")
+		if now, err := admin.Certificate(c.Context(), client.Freshness{}); err != nil || now.Forgotten <= unsent.ID.Time() {
+			return errors.New("the id is still taken")
+		}
+		return nil
+	})
+	var refusals atomic.Int32 // how many more dials fail
+	settings := c.ClientConfig("admin")
+	settings.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if refusals.Add(-1) >= 0 {
+			return nil, errors.New("the line is cut")
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	sender := logtest.Must(client.New(settings))
+	defer sender.Close()
+	c.Await(func() error {
+		if sender.Stats().Connected < len(c.Voters) {
+			return errors.New("it is not connected to every voter")
+		}
+		return nil
+	})
+	refusals.Store(12) // Reads have connections of their own.
+	if _, err := sender.Submit(c.Context(), unsent); !errors.Is(err, client.ErrExpired) {
+		t.Errorf("an old id that is not in the log: %v", err)
+	}
+}
