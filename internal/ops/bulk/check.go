@@ -88,14 +88,14 @@ func (r *round) without(done int) string {
 	case done >= len(r.wanted):
 		return ""
 	case r.rest != nil:
-		return fmt.Sprintf("put the others of the lines that are left (%v) in a new file", r.rest.left(done))
+		return fmt.Sprintf("put the others of the lines that are left (%v) in %s", r.rest.left(done), r.newFile())
 	case done > 0:
-		return fmt.Sprintf("put the others of the lines that are left, from line %d on, in a new file", r.File.lines[done].number)
+		return fmt.Sprintf("put the others of the lines that are left, from line %d on, in %s", r.File.lines[done].number, r.newFile())
 	}
 	return ""
 }
 
-// newFile says where some of a retry's lines go. Those of a batch may equal what was left of an earlier one.
+// newFile says where some of an attempt's lines go. Those of a batch may equal what was left of an earlier one.
 func (j *Job) newFile() string {
 	if j.Batch != "" {
 		return "a new file, and give that a --batch of its own"

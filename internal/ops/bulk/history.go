@@ -44,6 +44,7 @@ type search struct {
 	floor  uint64          // Earlier entries were looked at by an earlier run.
 	begun  uint64          // From this entry on, a reference on one side does not make a payment another. Zero for a new file.
 	glance int             // how many movements of an account to read; zero for all
+	waived bool            // The ledger may not be comparing the attempt's lines with those of other files.
 	own    []ledger.Digest // the rows of the file's attempts
 
 	debited []uint64            // in the file's order
@@ -65,10 +66,10 @@ type search struct {
 func (r *round) searchHistories(ctx context.Context) (findings, error) {
 	p, err := r.askProgress(ctx, r.key)
 	retries := len(r.earlier) > 0
-	if err != nil || r.Again || !retries && (r.Waived() || p.Overlap == ledger.PayAgain) {
+	if err != nil || r.Again || !retries && r.Batch != "" && p.Round == 0 {
 		return findings{}, err
 	}
-	f := &search{round: r, begun: p.Began, payees: map[uint64][]uint64{}, sought: newSought(), reached: map[uint64]reach{}}
+	f := &search{round: r, begun: p.Began, waived: retries || p.Overlap == ledger.PayAgain, payees: map[uint64][]uint64{}, sought: newSought(), reached: map[uint64]reach{}}
 	for attempt := range len(r.earlier) + 1 {
 		f.own = append(f.own, r.Job.key(attempt))
 	}
@@ -76,7 +77,7 @@ func (r *round) searchHistories(ctx context.Context) (findings, error) {
 	case retries:
 		f.floor = r.earlier[len(r.earlier)-1].Began
 		f.begun = f.floor
-	case p.Done > 0:
+	case p.Done > 0, f.waived: // A waiver says nothing of the payments that came after it.
 		f.floor = p.Began
 	case r.rest != nil:
 		f.begun = 1 // The file is older than its row.
@@ -90,7 +91,7 @@ func (r *round) searchHistories(ctx context.Context) (findings, error) {
 	}
 	switch {
 	case retries:
-	case p.Done > 0: // Its own lines may have made the histories long, and the same command must finish it.
+	case p.Done > 0, f.waived: // Its own lines may have made the histories long, and the same command must finish it.
 		f.unread = nil
 	default:
 		f.unread, _ = f.uncompared()
@@ -296,7 +297,7 @@ func (f *search) note(m client.Movement) (own, matches bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, match := range f.sought.matching(plain, paid.referenced, since) {
-		if match.kind == paid && isLine && len(f.earlier) == 0 { // The ledger compares two such lines, unless a retry inherits a waiver.
+		if match.kind == paid && isLine && !f.waived { // The ledger compares two such lines.
 			matches = matches || since // The rest of the file may have gone in another, behind a payment by hand.
 			continue
 		}

@@ -45,6 +45,9 @@ func (j *Job) sendCounted(ctx context.Context, s *Summary) error {
 		j.summarize(ctx, rows, r.refusals, s)
 		s.Earlier = s.Done
 		err = j.sentBefore(rows)
+	case len(rows) == 1 && j.Retry:
+		err = fmt.Errorf("%s %w, and that run is not finished. Nothing was sent, since --skip-paid sends only refused lines. "+
+			"Finish it first: run this without --skip-paid", j.File.path, ErrSentBefore)
 	default:
 		r.earlier, r.number = rows[:len(rows)-1], last.Round
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -101,7 +102,7 @@ func TestAnInterruptedFileIsFinishedThoughItsAccountsCannotBeRead(t *testing.T) 
 	s := startSession(t, testcluster.Options{Clients: []string{"house"}})
 	s.MustRun("open", "2")
 	s.MustRun("mandate", "1", "house", "100")
-	s.beginAs("house", 1, ledger.Transfer{From: 1, To: 2, Amount: 1}, ledger.Transfer{From: 1, To: 2, Amount: 10})
+	s.beginAs("house", "", ledger.RefuseOverlap, 1, ledger.Transfer{From: 1, To: 2, Amount: 1}, ledger.Transfer{From: 1, To: 2, Amount: 10})
 	s.want(0, "Not all of your earlier payments", "bulk", s.write("pay", transferLine(1, 2, 1)+transferLine(1, 2, 10)), "--connection", s.UserDir("house"))
 	s.wantBalance(2, 11)
 }
@@ -243,6 +244,41 @@ func TestAnInterruptedFileDoesNotPayALineThatWasPaidByHandMeanwhile(t *testing.T
 	s.MustRun("transfer", "1", "2", "10")
 	s.MustFail(4, []string{"bulk", s.write("pay", transferLine(1, 2, 1)+transferLine(1, 2, 10))}, "overlaps", "from line 2 on")
 	s.wantBalance(2, 11)
+}
+
+func TestAWaiverDoesNotCoverPaymentsThatWereMadeAfterItsFileWasBegun(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2", "--count", "4")
+	for i, c := range []struct {
+		batch string
+		done  uint32
+	}{{"", 0}, {"", 1}, {"may", 0}, {"june", 1}} {
+		payee, text := uint64(2+i), ""
+		var commands []ledger.Command
+		for _, amount := range []int{1, 10, 100, 1000} {
+			commands, text = append(commands, ledger.Transfer{From: 1, To: payee, Amount: int64(amount)}), text+transferLine(1, payee, amount)
+		}
+		s.MustRun("bulk", s.write("before", transferLine(1, payee, 1000)))
+		s.beginAs("admin", c.batch, ledger.PayAgain, c.done, commands...)
+		s.MustRun("transfer", "1", fmt.Sprint(payee), "10")
+		s.MustRun("bulk", s.write("urgent", transferLine(1, payee, 100)))
+		send := []string{"bulk", s.write("pay", text)}
+		if c.batch != "" {
+			send = append(send, "--batch", c.batch)
+		}
+		s.MustFail(4, send, "in 2 of its 4 lines", "transfer 10 from", "transfer 100 from")
+		s.want(0, "4 booked", append(send, "--again")...)
+	}
+}
+
+func TestARetryDoesNotFinishAnInterruptedFile(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2")
+	s.beginAs("admin", "may", ledger.PayAgain, 1, ledger.Transfer{From: 1, To: 2, Amount: 1}, ledger.Transfer{From: 1, To: 2, Amount: 10})
+	send := []string{"bulk", s.write("pay", transferLine(1, 2, 1)+transferLine(1, 2, 10)), "--batch", "may"}
+	s.want(4, "run this without --skip-paid", append(send, "--skip-paid")...)
+	s.wantBalance(2, 1)
+	s.want(0, "2 booked", send...)
 }
 
 func TestAnInterruptedFileThatStopsListsItsRememberedLinesToo(t *testing.T) {
@@ -432,16 +468,19 @@ func TestALineWhoseIDIsRecordedIsCheckedUntilItIsSaved(t *testing.T) {
 
 // begin leaves a file of these commands as a run does that is cut off after so many.
 func (s session) begin(done uint32, commands ...ledger.Command) {
-	s.beginAs("admin", done, commands...)
+	s.beginAs("admin", "", ledger.RefuseOverlap, done, commands...)
 }
 
-func (s session) beginAs(name string, done uint32, commands ...ledger.Command) {
+func (s session) beginAs(name, batch string, choice ledger.OverlapChoice, done uint32, commands ...ledger.Command) {
 	var encoded []client.Command
 	for _, c := range commands {
 		encoded = append(encoded, client.Command{Data: c.Encode()})
 	}
 	sender, all := s.Client(name), digestOf(encoded)
-	logtest.Must(sender.Book(s.Context(), ledger.BeginFile{File: ledger.Digest(all[:]), Round: 1, Lines: uint32(len(commands))}, ""))
+	if batch != "" {
+		all = sha256.Sum256(slices.Concat([]byte("tally bulk attempt\n"), all[:], make([]byte, 4), []byte(batch)))
+	}
+	logtest.Must(sender.Book(s.Context(), ledger.BeginFile{File: ledger.Digest(all[:]), Round: 1, Lines: uint32(len(commands)), Overlap: choice}, ""))
 	for i := range done {
 		logtest.Must(sender.Book(s.Context(), ledger.FileLine{File: ledger.Digest(all[:]), Round: 1, After: i, Number: i + 1, Command: commands[i]}, ""))
 	}
