@@ -2,8 +2,10 @@ package testcluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -25,6 +27,7 @@ type Node struct {
 	role    pki.Roles
 	cluster *Cluster
 	process *child.Process // nil while it is meant to be down
+	logged  int            // the log's length when that process was started
 }
 
 func (n *Node) logPath() string { return filepath.Join(n.Dir, "node.log") }
@@ -34,6 +37,7 @@ func (n *Node) Start(args ...string) {
 	n.cluster.t.Helper()
 	var err error
 	args = slices.Concat([]string{n.role.String(), "--config", n.Dir, "--mark-dir", n.MarkDir}, n.cluster.args, args)
+	n.logged = len(n.Log())
 	n.process, err = child.Start(n.logPath(), args...)
 	n.cluster.must(err)
 	n.cluster.attendFirstStart()
@@ -66,9 +70,17 @@ func (n *Node) Status() (status *tallyv1.NodeStatus) {
 // Stop stops the node cleanly.
 func (n *Node) Stop() {
 	n.cluster.t.Helper()
-	process := n.process
+	n.cluster.must(n.stop())
+}
+
+// stop excuses a process that SIGTERM ends before its first line, since a program takes a moment to ask for signals.
+func (n *Node) stop() error {
+	err := n.process.Stop()
 	n.process = nil
-	n.cluster.must(process.Stop())
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.Sys().(syscall.WaitStatus).Signal() == syscall.SIGTERM && len(n.Log()) == n.logged {
+		return nil
+	}
+	return err
 }
 
 // Kill ends the node with SIGKILL.
@@ -124,7 +136,7 @@ func (n *Node) Log() string {
 func (n *Node) end() {
 	t := n.cluster.t
 	if n.process != nil {
-		if err := n.process.Stop(); err != nil {
+		if err := n.stop(); err != nil {
 			t.Errorf("%s: %v", n.Name, err)
 		}
 	}
