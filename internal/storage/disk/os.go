@@ -18,9 +18,9 @@ const (
 	descriptorPause    = 5 * time.Millisecond
 )
 
-// withDescriptor repeats a call while the process or the host has no descriptor for it. That says nothing of the disk,
+// WithDescriptor repeats a call while the process or the host has no descriptor for it. That says nothing of the disk,
 // and a store that took it for a failure would cost its voter the proof that it is current.
-func withDescriptor[T any](call func() (T, error)) (T, error) {
+func WithDescriptor[T any](call func() (T, error)) (T, error) {
 	for began := time.Now(); ; time.Sleep(descriptorPause) {
 		got, err := call()
 		if !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) || time.Since(began) > descriptorPatience {
@@ -31,7 +31,7 @@ func withDescriptor[T any](call func() (T, error)) (T, error) {
 
 // OpenFile implements FS.
 func (OS) OpenFile(name string, flag int) (File, error) {
-	f, err := withDescriptor(func() (*os.File, error) { return os.OpenFile(filepath.Clean(name), flag, 0o600) })
+	f, err := WithDescriptor(func() (*os.File, error) { return os.OpenFile(filepath.Clean(name), flag, 0o600) })
 	if err != nil {
 		return nil, err
 	}
@@ -64,7 +64,7 @@ func (o OS) MkdirAll(dir string) error {
 
 // List implements FS.
 func (OS) List(dir string) ([]Info, error) {
-	entries, err := withDescriptor(func() ([]os.DirEntry, error) { return os.ReadDir(dir) })
+	entries, err := WithDescriptor(func() ([]os.DirEntry, error) { return os.ReadDir(dir) })
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +83,7 @@ func (OS) List(dir string) ([]Info, error) {
 
 // SyncDir implements FS.
 func (OS) SyncDir(dir string) error {
-	f, err := withDescriptor(func() (*os.File, error) { return os.Open(filepath.Clean(dir)) })
+	f, err := WithDescriptor(func() (*os.File, error) { return os.Open(filepath.Clean(dir)) })
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"time"
+
+	"tally/internal/storage/disk"
 )
 
 // Path is the file that holds the mark called name. Deleting it has the effect of a reboot.
@@ -61,7 +63,7 @@ func openLocked(path string) (*os.File, error) {
 	if err := makeFolder(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|noFollow, 0o600)
+	file, err := disk.WithDescriptor(func() (*os.File, error) { return os.OpenFile(path, os.O_RDWR|os.O_CREATE|noFollow, 0o600) })
 	if err != nil {
 		return nil, fmt.Errorf("open the continuity mark: %w", err)
 	}
