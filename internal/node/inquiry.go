@@ -14,7 +14,9 @@ import (
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
 	"tally/internal/net/enrol"
+	"tally/internal/net/frame/protoframe"
 	"tally/internal/net/tcp"
+	"tally/internal/net/transport"
 	"tally/verify"
 )
 
@@ -23,10 +25,8 @@ const (
 	mostCalled = 8
 	// answerTime bounds a call, and so how long one witness can prolong a voter's wait.
 	answerTime = 6 * time.Second
-	// maxTestimony holds thousands of handovers. A false one decodes to many times its size, so the question that is put to every
-	// witness, again and again, takes only maxRoutine. A voter that lacks more than that holds gets the rest as a stranger.
+	// maxTestimony holds thousands of handovers.
 	maxTestimony = 16 << 20
-	maxRoutine   = 128 << 10
 )
 
 // question asks a witness for a verified certificate. It calls alive once the witness has shown that it runs.
@@ -95,7 +95,7 @@ func (n *node) askPeer(ctx context.Context, address string, notices chan<- *veri
 func (n *node) askAsVoter(ctx context.Context, address string, alive func()) (verify.Certificate, *verify.History, error) {
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { alive() }})
 	known := n.replica.Trust().History()
-	testimony, err := n.fetchTestimony(ctx, address, known, maxRoutine)
+	testimony, err := fetchTestimony(ctx, n.transport, address, known)
 	if err != nil {
 		return verify.Certificate{}, nil, err
 	}
@@ -114,7 +114,7 @@ func (n *node) askAsStranger(ctx context.Context, address string, alive func()) 
 			return nil, err
 		}
 		return heardConn{conn, alive}, nil
-	}, address, n.Genesis)
+	}, address, n.replica.Trust().History())
 }
 
 // heardConn reports each read that brings something. A connection alone shows no life, since a kernel accepts for a frozen process.
@@ -131,10 +131,10 @@ func (c heardConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (n *node) fetchTestimony(ctx context.Context, address string, known *verify.History, maxBytes int) (*tallyv1.TestifyResponse, error) {
-	web := n.transport.HTTPClient()
+func fetchTestimony(ctx context.Context, caller *transport.Transport, address string, known *verify.History) (*tallyv1.TestifyResponse, error) {
+	web := caller.HTTPClient()
 	defer web.CloseIdleConnections()
 	service := tallyv1connect.NewAdminServiceClient(connect.NewClient(
-		connecthttp.NewTransport(web, "https://"+address, connecthttp.WithReadMaxBytes(maxBytes))))
+		connecthttp.NewTransport(web, "https://"+address, connecthttp.WithReadMaxBytes(maxTestimony), protoframe.CheckingAnswers())))
 	return service.Testify(ctx, &tallyv1.TestifyRequest{KnownEpoch: uint64(known.Membership().Epoch)})
 }

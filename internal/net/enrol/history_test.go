@@ -1,6 +1,7 @@
 package enrol
 
 import (
+	"encoding/json"
 	"net"
 	"runtime"
 	"strings"
@@ -38,11 +39,29 @@ func swelling(t *testing.T, shape string, ask func(address string, genesis verif
 func TestAFalseHistoryCostsLittleMoreMemoryThanItsBytes(t *testing.T) {
 	for _, shape := range []string{`{"proofs":%}`, `{"handovers":%}`, `{"proofs":[{"handovers":%}]}`} {
 		times := swelling(t, shape, func(address string, genesis verify.Genesis) error {
-			_, _, err := AskHistory(t.Context(), nil, address, genesis)
+			_, _, err := AskHistory(t.Context(), nil, address, logtest.Must(verify.NewHistory(genesis)))
 			return err
 		})
 		if times > mostSwelling {
 			t.Errorf("%s took %d times its size", shape, times)
+		}
+	}
+}
+
+func TestALongHistoryIsFollowedWithoutACopyForEachHandover(t *testing.T) {
+	log := logtest.New("enrol")
+	first := log.History()
+	for i := range 1000 {
+		log.Readmit(i % verify.Seats)
+	}
+	list := logtest.Must(json.Marshal(log.Handovers))
+	for _, known := range []*verify.History{first, log.History()} { // An earlier release sends the known ones too.
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		history, err := followHandovers(t.Context(), known, list)
+		runtime.ReadMemStats(&after)
+		if times := (after.TotalAlloc - before.TotalAlloc) / uint64(len(list)); err != nil || history.Membership() != log.Membership || times > mostSwelling {
+			t.Errorf("it took %d times its size: %v", times, err)
 		}
 	}
 }

@@ -30,6 +30,8 @@ type Request struct {
 	Genesis bool `json:"genesis,omitempty"`
 	// Have is the digest of the logged trust that the caller has. If it is the node's too, no proofs come.
 	Have string `json:"have,omitempty"`
+	// KnownEpoch is the newest that the caller has verified. Only later handovers come, unless the node is of an earlier release.
+	KnownEpoch uint64 `json:"known_epoch,omitempty"`
 	// Listing asks for the row of a holder too, which comes only if it lists the fingerprint.
 	Listing *Listing `json:"listing,omitempty"`
 	Join    *Joining `json:"join,omitempty"`

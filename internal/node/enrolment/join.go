@@ -75,7 +75,13 @@ func (s *Service) answer(ctx context.Context, request enrol.Request) (response e
 	if request.Genesis {
 		response.Genesis = &genesis
 	}
-	return response, s.proveTrust(&response, request.Listing)
+	err = s.proveTrust(&response, request.Listing)
+	if later := slices.IndexFunc(response.Handovers, func(h verify.Handover) bool { return uint64(h.Membership.Epoch) > request.KnownEpoch }); later >= 0 {
+		response.Handovers = response.Handovers[later:]
+	} else {
+		response.Handovers = nil
+	}
+	return response, err
 }
 
 // proveTrust adds the rows of trust, and a holder's if it lists the key, as the newest agreed state has them.

@@ -14,6 +14,7 @@ import (
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
 	"tally/internal/base/wait"
 	"tally/internal/net/enrol"
+	"tally/internal/net/frame/protoframe"
 	"tally/internal/net/transport"
 	"tally/verify"
 )
@@ -62,7 +63,7 @@ func (m *Memory) Depose(ctx context.Context, web *http.Client, asStranger AsStra
 // deposeAt repeats itself, since the voter may restart. It ignores failures: the voter may be down, or of an earlier build.
 // A voter that was restored from before a new CA refuses this learner, or is refused by it. But a certificate proves itself.
 func (m *Memory) deposeAt(ctx context.Context, web *http.Client, asStranger AsStranger, address string) {
-	voter := tallyv1connect.NewAdminServiceClient(connect.NewClient(connecthttp.NewTransport(web, "https://"+address)))
+	voter := tallyv1connect.NewAdminServiceClient(connect.NewClient(connecthttp.NewTransport(web, "https://"+address, protoframe.CheckingAnswers())))
 	for known := uint64(m.replica.View().Trust.History().Membership().Epoch); ctx.Err() == nil; {
 		calling, cancel := context.WithTimeout(transport.Eagerly(ctx, deposeEvery), deposeTime)
 		response, err := voter.Depose(calling, &tallyv1.DeposeRequest{Testimony: m.Testify(known)})

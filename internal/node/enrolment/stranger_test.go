@@ -1,0 +1,48 @@
+package enrolment_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"testing"
+
+	"tally/internal/net/enrol"
+	"tally/internal/net/frame"
+	"tally/internal/net/transport"
+	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
+	"tally/verify"
+)
+
+func TestAStrangerIsSentOnlyTheMembershipsThatItLacks(t *testing.T) {
+	c := start(t)
+	for _, rebooted := range c.Voters[1:] {
+		rebooted.Stop()
+		rebooted.LoseMark()
+		rebooted.Start()
+		c.AwaitVoting()
+	}
+	address, first := c.Voters[0].Address, logtest.Must(verify.NewHistory(c.Genesis))
+	var all *verify.History
+	c.Await(func() (err error) {
+		_, all, err = enrol.AskHistory(c.Context(), nil, address, first)
+		memberships := c.Voters[2].Status().GetMemberships()
+		if err == nil && (len(all.Handovers()) < 2 || uint64(all.Membership().Epoch) != memberships[len(memberships)-1].GetEpoch()) {
+			return fmt.Errorf("it proves only epoch %d", all.Membership().Epoch)
+		}
+		return err
+	})
+	handovers := all.Handovers()
+	for have := range len(handovers) + 1 {
+		known := logtest.Must(first.Advance(handovers[:have]...))
+		if _, got, err := enrol.AskHistory(c.Context(), nil, address, known); err != nil || got.Membership() != all.Membership() {
+			t.Fatalf("with %d handovers known: %v", have, err)
+		}
+		conn := logtest.Must(transport.DialJoin(c.Context(), nil, address))
+		testkit.Must(t, frame.Write(conn, logtest.Must(json.Marshal(enrol.Request{Cluster: c.Genesis.ID(), KnownEpoch: uint64(known.Membership().Epoch)}))))
+		var response enrol.Response
+		testkit.Must(t, json.Unmarshal(logtest.Must(frame.Read(conn, nil, 1<<20)), &response))
+		if _ = conn.Close(); len(response.Handovers) != len(handovers)-have {
+			t.Errorf("with %d of %d handovers known, %d came", have, len(handovers), len(response.Handovers))
+		}
+	}
+}
