@@ -66,7 +66,7 @@ func CheckVolume(settings, data, sign string) error {
 		return err
 	}
 	var noted volume
-	if jsonfile.Read(path, &noted) != nil || noted.Data != data || noted.Folder != "" && noted.Folder == folderAt(data) {
+	if jsonfile.Read(path, &noted) != nil || resolved(noted.Data) != resolved(data) || noted.Folder != "" && noted.Folder == folderAt(data) {
 		return nil
 	}
 	if found, err := filepath.EvalSymlinks(filepath.Join(data, sign)); err == nil && !strings.HasPrefix(found, noted.Mounted+string(filepath.Separator)) {
@@ -77,6 +77,16 @@ func CheckVolume(settings, data, sign string) error {
 	}
 	return fmt.Errorf("the data folder %s was on a volume at %s, and nothing is mounted there; mount it. If that volume is gone for good, or the data was moved off it, delete %s",
 		data, noted.Mounted, path)
+}
+
+// resolved spells an absolute path without links, as far as it exists.
+func resolved(path string) string {
+	if found, err := filepath.EvalSymlinks(path); err == nil {
+		return found
+	} else if path == filepath.Dir(path) {
+		return path
+	}
+	return filepath.Join(resolved(filepath.Dir(path)), filepath.Base(path))
 }
 
 // mountOf returns the topmost folder above a path, or the path itself, that is on the same device.

@@ -59,3 +59,19 @@ func TestTheFolderThatWasNotedPassesWhereItIsNoMountPoint(t *testing.T) {
 		t.Error("another folder passes")
 	}
 }
+
+func TestABareMountPointIsRefusedUnderAnyNameOfItsFolder(t *testing.T) {
+	settings, link := t.TempDir(), filepath.Join(t.TempDir(), "link")
+	testkit.Must(t, os.Symlink(settings, link))
+	mount := filepath.Join(settings, "volume")
+	testkit.Must(t, os.Mkdir(mount, 0o700))
+	for _, names := range [][2]string{{settings, link}, {link, settings}} {
+		for _, data := range []string{"volume", "volume/data"} {
+			testkit.Must(t, jsonfile.Write(filepath.Join(settings, VolumeFile), volume{Data: filepath.Join(names[0], data), Mounted: mount}, 0o644))
+			if CheckVolume(names[1], filepath.Join(names[1], data), "keys") == nil {
+				t.Errorf("%s passes in %s", data, names[1])
+			}
+			testkit.Must(t, CheckVolume(names[1], filepath.Join(names[1], "another"), "keys"))
+		}
+	}
+}
