@@ -49,6 +49,15 @@ func HasKeys(fsys disk.FS, dataDir string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
+// PublicKeys lists the signing keys that a data folder holds.
+func PublicKeys(fsys disk.FS, dataDir string) ([]verify.PublicKey, error) {
+	k, err := openKeyring(fsys, dataDir)
+	if err != nil {
+		return nil, err
+	}
+	return k.public(), nil
+}
+
 func openKeyring(fsys disk.FS, dataDir string) (*keyring, error) {
 	k := newKeyring(fsys, dataDir)
 	raw, err := disk.ReadFile(fsys, k.path)

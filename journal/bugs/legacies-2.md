@@ -6,7 +6,7 @@
 
 **Cause.** It read packs only under a seal.
 
-**Fix.** A thin learner's file also has the result tree's peaks at its start. With no full survivor, `found` reads the packs before that start against both trees, of which the learner's certificate proves the entries'. If that fails, it names the object.
+**Fix.** A thin learner's file also has the result tree's peaks at its start. With no full survivor, or one that is behind ([janitors-2](janitors-2.md)), `found` reads the packs before that start against both trees, of which the learner's certificate proves the entries'. If that fails, it names the object.
 
 **Test.** `TestAPrunedThinLearnerProvesAnArchiveThatHasNoSeals` in `internal/ops/successor`. The tester's script passes too.
 

@@ -217,7 +217,7 @@ func (e *estate) takeSealed(ctx context.Context, s *sealed) error {
 
 // takeUnsealed goes on with the packs before a thin learner's stretch, if no seal covers them. The stretch's certificate proves them.
 func (e *estate) takeUnsealed(ctx context.Context, r Request, stretches []*held) error {
-	if e.source.Certificate != nil || r.WithoutArchive {
+	if r.WithoutArchive {
 		return nil
 	}
 	for _, h := range stretches {

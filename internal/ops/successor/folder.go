@@ -115,7 +115,7 @@ func (w *folder) write(f Founded) error {
 	}
 	users, _ := os.ReadDir(site.UserDir(w.dir, "")) // The operator may have moved them away.
 	for _, user := range users {
-		if !user.IsDir() {
+		if found, err := os.Stat(site.UserDir(w.dir, user.Name())); err != nil || !found.IsDir() { // It may be a link.
 			continue
 		}
 		if err := replaceGenesis(filepath.Join(site.UserDir(w.dir, user.Name()), config.GenesisFile), w.present, f.Genesis); err != nil {

@@ -143,3 +143,30 @@ func TestAPrunedThinLearnerProvesAnArchiveThatHasNoSeals(t *testing.T) {
 	d.begin(d.Learners, voters...)
 	d.mustKeep(payment, index, 85, append(voters, d.Learners[0])...)
 }
+
+func TestALaggingVoterKeepsNoUnsealedPackOutOfASuccessor(t *testing.T) {
+	t.Parallel()
+	place := t.TempDir()
+	d := newDrill(t, testcluster.Options{Learners: 1, Horizon: 5 * time.Second, Args: []string{"--archive", place, "--retain", "1MiB"}})
+	d.MustRun("archive", "init", place, "--genesis", filepath.Join(d.Dir, config.GenesisFile))
+	a, thin := d.Voters[0], d.Learners[0]
+	d.makeThin(thin)
+	d.changeMembership(d.Voters[2])
+	a.Stop()
+	payment := pay(9)
+	index := d.submit(payment).Index
+	d.Prune(index+1, thin)
+	thin.Stop()
+	d.Voters[1].Kill()
+	d.Voters[2].Kill()
+	testkit.Must(t, os.RemoveAll(logtest.Must(filepath.Glob(place + "/*/seals"))[0]))
+	d.fence(a)
+	d.files = append(d.files, filepath.Join(t.TempDir(), "thin.json"))
+	d.MustRun("successor", "fence", d.files[1], "--config", thin.Dir, "--from", "0")
+	voters := d.planVoters("d", "e")
+	if f := d.mustFound(d.found(voters...), "--without-attachments"); f.GivenUp != nil || f.Genesis.Lost().Has(index) {
+		t.Fatalf("it gives up the entries %v, and the attachments of %v", f.GivenUp, f.Genesis.Lost())
+	}
+	d.begin([]*testcluster.Node{a, thin}, voters...)
+	d.mustKeep(payment, index, 9, append(voters, a, thin)...)
+}
