@@ -19,7 +19,7 @@ func walk(command *cobra.Command, visit func(*cobra.Command)) {
 }
 
 // checkArguments makes a command refuse the flags that it would misread, and name the arguments that it takes.
-func checkArguments(command *cobra.Command) {
+func checkArguments(command *cobra.Command, line []string) {
 	command.LocalFlags().VisitAll(func(flag *pflag.Flag) {
 		kind := flag.Value.Type()
 		switch {
@@ -30,14 +30,40 @@ func checkArguments(command *cobra.Command) {
 			flag.Value = filled{flag.Value, what}
 		}
 	})
-	if count := command.Args; count != nil && !command.HasSubCommands() {
+	if count := command.Args; !command.HasSubCommands() {
 		command.Args = func(command *cobra.Command, args []string) error {
-			if count(command, args) != nil {
+			if err := checkValues(command.Flags(), line); err != nil {
+				return err
+			} else if count != nil && count(command, args) != nil {
 				return fmt.Errorf("the arguments %q do not fit: %s", args, command.UseLine())
 			}
 			return nil
 		}
 	}
+}
+
+// checkValues refuses a flag in the place of another's value. That is a script's variable that is unset and not quoted,
+// and with --batch $MONTH --dry-run the file would be paid.
+func checkValues(flags *pflag.FlagSet, line []string) error {
+	for i := 0; i+1 < len(line) && line[i] != "--"; i++ {
+		if flag := flagOf(flags, line[i]); flag == nil || flag.NoOptDefVal != "" || strings.Contains(line[i], "=") {
+			continue
+		}
+		if i++; flagOf(flags, line[i]) != nil {
+			return fmt.Errorf("%s has no value, since %s is a flag; if that is the value, write %[1]s=%[2]s", line[i-1], line[i])
+		}
+	}
+	return nil
+}
+
+func flagOf(flags *pflag.FlagSet, word string) *pflag.Flag {
+	word, _, _ = strings.Cut(word, "=")
+	if name, long := strings.CutPrefix(word, "--"); long {
+		return flags.Lookup(name)
+	} else if len(word) == 2 && word[0] == '-' {
+		return flags.ShorthandLookup(word[1:])
+	}
+	return nil
 }
 
 // decimal reads 010 as ten. Left to pflag it is octal, and a padded amount or account would be booked as another.

@@ -135,3 +135,22 @@ func (w *firstWrite) Write(b []byte) (int, error) {
 	*w = cmp.Or(*w, firstWrite(b))
 	return len(b), nil
 }
+
+func TestAFlagIsNotTakenForTheValueOfTheOneBefore(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2")
+	file := s.write("pay", transferLine(1, 2, 100))
+	for _, args := range [][]string{
+		{"bulk", file, "--batch", "--dry-run"},
+		{"transfer", "1", "2", "100", "--memo", "--id=" + client.NewID().String()},
+		{"transfer", "1", "2", "100", "--memo", "--json"},
+		{"transfer", "1", "2", "100", "--memo", "-h"},
+	} {
+		s.MustFail(2, args, "has no value")
+	}
+	s.wantBalance(2, 0)
+	for _, memo := range [][]string{{"--memo=--json"}, {"--memo", "--- paid ---"}, {"--memo", "--no-flag"}, {"--memo", "json"}} {
+		s.MustRun(append([]string{"transfer", "1", "2", "1"}, memo...)...)
+	}
+	s.wantBalance(2, 4)
+}

@@ -5,11 +5,13 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"io"
 	"os"
 	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"tally/internal/ops/cli"
 	testkit "tally/internal/testing/kit"
@@ -74,4 +76,40 @@ func TestJSONShowsFieldsAndHidesNothing(t *testing.T) {
 		}
 	}
 	s.want(2, "no credential can have", "open", "3", "--owner", "alice ")
+}
+
+// GNU timeout signals the process, and then its group.
+func TestASignalThatComesTwiceAtOnceLetsASubmitReport(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	for _, voter := range s.Voters {
+		voter.Pause()
+	}
+	output, input, err := os.Pipe()
+	testkit.Must(t, err)
+	defer output.Close()
+	submit := exec.CommandContext(s.Context(), logtest.Must(os.Executable()), "transfer", "1", "2", "5", "--connection", s.UserDir("admin"), "--timeout", "1m")
+	submit.Args[0], submit.Stderr = "tally", input
+	testkit.Must(t, submit.Start())
+	reader := bufio.NewReader(output)
+	logtest.Must(reader.ReadString('\n'))
+	// A full pipe keeps the process from ending between the signals.
+	filled := make(chan error)
+	go func() {
+		_, err := input.Write(make([]byte, 1<<20))
+		filled <- errors.Join(err, input.Close())
+	}()
+	logtest.Must(reader.Peek(1))
+	began := time.Now()
+	for range 5 {
+		time.Sleep(20 * time.Millisecond)
+		_ = submit.Process.Signal(syscall.SIGTERM) // It may have ended.
+	}
+	took := time.Since(began)
+	said := bytes.ReplaceAll(logtest.Must(io.ReadAll(reader)), []byte{0}, nil)
+	testkit.Must(t, <-filled)
+	if err := submit.Wait(); took >= time.Second {
+		t.Skipf("the machine stalled, and the signals were %v apart", took)
+	} else if submit.ProcessState.ExitCode() != 3 || len(said) == 0 {
+		t.Errorf("it ended with %v, and said %q", err, said)
+	}
 }

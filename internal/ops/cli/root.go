@@ -61,13 +61,16 @@ type app struct {
 	timeout        time.Duration
 }
 
+// repeatGrace is how long a second signal counts as the first. GNU timeout sends two, and a submit has yet to say its id.
+const repeatGrace = time.Second
+
 // Process runs the command line of this process, and returns its exit code.
 func Process() int { return ledgerProgram.Process() }
 
 // Process is the function of that name, for any state machine.
 func (p Program) Process() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop) // a second signal ends the process at once
+	context.AfterFunc(ctx, func() { time.AfterFunc(repeatGrace, stop) }) // A later signal ends the process at once.
 	return p.Main(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
 }
 
@@ -86,7 +89,7 @@ func (p Program) Main(ctx context.Context, args []string, stdin io.Reader, stdou
 	root.SetErr(stderr)
 	started := false
 	walk(root, func(command *cobra.Command) {
-		checkArguments(command)
+		checkArguments(command, args)
 		beforeRun(command, func() { started = true })
 	})
 
