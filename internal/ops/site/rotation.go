@@ -26,11 +26,29 @@ func (s *Site) BeginRotation() error {
 }
 
 // CheckFinish refuses while the folder's records show a holder who needs the old key.
-func (s *Site) CheckFinish() error { return s.authority.CheckFinish() }
+func (s *Site) CheckFinish() error {
+	if s.finishWasCutShort() {
+		return nil
+	}
+	return s.authority.CheckFinish()
+}
+
+// finishWasCutShort reports that the records have retired a root which some CA file here still trusts.
+func (s *Site) finishWasCutShort() bool {
+	trust, err := s.authority.Trust()
+	return err == nil && len(trust.Authorities) == 1 && slices.ContainsFunc(append(s.folders(), s.dir), func(folder string) bool {
+		written, _ := pki.ReadCAFile(filepath.Join(folder, pki.CAFile)) // One that cannot be read trusts nobody.
+		return slices.ContainsFunc(written.Authorities, trust.Retired)
+	})
+}
 
 // FinishRotation has every folder trust only the new key.
 func (s *Site) FinishRotation() error {
-	if err := s.spreadCA(s.authority.FinishRotation()); err != nil {
+	finish := func() error { return s.authority.FinishRotation() }
+	if s.finishWasCutShort() {
+		finish = s.authority.Publish
+	}
+	if err := s.spreadCA(finish()); err != nil {
 		return err
 	}
 	return s.dropRetired()

@@ -131,3 +131,25 @@ func TestAnIssueThatCannotWriteAFileCanBeRunAgain(t *testing.T) {
 		again.Close()
 	}
 }
+
+func TestARotationThatWasKilledAsItEndedIsFinished(t *testing.T) {
+	for _, unwritten := range [][]string{{"", "nodes/a", "nodes/b"}, {"nodes/b"}} {
+		s := newSite(t)
+		testkit.Must(t, s.BeginRotation())
+		_, err := s.Renew(0)
+		both, readErr := os.ReadFile(filepath.Join(s.dir, pki.CAFile))
+		testkit.Must(t, errors.Join(err, readErr, s.FinishRotation()))
+		for _, folder := range unwritten {
+			testkit.Must(t, os.WriteFile(filepath.Join(s.dir, folder, pki.CAFile), both, 0o644))
+		}
+		testkit.Must(t, errors.Join(s.CheckFinish(), s.FinishRotation()))
+		for _, folder := range unwritten {
+			if trust, err := pki.ReadCAFile(filepath.Join(s.dir, folder, pki.CAFile)); err != nil || len(trust.Authorities) != 1 {
+				t.Errorf("%q trusts %d roots: %v", folder, len(trust.Authorities), err)
+			}
+		}
+		if s.CheckFinish() == nil {
+			t.Error("a rotation that has ended can be finished again")
+		}
+	}
+}
