@@ -73,6 +73,7 @@ func (f folder) Put(ctx context.Context, name string, data []byte) error {
 	if err != nil {
 		return err
 	}
+	f.handOver(file, path.Dir(name))
 	err = errors.Join(writeInPieces(ctx, file, data), file.Chmod(0o640), file.Sync(), file.Close(), f.keepIfUnreadable(name), ctx.Err())
 	if err == nil {
 		// A crash before this leaves only an unfinished file, which nothing reads.
