@@ -19,6 +19,7 @@ func Archive(ctx context.Context, location string, o Options) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
+	packed, unlisted := a.Packed(ctx) // First, so that it is never more than one writer's step ahead of the seals.
 	r := newReplay(o)
 	err = r.readArchive(ctx, a)
 	for more := true; more; {
@@ -36,7 +37,19 @@ func Archive(ctx context.Context, location string, o Options) (Report, error) {
 			err = r.readArchive(ctx, a)
 		}
 	}
+	if err == nil {
+		r.noteUnsealed(packed)
+		err = unlisted
+	}
 	return r.finish(err)
+}
+
+// noteUnsealed counts the packs after the last seal. A few may be a writer's latest. More show that seals are lost.
+func (r *replay) noteUnsealed(packed uint64) {
+	size := r.entries.Size()
+	if r.report.Unsealed = max(packed, size) - size; r.report.Unsealed > archive.MostUnsealed {
+		r.report.Gaps = append(r.report.Gaps, fmt.Sprintf("the seals end at index %d, and the packs at %d", size, packed))
+	}
 }
 
 // gapBehind finds what was given up, and explains a fault. That may lie ahead, since the proof of a pack leads through later heads.

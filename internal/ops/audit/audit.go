@@ -36,6 +36,8 @@ type Report struct {
 	Bytes   int64            `json:"bytes"` // of commands and attachments
 	// GivenUp counts the entries between First and Size that an archive has lost for good.
 	GivenUp uint64 `json:"given_up,omitempty"`
+	// Unsealed counts the entries after Size that lie in an archive's packs, and were not read, since no seal covers them.
+	Unsealed uint64 `json:"unsealed,omitempty"`
 	// Withheld counts the entries whose attachment was there only as a hash.
 	Withheld uint64 `json:"withheld"`
 	// Replayed counts the last entries before Size, whose results the state machine gave again.

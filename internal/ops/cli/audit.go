@@ -197,6 +197,9 @@ func printAudit(w io.Writer, r audit.Report, took time.Duration) {
 	if r.First > 0 {
 		t.row("Not checked", fmt.Sprintf("the %s entries before this copy starts; audit the archive for those", count(r.First)))
 	}
+	if r.Unsealed > 0 {
+		t.row("Not checked", fmt.Sprintf("%s later entries in packs that have no seal", count(r.Unsealed)))
+	}
 	if r.Withheld > 0 {
 		t.row("Not checked", fmt.Sprintf("%s attachments that this copy holds only as hashes", count(r.Withheld)))
 	}

@@ -56,8 +56,8 @@ func (a *app) replace(ctx context.Context, seat, address string) error {
 	return a.print(done, func(w io.Writer) {
 		fmt.Fprintf(w, "%s at %s holds seat %s from epoch %d (entry %d), and is voting.\n", plain(done.Identity), plain(done.Address), plain(done.Seat), done.Epoch, done.Index)
 		if done.KeepDisk && !done.GivenUp {
-			fmt.Fprintf(w, "%[1]s is retired, but keep its disk until tally audit of the archive has passed: it may hold entries that the other voters have pruned, "+
-				"and their checks do not show damage there. Stop it, then: tally credentials revoke %[1]s\n", plain(done.Outgoing))
+			fmt.Fprintf(w, "%[1]s is retired, but keep its disk until tally audit of the archive finds it sound at least up to index %[2]d: it may hold entries that the other voters have pruned, "+
+				"and their checks do not show damage there. Stop it, then: tally credentials revoke %[1]s\n", plain(done.Outgoing), done.AuditTo)
 			return
 		}
 		if done.KeepDisk {

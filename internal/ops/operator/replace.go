@@ -33,6 +33,8 @@ type Replaced struct {
 	Index    uint64 `json:"index"` // of the membership entry
 	// KeepDisk says that the outgoing voter may hold entries that the others have dropped. Only an audit shows that the archive's copy is sound.
 	KeepDisk bool `json:"keep_disk,omitempty"`
+	// AuditTo is how far that audit must reach. One stops at the archive's last seal, and seals can be lost.
+	AuditTo uint64 `json:"audit_to,omitempty"`
 	// GivenUp says that some entries were given up in the archive, so the outgoing voter may have its part to save.
 	GivenUp bool `json:"given_up,omitempty"`
 }
@@ -93,6 +95,7 @@ func (o *Operator) Replace(ctx context.Context, r Replacement) (Replaced, error)
 	}
 	done := view.result()
 	done.KeepDisk, done.GivenUp = view.diskNeeded()
+	done.AuditTo = view.heldFrom()
 	return done, nil
 }
 

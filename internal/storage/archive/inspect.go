@@ -7,6 +7,7 @@ import (
 	"iter"
 	"slices"
 	"strconv"
+	"strings"
 
 	"tally/verify"
 )
@@ -42,6 +43,33 @@ func (a *Archive) Seals(ctx context.Context) iter.Seq2[Sealed, error] {
 			yield(Sealed{}, err)
 		}
 	}
+}
+
+// MostUnsealed is how many entries a writer may have put in packs that it has yet to seal.
+const MostUnsealed = packsPerSeal * PackSize
+
+// Packed is where the last pack with a head ends, by its name alone.
+func (a *Archive) Packed(ctx context.Context) (uint64, error) {
+	root := a.origin.String() + "/packs"
+	groups, err := a.objects.List(ctx, root)
+	if err != nil {
+		return 0, err
+	}
+	for _, group := range slices.Backward(groups) {
+		if _, stray := strconv.ParseUint(group, 10, 64); stray != nil {
+			continue
+		}
+		names, err := a.objects.List(ctx, root+"/"+group)
+		if err != nil {
+			return 0, err
+		}
+		for _, name := range slices.Backward(names) {
+			if first, err := strconv.ParseUint(strings.TrimSuffix(name, ".head"), 10, 64); err == nil {
+				return first + PackSize, nil
+			}
+		}
+	}
+	return 0, nil
 }
 
 func (a *Archive) explainEmpty(ctx context.Context) error {

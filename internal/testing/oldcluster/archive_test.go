@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -294,7 +295,7 @@ func TestAnOutgoingVotersDiskIsKeptUntilTheArchiveIsAudited(t *testing.T) {
 	c := startOld(t, 0)
 	c.Prune(1, c.Voters...)
 	newcomer := c.replace("a", c.Voters[0], "d")
-	if out := c.Run("replace", "a", "--with", newcomer.Address); !strings.Contains(out.Stdout, "keep its disk until tally audit") {
+	if out := c.Run("replace", "a", "--with", newcomer.Address); !regexp.MustCompile("keep its disk until tally audit .* up to index [1-9]").MatchString(out.Stdout) {
 		t.Fatalf("replace says %+v", out)
 	}
 }

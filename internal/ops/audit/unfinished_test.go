@@ -1,0 +1,46 @@
+package audit_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"tally/internal/ops/audit"
+	"tally/internal/storage/archive"
+	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
+)
+
+func TestAnAuditCountsThePacksThatNoSealCovers(t *testing.T) {
+	b := newBank(10)
+	b.transfers(3*archive.PackSize, 1000)
+	dir := b.archive(t)
+	if r := logtest.Must(audit.Archive(t.Context(), dir, b.options())); r.Verdict != audit.Sound || r.Unsealed != 0 {
+		t.Fatalf("%+v", r)
+	}
+	testkit.Must(t, os.Remove(logtest.Must(filepath.Glob(dir + "/*/seals/*/*"))[1]))
+	if r := logtest.Must(audit.Archive(t.Context(), dir, b.options())); r.Verdict != audit.Sound || r.Size != archive.PackSize || r.Unsealed != 2*archive.PackSize {
+		t.Errorf("with a seal that may be on its way: %+v", r)
+	}
+	group := logtest.Must(filepath.Glob(dir + "/*/packs/*"))[0]
+	testkit.Must(t, os.WriteFile(filepath.Join(group, fmt.Sprintf("%020d.head", archive.PackSize+archive.MostUnsealed)), nil, 0o600))
+	if r := logtest.Must(audit.Archive(t.Context(), dir, b.options())); r.Verdict != audit.Incomplete {
+		t.Errorf("with more packs than a writer leaves unsealed: %+v", r)
+	}
+}
+
+func TestABackupThatWasKilledIsNotSound(t *testing.T) {
+	b := newBank(10)
+	b.transfers(10, 10)
+	dir, _, err := b.backUp(t, b.folder(t, 0))
+	testkit.Must(t, err)
+	testkit.Must(t, os.WriteFile(filepath.Join(dir, "taking"), nil, 0o600))
+	if r := logtest.Must(audit.Folder(t.Context(), dir, b.options())); r.Verdict != audit.Sound {
+		t.Errorf("after its manifest: %+v", r)
+	}
+	testkit.Must(t, os.Remove(filepath.Join(dir, "backup.json")))
+	if r := logtest.Must(audit.Folder(t.Context(), dir, b.options())); r.Verdict != audit.Incomplete {
+		t.Errorf("before its manifest: %+v", r)
+	}
+}
