@@ -25,6 +25,9 @@ const (
 	// maxSearch is how many of an account's movements are read, besides the file's own. The run then asks the user.
 	maxSearch = 100_000
 
+	// farFewer is how many debited accounts for each credited one make a retry start with the credited.
+	farFewer = 16
+
 	// The most movements in a page. A glance reads many accounts at once, and a slow line must carry a page of each.
 	glancePage, retryPage = 256, 1000
 	firstPage             = 16
@@ -86,9 +89,7 @@ func (r *round) searchHistories(ctx context.Context) (findings, error) {
 	if err := f.run(ctx); err != nil {
 		return findings{}, fmt.Errorf("look in the accounts' histories for payments that equal lines of %s, which --again waives: %w", r.File.path, err)
 	}
-	for from, payees := range f.payees {
-		f.partial = f.partial || slices.ContainsFunc(payees, func(to uint64) bool { return !f.compared(from, to) })
-	}
+	f.partial = slices.ContainsFunc(f.debited, func(from uint64) bool { return !f.comparedAll(from) })
 	switch {
 	case retries:
 	case p.Done > 0, f.waived: // Its own lines may have made the histories long, and the same command must finish it.
@@ -135,6 +136,9 @@ func (f *search) run(ctx context.Context) error {
 	barrier, cancel := context.WithTimeout(ctx, f.Patience)
 	defer cancel()
 	fresh, err := f.Client.Barrier(barrier)
+	if err == nil && len(f.earlier) > 0 {
+		err = f.tryPayees(ctx, fresh)
+	}
 	if err == nil {
 		err = f.readAll(ctx, f.debited, fresh)
 	}
@@ -149,6 +153,25 @@ func (f *search) run(ctx context.Context) error {
 		return err
 	}
 	return f.readOn(ctx, fresh)
+}
+
+// tryPayees spares a retry the debited accounts whose payees are far fewer, since each history has the whole of every legs command.
+// It leaves the archive alone. An account stays unless all its payees were read to the end.
+func (f *search) tryPayees(ctx context.Context, fresh client.Freshness) error {
+	credited := f.payeesOf(f.debited)
+	if len(credited)*farFewer > len(f.debited) {
+		return nil
+	}
+	f.glance = maxSearch
+	err := f.readAll(ctx, credited, fresh)
+	f.glance, f.unread, f.busy = 0, nil, nil
+	f.debited = slices.DeleteFunc(f.debited, f.comparedAll)
+	return err
+}
+
+// comparedAll says that every payment from an account to its payees has been seen.
+func (f *search) comparedAll(from uint64) bool {
+	return !slices.ContainsFunc(f.payees[from], func(to uint64) bool { return !f.compared(from, to) })
 }
 
 func (f *search) payeesOf(debited []uint64) (credited []uint64) {
