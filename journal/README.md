@@ -4,7 +4,7 @@ One file for each key decision: the problem, the options with their numbers, the
 so its paths and figures may be out of date. [The docs](../README.md#documentation) describe the present.
 
 [bugs/](bugs) has one file for each fault that was found in 9bca2f6 or in its fixes, and then mended. [testers](testers.md) says who looked for them, and which fixes nobody has tried to break.
-[promises-at-9bca2f6](promises-at-9bca2f6.md) has a verdict for each promise before those fixes, and [promises-at-d73e908](promises-at-d73e908.md), [promises-at-0f6caca](promises-at-0f6caca.md) and [promises-at-b15561f](promises-at-b15561f.md) after some of them.
+[promises-at-9bca2f6](promises-at-9bca2f6.md) has a verdict for each promise before those fixes, and [promises-at-d73e908](promises-at-d73e908.md), [promises-at-0f6caca](promises-at-0f6caca.md), [promises-at-b15561f](promises-at-b15561f.md) and [promises-at-842c718](promises-at-842c718.md) after some of them.
 
 ## Agreement
 
