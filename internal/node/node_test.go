@@ -20,43 +20,32 @@ import (
 
 const exitFailed, exitUnavailable, exitUnhealthy = 1, 3, 6
 
-// awaitWitness waits until a learner's record sets no bound. One that has not seen the log go on since its last start may be no witness (ledgerbook-5).
-func awaitWitness(c *testcluster.Cluster, learner *testcluster.Node) {
-	c.Await(func() error {
-		record, err := os.ReadFile(filepath.Join(learner.DataDir, "held"))
-		if err == nil && (len(record) < 2 || record[1] != 0) {
-			return errors.New("the learner has not seen the log go on")
-		}
-		return err
-	})
-}
-
 func TestEveryReceiptOutlivesARestartOfAll(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Learners: 1})
 	all := append(c.Learners, c.Voters...)
 	load := c.StartLoad()
-	for round, end := range []func(*testcluster.Node){
-		(*testcluster.Node).Stop,
-		(*testcluster.Node).Kill,
-		func(n *testcluster.Node) { n.Kill(); n.LoseMark() },
-	} {
-		rebooted := round == 2
-		if rebooted {
-			awaitWitness(c, c.Learners[0])
-		}
+	restart := func(end func(*testcluster.Node)) {
 		for _, n := range all {
 			end(n)
 		}
 		for _, n := range all {
 			n.Start()
 		}
-		if rebooted {
-			c.AwaitAlarm("", "resume_needed")
-			c.MustRun("resume", "--never-restored", "--old-host-off")
-		}
-		load.AwaitProgress()
 	}
+	cutPower := func(flags ...string) {
+		restart(func(n *testcluster.Node) { n.Kill(); n.LoseMark() })
+		c.AwaitAlarm("", "resume_needed")
+		c.MustRun(append([]string{"resume", "--never-restored", "--old-host-off"}, flags...)...)
+	}
+	restart((*testcluster.Node).Stop)
+	load.AwaitProgress()
+	restart((*testcluster.Node).Kill)
+	load.AwaitProgress()
+	cutPower("--no-witnesses") // The learner may have seen nothing since the stop (ledgerbook-5). It can still object.
+	load.AwaitProgress()
+	c.Learners[0].AwaitWitness()
+	cutPower()
 	load.Finish(all...)
 }
 

@@ -72,8 +72,8 @@ func TestLearnersGetPastABadRelay(t *testing.T) {
 	}
 }
 
-// mock says that it holds much, and answers each range from a list of spans.
-func (c *cluster) mock(spans ...local.Span) (address string) {
+// mock says that it holds much, and answers a range with the span for its start, however often it is asked.
+func (c *cluster) mock(spans map[uint64]local.Span) (address string) {
 	mock := c.learner("mock")
 	mock.stop()
 	t := c.network.Transport("mock", pki.Learner)
@@ -85,10 +85,9 @@ func (c *cluster) mock(spans ...local.Span) (address string) {
 		k.send(holding{Size: 1000, Time: 1})
 		_ = k.listen(func(_ *link, m message) error {
 			f, asked := m.(fetch)
-			switch {
-			case asked && !f.Aligned && len(spans) > 0:
-				k.send(part{f.Serial, spans[0].First, logtest.Must(segments(spans[0], false))[0]})
-				spans = spans[1:]
+			switch span, held := spans[f.From]; {
+			case asked && !f.Aligned && held:
+				k.send(part{f.Serial, span.First, logtest.Must(segments(span, false))[0]})
 			case asked:
 				k.send(refusal{f.Serial})
 			}
@@ -180,17 +179,19 @@ func TestLaggingLearnerRejectsBadOffers(t *testing.T) {
 					swap(c.log, []int{0, 1, 2}[i-1:min(i+1, 3)]...)
 				}
 			}
-			var spans []local.Span
+			spans := map[uint64]local.Span{}
 			for _, b := range then.Blocks {
-				spans = append(spans, spanOf(b))
+				spans[b.First] = spanOf(b)
 			}
 			trueSize := then.Tail.Size
-			n := c.start(Config{Name: "lagging", Seeds: []string{c.mock(append(spans, tc.forge(then, c.log))...)}})
+			spans[trueSize] = tc.forge(then, c.log)
+			n := c.start(Config{Name: "lagging", Seeds: []string{c.mock(spans)}})
 
 			c.await("the learner names the mock", func() bool { return slices.Contains(n.Status().Liars, "mock") })
 			if got := errors.Join(n.Refusals()...); !errors.Is(got, tc.want) {
 				t.Errorf("refused with %v, want %v", got, tc.want)
 			}
+			c.awaitSize(trueSize, n) // The mesh can refuse an offer while the log is still taking those before it.
 			if size := n.Head().Size; size != trueSize {
 				t.Errorf("the learner holds %d entries, and %d were true", size, trueSize)
 			}

@@ -20,3 +20,11 @@ func TestOneCheckOfALongArchiveLetsNoDiskGo(t *testing.T) {
 		}
 	}
 }
+
+func TestAGiveUpKeepsTheDiskEvenIfTheNewcomerHoldsAll(t *testing.T) {
+	aware := Node{Status: &tallyv1.NodeStatus{Storage: &tallyv1.StorageStatus{GivenUpTo: archive.PackSize}}}
+	v := swapView{cluster: Cluster{Voters: []Node{{}, {}, aware}}, staying: []Node{{}, aware}}
+	if keep, givenUp := v.diskNeeded(); !keep || !givenUp {
+		t.Errorf("the disk is kept: %v, and for a give-up: %v", keep, givenUp)
+	}
+}

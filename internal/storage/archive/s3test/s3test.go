@@ -15,6 +15,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/gofrs/flock"
 
 	"tally/internal/testing/kit/testprogram"
 )
@@ -80,13 +81,19 @@ func Start(t testing.TB) string {
 
 // freePorts returns n ports from below the range that the kernel hands out, where another test's connection
 // could take one before the server does. It holds the port before them, which keeps other callers away.
+// It holds a lock in /tmp too: the server has sockets there that are named by its ports, and other network namespaces share them.
 func freePorts(t testing.TB, n int) (ports []int) {
 	t.Helper()
-	const low, high = 14_000, 16_000 // Some hosts hand out ports from 16,384 on.
+	const low, high = 15_000, 16_000 // Some hosts hand out ports from 16,384 on.
 	listen := func(port int) (net.Listener, error) {
 		return new(net.ListenConfig).Listen(t.Context(), "tcp", fmt.Sprintf("127.0.0.1:%d", port))
 	}
 	for first := low; first+n < high; first += n + 1 {
+		lock := flock.New(fmt.Sprintf("/tmp/tally-s3test-%d.lock", first))
+		if locked, _ := lock.TryLock(); !locked { // If it is another user's file, the sockets are theirs too.
+			continue
+		}
+		t.Cleanup(func() { _ = lock.Close() })
 		claim, err := listen(first)
 		if err != nil {
 			continue

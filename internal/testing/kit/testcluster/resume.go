@@ -2,6 +2,9 @@ package testcluster
 
 import (
 	"context"
+	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"tally/internal/ops/operator"
@@ -14,6 +17,20 @@ import (
 func (c *Cluster) Resume(flags ...string) {
 	c.t.Helper()
 	c.MustRun(append([]string{"resume", "--never-restored", "--old-host-off", "--no-witnesses"}, flags...)...)
+}
+
+// AwaitWitness waits until a learner has seen the log go on, and its record sets no bound, which takes rules 3.
+// One that serves may not have yet: a barrier that took over 5 s makes it ready, but no witness.
+func (n *Node) AwaitWitness() {
+	n.cluster.t.Helper()
+	n.AwaitReady() // Until then the record may be that of its last run.
+	n.cluster.Await(func() error {
+		record, err := os.ReadFile(filepath.Join(n.DataDir, "held"))
+		if err == nil && (len(record) < 2 || record[1] != 0) {
+			return errors.New(n.Name + " has not seen the log go on")
+		}
+		return err
+	})
 }
 
 // attendFirstStart plays the operator once for each genesis, when all of its voters have been started.
