@@ -32,7 +32,7 @@ func AskHistory(ctx context.Context, dial transport.DialFunc, address string, kn
 		} `json:"proofs"`
 	}
 	request := Request{Cluster: known.Genesis().ID(), KnownEpoch: uint64(known.Membership().Epoch)}
-	if err := exchange(ctx, dial, address, request, &answer); err != nil {
+	if err := exchange(ctx, dial, address, request, json.Unmarshal, &answer); err != nil {
 		return verify.Certificate{}, nil, err
 	} else if answer.Error != "" {
 		return verify.Certificate{}, nil, fmt.Errorf("%s: %.500s", address, answer.Error)

@@ -48,6 +48,21 @@ func TestAFalseHistoryCostsLittleMoreMemoryThanItsBytes(t *testing.T) {
 	}
 }
 
+func TestFalseTrustCostsLittleMoreMemoryThanItsBytes(t *testing.T) {
+	for _, shape := range []string{
+		`{"proofs":%}`, `{"PROOFſ":%}`, `{"handovers":%}`, `{"genesis":{"base":{"eras":%}}}`,
+		`{"proofs":[{"handovers":%}]}`, `{"proofs":[{"state":{"layout":{"tables":%}}}]}`,
+	} {
+		times := swelling(t, shape, func(address string, genesis verify.Genesis) error {
+			keeper := &Keeper{Credentials: pkitest.New(t, genesis.ID().String()).Credentials("alice", pki.Client), Genesis: genesis}
+			return keeper.learnFrom(t.Context(), address, Request{})
+		})
+		if times > mostSwelling {
+			t.Errorf("%s took %d times its size", shape, times)
+		}
+	}
+}
+
 func TestALongHistoryIsFollowedWithoutACopyForEachHandover(t *testing.T) {
 	log := logtest.New("enrol")
 	first := log.History()

@@ -9,6 +9,7 @@ import (
 
 	"tally/internal/base/wait"
 	"tally/internal/net/frame"
+	"tally/internal/net/frame/jsonframe"
 	"tally/internal/net/transport"
 	"tally/verify"
 )
@@ -104,7 +105,7 @@ type Response struct {
 var ErrRefused = errors.New("refused")
 
 func call(ctx context.Context, dial transport.DialFunc, address string, request Request) (response Response, err error) {
-	switch err = exchange(ctx, dial, address, request, &response); {
+	switch err = exchange(ctx, dial, address, request, jsonframe.Unmarshal, &response); {
 	case err != nil:
 		return response, err
 	case response.Final:
@@ -116,7 +117,7 @@ func call(ctx context.Context, dial transport.DialFunc, address string, request 
 }
 
 // exchange sends a request, and decodes the answer into a Response, or a part of one.
-func exchange(ctx context.Context, dial transport.DialFunc, address string, request Request, response any) error {
+func exchange(ctx context.Context, dial transport.DialFunc, address string, request Request, decode func([]byte, any) error, response any) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	conn, err := transport.DialJoin(ctx, dial, address)
@@ -133,7 +134,7 @@ func exchange(ctx context.Context, dial transport.DialFunc, address string, requ
 		raw, err = frame.Read(conn, nil, maxResponse)
 	}
 	if err == nil {
-		err = json.Unmarshal(raw, response)
+		err = decode(raw, response)
 	}
 	if err != nil {
 		return fmt.Errorf("no answer from %s: %w", address, err)

@@ -12,6 +12,7 @@ import (
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
+	"tally/internal/net/frame/protoframe"
 	"tally/verify"
 )
 
@@ -152,7 +153,7 @@ func (o *Operator) askSeats(voters []Node, call func(tallyv1connect.StateService
 		if voter.State != Voting {
 			continue
 		}
-		index, err := call(tallyv1connect.NewStateServiceClient(connect.NewClient(connecthttp.NewTransport(o.http, "https://"+voter.Address))))
+		index, err := call(tallyv1connect.NewStateServiceClient(connect.NewClient(connecthttp.NewTransport(o.http, "https://"+voter.Address, protoframe.CheckingAnswers()))))
 		if err == nil {
 			return index, nil
 		}

@@ -2,11 +2,11 @@ package snapshot
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
 
+	"tally/internal/net/frame/jsonframe"
 	"tally/machine"
 	"tally/verify"
 )
@@ -64,10 +64,7 @@ func (l *link) receiveOffer(request Request) (*Fetched, error) {
 
 func parseOffer(text []byte, request Request) (got *Fetched, err error) {
 	got = &Fetched{}
-	if err = weigh(text); err == nil {
-		err = json.Unmarshal(text, &got.Offer)
-	}
-	if err != nil {
+	if err = jsonframe.Unmarshal(text, &got.Offer); err != nil {
 		return nil, fmt.Errorf("the offer is unreadable: %w", err)
 	}
 	if got.Trust, err = got.Check(request.History); err != nil {
