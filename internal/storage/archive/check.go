@@ -34,7 +34,8 @@ func (e VanishedError) Error() string {
 
 func (VanishedError) Unwrap() error { return ErrMissing }
 
-// Check lists the group that holds an index, and gives a VanishedError unless each of its packs before size is there, or was given up.
+// Check lists the group that holds an index, and gives a VanishedError unless each of its packs before size is there,
+// or was given up and has not been found whole since.
 func (a *Archive) Check(ctx context.Context, index, size uint64) error {
 	first := index - index%GroupSize
 	from, to := first/PackSize, min(first+GroupSize, size)/PackSize
@@ -46,7 +47,10 @@ func (a *Archive) Check(ctx context.Context, index, size uint64) error {
 	if listErr != nil || len(given) == 0 {
 		return errors.Join(err, listErr)
 	}
-	_, err = a.checkGroup(ctx, from, to, given)
+	unwatched, err := a.unwatched(ctx, given, from, to)
+	if err == nil {
+		_, err = a.checkGroup(ctx, from, to, runsOf(unwatched))
+	}
 	return err
 }
 

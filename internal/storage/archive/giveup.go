@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"slices"
 )
@@ -36,7 +37,15 @@ func (a *Archive) GiveUp(ctx context.Context, from, to uint64) error {
 	if err := a.Identify(ctx); err != nil {
 		return err
 	}
-	return a.ensure(ctx, fmt.Sprintf("%s/%020d-%020d", a.givenUpFolder(), from, to), []byte("given up\n"), nil)
+	given, err := a.givenUp(ctx)
+	if err != nil {
+		return err
+	}
+	name := fmt.Sprintf("%s/%020d-%020d", a.givenUpFolder(), from, to)
+	if slices.Contains(given, [2]uint64{from / PackSize, to / PackSize}) { // Each word counts, since it ends the watch on what was saved again.
+		name += "." + rand.Text()
+	}
+	return a.ensure(ctx, name, []byte("given up\n"), nil)
 }
 
 func (a *Archive) givenUp(ctx context.Context) (given ranges, _ error) {
@@ -59,7 +68,7 @@ func (a *Archive) Gaps(ctx context.Context) (gaps []Gap, _ error) {
 	for _, run := range given {
 		gaps = append(gaps, Gap{run[0] * PackSize, run[1] * PackSize})
 	}
-	return gaps, err
+	return slices.Compact(gaps), err
 }
 
 // GivenUpTo returns the end of what was given up from the pack that holds an index on, or zero if that pack was not.

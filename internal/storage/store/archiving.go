@@ -61,6 +61,8 @@ type ArchiveUse struct {
 	GivenUpAt uint64
 	// Unlogged says that the place is only the node's own setting, so the log tells of no give-up there.
 	Unlogged bool
+	// Stateless says that the node has no state, and so knows nothing of what the log says.
+	Stateless bool
 
 	unopened error
 }
@@ -100,6 +102,8 @@ type archiving struct {
 	gaps       []archive.Gap
 	round      round
 	detour     detour
+	stateless  detour
+	agreedNote agreedNote
 	retention
 }
 
@@ -195,7 +199,7 @@ func (s *Store) keepArchive(use ArchiveUse) (more bool, err error) {
 			k.rewind(from - archive.PackSize) // The next step saves the pack before again.
 		}
 		if unsavable(err) {
-			err = errors.Join(err, s.takeDetour(use.Archive, held, limit))
+			err = errors.Join(err, s.takeDetour(&k.detour, use.Archive, held, limit))
 		}
 	}
 	if k.identified && checkDue {
@@ -341,6 +345,7 @@ func (s *Store) checkInTurn() error {
 func (s *Store) check(index uint64) error {
 	k := &s.archiving
 	defer k.await()()
+	s.noteRegained(k.current, index-index%archive.GroupSize, s.archivedSize())
 	err := k.current.Check(s.ctx, index, s.archivedSize())
 	if err == nil {
 		err = s.checkOwnPart(k.gaps, index, k.archived.Load(), k.current.CheckListed)

@@ -9,7 +9,8 @@ import (
 	"tally/internal/storage/archive"
 )
 
-// A check passes over what was given up, though a node may hold some of it. So each full store watches its own part of those gaps.
+// A check passes over what was given up, though a node may hold some of it. So each full store watches its own part of those gaps,
+// and keepers mark what is whole again.
 
 // noteGaps has a keeper save its part of each new gap again.
 func (s *Store) noteGaps() error {
@@ -25,6 +26,17 @@ func (s *Store) noteGaps() error {
 	}
 	k.gaps = gaps
 	return nil
+}
+
+// noteRegained has checks watch the whole packs of the gaps in a range, also once no store holds them.
+// A learner need have no right to write, so a failure stops nothing. The group's next check tries again.
+func (s *Store) noteRegained(a *archive.Archive, from, to uint64) {
+	if len(s.archiving.gaps) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, archiveReadTimeout)
+	defer cancel()
+	_ = a.NoteRegained(ctx, from, to)
 }
 
 // checkOwnPart checks the whole packs before size that this store holds of some gaps, within the group of an index.

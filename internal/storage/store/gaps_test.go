@@ -18,7 +18,7 @@ func TestWhatWasSavedAgainAfterAGiveUpIsSavedOnceMoreIfItVanishes(t *testing.T) 
 			objects, s := h.archived(t)
 			use.Archive = s.options.Archive
 			s.UseArchive(use)
-			for _, lost := range []string{"*04096.*", "*04096.*", "*04096.[0-9a-f]*"} { // The same give-up again tells nobody anything.
+			for _, lost := range []string{"*04096.*", "*04096.*", "*04096.[0-9a-f]*"} { // The same give-up again makes no new gap.
 				objects.lose(t, lost)
 				testkit.Must(t, use.Archive.GiveUp(t.Context(), pack, 2*pack))
 				for range 3 { // So any help has ended too.
@@ -75,6 +75,36 @@ func TestAGapThatANodeCannotFillRaisesNoAlarm(t *testing.T) {
 			if s.reportArchive(errors.Join(retainAWhile(s), retainAWhile(s)), 2*archiveGrace); len(o.Alarms.List()) > 0 {
 				t.Fatalf("with %+v: %v", use, o.Alarms.List())
 			}
+		})
+	}
+}
+
+func TestTheLossOfAGivenUpPackThatWasSavedAgainAndPrunedRaisesAnAlarm(t *testing.T) {
+	h := forgetfulHistory(100)
+	for _, lost := range []string{"*04096.*", "*04096.[0-9a-f]*"} {
+		synctest.Test(t, func(t *testing.T) {
+			objects, s := h.archived(t)
+			a := s.options.Archive
+			expect := func(when string, alarm bool) {
+				t.Helper()
+				testkit.Must(t, s.Close())
+				s = open(t, s.options)
+				s.UseArchive(ArchiveUse{Archive: a, Keep: true, Known: true})
+				if s.reportArchive(retainAWhile(s), 2*archiveGrace); hasAlarm(s.options, alarmArchiveIncomplete) != alarm {
+					t.Fatalf("%s, with its log from %d, its alarms are %v", when, s.First(), s.options.Alarms.List())
+				}
+			}
+			objects.lose(t, "*04096.*")
+			s.SetFloor(s.Size())
+			testkit.Must(t, errors.Join(a.GiveUp(t.Context(), 0, 3*pack), retainAWhile(s), a.CheckRange(t.Context(), pack, 2*pack)))
+			objects.lose(t, lost)
+			expect("after the second loss", true)
+			testkit.Must(t, a.GiveUp(t.Context(), 0, 3*pack))
+			expect("after the same give-up again", false)
+			objects.lose(t, "*08192.*")
+			expect("after the loss of a pack that both give-ups had covered in vain", true)
+			testkit.Must(t, a.GiveUp(t.Context(), 2*pack, 3*pack))
+			expect("after that is given up", false)
 		})
 	}
 }

@@ -35,6 +35,12 @@ func (j *journal) tells(n notice) bool {
 	return j.found&n != 0
 }
 
+func (j *journal) empty() bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return len(j.records) == 0
+}
+
 // release forgets the records that lie wholly before at, and reports whether there were any.
 func (j *journal) release(at Position) bool {
 	n := sort.Search(len(j.records), func(i int) bool { return j.records[i].end() > at || j.records[i].at >= at })

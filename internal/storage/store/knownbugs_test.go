@@ -7,7 +7,6 @@ import (
 	"errors"
 	"os"
 	"testing"
-	"testing/synctest"
 
 	"tally/internal/storage/disk"
 	testkit "tally/internal/testing/kit"
@@ -70,47 +69,4 @@ func TestAWipedVoterWaitsForWhatAnotherHasSetAsideUnderTheFirstRules(t *testing.
 	if err := retainAll(s); !s.Unbacked() {
 		knownbugs.Show(t, "it counts as back, and another voter has the last copy of a pack: %v", err)
 	}
-}
-
-func TestTheLossOfAGivenUpPackThatWasSavedAgainAndPrunedRaisesAnAlarm(t *testing.T) {
-	h := forgetfulHistory(100)
-	synctest.Test(t, func(t *testing.T) {
-		objects, s := h.archived(t)
-		a := s.options.Archive
-		objects.lose(t, "*04096.*")
-		s.SetFloor(s.Size())
-		testkit.Must(t, errors.Join(a.GiveUp(t.Context(), pack, 2*pack), retainAWhile(s), a.CheckRange(t.Context(), pack, 2*pack)))
-		objects.lose(t, "*04096.*")
-		if s.reportArchive(retainAWhile(s), 2*archiveGrace); !hasAlarm(s.options, alarmArchiveIncomplete) {
-			knownbugs.Show(t, "its log starts at %d, the second pack is gone, and its alarms are %v", s.First(), s.options.Alarms.List())
-		}
-	})
-}
-
-func TestAVoterIsUnbackedOnAnEarlierReleasesLearnersPrunedLogBesideItsOwnKeys(t *testing.T) {
-	_, s := forgetfulHistory(100).archived(t) // It makes no claim, so the folder has no name in it.
-	s.SetFloor(2 * pack)
-	testkit.Must(t, errors.Join(retainAll(s), s.Close()))
-	o := s.options
-	o.Node, o.Voter, o.HasKeys = "voter", true, true
-	s = open(t, o)
-	if testkit.Must(t, s.Claim()); !s.Unbacked() {
-		knownbugs.Show(t, "another node's log from index %d passes for its own", s.First())
-	}
-}
-
-// A replay that stops at a damaged entry leaves the store with the noted archive, no findings, and no agreed size.
-func TestALearnerWithNoStateSavesItsLastCopies(t *testing.T) {
-	h := forgetfulHistory(100)
-	synctest.Test(t, func(t *testing.T) {
-		objects, s := h.archived(t)
-		a := s.options.Archive
-		objects.lose(t, "*08192.*")
-		testkit.Must(t, errors.Join(a.GiveUp(t.Context(), 2*pack, 3*pack), s.Close()))
-		s = open(t, s.options)
-		s.UseArchive(ArchiveUse{Archive: a})
-		if err := errors.Join(retainAWhile(s), a.CheckRange(t.Context(), 2*pack, 3*pack)); err != nil {
-			knownbugs.Show(t, "it holds the third pack whole: %v", err)
-		}
-	})
 }

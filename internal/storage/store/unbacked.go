@@ -17,9 +17,9 @@ const unbackedName = "unbacked"
 // Unbacked reports that a voter's log starts at a snapshot or a pruned copy, and that it has not yet found the entries before that in the archive.
 func (s *Store) Unbacked() bool { return s.unbacked.Load() }
 
-// loadUnbacked counts a pruned backup, or a pruned folder with no keys, as a snapshot. Claim does so for another node's.
+// loadUnbacked counts a pruned backup, or a pruned folder with no keys or with a learner's log, as a snapshot. Claim does so for another node's.
 func (s *Store) loadUnbacked() error {
-	if (s.Restored() || !s.options.HasKeys) && s.First() > 0 && !s.options.ReadOnly {
+	if (s.Restored() || !s.options.HasKeys || s.learnersLog()) && s.First() > 0 && !s.options.ReadOnly {
 		return s.noteUnbacked()
 	}
 	_, err := disk.ReadFile(s.options.FS, s.path(unbackedName))

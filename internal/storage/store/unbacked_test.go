@@ -19,6 +19,7 @@ func TestAVoterIsUnbackedUntilTheArchiveHasWhatOthersHoldBeforeItsSnapshot(t *te
 		o := h.retaining(disk.NewMem(), objects)
 		o.Voter, o.HasKeys = true, true
 		s := open(t, o)
+		s.Stage([]byte("a stamp"))
 		testkit.Must(t, errors.Join(os.RemoveAll(objects.objects("")[0]), s.Install(h.anchor(3*pack+7), h.Handovers)))
 		expect := func(when string, unbacked bool) {
 			t.Helper()
@@ -228,4 +229,28 @@ func TestAVoterLooksInAnArchiveThatOnlyItsFolderNames(t *testing.T) {
 			t.Fatalf("it still waits: %v", err)
 		}
 	})
+}
+
+func TestAVoterIsUnbackedOnAnEarlierReleasesLearnersPrunedLogBesideItsOwnKeys(t *testing.T) {
+	h := forgetfulHistory(100)
+	for _, c := range []struct{ voters, named bool }{{false, false}, {false, true}, {true, false}} {
+		_, s := h.archived(t)
+		s.SetFloor(2 * pack)
+		if !c.voters {
+			s.Release(endless) // A learner has no journal.
+		}
+		testkit.Must(t, errors.Join(retainAll(s), s.Close()))
+		o := s.options
+		o.Node, o.Voter, o.HasKeys = "voter", true, true
+		if c.named { // The copy has left the voter's file in place.
+			testkit.Must(t, disk.WriteFile(o.FS, s.path(holderName), []byte(o.Node)))
+		}
+		for range 2 { // A voter writes to its journal, and may stop before its claim.
+			if s = open(t, o); s.Unbacked() == c.voters {
+				t.Errorf("%+v: Unbacked is %v", c, s.Unbacked())
+			}
+			s.Stage([]byte("a stamp"))
+			testkit.Must(t, s.Close())
+		}
+	}
 }

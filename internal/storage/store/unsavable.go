@@ -21,8 +21,8 @@ type detour struct {
 }
 
 // takeDetour takes a step between the index at which saving stands and the end of a pack.
-func (s *Store) takeDetour(a *archive.Archive, from, limit uint64) error {
-	d, began := &s.archiving.detour, time.Now()
+func (s *Store) takeDetour(d *detour, a *archive.Archive, from, limit uint64) error {
+	began := time.Now()
 	if began.Before(d.due) {
 		return nil
 	}
