@@ -91,7 +91,7 @@ type Archive struct {
 	lastTable atomic.Uint64
 
 	partCounts *lru.Cache[uint64, int]    // of the packs that Check has seen with several
-	turns      *lru.Cache[[2]uint64, int] // for a range of packs, the one whose head Check has read last
+	turns      *lru.Cache[[3]uint64, int] // for a range of packs, the one whose head Check has read last
 	spoiltHead atomic.Pointer[uint64]     // the pack whose head Check has found damaged, until it reads well again
 }
 
@@ -123,7 +123,7 @@ func New(objects bucket.Bucket, genesis verify.Genesis) (*Archive, error) {
 	a.proved, errs[2] = lru.New[subtree, verify.Hash](cachedProved)
 	a.partCounts, errs[3] = lru.New[uint64, int](countedPacks)
 	a.singles, errs[4] = lru.New[single, Record](cachedSingles)
-	a.turns, errs[5] = lru.New[[2]uint64, int](checkedRanges)
+	a.turns, errs[5] = lru.New[[3]uint64, int](checkedRanges)
 	return a, errors.Join(errs[:]...)
 }
 

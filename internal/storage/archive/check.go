@@ -123,7 +123,7 @@ func (a *Archive) checkGroup(ctx context.Context, from, to uint64, except ranges
 
 // packInTurn gives each of some packs once before it gives any again.
 func (a *Archive) packInTurn(packs []uint64) uint64 {
-	key := [2]uint64{packs[0], packs[len(packs)-1]}
+	key := [3]uint64{packs[0], packs[len(packs)-1], uint64(len(packs))} // With and without a gap, a range has turns of its own.
 	last, known := a.turns.Get(key)
 	if !known {
 		last = rand.IntN(len(packs)) //nolint:gosec // Nodes that often restart should still reach every head.

@@ -216,3 +216,19 @@ func TestAsManyChecksAsThereArePacksFindASpoiltHead(t *testing.T) {
 		testkit.WantError(t, errors.Join(a.Check(t.Context(), 0, 2*pack), a.Check(t.Context(), 0, 2*pack)), archive.ErrMissing)
 	}
 }
+
+func TestASpoiltHeadThatWasGivenUpHidesNoOther(t *testing.T) {
+	source, dir := sample(), t.TempDir()
+	a := logtest.Must(archive.Open(dir, source.Genesis))
+	save(t, a, source, 0, 5*pack)
+	heads := logtest.Must(filepath.Glob(filepath.Join(dir, "*/packs/*/*.head")))
+	testkit.Must(t, errors.Join(os.Truncate(heads[1], 0), os.Truncate(heads[2], 0), a.Label(t.Context()), a.GiveUp(t.Context(), pack, 2*pack)))
+	for range 32 { // Each begins with any pack.
+		a := logtest.Must(archive.Open(dir, source.Genesis))
+		var err error
+		for range 5 + 4 { // A round of all packs, and one of those that are still wanted.
+			err = a.Check(t.Context(), 0, 5*pack)
+		}
+		testkit.WantError(t, err, archive.ErrMissing)
+	}
+}
