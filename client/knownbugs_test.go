@@ -4,16 +4,22 @@ package client_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"net"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"tally/client"
 	"tally/internal/api/gen/tallyv1"
+	"tally/internal/node/config"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
+	"tally/internal/testing/kit/testcluster"
 	"tally/internal/testing/knownbugs"
 	"tally/ledger"
 )
@@ -82,5 +88,44 @@ func TestAStreamOfManyAccountsYieldsBeforeItHasReadThemAll(t *testing.T) {
 	}
 	if read.Load() >= accounts*rounds {
 		knownbugs.Show(t, "it holds %d movements at its first posting", read.Load())
+	}
+}
+
+func TestALookUpOutlastsTheAbsenceOfTheVotersThatHoldAll(t *testing.T) {
+	t.Parallel()
+	place := t.TempDir()
+	c := testcluster.Start(t, testcluster.Options{Horizon: 5 * time.Second, Args: []string{"--archive", place}})
+	c.MustRun("archive", "init", place, "--genesis", filepath.Join(c.Dir, config.GenesisFile))
+	unsent, a := note("never sent"), c.Voters[0]
+	a.Stop()
+	a.Start("--retain", "1MiB")
+	a.AwaitReady()
+	admin := c.Client("admin")
+	c.Await(func() error {
+		c.Run("submit", "The boundary moves only past ids in the log.")
+		if now, err := admin.Certificate(c.Context(), client.Freshness{}); err != nil || now.Forgotten <= unsent.ID.Time() {
+			return errors.New("the id is still taken")
+		}
+		return nil
+	})
+	c.Prune(logtest.Must(admin.Submit(c.Context(), note("later"))).Index+1, a)
+	a.Stop()
+	a.Start("--retain", "1MiB")
+	a.AwaitReady()
+	var mended atomic.Bool
+	settings := c.ClientConfig("admin")
+	settings.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address != a.Address && !mended.Load() {
+			return nil, errors.New("it is restarting")
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	sender := logtest.Must(client.New(settings))
+	defer sender.Close()
+	defer time.AfterFunc(5*time.Second, func() { mended.Store(true) }).Stop()
+	if _, err := sender.Submit(c.Context(), unsent); errors.Is(err, client.ErrUnknown) {
+		knownbugs.Show(t, "it took the pruned voter's word for the last: %v", err)
+	} else {
+		testkit.WantError(t, err, client.ErrExpired)
 	}
 }

@@ -72,7 +72,7 @@ Several had one cause, a fault of the product: admission took a starved voter fo
 
 | test | change | verdict |
 |---|---|---|
-| `TestARetryNeedsNoArchiveForEntriesBeforeItsLastAttempt` | With the archive away, the first attempt must now be refused, and then takes `--new` ([K14](bugs/K14.md)) | The retry that it tests is unchanged, and has no flag. This is its author's view, a model's. |
+| `TestARetryNeedsNoArchiveForEntriesBeforeItsLastAttempt` | With the archive away, the first attempt must now be refused, and then takes `--new` ([K14](bugs/K14.md)) | The retry that it tests is unchanged, and has no flag. A second reader found it as strict for that. |
 | `TestQuorum`, `TestAssess`, `TestAVoterTakesUpNoKeyButItsOwn` | Three unproven voters are no quorum, and `vouch` is gone | Every old case but vouching is there, with more refusals. |
 | `TestEveryReceiptOutlivesARestartOfAll`, `TestSubmitsAndBarrierReadsAreLinearizableUnderFaults` | An operator resumes | Only after all marks are lost. Stops and kills still need nobody. |
 | `TestARebootedVoterResumesWithOnePeerOnlyOnAnOperatorsWord` | `resume --without` | Stricter: a plain `resume` must fail first. |

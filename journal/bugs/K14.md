@@ -22,7 +22,7 @@ What is left, and why:
 
 - **An older payment, after a false `--new`.** That word spares the archive and all but 16,000 movements on each side, since a script that always gives it would otherwise wait at every run. An exact answer needs either a record of every plain transfer, or a read of the whole history.
   The record would fill the table of references in minutes, and then refuse today's payments ([K15](K15.md)). A history has no bound.
-- **A payment during an interruption,** if both accounts have since had over 100,000 movements, or cannot be read. The same command must finish a file, and the file's own lines can make the histories that long, so the run pays, and says that it could not compare all.
+- **A payment during an interruption,** if both accounts have since had over 100,000 movements, cannot be read, or come after some 6,000 others ([pursers-3](pursers-3.md)). The same command must finish a file, and the file's own lines can make the histories that long, so the run pays, and says that it could not compare all.
   To pass over its own lines without a bound was built and dropped: each account's history holds every command that touched it, so 85 commands of 400 legs took 27 s.
 - **A reference or an id on one side.** Nothing in two equal commands says whether they are one payment. A line with a reference or an id is held against the remembered lines, since a file may have been given those.
   The other way round, the ledger keeps only a keyed hash of a reference and its command together, so it cannot find one by its command. A second row for each would halve the time that references are kept.

@@ -206,8 +206,6 @@ func (s *sheet) isShort(cells []string) bool {
 	return slices.ContainsFunc(cells, isFilled) && slices.ContainsFunc(s.columns[min(len(cells), len(s.columns)):], isFilled)
 }
 
-var wholeDate = regexp.MustCompile(`^\d{4}-\d\d-\d\d$|[./ -]\d{4}$`)
-
 // couldGoOn says that more text in a row's last cell could make it another command.
 func (s *sheet) couldGoOn(cells []string) bool {
 	if !slices.ContainsFunc(cells, isFilled) {
@@ -218,8 +216,8 @@ func (s *sheet) couldGoOn(cells []string) bool {
 		return false
 	case "id": // Part of one is no id.
 		return cell == ""
-	case "date":
-		return cell != "" && !wholeDate.MatchString(cell)
+	case "date": // A time of day may follow.
+		return cell != ""
 	}
 	return true
 }

@@ -70,7 +70,7 @@ func TestACellThatCouldBeReadInTwoWaysIsRefusedByName(t *testing.T) {
 			t.Errorf("%q: %v, want %q", text, err, want)
 		}
 	}
-	lines, err := parseAs(t, header+"1;2;1,234;R;01/02/2027", CSVFormat{Decimals: new(3), DecimalMark: ",", DateOrder: "dmy"})
+	lines, err := parseAs(t, header+"1;2;1,234;R;01/02/2027\n", CSVFormat{Decimals: new(3), DecimalMark: ",", DateOrder: "dmy"})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -107,6 +107,7 @@ func TestAFileThatIsCutInsideItsLastRowIsRefusedOrMeansTheSame(t *testing.T) {
 		"from,to,amount,date,reference\n100,101,1234,2027-01-25,INV-17",
 		"from,to,amount,reference,date\n100,101,1234,INV-17,25.01.2027",
 		"from,to,amount,reference,date\n100,101,1234,INV-17,2027-01-25",
+		"from,to,amount,reference,date\n100,101,1234,INV-17,2027-01-25 00:30",
 		"from,to,amount\n100,101,\"1234\"",
 	} {
 		format := CSVFormat{DateOrder: "dmy"}
@@ -128,8 +129,6 @@ func TestALastRowThatIsPlainlyWholeNeedsNoLineEnd(t *testing.T) {
 		"from,to,amount,name\n100,101,1234,Ann",
 		"from,to,amount\n100,101,\"1234\"",
 		"from,to,amount\n100,101,1234\n,,",
-		"from,to,amount,reference,date\n100,101,1234,INV-17,2027-01-25",
-		"from,to,amount,reference,date\n100,101,1234,INV-17,1/25/2027",
 		"from,to,amount,reference,date\n100,101,1234,,",
 		"from,to,amount,id\n100,101,1234,01a2e314-2642-7645-b5ee-1b5896288b97",
 	} {
@@ -150,8 +149,8 @@ func TestWhatCouldBeMisreadIsRefusedOrObeysItsFlag(t *testing.T) {
 		{header + "100,101,1250,A,2027-01-05\n100,102,70", CSVFormat{}, "line 3: it is the last"},
 		{header + "100,102,70\n", CSVFormat{}, "transfer 70 "},
 		{"from,to,amount,\n100,102,70,", CSVFormat{}, "transfer 70 "},
-		{header + "1,2,5,A,01.02.2027", CSVFormat{DateOrder: "mdy"}, "on 2027-01-02"},
-		{header + "1,2,5,A,01.02.2027", CSVFormat{}, "on 2027-02-01"},
+		{header + "1,2,5,A,01.02.2027\n", CSVFormat{DateOrder: "mdy"}, "on 2027-01-02"},
+		{header + "1,2,5,A,01.02.2027\n", CSVFormat{}, "on 2027-02-01"},
 		{header + "1,2,5,A,27/01/05", CSVFormat{}, "could be 2005-01-27 or 2027-01-05"},
 		{header + "1,2,5,A,25.01.27", CSVFormat{}, "could be 2027-01-25 or 2025-01-27"},
 		{header + "1,2,5,A,25.01.27\n", CSVFormat{DateOrder: "dmy"}, "on 2027-01-25"},
@@ -169,7 +168,7 @@ func TestWhatCouldBeMisreadIsRefusedOrObeysItsFlag(t *testing.T) {
 		{`{"transfer": {"from": 1, "to": 2, "amount": 5}}`, cents, "--decimals is for CSV"},
 		{"type," + header + "leg,1,2,5,C,2027-01-05\nleg,2,3,5,,", CSVFormat{}, "line 3: either it or the leg in line 2"},
 		{"type," + header + "leg,1,2,5,C,2027-01-05\n,2,3,5,,", CSVFormat{}, "line 3: it has no type"},
-		{"type," + header + "leg,1,2,5,C,2027-01-05\n,2,3,6,D,2027-01-05", CSVFormat{}, "transfer 6 "},
+		{"type," + header + "leg,1,2,5,C,2027-01-05\n,2,3,6,D,2027-01-05\n", CSVFormat{}, "transfer 6 "},
 		{"from,to,amount,memo\n1,2,1,pay\n1,2,2,\"\n1,2,3,\"\n", CSVFormat{}, "line 3: a \" in it joins"},
 		{"memo;from;to;amount\npay;1;2;1\n\";1;2;2\n\";1;2;3\n", CSVFormat{}, "line 3: a \" in it joins"},
 		{"from,to,amount,memo\n1,2,2,\"pipes\n1,2,3,of 12\"\n", CSVFormat{}, "line 2: a \" in it joins"},

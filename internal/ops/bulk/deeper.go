@@ -9,7 +9,7 @@ import (
 	"tally/client"
 )
 
-// readOn reads the histories that a glance has left open for lines without references, which nothing else keeps from being paid twice.
+// readOn reads the histories that a glance has left open for the doubtful lines, which nothing else keeps from being paid twice.
 // A user who has vouched for what cannot be read is spared the archive, and most of the wait.
 func (f *search) readOn(ctx context.Context, fresh client.Freshness) error {
 	total := maxSearch
@@ -29,6 +29,9 @@ func (f *search) readOn(ctx context.Context, fresh client.Freshness) error {
 		})
 		f.allowance = new(atomic.Int64)
 		f.allowance.Store(int64(total))
+		if !f.New && !f.recent { // The file would be refused, so each quiet account pays its own way.
+			f.allowance.Add(2 * firstPage * int64(len(accounts)))
+		}
 		if err := f.readAll(ctx, accounts, fresh); err != nil && !f.New {
 			return fmt.Errorf("read their older parts, which --new does without the archive: %w", err)
 		} else if err != nil {
@@ -49,9 +52,9 @@ func (f *search) compared(from, to uint64) bool {
 	return f.reached[from] == readWhole || f.reached[to] == readWhole
 }
 
-// uncompared gives the accounts of the lines without references that could equal a payment which has not been seen.
+// uncompared gives the accounts of the doubtful lines that could equal a payment which has not been seen.
 func (f *search) uncompared() (debited, credited []uint64) {
-	for _, t := range f.anonymous {
+	for _, t := range f.doubtful {
 		if !f.compared(t.From, t.To) {
 			debited, credited = append(debited, t.From), append(credited, t.To)
 		}

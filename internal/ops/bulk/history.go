@@ -38,6 +38,7 @@ type findings struct {
 	overlaps []Overlap
 	partial  bool     // Other lines may have been, where nobody has looked.
 	skipped  bool     // Lines with references were not looked for.
+	recent   bool     // Only payments since an earlier run were looked for, and those for lines with references too.
 	unread   []uint64 // the accounts that the attempt needs, and could not read
 }
 
@@ -53,7 +54,7 @@ type search struct {
 	debited []uint64            // in the file's order
 	payees  map[uint64][]uint64 // of each of those
 
-	anonymous []ledger.Transfer // what the lines without references move
+	doubtful  []ledger.Transfer // what the lines move for which a glance is too little
 	allowance *atomic.Int64     // how many more movements a first attempt may ask for; nil until it goes beyond a glance
 
 	pagesAsked, pagesEnded atomic.Int64
@@ -85,6 +86,7 @@ func (r *round) searchHistories(ctx context.Context) (findings, error) {
 	case r.rest != nil:
 		f.begun = 1 // The file is older than its row.
 	}
+	f.recent = f.floor > 0
 	f.choose(int(p.Done))
 	if err := f.run(ctx); err != nil {
 		return findings{}, fmt.Errorf("look in the accounts' histories for payments that equal lines of %s, which --again waives: %w", r.File.path, err)
@@ -116,8 +118,8 @@ func (f *search) choose(start int) {
 			continue
 		}
 		f.sought.add(place, plain, l.referenced)
-		if !l.referenced {
-			f.anonymous = append(f.anonymous, transfers...)
+		if !l.referenced || f.recent {
+			f.doubtful = append(f.doubtful, transfers...)
 		}
 		for _, t := range transfers {
 			if f.payees[t.From] == nil {

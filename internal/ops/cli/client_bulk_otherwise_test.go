@@ -534,3 +534,34 @@ func TestARetryNeedsNoArchiveForEntriesBeforeItsLastAttempt(t *testing.T) {
 	s.MustRun("transfer", "1", "2", "100")
 	s.want(4, "1 booked, 0 booked before, 1 refused", "bulk", path, "--skip-paid")
 }
+
+func TestAnInterruptedFileWithReferencesIsComparedBeyondAGlance(t *testing.T) {
+	s := startSession(t, testcluster.Options{Clients: []string{"house"}})
+	s.MustRun("open", "2")
+	s.MustRun("mandate", "1", "house", "100")
+	interrupted := func(user string) []string {
+		s.beginAs(user, "may", ledger.PayAgain, 1, ledger.Transfer{From: 1, To: 2, Amount: 10}, ledger.Referenced{
+			Reference: ledger.Reference{Text: "R", Date: time.Date(2025, 12, 21, 0, 0, 0, 0, time.UTC)}, Command: ledger.Transfer{From: 1, To: 2, Amount: 20},
+		})
+		return []string{"bulk", s.write(user, transferLine(1, 2, 10)+withReference("R", transferLine(1, 2, 20))), "--batch", "may", "--connection", s.UserDir(user)}
+	}
+	send := interrupted("admin")
+	s.MustRun("bulk", s.write("urgent", transferLine(1, 2, 20)))
+	s.MustRun("bulk", s.write("busy", strings.Repeat(transferLine(1, 2, 1), 1100)))
+	s.MustFail(4, send, "overlaps", "from line 2 on")
+	s.wantBalance(2, 1130)
+	s.want(0, "Not all of your earlier payments", interrupted("house")...) // It may read neither account.
+}
+
+func TestANewFileBetweenThousandsOfQuietAccountsIsPaid(t *testing.T) {
+	const lines = 14_000
+	s := startSession(t, testcluster.Options{})
+	var text strings.Builder
+	for first := uint64(100); first < 100+2*lines; first += 2000 {
+		s.MustRun("open", fmt.Sprint(first), "--count", "2000", "--amount", "10", "--from", "1")
+	}
+	for i := range uint64(lines) {
+		text.WriteString(transferLine(100+i, 100+lines+i, 3))
+	}
+	s.want(0, "0 refused", "bulk", s.write("pay", text.String()))
+}

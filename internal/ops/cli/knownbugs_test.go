@@ -3,6 +3,7 @@
 package cli_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -84,4 +85,25 @@ func TestAFileWhoseIDsHaveExpiredIsFinishedAfterTheVotersHavePruned(t *testing.T
 		return
 	}
 	s.wantBalance(2, 21)
+}
+
+func TestAnInterruptedFileIsComparedHoweverManyAccountsItHas(t *testing.T) {
+	const lines = 8000
+	s := startSession(t, testcluster.Options{})
+	for first := uint64(100); first < 100+2*lines; first += 2000 {
+		s.MustRun("open", fmt.Sprint(first), "--count", "2000", "--amount", "10", "--from", "1")
+	}
+	var commands []ledger.Command
+	var text strings.Builder
+	for i := range uint64(lines) {
+		commands = append(commands, ledger.Transfer{From: 100 + i, To: 100 + lines + i, Amount: 3})
+		text.WriteString(transferLine(100+i, 100+lines+i, 3))
+	}
+	s.begin(1, commands...)
+	s.MustRun("transfer", fmt.Sprint(99+lines), fmt.Sprint(99+2*lines), "3")
+	if out := s.Run("bulk", s.write("pay", text.String())); out.Code == 0 {
+		knownbugs.Show(t, "its last line was paid again: %s", out.Stdout)
+	} else if out.Code != 4 {
+		t.Error(out)
+	}
 }
