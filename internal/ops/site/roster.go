@@ -14,7 +14,7 @@ func LearnersBeside(userDir string) (addresses []string) {
 	if !found {
 		return nil
 	}
-	for _, folder := range Subfolders(NodeDir(dir, "")) {
+	for _, folder := range subfolders(NodeDir(dir, "")) {
 		node, err := config.ReadNode(folder)
 		if err != nil {
 			continue

@@ -119,7 +119,7 @@ func addressesIn(c *config.Connection, role pki.Roles) *[]string {
 // editConnections keeps the users' settings in step with the nodes, so that they still find the cluster
 // after every voter in the genesis has been replaced.
 func (s *Site) editConnections(edit func(*config.Connection)) (err error) {
-	for _, folder := range Subfolders(UserDir(s.dir, "")) {
+	for _, folder := range subfolders(UserDir(s.dir, "")) {
 		err = errors.Join(err, editConnection(filepath.Join(folder, config.ConnectionFile), edit))
 	}
 	return err
@@ -138,13 +138,12 @@ func editConnection(path string, edit func(*config.Connection)) error {
 	return jsonfile.Write(path, c, 0o644)
 }
 
-// Subfolders lists the folders in one, and the links to folders. It may find none: the operator may have moved them to their holders.
-func Subfolders(dir string) (folders []string) {
+// subfolders may find none: the operator may have moved them to their holders.
+func subfolders(dir string) (folders []string) {
 	entries, _ := os.ReadDir(dir)
 	for _, entry := range entries {
-		path := filepath.Join(dir, entry.Name())
-		if found, err := os.Stat(path); err == nil && found.IsDir() {
-			folders = append(folders, path)
+		if entry.IsDir() {
+			folders = append(folders, filepath.Join(dir, entry.Name()))
 		}
 	}
 	return folders

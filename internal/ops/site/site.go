@@ -76,7 +76,7 @@ func (s *Site) catchUp() error {
 
 // folders lists the holders' folders that are still here.
 func (s *Site) folders() []string {
-	return slices.Concat(Subfolders(NodeDir(s.dir, "")), Subfolders(UserDir(s.dir, "")))
+	return slices.Concat(subfolders(NodeDir(s.dir, "")), subfolders(UserDir(s.dir, "")))
 }
 
 // Copy tells this copy of the folder from others, by its host and path.

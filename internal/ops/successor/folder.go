@@ -113,8 +113,12 @@ func (w *folder) write(f Founded) error {
 			return err
 		}
 	}
-	for _, user := range site.Subfolders(site.UserDir(w.dir, "")) {
-		if err := replaceGenesis(filepath.Join(user, config.GenesisFile), w.present, f.Genesis); err != nil {
+	users, _ := os.ReadDir(site.UserDir(w.dir, "")) // The operator may have moved them away.
+	for _, user := range users {
+		if found, err := os.Stat(site.UserDir(w.dir, user.Name())); err != nil || !found.IsDir() { // It may be a link.
+			continue
+		}
+		if err := replaceGenesis(filepath.Join(site.UserDir(w.dir, user.Name()), config.GenesisFile), w.present, f.Genesis); err != nil {
 			return err
 		}
 	}
