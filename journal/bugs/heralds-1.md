@@ -1,9 +1,13 @@
 # heralds-1: a herd takes snapshots, though a busy learner holds every entry
 
-Open: no fix was tried.
+Partly fixed: a learner waits for a holder that it has heard from. It gives up on one that takes some 6 s to answer at all.
 
 - **Found by** a model tester of the newest fixes of the feed.
-- **How it shows.** Learners return together to voters that have pruned, and the one holder has a narrow uplink. At 4 Mbit/s, 15 of 24 set their logs aside for a snapshot, and so have a hole. With no limit none did. The archive has the entries, and no answer was wrong.
-- **Cause.** By reading, a holder that says it is busy earns none of the 8 s of grace, and a snapshot goes on when entries come again. That does not explain 2 of 6 at 1 Mbit/s.
-- **Why it stays.** If that word earned grace, one faulty learner could keep another from ever catching up. There was no time to test a bounded wait.
-- **Test.** `TestALearnerWaitsForAHolderThatIsBusy` in `internal/feed/mesh` is expected to fail.
+- **How it showed.** Learners return together to voters that have pruned, and the one holder has a narrow uplink. At 4 Mbit/s, 15 of 24 set their logs aside for a snapshot, and so have a hole. With no limit none did. The archive has the entries, and no answer was wrong.
+- **Cause.** A holder with no room for a range earned no grace. More often the link to it was down for a moment, broken or hung up by the canvass, and the next look found no holder.
+- **Fix.** A learner with no room follows its refusal with a second one, under a serial that earlier releases pass over. That earns grace, as an arriving range does, and a plain refusal earns none. Grace now outlasts the link by up to 8 s. The limit of ten minutes in all stays.
+- **Test.** `TestALearnerWaitsForAHolderThatIsBusy` in `internal/feed/mesh` was the expected failure. Two new cases of `TestALearnerWaitsForAHolderThatIsGettingThereButNotForGood` failed without the fix.
+  On real processes, with 24 learners, 6 MB of log and a holder at 4 Mbit/s, 11 had taken a snapshot after 80 s. With only the word that it is busy, 13 and 10 had, and with the whole fix 1, in one run. The others were still copying.
+- **Cost.** A snapshot may come 8 s later. A faulty learner can delay one by ten minutes by saying that it is busy, as it could by trickling a range.
+- **What is left.** That one learner gave up within its first 20 s. Its cause was not traced, but in an earlier run one had no link to the holder when its 4 s ended. A longer wait for the first answer would delay every snapshot beside a stopped learner, and was not tried.
+  `TestALearnerWaitsForAHolderThatIsSlowToAnswer` is expected to fail.

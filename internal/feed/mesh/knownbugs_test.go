@@ -3,14 +3,11 @@
 package mesh
 
 import (
-	"context"
-	"fmt"
-	"slices"
+	"net"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"tally/internal/feed"
 	"tally/internal/testing/knownbugs"
 )
 
@@ -58,29 +55,15 @@ func TestARelayThatIsBehindPassesOnNothingToAChildThatMayBeRevoked(t *testing.T)
 	}
 }
 
-// The keeper has no room for another range. On a narrow uplink that lasts as long as a herd copies from it.
-func TestALearnerWaitsForAHolderThatIsBusy(t *testing.T) {
-	c := newCluster(t)
-	c.running()
-	keeper := c.learner("keeper")
-	c.awaitSize(c.fill(100), keeper)
-	for _, v := range c.voters {
-		v.Pruned.Store(50)
-	}
-	for i := range learnerRanges {
-		c.await("a place is taken", func() bool { return keeper.serving.Take(fmt.Sprint("other-", i)) })
-	}
-	var skipped atomic.Bool
-	back := c.start(Config{Name: "back", Seeds: []string{keeper.cfg.Address}, Skip: func(_ context.Context, sources []feed.Holder) {
-		if !slices.ContainsFunc(sources, func(h feed.Holder) bool { return h.Oldest == 0 }) {
-			skipped.Store(true)
+// Behind an uplink that a herd has filled, the first handshake may take that long.
+func TestALearnerWaitsForAHolderThatIsSlowToAnswer(t *testing.T) {
+	waited := waitFor(t, 3000, func(l *learner, k *link, _ net.Conn, second int) {
+		if l.calls["keeper"].link = nil; second >= 10 {
+			l.calls["keeper"].link = k
+			_ = l.handle(k, busy)
 		}
-	}})
-	began := time.Now()
-	c.await("it has waited, or given up", func() bool { return skipped.Load() || time.Since(began) > 3*sendTime })
-	if skipped.Load() {
-		knownbugs.Show(t, "it turns to a snapshot after %v, though the keeper answers and holds every entry", time.Since(began).Round(time.Second))
+	})
+	if waited < mostGrace {
+		knownbugs.Show(t, "it turns to a snapshot after %v, while it is still calling the keeper", waited)
 	}
-	keeper.serving.Release("other-0")
-	c.awaitSize(100, back)
 }

@@ -71,6 +71,7 @@ type link struct {
 	holding     route.Holding
 	heardAt     time.Duration // when that came
 	nearedAt    time.Duration // when it last grew towards the newest epoch
+	busyAt      time.Duration // when it last had no room for a range
 	subscribed  route.Subscription
 	admitted    stripe.Set
 	queued      int // bytes that it had yet to send

@@ -3,6 +3,7 @@ package mesh
 import (
 	"bufio"
 	"context"
+	"fmt"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -56,15 +57,26 @@ func TestALearnerWaitsForAHolderThatIsGettingThereButNotForGood(t *testing.T) {
 	trickle := func(frame []byte) func(*learner, *link, net.Conn, int) {
 		return func(_ *learner, _ *link, far net.Conn, second int) { logtest.Must(far.Write(frame[5*second:][:5])) }
 	}
+	say := func(m refusal) func(*learner, *link, net.Conn, int) {
+		return func(l *learner, k *link, _ net.Conn, _ int) { _ = l.handle(k, m) }
+	}
 	bytes := make([]byte, 10_000)
 	for name, tc := range map[string]struct {
 		size uint64
 		act  func(*learner, *link, net.Conn, int)
 		want time.Duration
 	}{
-		"it nears the handover":      {100, grow, mostGrace},
-		"it stands before it":        {100, func(*learner, *link, net.Conn, int) {}, 0},
-		"it only grows past it":      {3000, grow, 0},
+		"it nears the handover": {100, grow, mostGrace},
+		"it stands before it":   {100, func(*learner, *link, net.Conn, int) {}, 0},
+		"it only grows past it": {3000, grow, 0},
+		"it is busy":            {3000, say(busy), mostGrace},
+		"its link keeps breaking": {3000, func(l *learner, k *link, _ net.Conn, second int) {
+			if l.calls["keeper"].link = nil; second < 8 || second%6 == 0 {
+				l.calls["keeper"].link = k
+				_ = l.handle(k, busy)
+			}
+		}, mostGrace},
+		"it only refuses":            {3000, say(refusal{Serial: 1}), 0},
 		"its range is arriving":      {3000, trickle(appendFrame(nil, part{segment: segment{Entries: bytes}})), mostGrace},
 		"something else is arriving": {3000, trickle(appendFrame(nil, hello{Address: string(bytes)})), 0},
 	} {
@@ -107,6 +119,33 @@ func TestALearnerAsksHoldersThatItsOwnRosterLacksBeforeItTakesASnapshot(t *testi
 			}
 		})
 	}
+}
+
+// The keeper has no room for another range. On a narrow uplink that lasts as long as a herd copies from it.
+func TestALearnerWaitsForAHolderThatIsBusy(t *testing.T) {
+	c := newCluster(t)
+	c.running()
+	keeper := c.learner("keeper")
+	c.awaitSize(c.fill(100), keeper)
+	for _, v := range c.voters {
+		v.Pruned.Store(50)
+	}
+	for i := range learnerRanges {
+		c.await("a place is taken", func() bool { return keeper.serving.Take(fmt.Sprint("other-", i)) })
+	}
+	var skipped atomic.Bool
+	back := c.start(Config{Name: "back", Seeds: []string{keeper.cfg.Address}, Skip: func(_ context.Context, sources []feed.Holder) {
+		if !slices.ContainsFunc(sources, func(h feed.Holder) bool { return h.Oldest == 0 }) {
+			skipped.Store(true)
+		}
+	}})
+	began := time.Now()
+	c.await("it has waited, or given up", func() bool { return skipped.Load() || time.Since(began) > 3*sendTime })
+	if skipped.Load() {
+		t.Fatalf("it turns to a snapshot after %v, though the keeper answers and holds every entry", time.Since(began).Round(time.Second))
+	}
+	keeper.serving.Release("other-0")
+	c.awaitSize(100, back)
 }
 
 func TestAFirstRangeOfLargeEntriesIsShort(t *testing.T) {

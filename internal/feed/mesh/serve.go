@@ -208,10 +208,20 @@ func (n *Node) answerWant(l *link, m want) {
 
 func entrySize(count uint64, bytes int) uint64 { return uint64(bytes) / max(1, count) }
 
+// busy follows a learner's refusal of a range for which it had no room. It answers no fetch, so an earlier release passes over it.
+var busy = refusal{Serial: math.MaxUint32}
+
 // startRange answers a fetch on a goroutine of its own, if there is room. The caller holds mu.
 func (n *Node) startRange(l *link, m fetch) {
-	if m == ping || n.cfg.Thin && !l.Thin || n.sealer != nil && n.sealer.leavesToStripes(l, m) || !n.serving.Take(l.name()) {
+	if m == ping || n.cfg.Thin && !l.Thin || n.sealer != nil && n.sealer.leavesToStripes(l, m) {
 		l.send(refusal{m.Serial})
+		return
+	}
+	if !n.serving.Take(l.name()) {
+		l.send(refusal{m.Serial})
+		if n.learner != nil {
+			l.send(busy)
+		}
 		return
 	}
 	n.tasks.Go(func() {
