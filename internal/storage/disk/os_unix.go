@@ -26,7 +26,15 @@ func (OS) Lock(name string) (io.Closer, error) {
 		_ = f.Close()
 		return nil, &fs.PathError{Op: "lock", Path: name, Err: err}
 	}
-	return f, nil
+	return lockedFile{f}, nil
+}
+
+type lockedFile struct{ *os.File }
+
+// Close unlocks first. A child that is being started has a copy of the descriptor, and would keep the lock.
+func (f lockedFile) Close() error {
+	_ = unix.Flock(int(f.Fd()), unix.LOCK_UN) // It fails only if the file is closed, which Close reports.
+	return f.File.Close()
 }
 
 // Space implements FS.
