@@ -153,3 +153,13 @@ func TestARotationThatWasKilledAsItEndedIsFinished(t *testing.T) {
 		}
 	}
 }
+
+func TestAHoldersFolderThatIsALinkIsLeftAlone(t *testing.T) {
+	s, live := newSite(t), filepath.Join(t.TempDir(), "live")
+	testkit.Must(t, errors.Join(os.Rename(NodeDir(s.dir, "a"), live), s.BeginRotation()))
+	_, err := s.Renew(0)
+	testkit.Must(t, errors.Join(err, os.RemoveAll(NodeDir(s.dir, "a")), os.Symlink(live, NodeDir(s.dir, "a")), s.FinishRotation()))
+	if _, err := os.Stat(filepath.Join(live, config.CredentialFile)); err != nil {
+		t.Errorf("a credential that may be in use is gone: %v", err)
+	}
+}

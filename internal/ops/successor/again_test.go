@@ -13,6 +13,7 @@ import (
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
+	"tally/verify"
 )
 
 func TestFoundingAgainCountsNoVoteAsCertified(t *testing.T) {
@@ -22,6 +23,11 @@ func TestFoundingAgainCountsNoVoteAsCertified(t *testing.T) {
 	payment, index, paid := d.loseAsItSigns()
 	d.fence(a)
 	first := d.mustFound(d.found(d.PlanVoter("d"), d.PlanVoter("e")))
+	for _, size := range []uint64{first.Certified - 1, first.Certified, first.Certified + 1} { // as when the rest is given up
+		if got := successor.CertifiedOf(logtest.Must(verify.NewHistory(first.Genesis)), size); got != min(size, first.Certified) {
+			t.Errorf("%d of %d entries count as certified, and votes begin at %d", got, size, first.Certified)
+		}
+	}
 	d.begin([]*testcluster.Node{a})
 	d.Await(func() error {
 		if size := a.Status().GetVerifiedIndex(); size < first.Genesis.Inherited() {
@@ -66,8 +72,16 @@ func TestAVoterThatWasFencedAgainDoesNotJoinByItsEarlierFile(t *testing.T) {
 	d.fence(d.Voters...)
 	d.MustFail(4, d.join(d.Voters[0]), "fenced again")
 	d.mustFound(d.found(), "--last-voters-off")
+	d.MustRun(d.join(d.Voters[0])...)
+	d.files = nil
+	d.fence(d.Voters...)
+	d.MustFail(4, d.join(d.Voters[0]), "fenced again")
+	d.mustFound(d.found(), "--last-voters-off")
 	d.begin(d.Voters)
 	d.submit(pay(1), d.Voters...)
+	d.changeMembership(d.Voters[2])
+	d.Voters[2].Stop()
+	d.MustRun(d.join(d.Voters[2])...) // It has a later key by right.
 }
 
 func TestAUsersFolderThatIsALinkGetsTheNewGenesis(t *testing.T) {

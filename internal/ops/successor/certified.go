@@ -14,12 +14,11 @@ type Ancestor struct {
 
 // certified leaves out the votes that only an earlier founding has certified.
 func (e *estate) certified(continued *verify.History) uint64 {
-	eras := continued.Eras()
-	own := slices.IndexFunc(eras, func(era verify.Era) bool { return era.Cluster == e.latest.Cluster })
-	if own < 0 || !e.latest.Cluster.Carried() || e.latest.Size < e.proved {
+	eras := slices.DeleteFunc(continued.Eras(), func(era verify.Era) bool { return era.Start >= e.proved })
+	if len(eras) == 0 || !eras[len(eras)-1].Cluster.Carried() {
 		return e.proved
 	}
-	clusters := clustersOf(eras[:own])
+	clusters := clustersOf(eras)
 	shared, _ := continued.SharedWith(clusters[len(clusters)-1]) // The first era is no founding's.
 	return min(shared, e.proved)
 }

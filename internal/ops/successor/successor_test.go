@@ -143,7 +143,7 @@ func TestFoundRefusesFilesThatProveNothing(t *testing.T) {
 		"not certified":            func(s *successor.Survivor) { s.Certificate.Size++ },
 		"unknown membership epoch": func(s *successor.Survivor) { s.Handovers = nil },
 		"another cluster":          func(s *successor.Survivor) { s.Cluster[0]++ },
-		"with its attachments":     func(s *successor.Survivor) { s.Thin = true },
+		"with its attachments":     func(s *successor.Survivor) { s.Thin, s.Stretch = true, nil }, // It may have held a vote.
 	} {
 		var s successor.Survivor
 		testkit.Must(d.t, jsonfile.Decode(whole, &s))

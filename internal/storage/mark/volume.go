@@ -1,7 +1,9 @@
 package mark
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -83,10 +85,16 @@ func CheckVolume(settings, data, sign string) error {
 func resolved(path string) string {
 	if found, err := filepath.EvalSymlinks(path); err == nil {
 		return found
-	} else if path == filepath.Dir(path) {
+	} else if !errors.Is(err, fs.ErrNotExist) || path == filepath.Dir(path) {
 		return path
 	}
-	return filepath.Join(resolved(filepath.Dir(path)), filepath.Base(path))
+	dir := resolved(filepath.Dir(path))
+	if target, err := os.Readlink(path); err == nil && filepath.IsAbs(target) { // It dangles while its volume is away.
+		return filepath.Clean(target)
+	} else if err == nil {
+		return filepath.Join(dir, target)
+	}
+	return filepath.Join(dir, filepath.Base(path))
 }
 
 // mountOf returns the topmost folder above a path, or the path itself, that is on the same device.

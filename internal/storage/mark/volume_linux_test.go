@@ -75,3 +75,13 @@ func TestABareMountPointIsRefusedUnderAnyNameOfItsFolder(t *testing.T) {
 		}
 	}
 }
+
+func TestABareMountPointIsRefusedThoughTheNotedLinkDangles(t *testing.T) {
+	settings, mount := t.TempDir(), t.TempDir()
+	link, data := filepath.Join(settings, "data"), filepath.Join(mount, "data")
+	testkit.Must(t, os.Symlink(data, link))
+	testkit.Must(t, jsonfile.Write(filepath.Join(settings, VolumeFile), volume{Data: link, Mounted: mount}, 0o644))
+	if CheckVolume(settings, data, "keys") == nil {
+		t.Error("it passes")
+	}
+}
