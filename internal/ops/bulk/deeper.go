@@ -29,7 +29,7 @@ func (f *search) readOn(ctx context.Context, fresh client.Freshness) error {
 		})
 		f.allowance = new(atomic.Int64)
 		f.allowance.Store(int64(total))
-		if !f.New && !f.recent { // The file would be refused, so each quiet account pays its own way.
+		if !f.New && f.floor == 0 { // The file would be refused, so each quiet account pays its own way.
 			f.allowance.Add(2 * firstPage * int64(len(accounts)))
 		}
 		if err := f.readAll(ctx, accounts, fresh); err != nil && !f.New {

@@ -38,7 +38,7 @@ type findings struct {
 	overlaps []Overlap
 	partial  bool     // Other lines may have been, where nobody has looked.
 	skipped  bool     // Lines with references were not looked for.
-	recent   bool     // Only payments since an earlier run were looked for, and those for lines with references too.
+	resumed  bool     // A run has begun the file before, so payments since then count against lines with references too.
 	unread   []uint64 // the accounts that the attempt needs, and could not read
 }
 
@@ -86,7 +86,7 @@ func (r *round) searchHistories(ctx context.Context) (findings, error) {
 	case r.rest != nil:
 		f.begun = 1 // The file is older than its row.
 	}
-	f.recent = f.floor > 0
+	f.resumed = f.begun > 0
 	f.choose(int(p.Done))
 	if err := f.run(ctx); err != nil {
 		return findings{}, fmt.Errorf("look in the accounts' histories for payments that equal lines of %s, which --again waives: %w", r.File.path, err)
@@ -118,7 +118,7 @@ func (f *search) choose(start int) {
 			continue
 		}
 		f.sought.add(place, plain, l.referenced)
-		if !l.referenced || f.recent {
+		if !l.referenced || f.rest == nil || f.floor > 0 { // The rest of a file from before the switch has no entry to search back to.
 			f.doubtful = append(f.doubtful, transfers...)
 		}
 		for _, t := range transfers {

@@ -90,7 +90,7 @@ func (j *Job) sendRest(ctx context.Context, token string, places []int, s *Summa
 	}
 	commands, before := digest(file.lines), s.Done
 	left := Job{
-		Client: j.Client, File: file, Again: j.Waived(), Patience: j.Patience,
+		Client: j.Client, File: file, Again: j.Waived(), Patience: j.Patience, Caution: j.Caution,
 		Retry:    j.Retry && s.RefusedCount == 0, // It would leave out the lines that were refused under their ids.
 		New:      j.New,                          // Other files may have paid these lines since the run began, and be forgotten.
 		Report:   func(done, _ int) { j.report(before + done) },
@@ -105,6 +105,7 @@ func (j *Job) sendRest(ctx context.Context, token string, places []int, s *Summa
 		err = fmt.Errorf("%w. This concerns only the lines that are left (%v): look whether another file has paid one since this file was begun", err, j.File.linesAt(places))
 	}
 	s.Done, s.Earlier, s.Booked, s.BookedBefore = s.Done+its.Done, s.Earlier+its.Earlier, s.Booked+its.Booked, s.BookedBefore+its.BookedBefore
+	s.PartlyCompared = s.PartlyCompared || its.PartlyCompared
 	s.Refused, s.RefusedCount, s.Overlaps = append(s.Refused, its.Refused...), s.RefusedCount+its.RefusedCount, append(s.Overlaps, its.Overlaps...)
 	return err
 }

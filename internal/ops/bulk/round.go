@@ -94,7 +94,7 @@ func (r *round) send(ctx context.Context, s *Summary) error {
 	if _, err := r.check(ctx, refused, findings{partial: inHistories.partial, skipped: inHistories.skipped}, s); err != nil {
 		return err
 	}
-	s.Earlier, s.PartlyCompared = len(r.wanted), inHistories.partial && (inHistories.recent || r.anyAnonymous(int(begun.Done)))
+	s.Earlier, s.PartlyCompared = len(r.wanted), inHistories.partial && (inHistories.resumed || r.anyAnonymous(int(begun.Done)))
 	if s.PartlyCompared && r.Caution != nil {
 		r.Caution()
 	}

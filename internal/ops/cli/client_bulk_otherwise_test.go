@@ -565,3 +565,27 @@ func TestANewFileBetweenThousandsOfQuietAccountsIsPaid(t *testing.T) {
 	}
 	s.want(0, "0 refused", "bulk", s.write("pay", text.String()))
 }
+
+func TestAFileThatWasStoppedBeforeItsFirstLineIsComparedBeyondAGlance(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2")
+	s.begin(0, ledger.Referenced{
+		Reference: ledger.Reference{Text: "R", Date: time.Date(2025, 12, 21, 0, 0, 0, 0, time.UTC)}, Command: ledger.Transfer{From: 1, To: 2, Amount: 20},
+	})
+	s.MustRun("transfer", "1", "2", "20")
+	s.MustRun("bulk", s.write("busy", strings.Repeat(transferLine(1, 2, 1), 1100)))
+	s.MustFail(4, []string{"bulk", s.write("pay", withReference("R", transferLine(1, 2, 20)))}, "overlaps")
+	s.wantBalance(2, 1120)
+}
+
+func TestAFileFromBeforeTheSwitchSaysThatItCouldNotCompareAll(t *testing.T) {
+	s := startUnswitched(t)
+	s.MustRun("open", "1", "--issuing")
+	s.MustRun("open", "2")
+	f := s.interruptedByIDs("pay", 7, "T")
+	s.MustRun("upgrade", "finish")
+	s.MustRun("bulk", s.write("others", strings.Repeat(transferLine(1, 2, 1), 17_000)), "--new")
+	if out := s.Run("bulk", f.path, "--new", "--json"); out.Code != 0 || !strings.Contains(out.Stdout, "partly_compared") || out.Stderr == "" {
+		t.Errorf("it says %+v", out)
+	}
+}
