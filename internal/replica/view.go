@@ -18,6 +18,8 @@ type View struct {
 	Order       []byte
 	Size        uint64
 	Time        int64 // log time, in Unix milliseconds
+	// Applied says that the node has a state at Size, or a snapshot of it. Facts are nil without one, and also before the switch.
+	Applied bool
 	// Facts are those of the entries before Size. Do not change their rows.
 	Facts *state.Facts
 	// EntryTime is the newest time that those entries have logged, which trails Time. It is zero before the switch.
@@ -36,7 +38,7 @@ func newView(trust verify.Trust, c verify.Certificate, order []byte) View {
 
 // of adds what the applier has made of the view's entries.
 func (v View) of(a *state.Applier) View {
-	v.Facts, v.EntryTime = a.Facts(), a.Time()
+	v.Applied, v.Facts, v.EntryTime = true, a.Facts(), a.Time()
 	return v
 }
 

@@ -167,3 +167,13 @@ func TestAVoterOnALearnersPrunedFolderWaitsForTheArchiveThatOnlyTheLearnerHas(t 
 	putBack()
 	a.AwaitReady()
 }
+
+func TestUnderTheFirstRulesALearnerWithAStateNotesWhatIsAgreed(t *testing.T) {
+	c := startUnswitched(t, 1)
+	c.Prune(1, c.Learners[0])
+	c.Await(func() error {
+		c.Fill(500, 300)
+		_, err := os.Stat(filepath.Join(c.Learners[0].DataDir, "agreed"))
+		return err
+	})
+}
