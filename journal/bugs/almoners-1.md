@@ -5,4 +5,4 @@
 - **Cause.** That fix applied only once a line was done, or under a waiver.
 - **Fix.** It applies once the file is begun.
 - **Test.** `TestAFileThatWasStoppedBeforeItsFirstLineIsComparedBeyondAGlance` in `internal/ops/cli` fails without the fix.
-- **Cost.** Such a run reads whole histories, as a new file without references does, and may ask for `--new`.
+- **Cost.** Such a run reads the histories back to the file's beginning ([almoners-6](almoners-6.md)). If some lines have no reference, it reads them whole for all lines, and may ask for `--new`.

@@ -77,11 +77,13 @@ func (r *round) searchHistories(ctx context.Context) (findings, error) {
 	for attempt := range len(r.earlier) + 1 {
 		f.own = append(f.own, r.Job.key(attempt))
 	}
+	// A waiver says nothing of the payments that came after it, and only those can count against a line with a reference.
+	goesOn := p.Done > 0 || f.waived || p.Round > 0 && r.rest == nil && !r.anyAnonymous(0)
 	switch {
 	case retries:
 		f.floor = r.earlier[len(r.earlier)-1].Began
 		f.begun = f.floor
-	case p.Done > 0, f.waived: // A waiver says nothing of the payments that came after it.
+	case goesOn:
 		f.floor = p.Began
 	case r.rest != nil:
 		f.begun = 1 // The file is older than its row.
@@ -94,7 +96,7 @@ func (r *round) searchHistories(ctx context.Context) (findings, error) {
 	f.partial = slices.ContainsFunc(f.debited, func(from uint64) bool { return !f.comparedAll(from) })
 	switch {
 	case retries:
-	case p.Done > 0, f.waived: // Its own lines may have made the histories long, and the same command must finish it.
+	case goesOn: // Its own lines may have made the histories long, and the same command must finish it.
 		f.unread = nil
 	default:
 		f.unread, _ = f.uncompared()

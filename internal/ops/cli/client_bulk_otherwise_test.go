@@ -589,3 +589,13 @@ func TestAFileFromBeforeTheSwitchSaysThatItCouldNotCompareAll(t *testing.T) {
 		t.Errorf("it says %+v", out)
 	}
 }
+
+func TestAFileWithReferencesThatWasStoppedBeforeItsFirstLineNeedsNoFlag(t *testing.T) {
+	s := startSession(t, testcluster.Options{Clients: []string{"house"}})
+	s.MustRun("open", "2")
+	s.MustRun("mandate", "1", "house", "100")
+	s.beginAs("house", "", ledger.RefuseOverlap, 0, ledger.Referenced{
+		Reference: ledger.Reference{Text: "R", Date: time.Date(2025, 12, 21, 0, 0, 0, 0, time.UTC)}, Command: ledger.Transfer{From: 1, To: 2, Amount: 20},
+	})
+	s.want(0, "1 booked", "bulk", s.write("pay", withReference("R", transferLine(1, 2, 20))), "--connection", s.UserDir("house"))
+}
