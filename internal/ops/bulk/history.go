@@ -63,6 +63,8 @@ type search struct {
 	sought  sought
 	busy    []uint64 // the accounts whose histories go on beyond a glance
 	reached map[uint64]reach
+	taken   map[uint64]bool       // the entries that were taken for lines which ids have saved
+	takenOf map[ledger.Digest]int // and how many of each contents
 	findings
 }
 
@@ -74,6 +76,7 @@ func (r *round) searchHistories(ctx context.Context) (findings, error) {
 		return findings{}, err
 	}
 	f := &search{round: r, begun: p.Began, waived: retries || p.Overlap == ledger.PayAgain, payees: map[uint64][]uint64{}, sought: newSought(), reached: map[uint64]reach{}}
+	f.taken, f.takenOf = map[uint64]bool{}, map[ledger.Digest]int{}
 	for attempt := range len(r.earlier) + 1 {
 		f.own = append(f.own, r.Job.key(attempt))
 	}
@@ -315,7 +318,7 @@ func (f *search) note(m client.Movement) (own, matches bool) {
 		return false, false
 	}
 	fromFile, isLine := command.(ledger.FileLine)
-	if isLine && slices.Contains(f.own, fromFile.File) || f.floor == 0 && f.rest != nil && f.rest.saved[ledger.ContentsOf(command)] {
+	if isLine && slices.Contains(f.own, fromFile.File) || f.floor == 0 && f.rest != nil && f.mayBeSavedLine(command, m.Index) {
 		return true, false
 	}
 	plain, reference := ledger.Unwrap(command)
@@ -335,4 +338,16 @@ func (f *search) note(m client.Movement) (own, matches bool) {
 		match.places, matches = nil, true
 	}
 	return false, matches
+}
+
+// mayBeSavedLine takes no more entries for the file's saved lines than it has such lines. One more was paid in another way.
+func (f *search) mayBeSavedLine(command ledger.Command, index uint64) bool {
+	contents := ledger.ContentsOf(command)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.taken[index] && f.takenOf[contents] < f.rest.saved[contents] {
+		f.taken[index] = true
+		f.takenOf[contents]++
+	}
+	return f.taken[index]
 }

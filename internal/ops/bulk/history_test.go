@@ -51,6 +51,11 @@ func refuseACycle(t *testing.T, payee func(leg int) int) (*testcluster.Cluster, 
 		funds = append(funds, ledger.Transfer{From: 1, To: 100 + leg, Amount: 100})
 	}
 	logtest.Must(c.Client("admin").Book(c.Context(), funds, ""))
+	retry, bytes := countedRetry(t, c, text)
+	return c, retry, bytes
+}
+
+func countedRetry(t *testing.T, c *testcluster.Cluster, text string) (*bulk.Job, *atomic.Int64) {
 	settings, bytes := c.ClientConfig("admin"), new(atomic.Int64)
 	settings.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, network, address)
@@ -60,7 +65,7 @@ func refuseACycle(t *testing.T, payee func(leg int) int) (*testcluster.Cluster, 
 	t.Cleanup(func() { sender.Close() })
 	retry := jobOf(t, sender, text)
 	retry.Retry = true
-	return c, retry, bytes
+	return retry, bytes
 }
 
 func TestARetryOfManyLegsToOnePayeeReadsOneHistory(t *testing.T) {

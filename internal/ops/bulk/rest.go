@@ -22,14 +22,14 @@ var withdrawal = line{command: client.Command{Data: []byte("tally bulk: this id 
 type rest struct {
 	of     *File
 	places []int
-	saved  map[ledger.Digest]bool // the file's other lines, which look like payments made in another way
+	saved  map[ledger.Digest]int // counts the file's other lines, which look like payments made in another way
 }
 
 func (j *Job) restAt(places []int) *rest {
-	r := &rest{of: j.File, places: places, saved: map[ledger.Digest]bool{}}
+	r := &rest{of: j.File, places: places, saved: map[ledger.Digest]int{}}
 	for place, l := range j.File.lines {
 		if _, left := slices.BinarySearch(places, place); !left && l.isLedgers {
-			r.saved[ledger.ContentsOf(l.parsed())] = true
+			r.saved[ledger.ContentsOf(l.parsed())]++
 		}
 	}
 	return r

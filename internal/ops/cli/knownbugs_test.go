@@ -107,3 +107,10 @@ func TestAnInterruptedFileIsComparedHoweverManyAccountsItHas(t *testing.T) {
 		t.Error(out)
 	}
 }
+
+func TestABatchThatWasInterruptedBeforeTheSwitchIsComparedWithPaymentsSince(t *testing.T) {
+	s, send := payByHandAcrossTheSwitch(t, 1, "--batch", "feb")
+	if out := s.Run(send...); s.field("balance", "balance", "3") != "101" {
+		knownbugs.Show(t, "its last line was paid again: %v", out)
+	}
+}
