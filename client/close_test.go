@@ -3,13 +3,17 @@ package client_test
 import (
 	"context"
 	"errors"
+	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"tally/client"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
+	"tally/verify"
 )
 
 func TestNoErrorThatDeniesSavingMatchesACommandThatWasSent(t *testing.T) {
@@ -72,4 +76,25 @@ func TestBytesThatChangeAfterSubmitAreNeverSaved(t *testing.T) {
 	if _, err := user.Submit(c.Context(), command); err != nil {
 		t.Errorf("the true bytes, under the same id: %v", err)
 	}
+}
+
+// It takes the race detector to fail.
+func TestADialThatFailsLateSharesNothingWithItsWatch(t *testing.T) {
+	t.Parallel()
+	c := testcluster.New(t, testcluster.Options{})
+	var dials atomic.Int32
+	settings := c.ClientConfig("admin")
+	settings.Dial = func(context.Context, string, string) (net.Conn, error) {
+		time.Sleep(600 * time.Millisecond)
+		dials.Add(1)
+		return nil, errors.New("the line is cut")
+	}
+	user := logtest.Must(client.New(settings))
+	defer user.Close()
+	c.Await(func() error {
+		if dials.Load() <= 2*verify.Seats {
+			return errors.New("it has not dialled again")
+		}
+		return nil
+	})
 }
