@@ -106,9 +106,31 @@ Each was given about 30 minutes. Every one that ran found new bugs.
 | musters | herds-2 to -4 | 2 | |
 | tremors | herds-6, for liveness only | 1 | keepers-12, granaries-4 and -6 |
 
-**No tester has tried** the fixes of those six testers' finds, the later parts of keepers-1, -3 and -4, the small fixes beside bursars-1 to -4, or the new advice of `state_missing`. Three testers were started for most of them, and never ran.
-Nobody else has read the changes to `TestOneCheckOfALongArchiveLetsNoDiskGo`, `TestAnOutgoingVotersDiskIsKeptAfterAGiveUp`, `wipeBeside` or `TestAStatementLeavesALearnerThatMakesNoHeadway`.
-Nor the skips in `TestASearchWaitsForHistoriesThatAreStillArriving` and `TestAWaveGoesOnWhileItsReceiptsArrive`, which apply if the machine really stalled for 5 s.
+## Testers of 842c7184
+
+Each was given an hour, and took 57 to 59 minutes. They also tried the fixes of those six testers' finds.
+They only read musters-1's first bound, the later fork checks of keepers-3 and -4, the advice of `state_missing`, and some small fixes beside bursars-1 to -4. Nobody provoked K14's naming of denied debits.
+
+| tester | part | new bugs |
+|---|---|---|
+| anvils | the core, with one-way cuts, reordered packets, limits and read-only disks, and [every promise](promises-at-842c718.md) | 3 |
+| cashiers | the clients and connectors, with signals, runs side by side and cut answers | 6 |
+| janitors | the operator's tools, killed at each step, through links and as other users | 9 |
+
+## Testers of the fixes after 842c7184
+
+Each was given about 30 minutes, and most had less, since they started late or stopped early. Every one found new bugs.
+
+| tester | part | new bugs | not reached |
+|---|---|---|---|
+| pursers | cutoff-1, K14, cashiers-1 to -3 | 6 | |
+| sentries | anvils-1 to -3, heads-1 | 1 | clusters mixed with a release, and anvils-3's timing |
+| wardrobes | janitors-1 to -9, cashiers-4 and -5 | 6 | S3, and clusters before `upgrade finish` |
+| almoners | cashiers-6, the fixes of pursers' finds, almoners-1 and -2 | 7 | |
+| stocktakers | granaries-1, keepers-5, attics-3, sentries-1, heralds-1, musters-1, stocktakers-1 | 2 | STOCK |
+
+**No tester has tried** the fixes of wardrobes-1 to -5, almoners-6 and -7, or lock-1. The finders' scripts pass for all but lock-1, which has none.
+One fix was undone, since what it broke was worse: see [wardrobes-1](bugs/wardrobes-1.md).
 
 ## The reproducers, and the simulator
 
@@ -135,8 +157,11 @@ At 5aa2dd7, the last change to the product:
 - The brief's three failures ran together, alone on 32 cores: `herd-one-machine` for 80 s, with a backup of voter a at 2 s and its restore at 32 s, as the 400 learners were catching up across the swap.
   All caught up, all 160,469 commands were saved, and every check held. p99 was 42 ms, but 82 ms during the catch-up, and a fifth of the reads got no answer.
 
-Three tests failed once each at a load average of over 400 on 32 cores, and were not changed. `TestAPowerCutWaitsForTheOperatorAndLosesNothing` and `TestTheOnlyHeadsWordKeepsNoRangeFromAnotherLearner` got no answer within a timeout.
-By reading, the mock of `TestLaggingLearnerRejectsBadOffers` sends its forgery only once, so a request that times out loses it.
+`TestAPowerCutWaitsForTheOperatorAndLosesNothing` and `TestTheOnlyHeadsWordKeepsNoRangeFromAnotherLearner` each failed once at a load average of over 400 on 32 cores, and a model repeated that by freezing their processes.
+In the first, `resume --timeout 3s` rightly exits 3. In the second, the test's own dial times out after 10 s. Both are unchanged: retries were written for them, and left out as a change of their limits.
+
+After 842c7184, `go test ./...` ran seven times in a row on a busy machine, at five commits from ca8255ee to 8c9b8c70, and passed six times. The failure was [the harness's](changed-fault-tests.md).
+CHECK
 
 - The patches of consensus-6, known-1, network-12 and outside-10 no longer apply or compile. Their test files were run alone, outside-10's with one more parameter, and pass.
 - money-7, money-8 and record-3 pay a second time with `--again`, and ran with `--batch`. storage-8 ran with the new step `tally archive give-up`. A tester found each copy as strict.
@@ -164,5 +189,14 @@ A model that had written none of these read each change. No one else has read wh
 | `wiped`, in `internal/feed/mesh` | Stricter than before, since the voter now chooses whom to ask. But both versions did the voter's waiting for it: its four tests passed with that wait deleted from `searchVetted`. | It waits only when the voter does, and a slow node's handovers are slow too. Two tests now fail without the wait. |
 | `unbacked_test.go` | `AsOf` and `HasKeys` keep the cases as they were. But `TestAVoterThatIsRestoredFromAPrunedBackupIsUnbacked` had come to pass for lack of keys, even with the check for a restore deleted. | Its voter has keys, and it fails without that check. |
 
-The same model made the checker's judge [as strict as a successor's promises](changed-fault-tests.md#milder-for-a-time-and-strict-again). With it, twelve schedules that found a successor passed at b15561f, two of them upgrades from 9bca2f6.
+Another model read the later changes.
+
+| test | verdict |
+|---|---|
+| `TestOneCheckOfALongArchiveLetsNoDiskGo`, `TestAStatementLeavesALearnerThatMakesNoHeadway`, `TestWhatIsSpoiltBeforeItIsPrunedIsSavedAgain` | Stricter. |
+| `TestAnOutgoingVotersDiskIsKeptAfterAGiveUp` | It had come to pass with its rule deleted. `TestAGiveUpKeepsTheDiskEvenIfTheNewcomerHoldsAll` gives that back. |
+| `wipeBeside` | As strict: it was only split in two. |
+| The skips in `TestASearchWaitsForHistoriesThatAreStillArriving` and `TestAWaveGoesOnWhileItsReceiptsArrive` | As strict. A planted hang failed each, and was not skipped. |
+
+The first of these models made the checker's judge [as strict as a successor's promises](changed-fault-tests.md#milder-for-a-time-and-strict-again). With it, twelve schedules that found a successor passed at b15561f, two of them upgrades from 9bca2f6.
 In nine the thin learner was put ahead of every full survivor, five of those by an earlier form of that fault, and with 8 s of other faults.

@@ -1,6 +1,6 @@
 # keepers-5: a learner's pruned folder, copied over a voter's, counted as that voter's own
 
-Fixed for a learner's folder. Another voter's, from an earlier release, still passes.
+Fixed for a learner's folder. Another voter's, from an earlier release, still passes, and so does [a torn copy](stocktakers-2.md) of such a learner's.
 
 **Found by** a model tester of the operator's tools. The model that fixed it found the case of another voter's folder.
 

@@ -88,7 +88,7 @@ func TestAFileWhoseIDsHaveExpiredIsFinishedAfterTheVotersHavePruned(t *testing.T
 }
 
 func TestAnInterruptedFileIsComparedHoweverManyAccountsItHas(t *testing.T) {
-	const lines = 8000
+	const lines = 16_000
 	s := startSession(t, testcluster.Options{})
 	for first := uint64(100); first < 100+2*lines; first += 2000 {
 		s.MustRun("open", fmt.Sprint(first), "--count", "2000", "--amount", "10", "--from", "1")
