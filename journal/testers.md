@@ -126,10 +126,13 @@ Each was given about 30 minutes, and most had less, since they started late or s
 | pursers | cutoff-1, K14, cashiers-1 to -3 | 6 | |
 | sentries | anvils-1 to -3, heads-1 | 1 | clusters mixed with a release, and anvils-3's timing |
 | wardrobes | janitors-1 to -9, cashiers-4 and -5 | 6 | S3, and clusters before `upgrade finish` |
-| almoners | cashiers-6, the fixes of pursers' finds, almoners-1 and -2 | 7 | |
-| stocktakers | granaries-1, keepers-5, attics-3, sentries-1, heralds-1, musters-1, stocktakers-1 | 2 | STOCK |
+| almoners | cashiers-6, the fixes of pursers' finds, and reruns for its own | 7 | |
+| stocktakers | granaries-1, keepers-5, attics-3, sentries-1, heralds-1, musters-1, stocktakers-1 | 2 | S3, and false answers about trust |
 
-**No tester has tried** the fixes of wardrobes-1 to -5, almoners-6 and -7, or lock-1. The finders' scripts pass for all but lock-1, which has none.
+The fixes of almoners' and stocktakers' finds were tried only by their finders.
+**No tester has tried** the fixes of wardrobes-1 to -5, lock-1 or race-1. The scripts of wardrobes' finds pass.
+Leads that nobody followed: with a holder paused, three learners of 9bca2f6 were not ready after 99 s; with two voters away, new thin learners took 46 s to start a snapshot;
+a learner with no state on a predecessor's genesis may write abandoned packs to the archive; and a dotted date under `--date-order mdy` may change a file's identity across the upgrade.
 One fix was undone, since what it broke was worse: see [wardrobes-1](bugs/wardrobes-1.md).
 
 ## The reproducers, and the simulator
@@ -161,7 +164,10 @@ At 5aa2dd7, the last change to the product:
 In the first, `resume --timeout 3s` rightly exits 3. In the second, the test's own dial times out after 10 s. Both are unchanged: retries were written for them, and left out as a change of their limits.
 
 After 842c7184, `go test ./...` ran seven times in a row on a busy machine, at five commits from ca8255ee to 8c9b8c70, and passed six times. The failure was [the harness's](changed-fault-tests.md).
-CHECK
+Other runs showed [heads-1](bugs/heads-1.md), [lock-1](bugs/lock-1.md) and [race-1](bugs/race-1.md).
+`tally-check` passed 16 schedules with 921 faults at 7a32f3f2, and 8 upgrades from 9bca2f6 with 549 faults at c4cdbe9e.
+At 55d78b92, the last change to the product, 186 of the 198 reproducers were right. leads-3b was right when run alone, and consensus-5 once a test file with its patch's name was renamed.
+The other ten are the nine exceptions and consensus-2, as before. Their adapted copies were not run again, nor was the simulator, whose core has not changed.
 
 - The patches of consensus-6, known-1, network-12 and outside-10 no longer apply or compile. Their test files were run alone, outside-10's with one more parameter, and pass.
 - money-7, money-8 and record-3 pay a second time with `--again`, and ran with `--batch`. storage-8 ran with the new step `tally archive give-up`. A tester found each copy as strict.
