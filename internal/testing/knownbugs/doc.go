@@ -1,4 +1,4 @@
-// Package knownbugs runs the tests that are expected to fail: those of the bugs in the README's known issues.
+// Package knownbugs runs the tests that are expected to fail: those of the bugs in docs/known-issues.md.
 //
 // open_test.go lists them. Each is a script in testdata, or a Go test in its own package's knownbugs_test.go. Run them with
 //
