@@ -21,3 +21,4 @@ run:
   build-tags:
     - lab
     - knownbugs
+    - slow

@@ -11,27 +11,15 @@ import (
 	"tally/client"
 	"tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
+	"tally/internal/testing/kit/testprogram"
 )
 
 // beforePermits is the second release, whose voters took any three as a quorum.
 const beforePermits = "536a348"
 
-func buildRelease(t *testing.T, commit string) string {
-	t.Helper()
-	dir := t.TempDir()
-	if testing.Short() || exec.CommandContext(t.Context(), "git", "cat-file", "-e", commit).Run() != nil {
-		t.Skip("this builds an earlier release from the repository's history")
-	}
-	const script = `git -C "$(git rev-parse --show-toplevel)" archive "$1" | tar -x -C "$2" && go build -C "$2" -trimpath -buildvcs=false ./cmd/tally`
-	if out, err := exec.CommandContext(t.Context(), "sh", "-c", script, "build", commit, dir).CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
-	return filepath.Join(dir, "tally")
-}
-
 func TestStatusSaysThatAnOldBuildVoidsTheGuarantee(t *testing.T) {
 	t.Parallel()
-	program := buildRelease(t, beforePermits)
+	program := testprogram.Release(t, beforePermits)
 	c := testcluster.New(t, testcluster.Options{Unattended: true})
 	a := c.Voters[0]
 	stop := startOld(t, program, "voter", a)
@@ -66,7 +54,7 @@ func initOld(t *testing.T, program string, c *testcluster.Cluster) {
 
 func TestLearnersOfTheLastReleaseServeThroughARollingUpgrade(t *testing.T) {
 	t.Parallel()
-	program := buildRelease(t, beforePermits)
+	program := testprogram.Release(t, beforePermits)
 	c := testcluster.New(t, testcluster.Options{Learners: 8, Unattended: true}) // more than the voters have slots for
 	initOld(t, program, c)
 	stops := map[*testcluster.Node]func(){}
@@ -102,7 +90,7 @@ func TestLearnersOfTheLastReleaseServeThroughARollingUpgrade(t *testing.T) {
 
 func TestAPayrollWithIDsTravelsTogetherToNodesOfTheSecondRelease(t *testing.T) {
 	t.Parallel()
-	program := buildRelease(t, beforePermits)
+	program := testprogram.Release(t, beforePermits)
 	c := testcluster.New(t, testcluster.Options{Unattended: true})
 	initOld(t, program, c)
 	for _, n := range c.Voters {

@@ -14,6 +14,7 @@ import (
 	"tally/internal/net/pki"
 	"tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
+	"tally/internal/testing/kit/testprogram"
 )
 
 // beforeDepositions is the third release, whose learners show their certificates only to a caller.
@@ -82,7 +83,7 @@ func TestALearnerOfAnyKindThatIsAheadStopsEveryResume(t *testing.T) {
 			t.Parallel()
 			random, program := rand.New(rand.NewPCG(uint64(seed), 0)), ""
 			if kind == "of the third release" {
-				program = buildRelease(t, beforeDepositions)
+				program = testprogram.Release(t, beforeDepositions)
 			}
 			c := testcluster.Start(t, testcluster.Options{Learners: 1, SecondRules: program != ""})
 			site, timer, other := c.Learners[0], apart(t, c), apart(t, c)
@@ -204,7 +205,7 @@ func TestALearnerIsNoWitnessOfWhatItCopiedFromTheSuspects(t *testing.T) {
 
 func TestALearnerOfTheSecondReleaseCanOnlyVeto(t *testing.T) {
 	t.Parallel()
-	program := buildRelease(t, beforePermits)
+	program := testprogram.Release(t, beforePermits)
 	c := testcluster.New(t, testcluster.Options{Learners: 1, Unattended: true})
 	initOld(t, program, c)
 	each(c.Voters, start)
@@ -226,7 +227,7 @@ func TestALearnerOfTheSecondReleaseCanOnlyVeto(t *testing.T) {
 
 func TestAnUpgradeMakesNoWitnessOfALearnerThatHasCopiedFromTheSuspects(t *testing.T) {
 	t.Parallel()
-	program := buildRelease(t, beforeDepositions)
+	program := testprogram.Release(t, beforeDepositions)
 	c := testcluster.Start(t, testcluster.Options{Learners: 2, SecondRules: true})
 	never, wentBack := c.Learners[0], c.Learners[1]
 	mustSave(t, c, "open", c.Learners...)
@@ -351,7 +352,7 @@ func TestALearnerOfACAThatTheDisksDoNotKnowStopsAResumeFromAnyFolder(t *testing.
 
 func TestTheFolderKeepsALearnersClaimBesideAnotherObjection(t *testing.T) {
 	t.Parallel()
-	program := buildRelease(t, beforeDepositions)
+	program := testprogram.Release(t, beforeDepositions)
 	c := testcluster.Start(t, testcluster.Options{SecondRules: true})
 	folder := append(apart(t, c), "--no-witnesses")
 	rollBack := copyVoters(t, c)

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"tally/internal/testing/kit/testcluster"
+	"tally/internal/testing/kit/testprogram"
 )
 
 // upgrading is a cluster with one learner that an earlier release has made and runs.
@@ -24,7 +25,7 @@ type upgrading struct {
 
 func startUpgrading(t *testing.T, release string) *upgrading {
 	t.Helper()
-	u := &upgrading{t: t, program: buildRelease(t, release), old: map[*testcluster.Node]func(){}}
+	u := &upgrading{t: t, program: testprogram.Release(t, release), old: map[*testcluster.Node]func(){}}
 	u.Cluster = testcluster.New(t, testcluster.Options{Learners: 1, Unattended: true})
 	initOld(t, u.program, u.Cluster)
 	each(u.nodes(), u.startOld)

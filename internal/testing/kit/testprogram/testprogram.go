@@ -12,11 +12,15 @@ func Find(t testing.TB, name string) string {
 	t.Helper()
 	path, err := exec.LookPath(name)
 	if err != nil {
-		stop := t.Skipf
-		if os.Getenv("CI") == "true" {
-			stop = t.Fatalf
-		}
-		stop("%s is not on PATH; source tools/install-test-programs.sh to install it", name)
+		lack(t, "%s is not on PATH; source tools/install-test-programs.sh to install it", name)
 	}
 	return path
+}
+
+func lack(t testing.TB, format string, args ...any) {
+	t.Helper()
+	if os.Getenv("CI") == "true" {
+		t.Fatalf(format, args...)
+	}
+	t.Skipf(format, args...)
 }
