@@ -37,6 +37,8 @@ type Applier struct {
 	versioned machine.Versioned
 	timed     machine.Timed
 
+	byOwner bool // the machine sees owners, not credentials
+
 	facts  *Facts
 	time   int64
 	wanted int64
@@ -132,13 +134,17 @@ func Rescue(index uint64, err *error) {
 }
 
 func (a *Applier) execute(e verify.Entry) (result []byte) {
+	submitter := e.Submitter
+	if a.byOwner {
+		submitter = verify.Owner(submitter)
+	}
 	if a.versioned != nil && a.facts.Switched() {
 		if a.step.AttachmentSize = len(e.Attachment); e.Withheld != nil {
 			a.step.AttachmentSize = int(e.Withheld.Size)
 		}
-		result = a.versioned.Execute(&a.step, e.Submitter, e.Command)
+		result = a.versioned.Execute(&a.step, submitter, e.Command)
 	} else {
-		result = a.machine.Apply(a.step.Index, e.Submitter, e.Command)
+		result = a.machine.Apply(a.step.Index, submitter, e.Command)
 	}
 	if len(result) <= machine.MaxResult {
 		return result
@@ -203,6 +209,7 @@ func (a *Applier) admit(index uint64, f *Facts) error {
 // begin puts the facts' rules in force.
 func (a *Applier) begin(index, previous uint64) {
 	a.seeds = a.facts.cipher("outcomes")
+	a.byOwner = a.facts.Rules() >= verify.FourthRules
 	if a.versioned == nil {
 		return
 	}

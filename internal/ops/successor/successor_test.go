@@ -194,7 +194,7 @@ func TestFenceReadsAFinishedUpgradeFromTheLog(t *testing.T) {
 	d.MustRun("upgrade", "finish")
 	d.submit(pay(1), d.Voters[0])
 	d.fenceAnew(d.Voters[0])
-	if s := logtest.Must(successor.ReadSurvivor(d.files[0])); s.Rules != verify.ThirdRules {
+	if s := logtest.Must(successor.ReadSurvivor(d.files[0])); s.Rules != verify.Rules {
 		t.Errorf("the file has rules %d", s.Rules)
 	}
 	d.MustRun(append(d.found(d.planVoters("d", "e")...), "--dry-run")...) // Under rules 1 it would ask for the archive.

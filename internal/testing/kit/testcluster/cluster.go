@@ -59,6 +59,8 @@ type Options struct {
 	Unswitched bool
 	// SecondRules gives it a genesis like one of the third release, so that it runs rules 2 until its upgrade is finished.
 	SecondRules bool
+	// ThirdRules gives it a genesis like one of 9981875a, so that it runs rules 3 until its upgrade is finished.
+	ThirdRules bool
 }
 
 // Cluster is a cluster that ends with its test. Call its methods from the test's goroutine.
@@ -109,20 +111,22 @@ func New(t testing.TB, options Options) *Cluster {
 	_, err := site.Init(c.Dir, plan)
 	c.must(err)
 	c.Reload()
-	if options.Unswitched {
-		c.setNonce(verify.Hash{1})
-	} else if options.SecondRules {
-		var nonce verify.Hash
-		copy(nonce[:], "rules 2\n")
-		c.setNonce(nonce)
+	switch {
+	case options.Unswitched:
+		c.setNonce("\x01")
+	case options.SecondRules:
+		c.setNonce("rules 2\n")
+	case options.ThirdRules:
+		c.setNonce("rules 2\nrules 3\n")
 	}
 	t.Cleanup(c.end)
 	return c
 }
 
-func (c *Cluster) setNonce(nonce verify.Hash) {
+func (c *Cluster) setNonce(start string) {
 	genesis := c.Genesis
-	genesis.Nonce = nonce
+	genesis.Nonce = verify.Hash{}
+	copy(genesis.Nonce[:], start)
 	c.must(filepath.WalkDir(c.Dir, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.Name() != "genesis.json" {
 			return err
