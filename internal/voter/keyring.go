@@ -15,11 +15,24 @@ import (
 
 	"tally/internal/base/wire"
 	"tally/internal/consensus"
+	"tally/internal/notary"
 	"tally/internal/storage/disk"
 	"tally/verify"
 )
 
-const keyringVersion = 1
+const (
+	keyringVersion = 1
+	// boundVersion gives each key a notary's record. It is written only once a key has one, so that earlier builds read the file until then.
+	boundVersion = 2
+)
+
+// signingKey is bound to one notary's record, or to none, from its making on (R16).
+type signingKey struct {
+	private ed25519.PrivateKey
+	binding notary.Binding
+}
+
+func (k signingKey) public() verify.PublicKey { return verify.PublicKeyOf(k.private) }
 
 // keyring is the voter's signing keys, oldest first. They live in keys/, which no backup holds.
 type keyring struct {
@@ -31,7 +44,7 @@ type keyring struct {
 	erased   atomic.Bool // the voter is retired, so no key is saved again
 
 	mu   sync.Mutex
-	keys []ed25519.PrivateKey
+	keys []signingKey
 }
 
 func newKeyring(fsys disk.FS, dataDir string) *keyring {
@@ -40,7 +53,7 @@ func newKeyring(fsys disk.FS, dataDir string) *keyring {
 
 // SeedKey makes key the only signing key of a data folder, as a new cluster's voter needs.
 func SeedKey(fsys disk.FS, dataDir string, key ed25519.PrivateKey) error {
-	return newKeyring(fsys, dataDir).save([]ed25519.PrivateKey{key})
+	return newKeyring(fsys, dataDir).save([]signingKey{{private: key}})
 }
 
 // HasKeys reports whether a data folder is a voter's.
@@ -73,18 +86,33 @@ func openKeyring(fsys disk.FS, dataDir string) (*keyring, error) {
 		return k, nil
 	}
 	r := wire.NewReader(raw[:body])
-	r.Version(k.path, keyringVersion)
+	version := r.U8()
+	if version != keyringVersion && version != boundVersion {
+		r.Fail("%s has format version %d, and this build reads versions %d and %d", k.path, version, keyringVersion, boundVersion)
+	}
 	for range r.Count(ed25519.SeedSize) {
-		k.keys = append(k.keys, ed25519.NewKeyFromSeed(r.Raw(ed25519.SeedSize)))
+		var seed [ed25519.SeedSize]byte
+		r.Fill(seed[:])
+		key := signingKey{private: ed25519.NewKeyFromSeed(seed[:])}
+		if version == boundVersion {
+			key.binding = notary.ReadBinding(r)
+		}
+		k.keys = append(k.keys, key)
 	}
 	return k, r.Done()
 }
 
-func encodeKeys(keys []ed25519.PrivateKey) []byte {
+func encodeKeys(keys []signingKey) []byte {
 	w := wire.Writer{keyringVersion}
+	if slices.ContainsFunc(keys, func(key signingKey) bool { return key.binding != notary.Binding{} }) {
+		w[0] = boundVersion
+	}
 	w.U32(uint32(len(keys)))
 	for _, key := range keys {
-		w.Raw(key.Seed())
+		w.Raw(key.private.Seed())
+		if w[0] == boundVersion {
+			key.binding.Put(&w)
+		}
 	}
 	sum := sha256.Sum256(w)
 	return append(w, sum[:]...)
@@ -129,7 +157,7 @@ func (k *keyring) overwrite() error {
 	return errors.Join(file.Sync(), file.Truncate(int64(len(empty))), file.Sync())
 }
 
-func (k *keyring) save(keys []ed25519.PrivateKey) error {
+func (k *keyring) save(keys []signingKey) error {
 	if k.erased.Load() {
 		return nil
 	}
@@ -145,15 +173,15 @@ func (k *keyring) save(keys []ed25519.PrivateKey) error {
 	return nil
 }
 
-func (k *keyring) private() []ed25519.PrivateKey {
+func (k *keyring) all() []signingKey {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	return slices.Clone(k.keys)
 }
 
 func (k *keyring) public() (keys []verify.PublicKey) {
-	for _, key := range k.private() {
-		keys = append(keys, verify.PublicKeyOf(key))
+	for _, key := range k.all() {
+		keys = append(keys, key.public())
 	}
 	return keys
 }
@@ -166,21 +194,21 @@ func (k *keyring) add() (verify.PublicKey, error) {
 	}
 	k.changing.Lock()
 	defer k.changing.Unlock()
-	return verify.PublicKeyOf(key), k.save(append(k.private(), key))
+	return verify.PublicKeyOf(key), k.save(append(k.all(), signingKey{private: key}))
 }
 
 // prune erases the keys that a durable history has superseded (R8). It also writes a file again that was removed or replaced.
 func (k *keyring) prune(history *verify.History) error {
 	k.changing.Lock()
 	defer k.changing.Unlock()
-	keys, keep := k.private(), consensus.KeysToKeep(k.public(), history)
+	keys, keep := k.all(), consensus.KeysToKeep(k.public(), history)
 	if len(keep) == len(keys) && (len(keys) == 0 || k.isStored(keys)) {
 		return nil
 	}
-	return k.save(slices.DeleteFunc(keys, func(key ed25519.PrivateKey) bool { return !slices.Contains(keep, verify.PublicKeyOf(key)) }))
+	return k.save(slices.DeleteFunc(keys, func(key signingKey) bool { return !slices.Contains(keep, key.public()) }))
 }
 
-func (k *keyring) isStored(keys []ed25519.PrivateKey) bool {
+func (k *keyring) isStored(keys []signingKey) bool {
 	stored, err := disk.ReadFile(k.fs, k.path)
 	if err != nil {
 		return !disk.IsLost(err) // A read that fails says nothing of the file, and is no reason to stop voting.
@@ -190,9 +218,9 @@ func (k *keyring) isStored(keys []ed25519.PrivateKey) bool {
 
 // sign fails for a key that has been erased.
 func (k *keyring) sign(t verify.Tail, seat int, public verify.PublicKey) (verify.Signature, bool) {
-	for _, key := range k.private() {
-		if verify.PublicKeyOf(key) == public {
-			return verify.Sign(t, seat, key), true
+	for _, key := range k.all() {
+		if key.public() == public {
+			return verify.Sign(t, seat, key.private), true
 		}
 	}
 	return verify.Signature{}, false

@@ -17,7 +17,7 @@ func TestErasingTheKeysNeedsNoRoomAndIsForGood(t *testing.T) {
 	fsys := disktest.Wrap(disk.OS{})
 	keys := newKeyring(fsys, t.TempDir())
 	logtest.Must(keys.add())
-	seed := keys.private()[0].Seed()
+	seed := keys.all()[0].private.Seed()
 	fsys.Set(func(_, name string) error {
 		if strings.HasSuffix(name, ".tmp") {
 			return syscall.ENOSPC
@@ -26,7 +26,7 @@ func TestErasingTheKeysNeedsNoRoomAndIsForGood(t *testing.T) {
 	})
 	testkit.Must(t, keys.erase())
 	_, _ = keys.add()
-	if stored, _ := os.ReadFile(keys.path); bytes.Contains(stored, seed) || len(keys.private()) > 0 {
+	if stored, _ := os.ReadFile(keys.path); bytes.Contains(stored, seed) || len(keys.all()) > 0 {
 		t.Error("a key is left")
 	}
 }

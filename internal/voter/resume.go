@@ -26,7 +26,8 @@ type Examination struct {
 	Cause     consensus.Cause    // why it started unproven
 	Elsewhere bool               // its last mark may still be on another host
 	Keys      []verify.PublicKey // all that the disk holds
-	Findings  []Finding          // one for each certificate
+	Notary    NotaryStatus
+	Findings  []Finding // one for each certificate
 }
 
 // Examine holds certificates against the disk. One that exposes a loss of data is recorded as that.

@@ -1,7 +1,6 @@
 package voter
 
 import (
-	"crypto/ed25519"
 	"slices"
 
 	"tally/internal/storage/disk"
@@ -16,7 +15,7 @@ func EraseRetired(fsys disk.FS, dataDir string, history *verify.History, identit
 		return false, err
 	}
 	holds := func(seat verify.Seat) bool {
-		return slices.ContainsFunc(k.keys, func(key ed25519.PrivateKey) bool { return verify.PublicKeyOf(key) == seat.Key })
+		return slices.ContainsFunc(k.keys, func(key signingKey) bool { return key.public() == seat.Key })
 	}
 	own := slices.ContainsFunc(history.Eras(), func(era verify.Era) bool {
 		seat, seated := era.Membership.SeatOf(identity)

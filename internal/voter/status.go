@@ -17,6 +17,7 @@ type Status struct {
 	Accepting bool   // it orders commands, though a full id window may keep new ones out
 	Syncs     uint64 // finished by its present core
 	Backlog   int    // bytes taken and not yet reported on
+	Notary    NotaryStatus
 }
 
 // Status describes the voter now. Whatever it waits for is on the alarm board.

@@ -1,0 +1,82 @@
+package notary
+
+import "tally/internal/base/wire"
+
+// version is that of a request and of an answer.
+const version = 1
+
+// Append appends the request's encoding.
+func (r Request) Append(dst []byte) []byte {
+	w := wire.Writer(append(dst, version))
+	w.Raw(r.Cluster[:])
+	r.Binding.Put(&w)
+	r.To.Put(&w)
+	w.U32(uint32(len(r.From)))
+	for _, d := range r.From {
+		d.Put(&w)
+	}
+	return w
+}
+
+// ParseRequest decodes what Append wrote.
+func ParseRequest(raw []byte) (request Request, _ error) {
+	const digestSize = 8 + 32
+	r := wire.NewReader(raw)
+	r.Version("a request to a notary", version)
+	r.Fill(request.Cluster[:])
+	request.Binding, request.To = ReadBinding(r), ReadDigest(r)
+	for range r.Count(digestSize) {
+		request.From = append(request.From, ReadDigest(r))
+	}
+	if len(request.From) > MaxFrom {
+		r.Fail("a request to a notary has %d earlier digests, and may have %d", len(request.From), MaxFrom)
+	}
+	return request, r.Done()
+}
+
+// Append appends the answer's encoding.
+func (a Answer) Append(dst []byte) []byte {
+	w := wire.Writer(append(dst, version, byte(a.Verdict)))
+	w.Raw(a.Notary[:])
+	w.U64(a.Syncs)
+	return w
+}
+
+// ParseAnswer decodes what Append wrote.
+func ParseAnswer(raw []byte) (a Answer, _ error) {
+	r := wire.NewReader(raw)
+	r.Version("a notary's answer", version)
+	a.Verdict = Verdict(r.U8())
+	r.Fill(a.Notary[:])
+	a.Syncs = r.U64()
+	if a.Verdict < Recorded || a.Verdict > Unknown || a.Notary == (ID{}) {
+		r.Fail("a notary's answer has no known verdict, or names no notary")
+	}
+	return a, r.Done()
+}
+
+// Put writes the binding.
+func (b Binding) Put(w *wire.Writer) {
+	w.Raw(b.Notary[:])
+	w.Raw(b.Record[:])
+}
+
+// ReadBinding reads what Put wrote.
+func ReadBinding(r *wire.Reader) (b Binding) {
+	r.Fill(b.Notary[:])
+	r.Fill(b.Record[:])
+	return b
+}
+
+// Put writes the digest.
+func (d Digest) Put(w *wire.Writer) {
+	w.U64(d.Syncs)
+	w.Raw(d.Hash[:])
+}
+
+// ReadDigest reads what Put wrote.
+func ReadDigest(r *wire.Reader) (d Digest) {
+	d.Syncs = r.U64()
+	r.Fill(d.Hash[:])
+	return d
+}

@@ -1,0 +1,149 @@
+// Package notary holds the rules of a voter's notary (R16), with no I/O, so that the simulator and the real process share them.
+//
+// A notary runs on another host than its voter. It keeps a digest of the voter's journal, and only compares and swaps it.
+// No vote leaves the voter before the notary has recorded it. So a disk or a memory that has gone back is refused, whatever it holds.
+//
+// Each signing key is bound for life to one record of one notary. A voter that cannot go on with that record opens
+// another and makes a new key, which its peers must readmit. That one rule covers a first notary, a replaced or emptied
+// one, a wiped voter, a candidate and a successor. Only First makes a record for a key that is already listed.
+//
+// Whoever runs Decide must:
+//
+//  1. decide one request at a time for each record;
+//  2. make a changed record durable before it gives any answer that rests on it;
+//  3. never drop or lower a record under one ID. If any may be lost or damaged, it must not answer under that ID again.
+package notary
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"tally/verify"
+)
+
+// ID names one life of a notary's memory. It is random, and is made together with the empty store.
+type ID [16]byte
+
+// RecordID is random, and is chosen by whoever opens the record.
+type RecordID [16]byte
+
+// Binding names one record of one notary. The zero Binding is that of a key with no notary.
+type Binding struct {
+	Notary ID
+	Record RecordID
+}
+
+// Digest stands for a voter's journal after a number of syncs. The zero Digest is a journal that has never been written.
+// It hashes the content, since a machine that goes back to a snapshot counts and draws the same numbers again.
+type Digest struct {
+	Syncs uint64
+	Hash  verify.Hash
+}
+
+// Record is what a notary keeps for one unbroken history of one voter's disk.
+type Record struct {
+	ID      RecordID
+	Cluster verify.ClusterID
+	Voter   string // its transport identity
+	Digest  Digest
+}
+
+// First returns the record that allows one first start, for a voter whose key the genesis lists.
+// Only whoever has just made that key may store it, once, and bind the key to it.
+func First(id RecordID, cluster verify.ClusterID, voter string) Record {
+	return Record{ID: id, Cluster: cluster, Voter: voter}
+}
+
+// Bounds on a notary's memory.
+const (
+	MaxRecords = 4096 // one is added only when a voter has lost data
+	MaxFrom    = 3
+)
+
+// Request asks to move a record to To, from any digest in From. With no notary in its Binding, it asks to open the record.
+// Repeating a request is harmless, and so is one that arrives late.
+type Request struct {
+	Cluster verify.ClusterID
+	Binding Binding
+	From    []Digest // at most MaxFrom, each of a journal that To's contains
+	To      Digest
+}
+
+// Opens reports whether the request asks for a new record.
+func (r Request) Opens() bool { return r.Binding.Notary == ID{} }
+
+// Verdict is what a notary finds.
+type Verdict uint8
+
+// The verdicts.
+const (
+	// Recorded: the record is open, or durably holds To.
+	Recorded Verdict = 1 + iota
+	// Stale: the record holds a write that the voter lacks. The voter has lost data.
+	Stale
+	// Unknown: this is another notary, or it has lost the record or gone back. It says nothing of the voter's disk.
+	Unknown
+)
+
+// Answer is a verdict, and who gave it.
+type Answer struct {
+	Verdict Verdict
+	Notary  ID
+	Syncs   uint64 // of the record, for messages
+}
+
+// Errors of Decide. A voter takes them as it takes silence.
+var (
+	ErrNotYours = errors.New("the record is another voter's, or another cluster's")
+	ErrFull     = errors.New("this notary holds as many records as it can; replace it")
+)
+
+// State is all that a notary remembers.
+type State struct {
+	ID      ID
+	Records map[RecordID]Record
+}
+
+// Decide answers a request of the voter that the transport has authenticated. It changes nothing: if changed
+// is not nil, the caller must make it durable and put it in Records before it answers, or decides for that record again.
+func (s State) Decide(voter string, r Request) (_ Answer, changed *Record, _ error) {
+	held, known := s.Records[r.Binding.Record]
+	answer := func(v Verdict) Answer { return Answer{v, s.ID, held.Digest.Syncs} }
+	switch {
+	case known && (held.Voter != voter || held.Cluster != r.Cluster):
+		return Answer{}, nil, ErrNotYours
+	case r.Opens() && known:
+		return answer(Recorded), nil, nil
+	case r.Opens() && len(s.Records) >= MaxRecords:
+		return Answer{}, nil, ErrFull
+	case r.Opens():
+		return answer(Recorded), &Record{ID: r.Binding.Record, Cluster: r.Cluster, Voter: voter}, nil
+	case r.Binding.Notary != s.ID || !known:
+		return answer(Unknown), nil, nil
+	case held.Digest == r.To:
+		return answer(Recorded), nil, nil
+	case slices.Contains(r.From, held.Digest) && held.Digest.Syncs < r.To.Syncs:
+		held.Digest = r.To
+		return answer(Recorded), &held, nil
+	case held.Digest.Syncs < r.oldest():
+		// The voter has had an answer for a later digest than this one, so it is the notary that has gone back.
+		return answer(Unknown), nil, nil
+	}
+	return answer(Stale), nil, nil
+}
+
+func (r Request) oldest() uint64 {
+	oldest := r.To.Syncs
+	for _, d := range r.From {
+		oldest = min(oldest, d.Syncs)
+	}
+	return oldest
+}
+
+// Caller is a voter's way to its notary.
+type Caller interface {
+	// Call makes one attempt, and returns by the time that ctx ends. The voter makes one call at a time, and repeats
+	// it after any error, which it shows in an alarm. Every vote waits for a call, so keep the connection open.
+	Call(ctx context.Context, r Request) (Answer, error)
+}
