@@ -72,17 +72,19 @@ func checkNotNegative(field string, amount int64) error {
 	return nil
 }
 
-func checkReferenceText(text string) error {
+func checkReferenceText(text string) error { return checkText("reference", text) }
+
+func checkText(field, text string) error {
 	control := strings.ContainsFunc(text, func(r rune) bool { return r < ' ' || r == 0x7f })
 	if text == "" || len(text) > MaxReference || control || strings.Trim(text, " ") != text || !utf8.ValidString(text) {
-		return fmt.Errorf("a reference is 1 to %d bytes of text, with no control character and no space at either end, not %.140q", MaxReference, text)
+		return fmt.Errorf("a %s is 1 to %d bytes of text, with no control character and no space at either end, not %.140q", field, MaxReference, text)
 	}
 	return nil
 }
 
 func (r Reference) check() error {
-	if r.Date.UnixMilli() <= 0 {
-		return fmt.Errorf("the reference %.140q needs the sender's date, after 1970", r.Text)
+	if r.Date.UnixMilli() <= 0 && !r.Date.IsZero() {
+		return fmt.Errorf("the date of the reference %.140q must be after 1970", r.Text)
 	}
 	return checkReferenceText(r.Text)
 }
@@ -158,8 +160,7 @@ func (r Reserve) check() error {
 }
 
 func (r Referenced) check() error {
-	switch r.Command.(type) {
-	case Referenced, FileLine, BeginFile:
+	if _, twice := r.Command.(Referenced); twice || isOuter(r.Command) {
 		return fmt.Errorf("a %T takes no reference", r.Command)
 	}
 	return cmp.Or(r.Reference.check(), Check(r.Command))
@@ -174,12 +175,24 @@ func (b BeginFile) check() error {
 
 // check leaves the line's own command to be judged in its turn.
 func (l FileLine) check() error {
-	switch l.Command.(type) {
-	case nil, FileLine, BeginFile:
+	if l.Command == nil || isOuter(l.Command) {
 		return fmt.Errorf("a %T cannot be a line of a file", l.Command)
 	}
 	if l.After >= l.Number {
 		return fmt.Errorf("line %d cannot come after line %d", l.Number, l.After)
 	}
 	return nil
+}
+
+// valid is the check of the version in force.
+func (b *book) valid(c Command) bool { return c.check() == nil && (b.version >= 4 || !hasUndated(c)) }
+
+func hasUndated(c Command) bool {
+	switch c := c.(type) {
+	case Referenced:
+		return c.Reference.Date.IsZero() || hasUndated(c.Command)
+	case Return:
+		return c.Payment.Reference.Date.IsZero()
+	}
+	return false
 }

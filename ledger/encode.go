@@ -28,6 +28,9 @@ const (
 	opReferenced
 	opBeginFile
 	opFileLine
+	opBeginRun
+	opRunLine
+	opCloseBatch
 )
 
 // body is what every command has beside its exported methods.

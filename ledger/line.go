@@ -1,22 +1,15 @@
 package ledger
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"slices"
 )
 
 // ContentsOf is what a bulk line without a reference is known by. It leaves out what does not change the payment:
 // the payees that it expects, and the order of legs.
 func ContentsOf(c Command) Digest {
-	if legs, are := c.(Legs); are {
-		c = Legs(slices.SortedFunc(slices.Values(legs), func(a, b Transfer) int {
-			return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To), cmp.Compare(a.Amount, b.Amount))
-		}))
-	}
 	var room [64]byte
-	sum := sha256.Sum256(AppendContents(room[:0], c))
+	sum := sha256.Sum256(AppendContents(room[:0], sortLegs(c)))
 	// Senders under version 2 put a count of equal lines here, so this is also their name for the first.
 	sum = sha256.Sum256(binary.BigEndian.AppendUint32(sum[:len(Digest{})], 0))
 	return Digest(sum[:])
@@ -27,7 +20,7 @@ func (b *book) bookLine(submitter string, l FileLine, at slot, file row) Result 
 	r, referenced := l.Command.(Referenced)
 	_, isNote := l.Command.(Note)
 	unchecked := l.Contents == Digest{}
-	if referenced && !unchecked && b.version >= 3 && OverlapChoice(file[fileOverlapAt]) != PayAgain && r.check() == nil {
+	if referenced && !unchecked && b.version >= 3 && OverlapChoice(file[fileOverlapAt]) != PayAgain && b.valid(r) {
 		if entry, found := b.paidWithout(submitter, r, at, file); found {
 			return Result{Code: Overlap, Entry: entry}
 		}

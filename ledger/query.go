@@ -21,6 +21,11 @@ const (
 	queryCut
 	queryLost
 	queryCover
+	queryBatch
+	queryBookedLines
+	queryOverlap
+	queryOpenBatches
+	queryBoundFile
 )
 
 func newQuery(kind uint16) wire.Writer {
@@ -98,7 +103,7 @@ func (l Location) encode() []byte {
 
 // Answers are the answers of fixed size.
 type Answers interface {
-	ReferenceState | HoldState | MandateState | FileProgress | Cut | bool
+	ReferenceState | HoldState | MandateState | FileProgress | BatchState | Cut | bool
 }
 
 // ParseAnswer decodes one of them.

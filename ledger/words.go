@@ -41,6 +41,12 @@ func Describe(c Command) string {
 		return fmt.Sprintf("begin round %d of a file of %d lines", c.Round, c.Lines)
 	case Referenced:
 		return fmt.Sprintf("%s, reference %q", Describe(c.Command), c.Reference.Text)
+	case BeginRun:
+		return fmt.Sprintf("begin a run of %d lines of the batch %q", c.Lines, c.Batch)
+	case CloseBatch:
+		return fmt.Sprintf("close the batch %q", c.Batch)
+	case RunLine:
+		return Describe(c.Command)
 	case FileLine:
 		return Describe(c.Command)
 	}
