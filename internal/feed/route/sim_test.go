@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tally/internal/feed/roster"
+	"tally/internal/testing/kit"
 )
 
 var (
@@ -157,6 +158,7 @@ func TestChurnOfTenThousand(t *testing.T) { churn(t, 10_000, 300e3, 3e6, 3e6) }
 // Each second some learners fall silent, some restart, some return and some join. Rates are in bytes a second.
 // It returns the busiest voter's.
 func churn(t *testing.T, learners int, rate, learnerLimit, voterLimit float64) float64 {
+	testkit.Slow(t)
 	t.Parallel()
 	w := newWorld(*churnSeed, learners, rate, 0)
 	w.run(2 * time.Second)

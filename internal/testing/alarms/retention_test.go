@@ -69,6 +69,7 @@ func TestASnapshotThatCannotBeInstalled(t *testing.T) {
 }
 
 func TestALearnerThatRetentionOutruns(t *testing.T) {
+	testkit.Slow(t)
 	c, _ := startRetaining(t)
 	c.Prune(1, c.Voters...)
 	learner := c.AddNode("branch", pki.Learner)

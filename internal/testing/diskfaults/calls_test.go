@@ -37,6 +37,7 @@ type drill struct {
 }
 
 func TestEveryStorageCallFailsInTurn(t *testing.T) {
+	testkit.Slow(t)
 	for phase, round := range map[string]func(*drill){"at start": (*drill).failAtStart, "under load": (*drill).failUnderLoad, "at stop": (*drill).failAtStop} {
 		for how, lasting := range map[string]bool{"once": false, "lastingly": true} {
 			for where, victims := range map[string]int{"on one voter": 1, "on all three": 3} {

@@ -8,6 +8,14 @@ import (
 	"testing"
 )
 
+// Slow skips a test that takes over about 20 s, unless the build tag "slow" is set, as it is in .ci/run.
+func Slow(t testing.TB) {
+	t.Helper()
+	if !runSlow {
+		t.Skip("it is slow; run it with -tags slow")
+	}
+}
+
 // Must ends the test if err is not nil.
 func Must(t testing.TB, err error) {
 	t.Helper()

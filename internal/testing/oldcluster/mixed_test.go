@@ -54,6 +54,7 @@ func (c *old) hangArchive(t *testing.T) (end func()) {
 }
 
 func TestNoPaymentIsLostToAnyRunOfFaultsOfTheArchiveAndTheLog(t *testing.T) {
+	testkit.Slow(t)
 	c, random := startOld(t, 1), rand.New(rand.NewPCG(1, 2))
 	learner, nodes := c.Learners[0], append(c.Voters[:3:3], c.Learners...)
 	faults := map[string]func() (mend func()){

@@ -26,6 +26,7 @@ var firstVoter = regexp.MustCompile(`(host\[|revoke |found bank )([abc])\b`)
 
 // The first section's voters run on other hosts, prune, and give way to a1, b1 and c1 on the hosts that the later sections name.
 func TestTheRunbooksWorkOnAnOldCluster(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	ageing, err := os.ReadFile("testdata/age.sh")
 	testkit.Must(t, err)

@@ -32,7 +32,8 @@ func awaitPlace(t testing.TB) {
 	if has {
 		return
 	}
-	dir := filepath.Join(os.TempDir(), fmt.Sprint("tally-test-places-", os.Getuid()))
+	// Not under TMPDIR, which differs between runs that go on side by side.
+	dir := filepath.Join("/dev/shm", fmt.Sprint("tally-test-places-", os.Getuid()))
 	testkit.Must(t, os.MkdirAll(dir, 0o700))
 	for ; ; time.Sleep(100 * time.Millisecond) {
 		for i := range places() {

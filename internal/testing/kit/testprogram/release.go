@@ -22,6 +22,7 @@ const (
 // A commit never changes, so all tests on a machine share one build.
 func Release(t testing.TB, commit string) string {
 	t.Helper()
+	testkit.Slow(t)
 	cache, err := os.UserCacheDir()
 	testkit.Must(t, err)
 	dir := filepath.Join(cache, "tally-test-programs", "tally-"+commit)
