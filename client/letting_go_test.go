@@ -3,16 +3,16 @@ package client
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"net"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"tally/internal/base/widejson"
 	"tally/internal/net/pki"
 	"tally/internal/net/pki/pkitest"
-	"tally/internal/testing/kit"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )
@@ -95,7 +95,7 @@ func TestAStatementsHandoversStayInOrderWhileTheTrustMovesOn(t *testing.T) {
 		}
 		testkit.Must(t, w.end(StatementSummary{}))
 		var saved struct{ Statement []statementPart }
-		testkit.Must(t, json.Unmarshal(file.Bytes(), &saved))
+		testkit.Must(t, widejson.Unmarshal(file.Bytes(), &saved))
 		next := verify.Epoch(1)
 		for _, part := range saved.Statement {
 			for _, h := range part.Handovers {

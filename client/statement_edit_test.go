@@ -14,7 +14,7 @@ import (
 
 	"tally/client"
 	"tally/internal/api/gen/tallyv1"
-	"tally/internal/testing/kit"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/ledger"
 )
@@ -119,7 +119,7 @@ func TestNoEditedStatementVerifies(t *testing.T) {
 		}
 	}
 	for _, twice := range []string{`"closing_balance":9,"Closing_Balance":75`, `"closing_balance":9,"closing_balance":75`} {
-		edited := strings.Replace(string(text), `"closing_balance":75`, twice, 1)
+		edited := strings.Replace(string(text), `"closing_balance":"75"`, twice, 1)
 		if _, err := client.CheckStatement(b.Genesis, strings.NewReader(edited), nil); !errors.Is(err, client.ErrUnverified) {
 			t.Errorf("with %s: %v", twice, err)
 		}

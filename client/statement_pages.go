@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"iter"
 	"slices"
@@ -11,6 +10,7 @@ import (
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/base/pipeline"
+	"tally/internal/base/widejson"
 )
 
 // Links lead back, and a statement runs forward. So a node first walks back and names where each page
@@ -106,7 +106,7 @@ func (s statementReader) page(ctx context.Context, start, downTo uint64) (histor
 		m := page.response
 		m.State, m.Next, m.Account = page.state.message(), page.Next, savedAccount(m.GetAccount(), page.Proved)
 		m.Certificate, m.Verified = string(page.certificate.Note()), savedVerified(page.certificate)
-		page.saved, err = json.Marshal(statementPart{Page: &message[*tallyv1.GetHistoryResponse]{page.response}})
+		page.saved, err = widejson.Marshal(statementPart{Page: &message[*tallyv1.GetHistoryResponse]{page.response}})
 	}
 	return page, err
 }

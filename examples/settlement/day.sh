@@ -33,7 +33,7 @@ as west post BOND-1 100000 --by-reference
 as west void BOND-2 --by-reference
 
 # South returns part of north's first payment.
-payment=$(as north find reference INV-1001 --json | sed -n 's/^  "index": \([0-9]*\),$/\1/p')
+payment=$(as north find reference INV-1001 --json | sed -n 's/^  "index": "\([0-9]*\)",$/\1/p')
 as south return 102 "$payment" 5000
 
 # The netting cycle moves far more than any member holds. Only the net positions need funds.

@@ -1,7 +1,6 @@
 package enrolment_test
 
 import (
-	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,9 +8,10 @@ import (
 	"strings"
 	"testing"
 
+	"tally/internal/base/widejson"
 	"tally/internal/node/config"
 	"tally/internal/ops/operator"
-	"tally/internal/testing/kit"
+	testkit "tally/internal/testing/kit"
 )
 
 // awaitStatus waits until tally status satisfies holds.
@@ -20,7 +20,7 @@ func (c cluster) awaitStatus(holds func(operator.Cluster) bool) {
 	c.Await(func() error {
 		var status operator.Cluster
 		out := c.Run("status", "--json")
-		if err := json.Unmarshal([]byte(out.Stdout), &status); err != nil || !holds(status) {
+		if err := widejson.Unmarshal([]byte(out.Stdout), &status); err != nil || !holds(status) {
 			return fmt.Errorf("the status is %+v", out)
 		}
 		return nil

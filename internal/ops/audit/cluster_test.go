@@ -1,7 +1,6 @@
 package audit_test
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -11,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tally/client"
+	"tally/internal/base/widejson"
 	"tally/internal/net/pki"
 	"tally/internal/ops/audit"
 	"tally/internal/storage/archive/s3test"
@@ -101,7 +101,7 @@ func auditRealCluster(t *testing.T, archive string) *testcluster.Cluster {
 		"the pruned learner":       {[]string{"--node", learner.Address}, true, last},
 	} {
 		var r audit.Report
-		if err := json.Unmarshal([]byte(c.MustRun(append([]string{"audit", "--json"}, check.args...)...)), &r); err != nil {
+		if err := widejson.Unmarshal([]byte(c.MustRun(append([]string{"audit", "--json"}, check.args...)...)), &r); err != nil {
 			t.Fatal(err)
 		}
 		if r.Fault != nil || (r.First == 0) != check.fromZero || r.Size < check.atLeastTo || r.Replayed == 0 || r.Withheld > 0 {

@@ -3,7 +3,6 @@ package audit_test
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"net/http"
 	"strings"
 	"testing"
@@ -15,6 +14,7 @@ import (
 	"tally/client"
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
+	"tally/internal/base/widejson"
 	"tally/internal/net/framedrpc"
 	"tally/internal/net/pki"
 	"tally/internal/net/pki/pkitest"
@@ -85,7 +85,7 @@ func (l liar) serve(t *testing.T, learner config.Party, upstream string) string 
 func auditNode(t *testing.T, c *testcluster.Cluster, args ...string) (code int, r audit.Report) {
 	t.Helper()
 	out := c.Run(append([]string{"audit", "--json", "--node"}, args...)...)
-	if err := json.Unmarshal([]byte(out.Stdout), &r); err != nil {
+	if err := widejson.Unmarshal([]byte(out.Stdout), &r); err != nil {
 		t.Fatalf("audit of %q gave no report: %+v", args, out)
 	}
 	return out.Code, r

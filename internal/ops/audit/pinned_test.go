@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"tally/internal/base/widejson"
 	"tally/internal/net/pki"
 	"tally/internal/ops/audit"
 	"tally/internal/ops/cli"
@@ -54,7 +55,7 @@ func TestWhatEarlierVersionsStoredStillOpens(t *testing.T) {
 		for _, name := range pinnedCopies {
 			var got, want audit.Report
 			then := logtest.Must(os.ReadFile(filepath.Join(dir, name+".json")))
-			if err := errors.Join(json.Unmarshal(tally("audit", name), &got), json.Unmarshal(then, &want)); err != nil || !sameFindings(got, want) || got.Replayed == 0 {
+			if err := errors.Join(widejson.Unmarshal(tally("audit", name), &got), json.Unmarshal(then, &want)); err != nil || !sameFindings(got, want) || got.Replayed == 0 {
 				t.Errorf("%s in %s gives %+v, and gave %+v: %v", name, file, got, want, err)
 			}
 		}

@@ -1,12 +1,12 @@
 package cli_test
 
 import (
-	"encoding/json"
 	"testing"
 
+	"tally/internal/base/widejson"
 	"tally/internal/net/pki"
 	"tally/internal/ops/loadtest"
-	"tally/internal/testing/kit"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
 )
 
@@ -17,7 +17,7 @@ func TestBenchCountsOnlyWhatTheLogHolds(t *testing.T) {
 	for _, rate := range []string{"200", "0"} {
 		var result loadtest.Result
 		output := c.MustRun("bench", "--rate", rate, "--in-flight", "8", "--clients", "2", "--duration", "500ms", "--json")
-		testkit.Must(t, json.Unmarshal([]byte(output), &result))
+		testkit.Must(t, widejson.Unmarshal([]byte(output), &result))
 		if result.Saved == 0 || result.Failed != 0 || result.P50 <= 0 || result.P99 < result.P50 || rate == "200" && result.Saved > 101 {
 			t.Errorf("at rate %s: %s", rate, output)
 		}

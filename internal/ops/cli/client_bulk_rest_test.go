@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tally/client"
+	"tally/internal/base/widejson"
 	"tally/internal/ops/bulk"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
@@ -483,7 +484,7 @@ func TestLinesBookedAfterOneThatCannotBeSavedAreNotCalledUnsavedByARunInOrder(t 
 		for _, flag := range []string{"--in-order=false", "--in-order"} {
 			var report bulk.Summary
 			out := s.Run("bulk", day, flag, "--json")
-			testkit.Must(t, json.Unmarshal([]byte(out.Stdout), &report))
+			testkit.Must(t, widejson.Unmarshal([]byte(out.Stdout), &report))
 			if report.Booked != 1 || report.Unsaved.String() != "1, 3" || len(report.InDoubt) > 0 {
 				t.Errorf("%s: %+v", flag, out)
 			}

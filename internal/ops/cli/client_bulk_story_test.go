@@ -3,7 +3,6 @@ package cli_test
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -14,6 +13,7 @@ import (
 	"time"
 
 	"tally/client"
+	"tally/internal/base/widejson"
 	"tally/internal/node/config"
 	"tally/internal/ops/bulk"
 	"tally/internal/ops/cli"
@@ -172,7 +172,7 @@ func (c *clerk) run(f sheet, kill bool) (code int, summary bulk.Summary, message
 	code = cli.Main(ctx, args, nil, &stdout, &stderr)
 	c.t.Logf("%v %s %v: exit code %d %s", f.bills, f.batch, f.flags, code, &stderr)
 	if stdout.Len() > 0 {
-		testkit.Must(c.t, json.Unmarshal(stdout.Bytes(), &summary))
+		testkit.Must(c.t, widejson.Unmarshal(stdout.Bytes(), &summary))
 	}
 	c.booked[key] = max(c.booked[key], summary.Booked+summary.BookedBefore)
 	unpaid := slices.Concat(summary.Refused, summary.Unknown)

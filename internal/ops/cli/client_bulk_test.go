@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/base64"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +14,7 @@ import (
 	"time"
 
 	"tally/client"
+	"tally/internal/base/widejson"
 	"tally/internal/ops/bulk"
 	"tally/internal/ops/cli"
 	"tally/internal/testing/kit/logtest"
@@ -204,7 +204,7 @@ func TestAFileKeepsItsOrderThroughInterruptionsRivalsAndACrash(t *testing.T) {
 	rivals.Wait()
 	var summary bulk.Summary
 	out := s.Run("bulk", s.write("payments", text), "--json")
-	err := json.Unmarshal([]byte(out.Stdout), &summary)
+	err := widejson.Unmarshal([]byte(out.Stdout), &summary)
 	if err != nil || out.Code != 4 || summary.Booked != 2+2*pairs || len(summary.Refused) != 1 || summary.Refused[0].Line != 1 {
 		t.Errorf("exit code %d with %+v: %v %s", out.Code, summary, err, out.Stderr)
 	}

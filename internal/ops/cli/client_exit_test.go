@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -13,6 +12,7 @@ import (
 	"time"
 
 	"tally/client"
+	"tally/internal/base/widejson"
 	"tally/internal/ops/cli"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
@@ -25,7 +25,7 @@ func TestALookUpExitsAsTheSubmitWould(t *testing.T) {
 	unsent := client.NewID().String()
 	s.want(5, "Send it again only with --id "+unsent, "lookup", unsent)
 	var refused struct{ ID string }
-	if err := json.Unmarshal([]byte(s.want(4, "overdraft", "transfer", "2", "1", "5", "--json")), &refused); err != nil {
+	if err := widejson.Unmarshal([]byte(s.want(4, "overdraft", "transfer", "2", "1", "5", "--json")), &refused); err != nil {
 		t.Fatal(err)
 	}
 	s.want(4, "overdraft", "lookup", refused.ID)

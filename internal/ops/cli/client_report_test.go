@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"tally/internal/base/widejson"
 	"tally/internal/ops/cli"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
@@ -70,7 +71,7 @@ func TestJSONShowsFieldsAndHidesNothing(t *testing.T) {
 				Open struct{ Account, Amount, From string }
 			}
 		}
-		err := json.Unmarshal([]byte(text), &got)
+		err := widejson.Unmarshal([]byte(text), &got)
 		if open := got.Ledger.Open; err != nil || got.Memo != memo || open.Account+open.Amount+open.From != "271" || strings.ContainsAny(text, "\u009b\u202e\U000e0041") {
 			t.Errorf("%q: %v", text, err)
 		}
@@ -111,5 +112,18 @@ func TestASignalThatComesTwiceAtOnceLetsASubmitReport(t *testing.T) {
 		t.Skipf("the machine stalled, and the signals were %v apart", took)
 	} else if submit.ProcessState.ExitCode() != 3 || len(said) == 0 {
 		t.Errorf("it ended with %v, and said %q", err, said)
+	}
+}
+
+func TestJSONKeepsAnAccountThatNeedsOver53Bits(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	const account = "370400440532013001"
+	s.MustRun("open", account, "--amount", "5", "--from", "1")
+	for _, args := range [][]string{{"balance", account}, {"history", account}, {"statement", account}} {
+		var anyNumber any // As in JavaScript, it has 53 bits.
+		testkit.Must(t, json.Unmarshal([]byte(s.MustRun(append(args, "--json")...)), &anyNumber))
+		if again, _ := json.Marshal(anyNumber); !strings.Contains(string(again), `"account":"`+account+`"`) || strings.Contains(string(again), "370400440532013000") {
+			t.Errorf("tally %s: %s", args[0], again)
+		}
 	}
 }

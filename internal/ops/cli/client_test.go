@@ -188,9 +188,9 @@ func TestReceiptsAndStatementsVerifyOffline(t *testing.T) {
 	s.want(1, "not a receipt", "verify", s.write("cut", s.read(receipt)[:200]))
 	text := s.read(statement)
 	for name, changed := range map[string]string{
-		"balance":   strings.Replace(text, `"closing_balance":25`, `"closing_balance":26`, 1),
+		"balance":   strings.Replace(text, `"closing_balance":"25"`, `"closing_balance":"26"`, 1),
 		"change":    strings.Replace(text, `"change":"-15"`, `"change":"-14"`, 1),
-		"account":   strings.Replace(text, `"account":2`, `"account":1`, 1),
+		"account":   strings.Replace(text, `"account":"2"`, `"account":"1"`, 1),
 		"handovers": regexp.MustCompile(`(?m)^\{"handovers".*\n`).ReplaceAllString(text, ""),
 		"no page":   regexp.MustCompile(`(?m)^\{"page".*\n`).ReplaceAllString(text, ""),
 		"cut short": text[:strings.Index(text, `{"summary"`)],

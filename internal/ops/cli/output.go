@@ -3,7 +3,6 @@ package cli
 import (
 	"bufio"
 	"bytes"
-	"encoding/json"
 	"fmt"
 	"io"
 	"os"
@@ -17,6 +16,8 @@ import (
 
 	"github.com/schollz/progressbar/v3"
 	"golang.org/x/term"
+
+	"tally/internal/base/widejson"
 )
 
 // print writes value as JSON if that was asked for, and otherwise lets text describe it.
@@ -26,17 +27,15 @@ func (a *app) print(value any, text func(w io.Writer)) error {
 		text(out)
 		return out.Flush()
 	}
-	encoder := jsonEncoder(a.stdout)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(value)
+	return widejson.Encode(escapingWriter{a.stdout}, value, "  ")
 }
 
-// jsonEncoder writes JSON in which nothing acts on a terminal or hides in it.
-func jsonEncoder(w io.Writer) *json.Encoder {
-	encoder := json.NewEncoder(escapingWriter{w})
-	encoder.SetEscapeHTML(false)
-	return encoder
-}
+// lineEncoder writes JSON Lines. Like print, it gives 64-bit numbers as strings, and nothing in its text acts on a terminal or hides in it.
+type lineEncoder struct{ w io.Writer }
+
+func jsonEncoder(w io.Writer) lineEncoder { return lineEncoder{escapingWriter{w}} }
+
+func (e lineEncoder) Encode(value any) error { return widejson.Encode(e.w, value, "") }
 
 // escapingWriter takes whole JSON values. What it escapes can stand only inside their strings, so they keep their meaning.
 type escapingWriter struct{ io.Writer }

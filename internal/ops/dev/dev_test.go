@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 
+	"tally/internal/base/widejson"
 	"tally/internal/ops/cli"
 	"tally/internal/ops/dev"
 	"tally/internal/ops/operator"
@@ -48,7 +49,8 @@ func start(t *testing.T, args ...string) (r report, stop func()) {
 		code <- cli.Main(ctx, append([]string{"dev", "--json"}, args...), nil, writer, t.Output())
 		writer.Close()
 	}()
-	if err := json.NewDecoder(reader).Decode(&r); err != nil {
+	var printed json.RawMessage
+	if err := errors.Join(json.NewDecoder(reader).Decode(&printed), widejson.Unmarshal(printed, &r)); err != nil {
 		t.Fatal(err)
 	}
 	return r, func() {

@@ -2,7 +2,6 @@ package operator_test
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"tally/internal/base/widejson"
 	"tally/internal/net/pki"
 	"tally/internal/ops/operator"
 	"tally/internal/testing/kit/testcluster"
@@ -19,7 +19,7 @@ const exitFailed, exitUnavailable, exitUnhealthy = 1, 3, 6
 
 func decode[T any](t *testing.T, text string) (value T) {
 	t.Helper()
-	if err := json.Unmarshal([]byte(text), &value); err != nil {
+	if err := widejson.Unmarshal([]byte(text), &value); err != nil {
 		t.Fatalf("%v in %s", err, text)
 	}
 	return value

@@ -2,12 +2,12 @@ package cluster
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"os"
 	"slices"
 
 	"tally/internal/api/gen/tallyv1"
+	"tally/internal/base/widejson"
 	"tally/internal/ops/site"
 	"tally/internal/testing/lab/process"
 	"tally/internal/testing/lab/scenario"
@@ -50,7 +50,7 @@ func (n *Node) TakeSeat(ctx context.Context, seat scenario.Region) (uint64, erro
 	var answer struct {
 		Index uint64 `json:"index"`
 	}
-	if err := json.Unmarshal(output, &answer); err != nil {
+	if err := widejson.Unmarshal(output, &answer); err != nil {
 		return 0, fmt.Errorf("tally replace printed %q: %w", output, err)
 	}
 	return answer.Index, nil

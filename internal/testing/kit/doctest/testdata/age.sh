@@ -16,7 +16,7 @@ has_dropped_its_start() {
   local name
   for name in "${!host[@]}"; do
     rm -rf probe
-    tally backup probe --config "$HOSTS/${host[$name]}/var/lib/tally" --json | grep '"first[a-z_]*": *[1-9]' || return
+    tally backup probe --config "$HOSTS/${host[$name]}/var/lib/tally" --json | grep '"first[a-z_]*": *"[1-9]' || return
   done
 }
 
