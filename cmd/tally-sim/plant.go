@@ -84,10 +84,12 @@ func (b trial) try(ctx context.Context, seeds int) (verdict string, err error) {
 	return "", nil
 }
 
+func unasserted(file string) edit { return edit{file, "if !holds {", "if !holds && false {"} }
+
 // overlay writes the edited files and the list of them into dir, and returns the list's path.
 func (b bug) overlay(root, dir string) (string, error) {
 	replace := map[string]string{}
-	for i, e := range append(slices.Clip(b.edits), edit{core + "assert.go", "if !holds {", "if !holds && false {"}) {
+	for i, e := range append(slices.Clip(b.edits), unasserted(core+"assert.go"), unasserted(guard+"guard.go")) {
 		source, err := os.ReadFile(filepath.Join(root, e.file))
 		if err != nil {
 			return "", err

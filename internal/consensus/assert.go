@@ -1,5 +1,7 @@
 package consensus
 
+import "tally/internal/consensus/position"
+
 // assert ends the process if this voter is about to break a rule of docs/protocol.md. It is only for the core's own
 // state: what a peer sends may be wrong, and is refused. To crash is always safe, so these stay on in production.
 func assert(holds bool, rule string) {
@@ -19,7 +21,7 @@ func (c *Core) assertMayRecord(s *slot, p Proposal) {
 // assertMaySign guards the signature of the chain's link k.
 func (c *Core) assertMaySign(k int) {
 	l := c.chain[k]
-	s := c.slots[positionOf(l.tail)]
+	s := c.slots[position.Of(l.tail)]
 	decided := s.decision != nil && *s.decision == l.value
 	assert(decided || s.Vote.Priority == topPriority && s.Vote.Value == l.value, "R5: a signed value is decided, or was voted for")
 	assert(k < c.decided || c.proven(), "R10: an unproven voter signs only what it knows to be decided")

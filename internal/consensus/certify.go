@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tally/internal/consensus/position"
 	"tally/verify"
 )
 
@@ -58,11 +59,11 @@ func (c *Core) takeSignature(m Signature) {
 // sign is R5, and the second half of R10.
 func (c *Core) sign() {
 	// A copy of a disk holds its keys. If it signed on nobody's word, the true voter would take that for a loss of its own.
-	if !c.voting() || c.rounds.on && !c.proven() && c.permit.ID == 0 {
+	if !c.voting() || c.guard.Counting() && !c.proven() && c.permit.ID == 0 {
 		return
 	}
 	for k, l := range c.chain {
-		s := c.slots[positionOf(l.tail)]
+		s := c.slots[position.Of(l.tail)]
 		if k >= c.decided && (!c.proven() || s.decision == nil && s.Vote.none()) {
 			return
 		}
@@ -73,21 +74,21 @@ func (c *Core) sign() {
 				return
 			}
 			l.signature, l.signedAt = &signature, c.await()
-			c.origin.noteSigned(positionOf(l.tail), l.tail.Chain)
+			c.guard.NoteSigned(position.Of(l.tail), l.tail.Chain)
 			c.offer(l)
 		}
 	}
 }
 
 func (c *Core) offer(l *link) {
-	c.tell(c.promise, Signature{positionOf(l.tail), l.tail.Chain, *l.signature})
+	c.tell(c.promise, Signature{position.Of(l.tail), l.tail.Chain, *l.signature})
 }
 
 // certificate returns a link's certificate, if two seats have signed it. This voter's own
 // signature counts only once the mark covers the vote behind it (R9).
 func (c *Core) certificate(l *link) (verify.Certificate, bool) {
 	cert, n := verify.Certificate{Tail: l.tail}, 0
-	s := c.sigs[positionOf(l.tail)]
+	s := c.sigs[position.Of(l.tail)]
 	if s == nil {
 		return cert, false
 	}
@@ -126,7 +127,9 @@ func (c *Core) certifyBest() bool {
 	for k, l := range slices.Backward(c.chain) {
 		if cert, ok := c.certificate(l); ok {
 			c.progress.selfReliant = true
-			c.noteLogGoesOn()
+			if c.seated() && c.inTouch() {
+				c.guard.LogGoesOn()
+			}
 			c.certify(k+1, cert)
 			return true
 		}
@@ -139,7 +142,7 @@ func (c *Core) certify(n int, cert verify.Certificate) {
 	top, closed := c.chain[n-1], false
 	commit := Commit{Block: &verify.Block{First: c.base.tail.Size, Certificate: cert, Order: top.order.encode()}}
 	for k, l := range c.chain[:n] {
-		at := positionOf(l.tail)
+		at := position.Of(l.tail)
 		// Later signatures vouch for this slot too, so its value must be on the disk (R5).
 		if s := c.slots[at]; s.decision == nil && s.Vote.none() {
 			c.write(Decided{at, l.value})
@@ -171,7 +174,7 @@ func (c *Core) Adopt(now Clock, v verify.Verified) error {
 	if cert.Size <= c.base.tail.Size && !cert.After(c.base.tail) && c.base.tail.Cluster != (verify.ClusterID{}) {
 		return nil
 	}
-	if k := c.linkOf(positionOf(cert.Tail)); k >= 0 && c.chain[k].tail == cert.Tail {
+	if k := c.linkOf(position.Of(cert.Tail)); k >= 0 && c.chain[k].tail == cert.Tail {
 		c.certify(k+1, cert)
 		return nil
 	}
@@ -207,7 +210,7 @@ func (c *Core) Adopt(now Clock, v verify.Verified) error {
 func (c *Core) commit(top *link, cert verify.Certificate, commit Commit) {
 	assert(cert.Signatures[0].Seat != cert.Signatures[1].Seat, "R6: a certificate has the signatures of two seats")
 	c.assertExtends(top)
-	c.write(Certified{positionOf(cert.Tail), cert.Chain, cert.Signatures})
+	c.write(Certified{position.Of(cert.Tail), cert.Chain, cert.Signatures})
 	c.rebase(top)
 	commit.Placed = c.place()
 	c.window.forget(top.tail.Forgotten)

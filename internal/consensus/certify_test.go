@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"tally/internal/consensus/rollback"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )
@@ -14,7 +15,7 @@ func TestSignaturesOfAnotherTailMakeNoCertificate(t *testing.T) {
 	log := logtest.New("tails")
 	seat, trust := log.Genesis.Membership.Seats[0], verify.NewTrust(log.History())
 	c := must(New(Config{
-		Identity: seat.Identity, Standing: Standing{Key: seat.Key}, Keys: []verify.PublicKey{seat.Key}, Trust: trust,
+		Identity: seat.Identity, Standing: rollback.Standing{Key: seat.Key}, Keys: []verify.PublicKey{seat.Key}, Trust: trust,
 		Sign: func(t verify.Tail, seat int, _ verify.PublicKey) (verify.Signature, bool) {
 			return verify.Sign(t, seat, log.Keys[seat]), true
 		},
@@ -50,7 +51,7 @@ func TestAVoterSurvivesSigningItsOwnRetirementLast(t *testing.T) {
 	seat, next, canSign := log.Genesis.Membership.Seats[0], log.Next(0), false
 	next.Seats[0].Identity = "newcomer"
 	c := must(New(Config{
-		Identity: seat.Identity, Standing: Standing{Key: seat.Key}, Keys: []verify.PublicKey{seat.Key}, Trust: verify.NewTrust(log.History()),
+		Identity: seat.Identity, Standing: rollback.Standing{Key: seat.Key}, Keys: []verify.PublicKey{seat.Key}, Trust: verify.NewTrust(log.History()),
 		Sign: func(t verify.Tail, seat int, _ verify.PublicKey) (verify.Signature, bool) {
 			return verify.Sign(t, seat, log.Keys[seat]), canSign
 		},
@@ -71,11 +72,11 @@ func TestAnUnprovenVoterSignsNoMereVote(t *testing.T) {
 	log := logtest.New("vote")
 	seat, vote := log.Genesis.Membership.Seats[0], Proposal{topPriority, 1, Value{Now: logtest.Start}}
 	for name, tc := range map[string]struct {
-		standing Standing
+		standing rollback.Standing
 		signs    bool
 	}{
-		"proven":   {Standing{Key: seat.Key}, true},
-		"unproven": {Standing{Key: verify.PublicKey{1}, Cause: CauseNoMark}, false},
+		"proven":   {rollback.Standing{Key: seat.Key}, true},
+		"unproven": {rollback.Standing{Key: verify.PublicKey{1}, Cause: rollback.CauseNoMark}, false},
 	} {
 		signed := false
 		c := must(New(Config{

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"tally/internal/consensus/position"
 	"tally/verify"
 )
 
@@ -52,7 +53,7 @@ func (c *Core) linkAt(k int) *link {
 
 // linkOf returns the place in the chain of a slot's link, or -1.
 func (c *Core) linkOf(at Position) int {
-	return slices.IndexFunc(c.chain, func(l *link) bool { return positionOf(l.tail) == at })
+	return slices.IndexFunc(c.chain, func(l *link) bool { return position.Of(l.tail) == at })
 }
 
 // open is the first slot that is not known to be decided.

@@ -7,15 +7,6 @@ import (
 
 // Encodings of the fields that messages, records and the ordering state share.
 
-func (p Position) put(w *wire.Writer) {
-	w.U64(uint64(p.Term))
-	w.U64(uint64(p.Slot))
-}
-
-func readPosition(r *wire.Reader) Position {
-	return Position{verify.Term(r.U64()), verify.Slot(r.U64())}
-}
-
 func putCounts[T ~uint64](w *wire.Writer, counts [seats]T) {
 	for _, n := range counts {
 		w.U64(uint64(n))
@@ -111,13 +102,6 @@ func readSignature(r *wire.Reader) verify.Signature {
 	r.Fill(s.Bytes[:])
 	return s
 }
-
-func (x Write) put(w *wire.Writer) {
-	w.U64(x.Run)
-	w.U64(x.Count)
-}
-
-func readWrite(r *wire.Reader) Write { return Write{r.U64(), r.U64()} }
 
 func readHash(r *wire.Reader) (h verify.Hash) {
 	r.Fill(h[:])

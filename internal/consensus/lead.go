@@ -26,7 +26,7 @@ func (c *Core) lead() {
 	if v.Now == 0 || !v.Closes && v.Cut == t.lastCut && c.since(t.cutAt) < c.cfg.Timing.Idle {
 		return
 	}
-	at := Position{t.number, max(t.nextCut, c.open().Slot)}
+	at := Position{Term: t.number, Slot: max(t.nextCut, c.open().Slot)}
 	t.carried = v.Cut[c.me] > t.lastCut[c.me]
 	t.nextCut, t.lastCut, t.cutAt, t.closing = at.Slot+1, v.Cut, c.now.Mono, v.Closes
 	c.tell(c.send, Lead{at, v})

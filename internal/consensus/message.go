@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tally/internal/base/wire"
+	"tally/internal/consensus/rollback"
 	"tally/verify"
 )
 
@@ -111,6 +112,20 @@ type Status struct {
 	Echo, Held time.Duration // the last Sent heard from the receiver, and how long ago
 	RoundTrips [seats]time.Duration
 	SyncTime   time.Duration
+}
+
+// Counted is how every message but a batch travels under rules 3.
+type Counted struct {
+	rollback.Header
+	Message Message
+}
+
+// Bare returns a message without its counts.
+func Bare(m Message) Message {
+	if counted, ok := m.(Counted); ok {
+		return counted.Message
+	}
+	return m
 }
 
 func (m Lead) position() Position    { return m.At }

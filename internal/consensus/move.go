@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tally/internal/consensus/rollback"
 	"tally/verify"
 )
 
@@ -20,7 +21,7 @@ type move struct {
 
 // MayMove reports whether this voter would take an AskMove, and has any need of one.
 func (c *Core) MayMove(address string) (needed bool, err error) {
-	if !c.voting() || !c.proven() || c.journal.mark.Key != c.key { // The mark has room for one further key.
+	if !c.voting() || !c.proven() || c.guard.MarkedKey() != c.key { // The mark has room for one further key.
 		return false, ErrUnavailable
 	}
 	next := c.members
@@ -98,7 +99,7 @@ func rekeyed(members verify.Membership, i int, s *Status) verify.Membership {
 		seat.Address = s.Swap.Address
 	}
 	seat.Generation++
-	if lists(members, seat.Key) || next.Check() != nil {
+	if rollback.Lists(members, seat.Key) || next.Check() != nil {
 		return members
 	}
 	return next

@@ -28,7 +28,8 @@ func (c *Core) Resume(p Permit) error {
 	if !c.voting() || p.ID == 0 || p.Epoch != c.members.Epoch || p.Keys[c.me] != c.key {
 		return ErrPermit
 	}
-	c.permit, c.origin.trusted = p, true
+	c.permit = p
+	c.guard.TakePermit()
 	c.progress.repeatedAt = longAgo // the answers in hand were given without the permit
 	return nil
 }
@@ -98,7 +99,7 @@ type Disk struct {
 
 // Disk describes this process.
 func (c *Core) Disk() Disk {
-	d := Disk{Voting: c.voting(), Proven: c.proven(), Lost: c.lost(), Permit: c.permit.ID}
+	d := Disk{Voting: c.voting(), Proven: c.proven(), Lost: c.guard.Lost(), Permit: c.permit.ID}
 	if c.journal.started() {
 		d.Key = c.key
 	}

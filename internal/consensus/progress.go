@@ -79,7 +79,7 @@ func (c *Core) judgeProgress() {
 // stranded reports that this voter and a peer have long stood at one slot. They are a quorum, and can decide again what only
 // the third has certified, if its feed is out of reach. It must be proven too, and have counts, or it could not find out a snapshot of either (R9).
 func (c *Core) stranded() bool {
-	if !c.rounds.on || !c.seated() || !c.proven() || c.since(c.progress.at) < c.cfg.Timing.Stranded() {
+	if !c.guard.Counting() || !c.seated() || !c.proven() || c.since(c.progress.at) < c.cfg.Timing.Stranded() {
 		return false
 	}
 	level := false

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"tally/internal/consensus/position"
+	"tally/internal/consensus/rollback"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )
@@ -20,7 +22,7 @@ func TestAVoterTakesUpNoKeyButItsOwn(t *testing.T) {
 		t.Fatal(err)
 	}
 	core := must(New(Config{
-		Identity: seat.Identity, Standing: Standing{Key: seat.Key}, Keys: []verify.PublicKey{seat.Key, log.History().Membership().Seats[0].Key}, Trust: trust,
+		Identity: seat.Identity, Standing: rollback.Standing{Key: seat.Key}, Keys: []verify.PublicKey{seat.Key, log.History().Membership().Seats[0].Key}, Trust: trust,
 		IDs: func(int64, func(verify.ID, uint64)) error { return nil }, Rand: rand.New(rand.NewPCG(1, 1)), Timing: DefaultTiming(),
 	}, nil, Clock{}))
 	core.takeMembership(&link{cluster: core.cluster, members: change.Handover().Membership})
@@ -33,7 +35,7 @@ func TestAVoterTakesUpNoKeyButItsOwn(t *testing.T) {
 func unproven(log *logtest.Log) (*Core, verify.PublicKey) {
 	seat, own := log.Genesis.Membership.Seats[0], verify.PublicKey{1}
 	return must(New(Config{
-		Identity: seat.Identity, Standing: Standing{Key: own, Cause: CauseNoMark}, Keys: []verify.PublicKey{seat.Key, own},
+		Identity: seat.Identity, Standing: rollback.Standing{Key: own, Cause: rollback.CauseNoMark}, Keys: []verify.PublicKey{seat.Key, own},
 		Trust: verify.NewTrust(must(verify.NewHistory(log.Genesis))),
 		IDs:   func(int64, func(verify.ID, uint64)) error { return nil }, Rand: rand.New(rand.NewPCG(1, 1)), Timing: DefaultTiming(),
 	}, nil, Clock{})), own
@@ -113,7 +115,7 @@ func TestAVoterThatMeetsItsOwnForgottenSignatureJournalsALoss(t *testing.T) {
 	for name, meet := range map[string]func(*Core, verify.Certificate){
 		"by the feed": (*Core).Meet,
 		"from a peer": func(c *Core, cert verify.Certificate) {
-			c.Receive(Clock{}, log.Membership.Seats[1].Identity, Signature{positionOf(cert.Tail), cert.Chain, cert.Signatures[0]})
+			c.Receive(Clock{}, log.Membership.Seats[1].Identity, Signature{position.Of(cert.Tail), cert.Chain, cert.Signatures[0]})
 		},
 	} {
 		core, own := unproven(log)
@@ -143,33 +145,11 @@ func TestAnOutgoingVotersBatchesGoWithItsSeat(t *testing.T) {
 	}
 }
 
-func TestADiskAwayFromHomeIsKnown(t *testing.T) {
-	home, ran := Home{Host: [32]byte{1}, Boot: [32]byte{2}, Place: [32]byte{3}}, []Record{Stamp{}}
-	for name, c := range map[string]struct {
-		here     Home
-		recorded *Home
-		records  []Record
-		want     bool
-	}{
-		"a restart":                   {home, &home, ran, false},
-		"a reboot":                    {Home{Host: home.Host}, &home, ran, false},
-		"another host":                {Home{Boot: [32]byte{4}}, &home, ran, true},
-		"another mark in one boot":    {Home{Host: home.Host, Boot: home.Boot}, &home, ran, true},
-		"a first mark, left unused":   {Home{Host: home.Host, Boot: home.Boot}, &home, nil, true},
-		"no record":                   {home, nil, ran, true},
-		"a folder that has never run": {home, nil, nil, false},
-	} {
-		if got := c.here.Differs(c.recorded, c.records); got != c.want {
-			t.Errorf("%s: got %v", name, got)
-		}
-	}
-}
-
 func TestAnEchoBeyondTheMarkShowsARevertByItself(t *testing.T) {
 	log := logtest.New("echo")
-	core, own := unproven(log)
+	core, _ := unproven(log)
 	for _, echo := range []uint64{0, 1} {
-		core.Receive(Clock{}, log.Genesis.Membership.Seats[1].Identity, Counted{Echo: Count{shortKey(own), echo}, Message: &Status{}})
+		core.Receive(Clock{}, log.Genesis.Membership.Seats[1].Identity, Counted{Header: rollback.Header{Echo: rollback.Count{Key: core.guard.Header(1).Count.Key, Value: echo}}, Message: &Status{}})
 		if core.Reverted() != (echo > 0) {
 			t.Errorf("after an echo of %d, reverted is %v", echo, core.Reverted())
 		}
@@ -190,7 +170,7 @@ func TestAVoterThatHearsNoPeerKeepsTheFeedThatBringsBlocks(t *testing.T) {
 			t.Fatalf("it does not follow the feed after %d blocks", block)
 		}
 		b, order := log.Fill(1), core.base.order
-		order.next = positionOf(b.Certificate.Tail).plus(1)
+		order.next = position.Of(b.Certificate.Tail).Plus(1)
 		b.Order = order.encode()
 		b.Certificate.Chain = sha256.Sum256(b.Order)
 		b.Certificate = log.Certify(b.Certificate.Tail, 1, 2)

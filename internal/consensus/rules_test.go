@@ -1,10 +1,8 @@
 package consensus
 
 import (
-	"slices"
 	"testing"
 
-	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )
 
@@ -49,60 +47,6 @@ func TestQuorum(t *testing.T) {
 	}
 }
 
-func TestAssess(t *testing.T) {
-	log := logtest.New("assess")
-	retired := log.History().Membership().Seats[0].Key
-	log.Readmit(0)
-	key := log.History().Membership().Seats[0].Key
-	mark := &Mark{Key: key, Write: Write{7, 100}, Floor: Write{7, 100}}
-	stray, first := &Mark{Key: verify.PublicKey{9}, Write: Write{9, 5}, Floor: mark.Floor}, FirstMark(key)
-	for name, c := range map[string]struct {
-		mark    *Mark
-		stamp   Stamp
-		keys    []verify.PublicKey
-		damaged bool
-		want    Cause
-		lost    bool
-	}{
-		"restart":                                 {mark, Stamp{Write: Write{7, 100}}, []verify.PublicKey{key}, false, "", false},
-		"crash between sync and mark":             {mark, Stamp{Write: Write{7, 103}}, []verify.PublicKey{key}, false, "", false},
-		"crash before a start's first mark":       {mark, Stamp{Write: Write{8, 1}, From: mark.Write}, []verify.PublicKey{key}, false, "", false},
-		"one sync short":                          {mark, Stamp{Write: Write{7, 99}}, []verify.PublicKey{key}, false, CauseRollback, true},
-		"a longer run of another process":         {mark, Stamp{Write: Write{6, 500}}, []verify.PublicKey{key}, false, CauseRollback, true},
-		"a loss that a crash interrupted":         {&Mark{Floor: mark.Floor}, Stamp{}, []verify.PublicKey{key}, false, CauseRollback, true},
-		"back from an empty mount":                {stray, Stamp{Write: Write{7, 100}}, []verify.PublicKey{key}, false, CauseStray, false},
-		"the same after a reboot":                 {&Mark{Key: stray.Key, Write: stray.Write, Floor: Write{}}, Stamp{Write: Write{7, 100}}, []verify.PublicKey{key}, false, CauseStray, false},
-		"an old copy after an empty mount":        {stray, Stamp{Write: Write{7, 99}}, []verify.PublicKey{key}, false, CauseRollback, true},
-		"a first mark":                            {&first, Stamp{}, []verify.PublicKey{key}, false, "", false},
-		"a first mark, and a folder that has run": {&first, Stamp{Write: Write{7, 100}}, []verify.PublicKey{key}, false, CauseStray, false},
-		"reboot":       {nil, Stamp{Write: Write{7, 100}}, []verify.PublicKey{key}, false, CauseNoMark, false},
-		"restore":      {mark, Stamp{}, nil, false, CauseNoKeys, true},
-		"damage":       {mark, Stamp{Write: Write{7, 100}}, []verify.PublicKey{key}, true, CauseDamaged, true},
-		"replaced key": {&Mark{Key: retired, Write: mark.Write, Floor: mark.Floor}, Stamp{Write: Write{7, 100}}, []verify.PublicKey{retired}, false, CauseReplaced, false},
-	} {
-		got := Assess(c.mark, []Record{c.stamp}, c.keys, c.damaged, log.History())
-		if got.Cause != c.want || got.Lost != c.lost || (got.Key == key) != (c.want == "") {
-			t.Errorf("%s: %+v", name, got)
-		}
-	}
-}
-
-func TestAKeyIsErasedOnlyOnceALaterOneIsListed(t *testing.T) {
-	log := logtest.New("keys")
-	first, void, pending := log.History().Membership().Seats[0].Key, verify.PublicKey{1}, verify.PublicKey{2}
-	if keys := []verify.PublicKey{first, void, pending}; !slices.Equal(KeysToKeep(keys, log.History()), keys) {
-		t.Error("a key was erased while the first is listed")
-	}
-	log.Readmit(0)
-	second := log.History().Membership().Seats[0].Key
-	if got := KeysToKeep([]verify.PublicKey{first, void, second, pending}, log.History()); !slices.Equal(got, []verify.PublicKey{second, pending}) {
-		t.Errorf("kept %v", got)
-	}
-	if got := KeysToKeep([]verify.PublicKey{first, pending}, log.History()); !slices.Equal(got, []verify.PublicKey{pending}) {
-		t.Errorf("a rolled-back disk kept %v", got)
-	}
-}
-
 func TestWindowComesBackAfterClocksRanAhead(t *testing.T) {
 	const now, horizon, year = 1_000_000, 1000, 31_536_000_000
 	w, old, next := newWindow(horizon), verify.NewID(now, [10]byte{1}), verify.NewID(now+500, [10]byte{2})
@@ -116,14 +60,5 @@ func TestWindowComesBackAfterClocksRanAhead(t *testing.T) {
 	w.forget(forgotten)
 	if w.size != 0 || w.admit(old, 1, forgotten, now+500) || !w.admit(next, 1, forgotten, now+500) {
 		t.Errorf("with the boundary at %d it must refuse the forgotten id and take a new one", forgotten)
-	}
-}
-
-// Two copies from before an upgrade could come back with their marks, which nothing bound to a boot or a file.
-func TestAMarkOfVersion1IsNoMark(t *testing.T) {
-	old := Mark{Key: verify.PublicKey{1}, Write: Write{7, 100}}.Encode()
-	old[0] = 1
-	if got := ParseMark(old[:len(old)-16]); got != nil {
-		t.Errorf("it reads as %+v", got)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"math"
 
 	"tally/internal/base/wire"
+	"tally/internal/consensus/position"
 	"tally/verify"
 )
 
@@ -14,19 +15,7 @@ import (
 type Boot uint64
 
 // Position names a slot.
-type Position struct {
-	Term verify.Term
-	Slot verify.Slot
-}
-
-// Before reports whether p comes before q.
-func (p Position) Before(q Position) bool {
-	return p.Term < q.Term || p.Term == q.Term && p.Slot < q.Slot
-}
-
-func (p Position) plus(n int) Position { return Position{p.Term, p.Slot + verify.Slot(n)} }
-
-func positionOf(t verify.Tail) Position { return Position{t.Term, t.Slot} }
+type Position = position.Position
 
 // NoLeader is the Leader of a term in which every slot takes randomized rounds.
 const NoLeader = seats
@@ -85,7 +74,7 @@ func (o order) encode() []byte {
 	w.U8(orderVersion)
 	w.Raw(o.previous[:])
 	w.Raw(o.value[:])
-	o.next.put(&w)
+	o.next.Put(&w)
 	o.plan.put(&w)
 	putCounts(&w, o.lanes)
 	return w
@@ -96,13 +85,13 @@ func parseOrder(raw []byte) (o order, err error) {
 	r.Version("the ordering state", orderVersion)
 	r.Fill(o.previous[:])
 	r.Fill(o.value[:])
-	o.next, o.plan, o.lanes = readPosition(r), readPlan(r), readCounts(r)
+	o.next, o.plan, o.lanes = position.Read(r), readPlan(r), readCounts(r)
 	return o, r.Done()
 }
 
 // after returns the ordering state once v has been decided in the next slot, and that slot's final cut.
 func (o order) after(chain verify.Hash, v Value) (order, [seats]uint64) {
-	n := order{previous: chain, value: sha256.Sum256(v.encode()), next: o.next.plus(1), plan: o.plan}
+	n := order{previous: chain, value: sha256.Sum256(v.encode()), next: o.next.Plus(1), plan: o.plan}
 	for i := range n.lanes {
 		n.lanes[i] = max(o.lanes[i], v.Cut[i])
 	}

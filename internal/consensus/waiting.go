@@ -69,6 +69,6 @@ func (c *Core) dropWaiting(from string) {
 
 func (c *Core) collectWaiting() {
 	c.waiting.list = slices.DeleteFunc(c.waiting.list, func(w waiting) bool {
-		return c.since(w.at) > c.cfg.Timing.Keep && !c.mustering() || w.m.position().Before(c.base.order.next)
+		return c.since(w.at) > c.cfg.Timing.Keep && !c.guard.Waits() || w.m.position().Before(c.base.order.next)
 	})
 }

@@ -14,7 +14,7 @@ import (
 	"sync/atomic"
 
 	"tally/internal/base/wire"
-	"tally/internal/consensus"
+	"tally/internal/consensus/rollback"
 	"tally/internal/notary"
 	"tally/internal/storage/disk"
 	"tally/verify"
@@ -201,7 +201,7 @@ func (k *keyring) add() (verify.PublicKey, error) {
 func (k *keyring) prune(history *verify.History) error {
 	k.changing.Lock()
 	defer k.changing.Unlock()
-	keys, keep := k.all(), consensus.KeysToKeep(k.public(), history)
+	keys, keep := k.all(), rollback.KeysToKeep(k.public(), history)
 	if len(keep) == len(keys) && (len(keys) == 0 || k.isStored(keys)) {
 		return nil
 	}

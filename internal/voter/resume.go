@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"tally/internal/consensus"
+	"tally/internal/consensus/rollback"
 	"tally/internal/storage/store"
 	"tally/verify"
 )
@@ -23,7 +24,7 @@ type Examination struct {
 	consensus.Disk
 	Epoch     verify.Epoch
 	Certified verify.Tail
-	Cause     consensus.Cause    // why it started unproven
+	Cause     rollback.Cause     // why it started unproven
 	Elsewhere bool               // its last mark may still be on another host
 	Keys      []verify.PublicKey // all that the disk holds
 	Notary    NotaryStatus
@@ -114,7 +115,7 @@ func (s *session) disk() consensus.Disk {
 }
 
 // unprovenCondition says what an unproven voter waits for. Only two proven voters can readmit it without an operator.
-func unprovenCondition(r consensus.Report, cause consensus.Cause) condition {
+func unprovenCondition(r consensus.Report, cause rollback.Cause) condition {
 	c := condition{"voter_unproven", "this voter needs a new generation from both other voters", "Bring back both other voters. They readmit this one by themselves."}
 	if cause != "" {
 		c.detail = fmt.Sprintf("%s, because %s; waiting for %s", c.detail, cause, unfit(r))

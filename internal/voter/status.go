@@ -9,6 +9,7 @@ import (
 
 	"tally/internal/base/wait"
 	"tally/internal/consensus"
+	"tally/internal/consensus/rollback"
 )
 
 // Status is a voter's view of the cluster.
@@ -99,7 +100,7 @@ func leaderName(r consensus.Report) string {
 // lostAfter lets a voter that was rolled back learn of later memberships, before it judges by voters that have since been retired.
 const lostAfter = 5 * time.Second
 
-func ownConditions(r consensus.Report, cause consensus.Cause) []condition {
+func ownConditions(r consensus.Report, cause rollback.Cause) []condition {
 	switch r.State {
 	case consensus.StateCatchingUp:
 		return []condition{{"voter_catching_up", fmt.Sprintf("this voter is behind, at %d entries", r.Certified.Size), "None. It votes again once it has caught up."}}

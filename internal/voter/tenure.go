@@ -10,6 +10,7 @@ import (
 
 	"tally/internal/base/wait"
 	"tally/internal/consensus"
+	"tally/internal/consensus/rollback"
 	"tally/verify"
 )
 
@@ -74,7 +75,7 @@ func (s *session) awaitVacancy(ctx context.Context) error {
 			since = time.Now()
 		}
 		if time.Since(since) > vacancy {
-			return fmt.Errorf("%w: %s", ErrReload, consensus.CauseReplaced)
+			return fmt.Errorf("%w: %s", ErrReload, rollback.CauseReplaced)
 		}
 	}
 	return nil

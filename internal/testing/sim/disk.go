@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tally/internal/consensus"
+	"tally/internal/consensus/rollback"
 	"tally/verify"
 )
 
@@ -13,8 +14,8 @@ type disk struct {
 	writes  []write
 	synced  int
 	keys    []verify.PublicKey
-	home    *consensus.Home
-	trail   consensus.Trail
+	home    *rollback.Home
+	trail   rollback.Trail
 	damaged bool
 }
 

@@ -127,7 +127,7 @@ func TestTwoMovesSurviveARestartOfEveryProcessAtAnyMoment(t *testing.T) {
 			moveBoth()
 			return s.result.Stats["moves"] < 4
 		})
-		s.runUntil(s.now+s.timing.Muster()+2*time.Second, nil) // Three that start together first wait for witnesses.
+		s.runUntil(s.now+s.timing.WitnessWait()+2*time.Second, nil) // Three that start together first wait for witnesses.
 		for i := range verify.Seats {
 			if r := s.report(i); r.State != consensus.StateVoting || s.now-s.last > 500*ms || s.result.Promise != "" {
 				t.Fatalf("restarted %v after two moves began; the last receipt was %v ago %s\n%s", after, s.now-s.last, s.result.Detail, s.describe())

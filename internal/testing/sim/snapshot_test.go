@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tally/internal/consensus"
+	"tally/internal/consensus/rollback"
 )
 
 // snapshotPlay says how much the peer that misses the last slots knows of the time after the snapshot.
@@ -27,7 +28,7 @@ func playSnapshot(seed uint64, play snapshotPlay) Result {
 	w.net.encodes = true
 	pass := func(d time.Duration) { w.runUntil(w.now+d+w.upTo(d/2), nil) }
 	for _, m := range w.machines {
-		m.mark = new(consensus.FirstMark(m.disk.keys[0]))
+		m.mark = new(rollback.FirstMark(m.disk.keys[0]))
 		m.start()
 	}
 	w.every(10*ms, func() bool {
@@ -68,7 +69,7 @@ func playSnapshot(seed uint64, play snapshotPlay) Result {
 	part(partner)
 	pass(400 * ms)
 	if play.away || play.indirect {
-		pass(w.timing.Muster())
+		pass(w.timing.WitnessWait())
 	}
 	if newest := last(partner.blocks); play.deposed {
 		w.after(1750*ms, func() {
@@ -93,7 +94,7 @@ func playSnapshot(seed uint64, play snapshotPlay) Result {
 	witness.start()
 	pass(2 * time.Second)
 	if play.away || play.indirect {
-		pass(w.timing.Muster())
+		pass(w.timing.WitnessWait())
 	}
 
 	w.net.heal(w)

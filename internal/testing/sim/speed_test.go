@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tally/internal/consensus"
+	"tally/internal/consensus/rollback"
 	"tally/verify"
 )
 
@@ -39,7 +40,7 @@ func newBench(t *testing.T, ab, ac, bc time.Duration, settings ...func(*world)) 
 		s.worst[m.place], s.gap, s.last = max(s.worst[m.place], s.now-submitted), max(s.gap, s.now-s.last), s.now
 	}
 	for _, m := range s.machines {
-		m.syncTime, m.mark = ms/4, new(consensus.FirstMark(m.disk.keys[0]))
+		m.syncTime, m.mark = ms/4, new(rollback.FirstMark(m.disk.keys[0]))
 		m.start()
 		s.feed(m)
 	}

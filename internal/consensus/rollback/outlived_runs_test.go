@@ -1,10 +1,11 @@
-package consensus
+package rollback
 
 import (
 	"bytes"
 	"slices"
 	"testing"
 
+	"tally/internal/consensus/position"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )
@@ -14,9 +15,9 @@ func TestAnOldMarkStillShowsACopyThatHasBeenElsewhere(t *testing.T) {
 	key := log.Genesis.Membership.Seats[0].Key
 	mark := &Mark{Key: key, Write: Write{3, 20}, Floor: Write{3, 20}}
 	for left, lost := range map[Write]bool{{3, 19}: true, {3, 20}: false, {3, 21}: false, {5, 40}: true} {
-		trail := ParseTrail(Trail{}.After(Standing{Cause: CauseNoMark}, []Record{Stamp{Write: left}}).Encode())
-		records := []Record{Stamp{Write: Write{7, 2}}}
-		got := Assess(trail.Sift(mark, records, log.History()), records, []verify.PublicKey{key, {1}}, false, log.History())
+		trail := ParseTrail(Trail{}.After(Standing{Cause: CauseNoMark}, Stamp{Write: left}).Encode())
+		last := Stamp{Write: Write{7, 2}}
+		got := Assess(trail.Sift(mark, last, log.History()), last, []verify.PublicKey{key, {1}}, false, log.History())
 		if got.Lost != lost || got.Cause == "" {
 			t.Errorf("a disk that left at %v comes back as %+v", left, got)
 		}
@@ -34,7 +35,7 @@ func TestAnOwnSignatureShowsALossBeforeAnyCoreRuns(t *testing.T) {
 	key := verify.PublicKey{1}
 	cert := verify.Certificate{Tail: verify.Tail{Slot: 9}, Signatures: [2]verify.Signature{{}, {Seat: 2, KeyID: verify.KeyID(2, key)}}}
 	var none *Origin
-	if holder := (&Origin{next: Position{Slot: 10}}); !none.Forgot(cert, []verify.PublicKey{key}) || none.Forgot(cert, []verify.PublicKey{{2}}) || holder.Forgot(cert, []verify.PublicKey{key}) {
+	if holder := (&Origin{next: position.Position{Slot: 10}}); !none.Forgot(cert, []verify.PublicKey{key}) || none.Forgot(cert, []verify.PublicKey{{2}}) || holder.Forgot(cert, []verify.PublicKey{key}) {
 		t.Error("only a signature of its own key, on a slot that it never held, shows a loss")
 	}
 }

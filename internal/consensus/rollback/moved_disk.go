@@ -1,4 +1,4 @@
-package consensus
+package rollback
 
 // Home is where a disk's mark is kept. The zero Home is no host.
 //
@@ -7,9 +7,9 @@ package consensus
 type Home struct{ Host, Boot, Place [32]byte }
 
 // Differs reports whether a disk that recorded a home, or nil, may have a mark that a process here cannot erase.
-func (here Home) Differs(recorded *Home, records []Record) bool {
+func (here Home) Differs(recorded *Home, hasRun bool) bool {
 	if recorded == nil {
-		return len(records) > 0 // a folder that has never run has no mark anywhere
+		return hasRun // a folder that has never run has no mark anywhere
 	}
 	return recorded.Host != here.Host || recorded.Boot == here.Boot && recorded.Place != here.Place
 }

@@ -11,6 +11,7 @@ import (
 	"tally/internal/base/wait"
 	"tally/internal/base/wire"
 	"tally/internal/consensus"
+	"tally/internal/consensus/rollback"
 	"tally/internal/storage/disk"
 	"tally/internal/storage/mark"
 	"tally/verify"
@@ -26,24 +27,24 @@ const (
 type home struct {
 	fs        disk.FS
 	path      string
-	recorded  consensus.Home
+	recorded  rollback.Home
 	elsewhere atomic.Bool // a mark of this disk may be left where this process cannot erase it
 }
 
-func hereFor(m *mark.Mark) (consensus.Home, error) {
+func hereFor(m *mark.Mark) (rollback.Home, error) {
 	boot, err := mark.Boot()
-	return consensus.Home{Host: mark.Host(), Boot: boot, Place: m.Place()}, err
+	return rollback.Home{Host: mark.Host(), Boot: boot, Place: m.Place()}, err
 }
 
 // readHome gives nil if there is no record. One that is damaged names no host.
-func readHome(fsys disk.FS, path string, cluster verify.ClusterID) (*consensus.Home, error) {
+func readHome(fsys disk.FS, path string, cluster verify.ClusterID) (*rollback.Home, error) {
 	raw, err := disk.ReadFile(fsys, path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil //nolint:nilnil // Having none is an answer.
 	} else if err != nil {
 		return nil, err
 	}
-	var h consensus.Home
+	var h rollback.Home
 	var owner verify.ClusterID
 	r := wire.NewReader(raw)
 	r.Version(path, homeVersion)
@@ -56,7 +57,7 @@ func readHome(fsys disk.FS, path string, cluster verify.ClusterID) (*consensus.H
 	return &h, nil
 }
 
-func writeHome(fsys disk.FS, path string, cluster verify.ClusterID, h consensus.Home) error {
+func writeHome(fsys disk.FS, path string, cluster verify.ClusterID, h rollback.Home) error {
 	w := wire.Writer{homeVersion}
 	for _, field := range [][]byte{cluster[:], h.Host[:], h.Boot[:], h.Place[:]} {
 		w.Raw(field)
@@ -77,14 +78,14 @@ func (v *Voter) judgeHome(ctx context.Context, records []consensus.Record) error
 	if err != nil {
 		return err
 	}
-	if here.Differs(found, records) {
+	if here.Differs(found, len(records) > 0) {
 		h.elsewhere.Store(true)
-		here = consensus.Home{}
+		here = rollback.Home{}
 	}
 	return v.recordHome(ctx, here)
 }
 
-func (v *Voter) recordHome(ctx context.Context, h consensus.Home) error {
+func (v *Voter) recordHome(ctx context.Context, h rollback.Home) error {
 	v.home.recorded = h
 	return v.whileFull(ctx, func() error { return writeHome(v.home.fs, v.home.path, v.cluster(), h) })
 }
@@ -132,5 +133,5 @@ func LeaveFirstMark(dataDir, markDir string, genesis verify.Genesis, seat verify
 	if err := writeHome(disk.OS{}, filepath.Join(dataDir, homeFile), genesis.ID(), here); err != nil {
 		return err
 	}
-	return m.Write(consensus.FirstMark(seat.Key).Encode())
+	return m.Write(rollback.FirstMark(seat.Key).Encode())
 }

@@ -1,4 +1,4 @@
-package consensus
+package rollback
 
 import (
 	"slices"
@@ -18,8 +18,8 @@ const (
 )
 
 // Sift returns the mark, or nil if the disk has gone on elsewhere since it was written.
-func (t Trail) Sift(mark *Mark, records []Record, history *verify.History) *Mark {
-	if last := LastStamp(records); mark == nil || last.contains(mark.Write) || last.contains(mark.Floor) {
+func (t Trail) Sift(mark *Mark, last Stamp, history *verify.History) *Mark {
+	if mark == nil || last.contains(mark.Write) || last.contains(mark.Floor) {
 		return mark
 	}
 	if replaced(mark.Key, history) || slices.ContainsFunc(t, func(w Write) bool { return Stamp{Write: w}.contains(mark.Floor) }) {
@@ -29,11 +29,11 @@ func (t Trail) Sift(mark *Mark, records []Record, history *verify.History) *Mark
 }
 
 // After returns the trail that a start must make durable before it journals anything.
-func (t Trail) After(s Standing, records []Record) Trail {
+func (t Trail) After(s Standing, last Stamp) Trail {
 	if s.Lost {
 		return nil
 	}
-	last, next := LastStamp(records), slices.Clone(t)
+	next := slices.Clone(t)
 	for _, w := range []Write{last.From, last.Write} {
 		if s.Cause != "" && w != (Write{}) && !slices.Contains(next, w) {
 			next = append(next, w)

@@ -1,0 +1,125 @@
+package consensus
+
+import (
+	"time"
+
+	"tally/internal/consensus/position"
+	"tally/internal/consensus/rollback"
+	"tally/verify"
+)
+
+// Package rollback decides whether a voter has gone back. This file shows it the core, and acts on what it finds.
+
+// watched is the core as a rollback.Voter.
+type watched struct{ c *Core }
+
+func (w watched) Now() time.Duration             { return w.c.now.Mono }
+func (w watched) Seat() int                      { return w.c.me }
+func (w watched) Members() *verify.Membership    { return &w.c.members }
+func (w watched) Key() verify.PublicKey          { return w.c.key }
+func (w watched) Keys() []verify.PublicKey       { return w.c.cfg.Keys }
+func (w watched) Term() verify.Term              { return w.c.term.number }
+func (w watched) Next() Position                 { return w.c.base.order.next }
+func (w watched) Standstill() time.Duration      { return w.c.since(w.c.progress.at) }
+func (w watched) Silence(seat int) time.Duration { return w.c.since(w.c.peers[seat].heard) }
+func (w watched) DropWaiting(seat int)           { w.c.dropWaiting(w.c.members.Seats[seat].Identity) }
+
+func (w watched) Word(seat int) (_ rollback.Word, fresh bool) {
+	s := w.c.peers[seat].status
+	return rollback.Word{Key: s.Key, Term: s.Certified.Term, RoundTrips: s.RoundTrips}, w.c.fresh(seat)
+}
+
+func (w watched) Holdings() *rollback.Origin {
+	held := map[Position]bool{}
+	for at, s := range w.c.slots {
+		held[at] = s.decision != nil || !s.Vote.none()
+	}
+	return rollback.NewOrigin(w.Next(), held)
+}
+
+// UseCounts says that every voter runs a build that reads them. Nothing takes that back.
+func (c *Core) UseCounts() { c.guard.UseCounts() }
+
+// WitnessAnswering is that of rollback.Guard.
+func (c *Core) WitnessAnswering(since time.Duration) { c.guard.WitnessAnswering(since) }
+
+// Origin is for the Config of this process's next core.
+func (c *Core) Origin() *rollback.Origin { return c.guard.Origin() }
+
+// Accounts reports whether this disk held a certified slot by itself: on its log, among its votes, or as one that it has signed.
+func (c *Core) Accounts(t verify.Tail) bool { return c.guard.Accounts(t) }
+
+// Exposes reports whether a certificate, if it is valid, shows a loss of data that this voter does not know of yet.
+func (c *Core) Exposes(cert verify.Certificate) bool { return c.guard.Exposes(cert) }
+
+// Meet records the loss that a valid certificate exposes, if any. The caller must append the next
+// Output's records before it stores that certificate's block, or a crash could keep the block and hide the loss.
+// It must not store the block at all if the core has Reverted.
+func (c *Core) Meet(cert verify.Certificate) {
+	if c.guard.Meet(cert) {
+		c.recordLoss()
+	}
+}
+
+// Reverted reports that this voter's key has said or signed more than its mark and its disk hold. The core has then stopped.
+// The caller must record a loss of data, and start another.
+func (c *Core) Reverted() bool { return c.guard.Reverted() }
+
+// recordLoss follows a loss that the guard has just found.
+func (c *Core) recordLoss() {
+	if c.guard.Reverted() {
+		c.displaced = true
+		c.journal.held, c.out.Messages = nil, nil
+		return
+	}
+	c.write(c.stamp())
+	c.await()
+}
+
+// counted puts the counts in front of a message. A batch promises nothing, and goes as it is.
+func (c *Core) counted(to string, m Message) Message {
+	seat, seated := c.members.SeatOf(to)
+	if _, batch := m.(*Batch); batch || !seated || !c.guard.Counting() {
+		return m
+	}
+	return Counted{c.guard.Header(seat), m}
+}
+
+// checkCounts returns the message itself, or nil if its sender or this voter has gone back.
+func (c *Core) checkCounts(seat int, m Message) Message {
+	if c.guard.Reverted() {
+		return nil
+	}
+	switch m := m.(type) {
+	case *Batch:
+		return m
+	case Counted:
+		if c.guard.Admits(seat, m.Header) {
+			return m.Message
+		}
+		if c.guard.Reverted() {
+			c.recordLoss()
+		}
+	default:
+		if c.guard.AdmitsBare(seat) {
+			return m
+		}
+	}
+	return nil
+}
+
+// abstains reports that this voter neither leads nor takes its peers' votes for now. It may hedge, since that signs nothing.
+func (c *Core) abstains() bool { return c.clogged() || c.guard.Waits() }
+
+// showWitnessed passes on a certificate beyond the log to those who signed it.
+func (c *Core) showWitnessed() {
+	cert := c.guard.ToShow()
+	if cert == nil {
+		return
+	}
+	for _, s := range cert.Signatures {
+		if int(s.Seat) != c.me {
+			c.send(c.members.Seats[s.Seat].Identity, Signature{position.Of(cert.Tail), cert.Chain, s})
+		}
+	}
+}
