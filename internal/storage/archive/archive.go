@@ -90,9 +90,10 @@ type Archive struct {
 	fetches   singleflight.Group // of heads
 	lastTable atomic.Uint64
 
-	partCounts *lru.Cache[uint64, int]    // of the packs that Check has seen with several
-	turns      *lru.Cache[[3]uint64, int] // for a range of packs, the one whose head Check has read last
-	spoiltHead atomic.Pointer[uint64]     // the pack whose head Check has found damaged, until it reads well again
+	partCounts *lru.Cache[uint64, int]      // of the packs that Check has seen with several
+	foundGone  *lru.Cache[uint64, struct{}] // the packs that a request has shown to lack an object, until a check finds them
+	turns      *lru.Cache[[3]uint64, int]   // for a range of packs, the one whose head Check has read last
+	spoiltHead atomic.Pointer[uint64]       // the pack whose head Check has found damaged, until it reads well again
 }
 
 // Open returns the archive at a folder or at s3://BUCKET/PREFIX?region=REGION&endpoint=URL.
@@ -117,13 +118,14 @@ func New(objects bucket.Bucket, genesis verify.Genesis) (*Archive, error) {
 		return nil, err
 	}
 	a := &Archive{objects: objects, history: history, origin: history.Eras()[0].Cluster}
-	var errs [6]error
+	var errs [7]error
 	a.summaries, errs[0] = lru.New[uint64, summary](cachedSummaries)
 	a.tables, errs[1] = lru.New[uint64, *table](cachedTables)
 	a.proved, errs[2] = lru.New[subtree, verify.Hash](cachedProved)
 	a.partCounts, errs[3] = lru.New[uint64, int](countedPacks)
 	a.singles, errs[4] = lru.New[single, Record](cachedSingles)
 	a.turns, errs[5] = lru.New[[3]uint64, int](checkedRanges)
+	a.foundGone, errs[6] = lru.New[uint64, struct{}](countedPacks)
 	return a, errors.Join(errs[:]...)
 }
 

@@ -139,16 +139,19 @@ func (a *Archive) checkParts(ctx context.Context, pack uint64, names []string) e
 	if err != nil && !unusable(err) {
 		return err
 	}
-	if parts, err := parseParts(wire.NewReader(raw)); err == nil && a.unlisted(pack, parts, names) == "" {
+	if parts, err := parseParts(wire.NewReader(raw)); err == nil && len(a.unlisted(pack, parts, names)) == 0 {
 		return nil
 	}
 	return a.checkHead(ctx, pack, names)
 }
 
-// checkHead checks that a pack's head is sound, and that a listing has all the parts that it names.
+// checkHead checks that a pack's head is sound, and that all the parts that it names are there.
+// A listing may lag, so it only spares the request for an object that it has.
 func (a *Archive) checkHead(ctx context.Context, pack uint64, names []string) error {
 	t, err := a.readHead(ctx, pack)
-	if lost(err) || unusable(err) && !a.objects.Remote() { // A server's errors are no ground to give a pack up.
+	if errors.Is(err, ErrMissing) {
+		return vanished(pack, a.headName(pack))
+	} else if lost(err) || unusable(err) && !a.objects.Remote() { // A server's errors are no ground to give a pack up.
 		a.spoiltHead.Store(&pack)
 		return vanished(pack, a.headName(pack))
 	} else if err != nil {
@@ -157,22 +160,27 @@ func (a *Archive) checkHead(ctx context.Context, pack uint64, names []string) er
 	if spoilt := a.spoiltHead.Load(); spoilt != nil && *spoilt == pack {
 		a.spoiltHead.CompareAndSwap(spoilt, nil)
 	}
-	if name := a.unlisted(pack, t.parts, names); name != "" {
-		a.noteParts(pack, len(t.parts))
-		return vanished(pack, name)
+	a.partCounts.Remove(pack) // A listing may have counted files that are no part of it.
+	a.noteParts(pack, len(t.parts))
+	for _, name := range a.unlisted(pack, t.parts, names) {
+		if there, err := a.exists(ctx, name); err != nil {
+			return err
+		} else if !there {
+			return vanished(pack, name)
+		}
 	}
 	return nil
 }
 
-// unlisted names the first of a pack's parts that a listing lacks, or gives "".
-func (a *Archive) unlisted(pack uint64, parts []part, names []string) string {
+// unlisted names those of a pack's parts that a listing lacks.
+func (a *Archive) unlisted(pack uint64, parts []part, names []string) (lacking []string) {
 	for _, p := range parts {
 		name := a.partName(pack, p.digest)
 		if _, listed := slices.BinarySearch(names, path.Base(name)); !listed {
-			return name
+			lacking = append(lacking, name)
 		}
 	}
-	return ""
+	return lacking
 }
 
 // checkCounts names the first run of packs that lack an object.
@@ -186,39 +194,52 @@ func (a *Archive) checkCounts(ctx context.Context, names []string, packs []uint6
 			parts[first/PackSize]++
 		}
 	}
-	var unread error
-	lacks := func(pack uint64) bool {
-		if before, _ := a.partCounts.Get(pack); !heads[pack] || parts[pack] == 0 {
-			return true
-		} else if parts[pack] >= before {
-			return false
-		}
-		err := a.checkHead(ctx, pack, names) // What has gone may have been no part of it.
-		if _, gone := errors.AsType[VanishedError](err); gone {
-			return true
-		} else if unread = cmp.Or(unread, err); err == nil {
-			a.partCounts.Remove(pack)
-		}
-		return false
+	suspect := func(pack uint64) bool {
+		before, _ := a.partCounts.Get(pack)
+		return !heads[pack] || parts[pack] < max(before, 1)
 	}
 	for _, pack := range packs {
-		if !lacks(pack) {
-			if unread != nil {
-				return unread
-			}
+		if !suspect(pack) {
 			a.noteParts(pack, parts[pack])
+			a.foundGone.Remove(pack)
 			continue
 		}
-		gone := vanished(pack, a.headName(pack))
-		if heads[pack] {
-			gone.Object = "a part of " + a.name("packs", pack*PackSize)
+		err := a.checkHead(ctx, pack, names)
+		if gone, ok := errors.AsType[VanishedError](err); ok {
+			end := pack + 1
+			for end <= packs[len(packs)-1] && suspect(end) {
+				end++
+			}
+			gone.End = a.goneUpTo(ctx, names, pack+1, end) * PackSize
+			return gone
+		} else if err != nil {
+			return err
 		}
-		for next := pack + 1; next <= packs[len(packs)-1] && lacks(next); next++ {
-			gone.End += PackSize
-		}
-		return gone
+		a.foundGone.Remove(pack)
 	}
 	return nil
+}
+
+// goneUpTo returns the first of some packs that is not shown to lack an object, or their end. An operator may give up those before it.
+// Each is asked for once, since a loss of thousands is checked every few seconds until it is mended.
+func (a *Archive) goneUpTo(ctx context.Context, names []string, from, end uint64) uint64 {
+	for batch := range slices.Chunk(ranges{}.without(from, end), probes) {
+		var asking sync.WaitGroup
+		for _, pack := range batch {
+			if !a.foundGone.Contains(pack) {
+				asking.Go(func() {
+					if errors.Is(a.checkHead(ctx, pack, names), ErrMissing) {
+						a.foundGone.Add(pack, struct{}{})
+					}
+				})
+			}
+		}
+		asking.Wait()
+		if i := slices.IndexFunc(batch, func(pack uint64) bool { return !a.foundGone.Contains(pack) }); i >= 0 {
+			return batch[i]
+		}
+	}
+	return end
 }
 
 func (a *Archive) noteParts(pack uint64, count int) {

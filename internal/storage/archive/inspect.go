@@ -7,7 +7,6 @@ import (
 	"iter"
 	"slices"
 	"strconv"
-	"strings"
 
 	"tally/verify"
 )
@@ -23,54 +22,35 @@ type Sealed struct {
 // genesis gets anchors. After an error it ends.
 func (a *Archive) Seals(ctx context.Context) iter.Seq2[Sealed, error] {
 	return func(yield func(Sealed, error) bool) {
-		root, known := a.origin.String()+"/seals", a.history
-		folders, err := a.objects.List(ctx, root)
-		if err == nil && len(folders) == 0 {
-			err = a.explainEmpty(ctx)
+		known, after := a.history, uint64(0)
+		// offer reports whether to go on.
+		offer := func(name string, err error) bool {
+			var sealed Sealed
+			if err == nil {
+				sealed, err = a.unseal(ctx, known, name)
+				after, _ = strconv.ParseUint(name, 10, 64)
+			}
+			if errors.Is(err, errAbandoned) || errors.Is(err, errGivenUp) {
+				return true
+			}
+			known = sealed.History
+			return yield(sealed, err) && err == nil
 		}
-		for ; err == nil && len(folders) > 0; folders = folders[1:] {
-			var names []string
-			for names, err = a.objects.List(ctx, root+"/"+folders[0]); err == nil && len(names) > 0; names = names[1:] {
-				var sealed Sealed
-				if sealed, err = a.unseal(ctx, known, names[0]); errors.Is(err, errAbandoned) || errors.Is(err, errGivenUp) {
-					err = nil
-				} else if known = sealed.History; err == nil && !yield(sealed, nil) {
-					return
-				}
+		for name, err := range a.listed(ctx, "seals", slices.All) {
+			if !offer(name, err) {
+				return
 			}
 		}
-		if err != nil {
-			yield(Sealed{}, err)
+		if name, err := a.unlistedSeal(ctx, after); name != "" || err != nil {
+			offer(name, err)
+		} else if after == 0 {
+			offer("", a.explainEmpty(ctx))
 		}
 	}
 }
 
 // MostUnsealed is how many entries a writer may have put in packs that it has yet to seal.
 const MostUnsealed = packsPerSeal * PackSize
-
-// Packed is where the last pack with a head ends, by its name alone.
-func (a *Archive) Packed(ctx context.Context) (uint64, error) {
-	root := a.origin.String() + "/packs"
-	groups, err := a.objects.List(ctx, root)
-	if err != nil {
-		return 0, err
-	}
-	for _, group := range slices.Backward(groups) {
-		if _, stray := strconv.ParseUint(group, 10, 64); stray != nil {
-			continue
-		}
-		names, err := a.objects.List(ctx, root+"/"+group)
-		if err != nil {
-			return 0, err
-		}
-		for _, name := range slices.Backward(names) {
-			if first, err := strconv.ParseUint(strings.TrimSuffix(name, ".head"), 10, 64); err == nil {
-				return first + PackSize, nil
-			}
-		}
-	}
-	return 0, nil
-}
 
 func (a *Archive) explainEmpty(ctx context.Context) error {
 	names, err := a.objects.List(ctx, "")

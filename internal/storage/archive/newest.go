@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 )
 
@@ -16,27 +15,19 @@ func (a *Archive) Newest(ctx context.Context) (Sealed, error) {
 // NewestPast is Newest, but goes on to earlier seals for as long as passOver says so. That is given each one's
 // size, and the seal, or an error if that is damaged or has lost its head.
 func (a *Archive) NewestPast(ctx context.Context, passOver func(size uint64, s Sealed, loss error) bool) (Sealed, error) {
-	root := a.origin.String() + "/seals"
-	folders, err := a.objects.List(ctx, root)
-	if err != nil {
-		return Sealed{}, err
-	}
-	for _, folder := range slices.Backward(folders) {
-		names, err := a.objects.List(ctx, root+"/"+folder)
+	for name, err := range a.sealsBackward(ctx) {
 		if err != nil {
 			return Sealed{}, err
 		}
-		for _, name := range slices.Backward(names) {
-			sealed, err := a.unseal(ctx, a.history, name)
-			size, _ := strconv.ParseUint(name, 10, 64) // If it is no number, the error is no loss.
-			if errors.Is(err, errAbandoned) || (err == nil || lost(err)) && passOver(size, sealed, err) {
-				continue
-			}
-			if unusable(err) {
-				err = fmt.Errorf("%w; if that cannot be mended, move %s away, and the earlier seals will count", err, a.name("seals", size))
-			}
-			return sealed, err
+		sealed, err := a.unseal(ctx, a.history, name)
+		size, _ := strconv.ParseUint(name, 10, 64) // If it is no number, the error is no loss.
+		if errors.Is(err, errAbandoned) || (err == nil || lost(err)) && passOver(size, sealed, err) {
+			continue
 		}
+		if unusable(err) {
+			err = fmt.Errorf("%w; if that cannot be mended, move %s away, and the earlier seals will count", err, a.name("seals", size))
+		}
+		return sealed, err
 	}
 	return Sealed{}, nil
 }

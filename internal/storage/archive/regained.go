@@ -72,7 +72,7 @@ func (a *Archive) NoteRegained(ctx context.Context, from, to uint64) error {
 	rand.Shuffle(len(packs), func(i, j int) { packs[i], packs[j] = packs[j], packs[i] }) // So broken ones hold up no other.
 	for _, pack := range packs[:min(len(packs), marksAtOnce)] {
 		t, err := a.readHead(ctx, pack)
-		if err == nil && a.unlisted(pack, t.parts, names) == "" {
+		if err == nil && len(a.unlisted(pack, t.parts, names)) == 0 {
 			err = a.ensure(ctx, a.markName(given, pack), []byte("regained\n"), nil)
 		}
 		if err != nil && !unusable(err) {

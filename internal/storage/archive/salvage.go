@@ -54,6 +54,13 @@ func (s *Salvage) survey(ctx context.Context, pack uint64) error {
 	if err != nil {
 		return err
 	}
+	if t, err := s.archive.table(ctx, pack); err == nil { // A listing may lag.
+		for _, name := range s.archive.unlisted(pack, t.parts, names) {
+			names = append(names, path.Base(name))
+		}
+	} else if !unusable(err) {
+		return err
+	}
 	parts := map[verify.Hash]string{}
 	for _, name := range names {
 		if name == head || !strings.HasPrefix(name, strings.TrimSuffix(head, "head")) {

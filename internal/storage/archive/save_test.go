@@ -167,3 +167,16 @@ func checkSeals(t *testing.T, a *archive.Archive, want uint64) {
 		t.Fatalf("the seals reach %d, want %d", size, want)
 	}
 }
+
+func TestALostPackIsNotRefilledFromAHistoryThatTheNextHeadContradicts(t *testing.T) {
+	t.Parallel()
+	source, other := sample(), logtest.New("archive")
+	other.Readmit(1)
+	other.Fill(pack)
+	m := saved(t, source)
+	delete(m.objects, m.named(0, true)[0])
+	if _, err := m.open().Save(t.Context(), sourceOf(other), 0, pack); !errors.Is(err, archive.ErrConflict) || len(m.named(0, true)) > 0 {
+		t.Fatalf("the heads are %q: %v", m.named(0, true), err)
+	}
+	save(t, m.open(), source, 0, pack)
+}

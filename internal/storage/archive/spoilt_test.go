@@ -116,6 +116,7 @@ func TestAComparisonMendsAPartThatHasGoneBadBehindItsChecksum(t *testing.T) {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			isPart := strings.Contains(r.URL.Path, "/packs/") && !strings.HasSuffix(r.URL.Path, ".head")
 			if isPart && r.Method == http.MethodGet && bad.Load() {
+				w.Header().Set("ETag", `"stored"`)
 				answer(w)
 				return
 			} else if isPart && r.Method == http.MethodPut && r.Header.Get("If-None-Match") == "" {

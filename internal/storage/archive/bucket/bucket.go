@@ -1,6 +1,7 @@
 // Package bucket stores named objects in a folder or on an S3-compatible server.
 //
 // An object is there whole or not at all, and is durable once Put or Holds has said so.
+// An answer that is incomplete, or is not what was asked for, is an error and never a result.
 // Nothing is ever deleted. The package knows nothing of what the objects mean, and does
 // not vouch for their bytes: callers verify what they read.
 package bucket
@@ -33,7 +34,8 @@ type Bucket interface {
 	Holds(ctx context.Context, name string, data []byte) (bool, error)
 	// Get reads length bytes from offset, or fewer if the object ends first.
 	Get(ctx context.Context, name string, offset, length int64) ([]byte, error)
-	// List names the objects and folders directly inside a folder, in ascending order.
+	// List names the objects and folders directly inside a folder, in ascending order. A server's listing may lag behind
+	// its writes, so only Get shows that an object is missing.
 	List(ctx context.Context, folder string) ([]string, error)
 	// Remote reports that the location names a server, and so means the same on every host.
 	Remote() bool

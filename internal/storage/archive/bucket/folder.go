@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path"
@@ -157,11 +156,10 @@ func (f folder) Get(ctx context.Context, name string, offset, length int64) ([]b
 		return nil, err
 	}
 	data := make([]byte, max(0, min(length, info.Size()-offset)))
-	n, err := file.ReadAt(data, offset)
-	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
+	if n, err := file.ReadAt(data, offset); n < len(data) { // Objects are replaced, and never cut, so an early end is the file server's fault.
+		return nil, fmt.Errorf("%s gave %d of %d bytes: %w", name, n, len(data), err)
 	}
-	return data[:n], nil
+	return data, nil
 }
 
 func (f folder) List(_ context.Context, dir string) ([]string, error) {

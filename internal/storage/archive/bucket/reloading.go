@@ -2,13 +2,10 @@ package bucket
 
 import (
 	"context"
-	"net/http"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 )
 
 // reloading reads the AWS settings again after a refusal, and until it has found keys. The SDK takes a profile's keys for static, but a tool may be renewing them.
@@ -46,11 +43,4 @@ func (r *reloading) Retrieve(ctx context.Context) (aws.Credentials, error) {
 		}
 	}
 	return keys, err
-}
-
-// forgetfulSigner derives each request's key anew. The SDK's keeps it for a day by the key's id, though the secret has changed.
-type forgetfulSigner struct{}
-
-func (forgetfulSigner) SignHTTP(ctx context.Context, keys aws.Credentials, r *http.Request, payloadHash, service, region string, at time.Time, options ...func(*v4.SignerOptions)) error {
-	return v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }).SignHTTP(ctx, keys, r, payloadHash, service, region, at, options...)
 }

@@ -47,7 +47,10 @@ func TestAProfileIsReadAgainOnceItsKeysAreRefused(t *testing.T) {
 func TestRequestsToS3ShareNoConnection(t *testing.T) {
 	s3test.SetKeys(t)
 	var version atomic.Int64
-	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { version.Store(int64(r.ProtoMajor)) }))
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", `"x"`)
+		version.Store(int64(r.ProtoMajor))
+	}))
 	server.EnableHTTP2, server.TLS = true, &tls.Config{NextProtos: []string{"h2", "http/1.1"}, MinVersion: tls.VersionTLS12}
 	server.StartTLS()
 	defer server.Close()
@@ -65,7 +68,7 @@ func TestAProfileIsReadOnceItIsWrittenOrItsSecretIsCorrected(t *testing.T) {
 	profile := filepath.Join(t.TempDir(), "credentials")
 	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", profile)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !isSignedWith(r, "right") {
+		if w.Header().Set("ETag", `"x"`); !isSignedWith(r, "right") {
 			s3test.Refuse(w, http.StatusForbidden, "SignatureDoesNotMatch")
 		}
 	}))

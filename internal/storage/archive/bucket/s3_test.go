@@ -34,6 +34,7 @@ func TestPutIsSentWholeAgainAfterSlowDown(t *testing.T) {
 		if err != nil || string(body) != "abc" || r.Header.Get("X-Amz-Checksum-Sha256") != checksumOfABC {
 			t.Errorf("got %q with %v: %v", body, r.Header, err)
 		}
+		w.Header().Set("ETag", `"x"`)
 		switch calls.Add(1) {
 		case 1:
 			s3test.Refuse(w, http.StatusServiceUnavailable, "SlowDown")
@@ -57,6 +58,7 @@ func TestRefusalsAreNotTakenForMissingObjects(t *testing.T) {
 
 func TestABodyThatBreaksOffIsAnErrorAndNotAShortObject(t *testing.T) {
 	b := mockS3(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("ETag", `"x"`)
 		w.Header().Set("Content-Length", "10")
 		_, _ = io.WriteString(w, "abc")
 	})
@@ -80,7 +82,10 @@ func TestListingFollowsEmptyAndUnorderedPages(t *testing.T) {
 }
 
 func TestHoldsComparesBytesWhenTheServerKeepsNoChecksum(t *testing.T) {
-	b := mockS3(t, func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "abc") })
+	b := mockS3(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("ETag", `"x"`)
+		_, _ = io.WriteString(w, "abc")
+	})
 	for text, want := range map[string]bool{"abc": true, "abd": false} {
 		if held, err := b.Holds(t.Context(), "a", []byte(text)); held != want || err != nil {
 			t.Errorf("Holds(%s) = %v, %v", text, held, err)
@@ -105,6 +110,7 @@ func TestABodyThatBreaksOffIsFetchedAgain(t *testing.T) {
 	var breaks atomic.Int64
 	b := mockS3(t, func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Length", "3")
+		w.Header().Set("ETag", `"x"`)
 		if _, _ = io.WriteString(w, "ab"); breaks.Add(-1) < 0 {
 			_, _ = io.WriteString(w, "c")
 		}

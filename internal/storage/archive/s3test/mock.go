@@ -86,6 +86,7 @@ func (m *Mock) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			m.overwrites++
 		}
 		m.objects[name] = object{body, r.Header.Get(checksumHeader)}
+		w.Header().Set("ETag", `"stored"`)
 	case !exists:
 		Refuse(w, http.StatusNotFound, "NoSuchKey")
 	default:
@@ -104,7 +105,7 @@ func (m *Mock) list(w io.Writer, prefix string) {
 			items["<Contents><Key>"+prefix+first+"</Key></Contents>"] = true
 		}
 	}
-	_, _ = fmt.Fprintf(w, "<ListBucketResult>%s</ListBucketResult>", strings.Join(slices.Sorted(maps.Keys(items)), ""))
+	_, _ = fmt.Fprintf(w, "<ListBucketResult><IsTruncated>false</IsTruncated>%s</ListBucketResult>", strings.Join(slices.Sorted(maps.Keys(items)), ""))
 }
 
 // Refuse answers with one of S3's errors.
