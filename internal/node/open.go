@@ -55,16 +55,13 @@ func (n *node) open(ctx context.Context) (err error) {
 		}
 		n.timed.Voter, serving.Voter = n.voter, &n.timed
 	}
-	if err := n.store.Claim(); err != nil {
-		return err
-	}
 	n.feed = learner.New(learner.Config{
 		Replica: n.replica, Transport: n.transport, Address: s.Address, Seeds: s.Peers, Thin: s.Thin,
 		Voter: n.voter, Guard: n.untilRevoked, Alarms: n.alarms, Logger: n.Logger,
 	})
 	n.archivist = archivist.New(archivist.Config{
 		Replica: n.replica, Voter: n.voter, FS: n.FS, Dir: s.Data, Name: n.name,
-		Place: s.Archive, Retains: s.Retain > 0, Open: n.openArchive, AskHeldFrom: n.feed.VotersHoldFrom, Logger: n.Logger,
+		Place: s.Archive, Retains: s.Retain > 0, Open: n.openArchive, Logger: n.Logger,
 	})
 	n.api = api.New(serving)
 	n.opened.Store(true)
@@ -80,7 +77,6 @@ func (n *node) openStore(ctx context.Context, peers *feed.Fetcher) (err error) {
 	options := store.Options{
 		FS: n.FS, Dir: s.Data, Genesis: n.Genesis, Alarms: n.alarms, Host: hostOf(s.Address, n.name, boot), Boot: boot, Spare: true,
 		Fetch: peers.Fetch, FetchEnding: peers.FetchEnding, OpenArchive: n.openArchive, Retain: uint64(s.Retain), Thin: s.Thin, Voter: n.isVoter(),
-		HasKeys: n.isVoter() && voter.HasKeys(n.FS, s.Data), Node: n.name,
 	}
 	if s.Archive != "" {
 		if options.Archive, err = n.openArchive(s.Archive); err != nil {

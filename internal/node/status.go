@@ -45,7 +45,7 @@ func (n *node) status() *tallyv1.NodeStatus {
 func (n *node) notReady() string {
 	reason := ""
 	if n.voter != nil {
-		reason = cmp.Or(waitingFor(n.voter.Status(), n.store.Whole()), n.archivist.NotReady())
+		reason = waitingFor(n.voter.Status(), n.store.Whole())
 	}
 	s := n.replica.Status()
 	return cmp.Or(s.Halted, reason, s.NotReady)

@@ -48,7 +48,6 @@ type record struct {
 	facts    *state.Facts
 	place    string
 	findings map[string]finding // by seat
-	asOf     uint64             // the log's size, on an unbacked voter that has caught up
 }
 
 func readRecord(facts *state.Facts, m verify.Membership) record {

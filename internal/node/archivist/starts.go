@@ -31,20 +31,6 @@ func (r record) startOf(seat string) (_ uint64, said bool) {
 	return binary.BigEndian.Uint64(value), true
 }
 
-// heldFrom is the lowest start that the seats other than one have logged, or nil. unlogged says that one of them has logged none.
-func (r record) heldFrom(own string) (lowest *uint64, unlogged bool) {
-	for seat := range r.findings {
-		switch index, said := r.startOf(seat); {
-		case seat == own:
-		case !said:
-			unlogged = true
-		case lowest == nil || index < *lowest:
-			lowest = &index
-		}
-	}
-	return lowest, unlogged
-}
-
 // start is the index from which two voters of the cluster's archive hold the log. One alone may be dead, and its word old.
 func (r record) start() (_ uint64, known bool) {
 	var starts []uint64

@@ -47,16 +47,6 @@ type ArchiveUse struct {
 	Doubted bool
 	// Watched, if known, is where the voters' logs started a moment ago. They compare what follows, so a listing of it is enough.
 	Watched *uint64
-	// HeldFrom, if known, is where the longest log of the voters starts, but for this node's.
-	HeldFrom *uint64
-	// StartUnlogged says that HeldFrom leaves out a voter, which has not logged its start.
-	StartUnlogged bool
-	// AskHeldFrom asks the voters for that, where the log does not say it. It fails unless all answer.
-	AskHeldFrom func(context.Context) (uint64, error)
-	// HeldAside is what the other voters have set aside.
-	HeldAside []Packs
-	// AsOf is the size of the log that says all this, or zero while the node catches up. Only an Unbacked store needs it.
-	AsOf uint64
 	// GivenUpAt is the index of the last entry in which a voter told of a give-up, or zero.
 	GivenUpAt uint64
 	// Unlogged says that the place is only the node's own setting, so the log tells of no give-up there.
@@ -184,8 +174,8 @@ func (s *Store) keepArchive(use ArchiveUse) (more bool, err error) {
 	}
 	defer k.await()()
 	from, to, limit := s.nextStep()
-	began, first, unbacked := time.Now(), s.First(), s.Unbacked()
-	checkDue := time.Since(k.checkedAt) >= checkInterval || k.vanished != nil || unbacked
+	began := time.Now()
+	checkDue := time.Since(k.checkedAt) >= checkInterval || k.vanished != nil
 	if to > from || checkDue || !k.identified {
 		k.identified, err = s.identify(use)
 	}
@@ -204,9 +194,7 @@ func (s *Store) keepArchive(use ArchiveUse) (more bool, err error) {
 	}
 	if k.identified && checkDue {
 		checkErr := s.checkInTurn()
-		if k.round.count(began, s.archivedSize(), checkErr); checkErr == nil && unbacked {
-			checkErr = s.confirmBacked(use, first)
-		}
+		k.round.count(began, s.archivedSize(), checkErr)
 		err = errors.Join(err, checkErr)
 	}
 	return more && err == nil, err

@@ -3,7 +3,6 @@
 package store
 
 import (
-	"context"
 	"errors"
 	"os"
 	"testing"
@@ -55,18 +54,3 @@ func TestPartOfALostPackIsServedFromALogThatWasSetAside(t *testing.T) {
 	}
 }
 
-// Under rules 1 the voters say where their logs start, but not what they have set aside.
-func TestAWipedVoterWaitsForWhatAnotherHasSetAsideUnderTheFirstRules(t *testing.T) {
-	h := forgetfulHistory(100)
-	objects, _ := h.archived(t)
-	holder, o := open(t, h.retaining(disk.NewMem(), objects)), h.retaining(disk.NewMem(), objects)
-	h.jump(t, holder, 30, 4*pack+7)
-	o.Voter = true
-	s := open(t, o)
-	objects.lose(t, "*00000.*")
-	testkit.Must(t, errors.Join(s.Install(h.anchor(4*pack+7), h.Handovers), o.Archive.GiveUp(t.Context(), 0, pack)))
-	s.UseArchive(ArchiveUse{Archive: o.Archive, Keep: true, AsOf: s.Size(), AskHeldFrom: func(context.Context) (uint64, error) { return holder.First(), nil }})
-	if err := retainAll(s); !s.Unbacked() {
-		knownbugs.Show(t, "it counts as back, and another voter has the last copy of a pack: %v", err)
-	}
-}

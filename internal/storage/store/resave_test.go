@@ -33,7 +33,7 @@ func TestALearnerSavesALostPackThatADeadVoterHoldsToo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		objects, s := h.archived(t)
 		objects.lose(t, "*04096.*")
-		s.UseArchive(ArchiveUse{Archive: s.options.Archive, Known: true, Checked: 5 * pack, Doubted: true, HeldFrom: new(uint64(0))})
+		s.UseArchive(ArchiveUse{Archive: s.options.Archive, Known: true, Checked: 5 * pack, Doubted: true})
 		testkit.Must(t, errors.Join(retainAWhile(s), s.options.Archive.CheckRange(t.Context(), 0, 5*pack)))
 	})
 }

@@ -19,11 +19,6 @@ func (s *Store) Install(a Anchor, handovers []verify.Handover) error {
 	if _, err := s.PrepareInstall(); err != nil {
 		return err
 	}
-	s.backing.Lock()
-	defer s.backing.Unlock()
-	if err := s.noteUnbacked(); err != nil {
-		return err
-	}
 	data := appendHandovers(appendAnchor(nil, a), handovers)
 	err := s.change(func(next *view) error {
 		s.log.appendRecord(kindInstall, data)

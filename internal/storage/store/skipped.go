@@ -73,20 +73,6 @@ func (s *Store) skips() (skips []skip, _ error) {
 	return skips, err
 }
 
-// Packs is the entries from First, where a pack starts, up to End.
-type Packs struct{ First, End uint64 }
-
-// SetAside returns the whole packs of each log that a snapshot has replaced, or is about to.
-func (s *Store) SetAside() (runs []Packs, _ error) {
-	skips, err := s.skips()
-	for _, k := range skips {
-		if run := (Packs{packEnd(k.first), packStart(k.end.Size())}); run.First < run.End {
-			runs = append(runs, run)
-		}
-	}
-	return runs, err
-}
-
 // readsSkipped reports that the store only reads, and that its folder is a skipped log, whose head is empty on purpose.
 func (s *Store) readsSkipped() bool {
 	file, _ := disk.ReadFile(s.options.FS, s.path(skippedName)) // Without the note it is any other folder.

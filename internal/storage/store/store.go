@@ -86,14 +86,10 @@ type Options struct {
 	Retain uint64
 	// Thin says that entries may lack their attachments, so other nodes must fill the archive.
 	Thin bool
-	// Voter has Open refuse a folder in which a thin store has left such entries. A voter is also Unbacked after Install, or a pruned restore.
+	// Voter has Open refuse a folder in which a thin store has left such entries.
 	Voter bool
-	// HasKeys says that the folder is a voter's already.
-	HasKeys bool
 	// Restoring, with ReadOnly, lets a restore read the log that an interrupted one was to replace.
 	Restoring bool
-	// Node names the node that runs in the folder. A tool leaves it empty.
-	Node string
 
 	manual bool // tests do the background work themselves
 }
@@ -134,8 +130,6 @@ type Store struct {
 	syncs syncWatch
 
 	archiving archiving
-	backing   sync.Mutex // held to change unbacked, and from then until the log has moved to its snapshot
-	unbacked  atomic.Bool
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
@@ -184,11 +178,7 @@ func openOnce(o Options, firstLook bool) (*Store, error) {
 	if !o.ReadOnly && !o.manual {
 		s.workers.Go(s.keepTimingSyncs)
 	}
-	err := s.recover(firstLook)
-	if err == nil {
-		err = s.loadUnbacked()
-	}
-	if err != nil {
+	if err := s.recover(firstLook); err != nil {
 		s.cancel()
 		return nil, errors.Join(fmt.Errorf("data folder %s: %w", o.Dir, err), s.release())
 	}
