@@ -15,6 +15,7 @@ import (
 	"tally/internal/node/archivist"
 	"tally/internal/node/learner"
 	"tally/internal/replica"
+	"tally/internal/retention"
 	"tally/internal/storage/archive"
 	"tally/internal/storage/disk"
 	"tally/internal/storage/mark"
@@ -33,7 +34,7 @@ func (n *node) open(ctx context.Context) (err error) {
 		return err
 	}
 	if n.replica, err = replica.Open(ctx, replica.Config{
-		Genesis: n.Genesis, Store: n.store, FS: n.FS, Dir: s.Data, Machine: n.Machine,
+		Genesis: n.Genesis, Store: n.store, Retention: n.keeper, FS: n.FS, Dir: s.Data, Machine: n.Machine,
 		Name: n.name, MarkDir: s.MarkDir, Voter: n.isVoter(), SnapshotEvery: int64(s.Retain / 2),
 		Log: func(kind verify.Kind, command []byte) error { return n.feed.Log(kind, command) },
 		Dial: func(ctx context.Context, address string) (*transport.Conn, error) {
@@ -43,7 +44,7 @@ func (n *node) open(ctx context.Context) (err error) {
 	}); err != nil {
 		return err
 	}
-	serving := api.Config{Replica: n.replica, Fetch: n.store.FetchWhole, Budget: n.budget}
+	serving := api.Config{Replica: n.replica, Fetch: n.keeper.FetchWhole, Budget: n.budget}
 	if n.isVoter() {
 		if n.voter, err = voter.Open(voter.Config{
 			Replica: n.replica, Transport: n.transport, FS: n.FS, Dir: s.Data, MarkDir: s.MarkDir, NoFastPath: n.NoFastPath, Clock: n.Clock,
@@ -60,7 +61,7 @@ func (n *node) open(ctx context.Context) (err error) {
 		Voter: n.voter, Guard: n.untilRevoked, Alarms: n.alarms, Logger: n.Logger,
 	})
 	n.archivist = archivist.New(archivist.Config{
-		Replica: n.replica, Voter: n.voter, FS: n.FS, Dir: s.Data, Name: n.name,
+		Replica: n.replica, Keeper: n.keeper, Voter: n.voter, FS: n.FS, Dir: s.Data, Name: n.name,
 		Place: s.Archive, Retains: s.Retain > 0, Open: n.openArchive, Logger: n.Logger,
 	})
 	n.api = api.New(serving)
@@ -75,7 +76,7 @@ func (n *node) openStore(ctx context.Context, peers *feed.Fetcher) (err error) {
 		return err
 	}
 	options := store.Options{
-		FS: n.FS, Dir: s.Data, Genesis: n.Genesis, Alarms: n.alarms, Host: hostOf(s.Address, n.name, boot), Boot: boot, Spare: true,
+		FS: n.FS, Dir: s.Data, Genesis: n.Genesis, Alarms: n.alarms, Boot: boot, Spare: true,
 		Fetch: peers.Fetch, FetchEnding: peers.FetchEnding, OpenArchive: n.openArchive, Retain: uint64(s.Retain), Thin: s.Thin, Voter: n.isVoter(),
 	}
 	if s.Archive != "" {
@@ -86,6 +87,8 @@ func (n *node) openStore(ctx context.Context, peers *feed.Fetcher) (err error) {
 	if n.store, err = n.openOnceThereIsRoom(ctx, options); err != nil {
 		return err
 	}
+	n.keeper = retention.New(n.store, hostOf(s.Address, n.name, boot))
+	n.keeper.Start()
 	if s.Archive == "" && n.store.First() > 0 {
 		if err := n.recallArchive(); err != nil {
 			return fmt.Errorf("the archive that this node last used: %w; give it with --archive", err)
@@ -126,7 +129,7 @@ func (n *node) recallArchive() error {
 	}
 	opened, err := n.openArchive(place)
 	if err == nil {
-		n.store.UseArchive(store.ArchiveUse{Archive: opened, Known: true})
+		n.keeper.UseArchive(retention.Use{Archive: opened, Known: true})
 	}
 	return err
 }
@@ -144,6 +147,7 @@ func (n *node) close() (err error) {
 		err = errors.Join(err, n.replica.Close())
 	}
 	if n.store != nil {
+		n.keeper.Close()
 		err = errors.Join(err, n.store.Close())
 	}
 	return err

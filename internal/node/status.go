@@ -21,11 +21,11 @@ func (n *node) status() *tallyv1.NodeStatus {
 		VerifiedIndex: view.Size, LogTimeMs: view.Time, Memberships: memberships(view.Trust.History()), Feed: n.feedStatus(),
 		Storage: &tallyv1.StorageStatus{
 			FirstIndex: stored.First, LogBytes: stored.Bytes, DiskFreeBytes: stored.Space.Free, DiskTotalBytes: stored.Space.Total,
-			WrittenBytes: stored.Written, Repairs: stored.Repaired, GivenUpTo: n.store.ArchiveReport().GivenUpTo,
+			WrittenBytes: stored.Written, Repairs: stored.Repaired, GivenUpTo: n.keeper.Report().GivenUpTo,
 		},
 	}
-	if n.store.KeepsArchive() {
-		s.Storage.ArchiveFoundMs = new(max(0, n.store.ArchiveReport().FoundAt.UnixMilli()))
+	if n.keeper.KeepsArchive() {
+		s.Storage.ArchiveFoundMs = new(max(0, n.keeper.Report().FoundAt.UnixMilli()))
 	}
 	n.addEdgeStatus(s)
 	s.State = n.stateStatus()

@@ -47,14 +47,14 @@ func TestAdoptedResultsAreArchivedOnlyOnceTwoSeatsAgree(t *testing.T) {
 	}
 	testkit.Must(t, n.adopt(voters[0]))
 	time.Sleep(1500 * time.Millisecond) // The store gets its chance to archive.
-	if archived, snapshot := n.Store().Status().Archived, n.Status().Snapshot; archived > 0 || snapshot > 0 {
+	if archived, snapshot := n.cfg.Retention.Archived(), n.Status().Snapshot; archived > 0 || snapshot > 0 {
 		t.Fatalf("on one node's word it has archived %d entries, and counts on a snapshot at %d", archived, snapshot)
 	}
 	for _, v := range append(voters, n) {
 		v.cut(false)
 	}
 	w.snapshot(n)
-	w.until("the pack is archived", func() bool { return n.Store().Status().Archived == pack })
+	w.until("the pack is archived", func() bool { return n.cfg.Retention.Archived() == pack })
 }
 
 // adopt gives a node another's state, and starts it again.

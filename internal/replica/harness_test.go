@@ -17,6 +17,7 @@ import (
 	"tally/internal/net/pki"
 	"tally/internal/net/transport"
 	"tally/internal/replica"
+	"tally/internal/retention"
 	"tally/internal/storage/archive"
 	"tally/internal/storage/disk"
 	"tally/internal/storage/mark"
@@ -100,9 +101,12 @@ func (n *node) start() (err error) {
 	if n.cfg.Store, err = store.Open(options); err != nil {
 		return err
 	}
-	n.cfg.Store.UseArchive(store.ArchiveUse{Archive: n.archive, Keep: n.archive != nil})
+	n.cfg.Retention = retention.New(n.cfg.Store, "")
+	n.cfg.Retention.UseArchive(retention.Use{Archive: n.archive, Keep: n.archive != nil})
+	n.cfg.Retention.Start()
 	r, err := replica.Open(cmp.Or(n.opening, context.Background()), n.cfg)
 	if err != nil {
+		n.cfg.Retention.Close()
 		return errors.Join(err, n.cfg.Store.Close())
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -113,6 +117,7 @@ func (n *node) start() (err error) {
 	n.Replica, n.running = r, func() {
 		cancel()
 		run.Wait()
+		n.cfg.Retention.Close()
 		testkit.Must(n.w.t, r.Close())
 		_ = r.Store().Close() // Some tests break its disk.
 	}

@@ -49,7 +49,7 @@ func (r *Replica) join(ctx context.Context, got *snapshot.Fetched, source string
 	case err != nil && r.cfg.Voter && ctx.Err() == nil:
 		return prefix{}, nil
 	case err != nil:
-		r.store.Stranded()
+		r.cfg.Retention.Stranded()
 		r.reportUnjoined(own, err)
 		r.snapshots.stayedAt.Store(&view.Size)
 		return prefix{}, err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tally/internal/replica/snapshot"
+	"tally/internal/retention"
 	"tally/internal/storage/store"
 	"tally/verify"
 )
@@ -26,10 +27,10 @@ func (r *Replica) ServeSnapshot(conn net.Conn) {
 // Lend implements snapshot.Source.
 func (s *snapshots) Lend() (*snapshot.File, snapshot.Offer, func(error), error) {
 	s.mu.Lock()
-	if s.skippable == store.Unarchived && s.r.store.HasArchive() { // The node has just learned of the archive.
+	if s.skippable == retention.Unarchived && s.r.store.HasArchive() { // The node has just learned of the archive.
 		_ = s.settle() // If it fails, the offer says that the snapshot is not archived.
 	}
-	size, unarchived := s.lendable, s.skippable == store.Unarchived
+	size, unarchived := s.lendable, s.skippable == retention.Unarchived
 	if size == 0 {
 		s.mu.Unlock()
 		return nil, snapshot.Offer{}, nil, errors.New("it has no snapshot to lend yet")

@@ -116,7 +116,7 @@ func TestRetentionFreesTheLogWhileTheArchiveIsStillFarBehind(t *testing.T) {
 	}
 	w.until("no more than six snapshots are kept", func() bool { return len(n.snapshotSizes()) <= 6 })
 	objects.closed.Store(4 * pack)
-	w.until("they are archived", func() bool { return n.Store().Status().Archived == 4*pack })
+	w.until("they are archived", func() bool { return n.cfg.Retention.Archived() == 4*pack })
 	objects.refusing.Store(true)
 	w.until("some of the four packs are dropped", func() bool { return n.Store().First() >= pack })
 	if lent := w.borrow(n); lent < n.Store().First() || lent > 4*pack {
@@ -263,7 +263,7 @@ func checkFullDiskIsFreed(t *testing.T, withSnapshot bool) {
 	objects.retaining(n)
 	n.cfg.SnapshotEvery = 0
 	testkit.Must(t, n.start())
-	w.until("both packs are archived", func() bool { return n.Store().Status().Archived == 2*pack })
+	w.until("both packs are archived", func() bool { return n.cfg.Retention.Archived() == 2*pack })
 	n.fs.SetCapacity(0)
 	n.Store().Stage(make([]byte, 1<<20))
 	for deadline := time.Now().Add(time.Minute); n.Store().First() == 0; time.Sleep(10 * time.Millisecond) {

@@ -38,7 +38,7 @@ func (s *snapshots) tend(ctx context.Context) {
 func (s *snapshots) followArchive() (lacking bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if reach, _ := s.r.store.Skippable(); reach != s.skippable || time.Since(s.settled) >= lookEvery {
+	if reach, _ := s.r.cfg.Retention.Skippable(); reach != s.skippable || time.Since(s.settled) >= lookEvery {
 		s.settled = time.Now()
 		if err := s.settle(); err != nil {
 			s.r.cfg.Logger.Debug("old snapshots are left for the next try", "error", err)

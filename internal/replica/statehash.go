@@ -109,7 +109,7 @@ func (s *instance) settle(v rules.Verdict, reached bool) {
 		s.agree(v)
 		s.continuity.movedAt = time.Now()
 		s.followTarget()
-		r.store.SetAgreed(v.Own.Size)
+		r.cfg.Retention.SetAgreed(v.Own.Size)
 		if r.outvoted.Load() <= v.Own.Size+1 {
 			r.outvoted.Store(0)
 			r.cfg.Alarms.Clear(alarmOutvoted)

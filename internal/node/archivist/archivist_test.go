@@ -3,9 +3,9 @@ package archivist
 import (
 	"testing"
 
+	"tally/internal/retention"
 	"tally/internal/state"
 	"tally/internal/storage/disk"
-	"tally/internal/storage/store"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"
@@ -49,7 +49,7 @@ func (c *cluster) record() record {
 }
 
 // report says whether the voter had anything to log.
-func (c *cluster) report(seat, place string, found store.ArchiveReport) bool {
+func (c *cluster) report(seat, place string, found retention.Report) bool {
 	changes := c.record().changes(seat, place, true, found)
 	if len(changes) == 0 {
 		return false
@@ -69,14 +69,14 @@ func (c *cluster) want(place string, size uint64, doubted bool) {
 	}
 }
 
-func whole(size uint64) store.ArchiveReport { return store.ArchiveReport{Identified: true, Size: size} }
+func whole(size uint64) retention.Report { return retention.Report{Identified: true, Size: size} }
 
 func TestOneVotersDoubtOutweighsTheOthersUntilItEnds(t *testing.T) {
 	c := newCluster(t)
-	c.report("a", "/old", store.ArchiveReport{})
+	c.report("a", "/old", retention.Report{})
 	c.want("", 0, false)
 	c.report("a", "/old", whole(4096))
-	c.report("b", "/old", store.ArchiveReport{Identified: true, Size: 4096, Incomplete: true})
+	c.report("b", "/old", retention.Report{Identified: true, Size: 4096, Incomplete: true})
 	c.report("a", "/old", whole(8192))
 	c.want("/old", 8192, true)
 	c.report("b", "/old", whole(4096))
@@ -100,7 +100,7 @@ func TestAVoterThatCannotReachItsPlaceStillLetsGoOfTheOldOne(t *testing.T) {
 	c := newCluster(t)
 	c.report("a", "/old", whole(4096))
 	c.report("b", "/old", whole(4096))
-	c.report("b", "/not-mounted", store.ArchiveReport{})
+	c.report("b", "/not-mounted", retention.Report{})
 	c.want("/old", 4096, false)
 	c.report("a", "/new", whole(4096))
 	c.want("/new", 4096, false)

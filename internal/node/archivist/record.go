@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"tally/internal/base/wire"
+	"tally/internal/retention"
 	"tally/internal/state"
-	"tally/internal/storage/store"
 	"tally/verify"
 )
 
@@ -69,7 +69,7 @@ func (r record) checked() (size uint64, doubted bool) {
 }
 
 // changes returns what a seat's voter has to log, given the place that it keeps and what it has found there.
-func (r record) changes(seat, place string, configured bool, found store.ArchiveReport) (changes []verify.Change) {
+func (r record) changes(seat, place string, configured bool, found retention.Report) (changes []verify.Change) {
 	was, own := r.findings[seat], finding{place, configured, found.Size, found.Incomplete}
 	if !found.Identified {
 		if !was.configured || configured && was.place == place {
@@ -92,7 +92,7 @@ func (r record) changes(seat, place string, configured bool, found store.Archive
 
 // lapses takes back the loss that a silent seat has logged, once this voter has been through the whole archive since it fell silent.
 // Otherwise no learner would prune until that seat's voter is back. It then logs again what it still misses.
-func (r record) lapses(silentSince map[string]time.Time, found store.ArchiveReport) (changes []verify.Change) {
+func (r record) lapses(silentSince map[string]time.Time, found retention.Report) (changes []verify.Change) {
 	for seat, since := range silentSince {
 		f := r.findings[seat]
 		if f.incomplete && f.place == r.place && found.Identified && !found.Incomplete && found.Size >= f.size && found.WholeAt.After(since) {

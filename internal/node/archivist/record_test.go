@@ -4,15 +4,15 @@ import (
 	"testing"
 	"time"
 
+	"tally/internal/retention"
 	"tally/internal/state"
-	"tally/internal/storage/store"
 )
 
 func TestASilentVotersLossLapsesOnlyAfterAWholeRound(t *testing.T) {
 	r := record{facts: state.NewFacts(nil), place: "here", findings: map[string]finding{"a": {place: "here", size: 8192, incomplete: true}}}
 	since := time.Now()
 	later := since.Add(time.Second)
-	for found, want := range map[store.ArchiveReport]int{
+	for found, want := range map[retention.Report]int{
 		{Identified: true, Size: 8192, WholeAt: later}:                   1,
 		{Identified: true, Size: 8192, WholeAt: since.Add(-time.Second)}: 0,
 		{Identified: true, Size: 4096, WholeAt: later}:                   0,

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"tally/internal/testing/kit"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )
@@ -146,7 +146,7 @@ func BenchmarkLogLength(b *testing.B) {
 
 // benchReplay times what Open does after a crash just before a checkpoint was due.
 func benchReplay(b *testing.B, o Options) {
-	o.manual = true
+	o.Manual = true
 	s, src := open(b, o), newSource(1000)
 	for src.frontier = new(logtest.Must(s.Anchor(s.Size())).Entries); s.log.progress().end-s.saved.label.synced < checkpointBytes; {
 		testkit.Must(b, errors.Join(src.append(s, 1000, nil), s.Sync()))

@@ -283,7 +283,7 @@ func TestScrubFindsAndRepairsDamageThatNobodyReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var reachable atomic.Bool
 		o := h.options(fsys)
-		o.manual = false
+		o.Manual = false
 		o.Fetch = func(ctx context.Context, from, to uint64) ([]verify.Entry, error) {
 			if !reachable.Load() {
 				return nil, errors.New("no peer")

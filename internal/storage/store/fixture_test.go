@@ -75,7 +75,7 @@ func (h *history) anchor(size uint64) Anchor {
 
 func (h *history) options(fsys disk.FS) Options {
 	return Options{
-		FS: fsys, Dir: testDir, Genesis: h.Genesis, SegmentSize: 16 << 10, manual: true,
+		FS: fsys, Dir: testDir, Genesis: h.Genesis, SegmentSize: 16 << 10, Manual: true,
 		Alarms: alarm.NewBoard(slog.New(slog.DiscardHandler)),
 	}
 }
@@ -89,7 +89,6 @@ func open(t testing.TB, o Options) *Store {
 	s, err := Open(o)
 	testkit.Must(t, err)
 	t.Cleanup(func() { _ = s.Close() })
-	s.UseArchive(ArchiveUse{Archive: o.Archive, Keep: o.Retain > 0})
 	return s
 }
 

@@ -50,7 +50,7 @@ func TestAnIdleStoreMendsOrStopsWhenAnyFileIsRemoved(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			fsys := stopped.Clone()
 			o := h.options(fsys)
-			o.manual, o.Fetch = false, h.fetch
+			o.Manual, o.Fetch = false, h.fetch
 			s := open(t, o)
 			time.Sleep(time.Minute) // past the first scrub
 			testkit.Must(t, fsys.Remove(name))

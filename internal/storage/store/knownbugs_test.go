@@ -4,7 +4,6 @@ package store
 
 import (
 	"errors"
-	"os"
 	"testing"
 
 	"tally/internal/storage/disk"
@@ -14,43 +13,13 @@ import (
 
 func TestALogIsWholeOnceWhatNobodyHasIsGivenUp(t *testing.T) {
 	h := forgetfulHistory(100)
-	objects, s := h.archived(t)
-	objects.lose(t, "*00000.*")
+	objects := h.archived(t)
+	s := open(t, h.retaining(disk.NewMem(), objects))
+	h.fill(t, s)
+	removeObjects(t, objects, "*00000.*")
 	testkit.Must(t, errors.Join(s.Close(), s.options.FS.Remove(s.log.name(0)), s.options.Archive.GiveUp(t.Context(), 0, pack)))
 	s = open(t, h.retaining(s.options.FS, objects))
 	if err := s.mendFiles(); !s.Whole() {
 		knownbugs.Show(t, "it still waits for its first file: %v", err)
 	}
 }
-
-func TestRecentIDsAreReadFromAnArchiveThatHasGivenOldOnesUp(t *testing.T) {
-	h := forgetfulHistory(100)
-	objects, s := h.archived(t)
-	s.SetFloor(2 * pack)
-	testkit.Must(t, errors.Join(retainAll(s), os.RemoveAll(objects.objects("")[0]), s.options.Archive.Label(t.Context()), s.options.Archive.GiveUp(t.Context(), 0, 2*pack), s.Close()))
-	testkit.Must(t, retainAgreed(open(t, h.retaining(s.options.FS, objects))))
-	s = open(t, h.retaining(disk.NewMem(), objects))
-	testkit.Must(t, s.Install(h.anchor(5*pack), h.Handovers))
-	if _, err := s.ArchivedIDs(t.Context(), h.Entries[4*pack+100].ID.Time()); err != nil {
-		knownbugs.Show(t, "ids from two packs after the gap: %v", err)
-	}
-}
-
-func retainAgreed(s *Store) error {
-	s.SetAgreed(s.Size())
-	return retainAll(s)
-}
-
-func TestPartOfALostPackIsServedFromALogThatWasSetAside(t *testing.T) {
-	h := forgetfulHistory(100)
-	objects, _ := h.archived(t)
-	s := open(t, h.retaining(disk.NewMem(), objects))
-	h.jump(t, s, 8, 2*pack+7) // Less than a pack.
-	objects.lose(t, "*00000.*")
-	follow(s, 5*pack, false)
-	_ = retainAll(s)
-	if _, err := s.Record(0); err != nil {
-		knownbugs.Show(t, "%v is set aside, and entry 0 is not served: %v", setAsideIn(s.options.FS), err)
-	}
-}
-

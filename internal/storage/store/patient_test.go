@@ -15,7 +15,7 @@ import (
 func TestNoReaderOfABusyArchiveIsRefusedForTheOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := &history{Log: logtest.New("busy")}
-		s := open(t, h.retaining(disk.NewMem(), newBucket(t)))
+		s := open(t, h.retaining(disk.NewMem(), t.TempDir()))
 		slowly := func(ctx context.Context, _ *archive.Archive, _ Anchor) (bool, error) {
 			time.Sleep(6 * time.Second)
 			return true, ctx.Err()

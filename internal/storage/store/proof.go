@@ -116,6 +116,9 @@ func (s *Store) Anchor(size uint64) (Anchor, error) {
 	return current(s, func(v *view) (Anchor, error) { return s.anchor(v, size) })
 }
 
+// Base returns both trees at First. It needs neither the disk nor the archive.
+func (s *Store) Base() Anchor { return s.view.Load().base.Anchor }
+
 func (s *Store) anchor(v *view, size uint64) (a Anchor, err error) {
 	if a.Entries, err = s.frontier(v, EntryTree, size); err == nil {
 		a.Results, err = s.frontier(v, ResultTree, size)

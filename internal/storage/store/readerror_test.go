@@ -22,10 +22,9 @@ func (h *history) killed(t *testing.T, o Options, checkpointAt int) *disk.Mem {
 	for n := range h.verified {
 		testkit.Must(t, h.add(s, n))
 		if n == checkpointAt {
-			s.SetFloor(s.Size())
 			testkit.Must(t, s.checkpoint())
 			if o.Retain > 0 {
-				testkit.Must(t, retainAll(s))
+				testkit.Must(t, pruneTo(s, s.Size()))
 			}
 		}
 	}
@@ -36,7 +35,7 @@ func (h *history) killed(t *testing.T, o Options, checkpointAt int) *disk.Mem {
 
 func TestNoFailingCallOfAStartCostsAnEntry(t *testing.T) {
 	young, old := newHistory(700, 60), forgetfulHistory(100)
-	pruning := old.retaining(disk.NewMem(), newBucket(t))
+	pruning := old.retaining(disk.NewMem(), old.archived(t))
 	pruning.SegmentSize = 128 << 10
 	for name, c := range map[string]struct {
 		*history
@@ -127,7 +126,7 @@ func TestWhatFollowsDamageIsSetAsideAndProvesNothingWhenPutBack(t *testing.T) {
 
 func TestAPrunedLogWithNoCheckpointIsSetAside(t *testing.T) {
 	h := forgetfulHistory(100)
-	fsys := h.killed(t, h.retaining(disk.NewMem(), newBucket(t)), len(h.verified)-1)
+	fsys := h.killed(t, h.retaining(disk.NewMem(), h.archived(t)), len(h.verified)-1)
 	_, before := files(t, fsys, logPath)
 	for _, name := range checkpointNames {
 		testkit.Must(t, fsys.Remove(filepath.Join(testDir, name)))

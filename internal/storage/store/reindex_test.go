@@ -20,15 +20,14 @@ func prunedPastAHighTile(t *testing.T, segmentSize uint64) (h *history, fsys *di
 		h.Fill(777)
 	}
 	h.catchUp()
-	o := h.retaining(fsys, newBucket(t))
+	o := h.retaining(fsys, h.archived(t))
 	o.SegmentSize = segmentSize
 	s := open(t, o)
 	h.fill(t, s)
 	wrong := [][]byte{[]byte("x"), []byte("y")}
 	testkit.Must(t, errors.Join(s.ReplaceResults(15*pack-1, wrong), s.ReplaceResults(15*pack-1, [][]byte{resultOf(15*pack - 1), resultOf(15 * pack)})))
 	s.Release(s.Stage([]byte("vote")))
-	s.SetFloor(15 * pack)
-	testkit.Must(t, errors.Join(retainAll(s), s.Close()))
+	testkit.Must(t, errors.Join(pruneTo(s, 15*pack), s.Close()))
 	return h, fsys, 15 * pack
 }
 

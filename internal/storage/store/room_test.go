@@ -78,7 +78,7 @@ func TestASyncThatHangsInACheckpointRaisesTheAlarm(t *testing.T) {
 	t.Parallel()
 	h, fsys := newHistory(100, 20), disk.NewMem()
 	options := h.options(fsys)
-	options.manual, options.Alarms = false, alarm.NewBoard(slog.New(slog.DiscardHandler))
+	options.Manual, options.Alarms = false, alarm.NewBoard(slog.New(slog.DiscardHandler))
 	healed := make(chan struct{})
 	s := open(t, options)
 	defer close(healed)
@@ -115,7 +115,7 @@ func TestASyncThatHangsAtTheStartRaisesTheAlarm(t *testing.T) {
 	h, fsys := newHistory(100, 20), disk.NewMem()
 	options := h.options(fsys)
 	testkit.Must(t, open(t, options).Close())
-	options.manual, options.Alarms = false, alarm.NewBoard(slog.New(slog.DiscardHandler))
+	options.Manual, options.Alarms = false, alarm.NewBoard(slog.New(slog.DiscardHandler))
 	healed := make(chan struct{})
 	fsys.SetHook(func(op disk.Op, _ string) error {
 		if op == disk.OpSync {

@@ -35,6 +35,11 @@ func (s *Store) setAside(r *recovery) (dir string, err error) {
 	return dir, cmp.Or(err, s.log.moveFrom(r.log, r.end, files))
 }
 
+// OpenSetAside opens one of those folders for reading.
+func (s *Store) OpenSetAside(dir string) (*Store, error) {
+	return Open(Options{FS: s.options.FS, Dir: dir, Genesis: s.options.Genesis, ReadOnly: true})
+}
+
 // keepLabels adds what makes files that are set aside a store again.
 func (s *Store) keepLabels(dir string) error {
 	for _, name := range checkpointNames {

@@ -73,6 +73,31 @@ func (s *Store) skips() (skips []skip, _ error) {
 	return skips, err
 }
 
+// Skipped is a log that a snapshot has replaced.
+type Skipped struct {
+	Dir   string
+	First uint64
+	End   Anchor
+	// Moved says that the folder has all of its files. Until then the live log has them.
+	Moved bool
+}
+
+// SkippedLogs lists them, oldest first.
+func (s *Store) SkippedLogs() (logs []Skipped, _ error) {
+	skips, err := s.skips()
+	for _, k := range skips {
+		logs = append(logs, Skipped{k.dir, k.first, k.end, k.moved})
+	}
+	return logs, err
+}
+
+// RemoveSkipped deletes a skipped log. Only package retention may decide that.
+func (s *Store) RemoveSkipped(old Skipped) error {
+	s.checkpointing.Lock()
+	defer s.checkpointing.Unlock()
+	return disk.RemoveAll(s.options.FS, old.Dir) // It goes by name, so the note is last.
+}
+
 // readsSkipped reports that the store only reads, and that its folder is a skipped log, whose head is empty on purpose.
 func (s *Store) readsSkipped() bool {
 	file, _ := disk.ReadFile(s.options.FS, s.path(skippedName)) // Without the note it is any other folder.

@@ -27,9 +27,9 @@ func (s *Store) skippedRecords(v *view, from, to uint64) []Record {
 
 // readSkipped returns records up to the first that cannot be read or fails a check, or about a MiB of them.
 func (s *Store) readSkipped(k skip, from, to uint64, check func(uint64, Record) error) (records []Record) {
-	s.archiving.readingSkipped.Lock()
-	defer s.archiving.readingSkipped.Unlock()
-	old, err := Open(Options{FS: s.options.FS, Dir: k.dir, Genesis: s.options.Genesis, ReadOnly: true})
+	s.readingSkipped.Lock()
+	defer s.readingSkipped.Unlock()
+	old, err := s.OpenSetAside(k.dir)
 	if err != nil {
 		return nil
 	}

@@ -11,12 +11,12 @@ import (
 
 func TestASkippedLogIsReadWhereTheArchiveHasOnlyThePacksHead(t *testing.T) {
 	h := forgetfulHistory(100)
-	objects, _ := h.archived(t)
+	objects := h.archived(t)
 	s := open(t, h.retaining(disk.NewMem(), objects))
 	h.jump(t, s, 8, 2*pack+7) // Less than a pack.
 	end := logtest.Must(s.skips())[0].end.Size()
 	want := logtest.Must(s.Record(end - 1))
-	objects.lose(t, "*00000.[0-9a-f]*")
+	removeObjects(t, objects, "*00000.[0-9a-f]*")
 	next := uint64(0)
 	testkit.Must(t, s.Records(0, end, func(index uint64, r Record) error {
 		if next++; r.Entry.Leaf() != h.Entries[index].Leaf() || index == end-1 && !bytes.Equal(r.Result, want.Result) {

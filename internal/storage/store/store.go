@@ -24,7 +24,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math"
+	"math/bits"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -71,18 +71,16 @@ type Options struct {
 	// FetchEnding gets a peer's certificate of a size or a little more, with its block's Order. They need not be verified.
 	FetchEnding func(ctx context.Context, size uint64) (verify.Certificate, []byte, error)
 
-	// Host tells this node's machine from the others, when they claim a new archive.
-	Host string
 	// Boot names this boot of the kernel, or is zero. Within one boot, the head says exactly how far the log was synced.
 	Boot [32]byte
 	// Spare has the store hold some room back, on a file system where writing over a file takes room.
 	Spare bool
-	// Archive answers reads from before First. The store saves to it and prunes only as UseArchive says.
+	// Archive answers reads from before First. UseArchive changes it.
 	Archive *archive.Archive
 	// OpenArchive opens the place that a snapshot's facts name, for a store that knows no archive yet.
 	OpenArchive func(place string) (*archive.Archive, error)
-	// Retain, which needs Archive, is how many bytes of log to keep. Older entries go once the
-	// archive holds them and SetFloor allows it. Zero keeps all.
+	// Retain, which needs Archive, is how many bytes of log to keep. The store sizes its files by it,
+	// and package retention prunes by it. Zero keeps all.
 	Retain uint64
 	// Thin says that entries may lack their attachments, so other nodes must fill the archive.
 	Thin bool
@@ -91,7 +89,8 @@ type Options struct {
 	// Restoring, with ReadOnly, lets a restore read the log that an interrupted one was to replace.
 	Restoring bool
 
-	manual bool // tests do the background work themselves
+	// Manual starts no background work, for tests that do it themselves.
+	Manual bool
 }
 
 // Fetch returns entries from index from on: at least one, and up to index to if it can.
@@ -119,9 +118,7 @@ type Store struct {
 	doubtful      int        // the file that may be older or torn
 	gap           extent     // the last that punchHoles made
 
-	swept   atomic.Uint64 // the position up to which the quiet stretches are swept
-	floor   atomic.Uint64
-	agreed  atomic.Uint64
+	swept   atomic.Uint64         // the position up to which the quiet stretches are swept
 	growth  atomic.Uint64         // of the log stream, in bytes a second
 	upkept  atomic.Pointer[error] // how upkeep last ended
 	repairs repairs
@@ -129,7 +126,8 @@ type Store struct {
 
 	syncs syncWatch
 
-	archiving archiving
+	archive        atomic.Pointer[oldEntries]
+	readingSkipped sync.Mutex // Readers open one skipped log at a time.
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
@@ -170,24 +168,33 @@ func openOnce(o Options, firstLook bool) (*Store, error) {
 	s.idle = make(idleReaders, maxIdleReaders)
 	s.repairs.requests = make(chan uint64, maxRequests)
 	s.lacking.files, s.lacking.found = map[Position]uint64{}, make(chan struct{}, 1)
-	s.archiving.report.Store(new(ArchiveReport))
-	s.UseArchive(ArchiveUse{Archive: o.Archive, Known: o.Retain > 0})
+	s.UseArchive(o.Archive, o.Retain > 0)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.fetching, s.stopFetching = context.WithCancel(s.ctx)
 	s.closed = sync.OnceValue(s.close)
-	if !o.ReadOnly && !o.manual {
+	if !o.ReadOnly && !o.Manual {
 		s.workers.Go(s.keepTimingSyncs)
 	}
 	if err := s.recover(firstLook); err != nil {
 		s.cancel()
 		return nil, errors.Join(fmt.Errorf("data folder %s: %w", o.Dir, err), s.release())
 	}
-	s.archiving.heeded = s.Size()
-	if !o.ReadOnly && !o.manual {
+	if !o.ReadOnly && !o.Manual {
 		s.startUpkeep()
 	}
 	return s, nil
 }
+
+// segmentSizeFor keeps what retention cannot free, the rest of a segment, small beside what it keeps.
+func segmentSizeFor(retain uint64) uint64 {
+	if retain == 0 {
+		return DefaultSegmentSize
+	}
+	return min(DefaultSegmentSize, uint64(1)<<bits.Len64(max(retain/16, 32<<10)))
+}
+
+// Options are those that the store was opened with, with their defaults filled in.
+func (s *Store) Options() Options { return s.options }
 
 // StopFetching ends every read's wait for a peer or the archive, now and from now on. It is for a node that has begun to stop.
 func (s *Store) StopFetching() { s.stopFetching() }
@@ -262,33 +269,9 @@ func (s *Store) Last() (Ending, bool) {
 // Handovers returns every change of membership in the log, and any later ones given to Install.
 func (s *Store) Handovers() []verify.Handover { return slices.Clone(s.view.Load().handovers) }
 
-// SetFloor keeps retention from dropping entries at index or above. It is 0 after Open.
-func (s *Store) SetFloor(index uint64) { s.floor.Store(index) }
-
-// SetAgreed lets the entries before index go to the archive even if they lie above the floor. It never takes that back.
-func (s *Store) SetAgreed(index uint64) {
-	for old := s.agreed.Load(); old < index && !s.agreed.CompareAndSwap(old, index); {
-		old = s.agreed.Load()
-	}
-}
-
-// Unarchived is what Skippable gives in a store with no archive.
-const Unarchived = math.MaxUint64
-
-// Skippable returns the index before which another node may do without the entries, since the archive has them,
-// and whether that index is going to rise. With no archive there is nothing to wait for.
-func (s *Store) Skippable() (index uint64, archiving bool) {
-	use := s.archiveUse()
-	if use.Archive == nil {
-		return Unarchived, false
-	}
-	return s.archivedSize(), use.Keep || use.Known
-}
-
 // Status is a store's state, for operators.
 type Status struct {
 	First, Size uint64
-	Archived    uint64 // entries that this node has found safe in the archive
 	Bytes       uint64 // held in both streams, counting holes
 	Written     uint64 // bytes written since Open
 	Unsynced    uint64 // bytes of the log stream that are not durable yet
@@ -303,7 +286,7 @@ func (s *Store) Status() Status {
 	v, log, tiles := s.view.Load(), s.log.progress(), s.tiles.progress()
 	space, _ := s.options.FS.Space(s.options.Dir) // Zero shows that it is unknown.
 	return Status{
-		First: v.first(), Size: v.size, Archived: s.foundSize(),
+		First: v.first(), Size: v.size,
 		Bytes:    uint64(log.end - log.start + tiles.end - tiles.start),
 		Written:  uint64(log.written - log.opened + tiles.written - tiles.opened),
 		Unsynced: uint64(log.end - log.synced),

@@ -282,7 +282,7 @@ func TestOneWriterAndAnyReaders(t *testing.T) {
 func TestConcurrentUse(t *testing.T) {
 	h := newHistory(20_000, 60)
 	o := h.options(disk.NewMem())
-	o.manual = false
+	o.Manual = false
 	s := open(t, o)
 	var group sync.WaitGroup
 	done := make(chan struct{})

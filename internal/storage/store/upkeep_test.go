@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tally/internal/storage/disk"
-	"tally/internal/testing/kit"
+	testkit "tally/internal/testing/kit"
 )
 
 var noon = time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
@@ -16,7 +16,7 @@ func TestALearnerIsSyncedInTheBackground(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fsys := disk.NewMem()
 		o := h.options(fsys)
-		o.manual = false
+		o.Manual = false
 		h.fill(t, open(t, o))
 		time.Sleep(upkeepInterval + time.Millisecond)
 		h.checkRecovery(t, fsys.Crash(nil), promised{tail: h.Tail})
@@ -28,7 +28,7 @@ func TestAppendWaitsForAFullDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fsys := disk.NewMem()
 		o := h.options(fsys)
-		o.manual, o.SegmentSize = false, 1<<20
+		o.Manual, o.SegmentSize = false, 1<<20
 		s := open(t, o)
 		fsys.SetCapacity(0)
 		s.Stage(make([]byte, maxUnwritten+1))

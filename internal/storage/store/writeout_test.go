@@ -22,7 +22,7 @@ type meteredDisk struct {
 func openMetered(t *testing.T) (*meteredDisk, *Store) {
 	d := &meteredDisk{Mem: disk.NewMem(), cached: map[string]int64{}}
 	o := newHistory(0, 0).options(d)
-	o.manual, o.SegmentSize = false, 8<<20
+	o.Manual, o.SegmentSize = false, 8<<20
 	return d, open(t, o)
 }
 

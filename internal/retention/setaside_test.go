@@ -1,53 +1,19 @@
-package store
+package retention
 
 import (
-	"context"
 	"errors"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"testing/synctest"
 
 	"tally/internal/storage/archive"
-	"tally/internal/storage/archive/bucket"
 	"tally/internal/storage/disk"
+	"tally/internal/storage/store"
 	testkit "tally/internal/testing/kit"
-	"tally/internal/testing/kit/logtest"
 )
 
-// readOnly is an archive as a learner sees it that may not write.
-type readOnly struct{ bucket.Bucket }
-
-func (readOnly) Put(context.Context, string, []byte) error    { return fs.ErrPermission }
-func (readOnly) Create(context.Context, string, []byte) error { return fs.ErrPermission }
-
-func (f *flaky) lose(t *testing.T, patterns ...string) {
-	for _, pattern := range patterns {
-		for _, name := range f.objects("packs/*/" + pattern) {
-			testkit.Must(t, os.Remove(name))
-		}
-	}
-}
-
-// jump sets the log up to a block aside, for a snapshot.
-func (h *history) jump(t *testing.T, s *Store, blocks int, to uint64) {
-	short := *h
-	short.verified = h.verified[:blocks]
-	short.fill(t, s)
-	s.Release(endless)
-	testkit.Must(t, s.Install(h.anchor(to), h.Handovers))
-}
-
-func setAsideIn(fsys disk.FS) (names []string) {
-	for _, f := range logtest.Must(fsys.List(filepath.Join(testDir, SetAsideDir))) {
-		names = append(names, f.Name)
-	}
-	return names
-}
-
 func TestWhatTheArchiveLosesIsSavedAgainFromALogThatWasSetAside(t *testing.T) {
+	t.Parallel()
 	h := forgetfulHistory(100)
 	for _, role := range []string{"keeper", "follower", "follower in doubt"} {
 		synctest.Test(t, func(t *testing.T) {
@@ -68,11 +34,13 @@ func TestWhatTheArchiveLosesIsSavedAgainFromALogThatWasSetAside(t *testing.T) {
 }
 
 func TestALogThatWasSetAsideWithOtherResultsIsNotSaved(t *testing.T) {
+	t.Parallel()
 	h := forgetfulHistory(100)
 	synctest.Test(t, func(t *testing.T) {
 		objects, _ := h.archived(t)
 		s := open(t, h.retaining(disk.NewMem(), objects))
-		for _, v := range h.verified[:30] {
+		for n := range 30 {
+			v := h.verified(n, s.Size())
 			testkit.Must(t, s.Append(v, nil, slices.Repeat([][]byte{[]byte("wrong")}, int(v.Block().Len()))))
 		}
 		h.jump(t, s, 30, 4*pack+7)
@@ -85,6 +53,7 @@ func TestALogThatWasSetAsideWithOtherResultsIsNotSaved(t *testing.T) {
 }
 
 func TestALastCopyThatCannotBeSavedStaysAndHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
 	h := forgetfulHistory(100)
 	synctest.Test(t, func(t *testing.T) {
 		objects, _ := h.archived(t)
@@ -101,20 +70,8 @@ func TestALastCopyThatCannotBeSavedStaysAndHoldsUpNoOther(t *testing.T) {
 	})
 }
 
-func TestALogThatWasSetAsideIsSoundToAReaderAndALossToANode(t *testing.T) {
-	h := forgetfulHistory(100)
-	o := h.options(disk.NewMem())
-	h.jump(t, open(t, o), 30, 4*pack+7)
-	o.Dir = filepath.Join(testDir, SetAsideDir, "1")
-	for _, o.ReadOnly = range []bool{true, false} {
-		s := open(t, o)
-		if h.check(t, s, 0); s.Damaged() == o.ReadOnly || s.Size() < 2*pack {
-			t.Fatalf("read only: %v; damaged: %v; %+v", o.ReadOnly, s.Damaged(), s.Status())
-		}
-	}
-}
-
 func TestAThinFollowerPrunesOnceWhatIsLostIsGivenUp(t *testing.T) {
+	t.Parallel()
 	h := forgetfulHistory(100)
 	for _, keeps := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
@@ -139,6 +96,7 @@ func TestAThinFollowerPrunesOnceWhatIsLostIsGivenUp(t *testing.T) {
 }
 
 func TestAFullFollowerNeedsNoRightToWrite(t *testing.T) {
+	t.Parallel()
 	h, fsys := forgetfulHistory(100), disk.NewMem()
 	objects, _ := h.archived(t)
 	s := open(t, h.retaining(fsys, readOnly{objects}))
@@ -146,19 +104,20 @@ func TestAFullFollowerNeedsNoRightToWrite(t *testing.T) {
 		testkit.Must(t, h.add(s, n))
 	}
 	testkit.Must(t, s.checkpoint())
-	s.UseArchive(ArchiveUse{Archive: s.options.Archive, Known: true, Doubted: true})
+	s.UseArchive(Use{Archive: s.options.Archive, Known: true, Doubted: true})
 	s.SetFloor(3 * archive.PackSize)
-	_, used := files(t, fsys, testDir)
+	used := bytesIn(fsys, testDir)
 	fsys.SetCapacity(used)
 	h.fill(t, s)
-	testkit.WantError(t, s.Sync(), ErrFull)
+	testkit.WantError(t, s.Sync(), store.ErrFull)
 	testkit.Must(t, errors.Join(retainAll(s), s.Sync()))
 	h.check(t, s, 0)
 }
 
 func TestANodeWithNoRetentionSavesWhatWasGivenUpFromALogThatWasSetAside(t *testing.T) {
+	t.Parallel()
 	h := forgetfulHistory(100)
-	for _, use := range []ArchiveUse{{Keep: true}, {GivenUpAt: 4 * pack}, {Unlogged: true}} {
+	for _, use := range []Use{{Keep: true}, {GivenUpAt: 4 * pack}, {Unlogged: true}} {
 		synctest.Test(t, func(t *testing.T) {
 			objects, _ := h.archived(t)
 			o := h.retaining(disk.NewMem(), objects)

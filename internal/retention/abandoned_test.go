@@ -1,4 +1,4 @@
-package store
+package retention
 
 import (
 	"os"
@@ -12,27 +12,14 @@ import (
 	"tally/internal/testing/kit/logtest"
 )
 
-// abandonedHistory is forgetfulHistory up to a point inside its second pack, and another history from there on.
-func abandonedHistory() *history {
-	h := &history{Log: logtest.New("retain")}
-	for len(h.Entries) < 5*pack+300 {
-		h.Tail.Forgotten = max(0, logtest.Start+int64(len(h.Entries)-100))
-		if h.Fill(333); len(h.Blocks) == 5 || len(h.Blocks) == 20 {
-			h.Readmit(1)
-		}
-	}
-	h.catchUp()
-	return h
-}
-
 // The archive loses a pack, and that of an abandoned history takes its place, so every listing passes.
 func TestAnAbandonedPackCostsNoLastCopy(t *testing.T) {
 	t.Parallel()
-	h, abandoned := forgetfulHistory(100), abandonedHistory()
+	h, abandoned := forgetfulHistory(100), forgetfulHistory(100, 20)
 	for name, refill := range map[string]func(t *testing.T, objects *flaky){
 		"by a learner with no state": func(t *testing.T, objects *flaky) {
 			_, stray := abandoned.archived(t)
-			stray.UseArchive(ArchiveUse{Archive: h.retaining(disk.NewMem(), objects).Archive, Stateless: true})
+			stray.UseArchive(Use{Archive: h.retaining(disk.NewMem(), objects).Archive, Stateless: true})
 			testkit.Must(t, retainAWhile(stray))
 		},
 		"by hand": func(t *testing.T, objects *flaky) {
@@ -48,7 +35,7 @@ func TestAnAbandonedPackCostsNoLastCopy(t *testing.T) {
 			holder := h.keeping(t, "learner", objects)
 			objects.lose(t, "*04096.*")
 			refill(t, objects)
-			holder.UseArchive(ArchiveUse{Archive: holder.options.Archive, Known: true, Checked: 5 * pack, Watched: new(uint64(0))})
+			holder.UseArchive(Use{Archive: holder.options.Archive, Known: true, Checked: 5 * pack, Watched: new(uint64(0))})
 			holder.SetFloor(holder.Size())
 			err := retainAWhile(holder)
 			if r, readErr := holder.Record(2*pack - 1); readErr != nil || r.Entry.Leaf() != h.Entries[2*pack-1].Leaf() {

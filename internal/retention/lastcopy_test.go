@@ -1,4 +1,4 @@
-package store
+package retention
 
 import (
 	"errors"
@@ -6,40 +6,17 @@ import (
 	"path/filepath"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"tally/internal/storage/archive"
 	"tally/internal/storage/disk"
+	"tally/internal/storage/store"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )
 
-// archived returns an archive with all five packs, and the store that has saved them and dropped none.
-func (h *history) archived(t *testing.T) (*flaky, *Store) {
-	objects := newBucket(t)
-	s := h.keeping(t, "a", objects)
-	s.SetAgreed(s.Size())
-	testkit.Must(t, retainAll(s))
-	return objects, s
-}
-
-// follow has a store go by the voters' finding, as a learner does.
-func follow(s *Store, checked uint64, doubted bool) {
-	s.UseArchive(ArchiveUse{Archive: s.options.Archive, Known: true, Checked: checked, Doubted: doubted})
-	s.SetFloor(s.Size())
-}
-
-// retainAWhile takes a dozen steps, with time for every retry. It needs a bubble.
-func retainAWhile(s *Store) (err error) {
-	for range 12 {
-		err = retainAll(s)
-		time.Sleep(checkInterval)
-	}
-	return err
-}
-
 func TestWhatIsSpoiltBeforeItIsPrunedIsSavedAgain(t *testing.T) {
+	t.Parallel()
 	h := forgetfulHistory(100)
 	for _, pattern := range []string{"*04096.[0-9a-f]*", "*04096.head", "*16384.head"} {
 		synctest.Test(t, func(t *testing.T) {
@@ -56,6 +33,7 @@ func TestWhatIsSpoiltBeforeItIsPrunedIsSavedAgain(t *testing.T) {
 }
 
 func TestAFollowerDropsNothingOnAnOldFinding(t *testing.T) {
+	t.Parallel()
 	h := forgetfulHistory(100)
 	synctest.Test(t, func(t *testing.T) {
 		objects, _ := h.archived(t)
@@ -76,6 +54,7 @@ func TestAFollowerDropsNothingOnAnOldFinding(t *testing.T) {
 }
 
 func TestAFollowerDropsNoGoodCopyOfAChangedObject(t *testing.T) {
+	t.Parallel()
 	h := forgetfulHistory(100)
 	for _, setAside := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
@@ -104,6 +83,7 @@ func TestAFollowerDropsNoGoodCopyOfAChangedObject(t *testing.T) {
 }
 
 func TestAFollowerPrunesWithoutWriting(t *testing.T) {
+	t.Parallel()
 	h := forgetfulHistory(100)
 	objects, _ := h.archived(t)
 	s := h.keeping(t, "learner", readOnly{objects})
@@ -114,6 +94,7 @@ func TestAFollowerPrunesWithoutWriting(t *testing.T) {
 }
 
 func TestAKeeperNeedsNoRightToSealWhatOthersHaveSealedPast(t *testing.T) {
+	t.Parallel()
 	h := forgetfulHistory(100)
 	objects, _ := h.archived(t)
 	s := h.keeping(t, "learner", readOnly{objects})
@@ -124,6 +105,7 @@ func TestAKeeperNeedsNoRightToSealWhatOthersHaveSealedPast(t *testing.T) {
 }
 
 func TestAFollowerThatWasThinPrunes(t *testing.T) {
+	t.Parallel()
 	h := &history{Log: logtest.New("thin")}
 	e := logtest.Entry(0)
 	e.Attachment = make([]byte, 1000)
@@ -146,9 +128,10 @@ func TestAFollowerThatWasThinPrunes(t *testing.T) {
 }
 
 func TestAKeepersOwnCheckOverridesALoggedDoubt(t *testing.T) {
+	t.Parallel()
 	h := forgetfulHistory(100)
 	_, s := h.archived(t)
-	s.UseArchive(ArchiveUse{Archive: s.options.Archive, Keep: true, Known: true, Doubted: true})
+	s.UseArchive(Use{Archive: s.options.Archive, Keep: true, Known: true, Doubted: true})
 	s.SetFloor(s.Size())
 	if testkit.Must(t, retainAll(s)); s.First() != 4*pack {
 		t.Fatalf("%+v", s.Status())
@@ -156,6 +139,7 @@ func TestAKeepersOwnCheckOverridesALoggedDoubt(t *testing.T) {
 }
 
 func TestAFullFollowerComparesForItself(t *testing.T) {
+	t.Parallel()
 	h, fsys := forgetfulHistory(100), disk.NewMem()
 	objects, _ := h.archived(t)
 	s := open(t, h.retaining(fsys, objects))
@@ -167,38 +151,21 @@ func TestAFullFollowerComparesForItself(t *testing.T) {
 	if testkit.Must(t, retainAll(s)); s.First() > 0 {
 		t.Fatalf("%+v", s.Status())
 	}
-	_, used := files(t, fsys, testDir)
+	used := bytesIn(fsys, testDir)
 	fsys.SetCapacity(used)
 	h.fill(t, s)
-	testkit.WantError(t, s.Sync(), ErrFull)
+	testkit.WantError(t, s.Sync(), store.ErrFull)
 	testkit.Must(t, errors.Join(retainAll(s), s.Sync()))
 	h.check(t, s, 0)
 }
 
-func TestASmallDiskThatFillsHasACheckpointToPruneTo(t *testing.T) {
-	h, fsys := forgetfulHistory(100), disk.NewMem()
-	fsys.SetCapacity(3 << 20)
-	s := open(t, h.retaining(fsys, newBucket(t)))
-	n := 0
-	for ; s.upkeep(true) == nil && n < len(h.verified); n++ {
-		testkit.Must(t, h.add(s, n))
-	}
-	_, used := files(t, fsys, testDir)
-	fsys.SetCapacity(used)
-	s.Stage(make([]byte, 64<<10))
-	testkit.WantError(t, s.Sync(), ErrFull)
-	s.SetFloor(s.Size())
-	if testkit.Must(t, retainAll(s)); s.First() == 0 {
-		t.Fatalf("%+v", s.Status())
-	}
-}
-
 func TestASnapshotSetsTheOldLogAsideUntilTheArchiveHasIt(t *testing.T) {
+	t.Parallel()
 	h := forgetfulHistory(100)
 	for _, role := range []string{"no retention", "keeper", "follower"} {
 		synctest.Test(t, func(t *testing.T) {
 			objects, _ := h.archived(t)
-			fsys, aside := disk.NewMem(), filepath.Join(testDir, SetAsideDir, "1")
+			fsys, aside := disk.NewMem(), filepath.Join(testDir, store.SetAsideDir, "1")
 			o := h.retaining(fsys, objects)
 			if role == "no retention" {
 				o.Retain = 0
@@ -208,7 +175,6 @@ func TestASnapshotSetsTheOldLogAsideUntilTheArchiveHasIt(t *testing.T) {
 				testkit.Must(t, h.add(s, n))
 			}
 			held, part := s.Size(), objects.objects("packs/*/*04096.[0-9a-f]*")[0]
-			s.Release(endless)
 			testkit.Must(t, errors.Join(os.Rename(part, objects.dir+"/away"), s.Install(h.anchor(4*pack+7), h.Handovers)))
 			if h.fill(t, s); role == "follower" {
 				follow(s, 5*pack, false)
@@ -224,7 +190,7 @@ func TestASnapshotSetsTheOldLogAsideUntilTheArchiveHasIt(t *testing.T) {
 				h.check(t, kept, 0)
 			}
 			use := s.archiveUse()
-			s.UseArchive(ArchiveUse{Archive: o.Archive, Known: true}) // as at a start
+			s.UseArchive(Use{Archive: o.Archive, Known: true}) // as at a start
 			testkit.Must(t, errors.Join(os.Rename(objects.dir+"/away", part), retainAWhile(s)))
 			logtest.Must(fsys.List(aside))
 			s.UseArchive(use)
@@ -237,6 +203,7 @@ func TestASnapshotSetsTheOldLogAsideUntilTheArchiveHasIt(t *testing.T) {
 }
 
 func TestANewArchiveIsUsedOnceWhatWasLostIsGivenUp(t *testing.T) {
+	t.Parallel()
 	h := forgetfulHistory(100)
 	for _, lost := range []uint64{pack, 2 * pack, 3 * pack} {
 		synctest.Test(t, func(t *testing.T) {
@@ -253,12 +220,13 @@ func TestANewArchiveIsUsedOnceWhatWasLostIsGivenUp(t *testing.T) {
 			}
 			h.check(t, s, lost)
 			_, _, err := s.Lookup(h.Entries[7].ID)
-			testkit.WantError(t, err, ErrPruned)
+			testkit.WantError(t, err, store.ErrPruned)
 		})
 	}
 }
 
 func TestAKeeperSavesItsPartOfWhatIsGivenUpWithoutAPrune(t *testing.T) {
+	t.Parallel()
 	h := forgetfulHistory(100)
 	synctest.Test(t, func(t *testing.T) {
 		objects, s := h.archived(t)
@@ -266,19 +234,20 @@ func TestAKeeperSavesItsPartOfWhatIsGivenUpWithoutAPrune(t *testing.T) {
 		a := s.options.Archive
 		testkit.Must(t, errors.Join(retainAll(s), os.RemoveAll(objects.objects("")[0]), a.Label(t.Context()), a.GiveUp(t.Context(), 0, 5*pack), retainAWhile(s)))
 		testkit.Must(t, a.CheckRange(t.Context(), pack, 5*pack))
-		if found := s.ArchiveReport(); found.GivenUpTo != 5*pack || s.First() != pack {
+		if found := s.Report(); found.GivenUpTo != 5*pack || s.First() != pack {
 			t.Fatalf("%+v; %+v", found, s.Status())
 		}
 	})
 }
 
 func TestAFollowerComparesOnlyWhatTheVotersDroppedAWhileAgo(t *testing.T) {
+	t.Parallel()
 	h := forgetfulHistory(100)
 	for watched, drops := range map[uint64]bool{0: true, 2 * pack: false} {
 		objects, _ := h.archived(t)
 		testkit.Must(t, os.Truncate(objects.objects("packs/*/*04096.[0-9a-f]*")[0], 1)) // Only its bytes show that.
 		s := h.keeping(t, "learner", readOnly{objects})
-		s.UseArchive(ArchiveUse{Archive: s.options.Archive, Known: true, Checked: 5 * pack, Watched: &watched})
+		s.UseArchive(Use{Archive: s.options.Archive, Known: true, Checked: 5 * pack, Watched: &watched})
 		s.SetFloor(s.Size())
 		if err := retainAll(s); (s.First() > pack) != drops {
 			t.Fatalf("with the voters' logs from %d: %+v; %v", watched, s.Status(), err)

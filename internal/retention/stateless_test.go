@@ -1,18 +1,19 @@
-package store
+package retention
 
 import (
 	"errors"
+	"path/filepath"
 	"slices"
 	"testing"
 	"testing/synctest"
 
 	"tally/internal/storage/archive"
 	testkit "tally/internal/testing/kit"
-	"tally/internal/testing/kit/logtest"
 )
 
 // A replay that stops at a damaged entry leaves the store with the noted archive, no findings, and no agreed size.
 func TestALearnerWithNoStateSavesItsLastCopies(t *testing.T) {
+	t.Parallel()
 	h := forgetfulHistory(100)
 	for _, c := range []struct {
 		givenUp bool
@@ -28,7 +29,7 @@ func TestALearnerWithNoStateSavesItsLastCopies(t *testing.T) {
 			objects, s := h.archived(t)
 			a := s.options.Archive
 			testkit.Must(t, s.Sync())
-			flip(t, s.log, logtest.Must(s.tile(s.view.Load(), 0, 0)).slots[7].bytes.at)
+			h.spoil(t, s, 7)
 			for _, lost := range []string{"*00000.*", "*08192.*", "*16384.*"} {
 				objects.lose(t, lost)
 			}
@@ -36,9 +37,9 @@ func TestALearnerWithNoStateSavesItsLastCopies(t *testing.T) {
 				testkit.Must(t, a.GiveUp(t.Context(), 0, 5*pack))
 			}
 			testkit.Must(t, s.Close())
-			edit(t, s.options.FS, s.path(agreedName), c.note)
+			edit(t, s.options.FS, filepath.Join(testDir, agreedName), c.note)
 			s = open(t, s.options)
-			s.UseArchive(ArchiveUse{Archive: a, Stateless: true})
+			s.UseArchive(Use{Archive: a, Stateless: true})
 			testkit.Must(t, errors.Join(retainAWhile(s), a.CheckRange(t.Context(), pack, c.saved)))
 			testkit.WantError(t, a.CheckRange(t.Context(), c.saved, c.saved+pack), archive.ErrMissing)
 		})

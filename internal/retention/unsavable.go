@@ -1,17 +1,18 @@
-package store
+package retention
 
 import (
 	"errors"
 	"time"
 
 	"tally/internal/storage/archive"
+	"tally/internal/storage/store"
 )
 
 // Saving goes in order, and stands still at a lost pack whose copy here is thin or damaged. Later packs may be last copies too.
 
-// unsavable reports that a save failed for this store's own copy, and not for the archive.
+// unsavable reports that a save failed for this node's own copy, and not for the archive.
 func unsavable(err error) bool {
-	return errors.Is(err, archive.ErrThin) || errors.Is(err, ErrDamaged)
+	return errors.Is(err, archive.ErrThin) || errors.Is(err, store.ErrDamaged)
 }
 
 // detour is the passes through what follows an unsavable pack, a group at a time. They are no finding, so nothing is pruned by them.
@@ -21,14 +22,14 @@ type detour struct {
 }
 
 // takeDetour takes a step between the index at which saving stands and the end of a pack.
-func (s *Store) takeDetour(d *detour, a *archive.Archive, from, limit uint64) error {
+func (k *Keeper) takeDetour(d *detour, a *archive.Archive, from, limit uint64) error {
 	began := time.Now()
 	if began.Before(d.due) {
 		return nil
 	}
 	from = max(packEnd(from), d.next)
 	to := min(limit, from-from%archive.GroupSize+archive.GroupSize)
-	err := s.saveMissing(a, from, to)
+	err := k.saveMissing(a, from, to)
 	if d.next = to; to == limit {
 		d.next = 0
 	}
@@ -36,23 +37,23 @@ func (s *Store) takeDetour(d *detour, a *archive.Archive, from, limit uint64) er
 	return err
 }
 
-// saveMissing saves each pack in a range that the archive lacks, if this store can.
-func (s *Store) saveMissing(a *archive.Archive, from, to uint64) error {
+// saveMissing saves each pack in a range that the archive lacks, if this node can.
+func (k *Keeper) saveMissing(a *archive.Archive, from, to uint64) error {
 	for from < to {
-		s.archiving.waiting.Store(new(time.Now()))
-		err := a.CheckRange(s.ctx, from, to)
+		k.waiting.Store(new(time.Now()))
+		err := a.CheckRange(k.ctx, from, to)
 		gone, ok := errors.AsType[archive.VanishedError](err)
 		if !ok {
 			return err
 		}
-		if err := s.saveMissing(a, from, gone.First); err != nil { // A listing need not show the first loss first.
+		if err := k.saveMissing(a, from, gone.First); err != nil { // A listing need not show the first loss first.
 			return err
 		}
 		for from = gone.First; from < gone.End; from += archive.PackSize {
-			if err := a.Identify(s.ctx); err != nil { // Or this may fill a bare mount point.
+			if err := a.Identify(k.ctx); err != nil { // Or this may fill a bare mount point.
 				return err
 			}
-			if _, err := s.archive(a, from, from+archive.PackSize); err != nil && !unsavable(err) && !errors.Is(err, archive.ErrNoStart) {
+			if _, err := k.archive(a, from, from+archive.PackSize); err != nil && !unsavable(err) && !errors.Is(err, archive.ErrNoStart) {
 				return err
 			}
 		}

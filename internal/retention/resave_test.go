@@ -1,4 +1,4 @@
-package store
+package retention
 
 import (
 	"errors"
@@ -10,6 +10,7 @@ import (
 )
 
 func TestAVoterThatKeepsItsWholeLogSavesAGivenUpRangeThatStartsAtZero(t *testing.T) {
+	t.Parallel()
 	h := forgetfulHistory(100)
 	synctest.Test(t, func(t *testing.T) {
 		objects, _ := h.archived(t)
@@ -21,7 +22,7 @@ func TestAVoterThatKeepsItsWholeLogSavesAGivenUpRangeThatStartsAtZero(t *testing
 		objects.lose(t, "*00000.*")
 		testkit.Must(t, o.Archive.GiveUp(t.Context(), 0, pack))
 		for range 3 { // The node says it again and again.
-			s.UseArchive(ArchiveUse{Archive: o.Archive, Keep: true, Known: true, Checked: 5 * pack})
+			s.UseArchive(Use{Archive: o.Archive, Keep: true, Known: true, Checked: 5 * pack})
 			testkit.Must(t, retainAll(s))
 		}
 		testkit.Must(t, o.Archive.CheckRange(t.Context(), 0, pack))
@@ -29,11 +30,12 @@ func TestAVoterThatKeepsItsWholeLogSavesAGivenUpRangeThatStartsAtZero(t *testing
 }
 
 func TestALearnerSavesALostPackThatADeadVoterHoldsToo(t *testing.T) {
+	t.Parallel()
 	h := forgetfulHistory(100)
 	synctest.Test(t, func(t *testing.T) {
 		objects, s := h.archived(t)
 		objects.lose(t, "*04096.*")
-		s.UseArchive(ArchiveUse{Archive: s.options.Archive, Known: true, Checked: 5 * pack, Doubted: true})
+		s.UseArchive(Use{Archive: s.options.Archive, Known: true, Checked: 5 * pack, Doubted: true})
 		testkit.Must(t, errors.Join(retainAWhile(s), s.options.Archive.CheckRange(t.Context(), 0, 5*pack)))
 	})
 }

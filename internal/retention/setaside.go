@@ -1,4 +1,4 @@
-package store
+package retention
 
 import (
 	"cmp"
@@ -8,6 +8,7 @@ import (
 
 	"tally/internal/storage/archive"
 	"tally/internal/storage/disk"
+	"tally/internal/storage/store"
 )
 
 // reviewKey names a skipped log, and how it is reviewed. A folder's number can be used again.
@@ -29,7 +30,7 @@ type review struct {
 }
 
 // stranded names the first skipped log with entries that the archive lacks, and says why they could not be saved.
-func (k *retention) stranded() (dir string, why error) {
+func (k *Keeper) stranded() (dir string, why error) {
 	for key, r := range k.reviews {
 		if r.stranded != nil && (why == nil || key.dir < dir) {
 			dir, why = key.dir, r.stranded
@@ -39,26 +40,26 @@ func (k *retention) stranded() (dir string, why error) {
 }
 
 // reviewSkipped takes a step in each skipped log, so that one which must stay holds up no other.
-func (s *Store) reviewSkipped(use ArchiveUse, mayDrop bool) (more bool, err error) {
-	skips, err := s.skips()
+func (k *Keeper) reviewSkipped(use Use, mayDrop bool) (more bool, err error) {
+	skips, err := k.log.SkippedLogs()
 	// A voter too goes by the log at first, until it has its state. It then has no finding, and so deletes nothing.
 	archived := use.Checked
 	if use.Keep || use.Unlogged {
-		archived = max(archived, s.archivedSize())
+		archived = max(archived, k.archivedSize())
 	}
-	before := s.archiving.reviews
-	s.archiving.reviews = map[reviewKey]*review{}
-	for _, k := range skips {
-		if !k.moved || k.end.Size() > packStart(archived) {
+	before := k.reviews
+	k.reviews = map[reviewKey]*review{}
+	for _, old := range skips {
+		if !old.Moved || old.End.Size() > packStart(archived) {
 			continue
 		}
-		key := reviewKey{k.dir, k.first, k.end.Size(), mayDrop && !s.options.Thin, mayDrop}
-		r := cmp.Or(before[key], &review{next: k.first})
-		if s.archiving.reviews[key] = r; !time.Now().Before(r.due) {
-			if r.err = s.reviewStep(use.Archive, k, key, r); r.err != nil {
-				r.err, r.due = fmt.Errorf("the entries in %s: %w", k.dir, r.err), time.Now().Add(checkInterval)
+		key := reviewKey{old.Dir, old.First, old.End.Size(), mayDrop && !k.options.Thin, mayDrop}
+		r := cmp.Or(before[key], &review{next: old.First})
+		if k.reviews[key] = r; !time.Now().Before(r.due) {
+			if r.err = k.reviewStep(use.Archive, old, key, r); r.err != nil {
+				r.err, r.due = fmt.Errorf("the entries in %s: %w", old.Dir, r.err), time.Now().Add(checkInterval)
 			}
-			more = more || r.next > k.first && r.err == nil
+			more = more || r.next > old.First && r.err == nil
 		}
 		err = errors.Join(err, r.err)
 	}
@@ -70,18 +71,18 @@ func packStart(index uint64) uint64 { return index - index%archive.PackSize }
 // packEnd rounds an index up to the start of a pack.
 func packEnd(index uint64) uint64 { return packStart(index + archive.PackSize - 1) }
 
-func (s *Store) reviewStep(a *archive.Archive, k skip, key reviewKey, r *review) error {
-	defer s.archiving.await()()
-	if err := a.Identify(s.ctx); err != nil {
+func (k *Keeper) reviewStep(a *archive.Archive, old store.Skipped, key reviewKey, r *review) error {
+	defer k.await()()
+	if err := a.Identify(k.ctx); err != nil {
 		return err
 	}
-	if r.next == k.first {
+	if r.next == old.First {
 		r.began, r.unsaved = time.Now(), nil
 	}
-	check := func(from, to uint64) error { return s.checkObjects(a, from, to) }
+	check := func(from, to uint64) error { return k.checkObjects(a, from, to) }
 	from, to := r.next, min(key.end, r.next-r.next%archive.GroupSize+archive.GroupSize)
 	if key.readsBack {
-		check = func(from, to uint64) error { return a.ReadBack(s.ctx, k.end, from, to) }
+		check = func(from, to uint64) error { return a.ReadBack(k.ctx, old.End, from, to) }
 		to = min(key.end, packStart(from)+archive.PackSize)
 	}
 	err := check(from, to)
@@ -95,7 +96,7 @@ func (s *Store) reviewStep(a *archive.Archive, k skip, key reviewKey, r *review)
 		err = check(from, to)
 	}
 	if errors.Is(err, archive.ErrMissing) || errors.Is(err, archive.ErrDamaged) || disk.IsUnreadable(err) {
-		if saveErr := s.saveSkipped(a, k, from, to); saveErr != nil {
+		if saveErr := k.saveSkipped(a, old, from, to); saveErr != nil {
 			r.unsaved = cmp.Or(r.unsaved, fmt.Errorf("%w; %w", err, saveErr))
 		} else {
 			r.unsaved = cmp.Or(r.unsaved, check(from, to))
@@ -103,52 +104,50 @@ func (s *Store) reviewStep(a *archive.Archive, k skip, key reviewKey, r *review)
 	} else if err != nil {
 		return err
 	}
-	whole := r.next == k.first && to == key.end
+	whole := r.next == old.First && to == key.end
 	if r.next = to; to < key.end {
 		return nil
 	}
-	r.next, r.stranded = k.first, r.unsaved
+	r.next, r.stranded = old.First, r.unsaved
 	if r.unsaved != nil || !key.mayDrop {
 		r.due = time.Now().Add(max(checkInterval, reviewRest*time.Since(r.began)))
 		return nil
 	}
 	if !whole { // The first packs were seen a while ago.
-		if err := s.checkObjects(a, k.first, key.end); err != nil {
+		if err := k.checkObjects(a, old.First, key.end); err != nil {
 			return err
 		}
 	}
-	if err := a.Identify(s.ctx); err != nil { // Or a save may have filled a bare mount point.
+	if err := a.Identify(k.ctx); err != nil { // Or a save may have filled a bare mount point.
 		return err
 	}
-	s.checkpointing.Lock()
-	defer s.checkpointing.Unlock()
-	return disk.RemoveAll(s.options.FS, k.dir) // It goes by name, so the note is last.
+	return k.log.RemoveSkipped(old)
 }
 
 // reviewRest is how many times as long as a pass took the next one waits, for a log that stays.
 const reviewRest = 10
 
 // saveSkipped saves one pack of a skipped log.
-func (s *Store) saveSkipped(a *archive.Archive, k skip, from, to uint64) error {
-	if s.options.Thin {
+func (k *Keeper) saveSkipped(a *archive.Archive, old store.Skipped, from, to uint64) error {
+	if k.options.Thin {
 		return errors.New("a thin node lacks the attachments")
 	} else if to-from != archive.PackSize {
 		return errors.New("the folder holds only part of that pack")
 	}
-	old, err := Open(Options{FS: s.options.FS, Dir: k.dir, Genesis: s.options.Genesis, ReadOnly: true})
+	opened, err := k.log.OpenSetAside(old.Dir)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = old.Close() }() // It is only read.
+	defer func() { _ = opened.Close() }() // It is only read.
 	// The snapshot may have been taken because this node's results were wrong.
-	base := s.view.Load().base.Anchor
-	end, err := old.Anchor(max(to, packStart(min(k.end.Size(), base.Size()))))
+	base := k.log.Base()
+	end, err := opened.Anchor(max(to, packStart(min(old.End.Size(), base.Size()))))
 	if err == nil {
-		err = a.Extends(s.ctx, base, end)
+		err = a.Extends(k.ctx, base, end)
 	}
 	if err != nil {
 		return fmt.Errorf("its results cannot be shown to be the agreed ones: %w", err)
 	}
-	_, err = a.Save(s.ctx, archiveSource{old}, from, to)
+	_, err = a.Save(k.ctx, archiveSource{opened, k}, from, to)
 	return err
 }

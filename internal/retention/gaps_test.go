@@ -1,4 +1,4 @@
-package store
+package retention
 
 import (
 	"errors"
@@ -12,8 +12,9 @@ import (
 )
 
 func TestWhatWasSavedAgainAfterAGiveUpIsSavedOnceMoreIfItVanishes(t *testing.T) {
+	t.Parallel()
 	h := forgetfulHistory(100)
-	for _, use := range []ArchiveUse{{Keep: true, Known: true}, {Known: true, Checked: 5 * pack, GivenUpAt: 5 * pack}, {Unlogged: true}} {
+	for _, use := range []Use{{Keep: true, Known: true}, {Known: true, Checked: 5 * pack, GivenUpAt: 5 * pack}, {Unlogged: true}} {
 		synctest.Test(t, func(t *testing.T) {
 			objects, s := h.archived(t)
 			use.Archive = s.options.Archive
@@ -33,23 +34,25 @@ func TestWhatWasSavedAgainAfterAGiveUpIsSavedOnceMoreIfItVanishes(t *testing.T) 
 }
 
 func TestALearnerThatIsRestartedJustAfterAGiveUpSavesWhatItHolds(t *testing.T) {
+	t.Parallel()
 	objects, s := forgetfulHistory(100).archived(t)
 	objects.lose(t, "*00000.*")
 	testkit.Must(t, errors.Join(s.options.Archive.GiveUp(t.Context(), 0, pack), s.Close()))
 	s = open(t, s.options)
 	s.SetAgreed(s.Size())
-	s.UseArchive(ArchiveUse{Archive: s.options.Archive, Known: true, Checked: 5 * pack, GivenUpAt: s.Size() - 1})
+	s.UseArchive(Use{Archive: s.options.Archive, Known: true, Checked: 5 * pack, GivenUpAt: s.Size() - 1})
 	testkit.Must(t, errors.Join(retainAll(s), s.options.Archive.CheckRange(t.Context(), 0, pack)))
 }
 
 func TestALearnerThatWasKeptFromTheArchiveAtAGiveUpSavesWhatItHolds(t *testing.T) {
+	t.Parallel()
 	h := forgetfulHistory(100)
 	synctest.Test(t, func(t *testing.T) {
 		objects, s := h.archived(t)
 		a, origin := s.options.Archive, objects.objects("")[0]
 		objects.lose(t, "*00000.*")
 		testkit.Must(t, errors.Join(a.GiveUp(t.Context(), 0, pack), os.Rename(origin, origin+".away")))
-		s.UseArchive(ArchiveUse{Archive: a, Known: true, Checked: 5 * pack, GivenUpAt: s.Size() - 1})
+		s.UseArchive(Use{Archive: a, Known: true, Checked: 5 * pack, GivenUpAt: s.Size() - 1})
 		testkit.WantError(t, retainAWhile(s), archive.ErrUnlabelled)
 		testkit.Must(t, retainAWhile(s)) // A learner that never has access is left with no alarm.
 		testkit.Must(t, os.Rename(origin+".away", origin))
@@ -58,8 +61,9 @@ func TestALearnerThatWasKeptFromTheArchiveAtAGiveUpSavesWhatItHolds(t *testing.T
 }
 
 func TestAGapThatANodeCannotFillRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
 	h := forgetfulHistory(100)
-	for _, use := range []ArchiveUse{{Keep: true, Known: true}, {Known: true, GivenUpAt: 1}, {Unlogged: true}} {
+	for _, use := range []Use{{Keep: true, Known: true}, {Known: true, GivenUpAt: 1}, {Unlogged: true}} {
 		synctest.Test(t, func(t *testing.T) {
 			objects, _ := h.archived(t)
 			o := h.retaining(disk.NewMem(), objects)
@@ -80,6 +84,7 @@ func TestAGapThatANodeCannotFillRaisesNoAlarm(t *testing.T) {
 }
 
 func TestTheLossOfAGivenUpPackThatWasSavedAgainAndPrunedRaisesAnAlarm(t *testing.T) {
+	t.Parallel()
 	h := forgetfulHistory(100)
 	for _, lost := range []string{"*04096.*", "*04096.[0-9a-f]*"} {
 		synctest.Test(t, func(t *testing.T) {
@@ -89,7 +94,7 @@ func TestTheLossOfAGivenUpPackThatWasSavedAgainAndPrunedRaisesAnAlarm(t *testing
 				t.Helper()
 				testkit.Must(t, s.Close())
 				s = open(t, s.options)
-				s.UseArchive(ArchiveUse{Archive: a, Keep: true, Known: true})
+				s.UseArchive(Use{Archive: a, Keep: true, Known: true})
 				if s.reportArchive(retainAWhile(s), 2*archiveGrace); hasAlarm(s.options, alarmArchiveIncomplete) != alarm {
 					t.Fatalf("%s, with its log from %d, its alarms are %v", when, s.First(), s.options.Alarms.List())
 				}

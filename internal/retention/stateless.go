@@ -1,4 +1,4 @@
-package store
+package retention
 
 import (
 	"context"
@@ -10,18 +10,18 @@ import (
 // saveStateless takes a step through the log of a node that has no state, and saves what the archive lacks. Such a node hears
 // of no loss and no verdict. So it goes by its own note, or by a later head that matches, since that covers all results before it.
 // It raises no alarm: a learner need have no access to the archive, and the node's own alarm says to keep the folder.
-func (s *Store) saveStateless(a *archive.Archive) {
-	d, began := &s.archiving.stateless, time.Now()
+func (k *Keeper) saveStateless(a *archive.Archive) {
+	d, began := &k.stateless, time.Now()
 	if began.Before(d.due) {
 		return
 	}
-	defer s.archiving.await()()
-	ctx, cancel := context.WithTimeout(s.ctx, archiveReadTimeout)
+	defer k.await()()
+	ctx, cancel := context.WithTimeout(k.ctx, archiveReadTimeout)
 	defer cancel()
 	if a.Identify(ctx) == nil {
-		_, _, agreed := s.nextStep()
-		first, agreed := s.First(), max(agreed, s.notedAgreed())
-		_ = s.takeDetour(d, a, first, max(agreed, a.SharedUpTo(ctx, archiveSource{s}, max(first, agreed), s.Size())))
+		_, _, agreed := k.nextStep()
+		first, agreed := k.log.First(), max(agreed, k.notedAgreed())
+		_ = k.takeDetour(d, a, first, max(agreed, a.SharedUpTo(ctx, archiveSource{k.log, k}, max(first, agreed), k.log.Size())))
 	}
 	d.due = time.Now().Add(max(checkInterval, reviewRest*time.Since(began)))
 }

@@ -1,7 +1,8 @@
-package store
+package retention
 
 import (
 	"bytes"
+	"path/filepath"
 	"time"
 
 	"tally/internal/base/wire"
@@ -18,8 +19,8 @@ type agreedNote struct {
 	due  time.Time
 }
 
-func (s *Store) encodeAgreed(size uint64) ([]byte, error) {
-	anchor, err := s.Anchor(size)
+func (k *Keeper) encodeAgreed(size uint64) ([]byte, error) {
+	anchor, err := k.log.Anchor(size)
 	entries, results := anchor.Entries.Root(), anchor.Results.Root()
 	var w wire.Writer
 	w.U64(size)
@@ -29,25 +30,25 @@ func (s *Store) encodeAgreed(size uint64) ([]byte, error) {
 }
 
 // noteAgreed tries again after a failure. The log does not depend on the note.
-func (s *Store) noteAgreed() {
-	n, size := &s.archiving.agreedNote, packStart(min(s.agreed.Load(), s.Size()))
-	if size <= max(n.size, s.First()) || time.Now().Before(n.due) {
+func (k *Keeper) noteAgreed() {
+	n, size := &k.agreedNote, packStart(min(k.agreed.Load(), k.log.Size()))
+	if size <= max(n.size, k.log.First()) || time.Now().Before(n.due) {
 		return
 	}
 	n.due = time.Now().Add(checkInterval)
-	if note, err := s.encodeAgreed(size); err == nil && disk.Overwrite(s.options.FS, s.path(agreedName), note) == nil {
+	if note, err := k.encodeAgreed(size); err == nil && disk.Overwrite(k.options.FS, filepath.Join(k.options.Dir, agreedName), note) == nil {
 		n.size = size
 	}
 }
 
 // notedAgreed gives zero unless the note is of this log.
-func (s *Store) notedAgreed() uint64 {
-	note, err := disk.ReadFile(s.options.FS, s.path(agreedName))
+func (k *Keeper) notedAgreed() uint64 {
+	note, err := disk.ReadFile(k.options.FS, filepath.Join(k.options.Dir, agreedName))
 	size := wire.NewReader(note).U64()
-	if err != nil || size <= s.First() || size > s.Size() {
+	if err != nil || size <= k.log.First() || size > k.log.Size() {
 		return 0
 	}
-	if own, err := s.encodeAgreed(size); err != nil || !bytes.Equal(own, note) {
+	if own, err := k.encodeAgreed(size); err != nil || !bytes.Equal(own, note) {
 		return 0
 	}
 	return size

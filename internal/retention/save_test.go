@@ -1,36 +1,22 @@
-package store
+package retention
 
 import (
 	"context"
 	"errors"
 	"os"
-	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"tally/internal/storage/archive"
-	"tally/internal/storage/archive/bucket"
 	"tally/internal/storage/disk"
+	"tally/internal/storage/store"
 	testkit "tally/internal/testing/kit"
-	"tally/internal/testing/kit/logtest"
 )
 
-func (h *history) keeping(t *testing.T, name string, objects bucket.Bucket) *Store {
-	o := h.retaining(disk.NewMem(), objects)
-	o.Host = name
-	s := open(t, o)
-	h.fill(t, s)
-	return s
-}
-
-func (f *flaky) objects(pattern string) []string {
-	return logtest.Must(filepath.Glob(filepath.Join(f.dir, "*", pattern)))
-}
-
 func TestAFolderIsUsedOnlyOnceTwoHostsHaveFoundIt(t *testing.T) {
+	t.Parallel()
 	h, objects := forgetfulHistory(100), newBucket(t)
 	objects.local = true
 	a, b := h.keeping(t, "a", objects), h.keeping(t, "b", objects)
@@ -51,6 +37,7 @@ func TestAFolderIsUsedOnlyOnceTwoHostsHaveFoundIt(t *testing.T) {
 }
 
 func TestAPlaceIsLabelledOnlyOnceTheCurrentFactsDoNotNameIt(t *testing.T) {
+	t.Parallel()
 	h, objects := forgetfulHistory(100), newBucket(t)
 	s := h.keeping(t, "a", objects)
 	s.SetFloor(s.Size())
@@ -62,7 +49,7 @@ func TestAPlaceIsLabelledOnlyOnceTheCurrentFactsDoNotNameIt(t *testing.T) {
 	}
 	testkit.Must(t, retainIf(false, context.DeadlineExceeded))
 	testkit.WantError(t, retainIf(true, nil), archive.ErrUnlabelled)
-	if s.First() > 0 || s.ArchiveReport().Identified || len(objects.objects("*")) > 0 {
+	if s.First() > 0 || s.Report().Identified || len(objects.objects("*")) > 0 {
 		t.Fatalf("the place holds %v: %+v", objects.objects("*"), s.Status())
 	}
 	testkit.Must(t, retainIf(false, nil))
@@ -72,19 +59,21 @@ func TestAPlaceIsLabelledOnlyOnceTheCurrentFactsDoNotNameIt(t *testing.T) {
 }
 
 func TestAFullNodeThatCannotLabelAPlaceSaysSo(t *testing.T) {
+	t.Parallel()
 	h, fsys := forgetfulHistory(100), disk.NewMem()
 	o := h.retaining(fsys, newBucket(t))
 	s := open(t, o)
-	s.UseArchive(ArchiveUse{Archive: o.Archive, Keep: true, KnownNow: func(context.Context) (bool, error) { return false, context.DeadlineExceeded }})
+	s.UseArchive(Use{Archive: o.Archive, Keep: true, KnownNow: func(context.Context) (bool, error) { return false, context.DeadlineExceeded }})
 	fsys.SetCapacity(1 << 20)
 	h.fill(t, s)
-	testkit.WantError(t, s.Sync(), ErrFull)
+	testkit.WantError(t, s.Sync(), store.ErrFull)
 	if s.reportArchive(retainAll(s), 2*labelGrace); !hasAlarm(o, alarmArchiveUnknown) {
 		t.Fatalf("it raises %v", o.Alarms.List())
 	}
 }
 
 func TestAnArchiveWithNoLabelIsKnownByWhatItHolds(t *testing.T) {
+	t.Parallel()
 	h, fsys, objects, empty := forgetfulHistory(100), disk.NewMem(), newBucket(t), newBucket(t)
 	s := open(t, h.retaining(fsys, objects))
 	h.fill(t, s)
@@ -100,6 +89,7 @@ func TestAnArchiveWithNoLabelIsKnownByWhatItHolds(t *testing.T) {
 }
 
 func TestWhatVanishesBeforeItIsPrunedIsSavedAgain(t *testing.T) {
+	t.Parallel()
 	h, objects := forgetfulHistory(100), newBucket(t)
 	s := h.keeping(t, "a", objects)
 	s.SetAgreed(s.Size())
@@ -108,11 +98,11 @@ func TestWhatVanishesBeforeItIsPrunedIsSavedAgain(t *testing.T) {
 	testkit.Must(t, os.Remove(part))
 	s.SetFloor(s.Size())
 	testkit.WantError(t, retainAll(s), archive.ErrMissing)
-	if s.First() > 0 || !s.ArchiveReport().Incomplete {
+	if s.First() > 0 || !s.Report().Incomplete {
 		t.Fatalf("%+v", s.Status())
 	}
 	testkit.Must(t, retainAll(s))
-	if s.First() != 4*pack || s.ArchiveReport().Incomplete {
+	if s.First() != 4*pack || s.Report().Incomplete {
 		t.Fatalf("%+v", s.Status())
 	}
 	h.check(t, s, 0)
@@ -133,11 +123,13 @@ func (b sluggish) Create(ctx context.Context, name string, data []byte) error {
 
 // A step of the largest commands takes as long as this one does.
 func TestAStepMayTakeAnyTimeAndOneThatHangsRaisesAnAlarm(t *testing.T) {
+	t.Parallel()
 	h, objects := forgetfulHistory(100), newBucket(t)
 	synctest.Test(t, func(t *testing.T) {
 		o := h.retaining(disk.NewMem(), sluggish{objects, 7 * time.Minute})
-		o.manual = false
+		o.Manual = false
 		s := open(t, o)
+		s.Start()
 		h.fill(t, s)
 		s.SetFloor(s.Size())
 		time.Sleep(2 * time.Minute)
@@ -149,25 +141,4 @@ func TestAStepMayTakeAnyTimeAndOneThatHangsRaisesAnAlarm(t *testing.T) {
 			t.Fatalf("%+v; %v", s.Status(), o.Alarms.List())
 		}
 	})
-}
-
-func TestRememberedIDsAreReadFromTheArchive(t *testing.T) {
-	h, objects := forgetfulHistory(100), newBucket(t)
-	peer := h.keeping(t, "a", objects)
-	peer.SetFloor(peer.Size())
-	testkit.Must(t, retainAll(peer))
-	s := open(t, h.retaining(disk.NewMem(), objects))
-	const base = 4*pack + 77
-	testkit.Must(t, s.Install(h.anchor(base), h.Handovers))
-	for _, oldest := range []int{0, pack - 1, 2*pack + 5, 4 * pack, base} {
-		var want []Known
-		for i, e := range h.Entries[:base] {
-			if i >= oldest && e.Kind.FromClient() {
-				want = append(want, Known{e.ID, uint64(i), e.Leaf()})
-			}
-		}
-		if got, err := s.ArchivedIDs(t.Context(), h.Entries[oldest].ID.Time()-1); err != nil || !slices.Equal(got, want) {
-			t.Fatalf("from %d: %d ids, want %d: %v", oldest, len(got), len(want), err)
-		}
-	}
 }
