@@ -127,12 +127,14 @@ func (h Hold) check() error {
 
 func (h HoldID) check() error {
 	switch {
+	case h.Reference == "" && h.Placer != "":
+		return errors.New("a hold's placer goes with its reference")
 	case h.Reference == "":
 		return nil
 	case h.Index != 0:
 		return errors.New("name a hold by its entry or by its reference, not by both")
 	}
-	return checkReferenceText(h.Reference)
+	return cmp.Or(checkReferenceText(h.Reference), checkOptionalName("placer", h.Placer))
 }
 
 func (p Post) check() error { return cmp.Or(p.Hold.check(), checkPositive("amount", p.Amount)) }
@@ -184,8 +186,14 @@ func (l FileLine) check() error {
 	return nil
 }
 
-// valid is the check of the version in force.
-func (b *book) valid(c Command) bool { return c.check() == nil && (b.version >= 4 || !hasUndated(c)) }
+// valid is the check of the version in force. From version 4 on, a hold has no name but its reference.
+func (b *book) valid(c Command) bool {
+	if b.version < 4 {
+		return c.check() == nil && !hasUndated(c)
+	}
+	_, nameless := c.(Hold)
+	return c.check() == nil && !nameless
+}
 
 func hasUndated(c Command) bool {
 	switch c := c.(type) {

@@ -73,10 +73,10 @@ func readPlain(r *wire.Reader, op uint8) Command {
 			r.Fail("the timeout is out of range")
 		}
 		return Hold{From: t.From, To: t.To, Amount: t.Amount, Payee: t.Payee, Timeout: time.Duration(timeout) * time.Millisecond}
-	case opPost:
-		return Post{Hold: readHoldID(r), Amount: r.I64()}
-	case opVoid:
-		return Void{Hold: readHoldID(r)}
+	case opPost, opPostOfPlacer:
+		return Post{Hold: readHoldID(r, op == opPostOfPlacer), Amount: r.I64()}
+	case opVoid, opVoidOfPlacer:
+		return Void{Hold: readHoldID(r, op == opVoidOfPlacer)}
 	case opMandate:
 		return Mandate{Account: r.U64(), Name: r.Text(), Limit: r.I64()}
 	case opReturn:
@@ -114,7 +114,15 @@ func readLeg(r *wire.Reader) Transfer {
 	return t
 }
 
-func readHoldID(r *wire.Reader) HoldID { return HoldID{Index: r.U64(), Reference: r.Text()} }
+func readHoldID(r *wire.Reader, withPlacer bool) HoldID {
+	id := HoldID{Index: r.U64(), Reference: r.Text()}
+	if withPlacer {
+		if id.Placer = r.Text(); id.Placer == "" {
+			r.Fail("the hold's placer is empty")
+		}
+	}
+	return id
+}
 
 func readReference(r *wire.Reader) Reference {
 	return Reference{Text: r.Text(), Date: time.UnixMilli(r.I64()).UTC()}
@@ -123,4 +131,19 @@ func readReference(r *wire.Reader) Reference {
 func readDigest(r *wire.Reader) (d Digest) {
 	r.Fill(d[:])
 	return d
+}
+
+// needsVersion4 says that earlier versions could not decode a command. Anyone may have logged its bytes under them.
+func needsVersion4(c Command) bool {
+	switch c.(type) {
+	case BeginRun, RunLine, CloseBatch:
+		return true
+	}
+	switch plain, _ := Unwrap(c); c := plain.(type) {
+	case Post:
+		return c.Hold.Placer != ""
+	case Void:
+		return c.Hold.Placer != ""
+	}
+	return false
 }

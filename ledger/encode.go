@@ -31,6 +31,8 @@ const (
 	opBeginRun
 	opRunLine
 	opCloseBatch
+	opPostOfPlacer
+	opVoidOfPlacer
 )
 
 // body is what every command has beside its exported methods.
@@ -121,16 +123,27 @@ func (h Hold) write(w *wire.Writer) {
 	w.I64(h.Timeout.Milliseconds())
 }
 
+// write leaves out an empty placer, which the operation or query before it must show.
 func (h HoldID) write(w *wire.Writer) {
 	w.U64(h.Index)
 	w.Text(h.Reference)
+	if h.Placer != "" {
+		w.Text(h.Placer)
+	}
+}
+
+func (h HoldID) operation(own, ofPlacer uint8) uint8 {
+	if h.Placer == "" {
+		return own
+	}
+	return ofPlacer
 }
 
 // Encode implements Command.
 func (p Post) Encode() []byte { return encode(p) }
 
 func (p Post) write(w *wire.Writer) {
-	w.U8(opPost)
+	w.U8(p.Hold.operation(opPost, opPostOfPlacer))
 	p.Hold.write(w)
 	w.I64(p.Amount)
 }
@@ -139,7 +152,7 @@ func (p Post) write(w *wire.Writer) {
 func (v Void) Encode() []byte { return encode(v) }
 
 func (v Void) write(w *wire.Writer) {
-	w.U8(opVoid)
+	w.U8(v.Hold.operation(opVoid, opVoidOfPlacer))
 	v.Hold.write(w)
 }
 

@@ -27,6 +27,9 @@ func (b *book) setMandate(submitter string, m Mandate) Code {
 		return Full
 	}
 	if given {
+		if b.version >= 4 {
+			b.hideMandate(at)
+		}
 		b.mandates.Free(at)
 		delete(b.mandateSlots, key)
 		b.count(b.name(submitter), boundMandates, -1)
@@ -39,6 +42,9 @@ func (b *book) setMandate(submitter string, m Mandate) Code {
 		r.setText(mandateNameAt, m.Name)
 		b.mandateSlots[key] = at
 		b.count(b.name(submitter), boundMandates, 1)
+		if b.version >= 4 {
+			b.showMandate(at)
+		}
 	}
 	b.post(&a, 0)
 	return OK
@@ -49,5 +55,8 @@ func (b *book) spend(mandate slot, amount int64) {
 	if mandate != noSlot {
 		r := row(b.mandates.Write(mandate))
 		r.setI64(mandateLeftAt, r.i64(mandateLeftAt)-amount)
+		if b.version >= 4 {
+			b.showMandate(mandate)
+		}
 	}
 }

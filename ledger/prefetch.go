@@ -46,13 +46,13 @@ func (x *index) appendSlots(slots []slot, commands [][]byte) []slot {
 	return slots
 }
 
-// legOf skips to the two accounts of a transfer or a hold, through a file line and a reference. It is only a hint, so it checks nothing more.
+// legOf skips to the two accounts of a transfer or a hold, through the line of a run and a reference. It is only a hint, so it checks nothing more.
 func legOf(command []byte) []byte {
-	const lineFields, dateSize = 16 + 3*4 + 16, 8
+	const lineFields, dateSize = 8 + 2*4, 8
 	r := wire.NewReader(command)
 	r.U8()
 	op := r.U8()
-	if op == opFileLine {
+	if op == opRunLine {
 		r.Raw(lineFields)
 		op = r.U8()
 	}

@@ -26,6 +26,9 @@ const (
 	queryOverlap
 	queryOpenBatches
 	queryBoundFile
+	queryHoldPlaces
+	queryMandatePlace
+	queryMaySee
 )
 
 func newQuery(kind uint16) wire.Writer {
@@ -103,7 +106,7 @@ func (l Location) encode() []byte {
 
 // Answers are the answers of fixed size.
 type Answers interface {
-	ReferenceState | HoldState | MandateState | FileProgress | BatchState | Cut | bool
+	ReferenceState | HoldState | MandateState | FileProgress | BatchState | HoldPlaces | Place | Cut | bool
 }
 
 // ParseAnswer decodes one of them.
@@ -139,8 +142,10 @@ type HoldState struct {
 }
 
 // HoldQuery asks for a hold that has not ended. Its placer and the owners of its accounts may.
-func HoldQuery(hold HoldID) []byte {
-	w := newQuery(queryHold)
+func HoldQuery(hold HoldID) []byte { return holdQuery(queryHold, hold) }
+
+func holdQuery(kind uint16, hold HoldID) []byte {
+	w := newQuery(kind)
 	hold.write(&w)
 	return w
 }
@@ -150,7 +155,11 @@ type MandateState struct{ Left int64 }
 
 // MandateQuery asks how much a name may still take from an account. That name and the owner may.
 func MandateQuery(account uint64, name string) []byte {
-	w := newQuery(queryMandate)
+	return mandateQuery(queryMandate, account, name)
+}
+
+func mandateQuery(kind uint16, account uint64, name string) []byte {
+	w := newQuery(kind)
 	w.U64(account)
 	w.Text(name)
 	return w

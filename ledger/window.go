@@ -4,6 +4,7 @@ package ledger
 // Each belongs to one name, which fills it in order, so forgetting costs one name's oldest references and nobody else's.
 // References that are dated ahead have blocks of their own, which are forgotten after the others of their time.
 // Otherwise one of them would lift the name's floor over all that it sends until that date.
+// Undated ones have blocks of their own too, which are never forgotten, since no floor could stand in for them.
 const (
 	blockRows = 64
 
@@ -14,7 +15,7 @@ const (
 	blockNewestAt = 16 // the latest of its dates and booking times
 	blockDateAt   = 24 // the latest date of a reference
 	blockLineAt   = 32 // the latest booking time of a line
-	blockAheadAt  = 40
+	blockQueueAt  = 40
 
 	// aheadMS is how far a date must be past the log's time to count as ahead. It is above the error of a sender's clock.
 	aheadMS = 60_000
@@ -31,14 +32,43 @@ const (
 	cutNameAt  = 16
 )
 
-func (b *book) maxBlocks() int { return int(max(1, b.bounds[boundReferences]/blockRows)) }
+// A name's queues of blocks.
+const (
+	queueDated = iota
+	queueAhead
+	queueUndated
+	queueCount
+)
+
+// datedBlocks and maxBlocks are how many blocks of dated references all names have, and may have.
+func (b *book) datedBlocks() int { return b.blocks.Used() - b.undatedBlocks }
+func (b *book) maxBlocks() int   { return b.blocksUnder(boundReferences) }
+
+// hasRoom says whether the newest block of a queue can take another reference.
+func (b *book) hasRoom(queue []slot) bool {
+	return len(queue) > 0 && row(b.blocks.Read(queue[len(queue)-1])).u32(blockCountAt) < blockRows
+}
+
+func (b *book) roomForUndated(submitter string) bool {
+	var own []slot
+	if n := b.namesByText[submitter]; n != nil {
+		own = n.queues[queueUndated]
+	}
+	return b.hasRoom(own) || b.mayKeep(boundUndated, len(own), b.undatedBlocks, 1)
+}
 
 // remember adds a key that is not there, and raises the block's field at stampAt to stamp.
 func (b *book) remember(n *name, key Digest, contents uint64, stampAt int, stamp int64) {
-	ahead := b.version >= 3 && stamp > b.step.Time+aheadMS
-	queue := n.queue(ahead)
-	if len(*queue) == 0 || row(b.blocks.Read((*queue)[len(*queue)-1])).u32(blockCountAt) == blockRows {
-		b.addBlock(n, ahead)
+	kind := queueDated
+	switch {
+	case stamp == noDate:
+		kind = queueUndated
+	case b.version >= 3 && stamp > b.step.Time+aheadMS:
+		kind = queueAhead
+	}
+	queue := &n.queues[kind]
+	if !b.hasRoom(*queue) {
+		b.addBlock(n, kind)
 	}
 	newest := (*queue)[len(*queue)-1]
 	block := row(b.blocks.Write(newest))
@@ -57,8 +87,10 @@ func (b *book) remember(n *name, key Digest, contents uint64, stampAt int, stamp
 	b.referenceSlots.add(at)
 }
 
-func (b *book) addBlock(n *name, ahead bool) {
-	if b.blocks.Used() >= b.maxBlocks() {
+func (b *book) addBlock(n *name, kind int) {
+	if kind == queueUndated {
+		b.undatedBlocks++
+	} else if b.datedBlocks() >= b.maxBlocks() {
 		// A name takes room only from one that would still have as much.
 		victim := b.biggestHolder()
 		if n.blockCount() > 0 && n.blockCount()+1 >= victim.blockCount() {
@@ -70,19 +102,20 @@ func (b *book) addBlock(n *name, ahead bool) {
 	block := row(bytes)
 	block.setSlot(blockNameAt, n.at)
 	block.setU64(blockEntryAt, b.step.Index)
-	if ahead {
-		block[blockAheadAt] = 1
-	}
+	block[blockQueueAt] = byte(kind)
 	for b.references.Len() < (at+1)*blockRows {
 		b.references.Append()
 	}
-	*n.queue(ahead) = append(*n.queue(ahead), at)
+	n.queues[kind] = append(n.queues[kind], at)
 }
 
 // oldest gives the queue whose first block a name forgets next, and that block's newest time. The name must have a block.
 func (b *book) oldest(n *name) (queue *[]slot, newest int64) {
 	first := func(queue []slot) int64 { return row(b.blocks.Read(queue[0])).i64(blockNewestAt) }
-	queue = n.queue(len(n.blocks) == 0 || len(n.ahead) > 0 && first(n.ahead) < first(n.blocks))
+	queue = &n.queues[queueDated]
+	if ahead := &n.queues[queueAhead]; len(*queue) == 0 || len(*ahead) > 0 && first(*ahead) < first(*queue) {
+		queue = ahead
+	}
 	return queue, first(*queue)
 }
 
@@ -134,7 +167,7 @@ func (b *book) erase(at slot) {
 		b.returns.Free(returned)
 		delete(b.returnSlots, key)
 	}
-	b.referenceSlots.remove(key)
+	b.referenceSlots.remove(at)
 	clear(b.references.Write(at))
 }
 
@@ -149,7 +182,7 @@ func (b *book) schedule(n *name) {
 }
 
 func (b *book) forgettingDue() (time int64, any bool) {
-	if b.blocks.Used() > b.maxBlocks() {
+	if b.datedBlocks() > b.maxBlocks() {
 		return 0, true // the bound has been lowered
 	}
 	next, any := b.forgettings.Min()
@@ -161,7 +194,7 @@ func (b *book) forgetOld() {
 		switch next, any := b.forgettings.Min(); {
 		case any && next.time <= b.step.Time:
 			b.forget(b.namesBySlot[next.of])
-		case b.blocks.Used() > b.maxBlocks():
+		case b.datedBlocks() > b.maxBlocks():
 			b.cut(b.biggestHolder())
 		default:
 			return

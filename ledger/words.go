@@ -82,7 +82,7 @@ func (o Open) describe() string {
 
 func (h HoldID) String() string {
 	if h.Reference != "" {
-		return fmt.Sprintf("%q", h.Reference)
+		return fmt.Sprintf("%q", h.Reference) + unlessEmpty(" of %s", h.Placer)
 	}
 	return fmt.Sprint(h.Index)
 }

@@ -6,10 +6,11 @@ import (
 	"tally/machine"
 )
 
-// referenceIndex finds a reference's slot by its key. A Go map would take more memory than the rows do, so this
+// keyIndex finds the slot of a reference or payment by the key that starts its row. A Go map would take more memory than the rows do, so this
 // keeps only slots and tags, and reads keys from the rows. Its shards grow one by one, so no command waits for all of them.
-type referenceIndex struct {
+type keyIndex struct {
 	rows   *machine.Table
+	size   int // of a key, which is padded with zeros to a Digest
 	shards [1 << shardBits]shard
 }
 
@@ -25,26 +26,33 @@ type shard struct {
 // its home too. Without it, every cell on the way would cost a miss in the processor's cache to read its row.
 type cell struct{ high, low, tag uint16 }
 
+func newCell(at slot, tag uint16) cell { return cell{uint16((at + 1) >> 16), uint16(at + 1), tag} }
+
 func (c cell) empty() bool { return c.high|c.low == 0 }
 func (c cell) slot() slot  { return (slot(c.high)<<16 | slot(c.low)) - 1 }
 
 // Keys are keyed hashes, so their own bits spread them evenly.
-func (x *referenceIndex) shardOf(key Digest) (_ *shard, tag uint16) {
+func (x *keyIndex) shardOf(key Digest) (_ *shard, tag uint16) {
 	return &x.shards[binary.BigEndian.Uint16(key[:])>>(16-shardBits)], binary.BigEndian.Uint16(key[2:])
 }
 
 func (s *shard) wrap(place int) int { return place & (len(s.cells) - 1) }
 
+func (x *keyIndex) keyOf(at slot) (key Digest) {
+	copy(key[:x.size], x.rows.Read(at))
+	return key
+}
+
 // probe gives the place of a key, or an empty one.
-func (x *referenceIndex) probe(s *shard, tag uint16, key Digest) int {
+func (x *keyIndex) probe(s *shard, tag uint16, key Digest) int {
 	for place := s.wrap(int(tag)); ; place = s.wrap(place + 1) {
-		if c := s.cells[place]; c.empty() || c.tag == tag && Digest(x.rows.Read(c.slot())) == key {
+		if c := s.cells[place]; c.empty() || c.tag == tag && x.keyOf(c.slot()) == key {
 			return place
 		}
 	}
 }
 
-func (x *referenceIndex) find(key Digest) (slot, bool) {
+func (x *keyIndex) find(key Digest) (slot, bool) {
 	s, tag := x.shardOf(key)
 	if s.used == 0 {
 		return 0, false
@@ -54,8 +62,8 @@ func (x *referenceIndex) find(key Digest) (slot, bool) {
 }
 
 // add enters a row whose key is not there yet.
-func (x *referenceIndex) add(at slot) {
-	s, tag := x.shardOf(Digest(x.rows.Read(at)))
+func (x *keyIndex) add(at slot) {
+	s, tag := x.shardOf(x.keyOf(at))
 	s.used++
 	if old := s.cells; 8*s.used > 5*len(old) {
 		s.cells = make([]cell, max(4, 2*len(old)))
@@ -65,7 +73,19 @@ func (x *referenceIndex) add(at slot) {
 			}
 		}
 	}
-	s.put(cell{uint16((at + 1) >> 16), uint16(at + 1), tag})
+	s.put(newCell(at, tag))
+}
+
+// replace enters a row that starts with a key, in place of any other that does.
+func (x *keyIndex) replace(key Digest, at slot) (earlier slot, had bool) {
+	if s, tag := x.shardOf(key); s.used > 0 {
+		if c := &s.cells[x.probe(s, tag, key)]; !c.empty() {
+			earlier, *c = c.slot(), newCell(at, tag)
+			return earlier, true
+		}
+	}
+	x.add(at)
+	return 0, false
 }
 
 func (s *shard) put(c cell) {
@@ -76,10 +96,13 @@ func (s *shard) put(c cell) {
 	s.cells[place] = c
 }
 
-// remove takes out a key that is there, and moves later cells back so that no probe ends early.
-func (x *referenceIndex) remove(key Digest) {
-	s, tag := x.shardOf(key)
-	hole := x.probe(s, tag, key)
+// remove takes out a row that is there, and moves later cells back so that no probe ends early.
+func (x *keyIndex) remove(at slot) {
+	s, tag := x.shardOf(x.keyOf(at))
+	hole := s.wrap(int(tag))
+	for s.cells[hole].slot() != at {
+		hole = s.wrap(hole + 1)
+	}
 	for place := s.wrap(hole + 1); !s.cells[place].empty(); place = s.wrap(place + 1) {
 		if fromHome := s.wrap(place - int(s.cells[place].tag)); fromHome >= s.wrap(place-hole) {
 			s.cells[hole], hole = s.cells[place], place

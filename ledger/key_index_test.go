@@ -10,7 +10,7 @@ import (
 // The keys share one shard and few tags, so that probes are long, wrap around, and meet tags of other keys.
 func TestTheIndexOfReferencesMatchesAMap(t *testing.T) {
 	var tables machine.Tables
-	x, twin := &referenceIndex{rows: tables.Declare("references", referenceWidth)}, map[Digest]slot{}
+	x, twin := &keyIndex{rows: tables.Declare("references", referenceWidth), size: len(Digest{})}, map[Digest]slot{}
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 200_000 {
 		key := Digest{2: 0xff, 3: byte(0xff - 5*random.IntN(40)), 4: byte(random.IntN(8))}
@@ -19,7 +19,7 @@ func TestTheIndexOfReferencesMatchesAMap(t *testing.T) {
 			t.Fatalf("%x is at %d, %t; want %d, %t", key, got, found, want, known)
 		}
 		if known {
-			x.remove(key)
+			x.remove(want)
 			delete(twin, key)
 			continue
 		}

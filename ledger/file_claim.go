@@ -13,7 +13,8 @@ func (o Open) couldClaimFile() bool {
 }
 
 // NameOwner gives the bytes under which the submitter should send a command. They are the same, except that
-// an open which could be taken for the start of an earlier release's bulk file names its owner.
+// an open which version 3 could take for the start of an earlier release's bulk file names its owner.
+// From version 4 on it makes no difference.
 func NameOwner(command []byte, submitter string) []byte {
 	if len(command) < 2 || command[0] != firstEncoding || command[1] != opOpen {
 		return command

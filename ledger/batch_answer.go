@@ -1,0 +1,88 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"math"
+	"sort"
+
+	"tally/internal/base/wire"
+)
+
+func (b *book) batchState(owner, batch string, file Digest) BatchState {
+	n, x := b.namesByText[owner], b.batchesByName[batchKey{owner, batch}]
+	r := b.batchRow(x)
+	return BatchState{
+		Began: r.u64(batchBeganAt), Paid: Digest(r[batchPaidAt:]), Booked: r.u32(batchBookedAt), Repeated: r.u32(batchRepeatedAt),
+		Unlisted: r.u32(batchUnlistedAt), Open: x != nil && r.u64(batchClosedAt) == 0,
+		Run: r.u64(batchRunAt), File: Digest(r[batchFileAt:]), Lines: r.u32(batchLinesAt), Done: r.u32(batchDoneAt), Refused: r.u32(batchRefusedAt),
+		Waived: r.u64(batchWaivedAt), Forgotten: b.forgotten(n), Twin: b.twin(n, x, file),
+	}
+}
+
+func (b *book) answerBookedLines(owner, batch string, skip uint32) []byte {
+	x := b.batchesByName[batchKey{owner, batch}]
+	r := b.batchRow(x)
+	if skip < r.u32(batchUnlistedAt) || skip >= r.u32(batchBookedAt) {
+		return nil
+	}
+	want := min(r.u32(batchBookedAt)-skip, MaxBookedLines)
+	w, blocks := make(wire.Writer, 0, want*uint32(len(Digest{})+8)), x.lines.blocks
+	linesUpTo := func(i int) uint32 {
+		if i < 0 {
+			return r.u32(batchUnlistedAt)
+		}
+		return row(b.paymentBlocks.Read(blocks[i])).u32(paymentBlockLinesAt)
+	}
+	for next := skip; next < skip+want; {
+		// A search for each block, since a line of many legs fills blocks that list nothing.
+		i := sort.Search(len(blocks), func(i int) bool { return linesUpTo(i) > next })
+		for at, line := blocks[i]*blockRows, linesUpTo(i-1); line < min(linesUpTo(i), skip+want); at++ {
+			p := row(b.payments.Read(at))
+			if Digest(p[paymentLineAt:]) == (Digest{}) {
+				continue
+			}
+			if line++; line > next {
+				w.Raw(p[paymentLineAt:])
+				w.U64(p.paymentEntry())
+				next++
+			}
+		}
+	}
+	return w
+}
+
+func (b *book) answerOverlap(owner, batch string, r *wire.Reader) []byte {
+	n, x, hasher := b.namesByText[owner], b.batchesByName[batchKey{owner, batch}], b.hasher
+	var w wire.Writer
+	for lines, size := 0, r.Len(); r.Len() > 0 && r.Err() == nil; lines++ {
+		if lines == MaxLinesQuery || size-r.Len() >= maxOverlapQuery {
+			r.Fail("it asks about too many lines")
+			return nil
+		}
+		var entry uint64
+		if line := readInner(r, r.U8()); r.Err() == nil && n != nil && line.check() == nil {
+			entry = b.equalPayment(&hasher, n, x, line)
+		}
+		w.U64(entry)
+	}
+	return w
+}
+
+func (b *book) answerOpenBatches(owner string, after uint64) []byte {
+	w, count := make(wire.Writer, 4), uint32(0)
+	if n := b.namesByText[owner]; n != nil && after < math.MaxUint64 {
+		b.openBatches.Ascend(listedBatch{owner: n.at, began: after + 1}, func(open listedBatch) bool {
+			if open.owner != n.at {
+				return false
+			}
+			r := b.batchRow(open.batch)
+			w.Text(r.text(batchNameAt, MaxReference))
+			w.U64(open.began)
+			w.U32(r.u32(batchBookedAt))
+			count++
+			return count < MaxOpenBatches
+		})
+	}
+	binary.BigEndian.PutUint32(w, count)
+	return w
+}
