@@ -112,7 +112,7 @@ func TestBalancesAsOfATimeAndAStreamOfMovements(t *testing.T) {
 	b.book(b.alice, ledger.Mandate{Account: 10, Name: "bob", Limit: 50}, "")
 	b.book(b.alice, ledger.Mandate{Account: 11, Name: "bob", Limit: 50}, "")
 	cycle := b.book(b.bob, ledger.Legs{{From: 10, To: 20, Amount: 7}, {From: 11, To: 20, Amount: 2}, {From: 20, To: 1, Amount: 99}}, "secret")
-	b.book(b.alice, ledger.Hold{From: 10, To: 20, Amount: 30, Timeout: time.Second}, "")
+	b.book(b.alice, ledger.Referenced{Reference: ledger.Reference{Text: "held"}, Command: ledger.Hold{From: 10, To: 20, Amount: 30, Timeout: time.Second}}, "")
 
 	var got []string
 	var expiry client.Movement

@@ -31,10 +31,12 @@ func Example() {
 	submit("alice", invoice)
 	submit("alice", invoice)
 
-	submit("alice", ledger.Hold{From: 100, To: 200, Amount: 4000, Timeout: time.Hour})
-	hold := ledger.HoldID{Index: index}
+	submit("alice", ledger.Referenced{
+		Reference: ledger.Reference{Text: "ORDER-9", Date: now},
+		Command:   ledger.Hold{From: 100, To: 200, Amount: 4000, Timeout: time.Hour},
+	})
 	submit("alice", ledger.Transfer{From: 100, To: 200, Amount: 1000})
-	submit("alice", ledger.Post{Hold: hold, Amount: 3000})
+	submit("alice", ledger.Post{Hold: ledger.HoldID{Reference: "ORDER-9"}, Amount: 3000})
 
 	alice, _ := book.Account(100)
 	fmt.Println("alice has", alice.Balance, alice.Asset)
@@ -44,8 +46,8 @@ func Example() {
 	// open 200 in EUR: ok
 	// transfer 250 from 100 to 200 of bob, reference "INV-17": ok
 	// transfer 250 from 100 to 200 of bob, reference "INV-17": duplicate
-	// hold 4000 from 100 to 200 for 1h0m0s: ok
+	// hold 4000 from 100 to 200 for 1h0m0s, reference "ORDER-9": ok
 	// transfer 1000 from 100 to 200: overdraft
-	// post 3000 of hold 6: ok
+	// post 3000 of hold "ORDER-9": ok
 	// alice has 1750 EUR
 }

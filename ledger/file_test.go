@@ -37,7 +37,7 @@ func (f *file) sendAs(want ledger.Code, contents ledger.Digest, c ledger.Command
 }
 
 func TestAFileTakesItsLinesOnceAndInOrder(t *testing.T) {
-	b := newBank(t, nil)
+	b := newBankOf(t, 3, nil)
 	f := b.begin(1, 2, ledger.RefuseOverlap)
 	line := func(number uint32) ledger.FileLine {
 		return ledger.FileLine{File: f.digest, Round: 1, After: number - 1, Number: number, Contents: ledger.Digest{1}, Command: pay(10, 20, 5)}
@@ -86,7 +86,7 @@ func TestOnlyANoteMayStandPastAFilesEnd(t *testing.T) {
 }
 
 func TestALineOverlapsAnotherFilesWhateverItsPlaceOrTheOrderOfItsLegs(t *testing.T) {
-	b := newBank(t, nil)
+	b := newBankOf(t, 3, nil)
 	first := b.begin(1, 4, ledger.RefuseOverlap)
 	first.send(ledger.Overdraft, pay(10, 20, 101))
 	b.want(ledger.OK, issuer, pay(1, 10, 1000))
@@ -104,7 +104,7 @@ func TestLinesOfVersion2StillOverlap(t *testing.T) {
 	old := b.begin(1, 3, ledger.RefuseOverlap)
 	old.sendAs(ledger.OK, ledger.ContentsOf(five), five)
 	old.sendAs(ledger.OK, second, six)
-	b.upgrade()
+	b.upgradeTo(3)
 	next := b.begin(2, 3, ledger.RefuseOverlap)
 	next.sendAs(ledger.Overlap, ledger.ContentsOf(five), five)
 	next.send(ledger.Overlap, five)
@@ -113,7 +113,7 @@ func TestLinesOfVersion2StillOverlap(t *testing.T) {
 }
 
 func TestALineIsNotBookedIfAnotherFileMayHaveBookedItUnseen(t *testing.T) {
-	b := newBank(t, nil)
+	b := newBankOf(t, 3, nil)
 	b.begin(9, 1, ledger.RefuseOverlap).send(ledger.OK, pay(10, 20, 1))
 	b.pass(time.Hour)
 	older, newer := b.begin(1, 3, ledger.RefuseOverlap), b.begin(2, 3, ledger.RefuseOverlap)
@@ -130,7 +130,7 @@ func TestALineIsNotBookedIfAnotherFileMayHaveBookedItUnseen(t *testing.T) {
 }
 
 func TestForgettingWhatWasBookedBeforeAFileBeganDoesNotStopIt(t *testing.T) {
-	b := newBank(t, nil)
+	b := newBankOf(t, 3, nil)
 	b.begin(9, 1, ledger.RefuseOverlap).send(ledger.OK, pay(10, 20, 1))
 	for i := range 63 { // which fills the block
 		b.want(ledger.OK, "ann", ref(fmt.Sprint(i), ledger.Note("")))
@@ -149,7 +149,7 @@ func TestTheSecondReleasesFilesAndTheLedgersAreKeptApart(t *testing.T) {
 	const claim = 1 << 63
 	b := newBankOf(t, 2, nil)
 	b.want(ledger.OK, "house", ledger.Open{Account: claim})
-	b.upgrade()
+	b.upgradeTo(3)
 	b.step.AttachmentSize = claimMemoSize
 	b.want(ledger.OK, "bob", ledger.Open{Account: claim + 1})
 	for _, name := range []string{"house", "bob"} {
@@ -175,7 +175,7 @@ func TestTheSwitchStopsOnlyAFileThatAClaimMayHaveOverlapped(t *testing.T) {
 	after := b.begin(2, 3, ledger.RefuseOverlap)
 	after.send(ledger.OK, pay(10, 20, 1))
 	b.pass(time.Hour)
-	b.upgrade()
+	b.upgradeTo(3)
 	if p := ask[ledger.FileProgress](b, "ann", ledger.FileQuery(ledger.Digest{})); p.Forgotten != b.step.Time {
 		t.Errorf("the claimed file's lines pass for known: %+v", p)
 	}
@@ -189,12 +189,12 @@ func TestAFileGoesOnAcrossTheSwitchIfNothingIsForgotten(t *testing.T) {
 	b := newBankOf(t, 2, nil)
 	b.want(ledger.OK, "ann", ledger.Open{Account: 1 << 63})
 	f := b.begin(1, 1, ledger.RefuseOverlap)
-	b.upgrade()
+	b.upgradeTo(3)
 	f.send(ledger.OK, pay(10, 20, 1))
 }
 
 func TestALineWithoutContentsIsNotCheckedAndIsRemembered(t *testing.T) {
-	b := newBank(t, nil)
+	b := newBankOf(t, 3, nil)
 	b.begin(1, 1, ledger.RefuseOverlap).sendAs(ledger.OK, ledger.Digest{}, pay(10, 20, 1))
 	next := b.begin(2, 2, ledger.RefuseOverlap)
 	next.send(ledger.Overlap, pay(10, 20, 1))
@@ -202,7 +202,7 @@ func TestALineWithoutContentsIsNotCheckedAndIsRemembered(t *testing.T) {
 }
 
 func TestOnlyLinesThatTheLedgerHasBookedAreLost(t *testing.T) {
-	b := newBank(t, nil)
+	b := newBankOf(t, 3, nil)
 	b.step.AttachmentSize = claimMemoSize
 	b.want(ledger.OK, "ann", ledger.Open{Account: 1 << 63})
 	b.begin(1, 1, ledger.RefuseOverlap).send(ledger.OK, pay(10, 20, 1))
@@ -217,7 +217,7 @@ func TestOnlyLinesThatTheLedgerHasBookedAreLost(t *testing.T) {
 
 // Both senders have made their checks before either has a line booked.
 func TestALineWithAReferenceIsNotPaidBesideAnEqualOneWithout(t *testing.T) {
-	b := newBank(t, nil)
+	b := newBankOf(t, 3, nil)
 	plain, referenced, waived := b.begin(1, 2, ledger.RefuseOverlap), b.begin(2, 6, ledger.RefuseOverlap), b.begin(3, 1, ledger.PayAgain)
 	b.want(ledger.OK, "ann", ref("paid", pay(10, 20, 5)))
 	plain.send(ledger.OK, pay(10, 20, 5))

@@ -119,8 +119,8 @@ func TestMoneyIsKeptAndARestoredNodeAgrees(t *testing.T) {
 		other, newest := b.restored(), map[uint64]machine.Line{}
 		for i := range 8000 {
 			if i == int(seed)*700 {
-				b.upgrade()
-				other.upgrade()
+				b.upgradeTo(3)
+				other.upgradeTo(3)
 			}
 			if d.IntN(100) == 0 {
 				days := time.Duration(d.IntN(10)) * 24 * time.Hour

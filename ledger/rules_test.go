@@ -38,14 +38,16 @@ func switchedTo(t testing.TB, version uint64, l *ledger.Ledger, bounds map[strin
 }
 
 // upgrade puts the newest version in force.
-func (b *bank) upgrade() {
-	b.terms.Version, b.terms.Index, b.terms.Time = b.Version(), b.step.Index, b.step.Time
+func (b *bank) upgrade() { b.upgradeTo(b.Version()) }
+
+func (b *bank) upgradeTo(version uint64) {
+	b.terms.Version, b.terms.Index, b.terms.Time = version, b.step.Index, b.step.Time
 	b.Begin(b.terms)
 	b.terms.Previous = b.terms.Version
 }
 
 // newBank has the issuing account 1, and 100 in each of ann's account 10, bob's 20 and the house's 30.
-func newBank(t testing.TB, bounds map[string]uint64) *bank { return newBankOf(t, 3, bounds) }
+func newBank(t testing.TB, bounds map[string]uint64) *bank { return newBankOf(t, 4, bounds) }
 
 func newBankOf(t testing.TB, version uint64, bounds map[string]uint64) *bank {
 	b := switchedTo(t, version, ledger.New(issuer), bounds)
@@ -134,7 +136,7 @@ func TestAReferenceIsBookedOnce(t *testing.T) {
 	b.want(ledger.ReferenceReused, "ann", dated("A", today.Add(time.Hour), pay(10, 20, 5)))
 	b.want(ledger.OK, "bob", ref("A", pay(20, 10, 1)))
 	b.want(ledger.Invalid, "ann", dated("B", today.Add(25*time.Hour), pay(10, 20, 5)))
-	b.want(ledger.Invalid, "ann", dated("B", time.Time{}, pay(10, 20, 5)))
+	b.want(ledger.Invalid, "ann", dated("B", time.UnixMilli(0), pay(10, 20, 5)))
 	b.has(10, 96, 0)
 
 	b.pass(ledger.Remembered - time.Millisecond)
@@ -218,7 +220,7 @@ func TestAHoldIsPostedVoidedOrExpires(t *testing.T) {
 	b := newBank(t, nil)
 	hold := func(text string, amount int64) ledger.HoldID {
 		b.want(ledger.OK, "ann", ref(text, ledger.Hold{From: 10, To: 20, Amount: amount, Timeout: time.Minute}))
-		return ledger.HoldID{Index: b.step.Index}
+		return ledger.HoldID{Reference: text, Placer: "ann"}
 	}
 	posted, voided, expired := hold("P", 50), hold("V", 30), hold("E", 15)
 	b.want(ledger.Overdraft, "ann", pay(10, 30, 6))
@@ -292,7 +294,7 @@ func TestLegsAreJudgedNetAndBookedWhole(t *testing.T) {
 }
 
 func TestEachNameIsBounded(t *testing.T) {
-	b := newBank(t, map[string]uint64{"accounts": 1, "holds": 1, "mandates": 1, "files": 1, "ranges": 1, "all_accounts": 7})
+	b := newBankOf(t, 3, map[string]uint64{"accounts": 1, "holds": 1, "mandates": 1, "files": 1, "ranges": 1, "all_accounts": 7})
 	for i, code := range []ledger.Code{ledger.OK, ledger.Full} {
 		b.want(code, "ann", ledger.Open{Account: uint64(50 + i)})
 		b.want(code, "ann", ledger.Hold{From: 10, To: 20, Amount: 1, Timeout: time.Second})

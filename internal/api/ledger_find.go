@@ -73,7 +73,7 @@ func (s *Server) GetHold(ctx context.Context, request *tallyv1.GetHoldRequest) (
 	if (request.Hold == nil) == (request.GetHoldReference() == "") {
 		return nil, connect.NewError(connect.CodeInvalidArgument, `give either "hold" or "hold_reference"`)
 	}
-	h, found, err := askLedger[ledger.HoldState](&r, ledger.HoldQuery(ledger.HoldID{Index: request.GetHold(), Reference: request.GetHoldReference()}))
+	h, found, err := askLedger[ledger.HoldState](&r, ledger.HoldQuery(ledger.HoldID{Index: request.GetHold(), Reference: request.GetHoldReference(), Placer: request.GetPlacer()}))
 	return &tallyv1.GetHoldResponse{Verified: r.verified(), Found: found, Hold: h.Entry, From: h.From, To: h.To, Amount: h.Amount, ExpiresMs: h.Expires}, err
 }
 

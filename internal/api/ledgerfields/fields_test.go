@@ -28,6 +28,10 @@ var samples = []string{
 	`{"hold": {"from": 0, "to": 1, "amount": 2, "timeout": "72h"}}`,
 	`{"post": {"hold": 7, "amount": 2}}`,
 	`{"void": {"hold_reference": "H1"}}`,
+	`{"void": {"hold_reference": "H1", "placer": "ann"}, "reference": {"text": "undated"}}`,
+	`{"begin_run": {"batch": "feb", "run": 7, "lines": 2, "waived": 9}}`,
+	`{"transfer": {"from": 0, "to": 1, "amount": 2}, "run_line": {"run": 7, "turn": 1, "place": 2}}`,
+	`{"close_batch": {"batch": "feb"}}`,
 	`{"mandate": {"account": 0, "name": "house", "limit": 0}}`,
 	`{"return": {"submitter": "ann", "payment_reference": "P", "payment_date": "2027-01-05", "from": 0, "to": 1, "paid": 5, "amount": 2}}`,
 	`{"limit": {"account": 0, "credit": 0}}`,
@@ -77,7 +81,7 @@ func TestNothingMissingBecomesZero(t *testing.T) {
 		`{"post": {"hold": 5}}`:                                      `"amount" is missing`,
 		`{"mandate": {"account": 1, "name": "x"}}`:                   `"limit" is missing`,
 		`{"hold": {"from": 1, "to": 2, "amount": 5}}`:                "timeout",
-		`{"close": {"account": 1}, "reference": {"text": "no day"}}`: `"date"`,
+		`{"close": {"account": 1}, "reference": {"text": "R", "date": "0001-01-01"}}`: `"date"`,
 		`{"memo": "alone"}`:                                          "exactly one",
 	} {
 		if _, err := read([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {

@@ -30,6 +30,10 @@ func Read(m *tallyv1.LedgerCommand) (ledger.Command, error) {
 		}
 		r.fail(ledger.Check(c))
 	}
+	if line := m.GetRunLine(); line != nil {
+		c = ledger.RunLine{Run: line.GetRun(), Turn: line.GetTurn(), Place: line.GetPlace(), Command: c}
+		r.fail(ledger.Check(c))
+	}
 	if r.err != nil {
 		return nil, r.err
 	}
@@ -42,7 +46,7 @@ func Encode(m *tallyv1.LedgerCommand) ([]byte, error) {
 	switch raw := m.GetCommand(); {
 	case err != nil:
 		return nil, err
-	case raw != nil && m.GetReference() == nil && m.GetLine() == nil:
+	case raw != nil && m.GetReference() == nil && m.GetLine() == nil && m.GetRunLine() == nil:
 		return raw, nil
 	}
 	return c.Encode(), nil
@@ -73,9 +77,9 @@ func (r *reader) kind(m *tallyv1.LedgerCommand) ledger.Command {
 		h := k.Hold
 		return ledger.Hold{From: need(r, "from", h.From), To: need(r, "to", h.To), Amount: need(r, "amount", h.Amount), Payee: h.GetPayee(), Timeout: r.timeout(h.GetTimeout())}
 	case *tallyv1.LedgerCommand_Post:
-		return ledger.Post{Hold: r.hold(k.Post.Hold, k.Post.GetHoldReference()), Amount: need(r, "amount", k.Post.Amount)}
+		return ledger.Post{Hold: r.hold(k.Post.Hold, k.Post.GetHoldReference(), k.Post.GetPlacer()), Amount: need(r, "amount", k.Post.Amount)}
 	case *tallyv1.LedgerCommand_Void:
-		return ledger.Void{Hold: r.hold(k.Void.Hold, k.Void.GetHoldReference())}
+		return ledger.Void{Hold: r.hold(k.Void.Hold, k.Void.GetHoldReference(), k.Void.GetPlacer())}
 	case *tallyv1.LedgerCommand_Mandate:
 		return ledger.Mandate{Account: need(r, "account", k.Mandate.Account), Name: k.Mandate.GetName(), Limit: need(r, "limit", k.Mandate.Limit)}
 	case *tallyv1.LedgerCommand_Return:
@@ -95,6 +99,11 @@ func (r *reader) kind(m *tallyv1.LedgerCommand) ledger.Command {
 	case *tallyv1.LedgerCommand_BeginFile:
 		b := k.BeginFile
 		return ledger.BeginFile{File: r.digest(b.GetFile()), Round: b.GetRound(), Lines: b.GetLines(), Overlap: ledger.OverlapChoice(min(b.GetOverlap(), 255))}
+	case *tallyv1.LedgerCommand_BeginRun:
+		b := k.BeginRun
+		return ledger.BeginRun{Batch: b.GetBatch(), Run: b.GetRun(), Paid: r.digest(b.GetPaid()), File: r.digest(b.GetFile()), Lines: b.GetLines(), Waived: b.GetWaived()}
+	case *tallyv1.LedgerCommand_CloseBatch:
+		return ledger.CloseBatch{Batch: k.CloseBatch.GetBatch()}
 	case *tallyv1.LedgerCommand_Opaque:
 		return ledger.Note(k.Opaque)
 	case *tallyv1.LedgerCommand_Command:
@@ -130,11 +139,11 @@ func (r *reader) legs(transfers []*tallyv1.TransferCommand) ledger.Legs {
 	return legs
 }
 
-func (r *reader) hold(index *uint64, reference string) ledger.HoldID {
+func (r *reader) hold(index *uint64, reference, placer string) ledger.HoldID {
 	if index == nil && reference != "" {
-		return ledger.HoldID{Reference: reference}
+		return ledger.HoldID{Reference: reference, Placer: placer}
 	}
-	return ledger.HoldID{Index: need(r, "hold", index), Reference: reference}
+	return ledger.HoldID{Index: need(r, "hold", index), Reference: reference, Placer: placer}
 }
 
 func (r *reader) payment(m *tallyv1.ReturnCommand) ledger.Payment {
@@ -164,7 +173,11 @@ func (r *reader) digest(b []byte) (d ledger.Digest) {
 	return d
 }
 
+// date gives the zero time, which is that of an undated reference, for no text.
 func (r *reader) date(field, text string) time.Time {
+	if text == "" {
+		return time.Time{}
+	}
 	date, err := ParseDate(text)
 	if err != nil {
 		r.fail(fmt.Errorf("%q: %w", field, err))
@@ -182,11 +195,17 @@ func ParseDate(text string) (time.Time, error) {
 	if err != nil {
 		return date, fmt.Errorf("give a date such as 2027-01-05 or 2027-01-05T09:30:00Z, not %.40q", text)
 	}
+	if date.IsZero() { // Some programs write this for a date that is missing.
+		return date, fmt.Errorf("the date must be after 1970, or left out, not %.40q", text)
+	}
 	return date.UTC(), nil
 }
 
-// FormatDate writes a date as ParseDate reads it.
+// FormatDate writes a date as ParseDate reads it, and the zero time as nothing.
 func FormatDate(date time.Time) string {
+	if date.IsZero() {
+		return ""
+	}
 	if date.UnixMilli()%(24*time.Hour).Milliseconds() == 0 {
 		return date.UTC().Format(time.DateOnly)
 	}

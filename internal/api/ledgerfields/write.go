@@ -26,6 +26,13 @@ func Write(c ledger.Command) *tallyv1.LedgerCommand {
 		if c.Contents != (ledger.Digest{}) {
 			m.Line.Contents = c.Contents[:]
 		}
+	case ledger.RunLine:
+		m = Write(c.Command)
+		m.RunLine = &tallyv1.RunLine{Run: c.Run, Turn: c.Turn, Place: c.Place}
+	case ledger.BeginRun:
+		m.Kind = &tallyv1.LedgerCommand_BeginRun{BeginRun: &tallyv1.BeginRunCommand{Batch: text(c.Batch), Run: c.Run, Paid: c.Paid[:], File: c.File[:], Lines: c.Lines, Waived: c.Waived}}
+	case ledger.CloseBatch:
+		m.Kind = &tallyv1.LedgerCommand_CloseBatch{CloseBatch: &tallyv1.CloseBatchCommand{Batch: text(c.Batch)}}
 	case ledger.Referenced:
 		m = Write(c.Command)
 		m.Reference = &tallyv1.Reference{Text: text(c.Reference.Text), Date: FormatDate(c.Reference.Date)}
@@ -46,9 +53,9 @@ func Write(c ledger.Command) *tallyv1.LedgerCommand {
 	case ledger.Hold:
 		m.Kind = &tallyv1.LedgerCommand_Hold{Hold: &tallyv1.HoldCommand{From: &c.From, To: &c.To, Amount: &c.Amount, Payee: text(c.Payee), Timeout: c.Timeout.String()}}
 	case ledger.Post:
-		m.Kind = &tallyv1.LedgerCommand_Post{Post: &tallyv1.PostCommand{Hold: holdIndex(c.Hold), HoldReference: text(c.Hold.Reference), Amount: &c.Amount}}
+		m.Kind = &tallyv1.LedgerCommand_Post{Post: &tallyv1.PostCommand{Hold: holdIndex(c.Hold), HoldReference: text(c.Hold.Reference), Placer: text(c.Hold.Placer), Amount: &c.Amount}}
 	case ledger.Void:
-		m.Kind = &tallyv1.LedgerCommand_Void{Void: &tallyv1.VoidCommand{Hold: holdIndex(c.Hold), HoldReference: text(c.Hold.Reference)}}
+		m.Kind = &tallyv1.LedgerCommand_Void{Void: &tallyv1.VoidCommand{Hold: holdIndex(c.Hold), HoldReference: text(c.Hold.Reference), Placer: text(c.Hold.Placer)}}
 	case ledger.Mandate:
 		m.Kind = &tallyv1.LedgerCommand_Mandate{Mandate: &tallyv1.MandateCommand{Account: &c.Account, Name: text(c.Name), Limit: &c.Limit}}
 	case ledger.Return:

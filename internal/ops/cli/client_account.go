@@ -184,7 +184,7 @@ ledger has forgotten the references of that date and cannot know.`,
 
 func (a *app) findHoldCommand() *cobra.Command {
 	var f readFlags
-	command := f.add(&cobra.Command{Use: "hold HOLD", Short: "Show a hold that has not ended", Example: "  tally find hold 28", Args: cobra.ExactArgs(1)})
+	command := f.add(&cobra.Command{Use: "hold HOLD", Short: "Show a hold that has not ended", Example: "  tally find hold ORDER-9", Args: cobra.ExactArgs(1)})
 	readHold := addHoldFlag(command)
 	command.RunE = func(command *cobra.Command, args []string) error {
 		p := arguments{args: args}

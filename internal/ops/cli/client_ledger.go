@@ -44,11 +44,15 @@ func (a *app) ledgerCommand(command *cobra.Command, count cobra.PositionalArgs, 
 			return p.err
 		}
 		if reference != "" {
-			day, err := ledgerfields.ParseDate(date)
-			if err != nil {
-				return usageError("--date: %v", err)
+			referenced := ledger.Referenced{Reference: ledger.Reference{Text: reference}, Command: c}
+			if date != "" {
+				if referenced.Reference.Date, p.err = ledgerfields.ParseDate(date); p.err != nil {
+					return usageError("--date: %v", p.err)
+				}
 			}
-			c = ledger.Referenced{Reference: ledger.Reference{Text: reference, Date: day}, Command: c}
+			c = referenced
+		} else if date != "" {
+			return usageError("--date is the date of a reference, and needs --reference")
 		}
 		if err := ledger.Check(c); err != nil {
 			return withExit(exitUsage, err)
@@ -56,8 +60,7 @@ func (a *app) ledgerCommand(command *cobra.Command, count cobra.PositionalArgs, 
 		return a.submit(command, f, client.LedgerCommand(c, ""))
 	}
 	command.Flags().StringVar(&reference, "reference", "", "your own `text` for this command, under which it is booked only once")
-	command.Flags().StringVar(&date, "date", "", "the reference's `date` or RFC 3339 time: when you first made the command")
-	command.MarkFlagsRequiredTogether("reference", "date")
+	command.Flags().StringVar(&date, "date", "", "the reference's `date` or RFC 3339 time: when you first made the command (default none, and the reference is never forgotten)")
 	return f.add(command)
 }
 

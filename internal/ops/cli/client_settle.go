@@ -26,28 +26,30 @@ func (a *app) holdCommand() *cobra.Command {
 	command := addPayeeFlag(a.ledgerCommand(&cobra.Command{
 		Use:     "hold FROM TO AMOUNT",
 		Short:   "Reserve funds for a transfer",
-		Long:    "Reserve funds until the hold is posted, is voided or expires. Its entry's index, or its reference, names it afterwards.",
+		Long:    "Reserve funds until the hold is posted, is voided or expires. Its --reference names it afterwards.",
 		Example: "  tally hold 100 101 250 --for 72h --reference ORDER-9 --date 2027-01-05",
 	}, cobra.ExactArgs(3), func(p *arguments) ledger.Command {
 		return ledger.Hold{From: p.number(0, "FROM"), To: p.number(1, "TO"), Amount: p.amount(2, "AMOUNT"), Payee: payee, Timeout: timeout}
 	}), &payee)
 	daysVar(command, &timeout, "for", 0, "how long the funds stay reserved")
 	_ = command.MarkFlagRequired("for")
+	_ = command.MarkFlagRequired("reference")
 	return command
 }
 
-// addHoldFlag returns what reads the argument HOLD. A reference can be all digits, so a flag says which it is.
+// addHoldFlag returns what reads the argument HOLD. A hold from before version 4 of the ledger may have no name but
+// its index, so a reference that is all digits needs a flag.
 func addHoldFlag(command *cobra.Command) func(*arguments) ledger.HoldID {
-	byReference := command.Flags().Bool("by-reference", false, "HOLD is the text of the hold's reference, and not the index of its entry")
+	byReference := command.Flags().Bool("by-reference", false, "HOLD is the hold's reference though it is a number, and not the index of an older hold's entry")
+	placer := command.Flags().String("placer", "", "the `name` that placed the hold under that reference (default yours)")
 	return func(p *arguments) ledger.HoldID {
-		if *byReference && p.args[0] != "" {
-			return ledger.HoldID{Reference: p.args[0]}
+		if p.args[0] == "" {
+			p.err = usageError("HOLD is the hold's reference, and cannot be empty")
 		}
-		index, err := strconv.ParseUint(p.args[0], 10, 64)
-		if err != nil {
-			p.err = usageError("HOLD is the index of the hold's entry or, with --by-reference, its reference; not %q", p.args[0])
+		if index, err := strconv.ParseUint(p.args[0], 10, 64); err == nil && !*byReference && *placer == "" {
+			return ledger.HoldID{Index: index}
 		}
-		return ledger.HoldID{Index: index}
+		return ledger.HoldID{Reference: p.args[0], Placer: *placer}
 	}
 }
 
@@ -55,7 +57,7 @@ func (a *app) postCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "post HOLD AMOUNT",
 		Short:   "Pay all or part of a hold, and free the rest",
-		Example: "  tally post 28 250\n  tally post ORDER-9 200 --by-reference",
+		Example: "  tally post ORDER-9 200\n  tally post 000417 200 --by-reference",
 	}
 	hold := addHoldFlag(command)
 	return a.ledgerCommand(command, cobra.ExactArgs(2), func(p *arguments) ledger.Command {
@@ -64,7 +66,7 @@ func (a *app) postCommand() *cobra.Command {
 }
 
 func (a *app) voidCommand() *cobra.Command {
-	command := &cobra.Command{Use: "void HOLD", Short: "Free a hold without paying it", Example: "  tally void 28"}
+	command := &cobra.Command{Use: "void HOLD", Short: "Free a hold without paying it", Example: "  tally void ORDER-9\n  tally void ORDER-9 --placer alice"}
 	hold := addHoldFlag(command)
 	return a.ledgerCommand(command, cobra.ExactArgs(1), func(p *arguments) ledger.Command { return ledger.Void{Hold: hold(p)} })
 }

@@ -1522,9 +1522,11 @@ func (x *FindReferenceResponse) GetForgottenMs() int64 {
 type GetHoldRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Freshness *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
-	// Give one of the two: the index of the hold's entry, or the text of the caller's reference for it.
+	// Give one of the two: the text of the hold's reference or, for one from before version 4 of the ledger, the index of its entry.
 	Hold          *uint64 `protobuf:"varint,2,opt,name=hold,proto3,oneof" json:"hold,omitempty"`
 	HoldReference string  `protobuf:"bytes,3,opt,name=hold_reference,json=holdReference,proto3" json:"hold_reference,omitempty"`
+	// The name that placed it under that reference. Empty means the caller.
+	Placer        string `protobuf:"bytes,4,opt,name=placer,proto3" json:"placer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1576,6 +1578,13 @@ func (x *GetHoldRequest) GetHold() uint64 {
 func (x *GetHoldRequest) GetHoldReference() string {
 	if x != nil {
 		return x.HoldReference
+	}
+	return ""
+}
+
+func (x *GetHoldRequest) GetPlacer() string {
+	if x != nil {
+		return x.Placer
 	}
 	return ""
 }
@@ -1936,11 +1945,12 @@ const file_tally_v1_ledger_proto_rawDesc = "" +
 	"\x06status\x18\x03 \x01(\tR\x06status\x12%\n" +
 	"\x05entry\x18\x04 \x01(\v2\x0f.tally.v1.EntryR\x05entry\x12*\n" +
 	"\x05state\x18\x05 \x01(\v2\x14.tally.v1.StateProofR\x05state\x12!\n" +
-	"\fforgotten_ms\x18\x06 \x01(\x03R\vforgottenMs\"\x8c\x01\n" +
+	"\fforgotten_ms\x18\x06 \x01(\x03R\vforgottenMs\"\xa4\x01\n" +
 	"\x0eGetHoldRequest\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\x12\x17\n" +
 	"\x04hold\x18\x02 \x01(\x04H\x00R\x04hold\x88\x01\x01\x12%\n" +
-	"\x0ehold_reference\x18\x03 \x01(\tR\rholdReferenceB\a\n" +
+	"\x0ehold_reference\x18\x03 \x01(\tR\rholdReference\x12\x16\n" +
+	"\x06placer\x18\x04 \x01(\tR\x06placerB\a\n" +
 	"\x05_hold\"\xc6\x01\n" +
 	"\x0fGetHoldResponse\x12.\n" +
 	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12\x14\n" +

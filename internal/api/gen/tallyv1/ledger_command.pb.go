@@ -33,8 +33,10 @@ type LedgerCommand struct {
 	Memo string `protobuf:"bytes,2,opt,name=memo,proto3" json:"memo,omitempty"`
 	// Books the command once for this submitter, under however many ids it is sent.
 	Reference *Reference `protobuf:"bytes,3,opt,name=reference,proto3" json:"reference,omitempty"`
-	// Set on what tally bulk sends.
+	// Set on the lines of a bulk file in entries from before version 4 of the ledger.
 	Line *FileLine `protobuf:"bytes,4,opt,name=line,proto3" json:"line,omitempty"`
+	// Set on the lines of a batch, which tally bulk sends.
+	RunLine *RunLine `protobuf:"bytes,5,opt,name=run_line,json=runLine,proto3" json:"run_line,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*LedgerCommand_Open
@@ -54,6 +56,8 @@ type LedgerCommand struct {
 	//	*LedgerCommand_BeginFile
 	//	*LedgerCommand_Opaque
 	//	*LedgerCommand_Command
+	//	*LedgerCommand_BeginRun
+	//	*LedgerCommand_CloseBatch
 	Kind          isLedgerCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -113,6 +117,13 @@ func (x *LedgerCommand) GetReference() *Reference {
 func (x *LedgerCommand) GetLine() *FileLine {
 	if x != nil {
 		return x.Line
+	}
+	return nil
+}
+
+func (x *LedgerCommand) GetRunLine() *RunLine {
+	if x != nil {
+		return x.RunLine
 	}
 	return nil
 }
@@ -277,6 +288,24 @@ func (x *LedgerCommand) GetCommand() []byte {
 	return nil
 }
 
+func (x *LedgerCommand) GetBeginRun() *BeginRunCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_BeginRun); ok {
+			return x.BeginRun
+		}
+	}
+	return nil
+}
+
+func (x *LedgerCommand) GetCloseBatch() *CloseBatchCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_CloseBatch); ok {
+			return x.CloseBatch
+		}
+	}
+	return nil
+}
+
 type isLedgerCommand_Kind interface {
 	isLedgerCommand_Kind()
 }
@@ -351,6 +380,14 @@ type LedgerCommand_Command struct {
 	Command []byte `protobuf:"bytes,26,opt,name=command,proto3,oneof"`
 }
 
+type LedgerCommand_BeginRun struct {
+	BeginRun *BeginRunCommand `protobuf:"bytes,27,opt,name=begin_run,json=beginRun,proto3,oneof"`
+}
+
+type LedgerCommand_CloseBatch struct {
+	CloseBatch *CloseBatchCommand `protobuf:"bytes,28,opt,name=close_batch,json=closeBatch,proto3,oneof"`
+}
+
 func (*LedgerCommand_Open) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Transfer) isLedgerCommand_Kind() {}
@@ -385,11 +422,16 @@ func (*LedgerCommand_Opaque) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Command) isLedgerCommand_Kind() {}
 
+func (*LedgerCommand_BeginRun) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_CloseBatch) isLedgerCommand_Kind() {}
+
 // Reference is the sender's own name for a command, such as an end-to-end id.
 type Reference struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Text  string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
 	// When the sender first made the command: 2027-01-05, or an RFC 3339 time. It stays the same on a resend.
+	// With none the reference is never forgotten, and counts against the bound "undated".
 	Date          string `protobuf:"bytes,2,opt,name=date,proto3" json:"date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -649,6 +691,7 @@ func (x *LegsCommand) GetTransfers() []*TransferCommand {
 	return nil
 }
 
+// HoldCommand needs a reference, by which it is posted or voided.
 type HoldCommand struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	From   *uint64                `protobuf:"varint,1,opt,name=from,proto3,oneof" json:"from,omitempty"`
@@ -728,10 +771,12 @@ func (x *HoldCommand) GetTimeout() string {
 
 type PostCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Give one of the two: the index of the hold's entry, or the text of its reference.
+	// Give one of the two: the text of the hold's reference or, for one from before version 4 of the ledger, the index of its entry.
 	Hold          *uint64 `protobuf:"varint,1,opt,name=hold,proto3,oneof" json:"hold,omitempty"`
 	HoldReference string  `protobuf:"bytes,2,opt,name=hold_reference,json=holdReference,proto3" json:"hold_reference,omitempty"`
 	Amount        *int64  `protobuf:"varint,3,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
+	// The name that placed it under that reference. Empty means the submitter.
+	Placer        string `protobuf:"bytes,4,opt,name=placer,proto3" json:"placer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -787,11 +832,19 @@ func (x *PostCommand) GetAmount() int64 {
 	return 0
 }
 
+func (x *PostCommand) GetPlacer() string {
+	if x != nil {
+		return x.Placer
+	}
+	return ""
+}
+
 type VoidCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Give one of the two: the index of the hold's entry, or the text of its reference.
+	// These name the hold as in PostCommand.
 	Hold          *uint64 `protobuf:"varint,1,opt,name=hold,proto3,oneof" json:"hold,omitempty"`
 	HoldReference string  `protobuf:"bytes,2,opt,name=hold_reference,json=holdReference,proto3" json:"hold_reference,omitempty"`
+	Placer        string  `protobuf:"bytes,3,opt,name=placer,proto3" json:"placer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -836,6 +889,13 @@ func (x *VoidCommand) GetHold() uint64 {
 func (x *VoidCommand) GetHoldReference() string {
 	if x != nil {
 		return x.HoldReference
+	}
+	return ""
+}
+
+func (x *VoidCommand) GetPlacer() string {
+	if x != nil {
+		return x.Placer
 	}
 	return ""
 }
@@ -906,12 +966,13 @@ func (x *MandateCommand) GetLimit() int64 {
 type ReturnCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The payment, as it was booked.
-	Submitter        string  `protobuf:"bytes,1,opt,name=submitter,proto3" json:"submitter,omitempty"`
-	PaymentReference string  `protobuf:"bytes,2,opt,name=payment_reference,json=paymentReference,proto3" json:"payment_reference,omitempty"`
-	PaymentDate      string  `protobuf:"bytes,3,opt,name=payment_date,json=paymentDate,proto3" json:"payment_date,omitempty"`
-	From             *uint64 `protobuf:"varint,4,opt,name=from,proto3,oneof" json:"from,omitempty"`
-	To               *uint64 `protobuf:"varint,5,opt,name=to,proto3,oneof" json:"to,omitempty"`
-	Paid             *int64  `protobuf:"varint,6,opt,name=paid,proto3,oneof" json:"paid,omitempty"`
+	Submitter        string `protobuf:"bytes,1,opt,name=submitter,proto3" json:"submitter,omitempty"`
+	PaymentReference string `protobuf:"bytes,2,opt,name=payment_reference,json=paymentReference,proto3" json:"payment_reference,omitempty"`
+	// Empty if its reference had no date.
+	PaymentDate string  `protobuf:"bytes,3,opt,name=payment_date,json=paymentDate,proto3" json:"payment_date,omitempty"`
+	From        *uint64 `protobuf:"varint,4,opt,name=from,proto3,oneof" json:"from,omitempty"`
+	To          *uint64 `protobuf:"varint,5,opt,name=to,proto3,oneof" json:"to,omitempty"`
+	Paid        *int64  `protobuf:"varint,6,opt,name=paid,proto3,oneof" json:"paid,omitempty"`
 	// How much of it goes back.
 	Amount        *int64 `protobuf:"varint,7,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1155,6 +1216,204 @@ func (x *RangeCommand) GetOwner() string {
 	return ""
 }
 
+// BeginRunCommand begins a run of a named batch. docs/ledger-formats.md says how to compute its digests.
+type BeginRunCommand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Batch string                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	// A random number other than zero.
+	Run uint64 `protobuf:"varint,2,opt,name=run,proto3" json:"run,omitempty"`
+	// The chain of the lines that the batch has booked.
+	Paid []byte `protobuf:"bytes,3,opt,name=paid,proto3" json:"paid,omitempty"`
+	// The digest of all the file's lines.
+	File []byte `protobuf:"bytes,4,opt,name=file,proto3" json:"file,omitempty"`
+	// How many lines this run sends.
+	Lines uint32 `protobuf:"varint,5,opt,name=lines,proto3" json:"lines,omitempty"`
+	// Equal payments and files in the entries below this index do not stop the batch.
+	Waived        uint64 `protobuf:"varint,6,opt,name=waived,proto3" json:"waived,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginRunCommand) Reset() {
+	*x = BeginRunCommand{}
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginRunCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginRunCommand) ProtoMessage() {}
+
+func (x *BeginRunCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginRunCommand.ProtoReflect.Descriptor instead.
+func (*BeginRunCommand) Descriptor() ([]byte, []int) {
+	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *BeginRunCommand) GetBatch() string {
+	if x != nil {
+		return x.Batch
+	}
+	return ""
+}
+
+func (x *BeginRunCommand) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *BeginRunCommand) GetPaid() []byte {
+	if x != nil {
+		return x.Paid
+	}
+	return nil
+}
+
+func (x *BeginRunCommand) GetFile() []byte {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *BeginRunCommand) GetLines() uint32 {
+	if x != nil {
+		return x.Lines
+	}
+	return 0
+}
+
+func (x *BeginRunCommand) GetWaived() uint64 {
+	if x != nil {
+		return x.Waived
+	}
+	return 0
+}
+
+type RunLine struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Run   uint64                 `protobuf:"varint,1,opt,name=run,proto3" json:"run,omitempty"`
+	// Counts the run's lines from 1.
+	Turn uint32 `protobuf:"varint,2,opt,name=turn,proto3" json:"turn,omitempty"`
+	// The line's number in the sender's file.
+	Place         uint32 `protobuf:"varint,3,opt,name=place,proto3" json:"place,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunLine) Reset() {
+	*x = RunLine{}
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunLine) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunLine) ProtoMessage() {}
+
+func (x *RunLine) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunLine.ProtoReflect.Descriptor instead.
+func (*RunLine) Descriptor() ([]byte, []int) {
+	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *RunLine) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *RunLine) GetTurn() uint32 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
+}
+
+func (x *RunLine) GetPlace() uint32 {
+	if x != nil {
+		return x.Place
+	}
+	return 0
+}
+
+// CloseBatchCommand gives up the rest of a batch.
+type CloseBatchCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Batch         string                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloseBatchCommand) Reset() {
+	*x = CloseBatchCommand{}
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloseBatchCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloseBatchCommand) ProtoMessage() {}
+
+func (x *CloseBatchCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloseBatchCommand.ProtoReflect.Descriptor instead.
+func (*CloseBatchCommand) Descriptor() ([]byte, []int) {
+	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *CloseBatchCommand) GetBatch() string {
+	if x != nil {
+		return x.Batch
+	}
+	return ""
+}
+
+// BeginFileCommand is in entries from before version 4 of the ledger.
 type BeginFileCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	File  []byte                 `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
@@ -1168,7 +1427,7 @@ type BeginFileCommand struct {
 
 func (x *BeginFileCommand) Reset() {
 	*x = BeginFileCommand{}
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[13]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1439,7 @@ func (x *BeginFileCommand) String() string {
 func (*BeginFileCommand) ProtoMessage() {}
 
 func (x *BeginFileCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[13]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1452,7 @@ func (x *BeginFileCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginFileCommand.ProtoReflect.Descriptor instead.
 func (*BeginFileCommand) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{13}
+	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BeginFileCommand) GetFile() []byte {
@@ -1237,7 +1496,7 @@ type FileLine struct {
 
 func (x *FileLine) Reset() {
 	*x = FileLine{}
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[14]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1508,7 @@ func (x *FileLine) String() string {
 func (*FileLine) ProtoMessage() {}
 
 func (x *FileLine) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[14]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1521,7 @@ func (x *FileLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileLine.ProtoReflect.Descriptor instead.
 func (*FileLine) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{14}
+	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FileLine) GetFile() []byte {
@@ -1304,12 +1563,13 @@ var File_tally_v1_ledger_command_proto protoreflect.FileDescriptor
 
 const file_tally_v1_ledger_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtally/v1/ledger_command.proto\x12\btally.v1\"\xc2\a\n" +
+	"\x1dtally/v1/ledger_command.proto\x12\btally.v1\"\xea\b\n" +
 	"\rLedgerCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04memo\x18\x02 \x01(\tR\x04memo\x121\n" +
 	"\treference\x18\x03 \x01(\v2\x13.tally.v1.ReferenceR\treference\x12&\n" +
-	"\x04line\x18\x04 \x01(\v2\x12.tally.v1.FileLineR\x04line\x12+\n" +
+	"\x04line\x18\x04 \x01(\v2\x12.tally.v1.FileLineR\x04line\x12,\n" +
+	"\brun_line\x18\x05 \x01(\v2\x11.tally.v1.RunLineR\arunLine\x12+\n" +
 	"\x04open\x18\n" +
 	" \x01(\v2\x15.tally.v1.OpenCommandH\x00R\x04open\x127\n" +
 	"\btransfer\x18\v \x01(\v2\x19.tally.v1.TransferCommandH\x00R\btransfer\x12+\n" +
@@ -1328,7 +1588,10 @@ const file_tally_v1_ledger_command_proto_rawDesc = "" +
 	"\n" +
 	"begin_file\x18\x18 \x01(\v2\x1a.tally.v1.BeginFileCommandH\x00R\tbeginFile\x12\x18\n" +
 	"\x06opaque\x18\x19 \x01(\tH\x00R\x06opaque\x12\x1a\n" +
-	"\acommand\x18\x1a \x01(\fH\x00R\acommandB\x06\n" +
+	"\acommand\x18\x1a \x01(\fH\x00R\acommand\x128\n" +
+	"\tbegin_run\x18\x1b \x01(\v2\x19.tally.v1.BeginRunCommandH\x00R\bbeginRun\x12>\n" +
+	"\vclose_batch\x18\x1c \x01(\v2\x1b.tally.v1.CloseBatchCommandH\x00R\n" +
+	"closeBatchB\x06\n" +
 	"\x04kind\"3\n" +
 	"\tReference\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x12\n" +
@@ -1363,16 +1626,18 @@ const file_tally_v1_ledger_command_proto_rawDesc = "" +
 	"\atimeout\x18\x05 \x01(\tR\atimeoutB\a\n" +
 	"\x05_fromB\x05\n" +
 	"\x03_toB\t\n" +
-	"\a_amount\"~\n" +
+	"\a_amount\"\x96\x01\n" +
 	"\vPostCommand\x12\x17\n" +
 	"\x04hold\x18\x01 \x01(\x04H\x00R\x04hold\x88\x01\x01\x12%\n" +
 	"\x0ehold_reference\x18\x02 \x01(\tR\rholdReference\x12\x1b\n" +
-	"\x06amount\x18\x03 \x01(\x03H\x01R\x06amount\x88\x01\x01B\a\n" +
+	"\x06amount\x18\x03 \x01(\x03H\x01R\x06amount\x88\x01\x01\x12\x16\n" +
+	"\x06placer\x18\x04 \x01(\tR\x06placerB\a\n" +
 	"\x05_holdB\t\n" +
-	"\a_amount\"V\n" +
+	"\a_amount\"n\n" +
 	"\vVoidCommand\x12\x17\n" +
 	"\x04hold\x18\x01 \x01(\x04H\x00R\x04hold\x88\x01\x01\x12%\n" +
-	"\x0ehold_reference\x18\x02 \x01(\tR\rholdReferenceB\a\n" +
+	"\x0ehold_reference\x18\x02 \x01(\tR\rholdReference\x12\x16\n" +
+	"\x06placer\x18\x03 \x01(\tR\x06placerB\a\n" +
 	"\x05_hold\"t\n" +
 	"\x0eMandateCommand\x12\x1d\n" +
 	"\aaccount\x18\x01 \x01(\x04H\x00R\aaccount\x88\x01\x01\x12\x12\n" +
@@ -1408,7 +1673,20 @@ const file_tally_v1_ledger_command_proto_rawDesc = "" +
 	"\x04last\x18\x02 \x01(\x04H\x01R\x04last\x88\x01\x01\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\tR\x05ownerB\b\n" +
 	"\x06_firstB\a\n" +
-	"\x05_last\"l\n" +
+	"\x05_last\"\x8f\x01\n" +
+	"\x0fBeginRunCommand\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x10\n" +
+	"\x03run\x18\x02 \x01(\x04R\x03run\x12\x12\n" +
+	"\x04paid\x18\x03 \x01(\fR\x04paid\x12\x12\n" +
+	"\x04file\x18\x04 \x01(\fR\x04file\x12\x14\n" +
+	"\x05lines\x18\x05 \x01(\rR\x05lines\x12\x16\n" +
+	"\x06waived\x18\x06 \x01(\x04R\x06waived\"E\n" +
+	"\aRunLine\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\x04R\x03run\x12\x12\n" +
+	"\x04turn\x18\x02 \x01(\rR\x04turn\x12\x14\n" +
+	"\x05place\x18\x03 \x01(\rR\x05place\")\n" +
+	"\x11CloseBatchCommand\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\tR\x05batch\"l\n" +
 	"\x10BeginFileCommand\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x14\n" +
@@ -1433,48 +1711,54 @@ func file_tally_v1_ledger_command_proto_rawDescGZIP() []byte {
 	return file_tally_v1_ledger_command_proto_rawDescData
 }
 
-var file_tally_v1_ledger_command_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_tally_v1_ledger_command_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_tally_v1_ledger_command_proto_goTypes = []any{
-	(*LedgerCommand)(nil),    // 0: tally.v1.LedgerCommand
-	(*Reference)(nil),        // 1: tally.v1.Reference
-	(*OpenCommand)(nil),      // 2: tally.v1.OpenCommand
-	(*TransferCommand)(nil),  // 3: tally.v1.TransferCommand
-	(*LegsCommand)(nil),      // 4: tally.v1.LegsCommand
-	(*HoldCommand)(nil),      // 5: tally.v1.HoldCommand
-	(*PostCommand)(nil),      // 6: tally.v1.PostCommand
-	(*VoidCommand)(nil),      // 7: tally.v1.VoidCommand
-	(*MandateCommand)(nil),   // 8: tally.v1.MandateCommand
-	(*ReturnCommand)(nil),    // 9: tally.v1.ReturnCommand
-	(*LimitCommand)(nil),     // 10: tally.v1.LimitCommand
-	(*AccountCommand)(nil),   // 11: tally.v1.AccountCommand
-	(*RangeCommand)(nil),     // 12: tally.v1.RangeCommand
-	(*BeginFileCommand)(nil), // 13: tally.v1.BeginFileCommand
-	(*FileLine)(nil),         // 14: tally.v1.FileLine
+	(*LedgerCommand)(nil),     // 0: tally.v1.LedgerCommand
+	(*Reference)(nil),         // 1: tally.v1.Reference
+	(*OpenCommand)(nil),       // 2: tally.v1.OpenCommand
+	(*TransferCommand)(nil),   // 3: tally.v1.TransferCommand
+	(*LegsCommand)(nil),       // 4: tally.v1.LegsCommand
+	(*HoldCommand)(nil),       // 5: tally.v1.HoldCommand
+	(*PostCommand)(nil),       // 6: tally.v1.PostCommand
+	(*VoidCommand)(nil),       // 7: tally.v1.VoidCommand
+	(*MandateCommand)(nil),    // 8: tally.v1.MandateCommand
+	(*ReturnCommand)(nil),     // 9: tally.v1.ReturnCommand
+	(*LimitCommand)(nil),      // 10: tally.v1.LimitCommand
+	(*AccountCommand)(nil),    // 11: tally.v1.AccountCommand
+	(*RangeCommand)(nil),      // 12: tally.v1.RangeCommand
+	(*BeginRunCommand)(nil),   // 13: tally.v1.BeginRunCommand
+	(*RunLine)(nil),           // 14: tally.v1.RunLine
+	(*CloseBatchCommand)(nil), // 15: tally.v1.CloseBatchCommand
+	(*BeginFileCommand)(nil),  // 16: tally.v1.BeginFileCommand
+	(*FileLine)(nil),          // 17: tally.v1.FileLine
 }
 var file_tally_v1_ledger_command_proto_depIdxs = []int32{
 	1,  // 0: tally.v1.LedgerCommand.reference:type_name -> tally.v1.Reference
-	14, // 1: tally.v1.LedgerCommand.line:type_name -> tally.v1.FileLine
-	2,  // 2: tally.v1.LedgerCommand.open:type_name -> tally.v1.OpenCommand
-	3,  // 3: tally.v1.LedgerCommand.transfer:type_name -> tally.v1.TransferCommand
-	4,  // 4: tally.v1.LedgerCommand.legs:type_name -> tally.v1.LegsCommand
-	5,  // 5: tally.v1.LedgerCommand.hold:type_name -> tally.v1.HoldCommand
-	6,  // 6: tally.v1.LedgerCommand.post:type_name -> tally.v1.PostCommand
-	7,  // 7: tally.v1.LedgerCommand.void:type_name -> tally.v1.VoidCommand
-	8,  // 8: tally.v1.LedgerCommand.mandate:type_name -> tally.v1.MandateCommand
-	9,  // 9: tally.v1.LedgerCommand.return:type_name -> tally.v1.ReturnCommand
-	10, // 10: tally.v1.LedgerCommand.limit:type_name -> tally.v1.LimitCommand
-	11, // 11: tally.v1.LedgerCommand.freeze:type_name -> tally.v1.AccountCommand
-	11, // 12: tally.v1.LedgerCommand.unfreeze:type_name -> tally.v1.AccountCommand
-	11, // 13: tally.v1.LedgerCommand.close:type_name -> tally.v1.AccountCommand
-	12, // 14: tally.v1.LedgerCommand.reserve:type_name -> tally.v1.RangeCommand
-	12, // 15: tally.v1.LedgerCommand.release:type_name -> tally.v1.RangeCommand
-	13, // 16: tally.v1.LedgerCommand.begin_file:type_name -> tally.v1.BeginFileCommand
-	3,  // 17: tally.v1.LegsCommand.transfers:type_name -> tally.v1.TransferCommand
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	17, // 1: tally.v1.LedgerCommand.line:type_name -> tally.v1.FileLine
+	14, // 2: tally.v1.LedgerCommand.run_line:type_name -> tally.v1.RunLine
+	2,  // 3: tally.v1.LedgerCommand.open:type_name -> tally.v1.OpenCommand
+	3,  // 4: tally.v1.LedgerCommand.transfer:type_name -> tally.v1.TransferCommand
+	4,  // 5: tally.v1.LedgerCommand.legs:type_name -> tally.v1.LegsCommand
+	5,  // 6: tally.v1.LedgerCommand.hold:type_name -> tally.v1.HoldCommand
+	6,  // 7: tally.v1.LedgerCommand.post:type_name -> tally.v1.PostCommand
+	7,  // 8: tally.v1.LedgerCommand.void:type_name -> tally.v1.VoidCommand
+	8,  // 9: tally.v1.LedgerCommand.mandate:type_name -> tally.v1.MandateCommand
+	9,  // 10: tally.v1.LedgerCommand.return:type_name -> tally.v1.ReturnCommand
+	10, // 11: tally.v1.LedgerCommand.limit:type_name -> tally.v1.LimitCommand
+	11, // 12: tally.v1.LedgerCommand.freeze:type_name -> tally.v1.AccountCommand
+	11, // 13: tally.v1.LedgerCommand.unfreeze:type_name -> tally.v1.AccountCommand
+	11, // 14: tally.v1.LedgerCommand.close:type_name -> tally.v1.AccountCommand
+	12, // 15: tally.v1.LedgerCommand.reserve:type_name -> tally.v1.RangeCommand
+	12, // 16: tally.v1.LedgerCommand.release:type_name -> tally.v1.RangeCommand
+	16, // 17: tally.v1.LedgerCommand.begin_file:type_name -> tally.v1.BeginFileCommand
+	13, // 18: tally.v1.LedgerCommand.begin_run:type_name -> tally.v1.BeginRunCommand
+	15, // 19: tally.v1.LedgerCommand.close_batch:type_name -> tally.v1.CloseBatchCommand
+	3,  // 20: tally.v1.LegsCommand.transfers:type_name -> tally.v1.TransferCommand
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_ledger_command_proto_init() }
@@ -1500,6 +1784,8 @@ func file_tally_v1_ledger_command_proto_init() {
 		(*LedgerCommand_BeginFile)(nil),
 		(*LedgerCommand_Opaque)(nil),
 		(*LedgerCommand_Command)(nil),
+		(*LedgerCommand_BeginRun)(nil),
+		(*LedgerCommand_CloseBatch)(nil),
 	}
 	file_tally_v1_ledger_command_proto_msgTypes[2].OneofWrappers = []any{}
 	file_tally_v1_ledger_command_proto_msgTypes[3].OneofWrappers = []any{}
@@ -1517,7 +1803,7 @@ func file_tally_v1_ledger_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_ledger_command_proto_rawDesc), len(file_tally_v1_ledger_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

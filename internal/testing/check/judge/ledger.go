@@ -162,9 +162,9 @@ func (f *facts) holdsAndMandates(v *Verdict) {
 	for _, c := range f.reads {
 		switch size, got := c.Answer.Verified.Index, c.Answer; c.Method {
 		case record.GetHold:
-			h := f.ledger.Hold(c.Request.Hold, size)
+			h := f.ledger.FindHold(c.Request.Hold, c.Request.Placer, c.Request.HoldReference, size)
 			same := h != nil && got.From == h.From && got.To == h.To && got.Amount == h.Amount && got.ExpiresMs == h.Expires
-			v.of(c, got.Found == (h != nil) && (h == nil || same), "at %d the hold %d is %+v", size, c.Request.Hold, h)
+			v.of(c, got.Found == (h != nil) && (h == nil || same), "at %d the hold of %+v is %+v", size, c.Request, h)
 		case record.GetMandate:
 			left := f.ledger.Mandate(c.Request.Account, c.Request.Name, size)
 			v.of(c, got.Found == (left != nil) && (left == nil || *left == got.Left), "at %d it gave %t and %d for %+v", size, got.Found, got.Left, c.Request)

@@ -53,14 +53,16 @@ type Request struct {
 	Attachments bool      `json:"attachments,omitempty"`
 
 	// The last release knows none of these.
-	Unproved     bool      `json:"unproved,omitempty"`
-	Prove        bool      `json:"prove,omitempty"`
-	Wait         bool      `json:"wait,omitempty"`
-	ProveResults bool      `json:"proveResults,omitempty"`
-	Challenge    []byte    `json:"challenge,omitempty"`
-	Reference    Reference `json:"reference,omitzero"`
-	Hold         uint64    `json:"hold,omitempty"`
-	Name         string    `json:"name,omitempty"`
+	Unproved      bool      `json:"unproved,omitempty"`
+	Prove         bool      `json:"prove,omitempty"`
+	Wait          bool      `json:"wait,omitempty"`
+	ProveResults  bool      `json:"proveResults,omitempty"`
+	Challenge     []byte    `json:"challenge,omitempty"`
+	Reference     Reference `json:"reference,omitzero"`
+	Hold          uint64    `json:"hold,omitempty"`
+	HoldReference string    `json:"holdReference,omitempty"`
+	Placer        string    `json:"placer,omitempty"`
+	Name          string    `json:"name,omitempty"`
 }
 
 // Reference is a sender's name for a command.

@@ -30,6 +30,14 @@ const (
 	OpBeginFile // only for the first round, and refusing overlaps
 )
 
+// A post or void that names the hold's placer has its own operation.
+const opPostOfPlacer, opVoidOfPlacer Op = 20, 21
+
+// NoDate is the date of an undated reference.
+const NoDate = -62_135_596_800_000
+
+func (c Command) ofPlacer() bool { return (c.Op == OpPost || c.Op == OpVoid) && c.Name != "" }
+
 const dayMs = 24 * 60 * 60 * 1000
 
 // Leg is one movement that a command asks for.
@@ -55,9 +63,9 @@ type Command struct {
 	Legs          []Leg
 	Account, Last uint64 // the first and last number, a hold's index, or a file's digest
 	Count         uint32
-	Flag          bool  // issuing, frozen or release
-	Number        int64 // a timeout, a limit, a credit, or the amount to post or return
-	Name, Asset   string
+	Flag          bool      // issuing, frozen or release
+	Number        int64     // a timeout, a limit, a credit, or the amount to post or return
+	Name, Asset   string    // an owner, a mandate's holder, a payment's submitter or a hold's placer
 	Earlier       Reference // of the hold or the payment
 }
 
@@ -142,6 +150,14 @@ func (c *Command) visit(x *codec) bool {
 		x.fields(&c.Account, &c.Earlier.Text, &c.Number)
 	case OpVoid:
 		x.fields(&c.Account, &c.Earlier.Text)
+	case opPostOfPlacer:
+		x.fields(&c.Account, &c.Earlier.Text, &c.Name, &c.Number)
+		c.Op = OpPost
+		return !c.Plain && c.ofPlacer()
+	case opVoidOfPlacer:
+		x.fields(&c.Account, &c.Earlier.Text, &c.Name)
+		c.Op = OpVoid
+		return !c.Plain && c.ofPlacer()
 	case OpMandate:
 		x.fields(&c.Account, &c.Name, &c.Number)
 	case OpReturn:
@@ -174,6 +190,9 @@ func (c Command) Encode() []byte {
 	if c.Under != nil {
 		x.out = append(x.out, byte(opReferenced))
 		x.fields(&c.Under.Text, &c.Under.Date)
+	}
+	if c.ofPlacer() {
+		c.Op += opPostOfPlacer - OpPost
 	}
 	x.out = append(x.out, byte(c.Op))
 	c.visit(&x)
@@ -213,18 +232,20 @@ func validText(text string) bool {
 		!strings.ContainsFunc(text, func(r rune) bool { return r < 0x20 || r == 0x7f })
 }
 
-func (r Reference) valid() bool { return validText(r.Text) && r.Date > 0 }
+func (r Reference) valid(version uint64) bool {
+	return validText(r.Text) && (r.Date > 0 || r.Date == NoDate && version >= 4)
+}
 
 func (l Leg) valid() bool {
 	return l.From != l.To && l.Amount > 0 && (l.Payee == "" || validName(l.Payee))
 }
 
-func (c Command) valid() bool {
-	if c.Under != nil && !c.Under.valid() {
+func (c Command) valid(version uint64) bool {
+	if c.Under != nil && !c.Under.valid(version) {
 		return false
 	}
 	owner := c.Name == "" || validName(c.Name)
-	hold := c.Earlier.Text == "" || c.Account == 0 && validText(c.Earlier.Text)
+	hold := c.Earlier.Text == "" && c.Name == "" || c.Account == 0 && validText(c.Earlier.Text) && owner
 	switch c.Op {
 	case OpOpen:
 		return owner && validAsset(c.Asset) && c.Amount >= 0 && c.Count <= 100_000 && c.Account+uint64(c.Count-1) >= c.Account
@@ -233,7 +254,7 @@ func (c Command) valid() bool {
 	case OpLegs:
 		return len(c.Legs) > 0 && len(c.Legs) <= 10_000 && !slices.ContainsFunc(c.Legs, func(l Leg) bool { return !l.valid() })
 	case OpHold:
-		return c.Leg.valid() && c.Number > 0 && c.Number <= 366*dayMs
+		return c.Leg.valid() && c.Number > 0 && c.Number <= 366*dayMs && (version < 4 || c.Under != nil)
 	case OpPost:
 		return hold && c.Number > 0
 	case OpVoid:
@@ -241,7 +262,7 @@ func (c Command) valid() bool {
 	case OpMandate:
 		return validName(c.Name) && c.Number >= 0
 	case OpReturn:
-		return validName(c.Name) && c.Earlier.valid() && c.Leg.valid() && c.Number > 0
+		return validName(c.Name) && c.Earlier.valid(version) && c.Leg.valid() && c.Number > 0
 	case OpLimit:
 		return c.Number >= 0
 	case OpReserve:

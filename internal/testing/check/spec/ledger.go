@@ -73,6 +73,7 @@ type Hold struct {
 	Index   uint64
 	Placer  string
 	Expires int64
+	Named   bool // it answers only to its reference
 
 	outlasts *Booking // its reference, once that is known only through the hold
 }
@@ -132,6 +133,17 @@ func (l *Ledger) Account(number, size uint64) *record.Account { return l.account
 // Hold is the hold that an entry placed, or nil if there is none after size entries.
 func (l *Ledger) Hold(index, size uint64) *Hold { return l.holds[index].at(size) }
 
+// FindHold is the hold that answers to a placer's reference or, with no text, to an index.
+func (l *Ledger) FindHold(index uint64, placer, text string, size uint64) *Hold {
+	if b := l.Booking(placer, text, size); b != nil {
+		return l.Hold(b.Index, size)
+	}
+	if h := l.Hold(index, size); h != nil && text == "" && !h.Named {
+		return h
+	}
+	return nil
+}
+
 // Mandate is what is left of a mandate after size entries, or nil if there is none.
 func (l *Ledger) Mandate(account uint64, name string, size uint64) *int64 {
 	return l.mandates[grant{account, name}].at(size)
@@ -172,7 +184,7 @@ var plainCodes = map[Code]Code{wrongAsset: invalid, closed: noAccount, frozen: d
 
 func (l *Ledger) command(data []byte) (Code, []byte) {
 	c, ok := Decode(data)
-	if !ok || !c.Plain && l.secret == nil {
+	if !ok || !c.Plain && l.secret == nil || c.ofPlacer() && l.version < 4 {
 		return malformed, []byte{1, byte(malformed)}
 	}
 	var debited, credited uint64
@@ -183,8 +195,11 @@ func (l *Ledger) command(data []byte) (Code, []byte) {
 		credited = to.Last
 	}
 	code := invalid
-	if c.valid() {
+	if c.valid(l.version) {
 		code = l.referenced(c)
+	}
+	if code == OK && l.version >= 4 && slices.Contains([]Op{OpTransfer, OpLegs, OpReturn}, c.Op) {
+		l.meet(l.submitter) // The payment is noted, which only the lines of a batch would show.
 	}
 	switch {
 	case !c.Plain:

@@ -63,16 +63,17 @@ func (l *Ledger) referenced(c Command) Code {
 	if c.Under == nil {
 		return l.execute(c)
 	}
+	forgotten := c.Under.Date != NoDate && c.Under.Date <= l.Floor(l.submitter, latest)
 	switch known := l.Booking(l.submitter, c.Under.Text, latest); {
 	case known != nil && known.essence == c.essence():
 		l.entry = known.Index
 		return duplicate
-	case known != nil && (l.version < 3 || c.Under.Date > l.Floor(l.submitter, latest)):
+	case known != nil && (l.version < 3 || !forgotten):
 		l.entry = known.Index
 		return referenceReused
 	case c.Under.Date > l.time+dayMs:
 		return invalid
-	case c.Under.Date <= l.Floor(l.submitter, latest):
+	case forgotten:
 		return tooOld
 	}
 	code := l.execute(c)
@@ -84,6 +85,10 @@ func (l *Ledger) referenced(c Command) Code {
 
 func (l *Ledger) remember(b *Booking) {
 	own := l.meet(l.submitter)
+	own.bookings[b.Text] = own.bookings[b.Text].with(l.index, b)
+	if b.Date == NoDate { // It is never forgotten, and no schedule reaches the bound on those.
+		return
+	}
 	blocks := &own.blocks[0]
 	if l.version >= 3 && b.Date > l.time+60_000 {
 		blocks = &own.blocks[1]
@@ -101,7 +106,6 @@ func (l *Ledger) remember(b *Booking) {
 	}
 	last := &(*blocks)[len(*blocks)-1]
 	*last = append(*last, b)
-	own.bookings[b.Text] = own.bookings[b.Text].with(l.index, b)
 }
 
 func (l *Ledger) mostBlocks() uint64 { return max(l.bound("references")/blockSize, 1) }

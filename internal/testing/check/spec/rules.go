@@ -87,7 +87,7 @@ func (l *Ledger) spend(number uint64, amount int64) {
 func (l *Ledger) open(c Command) Code {
 	a := record.Account{Owner: cmp.Or(c.Name, l.submitter), Issuing: c.Flag, Asset: c.Asset, Balance: c.Amount, Last: l.index}
 	count, client := uint64(c.Count), l.submitter != l.issuer
-	claim := l.version >= 3 && c.Plain && l.memoSize == 41 && c.Account >= 1<<63 && count == 1 && c.Name == "" && !c.Flag && c.Amount == 0 && c.From == 0
+	claim := l.version == 3 && c.Plain && l.memoSize == 41 && c.Account >= 1<<63 && count == 1 && c.Name == "" && !c.Flag && c.Amount == 0 && c.From == 0
 	code := when(client && (a.Issuing || count > 1 || a.Owner != l.submitter) || claim && l.now(c.Account) == nil && l.files[l.submitter] != nil, denied)
 	for i := range count {
 		code = cmp.Or(code, when(l.now(c.Account+i) != nil, exists))
@@ -209,7 +209,7 @@ func (l *Ledger) hold(c Command) Code {
 	if code := cmp.Or(l.debit(c.From, c.Amount), when(!sum(l.now(c.From).Held, c.Amount).IsInt64(), overflow), l.size(c.Amount), when(own >= l.bound("holds"), full)); code != OK {
 		return code
 	}
-	h := &Hold{Leg: c.Leg, Index: l.index, Placer: l.submitter, Expires: l.time + c.Number}
+	h := &Hold{Leg: c.Leg, Index: l.index, Placer: l.submitter, Expires: l.time + c.Number, Named: l.version >= 4}
 	l.holds[l.index], l.standing = l.holds[l.index].with(l.index, h), append(l.standing, h)
 	l.meet(l.submitter)
 	l.spend(c.From, c.Amount)
@@ -220,14 +220,7 @@ func (l *Ledger) hold(c Command) Code {
 
 // settle posts a hold, or voids it, which pays nothing.
 func (l *Ledger) settle(c Command) Code {
-	if c.Earlier.Text != "" {
-		b := l.Booking(l.submitter, c.Earlier.Text, latest)
-		if b == nil {
-			return noHold
-		}
-		c.Account = b.Index
-	}
-	h := l.Hold(c.Account, latest)
+	h := l.FindHold(c.Account, cmp.Or(c.Name, l.submitter), c.Earlier.Text, latest)
 	if h == nil || l.time >= h.Expires {
 		return noHold
 	}

@@ -116,7 +116,7 @@ func (t *Traffic) drawCommand() (*User, spec.Command) {
 	if !c.Plain && !oneIn(3) {
 		date := time.Now().UnixMilli()
 		if oneIn(60) {
-			date = anyOf(0, date-60_000, date+25*time.Hour.Milliseconds())
+			date = anyOf(0, spec.NoDate, spec.NoDate, date-60_000, date+25*time.Hour.Milliseconds())
 		}
 		c.Under = &spec.Reference{Text: fmt.Sprintf("Nº %x", rand.Uint64()), Date: date}
 	}
@@ -161,8 +161,8 @@ func (t *Traffic) drawLegs(user *User) (legs []spec.Leg) {
 func (t *Traffic) drawSettlement(user *User) (*User, spec.Command) {
 	hold := t.holds.any()
 	c := spec.Command{Op: anyOf(spec.OpPost, spec.OpVoid), Account: hold.index, Number: 1 + rand.Int64N(max(hold.Amount, 0)+50)}
-	if hold.Under != nil && oneIn(2) {
-		c.Account, c.Earlier.Text = 0, hold.Under.Text
+	if hold.Under != nil && !oneIn(4) {
+		c.Account, c.Earlier.Text, c.Name = 0, hold.Under.Text, anyOf("", hold.user.Name)
 	}
 	if hold.user == nil {
 		return user, c

@@ -88,7 +88,9 @@ func (t *Traffic) drawNewerRead(fresh bool) (*User, string, record.Request) {
 		}
 	case 1:
 		if hold.user != nil {
-			r.Hold = hold.index
+			if r.Hold = hold.index; hold.Under != nil && !oneIn(4) {
+				r.Hold, r.HoldReference, r.Placer = 0, hold.Under.Text, hold.user.Name
+			}
 			return t.Admin, record.GetHold, r
 		}
 	case 2:
@@ -97,7 +99,9 @@ func (t *Traffic) drawNewerRead(fresh bool) (*User, string, record.Request) {
 	case 3, 4:
 		if booked.user != nil {
 			r.Submitter = anyOf(booked.user, booked.user, t.Alice).Name
-			r.Reference = record.Reference{Text: booked.Under.Text, Date: time.UnixMilli(booked.Under.Date).UTC().Format(time.RFC3339Nano)}
+			if r.Reference.Text = booked.Under.Text; booked.Under.Date != spec.NoDate {
+				r.Reference.Date = time.UnixMilli(booked.Under.Date).UTC().Format(time.RFC3339Nano)
+			}
 			return t.Admin, record.FindReference, r
 		}
 	case 5:
