@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tally/internal/testing/check/record"
+	"tally/internal/testing/check/spec"
 )
 
 // startReaders polls with reads that never wait, so as to catch a node just after its start, and apart from that with reads that do.
@@ -90,6 +91,7 @@ func (t *Traffic) drawNewerRead(fresh bool) (*User, string, record.Request) {
 		if hold.user != nil {
 			if r.Hold = hold.index; hold.Under != nil && !oneIn(4) {
 				r.Hold, r.HoldReference, r.Placer = 0, hold.Under.Text, hold.user.Name
+				return hold.user, record.GetHold, r
 			}
 			return t.Admin, record.GetHold, r
 		}
