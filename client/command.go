@@ -18,6 +18,8 @@ type Command struct {
 	Attachment []byte
 	// Opaque data is only logged, and not given to the state machine.
 	Opaque bool
+	// Confirm has the call end only once a second voter agrees on the result, some milliseconds after the receipt.
+	Confirm bool
 
 	forLedger bool // LedgerCommand made it
 }
@@ -59,11 +61,14 @@ type Receipt struct {
 	ID    verify.ID
 	Index uint64
 	Leaf  verify.Hash
-	// Result is the state machine's answer. It is one node's word until Reader.ProveResult proves it.
+	// Result is the state machine's answer. It is one voter's word unless it is Confirmed.
 	Result []byte
 	// Certificate is shared between receipts. Do not change it.
 	Certificate *verify.Certificate
 	Proof       []verify.Hash
+	// Confirmed says that two voters agree on the result. Waited is how long after the receipt that came.
+	Confirmed bool
+	Waited    time.Duration
 }
 
 // Fresh asks a read to reflect this entry.

@@ -5,6 +5,7 @@ import "tally/machine"
 var (
 	_ machine.Quick   = (*Ledger)(nil)
 	_ machine.Bounded = (*Ledger)(nil)
+	_ machine.Tabled  = (*Ledger)(nil)
 )
 
 // Quick implements machine.Quick: every query does a small, bounded amount of work.
@@ -17,4 +18,12 @@ func (*Ledger) Bounds() map[string]uint64 {
 		defaults[name] = defaultBounds[b]
 	}
 	return defaults
+}
+
+// Tables implements machine.Tabled.
+func (l *Ledger) Tables() *machine.Tables {
+	if l.book == nil {
+		return nil
+	}
+	return &l.book.tables
 }

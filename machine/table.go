@@ -18,6 +18,9 @@ import (
 type Tables struct {
 	memory Memory
 	tables []*Table
+
+	noting  bool
+	written []Place // for TakeWritten
 }
 
 // TablesMagic starts every snapshot of Tables, so that a machine can tell it from its earlier formats.
@@ -38,6 +41,7 @@ type Slot uint32
 
 // Table is rows of one width. A row in use must never be all zeros, which is how a free one looks.
 type Table struct {
+	owner     *Tables
 	memory    *Memory
 	name      string
 	widthBits int
@@ -57,7 +61,7 @@ func (s *Tables) Declare(name string, width int) *Table {
 	if width < 16 || width > PageSize || width&(width-1) != 0 || name == "" || len(name) > maxName || s.named(name) != nil {
 		panic(fmt.Sprintf("machine: the table %q has a bad name or width, or is declared twice", name))
 	}
-	t := &Table{memory: &s.memory, name: name, widthBits: bits.TrailingZeros(uint(width))}
+	t := &Table{owner: s, memory: &s.memory, name: name, widthBits: bits.TrailingZeros(uint(width))}
 	s.tables = append(s.tables, t)
 	return t
 }
@@ -99,6 +103,9 @@ func (t *Table) Write(slot Slot) []byte {
 	if t.provable {
 		group := slot / GroupRows
 		t.written[group/64] |= 1 << (group % 64)
+		if s := t.owner; s.noting {
+			s.written = append(s.written, Place{t, slot})
+		}
 	}
 	return t.memory.Write(rowOffset(t.extents, t.widthBits, slot), 1<<t.widthBits)
 }

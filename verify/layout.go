@@ -62,7 +62,9 @@ type RowProof struct {
 	Slot  uint64 `json:"slot"`
 	Salt  Salt   `json:"salt"`
 	Row   []byte `json:"row"`
-	Path  []Hash `json:"path"`
+	Path  []Hash `json:"path"` // in the table's tree at the state hash, unless the row was written since
+	// Changes are its paths in an attestation's spans.
+	Changes []byte `json:"changes,omitempty"`
 }
 
 // OutcomeProof shows an entry's result and, from the switch on, its time.
@@ -122,10 +124,15 @@ func (h *History) CheckFact(p FactProof) (ProvedState, error) {
 	return s, nil
 }
 
-// ProvedState is a state whose hash two seats have logged. Only ProveState makes one, and the zero value proves nothing.
+// ProvedState is a state on which two seats agree: they have logged its hash, or attested it.
+// Only ProveState and ProveAttested make one, and the zero value proves nothing.
 type ProvedState struct {
 	state  State
 	layout Layout
+
+	attested bool
+	based    bool // the layout's tables are those of a state hash that the spans reach back to
+	spans    []Span
 }
 
 // ProveState is CheckState, and returns what checks the proofs under that state.
@@ -148,18 +155,29 @@ func (s ProvedState) Size() uint64 { return s.state.Size }
 func (s ProvedState) Log() Hash { return s.state.Log }
 
 // Switched reports whether the state is shown to be past the switch. If not, it has no time and no tables.
-func (s ProvedState) Switched() bool { return s.layout.Facts.Rows > 0 }
+func (s ProvedState) Switched() bool { return s.attested || s.layout.Facts.Rows > 0 }
 
 // Time is the newest that was logged before Size.
 func (s ProvedState) Time() int64 { return s.layout.Time }
 
-// Rows is the length of a table. It is known to be zero only if the state is Switched.
+// Rows is the length of a table at the state hash. It is known to be zero only if the state is Switched.
 func (s ProvedState) Rows(table string) uint64 { return s.layout.Table(table).Rows }
 
-// CheckRow returns the row that a proof shows. The caller checks that the table and the row are those it asked for.
+// CheckRow returns the row that a proof shows to stand at Size, which is empty if its slot has never been used.
+// The caller checks that the table and the row are those it asked for.
 func (s ProvedState) CheckRow(p RowProof) ([]byte, error) {
-	table := s.layout.Table(p.Table)
-	if CheckInclusion(RowLeaf(p.Salt, p.Row), p.Slot, p.Path, table.Rows, table.Root) != nil {
+	written, ok := followSpans(s.spans, p)
+	switch table := s.layout.Table(p.Table); {
+	case !s.Switched() || s.attested && !s.based:
+		ok = false
+	case written:
+		ok = ok && len(p.Path) == 0
+	case p.Slot >= table.Rows:
+		ok = ok && len(p.Path) == 0 && len(p.Row) == 0 && p.Salt == Salt{}
+	default:
+		ok = ok && CheckInclusion(RowLeaf(p.Salt, p.Row), p.Slot, p.Path, table.Rows, table.Root) == nil
+	}
+	if !ok {
 		return nil, fmt.Errorf("row %d of the table %.64q %w", p.Slot, p.Table, ErrProof)
 	}
 	return p.Row, nil

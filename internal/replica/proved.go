@@ -122,6 +122,7 @@ func (s *instance) agree(v rules.Verdict) {
 		}
 		p.agreed.Witnesses, s.agreed.Layout = s.agreed.Witnesses, p.agreed.Layout
 		s.r.offerProved(p)
+		s.changes.Forget(v.Own.Size)
 	}
 }
 

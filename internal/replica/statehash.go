@@ -126,10 +126,14 @@ func (s *instance) settle(v rules.Verdict, reached bool) {
 
 // reject retires a state whose hash is not the one that counts.
 func (s *instance) reject(v rules.Verdict) {
+	s.discard(v.Own.Size, fmt.Errorf("this node's state hash at index %d is %v, but seats %q and %q logged %v",
+		v.Own.Size, v.Own.Hash(), v.Votes[0].Seat, v.Votes[1].Seat, v.Votes[0].Hash))
+}
+
+// discard retires a state that two voters contradict at a size.
+func (s *instance) discard(size uint64, cause error) {
 	r := s.r
-	cause := fmt.Errorf("this node's state hash at index %d is %v, but seats %q and %q logged %v",
-		v.Own.Size, v.Own.Hash(), v.Votes[0].Seat, v.Votes[1].Seat, v.Votes[0].Hash)
-	if r.cfg.Voter && r.outvoted.CompareAndSwap(0, v.Own.Size+1) {
+	if r.cfg.Voter && r.outvoted.CompareAndSwap(0, size+1) {
 		r.rebuilds.Add(1)
 		r.cfg.Alarms.Raise(alarmOutvoted, cause.Error(), "It is rebuilding its state from the log. Check this machine's memory.")
 	} else {

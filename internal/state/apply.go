@@ -36,6 +36,8 @@ type Applier struct {
 	machine   machine.Machine
 	versioned machine.Versioned
 	timed     machine.Timed
+	tabled    machine.Tabled // set only by NoteChanges
+	changes   *Changes
 
 	byOwner bool // the machine sees owners, not credentials
 
@@ -112,6 +114,9 @@ func (a *Applier) Apply(index uint64, e verify.Entry) (outcome []byte, err error
 		return a.keep(verify.Outcome{Result: result}), nil
 	}
 	a.wanted = a.due()
+	if a.tabled != nil {
+		a.changes.note(index, e.Kind, a.tabled.Tables(), a.facts)
+	}
 	o := verify.Outcome{Result: result, Stamped: true, Time: a.time, Lines: a.step.Lines}
 	if e.Kind == verify.KindCommand || len(o.Lines) > 0 {
 		a.seed = verify.Salt{}

@@ -83,7 +83,7 @@ func (h *Hasher) Hash(c *Checkpoint) error {
 	for _, table := range frozen.Provable {
 		t := h.trees[table.Name]
 		if t == nil || table.First {
-			t = newTree(c.Facts.cipher("table " + table.Name))
+			t = newTree(c.Facts.rowSalts(table.Name))
 		}
 		version, err := t.update(table)
 		if err != nil {

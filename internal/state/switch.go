@@ -51,3 +51,6 @@ func (f *Facts) cipher(purpose string) cipher.Block {
 	}
 	return block
 }
+
+// rowSalts gives a row's salt from its first bytes.
+func (f *Facts) rowSalts(table string) cipher.Block { return f.cipher("table " + table) }

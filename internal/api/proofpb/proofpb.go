@@ -85,13 +85,13 @@ func ToStamp(m *tallyv1.Stamp) (*verify.Stamp, error) {
 
 // FromRow encodes the proof of a row.
 func FromRow(p verify.RowProof) *tallyv1.RowProof {
-	return &tallyv1.RowProof{Table: p.Table, Slot: p.Slot, Salt: p.Salt[:], Row: p.Row, Path: Join(p.Path)}
+	return &tallyv1.RowProof{Table: p.Table, Slot: p.Slot, Salt: p.Salt[:], Row: p.Row, Path: Join(p.Path), Changes: p.Changes}
 }
 
 // ToRow undoes FromRow.
 func ToRow(m *tallyv1.RowProof) (verify.RowProof, error) {
 	var d decoder
-	p := verify.RowProof{Table: m.GetTable(), Slot: m.GetSlot(), Salt: d.salt(m.GetSalt()), Row: m.GetRow(), Path: d.path(m.GetPath())}
+	p := verify.RowProof{Table: m.GetTable(), Slot: m.GetSlot(), Salt: d.salt(m.GetSalt()), Row: m.GetRow(), Path: d.path(m.GetPath()), Changes: m.GetChanges()}
 	return p, d.err
 }
 

@@ -38,6 +38,10 @@ var decoders = [tags]func(r *wire.Reader) message{
 	tagShared:    func(r *wire.Reader) message { return shared{r.I64(), readSet(r)} },
 	tagAudit:     func(r *wire.Reader) message { return audit{r.U64()} },
 	tagTestimony: readTestimony,
+
+	tagEndorsed:    readEndorsed,
+	tagAttend:      func(r *wire.Reader) message { return attend(r.Bool()) },
+	tagAttestation: readAttestation,
 }
 
 // decode reads one frame. The message shares its memory.
@@ -131,4 +135,21 @@ func readTestimony(r *wire.Reader) message {
 		r.Fill(m.Proof[i][:])
 	}
 	return m
+}
+
+func readEndorsed(r *wire.Reader) message {
+	rows, by := r.Bool(), make([]verify.Endorsement, 1)
+	statement, err := verify.ParseStatement(r.Rest(), by)
+	if err != nil {
+		r.Fail("%v", err)
+	}
+	return endorsed{rows, statement, by[0]}
+}
+
+func readAttestation(r *wire.Reader) message {
+	a, err := verify.ParseAttestation(r.Rest())
+	if err != nil {
+		r.Fail("%v", err)
+	}
+	return attestation{a}
 }

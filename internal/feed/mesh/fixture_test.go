@@ -43,6 +43,7 @@ type cluster struct {
 }
 
 type testNode struct {
+	attester
 	*Node
 	*feedtest.Log
 	cluster  *cluster

@@ -55,6 +55,7 @@ type link struct {
 	openedAt  time.Duration
 	readAt    atomic.Int64 // when its last bytes came
 	partAt    atomic.Int64 // when the last bytes of a range came
+	attestee  atomic.Bool  // the peer asks for attestations
 	inPart    bool         // the frame that is being read is one; the reader's own
 	pacing    pacing       // the writer's own
 	testimony testimony    // the last that came; the reader's own
@@ -82,6 +83,7 @@ type link struct {
 	silentLooks int                 // since it was pinged
 	audits      int                 // testimonies that may still come
 	auditedAt   time.Duration
+	attestor    bool   // this end has asked for attestations
 	hinted      uint64 // the version of the last roster sent, or heard
 }
 
@@ -224,14 +226,19 @@ func (l *link) write() {
 	defer l.close()
 	n, epoch := l.node, l.Epoch
 	var told route.Holding
+	var attested *attestation
 	for first := true; wait.For(l.ctx, l.wake); first = false {
 		batch := l.batch()
 		buffer := buffers.Get().(*[]byte)
 		out := (*buffer)[:0]
 		if l.called == "" {
+			newest := n.attestation.Load() // before the handovers, which must reach its epoch
 			out, epoch = appendHandovers(out, n.history(), epoch)
 			if held := n.holding(n.cfg.Log.Head()); first || held != told {
 				out, told = appendFrame(out, holding(held)), held
+			}
+			if newest != attested && l.attestee.Load() {
+				out, attested = appendFrame(out, *newest), newest
 			}
 		}
 		for _, q := range batch {

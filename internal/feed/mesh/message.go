@@ -33,6 +33,9 @@ const (
 	tagShared
 	tagAudit
 	tagTestimony
+	tagEndorsed // This and the next two wait for rules 4.
+	tagAttend
+	tagAttestation
 	tags
 )
 
@@ -106,6 +109,15 @@ type (
 		Root        verify.Hash
 		Proof       []verify.Hash
 	}
+	// endorsed is one voter's word to another on what the log's entries did.
+	endorsed struct {
+		Rows bool
+		verify.Statement
+		By verify.Endorsement
+	}
+	// attend asks for the newest attestation and each later one, or for no more.
+	attend      bool
+	attestation struct{ verify.Attestation }
 )
 
 // report is what a learner says of itself. It is for display: nothing checks it.
@@ -264,6 +276,22 @@ func (m testimony) encode(w *wire.Writer) {
 	for _, hash := range m.Proof {
 		w.Raw(hash[:])
 	}
+}
+
+func (m endorsed) encode(w *wire.Writer) {
+	w.U8(tagEndorsed)
+	w.Bool(m.Rows)
+	*w = m.Append(*w, m.By)
+}
+
+func (m attend) encode(w *wire.Writer) {
+	w.U8(tagAttend)
+	w.Bool(bool(m))
+}
+
+func (m attestation) encode(w *wire.Writer) {
+	w.U8(tagAttestation)
+	*w = m.Append(*w, m.Endorsements[:]...)
 }
 
 func writeMillis(w *wire.Writer, d time.Duration) {

@@ -30,6 +30,7 @@ import (
 // Log is the node's own verified copy of the log.
 type Log interface {
 	local.Log
+	Attester
 	// Roster is the one at the log's end. It is called for every block.
 	Roster() roster.Roster
 	// Prove gives the log's root at an old size, and the consistency proof from there to a later one.
@@ -91,6 +92,9 @@ type Node struct {
 	watched chan struct{} // a peer has begun to watch
 	nonces  nonces
 
+	attestation atomic.Pointer[attestation] // the newest; it changes under mu
+	attesting   chan struct{}               // a child has begun to ask for those, or this voter to seal
+
 	mu          sync.Mutex
 	roster      roster.Roster
 	layouts     [2]*roster.Layout // full and thin
@@ -98,6 +102,7 @@ type Node struct {
 	epoch       verify.Epoch             // theirs
 	callers     []*link                  // the links that peers opened, oldest first
 	subscribers [2][stripe.Count][]*link // by forest
+	attestees   map[*link]struct{}       // the callers that ask for attestations
 	uplink      route.Uplink
 	calls       map[string]*call // by address
 	blocks      map[blockID]*block
@@ -122,6 +127,7 @@ func New(cfg Config) *Node {
 	n := &Node{
 		cfg: cfg, started: time.Now(), watched: make(chan struct{}, 1), nonces: newNonces(), serving: pace.NewSlots(learnerRanges, route.PerPeer),
 		wanting: pace.NewSlots(roster.MaxPlaces, 1), calls: map[string]*call{}, blocks: map[blockID]*block{}, reports: map[string]heardReport{},
+		attestees: map[*link]struct{}{}, attesting: make(chan struct{}, 1),
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.heard.Store(cfg.Log.Head().Trust.History())

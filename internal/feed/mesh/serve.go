@@ -53,6 +53,7 @@ func (n *Node) Serve(conn *transport.Conn) {
 	_ = l.listen(n.answer) // A caller that hangs up or talks nonsense has only itself to tell.
 	n.step(func(time.Duration) {
 		n.callers = slices.DeleteFunc(n.callers, func(other *link) bool { return other == l })
+		n.setAttestee(l, false)
 		if l.subscribed.Stripes != 0 {
 			n.admit()
 		}
@@ -80,6 +81,8 @@ func (n *Node) answer(l *link, m message) error {
 		n.takeNonce(l, m)
 	case census:
 		n.step(func(now time.Duration) { n.takeCensus(now, l, m) })
+	case attend:
+		n.step(func(time.Duration) { n.setAttestee(l, bool(m)) })
 	case audit:
 		n.testify(l, m)
 	default:

@@ -58,7 +58,7 @@ const skipBeyond = 4_000_000
 
 // New registers the feed on the transport. Call Run to take part in it.
 func New(cfg Config) *Learner {
-	l, log, name := &Learner{cfg: cfg}, &replicaLog{replica: cfg.Replica, logger: cfg.Logger}, cfg.Transport.Identity().Name
+	l, log, name := &Learner{cfg: cfg}, &replicaLog{Attester: cfg.Replica, replica: cfg.Replica, logger: cfg.Logger}, cfg.Transport.Identity().Name
 	l.log = log
 	ranges := feed.Config{
 		Log: log, Dial: cfg.Transport.Dial, Name: name, Address: cfg.Address, Seeds: cfg.Seeds, Thin: cfg.Thin,
@@ -73,6 +73,7 @@ func New(cfg Config) *Learner {
 		return l.mesh.Doubts(c, address, peer)
 	}
 	if v := cfg.Voter; v != nil {
+		cfg.Replica.SignWith(v.Attest)
 		ranges.Voter, ranges.Latency, ranges.Hints, ranges.Snapshot = true, v.Latency, l.otherVoters, l.replaceVotersLog
 		ranges.Barrier = func(nonces []byte) error { return v.Log(verify.KindBarrier, nonces) }
 		ranges.Switched = func() bool { return cfg.Replica.Facts().Switched() }

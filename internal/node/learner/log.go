@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tally/internal/feed/local"
+	"tally/internal/feed/mesh"
 	"tally/internal/feed/roster"
 	"tally/internal/node/witness"
 	"tally/internal/replica"
@@ -16,6 +17,7 @@ import (
 
 // replicaLog shows a replica as the feed and the mesh want it.
 type replicaLog struct {
+	mesh.Attester
 	replica *replica.Replica
 	memory  *witness.Memory
 	logger  *slog.Logger

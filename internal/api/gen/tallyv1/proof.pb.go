@@ -23,12 +23,14 @@ const (
 
 // RowProof shows one row of a table of the state machine.
 type RowProof struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	Slot          uint64                 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
-	Salt          []byte                 `protobuf:"bytes,3,opt,name=salt,proto3" json:"salt,omitempty"`
-	Row           []byte                 `protobuf:"bytes,4,opt,name=row,proto3" json:"row,omitempty"`
-	Path          []byte                 `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Slot  uint64                 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
+	Salt  []byte                 `protobuf:"bytes,3,opt,name=salt,proto3" json:"salt,omitempty"`
+	Row   []byte                 `protobuf:"bytes,4,opt,name=row,proto3" json:"row,omitempty"`
+	Path  []byte                 `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"`
+	// Under an attestation, the paths in its spans that show the row to be the newest.
+	Changes       []byte `protobuf:"bytes,6,opt,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -94,6 +96,13 @@ func (x *RowProof) GetRow() []byte {
 func (x *RowProof) GetPath() []byte {
 	if x != nil {
 		return x.Path
+	}
+	return nil
+}
+
+func (x *RowProof) GetChanges() []byte {
+	if x != nil {
+		return x.Changes
 	}
 	return nil
 }
@@ -355,13 +364,14 @@ var File_tally_v1_proof_proto protoreflect.FileDescriptor
 
 const file_tally_v1_proof_proto_rawDesc = "" +
 	"\n" +
-	"\x14tally/v1/proof.proto\x12\btally.v1\x1a\x15tally/v1/common.proto\"n\n" +
+	"\x14tally/v1/proof.proto\x12\btally.v1\x1a\x15tally/v1/common.proto\"\x88\x01\n" +
 	"\bRowProof\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\x12\x12\n" +
 	"\x04salt\x18\x03 \x01(\fR\x04salt\x12\x10\n" +
 	"\x03row\x18\x04 \x01(\fR\x03row\x12\x12\n" +
-	"\x04path\x18\x05 \x01(\fR\x04path\"a\n" +
+	"\x04path\x18\x05 \x01(\fR\x04path\x12\x18\n" +
+	"\achanges\x18\x06 \x01(\fR\achanges\"a\n" +
 	"\fOutcomeProof\x12\x16\n" +
 	"\x06result\x18\x01 \x01(\fR\x06result\x12%\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x0f.tally.v1.StampR\x05stamp\x12\x12\n" +

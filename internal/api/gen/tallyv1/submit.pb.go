@@ -105,7 +105,9 @@ type Command struct {
 	Opaque bool `protobuf:"varint,4,opt,name=opaque,proto3" json:"opaque,omitempty"`
 	// The first eight bytes of the entry's leaf hash, as a big-endian number. A command that does not match
 	// it is never saved. If it is zero, the voter takes it from the bytes that arrive.
-	Checksum      uint64 `protobuf:"fixed64,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Checksum uint64 `protobuf:"fixed64,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// On a stream, asks for a Confirmation after the receipt.
+	Confirm       bool `protobuf:"varint,6,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +177,13 @@ func (x *Command) GetChecksum() uint64 {
 	return 0
 }
 
+func (x *Command) GetConfirm() bool {
+	if x != nil {
+		return x.Confirm
+	}
+	return false
+}
+
 type SubmitStreamRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The commands of a stream are numbered from 0, in the order in which they are sent.
@@ -185,9 +194,11 @@ type SubmitStreamRequest struct {
 	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The leaf hashes of this client's commands that it is sending to another voter. If this voter
 	// certifies one within a second, it sends the receipt too. They are numbered from 0, apart from commands.
-	Expect        [][]byte `protobuf:"bytes,4,rep,name=expect,proto3" json:"expect,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Expect [][]byte `protobuf:"bytes,4,rep,name=expect,proto3" json:"expect,omitempty"`
+	// Asks for a Confirmation after each of those receipts.
+	ConfirmExpected bool `protobuf:"varint,5,opt,name=confirm_expected,json=confirmExpected,proto3" json:"confirm_expected,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SubmitStreamRequest) Reset() {
@@ -248,6 +259,13 @@ func (x *SubmitStreamRequest) GetExpect() [][]byte {
 	return nil
 }
 
+func (x *SubmitStreamRequest) GetConfirmExpected() bool {
+	if x != nil {
+		return x.ConfirmExpected
+	}
+	return false
+}
+
 type SubmitStreamResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Outcomes []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
@@ -262,7 +280,10 @@ type SubmitStreamResponse struct {
 	// save commands now; it says so when it can again. Commands beyond the credit may be refused as full.
 	Credit *uint32 `protobuf:"varint,6,opt,name=credit,proto3,oneof" json:"credit,omitempty"`
 	// A request is arriving slowly, so any ping behind it will be late. Only the Go client's framing says this.
-	Receiving     bool `protobuf:"varint,7,opt,name=receiving,proto3" json:"receiving,omitempty"`
+	Receiving     bool            `protobuf:"varint,7,opt,name=receiving,proto3" json:"receiving,omitempty"`
+	Confirmations []*Confirmation `protobuf:"bytes,8,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
+	// The attestation of those confirmations, in binary form.
+	Attestation   []byte `protobuf:"bytes,9,opt,name=attestation,proto3" json:"attestation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,6 +367,108 @@ func (x *SubmitStreamResponse) GetReceiving() bool {
 	return false
 }
 
+func (x *SubmitStreamResponse) GetConfirmations() []*Confirmation {
+	if x != nil {
+		return x.Confirmations
+	}
+	return nil
+}
+
+func (x *SubmitStreamResponse) GetAttestation() []byte {
+	if x != nil {
+		return x.Attestation
+	}
+	return nil
+}
+
+// Confirmation proves that two voters agree on the result in an earlier Outcome of the stream.
+type Confirmation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// The result's stamp.
+	TimeMs    int64  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Salt      []byte `protobuf:"bytes,3,opt,name=salt,proto3" json:"salt,omitempty"`
+	Lines     uint32 `protobuf:"varint,4,opt,name=lines,proto3" json:"lines,omitempty"`
+	LinesRoot []byte `protobuf:"bytes,5,opt,name=lines_root,json=linesRoot,proto3" json:"lines_root,omitempty"`
+	// The inclusion proof in the attestation's tree of results, with its hashes end to end.
+	// Empty if this voter has no confirmation to give. Ask another for the entry.
+	Path          []byte `protobuf:"bytes,6,opt,name=path,proto3" json:"path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Confirmation) Reset() {
+	*x = Confirmation{}
+	mi := &file_tally_v1_submit_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Confirmation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Confirmation) ProtoMessage() {}
+
+func (x *Confirmation) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_submit_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
+func (*Confirmation) Descriptor() ([]byte, []int) {
+	return file_tally_v1_submit_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Confirmation) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Confirmation) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Confirmation) GetSalt() []byte {
+	if x != nil {
+		return x.Salt
+	}
+	return nil
+}
+
+func (x *Confirmation) GetLines() uint32 {
+	if x != nil {
+		return x.Lines
+	}
+	return 0
+}
+
+func (x *Confirmation) GetLinesRoot() []byte {
+	if x != nil {
+		return x.LinesRoot
+	}
+	return nil
+}
+
+func (x *Confirmation) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
 // Outcome is the answer to one command of a stream.
 type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -360,14 +483,16 @@ type Outcome struct {
 	// The inclusion proof's hashes, end to end.
 	Proof []byte `protobuf:"bytes,6,opt,name=proof,proto3" json:"proof,omitempty"`
 	// The sequence counts the stream's expected leaves, and not its commands.
-	Expected      bool `protobuf:"varint,7,opt,name=expected,proto3" json:"expected,omitempty"`
+	Expected bool `protobuf:"varint,7,opt,name=expected,proto3" json:"expected,omitempty"`
+	// A Confirmation follows. Before rules 4 none does, and a client asks a second voter for the entry.
+	Confirming    bool `protobuf:"varint,8,opt,name=confirming,proto3" json:"confirming,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_tally_v1_submit_proto_msgTypes[3]
+	mi := &file_tally_v1_submit_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +504,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_submit_proto_msgTypes[3]
+	mi := &file_tally_v1_submit_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +517,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_tally_v1_submit_proto_rawDescGZIP(), []int{3}
+	return file_tally_v1_submit_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Outcome) GetSequence() uint64 {
@@ -444,11 +569,18 @@ func (x *Outcome) GetExpected() bool {
 	return false
 }
 
+func (x *Outcome) GetConfirming() bool {
+	if x != nil {
+		return x.Confirming
+	}
+	return false
+}
+
 var File_tally_v1_submit_proto protoreflect.FileDescriptor
 
 const file_tally_v1_submit_proto_rawDesc = "" +
 	"\n" +
-	"\x15tally/v1/submit.proto\x12\btally.v1\"\x81\x01\n" +
+	"\x15tally/v1/submit.proto\x12\btally.v1\"\x9b\x01\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1e\n" +
@@ -456,12 +588,14 @@ const file_tally_v1_submit_proto_rawDesc = "" +
 	"attachment\x18\x03 \x01(\fR\n" +
 	"attachment\x12\x16\n" +
 	"\x06opaque\x18\x04 \x01(\bR\x06opaque\x12\x1a\n" +
-	"\bchecksum\x18\x05 \x01(\x06R\bchecksum\"\x86\x01\n" +
+	"\bchecksum\x18\x05 \x01(\x06R\bchecksum\x12\x18\n" +
+	"\aconfirm\x18\x06 \x01(\bR\aconfirm\"\xb1\x01\n" +
 	"\x13SubmitStreamRequest\x12-\n" +
 	"\bcommands\x18\x01 \x03(\v2\x11.tally.v1.CommandR\bcommands\x12\x12\n" +
 	"\x04ping\x18\x02 \x01(\bR\x04ping\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06expect\x18\x04 \x03(\fR\x06expect\"\xf7\x01\n" +
+	"\x06expect\x18\x04 \x03(\fR\x06expect\x12)\n" +
+	"\x10confirm_expected\x18\x05 \x01(\bR\x0fconfirmExpected\"\xd7\x02\n" +
 	"\x14SubmitStreamResponse\x12-\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x11.tally.v1.OutcomeR\boutcomes\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\fR\vcertificate\x12\x12\n" +
@@ -469,8 +603,18 @@ const file_tally_v1_submit_proto_rawDesc = "" +
 	"\thandovers\x18\x04 \x03(\fR\thandovers\x12\x16\n" +
 	"\x06leader\x18\x05 \x01(\rR\x06leader\x12\x1b\n" +
 	"\x06credit\x18\x06 \x01(\rH\x00R\x06credit\x88\x01\x01\x12\x1c\n" +
-	"\treceiving\x18\a \x01(\bR\treceivingB\t\n" +
-	"\a_credit\"\xca\x01\n" +
+	"\treceiving\x18\a \x01(\bR\treceiving\x12<\n" +
+	"\rconfirmations\x18\b \x03(\v2\x16.tally.v1.ConfirmationR\rconfirmations\x12 \n" +
+	"\vattestation\x18\t \x01(\fR\vattestationB\t\n" +
+	"\a_credit\"\x9a\x01\n" +
+	"\fConfirmation\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x12\n" +
+	"\x04salt\x18\x03 \x01(\fR\x04salt\x12\x14\n" +
+	"\x05lines\x18\x04 \x01(\rR\x05lines\x12\x1d\n" +
+	"\n" +
+	"lines_root\x18\x05 \x01(\fR\tlinesRoot\x12\x12\n" +
+	"\x04path\x18\x06 \x01(\fR\x04path\"\xea\x01\n" +
 	"\aOutcome\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12+\n" +
 	"\arefusal\x18\x02 \x01(\x0e2\x11.tally.v1.RefusalR\arefusal\x12\x16\n" +
@@ -478,7 +622,10 @@ const file_tally_v1_submit_proto_rawDesc = "" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06result\x18\x05 \x01(\fR\x06result\x12\x14\n" +
 	"\x05proof\x18\x06 \x01(\fR\x05proof\x12\x1a\n" +
-	"\bexpected\x18\a \x01(\bR\bexpected*\xb9\x01\n" +
+	"\bexpected\x18\a \x01(\bR\bexpected\x12\x1e\n" +
+	"\n" +
+	"confirming\x18\b \x01(\bR\n" +
+	"confirming*\xb9\x01\n" +
 	"\aRefusal\x12\x17\n" +
 	"\x13REFUSAL_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fREFUSAL_FULL\x10\x01\x12\x17\n" +
@@ -502,23 +649,25 @@ func file_tally_v1_submit_proto_rawDescGZIP() []byte {
 }
 
 var file_tally_v1_submit_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tally_v1_submit_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_tally_v1_submit_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_tally_v1_submit_proto_goTypes = []any{
 	(Refusal)(0),                 // 0: tally.v1.Refusal
 	(*Command)(nil),              // 1: tally.v1.Command
 	(*SubmitStreamRequest)(nil),  // 2: tally.v1.SubmitStreamRequest
 	(*SubmitStreamResponse)(nil), // 3: tally.v1.SubmitStreamResponse
-	(*Outcome)(nil),              // 4: tally.v1.Outcome
+	(*Confirmation)(nil),         // 4: tally.v1.Confirmation
+	(*Outcome)(nil),              // 5: tally.v1.Outcome
 }
 var file_tally_v1_submit_proto_depIdxs = []int32{
 	1, // 0: tally.v1.SubmitStreamRequest.commands:type_name -> tally.v1.Command
-	4, // 1: tally.v1.SubmitStreamResponse.outcomes:type_name -> tally.v1.Outcome
-	0, // 2: tally.v1.Outcome.refusal:type_name -> tally.v1.Refusal
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 1: tally.v1.SubmitStreamResponse.outcomes:type_name -> tally.v1.Outcome
+	4, // 2: tally.v1.SubmitStreamResponse.confirmations:type_name -> tally.v1.Confirmation
+	0, // 3: tally.v1.Outcome.refusal:type_name -> tally.v1.Refusal
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_submit_proto_init() }
@@ -533,7 +682,7 @@ func file_tally_v1_submit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_submit_proto_rawDesc), len(file_tally_v1_submit_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

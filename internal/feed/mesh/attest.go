@@ -1,0 +1,174 @@
+package mesh
+
+import (
+	"errors"
+	"time"
+
+	"tally/internal/base/wait"
+	"tally/internal/feed/stripe"
+	"tally/verify"
+)
+
+const (
+	// A voter tells the others its results after every block, since clients wait for that, but no oftener than resultsEvery.
+	resultsEvery = time.Millisecond
+	// It hashes its rows every rowsEvery, which is a block's time. A row that changes twice in that time is hashed once.
+	rowsEvery = 16 * time.Millisecond
+	// attestedStripes is how many of a learner's parents send it attestations, so that two may fail.
+	attestedStripes = 3
+)
+
+// Attester is the node's part in the voters' agreement on what the log's entries did.
+type Attester interface {
+	// Attests reports whether the rules in force have attestations. Earlier builds know none of their messages. It must not block.
+	Attests() bool
+	// HearAttestation takes one whose signatures have been checked.
+	HearAttestation(verify.Attestation)
+
+	// The rest is for a voter.
+
+	// Endorse signs the results at the log's end, and perhaps its rows.
+	Endorse(rows bool) (verify.Statement, verify.Endorsement, bool)
+	// HearVoter takes what Endorse gave to the voter that holds the endorsement's seat.
+	HearVoter(s verify.Statement, by verify.Endorsement, rows bool)
+	// Attestation is the newest for the learners, and NextAttested is closed when there may be another.
+	Attestation() (verify.Attestation, bool)
+	NextAttested() <-chan struct{}
+}
+
+// endorse tells the other voters what this one has made of the log, whenever that grows or a link to one opens.
+func (s *sealer) endorse(rows bool, every time.Duration) {
+	var told verify.Statement
+	var opened uint64
+	retry := time.NewTimer(0)
+	for s.ctx.Err() == nil {
+		head, links := s.cfg.Log.Head(), s.opened.Load()
+		if head.Size != told.Size || links != opened {
+			began := s.now()
+			if statement, by, ok := s.cfg.Log.Endorse(rows); ok {
+				told, opened = statement, links
+				s.mu.Lock()
+				s.tellVoters(endorsed{rows, statement, by}, "")
+				s.mu.Unlock()
+				wait.Sleep(s.ctx, every-(s.now()-began))
+			}
+		}
+		retry.Reset(restTime)
+		select {
+		case <-head.Next:
+		case <-retry.C:
+		case <-s.ctx.Done():
+		}
+	}
+}
+
+// hearEndorsed ignores a voter that has no seat, as far as this one knows.
+func (s *sealer) hearEndorsed(l *link, m endorsed) error {
+	if !l.voter() {
+		return unexpected(m)
+	}
+	if seat, seated := s.history().Membership().SeatOf(l.name()); seated && seat == int(m.By.Seat) {
+		s.cfg.Log.HearVoter(m.Statement, m.By, m.Rows)
+	}
+	return nil
+}
+
+// publish sends the learners an attestation for about each block, while this voter seals and any of them asks.
+func (s *sealer) publish() {
+	retry := time.NewTimer(0)
+	for s.ctx.Err() == nil {
+		next := s.cfg.Log.NextAttested()
+		s.mu.Lock()
+		wanted := s.sealing && len(s.attestees) > 0
+		last, _ := s.turn.Last()
+		s.mu.Unlock()
+		if began := s.now(); !wanted {
+			next = nil
+		} else if a, ok := s.cfg.Log.Attestation(); ok && s.relay(a) {
+			// A little less than the other voters' pace, so that the next is sent as it arrives.
+			wait.Sleep(s.ctx, max(rowsEvery, last.Period)*3/4-(s.now()-began))
+			continue
+		}
+		retry.Reset(restTime)
+		select {
+		case <-next:
+		case <-s.attesting:
+		case <-retry.C:
+		case <-s.ctx.Done():
+		}
+	}
+}
+
+// isNews reports whether an attestation is later than the last that this node has relayed.
+func (n *Node) isNews(a verify.Attestation) bool {
+	last := n.attestation.Load()
+	return last == nil || a.After(last.Statement)
+}
+
+// relay has the writers of the children that ask for attestations send one, unless it is no news. A slow child gets only the newest.
+func (n *Node) relay(a verify.Attestation) (news bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !n.isNews(a) {
+		return false
+	}
+	n.attestation.Store(&attestation{a})
+	for l := range n.attestees {
+		wait.Nudge(l.wake)
+	}
+	return true
+}
+
+// setAttestee needs mu.
+func (n *Node) setAttestee(l *link, wanted bool) {
+	l.attestee.Store(wanted)
+	if !wanted {
+		delete(n.attestees, l)
+		return
+	}
+	n.attestees[l] = struct{}{}
+	wait.Nudge(l.wake)
+	wait.Nudge(n.attesting)
+}
+
+// takeAttestation passes one on before the log has reached it, as a chunk is.
+func (l *learner) takeAttestation(m attestation) error {
+	if !l.isNews(m.Attestation) {
+		return nil
+	}
+	switch _, err := l.history().ProveAttested(m.Attestation); {
+	case errors.Is(err, verify.ErrOldEpoch), errors.Is(err, verify.ErrUnknownEpoch):
+	case err != nil:
+		return forged(err)
+	case l.relay(m.Attestation):
+		l.cfg.Log.HearAttestation(m.Attestation)
+	}
+	return nil
+}
+
+// askForAttestations asks the voters that feed this learner, the sources of its ranges, and those of a few stripes.
+// One of those is its own, whose tree leads to the voters, and a sparse forest uses them all. The caller holds mu.
+func (l *learner) askForAttestations(c *call) {
+	k := c.link
+	if k == nil {
+		return
+	}
+	var stripes stripe.Set
+	for i := range attestedStripes {
+		stripes |= 1 << ((l.position.Home + 4*i) % stripe.Count)
+	}
+	s := c.subscription
+	wanted := l.attests && (s.Stripes&stripes != 0 || s.Watch || s.Stripes != 0 && k.voter())
+	if wanted != k.attestor {
+		k.attestor = wanted
+		k.send(attend(wanted))
+	}
+}
+
+// reviewAttestors follows a change of the rules or of the learner's place. The caller holds mu.
+func (l *learner) reviewAttestors() {
+	l.attests = l.cfg.Log.Attests()
+	for _, c := range l.calls {
+		l.askForAttestations(c)
+	}
+}
