@@ -22,11 +22,12 @@ const checkedStates = 16
 type Trust struct {
 	history atomic.Pointer[verify.History]
 
-	mu        sync.Mutex // orders changes of history
-	checked   [checkedCertificates]atomic.Pointer[checked]
-	states    [checkedStates]atomic.Pointer[agreedState]
-	witness   witness
-	sawSwitch atomic.Bool
+	mu           sync.Mutex // orders changes of history
+	checked      [checkedCertificates]atomic.Pointer[checked]
+	states       [checkedStates]atomic.Pointer[agreedState]
+	attestations [checkedAttestations]atomic.Pointer[checkedAttestation]
+	witness      witness
+	sawSwitch    atomic.Bool
 }
 
 // checked is one certificate's verdict. Every client that meets the certificate waits for the same check.

@@ -15,7 +15,8 @@ const attestationPatience = 200 * time.Millisecond
 // Confirmed is a size at which two voters agree with this node, and the evidence of that. It is safe for concurrent use.
 type Confirmed struct {
 	Size uint64
-	Time int64 // the newest that those entries have logged
+	Log  verify.Hash // the root of those entries
+	Time int64       // the newest that those entries have logged
 	// Attestation is in binary form, and shared. It is nil if State is itself at Size.
 	Attestation []byte
 	// State is the state hash. It is nil if the attestation is all that was needed.
@@ -36,7 +37,7 @@ func (c *Confirmed) Release() {
 func (r *Replica) ConfirmedResults(ctx context.Context, size uint64) (*Confirmed, error) {
 	return r.awaitConfirmed(ctx, size, func(p *Proved) *Confirmed {
 		if a := r.attestedResults(); a != nil && (p == nil || a.Size > p.Size) {
-			return &Confirmed{Size: a.Size, Time: a.Time, Attestation: a.raw}
+			return &Confirmed{Size: a.Size, Log: a.Log, Time: a.Time, Attestation: a.raw}
 		}
 		return nil
 	})
@@ -49,10 +50,18 @@ func (r *Replica) ConfirmedRows(ctx context.Context, size uint64) (*Confirmed, e
 			return nil
 		}
 		if a, rows := r.attestedRows(p); a != nil {
-			return &Confirmed{Size: a.Size, Time: a.Time, Attestation: a.raw, State: p, Rows: rows}
+			return &Confirmed{Size: a.Size, Log: a.Log, Time: a.Time, Attestation: a.raw, State: p, Rows: rows}
 		}
 		return nil
 	})
+}
+
+// Attested returns the newest attestation of this node's results, in a binary form that callers share, or nil.
+func (r *Replica) Attested() (verify.Statement, []byte) {
+	if a := r.attestedResults(); a != nil {
+		return a.Statement, a.raw
+	}
+	return verify.Statement{}, nil
 }
 
 // awaitConfirmed takes what attested makes of the newest state hash, which may be nil, or else that hash alone.
@@ -65,7 +74,7 @@ func (r *Replica) awaitConfirmed(ctx context.Context, size uint64, attested func
 		switch {
 		case p == nil:
 		case c == nil:
-			c = &Confirmed{Size: p.Size, Time: p.Time, State: p, Rows: p.Rows()}
+			c = &Confirmed{Size: p.Size, Log: p.agreed.State.Log, Time: p.Time, State: p, Rows: p.Rows()}
 		case c.State == nil:
 			p.Release()
 		}

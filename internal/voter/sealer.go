@@ -29,9 +29,9 @@ func (v *Voter) Attest(public verify.PublicKey, s verify.Statement, cluster veri
 }
 
 func (v *Voter) keyOf(public verify.PublicKey) ed25519.PrivateKey {
-	for _, key := range v.keys.private() {
-		if verify.PublicKeyOf(key) == public {
-			return key
+	for _, key := range v.keys.all() {
+		if key.public() == public {
+			return key.private
 		}
 	}
 	return nil
