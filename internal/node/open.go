@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 	"tally/internal/feed"
 	"tally/internal/net/transport"
 	"tally/internal/node/archivist"
+	"tally/internal/node/config"
 	"tally/internal/node/learner"
 	"tally/internal/replica"
 	"tally/internal/retention"
@@ -46,9 +46,12 @@ func (n *node) open(ctx context.Context) (err error) {
 	}
 	serving := api.Config{Replica: n.replica, Fetch: n.keeper.FetchWhole, Budget: n.budget}
 	if n.isVoter() {
+		if n.notary, err = n.openNotaryLink(); err != nil {
+			return err
+		}
 		if n.voter, err = voter.Open(voter.Config{
 			Replica: n.replica, Transport: n.transport, FS: n.FS, Dir: s.Data, MarkDir: s.MarkDir, NoFastPath: n.NoFastPath, Clock: n.Clock,
-			Address: s.Address, Seeds: s.Peers,
+			Address: s.Address, Seeds: s.Peers, Notary: n.notary.caller(),
 			Follow: func(ctx context.Context, accept func(verify.Block) error) error { return n.feed.Follow(ctx, accept) },
 			Alarms: n.alarms, Logger: n.Logger,
 		}); err != nil {
@@ -114,8 +117,7 @@ func (n *node) openOnceThereIsRoom(ctx context.Context, options store.Options) (
 // hostOf names a node's machine by its kernel's boot, which containers share whatever their addresses.
 // Nodes on loopback addresses can only play separate machines, so each counts as its own.
 func hostOf(address, name string, boot mark.Digest) string {
-	host, _, _ := net.SplitHostPort(address) // The settings were checked.
-	if host == "localhost" || net.ParseIP(host).IsLoopback() {
+	if config.IsLoopback(address) {
 		return name
 	}
 	return fmt.Sprintf("%x", boot)
@@ -142,6 +144,7 @@ func (n *node) openArchive(place string) (*archive.Archive, error) {
 func (n *node) close() (err error) {
 	if n.voter != nil {
 		err = n.voter.Close()
+		n.notary.close()
 	}
 	if n.replica != nil {
 		err = errors.Join(err, n.replica.Close())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -100,11 +101,19 @@ func (n *node) hearWitnesses(ctx context.Context) error {
 	return nil
 }
 
+// archivePatience is how long voters that could go on by themselves after a power cut wait for a slow archive's veto.
+const archivePatience = 4 * time.Second
+
 // hearArchive gets the archive's answer once in each standstill of the log. Two voters go on without it.
 func (n *node) hearArchive(ctx context.Context) error {
 	inEachStandstill(ctx, func() verify.Certificate { return n.replica.View().Certificate }, func() bool {
 		if !n.store.HasArchive() {
 			return false
+		}
+		if voting := n.voter.Status(); voting.Notary.Used && !isProven(voting) {
+			done := sync.OnceFunc(n.voter.AwaitAnswer())
+			defer done()
+			defer time.AfterFunc(archivePatience, done).Stop()
 		}
 		sealed, err := n.store.NewestArchived(ctx)
 		if err == nil && sealed.History != nil && n.sharesHistory(sealed.History) {

@@ -6,6 +6,7 @@ import (
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/base/version"
+	"tally/internal/notary/appointment"
 	"tally/internal/storage/mark"
 	"tally/verify"
 )
@@ -15,28 +16,36 @@ const maxMemberships = 64
 // status gathers what every part says of itself.
 func (n *node) status() *tallyv1.NodeStatus {
 	view, stored := n.replica.View(), n.store.Status()
-	s := &tallyv1.NodeStatus{
-		Name: n.name, Address: n.Settings.Address, Version: version.String(), MarkVersion: mark.Version,
-		StartedMs: n.started.UnixMilli(), ClockMs: time.Now().UnixMilli(), NotReady: n.notReady(),
-		VerifiedIndex: view.Size, LogTimeMs: view.Time, Memberships: memberships(view.Trust.History()), Feed: n.feedStatus(),
-		Storage: &tallyv1.StorageStatus{
-			FirstIndex: stored.First, LogBytes: stored.Bytes, DiskFreeBytes: stored.Space.Free, DiskTotalBytes: stored.Space.Total,
-			WrittenBytes: stored.Written, Repairs: stored.Repaired, GivenUpTo: n.keeper.Report().GivenUpTo,
-		},
+	s := n.processStatus()
+	s.MarkVersion, s.NotReady, s.VerifiedIndex, s.LogTimeMs = mark.Version, n.notReady(), view.Size, view.Time
+	s.Memberships, s.Notaries, s.Feed = memberships(view.Trust.History()), appointment.Logged(view.Facts), n.feedStatus()
+	s.Storage = &tallyv1.StorageStatus{
+		FirstIndex: stored.First, LogBytes: stored.Bytes, DiskFreeBytes: stored.Space.Free, DiskTotalBytes: stored.Space.Total,
+		WrittenBytes: stored.Written, Repairs: stored.Repaired, GivenUpTo: n.keeper.Report().GivenUpTo,
 	}
 	if n.keeper.KeepsArchive() {
 		s.Storage.ArchiveFoundMs = new(max(0, n.keeper.Report().FoundAt.UnixMilli()))
 	}
-	n.addEdgeStatus(s)
+	requests := n.api.Status()
+	s.Traffic.Reads, s.Traffic.RefusedCommands = requests.Reads, requests.Refused
+	s.Credential.TrustIndex = view.Facts.Changed(verify.FactTrust)
 	s.State = n.stateStatus()
+	if n.voter != nil {
+		voting := n.voter.Status()
+		s.Voter = voterStatus(voting, n.voter.Links(), n.store.Whole())
+		s.Voter.CommitLatency, s.Voter.Notary = n.timed.histogram(), n.notary.status(voting)
+	}
+	mendText(s.ProtoReflect())
+	return s
+}
+
+// processStatus is the part that a notary has too.
+func (n *node) processStatus() *tallyv1.NodeStatus {
+	s := &tallyv1.NodeStatus{Name: n.name, Address: n.Settings.Address, Version: version.String(), StartedMs: n.started.UnixMilli(), ClockMs: time.Now().UnixMilli()}
+	n.addEdgeStatus(s)
 	for _, alarm := range n.alarms.List() {
 		s.Alarms = append(s.Alarms, &tallyv1.Alarm{Code: alarm.Code, Detail: alarm.Detail, Action: alarm.Action, SinceMs: alarm.Since.UnixMilli()})
 	}
-	if n.voter != nil {
-		s.Voter = voterStatus(n.voter.Status(), n.voter.Links(), n.store.Whole())
-		s.Voter.CommitLatency = n.timed.histogram()
-	}
-	mendText(s.ProtoReflect())
 	return s
 }
 

@@ -5,24 +5,23 @@ import (
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/base/budget"
-	"tally/verify"
 )
 
 func (n *node) credentialStatus(lapsed int) *tallyv1.CredentialStatus {
 	credential := n.Credentials.Status()
 	return &tallyv1.CredentialStatus{
 		Serial: credential.Serial, ExpiresMs: credential.Expires.UnixMilli(), CaExpiresMs: credential.CAExpires.UnixMilli(), CaDigest: credential.CADigest,
-		LapsedConnections: uint32(lapsed), TrustIndex: n.replica.Facts().Changed(verify.FactTrust), Revocations: uint32(len(n.Credentials.Trust().Revoked)),
+		LapsedConnections: uint32(lapsed), Revocations: uint32(len(n.Credentials.Trust().Revoked)),
 	}
 }
 
 // addEdgeStatus describes the node's credential, its traffic and what its callers hold.
 func (n *node) addEdgeStatus(s *tallyv1.NodeStatus) {
-	traffic, requests := n.transport.Status(), n.api.Status()
+	traffic := n.transport.Status()
 	s.Credential = n.credentialStatus(traffic.Lapsed)
 	s.Traffic = &tallyv1.TrafficStatus{
 		Connections: uint32(traffic.Connections), BytesSent: traffic.BytesSent, BytesReceived: traffic.BytesReceived, RefusedConnections: traffic.Refused,
-		Reads: requests.Reads, RefusedCommands: requests.Refused, Listening: n.listening, DroppedLogLines: n.logs.Dropped(),
+		Listening: n.listening, DroppedLogLines: n.logs.Dropped(),
 	}
 	for _, pool := range n.budget.Statuses() {
 		s.Traffic.Budgets = append(s.Traffic.Budgets, &tallyv1.Budget{

@@ -21,10 +21,7 @@ func (n *node) watch(ctx context.Context) error {
 	ticker := time.NewTicker(pki.ReloadInterval)
 	defer ticker.Stop()
 	for refusals := (refusalLog{}); ; {
-		refusals.look(n.budget, n.Logger)
-		status := n.Credentials.Status()
-		status.Problem = errors.Join(status.Problem, n.Credentials.Keep())
-		checkCredential(n.alarms, n.name, status, time.Now())
+		n.checkEdge(refusals)
 		n.checkReferences()
 		select {
 		case <-ctx.Done():
@@ -34,6 +31,14 @@ func (n *node) watch(ctx context.Context) error {
 		case <-ticker.C:
 		}
 	}
+}
+
+// checkEdge looks at the node's credential, and at its callers.
+func (n *node) checkEdge(refusals refusalLog) {
+	refusals.look(n.budget, n.Logger)
+	status := n.Credentials.Status()
+	status.Problem = errors.Join(status.Problem, n.Credentials.Keep())
+	checkCredential(n.alarms, n.name, status, time.Now())
 }
 
 func checkCredential(alarms *alarm.Board, name string, status pki.Status, now time.Time) {

@@ -29,7 +29,7 @@ type Service struct {
 	Stuck func() string
 	// Witness shows the node's newest certificate.
 	Witness func(context.Context, *tallyv1.TestifyRequest) (*tallyv1.TestifyResponse, error)
-	// Voter is nil on a learner.
+	// Voter is nil on a learner or notary.
 	Voter Voter
 }
 
@@ -38,6 +38,7 @@ type Voter interface {
 	Swap(context.Context, *tallyv1.SwapRequest) (index uint64, err error)
 	PrepareSwap(context.Context, *tallyv1.SwapRequest) error
 	Move(context.Context) error
+	AppointNotary(context.Context, *tallyv1.AppointNotaryRequest) error
 	Depose(context.Context, *tallyv1.DeposeRequest) *tallyv1.DeposeResponse
 	ListCallers() *tallyv1.ListCallersResponse
 	Examine(context.Context, *tallyv1.ExamineRequest) (*tallyv1.ExamineResponse, error)
@@ -117,7 +118,7 @@ func (s *Service) requireAdminAndVoter(ctx context.Context) error {
 func (s *Service) requireOnVoter(ctx context.Context, roles pki.Roles) error {
 	err := require(ctx, roles)
 	if err == nil && s.Voter == nil {
-		return connect.NewError(connect.CodeFailedPrecondition, "this node is a learner; ask a voter")
+		return connect.NewError(connect.CodeFailedPrecondition, "this node is no voter; ask a voter")
 	}
 	return err
 }
@@ -145,4 +146,12 @@ func (s *Service) Move(ctx context.Context, _ *tallyv1.MoveRequest) (*tallyv1.Mo
 		return nil, err
 	}
 	return &tallyv1.MoveResponse{}, s.Voter.Move(ctx)
+}
+
+// AppointNotary implements the admin service.
+func (s *Service) AppointNotary(ctx context.Context, request *tallyv1.AppointNotaryRequest) (*tallyv1.AppointNotaryResponse, error) {
+	if err := s.requireAdminAndVoter(ctx); err != nil {
+		return nil, err
+	}
+	return &tallyv1.AppointNotaryResponse{}, s.Voter.AppointNotary(ctx, request)
 }

@@ -26,12 +26,23 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 func (c collector) Collect(out chan<- prometheus.Metric) {
 	s, m := c(), sink(out)
 	role := "learner"
-	if s.GetVoter() != nil {
+	switch {
+	case s.GetVoter() != nil:
 		role = "voter"
 		m.voter(s.GetVoter())
+	case s.GetNotary() != nil:
+		role = "notary"
 	}
 	m.gauge("info", "The node's name, role and version.", 1, "name", s.GetName(), "role", role, "version", s.GetVersion())
 	m.gauge("ready", "Whether the node is ready for traffic.", flag(s.GetNotReady() == ""))
+	for _, alarm := range s.GetAlarms() {
+		m.gauge("alarm", "An alarm that is raised; tally status says what to do.", 1, "code", alarm.GetCode())
+	}
+	m.edge(s)
+	if s.GetNotary() != nil {
+		m.notary(s.GetNotary())
+		return
+	}
 	m.counter("verified_entries_total", "The verified index.", float64(s.GetVerifiedIndex()))
 	if s.GetLogTimeMs() > 0 {
 		m.gauge("staleness_seconds", "How far the log time of the verified prefix is behind this node's clock.", seconds(s.GetClockMs()-s.GetLogTimeMs()))
@@ -39,24 +50,24 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	if memberships := s.GetMemberships(); len(memberships) > 0 {
 		m.gauge("epoch", "The newest membership epoch that the node has verified.", float64(memberships[len(memberships)-1].GetEpoch()))
 	}
-	for _, alarm := range s.GetAlarms() {
-		m.gauge("alarm", "An alarm that is raised; tally status says what to do.", 1, "code", alarm.GetCode())
-	}
 	m.gauge("feed_children", "Nodes that this one feeds.", float64(len(s.GetFeed().GetChildren())))
-	m.resources(s)
+	m.storage(s.GetStorage())
 	m.state(s.GetState())
 }
 
 type sink chan<- prometheus.Metric
 
-func (m sink) resources(s *tallyv1.NodeStatus) {
-	storage, credential, traffic := s.GetStorage(), s.GetCredential(), s.GetTraffic()
+func (m sink) storage(storage *tallyv1.StorageStatus) {
 	m.gauge("first_index", "The first entry on this node's disk.", float64(storage.GetFirstIndex()))
 	m.gauge("log_bytes", "Size of the log on this node's disk.", float64(storage.GetLogBytes()))
 	m.gauge("disk_free_bytes", "Free space on the data folder's disk.", float64(storage.GetDiskFreeBytes()))
 	m.gauge("disk_size_bytes", "Size of the data folder's disk.", float64(storage.GetDiskTotalBytes()))
 	m.counter("written_bytes_total", "Bytes written to the log's files.", float64(storage.GetWrittenBytes()))
 	m.counter("repairs_total", "Damaged entries and index tiles that were rewritten.", float64(storage.GetRepairs()))
+}
+
+func (m sink) edge(s *tallyv1.NodeStatus) {
+	credential, traffic := s.GetCredential(), s.GetTraffic()
 	m.counter("reads_total", "Reads answered.", float64(traffic.GetReads()))
 	m.counter("refused_commands_total", "Commands answered with a refusal instead of a receipt.", float64(traffic.GetRefusedCommands()))
 	m.gauge("certificate_expiry_timestamp_seconds", "When the node's TLS certificate expires.", seconds(credential.GetExpiresMs()))
@@ -94,6 +105,9 @@ func (m sink) voter(v *tallyv1.VoterStatus) {
 		m.counter("voter_link_packets_total", "Packets of data and parity sent over UDP.", float64(link.GetPacketsSent()), "seat", link.GetSeat())
 		m.counter("voter_link_lost_packets_total", "Those of them that were lost.", float64(link.GetPacketsLost()), "seat", link.GetSeat())
 		m.counter("voter_link_slowdowns_total", "Times that the link over UDP met congestion.", float64(link.GetSlowdowns()), "seat", link.GetSeat())
+	}
+	if link := v.GetNotary(); link != nil {
+		m.notaryLink(link)
 	}
 	latency := v.GetCommitLatency()
 	buckets, count := map[float64]uint64{}, uint64(0)

@@ -27,12 +27,15 @@ const (
 	Reader                    // reads everything
 	Admin                     // changes membership and operates nodes
 	Monitor                   // reads status and metrics, and nothing of the log
+	Notary                    // records how far a voter has voted, and holds nothing of the log
 
-	// Node is either kind of server.
+	// Node is either kind of server that holds the log.
 	Node = Voter | Learner
+	// Server is whatever has an address and listens there.
+	Server = Node | Notary
 )
 
-var roleNames = []string{"voter", "learner", "client", "reader", "admin", "monitor"}
+var roleNames = []string{"voter", "learner", "client", "reader", "admin", "monitor", "notary"}
 
 // ParseRoles turns role names into a set.
 func ParseRoles(names ...string) (Roles, error) {

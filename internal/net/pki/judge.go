@@ -77,7 +77,7 @@ func (j *judge) verifyOwn(certificate *x509.Certificate) (Identity, error) {
 func (j *judge) verifyAtStart(certificate *x509.Certificate) (Identity, error) {
 	id, err := j.verifyOwn(certificate)
 	if errors.Is(err, ErrUnknownHere) && j.Retired(certificate) && len(j.Issuers) > 0 {
-		if user, _ := IdentityOf(certificate); !user.Roles.Has(Node) {
+		if user, _ := IdentityOf(certificate); !user.Roles.Has(Server) {
 			return user, nil
 		}
 	}

@@ -40,7 +40,7 @@ func (r Request) template() (*x509.Certificate, error) {
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
-	if !r.Roles.Has(Node) {
+	if !r.Roles.Has(Server) {
 		return template, nil
 	}
 	template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)

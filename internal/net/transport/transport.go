@@ -37,12 +37,14 @@ const (
 	Read     = "tally-read/1"
 	Snapshot = "tally-snapshot/1"
 	Tunnel   = "tally-tunnel/1"
+	Notary   = "tally-notary/1"
 )
 
 // callers says which roles may open each protocol. Handlers may be stricter.
 var callers = map[string]pki.Roles{
 	Peer:     pki.Voter,
 	Link:     pki.Voter,
+	Notary:   pki.Voter,
 	Feed:     pki.Node | pki.Reader,
 	Mesh:     pki.Node,
 	Snapshot: pki.Node,
@@ -164,7 +166,7 @@ type Conn struct {
 }
 
 // Dial connects to the node at address. The context bounds the dial only, and so does a 10 s limit.
-// The far end is some voter or learner of this cluster: check Peer if it matters which.
+// The far end is some voter or learner of this cluster, or for the protocol Notary some notary: check Peer if it matters which.
 func (t *Transport) Dial(ctx context.Context, address, protocol string) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
@@ -209,7 +211,12 @@ func (t *Transport) dialTLS(ctx context.Context, address, protocol string) (*tls
 		return nil, nil, err
 	}
 	settings := t.config.Credentials.VoterConfig
-	if l.source {
+	switch {
+	case protocol == Notary:
+		settings = t.config.Credentials.NotaryConfig
+	case protocol == "h2":
+		settings = t.config.Credentials.WebConfig
+	case l.source:
 		settings = t.config.Credentials.ClientConfig
 	}
 	secure := tls.Client(l, settings(offered...))

@@ -48,7 +48,7 @@ type Access struct {
 
 const minMemory Size = 256 << 20
 
-// Node is the settings of a voter or learner.
+// Node is the settings of a voter, learner or notary.
 //
 // Thin saves a learner the link and disk that attachments take: 16 thin learners kept up on links of 50 Mbit/s
 // (journal/pool-runs.md), and the saving itself was not measured. It is off because a thin learner must ask another
@@ -69,6 +69,7 @@ type Node struct {
 	Retain  Size     `json:"retain,omitzero"`    // bytes of log to keep; zero keeps all
 	Memory  Size     `json:"memory,omitzero"`    // what the process may use; zero asks its cgroup or host
 	Archive string   `json:"archive,omitempty"`  // a folder, or s3://bucket/prefix
+	Notary  string   `json:"notary,omitempty"`   // host:port of a voter's notary, until an operator appoints another
 }
 
 // Local is the address at which the node is reached from its own host.
@@ -154,6 +155,9 @@ func (a Access) check() error {
 // Check refuses settings that are incomplete or contradict each other.
 func (n Node) Check() error {
 	err := errors.Join(n.check(), required("data", n.Data), checkAddresses("address", n.Address), checkAddresses("peers", n.Peers...))
+	if n.Notary != "" {
+		err = errors.Join(err, checkField("notary", CheckNotary(n.Notary, n.Address)))
+	}
 	if n.Memory > 0 && n.Memory < minMemory {
 		err = errors.Join(err, fmt.Errorf(`"memory" must be at least %s, or left out`, minMemory))
 	}
@@ -173,8 +177,15 @@ func required(field, value string) error {
 func checkAddresses(field string, addresses ...string) error {
 	for _, address := range addresses {
 		if err := CheckAddress(address); err != nil {
-			return fmt.Errorf("%s: %w", field, err)
+			return checkField(field, err)
 		}
+	}
+	return nil
+}
+
+func checkField(field string, problem error) error {
+	if problem != nil {
+		return fmt.Errorf("%s: %w", field, problem)
 	}
 	return nil
 }
@@ -189,19 +200,39 @@ func CheckAddress(address string) error {
 	return nil
 }
 
+// IsLoopback reports whether an address can be reached only from its own host.
+func IsLoopback(address string) bool {
+	host, _, _ := net.SplitHostPort(address) // What is no address is no loopback address.
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
+}
+
+// CheckNotary refuses a notary on its voter's own host, since a snapshot of that host would take both back together.
+// Nodes on loopback addresses can only play separate machines.
+func CheckNotary(notary, voter string) error {
+	if err := CheckAddress(notary); err != nil {
+		return err
+	}
+	host, _, _ := net.SplitHostPort(notary)
+	voterHost, _, _ := net.SplitHostPort(voter)
+	if notary == voter || !IsLoopback(voter) && (IsLoopback(notary) || strings.EqualFold(host, voterHost)) {
+		return fmt.Errorf("%s is on the voter's own host; a notary needs another, which is never restored together with that one", notary)
+	}
+	return nil
+}
+
 // CheckHolder refuses a name, roles and address that do not fit together. A user's address is empty.
 func CheckHolder(id pki.Identity, address string) error {
 	switch {
 	case id.Roles == 0:
 		return fmt.Errorf("%s needs at least one role", id.Name)
-	case id.Roles == pki.Voter || id.Roles == pki.Learner:
+	case id.Roles == pki.Voter || id.Roles == pki.Learner || id.Roles == pki.Notary:
 		if err := CheckAddress(address); err != nil {
 			return fmt.Errorf("the address of %s: %w", id.Name, err)
 		}
-	case id.Roles.Has(pki.Node):
-		return fmt.Errorf("%s: a voter or learner holds no other role", id.Name)
+	case id.Roles.Has(pki.Server):
+		return fmt.Errorf("%s: a voter, learner or notary holds no other role", id.Name)
 	case address != "":
-		return fmt.Errorf("%s: only a voter or learner has an address", id.Name)
+		return fmt.Errorf("%s: only a voter, learner or notary has an address", id.Name)
 	}
 	return pki.CheckName(id.Name)
 }
@@ -240,7 +271,7 @@ func (a Access) Load() (p Party, err error) {
 		return p, err
 	}
 	p.Dial, err = transport.Proxy(a.Proxy)
-	p.Keeper = &enrol.Keeper{Credentials: p.Credentials, Genesis: p.Genesis, Dial: p.Dial, Borrowed: p.Credentials.Identity().Roles.Has(pki.Node)}
+	p.Keeper = &enrol.Keeper{Credentials: p.Credentials, Genesis: p.Genesis, Dial: p.Dial, Borrowed: p.Credentials.Identity().Roles.Has(pki.Server)}
 	p.Keeper.AskForListings() // A running node also looks in its own log.
 	return p, err
 }

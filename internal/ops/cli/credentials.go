@@ -69,6 +69,7 @@ func (a *app) issueCommand() *cobra.Command {
 		}),
 	}
 	holderFlags(command, &roles, &holder.Address, &holder.SameHolder)
+	command.Flags().StringVar(&holder.Notary, "notary", "", "HOST:PORT of a voter's notary")
 	lifetimeFlag(command, &holder.Lifetime)
 	return command
 }
@@ -143,8 +144,8 @@ func (a *app) reserve(ctx context.Context, s *site.Site, dir string, holder site
 }
 
 func holderFlags(command *cobra.Command, roles *[]string, address *string, sameHolder *bool) {
-	command.Flags().StringSliceVar(roles, "role", nil, "voter or learner; or any of client, reader, monitor and admin")
-	command.Flags().StringVar(address, "address", "", "HOST:PORT of a voter or learner")
+	command.Flags().StringSliceVar(roles, "role", nil, "voter, learner or notary; or any of client, reader, monitor and admin")
+	command.Flags().StringVar(address, "address", "", "HOST:PORT of a voter, learner or notary")
 	command.Flags().BoolVar(sameHolder, "same-holder", false, "give a revoked client's name, and so its accounts, to this credential")
 	_ = command.MarkFlagRequired("role")
 }

@@ -143,7 +143,7 @@ func (a *app) join(ctx context.Context, token enrol.Token, folder string, joiner
 		return err
 	}
 	next := "tally use " + folder
-	if id.Roles.Has(pki.Node) {
+	if id.Roles.Has(pki.Server) {
 		next = fmt.Sprintf("tally %s --config %s", id.Roles, folder)
 	}
 	return a.print(map[string]any{"name": id.Name, "roles": id.Roles.Names(), "cluster": token.Cluster, "folder": folder}, func(w io.Writer) {

@@ -3,12 +3,12 @@ package cli
 import (
 	"fmt"
 	"io"
-	"net"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"tally/internal/node/config"
 	"tally/internal/ops/site"
 )
 
@@ -16,12 +16,17 @@ func (a *app) initCommand() *cobra.Command {
 	var plan site.Plan
 	var voters, learners []string
 	var rate int
+	var notaries notaryFlags
 	command := &cobra.Command{
 		Use:   "init DIR --voter NAME=HOST:PORT (three times)",
 		Short: "Make a new cluster's genesis file and credentials",
 		Long: `Make a new cluster's genesis file, its certificate authority, and one folder for each node and user.
-Copy DIR/nodes/NAME to that node's host. Keep DIR/authority.json to yourself: it issues credentials.`,
+Copy DIR/nodes/NAME to that node's host. Keep DIR/authority.json to yourself: it issues credentials.
+
+Give each voter a notary: a small process on another host in its region, which remembers how far that voter has voted.
+Then no restored disk or snapshot can fork the log, and it goes on by itself after a power cut.`,
 		Example: `  tally init bank --voter a=fra.example:7400 --voter b=par.example:7400 --voter c=mil.example:7400 \
+    --notary a=fra-2.example:7400 --notary b=par-2.example:7400 --notary c=mil-2.example:7400 \
     --learner branch-1=branch-1.example:7400 --client alice`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) (err error) {
@@ -34,11 +39,15 @@ Copy DIR/nodes/NAME to that node's host. Keep DIR/authority.json to yourself: it
 			if plan.Learners, err = parseNodes("learner", learners); err != nil {
 				return err
 			}
+			if plan.Notaries, err = notaries.choose(slices.ContainsFunc(plan.Voters, isRemote)); err != nil {
+				return err
+			}
 			return a.initialize(args[0], plan)
 		},
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&voters, "voter", nil, "a voter, as NAME=HOST:PORT; give three")
+	notaries.bind(command, "a voter's notary, as `VOTER=HOST:PORT`; give three")
 	flags.StringSliceVar(&learners, "learner", nil, "a learner, as NAME=HOST:PORT; more can be added later")
 	flags.StringSliceVar(&plan.Clients, "client", nil, "the name of a client; more can be added later")
 	flags.StringVar(&plan.Issuer, "issuer", site.Admin, "the one client that may open issuing accounts; it cannot be changed")
@@ -66,26 +75,26 @@ func (a *app) initialize(dir string, plan site.Plan) error {
 	if err != nil {
 		return err
 	}
-	// Folders that can only run on this host cannot be deployed twice. Without marks the first start takes tally resume.
+	// Folders that can only run on this host cannot be deployed twice. Without marks or notaries the first start takes tally resume.
 	marked := !slices.ContainsFunc(plan.Voters, isRemote) && site.LeaveFirstMarks(dir, genesis) == nil
 	admin := site.UserDir(dir, site.Admin)
 	return a.print(map[string]any{"cluster": genesis.ID(), "dir": dir, "connection": admin}, func(w io.Writer) {
 		fmt.Fprintf(w, "Made cluster %s in %s.\n\nMove each node's folder to its host and start it there.\n", genesis.ID(), plain(dir))
 		for _, node := range plan.Voters {
+			if plan.Notaries[node.Name] != "" {
+				fmt.Fprintf(w, "  tally notary --config %s\n", plain(site.NodeDir(dir, site.NotaryName(node.Name))))
+			}
 			fmt.Fprintf(w, "  tally voter --config %s\n", plain(site.NodeDir(dir, node.Name)))
 		}
 		for _, node := range plan.Learners {
 			fmt.Fprintf(w, "  tally learner --config %s\n", plain(site.NodeDir(dir, node.Name)))
 		}
 		fmt.Fprintf(w, "\nThen:\n  tally use %s\n", plain(admin))
-		if !marked {
+		if !marked && len(plan.Notaries) == 0 {
 			fmt.Fprintln(w, "  tally resume --never-restored    # your word that each voter's folder has been started on one host only")
 		}
 		fmt.Fprintln(w, "  tally status")
 	})
 }
 
-func isRemote(node site.Node) bool {
-	host, _, _ := net.SplitHostPort(node.Address)
-	return host != "localhost" && !net.ParseIP(host).IsLoopback()
-}
+func isRemote(node site.Node) bool { return !config.IsLoopback(node.Address) }

@@ -76,11 +76,17 @@ func settingFlags(role pki.Roles, s *config.Node) *pflag.FlagSet {
 	flags.StringVar(&s.Address, "address", s.Address, "HOST:PORT at which others reach this node")
 	flags.StringVar(&s.Listen, "listen", s.Listen, "HOST:PORT to bind (default: the address)")
 	flags.StringVar(&s.Proxy, "proxy", s.Proxy, "socks5://HOST:PORT for every outgoing connection")
-	flags.StringVar(&s.MarkDir, "mark-dir", s.MarkDir, "memory-backed folder for the continuity mark (default /dev/shm/tally)")
 	flags.StringSliceVar(&s.Peers, "peer", s.Peers, "HOST:PORT of a node to ask first")
+	if role == pki.Notary {
+		return flags
+	}
+	flags.StringVar(&s.MarkDir, "mark-dir", s.MarkDir, "memory-backed folder for the continuity mark (default /dev/shm/tally)")
 	flags.StringVar(&s.Archive, "archive", s.Archive, "a folder or s3://BUCKET/PREFIX that keeps the whole log")
 	flags.Var(&s.Retain, "retain", "keep about this much log, such as 500GiB, and leave the rest to the archive (default: keep all)")
 	flags.Var(&s.Memory, "memory", "how much memory the node may use, such as 4GiB (default: its cgroup's limit, or the host's memory)")
+	if role == pki.Voter {
+		flags.StringVar(&s.Notary, "notary", s.Notary, "HOST:PORT of this voter's notary")
+	}
 	if role == pki.Learner {
 		flags.BoolVar(&s.Thin, "thin", s.Thin, "leave attachments out, and fetch them when asked")
 		flags.IntVar(&s.FanOut, "fan-out", s.FanOut, "")

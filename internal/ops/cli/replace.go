@@ -12,13 +12,15 @@ import (
 )
 
 func (a *app) replaceCommand() *cobra.Command {
-	var address string
+	var address, notary string
 	command := &cobra.Command{
 		Use:   "replace SEAT --with HOST:PORT",
 		Short: "Give a voter's seat to a new machine, under load",
 		Long: `Give a seat to a candidate: a running voter process whose name has never held a seat. It catches up first,
 then takes the seat. The outgoing voter may be dead, but both others must be voting. Clients and learners
-follow by themselves. If this command is interrupted, run it again.`,
+follow by themselves. If this command is interrupted, run it again.
+
+In a cluster with notaries, a candidate that has none takes over the outgoing voter's, unless --notary names another.`,
 		Example: `  tally credentials issue b2 --role voter --address lyon.example:7400 --dir bank
   tally voter --config bank/nodes/b2      # on the new machine
   tally replace b --with lyon.example:7400`,
@@ -27,22 +29,26 @@ follow by themselves. If this command is interrupted, run it again.`,
 			if err := config.CheckAddress(address); err != nil {
 				return usageError("--with: %w", err)
 			}
-			return a.replace(command.Context(), args[0], address)
+			if err := config.CheckAddress(notary); notary != "" && err != nil {
+				return usageError("--notary: %w", err)
+			}
+			return a.replace(command.Context(), args[0], address, notary)
 		},
 	}
 	command.Flags().StringVar(&address, "with", "", "the candidate's address")
+	command.Flags().StringVar(&notary, "notary", "", "the address of a running notary for the candidate")
 	_ = command.MarkFlagRequired("with")
 	return command
 }
 
-func (a *app) replace(ctx context.Context, seat, address string) error {
+func (a *app) replace(ctx context.Context, seat, address, notary string) error {
 	o, err := a.operator()
 	if err != nil {
 		return err
 	}
 	defer o.Close()
 	bar := a.progress("catching up", 1, false)
-	done, err := o.Replace(ctx, operator.Replacement{Seat: seat, Address: address, Patience: a.timeout, Progress: func(verified, target uint64) {
+	done, err := o.Replace(ctx, operator.Replacement{Seat: seat, Address: address, Notary: notary, Patience: a.timeout, Progress: func(verified, target uint64) {
 		bar.ChangeMax64(int64(max(verified, target)) + 1)
 		_ = bar.Set64(int64(verified))
 	}})

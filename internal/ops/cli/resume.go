@@ -23,6 +23,7 @@ import (
 func (a *app) resumeCommand() *cobra.Command {
 	var r operator.Resumption
 	var certain, alone bool
+	var notaries []string
 	command := &cobra.Command{
 		Use:   "resume --never-restored",
 		Short: "Let the log go on after a first start, or after two or three voters were rebooted together",
@@ -33,13 +34,20 @@ since its key was listed, neither has been restored or copied back, and no copy 
 First it asks the learners, the archive and your own folder for their newest certificates, and refuses if the
 disks cannot account for one. If your word is false and no witness can show it, the log forks.
 
+A cluster with notaries goes on by itself once all three voters are back. It needs this command only if a voter stays
+away, or if two notaries are lost. New notaries are installed only with all three voters.
+
 It does nothing while the log is going on. It waits for a minute unless given --timeout. The exit code is 4 for a
 refusal, and 3 if a voter does not answer.`,
 		Example: `  tally resume --never-restored
   tally resume --never-restored --without c
+  tally resume --never-restored --notary a=fra-3.example:7400 --notary b=par-3.example:7400
   tally resume --dry-run`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if r.Notaries, err = parseNotaries(notaries); err != nil {
+				return err
+			}
 			if !certain && !r.DryRun {
 				return usageError("add --never-restored, if you are certain that two of the voters' disks were never restored or copied back, and that no copy of them has run")
 			}
@@ -63,8 +71,10 @@ refusal, and 3 if a voter does not answer.`,
 	flags.BoolVar(&alone, "no-witnesses", false, "resume even if no learner answers; one that does can still object")
 	flags.StringSliceVar(&r.WithoutLearners, "without-learner", nil, "pass over this `learner`, which may be ahead of the disks and cannot show its certificate")
 	flags.BoolVar(&r.NoArchive, "without-archive", false, "resume even if the cluster's archive does not answer")
+	flags.StringSliceVar(&notaries, "notary", nil, "a running notary to take the place of one that is lost for good, as `SEAT=HOST:PORT`")
 	flags.BoolVar(&r.DryRun, "dry-run", false, "make every check, show what was found, and issue no permit")
 	command.MarkFlagsMutuallyExclusive("witnesses", "no-witnesses")
+	command.MarkFlagsMutuallyExclusive("notary", "without")
 	return command
 }
 

@@ -162,6 +162,7 @@ Exit codes: 0 done, 1 failed, 2 bad command line, 3 unavailable (safe to retry),
 		a.devCommand(),
 		a.voterCommand(),
 		a.learnerCommand(),
+		a.notaryCommand(),
 	)
 	group("Set up",
 		a.initCommand(),

@@ -46,7 +46,7 @@ func (a *app) statusCommand() *cobra.Command {
 	var port uint16
 	command := &cobra.Command{
 		Use:   "status",
-		Short: "Show the voters, the learners and every alarm",
+		Short: "Show the voters, notaries and learners, and every alarm",
 		Long:  "Show the whole cluster. The exit code is 0 with no alarm, 6 with any, and 3 if no node answers.",
 		Example: `  tally status
   tally status --wait --timeout 2m
@@ -124,12 +124,12 @@ func printCluster(w io.Writer, c operator.Cluster, all bool) {
 		learners = learners[:most]
 	}
 	t := newTable(w, "NODE", "ROLE", "ADDRESS", "STATE", "GENERATION", "VERIFIED", "LAG", "LINKS")
-	for _, node := range slices.Concat(c.Voters, c.Unseated, learners) {
+	for _, node := range slices.Concat(c.Voters, c.Unseated, c.Notaries, learners) {
 		generation, verified := "-", "-"
 		if node.Generation != nil {
 			generation = fmt.Sprint(*node.Generation)
 		}
-		if node.State != operator.Unreachable {
+		if node.State != operator.Unreachable && node.NotaryOf == "" {
 			verified = count(node.VerifiedIndex)
 		}
 		t.row(node.Name, roleOf(node, c.Leader), node.Address, node.State, generation, verified, lagOf(node), linksOf(node))
@@ -168,6 +168,8 @@ func count(n uint64) string { return humanize.Comma(int64(n)) }
 
 func roleOf(node operator.Node, leader string) string {
 	switch {
+	case node.NotaryOf != "":
+		return "notary of " + node.NotaryOf
 	case node.Seat != "" && node.Seat == leader:
 		return "seat " + node.Seat + ", leader"
 	case node.Seat != "":
@@ -183,7 +185,7 @@ func roleOf(node operator.Node, leader string) string {
 func lagOf(node operator.Node) string {
 	staleness := time.Duration(node.StalenessMS) * time.Millisecond
 	switch {
-	case node.State == operator.Unreachable:
+	case node.State == operator.Unreachable || node.NotaryOf != "":
 		return "-"
 	case node.Status != nil && node.Status.GetLogTimeMs() == 0:
 		return "nothing yet"

@@ -31,14 +31,18 @@ upgrade in memory, and check that the new state comes back whole from its snapsh
 
 func (a *app) upgradeFinishCommand() *cobra.Command {
 	var leaveLearners, dryRun bool
+	var notaries notaryFlags
 	command := &cobra.Command{
 		Use:   "finish",
 		Short: "Put the new build's rules and state machine in force, for good",
 		Long: `Until this command, a new build behaves as the old one did, and any node can go back. Afterwards none can, and a
 node that still runs the old build stops following the log.
 
-It first asks all three voters and every learner for their builds. The exit code is 4 if one could not follow.`,
+It first asks all three voters and every learner for their builds. The exit code is 4 if one could not follow.
+
+A cluster that has no notaries needs --notary for each seat, or --no-notaries. Start the notaries first.`,
 		Example: `  tally upgrade finish
+  tally upgrade finish --notary a=fra-2.example:7400 --notary b=par-2.example:7400 --notary c=mil-2.example:7400
   tally upgrade finish --dry-run`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -48,12 +52,13 @@ It first asks all three voters and every learner for their builds. The exit code
 					return err
 				}
 				o.Enrol(site.LearnersBeside(string(folder))...)
-				return a.finishUpgrade(ctx, o, leaveLearners, dryRun)
+				return a.finishUpgrade(ctx, o, notaries, leaveLearners, dryRun)
 			})
 		},
 	}
 	command.Flags().BoolVar(&leaveLearners, "leave-learners", false, "go on although learners are old or silent; an old one stops until it is upgraded")
 	command.Flags().BoolVar(&dryRun, "dry-run", false, "make every check, and change nothing")
+	notaries.bind(command, "a running notary for a seat that has none, as `SEAT=HOST:PORT`")
 	return command
 }
 
@@ -72,10 +77,19 @@ func (a *app) withOperator(ctx context.Context, use func(context.Context, *opera
 	return orUnavailable(err, exitFailed)
 }
 
-func (a *app) finishUpgrade(ctx context.Context, o *operator.Operator, leaveLearners, dryRun bool) error {
+func (a *app) finishUpgrade(ctx context.Context, o *operator.Operator, flags notaryFlags, leaveLearners, dryRun bool) error {
 	plan, err := o.PlanUpgrade(ctx)
 	if err != nil {
 		return err
+	}
+	var notaries site.Notaries
+	if !plan.Blocked(leaveLearners) {
+		if notaries, err = flags.choose(!plan.Finished() && plan.LacksNotaries()); err == nil {
+			err = o.CheckNotaries(ctx, plan, notaries)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	result := struct {
 		operator.Upgrade
@@ -96,6 +110,12 @@ func (a *app) finishUpgrade(ctx context.Context, o *operator.Operator, leaveLear
 		result.Index, verdict = &index, fmt.Sprintf("The cluster runs %v from index %d on.", plan.Newest, index)
 	case len(plan.Laggards) > 0:
 		verdict = "Those listed would be left behind. Nothing was changed."
+	}
+	if len(notaries) > 0 && !dryRun {
+		if err := o.InstallNotaries(ctx, notaries); err != nil {
+			return fmt.Errorf("%w\nThe upgrade is finished, but not every voter has its notary yet. It is safe to run this command again", err)
+		}
+		verdict += " Each voter has its notary."
 	}
 	return errors.Join(err, a.print(result, func(w io.Writer) {
 		fmt.Fprintf(w, "In force: %v\nNewest build: %v\n", plan.InForce, plan.Newest)

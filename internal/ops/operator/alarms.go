@@ -13,8 +13,9 @@ func (c *Cluster) raise(node, code, detail, action string) {
 // collectAlarms lists what only shows from outside, then every node's own alarms.
 func (c *Cluster) collectAlarms() {
 	c.checkVoters()
+	c.checkNotaries()
 	c.checkLearners()
-	for _, node := range slices.Concat(c.Voters, c.Unseated, c.Learners) {
+	for _, node := range slices.Concat(c.Voters, c.Unseated, c.Notaries, c.Learners) {
 		if node.Status == nil {
 			continue
 		}

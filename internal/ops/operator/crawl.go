@@ -73,6 +73,10 @@ func (c *crawler) record(address string, a answer) {
 	defer c.mu.Unlock()
 	c.answers[address] = a
 	voter := a.status.GetVoter()
+	// A notary's host that is dead would hold up every survey.
+	if cancel := c.giveUp[voter.GetNotary().GetAddress()]; cancel != nil && voter.GetNotary().GetProblem() != "" {
+		time.AfterFunc(silentGrace, cancel)
+	}
 	if voter.GetState() != tallyv1.VoterState_VOTER_STATE_VOTING {
 		return
 	}
@@ -122,7 +126,7 @@ func followers(status *tallyv1.NodeStatus) []*tallyv1.Follower {
 }
 
 func neighbours(status *tallyv1.NodeStatus) []string {
-	addresses := append(voterAddresses(status), status.GetFeed().GetParent())
+	addresses := append(voterAddresses(status), status.GetFeed().GetParent(), status.GetVoter().GetNotary().GetAddress())
 	for _, follower := range followers(status) {
 		addresses = append(addresses, follower.GetAddress())
 	}

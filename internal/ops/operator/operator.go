@@ -95,7 +95,8 @@ func (o *Operator) Status(ctx context.Context, address string) (*tallyv1.NodeSta
 		return nil, explain(address, err)
 	}
 	status := response.GetNode()
-	if status.GetName() != client.peer.Name || (status.GetVoter() != nil) != client.peer.Roles.Has(pki.Voter) {
+	if status.GetName() != client.peer.Name || (status.GetVoter() != nil) != client.peer.Roles.Has(pki.Voter) ||
+		(status.GetNotary() != nil) != client.peer.Roles.Has(pki.Notary) {
 		return nil, fmt.Errorf("the node at %s holds the certificate of %s, and describes itself as something else", address, client.peer)
 	}
 	return status, nil

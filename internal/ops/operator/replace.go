@@ -15,6 +15,7 @@ import (
 type Replacement struct {
 	Seat    string
 	Address string
+	Notary  string // the candidate's, if it is not to keep its own or take over the outgoing voter's
 	// Patience bounds each step but the catch-up, which goes on for as long as it makes progress.
 	Patience time.Duration
 	// Progress, if set, hears how far the candidate has copied the log.
@@ -68,6 +69,9 @@ func (o *Operator) Replace(ctx context.Context, r Replacement) (Replaced, error)
 		}
 		if err := o.catchUp(ctx, r, view); err != nil {
 			return Replaced{}, err
+		}
+		if err := within(ctx, r.Patience, func(ctx context.Context) error { return o.notarizeCandidate(ctx, r) }); err != nil {
+			return Replaced{}, fmt.Errorf("the seat has not changed hands: %w", err)
 		}
 		outgoing, syncs := view.holder.Name, syncWatch{}
 		if err := within(ctx, r.Patience, func(ctx context.Context) error { return o.swap(ctx, r, outgoing, syncs) }); err != nil {
@@ -151,7 +155,7 @@ func (v swapView) checkCandidate() error {
 	const advice = "make a new one with: tally credentials issue NAME --role voter --address HOST:PORT"
 	name := v.candidate.GetName()
 	if v.candidate.GetVoter() == nil {
-		return fmt.Errorf("%s is a learner, and a candidate needs the voter role; %s", name, advice)
+		return fmt.Errorf("%s is a learner or notary, and a candidate needs the voter role; %s", name, advice)
 	}
 	for _, voter := range v.staying {
 		inForce, own := voter.Status.GetState(), v.candidate.GetState()

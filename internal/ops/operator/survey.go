@@ -21,8 +21,8 @@ const (
 	Waiting     = "waiting"
 	Candidate   = "candidate"
 	Retired     = "retired"
-	Serving     = "serving"  // a learner that is ready
-	Reported    = "reported" // a learner known only by its reports to the voters
+	Serving     = "serving"  // a learner or notary that is ready
+	Reported    = "reported" // a learner or notary that is known only by what the voters say
 	Unreachable = "unreachable"
 )
 
@@ -34,6 +34,7 @@ type Cluster struct {
 	VerifiedIndex uint64           `json:"verified_index"`
 	Voters        []Node           `json:"voters"`   // one for each seat
 	Unseated      []Node           `json:"unseated"` // candidates and retired voters
+	Notaries      []Node           `json:"notaries"` // those of the seated voters
 	Learners      []Node           `json:"learners"`
 	Alarms        []Alarm          `json:"alarms"`
 	// LackTrust names the nodes that are not known to have the newest revocations and CAs.
@@ -42,11 +43,12 @@ type Cluster struct {
 	Memberships []*tallyv1.Membership `json:"-"` // the newest ones, oldest first
 }
 
-// Node is one voter or learner.
+// Node is one voter, learner or notary.
 type Node struct {
 	Name          string             `json:"name"`
 	Address       string             `json:"address"`
 	Seat          string             `json:"seat,omitempty"`
+	NotaryOf      string             `json:"notary_of,omitempty"` // the voter that a notary serves
 	Generation    *uint64            `json:"generation,omitempty"`
 	State         string             `json:"state"`
 	Detail        string             `json:"detail,omitempty"` // what it waits for, or why it is unreachable
@@ -86,7 +88,7 @@ func (o *Operator) SurveyVoters(ctx context.Context, also ...string) (Cluster, e
 }
 
 func (o *Operator) describe(answers map[string]answer) (Cluster, error) {
-	c := Cluster{ID: o.genesis.ID(), Unseated: []Node{}, Learners: []Node{}, Alarms: []Alarm{}, LackTrust: []string{}}
+	c := Cluster{ID: o.genesis.ID(), Unseated: []Node{}, Notaries: []Node{}, Learners: []Node{}, Alarms: []Alarm{}, LackTrust: []string{}}
 	guide := bestInformed(answers)
 	if guide == nil {
 		return c, o.whyNoAnswer(answers)
@@ -100,6 +102,7 @@ func (o *Operator) describe(answers map[string]answer) (Cluster, error) {
 		c.Voters = append(c.Voters, c.seated(seat, answers))
 		listed[seat.GetIdentity()] = true
 	}
+	c.listNotaries(guide, answers)
 	for _, node := range c.others(answers, o.learners) {
 		if listed[node.Name] {
 			continue
@@ -170,7 +173,7 @@ func (c *Cluster) others(answers map[string]answer, expected []string) []Node {
 	isFed := map[string]bool{}
 	for _, address := range slices.Sorted(maps.Keys(answers)) {
 		a := answers[address]
-		if a.status == nil {
+		if a.status == nil || a.status.GetNotary() != nil {
 			continue
 		}
 		answered = append(answered, c.node(address, a, answers))
@@ -233,7 +236,7 @@ func (o *Operator) AwaitSettled(ctx context.Context) error {
 			return unlessSilent(err)
 		}
 		signing, answering := syncs.check(c.Voters...), heard.check(c.Learners)
-		for _, node := range slices.Concat(c.Voters, c.Learners) {
+		for _, node := range slices.Concat(c.Voters, c.Notaries, c.Learners) {
 			if node.Detail != "" {
 				return fmt.Errorf("%s is %s: %s", node.Name, node.State, node.Detail)
 			}

@@ -15,9 +15,9 @@ func (c *Cluster) checkTrust() {
 	best := slices.MaxFunc(answered, func(a, b Node) int { return slices.Compare(trustRank(a), trustRank(b)) })
 	newest := best.Status.GetCredential()
 	var differ []string
-	for _, node := range slices.Concat(c.Voters, c.Unseated, c.Learners) {
+	for _, node := range slices.Concat(c.Voters, c.Unseated, c.Notaries, c.Learners) {
 		switch {
-		case node.State == Retired:
+		case node.State == Retired || node.NotaryOf != "" && node.Status == nil:
 		case node.Status == nil && node.VerifiedIndex < newest.GetTrustIndex():
 			c.LackTrust = append(c.LackTrust, node.Name)
 		case node.Status != nil && node.Status.GetCredential().GetCaDigest() != newest.GetCaDigest():

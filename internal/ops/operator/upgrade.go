@@ -53,12 +53,12 @@ type Upgrade struct {
 	Learners int       `json:"learners"`
 	Laggards []Laggard `json:"laggards"`
 
-	voters []Node
+	cluster Cluster
 }
 
 // Finished reports whether nothing newer could be put in force. A silent voter's build may be newer.
 func (u Upgrade) Finished() bool {
-	return !u.InForce.lacks(u.Newest) && !slices.ContainsFunc(u.voters, func(n Node) bool { return n.Status == nil })
+	return !u.InForce.lacks(u.Newest) && !slices.ContainsFunc(u.cluster.Voters, func(n Node) bool { return n.Status == nil })
 }
 
 // PlanUpgrade calls the roll, and finds the nodes that could not follow the newest seat's build.
@@ -67,12 +67,12 @@ func (o *Operator) PlanUpgrade(ctx context.Context) (Upgrade, error) {
 	if err != nil {
 		return Upgrade{}, err
 	}
-	u := Upgrade{InForce: firstVersions, Newest: firstVersions, Learners: len(roll.Witnesses), voters: roll.Cluster.Voters}
-	for _, voter := range u.voters {
+	u := Upgrade{InForce: firstVersions, Newest: firstVersions, Learners: len(roll.Witnesses), cluster: roll.Cluster}
+	for _, voter := range u.cluster.Voters {
 		s := voter.Status.GetState()
 		u.InForce, u.Newest = u.InForce.join(s.GetRules(), s.GetMachineVersion()), u.Newest.join(s.GetNewestRules(), s.GetNewestMachineVersion())
 	}
-	for _, voter := range u.voters {
+	for _, voter := range u.cluster.Voters {
 		u.examine(voter.Name, voter.Address, voter.Status, true)
 	}
 	for _, candidate := range roll.Cluster.Unseated {
@@ -114,7 +114,7 @@ func (o *Operator) FinishUpgrade(ctx context.Context, u Upgrade) (uint64, error)
 	if u.Blocked(true) {
 		return 0, ErrLaggards
 	}
-	return o.askSeats(u.voters, func(service tallyv1connect.StateServiceClient) (uint64, error) {
+	return o.askSeats(u.cluster.Voters, func(service tallyv1connect.StateServiceClient) (uint64, error) {
 		response, err := service.Upgrade(ctx, &tallyv1.UpgradeRequest{Rules: u.Newest.Rules, MachineVersion: u.Newest.Machine})
 		return response.GetIndex(), err
 	})

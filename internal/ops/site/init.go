@@ -32,7 +32,8 @@ type Node struct{ Name, Address string }
 
 // Plan describes a new cluster.
 type Plan struct {
-	Voters   []Node // exactly three
+	Voters   []Node   // exactly three
+	Notaries Notaries // none, or one for each voter
 	Learners []Node
 	Clients  []string
 	Machine  string        // the state machine's name; default the ledger
@@ -59,7 +60,7 @@ func Init(dir string, plan Plan) (verify.Genesis, error) {
 	}
 	s := &Site{dir: dir, authority: authority}
 	defer s.Close()
-	if err := s.populate(genesis, keys, holders); err != nil {
+	if err := s.populate(genesis, keys, holders, len(plan.Notaries) > 0); err != nil {
 		for _, made := range []string{"nodes", "users", config.GenesisFile, pki.CAFile, pki.CertificatesFile, pki.AuthorityFile} {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, made)))
 		}
@@ -68,7 +69,7 @@ func Init(dir string, plan Plan) (verify.Genesis, error) {
 	return genesis, nil
 }
 
-func (s *Site) populate(genesis verify.Genesis, keys []ed25519.PrivateKey, holders []Holder) error {
+func (s *Site) populate(genesis verify.Genesis, keys []ed25519.PrivateKey, holders []Holder, notarized bool) error {
 	if err := jsonfile.Write(filepath.Join(s.dir, config.GenesisFile), genesis, 0o644); err != nil {
 		return err
 	}
@@ -78,12 +79,17 @@ func (s *Site) populate(genesis verify.Genesis, keys []ed25519.PrivateKey, holde
 		}
 	}
 	for i, seat := range genesis.Membership.Seats {
-		data := filepath.Join(NodeDir(s.dir, seat.Identity), "data")
+		data := s.dataDir(seat.Identity)
 		if err := voter.SeedKey(disk.OS{}, data, keys[i]); err != nil {
 			return err
 		}
 		if err := store.Reserve(disk.OS{}, data, genesis.ID()); err != nil {
 			return err
+		}
+		if notarized {
+			if err := s.allowFirstStart(genesis.ID(), seat.Identity); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -94,12 +100,15 @@ func (p Plan) holders() ([]Holder, error) {
 	if len(p.Voters) != verify.Seats {
 		return nil, fmt.Errorf("a cluster has exactly %d voters, and %d were given", verify.Seats, len(p.Voters))
 	}
+	if err := p.Notaries.Check(p.Voters); err != nil {
+		return nil, err
+	}
 	var holders []Holder
 	add := func(name string, roles pki.Roles, address string) {
 		holders = append(holders, Holder{Identity: pki.Identity{Name: name, Roles: roles}, Address: address})
 	}
 	for _, node := range p.Voters {
-		add(node.Name, pki.Voter, node.Address)
+		holders = append(holders, p.Notaries.Holders(node)...)
 	}
 	for _, node := range p.Learners {
 		add(node.Name, pki.Learner, node.Address)

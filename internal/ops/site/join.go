@@ -63,6 +63,9 @@ func Join(ctx context.Context, token enrol.Token, folder string, joiner Joiner) 
 		atomicfile.Write(filepath.Join(folder, pki.CertificatesFile), cas, 0o644),
 		joiner.writeSettings(folder, id, joined),
 	)
+	if err == nil && id.Roles == pki.Notary {
+		err = furnishNotary(folder)
+	}
 	if err != nil {
 		return id, err
 	}
@@ -101,7 +104,7 @@ func (j Joiner) writeSettings(folder string, id pki.Identity, joined enrol.Joine
 	access := config.Access{Version: config.Version, Genesis: config.GenesisFile, Credential: config.CredentialFile, CA: pki.CAFile, Proxy: j.Proxy}
 	var settings any = config.Connection{Access: access, Voters: joined.Voters, Learners: j.Learners}
 	path := filepath.Join(folder, config.ConnectionFile)
-	if id.Roles.Has(pki.Node) {
+	if id.Roles.Has(pki.Server) {
 		peers := slices.DeleteFunc(joined.Voters, func(address string) bool { return address == joined.Address })
 		settings, path = config.Node{Access: access, Data: "data", Address: joined.Address, Listen: j.Listen, Peers: peers}, filepath.Join(folder, config.NodeFile)
 	}

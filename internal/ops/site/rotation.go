@@ -219,7 +219,7 @@ func straysOf(trust pki.Trust, records []pki.Issued, listing *tallyv1.ListHolder
 		roles, _ := pki.ParseRoles(holder.GetRoles()...)
 		for _, key := range holder.GetKeys() {
 			if int(key.GetRoot()) == pki.RootOf(trust.Authorities[0]) && !recorded(records, holder.GetName(), key) {
-				strays = append(strays, Stray{holder.GetName(), key.GetSerial(), roles.Has(pki.Node)})
+				strays = append(strays, Stray{holder.GetName(), key.GetSerial(), roles.Has(pki.Server)})
 			}
 		}
 	}
@@ -274,7 +274,7 @@ func (s *Site) progress(listing *tallyv1.ListHoldersResponse, newestRoot int) (e
 				renewed = renewed && (current || s.hasFrom(newestRoot, holder.GetName()))
 			}
 		}
-		if roles.Has(pki.Node) && !renewed {
+		if roles.Has(pki.Server) && !renewed {
 			behind = append(behind, holder.GetName())
 		}
 	}

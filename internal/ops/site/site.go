@@ -4,7 +4,7 @@
 //	authority.json   the TLS authority's keys; it never leaves the operator
 //	ca.pem           the authorities and revocations that everyone must trust
 //	ca-certs.pem     the authorities alone, for programs that cannot load revocation lists
-//	nodes/NAME/      all that one voter or learner needs; copy it to its host
+//	nodes/NAME/      all that one voter, learner or notary needs; copy it to its host
 //	users/NAME/      all that one user needs
 //
 // Every change to the authority is written through to the folders under nodes and users.
@@ -42,6 +42,7 @@ type Site struct {
 type Holder struct {
 	pki.Identity
 	Address  string        // a node's host:port; empty for a user
+	Notary   string        // the host:port of a voter's notary, if it has one
 	Lifetime time.Duration // zero means a year
 	// SameHolder lets a client take a name that was revoked, with its accounts.
 	SameHolder bool
@@ -89,7 +90,7 @@ func (s *Site) Copy() string {
 // Close unlocks the folder.
 func (s *Site) Close() { s.authority.Close() }
 
-// NodeDir is the folder of a voter or learner.
+// NodeDir is the folder of a voter, learner or notary.
 func NodeDir(dir, name string) string { return filepath.Join(dir, "nodes", name) }
 
 // UserDir is the folder of a user.
@@ -106,7 +107,7 @@ func LoadUser(dir, name string) (config.Connection, config.Party, error) {
 }
 
 func (s *Site) folder(id pki.Identity) string {
-	if id.Roles.Has(pki.Node) {
+	if id.Roles.Has(pki.Server) {
 		return NodeDir(s.dir, id.Name)
 	}
 	return UserDir(s.dir, id.Name)
@@ -115,6 +116,14 @@ func (s *Site) folder(id pki.Identity) string {
 func (h Holder) check() error {
 	if h.Lifetime < 0 {
 		return errors.New("the lifetime must be positive")
+	}
+	if h.Notary != "" {
+		if h.Roles != pki.Voter {
+			return fmt.Errorf("%s: only a voter has a notary", h.Name)
+		}
+		if err := config.CheckNotary(h.Notary, h.Address); err != nil {
+			return fmt.Errorf("the notary of %s: %w", h.Name, err)
+		}
 	}
 	return config.CheckHolder(h.Identity, h.Address)
 }
@@ -160,7 +169,10 @@ func (s *Site) Issue(h Holder) (string, error) {
 		request.Hosts = []string{host}
 	}
 	err := s.writeSettings(h, folder)
-	if err == nil && h.Address != "" {
+	if err == nil && h.Roles == pki.Notary {
+		err = furnishNotary(folder)
+	}
+	if err == nil && h.Roles.Has(pki.Node) {
 		err = s.editConnections(func(c *config.Connection) {
 			if list := addressesIn(c, h.Roles); (h.Roles == pki.Voter || len(*list) < maxAddresses) && !slices.Contains(*list, h.Address) {
 				*list = append(*list, h.Address)

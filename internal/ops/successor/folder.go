@@ -73,9 +73,14 @@ func (w *folder) issued(name string) (ever, valid bool) {
 }
 
 func (w *folder) checkNames(source string) error {
+	if err := w.request.Notaries.Check(w.request.Voters); err != nil {
+		return err
+	}
 	for _, v := range w.request.Voters {
-		if ever, _ := w.issued(v.Name); ever && !slices.Contains(w.record.Voters, v) {
-			return fmt.Errorf("the name %s has been used; a new voter needs a new one", v.Name)
+		for _, holder := range w.request.Notaries.Holders(v) {
+			if ever, _ := w.issued(holder.Name); ever && !slices.Contains(w.record.Voters, v) {
+				return fmt.Errorf("the name %s has been used; a new voter needs a new one", holder.Name)
+			}
 		}
 	}
 	if w.revoked(source) {
@@ -126,12 +131,31 @@ func (w *folder) write(f Founded) error {
 }
 
 func (w *folder) writeVoter(f Founded, v site.Node) error {
-	if _, valid := w.issued(v.Name); valid { // An unfinished run got this far, or part of the way.
-		if _, err := w.Revoke(w.serialOf(v.Name)); err != nil {
+	for _, holder := range w.request.Notaries.Holders(v) {
+		if err := w.writeNode(f, holder); err != nil {
 			return err
 		}
 	}
-	dir, err := w.Issue(site.Holder{Identity: pki.Identity{Name: v.Name, Roles: pki.Voter}, Address: v.Address})
+	settings, err := config.ReadNode(site.NodeDir(w.dir, v.Name))
+	if err != nil {
+		return err
+	}
+	return errors.Join(
+		voter.SeedKey(disk.OS{}, settings.Data, f.keys[v.Name]),
+		store.Reserve(disk.OS{}, settings.Data, f.Genesis.ID()),
+		copyCarried(w.dir, settings.Data),
+		w.noteArchive(f.Source, settings.Data),
+	)
+}
+
+// writeNode makes the folder of a new voter or of its notary, with the successor's genesis.
+func (w *folder) writeNode(f Founded, holder site.Holder) error {
+	if _, valid := w.issued(holder.Name); valid { // An unfinished run got this far, or part of the way.
+		if _, err := w.Revoke(w.serialOf(holder.Name)); err != nil {
+			return err
+		}
+	}
+	dir, err := w.Issue(holder)
 	if err != nil {
 		return err
 	}
@@ -141,16 +165,8 @@ func (w *folder) writeVoter(f Founded, v site.Node) error {
 	if err := jsonfile.Read(path, &settings); err != nil {
 		return err
 	}
-	settings.Peers = f.peers
-	data := filepath.Join(dir, settings.Data)
-	return errors.Join(
-		jsonfile.Write(path, settings, 0o644),
-		jsonfile.Write(filepath.Join(dir, config.GenesisFile), f.Genesis, 0o644),
-		voter.SeedKey(disk.OS{}, data, f.keys[v.Name]),
-		store.Reserve(disk.OS{}, data, f.Genesis.ID()),
-		copyCarried(w.dir, data),
-		w.noteArchive(f.Source, data),
-	)
+	settings.Peers, settings.Notary = f.peers, holder.Notary
+	return errors.Join(jsonfile.Write(path, settings, 0o644), jsonfile.Write(filepath.Join(dir, config.GenesisFile), f.Genesis, 0o644))
 }
 
 // noteArchive gives a new voter the place at which the source found the archive. The voter takes

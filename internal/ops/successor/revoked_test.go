@@ -119,7 +119,7 @@ func TestFoundRefusesSettingsWhoseRevocationsItCannotTake(t *testing.T) {
 	d.fenceAnew(d.Voters[0])
 	found := d.found(d.planVoters("d", "e")...)
 	other := filepath.Join(t.TempDir(), "other")
-	d.MustRun("init", other, "--voter", "a=a.example:7400", "--voter", "b=b.example:7400", "--voter", "c=c.example:7400")
+	d.MustRun("init", other, "--voter", "a=a.example:7400", "--voter", "b=b.example:7400", "--voter", "c=c.example:7400", "--no-notaries")
 	for _, settings := range []string{filepath.Join(d.Dir, "misspelt"), site.UserDir(other, site.Admin)} {
 		d.MustFail(1, slices.Concat(found, []string{"--connection", settings}), "cannot take over the revocations")
 	}

@@ -428,6 +428,95 @@ func (*MoveResponse) Descriptor() ([]byte, []int) {
 	return file_tally_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
+type AppointNotaryRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// Go on although the other two voters cannot admit the new key, since a permit is to follow.
+	ForPermit     bool `protobuf:"varint,2,opt,name=for_permit,json=forPermit,proto3" json:"for_permit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppointNotaryRequest) Reset() {
+	*x = AppointNotaryRequest{}
+	mi := &file_tally_v1_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppointNotaryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppointNotaryRequest) ProtoMessage() {}
+
+func (x *AppointNotaryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppointNotaryRequest.ProtoReflect.Descriptor instead.
+func (*AppointNotaryRequest) Descriptor() ([]byte, []int) {
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *AppointNotaryRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *AppointNotaryRequest) GetForPermit() bool {
+	if x != nil {
+		return x.ForPermit
+	}
+	return false
+}
+
+type AppointNotaryResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppointNotaryResponse) Reset() {
+	*x = AppointNotaryResponse{}
+	mi := &file_tally_v1_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppointNotaryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppointNotaryResponse) ProtoMessage() {}
+
+func (x *AppointNotaryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppointNotaryResponse.ProtoReflect.Descriptor instead.
+func (*AppointNotaryResponse) Descriptor() ([]byte, []int) {
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{9}
+}
+
 type TestifyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest epoch that the caller has verified.
@@ -440,7 +529,7 @@ type TestifyRequest struct {
 
 func (x *TestifyRequest) Reset() {
 	*x = TestifyRequest{}
-	mi := &file_tally_v1_admin_proto_msgTypes[8]
+	mi := &file_tally_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +541,7 @@ func (x *TestifyRequest) String() string {
 func (*TestifyRequest) ProtoMessage() {}
 
 func (x *TestifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[8]
+	mi := &file_tally_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +554,7 @@ func (x *TestifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TestifyRequest.ProtoReflect.Descriptor instead.
 func (*TestifyRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TestifyRequest) GetKnownEpoch() uint64 {
@@ -498,7 +587,7 @@ type TestifyResponse struct {
 
 func (x *TestifyResponse) Reset() {
 	*x = TestifyResponse{}
-	mi := &file_tally_v1_admin_proto_msgTypes[9]
+	mi := &file_tally_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +599,7 @@ func (x *TestifyResponse) String() string {
 func (*TestifyResponse) ProtoMessage() {}
 
 func (x *TestifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[9]
+	mi := &file_tally_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +612,7 @@ func (x *TestifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TestifyResponse.ProtoReflect.Descriptor instead.
 func (*TestifyResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TestifyResponse) GetCertificate() []byte {
@@ -563,7 +652,7 @@ type DeposeRequest struct {
 
 func (x *DeposeRequest) Reset() {
 	*x = DeposeRequest{}
-	mi := &file_tally_v1_admin_proto_msgTypes[10]
+	mi := &file_tally_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +664,7 @@ func (x *DeposeRequest) String() string {
 func (*DeposeRequest) ProtoMessage() {}
 
 func (x *DeposeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[10]
+	mi := &file_tally_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +677,7 @@ func (x *DeposeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeposeRequest.ProtoReflect.Descriptor instead.
 func (*DeposeRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DeposeRequest) GetTestimony() *TestifyResponse {
@@ -608,7 +697,7 @@ type DeposeResponse struct {
 
 func (x *DeposeResponse) Reset() {
 	*x = DeposeResponse{}
-	mi := &file_tally_v1_admin_proto_msgTypes[11]
+	mi := &file_tally_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +709,7 @@ func (x *DeposeResponse) String() string {
 func (*DeposeResponse) ProtoMessage() {}
 
 func (x *DeposeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[11]
+	mi := &file_tally_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +722,7 @@ func (x *DeposeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeposeResponse.ProtoReflect.Descriptor instead.
 func (*DeposeResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeposeResponse) GetKnownEpoch() uint64 {
@@ -651,7 +740,7 @@ type ListCallersRequest struct {
 
 func (x *ListCallersRequest) Reset() {
 	*x = ListCallersRequest{}
-	mi := &file_tally_v1_admin_proto_msgTypes[12]
+	mi := &file_tally_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +752,7 @@ func (x *ListCallersRequest) String() string {
 func (*ListCallersRequest) ProtoMessage() {}
 
 func (x *ListCallersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[12]
+	mi := &file_tally_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +765,7 @@ func (x *ListCallersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCallersRequest.ProtoReflect.Descriptor instead.
 func (*ListCallersRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 type ListCallersResponse struct {
@@ -692,7 +781,7 @@ type ListCallersResponse struct {
 
 func (x *ListCallersResponse) Reset() {
 	*x = ListCallersResponse{}
-	mi := &file_tally_v1_admin_proto_msgTypes[13]
+	mi := &file_tally_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +793,7 @@ func (x *ListCallersResponse) String() string {
 func (*ListCallersResponse) ProtoMessage() {}
 
 func (x *ListCallersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[13]
+	mi := &file_tally_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +806,7 @@ func (x *ListCallersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCallersResponse.ProtoReflect.Descriptor instead.
 func (*ListCallersResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListCallersResponse) GetCallers() []*Caller {
@@ -759,7 +848,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_tally_v1_admin_proto_msgTypes[14]
+	mi := &file_tally_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +860,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[14]
+	mi := &file_tally_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +873,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Caller) GetName() string {
@@ -838,7 +927,7 @@ type ExamineRequest struct {
 
 func (x *ExamineRequest) Reset() {
 	*x = ExamineRequest{}
-	mi := &file_tally_v1_admin_proto_msgTypes[15]
+	mi := &file_tally_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +939,7 @@ func (x *ExamineRequest) String() string {
 func (*ExamineRequest) ProtoMessage() {}
 
 func (x *ExamineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[15]
+	mi := &file_tally_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +952,7 @@ func (x *ExamineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExamineRequest.ProtoReflect.Descriptor instead.
 func (*ExamineRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExamineRequest) GetCertificates() [][]byte {
@@ -900,7 +989,7 @@ type ExamineResponse struct {
 
 func (x *ExamineResponse) Reset() {
 	*x = ExamineResponse{}
-	mi := &file_tally_v1_admin_proto_msgTypes[16]
+	mi := &file_tally_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +1001,7 @@ func (x *ExamineResponse) String() string {
 func (*ExamineResponse) ProtoMessage() {}
 
 func (x *ExamineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[16]
+	mi := &file_tally_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1014,7 @@ func (x *ExamineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExamineResponse.ProtoReflect.Descriptor instead.
 func (*ExamineResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ExamineResponse) GetEpoch() uint64 {
@@ -1025,7 +1114,7 @@ type ResumeRequest struct {
 
 func (x *ResumeRequest) Reset() {
 	*x = ResumeRequest{}
-	mi := &file_tally_v1_admin_proto_msgTypes[17]
+	mi := &file_tally_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1126,7 @@ func (x *ResumeRequest) String() string {
 func (*ResumeRequest) ProtoMessage() {}
 
 func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[17]
+	mi := &file_tally_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1139,7 @@ func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
 func (*ResumeRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ResumeRequest) GetPermit() uint64 {
@@ -1082,7 +1171,7 @@ type ResumeResponse struct {
 
 func (x *ResumeResponse) Reset() {
 	*x = ResumeResponse{}
-	mi := &file_tally_v1_admin_proto_msgTypes[18]
+	mi := &file_tally_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1183,7 @@ func (x *ResumeResponse) String() string {
 func (*ResumeResponse) ProtoMessage() {}
 
 func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[18]
+	mi := &file_tally_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1196,7 @@ func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
 func (*ResumeResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 var File_tally_v1_admin_proto protoreflect.FileDescriptor
@@ -1130,7 +1219,12 @@ const file_tally_v1_admin_proto_rawDesc = "" +
 	"\fSwapResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"\r\n" +
 	"\vMoveRequest\"\x0e\n" +
-	"\fMoveResponse\"K\n" +
+	"\fMoveResponse\"O\n" +
+	"\x14AppointNotaryRequest\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
+	"\n" +
+	"for_permit\x18\x02 \x01(\bR\tforPermit\"\x17\n" +
+	"\x15AppointNotaryResponse\"K\n" +
 	"\x0eTestifyRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\x12\x18\n" +
@@ -1185,12 +1279,13 @@ const file_tally_v1_admin_proto_rawDesc = "" +
 	"\aFinding\x12\x17\n" +
 	"\x13FINDING_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11FINDING_ACCOUNTED\x10\x01\x12\x13\n" +
-	"\x0fFINDING_DIFFERS\x10\x022\xe3\x04\n" +
+	"\x0fFINDING_DIFFERS\x10\x022\xb5\x05\n" +
 	"\fAdminService\x12I\n" +
 	"\tGetStatus\x12\x1a.tally.v1.GetStatusRequest\x1a\x1b.tally.v1.GetStatusResponse\"\x03\x90\x02\x01\x125\n" +
 	"\x04Swap\x12\x15.tally.v1.SwapRequest\x1a\x16.tally.v1.SwapResponse\x12J\n" +
 	"\vPrepareSwap\x12\x1c.tally.v1.PrepareSwapRequest\x1a\x1d.tally.v1.PrepareSwapResponse\x125\n" +
-	"\x04Move\x12\x15.tally.v1.MoveRequest\x1a\x16.tally.v1.MoveResponse\x12C\n" +
+	"\x04Move\x12\x15.tally.v1.MoveRequest\x1a\x16.tally.v1.MoveResponse\x12P\n" +
+	"\rAppointNotary\x12\x1e.tally.v1.AppointNotaryRequest\x1a\x1f.tally.v1.AppointNotaryResponse\x12C\n" +
 	"\aTestify\x12\x18.tally.v1.TestifyRequest\x1a\x19.tally.v1.TestifyResponse\"\x03\x90\x02\x01\x12;\n" +
 	"\x06Depose\x12\x17.tally.v1.DeposeRequest\x1a\x18.tally.v1.DeposeResponse\x12O\n" +
 	"\vListCallers\x12\x1c.tally.v1.ListCallersRequest\x1a\x1d.tally.v1.ListCallersResponse\"\x03\x90\x02\x01\x12>\n" +
@@ -1210,58 +1305,62 @@ func file_tally_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tally_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tally_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_tally_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_tally_v1_admin_proto_goTypes = []any{
-	(Finding)(0),                // 0: tally.v1.Finding
-	(*GetStatusRequest)(nil),    // 1: tally.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),   // 2: tally.v1.GetStatusResponse
-	(*SwapRequest)(nil),         // 3: tally.v1.SwapRequest
-	(*PrepareSwapRequest)(nil),  // 4: tally.v1.PrepareSwapRequest
-	(*PrepareSwapResponse)(nil), // 5: tally.v1.PrepareSwapResponse
-	(*SwapResponse)(nil),        // 6: tally.v1.SwapResponse
-	(*MoveRequest)(nil),         // 7: tally.v1.MoveRequest
-	(*MoveResponse)(nil),        // 8: tally.v1.MoveResponse
-	(*TestifyRequest)(nil),      // 9: tally.v1.TestifyRequest
-	(*TestifyResponse)(nil),     // 10: tally.v1.TestifyResponse
-	(*DeposeRequest)(nil),       // 11: tally.v1.DeposeRequest
-	(*DeposeResponse)(nil),      // 12: tally.v1.DeposeResponse
-	(*ListCallersRequest)(nil),  // 13: tally.v1.ListCallersRequest
-	(*ListCallersResponse)(nil), // 14: tally.v1.ListCallersResponse
-	(*Caller)(nil),              // 15: tally.v1.Caller
-	(*ExamineRequest)(nil),      // 16: tally.v1.ExamineRequest
-	(*ExamineResponse)(nil),     // 17: tally.v1.ExamineResponse
-	(*ResumeRequest)(nil),       // 18: tally.v1.ResumeRequest
-	(*ResumeResponse)(nil),      // 19: tally.v1.ResumeResponse
-	(*NodeStatus)(nil),          // 20: tally.v1.NodeStatus
+	(Finding)(0),                  // 0: tally.v1.Finding
+	(*GetStatusRequest)(nil),      // 1: tally.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 2: tally.v1.GetStatusResponse
+	(*SwapRequest)(nil),           // 3: tally.v1.SwapRequest
+	(*PrepareSwapRequest)(nil),    // 4: tally.v1.PrepareSwapRequest
+	(*PrepareSwapResponse)(nil),   // 5: tally.v1.PrepareSwapResponse
+	(*SwapResponse)(nil),          // 6: tally.v1.SwapResponse
+	(*MoveRequest)(nil),           // 7: tally.v1.MoveRequest
+	(*MoveResponse)(nil),          // 8: tally.v1.MoveResponse
+	(*AppointNotaryRequest)(nil),  // 9: tally.v1.AppointNotaryRequest
+	(*AppointNotaryResponse)(nil), // 10: tally.v1.AppointNotaryResponse
+	(*TestifyRequest)(nil),        // 11: tally.v1.TestifyRequest
+	(*TestifyResponse)(nil),       // 12: tally.v1.TestifyResponse
+	(*DeposeRequest)(nil),         // 13: tally.v1.DeposeRequest
+	(*DeposeResponse)(nil),        // 14: tally.v1.DeposeResponse
+	(*ListCallersRequest)(nil),    // 15: tally.v1.ListCallersRequest
+	(*ListCallersResponse)(nil),   // 16: tally.v1.ListCallersResponse
+	(*Caller)(nil),                // 17: tally.v1.Caller
+	(*ExamineRequest)(nil),        // 18: tally.v1.ExamineRequest
+	(*ExamineResponse)(nil),       // 19: tally.v1.ExamineResponse
+	(*ResumeRequest)(nil),         // 20: tally.v1.ResumeRequest
+	(*ResumeResponse)(nil),        // 21: tally.v1.ResumeResponse
+	(*NodeStatus)(nil),            // 22: tally.v1.NodeStatus
 }
 var file_tally_v1_admin_proto_depIdxs = []int32{
-	20, // 0: tally.v1.GetStatusResponse.node:type_name -> tally.v1.NodeStatus
+	22, // 0: tally.v1.GetStatusResponse.node:type_name -> tally.v1.NodeStatus
 	3,  // 1: tally.v1.PrepareSwapRequest.swap:type_name -> tally.v1.SwapRequest
-	10, // 2: tally.v1.DeposeRequest.testimony:type_name -> tally.v1.TestifyResponse
-	15, // 3: tally.v1.ListCallersResponse.callers:type_name -> tally.v1.Caller
-	10, // 4: tally.v1.ListCallersResponse.kept:type_name -> tally.v1.TestifyResponse
-	10, // 5: tally.v1.Caller.testimony:type_name -> tally.v1.TestifyResponse
+	12, // 2: tally.v1.DeposeRequest.testimony:type_name -> tally.v1.TestifyResponse
+	17, // 3: tally.v1.ListCallersResponse.callers:type_name -> tally.v1.Caller
+	12, // 4: tally.v1.ListCallersResponse.kept:type_name -> tally.v1.TestifyResponse
+	12, // 5: tally.v1.Caller.testimony:type_name -> tally.v1.TestifyResponse
 	0,  // 6: tally.v1.ExamineResponse.findings:type_name -> tally.v1.Finding
 	1,  // 7: tally.v1.AdminService.GetStatus:input_type -> tally.v1.GetStatusRequest
 	3,  // 8: tally.v1.AdminService.Swap:input_type -> tally.v1.SwapRequest
 	4,  // 9: tally.v1.AdminService.PrepareSwap:input_type -> tally.v1.PrepareSwapRequest
 	7,  // 10: tally.v1.AdminService.Move:input_type -> tally.v1.MoveRequest
-	9,  // 11: tally.v1.AdminService.Testify:input_type -> tally.v1.TestifyRequest
-	11, // 12: tally.v1.AdminService.Depose:input_type -> tally.v1.DeposeRequest
-	13, // 13: tally.v1.AdminService.ListCallers:input_type -> tally.v1.ListCallersRequest
-	16, // 14: tally.v1.AdminService.Examine:input_type -> tally.v1.ExamineRequest
-	18, // 15: tally.v1.AdminService.Resume:input_type -> tally.v1.ResumeRequest
-	2,  // 16: tally.v1.AdminService.GetStatus:output_type -> tally.v1.GetStatusResponse
-	6,  // 17: tally.v1.AdminService.Swap:output_type -> tally.v1.SwapResponse
-	5,  // 18: tally.v1.AdminService.PrepareSwap:output_type -> tally.v1.PrepareSwapResponse
-	8,  // 19: tally.v1.AdminService.Move:output_type -> tally.v1.MoveResponse
-	10, // 20: tally.v1.AdminService.Testify:output_type -> tally.v1.TestifyResponse
-	12, // 21: tally.v1.AdminService.Depose:output_type -> tally.v1.DeposeResponse
-	14, // 22: tally.v1.AdminService.ListCallers:output_type -> tally.v1.ListCallersResponse
-	17, // 23: tally.v1.AdminService.Examine:output_type -> tally.v1.ExamineResponse
-	19, // 24: tally.v1.AdminService.Resume:output_type -> tally.v1.ResumeResponse
-	16, // [16:25] is the sub-list for method output_type
-	7,  // [7:16] is the sub-list for method input_type
+	9,  // 11: tally.v1.AdminService.AppointNotary:input_type -> tally.v1.AppointNotaryRequest
+	11, // 12: tally.v1.AdminService.Testify:input_type -> tally.v1.TestifyRequest
+	13, // 13: tally.v1.AdminService.Depose:input_type -> tally.v1.DeposeRequest
+	15, // 14: tally.v1.AdminService.ListCallers:input_type -> tally.v1.ListCallersRequest
+	18, // 15: tally.v1.AdminService.Examine:input_type -> tally.v1.ExamineRequest
+	20, // 16: tally.v1.AdminService.Resume:input_type -> tally.v1.ResumeRequest
+	2,  // 17: tally.v1.AdminService.GetStatus:output_type -> tally.v1.GetStatusResponse
+	6,  // 18: tally.v1.AdminService.Swap:output_type -> tally.v1.SwapResponse
+	5,  // 19: tally.v1.AdminService.PrepareSwap:output_type -> tally.v1.PrepareSwapResponse
+	8,  // 20: tally.v1.AdminService.Move:output_type -> tally.v1.MoveResponse
+	10, // 21: tally.v1.AdminService.AppointNotary:output_type -> tally.v1.AppointNotaryResponse
+	12, // 22: tally.v1.AdminService.Testify:output_type -> tally.v1.TestifyResponse
+	14, // 23: tally.v1.AdminService.Depose:output_type -> tally.v1.DeposeResponse
+	16, // 24: tally.v1.AdminService.ListCallers:output_type -> tally.v1.ListCallersResponse
+	19, // 25: tally.v1.AdminService.Examine:output_type -> tally.v1.ExamineResponse
+	21, // 26: tally.v1.AdminService.Resume:output_type -> tally.v1.ResumeResponse
+	17, // [17:27] is the sub-list for method output_type
+	7,  // [7:17] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -1273,14 +1372,14 @@ func file_tally_v1_admin_proto_init() {
 		return
 	}
 	file_tally_v1_status_proto_init()
-	file_tally_v1_admin_proto_msgTypes[9].OneofWrappers = []any{}
+	file_tally_v1_admin_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_admin_proto_rawDesc), len(file_tally_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// NodeStatus describes one voter or learner.
+// NodeStatus describes one voter, learner or notary.
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The name in its certificate.
@@ -45,6 +45,10 @@ type NodeStatus struct {
 	Credential *CredentialStatus `protobuf:"bytes,14,opt,name=credential,proto3" json:"credential,omitempty"`
 	Traffic    *TrafficStatus    `protobuf:"bytes,15,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	State      *StateStatus      `protobuf:"bytes,23,opt,name=state,proto3" json:"state,omitempty"`
+	// Set on a process with the notary role, which holds no log.
+	Notary *NotaryStatus `protobuf:"bytes,24,opt,name=notary,proto3" json:"notary,omitempty"`
+	// The addresses of the notaries that its log lists, by their voters' names.
+	Notaries map[string]string `protobuf:"bytes,25,rep,name=notaries,proto3" json:"notaries,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The format of its continuity mark. A voter that reports none takes any three voters as a quorum, and no permit.
 	MarkVersion   uint32 `protobuf:"varint,30,opt,name=mark_version,json=markVersion,proto3" json:"mark_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -189,6 +193,20 @@ func (x *NodeStatus) GetTraffic() *TrafficStatus {
 func (x *NodeStatus) GetState() *StateStatus {
 	if x != nil {
 		return x.State
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetNotary() *NotaryStatus {
+	if x != nil {
+		return x.Notary
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetNotaries() map[string]string {
+	if x != nil {
+		return x.Notaries
 	}
 	return nil
 }
@@ -403,7 +421,7 @@ var File_tally_v1_status_proto protoreflect.FileDescriptor
 
 const file_tally_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x15tally/v1/status.proto\x12\btally.v1\x1a\x1atally/v1/status_edge.proto\x1a\x1atally/v1/status_feed.proto\x1a\x1btally/v1/status_state.proto\x1a\x1dtally/v1/status_storage.proto\x1a\x1btally/v1/status_voter.proto\"\x9c\x05\n" +
+	"\x15tally/v1/status.proto\x12\btally.v1\x1a\x1atally/v1/status_edge.proto\x1a\x1atally/v1/status_feed.proto\x1a\x1ctally/v1/status_notary.proto\x1a\x1btally/v1/status_state.proto\x1a\x1dtally/v1/status_storage.proto\x1a\x1btally/v1/status_voter.proto\"\xc9\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -425,8 +443,13 @@ const file_tally_v1_status_proto_rawDesc = "" +
 	"credential\x18\x0e \x01(\v2\x1a.tally.v1.CredentialStatusR\n" +
 	"credential\x121\n" +
 	"\atraffic\x18\x0f \x01(\v2\x17.tally.v1.TrafficStatusR\atraffic\x12+\n" +
-	"\x05state\x18\x17 \x01(\v2\x15.tally.v1.StateStatusR\x05state\x12!\n" +
-	"\fmark_version\x18\x1e \x01(\rR\vmarkVersion\"^\n" +
+	"\x05state\x18\x17 \x01(\v2\x15.tally.v1.StateStatusR\x05state\x12.\n" +
+	"\x06notary\x18\x18 \x01(\v2\x16.tally.v1.NotaryStatusR\x06notary\x12>\n" +
+	"\bnotaries\x18\x19 \x03(\v2\".tally.v1.NodeStatus.NotariesEntryR\bnotaries\x12!\n" +
+	"\fmark_version\x18\x1e \x01(\rR\vmarkVersion\x1a;\n" +
+	"\rNotariesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"^\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -457,34 +480,38 @@ func file_tally_v1_status_proto_rawDescGZIP() []byte {
 	return file_tally_v1_status_proto_rawDescData
 }
 
-var file_tally_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_tally_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_tally_v1_status_proto_goTypes = []any{
 	(*NodeStatus)(nil),       // 0: tally.v1.NodeStatus
 	(*Membership)(nil),       // 1: tally.v1.Membership
 	(*Seat)(nil),             // 2: tally.v1.Seat
 	(*Alarm)(nil),            // 3: tally.v1.Alarm
-	(*VoterStatus)(nil),      // 4: tally.v1.VoterStatus
-	(*FeedStatus)(nil),       // 5: tally.v1.FeedStatus
-	(*StorageStatus)(nil),    // 6: tally.v1.StorageStatus
-	(*CredentialStatus)(nil), // 7: tally.v1.CredentialStatus
-	(*TrafficStatus)(nil),    // 8: tally.v1.TrafficStatus
-	(*StateStatus)(nil),      // 9: tally.v1.StateStatus
+	nil,                      // 4: tally.v1.NodeStatus.NotariesEntry
+	(*VoterStatus)(nil),      // 5: tally.v1.VoterStatus
+	(*FeedStatus)(nil),       // 6: tally.v1.FeedStatus
+	(*StorageStatus)(nil),    // 7: tally.v1.StorageStatus
+	(*CredentialStatus)(nil), // 8: tally.v1.CredentialStatus
+	(*TrafficStatus)(nil),    // 9: tally.v1.TrafficStatus
+	(*StateStatus)(nil),      // 10: tally.v1.StateStatus
+	(*NotaryStatus)(nil),     // 11: tally.v1.NotaryStatus
 }
 var file_tally_v1_status_proto_depIdxs = []int32{
-	1, // 0: tally.v1.NodeStatus.memberships:type_name -> tally.v1.Membership
-	3, // 1: tally.v1.NodeStatus.alarms:type_name -> tally.v1.Alarm
-	4, // 2: tally.v1.NodeStatus.voter:type_name -> tally.v1.VoterStatus
-	5, // 3: tally.v1.NodeStatus.feed:type_name -> tally.v1.FeedStatus
-	6, // 4: tally.v1.NodeStatus.storage:type_name -> tally.v1.StorageStatus
-	7, // 5: tally.v1.NodeStatus.credential:type_name -> tally.v1.CredentialStatus
-	8, // 6: tally.v1.NodeStatus.traffic:type_name -> tally.v1.TrafficStatus
-	9, // 7: tally.v1.NodeStatus.state:type_name -> tally.v1.StateStatus
-	2, // 8: tally.v1.Membership.seats:type_name -> tally.v1.Seat
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	1,  // 0: tally.v1.NodeStatus.memberships:type_name -> tally.v1.Membership
+	3,  // 1: tally.v1.NodeStatus.alarms:type_name -> tally.v1.Alarm
+	5,  // 2: tally.v1.NodeStatus.voter:type_name -> tally.v1.VoterStatus
+	6,  // 3: tally.v1.NodeStatus.feed:type_name -> tally.v1.FeedStatus
+	7,  // 4: tally.v1.NodeStatus.storage:type_name -> tally.v1.StorageStatus
+	8,  // 5: tally.v1.NodeStatus.credential:type_name -> tally.v1.CredentialStatus
+	9,  // 6: tally.v1.NodeStatus.traffic:type_name -> tally.v1.TrafficStatus
+	10, // 7: tally.v1.NodeStatus.state:type_name -> tally.v1.StateStatus
+	11, // 8: tally.v1.NodeStatus.notary:type_name -> tally.v1.NotaryStatus
+	4,  // 9: tally.v1.NodeStatus.notaries:type_name -> tally.v1.NodeStatus.NotariesEntry
+	2,  // 10: tally.v1.Membership.seats:type_name -> tally.v1.Seat
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_status_proto_init() }
@@ -494,6 +521,7 @@ func file_tally_v1_status_proto_init() {
 	}
 	file_tally_v1_status_edge_proto_init()
 	file_tally_v1_status_feed_proto_init()
+	file_tally_v1_status_notary_proto_init()
 	file_tally_v1_status_state_proto_init()
 	file_tally_v1_status_storage_proto_init()
 	file_tally_v1_status_voter_proto_init()
@@ -503,7 +531,7 @@ func file_tally_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_status_proto_rawDesc), len(file_tally_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

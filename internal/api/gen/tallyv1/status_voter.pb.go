@@ -106,7 +106,9 @@ type VoterStatus struct {
 	// Bytes of commands taken and not yet answered.
 	BacklogBytes uint64 `protobuf:"varint,14,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
 	// How many syncs it has finished. The count may start again.
-	Syncs         uint64 `protobuf:"varint,33,opt,name=syncs,proto3" json:"syncs,omitempty"`
+	Syncs uint64 `protobuf:"varint,33,opt,name=syncs,proto3" json:"syncs,omitempty"`
+	// Set if it has a notary.
+	Notary        *NotaryLink `protobuf:"bytes,34,opt,name=notary,proto3" json:"notary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -244,6 +246,13 @@ func (x *VoterStatus) GetSyncs() uint64 {
 		return x.Syncs
 	}
 	return 0
+}
+
+func (x *VoterStatus) GetNotary() *NotaryLink {
+	if x != nil {
+		return x.Notary
+	}
+	return nil
 }
 
 // Link is a voter's connection to another seat.
@@ -479,7 +488,7 @@ var File_tally_v1_status_voter_proto protoreflect.FileDescriptor
 
 const file_tally_v1_status_voter_proto_rawDesc = "" +
 	"\n" +
-	"\x1btally/v1/status_voter.proto\x12\btally.v1\"\xdd\x03\n" +
+	"\x1btally/v1/status_voter.proto\x12\btally.v1\x1a\x1ctally/v1/status_notary.proto\"\x8b\x04\n" +
 	"\vVoterStatus\x12*\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x14.tally.v1.VoterStateR\x05state\x12\x1f\n" +
 	"\vwaiting_for\x18\x02 \x01(\tR\n" +
@@ -497,7 +506,8 @@ const file_tally_v1_status_voter_proto_rawDesc = "" +
 	"\x0eslow_decisions\x18\f \x01(\x04R\rslowDecisions\x12\x17\n" +
 	"\async_ms\x18\r \x01(\x01R\x06syncMs\x12#\n" +
 	"\rbacklog_bytes\x18\x0e \x01(\x04R\fbacklogBytes\x12\x14\n" +
-	"\x05syncs\x18! \x01(\x04R\x05syncs\"\xda\x03\n" +
+	"\x05syncs\x18! \x01(\x04R\x05syncs\x12,\n" +
+	"\x06notary\x18\" \x01(\v2\x14.tally.v1.NotaryLinkR\x06notary\"\xda\x03\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\tR\x04seat\x12\x0e\n" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x12\"\n" +
@@ -546,16 +556,18 @@ var file_tally_v1_status_voter_proto_goTypes = []any{
 	(*VoterStatus)(nil), // 1: tally.v1.VoterStatus
 	(*Link)(nil),        // 2: tally.v1.Link
 	(*Histogram)(nil),   // 3: tally.v1.Histogram
+	(*NotaryLink)(nil),  // 4: tally.v1.NotaryLink
 }
 var file_tally_v1_status_voter_proto_depIdxs = []int32{
 	0, // 0: tally.v1.VoterStatus.state:type_name -> tally.v1.VoterState
 	2, // 1: tally.v1.VoterStatus.links:type_name -> tally.v1.Link
 	3, // 2: tally.v1.VoterStatus.commit_latency:type_name -> tally.v1.Histogram
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 3: tally.v1.VoterStatus.notary:type_name -> tally.v1.NotaryLink
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_status_voter_proto_init() }
@@ -563,6 +575,7 @@ func file_tally_v1_status_voter_proto_init() {
 	if File_tally_v1_status_voter_proto != nil {
 		return
 	}
+	file_tally_v1_status_notary_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -53,6 +53,8 @@ type Options struct {
 	Horizon  time.Duration
 	Machine  string   // the genesis file's; for counter.Name, give the nodes a counter.Flag
 	Args     []string // more flags for every node
+	// Notaries gives each voter one, so that the first start needs no operator.
+	Notaries bool
 	// Unattended leaves it to the test to resume the cluster at its first start.
 	Unattended bool
 	// Unswitched gives it a genesis like one of the second release, so that it runs rules 1 until its upgrade is finished.
@@ -68,6 +70,7 @@ type Cluster struct {
 	Dir      string // as tally init makes it
 	Genesis  verify.Genesis
 	Voters   []*Node // the first three
+	Notaries []*Node // theirs, in the same order
 	Learners []*Node
 	Operator *operator.Operator // as the admin
 
@@ -107,6 +110,13 @@ func New(t testing.TB, options Options) *Cluster {
 	for i := range options.Learners {
 		n := c.newNode(fmt.Sprintf("learner-%d", i+1), pki.Learner)
 		c.Learners, plan.Learners = append(c.Learners, n), append(plan.Learners, site.Node{Name: n.Name, Address: n.Address})
+	}
+	if options.Notaries {
+		c.unattended, plan.Notaries = true, site.Notaries{}
+		for _, voter := range c.Voters {
+			n := c.newNode(site.NotaryName(voter.Name), pki.Notary)
+			c.Notaries, plan.Notaries[voter.Name] = append(c.Notaries, n), n.Address
+		}
 	}
 	_, err := site.Init(c.Dir, plan)
 	c.must(err)
@@ -183,7 +193,7 @@ func (c *Cluster) end() {
 // Node returns the node with this name.
 func (c *Cluster) Node(name string) *Node { return c.nodes[name] }
 
-// AddNode issues a learner's or a candidate voter's folder. It does not start the node.
+// AddNode issues the folder of a learner, a notary or a candidate voter. It does not start the node.
 func (c *Cluster) AddNode(name string, role pki.Roles) *Node {
 	c.t.Helper()
 	n := c.newNode(name, role)

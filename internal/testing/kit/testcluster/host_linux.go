@@ -16,8 +16,8 @@ func (n *Node) StartUnder(bash string, stderr *os.File, args ...string) *exec.Cm
 	c.t.Helper()
 	self, err := os.Executable()
 	c.must(err)
-	script := []string{"-c", bash + "\n" + `exec -a tally "$0" "$@"`, self, n.role.String(), "--config", n.Dir, "--mark-dir", n.MarkDir}
-	command := exec.CommandContext(c.t.Context(), "bash", slices.Concat(script, c.args, args)...)
+	script := []string{"-c", bash + "\n" + `exec -a tally "$0" "$@"`, self}
+	command := exec.CommandContext(c.t.Context(), "bash", slices.Concat(script, n.commandLine(), args)...)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if stderr != nil {
 		command.Stderr = stderr

@@ -19,7 +19,7 @@ import (
 	"tally/internal/ops/operator"
 )
 
-// Node is one voter or learner.
+// Node is one voter, learner or notary.
 type Node struct {
 	Name, Address         string
 	Dir, DataDir, MarkDir string
@@ -32,11 +32,19 @@ type Node struct {
 
 func (n *Node) logPath() string { return filepath.Join(n.Dir, "node.log") }
 
+func (n *Node) commandLine() []string {
+	args := []string{n.role.String(), "--config", n.Dir}
+	if n.role == pki.Notary {
+		return args
+	}
+	return slices.Concat(args, []string{"--mark-dir", n.MarkDir}, n.cluster.args)
+}
+
 // Start starts the node with any extra flags, and does not wait for it.
 func (n *Node) Start(args ...string) {
 	n.cluster.t.Helper()
 	var err error
-	args = slices.Concat([]string{n.role.String(), "--config", n.Dir, "--mark-dir", n.MarkDir}, n.cluster.args, args)
+	args = append(n.commandLine(), args...)
 	n.logged = len(n.Log())
 	n.process, err = child.Start(n.logPath(), args...)
 	n.cluster.must(err)

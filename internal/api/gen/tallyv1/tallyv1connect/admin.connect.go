@@ -32,6 +32,8 @@ const (
 	AdminServicePrepareSwapProcedure = "/tally.v1.AdminService/PrepareSwap"
 	// AdminServiceMoveProcedure is the procedure name of the AdminService's Move RPC.
 	AdminServiceMoveProcedure = "/tally.v1.AdminService/Move"
+	// AdminServiceAppointNotaryProcedure is the procedure name of the AdminService's AppointNotary RPC.
+	AdminServiceAppointNotaryProcedure = "/tally.v1.AdminService/AppointNotary"
 	// AdminServiceTestifyProcedure is the procedure name of the AdminService's Testify RPC.
 	AdminServiceTestifyProcedure = "/tally.v1.AdminService/Testify"
 	// AdminServiceDeposeProcedure is the procedure name of the AdminService's Depose RPC.
@@ -72,6 +74,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     tallyv1.File_tally_v1_admin_proto.Services().ByName("AdminService").Methods().ByName("Move"),
 			Procedure:  AdminServiceMoveProcedure,
+		}
+	})
+	adminServiceAppointNotarySpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tallyv1.File_tally_v1_admin_proto.Services().ByName("AdminService").Methods().ByName("AppointNotary"),
+			Procedure:  AdminServiceAppointNotaryProcedure,
 		}
 	})
 	adminServiceTestifySpec = sync.OnceValue(func() connect.Spec {
@@ -125,6 +134,9 @@ type AdminServiceClient interface {
 	PrepareSwap(context.Context, *tallyv1.PrepareSwapRequest) (*tallyv1.PrepareSwapResponse, error)
 	// Move has a voter ask the other two to list the address in its settings. It takes the role admin. Use tally move.
 	Move(context.Context, *tallyv1.MoveRequest) (*tallyv1.MoveResponse, error)
+	// AppointNotary gives a voter a notary, or another one, under which it then asks for a new key. It takes the role admin.
+	// Use tally notary replace.
+	AppointNotary(context.Context, *tallyv1.AppointNotaryRequest) (*tallyv1.AppointNotaryResponse, error)
 	// Testify shows this node's newest certificate, even while it refuses reads. It takes the role admin, reader,
 	// monitor, voter or learner. It is all that a retired voter may ask, and proves to it that it is retired.
 	Testify(context.Context, *tallyv1.TestifyRequest) (*tallyv1.TestifyResponse, error)
@@ -158,6 +170,9 @@ type AdminServiceHandler interface {
 	PrepareSwap(context.Context, *tallyv1.PrepareSwapRequest) (*tallyv1.PrepareSwapResponse, error)
 	// Move has a voter ask the other two to list the address in its settings. It takes the role admin. Use tally move.
 	Move(context.Context, *tallyv1.MoveRequest) (*tallyv1.MoveResponse, error)
+	// AppointNotary gives a voter a notary, or another one, under which it then asks for a new key. It takes the role admin.
+	// Use tally notary replace.
+	AppointNotary(context.Context, *tallyv1.AppointNotaryRequest) (*tallyv1.AppointNotaryResponse, error)
 	// Testify shows this node's newest certificate, even while it refuses reads. It takes the role admin, reader,
 	// monitor, voter or learner. It is all that a retired voter may ask, and proves to it that it is retired.
 	Testify(context.Context, *tallyv1.TestifyRequest) (*tallyv1.TestifyResponse, error)
@@ -181,6 +196,7 @@ func RegisterAdminServiceHandler(server *connect.Server, svc AdminServiceHandler
 		connect.Method{Spec: adminServiceSwapSpec(), Handler: adapter.swap},
 		connect.Method{Spec: adminServicePrepareSwapSpec(), Handler: adapter.prepareSwap},
 		connect.Method{Spec: adminServiceMoveSpec(), Handler: adapter.move},
+		connect.Method{Spec: adminServiceAppointNotarySpec(), Handler: adapter.appointNotary},
 		connect.Method{Spec: adminServiceTestifySpec(), Handler: adapter.testify},
 		connect.Method{Spec: adminServiceDeposeSpec(), Handler: adapter.depose},
 		connect.Method{Spec: adminServiceListCallersSpec(), Handler: adapter.listCallers},
@@ -206,6 +222,10 @@ func (UnimplementedAdminServiceHandler) PrepareSwap(context.Context, *tallyv1.Pr
 
 func (UnimplementedAdminServiceHandler) Move(context.Context, *tallyv1.MoveRequest) (*tallyv1.MoveResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.AdminService.Move is not implemented")
+}
+
+func (UnimplementedAdminServiceHandler) AppointNotary(context.Context, *tallyv1.AppointNotaryRequest) (*tallyv1.AppointNotaryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.AdminService.AppointNotary is not implemented")
 }
 
 func (UnimplementedAdminServiceHandler) Testify(context.Context, *tallyv1.TestifyRequest) (*tallyv1.TestifyResponse, error) {
@@ -259,6 +279,14 @@ func (c *adminServiceClient) PrepareSwap(ctx context.Context, req *tallyv1.Prepa
 func (c *adminServiceClient) Move(ctx context.Context, req *tallyv1.MoveRequest) (*tallyv1.MoveResponse, error) {
 	var res tallyv1.MoveResponse
 	if err := c.client.CallUnary(ctx, adminServiceMoveSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *adminServiceClient) AppointNotary(ctx context.Context, req *tallyv1.AppointNotaryRequest) (*tallyv1.AppointNotaryResponse, error) {
+	var res tallyv1.AppointNotaryResponse
+	if err := c.client.CallUnary(ctx, adminServiceAppointNotarySpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -348,6 +376,18 @@ func (h adminServiceHandler) move(ctx context.Context, _ connect.Spec, stream co
 		return err
 	}
 	res, err := h.svc.Move(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h adminServiceHandler) appointNotary(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tallyv1.AppointNotaryRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.AppointNotary(ctx, &req)
 	if err != nil {
 		return err
 	}

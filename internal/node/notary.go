@@ -1,0 +1,116 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"golang.org/x/sync/errgroup"
+
+	"tally/internal/api"
+	"tally/internal/api/admin"
+	"tally/internal/api/gate"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/base/version"
+	"tally/internal/base/wait"
+	"tally/internal/net/pki"
+	"tally/internal/net/transport"
+	"tally/internal/notary/registry"
+	"tally/internal/notary/remote"
+	"tally/internal/storage/disk"
+)
+
+// serveAsNotary is the whole life of a notary, and leaves nothing open.
+func (n *node) serveAsNotary(ctx context.Context) (err error) {
+	listener, err := n.listen(ctx)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	records, err := registry.Open(n.FS, n.Settings.Data)
+	if errors.Is(err, registry.ErrLost) {
+		return fmt.Errorf("%w\nIf its volume is not mounted, mount it. If the data is gone for good, restore no copy, and run: tally notary reset --config FOLDER", err)
+	} else if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, records.Close()) }()
+	if err := n.recallTrust(); err != nil {
+		return err
+	}
+	n.Keeper.Seeds = slices.Concat(n.notedVoters(), n.Keeper.Seeds)
+	server := &remote.Server{Registry: records}
+	n.transport.Handle(transport.Notary, server.Serve)
+	web := n.notaryRoutes(server)
+	n.Logger.Info("started", "role", n.Role.String(), "address", n.Settings.Address, "listening", n.listening, "cluster", n.Genesis.ID().String(), "version", version.String())
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return n.transport.Serve(ctx, listener, web) })
+	group.Go(func() error { return n.followTrust(ctx) })
+	group.Go(func() error {
+		select {
+		case <-ctx.Done():
+			n.Logger.Info("stopping")
+			return nil
+		case <-records.Failed():
+			_, failure := records.ID()
+			return fmt.Errorf("the disk failed, so this notary stops without answering for what it was writing; check the disk and start it again: %w", failure)
+		}
+	})
+	return group.Wait()
+}
+
+// followTrust keeps a notary's credential, revocations and CAs current. It has no log, so it asks the voters for proofs.
+func (n *node) followTrust(ctx context.Context) error {
+	const patience = 3 * time.Second
+	for refusals := (refusalLog{}); ctx.Err() == nil; wait.Sleep(ctx, pki.ReloadInterval) {
+		n.checkEdge(refusals)
+		asking, cancel := context.WithTimeout(ctx, patience)
+		err := n.Keeper.Refresh(asking) // tally status shows a notary whose trust is old, or whose certificate nears its end.
+		cancel()
+		if voters := n.Keeper.Voters(); err == nil && !slices.Equal(voters, n.notedVoters()) {
+			_ = disk.WriteFile(n.FS, filepath.Join(n.Settings.Data, votersFile), []byte(strings.Join(voters, "\n"))) // The next round tries again.
+		}
+	}
+	return n.Credentials.Keep()
+}
+
+// votersFile lets a notary find the cluster after every voter that its settings name has gone. Nothing vouches for it.
+const votersFile = "voters"
+
+func (n *node) notedVoters() []string {
+	noted, _ := disk.ReadFile(n.FS, filepath.Join(n.Settings.Data, votersFile)) // The settings then have to do.
+	return strings.Fields(string(noted))
+}
+
+func (n *node) notaryRoutes(server *remote.Server) http.Handler {
+	operations := &admin.Service{
+		Status: func() *tallyv1.NodeStatus {
+			s, work := n.processStatus(), server.Registry.Status()
+			s.Notary = &tallyv1.NotaryStatus{Voters: server.Voters(), Requests: work.Requests, Syncs: work.Syncs, SyncSeconds: work.SyncTime.Seconds()}
+			mendText(s.ProtoReflect())
+			return s
+		},
+		NotReady: func() string { return "" },
+		Stuck: func() string {
+			if busy := server.Registry.Status().Busy; busy > stuckAfter {
+				return fmt.Sprintf("a sync of the disk takes %v", busy.Round(time.Second))
+			}
+			return ""
+		},
+		Witness: func(context.Context, *tallyv1.TestifyRequest) (*tallyv1.TestifyResponse, error) {
+			return nil, connect.NewError(connect.CodeFailedPrecondition, "this node is a notary, and holds no log")
+		},
+	}
+	limits := gate.New(n.budget, true) // The voter's calls must not wait behind other callers'.
+	n.transport.SetBrake(limits)
+	mux, rpc := http.NewServeMux(), connect.NewServer(limits.Intercept)
+	operations.Register(rpc, mux)
+	api.Mount(mux, rpc)
+	return limits.Guard(mux)
+}

@@ -1,0 +1,126 @@
+// Package record keeps a small value on disk that is replaced very often, at the cost of one write and one sync.
+//
+// The file has two pages, which take the values in turn. A write never touches the newest durable value, so a power cut
+// leaves that one or the next. Each sector of a page holds the same version, sequence number, value and CRC-32C, so one
+// that rots does not bring an older value back. The file never changes its size, so a sync has no metadata to write.
+package record
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"slices"
+
+	"tally/internal/base/wire"
+	"tally/internal/storage/disk"
+)
+
+const (
+	version              = 1
+	pageSize, sectorSize = 4096, 512
+	summed               = sectorSize - 4
+	// MaxValue leaves room for the version, the sequence number and the length.
+	MaxValue = summed - 1 - 8 - 4
+)
+
+// ErrDamaged means that the file holds no value that was saved.
+var ErrDamaged = errors.New("it is damaged")
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Record is an open file. Page sequence%2 holds the newest durable value, and the other one is free.
+// It is not safe for concurrent use.
+type Record struct {
+	file     disk.File
+	sequence uint64
+	failure  error
+}
+
+// Create durably makes the file with its first value, in place of any other.
+func Create(fsys disk.FS, path string, value []byte) error {
+	return disk.WriteFile(fsys, path, append(make([]byte, pageSize), encode(1, value)...))
+}
+
+func encode(sequence uint64, value []byte) (page []byte) {
+	if len(value) > MaxValue {
+		panic(fmt.Sprintf("record: a value of %d bytes does not fit a sector", len(value)))
+	}
+	var sector [sectorSize]byte
+	w := wire.Writer(sector[:0])
+	w.U8(version)
+	w.U64(sequence)
+	w.Bytes(value)
+	binary.BigEndian.PutUint32(sector[summed:], crc32.Checksum(sector[:summed], castagnoli))
+	return bytes.Repeat(sector[:], pageSize/sectorSize)
+}
+
+// Open returns the record at a path and its value, which is durable.
+func Open(fsys disk.FS, path string) (_ *Record, value []byte, err error) {
+	r := &Record{}
+	if r.file, err = fsys.OpenFile(path, os.O_RDWR); err != nil {
+		return nil, nil, err
+	}
+	if value, err = r.load(); err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("%s: %w", path, err), r.file.Close())
+	}
+	return r, value, nil
+}
+
+func (r *Record) load() (value []byte, _ error) {
+	// The cache may hold a write that an earlier process never synced, or one whose sync failed.
+	if err := r.file.Sync(); err != nil {
+		return nil, err
+	}
+	r.file.Evict(0, 0)
+	pages := make([]byte, 2*pageSize)
+	if _, err := r.file.ReadAt(pages, 0); errors.Is(err, io.EOF) {
+		return nil, ErrDamaged
+	} else if err != nil {
+		return nil, err
+	}
+	for sector := range slices.Chunk(pages, sectorSize) {
+		if crc32.Checksum(sector[:summed], castagnoli) != binary.BigEndian.Uint32(sector[summed:]) {
+			continue
+		}
+		in := wire.NewReader(sector[:summed])
+		in.Version("a notary's file", version)
+		sequence, held := in.U64(), in.Bytes()
+		if err := in.Err(); err != nil {
+			return nil, err
+		}
+		if sequence > r.sequence {
+			r.sequence, value = sequence, held
+		}
+	}
+	if r.sequence == 0 {
+		return nil, ErrDamaged
+	}
+	return value, nil
+}
+
+// Save replaces the value durably. After a failure nobody knows what the disk holds, so every later call fails too.
+func (r *Record) Save(value []byte) error {
+	if r.failure == nil {
+		r.sequence++
+		r.failure = r.write(encode(r.sequence, value))
+	}
+	return r.failure
+}
+
+func (r *Record) write(page []byte) error {
+	if _, err := r.file.WriteAt(page, int64(r.sequence%2)*pageSize); err != nil {
+		return err
+	}
+	if err := r.file.Sync(); err != nil {
+		return err
+	}
+	// The next start would not find what goes to a file that was removed or replaced.
+	return r.file.Linked()
+}
+
+// Close closes the file.
+func (r *Record) Close() error { return r.file.Close() }

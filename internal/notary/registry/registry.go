@@ -1,0 +1,280 @@
+// Package registry is a notary's memory: its id and its records, in its data folder.
+//
+//	registry     the id, and how many records there are
+//	records/ID   one record
+//
+// It answers by the rules of package notary, and only from what is durable. It does not open if a record is
+// missing or damaged, since it would then vouch, under the same id, for a past that it no longer knows.
+package registry
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tally/internal/base/wire"
+	"tally/internal/notary"
+	"tally/internal/notary/record"
+	"tally/internal/storage/disk"
+	"tally/verify"
+)
+
+const headName, recordsDir, lockName = "registry", "records", "lock"
+
+// Errors that callers tell apart.
+var (
+	ErrLost   = errors.New("the notary's data is missing or damaged")
+	ErrExists = errors.New("the notary's data is sound, so nothing was changed")
+)
+
+// Registry is safe for concurrent use. Its state is always what the disk durably holds, until a write fails.
+// From then on it answers nothing.
+type Registry struct {
+	fs     disk.FS
+	dir    string
+	lock   io.Closer
+	failed chan struct{}
+
+	requests, syncs, syncTime atomic.Int64
+	busySince                 atomic.Pointer[time.Time]
+
+	mu      sync.Mutex
+	state   notary.State
+	written map[notary.RecordID]*record.Record // the files that this run has changed
+	failure error
+}
+
+// Create makes an empty registry under a new id, in place of one that is lost.
+func Create(fsys disk.FS, dir string) error {
+	if err := fsys.MkdirAll(dir); err != nil {
+		return err
+	}
+	r, err := lock(fsys, dir)
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	if err := r.load(); err == nil {
+		return ErrExists
+	} else if !errors.Is(err, ErrLost) {
+		return err
+	}
+	// The head goes first and comes last, so that a crash leaves the registry lost.
+	if err := fsys.Remove(r.path(headName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := errors.Join(fsys.SyncDir(dir), disk.RemoveAll(fsys, r.path(recordsDir)), fsys.MkdirAll(r.path(recordsDir))); err != nil {
+		return err
+	}
+	clear(r.state.Records)
+	rand.Read(r.state.ID[:])
+	return r.writeHead()
+}
+
+// Open locks the registry in a folder and reads it.
+func Open(fsys disk.FS, dir string) (*Registry, error) {
+	r, err := lock(fsys, dir)
+	if err != nil {
+		return nil, orLost(err)
+	}
+	if err := r.load(); err != nil {
+		return nil, errors.Join(err, r.Close())
+	}
+	return r, nil
+}
+
+func lock(fsys disk.FS, dir string) (*Registry, error) {
+	held, err := fsys.Lock(filepath.Join(dir, lockName))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", dir, err)
+	}
+	return &Registry{
+		fs: fsys, dir: dir, lock: held, failed: make(chan struct{}),
+		state: notary.State{Records: map[notary.RecordID]notary.Record{}}, written: map[notary.RecordID]*record.Record{},
+	}, nil
+}
+
+func orLost(err error) error {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, record.ErrDamaged) || disk.IsUnreadable(err) {
+		return fmt.Errorf("%w: %w", ErrLost, err)
+	}
+	return err
+}
+
+func (r *Registry) path(names ...string) string { return filepath.Join(r.dir, filepath.Join(names...)) }
+
+func (r *Registry) pathOf(id notary.RecordID) string {
+	return r.path(recordsDir, fmt.Sprintf("%x", id))
+}
+
+func (r *Registry) load() error {
+	var count int
+	err := r.read(r.path(headName), func(in *wire.Reader) {
+		in.Fill(r.state.ID[:])
+		count = int(in.U32())
+	})
+	if err == nil {
+		err = r.loadRecords()
+	}
+	// There may be one more, which a crash kept from being counted.
+	if err == nil && len(r.state.Records) < count {
+		return fmt.Errorf("%w: %s holds %d of %d records", ErrLost, r.dir, len(r.state.Records), count)
+	}
+	return orLost(err)
+}
+
+func (r *Registry) loadRecords() error {
+	// An earlier process may have ended before a new record's name was durable.
+	if err := r.fs.SyncDir(r.path(recordsDir)); err != nil {
+		return err
+	}
+	files, err := r.fs.List(r.path(recordsDir))
+	for _, file := range files {
+		if strings.HasSuffix(file.Name, disk.TempSuffix) {
+			continue
+		}
+		var held notary.Record
+		path := r.path(recordsDir, file.Name)
+		if err := r.read(path, func(in *wire.Reader) { held = readRecord(in) }); err != nil {
+			return err
+		}
+		if path != r.pathOf(held.ID) { // A copy under another name may be older.
+			return fmt.Errorf("%s is not a file that a notary makes; remove it", path)
+		}
+		r.state.Records[held.ID] = held
+	}
+	return err
+}
+
+func (r *Registry) read(path string, decode func(*wire.Reader)) error {
+	file, value, err := record.Open(r.fs, path)
+	if err != nil {
+		return err
+	}
+	in := wire.NewReader(value)
+	decode(in)
+	return errors.Join(in.Done(), file.Close())
+}
+
+func (r *Registry) writeHead() error {
+	var w wire.Writer
+	w.Raw(r.state.ID[:])
+	w.U32(uint32(len(r.state.Records)))
+	return record.Create(r.fs, r.path(headName), w)
+}
+
+func encodeRecord(held notary.Record) []byte {
+	var w wire.Writer
+	w.Raw(held.ID[:])
+	w.Raw(held.Cluster[:])
+	w.Text(held.Voter)
+	held.Digest.Put(&w)
+	return w
+}
+
+func readRecord(in *wire.Reader) (held notary.Record) {
+	in.Fill(held.ID[:])
+	in.Fill(held.Cluster[:])
+	held.Voter, held.Digest = in.Text(), notary.ReadDigest(in)
+	return held
+}
+
+// Decide answers a request of the voter that the transport has authenticated, once the disk holds what the answer rests on.
+func (r *Registry) Decide(voter string, request notary.Request) (notary.Answer, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	answer, changed, err := r.state.Decide(voter, request)
+	if changed != nil {
+		r.store(*changed)
+	}
+	if r.failure != nil {
+		return notary.Answer{}, r.failure
+	}
+	r.requests.Add(1)
+	return answer, err
+}
+
+// ID waits for any write in hand, so that a notary whose disk hangs does not seem to be well.
+func (r *Registry) ID() (notary.ID, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.state.ID, r.failure
+}
+
+// AllowFirstStart stores the record for the key that a genesis gives a voter. Only whoever has just made that key may call it.
+func (r *Registry) AllowFirstStart(cluster verify.ClusterID, voter string) (notary.Binding, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	binding := notary.Binding{Notary: r.state.ID}
+	rand.Read(binding.Record[:])
+	r.store(notary.First(binding.Record, cluster, voter))
+	return binding, r.failure
+}
+
+func (r *Registry) store(changed notary.Record) {
+	if r.failure != nil {
+		return
+	}
+	began := time.Now()
+	r.busySince.Store(&began)
+	r.failure = r.write(changed)
+	r.busySince.Store(nil)
+	r.syncs.Add(1)
+	r.syncTime.Add(int64(time.Since(began)))
+	if r.failure != nil {
+		close(r.failed)
+	}
+}
+
+func (r *Registry) write(changed notary.Record) (err error) {
+	_, known := r.state.Records[changed.ID]
+	r.state.Records[changed.ID] = changed
+	if !known {
+		if err := record.Create(r.fs, r.pathOf(changed.ID), encodeRecord(changed)); err != nil {
+			return err
+		}
+		return r.writeHead()
+	}
+	file := r.written[changed.ID]
+	if file == nil {
+		if file, _, err = record.Open(r.fs, r.pathOf(changed.ID)); err != nil {
+			return err
+		}
+		r.written[changed.ID] = file
+	}
+	return file.Save(encodeRecord(changed))
+}
+
+// Failed is closed once a write has failed. ID then gives the cause.
+func (r *Registry) Failed() <-chan struct{} { return r.failed }
+
+// Status counts a registry's work since it was opened.
+type Status struct {
+	Requests, Syncs uint64
+	SyncTime        time.Duration
+	Busy            time.Duration // for how long the write in hand has lasted
+}
+
+// Status waits for no write.
+func (r *Registry) Status() Status {
+	s := Status{Requests: uint64(r.requests.Load()), Syncs: uint64(r.syncs.Load()), SyncTime: time.Duration(r.syncTime.Load())}
+	if since := r.busySince.Load(); since != nil {
+		s.Busy = time.Since(*since)
+	}
+	return s
+}
+
+// Close releases the files, once no call is running.
+func (r *Registry) Close() (err error) {
+	for _, file := range r.written {
+		err = errors.Join(err, file.Close())
+	}
+	return errors.Join(err, r.lock.Close())
+}

@@ -1,0 +1,165 @@
+package remote
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"tally/internal/net/frame"
+	"tally/internal/net/transport"
+	"tally/internal/notary"
+)
+
+const (
+	// probeEvery is how stale the knowledge of a notary may get while its voter has nothing to record.
+	probeEvery = 500 * time.Millisecond
+	// probeTime bounds a probe, and so how long one can keep a call from a notary that has come back.
+	probeTime = 2 * time.Second
+	// redialEvery finds a host that has come back sooner than the kernel's own attempts would.
+	redialEvery = 200 * time.Millisecond
+)
+
+// Client is a voter's way to the notary at one address. It implements [notary.Caller], and is safe for concurrent use.
+type Client struct {
+	via     *transport.Transport
+	address string
+	life    context.Context // ends with Close
+	end     context.CancelFunc
+
+	turn chan struct{}   // holds a token during an exchange, which then owns the fields below
+	conn *transport.Conn // nil unless it is known to owe no answer
+	in   *bufio.Reader
+
+	mu     sync.Mutex
+	status Status
+	heard  time.Time
+}
+
+// Status is what a client last knew of its notary.
+type Status struct {
+	Address, Name string
+	ID            notary.ID
+	Problem       error // of the last exchange
+	Requests      uint64
+	RequestTime   time.Duration
+}
+
+var errNotAsked = errors.New("it has not answered yet")
+
+// NewClient starts nothing. The first exchange connects.
+func NewClient(via *transport.Transport, address string) *Client {
+	c := &Client{via: via, address: address, turn: make(chan struct{}, 1), status: Status{Address: address, Problem: errNotAsked}}
+	c.life, c.end = context.WithCancel(context.Background())
+	return c
+}
+
+// Call makes one attempt.
+func (c *Client) Call(ctx context.Context, request notary.Request) (answer notary.Answer, err error) {
+	began := time.Now()
+	err = c.exchange(ctx, request.Append(nil), func(reply []byte) (_ notary.ID, err error) {
+		answer, err = notary.ParseAnswer(reply)
+		return answer.Notary, err
+	})
+	if err == nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.status.Requests++
+		c.status.RequestTime += time.Since(began)
+	}
+	return answer, err
+}
+
+// Probe asks the notary for a sign of life, unless it has just given one. That also keeps an idle connection open.
+func (c *Client) Probe(ctx context.Context) error {
+	c.mu.Lock()
+	fresh := c.status.Problem == nil && time.Since(c.heard) < probeEvery
+	c.mu.Unlock()
+	if fresh {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTime)
+	defer cancel()
+	return c.exchange(ctx, nil, func(reply []byte) (id notary.ID, _ error) {
+		if len(reply) != len(id) {
+			return id, errors.New("its answer is no id")
+		}
+		return notary.ID(reply), nil
+	})
+}
+
+func (c *Client) exchange(ctx context.Context, request []byte, parse func([]byte) (notary.ID, error)) error {
+	select {
+	case c.turn <- struct{}{}:
+		defer func() { <-c.turn }()
+	case <-ctx.Done():
+		return fmt.Errorf("%s gives no answer", c.address)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.life, cancel)()
+	var id notary.ID
+	reply, err := c.ask(ctx, request)
+	if err == nil {
+		id, err = parse(reply)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.status.Problem = err; err == nil {
+		c.status.Name, c.status.ID, c.heard = c.conn.Peer.Name, id, time.Now()
+	}
+	return err
+}
+
+func (c *Client) ask(ctx context.Context, request []byte) (reply []byte, err error) {
+	if c.life.Err() != nil {
+		return nil, net.ErrClosed
+	}
+	if c.conn == nil {
+		if c.conn, err = c.via.Dial(transport.Eagerly(ctx, redialEvery), c.address, transport.Notary); err != nil {
+			return nil, err
+		}
+		c.in = bufio.NewReader(c.conn)
+	}
+	conn := c.conn
+	stop := context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()) })
+	if err = send(conn, request); err == nil {
+		reply, err = frame.Read(c.in, nil, maxFrame)
+	}
+	if !stop() {
+		err = errors.New("it gives no answer")
+	}
+	switch {
+	case err != nil:
+		c.hangUp() // A late answer would pass for that of the next request.
+		return nil, fmt.Errorf("%s at %s: %w", conn.Peer.Name, c.address, err)
+	case len(reply) == 0 || reply[0] != answered:
+		return nil, fmt.Errorf("%s at %s refuses: %.300q", conn.Peer.Name, c.address, reply[min(1, len(reply)):])
+	}
+	return reply[1:], nil
+}
+
+func (c *Client) hangUp() {
+	if c.conn != nil {
+		_ = c.conn.Close()
+		c.conn = nil
+	}
+}
+
+// Status waits for no exchange.
+func (c *Client) Status() Status {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.status
+}
+
+// Close ends the exchange in hand, and fails all later ones.
+func (c *Client) Close() {
+	c.end()
+	c.turn <- struct{}{}
+	c.hangUp()
+	<-c.turn
+}

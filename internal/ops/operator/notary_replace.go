@@ -1,0 +1,234 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/node/config"
+	"tally/verify"
+)
+
+// Notarized describes a voter that votes under a notary.
+type Notarized struct {
+	Seat    string `json:"seat"`
+	Voter   string `json:"voter"`
+	Notary  string `json:"notary"`
+	Address string `json:"address"`
+}
+
+// ReplaceNotary has a seat's voter use the notary at an address, and waits until it votes under a key that this notary
+// vouches for. After any failure it is safe to run again.
+func (o *Operator) ReplaceNotary(ctx context.Context, seat, address string) (done Notarized, _ error) {
+	syncs := syncWatch{}
+	err := Await(ctx, func() error {
+		cluster, err := o.SurveyVoters(ctx)
+		if err != nil {
+			return unlessSilent(err)
+		}
+		voter, err := cluster.holderOf(seat)
+		if err != nil {
+			return unlessSilent(err)
+		}
+		if link := voter.notary(); link.GetAddress() == address {
+			done = Notarized{seat, voter.Name, link.GetName(), address}
+			return checkNotarized(voter)
+		}
+		if err := o.checkNotary(ctx, cluster, voter, address); err != nil {
+			return unlessSilent(err)
+		}
+		if cluster.rules() > voter.Status.GetState().GetRules() {
+			return fmt.Errorf("%w: %s has yet to reach the upgrade in the log", ErrUnreachable, voter.Name)
+		}
+		// The voter gives up its key at once, and only these two can admit the next.
+		others := slices.DeleteFunc(slices.Clone(cluster.Voters), func(n Node) bool { return n.Seat == seat })
+		if err := syncs.check(others...); err != nil {
+			return fmt.Errorf("%w: nothing was changed, since both other voters must be voting, and %w\n"+
+				"If two notaries are lost for good: tally resume --never-restored --notary SEAT=ADDRESS --notary SEAT=ADDRESS", ErrUnreachable, err)
+		}
+		return unlessSilent(o.appoint(ctx, voter, &tallyv1.AppointNotaryRequest{Address: address}))
+	})
+	return done, err
+}
+
+// rules are the newest that any voter has in force.
+func (c *Cluster) rules() (rules uint64) {
+	for _, voter := range c.Voters {
+		rules = max(rules, voter.Status.GetState().GetRules())
+	}
+	return rules
+}
+
+// holderOf returns the voter of a seat, which must have answered.
+func (c *Cluster) holderOf(seat string) (Node, error) {
+	i := slices.IndexFunc(c.Voters, func(n Node) bool { return n.Seat == seat })
+	switch {
+	case i < 0:
+		return Node{}, fmt.Errorf("there is no seat %q", seat)
+	case c.Voters[i].Status == nil:
+		return Node{}, fmt.Errorf("%w: voter %s must be running: %s", ErrUnreachable, c.Voters[i].Name, c.Voters[i].Detail)
+	}
+	return c.Voters[i], nil
+}
+
+// checkNotarized fails, for now, until a voter votes under its notary, and the log lists that.
+func checkNotarized(voter Node) error {
+	link := voter.notary()
+	switch {
+	case link.GetProblem() != "":
+		return fmt.Errorf("%w from the notary of %s: %s", ErrUnreachable, voter.Name, link.GetProblem())
+	case voter.State != Voting || !link.GetVouches() || voter.Status.GetNotaries()[voter.Name] != link.GetAddress():
+		return fmt.Errorf("%w: %s does not vote under its notary yet: %s", ErrUnreachable, voter.Name, cmp.Or(voter.Detail, "its new key is not listed"))
+	}
+	return nil
+}
+
+// checkNotary refuses an address at which no notary runs, or one that cannot be this voter's.
+func (o *Operator) checkNotary(ctx context.Context, cluster Cluster, voter Node, address string) error {
+	if err := config.CheckNotary(address, voter.Address); err != nil {
+		return err
+	}
+	status, err := o.Status(ctx, address)
+	switch {
+	case err != nil:
+		return fmt.Errorf("the notary must be running (tally notary --config ...): %w", err)
+	case status.GetNotary() == nil:
+		return fmt.Errorf("%s at %s is no notary; make one with: tally credentials issue NAME --role notary --address HOST:PORT", status.GetName(), address)
+	}
+	taken := cluster.notaryAt(address, status.GetName())
+	if slices.ContainsFunc(cluster.Voters, func(n Node) bool { return n.Name == taken.NotaryOf && n.Seat != voter.Seat }) {
+		return fmt.Errorf("%s is the notary of %s already, and each voter needs its own", status.GetName(), taken.NotaryOf)
+	}
+	return nil
+}
+
+// errAppointed has the caller look again.
+var errAppointed = fmt.Errorf("%w: the voter has been given its notary, and has yet to take a key under it", ErrUnreachable)
+
+// appoint never returns nil, since only a later look shows what came of it.
+func (o *Operator) appoint(ctx context.Context, voter Node, request *tallyv1.AppointNotaryRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout(ctx))
+	defer cancel()
+	if _, err := service(o.http, voter.Address).AppointNotary(ctx, request); err != nil {
+		return explain(voter.Address, err)
+	}
+	return errAppointed
+}
+
+// LacksNotaries reports whether a voter that is not on a loopback address has no notary.
+func (u Upgrade) LacksNotaries() bool {
+	return slices.ContainsFunc(u.cluster.Voters, func(n Node) bool { return n.notary() == nil && !config.IsLoopback(n.Address) })
+}
+
+// CheckNotaries refuses notaries, given by seat, unless there are none, or each runs and every voter would have one.
+func (o *Operator) CheckNotaries(ctx context.Context, u Upgrade, notaries map[string]string) error {
+	if len(notaries) == 0 {
+		return nil
+	}
+	for _, voter := range u.cluster.Voters {
+		if notaries[voter.Seat] == "" && voter.notary() == nil {
+			return fmt.Errorf("seat %s has no notary, and every seat needs one if any has", voter.Seat)
+		}
+	}
+	return o.checkEach(ctx, u.cluster, notaries)
+}
+
+func (o *Operator) checkEach(ctx context.Context, cluster Cluster, notaries map[string]string) error {
+	for _, seat := range slices.Sorted(maps.Keys(notaries)) {
+		voter, err := cluster.holderOf(seat)
+		if err == nil {
+			err = o.checkNotary(ctx, cluster, voter, notaries[seat])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// InstallNotaries is ReplaceNotary for one seat after another, so that two voters vote throughout.
+func (o *Operator) InstallNotaries(ctx context.Context, notaries map[string]string) error {
+	for _, seat := range slices.Sorted(maps.Keys(notaries)) {
+		if _, err := o.ReplaceNotary(ctx, seat, notaries[seat]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// notarizeCandidate fails, for now, until a candidate has a key under a notary, if the cluster has notaries.
+func (o *Operator) notarizeCandidate(ctx context.Context, r Replacement) error {
+	v, err := o.lookAt(ctx, r)
+	if err != nil || v.done() || r.Notary == "" && len(v.cluster.Notaries) == 0 {
+		return err
+	}
+	candidate := Node{Name: v.candidate.GetName(), Address: r.Address, Seat: r.Seat, Status: v.candidate}
+	link := candidate.notary()
+	address := cmp.Or(r.Notary, link.GetAddress())
+	for _, notary := range v.cluster.Notaries {
+		if notary.NotaryOf == v.holder.Name {
+			address = cmp.Or(address, notary.Address)
+		}
+	}
+	const advice = "start a notary near the candidate, and name it with --notary"
+	if address == "" {
+		return finalError{errors.New("the other voters have notaries, and the candidate has none; " + advice)}
+	}
+	if err := o.checkNotary(ctx, v.cluster, candidate, address); err != nil {
+		return unlessSilent(fmt.Errorf("%w\nTo use another, %s", err, advice))
+	}
+	if link.GetAddress() != address {
+		return unlessSilent(o.appoint(ctx, candidate, &tallyv1.AppointNotaryRequest{Address: address}))
+	}
+	if !link.GetVouches() {
+		return fmt.Errorf("%w: %s has no key under its notary yet: %s", ErrUnreachable, candidate.Name, cmp.Or(link.GetProblem(), "read its log"))
+	}
+	return nil
+}
+
+// replaceLostNotaries fails, for now, until the voters have the notaries that the resumption names.
+// Their keys under those are new, so only a permit that names all three voters lets the log go on.
+func (r *resumption) replaceLostNotaries(ctx context.Context, cluster Cluster) error {
+	lacking := maps.Clone(r.Notaries)
+	for _, voter := range cluster.Voters {
+		if voter.notary().GetAddress() == lacking[voter.Seat] {
+			delete(lacking, voter.Seat)
+		}
+	}
+	if len(lacking) == 0 {
+		return nil
+	}
+	if cluster.countVoters(func(n Node) bool { return n.State == Voting }) >= verify.Seats-1 {
+		return errors.New("the log is going on, so nothing was changed; replace a notary with: tally notary replace SEAT --with ADDRESS")
+	}
+	for _, voter := range cluster.Voters {
+		if _, err := cluster.holderOf(voter.Seat); err != nil {
+			return fmt.Errorf("new notaries are installed only with all three voters: %w", err)
+		}
+		// One that answers may know that its voter has gone back, and a new one would not.
+		if link := voter.notary(); lacking[voter.Seat] != "" && link != nil && link.GetProblem() == "" {
+			return fmt.Errorf("%w: %w: the notary of %s still answers, so leave that seat out of --notary", ErrVetoed, ErrUnreachable, voter.Name)
+		}
+	}
+	if err := r.checkEach(ctx, cluster, lacking); err != nil || r.DryRun {
+		return err
+	}
+	seat := slices.Min(slices.Collect(maps.Keys(lacking)))
+	voter, _ := cluster.holderOf(seat) // checkEach has found it.
+	return r.appoint(ctx, voter, &tallyv1.AppointNotaryRequest{Address: lacking[seat], ForPermit: true})
+}
+
+// checkLeavingOut refuses to do without a seat unless the other two voters' notaries vouch for their disks.
+func (r *resumption) checkLeavingOut(cluster Cluster) error {
+	for _, voter := range cluster.Voters {
+		if link := voter.notary(); r.Without != "" && voter.Seat != r.Without && link != nil && !link.GetVouches() {
+			return fmt.Errorf("%w: %w from a notary that vouches for the disk of %s, so no seat can be left out: %s\nBring that notary back, or else seat %s",
+				ErrVetoed, ErrUnreachable, voter.Name, cmp.Or(link.GetProblem(), "it is new, or has lost its data, or knows that this disk has"), r.Without)
+		}
+	}
+	return nil
+}

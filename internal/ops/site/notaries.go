@@ -1,0 +1,91 @@
+package site
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+
+	"tally/internal/net/pki"
+	"tally/internal/node/config"
+	"tally/internal/notary/registry"
+	"tally/internal/storage/disk"
+	"tally/internal/voter"
+	"tally/verify"
+)
+
+// NotaryName is the name of the notary that is made together with a voter.
+func NotaryName(voter string) string { return voter + "-notary" }
+
+// Notaries gives the addresses of new notaries, by their voters' names.
+type Notaries map[string]string
+
+// Check refuses notaries unless there are none, or each of the voters has one of its own on another host.
+func (n Notaries) Check(voters []Node) error {
+	if len(n) == 0 {
+		return nil
+	}
+	for _, name := range slices.Sorted(maps.Keys(n)) {
+		if !slices.ContainsFunc(voters, func(node Node) bool { return node.Name == name }) {
+			return fmt.Errorf("a notary is given for %q, and no new voter has that name", name)
+		}
+	}
+	for _, node := range voters {
+		address, given := n[node.Name]
+		if !given {
+			return fmt.Errorf("voter %s has no notary, and every voter needs one if any has", node.Name)
+		}
+		if err := config.CheckNotary(address, node.Address); err != nil {
+			return fmt.Errorf("the notary of %s: %w", node.Name, err)
+		}
+	}
+	return nil
+}
+
+// Holders describes a new voter, and then its notary if it has one.
+func (n Notaries) Holders(node Node) []Holder {
+	address := n[node.Name]
+	holders := []Holder{{Identity: pki.Identity{Name: node.Name, Roles: pki.Voter}, Address: node.Address, Notary: address}}
+	if address != "" {
+		holders = append(holders, Holder{Identity: pki.Identity{Name: NotaryName(node.Name), Roles: pki.Notary}, Address: address})
+	}
+	return holders
+}
+
+// HasNotaries reports whether an operator's folder can be opened, and has issued a notary that is not revoked.
+func HasNotaries(dir string) bool {
+	s, err := Open(dir)
+	if err != nil {
+		return false
+	}
+	defer s.Close()
+	return slices.ContainsFunc(s.authority.Latest(), func(issued pki.Issued) bool { return slices.Equal(issued.Roles, pki.Notary.Names()) })
+}
+
+// furnishNotary gives a notary's folder its registry, unless it has one from an earlier credential.
+func furnishNotary(folder string) error {
+	settings, err := config.ReadNode(folder)
+	if err == nil {
+		err = registry.Create(disk.OS{}, settings.Data)
+	}
+	if errors.Is(err, registry.ErrExists) {
+		return nil
+	}
+	return err
+}
+
+func (s *Site) dataDir(node string) string { return filepath.Join(NodeDir(s.dir, node), "data") }
+
+// allowFirstStart binds the key that the genesis lists to a record of the voter's notary, so that it needs no operator's word.
+func (s *Site) allowFirstStart(cluster verify.ClusterID, name string) error {
+	records, err := registry.Open(disk.OS{}, s.dataDir(NotaryName(name)))
+	if err != nil {
+		return err
+	}
+	binding, err := records.AllowFirstStart(cluster, name)
+	if err = errors.Join(err, records.Close()); err != nil {
+		return err
+	}
+	return voter.BindFirstKey(disk.OS{}, s.dataDir(name), binding)
+}
