@@ -59,7 +59,7 @@ func (c *Core) takeSignature(m Signature) {
 // sign is R5, and the second half of R10.
 func (c *Core) sign() {
 	// A copy of a disk holds its keys. If it signed on nobody's word, the true voter would take that for a loss of its own.
-	if !c.voting() || c.guard.Counting() && !c.proven() && c.permit.ID == 0 {
+	if !c.voting() || (c.guard.Counting() || c.guard.HasNotary()) && !c.proven() && !c.permitsSigning() {
 		return
 	}
 	for k, l := range c.chain {

@@ -74,14 +74,6 @@ func (a Answer) put(w *wire.Writer) {
 	}
 }
 
-// tag chooses the kind of message that carries the answer.
-func (a Answer) tag(plain, permitted uint8) uint8 {
-	if a.Permit != 0 {
-		return permitted
-	}
-	return plain
-}
-
 func readAnswer(r *wire.Reader, permitted bool) Answer {
 	a := Answer{Step: r.U32(), First: readProposal(r), Prior: readProposal(r), Proven: r.Bool(), Lost: r.Bool()}
 	if permitted {

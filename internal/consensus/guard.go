@@ -26,7 +26,10 @@ func (w watched) DropWaiting(seat int)           { w.c.dropWaiting(w.c.members.S
 
 func (w watched) Word(seat int) (_ rollback.Word, fresh bool) {
 	s := w.c.peers[seat].status
-	return rollback.Word{Key: s.Key, Term: s.Certified.Term, RoundTrips: s.RoundTrips}, w.c.fresh(seat)
+	return rollback.Word{
+		Key: s.Key, Term: s.Certified.Term, RoundTrips: s.RoundTrips,
+		Echoed: s.EchoRun, HasNotary: s.HasNotary, Vouched: s.Vouched, Held: s.Holds,
+	}, w.c.fresh(seat)
 }
 
 func (w watched) Holdings() *rollback.Origin {

@@ -29,7 +29,7 @@ func (c *Core) lead() {
 	at := Position{Term: t.number, Slot: max(t.nextCut, c.open().Slot)}
 	t.carried = v.Cut[c.me] > t.lastCut[c.me]
 	t.nextCut, t.lastCut, t.cutAt, t.closing = at.Slot+1, v.Cut, c.now.Mono, v.Closes
-	c.tell(c.send, Lead{at, v})
+	c.tell(c.sendEarly, Lead{at, v})
 	c.journalBatches(t.plan.Boots, v.Cut)
 	c.takeLead(c.slot(at), c.me, v)
 }

@@ -55,7 +55,8 @@ type Request struct {
 type Answer struct {
 	Step         uint32
 	First, Prior Proposal
-	Proven, Lost bool
+	Proven       bool
+	Lost         bool     // its disk is not one of those that the permit relies on
 	Permit       PermitID // the one that its process holds, or 0
 }
 
@@ -101,6 +102,9 @@ type Status struct {
 	Ready      bool // it has caught up
 	Lost       bool // it knows that it lost data
 	Swap       *Swap
+
+	HasNotary, Vouched bool     // as in rollback.Guard
+	Holds              Position // likewise; it travels only with HasNotary
 
 	Certified Position // the first slot that it holds no certificate for
 	Lanes     [seats]Boot

@@ -1,8 +1,11 @@
 package consensus
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"math"
+	"slices"
 
 	"tally/verify"
 )
@@ -16,6 +19,8 @@ type Permit struct {
 	ID    PermitID
 	Epoch verify.Epoch
 	Keys  [seats]verify.PublicKey // each process's own key, listed or asked for; zero for a seat that is left out
+
+	unattended bool // the voters made it themselves, on their notaries' word (R17)
 }
 
 func (p Permit) names(seat int) bool { return p.Keys[seat] != verify.PublicKey{} }
@@ -28,10 +33,37 @@ func (c *Core) Resume(p Permit) error {
 	if !c.voting() || p.ID == 0 || p.Epoch != c.members.Epoch || p.Keys[c.me] != c.key {
 		return ErrPermit
 	}
-	c.permit = p
+	c.takePermit(p)
+	return nil
+}
+
+func (c *Core) takePermit(p Permit) {
+	c.permit, c.permitAt = p, c.now.Mono
 	c.guard.TakePermit()
 	c.progress.repeatedAt = longAgo // the answers in hand were given without the permit
-	return nil
+}
+
+// startUnattended is R17. Each voter derives the same id from the three keys, and a quorum needs all three to hold it, so any one can veto.
+func (c *Core) startUnattended() {
+	// An operator's permit has its time first. One that names a process that has gone must not stand in the way for ever.
+	if !c.voting() || c.permit.ID != 0 && !c.permit.unattended && c.since(c.permitAt) < c.cfg.Timing.Stranded() {
+		return
+	}
+	if c.permit.unattended && c.guard.Veto() != nil {
+		c.permit = Permit{}
+	}
+	if keys, may := c.guard.MayStartUnattended(); may && (!c.permit.unattended || keys != c.permit.Keys) {
+		sum := sha256.Sum256(slices.Concat(keys[0][:], keys[1][:], keys[2][:]))
+		c.takePermit(Permit{ID: PermitID(binary.BigEndian.Uint64(sum[:]) | 1), Epoch: c.members.Epoch, Keys: keys, unattended: true})
+	}
+}
+
+// unsound reports that this disk cannot be one of the two that its permit relies on.
+func (c *Core) unsound() bool { return c.guard.Lost() || c.permit.unattended && !c.guard.Vouched() }
+
+// permitsSigning keeps the listed key out of use where neither an operator nor that key's own notary would know of it.
+func (c *Core) permitsSigning() bool {
+	return c.permit.ID != 0 && (!c.permit.unattended || c.guard.Vouched())
 }
 
 // reviewPermit drops the permit when a change of membership has made it false or needless.
@@ -95,11 +127,12 @@ type Disk struct {
 	Voting       bool             // it holds a seat, and has not been displaced
 	Proven, Lost bool
 	Permit       PermitID
+	Unattended   bool // the permit is the voters' own
 }
 
 // Disk describes this process.
 func (c *Core) Disk() Disk {
-	d := Disk{Voting: c.voting(), Proven: c.proven(), Lost: c.guard.Lost(), Permit: c.permit.ID}
+	d := Disk{Voting: c.voting(), Proven: c.proven(), Lost: c.guard.Lost(), Permit: c.permit.ID, Unattended: c.permit.unattended}
 	if c.journal.started() {
 		d.Key = c.key
 	}

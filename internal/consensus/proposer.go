@@ -74,6 +74,12 @@ func (c *Core) takeAnswer(s *slot, from int, a Answer) {
 		return
 	}
 	next, decided := p.conclude()
+	if p.sawTwoLeads() {
+		var known bool
+		if next, known = p.onlyLead(next, c.permit); !known {
+			return
+		}
+	}
 	if !decided {
 		c.moveTo(s, p.step+1, next)
 		return
@@ -109,6 +115,34 @@ func (p *proposer) conclude() (next Proposal, decided bool) {
 		}
 	}
 	return p.proposal, false
+}
+
+// sawTwoLeads reports two values at the top priority. A leader waits for no sync, so one that went back to a snapshot can send a second (R3).
+func (p *proposer) sawTwoLeads() bool {
+	var lead Proposal
+	for _, a := range p.answers {
+		if p.step == firstStep && a.First.Priority == topPriority {
+			if !lead.none() && lead != a.First {
+				return true
+			}
+			lead = a.First
+		}
+	}
+	return false
+}
+
+// onlyLead returns the one of them that two recorders may have taken first, and so decided, or else the fallback.
+// That is not known until all three have answered, and can be relied on.
+func (p *proposer) onlyLead(fallback Proposal, permit Permit) (_ Proposal, known bool) {
+	for i, a := range p.answers {
+		if !a.Proven && (!permit.unattended || a.Permit != permit.ID || a.Lost) {
+			return Proposal{}, false
+		}
+		if a.First == p.answers[(i+1)%seats].First {
+			fallback = a.First
+		}
+	}
+	return fallback, true
 }
 
 func count(b bool) int {

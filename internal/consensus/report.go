@@ -28,6 +28,7 @@ type Counts struct {
 // SeatReport is what a voter knows of one seat's holder.
 type SeatReport struct {
 	Heard, Proven, Current, Lost bool
+	HasNotary, Vouched           bool // as in rollback.Guard
 	RoundTrip, SyncTime          time.Duration
 	ClockAhead                   time.Duration // of this voter's clock
 	ClockDoubt                   time.Duration // the most by which that may be wrong
@@ -43,6 +44,7 @@ type Report struct {
 	Admitted   bool             // its lane is in the term
 	Term       verify.Term
 	Certified  verify.Tail
+	Veto       verify.Tail   // a witness's, that lies beyond all three disks and so forbids an unattended start; or zero
 	Quiet      time.Duration // since the last certificate
 	Latency    time.Duration // from batch to certificate, smoothed
 	IDs        int
@@ -72,13 +74,18 @@ func (c *Core) Report() Report {
 	if c.journal.started() {
 		r.Key = c.key
 	}
+	if c.voting() && c.guard.HasNotary() {
+		if veto := c.guard.Veto(); veto != nil {
+			r.Veto = veto.Tail
+		}
+	}
 	lost := 0
 	for i := range r.Seats {
 		s := c.statusOf(i)
 		if s == nil || !c.seated() {
 			continue
 		}
-		seat := SeatReport{Heard: true, Proven: s.Key == c.members.Seats[i].Key, Current: s.Ready, Lost: s.Lost, SyncTime: c.syncTime()}
+		seat := SeatReport{Heard: true, Proven: s.Key == c.members.Seats[i].Key, Current: s.Ready, Lost: s.Lost, HasNotary: s.HasNotary, Vouched: s.Vouched, SyncTime: c.syncTime()}
 		if i != c.me {
 			seat.RoundTrip, seat.SyncTime = c.roundTrip(c.me, i), s.SyncTime
 			seat.ClockAhead, seat.ClockDoubt = c.clockAhead(&c.peers[i])

@@ -86,7 +86,7 @@ func (c *Core) record(s *slot, step uint32, p Proposal) Answer {
 		s.Recorder = next
 		s.wrote(c.write(next))
 	}
-	return Answer{s.Step, s.First, s.Prior, c.proven(), c.guard.Lost(), c.permit.ID}
+	return Answer{s.Step, s.First, s.Prior, c.proven(), c.unsound(), c.permit.ID}
 }
 
 // decide takes the value of a slot of the current term.

@@ -95,7 +95,7 @@ type Answer struct {
 
 // Errors of Decide. A voter takes them as it takes silence.
 var (
-	ErrNotYours = errors.New("the record is another voter's, or another cluster's")
+	ErrNotYours = errors.New("the record is another voter's")
 	ErrFull     = errors.New("this notary holds as many records as it can; replace it")
 )
 
@@ -111,7 +111,7 @@ func (s State) Decide(voter string, r Request) (_ Answer, changed *Record, _ err
 	held, known := s.Records[r.Binding.Record]
 	answer := func(v Verdict) Answer { return Answer{v, s.ID, held.Digest.Syncs} }
 	switch {
-	case known && (held.Voter != voter || held.Cluster != r.Cluster):
+	case known && held.Voter != voter:
 		return Answer{}, nil, ErrNotYours
 	case r.Opens() && known:
 		return answer(Recorded), nil, nil
@@ -119,7 +119,7 @@ func (s State) Decide(voter string, r Request) (_ Answer, changed *Record, _ err
 		return Answer{}, nil, ErrFull
 	case r.Opens():
 		return answer(Recorded), &Record{ID: r.Binding.Record, Cluster: r.Cluster, Voter: voter}, nil
-	case r.Binding.Notary != s.ID || !known:
+	case r.Binding.Notary != s.ID || !known || held.Cluster != r.Cluster:
 		return answer(Unknown), nil, nil
 	case held.Digest == r.To:
 		return answer(Recorded), nil, nil

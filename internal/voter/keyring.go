@@ -186,15 +186,38 @@ func (k *keyring) public() (keys []verify.PublicKey) {
 	return keys
 }
 
-// add makes a new key durable, as it must be before it is asked for (R8).
-func (k *keyring) add() (verify.PublicKey, error) {
+// newestBinding names the record that the disk goes on with, or is zero.
+func (k *keyring) newestBinding() notary.Binding {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if len(k.keys) == 0 {
+		return notary.Binding{}
+	}
+	return k.keys[len(k.keys)-1].binding
+}
+
+// unbound lists the keys that a record knows nothing of.
+func (k *keyring) unbound(binding notary.Binding) (keys []verify.PublicKey) {
+	for _, key := range k.all() {
+		if key.binding != binding {
+			keys = append(keys, key.public())
+		}
+	}
+	return keys
+}
+
+// add makes a new key durable, as it must be before it is asked for (R8). With no binding it takes that of the newest key.
+func (k *keyring) add(binding *notary.Binding) (verify.PublicKey, error) {
 	_, key, err := ed25519.GenerateKey(rand.Reader)
 	if err != nil {
 		return verify.PublicKey{}, err
 	}
 	k.changing.Lock()
 	defer k.changing.Unlock()
-	return verify.PublicKeyOf(key), k.save(append(k.all(), signingKey{private: key}))
+	if binding == nil {
+		binding = new(k.newestBinding())
+	}
+	return verify.PublicKeyOf(key), k.save(append(k.all(), signingKey{key, *binding}))
 }
 
 // prune erases the keys that a durable history has superseded (R8). It also writes a file again that was removed or replaced.

@@ -16,7 +16,7 @@ import (
 func TestErasingTheKeysNeedsNoRoomAndIsForGood(t *testing.T) {
 	fsys := disktest.Wrap(disk.OS{})
 	keys := newKeyring(fsys, t.TempDir())
-	logtest.Must(keys.add())
+	logtest.Must(keys.add(nil))
 	seed := keys.all()[0].private.Seed()
 	fsys.Set(func(_, name string) error {
 		if strings.HasSuffix(name, ".tmp") {
@@ -25,7 +25,7 @@ func TestErasingTheKeysNeedsNoRoomAndIsForGood(t *testing.T) {
 		return nil
 	})
 	testkit.Must(t, keys.erase())
-	_, _ = keys.add()
+	_, _ = keys.add(nil)
 	if stored, _ := os.ReadFile(keys.path); bytes.Contains(stored, seed) || len(keys.all()) > 0 {
 		t.Error("a key is left")
 	}

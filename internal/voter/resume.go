@@ -49,6 +49,7 @@ func (v *Voter) Examine(certificates []verify.Certificate) (Examination, error) 
 			}
 		}
 	})
+	e.Notary = v.Status().Notary
 	e.Elsewhere = v.home.elsewhere.Load() && !e.Proven
 	size := v.cfg.Replica.View().Size
 	for i, c := range certificates {
@@ -120,6 +121,18 @@ func unprovenCondition(r consensus.Report, cause rollback.Cause) condition {
 	if cause != "" {
 		c.detail = fmt.Sprintf("%s, because %s; waiting for %s", c.detail, cause, unfit(r))
 	}
+	if r.Veto != (verify.Tail{}) {
+		c.detail = fmt.Sprintf("%s; a learner or the archive holds a certificate for %d entries that no voter's disk held, so the voters do not go on", c.detail, r.Veto.Size)
+		c.action = "The voters and their notaries have gone back together. Put back the current disks, or found a successor cluster with `tally successor`."
+		return c
+	}
+	if mayStartUnattended(r) {
+		c.action = "Bring back both other voters and their notaries. The three then go on by themselves."
+		if r.Seats[r.Seat].Vouched {
+			c.action += " If one cannot come back, and the other is running, run `tally resume --never-restored --without SEAT`."
+		}
+		return c
+	}
 	const word = "you are certain that two of the voters' disks were never restored, and that no copy of them has run"
 	for i, seat := range r.Seats {
 		if i != r.Seat && seat.Heard && !seat.Proven {
@@ -131,4 +144,18 @@ func unprovenCondition(r consensus.Report, cause rollback.Cause) condition {
 		c.action += " If one cannot come back, and " + word + ", run `tally resume --never-restored --without SEAT`."
 	}
 	return c
+}
+
+// mayStartUnattended reports that nothing that this voter has heard rules out R17.
+func mayStartUnattended(r consensus.Report) bool {
+	unvouched := 0
+	for _, seat := range r.Seats {
+		if seat.Heard && !seat.HasNotary {
+			return false
+		}
+		if seat.Heard && !seat.Vouched {
+			unvouched++
+		}
+	}
+	return unvouched < 2
 }

@@ -33,6 +33,7 @@ func (v *Voter) Status() Status {
 	} else {
 		status.Membership = v.cfg.Replica.Trust().History().Membership()
 	}
+	status.Notary = v.notaryStatus(status.Report)
 	v.intake.mu.Lock()
 	defer v.intake.mu.Unlock()
 	status.Accepting, status.Backlog = v.intake.refusal == nil, v.intake.backlog
@@ -172,7 +173,7 @@ func seatConditions(r consensus.Report) (list []condition) {
 		}
 		if seat.SyncTime > slowSync {
 			list = append(list, condition{"voter_slow_disk_" + name, fmt.Sprintf("seat %s takes %v to sync", name, seat.SyncTime.Round(time.Millisecond)),
-				"Check that voter's disk. The other two carry the cluster meanwhile."})
+				"Check that voter's disk, and its notary. The other two carry the cluster meanwhile."})
 		}
 		if seat.ClockAhead.Abs() > clockApart+seat.ClockDoubt {
 			list = append(list, condition{"clock_apart_" + name, describeClock(r, i),

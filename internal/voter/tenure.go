@@ -56,7 +56,7 @@ func (v *Voter) Move() error {
 		return err
 	}
 	if key == (verify.PublicKey{}) {
-		if key, err = v.keys.add(); err != nil {
+		if key, err = v.keys.add(nil); err != nil {
 			return err
 		}
 	}

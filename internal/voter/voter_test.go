@@ -21,7 +21,7 @@ func TestAKeyIsDurableOnceItIsAdded(t *testing.T) {
 	testkit.Must(t, SeedKey(fsys, "/data", first))
 	keys, err := openKeyring(fsys, "/data")
 	testkit.Must(t, err)
-	second, err := keys.add()
+	second, err := keys.add(nil)
 	testkit.Must(t, err)
 	keys, err = openKeyring(fsys.Crash(nil), "/data")
 	testkit.Must(t, err)

@@ -13,6 +13,7 @@ import (
 type Origin struct {
 	next position.Position          // the first slot beyond its log
 	held map[position.Position]bool // the slots from there on that it had a vote or a decision for
+	end  position.Position          // the first slot beyond both
 
 	signedFrom, signedTo position.Position // it has signed no slot outside these; signedTo is past the last
 	trusted              bool              // it has taken a permit, so all that it holds now counts
@@ -24,7 +25,13 @@ type Origin struct {
 
 // NewOrigin describes a disk by the first slot beyond its log, and the slots from there on that it has a vote or a decision for.
 func NewOrigin(next position.Position, held map[position.Position]bool) *Origin {
-	return &Origin{next: next, held: held, chains: map[verify.Hash]position.Position{}}
+	o := &Origin{next: next, held: held, end: next, chains: map[verify.Hash]position.Position{}}
+	for at, holds := range held {
+		if holds {
+			o.end = latest(o.end, at.Plus(1))
+		}
+	}
+	return o
 }
 
 func (o *Origin) holds(at position.Position) bool { return at.Before(o.next) || o.held[at] }

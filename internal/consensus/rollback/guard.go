@@ -9,12 +9,15 @@
 //	peer_counts.go           a machine that went back with its memory, beside a peer that heard it since (R9)
 //	witness_wait.go          the same beside a peer that was away, if a learner or the archive knows more (R9)
 //	forgotten_signature.go   any disk that meets a signature of its own that it never made (R13)
+//	notary_record.go         any number of disks and memories that went back, while their notaries remember (R16)
+//	unattended_start.go      notaries that went back with them, if a learner or the archive knows more (R17)
 //
 // Its invariants:
 //
 //  1. A mark names only a write that is durable, and never an earlier one than before.
 //  2. A count leaves the voter only once the mark holds it.
 //  3. A loss that has been found stands until a key that was made after it is listed.
+//  4. A notary is asked only for a sync that has finished, and a mark names only what it has recorded.
 package rollback
 
 import (
@@ -54,6 +57,10 @@ type Word struct {
 	Key        verify.PublicKey
 	Term       verify.Term // of the first slot that it holds no certificate for
 	RoundTrips [seats]time.Duration
+	Echoed     uint64 // the run of this voter that it has heard
+
+	HasNotary, Vouched bool
+	Held               position.Position
 }
 
 // Guard watches one running core.
@@ -61,6 +68,7 @@ type Guard struct {
 	voter   Voter
 	cluster verify.ClusterID
 	timing  policy.Timing
+	began   time.Duration
 
 	afterLoss verify.PublicKey // as in Stamp
 	reverted  bool
@@ -69,12 +77,13 @@ type Guard struct {
 	marks  marks
 	counts counts
 	wait   witnessWait
+	record record
 }
 
 // NewGuard starts from what Assess found. The run is random, and never 0.
 func NewGuard(v Voter, cluster verify.ClusterID, timing policy.Timing, s Standing, run uint64) *Guard {
 	g := &Guard{
-		voter: v, cluster: cluster, timing: timing, afterLoss: s.AfterLoss,
+		voter: v, cluster: cluster, timing: timing, began: v.Now(), record: newRecord(s.Notarised), afterLoss: s.AfterLoss,
 		marks: marks{run: run, from: s.From, floor: s.Floor, anchored: s.Anchored}, counts: resumeCounts(s.Counts), wait: newWitnessWait(),
 	}
 	if s.Lost {

@@ -2,6 +2,7 @@ package rollback
 
 import (
 	"tally/internal/base/wire"
+	"tally/internal/notary"
 	"tally/verify"
 )
 
@@ -15,7 +16,11 @@ type Stamp struct {
 	From Write // the marked write that the process found on this disk at its start, if it did
 	// AfterLoss is set while the voter knows that it lost data: it is the first key that it made afterwards.
 	AfterLoss verify.PublicKey
+	Claim     Claim
 }
+
+// HasClaim reports whether its voter had a notary.
+func (s Stamp) HasClaim() bool { return s.Claim.Record != notary.RecordID{} }
 
 // Mark is the continuity mark (R9): the signing key, and the last write that a message may have relied on.
 type Mark struct {
@@ -91,12 +96,16 @@ type marks struct {
 
 // Stamp is for the journal record that has a number.
 func (g *Guard) Stamp(record uint64) Stamp {
-	return Stamp{Cluster: g.cluster, Write: Write{g.marks.run, record}, From: g.marks.from, AfterLoss: g.afterLoss}
+	return Stamp{Cluster: g.cluster, Write: Write{g.marks.run, record}, From: g.marks.from, AfterLoss: g.afterLoss, Claim: g.record.claim()}
 }
 
-// BeginSync returns what the mark may say once a stamp is durable. Permitted says that the voter holds a permit.
-func (g *Guard) BeginSync(stamp Write, permitted bool) Mark {
-	m := &g.marks
+// BeginSync comes just before the Stamp that ends a sync, and returns what the mark may say once that record is durable.
+// Permitted says that the voter holds a permit.
+func (g *Guard) BeginSync(record uint64, permitted bool) Mark {
+	if g.HasNotary() {
+		g.nextDigest(record)
+	}
+	m, stamp := &g.marks, Write{g.marks.run, record}
 	m.anchored = m.anchored || g.proven() || permitted && !g.Lost()
 	if m.anchored {
 		m.floor = stamp
@@ -104,9 +113,11 @@ func (g *Guard) BeginSync(stamp Write, permitted bool) Mark {
 	return Mark{Key: g.voter.Key(), Write: stamp, Floor: m.floor, Counts: Counts{Own: g.counts.next.Own}}
 }
 
-// Durable takes what BeginSync returned, once that stamp is durable.
+// Durable takes what BeginSync returned, once the disk and the notary have that record.
 func (g *Guard) Durable(mark Mark) {
 	assert(mark.Run == g.marks.run && mark.Count > g.marks.synced.Count, "R9: a mark never goes back")
+	assert(!g.HasNotary() || g.record.asked != g.record.recorded, "R16: a mark names only what the notary has recorded")
+	g.record.recorded = g.record.asked
 	g.marks.synced, g.counts.marked = mark, mark.Counts.Own
 }
 
@@ -135,12 +146,18 @@ func (s Stamp) Put(w *wire.Writer) {
 	s.put(w)
 	s.From.put(w)
 	w.Raw(s.AfterLoss[:])
+	if s.HasClaim() {
+		s.Claim.put(w)
+	}
 }
 
 // ReadStamp reads what Put wrote.
-func ReadStamp(r *wire.Reader) (s Stamp) {
+func ReadStamp(r *wire.Reader, hasClaim bool) (s Stamp) {
 	r.Fill(s.Cluster[:])
 	s.Write, s.From, s.AfterLoss = readWrite(r), readWrite(r), readKey(r)
+	if hasClaim {
+		s.Claim = readClaim(r)
+	}
 	return s
 }
 

@@ -11,12 +11,14 @@ type Cause string
 
 // The causes of an unproven start.
 const (
-	CauseNoMark   Cause = "it has no continuity mark: a first start, a reboot, an upgrade or a failed sync"
-	CauseNoKeys   Cause = "its data folder is new, wiped or restored"
-	CauseDamaged  Cause = "synced data in its data folder was damaged"
-	CauseRollback Cause = "its data folder is older than its continuity mark"
-	CauseStray    Cause = "it last ran on another data folder"
-	CauseReplaced Cause = "its signing key was replaced"
+	CauseNoMark    Cause = "it has no continuity mark: a first start, a reboot, an upgrade or a failed sync"
+	CauseNoKeys    Cause = "its data folder is new, wiped or restored"
+	CauseDamaged   Cause = "synced data in its data folder was damaged"
+	CauseRollback  Cause = "its data folder is older than its continuity mark"
+	CauseStray     Cause = "it last ran on another data folder"
+	CauseReplaced  Cause = "its signing key was replaced"
+	CauseStale     Cause = "its notary has recorded votes that its data folder lacks: it was restored, or a copy of it has run"
+	CauseNewNotary Cause = "its notary is new, or has lost its memory"
 )
 
 // Standing is what a start finds out about its disk.
@@ -35,6 +37,7 @@ type Standing struct {
 	AfterLoss verify.PublicKey
 	Counts    Counts           // the mark's
 	NextKey   verify.PublicKey // the mark's, if this disk holds it
+	Notarised Notarised        // the caller sets it
 }
 
 // LossMark proves no folder, and shows the loss again to a start on this one.
@@ -82,7 +85,7 @@ func Assess(mark *Mark, last Stamp, keys []verify.PublicKey, damaged bool, histo
 // contains reports whether a disk whose last stamp is s holds the write. A process that crashed
 // between its first sync and its first mark leaves the mark that it had found.
 func (s Stamp) contains(w Write) bool {
-	return w != Write{} && (s.Run == w.Run && s.Count >= w.Count || s.From == w || w == unwritten && s == Stamp{})
+	return w != Write{} && (s.Run == w.Run && s.Count >= w.Count || s.From == w || w == unwritten && s.Write == Write{})
 }
 
 // Lists reports whether a membership lists a key.

@@ -74,11 +74,31 @@ func (s *Store) syncTo(goal Position) error {
 		if err != nil {
 			return err
 		}
-		if err = s.head.raise(synced); err == nil {
-			err = s.head.settle()
-		}
-		return s.classify(err)
+		return s.noteSynced(synced)
 	})
+}
+
+// SyncRecords is the first half of Sync, and returns how far it came. What it covers outlasts a power cut,
+// but until NoteSynced, damage to it would pass for a torn write. The next SyncRecords need not wait for that.
+func (s *Store) SyncRecords() (synced Position, _ error) {
+	err := s.syncs.time(func() (err error) {
+		synced, err = s.log.sync(s.log.progress().end)
+		return err
+	})
+	return synced, err
+}
+
+// NoteSynced is the second half.
+func (s *Store) NoteSynced(synced Position) error {
+	return s.syncs.time(func() error { return s.noteSynced(synced) })
+}
+
+func (s *Store) noteSynced(synced Position) error {
+	err := s.head.raise(synced)
+	if err == nil {
+		err = s.head.settle()
+	}
+	return s.classify(err)
 }
 
 // classify turns an error from writing into ErrFull, or into the store's final failure.

@@ -1,0 +1,134 @@
+package rollback
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"tally/internal/base/wire"
+	"tally/internal/notary"
+	"tally/verify"
+)
+
+// The order is sync, notary, mark, speak (R16). The notary comes after the sync, or a power cut could leave it ahead of a true disk.
+// The next sync does not wait for it, so a disk may be several syncs ahead. Each stamp therefore lists every digest that the notary
+// can hold while that stamp is the disk's last. A start is current if and only if the notary holds one of those.
+
+// Notarised is what a start knows once its notary has answered. It is zero for a voter with no notary.
+type Notarised struct {
+	Binding notary.Binding
+	Digest  notary.Digest      // what the record holds
+	Unbound []verify.PublicKey // the disk's keys that are bound to another record, or to none
+}
+
+// Claim is a stamp's part in this: the record is at one of From or at To, unless another disk has moved it.
+type Claim struct {
+	Record notary.RecordID // zero with no notary
+	From   []notary.Digest
+	To     notary.Digest
+}
+
+// StartRequest is a start's first call, for the record of the disk's newest key. The disk must be durable up to its last stamp.
+// It moves the record to that stamp, so that a late call of the last process changes nothing.
+func StartRequest(cluster verify.ClusterID, newest notary.Binding, last Stamp) notary.Request {
+	r := notary.Request{Cluster: cluster, Binding: newest}
+	if last.Claim.Record == newest.Record {
+		r.From, r.To = last.Claim.From, last.Claim.To
+	}
+	return r
+}
+
+// WithVerdict adds the answer to StartRequest to what Assess found. A disk with no bound key counts as notary.Unknown.
+// After any verdict but Recorded, the caller binds the new key to a new record. After Stale it first erases the disk's keys,
+// so that a crash cannot hide the loss.
+func (s Standing) WithVerdict(v notary.Verdict) Standing {
+	switch {
+	case v == notary.Stale && !s.Lost:
+		return Standing{Cause: CauseStale, Floor: s.Floor, Lost: true}
+	case v == notary.Unknown && s.Cause == "":
+		return Standing{Cause: CauseNewNotary, From: s.From, Floor: s.Floor, Anchored: s.Anchored, AfterLoss: s.AfterLoss}
+	}
+	return s
+}
+
+// record follows a running voter's digests. From recorded to newest, each contains the one before.
+type record struct {
+	Notarised
+	recorded notary.Digest // the last that the notary has confirmed
+	asked    notary.Digest // that of the last call
+	synced   notary.Digest
+	newest   notary.Digest // that of the last sync that has begun
+
+	sum     verify.Hash // of all that has been journaled
+	scratch []byte
+}
+
+func newRecord(n Notarised) record {
+	return record{Notarised: n, recorded: n.Digest, asked: n.Digest, synced: n.Digest, newest: n.Digest, sum: n.Digest.Hash}
+}
+
+// HasNotary reports whether this voter's votes wait for one.
+func (g *Guard) HasNotary() bool { return g.record.Binding != notary.Binding{} }
+
+// Vouched reports that the notary has recorded all that was ever said under the seat's listed key, and that this disk holds it.
+// A voter with a notary says nothing until that has taken its first write.
+func (g *Guard) Vouched() bool {
+	return g.HasNotary() && g.seated() && !g.Lost() && !slices.Contains(g.record.Unbound, g.listed(g.voter.Seat()))
+}
+
+// Absorb adds a journal record to the digest. Put must write all that the voter may rely on.
+func (g *Guard) Absorb(put func(*wire.Writer)) {
+	r := &g.record
+	w := wire.Writer(append(r.scratch[:0], r.sum[:]...))
+	put(&w)
+	r.sum, r.scratch = sha256.Sum256(w), w
+}
+
+// nextDigest gives the sync that begins now a digest of all that has been absorbed.
+func (g *Guard) nextDigest(record uint64) {
+	r := &g.record
+	assert(r.synced == r.newest, "R16: one sync runs at a time")
+	g.Absorb(func(w *wire.Writer) {
+		w.U64(g.marks.run)
+		w.U64(record)
+	})
+	r.newest = notary.Digest{Syncs: r.newest.Syncs + 1, Hash: r.sum}
+}
+
+func (r *record) claim() Claim {
+	if r.Binding == (notary.Binding{}) {
+		return Claim{}
+	}
+	return Claim{r.Binding.Record, slices.Compact([]notary.Digest{r.recorded, r.asked, r.synced}), r.newest}
+}
+
+// Synced says that the disk has finished the sync in hand.
+func (g *Guard) Synced() { g.record.synced = g.record.newest }
+
+// Ask returns the call that has the notary record the last finished sync.
+func (g *Guard) Ask() notary.Request {
+	r := &g.record
+	assert(r.asked == r.recorded && r.synced.Syncs > r.recorded.Syncs, "R16: one call runs at a time, for a sync that has finished")
+	r.asked = r.synced
+	return notary.Request{Cluster: g.cluster, Binding: r.Binding, From: []notary.Digest{r.recorded}, To: r.asked}
+}
+
+func (c Claim) put(w *wire.Writer) {
+	w.Raw(c.Record[:])
+	c.To.Put(w)
+	w.U8(uint8(len(c.From)))
+	for _, d := range c.From {
+		d.Put(w)
+	}
+}
+
+func readClaim(r *wire.Reader) (c Claim) {
+	r.Fill(c.Record[:])
+	c.To = notary.ReadDigest(r)
+	for range r.Below(notary.MaxFrom + 1) {
+		c.From = append(c.From, notary.ReadDigest(r))
+	}
+	if c.Record == (notary.RecordID{}) {
+		r.Fail("a stamp names no record of a notary")
+	}
+	return c
+}

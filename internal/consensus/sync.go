@@ -1,0 +1,120 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"tally/internal/consensus/rollback"
+)
+
+// A write is durable once the disk has synced it and the notary, if there is one, has recorded it (R9, R16).
+// The disk starts its next sync while the notary works, and the notary is always asked for the newest finished one.
+
+// syncPoint is one sync on that way. The zero syncPoint is none.
+type syncPoint struct {
+	stamp   uint64
+	mark    rollback.Mark // what the mark may say once it is durable
+	askedAt time.Duration
+}
+
+func (c *Core) requestSync() {
+	j := &c.journal
+	if j.syncing.stamp != 0 || j.needed <= j.synced && j.unsynced < maxUnsynced/2 {
+		return
+	}
+	mark := c.guard.BeginSync(j.written+1, c.permit.ID != 0)
+	j.stamp = c.write(c.stamp())
+	j.syncing, j.syncingBytes, c.out.Sync = syncPoint{j.stamp, mark, c.now.Mono}, j.unsynced, true
+}
+
+// stamp is the Stamp to write next.
+func (c *Core) stamp() Stamp { return Stamp(c.guard.Stamp(c.journal.written + 1)) }
+
+// Synced says that the journal is synced, as the last Output with Sync asked.
+// The next Output has the call of the notary to go with it, or else the mark.
+func (c *Core) Synced(now Clock) {
+	c.tick(now)
+	j := &c.journal
+	assert(j.syncing.stamp > j.synced, "R9: a sync is reported once, after it was asked for")
+	point := j.syncing
+	j.synced, j.syncing = point.stamp, syncPoint{}
+	j.unsynced -= j.syncingBytes
+	j.syncs++
+	c.guard.Synced()
+	if c.guard.HasNotary() {
+		j.unasked = point
+	} else {
+		c.becomeDurable(point)
+	}
+}
+
+func (c *Core) requestNotary() {
+	if j := &c.journal; j.asked.stamp == 0 && j.unasked.stamp != 0 {
+		j.asked, j.unasked, c.out.Notarise = j.unasked, syncPoint{}, new(c.guard.Ask())
+	}
+}
+
+// Notarised says that the notary has answered the last Output's Notarise with notary.Recorded. After any other verdict
+// the caller must drop this core, and start another. After notary.Stale it must first record a loss of data.
+func (c *Core) Notarised(now Clock) {
+	c.tick(now)
+	j := &c.journal
+	assert(j.asked.stamp > j.durable, "R16: a notary's answer is reported once, after it was asked for")
+	point := j.asked
+	j.asked = syncPoint{}
+	c.becomeDurable(point)
+}
+
+func (c *Core) becomeDurable(point syncPoint) {
+	j := &c.journal
+	c.guard.Durable(point.mark)
+	j.durable, j.syncTime = point.stamp, c.since(point.askedAt) // not smoothed, or disks that slow down together would each blame another
+	n := 0
+	for ; !j.fenced() && n < len(j.held) && j.held[n].record <= j.durable; n++ {
+		c.send(j.held[n].Peer, j.held[n].Message)
+	}
+	j.held = slices.Delete(j.held, 0, n)
+}
+
+// Connecting comes before a new connection to a peer carries anything. A machine that has gone back to a snapshot must
+// connect anew, and could then fill a batch's number or propose in a slot a second time, since neither waits for a sync.
+// That forks nothing, but it may stop the log. So those wait until the notary has taken a later write (R16).
+func (c *Core) Connecting(now Clock) {
+	c.tick(now)
+	if j := &c.journal; c.guard.HasNotary() {
+		j.needed = max(j.needed, j.written+1)
+		j.fence = j.needed
+	}
+}
+
+func (j *journal) fenced() bool { return j.durable < j.fence }
+
+// sendEarly is for a message that this voter may send only once under its name, and that need not wait for the disk.
+func (c *Core) sendEarly(to string, m Message) {
+	if c.journal.fenced() {
+		c.promise(to, m)
+	} else {
+		c.send(to, m)
+	}
+}
+
+// syncTime is how long a write takes to become durable now. It grows while the disk or the notary hangs.
+func (c *Core) syncTime() time.Duration {
+	j := &c.journal
+	longest := j.syncTime
+	for _, point := range [...]*syncPoint{&j.asked, &j.syncing} {
+		if point.stamp != 0 {
+			longest = max(longest, c.since(point.askedAt))
+		}
+	}
+	return longest
+}
+
+// Syncs counts the syncs that this core has finished.
+func (c *Core) Syncs() uint64 { return c.journal.syncs }
+
+// StuckSync is how long a sync may take before its voter no longer counts as voting. It signs nothing meanwhile.
+const StuckSync = 2 * time.Second
+
+// Signs reports whether the holder could be one of the two that carry the log.
+func (s SeatReport) Signs() bool { return s.Heard && s.Proven && s.Current && s.SyncTime < StuckSync }

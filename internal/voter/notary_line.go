@@ -1,0 +1,107 @@
+package voter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"tally/internal/base/alarm"
+	"tally/internal/base/wait"
+	"tally/internal/notary"
+)
+
+const (
+	// attemptTime ends an attempt on a connection that may be dead. The call itself has no limit, since no timer may bypass a notary (R16).
+	attemptTime = 2 * time.Second
+
+	alarmNotary = "notary_unreachable"
+)
+
+var errNoNotary = errors.New("this voter's key is bound to a notary, and it has not been told where that is")
+
+// notaryLine is the voter's present way to its notary. It is safe for concurrent use, and takes one call at a time.
+type notaryLine struct {
+	mu      sync.Mutex
+	caller  notary.Caller
+	hangUp  context.CancelFunc // ends the attempt in hand
+	since   time.Time          // when the call in hand began, or zero
+	latency time.Duration
+	err     error
+}
+
+func (l *notaryLine) set(caller notary.Caller) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.caller = caller; l.hangUp != nil {
+		l.hangUp()
+	}
+}
+
+func (l *notaryLine) appointed() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.caller != nil
+}
+
+// call repeats a request until it has an answer, or ctx ends.
+func (l *notaryLine) call(ctx context.Context, request notary.Request) (notary.Answer, error) {
+	began := time.Now()
+	for {
+		answer, err := l.attempt(ctx, request, began)
+		if err == nil || !wait.Sleep(ctx, retryEvery) {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			if l.since = (time.Time{}); err != nil {
+				return notary.Answer{}, ctx.Err()
+			}
+			l.latency = time.Since(began)
+			return answer, nil
+		}
+	}
+}
+
+func (l *notaryLine) attempt(ctx context.Context, request notary.Request, began time.Time) (answer notary.Answer, _ error) {
+	ctx, hangUp := context.WithTimeout(ctx, attemptTime)
+	defer hangUp()
+	l.mu.Lock()
+	caller := l.caller
+	l.since, l.hangUp = began, hangUp
+	l.mu.Unlock()
+	err := errNoNotary
+	if caller != nil {
+		answer, err = caller.Call(ctx, request)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.err = err
+	return answer, err
+}
+
+func (l *notaryLine) status() NotaryStatus {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	status := NotaryStatus{Latency: l.latency, Err: l.err}
+	if !l.since.IsZero() {
+		status.Waiting = time.Since(l.since)
+	}
+	return status
+}
+
+// keepAlarm runs beside the sessions, since a start waits for the notary too.
+func (l *notaryLine) keepAlarm(ctx context.Context, alarms *alarm.Board) {
+	defer alarms.Clear(alarmNotary)
+	for wait.Sleep(ctx, 2*watchEvery) {
+		status := l.status()
+		if status.Waiting < alarmAfter {
+			alarms.Clear(alarmNotary)
+			continue
+		}
+		detail := "this voter's notary does not answer, so this voter does not vote"
+		if status.Err != nil {
+			detail = fmt.Sprintf("%s: %v", detail, status.Err)
+		}
+		alarms.Raise(alarmNotary, detail, "Start that notary or mend its network, and the voter goes on by itself. If it is gone for good, run `tally notary replace`.")
+	}
+}
