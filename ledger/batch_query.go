@@ -67,6 +67,7 @@ func ParseBookedLines(answer []byte) ([]BookedLine, error) {
 // OverlapQuery asks which of some lines would be an [Overlap] in one of the caller's batches, begun or not, if nothing were waived.
 // It takes as many of the lines as fit in one query, at least one, and says how many. [ParseLines] reads the answer:
 // for each line the newest entry that booked an equal payment outside the batch, or zero.
+// A node takes no query over 64 KiB, so ask about more than a few hundred legs in parts: the highest answer is the line's.
 func OverlapQuery(batch string, lines []Command) (query []byte, taken int) {
 	w := newQuery(queryOverlap)
 	w.Text(batch)
@@ -79,7 +80,7 @@ func OverlapQuery(batch string, lines []Command) (query []byte, taken int) {
 }
 
 // maxOverlapQuery is the size at which an OverlapQuery takes no further line.
-const maxOverlapQuery = 128 << 10
+const maxOverlapQuery = 32 << 10
 
 // OpenBatch is one of the batches that an OpenBatchesQuery lists.
 type OpenBatch struct {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -90,6 +91,57 @@ func BenchmarkRules2(b *testing.B) {
 		b.ReportMetric(float64(time.Since(began))/float64(len(commands)), "ns/op")
 		b.ReportMetric(each, "B/reference")
 	})
+}
+
+// BenchmarkNotes times what noting payments costs, under version 3 and version 4, once the notes are at their bound.
+// As on a node, commands are prefetched, and the state is hashed after every 40,000. Nearly all payments differ, which costs most.
+func BenchmarkNotes(b *testing.B) {
+	const count = 1 << 21
+	for _, c := range []struct {
+		name    string
+		version uint64
+	}{{"plain3", 3}, {"plain4", 4}, {"line4", 4}} {
+		b.Run(c.name, func(b *testing.B) {
+			bank, next := switchedTo(b, c.version, funded(b), map[string]uint64{"closed_lines": count / 2}), skewed()
+			commands := make([][]byte, count)
+			var applying, hashing time.Duration
+			round := func(number uint64) {
+				for i := range commands {
+					var command ledger.Command = pay(next(), next(), 1+rand.Int64N(1000))
+					if c.name == "line4" {
+						command = ledger.RunLine{Run: number, Turn: uint32(i + 1), Command: command}
+					}
+					commands[i] = command.Encode()
+				}
+				bank.execute("ann", ledger.CloseBatch{Batch: strconv.Itoa(int(number) - 1)}.Encode())
+				bank.execute("ann", ledger.BeginRun{Batch: strconv.Itoa(int(number)), Run: number, Lines: count, Waived: bank.step.Index}.Encode())
+				applying, hashing = 0, 0
+				for second := range slices.Chunk(commands, 40_000) {
+					began := time.Now()
+					for some := range slices.Chunk(second, 64) {
+						bank.Prefetch(some)
+						for _, command := range some {
+							bank.step.Index, bank.step.Lines = bank.step.Index+1, bank.step.Lines[:0]
+							bank.Execute(&bank.step, "ann", command)
+						}
+					}
+					applying += time.Since(began)
+					began = time.Now()
+					s := bank.Snapshot()
+					s.Digests()
+					s.Release()
+					hashing += time.Since(began)
+				}
+			}
+			before := heap()
+			round(1)
+			clear(commands)
+			b.ReportMetric(float64(int64(heap()-before))/1e6, "MB")
+			round(2)
+			b.ReportMetric(float64(applying)/count, "ns/op")
+			b.ReportMetric(float64(hashing)/count, "hash-ns/op")
+		})
+	}
 }
 
 func heap() uint64 {

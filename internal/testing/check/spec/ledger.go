@@ -195,7 +195,9 @@ func (l *Ledger) command(data []byte) (Code, []byte) {
 		credited = to.Last
 	}
 	code := invalid
-	if c.valid(l.version) {
+	if c.Op == OpBeginFile && l.version >= 4 {
+		code = denied
+	} else if c.valid(l.version) {
 		code = l.referenced(c)
 	}
 	if code == OK && l.version >= 4 && slices.Contains([]Op{OpTransfer, OpLegs, OpReturn}, c.Op) {
