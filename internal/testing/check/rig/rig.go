@@ -120,6 +120,9 @@ func (r *Rig) create(ctx context.Context) (err error) {
 	}
 	names := []string{"a", "b", "c", "full-1", "full-2", "full-3", "thin"}
 	args := []string{"init", r.bank(), "--horizon", Horizon.String(), "--client", "alice", "--client", "bob", "--client", "mallory"}
+	if r.plan.Earlier == "" {
+		args = append(args, "--no-notaries")
+	}
 	for i, name := range names {
 		role := "--learner"
 		if i < 3 {

@@ -32,7 +32,7 @@ func (r *Rig) roll(ctx context.Context, length time.Duration) {
 	}
 	s.goBack(s.pick())
 	r.mixed.Store(false)
-	if r.insist(ctx, "upgrade", "finish") == nil {
+	if r.insist(ctx, "upgrade", "finish", "--no-notaries") == nil {
 		r.record.Step("upgrade finish")
 		r.record.Update(func() { r.record.Upgraded = record.Now() })
 		r.upgraded.Store(true)
