@@ -1,0 +1,182 @@
+package bulkfile
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+
+	"tally/internal/api/ledgerfields"
+)
+
+// reading is one way to understand a number.
+type reading struct{ whole, fraction string }
+
+func (r reading) String() string { return strings.TrimSuffix(r.whole+"."+r.fraction, ".") }
+
+// numberForms are the numbers with each decimal mark. Their groups may be of two, as in India.
+var numberForms = map[string]*regexp.Regexp{
+	".": regexp.MustCompile(`^\+?(\d*|[1-9]\d{0,2}(?:[,'’\p{Zs}]\d{2,3})*[,'’\p{Zs}]\d{3})(?:\.(\d+))?$`),
+	",": regexp.MustCompile(`^\+?(\d*|[1-9]\d{0,2}(?:[.'’\p{Zs}]\d{2,3})*[.'’\p{Zs}]\d{3})(?:,(\d+))?$`),
+}
+
+func notDigit(r rune) bool { return r < '0' || r > '9' }
+
+func isDigits(text string) bool { return text != "" && !strings.ContainsFunc(text, notDigit) }
+
+func (f Format) decimals() int {
+	if f.Decimals == nil {
+		return 0
+	}
+	return *f.Decimals
+}
+
+func (f Format) readings(text string) (found []reading) {
+	if isDigits(text) {
+		return []reading{{whole: text}}
+	}
+	for _, mark := range []string{".", ","} {
+		parts := numberForms[mark].FindStringSubmatch(text)
+		if parts == nil || parts[1]+parts[2] == "" || f.DecimalMark != "" && f.DecimalMark != mark {
+			continue
+		}
+		if r := (reading{cmp.Or(strings.Join(strings.FieldsFunc(parts[1], notDigit), ""), "0"), parts[2]}); !slices.Contains(found, r) {
+			found = append(found, r)
+		}
+	}
+	return found
+}
+
+func onlyReading(cell string, found []reading) (reading, error) {
+	switch {
+	case len(found) == 1:
+		return found[0], nil
+	case len(found) > 1:
+		return reading{}, fmt.Errorf("%q could be %v or %v; say which sign is the decimal one with --decimal-mark", cell, found[0], found[1])
+	case strings.Contains(strings.ToUpper(cell), "E+"):
+		return reading{}, fmt.Errorf("the spreadsheet may have rounded %.64q; format the column so that it shows every digit", cell)
+	}
+	return reading{}, fmt.Errorf("%.64q is not a plain number of 0 or more", cell)
+}
+
+// whole reads an account's number or a count.
+func (f Format) whole(cell string, bits int) (uint64, error) {
+	r, err := onlyReading(cell, slices.DeleteFunc(f.readings(cell), func(r reading) bool { return strings.Trim(r.fraction, "0") != "" }))
+	if err != nil {
+		return 0, err
+	}
+	n, err := strconv.ParseUint(r.whole, 10, bits)
+	if err != nil {
+		return 0, fmt.Errorf("%.64q is too large", cell)
+	}
+	return n, nil
+}
+
+func withoutCurrency(cell string) string {
+	return strings.TrimFunc(cell, func(r rune) bool { return unicode.In(r, unicode.Sc, unicode.Zs) })
+}
+
+// smallUnits are the currency signs of cents, mills and pfennigs.
+const smallUnits = "¢￠₥₰"
+
+// amount reads an amount, and gives it in the ledger's unit.
+func (f Format) amount(cell string) (int64, error) {
+	if strings.ContainsAny(cell, smallUnits) {
+		return 0, fmt.Errorf("%.64q has the sign of a small unit; write it in the unit of the other amounts", cell)
+	}
+	bare := withoutCurrency(cell)
+	r, err := onlyReading(cell, f.readings(bare))
+	if err != nil {
+		return 0, err
+	}
+	decimals := f.decimals()
+	if f.Decimals == nil && (r.fraction != "" || bare != cell) {
+		return 0, fmt.Errorf("%q could be in the ledger's smallest unit or in a larger one; if 1.00 is 100 of the smallest, add --decimals 2, and if it is 1, --decimals 0", cell)
+	}
+	fraction := strings.TrimRight(r.fraction, "0")
+	if len(fraction) > decimals {
+		return 0, fmt.Errorf("%q has more than %d decimal places, and no amount is rounded", cell, decimals)
+	}
+	amount, err := strconv.ParseInt(r.whole+fraction+strings.Repeat("0", decimals-len(fraction)), 10, 64)
+	if err != nil {
+		return 0, fmt.Errorf("%.64q is too large", cell)
+	}
+	return amount, nil
+}
+
+func parseBool(cell string) (bool, error) {
+	switch strings.ToLower(cell) {
+	case "true", "yes", "1":
+		return true, nil
+	case "false", "no", "0":
+		return false, nil
+	}
+	return false, fmt.Errorf("write true or false, not %.64q", cell)
+}
+
+// dayLayouts are the ways that spreadsheets write a day, by the order that each takes.
+var dayLayouts = map[string][]string{
+	"": {
+		"2006-1-2", "2006/1/2", "2006.1.2", "20060102", "2-Jan-2006", "2-Jan-06",
+		"2 Jan 2006", "2 January 2006", "Jan 2, 2006", "January 2, 2006",
+	},
+	"dmy": {"2/1/2006", "2/1/06", "2-1-2006"},
+	"mdy": {"1/2/2006", "1/2/06", "1-2-2006"},
+}
+
+// With dots the day comes first, unless the user says otherwise.
+var dottedLayouts = map[string][]string{"dmy": {"2.1.2006", "2.1.06"}, "mdy": {"1.2.2006", "1.2.06"}}
+
+// yearFirst is never taken, but it makes a year of two digits ambiguous.
+var yearFirst = []string{"06/1/2", "06.1.2"}
+
+// A time with no zone is in UTC, so that it is the same wherever the file is sent from.
+var timeLayouts = []string{"", " 15:04", " 15:04:05", "T15:04:05", "T15:04", " 15:04:05Z07:00", " 3:04 PM", " 3:04:05 PM"}
+
+// date gives a date as the ledger's fields have it.
+func (f Format) date(cell string) (string, error) {
+	if _, err := ledgerfields.ParseDate(cell); err == nil {
+		return cell, nil
+	}
+	if date, parsed := parseAny(dayLayouts[""], cell); parsed {
+		return date, nil
+	}
+	var found []string
+	try := func(layouts []string) {
+		if date, parsed := parseAny(layouts, cell); parsed && !slices.Contains(found, date) {
+			found = append(found, date)
+		}
+	}
+	try(dottedLayouts[cmp.Or(f.DateOrder, "dmy")])
+	try(dayLayouts[cmp.Or(f.DateOrder, "dmy")])
+	if f.DateOrder == "" {
+		if try(dayLayouts["mdy"]); found != nil {
+			try(yearFirst)
+		}
+	}
+	switch len(found) {
+	case 0:
+		return "", fmt.Errorf("%.64q is not a date; format the column as 2027-01-05", cell)
+	case 1:
+		return found[0], nil
+	}
+	return "", fmt.Errorf("%q could be %s or %s; add --date-order dmy or --date-order mdy, or format the column as 2027-01-05", cell, found[0], found[1])
+}
+
+func parseAny(days []string, cell string) (string, bool) {
+	for _, clock := range timeLayouts {
+		for _, day := range days {
+			if date, err := time.Parse(day+clock, cell); err == nil {
+				return ledgerfields.FormatDate(date), true
+			}
+		}
+		if !strings.Contains(cell, ":") {
+			break
+		}
+	}
+	return "", false
+}

@@ -1,0 +1,222 @@
+// Package bulkfile reads a file of the ledger's commands, as CSV or JSON Lines. It checks the whole file, and gives
+// either every command or an error that names a line. Whatever could be read in two ways is refused.
+package bulkfile
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/ledgerfields"
+	"tally/internal/base/jsonfile"
+	"tally/ledger"
+	"tally/verify"
+)
+
+// A file is held in memory, so that what is sent is what was checked.
+const (
+	maxLines = 10_000_000
+	maxBytes = 2 << 30
+	// lineOverhead is room for what a batch wraps a line in.
+	lineOverhead = 64
+	blockSize    = 1 << 20
+)
+
+// Format settles what a file leaves open. With the zero value, whatever could be read in two ways is refused.
+type Format struct {
+	// Decimals, unless it is nil, says that amounts are in a larger unit than the ledger's, with so many decimal places.
+	Decimals *int
+	// DecimalMark is "." or ",", and DateOrder "dmy" or "mdy".
+	DecimalMark, DateOrder string
+	// Ignore names columns that are no part of the commands.
+	Ignore []string
+	// Total, unless it is empty, is what the amounts must add up to, written as they are.
+	Total string
+}
+
+// Line is one command of a file. Its bytes are the file's, and must not be changed.
+type Line struct {
+	// Row is where the command starts in the text, from 1.
+	Row        int
+	Data, Memo []byte
+}
+
+// Command decodes the line.
+func (l Line) Command() ledger.Command {
+	command, err := ledger.ParseCommand(l.Data)
+	if err != nil {
+		panic(fmt.Sprintf("line %d was checked, and does not parse: %v", l.Row, err))
+	}
+	return command
+}
+
+// File is at least one command, each of which the ledger could book. No two have one reference.
+type File struct {
+	Name string
+
+	// Lines lie end to end in large blocks. As slices of their own they took twice the memory.
+	blocks [][]byte
+	spans  []span
+}
+
+type span struct{ row, block, data, memo, end uint32 }
+
+// Len is the number of commands.
+func (f *File) Len() int { return len(f.spans) }
+
+// Line gives the command at a place, from 0.
+func (f *File) Line(place int) Line {
+	s := f.spans[place]
+	block := f.blocks[s.block]
+	return Line{int(s.row), block[s.data:s.memo:s.memo], block[s.memo:s.end:s.end]}
+}
+
+func (f *File) append(row int, data []byte, memo string) {
+	last := len(f.blocks) - 1
+	if size := len(data) + len(memo); last < 0 || len(f.blocks[last])+size > cap(f.blocks[last]) {
+		f.blocks, last = append(f.blocks, make([]byte, 0, max(size, min(blockSize, 1024+64*f.Len())))), last+1
+	}
+	start := len(f.blocks[last])
+	f.blocks[last] = append(append(f.blocks[last], data...), memo...)
+	f.spans = append(f.spans, span{uint32(row), uint32(last), uint32(start), uint32(start + len(data)), uint32(len(f.blocks[last]))})
+}
+
+// Legs gives a file of bare transfers as one command.
+func (f *File) Legs() (ledger.Legs, error) {
+	legs := make(ledger.Legs, f.Len())
+	for i := range legs {
+		l := f.Line(i)
+		var isTransfer bool
+		if legs[i], isTransfer = l.Command().(ledger.Transfer); !isTransfer || len(l.Memo) > 0 {
+			return nil, fmt.Errorf("%s line %d: a leg is a transfer with no reference or memo of its own", f.Name, l.Row)
+		}
+	}
+	return legs, nil
+}
+
+// Load reads the file at a path.
+func Load(path string, format Format) (*File, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	return Read(path, file, format)
+}
+
+// Read reads a whole file. Its errors begin with the name.
+func Read(name string, text io.Reader, format Format) (*File, error) {
+	limited := &io.LimitedReader{R: text, N: maxBytes + 1}
+	b := &builder{File: &File{Name: name}, references: map[[16]byte]uint32{}}
+	err := b.read(bufio.NewReaderSize(&lineEnds{Reader: jsonfile.Text(limited)}, 64<<10), format)
+	switch {
+	case limited.N == 0:
+		return nil, fmt.Errorf("%s is over the limit of %d bytes; split it", name, int64(maxBytes))
+	case err != nil:
+		return nil, fmt.Errorf("%s %w", name, err)
+	}
+	return b.File, nil
+}
+
+// lineEnds turns each CR LF, and each CR alone, into LF. encoding/csv and bufio do not know the second.
+type lineEnds struct {
+	io.Reader
+	afterCR bool
+}
+
+func (l *lineEnds) Read(p []byte) (int, error) {
+	n, err := l.Reader.Read(p)
+	kept := p[:0]
+	for _, c := range p[:n] {
+		switch {
+		case c == '\r':
+			kept = append(kept, '\n')
+		case c != '\n' || !l.afterCR:
+			kept = append(kept, c)
+		}
+		l.afterCR = c == '\r'
+	}
+	return len(kept), err
+}
+
+// builder is a file that is being read.
+type builder struct {
+	*File
+	control
+	references map[[16]byte]uint32 // the row of each, by its hash
+}
+
+func (b *builder) read(in *bufio.Reader, format Format) (err error) {
+	start, err := in.Peek(in.Size())
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	switch text := bytes.TrimSpace(start); {
+	case bytes.HasPrefix(text, []byte("PK\x03\x04")), bytes.HasPrefix(text, []byte("\xd0\xcf\x11\xe0")):
+		return errors.New("is a workbook; save its sheet as CSV")
+	case bytes.HasPrefix(text, []byte("{")) && format.decimals() != 0:
+		return errors.New("is JSON Lines, whose amounts are always in the ledger's smallest unit; --decimals is for CSV")
+	case len(text) == 0 || text[0] == '{' || text[0] == '[':
+		err = readJSONLines(in, b.add)
+	default:
+		err = readCSV(in, start, format, b)
+	}
+	switch {
+	case err != nil:
+		return err
+	case b.Len() == 0:
+		return errors.New("holds no command")
+	}
+	return b.settle(format)
+}
+
+// lineError is nil if err is.
+func lineError(row int, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("line %d: %w", row, err)
+}
+
+var errID = errors.New("a line takes no id, since its batch names it. If an earlier release has sent any of this file, " +
+	"follow the changelog's upgrade step first. Otherwise leave the ids out, or give them as references")
+
+func (b *builder) add(row int, m *tallyv1.LedgerCommand) error {
+	switch {
+	case b.Len() == maxLines:
+		return fmt.Errorf("a file holds at most %d commands; split it", maxLines)
+	case m.GetId() != "":
+		return errID
+	}
+	data, err := ledgerfields.Encode(m)
+	if err != nil {
+		return err
+	}
+	if size := len(data) + len(m.GetMemo()); size > verify.MaxPayload-lineOverhead {
+		return fmt.Errorf("its command and memo have %d bytes, which is over the limit of %d", size, verify.MaxPayload-lineOverhead)
+	}
+	command, err := ledger.ParseCommand(data)
+	if err != nil {
+		return err
+	}
+	switch command.(type) {
+	case ledger.FileLine, ledger.BeginFile:
+		return errors.New("it is wrapped as tally bulk itself wraps a line; give the bare command")
+	}
+	plain, reference := ledger.Unwrap(command)
+	if reference.Text != "" {
+		sum := sha256.Sum256([]byte(reference.Text))
+		if first, used := b.references[[16]byte(sum[:])]; used {
+			return fmt.Errorf("line %d has the reference %q too, and only one of the two could be booked", first, reference.Text)
+		}
+		b.references[[16]byte(sum[:])] = uint32(row)
+	}
+	b.count(plain)
+	b.append(row, data, m.GetMemo())
+	return nil
+}

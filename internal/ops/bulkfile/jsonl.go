@@ -1,0 +1,80 @@
+package bulkfile
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"strings"
+	"unicode/utf8"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/ledgerfields"
+)
+
+// maxLine leaves room for the largest command with every byte escaped.
+const maxLine = 8 << 20
+
+var errEncoding = errors.New("it is not valid UTF-8; save the file as UTF-8")
+
+// validText is also false for the mark that an earlier decoder has left in place of a bad byte.
+func validText(text string) bool { return !strings.ContainsRune(text, utf8.RuneError) }
+
+// readJSONLines gives add each line's fields. Its error names the line.
+func readJSONLines(in io.Reader, add func(number int, m *tallyv1.LedgerCommand) error) error {
+	scanner := bufio.NewScanner(in)
+	scanner.Buffer(make([]byte, 64<<10), maxLine)
+	number := 1
+	for ; scanner.Scan(); number++ {
+		text := bytes.TrimSpace(scanner.Bytes())
+		if len(text) == 0 {
+			continue
+		}
+		m, err := parseJSONLine(text)
+		if err == nil {
+			err = add(number, m)
+		}
+		if err != nil {
+			return lineError(number, err)
+		}
+	}
+	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
+		return lineError(number, fmt.Errorf("it is over the limit of %d bytes", maxLine))
+	}
+	return scanner.Err()
+}
+
+// noCount finds a count of zero, which protobuf cannot tell from none.
+var noCount = regexp.MustCompile(`"count"\s*:\s*"?0+"?\s*[,}]`)
+
+var errNoCount = errors.New("a count of 0 opens no account; leave the line out, or the count for one account")
+
+// protoPrefix is how protobuf starts an error, with a place that is always in line 1.
+var protoPrefix = regexp.MustCompile(`^proto:.(syntax error )?\(line \d+:\d+\): `)
+
+func parseJSONLine(text []byte) (*tallyv1.LedgerCommand, error) {
+	switch {
+	case !validText(string(text)):
+		return nil, errEncoding
+	case text[0] == '[' || string(text) == "{":
+		return nil, errors.New("JSON Lines has one whole object on each line, with no array around them")
+	}
+	if err := ledgerfields.CheckDigits(text); err != nil {
+		return nil, err
+	}
+	m := new(tallyv1.LedgerCommand)
+	err := protojson.Unmarshal(text, m)
+	switch {
+	case err == nil && m.GetOpen() != nil && noCount.Match(text):
+		return nil, errNoCount
+	case err == nil:
+		return m, nil
+	case strings.Contains(err.Error(), "oneof"):
+		return nil, errors.New("it needs exactly one command")
+	}
+	return nil, errors.New(protoPrefix.ReplaceAllString(err.Error(), "$1"))
+}
