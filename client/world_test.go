@@ -29,6 +29,8 @@ type world struct {
 	rejected  int // by the router, as ErrFull
 	homes     []int
 	ticks     int
+	logged    func(*tallyv1.Command) // if set, it is told of each copy as a voter commits it
+	serial    uint64
 }
 
 type event struct {
@@ -48,6 +50,7 @@ type modelVoter struct {
 	expectsNothing    bool
 	credit            *int // nil for a voter of the second release
 
+	loggedAt   time.Time // of its newest copy
 	connection int
 	sequence   uint64
 	expected   uint64
@@ -149,7 +152,7 @@ func (w *world) deliver(seat int, request *tallyv1.SubmitStreamRequest) {
 			}
 		})
 	}
-	for range request.GetCommands() {
+	for _, command := range request.GetCommands() {
 		sequence := v.sequence
 		v.sequence++
 		v.received++
@@ -160,6 +163,10 @@ func (w *world) deliver(seat int, request *tallyv1.SubmitStreamRequest) {
 			reply(arrival, func() { w.router.refusedFull(route, route.flight(sequence), ErrFull, w.now) })
 		default:
 			v.busyUntil = later(v.busyUntil, arrival).Add(v.perCommand)
+			if w.logged != nil {
+				v.loggedAt = later(v.loggedAt, later(v.busyUntil, v.stalledUntil).Add(v.commit))
+				w.at(v.loggedAt, func() { w.logged(command) })
+			}
 			reply(later(v.busyUntil, v.stalledUntil).Add(v.commit), func() {
 				if f := route.flight(sequence); w.router.saved(route, f, w.now) {
 					f.call.done(Receipt{}, nil)
@@ -214,6 +221,8 @@ func (w *world) load(perSecond int, d time.Duration) {
 			}
 			w.latencies = append(w.latencies, w.now.Sub(began))
 		}}
+		w.serial++
+		k.message.Checksum = w.serial
 		if err := w.router.submit(k, w.now); errors.Is(err, ErrFull) {
 			w.rejected++
 		}
