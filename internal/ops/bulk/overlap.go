@@ -3,242 +3,101 @@ package bulk
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
-	"tally/client"
 	"tally/ledger"
 )
 
-// counted is what version 2 of the ledger knows a line by. It tells equal lines of one file apart by counting them,
-// so that a file may pay the same amount twice. The memo is left out: mending it must not make a payment new.
-type counted struct {
-	contents ledger.Digest
-	before   uint32
-}
-
-func (c counted) key() ledger.Digest {
-	sum := sha256.Sum256(binary.BigEndian.AppendUint32(c.contents[:], c.before))
-	return ledger.Digest(sum[:])
-}
-
-// contentsOf gives zero for a line that is not known by its contents.
-func contentsOf(lines []line) []counted {
-	all, seen := make([]counted, len(lines)), map[ledger.Digest]uint32{}
-	var b []byte
-	for i, l := range lines {
-		if l.anonymous() {
-			b = ledger.AppendContents(b[:0], l.parsed())
-			sum := sha256.Sum256(b)
-			contents := ledger.Digest(sum[:])
-			all[i] = counted{contents, seen[contents]}
-			seen[contents]++
+// checkOverlaps stops a run that could repeat a payment from outside its batch, and otherwise gives the index below
+// which those are waived. The ledger would refuse each such line in its turn, but by then the others would be paid.
+func (j *Job) checkOverlaps(ctx context.Context, state ledger.BatchState, left []uint32) (waived uint64, _ error) {
+	now := j.fresh.MinIndex
+	if j.WaiveBefore > now {
+		return 0, fmt.Errorf("--waive-before %d lies past the end of the log, which is at %d, and nothing was sent", j.WaiveBefore, now)
+	}
+	began := cmp.Or(state.Began, now)
+	waived = max(state.Waived, j.WaiveBefore)
+	if j.Again {
+		waived = max(waived, began)
+	}
+	// --again reaches only to the batch's beginning, so that the same command never pays what was paid during an interruption.
+	waiver := func(entry uint64) string {
+		if entry < began {
+			return "--again"
+		}
+		return fmt.Sprint("--waive-before ", entry+1)
+	}
+	stops := func(entry uint64) bool { return entry != 0 && entry >= waived }
+	if len(left) == 0 {
+		return waived, nil
+	}
+	if stops(state.Twin) {
+		return 0, fmt.Errorf("%s %w under another name, from entry %d on, and nothing was sent. To finish that batch, give its name, which tally entry %d shows. "+
+			"To pay every line once more, add %s", j.File.Name, ErrSentBefore, state.Twin, state.Twin, waiver(state.Twin))
+	}
+	if waived < now {
+		entries, err := j.findEquals(ctx, left)
+		if err != nil {
+			return 0, fmt.Errorf("compare %s with other payments: %w", j.File.Name, err)
+		}
+		for i, entry := range entries {
+			if line := j.File.Line(int(left[i])); stops(entry) {
+				j.summary.Overlaps = append(j.summary.Overlaps, Overlap{line.Row, entry, ledger.Describe(line.Command())})
+			}
+		}
+		if count := len(j.summary.Overlaps); count > 0 {
+			return 0, fmt.Errorf("%s %w: %d of its unpaid lines equal a payment outside this batch, and nothing was sent. Take out those that are the same payments. "+
+				"Of equal lines all are listed, even if fewer were paid. If the rest are further payments, add %s", j.File.Name, ErrOverlap, count, waiver(slices.Max(entries)))
 		}
 	}
-	return all
+	if stops(state.Forgotten) && state.Forgotten > began {
+		if slices.ContainsFunc(left, j.lacksReference) {
+			return 0, fmt.Errorf("%s %w: the ledger has forgotten payments that you made since the batch began, up to entry %d, and nothing was sent. "+
+				"Look in the accounts' histories from entry %d on, and take out any line that was paid in another way. Then add %s",
+				j.File.Name, ErrOverlap, state.Forgotten, began, waiver(state.Forgotten))
+		}
+		waived = state.Forgotten + 1 // A reference answers for its own line.
+	}
+	return waived, nil
 }
 
-// findOverlaps lists the wanted lines that are equal to one which the ledger has booked, under either version.
-// A line is listed once for each entry. One with an id or a reference may have been given that since it was booked.
-func (j *Job) findOverlaps(ctx context.Context, contents []counted, wanted func(place int) bool) (overlaps []Overlap, _ error) {
-	var places []int
-	var keys []ledger.Digest
-	for place, c := range contents {
-		l := j.File.lines[place]
-		if !l.isLedgers || !wanted(place) {
-			continue
-		} else if !l.anonymous() {
-			places, keys = append(places, place), append(keys, l.payment())
-			continue
-		}
-		// Version 2 may know it under the next count, if an equal line before it was refused and has been taken out.
-		for _, key := range slices.Compact([]ledger.Digest{ledger.ContentsOf(l.parsed()), c.key(), counted{c.contents, c.before + 1}.key()}) {
-			places, keys = append(places, place), append(keys, key)
-		}
+func (j *Job) lacksReference(place uint32) bool {
+	switch j.File.Line(int(place)).Command().(type) {
+	case ledger.Referenced, ledger.Note:
+		return false
 	}
-	entries, err := j.findBooked(ctx, keys)
-	for i, entry := range entries {
-		if l := j.File.lines[places[i]]; entry != 0 {
-			overlaps = append(overlaps, Overlap{l.number, entry, ledger.Describe(l.parsed())})
-		}
-	}
-	return overlaps, err
+	return true
 }
 
-// findBooked gives the entry that booked each key, or zero.
-func (j *Job) findBooked(ctx context.Context, keys []ledger.Digest) ([]uint64, error) {
-	barrier, cancel := context.WithTimeout(ctx, j.Patience)
-	defer cancel()
-	fresh, err := j.Client.Barrier(barrier)
-	if err != nil {
-		return nil, err
-	}
-	entries := make([]uint64, len(keys))
+// overlapQueries are asked at a time, so that a far voter does not cost a round trip for each.
+const overlapQueries = 8
+
+// findEquals gives for each line the newest entry that booked an equal payment outside the batch, or zero.
+func (j *Job) findEquals(ctx context.Context, places []uint32) ([]uint64, error) {
+	entries := make([]uint64, len(places))
 	asking, ctx := errgroup.WithContext(ctx)
-	asking.SetLimit(4) // so that a far voter does not cost a round trip for each part
-	for start := 0; start < len(keys); start += ledger.MaxLinesQuery {
+	asking.SetLimit(overlapQueries)
+	var commands []ledger.Command
+	for next := 0; next < len(places) && ctx.Err() == nil; {
+		for end := next + len(commands); end < len(places) && len(commands) < ledger.MaxLinesQuery; end++ {
+			commands = append(commands, j.File.Line(int(places[end])).Command())
+		}
+		query, taken := ledger.OverlapQuery(j.Batch, commands)
+		part := entries[next : next+taken]
+		commands, next = slices.Delete(commands, 0, taken), next+taken
 		asking.Go(func() error {
-			part, err := j.askLines(ctx, keys[start:min(start+ledger.MaxLinesQuery, len(keys))], fresh)
-			copy(entries[start:], part)
+			answer, err := j.ask(ctx, query)
+			if err != nil {
+				return err
+			}
+			found, err := ledger.ParseLines(answer, taken)
+			copy(part, found)
 			return err
 		})
 	}
-	return entries, asking.Wait()
-}
-
-func (j *Job) askLines(ctx context.Context, keys []ledger.Digest, fresh client.Freshness) ([]uint64, error) {
-	ctx, cancel := context.WithTimeout(ctx, j.Patience)
-	defer cancel()
-	answer, err := j.Client.Query(ctx, ledger.LinesQuery(keys), fresh)
-	if err != nil {
-		return nil, err
-	}
-	return ledger.ParseLines(answer.Data, len(keys))
-}
-
-// listOverlaps notes each line once, and says how many there are.
-func (s *Summary) listOverlaps(overlaps []Overlap) int {
-	slices.SortStableFunc(overlaps, func(a, b Overlap) int { return a.Line - b.Line })
-	s.Overlaps = slices.CompactFunc(overlaps, func(a, b Overlap) bool { return a.Line == b.Line })
-	return len(s.Overlaps)
-}
-
-// excuse takes out of a retry's overlaps the lines that cannot have been paid since they were refused: those whose equals
-// this file booked itself, or were there when the user chose to pay again. The ledger knows each attempt as a file of its own,
-// so they are sent without their contents, which spares them its check.
-func (r *round) excuse(ctx context.Context, overlaps []Overlap) ([]Overlap, error) {
-	r.excused = map[int]bool{}
-	harmless := map[uint64]bool{}
-	for _, o := range overlaps {
-		is, known := harmless[o.Index]
-		if !known {
-			var err error
-			if is, err = r.isHarmless(ctx, o.Index); err != nil {
-				return nil, err
-			}
-			harmless[o.Index] = is
-		}
-		others, seen := r.excused[o.Line]
-		r.excused[o.Line] = is && (others || !seen)
-	}
-	return slices.DeleteFunc(overlaps, func(o Overlap) bool { return harmless[o.Index] }), nil
-}
-
-func (r *round) isHarmless(ctx context.Context, index uint64) (bool, error) {
-	if slices.ContainsFunc(r.earlier, func(p ledger.FileProgress) bool { return p.Overlap == ledger.PayAgain && index < p.Began }) {
-		return true, nil
-	}
-	if len(r.earlier) == 0 || index < r.earlier[0].Began {
-		return false, nil
-	}
-	return r.bookedBy(ctx, index, len(r.earlier))
-}
-
-// bookedBy says whether an entry is known to be a line of one of the file's first attempts.
-func (r *round) bookedBy(ctx context.Context, index uint64, attempts int) (bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, r.Patience)
-	defer cancel()
-	found, err := r.Client.Entry(ctx, index, client.Freshness{MinIndex: index + 1})
-	if errors.Is(err, client.ErrPruned) {
-		return false, nil
-	} else if err != nil {
-		return false, fmt.Errorf("find out which file booked entry %d: %w", index, err)
-	}
-	command, _ := ledger.ParseCommand(found.Entry.Command)
-	booked, _ := command.(ledger.FileLine)
-	for attempt := range attempts {
-		if booked.File == r.Job.key(attempt) {
-			return true, nil
-		}
-	}
-	return false, nil
-}
-
-// dropOwn takes out the overlaps with lines that this attempt has booked since it began. Only anonymous ones are remembered.
-func (r *round) dropOwn(ctx context.Context, overlaps []Overlap, began uint64) (_ []Overlap, err error) {
-	if !r.anyAnonymous(0) {
-		return overlaps, nil
-	}
-	own := map[uint64]bool{}
-	for _, o := range overlaps {
-		if _, known := own[o.Index]; !known && o.Index > began {
-			if own[o.Index], err = r.bookedBy(ctx, o.Index, len(r.earlier)+1); err != nil {
-				return nil, err
-			}
-		}
-	}
-	return slices.DeleteFunc(overlaps, func(o Overlap) bool { return own[o.Index] }), nil
-}
-
-// stopFor stops a run if a line that was found could still move money. The user alone knows whether an equal line is the same payment.
-func (j *Job) stopFor(ctx context.Context, found findings, without string, s *Summary) error {
-	overlaps, err := j.dropSpent(ctx, found.overlaps)
-	if err != nil || len(overlaps) == 0 {
-		return err
-	}
-	count, caution := fmt.Sprint(s.listOverlaps(overlaps)), ""
-	if (found.partial || found.skipped) && len(s.Overlaps) < len(j.File.lines) {
-		count, caution = "at least "+count, "Not all of your earlier payments were compared, so first look with tally history whether other lines are paid too. "
-	}
-	if slices.ContainsFunc(s.Overlaps, func(o Overlap) bool { return strings.HasPrefix(o.Command, someOf) }) {
-		caution += `Where "some of" a line's legs are listed, its other legs may still be owed: compare it with the histories, and keep those. `
-	}
-	return fmt.Errorf("%s %w in %s of its %d lines, and this run has sent nothing. %sIf they are the payments that were booked, %s. "+
-		"If they are further payments, add --again. Of equal lines all are listed, even if fewer were booked: tally history shows how many",
-		j.File.path, ErrOverlap, count, len(j.File.lines), caution, cmp.Or(without, "take them out of the file"))
-}
-
-// dropSpent takes out the lines that can move nothing, because their reference is booked or their id is saved.
-func (j *Job) dropSpent(ctx context.Context, overlaps []Overlap) (kept []Overlap, _ error) {
-	if len(overlaps) == 0 {
-		return nil, nil
-	}
-	barrier, cancel := context.WithTimeout(ctx, j.Patience)
-	defer cancel()
-	fresh, err := j.Client.Barrier(barrier)
-	if err != nil {
-		return nil, err
-	}
-	spent := make([]bool, len(overlaps))
-	asking, ctx := errgroup.WithContext(ctx)
-	asking.SetLimit(32)
-	for i, o := range overlaps {
-		if l := j.File.lines[j.File.placeOf(o.Line)]; !l.anonymous() {
-			asking.Go(func() (err error) {
-				spent[i], err = j.isSpent(ctx, l, fresh)
-				return err
-			})
-		}
-	}
-	err = asking.Wait()
-	for i, o := range overlaps {
-		if !spent[i] {
-			kept = append(kept, o)
-		}
-	}
-	return kept, err
-}
-
-func (j *Job) isSpent(ctx context.Context, l line, fresh client.Freshness) (bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, j.Patience)
-	defer cancel()
-	if _, reference := ledger.Unwrap(l.parsed()); l.referenced {
-		state, _, err := client.AskLedger[ledger.ReferenceState](ctx, j.Client.Reader, ledger.ReferenceQuery(j.Client.Name(), reference.Text), fresh)
-		if err != nil || state.Booked || !l.ownID {
-			return state.Booked, err
-		}
-	}
-	_, err := j.Client.Lookup(ctx, l.command.ID, fresh) // A line stays listed if the voters cannot say.
-	return err == nil, ctx.Err()
-}
-
-func (j *Job) unseen(why string) error {
-	return fmt.Errorf("%s %w: %s. Nothing was sent. If none of its lines is among those, add --new; to pay them whatever was paid before, add --again. "+
-		"Lines with references need neither", j.File.path, ErrUnseen, why)
+	stopped := ctx.Err()
+	return entries, cmp.Or(asking.Wait(), stopped)
 }

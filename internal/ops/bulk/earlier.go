@@ -1,0 +1,98 @@
+package bulk
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"tally/client"
+	"tally/internal/base/wire"
+	"tally/ledger"
+	"tally/verify"
+)
+
+// Before version 4 of the ledger a file left a row under the digest of its commands or of its batch's name. One that went
+// by ids left an empty account, whose number follows from the same, and a progress file. Those are stored, so the
+// hashes here must stay as the releases computed them.
+
+// checkEarlierReleases refuses a name that an earlier release has used, and without Again a file that one has sent.
+func (j *Job) checkEarlierReleases(ctx context.Context) error {
+	commands := j.earlierDigest()
+	used, err := j.findTrace(ctx, earlierKey("batch", []byte(j.Batch)), []byte("tally batch\n"+j.Batch+"\n"), j.File.Name+"."+j.Batch)
+	if err != nil {
+		return err
+	}
+	if used {
+		rest, err := j.describeRest(ctx, earlierKey("attempt", commands[:], make([]byte, 4), []byte(j.Batch)))
+		return errors.Join(err, fmt.Errorf("the batch %s %w, by an earlier release, and nothing was sent. %s Another payment needs another name", j.Batch, ErrSentBefore, rest))
+	}
+	if j.Again {
+		return nil
+	}
+	sent, err := j.findTrace(ctx, ledger.Digest(commands[:]), slices.Concat([]byte("tally bulk\n"), commands[:]), j.File.Name)
+	if err == nil && !sent {
+		sent, err = askFor[bool](ctx, j, ledger.BoundFileQuery(ledger.Digest(commands[:])))
+	}
+	if err != nil || !sent {
+		return err
+	}
+	rest, err := j.describeRest(ctx, ledger.Digest(commands[:]))
+	return errors.Join(err, fmt.Errorf("%s %w, by an earlier release, and nothing was sent. %s To pay every line once more, add --again", j.File.Name, ErrSentBefore, rest))
+}
+
+func (j *Job) earlierDigest() verify.Hash {
+	sum := sha256.New()
+	var w wire.Writer
+	for place := range j.File.Len() {
+		line := j.File.Line(place)
+		command := client.Command{Data: line.Data, Attachment: line.Memo}
+		if note, is := line.Command().(ledger.Note); is {
+			command.Data, command.Opaque = []byte(note), true
+		}
+		w = command.Entry("").Append(w[:0])
+		sum.Write(w)
+	}
+	return verify.Hash(sum.Sum(nil))
+}
+
+func earlierKey(purpose string, parts ...[]byte) ledger.Digest {
+	sum := sha256.Sum256(slices.Concat(append([][]byte{[]byte("tally bulk " + purpose + "\n")}, parts...)...))
+	return ledger.Digest(sum[:])
+}
+
+// findTrace looks for a progress file, a row or an account.
+func (j *Job) findTrace(ctx context.Context, key ledger.Digest, claim []byte, path string) (bool, error) {
+	if _, err := os.Stat(path + ".progress"); err == nil {
+		return true, nil
+	}
+	if row, err := askFor[ledger.FileProgress](ctx, j, ledger.FileQuery(key)); err != nil || row.Round > 0 {
+		return err == nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, j.Patience)
+	defer cancel()
+	sum := sha256.Sum256(append(claim, j.Cluster.Name()...))
+	account, err := j.Cluster.Balance(ctx, binary.BigEndian.Uint64(sum[:])|1<<63, j.fresh)
+	if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrDenied) {
+		return false, nil
+	}
+	return err == nil && account.Owner == j.Cluster.Name(), err
+}
+
+// describeRest says what is left of this file, by its row. Version 4 takes no more lines for such a row, so its counts are final.
+func (j *Job) describeRest(ctx context.Context, key ledger.Digest) (string, error) {
+	const advice = "Put any that are still owed in a new file, under a new --batch name."
+	switch row, err := askFor[ledger.FileProgress](ctx, j, ledger.FileQuery(key)); {
+	case err != nil, int(row.Lines) != j.File.Len():
+		return "If it was interrupted, the accounts' histories show which lines are paid. " + advice, err
+	case row.Done < row.Lines:
+		return fmt.Sprintf("That run was interrupted: it never sent the lines from line %d on, and %d before them were refused. %s",
+			j.File.Line(int(row.Done)).Row, row.Refused, advice), nil
+	case row.Refused > 0:
+		return fmt.Sprintf("%d of its lines were refused at first, the last in entry %d. %s", row.Refused, row.Refusal, advice), nil
+	}
+	return "None of its lines is left to pay.", nil
+}

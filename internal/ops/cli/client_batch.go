@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"tally/client"
+	"tally/ledger"
+)
+
+func (a *app) batchCommand() *cobra.Command {
+	command := &cobra.Command{Use: "batch", Short: "List or close your unfinished batches", Example: "  tally batch list"}
+	command.AddCommand(a.batchListCommand(), a.batchCloseCommand())
+	return command
+}
+
+type openBatch struct {
+	Name   string `json:"name"`
+	Began  uint64 `json:"began,string"`
+	Booked uint32 `json:"booked"`
+}
+
+func (a *app) batchListCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "list", Short: "List your batches that have lines unsent or refused", Example: "  tally batch list", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return a.withReader("", func(r *client.Reader) error {
+				ctx, cancel := a.deadline(command.Context())
+				defer cancel()
+				batches := []openBatch{}
+				for after, more := uint64(0), true; more; {
+					answer, err := r.Query(ctx, ledger.OpenBatchesQuery(after), client.Freshness{Barrier: true})
+					if err != nil {
+						return err
+					}
+					page, err := ledger.ParseOpenBatches(answer.Data)
+					if err != nil {
+						return err
+					}
+					for _, b := range page {
+						batches, after = append(batches, openBatch(b)), b.Began
+					}
+					more = len(page) == ledger.MaxOpenBatches
+				}
+				return a.print(map[string]any{"batches": batches}, func(w io.Writer) { writeBatches(w, batches) })
+			})
+		},
+	}
+}
+
+func writeBatches(w io.Writer, batches []openBatch) {
+	if len(batches) == 0 {
+		fmt.Fprintln(w, "You have no open batch.")
+		return
+	}
+	t := newTable(w, "BATCH", "BEGAN", "BOOKED")
+	for _, b := range batches {
+		t.row(b.Name, b.Began, b.Booked)
+	}
+	t.flush()
+}
+
+func (a *app) batchCloseCommand() *cobra.Command {
+	f := writeFlags{forLedger: true}
+	return f.add(&cobra.Command{
+		Use:   "close NAME",
+		Short: "Give up the rest of a batch",
+		Long: `Give up the lines of a batch that are not booked, so that it no longer counts against your bounds.
+Its name stays taken, and its paid lines are never paid again under it. A tally bulk with that name opens it again.`,
+		Example: "  tally batch close payroll-2027-02",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			c := ledger.CloseBatch{Batch: args[0]}
+			if err := ledger.Check(c); err != nil {
+				return withExit(exitUsage, err)
+			}
+			return a.submit(command, f, client.LedgerCommand(c, ""))
+		},
+	})
+}
