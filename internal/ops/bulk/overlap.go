@@ -36,7 +36,7 @@ func (j *Job) checkOverlaps(ctx context.Context, state ledger.BatchState, left [
 	}
 	if stops(state.Twin) {
 		return 0, fmt.Errorf("%s %w under another name, from entry %d on, and nothing was sent. To finish that batch, give its name, which tally entry %d shows. "+
-			"To pay every line once more, add %s", j.File.Name, ErrSentBefore, state.Twin, state.Twin, waiver(state.Twin))
+			"To pay its lines once more under this name, add %s", j.File.Name, ErrSentBefore, state.Twin, state.Twin, waiver(state.Twin))
 	}
 	if waived < now {
 		entries, err := j.findEquals(ctx, left)

@@ -175,6 +175,7 @@ Exit codes: 0 done, 1 failed, 2 bad command line, 3 unavailable (safe to retry),
 		a.transferCommand(),
 		a.submitCommand(),
 		a.bulkCommand(),
+		a.batchCommand(),
 		a.idCommand(),
 	)
 	group("Settle", a.settleCommands()...)

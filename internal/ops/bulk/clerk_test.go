@@ -1,0 +1,325 @@
+package bulk
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tally/client"
+	"tally/ledger"
+)
+
+var (
+	stories    = flag.Uint64("stories", 1000, "how many stories TestACarelessClerkPaysEachBillOnce tells")
+	firstStory = flag.Uint64("story", 0, "the seed of the first")
+)
+
+const (
+	payer = 2
+	batch = "february"
+)
+
+// bill is a line of the clerk's file. Each payee is owed one bill or two equal ones, so a payment too many shows in its count.
+type bill struct {
+	payee     uint64
+	amount    int64
+	reference string
+}
+
+func rowsOf(file []bill) string {
+	var rows strings.Builder
+	for _, b := range file {
+		fmt.Fprintf(&rows, "%d,%d,%d,%s ", payer, b.payee, b.amount, b.reference)
+	}
+	return rows.String()
+}
+
+// clerk does everything that a careless person could, except what no rule can tell from a further bill: to pay one
+// outside its batch with another amount or under another reference.
+type clerk struct {
+	*world
+	*rand.Rand
+	monthly bool // last month's file was the same, so the command has --again
+
+	file      []bill
+	copies    [][]bill // every earlier version
+	owed      map[uint64]int
+	edited    map[uint64]bool
+	elsewhere map[uint64]bool // it was offered outside the batch
+	late      [][]byte        // commands of killed runs that are still on their way
+}
+
+func (c *clerk) addBill() {
+	b := bill{payee: uint64(10 + len(c.owed)), amount: 1 + c.Int64N(9)}
+	c.owed[b.payee] = 1
+	switch c.IntN(4) {
+	case 0:
+		c.owed[b.payee] = 2
+	case 1:
+		b.reference = fmt.Sprintf("%06d", b.payee)
+	}
+	for range c.owed[b.payee] {
+		c.file = slices.Insert(c.file, c.IntN(len(c.file)+1), b)
+	}
+}
+
+// faulty is one run's way to the ledger. Commands overtake each other, other things happen in between, and in the end it is killed.
+type faulty struct {
+	*clerk
+	lies bool
+	left int // commands until it is killed
+
+	mu   sync.Mutex
+	held func() // sends a command that is being overtaken
+}
+
+func (f *faulty) release() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.held != nil {
+		f.held()
+		f.held = nil
+	}
+}
+
+func (f *faulty) SubmitAsync(ctx context.Context, command client.Command, done func(client.Receipt, error)) error {
+	if f.left--; f.left < 0 {
+		f.release()
+		f.late = append(f.late, command.Data)
+		if f.IntN(2) == 0 {
+			return context.Canceled
+		}
+		time.AfterFunc(time.Microsecond, func() { done(client.Receipt{}, client.ErrUnknown) })
+		return nil
+	}
+	send := func() { _ = f.world.SubmitAsync(context.WithoutCancel(ctx), command, done) }
+	switch f.IntN(24) {
+	case 0, 1, 2:
+		f.release()
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.held = send
+		time.AfterFunc(time.Millisecond, f.release)
+		return nil
+	case 3:
+		f.release()
+		f.deliver()
+	case 4:
+		f.release()
+		f.payByHand()
+	case 5:
+		f.release()
+		f.send(batch, f.file) // from another machine
+	}
+	send()
+	f.release()
+	return nil
+}
+
+func (f *faulty) Query(ctx context.Context, query []byte, fresh client.Freshness) (client.Answer, error) {
+	answer, err := f.world.Query(ctx, query, fresh)
+	if f.lies && len(answer.Data) > 0 && f.IntN(3) == 0 {
+		// Zeros hide what was paid, or what would stop the run.
+		answer.Data = slices.Clone(answer.Data)
+		from := f.IntN(len(answer.Data)) * f.IntN(2)
+		clear(answer.Data[from : from+1+f.IntN(len(answer.Data)-from)])
+	}
+	return answer, err
+}
+
+// send makes one run, and checks whatever it calls paid.
+func (c *clerk) send(name string, file []bill) {
+	j := c.job(name, rowsOf(file))
+	way := &faulty{clerk: c, lies: !c.monthly && c.IntN(6) == 0, left: c.IntN(2 * len(file))}
+	j.Cluster, j.Again = way, c.monthly && name == batch
+	s, err := j.Run(c.t.Context())
+	way.release()
+	if err != nil || way.lies {
+		return
+	}
+	if s.Done != len(file) || s.Booked > len(c.paidBy(name)) {
+		c.t.Errorf("it says %+v, and has paid %d", s, len(c.paidBy(name)))
+	}
+	for i, b := range file {
+		refused := slices.ContainsFunc(append(s.Refused, s.Unknown...), func(r Refusal) bool { return r.Line == i+2 })
+		if !refused && !slices.ContainsFunc(c.paid[b.payee], func(p payment) bool { return p.amount == b.amount }) {
+			c.t.Errorf("%+v is called paid, and is not", b)
+		}
+	}
+}
+
+func (c *clerk) paidBy(name string) (bills []bill) {
+	for payee := range uint64(len(c.owed)) {
+		for _, p := range c.paid[10+payee] {
+			if _, reference := ledger.Unwrap(p.Command); p.batch == name {
+				bills = append(bills, bill{10 + payee, p.amount, reference.Text})
+			}
+		}
+	}
+	return bills
+}
+
+func (c *clerk) deliver() {
+	for n := c.IntN(6); n > 0 && len(c.late) > 0; n-- {
+		i := c.IntN(min(3, len(c.late)))
+		c.apply(c.late[i])
+		c.late = slices.Delete(c.late, i, i+1)
+	}
+}
+
+// mayPayElsewhere is false before a batch with --again has begun, since that is the clerk's word for all payments so far.
+func (c *clerk) mayPayElsewhere(b bill) bool {
+	begun := false
+	for _, name := range c.batchOf {
+		begun = begun || name == batch
+	}
+	return !c.edited[b.payee] && (begun || !c.monthly)
+}
+
+// payByHand pays a bill that is still owed, and leaves it in the file.
+func (c *clerk) payByHand() {
+	b := c.file[c.IntN(len(c.file))]
+	if !c.mayPayElsewhere(b) || len(c.paid[b.payee]) > 0 {
+		return
+	}
+	var command ledger.Command = pay(payer, b.payee, b.amount)
+	switch choice := c.IntN(3); {
+	case choice == 0:
+		command = ledger.Legs{pay(payer, b.payee, b.amount), pay(1, 3, 1)}
+	case choice == 1 && b.reference != "":
+		command = referenced(b.reference, command)
+	case choice == 1:
+		command = referenced(fmt.Sprint("urgent ", b.payee), command)
+	}
+	c.elsewhere[b.payee] = true
+	c.apply(command.Encode())
+}
+
+// edit changes a line, whether or not it is paid.
+func (c *clerk) edit() {
+	b := &c.file[c.IntN(len(c.file))]
+	if c.elsewhere[b.payee] {
+		return
+	}
+	c.edited[b.payee] = true
+	switch {
+	case c.IntN(2) == 0:
+		b.amount++
+	case b.reference != "": // as a spreadsheet saves it
+		b.reference = strings.TrimLeft(b.reference, "0")
+	case c.owed[b.payee] == 1:
+		b.reference = fmt.Sprint("invoice-", b.payee)
+	}
+}
+
+func (c *clerk) act() {
+	c.copies, c.file = append(c.copies, c.file), slices.Clone(c.file)
+	switch c.IntN(12) {
+	case 0, 1:
+		c.send(batch, c.file)
+	case 2:
+		c.send(batch, c.copies[c.IntN(len(c.copies))])
+	case 3: // the file or a part of it, under a name that is mistyped or new
+		part := slices.DeleteFunc(slices.Clone(c.file[c.IntN(len(c.file))*c.IntN(2):]), func(b bill) bool { return !c.mayPayElsewhere(b) })
+		for _, b := range part {
+			c.elsewhere[b.payee] = true
+		}
+		if len(part) > 0 {
+			c.send(fmt.Sprint("other-", c.IntN(2)), part)
+		}
+	case 4:
+		c.deliver()
+	case 5:
+		c.Shuffle(len(c.file), func(i, j int) { c.file[i], c.file[j] = c.file[j], c.file[i] })
+	case 6:
+		c.addBill()
+	case 7:
+		c.edit()
+	case 8:
+		c.payByHand()
+	case 9:
+		c.must(pay(1, payer, 1+c.Int64N(20)))
+	case 10:
+		c.pass(time.Duration(c.IntN(120)) * 24 * time.Hour)
+	case 11:
+		if c.IntN(4) == 0 {
+			c.apply(ledger.CloseBatch{Batch: batch}.Encode())
+		}
+	}
+}
+
+// finish does what the messages say: it funds the account, puts paid lines back, takes out what was paid in another way,
+// and only then gives the flag that is asked for.
+func (c *clerk) finish() {
+	for len(c.late) > 0 {
+		c.deliver()
+	}
+	c.must(pay(1, payer, 10_000))
+	raw, _ := c.Query(c.t.Context(), ledger.BookedLinesQuery(batch, 0), client.Freshness{})
+	booked, _ := ledger.ParseBookedLines(raw.Data)
+	var file []bill
+	for _, line := range booked {
+		command, _ := ledger.ParseCommand(c.log[line.Entry])
+		plain, reference := ledger.Unwrap(command)
+		file = append(file, bill{plain.(ledger.Transfer).To, plain.(ledger.Transfer).Amount, reference.Text})
+	}
+	offered := map[uint64]int{}
+	for _, b := range c.file {
+		if offered[b.payee]++; offered[b.payee] > len(c.paid[b.payee]) {
+			file = append(file, b)
+		}
+	}
+	if len(file) > len(booked) {
+		c.Shuffle(len(file), func(i, j int) { file[i], file[j] = file[j], file[i] })
+		j := c.job(batch, rowsOf(file))
+		for range 4 { // for an equal file, equal lines and forgotten payments, and then the run
+			followAdvice(c.t, j)
+		}
+	}
+}
+
+func tell(t *testing.T, seed uint64) {
+	c := &clerk{world: newWorld(t, 4), Rand: rand.New(rand.NewPCG(seed, 0)), owed: map[uint64]int{}, edited: map[uint64]bool{}, elsewhere: map[uint64]bool{}}
+	for range 6 {
+		c.addBill()
+	}
+	if c.monthly = seed%3 == 0; c.monthly {
+		c.must(pay(1, payer, 10_000))
+		last := slices.DeleteFunc(slices.Clone(c.file), func(b bill) bool { return b.reference != "" })
+		c.want(c.job("january", rowsOf(last)+"1,3,1"), "0 refused")
+		clear(c.paid)
+	}
+	c.must(pay(1, payer, 1+c.Int64N(60)))
+	for range 30 {
+		c.act()
+	}
+	c.finish()
+	for payee, owed := range c.owed {
+		if paid := c.paid[payee]; len(paid) != owed {
+			t.Errorf("account %d is owed %d bills, and was paid %+v", payee, owed, paid)
+		}
+	}
+}
+
+func TestACarelessClerkPaysEachBillOnce(t *testing.T) {
+	t.Parallel()
+	for seed := *firstStory; seed < *firstStory+*stories; seed++ {
+		if synctest.Test(t, func(t *testing.T) {
+			defer func() {
+				if t.Failed() {
+					t.Logf("replay it with -story %d -stories 1", seed)
+				}
+			}()
+			tell(t, seed)
+		}); t.Failed() {
+			return
+		}
+	}
+}

@@ -1,0 +1,79 @@
+package bulk
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tally/client"
+	"tally/ledger"
+)
+
+// The command's tests send files with the last release itself. These add what only the releases before it left.
+
+func TestAFileThatWentByIDsIsNotPaidAgain(t *testing.T) {
+	t.Parallel()
+	const claim = 11717580663332143615 // the account that the second release opens when "admin" sends this file
+	w := newWorld(t, 3)
+	w.must(ledger.Open{Account: claim}, pay(1, 2, 7))
+	w.begin(4, nil)
+	j := w.job("rent", "1,2,7")
+	j.Cluster = admin{w}
+	w.want(j, "by an earlier release", "histories show", "--again")
+	w.wantPaid(2, 7)
+	w.want(again(j), "ok, 1 booked")
+}
+
+type admin struct{ *world }
+
+func (admin) Name() string { return "admin" }
+
+func (a admin) Balance(ctx context.Context, account uint64, fresh client.Freshness) (client.Balance, error) {
+	b, err := a.world.Balance(ctx, account, fresh)
+	b.Owner = a.Name()
+	return b, err
+}
+
+func TestAFileBesideAProgressFileIsNotPaidAgain(t *testing.T) {
+	w := start(t)
+	j := w.job("may", "1,2,7")
+	j.File.Name = filepath.Join(t.TempDir(), "pay")
+	if err := os.WriteFile(j.File.Name+".progress", nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	w.want(j, "by an earlier release")
+}
+
+// The unpaid lines of such a batch may have been paid by hand since, and nothing recorded where it began.
+func TestABatchThatWasInterruptedBeforeTheSwitchIsNeverResumed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3)
+	claim := sha256.Sum256([]byte("tally batch\nfeb\n" + user))
+	w.must(ledger.Open{Account: binary.BigEndian.Uint64(claim[:]) | 1<<63}, pay(1, 3, 1))
+	w.begin(4, nil)
+	w.must(pay(1, 3, 100))
+	w.want(again(w.job("feb", "1,3,1 1,2,1 1,3,100")), "the batch feb was sent before, by an earlier release")
+	w.want(w.job("rest", "1,2,1 1,3,100"), "1 of its unpaid lines")
+	w.wantPaid(3, 101)
+}
+
+func TestALineFromBeforeTheUpgradeIsNotPaidAgainHoweverBusyItsAccountIs(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3)
+	file, line := ledger.Digest{1}, pay(1, 2, 8)
+	w.must(ledger.BeginFile{File: file, Round: 1, Lines: 2}, ledger.FileLine{File: file, Round: 1, Number: 1, Contents: ledger.ContentsOf(line), Command: line})
+	w.begin(4, nil)
+	w.want(w.job("others", strings.Repeat("1,2,1 ", 17_000)), "ok")
+	w.want(w.job("again", "1,2,8"), "1 of its unpaid lines")
+	w.wantPaid(2, 17_008)
+}
+
+func TestBeforeTheUpgradeIsFinishedFilesGoByTheOldProgram(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3)
+	w.want(w.job("may", "1,2,7"), "tally upgrade finish", "previous release")
+}

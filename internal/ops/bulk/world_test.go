@@ -1,0 +1,227 @@
+package bulk
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"tally/client"
+	"tally/internal/ops/bulkfile"
+	"tally/ledger"
+	"tally/machine"
+	"tally/verify"
+)
+
+const user = "ann"
+
+// world is the real ledger, with a log in place of a cluster. Its user is the issuer, and account 1 issues.
+type world struct {
+	t *testing.T
+
+	mu      sync.Mutex
+	ledger  *ledger.Ledger
+	terms   machine.Terms
+	log     [][]byte
+	now     time.Time
+	paid    map[uint64][]payment // to each account
+	opened  map[uint64]bool
+	results map[ledger.Code]int
+	read    int               // bytes of answers
+	batchOf map[uint64]string // each run's
+}
+
+// payment is a transfer that was booked, by a batch or else by hand.
+type payment struct {
+	ledger.Command
+	amount int64
+	batch  string
+}
+
+func newWorld(t *testing.T, version uint64) *world {
+	w := &world{
+		t: t, ledger: ledger.New(user), log: make([][]byte, 10), now: time.Date(2027, 1, 5, 0, 0, 0, 0, time.UTC), terms: machine.Terms{Version: 1},
+		paid: map[uint64][]payment{}, opened: map[uint64]bool{}, results: map[ledger.Code]int{}, batchOf: map[uint64]string{},
+	}
+	w.begin(version, nil)
+	w.must(ledger.Open{Account: 1, Issuing: true}, ledger.Open{Account: 2, Count: 200})
+	return w
+}
+
+// begin puts a version and bounds in force.
+func (w *world) begin(version uint64, bounds map[string]uint64) {
+	w.terms = machine.Terms{Version: version, Previous: w.terms.Version, Index: uint64(len(w.log)), Time: w.now.UnixMilli(), Bounds: bounds}
+	w.ledger.Begin(w.terms)
+	w.log = append(w.log, nil)
+}
+
+func (w *world) pass(d time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.now = w.now.Add(d)
+	w.ledger.Tick(&machine.Step{Index: uint64(len(w.log)), Time: w.now.UnixMilli()})
+	w.log = append(w.log, nil)
+}
+
+func (w *world) apply(data []byte) (client.Receipt, ledger.Code) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.now = w.now.Add(time.Millisecond)
+	step := machine.Step{Index: uint64(len(w.log)), Time: w.now.UnixMilli()}
+	raw := append([]byte(nil), w.ledger.Execute(&step, user, data)...)
+	w.log = append(w.log, data)
+	result, _ := ledger.ParseResult(raw)
+	if w.results[result.Code]++; result.Code == ledger.OK {
+		command, _ := ledger.ParseCommand(data)
+		w.note(command, "")
+	}
+	return client.Receipt{Index: step.Index, Result: raw}, result.Code
+}
+
+func (w *world) note(command ledger.Command, batch string) {
+	switch c := command.(type) {
+	case ledger.BeginRun:
+		w.batchOf[c.Run] = c.Batch
+	case ledger.RunLine:
+		w.note(c.Command, w.batchOf[c.Run])
+	case ledger.Open:
+		w.opened[c.Account] = true
+	case ledger.Legs:
+		for _, leg := range c {
+			w.note(leg, batch)
+		}
+	default:
+		plain, _ := ledger.Unwrap(c)
+		if t, is := plain.(ledger.Transfer); is {
+			w.paid[t.To] = append(w.paid[t.To], payment{c, t.Amount, batch})
+		}
+	}
+}
+
+func (w *world) must(commands ...ledger.Command) {
+	w.t.Helper()
+	for _, c := range commands {
+		if _, code := w.apply(c.Encode()); code != ledger.OK {
+			w.t.Fatalf("%s: %v", ledger.Describe(c), code)
+		}
+	}
+}
+
+func (w *world) Name() string { return user }
+
+func (w *world) SubmitAsync(ctx context.Context, c client.Command, done func(client.Receipt, error)) error {
+	if !c.Confirm {
+		w.t.Error("a command is sent whose result will be one voter's word")
+	}
+	if ctx.Err() == nil {
+		receipt, _ := w.apply(c.Data)
+		done(receipt, nil)
+		return nil
+	}
+	return ctx.Err()
+}
+
+func (w *world) Query(_ context.Context, query []byte, _ client.Freshness) (client.Answer, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	data, err := w.ledger.Query(machine.Caller{Name: user}, query)
+	if err != nil {
+		err = fmt.Errorf("%w: %w", client.ErrInvalid, err)
+	}
+	w.read += len(data)
+	w.log = append(w.log, nil) // a barrier
+	return client.Answer{Data: data, Verified: client.Verified{Index: uint64(len(w.log))}}, err
+}
+
+func (w *world) Entry(_ context.Context, index uint64, _ client.Freshness) (found client.Found, _ error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if index >= uint64(len(w.log)) {
+		return found, client.ErrNotFound
+	}
+	found.Entry = verify.Entry{Command: w.log[index]}
+	w.read += len(w.log[index])
+	return found, nil
+}
+
+func (w *world) Balance(_ context.Context, account uint64, _ client.Freshness) (b client.Balance, _ error) {
+	if b.Owner = user; !w.opened[account] {
+		return b, client.ErrNotFound
+	}
+	return b, nil
+}
+
+// dying is a sender that is killed after so many commands.
+type dying struct {
+	*world
+	left int
+}
+
+func (d *dying) SubmitAsync(ctx context.Context, c client.Command, done func(client.Receipt, error)) error {
+	if d.left--; d.left < 0 {
+		return context.Canceled
+	}
+	return d.world.SubmitAsync(ctx, c, done)
+}
+
+const header = "from,to,amount,reference,type\n"
+
+// job takes its rows with spaces between them.
+func (w *world) job(batch, rows string) *Job {
+	w.t.Helper()
+	text := header + strings.Join(strings.Fields(rows), "\n") + "\n"
+	file, err := bulkfile.Read("pay.csv", strings.NewReader(text), bulkfile.Format{})
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	return &Job{Cluster: w, File: file, Batch: batch, Patience: time.Minute}
+}
+
+func again(j *Job) *Job {
+	j.Again = true
+	return j
+}
+
+// want runs a job, and checks its outcome in words.
+func (w *world) want(j *Job, texts ...string) Summary {
+	w.t.Helper()
+	s, err := j.Run(w.t.Context())
+	got := fmt.Sprintf("ok, %d booked, %d before, %d refused %v", s.Booked, s.BookedBefore, s.RefusedCount, s.Refused)
+	if err != nil {
+		got = fmt.Sprint(err, s.Overlaps)
+	}
+	for _, text := range texts {
+		if !strings.Contains(got, text) {
+			w.t.Fatalf("the batch %s: %.900s\nwant %q", j.Batch, got, text)
+		}
+	}
+	return s
+}
+
+// interrupt runs a job up to so many lines.
+func (w *world) interrupt(j *Job, lines int) {
+	w.t.Helper()
+	j.Cluster = &dying{w, 1 + lines}
+	w.want(j, context.Canceled.Error())
+}
+
+func (w *world) wantPaid(account uint64, want int64) {
+	w.t.Helper()
+	var got int64
+	for _, p := range w.paid[account] {
+		got += p.amount
+	}
+	if got != want {
+		w.t.Fatalf("account %d was paid %d, want %d", account, got, want)
+	}
+}
+
+func pay(from, to uint64, amount int64) ledger.Transfer {
+	return ledger.Transfer{From: from, To: to, Amount: amount}
+}
+
+func referenced(text string, c ledger.Command) ledger.Command {
+	return ledger.Referenced{Reference: ledger.Reference{Text: text}, Command: c}
+}
