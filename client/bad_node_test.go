@@ -164,7 +164,7 @@ func TestARetiredVoterKeepsNoClientFromTheSeatedOnes(t *testing.T) {
 	saved["learners"], saved["voters"] = []string{stale.address}, []string{seated[0].Address}
 	testkit.Must(t, os.WriteFile(connection, logtest.Must(json.Marshal(saved)), 0o600))
 	testkit.Must(t, os.WriteFile(file, []byte(`{"open": {"account": 5}}`+"\n"), 0o600))
-	c.MustRun("bulk", file, "--timeout", "1m")
+	c.MustRun("bulk", file, "--batch", "first", "--timeout", "1m")
 }
 
 func TestAReaderOfTheVotersFollowsThemToTheirSuccessors(t *testing.T) {

@@ -24,7 +24,7 @@ as admin limit 103 500000
 
 # North pays from a spreadsheet. Running this line again would pay nothing twice.
 cp "$here/payments.csv" "$out"
-as north bulk "$out/payments.csv" --decimals 2
+as north bulk "$out/payments.csv" --batch "north-$day" --decimals 2
 
 # West reserves funds for two deliveries. One arrives in part, and the other is called off.
 as west hold 203 201 120000 --for 8h --payee north --reference BOND-1 --date $day

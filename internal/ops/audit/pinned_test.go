@@ -96,7 +96,7 @@ func settle(c *testcluster.Cluster, at func(name string) string) {
 	logtest.Must(0, os.WriteFile(at("cycle.csv"), []byte("from,to,amount\n11,12,5000\n12,13,5010\n13,11,4990\n"), 0o600))
 	referenced("cycle", "legs", at("cycle.csv"))
 	logtest.Must(0, os.WriteFile(at("file.csv"), []byte("from,to,amount\n13,11,3\n13,12,4\n"), 0o600))
-	c.MustRun("bulk", at("file.csv"))
+	c.MustRun("bulk", at("file.csv"), "--batch", "file")
 	c.MustRun("statement", "12", "--output", at("receipts-as-a-statement.json"))
 }
 

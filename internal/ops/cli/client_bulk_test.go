@@ -1,26 +1,20 @@
 package cli_test
 
 import (
-	"context"
-	"crypto/sha256"
-	"encoding/base64"
-	"errors"
+	"encoding/json"
 	"fmt"
 	"io"
-	"os"
+	"os/exec"
+	"strconv"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
-	"tally/client"
-	"tally/internal/base/widejson"
 	"tally/internal/ops/bulk"
 	"tally/internal/ops/cli"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
-	"tally/ledger"
-	"tally/verify"
+	"tally/internal/testing/kit/testprogram"
 )
 
 func transferLine(from, to uint64, amount int) string {
@@ -44,119 +38,119 @@ func (s session) wantBalance(account, want int) {
 	}
 }
 
-// during starts a bulk run, and calls then as soon as account 2 has moved. It returns the run's exit code.
-func (s session) during(path string, then func(interrupt func()), flags ...string) int {
-	admin := s.Client("admin")
-	before, _ := admin.Balance(s.Context(), 2, client.Freshness{Barrier: true})
-	ctx, cancel := context.WithCancel(s.Context())
-	defer cancel()
-	ended := make(chan int, 1)
-	go func() {
-		ended <- cli.Main(ctx, append([]string{"bulk", path, "--connection", s.UserDir("admin"), "--timeout", "1m"}, flags...), nil, io.Discard, io.Discard)
-	}()
-	for len(ended) == 0 {
-		if now, err := admin.Balance(s.Context(), 2, client.Freshness{}); err == nil && now.Balance > before.Balance {
-			break
-		}
-		time.Sleep(time.Millisecond)
-	}
-	then(cancel)
-	return <-ended
-}
-
-func (s session) interrupt(path string, flags ...string) {
-	s.during(path, func(interrupt func()) { interrupt() }, flags...)
-}
-
-func TestAFixedExtendedOrResortedFileIsNotPaidAgain(t *testing.T) {
+func TestAFileIsPaidOnceUnderItsName(t *testing.T) {
 	s := startSession(t, testcluster.Options{})
 	s.MustRun("open", "2", "--amount", "100", "--from", "1")
-	rent, tooMuch, fixed := transferLine(2, 1, 10), transferLine(2, 1, 500), transferLine(2, 1, 50)
-	s.want(1, "line 2: ", "bulk", s.write("bad", rent+`{"transfer": {"form": 1}}`))
-	path := s.write("pay", rent+tooMuch)
-	s.want(4, "overdraft", "bulk", path)
-	s.want(4, "was submitted before", "bulk", path)
-	for _, text := range []string{rent + fixed, rent + tooMuch + fixed, tooMuch + rent, strings.Replace(rent, "}}", `}, "memo": "mended"}`, 1), "from;to;amount\n2;1;10\n"} {
-		s.want(4, "transfer 10 from 2 to 1", "bulk", s.write("pay", text))
+	s.MustRun("open", "3")
+	const header, rent = "from,to,amount,reference\n", "2,3,10,000417\n"
+	send := func(rows string, flags ...string) []string {
+		return append([]string{"bulk", s.write("pay.csv", header+rows), "--batch", "may"}, flags...)
 	}
-	s.wantBalance(2, 90)
-	s.want(4, "has no earlier run to retry", "bulk", s.write("pay", rent+fixed), "--skip-paid")
-	s.want(0, "1 booked", "bulk", s.write("pay", fixed))
-	s.want(0, "2 booked, 0 booked before", "bulk", s.write("pay", rent+rent), "--again")
-	s.wantBalance(2, 20)
+	s.want(2, "add --batch NAME", "bulk", s.write("pay.csv", header+rent))
+	s.want(0, `"000417"`, "bulk", s.write("pay.csv", header+rent), "--dry-run")
+	s.want(1, "line 3: ", send(rent+"2,three,1\n")...)
+	s.want(1, "add up to 510", send(rent+"2,3,500\n", "--total", "60")...)
+	s.wantBalance(3, 0)
 
-	// Of two equal lines only the second is booked, and then the first is mended.
-	funds := transferLine(1, 2, 100)
-	s.want(4, "2 booked, 0 booked before, 1 refused", "bulk", s.write("pay", transferLine(2, 1, 60)+funds+transferLine(2, 1, 60)))
-	s.want(4, "transfer 60 from 2 to 1", "bulk", s.write("pay", transferLine(2, 1, 6)+transferLine(2, 1, 60)))
-	s.want(0, "1 booked", "bulk", s.write("legs", "type,from,to,amount\nleg,2,1,7\nleg,2,1,3\n"))
-	s.want(4, "2 legs", "bulk", s.write("legs", "type,from,to,amount\nleg,2,1,3\nleg,2,1,7\n"))
-	s.wantBalance(2, 50)
+	s.MustFail(4, send(rent+"2,3,500\n"), "overdraft", "1 booked, 0 booked before, 1 refused")
+	s.want(0, "may", "batch", "list")
+	s.MustFail(4, send("2,3,10,417\n2,3,50\n"), "line 2 was paid", `"000417"`, `line 2 now reads [transfer 10 from 2 to 3, reference "417"]`)
+	s.wantBalance(3, 10)
+	s.want(0, "1 of them by an earlier run: 2 booked", send("2,3,50\n"+rent, "--total", "60")...)
+	s.want(4, "all its lines are paid", send("2,3,50\n"+rent)...)
+	s.want(0, "no open batch", "batch", "list")
+
+	s.want(4, "add --again", send("2,3,50\n"+rent, "--batch", "june")...)
+	s.MustFail(4, send("2,3,50\n2,3,1\n", "--batch", "june"), "transfer 50 from 2 to 3", "add --again")
+	s.MustRun("transfer", "1", "2", "50")
+	s.MustFail(4, send("2,3,50\n"+rent, "--batch", "june", "--again"), "1 booked, 1 booked before", "not paid again")
+	s.wantBalance(3, 110)
+
+	s.want(4, "no_account", send("2,9,1\n", "--batch", "july")...)
+	s.MustRun("batch", "close", "july")
+	s.want(0, "no open batch", "batch", "list")
+	s.want(4, "no_batch", "batch", "close", "august")
 }
 
-// bothVersions runs a test on a cluster whose upgrade is not finished too.
-func bothVersions(t *testing.T, test func(session)) {
-	t.Parallel()
-	for name, options := range map[string]testcluster.Options{"version 2": {SecondRules: true}, "newest": {}} {
-		t.Run(name, func(t *testing.T) { test(startSession(t, options)) })
+func TestALineWithAReferenceDoesNotRepeatAPaymentByHand(t *testing.T) {
+	s := startSession(t, testcluster.Options{Clients: []string{"house"}})
+	s.MustRun("open", "5")
+	s.MustRun("mandate", "1", "house", "100")
+	path := s.write("pay", "from,to,amount,reference\n1,5,7,R\n")
+	for _, user := range []string{"admin", "house"} { // The house may read neither account.
+		s.MustRun("transfer", "1", "5", "7", "--connection", s.UserDir(user))
+		s.want(4, "may repeat other payments", "bulk", path, "--batch", "may", "--connection", s.UserDir(user))
+	}
+	s.wantBalance(5, 14)
+}
+
+func TestAReferenceByHandNeedsNoDate(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "5")
+	s.MustRun("transfer", "1", "5", "7", "--reference", "R")
+	s.want(0, "before, as entry", "transfer", "1", "5", "7", "--reference", "R")
+	s.want(0, "0 booked, 1 booked before", "bulk", s.write("pay", "from,to,amount,reference\n1,5,7,R\n"), "--batch", "may")
+	s.want(2, "--reference", "transfer", "1", "5", "7", "--date", "2027-01-05")
+	s.wantBalance(5, 7)
+}
+
+func TestARunThatCannotReportIsNotRepeated(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	send := []string{"bulk", s.write("pay", payments(2)+`{"opaque": "note"}`), "--batch", "may", "--connection", s.UserDir("admin"), "--timeout", "1m"}
+	if code := cli.Main(s.Context(), send, nil, fullDisk{}, io.Discard); code != 8 {
+		t.Errorf("exit code %d", code)
+	}
+	s.want(4, "7 of them by an earlier run: 7 booked", send...)
+	s.wantBalance(2, 2)
+}
+
+func TestDebitsThatAreRefusedForTheirPayeesTravelTogetherOnASmallFloat(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2", "--amount", "1", "--from", "1")
+	var summary bulk.Summary
+	out := s.Run("bulk", s.write("pay", strings.Repeat(transferLine(2, 7, 1), 2000)), "--batch", "may", "--json")
+	if err := json.Unmarshal([]byte(out.Stdout), &summary); err != nil || out.Code != 4 || len(summary.Refused) != 2000 {
+		t.Fatalf("%v: %.300v", err, out)
+	}
+	// To wait for the funds, a sender would read them behind a barrier, which is an entry, for each line.
+	if between := summary.Refused[1999].Index - summary.Refused[0].Index; between > 3000 {
+		t.Errorf("2,000 lines are spread over %d entries", between)
 	}
 }
 
-func TestEachBatchIsPaidOnceAndItsRefusalsAreRetried(t *testing.T) {
-	bothVersions(t, func(s session) {
-		s.MustRun("open", "2", "--amount", "500", "--from", "1")
-		s.MustRun("open", "3", "--count", "2")
-		text := transferLine(2, 3, 100) + `{"opaque": "note"}` + "\n" + transferLine(2, 4, 200)
-		payroll, elsewhere := s.write("payroll", text), s.write("copy", text)
-		s.want(0, "3 booked", "bulk", payroll)
-		s.want(4, "--batch NAME", "bulk", payroll, "--again")
-		s.want(4, "2 booked, 0 booked before, 1 refused", "bulk", payroll, "--batch", "february")
-		s.want(4, "add --skip-paid", "bulk", elsewhere, "--batch", "february")
-		s.want(4, "with other commands", "bulk", s.write("mended", transferLine(2, 3, 100)), "--batch", "february")
-		s.want(4, "overdraft", "bulk", elsewhere, "--batch", "february", "--skip-paid")
-		s.MustRun("transfer", "1", "2", "1000")
-		s.want(4, "None of its lines is left", "bulk", payroll, "--skip-paid")
-		s.want(0, "2 of them by an earlier run: 3 booked, 0 booked before, 0 refused", "bulk", payroll, "--batch", "february", "--skip-paid")
-		s.want(4, "None of its lines is left", "bulk", payroll, "--batch", "february", "--skip-paid")
-
-		// This run pays and cannot say so. Repeating it must not pay once more, and the next month's must.
-		if code := cli.Main(s.Context(), []string{"bulk", payroll, "--batch", "march", "--connection", s.UserDir("admin"), "--timeout", "1m"}, nil, fullDisk{}, io.Discard); code != 8 {
-			s.t.Errorf("exit code %d", code)
+func TestFilesOfTheLastReleaseAreNotPaidAgain(t *testing.T) {
+	program := testprogram.Release(t, testprogram.Release3)
+	s := startSession(t, testcluster.Options{ThirdRules: true})
+	s.MustRun("open", "2", "--count", "5")
+	old := func(args ...string) *exec.Cmd {
+		return exec.CommandContext(s.Context(), program, append(args, "--connection", s.UserDir("admin"), "--timeout", "1m")...)
+	}
+	nameless, named := s.write("nameless", transferLine(1, 3, 1)+`{"opaque": "note", "memo": "café"}`), s.write("named", "from,to,amount,memo\n1,4,2,rent\n")
+	notes, long := `{"opaque": "only a note"}`, s.write("long", strings.Repeat(transferLine(1, 2, 1), 100_000))
+	s.want(1, "previous release", "bulk", nameless, "--batch", "may")
+	for _, args := range [][]string{{nameless}, {named, "--batch", "january"}, {s.write("notes", notes)}} {
+		if out, err := old(append([]string{"bulk"}, args...)...).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
 		}
-		s.want(4, "3 of them by an earlier run: 3 booked", "bulk", elsewhere, "--batch", "march")
-		s.want(0, "0 of them by an earlier run: 3 booked", "bulk", payroll, "--batch", "april")
-		s.wantBalance(3, 400)
-		s.wantBalance(4, 800)
-	})
-}
+	}
+	s.killDuring(old("bulk", long, "--batch", "long"))
+	s.MustRun("upgrade", "finish")
+	paid := logtest.Must(strconv.Atoi(s.field("balance", "balance", "2")))
 
-func TestForgettingNeverHasALinePaidAgain(t *testing.T) {
-	bothVersions(t, func(s session) {
-		s.MustRun("open", "2", "--count", "2")
-		s.MustRun("bounds", "references=64")
-		refused, shared := s.write("refused", transferLine(1, 2, 700)+transferLine(1, 9, 5)), transferLine(1, 3, 900)
-		s.want(4, "no_account", "bulk", refused)
-
-		// One file is begun and interrupted. Another then pays its last line.
-		admin, interrupted := s.Client("admin"), s.write("interrupted", transferLine(1, 2, 1)+shared)
-		sum := sha256.New()
-		for _, c := range []ledger.Transfer{{From: 1, To: 2, Amount: 1}, {From: 1, To: 3, Amount: 900}} {
-			sum.Write(client.Command{Data: c.Encode()}.Entry("").Append(nil))
-		}
-		file := ledger.Digest(sum.Sum(nil))
-		s.want(0, "1 booked", "bulk", s.write("other", transferLine(1, 3, 1)))
-		logtest.Must(admin.Book(s.Context(), ledger.BeginFile{File: file, Round: 1, Lines: 2}, ""))
-		logtest.Must(admin.Book(s.Context(), ledger.FileLine{File: file, Round: 1, Number: 1, Command: ledger.Transfer{From: 1, To: 2, Amount: 1}}, ""))
-		s.want(4, "that run is not finished", "bulk", interrupted, "--batch", "b")
-		s.want(0, "1 booked", "bulk", s.write("shared", shared))
-		s.forgetLines(0)
-
-		s.want(4, "from line 2 on", "bulk", interrupted, "--new")
-		s.MustRun("open", "9")
-		s.want(0, "2 booked", "bulk", refused, "--skip-paid", "--new")
-		s.wantBalance(2, 701)
-		s.wantBalance(3, 901)
-	})
+	for _, path := range []string{nameless, named, s.write("notes elsewhere", notes), long} {
+		s.MustFail(4, []string{"bulk", path, "--batch", "may"}, "by an earlier release", "--again")
+	}
+	s.want(4, "None of its lines is left", "bulk", named, "--batch", "january", "--again")
+	s.want(4, "may repeat other payments", "bulk", s.write("grown", transferLine(1, 5, 1)+transferLine(1, 3, 1)), "--batch", "may")
+	if err := old("bulk", long, "--batch", "long").Run(); err == nil {
+		t.Error("the last release goes on with its file")
+	}
+	s.want(4, fmt.Sprintf("from line %d on", paid+1), "bulk", long, "--batch", "long")
+	s.want(0, "0 refused", "bulk", s.write("rest", strings.Repeat(transferLine(1, 2, 1), 100_000-paid)), "--batch", "rest", "--again")
+	s.want(0, "1 booked", "bulk", named, "--batch", "february", "--again")
+	for account, want := range map[int]int{2: 100_000, 3: 1, 4: 4, 5: 0} {
+		s.wantBalance(account, want)
+	}
 }
 
 // dated gives a time that is later for each n.
@@ -170,124 +164,24 @@ func (s session) forgetLines(n int) {
 	for i := n; i < n+65; i++ {
 		fmt.Fprintf(&text, `{"opaque": "", "reference": {"text": "flood %d", "date": %q}}`+"\n", i, dated(i))
 	}
-	s.want(0, "65 booked", "bulk", s.write("flood", text.String()))
+	s.want(0, "65 booked", "bulk", s.write("flood", text.String()), "--batch", fmt.Sprint("flood-", n))
 }
 
-func TestCountsTellTheTruth(t *testing.T) {
-	s := startSession(t, testcluster.Options{})
-	s.MustRun("open", "2", "--amount", "21", "--from", "1")
-	const header = "from,to,amount,reference,date\n"
-	row := func(reference string, amount int) string {
-		return fmt.Sprintf("1,2,%d,%s,2025-12-21\n", amount, reference)
-	}
-	s.want(0, "1 booked", "bulk", s.write("a.csv", header+row("A", 100)))
-	s.want(0, "1 booked, 1 booked before", "bulk", s.write("b.csv", header+row("B", 100)+row("A", 100)))
-	s.want(4, "reference_reused", "bulk", s.write("c.csv", header+row("A", 101)))
-	s.want(4, "not paid again", "bulk", s.write("a.csv", header+row("A", 100)), "--batch", "second")
-	s.want(0, "before, as entry", "transfer", "1", "2", "100", "--reference", "B", "--date", "2025-12-21")
-	s.wantBalance(2, 221)
-
-	raw := base64.StdEncoding.EncodeToString(ledger.Transfer{From: 2, To: 1, Amount: 9999}.Encode())
-	s.want(4, "overdraft", "bulk", s.write("raw", `{"command": "`+raw+`"}`))
-	s.want(4, "overdraft", "bulk", s.write("raw-id", fmt.Sprintf(`{"command": %q, "id": "%v"}`, raw, client.NewID())))
-}
-
-func TestAFileKeepsItsOrderThroughInterruptionsRivalsAndACrash(t *testing.T) {
-	s := startSession(t, testcluster.Options{})
-	const pairs = 20_000
-	text := transferLine(9, 1, 1) + payments(pairs)
-	s.interrupt(s.write("payments", text))
-	// Copies without any file beside them stand for other machines.
-	var rivals sync.WaitGroup
-	rivals.Go(func() { s.Run("bulk", s.write("rival", text)) })
-	s.during(s.write("copy", text), func(func()) { s.Voters[0].Kill() })
-	rivals.Wait()
-	var summary bulk.Summary
-	out := s.Run("bulk", s.write("payments", text), "--json")
-	err := widejson.Unmarshal([]byte(out.Stdout), &summary)
-	if err != nil || out.Code != 4 || summary.Booked != 2+2*pairs || len(summary.Refused) != 1 || summary.Refused[0].Line != 1 {
-		t.Errorf("exit code %d with %+v: %v %s", out.Code, summary, err, out.Stderr)
-	}
-	s.wantBalance(2, pairs)
-}
-
-func (s session) awaitIDsForgotten() {
-	later, admin := client.NewID(), s.Client("admin")
-	s.Await(func() error {
-		s.Run("submit", "the boundary moves only past ids in the log")
-		c, err := admin.Certificate(s.Context(), client.Freshness{})
-		if err == nil && c.Forgotten < later.Time() {
-			err = errors.New("the ids are still remembered")
-		}
-		return err
-	})
-}
-
-func TestAFileIsFinishedAfterItsIDsAndEntriesAreGone(t *testing.T) {
-	s := startSession(t, testcluster.Options{Horizon: 5 * time.Second, Args: []string{"--archive", t.TempDir(), "--retain", "1MiB"}})
-	const pairs = 15_000
-	path := s.write("payments", payments(pairs))
-	s.interrupt(path)
-	s.awaitIDsForgotten()
-	s.Prune(s.Voters[0].Status().GetVerifiedIndex()/2, s.Voters...)
-	s.want(0, fmt.Sprint(2+2*pairs, " booked"), "bulk", path)
-	s.wantBalance(2, pairs)
-}
-
-func withID(id verify.ID, line string) string { return fmt.Sprintf(`{"id": "%v", %s`, id, line[1:]) }
-
-func TestAnExpiredIDLeavesTrueCountsAndNamesTheLinesThatAreLeft(t *testing.T) {
-	s := startSession(t, testcluster.Options{Horizon: 5 * time.Second})
-	s.MustRun("open", "2", "--count", "4", "--amount", "100", "--from", "1")
-	old, older := client.NewID(), client.NewID()
-	s.awaitIDsForgotten()
-	// The third line depends on none before it, and so travels with the first.
-	text := withID(old, transferLine(2, 3, 1)) + withID(older, transferLine(2, 3, 2)) +
-		`{"transfer": {"from": 4, "to": 5, "amount": 4}, "reference": {"text": "R", "date": "2025-12-21"}}` + "\n" + `{"opaque": "note"}` + "\n" +
-		`{"transfer": {"from": 2, "to": 3, "amount": 8}, "reference": {"text": "S", "date": "2025-12-21"}}`
-	s.MustFail(1, []string{"bulk", s.write("pay", text)}, "2 of 5 commands are done", "with the ids that they have: 1 to 2, 5.", "in place of the id: 1 to 2.")
-	s.wantBalance(3, 100)
-	s.wantBalance(5, 104)
-}
-
-func TestAFileThatGoesByIDsHidesNoPaymentFromTheLedger(t *testing.T) {
+func TestAForgottenReferenceIsUnknownThoughItsTextIsUsedAgain(t *testing.T) {
 	s := startSession(t, testcluster.Options{})
 	s.MustRun("open", "2")
-	const start = `{"opaque": "start of day"}` + "\n"
-	s.want(0, "1 booked", "bulk", s.write("counted", transferLine(1, 2, 1)))
-	s.want(0, "1 booked", "bulk", s.write("day", start))
-	s.want(4, "was submitted before", "bulk", s.write("day", start))
-	s.want(0, "0 of them by an earlier run", "bulk", s.write("day", start), "--batch", "tuesday")
-	s.want(4, "was submitted before", "bulk", s.write("copy", start), "--batch", "tuesday")
-	s.want(1, "from line 2 on", "bulk", s.write("day", start+transferLine(1, 2, 100)))
-
-	own := withID(client.NewID(), transferLine(1, 2, 10))
-	s.want(1, "line 1 has the id", "bulk", s.write("twice", own+own))
-	s.want(0, "1 booked", "bulk", s.write("own", own))
-	s.want(4, "1 of them by an earlier run", "bulk", s.write("own", own))
-	s.want(4, "1 of them by an earlier run", "bulk", s.write("own copy", own))
-	s.wantBalance(2, 11)
-}
-
-func TestLinesWithIDsResumeByTheirProgressFileAndGetAdviceThatWorks(t *testing.T) {
-	s := startSession(t, testcluster.Options{Horizon: 5 * time.Second})
-	old := withID(client.NewID(), transferLine(1, 2, 5))
-	text := withID(client.NewID(), `{"open": {"account": 2}}`+"\n") + `{"opaque": "note"}` + "\n"
-	path := s.write("own", text)
-	s.want(0, "2 of 2", "bulk", path)
-	grown := text + withID(client.NewID(), transferLine(1, 2, 3))
-	s.want(0, "2 of them by an earlier run", "bulk", s.write("own", grown))
-	s.want(1, "has changed", "bulk", s.write("own", old))
-	s.want(1, "take the ids out", "bulk", path, "--batch", "second")
-	s.want(4, "saved only once under its id", "bulk", s.write("own", grown), "--again")
-	s.write("own", old)
-	s.want(1, "neither an id nor a reference", "bulk", s.write("mixed", old+transferLine(1, 2, 5)))
-	s.awaitIDsForgotten()
-	if err := os.Remove(path + ".progress"); err != nil {
-		t.Fatal(err)
+	s.MustRun("bounds", "references=64")
+	pay := func(n int) []string {
+		return []string{"transfer", "1", "2", "5", "--reference", "INV-1", "--date", dated(n)}
 	}
-	s.want(1, "will not help", "bulk", path)
-	s.wantBalance(2, 3)
+	s.MustRun(pay(0)...)
+	s.forgetLines(1)
+	s.MustRun(pay(100)...)
+	s.want(5, "cannot know", "find", "reference", "INV-1", "--date", dated(0))
+	s.want(5, "too_old", pay(0)...)
+	s.want(4, "under another date", "find", "reference", "INV-1", "--date", dated(101))
+	s.want(4, "reference_reused", pay(101)...)
+	s.MustRun("find", "reference", "INV-1")
 }
 
 func TestTheBoundOnReferencesNeverForgetsSilently(t *testing.T) {
@@ -300,15 +194,15 @@ func TestTheBoundOnReferencesNeverForgetsSilently(t *testing.T) {
 	}
 	s.want(4, "not booked", "find", "reference", "SECOND")
 	s.MustRun("bounds", "references=128")
-	s.want(0, "402 booked", "bulk", s.write("flood", payments(200)))
+	for n := 0; n < 400; n += 100 {
+		s.forgetLines(n)
+	}
 	s.AwaitAlarm("a", "references_cut_short")
 	s.want(5, "too_old", pay...)
-	s.want(5, "0 refused, 1 unknown", "bulk", s.write("first", "from,to,amount,reference,date\n1,5,1,FIRST,2025-12-21\n"))
+	s.want(5, "0 refused, 1 unknown", "bulk", s.write("first", "from,to,amount,reference,date\n1,5,1,FIRST,2025-12-21\n"), "--batch", "first")
 	s.want(5, "cannot know", "find", "reference", "FIRST", "--date", "2025-12-21")
 	s.want(4, "not booked", "find", "reference", "SECOND", "--date", "2025-12-22")
-	next := s.write("next", transferLine(1, 5, 9))
-	s.want(4, "could overlap", "bulk", next)
-	s.want(0, "1 booked", "bulk", next, "--new")
+	s.want(0, "1 booked", "bulk", s.write("next", transferLine(1, 5, 9)), "--batch", "next")
 	s.MustRun("bounds", "references=100000")
 	s.AwaitCleared("references_cut_short")
 	s.wantBalance(5, 10)

@@ -23,23 +23,12 @@ func TestAFileThatIsPaidIntoAClosedPipeExitsAsSaved(t *testing.T) {
 	testkit.Must(t, err)
 	testkit.Must(t, reader.Close())
 	defer writer.Close()
-	run := exec.CommandContext(s.Context(), logtest.Must(os.Executable()), "bulk", s.write("pay", transferLine(1, 2, 5)), "--connection", s.UserDir("admin"), "--timeout", "1m")
-	run.Args[0], run.Stdout = "tally", writer
+	run := s.sender(s.write("pay", transferLine(1, 2, 5)), "may")
+	run.Stdout = writer
 	if err := run.Run(); run.ProcessState.ExitCode() != 8 {
 		t.Errorf("it ended with %v", err)
 	}
 	s.wantBalance(2, 5)
-}
-
-func TestAFileWhoseProgressCannotBeWrittenIsToBeRunAgain(t *testing.T) {
-	s := startSession(t, testcluster.Options{})
-	path := s.write("notes", strings.Repeat(`{"opaque": "note"}`+"\n", 100)) // Their ids pass 1 KiB.
-	run := exec.CommandContext(s.Context(), "bash", "-c", `ulimit -f 1; exec -a tally "$0" "$@"`,
-		logtest.Must(os.Executable()), "bulk", path, "--connection", s.UserDir("admin"), "--timeout", "1m")
-	if out, err := run.CombinedOutput(); run.ProcessState.ExitCode() != 3 || !strings.Contains(string(out), "Run the same command again") {
-		t.Errorf("it ended with %v: %s", err, out)
-	}
-	s.want(0, "100 of 100 commands are done", "bulk", path)
 }
 
 func TestFollowLeavesOnlyWholeEntriesInAFileThatCannotGrow(t *testing.T) {

@@ -1,14 +1,10 @@
 package operator_test
 
 import (
-	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
-	"strings"
 	"testing"
 
-	"tally/client"
 	"tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
 	"tally/internal/testing/kit/testprogram"
@@ -86,29 +82,4 @@ func TestLearnersOfTheLastReleaseServeThroughARollingUpgrade(t *testing.T) {
 	allServe()
 	c.MustRun("upgrade", "finish")
 	allServe()
-}
-
-func TestAPayrollWithIDsTravelsTogetherToNodesOfTheSecondRelease(t *testing.T) {
-	t.Parallel()
-	program := testprogram.Release(t, beforePermits)
-	c := testcluster.New(t, testcluster.Options{Unattended: true})
-	initOld(t, program, c)
-	for _, n := range c.Voters {
-		defer startOld(t, program, "voter", n)()
-	}
-	c.MustRun("status", "--wait")
-	c.MustRun("open", "1", "--issuing")
-	c.MustRun("open", "2")
-	var text strings.Builder
-	for range 200 {
-		fmt.Fprintf(&text, `{"id": "%v", "transfer": {"from": 1, "to": 2, "amount": 1}}`+"\n", client.NewID())
-	}
-	path := filepath.Join(t.TempDir(), "payroll")
-	testkit.Must(t, os.WriteFile(path, []byte(text.String()), 0o600))
-	c.MustRun("bulk", path)
-	progress, err := os.ReadFile(path + ".progress")
-	testkit.Must(t, err)
-	if chunks := strings.Count(string(progress), `"done"`); chunks != 1 {
-		t.Errorf("it took %d chunks", chunks)
-	}
 }

@@ -2,8 +2,6 @@ package successor_test
 
 import (
 	"bytes"
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -161,35 +159,6 @@ func TestAnEntryWhoseAttachmentIsLostIsKeptBeforeTheSwitchToo(t *testing.T) {
 			d.MustRun("upgrade", "finish")
 			d.mustServeThin(payment, index, a, thin, voters[0])
 		})
-	}
-}
-
-func TestABulkRunKnowsItsClaimThoughTheMemoIsLost(t *testing.T) {
-	t.Parallel()
-	d := newDrill(t, testcluster.Options{Learners: 1})
-	a, thin := d.Voters[0], d.Learners[0]
-	d.makeThin(thin)
-	d.submit(pay(1), a, thin)
-	a.Stop()
-
-	// A run has claimed its file, and was killed before its first line.
-	path, cluster := filepath.Join(t.TempDir(), "pay"), d.Client("admin").Trust().History().Cluster()
-	testkit.Must(t, os.WriteFile(path, []byte(`{"transfer": {"from": 0, "to": 1, "amount": 70}}`), 0o600))
-	testkit.Must(t, os.WriteFile(path+".progress", fmt.Appendf(nil, `{"version": 1, "cluster": "%v", "submitter": "admin"}`+"\n"+`{"token": "T"}`+"\n", cluster), 0o600))
-	commands := sha256.Sum256(client.Command{Data: ledger.Transfer{To: 1, Amount: 70}.Encode()}.Entry("").Append(nil))
-	claim := sha256.Sum256(slices.Concat([]byte("tally bulk\n"), commands[:], []byte("admin")))
-	d.submit(client.LedgerCommand(ledger.Open{Account: binary.BigEndian.Uint64(claim[:]) | 1<<63, Owner: "admin"}, "tally bulk run T"), thin)
-	thin.Stop()
-	d.Voters[1].Kill()
-	d.Voters[2].Kill()
-
-	voters := d.planVoters("d", "e")
-	d.fence(a, thin)
-	d.mustFound(d.found(voters...), "--without-attachments")
-	d.begin([]*testcluster.Node{a, thin}, voters...)
-	d.submit(pay(1), append(voters, a, thin)...)
-	if out := d.MustRun("bulk", path); !strings.Contains(out, "1 booked") {
-		t.Errorf("it says %s", out)
 	}
 }
 

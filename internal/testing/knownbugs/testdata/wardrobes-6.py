@@ -16,7 +16,7 @@ def attempt():
     c = Cluster(learners=["l1"]); hosts(c); archive = new_archive(); [settings(c, n, archive=archive) for n in "abc"]; c.up(); time.sleep(3); lead = c.status().get("leader") or "a"; rest = [n for n in "abc" if n != lead]
     bg = lambda *a: spawn([T(), *a, "--connection", c.user], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     write("p.jsonl", "".join('{"transfer":{"from":1,"to":2,"amount":%d}}\n' % (i + 1) for i in range(60000)))
-    p = bg("bulk", "p.jsonl", "--again"); until(lambda: size(c, lead) > 300, 10, .01)
+    p = bg("bulk", "p.jsonl", "--batch", "p", "--again"); until(lambda: size(c, lead) > 300, 10, .01)
     c.send(signal.SIGSTOP, *rest); time.sleep(1); p.kill(); c.stop(*c.role, how=9)
     for n in rest: c.start(n)
     must(c.ready(rest[0])); paid = must(c.pay("--json", seconds=15)).json; c.stop(*rest, how=9); say("receipt:", paid["index"], paid["id"])

@@ -25,7 +25,7 @@ until has_dropped_its_start; do
   round=$((round + 1))
   ((round < 100))
   for line in $(seq 2000); do printf '{"opaque": "%d-%d", "memo": "%0300d"}\n' $round "$line" 0; done >"filler-$round.jsonl"
-  tally bulk "filler-$round.jsonl" >/dev/null
+  tally bulk "filler-$round.jsonl" --batch "filler-$round" >/dev/null
   sleep 0.5
 done
 

@@ -1,0 +1,90 @@
+package cli_test
+
+import (
+	"bufio"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"tally/client"
+	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
+	"tally/internal/testing/kit/testcluster"
+	"tally/ledger"
+)
+
+var bulkLines = flag.Int("bulk-lines", 1_000_000, "the lines of the file in BenchmarkBulk")
+
+// BenchmarkBulk times tally bulk as a process, from its start to its end, and counts the entries that it wastes.
+// To move the lead, the leader is frozen for 300 ms in every second.
+func BenchmarkBulk(b *testing.B) {
+	for _, c := range []struct {
+		name               string
+		references, moving bool
+	}{{"plain", false, false}, {"references", true, false}, {"moving-lead", true, true}} {
+		b.Run(c.name, func(b *testing.B) {
+			cluster := testcluster.Start(b, testcluster.Options{})
+			cluster.MustRun("open", "1", "--issuing")
+			cluster.MustRun("open", "1000", "--count", "100000")
+			sender := exec.CommandContext(b.Context(), logtest.Must(os.Executable()),
+				"bulk", writePayroll(b, c.references), "--batch", "may", "--decimals", "2", "--connection", cluster.UserDir("admin"))
+			sender.Args[0], sender.Stderr = "tally", os.Stderr
+			began, ended, moves := time.Now(), make(chan error, 1), 0
+			testkit.Must(b, sender.Start())
+			go func() { ended <- sender.Wait() }()
+			for c.moving && len(ended) == 0 {
+				time.Sleep(700 * time.Millisecond)
+				name := cluster.Voters[0].Status().GetVoter().GetLeader()
+				cluster.Node(name).Pause()
+				time.Sleep(300 * time.Millisecond)
+				cluster.Node(name).Resume()
+				moves++
+			}
+			testkit.Must(b, <-ended)
+			lines := float64(*bulkLines)
+			b.ReportMetric(lines/time.Since(began).Seconds(), "lines/s")
+			b.ReportMetric(float64(sender.ProcessState.SysUsage().(*syscall.Rusage).Maxrss)/1024, "MiB")
+			b.ReportMetric((sender.ProcessState.UserTime()+sender.ProcessState.SystemTime()).Seconds()*1e6/lines, "cpu-µs/line")
+			b.ReportMetric(float64(moves), "freezes")
+			b.ReportMetric(100*float64(countOutOfTurn(b, cluster))/lines, "%out_of_turn")
+		})
+	}
+}
+
+// writePayroll has a few payees that are far busier than the rest. It streams, since a child's peak of memory starts at its parent's.
+func writePayroll(b *testing.B, references bool) string {
+	file := logtest.Must(os.Create(filepath.Join(b.TempDir(), "pay.csv")))
+	text, random := bufio.NewWriter(file), rand.New(rand.NewPCG(rand.Uint64(), 0))
+	payees := rand.NewZipf(random, 1.1, 10, 99_999)
+	fmt.Fprintln(text, "from,to,amount,reference,date,memo")
+	for i := range *bulkLines {
+		reference := ","
+		if references {
+			reference = fmt.Sprintf("E2E-%09d,%s", i, time.Now().UTC().Format(time.DateOnly))
+		}
+		fmt.Fprintf(text, "1,%d,%d.%02d,%s,invoice %d\n", 1000+payees.Uint64(), 1+random.IntN(5000), random.IntN(100), reference, i)
+	}
+	testkit.Must(b, errors.Join(text.Flush(), file.Close()))
+	return file.Name()
+}
+
+func countOutOfTurn(b *testing.B, cluster *testcluster.Cluster) (count int) {
+	admin := cluster.Client("admin")
+	end := logtest.Must(admin.Barrier(b.Context())).MinIndex
+	for batch, err := range admin.Tail(b.Context(), client.TailQuery{Until: &end}) {
+		testkit.Must(b, err)
+		for _, raw := range batch.Results {
+			if result, err := ledger.ParseResult(raw); err == nil && result.Code == ledger.OutOfTurn {
+				count++
+			}
+		}
+	}
+	return count
+}

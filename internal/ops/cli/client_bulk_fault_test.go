@@ -1,0 +1,196 @@
+package cli_test
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"tally/client"
+	"tally/internal/node/config"
+	"tally/internal/ops/bulk"
+	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
+	"tally/internal/testing/kit/testcluster"
+)
+
+// sender is tally bulk as a process of its own.
+func (s session) sender(path, batch string) *exec.Cmd {
+	run := exec.CommandContext(s.Context(), logtest.Must(os.Executable()), "bulk", path, "--batch", batch, "--connection", s.UserDir("admin"), "--timeout", "1m")
+	run.Args[0] = "tally"
+	return run
+}
+
+// during starts a sender, and calls then as soon as account 2 has moved or the sender has ended. It returns the sender's exit code.
+func (s session) during(sender *exec.Cmd, then func()) int {
+	admin := s.Client("admin")
+	defer admin.Close()
+	before, _ := admin.Balance(s.Context(), 2, client.Freshness{Barrier: true})
+	testkit.Must(s.t, sender.Start())
+	ended := make(chan error, 1)
+	go func() { ended <- sender.Wait() }()
+	for len(ended) == 0 {
+		if now, err := admin.Balance(s.Context(), 2, client.Freshness{}); err == nil && now.Balance > before.Balance {
+			break
+		}
+		time.Sleep(time.Millisecond)
+	}
+	then()
+	<-ended
+	return sender.ProcessState.ExitCode()
+}
+
+func (s session) killDuring(sender *exec.Cmd) {
+	s.during(sender, func() { _ = sender.Process.Kill() }) // It may have ended.
+}
+
+func TestAFileKeepsItsOrderThroughInterruptionsRivalsAndACrash(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	const pairs = 20_000
+	text := transferLine(9, 1, 1) + payments(pairs)
+	first := s.sender(s.write("payments", text), "may")
+	if code := s.during(first, func() { _ = first.Process.Signal(os.Interrupt) }); code != 3 && code != 4 {
+		t.Errorf("an interrupted run exits %d", code)
+	}
+	// Copies stand for other machines.
+	var rivals sync.WaitGroup
+	rivals.Go(func() { s.Run("bulk", s.write("rival", text), "--batch", "may") })
+	s.during(s.sender(s.write("copy", text), "may"), s.Voters[0].Kill)
+	rivals.Wait()
+	var summary bulk.Summary
+	out := s.Run("bulk", s.write("payments", text), "--batch", "may", "--json")
+	err := json.Unmarshal([]byte(out.Stdout), &summary)
+	if err != nil || out.Code != 4 || summary.Booked != 2+2*pairs || len(summary.Refused) != 1 || summary.Refused[0].Line != 1 {
+		t.Errorf("exit code %d with %+v: %v %s", out.Code, summary, err, out.Stderr)
+	}
+	s.wantBalance(2, pairs)
+}
+
+func TestAFileThatIsKilledEditedAndDoubledUnderFaultsPaysEachBillOnce(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	const payees = 8
+	s.MustRun("open", "2", "--count", fmt.Sprint(payees))
+	random, owed := rand.New(rand.NewPCG(1, 2)), map[int]int{}
+	var rows []string
+	addBills := func(count int) { // Half have references, and most of the others equal another line.
+		for range count {
+			payee, amount, reference := 2+random.IntN(payees), 1+random.IntN(500), ""
+			if random.IntN(2) == 0 {
+				reference = fmt.Sprintf("%06d", len(rows))
+			}
+			rows, owed[payee] = append(rows, fmt.Sprintf("1,%d,%d,%s\n", payee, amount, reference)), owed[payee]+amount
+		}
+	}
+	save := func(name string) string {
+		random.Shuffle(len(rows), func(i, j int) { rows[i], rows[j] = rows[j], rows[i] })
+		return s.write(name, "from,to,amount,reference\n"+strings.Join(rows, ""))
+	}
+	addBills(20_000)
+	rows = append(rows, "1,999,777,\n")
+	for round, voter := range slices.Concat(s.Voters, s.Voters[:1]) {
+		addBills(2000)
+		one, other := s.sender(save("one"), "may"), s.sender(save("other"), "may")
+		testkit.Must(t, other.Start())
+		s.during(one, func() {
+			if round%2 == 0 {
+				voter.Kill()
+				defer voter.AwaitReady()
+				defer voter.Start()
+			} else {
+				voter.Pause()
+				defer voter.Resume()
+			}
+			time.Sleep(time.Duration(random.IntN(200)) * time.Millisecond)
+			_ = one.Process.Kill() // Either may have ended.
+			_ = other.Process.Kill()
+		})
+		_ = other.Wait()
+		s.want(4, "nothing was sent", "bulk", save("doubled"), "--batch", "may-again")
+	}
+	resaved := strings.ReplaceAll(s.read(save("pay")), ",0", ",")
+	s.want(4, "now reads", "bulk", s.write("resaved", resaved), "--batch", "may")
+
+	rows[slices.Index(rows, "1,999,777,\n")], owed[3] = "1,3,777,\n", owed[3]+777
+	one, other := s.sender(save("one"), "may"), s.sender(save("other"), "may")
+	testkit.Must(t, errors.Join(one.Start(), other.Start()))
+	if a, b := one.Wait(), other.Wait(); a != nil && b != nil {
+		t.Errorf("neither sender says that it has finished: %v, %v", a, b)
+	}
+	s.want(4, fmt.Sprint(len(rows), " booked, 0 booked before, 0 refused"), "bulk", save("pay"), "--batch", "may")
+	for payee, amount := range owed {
+		s.wantBalance(payee, amount)
+	}
+}
+
+func (s session) awaitIDsForgotten() {
+	later, admin := client.NewID(), s.Client("admin")
+	s.Await(func() error {
+		s.Run("submit", "the boundary moves only past ids in the log")
+		c, err := admin.Certificate(s.Context(), client.Freshness{})
+		if err == nil && c.Forgotten < later.Time() {
+			err = errors.New("the ids are still remembered")
+		}
+		return err
+	})
+}
+
+// interruptAndPrune kills a file's sender, and has the voters forget its ids and drop its entries.
+func interruptAndPrune(t *testing.T, pairs int) (_ session, path string) {
+	s := startSession(t, testcluster.Options{Horizon: 5 * time.Second, Args: []string{"--archive", t.TempDir(), "--retain", "1MiB"}})
+	path = s.write("payments", payments(pairs))
+	s.killDuring(s.sender(path, "may"))
+	s.awaitIDsForgotten()
+	s.Prune(s.Voters[0].Status().GetVerifiedIndex(), s.Voters...)
+	return s, path
+}
+
+func TestAFileIsFinishedAfterItsIDsAndEntriesAreGone(t *testing.T) {
+	const pairs = 15_000
+	s, path := interruptAndPrune(t, pairs)
+	s.want(0, fmt.Sprint(2+2*pairs, " booked"), "bulk", path, "--batch", "may")
+	s.wantBalance(2, pairs)
+}
+
+// succeed founds a successor from what voter a holds. It must have been stopped.
+func (s session) succeed() {
+	a, d, e := s.Voters[0], s.PlanVoter("d"), s.PlanVoter("e")
+	s.Voters[1].Kill()
+	s.Voters[2].Kill()
+	fence := filepath.Join(s.dir, "fence.json")
+	s.MustRun("successor", "fence", fence, "--config", a.Dir)
+	s.MustRun("successor", "found", s.Dir, fence, "--voter", "d="+d.Address, "--voter", "e="+e.Address)
+	s.Reload()
+	s.MustRun("successor", "join", filepath.Join(s.Dir, config.GenesisFile), "--config", a.Dir, "--mark-dir", a.MarkDir)
+	for _, n := range []*testcluster.Node{a, d, e} {
+		n.Start()
+	}
+	for _, n := range []*testcluster.Node{a, d, e} {
+		n.AwaitReady()
+	}
+}
+
+func (s session) stopCaughtUp(n *testcluster.Node) {
+	reader := s.Client("admin", n)
+	defer reader.Close()
+	logtest.Must(reader.Certificate(s.Context(), client.Freshness{Barrier: true}))
+	n.Stop()
+}
+
+func TestAPrunedSuccessorFinishesAFileAndSendsAgainWhatItLost(t *testing.T) {
+	const pairs = 15_000
+	s, path := interruptAndPrune(t, pairs)
+	s.stopCaughtUp(s.Voters[0])
+	s.want(0, fmt.Sprint(2+2*pairs, " booked"), "bulk", path, "--batch", "may")
+	s.succeed()
+	s.want(0, fmt.Sprint(2+2*pairs, " booked"), "bulk", path, "--batch", "may")
+	s.want(4, "all its lines are paid", "bulk", path, "--batch", "may")
+	s.wantBalance(2, pairs)
+}

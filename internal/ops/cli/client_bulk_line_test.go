@@ -1,0 +1,83 @@
+package cli_test
+
+import (
+	"context"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"tally/client"
+	"tally/internal/ops/bulk"
+	"tally/internal/ops/bulkfile"
+	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
+	"tally/internal/testing/kit/testcluster"
+)
+
+// slowLine takes so long for each byte that comes down.
+type slowLine struct {
+	perByte time.Duration
+
+	mu      sync.Mutex
+	heard   time.Time
+	silence time.Duration // the longest so far
+}
+
+// hear notes the end of a silence, and gives the longest.
+func (l *slowLine) hear() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.heard, l.silence = time.Now(), max(l.silence, time.Since(l.heard))
+	return l.silence
+}
+
+type slowConn struct {
+	net.Conn
+	line *slowLine
+}
+
+func (c slowConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p[:min(len(p), 4<<10)])
+	time.Sleep(c.line.perByte * time.Duration(n))
+	c.line.hear()
+	return n, err
+}
+
+// wantPaidSlowly sends a file over a line on which its answers take longer than the job's patience.
+func wantPaidSlowly(t *testing.T, perByte, patience time.Duration, text string) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2")
+	line := &slowLine{perByte: perByte, heard: time.Now()}
+	settings := s.ClientConfig("admin")
+	settings.InOrder = true
+	settings.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		return slowConn{conn, line}, err
+	}
+	sender := logtest.Must(client.New(settings))
+	defer sender.Close()
+	job := bulk.Job{Cluster: sender, File: logtest.Must(bulkfile.Read("pay", strings.NewReader(text), bulkfile.Format{})), Batch: "may", Patience: patience}
+	summary, err := job.Run(s.Context())
+	if silence := line.hear(); err != nil && silence >= patience {
+		t.Skipf("the machine stalled for %v, so the job was right to give up: %v", silence, err)
+	}
+	if err != nil || summary.Booked != summary.Commands {
+		t.Errorf("%d of %d lines are booked: %v", summary.Booked, summary.Commands, err)
+	}
+}
+
+func TestAFileGoesOnWhileItsReceiptsArrive(t *testing.T) {
+	wantPaidSlowly(t, 4*time.Microsecond, 5*time.Second, strings.Repeat(transferLine(1, 2, 1), 4000))
+}
+
+func TestReceiptsComeInResponsesThatASlowLineCarriesInTime(t *testing.T) {
+	testkit.Slow(t)
+	wantPaidSlowly(t, 32*time.Microsecond, 5*time.Second, strings.Repeat(`{"opaque": "note"}`+"\n", 900))
+}
+
+func TestAFileGoesOnWhileOneResponseIsArriving(t *testing.T) {
+	testkit.Slow(t)
+	wantPaidSlowly(t, 100*time.Microsecond, 1500*time.Millisecond, strings.Repeat(`{"opaque": "note"}`+"\n", 500))
+}
