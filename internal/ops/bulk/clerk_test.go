@@ -46,7 +46,8 @@ func rowsOf(file []bill) string {
 type clerk struct {
 	*world
 	*rand.Rand
-	monthly bool // last month's file was the same, so the command has --again
+	monthly   bool // last month's file was the same, so the command has --again
+	forgetful bool // the ledger has little room for payments by hand
 
 	file      []bill
 	copies    [][]bill // every earlier version
@@ -180,7 +181,7 @@ func (c *clerk) mayPayElsewhere(b bill) bool {
 	for _, name := range c.batchOf {
 		begun = begun || name == batch
 	}
-	return !c.edited[b.payee] && (begun || !c.monthly)
+	return !c.edited[b.payee] && (begun || !c.monthly && !c.forgetful)
 }
 
 // payByHand pays a bill that is still owed, and leaves it in the file.
@@ -231,7 +232,7 @@ func (c *clerk) act() {
 		for _, b := range part {
 			c.elsewhere[b.payee] = true
 		}
-		if len(part) > 0 {
+		if len(part) > 0 && !c.forgetful { // A new batch is compared only with what is remembered.
 			c.send(fmt.Sprint("other-", c.IntN(2)), part)
 		}
 	case 4:
@@ -248,6 +249,9 @@ func (c *clerk) act() {
 		c.must(pay(1, payer, 1+c.Int64N(20)))
 	case 10:
 		c.pass(time.Duration(c.IntN(120)) * 24 * time.Hour)
+		for i := int64(1); c.forgetful && i < 200; i++ {
+			c.must(pay(1, 3, i))
+		}
 	case 11:
 		if c.IntN(4) == 0 {
 			c.apply(ledger.CloseBatch{Batch: batch}.Encode())
@@ -290,10 +294,13 @@ func tell(t *testing.T, seed uint64) {
 	for range 6 {
 		c.addBill()
 	}
+	if c.forgetful = seed%4 == 1; c.forgetful {
+		c.begin(4, map[string]uint64{"payments": 64})
+	}
 	if c.monthly = seed%3 == 0; c.monthly {
 		c.must(pay(1, payer, 10_000))
 		last := slices.DeleteFunc(slices.Clone(c.file), func(b bill) bool { return b.reference != "" })
-		c.want(c.job("january", rowsOf(last)+"1,3,1"), "0 refused")
+		c.want(c.job("january", rowsOf(last)+"1,4,1"), "0 refused")
 		clear(c.paid)
 	}
 	c.must(pay(1, payer, 1+c.Int64N(60)))
