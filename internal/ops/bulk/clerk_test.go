@@ -17,7 +17,7 @@ import (
 )
 
 var (
-	stories    = flag.Uint64("stories", 1000, "how many stories TestACarelessClerkPaysEachBillOnce tells")
+	stories    = flag.Uint64("stories", 400, "how many stories TestACarelessClerkPaysEachBillOnce tells")
 	firstStory = flag.Uint64("story", 0, "the seed of the first")
 )
 

@@ -126,6 +126,9 @@ func (w *world) SubmitAsync(ctx context.Context, c client.Command, done func(cli
 func (w *world) Query(_ context.Context, query []byte, _ client.Freshness) (client.Answer, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if len(query) > 64<<10 {
+		w.t.Errorf("no node takes a query of %d bytes", len(query))
+	}
 	data, err := w.ledger.Query(machine.Caller{Name: user}, query)
 	if err != nil {
 		err = fmt.Errorf("%w: %w", client.ErrInvalid, err)

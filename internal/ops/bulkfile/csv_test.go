@@ -250,7 +250,7 @@ func TestAnAmountThatItsCommaHasSplitIsNeverPaidInPart(t *testing.T) {
 
 		{memo + "100,102,1,200\n", Format{Total: "1"}, "1 lines"},
 		{memo + "100,102,\"1\",200\n100,102,1,\"200\"\n100,102,1,2000\n100,102,1000,200\n100,102,1,20\n100,102,1,200 eggs\n", Format{}, "6 lines"},
-		{reference + "100,101,250,99\n100,102,1,100\n", Format{}, "2 lines"},
+		{reference + "100,101,250,417\n100,102,1,418\n", Format{}, "2 lines"},
 		{"from,to,amount,reference,date\n100,101,250,417,2027-01-05\n", Format{}, "1 lines"},
 		{"from,amount,to\n100,1,200\n", Format{}, "1 lines"},
 		{"from;to;amount;memo\n100;102;1;200\n", Format{}, "1 lines"},

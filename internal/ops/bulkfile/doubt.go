@@ -90,12 +90,12 @@ func (s *sheet) hasAllDecimals(cell string) bool {
 // splitAmounts watches for an amount that its own commas have split over several cells, as in 100,102,1,200.
 type splitAmounts struct {
 	certain, inReference error // the first such row of each kind
-	// Where no row is short and others have numbers for references, such a number is just a reference.
-	short, numbered bool
+	// Where there are several rows and each has a number for its reference, that is all it is.
+	rows, numbered int
 }
 
 func (a *splitAmounts) doubt() error {
-	if a.numbered && !a.short {
+	if a.rows > 1 && a.numbered == a.rows {
 		return a.certain
 	}
 	return cmp.Or(a.certain, a.inReference)
@@ -106,10 +106,11 @@ func (s *sheet) watchAmount(row int, cells []string, text []byte) {
 	if s.separator != "," || at < 0 {
 		return
 	}
-	s.split.short = s.split.short || s.isShort(cells)
+	if s.split.rows++; isDigits(s.cell(cells, "reference")) {
+		s.split.numbered++
+	}
 	joined := s.joinAmount(cells, at, text)
 	if joined == "" {
-		s.split.numbered = s.split.numbered || isDigits(s.cell(cells, "reference"))
 		return
 	}
 	first := &s.split.certain

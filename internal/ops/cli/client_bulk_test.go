@@ -54,7 +54,7 @@ func TestAFileIsPaidOnceUnderItsName(t *testing.T) {
 
 	s.MustFail(4, send(rent+"2,3,500\n"), "overdraft", "1 booked, 0 booked before, 1 refused")
 	s.want(0, "may", "batch", "list")
-	s.MustFail(4, send("2,3,10,417\n2,3,50\n"), "line 2 was paid", `"000417"`, `line 2 now reads [transfer 10 from 2 to 3, reference "417"]`)
+	s.MustFail(4, send("2,3,\"10\",417\n2,3,50\n"), "line 2 was paid", `"000417"`, `line 2 now reads [transfer 10 from 2 to 3, reference "417"]`)
 	s.wantBalance(3, 10)
 	s.want(0, "1 of them by an earlier run: 2 booked", send("2,3,50\n"+rent, "--total", "60")...)
 	s.want(4, "all its lines are paid", send("2,3,50\n"+rent)...)
