@@ -205,8 +205,10 @@ func (b *builder) add(row int, m *tallyv1.LedgerCommand) error {
 		return err
 	}
 	switch command.(type) {
-	case ledger.FileLine, ledger.BeginFile:
-		return errors.New("it is wrapped as tally bulk itself wraps a line; give the bare command")
+	case ledger.BeginRun, ledger.RunLine, ledger.CloseBatch, ledger.BeginFile, ledger.FileLine:
+		return errors.New("it is what tally bulk itself sends around a file's lines; give the bare command")
+	case ledger.Hold:
+		return errors.New("a hold needs a reference, by which it is posted or voided")
 	}
 	plain, reference := ledger.Unwrap(command)
 	if reference.Text != "" {

@@ -99,19 +99,19 @@ func TestALinePastItsFilesEndIsNeverShownAsBooked(t *testing.T) {
 	s := startSession(t, testcluster.Options{SecondRules: true})
 	s.MustRun("open", "2")
 	admin := s.Client("admin")
-	for i := range byte(2) { // before the upgrade is finished, and after
-		file := ledger.Digest{i}
+	for i, want := range []ledger.Code{ledger.Invalid, ledger.Denied} { // before the upgrade is finished, and after
+		file := ledger.Digest{byte(i)}
 		logtest.Must(admin.Book(s.Context(), ledger.BeginFile{File: file, Round: 1, Lines: 1}, ""))
 		booking := logtest.Must(admin.Book(s.Context(), ledger.FileLine{File: file, Round: 1, Number: 2, Command: ledger.Transfer{From: 1, To: 2, Amount: 9000}}, ""))
-		if stored := logtest.Must(ledger.ParseResult(booking.Result)); booking.Outcome.Code != ledger.Invalid || stored.Code.Booked() != (i == 0) {
+		if stored := logtest.Must(ledger.ParseResult(booking.Result)); booking.Outcome.Code != want || stored.Code.Booked() != (i == 0) {
 			t.Errorf("the outcome is %v, and %v is stored", booking.Outcome.Code, stored.Code)
 		}
 		s.MustRun("upgrade", "finish")
 		index, receipt := fmt.Sprint(booking.Index), filepath.Join(s.dir, fmt.Sprint(i))
-		s.want(0, "invalid", "entry", index, "--receipt", receipt)
-		s.want(0, "invalid", "tail", "--from", index, "--until", s.next(index))
-		s.want(4, "invalid", "lookup", booking.ID.String())
-		s.want(4, "invalid", "verify", receipt)
+		s.want(0, want.String(), "entry", index, "--receipt", receipt)
+		s.want(0, want.String(), "tail", "--from", index, "--until", s.next(index))
+		s.want(4, want.String(), "lookup", booking.ID.String())
+		s.want(4, want.String(), "verify", receipt)
 	}
 	s.wantBalance(2, 0)
 }
