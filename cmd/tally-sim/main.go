@@ -25,15 +25,16 @@ func main() {
 // model is a fault model as a flag.
 type model sim.Faults
 
-const modelUsage = "sitting: one sitting voter's loss at a time, and the cluster must recover; any: no limit, and it must not fork"
+const modelUsage = "sitting: one sitting voter's loss at a time, and the cluster must recover; any: no limit, and it must not fork; " +
+	"notarised-sitting, notarised-any: the same with failing notaries, and with running machines put back to snapshots"
 
 func (m *model) String() string { return string(*m) }
 
 func (*model) Type() string { return "model" }
 
 func (m *model) Set(text string) error {
-	if faults := sim.Faults(text); faults != sim.Sitting && faults != sim.Any {
-		return fmt.Errorf("write %s or %s", sim.Sitting, sim.Any)
+	if !slices.Contains(sim.Models, sim.Faults(text)) {
+		return fmt.Errorf("write one of %s", sim.Models)
 	}
 	*m = model(text)
 	return nil

@@ -9,28 +9,34 @@ import (
 
 // attend has an operator look in on the cluster for as long as the run lasts.
 func (w *world) attend() {
+	eager := !w.faults.notarised() || w.oneIn(2)
 	w.whileFaulty(15*ms, func() {
-		if w.now < 50*ms || w.oneIn(3) {
+		if (eager || w.needsOperator()) && (w.now < 50*ms || w.oneIn(3)) {
 			w.resume(pick(w, w.machines...))
 		}
 	})
 	w.every(200*ms, func() bool {
-		if !w.calm || w.provenSeats() < 2 { // Two proven voters must readmit the third by themselves.
+		if !w.calm && eager || w.provenSeats() < 2 && w.needsOperator() { // Two proven voters must readmit the third by themselves.
 			w.resume(pick(w, w.machines...))
 		}
 		return true
 	})
 }
 
-// provenSeats counts the running holders that are proven in the newest membership that any running machine knows.
-// A certificate that has been lost with its only holder can help nobody.
-func (w *world) provenSeats() (n int) {
+// newestMembers is the newest membership that any running machine knows. A certificate that has been lost with its only holder can help nobody.
+func (w *world) newestMembers() verify.Membership {
 	members := w.truth.genesis.Membership
 	for _, m := range w.machines {
 		if m.running() && m.core.Membership().Epoch > members.Epoch {
 			members = m.core.Membership()
 		}
 	}
+	return members
+}
+
+// provenSeats counts the running holders that are proven in that one.
+func (w *world) provenSeats() (n int) {
+	members := w.newestMembers()
 	for _, m := range w.machines {
 		seat, seated := members.SeatOf(m.identity)
 		n += count(seated && m.running() && m.core.Disk().Key == members.Seats[seat].Key)
@@ -67,6 +73,8 @@ func (w *world) resume(m *machine) {
 	w.note("permits", len(named))
 	w.callRoll(named, current, members.Epoch)
 	for _, o := range named {
+		seat, _ := members.SeatOf(o.identity)
+		w.retireOldNotaries(o, members.Seats[seat].Key)
 		if o.elsewhere && !o.core.Disk().Proven {
 			w.note("old hosts switched off", o.identity)
 			o.standby.reboot()

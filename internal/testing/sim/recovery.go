@@ -11,7 +11,7 @@ import (
 
 func (w *world) recoverFromFaults() {
 	seats := w.heal()
-	if w.faults == Any {
+	if w.faults.unlimited() {
 		w.runUntil(w.now+400*ms, nil) // with two disks gone, to stop is the right answer
 		return
 	}
@@ -26,6 +26,7 @@ func (w *world) heal() []string {
 	w.calm = true
 	w.say("faults end")
 	w.net.heal(w)
+	w.healNotaries()
 	for _, m := range w.machines {
 		m.syncTime, m.crashAfter, m.skew, m.off = ms, 0, 0, m.twin
 		if m.process != nil {

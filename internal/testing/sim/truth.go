@@ -2,6 +2,7 @@ package sim
 
 import (
 	"crypto/ed25519"
+	"encoding/binary"
 	"slices"
 
 	"tally/internal/consensus"
@@ -24,7 +25,8 @@ type truth struct {
 	indexes   map[verify.ID]uint64
 	histories []*verify.History // by epoch
 
-	tails     map[verify.Hash]*signedTail
+	tails     map[[64]byte]*signedTail // by the bytes of its token, and of each real signature
+	chains    map[verify.Hash]verify.Tail
 	certified []verify.Tail
 	trusts    map[verify.Hash]verify.Trust
 }
@@ -45,7 +47,7 @@ func newTruth(w *world) *truth {
 	t := &truth{
 		w: w, keys: map[verify.PublicKey]ed25519.PrivateKey{}, signers: map[[4]byte]verify.PublicKey{},
 		frontiers: []verify.Frontier{{}}, indexes: map[verify.ID]uint64{},
-		tails: map[verify.Hash]*signedTail{}, trusts: map[verify.Hash]verify.Trust{},
+		tails: map[[64]byte]*signedTail{}, chains: map[verify.Hash]verify.Tail{}, trusts: map[verify.Hash]verify.Trust{},
 		genesis: verify.Genesis{Version: verify.GenesisVersion, Machine: "none", HorizonMS: pick[int64](w, 50, 300)},
 	}
 	for i, name := range []string{"a", "b", "c"} {
@@ -69,19 +71,37 @@ func (t *truth) members() verify.Membership { return t.histories[len(t.histories
 func (t *truth) frontier(size uint64) verify.Frontier { return t.frontiers[size] }
 
 func (t *truth) sign(tail verify.Tail, seat int, key verify.PublicKey) verify.Signature {
-	if s := t.tails[tail.Chain]; s == nil {
-		t.tails[tail.Chain] = &signedTail{tail: tail}
-	} else if s.tail != tail {
-		t.w.fail("P2", "one chain of values gave two tails: %+v and %+v", s.tail, tail)
+	// A machine that went back to an image can fill a batch's number again. Only one of those tails may then be certified.
+	if other, known := t.chains[tail.Chain]; known && other != tail {
+		if t.w.result.Stats["chains with two tails"]++; !t.w.reverted {
+			t.w.fail("P2", "one chain of values gave two tails: %+v and %+v", other, tail)
+		}
 	}
-	token := verify.Signature{Seat: uint8(seat), KeyID: verify.KeyID(seat, key)}
+	t.chains[tail.Chain] = tail
+	token := verify.Signature{Seat: uint8(seat), KeyID: verify.KeyID(seat, key), Bytes: tokenOf(tail)}
+	if t.tails[token.Bytes] == nil {
+		t.tails[token.Bytes] = &signedTail{tail: tail}
+	}
 	t.signers[token.KeyID] = key
 	return token
 }
 
+func tokenOf(tail verify.Tail) (token [64]byte) {
+	copy(token[:], tail.Chain[:])
+	copy(token[32:], tail.Root[:])
+	binary.BigEndian.PutUint64(token[56:], uint64(tail.Forgotten))
+	return token
+}
+
+// signs stands for the check of a signature, which a real voter makes once a certificate of its own making has been refused.
+func (t *truth) signs(tail verify.Tail, signature verify.Signature, _ verify.PublicKey) bool {
+	s := t.tails[signature.Bytes]
+	return !t.w.reverted || s != nil && s.tail == tail
+}
+
 // released notes a signature that reached the network or a disk.
-func (t *truth) released(chain verify.Hash, signature verify.Signature) {
-	s := t.tails[chain]
+func (t *truth) released(signature verify.Signature) {
+	s := t.tails[signature.Bytes]
 	if s == nil {
 		t.w.fail("P5", "a signature was used for a tail that nobody signed")
 		return
@@ -97,11 +117,11 @@ func (t *truth) released(chain verify.Hash, signature verify.Signature) {
 
 // real returns a certificate with true signatures in place of its tokens.
 func (t *truth) real(c verify.Certificate) verify.Certificate {
-	s := t.tails[c.Chain]
+	s := t.tails[tokenOf(c.Tail)]
 	for i, token := range c.Signatures {
 		if s.real[token.Seat] == nil {
 			signature := verify.Sign(c.Tail, int(token.Seat), t.keys[t.signers[s.released[token.Seat].KeyID]])
-			s.real[token.Seat] = &signature
+			s.real[token.Seat], t.tails[signature.Bytes] = &signature, s
 		}
 		c.Signatures[i] = *s.real[token.Seat]
 	}
@@ -139,7 +159,11 @@ func (t *truth) checkSigners(c verify.Certificate) bool {
 			t.w.fail("P5", "a block was committed without the signatures of two seats of epoch %d", c.Epoch)
 			return false
 		}
-		t.released(c.Chain, s)
+		if signed := t.tails[s.Bytes]; signed == nil || signed.tail != c.Tail {
+			t.w.fail("P5", "a block was committed with a signature of another tail")
+			return false
+		}
+		t.released(s)
 	}
 	return true
 }

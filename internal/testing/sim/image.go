@@ -1,0 +1,168 @@
+package sim
+
+import (
+	"reflect"
+	"slices"
+	"time"
+
+	"tally/internal/consensus"
+	"tally/internal/notary"
+	"tally/verify"
+)
+
+// image is a snapshot of a machine's memory and disk: its mark, its process, and the messages that it has not read yet.
+type image struct {
+	at       time.Duration
+	disk     disk
+	host     host
+	lostTime time.Duration
+	process  *process // nil if it was down
+	unread   []consensus.Envelope
+
+	notary   *notaryHost
+	record   notary.RecordID
+	recorded uint64 // the syncs that the notary had recorded then
+}
+
+// unreadFor is how long after an image a message can have been in the machine's buffers.
+const unreadFor = 3 * ms
+
+func (m *machine) takeImage() *image {
+	i := &image{at: m.w.now, disk: m.disk.copy(), host: m.host, lostTime: m.lostTime, notary: m.notary, record: m.newestBinding().Record}
+	if m.notary != nil {
+		i.recorded = m.notary.Records[i.record].Digest.Syncs
+	}
+	if m.process != nil {
+		i.process = m.process.clone()
+	}
+	m.images = append(m.images, i)
+	return i
+}
+
+func (p *process) clone() *process {
+	q := &process{
+		core: p.core, blocks: slices.Clone(p.blocks), places: slices.Clone(p.places), commits: slices.Clone(p.commits),
+		syncing: p.syncing, call: p.call, elsewhere: p.elsewhere,
+	}
+	unshare(reflect.ValueOf(&q.core).Elem(), map[any]reflect.Value{})
+	return q
+}
+
+// outrun reports that the notary has recorded more than all the syncs that the image can have under way.
+func (i *image) outrun() bool {
+	return i.notary.Records[i.record].Digest.Syncs > i.recorded+notary.MaxFrom+1
+}
+
+// revertTo puts a running machine back. Its connections outlast that only if reconnects is false.
+func (m *machine) revertTo(i *image, reconnects bool) {
+	w := m.w
+	w.note("memories reverted", m.identity, i.at)
+	m.crash()
+	w.orphanSwaps(m)
+	m.disk, m.host, m.notary, m.lostTime = i.disk.copy(), i.host, i.notary, i.lostTime+w.now-i.at
+	m.reverted, m.harmed, m.whole, w.reverted = true, true, nil, true
+	if i.process == nil {
+		w.after(0, m.start)
+		return
+	}
+	m.process = i.process.clone()
+	if m.syncing {
+		m.sync()
+	}
+	if m.call != nil {
+		m.callNotary()
+	}
+	m.later(0, m.apply)
+	m.step(func(now consensus.Clock) {
+		if reconnects {
+			m.core.Connecting(now)
+		}
+	})
+	for _, e := range slices.Clone(i.unread) {
+		m.deliver(e.Peer, e.Message)
+	}
+}
+
+// startImages snapshots running machines, and puts them back. Progress is demanded only after a return that the notary
+// can see: before that, a leader may send a second proposal for one slot, which can stop the log and must not fork it.
+func (w *world) startImages() {
+	w.whileFaulty(pick(w, 25*ms, 80*ms), func() {
+		all := w.oneIn(2)
+		for _, m := range w.machines {
+			if m.notary != nil && !m.twin && !m.notaryWentBack && (all || w.oneIn(3)) && (m.process == nil || m.core.Report().Seats[max(m.core.Report().Seat, 0)].HasNotary) {
+				m.takeImage()
+			}
+		}
+	})
+	w.whileFaulty(pick(w, 60*ms, 200*ms), func() {
+		back, only := pick(w, 1, 1, 2, 4, 12), pick(w, nil, pick(w, w.machines...), pick(w, w.machines...))
+		unlimited := w.faults.unlimited() && w.now > w.lawless
+		for _, m := range w.machines {
+			if len(m.images) == 0 || m != only && (only != nil || w.oneIn(4)) {
+				continue
+			}
+			if i := m.images[max(0, len(m.images)-back)]; unlimited || i.outrun() && w.mayLose(m) {
+				m.revertTo(i, !unlimited || w.oneIn(2))
+			}
+		}
+		if w.oneIn(2) {
+			w.net.rewire(w)
+		}
+	})
+}
+
+// unchanging types are shared between a core and its copies.
+var unchanging = map[reflect.Type]bool{
+	reflect.TypeFor[*consensus.Batch](): true, reflect.TypeFor[*consensus.Status](): true, reflect.TypeFor[verify.Trust](): true, reflect.TypeFor[verify.Run](): true,
+	reflect.TypeFor[verify.Membership](): true, reflect.TypeFor[verify.Tail](): true, reflect.TypeFor[consensus.Recorder](): true, reflect.TypeFor[consensus.Value](): true,
+}
+
+// unshare replaces all that an addressable value points to by copies. Seen holds the pointers that it has already copied.
+func unshare(v reflect.Value, seen map[any]reflect.Value) {
+	t := v.Type()
+	if t.Kind() <= reflect.Complex128 || unchanging[t] {
+		return
+	}
+	v = reflect.NewAt(t, v.Addr().UnsafePointer()).Elem() // The core's fields are not exported.
+	switch kind := t.Kind(); {
+	case kind == reflect.Struct:
+		for i := range v.NumField() {
+			unshare(v.Field(i), seen)
+		}
+	case kind == reflect.Array:
+		unshareElements(v, seen)
+	case v.IsZero():
+	case kind == reflect.Slice:
+		v.Set(reflect.AppendSlice(reflect.MakeSlice(t, 0, v.Len()), v))
+		unshareElements(v, seen)
+	case kind == reflect.Interface:
+		v.Set(unshared(v.Elem(), seen))
+	case kind == reflect.Pointer:
+		old := [2]any{v.UnsafePointer(), t}
+		if _, done := seen[old]; !done {
+			seen[old] = reflect.New(t.Elem())
+			seen[old].Elem().Set(v.Elem())
+			unshare(seen[old].Elem(), seen)
+		}
+		v.Set(seen[old])
+	case kind == reflect.Map:
+		copied := reflect.MakeMapWithSize(t, v.Len())
+		for i := v.MapRange(); i.Next(); {
+			copied.SetMapIndex(i.Key(), unshared(i.Value(), seen))
+		}
+		v.Set(copied)
+	}
+}
+
+func unshareElements(v reflect.Value, seen map[any]reflect.Value) {
+	for i := 0; i < v.Len() && v.Type().Elem().Kind() > reflect.Complex128; i++ {
+		unshare(v.Index(i), seen)
+	}
+}
+
+func unshared(v reflect.Value, seen map[any]reflect.Value) reflect.Value {
+	copied := reflect.New(v.Type()).Elem()
+	copied.Set(v)
+	unshare(copied, seen)
+	return copied
+}

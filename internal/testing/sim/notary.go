@@ -1,0 +1,237 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"tally/internal/consensus"
+	"tally/internal/consensus/rollback"
+	"tally/internal/notary"
+	"tally/verify"
+)
+
+// notaryHost runs the product's own rules. It makes each record durable at once, so a restart is only time down.
+type notaryHost struct {
+	notary.State
+	latency   time.Duration // the most that chance adds to a trip each way
+	least     time.Duration // of a trip each way
+	downUntil time.Duration
+	gone      bool
+}
+
+func (w *world) newNotary() *notaryHost {
+	n := &notaryHost{State: notary.State{Records: map[notary.RecordID]notary.Record{}}, latency: pick(w, 0, ms, 3*ms)}
+	w.fill(n.ID[:])
+	w.notaries = append(w.notaries, n)
+	return n
+}
+
+// foundNotaries does what tally init does.
+func (w *world) foundNotaries() {
+	for _, m := range w.machines {
+		m.notary = w.newNotary()
+		binding := notary.Binding{Notary: m.notary.ID}
+		w.fill(binding.Record[:])
+		m.notary.Records[binding.Record] = notary.First(binding.Record, w.truth.genesis.ID(), m.identity)
+		w.bindings[m.disk.keys[0]] = binding
+	}
+}
+
+func (n *notaryHost) up(w *world) bool { return !n.gone && w.now >= n.downUntil }
+
+func (n *notaryHost) decide(voter string, r notary.Request) notary.Answer {
+	answer, changed, err := n.Decide(voter, must(notary.ParseRequest(r.Append(nil))))
+	must(0, err)
+	if changed != nil {
+		n.Records[changed.ID] = *changed
+	}
+	return answer
+}
+
+func (m *machine) newestBinding() notary.Binding {
+	if len(m.disk.keys) == 0 {
+		return notary.Binding{}
+	}
+	return m.w.bindings[m.disk.keys[len(m.disk.keys)-1]]
+}
+
+// askNotary is a start's first call.
+func (m *machine) askNotary(stamp rollback.Stamp) (rollback.Notarised, notary.Verdict) {
+	binding := m.newestBinding()
+	switch {
+	case m.notary == nil:
+		return rollback.Notarised{}, 0
+	case binding == notary.Binding{}:
+		return rollback.Notarised{}, notary.Unknown
+	}
+	request := rollback.StartRequest(m.w.truth.genesis.ID(), binding, stamp)
+	verdict := m.notary.decide(m.identity, request).Verdict
+	if verdict == notary.Stale {
+		m.refused("starts refused by a notary")
+	}
+	return rollback.Notarised{Binding: binding, Digest: request.To}, verdict
+}
+
+// refused erases the keys, as the voter does. No crash, power cut or failing notary may bring a true disk to that.
+func (m *machine) refused(how string) {
+	w := m.w
+	w.note(how, m.identity)
+	if !m.harmed {
+		w.fail("liveness", "its notary refuses the true disk of %s", m.identity)
+	}
+	m.disk.keys, m.whole = nil, nil
+}
+
+// doomed reports that the notary is going to refuse this disk, or may once a late call has arrived.
+func (m *machine) doomed() bool {
+	if m.notary == nil || !m.harmed {
+		return false
+	}
+	_, records, _ := m.disk.read()
+	answer, _, _ := m.notary.Decide(m.identity, rollback.StartRequest(m.w.truth.genesis.ID(), m.newestBinding(), consensus.LastStamp(records)))
+	return answer.Verdict == notary.Stale || m.w.now <= m.lateCallLands
+}
+
+func (m *machine) openRecord() (binding notary.Binding) {
+	m.w.fill(binding.Record[:])
+	binding.Notary = m.notary.decide(m.identity, notary.Request{Cluster: m.w.truth.genesis.ID(), Binding: binding}).Notary
+	return binding
+}
+
+// callNotary repeats the process's call until it has an answer. A request may arrive late, and after its process has ended.
+func (m *machine) callNotary() {
+	w, n, p, request := m.w, m.notary, m.process, m.call
+	pending := func() bool { return m.process == p && p.call == request }
+	trip := n.least + w.upTo(n.latency)
+	if !w.calm && w.oneIn(50) {
+		trip += w.upTo(100 * ms)
+	}
+	m.later(2*(n.least+n.latency)+10*ms, func() {
+		if pending() {
+			m.callNotary()
+		}
+	})
+	m.callLands = max(m.callLands, w.now+trip)
+	w.after(trip, func() {
+		if !n.up(w) {
+			return
+		}
+		answer := n.decide(m.identity, *request)
+		if pending() {
+			m.later(n.least+w.upTo(n.latency), func() {
+				if pending() {
+					m.takeAnswer(answer)
+				}
+			})
+		}
+	})
+}
+
+func (m *machine) takeAnswer(answer notary.Answer) {
+	m.call = nil
+	switch answer.Verdict {
+	case notary.Recorded:
+		m.step(m.core.Notarised)
+	case notary.Stale:
+		if m.crash(); m.w.oneIn(2) { // or it dies before it has recorded that
+			m.refused("running voters refused by a notary")
+		}
+	case notary.Unknown:
+		m.w.note("new notaries met", m.identity)
+		m.crash()
+	}
+}
+
+func (w *world) stopNotary(m *machine) {
+	if m.notary != nil {
+		w.note("notaries stopped", m.identity)
+		m.notary.downUntil = w.now + pick(w, 10*ms, 50*ms, 300*ms)
+	}
+}
+
+func (w *world) slowNotary(m *machine) {
+	if m.notary != nil {
+		m.notary.latency = pick(w, 0, ms, 10*ms, 60*ms)
+	}
+}
+
+func (w *world) emptyNotary(m *machine) {
+	if m.notary != nil {
+		w.note("notaries emptied", m.identity)
+		w.fill(m.notary.ID[:])
+		clear(m.notary.Records)
+	}
+}
+
+// replaceNotary may also give a voter its first. The old one runs on, for any snapshot that still knows it.
+func (w *world) replaceNotary(m *machine) {
+	if m.twin {
+		return
+	}
+	w.note("notaries replaced", m.identity)
+	if m.notary == nil {
+		m.crash()
+	}
+	m.notary = w.newNotary()
+}
+
+// restoreNotary later puts a notary back to what it holds now. Its voter's disk may go back with it, if that host is rebooted.
+// A mark or a memory that went back with its notary is beyond what notaries promise.
+func (w *world) restoreNotary(m *machine) {
+	n := m.notary
+	if n == nil || m.twin || w.faults.unlimited() {
+		return
+	}
+	state, copied := notary.State{ID: n.ID, Records: maps.Clone(n.Records)}, m.disk.torn(w)
+	w.after(w.upTo(200*ms), func() {
+		if w.calm || m.notary != n || m.standby.mark != nil || !w.mayLose(m) {
+			return
+		}
+		w.note("notaries restored", m.identity)
+		n.State, m.images, m.notaryWentBack, m.harmed = state, nil, true, true
+		if w.oneIn(2) {
+			w.note("sites restored with their notaries", m.identity)
+			w.reboot(m)
+			m.disk, m.whole = copied, nil
+			w.orphanSwaps(m)
+		}
+	})
+}
+
+// retireOldNotaries is the operator's part when it gives its word for a disk that has changed its notary.
+func (w *world) retireOldNotaries(m *machine, listed verify.PublicKey) {
+	for _, n := range w.notaries {
+		n.gone = n.gone || n != m.notary && n.ID == w.bindings[listed].Notary
+	}
+}
+
+func (w *world) healNotaries() {
+	for _, m := range w.machines {
+		if m.notary != nil && m.notary.gone {
+			w.replaceNotary(m)
+		}
+		if m.notary != nil {
+			m.notary.downUntil, m.notary.latency = 0, ms
+		}
+	}
+}
+
+// needsOperator is false while the voters must go on by themselves: all three are there with notaries, and two are vouched for.
+func (w *world) needsOperator() bool {
+	vouched := 0
+	for _, seat := range w.newestMembers().Seats {
+		i := slices.IndexFunc(w.machines, func(m *machine) bool { return m.identity == seat.Identity })
+		m := w.machines[i]
+		if m.off || m.notary == nil {
+			return true
+		}
+		vouched += count(m.process == nil || m.vouched())
+	}
+	return vouched < 2
+}
+
+func (m *machine) vouched() bool {
+	r := m.core.Report()
+	return r.State != consensus.StateDisplaced && r.Seat >= 0 && r.Seats[r.Seat].Vouched
+}
