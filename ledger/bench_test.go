@@ -100,7 +100,7 @@ func BenchmarkNotes(b *testing.B) {
 	for _, c := range []struct {
 		name    string
 		version uint64
-	}{{"plain3", 3}, {"plain4", 4}, {"line4", 4}} {
+	}{{"plain3", 3}, {"plain4", 4}, {"sender4", 4}, {"line4", 4}} {
 		b.Run(c.name, func(b *testing.B) {
 			bank, next := switchedTo(b, c.version, funded(b), map[string]uint64{"closed_lines": count / 2}), skewed()
 			commands := make([][]byte, count)
@@ -135,9 +135,17 @@ func BenchmarkNotes(b *testing.B) {
 			}
 			before := heap()
 			round(1)
+			if c.name == "sender4" { // Its owner has sent a file, so its notes are indexed.
+				bank.overlaps("ann", "next", pay(1, 2, 3))
+			}
 			clear(commands)
 			b.ReportMetric(float64(int64(heap()-before))/1e6, "MB")
 			round(2)
+			began := time.Now()
+			if c.name == "plain4" {
+				bank.overlaps("ann", "next", pay(1, 2, 3))
+				b.ReportMetric(float64(time.Since(began).Milliseconds()), "ms/first-line")
+			}
 			b.ReportMetric(float64(applying)/count, "ns/op")
 			b.ReportMetric(float64(hashing)/count, "hash-ns/op")
 		})

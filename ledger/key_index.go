@@ -9,9 +9,10 @@ import (
 // keyIndex finds the slot of a reference or payment by the key that starts its row. A Go map would take more memory than the rows do, so this
 // keeps only slots and tags, and reads keys from the rows. Its shards grow one by one, so no command waits for all of them.
 type keyIndex struct {
-	rows   *machine.Table
-	size   int // of a key, which is padded with zeros to a Digest
-	shards [1 << shardBits]shard
+	rows       *machine.Table
+	size       int    // of a key, which is padded with zeros to a Digest
+	prefetched uint16 // keeps the compiler from dropping prefetch's reads
+	shards     [1 << shardBits]shard
 }
 
 const shardBits = 14
@@ -76,8 +77,9 @@ func (x *keyIndex) add(at slot) {
 	s.put(newCell(at, tag))
 }
 
-// replace enters a row that starts with a key, in place of any other that does.
-func (x *keyIndex) replace(key Digest, at slot) (earlier slot, had bool) {
+// replace enters a row, in place of any other with its key.
+func (x *keyIndex) replace(at slot) (earlier slot, had bool) {
+	key := x.keyOf(at)
 	if s, tag := x.shardOf(key); s.used > 0 {
 		if c := &s.cells[x.probe(s, tag, key)]; !c.empty() {
 			earlier, *c = c.slot(), newCell(at, tag)
@@ -96,12 +98,17 @@ func (s *shard) put(c cell) {
 	s.cells[place] = c
 }
 
-// remove takes out a row that is there, and moves later cells back so that no probe ends early.
+// remove takes out a row, if it is there, and moves later cells back so that no probe ends early.
 func (x *keyIndex) remove(at slot) {
 	s, tag := x.shardOf(x.keyOf(at))
+	if s.used == 0 {
+		return
+	}
 	hole := s.wrap(int(tag))
-	for s.cells[hole].slot() != at {
-		hole = s.wrap(hole + 1)
+	for ; s.cells[hole].slot() != at; hole = s.wrap(hole + 1) {
+		if s.cells[hole].empty() {
+			return
+		}
 	}
 	for place := s.wrap(hole + 1); !s.cells[place].empty(); place = s.wrap(place + 1) {
 		if fromHome := s.wrap(place - int(s.cells[place].tag)); fromHome >= s.wrap(place-hole) {
@@ -110,4 +117,19 @@ func (x *keyIndex) remove(at slot) {
 	}
 	s.cells[hole] = cell{}
 	s.used--
+}
+
+// prefetch reads the homes of up to blockRows rows in short loops, so that the processor waits for them all at once.
+func (x *keyIndex) prefetch(first, count slot) {
+	var homes [blockRows]*cell
+	for i := range count {
+		if s, tag := x.shardOf(x.keyOf(first + i)); s.used > 0 {
+			homes[i] = &s.cells[s.wrap(int(tag))]
+		}
+	}
+	for _, home := range homes[:count] {
+		if home != nil {
+			x.prefetched += home.tag
+		}
+	}
 }

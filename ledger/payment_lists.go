@@ -165,15 +165,17 @@ func (b *book) forgetPayments(n *name, in int) {
 		b.payers.Append()
 	}
 	row(b.payers.Write(n.at)).setU64(payerForgottenAt, forgotten)
-	if l.batch != noSlot {
+	if l.batch == noSlot {
+		b.dropByHand(n, first, count)
+	} else {
 		row(b.batches.Write(l.batch)).setU32(batchUnlistedAt, block.u32(paymentBlockLinesAt))
+		b.lineSlots.prefetch(first, count)
+		for at := first; at < first+count; at++ {
+			b.lineSlots.remove(at)
+		}
 	}
 	for at := first; at < first+count; at++ {
-		r := row(b.payments.Write(at))
-		if r.u64(0) != 0 {
-			b.paymentSlots.remove(at)
-		}
-		clear(r)
+		clear(b.payments.Write(at))
 	}
 	b.paymentBlocks.Free(oldest)
 	if l.blocks = l.blocks[1:]; len(l.blocks) == 0 {
@@ -192,16 +194,19 @@ func (b *book) forgotten(n *name) uint64 {
 
 // indexPayments derives the lists and pools again, once the names and batches are known.
 func (b *book) indexPayments() error {
-	for at, r := range used(b.payments) {
-		if r.u64(0) != 0 {
-			b.paymentSlots.add(at)
-		}
-	}
 	for at, r := range used(b.paymentBlocks) {
 		switch owner, batch := r.slot(paymentBlockOwnerAt), r.slot(paymentBlockBatchAt); {
+		case (at+1)*blockRows > b.payments.Len():
+			return errors.New("a block of payments in the ledger's snapshot has no rows")
 		case int(batch) < len(b.batchesBySlot):
 			l := &b.batchesBySlot[batch].lines
 			l.blocks = append(l.blocks, at)
+			b.lineSlots.prefetch(at*blockRows, blockRows)
+			for line := at * blockRows; line < (at+1)*blockRows; line++ {
+				if row(b.payments.Read(line)).u64(0) != 0 {
+					b.lineSlots.add(line)
+				}
+			}
 		case batch == noSlot && int(owner) < len(b.namesBySlot):
 			l := &b.namesBySlot[owner].byHand
 			l.blocks = append(l.blocks, at)

@@ -10,7 +10,7 @@ import (
 // From version 4 on the ledger notes each payment under its owner, accounts and amount, so that one look-up tells
 // whether a line of a batch repeats it. A batch's notes are also the list of its booked lines.
 //
-// Of the rows that were noted under one key, only the newest keeps it. So the index is the same whether it was
+// Of the batches' rows that were noted under one key, only the newest keeps it. So the index is the same whether it was
 // built entry by entry or from a snapshot.
 const (
 	paymentWidth   = 32
@@ -56,31 +56,26 @@ func newPaymentHasher(secret [32]byte) paymentHasher {
 	return paymentHasher{cipher: block}
 }
 
-func (h *paymentHasher) key(owner *name, t *Transfer, referenced bool) (key Digest) {
-	r, last := row(h.block[:]), uint64(owner.at)<<1
-	if referenced {
-		last |= 1
-	}
+func (h *paymentHasher) key(owner *name, t *Transfer) paymentKey {
+	r := row(h.block[:])
 	r.setU64(0, t.From)
 	r.setU64(8, t.To)
 	h.cipher.Encrypt(r, r)
 	r.setI64(0, r.i64(0)^t.Amount)
-	r.setU64(8, r.u64(8)^last)
+	r.setU64(8, r.u64(8)^uint64(owner.at))
 	h.cipher.Encrypt(r, r)
-	binary.BigEndian.PutUint64(key[:], r.u64(0)|1)
-	return key
+	return paymentKey(r.u64(0))
 }
 
-// noteByHand notes the payments of a command that was booked outside any batch.
-func (b *book) noteByHand(submitter string, payments []Transfer, referenced bool) {
-	if len(payments) == 0 {
-		return
+// paymentKey is a hash of a payment's owner, accounts and amount.
+type paymentKey uint64
+
+// with gives what starts the payment's row, which is never zero. Its two forms lie side by side in an index.
+func (k paymentKey) with(referenced bool) uint64 {
+	if referenced {
+		return uint64(k)&^3 | 2
 	}
-	n := b.name(submitter)
-	for i := range payments {
-		at, r := b.addPayment(n, &n.byHand)
-		b.givePaymentKey(at, r, b.hasher.key(n, &payments[i], referenced))
-	}
+	return uint64(k)&^3 | 1
 }
 
 // noteLine lists a booked line of a batch, and notes the payments that it made.
@@ -94,8 +89,10 @@ func (b *book) noteLine(batch *batch, line Digest, payments []Transfer, referenc
 		if len(payments) == 0 {
 			return
 		}
-		// Only a line with a reference gets past an equal payment that is not waived.
-		if earlier, had := b.givePaymentKey(at, r, b.hasher.key(batch.owner, &payments[i], referenced)); had {
+		r.setU64(0, b.hasher.key(batch.owner, &payments[i]).with(referenced))
+		if earlier, had := b.lineSlots.replace(at); had {
+			row(b.payments.Write(earlier)).setU64(0, 0)
+			// Only a line with a reference gets past an equal payment that is not waived.
 			if entry := b.outside(earlier, batch); entry != 0 && entry >= waived {
 				r.setU64(paymentEntryAt, b.step.Index|shadowBit)
 			}
@@ -103,16 +100,7 @@ func (b *book) noteLine(batch *batch, line Digest, payments []Transfer, referenc
 	}
 }
 
-// givePaymentKey moves a key to a new row, and gives the row that had it.
-func (b *book) givePaymentKey(at slot, r row, key Digest) (earlier slot, had bool) {
-	copy(r, key[:paymentKeySize])
-	if earlier, had = b.paymentSlots.replace(key, at); had {
-		clear(b.payments.Write(earlier)[:paymentKeySize])
-	}
-	return earlier, had
-}
-
-// outside gives the entry of a noted payment, or zero if it is the batch's own. The batch is nil if it was never begun.
+// outside gives the entry of a line's payment, or zero if it is the batch's own. The batch is nil if it was never begun.
 func (b *book) outside(at slot, batch *batch) uint64 {
 	r := row(b.payments.Read(at))
 	own := batch != nil && row(b.paymentBlocks.Read(at/blockRows)).slot(paymentBlockBatchAt) == batch.lines.batch
@@ -128,15 +116,18 @@ func (b *book) equalPayment(h *paymentHasher, n *name, batch *batch, line Comman
 	plain, reference := Unwrap(line)
 	var room [1]Transfer
 	payments := paymentsOf(plain, &room)
-	look := func(t *Transfer, referenced bool) {
-		if at, noted := b.paymentSlots.find(h.key(n, t, referenced)); noted {
+	look := func(start uint64) {
+		var key Digest
+		binary.BigEndian.PutUint64(key[:], start)
+		if at, noted := b.lineSlots.find(key); noted {
 			entry = max(entry, b.outside(at, batch))
 		}
+		entry = max(entry, b.findByHand(n, key))
 	}
 	for i := range payments {
-		look(&payments[i], false)
-		if reference.Text == "" {
-			look(&payments[i], true)
+		key := h.key(n, &payments[i])
+		if look(key.with(false)); reference.Text == "" {
+			look(key.with(true))
 		}
 	}
 	// Versions 2 and 3 remembered the lines of files among the references.

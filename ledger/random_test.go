@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"math"
 	"math/big"
@@ -154,13 +155,57 @@ func TestMoneyIsKeptAndARestoredNodeAgrees(t *testing.T) {
 	}
 }
 
+// The digest is what 9981875a gives for the same commands. Later builds must replay them alike.
+func TestEntriesOfVersions2And3ReplayToTheReleasedResultsAndStates(t *testing.T) {
+	t.Parallel()
+	all := sha256.New()
+	for seed := range uint64(6) {
+		b := switchedTo(t, 2+seed%2, ledger.New(issuer), map[string]uint64{"references": 256, "holds": 3})
+		d := &drawer{rand.New(rand.NewPCG(seed, 5)), b, []uint64{0}, []ledger.Payment{{}}}
+		for i := range 6000 {
+			if i == 3000 {
+				b.upgradeTo(3)
+			}
+			submitter := pick(d.Rand, people...)
+			c := d.command(submitter)
+			command := c.Encode()
+			if d.IntN(20) == 0 { // It may become an operation that only a later version knows.
+				command[1] = byte(d.IntN(24))
+			}
+			raw := b.execute(submitter, command)
+			if raw[1] == byte(ledger.OK) {
+				d.note(submitter, c)
+			}
+			fmt.Fprintln(all, raw, b.step.Lines)
+			if d.IntN(100) == 0 {
+				b.pass(time.Duration(d.IntN(10)) * 24 * time.Hour)
+				all.Write(stateOf(t, b.Ledger))
+			}
+		}
+	}
+	if got := fmt.Sprintf("%x", all.Sum(nil)[:16]); got != "9b5bb79beeae346b059fd8559a4479af" {
+		t.Errorf("the digest is %s", got)
+	}
+}
+
 func FuzzExecute(f *testing.F) {
 	d := &drawer{rand.New(rand.NewPCG(1, 1)), newBank(f, nil), []uint64{0}, []ledger.Payment{{}}}
 	for range 60 {
 		f.Add(d.command("ann").Encode())
 	}
+	for _, pinned := range version4Bytes() {
+		f.Add(pinned.bytes)
+	}
 	f.Fuzz(func(t *testing.T, command []byte) {
 		b := newBank(t, nil)
+		b.want(ledger.OK, "ann", ref("H", ledger.Hold{From: 10, To: 20, Amount: 5, Timeout: time.Hour}))
+		b.want(ledger.OK, "ann", ledger.BeginRun{Batch: "feb", Run: 7, Lines: 9})
+		b.want(ledger.OK, "ann", ledger.RunLine{Run: 7, Turn: 1, Command: pay(10, 30, 1)})
+		if c, err := ledger.ParseCommand(command); err == nil && !bytes.Equal(c.Encode(), command) && c.Encode()[0] == command[0] {
+			t.Errorf("%x is a second encoding of %+v", command, c)
+		}
+		_, _ = ledger.ParseBookedLines(command)
+		_, _ = ledger.ParseOpenBatches(command)
 		for _, submitter := range []string{"ann", issuer, ""} {
 			if _, err := ledger.ParseResult(b.execute(submitter, command)); err != nil {
 				t.Error(err)
