@@ -138,15 +138,16 @@ func (k *Keeper) retain() (more bool, err error) {
 	} else if use.Archive != nil && !k.options.Thin && !k.options.Voter {
 		k.noteAgreed()
 	}
-	doubted := use.Keep && k.vanished != nil || !use.Keep && use.Doubted
-	mayDrop := k.options.Retain > 0 && !doubted && (k.identified || !use.Keep)
+	// A node that keeps the archive goes by its own checks alone, since a voter that logged a loss may be dead.
+	e := Evidence{Purpose: Automatic, Kind: kindOf(k.options.Thin), Doubted: use.Keep && k.vanished != nil || !use.Keep && use.Doubted}
+	mayDrop := k.options.Retain > 0 && e.wouldDelete(Bytes) && (k.identified || !use.Keep)
 	if mayDrop {
-		moreSurplus, surplusErr := k.dropSurplus(use)
+		moreSurplus, surplusErr := k.dropSurplus(use, e)
 		more, err = more || moreSurplus, errors.Join(err, surplusErr)
 	}
 	givenUp := !k.options.Thin && (use.GivenUpAt > 0 || len(k.gaps)+len(k.watch.gaps) > 0) // That ends the doubt, but not the loss.
-	if mayDrop || (doubted || givenUp) && use.Archive != nil {
-		moreSkipped, skippedErr := k.reviewSkipped(use, mayDrop)
+	if mayDrop || (e.Doubted || givenUp) && use.Archive != nil {
+		moreSkipped, skippedErr := k.reviewSkipped(use, e, mayDrop)
 		more, err = more || moreSkipped, errors.Join(err, skippedErr)
 	} else {
 		k.reviews = nil

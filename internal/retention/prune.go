@@ -1,7 +1,6 @@
 package retention
 
 import (
-	"cmp"
 	"errors"
 	"time"
 
@@ -12,7 +11,7 @@ import (
 const listInterval = time.Minute
 
 // dropSurplus prunes one step. The entries may have been saved long ago, and this is the last moment at which they can be saved again.
-func (k *Keeper) dropSurplus(use Use) (more bool, err error) {
+func (k *Keeper) dropSurplus(use Use, e Evidence) (more bool, err error) {
 	first := k.log.First()
 	limit, err := k.log.Surplus(min(k.Archived(), k.floor.Load()))
 	if err != nil || limit <= first {
@@ -24,19 +23,18 @@ func (k *Keeper) dropSurplus(use Use) (more bool, err error) {
 	if limit, err = k.log.Prunable(limit); err != nil || limit <= first {
 		return false, err
 	}
+	e.Watched = !use.Keep && use.Watched != nil && first >= *use.Watched
 	end := k.stepEnd(first, limit, k.dropped)
-	switch {
-	case use.Keep:
-		err = k.compare(use.Archive, first, end)
-	case k.options.Thin || use.Watched != nil && first >= *use.Watched:
+	if e.Kind == Full && first%archive.PackSize != 0 {
+		e.Kind, end = Remnant, packEnd(first)
+	} else if !use.Keep && e.wouldDelete(Roots) { // That is cheap, so one step does.
 		end = limit
-		err = k.list(use.Archive, first, end, false)
-	default: // The voters may have dropped these entries long ago, and this may be the last good copy.
-		err = k.list(use.Archive, first, end, true)
 	}
-	if err != nil {
+	if e.Archive, err = k.examine(use, e, first, end); Decide(e) != Delete {
+		k.surplus = listing{time.Now(), err}
 		return false, err
 	}
+	k.surplus = listing{at: time.Now()}
 	if use.Keep {
 		k.noteRegained(use.Archive, first, end)
 	}
@@ -47,76 +45,51 @@ func (k *Keeper) dropSurplus(use Use) (more bool, err error) {
 	return err == nil && end < limit, err
 }
 
-// compare makes sure that the archive holds every byte of some entries. A thin node has not the bytes, and is never the last copy.
-func (k *Keeper) compare(a *archive.Archive, from, to uint64) error {
+// examine compares some entries with the archive, as cheaply as may let them go.
+func (k *Keeper) examine(use Use, e Evidence, from, to uint64) (match Match, err error) {
 	defer k.await()()
-	// The listing comes first, so that a loss is reported, and what else went with it is saved again.
-	err := k.noteVanished(a.Check(k.ctx, from, k.archivedSize()))
-	if err == nil && k.options.Thin {
-		err = cmp.Or(k.noteVanished(k.checkObjects(a, from, to)), k.compareRoots(a, from, to))
-	} else if err == nil {
-		return k.compareBytes(a, from, to)
+	a := use.Archive
+	if err := k.list(use, e.Kind, from, to); err != nil {
+		return Unseen, err
 	}
-	if err != nil {
-		return err
-	}
-	return a.Identify(k.ctx)
-}
-
-// compareBytes writes again what differs. Entries from a time when the node was thin can only be read back.
-func (k *Keeper) compareBytes(a *archive.Archive, from, to uint64) error {
-	err := a.Compare(k.ctx, archiveSource{k.log, k}, from, to)
-	if errors.Is(err, archive.ErrThin) {
+	if e.Kind == Remnant {
 		var anchor archive.Anchor
 		if anchor, err = k.log.Anchor(to); err == nil {
-			err = a.ReadBack(k.ctx, anchor, from, to)
+			match, err = readBack(k.ctx, a, anchor, from, to)
 		}
+	} else if e.wouldDelete(Roots) {
+		match, err = k.compareRoots(a, from, to)
 	}
-	if err != nil {
-		return err
+	if err == nil && !e.wouldDelete(match) {
+		match, err = k.compareBytes(a, from, to)
 	}
-	return a.Identify(k.ctx) // Or the comparison may have filled a bare mount point.
+	if !e.wouldDelete(match) {
+		return match, err
+	}
+	if err := a.Identify(k.ctx); err != nil { // The comparison may have filled a bare mount point.
+		return Unseen, err
+	}
+	return match, nil
 }
 
-// list is compare for a node that takes the voters' word for the rest of the archive. Hundreds of those could not all read the bytes.
-func (k *Keeper) list(a *archive.Archive, from, to uint64, bytesToo bool) error {
-	defer k.await()()
+// list comes before a comparison, so that a loss is reported, and what else went with it is saved again.
+func (k *Keeper) list(use Use, kind Kind, from, to uint64) error {
+	a := use.Archive
+	if use.Keep {
+		err := a.Check(k.ctx, from, k.archivedSize())
+		if err == nil && kind == Thin { // A comparison of roots would not miss a part.
+			err = k.checkObjects(a, kind, from, to)
+		}
+		return k.noteVanished(err)
+	}
 	err := a.Identify(k.ctx)
 	if err == nil {
-		err = k.checkObjects(a, from, to)
+		err = k.checkObjects(a, kind, from, to)
 	}
 	if _, gone := errors.AsType[archive.VanishedError](err); gone { // This node may hold the last copy.
 		k.aloneUntil = time.Now().Add(listInterval)
-	} else if err == nil && bytesToo {
-		err = k.compareBytes(a, from, to)
-	} else if err == nil {
-		err = k.compareRoots(a, from, to)
 	}
-	k.surplus = listing{time.Now(), err}
 	return err
-}
-
-// compareRoots makes sure that each pack's head is of this log. An object with the right name may hold another history.
-func (k *Keeper) compareRoots(a *archive.Archive, from, to uint64) error {
-	for end := packStart(from) + archive.PackSize; end <= to; end += archive.PackSize {
-		k.waiting.Store(new(time.Now()))
-		anchor, err := k.log.Anchor(end)
-		if err == nil {
-			err = a.Confirm(k.ctx, anchor)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// checkObjects makes sure that no object of some entries is gone. A thin node cannot save what was given up, so it does not wait for that.
-func (k *Keeper) checkObjects(a *archive.Archive, from, to uint64) error {
-	if k.options.Thin {
-		return a.CheckWanted(k.ctx, from, to)
-	}
-	return a.CheckRange(k.ctx, from, to)
 }
 
 // listing is the last look of a node that does not keep the archive.

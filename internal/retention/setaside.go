@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tally/internal/storage/archive"
-	"tally/internal/storage/disk"
 	"tally/internal/storage/store"
 )
 
@@ -15,7 +14,6 @@ import (
 type reviewKey struct {
 	dir        string
 	first, end uint64
-	readsBack  bool // a listing is not enough
 	mayDrop    bool
 }
 
@@ -25,6 +23,7 @@ type review struct {
 	began    time.Time // this pass
 	due      time.Time // the next step
 	err      error     // of the last step
+	weakest  Match     // of this pass
 	unsaved  error     // the first pack that this pass could not save
 	stranded error     // and the last pass
 }
@@ -40,7 +39,7 @@ func (k *Keeper) stranded() (dir string, why error) {
 }
 
 // reviewSkipped takes a step in each skipped log, so that one which must stay holds up no other.
-func (k *Keeper) reviewSkipped(use Use, mayDrop bool) (more bool, err error) {
+func (k *Keeper) reviewSkipped(use Use, e Evidence, mayDrop bool) (more bool, err error) {
 	skips, err := k.log.SkippedLogs()
 	// A voter too goes by the log at first, until it has its state. It then has no finding, and so deletes nothing.
 	archived := use.Checked
@@ -53,10 +52,10 @@ func (k *Keeper) reviewSkipped(use Use, mayDrop bool) (more bool, err error) {
 		if !old.Moved || old.End.Size() > packStart(archived) {
 			continue
 		}
-		key := reviewKey{old.Dir, old.First, old.End.Size(), mayDrop && !k.options.Thin, mayDrop}
+		key := reviewKey{old.Dir, old.First, old.End.Size(), mayDrop}
 		r := cmp.Or(before[key], &review{next: old.First})
 		if k.reviews[key] = r; !time.Now().Before(r.due) {
-			if r.err = k.reviewStep(use.Archive, old, key, r); r.err != nil {
+			if r.err = k.reviewStep(use.Archive, old, e, mayDrop, r); r.err != nil {
 				r.err, r.due = fmt.Errorf("the entries in %s: %w", old.Dir, r.err), time.Now().Add(checkInterval)
 			}
 			more = more || r.next > old.First && r.err == nil
@@ -66,26 +65,21 @@ func (k *Keeper) reviewSkipped(use Use, mayDrop bool) (more bool, err error) {
 	return more, err
 }
 
-func packStart(index uint64) uint64 { return index - index%archive.PackSize }
-
-// packEnd rounds an index up to the start of a pack.
-func packEnd(index uint64) uint64 { return packStart(index + archive.PackSize - 1) }
-
-func (k *Keeper) reviewStep(a *archive.Archive, old store.Skipped, key reviewKey, r *review) error {
+// reviewStep looks for the next part of a skipped log in the archive, and saves it if need be. After the last part it asks whether the log may go.
+func (k *Keeper) reviewStep(a *archive.Archive, old store.Skipped, e Evidence, mayDrop bool, r *review) error {
 	defer k.await()()
 	if err := a.Identify(k.ctx); err != nil {
 		return err
 	}
 	if r.next == old.First {
-		r.began, r.unsaved = time.Now(), nil
+		r.began, r.unsaved, r.weakest = time.Now(), nil, Bytes
 	}
-	check := func(from, to uint64) error { return k.checkObjects(a, from, to) }
-	from, to := r.next, min(key.end, r.next-r.next%archive.GroupSize+archive.GroupSize)
-	if key.readsBack {
-		check = func(from, to uint64) error { return a.ReadBack(k.ctx, old.End, from, to) }
-		to = min(key.end, packStart(from)+archive.PackSize)
+	from, end := r.next, old.End.Size()
+	to, look := min(end, packStart(from)+archive.PackSize), func(to uint64) (Match, error) { return readBack(k.ctx, a, old.End, from, to) }
+	if !mayDrop { // It only looks for what to save, so a listing does.
+		to, look = min(end, groupEnd(from)), func(to uint64) (Match, error) { return Listed, k.checkObjects(a, e.Kind, from, to) }
 	}
-	err := check(from, to)
+	match, err := look(to)
 	// The step ends before the first pack that lacks an object, or is that pack. A listing need not show that one first.
 	for to > packStart(from)+archive.PackSize {
 		gone, ok := errors.AsType[archive.VanishedError](err)
@@ -93,28 +87,29 @@ func (k *Keeper) reviewStep(a *archive.Archive, old store.Skipped, key reviewKey
 			break
 		}
 		to = max(gone.First, packStart(from)+archive.PackSize)
-		err = check(from, to)
+		match, err = look(to)
 	}
-	if errors.Is(err, archive.ErrMissing) || errors.Is(err, archive.ErrDamaged) || disk.IsUnreadable(err) {
-		if saveErr := k.saveSkipped(a, old, from, to); saveErr != nil {
-			r.unsaved = cmp.Or(r.unsaved, fmt.Errorf("%w; %w", err, saveErr))
-		} else {
-			r.unsaved = cmp.Or(r.unsaved, check(from, to))
-		}
-	} else if err != nil {
+	if err != nil && !isLoss(err) {
 		return err
+	} else if err != nil && !e.wouldDelete(match) {
+		if saveErr := k.saveSkipped(a, old, from, to); saveErr != nil {
+			err = fmt.Errorf("%w; %w", err, saveErr)
+		} else {
+			match, err = look(to)
+		}
+		r.unsaved = cmp.Or(r.unsaved, err)
 	}
-	whole := r.next == old.First && to == key.end
-	if r.next = to; to < key.end {
+	whole := from == old.First && to == end
+	if r.next, r.weakest = to, min(r.weakest, match); to < end {
 		return nil
 	}
-	r.next, r.stranded = old.First, r.unsaved
-	if r.unsaved != nil || !key.mayDrop {
+	r.next, r.stranded, e.Archive = old.First, r.unsaved, r.weakest
+	if Decide(e) != Delete {
 		r.due = time.Now().Add(max(checkInterval, reviewRest*time.Since(r.began)))
 		return nil
 	}
 	if !whole { // The first packs were seen a while ago.
-		if err := k.checkObjects(a, old.First, key.end); err != nil {
+		if err := k.checkObjects(a, e.Kind, old.First, end); err != nil {
 			return err
 		}
 	}

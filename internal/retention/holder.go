@@ -1,0 +1,212 @@
+package retention
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+
+	"tally/internal/storage/archive"
+	"tally/internal/storage/store"
+	"tally/verify"
+)
+
+// packsPerCheck is how many packs one Check reads, side by side.
+const packsPerCheck = 8
+
+// NoVoters stands for the index from which voters hold a log, when too few do.
+const NoVoters = math.MaxUint64
+
+// ErrNoSuchCopy means that a question is not about what the node holds, or holds no longer.
+var ErrNoSuchCopy = errors.New("the node has no such copy")
+
+// Holder answers for a data folder: would anything be lost with it? Only it can know, and it changes nothing.
+type Holder struct {
+	Log     *store.Store
+	Thin    bool
+	Archive *archive.Archive
+	// NoArchive says why Archive is nil, if one is known.
+	NoArchive error
+}
+
+// Holder answers for the keeper's node as it is now.
+func (k *Keeper) Holder() Holder {
+	use := k.archiveUse()
+	return Holder{k.log, k.options.Thin, use.Archive, use.unopened}
+}
+
+// Copy is one run of entries in a data folder.
+type Copy struct {
+	Folder     string // "" for the log itself
+	First, End uint64
+	// Root is that of the first End entries.
+	Root verify.Hash
+	// Damaged says that the copy may go on past End, where nothing can be compared.
+	Damaged bool
+}
+
+// Copies lists the log and all that is set aside. A quick list leaves out what was cut off for damage, which the log has copied again.
+func (h Holder) Copies(_ context.Context, quick bool) ([]Copy, error) {
+	// A log is noted as set aside before the start moves past it, so the start is read first.
+	live := Copy{First: h.Log.First(), End: h.Log.Size(), Damaged: h.Log.Options().ReadOnly && h.Log.Damaged()}
+	end, err := h.Log.Anchor(live.End)
+	if err != nil {
+		return nil, err
+	}
+	live.Root = end.Entries.Root()
+	skipped, err := h.Log.SkippedLogs()
+	copies := []Copy{live}
+	for _, old := range skipped {
+		copies = append(copies, Copy{Folder: old.Dir, First: old.First, End: old.End.Size(), Root: old.End.Entries.Root()})
+	}
+	if err != nil || quick {
+		return copies, err
+	}
+	cut, err := h.Log.CutOff()
+	for _, dir := range cut {
+		copies = append(copies, Copy{Folder: dir, First: h.startOf(dir), End: live.End, Root: live.Root, Damaged: true})
+	}
+	return copies, err
+}
+
+// startOf is where a log that was cut off began, or zero if its checkpoints do not say.
+func (h Holder) startOf(dir string) uint64 {
+	old, err := h.Log.OpenSetAside(dir)
+	if err != nil {
+		return 0
+	}
+	defer func() { _ = old.Close() }() // It is only read.
+	return old.First()
+}
+
+// Question asks whether the entries of a copy from an index on may go.
+type Question struct {
+	Copy
+	From uint64
+	// VotersFrom is the index from which EnoughVoters others have just shown that they hold the log, with the copy's root.
+	VotersFrom uint64
+	// Quick asks for a Warning.
+	Quick bool
+}
+
+// Answer is the verdict on the entries from the question's index up to Next.
+type Answer struct {
+	Verdict Verdict
+	Next    uint64
+	// Done says that the copy has no entries after those.
+	Done bool
+	// Why is what the archive lacks, with the verdict Keep. GivenUp says that an operator has declared that lost.
+	Why     string
+	GivenUp bool
+}
+
+// Check answers for as many entries as take a few seconds. The log itself may be asked about entries before its start.
+func (h Holder) Check(ctx context.Context, q Question) (Answer, error) {
+	e, end := Evidence{Purpose: Requested, Kind: kindOf(h.Thin)}, q.End
+	if q.Quick {
+		e.Purpose = Warning
+	}
+	if q.Damaged {
+		e.Kind, end = Damaged, NoVoters
+	}
+	if q.From >= min(q.VotersFrom, end) {
+		e.Voters = EnoughVoters // Or there is nothing left to hold.
+		return Answer{Verdict: Decide(e), Next: max(q.From, q.End), Done: true}, nil
+	}
+	to := min(end, q.VotersFrom, packStart(q.From)+packsPerCheck*archive.PackSize)
+	if q.Quick {
+		to = min(end, q.VotersFrom, groupEnd(q.From))
+	}
+	if e.Kind == Full && q.Folder == "" && q.From == h.Log.First() && q.From%archive.PackSize != 0 {
+		e.Kind, to = Remnant, min(to, packEnd(q.From))
+	}
+	if q.From < q.End {
+		to = min(to, q.End)
+	}
+	anchor, err := h.anchor(q, to)
+	if err != nil {
+		return Answer{}, err
+	}
+	for _, found := range h.compare(ctx, q, anchor, to) {
+		if e.Archive = found.match; Decide(e) == Keep {
+			return Answer{Next: to, Why: found.err.Error(), GivenUp: found.match == GivenUp}, nil
+		}
+	}
+	return Answer{Verdict: Decide(e), Next: to, Done: to == end}, nil
+}
+
+// anchor returns trees that vouch for a copy's entries before an index, as far as any do.
+func (h Holder) anchor(q Question, to uint64) (archive.Anchor, error) {
+	if q.Folder == "" || q.Damaged {
+		if to = min(to, q.End); to > h.Log.Size() {
+			return archive.Anchor{}, ErrNoSuchCopy
+		} else if base := h.Log.Base(); to <= base.Size() {
+			return base, nil
+		}
+		return h.Log.Anchor(to)
+	}
+	skipped, err := h.Log.SkippedLogs()
+	i := slices.IndexFunc(skipped, func(old store.Skipped) bool { return old.Dir == q.Folder && old.End.Size() == q.End })
+	if i < 0 {
+		return archive.Anchor{}, cmp.Or(err, ErrNoSuchCopy)
+	}
+	return skipped[i].End, nil
+}
+
+// finding is the match of some entries, with the reason if it is below Listed.
+type finding struct {
+	match Match
+	err   error
+}
+
+// compare looks in the archive for the entries from the question's index up to another. It gives at least one finding.
+func (h Holder) compare(ctx context.Context, q Question, anchor archive.Anchor, to uint64) []finding {
+	found := func(from uint64, passed Match, err error) finding {
+		if gone, ok := errors.AsType[archive.VanishedError](err); ok {
+			from = gone.First
+		}
+		match, err := matched(ctx, h.Archive, from, passed, err)
+		return finding{match, err}
+	}
+	switch {
+	case h.Archive == nil:
+		return []finding{{Unseen, cmp.Or(h.NoArchive, errors.New("it knows of no archive"))}}
+	case q.From >= q.End: // No tree reaches this far.
+		return []finding{found(q.From, Listed, h.Archive.CheckRange(ctx, q.From, to))}
+	case q.Quick:
+		return []finding{found(q.From, Listed, h.list(ctx, anchor, q.From, to))}
+	}
+	findings := make([]finding, (packEnd(to)-packStart(q.From))/archive.PackSize)
+	var reading sync.WaitGroup
+	for i := range findings {
+		start := packStart(q.From) + uint64(i)*archive.PackSize
+		reading.Go(func() {
+			f := &findings[i]
+			if f.match, f.err = readBack(ctx, h.Archive, anchor, max(start, q.From), min(start+archive.PackSize, to)); f.err != nil {
+				f.err = fmt.Errorf("the archive does not give the pack at index %d: %w", start, f.err)
+			}
+		})
+	}
+	reading.Wait()
+	return findings
+}
+
+// list checks some entries of one group with a few requests.
+func (h Holder) list(ctx context.Context, anchor archive.Anchor, from, to uint64) error {
+	if err := h.Archive.CheckListed(ctx, from, to); err != nil {
+		return err
+	}
+	gaps, err := h.Archive.Gaps(ctx)
+	for _, gap := range gaps { // A listing may not show a lost part. Packs are saved again in order, so the last one tells.
+		if end := min(gap.End, to); err == nil && end > max(gap.First, from) {
+			err = h.Archive.CheckRange(ctx, end-1, end)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return h.Archive.ReadBack(ctx, anchor, to-1, to) // So the archive is of this history.
+}

@@ -1,0 +1,78 @@
+package retention
+
+import (
+	"iter"
+	"testing"
+)
+
+func allEvidence() iter.Seq[Evidence] {
+	return func(yield func(Evidence) bool) {
+		for purpose := range Warning + 1 {
+			for kind := range Damaged + 1 {
+				for match := range Bytes + 1 {
+					for voters := range 4 {
+						for flags := range 4 {
+							if !yield(Evidence{purpose, kind, match, flags&1 > 0, flags&2 > 0, voters}) {
+								return
+							}
+						}
+					}
+				}
+			}
+		}
+	}
+}
+
+// The table is the manual's: the matches that let each kind go for each purpose, where no voters stand in.
+func TestEveryInputOfTheRule(t *testing.T) {
+	t.Parallel()
+	const G, L, R, B = 1 << GivenUp, 1 << Listed, 1 << Roots, 1 << Bytes
+	enough := [...][4]int{
+		Automatic: {Full: B, Thin: G | R | B, Remnant: G | B, Damaged: 0},
+		Requested: {Full: B, Thin: G | R | B, Remnant: G | B, Damaged: L | R | B},
+		Warning:   {Full: L | R | B, Thin: G | L | R | B, Remnant: G | L | R | B, Damaged: L | R | B},
+	}
+	count := 0
+	for e := range allEvidence() {
+		elsewhere := enough[e.Purpose][e.Kind]&(1<<e.Archive) > 0
+		if e.Purpose == Automatic {
+			elsewhere = !e.Doubted && (elsewhere || e.Watched && e.Archive == Roots && e.Kind != Damaged)
+		} else if e.Voters >= 2 {
+			elsewhere = true
+		}
+		want := Keep
+		if elsewhere && e.Kind == Damaged {
+			want = SetAside
+		} else if elsewhere {
+			want = Delete
+		}
+		if count++; Decide(e) != want {
+			t.Errorf("%+v: the verdict is %d, want %d", e, Decide(e), want)
+		}
+	}
+	if count != 960 {
+		t.Fatalf("%d inputs were tried", count)
+	}
+}
+
+func TestNoInputLetsALastCopyGo(t *testing.T) {
+	t.Parallel()
+	for e := range allEvidence() {
+		deletes := Decide(e) == Delete && e.Purpose != Warning
+		alone, more := e, e
+		alone.Voters, more.Voters = 0, e.Voters+1
+		for promise, broken := range map[string]bool{
+			"nothing goes without another copy":          Decide(e) != Keep && e.Archive == Unseen && e.Voters < 2,
+			"a name is no copy":                          deletes && e.Archive == Listed && e.Voters < 2,
+			"a give-up costs no copy that could fill it": deletes && e.Kind == Full && e.Archive == GivenUp && e.Voters < 2,
+			"two nodes cannot rely on each other":        e.Purpose == Automatic && Decide(e) != Decide(alone),
+			"a loss stops all pruning":                   deletes && e.Purpose == Automatic && e.Doubted,
+			"what cannot be compared stays on the disk":  deletes && e.Kind == Damaged,
+			"another voter never counts against it":      Decide(more) < Decide(e),
+		} {
+			if broken {
+				t.Errorf("%+v breaks the promise that %s", e, promise)
+			}
+		}
+	}
+}
