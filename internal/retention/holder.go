@@ -6,7 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"path"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"tally/internal/storage/archive"
@@ -40,7 +43,7 @@ func (k *Keeper) Holder() Holder {
 
 // Copy is one run of entries in a data folder.
 type Copy struct {
-	Folder     string // "" for the log itself
+	Folder     string // within the data folder; "" for the log itself
 	First, End uint64
 	// Root is that of the first End entries.
 	Root verify.Hash
@@ -60,17 +63,26 @@ func (h Holder) Copies(_ context.Context, quick bool) ([]Copy, error) {
 	skipped, err := h.Log.SkippedLogs()
 	copies := []Copy{live}
 	for _, old := range skipped {
-		copies = append(copies, Copy{Folder: old.Dir, First: old.First, End: old.End.Size(), Root: old.End.Entries.Root()})
+		copies = append(copies, Copy{Folder: h.name(old.Dir), First: old.First, End: old.End.Size(), Root: old.End.Entries.Root()})
 	}
 	if err != nil || quick {
 		return copies, err
 	}
 	cut, err := h.Log.CutOff()
 	for _, dir := range cut {
-		copies = append(copies, Copy{Folder: dir, First: h.startOf(dir), End: live.End, Root: live.Root, Damaged: true})
+		copies = append(copies, Copy{Folder: h.name(dir), First: h.startOf(dir), End: live.End, Root: live.Root, Damaged: true})
 	}
-	return copies, err
+	files, listErr := h.Log.Options().FS.List(h.Log.Options().Dir)
+	for _, f := range files {
+		if strings.HasPrefix(f.Name, store.AbandonedPrefix) { // It is of another history, so no index of this log says anything of it.
+			copies = append(copies, Copy{Folder: f.Name, First: live.End, End: live.End, Root: live.Root, Damaged: true})
+		}
+	}
+	return copies, errors.Join(err, listErr)
 }
+
+// name is that of a folder which was set aside, within the data folder.
+func (Holder) name(dir string) string { return path.Join(store.SetAsideDir, filepath.Base(dir)) }
 
 // startOf is where a log that was cut off began, or zero if its checkpoints do not say.
 func (h Holder) startOf(dir string) uint64 {
@@ -149,7 +161,7 @@ func (h Holder) anchor(q Question, to uint64) (archive.Anchor, error) {
 		return h.Log.Anchor(to)
 	}
 	skipped, err := h.Log.SkippedLogs()
-	i := slices.IndexFunc(skipped, func(old store.Skipped) bool { return old.Dir == q.Folder && old.End.Size() == q.End })
+	i := slices.IndexFunc(skipped, func(old store.Skipped) bool { return h.name(old.Dir) == q.Folder && old.End.Size() == q.End })
 	if i < 0 {
 		return archive.Anchor{}, cmp.Or(err, ErrNoSuchCopy)
 	}
@@ -171,9 +183,12 @@ func (h Holder) compare(ctx context.Context, q Question, anchor archive.Anchor, 
 		match, err := matched(ctx, h.Archive, from, passed, err)
 		return finding{match, err}
 	}
-	switch {
-	case h.Archive == nil:
+	if h.Archive == nil {
 		return []finding{{Unseen, cmp.Or(h.NoArchive, errors.New("it knows of no archive"))}}
+	} else if err := h.Archive.Identify(ctx); err != nil {
+		return []finding{{Unseen, err}}
+	}
+	switch {
 	case q.From >= q.End: // No tree reaches this far.
 		return []finding{found(q.From, Listed, h.Archive.CheckRange(ctx, q.From, to))}
 	case q.Quick:

@@ -11,7 +11,7 @@ import (
 
 	"tally/client"
 	"tally/internal/storage/archive"
-	"tally/internal/testing/kit"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"
 	"tally/verify"
@@ -155,11 +155,11 @@ func TestAnOldBackupDoesNotReplaceWhatOnlyTheNodeHolds(t *testing.T) {
 func TestAVoterWithAnotherRootIsNoHolder(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{})
 	c.MustRun("open", "1")
-	_, err := c.Operator.AwaitHolder(c.Context(), c.Genesis.Membership, "", 1, nil)
+	_, err := c.Operator.AwaitHolders(c.Context(), c.Genesis.Membership, "", 1, nil)
 	testkit.Must(t, err)
 	for patience := time.Second; ; patience *= 2 { // A refusal takes all the time given, and a slow voter may not answer within it.
 		ctx, cancel := context.WithTimeout(t.Context(), patience)
-		_, err := c.Operator.AwaitHolder(ctx, c.Genesis.Membership, "", 1, &verify.Hash{1})
+		_, err := c.Operator.AwaitHolders(ctx, c.Genesis.Membership, "", 1, &verify.Hash{1})
 		cancel()
 		if err != nil && strings.Contains(err.Error(), "another history") {
 			return

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"tally/internal/retention"
 	"tally/internal/storage/disk"
 	"tally/internal/storage/store"
 )
@@ -31,7 +32,8 @@ func (to Target) keptIn(m Manifest) (string, error) {
 	if number, keeping := strings.CutPrefix(string(note), keepingNote); keeping {
 		return filepath.Join(aside, filepath.Base(number)), nil
 	}
-	if to.isComparable(m) {
+	// The other copies are looked for later. This asks what may become of the log if they are there.
+	if retention.Decide(retention.Evidence{Purpose: retention.Requested, Kind: to.oldKind(m), Archive: retention.Bytes}) == retention.Delete {
 		return "", nil
 	}
 	taken, err := to.FS.List(aside)
@@ -45,16 +47,16 @@ func (to Target) keptIn(m Manifest) (string, error) {
 	}
 }
 
-// isComparable reports whether the old log knows where it ends, and has every root that the checks ask for.
-func (to Target) isComparable(m Manifest) bool {
-	old, err := to.read(to.Data)
-	if err != nil {
-		return false
+// oldKind counts the old log as damaged unless it knows where it ends, and has every root that the checks ask for.
+func (to Target) oldKind(m Manifest) retention.Kind {
+	old := to.openOld()
+	defer old.close()
+	if old.kind == retention.Damaged || slices.ContainsFunc([]uint64{m.First, m.Size, old.Size()}, func(size uint64) bool {
+		return old.First() < size && size <= old.Size() && rootAt(old.Store, size) == nil
+	}) {
+		return retention.Damaged
 	}
-	defer old.Close()
-	return !old.Damaged() && !slices.ContainsFunc([]uint64{m.First, m.Size, old.Size()}, func(size uint64) bool {
-		return old.First() < size && size <= old.Size() && rootAt(old, size) == nil
-	})
+	return retention.Full
 }
 
 // keep moves the old log's files into a folder.

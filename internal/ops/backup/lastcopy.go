@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"tally/internal/retention"
 	"tally/internal/state"
 	"tally/internal/storage/archive"
 	"tally/internal/storage/store"
@@ -16,7 +17,42 @@ import (
 // ErrLastCopy means that a restore would leave a node without entries that may be nowhere else.
 var ErrLastCopy = errors.New("the node's log has entries that the backup lacks, and they may have no other copy")
 
-// checkStart lets a pruned backup take the place of earlier entries only by the rule of retention: the archive has just been seen to hold them.
+// oldLog is the log that a restore would replace, as far as it can be read.
+type oldLog struct {
+	*store.Store // nil if it cannot be opened
+	kind         retention.Kind
+}
+
+// openOld passes over a folder that cannot be read, since damage is a reason to restore.
+func (to Target) openOld() oldLog {
+	old, err := to.read(to.Data)
+	if err != nil {
+		return oldLog{nil, retention.Damaged}
+	} else if old.Damaged() {
+		return oldLog{old, retention.Damaged}
+	}
+	return oldLog{old, retention.Full}
+}
+
+func (old oldLog) close() {
+	if old.Store != nil {
+		_ = old.Close() // It was only read.
+	}
+}
+
+// within returns the part of a range that the log may hold, and where the entries end that it can compare.
+func (old oldLog) within(from, to uint64) (first, sound, end uint64) {
+	if old.Store == nil {
+		return from, from, to
+	}
+	first = max(from, old.First())
+	if sound = max(first, min(to, old.Size())); old.kind == retention.Damaged {
+		return first, sound, to
+	}
+	return first, sound, sound
+}
+
+// checkStart lets a pruned backup take the place of earlier entries. Only the archive counts, since the node will read them from there.
 func (to Target) checkStart(ctx context.Context, dir string, m Manifest, replaces bool) error {
 	if m.First == 0 {
 		return nil
@@ -32,63 +68,77 @@ func (to Target) checkStart(ctx context.Context, dir string, m Manifest, replace
 	if !replaces || to.RiskLoss {
 		return nil
 	}
-	if err := to.findInArchive(ctx, dir, m, places); err != nil {
+	old := to.openOld()
+	defer old.close()
+	first, sound, end := old.within(0, m.First)
+	if first >= end {
+		return nil
+	}
+	e := retention.Evidence{Purpose: retention.Requested, Kind: old.kind}
+	e.Archive, err = to.match(ctx, places, sound, end, func(a *archive.Archive) error { return to.readBackStart(ctx, a, dir, old, first, sound) })
+	if retention.Decide(e) == retention.Keep {
 		return fmt.Errorf("%w, so nothing was changed: %w", ErrLastCopy, err)
 	}
 	return nil
 }
 
-// checkEnd lets a backup take the place of later entries only if another node holds them, or the archive is seen to.
-// That the other voters vote says nothing of where their logs start.
+// checkEnd lets a backup take the place of later entries. That the other voters vote says nothing of where their logs start.
 func (to Target) checkEnd(ctx context.Context, dir string, m Manifest) error {
 	if to.RiskLoss || to.HeldFrom == nil {
 		return nil
 	}
-	from, size := m.Size, m.Size
-	old, unreadable := to.read(to.Data)
-	readable := unreadable == nil && !old.Damaged() // Or the folder cannot say where its entries end.
-	if unreadable == nil {
-		defer old.Close()
-		if err := to.checkHistory(dir, m, old); err != nil {
+	old := to.openOld()
+	defer old.close()
+	size, root := m.Size, (*verify.Hash)(nil)
+	if old.Store != nil { // A damaged log still has a verified start.
+		if err := to.checkHistory(dir, m, old.Store); err != nil {
 			return err
 		}
-		if from, size = max(from, old.First()), old.Size(); from >= size && !old.Damaged() {
-			return nil
-		}
+		size, root = old.Size(), rootAt(old.Store, old.Size())
 	}
-	var root *verify.Hash
-	if unreadable == nil { // A damaged log still has a verified start.
-		root = rootAt(old, size)
-	}
-	end, err := to.HeldFrom(ctx, to.newestMembership(dir, to.Data), size, root)
-	if err != nil {
-		return err
-	}
-	if readable {
-		end = min(end, size)
-	}
-	if from >= end {
+	if first, _, end := old.within(m.Size, retention.NoVoters); first >= end {
 		return nil
 	}
-	places, err := to.archivePlaces(dir, m)
+	votersFrom, err := to.HeldFrom(ctx, to.newestMembership(dir, to.Data), size, root)
 	if err != nil {
 		return err
 	}
-	err = to.inAnyArchive(places, func(a *archive.Archive) error {
-		if readable {
-			return readBack(ctx, a, old, from, end, end)
-		}
-		if sound := min(end, size); root != nil && from < sound {
-			if err := readBack(ctx, a, old, from, sound, sound); err != nil {
-				return err
-			}
-		}
-		return a.CheckRange(ctx, from, end)
-	})
-	if err != nil {
-		return fmt.Errorf("%w, so nothing was changed: no voter that answers holds those from index %d up to %d, and the archive does not give them: %w", ErrLastCopy, from, end, err)
+	e := retention.Evidence{Purpose: retention.Requested, Kind: old.kind}
+	first, sound, end := old.within(m.Size, votersFrom)
+	if root == nil { // Its index is damaged, so there is nothing to compare with.
+		e.Kind, sound = retention.Damaged, first
+	}
+	if first >= end {
+		e.Voters = retention.EnoughVoters
+	} else if places, unread := to.archivePlaces(dir, m); unread != nil {
+		return unread
+	} else {
+		e.Archive, err = to.match(ctx, places, sound, end, func(a *archive.Archive) error { return readBack(ctx, a, old.Store, first, sound, sound) })
+	}
+	if retention.Decide(e) == retention.Keep {
+		return fmt.Errorf("%w, so nothing was changed: two voters do not hold those from index %d up to %d, and the archive does not give them: %w", ErrLastCopy, first, end, err)
 	}
 	return nil
+}
+
+// match looks for a range in the archive at any of some places. Up to sound it is read back, and from there to its end only listed.
+func (to Target) match(ctx context.Context, places []string, sound, end uint64, readSound func(*archive.Archive) error) (_ retention.Match, failures error) {
+	if len(places) == 0 {
+		return retention.Unseen, errors.New("the node knows of no archive")
+	}
+	for _, place := range places {
+		a, err := to.OpenArchive(place)
+		if err == nil {
+			err = errors.Join(readSound(a), a.CheckRange(ctx, sound, end))
+		}
+		if err == nil && sound < end {
+			return retention.Listed, nil
+		} else if err == nil {
+			return retention.Bytes, nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return retention.Unseen, failures
 }
 
 // checkHistory refuses a backup that has other entries than the node at the same indexes.
@@ -121,26 +171,11 @@ func rootAt(log *store.Store, size uint64) *verify.Hash {
 	return new(anchor.Entries.Root())
 }
 
-// inAnyArchive succeeds if the archive at one of the places passes a check.
-func (to Target) inAnyArchive(places []string, check func(*archive.Archive) error) (failures error) {
-	if len(places) == 0 {
-		return errors.New("the node knows of no archive")
-	}
-	for _, place := range places {
-		a, err := to.OpenArchive(place)
-		if err == nil {
-			err = check(a)
-		}
-		if err == nil {
-			return nil
-		}
-		failures = errors.Join(failures, err)
-	}
-	return failures
-}
-
 // readBack reads some entries from the archive, and verifies them against a log's trees at a size.
 func readBack(ctx context.Context, a *archive.Archive, log *store.Store, from, to, size uint64) error {
+	if from >= to {
+		return nil
+	}
 	anchor, err := log.Anchor(size)
 	if err != nil {
 		return err
@@ -166,36 +201,27 @@ func (to Target) archivePlaces(dir string, m Manifest) ([]string, error) {
 	return slices.DeleteFunc(slices.Compact([]string{to.Noted, logged}), func(place string) bool { return place == "" }), nil
 }
 
-// findInArchive reads the entries that the node holds before the backup's start. Where its folder cannot say which, it lists them all.
-func (to Target) findInArchive(ctx context.Context, dir string, m Manifest, places []string) error {
-	old, err := to.read(to.Data)
+// readBackStart reads some entries from before the backup's start, and makes sure that they are the old log's.
+// It goes by the backup's trees, since wrong results are a reason to restore.
+func (to Target) readBackStart(ctx context.Context, a *archive.Archive, dir string, old oldLog, from, end uint64) error {
+	if from >= end {
+		return nil
+	}
+	copied, err := store.Open(store.Options{FS: to.FS, Dir: dir, Genesis: to.Genesis, ReadOnly: true, Archive: a})
 	if err != nil {
-		return to.inAnyArchive(places, func(a *archive.Archive) error { return a.CheckRange(ctx, 0, m.First) })
+		return err
 	}
-	defer old.Close()
-	from, end := old.First(), min(old.Size(), m.First)
-	if from >= m.First || from >= end && !old.Damaged() {
+	defer copied.Close()
+	if err := readBack(ctx, a, copied, from, end, copied.First()); err != nil {
+		return err
+	}
+	ours := rootAt(old.Store, end)
+	if ours == nil { // Then the log is set aside.
 		return nil
 	}
-	return to.inAnyArchive(places, func(a *archive.Archive) error {
-		copied, err := store.Open(store.Options{FS: to.FS, Dir: dir, Genesis: to.Genesis, ReadOnly: true, Archive: a})
-		if err != nil {
-			return err
-		}
-		defer copied.Close()
-		if err := readBack(ctx, a, copied, from, end, m.First); err != nil {
-			return err
-		}
-		if ours := rootAt(old, end); ours != nil && from < end {
-			if theirs, err := copied.Root(store.EntryTree, 0, end); err != nil {
-				return err
-			} else if theirs != *ours {
-				return anotherHistory(end)
-			}
-		}
-		if old.Damaged() {
-			return a.CheckRange(ctx, end, m.First)
-		}
-		return nil
-	})
+	theirs, err := copied.Root(store.EntryTree, 0, end)
+	if err == nil && theirs != *ours {
+		return anotherHistory(end)
+	}
+	return err
 }

@@ -130,7 +130,7 @@ func (a *app) restoreCommand() *cobra.Command {
 from its peers, and a voter is readmitted under a new generation. A backup of any full node will do.
 
 A voter's log is replaced only while both other voters vote, since it may otherwise hold the only copy of a command.
-Entries that the node has and the backup lacks are deleted only once the archive, or for later ones a voter, is seen to hold them.`,
+Entries that the node has and the backup lacks are deleted only once the archive, or for later ones two other voters, are seen to hold them.`,
 		Example: `  tally restore /backups/monday --config bank/nodes/a --overwrite --dry-run
   tally restore /backups/monday --config bank/nodes/a --overwrite`,
 		Args: cobra.ExactArgs(1),

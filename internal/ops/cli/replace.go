@@ -61,14 +61,9 @@ func (a *app) replace(ctx context.Context, seat, address, notary string) error {
 	}
 	return a.print(done, func(w io.Writer) {
 		fmt.Fprintf(w, "%s at %s holds seat %s from epoch %d (entry %d), and is voting.\n", plain(done.Identity), plain(done.Address), plain(done.Seat), done.Epoch, done.Index)
-		if done.KeepDisk && !done.GivenUp {
-			fmt.Fprintf(w, "%[1]s is retired, but keep its disk until tally audit of the archive finds it sound at least up to index %[2]d: it may hold entries that the other voters have pruned, "+
-				"and their checks do not show damage there. Stop it, then: tally credentials revoke %[1]s\n", plain(done.Outgoing), done.AuditTo)
-			return
-		}
 		if done.KeepDisk {
-			fmt.Fprintf(w, "%[1]s is retired, but keep its disk: it may hold entries that were given up in the archive. While it runs, it saves them there, "+
-				"and tally audit of the archive shows what is still lacking. Stop it later, then: tally credentials revoke %[1]s\n", plain(done.Outgoing))
+			fmt.Fprintf(w, "%[1]s is retired, but keep its disk until tally release --config, on its host, lets that go: %[2]s.\nStop it, then: tally credentials revoke %[1]s\n",
+				plain(done.Outgoing), plain(done.KeepWhy))
 			return
 		}
 		fmt.Fprintf(w, "%[1]s is retired, and its disk is no longer needed. Stop it, then: tally credentials revoke %[1]s\n", plain(done.Outgoing))

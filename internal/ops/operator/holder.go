@@ -5,9 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
@@ -16,35 +16,35 @@ import (
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
 	"tally/internal/net/frame/protoframe"
+	"tally/internal/retention"
 	"tally/verify"
 )
 
-// AwaitHolder waits until a voter, other than the node named, shows that its log has reached a size. It returns
-// the lowest index at which such a log starts. Unless root is nil, a voter that holds any of those entries
-// must have that root at that size. It takes the role of a node or a watcher.
-func (o *Operator) AwaitHolder(ctx context.Context, membership verify.Membership, without string, size uint64, root *verify.Hash) (first uint64, _ error) {
+// AwaitHolders waits until two voters, other than the node named, show that their logs have reached a size. It returns the
+// lowest index from which two hold the log, or retention.NoVoters with the error. Unless root is nil, a voter that holds
+// any of those entries must have that root at that size. It takes the role of a node or a watcher.
+func (o *Operator) AwaitHolders(ctx context.Context, membership verify.Membership, without string, size uint64, root *verify.Hash) (first uint64, _ error) {
 	seats := slices.DeleteFunc(slices.Clone(membership.Seats[:]), func(s verify.Seat) bool { return s.Identity == without })
+	first = retention.NoVoters
 	err := Await(ctx, func() error {
 		round, enough := context.WithTimeout(ctx, answerTimeout(ctx))
 		defer enough()
 		starts, failures := make([]uint64, len(seats)), make([]error, len(seats))
+		var whole atomic.Int32
 		var asking sync.WaitGroup
 		for i, seat := range seats {
 			asking.Go(func() {
-				if starts[i], failures[i] = o.heldFrom(round, seat, size, root); failures[i] == nil && starts[i] == 0 {
+				if starts[i], failures[i] = o.heldFrom(round, seat, size, root); failures[i] != nil {
+					starts[i] = retention.NoVoters
+				} else if starts[i] == 0 && whole.Add(1) == retention.EnoughVoters {
 					enough()
 				}
 			})
 		}
 		asking.Wait()
-		if !slices.Contains(failures, nil) {
+		slices.Sort(starts)
+		if first = starts[retention.EnoughVoters-1]; first == retention.NoVoters {
 			return errors.Join(failures...)
-		}
-		first = math.MaxUint64
-		for i, start := range starts {
-			if failures[i] == nil {
-				first = min(first, start)
-			}
 		}
 		return nil
 	})

@@ -18,7 +18,7 @@ type Replacement struct {
 	Notary  string // the candidate's, if it is not to keep its own or take over the outgoing voter's
 	// Patience bounds each step but the catch-up, which goes on for as long as it makes progress.
 	Patience time.Duration
-	// Progress, if set, hears how far the candidate has copied the log.
+	// Progress, if set, hears how far the candidate has copied the log, and then how far the outgoing voter has compared its own.
 	Progress func(verified, target uint64)
 
 	stateHash uint64 // the index of the newest that a voter had matched when the replacement began
@@ -32,12 +32,9 @@ type Replaced struct {
 	Outgoing string `json:"outgoing"`
 	Epoch    uint64 `json:"epoch"` // the first that lists the newcomer
 	Index    uint64 `json:"index"` // of the membership entry
-	// KeepDisk says that the outgoing voter may hold entries that the others have dropped. Only an audit shows that the archive's copy is sound.
-	KeepDisk bool `json:"keep_disk,omitempty"`
-	// AuditTo is how far that audit must reach. One stops at the archive's last seal, and seals can be lost.
-	AuditTo uint64 `json:"audit_to,omitempty"`
-	// GivenUp says that some entries were given up in the archive, so the outgoing voter may have its part to save.
-	GivenUp bool `json:"given_up,omitempty"`
+	// KeepDisk says that the outgoing voter could not show that its disk may go, and KeepWhy why not. Release can be asked later.
+	KeepDisk bool   `json:"keep_disk,omitempty"`
+	KeepWhy  string `json:"keep_why,omitempty"`
 }
 
 // closeEnough is how far a candidate's log time may trail the voters' when it takes the seat.
@@ -61,8 +58,7 @@ func (o *Operator) Replace(ctx context.Context, r Replacement) (Replaced, error)
 	if err := within(ctx, r.Patience, firstLook); err != nil {
 		return Replaced{}, err
 	}
-	heard := archiveWatch{}
-	heard.note(view.staying)
+	dead := view.holder.State == Unreachable && !view.done()
 	if !view.done() {
 		for _, voter := range view.cluster.Voters {
 			r.stateHash = max(r.stateHash, voter.Status.GetState().GetStateHashIndex())
@@ -86,20 +82,20 @@ func (o *Operator) Replace(ctx context.Context, r Replacement) (Replaced, error)
 		if err := view.settled(); err != nil {
 			return err
 		}
-		if err := view.archiveHas(heard); err != nil {
-			return err
-		}
 		if err := syncs.check(view.cluster.Voters...); err != nil { // A sync after the change has put it on the disk.
 			return fmt.Errorf("%w: %w", ErrUnreachable, err)
 		}
 		return nil
 	})
+	var done Replaced
+	if err == nil {
+		done = view.result()
+		done.KeepWhy, err = o.releaseOutgoing(ctx, r, view, dead)
+	}
 	if err != nil {
 		return Replaced{}, fmt.Errorf("the seat has changed hands, but keep the outgoing voter and its disk for now, and run this again: %w", err)
 	}
-	done := view.result()
-	done.KeepDisk, done.GivenUp = view.diskNeeded()
-	done.AuditTo = view.heldFrom()
+	done.KeepDisk = done.KeepWhy != ""
 	return done, nil
 }
 
@@ -306,52 +302,6 @@ func (v swapView) settled() error {
 		}
 	}
 	return nil
-}
-
-// heldFrom is where the longest log of the voters starts.
-func (v swapView) heldFrom() uint64 {
-	held := v.holder.Status.GetStorage().GetFirstIndex()
-	for _, voter := range v.staying {
-		held = min(held, voter.Status.GetStorage().GetFirstIndex())
-	}
-	return held
-}
-
-// archiveHas fails if entries before the voters' logs may be in no archive. The outgoing disk may hold any of them,
-// wherever its own log starts, since a voter sets its log aside for a snapshot.
-// One staying voter that finds the archive in order shows that it is there, but not that it is complete.
-func (v swapView) archiveHas(heard archiveWatch) error {
-	held := v.heldFrom()
-	var missed int
-	var trouble *tallyv1.Alarm
-	for _, voter := range v.staying {
-		for _, code := range []string{"archive_incomplete", "archive_unknown", "archive_failing"} {
-			alarms := voter.Status.GetAlarms()
-			if i := slices.IndexFunc(alarms, func(a *tallyv1.Alarm) bool { return a.GetCode() == code }); i >= 0 {
-				if trouble, missed = alarms[i], missed+1; code == "archive_incomplete" {
-					missed += len(v.staying)
-				}
-				break
-			}
-		}
-	}
-	if held == 0 {
-		return nil
-	}
-	why := heard.check(v.staying)
-	if missed >= len(v.staying) {
-		why = fmt.Errorf("the voters raise %s: %s", trouble.GetCode(), trouble.GetAction())
-	}
-	if why != nil {
-		return fmt.Errorf("it may have the last copy of entries before index %d, since %w", held, why)
-	}
-	return nil
-}
-
-// diskNeeded covers what archiveHas cannot see. A give-up silences the alarms, and a check lists part of the archive, and reads none of its entries.
-func (v swapView) diskNeeded() (keep, givenUp bool) {
-	givenUp = slices.ContainsFunc(v.cluster.Voters, func(voter Node) bool { return voter.Status.GetStorage().GetGivenUpTo() > 0 })
-	return givenUp || v.heldFrom() > 0, givenUp
 }
 
 // result finds the membership that first lists the newcomer.

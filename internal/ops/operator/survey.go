@@ -249,6 +249,9 @@ func (o *Operator) AwaitSettled(ctx context.Context) error {
 		if len(c.LackTrust) > 0 {
 			return errors.New("these nodes' revocations or CAs differ from the newest: " + someOf(c.LackTrust))
 		}
-		return cmp.Or(signing, answering, c.checkReports(waited))
+		if err := cmp.Or(signing, answering, c.checkReports(waited)); err != nil {
+			return err
+		}
+		return o.checkLastCopies(ctx, c.Voters)
 	})
 }

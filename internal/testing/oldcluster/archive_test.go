@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -289,59 +288,6 @@ func TestAnOutgoingVotersDiskIsKeptWhileTheArchiveIsLost(t *testing.T) {
 	})
 	putBack()
 	c.MustRun("replace", "a", "--with", newcomer.Address)
-}
-
-func TestAnOutgoingVotersDiskIsKeptUntilTheArchiveIsAudited(t *testing.T) {
-	c := startOld(t, 0)
-	c.Prune(1, c.Voters...)
-	newcomer := c.replace("a", c.Voters[0], "d")
-	if out := c.Run("replace", "a", "--with", newcomer.Address); !regexp.MustCompile("keep its disk until tally audit .* up to index [1-9]").MatchString(out.Stdout) {
-		t.Fatalf("replace says %+v", out)
-	}
-}
-
-func TestAnOutgoingVotersDiskIsKeptAfterAGiveUp(t *testing.T) {
-	c := startOld(t, 0)
-	c.Prune(1, c.Voters...)
-	newcomer := c.replace("a", c.Voters[0], "d")
-	c.MustRun("archive", "give-up", c.archive, "--from", "0", "--to", "4096")
-	c.Await(func() error {
-		if out := c.Run("replace", "a", "--with", newcomer.Address); !strings.Contains(out.Stdout, "keep its disk: it may hold entries that were given up") {
-			return fmt.Errorf("replace says %+v", out)
-		}
-		return nil
-	})
-}
-
-// Until the others have saved what they hold, their disks are the last copies, and must not be taken next.
-func TestAWipedVoterIsNotBackWhileTheArchiveIsLost(t *testing.T) {
-	c := startOld(t, 0)
-	a := c.Voters[0]
-	c.Prune(1, c.Voters...)
-	c.takeArchiveAway(t)
-	testkit.Must(t, os.Mkdir(c.archive, 0o700))
-	a.Kill()
-	a.Wipe()
-	for range 2 { // A restart changes nothing.
-		a.Start(c.retaining...)
-		c.Await(func() error {
-			if s := a.Status(); s.GetNotReady() == "" {
-				t.Fatal("it counts as back")
-			} else if s.GetVoter().GetWaitingFor() != "" || !strings.Contains(s.GetNotReady(), "last copies") {
-				return fmt.Errorf("it says %q", s.GetNotReady())
-			}
-			return nil
-		})
-		if out := c.Run("status", "--wait", "--timeout", "1s"); out.Code == 0 {
-			t.Fatalf("status says %+v", out)
-		}
-		a.Stop()
-	}
-	a.Start(c.retaining...)
-	last := (a.Status().GetStorage().GetFirstIndex() - 1) / 4096 * 4096
-	c.MustRun("archive", "init", c.archive)
-	c.MustRun("archive", "give-up", c.archive, "--from", "0", "--to", fmt.Sprint(last+4096))
-	a.AwaitReady()
 }
 
 func TestLearnersPruneOnceALossThatADeadVoterLoggedIsMended(t *testing.T) {

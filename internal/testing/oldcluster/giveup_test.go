@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -63,23 +62,11 @@ func (c *old) startBeside(t *testing.T, saved func() error) {
 	t.Helper()
 	a, b := c.Voters[0], c.Voters[1]
 	b.Start(c.retaining...)
-	checks := map[int64]bool{}
-	c.Await(func() error {
-		s := b.Status()
-		if s.GetNotReady() == "" && saved() != nil {
-			t.Fatalf("it is ready from index %d on, and the archive lacks a pack that a voter holds", s.GetStorage().GetFirstIndex())
-		}
-		if s.GetStorage().GetFirstIndex() > 0 {
-			checks[s.GetStorage().GetArchiveFoundMs()] = true
-		}
-		if len(checks) < 6 && saved() != nil {
-			return fmt.Errorf("it has checked the archive only %d times", len(checks))
-		}
-		return nil
-	})
+	b.AwaitReady()
+	c.mustKeep(t, a)
 	a.Stop()
 	a.Start("--archive", c.archive)
-	b.AwaitReady()
+	c.MustRun("status", "--wait", "--timeout", "60s")
 	testkit.Must(t, saved())
 }
 
@@ -92,6 +79,16 @@ func startUnswitched(t *testing.T, learners int) *old {
 
 func TestAWipedVoterWaitsForAGivenUpPackThatAnotherHasSetAside(t *testing.T) {
 	c := startOld(t, 0)
+	a := c.Voters[0]
+	c.setAside(a, c.Voters[1:]...)
+	a.Stop()
+	a.Start("--archive", t.TempDir())
+	c.wipeBeside(t, c.giveUp(t, 0))
+}
+
+// Under rules 1 voters log nothing of the archive, and the holder is asked all the same.
+func TestUnderTheFirstRulesAWipedVoterWaitsForAGivenUpPackThatAnotherHasSetAside(t *testing.T) {
+	c := startUnswitched(t, 0)
 	a := c.Voters[0]
 	c.setAside(a, c.Voters[1:]...)
 	a.Stop()
@@ -156,16 +153,14 @@ func TestAVoterOnALearnersPrunedFolderWaitsForTheArchiveThatOnlyTheLearnerHas(t 
 	testkit.Must(t, os.Rename(learner.DataDir, a.DataDir))
 	putBack := c.takeArchiveAway(t)
 	a.Start()
-	c.Await(func() error {
-		if s := a.Status(); s.GetNotReady() == "" {
-			t.Fatal("it counts as back")
-		} else if s.GetVoter().GetWaitingFor() != "" || !strings.Contains(s.GetNotReady(), "last copies") {
-			return fmt.Errorf("it says %q", s.GetNotReady())
-		}
-		return nil
-	})
-	putBack()
 	a.AwaitReady()
+	c.mustKeep(t, c.Voters[1])
+	putBack()
+	for _, n := range c.Voters[1:] { // Only a holder's own look counts.
+		n.Stop()
+		n.Start("--archive", c.archive)
+	}
+	c.MustRun("status", "--wait", "--timeout", "60s")
 }
 
 func TestUnderTheFirstRulesALearnerWithAStateNotesWhatIsAgreed(t *testing.T) {

@@ -1,0 +1,76 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"connectrpc.com/connect/v2"
+
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1/tallyv1connect"
+	"tally/internal/net/pki"
+	"tally/internal/retention"
+)
+
+// Copies is the retention service of one node. It gives that node's holder as it is now.
+type Copies func() retention.Holder
+
+// Register adds the service to rpc.
+func (c Copies) Register(rpc *connect.Server) { tallyv1connect.RegisterRetentionServiceHandler(rpc, c) }
+
+// requireForCheck keeps a full check to admins, since it can read the whole archive.
+func requireForCheck(ctx context.Context, quick bool) error {
+	if quick {
+		return require(ctx, Watchers)
+	}
+	return require(ctx, pki.Admin)
+}
+
+// ListCopies implements the retention service.
+func (c Copies) ListCopies(ctx context.Context, request *tallyv1.ListCopiesRequest) (*tallyv1.ListCopiesResponse, error) {
+	if err := requireForCheck(ctx, request.GetQuick()); err != nil {
+		return nil, err
+	}
+	copies, err := c().Copies(ctx, request.GetQuick())
+	if err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, err.Error())
+	}
+	response := &tallyv1.ListCopiesResponse{}
+	for _, held := range copies {
+		response.Copies = append(response.Copies, EncodeCopy(held))
+	}
+	return response, nil
+}
+
+// CheckCopy implements the retention service.
+func (c Copies) CheckCopy(ctx context.Context, request *tallyv1.CheckCopyRequest) (*tallyv1.CheckCopyResponse, error) {
+	if err := requireForCheck(ctx, request.GetQuick()); err != nil {
+		return nil, err
+	}
+	q := retention.Question{Copy: DecodeCopy(request.GetCopy()), From: request.GetFrom(), VotersFrom: retention.NoVoters, Quick: request.GetQuick()}
+	if request.VotersFrom != nil {
+		q.VotersFrom = request.GetVotersFrom()
+	}
+	answer, err := c().Check(ctx, q)
+	if errors.Is(err, retention.ErrNoSuchCopy) {
+		return nil, connect.NewError(connect.CodeNotFound, err.Error())
+	} else if err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, err.Error())
+	}
+	return &tallyv1.CheckCopyResponse{
+		Verdict: tallyv1.CopyVerdict(answer.Verdict), Next: answer.Next, Done: answer.Done, Why: strings.ToValidUTF8(answer.Why, "?"), GivenUp: answer.GivenUp,
+	}, nil
+}
+
+// EncodeCopy gives a copy's message.
+func EncodeCopy(c retention.Copy) *tallyv1.Copy {
+	return &tallyv1.Copy{Folder: c.Folder, First: c.First, End: c.End, Root: c.Root[:], Damaged: c.Damaged}
+}
+
+// DecodeCopy is the reverse of EncodeCopy.
+func DecodeCopy(m *tallyv1.Copy) retention.Copy {
+	c := retention.Copy{Folder: m.GetFolder(), First: m.GetFirst(), End: m.GetEnd(), Damaged: m.GetDamaged()}
+	copy(c.Root[:], m.GetRoot())
+	return c
+}

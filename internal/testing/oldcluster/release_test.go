@@ -1,0 +1,167 @@
+package oldcluster_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"tally/internal/net/pki"
+	"tally/internal/storage/archive"
+	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
+	"tally/internal/testing/kit/testcluster"
+)
+
+// mustKeep demands that both commands which let an operator go on to the next disk refuse, for a last copy. Neither may ever succeed.
+func (c *old) mustKeep(t *testing.T, holder *testcluster.Node) {
+	t.Helper()
+	for _, command := range [][]string{{"status", "--wait", "--timeout", "3s"}, {"release", holder.Name, "--timeout", "3s"}} {
+		c.Await(func() error {
+			if out := c.Run(command...); out.Code == 0 {
+				t.Fatalf("%v says %+v", command, out)
+			} else if out.Code != 6 || !strings.Contains(out.Stdout+out.Stderr, "last copy") {
+				return fmt.Errorf("%v says %+v", command, out)
+			}
+			return nil
+		})
+	}
+}
+
+// holdMore has a voter keep its log from where that starts now, while the others prune on. It returns that start.
+func (c *old) holdMore(holder *testcluster.Node, others ...*testcluster.Node) uint64 {
+	holder.Stop()
+	holder.Start("--archive", c.archive)
+	holder.AwaitReady()
+	first := holder.Status().GetStorage().GetFirstIndex()
+	c.Prune(first+3*archive.PackSize, others...)
+	return first
+}
+
+// Until the others have saved what they hold, their disks are the last copies, and must not be taken next.
+func TestAWipedVoterIsNotBackWhileTheArchiveIsLost(t *testing.T) {
+	c := startOld(t, 0)
+	a, b := c.Voters[0], c.Voters[1]
+	c.Prune(1, c.Voters...)
+	c.holdMore(b, a, c.Voters[2])
+	c.takeArchiveAway(t)
+	testkit.Must(t, os.Mkdir(c.archive, 0o700))
+	a.Kill()
+	a.Wipe()
+	for range 2 { // A restart changes nothing.
+		a.Start(c.retaining...)
+		a.AwaitReady()
+		c.mustKeep(t, b)
+		a.Stop()
+	}
+	a.Start(c.retaining...)
+	last := (a.Status().GetStorage().GetFirstIndex() - 1) / 4096 * 4096
+	c.MustRun("archive", "init", c.archive)
+	c.MustRun("archive", "give-up", c.archive, "--from", "0", "--to", fmt.Sprint(last+4096))
+	c.MustRun("status", "--wait", "--timeout", "60s")
+	c.MustRun("release", b.Name)
+}
+
+// A copy keeps the receiver's keys. A torn one has lost its head, as one of a running node can.
+func TestNoCopiedFolderLetsTheNextDiskGoWhileTheArchiveIsAway(t *testing.T) {
+	t.Parallel()
+	for _, source := range []string{"voter", "torn learner"} {
+		t.Run(source, func(t *testing.T) {
+			c := startOld(t, 1)
+			a, holder, from := c.Voters[0], c.Voters[2], c.Voters[1]
+			if source != "voter" {
+				from = c.Learners[0]
+			}
+			c.holdMore(holder, a, c.Voters[1], c.Learners[0])
+			a.Stop()
+			from.Stop()
+			putBack := c.takeArchiveAway(t)
+			keys, was := filepath.Join(a.DataDir, "keys"), a.DataDir+".was"
+			testkit.Must(t, errors.Join(os.Rename(a.DataDir, was), os.CopyFS(a.DataDir, os.DirFS(from.DataDir)), os.RemoveAll(keys), os.Rename(filepath.Join(was, "keys"), keys)))
+			if source != "voter" {
+				testkit.Must(t, os.Truncate(filepath.Join(a.DataDir, "head"), 0))
+			}
+			from.Start(c.retaining...)
+			a.Start(c.retaining...)
+			a.AwaitReady()
+			c.mustKeep(t, holder)
+			putBack()
+			c.MustRun("status", "--wait", "--timeout", "60s")
+			c.MustRun("release", holder.Name)
+		})
+	}
+}
+
+// The archive has lost its seals, so an audit stops before the damaged pack. No listing shows the damage either.
+func TestAnOutgoingVotersDiskIsKeptUntilTheArchiveHasItsBytes(t *testing.T) {
+	c := startOld(t, 0)
+	a := c.Voters[0]
+	c.holdMore(a, c.Voters[1:]...)
+	a.Stop()
+	part := c.glob(fmt.Sprintf("*/packs/*/%020d.[0-9a-f]*", 2*archive.PackSize))[0]
+	sound := logtest.Must(os.ReadFile(part))
+	spoilt := slices.Clone(sound)
+	spoilt[len(spoilt)/2] ^= 1
+	testkit.Must(t, errors.Join(os.WriteFile(part, spoilt, 0o600), os.RemoveAll(c.glob("*/seals")[0])))
+	newcomer := c.replace("a", a, "d")
+	if out := c.Run("replace", "a", "--with", newcomer.Address); !strings.Contains(out.Stdout, "keep its disk until tally release") {
+		t.Fatalf("replace says %+v", out)
+	}
+	c.MustRun("credentials", "revoke", a.Name)
+	if out := c.Run("release", "--config", a.Dir); out.Code != 6 || !strings.Contains(out.Stdout, "the pack at index 8192") {
+		t.Fatalf("release says %+v", out)
+	}
+	testkit.Must(t, os.WriteFile(part, sound, 0o600))
+	c.MustRun("release", "--config", a.Dir)
+}
+
+func TestAnOutgoingVotersDiskIsKeptAfterAGiveUp(t *testing.T) {
+	c := startOld(t, 0)
+	a := c.Voters[0]
+	c.holdMore(a, c.Voters[1:]...)
+	newcomer := c.replace("a", a, "d")
+	c.giveUp(t, 0)
+	c.Await(func() error {
+		if out := c.Run("replace", "a", "--with", newcomer.Address); !strings.Contains(out.Stdout, "keep its disk") {
+			return fmt.Errorf("replace says %+v", out)
+		}
+		return nil
+	})
+	if out := c.Run("release", "--config", a.Dir); out.Code != 6 {
+		t.Fatalf("release says %+v", out)
+	}
+}
+
+func TestARunningOutgoingVoterSaysThatItsDiskMayGo(t *testing.T) {
+	c := startOld(t, 0)
+	a := c.Voters[0]
+	c.holdMore(a, c.Voters[1:]...)
+	newcomer := c.AddNode("d", pki.Voter)
+	newcomer.Start()
+	if out := c.Run("replace", "a", "--with", newcomer.Address, "--timeout", "60s"); !strings.Contains(out.Stdout, "its disk is no longer needed") {
+		t.Fatalf("replace says %+v", out)
+	}
+	c.MustRun("release", a.Name)
+	c.takeArchiveAway(t)
+	c.MustFail(1, []string{"replace", "a", "--with", newcomer.Address}, "last copy")
+}
+
+func TestADiskIsReleasedOnlyWhileTwoOtherVotersHoldItsLog(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Learners: 1})
+	a, b, learner := c.Voters[0], c.Voters[1], c.Learners[0]
+	c.MustRun("open", "1")
+	for _, node := range []string{a.Name, learner.Name, learner.Address} {
+		c.MustRun("release", node)
+	}
+	c.MustFail(1, []string{"release", "--config", a.Dir}, "is running")
+	c.MustFail(2, []string{"release"}, "name a running node")
+	c.MustFail(3, []string{"release", "nobody"}, "--config")
+	b.Stop()
+	c.MustRun("release", "--config", b.Dir)
+	c.MustRun("release", learner.Name)
+	c.MustFail(6, []string{"release", a.Name, "--timeout", "3s"}, "keep the disk")
+}
