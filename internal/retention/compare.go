@@ -3,14 +3,13 @@ package retention
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"tally/internal/storage/archive"
 	"tally/internal/storage/disk"
 )
 
-// These gather a Match. With less than they were asked for, they also give the reason.
+// These gather a Match. With Unseen they also give the reason.
 
 // isLoss tells an object that is gone or spoilt from an archive that does not answer.
 func isLoss(err error) bool {
@@ -37,23 +36,19 @@ func readBack(ctx context.Context, a *archive.Archive, anchor archive.Anchor, fr
 
 // compareRoots makes sure that each pack's head is of this log. An object with the right name may hold another history.
 func (k *Keeper) compareRoots(a *archive.Archive, from, to uint64) (Match, error) {
+	weakest := Roots
 	for end := packStart(from) + archive.PackSize; end <= to; end += archive.PackSize {
 		k.waiting.Store(new(time.Now()))
 		anchor, err := k.log.Anchor(end)
-		if err == nil {
-			err = a.Confirm(k.ctx, anchor)
-		}
 		if err != nil {
 			return Unseen, err
 		}
+		match, err := matched(k.ctx, a, end-1, Roots, a.CompareRoots(k.ctx, anchor))
+		if weakest = min(weakest, match); match == Unseen {
+			return Unseen, err
+		}
 	}
-	gaps, err := a.Gaps(k.ctx) // Confirm passes over a lost head in those.
-	if err != nil {
-		return Unseen, err
-	} else if slices.ContainsFunc(gaps, func(g archive.Gap) bool { return g.First < to && from < g.End }) {
-		return GivenUp, nil
-	}
-	return Roots, nil
+	return weakest, nil
 }
 
 // compareBytes writes again what differs. Entries from a time when the node was thin can only be read back.

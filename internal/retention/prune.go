@@ -25,10 +25,10 @@ func (k *Keeper) dropSurplus(use Use, e Evidence) (more bool, err error) {
 	}
 	e.Watched = !use.Keep && use.Watched != nil && first >= *use.Watched
 	end := k.stepEnd(first, limit, k.dropped)
-	if e.Kind == Full && first%archive.PackSize != 0 {
-		e.Kind, end = Remnant, packEnd(first)
-	} else if !use.Keep && e.wouldDelete(Roots) { // That is cheap, so one step does.
+	if !use.Keep && e.wouldDelete(Roots) { // That is cheap, so one step does.
 		end = limit
+	} else if e.Kind == Full && first%archive.PackSize != 0 {
+		e.Kind, end = Remnant, packEnd(first)
 	}
 	if e.Archive, err = k.examine(use, e, first, end); Decide(e) != Delete {
 		k.surplus = listing{time.Now(), err}

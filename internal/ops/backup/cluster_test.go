@@ -137,7 +137,7 @@ func TestAnOldBackupDoesNotReplaceWhatOnlyTheNodeHolds(t *testing.T) {
 	}
 	testkit.Must(t, os.Rename(place, place+".away"))
 	learner.Stop()
-	c.MustRun(restore(learner)...) // One voter still has the whole log.
+	c.MustFail(1, restore(learner), "two voters do not hold") // One voter still has the whole log.
 	whole.Stop()
 	for _, n := range []*testcluster.Node{whole, learner} {
 		c.MustFail(1, restore(n), "no other copy")

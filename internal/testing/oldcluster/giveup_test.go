@@ -153,6 +153,7 @@ func TestAVoterOnALearnersPrunedFolderWaitsForTheArchiveThatOnlyTheLearnerHas(t 
 	testkit.Must(t, os.Rename(learner.DataDir, a.DataDir))
 	putBack := c.takeArchiveAway(t)
 	a.Start()
+	learner.Start()
 	a.AwaitReady()
 	c.mustKeep(t, c.Voters[1])
 	putBack()

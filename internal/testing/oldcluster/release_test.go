@@ -100,17 +100,16 @@ func TestAnOutgoingVotersDiskIsKeptUntilTheArchiveHasItsBytes(t *testing.T) {
 	c := startOld(t, 0)
 	a := c.Voters[0]
 	c.holdMore(a, c.Voters[1:]...)
-	a.Stop()
+	newcomer := c.replace("a", a, "d")
 	part := c.glob(fmt.Sprintf("*/packs/*/%020d.[0-9a-f]*", 2*archive.PackSize))[0]
 	sound := logtest.Must(os.ReadFile(part))
 	spoilt := slices.Clone(sound)
 	spoilt[len(spoilt)/2] ^= 1
 	testkit.Must(t, errors.Join(os.WriteFile(part, spoilt, 0o600), os.RemoveAll(c.glob("*/seals")[0])))
-	newcomer := c.replace("a", a, "d")
 	if out := c.Run("replace", "a", "--with", newcomer.Address); !strings.Contains(out.Stdout, "keep its disk until tally release") {
 		t.Fatalf("replace says %+v", out)
 	}
-	c.MustRun("credentials", "revoke", a.Name)
+	c.MustRun("credentials", "revoke", a.Name, "--dir", c.Dir)
 	if out := c.Run("release", "--config", a.Dir); out.Code != 6 || !strings.Contains(out.Stdout, "the pack at index 8192") {
 		t.Fatalf("release says %+v", out)
 	}
