@@ -26,6 +26,7 @@ const (
 // allowed is the table in docs/security.md. A call that is missing here fails the test.
 var allowed = map[string]pki.Roles{
 	"AdminService/GetStatus": watchers, "AdminService/Swap": pki.Admin, "AdminService/PrepareSwap": pki.Admin, "AdminService/Move": pki.Admin,
+	"RetentionService/ListCopies": pki.Admin, "RetentionService/CheckCopy": pki.Admin,
 	"AdminService/Testify": watchers | pki.Voter | pki.Learner, "AdminService/Examine": pki.Admin, "AdminService/Resume": pki.Admin,
 	"AdminService/Depose": pki.Admin | pki.Learner, "AdminService/ListCallers": pki.Admin,
 	"LedgerService/Execute": pki.Client, "LedgerService/Open": pki.Client, "LedgerService/Transfer": pki.Client,
