@@ -8,6 +8,45 @@ import (
 	"tally/internal/storage/archive"
 )
 
+const (
+	// checkInterval is the shortest time between checks. Each looks at two groups of the archive, which take turns.
+	checkInterval = 5 * time.Second
+	// A server bills for each request, so the checks of an archive that does not grow slow down, to these limits.
+	longestIdlePause = 5 * time.Minute
+	longestRound     = 8 * time.Hour
+	// longestHelpPause is that of a learner which looks for what the voters miss. There may be hundreds.
+	longestHelpPause = 10 * time.Minute
+)
+
+// news is all that gives a reason to check the archive sooner, when it changes.
+type news struct {
+	keeps, doubted, failing bool
+	givenUpAt, archived     uint64
+	vanished                archive.VanishedError
+}
+
+// checkPause is the time from one check to the next. It grows while nothing changes. A prune makes its own check, so that delays only an alarm.
+func (k *Keeper) checkPause(use Use) time.Duration {
+	now := news{keeps: use.Keep, doubted: use.Doubted, failing: k.checkErr != nil, givenUpAt: use.GivenUpAt}
+	if k.vanished != nil {
+		now.vanished = *k.vanished
+	}
+	if use.Keep {
+		now.archived = k.archivedSize()
+	}
+	if now != k.news || k.checkedAt.IsZero() {
+		k.news, k.newsAt = now, time.Now()
+	}
+	quiet := time.Since(k.newsAt)
+	switch {
+	case !use.Keep:
+		return max(checkInterval, min(quiet/2, longestHelpPause))
+	case now.doubted || now.failing: // Every node waits for the voters to find that mended.
+		return checkInterval
+	}
+	return max(checkInterval, min(quiet/30, longestIdlePause, longestRound/time.Duration(now.archived/archive.GroupSize+1)))
+}
+
 // round counts the checks in a row that have missed nothing.
 type round struct {
 	checks                  uint64

@@ -41,6 +41,7 @@ type Keeper struct {
 	current    *archive.Archive
 	identified bool
 	rewound    bool   // archived was set back, so a zero there no longer means that it is unset
+	stalled    bool   // the last step saved nothing
 	stepped    uint64 // the length of the last step
 	detour     detour
 	stateless  detour
@@ -48,6 +49,10 @@ type Keeper struct {
 
 	// Of checking:
 	checkedAt  time.Time
+	checkErr   error // of the last check
+	resting    error // of the last step, if that left nothing to save
+	news       news
+	newsAt     time.Time
 	nextCheck  uint64 // an index in the group whose turn it is
 	vanished   *archive.VanishedError
 	gaps       []archive.Gap
@@ -118,6 +123,9 @@ func (k *Keeper) retain() (more bool, err error) {
 	}
 	use.Keep = use.Keep || k.standsAlone(use)
 	lacks := k.watchGaps(use)
+	if lacks { // This node can mend that.
+		k.checkedAt = k.checkedAt.Add(-longestHelpPause)
+	}
 	if use.Keep {
 		more, err = k.keepArchive(use)
 	} else if k.helps(use, lacks) {

@@ -17,8 +17,6 @@ const (
 	maxArchiveBytes  = 256 << 20 // of a step, unless one pack is larger
 	// minArchiveRate, in bytes a second, drains a backlog even when the log is idle.
 	minArchiveRate = 32 << 20
-	// checkInterval is the time between looks at two groups of the archive, which take turns.
-	checkInterval = 5 * time.Second
 	// archiveGrace is how long another node may take to save what this one cannot, and how long the archive may hang.
 	archiveGrace = time.Minute
 	// archiveReadTimeout bounds a look at the archive whose failure stops nothing.
@@ -40,7 +38,7 @@ func (k *Keeper) keepArchive(use Use) (more bool, err error) {
 			k.archived.Store(0)
 		}
 		k.current, k.identified, k.vanished, k.gaps, k.checkedAt = use.Archive, false, nil, nil, time.Time{}
-		k.round, k.rewound = round{}, false
+		k.round, k.rewound, k.checkErr, k.resting = round{}, false, nil, nil
 	}
 	if k.options.Retain == 0 && !k.rewound { // It deletes nothing, so it need not compare its whole log after each start.
 		k.archived.CompareAndSwap(0, use.Checked)
@@ -48,7 +46,10 @@ func (k *Keeper) keepArchive(use Use) (more bool, err error) {
 	defer k.await()()
 	from, to, limit := k.nextStep()
 	began := time.Now()
-	checkDue := time.Since(k.checkedAt) >= checkInterval || k.vanished != nil
+	checkDue := began.Sub(k.checkedAt) >= k.checkPause(use)
+	if !use.Keep && !checkDue && k.resting != nil {
+		return false, k.resting
+	}
 	if to > from || checkDue || !k.identified {
 		k.identified, err = k.identify(use)
 	}
@@ -58,19 +59,25 @@ func (k *Keeper) keepArchive(use Use) (more bool, err error) {
 		if held > from {
 			k.archived.Store(held)
 			k.stepped, more = to-from, held < limit
+			// The loss may be over, if this step has saved some of it, or could not be taken before.
+			checkDue = checkDue || k.vanished != nil && (k.stalled || from < k.vanished.End && held > k.vanished.First)
 		} else if errors.Is(err, archive.ErrNoStart) && from >= k.log.First()+archive.PackSize {
 			k.rewind(from - archive.PackSize) // The next step saves the pack before again.
 		}
-		if unsavable(err) {
+		if k.stalled = held <= from; unsavable(err) {
 			err = errors.Join(err, k.takeDetour(&k.detour, use.Archive, held, limit))
 		}
 	}
+	more, saved := more && err == nil, k.archived.Load()
 	if k.identified && checkDue {
-		checkErr := k.checkInTurn()
-		k.round.count(began, k.archivedSize(), checkErr)
-		err = errors.Join(err, checkErr)
+		k.checkErr = k.checkInTurn()
+		k.round.count(began, k.archivedSize(), k.checkErr)
 	}
-	return more && err == nil, err
+	// What a check has met stands until the next, or an alarm would come and go with the steps.
+	if err, k.resting = errors.Join(err, k.checkErr), nil; !more && k.archived.Load() >= saved {
+		k.resting = err
+	}
+	return more, err
 }
 
 // nextStep returns the entries to archive next, and the end of the last whole pack on whose results two seats have agreed.
