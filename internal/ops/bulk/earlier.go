@@ -11,6 +11,7 @@ import (
 
 	"tally/client"
 	"tally/internal/base/wire"
+	"tally/internal/ops/bulkfile"
 	"tally/ledger"
 	"tally/verify"
 )
@@ -21,7 +22,7 @@ import (
 
 // checkEarlierReleases refuses a name that an earlier release has used, and without Again a file that one has sent.
 func (j *Job) checkEarlierReleases(ctx context.Context) error {
-	commands := j.earlierDigest()
+	commands := j.commands
 	used, err := j.findTrace(ctx, earlierKey("batch", []byte(j.Batch)), []byte("tally batch\n"+j.Batch+"\n"), j.File.Name+"."+j.Batch)
 	if err != nil {
 		return err
@@ -44,11 +45,11 @@ func (j *Job) checkEarlierReleases(ctx context.Context) error {
 	return errors.Join(err, fmt.Errorf("%s %w, by an earlier release, and nothing was sent. %s To pay every line once more, add --again", j.File.Name, ErrSentBefore, rest))
 }
 
-func (j *Job) earlierDigest() verify.Hash {
+func earlierDigest(file *bulkfile.File) verify.Hash {
 	sum := sha256.New()
 	var w wire.Writer
-	for place := range j.File.Len() {
-		line := j.File.Line(place)
+	for place := range file.Len() {
+		line := file.Line(place)
 		command := client.Command{Data: line.Data, Attachment: line.Memo}
 		if note, is := line.Command().(ledger.Note); is {
 			command.Data, command.Opaque = []byte(note), true

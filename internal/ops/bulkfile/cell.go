@@ -39,6 +39,10 @@ func (f Format) readings(text string) (found []reading) {
 	if isDigits(text) {
 		return []reading{{whole: text}}
 	}
+	// Most amounts are like 12.50, which the patterns take ten times as long to read.
+	if at := strings.IndexAny(text, ".,"); at > 0 && isDigits(text[:at]) && isDigits(text[at+1:]) && len(text)-at != 4 && (f.DecimalMark == "" || f.DecimalMark[0] == text[at]) {
+		return []reading{{text[:at], text[at+1:]}}
+	}
 	for _, mark := range []string{".", ","} {
 		parts := numberForms[mark].FindStringSubmatch(text)
 		if parts == nil || parts[1]+parts[2] == "" || f.DecimalMark != "" && f.DecimalMark != mark {
@@ -77,7 +81,7 @@ func (f Format) whole(cell string, bits int) (uint64, error) {
 }
 
 func withoutCurrency(cell string) string {
-	return strings.TrimFunc(cell, func(r rune) bool { return unicode.In(r, unicode.Sc, unicode.Zs) })
+	return strings.TrimFunc(cell, func(r rune) bool { return notDigit(r) && unicode.In(r, unicode.Sc, unicode.Zs) })
 }
 
 // smallUnits are the currency signs of cents, mills and pfennigs.
@@ -85,10 +89,10 @@ const smallUnits = "¢￠₥₰"
 
 // amount reads an amount, and gives it in the ledger's unit.
 func (f Format) amount(cell string) (int64, error) {
-	if strings.ContainsAny(cell, smallUnits) {
+	bare := withoutCurrency(cell)
+	if bare != cell && strings.ContainsAny(cell, smallUnits) {
 		return 0, fmt.Errorf("%.64q has the sign of a small unit; write it in the unit of the other amounts", cell)
 	}
-	bare := withoutCurrency(cell)
 	r, err := onlyReading(cell, f.readings(bare))
 	if err != nil {
 		return 0, err

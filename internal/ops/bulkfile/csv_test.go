@@ -268,3 +268,17 @@ func TestAReferenceNeedsNoDate(t *testing.T) {
 		t.Error(reference)
 	}
 }
+
+func BenchmarkRead(b *testing.B) {
+	var text strings.Builder
+	text.WriteString("from,to,amount,reference,date,memo\n")
+	for i := range 100_000 {
+		fmt.Fprintf(&text, "1,%d,%d.%02d,E2E-%09d,25.01.2027,invoice %d\n", 1000+i, 1+i%5000, i%100, i, i)
+	}
+	for b.Loop() {
+		if _, err := Read("in", strings.NewReader(text.String()), Format{Decimals: new(2)}); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(b.N)*100_000/b.Elapsed().Seconds(), "lines/s")
+}

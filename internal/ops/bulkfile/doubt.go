@@ -16,8 +16,8 @@ var errDitto = errors.New(`a " in it joins the next cells or rows to it, as a di
 
 // joinsRows says that the quotes around a cell may be text in two cells: each stands alone in its own,
 // or the last of the cell's lines is like a row up to that column.
-func (s *sheet) joinsRows(cells []string) bool {
-	separator := s.separator
+func (t *table) joinsRows(cells []string) bool {
+	separator := t.separator
 	for column, cell := range cells {
 		if !strings.Contains(cell, separator) {
 			continue
@@ -26,65 +26,65 @@ func (s *sheet) joinsRows(cells []string) bool {
 		edges, last := strings.ReplaceAll(cell, "\n", separator), cell[strings.LastIndex(cell, "\n")+1:]
 		alone, inColumn := strings.HasPrefix(edges, separator) && strings.HasSuffix(edges, separator), strings.Count(last, separator) == column
 		switch {
-		case alone && len(cells) < len(s.columns):
+		case alone && len(cells) < len(t.columns):
 			return true
 		case last == cell:
 		case alone && (inColumn || strings.HasPrefix(cell, separator) || strings.HasSuffix(cell, separator)):
 			return true
-		case column >= 2 && inColumn && numbers.MatchString(last) && !s.hasWordsForAccounts(strings.Split(last, separator)[:column]):
+		case column >= 2 && inColumn && numbers.MatchString(last) && !t.hasWordsForAccounts(strings.Split(last, separator)[:column]):
 			return true
 		}
 	}
 	return false
 }
 
-func (s *sheet) hasWordsForAccounts(cells []string) bool {
-	return strings.ContainsFunc(s.cell(cells, "from")+s.cell(cells, "to"), unicode.IsLetter)
+func (t *table) hasWordsForAccounts(cells []string) bool {
+	return strings.ContainsFunc(t.cell(cells, "from")+t.cell(cells, "to"), unicode.IsLetter)
 }
 
 // isShort says that a row has a value, and ends before a column that has a name.
-func (s *sheet) isShort(cells []string) bool {
-	return slices.ContainsFunc(cells, isFilled) && slices.ContainsFunc(s.columns[min(len(cells), len(s.columns)):], isFilled)
+func (t *table) isShort(cells []string) bool {
+	return slices.ContainsFunc(cells, isFilled) && slices.ContainsFunc(t.columns[min(len(cells), len(t.columns)):], isFilled)
 }
 
 // checkLast doubts a last row with no line end, if a cut could have changed its payment.
-func (s *sheet) checkLast(cells []string, text []byte) error {
+func (t *table) checkLast(cells []string, text []byte) error {
 	switch {
 	case !slices.ContainsFunc(cells, isFilled):
-	case s.isShort(cells):
+	case t.isShort(cells):
 		return errors.New("it is the last, lacks cells and has no line end, so the file may be cut off; if it is whole, end the line")
-	case !bytes.HasSuffix(text, []byte(`"`)) && s.couldGoOn(cells):
+	case !bytes.HasSuffix(text, []byte(`"`)) && t.couldGoOn(cells):
 		return fmt.Errorf("it is the last and has no line end, so the file may be cut off in its %s, %.64q; if it is whole, end the line",
-			s.columns[len(cells)-1], cells[len(cells)-1])
+			t.columns[len(cells)-1], cells[len(cells)-1])
 	}
 	return nil
 }
 
 // couldGoOn says that more text in a row's last cell could make it another payment.
-func (s *sheet) couldGoOn(cells []string) bool {
-	switch cell, column := cells[len(cells)-1], s.columns[len(cells)-1]; {
+func (t *table) couldGoOn(cells []string) bool {
+	switch cell, column := cells[len(cells)-1], t.columns[len(cells)-1]; {
 	case column == "", column == ignored, column == "memo":
 		return false
 	case column == "date" && cell == "":
-		return s.cell(cells, "reference") != ""
+		return t.cell(cells, "reference") != ""
 	case column == "date": // A time of day may follow, but that changes neither the payment nor its reference's day.
-		_, oneMore := s.date(cell + "0")
-		_, twoMore := s.date(cell + "00")
+		_, oneMore := t.date(cell + "0")
+		_, twoMore := t.date(cell + "00")
 		return oneMore == nil || twoMore == nil
 	case slices.Contains(amountColumns, column):
-		return !s.hasAllDecimals(cell)
+		return !t.hasAllDecimals(cell)
 	}
 	return true
 }
 
 // hasAllDecimals says that an amount ends in its last decimal place. But 12.50 could also be the start of 12.500,00.
-func (s *sheet) hasAllDecimals(cell string) bool {
+func (t *table) hasAllDecimals(cell string) bool {
 	mark := strings.LastIndexAny(cell, ".,")
-	found := s.readings(withoutCurrency(cell))
-	if s.decimals() == 0 || mark < 0 || len(found[0].fraction) < s.decimals() {
+	found := t.readings(withoutCurrency(cell))
+	if t.decimals() == 0 || mark < 0 || len(found[0].fraction) < t.decimals() {
 		return false
 	}
-	return s.DecimalMark != "" || s.separator == "," || strings.IndexAny(cell, ".,") < mark
+	return t.DecimalMark != "" || t.separator == "," || strings.IndexAny(cell, ".,") < mark
 }
 
 // splitAmounts watches for an amount that its own commas have split over several cells, as in 100,102,1,200.
@@ -123,17 +123,17 @@ func (s *sheet) watchAmount(row int, cells []string, text []byte) {
 }
 
 // joinAmount gives the amount that a row's cells make together, if they could.
-func (s *sheet) joinAmount(cells []string, at int, text []byte) string {
+func (t *table) joinAmount(cells []string, at int, text []byte) string {
 	for i := at + 1; i < len(cells); i++ {
 		// A date or an account that is valid in its place shows that no cell has shifted.
-		if isFilled(cells[i]) && !slices.Contains([]string{ignored, "memo", "reference", "payee"}, s.columns[i]) {
+		if isFilled(cells[i]) && !slices.Contains([]string{ignored, "memo", "reference", "payee"}, t.columns[i]) {
 			return ""
 		}
 	}
-	for end := at + 2; end <= len(cells) && isFilled(cells[at]) && strings.IndexFunc(cells[end-1], unicode.IsDigit) == 0; end++ {
+	for end := at + 2; end <= len(cells) && isDigits(withoutCurrency(cells[at])) && strings.IndexFunc(cells[end-1], unicode.IsDigit) == 0; end++ {
 		joined := strings.Join(cells[at:end], ",")
 		whole := func(r reading) bool {
-			return r.fraction == "" || len(r.fraction) == s.decimals() || strings.Contains(joined, ".")
+			return r.fraction == "" || len(r.fraction) == t.decimals() || strings.Contains(joined, ".")
 		}
 		if bytes.Contains(text, []byte(joined)) && slices.ContainsFunc(Format{}.readings(withoutCurrency(joined)), whole) {
 			return joined

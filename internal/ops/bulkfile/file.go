@@ -131,6 +131,9 @@ type lineEnds struct {
 
 func (l *lineEnds) Read(p []byte) (int, error) {
 	n, err := l.Reader.Read(p)
+	if n > 0 && !l.afterCR && bytes.IndexByte(p[:n], '\r') < 0 {
+		return n, err
+	}
 	kept := p[:0]
 	for _, c := range p[:n] {
 		switch {
@@ -162,7 +165,7 @@ func (b *builder) read(in *bufio.Reader, format Format) (err error) {
 	case bytes.HasPrefix(text, []byte("{")) && format.decimals() != 0:
 		return errors.New("is JSON Lines, whose amounts are always in the ledger's smallest unit; --decimals is for CSV")
 	case len(text) == 0 || text[0] == '{' || text[0] == '[':
-		err = readJSONLines(in, b.add)
+		err = readJSONLines(in, b)
 	default:
 		err = readCSV(in, start, format, b)
 	}
@@ -186,39 +189,52 @@ func lineError(row int, err error) error {
 var errID = errors.New("a line takes no id, since its batch names it. If an earlier release has sent any of this file, " +
 	"follow the changelog's upgrade step first. Otherwise leave the ids out, or give them as references")
 
-func (b *builder) add(row int, m *tallyv1.LedgerCommand) error {
-	switch {
-	case b.Len() == maxLines:
-		return fmt.Errorf("a file holds at most %d commands; split it", maxLines)
-	case m.GetId() != "":
-		return errID
+// checked is a command that could be a line of any file, or why it cannot.
+type checked struct {
+	data      []byte
+	memo      string
+	plain     ledger.Command
+	reference string
+	key       [16]byte // the reference's hash
+	err       error
+}
+
+func check(m *tallyv1.LedgerCommand) checked {
+	if m.GetId() != "" {
+		return checked{err: errID}
 	}
 	data, err := ledgerfields.Encode(m)
 	if err != nil {
-		return err
-	}
-	if size := len(data) + len(m.GetMemo()); size > verify.MaxPayload-lineOverhead {
-		return fmt.Errorf("its command and memo have %d bytes, which is over the limit of %d", size, verify.MaxPayload-lineOverhead)
+		return checked{err: err}
 	}
 	command, err := ledger.ParseCommand(data)
-	if err != nil {
-		return err
-	}
 	switch command.(type) {
 	case ledger.BeginRun, ledger.RunLine, ledger.CloseBatch, ledger.BeginFile, ledger.FileLine:
-		return errors.New("it is what tally bulk itself sends around a file's lines; give the bare command")
+		err = errors.New("it is what tally bulk itself sends around a file's lines; give the bare command")
 	case ledger.Hold:
-		return errors.New("a hold needs a reference, by which it is posted or voided")
+		err = errors.New("a hold needs a reference, by which it is posted or voided")
+	}
+	if size := len(data) + len(m.GetMemo()); size > verify.MaxPayload-lineOverhead {
+		err = fmt.Errorf("its command and memo have %d bytes, which is over the limit of %d", size, verify.MaxPayload-lineOverhead)
 	}
 	plain, reference := ledger.Unwrap(command)
-	if reference.Text != "" {
-		sum := sha256.Sum256([]byte(reference.Text))
-		if first, used := b.references[[16]byte(sum[:])]; used {
-			return fmt.Errorf("line %d has the reference %q too, and only one of the two could be booked", first, reference.Text)
-		}
-		b.references[[16]byte(sum[:])] = uint32(row)
+	key := sha256.Sum256([]byte(reference.Text))
+	return checked{data, m.GetMemo(), plain, reference.Text, [16]byte(key[:]), err}
+}
+
+// add's error names the line.
+func (b *builder) add(row int, c checked) error {
+	switch first, used := b.references[c.key]; {
+	case c.err != nil:
+		return lineError(row, c.err)
+	case b.Len() == maxLines:
+		return lineError(row, fmt.Errorf("a file holds at most %d commands; split it", maxLines))
+	case used:
+		return lineError(row, fmt.Errorf("line %d has the reference %q too, and only one of the two could be booked", first, c.reference))
+	case c.reference != "":
+		b.references[c.key] = uint32(row)
 	}
-	b.count(plain)
-	b.append(row, data, m.GetMemo())
+	b.count(c.plain)
+	b.append(row, c.data, c.memo)
 	return nil
 }

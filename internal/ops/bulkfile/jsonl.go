@@ -3,6 +3,7 @@ package bulkfile
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -24,28 +25,36 @@ var errEncoding = errors.New("it is not valid UTF-8; save the file as UTF-8")
 // validText is also false for the mark that an earlier decoder has left in place of a bad byte.
 func validText(text string) bool { return !strings.ContainsRune(text, utf8.RuneError) }
 
-// readJSONLines gives add each line's fields. Its error names the line.
-func readJSONLines(in io.Reader, add func(number int, m *tallyv1.LedgerCommand) error) error {
-	scanner := bufio.NewScanner(in)
-	scanner.Buffer(make([]byte, 64<<10), maxLine)
-	number := 1
-	for ; scanner.Scan(); number++ {
-		text := bytes.TrimSpace(scanner.Bytes())
-		if len(text) == 0 {
-			continue
+type jsonLine struct {
+	number  int
+	text    []byte
+	command checked
+}
+
+// readJSONLines gives the builder each line's command. Its error names the line.
+func readJSONLines(in io.Reader, b *builder) error {
+	scanner, number := bufio.NewScanner(in), 0
+	scanner.Buffer(nil, maxLine)
+	next := func() (jsonLine, int, error) {
+		for number++; scanner.Scan(); number++ {
+			if text := bytes.TrimSpace(scanner.Bytes()); len(text) > 0 {
+				return jsonLine{number: number, text: bytes.Clone(text)}, len(text), nil
+			}
 		}
-		m, err := parseJSONLine(text)
-		if err == nil {
-			err = add(number, m)
+		if errors.Is(scanner.Err(), bufio.ErrTooLong) {
+			return jsonLine{}, 0, lineError(number, fmt.Errorf("it is over the limit of %d bytes", maxLine))
 		}
-		if err != nil {
-			return lineError(number, err)
+		return jsonLine{}, 0, cmp.Or(scanner.Err(), io.EOF)
+	}
+	decode := func(lines []jsonLine) {
+		for i, l := range lines {
+			m, err := parseJSONLine(l.text)
+			if lines[i].command.err = err; err == nil {
+				lines[i].command = check(m)
+			}
 		}
 	}
-	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
-		return lineError(number, fmt.Errorf("it is over the limit of %d bytes", maxLine))
-	}
-	return scanner.Err()
+	return decodeAhead(next, decode, func(l *jsonLine) error { return b.add(l.number, l.command) })
 }
 
 // noCount finds a count of zero, which protobuf cannot tell from none.

@@ -69,12 +69,12 @@ func (c *control) settle(format Format) error {
 var totalLabel = regexp.MustCompile(`(?i)^(grand )?(totals?|sum):?$`)
 
 // isTotal says that a row holds an amount, a word such as Total, and nothing else.
-func (s *sheet) isTotal(cells []string) bool {
+func (t *table) isTotal(cells []string) bool {
 	filled := 0
 	for _, cell := range cells {
 		if isFilled(cell) {
 			filled++
 		}
 	}
-	return filled == 2 && s.cell(cells, "amount") != "" && slices.ContainsFunc(cells, totalLabel.MatchString)
+	return filled == 2 && t.cell(cells, "amount") != "" && slices.ContainsFunc(cells, totalLabel.MatchString)
 }

@@ -1,0 +1,254 @@
+package bulkfile
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/charmap"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"tally/internal/api/gen/tallyv1"
+)
+
+// A row's type names its command, and its other columns are that command's fields or these.
+var (
+	commonColumns = []string{"type", "reference", "date", "memo"}
+	rowTypes      = []string{"transfer", "leg", "open", "hold", "post", "void", "mandate", "return", "limit", "freeze", "unfreeze", "close", "reserve", "release"}
+	amountColumns = []string{"amount", "paid", "limit", "credit"}
+	knownColumns  = listColumns()
+)
+
+func kindOf(rowType string) protoreflect.FieldDescriptor {
+	if rowType == "leg" {
+		rowType = "transfer"
+	}
+	return new(tallyv1.LedgerCommand).ProtoReflect().Descriptor().Fields().ByName(protoreflect.Name(rowType))
+}
+
+func listColumns() []string {
+	columns := slices.Clone(commonColumns)
+	for _, rowType := range rowTypes {
+		fields := kindOf(rowType).Message().Fields()
+		for i := range fields.Len() {
+			if name := string(fields.Get(i).Name()); !slices.Contains(columns, name) {
+				columns = append(columns, name)
+			}
+		}
+	}
+	return columns
+}
+
+func columnName(cell string) string {
+	return strings.Join(strings.Fields(strings.ToLower(strings.NewReplacer("-", " ", "_", " ").Replace(cell))), "_")
+}
+
+const ignored = "-"
+
+// table is what the header says of every row.
+type table struct {
+	Format
+	separator string
+	columns   []string // empty for one without a name, and ignored for one to leave out
+}
+
+// row is one record, and what can be told of it alone.
+type row struct {
+	number int
+	cells  []string
+	text   []byte
+
+	skip, total bool
+	fields      *tallyv1.LedgerCommand
+	command     checked // unless it is a leg
+	err         error
+}
+
+// decoder reads some rows. Most have the type and the date of the row above, so it keeps what it made of those.
+type decoder struct {
+	*table
+	layout        layout
+	dateCell, day string
+}
+
+func (t *table) decode(rows []row) {
+	d := decoder{table: t}
+	for i := range rows {
+		rows[i].err = d.decodeRow(&rows[i])
+	}
+}
+
+func (d *decoder) decodeRow(r *row) (err error) {
+	if d.joinsRows(r.cells) {
+		return errDitto
+	}
+	switch err := d.clean(r.cells); {
+	case err != nil:
+		return err
+	case !slices.ContainsFunc(r.cells, isFilled), d.repeatsHeader(r.cells):
+		r.skip = true
+		return nil
+	case len(r.cells) > len(d.columns):
+		return fmt.Errorf("it has %d cells and the header %d; put a cell that holds the separator in quotes", len(r.cells), len(d.columns))
+	case d.isTotal(r.cells):
+		r.total = true
+		return nil
+	}
+	if r.fields, err = d.command(r.cells); err == nil && d.layout.rowType != "leg" {
+		r.command = check(r.fields)
+	}
+	return err
+}
+
+func isFilled(cell string) bool { return cell != "" }
+
+func (t *table) header(cells []string) error {
+	if err := t.clean(cells); err != nil {
+		return err
+	}
+	for _, cell := range cells {
+		name := columnName(cell)
+		switch {
+		case slices.ContainsFunc(t.Ignore, func(other string) bool { return columnName(other) == name }):
+			name = ignored
+		case name == "":
+		case name == "id":
+			return errID
+		case slices.Contains(t.columns, name):
+			return fmt.Errorf("there are two columns %q", name)
+		case !slices.Contains(knownColumns, name):
+			return fmt.Errorf("the column %.64q is unknown; rename it, or leave it out with --ignore-column. The columns are %s", cell, strings.Join(knownColumns, ", "))
+		}
+		t.columns = append(t.columns, name)
+	}
+	return nil
+}
+
+// clean trims a row's cells, and makes them UTF-8. A spreadsheet's plain CSV is in Windows-1252, which cannot be told
+// from other code pages. So that is taken only where a wrong letter changes no payment.
+func (t *table) clean(cells []string) error {
+	for i, cell := range cells {
+		column := ignored
+		if i < len(t.columns) {
+			column = t.columns[i]
+		}
+		if !utf8.ValidString(cell) && (column == ignored || column == "memo" || slices.Contains(amountColumns, column)) {
+			cell, _ = charmap.Windows1252.NewDecoder().String(cell) // Every byte decodes.
+		}
+		if !validText(cell) || strings.Contains(cell, "\x00") {
+			return errEncoding
+		}
+		cells[i] = strings.TrimSpace(cell)
+	}
+	return nil
+}
+
+func (t *table) repeatsHeader(cells []string) bool {
+	return slices.EqualFunc(cells, t.columns, func(cell, column string) bool {
+		return column == ignored || strings.EqualFold(strings.ReplaceAll(cell, " ", "_"), column)
+	})
+}
+
+func (t *table) cell(cells []string, column string) string {
+	if i := slices.Index(t.columns, column); i >= 0 && i < len(cells) {
+		return cells[i]
+	}
+	return ""
+}
+
+// rounded is what a spreadsheet makes of a long number. Different references would then look the same.
+var rounded = regexp.MustCompile(`^\d([.,]\d+)?E\+\d+$`)
+
+// layout is the field of each column in one type of row, or nil.
+type layout struct {
+	rowType string
+	kind    protoreflect.FieldDescriptor
+	fields  []protoreflect.FieldDescriptor
+}
+
+func (d *decoder) layOut(rowType string) error {
+	if rowType == d.layout.rowType {
+		return nil
+	}
+	if !slices.Contains(rowTypes, rowType) {
+		return fmt.Errorf("the type %.64q is unknown; the types are %s", rowType, strings.Join(rowTypes, ", "))
+	}
+	d.layout = layout{rowType, kindOf(rowType), d.layout.fields[:0]}
+	for _, column := range d.columns {
+		d.layout.fields = append(d.layout.fields, d.layout.kind.Message().Fields().ByName(protoreflect.Name(column)))
+	}
+	return nil
+}
+
+func (d *decoder) command(cells []string) (*tallyv1.LedgerCommand, error) {
+	rowType := cmp.Or(strings.ToLower(d.cell(cells, "type")), "transfer")
+	if err := d.layOut(rowType); err != nil {
+		return nil, err
+	}
+	m := &tallyv1.LedgerCommand{Memo: d.cell(cells, "memo")}
+	fields := m.ProtoReflect().Mutable(d.layout.kind).Message()
+	for i, cell := range cells {
+		column, field := d.columns[i], d.layout.fields[i]
+		switch {
+		case cell == "" || column == ignored:
+		case column == "":
+			return nil, fmt.Errorf("%.64q is in a column that has no name", cell)
+		case strings.HasSuffix(column, "reference") && strings.Contains(cell, "E+") && rounded.MatchString(cell):
+			return nil, fmt.Errorf("%s: the spreadsheet has rounded it to %s; format the column as text, and enter it again", column, cell)
+		case field == nil && slices.Contains(commonColumns, column):
+		case field == nil:
+			return nil, fmt.Errorf("a row of the type %s has no %s, and this one has %.64q there", rowType, column, cell)
+		default:
+			value, err := d.value(field, cell)
+			if err != nil {
+				return nil, fmt.Errorf("%s: %w", column, err)
+			}
+			fields.Set(field, value)
+		}
+	}
+	switch text, date := d.cell(cells, "reference"), d.cell(cells, "date"); {
+	case text == "" && date == "":
+	case text == "":
+		return nil, errors.New("it has a date and no reference. A date belongs to a reference, and does not delay a payment; to leave it out, add --ignore-column date")
+	case date == "":
+		m.Reference = &tallyv1.Reference{Text: text}
+	default:
+		if date != d.dateCell {
+			day, err := d.date(date)
+			if err != nil {
+				return nil, fmt.Errorf("date: %w", err)
+			}
+			d.dateCell, d.day = date, day
+		}
+		m.Reference = &tallyv1.Reference{Text: text, Date: d.day}
+	}
+	return m, nil
+}
+
+func (t *table) value(field protoreflect.FieldDescriptor, cell string) (protoreflect.Value, error) {
+	switch name := string(field.Name()); {
+	case slices.Contains(amountColumns, name):
+		amount, err := t.amount(cell)
+		return protoreflect.ValueOfInt64(amount), err
+	case field.Kind() == protoreflect.Uint64Kind:
+		n, err := t.whole(cell, 64)
+		return protoreflect.ValueOfUint64(n), err
+	case field.Kind() == protoreflect.Uint32Kind:
+		n, err := t.whole(cell, 32)
+		if err == nil && n == 0 && name == "count" {
+			err = errNoCount
+		}
+		return protoreflect.ValueOfUint32(uint32(n)), err
+	case field.Kind() == protoreflect.BoolKind:
+		yes, err := parseBool(cell)
+		return protoreflect.ValueOfBool(yes), err
+	case name == "payment_date":
+		day, err := t.date(cell)
+		return protoreflect.ValueOfString(day), err
+	}
+	return protoreflect.ValueOfString(cell), nil
+}
