@@ -48,8 +48,8 @@ func (j *Job) findUnbooked(ctx context.Context, state ledger.BatchState) (paid l
 	switch {
 	case paid == state.Paid:
 	case unlisted > 0:
-		return paid, nil, fmt.Errorf("%s %w, or not in their order, and nothing was sent. The batch %s is closed, and the ledger no longer lists its first %d lines. "+
-			"Put them back as they were, or pay only new lines under another name", j.File.Name, ErrChanged, j.Batch, state.Unlisted)
+		return paid, nil, fmt.Errorf("%s %w, or not in their order, and %s. The batch %s is closed, and the ledger no longer lists its first %d lines. "+
+			"Put them back as they were, or pay only new lines under another name", j.File.Name, ErrChanged, j.nothingSent(), j.Batch, state.Unlisted)
 	default:
 		return paid, nil, errRival
 	}
@@ -122,8 +122,8 @@ func (j *Job) stopForChanges(ctx context.Context, changed []ledger.BookedLine, l
 			}
 		}
 	}
-	return fmt.Errorf("%s %w, and nothing was sent. It lacks %d, first this: %v. Put each back as it was paid; a correction is a payment of its own. "+
-		"If this is another file, give --batch another name", j.File.Name, ErrChanged, len(changed), j.summary.Changed[0])
+	return fmt.Errorf("%s %w, and %s. It lacks %d, first this: %v. Put each back as it was paid; a correction is a payment of its own. "+
+		"If this is another file, give --batch another name", j.File.Name, ErrChanged, j.nothingSent(), len(changed), j.summary.Changed[0])
 }
 
 // paidLine is a change, with the likeness of the best line so far.

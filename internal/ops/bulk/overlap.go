@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -24,45 +25,59 @@ func (j *Job) checkOverlaps(ctx context.Context, state ledger.BatchState, left [
 	if j.Again {
 		waived = max(waived, began)
 	}
-	// --again reaches only to the batch's beginning, so that the same command never pays what was paid during an interruption.
-	waiver := func(entry uint64) string {
-		if entry < began {
-			return "--again"
-		}
-		return fmt.Sprint("--waive-before ", entry+1)
-	}
 	stops := func(entry uint64) bool { return entry != 0 && entry >= waived }
-	if len(left) == 0 {
+	switch {
+	case len(left) == 0 || waived >= now:
 		return waived, nil
+	case stops(state.Twin) && state.Twin < began:
+		return 0, fmt.Errorf("%s %w under another name, from entry %d on, and %s. To finish that batch, give its name, which tally entry %d shows. "+
+			"To pay its lines once more under this name, add --again", j.File.Name, ErrSentBefore, state.Twin, j.nothingSent(), state.Twin)
+	}
+	// One flag waives all that is below an index, so the message must give every reason at once.
+	newest, err := j.listOverlaps(ctx, left, waived)
+	if err != nil {
+		return 0, fmt.Errorf("compare %s with other payments: %w", j.File.Name, err)
+	}
+	var reasons []string
+	if count := len(j.summary.Overlaps); count > 0 {
+		reasons = append(reasons, fmt.Sprintf("%d of its unpaid lines equal a payment outside this batch; of equal lines all are listed, even if fewer were paid.", count))
 	}
 	if stops(state.Twin) {
-		return 0, fmt.Errorf("%s %w under another name, from entry %d on, and nothing was sent. To finish that batch, give its name, which tally entry %d shows. "+
-			"To pay its lines once more under this name, add %s", j.File.Name, ErrSentBefore, state.Twin, state.Twin, waiver(state.Twin))
+		newest, reasons = max(newest, state.Twin), append(reasons, fmt.Sprintf("The same file was sent under another name, from entry %d on.", state.Twin))
 	}
-	if waived < now {
-		entries, err := j.findEquals(ctx, left)
-		if err != nil {
-			return 0, fmt.Errorf("compare %s with other payments: %w", j.File.Name, err)
-		}
-		for i, entry := range entries {
-			if line := j.File.Line(int(left[i])); stops(entry) {
-				j.summary.Overlaps = append(j.summary.Overlaps, Overlap{line.Row, entry, ledger.Describe(line.Command())})
-			}
-		}
-		if count := len(j.summary.Overlaps); count > 0 {
-			return 0, fmt.Errorf("%s %w: %d of its unpaid lines equal a payment outside this batch, and nothing was sent. Take out those that are the same payments. "+
-				"Of equal lines all are listed, even if fewer were paid. If the rest are further payments, add %s", j.File.Name, ErrOverlap, count, waiver(slices.Max(entries)))
+	forgot := stops(state.Forgotten) && state.Forgotten > began
+	if forgot && slices.ContainsFunc(left, j.lacksReference) {
+		newest, reasons = max(newest, state.Forgotten), append(reasons, fmt.Sprintf("The ledger has forgotten payments that you made since the batch began, "+
+			"so look for its lines in the accounts' histories, from entry %d to %d.", began, state.Forgotten))
+	}
+	switch {
+	case reasons == nil && forgot:
+		return state.Forgotten + 1, nil // A reference answers for its own line.
+	case reasons == nil:
+		return waived, nil
+	}
+	// --again reaches only to the batch's beginning, so that the same command never pays what was paid during an interruption.
+	waiver := "--again"
+	if newest >= began {
+		waiver = fmt.Sprint("--waive-before ", newest+1)
+	}
+	return 0, fmt.Errorf("%s %w, and %s. %s Take out the lines that were paid in another way. If the rest are further payments, add %s",
+		j.File.Name, ErrOverlap, j.nothingSent(), strings.Join(reasons, " "), waiver)
+}
+
+// listOverlaps notes the lines that equal a payment which is not waived, and gives the newest such entry.
+func (j *Job) listOverlaps(ctx context.Context, places []uint32, waived uint64) (newest uint64, _ error) {
+	entries, err := j.findEquals(ctx, places)
+	if err != nil {
+		return 0, err
+	}
+	for i, entry := range entries {
+		if entry != 0 && entry >= waived {
+			line := j.File.Line(int(places[i]))
+			newest, j.summary.Overlaps = max(newest, entry), append(j.summary.Overlaps, Overlap{line.Row, entry, ledger.Describe(line.Command())})
 		}
 	}
-	if stops(state.Forgotten) && state.Forgotten > began {
-		if slices.ContainsFunc(left, j.lacksReference) {
-			return 0, fmt.Errorf("%s %w: the ledger has forgotten payments that you made since the batch began, up to entry %d, and nothing was sent. "+
-				"Look in the accounts' histories from entry %d on, and take out any line that was paid in another way. Then add %s",
-				j.File.Name, ErrOverlap, state.Forgotten, began, waiver(state.Forgotten))
-		}
-		waived = state.Forgotten + 1 // A reference answers for its own line.
-	}
-	return waived, nil
+	return newest, nil
 }
 
 func (j *Job) lacksReference(place uint32) bool {
