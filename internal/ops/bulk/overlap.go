@@ -45,15 +45,12 @@ func (j *Job) checkOverlaps(ctx context.Context, state ledger.BatchState, left [
 	if stops(state.Twin) {
 		newest, reasons = max(newest, state.Twin), append(reasons, fmt.Sprintf("The same file was sent under another name, from entry %d on.", state.Twin))
 	}
-	forgot := stops(state.Forgotten) && state.Forgotten > began
-	if forgot && slices.ContainsFunc(left, j.lacksReference) {
+	// This stops lines with references too, since a forgotten payment may have had none.
+	if stops(state.Forgotten) && state.Forgotten > began {
 		newest, reasons = max(newest, state.Forgotten), append(reasons, fmt.Sprintf("The ledger has forgotten payments that you made since the batch began, "+
 			"so look for its lines in the accounts' histories, from entry %d to %d.", began, state.Forgotten))
 	}
-	switch {
-	case reasons == nil && forgot:
-		return state.Forgotten + 1, nil // A reference answers for its own line.
-	case reasons == nil:
+	if reasons == nil {
 		return waived, nil
 	}
 	// --again reaches only to the batch's beginning, so that the same command never pays what was paid during an interruption.
@@ -78,14 +75,6 @@ func (j *Job) listOverlaps(ctx context.Context, places []uint32, waived uint64) 
 		}
 	}
 	return newest, nil
-}
-
-func (j *Job) lacksReference(place uint32) bool {
-	switch j.File.Line(int(place)).Command().(type) {
-	case ledger.Referenced, ledger.Note:
-		return false
-	}
-	return true
 }
 
 const (
