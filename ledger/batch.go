@@ -106,7 +106,7 @@ func (b *book) beginRun(submitter string, c BeginRun) Result {
 		return Result{Code: BatchChanged}
 	case c.Lines > 0 && twin != 0 && twin >= waived:
 		return Result{Code: Overlap, Entry: twin}
-	case c.Lines > 0 && x != nil && forgotten > r.u64(batchBeganAt) && forgotten >= waived:
+	case c.Lines > 0 && x != nil && b.missesPayments(x, waived):
 		return Result{Code: TooOld, Entry: forgotten}
 	case x == nil && b.atBound(submitter, boundFiles), c.Lines > 0 && !b.roomForLines(n, x, int(c.Lines)):
 		return Result{Code: Full}
@@ -124,6 +124,12 @@ func (b *book) beginRun(submitter string, c BeginRun) Result {
 	})
 	b.setOpen(x, c.Lines > 0)
 	return Result{}
+}
+
+// missesPayments says whether a payment that should stop a batch's equal line may be forgotten.
+func (b *book) missesPayments(x *batch, waived uint64) bool {
+	forgotten := b.forgotten(x.owner)
+	return forgotten > b.batchRow(x).u64(batchBeganAt) && forgotten >= waived
 }
 
 func (b *book) addBatch(n *name, text string) *batch {
@@ -163,6 +169,9 @@ func (b *book) runLine(submitter string, l RunLine) Result {
 		return Result{Code: Displaced}
 	}
 	r := b.batchRow(x)
+	if b.missesPayments(x, r.u64(batchWaivedAt)) { // The line may have been long on its way. Its sender must begin again, and is then told why.
+		return Result{Code: Displaced}
+	}
 	if done := r.u32(batchDoneAt); done == r.u32(batchLinesAt) || l.Turn != done+1 {
 		return Result{Code: OutOfTurn, Done: done}
 	}
