@@ -29,12 +29,11 @@ as north bulk "$out/payments.csv" --batch "north-$day" --decimals 2
 # West reserves funds for two deliveries. One arrives in part, and the other is called off.
 as west hold 203 201 120000 --for 8h --payee north --reference BOND-1 --date $day
 as west hold 203 202 80000 --for 8h --payee south --reference BOND-2 --date $day
-as west post BOND-1 100000 --by-reference
-as west void BOND-2 --by-reference
+as west post BOND-1 100000
+as west void BOND-2
 
 # South returns part of north's first payment.
-payment=$(as north find reference INV-1001 --json | sed -n 's/^  "index": "\([0-9]*\)",$/\1/p')
-as south return 102 "$payment" 5000
+as south return 102 INV-1001 5000 --submitter north
 
 # The netting cycle moves far more than any member holds. Only the net positions need funds.
 as admin legs "$here/cycle.csv" --decimals 2 --reference CYCLE-1 --date $day

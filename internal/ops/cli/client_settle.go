@@ -1,14 +1,11 @@
 package cli
 
 import (
-	"context"
-	"fmt"
 	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"tally/client"
 	"tally/ledger"
 )
 
@@ -80,41 +77,6 @@ func (a *app) mandateCommand() *cobra.Command {
 	}, cobra.ExactArgs(3), func(p *arguments) ledger.Command {
 		return ledger.Mandate{Account: p.number(0, "ACCOUNT"), Name: p.args[1], Limit: p.amount(2, "LIMIT")}
 	})
-}
-
-func (a *app) returnCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "return ACCOUNT ENTRY AMOUNT",
-		Short: "Pay back all or part of a payment",
-		Long: `Pay back a transfer that was booked under a reference. ACCOUNT is your end of it, and ENTRY its index in tally history.
-The payee may return any payment, and the payer one that the payee collected under a mandate.`,
-		Example: "  tally return 101 28 250",
-	}
-	return a.ledgerCommand(command, cobra.ExactArgs(3), func(p *arguments) ledger.Command {
-		account, entry, back := p.number(0, "ACCOUNT"), p.number(1, "ENTRY"), ledger.Return{Amount: p.amount(2, "AMOUNT")}
-		if p.err == nil {
-			back.Payment, p.err = a.findPayment(command.Context(), account, entry)
-		}
-		return back
-	})
-}
-
-func (a *app) findPayment(ctx context.Context, account, entry uint64) (payment ledger.Payment, _ error) {
-	err := a.withReader("", func(r *client.Reader) error {
-		ctx, cancel := a.deadline(ctx)
-		defer cancel()
-		page, err := r.History(ctx, client.HistoryQuery{Account: account, Start: &entry, Limit: 1}, client.Freshness{Barrier: true})
-		if err != nil {
-			return err
-		}
-		var returnable bool
-		payment, returnable = page.Movements[0].Payment()
-		if !returnable {
-			return withExit(exitRefused, fmt.Errorf("entry %d is not a transfer under a reference, so the ledger does not remember it; pay it back with tally transfer", entry))
-		}
-		return nil
-	})
-	return payment, err
 }
 
 func (a *app) limitCommand() *cobra.Command {

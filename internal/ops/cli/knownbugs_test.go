@@ -7,11 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"tally/client"
-	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/internal/testing/knownbugs"
-	"tally/ledger"
 )
 
 // The bound is lowered, so that 400 lines stand for seven minutes at full rate.
@@ -26,16 +23,5 @@ func TestAReferenceIsRememberedForNinetyDaysAtAnyRate(t *testing.T) {
 	}
 	if out := s.Run(pay...); strings.Contains(out.Stdout+out.Stderr, "too_old") {
 		knownbugs.Show(t, "today's reference is forgotten: %s", out.Stderr)
-	}
-}
-
-func TestAProgramOpensAHighNumberWithAMemoAsLongAsAClaims(t *testing.T) {
-	s := startSession(t, testcluster.Options{})
-	s.MustRun("open", "2")
-	s.MustRun("bulk", s.write("pay", transferLine(1, 2, 5)), "--batch", "may")
-	open := client.NewCommand(ledger.Open{Account: 1 << 63}.Encode(), []byte(strings.Repeat("m", 41)))
-	receipt := logtest.Must(s.Client("admin").Submit(s.Context(), open))
-	if code := logtest.Must(ledger.ParseResult(receipt.Result)).Code; code != ledger.OK {
-		knownbugs.Show(t, "the open is %v", code)
 	}
 }

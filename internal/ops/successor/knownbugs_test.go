@@ -9,14 +9,12 @@ import (
 	"testing"
 	"time"
 
-	"tally/client"
 	"tally/internal/net/pki"
 	"tally/internal/node/config"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/internal/testing/knownbugs"
-	"tally/ledger"
 )
 
 func TestASuccessorIsFoundedOnAPrunedLearnerThoughTheArchiveHasLostAPack(t *testing.T) {
@@ -43,30 +41,6 @@ func TestACopyThatEndsAmongTheArchivesEntriesIsInheritedBeforeTheSwitch(t *testi
 	d, backup := foundPastACopy(t, true)
 	if out := d.Run("backup", backup, "--check", "--genesis", filepath.Join(d.Dir, config.GenesisFile)); out.Code != 0 {
 		knownbugs.Show(t, "%s", out.Stderr)
-	}
-}
-
-func TestAPostOfAVoidHoldPaysNoOtherHold(t *testing.T) {
-	d := newDrill(t, testcluster.Options{})
-	d.submit(client.LedgerCommand(ledger.Open{Account: 2}, ""), d.Voters...)
-	hold := func(to uint64) client.Command {
-		return client.LedgerCommand(ledger.Hold{To: to, Amount: 7, Timeout: time.Hour}, "")
-	}
-	d.Voters[0].Stop()
-	d.Fill(200, 0)
-	void := d.submit(hold(2)).Index
-	d.Voters[1].Kill()
-	d.Voters[2].Kill()
-	d.fence(d.Voters[0])
-	voters := d.planVoters("d", "e")
-	d.mustFound(d.found(voters...))
-	d.begin(d.Voters[:1], voters...)
-	for admin, next := d.Client("admin"), uint64(0); next < void; {
-		next = logtest.Must(admin.Submit(d.Context(), hold(1))).Index
-	}
-	post := d.submit(client.LedgerCommand(ledger.Post{Hold: ledger.HoldID{Index: void}, Amount: 7}, ""))
-	if d.balance(d.Voters[0], post) != 0 {
-		knownbugs.Show(t, "the post of hold %d, which was for account 2, has paid account 1", void)
 	}
 }
 

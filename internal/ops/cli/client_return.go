@@ -1,0 +1,101 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"tally/client"
+	"tally/ledger"
+	"tally/verify"
+)
+
+// maxSearched bounds the movements that tally return reads to find a reference. Only a payment's submitter may look that up.
+const maxSearched = 200_000
+
+func (a *app) returnCommand() *cobra.Command {
+	var submitter string
+	var readIn verify.ClusterID
+	command := &cobra.Command{
+		Use:   "return ACCOUNT PAYMENT AMOUNT",
+		Short: "Pay back all or part of a payment",
+		Long: `Pay back a transfer that was booked under a reference. ACCOUNT is your end of it.
+PAYMENT is its reference, with --submitter, or else its index in tally history.
+The payee may return any payment, and the payer one that the payee collected under a mandate.`,
+		Example: "  tally return 101 INV-17 250 --submitter alice",
+	}
+	command.Flags().StringVar(&submitter, "submitter", "", "the `name` that booked the payment under the reference PAYMENT")
+	addReadInFlag(command, &readIn)
+	command.MarkFlagsMutuallyExclusive("submitter", "read-in")
+	return a.ledgerCommand(command, cobra.ExactArgs(3), func(p *arguments) ledger.Command {
+		account, back := p.number(0, "ACCOUNT"), ledger.Return{Amount: p.amount(2, "AMOUNT")}
+		entry, err := strconv.ParseUint(p.args[1], 10, 64)
+		if submitter == "" && err != nil {
+			p.err = cmp.Or(p.err, usageError("two names may use the reference %q, so say who booked the payment with --submitter", p.args[1]))
+		}
+		if p.err != nil {
+			return back
+		}
+		p.err = a.withReader("", func(r *client.Reader) (err error) {
+			if submitter != "" {
+				back.Payment, err = a.paymentUnder(command.Context(), r, account, submitter, p.args[1])
+			} else if err = checkPaymentIndex(r.Trust().History(), entry, readIn); err == nil {
+				back.Payment, err = a.paymentAt(command.Context(), r, account, entry)
+			}
+			return err
+		})
+		return back
+	})
+}
+
+// checkPaymentIndex refuses an index that a successor may have given to another payment than the one that was read.
+func checkPaymentIndex(history *verify.History, entry uint64, readIn verify.ClusterID) error {
+	if shared, known := history.SharedWith(cmp.Or(readIn, history.Eras()[0].Cluster)); !known || entry >= shared {
+		return fmt.Errorf("%w: entry %d may be another payment here than where you read it. Give its reference and --submitter. "+
+			"Or, if you read the index in this cluster, add --read-in %v", client.ErrInvalid, entry, history.Cluster())
+	}
+	return nil
+}
+
+func (a *app) historyPage(ctx context.Context, r *client.Reader, query client.HistoryQuery) (client.History, error) {
+	ctx, cancel := a.deadline(ctx)
+	defer cancel()
+	return r.History(ctx, query, client.Freshness{Barrier: true})
+}
+
+func (a *app) paymentAt(ctx context.Context, r *client.Reader, account, entry uint64) (ledger.Payment, error) {
+	page, err := a.historyPage(ctx, r, client.HistoryQuery{Account: account, Start: &entry, Limit: 1})
+	if err != nil {
+		return ledger.Payment{}, err
+	}
+	payment, returnable := page.Movements[0].Payment()
+	if !returnable {
+		err = withExit(exitRefused, fmt.Errorf("entry %d is not a transfer under a reference, so the ledger does not remember it; pay it back with tally transfer", entry))
+	}
+	return payment, err
+}
+
+// paymentUnder gives the account's newest payment under a reference, since the ledger has forgotten any older one.
+func (a *app) paymentUnder(ctx context.Context, r *client.Reader, account uint64, submitter, text string) (none ledger.Payment, _ error) {
+	query := client.HistoryQuery{Account: account, Limit: 1000}
+	for searched := 0; searched < maxSearched; {
+		page, err := a.historyPage(ctx, r, query)
+		if err != nil {
+			return none, err
+		}
+		for _, m := range page.Movements {
+			if payment, returnable := m.Payment(); returnable && payment.Submitter == submitter && payment.Reference.Text == text {
+				return payment, nil
+			}
+		}
+		if page.Next == nil {
+			return none, withExit(exitRefused, fmt.Errorf("account %d has no transfer that %s booked under the reference %q", account, submitter, text))
+		}
+		query.Start, searched = page.Next, searched+len(page.Movements)
+	}
+	return none, fmt.Errorf("the last %d movements of account %d have no transfer that %s booked under the reference %q; "+
+		"if it is older, give its index, which tally find reference tells its submitter", maxSearched, account, submitter, text)
+}

@@ -1,0 +1,56 @@
+package successor_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"tally/client"
+	"tally/internal/testing/kit/logtest"
+	"tally/internal/testing/kit/testcluster"
+	"tally/ledger"
+)
+
+func TestAPostOfAVoidHoldPaysNoOtherHold(t *testing.T) {
+	t.Parallel()
+	d := newDrill(t, testcluster.Options{})
+	d.submit(client.LedgerCommand(ledger.Open{Account: 2}, ""), d.Voters...)
+	under := func(text string, c ledger.Command) client.Command {
+		return client.LedgerCommand(ledger.Referenced{Reference: ledger.Reference{Text: text}, Command: c}, "")
+	}
+	hold := func(text string, to uint64) client.Command {
+		return under(text, ledger.Hold{To: to, Amount: 7, Timeout: time.Hour})
+	}
+	d.Voters[0].Stop()
+	d.Fill(200, 0)
+	void := d.submit(hold("void", 2)).Index
+	d.Voters[1].Kill()
+	d.Voters[2].Kill()
+	d.fence(d.Voters[0])
+	voters := d.planVoters("d", "e")
+	d.mustFound(d.found(voters...))
+	d.begin(d.Voters[:1], voters...)
+	admin, next, text := d.Client("admin"), uint64(0), ""
+	for next < void {
+		text = fmt.Sprint("after ", next)
+		next = logtest.Must(admin.Submit(d.Context(), hold(text, 1))).Index
+	}
+	// The last index is a hold's even if a time has taken the void one's.
+	for _, id := range []ledger.HoldID{{Index: void}, {Index: next}, {Reference: "void"}} {
+		post := d.submit(client.LedgerCommand(ledger.Post{Hold: id, Amount: 7}, ""))
+		if d.balance(d.Voters[0], post) != 0 {
+			t.Fatalf("the post of hold %v, which was for account 2, has paid account 1", id)
+		}
+	}
+	if post := d.submit(client.LedgerCommand(ledger.Post{Hold: ledger.HoldID{Reference: text}, Amount: 7}, "")); d.balance(d.Voters[0], post) != 7 {
+		t.Error("the successor's own hold is not posted")
+	}
+
+	payment := fmt.Sprint(d.submit(under("paid", ledger.Transfer{To: 1, Amount: 5})).Index)
+	if out := d.Run("return", "1", payment, "2"); out.Code == 0 || !strings.Contains(out.Stderr, "may be another payment") {
+		t.Errorf("a return by an index that the first cluster may have had too: exit %d, %s", out.Code, out.Stderr)
+	}
+	d.MustRun("return", "1", payment, "2", "--read-in", admin.Trust().History().Cluster().String())
+	d.MustRun("return", "1", "paid", "3", "--submitter", "admin")
+}
