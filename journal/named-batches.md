@@ -1,0 +1,83 @@
+# Named batches, and holds that have names
+
+## The problem
+
+`tally bulk` guessed from account histories whether a line had been paid. That took 4,000 lines and was behind a fifth of the known issues: a line with a reference repeated a payment by hand,
+and a busy account hid a paid line. A spreadsheet that turned the reference `000417` into `417` had a whole file paid again, with exit code 0. In ISO 20022, Stripe and TigerBeetle the sender names the payment.
+
+A prototype and a model clerk, who kills runs, edits files and pays some lines by hand, gave these counts of stories that paid twice, out of 20,000:
+
+| Scheme | Paid twice |
+|---|---|
+| A reference from the batch's name and the line's number | 19,451 |
+| A reference from the name and the contents | 16,768 |
+| Batches without a chain | 11,911 |
+| Batches without comparing other payments | 2,191 |
+| Identity, chain, turn and comparison | 0 |
+
+So version 4 has those four rules. It departs from the prototype in the ways below. [The docs](../docs/ledger-formats.md#batches) have the rules.
+
+## A list, and no row to look up
+
+The prototype kept each line among the references, under its name and its count among equal lines. It needed a rule by which a booked line takes the count of a refused equal, and its rows were forgotten with the references:
+with jumps of 100 days, 11,341 stories could not finish. It could also not say which paid line had changed.
+
+The chain already shows that the sender knows exactly what is booked, and the turn takes each line once. So the ledger never has to look a line up by its name. A batch's lines are now a list that only grows.
+The sender pages through it and takes one line out of its file for each row. A row with no match is the changed line, and its entry says what it was. The count among equal lines is gone from the format.
+
+The list is apart from the references, which can therefore move to disk alone. Nothing in it is forgotten by age, so there is no timer, and a batch finishes years later.
+An open batch's list is never forgotten. It needs a bound that refuses, and a bound for each name would let a hundred names take 70 GB, while one for all would let one name take it all.
+The rule is that a name must leave as much free as it holds. Undated references have the same rule.
+
+## The turn
+
+A line must follow the one before. Two looser rules were considered, to spare entries that arrive out of turn when the lead moves. Parking an early line in the ledger would book it in another line's entry, with no receipt or memo of its own.
+Letting lines pass unless they name a dependency needs the sender to know the funds, which was the old planner, and let a later debit starve an earlier one. The voters keep one stream in order across a move, so the sender stays on one stream.
+
+## Comparing contents
+
+A plain transfer has no name, and must keep working. The prototype noted other payments only while a batch was open, so a payment by hand before the batch went unnoticed, which 9981875a caught.
+Version 4 notes every payment. One rule covers hand payments, legs, holds, other batches and the earlier versions' files: equal accounts and amount stop a line, unless both have references.
+
+`--again` as a flag in the ledger was a wrong first idea. A payroll script always gives it, and would then repeat a payment that was made by hand during an interruption. The waiver is an index, and never covers what comes later.
+A window of some days was dropped too. It would let last month's file pass with one line mended, while the unchanged file is stopped.
+
+What it costs, from `go test ./ledger -run '^$' -bench Notes -benchtime 1x -accounts 1000000`: a million accounts drawn by Zipf's law, nearly all payments distinct, the notes at their bound.
+The host was busy, with a load of 70 to 190 on 32 cores, so read the ratios. Each range is of three runs in turn, or two for the first try.
+
+| A plain transfer | ns to apply | ns to hash | Memory |
+|---|---|---|---|
+| Version 3, no note | 503 to 649 | 352 to 477 | |
+| First try: a row, and an index of all rows | 1,597 to 1,679, against 570 | 577 to 591, against 410 | 49 MB |
+| **A row only** | 660 to 911 | 395 to 552 | 36 MB |
+| The same, of an owner that has sent a batch | 1,334 to 1,776 | 401 to 572 | 48 MB |
+| A line of a batch | 2,593 to 3,915 | 574 to 835 | 46 bytes each |
+
+The first try nearly tripled the cost. I had guessed 50 to 100 ns for an index; entering a key and dropping the oldest each miss the cache two or three times.
+Now a payment by hand only appends 32 bytes, with a key from two AES blocks, and an owner's rows are indexed when one of its lines is first compared. That is about 0.25 µs more on that host:
+1% of a core at 40,000 a second, and 11% at 450,000. Memory does not depend on the rate.
+
+The price is one wait. If an owner has a million payments noted, its first comparison on each node took 270 to 360 ms on that host, and commands wait for it. From then on its rows are indexed a block at a time,
+so that it does not wait before every file. A lower `payments` bound shortens the wait in proportion.
+
+Raising the references' window for notes was not tried: at 40,000 a second plain transfers would have pushed references out twice as fast. Payments by hand have a pool of their own, in which the owner with the most loses first.
+A clerk's few payments outlast any flood, and a program at full rate keeps its last 26 s.
+
+## What 9981875a stopped, and version 4 does not
+
+| Case | Why no rule can |
+|---|---|
+| A line repeats a payment by hand from before the upgrade | The state has no record of it, and a ledger that read the log would differ between nodes that have pruned. Only the search of histories could see it. |
+| A line of a new batch repeats a payment that a busy owner's bound has forgotten | A forgotten payment looks like none. Refusing would stop every file of that owner for good. 9981875a asked for `--new` there, which every script then had to give. It could read a quiet account of a busy owner, and version 4 cannot. |
+| The second release's `tally bulk` sends a file again | Version 3 knew its first command by a memo of 41 bytes, and so denied honest opens. The ledger sees no memo, and that program's lines are plain transfers. |
+
+A batch that has begun does stop when payments since then are forgotten, since the gap is then known and short. That is checked when a run begins, and not at each line: else a file could never finish beside a stream of transfers of the same owner.
+
+## Holds
+
+A successor gives a lost entry's index to another, so a `post` by index paid another hold's payee. A new hold answers only to its placer and reference.
+Making up a reference for a hold that has none was rejected: a program that gives none posts by index, so it would reserve funds and then fail to post them. It now fails before anything is held.
+
+To prove a hold or mandate, or that there is none, each has a row under a hash that the reader can compute. Linking each row to the next key would show a stranger the neighbour's amounts, so the links are a table of their own, as the accounts' gaps are.
+The working tables are not provable, and making them so would change the hashes of old logs, so the provable rows are a second table. Old holds kept only a keyed hash of their references. They have rows under their indexes,
+and one more row says that a placer has such holds, or a node could prove one absent by its reference.
