@@ -7,7 +7,7 @@ import (
 )
 
 func TestEveryRuleHasABugThatStillFitsTheSource(t *testing.T) {
-	for n := 1; n <= 15; n++ {
+	for n := 1; n <= 17; n++ {
 		if rule := fmt.Sprint("R", n); !slices.ContainsFunc(allBugs(), func(b trial) bool { return b.rule == rule }) {
 			t.Errorf("no planted bug breaks %s", rule)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"tally/internal/consensus/position"
 	"tally/internal/consensus/rollback"
+	"tally/internal/notary"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )
@@ -178,5 +179,33 @@ func TestAVoterThatHearsNoPeerKeepsTheFeedThatBringsBlocks(t *testing.T) {
 		must(0, err)
 		trust = next
 		must(0, core.Adopt(now, verified))
+	}
+}
+
+// Its listed key is bound to another notary, which would never hear of what it said here.
+func TestADiskThatNoNotaryVouchesForIsOnlyPresentAtAnUnattendedStart(t *testing.T) {
+	log := logtest.New("unvouched")
+	seat, own := log.Genesis.Membership.Seats[0], verify.PublicKey{1}
+	for _, vouched := range []bool{true, false} {
+		standing := rollback.Standing{Key: own, Cause: rollback.CauseNoMark, Notarised: rollback.Notarised{Binding: notary.Binding{Record: notary.RecordID{1}}}}
+		if !vouched {
+			standing.Notarised.Unbound = []verify.PublicKey{seat.Key}
+		}
+		signed := false
+		core := must(New(Config{
+			Identity: seat.Identity, Standing: standing, Keys: []verify.PublicKey{seat.Key, own}, Trust: verify.NewTrust(log.History()),
+			Sign: func(verify.Tail, int, verify.PublicKey) (verify.Signature, bool) {
+				signed = true
+				return verify.Signature{}, true
+			},
+			IDs: func(int64, func(verify.ID, uint64)) error { return nil }, Rand: rand.New(rand.NewPCG(1, 1)), Timing: DefaultTiming(),
+		}, nil, Clock{}))
+		core.takePermit(Permit{ID: 7, unattended: true})
+		s := core.slot(core.open())
+		answer := core.record(s, firstStep, Proposal{Priority: 1})
+		core.decide(s, Value{Now: logtest.Start})
+		if core.advance(); answer.Lost == vouched || signed != vouched {
+			t.Errorf("vouched is %v, and it answers %+v, and signing is %v", vouched, answer, signed)
+		}
 	}
 }

@@ -3,6 +3,7 @@ package consensus
 import (
 	"testing"
 
+	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )
 
@@ -60,5 +61,27 @@ func TestWindowComesBackAfterClocksRanAhead(t *testing.T) {
 	w.forget(forgotten)
 	if w.size != 0 || w.admit(old, 1, forgotten, now+500) || !w.admit(next, 1, forgotten, now+500) {
 		t.Errorf("with the boundary at %d it must refuse the forgotten id and take a new one", forgotten)
+	}
+}
+
+// A leader that went back to a snapshot has sent two values for one slot. Either may have been decided on the fast path.
+func TestOfTwoLeadsAProposerTakesOnlyTheOneThatMayBeDecided(t *testing.T) {
+	low, high, hedge := Proposal{topPriority, 1, Value{Now: 1}}, Proposal{topPriority, 1, Value{Now: 2}}, Proposal{5, 0, Value{Now: 3}}
+	took := func(p Proposal, proven bool) Answer { return Answer{Step: firstStep, First: p, Proven: proven} }
+	for name, c := range map[string]struct {
+		answers [seats]Answer
+		want    Proposal
+	}{
+		"one is silent":         {[seats]Answer{took(low, true), {}, took(high, true)}, Proposal{}},
+		"one may have lost":     {[seats]Answer{took(low, true), took(high, false), took(high, true)}, Proposal{}},
+		"two took the lesser":   {[seats]Answer{took(low, true), took(low, true), took(high, true)}, low},
+		"neither had two votes": {[seats]Answer{took(low, true), took(hedge, true), took(high, true)}, high},
+	} {
+		core, _ := unproven(logtest.New("two leads"))
+		s := core.slot(core.open())
+		s.proposer = &proposer{step: firstStep, answers: c.answers}
+		if core.takeAnswer(s, 2, c.answers[2]); s.decision != nil || s.proposer.proposal != c.want {
+			t.Errorf("%s: it goes on with %+v", name, s.proposer)
+		}
 	}
 }

@@ -1,9 +1,11 @@
 package rollback
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 
+	"tally/internal/notary"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )
@@ -89,6 +91,23 @@ func TestADiskAwayFromHomeIsKnown(t *testing.T) {
 	} {
 		if got := c.here.Differs(c.recorded, c.hasRun); got != c.want {
 			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}
+
+func TestAStartTakesItsNotarysVerdict(t *testing.T) {
+	kept, rebooted, damaged := Standing{Key: verify.PublicKey{1}, NextKey: verify.PublicKey{2}}, Standing{Cause: CauseNoMark}, Standing{Cause: CauseDamaged, Lost: true}
+	for _, c := range []struct {
+		found   Standing
+		verdict notary.Verdict
+		want    Standing
+	}{
+		{kept, notary.Recorded, kept}, {rebooted, notary.Recorded, rebooted}, {damaged, notary.Recorded, damaged},
+		{kept, notary.Stale, Standing{Cause: CauseStale, Lost: true}}, {rebooted, notary.Stale, Standing{Cause: CauseStale, Lost: true}}, {damaged, notary.Stale, damaged},
+		{kept, notary.Unknown, Standing{Cause: CauseNewNotary}}, {rebooted, notary.Unknown, rebooted}, {damaged, notary.Unknown, damaged},
+	} {
+		if got := c.found.WithVerdict(c.verdict); !reflect.DeepEqual(got, c.want) {
+			t.Errorf("%+v and verdict %d give %+v", c.found, c.verdict, got)
 		}
 	}
 }

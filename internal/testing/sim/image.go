@@ -27,6 +27,9 @@ type image struct {
 // unreadFor is how long after an image a message can have been in the machine's buffers.
 const unreadFor = 3 * ms
 
+// mayTakeImage leaves out what notaries promise nothing of: a voter that has none, or whose notary has gone back.
+func (m *machine) mayTakeImage() bool { return m.notary != nil && !m.twin && !m.notaryWentBack }
+
 func (m *machine) takeImage() *image {
 	i := &image{at: m.w.now, disk: m.disk.copy(), host: m.host, lostTime: m.lostTime, notary: m.notary, record: m.newestBinding().Record}
 	if m.notary != nil {
@@ -61,6 +64,9 @@ func (m *machine) revertTo(i *image, reconnects bool) {
 	w.orphanSwaps(m)
 	m.disk, m.host, m.notary, m.lostTime = i.disk.copy(), i.host, i.notary, i.lostTime+w.now-i.at
 	m.reverted, m.harmed, m.whole, w.reverted = true, true, nil, true
+	if m == w.clocks.second { // as at a start, since no peer may have agreed with the image's clock
+		m.skew = 0
+	}
 	if i.process == nil {
 		w.after(0, m.start)
 		return
@@ -89,7 +95,7 @@ func (w *world) startImages() {
 	w.whileFaulty(pick(w, 25*ms, 80*ms), func() {
 		all := w.oneIn(2)
 		for _, m := range w.machines {
-			if m.notary != nil && !m.twin && !m.notaryWentBack && (all || w.oneIn(3)) && (m.process == nil || m.core.Report().Seats[max(m.core.Report().Seat, 0)].HasNotary) {
+			if m.mayTakeImage() && (all || w.oneIn(3)) {
 				m.takeImage()
 			}
 		}
@@ -103,12 +109,46 @@ func (w *world) startImages() {
 			}
 			if i := m.images[max(0, len(m.images)-back)]; unlimited || i.outrun() && w.mayLose(m) {
 				m.revertTo(i, !unlimited || w.oneIn(2))
+				if w.oneIn(3) { // It then runs for long before it is refused.
+					w.stopNotary(m)
+				}
 			}
 		}
 		if w.oneIn(2) {
 			w.net.rewire(w)
 		}
 	})
+}
+
+// stutter has a machine live one moment twice, while its notary is down. Nothing refuses it, and a leader's two lives may each reach one peer.
+func (w *world) stutter(m *machine) {
+	if leader := m.leader(); leader != nil && !w.oneIn(4) {
+		m = leader
+	}
+	if !m.mayTakeImage() || !m.running() {
+		return
+	}
+	i, life := m.takeImage(), pick(w, 3*ms, 10*ms, 30*ms)
+	m.notary.downUntil = w.now + pick(w, 0, life, 2*life)
+	hide := func() {
+		w.net.heal(w)
+		w.net.delay[m.place][w.rand.IntN(len(w.machines))] = cut
+	}
+	hide()
+	w.after(life, func() {
+		if !w.calm {
+			m.revertTo(i, false)
+			hide()
+		}
+	})
+}
+
+func (m *machine) leader() *machine {
+	if m.process == nil || m.core.Leader() == consensus.NoLeader {
+		return nil
+	}
+	identity := m.core.Membership().Seats[m.core.Leader()].Identity
+	return m.w.machines[slices.IndexFunc(m.w.machines, func(o *machine) bool { return o.identity == identity })]
 }
 
 // unchanging types are shared between a core and its copies.

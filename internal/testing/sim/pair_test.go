@@ -29,6 +29,7 @@ func newPair() *story {
 }
 
 func TestTwoVotersSaveABacklogThatIsSlowToCrossTheirLink(t *testing.T) {
+	t.Parallel()
 	const commands = 4
 	for _, megabits := range []int{24, 16, 8, 3} {
 		for _, outage := range []time.Duration{0, 2 * time.Second} {
@@ -61,6 +62,7 @@ func TestTwoVotersSaveABacklogThatIsSlowToCrossTheirLink(t *testing.T) {
 }
 
 func TestTwoVotersSaveEveryFewSyncsOrRoundTrips(t *testing.T) {
+	t.Parallel()
 	for _, slow := range []struct{ syncA, syncB, roundTrip time.Duration }{
 		{syncA: 3 * time.Second, syncB: 3 * time.Second},
 		{syncA: 5 * time.Second, syncB: 5 * time.Second},
@@ -86,6 +88,7 @@ func TestTwoVotersSaveEveryFewSyncsOrRoundTrips(t *testing.T) {
 }
 
 func TestAMoveSurvivesTheLossOfAPeerAtAnyMoment(t *testing.T) {
+	t.Parallel()
 	for mover := range verify.Seats {
 		for after := time.Duration(0); after < 100*ms; after += 17 * ms {
 			s := newBench(t, 12*ms, 22*ms, 28*ms)
@@ -138,6 +141,7 @@ func TestTwoMovesSurviveARestartOfEveryProcessAtAnyMoment(t *testing.T) {
 
 // The random schedules have short faults and empty commands. These have long ones and large ones.
 func TestTwoVotersGoOnAfterLongFaultsOnAnyLink(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(*pairSeeds) {
 		s := newPair()
 		s.rand = rand.New(rand.NewPCG(seed, 3))

@@ -17,6 +17,7 @@ func (s *bench) rest(gap time.Duration) {
 }
 
 func TestRestCostsTheFirstCommandsNothing(t *testing.T) {
+	t.Parallel()
 	s := newBench(t, 12*ms, 22*ms, 28*ms)
 	before := s.report(c)
 	for gap := 1500 * ms; gap < 1560*ms; gap += 13 * ms {
@@ -34,6 +35,7 @@ func TestRestCostsTheFirstCommandsNothing(t *testing.T) {
 }
 
 func TestALeaderThatFailsWhileAllRestIsReplaced(t *testing.T) {
+	t.Parallel()
 	for _, before := range []time.Duration{ms, 40 * ms, 200 * ms} {
 		s := newBench(t, 12*ms, 22*ms, 28*ms)
 		s.rest(2 * time.Second)

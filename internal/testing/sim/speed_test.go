@@ -27,7 +27,12 @@ type bench struct {
 // newBench returns a settled cluster in which each voter takes a command every millisecond.
 func newBench(t *testing.T, ab, ac, bc time.Duration, settings ...func(*world)) *bench {
 	t.Helper()
-	s := &bench{world: newWorld(1, nil), t: t, pace: ms}
+	return newPacedBench(t, ms, ab, ac, bc, settings...)
+}
+
+func newPacedBench(t *testing.T, pace, ab, ac, bc time.Duration, settings ...func(*world)) *bench {
+	t.Helper()
+	s := &bench{world: newWorld(1, nil), t: t, pace: pace}
 	s.timing, s.calm = consensus.DefaultTiming(), true
 	for _, set := range settings {
 		set(s.world)
@@ -89,6 +94,7 @@ func (s *bench) wantSteady(floors ...time.Duration) {
 }
 
 func TestEveryRegionIsAtItsFloor(t *testing.T) {
+	t.Parallel()
 	newBench(t, 12*ms, 22*ms, 28*ms).wantSteady(12*ms, 12*ms, 22*ms)
 	newBench(t, 28*ms, 12*ms, 22*ms).wantSteady(12*ms, 22*ms, 12*ms)
 	newBench(t, 20*ms, 20*ms, 20*ms).wantSteady(20*ms, 20*ms, 20*ms)
@@ -96,6 +102,7 @@ func TestEveryRegionIsAtItsFloor(t *testing.T) {
 }
 
 func TestFaultsOfTheLeaderAreBrief(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]func(*bench){
 		"killed":    func(s *bench) { s.machines[a].off = true; s.machines[a].crash() },
 		"paused":    func(s *bench) { s.machines[a].pausedUntil = s.now + time.Hour },
@@ -115,6 +122,7 @@ func TestFaultsOfTheLeaderAreBrief(t *testing.T) {
 }
 
 func TestOneCutLinkCostsOnlyTheDetour(t *testing.T) {
+	t.Parallel()
 	for name, want := range map[string]struct {
 		i, j   int
 		floors []time.Duration
@@ -137,6 +145,7 @@ func TestOneCutLinkCostsOnlyTheDetour(t *testing.T) {
 
 // A hedge is likeliest to overtake a live leader whose cuts are far apart.
 func TestOneStalledConnectionMovesNoLead(t *testing.T) {
+	t.Parallel()
 	for name, follower := range map[string]int{"to the near seat": b, "to the far seat": c} {
 		t.Run(name, func(t *testing.T) {
 			s := newBench(t, 12*ms, 22*ms, 28*ms)
@@ -153,6 +162,7 @@ func TestOneStalledConnectionMovesNoLead(t *testing.T) {
 }
 
 func TestALinkThatStaysHalfCutMovesTheLeadSoon(t *testing.T) {
+	t.Parallel()
 	s := newBench(t, 12*ms, 22*ms, 28*ms)
 	s.noFeed, s.net.delay[a][b] = true, cut
 	s.measure(600 * ms)
@@ -160,6 +170,7 @@ func TestALinkThatStaysHalfCutMovesTheLeadSoon(t *testing.T) {
 }
 
 func TestTheLeadReturnsToTheBestSeat(t *testing.T) {
+	t.Parallel()
 	s := newBench(t, 12*ms, 22*ms, 28*ms)
 	s.machines[a].off = true
 	s.machines[a].crash()
@@ -174,6 +185,7 @@ func TestTheLeadReturnsToTheBestSeat(t *testing.T) {
 }
 
 func TestOneHiccupDoesNotDelayTheNextTakeover(t *testing.T) {
+	t.Parallel()
 	s := newBench(t, 12*ms, 22*ms, 28*ms)
 	for _, m := range s.machines {
 		m.pausedUntil = s.now + 60*ms
@@ -188,6 +200,7 @@ func TestOneHiccupDoesNotDelayTheNextTakeover(t *testing.T) {
 }
 
 func TestALeaderThatKeepsPausingBrieflyKeepsTheLead(t *testing.T) {
+	t.Parallel()
 	s := newBench(t, 12*ms, 22*ms, 28*ms)
 	stutter := func(times int) {
 		for range times {
@@ -203,6 +216,7 @@ func TestALeaderThatKeepsPausingBrieflyKeepsTheLead(t *testing.T) {
 }
 
 func TestOnAWideMapAHiccupMovesNoLead(t *testing.T) {
+	t.Parallel()
 	s := newBench(t, 140*ms, 70*ms, 90*ms)
 	before := s.report(c)
 	s.machines[before.Leader].pausedUntil = s.now + 30*ms
@@ -212,6 +226,7 @@ func TestOnAWideMapAHiccupMovesNoLead(t *testing.T) {
 }
 
 func TestAVoterThatComesBackBlamesNobody(t *testing.T) {
+	t.Parallel()
 	s := newBench(t, 12*ms, 22*ms, 28*ms)
 	before, healthy := s.report(c), s.net.delay
 	s.link(a, c, 1022*ms)
@@ -225,6 +240,7 @@ func TestAVoterThatComesBackBlamesNobody(t *testing.T) {
 }
 
 func TestAVoterThatWakesUpTakesNoCommandsUntilItIsCurrent(t *testing.T) {
+	t.Parallel()
 	s := newBench(t, 12*ms, 22*ms, 28*ms)
 	sleeper := s.machines[c]
 	sleeper.pausedUntil = s.now + 1500*ms
@@ -237,6 +253,7 @@ func TestAVoterThatWakesUpTakesNoCommandsUntilItIsCurrent(t *testing.T) {
 }
 
 func TestALeaderThatLeavesIsHardlyMissed(t *testing.T) {
+	t.Parallel()
 	s := newBench(t, 12*ms, 22*ms, 28*ms)
 	s.measure(0)
 	leader, hedges := s.machines[a], s.report(b).Hedges+s.report(c).Hedges
@@ -254,6 +271,7 @@ func TestALeaderThatLeavesIsHardlyMissed(t *testing.T) {
 }
 
 func TestASlowFollowerDisturbsNobody(t *testing.T) {
+	t.Parallel()
 	s := newBench(t, 12*ms, 22*ms, 28*ms)
 	s.link(a, c, 1022*ms)
 	s.link(b, c, 1028*ms)
@@ -266,6 +284,7 @@ func TestASlowFollowerDisturbsNobody(t *testing.T) {
 
 // The voter that has just been healed lacks the last half second of the one that is now slow, and only the third can give it.
 func TestWhoeverLeadsIsSlowedAnewEverySecond(t *testing.T) {
+	t.Parallel()
 	s := newBench(t, 12*ms, 22*ms, 28*ms)
 	healthy := s.net.delay
 	s.noFeed = true // a real one starts with a handshake, and may try the slow voter first

@@ -16,6 +16,7 @@ import (
 // TestStories plays the scripts in testdata. Each paragraph does some things, and then shows the voters two seconds
 // later. Run it with -rewrite to bring the expected output up to date, and review the difference.
 func TestStories(t *testing.T) {
+	t.Parallel()
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		s := newStory()
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {

@@ -11,6 +11,7 @@ import (
 func (s *bench) hedges() uint64 { return s.report(a).Hedges + s.report(b).Hedges + s.report(c).Hedges }
 
 func TestDisksThatSlowDownTogetherBringNoHedge(t *testing.T) {
+	t.Parallel()
 	s := newBench(t, 12*ms, 22*ms, 28*ms)
 	before := s.hedges()
 	for _, m := range s.machines {
@@ -23,6 +24,7 @@ func TestDisksThatSlowDownTogetherBringNoHedge(t *testing.T) {
 }
 
 func TestASlowDiskInABareQuorumBringsNoHedge(t *testing.T) {
+	t.Parallel()
 	s := newBench(t, 12*ms, 22*ms, 28*ms)
 	s.machines[c].pausedUntil = s.now + time.Hour
 	s.measure(time.Second)
@@ -35,6 +37,7 @@ func TestASlowDiskInABareQuorumBringsNoHedge(t *testing.T) {
 }
 
 func TestALeaderWhoseDiskIsSomewhatSlowHandsOverByItself(t *testing.T) {
+	t.Parallel()
 	s := newBench(t, 12*ms, 22*ms, 28*ms)
 	before := s.hedges()
 	s.machines[a].leastSync = 60 * ms
@@ -45,6 +48,7 @@ func TestALeaderWhoseDiskIsSomewhatSlowHandsOverByItself(t *testing.T) {
 }
 
 func TestALeaderWhosePacketsKeepComingIsNotSilent(t *testing.T) {
+	t.Parallel()
 	s := newBench(t, 12*ms, 22*ms, 28*ms)
 	before := s.hedges()
 	for _, follower := range []int{b, c} {
@@ -61,6 +65,7 @@ func TestALeaderWhosePacketsKeepComingIsNotSilent(t *testing.T) {
 }
 
 func TestAVoterThatWasCutOffTakesNoOldMessageForNews(t *testing.T) {
+	t.Parallel()
 	s := newBench(t, 12*ms, 22*ms, 28*ms)
 	healthy := s.net.delay
 	s.net.streams = nil
@@ -77,6 +82,7 @@ func TestAVoterThatWasCutOffTakesNoOldMessageForNews(t *testing.T) {
 }
 
 func TestAVoterStillTakesCommandsJustAfterAPause(t *testing.T) {
+	t.Parallel()
 	s := newBench(t, 12*ms, 22*ms, 28*ms)
 	s.machines[a].pausedUntil, s.machines[b].pausedUntil = s.now+time.Hour, s.now+time.Hour
 	alone := s.machines[c].core

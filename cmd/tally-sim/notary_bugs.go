@@ -1,0 +1,62 @@
+package main
+
+import "tally/internal/testing/sim"
+
+const (
+	notaryRules = "internal/notary/rules.go"
+	simulator   = "internal/testing/sim"
+)
+
+var (
+	notarisedAny     = catcher{faults: sim.NotarisedAny}
+	notarisedSitting = catcher{faults: sim.NotarisedSitting}
+)
+
+// notaryBugs break the rules of notaries and of the unattended start.
+var notaryBugs = []trial{
+	{breaks("R3", "choose between two proposals at the top priority", core+"proposer.go",
+		"if p.sawTwoLeads() {", "if false {"), test(core, "TestOfTwoLeads")},
+
+	{breaks("R16", "speak before the notary has answered", core+"sync.go",
+		"j.unasked = point\n", "j.unasked, j.durable = point, point.stamp\nfor _, h := range j.held { if h.record <= j.durable { c.send(h.Peer, h.Message) } }\n"), notarisedAny},
+	{breaks("R16", "take any digest", notaryRules,
+		"slices.Contains(r.From, held.Digest) && held.Digest.Syncs < r.To.Syncs:", "slices.Contains(r.From, held.Digest) || true:"), notarisedAny},
+	{breaks("R16", "keep a count in place of the hash", guard+"notary_record.go",
+		"Hash: r.sum}", "Hash: verify.Hash{}}"), test(simulator, "TestAVoterThatGoesBackByOneVote")},
+	{breaks("R16", "leave the votes out of the digest", core+"journal.go",
+		"if !c.guard.HasNotary() {", "if true {"), test(simulator, "TestAVoterThatGoesBackByOneVote")},
+	{breaks("R16", "ask the notary for a sync that has not finished", core+"sync.go",
+		"j.asked, j.unasked, c.out.Notarise = j.unasked, syncPoint{}, new(c.guard.Ask())", "c.requestSync()\nc.guard.Synced()\nj.asked, j.unasked, c.out.Notarise = j.unasked, syncPoint{}, new(c.guard.Ask())"), notarisedSitting},
+	{breaks("R16", "leave the call in hand out of a stamp", guard+"notary_record.go",
+		"{r.recorded, r.asked, r.synced}", "{r.recorded, r.synced}"), notarisedSitting},
+	{breaks("R16", "start on a disk that the notary refuses", guard+"notary_record.go",
+		"case v == notary.Stale && !s.Lost:", "case false:"), test(guard, "TestAStartTakesItsNotarysVerdict")},
+	{breaks("R16", "keep a key under another notary", guard+"notary_record.go",
+		`case v == notary.Unknown && s.Cause == "":`, "case false:"), notarisedSitting},
+	{breaks("R16", "let an emptied notary take up any record", notaryRules,
+		"case r.Binding.Notary != s.ID || !known || held.Cluster != r.Cluster:",
+		"case !known:\nreturn answer(Recorded), &Record{r.Binding.Record, r.Cluster, voter, r.To}, nil\ncase held.Cluster != r.Cluster:"), notarisedAny},
+	{breaks("R16", "blame the disk for a notary that went back", notaryRules,
+		"case held.Digest.Syncs < r.oldest():", "case false:"), test(simulator, "TestTwoNotariesThatForget")},
+	{breaks("R16", "propose on a new connection before the notary has answered", core+"sync.go",
+		"j.fence = j.needed", ""), test(simulator, "TestALeaderThatGoesBackSaysNothing")},
+
+	{breaks("R17", "vouch for a key that another notary had", guard+"notary_record.go",
+		" && !slices.Contains(g.record.Unbound, g.listed(g.voter.Seat()))", ""), test(simulator, "TestTwoNotariesThatForget")},
+	{breaks("R17", "start with one disk that is vouched for", guard+"unattended_start.go",
+		"vouched >= 2", "vouched >= 1"), test(simulator, "TestTwoNotariesThatForget")},
+	{breaks("R17", "rely on a disk that is not vouched for", core+"permit.go",
+		" || c.permit.unattended && !c.guard.Vouched()", ""), test(core, "TestADiskThatNoNotaryVouchesFor")},
+	{breaks("R17", "sign with a key that the notary does not follow", core+"permit.go",
+		" && (!c.permit.unattended || c.guard.Vouched())", ""), test(core, "TestADiskThatNoNotaryVouchesFor")},
+	{breaks("R17", "start without the third voter", guard+"unattended_start.go",
+		"if !fresh || !word.HasNotary", "if !fresh {\ncontinue\n}\nif !word.HasNotary"), test(simulator, "TestAnUnattendedStartWaits")},
+	{breaks("R17", "start before the witnesses have had their time", guard+"unattended_start.go",
+		" || !g.over(g.began+g.timing.WitnessWait())", ""), test(simulator, "TestALaterCertificateVetoes")},
+	{breaks("R17", "start whatever a witness shows", guard+"unattended_start.go",
+		"if c.Cluster != g.cluster ||", "if true ||"), test(simulator, "TestALaterCertificateVetoes")},
+	{breaks("R17", "let a certificate veto that a peer holds as its vote", guard+"unattended_start.go",
+		"held = latest(held, word.Held)", "_ = word"), test(simulator, "TestAfterAPowerCutTheVoters")},
+	{breaks("R17", "wait for an operator", core+"core.go",
+		"	c.startUnattended()\n", ""), notarisedSitting},
+}

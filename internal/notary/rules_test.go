@@ -1,0 +1,83 @@
+package notary
+
+import (
+	"bytes"
+	"errors"
+	"reflect"
+	"testing"
+
+	"tally/verify"
+)
+
+func digest(syncs uint64, content byte) Digest { return Digest{syncs, verify.Hash{content}} }
+
+func TestDecide(t *testing.T) {
+	t.Parallel()
+	cluster, own := verify.ClusterID{1}, Binding{ID{2}, RecordID{3}}
+	state := State{own.Notary, map[RecordID]Record{own.Record: {own.Record, cluster, "a", digest(5, 5)}}}
+	ask := func(b Binding, to Digest, from ...Digest) Request { return Request{cluster, b, from, to} }
+	for name, c := range map[string]struct {
+		request Request
+		want    Verdict
+		changes bool
+	}{
+		"the next sync":             {ask(own, digest(6, 6), digest(5, 5)), Recorded, true},
+		"several syncs at once":     {ask(own, digest(9, 9), digest(5, 5)), Recorded, true},
+		"a start, some syncs ahead": {ask(own, digest(7, 7), digest(4, 4), digest(5, 5), digest(6, 6)), Recorded, true},
+		"a repeat":                  {ask(own, digest(5, 5), digest(4, 4)), Recorded, false},
+		"a late request":            {ask(own, digest(4, 4), digest(3, 3)), Stale, false},
+		"as many syncs, of another": {ask(own, digest(5, 0), digest(4, 4)), Stale, false},
+		"on from another's sync":    {ask(own, digest(6, 6), digest(5, 0)), Stale, false},
+		"a step back":               {ask(own, digest(4, 4), digest(5, 5)), Stale, false},
+		"a second first start":      {ask(own, Digest{}), Stale, false},
+		"a notary that went back":   {ask(own, digest(7, 7), digest(6, 6)), Unknown, false},
+		"another notary":            {ask(Binding{ID{9}, own.Record}, digest(6, 6), digest(5, 5)), Unknown, false},
+		"a record that it lacks":    {ask(Binding{own.Notary, RecordID{9}}, Digest{}), Unknown, false},
+		"another cluster":           {Request{verify.ClusterID{9}, own, []Digest{digest(5, 5)}, digest(6, 6)}, Unknown, false},
+		"a new record":              {ask(Binding{Record: RecordID{9}}, Digest{}), Recorded, true},
+		"opening it again":          {ask(Binding{Record: own.Record}, Digest{}), Recorded, false},
+	} {
+		answer, changed, err := state.Decide("a", c.request)
+		if err != nil || answer.Verdict != c.want || answer.Notary != state.ID || (changed != nil) != c.changes {
+			t.Errorf("%s: %+v, %+v, %v", name, answer, changed, err)
+		}
+		if changed != nil && *changed != (Record{c.request.Binding.Record, cluster, "a", c.request.To}) {
+			t.Errorf("%s: it would keep %+v", name, changed)
+		}
+	}
+	if _, changed, err := state.Decide("b", ask(own, digest(6, 6), digest(5, 5))); !errors.Is(err, ErrNotYours) || changed != nil {
+		t.Errorf("another voter gets %+v, %v", changed, err)
+	}
+	for i := 0; len(state.Records) < MaxRecords; i++ {
+		state.Records[RecordID{1: 1, 2: byte(i), 3: byte(i >> 8)}] = Record{}
+	}
+	if _, _, err := state.Decide("a", ask(Binding{Record: RecordID{9}}, Digest{})); !errors.Is(err, ErrFull) {
+		t.Errorf("a full notary gives %v", err)
+	}
+}
+
+func TestRequestsAndAnswersSurviveEncoding(t *testing.T) {
+	t.Parallel()
+	request, answer := Request{verify.ClusterID{1}, Binding{ID{2}, RecordID{3}}, []Digest{digest(4, 5), digest(6, 7)}, digest(8, 9)}, Answer{Stale, ID{2}, 7}
+	if got, err := ParseRequest(request.Append(nil)); err != nil || !reflect.DeepEqual(got, request) {
+		t.Errorf("%+v, %v", got, err)
+	}
+	if got, err := ParseAnswer(answer.Append(nil)); err != nil || got != answer {
+		t.Errorf("%+v, %v", got, err)
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add(Request{From: make([]Digest, MaxFrom)}.Append(nil))
+	f.Add(Request{From: make([]Digest, MaxFrom+1)}.Append(nil))
+	f.Add(Answer{Recorded, ID{1}, 2}.Append(nil))
+	f.Add(Answer{}.Append(nil))
+	f.Fuzz(func(t *testing.T, raw []byte) {
+		if r, err := ParseRequest(raw); err == nil && (len(r.From) > MaxFrom || !bytes.Equal(r.Append(nil), raw)) {
+			t.Errorf("it takes the request %+v", r)
+		}
+		if a, err := ParseAnswer(raw); err == nil && (a.Verdict == 0 || !bytes.Equal(a.Append(nil), raw)) {
+			t.Errorf("it takes the answer %+v", a)
+		}
+	})
+}
