@@ -7,15 +7,17 @@ import (
 	"tally/verify"
 )
 
-// Prover makes inclusion proofs of entries. Of each it looks up only what differs from the last, which for
-// neighbours under one root is a step or two. The zero value is ready. It is not safe for concurrent use.
+// Prover makes inclusion proofs in one tree. Of each it looks up only what differs from the last, which for
+// neighbours under one root is a step or two. The zero value is ready for the entries. It is not safe for concurrent use.
 type Prover struct {
+	Tree Tree
+
 	root     verify.Hash // names the tree, whichever store held it
 	index    uint64
 	siblings [64]verify.Hash // by level
 }
 
-// Append appends the hashes of ProveInclusion's proof, end to end. The tail must be one of the store's log.
+// Append appends the hashes of ProveInclusion's proof, end to end. The tail has a size of the store's tree, and its root there.
 func (p *Prover) Append(dst []byte, s *Store, index uint64, tail *verify.Tail) ([]byte, error) {
 	if index >= tail.Size {
 		return nil, fmt.Errorf("index %d is %w at size %d", index, ErrAhead, tail.Size)
@@ -34,7 +36,7 @@ func (p *Prover) Append(dst []byte, s *Store, index uint64, tail *verify.Tail) (
 				continue
 			}
 			if level < shared {
-				p.siblings[level], err = s.span(v, EntryTree, from, min(from+1<<level, tail.Size))
+				p.siblings[level], err = s.span(v, p.Tree, from, min(from+1<<level, tail.Size))
 			}
 			proof = append(proof, p.siblings[level][:]...)
 		}

@@ -391,7 +391,6 @@ type Confirmation struct {
 	Lines     uint32 `protobuf:"varint,4,opt,name=lines,proto3" json:"lines,omitempty"`
 	LinesRoot []byte `protobuf:"bytes,5,opt,name=lines_root,json=linesRoot,proto3" json:"lines_root,omitempty"`
 	// The inclusion proof in the attestation's tree of results, with its hashes end to end.
-	// Empty if this voter has no confirmation to give. Ask another for the entry.
 	Path          []byte `protobuf:"bytes,6,opt,name=path,proto3" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -484,7 +483,7 @@ type Outcome struct {
 	Proof []byte `protobuf:"bytes,6,opt,name=proof,proto3" json:"proof,omitempty"`
 	// The sequence counts the stream's expected leaves, and not its commands.
 	Expected bool `protobuf:"varint,7,opt,name=expected,proto3" json:"expected,omitempty"`
-	// A Confirmation follows. Before rules 4 none does, and a client asks a second voter for the entry.
+	// A Confirmation follows once a second voter agrees. If it is late, or before rules 4, ask another voter for the entry.
 	Confirming    bool `protobuf:"varint,8,opt,name=confirming,proto3" json:"confirming,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
