@@ -20,6 +20,8 @@ type Command struct {
 	Opaque bool
 	// Confirm has the call end only once a second voter agrees on the result, some milliseconds after the receipt.
 	Confirm bool
+	// OnReceipt, if set, is given the receipt as soon as it comes, with its result unconfirmed. It must not block.
+	OnReceipt func(Receipt)
 
 	forLedger bool // LedgerCommand made it
 }
@@ -66,9 +68,8 @@ type Receipt struct {
 	// Certificate is shared between receipts. Do not change it.
 	Certificate *verify.Certificate
 	Proof       []verify.Hash
-	// Confirmed says that two voters agree on the result. Waited is how long after the receipt that came.
+	// Confirmed says that two voters agree on the result.
 	Confirmed bool
-	Waited    time.Duration
 }
 
 // Fresh asks a read to reflect this entry.

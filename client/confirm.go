@@ -23,7 +23,6 @@ type unconfirmed struct {
 	call    *call
 	receipt Receipt
 	from    string // the identity of the voter that gave the receipt, if known
-	since   time.Time
 
 	// Guarded by confirmations.mu.
 	overdue *time.Timer
@@ -40,6 +39,9 @@ type confirmations struct {
 
 // deliver ends a call, unless it is still to be confirmed. promised says that the voter will send the confirmation.
 func (c *Client) deliver(k *call, receipt Receipt, err error, from string, promised bool) {
+	if err == nil && k.early != nil {
+		k.early(receipt)
+	}
 	switch {
 	case err != nil || !k.message.GetConfirm():
 		k.done(receipt, err)
@@ -47,7 +49,7 @@ func (c *Client) deliver(k *call, receipt Receipt, err error, from string, promi
 		receipt.Result, receipt.Confirmed = nil, true
 		k.done(receipt, nil)
 	default:
-		c.awaitConfirmation(&unconfirmed{call: k, receipt: receipt, from: from, since: time.Now()}, promised)
+		c.awaitConfirmation(&unconfirmed{call: k, receipt: receipt, from: from}, promised)
 	}
 }
 
@@ -105,7 +107,7 @@ func (all *confirmations) at(index uint64, room []*unconfirmed) []*unconfirmed {
 func (c *Client) conclude(u *unconfirmed, result []byte, why error) {
 	c.addPending(-1)
 	r := u.receipt
-	r.Result, r.Confirmed, r.Waited = result, why == nil, time.Since(u.since)
+	r.Result, r.Confirmed = result, why == nil
 	if why != nil {
 		why = fmt.Errorf("%w: entry %d is saved, but no second voter has confirmed its result: %w", ErrUnknown, r.Index, why)
 	}

@@ -10,3 +10,10 @@ func (c *Client) LookUpOutcome(ctx context.Context, command Command) error {
 	_, err := c.lookUpOutcome(ctx, &call{id: command.ID, leaf: command.Entry(c.name).Leaf()}, 0, errors.New("the id is forgotten"))
 	return err
 }
+
+// StopAskingOthers leaves the streams as the only way to a confirmation.
+func StopAskingOthers(c *Client) {
+	for range maxLookups {
+		c.lookups <- struct{}{}
+	}
+}

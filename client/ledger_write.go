@@ -39,17 +39,18 @@ type Booking struct {
 	Outcome ledger.Result
 }
 
-// Book submits a command of the ledger under a new id. A refusal is no error: see Outcome.Code.
+// Book submits a command of the ledger under a new id, and waits until two voters agree on its outcome. A refusal is no error: see Outcome.Code.
 // After [ErrUnknown] only a [ledger.Referenced] command is safe to book again.
 func (c *Client) Book(ctx context.Context, command ledger.Command, memo string) (Booking, error) {
 	if err := ledger.Check(command); err != nil {
 		return Booking{}, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	saved := LedgerCommand(command, memo)
-	saved.Data = ledger.NameOwner(saved.Data, c.Name())
+	saved.Data, saved.Confirm = ledger.NameOwner(saved.Data, c.Name()), true
 	receipt, err := c.Submit(ctx, saved)
 	if err != nil {
-		return Booking{Receipt: Receipt{ID: saved.ID}}, err
+		receipt.ID = saved.ID
+		return Booking{Receipt: receipt}, err
 	}
 	outcome, err := ledger.ResultOf(saved.Data, receipt.Result)
 	if err != nil {

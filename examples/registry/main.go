@@ -74,23 +74,15 @@ func asUser(ctx context.Context, dir string, do func(context.Context, *client.Cl
 	return do(ctx, c)
 }
 
-// give prints the result only once two voters' state hashes prove it. The receipt's own is one voter's word.
+// give prints the result only once two voters agree on it.
 func give(ctx context.Context, c *client.Client, command Command) error {
 	data, err := json.Marshal(command)
 	if err != nil {
 		return err
 	}
-	receipt, err := c.Submit(ctx, client.NewCommand(data, nil))
-	if err != nil {
-		return err
+	receipt, err := c.Submit(ctx, client.Command{ID: client.NewID(), Data: data, Confirm: true})
+	if err == nil {
+		fmt.Printf("%s\n", receipt.Result)
 	}
-	for ctx.Err() == nil {
-		var proved client.Found
-		if proved, err = c.ProveResult(ctx, receipt.Index); err == nil {
-			fmt.Printf("%s\n", proved.Result)
-			return nil
-		}
-		time.Sleep(100 * time.Millisecond)
-	}
-	return fmt.Errorf("the command is saved at index %d, and its result is not proved yet: %w", receipt.Index, errors.Join(err, ctx.Err()))
+	return err
 }

@@ -47,9 +47,7 @@ func (s *sealer) endorse(rows bool, every time.Duration) {
 			began := s.now()
 			if statement, by, ok := s.cfg.Log.Endorse(rows); ok {
 				told, opened = statement, links
-				s.mu.Lock()
-				s.tellVoters(endorsed{rows, statement, by}, "")
-				s.mu.Unlock()
+				s.tellEndorsed(endorsed{rows, statement, by})
 				wait.Sleep(s.ctx, every-(s.now()-began))
 			}
 		}
@@ -62,12 +60,39 @@ func (s *sealer) endorse(rows bool, every time.Duration) {
 	}
 }
 
+// tellEndorsed uses the newest link with each voter, whichever end opened it. One that has restarted calls at once,
+// while this one may be pausing between dials, or holding a link that is dead.
+func (s *sealer) tellEndorsed(m endorsed) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, seat := range s.history().Membership().Seats {
+		l := s.linkTo(seat.Address)
+		if theirs := s.voterCallers[seat.Identity]; theirs != nil && theirs.ctx.Err() == nil && (l == nil || theirs.openedAt > l.openedAt) {
+			l = theirs
+		}
+		if l != nil && l.voter() && l.name() == seat.Identity {
+			l.send(m)
+		}
+	}
+}
+
+// greet takes note of a voter's lasting link, which shows itself by its first statement. Its others are for one question each.
+func (s *sealer) greet(l *link) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if l.called == "" && s.voterCallers[l.name()] != l {
+		s.voterCallers[l.name()] = l
+		s.opened.Add(1)
+	}
+}
+
 // hearEndorsed ignores a voter that has no seat, as far as this one knows.
 func (s *sealer) hearEndorsed(l *link, m endorsed) error {
 	if !l.voter() {
 		return unexpected(m)
 	}
 	if seat, seated := s.history().Membership().SeatOf(l.name()); seated && seat == int(m.By.Seat) {
+		s.greet(l)
 		s.cfg.Log.HearVoter(m.Statement, m.By, m.Rows)
 	}
 	return nil

@@ -162,6 +162,7 @@ func (a *app) save(ctx context.Context, cl *client.Client, c client.Command, f w
 	}
 	ctx, cancel := a.deadline(ctx)
 	defer cancel()
+	c.Confirm = true
 	receipt, err := cl.Submit(ctx, c)
 	switch {
 	case errors.Is(err, client.ErrUnknown):

@@ -128,7 +128,8 @@ func (j *judge) summarise() *record.Part {
 		LogSize:  j.tree.Size(), Roots: j.roots, Learners: j.rec.Learners,
 	}
 	part.Roots[part.LogSize] = record.Short(j.currentRoot())
-	part.Reads, part.ReadLatency = timeReads(j.rec)
+	part.ConfirmWait = j.rec.ConfirmWait
+	timeReads(j.rec, part)
 	if j.rec.Driver {
 		part.Driver = j.receipts.summarise()
 		part.Driver.Epochs = j.certificates.epochs
@@ -148,25 +149,28 @@ func (j *judge) summarise() *record.Part {
 
 // timeReads summarises the scenario's reads. A read that timed out counts as slower than
 // any other; one that was refused has no latency, and shows as offered but not answered.
-func timeReads(rec *record.Record) (counts record.ReadCounts, latency record.Histogram) {
+func timeReads(rec *record.Record, part *record.Part) {
 	for i := range rec.Reads {
 		read := &rec.Reads[i]
 		if read.Reason != record.Traffic && read.Reason != record.OwnWrite {
 			continue
 		}
-		counts.Offered++
+		part.Reads.Offered++
 		if read.Answered {
-			counts.Answered++
+			part.Reads.Answered++
+		}
+		latency := &part.ReadLatency
+		if read.Reason == record.OwnWrite {
+			latency = &part.OwnWriteLatency
 		}
 		switch {
-		case read.Reason != record.Traffic || read.Scheduled < rec.Warmup:
+		case read.Scheduled < rec.Warmup:
 		case read.Answered:
 			latency.Add(read.Ended - read.Scheduled)
 		case read.TimedOut:
 			latency.Never++
 		}
 	}
-	return counts, latency
 }
 
 // queue hands out things as the pass over the log reaches the position that each speaks of.

@@ -20,6 +20,9 @@ type Part struct {
 	Learners    []Progress `json:"learners,omitempty"`
 	Reads       ReadCounts `json:"reads"`
 	ReadLatency Histogram  `json:"read_latency"`
+	// OwnWriteLatency is that of the reads that wait for a write, from its receipt. ConfirmWait is the Record's.
+	OwnWriteLatency Histogram `json:"own_write_latency"`
+	ConfirmWait     Histogram `json:"confirm_wait"`
 
 	// Driver is set on each machine that sent commands.
 	Driver *Driver `json:"driver,omitempty"`

@@ -28,6 +28,8 @@ type Record struct {
 	// Commands is indexed by the number in each command's id, less Before.
 	Commands []Command
 	Resends  []Resend
+	// ConfirmWait is the time from a receipt until a second voter had confirmed its result, for some commands after the warm-up.
+	ConfirmWait Histogram
 
 	// Nodes names the nodes that Read.Node counts through.
 	Nodes    []string

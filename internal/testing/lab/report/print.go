@@ -50,6 +50,7 @@ func (r *Report) printSpreads(text *strings.Builder) {
 		fmt.Fprintf(text, "  in %s\t%s\t%.1f\n", region, r.LatencyByRegion[region].cells(), r.LongestGapByRegion[region])
 	}
 	fmt.Fprintf(text, "  the lab's send lag\t%s\nstaleness\t%s\nreads\t%s\n", r.SendLag.cells(), r.Staleness.cells(), r.ReadLatency.cells())
+	fmt.Fprintf(text, "reading one's own write\t%s\nwait for a confirmed result\t%s\n", r.OwnWriteLatency.cells(), r.ConfirmWait.cells())
 }
 
 func (r *Report) printEvents(text *strings.Builder) {

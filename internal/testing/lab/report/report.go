@@ -29,9 +29,11 @@ type Report struct {
 	Failures map[record.Check]int64 `json:"failures,omitempty"`
 
 	Commands
-	Staleness   Spread            `json:"staleness_ms"`
-	ReadLatency Spread            `json:"read_latency_ms"`
-	Reads       record.ReadCounts `json:"reads"`
+	Staleness       Spread            `json:"staleness_ms"`
+	ReadLatency     Spread            `json:"read_latency_ms"`
+	Reads           record.ReadCounts `json:"reads"`
+	OwnWriteLatency Spread            `json:"own_write_latency_ms"`
+	ConfirmWait     Spread            `json:"confirm_wait_ms"`
 
 	Events   []Event              `json:"events"`
 	Voters   map[string]Resources `json:"voters"`
@@ -121,17 +123,19 @@ func Build(sc *scenario.Scenario, parts []*record.Part, events []record.Event, u
 		Events:     []Event{}, Voters: usage.Voters, Learners: summariseLearners(usage.Learners),
 	}
 	driver := cmp.Or(record.JoinDrivers(parts), &record.Driver{Timing: &record.Timing{}})
-	var readLatency record.Histogram
+	var readLatency, ownWrite, confirmWait record.Histogram
 	var learners []record.Progress
 	for _, part := range parts {
 		readLatency.Merge(part.ReadLatency)
+		ownWrite.Merge(part.OwnWriteLatency)
+		confirmWait.Merge(part.ConfirmWait)
 		r.Reads.Offered += part.Reads.Offered
 		r.Reads.Answered += part.Reads.Answered
 		learners = append(learners, part.Learners...)
 	}
 	lags := newLags(driver.Probes, learners)
 	r.Commands = Summarise(sc, driver.Timing)
-	r.ReadLatency = SpreadOf(readLatency)
+	r.ReadLatency, r.OwnWriteLatency, r.ConfirmWait = SpreadOf(readLatency), SpreadOf(ownWrite), SpreadOf(confirmWait)
 	staleness, bySecond := lags.staleness(sc.Warmup.D(), events)
 	r.Staleness = SpreadOf(staleness)
 	for i := range r.Seconds {
