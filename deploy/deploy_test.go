@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -60,7 +61,7 @@ func TestEachAlertFiresOnItsFaultAndOnlyThen(t *testing.T) {
 
 // monitored returns a cluster that has saved a command and has an alarm, so that every metric is there.
 func monitored(t *testing.T) *testcluster.Cluster {
-	c := testcluster.Start(t, testcluster.Options{Learners: 1})
+	c := testcluster.Start(t, testcluster.Options{Learners: 1, Notaries: true})
 	c.AddUser("prometheus", pki.Monitor)
 	c.MustRun("submit", "one")
 	c.MustRun("credentials", "renew", "a", "--lifetime", "1h", "--dir", c.Dir)
@@ -79,13 +80,19 @@ func TestMetricsAreDocumentedAndAllThatIsUsedExists(t *testing.T) {
 			t.Errorf("no voter exports %s", name)
 		}
 	}
+	notarys, err := get(party.Transport(nil).HTTPClient(), "https://"+c.Notaries[0].Address+"/metrics")
+	testkit.Must(t, err)
+	if !regexp.MustCompile(`(?m)^tally_notary_syncs_total [1-9]`).Match(notarys) {
+		t.Errorf("the notary counts no sync:\n%s", notarys)
+	}
 	manual := read(t, "../docs/operations.md")
-	for _, match := range regexp.MustCompile(`# TYPE (tally_\w+)`).FindAllSubmatch(metrics, -1) {
+	for _, match := range regexp.MustCompile(`# TYPE (tally_\w+)`).FindAllSubmatch(slices.Concat(metrics, notarys), -1) {
 		if !regexp.MustCompile("`" + string(match[1]) + `\b`).MatchString(manual) {
 			t.Errorf("docs/operations.md lacks %s", match[1])
 		}
 	}
 	run(t, bytes.NewReader(metrics), "promtool", "check", "metrics")
+	run(t, bytes.NewReader(notarys), "promtool", "check", "metrics")
 }
 
 // startPrometheus runs the shipped configuration against a cluster, and returns the address of its API.

@@ -41,6 +41,7 @@ var allowed = map[protoreflect.Name]pki.Roles{
 	"Barrier": heads, "Upgrade": pki.Admin, "SetBounds": pki.Admin, "ForgetLearner": pki.Admin, "ExportState": pki.Voter | pki.Learner,
 	"Tail":      all,
 	"GetStatus": pki.Admin | pki.Reader | pki.Monitor, "Swap": pki.Admin, "PrepareSwap": pki.Admin, "Move": pki.Admin,
+	"AppointNotary": pki.Admin, "FindNotary": pki.Voter,
 	"ListCopies": pki.Admin, "CheckCopy": pki.Admin,
 	"Testify": pki.Admin | pki.Reader | pki.Monitor | pki.Voter | pki.Learner, "Depose": pki.Admin | pki.Learner, "ListCallers": pki.Admin, "Examine": pki.Admin, "Resume": pki.Admin,
 }

@@ -134,7 +134,10 @@ func (c heardConn) Read(p []byte) (int, error) {
 func fetchTestimony(ctx context.Context, caller *transport.Transport, address string, known *verify.History) (*tallyv1.TestifyResponse, error) {
 	web := caller.HTTPClient()
 	defer web.CloseIdleConnections()
-	service := tallyv1connect.NewAdminServiceClient(connect.NewClient(
+	return adminAt(web, address).Testify(ctx, &tallyv1.TestifyRequest{KnownEpoch: uint64(known.Membership().Epoch)})
+}
+
+func adminAt(web connecthttp.HTTPClient, address string) tallyv1connect.AdminServiceClient {
+	return tallyv1connect.NewAdminServiceClient(connect.NewClient(
 		connecthttp.NewTransport(web, "https://"+address, connecthttp.WithReadMaxBytes(maxTestimony), protoframe.CheckingAnswers())))
-	return service.Testify(ctx, &tallyv1.TestifyRequest{KnownEpoch: uint64(known.Membership().Epoch)})
 }

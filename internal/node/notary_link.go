@@ -3,6 +3,9 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
+	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,6 +14,7 @@ import (
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/base/wait"
+	"tally/internal/consensus"
 	"tally/internal/net/pki"
 	"tally/internal/node/config"
 	"tally/internal/notary"
@@ -69,6 +73,13 @@ func (l *notaryLink) run(ctx context.Context) error {
 			}
 		}
 	})
+	probing.Go(func() {
+		for wait.Sleep(ctx, time.Second) {
+			if client := l.client.Load(); client != nil && client.Status().Problem != nil {
+				l.askPeers(ctx)
+			}
+		}
+	})
 	for ; ctx.Err() == nil; wait.Tick(ctx, every) {
 		changes, err := l.reconcile()
 		if len(changes) > 0 && l.node.voter.Fit() && l.node.replica.Facts().Rules() >= verify.FourthRules {
@@ -83,20 +94,66 @@ func (l *notaryLink) run(ctx context.Context) error {
 	return nil
 }
 
-func (l *notaryLink) reconcile() ([]verify.Change, error) {
+// askPeers finds a later notary than the silent one. A voter copies no log while it waits for a notary at its start.
+func (l *notaryLink) askPeers(ctx context.Context) {
+	n := l.node
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	web := n.transport.HTTPClient()
+	defer web.CloseIdleConnections()
+	addresses := slices.Concat(n.Settings.Peers, n.voter.Peers())
+	for _, seat := range n.replica.Trust().History().Membership().Seats {
+		addresses = append(addresses, seat.Address)
+	}
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	for _, address := range slices.Compact(slices.Sorted(slices.Values(addresses))) {
+		asking.Go(func() {
+			found, err := adminAt(votersOnly{web}, address).FindNotary(ctx, &tallyv1.FindNotaryRequest{})
+			if err == nil {
+				_ = l.change(func() error { return l.book.Learn(found.GetAppointment()) }) // The next round tries again.
+			}
+		})
+	}
+}
+
+// votersOnly takes no answer from a learner, which may lie.
+type votersOnly struct{ *http.Client }
+
+func (v votersOnly) Do(request *http.Request) (*http.Response, error) {
+	response, err := v.Client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	peer, _ := pki.IdentityOf(response.TLS.PeerCertificates[0]) // The handshake has checked it.
+	if err := peer.Require(pki.Voter); err != nil {
+		return nil, errors.Join(err, response.Body.Close())
+	}
+	return response, nil
+}
+
+// change edits the book, and gives the voter the notary that is then in it.
+func (l *notaryLink) change(edit func() error) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	// All three voters see an upgrade at once, and if each then gave up its key, none could admit the others' next.
-	if l.book.Address() == "" && l.node.Settings.Notary != "" && l.allowed() && !isProven(l.node.voter.Status()) {
-		l.book.HeedSetting()
-	}
 	defer l.follow()
-	return l.book.Reconcile(l.node.replica.Facts())
+	return edit()
+}
+
+func (l *notaryLink) reconcile() (changes []verify.Change, err error) {
+	err = l.change(func() error {
+		// All three voters see an upgrade at once, and if each then gave up its key, none could admit the others' next.
+		if l.book.Address() == "" && l.node.Settings.Notary != "" && l.allowed() && !isProven(l.node.voter.Status()) {
+			l.book.HeedSetting()
+		}
+		changes, err = l.book.Reconcile(l.node.replica.Facts())
+		return err
+	})
+	return changes, err
 }
 
 func isProven(s voter.Status) bool { return s.Seat >= 0 && s.Seats[s.Seat].Proven }
 
-// follow gives the voter the notary in the book.
 func (l *notaryLink) follow() {
 	address, old := l.book.Address(), l.client.Load()
 	if address == "" || old != nil && old.Status().Address == address {
@@ -125,7 +182,7 @@ func (l *notaryLink) status(voting voter.Status) *tallyv1.NotaryLink {
 	s := client.Status()
 	link := &tallyv1.NotaryLink{
 		Address: s.Address, Name: s.Name, Requests: s.Requests, RequestSeconds: s.RequestTime.Seconds(),
-		Vouches: s.ID != notary.ID{} && voting.Notary.ID == s.ID && (voting.Notary.Vouched || voting.Seat < 0),
+		Vouches: s.ID != notary.ID{} && voting.Notary.ID == s.ID && (voting.Notary.Vouched || voting.State == consensus.StateCandidate),
 	}
 	if problem := cmp.Or(s.Problem, voting.Notary.Err); problem != nil {
 		link.Problem = problem.Error()
@@ -152,8 +209,9 @@ func (c voterControl) AppointNotary(ctx context.Context, request *tallyv1.Appoin
 		return connect.Errorf(connect.CodeUnavailable, "nothing was changed, since this voter cannot reach that notary: %v", err)
 	}
 	c.Logger.Info("asked to use another notary", "by", pki.IdentityFrom(ctx).Name, "address", address)
-	c.notary.mu.Lock()
-	defer c.notary.mu.Unlock()
-	defer c.notary.follow()
-	return refusal(ctx, c.notary.book.Appoint(address, time.Now()))
+	return refusal(ctx, c.notary.change(func() error { return c.notary.book.Appoint(address, time.Now()) }))
+}
+
+func (c voterControl) FindNotary(voter string) []byte {
+	return c.replica.Facts().Get(verify.FactNotary, voter).Value
 }

@@ -26,6 +26,7 @@ const (
 // allowed is the table in docs/security.md. A call that is missing here fails the test.
 var allowed = map[string]pki.Roles{
 	"AdminService/GetStatus": watchers, "AdminService/Swap": pki.Admin, "AdminService/PrepareSwap": pki.Admin, "AdminService/Move": pki.Admin,
+	"AdminService/AppointNotary": pki.Admin, "AdminService/FindNotary": pki.Voter,
 	"RetentionService/ListCopies": pki.Admin, "RetentionService/CheckCopy": pki.Admin,
 	"AdminService/Testify": watchers | pki.Voter | pki.Learner, "AdminService/Examine": pki.Admin, "AdminService/Resume": pki.Admin,
 	"AdminService/Depose": pki.Admin | pki.Learner, "AdminService/ListCallers": pki.Admin,
@@ -79,7 +80,7 @@ func denied(t *testing.T, client *http.Client, url string, method protoreflect.M
 func TestEachRoleIsRefusedAllThatItMayNotDo(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Learners: 1})
-	for role := pki.Voter; role <= pki.Monitor; role <<= 1 {
+	for role := pki.Voter; role <= pki.Notary; role <<= 1 {
 		client := partyWith(t, c, role).Transport(nil).HTTPClient()
 		for _, n := range []*testcluster.Node{c.Voters[0], c.Learners[0]} {
 			check := func(path string, method protoreflect.MethodDescriptor, roles pki.Roles) {

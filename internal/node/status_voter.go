@@ -15,6 +15,9 @@ const mending = "it is copying back files of its log that were lost"
 // waitingFor says why a voter does not count. whole is whether its log has all of its files.
 func waitingFor(s voter.Status, whole bool) string {
 	const noQuorumAfter = 2 * time.Second
+	if s.Notary.Waiting >= consensus.StuckSync && s.State != consensus.StateRetired {
+		return "its notary does not answer, so it signs nothing"
+	}
 	switch s.State {
 	case consensus.StateVoting:
 		if s.Seats[s.Seat].SyncTime >= consensus.StuckSync {

@@ -39,6 +39,7 @@ type Voter interface {
 	PrepareSwap(context.Context, *tallyv1.SwapRequest) error
 	Move(context.Context) error
 	AppointNotary(context.Context, *tallyv1.AppointNotaryRequest) error
+	FindNotary(voter string) (appointment []byte)
 	Depose(context.Context, *tallyv1.DeposeRequest) *tallyv1.DeposeResponse
 	ListCallers() *tallyv1.ListCallersResponse
 	Examine(context.Context, *tallyv1.ExamineRequest) (*tallyv1.ExamineResponse, error)
@@ -154,4 +155,12 @@ func (s *Service) AppointNotary(ctx context.Context, request *tallyv1.AppointNot
 		return nil, err
 	}
 	return &tallyv1.AppointNotaryResponse{}, s.Voter.AppointNotary(ctx, request)
+}
+
+// FindNotary implements the admin service.
+func (s *Service) FindNotary(ctx context.Context, _ *tallyv1.FindNotaryRequest) (*tallyv1.FindNotaryResponse, error) {
+	if err := s.requireOnVoter(ctx, pki.Voter); err != nil {
+		return nil, err
+	}
+	return &tallyv1.FindNotaryResponse{Appointment: s.Voter.FindNotary(pki.IdentityFrom(ctx).Name)}, nil
 }

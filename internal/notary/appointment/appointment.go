@@ -8,13 +8,15 @@
 package appointment
 
 import (
-	"encoding/json"
+	"bytes"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"path/filepath"
 	"time"
 
+	"tally/internal/base/wire"
 	"tally/internal/state"
 	"tally/internal/storage/disk"
 	"tally/verify"
@@ -27,32 +29,37 @@ const (
 
 // appointment is the value of a [verify.FactNotary] under its voter's name, and the contents of the file.
 type appointment struct {
-	Version int `json:"version"`
-	// Number orders one voter's appointments. It is zero for none.
-	Number  int64  `json:"number"`
-	Address string `json:"address"`
-	// Setting is what the voter's settings said then. If they say something else now, somebody has edited them since.
-	Setting string `json:"setting,omitempty"`
+	number  int64 // orders one voter's appointments, and is zero for none
+	address string
+	// setting is what the voter's settings said then. If they say something else now, somebody has edited them since.
+	setting string
 }
 
 // parse takes what it cannot read for no appointment. The other copy then stands, or else the settings.
-func parse(raw []byte) (a appointment) {
-	if json.Unmarshal(raw, &a) != nil || a.Version != version {
+func parse(raw []byte) appointment {
+	in := wire.NewReader(raw)
+	in.Version("the appointment of a notary", version)
+	a := appointment{in.I64(), in.Text(), in.Text()}
+	if !bytes.Equal(raw, a.encode()) {
 		return appointment{}
 	}
 	return a
 }
 
 func (a appointment) encode() []byte {
-	raw, _ := json.Marshal(a) // Strings and numbers always encode.
-	return raw
+	w := wire.Writer{version}
+	w.I64(a.number)
+	w.Text(a.address)
+	w.Text(a.setting)
+	w.U32(crc32.ChecksumIEEE(w))
+	return w
 }
 
 // Logged returns the addresses of the notaries that the log lists, by their voters' names.
 func Logged(facts *state.Facts) map[string]string {
 	addresses := map[string]string{}
 	for row := range facts.Of(verify.FactNotary) {
-		addresses[row.Key] = parse(row.Value).Address
+		addresses[row.Key] = parse(row.Value).address
 	}
 	return addresses
 }
@@ -71,7 +78,7 @@ func Open(fsys disk.FS, dir, voter, setting string) (*Book, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if stored := parse(raw); stored.Number > 0 {
+	if stored := parse(raw); stored.number > 0 {
 		b.newest = b.underSetting(stored)
 	}
 	return b, nil
@@ -84,36 +91,36 @@ func (b *Book) HeedSetting() {
 
 // underSetting lets an edit of the settings override an appointment. That needs no write, since it comes out the same at each start.
 func (b *Book) underSetting(a appointment) appointment {
-	if b.setting == "" || b.setting == a.Setting {
+	if b.setting == "" || b.setting == a.setting {
 		return a
 	}
-	return appointment{version, a.Number + 1, b.setting, b.setting}
+	return appointment{a.number + 1, b.setting, b.setting}
 }
 
 // Address returns the notary's address, or "" if the voter has none.
-func (b *Book) Address() string { return b.newest.Address }
+func (b *Book) Address() string { return b.newest.address }
 
 // Appoint makes the notary at an address the voter's.
 func (b *Book) Appoint(address string, now time.Time) error {
 	// The clock puts it after the appointments in a stretch of the log that this voter has yet to copy.
-	return b.replace(appointment{version, max(b.newest.Number+1, now.UnixMilli()), address, b.setting})
+	return b.replace(appointment{max(b.newest.number+1, now.UnixMilli()), address, b.setting})
 }
 
-// Reconcile takes up a newer appointment from the log. It returns the change that the log needs, if it has an older one.
+// Learn takes up an appointment from this voter's log or another's, if it is newer.
+func (b *Book) Learn(logged []byte) error {
+	if a := parse(logged); a.number > b.newest.number {
+		return b.replace(b.underSetting(a))
+	}
+	return nil
+}
+
+// Reconcile is Learn for the voter's own log. It returns the change that the log needs, if that has an older appointment.
 func (b *Book) Reconcile(facts *state.Facts) ([]verify.Change, error) {
 	row := facts.Get(verify.FactNotary, b.voter)
-	logged := parse(row.Value)
-	a := b.newest
-	if logged.Number > a.Number {
-		a = b.underSetting(logged)
-		if err := b.replace(a); err != nil {
-			return nil, err
-		}
+	if err := b.Learn(row.Value); err != nil || parse(row.Value) == b.newest {
+		return nil, err
 	}
-	if a == logged {
-		return nil, nil
-	}
-	return []verify.Change{row.Set(a.encode())}, nil
+	return []verify.Change{row.Set(b.newest.encode())}, nil
 }
 
 func (b *Book) replace(a appointment) error {

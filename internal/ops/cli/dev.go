@@ -30,7 +30,7 @@ func (a *app) devCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a cluster on this machine, and show it saving transfers",
-		Long: `Run three voters and some learners as separate processes, save a few transfers and read them back.
+		Long: `Run three voters, their notaries and some learners as separate processes, save a few transfers and read them back.
 The cluster runs until Ctrl-C and keeps its data for the next run. Delete its folder to start afresh.
 A node that you kill is started again after three seconds.`,
 		Example: `  tally dev

@@ -138,6 +138,10 @@ func (a *app) remember(settings client.Config) {
 }
 
 func printResumed(w io.Writer, r operator.Resumed, succeeded bool) {
+	if len(r.NewNotaries) > 0 {
+		fmt.Fprintln(w, "All three voters and the new notaries answer. The disks can be judged only once those are installed. Nothing was changed.")
+		return
+	}
 	if r.Disks == nil {
 		fmt.Fprintf(w, "The log is going on in epoch %d. There is nothing to resume.\n", r.Epoch)
 		return

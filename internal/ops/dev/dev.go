@@ -37,6 +37,7 @@ func Create(dir string, first netip.AddrPort, learners int) (created bool, err e
 	for i := range learners {
 		names = append(names, fmt.Sprintf("learner-%d", i+1))
 	}
+	names = append(names, names[:3]...) // the voters' notaries
 	var nodes []site.Node
 	for i, name := range names {
 		address := net.JoinHostPort(first.Addr().String(), fmt.Sprint(int(first.Port())+i))
@@ -45,7 +46,11 @@ func Create(dir string, first netip.AddrPort, learners int) (created bool, err e
 		}
 		nodes = append(nodes, site.Node{Name: name, Address: address})
 	}
-	_, err = site.Init(dir, site.Plan{Voters: nodes[:3], Learners: nodes[3:], Clients: []string{"alice"}})
+	plan := site.Plan{Voters: nodes[:3], Learners: nodes[3 : 3+learners], Notaries: site.Notaries{}, Clients: []string{"alice"}}
+	for _, node := range nodes[3+learners:] {
+		plan.Notaries[node.Name] = node.Address
+	}
+	_, err = site.Init(dir, plan)
 	return true, err
 }
 

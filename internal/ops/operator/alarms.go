@@ -28,9 +28,11 @@ func (c *Cluster) collectAlarms() {
 	c.checkTrust()
 }
 
-// repeats reports whether a node's alarm only says again that a voter is down.
+// repeats reports whether a node's alarm only says again that a voter, or its notary, is down.
 func (c *Cluster) repeats(code string) bool {
-	return slices.ContainsFunc(c.Voters, func(voter Node) bool { return voter.State == Unreachable && code == "voter_unreachable_"+voter.Seat })
+	return slices.ContainsFunc(c.Voters, func(voter Node) bool {
+		return voter.State == Unreachable && code == "voter_unreachable_"+voter.Seat || voter.notary().GetProblem() != "" && code == "voter_slow_disk_"+voter.Seat
+	})
 }
 
 func (c *Cluster) checkVoters() {
@@ -52,9 +54,13 @@ func (c *Cluster) checkVoters() {
 				"Upgrade it. Until all three voters are upgraded, restore no voter's disk.")
 		}
 	}
-	if voting < 2 && c.Unproven() >= 2 {
+	if voting < 2 && c.Unproven() >= 2 && !c.resumesItself() {
 		c.raise("", "resume_needed", "two or three voters cannot prove that their disks are current, as at a first start or after a power cut, so new commands wait",
 			"If you are certain that two of the voters' disks were never restored, and that no copy of them has run: tally resume --never-restored")
+	}
+	if silent := c.countVoters(func(n Node) bool { return n.notary().GetProblem() != "" }); voting < 2 && silent >= 2 {
+		c.raise("", "notaries_lost", fmt.Sprintf("the notaries of %d voters do not answer, so new commands wait", silent),
+			`Start them, and the log goes on by itself. If two are lost for good, follow "Lose two notaries" in docs/runbooks.md.`)
 	}
 	if voting < 2 {
 		c.Leader = ""

@@ -11,6 +11,20 @@ import (
 // notary is a voter's own word on its notary. It is nil if the voter has none, or does not answer.
 func (n Node) notary() *tallyv1.NotaryLink { return n.Status.GetVoter().GetNotary() }
 
+// notaryLacks says what keeps a voter's notary from being in order, as far as that voter has said.
+func (n Node) notaryLacks() string {
+	switch link := n.notary(); {
+	case link == nil:
+	case link.GetProblem() != "":
+		return link.GetProblem()
+	case !link.GetVouches():
+		return "it vouches for no listed key of " + n.Name + " yet"
+	case n.Status.GetNotaries()[n.Name] != link.GetAddress():
+		return "the log does not list it yet"
+	}
+	return ""
+}
+
 // listNotaries takes each address from its voter, or from the log if that voter does not answer.
 func (c *Cluster) listNotaries(guide *tallyv1.NodeStatus, answers map[string]answer) {
 	for _, voter := range c.Voters {
@@ -26,10 +40,7 @@ func (c *Cluster) listNotaries(guide *tallyv1.NodeStatus, answers map[string]ans
 		case link.GetProblem() != "":
 			node.State = Unreachable
 		}
-		if node.Detail = link.GetProblem(); node.Detail == "" && link != nil && !link.GetVouches() {
-			node.Detail = "it does not vouch for " + voter.Name + " until the other two voters have admitted a new key"
-		}
-		if node.Detail != "" && node.State != Unreachable {
+		if node.Detail = voter.notaryLacks(); node.Detail != "" && node.State != Unreachable {
 			node.State = Waiting
 		}
 		c.Notaries = append(c.Notaries, node)
@@ -60,4 +71,9 @@ func (c *Cluster) notaryAt(address, name string) Node {
 		}
 	}
 	return Node{}
+}
+
+// resumesItself reports whether unproven voters need no operator: all three answer, and the notaries vouch for two.
+func (c *Cluster) resumesItself() bool {
+	return c.countVoters(func(n Node) bool { return n.Status != nil }) == len(c.Voters) && c.countVoters(func(n Node) bool { return n.notary().GetVouches() }) >= 2
 }

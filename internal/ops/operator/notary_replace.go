@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/node/config"
@@ -77,12 +78,8 @@ func (c *Cluster) holderOf(seat string) (Node, error) {
 
 // checkNotarized fails, for now, until a voter votes under its notary, and the log lists that.
 func checkNotarized(voter Node) error {
-	link := voter.notary()
-	switch {
-	case link.GetProblem() != "":
-		return fmt.Errorf("%w from the notary of %s: %s", ErrUnreachable, voter.Name, link.GetProblem())
-	case voter.State != Voting || !link.GetVouches() || voter.Status.GetNotaries()[voter.Name] != link.GetAddress():
-		return fmt.Errorf("%w: %s does not vote under its notary yet: %s", ErrUnreachable, voter.Name, cmp.Or(voter.Detail, "its new key is not listed"))
+	if lack := cmp.Or(voter.notaryLacks(), voter.Detail); lack != "" {
+		return fmt.Errorf("%w: %s does not vote under its notary yet: %s", ErrUnreachable, voter.Name, lack)
 	}
 	return nil
 }
@@ -190,6 +187,9 @@ func (o *Operator) notarizeCandidate(ctx context.Context, r Replacement) error {
 	return nil
 }
 
+// errRehearsed ends a dry run early, since a voter that waits for its notary may be unable to judge its disk.
+var errRehearsed = errors.New("the notaries could be installed")
+
 // replaceLostNotaries fails, for now, until the voters have the notaries that the resumption names.
 // Their keys under those are new, so only a permit that names all three voters lets the log go on.
 func (r *resumption) replaceLostNotaries(ctx context.Context, cluster Cluster) error {
@@ -214,21 +214,32 @@ func (r *resumption) replaceLostNotaries(ctx context.Context, cluster Cluster) e
 			return fmt.Errorf("%w: %w: the notary of %s still answers, so leave that seat out of --notary", ErrVetoed, ErrUnreachable, voter.Name)
 		}
 	}
-	if err := r.checkEach(ctx, cluster, lacking); err != nil || r.DryRun {
+	if err := r.checkEach(ctx, cluster, lacking); err != nil {
 		return err
+	}
+	if r.DryRun {
+		r.found.Needed, r.found.NewNotaries = true, lacking
+		return errRehearsed
 	}
 	seat := slices.Min(slices.Collect(maps.Keys(lacking)))
 	voter, _ := cluster.holderOf(seat) // checkEach has found it.
 	return r.appoint(ctx, voter, &tallyv1.AppointNotaryRequest{Address: lacking[seat], ForPermit: true})
 }
 
-// checkLeavingOut refuses to do without a seat unless the other two voters' notaries vouch for their disks.
-func (r *resumption) checkLeavingOut(cluster Cluster) error {
+// checkNotariesAnswer fails, for now, while a permit could not help. To leave a seat out, both other voters' notaries must vouch for their disks.
+func (r *resumption) checkNotariesAnswer(cluster Cluster) error {
+	var silent []string
 	for _, voter := range cluster.Voters {
-		if link := voter.notary(); r.Without != "" && voter.Seat != r.Without && link != nil && !link.GetVouches() {
+		if link := voter.notary(); r.Without != "" && voter.Seat != r.Without && link != nil && (!link.GetVouches() || link.GetProblem() != "") {
 			return fmt.Errorf("%w: %w from a notary that vouches for the disk of %s, so no seat can be left out: %s\nBring that notary back, or else seat %s",
 				ErrVetoed, ErrUnreachable, voter.Name, cmp.Or(link.GetProblem(), "it is new, or has lost its data, or knows that this disk has"), r.Without)
 		}
+		if problem := voter.notary().GetProblem(); problem != "" && voter.Seat != r.Without {
+			silent = append(silent, fmt.Sprintf("\n  %s: %s", voter.Name, problem))
+		}
+	}
+	if len(silent) > 0 {
+		return fmt.Errorf("%w from the notaries of:%s\nStart them. For each that is lost for good, start another, and add --notary SEAT=ADDRESS", ErrUnreachable, strings.Join(silent, ""))
 	}
 	return nil
 }

@@ -517,6 +517,87 @@ func (*AppointNotaryResponse) Descriptor() ([]byte, []int) {
 	return file_tally_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
+type FindNotaryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindNotaryRequest) Reset() {
+	*x = FindNotaryRequest{}
+	mi := &file_tally_v1_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindNotaryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindNotaryRequest) ProtoMessage() {}
+
+func (x *FindNotaryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindNotaryRequest.ProtoReflect.Descriptor instead.
+func (*FindNotaryRequest) Descriptor() ([]byte, []int) {
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{10}
+}
+
+type FindNotaryResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The value of the caller's fact of type notary. It is empty if there is none.
+	Appointment   []byte `protobuf:"bytes,1,opt,name=appointment,proto3" json:"appointment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindNotaryResponse) Reset() {
+	*x = FindNotaryResponse{}
+	mi := &file_tally_v1_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindNotaryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindNotaryResponse) ProtoMessage() {}
+
+func (x *FindNotaryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindNotaryResponse.ProtoReflect.Descriptor instead.
+func (*FindNotaryResponse) Descriptor() ([]byte, []int) {
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *FindNotaryResponse) GetAppointment() []byte {
+	if x != nil {
+		return x.Appointment
+	}
+	return nil
+}
+
 type TestifyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest epoch that the caller has verified.
@@ -529,7 +610,7 @@ type TestifyRequest struct {
 
 func (x *TestifyRequest) Reset() {
 	*x = TestifyRequest{}
-	mi := &file_tally_v1_admin_proto_msgTypes[10]
+	mi := &file_tally_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +622,7 @@ func (x *TestifyRequest) String() string {
 func (*TestifyRequest) ProtoMessage() {}
 
 func (x *TestifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[10]
+	mi := &file_tally_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +635,7 @@ func (x *TestifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TestifyRequest.ProtoReflect.Descriptor instead.
 func (*TestifyRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TestifyRequest) GetKnownEpoch() uint64 {
@@ -587,7 +668,7 @@ type TestifyResponse struct {
 
 func (x *TestifyResponse) Reset() {
 	*x = TestifyResponse{}
-	mi := &file_tally_v1_admin_proto_msgTypes[11]
+	mi := &file_tally_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +680,7 @@ func (x *TestifyResponse) String() string {
 func (*TestifyResponse) ProtoMessage() {}
 
 func (x *TestifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[11]
+	mi := &file_tally_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +693,7 @@ func (x *TestifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TestifyResponse.ProtoReflect.Descriptor instead.
 func (*TestifyResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TestifyResponse) GetCertificate() []byte {
@@ -652,7 +733,7 @@ type DeposeRequest struct {
 
 func (x *DeposeRequest) Reset() {
 	*x = DeposeRequest{}
-	mi := &file_tally_v1_admin_proto_msgTypes[12]
+	mi := &file_tally_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +745,7 @@ func (x *DeposeRequest) String() string {
 func (*DeposeRequest) ProtoMessage() {}
 
 func (x *DeposeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[12]
+	mi := &file_tally_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +758,7 @@ func (x *DeposeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeposeRequest.ProtoReflect.Descriptor instead.
 func (*DeposeRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DeposeRequest) GetTestimony() *TestifyResponse {
@@ -697,7 +778,7 @@ type DeposeResponse struct {
 
 func (x *DeposeResponse) Reset() {
 	*x = DeposeResponse{}
-	mi := &file_tally_v1_admin_proto_msgTypes[13]
+	mi := &file_tally_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +790,7 @@ func (x *DeposeResponse) String() string {
 func (*DeposeResponse) ProtoMessage() {}
 
 func (x *DeposeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[13]
+	mi := &file_tally_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +803,7 @@ func (x *DeposeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeposeResponse.ProtoReflect.Descriptor instead.
 func (*DeposeResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DeposeResponse) GetKnownEpoch() uint64 {
@@ -740,7 +821,7 @@ type ListCallersRequest struct {
 
 func (x *ListCallersRequest) Reset() {
 	*x = ListCallersRequest{}
-	mi := &file_tally_v1_admin_proto_msgTypes[14]
+	mi := &file_tally_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +833,7 @@ func (x *ListCallersRequest) String() string {
 func (*ListCallersRequest) ProtoMessage() {}
 
 func (x *ListCallersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[14]
+	mi := &file_tally_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +846,7 @@ func (x *ListCallersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCallersRequest.ProtoReflect.Descriptor instead.
 func (*ListCallersRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 type ListCallersResponse struct {
@@ -781,7 +862,7 @@ type ListCallersResponse struct {
 
 func (x *ListCallersResponse) Reset() {
 	*x = ListCallersResponse{}
-	mi := &file_tally_v1_admin_proto_msgTypes[15]
+	mi := &file_tally_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +874,7 @@ func (x *ListCallersResponse) String() string {
 func (*ListCallersResponse) ProtoMessage() {}
 
 func (x *ListCallersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[15]
+	mi := &file_tally_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +887,7 @@ func (x *ListCallersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCallersResponse.ProtoReflect.Descriptor instead.
 func (*ListCallersResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListCallersResponse) GetCallers() []*Caller {
@@ -848,7 +929,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_tally_v1_admin_proto_msgTypes[16]
+	mi := &file_tally_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +941,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[16]
+	mi := &file_tally_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +954,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Caller) GetName() string {
@@ -927,7 +1008,7 @@ type ExamineRequest struct {
 
 func (x *ExamineRequest) Reset() {
 	*x = ExamineRequest{}
-	mi := &file_tally_v1_admin_proto_msgTypes[17]
+	mi := &file_tally_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1020,7 @@ func (x *ExamineRequest) String() string {
 func (*ExamineRequest) ProtoMessage() {}
 
 func (x *ExamineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[17]
+	mi := &file_tally_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1033,7 @@ func (x *ExamineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExamineRequest.ProtoReflect.Descriptor instead.
 func (*ExamineRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExamineRequest) GetCertificates() [][]byte {
@@ -989,7 +1070,7 @@ type ExamineResponse struct {
 
 func (x *ExamineResponse) Reset() {
 	*x = ExamineResponse{}
-	mi := &file_tally_v1_admin_proto_msgTypes[18]
+	mi := &file_tally_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1082,7 @@ func (x *ExamineResponse) String() string {
 func (*ExamineResponse) ProtoMessage() {}
 
 func (x *ExamineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[18]
+	mi := &file_tally_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1095,7 @@ func (x *ExamineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExamineResponse.ProtoReflect.Descriptor instead.
 func (*ExamineResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ExamineResponse) GetEpoch() uint64 {
@@ -1114,7 +1195,7 @@ type ResumeRequest struct {
 
 func (x *ResumeRequest) Reset() {
 	*x = ResumeRequest{}
-	mi := &file_tally_v1_admin_proto_msgTypes[19]
+	mi := &file_tally_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1207,7 @@ func (x *ResumeRequest) String() string {
 func (*ResumeRequest) ProtoMessage() {}
 
 func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[19]
+	mi := &file_tally_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1220,7 @@ func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
 func (*ResumeRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ResumeRequest) GetPermit() uint64 {
@@ -1171,7 +1252,7 @@ type ResumeResponse struct {
 
 func (x *ResumeResponse) Reset() {
 	*x = ResumeResponse{}
-	mi := &file_tally_v1_admin_proto_msgTypes[20]
+	mi := &file_tally_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1264,7 @@ func (x *ResumeResponse) String() string {
 func (*ResumeResponse) ProtoMessage() {}
 
 func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[20]
+	mi := &file_tally_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1277,7 @@ func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
 func (*ResumeResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 var File_tally_v1_admin_proto protoreflect.FileDescriptor
@@ -1224,7 +1305,10 @@ const file_tally_v1_admin_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"for_permit\x18\x02 \x01(\bR\tforPermit\"\x17\n" +
-	"\x15AppointNotaryResponse\"K\n" +
+	"\x15AppointNotaryResponse\"\x13\n" +
+	"\x11FindNotaryRequest\"6\n" +
+	"\x12FindNotaryResponse\x12 \n" +
+	"\vappointment\x18\x01 \x01(\fR\vappointment\"K\n" +
 	"\x0eTestifyRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\x12\x18\n" +
@@ -1279,13 +1363,15 @@ const file_tally_v1_admin_proto_rawDesc = "" +
 	"\aFinding\x12\x17\n" +
 	"\x13FINDING_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11FINDING_ACCOUNTED\x10\x01\x12\x13\n" +
-	"\x0fFINDING_DIFFERS\x10\x022\xb5\x05\n" +
+	"\x0fFINDING_DIFFERS\x10\x022\x83\x06\n" +
 	"\fAdminService\x12I\n" +
 	"\tGetStatus\x12\x1a.tally.v1.GetStatusRequest\x1a\x1b.tally.v1.GetStatusResponse\"\x03\x90\x02\x01\x125\n" +
 	"\x04Swap\x12\x15.tally.v1.SwapRequest\x1a\x16.tally.v1.SwapResponse\x12J\n" +
 	"\vPrepareSwap\x12\x1c.tally.v1.PrepareSwapRequest\x1a\x1d.tally.v1.PrepareSwapResponse\x125\n" +
 	"\x04Move\x12\x15.tally.v1.MoveRequest\x1a\x16.tally.v1.MoveResponse\x12P\n" +
-	"\rAppointNotary\x12\x1e.tally.v1.AppointNotaryRequest\x1a\x1f.tally.v1.AppointNotaryResponse\x12C\n" +
+	"\rAppointNotary\x12\x1e.tally.v1.AppointNotaryRequest\x1a\x1f.tally.v1.AppointNotaryResponse\x12L\n" +
+	"\n" +
+	"FindNotary\x12\x1b.tally.v1.FindNotaryRequest\x1a\x1c.tally.v1.FindNotaryResponse\"\x03\x90\x02\x01\x12C\n" +
 	"\aTestify\x12\x18.tally.v1.TestifyRequest\x1a\x19.tally.v1.TestifyResponse\"\x03\x90\x02\x01\x12;\n" +
 	"\x06Depose\x12\x17.tally.v1.DeposeRequest\x1a\x18.tally.v1.DeposeResponse\x12O\n" +
 	"\vListCallers\x12\x1c.tally.v1.ListCallersRequest\x1a\x1d.tally.v1.ListCallersResponse\"\x03\x90\x02\x01\x12>\n" +
@@ -1305,7 +1391,7 @@ func file_tally_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tally_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tally_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_tally_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_tally_v1_admin_proto_goTypes = []any{
 	(Finding)(0),                  // 0: tally.v1.Finding
 	(*GetStatusRequest)(nil),      // 1: tally.v1.GetStatusRequest
@@ -1318,49 +1404,53 @@ var file_tally_v1_admin_proto_goTypes = []any{
 	(*MoveResponse)(nil),          // 8: tally.v1.MoveResponse
 	(*AppointNotaryRequest)(nil),  // 9: tally.v1.AppointNotaryRequest
 	(*AppointNotaryResponse)(nil), // 10: tally.v1.AppointNotaryResponse
-	(*TestifyRequest)(nil),        // 11: tally.v1.TestifyRequest
-	(*TestifyResponse)(nil),       // 12: tally.v1.TestifyResponse
-	(*DeposeRequest)(nil),         // 13: tally.v1.DeposeRequest
-	(*DeposeResponse)(nil),        // 14: tally.v1.DeposeResponse
-	(*ListCallersRequest)(nil),    // 15: tally.v1.ListCallersRequest
-	(*ListCallersResponse)(nil),   // 16: tally.v1.ListCallersResponse
-	(*Caller)(nil),                // 17: tally.v1.Caller
-	(*ExamineRequest)(nil),        // 18: tally.v1.ExamineRequest
-	(*ExamineResponse)(nil),       // 19: tally.v1.ExamineResponse
-	(*ResumeRequest)(nil),         // 20: tally.v1.ResumeRequest
-	(*ResumeResponse)(nil),        // 21: tally.v1.ResumeResponse
-	(*NodeStatus)(nil),            // 22: tally.v1.NodeStatus
+	(*FindNotaryRequest)(nil),     // 11: tally.v1.FindNotaryRequest
+	(*FindNotaryResponse)(nil),    // 12: tally.v1.FindNotaryResponse
+	(*TestifyRequest)(nil),        // 13: tally.v1.TestifyRequest
+	(*TestifyResponse)(nil),       // 14: tally.v1.TestifyResponse
+	(*DeposeRequest)(nil),         // 15: tally.v1.DeposeRequest
+	(*DeposeResponse)(nil),        // 16: tally.v1.DeposeResponse
+	(*ListCallersRequest)(nil),    // 17: tally.v1.ListCallersRequest
+	(*ListCallersResponse)(nil),   // 18: tally.v1.ListCallersResponse
+	(*Caller)(nil),                // 19: tally.v1.Caller
+	(*ExamineRequest)(nil),        // 20: tally.v1.ExamineRequest
+	(*ExamineResponse)(nil),       // 21: tally.v1.ExamineResponse
+	(*ResumeRequest)(nil),         // 22: tally.v1.ResumeRequest
+	(*ResumeResponse)(nil),        // 23: tally.v1.ResumeResponse
+	(*NodeStatus)(nil),            // 24: tally.v1.NodeStatus
 }
 var file_tally_v1_admin_proto_depIdxs = []int32{
-	22, // 0: tally.v1.GetStatusResponse.node:type_name -> tally.v1.NodeStatus
+	24, // 0: tally.v1.GetStatusResponse.node:type_name -> tally.v1.NodeStatus
 	3,  // 1: tally.v1.PrepareSwapRequest.swap:type_name -> tally.v1.SwapRequest
-	12, // 2: tally.v1.DeposeRequest.testimony:type_name -> tally.v1.TestifyResponse
-	17, // 3: tally.v1.ListCallersResponse.callers:type_name -> tally.v1.Caller
-	12, // 4: tally.v1.ListCallersResponse.kept:type_name -> tally.v1.TestifyResponse
-	12, // 5: tally.v1.Caller.testimony:type_name -> tally.v1.TestifyResponse
+	14, // 2: tally.v1.DeposeRequest.testimony:type_name -> tally.v1.TestifyResponse
+	19, // 3: tally.v1.ListCallersResponse.callers:type_name -> tally.v1.Caller
+	14, // 4: tally.v1.ListCallersResponse.kept:type_name -> tally.v1.TestifyResponse
+	14, // 5: tally.v1.Caller.testimony:type_name -> tally.v1.TestifyResponse
 	0,  // 6: tally.v1.ExamineResponse.findings:type_name -> tally.v1.Finding
 	1,  // 7: tally.v1.AdminService.GetStatus:input_type -> tally.v1.GetStatusRequest
 	3,  // 8: tally.v1.AdminService.Swap:input_type -> tally.v1.SwapRequest
 	4,  // 9: tally.v1.AdminService.PrepareSwap:input_type -> tally.v1.PrepareSwapRequest
 	7,  // 10: tally.v1.AdminService.Move:input_type -> tally.v1.MoveRequest
 	9,  // 11: tally.v1.AdminService.AppointNotary:input_type -> tally.v1.AppointNotaryRequest
-	11, // 12: tally.v1.AdminService.Testify:input_type -> tally.v1.TestifyRequest
-	13, // 13: tally.v1.AdminService.Depose:input_type -> tally.v1.DeposeRequest
-	15, // 14: tally.v1.AdminService.ListCallers:input_type -> tally.v1.ListCallersRequest
-	18, // 15: tally.v1.AdminService.Examine:input_type -> tally.v1.ExamineRequest
-	20, // 16: tally.v1.AdminService.Resume:input_type -> tally.v1.ResumeRequest
-	2,  // 17: tally.v1.AdminService.GetStatus:output_type -> tally.v1.GetStatusResponse
-	6,  // 18: tally.v1.AdminService.Swap:output_type -> tally.v1.SwapResponse
-	5,  // 19: tally.v1.AdminService.PrepareSwap:output_type -> tally.v1.PrepareSwapResponse
-	8,  // 20: tally.v1.AdminService.Move:output_type -> tally.v1.MoveResponse
-	10, // 21: tally.v1.AdminService.AppointNotary:output_type -> tally.v1.AppointNotaryResponse
-	12, // 22: tally.v1.AdminService.Testify:output_type -> tally.v1.TestifyResponse
-	14, // 23: tally.v1.AdminService.Depose:output_type -> tally.v1.DeposeResponse
-	16, // 24: tally.v1.AdminService.ListCallers:output_type -> tally.v1.ListCallersResponse
-	19, // 25: tally.v1.AdminService.Examine:output_type -> tally.v1.ExamineResponse
-	21, // 26: tally.v1.AdminService.Resume:output_type -> tally.v1.ResumeResponse
-	17, // [17:27] is the sub-list for method output_type
-	7,  // [7:17] is the sub-list for method input_type
+	11, // 12: tally.v1.AdminService.FindNotary:input_type -> tally.v1.FindNotaryRequest
+	13, // 13: tally.v1.AdminService.Testify:input_type -> tally.v1.TestifyRequest
+	15, // 14: tally.v1.AdminService.Depose:input_type -> tally.v1.DeposeRequest
+	17, // 15: tally.v1.AdminService.ListCallers:input_type -> tally.v1.ListCallersRequest
+	20, // 16: tally.v1.AdminService.Examine:input_type -> tally.v1.ExamineRequest
+	22, // 17: tally.v1.AdminService.Resume:input_type -> tally.v1.ResumeRequest
+	2,  // 18: tally.v1.AdminService.GetStatus:output_type -> tally.v1.GetStatusResponse
+	6,  // 19: tally.v1.AdminService.Swap:output_type -> tally.v1.SwapResponse
+	5,  // 20: tally.v1.AdminService.PrepareSwap:output_type -> tally.v1.PrepareSwapResponse
+	8,  // 21: tally.v1.AdminService.Move:output_type -> tally.v1.MoveResponse
+	10, // 22: tally.v1.AdminService.AppointNotary:output_type -> tally.v1.AppointNotaryResponse
+	12, // 23: tally.v1.AdminService.FindNotary:output_type -> tally.v1.FindNotaryResponse
+	14, // 24: tally.v1.AdminService.Testify:output_type -> tally.v1.TestifyResponse
+	16, // 25: tally.v1.AdminService.Depose:output_type -> tally.v1.DeposeResponse
+	18, // 26: tally.v1.AdminService.ListCallers:output_type -> tally.v1.ListCallersResponse
+	21, // 27: tally.v1.AdminService.Examine:output_type -> tally.v1.ExamineResponse
+	23, // 28: tally.v1.AdminService.Resume:output_type -> tally.v1.ResumeResponse
+	18, // [18:29] is the sub-list for method output_type
+	7,  // [7:18] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -1372,14 +1462,14 @@ func file_tally_v1_admin_proto_init() {
 		return
 	}
 	file_tally_v1_status_proto_init()
-	file_tally_v1_admin_proto_msgTypes[11].OneofWrappers = []any{}
+	file_tally_v1_admin_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_admin_proto_rawDesc), len(file_tally_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

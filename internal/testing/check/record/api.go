@@ -245,7 +245,13 @@ type Status struct {
 		Seat       string `json:"seat"`
 		Proven     bool   `json:"proven"`
 		Key        []byte `json:"key"`
+		Notary     struct {
+			Vouches bool `json:"vouches"`
+		} `json:"notary"`
 	} `json:"voter"`
+	Notary struct {
+		Requests uint64 `json:"requests,string"`
+	} `json:"notary"`
 	Storage struct {
 		FirstIndex uint64 `json:"firstIndex,string"`
 	} `json:"storage"`

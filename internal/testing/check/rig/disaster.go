@@ -129,6 +129,8 @@ func (r *Rig) Succeed(ctx context.Context) error {
 	for _, target := range newcomers {
 		found = append(found, "--voter", target.Name+"="+target.Address)
 	}
+	notaries, flags := r.planNotaries(namesOf(newcomers))
+	found = append(found, flags...)
 	sealed := r.sealed()
 	waived, err := r.found(ctx, found, survivors)
 	if err != nil {
@@ -159,12 +161,22 @@ func (r *Rig) Succeed(ctx context.Context) error {
 			return err
 		}
 	}
-	for _, target := range newcomers {
+	for i, target := range newcomers {
 		place := slices.IndexFunc(successor.Membership.Seats, func(s struct{ Identity string }) bool { return s.Identity == target.Name })
 		if _, err := r.add(target, place); err != nil {
 			return err
 		}
+		if len(notaries) > 0 {
+			r.switchOff(r.notaryOf(place))
+			if _, err := r.addNotary(notaries[i], place); err != nil {
+				return err
+			}
+		}
 	}
+	if err := r.joinNotary(ctx, disaster.Survivor); err != nil {
+		return err
+	}
+	r.unattended.Store(false) // A successor's first start takes the operator's word.
 	r.stopped.Store(false)
 	return nil
 }

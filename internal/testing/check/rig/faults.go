@@ -65,7 +65,7 @@ func (s step) stopAll(nodes []*node, reboot func(step, *node)) bool {
 			sleep(s.ctx, s.hold/time.Duration(i+1))
 			s.start(n)
 			release(n)
-			if reboot != nil && !n.Learner {
+			if reboot != nil && !n.Learner && !n.notary {
 				s.awaitReturn(n, &loss)
 			}
 		})
@@ -94,8 +94,9 @@ func (s step) awaitReturn(n *node, loss *record.Return) {
 	}
 }
 
-func (s step) pause() bool {
-	n := s.pick()
+func (s step) pause() bool { return s.freeze(s.pick()) }
+
+func (s step) freeze(n *node) bool {
 	if !claim(n) {
 		return false
 	}
@@ -106,8 +107,9 @@ func (s step) pause() bool {
 	return true
 }
 
-func (s step) slowDisk() bool {
-	n := s.pick()
+func (s step) slowDisk() bool { return s.delaySyncs(s.pick()) }
+
+func (s step) delaySyncs(n *node) bool {
 	if !claim(n) {
 		return false
 	}

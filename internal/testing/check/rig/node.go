@@ -21,7 +21,8 @@ import (
 // node is one machine. Whoever holds busy may use its process and its disk.
 type node struct {
 	record.Target
-	place         int // of its seat, if it is a voter
+	place         int // of its seat, if it is a voter or a notary
+	notary        bool
 	folder, marks string
 	host          *network.Host
 	disk          tracedisk.Control
@@ -55,6 +56,8 @@ func (r *Rig) start(n *node) {
 	args := []string{"voter", "--config", n.folder}
 	if n.Learner {
 		args[0] = "learner"
+	} else if n.notary {
+		args[0] = "notary"
 	}
 	if r.hasSwitches(n) {
 		args = append(args, "--lab-disk", n.disk.Dir, "--lab-lie", n.lieFile())

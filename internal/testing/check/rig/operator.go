@@ -17,7 +17,8 @@ func (n *node) shake() {
 }
 
 // attend plays the operator, who resumes the cluster only when the schedule itself has left two voters unproven.
-// After any other fault the voters must recover alone. The word is true, since faults keep two disks current,
+// After any other fault, and with notaries after any that leaves all three running, the voters must recover alone.
+// The word is true, since faults keep two disks current,
 // and a disaster holds the word back.
 func (r *Rig) attend(ctx context.Context) {
 	for ; ctx.Err() == nil; sleep(ctx, 100*time.Millisecond) {
@@ -35,7 +36,7 @@ func (r *Rig) lookIn(ctx context.Context) {
 	switch absent, earlier := r.absent.Load(), r.earlierVoters(); {
 	case absent != nil && waiting > 0:
 		r.resume(ctx, "--without", absent.seat())
-	case waiting < 2:
+	case waiting < 2 || r.unattended.Load():
 	case r.fromSecond && len(earlier) > 0:
 		r.hurry(ctx, earlier[0])
 	default:
@@ -63,6 +64,8 @@ func (r *Rig) resume(ctx context.Context, flags ...string) {
 		}
 	case says(err, "--without-archive") && (says(err, "is not there") || says(err, "has no label") && r.emptied.Load() >= began.UnixMilli()):
 		// The archive comes back when its fault ends.
+	case says(err, "from a notary that vouches"):
+		// A notary comes back when its fault ends. One that never vouches leaves the schedule stuck.
 	case says(err, "nothing was resumed"):
 		r.must(fmt.Errorf("a true word was refused: %w", err))
 	}

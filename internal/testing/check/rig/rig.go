@@ -44,9 +44,11 @@ type Plan struct {
 	// Packets gives each node a network namespace, so that voters talk over UDP and packets can be lost.
 	// Otherwise nodes talk over TCP, through a proxy.
 	Packets bool
+	// Notaries gives each voter one: from the start, or at the end of an upgrade.
+	Notaries bool
 }
 
-// Rig is one cluster: three voters, three full learners and a thin one.
+// Rig is one cluster: three voters with any notaries, three full learners and a thin one.
 type Rig struct {
 	Dir   string // holds the nodes' logs
 	Admin *record.Client
@@ -61,20 +63,22 @@ type Rig struct {
 	background      sync.WaitGroup
 	stop            context.CancelFunc
 
-	loss     sync.Mutex           // held from a voter's loss of data, change of build or the start of its swap, until the seat votes again
-	outage   sync.Mutex           // held while the archive is harmed
-	emptied  atomic.Int64         // Unix milliseconds: until when an empty folder stood in its place
-	word     sync.Mutex           // held while the operator decides on a resume
-	stopped  atomic.Bool          // two voters have lost data, so the operator has no true word to give
-	absent   atomic.Pointer[node] // a voter that stays down until the other two vote
-	mixed    atomic.Bool          // a node may run the earlier build
-	rolling  atomic.Bool          // the operator has unpacked the new release
-	upgraded atomic.Bool          // the switch to this build's rules is made
-	harms    uint64               // calls of Harm so far
+	loss       sync.Mutex           // held from a voter's loss of data, change of build or the start of its swap, until the seat votes again
+	outage     sync.Mutex           // held while the archive is harmed
+	emptied    atomic.Int64         // Unix milliseconds: until when an empty folder stood in its place
+	word       sync.Mutex           // held while the operator decides on a resume
+	stopped    atomic.Bool          // two voters have lost data, so the operator has no true word to give
+	absent     atomic.Pointer[node] // a voter that stays down until the other two vote
+	mixed      atomic.Bool          // a node may run the earlier build
+	rolling    atomic.Bool          // the operator has unpacked the new release
+	upgraded   atomic.Bool          // the switch to this build's rules is made
+	unattended atomic.Bool          // every voter has a notary, so no power cut needs the operator
+	harms      uint64               // calls of Harm so far
 
 	mu       sync.Mutex
 	backups  []string
 	nodes    []*node // all that there ever were
+	notaries []*node // all that there ever were
 	scrapped int     // the retired ones among this many stay off, since they belong to an ancestor
 }
 
@@ -94,7 +98,7 @@ func Start(ctx context.Context, plan Plan, dir string, rec *record.Record) (*Rig
 	}
 	r.background.Go(func() {
 		for ctx.Err() == nil {
-			for _, n := range r.present() {
+			for _, n := range slices.Concat(r.present(), r.presentNotaries()) {
 				r.supervise(n)
 			}
 			sleep(ctx, 100*time.Millisecond)
@@ -120,8 +124,12 @@ func (r *Rig) create(ctx context.Context) (err error) {
 	}
 	names := []string{"a", "b", "c", "full-1", "full-2", "full-3", "thin"}
 	args := []string{"init", r.bank(), "--horizon", Horizon.String(), "--client", "alice", "--client", "bob", "--client", "mallory"}
+	var notaries []record.Target
 	if r.plan.Earlier == "" {
-		args = append(args, "--no-notaries")
+		var flags []string
+		notaries, flags = r.planNotaries(names[:3])
+		args = append(args, flags...)
+		r.unattended.Store(r.plan.Notaries)
 	}
 	for i, name := range names {
 		role := "--learner"
@@ -143,6 +151,11 @@ func (r *Rig) create(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	for place, target := range notaries {
+		if _, err := r.addNotary(target, place); err != nil {
+			return err
+		}
+	}
 	if r.record.Genesis, err = os.ReadFile(r.bank("genesis.json")); err != nil {
 		return err
 	}
@@ -150,8 +163,8 @@ func (r *Rig) create(ctx context.Context) (err error) {
 	return err
 }
 
-// add completes the settings of a node whose folder exists. The supervisor then starts it.
-func (r *Rig) add(target record.Target, place int) (*node, error) {
+// newMachine puts a node whose folder exists on the network.
+func (r *Rig) newMachine(target record.Target, place int) (*node, error) {
 	n := &node{Target: target, place: place, folder: r.bank("nodes", target.Name), marks: filepath.Join(r.marks, target.Name)}
 	n.host = &network.Host{Name: n.Name, Address: n.Address}
 	n.disk = tracedisk.Control{Dir: filepath.Join(n.folder, "trace"), Traced: true}
@@ -164,14 +177,20 @@ func (r *Rig) add(target record.Target, place int) (*node, error) {
 	if err := errors.Join(r.network.Add(n.host, region), n.disk.Reset()); err != nil {
 		return nil, err
 	}
-	settings := map[string]any{"mark_dir": n.marks, "thin": n.Thin}
-	if !r.plan.Packets {
-		proxy, err := r.network.Proxy(n.host)
-		if err != nil {
-			return nil, err
-		}
-		settings["proxy"] = proxy
+	if r.plan.Packets {
+		return n, nil
 	}
+	proxy, err := r.network.Proxy(n.host)
+	return n, errors.Join(err, editSettings(n, func(issued map[string]any) { issued["proxy"] = proxy }))
+}
+
+// add completes the settings of a voter or learner whose folder exists. The supervisor then starts it.
+func (r *Rig) add(target record.Target, place int) (*node, error) {
+	n, err := r.newMachine(target, place)
+	if err != nil {
+		return nil, err
+	}
+	settings := map[string]any{"mark_dir": n.marks, "thin": n.Thin}
 	// Seat b's later holders get neither setting, and so have to learn the archive's place from the log.
 	learns := r.Admin != nil && place == 1 && r.Switched() && r.record.Disaster == nil
 	if r.record.Retention && !learns {
@@ -194,7 +213,7 @@ func (r *Rig) add(target record.Target, place int) (*node, error) {
 func (r *Rig) Close() {
 	r.stop()
 	r.background.Wait()
-	for _, n := range r.nodes {
+	for _, n := range slices.Concat(r.nodes, r.notaries) {
 		r.kill(n)
 		r.must(r.readLog(n))
 	}
@@ -293,7 +312,7 @@ func (r *Rig) Healthy(ctx context.Context) (err error) {
 		switch {
 		case failed != nil:
 			err = errors.Join(err, failed)
-		case status.NotReady != "" || !n.Learner && !status.Voting():
+		case status.NotReady != "" || !n.Learner && (!status.Voting() || r.unattended.Load() && !status.Voter.Notary.Vouches):
 			err = errors.Join(err, fmt.Errorf("%s is not ready at index %d: %s %v", n.Name, status.VerifiedIndex, status.NotReady, status.Alarms))
 		}
 	}

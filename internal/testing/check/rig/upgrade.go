@@ -32,7 +32,10 @@ func (r *Rig) roll(ctx context.Context, length time.Duration) {
 	}
 	s.goBack(s.pick())
 	r.mixed.Store(false)
-	if r.insist(ctx, "upgrade", "finish", "--no-notaries") == nil {
+	r.loss.Lock() // Each voter in turn takes a new key under its notary.
+	defer r.loss.Unlock()
+	if r.insist(ctx, append([]string{"upgrade", "finish"}, s.installNotaries()...)...) == nil {
+		r.unattended.Store(r.plan.Notaries)
 		r.record.Step("upgrade finish")
 		r.record.Update(func() { r.record.Upgraded = record.Now() })
 		r.upgraded.Store(true)

@@ -21,8 +21,8 @@ func TestTheRunbooksWorkInOrder(t *testing.T) {
 	followRunbooks(t, blocksOf(t, "docs/runbooks.md"), "")
 }
 
-// firstVoter matches where the runbooks name one of the first three voters, and not its seat.
-var firstVoter = regexp.MustCompile(`(host\[|revoke |found bank )([abc])\b`)
+// firstVoter matches where the runbooks name one of the first three voters, and not its seat or its notary.
+var firstVoter = regexp.MustCompile(`(host\[|revoke |found bank )([abc])([^-\w])`)
 
 // The first section's voters run on other hosts, prune, and give way to a1, b1 and c1 on the hosts that the later sections name.
 func TestTheRunbooksWorkOnAnOldCluster(t *testing.T) {
@@ -36,7 +36,7 @@ func TestTheRunbooksWorkOnAnOldCluster(t *testing.T) {
 		if i < later {
 			blocks[i].text = exampleHost.ReplaceAllString(b.text, "first-$0")
 		} else {
-			blocks[i].text = firstVoter.ReplaceAllString(b.text, "${0}1")
+			blocks[i].text = firstVoter.ReplaceAllString(b.text, "${1}${2}1${3}")
 		}
 	}
 	followRunbooks(t, slices.Insert(blocks, later, block{"ageing", string(ageing)}), "1")

@@ -60,8 +60,8 @@ type Cluster struct {
 	Config
 	Genesis verify.Genesis
 	Network *network.Network
-	// Nodes is Voters followed by Learners. Voters holds the spares too.
-	Nodes, Voters, Learners []*Node
+	// Nodes is Voters, then Learners, then Notaries. Voters holds the spares too.
+	Nodes, Voters, Learners, Notaries []*Node
 
 	admin, payer config.Party
 	operator     *operator.Operator
@@ -103,8 +103,7 @@ func Start(cfg Config) (*Cluster, error) {
 			return c, err
 		}
 	}
-	voters := len(c.Nodes) - cfg.Scenario.AllLearners()
-	c.Voters, c.Learners = c.Nodes[:voters], c.Nodes[voters:]
+	c.Voters, c.Learners, c.Notaries = c.withRole(Voter, Spare), c.withRole(Learner), c.withRole(Notary)
 	copy(c.seats.Holders[:], c.Voters)
 	for _, node := range Local(c.Nodes) {
 		if c.Direct {
@@ -117,6 +116,10 @@ func Start(cfg Config) (*Cluster, error) {
 		}
 	}
 	return c, nil
+}
+
+func (c *Cluster) withRole(roles ...Role) []*Node {
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return !slices.Contains(roles, n.Role) })
 }
 
 // Local keeps the nodes that run on this machine.

@@ -29,7 +29,7 @@ func layoutOf(hosts string) (Layout, error) {
 }
 
 func TestNodesAreDealtToHostsInTurn(t *testing.T) {
-	layout := logtest.Must(layoutOf("\ufeffone voter  # two seats\r\n\r\ntwo:9000 voter,spare\r\nthree clients learner\nfour learner"))
+	layout := logtest.Must(layoutOf("\ufeffone voter  # two seats\r\n\r\ntwo:9000 voter,spare\r\nthree clients learner\nfour learner\nfive notary"))
 	var got []string
 	for _, m := range layout.Members {
 		got = append(got, fmt.Sprint(m.Name, " ", m.Machine, " ", m.Address, " ", m.Region, " ", m.Thin, " ", m.Event))
@@ -37,19 +37,21 @@ func TestNodesAreDealtToHostsInTurn(t *testing.T) {
 	want := []string{
 		"a 0 one:7400 a false 0", "b 1 two:9000 b false 0", "c 0 one:7401 c false 0", "spare-1 1 two:9001 b false 1",
 		"learner-1 2 three:7400  false 0", "learner-2 3 four:7400  false 0", "learner-3 2 three:7401  true 0",
+		"a-notary 4 five:7400 a false 0", "b-notary 4 five:7401 b false 0", "c-notary 4 five:7402 c false 0",
 	}
-	if !slices.Equal(got, want) || layout.Clients[0] != 2 || layout.Machines != 4 {
+	if !slices.Equal(got, want) || layout.Clients[0] != 2 || layout.Machines != 5 {
 		t.Errorf("got %q, with the clients on %d of %d", got, layout.Clients, layout.Machines)
 	}
 }
 
 func TestMistakesInHostsAreNamed(t *testing.T) {
 	for hosts, want := range map[string]string{
-		"one voter spare learner":   `role "clients"`,
-		"one voter learner clients": `role "spare"`,
-		"one voter\ntwo voters":     `line 2: unknown role "voters"`,
-		"one":                       "and then its roles",
-		"one:99999 voter":           "not an address",
+		"one voter spare learner":                   `role "clients"`,
+		"one voter learner clients":                 `role "spare"`,
+		"one voter spare learner clients":           `role "notary"`,
+		"one voter\ntwo voters":                     `line 2: unknown role "voters"`,
+		"one":                                       "and then its roles",
+		"one:99999 voter":                           "not an address",
 		"one voter clients\none:7401 spare learner": "would listen at one:7401",
 	} {
 		if _, err := layoutOf(hosts); err == nil || !strings.Contains(err.Error(), want) {

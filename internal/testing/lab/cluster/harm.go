@@ -44,9 +44,15 @@ func (n *Node) LosePower(random *rand.Rand) (tracedisk.Loss, error) {
 	return loss, errors.Join(err, os.RemoveAll(n.settings.MarkDir))
 }
 
-// Wipe empties the data folder of a node that is down.
-func (n *Node) Wipe() error {
-	return n.swapData(func(data string) error { return os.Mkdir(data, 0o700) })
+// Wipe empties the data folder of a node that is down. A notary is then reset, as its operator would have to.
+func (n *Node) Wipe(ctx context.Context) error {
+	return n.swapData(func(data string) error {
+		if n.Role == Notary {
+			_, err := n.cluster.operate(ctx, "notary", "reset", "--config", n.dir)
+			return err
+		}
+		return os.Mkdir(data, 0o700)
+	})
 }
 
 // CopyData makes a raw copy of the data folder, keys and all, as cp would while the node runs.

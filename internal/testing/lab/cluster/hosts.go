@@ -61,13 +61,13 @@ func parseHost(fields []string) (Host, error) {
 	host.Port, _ = strconv.Atoi(port)
 	for _, field := range fields[1:] {
 		role := Role(field)
-		if !slices.Contains([]Role{Voter, Spare, Learner, clients}, role) {
-			return Host{}, fmt.Errorf("unknown role %q: use voter, spare, learner or clients", field)
+		if !slices.Contains([]Role{Voter, Spare, Learner, Notary, clients}, role) {
+			return Host{}, fmt.Errorf("unknown role %q: use voter, spare, learner, notary or clients", field)
 		}
 		host.Roles = append(host.Roles, role)
 	}
 	if len(host.Roles) == 0 {
-		return Host{}, errors.New("write the host and then its roles: voter, spare, learner or clients")
+		return Host{}, errors.New("write the host and then its roles: voter, spare, learner, notary or clients")
 	}
 	return host, nil
 }

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	"tally/internal/ops/site"
 	"tally/internal/testing/lab/network"
 	"tally/internal/testing/lab/scenario"
 )
@@ -22,10 +23,12 @@ const firstPort = 7400
 type Role string
 
 // The roles. A spare is a voter with no seat, which follows the log until a replace gives it one.
+// A notary serves each holder of its region's seat in turn.
 const (
 	Voter   Role = "voter"
 	Spare   Role = "spare"
 	Learner Role = "learner"
+	Notary  Role = "notary"
 )
 
 // Member is one node of a run.
@@ -54,7 +57,7 @@ const learnerPrefix = "learner-"
 // IsLearnerName reports whether a text starts with a learner's name.
 func IsLearnerName(text string) bool { return strings.HasPrefix(text, learnerPrefix) }
 
-// members lists a scenario's nodes: the three voters, then the spares, then the learners.
+// members lists a scenario's nodes: the three voters, then the spares, then the learners, then the notaries.
 func members(sc *scenario.Scenario) []Member {
 	var all []Member
 	for _, region := range scenario.Regions {
@@ -74,6 +77,12 @@ func members(sc *scenario.Scenario) []Member {
 	}
 	for i := range sc.AllLearners() {
 		all = append(all, Member{Name: fmt.Sprint(learnerPrefix, i+1), Role: Learner, Thin: i >= sc.Learners})
+	}
+	if sc.NoNotaries {
+		return all
+	}
+	for _, region := range scenario.Regions {
+		all = append(all, Member{Name: site.NotaryName(string(region)), Role: Notary, Region: region})
 	}
 	return all
 }

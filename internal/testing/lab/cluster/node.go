@@ -22,7 +22,7 @@ import (
 	"tally/internal/testing/lab/tracedisk"
 )
 
-// Node is one voter or learner. Only a local one can be acted on.
+// Node is one voter, learner or notary. Only a local one can be acted on.
 type Node struct {
 	Member
 	Host *network.Host
@@ -65,7 +65,8 @@ func (n *Node) Usage() process.Usage {
 	return usage
 }
 
-func (n *Node) metered() bool { return n.cluster.LabBuild && n.Role != Learner }
+func (n *Node) votes() bool   { return n.Role == Voter || n.Role == Spare }
+func (n *Node) metered() bool { return n.cluster.LabBuild && n.votes() }
 
 // ToggleProfile starts the node's CPU profile, if it is to have one, or ends it.
 func (n *Node) ToggleProfile() { n.service.Signal(syscall.SIGUSR1) }
@@ -115,8 +116,8 @@ func (n *Node) writeSettings() error {
 		}
 	}
 	settings.MarkDir, settings.Thin = filepath.Join(c.Workspace.MemoryDir, n.Name), n.Thin
-	if settings.Retain = config.Size(c.Scenario.Retain); settings.Retain > 0 {
-		settings.Archive = cmp.Or(c.Archive, filepath.Join(c.Workspace.Dir, "archive"))
+	if c.Scenario.Retain > 0 && n.Role != Notary {
+		settings.Retain, settings.Archive = config.Size(c.Scenario.Retain), cmp.Or(c.Archive, filepath.Join(c.Workspace.Dir, "archive"))
 		if c.Archive == "" { // A node never makes its archive's folder, and nodes of one machine never label it.
 			if err := makeArchive(settings.Archive, filepath.Join(n.dir, config.GenesisFile)); err != nil {
 				return err
@@ -133,13 +134,13 @@ func (n *Node) writeSettings() error {
 func (n *Node) arguments() ([]string, error) {
 	c := n.cluster
 	args := []string{"voter", "--config", n.dir}
-	if n.Role == Learner {
-		args[0] = "learner"
+	if !n.votes() {
+		args[0] = string(n.Role)
 	} else if c.NoFastPath {
 		args = append(args, "--no-fast-path")
 	}
 	n.disk = tracedisk.Control{Dir: filepath.Join(n.dir, "disk"), Traced: n.mayMeet(scenario.PowerCut)}
-	if n.Role != Learner {
+	if n.votes() {
 		n.disk.MiBPerSecond = c.Scenario.VoterDiskMiB
 	}
 	if n.metered() || n.disk.Traced || n.disk.MiBPerSecond > 0 || n.mayMeet(scenario.SlowDisk) {
@@ -157,6 +158,6 @@ func (n *Node) arguments() ([]string, error) {
 // mayMeet reports whether an event with this action could pick the node.
 func (n *Node) mayMeet(action scenario.Action) bool {
 	return slices.ContainsFunc(n.cluster.Scenario.Events, func(e scenario.Event) bool {
-		return e.Do == action && e.Target.OnLearners() == (n.Role == Learner)
+		return e.Do == action && e.Target.OnLearners() == (n.Role == Learner) && e.Target.OnNotaries() == (n.Role == Notary)
 	})
 }

@@ -13,9 +13,9 @@ import (
 
 const attendEvery = 50 * time.Millisecond
 
-// HasOperator reports whether this is the one machine of the run that issues permits.
+// HasOperator reports whether this is the one machine of the run that issues permits. Voters with notaries get none.
 func (c *Cluster) HasOperator() bool {
-	return len(c.Layout.Clients) > 0 && c.Layout.Clients[0] == c.Machine
+	return c.Scenario.NoNotaries && len(c.Layout.Clients) > 0 && c.Layout.Clients[0] == c.Machine
 }
 
 // Proven asks a seat's holder whether it is. It is not known of one that does not answer, or that takes no permits.

@@ -10,11 +10,13 @@ const payer = "payer"
 
 // Prepare makes the genesis and all credentials of a layout, as "tally init" would, in a new folder.
 func Prepare(dir string, layout Layout) error {
-	plan := site.Plan{Clients: []string{payer}, Issuer: payer}
+	plan := site.Plan{Clients: []string{payer}, Issuer: payer, Notaries: site.Notaries{}}
 	for _, member := range layout.Members {
 		switch node := (site.Node{Name: member.Name, Address: member.Address}); member.Role {
 		case Voter:
 			plan.Voters = append(plan.Voters, node)
+		case Notary:
+			plan.Notaries[string(member.Region)] = member.Address
 		case Learner:
 			plan.Learners = append(plan.Learners, node)
 		}

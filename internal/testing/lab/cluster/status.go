@@ -53,6 +53,8 @@ func (n *Node) Serving(ctx context.Context, size uint64) error {
 		return errors.New(status.GetNotReady())
 	case n.cluster.SeatOf(n) != "" && (voter.GetState() != tallyv1.VoterState_VOTER_STATE_VOTING || !voter.GetProven()):
 		return fmt.Errorf("it is in %s at size %d (proven: %t): %s", voter.GetState(), status.GetVerifiedIndex(), voter.GetProven(), voter.GetWaitingFor())
+	case voter.GetNotary() != nil && n.cluster.SeatOf(n) != "" && !voter.GetNotary().GetVouches():
+		return fmt.Errorf("its notary does not vouch for it: %s", voter.GetNotary().GetProblem())
 	case status.GetVerifiedIndex() < size:
 		return fmt.Errorf("it has verified only %d of %d entries", status.GetVerifiedIndex(), size)
 	}

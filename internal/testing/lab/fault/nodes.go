@@ -10,13 +10,13 @@ import (
 	"tally/internal/testing/lab/scenario"
 )
 
-// loss is one voter's loss of data. Its channel closes when the seat has recovered, or never will.
+// loss is a loss of data by one voter or its notary. Its channel closes when the seat has recovered, or never will.
 type loss struct {
 	seat scenario.Region
 	over chan struct{}
 }
 
-// blow is an event's effect on one node: a learner, or whoever holds a seat when it lands.
+// blow is an event's effect on one node: a learner, a notary, or whoever holds a seat when it lands.
 type blow struct {
 	*play
 	seat    scenario.Region
@@ -73,6 +73,9 @@ func (p *player) land(ctx context.Context, b *blow) {
 		return
 	}
 	p.hit(b.play, b.node, b.seat)
+	if b.loss != nil && b.notaries {
+		defer p.awaitNewKey(ctx, b.seat)()
+	}
 	began := p.began(b.play)
 	switch {
 	case b.Do.Restarts() || b.Do == scenario.Pause:
@@ -119,7 +122,7 @@ func (p *player) awaitTurn(ctx context.Context, b *blow) {
 	}
 	p.note(func() { b.record.Delayed = max(b.record.Delayed, p.now()-due) })
 	if b.seat != "" {
-		b.node = p.Holder(b.seat)
+		b.node = p.nodeOf(b.targets, b.seat)
 	}
 }
 
@@ -156,7 +159,7 @@ func (p *player) harm(ctx context.Context, b *blow) error {
 		p.say("%s has flipped bytes in %v", b.node.Name, files)
 		return err
 	case scenario.Wipe:
-		return b.node.Wipe()
+		return b.node.Wipe(ctx)
 	case scenario.Restore, scenario.Rollback:
 		return p.goBack(ctx, b)
 	default:

@@ -95,3 +95,25 @@ func (p *player) replace(ctx context.Context, e *play) {
 	}
 	p.awaitRecovery(ctx, e)
 }
+
+// awaitNewKey returns what waits until a seat votes under another key than now. A voter takes a moment to learn that its notary has lost its data.
+func (p *player) awaitNewKey(ctx context.Context, seat scenario.Region) (await func()) {
+	listed := func() (uint64, error) {
+		status, err := p.Holder(seat).Status(ctx)
+		if err != nil {
+			return 0, err
+		}
+		memberships := status.GetMemberships()
+		return memberships[len(memberships)-1].GetSeats()[seat.Index()].GetGeneration(), nil
+	}
+	before, _ := listed() // A holder that is down finds out before it votes again.
+	return func() {
+		_ = cluster.Poll(ctx, pollEvery, func() error { // The judge reports a generation that never changes.
+			if now, err := listed(); err != nil || now == before {
+				return errors.New("the seat has its old key")
+			}
+			return nil
+		})
+		_ = p.awaitVoting(ctx, seat) // awaitRecovery reports it
+	}
+}

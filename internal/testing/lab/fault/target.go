@@ -17,6 +17,7 @@ import (
 type targets struct {
 	seats    []scenario.Region
 	learners []*cluster.Node
+	notaries bool // the seats stand for their notaries, and not their holders
 }
 
 func (t targets) String() string {
@@ -50,6 +51,10 @@ func (p *player) resolve(ctx context.Context, e *play) targets {
 			p.Survey(ctx) // a swap may have changed who holds the seats
 		}
 		return targets{seats: e.Between}
+	case e.Target.Kind == scenario.Notary:
+		return targets{seats: []scenario.Region{e.Target.Region}, notaries: true}
+	case e.Target.Kind == scenario.Notaries:
+		return targets{seats: scenario.Regions[:], notaries: true}
 	case e.Target.Kind == scenario.LearnerShare:
 		return targets{learners: p.share(e)}
 	case e.Target.Kind == scenario.Relays:
@@ -126,12 +131,19 @@ func (p *player) relays(ctx context.Context) []*cluster.Node {
 func (p *player) holders(t targets) []*cluster.Node {
 	nodes := slices.Clone(t.learners)
 	for _, seat := range t.seats {
-		nodes = append(nodes, p.Holder(seat))
+		nodes = append(nodes, p.nodeOf(t, seat))
 	}
 	return nodes
 }
 
-// hit lists a node in the event's record, if it is this machine's. A voter goes by its seat.
+func (p *player) nodeOf(t targets, seat scenario.Region) *cluster.Node {
+	if t.notaries {
+		return p.Notaries[seat.Index()]
+	}
+	return p.Holder(seat)
+}
+
+// hit lists a node in the event's record, if it is this machine's. A voter or notary goes by its seat.
 func (p *player) hit(e *play, node *cluster.Node, seat scenario.Region) {
 	p.note(func() {
 		if node.IsLocal() && seat == "" {

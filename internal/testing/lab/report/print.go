@@ -75,6 +75,9 @@ func (r *Report) printResources(text *strings.Builder) {
 	for _, seat := range slices.Sorted(maps.Keys(r.Voters)) {
 		row("voter "+seat, r.Voters[seat])
 	}
+	for _, name := range slices.Sorted(maps.Keys(r.Notaries)) {
+		row(name, r.Notaries[name])
+	}
 	if r.Learners != (LearnerResources{}) {
 		row("median learner", r.Learners.Median)
 		row("worst learner", r.Learners.Worst)

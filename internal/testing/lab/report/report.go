@@ -37,6 +37,7 @@ type Report struct {
 
 	Events   []Event              `json:"events"`
 	Voters   map[string]Resources `json:"voters"`
+	Notaries map[string]Resources `json:"notaries,omitempty"`
 	Learners LearnerResources     `json:"learners"`
 }
 
@@ -111,6 +112,7 @@ type LearnerResources struct {
 // Usage is the resource use of all nodes: voters by seat.
 type Usage struct {
 	Voters   map[string]Resources
+	Notaries map[string]Resources
 	Learners []Resources
 }
 
@@ -120,7 +122,7 @@ func Build(sc *scenario.Scenario, parts []*record.Part, events []record.Event, u
 	r := &Report{
 		Name: sc.Name, OK: len(findings.Violations) == 0, Checks: findings.Cases, Failures: findings.Failures,
 		Violations: append([]record.Violation{}, findings.Violations...),
-		Events:     []Event{}, Voters: usage.Voters, Learners: summariseLearners(usage.Learners),
+		Events:     []Event{}, Voters: usage.Voters, Notaries: usage.Notaries, Learners: summariseLearners(usage.Learners),
 	}
 	driver := cmp.Or(record.JoinDrivers(parts), &record.Driver{Timing: &record.Timing{}})
 	var readLatency, ownWrite, confirmWait record.Histogram

@@ -117,13 +117,15 @@ func (r *Report) gatherUsage(records []*Record) report.Usage {
 			sent[name] += bytes
 		}
 	}
-	usage := report.Usage{Voters: map[string]report.Resources{}}
+	usage := report.Usage{Voters: map[string]report.Resources{}, Notaries: map[string]report.Resources{}}
 	for _, own := range records {
 		for name, use := range own.Nodes {
 			use.BytesSent = sent[name]
 			if use.Role == cluster.Learner {
 				usage.Learners = append(usage.Learners, use.Resources)
 				r.Footprints["learners"] = worstOf(r.Footprints["learners"], use.Footprint)
+			} else if use.Role == cluster.Notary {
+				usage.Notaries[name] = use.Resources
 			} else {
 				usage.Voters[name], r.Footprints[name] = use.Resources, use.Footprint
 			}

@@ -113,6 +113,8 @@ var actionFields = map[Action]struct{ must, may []string }{
 	Lie:      {[]string{"target"}, []string{"for"}},
 }
 
+var notaryActions = []Action{Kill, Pause, PowerCut, Isolate, Slow, SlowDisk, Wipe}
+
 func (e Event) checkFields() error {
 	fields, known := actionFields[e.Do]
 	if !known {
@@ -154,6 +156,10 @@ func (e Event) check(s *Scenario) error {
 		return fmt.Errorf("the target is %s, but the scenario has no learners", e.Target)
 	case (e.Do == Hold || e.Do == Lie) && !e.Target.OnLearners():
 		return fmt.Errorf("%s acts on learners, not on %s", e.Do, e.Target)
+	case e.Target.OnNotaries() && s.NoNotaries:
+		return fmt.Errorf("the target is %s, but the scenario has no notaries", e.Target)
+	case e.Target.OnNotaries() && !slices.Contains(notaryActions, e.Do):
+		return fmt.Errorf("%s does not act on notaries: use one of %v", e.Do, notaryActions)
 	case e.Do == Replace && e.Target.OnLearners():
 		return fmt.Errorf("replace acts on voters, not on %s", e.Target)
 	}

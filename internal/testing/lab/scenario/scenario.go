@@ -21,6 +21,8 @@ type Scenario struct {
 	Network      Network  `json:"network"`
 	Learners     int      `json:"learners"`
 	ThinLearners int      `json:"thin_learners,omitempty"`
+	// NoNotaries runs the voters without notaries, and has the lab play their operator.
+	NoNotaries bool `json:"no_notaries,omitempty"`
 	// Retain is how much log each node keeps; zero keeps everything.
 	Retain Size `json:"retain,omitempty"`
 	// VoterDiskMiB caps the MiB that each voter's disk takes in a second; zero is no cap.

@@ -56,21 +56,26 @@ const (
 	LearnerShare             // learners:25%, a seeded share
 	Relays                   // learners:relays, those that feed another learner when the event fires
 	RegionMembers            // region:a, its voter and its clients
+	Notary                   // notary:a, the notary of that seat's holders
+	Notaries                 // notaries
 )
 
 // Target names the nodes that an event acts on.
 type Target struct {
 	Kind    TargetKind
-	Region  Region  // for Seat and RegionMembers
+	Region  Region  // for Seat, RegionMembers and Notary
 	Percent float64 // for LearnerShare
 }
 
 var fixedTargets = map[string]TargetKind{
-	"": NoTarget, "voter:fastest": Fastest, "voter:follower": Follower, "voters": Voters, "learners:relays": Relays,
+	"": NoTarget, "voter:fastest": Fastest, "voter:follower": Follower, "voters": Voters, "learners:relays": Relays, "notaries": Notaries,
 }
 
 // OnLearners reports whether the target picks learners.
 func (t Target) OnLearners() bool { return t.Kind == LearnerShare || t.Kind == Relays }
+
+// OnNotaries reports whether the target picks notaries.
+func (t Target) OnNotaries() bool { return t.Kind == Notary || t.Kind == Notaries }
 
 // String gives the target as a scenario writes it.
 func (t Target) String() string {
@@ -79,6 +84,8 @@ func (t Target) String() string {
 		return "voter:" + string(t.Region)
 	case RegionMembers:
 		return "region:" + string(t.Region)
+	case Notary:
+		return "notary:" + string(t.Region)
 	case LearnerShare:
 		return "learners:" + strconv.FormatFloat(t.Percent, 'f', -1, 64) + "%"
 	default:
@@ -108,10 +115,12 @@ func (t *Target) UnmarshalText(text []byte) error {
 		*t = Target{Kind: Seat, Region: region}
 	case group == "region" && region.Index() >= 0:
 		*t = Target{Kind: RegionMembers, Region: region}
+	case group == "notary" && region.Index() >= 0:
+		*t = Target{Kind: Notary, Region: region}
 	case group == "learners" && isShare && err == nil && percent > 0 && percent <= 100:
 		*t = Target{Kind: LearnerShare, Percent: percent}
 	default:
-		return fmt.Errorf("unknown target %q: use voter:a (or b, c), voter:fastest, voter:follower, voters, "+
+		return fmt.Errorf("unknown target %q: use voter:a (or b, c), voter:fastest, voter:follower, voters, notary:a (or b, c), notaries, "+
 			"learners:N%% with N above 0 and up to 100, learners:relays or region:a (or b, c)", text)
 	}
 	return nil

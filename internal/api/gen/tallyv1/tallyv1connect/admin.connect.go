@@ -34,6 +34,8 @@ const (
 	AdminServiceMoveProcedure = "/tally.v1.AdminService/Move"
 	// AdminServiceAppointNotaryProcedure is the procedure name of the AdminService's AppointNotary RPC.
 	AdminServiceAppointNotaryProcedure = "/tally.v1.AdminService/AppointNotary"
+	// AdminServiceFindNotaryProcedure is the procedure name of the AdminService's FindNotary RPC.
+	AdminServiceFindNotaryProcedure = "/tally.v1.AdminService/FindNotary"
 	// AdminServiceTestifyProcedure is the procedure name of the AdminService's Testify RPC.
 	AdminServiceTestifyProcedure = "/tally.v1.AdminService/Testify"
 	// AdminServiceDeposeProcedure is the procedure name of the AdminService's Depose RPC.
@@ -81,6 +83,14 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     tallyv1.File_tally_v1_admin_proto.Services().ByName("AdminService").Methods().ByName("AppointNotary"),
 			Procedure:  AdminServiceAppointNotaryProcedure,
+		}
+	})
+	adminServiceFindNotarySpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           tallyv1.File_tally_v1_admin_proto.Services().ByName("AdminService").Methods().ByName("FindNotary"),
+			Procedure:        AdminServiceFindNotaryProcedure,
+			IdempotencyLevel: connect.IdempotencyNoSideEffects,
 		}
 	})
 	adminServiceTestifySpec = sync.OnceValue(func() connect.Spec {
@@ -137,6 +147,9 @@ type AdminServiceClient interface {
 	// AppointNotary gives a voter a notary, or another one, under which it then asks for a new key. It takes the role admin.
 	// Use tally notary replace.
 	AppointNotary(context.Context, *tallyv1.AppointNotaryRequest) (*tallyv1.AppointNotaryResponse, error)
+	// FindNotary gives a voter the appointment of its notary, as this node's log has it. It takes the role voter.
+	// A voter asks while its notary is silent, since one that has lost data may know only an earlier notary.
+	FindNotary(context.Context, *tallyv1.FindNotaryRequest) (*tallyv1.FindNotaryResponse, error)
 	// Testify shows this node's newest certificate, even while it refuses reads. It takes the role admin, reader,
 	// monitor, voter or learner. It is all that a retired voter may ask, and proves to it that it is retired.
 	Testify(context.Context, *tallyv1.TestifyRequest) (*tallyv1.TestifyResponse, error)
@@ -173,6 +186,9 @@ type AdminServiceHandler interface {
 	// AppointNotary gives a voter a notary, or another one, under which it then asks for a new key. It takes the role admin.
 	// Use tally notary replace.
 	AppointNotary(context.Context, *tallyv1.AppointNotaryRequest) (*tallyv1.AppointNotaryResponse, error)
+	// FindNotary gives a voter the appointment of its notary, as this node's log has it. It takes the role voter.
+	// A voter asks while its notary is silent, since one that has lost data may know only an earlier notary.
+	FindNotary(context.Context, *tallyv1.FindNotaryRequest) (*tallyv1.FindNotaryResponse, error)
 	// Testify shows this node's newest certificate, even while it refuses reads. It takes the role admin, reader,
 	// monitor, voter or learner. It is all that a retired voter may ask, and proves to it that it is retired.
 	Testify(context.Context, *tallyv1.TestifyRequest) (*tallyv1.TestifyResponse, error)
@@ -197,6 +213,7 @@ func RegisterAdminServiceHandler(server *connect.Server, svc AdminServiceHandler
 		connect.Method{Spec: adminServicePrepareSwapSpec(), Handler: adapter.prepareSwap},
 		connect.Method{Spec: adminServiceMoveSpec(), Handler: adapter.move},
 		connect.Method{Spec: adminServiceAppointNotarySpec(), Handler: adapter.appointNotary},
+		connect.Method{Spec: adminServiceFindNotarySpec(), Handler: adapter.findNotary},
 		connect.Method{Spec: adminServiceTestifySpec(), Handler: adapter.testify},
 		connect.Method{Spec: adminServiceDeposeSpec(), Handler: adapter.depose},
 		connect.Method{Spec: adminServiceListCallersSpec(), Handler: adapter.listCallers},
@@ -226,6 +243,10 @@ func (UnimplementedAdminServiceHandler) Move(context.Context, *tallyv1.MoveReque
 
 func (UnimplementedAdminServiceHandler) AppointNotary(context.Context, *tallyv1.AppointNotaryRequest) (*tallyv1.AppointNotaryResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.AdminService.AppointNotary is not implemented")
+}
+
+func (UnimplementedAdminServiceHandler) FindNotary(context.Context, *tallyv1.FindNotaryRequest) (*tallyv1.FindNotaryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.AdminService.FindNotary is not implemented")
 }
 
 func (UnimplementedAdminServiceHandler) Testify(context.Context, *tallyv1.TestifyRequest) (*tallyv1.TestifyResponse, error) {
@@ -287,6 +308,14 @@ func (c *adminServiceClient) Move(ctx context.Context, req *tallyv1.MoveRequest)
 func (c *adminServiceClient) AppointNotary(ctx context.Context, req *tallyv1.AppointNotaryRequest) (*tallyv1.AppointNotaryResponse, error) {
 	var res tallyv1.AppointNotaryResponse
 	if err := c.client.CallUnary(ctx, adminServiceAppointNotarySpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *adminServiceClient) FindNotary(ctx context.Context, req *tallyv1.FindNotaryRequest) (*tallyv1.FindNotaryResponse, error) {
+	var res tallyv1.FindNotaryResponse
+	if err := c.client.CallUnary(ctx, adminServiceFindNotarySpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -388,6 +417,18 @@ func (h adminServiceHandler) appointNotary(ctx context.Context, _ connect.Spec, 
 		return err
 	}
 	res, err := h.svc.AppointNotary(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h adminServiceHandler) findNotary(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tallyv1.FindNotaryRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.FindNotary(ctx, &req)
 	if err != nil {
 		return err
 	}

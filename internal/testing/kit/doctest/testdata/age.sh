@@ -15,6 +15,7 @@ done
 has_dropped_its_start() {
   local name
   for name in "${!host[@]}"; do
+    [[ $name == *-notary ]] && continue
     rm -rf probe
     tally backup probe --config "$HOSTS/${host[$name]}/var/lib/tally" --json | grep '"first[a-z_]*": *"[1-9]' || return
   done

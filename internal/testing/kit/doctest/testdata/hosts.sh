@@ -94,19 +94,21 @@ before_add_a_learner() {
 
 lose() { ssh "${host[$1]}" systemctl stop && rm -r "$HOSTS/${host[$1]}/var/lib/tally"; }
 
-before_lose_a_region() { lose c$SUFFIX; }
+before_replace_a_notary() { lose b-notary; }
+
+before_lose_a_region() { lose c$SUFFIX && lose c-notary; }
 
 mkdir -p "$HOSTS/mnt/tally-archive"
 
 # An emptied mark is as void as one of another boot. A deleted one would look like a move to another host.
 reboot() { ssh "${host[$1]}" "systemctl stop && truncate -s 0 $MARKS/${host[$1]}/* && systemctl start"; }
 
-before_resume_after_a_power_cut() {
+before_a_power_cut() {
   rm loading
   wait $load
   for name in a$SUFFIX b2 c2; do ssh "${host[$name]}" "systemctl stop && truncate -s 0 $MARKS/${host[$name]}/*"; done
+  for name in a-notary b-notary-2 c2-notary; do ssh "${host[$name]}" systemctl restart; done
   for name in a$SUFFIX b2 c2; do ssh "${host[$name]}" systemctl start; done
-  until { tally status || true; } | grep resume_needed; do sleep 0.1; done
 }
 
 before_a_rebooted_voter_waits() {
@@ -116,7 +118,15 @@ before_a_rebooted_voter_waits() {
   until { tally status || true; } | grep 'voter_unproven (c2)'; do sleep 0.1; done
 }
 
-before_lose_two_voters() { lose c2; }
+before_lose_two_notaries() {
+  ssh "${host[b2]}" systemctl start
+  tally status --wait
+  tally balance 1 --node "${host[branch-1]}:7400"
+  lose b-notary-2 && lose c2-notary
+  until { tally status || true; } | grep notaries_lost; do sleep 0.1; done
+}
+
+before_lose_two_voters() { lose b2 && lose c2; }
 
 at_the_end() {
   local receipt

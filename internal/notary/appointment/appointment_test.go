@@ -1,0 +1,96 @@
+package appointment_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tally/internal/notary/appointment"
+	"tally/internal/state"
+	"tally/internal/storage/disk"
+	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
+	"tally/verify"
+)
+
+// world is one voter's disk, and the cluster's log.
+type world struct {
+	*testing.T
+	disk  *disk.Mem
+	facts *state.Facts
+}
+
+func newWorld(t *testing.T) *world {
+	t.Parallel()
+	w := &world{T: t}
+	w.wipe()
+	w.log(w.facts.Upgrade(1, 1, verify.Hash{1}))
+	return w
+}
+
+func (w *world) wipe() {
+	w.disk = disk.NewMem()
+	testkit.Must(w, w.disk.MkdirAll("data"))
+}
+
+func (w *world) log(changes []verify.Change) {
+	var err error
+	w.facts, _, err = w.facts.Amend(w.facts.Changed(verify.FactNotary)+1, changes)
+	testkit.Must(w, err)
+}
+
+// start opens the book under a setting, and demands an address of it and of the log once they agree.
+func (w *world) start(setting, want string) *appointment.Book {
+	w.Helper()
+	book := logtest.Must(appointment.Open(w.disk, "data", "a", setting))
+	book.HeedSetting()
+	w.log(logtest.Must(book.Reconcile(w.facts)))
+	if logged := appointment.Logged(w.facts)["a"]; book.Address() != want || logged != want || len(logtest.Must(book.Reconcile(w.facts))) > 0 {
+		w.Fatalf("the voter uses %q and the log lists %q, want %q", book.Address(), logged, want)
+	}
+	return book
+}
+
+func TestAnAppointmentOutlastsTheLossOfEitherCopy(t *testing.T) {
+	w := newWorld(t)
+	book := w.start("first:1", "first:1")
+	testkit.Must(t, book.Appoint("second:1", time.UnixMilli(5000)))
+	older := w.disk.Clone()
+	book = w.start("first:1", "second:1") // The log had yet to hear of it.
+	testkit.Must(t, book.Appoint("third:1", time.UnixMilli(4000)))
+	w.start("first:1", "third:1")
+	w.disk = older
+	w.start("first:1", "third:1")
+	w.wipe()
+	w.start("first:1", "third:1")
+
+	stored := logtest.Must(disk.ReadFile(w.disk, "data/notary"))
+	if got := fmt.Sprintf("%x", stored); got != "0100000000000013890000000774686972643a310000000766697273743a31b0ba4c01" {
+		t.Errorf("the format has changed to %s", got)
+	}
+	for i := range stored {
+		stored[i] ^= 1
+		testkit.Must(t, disk.WriteFile(w.disk, "data/notary", stored))
+		w.start("first:1", "third:1")
+		stored[i] ^= 1
+	}
+}
+
+func TestAnEditOfTheSettingsAppointsANotaryAndNeverDismissesOne(t *testing.T) {
+	w := newWorld(t)
+	testkit.Must(t, w.start("", "").Appoint("first:1", time.UnixMilli(5000)))
+	w.start("", "first:1")
+	w.start("second:1", "second:1")
+	w.start("", "second:1")
+	w.wipe()
+	w.start("third:1", "third:1")
+	w.start("second:1", "second:1")
+}
+
+func TestASettingWaitsUntilItIsHeeded(t *testing.T) {
+	w := newWorld(t)
+	book := logtest.Must(appointment.Open(w.disk, "data", "a", "first:1"))
+	if changes := logtest.Must(book.Reconcile(w.facts)); book.Address() != "" || len(changes) > 0 {
+		t.Errorf("the voter uses %q, and logs %v", book.Address(), changes)
+	}
+}
