@@ -92,7 +92,7 @@ func TestDevKeepsItsDataAndRestartsAKilledNode(t *testing.T) {
 
 	second, stop := start(t)
 	stop()
-	if len(first.Nodes) != 4 || first.Transfers[2].Balance != 290 || second.Transfers[2].Balance != 580 {
+	if len(first.Nodes) != 7 || first.Transfers[2].Balance != 290 || second.Transfers[2].Balance != 580 {
 		t.Errorf("the first run gave %+v, and the second %+v", first, second)
 	}
 }
