@@ -71,7 +71,8 @@ A clerk's few payments outlast any flood, and a program at full rate keeps its l
 | A line of a new batch repeats a payment that a busy owner's bound has forgotten | A forgotten payment looks like none. Refusing would stop every file of that owner for good. 9981875a asked for `--new` there, which every script then had to give. It could read a quiet account of a busy owner, and version 4 cannot. |
 | The second release's `tally bulk` sends a file again | Version 3 knew its first command by a memo of 41 bytes, and so denied honest opens. The ledger sees no memo, and that program's lines are plain transfers. |
 
-A batch that has begun does stop when payments since then are forgotten, since the gap is then known and short. That is checked when a run begins, and not at each line: else a file could never finish beside a stream of transfers of the same owner.
+A batch that has begun does stop when payments since then are forgotten, since the gap is then known and short. At first that was checked only when a run began, so that a file could finish beside a stream of transfers of the same owner.
+The model clerk then paid twice: a line was paid by hand, that payment was forgotten, and a line that had long been on its way was booked. Each line now checks it, and such an owner must waive what is forgotten.
 
 ## Holds
 

@@ -21,7 +21,7 @@ type BatchState struct {
 	Lines, Done, Refused uint32
 	Waived               uint64
 	// Forgotten is the newest entry among the owner's payments that the ledger can no longer compare with a line, or zero.
-	// A further run with lines is [TooOld] if this is above Began and not below Waived.
+	// If this is above Began and not below Waived, the run is [Displaced], and a further one with lines is [TooOld].
 	Forgotten uint64
 	// Twin is the entry that began the newest other batch which has booked lines of the file that was asked about, or zero.
 	// A run with lines is an [Overlap] unless this is zero or below Waived.

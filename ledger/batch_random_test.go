@@ -101,7 +101,7 @@ func (o *office) sendLine(key [2]string) {
 	outside, anywhere := o.equal(key[0], key[1], line)
 	result := o.execute(key[0], key[1], o.runs[key].next(line))
 	switch t := o.node.t; {
-	case result.Code == ledger.OK && outside >= state.Waived && outside > state.Forgotten:
+	case result.Code == ledger.OK && outside >= state.Waived && outside > min(state.Forgotten, state.Began):
 		t.Fatalf("%s repeats entry %d in %+v", ledger.Describe(line), outside, state)
 	case result.Code == ledger.Overlap && (outside == 0 || result.Entry < state.Waived || result.Entry > anywhere):
 		t.Fatalf("%s is stopped for entry %d in %+v", ledger.Describe(line), result.Entry, state)
