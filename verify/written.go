@@ -30,6 +30,25 @@ func SparseHash(branches uint8, children []Hash) Hash {
 	return sha256.Sum256(b)
 }
 
+// AppendSparseStep appends one node's part of the path that leaves it by a branch.
+func AppendSparseStep(path []byte, branches uint8, children []Hash, branch int) []byte {
+	path = append(path, branches)
+	for i := range children {
+		if i != childOf(branches, branch) {
+			path = append(path, children[i][:]...)
+		}
+	}
+	return path
+}
+
+// childOf is a branch's place among a node's children, or -1 if the node lacks it.
+func childOf(branches uint8, branch int) int {
+	if branches>>branch&1 == 0 {
+		return -1
+	}
+	return bits.OnesCount8(branches & (1<<branch - 1))
+}
+
 // followSparse reads a slot's path from a node down, and returns that node's hash and whether the slot is under it.
 // A path has, for each node on the way, its bits and then the hashes of its other children.
 func followSparse(path *wire.Reader, height int, slot uint64, leaf Hash) (_ Hash, written bool) {
@@ -37,11 +56,8 @@ func followSparse(path *wire.Reader, height int, slot uint64, leaf Hash) (_ Hash
 		return leaf, true
 	}
 	var room [Branches]Hash
-	branches, bit := path.U8(), uint8(1)<<Branch(slot, height)
-	children, own := room[:bits.OnesCount8(branches)], -1
-	if branches&bit != 0 {
-		own = bits.OnesCount8(branches & (bit - 1))
-	}
+	branches := path.U8()
+	children, own := room[:bits.OnesCount8(branches)], childOf(branches, Branch(slot, height))
 	for i := range children {
 		if i != own {
 			path.Fill(children[i][:])

@@ -1,26 +1,33 @@
 package state
 
 import (
-	"cmp"
 	"crypto/cipher"
 	"math/bits"
-	"slices"
-	"sync"
-	"sync/atomic"
 
 	"tally/machine"
 	"tally/verify"
 )
 
-// keptVersions lets a voter answer a peer's statement of a quarter of a second ago without hashing the span from its start.
-const keptVersions = 16
+// The lowest two levels of a sparse tree are packed into one piece of memory, the twig. With a node
+// for each row, misses in the cache and the garbage collector took seven times as long as the hashes.
+const (
+	twigHeight = 2
+	twigSlots  = verify.Branches * verify.Branches
+	hashSize   = len(verify.Hash{})
+)
 
 // node is part of a sparse tree. It never changes, so versions share all that lies off their changed paths, and readers need no lock.
 type node struct {
 	sum      verify.Hash
-	branches uint8
-	children []*node // one for each bit of branches
-	row      []byte  // in a leaf
+	children [verify.Branches]*node // above twigHeight
+	twig
+}
+
+// twig is the rows under a node of twigHeight.
+type twig struct {
+	slots uint64 // a bit for each row, and so a byte for each node of height 1
+	// data has a hash for each of those nodes, and then each row's leaf hash followed by the row.
+	data []byte
 }
 
 // sprig is a row on its way into a tree.
@@ -37,158 +44,122 @@ type salter struct {
 
 // with returns the tree that also has some rows, which are in the order of their slots. n may be nil.
 func (n *node) with(rows []sprig, height int, salts *salter) *node {
-	if height == 0 {
-		salts.Encrypt(salts.salt[:], rows[0].row)
-		return &node{sum: verify.RowLeaf(salts.salt, rows[0].row), row: rows[0].row}
+	next := new(node)
+	if n != nil {
+		*next = *n
 	}
-	var children [verify.Branches]*node
-	var sums [verify.Branches]verify.Hash
-	next, count := &node{}, 0
-	for branch := range verify.Branches {
-		under := 0
+	if height == twigHeight {
+		next.twig = next.twig.with(rows, salts)
+	}
+	for height > twigHeight && len(rows) > 0 {
+		branch, under := verify.Branch(uint64(rows[0].slot), height), 1
 		for under < len(rows) && verify.Branch(uint64(rows[under].slot), height) == branch {
 			under++
 		}
-		child := n.child(branch)
-		if under > 0 {
-			child, rows = child.with(rows[:under], height-1, salts), rows[under:]
-		}
-		if child != nil {
-			next.branches |= 1 << branch
-			children[count], sums[count], count = child, child.sum, count+1
-		}
+		next.children[branch], rows = next.children[branch].with(rows[:under], height-1, salts), rows[under:]
 	}
-	next.children, next.sum = append(make([]*node, 0, count), children[:count]...), verify.SparseHash(next.branches, sums[:count])
+	var room [verify.Branches]verify.Hash
+	next.sum = verify.SparseHash(next.branches(room[:0]))
 	return next
 }
 
-func (n *node) child(branch int) *node {
-	if n == nil || n.branches&(1<<branch) == 0 {
-		return nil
-	}
-	return n.children[bits.OnesCount8(n.branches&(1<<branch-1))]
-}
-
-// follow returns a slot's row, if the tree has it. It appends the slot's path to any that it is given.
-func (n *node) follow(slot machine.Slot, path *[]byte) []byte {
-	for height := verify.SparseHeight; height > 0 && n != nil; height-- {
-		own := n.child(verify.Branch(uint64(slot), height))
-		if path != nil {
-			*path = append(*path, n.branches)
-			for _, child := range n.children {
-				if child != own {
-					*path = append(*path, child.sum[:]...)
-				}
-			}
+// branches gives a node's bits, and appends its children's hashes.
+func (n *node) branches(sums []verify.Hash) (branches uint8, _ []verify.Hash) {
+	if n.slots != 0 {
+		for i := range bits.OnesCount8(n.groups()) {
+			sums = append(sums, verify.Hash(n.data[i*hashSize:]))
 		}
-		n = own
+		return n.groups(), sums
 	}
-	if n == nil {
-		return nil
+	for branch, child := range &n.children {
+		if child != nil {
+			branches, sums = branches|1<<branch, append(sums, child.sum)
+		}
 	}
-	return n.row
+	return branches, sums
 }
 
-// version is a span's trees at one size. It never changes.
-type version struct {
-	verify.Span
-	size  uint64
-	trees []sparseTree // as in Span.Tables
-	bare  bool         // only the Span is left
-}
-
-type sparseTree struct {
-	root  *node
-	salts cipher.Block
-}
-
-func (v *version) place(table string) (int, bool) {
-	return slices.BinarySearchFunc(v.Tables, table, func(w verify.Written, name string) int { return cmp.Compare(w.Table, name) })
-}
-
-func (v *version) tree(table string) sparseTree {
-	if i, found := v.place(table); found {
-		return v.trees[i]
+// groups has a bit for each node of height 1.
+func (t twig) groups() (groups uint8) {
+	for g := range verify.Branches {
+		if t.group(g) != 0 {
+			groups |= 1 << g
+		}
 	}
-	return sparseTree{}
+	return groups
 }
 
-// spanTrees are a span's newest versions.
-type spanTrees struct {
-	hashing  sync.Mutex
-	versions atomic.Pointer[[]*version] // by size; Forget must not wait for a hash
+func (t twig) group(g int) uint8 { return uint8(t.slots >> (g * verify.Branches)) }
+
+// leaves is the data after the groups' hashes, and how much of it each row takes.
+func (t twig) leaves() (data []byte, stride int) {
+	data = t.data[bits.OnesCount8(t.groups())*hashSize:]
+	return data, len(data) / max(1, bits.OnesCount64(t.slots))
 }
 
-func (t *spanTrees) list() []*version {
-	if list := t.versions.Load(); list != nil {
-		return *list
+// before counts the rows ahead of a place.
+func (t twig) before(place int) int { return bits.OnesCount64(t.slots & (1<<place - 1)) }
+
+// leafSums appends those of a group's rows.
+func (t twig) leafSums(g int, sums []verify.Hash) []verify.Hash {
+	data, stride := t.leaves()
+	for i := range bits.OnesCount8(t.group(g)) {
+		sums = append(sums, verify.Hash(data[(t.before(g*verify.Branches)+i)*stride:]))
+	}
+	return sums
+}
+
+func (t twig) with(rows []sprig, salts *salter) twig {
+	var written twig
+	for _, r := range rows {
+		written.slots |= 1 << (r.slot % twigSlots)
+	}
+	next, stride := twig{slots: t.slots | written.slots}, hashSize+len(rows[0].row)
+	groups, oldGroups := next.groups(), t.groups()
+	head := bits.OnesCount8(groups) * hashSize
+	next.data = make([]byte, head, head+bits.OnesCount64(next.slots)*stride)
+	old, taken := t.data[bits.OnesCount8(oldGroups)*hashSize:], 0
+	for _, r := range rows {
+		place := int(r.slot % twigSlots)
+		salts.Encrypt(salts.salt[:], r.row)
+		sum := verify.RowLeaf(salts.salt, r.row)
+		next.data = append(append(append(next.data, old[taken*stride:t.before(place)*stride]...), sum[:]...), r.row...)
+		taken = t.before(place + 1)
+	}
+	next.data = append(next.data, old[taken*stride:]...)
+	for g, at := 0, 0; g < verify.Branches; g++ {
+		if written.group(g) != 0 {
+			var room [verify.Branches]verify.Hash
+			sum := verify.SparseHash(next.group(g), next.leafSums(g, room[:0]))
+			at += copy(next.data[at:], sum[:])
+		} else if t.group(g) != 0 {
+			at += copy(next.data[at:], t.data[bits.OnesCount8(oldGroups&(1<<g-1))*hashSize:][:hashSize])
+		}
+	}
+	return next
+}
+
+// follow returns a slot's row, if the tree has it. It appends the slot's path to any that it is given. n may be nil.
+func (n *node) follow(slot machine.Slot, path *[]byte) []byte {
+	var room [verify.Branches]verify.Hash
+	for height := verify.SparseHeight; n != nil; height-- {
+		branch := verify.Branch(uint64(slot), height)
+		if path != nil {
+			branches, sums := n.branches(room[:0])
+			*path = verify.AppendSparseStep(*path, branches, sums, branch)
+		}
+		if height > twigHeight {
+			n = n.children[branch]
+			continue
+		}
+		if path != nil && n.group(branch) != 0 {
+			*path = verify.AppendSparseStep(*path, n.group(branch), n.leafSums(branch, room[:0]), verify.Branch(uint64(slot), 1))
+		}
+		if place := int(slot % twigSlots); n.slots>>place&1 != 0 {
+			data, stride := n.leaves()
+			return data[n.before(place)*stride:][hashSize:stride:stride]
+		}
+		break
 	}
 	return nil
-}
-
-// forget keeps only the roots at the span's end, if they are known.
-func (t *spanTrees) forget(end uint64) {
-	var kept []*version
-	if list := t.list(); len(list) > 0 && list[len(list)-1].size == end {
-		kept = append(kept, &version{Span: list[len(list)-1].Span, size: end, bare: true})
-	}
-	t.versions.Store(&kept)
-}
-
-// version hashes what was written since the nearest earlier one. It is nil if those copies have been dropped.
-func (s stretch) version(size uint64) *version {
-	s.trees.hashing.Lock()
-	defer s.trees.hashing.Unlock()
-	list := s.trees.list()
-	i, found := slices.BinarySearchFunc(list, size, func(v *version, size uint64) int { return cmp.Compare(v.size, size) })
-	switch {
-	case found:
-		return list[i]
-	case s.spent:
-		return nil
-	}
-	v := &version{Span: verify.Span{From: s.from}, size: size}
-	from := s.from
-	if i > 0 {
-		from, v.Tables, v.trees = list[i-1].size, slices.Clone(list[i-1].Tables), slices.Clone(list[i-1].trees)
-	}
-	for number, rows := range s.newest(from, size) {
-		if len(rows) > 0 {
-			v.add(s.tables[number].table.Name(), rows, s.facts)
-		}
-	}
-	list = slices.Insert(slices.Clone(list), i, v)
-	s.trees.versions.Store(new(list[max(0, len(list)-keptVersions):]))
-	return v
-}
-
-// newest gives, for each table, the last copy of each row that some entries wrote, in the order of the slots.
-func (s stretch) newest(from, to uint64) [][]sprig {
-	// Plain numbers sort several times faster than structs. Each is a slot, and then the copy's place in time.
-	var all [][]byte
-	keys := make([][]uint64, len(s.tables))
-	for c := range s.copies(from, to) {
-		keys[c.table], all = append(keys[c.table], uint64(c.slot)<<32|uint64(len(all))), append(all, c.row)
-	}
-	tables := make([][]sprig, len(keys))
-	for number, sorted := range keys {
-		slices.Sort(sorted)
-		for i, key := range sorted {
-			if i+1 == len(sorted) || sorted[i+1]>>32 != key>>32 {
-				tables[number] = append(tables[number], sprig{machine.Slot(key >> 32), all[uint32(key)]})
-			}
-		}
-	}
-	return tables
-}
-
-func (v *version) add(table string, rows []sprig, facts *Facts) {
-	i, found := v.place(table)
-	if !found {
-		v.Tables = slices.Insert(v.Tables, i, verify.Written{Table: table})
-		v.trees = slices.Insert(v.trees, i, sparseTree{salts: facts.rowSalts(table)})
-	}
-	t := &v.trees[i]
-	t.root = t.root.with(rows, verify.SparseHeight, &salter{Block: t.salts})
-	v.Tables[i].Root = t.root.sum
 }
