@@ -53,7 +53,7 @@ func (k *Keeper) compareRoots(a *archive.Archive, from, to uint64) (Match, error
 
 // compareBytes writes again what differs. Entries from a time when the node was thin can only be read back.
 func (k *Keeper) compareBytes(a *archive.Archive, from, to uint64) (Match, error) {
-	err := a.Compare(k.ctx, archiveSource{k.log, k}, from, to)
+	err := a.Compare(k.ctx, archiveSource{Store: k.log, keeper: k}, from, to)
 	if errors.Is(err, archive.ErrThin) {
 		var anchor archive.Anchor
 		if anchor, err = k.log.Anchor(to); err == nil {

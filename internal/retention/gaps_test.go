@@ -9,6 +9,7 @@ import (
 	"tally/internal/storage/archive"
 	"tally/internal/storage/disk"
 	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
 )
 
 func TestWhatWasSavedAgainAfterAGiveUpIsSavedOnceMoreIfItVanishes(t *testing.T) {
@@ -110,6 +111,36 @@ func TestTheLossOfAGivenUpPackThatWasSavedAgainAndPrunedRaisesAnAlarm(t *testing
 			expect("after the loss of a pack that both give-ups had covered in vain", true)
 			testkit.Must(t, a.GiveUp(t.Context(), 2*pack, 3*pack))
 			expect("after that is given up", false)
+		})
+	}
+}
+
+// Voters that all start from snapshots must know that a gap held no id which is still remembered. Only a seal can show its age.
+func TestAGapThatIsGivenUpLateIsStillKnownToBeOld(t *testing.T) {
+	t.Parallel()
+	h := &history{Log: logtest.New("late")}
+	for range 6 {
+		h.Tail.Time += 2 * h.Genesis.HorizonMS
+		h.Fill(pack)
+	}
+	h.catchUp()
+	forgotten := h.Tail.Time - h.Genesis.HorizonMS
+	for _, restarts := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			objects, s := h.archived(t)
+			a := s.options.Archive
+			s.SetFloor(2 * pack)
+			testkit.Must(t, errors.Join(retainAll(s), os.RemoveAll(objects.objects("")[0]), a.Label(t.Context()), a.GiveUp(t.Context(), 0, 2*pack)))
+			if restarts {
+				testkit.Must(t, s.Close())
+				s = open(t, h.retaining(s.options.FS, objects))
+				s.SetAgreed(s.Size())
+			}
+			testkit.Must(t, retainAWhile(s))
+			s = open(t, h.retaining(disk.NewMem(), objects))
+			testkit.Must(t, s.Install(h.anchor(6*pack), h.Handovers))
+			_, err := s.ArchivedIDs(t.Context(), forgotten)
+			testkit.Must(t, err)
 		})
 	}
 }

@@ -117,6 +117,9 @@ type Answer struct {
 
 // Check answers for as many entries as take a few seconds. The log itself may be asked about entries before its start.
 func (h Holder) Check(ctx context.Context, q Question) (Answer, error) {
+	if q.From > math.MaxInt64 { // No log is so long, and the sums below would wrap.
+		return Answer{}, ErrNoSuchCopy
+	}
 	e, end := Evidence{Purpose: Requested, Kind: kindOf(h.Thin)}, q.End
 	if q.Quick {
 		e.Purpose = Warning

@@ -28,7 +28,7 @@ const (
 // rewind has the entries from an index on saved again.
 func (k *Keeper) rewind(to uint64) {
 	k.archived.Store(min(to, k.archived.Load()))
-	k.rewound = true
+	k.rewound, k.stepped = true, 0
 }
 
 // keepArchive takes one step, and reports whether another is due at once.
@@ -55,7 +55,11 @@ func (k *Keeper) keepArchive(use Use) (more bool, err error) {
 	}
 	if k.identified && to > from {
 		var held uint64
-		held, err = k.archive(use.Archive, from, to)
+		source := archiveSource{Store: k.log, keeper: k, dated: k.stepped == 0 && k.followsGap(use.Archive, from)}
+		if source.dated {
+			to = min(to, packEnd(from)+archive.PackSize)
+		}
+		held, err = k.archive(use.Archive, source, from, to)
 		if held > from {
 			k.archived.Store(held)
 			k.stepped, more = to-from, held < limit
@@ -80,6 +84,15 @@ func (k *Keeper) keepArchive(use Use) (more bool, err error) {
 	return more, err
 }
 
+// followsGap reports whether the pack before the first whole one from an index on was given up.
+func (k *Keeper) followsGap(a *archive.Archive, from uint64) bool {
+	if from == 0 {
+		return false
+	}
+	end, _ := a.GivenUpTo(k.ctx, packEnd(from)-1) // The save meets the same error.
+	return end > 0
+}
+
 // nextStep returns the entries to archive next, and the end of the last whole pack on whose results two seats have agreed.
 func (k *Keeper) nextStep() (from, to, limit uint64) {
 	limit = min(max(k.floor.Load(), k.agreed.Load()), k.log.Size())
@@ -97,9 +110,9 @@ func (k *Keeper) stepEnd(from, limit, before uint64) uint64 {
 	return to
 }
 
-func (k *Keeper) archive(a *archive.Archive, from, to uint64) (held uint64, err error) {
+func (k *Keeper) archive(a *archive.Archive, source archiveSource, from, to uint64) (held uint64, err error) {
 	if !k.options.Thin {
-		held, err = a.Save(k.ctx, archiveSource{k.log, k}, from, to)
+		held, err = a.Save(k.ctx, source, from, to)
 		if unsealed, ok := errors.AsType[archive.UnsealedError](err); ok && (!k.archiveUse().Keep || k.isSealed(a, unsealed.Size)) {
 			return unsealed.Size, nil // It only stands in for the voters, who seal these packs too, and it may have no right to write.
 		}
@@ -126,7 +139,12 @@ func (k *Keeper) isSealed(a *archive.Archive, size uint64) bool {
 type archiveSource struct {
 	*store.Store
 	keeper *Keeper
+	// dated has the seal bear the earliest certificate, and so show that a gap before it is too old to have held a remembered id.
+	// Any other bears the newest, which is the best witness against a disk that has gone back.
+	dated bool
 }
+
+func (s archiveSource) Seal(size uint64) (archive.Seal, error) { return s.Store.Seal(size, s.dated) }
 
 func (s archiveSource) Records(from, to uint64, yield func(archive.Record) error) error {
 	const stride = 512 << 10

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"tally/internal/storage/archive"
@@ -127,7 +128,7 @@ func (k *Keeper) saveSkipped(a *archive.Archive, old store.Skipped, from, to uin
 	if k.options.Thin {
 		return errors.New("a thin node lacks the attachments")
 	} else if to-from != archive.PackSize {
-		return errors.New("the folder holds only part of that pack")
+		return fmt.Errorf("the folder holds the entries from index %d up to %d, and %s of that pack", from, to, lacking(from, to))
 	}
 	opened, err := k.log.OpenSetAside(old.Dir)
 	if err != nil {
@@ -143,6 +144,17 @@ func (k *Keeper) saveSkipped(a *archive.Archive, old store.Skipped, from, to uin
 	if err != nil {
 		return fmt.Errorf("its results cannot be shown to be the agreed ones: %w", err)
 	}
-	_, err = a.Save(k.ctx, archiveSource{opened, k}, from, to)
+	_, err = a.Save(k.ctx, archiveSource{Store: opened, keeper: k}, from, to)
 	return err
+}
+
+// lacking names the rest of the pack that has some entries.
+func lacking(from, to uint64) string {
+	var rest []string
+	for _, run := range [][2]uint64{{packStart(from), from}, {to, packEnd(to)}} {
+		if run[0] < run[1] {
+			rest = append(rest, fmt.Sprintf("from index %d up to %d", run[0], run[1]))
+		}
+	}
+	return "lacks those " + strings.Join(rest, " and ")
 }

@@ -21,7 +21,7 @@ func (k *Keeper) saveStateless(a *archive.Archive) {
 	if a.Identify(ctx) == nil {
 		_, _, agreed := k.nextStep()
 		first, agreed := k.log.First(), max(agreed, k.notedAgreed())
-		_ = k.takeDetour(d, a, first, max(agreed, a.SharedUpTo(ctx, archiveSource{k.log, k}, max(first, agreed), k.log.Size())))
+		_ = k.takeDetour(d, a, first, max(agreed, a.SharedUpTo(ctx, archiveSource{Store: k.log, keeper: k}, max(first, agreed), k.log.Size())))
 	}
 	d.due = time.Now().Add(max(checkInterval, reviewRest*time.Since(began)))
 }

@@ -53,7 +53,7 @@ func (k *Keeper) saveMissing(a *archive.Archive, from, to uint64) error {
 			if err := a.Identify(k.ctx); err != nil { // Or this may fill a bare mount point.
 				return err
 			}
-			if _, err := k.archive(a, from, from+archive.PackSize); err != nil && !unsavable(err) && !errors.Is(err, archive.ErrNoStart) {
+			if _, err := k.archive(a, archiveSource{Store: k.log, keeper: k}, from, from+archive.PackSize); err != nil && !unsavable(err) && !errors.Is(err, archive.ErrNoStart) {
 				return err
 			}
 		}
