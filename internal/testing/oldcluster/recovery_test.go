@@ -1,11 +1,14 @@
 package oldcluster_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tally/client"
 	"tally/internal/net/pki"
@@ -163,4 +166,38 @@ func TestALearnerThatIsThinOnlyByItsFlagIsNoSourceOfASuccessor(t *testing.T) {
 		t.Fatalf("found did not miss the attachments: %+v", refusal)
 	}
 	c.succeed(t, append(found, "--give-up", strings.TrimSpace(lacking)), survivors, voters[:2], "--override")
+}
+
+// The voters seal what is left of the archive just before they are lost, so no seal was written near the gap's own time.
+func TestASuccessorVotesThoughAnOldGapWasGivenUpLately(t *testing.T) {
+	testkit.Slow(t)
+	c := startOld(t, 1)
+	learner, user := c.Learners[0], c.Client("admin")
+	c.Prune(20000, c.Voters[0], c.Voters[1], c.Voters[2], learner)
+	pay := func() { // The successor must show the last of these, and know its id.
+		c.payment.ID = client.NewID()
+		c.receipt = logtest.Must(user.Submit(c.Context(), c.payment))
+	}
+	for range 30 { // Six horizons.
+		pay()
+		time.Sleep(time.Second)
+	}
+	start := slices.Max(firstIndexes(c.Voters[0], c.Voters[1], c.Voters[2], learner))
+	testkit.Must(t, errors.Join(os.RemoveAll(c.archive), os.Mkdir(c.archive, 0o700)))
+	c.MustRun("archive", "init", c.archive)
+	c.MustRun("archive", "give-up", c.archive, "--from", "0", "--to", fmt.Sprint(start))
+	c.Await(func() error {
+		if len(c.glob("*/seals/*/*")) == 0 {
+			return errors.New("nothing is sealed")
+		}
+		return nil
+	})
+	pay()
+	c.MustRun("status", "--wait", "--timeout", "60s")
+	for _, n := range c.Voters {
+		n.Kill()
+	}
+	learner.Stop()
+	voters := c.plan("d", "e", "f")
+	c.succeed(t, c.fence(t, c.Learners, voters...), c.Learners, voters)
 }
