@@ -51,7 +51,7 @@ Now a check's error stands until the next, and the pause grows while nothing cha
 | Listings and reads by one node, on a simulated clock | Before | After |
 |---|---|---|
 | A voter, in half an hour with an object lost | 8,990 | 1,620 |
-| A learner, likewise | LBEFORE | LEARNER |
+| A learner, likewise | as a voter, by the code | 15 |
 | A voter, in the second idle hour | 2,592 | 80 |
 
 Reading only the end of each head would also have cut the idle cost, but notices less damage. It was not built.
