@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tally/internal/replica/snapshot"
+	"tally/internal/storage/archive"
 	"tally/internal/storage/store"
 	"tally/verify"
 )
@@ -45,6 +46,16 @@ func (r *Replica) join(ctx context.Context, got *snapshot.Fetched, source string
 	}
 	later := got.Proof.Certificate
 	theirs, err := r.askPrefix(ctx, slices.Insert(r.otherSeats(), 0, source), own.size, prefix{later.Size, later.Root})
+	if err != nil && ctx.Err() == nil {
+		lossErr := r.joinBeforeLoss(ctx, own, view, got)
+		if lossErr == nil {
+			r.cfg.Alarms.Clear(alarmUnjoined)
+			return own, nil
+		} else if halted := r.haltError(); halted != nil {
+			return prefix{}, halted
+		}
+		err = errors.Join(err, lossErr)
+	}
 	switch {
 	case err != nil && r.cfg.Voter && ctx.Err() == nil:
 		return prefix{}, nil
@@ -61,6 +72,43 @@ func (r *Replica) join(ctx context.Context, got *snapshot.Fetched, source string
 		r.convict(verify.Conflict{Shorter: view.Certificate, Longer: later, Root: theirs.Root, Proof: theirs.Proof, Handovers: got.Handovers})
 	}
 	return prefix{}, r.haltUnjoinable(own, theirs.Root)
+}
+
+// joinBeforeLoss is for a log that ends inside a pack which the archive has lost. Voters keep only the roots of whole packs, so nobody
+// can prove the rest. Once the operator has given that pack up, the whole packs before it must do: a fork inside it would go unseen.
+func (r *Replica) joinBeforeLoss(ctx context.Context, own prefix, view *View, got *snapshot.Fetched) (failures error) {
+	later := got.Proof.Certificate
+	if conflict, found := verify.Contradiction(view.Certificate, later); found && view.Certificate.Size > 0 {
+		conflict.Handovers = got.Handovers
+		r.convict(conflict)
+		return errors.New("the two certificates cannot be of one log")
+	}
+	whole := view.Size - view.Size%archive.PackSize
+	root, err := r.store.Root(store.EntryTree, 0, whole)
+	if err != nil {
+		return err
+	}
+	// That the pack is given up is a voter's word, so the snapshot's membership says who is one.
+	for _, seat := range got.Trust.History().Membership().Seats {
+		if seat.Identity == r.cfg.Name {
+			continue
+		}
+		var theirs snapshot.Prefix
+		conn, err := r.cfg.Dial(ctx, seat.Address)
+		if err == nil && conn.Peer.Name != seat.Identity {
+			err = errors.Join(fmt.Errorf("%q answered there", conn.Peer.Name), conn.Close())
+		} else if err == nil {
+			theirs, err = snapshot.FetchPrefixBeforeLoss(ctx, conn, whole, own.size, later.Size, later.Root)
+		}
+		if err == nil && theirs.Root != root {
+			return r.haltUnjoinable(prefix{whole, root}, theirs.Root)
+		} else if err == nil {
+			r.cfg.Logger.Warn("the entries that were given up cannot be compared with the snapshot's log; all before them match", "from", whole, "to", own.size)
+			return nil
+		}
+		failures = errors.Join(failures, fmt.Errorf("%s: %w", seat.Address, err))
+	}
+	return failures
 }
 
 // askPrefix returns the first proof of what a later prefix was at a size. A peer may need its archive to give one.
@@ -127,8 +175,8 @@ func (r *Replica) forgetUnjoined() {
 func (r *Replica) reportUnjoined(own prefix, err error) {
 	r.cfg.Alarms.Raise(alarmUnjoined, fmt.Sprintf("nothing from a snapshot is served until it is proved to continue this node's first %d entries: %v", own.size, err),
 		"Check that this node can reach the voters, that they run this release, and that they can read the archive. "+
-			"If the archive has lost the entries that come next, there is no proof, and this data folder may be the last copy of its own: "+
-			"move it elsewhere, keep it, reboot the host so that the node forgets what it served, and start it on an empty one.")
+			"If the archive has lost the pack in which those entries end, put it back, or give it up with tally archive give-up. The node then goes on by itself. "+
+			"Should this alarm outlast that, move the data folder elsewhere, keep it, reboot the host so that the node forgets what it served, and start it on an empty one.")
 }
 
 func (r *Replica) haltUnjoinable(own prefix, theirs verify.Hash) error {

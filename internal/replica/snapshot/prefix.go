@@ -18,11 +18,21 @@ type Prefix struct {
 }
 
 // FetchPrefix asks what the log of a size and root was at an old size, checks the answer, and closes conn.
-func FetchPrefix(ctx context.Context, conn net.Conn, old, size uint64, root verify.Hash) (p Prefix, _ error) {
+func FetchPrefix(ctx context.Context, conn net.Conn, old, size uint64, root verify.Hash) (Prefix, error) {
+	return fetchPrefix(ctx, conn, msgAskPrefix, root, old, size)
+}
+
+// FetchPrefixBeforeLoss is FetchPrefix, but the source answers only if the entries from the old size up to lost are given up. That is its word alone.
+func FetchPrefixBeforeLoss(ctx context.Context, conn net.Conn, old, lost, size uint64, root verify.Hash) (Prefix, error) {
+	return fetchPrefix(ctx, conn, msgAskBeforeLoss, root, old, size, lost)
+}
+
+func fetchPrefix(ctx context.Context, conn net.Conn, kind uint8, root verify.Hash, old, size uint64, more ...uint64) (p Prefix, _ error) {
 	var sizes wire.Writer
-	sizes.U64(old)
-	sizes.U64(size)
-	l, done, err := ask(ctx, conn, msgAskPrefix, sizes)
+	for _, n := range append([]uint64{old, size}, more...) {
+		sizes.U64(n)
+	}
+	l, done, err := ask(ctx, conn, kind, sizes)
 	defer done()
 	if err != nil {
 		return p, err
@@ -53,4 +63,11 @@ func (s *Server) sendPrefix(l *link, old, size uint64) error {
 		body.Raw(hash[:])
 	}
 	return l.send(msgPrefix, body)
+}
+
+func (s *Server) sendPrefixBeforeLoss(l *link, old, size, lost uint64) error {
+	if err := s.source.CheckGivenUp(old, lost); err != nil {
+		return l.refuse(err)
+	}
+	return s.sendPrefix(l, old, size)
 }

@@ -20,6 +20,8 @@ import (
 //	source   msgPart   for each, in order
 //
 // Or the fetcher sends msgAskPrefix with two sizes, and the source msgPrefix with a root and its proof.
+// msgAskBeforeLoss is msgAskPrefix with a third size, up to which the entries after the prefix must have been given up.
+// Or it sends msgAskRoots with a height, a number and a count, and the source msgRoots with that many subtrees of packs.
 // The last id is a stand-in, which gives the source's forgotten boundary (see boundaryIndex).
 // The source may send msgRefusal, with a sentence, in place of any of its frames.
 // The version of all this is in the name of the transport's protocol.
@@ -33,6 +35,9 @@ const (
 	msgRefusal
 	msgAskPrefix
 	msgPrefix
+	msgAskRoots
+	msgRoots
+	msgAskBeforeLoss
 )
 
 // frameTimeout is how long a peer may be silent, or not read. One that is no voter may not trickle either.

@@ -11,6 +11,7 @@ import (
 
 	"tally/internal/base/wire"
 	"tally/internal/net/transport"
+	"tally/internal/storage/roots"
 	"tally/internal/storage/store"
 	"tally/machine"
 )
@@ -28,6 +29,10 @@ type Source interface {
 	RecentIDs(before uint64, each func(store.Known)) (forgotten int64, err error)
 	// Prove says what the log was at an old size, with the proof that leads from there to a later size.
 	Prove(old, size uint64) (Prefix, error)
+	// CheckGivenUp fails unless the operator has given up all the entries from one index up to another.
+	CheckGivenUp(from, to uint64) error
+	// Roots describes a run of subtrees of packs.
+	Roots(first roots.Subtree, count int) ([]roots.Node, error)
 }
 
 // Server sends snapshots to peers, under one budget for all of them.
@@ -48,13 +53,17 @@ func NewServer(source Source, transfers int, bytesPerSecond int64) *Server {
 // Serve carries out one transfer. The caller closes conn.
 func (s *Server) Serve(conn net.Conn) error {
 	l := newLink(conn)
-	kind, body, err := l.next(16, frameTimeout)
+	kind, body, err := l.next(24, frameTimeout)
 	if err != nil {
 		return err
 	}
-	if kind == msgAskPrefix && len(body) == 16 { // It takes no place, since the asker's transfer may still hold one.
-		r := wire.NewReader(body)
+	switch r := wire.NewReader(body); { // These small answers take no place, since the asker's transfer may still hold one.
+	case kind == msgAskPrefix && len(body) == 16:
 		return s.sendPrefix(l, r.U64(), r.U64())
+	case kind == msgAskBeforeLoss && len(body) == 24:
+		return s.sendPrefixBeforeLoss(l, r.U64(), r.U64(), r.U64())
+	case kind == msgAskRoots:
+		return s.sendRoots(l, body)
 	}
 	release, err := s.places.Take(transport.PeerOf(conn))
 	if err != nil {

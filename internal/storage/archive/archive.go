@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"tally/internal/storage/archive/bucket"
+	"tally/internal/storage/roots"
 	"tally/verify"
 )
 
@@ -25,7 +26,7 @@ import (
 const PackSize = 1 << packLevel
 
 const (
-	packLevel   = 12
+	packLevel   = roots.PackLevel
 	folderLevel = 24 // a folder holds the objects of 4,096 packs
 
 	cachedSummaries = 2048 // up to 8 KB each
@@ -86,6 +87,9 @@ type Archive struct {
 	proved    *lru.Cache[subtree, verify.Hash]
 	singles   *lru.Cache[single, Record]
 
+	elsewhere atomic.Pointer[roots.Source]    // see UseRoots
+	kept      *lru.Cache[roots.Subtree, node] // what that has answered
+
 	claim     claim
 	fetches   singleflight.Group // of heads
 	lastTable atomic.Uint64
@@ -118,7 +122,7 @@ func New(objects bucket.Bucket, genesis verify.Genesis) (*Archive, error) {
 		return nil, err
 	}
 	a := &Archive{objects: objects, history: history, origin: history.Eras()[0].Cluster}
-	var errs [7]error
+	var errs [8]error
 	a.summaries, errs[0] = lru.New[uint64, summary](cachedSummaries)
 	a.tables, errs[1] = lru.New[uint64, *table](cachedTables)
 	a.proved, errs[2] = lru.New[subtree, verify.Hash](cachedProved)
@@ -126,6 +130,7 @@ func New(objects bucket.Bucket, genesis verify.Genesis) (*Archive, error) {
 	a.singles, errs[4] = lru.New[single, Record](cachedSingles)
 	a.turns, errs[5] = lru.New[[3]uint64, int](checkedRanges)
 	a.foundGone, errs[6] = lru.New[uint64, struct{}](countedPacks)
+	a.kept, errs[7] = lru.New[roots.Subtree, node](cachedSummaries)
 	return a, errors.Join(errs[:]...)
 }
 

@@ -247,27 +247,3 @@ func (a *Archive) noteParts(pack uint64, count int) {
 		a.partCounts.Add(pack, count)
 	}
 }
-
-// IDsFrom returns the first index of the oldest pack below the anchor that may hold an id with a timestamp
-// after ms, by the archive's own word. With none, it is the start of the pack that the anchor ends in.
-func (a *Archive) IDsFrom(ctx context.Context, anchor Anchor, ms int64) (uint64, error) {
-	if given, _ := a.givenUp(ctx); len(given) > 0 { // The heads cannot say which ids a lost pack had.
-		if size, err := a.sealedBeforeIDs(ctx, anchor, ms); err == nil && size > 0 {
-			return size, nil
-		}
-	}
-	from, to := uint64(0), anchor.Size()/PackSize
-	for from < to {
-		middle := (from + to) / 2
-		s, err := a.summary(ctx, middle)
-		if err != nil {
-			return 0, err
-		}
-		if slices.ContainsFunc(s, func(n node) bool { return n.ids.newest > ms }) {
-			to = middle
-		} else {
-			from = middle + 1
-		}
-	}
-	return from * PackSize, nil
-}

@@ -28,10 +28,10 @@ func TestASealBeforeAGapSaysNothingOfTheIDsInIt(t *testing.T) {
 	testkit.Must(t, a.Label(t.Context()))
 	testkit.Must(t, a.GiveUp(t.Context(), 2*archive.PackSize, 3*archive.PackSize))
 	cleared := times[3] + l.Genesis.HorizonMS
-	if from, err := a.IDsFrom(t.Context(), anchor, cleared); err != nil || from != 4*archive.PackSize {
+	if from, _, err := a.IDsFrom(t.Context(), anchor, cleared); err != nil || from != 4*archive.PackSize {
 		t.Errorf("the ids start at %d: %v", from, err)
 	}
-	if from, err := a.IDsFrom(t.Context(), anchor, times[2]+l.Genesis.HorizonMS-1); err == nil && from > 2*archive.PackSize {
+	if from, _, err := a.IDsFrom(t.Context(), anchor, times[2]+l.Genesis.HorizonMS-1); err == nil && from > 2*archive.PackSize {
 		t.Errorf("the ids start at %d, though no seal clears the lost pack", from)
 	}
 }

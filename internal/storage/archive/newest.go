@@ -31,18 +31,3 @@ func (a *Archive) NewestPast(ctx context.Context, passOver func(size uint64, s S
 	}
 	return Sealed{}, nil
 }
-
-// sealedBeforeIDs returns a size up to the anchor before which no id has a timestamp after ms, or zero if no seal shows one.
-// An id is at most a horizon ahead of the log's time (R7), so this holds of entries that are lost too.
-func (a *Archive) sealedBeforeIDs(ctx context.Context, anchor Anchor, ms int64) (uint64, error) {
-	sealed, err := a.NewestPast(ctx, func(size uint64, s Sealed, loss error) bool {
-		return loss != nil || s.Certificate.Time+a.history.Genesis().HorizonMS > ms || size > anchor.Size() && a.Extends(ctx, s.Anchor, anchor) != nil
-	})
-	if err != nil {
-		return 0, err
-	}
-	if sealed.Anchor.Size() > anchor.Size() {
-		return anchor.Size(), nil
-	}
-	return sealed.Anchor.Size(), a.Extends(ctx, anchor, sealed.Anchor)
-}

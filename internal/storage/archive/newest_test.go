@@ -27,10 +27,10 @@ func TestASealShowsThatWhatWasGivenUpHadNoRecentIDs(t *testing.T) {
 	}
 	a, anchor := logtest.Must(archive.Open(folder, l.Genesis)), logtest.Must(source.Anchor(5*archive.PackSize))
 	cleared := times[3] + l.Genesis.HorizonMS
-	if from, err := a.IDsFrom(t.Context(), anchor, cleared); err != nil || from != 4*archive.PackSize {
+	if from, _, err := a.IDsFrom(t.Context(), anchor, cleared); err != nil || from != 4*archive.PackSize {
 		t.Errorf("the ids start at %d: %v", from, err)
 	}
-	if from, err := a.IDsFrom(t.Context(), anchor, cleared-1); err == nil && from > 0 {
+	if from, _, err := a.IDsFrom(t.Context(), anchor, cleared-1); err == nil && from > 0 {
 		t.Errorf("the ids start at %d, though no seal clears the lost packs", from)
 	}
 }
@@ -42,7 +42,7 @@ func TestASealPastASnapshotShowsThatWhatWasGivenUpHadNoRecentIDs(t *testing.T) {
 	save(t, a, source, 3*pack, 5*pack)
 	cleared := logtest.Must(a.Newest(t.Context())).Certificate.Time + source.Genesis.HorizonMS
 	for _, size := range []uint64{3*pack + 77, 4 * pack, 4*pack + 1000} {
-		if from, err := a.IDsFrom(t.Context(), anchorAt(source, size), cleared); err != nil || from != size {
+		if from, _, err := a.IDsFrom(t.Context(), anchorAt(source, size), cleared); err != nil || from != size {
 			t.Errorf("the ids before index %d start at %d: %v", size, from, err)
 		}
 	}

@@ -75,7 +75,7 @@ func encodeHead(pack uint64, previous summary, ids idIndex, t *table) (own summa
 	if pack > 0 {
 		own = previous.peaks(pack - 1)
 	}
-	roots := [trees]verify.Hash{t.hash(EntryTree, packLevel, 0), t.hash(ResultTree, packLevel, 0)}
-	own = append(own, node{roots, ids.span})
+	hashes := [trees]verify.Hash{t.hash(EntryTree, packLevel, 0), t.hash(ResultTree, packLevel, 0)}
+	own = append(own, node{Hashes: hashes, IDs: ids.span})
 	return own, slices.Concat(preface{own, previous}.encode(pack), closeSection(ids.fingerprints), t.encode())
 }

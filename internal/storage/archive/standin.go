@@ -2,23 +2,24 @@ package archive
 
 import (
 	"context"
-	"math"
 	"math/bits"
 	"slices"
+
+	"tally/internal/storage/roots"
 )
 
 // unknown stands in a summary for a subtree that was given up, and that no later proof needs by itself.
-var unknown = node{ids: span{math.MinInt64, math.MaxInt64}}
+var unknown = node{IDs: roots.AnyIDs}
 
 // vague reports a subtree that was summed up while a part of it was lost.
-func (n node) vague() bool { return n.ids == unknown.ids }
+func vague(n node) bool { return n.IDs == unknown.IDs }
 
 // standIn is the summary of a lost pack, as far as the anchor at its end tells it. Any id may lie in what was lost.
 func standIn(anchor Anchor) summary {
 	s := slices.Repeat(summary{unknown}, summaryLength(anchor.Size()/PackSize-1))
 	results := anchor.Results.Peaks()
 	for i, peak := range anchor.Entries.Peaks() {
-		s[i].hashes[EntryTree], s[i].hashes[ResultTree] = peak, results[i]
+		s[i].Hashes[EntryTree], s[i].Hashes[ResultTree] = peak, results[i]
 	}
 	return s
 }
@@ -35,11 +36,11 @@ func (a *Archive) builtOn(ctx context.Context, pack uint64, previous summary) (s
 	first := uint64(0)
 	for i, stored := range p.previous {
 		end := first + 1<<bits.Len64((pack-1-first)>>1)
-		if stored != previous[i] && !stored.vague() {
-			if !previous[i].vague() {
+		if stored != previous[i] && !vague(stored) {
+			if !vague(previous[i]) {
 				return previous, nil
 			}
-			if covered, err := a.covers(ctx, stored.ids, first, end); !covered {
+			if covered, err := a.covers(ctx, stored.IDs, first, end); !covered {
 				return previous, err
 			}
 		}
@@ -52,7 +53,7 @@ func (a *Archive) builtOn(ctx context.Context, pack uint64, previous summary) (s
 func (a *Archive) covers(ctx context.Context, ids span, pack, end uint64) (bool, error) {
 	for ; pack < end; pack++ {
 		p, err := a.readPreface(ctx, pack)
-		if !lost(err) && (err != nil || ids.join(p.own[len(p.own)-1].ids) != ids) {
+		if !lost(err) && (err != nil || ids.Join(p.own[len(p.own)-1].IDs) != ids) {
 			return false, err
 		}
 	}

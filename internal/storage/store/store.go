@@ -33,6 +33,7 @@ import (
 	"tally/internal/base/alarm"
 	"tally/internal/storage/archive"
 	"tally/internal/storage/disk"
+	"tally/internal/storage/roots"
 	"tally/verify"
 )
 
@@ -127,6 +128,7 @@ type Store struct {
 	syncs syncWatch
 
 	archive        atomic.Pointer[oldEntries]
+	voters         atomic.Pointer[func() []roots.Source]
 	readingSkipped sync.Mutex // Readers open one skipped log at a time.
 
 	ctx     context.Context // ends at Close

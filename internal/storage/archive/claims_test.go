@@ -1,0 +1,88 @@
+package archive_test
+
+import (
+	"errors"
+	"testing"
+
+	"tally/internal/storage/archive"
+	"tally/internal/storage/disk"
+	"tally/internal/storage/roots"
+	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
+)
+
+// keptRoots are the roots that a voter copies from an archive's heads.
+func keptRoots(t *testing.T, m *memory, anchor archive.Anchor) (roots.Files, []roots.Subtree) {
+	files := roots.Files{FS: disk.NewMem(), Dir: "/index"}
+	testkit.Must(t, files.FS.MkdirAll(files.Dir))
+	return files, logtest.Must((&roots.Filler{Files: files}).Fill(t.Context(), anchor.Entries, anchor.Results, []roots.Source{m.open().Roots}))
+}
+
+func (m *memory) losePack(n uint64) {
+	for _, name := range append(m.named(n, true), m.named(n, false)...) {
+		delete(m.objects, name)
+	}
+}
+
+func TestNoSetOfLostPacksHidesAnother(t *testing.T) {
+	t.Parallel()
+	source := sample()
+	whole, anchor := saved(t, source), anchorAt(source, 5*pack)
+	files, holes := keptRoots(t, whole, anchor)
+	if len(holes) > 0 {
+		t.Fatalf("a whole archive leaves the holes %v", holes)
+	}
+	hiddenWithout := 0
+	for lost := range 1 << 5 {
+		m := whole.clone()
+		for n := range uint64(5) {
+			if lost>>n&1 == 1 {
+				m.losePack(n)
+			}
+		}
+		alone, a := m.open(), m.open()
+		a.UseRoots(files.Read)
+		for n := range uint64(5) {
+			index := n*pack + 5
+			want := source.Entries[index]
+			r, err := a.Record(t.Context(), anchor, index)
+			at, found, lookupErr := a.Lookup(t.Context(), anchor, want.ID)
+			if lost>>n&1 == 1 {
+				testkit.WantError(t, err, archive.ErrMissing)
+				testkit.WantError(t, lookupErr, archive.ErrMissing)
+			} else if errors.Join(err, lookupErr) != nil || r.Entry.Leaf() != want.Leaf() || !found || at != index {
+				t.Fatalf("with the packs %05b lost, entry %d gives %v, and its id %v", lost, index, err, lookupErr)
+			} else if _, err := alone.Record(t.Context(), anchor, index); err != nil {
+				hiddenWithout++
+			}
+		}
+	}
+	if t.Logf("without the roots, %d of 80 are hidden", hiddenWithout); hiddenWithout == 0 {
+		t.Error("no case needed the roots")
+	}
+}
+
+func TestRootsThatWereLostBeforeAVoterKeptThemAreNamed(t *testing.T) {
+	t.Parallel()
+	m := saved(t, sample())
+	m.losePack(3)
+	m.losePack(4)
+	if _, holes := keptRoots(t, m, anchorAt(sample(), 5*pack)); len(holes) != 1 || holes[0].String() != "the entries from index 0 up to 16384" {
+		t.Fatalf("the holes are %v", holes)
+	}
+}
+
+func TestHeadsOfAnotherHistoryHideNoTruePack(t *testing.T) {
+	t.Parallel()
+	source, other := sample(), logtest.New("archive")
+	other.Fill(2 * pack)
+	m, theirs, anchor := saved(t, source), saved(t, sourceOf(other)), anchorAt(source, 5*pack)
+	files, _ := keptRoots(t, m, anchor)
+	head := m.named(1, true)[0]
+	m.objects[head] = theirs.objects[head]
+	a := m.open()
+	a.UseRoots(files.Read)
+	if reached, err := readBack(t, a, source, 0, 5*pack); reached != pack || !errors.Is(err, archive.ErrDamaged) {
+		t.Fatalf("reads end at index %d: %v", reached, err)
+	}
+}

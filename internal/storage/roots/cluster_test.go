@@ -1,0 +1,123 @@
+//go:build slow
+
+package roots_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"tally/client"
+	"tally/internal/storage/archive"
+	"tally/internal/storage/disk"
+	"tally/internal/storage/roots"
+	"tally/internal/storage/store"
+	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
+	"tally/internal/testing/kit/testcluster"
+)
+
+func startArchiving(t *testing.T) (c *testcluster.Cluster, place string) {
+	place = t.TempDir()
+	c = testcluster.Start(t, testcluster.Options{Learners: 1, Horizon: 5 * time.Second, Args: []string{"--archive", place, "--retain", "1MiB"}})
+	c.MustRun("archive", "init", place)
+	return c, place
+}
+
+func losePacks(t *testing.T, place string, from, to uint64) {
+	for pack := from; pack < to; pack++ {
+		for _, object := range logtest.Must(filepath.Glob(fmt.Sprintf("%s/*/packs/*/%020d.*", place, pack*archive.PackSize))) {
+			testkit.Must(t, os.Remove(object))
+		}
+	}
+}
+
+// awaitRoots waits until a data folder has the roots of the first packs.
+func awaitRoots(c *testcluster.Cluster, dir string, packs int) {
+	c.Await(func() error {
+		_, err := roots.Files{FS: disk.OS{}, Dir: filepath.Join(dir, store.RootsDir)}.Read(context.Background(), roots.Subtree{}, packs)
+		return err
+	})
+}
+
+func awaitServed(c *testcluster.Cluster, n *testcluster.Node, index uint64) {
+	reader := c.Client("admin", n)
+	defer reader.Close()
+	c.Await(func() error {
+		_, err := reader.Entry(c.Context(), index, client.Freshness{})
+		return err
+	})
+}
+
+func TestTwoLostPacksInARowHideNoOther(t *testing.T) {
+	t.Parallel()
+	c, place := startArchiving(t)
+	a, b, third, learner := c.Voters[0], c.Voters[1], c.Voters[2], c.Learners[0]
+	c.Prune(5*archive.PackSize, a, b, third, learner)
+
+	// Like the voters of an earlier release, these have pruned without keeping any roots.
+	for _, n := range c.Voters {
+		n.Stop()
+		for _, name := range logtest.Must(filepath.Glob(filepath.Join(n.DataDir, store.RootsDir, "roots-*"))) {
+			testkit.Must(t, os.Remove(name))
+		}
+	}
+	for _, n := range c.Voters {
+		n.Start()
+	}
+	for _, n := range c.Voters {
+		awaitRoots(c, n.DataDir, 5)
+	}
+	backup := filepath.Join(t.TempDir(), "backup")
+	c.MustRun("backup", backup, "--config", a.Dir)
+	awaitRoots(c, backup, 5)
+
+	losePacks(t, place, 3, 5)
+	c.MustRun("archive", "give-up", place, "--from", fmt.Sprint(3*archive.PackSize), "--to", fmt.Sprint(5*archive.PackSize))
+	// A new voter can now get the roots only from its peers, and no node has any head in memory.
+	third.Stop()
+	third.Wipe()
+	third.Start()
+	awaitRoots(c, third.DataDir, 5)
+	for _, n := range []*testcluster.Node{a, learner} {
+		n.Stop()
+		n.Start()
+	}
+	for _, n := range []*testcluster.Node{a, third, learner} {
+		for pack := range uint64(3) {
+			awaitServed(c, n, pack*archive.PackSize+7)
+		}
+	}
+	c.MustFail(3, []string{"entry", fmt.Sprint(3 * archive.PackSize), "--node", a.Address}, "00000000000000012288.head")
+}
+
+func TestALearnerRejoinsAfterThePackInWhichItEndsIsGivenUp(t *testing.T) {
+	t.Parallel()
+	c, place := startArchiving(t)
+	learner := c.Learners[0]
+	learner.Stop()
+	learner.Start("--retain", "256MiB")
+	c.Prune(archive.PackSize, c.Voters...)
+	end := logtest.Must(c.Client("admin", learner).Certificate(c.Context(), client.Freshness{Barrier: true})).Size
+	learner.Stop()
+	c.Prune(end+2*archive.PackSize, c.Voters...)
+	lost := uint64(0)
+	for _, n := range c.Voters {
+		lost = max(lost, n.Status().GetStorage().GetFirstIndex())
+	}
+	testkit.Must(t, os.Rename(place, filepath.Join(t.TempDir(), "lost")))
+	testkit.Must(t, os.Mkdir(place, 0o700))
+	c.MustRun("archive", "init", place)
+
+	learner.Start("--retain", "256MiB")
+	learner.AwaitOwnAlarm("snapshot_unjoined") // The pack may yet be put back, and then all of its log can be compared.
+	c.MustRun("archive", "give-up", place, "--from", "0", "--to", fmt.Sprint(lost))
+	learner.AwaitReady()
+	learner.AwaitCleared("snapshot_unjoined")
+	for _, n := range append(c.Voters, learner) { // Only the learner had this one.
+		awaitServed(c, n, 7)
+	}
+}
