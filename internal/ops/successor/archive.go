@@ -38,6 +38,19 @@ func (n *stopped) archivePlace() (string, error) {
 	return place, errors.Join(err, logErr)
 }
 
+// useArchive lets the store read what it has pruned.
+func (n *stopped) useArchive() error {
+	place, err := n.archivePlace()
+	if place == "" {
+		return errors.Join(errors.New("it knows of no archive; fence it again with --archive"), err)
+	}
+	a, err := archive.OpenVia(place, n.genesis, n.dial)
+	if err == nil {
+		n.store.UseArchive(a, false)
+	}
+	return err
+}
+
 // loggedPlace is where the voters kept the archive, as far as this node's log knows.
 func (n *stopped) loggedPlace() (string, error) {
 	if n.logged != "" {

@@ -116,7 +116,7 @@ func TestACopyThatEndsAmongTheArchivesEntriesIsInherited(t *testing.T) {
 	d, backup := foundPastACopy(t, false)
 	genesis := filepath.Join(d.Dir, config.GenesisFile)
 	d.MustRun("backup", backup, "--check", "--genesis", genesis)
-	d.MustRun("audit", backup, "--genesis", genesis)
+	d.MustAuditWithNoEnd(backup, "--genesis", genesis)
 	d.begin(d.Learners, d.Node("d"), d.Node("e"), d.Node("f"))
 	last := d.submit(pay(1))
 	for _, n := range d.Learners {

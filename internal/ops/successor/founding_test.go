@@ -112,7 +112,7 @@ func TestFoundAndJoinGoOnWhereTheyWereKilled(t *testing.T) {
 	d.MustFail(1, []string{"restore", backup, "--config", ahead.Dir}, "successor join again")
 	d.MustFail(1, []string{"backup", backup + "2", "--config", ahead.Dir}, "successor join again")
 	d.MustRun(d.join(ahead, "--override")...)
-	d.MustRun("audit", filepath.Join(ahead.DataDir, name), "--genesis", logtest.Must(filepath.Glob(filepath.Join(ahead.Dir, "genesis-*.json")))[0])
+	d.MustAuditWithNoEnd(filepath.Join(ahead.DataDir, name), "--genesis", logtest.Must(filepath.Glob(filepath.Join(ahead.Dir, "genesis-*.json")))[0])
 
 	d.begin([]*testcluster.Node{a, ahead}, newD, newE)
 	if got := d.balance(ahead, d.submit(pay(1))); got != 1 {

@@ -57,19 +57,3 @@ func TestASuccessorKeepsARevocationThatOnlyTheLostVotersKnew(t *testing.T) {
 		knownbugs.Show(t, "eve's credential is valid again")
 	}
 }
-
-func TestFoundDoesNotChooseBetweenTwoHistoriesWhoseFilesDoNotMeet(t *testing.T) {
-	d, _, shorter := forkByMemory(t, 0, 100)
-	d.fence(shorter)
-	if out := d.Run(d.found(d.planVoters("d", "e", "f")...)...); out.Code == 0 {
-		knownbugs.Show(t, "the entries of %s are dropped: %s", shorter.Name, out.Stdout)
-	}
-}
-
-func TestALearnerOfAShorterAndEarlierHistoryJoinsOnlyByGivingItUp(t *testing.T) {
-	d, _, shorter := forkByMemory(t, 0, 100)
-	d.mustFound(d.found(d.planVoters("d", "e", "f")...))
-	if out := d.Run(d.join(shorter)...); out.Code == 0 {
-		knownbugs.Show(t, "%s", out.Stdout)
-	}
-}

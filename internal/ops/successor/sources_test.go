@@ -94,7 +94,7 @@ func TestACopyFromBeforeASuccessorInheritsItsArchive(t *testing.T) {
 	d.sealAPack(place)
 	d.MustRun("audit", place)
 	early.Stop()
-	d.MustRun("audit", early.Dir)
+	d.MustAuditWithNoEnd(early.Dir)
 }
 
 func TestCarriedBlocksStaySmallWhereOldCertificatesAreFarApart(t *testing.T) {
@@ -127,7 +127,7 @@ func TestCarriedBlocksStaySmallWhereOldCertificatesAreFarApart(t *testing.T) {
 	d.begin(d.Learners, voters...)
 	d.mustKeep(payment, kept.Index, 9, learner, voters[0])
 	voters[0].Stop()
-	d.MustRun("audit", voters[0].Dir)
+	d.MustAuditWithNoEnd(voters[0].Dir)
 }
 
 func TestASuccessorStartsThoughTheLongestLogIsAtALearnerThatFeedsNoVoter(t *testing.T) {
@@ -296,7 +296,9 @@ func TestASurvivorThatTookASnapshotInAStalledSuccessorIsFoundedOnAgain(t *testin
 	d.Voters[2].Kill()
 	d.fenceAnew(learner)
 	d.fence(a)
-	first := d.mustFound(d.found(d.planVoters("d", "e")...))
+	found := d.found(d.planVoters("d", "e")...)
+	d.proveLagging(found, learner, d.files[0], d.files[1])
+	first := d.mustFound(found)
 	d.begin(survivors)
 	d.awaitSize(a, first.Genesis.Inherited())
 

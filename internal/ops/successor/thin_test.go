@@ -164,6 +164,7 @@ func TestALaggingVoterKeepsNoUnsealedPackOutOfASuccessor(t *testing.T) {
 	d.files = append(d.files, filepath.Join(t.TempDir(), "thin.json"))
 	d.MustRun("successor", "fence", d.files[1], "--config", thin.Dir, "--from", "0")
 	voters := d.planVoters("d", "e")
+	d.proveLagging(d.found(voters...), thin, d.files[1], d.files[0], "--from", "0")
 	if f := d.mustFound(d.found(voters...), "--without-attachments"); f.GivenUp != nil || f.Genesis.Lost().Has(index) {
 		t.Fatalf("it gives up the entries %v, and the attachments of %v", f.GivenUp, f.Genesis.Lost())
 	}

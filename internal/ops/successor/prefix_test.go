@@ -2,6 +2,7 @@ package successor_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -181,4 +182,59 @@ func TestFenceSaysThatAVoterLostDataAtAnEarlierStart(t *testing.T) {
 			t.Errorf("the file says %q", s.Unseen)
 		}
 	}
+}
+
+// dropLeaves makes a file look as if the log had gone on for longer than its last leaves reach back.
+func (d *drill) dropLeaves(file string) {
+	s := logtest.Must(successor.ReadSurvivor(file))
+	s.Leaves = nil
+	testkit.Must(d.t, jsonfile.Write(file, s, 0o600))
+}
+
+func TestFoundDoesNotChooseBetweenTwoHistoriesWhoseFilesDoNotMeet(t *testing.T) {
+	t.Parallel()
+	d, longer, shorter := forkByMemory(t, 0, 100)
+	d.fence(shorter)
+	found := d.found(d.planVoters("d", "e", "f")...)
+	d.MustFail(4, found, "two histories")
+	d.dropLeaves(d.files[0])
+	d.proveLagging(found, longer, d.files[0], d.files[1], "--from", "1000000")
+	d.dropLeaves(d.files[0])
+	d.MustFail(4, found, "two histories")
+}
+
+func TestALearnerOfAShorterAndEarlierHistoryJoinsOnlyByGivingItUp(t *testing.T) {
+	t.Parallel()
+	d, longer, shorter := forkByMemory(t, 0, 100)
+	voters, size := d.planVoters("d", "e", "f"), logtest.Must(successor.ReadSurvivor(d.files[0])).Size()
+	d.mustFound(d.found(voters...))
+	// The winning side may have seen the fork too, and that must not count against it.
+	testkit.Must(t, os.MkdirAll(filepath.Join(longer.DataDir, "evidence"), 0o700))
+	testkit.Must(t, os.WriteFile(filepath.Join(longer.DataDir, replica.EvidenceFile), []byte("{}"), 0o600))
+	d.MustRun(d.join(longer)...)
+	d.begin([]*testcluster.Node{longer, shorter}, voters...)
+	d.submit(pay(1), longer)
+	d.AwaitAlarm(shorter.Name, "conflict")
+	if d.Run("entry", fmt.Sprint(size-1), "--stale", "--node", shorter.Address, "--timeout", "1s").Code == 0 {
+		t.Error("the shorter side has gone on with the longer's entries")
+	}
+	shorter.Stop()
+	d.MustFail(4, d.join(shorter), "another history", "--override")
+	d.MustRun(d.join(shorter, "--override")...)
+	shorter.Start()
+	if got := d.balance(shorter, d.submit(pay(100))); got != 103 {
+		t.Errorf("the balance is %d", got)
+	}
+	for _, kept := range []string{"log", replica.EvidenceFile} {
+		if found, _ := filepath.Glob(filepath.Join(shorter.DataDir, "abandoned-*", kept)); len(found) != 1 {
+			t.Errorf("%s was not kept", kept)
+		}
+	}
+}
+
+// proveLagging follows the advice of found for a survivor that lags further than the file of the longest reaches back.
+func (d *drill) proveLagging(found []string, longest *testcluster.Node, file, laggingFile string, flags ...string) {
+	size := fmt.Sprint(logtest.Must(successor.ReadSurvivor(laggingFile)).Size())
+	d.MustFail(4, found, "Fence "+longest.Name+" again, adding --prove "+size)
+	d.MustRun(append([]string{"successor", "fence", file, "--config", longest.Dir, "--prove", size}, flags...)...)
 }
