@@ -22,6 +22,7 @@ func (n *node) status() *tallyv1.NodeStatus {
 	s.Storage = &tallyv1.StorageStatus{
 		FirstIndex: stored.First, LogBytes: stored.Bytes, DiskFreeBytes: stored.Space.Free, DiskTotalBytes: stored.Space.Total,
 		WrittenBytes: stored.Written, Repairs: stored.Repaired, GivenUpTo: n.keeper.Report().GivenUpTo,
+		ArchivedIndex: n.keeper.ArchiveEnd(),
 	}
 	if n.keeper.KeepsArchive() {
 		s.Storage.ArchiveFoundMs = new(max(0, n.keeper.Report().FoundAt.UnixMilli()))

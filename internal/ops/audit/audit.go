@@ -1,4 +1,5 @@
-// Package audit checks a copy of the log against the genesis alone, and names the first bad index.
+// Package audit checks a copy of the log against the genesis, and names the first bad index.
+// A log that is cut at a certificate is a true log too, so a copy is sound only against an end from outside it.
 //
 // Each kind of copy has a reader that proves its entries certified. They all feed one replay,
 // which runs the state machine and compares every stored result and every agreed state hash.
@@ -6,8 +7,10 @@
 package audit
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tally/machine"
@@ -21,7 +24,11 @@ type Options struct {
 	Machine machine.Factory
 	// Against are certificates that the auditor holds. The copy must reach each, and have its root there.
 	Against []verify.Tail
-	// Rehearse goes on, after a sound replay, to try the upgrade to this build's rules and state machine.
+	// End is where the cluster said that the log ended, or its archive, as the audit began. A copy that ends earlier may only lag, so it is incomplete.
+	End *verify.Tail
+	// NoEnd says why the cluster gave none.
+	NoEnd error
+	// Rehearse goes on, after a sound replay, to try the upgrade to this build's rules and state machine. Any copy will do for that, so it needs no end.
 	Rehearse bool
 	// Progress, if set, is told how many more bytes have been checked.
 	Progress func(bytes int64)
@@ -46,7 +53,7 @@ type Report struct {
 	StateHashes uint64 `json:"state_hashes"`
 	// CertifiedAt is the log time of the certificate that the copy was last checked under.
 	CertifiedAt time.Time `json:"certified_at,omitzero"`
-	// Against lists the sizes of the auditor's own certificates that the copy matched. With none, a copy that was cut short looks the same.
+	// Against lists the sizes of the ends from outside that the copy matched.
 	Against []uint64 `json:"against,omitempty"`
 	// Rehearsed names the versions that an upgrade was tried to.
 	Rehearsed string `json:"rehearsed,omitempty"`
@@ -101,8 +108,16 @@ func (r *replay) conclude() error {
 	if err := r.compareHeld(); err != nil {
 		return err
 	}
-	if len(r.against) > 0 {
-		return faultAt(r.report.Size, "the copy ends here, and a certificate that you gave has %d entries", r.against[len(r.against)-1].Size)
+	for _, held := range slices.Backward(r.against) {
+		if !r.isEnd(held) {
+			return faultAt(r.report.Size, "the copy ends here, and a certificate that you gave has %d entries", held.Size)
+		}
+		r.report.Gaps = append(r.report.Gaps, fmt.Sprintf("the entries from index %d up to %d, which the cluster has and this copy lacks; "+
+			"if it is meant to be older, give --against a receipt or certificate of its time", r.report.Size, held.Size))
+	}
+	if o := r.options; len(o.Against) == 0 && o.End == nil && !o.Rehearse {
+		r.report.Gaps = append(r.report.Gaps, fmt.Sprintf("whether the copy was cut short, since %v; give --against a receipt or certificate that it should reach",
+			cmp.Or(o.NoEnd, errors.New("nothing outside it says where it should end"))))
 	}
 	if r.report.Size == r.report.First {
 		r.report.Gaps = append(r.report.Gaps, "the copy holds no entries")
@@ -115,14 +130,22 @@ func (r *replay) conclude() error {
 	return nil
 }
 
+func (r *replay) isEnd(t verify.Tail) bool {
+	return r.options.End != nil && t == *r.options.End && !slices.Contains(r.options.Against, t)
+}
+
 // compareHeld checks the auditor's certificates that the replay has reached.
 func (r *replay) compareHeld() error {
 	for ; len(r.against) > 0 && r.against[0].Size <= r.entries.Size(); r.against = r.against[1:] {
-		switch held := r.against[0]; {
+		held, whose := r.against[0], "a certificate that you gave"
+		if r.isEnd(held) {
+			whose = "the cluster's log"
+		}
+		switch {
 		case held.Size < r.entries.Size():
-			r.report.Gaps = append(r.report.Gaps, fmt.Sprintf("your certificate of %d entries ends before the copy starts", held.Size))
+			r.report.Gaps = append(r.report.Gaps, fmt.Sprintf("%s, of %d entries, ends before the copy starts", whose, held.Size))
 		case held.Root != r.entries.Root():
-			return faultAt(r.report.First, "the copy's first %d entries are not those of a certificate that you gave", held.Size)
+			return faultAt(r.report.First, "the copy's first %d entries are not those of %s", held.Size, whose)
 		default:
 			r.report.Against = append(r.report.Against, held.Size)
 		}

@@ -27,6 +27,7 @@ type bank struct {
 	accounts   uint64
 	memoSize   int
 	random     *rand.Rand
+	copiedTo   verify.Tail // how far the last copy that was made must reach
 }
 
 func newBank(accounts uint32) *bank {
@@ -43,7 +44,7 @@ func command(n int, c ledger.Command, memoSize int) verify.Entry {
 }
 
 func (b *bank) options() audit.Options {
-	return audit.Options{Genesis: b.Genesis, Machine: ledger.Factory}
+	return audit.Options{Genesis: b.Genesis, Machine: ledger.Factory, End: &b.copiedTo}
 }
 
 func (b *bank) append(entries ...verify.Entry) (first uint64) {
@@ -113,6 +114,7 @@ func (f frozen) write(t *testing.T, dir string) {
 func (b *bank) folder(t testing.TB, first uint64) string {
 	t.Helper()
 	dir := t.TempDir()
+	b.copiedTo = b.Tail
 	s := logtest.Must(store.Open(store.Options{Dir: dir, Genesis: b.Genesis}))
 	trust := verify.NewTrust(logtest.Must(verify.NewHistory(b.Genesis)))
 	var err error
@@ -140,6 +142,7 @@ func (b *bank) archive(t testing.TB) string {
 	t.Helper()
 	dir, source := t.TempDir(), archivetest.NewSource(b.Log, b.results)
 	a := logtest.Must(archive.Open(dir, b.Genesis))
+	b.copiedTo = verify.Tail{Size: archive.PackSize, Root: b.Tree.Frontier(archive.PackSize).Root()}
 	logtest.Must(a.Save(t.Context(), source, logtest.Must(a.Save(t.Context(), source, 0, archive.PackSize)), b.Tree.Size()))
 	return dir
 }

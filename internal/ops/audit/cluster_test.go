@@ -3,6 +3,7 @@ package audit_test
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"tally/internal/net/pki"
 	"tally/internal/ops/audit"
 	"tally/internal/storage/archive/s3test"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"
@@ -87,6 +89,8 @@ func auditRealCluster(t *testing.T, archive string) *testcluster.Cluster {
 		logtest.Must(c.Client("admin", node).Certificate(c.Context(), client.Freshness{MinIndex: last + 1}))
 	}
 	backup := filepath.Join(t.TempDir(), "backup")
+	receipt := filepath.Join(t.TempDir(), "receipt.json")
+	c.MustRun("prove", "result", fmt.Sprint(last), "--receipt", receipt, "--node", c.Voters[0].Address)
 	c.MustRun("backup", "--config", c.Voters[0].Dir, backup)
 
 	for name, check := range map[string]struct {
@@ -96,7 +100,7 @@ func auditRealCluster(t *testing.T, archive string) *testcluster.Cluster {
 	}{
 		"a running voter's folder": {[]string{c.Voters[1].DataDir}, true, pack},
 		"a pruned folder":          {[]string{learner.Dir}, false, pack},
-		"a backup":                 {[]string{backup, "--genesis", filepath.Join(c.UserDir("admin"), "genesis.json")}, true, pack},
+		"a backup":                 {[]string{backup, "--against", receipt, "--genesis", filepath.Join(c.UserDir("admin"), "genesis.json")}, true, pack},
 		"the archive":              {[]string{archive}, true, pack},
 		"the pruned learner":       {[]string{"--node", learner.Address}, true, last},
 	} {
@@ -116,4 +120,40 @@ func auditRealCluster(t *testing.T, archive string) *testcluster.Cluster {
 		t.Errorf("a replay that differs gave %+v", r)
 	}
 	return c
+}
+
+func TestACopyThatIsCutAtACertificateIsNotSound(t *testing.T) {
+	t.Parallel()
+	place := t.TempDir()
+	c := testcluster.Start(t, testcluster.Options{Learners: 1, Args: []string{"--archive", place}})
+	c.MustRun("archive", "init", place)
+	seal := func(packs int) {
+		c.Fill(pack, 0)
+		c.Await(func() error {
+			found, _ := filepath.Glob(fmt.Sprintf("%s/*/seals/*/%020d", place, packs*pack))
+			if len(found) == 0 || c.Voters[0].Status().GetStorage().GetArchivedIndex() < uint64(packs*pack) {
+				return errors.New("the pack is not archived")
+			}
+			return nil
+		})
+	}
+	seal(1)
+	learner, backup, cutArchive := c.Learners[0], filepath.Join(t.TempDir(), "backup"), t.TempDir()
+	testkit.Must(t, os.CopyFS(cutArchive, os.DirFS(place)))
+	c.MustRun("audit", cutArchive)
+	c.MustRun("audit", learner.Dir)
+	c.MustRun("backup", "--config", learner.Dir, backup)
+	learner.Stop()
+	seal(2)
+
+	c.MustRun("audit", place)
+	c.MustFail(7, []string{"audit", cutArchive}, "from index 4096 up to 8192")
+	c.MustFail(7, []string{"audit", learner.Dir}, "this copy lacks")
+	c.MustFail(7, []string{"audit", backup}, "--against")
+	for _, n := range c.Voters[1:] {
+		n.Stop()
+	}
+	for _, copied := range [][]string{{place}, {c.Voters[0].Dir}} {
+		c.MustFail(7, append([]string{"audit", "--timeout", "2s"}, copied...), "cut short")
+	}
 }

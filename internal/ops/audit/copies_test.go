@@ -62,6 +62,7 @@ func TestASuccessorsGenesisAcceptsJustTheCopiesThatItInherits(t *testing.T) {
 	b := newBank(10)
 	b.transfers(20, 10)
 	taken := b.checkpoint("a", "b").witnessed()
+	ends := map[string]verify.Tail{}
 	copyNow := func(first uint64) string {
 		b.transfers(10, 10)
 		data := b.folder(t, first)
@@ -70,6 +71,7 @@ func TestASuccessorsGenesisAcceptsJustTheCopiesThatItInherits(t *testing.T) {
 		if err != nil || len(m.Unvouched) > 0 {
 			t.Fatalf("unvouched: %v; %v", m.Unvouched, err)
 		}
+		ends[dir] = b.Tail
 		return dir
 	}
 	inherited := map[string]bool{copyNow(0): true, copyNow(taken.Size): true, copyNow(taken.Size): true}
@@ -77,6 +79,7 @@ func TestASuccessorsGenesisAcceptsJustTheCopiesThatItInherits(t *testing.T) {
 	options.Genesis = b.Successor().Genesis
 	inherited[copyNow(0)], inherited[copyNow(taken.Size)] = false, false
 	for dir, sound := range inherited {
+		options.End = new(ends[dir])
 		if r := logtest.Must(audit.Folder(t.Context(), dir, options)); (r.Verdict == audit.Sound) != sound {
 			t.Errorf("entries %d to %d of the %d inherited are %s: %v", r.First, r.Size, options.Genesis.Inherited(), r.Verdict, r.Fault)
 		}

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,8 +45,8 @@ func TestWhatEarlierVersionsStoredStillOpens(t *testing.T) {
 			var stdout, stderr bytes.Buffer
 			args := append([]string{command, filepath.Join(dir, name), "--json", "--genesis", filepath.Join(dir, "genesis.json")}, flags...)
 			want := 0
-			if command == "verify" && filepath.Base(file) == "v1.zip" {
-				want = 7 // Receipts of version 1 leave their results out.
+			if command == "audit" || command == "verify" && filepath.Base(file) == "v1.zip" {
+				want = 7 // No cluster gives an audit its end, and receipts of version 1 leave their results out.
 			}
 			if code := cli.Main(t.Context(), args, nil, &stdout, &stderr); code != want {
 				t.Fatalf("%s in %s gives exit code %d: %s", name, file, code, &stderr)
@@ -68,8 +69,8 @@ func TestWhatEarlierVersionsStoredStillOpens(t *testing.T) {
 
 // sameFindings compares what every version has reported.
 func sameFindings(got, then audit.Report) bool {
-	then.CertifiedAt, then.Verdict = got.CertifiedAt, audit.Sound
-	return reflect.DeepEqual(got, then)
+	then.CertifiedAt, then.Verdict, then.Gaps = got.CertifiedAt, audit.Incomplete, got.Gaps
+	return len(got.Gaps) == 1 && strings.Contains(got.Gaps[0], "cut short") && reflect.DeepEqual(got, then)
 }
 
 var pinnedCopies = []string{"voter", "learner", "backup", "archive"}

@@ -19,13 +19,17 @@ func TestOnlyWhatWasCheckedIsCalledSound(t *testing.T) {
 		change func(*audit.Options)
 		want   audit.Verdict
 	}{
-		"nothing more":           {func(*audit.Options) {}, audit.Sound},
-		"an earlier certificate": {func(o *audit.Options) { o.Against = []verify.Tail{early} }, audit.Sound},
-		"a later certificate":    {func(o *audit.Options) { o.Against = []verify.Tail{b.Tail, early} }, audit.Bad},
-		"another history":        {func(o *audit.Options) { o.Against = []verify.Tail{forged} }, audit.Bad},
-		"no state machine":       {func(o *audit.Options) { o.Machine = nil }, audit.Incomplete},
+		"nothing more":               {func(*audit.Options) {}, audit.Incomplete},
+		"an end that it reaches":     {func(o *audit.Options) { o.End = &early }, audit.Sound},
+		"the log's later end":        {func(o *audit.Options) { o.End = &b.Tail }, audit.Incomplete},
+		"the end of another history": {func(o *audit.Options) { o.End = &forged }, audit.Bad},
+		"an earlier certificate":     {func(o *audit.Options) { o.Against = []verify.Tail{early} }, audit.Sound},
+		"a later certificate":        {func(o *audit.Options) { o.Against = []verify.Tail{b.Tail, early} }, audit.Bad},
+		"another history":            {func(o *audit.Options) { o.Against = []verify.Tail{forged} }, audit.Bad},
+		"no state machine":           {func(o *audit.Options) { o.Machine, o.End = nil, &early }, audit.Incomplete},
 	} {
 		options := b.options()
+		options.End = nil
 		test.change(&options)
 		for _, r := range []audit.Report{logtest.Must(audit.Folder(t.Context(), dir, options)), logtest.Must(audit.Archive(t.Context(), archived, options))} {
 			matched := len(options.Against) == 0 || r.Verdict != audit.Sound || slices.Equal(r.Against, []uint64{early.Size})

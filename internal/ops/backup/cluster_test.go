@@ -23,7 +23,7 @@ func TestAVoterAndALearnerAreRestoredUnderLoad(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "monday")
 	c.MustRun("backup", dir, "--config", voter.Dir)
 	c.MustRun("backup", dir, "--check", "--genesis", filepath.Join(voter.Dir, "genesis.json"))
-	c.MustRun("audit", dir)
+	c.MustAuditWithNoEnd(dir)
 	c.MustFail(1, []string{"backup", dir, "--config", voter.Dir}, "not empty")
 	c.MustFail(1, []string{"restore", dir, "--config", voter.Dir, "--overwrite"}, "stop that node")
 

@@ -170,3 +170,9 @@ func writeFile(fsys disk.FS, name string, fill func(io.Writer) error) error {
 	}
 	return disk.WriteWith(fsys, name, fill)
 }
+
+// Holds reports whether a folder is a backup, finished or not.
+func Holds(fsys disk.FS, dir string) bool {
+	files, _ := fsys.List(dir) // Its reader says why it cannot be read.
+	return slices.ContainsFunc(files, func(f disk.Info) bool { return f.Name == manifestName || f.Name == claimName })
+}

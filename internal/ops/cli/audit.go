@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -32,14 +33,16 @@ func (a *app) auditCommand() *cobra.Command {
 	return a.replayCommand(auditFlags{}, &cobra.Command{
 		Use:   "audit {FOLDER | s3://BUCKET/PREFIX | --node HOST:PORT}",
 		Short: "Check a data folder, backup, archive or running node against the genesis file",
-		Long: `Check every entry of a copy of the log against the genesis file alone, replay the state machine, and name the
+		Long: `Check every entry of a copy of the log against the genesis file, replay the state machine, and name the
 first bad index. Nothing is changed, so a node may be running in the folder.
 
-A copy that was cut short is still a true log. To notice that, give --against a recent receipt or certificate.
+A copy that was cut short is still a true log, so "sound" takes an end from outside the copy. With connection settings,
+the cluster gives one: a barrier, or how far it has archived. For a backup, a stopped node, or with no cluster in
+reach, give --against a receipt or certificate that the copy should reach.
 
 The exit code is 0 if the copy is sound, 6 if it is not, 7 if too little could be checked, and 1 or 3 if it could not be read.`,
-		Example: `  tally audit --genesis genesis.json /backups/monday
-  tally audit --genesis genesis.json 's3://bank-log/tally?region=eu-central-1'
+		Example: `  tally audit --genesis genesis.json /backups/monday --against monday-receipt.json
+  tally audit 's3://bank-log/tally?region=eu-central-1'
   tally audit --node learner-1.example:7400`,
 	})
 }
@@ -81,20 +84,31 @@ func (a *app) audit(ctx context.Context, location string, flags auditFlags) erro
 		}
 		options.Against = append(options.Against, held...)
 	}
+	if len(flags.against) == 0 && !flags.rehearse {
+		options.End, options.NoEnd = a.askEnd(ctx, location, genesis)
+	}
 	var report audit.Report
 	switch {
 	case flags.node != "":
 		report, err = a.auditNode(ctx, flags, options)
 	case isArchive(location):
 		report, err = audit.Archive(ctx, location, options)
+		if _, unreachable := errors.AsType[*net.OpError](err); unreachable {
+			err = withExit(exitUnavailable, err)
+		}
 	default:
+		if options.End != nil {
+			waiting, cancel := a.deadline(ctx)
+			audit.AwaitFolder(waiting, dataFolderIn(location), genesis, options.End.Size)
+			cancel()
+		}
 		report, err = audit.Folder(ctx, dataFolderIn(location), options)
 	}
 	_ = bar.Finish()
 	if err != nil {
 		return err
 	}
-	if err := a.print(report, func(w io.Writer) { printAudit(w, report, time.Since(started)) }); err != nil {
+	if err := a.print(report, func(w io.Writer) { printAudit(w, report, options, time.Since(started)) }); err != nil {
 		return err
 	}
 	switch report.Verdict {
@@ -167,6 +181,11 @@ func (a *app) auditNode(ctx context.Context, flags auditFlags, options audit.Opt
 		return audit.Report{}, err
 	}
 	defer reader.Close()
+	if options.End != nil { // A node that does not get there in time is audited as far as it is, and the verdict says so.
+		waiting, cancel := a.deadline(ctx)
+		_, _ = reader.Certificate(waiting, client.Freshness{MinIndex: options.End.Size})
+		cancel()
+	}
 	report, err := audit.Node(ctx, audit.Live{Reader: reader, Thin: flags.thin, Patience: a.timeout}, options)
 	if errors.Is(err, client.ErrUnavailable) {
 		err = withExit(exitUnavailable, err)
@@ -174,7 +193,7 @@ func (a *app) auditNode(ctx context.Context, flags auditFlags, options audit.Opt
 	return report, err
 }
 
-func printAudit(w io.Writer, r audit.Report, took time.Duration) {
+func printAudit(w io.Writer, r audit.Report, o audit.Options, took time.Duration) {
 	t := newTable(w)
 	t.row("Cluster", r.Cluster)
 	t.row("Certified", fmt.Sprintf("%s entries from index %d (%s in %s)", count(r.Size-r.First-r.GivenUp), r.First, humanize.Bytes(uint64(r.Bytes)), took.Round(time.Millisecond)))
@@ -182,9 +201,12 @@ func printAudit(w io.Writer, r audit.Report, took time.Duration) {
 	if !r.CertifiedAt.IsZero() {
 		t.row("Log time", r.CertifiedAt.Format(timeLayout))
 	}
-	if len(r.Against) == 0 {
-		t.row("Against", "the genesis alone, which cannot tell whether later entries exist; see --against")
-	} else {
+	switch {
+	case len(r.Against) == 0:
+		t.row("Against", "the genesis alone")
+	case o.End != nil:
+		t.row("Against", fmt.Sprintf("the genesis, and the %d entries that the cluster said this copy should have", o.End.Size))
+	default:
 		t.row("Against", fmt.Sprintf("the genesis, and your certificates up to one of %d entries", slices.Max(r.Against)))
 	}
 	t.row("Replayed", fmt.Sprintf("%s entries, matching %s agreed state hashes", count(r.Replayed), count(r.StateHashes)))

@@ -35,8 +35,10 @@ type StorageStatus struct {
 	GivenUpTo uint64 `protobuf:"varint,7,opt,name=given_up_to,json=givenUpTo,proto3" json:"given_up_to,omitempty"`
 	// When the last check of the archive began that missed nothing, by this node's clock, or zero. Absent if it does not check one.
 	ArchiveFoundMs *int64 `protobuf:"varint,8,opt,name=archive_found_ms,json=archiveFoundMs,proto3,oneof" json:"archive_found_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The archive must hold every entry before this index, by what this node has found there or the voters have logged.
+	ArchivedIndex uint64 `protobuf:"varint,9,opt,name=archived_index,json=archivedIndex,proto3" json:"archived_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StorageStatus) Reset() {
@@ -125,11 +127,18 @@ func (x *StorageStatus) GetArchiveFoundMs() int64 {
 	return 0
 }
 
+func (x *StorageStatus) GetArchivedIndex() uint64 {
+	if x != nil {
+		return x.ArchivedIndex
+	}
+	return 0
+}
+
 var File_tally_v1_status_storage_proto protoreflect.FileDescriptor
 
 const file_tally_v1_status_storage_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtally/v1/status_storage.proto\x12\btally.v1\"\xc2\x02\n" +
+	"\x1dtally/v1/status_storage.proto\x12\btally.v1\"\xe9\x02\n" +
 	"\rStorageStatus\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x1b\n" +
@@ -139,7 +148,8 @@ const file_tally_v1_status_storage_proto_rawDesc = "" +
 	"\rwritten_bytes\x18\x05 \x01(\x04R\fwrittenBytes\x12\x18\n" +
 	"\arepairs\x18\x06 \x01(\x04R\arepairs\x12\x1e\n" +
 	"\vgiven_up_to\x18\a \x01(\x04R\tgivenUpTo\x12-\n" +
-	"\x10archive_found_ms\x18\b \x01(\x03H\x00R\x0earchiveFoundMs\x88\x01\x01B\x13\n" +
+	"\x10archive_found_ms\x18\b \x01(\x03H\x00R\x0earchiveFoundMs\x88\x01\x01\x12%\n" +
+	"\x0earchived_index\x18\t \x01(\x04R\rarchivedIndexB\x13\n" +
 	"\x11_archive_found_msB Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
 
 var (
