@@ -92,6 +92,10 @@ func (r *Replica) FetchIDs(ctx context.Context) error {
 func (r *Replica) readArchivedIDs(ctx context.Context) error {
 	r.snapshots.fetching.Lock()
 	defer r.snapshots.fetching.Unlock()
+	// A successor that was founded around a hole may have forgotten every id that it inherits.
+	if g := r.cfg.Genesis; g.Base != nil && g.Base.Certificate.Forgotten >= g.Base.Certificate.Time+g.HorizonMS && r.store.First() <= g.Inherited() {
+		return r.store.AddIDs(nil, true)
+	}
 	last, ok := r.store.Last()
 	if !ok {
 		return errors.New("no certificate says yet which ids are forgotten")

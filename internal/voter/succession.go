@@ -67,7 +67,10 @@ func (v *Voter) inherit(ctx context.Context) error {
 		defer file.Close()
 		v.sources.Store(&file.Sources)
 		defer v.sources.Store(nil)
-		if err := v.followUntil(ctx, func() bool { return !log.LacksIDs() && log.Size() >= file.First }); err != nil {
+		for file.Snapshot && log.Size() < file.First && ctx.Err() == nil {
+			v.borrowSnapshot(ctx, file.Sources)
+		}
+		if err := v.followUntil(ctx, func() bool { return log.Size() >= file.First }); err != nil {
 			return err
 		}
 		err = v.acceptCarried(ctx, file)
@@ -76,6 +79,19 @@ func (v *Voter) inherit(ctx context.Context) error {
 		v.cfg.Logger.Warn("this voter must get the inherited log from its peers", "cause", err)
 	}
 	return v.followUntil(ctx, func() bool { return log.Size() >= genesis.Inherited() })
+}
+
+// borrowSnapshot asks the survivors once, and then the other voters, which may have gone on without this one.
+func (v *Voter) borrowSnapshot(ctx context.Context, sources []string) {
+	for _, seat := range v.cfg.Replica.Trust().History().Membership().Seats {
+		if seat.Address != v.cfg.Address {
+			sources = append(slices.Clip(sources), seat.Address)
+		}
+	}
+	if err := v.cfg.Replica.FetchSnapshot(ctx, slices.Concat(sources, v.links.hinted())); err != nil {
+		v.cfg.Logger.Debug("no node has lent the inherited state yet", "error", err)
+		wait.Sleep(ctx, time.Second)
+	}
 }
 
 // InheritsFrom reports whether this voter still needs the log of the survivor at an address.

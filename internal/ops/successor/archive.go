@@ -25,6 +25,8 @@ type ArchiveSighting struct {
 	Unread   string           `json:"unread,omitempty"` // why it could not tell how many entries are sealed
 }
 
+var errNoArchive = errors.New("it knows of no archive; fence it again with --archive")
+
 // sealPatience is how long the archive has to give its newest seal.
 const sealPatience = time.Minute
 
@@ -42,7 +44,7 @@ func (n *stopped) archivePlace() (string, error) {
 func (n *stopped) useArchive() error {
 	place, err := n.archivePlace()
 	if place == "" {
-		return errors.Join(errors.New("it knows of no archive; fence it again with --archive"), err)
+		return errors.Join(errNoArchive, err)
 	}
 	a, err := archive.OpenVia(place, n.genesis, n.dial)
 	if err == nil {

@@ -15,13 +15,17 @@ var ErrWouldDrop = errors.New("the successor would drop entries")
 // estate is the longest log that the survivors and the archive give together. It is the source's log, and then
 // the archive's entries and those of the survivors' stretches, which take turns where the archive is damaged.
 type estate struct {
-	source Survivor     // zero if every survivor is thin
+	source Survivor     // zero if the whole log is carried
 	trust  verify.Trust // at the end of the source's log
 	peers  []string     // that the voters copy that log from
 	rules  uint64       // the newest that a survivor or the archive has in force
 	givers []string     // the survivors whose stretches go on from it
-	reads  []read
-	extra  []taken // from the stretches; the archive has those between them
+	// A thin source lends only its snapshot, so the rest of its stretch is carried too.
+	thinSource    *held
+	afterSnapshot []taken
+
+	reads []read
+	extra []taken // from the stretches; the archive has those between them
 	// lost are the attachments that earlier foundings gave up. With takesThin, this one gives up any other that nobody has.
 	lost      verify.Lost
 	takesThin bool
@@ -79,6 +83,11 @@ func gather(ctx context.Context, l lineage, r Request) (*estate, error) {
 	}
 	e.noteLost(l, r)
 	e.salvage = e.salvageFrom(ctx, r)
+	if e.thinSource != nil {
+		if err := e.takeAfterSnapshot(stretches); err != nil {
+			return nil, err
+		}
+	}
 	slices.SortStableFunc(stretches, func(a, b *held) int { return compareTails(a.last, b.last) })
 	for size := ^uint64(0); size != e.frontier.Size(); { // A longer stretch may start where a shorter one ends, or the other way round.
 		if err := e.takeSealed(ctx, archived); err != nil {
@@ -175,7 +184,7 @@ func (e *estate) noteCertificates(h *held) {
 	case h.First > e.proved:
 		e.owe(h.last.Size, h.startsLate(h.last.Size, e.proved))
 	case e.isContinuedBy(h):
-		e.owe(h.last.Size, e.lacking(h, h.last.Size))
+		e.owe(h.last.Size, e.lacking(h, h.last.Size, e.frontier.Size()))
 	default:
 		e.owe(h.last.Size, fmt.Errorf("%s has %d entries, of another history", h.name, h.last.Size))
 	}
@@ -226,7 +235,7 @@ func (e *estate) takeCarried(h *held, all []*held) {
 		for index := size; index < h.carried.Size; index++ {
 			entry, fit := e.complete(h.entries[index-h.First], index, all)
 			if !fit {
-				e.owe(h.carried.Size, e.lacking(h, h.carried.Size))
+				e.owe(h.carried.Size, e.lacking(h, h.carried.Size, index))
 				return
 			}
 			e.take(entry, h)

@@ -44,11 +44,11 @@ func (n *stopped) describeHoldings(ctx context.Context, s *Survivor) {
 	if err != nil {
 		s.Unreadable = err.Error()
 	}
-	if s.First == 0 || s.Thin {
+	if s.First == 0 {
 		return
 	}
-	if err := n.checkPruned(ctx); err != nil {
-		s.Missing = err.Error()
+	if s.Pruned, err = n.checkPruned(ctx); err != nil {
+		s.Pruned, s.Missing = nil, err.Error()
 	}
 }
 
@@ -95,48 +95,61 @@ func rulesIn(changes []verify.Change) (rules uint64) {
 	return rules
 }
 
-// checkPruned looks for a sound snapshot that the log continues, with all the entries before it in the archive.
-func (n *stopped) checkPruned(ctx context.Context) error {
+// checkPruned looks for a sound snapshot that the log continues. Every entry before that must be in the archive, or be given up there.
+func (n *stopped) checkPruned(ctx context.Context) (*Pruned, error) {
 	place, err := n.archivePlace()
 	if place == "" {
-		return errors.Join(errors.New("it knows of no archive; fence it again with --archive"), err)
+		return nil, errors.Join(errNoArchive, err)
 	}
-	err = n.checkPrunedIn(ctx, place)
+	p, err := n.checkPrunedIn(ctx, place)
 	// A note outlasts a restore. The node itself would go by its log.
-	if logged, _ := n.loggedPlace(); err != nil && n.Archive == "" && logged != "" && logged != place && n.checkPrunedIn(ctx, logged) == nil {
-		n.Archive, n.stale = logged, place
-		return nil
+	if logged, _ := n.loggedPlace(); err != nil && n.Archive == "" && logged != "" && logged != place {
+		if p, loggedErr := n.checkPrunedIn(ctx, logged); loggedErr == nil {
+			n.Archive, n.stale = logged, place
+			return p, nil
+		}
 	}
-	return err
+	return p, err
 }
 
-func (n *stopped) checkPrunedIn(ctx context.Context, place string) error {
+func (n *stopped) checkPrunedIn(ctx context.Context, place string) (*Pruned, error) {
 	a, err := archive.OpenVia(place, n.genesis, n.dial)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	size, err := n.oldestSnapshot()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	anchor, err := n.store.Anchor(size)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if _, err = a.Records(ctx, anchor, size-1, 1); err != nil && n.identity.Roles.Has(pki.Voter) {
-		// Once it runs, a voter saves what it holds after a range that was given up, and then lends its snapshot.
-		if end, _ := a.GivenUpTo(ctx, 0); end >= n.store.First() {
-			return nil
+	// Once it runs, a voter saves what it holds after a range that was given up, and then lends its snapshot.
+	if end, _ := a.GivenUpTo(ctx, 0); end < n.store.First() || !n.identity.Roles.Has(pki.Voter) {
+		if err := checkArchived(ctx, a, anchor); err != nil {
+			return nil, explainMissing(place, size, err)
 		}
 	}
+	return n.describeHoles(ctx, a, anchor)
+}
+
+func checkArchived(ctx context.Context, a *archive.Archive, anchor archive.Anchor) (err error) {
+	size := anchor.Size()
 	for index := uint64(0); index < size && err == nil; index += archive.GroupSize {
-		err = a.Check(ctx, index, size)
+		err = a.Check(ctx, index, size+archive.PackSize-1)
 	}
-	if err != nil {
-		return fmt.Errorf("the archive %s must hold the entries before its snapshot at index %d: %w. "+
-			"If that archive is lost for good, label a new one, give up what no node holds, and fence the voter again", place, size, err)
+	if err == nil {
+		// A listing does not show whose log that is.
+		if _, err = a.Records(ctx, anchor, size-1, 1); err != nil {
+			if end, _ := a.GivenUpTo(ctx, size-1); end > 0 {
+				return nil
+			}
+		}
+	} else if unlabelled := a.Identify(ctx); unlabelled != nil {
+		return unlabelled
 	}
-	return nil
+	return err
 }
 
 func (n *stopped) oldestSnapshot() (oldest uint64, _ error) {

@@ -4,28 +4,16 @@ package successor_test
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"tally/internal/net/pki"
 	"tally/internal/node/config"
-	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/internal/testing/knownbugs"
 )
-
-func TestASuccessorIsFoundedOnAPrunedLearnerThoughTheArchiveHasLostAPack(t *testing.T) {
-	d, place, _, _, _ := leaveAPrunedThinLearner(t)
-	for _, object := range logtest.Must(filepath.Glob(place + "/*/packs/*/*00000000.*")) {
-		testkit.Must(t, os.Remove(object))
-	}
-	if out := d.Run(append(d.found(d.planVoters("d", "e", "f")...), "--without-attachments")...); out.Code != 0 {
-		knownbugs.Show(t, "the learner has every balance, and there is no successor: %s", out.Stderr)
-	}
-}
 
 func TestANodeGoesOnWithoutADamagedAttachmentThatWasGivenUp(t *testing.T) {
 	d, full, index := spoilALostAttachmentsEntry(t, 0)

@@ -54,7 +54,7 @@ func (e *estate) salvageFrom(ctx context.Context, r Request) func(uint64, verify
 
 // checkNoneLeftOut refuses to give up an attachment that a survivor may have in its log, before the part that is in its file.
 func (e *estate) checkNoneLeftOut(survivors []Survivor) error {
-	for _, entry := range e.extra {
+	for _, entry := range slices.Concat(e.afterSnapshot, e.extra) {
 		index := entry.index
 		if entry.Withheld == nil || e.lost.Has(index) {
 			continue
@@ -69,12 +69,12 @@ func (e *estate) checkNoneLeftOut(survivors []Survivor) error {
 }
 
 // lacking explains why the estate ends before a stretch's entries do.
-func (e *estate) lacking(h *held, size uint64) error {
+func (e *estate) lacking(h *held, size, index uint64) error {
 	advice := "fence a full learner or a backup that has it, or add --without-attachments to keep the entries without the attachments that nobody has"
 	if e.rules < verify.ThirdRules {
 		advice += "; every node and client must then run this release"
 	}
-	return errors.Join(fmt.Errorf("%s has %d entries, but no survivor has the attachment of entry %d; %s", h.name, size, e.frontier.Size(), advice), e.unsalvaged)
+	return errors.Join(fmt.Errorf("%s has %d entries, but no survivor has the attachment of entry %d; %s", h.name, size, index, advice), e.unsalvaged)
 }
 
 // allLost lists the estate's entries that lack their attachments. A range runs on over entries that never had one.
@@ -85,9 +85,9 @@ func (e *estate) allLost() (all verify.Lost) {
 			all = append(all, verify.Range{First: r.First, Last: min(r.Last, size-1)})
 		}
 	}
-	inRange := false
-	for i, entry := range e.extra {
-		inRange = inRange && e.extra[i-1].index+1 == entry.index // The archive's entries have their attachments.
+	inRange, entries := false, slices.Concat(e.afterSnapshot, e.extra)
+	for i, entry := range entries {
+		inRange = inRange && entries[i-1].index+1 == entry.index // The archive's entries have their attachments.
 		switch index := entry.index; {
 		case len(entry.Attachment) > 0:
 			inRange = false

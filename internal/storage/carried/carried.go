@@ -20,22 +20,30 @@ import (
 const Name = "carried"
 
 const (
-	magic    = "tally carried\n"
-	version  = 1
-	maxFrame = verify.MaxBlock + 1<<16
+	magic = "tally carried\n"
+	// A head has version 2 just if it has Snapshot, so an earlier release reads every file that it could use.
+	version         = 1
+	snapshotVersion = 2
+	maxFrame        = verify.MaxBlock + 1<<16
 )
 
 // Head starts the file.
 type Head struct {
-	Nonce   verify.Hash // of the successor's genesis
-	First   uint64      // the index at which the blocks start
-	Sources []string    // the addresses of nodes that hold the entries before it
+	Nonce verify.Hash // of the successor's genesis
+	First uint64      // the index at which the blocks start
+	// Snapshot says that the sources cannot serve those entries, and lend a snapshot at First or later instead.
+	Snapshot bool
+	Sources  []string // the addresses of nodes that hold the entries before it
 }
 
 // WriteHead starts a file.
 func WriteHead(to io.Writer, h Head) error {
 	w := wire.Writer(magic)
-	w.U8(version)
+	if h.Snapshot {
+		w.U8(snapshotVersion)
+	} else {
+		w.U8(version)
+	}
 	w.Raw(h.Nonce[:])
 	w.U64(h.First)
 	for _, address := range h.Sources {
@@ -98,7 +106,10 @@ func (f *File) readHead(genesis verify.Genesis) error {
 	if string(r.Raw(len(magic))) != magic {
 		r.Fail("it is no file of carried entries")
 	}
-	r.Version("the file of carried entries", version)
+	stated := r.U8()
+	if f.Snapshot = stated == snapshotVersion; stated != version && !f.Snapshot {
+		r.Fail("it has format version %d, and this build reads up to version %d; use a newer tally", stated, snapshotVersion)
+	}
 	r.Fill(f.Nonce[:])
 	f.First = r.U64()
 	for r.Len() > 0 && r.Err() == nil {

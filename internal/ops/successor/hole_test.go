@@ -1,0 +1,127 @@
+package successor_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"tally/client"
+	"tally/internal/node/config"
+	"tally/internal/ops/successor"
+	"tally/internal/storage/archive"
+	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
+	"tally/internal/testing/kit/testcluster"
+	"tally/verify"
+)
+
+// giveUpAsAdvised demands a refusal that names a lost range, and gives that up.
+func (d *drill) giveUpAsAdvised(place string, found []string) verify.Range {
+	d.t.Helper()
+	out := d.Run(found...)
+	named := regexp.MustCompile(`archive give-up --from (\d+) --to (\d+)`).FindStringSubmatch(out.Stderr)
+	if out.Code == 0 || named == nil {
+		d.t.Fatalf("found names no lost range: %+v", out)
+	}
+	d.MustRun("archive", "give-up", place, "--genesis", filepath.Join(d.Dir, config.GenesisFile), "--from", named[1], "--to", named[2])
+	var hole verify.Range
+	logtest.Must(fmt.Sscan(named[1]+" "+named[2], &hole.First, &hole.Last))
+	hole.Last--
+	return hole
+}
+
+// awaitNewIDs waits until the successor takes an id that is made now.
+func awaitNewIDs(f successor.Founded) {
+	time.Sleep(time.Until(time.UnixMilli(f.Genesis.Base.Certificate.Forgotten + 1)))
+}
+
+// mustNotPayAgain resends an inherited command, which must keep its index or be left to a look-up.
+func (d *drill) mustNotPayAgain(command client.Command, index uint64) {
+	d.t.Helper()
+	again, err := d.Client("admin").Submit(d.Context(), command)
+	if err == nil && again.Index != index || err != nil && !errors.Is(err, client.ErrUnknown) {
+		d.t.Errorf("a resend of entry %d gives index %d, %v", index, again.Index, err)
+	}
+}
+
+func TestASuccessorIsFoundedOnAPrunedLearnerThoughTheArchiveHasLostAPack(t *testing.T) {
+	t.Parallel()
+	d, place, archived, payment, index := leaveAPrunedThinLearner(t)
+	for _, object := range logtest.Must(filepath.Glob(place + "/*/packs/*/*00000000.*")) {
+		testkit.Must(t, os.Remove(object))
+	}
+	thin, voters := d.Learners[0], d.planVoters("d", "e", "f")
+	fence := []string{"successor", "fence", d.files[0], "--config", thin.Dir, "--from", "0"}
+	found := append(d.found(voters...), "--without-attachments")
+	d.MustRun(fence...)
+	hole := d.giveUpAsAdvised(place, found)
+	d.MustRun(fence...)
+	d.MustFail(4, d.found(voters...), "add --without-attachments")
+	f, size := d.mustFound(found), logtest.Must(successor.ReadSurvivor(d.files[0])).Size()
+	if want := (verify.Range{First: 0, Last: archive.PackSize - 1}); hole != want || !slices.Equal(f.Holes, []verify.Range{want}) || f.GivenUp != nil || f.Certified != size {
+		t.Fatalf("of %d entries it inherits %d, with the holes %v, and gives up %v", size, f.Certified, f.Holes, f.GivenUp)
+	}
+	d.begin(d.Learners, voters...)
+	awaitNewIDs(f)
+	last := d.submit(pay(100))
+	d.mustNotPayAgain(payment, index)
+	for _, n := range append(voters, thin) {
+		if got := d.balance(n, last); got != 185 { // with the 9 that was paid in the hole
+			t.Errorf("%s has the balance %d", n.Name, got)
+		}
+	}
+	if kept := logtest.Must(d.Client("admin", voters[0]).Entry(d.Context(), index, client.Freshness{})); kept.Entry.Leaf() != payment.Entry("admin").Leaf() {
+		t.Errorf("entry %d is %+v", index, kept.Entry)
+	}
+	logtest.Must(d.Client("admin", voters[1]).Entry(d.Context(), archive.PackSize, client.Freshness{}))
+	d.MustFail(3, []string{"entry", fmt.Sprint(archived), "--node", voters[0].Address}, "00000000.head")
+	d.Prune(last.Index, voters...)
+}
+
+// The voters' ids are lost with them, and those of the last moments with the archive.
+func TestASuccessorVotesThoughTheWholeArchiveIsLostWithItsRecentIDs(t *testing.T) {
+	t.Parallel()
+	for name, thin := range map[string]bool{"full": false, "thin": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			place := t.TempDir()
+			d := newDrill(t, testcluster.Options{Learners: 1, Horizon: 20 * time.Second, Args: []string{"--archive", place, "--retain", "1MiB"}})
+			learner, payment := d.Learners[0], pay(9)
+			if thin {
+				d.makeThin(learner)
+			}
+			index := d.submit(payment).Index
+			d.Prune(index+1, learner)
+			d.submit(pay(1), learner)
+			for _, n := range slices.Concat(d.Learners, d.Voters) {
+				n.Stop()
+			}
+			testkit.Must(t, errors.Join(os.RemoveAll(place), os.Mkdir(place, 0o700)))
+			d.MustRun("archive", "init", place, "--genesis", filepath.Join(d.Dir, config.GenesisFile))
+			d.files = []string{filepath.Join(t.TempDir(), "learner.json")}
+			voters, fence := d.planVoters("d", "e", "f"), []string{"successor", "fence", d.files[0], "--config", learner.Dir, "--from", "0"}
+			found := append(d.found(voters...), "--without-attachments")
+			d.MustRun(fence...)
+			d.giveUpAsAdvised(place, found)
+			d.MustRun(fence...)
+			f := d.mustFound(found)
+			d.begin(d.Learners, voters...)
+			for _, n := range voters {
+				n.AwaitReady()
+			}
+			d.mustNotPayAgain(payment, index)
+			awaitNewIDs(f)
+			last := d.submit(pay(100))
+			for _, n := range append(voters, learner) {
+				if got := d.balance(n, last); got != 110 {
+					t.Errorf("%s has the balance %d", n.Name, got)
+				}
+			}
+		})
+	}
+}
