@@ -24,7 +24,8 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 
 | file | about | since then |
 |---|---|---|
-| [no-second-history](no-second-history.md) | Permits: why a power cut waits for an operator | |
+| [no-second-history](no-second-history.md) | Permits: why a power cut waits for an operator | **In part replaced.** With [notaries](notaries.md) it does not. |
+| [notaries](notaries.md) | An outside record of each vote: its rules, its price, and the unattended start | |
 | [catch-up-by-the-feed](catch-up-by-the-feed.md) | Why a lagging voter fetches certified blocks | |
 | [a-laggards-source](a-laggards-source.md) | Which source it picks | |
 | [retiring-and-moving](retiring-and-moving.md) | Refusing a retired voter, and changing an address | |

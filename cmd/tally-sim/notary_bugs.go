@@ -35,7 +35,7 @@ var notaryBugs = []trial{
 		`case v == notary.Unknown && s.Cause == "":`, "case false:"), notarisedSitting},
 	{breaks("R16", "let an emptied notary take up any record", notaryRules,
 		"case r.Binding.Notary != s.ID || !known || held.Cluster != r.Cluster:",
-		"case !known:\nreturn answer(Recorded), &Record{r.Binding.Record, r.Cluster, voter, r.To}, nil\ncase held.Cluster != r.Cluster:"), notarisedAny},
+		"case !known:\nreturn answer(Recorded), &Record{r.Binding.Record, r.Cluster, voter, r.To}, nil\ncase held.Cluster != r.Cluster:"), test(simulator, "TestTwoNotariesThatForget")},
 	{breaks("R16", "blame the disk for a notary that went back", notaryRules,
 		"case held.Digest.Syncs < r.oldest():", "case false:"), test(simulator, "TestTwoNotariesThatForget")},
 	{breaks("R16", "propose on a new connection before the notary has answered", core+"sync.go",

@@ -155,6 +155,9 @@ func unfit(r consensus.Report) string {
 			list = append(list, name+" (unproven)")
 		}
 	}
+	if list == nil && r.Seats[r.Seat].HasNotary {
+		return "the voters' disks and notaries"
+	}
 	if list == nil {
 		return "the other voters' disks"
 	}
@@ -171,9 +174,12 @@ func seatConditions(r consensus.Report) (list []condition) {
 			list = append(list, condition{"voter_unreachable_" + name, fmt.Sprintf("seat %s at %s does not answer", name, r.Membership.Seats[i].Address),
 				"Restart that voter or mend its network. If it is gone for good, run `tally replace`."})
 		}
-		if seat.SyncTime > slowSync {
+		if seat.SyncTime > slowSync && seat.HasNotary {
+			list = append(list, condition{"voter_slow_disk_" + name, fmt.Sprintf("seat %s takes %v to sync and to hear from its notary", name, seat.SyncTime.Round(time.Millisecond)),
+				"Check that voter's notary, and its disk. The other two carry the cluster meanwhile."})
+		} else if seat.SyncTime > slowSync {
 			list = append(list, condition{"voter_slow_disk_" + name, fmt.Sprintf("seat %s takes %v to sync", name, seat.SyncTime.Round(time.Millisecond)),
-				"Check that voter's disk, and its notary. The other two carry the cluster meanwhile."})
+				"Check that voter's disk. The other two carry the cluster meanwhile."})
 		}
 		if seat.ClockAhead.Abs() > clockApart+seat.ClockDoubt {
 			list = append(list, condition{"clock_apart_" + name, describeClock(r, i),

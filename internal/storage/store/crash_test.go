@@ -239,3 +239,20 @@ func TestFullDiskRecoversWhenSpaceIsFreed(t *testing.T) {
 		h.checkRecovery(t, fsys.Crash(nil), promised{tail: h.Tail})
 	}
 }
+
+// A notary may record a sync before the head does, so a power cut must not take that sync back.
+func TestRecordsOutlastAPowerCutBeforeTheHeadNotesThem(t *testing.T) {
+	t.Parallel()
+	h, fsys := newHistory(800, 40), disk.NewMem()
+	s := open(t, h.options(fsys))
+	for n, v := range h.verified {
+		p := promised{v.Block().Certificate.Tail, fmt.Sprintf("vote %04d", n)}
+		testkit.Must(t, h.add(s, n))
+		s.Stage([]byte(p.vote))
+		synced := logtest.Must(s.SyncRecords())
+		if n%4 == 3 {
+			testkit.Must(t, s.NoteSynced(synced))
+		}
+		testkit.Must(t, h.checkRecovery(t, fsys.Crash(nil), p).Close())
+	}
+}

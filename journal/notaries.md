@@ -1,0 +1,86 @@
+# Notaries
+
+## The problem
+
+Four known faults could fork the log, and all had one cause: a voter's only memory of its votes could go back with it.
+
+- One voter that returned to a snapshot of its memory forked the log by a message that was unread at the snapshot. The peers' counts and the wait for witnesses both came too late for that. A scripted run of the simulator showed it every time.
+- Two retired voters did the same if they could call no learner, or one that greeted late.
+- Three disks that went back together look like a power cut. So a power cut needed an operator, and a false word forked the log.
+
+Each earlier fix had added a guard that narrowed the window. None could close it, since three voters alone cannot tell a reverted voter from a paused one.
+
+## What was weighed
+
+An exhaustive search of one voter and an outside record (8.7 million states) had ruled out the cheap designs before this work began.
+
+| Design | What breaks it |
+|---|---|
+| A bucket or cosigner that trails the receipts | A running copy from after its last write |
+| A record that is written beside the sync | A plain power cut leaves it ahead of a true disk. Forgiving that one write lets a voter vote twice |
+| A counter in place of a hash | A reverted voter's different write passes for a retry |
+| The record in place of the mark | One site that is restored with its record counts as proven |
+| Learners as the record | An outage of the learners stops the log |
+
+What is left is a small process near each voter, which is called after the sync and before the vote leaves.
+
+## The rules, and why
+
+**A key is bound to one record for life.** The prototype kept a hash for each key, and took an unknown key for a new one. So an emptied notary vouched for anything, and three wiped voters began a second log.
+Now a key that cannot go on with its record is given up, and the peers readmit a new one, which they already knew how to do. That one rule is the first notary of an upgrade, a replacement, an emptied notary, a wiped voter, a candidate and a successor.
+
+- Carrying the listed key over to a new notary would have spared a readmission. But an old snapshot would then still be proven, and the old notary, if it came back, would still agree with it.
+- The binding was first to be in the journal's stamp. A copy of the disk from between a new key and the first stamp would then have had the old record vouch for a key that it never followed. So it is in the file of keys, and is written with the key.
+- One record for each voter would be smaller. But a stale copy, or a start on an empty mount, must open a record without disturbing that of the true disk.
+
+**A notary that has gone back blames nobody.** With a hash alone, a notary that was restored from a backup calls a true disk stale, and two such end the cluster. So the digest also counts syncs.
+A record below what the voter has had confirmed is the notary's fault, and costs a key and no data.
+
+**A start moves the record.** Reading it would be simpler. But a call of the last process can arrive after the read, and the new process would then be refused for nothing.
+
+**A vouched disk is not proven.** It takes a permit of all three, so that one site may be restored with its notary. The voters derive its id from their keys, and need no further message.
+Under it a voter whose listed key has another notary signs nothing, since that notary would never hear of it.
+
+**The veto is judged together.** A learner's certificate is often beyond one voter's log for an honest reason: it was away, or the signers hold the slot only as a vote.
+So each status says how far its disk had come, and only a certificate beyond all three vetoes. The wait for witnesses is 2 s, and is most of the time that a restart takes.
+
+**Two proposals at the top priority.** A leader waits for no sync, so a reverted one can propose twice in a slot before its notary refuses it. The prototype's proposer then concluded nothing, for good.
+This one waits for all three recorders, which settles it unless the leader has lost data. To make that case remote, batches and proposals wait for the notary after each new connection.
+Holding back everything on a new connection was simpler, but a voter with a dead notary would then look unreachable to its peers.
+
+## The price
+
+The prototype waited for the notary before it began the next sync, and added 5 ms or more to the median on real machines. A sync was already two: the log's, and then that of `head`, which tells damage from a torn write.
+
+These are the simulator's figures, in ms, for three regions at round trips of 12, 22 and 28 ms, a command each millisecond at each voter, and 1 ms for each sync.
+A call is the round trip to the notary and its sync. With no notary the mean is 19.3 and the 99th percentile 27.5.
+
+| | call of 0.5 | call of 1.5 | call of 2.5 |
+|---|---|---|---|
+| Log, `head` and call in turn, as in the prototype | 20.1 / 28.5 | 21.6 / 30.8 | 23.4 / 32.8 |
+| The next sync overlaps the call | 19.8 / 27.9 | 20.8 / 28.9 | 23.1 / 31.7 |
+| **And `head` is synced beside the call** | 18.7 / 26.1 | 19.7 / 27.7 | 21.3 / 29.6 |
+| And `head` is not synced at all | 17.9 / 25.5 | 19.7 / 27.7 | 21.3 / 29.6 |
+
+The guess was that overlapping the next sync would win most of it back. It won a third at best, since a vote still passes through both stages. Moving `head` beside the call won more.
+
+**Can the notary replace the sync of `head`?** For votes, yes: damage to the last records leaves the disk behind its notary, which finds that. But it gains nothing once a call takes as long as a sync, and a call contains one.
+And `head` still finds that damage when the notary has been lost too. So it stays.
+
+The same four builds ran as processes on one host at 2,000 commands/s, but that host's load was over 150. Their medians ran from 28 to 87 ms with no order, and say nothing.
+
+Since the disk may be several syncs ahead, a stamp lists up to four digests. Finding them in earlier stamps would have been smaller, but a dead notary would then have pinned the journal.
+
+## What the simulator showed
+
+Two new models run notaries, and stop, slow, empty, restore and replace them. They copy a running core with its unread messages, and put it back.
+The old models give the same counts as before over 1,000 seeds each, so a cluster without notaries takes the same steps.
+
+- The first failures were the simulator's own. It took a reverted machine for recovered before its notary had refused it, and then harmed a second. And it leapt the clock of an image that no peer had agreed with.
+- Reverting at random hardly ever gave a leader two lives in one slot: 85 times in 25,000 seeds. A fault that repeats one moment while the notary is down gives 353 in 3,000.
+- Of the planted bugs, random seeds missed one in 6,000: an emptied notary that takes up any record. A scripted test catches it.
+
+## What stays
+
+The peers' counts, the wait for witnesses and the roll call could go if every cluster had notaries. They stay, since they still catch a machine that goes back together with its notary.
+For the same reason two voters still wait for a rebooted third whose last certificate they cannot fetch.
