@@ -176,7 +176,7 @@ func TestEntriesOfVersions2And3ReplayToTheReleasedResultsAndStates(t *testing.T)
 			if raw[1] == byte(ledger.OK) {
 				d.note(submitter, c)
 			}
-			fmt.Fprintln(all, raw, b.step.Lines)
+			fmt.Fprintf(all, "%v %v\n", raw, b.step.Lines)
 			if d.IntN(100) == 0 {
 				b.pass(time.Duration(d.IntN(10)) * 24 * time.Hour)
 				all.Write(stateOf(t, b.Ledger))
