@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -387,4 +388,22 @@ func TestAnUndatedReferenceIsNeverForgottenWithinItsBound(t *testing.T) {
 	b.want(ledger.Duplicate, "ann", undated(0))
 	b.want(ledger.ReferenceReused, "ann", dated("U1", time.Time{}, pay(10, 20, 3)))
 	b.want(ledger.OK, "bob", ledger.Return{Payment: ledger.Payment{Submitter: "ann", Reference: undated(2).Reference, From: 10, To: 20, Amount: 2}, Amount: 2})
+}
+
+// The first of them builds the index of payments by hand, which the race detector watches.
+func TestManyQueriesCompareLinesAtOnce(t *testing.T) {
+	t.Parallel()
+	b, file := richBank(t, nil), bills(1, 300)
+	for _, c := range file {
+		b.want(ledger.OK, "ann", c)
+	}
+	var asking sync.WaitGroup
+	for range 8 {
+		asking.Go(func() {
+			if entries := b.overlaps("ann", "feb", file...); slices.Contains(entries, 0) || entries[len(file)-1] != b.step.Index {
+				t.Errorf("the payments are in the entries %v", entries)
+			}
+		})
+	}
+	asking.Wait()
 }
