@@ -70,12 +70,13 @@ func (s *segments) bridgeName(start Position) string {
 }
 
 // writeBridge does without one if the index cannot give it, or the disk has no room. The entries are safe all the same.
-func (s *Store) writeBridge(start Position) error {
+func (m *repairer) writeBridge(start Position) error {
+	s := m.store
 	c := s.lastSaved()
 	if c.view == nil || c.view.last == nil || c.journal <= start {
 		return nil
 	}
-	b, err := s.bridgeOver(c, start)
+	b, err := m.bridgeOver(c, start)
 	if errors.Is(err, ErrDamaged) || errors.Is(err, ErrPruned) {
 		return nil
 	} else if err != nil {
@@ -93,7 +94,8 @@ func (s *Store) writeBridge(start Position) error {
 }
 
 // bridgeOver reaches from the last block that lies wholly before a file to the first that lies after it.
-func (s *Store) bridgeOver(c checkpoint, start Position) (*bridge, error) {
+func (m *repairer) bridgeOver(c checkpoint, start Position) (*bridge, error) {
+	s := m.store
 	v := c.view
 	b, blocks := &bridge{resume: c.journal, unheard: c.unheard, last: v.last, handovers: v.handovers, closings: v.closings}, blockFinder{store: s, view: v}
 	if next := blocks.sizeBefore(start + s.log.length + headerSize); next < v.size {
@@ -173,12 +175,12 @@ func (s *Store) bridgeAt(at Position) (*bridge, error) {
 }
 
 // cross adds to v the entries of a bridge that it lacks. They must lie where the bridge says, and give its trees.
-func (s *Store) cross(r *recovery, in *reader, v *view, b *bridge) error {
+func (r *recovery) cross(in *reader, v *view, b *bridge) error {
 	from, size := v.size, b.end.Size()
 	if from < b.first || from > size {
 		return fmt.Errorf("the log before index %d is %w", b.first, ErrDamaged)
 	}
-	x := indexer{store: s, view: v}
+	x := indexer{store: r.store, view: v}
 	for i := from - b.first; i < uint64(len(b.slots)); i++ {
 		raw, err := in.extent(b.slots[i].bytes)
 		if err != nil {
@@ -191,7 +193,7 @@ func (s *Store) cross(r *recovery, in *reader, v *view, b *bridge) error {
 		v.lastBlock = max(v.lastBlock, b.slots[i].ends)
 	}
 	x.finish(0, func(int, *slot) {})
-	end, err := s.anchor(v, size)
+	end, err := r.store.anchor(v, size)
 	if err != nil {
 		return err
 	} else if end.Entries.Root() != b.end.Entries.Root() || end.Results.Root() != b.end.Results.Root() {
@@ -212,5 +214,5 @@ func (s *Store) cross(r *recovery, in *reader, v *view, b *bridge) error {
 	}
 	r.frontier, r.droppedIDs = end.Entries, v.first() > 0 // A record of ids may have lain here.
 	v.lacksIDs = r.droppedIDs
-	return s.flushRebuilt(r)
+	return r.flushRebuilt()
 }

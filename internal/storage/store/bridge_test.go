@@ -26,7 +26,7 @@ func (h *history) mendedWithoutIndex(t *testing.T, whole *disk.Mem, peer *Store,
 		return span.Certificate, span.Order, err
 	}
 	s := open(t, o)
-	testkit.Must(t, errors.Join(s.mendFiles(), s.Close(), disk.RemoveAll(fsys, filepath.Join(testDir, indexDir))))
+	testkit.Must(t, errors.Join(s.repairs.mendFiles(), s.Close(), disk.RemoveAll(fsys, filepath.Join(testDir, indexDir))))
 	return fsys
 }
 
@@ -65,6 +65,7 @@ func TestAMendedLogThatIsPrunedOutlivesItsIndex(t *testing.T) {
 }
 
 func TestABridgeOverDamagedEntriesLeavesAVerifiedPrefix(t *testing.T) {
+	t.Parallel()
 	h := newHistory(2700, 9)
 	whole, _ := h.stopped(t)
 	peer, files := open(t, h.options(whole.Clone())), logtest.Must(listSegments(whole, logPath))

@@ -40,6 +40,7 @@ func tileOf(t testing.TB, s *Store, level int, n uint64) extent {
 }
 
 func TestEveryFlipInSyncedRecordsIsDamage(t *testing.T) {
+	t.Parallel()
 	h, fsys := newHistory(6, 2), disk.NewMem()
 	s := open(t, h.options(fsys))
 	h.fill(t, s)
@@ -64,6 +65,7 @@ func TestEveryFlipInSyncedRecordsIsDamage(t *testing.T) {
 }
 
 func TestDamageIsReportedUntilItIsHeard(t *testing.T) {
+	t.Parallel()
 	h, fsys := newHistory(300, 20), disk.NewMem()
 	s := open(t, h.options(fsys))
 	h.fill(t, s)
@@ -92,6 +94,7 @@ func TestDamageIsReportedUntilItIsHeard(t *testing.T) {
 }
 
 func TestDamagedJournalBeforeTheCheckpoint(t *testing.T) {
+	t.Parallel()
 	h, fsys := newHistory(300, 20), disk.NewMem()
 	s := open(t, h.options(fsys))
 	h.fill(t, s)
@@ -104,6 +107,7 @@ func TestDamagedJournalBeforeTheCheckpoint(t *testing.T) {
 }
 
 func TestDamagedEntryIsNeverServedAndIsRepaired(t *testing.T) {
+	t.Parallel()
 	h := newHistory(1000, 30)
 	fsys, s := h.stopped(t)
 	flip(t, s.log, slotOf(t, s, 300).bytes.end()-1)
@@ -139,6 +143,7 @@ func TestDamagedEntryIsNeverServedAndIsRepaired(t *testing.T) {
 }
 
 func TestThinEntriesAreRepairedFromFullOnes(t *testing.T) {
+	t.Parallel()
 	h, fsys := newHistory(600, 30), disk.NewMem()
 	o := h.options(fsys)
 	o.Fetch, o.Thin = h.fetch, true
@@ -158,6 +163,7 @@ func TestThinEntriesAreRepairedFromFullOnes(t *testing.T) {
 }
 
 func TestDamagedTilesAreRebuiltWithNoPeer(t *testing.T) {
+	t.Parallel()
 	h := newHistory(66_000, 900)
 	fsys, s := h.stopped(t)
 	want := logtest.Must(disk.ReadFile(fsys, s.tiles.name(0)))
@@ -171,7 +177,7 @@ func TestDamagedTilesAreRebuiltWithNoPeer(t *testing.T) {
 
 	// Nothing reads the second copy of a high tile but the scrub.
 	flip(t, s.tiles, tileOf(t, s, 1, 0).end()+100)
-	for p := s.newPass(); s.scrub(&p) > 0; {
+	for p := s.repairs.newPass(); s.repairs.scrub(&p) > 0; {
 	}
 	if status := s.Status(); status.Repaired != 3 || status.Scrubbed != s.Size() {
 		t.Fatalf("%+v", status)
@@ -179,6 +185,7 @@ func TestDamagedTilesAreRebuiltWithNoPeer(t *testing.T) {
 }
 
 func TestDamagedCertificateIsSkipped(t *testing.T) {
+	t.Parallel()
 	h := newHistory(1000, 30)
 	fsys, s := h.stopped(t)
 	for index := range s.Size() - 1 {
@@ -190,6 +197,7 @@ func TestDamagedCertificateIsSkipped(t *testing.T) {
 }
 
 func TestDamageToATileAndItsBlockRaisesAnAlarm(t *testing.T) {
+	t.Parallel()
 	h := newHistory(1000, 30)
 	fsys, s := h.stopped(t)
 	flip(t, s.log, logtest.Must(s.child(s.view.Load(), 0, 1)).block)
@@ -209,6 +217,7 @@ func TestDamageToATileAndItsBlockRaisesAnAlarm(t *testing.T) {
 
 // Whatever happens to one file, the store opens, gives no wrong answer, and becomes whole again.
 func TestAnyOneFileIsHarmed(t *testing.T) {
+	t.Parallel()
 	h := newHistory(900, 30)
 	fsys, _ := h.stopped(t)
 	names, _ := files(t, fsys, testDir)
@@ -246,6 +255,7 @@ func TestAnyOneFileIsHarmed(t *testing.T) {
 }
 
 func TestBothCheckpointsLost(t *testing.T) {
+	t.Parallel()
 	h := newHistory(900, 30)
 	fsys, s := h.stopped(t)
 	for _, name := range checkpointNames {
@@ -258,6 +268,7 @@ func TestBothCheckpointsLost(t *testing.T) {
 }
 
 func TestDamagedOldIDsAreAskedForAgain(t *testing.T) {
+	t.Parallel()
 	h, fsys := newHistory(900, 30), disk.NewMem()
 	s := open(t, h.options(fsys))
 	testkit.Must(t, s.Install(h.anchor(500), h.Handovers))
@@ -275,6 +286,7 @@ func TestDamagedOldIDsAreAskedForAgain(t *testing.T) {
 }
 
 func TestScrubFindsAndRepairsDamageThatNobodyReads(t *testing.T) {
+	t.Parallel()
 	h := newHistory(1000, 30)
 	fsys, s := h.stopped(t)
 	for _, index := range []uint64{0, 600, s.Size() - 1} {
@@ -333,6 +345,7 @@ func TestABitThatFlipsInMemoryAfterHashingIsNeverServed(t *testing.T) {
 }
 
 func TestAnEntryThatChangesInTheWriteBufferIsRepairedThere(t *testing.T) {
+	t.Parallel()
 	for name, written := range map[string]bool{"before the write": false, "after the write": true} {
 		t.Run(name, func(t *testing.T) {
 			h, fsys := newHistory(20, 5), disk.NewMem()
@@ -352,6 +365,7 @@ func TestAnEntryThatChangesInTheWriteBufferIsRepairedThere(t *testing.T) {
 }
 
 func TestAfterACleanStopEveryCopyOfTheLabelIsCurrent(t *testing.T) {
+	t.Parallel()
 	fsys, s := newHistory(20, 5).stopped(t)
 	data := logtest.Must(disk.ReadFile(fsys, filepath.Join(testDir, headName)))
 	for sector := range slices.Chunk(data, disk.SectorSize) {
@@ -362,6 +376,7 @@ func TestAfterACleanStopEveryCopyOfTheLabelIsCurrent(t *testing.T) {
 }
 
 func TestDamageToTheLastSyncedRecordsBeforeAPowerCutIsNoticed(t *testing.T) {
+	t.Parallel()
 	h, fsys := newHistory(100, 10), disk.NewMem()
 	o := h.options(fsys)
 	o.Boot[0], o.SegmentSize = 1, 1<<20

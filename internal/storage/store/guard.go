@@ -59,7 +59,7 @@ func (g *guard) check(s *Store) (time.Duration, error) {
 	if len(tiles) > 0 { // The next start builds the index again.
 		return took, fmt.Errorf("%s: %w", s.tiles.name(tiles[0].at-tiles[0].at%s.tiles.length), disk.ErrReplaced)
 	}
-	return took, errors.Join(s.noteLacking(startsOf(log)...), s.mendCheckpoints())
+	return took, errors.Join(s.repairs.noteLacking(startsOf(log)...), s.mendCheckpoints())
 }
 
 // newlyLost lists the written bytes that the files lack, but for those that known has already. It adds them there.

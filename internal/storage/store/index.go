@@ -83,7 +83,7 @@ func (s *Store) tile(v *view, level int, n uint64) (*tile, error) {
 	}
 	t, err := s.loadTile(v, level, n, c)
 	if err != nil {
-		return nil, s.reportIndex(s.overtaken(v, err))
+		return nil, s.repairs.reportIndex(s.overtaken(v, err))
 	}
 	s.cache.place(level, n, c.bytes.length, false).Store(t)
 	return t, nil
@@ -101,7 +101,7 @@ func (s *Store) child(v *view, level int, n uint64) (*child, error) {
 func (s *Store) loadTile(v *view, level int, n uint64, c *child) (*tile, error) {
 	data, err := s.tileBytes(c.bytes, c.sum)
 	if errors.Is(err, ErrDamaged) {
-		data, err = s.mendTile(v, level, n, c)
+		data, err = s.repairs.mendTile(v, level, n, c)
 	}
 	if err != nil {
 		return nil, err

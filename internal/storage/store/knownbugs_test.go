@@ -12,6 +12,7 @@ import (
 )
 
 func TestALogIsWholeOnceWhatNobodyHasIsGivenUp(t *testing.T) {
+	t.Parallel()
 	h := forgetfulHistory(100)
 	objects := h.archived(t)
 	s := open(t, h.retaining(disk.NewMem(), objects))
@@ -19,7 +20,7 @@ func TestALogIsWholeOnceWhatNobodyHasIsGivenUp(t *testing.T) {
 	removeObjects(t, objects, "*00000.*")
 	testkit.Must(t, errors.Join(s.Close(), s.options.FS.Remove(s.log.name(0)), s.options.Archive.GiveUp(t.Context(), 0, pack)))
 	s = open(t, h.retaining(s.options.FS, objects))
-	if err := s.mendFiles(); !s.Whole() {
+	if err := s.repairs.mendFiles(); !s.Whole() {
 		knownbugs.Show(t, "it still waits for its first file: %v", err)
 	}
 }

@@ -35,18 +35,19 @@ func (l *lacking) list() map[Position]uint64 {
 
 // Whole reports that no file of the log is known to lack entries. Until then the node does not count as a copy of the log.
 func (s *Store) Whole() bool {
-	s.lacking.mu.Lock()
-	defer s.lacking.mu.Unlock()
-	return len(s.lacking.files) == 0
+	s.repairs.lacking.mu.Lock()
+	defer s.repairs.lacking.mu.Unlock()
+	return len(s.repairs.lacking.files) == 0
 }
 
-func (s *Store) mendingName(start Position) string {
-	return strings.TrimSuffix(s.log.name(start), segmentSuffix) + mendingSuffix
+func (m *repairer) mendingName(start Position) string {
+	return strings.TrimSuffix(m.store.log.name(start), segmentSuffix) + mendingSuffix
 }
 
 // noteLacking has the files that hold some positions mended. On a full disk only this run remembers them.
-func (s *Store) noteLacking(positions ...Position) error {
-	l := &s.lacking
+func (m *repairer) noteLacking(positions ...Position) error {
+	s := m.store
+	l := &m.lacking
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, at := range positions {
@@ -58,7 +59,7 @@ func (s *Store) noteLacking(positions ...Position) error {
 			"The node copies their entries back from its peers or the archive. Take no other voter's data away until this alarm has ended. "+
 				"If no copy is left anywhere, move this data folder elsewhere, keep that, and start the node on an empty one.")
 		wait.Nudge(l.found)
-		if err := disk.Overwrite(s.options.FS, s.mendingName(start), nil); err != nil && !disk.IsFull(err) {
+		if err := disk.Overwrite(s.options.FS, m.mendingName(start), nil); err != nil && !disk.IsFull(err) {
 			return err
 		}
 	}
@@ -66,15 +67,15 @@ func (s *Store) noteLacking(positions ...Position) error {
 }
 
 // shortFiles compares the files with a checkpoint. It returns what they lack of the part of the stream that it needs, and where that starts.
-func (s *Store) shortFiles(r *recovery) (short []extent, from Position) {
+func (r *recovery) shortFiles() (short []extent, from Position) {
 	if r.view.first() > 0 {
 		var err error
-		if from, err = s.lowestFrom(r.view, r.view.first()); err != nil {
+		if from, err = r.store.lowestFrom(r.view, r.view.first()); err != nil {
 			from, _ = bounds(r.log) // The index has raised its own alarm.
 		}
 	}
 	from = min(from, r.label.synced)
-	return s.log.shortOf(r.log, from, r.label.synced), from
+	return r.store.log.shortOf(r.log, from, r.label.synced), from
 }
 
 // shortOf returns what the files lack between two positions.
@@ -99,8 +100,8 @@ func startsOf(extents []extent) (starts []Position) {
 }
 
 // isMostlyGone reports that the files have lost so much that copying the log anew is the better way back. That also brings its certificates.
-func (s *Store) isMostlyGone(r *recovery) bool {
-	short, from := s.shortFiles(r)
+func (r *recovery) isMostlyGone() bool {
+	short, from := r.shortFiles()
 	lost := Position(0)
 	for _, e := range short {
 		lost += Position(e.length)
@@ -109,7 +110,8 @@ func (s *Store) isMostlyGone(r *recovery) bool {
 }
 
 // resumeMending notes the files that a start has found short, and those that an earlier run had not finished.
-func (s *Store) resumeMending(r *recovery) error {
+func (r *recovery) resumeMending() error {
+	s := r.store
 	files, err := s.options.FS.List(s.log.dir)
 	starts := startsOf(r.short)
 	for _, f := range files {
@@ -117,28 +119,28 @@ func (s *Store) resumeMending(r *recovery) error {
 			starts = append(starts, start)
 		}
 	}
-	return errors.Join(err, s.noteLacking(starts...))
+	return errors.Join(err, s.repairs.noteLacking(starts...))
 }
 
 // keepWhole mends the files that lack entries, as fast as copies come.
-func (s *Store) keepWhole() {
-	for s.pause(retryDelay, s.lacking.found) {
-		if !s.Whole() {
-			_ = s.reportRepair(s.mendFiles())
+func (m *repairer) keepWhole() {
+	for m.store.pause(retryDelay, m.lacking.found) {
+		if !m.store.Whole() {
+			_ = m.reportRepair(m.mendFiles())
 		}
 	}
 }
 
 // mendFiles tries each file once, in order.
-func (s *Store) mendFiles() (failures error) {
-	files := s.lacking.list()
+func (m *repairer) mendFiles() (failures error) {
+	files := m.lacking.list()
 	for _, start := range slices.Sorted(maps.Keys(files)) {
-		err := s.mendFile(start)
+		err := m.mendFile(start)
 		if err == nil {
-			err = s.writeBridge(start)
+			err = m.writeBridge(start)
 		}
 		if err == nil {
-			err = s.noteMended(start, files[start])
+			err = m.noteMended(start, files[start])
 		}
 		if failures == nil {
 			failures = err
@@ -148,15 +150,16 @@ func (s *Store) mendFiles() (failures error) {
 }
 
 // mendFile goes on past a tile that it cannot mend, since the others may still have a copy.
-func (s *Store) mendFile(start Position) (failed error) {
-	for n := range s.tilesIn(start) {
-		if err := s.mendEntries(n); failed == nil && err != nil {
-			failed = s.reportRepair(err)
+func (m *repairer) mendFile(start Position) (failed error) {
+	s := m.store
+	for n := range m.tilesIn(start) {
+		if err := m.mendEntries(n); failed == nil && err != nil {
+			failed = m.reportRepair(err)
 		}
 	}
 	if failed == nil && s.options.FetchEnding != nil {
 		c := recertifier{store: s, start: start}
-		for n := range s.tilesIn(start) {
+		for n := range m.tilesIn(start) {
 			c.tile(n)
 		}
 	}
@@ -164,7 +167,8 @@ func (s *Store) mendFile(start Position) (failed error) {
 }
 
 // tilesIn yields the tiles of level 0 that may have entries or block records in a file.
-func (s *Store) tilesIn(start Position) iter.Seq[uint64] {
+func (m *repairer) tilesIn(start Position) iter.Seq[uint64] {
+	s := m.store
 	v := s.view.Load()
 	mayLieIn := func(level int, n uint64) bool {
 		if n >= v.size>>((level+1)*tileHeight) {
@@ -185,7 +189,8 @@ func (s *Store) tilesIn(start Position) iter.Seq[uint64] {
 }
 
 // noteMended gives a file its length, since its end may have held no entry, and then removes its mark.
-func (s *Store) noteMended(start Position, losses uint64) error {
+func (m *repairer) noteMended(start Position, losses uint64) error {
+	s := m.store
 	s.checkpointing.Lock() // Retention deletes files under it.
 	defer s.checkpointing.Unlock()
 	if p := s.log.progress(); start >= p.start-p.start%s.log.length && start < p.written {
@@ -193,13 +198,13 @@ func (s *Store) noteMended(start Position, losses uint64) error {
 			return err
 		}
 	}
-	l := &s.lacking
+	l := &m.lacking
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.files[start] != losses {
 		return nil
 	}
-	if err := s.options.FS.Remove(s.mendingName(start)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := s.options.FS.Remove(m.mendingName(start)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	delete(l.files, start)

@@ -12,6 +12,7 @@ import (
 )
 
 func TestAStoreIsNotWholeUntilItsLostFilesAreBack(t *testing.T) {
+	t.Parallel()
 	h := newHistory(2000, 30)
 	fsys, s := h.stopped(t)
 	testkit.Must(t, errors.Join(fsys.Remove(s.log.name(0)), fsys.Remove(s.log.name(s.log.length))))
@@ -26,13 +27,13 @@ func TestAStoreIsNotWholeUntilItsLostFilesAreBack(t *testing.T) {
 		if s = open(t, o); s.Whole() || !hasAlarm(o, alarmDamaged) {
 			t.Fatalf("it counts as whole; %v", o.Alarms.List())
 		}
-		if s.mendFiles() == nil || s.Whole() {
+		if s.repairs.mendFiles() == nil || s.Whole() {
 			t.Fatal("it counts as whole without its first entries")
 		}
 		testkit.Must(t, errors.Join(s.log.lengthen(0, s.log.length), s.Close()))
 	}
 	withheld, s = false, open(t, o)
-	if testkit.Must(t, s.reportRepair(s.mendFiles())); !s.Whole() || hasAlarm(o, alarmDamaged) {
+	if testkit.Must(t, s.repairs.reportRepair(s.repairs.mendFiles())); !s.Whole() || hasAlarm(o, alarmDamaged) {
 		t.Fatalf("it does not count as whole; %v", o.Alarms.List())
 	}
 	if s = open(t, h.options(fsys.Crash(nil))); !s.Whole() {
@@ -42,6 +43,7 @@ func TestAStoreIsNotWholeUntilItsLostFilesAreBack(t *testing.T) {
 }
 
 func TestAPrunedStoreMissesOnlyTheFilesThatItKeeps(t *testing.T) {
+	t.Parallel()
 	h, fsys, first := prunedPastAHighTile(t, 16<<10)
 	s := open(t, h.options(fsys))
 	if !s.Whole() {
@@ -55,6 +57,7 @@ func TestAPrunedStoreMissesOnlyTheFilesThatItKeeps(t *testing.T) {
 }
 
 func TestAStoreThatHasLostItsLogClaimsNoEntries(t *testing.T) {
+	t.Parallel()
 	h, fsys := newHistory(900, 30), disk.NewMem()
 	s := open(t, h.options(fsys))
 	h.fill(t, s)
@@ -68,6 +71,7 @@ func TestAStoreThatHasLostItsLogClaimsNoEntries(t *testing.T) {
 }
 
 func TestMendedFilesGetCertificatesBack(t *testing.T) {
+	t.Parallel()
 	h := &history{Log: logtest.New("recertify")}
 	for range 300 {
 		h.Fill(9)
@@ -87,7 +91,7 @@ func TestMendedFilesGetCertificatesBack(t *testing.T) {
 		return span.Certificate, span.Order, err
 	}
 	s = open(t, o)
-	testkit.Must(t, s.mendFiles())
+	testkit.Must(t, s.repairs.mendFiles())
 	h.check(t, s, 0)
 	h.checkFeed(t, s, 1)
 	for from := uint64(0); from < s.Size(); from += 50 {

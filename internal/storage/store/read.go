@@ -139,7 +139,7 @@ func (s *Store) readMending(v *view, buffer []byte, w row) error {
 	if !errors.Is(err, ErrDamaged) {
 		return err
 	}
-	if why := s.mendEntries(w.first / tileWidth); why != nil {
+	if why := s.repairs.mendEntries(w.first / tileWidth); why != nil {
 		return fmt.Errorf("%w: %w", err, why)
 	}
 	r.close()

@@ -74,5 +74,5 @@ func (c *recertifier) restore(r *reader, v *view, size uint64, last slot) error 
 	if err := r.read(there, last.ends-headerSize); err != nil || slices.Max(there) > 0 {
 		return errors.Join(errors.New("its place is not empty"), err)
 	}
-	return s.patch(s.log, piece{last.ends - headerSize, slices.Concat(header[:], data)})
+	return s.repairs.patch(s.log, piece{last.ends - headerSize, slices.Concat(header[:], data)})
 }

@@ -10,23 +10,24 @@ import (
 
 // planReindex has the replay start from the log's first entry if part of the index is gone.
 // Both copies of a high tile may have gone with it, and the log stream can give them all again.
-func (s *Store) planReindex(r *recovery) error {
-	if err := s.checkIndex(r); !errors.Is(err, ErrDamaged) {
+func (r *recovery) planReindex() error {
+	if err := r.checkIndex(); !errors.Is(err, ErrDamaged) {
 		return err
 	}
-	s.options.Alarms.Clear(alarmIndexDamaged)
-	s.cache = tileCache{}
+	r.store.options.Alarms.Clear(alarmIndexDamaged)
+	r.store.cache = tileCache{}
 	if r.view.first() > 0 {
-		if err := s.restartAtBase(r); !errors.Is(err, ErrDamaged) {
+		if err := r.restartAtBase(); !errors.Is(err, ErrDamaged) {
 			return err
 		}
 	}
-	s.forgetCheckpoint(r)
+	r.forgetCheckpoint()
 	return nil
 }
 
 // forgetCheckpoint has the replay start at the log's first byte.
-func (s *Store) forgetCheckpoint(r *recovery) {
+func (r *recovery) forgetCheckpoint() {
+	s := r.store
 	s.cache = tileCache{}
 	r.checkpoint, r.intact, r.reindexed, r.droppedIDs = checkpoint{view: emptyView()}, false, false, false
 	s.tiles.resume(0, 0, 0)
@@ -34,7 +35,8 @@ func (s *Store) forgetCheckpoint(r *recovery) {
 }
 
 // checkIndex gives ErrDamaged unless the files hold every tile that the checkpoint needs.
-func (s *Store) checkIndex(r *recovery) error {
+func (r *recovery) checkIndex() error {
+	s := r.store
 	v, from := r.view, Position(0)
 	if n := v.indexed / tileWidth; v.first() > 0 && n == v.size/tileWidth {
 		return nil
@@ -59,10 +61,11 @@ func (s *Store) checkIndex(r *recovery) error {
 
 // restartAtBase makes r's checkpoint one that ends with the block in which a pruned log starts. Only the checkpoint
 // files know that start, so they and the old index stay as they are until a new checkpoint replaces them.
-func (s *Store) restartAtBase(r *recovery) error {
+func (r *recovery) restartAtBase() error {
+	s := r.store
 	in, old := s.log.reader(), r.view
 	defer in.close()
-	at, b, over, err := s.blockOf(r, in, old.first(), old.lastBlock)
+	at, b, over, err := r.blockOf(in, old.first(), old.lastBlock)
 	if err != nil {
 		return err
 	}
@@ -73,9 +76,9 @@ func (s *Store) restartAtBase(r *recovery) error {
 	r.frontier = v.base.Entries.Clone()
 	var end Position
 	if over != nil {
-		end, err = over.resume, s.cross(r, in, v, over)
+		end, err = over.resume, r.cross(in, v, over)
 	} else {
-		end, err = s.indexRest(r, in, v, at, b)
+		end, err = r.indexRest(in, v, at, b)
 	}
 	if err != nil {
 		return err
@@ -89,17 +92,17 @@ func (s *Store) restartAtBase(r *recovery) error {
 }
 
 // indexRest adds to v what it lacks of the block at a position, and returns where that block's record ends.
-func (s *Store) indexRest(r *recovery, in *reader, v *view, at Position, b blockRecord) (Position, error) {
+func (r *recovery) indexRest(in *reader, v *view, at Position, b blockRecord) (Position, error) {
 	end := at + Position(len(b.encode()))
 	b, runs, err := in.runsFrom(b, v.size)
 	if err != nil {
 		return 0, err
 	}
-	return end, s.indexBlock(r, v, at, b, runs)
+	return end, r.indexBlock(v, at, b, runs)
 }
 
 // blockOf walks back from the block at a position to the one that holds an index, or to the bridge that does.
-func (s *Store) blockOf(r *recovery, in *reader, index uint64, at Position) (Position, blockRecord, *bridge, error) {
+func (r *recovery) blockOf(in *reader, index uint64, at Position) (Position, blockRecord, *bridge, error) {
 	for at != 0 {
 		b, err := in.block(at)
 		if err == nil && len(b.results) > 0 { // One with none is a certificate that a mended file got back.
@@ -111,7 +114,7 @@ func (s *Store) blockOf(r *recovery, in *reader, index uint64, at Position) (Pos
 		} else if err != nil && !errors.Is(err, ErrDamaged) {
 			return 0, b, nil, err
 		}
-		over, err := s.bridgeAt(at - headerSize)
+		over, err := r.store.bridgeAt(at - headerSize)
 		if err != nil {
 			return 0, b, nil, err
 		} else if over == nil || !r.bridging {

@@ -22,8 +22,11 @@ const (
 	maxRequests = 1024
 )
 
-// repairs is the state of mending.
-type repairs struct {
+// repairer finds damage in a store's files, and mends it in place. It writes only bytes that match the index's hashes
+// or checksums, so a repair changes no entry, and one that fails leaves the damage as it was.
+type repairer struct {
+	store    *Store
+	lacking  lacking
 	mending  singleflight.Group // by tile, so that its readers share one attempt
 	patching sync.Mutex
 	requests chan uint64 // tiles with a damaged entry
@@ -31,9 +34,13 @@ type repairs struct {
 	repaired, scrubbed atomic.Uint64
 }
 
-func (r *repairs) request(index uint64) {
+func newRepairer(s *Store) *repairer {
+	return &repairer{store: s, requests: make(chan uint64, maxRequests), lacking: lacking{files: map[Position]uint64{}, found: make(chan struct{}, 1)}}
+}
+
+func (m *repairer) request(index uint64) {
 	select {
-	case r.requests <- index / tileWidth:
+	case m.requests <- index / tileWidth:
 	default:
 	}
 }
@@ -47,7 +54,8 @@ func (s *Store) reportLoss(loss error, keptIn string) {
 }
 
 // copies lists where to ask for entries, in order. Peers may have dropped what the archive holds.
-func (s *Store) copies(withArchive bool) (sources []Fetch) {
+func (m *repairer) copies(withArchive bool) (sources []Fetch) {
+	s := m.store
 	if s.options.ReadOnly {
 		return nil
 	}
@@ -61,14 +69,15 @@ func (s *Store) copies(withArchive bool) (sources []Fetch) {
 }
 
 // mendTile recovers the bytes of a damaged tile, and writes them back if it may.
-func (s *Store) mendTile(v *view, level int, n uint64, c *child) (data []byte, err error) {
+func (m *repairer) mendTile(v *view, level int, n uint64, c *child) (data []byte, err error) {
+	s := m.store
 	if level > 0 {
 		data, err = s.tileBytes(extent{c.bytes.end(), c.bytes.length}, c.sum)
-	} else if data, err = s.rebuildTile(v, n, c, (*reader).runsOf); errors.Is(s.overtaken(v, err), ErrDamaged) {
+	} else if data, err = m.rebuildTile(v, n, c, (*reader).runsOf); errors.Is(s.overtaken(v, err), ErrDamaged) {
 		// Asking the archive takes an anchor, which may need the tile that the base lies in.
-		for _, fetch := range s.copies(n*tileWidth >= v.first()) {
-			fetchRuns := func(_ *reader, b blockRecord) ([]verify.Run, error) { return s.fetchRuns(fetch, b) }
-			if data, err = s.rebuildTile(v, n, c, fetchRuns); err == nil {
+		for _, fetch := range m.copies(n*tileWidth >= v.first()) {
+			fetchRuns := func(_ *reader, b blockRecord) ([]verify.Run, error) { return m.fetchRuns(fetch, b) }
+			if data, err = m.rebuildTile(v, n, c, fetchRuns); err == nil {
 				break
 			}
 		}
@@ -77,13 +86,13 @@ func (s *Store) mendTile(v *view, level int, n uint64, c *child) (data []byte, e
 		return nil, fmt.Errorf("the index of the entries from %d on, and what it can be rebuilt from, are %w: %w", n<<((level+1)*tileHeight), ErrDamaged, err)
 	}
 	s.options.Alarms.Clear(alarmIndexDamaged)
-	_ = s.patch(s.tiles, piece{c.bytes.at, data}) // The reader has its answer, and the scrub tries again.
+	_ = m.patch(s.tiles, piece{c.bytes.at, data}) // The reader has its answer, and the scrub tries again.
 	return data, nil
 }
 
 // rebuildTile encodes tile n of level 0 again, from the block records that it came from.
-func (s *Store) rebuildTile(v *view, n uint64, c *child, runsOf func(*reader, blockRecord) ([]verify.Run, error)) ([]byte, error) {
-	r := s.log.reader()
+func (m *repairer) rebuildTile(v *view, n uint64, c *child, runsOf func(*reader, blockRecord) ([]verify.Run, error)) ([]byte, error) {
+	r := m.store.log.reader()
 	defer r.close()
 	t := emptyTile(0)
 	for at := c.block; at != 0; {
@@ -110,7 +119,7 @@ func (s *Store) rebuildTile(v *view, n uint64, c *child, runsOf func(*reader, bl
 			break
 		}
 	}
-	parent, err := s.tile(v, 1, n/tileWidth)
+	parent, err := m.store.tile(v, 1, n/tileWidth)
 	if err != nil {
 		return nil, err
 	}
@@ -121,8 +130,8 @@ func (s *Store) rebuildTile(v *view, n uint64, c *child, runsOf func(*reader, bl
 }
 
 // fetchRuns is runsOf with a peer's entries.
-func (s *Store) fetchRuns(fetch Fetch, b blockRecord) ([]verify.Run, error) {
-	ctx, cancel := context.WithTimeout(s.fetching, fetchTimeout)
+func (m *repairer) fetchRuns(fetch Fetch, b blockRecord) ([]verify.Run, error) {
+	ctx, cancel := context.WithTimeout(m.store.fetching, fetchTimeout)
 	defer cancel()
 	var entries []verify.Entry
 	for len(entries) < len(b.results) {
@@ -137,7 +146,7 @@ func (s *Store) fetchRuns(fetch Fetch, b blockRecord) ([]verify.Run, error) {
 	for i, e := range b.runs {
 		var raw []byte
 		for ; len(raw) < int(e.length) && len(entries) > 0; entries = entries[1:] {
-			if s.options.Thin {
+			if m.store.options.Thin {
 				raw = entries[0].Thin().Append(raw)
 			} else {
 				raw = entries[0].Append(raw)
@@ -152,57 +161,57 @@ func (s *Store) fetchRuns(fetch Fetch, b blockRecord) ([]verify.Run, error) {
 }
 
 // patch writes verified bytes over damaged ones. If that fails they stay damaged, which is no reason to stop the node.
-func (s *Store) patch(in *stream, pieces ...piece) error {
-	if err := s.Err(); err != nil || len(pieces) == 0 {
+func (m *repairer) patch(in *stream, pieces ...piece) error {
+	if err := m.store.Err(); err != nil || len(pieces) == 0 {
 		return err
 	}
-	s.repairs.patching.Lock()
-	defer s.repairs.patching.Unlock()
+	m.patching.Lock()
+	defer m.patching.Unlock()
 	for _, p := range pieces {
 		defer in.reachBack(p.at)
 		in.patchChunks(p.at, p.data)
 	}
-	if in == s.log { // A reader may meet a lost file before the guard does.
-		known := s.lacking.list()
-		if err := s.noteLacking(slices.DeleteFunc(in.pastTheirFiles(pieces), func(start Position) bool { return known[start] > 0 })...); err != nil {
+	if in == m.store.log { // A reader may meet a lost file before the guard does.
+		known := m.lacking.list()
+		if err := m.noteLacking(slices.DeleteFunc(in.pastTheirFiles(pieces), func(start Position) bool { return known[start] > 0 })...); err != nil {
 			return err
 		}
 	}
 	if err := in.overwrite(pieces, clearUnreadable); err != nil {
 		return fmt.Errorf("writing a good copy back: %w", err)
 	}
-	s.repairs.repaired.Add(uint64(len(pieces)))
+	m.repaired.Add(uint64(len(pieces)))
 	return nil
 }
 
 // mendEntries rewrites the damaged entries of tile n of level 0, from copies that have the same leaf hash.
-func (s *Store) mendEntries(n uint64) error {
-	_, err, _ := s.repairs.mending.Do(strconv.FormatUint(n, 10), func() (any, error) { return nil, s.tryMending(n) })
+func (m *repairer) mendEntries(n uint64) error {
+	_, err, _ := m.mending.Do(strconv.FormatUint(n, 10), func() (any, error) { return nil, m.tryMending(n) })
 	return err
 }
 
-func (s *Store) tryMending(n uint64) error {
-	v := s.view.Load()
+func (m *repairer) tryMending(n uint64) error {
+	v := m.store.view.Load()
 	from, to := max(n*tileWidth, v.first()), min((n+1)*tileWidth, v.size)
-	err := s.eachTile(v, from, to, func(t *tile, first uint64, slots []slot) (err error) {
-		for copies := s.copies(true); ; copies = copies[1:] {
-			damaged := s.damagedAmong(row{t, first, slots})
+	err := m.store.eachTile(v, from, to, func(t *tile, first uint64, slots []slot) (err error) {
+		for copies := m.copies(true); ; copies = copies[1:] {
+			damaged := m.damagedAmong(row{t, first, slots})
 			if len(damaged) == 0 {
 				return nil
 			} else if len(copies) == 0 {
 				return errors.Join(fmt.Errorf("no good copy of entry %d could be had", damaged[0]), err)
 			}
-			err = s.fetchInto(copies[0], t, damaged)
+			err = m.fetchInto(copies[0], t, damaged)
 		}
 	})
 	if err != nil {
-		s.repairs.request(from)
+		m.request(from)
 	}
 	return err
 }
 
-func (s *Store) damagedAmong(w row) (damaged []uint64) {
-	r := s.log.reader()
+func (m *repairer) damagedAmong(w row) (damaged []uint64) {
+	r := m.store.log.reader()
 	defer r.close()
 	if all, size := leading(w.slots, tileWidth); len(all) == len(w.slots) {
 		if _, err := r.entries(make([]byte, size), w, byLeaf); err == nil {
@@ -218,13 +227,13 @@ func (s *Store) damagedAmong(w row) (damaged []uint64) {
 }
 
 // fetchInto replaces the damaged entries of a tile, until a peer gives a useless answer.
-func (s *Store) fetchInto(fetch Fetch, t *tile, damaged []uint64) error {
-	ctx, cancel := context.WithTimeout(s.fetching, fetchTimeout)
+func (m *repairer) fetchInto(fetch Fetch, t *tile, damaged []uint64) error {
+	ctx, cancel := context.WithTimeout(m.store.fetching, fetchTimeout)
 	defer cancel()
 	var copies []verify.Entry
 	var from uint64
 	var good []piece // Adjacent entries are one piece, and one sync covers them all.
-	flush := func() error { return s.patch(s.log, good...) }
+	flush := func() error { return m.patch(m.store.log, good...) }
 	for _, index := range damaged {
 		if index-from >= uint64(len(copies)) {
 			var err error
@@ -235,7 +244,7 @@ func (s *Store) fetchInto(fetch Fetch, t *tile, damaged []uint64) error {
 			from = index
 		}
 		entry := &t.slots[index%tileWidth]
-		raw, ok := entry.match(s.withOwnAttachment(copies[index-from], entry.bytes), t.leaf(index%tileWidth))
+		raw, ok := entry.match(m.withOwnAttachment(copies[index-from], entry.bytes), t.leaf(index%tileWidth))
 		if !ok {
 			return errors.Join(fmt.Errorf("a peer's copy of entry %d is not the same", index), flush())
 		}
@@ -250,11 +259,11 @@ func (s *Store) fetchInto(fetch Fetch, t *tile, damaged []uint64) error {
 
 // withOwnAttachment completes a thin copy with the end of the damaged entry, if that part is sound.
 // No peer has an attachment that a successor has given up.
-func (s *Store) withOwnAttachment(e verify.Entry, damaged extent) verify.Entry {
+func (m *repairer) withOwnAttachment(e verify.Entry, damaged extent) verify.Entry {
 	if e.Withheld == nil || e.Withheld.Size > damaged.length {
 		return e
 	}
-	r := s.log.reader()
+	r := m.store.log.reader()
 	defer r.close()
 	whole := e
 	whole.Withheld, whole.Attachment = nil, make([]byte, e.Withheld.Size)

@@ -24,29 +24,29 @@ type pass struct {
 }
 
 // newPass begins anywhere, so that a node that restarts often still checks all of a long log.
-func (s *Store) newPass() pass {
-	v := s.view.Load()
+func (m *repairer) newPass() pass {
+	v := m.store.view.Load()
 	begin := v.first() + rand.Uint64N(v.size-v.first()+1)
 	return pass{begin, v.size, begin}
 }
 
 // keepIntact repairs the damage that readers have met, and otherwise looks for more.
-func (s *Store) keepIntact(p pass) {
+func (m *repairer) keepIntact(p pass) {
 	timer := time.NewTimer(scrubDelay)
 	defer timer.Stop()
 	for resting := false; ; {
 		select {
-		case <-s.ctx.Done():
+		case <-m.store.ctx.Done():
 			return
-		case n := <-s.repairs.requests:
-			if s.reportRepair(s.mendEntries(n)) != nil {
-				s.pause(retryDelay, nil)
+		case n := <-m.requests:
+			if m.reportRepair(m.mendEntries(n)) != nil {
+				m.store.pause(retryDelay, nil)
 			}
 		case <-timer.C:
 			if resting {
-				p = s.newPass()
+				p = m.newPass()
 			}
-			bytes := s.scrub(&p)
+			bytes := m.scrub(&p)
 			resting = bytes == 0
 			if resting {
 				timer.Reset(scrubRest)
@@ -57,26 +57,28 @@ func (s *Store) keepIntact(p pass) {
 	}
 }
 
-func (s *Store) reportRepair(err error) error {
+func (m *repairer) reportRepair(err error) error {
+	s := m.store
 	if err != nil && !errors.Is(err, ErrPruned) {
 		s.options.Alarms.Raise(alarmDamaged, "Part of the log is damaged, and is not served: "+err.Error(),
 			"Check the disk. The node repairs itself once a peer that holds these entries can be reached.")
-	} else if len(s.repairs.requests) == 0 && s.Whole() {
+	} else if len(m.requests) == 0 && s.Whole() {
 		s.options.Alarms.Clear(alarmDamaged)
 	}
 	return err
 }
 
-func (s *Store) reportIndex(err error) error {
+func (m *repairer) reportIndex(err error) error {
 	if errors.Is(err, ErrDamaged) {
-		s.options.Alarms.Raise(alarmIndexDamaged, err.Error(), "If this lasts while peers can be reached, stop the node, delete the folder "+
+		m.store.options.Alarms.Raise(alarmIndexDamaged, err.Error(), "If this lasts while peers can be reached, stop the node, delete the folder "+
 			"index in its data folder, and start it. It rebuilds the index, and copies what it lacks from its peers.")
 	}
 	return err
 }
 
 // scrub checks the next tile of a pass with its entries. It returns how many bytes it read, which is none at the end.
-func (s *Store) scrub(p *pass) (bytes int) {
+func (m *repairer) scrub(p *pass) (bytes int) {
+	s := m.store
 	v := s.view.Load()
 	if max(p.next, v.first()) >= p.end {
 		*p = pass{end: p.then}
@@ -86,10 +88,10 @@ func (s *Store) scrub(p *pass) (bytes int) {
 		return 0
 	}
 	p.next = min((index/tileWidth+1)*tileWidth, p.end, v.size)
-	t, err := s.scrubTiles(v, index/tileWidth)
+	t, err := m.scrubTiles(v, index/tileWidth)
 	if err != nil {
-		if errors.Is(s.reportIndex(s.overtaken(v, err)), ErrDamaged) {
-			s.repairs.request(index)
+		if errors.Is(m.reportIndex(s.overtaken(v, err)), ErrDamaged) {
+			m.request(index)
 		}
 		return tileWidth << 10
 	}
@@ -97,32 +99,33 @@ func (s *Store) scrub(p *pass) (bytes int) {
 	for i := range slots {
 		bytes += int(slots[i].bytes.length)
 	}
-	if len(s.damagedAmong(row{t, index, slots})) > 0 {
-		s.repairs.request(index)
+	if len(m.damagedAmong(row{t, index, slots})) > 0 {
+		m.request(index)
 	}
 	// Old entries should not crowd the cache, and the next pass should read the disk itself.
 	s.log.evict(slots[0].bytes.at, slots[len(slots)-1].bytes.end())
-	s.repairs.scrubbed.Add(uint64(len(slots)))
+	m.scrubbed.Add(uint64(len(slots)))
 	return bytes
 }
 
 // scrubTiles reads tile n of level 0 past the cache, and both copies of each ancestor that ends with it.
-func (s *Store) scrubTiles(v *view, n uint64) (*tile, error) {
+func (m *repairer) scrubTiles(v *view, n uint64) (*tile, error) {
+	s := m.store
 	if n == v.size/tileWidth {
 		return v.edge[0], nil
 	}
-	for level, m := 1, n; m%tileWidth == tileWidth-1; level++ {
-		m /= tileWidth
-		c, err := s.child(v, level, m)
+	for level, parent := 1, n; parent%tileWidth == tileWidth-1; level++ {
+		parent /= tileWidth
+		c, err := s.child(v, level, parent)
 		if err != nil {
 			return nil, err
 		}
-		t, err := s.loadTile(v, level, m, c)
+		t, err := s.loadTile(v, level, parent, c)
 		if err != nil {
 			return nil, err
 		}
 		if _, err := s.tileBytes(extent{c.bytes.end(), c.bytes.length}, c.sum); errors.Is(err, ErrDamaged) {
-			_ = s.patch(s.tiles, piece{c.bytes.end(), t.append(nil, tileWidth)}) // The first copy is good.
+			_ = m.patch(s.tiles, piece{c.bytes.end(), t.append(nil, tileWidth)}) // The first copy is good.
 		}
 	}
 	c, err := s.child(v, 0, n)

@@ -18,7 +18,8 @@ const SetAsideDir = "set-aside"
 
 // setAside keeps all that settle is about to cut off, and returns the folder, or "" if nothing is to go.
 // A crash part of the way leaves the loss for the next Open to find, which sets the rest aside.
-func (s *Store) setAside(r *recovery) (dir string, err error) {
+func (r *recovery) setAside() (dir string, err error) {
+	s := r.store
 	if _, end := bounds(r.log); end <= r.end {
 		return "", nil
 	}

@@ -122,8 +122,7 @@ type Store struct {
 	swept   atomic.Uint64         // the position up to which the quiet stretches are swept
 	growth  atomic.Uint64         // of the log stream, in bytes a second
 	upkept  atomic.Pointer[error] // how upkeep last ended
-	repairs repairs
-	lacking lacking
+	repairs *repairer
 
 	syncs syncWatch
 
@@ -168,8 +167,7 @@ func openOnce(o Options, firstLook bool) (*Store, error) {
 	}
 	s := &Store{options: o, cluster: o.Genesis.ID(), dirty: make(chan struct{}, 1), urgent: make(chan struct{}, 1), flushed: make(chan struct{}, 1)}
 	s.idle = make(idleReaders, maxIdleReaders)
-	s.repairs.requests = make(chan uint64, maxRequests)
-	s.lacking.files, s.lacking.found = map[Position]uint64{}, make(chan struct{}, 1)
+	s.repairs = newRepairer(s)
 	s.UseArchive(o.Archive, o.Retain > 0)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.fetching, s.stopFetching = context.WithCancel(s.ctx)
