@@ -117,6 +117,7 @@ func contents(fsys disk.FS, dir string) map[string]string {
 }
 
 func TestBackupOfARunningNodeHoldsNoKeyOrVote(t *testing.T) {
+	t.Parallel()
 	n := newNode(t)
 	n.snapshot(false)
 	size, grown := n.store.Size(), false
@@ -145,6 +146,7 @@ func TestBackupOfARunningNodeHoldsNoKeyOrVote(t *testing.T) {
 }
 
 func TestBackupStartsAgainWhenRetentionOvertakesIt(t *testing.T) {
+	t.Parallel()
 	n := newNode(t)
 	n.grow()
 	testkit.Must(t, n.store.Close())
@@ -185,6 +187,7 @@ func TestBackupIsPaced(t *testing.T) {
 }
 
 func TestDamageIsNotCopied(t *testing.T) {
+	t.Parallel()
 	n := newNode(t)
 	testkit.Must(t, n.store.Close())
 	for name, text := range contents(n.fs, data+"/log") {
@@ -197,6 +200,7 @@ func TestDamageIsNotCopied(t *testing.T) {
 }
 
 func TestADamagedSnapshotIsLeftOutIfAnotherWillDo(t *testing.T) {
+	t.Parallel()
 	n := newNode(t)
 	n.snapshot(true)
 	older := n.store.Size()
@@ -222,6 +226,7 @@ func TestADamagedSnapshotIsLeftOutIfAnotherWillDo(t *testing.T) {
 }
 
 func TestCheckFindsAnyChange(t *testing.T) {
+	t.Parallel()
 	n := newNode(t)
 	n.snapshot(false)
 	m := logtest.Must(n.take(nil))
@@ -252,6 +257,7 @@ func TestCheckFindsAnyChange(t *testing.T) {
 }
 
 func TestRestoreRefusals(t *testing.T) {
+	t.Parallel()
 	n := newNode(t)
 	m := logtest.Must(n.take(nil))
 	n.grow()
@@ -281,6 +287,7 @@ func TestRestoreRefusals(t *testing.T) {
 }
 
 func TestAThinBackupRestoresOnlyAThinNode(t *testing.T) {
+	t.Parallel()
 	n := newNode(t)
 	_, v, err := n.trust.Extend(n.Append(logtest.Entry(999).Thin()))
 	testkit.Must(t, errors.Join(err, n.store.Append(v, nil, nil), n.store.Sync()))
@@ -295,6 +302,7 @@ func TestAThinBackupRestoresOnlyAThinNode(t *testing.T) {
 }
 
 func TestCrashAtEveryStepOfARestore(t *testing.T) {
+	t.Parallel()
 	n, random := newNode(t), rand.New(rand.NewPCG(1, 2))
 	m := logtest.Must(n.take(nil))
 	n.grow()
@@ -346,6 +354,7 @@ func (f forbidding) OpenFile(name string, flag int) (disk.File, error) {
 }
 
 func TestABackupThatMayNotBeReadIsNotCalledDamaged(t *testing.T) {
+	t.Parallel()
 	n := newNode(t)
 	logtest.Must(n.take(nil))
 	_, err := Check(t.Context(), forbidding{n.fs}, copied, &n.Genesis, nil)

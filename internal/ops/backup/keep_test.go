@@ -14,6 +14,7 @@ import (
 )
 
 func TestALogThatCannotBeComparedIsKeptThroughAnyCrash(t *testing.T) {
+	t.Parallel()
 	n, other := forked(t)
 	to := n.bringBackup(other)
 	for _, name := range []string{"checkpoint.1", "checkpoint.2", "log/0000000000000000.seg"} { // The histories part behind this.

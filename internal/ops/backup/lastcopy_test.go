@@ -21,6 +21,7 @@ import (
 )
 
 func TestAPrunedBackupReplacesOnlyWhatTheArchiveHolds(t *testing.T) {
+	t.Parallel()
 	n, place := newNode(t), t.TempDir()
 	testkit.Must(t, errors.Join(n.fs.MkdirAll("/whole"), n.store.Sync()))
 	logtest.Must(n.take(nil))
@@ -47,6 +48,7 @@ func TestAPrunedBackupReplacesOnlyWhatTheArchiveHolds(t *testing.T) {
 }
 
 func TestNoBackupLiesWhereARestoreWouldDeleteIt(t *testing.T) {
+	t.Parallel()
 	n, inside := newNode(t), data+"/snapshots/monday"
 	for _, dir := range []string{"", inside} {
 		if _, err := Take(context.Background(), Source{n.fs, data, n.Genesis, 0}, dir, nil); err == nil {
@@ -66,6 +68,7 @@ func TestNoBackupLiesWhereARestoreWouldDeleteIt(t *testing.T) {
 }
 
 func TestABackupNeedsNothingOfTheNodeOnceItsLogIsCopied(t *testing.T) {
+	t.Parallel()
 	n := newNode(t)
 	n.snapshot(true)
 	for range 20 {
@@ -82,6 +85,7 @@ func TestABackupNeedsNothingOfTheNodeOnceItsLogIsCopied(t *testing.T) {
 }
 
 func TestOfTwoBackupsIntoOneFolderOneSucceedsAndStays(t *testing.T) {
+	t.Parallel()
 	n := newNode(t)
 	slow, raced := disktest.Wrap(n.fs), false
 	var second error
@@ -112,6 +116,7 @@ func (s sparse) List(dir string) ([]disk.Info, error) {
 func (sparse) Space(string) (disk.Space, error) { return disk.Space{Total: 1 << 30}, nil }
 
 func TestHolesInTheOldLogAreNoRoomForARestore(t *testing.T) {
+	t.Parallel()
 	n := newNode(t)
 	logtest.Must(n.take(nil))
 	n.grow()
@@ -122,6 +127,7 @@ func TestHolesInTheOldLogAreNoRoomForARestore(t *testing.T) {
 }
 
 func TestARestoreThatHasDeletedNothingYetIsGuardedAgain(t *testing.T) {
+	t.Parallel()
 	n := newNode(t)
 	logtest.Must(n.take(nil))
 	testkit.Must(t, n.store.Close())
@@ -180,6 +186,7 @@ func (n *node) pruneIntoArchive() (place string) {
 }
 
 func TestABackupOfAnotherHistoryReplacesNothing(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []string{"sound", "damaged", "pruned"} {
 		n, other := forked(t)
 		var place string
@@ -200,6 +207,7 @@ func TestABackupOfAnotherHistoryReplacesNothing(t *testing.T) {
 }
 
 func TestAVoterIsAskedForTheRootOfADamagedLog(t *testing.T) {
+	t.Parallel()
 	n, other := newNode(t), newNode(t)
 	n.grow()
 	to := n.bringBackup(other)
@@ -214,6 +222,7 @@ func TestAVoterIsAskedForTheRootOfADamagedLog(t *testing.T) {
 }
 
 func TestWhatFollowsDamageIsFoundInTheArchiveBeforeAPrunedBackupReplacesIt(t *testing.T) {
+	t.Parallel()
 	n, other := newNode(t), newNode(t)
 	other.grow()
 	place := other.pruneIntoArchive()
@@ -228,6 +237,7 @@ func TestWhatFollowsDamageIsFoundInTheArchiveBeforeAPrunedBackupReplacesIt(t *te
 }
 
 func TestARestoreFindsTheArchiveWhereTheNodeOrTheBackupSays(t *testing.T) {
+	t.Parallel()
 	place, gone := t.TempDir(), filepath.Join(t.TempDir(), "gone")
 	for noted, logged := range map[string]string{gone: place, place: gone} {
 		n := newNode(t)

@@ -6,6 +6,7 @@ import (
 )
 
 func TestABackupSlowsOnlyOnABusyMachine(t *testing.T) {
+	t.Parallel()
 	const usual, slowed, atBusyRate = time.Millisecond, 5 * time.Millisecond, spanBytes * time.Second / busyRate
 	p := newPace()
 	for _, step := range []struct {

@@ -30,6 +30,7 @@ func interrupted(t *testing.T) *node {
 }
 
 func TestTheSecondTryOfARestoreAsksForAllOfTheOldLog(t *testing.T) {
+	t.Parallel()
 	n, behind := interrupted(t), errors.New("the voter is behind")
 	testkit.WantError(t, n.restore(Target{FS: n.fs, Data: data, HeldFrom: func(_ context.Context, _ verify.Membership, size uint64, root *verify.Hash) (uint64, error) {
 		if size == n.Tree.Size() && root != nil && *root == n.Certificate().Root {
@@ -40,6 +41,7 @@ func TestTheSecondTryOfARestoreAsksForAllOfTheOldLog(t *testing.T) {
 }
 
 func TestTheSecondTryOfARestoreKeepsWhatItCannotCompare(t *testing.T) {
+	t.Parallel()
 	n := interrupted(t)
 	testkit.Must(t, n.fs.Remove(data+"/head"))
 	testkit.Must(t, n.restore(Target{FS: n.fs, Data: data}))
@@ -49,6 +51,7 @@ func TestTheSecondTryOfARestoreKeepsWhatItCannotCompare(t *testing.T) {
 }
 
 func TestNoTryOfARestoreAsksVotersThatWereReplacedSinceTheBackup(t *testing.T) {
+	t.Parallel()
 	n, random := newNode(t), rand.New(rand.NewPCG(1, 2))
 	logtest.Must(n.take(nil))
 	n.grow()
@@ -77,6 +80,7 @@ func TestNoTryOfARestoreAsksVotersThatWereReplacedSinceTheBackup(t *testing.T) {
 }
 
 func TestAnEarlierReleasesNoteDoesNotSayThatTheOldLogIsGone(t *testing.T) {
+	t.Parallel()
 	n, behind := interrupted(t), errors.New("the voter is behind")
 	testkit.Must(t, disk.WriteFile(n.fs, filepath.Join(data, store.RestoringName), nil))
 	testkit.WantError(t, n.restore(Target{FS: n.fs, Data: data, HeldFrom: func(context.Context, verify.Membership, uint64, *verify.Hash) (uint64, error) {

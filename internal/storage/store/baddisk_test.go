@@ -72,6 +72,7 @@ func (f badPageFile) Truncate(size int64) error {
 }
 
 func TestAnUnreadablePageIsWrittenWhole(t *testing.T) {
+	t.Parallel()
 	h := newHistory(900, 10)
 	fsys, s := h.stopped(t)
 	o := h.options(withBadPage(fsys, s.log, slotOf(t, s, 300).bytes.at))
@@ -96,6 +97,7 @@ func (h *history) withUnsyncedTail(t *testing.T, boot byte) (*disk.Mem, *Store, 
 }
 
 func TestAnUnreadableTailIsCutOnlyWhereTheHeadIsExact(t *testing.T) {
+	t.Parallel()
 	h := newHistory(100, 10)
 	fsys, s, tail := h.withUnsyncedTail(t, 1)
 	o := h.options(withBadPage(fsys, s.log, tail+Position(os.Getpagesize())))
@@ -109,6 +111,7 @@ func TestAnUnreadableTailIsCutOnlyWhereTheHeadIsExact(t *testing.T) {
 }
 
 func TestWhatIsCutOffAfterAPowerCutIsKept(t *testing.T) {
+	t.Parallel()
 	h := newHistory(100, 10)
 	for _, boot := range []byte{1, 2} {
 		fsys, s, tail := h.withUnsyncedTail(t, 1)
@@ -131,6 +134,7 @@ func (copying) Space(string) (disk.Space, error) {
 }
 
 func TestAStartSpendsTheSpareFileWhereOverwritingTakesRoom(t *testing.T) {
+	t.Parallel()
 	h, fsys := newHistory(100, 10), disk.NewMem()
 	s := open(t, h.options(copying{fsys}))
 	h.fill(t, s)
@@ -149,6 +153,7 @@ func TestAStartSpendsTheSpareFileWhereOverwritingTakesRoom(t *testing.T) {
 }
 
 func TestAStartNeedsNoInodeForTheIndex(t *testing.T) {
+	t.Parallel()
 	h, fsys := &history{Log: logtest.New("inodes")}, disk.NewMem()
 	h.Fill(2 * tileWidth)
 	h.catchUp()
@@ -174,6 +179,7 @@ func TestAStartNeedsNoInodeForTheIndex(t *testing.T) {
 }
 
 func TestTheCacheKeepsFewLargeTiles(t *testing.T) {
+	t.Parallel()
 	h := &history{Log: logtest.New("large")}
 	h.Fill(6 * tileWidth)
 	h.catchUp()
@@ -227,6 +233,7 @@ func TestReadsOfADamagedEntryShareOneRepairAndEndWithTheNode(t *testing.T) {
 }
 
 func TestAFolderReservedForAnotherClusterIsLeftAlone(t *testing.T) {
+	t.Parallel()
 	h, fsys := newHistory(0, 0), disk.NewMem()
 	testkit.Must(t, errors.Join(fsys.MkdirAll(testDir), Reserve(fsys, testDir, logtest.New("other").Genesis.ID())))
 	_, err := Open(h.options(fsys))

@@ -15,6 +15,7 @@ import (
 )
 
 func TestNoSyncSucceedsOnceTheFolderHasChanged(t *testing.T) {
+	t.Parallel()
 	newest := func(s *Store) string { return s.log.name(0) }
 	for name, change := range map[string]func(s *Store, older string) error{
 		"removed": func(s *Store, _ string) error { return os.RemoveAll(s.options.Dir) },
@@ -43,6 +44,7 @@ func TestNoSyncSucceedsOnceTheFolderHasChanged(t *testing.T) {
 }
 
 func TestAnIdleStoreMendsOrStopsWhenAnyFileIsRemoved(t *testing.T) {
+	t.Parallel()
 	h := newHistory(900, 30)
 	stopped, _ := h.stopped(t)
 	names, _ := files(t, stopped, testDir)
@@ -67,6 +69,7 @@ func TestAnIdleStoreMendsOrStopsWhenAnyFileIsRemoved(t *testing.T) {
 }
 
 func TestAStoreStopsWhenAFileThatItsNextStartNeedsIsRemoved(t *testing.T) {
+	t.Parallel()
 	h, fsys := newHistory(900, 30), disk.NewMem()
 	s := open(t, h.options(fsys))
 	testkit.Must(t, s.checkpoint())
@@ -84,6 +87,7 @@ func (noInodes) Space(string) (disk.Space, error) {
 }
 
 func TestTheAlarmsOfAFullDiskNameTheInodes(t *testing.T) {
+	t.Parallel()
 	o := newHistory(0, 0).options(noInodes{disk.NewMem()})
 	new(spaceWatch).check(open(t, o), ErrFull, noon)
 	alarms := o.Alarms.List()

@@ -13,6 +13,7 @@ import (
 )
 
 func TestIdleBlocksGiveTheirRoomBack(t *testing.T) {
+	t.Parallel()
 	h, fsys, random := &history{Log: logtest.New("idle")}, disk.NewMem(), rand.New(rand.NewPCG(9, 9))
 	for range 2 {
 		h.Fill(200)
@@ -66,6 +67,7 @@ func TestIdleBlocksGiveTheirRoomBack(t *testing.T) {
 }
 
 func TestTheRoomBetweenRareCommandsIsGivenBack(t *testing.T) {
+	t.Parallel()
 	h, fsys := &history{Log: logtest.New("light")}, disk.NewMem()
 	for range 40 {
 		h.Fill(3)

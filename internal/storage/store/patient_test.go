@@ -13,6 +13,7 @@ import (
 )
 
 func TestNoReaderOfABusyArchiveIsRefusedForTheOthers(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		h := &history{Log: logtest.New("busy")}
 		s := open(t, h.retaining(disk.NewMem(), t.TempDir()))

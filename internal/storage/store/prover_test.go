@@ -11,6 +11,7 @@ import (
 )
 
 func TestAProverGivesEachProofWhateverItProvedLast(t *testing.T) {
+	t.Parallel()
 	h := newHistory(700, 40)
 	o := h.options(disk.OS{})
 	o.Dir = t.TempDir()

@@ -81,6 +81,7 @@ func (h *history) jump(t *testing.T, s *Store, blocks int, to uint64) {
 var logPath = filepath.Join(testDir, logDir)
 
 func TestRetentionKeepsRememberedIDsAndTheJournal(t *testing.T) {
+	t.Parallel()
 	h, fsys := forgetfulHistory(3*pack), disk.NewMem()
 	s := open(t, h.retaining(fsys, h.archived(t)))
 	for n, v := range h.verified {
@@ -106,6 +107,7 @@ func TestRetentionKeepsRememberedIDsAndTheJournal(t *testing.T) {
 }
 
 func TestAddedIDsDoNotHoldTheLogAfterThemBack(t *testing.T) {
+	t.Parallel()
 	h, fsys := forgetfulHistory(6*pack), disk.NewMem()
 	objects := h.archived(t)
 	s := open(t, h.retaining(fsys, objects))
@@ -123,6 +125,7 @@ func TestAddedIDsDoNotHoldTheLogAfterThemBack(t *testing.T) {
 }
 
 func TestCrashAtEveryStepOfPruningAndInstalling(t *testing.T) {
+	t.Parallel()
 	h, fsys, random := forgetfulHistory(100), disk.NewMem(), rand.New(rand.NewPCG(7, 8))
 	o := h.retaining(fsys, h.archived(t))
 	o.SegmentSize = 256 << 10
@@ -147,6 +150,7 @@ func TestCrashAtEveryStepOfPruningAndInstalling(t *testing.T) {
 }
 
 func TestDamageThatPeersHaveDroppedIsRepairedFromTheArchive(t *testing.T) {
+	t.Parallel()
 	h := forgetfulHistory(100)
 	objects := h.archived(t)
 	fsys, s := h.stopped(t)
@@ -163,6 +167,7 @@ func TestDamageThatPeersHaveDroppedIsRepairedFromTheArchive(t *testing.T) {
 }
 
 func TestTamperedArchiveIsNotServed(t *testing.T) {
+	t.Parallel()
 	h := forgetfulHistory(100)
 	objects := h.archived(t)
 	o := h.retaining(disk.NewMem(), objects)
@@ -183,6 +188,7 @@ func TestTamperedArchiveIsNotServed(t *testing.T) {
 }
 
 func TestReadsGoOnWhileRetentionDropsTheirData(t *testing.T) {
+	t.Parallel()
 	h := forgetfulHistory(100)
 	s := open(t, h.retaining(disk.NewMem(), h.archived(t)))
 	h.fill(t, s)
@@ -209,6 +215,7 @@ func TestReadsGoOnWhileRetentionDropsTheirData(t *testing.T) {
 }
 
 func TestASmallDiskThatFillsHasACheckpointToPruneTo(t *testing.T) {
+	t.Parallel()
 	h, fsys := forgetfulHistory(100), disk.NewMem()
 	fsys.SetCapacity(3 << 20)
 	s := open(t, h.retaining(fsys, h.archived(t)))
@@ -226,6 +233,7 @@ func TestASmallDiskThatFillsHasACheckpointToPruneTo(t *testing.T) {
 }
 
 func TestRememberedIDsAreReadFromTheArchive(t *testing.T) {
+	t.Parallel()
 	h := forgetfulHistory(100)
 	objects := h.archived(t)
 	s := open(t, h.retaining(disk.NewMem(), objects))
@@ -245,6 +253,7 @@ func TestRememberedIDsAreReadFromTheArchive(t *testing.T) {
 }
 
 func TestALogThatWasSetAsideIsSoundToAReaderAndALossToANode(t *testing.T) {
+	t.Parallel()
 	h := forgetfulHistory(100)
 	o := h.options(disk.NewMem())
 	h.jump(t, open(t, o), 30, 4*pack+7)

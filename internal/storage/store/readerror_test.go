@@ -34,6 +34,7 @@ func (h *history) killed(t *testing.T, o Options, checkpointAt int) *disk.Mem {
 }
 
 func TestNoFailingCallOfAStartCostsAnEntry(t *testing.T) {
+	t.Parallel()
 	young, old := newHistory(700, 60), forgetfulHistory(100)
 	pruning := old.retaining(disk.NewMem(), old.archived(t))
 	pruning.SegmentSize = 128 << 10
@@ -82,6 +83,7 @@ func (h *history) startFailing(t *testing.T, folder *disk.Mem, failing int, last
 }
 
 func TestALossThatASecondReadingDoesNotShowIsNone(t *testing.T) {
+	t.Parallel()
 	h := newHistory(700, 60)
 	reads, faulty := 0, disktest.Wrap(h.killed(t, h.options(disk.NewMem()), -1))
 	faulty.Set(func(op, name string) error {
@@ -98,6 +100,7 @@ func TestALossThatASecondReadingDoesNotShowIsNone(t *testing.T) {
 }
 
 func TestWhatFollowsDamageIsSetAsideAndProvesNothingWhenPutBack(t *testing.T) {
+	t.Parallel()
 	h := newHistory(900, 30)
 	fsys := h.killed(t, h.options(disk.NewMem()), -1)
 	whole := open(t, h.options(fsys.Clone()))
@@ -125,6 +128,7 @@ func TestWhatFollowsDamageIsSetAsideAndProvesNothingWhenPutBack(t *testing.T) {
 }
 
 func TestAPrunedLogWithNoCheckpointIsSetAside(t *testing.T) {
+	t.Parallel()
 	h := forgetfulHistory(100)
 	fsys := h.killed(t, h.retaining(disk.NewMem(), h.archived(t)), len(h.verified)-1)
 	_, before := files(t, fsys, logPath)

@@ -17,6 +17,7 @@ import (
 
 // Its caller keeps queries out meanwhile, and a voter's journal can take the room between the two calls.
 func TestABlockThatWasReadyWaitsForNoDisk(t *testing.T) {
+	t.Parallel()
 	h, fsys := newHistory(10, 20), disk.NewMem()
 	s := open(t, h.options(fsys))
 	healed := make(chan struct{})
@@ -44,6 +45,7 @@ func TestABlockThatWasReadyWaitsForNoDisk(t *testing.T) {
 }
 
 func TestNoBlockWaitsForACheckpointThatWaitsForTheHead(t *testing.T) {
+	t.Parallel()
 	h, fsys := newHistory(100, 20), disk.NewMem()
 	s := open(t, h.options(fsys))
 	hung, healed := make(chan struct{}), make(chan struct{})
@@ -94,6 +96,7 @@ func TestASyncThatHangsInACheckpointRaisesTheAlarm(t *testing.T) {
 }
 
 func TestSyncsThatReturnHideNoneThatHangs(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var w syncWatch
 		alarms := alarm.NewBoard(slog.New(slog.DiscardHandler))

@@ -12,6 +12,7 @@ import (
 )
 
 func TestAStartThatRunsOutOfRoomDoesNotSplitWhatItSetsAside(t *testing.T) {
+	t.Parallel()
 	h := newHistory(2700, 9)
 	fsys, s := h.stopped(t)
 	for _, name := range checkpointNames {

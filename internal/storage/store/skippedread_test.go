@@ -10,6 +10,7 @@ import (
 )
 
 func TestASkippedLogIsReadWhereTheArchiveHasOnlyThePacksHead(t *testing.T) {
+	t.Parallel()
 	h := forgetfulHistory(100)
 	objects := h.archived(t)
 	s := open(t, h.retaining(disk.NewMem(), objects))

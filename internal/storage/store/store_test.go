@@ -16,6 +16,7 @@ import (
 )
 
 func TestReadsMatchTheLog(t *testing.T) {
+	t.Parallel()
 	// The longer log fills a tile of level 1.
 	for _, h := range []*history{newHistory(700, 9), newHistory(70_000, 900)} {
 		fsys := disk.NewMem()
@@ -41,6 +42,7 @@ func TestReadsMatchTheLog(t *testing.T) {
 }
 
 func TestEveryProofOfASmallLog(t *testing.T) {
+	t.Parallel()
 	h := newHistory(40, 5)
 	s := open(t, h.options(disk.NewMem()))
 	h.fill(t, s)
@@ -62,6 +64,7 @@ func TestEveryProofOfASmallLog(t *testing.T) {
 }
 
 func TestReadStartsAnywhereAndKeepsToItsLimit(t *testing.T) {
+	t.Parallel()
 	h := &history{Log: logtest.New("limit")}
 	for range 10 {
 		h.Fill(10)
@@ -92,6 +95,7 @@ func journalOf(t testing.TB, s *Store) (records []string) {
 }
 
 func TestJournalSurvivesUntilReleased(t *testing.T) {
+	t.Parallel()
 	h, fsys := newHistory(0, 0), disk.NewMem()
 	s := open(t, h.options(fsys))
 	s.Stage([]byte("one"))
@@ -115,6 +119,7 @@ func TestJournalSurvivesUntilReleased(t *testing.T) {
 }
 
 func TestPayloadIsWrittenOnce(t *testing.T) {
+	t.Parallel()
 	h := &history{Log: logtest.New("once")}
 	h.Fill(0)
 	h.Append(verify.Entry{Kind: verify.KindOpaque, Attachment: make([]byte, 100_000)})
@@ -128,6 +133,7 @@ func TestPayloadIsWrittenOnce(t *testing.T) {
 }
 
 func TestIDsAfter(t *testing.T) {
+	t.Parallel()
 	h := newHistory(2000, 40)
 	late := logtest.Entry(5)
 	late.ID[15] ^= 0x55
@@ -156,6 +162,7 @@ func TestIDsAfter(t *testing.T) {
 }
 
 func TestInstallStartsTheLogAtASnapshot(t *testing.T) {
+	t.Parallel()
 	h := newHistory(67_000, 900)
 	for _, base := range []uint64{1, 65_279, 65_536, 65_537, 66_048, 66_901} {
 		fsys := disk.NewMem()
@@ -195,6 +202,7 @@ func TestInstallStartsTheLogAtASnapshot(t *testing.T) {
 }
 
 func TestReplaceResults(t *testing.T) {
+	t.Parallel()
 	h, fsys := newHistory(1500, 40), disk.NewMem()
 	s := open(t, h.options(fsys))
 	for _, v := range h.verified {
@@ -218,6 +226,7 @@ func TestReplaceResults(t *testing.T) {
 }
 
 func TestAnotherClustersFolderIsRefusedUntouched(t *testing.T) {
+	t.Parallel()
 	h, other := newHistory(300, 20), &history{Log: logtest.New("other")}
 	for _, remove := range [][]string{nil, {headName}, {headName, checkpointNames[0], checkpointNames[1]}} {
 		fsys := disk.NewMem()
@@ -240,6 +249,7 @@ func TestAnotherClustersFolderIsRefusedUntouched(t *testing.T) {
 }
 
 func TestSuccessorTakesTheFolderOver(t *testing.T) {
+	t.Parallel()
 	h, fsys := newHistory(300, 20), disk.NewMem()
 	s := open(t, h.options(fsys))
 	h.fill(t, s)
@@ -258,6 +268,7 @@ func TestSuccessorTakesTheFolderOver(t *testing.T) {
 }
 
 func TestOneWriterAndAnyReaders(t *testing.T) {
+	t.Parallel()
 	h := newHistory(1000, 30)
 	o := h.options(disk.OS{})
 	o.Dir = t.TempDir()
@@ -280,6 +291,7 @@ func TestOneWriterAndAnyReaders(t *testing.T) {
 }
 
 func TestConcurrentUse(t *testing.T) {
+	t.Parallel()
 	h := newHistory(20_000, 60)
 	o := h.options(disk.NewMem())
 	o.Manual = false

@@ -12,6 +12,7 @@ import (
 var noon = time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
 
 func TestALearnerIsSyncedInTheBackground(t *testing.T) {
+	t.Parallel()
 	h := newHistory(500, 20)
 	synctest.Test(t, func(t *testing.T) {
 		fsys := disk.NewMem()
@@ -24,6 +25,7 @@ func TestALearnerIsSyncedInTheBackground(t *testing.T) {
 }
 
 func TestAppendWaitsForAFullDisk(t *testing.T) {
+	t.Parallel()
 	h := newHistory(50, 20)
 	synctest.Test(t, func(t *testing.T) {
 		fsys := disk.NewMem()
@@ -43,6 +45,7 @@ func TestAppendWaitsForAFullDisk(t *testing.T) {
 }
 
 func TestWarningBeforeTheDiskFills(t *testing.T) {
+	t.Parallel()
 	fsys := disk.NewMem()
 	o := newHistory(0, 0).options(fsys)
 	s := open(t, o)

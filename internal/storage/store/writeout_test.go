@@ -68,6 +68,7 @@ func (f meteredFile) Sync() error {
 }
 
 func TestALearnersLogNeverReachesTheDiskInABurst(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		d, s := openMetered(t)
 		src := newSource(200)
@@ -82,6 +83,7 @@ func TestALearnersLogNeverReachesTheDiskInABurst(t *testing.T) {
 }
 
 func TestALargeSyncGoesInPieces(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		d, s := openMetered(t)
 		s.Stage(make([]byte, 5*burstBytes))
@@ -93,6 +95,7 @@ func TestALargeSyncGoesInPieces(t *testing.T) {
 }
 
 func TestABusyVoterWritesEachByteOnce(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		d, s := openMetered(t)
 		for range 1000 {
