@@ -133,6 +133,13 @@ func TestACopyIsInheritedThoughOnlyTheArchiveShowsTheSwitch(t *testing.T) {
 	d.MustRun(d.join(d.Learners[1])...)
 }
 
+func TestACopyThatEndsAmongTheArchivesEntriesIsInheritedBeforeTheSwitch(t *testing.T) {
+	t.Parallel()
+	d, backup := foundPastACopy(t, true)
+	d.MustRun("backup", backup, "--check", "--genesis", filepath.Join(d.Dir, config.GenesisFile))
+	d.MustRun(d.join(d.Learners[1])...)
+}
+
 func TestNoSurvivorCanSayThatThereIsNoArchive(t *testing.T) {
 	t.Parallel()
 	for _, unswitched := range []bool{true, false} {

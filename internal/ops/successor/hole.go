@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 
+	"tally/internal/net/pki"
 	"tally/internal/storage/archive"
 	"tally/internal/storage/carried"
 	"tally/verify"
@@ -21,7 +22,7 @@ type Pruned struct {
 	Snapshot uint64 `json:"snapshot"`
 	// Holes are the ranges before that which are given up in the archive.
 	Holes []verify.Range `json:"holes,omitempty"`
-	// LostIDs says that those may have had ids which voters must still remember.
+	// LostIDs says that those may have had ids which voters must still remember, and that it is no voter that could lend them.
 	LostIDs bool `json:"lost_ids,omitempty"`
 }
 
@@ -35,7 +36,8 @@ func (n *stopped) describeHoles(ctx context.Context, a *archive.Archive, anchor 
 			p.Holes, end = append(p.Holes, verify.Range{First: gap.First, Last: gap.End - 1}), max(end, gap.End)
 		}
 	}
-	if last, _ := n.store.Last(); end > 0 {
+	lends := n.identity.Roles.Has(pki.Voter) && !n.store.LacksIDs()
+	if last, _ := n.store.Last(); end > 0 && !lends {
 		from, proved, unknown := a.IDsFrom(ctx, anchor, last.Certificate.Forgotten)
 		if !proved { // A voter then reads one pack more.
 			end += archive.PackSize
@@ -111,7 +113,7 @@ func (e *estate) carryAfterSnapshot(to io.Writer) error {
 
 // forgetsIDs reports that the new voters could get the recent ids neither from the archive nor from a voter that keeps its seat.
 func (e *estate) forgetsIDs() bool {
-	return e.source.Pruned != nil && e.source.Pruned.LostIDs && e.source.Key == nil
+	return e.source.Pruned != nil && e.source.Pruned.LostIDs
 }
 
 // forgetIDs has the successor refuse every id that its inherited log may hold, since it could not tell a resend of a lost entry from a new command.

@@ -86,31 +86,38 @@ func TestASuccessorIsFoundedOnAPrunedLearnerThoughTheArchiveHasLostAPack(t *test
 // The voters' ids are lost with them, and those of the last moments with the archive.
 func TestASuccessorVotesThoughTheWholeArchiveIsLostWithItsRecentIDs(t *testing.T) {
 	t.Parallel()
-	for name, thin := range map[string]bool{"full": false, "thin": true} {
+	for _, name := range []string{"full", "thin", "full, with another ahead"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			place := t.TempDir()
-			d := newDrill(t, testcluster.Options{Learners: 1, Horizon: 20 * time.Second, Args: []string{"--archive", place, "--retain", "1MiB"}})
+			d := newDrill(t, testcluster.Options{Learners: 2, Horizon: 20 * time.Second, Args: []string{"--archive", place, "--retain", "1MiB"}})
 			learner, payment := d.Learners[0], pay(9)
-			if thin {
+			if name == "thin" {
 				d.makeThin(learner)
 			}
 			index := d.submit(payment).Index
 			d.Prune(index+1, learner)
-			d.submit(pay(1), learner)
-			for _, n := range slices.Concat(d.Learners, d.Voters) {
+			survivors := d.Learners[:1]
+			if name == "full, with another ahead" { // So the old cluster's certificates end the carried entries.
+				survivors = d.Learners
+				learner.Stop()
+				d.makeThin(d.Learners[1])
+			}
+			d.submit(pay(1), survivors[len(survivors)-1])
+			for _, n := range slices.Concat(d.Learners[len(survivors)-1:], d.Voters) {
 				n.Stop()
 			}
 			testkit.Must(t, errors.Join(os.RemoveAll(place), os.Mkdir(place, 0o700)))
 			d.MustRun("archive", "init", place, "--genesis", filepath.Join(d.Dir, config.GenesisFile))
 			d.files = []string{filepath.Join(t.TempDir(), "learner.json")}
+			d.fence(survivors[1:]...)
 			voters, fence := d.planVoters("d", "e", "f"), []string{"successor", "fence", d.files[0], "--config", learner.Dir, "--from", "0"}
 			found := append(d.found(voters...), "--without-attachments")
 			d.MustRun(fence...)
 			d.giveUpAsAdvised(place, found)
 			d.MustRun(fence...)
 			f := d.mustFound(found)
-			d.begin(d.Learners, voters...)
+			d.begin(survivors, voters...)
 			for _, n := range voters {
 				n.AwaitReady()
 			}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tally/internal/net/pki"
-	"tally/internal/node/config"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/internal/testing/knownbugs"
@@ -22,13 +21,6 @@ func TestANodeGoesOnWithoutADamagedAttachmentThatWasGivenUp(t *testing.T) {
 			knownbugs.Show(t, "%s cannot serve entry %d", full.Name, index)
 			return
 		}
-	}
-}
-
-func TestACopyThatEndsAmongTheArchivesEntriesIsInheritedBeforeTheSwitch(t *testing.T) {
-	d, backup := foundPastACopy(t, true)
-	if out := d.Run("backup", backup, "--check", "--genesis", filepath.Join(d.Dir, config.GenesisFile)); out.Code != 0 {
-		knownbugs.Show(t, "%s", out.Stderr)
 	}
 }
 

@@ -70,10 +70,7 @@ func (e *estate) checkNoneLeftOut(survivors []Survivor) error {
 
 // lacking explains why the estate ends before a stretch's entries do.
 func (e *estate) lacking(h *held, size, index uint64) error {
-	advice := "fence a full learner or a backup that has it, or add --without-attachments to keep the entries without the attachments that nobody has"
-	if e.rules < verify.ThirdRules {
-		advice += "; every node and client must then run this release"
-	}
+	const advice = "fence a full learner or a backup that has it, or add --without-attachments to keep the entries without the attachments that nobody has"
 	return errors.Join(fmt.Errorf("%s has %d entries, but no survivor has the attachment of entry %d; %s", h.name, size, index, advice), e.unsalvaged)
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -139,7 +140,13 @@ func TestASuccessorKeepsAVoterThatIsBehindWhatTheLearnerRetains(t *testing.T) {
 	c.Voters[1].Kill()
 	c.Voters[2].Kill()
 	survivors, voters := []*testcluster.Node{a, learner}, c.plan("d", "e")
-	c.succeed(t, c.fence(t, survivors, voters...), survivors, voters)
+	found := c.fence(t, survivors, voters...)
+	asked := regexp.MustCompile(`--prove \d+`).FindString(c.Run(found...).Stderr)
+	if asked == "" {
+		t.Fatal("found asks for no proof that the learner's log continues the voter's")
+	}
+	c.MustRun(append([]string{"successor", "fence", found[4], "--config", learner.Dir, "--mark-dir", learner.MarkDir}, strings.Fields(asked)...)...)
+	c.succeed(t, found, survivors, voters)
 }
 
 func TestALearnerThatIsThinOnlyByItsFlagIsNoSourceOfASuccessor(t *testing.T) {
