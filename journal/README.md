@@ -31,6 +31,7 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [retiring-and-moving](retiring-and-moving.md) | Refusing a retired voter, and changing an address | |
 | [a-swap-without-a-gap](a-swap-without-a-gap.md) | Connecting to the newcomer first | |
 | [successor](successor.md) | Going on after two voters are lost | |
+| [proved-prefixes-and-holes](proved-prefixes-and-holes.md) | Founding on one history only, and around lost entries | |
 
 ## Links
 
@@ -80,6 +81,9 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [retention-and-latency](retention-and-latency.md) | What pruning costs the commands | |
 | [archive-layout](archive-layout.md) | Packs, heads and seals | |
 | [trusting-the-archive](trusting-the-archive.md) | Its label, and who checks it | |
+| [answers-of-s3](answers-of-s3.md) | Which answers of a server or proxy count | |
+| [voters-keep-roots](voters-keep-roots.md) | Why a lost pack hides no other | |
+| [an-end-from-outside](an-end-from-outside.md) | When an audit may say "sound" | |
 | [snapshots](snapshots.md) | When to take one, and when to take a peer's | |
 
 ## State and proofs

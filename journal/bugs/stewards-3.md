@@ -1,6 +1,6 @@
 # stewards-3: a successor refused a true backup or learner that ended among the entries from the archive
 
-Partly fixed: before `tally upgrade finish` it still does. No data is lost: the learner overrides, and copies the log again.
+Fixed in two steps. The rest of this file describes the first. The second came once upgrades had to start only from 9981875a, which copies such blocks: the old era is now long under any rules, and both tests pass.
 
 **Found by** a model tester of the operator's tools.
 

@@ -152,7 +152,7 @@ func TestAnEntryWhoseAttachmentIsLostIsKeptBeforeTheSwitchToo(t *testing.T) {
 			voters := d.planVoters("d", "e")
 			d.fence(a, thin)
 			found := append(d.found(voters...), "--without-archive")
-			d.MustFail(4, found, "add --without-attachments", "must then run this release")
+			d.MustFail(4, found, "add --without-attachments")
 			d.mustFound(found, "--without-attachments")
 			d.begin([]*testcluster.Node{a, thin}, voters...)
 			d.mustKeep(payment, index, 76, append(voters, a, thin)...)
