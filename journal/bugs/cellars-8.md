@@ -16,3 +16,5 @@ That greeting does not say what is set aside (giveup-4). To wait for all that wa
 `TestUnderTheFirstRulesAWipedVoterWaitsForAGivenUpPackThatAnotherHolds` is in `internal/testing/oldcluster`. `TestAWipedVoterWaitsForWhatAnotherHasSetAsideUnderTheFirstRules` in `internal/storage/store` is expected to fail.
 
 **Cost.** One voter's logged loss keeps a wiped voter from being ready. Under rules 1, after a give-up, so does a voter that is silent, or that holds such a pack and has no `archive` setting.
+
+**Since then.** It has been ended at its cause: see [one rule for deletion](../one-rule-for-deletion.md).

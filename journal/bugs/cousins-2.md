@@ -14,3 +14,5 @@ The ids that follow the gap prove nothing: the forgotten boundary moves only pas
 **Test.** `cousins-2.py` in `internal/testing/knownbugs/testdata` is expected to fail.
 
 **Cost.** None.
+
+**Since then.** It has been ended at its cause: see [one rule for deletion](../one-rule-for-deletion.md).

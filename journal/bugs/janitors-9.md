@@ -9,3 +9,5 @@
   The tester's script goes by the exit code alone, and still fails. A copy that follows the new advice passes.
 - **Cost.** Two more listings for an audit. A script must compare the audit's `size` with `audit_to`.
 - **Limit.** Voters still raise no alarm for a lost seal. The next one that they write covers the same packs.
+
+**Since then.** It has been ended at its cause: see [one rule for deletion](../one-rule-for-deletion.md).

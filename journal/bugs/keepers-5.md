@@ -21,3 +21,5 @@ On real processes, with folders of the second and the third release and the arch
 
 **Cost.** One file, `holder`. A voter that is given a credential with another name reads its log once, and if that is pruned is not ready while the archive is down.
 So it is with one that loses data at its first start on this release, or is stopped after a loss before it has written to its journal.
+
+**Since then.** It has been ended at its cause: see [one rule for deletion](../one-rule-for-deletion.md).

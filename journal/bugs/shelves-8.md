@@ -16,3 +16,5 @@ its entries under its own certificate, and the node cannot join it to its log. A
 **Test.** `TestASkippedLogIsReadWhereTheArchiveHasOnlyThePacksHead` in `internal/storage/store`. `TestPartOfALostPackIsServedFromALogThatWasSetAside` loses the head too, and is expected to fail.
 
 **Cost.** Each such read opens the folder anew, one at a time. Not measured.
+
+**Since then.** It is a stated limit, and the alarm names the missing range: see [one rule for deletion](../one-rule-for-deletion.md).
