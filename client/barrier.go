@@ -5,16 +5,13 @@ import (
 	"crypto/rand"
 	"errors"
 
-	"connectrpc.com/connect/v2"
-
 	"tally/internal/api/gen/tallyv1"
 	"tally/verify"
 )
 
 // Barrier returns a freshness under which a read, at any node, sees every command saved before this call began.
 // That is proved: the log holds an entry that depends on random bytes which the reader has just chosen.
-// A read with [Freshness].Barrier does this by itself. A read under the freshness returned leaves the voters alone,
-// so what a learner cannot prove stays its word: see [Verified].
+// A read with [Freshness].Barrier does this by itself.
 func (r *Reader) Barrier(ctx context.Context) (Freshness, error) {
 	return ask(ctx, r, func(ctx context.Context, n *node) (Freshness, error) {
 		return r.passBarrier(ctx, n, Freshness{Barrier: true})
@@ -24,26 +21,12 @@ func (r *Reader) Barrier(ctx context.Context) (Freshness, error) {
 // freshReading is a reading whose barrier has been checked. It is given the index to wait for in its place.
 type freshReading[T any] = func(context.Context, *node, Freshness) (T, error)
 
-// askFresh is ask for a read with a freshness. A "not found" is confirmed by a voter if it is final, or the read asks for any freshness.
+// askFresh is ask for a read with a freshness, all of whose answer is proved.
 func askFresh[T any](ctx context.Context, r *Reader, fresh Freshness, read freshReading[T]) (T, error) {
-	value, err := ask(ctx, r, behind(r, fresh, read))
-	switch word, absent := errors.AsType[hearsay](err); {
-	case absent && fresh.Barrier && r.seated(word.from):
-		return value, word.vouched()
-	case absent && (fresh.Barrier || word.final):
-		return confirmAbsence(ctx, r, fresh, value, word, read)
-	case absent && fresh != Freshness{} && r.checks(word.from):
-		asking, cancel := context.WithTimeout(ctx, spareTime)
-		defer cancel()
-		if confirmed, err := askVoters(asking, r, word.from, r.anySeat, behind(r, fresh, read)); settled(err) {
-			return confirmed, err
-		} else if ctx.Err() != nil { // The node may have kept its answer until the voters had no time.
-			return confirmed, word.unheard(err)
-		}
-	}
-	return value, err
+	return ask(ctx, r, behind(r, fresh, read))
 }
 
+// behind has a node pass a barrier before the read, if that asks for one or the node's answer looks too stale.
 func behind[T any](r *Reader, fresh Freshness, read freshReading[T]) reading[T] {
 	once := func(ctx context.Context, n *node, fresh Freshness) (none T, _ error) {
 		checked, err := r.passBarrier(ctx, n, fresh)
@@ -69,9 +52,6 @@ func (r *Reader) passBarrier(ctx context.Context, n *node, fresh Freshness) (Fre
 	_, _ = rand.Read(challenge[:]) // It never fails.
 	response, err := n.log.Barrier(ctx, &tallyv1.BarrierRequest{Challenge: challenge[:]})
 	if err != nil {
-		if connect.CodeOf(err) == connect.CodeUnimplemented && !r.trust.Switched() {
-			return r.votersBarrier(ctx, n, fresh)
-		}
 		return Freshness{}, err
 	}
 	certificate, _, err := r.certify(ctx, n, response, Freshness{})

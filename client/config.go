@@ -31,15 +31,18 @@ type Config struct {
 	// If one of them is a voter that has left, the present voters are added.
 	// A Client also asks them for the membership when it can reach no voter that it knows.
 	Nodes []string
-	// Alone keeps reads from turning to the voters when Nodes lack old entries or refuse. It also leaves a query, the newest part of an account
-	// and the result from [Reader.Entry] to their word, which [Verified] then says. Voters still confirm the rest.
+	// Alone keeps reads from turning to the voters when Nodes lack old entries or refuse. Voters still confirm what no proof covers.
 	// It gains answers that are those nodes' own; no gain in speed was measured. It is off because a read then fails where a voter could have
-	// served it, and a learner's lie can stand. Turn it on to check those nodes. See journal/bugs/reports-4.md and journal/bugs/K11.md.
+	// served it. Turn it on, with Unproved, to check those nodes. See journal/bugs/reports-4.md.
 	Alone bool
-	// Unconfirmed, if set, lets a read take a node's word when a voter should confirm it and none does.
+	// Unproved takes one node's word where a read would otherwise need a proof or two voters. [Verified] then names that node.
+	// It gains the node's newest state, some milliseconds sooner, and queries that leave the voters alone. It is off because a lying or
+	// faulty node is then believed. Turn it on where an answer is only shown, and nothing is paid on it. See journal/believing-an-answer.md.
+	Unproved bool
+	// Unconfirmed, if set, lets a read take a node's word only after it has got neither a proof nor two voters' answer.
 	// It is told of each such word, perhaps from several goroutines. Nil fails the read with [ErrUnavailable].
-	// It gains answers while no voter is in reach, each after up to 2 s; how often that helps was not measured. It is off because a lying
-	// learner is then believed. Turn it on where an answer is only shown, and nothing is paid on it. See journal/bugs/readers-2.md.
+	// It gains answers while no two voters are in reach, each after up to 5 s; how often that helps was not measured. It is off for the same
+	// reason as Unproved. See journal/bugs/readers-2.md.
 	Unconfirmed func(word string)
 	// Dial opens every connection. Nil means plain TCP.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)

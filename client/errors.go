@@ -31,7 +31,7 @@ var (
 	// ErrPruned means that a node lacks the old entries that the answer needs, and has no archive that can give them.
 	// It says nothing of whether the entry exists. It is also an [ErrUnavailable], and its text has the node's first index.
 	ErrPruned = fmt.Errorf("%w: pruned", ErrUnavailable)
-	// ErrUnproved means that no state hash has passed the entry yet. Ask again later.
+	// ErrUnproved means that no state hash has passed the entry, or proves accounts, yet. Ask again later.
 	ErrUnproved = errors.New("result not provable yet")
 	// ErrUnverified means that a node's answer failed verification.
 	ErrUnverified = errors.New("answer failed verification")
@@ -57,9 +57,6 @@ func ended(ctx context.Context) error {
 
 // explain turns the error of a call to a node into one of this package's.
 func explain(ctx context.Context, address string, err error) error {
-	if ctx.Err() != nil && errors.Is(err, errOnlySaved) {
-		return fmt.Errorf("node %s: %w: %w", address, err, ended(ctx))
-	}
 	if ctx.Err() != nil {
 		return fmt.Errorf("%w: no answer from %s: %w", ErrUnavailable, address, ended(ctx))
 	}

@@ -7,7 +7,7 @@ import (
 
 // LookUpOutcome ends a submit whose id the voters have forgotten.
 func (c *Client) LookUpOutcome(ctx context.Context, command Command) error {
-	_, err := c.lookUpOutcome(ctx, &call{id: command.ID, leaf: command.Entry(c.name).Leaf()}, 0, errors.New("the id is forgotten"))
+	_, err := c.lookUpOutcome(ctx, &call{id: command.ID, leaf: command.Entry(c.name).Leaf()}, errors.New("the id is forgotten"))
 	return err
 }
 

@@ -98,13 +98,11 @@ func (r *Reader) movedSince(ctx context.Context, accounts []uint64, from uint64,
 	until = math.MaxUint64
 	for _, account := range accounts {
 		b, err := patiently(ctx, r, r.patience, func(ctx context.Context) (balanceAnswer, error) {
-			return r.balance(ctx, account, 1, Freshness{})
+			return r.hashedBalance(ctx, account, 1, Freshness{})
 		})
 		switch {
 		case err != nil && !errors.Is(err, ErrNotFound):
 			return nil, 0, err
-		case b.Proved == nil:
-			return nil, 0, fmt.Errorf("%w: movements can be followed only once tally upgrade finish has been run", ErrUnproved)
 		case b.Proved.Open && b.Proved.Last >= from:
 			moved = append(moved, account)
 		}

@@ -20,6 +20,8 @@ const (
 	// pageStride keeps a page of entries with memos of 1 KB within a node's limit.
 	pageStride = 500
 	pagesAhead = 6
+	// seekPatience is how long the voters get to walk back in place of a node that dawdles.
+	seekPatience = 6 * time.Second
 )
 
 // pages yields, oldest first, an unbroken history from the last movement before since to the first at or after until.
@@ -100,11 +102,11 @@ func (s statementReader) page(ctx context.Context, start, downTo uint64) (histor
 		request := &tallyv1.GetHistoryRequest{
 			Account: &s.account, Start: &start, Limit: pageStride + 1, Attachments: true, ProvedIndex: start + 1, DownTo: downTo, Hurry: true,
 		}
-		return s.history(ctx, request, Freshness{MinIndex: start + 1}, s.shown)
+		return s.statementPage(ctx, request, s.shown)
 	})
 	if err == nil && s.saving {
 		m := page.response
-		m.State, m.Next, m.Account = page.state.message(), page.Next, savedAccount(m.GetAccount(), page.Proved)
+		m.State, m.Next, m.Account = page.hashed.message(), page.Next, savedAccount(m.GetAccount(), page.Proved)
 		m.Certificate, m.Verified = string(page.certificate.Note()), savedVerified(page.certificate)
 		page.saved, err = widejson.Marshal(statementPart{Page: &message[*tallyv1.GetHistoryResponse]{page.response}})
 	}
@@ -152,12 +154,12 @@ func (s statementReader) seek(ctx context.Context, start, index uint64, stride u
 				return unless(found, checkSeek(request, found))
 			}
 			if s.guided {
-				return askVoters(ctx, s.Reader, nil, s.anySeat, read)
+				return askVoters(ctx, s.Reader, nil, int(s.firstSeat.Load()), read)
 			}
 			if s.overstays(here) { // A learner could go back one index at a time.
-				asking, cancel := context.WithTimeout(ctx, confirmPatience)
+				asking, cancel := context.WithTimeout(ctx, seekPatience)
 				defer cancel()
-				if found, err := askVoters(asking, s.Reader, nil, s.anySeat, read); settled(err) {
+				if found, err := askVoters(asking, s.Reader, nil, int(s.firstSeat.Load()), read); settled(err) {
 					return found, err
 				}
 				here = s.moveOn(here)

@@ -65,6 +65,9 @@ func LoadTrust(genesisPath string) (*Trust, error) {
 // History is the memberships known so far.
 func (t *Trust) History() *verify.History { return t.history.Load() }
 
+// Switched reports whether the cluster is known to be past the switch, so that every node can prove balances and barriers.
+func (t *Trust) Switched() bool { return t.sawSwitch.Load() || t.History().Genesis().BornSwitched() }
+
 func (t *Trust) lost() verify.Lost { return t.History().Genesis().Lost() }
 
 func (t *Trust) epoch() verify.Epoch { return t.History().Membership().Epoch }

@@ -35,7 +35,15 @@ type reading struct {
 	*Server
 	caller      machine.Caller
 	certificate *x509.Certificate
+	fresh       demand
 	view        *replica.View
+	confirmed   *tallyv1.Verified // the prefix that it answers for, if that is not the view's
+}
+
+// demand is what a read asks of the state that answers it.
+type demand struct {
+	replica.Freshness
+	unproved bool // it need not be confirmed
 }
 
 func admit(ctx context.Context, roles pki.Roles) (machine.Caller, error) {
@@ -47,7 +55,7 @@ func admit(ctx context.Context, roles pki.Roles) (machine.Caller, error) {
 }
 
 // begin checks the caller's role, and waits for a view that is fresh enough.
-func (s *Server) begin(ctx context.Context, roles pki.Roles, fresh replica.Freshness) (r reading, err error) {
+func (s *Server) begin(ctx context.Context, roles pki.Roles, fresh demand) (r reading, err error) {
 	if r.caller, err = admit(ctx, roles); err != nil {
 		return r, err
 	}
@@ -57,10 +65,11 @@ func (s *Server) begin(ctx context.Context, roles pki.Roles, fresh replica.Fresh
 		ctx, cancel = context.WithTimeout(ctx, maxWait)
 		defer cancel()
 	}
-	r.Server = s
-	if r.view, err = s.Replica.Fresh(ctx, fresh); err != nil {
+	r.Server, r.fresh = s, fresh
+	if r.view, err = s.Replica.Fresh(ctx, fresh.Freshness); err != nil {
 		return r, connect.Errorf(connect.CodeUnavailable, "no answer fresh enough, at verified index %d: %v", s.Replica.View().Size, err)
 	}
+	r.caller.Name = verify.Owner(r.caller.Name) // Each credential of an owner reads all that is the owner's.
 	r.certificate = pki.CertificateFrom(ctx)
 	return r, r.checkHolder()
 }
@@ -74,7 +83,7 @@ func (r reading) checkHolder() error {
 }
 
 // beginProof is begin for a read whose answer needs a certificate.
-func (s *Server) beginProof(ctx context.Context, roles pki.Roles, fresh replica.Freshness) (reading, error) {
+func (s *Server) beginProof(ctx context.Context, roles pki.Roles, fresh demand) (reading, error) {
 	r, err := s.begin(ctx, roles, fresh)
 	if err != nil {
 		return r, err
@@ -89,12 +98,12 @@ func (r reading) certified() error {
 	return nil
 }
 
-func freshness(m *tallyv1.Freshness) replica.Freshness {
-	return replica.Freshness{
+func freshness(m *tallyv1.Freshness) demand {
+	return demand{unproved: m.GetUnproved(), Freshness: replica.Freshness{
 		MinSize:      m.GetMinIndex(),
 		MaxStaleness: time.Duration(m.GetMaxStalenessMs()) * time.Millisecond,
 		Barrier:      m.GetBarrier(),
-	}
+	}}
 }
 
 // record returns the entry at an index below the view's size, if the caller may see it.
@@ -104,7 +113,7 @@ func (r reading) record(index uint64) (store.Record, error) {
 		return record, failure(err)
 	}
 	// The voters' own entries carry a seat's name, which a client could share.
-	if e := record.Entry; !r.caller.ReadsAll && (e.Submitter != r.caller.Name || !e.Kind.FromClient()) {
+	if e := record.Entry; !r.caller.ReadsAll && (verify.Owner(e.Submitter) != r.caller.Name || !e.Kind.FromClient()) {
 		return record, connect.Errorf(connect.CodePermissionDenied, "%q did not submit that entry, and lacks the reader role", r.caller.Name)
 	}
 	return record, nil

@@ -26,7 +26,7 @@ func (s *Server) Barrier(ctx context.Context, request *tallyv1.BarrierRequest) (
 	if err != nil {
 		return nil, connect.Errorf(connect.CodeUnavailable, "no answer fresh enough, at verified index %d: %v", s.Replica.View().Size, err)
 	}
-	r, err := s.beginProof(ctx, readsHeads, replica.Freshness{MinSize: index + 1})
+	r, err := s.beginProof(ctx, readsHeads, demand{Freshness: replica.Freshness{MinSize: index + 1}})
 	if err != nil {
 		return nil, err
 	}

@@ -9,12 +9,14 @@ import (
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/proofpb"
 	"tally/internal/feed"
-	"tally/internal/replica"
 	"tally/internal/storage/store"
 	"tally/verify"
 )
 
 func (r reading) verified() *tallyv1.Verified {
+	if r.confirmed != nil {
+		return r.confirmed
+	}
 	root := r.view.Certificate.Root
 	if root == (verify.Hash{}) {
 		root = r.view.Trust.Frontier().Root()
@@ -108,28 +110,6 @@ func (s *Server) fetchOne(ctx context.Context, entry *verify.Entry, fetched []ve
 	}
 	entry.Attachment, entry.Withheld = fetched[0].Attachment, nil
 	return fetched, nil
-}
-
-// state returns the newest agreed state hash, or nil if there is none yet.
-func (r reading) state() (*tallyv1.StateProof, error) {
-	p, err := r.Replica.StateProof()
-	if errors.Is(err, replica.ErrNoStateHash) {
-		return nil, nil //nolint:nilnil // having no state is not a failure
-	}
-	if err != nil {
-		return nil, failure(err)
-	}
-	return proofpb.FromState(p), nil
-}
-
-// proveResult adds the result's proof to an entry that the state has passed.
-func (r reading) proveResult(entry *tallyv1.Entry, state *tallyv1.StateProof) error {
-	if entry.GetIndex() >= state.GetSize() {
-		return nil
-	}
-	proof, err := r.store.ProveInclusion(store.ResultTree, entry.GetIndex(), state.GetSize())
-	entry.ResultProof = hashes(proof)
-	return failure(err)
 }
 
 // handoversAfter encodes the next membership changes that follow an epoch.

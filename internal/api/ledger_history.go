@@ -12,7 +12,6 @@ import (
 	"tally/internal/api/gate"
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/proofpb"
-	"tally/internal/replica"
 	"tally/internal/storage/store"
 	"tally/ledger"
 	"tally/verify"
@@ -34,27 +33,21 @@ func (s *Server) GetHistory(ctx context.Context, request *tallyv1.GetHistoryRequ
 	if err != nil {
 		return nil, err
 	}
-	var p provedAccount
-	if request.GetProveResults() {
-		p, err = r.proveAccount(ctx, request.Account, request.GetProvedIndex())
-	} else {
-		p.location, err = r.locate(request.Account)
-	}
+	a, err := r.account(ctx, request.Account, accountProof(request.GetProveResults(), request.GetAttest()), request.GetProvedIndex())
 	if err != nil {
 		return nil, err
 	}
-	p.release() // Results and lines are proved from the store.
-	page := &tallyv1.GetHistoryResponse{Verified: r.verified(), Certificate: r.note(), Account: accountMessage(p.location), State: p.state, Rows: p.rows}
-	if !p.location.Open {
+	page := &tallyv1.GetHistoryResponse{Verified: r.verified(), Certificate: r.note(), Account: a.message, State: a.state, Attestation: a.attestation, Rows: a.rows}
+	if a.message == nil {
 		return page, nil
 	}
-	page.Next = cmp.Or(request.Start, &p.location.Account.Last)
-	return page, r.fillPage(ctx, page, request)
+	page.Next = cmp.Or(request.Start, &a.message.Last)
+	return page, r.fillPage(ctx, page, request, a.evidence)
 }
 
 // reaching has a read wait for the entry that it starts at, which may come from a node that is further on.
 // Behind a barrier, an entry that the node lacks does not exist.
-func reaching(m *tallyv1.Freshness, start *uint64) replica.Freshness {
+func reaching(m *tallyv1.Freshness, start *uint64) demand {
 	fresh := freshness(m)
 	if start != nil && !fresh.Barrier {
 		fresh.MinSize = max(fresh.MinSize, *start+1) // The largest number wraps, and is in no history.
@@ -62,7 +55,7 @@ func reaching(m *tallyv1.Freshness, start *uint64) replica.Freshness {
 	return fresh
 }
 
-func (r reading) fillPage(ctx context.Context, page *tallyv1.GetHistoryResponse, request *tallyv1.GetHistoryRequest) error {
+func (r reading) fillPage(ctx context.Context, page *tallyv1.GetHistoryResponse, request *tallyv1.GetHistoryRequest, by evidence) error {
 	const framing = 16 // around each entry and movement, and for next
 	limit, size, began := int(min(cmp.Or(request.GetLimit(), defaultPage), maxPage)), proto.Size(page)+framing, time.Now()
 	var proof, resultProof [][]byte // of the entry before
@@ -74,7 +67,7 @@ func (r reading) fillPage(ctx context.Context, page *tallyv1.GetHistoryResponse,
 			}
 			break
 		}
-		entry, movement, step, err := r.movement(ctx, request, index, page.GetState())
+		entry, movement, step, err := r.movement(ctx, request, index, by)
 		if err != nil {
 			return err
 		}
@@ -110,7 +103,7 @@ func trimShared(path *[][]byte, other [][]byte) (shared uint32, whole [][]byte) 
 }
 
 func (r reading) notInHistory(account, index uint64) error {
-	return connect.Errorf(connect.CodeInvalidArgument, "entry %d is not in the history of account %d at verified index %d", index, account, r.view.Size)
+	return connect.Errorf(connect.CodeInvalidArgument, "entry %d is not in the history of account %d at verified index %d", index, account, r.verified().GetIndex())
 }
 
 // link reads an entry's place in an account's history. The caller chooses where a walk starts, so the entry may be anybody's.
@@ -129,11 +122,11 @@ func (r reading) link(account, index uint64, outcome verify.Outcome, record func
 	return step, nil
 }
 
-func (r reading) movement(ctx context.Context, request *tallyv1.GetHistoryRequest, index uint64, state *tallyv1.StateProof) (
+func (r reading) movement(ctx context.Context, request *tallyv1.GetHistoryRequest, index uint64, by evidence) (
 	entry *tallyv1.Entry, movement *tallyv1.Movement, step ledger.Step, err error,
 ) {
 	account := request.GetAccount()
-	if index >= r.view.Size {
+	if index >= r.size() {
 		return nil, nil, step, r.notInHistory(account, index)
 	}
 	record, err := r.store.Record(index)
@@ -144,7 +137,7 @@ func (r reading) movement(ctx context.Context, request *tallyv1.GetHistoryReques
 	if step, err = r.link(account, index, outcome, func() (store.Record, error) { return record, nil }); err != nil {
 		return nil, nil, step, err
 	}
-	movement = &tallyv1.Movement{Hidden: e.Kind != verify.KindCommand || !r.caller.ReadsAll && e.Submitter != r.caller.Name && ledger.IsLegs(e.Command)}
+	movement = &tallyv1.Movement{Hidden: e.Kind != verify.KindCommand || !r.caller.ReadsAll && verify.Owner(e.Submitter) != r.caller.Name && ledger.IsLegs(e.Command)}
 	if movement.GetHidden() {
 		entry, err = &tallyv1.Entry{Index: index}, gate.Spend(ctx, provedEntryBytes)
 	} else {
@@ -153,11 +146,14 @@ func (r reading) movement(ctx context.Context, request *tallyv1.GetHistoryReques
 	if err != nil {
 		return nil, nil, step, err
 	}
-	if line, lined := outcome.Line(account); lined && index < state.GetSize() {
+	if line, lined := outcome.Line(account); lined && by.sizeOver(index) > 0 {
 		proof, _ := outcome.ProveLine(account, nil)
 		movement.Proof = proofpb.FromLineProof(proof)
+		if e.Kind != verify.KindCommand {
+			movement.ResultSalt = outcome.Stamp().Salt[:]
+		}
 	} else if lined {
 		movement.Proof = &tallyv1.LineProof{Line: proofpb.FromLine(line), TimeMs: outcome.Time}
 	}
-	return entry, movement, step, r.proveResult(entry, state)
+	return entry, movement, step, r.proveResult(entry, by)
 }

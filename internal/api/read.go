@@ -7,7 +7,6 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tally/internal/api/gen/tallyv1"
-	"tally/internal/replica"
 	"tally/internal/storage/store"
 	"tally/machine"
 )
@@ -23,7 +22,7 @@ func (s *Server) GetCertificate(ctx context.Context, request *tallyv1.GetCertifi
 
 // GetHandovers implements LogService.
 func (s *Server) GetHandovers(ctx context.Context, request *tallyv1.GetHandoversRequest) (*tallyv1.GetHandoversResponse, error) {
-	r, err := s.begin(ctx, readsHeads, replica.Freshness{})
+	r, err := s.begin(ctx, readsHeads, demand{})
 	if err != nil {
 		return nil, err
 	}
@@ -36,20 +35,29 @@ func (s *Server) GetEntry(ctx context.Context, request *tallyv1.GetEntryRequest)
 	if err != nil {
 		return nil, err
 	}
-	entry, err := r.entry(ctx, request.GetIndex(), request.GetAttachment())
+	entry, _, err := r.entry(ctx, request.GetIndex(), request.GetAttachment(), proveNothing)
 	return &tallyv1.GetEntryResponse{Verified: r.verified(), Certificate: r.note(), Entry: entry}, err
 }
 
-// entry returns the entry at an index with its proof, or nil if the view does not reach it.
-func (r reading) entry(ctx context.Context, index uint64, attachment bool) (*tallyv1.Entry, error) {
+// entry returns the entry at an index with its proofs, or nil if the view does not reach it.
+func (r reading) entry(ctx context.Context, index uint64, attachment bool, prove proving) (*tallyv1.Entry, evidence, error) {
 	if index >= r.view.Size {
-		return nil, nil //nolint:nilnil // the answer still states its verified index
+		return nil, evidence{}, nil
 	}
+	same := r.Replica.SameState()
 	record, err := r.record(index)
 	if err != nil {
-		return nil, err
+		return nil, evidence{}, err
 	}
-	return r.provedEntry(ctx, index, record, attachment)
+	by, err := r.confirmResult(ctx, index, record, prove, same)
+	if err != nil {
+		return nil, evidence{}, err
+	}
+	entry, err := r.provedEntry(ctx, index, record, attachment)
+	if err == nil {
+		err = r.proveResult(entry, by)
+	}
+	return entry, by, err
 }
 
 // Lookup implements LogService.
@@ -68,7 +76,9 @@ func (s *Server) Lookup(ctx context.Context, request *tallyv1.LookupRequest) (*t
 	}
 	response := &tallyv1.LookupResponse{Verified: r.verified(), Certificate: r.note()}
 	if found {
-		response.Entry, err = r.entry(ctx, index, request.GetAttachment())
+		var by evidence
+		response.Entry, by, err = r.entry(ctx, index, request.GetAttachment(), attestOr(request.GetAttest(), proveNothing))
+		response.State, response.Attestation = by.state, by.attestation
 	} else {
 		// R7. An archive's index of ids is not certified, so only the node's own whole log counts.
 		response.Final = s.store.First() == 0 && id.Time() <= r.view.Certificate.Forgotten
@@ -117,17 +127,8 @@ func (s *Server) ProveResult(ctx context.Context, request *tallyv1.ProveResultRe
 	if err != nil {
 		return nil, err
 	}
-	response := &tallyv1.ProveResultResponse{Verified: r.verified(), Certificate: r.note()}
-	response.Entry, err = r.entry(ctx, request.GetIndex(), request.GetAttachment())
-	if response.Entry == nil || err != nil {
-		return response, err
-	}
-	state, err := r.state()
-	if err != nil || request.GetIndex() >= state.GetSize() {
-		return response, err
-	}
-	response.State = state
-	return response, r.proveResult(response.GetEntry(), state)
+	entry, by, err := r.entry(ctx, request.GetIndex(), request.GetAttachment(), attestOr(request.GetAttest(), proveByHash))
+	return &tallyv1.ProveResultResponse{Verified: r.verified(), Certificate: r.note(), Entry: entry, State: by.state, Attestation: by.attestation}, err
 }
 
 // Query implements LogService.
@@ -136,11 +137,35 @@ func (s *Server) Query(ctx context.Context, request *tallyv1.QueryRequest) (*tal
 	if err != nil {
 		return nil, err
 	}
+	if err := r.awaitLogTime(ctx, request.GetAtTimeMs()); err != nil {
+		return nil, err
+	}
+	same := s.Replica.SameState()
 	answer, found, err := r.query(request.GetQuery())
+	if err == nil {
+		err = r.confirmView(ctx, same)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return &tallyv1.QueryResponse{Verified: r.verified(), Found: found, Answer: answer}, nil
+	return &tallyv1.QueryResponse{Verified: r.verified(), Found: found, Answer: answer, AtTimeMs: request.GetAtTimeMs()}, nil
+}
+
+// awaitLogTime returns as soon as the node has a certificate of that time or later.
+func (r reading) awaitLogTime(ctx context.Context, ms int64) error {
+	if ms <= r.view.Time {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxWait)
+	defer cancel()
+	for v := r.view; v.Time < ms; v = r.Replica.View() {
+		select {
+		case <-v.Next:
+		case <-ctx.Done():
+			return connect.Errorf(connect.CodeUnavailable, "its log time has not reached %d, at verified index %d", ms, v.Size)
+		}
+	}
+	return nil
 }
 
 // query asks the state machine, and moves the reading on to the view that answered.

@@ -8,6 +8,7 @@ import (
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
+	"tally/internal/api/proofpb"
 	"tally/internal/base/wait"
 	"tally/internal/base/wire"
 	"tally/internal/net/transport"
@@ -40,7 +41,7 @@ func (s *Server) Tail(ctx context.Context, request *tallyv1.TailRequest, stream 
 		if err := ctx.Err(); err != nil { // A caller that has closed its half of the connection can still be written to.
 			return err
 		}
-		r, err := s.beginProof(ctx, readsAll, replica.Freshness{})
+		r, err := s.beginProof(ctx, readsAll, demand{})
 		if err != nil || next >= until {
 			return err
 		}
@@ -84,6 +85,18 @@ func (r reading) awaitMore(ctx context.Context, index uint64, within time.Durati
 		proved.Release()
 	}
 	return err == nil
+}
+
+// state returns the newest agreed state hash, or nil if there is none yet.
+func (r reading) state() (*tallyv1.StateProof, error) {
+	p, err := r.Replica.StateProof()
+	if errors.Is(err, replica.ErrNoStateHash) {
+		return nil, nil //nolint:nilnil // having no state is not a failure
+	}
+	if err != nil {
+		return nil, failure(err)
+	}
+	return proofpb.FromState(p), nil
 }
 
 // fillBatch adds entries from response.First toward end with their range proofs, and returns the next index.

@@ -24,6 +24,8 @@ type View struct {
 	Facts *state.Facts
 	// EntryTime is the newest time that those entries have logged, which trails Time. It is zero before the switch.
 	EntryTime int64
+	// Floor is the size of the first view that this process let reads see. No earlier process can have shown more.
+	Floor uint64
 	// Next is closed when there is a later view.
 	Next <-chan struct{}
 
@@ -54,6 +56,11 @@ func (r *Replica) publish(v View) (err error) {
 	r.next = make(chan struct{})
 	v.Next = r.next
 	old := r.View()
+	if old != nil && old.Floor > 0 {
+		v.Floor = old.Floor
+	} else if v.exposed {
+		v.Floor = v.Size
+	}
 	if old != nil && old.Facts == v.Facts {
 		v.nextFacts = old.nextFacts
 	} else {

@@ -185,14 +185,14 @@ func (c *Cluster) Alarms(name string) map[string]string {
 	return alarms
 }
 
-// Client returns a user's client, which reads from the nodes named alone, or else from the voters.
+// Client returns a user's client, which reads from the voters. If nodes are named, it reads from those alone and takes their word.
 func (c *Cluster) Client(user string, readFrom ...string) *client.Client {
 	c.t.Helper()
 	_, party, err := site.LoadUser(c.dir, user)
 	c.must(err)
 	trust, err := client.NewTrust(party.Genesis)
 	c.must(err)
-	settings := client.Config{Trust: trust, Credentials: party.Credentials, Alone: len(readFrom) > 0}
+	settings := client.Config{Trust: trust, Credentials: party.Credentials, Alone: len(readFrom) > 0, Unproved: len(readFrom) > 0}
 	for _, name := range readFrom {
 		settings.Nodes = append(settings.Nodes, c.Address(name))
 	}

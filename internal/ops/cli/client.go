@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -61,10 +60,7 @@ func (a *app) withReaderFor(f *readFlags, use func(*client.Reader) error) error 
 	if err != nil {
 		return err
 	}
-	if f.stale {
-		var once sync.Once
-		settings.Unconfirmed = func(word string) { once.Do(func() { fmt.Fprintln(a.stderr, "tally:", word) }) }
-	}
+	settings.Unproved = f.unproved
 	r, err := client.NewReader(settings)
 	if err != nil {
 		return err
@@ -96,13 +92,20 @@ func clientExit(err error) error {
 
 // readFlags say where a read goes and how new it must be.
 type readFlags struct {
-	node  string
-	stale bool
-	limit client.Freshness
+	node     string
+	stale    bool
+	unproved bool
+	limit    client.Freshness
 }
 
 func (f *readFlags) addNode(command *cobra.Command) {
 	command.Flags().StringVar(&f.node, "node", "", "ask only the node at this `host:port`")
+}
+
+// addUnproved adds a flag that saves the wait for two voters' agreement, some milliseconds (journal/believing-an-answer.md), and needs none of them.
+// It is off because a lying or faulty node is then believed. Turn it on to check a node, or where nothing is paid on the answer.
+func (f *readFlags) addUnproved(command *cobra.Command) {
+	command.Flags().BoolVar(&f.unproved, "unproved", false, "take one node's word, without a proof or two voters' agreement")
 }
 
 func (f *readFlags) add(command *cobra.Command) *cobra.Command {
@@ -110,7 +113,8 @@ func (f *readFlags) add(command *cobra.Command) *cobra.Command {
 	flags := command.Flags()
 	// This saves a barrier, about 25 ms (journal/proved-statements.md), and needs no quorum. It is off because the
 	// answer may miss saved commands. Turn it on while no two voters are up, or where an old answer does no harm.
-	flags.BoolVar(&f.stale, "stale", false, "take what the node has now, without the barrier that makes a read see every saved command")
+	flags.BoolVar(&f.stale, "stale", false, "take what the node can prove now, without the barrier that makes a read see every saved command")
+	f.addUnproved(command)
 	flags.Uint64Var(&f.limit.MinIndex, "min-index", 0, "in place of the barrier, wait until the node has verified this many entries")
 	flags.DurationVar(&f.limit.MaxStaleness, "max-staleness", 0, "in place of the barrier, refuse a node that is further behind than this")
 	return command
@@ -130,8 +134,12 @@ func (a *app) read(command *cobra.Command, f *readFlags, get readFunc) error {
 		ctx, cancel := a.deadline(command.Context())
 		defer cancel()
 		err := get(ctx, r, f.freshness())
-		if errors.Is(err, client.ErrUnavailable) && f.freshness().Barrier {
-			return fmt.Errorf("%w\nIf two voters are down, no barrier can pass; --stale reads what a node has", err)
+		switch {
+		case !errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrPruned):
+		case f.freshness().Barrier:
+			return fmt.Errorf("%w\nIf two voters are down, no barrier can pass; --stale reads what a node can prove", err)
+		case !f.unproved:
+			return fmt.Errorf("%w\nIf two voters are down, nothing new can be confirmed; --unproved takes a node's word", err)
 		}
 		return err
 	})

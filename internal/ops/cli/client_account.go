@@ -36,46 +36,29 @@ func (f *pointFlag) Set(text string) error {
 
 func (a *app) balanceCommand() *cobra.Command {
 	var at pointFlag
-	var unproved bool
 	command := &cobra.Command{
 		Use:   "balance ACCOUNT",
 		Short: "Show an account's proved balance",
-		Long: `Show an account, or that there is none, as a state hash proves it. That waits about a second.
-With --unproved or --stale it answers at once, and says which part is only the node's word.`,
+		Long:  `Show an account, or that there is none, as two voters have agreed that it stands.`,
 		Example: `  tally balance 100
   tally balance 100 --before 2027-01-01
-  tally balance 100 --unproved --max-staleness 1s --json`,
+  tally balance 100 --max-staleness 1s --json`,
 	}
 	command.Flags().Var(&at, "before", "the balance just before this index, date or time")
-	// This saves the wait for a state hash: 542 ms in one call, and 1.0 s each back to back (journal/proved-statements.md).
-	// It is off because the newest part of the balance is then one node's word. Turn it on where nothing is paid on the answer.
-	command.Flags().BoolVar(&unproved, "unproved", false, "do not wait for the next state hash")
-	command.MarkFlagsMutuallyExclusive("before", "unproved")
 	return a.readByNumber(command, "ACCOUNT", func(account uint64) readFunc {
 		return func(ctx context.Context, r *client.Reader, fresh client.Freshness) error {
 			if at.point != nil {
 				return a.printPastBalance(ctx, r, account, *at.point)
 			}
-			b, err := readBalance(ctx, r, account, fresh, unproved || fresh == client.Freshness{})
-			if errors.Is(err, client.ErrNotFound) {
-				return fmt.Errorf("%w\n%s", err, provedPart(b.Proved, b.Verified))
+			b, err := r.Balance(ctx, account, fresh)
+			if errors.Is(err, client.ErrNotFound) && b.AllProved() {
+				return fmt.Errorf("%w\n%s", err, provedLine)
 			} else if err != nil {
 				return err
 			}
 			return a.printBalance(b)
 		}
 	})
-}
-
-func readBalance(ctx context.Context, r *client.Reader, account uint64, fresh client.Freshness, atOnce bool) (client.Balance, error) {
-	if !atOnce {
-		b, err := r.ProvedBalance(ctx, account, fresh)
-		// A cluster that began on the second release proves no balance until its upgrade is finished.
-		if !errors.Is(err, client.ErrUnproved) || r.Trust().Switched() {
-			return b, err
-		}
-	}
-	return r.Balance(ctx, account, fresh)
 }
 
 func accountFields(account ledger.Account) map[string]any {
@@ -97,18 +80,13 @@ func provedFields(p *client.ProvedAccount) map[string]any {
 	return fields
 }
 
-// provedPart says how much of an answer about an account is proved.
-func provedPart(p *client.ProvedAccount, verified client.Verified) string {
-	const rest = "Anything since, or that there is nothing, is the node's word."
-	switch {
-	case p == nil:
-		return "Not proved: this is the node's word, since it has no state hash under rules 2."
-	case p.Index >= verified.Index:
-		return "Proved by a state hash that two voters logged."
-	case !p.Open:
-		return fmt.Sprintf("Proved: it was not open at index %d. %s", p.Index, rest)
+const provedLine = "Proved: two voters have signed this state."
+
+// writeProved is writeVerified for an answer that rows prove, unless it is a node's word.
+func writeProved(w io.Writer, v client.Verified) {
+	if writeVerified(w, v); v.Unconfirmed == "" {
+		fmt.Fprintln(w, provedLine)
 	}
-	return fmt.Sprintf("Proved: at index %d its balance was %d with %d held, and its last entry %d. %s", p.Index, p.Balance, p.Held, p.Last, rest)
 }
 
 func (a *app) printBalance(b client.Balance) error {
@@ -124,8 +102,7 @@ func (a *app) printBalance(b client.Balance) error {
 		t := newTable(w, "ACCOUNT", "OWNER", "BALANCE", "ISSUING", "LAST ENTRY", "HELD", "CREDIT", "STATUS", "ASSET")
 		t.row(b.Number, b.Owner, b.Balance, b.Issuing, b.Last, b.Held, b.Credit, status, b.Asset)
 		t.flush()
-		writeVerified(w, b.Verified)
-		fmt.Fprintln(w, provedPart(b.Proved, b.Verified))
+		writeProved(w, b.Verified)
 	})
 }
 
@@ -199,7 +176,7 @@ func (a *app) findHoldCommand() *cobra.Command {
 			}
 			expires := time.UnixMilli(h.Expires).UTC()
 			return a.print(map[string]any{"hold": h.Entry, "from": h.From, "to": h.To, "amount": h.Amount, "expires": expires, "verified": verified}, func(w io.Writer) {
-				fmt.Fprintf(w, "Hold %d reserves %d from %d for %d until %s (one node's word)\n", h.Entry, h.Amount, h.From, h.To, expires.Format(timeLayout))
+				fmt.Fprintf(w, "Hold %d reserves %d from %d for %d until %s\n", h.Entry, h.Amount, h.From, h.To, expires.Format(timeLayout))
 				writeVerified(w, verified)
 			})
 		})
@@ -222,7 +199,7 @@ func (a *app) findMandateCommand() *cobra.Command {
 					return fmt.Errorf("the mandate of %q on account %d: %w", args[1], account, err)
 				}
 				return a.print(map[string]any{"account": account, "name": args[1], "left": m.Left, "verified": verified}, func(w io.Writer) {
-					fmt.Fprintf(w, "%s may still debit account %d by %d (one node's word)\n", plain(args[1]), account, m.Left)
+					fmt.Fprintf(w, "%s may still debit account %d by %d\n", plain(args[1]), account, m.Left)
 					writeVerified(w, verified)
 				})
 			})

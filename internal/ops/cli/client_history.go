@@ -35,7 +35,7 @@ func viewMovement(genesis verify.Genesis, account uint64, m client.Movement) mov
 	if !m.Hidden {
 		v.entryView = viewRecord(genesis, m.Record)
 	}
-	v.ResultProved, v.Time = m.Proved, m.Time
+	v.ResultProved, v.ResultConfirmed, v.Time = m.Proved, m.Proved, m.Time
 	if m.Lined {
 		v.Balance, v.Held = &m.Balance, &m.Held
 	}
@@ -89,8 +89,7 @@ func (a *app) printHistory(genesis verify.Genesis, page client.History) error {
 			t.row(m.Index, fmt.Sprintf("%+d", m.Change), m.Summary, m.Submitter, m.ResultProved, m.note())
 		}
 		t.flush()
-		writeVerified(w, page.Verified)
-		fmt.Fprintln(w, provedPart(page.Proved, page.Verified))
+		writeProved(w, page.Verified)
 		if page.Next != nil {
 			fmt.Fprintf(w, "Older entries: tally history %d --start %d\n", page.Account.Number, *page.Next)
 		}
@@ -117,10 +116,11 @@ In a successor, an index past the inherited entries also needs --read-in.`,
 			if p.err != nil {
 				return p.err
 			}
-			return a.withReader(f.node, func(r *client.Reader) error { return a.follow(command.Context(), r, accounts, from, readIn) })
+			return a.withReaderFor(&f, func(r *client.Reader) error { return a.follow(command.Context(), r, accounts, from, readIn) })
 		},
 	}
 	f.addNode(command)
+	f.addUnproved(command)
 	command.Flags().Uint64Var(&from, "from", 0, "the first `index`")
 	addReadInFlag(command, &readIn)
 	return command

@@ -149,7 +149,7 @@ func (a *app) tail(ctx context.Context, r *client.Reader, query client.TailQuery
 			if outcome := verify.ParseOutcome(batch.Outcomes[i]); outcome.Stamped {
 				v.Time = time.UnixMilli(outcome.Time).UTC()
 			}
-			v.ResultProved = !query.Unproved
+			v.ResultProved, v.ResultConfirmed = !query.Unproved, !query.Unproved
 			if a.json {
 				_ = encoder.Encode(v) // Flush reports a failed write
 			} else {

@@ -31,10 +31,12 @@ type entryView struct {
 	AttachmentSize int             `json:"attachment_size"`
 	Result         []byte          `json:"result,omitempty"`
 	// Outcome is the ledger's result in words.
-	Outcome      string `json:"outcome,omitempty"`
-	FirstEntry   uint64 `json:"first_entry,omitempty"`
-	Leg          uint32 `json:"leg,omitempty"`
-	ResultProved bool   `json:"result_proved"`
+	Outcome    string `json:"outcome,omitempty"`
+	FirstEntry uint64 `json:"first_entry,omitempty"`
+	Leg        uint32 `json:"leg,omitempty"`
+	// ResultProved says that a state hash proves the result, or in a history an attestation. ResultConfirmed says that two voters agree on it.
+	ResultProved    bool `json:"result_proved"`
+	ResultConfirmed bool `json:"result_confirmed"`
 	// Time is the entry's own, where that is proved. CertifiedAt is that of its earliest certificate here.
 	Time        time.Time        `json:"time,omitzero"`
 	CertifiedAt time.Time        `json:"certified_at,omitzero"`
@@ -81,6 +83,7 @@ func viewEntry(genesis verify.Genesis, index uint64, e verify.Entry, result []by
 func viewRecord(genesis verify.Genesis, r client.Record) entryView {
 	v := viewEntry(genesis, r.Index, r.Entry, r.Result)
 	v.ResultProved, v.CertifiedAt = r.State != nil, r.CertifiedAt()
+	v.ResultConfirmed = r.Confirmed || v.ResultProved
 	if r.Stamp != nil {
 		v.Time = time.UnixMilli(r.Stamp.Time).UTC()
 	}
@@ -146,6 +149,8 @@ func (v entryView) write(w io.Writer, c *verify.Certificate) {
 		}
 		if v.ResultProved {
 			standing = "proved by a state hash"
+		} else if v.ResultConfirmed {
+			standing = "confirmed by two voters"
 		}
 		t.row("result", fmt.Sprintf("%s (%s)", result, standing))
 	}
@@ -163,7 +168,7 @@ func (v entryView) write(w io.Writer, c *verify.Certificate) {
 func writeVerified(w io.Writer, v client.Verified) {
 	fmt.Fprintf(w, "As of verified index %d, log time %s\n", v.Index, v.LogTime.Format(timeLayout))
 	if v.Unconfirmed != "" {
-		fmt.Fprintf(w, "Unconfirmed: what is not proved here is the word of %s alone\n", v.Unconfirmed)
+		fmt.Fprintf(w, "Not proved: this is the word of %s alone\n", v.Unconfirmed)
 	}
 }
 

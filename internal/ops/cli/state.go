@@ -70,7 +70,7 @@ func (a *app) queryCommand() *cobra.Command {
 	command := f.add(&cobra.Command{
 		Use:   "query [TEXT]",
 		Short: "Ask any state machine a question in its own terms",
-		Long: `Give bytes to the state machine's Query, and print its answer. Nothing proves it; behind the default barrier it is a voter's word.
+		Long: `Give bytes to the state machine's Query, and print its answer. Two voters must give the same answer at one index.
 An answer that is not text is printed in hex. With --json it is also there in base64.`,
 		Example: `  tally query bond-17
   tally query --file query.bin --json`,
@@ -80,6 +80,8 @@ An answer that is not text is printed in hex. With --json it is also there in ba
 			switch {
 			case (file != "") == (len(args) == 1):
 				return usageError("give either TEXT or --file")
+			case f.node != "" && !f.unproved:
+				return usageError("one node cannot prove the answer to a query: leave out --node, or add --unproved")
 			case file == "":
 				query = []byte(args[0])
 			default:

@@ -89,8 +89,8 @@ func (Kind) EnumDescriptor() ([]byte, []int) {
 	return file_tally_v1_common_proto_rawDescGZIP(), []int{0}
 }
 
-// Freshness says how new a read must be. With no field set, the node answers at once from
-// whatever it has verified.
+// Freshness says how new a read must be. With no field set, the node answers from the newest state
+// on which two voters agree with it.
 type Freshness struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Wait until the node has verified this many entries. To read your own write, give the
@@ -99,7 +99,9 @@ type Freshness struct {
 	// Refuse if the node's log time is further than this behind its clock. Zero is no limit.
 	MaxStalenessMs uint32 `protobuf:"varint,2,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
 	// Wait for a barrier chosen after this read arrived, which makes the read linearizable.
-	Barrier       bool `protobuf:"varint,3,opt,name=barrier,proto3" json:"barrier,omitempty"`
+	Barrier bool `protobuf:"varint,3,opt,name=barrier,proto3" json:"barrier,omitempty"`
+	// Answer from the node's newest state, without waiting for two voters to agree with it.
+	Unproved      bool `protobuf:"varint,4,opt,name=unproved,proto3" json:"unproved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,6 +153,13 @@ func (x *Freshness) GetMaxStalenessMs() uint32 {
 func (x *Freshness) GetBarrier() bool {
 	if x != nil {
 		return x.Barrier
+	}
+	return false
+}
+
+func (x *Freshness) GetUnproved() bool {
+	if x != nil {
+		return x.Unproved
 	}
 	return false
 }
@@ -234,11 +243,11 @@ type Entry struct {
 	// The size and SHA-256 of an attachment that is left out.
 	AttachmentSize uint32 `protobuf:"varint,7,opt,name=attachment_size,json=attachmentSize,proto3" json:"attachment_size,omitempty"`
 	AttachmentHash []byte `protobuf:"bytes,8,opt,name=attachment_hash,json=attachmentHash,proto3" json:"attachment_hash,omitempty"`
-	// The answering node's word, until ProveResult has proved it.
+	// The answering node's word, unless result_proof proves it.
 	Result []byte `protobuf:"bytes,9,opt,name=result,proto3" json:"result,omitempty"`
 	// The RFC 6962 inclusion proof under the answer's certificate, where the answer has one.
 	Proof [][]byte `protobuf:"bytes,10,rep,name=proof,proto3" json:"proof,omitempty"`
-	// The result's proof in the tree of results, where the answer has a state past this entry.
+	// The result's proof in the tree of results: that of the answer's state if it is past this entry, and otherwise that of its attestation.
 	ResultProof [][]byte `protobuf:"bytes,11,rep,name=result_proof,json=resultProof,proto3" json:"result_proof,omitempty"`
 	// What the result's leaf holds besides the result, the entry's time among it. Left out before the switch.
 	Stamp         *Stamp `protobuf:"bytes,12,opt,name=stamp,proto3" json:"stamp,omitempty"`
@@ -731,11 +740,12 @@ var File_tally_v1_common_proto protoreflect.FileDescriptor
 
 const file_tally_v1_common_proto_rawDesc = "" +
 	"\n" +
-	"\x15tally/v1/common.proto\x12\btally.v1\"l\n" +
+	"\x15tally/v1/common.proto\x12\btally.v1\"\x88\x01\n" +
 	"\tFreshness\x12\x1b\n" +
 	"\tmin_index\x18\x01 \x01(\x04R\bminIndex\x12(\n" +
 	"\x10max_staleness_ms\x18\x02 \x01(\rR\x0emaxStalenessMs\x12\x18\n" +
-	"\abarrier\x18\x03 \x01(\bR\abarrier\"T\n" +
+	"\abarrier\x18\x03 \x01(\bR\abarrier\x12\x1a\n" +
+	"\bunproved\x18\x04 \x01(\bR\bunproved\"T\n" +
 	"\bVerified\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
 	"\vlog_time_ms\x18\x02 \x01(\x03R\tlogTimeMs\x12\x12\n" +

@@ -526,13 +526,15 @@ type GetBalanceRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Freshness *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
 	Account   *uint64                `protobuf:"varint,2,opt,name=account,proto3,oneof" json:"account,omitempty"`
-	// Prove the account as it was at the node's newest state hash.
+	// Prove the account as it was at the node's newest state hash. The account itself is then the node's newest.
 	Prove bool `protobuf:"varint,3,opt,name=prove,proto3" json:"prove,omitempty"`
 	// With prove: first wait for a state hash that is as fresh as the read asks. Neither this nor
 	// proved_index waits before the switch, where no state hash proves an account.
 	Wait bool `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"`
 	// With prove: first wait for a state hash over at least this many entries.
-	ProvedIndex   uint64 `protobuf:"varint,5,opt,name=proved_index,json=provedIndex,proto3" json:"proved_index,omitempty"`
+	ProvedIndex uint64 `protobuf:"varint,5,opt,name=proved_index,json=provedIndex,proto3" json:"proved_index,omitempty"`
+	// With prove: prove it at the newest attestation, and wait for that in place of a state hash. It has no effect before rules 4.
+	Attest        bool `protobuf:"varint,6,opt,name=attest,proto3" json:"attest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -602,6 +604,13 @@ func (x *GetBalanceRequest) GetProvedIndex() uint64 {
 	return 0
 }
 
+func (x *GetBalanceRequest) GetAttest() bool {
+	if x != nil {
+		return x.Attest
+	}
+	return false
+}
+
 type GetBalanceResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Verified *Verified              `protobuf:"bytes,1,opt,name=verified,proto3" json:"verified,omitempty"`
@@ -612,7 +621,9 @@ type GetBalanceResponse struct {
 	State       *StateProof `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
 	// At that state: the account's row and those that it points to, or the gap that has its number.
 	// There are none before the switch.
-	Rows          []*RowProof `protobuf:"bytes,5,rep,name=rows,proto3" json:"rows,omitempty"`
+	Rows []*RowProof `protobuf:"bytes,5,rep,name=rows,proto3" json:"rows,omitempty"`
+	// With attest, unless the state is as new. The rows are then those at its size.
+	Attestation   []byte `protobuf:"bytes,6,opt,name=attestation,proto3" json:"attestation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -682,6 +693,13 @@ func (x *GetBalanceResponse) GetRows() []*RowProof {
 	return nil
 }
 
+func (x *GetBalanceResponse) GetAttestation() []byte {
+	if x != nil {
+		return x.Attestation
+	}
+	return nil
+}
+
 type GetHistoryRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Freshness *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
@@ -704,7 +722,9 @@ type GetHistoryRequest struct {
 	// Also leave out the entry below down_to if the node has pruned it and the next one has a line.
 	Hurry bool `protobuf:"varint,10,opt,name=hurry,proto3" json:"hurry,omitempty"`
 	// End the page before an entry that the node has pruned. If that is the page's first, the error is OUT_OF_RANGE.
-	SkipArchive   bool `protobuf:"varint,11,opt,name=skip_archive,json=skipArchive,proto3" json:"skip_archive,omitempty"`
+	SkipArchive bool `protobuf:"varint,11,opt,name=skip_archive,json=skipArchive,proto3" json:"skip_archive,omitempty"`
+	// With prove_results: as in GetBalanceRequest.
+	Attest        bool `protobuf:"varint,12,opt,name=attest,proto3" json:"attest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -816,6 +836,13 @@ func (x *GetHistoryRequest) GetSkipArchive() bool {
 	return false
 }
 
+func (x *GetHistoryRequest) GetAttest() bool {
+	if x != nil {
+		return x.Attest
+	}
+	return false
+}
+
 type GetHistoryResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Verified    *Verified              `protobuf:"bytes,1,opt,name=verified,proto3" json:"verified,omitempty"`
@@ -831,6 +858,7 @@ type GetHistoryResponse struct {
 	Movements []*Movement `protobuf:"bytes,7,rep,name=movements,proto3" json:"movements,omitempty"`
 	// As in GetBalanceResponse.
 	Rows          []*RowProof `protobuf:"bytes,8,rep,name=rows,proto3" json:"rows,omitempty"`
+	Attestation   []byte      `protobuf:"bytes,9,opt,name=attestation,proto3" json:"attestation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -921,10 +949,17 @@ func (x *GetHistoryResponse) GetRows() []*RowProof {
 	return nil
 }
 
+func (x *GetHistoryResponse) GetAttestation() []byte {
+	if x != nil {
+		return x.Attestation
+	}
+	return nil
+}
+
 // Movement is what an entry did to the account.
 type Movement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Left out before the switch. Unless the state has passed the entry, it has only the line and the time.
+	// Left out before the switch. Unless the state or the attestation has passed the entry, it has only the line and the time.
 	// Its path is the entry's result_proof.
 	Proof *LineProof `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
 	// The entry is another name's legs, or the expiry of holds. It has only its index and result_proof.
@@ -933,8 +968,10 @@ type Movement struct {
 	// they are the last of the entry before it in this page.
 	SharedProof       uint32 `protobuf:"varint,3,opt,name=shared_proof,json=sharedProof,proto3" json:"shared_proof,omitempty"`
 	SharedResultProof uint32 `protobuf:"varint,4,opt,name=shared_result_proof,json=sharedResultProof,proto3" json:"shared_result_proof,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For the expiry of holds: the salt of the entry's result, which shows that the entry is no command.
+	ResultSalt    []byte `protobuf:"bytes,5,opt,name=result_salt,json=resultSalt,proto3" json:"result_salt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Movement) Reset() {
@@ -993,6 +1030,13 @@ func (x *Movement) GetSharedResultProof() uint32 {
 		return x.SharedResultProof
 	}
 	return 0
+}
+
+func (x *Movement) GetResultSalt() []byte {
+	if x != nil {
+		return x.ResultSalt
+	}
+	return nil
 }
 
 type SeekHistoryRequest struct {
@@ -1376,7 +1420,9 @@ type FindReferenceRequest struct {
 	// Without a date, the answer is "unknown" once any of the submitter's references is forgotten.
 	Reference *Reference `protobuf:"bytes,2,opt,name=reference,proto3" json:"reference,omitempty"`
 	// Empty means the caller. Another name's references take the reader role.
-	Submitter     string `protobuf:"bytes,3,opt,name=submitter,proto3" json:"submitter,omitempty"`
+	Submitter string `protobuf:"bytes,3,opt,name=submitter,proto3" json:"submitter,omitempty"`
+	// As in ProveResultRequest.
+	Attest        bool `protobuf:"varint,4,opt,name=attest,proto3" json:"attest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1432,6 +1478,13 @@ func (x *FindReferenceRequest) GetSubmitter() string {
 	return ""
 }
 
+func (x *FindReferenceRequest) GetAttest() bool {
+	if x != nil {
+		return x.Attest
+	}
+	return false
+}
+
 type FindReferenceResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Verified    *Verified              `protobuf:"bytes,1,opt,name=verified,proto3" json:"verified,omitempty"`
@@ -1442,7 +1495,8 @@ type FindReferenceResponse struct {
 	// Proves the entry's result, if a state hash has passed it.
 	State *StateProof `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
 	// The newest date among the submitter's forgotten references in Unix milliseconds, or zero.
-	ForgottenMs   int64 `protobuf:"varint,6,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
+	ForgottenMs   int64  `protobuf:"varint,6,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
+	Attestation   []byte `protobuf:"bytes,7,opt,name=attestation,proto3" json:"attestation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1519,6 +1573,13 @@ func (x *FindReferenceResponse) GetForgottenMs() int64 {
 	return 0
 }
 
+func (x *FindReferenceResponse) GetAttestation() []byte {
+	if x != nil {
+		return x.Attestation
+	}
+	return nil
+}
+
 type GetHoldRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Freshness *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
@@ -1526,7 +1587,9 @@ type GetHoldRequest struct {
 	Hold          *uint64 `protobuf:"varint,2,opt,name=hold,proto3,oneof" json:"hold,omitempty"`
 	HoldReference string  `protobuf:"bytes,3,opt,name=hold_reference,json=holdReference,proto3" json:"hold_reference,omitempty"`
 	// The name that placed it under that reference. Empty means the caller.
-	Placer        string `protobuf:"bytes,4,opt,name=placer,proto3" json:"placer,omitempty"`
+	Placer string `protobuf:"bytes,4,opt,name=placer,proto3" json:"placer,omitempty"`
+	// Prove the hold or its absence. It has no effect before rules 4.
+	Attest        bool `protobuf:"varint,5,opt,name=attest,proto3" json:"attest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1589,16 +1652,25 @@ func (x *GetHoldRequest) GetPlacer() string {
 	return ""
 }
 
+func (x *GetHoldRequest) GetAttest() bool {
+	if x != nil {
+		return x.Attest
+	}
+	return false
+}
+
 type GetHoldResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Verified *Verified              `protobuf:"bytes,1,opt,name=verified,proto3" json:"verified,omitempty"`
 	// False if the hold has ended or was never placed.
-	Found         bool   `protobuf:"varint,2,opt,name=found,proto3" json:"found,omitempty"`
-	Hold          uint64 `protobuf:"varint,3,opt,name=hold,proto3" json:"hold,omitempty"`
-	From          uint64 `protobuf:"varint,4,opt,name=from,proto3" json:"from,omitempty"`
-	To            uint64 `protobuf:"varint,5,opt,name=to,proto3" json:"to,omitempty"`
-	Amount        int64  `protobuf:"varint,6,opt,name=amount,proto3" json:"amount,omitempty"`
-	ExpiresMs     int64  `protobuf:"varint,7,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
+	Found     bool   `protobuf:"varint,2,opt,name=found,proto3" json:"found,omitempty"`
+	Hold      uint64 `protobuf:"varint,3,opt,name=hold,proto3" json:"hold,omitempty"`
+	From      uint64 `protobuf:"varint,4,opt,name=from,proto3" json:"from,omitempty"`
+	To        uint64 `protobuf:"varint,5,opt,name=to,proto3" json:"to,omitempty"`
+	Amount    int64  `protobuf:"varint,6,opt,name=amount,proto3" json:"amount,omitempty"`
+	ExpiresMs int64  `protobuf:"varint,7,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
+	// With attest. For a hold that is named by a reference and absent, a second row says whether its placer has older holds.
+	Proof         *KeyProof `protobuf:"bytes,8,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1682,11 +1754,20 @@ func (x *GetHoldResponse) GetExpiresMs() int64 {
 	return 0
 }
 
+func (x *GetHoldResponse) GetProof() *KeyProof {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 type GetMandateRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Freshness     *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
-	Account       *uint64                `protobuf:"varint,2,opt,name=account,proto3,oneof" json:"account,omitempty"`
-	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Freshness *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	Account   *uint64                `protobuf:"varint,2,opt,name=account,proto3,oneof" json:"account,omitempty"`
+	Name      string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	// As in GetHoldRequest.
+	Attest        bool `protobuf:"varint,4,opt,name=attest,proto3" json:"attest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1742,11 +1823,19 @@ func (x *GetMandateRequest) GetName() string {
 	return ""
 }
 
+func (x *GetMandateRequest) GetAttest() bool {
+	if x != nil {
+		return x.Attest
+	}
+	return false
+}
+
 type GetMandateResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Verified      *Verified              `protobuf:"bytes,1,opt,name=verified,proto3" json:"verified,omitempty"`
 	Found         bool                   `protobuf:"varint,2,opt,name=found,proto3" json:"found,omitempty"`
 	Left          int64                  `protobuf:"varint,3,opt,name=left,proto3" json:"left,omitempty"`
+	Proof         *KeyProof              `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1800,6 +1889,83 @@ func (x *GetMandateResponse) GetLeft() int64 {
 		return x.Left
 	}
 	return 0
+}
+
+func (x *GetMandateResponse) GetProof() *KeyProof {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+// KeyProof shows the row of a hold or a mandate, or the gap that its key lies in.
+type KeyProof struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Certificate string                 `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// As in GetBalanceResponse.
+	State         *StateProof `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	Attestation   []byte      `protobuf:"bytes,3,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	Rows          []*RowProof `protobuf:"bytes,4,rep,name=rows,proto3" json:"rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyProof) Reset() {
+	*x = KeyProof{}
+	mi := &file_tally_v1_ledger_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyProof) ProtoMessage() {}
+
+func (x *KeyProof) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_ledger_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyProof.ProtoReflect.Descriptor instead.
+func (*KeyProof) Descriptor() ([]byte, []int) {
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *KeyProof) GetCertificate() string {
+	if x != nil {
+		return x.Certificate
+	}
+	return ""
+}
+
+func (x *KeyProof) GetState() *StateProof {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *KeyProof) GetAttestation() []byte {
+	if x != nil {
+		return x.Attestation
+	}
+	return nil
+}
+
+func (x *KeyProof) GetRows() []*RowProof {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
 }
 
 var File_tally_v1_ledger_proto protoreflect.FileDescriptor
@@ -1857,21 +2023,23 @@ const file_tally_v1_ledger_proto_rawDesc = "" +
 	"\x06credit\x18\b \x01(\x03R\x06credit\x12\x16\n" +
 	"\x06frozen\x18\t \x01(\bR\x06frozen\x12\x16\n" +
 	"\x06closed\x18\n" +
-	" \x01(\bR\x06closed\"\xbe\x01\n" +
+	" \x01(\bR\x06closed\"\xd6\x01\n" +
 	"\x11GetBalanceRequest\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\x12\x1d\n" +
 	"\aaccount\x18\x02 \x01(\x04H\x00R\aaccount\x88\x01\x01\x12\x14\n" +
 	"\x05prove\x18\x03 \x01(\bR\x05prove\x12\x12\n" +
 	"\x04wait\x18\x04 \x01(\bR\x04wait\x12!\n" +
-	"\fproved_index\x18\x05 \x01(\x04R\vprovedIndexB\n" +
+	"\fproved_index\x18\x05 \x01(\x04R\vprovedIndex\x12\x16\n" +
+	"\x06attest\x18\x06 \x01(\bR\x06attestB\n" +
 	"\n" +
-	"\b_account\"\xe7\x01\n" +
+	"\b_account\"\x89\x02\n" +
 	"\x12GetBalanceResponse\x12.\n" +
 	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12+\n" +
 	"\aaccount\x18\x02 \x01(\v2\x11.tally.v1.AccountR\aaccount\x12 \n" +
 	"\vcertificate\x18\x03 \x01(\tR\vcertificate\x12*\n" +
 	"\x05state\x18\x04 \x01(\v2\x14.tally.v1.StateProofR\x05state\x12&\n" +
-	"\x04rows\x18\x05 \x03(\v2\x12.tally.v1.RowProofR\x04rows\"\x82\x03\n" +
+	"\x04rows\x18\x05 \x03(\v2\x12.tally.v1.RowProofR\x04rows\x12 \n" +
+	"\vattestation\x18\x06 \x01(\fR\vattestation\"\x9a\x03\n" +
 	"\x11GetHistoryRequest\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\x12\x1d\n" +
 	"\aaccount\x18\x02 \x01(\x04H\x00R\aaccount\x88\x01\x01\x12\x19\n" +
@@ -1884,10 +2052,11 @@ const file_tally_v1_ledger_proto_rawDesc = "" +
 	"\acompact\x18\t \x01(\bR\acompact\x12\x14\n" +
 	"\x05hurry\x18\n" +
 	" \x01(\bR\x05hurry\x12!\n" +
-	"\fskip_archive\x18\v \x01(\bR\vskipArchiveB\n" +
+	"\fskip_archive\x18\v \x01(\bR\vskipArchive\x12\x16\n" +
+	"\x06attest\x18\f \x01(\bR\x06attestB\n" +
 	"\n" +
 	"\b_accountB\b\n" +
-	"\x06_start\"\xe6\x02\n" +
+	"\x06_start\"\x88\x03\n" +
 	"\x12GetHistoryResponse\x12.\n" +
 	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\tR\vcertificate\x12+\n" +
@@ -1896,13 +2065,16 @@ const file_tally_v1_ledger_proto_rawDesc = "" +
 	"\x04next\x18\x05 \x01(\x04H\x00R\x04next\x88\x01\x01\x12*\n" +
 	"\x05state\x18\x06 \x01(\v2\x14.tally.v1.StateProofR\x05state\x120\n" +
 	"\tmovements\x18\a \x03(\v2\x12.tally.v1.MovementR\tmovements\x12&\n" +
-	"\x04rows\x18\b \x03(\v2\x12.tally.v1.RowProofR\x04rowsB\a\n" +
-	"\x05_next\"\xa0\x01\n" +
+	"\x04rows\x18\b \x03(\v2\x12.tally.v1.RowProofR\x04rows\x12 \n" +
+	"\vattestation\x18\t \x01(\fR\vattestationB\a\n" +
+	"\x05_next\"\xc1\x01\n" +
 	"\bMovement\x12)\n" +
 	"\x05proof\x18\x01 \x01(\v2\x13.tally.v1.LineProofR\x05proof\x12\x16\n" +
 	"\x06hidden\x18\x02 \x01(\bR\x06hidden\x12!\n" +
 	"\fshared_proof\x18\x03 \x01(\rR\vsharedProof\x12.\n" +
-	"\x13shared_result_proof\x18\x04 \x01(\rR\x11sharedResultProof\"\xb6\x01\n" +
+	"\x13shared_result_proof\x18\x04 \x01(\rR\x11sharedResultProof\x12\x1f\n" +
+	"\vresult_salt\x18\x05 \x01(\fR\n" +
+	"resultSalt\"\xb6\x01\n" +
 	"\x12SeekHistoryRequest\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\x12\x1d\n" +
 	"\aaccount\x18\x02 \x01(\x04H\x00R\aaccount\x88\x01\x01\x12\x14\n" +
@@ -1934,24 +2106,27 @@ const file_tally_v1_ledger_proto_rawDesc = "" +
 	"\x05lines\x18\x04 \x01(\rR\x05lines\x12\x1d\n" +
 	"\n" +
 	"lines_root\x18\x05 \x01(\fR\tlinesRoot\x12\x12\n" +
-	"\x04path\x18\x06 \x01(\fR\x04path\"\x9a\x01\n" +
+	"\x04path\x18\x06 \x01(\fR\x04path\"\xb2\x01\n" +
 	"\x14FindReferenceRequest\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\x121\n" +
 	"\treference\x18\x02 \x01(\v2\x13.tally.v1.ReferenceR\treference\x12\x1c\n" +
-	"\tsubmitter\x18\x03 \x01(\tR\tsubmitter\"\xf7\x01\n" +
+	"\tsubmitter\x18\x03 \x01(\tR\tsubmitter\x12\x16\n" +
+	"\x06attest\x18\x04 \x01(\bR\x06attest\"\x99\x02\n" +
 	"\x15FindReferenceResponse\x12.\n" +
 	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\tR\vcertificate\x12\x16\n" +
 	"\x06status\x18\x03 \x01(\tR\x06status\x12%\n" +
 	"\x05entry\x18\x04 \x01(\v2\x0f.tally.v1.EntryR\x05entry\x12*\n" +
 	"\x05state\x18\x05 \x01(\v2\x14.tally.v1.StateProofR\x05state\x12!\n" +
-	"\fforgotten_ms\x18\x06 \x01(\x03R\vforgottenMs\"\xa4\x01\n" +
+	"\fforgotten_ms\x18\x06 \x01(\x03R\vforgottenMs\x12 \n" +
+	"\vattestation\x18\a \x01(\fR\vattestation\"\xbc\x01\n" +
 	"\x0eGetHoldRequest\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\x12\x17\n" +
 	"\x04hold\x18\x02 \x01(\x04H\x00R\x04hold\x88\x01\x01\x12%\n" +
 	"\x0ehold_reference\x18\x03 \x01(\tR\rholdReference\x12\x16\n" +
-	"\x06placer\x18\x04 \x01(\tR\x06placerB\a\n" +
-	"\x05_hold\"\xc6\x01\n" +
+	"\x06placer\x18\x04 \x01(\tR\x06placer\x12\x16\n" +
+	"\x06attest\x18\x05 \x01(\bR\x06attestB\a\n" +
+	"\x05_hold\"\xf0\x01\n" +
 	"\x0fGetHoldResponse\x12.\n" +
 	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\bR\x05found\x12\x12\n" +
@@ -1960,17 +2135,25 @@ const file_tally_v1_ledger_proto_rawDesc = "" +
 	"\x02to\x18\x05 \x01(\x04R\x02to\x12\x16\n" +
 	"\x06amount\x18\x06 \x01(\x03R\x06amount\x12\x1d\n" +
 	"\n" +
-	"expires_ms\x18\a \x01(\x03R\texpiresMs\"\x85\x01\n" +
+	"expires_ms\x18\a \x01(\x03R\texpiresMs\x12(\n" +
+	"\x05proof\x18\b \x01(\v2\x12.tally.v1.KeyProofR\x05proof\"\x9d\x01\n" +
 	"\x11GetMandateRequest\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\x12\x1d\n" +
 	"\aaccount\x18\x02 \x01(\x04H\x00R\aaccount\x88\x01\x01\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04nameB\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x16\n" +
+	"\x06attest\x18\x04 \x01(\bR\x06attestB\n" +
 	"\n" +
-	"\b_account\"n\n" +
+	"\b_account\"\x98\x01\n" +
 	"\x12GetMandateResponse\x12.\n" +
 	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\bR\x05found\x12\x12\n" +
-	"\x04left\x18\x03 \x01(\x03R\x04left2\xc4\x05\n" +
+	"\x04left\x18\x03 \x01(\x03R\x04left\x12(\n" +
+	"\x05proof\x18\x04 \x01(\v2\x12.tally.v1.KeyProofR\x05proof\"\xa2\x01\n" +
+	"\bKeyProof\x12 \n" +
+	"\vcertificate\x18\x01 \x01(\tR\vcertificate\x12*\n" +
+	"\x05state\x18\x02 \x01(\v2\x14.tally.v1.StateProofR\x05state\x12 \n" +
+	"\vattestation\x18\x03 \x01(\fR\vattestation\x12&\n" +
+	"\x04rows\x18\x04 \x03(\v2\x12.tally.v1.RowProofR\x04rows2\xc4\x05\n" +
 	"\rLedgerService\x12=\n" +
 	"\aExecute\x12\x17.tally.v1.LedgerCommand\x1a\x19.tally.v1.ExecuteResponse\x125\n" +
 	"\x04Open\x12\x15.tally.v1.OpenRequest\x1a\x16.tally.v1.OpenResponse\x12A\n" +
@@ -1998,7 +2181,7 @@ func file_tally_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_tally_v1_ledger_proto_rawDescData
 }
 
-var file_tally_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_tally_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_tally_v1_ledger_proto_goTypes = []any{
 	(*ExecuteResponse)(nil),       // 0: tally.v1.ExecuteResponse
 	(*OpenRequest)(nil),           // 1: tally.v1.OpenRequest
@@ -2022,72 +2205,77 @@ var file_tally_v1_ledger_proto_goTypes = []any{
 	(*GetHoldResponse)(nil),       // 19: tally.v1.GetHoldResponse
 	(*GetMandateRequest)(nil),     // 20: tally.v1.GetMandateRequest
 	(*GetMandateResponse)(nil),    // 21: tally.v1.GetMandateResponse
-	(*Entry)(nil),                 // 22: tally.v1.Entry
-	(*Freshness)(nil),             // 23: tally.v1.Freshness
-	(*Verified)(nil),              // 24: tally.v1.Verified
-	(*StateProof)(nil),            // 25: tally.v1.StateProof
-	(*RowProof)(nil),              // 26: tally.v1.RowProof
-	(*LineProof)(nil),             // 27: tally.v1.LineProof
-	(*Reference)(nil),             // 28: tally.v1.Reference
-	(*LedgerCommand)(nil),         // 29: tally.v1.LedgerCommand
+	(*KeyProof)(nil),              // 22: tally.v1.KeyProof
+	(*Entry)(nil),                 // 23: tally.v1.Entry
+	(*Freshness)(nil),             // 24: tally.v1.Freshness
+	(*Verified)(nil),              // 25: tally.v1.Verified
+	(*StateProof)(nil),            // 26: tally.v1.StateProof
+	(*RowProof)(nil),              // 27: tally.v1.RowProof
+	(*LineProof)(nil),             // 28: tally.v1.LineProof
+	(*Reference)(nil),             // 29: tally.v1.Reference
+	(*LedgerCommand)(nil),         // 30: tally.v1.LedgerCommand
 }
 var file_tally_v1_ledger_proto_depIdxs = []int32{
-	22, // 0: tally.v1.ExecuteResponse.entry:type_name -> tally.v1.Entry
-	22, // 1: tally.v1.OpenResponse.entry:type_name -> tally.v1.Entry
-	22, // 2: tally.v1.TransferResponse.entry:type_name -> tally.v1.Entry
-	23, // 3: tally.v1.GetBalanceRequest.freshness:type_name -> tally.v1.Freshness
-	24, // 4: tally.v1.GetBalanceResponse.verified:type_name -> tally.v1.Verified
+	23, // 0: tally.v1.ExecuteResponse.entry:type_name -> tally.v1.Entry
+	23, // 1: tally.v1.OpenResponse.entry:type_name -> tally.v1.Entry
+	23, // 2: tally.v1.TransferResponse.entry:type_name -> tally.v1.Entry
+	24, // 3: tally.v1.GetBalanceRequest.freshness:type_name -> tally.v1.Freshness
+	25, // 4: tally.v1.GetBalanceResponse.verified:type_name -> tally.v1.Verified
 	5,  // 5: tally.v1.GetBalanceResponse.account:type_name -> tally.v1.Account
-	25, // 6: tally.v1.GetBalanceResponse.state:type_name -> tally.v1.StateProof
-	26, // 7: tally.v1.GetBalanceResponse.rows:type_name -> tally.v1.RowProof
-	23, // 8: tally.v1.GetHistoryRequest.freshness:type_name -> tally.v1.Freshness
-	24, // 9: tally.v1.GetHistoryResponse.verified:type_name -> tally.v1.Verified
+	26, // 6: tally.v1.GetBalanceResponse.state:type_name -> tally.v1.StateProof
+	27, // 7: tally.v1.GetBalanceResponse.rows:type_name -> tally.v1.RowProof
+	24, // 8: tally.v1.GetHistoryRequest.freshness:type_name -> tally.v1.Freshness
+	25, // 9: tally.v1.GetHistoryResponse.verified:type_name -> tally.v1.Verified
 	5,  // 10: tally.v1.GetHistoryResponse.account:type_name -> tally.v1.Account
-	22, // 11: tally.v1.GetHistoryResponse.entries:type_name -> tally.v1.Entry
-	25, // 12: tally.v1.GetHistoryResponse.state:type_name -> tally.v1.StateProof
+	23, // 11: tally.v1.GetHistoryResponse.entries:type_name -> tally.v1.Entry
+	26, // 12: tally.v1.GetHistoryResponse.state:type_name -> tally.v1.StateProof
 	10, // 13: tally.v1.GetHistoryResponse.movements:type_name -> tally.v1.Movement
-	26, // 14: tally.v1.GetHistoryResponse.rows:type_name -> tally.v1.RowProof
-	27, // 15: tally.v1.Movement.proof:type_name -> tally.v1.LineProof
-	23, // 16: tally.v1.SeekHistoryRequest.freshness:type_name -> tally.v1.Freshness
-	24, // 17: tally.v1.SeekHistoryResponse.verified:type_name -> tally.v1.Verified
-	24, // 18: tally.v1.FindTimeResponse.verified:type_name -> tally.v1.Verified
-	25, // 19: tally.v1.FindTimeResponse.state:type_name -> tally.v1.StateProof
+	27, // 14: tally.v1.GetHistoryResponse.rows:type_name -> tally.v1.RowProof
+	28, // 15: tally.v1.Movement.proof:type_name -> tally.v1.LineProof
+	24, // 16: tally.v1.SeekHistoryRequest.freshness:type_name -> tally.v1.Freshness
+	25, // 17: tally.v1.SeekHistoryResponse.verified:type_name -> tally.v1.Verified
+	25, // 18: tally.v1.FindTimeResponse.verified:type_name -> tally.v1.Verified
+	26, // 19: tally.v1.FindTimeResponse.state:type_name -> tally.v1.StateProof
 	15, // 20: tally.v1.FindTimeResponse.at:type_name -> tally.v1.TimeProof
 	15, // 21: tally.v1.FindTimeResponse.before:type_name -> tally.v1.TimeProof
-	23, // 22: tally.v1.FindReferenceRequest.freshness:type_name -> tally.v1.Freshness
-	28, // 23: tally.v1.FindReferenceRequest.reference:type_name -> tally.v1.Reference
-	24, // 24: tally.v1.FindReferenceResponse.verified:type_name -> tally.v1.Verified
-	22, // 25: tally.v1.FindReferenceResponse.entry:type_name -> tally.v1.Entry
-	25, // 26: tally.v1.FindReferenceResponse.state:type_name -> tally.v1.StateProof
-	23, // 27: tally.v1.GetHoldRequest.freshness:type_name -> tally.v1.Freshness
-	24, // 28: tally.v1.GetHoldResponse.verified:type_name -> tally.v1.Verified
-	23, // 29: tally.v1.GetMandateRequest.freshness:type_name -> tally.v1.Freshness
-	24, // 30: tally.v1.GetMandateResponse.verified:type_name -> tally.v1.Verified
-	29, // 31: tally.v1.LedgerService.Execute:input_type -> tally.v1.LedgerCommand
-	1,  // 32: tally.v1.LedgerService.Open:input_type -> tally.v1.OpenRequest
-	3,  // 33: tally.v1.LedgerService.Transfer:input_type -> tally.v1.TransferRequest
-	6,  // 34: tally.v1.LedgerService.GetBalance:input_type -> tally.v1.GetBalanceRequest
-	8,  // 35: tally.v1.LedgerService.GetHistory:input_type -> tally.v1.GetHistoryRequest
-	11, // 36: tally.v1.LedgerService.SeekHistory:input_type -> tally.v1.SeekHistoryRequest
-	13, // 37: tally.v1.LedgerService.FindTime:input_type -> tally.v1.FindTimeRequest
-	16, // 38: tally.v1.LedgerService.FindReference:input_type -> tally.v1.FindReferenceRequest
-	18, // 39: tally.v1.LedgerService.GetHold:input_type -> tally.v1.GetHoldRequest
-	20, // 40: tally.v1.LedgerService.GetMandate:input_type -> tally.v1.GetMandateRequest
-	0,  // 41: tally.v1.LedgerService.Execute:output_type -> tally.v1.ExecuteResponse
-	2,  // 42: tally.v1.LedgerService.Open:output_type -> tally.v1.OpenResponse
-	4,  // 43: tally.v1.LedgerService.Transfer:output_type -> tally.v1.TransferResponse
-	7,  // 44: tally.v1.LedgerService.GetBalance:output_type -> tally.v1.GetBalanceResponse
-	9,  // 45: tally.v1.LedgerService.GetHistory:output_type -> tally.v1.GetHistoryResponse
-	12, // 46: tally.v1.LedgerService.SeekHistory:output_type -> tally.v1.SeekHistoryResponse
-	14, // 47: tally.v1.LedgerService.FindTime:output_type -> tally.v1.FindTimeResponse
-	17, // 48: tally.v1.LedgerService.FindReference:output_type -> tally.v1.FindReferenceResponse
-	19, // 49: tally.v1.LedgerService.GetHold:output_type -> tally.v1.GetHoldResponse
-	21, // 50: tally.v1.LedgerService.GetMandate:output_type -> tally.v1.GetMandateResponse
-	41, // [41:51] is the sub-list for method output_type
-	31, // [31:41] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	24, // 22: tally.v1.FindReferenceRequest.freshness:type_name -> tally.v1.Freshness
+	29, // 23: tally.v1.FindReferenceRequest.reference:type_name -> tally.v1.Reference
+	25, // 24: tally.v1.FindReferenceResponse.verified:type_name -> tally.v1.Verified
+	23, // 25: tally.v1.FindReferenceResponse.entry:type_name -> tally.v1.Entry
+	26, // 26: tally.v1.FindReferenceResponse.state:type_name -> tally.v1.StateProof
+	24, // 27: tally.v1.GetHoldRequest.freshness:type_name -> tally.v1.Freshness
+	25, // 28: tally.v1.GetHoldResponse.verified:type_name -> tally.v1.Verified
+	22, // 29: tally.v1.GetHoldResponse.proof:type_name -> tally.v1.KeyProof
+	24, // 30: tally.v1.GetMandateRequest.freshness:type_name -> tally.v1.Freshness
+	25, // 31: tally.v1.GetMandateResponse.verified:type_name -> tally.v1.Verified
+	22, // 32: tally.v1.GetMandateResponse.proof:type_name -> tally.v1.KeyProof
+	26, // 33: tally.v1.KeyProof.state:type_name -> tally.v1.StateProof
+	27, // 34: tally.v1.KeyProof.rows:type_name -> tally.v1.RowProof
+	30, // 35: tally.v1.LedgerService.Execute:input_type -> tally.v1.LedgerCommand
+	1,  // 36: tally.v1.LedgerService.Open:input_type -> tally.v1.OpenRequest
+	3,  // 37: tally.v1.LedgerService.Transfer:input_type -> tally.v1.TransferRequest
+	6,  // 38: tally.v1.LedgerService.GetBalance:input_type -> tally.v1.GetBalanceRequest
+	8,  // 39: tally.v1.LedgerService.GetHistory:input_type -> tally.v1.GetHistoryRequest
+	11, // 40: tally.v1.LedgerService.SeekHistory:input_type -> tally.v1.SeekHistoryRequest
+	13, // 41: tally.v1.LedgerService.FindTime:input_type -> tally.v1.FindTimeRequest
+	16, // 42: tally.v1.LedgerService.FindReference:input_type -> tally.v1.FindReferenceRequest
+	18, // 43: tally.v1.LedgerService.GetHold:input_type -> tally.v1.GetHoldRequest
+	20, // 44: tally.v1.LedgerService.GetMandate:input_type -> tally.v1.GetMandateRequest
+	0,  // 45: tally.v1.LedgerService.Execute:output_type -> tally.v1.ExecuteResponse
+	2,  // 46: tally.v1.LedgerService.Open:output_type -> tally.v1.OpenResponse
+	4,  // 47: tally.v1.LedgerService.Transfer:output_type -> tally.v1.TransferResponse
+	7,  // 48: tally.v1.LedgerService.GetBalance:output_type -> tally.v1.GetBalanceResponse
+	9,  // 49: tally.v1.LedgerService.GetHistory:output_type -> tally.v1.GetHistoryResponse
+	12, // 50: tally.v1.LedgerService.SeekHistory:output_type -> tally.v1.SeekHistoryResponse
+	14, // 51: tally.v1.LedgerService.FindTime:output_type -> tally.v1.FindTimeResponse
+	17, // 52: tally.v1.LedgerService.FindReference:output_type -> tally.v1.FindReferenceResponse
+	19, // 53: tally.v1.LedgerService.GetHold:output_type -> tally.v1.GetHoldResponse
+	21, // 54: tally.v1.LedgerService.GetMandate:output_type -> tally.v1.GetMandateResponse
+	45, // [45:55] is the sub-list for method output_type
+	35, // [35:45] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_ledger_proto_init() }
@@ -2113,7 +2301,7 @@ func file_tally_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_ledger_proto_rawDesc), len(file_tally_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -565,10 +565,12 @@ func (x *GetEntryResponse) GetEntry() *Entry {
 }
 
 type LookupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Freshness     *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Attachment    bool                   `protobuf:"varint,3,opt,name=attachment,proto3" json:"attachment,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Freshness  *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	Id         string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Attachment bool                   `protobuf:"varint,3,opt,name=attachment,proto3" json:"attachment,omitempty"`
+	// As in ProveResultRequest.
+	Attest        bool `protobuf:"varint,4,opt,name=attest,proto3" json:"attest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -624,6 +626,13 @@ func (x *LookupRequest) GetAttachment() bool {
 	return false
 }
 
+func (x *LookupRequest) GetAttest() bool {
+	if x != nil {
+		return x.Attest
+	}
+	return false
+}
+
 type LookupResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Verified    *Verified              `protobuf:"bytes,1,opt,name=verified,proto3" json:"verified,omitempty"`
@@ -631,7 +640,10 @@ type LookupResponse struct {
 	// Left out if the id is not found below the verified index.
 	Entry *Entry `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
 	// Set if the id is not in the log and never will be. Any other "not found" may yet change.
-	Final         bool `protobuf:"varint,4,opt,name=final,proto3" json:"final,omitempty"`
+	Final bool `protobuf:"varint,4,opt,name=final,proto3" json:"final,omitempty"`
+	// With attest, as in ProveResultResponse.
+	State         *StateProof `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	Attestation   []byte      `protobuf:"bytes,6,opt,name=attestation,proto3" json:"attestation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -692,6 +704,20 @@ func (x *LookupResponse) GetFinal() bool {
 		return x.Final
 	}
 	return false
+}
+
+func (x *LookupResponse) GetState() *StateProof {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *LookupResponse) GetAttestation() []byte {
+	if x != nil {
+		return x.Attestation
+	}
+	return nil
 }
 
 type ProveInclusionRequest struct {
@@ -937,10 +963,12 @@ func (x *ProveConsistencyResponse) GetProof() [][]byte {
 }
 
 type ProveResultRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Freshness     *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
-	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	Attachment    bool                   `protobuf:"varint,3,opt,name=attachment,proto3" json:"attachment,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Freshness  *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	Index      uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Attachment bool                   `protobuf:"varint,3,opt,name=attachment,proto3" json:"attachment,omitempty"`
+	// If no state hash has passed the entry, wait for an attestation and prove the result by that. It has no effect before rules 4.
+	Attest        bool `protobuf:"varint,4,opt,name=attest,proto3" json:"attest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -996,6 +1024,13 @@ func (x *ProveResultRequest) GetAttachment() bool {
 	return false
 }
 
+func (x *ProveResultRequest) GetAttest() bool {
+	if x != nil {
+		return x.Attest
+	}
+	return false
+}
+
 type ProveResultResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Verified    *Verified              `protobuf:"bytes,1,opt,name=verified,proto3" json:"verified,omitempty"`
@@ -1003,7 +1038,9 @@ type ProveResultResponse struct {
 	// Left out if the index is not below the verified index.
 	Entry *Entry `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
 	// Left out if no state hash has passed the entry yet.
-	State         *StateProof `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	State *StateProof `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	// With attest, in place of the state.
+	Attestation   []byte `protobuf:"bytes,5,opt,name=attestation,proto3" json:"attestation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1062,6 +1099,13 @@ func (x *ProveResultResponse) GetEntry() *Entry {
 func (x *ProveResultResponse) GetState() *StateProof {
 	if x != nil {
 		return x.State
+	}
+	return nil
+}
+
+func (x *ProveResultResponse) GetAttestation() []byte {
+	if x != nil {
+		return x.Attestation
 	}
 	return nil
 }
@@ -1299,9 +1343,12 @@ func (x *TailResponse) GetOutcomes() bool {
 }
 
 type QueryRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Freshness     *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
-	Query         []byte                 `protobuf:"bytes,2,opt,name=query,proto3" json:"query,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Freshness *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	Query     []byte                 `protobuf:"bytes,2,opt,name=query,proto3" json:"query,omitempty"`
+	// Wait for the first certificate whose log time, in Unix milliseconds, is at least this. Voters that are
+	// given the same time soon enough thus answer at one index, however fast the log grows.
+	AtTimeMs      int64 `protobuf:"varint,3,opt,name=at_time_ms,json=atTimeMs,proto3" json:"at_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1350,11 +1397,20 @@ func (x *QueryRequest) GetQuery() []byte {
 	return nil
 }
 
+func (x *QueryRequest) GetAtTimeMs() int64 {
+	if x != nil {
+		return x.AtTimeMs
+	}
+	return 0
+}
+
 type QueryResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Verified      *Verified              `protobuf:"bytes,1,opt,name=verified,proto3" json:"verified,omitempty"`
-	Found         bool                   `protobuf:"varint,2,opt,name=found,proto3" json:"found,omitempty"`
-	Answer        []byte                 `protobuf:"bytes,3,opt,name=answer,proto3" json:"answer,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Verified *Verified              `protobuf:"bytes,1,opt,name=verified,proto3" json:"verified,omitempty"`
+	Found    bool                   `protobuf:"varint,2,opt,name=found,proto3" json:"found,omitempty"`
+	Answer   []byte                 `protobuf:"bytes,3,opt,name=answer,proto3" json:"answer,omitempty"`
+	// The request's. A node of the previous release leaves it out, and has not waited.
+	AtTimeMs      int64 `protobuf:"varint,4,opt,name=at_time_ms,json=atTimeMs,proto3" json:"at_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1410,6 +1466,13 @@ func (x *QueryResponse) GetAnswer() []byte {
 	return nil
 }
 
+func (x *QueryResponse) GetAtTimeMs() int64 {
+	if x != nil {
+		return x.AtTimeMs
+	}
+	return 0
+}
+
 var File_tally_v1_log_proto protoreflect.FileDescriptor
 
 const file_tally_v1_log_proto_rawDesc = "" +
@@ -1449,18 +1512,21 @@ const file_tally_v1_log_proto_rawDesc = "" +
 	"\x10GetEntryResponse\x12.\n" +
 	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\tR\vcertificate\x12%\n" +
-	"\x05entry\x18\x03 \x01(\v2\x0f.tally.v1.EntryR\x05entry\"r\n" +
+	"\x05entry\x18\x03 \x01(\v2\x0f.tally.v1.EntryR\x05entry\"\x8a\x01\n" +
 	"\rLookupRequest\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
 	"attachment\x18\x03 \x01(\bR\n" +
-	"attachment\"\x9f\x01\n" +
+	"attachment\x12\x16\n" +
+	"\x06attest\x18\x04 \x01(\bR\x06attest\"\xed\x01\n" +
 	"\x0eLookupResponse\x12.\n" +
 	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\tR\vcertificate\x12%\n" +
 	"\x05entry\x18\x03 \x01(\v2\x0f.tally.v1.EntryR\x05entry\x12\x14\n" +
-	"\x05final\x18\x04 \x01(\bR\x05final\"`\n" +
+	"\x05final\x18\x04 \x01(\bR\x05final\x12*\n" +
+	"\x05state\x18\x05 \x01(\v2\x14.tally.v1.StateProofR\x05state\x12 \n" +
+	"\vattestation\x18\x06 \x01(\fR\vattestation\"`\n" +
 	"\x15ProveInclusionRequest\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x94\x01\n" +
@@ -1476,18 +1542,20 @@ const file_tally_v1_log_proto_rawDesc = "" +
 	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\tR\vcertificate\x12\x19\n" +
 	"\bold_root\x18\x03 \x01(\fR\aoldRoot\x12\x14\n" +
-	"\x05proof\x18\x04 \x03(\fR\x05proof\"}\n" +
+	"\x05proof\x18\x04 \x03(\fR\x05proof\"\x95\x01\n" +
 	"\x12ProveResultRequest\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1e\n" +
 	"\n" +
 	"attachment\x18\x03 \x01(\bR\n" +
-	"attachment\"\xba\x01\n" +
+	"attachment\x12\x16\n" +
+	"\x06attest\x18\x04 \x01(\bR\x06attest\"\xdc\x01\n" +
 	"\x13ProveResultResponse\x12.\n" +
 	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\tR\vcertificate\x12%\n" +
 	"\x05entry\x18\x03 \x01(\v2\x0f.tally.v1.EntryR\x05entry\x12*\n" +
-	"\x05state\x18\x04 \x01(\v2\x14.tally.v1.StateProofR\x05state\"\xb8\x01\n" +
+	"\x05state\x18\x04 \x01(\v2\x14.tally.v1.StateProofR\x05state\x12 \n" +
+	"\vattestation\x18\x05 \x01(\fR\vattestation\"\xb8\x01\n" +
 	"\vTailRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x19\n" +
 	"\x05until\x18\x02 \x01(\x04H\x00R\x05until\x88\x01\x01\x12 \n" +
@@ -1509,14 +1577,18 @@ const file_tally_v1_log_proto_rawDesc = "" +
 	"\x10results_frontier\x18\n" +
 	" \x03(\fR\x0fresultsFrontier\x12#\n" +
 	"\rresults_proof\x18\v \x03(\fR\fresultsProof\x12\x1a\n" +
-	"\boutcomes\x18\f \x01(\bR\boutcomes\"W\n" +
+	"\boutcomes\x18\f \x01(\bR\boutcomes\"u\n" +
 	"\fQueryRequest\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\x12\x14\n" +
-	"\x05query\x18\x02 \x01(\fR\x05query\"m\n" +
+	"\x05query\x18\x02 \x01(\fR\x05query\x12\x1c\n" +
+	"\n" +
+	"at_time_ms\x18\x03 \x01(\x03R\batTimeMs\"\x8b\x01\n" +
 	"\rQueryResponse\x12.\n" +
 	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\bR\x05found\x12\x16\n" +
-	"\x06answer\x18\x03 \x01(\fR\x06answer2\xef\x06\n" +
+	"\x06answer\x18\x03 \x01(\fR\x06answer\x12\x1c\n" +
+	"\n" +
+	"at_time_ms\x18\x04 \x01(\x03R\batTimeMs2\xef\x06\n" +
 	"\n" +
 	"LogService\x12;\n" +
 	"\x06Submit\x12\x17.tally.v1.SubmitRequest\x1a\x18.tally.v1.SubmitResponse\x12Q\n" +
@@ -1590,48 +1662,49 @@ var file_tally_v1_log_proto_depIdxs = []int32{
 	24, // 10: tally.v1.LookupRequest.freshness:type_name -> tally.v1.Freshness
 	25, // 11: tally.v1.LookupResponse.verified:type_name -> tally.v1.Verified
 	23, // 12: tally.v1.LookupResponse.entry:type_name -> tally.v1.Entry
-	24, // 13: tally.v1.ProveInclusionRequest.freshness:type_name -> tally.v1.Freshness
-	25, // 14: tally.v1.ProveInclusionResponse.verified:type_name -> tally.v1.Verified
-	24, // 15: tally.v1.ProveConsistencyRequest.freshness:type_name -> tally.v1.Freshness
-	25, // 16: tally.v1.ProveConsistencyResponse.verified:type_name -> tally.v1.Verified
-	24, // 17: tally.v1.ProveResultRequest.freshness:type_name -> tally.v1.Freshness
-	25, // 18: tally.v1.ProveResultResponse.verified:type_name -> tally.v1.Verified
-	23, // 19: tally.v1.ProveResultResponse.entry:type_name -> tally.v1.Entry
-	26, // 20: tally.v1.ProveResultResponse.state:type_name -> tally.v1.StateProof
-	25, // 21: tally.v1.TailResponse.verified:type_name -> tally.v1.Verified
-	23, // 22: tally.v1.TailResponse.entries:type_name -> tally.v1.Entry
-	26, // 23: tally.v1.TailResponse.state:type_name -> tally.v1.StateProof
-	24, // 24: tally.v1.QueryRequest.freshness:type_name -> tally.v1.Freshness
-	25, // 25: tally.v1.QueryResponse.verified:type_name -> tally.v1.Verified
-	0,  // 26: tally.v1.LogService.Submit:input_type -> tally.v1.SubmitRequest
-	27, // 27: tally.v1.LogService.SubmitStream:input_type -> tally.v1.SubmitStreamRequest
-	2,  // 28: tally.v1.LogService.GetCertificate:input_type -> tally.v1.GetCertificateRequest
-	4,  // 29: tally.v1.LogService.Barrier:input_type -> tally.v1.BarrierRequest
-	6,  // 30: tally.v1.LogService.GetHandovers:input_type -> tally.v1.GetHandoversRequest
-	8,  // 31: tally.v1.LogService.GetEntry:input_type -> tally.v1.GetEntryRequest
-	10, // 32: tally.v1.LogService.Lookup:input_type -> tally.v1.LookupRequest
-	12, // 33: tally.v1.LogService.ProveInclusion:input_type -> tally.v1.ProveInclusionRequest
-	14, // 34: tally.v1.LogService.ProveConsistency:input_type -> tally.v1.ProveConsistencyRequest
-	16, // 35: tally.v1.LogService.ProveResult:input_type -> tally.v1.ProveResultRequest
-	18, // 36: tally.v1.LogService.Tail:input_type -> tally.v1.TailRequest
-	20, // 37: tally.v1.LogService.Query:input_type -> tally.v1.QueryRequest
-	1,  // 38: tally.v1.LogService.Submit:output_type -> tally.v1.SubmitResponse
-	28, // 39: tally.v1.LogService.SubmitStream:output_type -> tally.v1.SubmitStreamResponse
-	3,  // 40: tally.v1.LogService.GetCertificate:output_type -> tally.v1.GetCertificateResponse
-	5,  // 41: tally.v1.LogService.Barrier:output_type -> tally.v1.BarrierResponse
-	7,  // 42: tally.v1.LogService.GetHandovers:output_type -> tally.v1.GetHandoversResponse
-	9,  // 43: tally.v1.LogService.GetEntry:output_type -> tally.v1.GetEntryResponse
-	11, // 44: tally.v1.LogService.Lookup:output_type -> tally.v1.LookupResponse
-	13, // 45: tally.v1.LogService.ProveInclusion:output_type -> tally.v1.ProveInclusionResponse
-	15, // 46: tally.v1.LogService.ProveConsistency:output_type -> tally.v1.ProveConsistencyResponse
-	17, // 47: tally.v1.LogService.ProveResult:output_type -> tally.v1.ProveResultResponse
-	19, // 48: tally.v1.LogService.Tail:output_type -> tally.v1.TailResponse
-	21, // 49: tally.v1.LogService.Query:output_type -> tally.v1.QueryResponse
-	38, // [38:50] is the sub-list for method output_type
-	26, // [26:38] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	26, // 13: tally.v1.LookupResponse.state:type_name -> tally.v1.StateProof
+	24, // 14: tally.v1.ProveInclusionRequest.freshness:type_name -> tally.v1.Freshness
+	25, // 15: tally.v1.ProveInclusionResponse.verified:type_name -> tally.v1.Verified
+	24, // 16: tally.v1.ProveConsistencyRequest.freshness:type_name -> tally.v1.Freshness
+	25, // 17: tally.v1.ProveConsistencyResponse.verified:type_name -> tally.v1.Verified
+	24, // 18: tally.v1.ProveResultRequest.freshness:type_name -> tally.v1.Freshness
+	25, // 19: tally.v1.ProveResultResponse.verified:type_name -> tally.v1.Verified
+	23, // 20: tally.v1.ProveResultResponse.entry:type_name -> tally.v1.Entry
+	26, // 21: tally.v1.ProveResultResponse.state:type_name -> tally.v1.StateProof
+	25, // 22: tally.v1.TailResponse.verified:type_name -> tally.v1.Verified
+	23, // 23: tally.v1.TailResponse.entries:type_name -> tally.v1.Entry
+	26, // 24: tally.v1.TailResponse.state:type_name -> tally.v1.StateProof
+	24, // 25: tally.v1.QueryRequest.freshness:type_name -> tally.v1.Freshness
+	25, // 26: tally.v1.QueryResponse.verified:type_name -> tally.v1.Verified
+	0,  // 27: tally.v1.LogService.Submit:input_type -> tally.v1.SubmitRequest
+	27, // 28: tally.v1.LogService.SubmitStream:input_type -> tally.v1.SubmitStreamRequest
+	2,  // 29: tally.v1.LogService.GetCertificate:input_type -> tally.v1.GetCertificateRequest
+	4,  // 30: tally.v1.LogService.Barrier:input_type -> tally.v1.BarrierRequest
+	6,  // 31: tally.v1.LogService.GetHandovers:input_type -> tally.v1.GetHandoversRequest
+	8,  // 32: tally.v1.LogService.GetEntry:input_type -> tally.v1.GetEntryRequest
+	10, // 33: tally.v1.LogService.Lookup:input_type -> tally.v1.LookupRequest
+	12, // 34: tally.v1.LogService.ProveInclusion:input_type -> tally.v1.ProveInclusionRequest
+	14, // 35: tally.v1.LogService.ProveConsistency:input_type -> tally.v1.ProveConsistencyRequest
+	16, // 36: tally.v1.LogService.ProveResult:input_type -> tally.v1.ProveResultRequest
+	18, // 37: tally.v1.LogService.Tail:input_type -> tally.v1.TailRequest
+	20, // 38: tally.v1.LogService.Query:input_type -> tally.v1.QueryRequest
+	1,  // 39: tally.v1.LogService.Submit:output_type -> tally.v1.SubmitResponse
+	28, // 40: tally.v1.LogService.SubmitStream:output_type -> tally.v1.SubmitStreamResponse
+	3,  // 41: tally.v1.LogService.GetCertificate:output_type -> tally.v1.GetCertificateResponse
+	5,  // 42: tally.v1.LogService.Barrier:output_type -> tally.v1.BarrierResponse
+	7,  // 43: tally.v1.LogService.GetHandovers:output_type -> tally.v1.GetHandoversResponse
+	9,  // 44: tally.v1.LogService.GetEntry:output_type -> tally.v1.GetEntryResponse
+	11, // 45: tally.v1.LogService.Lookup:output_type -> tally.v1.LookupResponse
+	13, // 46: tally.v1.LogService.ProveInclusion:output_type -> tally.v1.ProveInclusionResponse
+	15, // 47: tally.v1.LogService.ProveConsistency:output_type -> tally.v1.ProveConsistencyResponse
+	17, // 48: tally.v1.LogService.ProveResult:output_type -> tally.v1.ProveResultResponse
+	19, // 49: tally.v1.LogService.Tail:output_type -> tally.v1.TailResponse
+	21, // 50: tally.v1.LogService.Query:output_type -> tally.v1.QueryResponse
+	39, // [39:51] is the sub-list for method output_type
+	27, // [27:39] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_log_proto_init() }

@@ -1,0 +1,261 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/proofpb"
+	"tally/internal/net/framedrpc"
+	"tally/internal/replica"
+	"tally/internal/storage/store"
+	"tally/verify"
+)
+
+// A node cannot see that its own state is wrong. So unless a read says unproved, whatever comes from the state machine
+// is confirmed first: two voters have attested it, or logged its hash, and it matches this node's own.
+// A row is read from the newest confirmed state. Any other answer is made from the newest state, and waits until that is confirmed.
+// Before rules 4 there are no attestations, and a node answers from its newest state, as the nodes beside it may.
+
+// proving is the proof that a read asks for.
+type proving int
+
+const (
+	proveNothing proving = iota
+	proveByHash          // by the newest state hash, as far as that reaches
+	proveNewest          // and by an attestation past that
+)
+
+func attestOr(attest bool, otherwise proving) proving {
+	if attest {
+		return proveNewest
+	}
+	return otherwise
+}
+
+func hasAttestations(v *replica.View) bool { return v.Facts.Rules() >= verify.FourthRules }
+
+// confirms reports whether the read may show only what is confirmed.
+func (r reading) confirms() bool { return !r.fresh.unproved && hasAttestations(r.view) }
+
+// attests reports whether the read gets attestations.
+func (r reading) attests(prove proving) bool { return prove == proveNewest && hasAttestations(r.view) }
+
+// size is the number of entries that the answer reflects.
+func (r reading) size() uint64 {
+	if r.confirmed != nil {
+		return r.confirmed.GetIndex()
+	}
+	return r.view.Size
+}
+
+// evidence is what an answer's proofs lead to. Either part may be missing.
+type evidence struct {
+	state       *tallyv1.StateProof
+	attestation []byte
+	attested    uint64 // its size
+}
+
+// sizeOver is the size of the tree of results in which an entry is proved, or zero. A state hash comes first, since a file can keep it.
+func (e evidence) sizeOver(index uint64) uint64 {
+	switch {
+	case index < e.state.GetSize():
+		return e.state.GetSize()
+	case index < e.attested:
+		return e.attested
+	}
+	return 0
+}
+
+func (r reading) evidenceOf(c *replica.Confirmed) (e evidence, _ error) {
+	if c.Attestation != nil {
+		e.attestation, e.attested = c.Attestation, c.Size
+	}
+	if c.State != nil {
+		basis, err := c.State.Basis()
+		if err != nil {
+			return e, err
+		}
+		e.state = r.bases.encode(basis)
+	}
+	return e, nil
+}
+
+// proveResult adds the result's proof to an entry that the evidence covers.
+func (r reading) proveResult(entry *tallyv1.Entry, by evidence) error {
+	size := by.sizeOver(entry.GetIndex())
+	if size == 0 {
+		return nil
+	}
+	proof, err := r.store.ProveInclusion(store.ResultTree, entry.GetIndex(), size)
+	entry.ResultProof = hashes(proof)
+	return failure(err)
+}
+
+var errContradicted = errors.New("the voters have contradicted this node's state")
+
+// confirmResult waits until the result of an entry is confirmed, and returns the evidence if that is asked for.
+// same is from before the record was read.
+func (r reading) confirmResult(ctx context.Context, index uint64, record store.Record, prove proving, same func() bool) (evidence, error) {
+	kind := record.Entry.Kind
+	waits := (kind == verify.KindCommand || kind == verify.KindFacts) && (r.confirms() || r.attests(prove))
+	if !waits && prove == proveNothing {
+		return evidence{}, nil
+	}
+	switch hashed, err := r.Replica.StateProof(); {
+	case err == nil && index < hashed.State.Size && prove == proveNothing:
+		return evidence{}, nil
+	case err == nil && index < hashed.State.Size:
+		return evidence{state: proofpb.FromState(hashed)}, nil
+	case err != nil && !errors.Is(err, replica.ErrNoStateHash):
+		return evidence{}, failure(err)
+	case !waits:
+		return evidence{}, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxWait)
+	defer cancel()
+	c, err := r.Replica.ConfirmedResults(ctx, index+1)
+	if err != nil {
+		return evidence{}, unconfirmed(index+1, err)
+	}
+	defer c.Release()
+	switch {
+	case !same():
+		return evidence{}, failure(errContradicted)
+	case prove != proveNewest:
+		return evidence{}, nil
+	}
+	by, err := r.evidenceOf(c)
+	return by, failure(err)
+}
+
+func unconfirmed(size uint64, cause error) error {
+	return failure(fmt.Errorf("two voters have yet to confirm this node's state after %d entries, and the read does not say unproved: %w", size, cause))
+}
+
+// confirmView waits until the state that has just answered a query is confirmed. same is from before the query.
+func (r reading) confirmView(ctx context.Context, same func() bool) error {
+	if !r.confirms() {
+		return nil
+	}
+	// An attestation covers results and rows. Another machine may keep what neither shows, and only a state hash covers that.
+	confirmed := r.Replica.ConfirmedRows
+	if !r.runsLedger {
+		confirmed = r.hashedState
+	}
+	c, err := confirmed(ctx, 0)
+	if err != nil || c.Size < r.view.Size && !r.standsSince(c) {
+		if err == nil {
+			c.Release()
+		}
+		ctx, cancel := context.WithTimeout(ctx, maxWait)
+		defer cancel()
+		if c, err = confirmed(ctx, r.view.Size); err != nil {
+			return unconfirmed(r.view.Size, err)
+		}
+	}
+	if c.Release(); !same() {
+		return failure(errContradicted)
+	}
+	return nil
+}
+
+func (s *Server) hashedState(ctx context.Context, size uint64) (*replica.Confirmed, error) {
+	p, err := s.awaitProved(ctx, size)
+	if p == nil {
+		return nil, errors.Join(err, replica.ErrNoStateHash)
+	}
+	return &replica.Confirmed{Size: p.Size, State: p}, nil
+}
+
+// standsSince reports whether no entry of the view has changed the state since a state hash. An idle log ends with such entries.
+// Attestations reach the log's end by themselves, so it does not read the entries after one.
+func (r reading) standsSince(c *replica.Confirmed) bool {
+	const most = 4096
+	if c.Attestation != nil || r.view.Size-c.Size > most || c.Size < r.view.Facts.Changed(verify.FactRules) {
+		return false
+	}
+	changes := errors.New("it changes the state")
+	return r.store.Records(c.Size, r.view.Size, func(_ uint64, record store.Record) error {
+		// Time changes the ledger only by ending a hold, which leaves a line.
+		timed := record.Entry.Kind == verify.KindFacts && (!r.runsLedger || len(verify.ParseOutcome(record.Result).Lines) > 0)
+		if timed || record.Entry.Kind == verify.KindCommand {
+			return changes
+		}
+		return nil
+	}) == nil
+}
+
+// shown keeps a node's confirmed answers from going back (P3), as they would when a restart or a new membership leaves it only a state hash.
+type shown struct {
+	size  atomic.Uint64
+	epoch atomic.Uint64 // that of the last answer, plus one
+}
+
+// floor is the most that the node may have shown before a view: in this process, in an earlier one, or under earlier rules.
+func (s *shown) floor(v *replica.View) uint64 {
+	return max(s.size.Load(), v.Floor, v.Facts.Changed(verify.FactRules))
+}
+
+func (s *shown) raise(size uint64, v *replica.View) {
+	for old := s.size.Load(); old < size && !s.size.CompareAndSwap(old, size); {
+		old = s.size.Load()
+	}
+	if epoch := uint64(v.Certificate.Epoch) + 1; s.epoch.Load() != epoch {
+		s.epoch.Store(epoch)
+	}
+}
+
+// steady reports whether a read with no freshness will find its state without waiting.
+func (s *shown) steady(v *replica.View) bool {
+	return !hasAttestations(v) || s.epoch.Load() == uint64(v.Certificate.Epoch)+1
+}
+
+// confirmRows returns the newest confirmed state that is as fresh as the read asks, and has the reading answer for that. The caller releases it.
+func (r *reading) confirmRows(ctx context.Context, least uint64, prove proving) (*replica.Confirmed, error) {
+	c, err := r.Replica.ConfirmedRows(ctx, 0)
+	asked := max(least, r.fresh.MinSize)
+	if r.fresh.Barrier || err == nil && r.tooStale(c) {
+		asked = max(asked, r.view.Size)
+	}
+	needed := max(asked, r.shown.floor(r.view), 1)
+	switch {
+	case err != nil:
+	case c.Size >= needed:
+		return r.answerFor(c), nil
+	// The rows are still those of the view. But a proof shows only the state hash's own size.
+	case needed <= r.view.Size && (prove == proveNothing || c.Size >= asked) && r.standsSince(c):
+		r.shown.raise(r.view.Size, r.view)
+		return c, nil
+	default:
+		c.Release()
+	}
+	if framedrpc.IsQuick(ctx) { // It holds up its whole connection.
+		r.shown.epoch.Store(0)
+		return nil, unconfirmed(needed, replica.ErrNoStateHash)
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxWait)
+	defer cancel()
+	if c, err = r.Replica.ConfirmedRows(ctx, needed); err != nil {
+		return nil, unconfirmed(needed, err)
+	}
+	return r.answerFor(c), nil
+}
+
+// tooStale holds a confirmed state to the limit that the view has met.
+func (r reading) tooStale(c *replica.Confirmed) bool {
+	age := time.Duration(r.view.Time-c.Time)*time.Millisecond + max(0, time.Since(time.UnixMilli(r.view.Time)))
+	return r.fresh.MaxStaleness > 0 && age > r.fresh.MaxStaleness
+}
+
+func (r *reading) answerFor(c *replica.Confirmed) *replica.Confirmed {
+	r.shown.raise(c.Size, r.view)
+	r.confirmed = &tallyv1.Verified{Index: c.Size, LogTimeMs: c.Time, Root: c.Log[:]}
+	if c.Size >= r.view.Size { // An idle log has a later time than its entries.
+		r.confirmed.LogTimeMs = max(c.Time, r.view.Time)
+	}
+	return c
+}

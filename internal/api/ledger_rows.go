@@ -1,0 +1,60 @@
+package api
+
+import (
+	"fmt"
+
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/proofpb"
+	"tally/internal/state"
+	"tally/ledger"
+	"tally/machine"
+)
+
+// rowReader reads the ledger's rows in a state that the node has left behind. The newest state only hints at where they are.
+type rowReader struct {
+	rows   state.Rows
+	prove  bool
+	proofs []*tallyv1.RowProof // of each row that was read, if prove is set
+}
+
+func (r *rowReader) read(table string, at machine.Slot) ([]byte, error) {
+	if !r.prove {
+		return r.rows.Row(table, at), nil
+	}
+	proof, err := r.rows.Prove(table, at)
+	r.proofs = append(r.proofs, proofpb.FromRow(proof))
+	return proof.Row, err
+}
+
+// account gives nil if it was not open.
+func (r *rowReader) account(number uint64, now ledger.Location) (*tallyv1.Account, error) {
+	// Accounts never move, so one whose slot existed was open then.
+	if now.Open && r.rows.Row(ledger.AccountsTable, now.Slot) != nil {
+		account, err := ledger.Rows(r.read).Account(now.Slot)
+		return proofpb.FromAccount(account), err
+	}
+	if !r.prove {
+		return nil, nil //nolint:nilnil // an absence is an answer
+	}
+	gap, found := r.rows.Find(ledger.GapsTable, now.Slot, func(row []byte) bool { return ledger.GapHas(row, number) })
+	if !found {
+		return nil, fmt.Errorf("this node cannot find the gap of account %d", number)
+	}
+	_, err := r.read(ledger.GapsTable, gap)
+	return nil, err
+}
+
+// place finds the row of a hold or a mandate, or else the gap that its key lay in.
+func (r *rowReader) place(key ledger.Key, now ledger.Place) (ledger.Place, error) {
+	for _, present := range []bool{now.Present, !now.Present} {
+		at, match := ledger.Place{Present: present}, key.InGap
+		if present {
+			match = key.Is
+		}
+		var found bool
+		if at.Slot, found = r.rows.Find(at.Table(), now.Slot, match); found {
+			return at, nil
+		}
+	}
+	return ledger.Place{}, fmt.Errorf("this node can find neither the row of the key %x nor its gap", key)
+}
