@@ -21,7 +21,7 @@ import (
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/net/pki"
 	"tally/internal/net/transport"
-	"tally/internal/testing/kit"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"
@@ -107,21 +107,6 @@ func TestANodeThatCannotShowItsMembershipHasNotLied(t *testing.T) {
 	}
 }
 
-func TestAStateFromANodeThatCannotWaitIsNoLie(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Unswitched: true})
-	logtest.Must(c.Client("admin").Book(c.Context(), ledger.Open{Account: 1}, ""))
-	var waited atomic.Bool
-	l := &liar{edit: func(m proto.Message) {
-		if page, is := m.(*tallyv1.GetHistoryResponse); is && !waited.Swap(true) {
-			page.State = nil
-		}
-	}}
-	query := client.StatementQuery{Account: 1, Patience: testcluster.Patience}
-	_, err := readerAt(t, c, "admin", l.serve(t, c, "old").address).Statement(c.Context(), query, barrier, nil)
-	testkit.Must(t, err)
-}
-
 func TestARetiredVoterKeepsNoClientFromTheSeatedOnes(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{})
@@ -144,7 +129,7 @@ func TestARetiredVoterKeepsNoClientFromTheSeatedOnes(t *testing.T) {
 	c.Voters[2].Kill()
 	c.Voters[0].Start()
 	c.Await(func() error { // until it takes connections, and before any client has asked for handovers
-		_, err := readerAt(t, c, "admin", c.Voters[0].Address).Query(c.Context(), nil, client.Freshness{})
+		_, err := readerAt(t, c, "admin", c.Voters[0].Address).Certificate(c.Context(), client.Freshness{})
 		if err != nil && strings.Contains(err.Error(), "refused") {
 			return err
 		}

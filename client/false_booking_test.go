@@ -112,7 +112,7 @@ func TestALearnerThatUsesUpAReadsTimeDeniesNothing(t *testing.T) {
 	}
 }
 
-func TestAReferenceFoundWithNoDateIsAVotersWordBehindABarrier(t *testing.T) {
+func TestAReferenceFoundWithNoDateTakesTwoVoters(t *testing.T) {
 	b := startBank(t)
 	b.MustRun("bounds", "references=128")
 	now := time.Now()
@@ -127,15 +127,14 @@ func TestAReferenceFoundWithNoDateIsAVotersWordBehindABarrier(t *testing.T) {
 		if !is {
 			return nil
 		}
-		old, err := tallyv1connect.NewLogServiceClient(l.upstream).GetEntry(b.Context(), &tallyv1.GetEntryRequest{Index: first, Attachment: true})
-		found.Entry, found.Certificate, found.State = old.GetEntry(), old.GetCertificate(), nil
+		old, err := tallyv1connect.NewLogServiceClient(l.upstream).ProveResult(b.Context(), &tallyv1.ProveResultRequest{Index: first, Attachment: true, Attest: true})
+		found.Entry, found.Certificate, found.State, found.Attestation = old.GetEntry(), old.GetCertificate(), old.GetState(), old.GetAttestation()
 		return err
 	}
 	r, undated := readerAt(t, b.Cluster, "admin", l.serve(t, b.Cluster, "liar").address), ledger.Reference{Text: "RENT"}
-	if found, err := r.FindReference(b.Context(), "", undated, barrier); err != nil || found.Index != again {
-		t.Errorf("it gives entry %d, not %d: %v", found.Index, again, err)
-	}
-	if found, err := r.FindReference(b.Context(), "", undated, client.Freshness{}); err != nil || found.Verified.Unconfirmed != l.address {
-		t.Errorf("with no barrier the answer must name the learner: %+v, %v", found.Verified, err)
+	for _, fresh := range []client.Freshness{barrier, {MinIndex: again + 1}} {
+		if found, err := r.FindReference(b.Context(), "", undated, fresh); err != nil || found.Index != again {
+			t.Errorf("under %+v it gives entry %d, not %d: %v", fresh, found.Index, again, err)
+		}
 	}
 }

@@ -145,19 +145,19 @@ func TestBalancesAsOfATimeAndAStreamOfMovements(t *testing.T) {
 	}
 }
 
-func TestANewerBalanceSaysWhichPartIsProved(t *testing.T) {
+func TestANewAccountIsProvedBeforeTheNextStateHash(t *testing.T) {
 	b := startBank(t)
-	for number := uint64(30); number < 40; number++ {
-		before, err := b.admin.ProvedBalance(b.Context(), number+1, barrier)
+	for number := uint64(30); ; number++ {
+		before, err := b.admin.ProvedBalance(b.Context(), number, barrier)
 		if !errors.Is(err, client.ErrNotFound) || !before.AllProved() {
 			t.Fatalf("an absence: %+v, %v", before, err)
 		}
 		opened := b.book(b.admin, ledger.Open{Account: number, Amount: 5, From: 1}, "")
 		now := logtest.Must(b.admin.Balance(b.Context(), number, client.Freshness{MinIndex: opened + 1}))
-		if now.Balance != 5 || now.Proved == nil && number > 30 || now.Proved != nil && now.Proved.Open != (now.Proved.Index > opened) {
+		if now.Balance != 5 || !now.AllProved() || now.Proved.Index <= opened {
 			t.Fatalf("account %d, opened at %d: %+v, proved %+v", number, opened, now, now.Proved)
 		}
-		if now.Proved != nil && !now.Proved.Open {
+		if _, err := b.admin.ProveResult(b.Context(), opened); errors.Is(err, client.ErrUnproved) {
 			break // That is the case to be seen.
 		}
 	}
@@ -172,12 +172,7 @@ func TestEveryLieAboutTheLedgerIsRefused(t *testing.T) {
 	var stale *tallyv1.GetBalanceResponse
 	var staleHistory *tallyv1.GetHistoryResponse
 	others := map[uint64][]*tallyv1.RowProof{}
-	keep := func(edit func(proto.Message)) {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.edit = edit
-	}
-	keep(func(m proto.Message) {
+	l.lie(func(m proto.Message) {
 		if balance, ok := m.(*tallyv1.GetBalanceResponse); ok {
 			stale = balance
 		} else if history, ok := m.(*tallyv1.GetHistoryResponse); ok {
@@ -190,7 +185,7 @@ func TestEveryLieAboutTheLedgerIsRefused(t *testing.T) {
 	settled := logtest.Must(b.Client("admin", b.Voters[0]).ProvedBalance(ctx, 10, barrier))
 	fresh := client.Freshness{MinIndex: settled.Verified.Index}
 	for _, number := range []uint64{1, 15} {
-		keep(func(m proto.Message) { others[number] = m.(*tallyv1.GetBalanceResponse).GetRows() })
+		l.lie(func(m proto.Message) { others[number] = m.(*tallyv1.GetBalanceResponse).GetRows() })
 		_, _ = r.ProvedBalance(ctx, number, fresh)
 	}
 
@@ -252,7 +247,7 @@ func TestEveryLieAboutTheLedgerIsRefused(t *testing.T) {
 		"a line left out": {page: func(p *tallyv1.GetHistoryResponse) { p.Entries, p.Movements = p.Entries[1:], p.Movements[1:] }},
 	}
 	for name, read := range reads {
-		keep(nil)
+		l.lie(nil)
 		truth, refused := logtest.Must(read()), 0
 		judge := func(what string) {
 			if got, err := read(); errors.Is(err, client.ErrUnverified) || errors.Is(err, client.ErrInvalid) {
@@ -262,7 +257,7 @@ func TestEveryLieAboutTheLedgerIsRefused(t *testing.T) {
 			}
 		}
 		for what, lie := range lies {
-			keep(func(m proto.Message) {
+			l.lie(func(m proto.Message) {
 				page, isPage := m.(*tallyv1.GetHistoryResponse)
 				switch balance, isBalance := m.(*tallyv1.GetBalanceResponse); {
 				case isBalance && lie.account != nil:
@@ -275,7 +270,7 @@ func TestEveryLieAboutTheLedgerIsRefused(t *testing.T) {
 			})
 			judge(what)
 		}
-		keep(nil)
+		l.lie(nil)
 		for target := 0; ; target++ {
 			l.aim(target)
 			judge(fmt.Sprint("field ", target))
@@ -289,15 +284,15 @@ func TestEveryLieAboutTheLedgerIsRefused(t *testing.T) {
 	}
 
 	// A whole answer from before the debit is consistent in itself, but not as fresh as was asked.
-	keep(func(m proto.Message) {
+	l.lie(func(m proto.Message) {
 		if balance, ok := m.(*tallyv1.GetBalanceResponse); ok {
-			balance.Account, balance.State, balance.Rows = stale.GetAccount(), stale.GetState(), stale.GetRows()
+			balance.Account, balance.State, balance.Attestation, balance.Rows = stale.GetAccount(), stale.GetState(), nil, stale.GetRows()
 		}
 	})
 	if got, err := r.ProvedBalance(ctx, 10, barrier); !errors.Is(err, client.ErrUnverified) {
 		t.Errorf("a hidden debit: %+v, %v", got, err)
 	}
-	if got, err := r.Balance(ctx, 10, fresh); err != nil || got.AllProved() || got.Proved.Index > debit {
+	if got, err := r.Balance(ctx, 10, fresh); !errors.Is(err, client.ErrUnverified) {
 		t.Errorf("a hidden debit passes for proved: %+v, %v", got, err)
 	}
 }

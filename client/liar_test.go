@@ -135,6 +135,13 @@ func (l *liar) visit(value protoreflect.Value, name string) protoreflect.Value {
 	}
 }
 
+// lie changes edit while reads may be under way.
+func (l *liar) lie(edit func(proto.Message)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.edit = edit
+}
+
 func (l *liar) aim(target int) (lastChanged string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

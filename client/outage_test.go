@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
 	"tally/client"
@@ -16,41 +15,45 @@ import (
 	"tally/ledger"
 )
 
-func TestAStaleReadWithNoVoterTakesALearnersWordAndSaysSo(t *testing.T) {
-	b := startBank(t)
-	booked := logtest.Must(b.admin.Book(b.Context(), ledger.Transfer{From: 1, To: 10, Amount: 5}, ""))
-	logtest.Must(b.Client("admin", b.Voters[0]).AwaitResult(b.Context(), booked.Index)) // so that the mock's voter has it
-	// It gives the same answer to the same request, so it outlasts the voters.
-	l := (&liar{edit: func(m proto.Message) {
-		if page, is := m.(*tallyv1.GetHistoryResponse); is {
-			e := page.GetEntries()[0]
-			page.Movements[0].Hidden, page.Entries[0] = true, &tallyv1.Entry{Index: e.GetIndex(), Proof: e.GetProof(), ResultProof: e.GetResultProof()}
-		}
-	}, refuse: func(method string) error {
-		if method != "Lookup" && method != "GetHistory" && method != "GetHandovers" {
-			return connect.NewError(connect.CodeUnavailable, "no state hash has passed it")
-		}
-		return nil
-	}}).serve(t, b.Cluster, "learner")
-	reads := [][]string{{"lookup", booked.ID.String()}, {"history", "10"}}
-	for _, read := range reads {
-		b.Run(append(read, "--stale", "--node", l.address)...)
+func TestALearnerThatIsCutOffAnswersFromItsLastProvedState(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Learners: 1})
+	learner := c.Learners[0]
+	admin := c.Client("admin", learner)
+	for _, command := range []ledger.Command{ledger.Open{Account: 1, Issuing: true}, ledger.Open{Account: 2}, ledger.Mandate{Account: 1, Name: "bob", Limit: 9}} {
+		logtest.Must(admin.Book(c.Context(), command, ""))
 	}
-	b.Run("history", "10", "--min-index", "1", "--node", l.address)
-	b.Run("lookup", booked.ID.String(), "--min-index", "1", "--node", l.address)
-	for _, v := range b.Voters {
+	logtest.Must(admin.ProvedBalance(c.Context(), 2, barrier))
+	order := ledger.Reference{Text: "R", Date: time.Now()}
+	logtest.Must(admin.Book(c.Context(), ledger.Referenced{Reference: order, Command: ledger.Hold{From: 1, To: 2, Amount: 3, Timeout: time.Hour}}, ""))
+	paid := logtest.Must(admin.Book(c.Context(), ledger.Transfer{From: 1, To: 2, Amount: 5}, ""))
+	shown := logtest.Must(admin.Balance(c.Context(), 2, paid.Fresh()))
+	for _, v := range c.Voters { // most likely before the next state hash
 		v.Kill()
 	}
-	for _, read := range reads {
-		if out := b.Run(append(read, "--stale", "--node", l.address)...); out.Code != 0 || !strings.Contains(out.Stderr, "no voter has confirmed") {
-			t.Errorf("%s exits %d: %s", read[0], out.Code, out.Stderr)
+
+	if got, err := admin.Balance(c.Context(), 2, client.Freshness{}); err != nil || got.Balance != 5 || !got.AllProved() || got.Verified.Index < shown.Verified.Index {
+		t.Errorf("the balance: %+v, %v", got, err)
+	}
+	if got, err := admin.Entry(c.Context(), paid.Index, paid.Fresh()); err != nil || !got.Confirmed {
+		t.Errorf("the entry: %+v, %v", got, err)
+	}
+	at := []string{"--stale", "--node", learner.Address}
+	for want, read := range map[string][]string{
+		"Proved": {"balance", "2"}, "transfer 5": {"history", "2"}, "reserves 3": {"find", "hold", "R"}, "by 9": {"find", "mandate", "1", "bob"},
+		"index": {"lookup", paid.ID.String()}, "hold": {"find", "reference", "R", "--date", order.Date.UTC().Format("2006-01-02T15:04:05.000Z")},
+	} {
+		if out := c.Run(append(read, at...)...); out.Code != 0 || !strings.Contains(out.Stdout, want) || strings.Contains(out.Stdout, "word") {
+			t.Errorf("%v: %+v", read, out)
 		}
 	}
-	if out := b.Run("lookup", booked.ID.String(), "--min-index", "1", "--node", l.address, "--timeout", "3s"); out.Code == 0 || !strings.Contains(out.Stderr, "is saved") {
-		t.Errorf("without --stale a look-up exits %d: %s", out.Code, out.Stderr)
-	}
-	if out := b.Run("history", "10", "--min-index", "1", "--node", l.address); out.Code == 0 {
-		t.Errorf("without --stale it took the learner's word: %s", out.Stdout)
+	c.MustFail(4, append([]string{"balance", "3"}, at...), "Proved")
+	c.MustFail(4, append([]string{"find", "hold", "never"}, at...), "no such hold")
+
+	// No proof shows that a reference or an id is absent.
+	for code, read := range map[int][]string{4: {"find", "reference", "never"}, 5: {"lookup", client.NewID().String()}} {
+		c.MustFail(3, append(read, at...), "takes two voters", "--unproved")
+		c.MustFail(code, append(append(read, at...), "--unproved"), "on the word of "+learner.Address)
 	}
 }
 
@@ -88,18 +91,5 @@ func TestAHiddenEntryThatIsNotShownNeedsNoVoter(t *testing.T) {
 	query := client.StatementQuery{Account: 10, Since: client.Point{Index: hidden}, Until: &client.Point{Index: hidden + 1}, Patience: time.Second}
 	if s, err := r.Statement(b.Context(), query, client.Freshness{}, nil); !errors.Is(err, client.ErrUnavailable) {
 		t.Errorf("a statement that shows it: %+v, %v", s, err)
-	}
-}
-
-func TestAStaleStatementNeedsNoQuorumBeforeTheUpgradeIsFinished(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Unswitched: true})
-	last := c.Voters[2]
-	logtest.Must(c.Client("admin").Book(c.Context(), ledger.Open{Account: 1, Issuing: true}, ""))
-	c.MustRun("statement", "1", "--node", last.Address)
-	c.Voters[0].Kill()
-	c.Voters[1].Kill()
-	if out := c.Run("statement", "1", "--stale", "--node", last.Address); out.Code != 0 || !strings.Contains(out.Stderr, "no voter has confirmed") {
-		t.Errorf("it exits %d: %s", out.Code, out.Stderr)
 	}
 }

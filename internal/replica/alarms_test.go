@@ -13,7 +13,7 @@ import (
 	"tally/client"
 	"tally/internal/ops/operator"
 	"tally/internal/replica/snapshot"
-	"tally/internal/testing/kit"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/counter"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
@@ -36,7 +36,7 @@ func restartAs(n *testcluster.Node, build string) {
 func TestAlarmsOfAMachineThatPanics(t *testing.T) {
 	c, n := startCounters(t)
 	restartAs(n, "panics")
-	c.MustFail(1, []string{"query", "odd", "--node", n.Address}, "the state machine failed on it")
+	c.MustFail(1, []string{"query", "odd", "--node", n.Address, "--unproved"}, "the state machine failed on it")
 	n.AwaitOwnAlarm("query_panicked")
 	c.MustRun("submit", "--apply", "odd")
 	n.AwaitOwnAlarm("machine_failed")

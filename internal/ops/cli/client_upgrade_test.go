@@ -23,17 +23,16 @@ func TestAccountsFilesAndStatementsCrossTheSwitch(t *testing.T) {
 	before := s.field("index", "transfer", "1", "2", "100")
 	s.want(4, "upgrade finish", "transfer", "1", "2", "1", "--reference", "R", "--date", "2025-01-01")
 	s.MustRun("prove", "result", before)
-	s.want(0, "Not proved", "balance", "2")
-	early := filepath.Join(s.dir, "early.json")
-	s.want(0, "one node's word", "statement", "2", "--output", early)
-	s.want(7, "balance of 0, that leaves 120", "verify", early)
+	s.want(3, "upgrade finish", "balance", "2")
+	s.want(0, "Not proved", "balance", "2", "--unproved")
+	s.want(3, "upgrade finish", "statement", "2")
 	s.want(1, "upgrade finish", "statement", "2", "--since", "2025-01-01")
 	for _, find := range [][]string{{"reference", "R"}, {"hold", "1"}, {"mandate", "2", "bob"}} {
 		s.want(3, "still under rules 1", append([]string{"find"}, find...)...)
 	}
 
 	s.MustRun("upgrade", "finish")
-	s.want(0, "Proved by a state hash", "balance", "2")
+	s.want(0, "Proved", "balance", "2")
 	s.want(0, "balance of 120", "balance", "2", "--before", s.next(before))
 	after := s.field("index", "transfer", "1", "2", "1", "--reference", "R", "--date", "2025-01-01")
 	for since, want := range map[string]string{"0": "0, that leaves 121", before: "20, that leaves 121", after: "120, that leaves 121"} {

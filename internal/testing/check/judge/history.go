@@ -41,9 +41,16 @@ func (f *facts) neverShrinks(v *Verdict) {
 		}
 	}
 	for _, calls := range byLearner {
-		exposed := f.exposedBefore(calls)
+		// The log may not go back behind any answer, nor the confirmed state behind an earlier confirmed one.
+		ofLog := f.exposedBefore(calls)
+		ofState := largestBefore(slices.DeleteFunc(slices.Clone(calls), func(c *record.Call) bool { return !ofConfirmedState(c) }),
+			func(c *record.Call) uint64 { return c.Answer.Verified.Index })
 		for _, c := range calls {
-			v.of(c, c.Answer.Verified.Index >= exposed(c.Start), "it went back from %d to %d", exposed(c.Start), c.Answer.Verified.Index)
+			exposed := ofLog(c.Start)
+			if ofConfirmedState(c) {
+				exposed = ofState(c.Start)
+			}
+			v.of(c, c.Answer.Verified.Index >= exposed, "it went back from %d to %d", exposed, c.Answer.Verified.Index)
 		}
 	}
 }

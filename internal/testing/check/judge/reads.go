@@ -9,6 +9,11 @@ import (
 	"tally/internal/testing/check/spec"
 )
 
+// ofConfirmedState is true of the reads that are answered from the newest state on which two voters agree, which may trail the node's log.
+func ofConfirmedState(c *record.Call) bool {
+	return slices.Contains([]string{record.GetBalance, record.GetHistory, record.GetHold, record.GetMandate}, c.Method) && !c.Request.Prove && !c.Request.ProveResults
+}
+
 // fitsIndex demands that an answer's certificate is for its verified index, and that it holds an entry exactly if that is below it.
 func (f *facts) fitsIndex(v *Verdict) {
 	for _, c := range f.reads {
@@ -16,7 +21,8 @@ func (f *facts) fitsIndex(v *Verdict) {
 		fits := !slices.ContainsFunc(entriesOf(c), func(e record.Entry) bool { return e.Index >= at.Index })
 		if !slices.Contains([]string{record.GetBalance, record.GetHold, record.GetMandate}, c.Method) {
 			tail := f.tails[c.Answer.Certificate]
-			fits = fits && tail.Size == at.Index && tail.Time == at.LogTimeMs
+			exact := tail.Size == at.Index && tail.Time == at.LogTimeMs
+			fits = fits && (exact || ofConfirmedState(c) && tail.Size >= at.Index && tail.Time >= at.LogTimeMs)
 		}
 		if e := c.Answer.Entry; c.Method == record.GetEntry || c.Method == record.ProveResult {
 			fits = fits && (e == nil && c.Request.Index >= at.Index || e != nil && e.Index == c.Request.Index)

@@ -50,19 +50,21 @@ func withForgottenID(t *testing.T) (c *testcluster.Cluster, saved client.Command
 func denyEverything(m proto.Message) {
 	switch m := m.(type) {
 	case *tallyv1.LookupResponse:
-		m.Entry, m.Final = nil, true
+		m.Entry, m.State, m.Attestation, m.Final = nil, nil, nil, true
 	case *tallyv1.FindReferenceResponse:
 		m.Entry, m.Status = nil, "not_booked"
 	case *tallyv1.GetHistoryResponse:
-		m.Account, m.State, m.Rows, m.Entries, m.Movements = nil, nil, nil, nil, nil
+		m.Account, m.State, m.Attestation, m.Rows, m.Entries, m.Movements = nil, nil, nil, nil, nil, nil
 	case *tallyv1.GetBalanceResponse:
-		m.Account, m.State, m.Rows = nil, nil, nil
+		m.Account, m.State, m.Attestation, m.Rows = nil, nil, nil, nil
+	case *tallyv1.GetHoldResponse:
+		m.Found, m.Proof = false, nil
 	case *tallyv1.QueryResponse:
 		m.Found, m.Answer = false, nil
 	}
 }
 
-func TestOnlyASeatedVoterSaysThatAnIDHasExpired(t *testing.T) {
+func TestOnlySeatedVotersSayThatAnIDHasExpired(t *testing.T) {
 	c, saved, first := withForgottenID(t)
 	l := (&liar{edit: denyEverything}).serve(t, c, "liar")
 	if found, err := readerAt(t, c, "admin", l.address).Lookup(c.Context(), saved.ID, client.Freshness{}); err != nil || found.Index != first.Index {
@@ -93,32 +95,10 @@ func TestOnlyASeatedVoterSaysThatAnIDHasExpired(t *testing.T) {
 	}
 	cutOff := logtest.Must(client.NewReader(settings))
 	defer cutOff.Close()
-	if _, err := cutOff.Lookup(c.Context(), saved.ID, barrier); !errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrExpired) {
-		t.Errorf("behind a barrier, with no voter in reach: %v", err)
-	}
-	if _, err := cutOff.Lookup(c.Context(), saved.ID, client.Freshness{}); !errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrExpired) || !strings.Contains(err.Error(), "no voter has confirmed") {
-		t.Errorf("with no voter in reach: %v", err)
-	}
-}
-
-func TestALearnersDenialIsPutToAVoter(t *testing.T) {
-	b := startBank(t)
-	ctx, reference := b.Context(), ledger.Reference{Text: "R", Date: time.Now()}
-	booking := logtest.Must(b.admin.Book(ctx, ledger.Referenced{Reference: reference, Command: ledger.Transfer{From: 1, To: 10, Amount: 5}}, ""))
-	r := readerAt(t, b.Cluster, "admin", (&liar{edit: denyEverything}).serve(t, b.Cluster, "liar").address)
-	for name, read := range map[string]func() (any, error){
-		"lookup":    func() (any, error) { return r.Lookup(ctx, booking.ID, barrier) },
-		"reference": func() (any, error) { return r.FindReference(ctx, "", reference, barrier) },
-		"history":   func() (any, error) { return r.History(ctx, client.HistoryQuery{Account: 10}, barrier) },
-		"balance":   func() (any, error) { return r.Balance(ctx, 10, barrier) },
-		"query":     func() (any, error) { return r.Query(ctx, ledger.LocationQuery(10), barrier) },
-	} {
-		if _, err := read(); err != nil {
-			t.Errorf("%s: %v", name, err)
+	for _, fresh := range []client.Freshness{barrier, {}} {
+		if _, err := cutOff.Lookup(c.Context(), saved.ID, fresh); !errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrExpired) {
+			t.Errorf("under %+v, with no voter in reach: %v", fresh, err)
 		}
-	}
-	if _, err := r.Balance(ctx, 10, client.Freshness{}); err == nil || !strings.Contains(err.Error(), "on the word of") {
-		t.Errorf("with no barrier the denial must say whose word it is: %v", err)
 	}
 }
 
@@ -140,7 +120,8 @@ func TestALearnerCannotPassOffARefusalAsABooking(t *testing.T) {
 	if _, err := r.Lookup(ctx, refused.ID, refused.Fresh()); !errors.Is(err, client.ErrUnverified) {
 		t.Errorf("the look-up gave %v", err)
 	}
-	if _, err := r.FindReference(ctx, "", reference, refused.Fresh()); !errors.Is(err, client.ErrUnverified) {
+	// It has left out the proof of the result, so the voters answer.
+	if _, err := r.FindReference(ctx, "", reference, refused.Fresh()); !errors.Is(err, client.ErrNotFound) {
 		t.Errorf("the search for the reference gave %v", err)
 	}
 }
@@ -182,8 +163,11 @@ func TestALearnerCannotWithholdAPayment(t *testing.T) {
 		}
 	}}
 	l.serve(t, b.Cluster, "liar")
-	if _, err := readerAt(t, b.Cluster, "alice", l.address).History(b.Context(), client.HistoryQuery{Account: 10}, barrier); !errors.Is(err, client.ErrUnverified) {
-		t.Errorf("with no other node: %v", err)
+	if _, err := readerWith(b, "alice", noVoters, l.address).History(b.Context(), client.HistoryQuery{Account: 10}, barrier); !errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("with no voter in reach: %v", err)
+	}
+	if page, err := readerAt(t, b.Cluster, "alice", l.address).History(b.Context(), client.HistoryQuery{Account: 10}, barrier); err != nil || page.Movements[0].Hidden {
+		t.Errorf("with no other node but the voters: %+v, %v", page, err)
 	}
 	r := readerAt(t, b.Cluster, "alice", l.address, b.Voters[1].Address)
 	var memo string
