@@ -150,14 +150,17 @@ func TestNoNearMissOfAnAttestedAnswerIsBelieved(t *testing.T) {
 		var honest proto.Message
 		var truth any
 		var absent error
-		for attested := false; !attested; {
+		for honest == nil {
 			order = ledger.Reference{Text: client.NewID().String(), Date: day}
 			booked = logtest.Must(b.alice.Book(ctx, ledger.Referenced{Reference: order, Command: ledger.Hold{From: 10, To: 20, Amount: 1, Timeout: time.Hour}}, "memo"))
-			l.lie(func(m proto.Message) { honest = proto.Clone(m) })
+			l.lie(func(m proto.Message) {
+				if bytes.Contains(fmt.Append(nil, m), []byte("attestation:")) {
+					honest = proto.Clone(m)
+				}
+			})
 			if truth, absent = read(); absent != nil && !errors.Is(absent, client.ErrNotFound) {
 				t.Fatalf("%s: %v", name, absent)
 			}
-			attested = bytes.Contains(fmt.Append(nil, honest), []byte("attestation:"))
 		}
 		l.lie(func(m proto.Message) {
 			if m.ProtoReflect().Descriptor() == honest.ProtoReflect().Descriptor() {
