@@ -78,5 +78,5 @@ func (r *Record) booked(owner, text string) error {
 func (m Movement) Payment() (ledger.Payment, bool) {
 	command, reference := ledger.Unwrap(m.Step.Command)
 	t, isTransfer := command.(ledger.Transfer)
-	return ledger.Payment{Submitter: m.Entry.Submitter, Reference: reference, From: t.From, To: t.To, Amount: t.Amount}, isTransfer && reference.Text != ""
+	return ledger.Payment{Submitter: verify.Owner(m.Entry.Submitter), Reference: reference, From: t.From, To: t.To, Amount: t.Amount}, isTransfer && reference.Text != ""
 }

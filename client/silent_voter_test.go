@@ -2,9 +2,12 @@ package client
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"connectrpc.com/connect/v2"
 
 	"tally/internal/net/framedrpc"
 	"tally/internal/testing/kit/logtest"
@@ -17,6 +20,29 @@ func unconnected(t *testing.T) *Reader {
 		r.nodes.Store(voter, &node{target: voter, frames: framedrpc.NewTransport(nil)})
 	}
 	return r
+}
+
+func TestASilentVoterHoldsUpOnlyTheFirstPrunedRead(t *testing.T) {
+	for silent := 1; silent <= 2; silent++ {
+		synctest.Test(t, func(t *testing.T) {
+			r := unconnected(t)
+			read := func(ctx context.Context, n *node, _ demand) (none reply[historyPage], _ error) {
+				if n.target == r.voters()[silent] {
+					<-ctx.Done()
+				}
+				return none, connect.NewError(connect.CodeOutOfRange, "pruned")
+			}
+			began := time.Now()
+			for range 20 {
+				if _, err := believeUnlessPruned(t.Context(), r, Freshness{}, read); !errors.Is(err, ErrPruned) {
+					t.Fatal(err)
+				}
+			}
+			if waited := time.Since(began); waited != spareTime {
+				t.Errorf("with seat %d silent, the reads waited for %v", silent, waited)
+			}
+		})
+	}
 }
 
 func TestReadsAreNotMovedStraightBackToASilentVoter(t *testing.T) {

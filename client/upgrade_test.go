@@ -40,7 +40,7 @@ func TestReadsAreBelievedThroughARollingUpgrade(t *testing.T) {
 		}
 		return nil
 	}
-	c.Await(func() error { return runOld("resume") })
+	c.Await(func() error { return runOld("resume", "--never-restored", "--old-host-off", "--no-witnesses") })
 	c.Await(func() error { return runOld("status", "--wait") })
 
 	b := bank{Cluster: c, t: t, admin: c.Client("admin", learner)}

@@ -122,10 +122,10 @@ func (r reading) confirmResult(ctx context.Context, index uint64, record store.R
 		return evidence{}, unconfirmed(index+1, err)
 	}
 	defer c.Release()
-	switch {
-	case !same():
+	if !same() {
 		return evidence{}, failure(errContradicted)
-	case prove != proveNewest:
+	}
+	if raise(&r.shown.results, index+1); prove != proveNewest {
 		return evidence{}, nil
 	}
 	by, err := r.evidenceOf(c)
@@ -191,19 +191,28 @@ func (r reading) standsSince(c *replica.Confirmed) bool {
 
 // shown keeps a node's confirmed answers from going back (P3), as they would when a restart or a new membership leaves it only a state hash.
 type shown struct {
-	size  atomic.Uint64
-	epoch atomic.Uint64 // that of the last answer, plus one
+	rows    atomic.Uint64 // the largest size at which it has shown rows
+	results atomic.Uint64 // past the newest result that it has shown. Rows may be confirmed a little later.
+	epoch   atomic.Uint64 // that of the last answer from rows, plus one
 }
 
-// floor is the most that the node may have shown before a view: in this process, in an earlier one, or under earlier rules.
-func (s *shown) floor(v *replica.View) uint64 {
-	return max(s.size.Load(), v.Floor, v.Facts.Changed(verify.FactRules))
-}
-
-func (s *shown) raise(size uint64, v *replica.View) {
-	for old := s.size.Load(); old < size && !s.size.CompareAndSwap(old, size); {
-		old = s.size.Load()
+func raise(size *atomic.Uint64, to uint64) {
+	for old := size.Load(); old < to && !size.CompareAndSwap(old, to); {
+		old = size.Load()
 	}
+}
+
+// floor is the most that the node may have shown before a read began: in this process, in an earlier one, or under earlier rules.
+func (s *shown) floor(ctx context.Context, v *replica.View) uint64 {
+	floor := max(s.rows.Load(), v.Floor, v.Facts.Changed(verify.FactRules))
+	if !framedrpc.IsQuick(ctx) { // or steady has seen to the results
+		floor = max(floor, s.results.Load())
+	}
+	return min(floor, v.Size) // What is past the view was shown to a read that ran beside this one.
+}
+
+func (s *shown) noteRows(size uint64, v *replica.View) {
+	raise(&s.rows, size)
 	if epoch := uint64(v.Certificate.Epoch) + 1; s.epoch.Load() != epoch {
 		s.epoch.Store(epoch)
 	}
@@ -211,24 +220,25 @@ func (s *shown) raise(size uint64, v *replica.View) {
 
 // steady reports whether a read with no freshness will find its state without waiting.
 func (s *shown) steady(v *replica.View) bool {
-	return !hasAttestations(v) || s.epoch.Load() == uint64(v.Certificate.Epoch)+1
+	return !hasAttestations(v) || s.epoch.Load() == uint64(v.Certificate.Epoch)+1 && s.results.Load() <= s.rows.Load()
 }
 
 // confirmRows returns the newest confirmed state that is as fresh as the read asks, and has the reading answer for that. The caller releases it.
 func (r *reading) confirmRows(ctx context.Context, least uint64, prove proving) (*replica.Confirmed, error) {
+	floor := r.shown.floor(ctx, r.view)
 	c, err := r.Replica.ConfirmedRows(ctx, 0)
 	asked := max(least, r.fresh.MinSize)
 	if r.fresh.Barrier || err == nil && r.tooStale(c) {
 		asked = max(asked, r.view.Size)
 	}
-	needed := max(asked, r.shown.floor(r.view), 1)
+	needed := max(asked, floor, 1)
 	switch {
 	case err != nil:
 	case c.Size >= needed:
 		return r.answerFor(c), nil
 	// The rows are still those of the view. But a proof shows only the state hash's own size.
 	case needed <= r.view.Size && (prove == proveNothing || c.Size >= asked) && r.standsSince(c):
-		r.shown.raise(r.view.Size, r.view)
+		r.shown.noteRows(r.view.Size, r.view)
 		return c, nil
 	default:
 		c.Release()
@@ -252,7 +262,7 @@ func (r reading) tooStale(c *replica.Confirmed) bool {
 }
 
 func (r *reading) answerFor(c *replica.Confirmed) *replica.Confirmed {
-	r.shown.raise(c.Size, r.view)
+	r.shown.noteRows(c.Size, r.view)
 	r.confirmed = &tallyv1.Verified{Index: c.Size, LogTimeMs: c.Time, Root: c.Log[:]}
 	if c.Size >= r.view.Size { // An idle log has a later time than its entries.
 		r.confirmed.LogTimeMs = max(c.Time, r.view.Time)

@@ -161,7 +161,10 @@ func TestAVoterWhoseCopyForQueriesIsWrongRefusesThem(t *testing.T) {
 	c, _ := startCounters(t)
 	n := c.Voters[0]
 	restartAs(n, "forgets")
-	admin := c.Client("admin", n)
+	settings := c.ClientConfig("admin", n)
+	settings.Unproved = true // or the other two voters would answer
+	admin := logtest.Must(client.New(settings))
+	defer admin.Close()
 	saved := logtest.Must(admin.Submit(c.Context(), client.NewCommand([]byte("add"), nil)))
 	logtest.Must(admin.AwaitResult(c.Context(), saved.Index))
 	brief, cancel := context.WithTimeout(t.Context(), 2*time.Second)

@@ -41,10 +41,16 @@ func (f *facts) neverShrinks(v *Verdict) {
 		}
 	}
 	for _, calls := range byLearner {
-		// The log may not go back behind any answer, nor the confirmed state behind an earlier confirmed one.
+		// The log may not go back behind any answer, nor the confirmed state behind an earlier one or a command's result.
 		ofLog := f.exposedBefore(calls)
-		ofState := largestBefore(slices.DeleteFunc(slices.Clone(calls), func(c *record.Call) bool { return !ofConfirmedState(c) }),
-			func(c *record.Call) uint64 { return c.Answer.Verified.Index })
+		ofState := largestBefore(calls, func(c *record.Call) uint64 {
+			if e := c.Answer.Entry; e != nil && e.Kind == record.KindCommand {
+				return e.Index + 1
+			} else if ofConfirmedState(c) {
+				return c.Answer.Verified.Index
+			}
+			return 0
+		})
 		for _, c := range calls {
 			exposed := ofLog(c.Start)
 			if ofConfirmedState(c) {
