@@ -53,8 +53,8 @@ type clerk struct {
 	copies    [][]bill // every earlier version
 	owed      map[uint64]int
 	edited    map[uint64]bool
-	elsewhere map[uint64]bool // it was offered outside the batch
-	late      [][]byte        // commands of killed runs that are still on their way
+	elsewhere map[uint64]bool  // it was offered outside the batch
+	late      []client.Command // commands of killed runs that are still on their way
 }
 
 func (c *clerk) addBill() {
@@ -93,7 +93,7 @@ func (f *faulty) release() {
 func (f *faulty) SubmitAsync(ctx context.Context, command client.Command, done func(client.Receipt, error)) error {
 	if f.left--; f.left < 0 {
 		f.release()
-		f.late = append(f.late, command.Data)
+		f.late = append(f.late, command)
 		if f.IntN(2) == 0 {
 			return context.Canceled
 		}
@@ -170,7 +170,7 @@ func (c *clerk) paidBy(name string) (bills []bill) {
 func (c *clerk) deliver() {
 	for n := c.IntN(6); n > 0 && len(c.late) > 0; n-- {
 		i := c.IntN(min(3, len(c.late)))
-		c.apply(c.late[i])
+		c.save(c.late[i])
 		c.late = slices.Delete(c.late, i, i+1)
 	}
 }

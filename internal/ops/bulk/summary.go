@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"fmt"
+	"slices"
 
 	"tally/ledger"
 )
@@ -24,8 +25,6 @@ type Summary struct {
 	Unknown      []Refusal `json:"unknown"`
 	Overlaps     []Overlap `json:"overlaps"`
 	Changed      []Change  `json:"changed"`
-
-	own int // the lines that this job has booked
 }
 
 // Refusal is a line that is in the log, and that the ledger did not book.
@@ -67,24 +66,18 @@ func newSummary(commands int) Summary {
 	return Summary{Commands: commands, Refused: []Refusal{}, Unknown: []Refusal{}, Overlaps: []Overlap{}, Changed: []Change{}}
 }
 
-// begin starts the counts afresh from a batch's booked lines. Those that were refused get another turn.
-func (s *Summary) begin(state ledger.BatchState) {
-	own := s.own
+// count takes the counts from a state of the batch, and the refusals of its run.
+func (s *Summary) count(state ledger.BatchState, own int, refused []Refusal) {
 	*s = newSummary(s.Commands)
-	s.Started, s.own, s.Done = true, own, int(state.Booked)
-	s.Earlier, s.Booked, s.BookedBefore = s.Done-own, int(state.Booked-state.Repeated), int(state.Repeated)
-}
-
-func (s *Summary) count(row int, index uint64, code ledger.Code) {
-	s.Done++
-	switch code {
-	case ledger.OK:
-		s.Booked, s.own = s.Booked+1, s.own+1
-	case ledger.Duplicate:
-		s.BookedBefore, s.own = s.BookedBefore+1, s.own+1
-	case ledger.TooOld:
-		s.UnknownCount, s.Unknown = s.UnknownCount+1, append(s.Unknown, Refusal{row, index, code.String()})
-	default:
-		s.RefusedCount, s.Refused = s.RefusedCount+1, append(s.Refused, Refusal{row, index, code.String()})
+	slices.SortFunc(refused, func(a, b Refusal) int { return a.Line - b.Line })
+	for _, r := range refused {
+		if r.Reason == ledger.TooOld.String() {
+			s.Unknown = append(s.Unknown, r)
+		} else {
+			s.Refused = append(s.Refused, r)
+		}
 	}
+	s.Started, s.Done, s.Earlier = true, int(state.Booked)+len(refused), max(int(state.Booked)-own, 0)
+	s.Booked, s.BookedBefore = int(state.Booked-state.Repeated), int(state.Repeated)
+	s.RefusedCount, s.UnknownCount = len(s.Refused), len(s.Unknown)
 }

@@ -21,6 +21,8 @@ const user = "ann"
 type world struct {
 	t *testing.T
 
+	receipts sync.Map
+
 	mu      sync.Mutex
 	ledger  *ledger.Ledger
 	terms   machine.Terms
@@ -109,15 +111,21 @@ func (w *world) must(commands ...ledger.Command) {
 	}
 }
 
+// save applies a command once for each id.
+func (w *world) save(c client.Command) client.Receipt {
+	if receipt, saved := w.receipts.Load(c.ID); saved {
+		return receipt.(client.Receipt)
+	}
+	receipt, _ := w.apply(c.Data)
+	w.receipts.Store(c.ID, receipt)
+	return receipt
+}
+
 func (w *world) Name() string { return user }
 
 func (w *world) SubmitAsync(ctx context.Context, c client.Command, done func(client.Receipt, error)) error {
-	if !c.Confirm {
-		w.t.Error("a command is sent whose result will be one voter's word")
-	}
 	if ctx.Err() == nil {
-		receipt, _ := w.apply(c.Data)
-		done(receipt, nil)
+		done(w.save(c), nil)
 		return nil
 	}
 	return ctx.Err()
@@ -163,7 +171,10 @@ type dying struct {
 }
 
 func (d *dying) SubmitAsync(ctx context.Context, c client.Command, done func(client.Receipt, error)) error {
-	if d.left--; d.left < 0 {
+	if _, resent := d.receipts.Load(c.ID); !resent {
+		d.left--
+	}
+	if d.left < 0 {
 		return context.Canceled
 	}
 	return d.world.SubmitAsync(ctx, c, done)

@@ -39,6 +39,12 @@ func BenchmarkBulk(b *testing.B) {
 			began, ended, moves := time.Now(), make(chan error, 1), 0
 			testkit.Must(b, sender.Start())
 			go func() { ended <- sender.Wait() }()
+			for admin := cluster.Client("admin"); len(ended) == 0; time.Sleep(50 * time.Millisecond) {
+				if payer, err := admin.Balance(b.Context(), 1, client.Freshness{}); err == nil && payer.Balance < 0 {
+					break
+				}
+			}
+			b.ReportMetric(time.Since(began).Seconds(), "s-to-first-line")
 			for c.moving && len(ended) == 0 {
 				time.Sleep(700 * time.Millisecond)
 				name := cluster.Voters[0].Status().GetVoter().GetLeader()
