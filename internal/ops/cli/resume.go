@@ -166,9 +166,6 @@ func printResumed(w io.Writer, r operator.Resumed, succeeded bool) {
 	if len(r.Silent) > 0 {
 		fmt.Fprintf(w, " %d did not answer, such as %s.", len(r.Silent), plain(strings.Join(r.Silent[:min(len(r.Silent), 5)], ", ")))
 	}
-	if len(r.Outdated) > 0 {
-		fmt.Fprintf(w, " %d run an earlier build, and can only object.", len(r.Outdated))
-	}
 	fmt.Fprintln(w)
 	switch {
 	case succeeded && r.Permits > 0:

@@ -48,12 +48,6 @@ func (c *Cluster) checkVoters() {
 			c.raise(voter.Name, "voter_not_voting", voter.Detail, "It rejoins by itself. If this lasts, read its log.")
 		}
 	}
-	for _, voter := range c.Voters {
-		if voter.predatesPermits() {
-			c.raise(voter.Name, "voter_old_build", "this voter's build takes any three voters as a quorum, so while it runs, disks that are restored together can fork the log",
-				"Upgrade it. Until all three voters are upgraded, restore no voter's disk.")
-		}
-	}
 	if voting < 2 && c.Unproven() >= 2 && !c.resumesItself() {
 		c.raise("", "resume_needed", "two or three voters cannot prove that their disks are current, as at a first start or after a power cut, so new commands wait",
 			"If you are certain that two of the voters' disks were never restored, and that no copy of them has run: tally resume --never-restored")

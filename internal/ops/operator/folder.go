@@ -75,7 +75,7 @@ func (f Folder) witness(genesis verify.Genesis) (Witness, error) {
 func (o *Operator) Sight(ctx context.Context, c Cluster, f Folder) error {
 	err := f.enrolSurveyed(c)
 	i := slices.IndexFunc(c.Voters, func(n Node) bool {
-		return n.VerifiedIndex == c.VerifiedIndex && !n.predatesPermits() && n.Status != nil
+		return n.VerifiedIndex == c.VerifiedIndex && n.Status != nil
 	})
 	if i < 0 {
 		return err

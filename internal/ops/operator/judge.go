@@ -118,16 +118,14 @@ func (r *resumption) doubt(d Disk, record permits) string {
 
 func (r *resumption) countLearners(learners []Witness, tip int64) {
 	r.found.Learners, r.found.Agreeing, r.found.Silent = len(learners), 0, []string{}
-	r.found.Stale, r.found.Outdated = nil, nil
+	r.found.Stale = nil
 	// Disks that hold only what they began with have nothing of their own that a learner could have copied.
 	unused := len(r.found.Disks) > 0 && !r.found.hasOwnEntries(r.genesis)
 	for _, w := range learners {
 		if unused {
-			w.CopiedMS, w.Outdated = 0, w.Outdated && w.Err != nil
+			w.CopiedMS = 0
 		}
 		switch {
-		case w.Outdated:
-			r.found.Outdated = append(r.found.Outdated, w.Name)
 		case w.Err != nil:
 			r.found.Silent = append(r.found.Silent, w.Name)
 		case tip == 0 || w.Certificate != nil && w.Certificate.Time-w.CopiedMS >= tip-nearTip.Milliseconds():
@@ -140,11 +138,6 @@ func (r *resumption) countLearners(learners []Witness, tip int64) {
 
 func (f Resumed) hasOwnEntries(genesis verify.Genesis) bool {
 	return slices.ContainsFunc(f.Disks, func(d Disk) bool { return d.Size > genesis.Inherited() })
-}
-
-// predatesPermits reports a voter whose build takes any three voters as a quorum.
-func (n Node) predatesPermits() bool {
-	return n.Status.GetVoter() != nil && n.Status.GetMarkVersion() == 0
 }
 
 func (c *Cluster) countVoters(is func(Node) bool) (n int) {

@@ -34,22 +34,20 @@ func TestOnlyLearnersNearTheEndOfTheLogCountAsWitnesses(t *testing.T) {
 }
 
 func TestStatusTellsOfAnUpgradeUntilItIsFinished(t *testing.T) {
-	old := &tallyv1.NodeStatus{Voter: &tallyv1.VoterStatus{}}
 	upgraded := func(rules uint64) *tallyv1.NodeStatus {
 		return &tallyv1.NodeStatus{Voter: &tallyv1.VoterStatus{}, MarkVersion: 2, State: &tallyv1.StateStatus{Rules: rules, NewestRules: 2}}
 	}
 	for name, c := range map[string]struct {
-		others, last       *tallyv1.NodeStatus
-		lapsed, unfinished bool
+		others, last *tallyv1.NodeStatus
+		unfinished   bool
 	}{
-		"one voter is left": {upgraded(1), old, true, true},
-		"all are upgraded":  {upgraded(1), upgraded(1), false, true},
-		"it is finished":    {upgraded(2), upgraded(2), false, false},
+		"one voter is left": {upgraded(1), &tallyv1.NodeStatus{Voter: &tallyv1.VoterStatus{}}, true},
+		"all are upgraded":  {upgraded(1), upgraded(1), true},
+		"it is finished":    {upgraded(2), upgraded(2), false},
 	} {
 		cluster := Cluster{Voters: []Node{{State: Voting, Status: c.others}, {State: Voting, Status: c.others}, {State: Voting, Status: c.last}}}
 		cluster.checkVoters()
-		lapsed := len(cluster.Alarms) == 1 && cluster.Alarms[0].Code == "voter_old_build"
-		if lapsed != c.lapsed || cluster.UpgradeUnfinished() != c.unfinished {
+		if len(cluster.Alarms) > 0 || cluster.UpgradeUnfinished() != c.unfinished {
 			t.Errorf("%s: the alarms are %v, and unfinished is %v", name, cluster.Alarms, cluster.UpgradeUnfinished())
 		}
 	}

@@ -129,6 +129,16 @@ func TestALiveNotaryIsReplacedUnderLoad(t *testing.T) {
 		c.MustRun("notary", "replace", voter.Name, "--with", next.Address)
 		c.Notaries[i].Stop()
 		mustUse(t, voter, next)
+		c.Notaries[i] = next
+	}
+
+	moved, key := c.Notaries[0], c.Voters[0].Status().GetVoter().GetKey()
+	moved.Stop()
+	moved.Address = c.PlanVoter("elsewhere").Address
+	moved.Start("--address", moved.Address)
+	c.MustRun("notary", "replace", "a", "--with", moved.Address)
+	if !slices.Equal(key, c.Voters[0].Status().GetVoter().GetKey()) {
+		t.Error("a notary that has only moved has cost its voter a key")
 	}
 	load.Finish(c.Voters...)
 }

@@ -10,22 +10,6 @@ import (
 	"tally/internal/testing/kit/testprogram"
 )
 
-// beforePermits is the second release, whose voters took any three as a quorum.
-const beforePermits = "536a348"
-
-func TestStatusSaysThatAnOldBuildVoidsTheGuarantee(t *testing.T) {
-	t.Parallel()
-	program := testprogram.Release(t, beforePermits)
-	c := testcluster.New(t, testcluster.Options{Unattended: true})
-	a := c.Voters[0]
-	stop := startOld(t, program, "voter", a)
-	c.AwaitAlarm("a", "voter_old_build")
-	stop()
-	a.Start()
-	a.Status()
-	c.AwaitCleared("voter_old_build")
-}
-
 // startOld runs a node with an earlier release's program, and returns what stops it.
 func startOld(t *testing.T, program, role string, n *testcluster.Node, flags ...string) (stop func()) {
 	t.Helper()
@@ -49,8 +33,9 @@ func initOld(t *testing.T, program string, c *testcluster.Cluster) {
 }
 
 func TestLearnersOfTheLastReleaseServeThroughARollingUpgrade(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
-	program := testprogram.Release(t, beforePermits)
+	program := testprogram.Release(t, testprogram.Release3)
 	c := testcluster.New(t, testcluster.Options{Learners: 8, Unattended: true}) // more than the voters have slots for
 	initOld(t, program, c)
 	stops := map[*testcluster.Node]func(){}
@@ -66,20 +51,33 @@ func TestLearnersOfTheLastReleaseServeThroughARollingUpgrade(t *testing.T) {
 		n.Start()
 		allServe()
 	}
+	c.Resume()
 	allServe()
 	each(c.Voters, upgrade)
 	last := c.Learners[0]
 	each(c.Learners, upgrade)
 
+	finish := []string{"upgrade", "finish"}
+	for _, voter := range c.Voters {
+		n := spareNotary(c, voter.Name+"-notary")
+		c.Notaries, finish = append(c.Notaries, n), append(finish, "--notary", voter.Name+"="+n.Address)
+	}
+	c.Voters[0].Stop() // Notaries that only wait keep no node from stepping back.
+	stops[c.Voters[0]] = startOld(t, program, "voter", c.Voters[0])
+	allServe()
+	upgrade(c.Voters[0])
+
 	last.Stop()
 	stops[last] = startOld(t, program, "learner", last)
 	allServe()
-	c.MustFail(exitVetoed, []string{"upgrade", "finish"}, "--leave-learners")
+	c.MustFail(exitVetoed, finish, "--leave-learners")
 	upgrade(last)
 	each(c.Voters, (*testcluster.Node).Stop)
 	c.MustFail(exitVetoed, []string{"upgrade", "finish", "--leave-learners"})
 	each(c.Voters, start)
 	allServe()
-	c.MustRun("upgrade", "finish")
+	c.MustRun(finish...)
+	allServe()
+	cutPower(t, votersAndNotaries(c))
 	allServe()
 }

@@ -24,9 +24,7 @@ type Witness struct {
 	Certificate *verify.Certificate
 	Err         error
 	// CopiedMS is how much of its log's end a learner may have copied from the very disks that are in doubt.
-	// One that is Outdated runs a build that cannot tell.
 	CopiedMS int64
-	Outdated bool
 
 	history *verify.History // reaches the certificate's epoch; nil if a voter has verified it instead
 	rumour  rumour
@@ -127,10 +125,6 @@ func (o *Operator) testimony(ctx context.Context, w *Witness, known *verify.Hist
 	defer cancel()
 	epoch := uint64(known.Membership().Epoch)
 	response, err := service(o.http, w.Address).Testify(ctx, &tallyv1.TestifyRequest{KnownEpoch: epoch, Archive: archive})
-	w.Outdated = connect.CodeOf(err) == connect.CodeUnimplemented || err == nil && response.CopiedMs == nil
-	if err != nil && w.Outdated && !archive && w.Status.GetNotReady() == "" {
-		response, err = o.readTestimony(ctx, w.Address, epoch)
-	}
 	switch w.Err = nil; {
 	case archive && connect.CodeOf(err) == connect.CodeNotFound:
 		w.Err = errNoArchive
@@ -145,28 +139,3 @@ func (o *Operator) testimony(ctx context.Context, w *Witness, known *verify.Hist
 		w.Certificate, w.history, w.CopiedMS = &certificate, history, response.GetCopiedMs()
 	}
 }
-
-// readTestimony asks a node of the second release, which has no Testify, and answers only past its barrier.
-func (o *Operator) readTestimony(ctx context.Context, address string, epoch uint64) (*tallyv1.TestifyResponse, error) {
-	log := o.logService(address)
-	newest, err := log.GetCertificate(ctx, &tallyv1.GetCertificateRequest{})
-	if err != nil {
-		return nil, err
-	}
-	var certificate verify.Certificate
-	if err := certificate.UnmarshalText([]byte(newest.GetCertificate())); err != nil {
-		return nil, err
-	}
-	testimony := &tallyv1.TestifyResponse{Certificate: certificate.Append(nil)}
-	for epoch < uint64(certificate.Epoch) && len(testimony.GetHandovers()) < maxHandovers {
-		page, err := log.GetHandovers(ctx, &tallyv1.GetHandoversRequest{AfterEpoch: epoch})
-		if err != nil || len(page.GetHandovers()) == 0 {
-			return testimony, err
-		}
-		testimony.Handovers, epoch = append(testimony.Handovers, page.GetHandovers()...), epoch+uint64(len(page.GetHandovers()))
-	}
-	return testimony, nil
-}
-
-// maxHandovers bounds what a lying learner can make a roll call read.
-const maxHandovers = 10_000

@@ -203,28 +203,6 @@ func TestALearnerIsNoWitnessOfWhatItCopiedFromTheSuspects(t *testing.T) {
 	mustSave(t, c, "pay Bob")
 }
 
-func TestALearnerOfTheSecondReleaseCanOnlyVeto(t *testing.T) {
-	t.Parallel()
-	program := testprogram.Release(t, beforePermits)
-	c := testcluster.New(t, testcluster.Options{Learners: 1, Unattended: true})
-	initOld(t, program, c)
-	each(c.Voters, start)
-	c.MustRun(resume("--no-witnesses")...)
-	old := c.Learners[0]
-	defer startOld(t, program, "learner", old)()
-	mustSave(t, c, "open", old)
-	each(c.Voters, func(n *testcluster.Node) { n.Kill(); reboot(t, n) })
-	each(c.Voters, start)
-	awaitRefusal(t, c, nil, "only once the log goes on again: learner-1")
-	c.MustRun(resume("--no-witnesses")...)
-	c.AwaitVoting()
-
-	rollBack := copyVoters(t, c)
-	mustSave(t, c, "pay Alice", old)
-	rollBack()
-	awaitRefusal(t, c, append(apart(t, c), "--no-witnesses"), "learner-1 holds a certificate")
-}
-
 func TestAnUpgradeMakesNoWitnessOfALearnerThatHasCopiedFromTheSuspects(t *testing.T) {
 	t.Parallel()
 	program := testprogram.Release(t, beforeDepositions)

@@ -1,16 +1,13 @@
 package operator_test
 
 import (
-	"encoding/binary"
-	"errors"
 	"fmt"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
 	"tally/internal/testing/kit/testprogram"
 )
@@ -73,9 +70,10 @@ func (u *upgrading) cutPower() {
 	}
 }
 
-func TestAPowerCutAtEachStepOfAnUpgradeFromTheThirdReleaseIsResumedWithAWitness(t *testing.T) {
+func TestAPowerCutAtEachStepOfAnUpgradeIsResumedWithAWitness(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
-	u := startUpgrading(t, beforeDepositions)
+	u := startUpgrading(t, testprogram.Release3)
 	const moved = "--old-host-off" // The voters run on other mark folders than tally init chose.
 	resumeAsBefore := func(flags ...string) {
 		u.Await(func() error {
@@ -88,26 +86,15 @@ func TestAPowerCutAtEachStepOfAnUpgradeFromTheThirdReleaseIsResumedWithAWitness(
 	}
 	resumeAsBefore("--no-witnesses") // the first start
 	mustSave(t, u.Cluster, "open", u.Learners...)
+	u.Learners[0].AwaitWitness()
 	u.cutPower()
 	resumeAsBefore()
-	for _, n := range slices.Concat(u.Learners, u.Voters[:2]) {
+	for _, n := range []*testcluster.Node{u.Voters[0], u.Learners[0], u.Voters[1], u.Voters[2]} {
 		u.upgrade(n)
-		awaitOwnLog(u.Cluster, u.Learners[0])
+		u.Learners[0].AwaitWitness()
 		u.cutPower()
 		if out := u.MustRun(resume(moved)...); !strings.Contains(out, "1 of 1 learners") {
 			t.Fatalf("after %s it says %q", n.Name, out)
 		}
 	}
-}
-
-// awaitOwnLog waits until a learner has noted that it has seen the log go on. An operator's next step takes longer than that.
-func awaitOwnLog(c *testcluster.Cluster, n *testcluster.Node) {
-	since := n.Status().GetLogTimeMs()
-	c.Await(func() error {
-		record, err := os.ReadFile(filepath.Join(n.DataDir, "held"))
-		if err != nil || len(record) < 8 || int64(binary.BigEndian.Uint64(record[len(record)-8:])) < since {
-			return errors.Join(err, errors.New("its record does not follow its log"))
-		}
-		return nil
-	})
 }

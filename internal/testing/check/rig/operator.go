@@ -30,15 +30,12 @@ func (r *Rig) attend(ctx context.Context) {
 	}
 }
 
-// lookIn counts no voter of the second release as waiting. Those readmit themselves, if all three answer.
 func (r *Rig) lookIn(ctx context.Context) {
 	waiting := r.countWaiting(ctx)
-	switch absent, earlier := r.absent.Load(), r.earlierVoters(); {
+	switch absent := r.absent.Load(); {
 	case absent != nil && waiting > 0:
 		r.resume(ctx, "--without", absent.seat())
 	case waiting < 2 || r.unattended.Load():
-	case r.fromSecond && len(earlier) > 0:
-		r.hurry(ctx, earlier[0])
 	default:
 		r.resume(ctx)
 	}
@@ -56,7 +53,7 @@ func (r *Rig) resume(ctx context.Context, flags ...string) {
 		// Deleting the marks is no reboot, so the voters take it for a move to another host.
 		r.resume(ctx, append(flags, "--old-host-off")...)
 	case says(err, "--without-learner"):
-		r.judgeUnheard(ctx, err, began)
+		r.judgeUnheard(err, began)
 	case says(err, "learners answered from near the end"):
 		if r.lacksWitnesses(ctx, err, sightings) {
 			r.record.Step("resume without witnesses")
@@ -76,7 +73,7 @@ func says(err error, words string) bool { return err != nil && strings.Contains(
 func (r *Rig) countWaiting(ctx context.Context) (waiting int) {
 	for _, n := range r.ofRole(false) {
 		faults := n.shaken.Load()
-		if faults == 0 || r.takesNoPermit(n) {
+		if faults == 0 {
 			continue
 		}
 		switch status, err := r.status(ctx, n); {
@@ -110,7 +107,7 @@ func (s step) resumeWithout() bool {
 	defer s.loss.Unlock()
 	v := s.shuffled(s.ofRole(false))
 	absent, rebooted := v[0], v[1]
-	if slices.ContainsFunc(v[1:], s.takesNoPermit) || !claim(absent, rebooted) {
+	if !claim(absent, rebooted) {
 		return false
 	}
 	s.begin(absent, rebooted)

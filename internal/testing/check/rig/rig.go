@@ -55,7 +55,6 @@ type Rig struct {
 
 	plan            Plan
 	labBuild        bool
-	fromSecond      bool // the earlier build is the second release, which has no permits, labels or logged rules
 	loopback, marks string
 	record          *record.Record
 	network         *network.Network
@@ -118,7 +117,6 @@ func (r *Rig) create(ctx context.Context) (err error) {
 	if err := r.openNetwork(); err != nil {
 		return err
 	}
-	r.fromSecond = r.plan.Earlier != "" && says(r.run(ctx, r.plan.Earlier, "resume"), "unknown command")
 	if r.marks, err = os.MkdirTemp("/dev/shm", "tally-check-"); err != nil {
 		return err
 	}
@@ -141,7 +139,7 @@ func (r *Rig) create(ctx context.Context) (err error) {
 	if err := errors.Join(r.tally(ctx, args...), os.Mkdir(r.bank("packs"), 0o700), r.mountArchive("packs")); err != nil {
 		return err
 	}
-	if r.record.Retention && !r.fromSecond {
+	if r.record.Retention {
 		if err := r.tally(ctx, "archive", "init", r.bank("archive"), "--genesis", r.bank("genesis.json")); err != nil {
 			return err
 		}
@@ -192,7 +190,7 @@ func (r *Rig) add(target record.Target, place int) (*node, error) {
 	}
 	settings := map[string]any{"mark_dir": n.marks, "thin": n.Thin}
 	// Seat b's later holders get neither setting, and so have to learn the archive's place from the log.
-	learns := r.Admin != nil && place == 1 && r.Switched() && r.record.Disaster == nil
+	learns := r.Admin != nil && place == 1 && r.record.Disaster == nil
 	if r.record.Retention && !learns {
 		settings["archive"], settings["retain"] = r.bank("archive"), retain
 		if r.Admin == nil && !n.Learner && r.plan.Earlier == "" {

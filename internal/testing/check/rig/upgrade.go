@@ -8,12 +8,6 @@ import (
 	"tally/internal/testing/check/record"
 )
 
-// Switched reports whether every node runs rules 2 or later, and so knows every command and call.
-func (r *Rig) Switched() bool { return r.upgraded.Load() || !r.fromSecond }
-
-// takesNoPermit reports whether the node runs the second release.
-func (r *Rig) takesNoPermit(n *node) bool { return r.fromSecond && n.earlier.Load() }
-
 func (r *Rig) earlierVoters() []*node {
 	return slices.DeleteFunc(r.ofRole(false), func(n *node) bool { return !n.earlier.Load() })
 }
@@ -63,14 +57,6 @@ func (s step) install(n *node, binary string) {
 	release(n)
 	if !n.Learner {
 		s.awaitReturn(n, nil)
-	}
-}
-
-// hurry upgrades the last voter out of its turn, as the runbook says to when the other two wait for a permit.
-func (r *Rig) hurry(ctx context.Context, n *node) {
-	if claim(n) {
-		defer release(n)
-		r.newStep(ctx, 8, "upgrade for a resume").restartWith(n, r.plan.Binary)
 	}
 }
 

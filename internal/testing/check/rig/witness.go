@@ -102,14 +102,11 @@ func (r *Rig) lacksWitnesses(ctx context.Context, refusal error, sightings map[*
 	return lacks && !says(refusal, "did not answer")
 }
 
-// judgeUnheard demands that a learner which shows no certificate runs the earlier build, or was in a fault while the command ran.
-// The runbook has the first upgraded, and the second comes back by itself.
-func (r *Rig) judgeUnheard(ctx context.Context, refusal error, began time.Time) {
+// judgeUnheard demands that a learner which shows no certificate was in a fault while the command ran.
+func (r *Rig) judgeUnheard(refusal error, began time.Time) {
 	for _, n := range r.ofRole(true) {
 		switch {
 		case !names(calledUnheard, refusal, n):
-		case n.earlier.Load():
-			r.hurry(ctx, n)
 		case n.troubled.Load() < began.UnixMilli():
 			r.must(fmt.Errorf("a true word was refused, though nothing kept %s from being heard: %w", n.Name, refusal))
 		}

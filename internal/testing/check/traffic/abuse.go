@@ -66,9 +66,7 @@ func (t *Traffic) sendBadCommand(ctx context.Context, node record.Target) {
 	case 3, 4:
 		command.ID = spec.ID(time.Now().Add(time.Hour).UnixMilli(), random.Uint64(), random.Uint64())
 	default:
-		if t.Nodes.Switched() { // the last release ignores a checksum
-			command.Checksum = spec.Checksum(command.Entry(t.Mallory.Name)) ^ 1<<random.IntN(64)
-		}
+		command.Checksum = spec.Checksum(command.Entry(t.Mallory.Name)) ^ 1<<random.IntN(64)
 	}
 	t.call(ctx, t.Mallory, node, record.Submit, record.Request{Command: command})
 }

@@ -34,10 +34,8 @@ func (t *Traffic) startReaders(ctx context.Context, node func() record.Target) {
 	for _, fresh := range []bool{false, true} {
 		t.running.Go(func() {
 			for pause(ctx, 50*time.Millisecond) {
-				if t.Nodes.Switched() {
-					client, method, request := t.drawNewerRead(fresh)
-					t.callBy(ctx, client.Client, node(), method, request)
-				}
+				client, method, request := t.drawNewerRead(fresh)
+				t.callBy(ctx, client.Client, node(), method, request)
 			}
 		})
 	}
@@ -118,7 +116,7 @@ func (t *Traffic) drawNewerRead(fresh bool) (*User, string, record.Request) {
 func (t *Traffic) follow(ctx context.Context, node record.Target) {
 	request := record.Request{Attachments: !node.Thin}
 	for pause(ctx, 50*time.Millisecond) {
-		request.Unproved = t.Nodes.Switched() && oneIn(2)
+		request.Unproved = oneIn(2)
 		request.From, _ = t.Admin.Tail(ctx, node, request, t.Record.Add)
 	}
 }

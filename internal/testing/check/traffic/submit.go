@@ -38,7 +38,7 @@ func (t *Traffic) draw() (*User, *record.Command) {
 		command.Attachment = bytes.Repeat([]byte(command.ID), 2)[:claimMemoSize+anyOf(-1, 0, 0, 1)]
 	}
 	command.Opaque = oneIn(30)
-	if oneIn(2) && t.Nodes.Switched() {
+	if oneIn(2) {
 		command.Checksum = spec.Checksum(command.Entry(client.Name))
 	}
 	return client, command

@@ -21,8 +21,6 @@ type Nodes interface {
 	Learners() []record.Target
 	Returned() []record.Target // retired voters that run again
 	User(name string) (*record.Client, error)
-	// Switched reports whether every node knows rules 2 or later, and their calls.
-	Switched() bool
 	LowerBounds(context.Context) error
 }
 
@@ -114,7 +112,7 @@ func (t *Traffic) open(ctx context.Context, source spec.Command, offset uint64) 
 // widen adds what needs rules 2, as soon as the cluster has them.
 func (t *Traffic) widen(ctx context.Context) {
 	for !t.widened && pause(ctx, 10*time.Millisecond) {
-		t.widened = t.Nodes.Switched() && t.open(ctx, spec.Command{Account: issuingEuros, Count: 1, Asset: "EUR"}, euros) == nil && t.Nodes.LowerBounds(ctx) == nil
+		t.widened = t.open(ctx, spec.Command{Account: issuingEuros, Count: 1, Asset: "EUR"}, euros) == nil && t.Nodes.LowerBounds(ctx) == nil
 	}
 }
 

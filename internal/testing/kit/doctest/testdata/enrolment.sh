@@ -19,10 +19,10 @@ as_first_branch() {
   curl --silent --show-error --cert "$folder/credential.pem" --cacert "$folder/ca-certs.pem" "$@"
 }
 
-# A tail of the log is held open on every other node, and the time is noted at which the node ends it.
+# A tail of the log is held open on every other voter and learner, and the time is noted at which the node ends it.
 watch_for_refusals() {
   local node
-  others=("${host[@]}" "${branches[@]:1}") watchers=()
+  others=("${host[a]}" "${host[b]}" "${host[c]}" "${branches[@]:1}") watchers=()
   mkdir tails ended
   for node in "${others[@]}"; do
     until as_first_branch --fail "https://$node:7400/livez" >/dev/null; do sleep 0.1; done # each end may still be storing its renewal
@@ -45,7 +45,7 @@ await_refusals() {
   wait "${watchers[@]}"
   sort -n ended/* | awk -v since="$revoked_at" '{ ms[NR] = $1 - since }
     END { printf "%d nodes ended its connection: the first after %d ms, the median after %d, the last after %d\n", NR, ms[1], ms[int((NR + 1) / 2)], ms[NR] }'
-  for node in "${others[@]}"; do
+  for node in "${host[@]}" "${branches[@]:1}"; do
     { as_first_branch --http1.1 "https://$node:7400/livez" 2>&1 || true; } | grep -qi alert
   done
 }
