@@ -70,8 +70,32 @@ func build(t *testing.T, flags ...string) string {
 
 func TestRunWithFaults(t *testing.T) {
 	t.Parallel()
+	runWithFaults(t, lightScenario)
+}
+
+func TestRunWithFaultsAndNoNotaries(t *testing.T) {
+	t.Parallel()
+	runWithFaults(t, func(t *testing.T, events string) string {
+		light := logtest.Must(os.ReadFile(lightScenario(t, events)))
+		return write(t, "scenario.json", `{"no_notaries": true, `+string(light[1:]))
+	})
+}
+
+func TestRunWithFaultsOfNotaries(t *testing.T) {
+	t.Parallel()
+	report := reportOf(t, 0, "run", "--dir", t.TempDir(), lightScenario(t, `
+		{"at": "0.2s", "do": "pause", "target": "notary:a", "for": "500ms"},
+		{"at": "1s", "do": "wipe", "target": "notary:b"},
+		{"at": "4s", "do": "power_cut", "target": "voters"},
+		{"at": "4s", "do": "power_cut", "target": "notaries", "for": "300ms"}`))
+	if report.Saved != report.Submitted || report.Notaries["a-notary"].BytesSent == 0 || report.Checks[record.Restore] == 0 {
+		t.Errorf("saved %d of %d, with the notaries %+v and the checks %v", report.Saved, report.Submitted, report.Notaries, report.Checks)
+	}
+}
+
+func runWithFaults(t *testing.T, scenarioOf func(t *testing.T, events string) string) {
 	dir := t.TempDir()
-	report := reportOf(t, 0, "run", "--dir", dir, lightScenario(t, `
+	report := reportOf(t, 0, "run", "--dir", dir, scenarioOf(t, `
 		{"at": "0.2s", "do": "backup", "target": "voter:a", "name": "old"},
 		{"at": "0.5s", "do": "kill", "target": "voter:fastest", "for": "300ms"},
 		{"at": "0.5s", "do": "hold", "target": "learners:50%", "behind": 100},

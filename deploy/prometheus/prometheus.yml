@@ -17,4 +17,4 @@ scrape_configs:
     static_configs:
       # The rules and the dashboard group nodes by this label.
       - labels: {cluster: bank}
-        targets: ["fra.example:7400", "par.example:7400", "mil.example:7400"]
+        targets: ["fra.example:7400", "par.example:7400", "mil.example:7400", "fra-2.example:7400", "par-2.example:7400", "mil-2.example:7400"]

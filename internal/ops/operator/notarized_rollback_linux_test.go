@@ -30,7 +30,7 @@ func TestAVoterThatGoesBackWithItsMemoryForksNothingBesideAPeerThatWasAway(t *te
 	away.Start()
 	a.AwaitOwnAlarm("voter_unproven")
 	mustStayStopped(t, c)
-	c.MustFail(exitVetoed, resume("--no-witnesses", "--without", "b", "--timeout", "3s"), "nothing was resumed")
+	c.AwaitFailure(exitVetoed, resume("--no-witnesses", "--without", "b", "--timeout", "3s"), "nothing was resumed")
 	b.Start()
 	c.AwaitVoting()
 	mustSave(t, c, "pay Bob")

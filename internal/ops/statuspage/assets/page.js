@@ -57,6 +57,7 @@ const lagCell = (node) =>
 function showVoters({ cluster, samples }) {
   const rows = [...cluster.voters, ...cluster.unseated].map((node) => {
     const latency = samples.at(-1)?.by_seat[node.seat];
+    const notary = cluster.notaries?.find((n) => n.notary_of === node.name);
     return [
       node.seat ? node.seat + (node.seat === cluster.leader ? ', leader' : '') : 'none',
       node.name,
@@ -67,9 +68,10 @@ function showVoters({ cluster, samples }) {
       lagCell(node),
       latency ? `${duration(latency.p50)} / ${duration(latency.p99)}` : '–',
       Object.entries(node.round_trips_ms ?? {}).map(([seat, ms]) => `${seat} ${ms.toFixed(1)} ms`).join(', ') || '–',
+      notary ? html('span', { class: notary.detail ? 'bad' : '', title: notary.detail ?? '' }, `${notary.name}: ${notary.state}`) : '–',
     ];
   });
-  table('voters', ['Seat', 'Node', 'Address', 'State', 'Generation', 'Verified', 'Lag', 'p50 / p99', 'Round trips'], rows);
+  table('voters', ['Seat', 'Node', 'Address', 'State', 'Generation', 'Verified', 'Lag', 'p50 / p99', 'Round trips', 'Notary'], rows);
 }
 
 function showRelays({ cluster }) {

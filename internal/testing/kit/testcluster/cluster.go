@@ -304,11 +304,29 @@ func (c *Cluster) MustRun(args ...string) string {
 // MustFail is Run for a command that must end with this exit code, and print all of these texts.
 func (c *Cluster) MustFail(code int, args []string, texts ...string) {
 	c.t.Helper()
-	out := c.Run(args...)
-	missing := slices.ContainsFunc(texts, func(text string) bool { return !strings.Contains(out.Stdout+out.Stderr, text) })
-	if out.Code != code || missing {
-		c.t.Errorf("tally %s: exit code %d, want %d and %q\n%s%s", strings.Join(args, " "), out.Code, code, texts, out.Stdout, out.Stderr)
+	if err := c.Run(args...).check(code, args, texts); err != nil {
+		c.t.Error(err)
 	}
+}
+
+// AwaitFailure is MustFail for a command that gives its reason only when its --timeout ends. On a starved machine
+// that can be before any node has answered, so it is run until it has that reason. It must never succeed.
+func (c *Cluster) AwaitFailure(code int, args []string, texts ...string) {
+	c.t.Helper()
+	c.Await(func() error {
+		out := c.Run(args...)
+		if out.Code == 0 {
+			c.t.Fatalf("tally %s succeeded:\n%s", strings.Join(args, " "), out.Stdout)
+		}
+		return out.check(code, args, texts)
+	})
+}
+
+func (out Output) check(code int, args, texts []string) error {
+	if out.Code != code || slices.ContainsFunc(texts, func(text string) bool { return !strings.Contains(out.Stdout+out.Stderr, text) }) {
+		return fmt.Errorf("tally %s: exit code %d, want %d and %q\n%s%s", strings.Join(args, " "), out.Code, code, texts, out.Stdout, out.Stderr)
+	}
+	return nil
 }
 
 // AwaitAlarm waits until tally status would show an alarm for a node, or for the cluster if the name is empty.
