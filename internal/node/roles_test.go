@@ -101,7 +101,7 @@ func TestEachRoleIsRefusedAllThatItMayNotDo(t *testing.T) {
 
 func partyWith(t *testing.T, c *testcluster.Cluster, role pki.Roles) config.Party {
 	name := "only-" + role.String()
-	if !role.Has(nodes) {
+	if !role.Has(pki.Server) {
 		c.AddUser(name, role)
 		_, party := c.Party(name)
 		return party

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -46,6 +47,9 @@ A cluster that has no notaries needs --notary for each seat, or --no-notaries. S
   tally upgrade finish --dry-run`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if len(notaries.given) > 0 && !command.Flags().Changed("timeout") {
+				a.timeout = time.Minute // each voter in turn takes a new key
+			}
 			return a.withOperator(command.Context(), func(ctx context.Context, o *operator.Operator) error {
 				folder, err := a.folder()
 				if err != nil {
@@ -83,7 +87,7 @@ func (a *app) finishUpgrade(ctx context.Context, o *operator.Operator, flags not
 		return err
 	}
 	var notaries site.Notaries
-	if !plan.Blocked(leaveLearners) {
+	if plan.Finished() || !plan.Blocked(leaveLearners) {
 		if notaries, err = flags.choose(!plan.Finished() && plan.LacksNotaries()); err == nil {
 			err = o.CheckNotaries(ctx, plan, notaries)
 		}

@@ -232,7 +232,7 @@ func TestVotersThatAreSwappedInOrMovedHaveNotaries(t *testing.T) {
 
 func TestAnUpgradeInstallsNotariesUnderLoad(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{ThirdRules: true})
+	c := testcluster.Start(t, testcluster.Options{ThirdRules: true, Learners: 1})
 	load, finish := c.StartLoad(), []string{"upgrade", "finish"}
 	for _, voter := range c.Voters {
 		n := spareNotary(c, voter.Name+"-notary")
@@ -244,7 +244,10 @@ func TestAnUpgradeInstallsNotariesUnderLoad(t *testing.T) {
 	if rules := c.Voters[0].Status().GetState().GetRules(); rules != 3 {
 		t.Fatalf("a refusal or a dry run has put rules %d in force", rules)
 	}
+	c.MustRun("upgrade", "finish") // This leaves it as an interrupted command could.
+	c.Learners[0].Stop()           // It stands in the way of no notary.
 	c.MustRun(finish...)
+	mustUse(t, c.Voters[2], c.Notaries[2])
 	c.MustRun(finish...)
 	cutPower(t, votersAndNotaries(c))
 	load.Finish(c.Voters...)
@@ -274,4 +277,17 @@ func TestNotariesFollowARotationOfTheCAAndStillEndAPowerCut(t *testing.T) {
 	c.MustRun("status", "--wait")
 	cutPower(t, votersAndNotaries(c))
 	load.Finish(c.Voters...)
+}
+
+func TestARotationDoesNotFinishBehindTheBackOfANotary(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	c.MustRun("credentials", "rotate-ca", "begin", "--dir", c.Dir)
+	c.MustRun("status", "--wait")
+	c.Notaries[0].Stop()
+	c.MustRun("credentials", "renew", "--all", "--dir", c.Dir)
+	finish := []string{"credentials", "rotate-ca", "finish", "--dir", c.Dir}
+	c.AwaitFailure(exitUnavailable, append(finish, "--timeout", "6s"), "a-notary")
+	c.Notaries[0].Start()
+	c.MustRun(finish...)
 }

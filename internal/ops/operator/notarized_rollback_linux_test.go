@@ -1,14 +1,19 @@
 package operator_test
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"tally/internal/consensus"
 	"tally/internal/net/pki"
+	"tally/internal/storage/archive/s3test"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
 )
@@ -156,6 +161,28 @@ func TestAWitnessVetoesAnUnattendedStart(t *testing.T) {
 			c.MustFail(exitVetoed, resume("--no-witnesses"), "nothing was resumed", "successor")
 		})
 	}
+}
+
+func TestAnUnattendedStartHearsOutASlowArchive(t *testing.T) {
+	testkit.Slow(t)
+	s3test.SetKeys(t)
+	var answersFrom atomic.Int64
+	bucket := s3test.NewMock(t)
+	slow := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(time.Until(time.UnixMilli(answersFrom.Load())))
+		bucket.ServeHTTP(w, r)
+	}))
+	t.Cleanup(slow.Close)
+	c := startNotarized(t, testcluster.Options{Horizon: 5 * time.Second, Args: []string{"--archive", "s3://" + s3test.Bucket + "/archive?endpoint=" + slow.URL, "--retain", "1MiB"}})
+	all := votersAndNotaries(c)
+	rollBack := copyStoppedDisks(t, all)
+	each(all, start)
+	c.Prune(1, c.Voters[0])
+	each(all, (*testcluster.Node).Kill)
+	rollBack()
+	answersFrom.Store(time.Now().Add(consensus.DefaultTiming().WitnessWait() * 2).UnixMilli())
+	each(all, start)
+	mustStayStopped(t, c)
 }
 
 // A learner that goes back with its memory cannot be told from one that was paused, which may answer.

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tally/internal/api/gen/tallyv1"
 	"tally/internal/net/pki"
 )
 
@@ -34,8 +36,9 @@ func (o *Operator) AwaitRenewals(ctx context.Context) {
 
 // Reliance names the nodes that a change of trust would shut out, by the certificates that they show now.
 type Reliance struct {
+	// Seated are the seats' voters, and their notaries.
 	Seated, Others []string
-	// Silent are the seated voters that could not be asked.
+	// Silent are those of the seats that could not be asked.
 	Silent []string
 }
 
@@ -65,13 +68,13 @@ func (o *Operator) Reliance(ctx context.Context, next pki.Trust) (r Reliance, _ 
 		})
 	}
 	_ = asking.Wait() // none fails
-	for _, seat := range newestMembership(best).GetSeats() {
-		if certificate := shown[seat.GetIdentity()]; certificate == nil {
-			r.Silent = append(r.Silent, seat.GetIdentity())
+	for _, name := range neededToVote(newestMembership(best), answers) {
+		if certificate := shown[name]; certificate == nil {
+			r.Silent = append(r.Silent, name)
 		} else if next.Check(certificate) != nil {
-			r.Seated = append(r.Seated, seat.GetIdentity())
+			r.Seated = append(r.Seated, name)
 		}
-		delete(shown, seat.GetIdentity())
+		delete(shown, name)
 	}
 	for name, certificate := range shown {
 		if next.Check(certificate) != nil {
@@ -79,6 +82,17 @@ func (o *Operator) Reliance(ctx context.Context, next pki.Trust) (r Reliance, _ 
 		}
 	}
 	return r, nil
+}
+
+// neededToVote names the seats' voters, and the notaries that those say they have.
+func neededToVote(membership *tallyv1.Membership, answers map[string]answer) (names []string) {
+	for _, seat := range membership.GetSeats() {
+		names = append(names, seat.GetIdentity())
+		if link := answers[seat.GetAddress()].status.GetVoter().GetNotary(); link != nil {
+			names = append(names, cmp.Or(link.GetName(), link.GetAddress()))
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(names)))
 }
 
 func (o *Operator) certificateAt(ctx context.Context, address string) *x509.Certificate {

@@ -86,7 +86,7 @@ func (s *Site) AwaitCopies(ctx context.Context, cluster *operator.Operator, forc
 		case len(behind) > 0:
 			return fmt.Errorf("%w: %s; copy credential.pem to each", ErrInUse, listOf(behind))
 		case len(r.Silent) > 0:
-			err = fmt.Errorf("%w from the voters %s", operator.ErrUnreachable, listOf(r.Silent))
+			err = fmt.Errorf("%w from the voters or notaries %s", operator.ErrUnreachable, listOf(r.Silent))
 		}
 		if force && ctx.Err() == nil { // a survey that was cut short shows nothing
 			return nil
@@ -249,7 +249,7 @@ func (s *Site) awaitRenewed(ctx context.Context, cluster *operator.Operator, nex
 		case len(behind) > 0 && !force:
 			return fmt.Errorf("these nodes have not renewed yet: %s; start them or revoke them, or add --force: one that has enrolled renews when it returns", listOf(behind))
 		case len(r.Seated) > 0:
-			return fmt.Errorf("%w: %s; they hold seats, and their logs say why they do not renew", ErrInUse, listOf(r.Seated))
+			return fmt.Errorf("%w: %s; the seats need them, and their logs say why they do not renew", ErrInUse, listOf(r.Seated))
 		}
 		return nil
 	})

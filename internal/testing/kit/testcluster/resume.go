@@ -23,7 +23,8 @@ func (c *Cluster) Resume(flags ...string) {
 // One that serves may not have yet: a barrier that took over 5 s makes it ready, but no witness.
 func (n *Node) AwaitWitness() {
 	n.cluster.t.Helper()
-	n.AwaitReady() // Until then the record may be that of its last run.
+	// Until it is ready, the record may be that of its last run. Its process need not be this package's.
+	n.cluster.Await(func() error { return n.cluster.Operator.Probe(n.cluster.Context(), n.Address, operator.Ready) })
 	n.cluster.Await(func() error {
 		record, err := os.ReadFile(filepath.Join(n.DataDir, "held"))
 		if err == nil && (len(record) < 2 || record[1] != 0) {
