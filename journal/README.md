@@ -26,6 +26,8 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 |---|---|---|
 | [no-second-history](no-second-history.md) | Permits: why a power cut waits for an operator | **In part replaced.** With [notaries](notaries.md) it does not. |
 | [notaries](notaries.md) | An outside record of each vote: its rules, its price, and the unattended start | |
+| [no-second-history](no-second-history.md) | Permits: why a power cut waits for an operator | |
+| [running-a-notary](running-a-notary.md) | A notary's process: its files, how its voter finds it, and its credentials | |
 | [catch-up-by-the-feed](catch-up-by-the-feed.md) | Why a lagging voter fetches certified blocks | |
 | [a-laggards-source](a-laggards-source.md) | Which source it picks | |
 | [retiring-and-moving](retiring-and-moving.md) | Refusing a retired voter, and changing an address | |

@@ -42,7 +42,7 @@ var allowed = map[string]pki.Roles{
 	"LogService/Barrier": readers | pki.Admin, "LogService/Tail": nodes | pki.Reader,
 }
 
-var allowedPaths = map[string]pki.Roles{"/metrics": watchers, "/livez": everyone, "/readyz": everyone}
+var allowedPaths = map[string]pki.Roles{"/metrics": watchers, "/livez": everyone | pki.Notary, "/readyz": everyone | pki.Notary}
 
 func everyMethod() (methods []protoreflect.MethodDescriptor) {
 	protoregistry.GlobalFiles.RangeFilesByPackage("tally.v1", func(file protoreflect.FileDescriptor) bool {
