@@ -121,12 +121,13 @@ func (r *Report) gatherUsage(records []*Record) report.Usage {
 	for _, own := range records {
 		for name, use := range own.Nodes {
 			use.BytesSent = sent[name]
-			if use.Role == cluster.Learner {
+			switch use.Role {
+			case cluster.Learner:
 				usage.Learners = append(usage.Learners, use.Resources)
 				r.Footprints["learners"] = worstOf(r.Footprints["learners"], use.Footprint)
-			} else if use.Role == cluster.Notary {
+			case cluster.Notary:
 				usage.Notaries[name] = use.Resources
-			} else {
+			default:
 				usage.Voters[name], r.Footprints[name] = use.Resources, use.Footprint
 			}
 		}
