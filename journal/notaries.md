@@ -67,7 +67,9 @@ The guess was that overlapping the next sync would win most of it back. It won a
 **Can the notary replace the sync of `head`?** For votes, yes: damage to the last records leaves the disk behind its notary, which finds that. But it gains nothing once a call takes as long as a sync, and a call contains one.
 And `head` still finds that damage when the notary has been lost too. So it stays.
 
-The same four builds ran as processes on one host at 2,000 commands/s, but that host's load was over 150. Their medians ran from 28 to 87 ms with no order, and say nothing.
+Builds with `head` in each place, and with no notary, ran as processes on one host at 2,000 commands/s, but that host's load was over 150. Their medians ran from 28 to 87 ms with no order, and say nothing.
+On a quiet 32-core VM, with data in memory, `steady.json` had medians of 17.8, 16.6 and 18.0 ms at 9981875a. With notaries, and the other changes up to 01cb843b, they were 18.9, 19.2 and, while the host was busy, 24.6.
+The 99th percentiles went from 31.8, 29.0 and 31.9 to 32.8, 33.2 and 43.6. So no notary that trails the votes was built.
 
 Since the disk may be several syncs ahead, a stamp lists up to four digests. Finding them in earlier stamps would have been smaller, but a dead notary would then have pinned the journal.
 
@@ -78,6 +80,7 @@ The old models give the same counts as before over 1,000 seeds each, so a cluste
 
 - The first failures were the simulator's own. It took a reverted machine for recovered before its notary had refused it, and then harmed a second. And it leapt the clock of an image that no peer had agreed with.
 - Reverting at random hardly ever gave a leader two lives in one slot: 85 times in 25,000 seeds. A fault that repeats one moment while the notary is down gives 353 in 3,000.
+- Without the rule on two proposals, the log forked at seed 14,356 of `notarised-any`, and at none before. So a few thousand seeds say little of that rule.
 - Of the planted bugs, random seeds missed one in 6,000: an emptied notary that takes up any record. A scripted test catches it.
 
 ## What stays

@@ -36,7 +36,7 @@ func (m *machine) takeImage() *image {
 		i.recorded = m.notary.Records[i.record].Digest.Syncs
 	}
 	if m.process != nil {
-		i.process = m.process.clone()
+		i.process = m.clone()
 	}
 	m.images = append(m.images, i)
 	return i
