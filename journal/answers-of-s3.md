@@ -32,7 +32,7 @@ Ten tests against mocks were written first, and all failed. They found more of t
 |---|---|---|
 | An ignored `Range` | Refuse, or skip to the offset | Skip. HTTP allows it, and nodes may have pruned before the gateway changed. |
 | Telling an object from a proxy's page | Refuse `text/html`, or demand an `ETag` | The `ETag`, since a page may be of any type. A write with none is read back and not refused, since that costs only a request. |
-| A listing that lags and does not say so | Trust it, or ask by name | Ask by name, before anything is called missing or last. A sound archive pays two small reads for "last", and none for "missing". |
+| A listing that lags and does not say so | Trust it, or ask by name | Ask by name, before anything is called missing or last. A sound archive pays a small read for "last", and none for "missing". |
 | A loss of thousands of packs | Ask for each at every check, or once | Once, 32 at a time. The first pack of the run is asked for every time. |
 | Signed headers | Drop `Accept-Encoding`, or sign only what version 4 demands | The second. A cache also drops `Range` and `If-None-Match`, and answers are checked anyway. |
 

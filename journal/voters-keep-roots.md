@@ -37,4 +37,4 @@ The design expected to delete the stand-in summaries, the `agreed` file, and the
 - A learner with no state saves its last copies by `agreed` when no voter answers, which is just when they matter.
 - A stranded learner saves its packs before any give-up. Without that they would have one copy until an operator acts.
 
-So this change adds about 600 lines, and deletes almost none.
+So this change adds about 900 lines, and deletes almost none.

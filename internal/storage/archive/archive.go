@@ -87,8 +87,8 @@ type Archive struct {
 	proved    *lru.Cache[subtree, verify.Hash]
 	singles   *lru.Cache[single, Record]
 
-	elsewhere atomic.Pointer[roots.Source]    // see UseRoots
-	kept      *lru.Cache[roots.Subtree, node] // what that has answered
+	elsewhere atomic.Pointer[roots.Source]          // see UseRoots
+	kept      *lru.Cache[roots.Subtree, keptAnswer] // what that has answered
 
 	claim     claim
 	fetches   singleflight.Group // of heads
@@ -130,7 +130,7 @@ func New(objects bucket.Bucket, genesis verify.Genesis) (*Archive, error) {
 	a.singles, errs[4] = lru.New[single, Record](cachedSingles)
 	a.turns, errs[5] = lru.New[[3]uint64, int](checkedRanges)
 	a.foundGone, errs[6] = lru.New[uint64, struct{}](countedPacks)
-	a.kept, errs[7] = lru.New[roots.Subtree, node](cachedSummaries)
+	a.kept, errs[7] = lru.New[roots.Subtree, keptAnswer](cachedSummaries)
 	return a, errors.Join(errs[:]...)
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -48,20 +49,30 @@ func (a *Archive) keptFirst(ctx context.Context, s roots.Subtree) (node, error) 
 	return a.fromHeads(ctx, s)
 }
 
+// keptAnswer is what the kept roots had of a subtree. If they lacked it, they are asked again after a time.
+type keptAnswer struct {
+	node     node
+	askAgain time.Time
+}
+
+// unknownFor keeps the readers of a range that is lost for good from calling the voters with every read.
+const unknownFor = 2 * time.Second
+
 func (a *Archive) fromKept(ctx context.Context, s roots.Subtree) (node, error) {
-	if n, ok := a.kept.Get(s); ok {
-		return n, nil
-	}
 	source := a.elsewhere.Load()
-	if source == nil {
+	if known, ok := a.kept.Get(s); ok && known.askAgain.IsZero() {
+		return known.node, nil
+	} else if source == nil || time.Now().Before(known.askAgain) {
 		return node{}, roots.ErrUnknown
 	}
 	run, err := (*source)(ctx, s, 1)
-	if err != nil {
-		return node{}, err
+	if err == nil {
+		a.kept.Add(s, keptAnswer{node: run[0]})
+		return run[0], nil
+	} else if ctx.Err() == nil {
+		a.kept.Add(s, keptAnswer{askAgain: time.Now().Add(unknownFor)})
 	}
-	a.kept.Add(s, run[0])
-	return run[0], nil
+	return node{}, err
 }
 
 // fromHeads asks the last pack of a subtree, and then the last of its right sibling.

@@ -1,8 +1,12 @@
 package archive_test
 
 import (
+	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"tally/internal/storage/archive"
 	"tally/internal/storage/disk"
@@ -70,6 +74,30 @@ func TestRootsThatWereLostBeforeAVoterKeptThemAreNamed(t *testing.T) {
 	if _, holes := keptRoots(t, m, anchorAt(sample(), 5*pack)); len(holes) != 1 || holes[0].String() != "the entries from index 0 up to 16384" {
 		t.Fatalf("the holes are %v", holes)
 	}
+}
+
+func TestRootsThatNobodyHasAreNotAskedForWithEveryRead(t *testing.T) {
+	t.Parallel()
+	m, anchor := saved(t, sample()), anchorAt(sample(), 5*pack)
+	m.losePack(3)
+	m.losePack(4)
+	synctest.Test(t, func(t *testing.T) {
+		a, asked := m.open(), atomic.Int64{}
+		a.UseRoots(func(context.Context, roots.Subtree, int) ([]roots.Node, error) {
+			asked.Add(1)
+			return nil, roots.ErrUnknown
+		})
+		for round := range int64(3) {
+			for range 10 {
+				_, err := a.Record(t.Context(), anchor, 0)
+				testkit.WantError(t, err, archive.ErrMissing)
+			}
+			if asked.Load() != round+1 {
+				t.Fatalf("after %d minutes it has asked %d times", round, asked.Load())
+			}
+			time.Sleep(time.Minute)
+		}
+	})
 }
 
 func TestHeadsOfAnotherHistoryHideNoTruePack(t *testing.T) {
