@@ -27,3 +27,6 @@ func (l *Ledger) Tables() *machine.Tables {
 	}
 	return &l.book.tables
 }
+
+// VersionUnder is the newest version that a release with those rules can run. Each came with the rules of its number.
+func (l *Ledger) VersionUnder(rules uint64) uint64 { return min(l.Version(), rules) }

@@ -1,7 +1,7 @@
 import assert from 'node:assert/strict';
 import { readFileSync } from 'node:fs';
 import test from 'node:test';
-import { State, checkBalance, checkBarrier, checkTail } from './state.mjs';
+import { Attested, State, checkBalance, checkBarrier, checkTail } from './state.mjs';
 import { Trust, base64, leafHash } from './tally.mjs';
 
 const vectors = JSON.parse(readFileSync(new URL('../../verify/testdata/proofs.json', import.meta.url)));
@@ -18,13 +18,26 @@ const checks = {
   barrier: ({ challenge, proof }) => checkBarrier(trust, base64(challenge), proof),
 };
 
-for (const vector of vectors.proofs) {
-  test(`${vector.valid ? 'accepts' : 'refuses'} ${vector.name}`, () => {
-    const check = () => checks[vector.type](vector);
-    if (vector.valid) check();
-    else assert.throws(check, { name: 'Error' }); // a refusal, and not a slip such as a TypeError
-  });
+function judge(proofs, byType) {
+  for (const vector of proofs) {
+    test(`${vector.valid ? 'accepts' : 'refuses'} ${vector.name}`, () => {
+      const check = () => byType[vector.type](vector);
+      if (vector.valid) check();
+      else assert.throws(check, { name: 'Error' }); // a refusal, and not a slip such as a TypeError
+    });
+  }
 }
+
+judge(vectors.proofs, checks);
+
+const newest = JSON.parse(readFileSync(new URL('../../verify/testdata/attestations.json', import.meta.url)));
+const voters = new Trust(newest.genesis);
+const attested = new Attested(voters, newest.attestation, new State(voters, newest.state));
+judge(newest.proofs, {
+  attestation: ({ proof }) => new Attested(voters, proof),
+  row: ({ proof }) => attested.checkRow(proof),
+  outcome: ({ index, proof }) => attested.checkOutcome(BigInt(index), proof),
+});
 
 test('a row shows only its own account', () => {
   const rows = [vectors.proofs.find(({ name }) => name === 'account 100').proof];

@@ -17,7 +17,7 @@ export const i64 = integer(8, BigInt.asIntN);
 export const bytes = (value) => join(u32(Buffer.byteLength(value)), value);
 export const base64 = (text) => Buffer.from(text, 'base64');
 
-function reader(buffer) {
+export function reader(buffer) {
   const take = (n) => {
     require(n <= buffer.length, 'an encoding ends early');
     const taken = buffer.subarray(0, n);
@@ -150,12 +150,16 @@ export class Trust {
     require(c.epoch === this.epoch && c.size >= this.#start, `the certificate is not of epoch ${this.epoch}`);
     require(c.signatures[0].seat !== c.signatures[1].seat, 'one seat signed twice');
     for (const { seat, blob } of c.signatures) {
-      require(seat < 3, 'there is no such seat');
-      const raw = base64(this.membership.seats[seat].key);
-      const key = createPublicKey({ format: 'jwk', key: { kty: 'OKP', crv: 'Ed25519', x: raw.toString('base64url') } });
-      const keyID = sha256(`seat-${seat + 1}\n`, [1], raw).subarray(0, 4);
-      require(keyID.equals(blob.subarray(0, 4)) && verify(null, Buffer.from(signedText(c)), key, blob.subarray(4)), 'a false signature');
+      this.checkSignature(seat, Buffer.from(signedText(c)), blob.subarray(4));
+      const keyID = sha256(`seat-${seat + 1}\n`, [1], base64(this.membership.seats[seat].key)).subarray(0, 4);
+      require(keyID.equals(blob.subarray(0, 4)), 'a false signature');
     }
+  }
+
+  checkSignature(seat, text, signature) {
+    require(seat < 3, 'there is no such seat');
+    const x = base64(this.membership.seats[seat].key).toString('base64url');
+    require(verify(null, text, createPublicKey({ format: 'jwk', key: { kty: 'OKP', crv: 'Ed25519', x } }), signature), 'a false signature');
   }
 
   follow(handover) {

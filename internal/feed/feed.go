@@ -1,6 +1,6 @@
 // Package feed copies ranges of the certified log from node to node. Every node runs one feed Node.
 //
-// That is how a voter catches up, how a store is repaired, and how nodes of this release and the last feed each other.
+// That is how a voter catches up, and how a store is repaired.
 // The stream that keeps learners current is package mesh's.
 //
 // No source is trusted. A block counts only once the local Log has verified it, and a source that sends a bad one is dropped.
@@ -40,9 +40,6 @@ type Config struct {
 	// Latency is how long a voter's commands have taken to be saved of late. Serving old entries
 	// slows down when it rises. It may be nil.
 	Latency func() time.Duration
-	// Barrier logs the nonces of learners of the second release. They are fed if it is set, until Switched.
-	Barrier  func(nonces []byte) error
-	Switched func() bool
 	// Hints names more voters for Follow to try. It may be nil.
 	Hints func() []string
 	// Learners lists full learners that are likely to hold the log. It may be nil.
@@ -78,7 +75,6 @@ type Node struct {
 	searches     atomic.Uint32          // for a source, since one was last found
 	introduced   atomic.Pointer[string] // a follower's address, for the next search alone
 	snapshotting sync.Mutex
-	tree         treeTop
 
 	mu      sync.Mutex
 	hearsay []string // voters' addresses as other nodes name them
@@ -88,7 +84,6 @@ type Node struct {
 func New(cfg Config) *Node {
 	n := &Node{
 		cfg: cfg, rangeSlots: pace.NewSlots(rangeStreams, 1), singleSlots: pace.NewSlots(singleReads, singleReadsEach),
-		tree: treeTop{slots: map[*conn][]TreeLearner{}},
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	if cfg.Voter {

@@ -10,16 +10,15 @@ import (
 )
 
 // A connection carries frames, each a tag and one of the messages below. The protocol's version
-// is in its ALPN name. The first message is an ask, an introduction, or a join from a learner of the second release.
+// is in its ALPN name. The first message is an ask or an introduction.
 const (
-	tagTree uint8 = iota
-	tagAsk
+	tagAsk uint8 = 1 + iota
 	tagOffer
 	tagRequest
 	tagEntries
 	tagSeal
 	tagEnd
-	tagNonces
+	_ // no longer in use
 	tagCensus
 	tagSurvey
 	tagIntroduction
@@ -39,6 +38,30 @@ type ask struct{}
 
 // survey follows an offer, and asks for learners to fetch from. It is answered by a census of a few.
 type survey struct{}
+
+// census lists the addresses of some learners.
+type census []string
+
+// censusBlank is the length of the fields after an address, which are no longer in use.
+const censusBlank = 4 + 1 + 8 + 4
+
+func (m census) encode(w *wire.Writer) {
+	w.U8(tagCensus)
+	w.U32(uint32(len(m)))
+	for _, address := range m {
+		w.Text("")
+		w.Text(address)
+		w.Raw(make([]byte, censusBlank))
+	}
+}
+
+func readCensus(r *wire.Reader) census {
+	m := make(census, r.Count(4+4+censusBlank))
+	for i := range m {
+		_, m[i], _ = r.Text(), r.Text(), r.Raw(censusBlank)
+	}
+	return m
+}
 
 // introduction is all that its connection carries. It says that a follower at this address holds more than its source.
 type introduction struct{ Address string }
@@ -124,10 +147,6 @@ func encode(m any) []byte {
 		w.U8(uint8(m.Reason))
 	case census:
 		m.encode(&w)
-	case welcome:
-		m.encode(&w)
-	case redirect:
-		m.encode(&w)
 	default:
 		panic(fmt.Sprintf("feed: %T is no message", m))
 	}
@@ -156,10 +175,6 @@ func decode(frame []byte) (m any, err error) {
 		m = end{Serial: r.U32(), Reason: endReason(r.Below(uint8(endReasons)))}
 	case tagCensus:
 		m = readCensus(r)
-	case tagTree:
-		m = readTree(r)
-	case tagNonces:
-		m = readNonces(r)
 	default:
 		r.Fail("no message has the tag %d", tag)
 	}

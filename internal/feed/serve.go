@@ -32,10 +32,6 @@ func (n *Node) Serve(tc *transport.Conn) {
 		if c.Peer.Roles.Has(pki.Voter) {
 			n.introduced.Store(&m.Address)
 		}
-	case join:
-		if n.feedsTree() && c.Peer.Roles.Has(pki.Learner) {
-			n.serveTree(ctx, c, m)
-		}
 	}
 }
 
@@ -57,11 +53,7 @@ func (n *Node) serveRanges(ctx context.Context, c *conn) {
 			if !c.Peer.Roles.Has(pki.Voter) {
 				return
 			}
-			var few census
-			for _, address := range n.spares() {
-				few = append(few, TreeLearner{Address: address})
-			}
-			err = c.write(nil, few)
+			err = c.write(nil, census(n.spares()))
 		default:
 			return
 		}

@@ -99,9 +99,5 @@ func (n *Node) askForSpares(ctx context.Context, address string) []string {
 	}
 	m, _ := s.read() // no answer is no list
 	list, _ := m.(census)
-	var addresses []string
-	for _, learner := range list[:min(len(list), maxAsked)] {
-		addresses = append(addresses, learner.Address)
-	}
-	return addresses
+	return list[:min(len(list), maxAsked)]
 }

@@ -75,12 +75,11 @@ func New(cfg Config) *Learner {
 	if v := cfg.Voter; v != nil {
 		cfg.Replica.SignWith(v.Attest)
 		ranges.Voter, ranges.Latency, ranges.Hints, ranges.Snapshot = true, v.Latency, l.otherVoters, l.replaceVotersLog
-		ranges.Barrier = func(nonces []byte) error { return v.Log(verify.KindBarrier, nonces) }
-		ranges.Switched = func() bool { return cfg.Replica.Facts().Switched() }
 		stripes.Voter = &mesh.Voter{
 			Sealer: v.Sealer, Amend: l.amendRoster, Latency: v.Latency,
-			Starved: func(name, address string, size uint64) { l.register.Starved(name, address, size) },
-			Barrier: ranges.Barrier, Switched: ranges.Switched,
+			Starved:  func(name, address string, size uint64) { l.register.Starved(name, address, size) },
+			Barrier:  func(nonces []byte) error { return v.Log(verify.KindBarrier, nonces) },
+			Switched: func() bool { return cfg.Replica.Facts().Switched() },
 		}
 	}
 	stripes.Skip = func(ctx context.Context, sources []feed.Holder) { l.Skip(ctx, sources) }
@@ -108,17 +107,7 @@ func (l *Learner) Run(ctx context.Context) error {
 }
 
 // Status describes the node's part in the mesh.
-func (l *Learner) Status() mesh.Status {
-	status := l.mesh.Status()
-	// An upgrade must not be finished without knowing of these. One that has gone back is still in the roster.
-	for _, old := range l.TreeLearners() {
-		status.Learners = slices.DeleteFunc(status.Learners, func(listed mesh.Learner) bool { return listed.Name == old.Name })
-		row := mesh.Learner{Size: old.Size, Lag: old.Lag}
-		row.Name, row.Address, row.Parent, row.Thin = old.Name, old.Address, old.Parent, old.Thin
-		status.Learners = append(status.Learners, row)
-	}
-	return status
-}
+func (l *Learner) Status() mesh.Status { return l.mesh.Status() }
 
 // Witnesses picks some of the seeds and of the roster's learners at random, whether or not they have been heard of late.
 func (l *Learner) Witnesses(most int) []string {
