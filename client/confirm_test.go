@@ -8,7 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+
 	"tally/client"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1/tallyv1connect"
 	"tally/internal/base/wait"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/counter"
@@ -95,6 +100,25 @@ func TestTheResultOfAVoterWhoseStateIsWrongIsNeverConfirmed(t *testing.T) {
 				t.Errorf("the receipt said %q, and then %q was confirmed: %v", early, receipt.Result, receipt.Confirmed)
 			}
 		})
+	}
+}
+
+func TestASingleCallThatAsksForItGetsOnlyAConfirmedResult(t *testing.T) {
+	c := startCounting(t, testcluster.Options{})
+	wrong := c.Voters[0]
+	wrong.Stop()
+	wrong.Start(counter.Flag + "differs")
+	wrong.AwaitReady()
+	c.AwaitVoting()
+	_, party := c.Party("admin")
+	web := party.Transport(nil).HTTPClient()
+	defer web.CloseIdleConnections()
+	request := &tallyv1.SubmitRequest{Command: &tallyv1.Command{Id: client.NewID().String(), Data: []byte("odd"), Confirm: true}}
+	for _, n := range c.Voters[:2] {
+		response, err := tallyv1connect.NewLogServiceClient(connect.NewClient(connecthttp.NewTransport(web, "https://"+n.Address))).Submit(c.Context(), request)
+		if result := string(response.GetEntry().GetResult()); (err == nil || n != wrong) && result != "0" {
+			t.Errorf("voter %s gives %q: %v", n.Name, result, err)
+		}
 	}
 }
 

@@ -22,7 +22,7 @@ func (s *Server) Execute(ctx context.Context, m *tallyv1.LedgerCommand) (*tallyv
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
-	command := &tallyv1.Command{Id: m.GetId(), Data: data, Attachment: []byte(m.GetMemo())}
+	command := &tallyv1.Command{Id: m.GetId(), Data: data, Attachment: []byte(m.GetMemo()), Confirm: s.Replica.Attests()}
 	if m.GetOpen() != nil && s.Replica.View().Facts.Rules() >= verify.ThirdRules {
 		command.Data = ledger.NameOwner(data, caller.Name)
 	}

@@ -106,7 +106,7 @@ type Command struct {
 	// The first eight bytes of the entry's leaf hash, as a big-endian number. A command that does not match
 	// it is never saved. If it is zero, the voter takes it from the bytes that arrive.
 	Checksum uint64 `protobuf:"fixed64,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	// On a stream, asks for a Confirmation after the receipt.
+	// On a stream, asks for a Confirmation after the receipt. A single call answers only once two voters agree on the result.
 	Confirm       bool `protobuf:"varint,6,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1,0 +1,74 @@
+# Confirming results and rows between state hashes
+
+## The problem
+
+A certificate covers entries, and a state hash covers results and rows about a second later. In between, every answer was one node's word
+([K11](bugs/K11.md), [K12](bugs/K12.md)). A learner could show a balance from before the last payment, and a voter with a bad build or a flipped bit could
+call a booked transfer an overdraft. Waiting for the state hash took 940 ms after one's own write, and asking a voter about each read would have three nodes serve what hundreds do.
+
+The aims were a proof from any learner within 100 ms of a write, a confirmed result within 15 ms of its receipt, and a few hundred nanoseconds a command.
+
+Results were the easy half. The store already keeps a tree of them, whose root can be had at any size, so two signatures of that root prove every result and line.
+The hard half is that a row is the *newest*: that is a proof that something did not happen.
+
+## Options for rows
+
+Only the last two were built. The other costs are counted, for 40,000 commands/s on a million accounts with a skew of 1.1, which writes about 600 different rows in 16 ms.
+
+| option | cost | why it lost |
+|---|---|---|
+| Hash the tables' own trees every block | about 17 hashes a row, more with more accounts, and a copy of each page on the applying goroutine | Every learner pays, read or not. It needs a snapshot at a size that voters agree on beforehand. |
+| A sorted tree of each block's rows | 2 hashes a row | "Newest" is an absence from every block since the state hash: up to 120 paths, about 40 KB for each of an account's three rows. An absence shows two neighbours' keys. |
+| Those trees merged in tiers | about 6 hashes a row | Still some 25 paths. |
+| A hash chain for each bucket of slots | about 4.5 hashes a row | A busy account's chain is in the proof of everyone in its bucket, and the number of buckets must follow the rate. |
+| Voters sign rows that learners ask for | nothing until a read | The voters' load follows the reads, and a learner that is cut off has nothing. |
+| Put the signatures in the log | no new messages | One more round of consensus before any proof, and the receipt's wait would be a whole commit. |
+| One sparse tree of the rows written since each checkpoint, a node for each row | 4.6 µs a command, measured | The garbage collector and misses in the cache took seven times as long as the hashes. |
+| **The same, with its lowest two levels packed** | 2.2 µs a command, measured | |
+
+The tree is keyed by slot, so it has a fixed shape, and an absence shows no key or value. It is a function of the log alone, so any node can make it at any size,
+and two voters need not cut their blocks alike. A learner hashes only when it is read from, and then only what changed since its last read.
+Starting afresh at each checkpoint keeps it small. A statement lists four such spans, so that a learner whose own state hash is a few seconds late can still reach back to it.
+
+**The first guess was wrong.** Counting hashes gave 500 to 700 ns a command, and the hashes do take about that. Memory was the rest. The aim of a few hundred is missed.
+
+| CPU time a command, from profiles of `BenchmarkChanges` on a busy host, skewed | 40,000/s | 450,000/s |
+|---|---|---|
+| copying its rows, on the applying goroutine | 0.15 µs | 0.15 µs |
+| hashing them, beside it | 2.6 µs | 1.9 µs |
+| of which SHA-256 | 0.7 µs | 0.3 µs |
+| collecting the garbage | 0.3 µs | 0.3 µs |
+
+At 450,000 commands/s that is about one core on each voter, on one goroutine, and more if the traffic is even. Nothing waits for it but reads of rows: a slow round only covers more entries.
+Two steps are left, and neither changes the format: hash the root's subtrees side by side, and change the tree in place with an undo list, as the tables' own trees do.
+
+## Getting two signatures
+
+| option | why it lost |
+|---|---|
+| The sealer asks at each block's end | A round trip of 12 to 28 ms, where one way will do. |
+| Sign at sizes that the log fixes | Voters merge blocks differently, and an entry to mark each would wait for consensus. |
+| Carry it in the next sealed block | It waits for that block, up to 200 ms in an idle log, and changes what the three voters must code alike. |
+
+So each voter signs whatever size it has reached and tells both others, and whoever needs an attestation makes the same statement at the peer's size and countersigns.
+Results go after every block, at most once a millisecond, and rows every 16 ms. That is 20 µs for each signature, and 80 µs for each attestation that somebody asks for.
+A learner checks two signatures for each, about 60 times a second. In a lab run at a light load, all this was about a tenth of a voter's CPU and of a learner's.
+
+- Each signature says how many spans it covers. A voter that has just started from a snapshot knows fewer, and with the third down nothing would be attested until four checkpoints had passed.
+- Statements take the newest link between two voters, whichever end opened it. On the caller's own link, a voter that had restarted would hear nothing until its peers dialled again, up to 2 s later.
+- Different results stop a learner at once. Different rows only stop it from serving them, since a later build may write a row that it leaves unchanged. The state hash judges that.
+- A learner asks for attestations, and is never just sent them. A build that cannot read them must still reach the entry that tells it to stop.
+
+## Receipts
+
+A checksum from the second voter, with the first voter's word that it matched, would have saved the client two signature checks for each block. It was not taken,
+because one voter could then still confirm anything, and a bit that flips after the comparison would pass. A second call for the confirmation would cost a distant client a round trip, so it comes on the same stream.
+
+With round trips of 12, 22 and 28 ms, the wait cannot be under 12 ms at the follower nearest the leader: it holds the certificate 6 ms before the leader does, and the leader's word takes 6 ms more.
+The lab reports `confirm_wait_ms` and `own_write_latency_ms`.
+
+## What is left
+
+- An attestation is not stored. A learner that restarts while no voter answers has only its last state hash.
+- A span's path shows which ranges of slots were written, down to single slots beside the reader's own.
+- Statements between voters travel over TCP, so a lost packet delays a confirmation unless the third voter's comes first.
