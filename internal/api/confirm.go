@@ -1,11 +1,13 @@
 package api
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"tally/internal/api/gen/tallyv1"
+	"tally/internal/base/wait"
 	"tally/internal/storage/store"
 	"tally/verify"
 )
@@ -39,12 +41,13 @@ type confirmer struct {
 // promise notes the receipts of a response that said that a confirmation follows. The caller holds mu.
 func (n *session) promise(answers []answer) {
 	c := &n.confirming
+	had := len(c.indexes)
 	for _, a := range answers {
 		if a.confirm && len(c.indexes)+len(c.ready) < maxUnanswered {
 			c.indexes = append(c.indexes, a.Index)
 		}
 	}
-	if len(c.indexes) > 0 {
+	if len(c.indexes) > had {
 		n.confirmer.add(n.Server, n, c.listed)
 		c.listed = true
 	}
@@ -60,10 +63,7 @@ func (c *confirmer) add(s *Server, n *session, listed bool) {
 		c.running, c.added = true, make(chan struct{}, 1)
 		go c.run(s, c.added)
 	}
-	select { // The newest attestation may cover them already.
-	case c.added <- struct{}{}:
-	default:
-	}
+	wait.Nudge(c.added) // The newest attestation may cover them already.
 }
 
 func (c *confirmer) run(s *Server, added <-chan struct{}) {
@@ -72,13 +72,14 @@ func (c *confirmer) run(s *Server, added <-chan struct{}) {
 	patience := time.NewTimer(confirmPatience)
 	for givenUp := false; ; {
 		next := s.Replica.NextAttested()
-		if statement, raw := s.Replica.Attested(); statement.After(newest.Statement) {
-			newest, givenUp = attested{statement, raw}, false
-			patience.Reset(confirmPatience)
-		}
 		c.mu.Lock()
 		round, c.waiting = c.waiting, round[:0]
 		c.mu.Unlock()
+		// Countersigning is worth it only for a statement that covers some receipt.
+		if statement, raw := s.Replica.Attested(firstUnconfirmed(round) + 1); statement.After(newest.Statement) {
+			newest, givenUp = attested{statement, raw}, false
+			patience.Reset(confirmPatience)
+		}
 		round = slices.DeleteFunc(round, func(n *session) bool { return !n.confirmUpTo(newest, givenUp) })
 		c.mu.Lock()
 		c.waiting = append(c.waiting, round...)
@@ -88,6 +89,10 @@ func (c *confirmer) run(s *Server, added <-chan struct{}) {
 		if clear(round); !running {
 			return
 		}
+		if givenUp { // Those that have come since get their own time.
+			givenUp = false
+			patience.Reset(confirmPatience)
+		}
 		select {
 		case <-next:
 		case <-added:
@@ -95,6 +100,18 @@ func (c *confirmer) run(s *Server, added <-chan struct{}) {
 			givenUp = true
 		}
 	}
+}
+
+func firstUnconfirmed(sessions []*session) uint64 {
+	first := uint64(math.MaxUint64 - 1)
+	for _, n := range sessions {
+		n.mu.Lock()
+		if len(n.confirming.indexes) > 0 {
+			first = min(first, slices.Min(n.confirming.indexes))
+		}
+		n.mu.Unlock()
+	}
+	return first
 }
 
 // confirmUpTo has the confirmations sent that an attestation covers, and reports whether the stream waits for more.

@@ -21,11 +21,11 @@ type offer struct {
 	withRows           bool      // though perhaps of no span
 	of                 *instance // whose results it matches
 
-	mu      sync.Mutex
-	results *attested // made when it is first asked for
-	rows    *attested
-	forged  bool
-	differs bool // its rows are not this node's
+	// Each is made when it is first asked for. A receipt must not wait while the rows are hashed.
+	forResults func() *attested
+	hashing    sync.Mutex
+	hashed     bool
+	rows       *attested
 }
 
 // attested is an attestation that this node's state agrees with.
@@ -66,6 +66,7 @@ func (r *Replica) HearAttestation(a verify.Attestation) {
 }
 
 func (r *Replica) take(from int, o *offer) {
+	o.forResults = sync.OnceValue(func() *attested { return o.complete(0) })
 	a := &r.attestations
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -127,20 +128,22 @@ func (s *instance) matches(o *offer) bool {
 	return same
 }
 
-// complete makes an attestation of an offer, of whose spans this node knows so many. It needs o.mu.
+// complete makes an attestation of an offer, of whose spans this node knows so many. It is nil if this voter may not sign.
 func (o *offer) complete(spans int) *attested {
 	a := &attested{Attestation: o.Attestation, of: o.of}
 	if !o.whole {
 		var ok bool
-		if a.Endorsements[1], ok = o.of.sign(o.Statement, spans); !ok {
-			return nil
-		}
-		if o.forged = a.Endorsements[0].Seat == a.Endorsements[1].Seat || o.of.r.Trust().History().CheckEndorsement(o.Statement, a.Endorsements[0]) != nil; o.forged {
+		if a.Endorsements[1], ok = o.of.sign(o.Statement, spans); !ok || a.Endorsements[0].Seat == a.Endorsements[1].Seat {
 			return nil
 		}
 	}
 	a.raw = a.Encode()
 	return a
+}
+
+// genuine checks a voter's signature. That is left to the client for a receipt, but a false one would make learners hang up on this node.
+func (o *offer) genuine() bool {
+	return o.whole || o.of.r.Trust().History().CheckEndorsement(o.Statement, o.Endorsements[0]) == nil
 }
 
 // NextAttested is closed when there may be a newer attestation.
@@ -167,8 +170,12 @@ func (r *Replica) matched() (list []*offer) {
 	return list
 }
 
-func (r *Replica) attestedResults() *attested {
+// attestedResults gives the newest attestation, if it is of at least size entries.
+func (r *Replica) attestedResults(size uint64) *attested {
 	for _, o := range r.matched() {
+		if o.Size < size {
+			break
+		}
 		if a := o.forResults(); a != nil {
 			return a
 		}
@@ -176,23 +183,15 @@ func (r *Replica) attestedResults() *attested {
 	return nil
 }
 
-func (o *offer) forResults() *attested {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if o.results == nil && !o.forged {
-		o.results = o.complete(0)
-	}
-	return o.results
-}
-
 // forRows hashes this node's own spans. A voter signs for all that it knows, and a learner needs only those since its state hash.
 // Rows that differ are no proof of a fault: another build may write a row that it leaves as it was. The state hash judges that.
 func (o *offer) forRows(base uint64) *attested {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if o.rows != nil || o.forged || o.differs {
+	o.hashing.Lock()
+	defer o.hashing.Unlock()
+	if o.hashed {
 		return o.rows
 	}
+	o.hashed = true
 	theirs := o.Spans[:o.Endorsements[0].Spans]
 	if o.whole {
 		theirs = o.Agreed()
@@ -204,8 +203,7 @@ func (o *offer) forRows(base uint64) *attested {
 		recent = o.of.changes.At(o.Size, max(base, theirs[len(theirs)-1].From))
 	}
 	own := recent.Spans()
-	if len(own) > len(theirs) || !slices.EqualFunc(own, theirs[:len(own)], verify.Span.Equal) {
-		o.differs = true
+	if len(own) > len(theirs) || !slices.EqualFunc(own, theirs[:len(own)], verify.Span.Equal) || !o.genuine() {
 		return nil
 	}
 	if o.rows = o.complete(len(own)); o.rows != nil {
@@ -255,7 +253,7 @@ func (r *Replica) Attestation() (_ verify.Attestation, ok bool) {
 		}
 	}
 	for _, o := range offers {
-		if a := o.forResults(); a != nil {
+		if a := o.forResults(); a != nil && o.genuine() {
 			return a.Attestation, true
 		}
 	}

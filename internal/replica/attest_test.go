@@ -163,7 +163,7 @@ func TestALearnerWhoseResultsAreNotTheAttestedOnesStops(t *testing.T) {
 	if w.b.HearVoter(statement, w.log.Endorse(statement, 0, uint8(len(statement.Spans))), true); w.b.readErr() != nil {
 		t.Errorf("one voter's word stopped another: %v", w.b.readErr())
 	}
-	if _, raw := w.b.Attested(); raw != nil {
+	if _, raw := w.b.Attested(0); raw != nil {
 		t.Error("a voter countersigned results that are not its own")
 	}
 	w.learner.HearAttestation(w.log.Attest(statement))

@@ -36,7 +36,7 @@ func (c *Confirmed) Release() {
 // unless size is zero. They are proved in the store's ResultTree at its Size. It fails with ErrNoStateHash.
 func (r *Replica) ConfirmedResults(ctx context.Context, size uint64) (*Confirmed, error) {
 	return r.awaitConfirmed(ctx, size, func(p *Proved) *Confirmed {
-		if a := r.attestedResults(); a != nil && (p == nil || a.Size > p.Size) {
+		if a := r.attestedResults(size); a != nil && (p == nil || a.Size > p.Size) {
 			return &Confirmed{Size: a.Size, Log: a.Log, Time: a.Time, Attestation: a.raw}
 		}
 		return nil
@@ -56,9 +56,9 @@ func (r *Replica) ConfirmedRows(ctx context.Context, size uint64) (*Confirmed, e
 	})
 }
 
-// Attested returns the newest attestation of this node's results, in a binary form that callers share, or nil.
-func (r *Replica) Attested() (verify.Statement, []byte) {
-	if a := r.attestedResults(); a != nil {
+// Attested returns the newest attestation of this node's results in a binary form that callers share, or nil if it is of fewer than size entries.
+func (r *Replica) Attested(size uint64) (verify.Statement, []byte) {
+	if a := r.attestedResults(size); a != nil {
 		return a.Statement, a.raw
 	}
 	return verify.Statement{}, nil

@@ -13,9 +13,9 @@ import (
 	"tally/verify"
 )
 
-// BenchmarkChanges applies a second of commands that each write two of a million rows, and hashes them every 16 ms.
+// BenchmarkChanges applies a second of commands that each write two of a million rows, and hashes them every 32 ms.
 func BenchmarkChanges(b *testing.B) {
-	const rows, blocks = 1_000_000, 1000 / 16
+	const rows, blocks = 1_000_000, 1000 / 32
 	for _, c := range []struct {
 		rate   int
 		skewed bool

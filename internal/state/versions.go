@@ -11,7 +11,7 @@ import (
 	"tally/verify"
 )
 
-// keptVersions lets a voter answer a peer's statement of an eighth of a second ago without hashing the span from its start.
+// keptVersions lets a voter answer a peer's statement of a quarter of a second ago without hashing the span from its start.
 const keptVersions = 16
 
 // version is a span's trees at one size. It never changes.

@@ -10,10 +10,9 @@ import (
 )
 
 const (
-	// A voter tells the others its results after every block, since clients wait for that, but no oftener than resultsEvery.
-	resultsEvery = time.Millisecond
-	// It hashes its rows every rowsEvery, which is a block's time. A row that changes twice in that time is hashed once.
-	rowsEvery = 16 * time.Millisecond
+	// A voter tells the others its results after every block, since clients wait for that, but hashes its rows only every rowsEvery.
+	// A row that changes twice in that time is hashed once, and neighbours share the nodes above them.
+	rowsEvery = 32 * time.Millisecond
 	// attestedStripes is how many of a learner's parents send it attestations, so that two may fail.
 	attestedStripes = 3
 )
@@ -98,7 +97,7 @@ func (s *sealer) hearEndorsed(l *link, m endorsed) error {
 	return nil
 }
 
-// publish sends the learners an attestation for about each block, while this voter seals and any of them asks.
+// publish sends the learners an attestation for about each rowsEvery or each block, whichever is longer, while this voter seals and any of them asks.
 func (s *sealer) publish() {
 	retry := time.NewTimer(0)
 	for s.ctx.Err() == nil {
