@@ -105,6 +105,7 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 |---|---|---|
 | [ledger-index](ledger-index.md) | Finding an account among millions | |
 | [references](references.md) | Booking a payment once, within a bound | |
+| [confirmed-results](confirmed-results.md) | Proving the last second's results and rows, and confirming a receipt's result | |
 | [named-batches](named-batches.md) | Paying a file once under its name, noting payments by hand, and holds that have names | |
 | [proved-statements](proved-statements.md) | A statement as a chain of proved lines | |
 | [bulk-files-in-the-ledger](bulk-files-in-the-ledger.md) | A file's progress, kept by the ledger | |

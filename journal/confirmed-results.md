@@ -32,7 +32,7 @@ Starting afresh at each checkpoint keeps it small. A statement lists four such s
 
 **The first guess was wrong.** Counting hashes gave 500 to 700 ns a command, and the hashes do take about that. Memory was the rest. The aim of a few hundred is missed.
 
-| CPU time a command, from profiles of `BenchmarkChanges` on a busy host, skewed | 40,000/s | 450,000/s |
+| CPU time a command, from profiles of `BenchmarkChanges` on a busy host, skewed, hashed every 16 ms | 40,000/s | 450,000/s |
 |---|---|---|
 | copying its rows, on the applying goroutine | 0.15 µs | 0.15 µs |
 | hashing them, beside it | 2.6 µs | 1.9 µs |
@@ -51,8 +51,7 @@ Two steps are left, and neither changes the format: hash the root's subtrees sid
 | Carry it in the next sealed block | It waits for that block, up to 200 ms in an idle log, and changes what the three voters must code alike. |
 
 So each voter signs whatever size it has reached and tells both others, and whoever needs an attestation makes the same statement at the peer's size and countersigns.
-Results go after every block, at most once a millisecond, and rows every 16 ms. That is 20 µs for each signature, and 80 µs for each attestation that somebody asks for.
-A learner checks two signatures for each, about 60 times a second. In a lab run at a light load, all this was about a tenth of a voter's CPU and of a learner's.
+Results go after every block, and rows every 32 ms. A learner checks two signatures for each attestation, about 40 times a second.
 
 - Each signature says how many spans it covers. A voter that has just started from a snapshot knows fewer, and with the third down nothing would be attested until four checkpoints had passed.
 - Statements take the newest link between two voters, whichever end opened it. On the caller's own link, a voter that had restarted would hear nothing until its peers dialled again, up to 2 s later.
@@ -65,7 +64,25 @@ A checksum from the second voter, with the first voter's word that it matched, w
 because one voter could then still confirm anything, and a bit that flips after the comparison would pass. A second call for the confirmation would cost a distant client a round trip, so it comes on the same stream.
 
 With round trips of 12, 22 and 28 ms, the wait cannot be under 12 ms at the follower nearest the leader: it holds the certificate 6 ms before the leader does, and the leader's word takes 6 ms more.
-The lab reports `confirm_wait_ms` and `own_write_latency_ms`.
+
+## The first measurement
+
+`steady.json` in memory on a quiet machine of 32 cores, three runs in turn with 9981875a. The new build also had notaries, and the host was busy in its third run.
+
+| | 9981875a | with attestations |
+|---|---|---|
+| receipts at p99, ms | 31.8, 29.0, 31.9 | 32.8, 33.2, 43.6 |
+| reading one's own write at p99, ms | | 41.0, 42.4, 49.9 |
+| the wait for a confirmed result at p99, ms | | 16.0, 16.1, 19.1 |
+| a voter's CPU, s | 61 | 77 |
+| a voter's and a learner's memory, MB | 900, 290 | 1,100, 385 |
+
+So the wait missed its 15 ms. Four things were then changed together, from reading the code:
+
+- Results had gone at most once a millisecond. Blocks come at that very pace, and Go's timers can be a millisecond late, so the pause added up to 2 ms and saved little.
+- A receipt could wait for the lock under which the same statement's rows were being hashed.
+- A voter had countersigned, and checked the peer's signature of, every statement while any receipt waited. It now signs only one that covers a receipt, and leaves the check to the client.
+- Rows had been hashed every 16 ms. Reading one's own write had 50 ms to spare.
 
 ## What is left
 

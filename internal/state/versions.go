@@ -11,8 +11,8 @@ import (
 	"tally/verify"
 )
 
-// keptVersions lets a voter answer a peer's statement of a quarter of a second ago without hashing the span from its start.
-const keptVersions = 16
+// keptVersions lets a voter answer a peer's statement of an eighth of a second ago without hashing the span from its start.
+const keptVersions = 8
 
 // version is a span's trees at one size. It never changes.
 type version struct {
