@@ -82,11 +82,15 @@ func (o *Operator) Release(ctx context.Context, r Release) (Released, error) {
 			return unlessSilent(err)
 		}
 		if err := syncs.check(slices.DeleteFunc(c.Voters, func(n Node) bool { return n.Name == node.Name })...); err != nil {
-			return fmt.Errorf("%w: keep the disk of %s until both other voters vote: %w", ErrUnreachable, node.Name, err)
+			return notVoting(node.Name, err)
 		}
 		return nil
 	})
 	return done, err
+}
+
+func notVoting(voter string, why error) error {
+	return fmt.Errorf("keep the disk of %s until both other voters vote: %w: %w", voter, ErrUnreachable, why)
 }
 
 // find looks for a running node by its name or address.
@@ -132,7 +136,7 @@ func (o *Operator) ReleaseStopped(ctx context.Context, r Release, folder retenti
 	ctx, cancel = context.WithTimeout(ctx, r.Patience)
 	defer cancel()
 	if err := o.AwaitOthersVoting(ctx, known, r.Node); err != nil {
-		return done, fmt.Errorf("keep the disk of %s until both other voters vote: %w", r.Node, err)
+		return done, notVoting(r.Node, err)
 	}
 	return done, nil
 }
