@@ -15,7 +15,7 @@ func (b *book) batchState(owner, batch string, file Digest) BatchState {
 		Began: r.u64(batchBeganAt), Paid: Digest(r[batchPaidAt:]), Booked: r.u32(batchBookedAt), Repeated: r.u32(batchRepeatedAt),
 		Unlisted: r.u32(batchUnlistedAt), Open: x != nil && r.u64(batchClosedAt) == 0,
 		Run: r.u64(batchRunAt), File: Digest(r[batchFileAt:]), Lines: r.u32(batchLinesAt), Done: r.u32(batchDoneAt), Refused: r.u32(batchRefusedAt),
-		Waived: r.u64(batchWaivedAt), Forgotten: b.forgotten(n), Twin: b.twin(n, x, file),
+		Waived: r.u64(batchWaivedAt), Forgotten: max(b.forgotten(n), b.notesBegan()), Twin: b.twin(n, x, file),
 	}
 }
 

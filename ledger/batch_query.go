@@ -21,6 +21,7 @@ type BatchState struct {
 	Lines, Done, Refused uint32
 	Waived               uint64
 	// Forgotten is the newest entry among the owner's payments that the ledger can no longer compare with a line, or zero.
+	// In a ledger that had accounts before version 4, it is at least the entry that began that.
 	// If this is above Began and not below Waived, the run is [Displaced], and a further one with lines is [TooOld].
 	Forgotten uint64
 	// Twin is the entry that began the newest other batch which has booked lines of the file that was asked about, or zero.

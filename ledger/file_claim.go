@@ -1,5 +1,7 @@
 package ledger
 
+import "bytes"
+
 // The second release's tally bulk keeps its progress on the sender's machine. All that the ledger sees of one of its
 // files is the claim that comes first: a plain open of an empty account, whose number is at least firstClaim.
 // Its memo is "tally bulk run " and a token of 26 letters.
@@ -10,6 +12,18 @@ const (
 
 func (o Open) couldClaimFile() bool {
 	return o.Account >= firstClaim && o == Open{Account: o.Account, Count: 1}
+}
+
+// IsFileClaim tells by its memo, which the ledger does not see, that a command starts a file of an earlier release's tally bulk.
+// Its lines would follow as plain transfers, whatever batches have paid, so from version 4 on voters turn it away.
+func IsFileClaim(command, memo []byte) bool {
+	if !bytes.HasPrefix(memo, []byte("tally bulk run ")) {
+		return false
+	}
+	parsed, _ := ParseCommand(command)
+	o, isOpen := parsed.(Open)
+	o.Owner = ""
+	return isOpen && o.couldClaimFile()
 }
 
 // NameOwner gives the bytes under which the submitter should send a command. They are the same, except that

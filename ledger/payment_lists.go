@@ -21,6 +21,10 @@ const (
 	// The row of payers in a name's slot has the newest entry among its forgotten payments.
 	payerWidth       = 16
 	payerForgottenAt = 0
+	payerPaddedAt    = 8 // see padding.go
+
+	// A ledger that had accounts before version 4 has one row with the entry that began it. No payment before that is noted.
+	unnotedWidth = 16
 )
 
 // list is the blocks of some payments, oldest first. Unless it is empty or an open batch's, it is in its owner's share of a pool.
@@ -161,10 +165,7 @@ func (b *book) forgetPayments(n *name, in int) {
 	block := row(b.paymentBlocks.Read(oldest))
 	first, count := oldest*blockRows, slot(block.u32(paymentBlockCountAt))
 	forgotten := max(b.forgotten(n), row(b.payments.Read(first+count-1)).paymentEntry())
-	for b.payers.Len() <= n.at {
-		b.payers.Append()
-	}
-	row(b.payers.Write(n.at)).setU64(payerForgottenAt, forgotten)
+	b.writePayer(n).setU64(payerForgottenAt, forgotten)
 	if l.batch == noSlot {
 		b.dropByHand(n, first, count)
 	} else {
@@ -185,11 +186,38 @@ func (b *book) forgetPayments(n *name, in int) {
 }
 
 // forgotten is the newest entry among an owner's forgotten payments, or zero.
-func (b *book) forgotten(n *name) uint64 {
+func (b *book) forgotten(n *name) uint64 { return b.payer(n).u64(payerForgottenAt) }
+
+var noPayer = make(row, payerWidth)
+
+func (b *book) payer(n *name) row {
 	if n == nil || n.at >= b.payers.Len() {
+		return noPayer
+	}
+	return b.payers.Read(n.at)
+}
+
+func (b *book) writePayer(n *name) row {
+	for b.payers.Len() <= n.at {
+		b.payers.Append()
+	}
+	return b.payers.Write(n.at)
+}
+
+// beginNotes is part of the switch to version 4.
+func (b *book) beginNotes() {
+	if b.accounts.Len() > 0 {
+		_, r := b.unnoted.Append()
+		row(r).setU64(0, b.step.Index)
+	}
+}
+
+// notesBegan is the entry before which there may be payments that were never noted, or zero.
+func (b *book) notesBegan() uint64 {
+	if b.unnoted.Len() == 0 {
 		return 0
 	}
-	return row(b.payers.Read(n.at)).u64(payerForgottenAt)
+	return row(b.unnoted.Read(0)).u64(0)
 }
 
 // indexPayments derives the lists and pools again, once the names and batches are known.

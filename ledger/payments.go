@@ -5,6 +5,7 @@ import (
 	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 )
 
 // From version 4 on the ledger notes each payment under its owner, accounts and amount, so that one look-up tells
@@ -40,6 +41,15 @@ func paymentsOf(plain Command, room *[1]Transfer) []Transfer {
 		return nil
 	}
 	return room[:]
+}
+
+// PaymentsOf gives the payments by which a command without its reference is compared with others. They have no payees.
+func PaymentsOf(plain Command) []Transfer {
+	payments := slices.Clone(paymentsOf(plain, new([1]Transfer)))
+	for i := range payments {
+		payments[i].Payee = ""
+	}
+	return payments
 }
 
 // paymentHasher makes keys that clients cannot predict. It is a CBC-MAC of two blocks, since every plain transfer
@@ -129,6 +139,9 @@ func (b *book) equalPayment(h *paymentHasher, n *name, batch *batch, line Comman
 		if look(key.with(false)); reference.Text == "" {
 			look(key.with(true))
 		}
+	}
+	if len(payments) > 0 {
+		entry = max(entry, b.paddedTwin(n, reference, plain))
 	}
 	// Versions 2 and 3 remembered the lines of files among the references.
 	if entry == 0 && len(payments) > 0 && n.blockCount() > 0 && row(b.names.Read(n.at)).u32(nameRoundsAt) != 0 {

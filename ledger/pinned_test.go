@@ -92,7 +92,7 @@ func TestTheStateOfVersion4IsPinned(t *testing.T) {
 	}
 	b.start(ledger.OK, "feb", 0, bills(100, 70)...).send(ledger.OK, bills(100, 70)...)
 	b.start(ledger.OK, "mar", 0, bills(200, 2)...).send(ledger.OK, ref("R", ledger.Legs{pay(10, 30, 1), pay(10, 30, 2)}))
-	if got := fmt.Sprintf("%x", sha256.Sum256(stateOf(t, b.Ledger))); got[:32] != "8ca16a38f97bf66126368e5c963ea1b8" {
+	if got := fmt.Sprintf("%x", sha256.Sum256(stateOf(t, b.Ledger))); got[:32] != "0842da5a38fab2c16da911d711494513" {
 		t.Errorf("the state's digest is %.32s", got)
 	}
 }

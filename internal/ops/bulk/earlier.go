@@ -28,7 +28,7 @@ func (j *Job) checkEarlierReleases(ctx context.Context) error {
 		return err
 	}
 	if used {
-		rest, err := j.describeRest(ctx, earlierKey("attempt", commands[:], make([]byte, 4), []byte(j.Batch)))
+		rest, err := j.describeRest(ctx, j.Batch)
 		return errors.Join(err, fmt.Errorf("the batch %s %w, by an earlier release, and nothing was sent. %s Another payment needs another name", j.Batch, ErrSentBefore, rest))
 	}
 	if j.Again {
@@ -41,7 +41,7 @@ func (j *Job) checkEarlierReleases(ctx context.Context) error {
 	if err != nil || !sent {
 		return err
 	}
-	rest, err := j.describeRest(ctx, ledger.Digest(commands[:]))
+	rest, err := j.describeRest(ctx, "")
 	return errors.Join(err, fmt.Errorf("%s %w, by an earlier release, and nothing was sent. %s To pay every line once more, add --again", j.File.Name, ErrSentBefore, rest))
 }
 
@@ -83,17 +83,32 @@ func (j *Job) findTrace(ctx context.Context, key ledger.Digest, claim []byte, pa
 	return err == nil && account.Owner == j.Cluster.Name(), err
 }
 
-// describeRest says what is left of this file, by its row. Version 4 takes no more lines for such a row, so its counts are final.
-func (j *Job) describeRest(ctx context.Context, key ledger.Digest) (string, error) {
+// attemptRow reads the row of this file's first attempt under a name or none, or of a retry of the lines that the one before refused.
+func (j *Job) attemptRow(ctx context.Context, batch string, attempt uint32) (ledger.FileProgress, error) {
+	key := earlierKey("attempt", j.commands[:], binary.BigEndian.AppendUint32(nil, attempt), []byte(batch))
+	if attempt == 0 && batch == "" {
+		key = ledger.Digest(j.commands[:])
+	}
+	return askFor[ledger.FileProgress](ctx, j, ledger.FileQuery(key))
+}
+
+// describeRest says what is left of this file, by its rows. Version 4 takes no more lines for those, so their counts are final.
+func (j *Job) describeRest(ctx context.Context, batch string) (string, error) {
 	const advice = "Put any that are still owed in a new file, under a new --batch name."
-	switch row, err := askFor[ledger.FileProgress](ctx, j, ledger.FileQuery(key)); {
+	row, err := j.attemptRow(ctx, batch, 0)
+	switch {
 	case err != nil, int(row.Lines) != j.File.Len():
 		return "If it was interrupted, the accounts' histories show which lines are paid. " + advice, err
 	case row.Done < row.Lines:
 		return fmt.Sprintf("That run was interrupted: it never sent the lines from line %d on, and %d before them were refused. %s",
 			j.File.Line(int(row.Done)).Row, row.Refused, advice), nil
-	case row.Refused > 0:
-		return fmt.Sprintf("%d of its lines were refused at first, the last in entry %d. %s", row.Refused, row.Refusal, advice), nil
+	}
+	for attempt := uint32(1); row.Refused > 0; attempt++ {
+		retry, err := j.attemptRow(ctx, batch, attempt)
+		if err != nil || retry.Round == 0 || retry.Done < retry.Lines {
+			return fmt.Sprintf("Up to %d of its lines are still refused, the last in entry %d. %s", row.Refused-min(row.Refused, retry.Booked+retry.Repeated), row.Refusal, advice), err
+		}
+		row = retry
 	}
 	return "None of its lines is left to pay.", nil
 }

@@ -72,6 +72,22 @@ func TestALineFromBeforeTheUpgradeIsNotPaidAgainHoweverBusyItsAccountIs(t *testi
 	w.wantPaid(2, 17_008)
 }
 
+func TestLinesThatAnEarlierReleaseHasRetriedAreNotCalledRefused(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3)
+	line := pay(1, 900, 8)
+	j := w.job("may", "1,900,8")
+	commands := earlierDigest(j.File)
+	for _, file := range []ledger.Digest{ledger.Digest(commands[:]), earlierKey("attempt", commands[:], []byte{0, 0, 0, 1})} {
+		w.must(ledger.BeginFile{File: file, Round: 1, Lines: 1})
+		w.apply(ledger.FileLine{File: file, Round: 1, Number: 1, Contents: ledger.ContentsOf(line), Command: line}.Encode())
+		w.apply(ledger.Open{Account: 900}.Encode())
+	}
+	w.begin(4, nil)
+	w.wantPaid(900, 8)
+	w.want(j, "None of its lines is left")
+}
+
 func TestBeforeTheUpgradeIsFinishedFilesGoByTheOldProgram(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 3)

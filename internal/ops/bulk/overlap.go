@@ -34,10 +34,14 @@ func (j *Job) checkOverlaps(ctx context.Context, state ledger.BatchState, left [
 			"To pay its lines once more under this name, add --again", j.File.Name, ErrSentBefore, state.Twin, j.nothingSent(), state.Twin)
 	}
 	// One flag waives all that is below an index, so the message must give every reason at once.
-	newest, err := j.listOverlaps(ctx, left, waived)
+	entries, err := j.findEquals(ctx, left)
+	if err == nil && state.Forgotten > 0 && state.File != j.digest { // A run of this very file has looked before.
+		err = j.findUnnoted(ctx, left, entries, waived, min(state.Forgotten+1, began))
+	}
 	if err != nil {
 		return 0, fmt.Errorf("compare %s with other payments: %w", j.File.Name, err)
 	}
+	newest := j.listOverlaps(left, entries, waived)
 	var reasons []string
 	if count := len(j.summary.Overlaps); count > 0 {
 		reasons = append(reasons, fmt.Sprintf("%d of its unpaid lines equal a payment outside this batch; of equal lines all are listed, even if fewer were paid.", count))
@@ -47,7 +51,8 @@ func (j *Job) checkOverlaps(ctx context.Context, state ledger.BatchState, left [
 	}
 	// This stops lines with references too, since a forgotten payment may have had none.
 	if stops(state.Forgotten) && state.Forgotten > began {
-		newest, reasons = max(newest, state.Forgotten), append(reasons, fmt.Sprintf("The ledger has forgotten payments that you made since the batch began, "+
+		// More may be forgotten by the next run, so its waiver covers all that was compared just now.
+		newest, reasons = now-1, append(reasons, fmt.Sprintf("The ledger has forgotten payments that you made since the batch began, "+
 			"so look for its lines in the accounts' histories, from entry %d to %d.", began, state.Forgotten))
 	}
 	if reasons == nil {
@@ -63,18 +68,14 @@ func (j *Job) checkOverlaps(ctx context.Context, state ledger.BatchState, left [
 }
 
 // listOverlaps notes the lines that equal a payment which is not waived, and gives the newest such entry.
-func (j *Job) listOverlaps(ctx context.Context, places []uint32, waived uint64) (newest uint64, _ error) {
-	entries, err := j.findEquals(ctx, places)
-	if err != nil {
-		return 0, err
-	}
+func (j *Job) listOverlaps(places []uint32, entries []uint64, waived uint64) (newest uint64) {
 	for i, entry := range entries {
 		if entry != 0 && entry >= waived {
 			line := j.File.Line(int(places[i]))
 			newest, j.summary.Overlaps = max(newest, entry), append(j.summary.Overlaps, Overlap{line.Row, entry, ledger.Describe(line.Command())})
 		}
 	}
-	return newest, nil
+	return newest
 }
 
 const (

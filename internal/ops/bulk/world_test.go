@@ -3,6 +3,7 @@ package bulk
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -29,6 +30,7 @@ type world struct {
 	log     [][]byte
 	now     time.Time
 	paid    map[uint64][]payment // to each account
+	booked  []client.Movement
 	opened  map[uint64]bool
 	results map[ledger.Code]int
 	read    int               // bytes of answers
@@ -78,6 +80,9 @@ func (w *world) apply(data []byte) (client.Receipt, ledger.Code) {
 	if w.results[result.Code]++; result.Code == ledger.OK {
 		command, _ := ledger.ParseCommand(data)
 		w.note(command, "")
+		m := client.Movement{Step: ledger.Step{Command: command}}
+		m.Index, m.Entry = step.Index, verify.Entry{Submitter: user, Command: data}
+		w.booked = append(w.booked, m)
 	}
 	return client.Receipt{Index: step.Index, Result: raw}, result.Code
 }
@@ -162,6 +167,23 @@ func (w *world) Balance(_ context.Context, account uint64, _ client.Freshness) (
 		return b, client.ErrNotFound
 	}
 	return b, nil
+}
+
+func (w *world) History(_ context.Context, query client.HistoryQuery, _ client.Freshness) (page client.History, _ error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, m := range slices.Backward(w.booked) {
+		if query.Start != nil && m.Index > *query.Start {
+			continue
+		} else if _, touched := m.Step.Command.Change(query.Account); !touched {
+			continue
+		} else if len(page.Movements) == min(query.Limit, 1000) {
+			page.Next = &m.Index
+			break
+		}
+		page.Movements, w.read = append(page.Movements, m), w.read+len(m.Entry.Command)
+	}
+	return page, nil
 }
 
 // dying is a sender that is killed after so many commands.

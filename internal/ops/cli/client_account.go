@@ -171,7 +171,9 @@ func (a *app) findHoldCommand() *cobra.Command {
 		}
 		return a.read(command, &f, func(ctx context.Context, r *client.Reader, fresh client.Freshness) error {
 			h, verified, err := r.Hold(ctx, id, fresh)
-			if err != nil {
+			if errors.Is(err, client.ErrNotFound) && id.Reference == "" {
+				return fmt.Errorf("hold %v: %w. %s", id, err, takenForIndex)
+			} else if err != nil {
 				return fmt.Errorf("hold %v: %w", id, err)
 			}
 			expires := time.UnixMilli(h.Expires).UTC()

@@ -12,6 +12,7 @@ import (
 
 	"tally/internal/ops/bulk"
 	"tally/internal/ops/cli"
+	"tally/client"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/internal/testing/kit/testprogram"
@@ -133,6 +134,7 @@ func TestFilesOfTheLastReleaseAreNotPaidAgain(t *testing.T) {
 			t.Fatalf("%v: %s", err, out)
 		}
 	}
+	s.MustRun("transfer", "1", "6", "777")
 	s.killDuring(old("bulk", long, "--batch", "long"))
 	s.MustRun("upgrade", "finish")
 	paid := logtest.Must(strconv.Atoi(s.field("balance", "balance", "2")))
@@ -142,15 +144,32 @@ func TestFilesOfTheLastReleaseAreNotPaidAgain(t *testing.T) {
 	}
 	s.want(4, "None of its lines is left", "bulk", named, "--batch", "january", "--again")
 	s.want(4, "may repeat other payments", "bulk", s.write("grown", transferLine(1, 5, 1)+transferLine(1, 3, 1)), "--batch", "may")
+	s.want(4, "may repeat other payments", "bulk", s.write("by hand", transferLine(1, 5, 1)+transferLine(1, 6, 777)), "--batch", "may")
 	if err := old("bulk", long, "--batch", "long").Run(); err == nil {
 		t.Error("the last release goes on with its file")
 	}
 	s.want(4, fmt.Sprintf("from line %d on", paid+1), "bulk", long, "--batch", "long")
 	s.want(0, "0 refused", "bulk", s.write("rest", strings.Repeat(transferLine(1, 2, 1), 100_000-paid)), "--batch", "rest", "--again")
 	s.want(0, "1 booked", "bulk", named, "--batch", "february", "--again")
-	for account, want := range map[int]int{2: 100_000, 3: 1, 4: 4, 5: 0} {
+	for account, want := range map[int]int{2: 100_000, 3: 1, 4: 4, 5: 0, 6: 777} {
 		s.wantBalance(account, want)
 	}
+}
+
+func TestNoEarlierReleaseSendsAgainWhatABatchHasPaid(t *testing.T) {
+	first, last := testprogram.Release(t, testprogram.Release1), testprogram.Release(t, testprogram.Release3)
+	s := startSession(t, testcluster.Options{ThirdRules: true})
+	s.MustRun("upgrade", "finish")
+	s.MustRun("open", "2")
+	plain := s.write("plain", transferLine(1, 2, 5))
+	s.MustRun("bulk", plain, "--batch", "may")
+	for program, path := range map[string]string{first: plain, last: s.write("ids.csv", fmt.Sprintf("from,to,amount,id\n1,2,5,%v\n", client.NewID()))} {
+		out, err := exec.CommandContext(s.Context(), program, "bulk", path, "--connection", s.UserDir("admin"), "--timeout", "1m").CombinedOutput()
+		if err == nil || !strings.Contains(string(out), "named batches") {
+			t.Errorf("%s: %v: %s", path, err, out)
+		}
+	}
+	s.wantBalance(2, 5)
 }
 
 // dated gives a time that is later for each n.

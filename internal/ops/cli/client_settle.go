@@ -35,7 +35,7 @@ func (a *app) holdCommand() *cobra.Command {
 }
 
 // addHoldFlag returns what reads the argument HOLD. A hold from before version 4 of the ledger may have no name but
-// its index, so a reference that is all digits needs a flag.
+// its index, so a reference that is written as an index would be needs a flag. To guess could post another hold.
 func addHoldFlag(command *cobra.Command) func(*arguments) ledger.HoldID {
 	byReference := command.Flags().Bool("by-reference", false, "HOLD is the hold's reference though it is a number, and not the index of an older hold's entry")
 	placer := command.Flags().String("placer", "", "the `name` that placed the hold under that reference (default yours)")
@@ -43,18 +43,32 @@ func addHoldFlag(command *cobra.Command) func(*arguments) ledger.HoldID {
 		if p.args[0] == "" {
 			p.err = usageError("HOLD is the hold's reference, and cannot be empty")
 		}
-		if index, err := strconv.ParseUint(p.args[0], 10, 64); err == nil && !*byReference && *placer == "" {
+		if index, _ := strconv.ParseUint(p.args[0], 10, 64); strconv.FormatUint(index, 10) == p.args[0] && !*byReference && *placer == "" {
 			return ledger.HoldID{Index: index}
 		}
 		return ledger.HoldID{Reference: p.args[0], Placer: *placer}
 	}
 }
 
+const takenForIndex = "A number is taken for an index, which names only a hold from before version 4 of the ledger. If it is the hold's reference, add --by-reference"
+
+// namesHoldByIndex says that a command is a post or void of that kind.
+func namesHoldByIndex(command []byte) bool {
+	parsed, _ := ledger.ParseCommand(command)
+	switch plain, _ := ledger.Unwrap(parsed); c := plain.(type) {
+	case ledger.Post:
+		return c.Hold.Reference == ""
+	case ledger.Void:
+		return c.Hold.Reference == ""
+	}
+	return false
+}
+
 func (a *app) postCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "post HOLD AMOUNT",
 		Short:   "Pay all or part of a hold, and free the rest",
-		Example: "  tally post ORDER-9 200\n  tally post 000417 200 --by-reference",
+		Example: "  tally post ORDER-9 200\n  tally post 4711 200 --by-reference",
 	}
 	hold := addHoldFlag(command)
 	return a.ledgerCommand(command, cobra.ExactArgs(2), func(p *arguments) ledger.Command {

@@ -98,6 +98,9 @@ func (v entryView) refusal() error {
 		return withExit(exitUnknown, fmt.Errorf("entry %d moved nothing, but an earlier one may have booked its command: %v (%s). "+
 			"Look in the account's history before you send it under another reference", v.Index, v.code, v.code.Meaning()))
 	}
+	if v.code == ledger.NoHold && namesHoldByIndex(v.Command) {
+		return withExit(exitRefused, fmt.Errorf("the ledger refused entry %d: %v (%s). %s", v.Index, v.code, v.code.Meaning(), takenForIndex))
+	}
 	detail := ""
 	if v.Leg != 0 {
 		detail = fmt.Sprintf("; see leg %d", v.Leg)

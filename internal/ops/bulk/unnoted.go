@@ -1,0 +1,142 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"tally/client"
+	"tally/ledger"
+	"tally/verify"
+)
+
+// The ledger has no note of payments from before its version 4, nor of those that it has forgotten at a bound. They show only
+// in histories, so the sender reads those, within a limit and without the archive. What it finds can only stop a line.
+const (
+	maxMovements  = 100_000 // of the debited accounts, and as many of the credited ones
+	fewMovements  = 100     // the least that is read of an account, since each costs a request
+	movementBytes = 512     // A longer command counts as several movements.
+)
+
+// unnoted is the owner's payments that were found in a stretch of the log.
+type unnoted struct {
+	*Job
+	since, until uint64
+
+	mu           sync.Mutex
+	any, plain   map[ledger.Transfer]uint64 // the newest entry of each payment, and the newest without a reference
+	referenced   map[numberedPayment]referencedEntry
+	readToItsEnd map[uint64]bool
+}
+
+type numberedPayment struct {
+	ledger.Transfer
+	unpadded string
+}
+
+type referencedEntry struct {
+	ledger.Reference
+	entry uint64
+}
+
+// findUnnoted raises each line's entry to that of an equal payment from since up to, and without, until.
+func (j *Job) findUnnoted(ctx context.Context, places []uint32, entries []uint64, since, until uint64) error {
+	if since >= until {
+		return nil
+	}
+	u := &unnoted{
+		Job: j, since: since, until: until, any: map[ledger.Transfer]uint64{}, plain: map[ledger.Transfer]uint64{},
+		referenced: map[numberedPayment]referencedEntry{}, readToItsEnd: map[uint64]bool{},
+	}
+	// A debited account may be too busy, or closed to a sender that has only a mandate. The credited one shows the same payment.
+	for _, side := range []func(ledger.Transfer) uint64{func(t ledger.Transfer) uint64 { return t.From }, func(t ledger.Transfer) uint64 { return t.To }} {
+		accounts := u.choose(places, side)
+		reading, ctx := errgroup.WithContext(ctx)
+		reading.SetLimit(overlapQueries)
+		for _, account := range accounts {
+			reading.Go(func() error { return u.read(ctx, account, maxMovements/len(accounts)) })
+		}
+		if err := reading.Wait(); err != nil {
+			return err
+		}
+	}
+	for i := 0; i < len(places) && len(u.any) > 0; i++ {
+		plain, reference := ledger.Unwrap(j.File.Line(int(places[i])).Command())
+		for _, payment := range ledger.PaymentsOf(plain) {
+			entries[i] = max(entries[i], u.equal(payment, reference))
+		}
+	}
+	return nil
+}
+
+// choose gives one side's accounts of the first payments that no history has settled yet.
+func (u *unnoted) choose(places []uint32, side func(ledger.Transfer) uint64) (accounts []uint64) {
+	chosen := map[uint64]bool{}
+	for _, place := range places {
+		plain, _ := ledger.Unwrap(u.File.Line(int(place)).Command())
+		for _, payment := range ledger.PaymentsOf(plain) {
+			if account := side(payment); !chosen[account] && !u.readToItsEnd[payment.From] {
+				if chosen[account], accounts = true, append(accounts, account); len(accounts) == maxMovements/fewMovements {
+					return accounts
+				}
+			}
+		}
+	}
+	return accounts
+}
+
+func (u *unnoted) read(ctx context.Context, account uint64, movements int) error {
+	query := client.HistoryQuery{Account: account, SkipArchive: true, Patience: u.Patience}
+	for movements > 0 {
+		query.Limit = movements
+		page, err := u.Cluster.History(ctx, query, u.fresh)
+		switch {
+		case errors.Is(err, client.ErrDenied), errors.Is(err, client.ErrPruned):
+			return nil
+		case err != nil && !errors.Is(err, client.ErrNotFound):
+			return err
+		}
+		u.mu.Lock()
+		for _, m := range page.Movements {
+			movements -= 1 + len(m.Entry.Command)/movementBytes
+			u.note(account, m)
+		}
+		ended := page.Next == nil || *page.Next < u.since
+		u.readToItsEnd[account] = ended
+		u.mu.Unlock()
+		if query.Start = page.Next; ended {
+			break
+		}
+	}
+	return nil
+}
+
+func (u *unnoted) note(account uint64, m client.Movement) {
+	if m.Index < u.since || m.Index >= u.until || m.Step.Command == nil || verify.Owner(m.Entry.Submitter) != verify.Owner(u.Cluster.Name()) {
+		return
+	}
+	plain, reference := ledger.Unwrap(m.Step.Command)
+	for _, payment := range slices.DeleteFunc(ledger.PaymentsOf(plain), func(t ledger.Transfer) bool { return t.From != account && t.To != account }) {
+		u.any[payment] = max(u.any[payment], m.Index)
+		if key := (numberedPayment{payment, ledger.Unpadded(reference.Text)}); reference.Text == "" {
+			u.plain[payment] = max(u.plain[payment], m.Index)
+		} else if m.Index > u.referenced[key].entry {
+			u.referenced[key] = referencedEntry{reference, m.Index}
+		}
+	}
+}
+
+// equal compares as the ledger does with what it has noted.
+func (u *unnoted) equal(payment ledger.Transfer, reference ledger.Reference) uint64 {
+	if reference.Text == "" {
+		return u.any[payment]
+	}
+	booked := u.referenced[numberedPayment{payment, ledger.Unpadded(reference.Text)}]
+	if booked.Text == reference.Text && booked.Date.Equal(reference.Date) {
+		return 0 // The ledger will not book that reference again.
+	}
+	return max(booked.entry, u.plain[payment])
+}
