@@ -63,16 +63,30 @@ so that it does not wait before every file. A lower `payments` bound shortens th
 Raising the references' window for notes was not tried: at 40,000 a second plain transfers would have pushed references out twice as fast. Payments by hand have a pool of their own, in which the owner with the most loses first.
 A clerk's few payments outlast any flood, and a program at full rate keeps its last 26 s.
 
-## What 9981875a stopped, and version 4 does not
+## What 9981875a stopped
 
-| Case | Why no rule can |
-|---|---|
-| A line repeats a payment by hand from before the upgrade | The state has no record of it, and a ledger that read the log would differ between nodes that have pruned. Only the search of histories could see it. |
-| A line of a new batch repeats a payment that a busy owner's bound has forgotten | A forgotten payment looks like none. Refusing would stop every file of that owner for good. 9981875a asked for `--new` there, which every script then had to give. It could read a quiet account of a busy owner, and version 4 cannot. |
-| The second release's `tally bulk` sends a file again | Version 3 knew its first command by a memo of 41 bytes, and so denied honest opens. The ledger sees no memo, and that program's lines are plain transfers. |
+At first three of its stops were given up, each with an argument that no rule could keep it. [A test on a real cluster](testing-payments.md) paid twice by all three, and each argument held only for the ledger, not for the system.
+
+| Case | The argument | The rule |
+|---|---|---|
+| A line repeats a payment by hand from before the upgrade | The state has no record of it, and a ledger that read the log would differ between nodes that have pruned. | The sender reads histories for the stretch of which the ledger has no notes. |
+| A line of a new batch repeats a payment from a quiet account, which a busy owner's bound has forgotten | A forgotten payment looks like none. | The same. |
+| The second release's `tally bulk` sends a file again | Version 3 knew its first command by a memo of 41 bytes, and so denied honest opens. The ledger sees no memo. | The voter that takes the command sees it, and turns it away by its text. |
+
+9981875a's own `tally bulk` also sent a file with ids to version 4, since the query by which it compares lines knew nothing of batches. That query is now refused.
+
+The reading is 140 lines, where the old search had 590, because it decides nothing else. It can only stop a line, and never has to tell a batch's own lines from others, since it looks only before the batch began.
+A cluster that began under version 4 reads nothing until an owner's bound has forgotten a payment. Stopping each owner's first file after the upgrade would have been shorter, but would name no line, so everybody would add `--again`.
+
+One difference is left. Where 9981875a could not read a history to its end, it asked for `--new`, and it read the archive. Now the run goes on. Such a payment cannot be told from none,
+and a stop would come for every file of that owner, for good: every script then gave `--new`, which read less than this does. Waiting for the archive was two of the known issues.
+
+A spreadsheet's `417` for `000417` was at first stopped only by the chain, so under another name the file was paid again. Making the two one reference would turn another supplier's `417` into `reference_reused`,
+and counting numbers as no references would stop every second equal invoice. So the line's other spellings are looked up, and must have booked the same command. A bit for each length that the owner has used keeps that to no look-up, or a few.
 
 A batch that has begun does stop when payments since then are forgotten, since the gap is then known and short. At first that was checked only when a run began, so that a file could finish beside a stream of transfers of the same owner.
 The model clerk then paid twice: a line was paid by hand, that payment was forgotten, and a line that had long been on its way was booked. Each line now checks it, and such an owner must waive what is forgotten.
+The message offers the index up to which it has just compared. It first offered the last forgotten entry, which was outdated by the next run as long as the owner went on paying.
 
 ## Holds
 

@@ -201,7 +201,7 @@ func (d *decoder) command(cells []string) (*tallyv1.LedgerCommand, error) {
 			return nil, fmt.Errorf("%s: the spreadsheet has rounded it to %s; format the column as text, and enter it again", column, cell)
 		case field == nil && slices.Contains(commonColumns, column):
 		case field == nil:
-			return nil, fmt.Errorf("a row of the type %s has no %s, and this one has %.64q there", rowType, column, cell)
+			return nil, fmt.Errorf("a row of the type %s has no %s, and this one has %.64q there; if no row needs that column, add --ignore-column %[2]s", rowType, column, cell)
 		default:
 			value, err := d.value(field, cell)
 			if err != nil {
