@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"tally/client"
 	"tally/internal/ops/bulk"
 	"tally/internal/ops/cli"
-	"tally/client"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/internal/testing/kit/testprogram"
