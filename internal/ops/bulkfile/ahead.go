@@ -36,7 +36,10 @@ func decodeAhead[T any](next func() (_ T, size int, _ error), decode func([]T), 
 			})) && c.end == nil
 		}
 	}
-	for c := range pipeline.InOrder(context.Background(), chunksAhead, chunks) { // No job fails.
+	for c, err := range pipeline.InOrder(context.Background(), chunksAhead, chunks) {
+		if err != nil {
+			return err
+		}
 		for i := range c.records {
 			if err := take(&c.records[i]); err != nil {
 				return err

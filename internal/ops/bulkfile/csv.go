@@ -109,7 +109,7 @@ func readCSV(in *bufio.Reader, start []byte, format Format, b *builder) error {
 	if err := s.header(first.cells); err != nil {
 		return lineError(first.number, err)
 	}
-	if err := decodeAhead(next, s.table.decode, s.take); err != nil {
+	if err := decodeAhead(next, s.decode, s.take); err != nil {
 		return err
 	}
 	b.doubt = cmp.Or(s.split.doubt(), b.doubt)

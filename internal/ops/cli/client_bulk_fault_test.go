@@ -35,8 +35,11 @@ func (s session) during(sender *exec.Cmd, then func()) int {
 	defer admin.Close()
 	before, _ := admin.Balance(s.Context(), 2, client.Freshness{Barrier: true})
 	testkit.Must(s.t, sender.Start())
-	ended := make(chan error, 1)
-	go func() { ended <- sender.Wait() }()
+	ended := make(chan int, 1)
+	go func() {
+		_ = sender.Wait() // Its exit code says more.
+		ended <- sender.ProcessState.ExitCode()
+	}()
 	for len(ended) == 0 {
 		if now, err := admin.Balance(s.Context(), 2, client.Freshness{}); err == nil && now.Balance > before.Balance {
 			break
@@ -44,8 +47,7 @@ func (s session) during(sender *exec.Cmd, then func()) int {
 		time.Sleep(time.Millisecond)
 	}
 	then()
-	<-ended
-	return sender.ProcessState.ExitCode()
+	return <-ended
 }
 
 func (s session) killDuring(sender *exec.Cmd) {
