@@ -107,10 +107,12 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [references](references.md) | Booking a payment once, within a bound | |
 | [confirmed-results](confirmed-results.md) | Proving the last second's results and rows, and confirming a receipt's result | |
 | [named-batches](named-batches.md) | Paying a file once under its name, noting payments by hand, and holds that have names | |
+| [bulk-sender](bulk-sender.md) | A sender that keeps nothing, its model clerk, and reading files as people save them | |
+| [lines-in-order](lines-in-order.md) | Keeping a file's lines in order while the lead moves | |
 | [proved-statements](proved-statements.md) | A statement as a chain of proved lines | |
-| [bulk-files-in-the-ledger](bulk-files-in-the-ledger.md) | A file's progress, kept by the ledger | |
-| [bulk-files](bulk-files.md) | Why contents may refuse a line, and never skip one | |
-| [bulk-submit](bulk-submit.md) | A file's progress, kept as ids | **In part replaced.** Only files that the ledger cannot count go this way. |
+| [bulk-files-in-the-ledger](bulk-files-in-the-ledger.md) | A file's progress, kept by the ledger | **Replaced** by [named-batches](named-batches.md). |
+| [bulk-files](bulk-files.md) | Why contents may refuse a line, and never skip one | **Replaced** by [named-batches](named-batches.md). |
+| [bulk-submit](bulk-submit.md) | A file's progress, kept as ids | **Replaced** by [named-batches](named-batches.md). |
 
 ## Operating
 

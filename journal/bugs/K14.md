@@ -1,6 +1,6 @@
 # K14: a bulk line was paid again if it had been paid in another way
 
-Partly fixed: no history is compared if the line or the payment has a reference or the file has ids, and the points under "What is left" are open.
+Ended by [named batches](../bulk-sender.md). See `TestALineWithAReferenceDoesNotRepeatAPaymentByHand` and `TestNoDebitOvertakesAnotherWhileASecondSenderTakesTheMoney`. The notes below are from before that.
 
 - **Found by** a model, in an earlier review of the project's known issues.
 - **How it showed.** A line was paid twice, with exit 0, if it had been paid by `tally transfer`, had since got a reference or an id, or was retried in a `--batch` after being paid otherwise. So were legs with no reference to which a row was added, as a model tester of bulk files noted.

@@ -1,6 +1,6 @@
 # almoners-4: the retry of one line reads its whole file back from the archive
 
-Open: no fix was tried.
+Ended by [named batches](../bulk-sender.md). See `TestARetryReadsNoEntryOfItsOwnFile`. The notes below are from before that.
 
 - **Found by** a model tester of the fixes to bulk files.
 - **How it shows.** One of 10,000 salaries was refused. With the payroll in an archive that answers in 30 ms, the retry took 330 s, against 0.6 s at 9bca2f6. No answer was wrong.

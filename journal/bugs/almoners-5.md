@@ -1,6 +1,6 @@
 # almoners-5: a batch that was interrupted under rules 1 pays again what was paid since
 
-Open: no fix was tried. It is what is left of [cashiers-2](cashiers-2.md).
+Ended by [named batches](../bulk-sender.md). See `TestABatchThatWasInterruptedBeforeTheSwitchIsNeverResumed`. The notes below are from before that.
 
 - **Found by** a model tester of the fixes to bulk files.
 - **How it shows.** After `tally upgrade finish`, 101 of its lines were paid by hand or from another file. The same command paid them again, and exited 0 in silence.

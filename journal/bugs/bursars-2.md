@@ -1,6 +1,6 @@
 # bursars-2: at 512 kbit/s a client dropped healthy voters, and a payroll never ended
 
-Partly fixed: on such a line a run may still exit 3 while bytes arrive.
+Fixed by a [window that follows the delay](../lines-in-order.md), which keeps each response short. See `TestAFileGoesOnWhileOneResponseIsArriving`. The notes below are from before that.
 
 - **Found by** a model tester of the fixes to bulk files.
 - **How it showed.** No run of 4,000 lines with ids finished, in 73 dials, and the ids expired.

@@ -1,6 +1,6 @@
 # cashiers-6: `--skip-paid` of one large legs command read gigabytes
 
-Fixed where the payees are few and their histories readable.
+Ended by [named batches](../bulk-sender.md). See `TestARetryReadsNoEntryOfItsOwnFile`. The notes below are from before that.
 
 - **Found by** a model tester.
 - **How it showed.** A file of 10 cycles of 10,000 legs to one payee took 0.9 s. The retry of one cycle was still running after 60 s and 2 GB. No answer was wrong.

@@ -1,6 +1,6 @@
 # joggers-3: a pruned successor cannot finish a file that was handed over to the ledger's count
 
-Open: it is a case of [stewards-7](stewards-7.md), whose expected failure has the same cause, and the price of [runners-4](runners-4.md). Nothing is paid twice.
+Ended by [named batches](../bulk-sender.md). See `TestAPrunedSuccessorFinishesAFileAndSendsAgainWhatItLost`. The notes below are from before that.
 
 - **Found by** a model tester of the fixes of runners' finds.
 - **How it showed.** A file was interrupted before and after the switch, the voters pruned, and a successor inherited every entry. The run exits 5 with its lines in doubt, even if the file was finished.

@@ -1,6 +1,6 @@
 # payments-5: a file that was interrupted before the switch had lines paid twice after it
 
-Partly fixed: after a false `--new`, lines that still went by ids around the switch are found only in their accounts' recent histories, as in [K14](K14.md).
+Ended by [named batches](../bulk-sender.md). See `TestALineFromBeforeTheUpgradeIsNotPaidAgainHoweverBusyItsAccountIs`. The notes below are from before that.
 
 - **Found by** a model tester, on the fixes to payments and bulk files.
 - **How it showed.** A file was killed under rules 1, and its 56 unpaid lines were also put in a new file. After the switch both were paid, in either order, with exit 0.

@@ -1,6 +1,6 @@
 # pursers-3: a resumed file with thousands of accounts repeats a payment between two quiet ones
 
-Open: no fix was kept. It is a case of [K14](K14.md).
+Ended by [named batches](../bulk-sender.md). See `TestAnInterruptedFileIsComparedHoweverManyAccountsItHas`. The notes below are from before that.
 
 - **Found by** a model tester of the fixes to bulk files.
 - **How it shows.** A file of 30,000 lines, each with its own accounts, is interrupted, and its last line is paid by hand. The same command pays it again, and says that it could not compare all.

@@ -1,6 +1,6 @@
 # pursers-6: a pruned voter's word ends a look-up while the voters that hold all are away
 
-Open: no fix was built. It is what is left of [cashiers-1](cashiers-1.md).
+Fixed: the look-up goes on until the voters can say, and files have no ids. See `TestALookUpOutlastsTheAbsenceOfTheVotersThatHoldAll`. The notes below are from before that.
 
 - **Found by** a model tester of that fix.
 - **How it shows.** One voter has pruned, and the other two restart while a resumed file's old ids are looked up. `tally bulk` exits 5 and says that a rerun will not help, but one does. Nothing is paid twice.

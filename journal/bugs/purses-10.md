@@ -1,6 +1,6 @@
 # purses-10: the advice for next month's batch could pay a line twice
 
-Partly fixed: the line is no longer paid twice, but the unchanged file cannot be paid under a batch, since nothing shows that its first run was given up.
+Ended by [named batches](../bulk-sender.md). See `TestAFileWhoseRestWentInAnotherIsPaidUnchangedUnderABatch`. The notes below are from before that.
 
 - **Found by** a model tester of the last fixes to bulk files.
 - **How it showed.** An interrupted payroll had one line paid by hand, and its rest from a new file, as advised. Next month `--batch` asked to finish the first run. That stopped for ever, or paid the line again if the rest had over 1,000 lines.

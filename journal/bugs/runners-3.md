@@ -1,6 +1,6 @@
 # runners-3: on pruned voters, a slow clock was not named
 
-Partly fixed: an id that such a clock has made stays in doubt on pruned voters, which is [stewards-7](stewards-7.md).
+Ended by [named batches](../bulk-sender.md). See `TestAFileWhoseNewIDsHaveExpiredFailsAndNamesTheClock` and `TestAFileIsFinishedAfterItsIDsAndEntriesAreGone`. The notes below are from before that.
 
 - **Found by** a model tester of the newest fixes of the client and of `tally bulk`.
 - **How it showed.** With its clock 90 s slow, `bulk` exited 3 and `transfer` 5 at every run. With the whole log, a file by ids was told that a rerun would not help.

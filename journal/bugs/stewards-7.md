@@ -1,6 +1,6 @@
 # stewards-7: once the voters have pruned, a file whose ids have expired cannot be finished
 
-Open: the run refuses to guess, and leaves those lines to its user.
+Ended by [named batches](../bulk-sender.md). See `TestAFileIsFinishedAfterItsIDsAndEntriesAreGone`. The notes below are from before that.
 
 - **Found by** a model tester of the operator's tools.
 - **How it showed.** A file that goes by its progress file was interrupted for longer than the horizon, on a cluster that prunes. Every later run exits 5, with the unsaved lines of its open chunk in doubt. Nothing is paid twice.

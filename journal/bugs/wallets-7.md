@@ -1,6 +1,6 @@
 # wallets-7: under a mandate, a clearing file with ids stopped part-way
 
-Partly fixed: the tester's file is paid, but order still costs round trips, so some files that 9bca2f6 finished outlast their ids.
+Ended by [named batches](../bulk-sender.md). See `TestDebitsThatAreRefusedForTheirPayeesTravelTogetherOnASmallFloat`. The notes below are from before that.
 
 - **Found by** a model tester of the last fixes to bulk files and the ledger.
 - **How it showed.** At a round trip of 12 ms, an account got 20 salaries, paid them and was refused one larger line, 400 times. 30% were paid before the ids expired.
