@@ -50,4 +50,17 @@ The new rule stops more than the old one: a line without a reference also stops 
 - Of 197 variants of four files, none was misread.
 
 Reading took 10 µs a line on the busy host, as long as all the rest. A short way for plain decimals, and a row's fields and date kept from the row above, made that 7. The rest is flat, so chunks of rows are decoded side by side.
-Lines lie end to end in blocks, and the collector runs at half the heap's size: a million lines with references took 292 MiB without that setting, and 235 with it.
+Lines lie end to end in blocks, and the collector runs at half the heap's size: a million lines with references took 292 MiB before that setting, and 235 to 269 after.
+
+## Speed
+
+`BenchmarkBulk` pays a million lines on a VM of 32 cores, with three voters on loopback and data in memory. These are thousands of lines a second, from the process's start to its end. A star marks a run in which the VM's host was busy.
+
+| Sender | Plain | With references | And a moving lead |
+|---|---|---|---|
+| First: one core reads, and no result is confirmed | 80, 95, 96 | 69, 70, 74 | 66, 62, 66 |
+| Rows decoded side by side, and each line confirmed | 84, 61\*, 84 | 82, 83, 83 | 76, 76, 76 |
+| The same, in turn with the next | 71, 84\*, 59\* | 73, 77\*, 58\* | 76, 35\*, 76\* |
+| **Booked lines confirmed together** | 163, 64\*, 112 | 117, 103\*, 115 | 104, 65\*, 105 |
+
+The first line leaves after 1.8 to 4.2 s. Resuming a million lines that were sorted anew was not measured.

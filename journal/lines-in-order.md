@@ -25,10 +25,10 @@ In the router's model, 40 seeds of eight faults each overtook 2,082 commands wit
 |---|---|---|---|
 | Busy, at a load of 130 to 290 on 32 cores | 300,000 | 1.0 and 1.3% | 0, 0 and 0 |
 | The same | 1,000,000 | | 0 and 0 |
-| Quiet, 32 cores | 1,000,000 | | 0.93% once, and 0 five times |
+| Quiet, 32 cores | 1,000,000 | | 0.93% once, and 0 eleven times |
 
 ## What is left
 
-A voter that is full can refuse one command and take the next before the client hears of it. That costs one window. It is the only gap that the reasoning above leaves, and the likely cause of the 0.93%, which was not traced.
+A voter that is full can refuse one command and take the next before the client hears of it. That costs one window. It is the only gap that the reasoning above leaves, and the likely cause of the 0.93%, which was not traced. So it is of 0.32% in one run with no freeze, while the host was busy.
 So the window is kept no larger than the cluster needs: it shrinks once lines queue for 50 ms. On the busy host, with no fault, the entries beyond the lines were 0.07 to 0.13% with that limit, nearly all the voters' own;
 0.05 and 1.6% with 250 ms; and 0.05 to 6.5% with none. To close the gap, a voter would have to refuse the rest of such a stream after one refusal.
