@@ -58,3 +58,11 @@ After a power cut that makes a circle: the voter needs its notary, and the notar
 `TestAPowerCutWaitsForTheOperatorAndLosesNothing` gave `tally resume` 3 s, and demanded the refusal that it reports when that time ends. On a starved host no roll call finishes in 3 s, and the command rightly exits with "no answer".
 The first guess was another: that the learner's first barrier had taken over 5 s, so that it served and was no witness yet. Starting it 6 s before the voters did not show that in three runs.
 The test now runs that command, with the same 3 s, until it has the refusal, and fails if it ever succeeds.
+
+## Fifty power cuts
+
+`blackouts.json` was run twice on that host, once on its disk and once in memory on three cores. Neither run finished in its 7 or 8 minutes. Syncs and calls took 100 to 600 ms, voters
+were often restarted just before the next cut, and afterwards the log took a backlog of about 500,000 commands at a few hundred a second. Whether that was starvation alone is not known.
+
+A lighter copy, with 200 commands/s, one learner and a cut every 8 s, saved all 80,818 commands through 50 cuts with no operator, and every check held.
+Its median gap between receipts was 4.3 s, downtime included. The longest was 38 s: the starved lab restarted the voters seconds late, so that several cuts came within the voters' wait for witnesses.
