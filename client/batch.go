@@ -46,9 +46,6 @@ func checkBatch(response *tallyv1.TailResponse, query TailQuery, c *verify.Certi
 	for i := range run.Len() {
 		frontier.Push(run.Leaf(i))
 		batch.Outcomes[i] = outcomes.Bytes()
-		if !response.GetOutcomes() { // A node of the previous release sends bare results.
-			batch.Outcomes[i] = verify.BareOutcome(batch.Outcomes[i])
-		}
 		batch.Results[i] = verify.ResultOf(batch.Outcomes[i])
 	}
 	if query.Attachments && lost.Stripped(query.From, run) || query.Until != nil && frontier.Size() > *query.Until {
@@ -67,7 +64,7 @@ func (b Batch) proveResults(response *tallyv1.TailResponse, state *agreedState) 
 	}
 	for i := covered; i < len(b.Outcomes); i++ {
 		if b.Entries.Kind(i).AwaitsStateHash() {
-			return fmt.Errorf("nothing proves the result of entry %d; a node of the previous release serves only unproved tails", b.First+uint64(i))
+			return fmt.Errorf("nothing proves the result of entry %d", b.First+uint64(i))
 		}
 		b.Outcomes[i], b.Results[i] = nil, nil
 	}

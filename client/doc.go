@@ -2,8 +2,8 @@
 //
 // It believes nothing but the genesis file. Every receipt, entry and proof is checked with
 // package verify before it is returned, and membership changes are followed by their handovers.
-// A command's result and an account's balance are the answering node's word; [Reader.ProveResult]
-// proves a result once the voters have logged a state hash past it.
+// A read gives an answer that is proved, or on which two voters agree, or else fails; only [Config] can allow one node's word.
+// A receipt's result is one voter's word unless the [Command] asks to have it confirmed, as [Client.Book] does.
 //
 // A [Client] keeps a connection to each voter and sends to the nearest one that works. It sends a
 // late command to the next voter too, always under the same id, so the command takes effect once.

@@ -40,7 +40,7 @@ func (c pageChecker) check(balance Balance, response *tallyv1.GetHistoryResponse
 	h.Movements = make([]Movement, 0, len(response.GetEntries()))
 	var proof, resultProof [][]byte
 	for i, entry := range response.GetEntries() {
-		var m *tallyv1.Movement // The second release sends none.
+		var m *tallyv1.Movement // A statement from before the switch may have none.
 		if i < len(response.GetMovements()) {
 			m = response.GetMovements()[i]
 		}

@@ -55,6 +55,14 @@ func TestALearnerThatIsCutOffAnswersFromItsLastProvedState(t *testing.T) {
 		c.MustFail(3, append(read, at...), "takes two voters", "--unproved")
 		c.MustFail(code, append(append(read, at...), "--unproved"), "on the word of "+learner.Address)
 	}
+
+	// After a restart it has only its state hash, which may be from before the payment.
+	learner.Stop()
+	learner.Start()
+	learner.Status()
+	if got, err := c.Client("admin", learner).Balance(c.Context(), 2, client.Freshness{}); !errors.Is(err, client.ErrUnavailable) && (err != nil || got.Balance != 5) {
+		t.Errorf("the balance after a restart: %+v, %v", got, err)
+	}
 }
 
 // cutOffAfterHiddenEntry gives alice a reader that reaches one honest learner. Her account 10 has a hidden entry, and then a plain one.

@@ -154,12 +154,12 @@ func (s statementReader) seek(ctx context.Context, start, index uint64, stride u
 				return unless(found, checkSeek(request, found))
 			}
 			if s.guided {
-				return askVoters(ctx, s.Reader, nil, int(s.firstSeat.Load()), read)
+				return askAVoter(ctx, s.Reader, read)
 			}
 			if s.overstays(here) { // A learner could go back one index at a time.
 				asking, cancel := context.WithTimeout(ctx, seekPatience)
 				defer cancel()
-				if found, err := askVoters(asking, s.Reader, nil, int(s.firstSeat.Load()), read); settled(err) {
+				if found, err := askAVoter(asking, s.Reader, read); settled(err) {
 					return found, err
 				}
 				here = s.moveOn(here)

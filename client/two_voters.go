@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"tally/internal/base/wait"
 	"tally/verify"
 )
 
@@ -214,28 +213,10 @@ func whileSeated[T any](ctx context.Context, r *Reader, n *node, read reading[T]
 	return value, err
 }
 
-// askVoters runs a read against the holders of the seats, from the one at start, and returns the first answer.
-// via, if set, is a node that may know of newer seats.
-func askVoters[T any](ctx context.Context, r *Reader, via *node, start int, read reading[T]) (T, error) {
-	asking, learned := context.WithTimeout(ctx, pingInterval)
-	defer learned()
-	go func() {
-		defer learned()
-		if via != nil {
-			_ = r.learnHandovers(asking, via.log) // The seats that this process knows of may all have changed hands.
-		}
-	}()
-	wait.Sleep(asking, readHedgeDelay) // It is the node in doubt, so it may not use up the caller's time.
-	for {
-		epoch := r.trust.epoch()
-		value, _, err := race(ctx, r, course{targets: r.voters(), start: start}, func(ctx context.Context, n *node) (T, error) {
-			return whileSeated(ctx, r, n, read)
-		})
-		if settled(err) {
-			return value, err
-		}
-		if <-asking.Done(); r.trust.epoch() == epoch {
-			return value, err
-		}
-	}
+// askAVoter returns the first answer of a voter that holds its seat. That is one node's word, so it may only guide a read.
+func askAVoter[T any](ctx context.Context, r *Reader, read reading[T]) (T, error) {
+	value, _, err := race(ctx, r, course{targets: r.voters(), start: int(r.firstSeat.Load())}, func(ctx context.Context, n *node) (T, error) {
+		return whileSeated(ctx, r, n, read)
+	})
+	return value, err
 }

@@ -98,6 +98,7 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [wrong-states](wrong-states.md) | Faults of a state machine, and reads that only look fresh | |
 | [verifier-review](verifier-review.md) | What reading the verifier line by line found | |
 | [audit-speed](audit-speed.md) | Keeping all but the replay off its core | |
+| [believing-an-answer](believing-an-answer.md) | One rule for every read: a proof, two voters, or a refusal | |
 
 ## The ledger
 

@@ -1,6 +1,6 @@
 # K11: several answers were one node's word
 
-Partly fixed: with no barrier, or with `Config.Alone`, a learner can still forge what no state hash proves. The answer then names it in `Verified.Unconfirmed`.
+Fixed: every read is now proved, agreed by two voters, or refused. See [believing an answer](../believing-an-answer.md). The rest of this file is about the first, partial fix.
 
 - **Found by** a model tester of the known faults and the runbooks, in the docs.
 - **How it showed.** A mock learner passed a barrier honestly, and then gave a false mandate, a false credit limit, or an account as it was before the last payment. It could also change the result from `Entry`,

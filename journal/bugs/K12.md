@@ -1,6 +1,6 @@
 # K12: a node whose state goes wrong answers from it until the next state hash
 
-Partly fixed: behind a barrier, a learner's wrong state no longer reaches a client. A voter's can, for about a second, and so can any node's in a read with no barrier. No proved answer is wrong.
+Fixed: a node answers only from state that two voters have confirmed, and the client checks that. See [believing an answer](../believing-an-answer.md). The rest of this file is about the first, partial fix.
 
 - **Found by** a model tester of the known faults and the runbooks, in the docs.
 - **How it shows.** A learner runs a build that counts one command differently. A query just after that command gets its count, and a second later the node stops with `state_mismatch`.

@@ -1,6 +1,6 @@
 # mirrors-5: with the voters down, `Entry` never returned for the newest entries
 
-Partly fixed: the read ends, but is refused where 9bca2f6 gave the learner's word.
+Fixed: an attestation proves the newest results, so a learner that is cut off still gives them. Only the last milliseconds' entries, which no two voters had confirmed, are refused. See [believing an answer](../believing-an-answer.md). The rest of this file is about the first, partial fix.
 
 **Found by** a model tester of the fixes to the client.
 

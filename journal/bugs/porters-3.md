@@ -1,6 +1,6 @@
 # porters-3: an expired hold made a history need the voters' archive
 
-Partly fixed: a name without the reader role still needs a voter that can read that page.
+Fixed: a page now proves that an entry is an expiry, to any caller. What is left for legs is [unreached-1](unreached-1.md). The rest of this file is about the first, partial fix.
 
 - **Found by** a model tester of the clients and connectors.
 - **How it showed.** With the voters pruned and their archive away, `history`, `statement` and `follow` exited 3, although a learner had the whole log. The fix of [money-2](money-2.md) had caused it.

@@ -1,6 +1,6 @@
 # unreached-1: with no voter in reach, a read failed at a hidden entry
 
-Partly fixed: a statement, a history or `tally follow` that has to show a hidden entry still fails while no voter answers. So does a look-up of a result that no state hash has passed.
+Partly fixed: an expiry and a result past the last state hash now need no voter. Another name's legs need two. See [believing an answer](../believing-an-answer.md#hidden-entries).
 
 - **Found by** a model tester of the fixes to the client, as what was left of [readers-2](readers-2.md).
 - **How it showed.** `BalanceAt` gave `ErrUnavailable` if the movement before or after its place was hidden. So did a statement or a stream that began just after one.
