@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"tally/client"
+	"tally/internal/api/gen/tallyv1"
 	"tally/internal/testing/kit/logtest"
 	"tally/ledger"
 )
@@ -95,6 +96,18 @@ func nearValues(value protoreflect.Value) (near []protoreflect.Value) {
 	return near
 }
 
+// onlyAttested reports whether an answer has an attestation, and no state hash that has passed an entry too.
+func onlyAttested(m proto.Message, index uint64) bool {
+	if keyed, is := m.(interface{ GetProof() *tallyv1.KeyProof }); is {
+		m = keyed.GetProof()
+	}
+	based, is := m.(interface {
+		GetState() *tallyv1.StateProof
+		GetAttestation() []byte
+	})
+	return is && len(based.GetAttestation()) > 0 && based.GetState().GetSize() <= index
+}
+
 // No voter is in reach, so each answer stands or falls by its own proofs. They are of a state that no state hash has passed yet.
 func TestNoNearMissOfAnAttestedAnswerIsBelieved(t *testing.T) {
 	b := startBank(t)
@@ -125,7 +138,7 @@ func TestNoNearMissOfAnAttestedAnswerIsBelieved(t *testing.T) {
 		}
 	}
 	entry := func(found client.Found, err error) (any, error) {
-		return fmt.Sprint(found.Index, found.Entry, found.Result, found.Stamp, found.Confirmed), err
+		return fmt.Sprintf("%d %v %x %v %t", found.Index, found.Entry, found.Result, found.Stamp, found.Confirmed), err
 	}
 	for name, read := range map[string]func() (any, error){
 		"a changed balance": balance(10), "an older balance": balance(11), "no account": balance(15),
@@ -135,14 +148,13 @@ func TestNoNearMissOfAnAttestedAnswerIsBelieved(t *testing.T) {
 		"reference": func() (any, error) { return entry(r.FindReference(ctx, "alice", order, booked.Fresh())) },
 		"lookup": func() (any, error) {
 			found, err := r.Lookup(ctx, booked.ID, booked.Fresh())
-			found.Entry = found.Entry.Thin()
-			return fmt.Sprint(found.Index, found.Leaf, found.Result, found.Stamp, found.Confirmed), err
+			return fmt.Sprintf("%d %v %x %v %t", found.Index, found.Leaf, found.Result, found.Stamp, found.Confirmed), err
 		},
 		"history": func() (any, error) {
 			page, err := r.History(ctx, client.HistoryQuery{Account: 10, Limit: 2, Memos: true}, booked.Fresh())
 			shown := fmt.Sprint(page.Account, page.Verified.Index)
 			for _, m := range page.Movements[:min(1, len(page.Movements))] { // A node may cut a page short.
-				shown += fmt.Sprint(m.Index, m.Entry, m.Result, m.Step, m.Hidden, m.Time, m.Balance, m.Held, m.Proved)
+				shown += fmt.Sprint(m.Index, m.Entry, string(m.Result), m.Step, m.Hidden, m.Time, m.Balance, m.Held, m.Proved)
 			}
 			return shown, err
 		},
@@ -153,8 +165,9 @@ func TestNoNearMissOfAnAttestedAnswerIsBelieved(t *testing.T) {
 		for honest == nil {
 			order = ledger.Reference{Text: client.NewID().String(), Date: day}
 			booked = logtest.Must(b.alice.Book(ctx, ledger.Referenced{Reference: order, Command: ledger.Hold{From: 10, To: 20, Amount: 1, Timeout: time.Hour}}, "memo"))
+			index := booked.Index
 			l.lie(func(m proto.Message) {
-				if bytes.Contains(fmt.Append(nil, m), []byte("attestation:")) {
+				if onlyAttested(m, index) {
 					honest = proto.Clone(m)
 				}
 			})
