@@ -37,7 +37,9 @@ func (d *drill) submit(command client.Command, seenBy ...*testcluster.Node) clie
 
 func (d *drill) balance(n *testcluster.Node, after client.Receipt) (balance int64) {
 	d.t.Helper()
-	reader := d.Client("admin", n)
+	settings := d.ClientConfig("admin", n)
+	settings.Unproved = !d.Genesis.BornSwitched() // Rules 1 prove no balance.
+	reader := logtest.Must(client.NewReader(settings))
 	defer reader.Close()
 	d.Await(func() error {
 		b, err := reader.Balance(d.Context(), 1, after.Fresh())
