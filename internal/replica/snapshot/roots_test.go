@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"net"
+	"sync"
 	"testing"
 
 	"tally/internal/storage/roots"
@@ -28,11 +29,12 @@ func FuzzAskForRoots(f *testing.F) {
 	f.Add(uint8(0), ^uint64(0), uint16(2))
 	f.Fuzz(func(t *testing.T, height uint8, n uint64, count uint16) {
 		asker, answerer := net.Pipe()
-		served := make(chan error, 1)
-		go func() { served <- NewServer(anyRoots{t: t}, 1, 1<<30).Serve(answerer) }()
+		var serving sync.WaitGroup
+		defer serving.Wait()
+		serving.Go(func() { _ = NewServer(anyRoots{t: t}, 1, 1<<30).Serve(answerer) }) // The asker gets its error too.
 		run, err := FetchRoots(t.Context(), asker, roots.Subtree{Height: int(height), N: n}, int(count))
 		modest := height < 20 && n < 1<<20 && count >= 1 && count <= roots.MaxRun
-		if <-served; modest && err != nil || err == nil && (len(run) != int(count) || run[count-1].IDs.Oldest != int64(n)+int64(count)-1) {
+		if modest && err != nil || err == nil && (len(run) != int(count) || run[count-1].IDs.Oldest != int64(n)+int64(count)-1) {
 			t.Fatalf("got %d subtrees, %v", len(run), err)
 		}
 	})

@@ -44,7 +44,9 @@ func awaitRoots(c *testcluster.Cluster, dir string, packs int) {
 }
 
 func awaitServed(c *testcluster.Cluster, n *testcluster.Node, index uint64) {
-	reader := c.Client("admin", n)
+	settings := c.ClientConfig("admin", n)
+	settings.Alone = true // Or a voter would answer for it.
+	reader := logtest.Must(client.NewReader(settings))
 	defer reader.Close()
 	c.Await(func() error {
 		_, err := reader.Entry(c.Context(), index, client.Freshness{})
@@ -82,9 +84,10 @@ func TestTwoLostPacksInARowHideNoOther(t *testing.T) {
 	third.Wipe()
 	third.Start()
 	awaitRoots(c, third.DataDir, 5)
-	for _, n := range []*testcluster.Node{a, learner} {
+	for _, n := range []*testcluster.Node{a, b, learner} {
 		n.Stop()
 		n.Start()
+		n.AwaitReady()
 	}
 	for _, n := range []*testcluster.Node{a, third, learner} {
 		for pack := range uint64(3) {
