@@ -65,3 +65,8 @@ So only the first seal after a gap does, and it covers one pack.
 ## What moved
 
 Saving, checking and deleting left `store.Store` for `retention.Keeper`. The `holder` and `unbacked` files and the logged facts of what is set aside are gone, and nothing migrates.
+
+## What use by hand showed
+
+On a cluster of 9981875a that was upgraded voter by voter, a release of a voter with 225,000 entries of 1 KB, beside two that had pruned most of them into a folder, took 0.4 to 0.7 s, on a busy host. With one byte changed in a part it refused, and told the operator that
+the node would save the pack again. That was false of a node which does not prune, since only a prune compared bytes. A node now mends each pack that a release could not read.

@@ -26,19 +26,21 @@ const NoVoters = math.MaxUint64
 // ErrNoSuchCopy means that a question is not about what the node holds, or holds no longer.
 var ErrNoSuchCopy = errors.New("the node has no such copy")
 
-// Holder answers for a data folder: would anything be lost with it? Only it can know, and it changes nothing.
+// Holder answers for a data folder: would anything be lost with it? Only it can know, and it deletes nothing.
 type Holder struct {
 	Log     *store.Store
 	Thin    bool
 	Archive *archive.Archive
 	// NoArchive says why Archive is nil, if one is known.
 	NoArchive error
+
+	spoilt func(first uint64) // on a running node, hears of each pack that the archive does not give
 }
 
 // Holder answers for the keeper's node as it is now.
 func (k *Keeper) Holder() Holder {
 	use := k.archiveUse()
-	return Holder{k.log, k.options.Thin, use.Archive, use.unopened}
+	return Holder{k.log, k.options.Thin, use.Archive, use.unopened, k.noteSpoilt}
 }
 
 // Copy is one run of entries in a data folder.
@@ -195,7 +197,7 @@ func (h Holder) compare(ctx context.Context, q Question, anchor archive.Anchor, 
 	case q.From >= q.End: // No tree reaches this far.
 		return []finding{found(q.From, Listed, h.Archive.CheckRange(ctx, q.From, to))}
 	case q.Quick:
-		return []finding{found(q.From, Listed, h.list(ctx, anchor, q.From, to))}
+		return []finding{found(q.From, Listed, h.list(ctx, q, anchor, to))}
 	}
 	findings := make([]finding, (packEnd(to)-packStart(q.From))/archive.PackSize)
 	var reading sync.WaitGroup
@@ -206,6 +208,9 @@ func (h Holder) compare(ctx context.Context, q Question, anchor archive.Anchor, 
 			if f.match, f.err = readBack(ctx, h.Archive, anchor, max(start, q.From), min(start+archive.PackSize, to)); f.err != nil {
 				f.err = fmt.Errorf("the archive does not give the pack at index %d: %w", start, f.err)
 			}
+			if isLoss(f.err) && h.spoilt != nil {
+				h.spoilt(start)
+			}
 		})
 	}
 	reading.Wait()
@@ -213,7 +218,8 @@ func (h Holder) compare(ctx context.Context, q Question, anchor archive.Anchor, 
 }
 
 // list checks some entries of one group with a few requests.
-func (h Holder) list(ctx context.Context, anchor archive.Anchor, from, to uint64) error {
+func (h Holder) list(ctx context.Context, q Question, anchor archive.Anchor, to uint64) error {
+	from := q.From
 	if err := h.Archive.CheckListed(ctx, from, to); err != nil {
 		return err
 	}
@@ -223,8 +229,15 @@ func (h Holder) list(ctx context.Context, anchor archive.Anchor, from, to uint64
 			err = h.Archive.CheckRange(ctx, end-1, end)
 		}
 	}
+	// A head's roots cover all entries before its end, so one shows that the archive is of this history.
+	if end := packStart(to); err == nil && q.Folder == "" && end > max(from, h.Log.First()) {
+		var own archive.Anchor
+		if own, err = h.Log.Anchor(end); err == nil {
+			err = h.Archive.CompareRoots(ctx, own)
+		}
+	}
 	if err != nil {
 		return err
 	}
-	return h.Archive.ReadBack(ctx, anchor, to-1, to) // So the archive is of this history.
+	return h.Archive.ReadBack(ctx, anchor, to-1, to)
 }

@@ -139,3 +139,28 @@ func TestPartOfALostPackIsKeptAndTheMissingRestIsNamed(t *testing.T) {
 		}
 	})
 }
+
+// A node that does not prune compares no bytes by itself, so only a release finds such damage.
+func TestANodeMendsWhatAReleaseFindsDamaged(t *testing.T) {
+	t.Parallel()
+	h := forgetfulHistory(100)
+	for _, setAside := range []bool{false, true} {
+		objects, _ := h.archived(t)
+		o := h.retaining(disk.NewMem(), objects)
+		o.Retain = 0
+		s := open(t, o)
+		if setAside {
+			h.jump(t, s, 30, 4*pack+7)
+		}
+		h.fill(t, s)
+		follow(s, 5*pack, false)
+		for _, part := range objects.objects("packs/*/*0[04]0??.[0-9a-f]*") {
+			edit(t, disk.OS{}, part, func(data []byte) []byte { data[len(data)/2] ^= 1; return data })
+		}
+		if verdict, _ := ask(t, s, 4*pack+7, false); verdict != Keep {
+			t.Fatalf("set aside %v: the verdict is %d", setAside, verdict)
+		}
+		testkit.Must(t, retainAll(s))
+		wantVerdict(t, s, 4*pack+7, Delete, "")
+	}
+}

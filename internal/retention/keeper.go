@@ -35,6 +35,7 @@ type Keeper struct {
 	agreed     atomic.Uint64
 	archived   atomic.Uint64             // this node has itself found that the archive holds all before this index
 	waiting    atomic.Pointer[time.Time] // since when a call to the archive has made no progress, or nil
+	spoilt     chan uint64               // the starts of packs that a release could not read
 	strandedAt atomic.Uint64             // the size from which the log could not go on
 
 	// The rest belongs to the steps. This is the state of saving:
@@ -70,7 +71,7 @@ type Keeper struct {
 
 // New returns the keeper of a store, which does nothing until Start. host tells this node's machine from the others, when they claim a new archive.
 func New(log *store.Store, host string) *Keeper {
-	k := &Keeper{log: log, options: log.Options(), host: host, heeded: log.Size()}
+	k := &Keeper{log: log, options: log.Options(), host: host, heeded: log.Size(), spoilt: make(chan uint64, packsPerCheck)}
 	k.ctx, k.cancel = context.WithCancel(context.Background())
 	k.report.Store(new(Report))
 	k.use.Store(&Use{Archive: k.options.Archive, Known: k.options.Retain > 0})
@@ -122,6 +123,7 @@ func (k *Keeper) retain() (more bool, err error) {
 		return false, use.unopened
 	}
 	use.Keep = use.Keep || k.standsAlone(use)
+	k.mendSpoilt(use.Archive)
 	lacks := k.watchGaps(use)
 	if lacks { // This node can mend that.
 		k.checkedAt = k.checkedAt.Add(-longestHelpPause)

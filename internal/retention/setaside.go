@@ -144,8 +144,11 @@ func (k *Keeper) saveSkipped(a *archive.Archive, old store.Skipped, from, to uin
 	if err != nil {
 		return fmt.Errorf("its results cannot be shown to be the agreed ones: %w", err)
 	}
-	_, err = a.Save(k.ctx, archiveSource{Store: opened, keeper: k}, from, to)
-	return err
+	source := archiveSource{Store: opened, keeper: k}
+	if _, err = a.Save(k.ctx, source, from, to); err != nil {
+		return err
+	}
+	return a.Compare(k.ctx, source, from, to) // A save goes by a server's checksum, which does not show damage.
 }
 
 // lacking names the rest of the pack that has some entries.

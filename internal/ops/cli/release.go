@@ -26,7 +26,8 @@ func (a *app) releaseCommand() *cobra.Command {
 		Use:   "release NODE | --config NODE",
 		Short: "Check that a node's disk holds no last copy, before you wipe it",
 		Long: `Have a node compare its log, and all that it has set aside, with the other copies. Each entry must be held by two
-other voters, or be read back from the archive. For a seated voter, both others must be voting. Nothing is changed.
+other voters, or be read back from the archive. For a seated voter, both others must be voting. Nothing is deleted,
+and a running node saves again what it cannot read there.
 
 Name a running node, or give its address. For a stopped one, run this on its host with --config.
 The exit code is 0 only if the disk may go, and 6 if some of it must be kept.`,

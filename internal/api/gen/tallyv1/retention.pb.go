@@ -427,7 +427,7 @@ const file_tally_v1_retention_proto_rawDesc = "" +
 	"\x10RetentionService\x12L\n" +
 	"\n" +
 	"ListCopies\x12\x1b.tally.v1.ListCopiesRequest\x1a\x1c.tally.v1.ListCopiesResponse\"\x03\x90\x02\x01\x12I\n" +
-	"\tCheckCopy\x12\x1a.tally.v1.CheckCopyRequest\x1a\x1b.tally.v1.CheckCopyResponse\"\x03\x90\x02\x01B Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
+	"\tCheckCopy\x12\x1a.tally.v1.CheckCopyRequest\x1a\x1b.tally.v1.CheckCopyResponse\"\x03\x90\x02\x02B Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
 
 var (
 	file_tally_v1_retention_proto_rawDescOnce sync.Once

@@ -45,7 +45,7 @@ var (
 			StreamType:       connect.StreamTypeUnary,
 			Schema:           tallyv1.File_tally_v1_retention_proto.Services().ByName("RetentionService").Methods().ByName("CheckCopy"),
 			Procedure:        RetentionServiceCheckCopyProcedure,
-			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+			IdempotencyLevel: connect.IdempotencyIdempotent,
 		}
 	})
 )
@@ -54,7 +54,7 @@ var (
 type RetentionServiceClient interface {
 	// ListCopies describes the node's log, and all that it has set aside.
 	ListCopies(context.Context, *tallyv1.ListCopiesRequest) (*tallyv1.ListCopiesResponse, error)
-	// CheckCopy has the node look for the next part of one copy in its archive.
+	// CheckCopy has the node look for the next part of one copy in its archive. It saves again what it cannot read there.
 	CheckCopy(context.Context, *tallyv1.CheckCopyRequest) (*tallyv1.CheckCopyResponse, error)
 }
 
@@ -68,7 +68,7 @@ func NewRetentionServiceClient(client *connect.Client) RetentionServiceClient {
 type RetentionServiceHandler interface {
 	// ListCopies describes the node's log, and all that it has set aside.
 	ListCopies(context.Context, *tallyv1.ListCopiesRequest) (*tallyv1.ListCopiesResponse, error)
-	// CheckCopy has the node look for the next part of one copy in its archive.
+	// CheckCopy has the node look for the next part of one copy in its archive. It saves again what it cannot read there.
 	CheckCopy(context.Context, *tallyv1.CheckCopyRequest) (*tallyv1.CheckCopyResponse, error)
 }
 
