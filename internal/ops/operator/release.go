@@ -290,11 +290,12 @@ func (h remoteHolder) Check(ctx context.Context, q retention.Question) (retentio
 }
 
 func (h remoteHolder) explain(err error) error {
-	switch code := connect.CodeOf(err); {
-	case code == connect.CodeUnimplemented:
+	switch connect.CodeOf(err) {
+	case connect.CodeUnimplemented:
 		return errCannotAsk
-	case code == connect.CodeNotFound:
+	case connect.CodeNotFound:
 		return retention.ErrNoSuchCopy
+	default:
+		return explain(h.address, err)
 	}
-	return explain(h.address, err)
 }
