@@ -75,11 +75,12 @@ At first three of its stops were given up, each with an argument that no rule co
 
 9981875a's own `tally bulk` also sent a file with ids to version 4, since the query by which it compares lines knew nothing of batches. That query is now refused.
 
-The reading is 140 lines, where the old search had 590, because it decides nothing else. It can only stop a line, and never has to tell a batch's own lines from others, since it looks only before the batch began.
+The reading is 160 lines, where the old search had 590, because it decides nothing else. It can only stop a line, and never has to tell a batch's own lines from others, since it looks only before the batch began.
 A cluster that began under version 4 reads nothing until an owner's bound has forgotten a payment. Stopping each owner's first file after the upgrade would have been shorter, but would name no line, so everybody would add `--again`.
 
-One difference is left. Where 9981875a could not read a history to its end, it asked for `--new`, and it read the archive. Now the run goes on. Such a payment cannot be told from none,
-and a stop would come for every file of that owner, for good: every script then gave `--new`, which read less than this does. Waiting for the archive was two of the known issues.
+One difference is left. Where 9981875a could not read a history to its end, it asked for `--new`. Now the run goes on. Such a payment cannot be told from none,
+and a stop would come for every file of that owner, for good: every script then gave `--new`, which read less than this does. For the same reason the archive gets a time and no more. Leaving it out was the first try, and paid a line twice once the voters had pruned.
+The price is 3.3 s before each new file from an account with over 100,000 movements, on a host with a load of 200, and up to 5 s for the archive.
 
 A spreadsheet's `417` for `000417` was at first stopped only by the chain, so under another name the file was paid again. Making the two one reference would turn another supplier's `417` into `reference_reused`,
 and counting numbers as no references would stop every second equal invoice. So the line's other spellings are looked up, and must have booked the same command. A bit for each length that the owner has used keeps that to no look-up, or a few.

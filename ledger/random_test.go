@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"math"
@@ -25,6 +26,15 @@ type drawer struct {
 	b        *bank
 	holds    []uint64
 	payments []ledger.Payment
+	named    map[uint64]ledger.HoldID // the holds of version 4, by their entries
+}
+
+func newDrawer(b *bank, seed, stream uint64) *drawer {
+	return &drawer{rand.New(rand.NewPCG(seed, stream)), b, []uint64{0}, []ledger.Payment{{}}, map[uint64]ledger.HoldID{}}
+}
+
+func (d *drawer) holdOf(index uint64) ledger.HoldID {
+	return cmp.Or(d.named[index], ledger.HoldID{Index: index})
 }
 
 func (d *drawer) amount() int64 {
@@ -39,7 +49,7 @@ func (d *drawer) transfer() ledger.Transfer {
 }
 
 func (d *drawer) plain() ledger.Command {
-	t, hold := d.transfer(), ledger.HoldID{Index: pick(d.Rand, d.holds[max(0, len(d.holds)-3):]...)}
+	t, hold := d.transfer(), d.holdOf(pick(d.Rand, d.holds[max(0, len(d.holds)-3):]...))
 	return pick[ledger.Command](d.Rand, t, t, t, t,
 		ledger.Open{Account: t.To, Count: uint32(1 + d.IntN(8)/7), Issuing: d.IntN(3) == 0, Asset: pick(d.Rand, "", "", "", "EUR"), From: t.From, Amount: t.Amount * d.Int64N(2)},
 		ledger.Legs{t, pay(t.To, t.From, d.amount()), d.transfer()}[:1+d.IntN(3)],
@@ -56,7 +66,15 @@ func (d *drawer) plain() ledger.Command {
 func (d *drawer) command(submitter string) ledger.Command {
 	file := ledger.Digest{byte(d.IntN(3))}
 	p := ask[ledger.FileProgress](d.b, submitter, ledger.FileQuery(file))
-	switch c := d.plain(); d.IntN(8) {
+	c, choice := d.plain(), d.IntN(8)
+	if d.b.terms.Version >= 4 && choice < 3 {
+		batch := d.b.batch(submitter, fmt.Sprint(file[0]))
+		if batch.Done == batch.Lines || d.IntN(30) == 0 {
+			return ledger.BeginRun{Batch: fmt.Sprint(file[0]), Run: d.Uint64(), Paid: batch.Paid, Lines: 9, Waived: d.b.step.Index}
+		}
+		return ledger.RunLine{Run: batch.Run, Turn: batch.Done + 1, Command: c}
+	}
+	switch choice {
 	case 0:
 		return ledger.BeginFile{File: file, Round: p.Round + d.Uint32N(2), Lines: 9, Overlap: ledger.OverlapChoice(d.IntN(3))}
 	case 1, 2:
@@ -72,7 +90,9 @@ func (d *drawer) command(submitter string) ledger.Command {
 func (d *drawer) note(submitter string, c ledger.Command) {
 	switch c, reference := ledger.Unwrap(c); c := c.(type) {
 	case ledger.Hold:
-		d.holds = append(d.holds, d.b.step.Index)
+		if d.holds = append(d.holds, d.b.step.Index); d.b.terms.Version >= 4 {
+			d.named[d.b.step.Index] = ledger.HoldID{Reference: reference.Text, Placer: submitter}
+		}
 	case ledger.Transfer:
 		d.payments = append(d.payments, ledger.Payment{Submitter: submitter, Reference: reference, From: c.From, To: c.To, Amount: c.Amount})
 	}
@@ -94,9 +114,10 @@ func followLines(t *testing.T, step machine.Step, newest map[uint64]machine.Line
 func checkBooks(t *testing.T, d *drawer, newest map[uint64]machine.Line) {
 	held := map[uint64]int64{}
 	for _, index := range d.holds {
-		if raw, err := d.b.Query(machine.Caller{ReadsAll: true}, ledger.HoldQuery(ledger.HoldID{Index: index})); err == nil {
-			h, _ := ledger.ParseAnswer[ledger.HoldState](raw)
-			held[h.From] += h.Amount
+		if raw, err := d.b.Query(machine.Caller{ReadsAll: true}, ledger.HoldQuery(d.holdOf(index))); err == nil {
+			if h, _ := ledger.ParseAnswer[ledger.HoldState](raw); h.Entry == index { // Its reference may have been used again.
+				held[h.From] += h.Amount
+			}
 		}
 	}
 	sums := map[string]*big.Int{"": {}, "EUR": {}}
@@ -113,15 +134,25 @@ func checkBooks(t *testing.T, d *drawer, newest map[uint64]machine.Line) {
 }
 
 func TestMoneyIsKeptAndARestoredNodeAgrees(t *testing.T) {
+	t.Parallel()
+	for _, version := range []uint64{3, 4} {
+		t.Run(fmt.Sprint("across the switch to version ", version), func(t *testing.T) {
+			t.Parallel()
+			keepMoney(t, version)
+		})
+	}
+}
+
+func keepMoney(t *testing.T, version uint64) {
 	seen := map[ledger.Code]bool{}
 	for seed := range uint64(12) {
-		b := switchedTo(t, 2, ledger.New(issuer), map[string]uint64{"references": 256, "holds": 3})
-		d := &drawer{rand.New(rand.NewPCG(seed, 2)), b, []uint64{0}, []ledger.Payment{{}}}
+		b := switchedTo(t, version-1, ledger.New(issuer), map[string]uint64{"references": 256, "holds": 3})
+		d := newDrawer(b, seed, 2)
 		other, newest := b.restored(), map[uint64]machine.Line{}
 		for i := range 8000 {
 			if i == int(seed)*700 {
-				b.upgradeTo(3)
-				other.upgradeTo(3)
+				b.upgradeTo(version)
+				other.upgradeTo(version)
 			}
 			if d.IntN(100) == 0 {
 				days := time.Duration(d.IntN(10)) * 24 * time.Hour
@@ -161,7 +192,7 @@ func TestEntriesOfVersions2And3ReplayToTheReleasedResultsAndStates(t *testing.T)
 	all := sha256.New()
 	for seed := range uint64(6) {
 		b := switchedTo(t, 2+seed%2, ledger.New(issuer), map[string]uint64{"references": 256, "holds": 3})
-		d := &drawer{rand.New(rand.NewPCG(seed, 5)), b, []uint64{0}, []ledger.Payment{{}}}
+		d := newDrawer(b, seed, 5)
 		for i := range 6000 {
 			if i == 3000 {
 				b.upgradeTo(3)
@@ -189,7 +220,7 @@ func TestEntriesOfVersions2And3ReplayToTheReleasedResultsAndStates(t *testing.T)
 }
 
 func FuzzExecute(f *testing.F) {
-	d := &drawer{rand.New(rand.NewPCG(1, 1)), newBank(f, nil), []uint64{0}, []ledger.Payment{{}}}
+	d := newDrawer(newBank(f, nil), 1, 1)
 	for range 60 {
 		f.Add(d.command("ann").Encode())
 	}

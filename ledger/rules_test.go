@@ -294,16 +294,28 @@ func TestLegsAreJudgedNetAndBookedWhole(t *testing.T) {
 }
 
 func TestEachNameIsBounded(t *testing.T) {
-	b := newBankOf(t, 3, map[string]uint64{"accounts": 1, "holds": 1, "mandates": 1, "files": 1, "ranges": 1, "all_accounts": 7})
+	boundEachName(t, 3, func(i int) ledger.Command { return ledger.BeginFile{File: ledger.Digest{byte(i)}, Round: 1, Lines: 1} })
+	boundEachName(t, 4, func(i int) ledger.Command { return ledger.BeginRun{Batch: fmt.Sprint(i), Run: uint64(1 + i), Lines: 1} })
+}
+
+func boundEachName(t *testing.T, version uint64, begin func(i int) ledger.Command) {
+	hold := func(i int) ledger.Command {
+		h := ledger.Hold{From: 10, To: 20, Amount: 1, Timeout: time.Second}
+		if version < 4 {
+			return h
+		}
+		return ref(fmt.Sprint(i), h)
+	}
+	b := newBankOf(t, version, map[string]uint64{"accounts": 1, "holds": 1, "mandates": 1, "files": 1, "ranges": 1, "all_accounts": 7})
 	for i, code := range []ledger.Code{ledger.OK, ledger.Full} {
 		b.want(code, "ann", ledger.Open{Account: uint64(50 + i)})
-		b.want(code, "ann", ledger.Hold{From: 10, To: 20, Amount: 1, Timeout: time.Second})
+		b.want(code, "ann", hold(i))
 		b.want(code, "ann", ledger.Mandate{Account: 10, Name: fmt.Sprint(i), Limit: 1})
-		b.want(code, "ann", ledger.BeginFile{File: ledger.Digest{byte(i)}, Round: 1, Lines: 1})
+		b.want(code, "ann", begin(i))
 		b.want(code, issuer, ledger.Reserve{First: uint64(i), Last: uint64(i)})
 	}
 	b.pass(time.Second)
-	b.want(ledger.OK, "ann", ledger.Hold{From: 10, To: 20, Amount: 1, Timeout: time.Second})
+	b.want(ledger.OK, "ann", hold(2))
 	b.want(ledger.OK, "bob", ledger.Open{Account: 60})
 	b.want(ledger.Full, issuer, ledger.Open{Account: 70, Count: 2})
 }

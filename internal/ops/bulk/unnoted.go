@@ -14,7 +14,7 @@ import (
 )
 
 // The ledger has no note of payments from before its version 4, nor of those that it has forgotten at a bound. They show only
-// in histories, so the sender reads those, within a limit and without the archive. What it finds can only stop a line.
+// in histories, so the sender reads those, within a limit. What it finds can only stop a line.
 const (
 	maxMovements  = 100_000 // of the debited accounts, and as many of the credited ones
 	fewMovements  = 100     // the least that is read of an account, since each costs a request
@@ -30,6 +30,7 @@ type unnoted struct {
 	any, plain   map[ledger.Transfer]uint64 // the newest entry of each payment, and the newest without a reference
 	referenced   map[numberedPayment]referencedEntry
 	readToItsEnd map[uint64]bool
+	pruned       []client.HistoryQuery // where histories go on in the archive
 }
 
 type numberedPayment struct {
@@ -54,14 +55,19 @@ func (j *Job) findUnnoted(ctx context.Context, places []uint32, entries []uint64
 	// A debited account may be too busy, or closed to a sender that has only a mandate. The credited one shows the same payment.
 	for _, side := range []func(ledger.Transfer) uint64{func(t ledger.Transfer) uint64 { return t.From }, func(t ledger.Transfer) uint64 { return t.To }} {
 		accounts := u.choose(places, side)
-		reading, ctx := errgroup.WithContext(ctx)
-		reading.SetLimit(overlapQueries)
-		for _, account := range accounts {
-			reading.Go(func() error { return u.read(ctx, account, maxMovements/len(accounts)) })
+		queries := make([]client.HistoryQuery, len(accounts))
+		for i, account := range accounts {
+			queries[i] = client.HistoryQuery{Account: account, Limit: maxMovements / len(accounts), SkipArchive: true, Patience: j.Patience}
 		}
-		if err := reading.Wait(); err != nil {
+		if err := u.readAll(ctx, queries); err != nil {
 			return err
 		}
+	}
+	// Each movement in the archive may take a request of its own, and an archive that is away must not hold up every file.
+	briefly, cancel := context.WithTimeout(ctx, j.Patience/2)
+	defer cancel()
+	if _ = u.readAll(briefly, u.pruned); ctx.Err() != nil {
+		return ctx.Err()
 	}
 	for i := 0; i < len(places) && len(u.any) > 0; i++ {
 		plain, reference := ledger.Unwrap(j.File.Line(int(places[i])).Command())
@@ -88,28 +94,39 @@ func (u *unnoted) choose(places []uint32, side func(ledger.Transfer) uint64) (ac
 	return accounts
 }
 
-func (u *unnoted) read(ctx context.Context, account uint64, movements int) error {
-	query := client.HistoryQuery{Account: account, SkipArchive: true, Patience: u.Patience}
-	for movements > 0 {
-		query.Limit = movements
+func (u *unnoted) readAll(ctx context.Context, queries []client.HistoryQuery) error {
+	reading, ctx := errgroup.WithContext(ctx)
+	reading.SetLimit(overlapQueries)
+	for _, query := range queries {
+		reading.Go(func() error { return u.read(ctx, query) })
+	}
+	return reading.Wait()
+}
+
+// read takes the query's Limit for that of all its pages.
+func (u *unnoted) read(ctx context.Context, query client.HistoryQuery) error {
+	for ended := false; !ended && query.Limit > 0; {
 		page, err := u.Cluster.History(ctx, query, u.fresh)
 		switch {
-		case errors.Is(err, client.ErrDenied), errors.Is(err, client.ErrPruned):
+		case errors.Is(err, client.ErrPruned) && query.SkipArchive:
+			u.mu.Lock()
+			defer u.mu.Unlock()
+			query.SkipArchive = false
+			u.pruned = append(u.pruned, query)
+			return nil
+		case errors.Is(err, client.ErrPruned), errors.Is(err, client.ErrDenied):
 			return nil
 		case err != nil && !errors.Is(err, client.ErrNotFound):
 			return err
 		}
+		query.Start, ended = page.Next, page.Next == nil || *page.Next < u.since
 		u.mu.Lock()
 		for _, m := range page.Movements {
-			movements -= 1 + len(m.Entry.Command)/movementBytes
-			u.note(account, m)
+			query.Limit -= 1 + len(m.Entry.Command)/movementBytes
+			u.note(query.Account, m)
 		}
-		ended := page.Next == nil || *page.Next < u.since
-		u.readToItsEnd[account] = ended
+		u.readToItsEnd[query.Account] = ended
 		u.mu.Unlock()
-		if query.Start = page.Next; ended {
-			break
-		}
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"tally/client"
 	"tally/ledger"
@@ -66,6 +67,28 @@ func TestThePayeesHistoryServesWhereThePayersDoesNot(t *testing.T) {
 	if w.want(w.job("may", "1,2,7"), "1 of its unpaid"); w.read > (maxMovements+10)*64 {
 		t.Errorf("it read %d bytes", w.read)
 	}
+}
+
+// hanging has pruned every history, and its archive does not answer.
+type hanging struct{ *world }
+
+func (hanging) History(ctx context.Context, query client.HistoryQuery, _ client.Freshness) (client.History, error) {
+	if query.SkipArchive {
+		return client.History{}, client.ErrPruned
+	}
+	<-ctx.Done()
+	return client.History{}, ctx.Err()
+}
+
+func TestAnArchiveThatHangsStopsNoFile(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 3)
+		w.begin(4, nil)
+		j := w.job("may", "1,2,7")
+		j.Cluster = hanging{w}
+		w.want(j, "ok, 1 booked")
+	})
 }
 
 func TestAClusterThatHasNotedEveryPaymentIsAskedForNoHistory(t *testing.T) {

@@ -24,6 +24,23 @@ func TestPrunedHistoriesDoNotWaitForAPausedVoter(t *testing.T) {
 	s.wantBalance(3, 99)
 }
 
+func TestAPaymentFromBeforeTheUpgradeIsFoundInTheArchiveThoughAVoterIsPaused(t *testing.T) {
+	s := startSession(t, testcluster.Options{ThirdRules: true, Args: []string{"--archive", t.TempDir(), "--retain", "1MiB"}})
+	s.MustRun("open", "2", "--count", "200", "--amount", "100", "--from", "1")
+	s.MustRun("transfer", "2", "3", "5")
+	s.MustRun("upgrade", "finish")
+	s.Prune(s.Voters[0].Status().GetVerifiedIndex(), s.Voters...)
+	s.Voters[2].Pause()
+	defer s.Voters[2].Resume()
+	var others strings.Builder
+	for account := range uint64(198) {
+		others.WriteString(transferLine(4+account, 3, 1))
+	}
+	s.want(4, "1 of its unpaid lines", "bulk", s.write("pay", transferLine(2, 3, 5)+others.String()), "--batch", "may")
+	s.want(0, "198 booked", "bulk", s.write("pay", others.String()), "--batch", "may")
+	s.wantBalance(3, 303)
+}
+
 func TestAHistoryIsReadFromTheOnlyVoterThatHasNotPrunedIt(t *testing.T) {
 	s := startSession(t, testcluster.Options{})
 	archive := t.TempDir()
