@@ -79,6 +79,7 @@ Two new models run notaries, and stop, slow, empty, restore and replace them. Th
 The old models give the same counts as before over 1,000 seeds each, so a cluster without notaries takes the same steps.
 
 - The first failures were the simulator's own. It took a reverted machine for recovered before its notary had refused it, and then harmed a second. And it leapt the clock of an image that no peer had agreed with.
+- So was one at about the 30,000th seed: a reverted machine whose notary was emptied before it could refuse passed for recovered, and a second loss then stopped the log.
 - Reverting at random hardly ever gave a leader two lives in one slot: 85 times in 25,000 seeds. A fault that repeats one moment while the notary is down gives 353 in 3,000.
 - Without the rule on two proposals, the log forked at seed 14,356 of `notarised-any`, and at none before. So a few thousand seeds say little of that rule.
 - Of the planted bugs, random seeds missed one in 6,000: an emptied notary that takes up any record. A scripted test catches it.

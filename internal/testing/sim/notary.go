@@ -83,14 +83,15 @@ func (m *machine) refused(how string) {
 	m.disk.keys, m.whole = nil, nil
 }
 
-// doomed reports that the notary is going to refuse this disk, or may once a late call has arrived.
+// doomed reports that a disk that has gone back is yet to lose its key, or may once a late call has arrived.
+// A notary that has forgotten it meanwhile hides the loss, and does not undo it.
 func (m *machine) doomed() bool {
 	if m.notary == nil || !m.harmed {
 		return false
 	}
 	_, records, _ := m.disk.read()
 	answer, _, _ := m.notary.Decide(m.identity, rollback.StartRequest(m.w.truth.genesis.ID(), m.newestBinding(), consensus.LastStamp(records)))
-	return answer.Verdict == notary.Stale || m.w.now <= m.lateCallLands
+	return answer.Verdict != notary.Recorded || m.w.now <= m.lateCallLands
 }
 
 func (m *machine) openRecord() (binding notary.Binding) {
