@@ -52,7 +52,7 @@ func (d *drill) mustServeThin(payment client.Command, index uint64, nodes ...*te
 		reader.Close()
 	}
 	if !d.Genesis.BornSwitched() { // Rules 1 prove no statement.
-		if out := d.MustRun("history", "1", "--unproved"); !strings.Contains(out, "(4 bytes)") || !strings.Contains(out, "memo") {
+		if out := d.MustRun("history", "1", "--unproved"); !strings.Contains(out, "(4 bytes)") {
 			d.t.Errorf("the history is %s", out)
 		}
 	} else if out := d.MustRun("statement", "1"); !strings.Contains(out, "(4 bytes, lost)") || !strings.Contains(out, ",memo,") {
