@@ -76,6 +76,7 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | file | about | since then |
 |---|---|---|
 | [store-layout](store-layout.md) | One stream, and a tree of tiles | |
+| [one-rule-for-deletion](one-rule-for-deletion.md) | One pure function decides every deletion, on the node that would lose the bytes | |
 | [writing-segments](writing-segments.md) | How the log's files are written | **In part replaced.** The zeros ahead of the log are gone. |
 | [tricks-in-the-store](tricks-in-the-store.md) | Which tricks of the store and the state earn their place | |
 | [a-shared-disk](a-shared-disk.md) | Learners on the voters' disk, and the page cache | **In part replaced.** Turns and rests are gone. |
