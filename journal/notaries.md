@@ -80,6 +80,8 @@ The old models give the same counts as before over 1,000 seeds each, so a cluste
 
 - The first failures were the simulator's own. It took a reverted machine for recovered before its notary had refused it, and then harmed a second. And it leapt the clock of an image that no peer had agreed with.
 - So was one at about the 30,000th seed: a reverted machine whose notary was emptied before it could refuse passed for recovered, and a second loss then stopped the log.
+- One was real. A reverted voter journaled a second batch under one number, which the wait after a new connection held back. It was refused, started again, and then served that batch from its journal to a peer that had lost the first. Nothing forked, and the log stopped.
+  Deleting the journal of a lost disk would have mended that, but a successor may need it. So a start passes over that journal, and keeps it. Passing over only its older part left votes without their batches, which an assertion caught.
 - Reverting at random hardly ever gave a leader two lives in one slot: 85 times in 25,000 seeds. A fault that repeats one moment while the notary is down gives 353 in 3,000.
 - Without the rule on two proposals, the log forked at seed 14,356 of `notarised-any`, and at none before. So a few thousand seeds say little of that rule.
 - Of the planted bugs, random seeds missed one in 6,000: an emptied notary that takes up any record. A scripted test catches it.

@@ -75,6 +75,12 @@ func (g *Guard) Vouched() bool {
 	return g.HasNotary() && g.seated() && !g.Lost() && !slices.Contains(g.record.Unbound, g.listed(g.voter.Seat()))
 }
 
+// Disowns reports whether a start must pass over what a stamp covers. A disk that has lost data may hold, from under an earlier record,
+// a second batch or proposal that it never got to send. Its peers would take that beside the first, and could then agree on no tail.
+func (g *Guard) Disowns(s Stamp) bool {
+	return g.HasNotary() && g.afterLoss != verify.PublicKey{} && s.HasClaim() && s.Claim.Record != g.record.Binding.Record
+}
+
 // Absorb adds a journal record to the digest. Put must write all that the voter may rely on.
 func (g *Guard) Absorb(put func(*wire.Writer)) {
 	r := &g.record

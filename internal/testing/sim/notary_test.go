@@ -326,3 +326,11 @@ func TestALeaderThatGoesBackSaysNothingEarlyOnANewConnection(t *testing.T) {
 	leader.crash()
 	s.wantReceipts(3*time.Second, s.machines...)
 }
+
+// A reverted voter had journaled a second batch under one number. After its refusal and restart it gave that to a peer that had lost the first.
+func TestARefusedVoterOffersNothingOfItsSecondLife(t *testing.T) {
+	t.Parallel()
+	if r := Run(209158, NotarisedSitting, nil); r.Promise != "" || r.Stats["chains with two tails"] != 0 {
+		t.Errorf("%s %s, with %v", r.Promise, r.Detail, r.Stats)
+	}
+}
