@@ -7,7 +7,9 @@ import (
 	"testing"
 
 	"tally/internal/ops/audit"
+	"tally/internal/ops/backup"
 	"tally/internal/storage/archive"
+	"tally/internal/storage/disk"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 )
@@ -42,5 +44,32 @@ func TestABackupThatWasKilledIsNotSound(t *testing.T) {
 	testkit.Must(t, os.Remove(filepath.Join(dir, "backup.json")))
 	if r := logtest.Must(audit.Folder(t.Context(), dir, b.options())); r.Verdict != audit.Incomplete {
 		t.Errorf("before its manifest: %+v", r)
+	}
+}
+
+func TestNoBackupThatARestoreRefusesIsSound(t *testing.T) {
+	t.Parallel()
+	b := newBank(10)
+	b.transfers(10, 10)
+	dir, m, err := b.backUp(t, b.folder(t, 0))
+	testkit.Must(t, err)
+	for _, f := range append(m.Files, backup.File{Name: "backup.json"}) {
+		name := filepath.Join(dir, f.Name)
+		sound := logtest.Must(os.ReadFile(name))
+		for how, spoil := range map[string]func() error{
+			"gone":    func() error { return os.Remove(name) },
+			"changed": func() error { return os.WriteFile(name, append([]byte{1}, sound[min(1, len(sound)):]...), 0o600) },
+		} {
+			testkit.Must(t, spoil())
+			if _, refusal := backup.Check(t.Context(), disk.OS{}, dir, nil, nil); refusal != nil {
+				if r, err := audit.Folder(t.Context(), dir, b.options()); err == nil && r.Verdict == audit.Sound {
+					t.Errorf("it is sound with %s %s", f.Name, how)
+				}
+			}
+			testkit.Must(t, os.WriteFile(name, sound, 0o600))
+		}
+	}
+	if r := logtest.Must(audit.Folder(t.Context(), dir, b.options())); r.Verdict != audit.Sound {
+		t.Errorf("as it was taken: %+v", r)
 	}
 }
