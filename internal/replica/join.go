@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"tally/internal/replica/snapshot"
@@ -76,20 +77,54 @@ func (r *Replica) join(ctx context.Context, got *snapshot.Fetched, source string
 
 // joinBeforeLoss is for a log that ends inside a pack which the archive has lost. Voters keep only the roots of whole packs, so nobody
 // can prove the rest. Once the operator has given that pack up, the whole packs before it must do: a fork inside it would go unseen.
-func (r *Replica) joinBeforeLoss(ctx context.Context, own prefix, view *View, got *snapshot.Fetched) (failures error) {
+func (r *Replica) joinBeforeLoss(ctx context.Context, own prefix, view *View, got *snapshot.Fetched) error {
 	later := got.Proof.Certificate
 	if conflict, found := verify.Contradiction(view.Certificate, later); found && view.Certificate.Size > 0 {
 		conflict.Handovers = got.Handovers
 		r.convict(conflict)
 		return errors.New("the two certificates cannot be of one log")
 	}
-	whole := view.Size - view.Size%archive.PackSize
-	root, err := r.store.Root(store.EntryTree, 0, whole)
+	return r.joinWholePacks(ctx, own, view.Trust.Frontier(), prefix{later.Size, later.Root}, got.Trust.History().Membership())
+}
+
+// joinSetAside is joinBeforeLoss for a node that has taken the snapshot already, and so has set its log aside.
+func (r *Replica) joinSetAside(ctx context.Context, own prefix) error {
+	logs, err := r.store.SkippedLogs()
 	if err != nil {
 		return err
 	}
-	// That the pack is given up is a voter's word, so the snapshot's membership says who is one.
-	for _, seat := range got.Trust.History().Membership().Seats {
+	// Each later snapshot has set aside a log that starts past the prefix.
+	if logs = slices.DeleteFunc(logs, func(l store.Skipped) bool { return l.First > own.size }); len(logs) == 0 {
+		return errors.New("the log that the snapshot replaced is gone")
+	}
+	old := logs[len(logs)-1]
+	held := old.End
+	if held.Size() > own.size { // It had not exposed the end of its log.
+		opened, err := r.store.OpenSetAside(old.Dir)
+		if err != nil {
+			return err
+		}
+		held, err = opened.Anchor(own.size)
+		if err = errors.Join(err, opened.Close()); err != nil {
+			return err
+		}
+	}
+	if held.Size() == own.size && held.Entries.Root() != own.root {
+		return fmt.Errorf("%s is not the log that this node has served", old.Dir)
+	}
+	now := r.View()
+	return r.joinWholePacks(ctx, own, held.Entries, prefix{now.Size, now.Trust.Frontier().Root()}, now.Trust.History().Membership())
+}
+
+// joinWholePacks has a voter prove that a later prefix begins with the whole packs of a log. That the rest of own is given up is its word.
+func (r *Replica) joinWholePacks(ctx context.Context, own prefix, held verify.Frontier, later prefix, voters verify.Membership) (failures error) {
+	whole := held.Size() - held.Size()%archive.PackSize
+	packs, err := verify.NewFrontier(whole, held.Peaks()[:bits.OnesCount64(whole)])
+	if err != nil {
+		return err
+	}
+	root := packs.Root()
+	for _, seat := range voters.Seats {
 		if seat.Identity == r.cfg.Name {
 			continue
 		}
@@ -98,7 +133,7 @@ func (r *Replica) joinBeforeLoss(ctx context.Context, own prefix, view *View, go
 		if err == nil && conn.Peer.Name != seat.Identity {
 			err = errors.Join(fmt.Errorf("%q answered there", conn.Peer.Name), conn.Close())
 		} else if err == nil {
-			theirs, err = snapshot.FetchPrefixBeforeLoss(ctx, conn, whole, own.size, later.Size, later.Root)
+			theirs, err = snapshot.FetchPrefixBeforeLoss(ctx, conn, whole, own.size, later.size, later.root)
 		}
 		if err == nil && theirs.Root != root {
 			return r.haltUnjoinable(prefix{whole, root}, theirs.Root)
@@ -150,10 +185,16 @@ func (r *Replica) joinLate(ctx context.Context) {
 		if root, err = r.store.Root(store.EntryTree, 0, first); err == nil {
 			theirs, err = r.askPrefix(ctx, r.otherSeats(), own.size, prefix{first, root})
 		}
-		root = theirs.Root
+		if root = theirs.Root; err != nil {
+			if lossErr := r.joinSetAside(ctx, *own); lossErr == nil {
+				root, err = own.root, nil
+			} else {
+				err = errors.Join(err, lossErr)
+			}
+		}
 	}
 	switch {
-	case errors.Is(err, store.ErrAhead) || ctx.Err() != nil:
+	case errors.Is(err, store.ErrAhead) || ctx.Err() != nil || r.haltError() != nil:
 	case err != nil:
 		r.reportUnjoined(*own, err)
 	case root != own.root:

@@ -97,24 +97,28 @@ func TestTwoLostPacksInARowHideNoOther(t *testing.T) {
 	c.MustFail(3, []string{"entry", fmt.Sprint(3 * archive.PackSize), "--node", a.Address}, "00000000000000012288.head")
 }
 
-func TestALearnerRejoinsAfterThePackInWhichItEndsIsGivenUp(t *testing.T) {
-	t.Parallel()
-	c, place := startArchiving(t)
-	learner := c.Learners[0]
-	learner.Stop()
-	learner.Start("--retain", "256MiB")
-	c.Prune(archive.PackSize, c.Voters...)
-	end := logtest.Must(c.Client("admin", learner).Certificate(c.Context(), client.Freshness{Barrier: true})).Size
-	learner.Stop()
-	c.Prune(end+2*archive.PackSize, c.Voters...)
-	lost := uint64(0)
-	for _, n := range c.Voters {
-		lost = max(lost, n.Status().GetStorage().GetFirstIndex())
+// strand stops a node that holds the whole log, lets some voters prune past its end, and loses the archive. It returns where their logs start.
+func strand(t *testing.T, c *testcluster.Cluster, place string, n *testcluster.Node, voters ...*testcluster.Node) (lost uint64) {
+	n.Stop()
+	n.Start("--retain", "256MiB")
+	c.Prune(archive.PackSize, voters...)
+	end := logtest.Must(c.Client("admin", n).Certificate(c.Context(), client.Freshness{Barrier: true})).Size
+	n.Stop()
+	c.Prune(end+2*archive.PackSize, voters...)
+	for _, voter := range voters {
+		lost = max(lost, voter.Status().GetStorage().GetFirstIndex())
 	}
 	testkit.Must(t, os.Rename(place, filepath.Join(t.TempDir(), "lost")))
 	testkit.Must(t, os.Mkdir(place, 0o700))
 	c.MustRun("archive", "init", place)
+	return lost
+}
 
+func TestALearnerRejoinsAfterThePackInWhichItEndsIsGivenUp(t *testing.T) {
+	t.Parallel()
+	c, place := startArchiving(t)
+	learner := c.Learners[0]
+	lost := strand(t, c, place, learner, c.Voters...)
 	learner.Start("--retain", "256MiB")
 	learner.AwaitOwnAlarm("snapshot_unjoined") // The pack may yet be put back, and then all of its log can be compared.
 	c.MustRun("archive", "give-up", place, "--from", "0", "--to", fmt.Sprint(lost))
@@ -123,4 +127,22 @@ func TestALearnerRejoinsAfterThePackInWhichItEndsIsGivenUp(t *testing.T) {
 	for _, n := range append(c.Voters, learner) { // Only the learner had this one.
 		awaitServed(c, n, 7)
 	}
+}
+
+// A voter takes the snapshot first, so it must compare the log that it has set aside. So must a learner that is killed just after it rejoins.
+func TestAVoterServesAgainAfterThePackInWhichItEndedIsGivenUp(t *testing.T) {
+	t.Parallel()
+	c, place := startArchiving(t)
+	voter := c.Voters[2]
+	lost := strand(t, c, place, voter, c.Voters[:2]...)
+	for range 2 {
+		voter.Start("--retain", "256MiB")
+		voter.AwaitOwnAlarm("snapshot_unjoined")
+		voter.Kill()
+	}
+	voter.Start("--retain", "256MiB")
+	voter.AwaitOwnAlarm("snapshot_unjoined")
+	c.MustRun("archive", "give-up", place, "--from", "0", "--to", fmt.Sprint(lost))
+	voter.AwaitCleared("snapshot_unjoined")
+	awaitServed(c, voter, 7)
 }
