@@ -49,7 +49,7 @@ func (j *Job) findUnbooked(ctx context.Context, state ledger.BatchState) (paid l
 	case paid == state.Paid:
 	case unlisted > 0:
 		return paid, nil, fmt.Errorf("%s %w, or not in their order, and %s. The batch %s is closed, and the ledger no longer lists its first %d lines. "+
-			"Put them back as they were, or pay only new lines under another name", j.File.Name, ErrChanged, j.nothingSent(), j.Batch, state.Unlisted)
+			"Put them first, in the order in which they were paid, or pay only new lines under another name", j.File.Name, ErrChanged, j.nothingSent(), j.Batch, state.Unlisted)
 	default:
 		return paid, nil, errRival
 	}

@@ -66,10 +66,11 @@ func TestALineFromBeforeTheUpgradeIsNotPaidAgainHoweverBusyItsAccountIs(t *testi
 	w := newWorld(t, 3)
 	file, line := ledger.Digest{1}, pay(1, 2, 8)
 	w.must(ledger.BeginFile{File: file, Round: 1, Lines: 2}, ledger.FileLine{File: file, Round: 1, Number: 1, Contents: ledger.ContentsOf(line), Command: line})
+	w.must(pay(1, 2, 900)) // as a line that went by its id
 	w.begin(4, nil)
 	w.want(w.job("others", strings.Repeat("1,2,1 ", 17_000)), "ok")
-	w.want(w.job("again", "1,2,8"), "1 of its unpaid lines")
-	w.wantPaid(2, 17_008)
+	w.want(w.job("again", "1,2,8 1,2,900"), "2 of its unpaid lines")
+	w.wantPaid(2, 17_908)
 }
 
 func TestLinesThatAnEarlierReleaseHasRetriedAreNotCalledRefused(t *testing.T) {

@@ -39,7 +39,7 @@ func (j *Job) checkOverlaps(ctx context.Context, state ledger.BatchState, left [
 		err = j.findUnnoted(ctx, left, entries, waived, min(state.Forgotten+1, began))
 	}
 	if err != nil {
-		return 0, fmt.Errorf("compare %s with other payments: %w", j.File.Name, err)
+		return 0, fmt.Errorf("compare %s with other payments, which --again waives: %w", j.File.Name, err)
 	}
 	newest := j.listOverlaps(left, entries, waived)
 	var reasons []string
@@ -53,7 +53,7 @@ func (j *Job) checkOverlaps(ctx context.Context, state ledger.BatchState, left [
 	if stops(state.Forgotten) && state.Forgotten > began {
 		// More may be forgotten by the next run, so its waiver covers all that was compared just now.
 		newest, reasons = now-1, append(reasons, fmt.Sprintf("The ledger has forgotten payments that you made since the batch began, "+
-			"so look for its lines in the accounts' histories, from entry %d to %d.", began, state.Forgotten))
+			"so look for its lines in the accounts' histories, from entry %d to %d. If that happens often, have payments or closed_lines raised with tally bounds.", began, state.Forgotten))
 	}
 	if reasons == nil {
 		return waived, nil

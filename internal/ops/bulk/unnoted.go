@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -105,8 +106,14 @@ func (u *unnoted) readAll(ctx context.Context, queries []client.HistoryQuery) er
 
 // read takes the query's Limit for that of all its pages.
 func (u *unnoted) read(ctx context.Context, query client.HistoryQuery) error {
-	for ended := false; !ended && query.Limit > 0; {
-		page, err := u.Cluster.History(ctx, query, u.fresh)
+	for size, ended := fewMovements, false; !ended && query.Limit > 0; {
+		next, asked := query, time.Now()
+		next.Limit = min(size, query.Limit)
+		page, err := u.Cluster.History(ctx, next, u.fresh)
+		// Pages grow only while they are quick. A slow one is also asked of other voters, and their copies hold up the run's own questions.
+		if time.Since(asked) < u.Patience/50 {
+			size = min(4*size, maxMovements)
+		}
 		switch {
 		case errors.Is(err, client.ErrPruned) && query.SkipArchive:
 			u.mu.Lock()

@@ -49,6 +49,11 @@ func (c slowConn) Read(p []byte) (int, error) {
 func wantPaidSlowly(t *testing.T, perByte, patience time.Duration, text string) {
 	s := startSession(t, testcluster.Options{})
 	s.MustRun("open", "2")
+	s.wantPaidSlowly(perByte, patience, text)
+}
+
+func (s session) wantPaidSlowly(perByte, patience time.Duration, text string) {
+	t := s.t
 	line := &slowLine{perByte: perByte, heard: time.Now()}
 	settings := s.ClientConfig("admin")
 	settings.InOrder = true
@@ -80,4 +85,17 @@ func TestReceiptsComeInResponsesThatASlowLineCarriesInTime(t *testing.T) {
 func TestAFileGoesOnWhileOneResponseIsArriving(t *testing.T) {
 	testkit.Slow(t)
 	wantPaidSlowly(t, 100*time.Microsecond, 1500*time.Millisecond, strings.Repeat(`{"opaque": "note"}`+"\n", 500))
+}
+
+func TestAFileWaitsForHistoriesThatAreStillArriving(t *testing.T) {
+	testkit.Slow(t)
+	s := startSession(t, testcluster.Options{ThirdRules: true})
+	s.MustRun("open", "100", "--count", "8", "--amount", "1000", "--from", "1")
+	s.MustRun("upgrade", "finish")
+	var fees strings.Builder
+	for account := range uint64(8) {
+		fees.WriteString(transferLine(100+account, 1, 1))
+	}
+	s.MustRun("bulk", s.write("past", strings.Repeat(fees.String(), 330)), "--batch", "past")
+	s.wantPaidSlowly(8*time.Microsecond, 5*time.Second, strings.ReplaceAll(fees.String(), `"amount": 1`, `"amount": 7`))
 }

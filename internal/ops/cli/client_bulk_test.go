@@ -95,6 +95,18 @@ func TestAReferenceByHandNeedsNoDate(t *testing.T) {
 	s.wantBalance(5, 7)
 }
 
+func TestARunThatReachesABoundSaysWhich(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2")
+	s.MustRun("bounds", "undated=128", "open_lines=640")
+	var rows strings.Builder
+	for i := range 65 {
+		fmt.Fprintf(&rows, "1,2,1,R%d\n", i)
+	}
+	s.MustFail(4, []string{"bulk", s.write("pay.csv", "from,to,amount,reference\n"+rows.String()), "--batch", "may"}, "64 booked", "references without a date")
+	s.want(4, "open_lines", "bulk", s.write("long", strings.Repeat(transferLine(1, 2, 2), 1000)), "--batch", "june")
+}
+
 func TestARunThatCannotReportIsNotRepeated(t *testing.T) {
 	s := startSession(t, testcluster.Options{})
 	send := []string{"bulk", s.write("pay", payments(2)+`{"opaque": "note"}`), "--batch", "may", "--connection", s.UserDir("admin"), "--timeout", "1m"}

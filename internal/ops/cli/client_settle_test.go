@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -43,5 +44,12 @@ func TestAProgramOpensAHighNumberWithAMemoAsLongAsAClaims(t *testing.T) {
 	receipt := logtest.Must(s.Client("admin").Submit(s.Context(), open))
 	if code := logtest.Must(ledger.ParseResult(receipt.Result)).Code; code != ledger.OK {
 		t.Errorf("the open is %v", code)
+	}
+	const memo = "tally bulk run ABCDEFGHIJKLMNOPQRSTUVWXYZ"
+	s.MustRun("transfer", "1", "2", "1", "--memo", memo)
+	s.MustRun("open", "3", "--memo", memo)
+	claim := client.NewCommand(ledger.Open{Account: 1<<63 + 1}.Encode(), []byte(memo))
+	if _, err := s.Client("admin").Submit(s.Context(), claim); !errors.Is(err, client.ErrInvalid) {
+		t.Errorf("a claim of an earlier release's file: %v", err)
 	}
 }
