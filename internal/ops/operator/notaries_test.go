@@ -197,6 +197,7 @@ func TestTwoLostNotariesAreReplacedOnlyByAResumeWithAllThreeVoters(t *testing.T)
 			}
 			c.MustRun(install...)
 			c.MustRun("status", "--wait")
+			c.AwaitCleared("notaries_lost")
 			mustUse(t, c.Voters[0], a)
 			mustUse(t, c.Voters[1], b)
 			each(c.Voters, func(n *testcluster.Node) { mustHold(t, c, n, receipt) })
@@ -258,6 +259,21 @@ func TestAVoterWithNoNotaryBesideOthersRaisesAnAlarm(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{})
 	c.MustRun("notary", "replace", "a", "--with", spareNotary(c, "a-notary").Address)
 	c.AwaitAlarm("b", "notary_missing")
+	c.MustRun("notary", "replace", "b", "--with", spareNotary(c, "b-notary").Address)
+	c.MustRun("notary", "replace", "c", "--with", spareNotary(c, "c-notary").Address)
+	c.AwaitCleared("notary_missing")
+}
+
+// No command allows it, but a voter's settings can.
+func TestANotaryThatTwoVotersShareRaisesAnAlarm(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	b := c.Voters[1]
+	b.Stop()
+	b.Start("--notary", c.Notaries[0].Address)
+	c.AwaitAlarm("b", "notary_shared")
+	c.MustRun("notary", "replace", "b", "--with", c.Notaries[1].Address)
+	c.AwaitCleared("notary_shared")
 }
 
 // A notary has no log, so it must have a voter prove that the log lists that voter's own certificate.
