@@ -124,7 +124,9 @@ func TestAlarmOfVotersThatAllDiffer(t *testing.T) {
 	for _, voter := range c.Voters[1:] {
 		restartAs(voter, "differs")
 	}
-	c.MustRun("submit", "--apply", "odd")
+	// The command would wait for two voters to agree on the result, which none do.
+	_, err := c.Client("admin").Submit(c.Context(), client.Command{ID: client.NewID(), Data: []byte("odd")})
+	testkit.Must(t, err)
 	n.AwaitOwnAlarm("state_disputed")
 	for _, voter := range c.Voters[1:] {
 		voter.Stop()
