@@ -52,6 +52,23 @@ func (old oldLog) within(from, to uint64) (first, sound, end uint64) {
 	return first, sound, sound
 }
 
+// checkSetAside keeps a restore from deleting the files of a log that a snapshot has replaced, and which still lie among the new one's.
+func (to Target) checkSetAside() error {
+	old := to.openOld()
+	defer old.close()
+	if to.RiskLoss || old.Store == nil { // All files of a log that cannot be opened are kept.
+		return nil
+	}
+	logs, err := old.SkippedLogs()
+	for _, skipped := range logs {
+		if !skipped.Moved && skipped.First < old.First() {
+			return fmt.Errorf("%w, so nothing was changed: those from index %d are on their way to %s; start the node once, with room on its disk, so that it moves them",
+				ErrLastCopy, skipped.First, skipped.Dir)
+		}
+	}
+	return err
+}
+
 // checkStart lets a pruned backup take the place of earlier entries. Only the archive counts, since the node will read them from there.
 func (to Target) checkStart(ctx context.Context, dir string, m Manifest, replaces bool) error {
 	if m.First == 0 {
@@ -96,7 +113,11 @@ func (to Target) checkEnd(ctx context.Context, dir string, m Manifest) error {
 		}
 		size, root = old.Size(), rootAt(old.Store, old.Size())
 	}
-	if first, _, end := old.within(m.Size, retention.NoVoters); first >= end {
+	copied := m.Size
+	if m.Thin && !store.RanThin(to.FS, to.Data) { // The roots are the same without the attachments.
+		copied = m.First
+	}
+	if first, _, end := old.within(copied, retention.NoVoters); first >= end {
 		return nil
 	}
 	votersFrom, err := to.HeldFrom(ctx, to.newestMembership(dir, to.Data), size, root)
@@ -104,7 +125,7 @@ func (to Target) checkEnd(ctx context.Context, dir string, m Manifest) error {
 		return err
 	}
 	e := retention.Evidence{Purpose: retention.Requested, Kind: old.kind}
-	first, sound, end := old.within(m.Size, votersFrom)
+	first, sound, end := old.within(copied, votersFrom)
 	if root == nil { // Its index is damaged, so there is nothing to compare with.
 		e.Kind, sound = retention.Damaged, first
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"tally/internal/storage/archive/archivetest"
 	"tally/internal/storage/disk"
 	"tally/internal/storage/disk/disktest"
+	"tally/internal/storage/store"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"
@@ -257,5 +259,53 @@ func TestARestoreFindsTheArchiveWhereTheNodeOrTheBackupSays(t *testing.T) {
 		source := archivetest.NewSource(n.Log, slices.Repeat([][]byte{[]byte("ok")}, len(n.Entries)))
 		logtest.Must(logtest.Must(to.OpenArchive(place)).Save(t.Context(), source, 0, archive.PackSize))
 		testkit.Must(t, errors.Join(n.restore(to), os.RemoveAll(place), os.Mkdir(place, 0o700)))
+	}
+}
+
+// An operator who is told that the backup restores only a thin learner may just change that setting.
+func TestAThinBackupIsNoCopyOfAFullLog(t *testing.T) {
+	t.Parallel()
+	n, thin := newNode(t), newNode(t)
+	for node, entry := range map[*node]verify.Entry{n: logtest.Entry(999), thin: logtest.Entry(999).Thin()} {
+		_, v, err := node.trust.Extend(node.Append(entry))
+		testkit.Must(t, errors.Join(err, node.store.Append(v, nil, [][]byte{[]byte("ok")}), node.store.Sync()))
+	}
+	to := n.bringBackup(thin)
+	alone := to
+	alone.Thin, to.Thin = true, true
+	alone.HeldFrom = func(context.Context, verify.Membership, uint64, *verify.Hash) (uint64, error) {
+		return n.Tree.Size(), nil
+	}
+	testkit.WantError(t, n.restore(alone), ErrLastCopy)
+	testkit.Must(t, n.restore(to))
+	testkit.Must(t, logtest.Must(store.Open(store.Options{FS: n.fs, Dir: data, Genesis: n.Genesis, Thin: true})).Close())
+	testkit.Must(t, n.restore(alone)) // A thin log loses nothing by it.
+}
+
+// The files of a log that a snapshot has replaced stay among the new one's for a moment, or on a full disk for long.
+func TestARestoreDeletesNoLogThatIsOnItsWayToBeSetAside(t *testing.T) {
+	t.Parallel()
+	n := newNode(t)
+	logtest.Must(n.take(nil))
+	n.grow()
+	skipped := n.store.Size()
+	n.Fill(10)
+	ahead := store.Anchor{Entries: n.Tree.Frontier(n.Tree.Size()), Results: n.Tree.Frontier(n.Tree.Size())}
+	var crashed *disk.Mem
+	n.fs.SetHook(func(op disk.Op, name string) error {
+		if op == disk.OpRename && crashed == nil && strings.Contains(name, "/log/") && n.store.First() > 0 {
+			crashed = n.fs.Crash(rand.New(rand.NewPCG(1, 2)))
+		}
+		return nil
+	})
+	testkit.Must(t, errors.Join(n.store.Install(ahead, n.Handovers), n.store.Close()))
+	to := Target{FS: crashed, Data: data, Overwrite: true}
+	before := contents(crashed, data+"/log")
+	if err := n.restore(to); !errors.Is(err, ErrLastCopy) || !maps.Equal(before, contents(crashed, data+"/log")) {
+		t.Fatalf("the restore gives %v", err)
+	}
+	testkit.Must(t, errors.Join(n.open(crashed, data).Close(), n.restore(to)))
+	if kept := logtest.Must(store.Open(store.Options{FS: crashed, Dir: data + "/set-aside/1", Genesis: n.Genesis, ReadOnly: true})); kept.Size() != skipped || kept.Close() != nil {
+		t.Errorf("%d of %d entries are kept", kept.Size(), skipped)
 	}
 }

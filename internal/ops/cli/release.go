@@ -94,7 +94,7 @@ func (a *app) releaseStopped(ctx context.Context, r operator.Release, node, data
 	if err != nil {
 		return none, err
 	}
-	folder := retention.Holder{Log: log, Thin: settings.Thin}
+	folder := retention.Holder{Log: log, Thin: settings.Thin && store.RanThin(disk.OS{}, settings.Data)}
 	noted, _ := archivist.Noted(disk.OS{}, settings.Data) // Without it, the node knows of no archive.
 	if place := cmp.Or(settings.Archive, noted); place != "" {
 		folder.Archive, folder.NoArchive = archive.OpenVia(place, genesis, dial)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -19,6 +20,7 @@ import (
 	"tally/internal/net/frame/protoframe"
 	"tally/internal/retention"
 	"tally/internal/storage/archive"
+	"tally/internal/storage/store"
 	"tally/verify"
 )
 
@@ -53,7 +55,8 @@ type Kept struct {
 	LastCopy bool   `json:"last_copy"`
 	Why      string `json:"why"`
 
-	givenUp bool
+	givenUp   bool
+	abandoned bool // no wait and no repair of the archive lets it go
 }
 
 func (k Kept) Error() string { return cmp.Or(k.Folder, "its log") + " " + k.Why }
@@ -158,6 +161,11 @@ func (o *Operator) release(ctx context.Context, r Release, h holder, voters veri
 		return done, fmt.Errorf("%s: %w", r.Node, err)
 	}
 	for _, held := range copies {
+		if strings.HasPrefix(held.Folder, store.AbandonedPrefix) { // No voter or archive is meant to have it.
+			done.Keep = append(done.Keep, Kept{Folder: held.Folder, LastCopy: true, abandoned: true,
+				Why: "has entries that a successor dropped, and may be the only record of them. Move it to another disk"})
+			continue
+		}
 		asking, cancel := context.WithTimeout(ctx, r.Patience)
 		from, unheld := o.AwaitHolders(asking, voters, r.Node, held.End, &held.Root)
 		cancel()
@@ -187,11 +195,11 @@ func (r Release) compare(ctx context.Context, h holder, q retention.Question) (*
 			return nil, err
 		case answer.Verdict == retention.Keep:
 			why := fmt.Sprintf("may have the last copy of entries from index %d up to %d, which two other voters do not hold: %s", q.From, answer.Next, answer.Why)
-			return &Kept{q.Folder, true, why, answer.GivenUp}, nil
+			return &Kept{Folder: q.Folder, LastCopy: true, Why: why, givenUp: answer.GivenUp}, nil
 		case answer.Done && answer.Verdict == retention.Delete:
 			return nil, nil //nolint:nilnil // Nothing is to be kept.
 		case answer.Done:
-			return &Kept{Folder: q.Folder, Why: "cannot be compared to its end. Others hold those indexes, so delete it unless the log has forked"}, nil
+			return &Kept{Folder: q.Folder, Why: "cannot be compared to its end. Others hold those indexes, so delete it unless the log has forked, or a successor was founded since"}, nil
 		case answer.Next <= q.From:
 			return nil, fmt.Errorf("its answer does not go on from index %d", q.From)
 		}

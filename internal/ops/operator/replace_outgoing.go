@@ -27,7 +27,7 @@ func (o *Operator) releaseOutgoing(ctx context.Context, r Replacement, v swapVie
 	}
 	if unasked == nil {
 		for _, kept := range done.Keep {
-			if keep = kept.Error(); kept.LastCopy {
+			if keep = kept.Error(); kept.LastCopy && !kept.abandoned {
 				return "", kept
 			}
 		}

@@ -68,6 +68,10 @@ func TestALearnerOfAShorterHistoryJoinsOnlyByGivingItUp(t *testing.T) {
 	if got := d.balance(shorter, d.submit(pay(100))); got != 101 {
 		t.Errorf("the balance is %d", got)
 	}
+	// Its payment of 7 is nowhere else.
+	if out := d.Run("release", shorter.Name, "--json"); out.Code != 6 || !strings.Contains(out.Stdout, `"last_copy": true`) || strings.Contains(out.Stdout, "delete it") {
+		t.Errorf("release says %+v", out)
+	}
 }
 
 func TestFenceNamesALogThatAnEarlierStartSetAside(t *testing.T) {
