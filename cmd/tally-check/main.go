@@ -29,7 +29,7 @@ const scheduleThreads = 7
 
 func main() {
 	var run check.Run
-	flag.DurationVar(&run.Time, "time", time.Minute, "start new schedules for this long")
+	flag.DurationVar(&run.Time, "time", time.Minute, "start new schedules for this long, and then only while a check has met no case")
 	flag.IntVar(&run.Clusters, "clusters", 2, "clusters side by side, up to 32")
 	flag.DurationVar(&run.First.Length, "length", 30*time.Second, "how long each schedule starts faults, up to 5m")
 	flag.IntVar(&run.First.Rate, "rate", 500, "new commands a second in each cluster, up to 5000")
@@ -79,7 +79,7 @@ func start(run check.Run) (err error) {
 		return err
 	}
 	if run.First.Seed == 0 {
-		run.First.Seed = 1 + rand.Uint64N(1e12)
+		run.First.Seed = 3 + 3*rand.Uint64N(1e11) // The first has a successor, which some checks need.
 	}
 	if run.First.Binary == "" {
 		dir, err := os.MkdirTemp("", "tally-check-")

@@ -1,12 +1,14 @@
 package check_test
 
 import (
-	"errors"
+	"context"
 	"io"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tally/internal/testing/check"
 	"tally/internal/testing/check/record"
@@ -38,24 +40,41 @@ func TestTheRigSharesOnlyTheLabsProcessesNetworkAndDisk(t *testing.T) {
 	}
 }
 
-func TestARunFailsOnAViolationAndOnACheckWithNoCase(t *testing.T) {
-	for want, change := range map[string]func(*record.Record){
-		"":               func(*record.Record) {},
-		"judged no case": func(r *record.Record) { r.Returns = nil },
-		"was violated":   func(r *record.Record) { r.Log[20].Submitter = "eve" },
+func summarize(t *testing.T, sample string, change func(*record.Record)) check.Summary {
+	rec, err := record.Load("judge/testdata/" + sample + ".json.gz")
+	if err != nil {
+		t.Fatal(err)
+	}
+	change(rec)
+	summary, err := check.Summarize(rec)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return summary
+}
+
+func TestARunGoesOnForACheckWithNoCaseAndFailsIfItFindsNoneOrAViolation(t *testing.T) {
+	files := summarize(t, "files", func(*record.Record) {})
+	successor := summarize(t, "record", func(*record.Record) {})
+	broken := summarize(t, "record", func(r *record.Record) { r.Log[20].Submitter = "eve" })
+	for name, c := range map[string]struct {
+		time      time.Duration
+		schedules []check.Summary // all that it may run
+		want      string
+	}{
+		"a late successor":  {1, []check.Summary{files, files, files, successor}, ""},
+		"no successor":      {1, slices.Repeat([]check.Summary{files}, 10), "judged no case"},
+		"a violation":       {1, []check.Summary{files, broken}, "was violated"},
+		"a single schedule": {0, []check.Summary{files}, "judged no case"},
 	} {
-		rec, err := record.Load("judge/testdata/record.json.gz")
-		if err != nil {
-			t.Fatal(err)
-		}
-		change(rec)
-		totals := check.Totals{Out: io.Discard}
-		summary, err := check.Summarize(rec)
-		if err = errors.Join(err, totals.Add(summary, 0, "")); err != nil || summary.Passed() == (want == "was violated") {
-			t.Errorf("%q: passed is %t, with %v", want, summary.Passed(), err)
-		}
-		if err := totals.Conclude(); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
-			t.Errorf("got %v, want %q", err, want)
+		var ran int
+		run := check.Run{Clusters: 1, Time: c.time, Dir: t.TempDir(), Apart: func(context.Context, uint64, string) (check.Summary, error) {
+			ran++
+			return c.schedules[min(ran, len(c.schedules))-1], nil
+		}}
+		err := run.Do(t.Context(), io.Discard)
+		if ran != len(c.schedules) || (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%s: %d schedules ended with %v", name, ran, err)
 		}
 	}
 }

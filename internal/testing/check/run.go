@@ -24,11 +24,14 @@ import (
 // maxFailures ends a run early, since each failed schedule is kept on disk.
 const maxFailures = 10
 
+// maxOvertime is how many schedules may start after a run's time, for checks that have met no case. It holds at least three successors.
+const maxOvertime = 9
+
 // Run is many schedules, with seeds that count up from the first.
 type Run struct {
 	First    Schedule
 	Clusters int           // side by side
-	Time     time.Duration // after which no schedule starts; each cluster runs at least one
+	Time     time.Duration // after which schedules start only while a check has met no case; with 0, each cluster runs one
 	Dir      string        // where schedules run, and failed ones stay
 	Keep     bool          // passed ones too
 	// Apart runs [Run.One] in a process of its own. A schedule's network and clients live in its process,
@@ -43,13 +46,17 @@ func (r Run) Do(ctx context.Context, out io.Writer) error {
 	}
 	totals := &Totals{Out: out}
 	end := time.Now().Add(r.Time)
-	var started atomic.Uint64
+	var started, overtime atomic.Uint64
 	group, ctx := errgroup.WithContext(ctx)
 	for range r.Clusters {
 		group.Go(func() error {
 			for {
-				if err := r.next(ctx, r.First.Seed+started.Add(1)-1, totals); err != nil || time.Now().After(end) {
+				if err := r.next(ctx, r.First.Seed+started.Add(1)-1, totals); err != nil {
 					return err
+				}
+				// How many schedules fit in the time is up to the machine, and so must not decide the verdict.
+				if time.Now().After(end) && (r.Time == 0 || !totals.lacksOnlyCases() || overtime.Add(1) > maxOvertime) {
+					return nil
 				}
 			}
 		})
@@ -152,6 +159,12 @@ func (t *Totals) Add(s Summary, length time.Duration, where string) (err error) 
 	fmt.Fprintf(t.Out, "seed %d: %d faults, %d calls, %d entries, %d epochs, checker stalled for %v: %s\n",
 		s.Seed, sum(s.Faults), s.Calls, s.Entries, s.Epochs, s.Stalled.Round(100*time.Millisecond), outcome)
 	return err
+}
+
+func (t *Totals) lacksOnlyCases() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.failed == 0 && slices.ContainsFunc(t.verdicts, func(v judge.Verdict) bool { return v.Cases == 0 })
 }
 
 // Conclude prints the totals, and fails if any check was violated or judged no case.

@@ -26,7 +26,7 @@ func (f *facts) once(v *Verdict) {
 	for i, e := range f.Log {
 		if fromClient(e) {
 			v.that(f.indexOf[e.ID] == uint64(i), "%s is at %d and at %d", e.ID, f.indexOf[e.ID], i)
-			v.that(sent[f.leaves[i]], "%s never sent the entry at %d", e.Submitter, i)
+			v.that(sent[f.leaves[i]] || e.Submitter == record.Clerk, "%s never sent the entry at %d", e.Submitter, i)
 		}
 	}
 }

@@ -75,6 +75,8 @@ var checks = []struct {
 	{"results follow the ledger", true, (*facts).ledgerResults},
 	{"lines and times follow the ledger", true, (*facts).stamps},
 	{"references are booked once", true, (*facts).bookedOnce},
+	{"no line of a file is paid twice", true, (*facts).paidOnce},
+	{"a finished file is paid exactly", true, (*facts).paidExactly},
 	{"finding a reference", true, (*facts).findings},
 	{"holds and mandates", true, (*facts).holdsAndMandates},
 	{"state hashes prove results", true, (*facts).stateHashes},

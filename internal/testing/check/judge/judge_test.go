@@ -16,8 +16,10 @@ type sample struct {
 	t *testing.T
 }
 
-func load(t *testing.T) sample {
-	r, err := record.Load(samplePath)
+func load(t *testing.T) sample { return loadFrom(t, samplePath) }
+
+func loadFrom(t *testing.T, path string) sample {
+	r, err := record.Load(path)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -126,10 +128,64 @@ func ofAdmin(c *record.Call) bool { return c.Caller == "admin" }
 
 func (s sample) proved() *record.Call { return s.last(record.GetBalance, hasState, hasAccount) }
 
-var breaches = []struct {
+type breach struct {
 	check, what string
 	plant       func(s sample)
-}{
+}
+
+// paidLine finds the last entry that booked a line of the clerk's.
+func (s sample) paidLine() *record.Entry {
+	for i, e := range slices.Backward(s.Log) {
+		if c, _ := spec.Decode(e.Command); e.Submitter == record.Clerk && c.Turn != nil && e.Result[1] == 0 {
+			return &s.Log[i]
+		}
+	}
+	s.t.Fatal("the clerk pays nothing")
+	return nil
+}
+
+func (s sample) lastFile() *record.FileRun { return &s.FileRuns[len(s.FileRuns)-1] }
+
+// payVersion books another amount for the last line that was paid, and returns that as a version of its bill.
+func (s sample) payVersion() record.FileLine {
+	e := *s.paidLine()
+	c, _ := spec.Decode(e.Command)
+	lines := s.lastFile().Lines
+	line := lines[slices.IndexFunc(lines, func(l record.FileLine) bool { return legOf(l) == c.Leg })]
+	c.Amount, line.Amount = 1<<30, 1<<30
+	e.Command = c.Encode()
+	s.Log = append(s.Log, e)
+	return line
+}
+
+// sentBefore adds a run of the last file's batch that was killed.
+func (s sample) sentBefore(line record.FileLine) {
+	s.FileRuns = append(s.FileRuns, record.FileRun{Batch: s.lastFile().Batch, Lines: []record.FileLine{line}, Exit: -1})
+}
+
+var fileBreaches = []breach{
+	{"no line", "a line booked again", func(s sample) { s.Log = append(s.Log, *s.paidLine()) }},
+	{"no line", "both versions of an edited line", func(s sample) { s.sentBefore(s.payVersion()) }},
+	{"no line", "a payment that is in no file", func(s sample) { s.payVersion() }},
+	{"a finished", "an unpaid line", func(s sample) { s.paidLine().Result[1] = 6 }},
+	{"a finished", "a line that was taken out", func(s sample) {
+		line := s.payVersion()
+		line.Bill = -1
+		s.sentBefore(line)
+	}},
+	{"a finished", "an unpaid line in a batch that is called paid before", func(s sample) {
+		s.lastFile().Exit, s.lastFile().Said = record.ExitRefused, "all its lines are paid"
+		s.paidLine().Result[1] = 6
+	}},
+	{"results", "a line booked out of turn", func(s sample) {
+		e := s.paidLine()
+		c, _ := spec.Decode(e.Command)
+		c.Turn.Number++
+		e.Command = c.Encode()
+	}},
+}
+
+var breaches = []breach{
 	{"recovery", "a stall", func(s sample) { s.Stuck = "b waits" }},
 	{"no crash", "a panic", func(s sample) { s.Crashes = []string{"a ended by itself"} }},
 	{"P1 a receipt", "a lost entry", func(s sample) { s.Log = s.Log[:s.receipt().Answer.Entry.Index] }},
@@ -263,10 +319,11 @@ var breaches = []struct {
 
 func booked(c *record.Call) bool { return len(c.Answer.Entry.Result) > 2 }
 
-func TestARealRecordPassesEveryCheck(t *testing.T) {
-	for _, v := range load(t).verdicts() {
-		if v.Cases == 0 || v.Violations > 0 {
-			t.Errorf("%+v", v)
+func TestRealRecordsPassEveryCheck(t *testing.T) {
+	files := loadFrom(t, filesPath).verdicts()
+	for i, v := range load(t).verdicts() {
+		if v.Cases+files[i].Cases == 0 || v.Violations+files[i].Violations > 0 {
+			t.Errorf("%+v, and with files %+v", v, files[i])
 		}
 	}
 }
@@ -312,14 +369,14 @@ func TestASuccessorMayGiveUpOnlyAnAttachmentThatNoFullSurvivorHadAndOnlyIfAllowe
 func TestEachCheckFiresOnARecordThatBreaksIt(t *testing.T) {
 	for place, check := range checks {
 		planted := 0
-		for _, breach := range breaches {
+		for i, breach := range slices.Concat(breaches, fileBreaches) {
 			if !strings.HasPrefix(check.name, breach.check) {
 				continue
 			}
 			planted++
 			t.Run(check.name+"/"+breach.what, func(t *testing.T) {
 				t.Parallel()
-				s := load(t)
+				s := loadFrom(t, map[bool]string{true: samplePath, false: filesPath}[i < len(breaches)])
 				breach.plant(s)
 				if v := s.verdicts()[place]; v.Violations == 0 {
 					t.Errorf("it passed %d cases", v.Cases)

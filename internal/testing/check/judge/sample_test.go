@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"slices"
@@ -10,18 +11,20 @@ import (
 	"tally/internal/testing/check/spec"
 )
 
-const samplePath = "testdata/record.json.gz"
+// The first sample is from version 3 of the ledger, and has a successor. The second is from version 4, and has files.
+const samplePath, filesPath = "testdata/record.json.gz", "testdata/files.json.gz"
 
-var source = flag.String("sample", "", "make the sample anew from this record of a short schedule with a successor")
+var source = flag.String("sample", "", "make a sample anew from this record of a short schedule: the first if it has a successor, and else the second")
 
 // thin keeps a few calls of each sort. Of other submits it keeps only that they were sent.
 func thin(r *record.Record) {
 	const each = 3
 	seen, sent := map[string]int{}, map[string]bool{}
 	var kept []*record.Call
+	d := cmp.Or(r.Disaster, &record.Disaster{})
 	for _, c := range slices.Backward(r.Calls) {
 		a := c.Answer
-		sort := fmt.Sprint(c.Method, c.Code, c.Caller, c.Node.Learner, c.Request.Freshness.Barrier, c.Request.Wait, c.End < r.Disaster.At, c.End < r.Disaster.Founded,
+		sort := fmt.Sprint(c.Method, c.Code, c.Caller, c.Node.Learner, c.Request.Freshness.Barrier, c.Request.Wait, c.End < d.At, c.End < d.Founded,
 			a.Entry == nil, len(a.Entries) == 0, a.Account == nil, a.State == nil, a.Found, a.Status)
 		if seen[sort] < each && len(a.Entries) < 10 {
 			seen[sort]++
@@ -36,22 +39,23 @@ func thin(r *record.Record) {
 }
 
 // The reference ledger is only as good as the cases that the traffic reaches.
-func TestTheSampleHasEveryOperationAndEveryResult(t *testing.T) {
+func TestTheSamplesHaveEveryOperationAndEveryResult(t *testing.T) {
 	if *source != "" {
 		r, err := record.Load(*source)
 		if err != nil {
 			t.Fatal(err)
 		}
 		thin(r)
-		if err := r.Save(samplePath); err != nil {
+		if err := r.Save(map[bool]string{true: samplePath, false: filesPath}[r.Disaster != nil]); err != nil {
 			t.Fatal(err)
 		}
 	}
-	f := load(t).facts()
+	f, files := load(t).facts(), loadFrom(t, filesPath).facts()
 	codes, booked, expiries := map[spec.Code]bool{}, map[spec.Op]bool{}, 0
-	for i, e := range f.Log {
+	outcomes := slices.Concat(f.outcomes, files.outcomes)
+	for i, e := range slices.Concat(f.Log, files.Log) {
 		c, _ := spec.Decode(e.Command)
-		if outcome := f.outcomes[i]; e.Kind == record.KindCommand {
+		if outcome := outcomes[i]; e.Kind == record.KindCommand {
 			codes[outcome.Code], booked[c.Op] = true, booked[c.Op] || outcome.Code == spec.OK
 		} else {
 			expiries += len(outcome.Lines)

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"sync"
 	"time"
 )
@@ -79,6 +80,34 @@ type Disaster struct {
 	Successor json.RawMessage `json:",omitempty"` // its genesis file
 }
 
+// Clerk is the user who pays files with tally bulk. It makes no other call, so none of its commands is recorded.
+const Clerk = "clerk"
+
+// FileLine is one transfer of a file. Lines of one bill are versions of each other, unless a file has them together.
+type FileLine struct {
+	Bill      int
+	From, To  uint64
+	Amount    int64
+	Reference string `json:",omitempty"`
+}
+
+// FileRun is one run of tally bulk.
+type FileRun struct {
+	Batch      string
+	Lines      []FileLine
+	Start, End int64
+	Exit       int    // -1 after a kill
+	Said       string // on standard error
+}
+
+// ExitRefused means that a line was refused, or that the run sent nothing.
+const ExitRefused = 4
+
+// Finished reports whether the command said that every line is paid, by this run or an earlier one of the batch.
+func (r FileRun) Finished() bool {
+	return r.Exit == 0 || r.Exit == ExitRefused && strings.Contains(r.Said, "all its lines are paid")
+}
+
 // Record is one schedule. Its methods are safe for several goroutines.
 type Record struct {
 	Version   int
@@ -87,6 +116,7 @@ type Record struct {
 	Ledger    uint64 // the version that must be in force at the end
 	Genesis   json.RawMessage
 	Calls     []*Call
+	FileRuns  []FileRun
 	Faults    map[string]int
 	Steps     map[string]int // that the operator took
 	Upgraded  int64          // calls that began before this may have met the earlier release

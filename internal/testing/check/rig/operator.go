@@ -2,7 +2,11 @@ package rig
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -201,6 +205,31 @@ func (r *Rig) Age(ctx context.Context, pruned func()) error {
 	s.harmDisk(learner, step.wipe)
 	r.start(learner)
 	return ctx.Err()
+}
+
+// HasBatches is false until an upgrade is finished.
+func (r *Rig) HasBatches() bool { return r.upgraded.Load() }
+
+// LowerBatchBounds makes the ledger forget payments within seconds. No name is cut below 21 blocks of closed batches, so the clerk's last two files and a copy stay.
+func (r *Rig) LowerBatchBounds(ctx context.Context) error {
+	return r.insist(ctx, "bounds", "payments=1024", "closed_lines=4096")
+}
+
+// Bulk runs tally bulk as the clerk, and kills it when ctx ends.
+func (r *Rig) Bulk(ctx context.Context, contents []byte, flags ...string) (exit int, said string) {
+	path := filepath.Join(r.Dir, fmt.Sprintf("file-%d.csv", r.files.Add(1)))
+	if !r.must(os.WriteFile(path, contents, 0o600)) {
+		return -1, ""
+	}
+	err := r.tally(ctx, append([]string{"bulk", path, "--connection", r.bank("users", record.Clerk)}, flags...)...)
+	r.record.Tell("bulk %s %v: %.400v", filepath.Base(path), flags, err)
+	if err == nil {
+		return 0, ""
+	}
+	if ended, ok := errors.AsType[*exec.ExitError](err); ok {
+		return ended.ExitCode(), fmt.Sprintf("%.1000v", err)
+	}
+	return -1, err.Error()
 }
 
 // LowerBounds makes the ledger's limits small enough for the load to reach them.

@@ -72,6 +72,7 @@ type Rig struct {
 	rolling    atomic.Bool          // the operator has unpacked the new release
 	upgraded   atomic.Bool          // the switch to this build's rules is made
 	unattended atomic.Bool          // every voter has a notary, so no power cut needs the operator
+	files      atomic.Int64         // that the clerk has sent
 	harms      uint64               // calls of Harm so far
 
 	mu       sync.Mutex
@@ -121,7 +122,7 @@ func (r *Rig) create(ctx context.Context) (err error) {
 		return err
 	}
 	names := []string{"a", "b", "c", "full-1", "full-2", "full-3", "thin"}
-	args := []string{"init", r.bank(), "--horizon", Horizon.String(), "--client", "alice", "--client", "bob", "--client", "mallory"}
+	args := []string{"init", r.bank(), "--horizon", Horizon.String(), "--client", "alice", "--client", "bob", "--client", "mallory", "--client", record.Clerk}
 	var notaries []record.Target
 	if r.plan.Earlier == "" {
 		var flags []string

@@ -11,7 +11,7 @@ import (
 // Op is an operation of docs/ledger-formats.md.
 type Op byte
 
-// The operations, but for the lines of bulk files.
+// The operations, but for the file lines of versions 2 and 3.
 const (
 	OpOpen Op = 1 + iota
 	OpTransfer
@@ -28,6 +28,10 @@ const (
 	OpNote
 	opReferenced
 	OpBeginFile // only for the first round, and refusing overlaps
+	_
+	OpBeginRun
+	opRunLine
+	OpCloseBatch
 )
 
 // A post or void that names the hold's placer has its own operation.
@@ -37,6 +41,10 @@ const opPostOfPlacer, opVoidOfPlacer Op = 20, 21
 const NoDate = -62_135_596_800_000
 
 func (c Command) ofPlacer() bool { return (c.Op == OpPost || c.Op == OpVoid) && c.Name != "" }
+
+func (c Command) needsVersion4() bool {
+	return c.ofPlacer() || c.Turn != nil || c.Op == OpBeginRun || c.Op == OpCloseBatch
+}
 
 const dayMs = 24 * 60 * 60 * 1000
 
@@ -53,11 +61,30 @@ type Reference struct {
 	Date int64
 }
 
+// Digest is the first 16 bytes of a SHA-256.
+type Digest [16]byte
+
+// Run is one sender's attempt at a batch.
+type Run struct {
+	ID         uint64
+	Paid, File Digest
+	Lines      uint32
+	Waived     uint64
+}
+
+// Turn makes a command a line of a run.
+type Turn struct {
+	Run           uint64
+	Number, Place uint32
+}
+
 // Command has the fields of every operation. [Command.visit] says which of them each one uses.
 type Command struct {
 	Op    Op
 	Plain bool       // in encoding 1
 	Under *Reference // that it is booked under
+	Turn  *Turn
+	Run   Run // that it begins
 
 	Leg           // of a transfer or hold, or the payment of a return; an open uses From and Amount
 	Legs          []Leg
@@ -65,7 +92,7 @@ type Command struct {
 	Count         uint32
 	Flag          bool      // issuing, frozen or release
 	Number        int64     // a timeout, a limit, a credit, or the amount to post or return
-	Name, Asset   string    // an owner, a mandate's holder, a payment's submitter or a hold's placer
+	Name, Asset   string    // an owner, a mandate's holder, a payment's submitter, a hold's placer or a batch
 	Earlier       Reference // of the hold or the payment
 }
 
@@ -95,6 +122,8 @@ func (x *codec) write(field any) {
 		x.out = be.AppendUint32(x.out, *f)
 	case *string:
 		x.out = appendBytes(x.out, []byte(*f))
+	case *Digest:
+		x.out = append(x.out, f[:]...)
 	case *bool:
 		x.out = append(x.out, map[bool]byte{true: 1}[*f])
 	}
@@ -110,6 +139,8 @@ func (x *codec) read(field any) {
 		*f = x.in.u32()
 	case *string:
 		*f = string(x.in.bytes())
+	case *Digest:
+		*f = Digest(x.in.take(len(f)))
 	case *bool:
 		b := x.in.u8()
 		*f, x.in.short = b == 1, x.in.short || b > 1
@@ -174,18 +205,30 @@ func (c *Command) visit(x *codec) bool {
 		x.fields(&c.Name)
 	case OpBeginFile:
 		x.fields(&c.Account, &c.Last, new(uint32(1)), &c.Count, new(false))
-		return !c.Plain && c.Under == nil
+		return c.bare()
+	case OpBeginRun:
+		x.fields(&c.Name, &c.Run.ID, &c.Run.Paid, &c.Run.File, &c.Run.Lines, &c.Run.Waived)
+		return c.bare()
+	case OpCloseBatch:
+		x.fields(&c.Name)
+		return c.bare()
 	default:
 		return false
 	}
 	return !c.Plain
 }
 
+func (c *Command) bare() bool { return !c.Plain && c.Under == nil && c.Turn == nil }
+
 // Encode gives the command's bytes.
 func (c Command) Encode() []byte {
 	x := codec{out: []byte{2}}
 	if c.Plain {
 		x.out[0] = 1
+	}
+	if c.Turn != nil {
+		x.out = append(x.out, byte(opRunLine))
+		x.fields(&c.Turn.Run, &c.Turn.Number, &c.Turn.Place)
 	}
 	if c.Under != nil {
 		x.out = append(x.out, byte(opReferenced))
@@ -204,6 +247,11 @@ func Decode(data []byte) (c Command, ok bool) {
 	x := codec{in: &cursor{rest: data}}
 	encoding := x.in.u8()
 	c.Plain, c.Op = encoding == 1, Op(x.in.u8())
+	if c.Op == opRunLine && !c.Plain {
+		c.Turn = new(Turn)
+		x.fields(&c.Turn.Run, &c.Turn.Number, &c.Turn.Place)
+		c.Op = Op(x.in.u8())
+	}
 	if c.Op == opReferenced && !c.Plain {
 		c.Under = new(Reference)
 		x.fields(&c.Under.Text, &c.Under.Date)
@@ -215,7 +263,7 @@ func Decode(data []byte) (c Command, ok bool) {
 
 // essence is what must be the same for a resend to be a duplicate.
 func (c Command) essence() string {
-	c.Payee, c.Legs = "", slices.Clone(c.Legs)
+	c.Turn, c.Payee, c.Legs = nil, "", slices.Clone(c.Legs)
 	for i := range c.Legs {
 		c.Legs[i].Payee = ""
 	}
@@ -269,6 +317,10 @@ func (c Command) valid(version uint64) bool {
 		return owner && c.Account <= c.Last
 	case OpBeginFile:
 		return c.Count > 0
+	case OpBeginRun:
+		return validText(c.Name) && c.Run.ID != 0
+	case OpCloseBatch:
+		return validText(c.Name)
 	default:
 		return true
 	}

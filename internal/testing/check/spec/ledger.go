@@ -11,7 +11,7 @@ import (
 // Code is a result's code, as docs/ledger.md numbers them.
 type Code byte
 
-// The codes, but for those of bulk files.
+// The codes.
 const (
 	OK Code = iota
 	malformed
@@ -22,7 +22,7 @@ const (
 	overdraft
 	overflow
 	full
-	duplicate
+	Duplicate
 	referenceReused
 	tooOld
 	wrongAsset
@@ -34,6 +34,11 @@ const (
 	overLimit
 	noPayment
 	notEmpty
+	outOfTurn
+	overlap
+	batchChanged
+	displaced
+	noBatch
 	Codes // how many there are
 )
 
@@ -100,14 +105,15 @@ type Ledger struct {
 	opened   map[string]uint64
 	files    map[string]map[[2]uint64]uint32 // how many lines each of a name's files has
 	memory
+	payers map[string]*payer
 
 	// Of the entry that is being applied:
 	index     uint64
 	submitter string
 	memoSize  int
 	lines     []record.Line
-	entry     uint64 // and leg: the fields of its result
-	leg       uint32
+	entry     uint64 // with leg and done, the fields of its result
+	leg, done uint32
 }
 
 // NewLedger returns an empty ledger under rules 1.
@@ -115,7 +121,7 @@ func NewLedger(issuer string) *Ledger {
 	return &Ledger{
 		issuer: issuer, facts: facts{rows: map[fact]uint64{}, bounds: map[string]uint64{}},
 		accounts: map[uint64]past[*record.Account]{}, holds: map[uint64]past[*Hold]{}, mandates: map[grant]past[*int64]{}, opened: map[string]uint64{},
-		files: map[string]map[[2]uint64]uint32{}, memory: memory{names: map[string]*namespace{}},
+		files: map[string]map[[2]uint64]uint32{}, memory: memory{names: map[string]*namespace{}}, payers: map[string]*payer{},
 	}
 }
 
@@ -159,7 +165,7 @@ type Outcome struct {
 
 // Apply takes the next entry.
 func (l *Ledger) Apply(e record.Entry) (o Outcome) {
-	l.index, l.submitter, l.lines, l.entry, l.leg = e.Index, e.Submitter, nil, 0, 0
+	l.index, l.submitter, l.lines, l.entry, l.leg, l.done = e.Index, e.Submitter, nil, 0, 0, 0
 	switch e.Kind {
 	case record.KindCommand:
 		l.memoSize = max(len(e.Attachment), int(e.AttachmentSize))
@@ -184,7 +190,7 @@ var plainCodes = map[Code]Code{wrongAsset: invalid, closed: noAccount, frozen: d
 
 func (l *Ledger) command(data []byte) (Code, []byte) {
 	c, ok := Decode(data)
-	if !ok || !c.Plain && l.secret == nil || c.ofPlacer() && l.version < 4 {
+	if !ok || !c.Plain && l.secret == nil || c.needsVersion4() && l.version < 4 {
 		return malformed, []byte{1, byte(malformed)}
 	}
 	var debited, credited uint64
@@ -195,17 +201,21 @@ func (l *Ledger) command(data []byte) (Code, []byte) {
 		credited = to.Last
 	}
 	code := invalid
-	if c.Op == OpBeginFile && l.version >= 4 {
+	switch {
+	case c.Op == OpBeginFile && l.version >= 4:
 		code = denied
-	} else if c.valid(l.version) {
-		code = l.referenced(c)
-	}
-	if code == OK && l.version >= 4 && slices.Contains([]Op{OpTransfer, OpLegs, OpReturn}, c.Op) {
-		l.meet(l.submitter) // The payment is noted, which only the lines of a batch would show.
+	case c.Turn != nil:
+		code = l.runLine(c)
+	case c.valid(l.version):
+		if code = l.referenced(c); code == OK && l.version >= 4 {
+			l.noteByHand(c)
+		}
 	}
 	switch {
 	case !c.Plain:
-		return code, append(be.AppendUint32(be.AppendUint64([]byte{2, byte(code)}, l.entry), l.leg), make([]byte, 4+8)...)
+		result := codec{out: []byte{2, byte(code)}}
+		result.fields(&l.entry, &l.leg, &l.done, new(uint64))
+		return code, result.out
 	case code != OK:
 		return code, []byte{1, byte(cmp.Or(plainCodes[code], code))}
 	}

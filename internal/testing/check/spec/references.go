@@ -67,7 +67,7 @@ func (l *Ledger) referenced(c Command) Code {
 	switch known := l.Booking(l.submitter, c.Under.Text, latest); {
 	case known != nil && known.essence == c.essence():
 		l.entry = known.Index
-		return duplicate
+		return Duplicate
 	case known != nil && (l.version < 3 || !forgotten):
 		l.entry = known.Index
 		return referenceReused
@@ -94,7 +94,7 @@ func (l *Ledger) remember(b *Booking) {
 		blocks = &own.blocks[1]
 	}
 	if len(*blocks) == 0 || len((*blocks)[len(*blocks)-1]) == blockSize {
-		if l.count >= l.mostBlocks() {
+		if l.count >= l.blocksUnder("references") {
 			loser := l.largest()
 			if own.size() > 0 && own.size()+1 >= loser.size() {
 				loser = own
@@ -107,8 +107,6 @@ func (l *Ledger) remember(b *Booking) {
 	last := &(*blocks)[len(*blocks)-1]
 	*last = append(*last, b)
 }
-
-func (l *Ledger) mostBlocks() uint64 { return max(l.bound("references")/blockSize, 1) }
 
 func (m *memory) largest() *namespace {
 	return slices.MaxFunc(m.order, func(a, b *namespace) int { return a.size() - b.size() }) // the first of several
@@ -133,7 +131,7 @@ func (l *Ledger) forget(n *namespace) {
 }
 
 func (l *Ledger) forgetExcess() {
-	for forgotten := 0; forgotten < 64 && l.count > l.mostBlocks(); forgotten++ {
+	for forgotten := 0; forgotten < 64 && l.count > l.blocksUnder("references"); forgotten++ {
 		l.forget(l.largest())
 	}
 }

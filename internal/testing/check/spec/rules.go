@@ -40,6 +40,10 @@ func (l *Ledger) execute(c Command) Code {
 		return l.reserve(c)
 	case OpBeginFile:
 		return l.beginFile(c)
+	case OpBeginRun:
+		return l.beginRun(c.Name, c.Run)
+	case OpCloseBatch:
+		return l.closeBatch(c.Name)
 	default:
 		return OK
 	}

@@ -41,12 +41,11 @@ const NewestVersion = 4
 // Version is the one that the log has put in force.
 func (l *Ledger) Version() uint64 { return l.version }
 
-func (f *facts) bound(name string) uint64 {
-	if name == "references" {
-		return cmp.Or(f.bounds[name], 1<<24)
-	}
-	return cmp.Or(f.bounds[name], 100_000)
-}
+var largeBounds = map[string]uint64{"references": 1 << 24, "open_lines": 1 << 25, "closed_lines": 1 << 24, "payments": 1 << 20}
+
+func (f *facts) bound(name string) uint64 { return cmp.Or(f.bounds[name], largeBounds[name], 100_000) }
+
+func (f *facts) blocksUnder(bound string) uint64 { return max(f.bound(bound)/blockSize, 1) }
 
 // change applies a facts entry, and reports whether it logged the time. Voters log none that breaks a rule.
 func (f *facts) change(e record.Entry) (result []byte, timed bool) {

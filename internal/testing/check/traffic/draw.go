@@ -12,6 +12,7 @@ import (
 const (
 	issuing, vault, issuingEuros = 1, 2, 3
 	ofAlice, ofBob               = 100, 200 // the first of each one's accounts
+	ofClerk                      = 300      // two that pay and two that are paid, which nobody else uses
 	euros                        = 50       // is added to those for their accounts in that asset
 	accountsEach                 = 6
 	unopened, laterOpens         = 1000, 120 // accounts that clients open during the run

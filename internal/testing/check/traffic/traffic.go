@@ -22,6 +22,9 @@ type Nodes interface {
 	Returned() []record.Target // retired voters that run again
 	User(name string) (*record.Client, error)
 	LowerBounds(context.Context) error
+	HasBatches() bool
+	LowerBatchBounds(context.Context) error
+	Bulk(ctx context.Context, contents []byte, flags ...string) (exit int, said string)
 }
 
 // User is one credential, which makes each call either as JSON or by the Go client's framing.
@@ -38,6 +41,7 @@ func (t *Traffic) Connect() error {
 		return err
 	}
 	t.firstEpoch = trust.Eras[len(trust.Eras)-1].Epoch
+	t.clerk.paid = nil // A successor may lack its last lines.
 	t.holds, t.referenced, t.longAgo, t.users = nil, nil, nil, map[string]*User{}
 	for _, name := range []string{"admin", "alice", "bob", "mallory"} {
 		client, err := t.Nodes.User(name)
@@ -78,6 +82,7 @@ type Traffic struct {
 	saved   atomic.Uint64 // the size that a recent receipt showed
 	running sync.WaitGroup
 	widened bool // the second asset and the low bounds are there
+	clerk   clerk
 
 	mu                         sync.Mutex
 	ids                        []string
@@ -92,7 +97,10 @@ const (
 
 // Open makes the accounts of the unnamed asset.
 func (t *Traffic) Open(ctx context.Context) error {
-	return t.open(ctx, spec.Command{Plain: true, Account: issuing, Count: 2}, 0)
+	if err := t.open(ctx, spec.Command{Plain: true, Account: issuing, Count: 2}, 0); err != nil {
+		return err
+	}
+	return t.asAdmin(ctx, spec.Command{Op: spec.OpOpen, Plain: true, Account: ofClerk, Count: 4, Name: record.Clerk, Leg: spec.Leg{From: issuing, Amount: 1 << 40}})
 }
 
 func (t *Traffic) open(ctx context.Context, source spec.Command, offset uint64) error {
@@ -101,7 +109,11 @@ func (t *Traffic) open(ctx context.Context, source spec.Command, offset uint64) 
 	alice.Account, alice.Count, alice.Flag, alice.Name, alice.Leg = ofAlice+offset, accountsEach, false, t.Alice.Name, spec.Leg{From: source.Account, Amount: 1000}
 	bob := alice
 	bob.Account, bob.Name = ofBob+offset, t.Bob.Name
-	for _, c := range []spec.Command{source, alice, bob} {
+	return t.asAdmin(ctx, source, alice, bob)
+}
+
+func (t *Traffic) asAdmin(ctx context.Context, commands ...spec.Command) error {
+	for _, c := range commands {
 		if err := Until(ctx, func() error { return t.save(ctx, t.Admin, t.command(c.Encode(), 0)).Err() }); err != nil {
 			return err
 		}
@@ -125,7 +137,22 @@ func (t *Traffic) Run(ctx context.Context, rate int) {
 	}
 	t.startReaders(ctx, t.anyMachine)
 	t.running.Go(func() { t.widen(ctx) })
+	t.running.Go(func() { t.useBatches(ctx) })
 	pace(ctx, rate, t.submitOne)
+}
+
+// useBatches waits for the version of the ledger that has them. Before that their commands are only malformed.
+func (t *Traffic) useBatches(ctx context.Context) {
+	for _, user := range []*User{t.Alice, t.Bob} {
+		t.running.Go(func() { t.playBatches(ctx, user) })
+	}
+	for !t.Nodes.HasBatches() {
+		if !pause(ctx, 100*time.Millisecond) {
+			return
+		}
+	}
+	t.running.Go(func() { _ = t.Nodes.LowerBatchBounds(ctx) }) // It fails only once ctx has ended.
+	t.payFiles(ctx)
 }
 
 // Fill adds rate opaque commands a second until ctx ends, so that the log grows enough to be pruned.

@@ -1,0 +1,179 @@
+package spec
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"slices"
+)
+
+type batch struct {
+	Run    // the newest, with the batch's own waiver
+	began  uint64
+	chain  Digest
+	list   list
+	open   bool
+	done   uint32
+	booked uint32 // of the newest run's lines
+}
+
+func digest(parts ...[]byte) Digest {
+	hash := sha256.Sum256(slices.Concat(parts...))
+	return Digest(hash[:16])
+}
+
+// Extend gives a batch's chain after one more booked line.
+func Extend(chain Digest, c Command) Digest {
+	name := c.lineName()
+	return digest([]byte("c"), chain[:], name[:])
+}
+
+func (c Command) lineName() Digest {
+	reference := []byte{0}
+	if r := c.Under; r != nil {
+		reference = be.AppendUint64(append([]byte{byte(len(r.Text))}, r.Text...), uint64(r.Date))
+	}
+	c.Under = nil
+	if c.Op != OpLegs {
+		return digest([]byte("n"), reference, []byte(c.essence()[1:]))
+	}
+	var legs [][]byte
+	for _, leg := range c.Legs {
+		var x codec
+		x.fields(&leg.From, &leg.To, &leg.Amount)
+		legs = append(legs, x.out)
+	}
+	slices.SortFunc(legs, bytes.Compare)
+	return digest([]byte("n"), reference, []byte{byte(OpLegs)}, slices.Concat(legs...))
+}
+
+func (p *payer) running(run uint64) *batch {
+	for _, b := range p.batches {
+		if b.ID == run && run != 0 {
+			return b
+		}
+	}
+	return nil
+}
+
+// blind reports whether payments since the batch began are forgotten, and not waived.
+func (p *payer) blind(b *batch, waiver uint64) bool {
+	return p.forgotten > b.began && p.forgotten >= waiver
+}
+
+func (p *payer) setOpen(b *batch, open bool) {
+	if b.open && !open {
+		p.closed = append(p.closed, b)
+	} else if open {
+		p.closed = slices.DeleteFunc(p.closed, func(other *batch) bool { return other == b })
+	}
+	b.open = open
+}
+
+func (l *Ledger) beginRun(name string, run Run) Code {
+	p := l.payer()
+	b, begun := p.batches[name]
+	if !begun {
+		b = &batch{began: l.index}
+	}
+	if holder := p.running(run.ID); holder == b {
+		l.done = b.done
+		return OK
+	} else if holder != nil {
+		return invalid
+	}
+	run.Waived = max(b.Waived, min(run.Waived, l.index))
+	var twin uint64
+	for _, other := range p.batches {
+		if other != b && other.File == run.File && other.chain != (Digest{}) {
+			twin = max(twin, other.began)
+		}
+	}
+	switch {
+	case run.Paid != b.chain:
+		return batchChanged
+	case run.Lines > 0 && twin > 0 && twin >= run.Waived:
+		l.entry = twin
+		return overlap
+	case run.Lines > 0 && begun && p.blind(b, run.Waived):
+		l.entry = p.forgotten
+		return tooOld
+	case !begun && uint64(len(p.batches)+len(l.files[l.submitter])) >= l.bound("files"), run.Lines > 0 && !l.hasRoom(b, int(run.Lines)):
+		return full
+	}
+	b.Run, b.done, b.booked, p.batches[name] = run, 0, 0, b
+	p.setOpen(b, run.Lines > 0)
+	l.meet(l.submitter)
+	return OK
+}
+
+func (l *Ledger) hasRoom(b *batch, rows int) bool {
+	blocks := b.list.growth(rows)
+	if !b.open {
+		blocks += len(b.list)
+	} else if blocks == 0 {
+		return true
+	}
+	taken := l.payer().openBlocks() + 2*blocks
+	for _, p := range l.payers {
+		taken += p.openBlocks()
+	}
+	return uint64(taken) <= l.blocksUnder("open_lines")
+}
+
+func (p *payer) openBlocks() (blocks int) {
+	for _, b := range p.batches {
+		if b.open {
+			blocks += len(b.list)
+		}
+	}
+	return blocks
+}
+
+func (l *Ledger) runLine(c Command) Code {
+	p := l.payer()
+	b := p.running(c.Turn.Run)
+	if b == nil || p.blind(b, b.Waived) {
+		return displaced
+	}
+	if l.done = b.done; c.Turn.Number != b.done+1 || c.Turn.Number > b.Lines {
+		return outOfTurn
+	}
+	b.done, l.done = c.Turn.Number, c.Turn.Number
+	code := l.lineInTurn(b, c)
+	if code != OK && code != Duplicate {
+		return code
+	}
+	l.noteLine(b, c, code == OK)
+	b.chain = Extend(b.chain, c)
+	if b.booked++; b.booked == b.Lines {
+		p.setOpen(b, false)
+	}
+	return code
+}
+
+func (l *Ledger) lineInTurn(b *batch, c Command) Code {
+	if !c.valid(l.version) {
+		return invalid
+	}
+	remembered := c.Under != nil && l.Booking(l.submitter, c.Under.Text, latest) != nil
+	if equal := l.newestEqual(b, c); equal > 0 && equal >= b.Waived && !remembered {
+		l.entry = equal
+		return overlap
+	}
+	if !l.hasRoom(b, cmp.Or(len(c.payments()), 1)) {
+		return full
+	}
+	return l.referenced(c)
+}
+
+func (l *Ledger) closeBatch(name string) Code {
+	p := l.payer()
+	b := p.batches[name]
+	if b == nil {
+		return noBatch
+	}
+	b.ID = 0
+	p.setOpen(b, false)
+	return OK
+}
