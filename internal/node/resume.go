@@ -65,7 +65,7 @@ func (n *node) testify(ctx context.Context, request *tallyv1.TestifyRequest) (*t
 		certificate, history = sealed.Certificate, sealed.History
 	}
 	testimony := admin.Testimony(certificate, history, request.GetKnownEpoch())
-	if !request.GetArchive() && n.store.Whole() {
+	if !request.GetArchive() && n.store.Sound() {
 		testimony.FirstIndex = new(n.store.First())
 	}
 	return testimony, nil

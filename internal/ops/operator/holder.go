@@ -63,7 +63,7 @@ func (o *Operator) heldFrom(ctx context.Context, seat verify.Seat, size uint64, 
 	}
 	// Only a voter says where its log starts. It may be one that has taken this seat since the caller's log ended.
 	if response.FirstIndex == nil || len(response.GetCertificate()) == 0 {
-		return 0, fmt.Errorf("%s at %s does not say which entries it holds: it is no voter, lacks part of its log, or runs an earlier build", client.peer.Name, seat.Address)
+		return 0, fmt.Errorf("%s at %s does not say which entries it holds: it is no voter, has lost or damaged part of its log, or runs an earlier build", client.peer.Name, seat.Address)
 	}
 	certificate, _, err := admin.CheckTestimony(response, known)
 	if err != nil {

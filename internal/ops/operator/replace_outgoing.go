@@ -33,7 +33,7 @@ func (o *Operator) releaseOutgoing(ctx context.Context, r Replacement, v swapVie
 		}
 		return keep, nil
 	}
-	if v.holdAll() {
+	if o.holdAll(ctx, r, v) {
 		return "", nil
 	}
 	return "it could not be asked what it holds: " + unasked.Error(), within(ctx, r.Patience, func(ctx context.Context) error {
@@ -59,12 +59,12 @@ func (v swapView) outgoing() (name, address string) {
 }
 
 // holdAll reports whether the voters' logs are enough to let go of a disk that may hold any entry.
-func (v swapView) holdAll() bool {
+func (o *Operator) holdAll(ctx context.Context, r Replacement, v swapView) bool {
+	ctx, cancel := context.WithTimeout(ctx, r.Patience)
+	defer cancel()
 	e := retention.Evidence{Purpose: retention.Requested}
-	for _, voter := range v.cluster.Voters {
-		if voter.State == Voting && voter.Status.GetStorage().GetFirstIndex() == 0 {
-			e.Voters++
-		}
+	if first, _ := o.AwaitHolders(ctx, v.cluster.seats(), "", 0, nil); first == 0 { // A failure only keeps the disk.
+		e.Voters = retention.EnoughVoters
 	}
 	return retention.Decide(e) == retention.Delete
 }

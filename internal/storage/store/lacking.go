@@ -33,7 +33,7 @@ func (l *lacking) list() map[Position]uint64 {
 	return maps.Clone(l.files)
 }
 
-// Whole reports that no file of the log is known to lack entries. Until then the node does not count as a copy of the log.
+// Whole reports that no file of the log is known to lack entries.
 func (s *Store) Whole() bool {
 	s.repairs.lacking.mu.Lock()
 	defer s.repairs.lacking.mu.Unlock()

@@ -30,6 +30,7 @@ type repairer struct {
 	mending  singleflight.Group // by tile, so that its readers share one attempt
 	patching sync.Mutex
 	requests chan uint64 // tiles with a damaged entry
+	unmended atomic.Bool // a repair has failed, and some are still to be made
 
 	repaired, scrubbed atomic.Uint64
 }

@@ -60,13 +60,18 @@ func (m *repairer) keepIntact(p pass) {
 func (m *repairer) reportRepair(err error) error {
 	s := m.store
 	if err != nil && !errors.Is(err, ErrPruned) {
+		m.unmended.Store(true)
 		s.options.Alarms.Raise(alarmDamaged, "Part of the log is damaged, and is not served: "+err.Error(),
 			"Check the disk. The node repairs itself once a peer that holds these entries can be reached.")
 	} else if len(m.requests) == 0 && s.Whole() {
+		m.unmended.Store(false)
 		s.options.Alarms.Clear(alarmDamaged)
 	}
 	return err
 }
+
+// Sound reports that the log is Whole, and has no damage that the node has failed to mend. Only then does it count as a copy of the log.
+func (s *Store) Sound() bool { return s.Whole() && !s.repairs.unmended.Load() }
 
 func (m *repairer) reportIndex(err error) error {
 	if errors.Is(err, ErrDamaged) {

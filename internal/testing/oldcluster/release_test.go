@@ -1,16 +1,21 @@
 package oldcluster_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tally/internal/net/pki"
 	"tally/internal/storage/archive"
+	"tally/internal/storage/archive/bucket"
+	"tally/internal/storage/archive/s3test"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
@@ -163,4 +168,72 @@ func TestADiskIsReleasedOnlyWhileTwoOtherVotersHoldItsLog(t *testing.T) {
 	c.MustRun("release", "--config", b.Dir)
 	c.MustRun("release", learner.Name)
 	c.MustFail(6, []string{"release", a.Name, "--timeout", "3s"}, "keep the disk")
+}
+
+// Both have the same damage, as when one folder was copied from the other. So the stopped voter has the only sound copy of that entry.
+func TestAVoterThatCannotMendAnEntryIsNoCopyOfTheLog(t *testing.T) {
+	c := newOld(t, 0)
+	c.retaining = nil
+	c.start(t)
+	a := c.Voters[0]
+	c.Fill(20000, 300) // So that no read of the payment is answered from memory.
+	a.Stop()
+	c.MustRun("release", "--config", a.Dir)
+	for _, n := range c.Voters[1:] {
+		for _, name := range logtest.Must(filepath.Glob(filepath.Join(n.DataDir, "log", "*.seg"))) {
+			file := logtest.Must(os.OpenFile(name, os.O_RDWR, 0))
+			for data, at := logtest.Must(io.ReadAll(file)), 0; bytes.Contains(data[at:], c.payment.Data); at++ {
+				at += bytes.Index(data[at:], c.payment.Data)
+				logtest.Must(file.WriteAt([]byte("?"), int64(at)))
+			}
+			testkit.Must(t, file.Close())
+		}
+	}
+	for _, n := range c.Voters[1:] { // A read finds the damage sooner than the scrub.
+		if c.Run("entry", fmt.Sprint(c.receipt.Index), "--node", n.Address, "--timeout", "2s").Code == 0 {
+			t.Fatal("the entry is not damaged")
+		}
+		n.AwaitOwnAlarm("disk_damaged")
+	}
+	c.MustFail(6, []string{"release", "--config", a.Dir, "--timeout", "3s"}, "last copy")
+	a.Start()
+	for _, n := range c.Voters[1:] {
+		n.AwaitCleared("disk_damaged")
+	}
+	c.MustRun("release", a.Name)
+}
+
+// No voter's disk matters to that range, so only the learner's own answer can keep it.
+func TestALearnersDiskIsKeptForALostRangeThatNoVoterHolds(t *testing.T) {
+	c := startOld(t, 1)
+	learner := c.Learners[0]
+	c.holdMore(learner, c.Voters...)
+	learner.Stop()
+	c.MustRun("release", "--config", learner.Dir)
+	for _, object := range c.glob("*/packs/*/00000000000000000000.*") {
+		testkit.Must(t, os.Remove(object))
+	}
+	c.MustFail(6, []string{"release", "--config", learner.Dir}, "last copy of entries from index 0")
+	c.MustRun("release", c.Voters[0].Name)
+}
+
+func TestADiskIsReleasedOnlyWhileTheS3ServerGivesItsEntries(t *testing.T) {
+	s3test.SetKeys(t)
+	server := s3test.NewMock(t)
+	c := &old{Cluster: testcluster.New(t, testcluster.Options{Horizon: 5 * time.Second}), archive: server.Location}
+	c.retaining = []string{"--archive", c.archive, "--retain", "1MiB"}
+	c.start(t)
+	a := c.Voters[0]
+	c.holdMore(a, c.Voters[1:]...)
+	c.MustRun("release", a.Name)
+	a.Stop()
+	c.MustRun("release", "--config", a.Dir)
+	part := func(name string) bool {
+		return strings.Contains(name, "00000000000000004096.") && !strings.HasSuffix(name, ".head")
+	}
+	objects := logtest.Must(bucket.Open(c.archive))
+	folder := fmt.Sprintf("%v/packs/%020d", c.Genesis.ID(), 0)
+	names := logtest.Must(objects.List(t.Context(), folder))
+	testkit.Must(t, objects.Put(t.Context(), folder+"/"+names[slices.IndexFunc(names, part)], []byte("something else")))
+	c.MustFail(6, []string{"release", "--config", a.Dir}, "the pack at index 4096")
 }
