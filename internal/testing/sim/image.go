@@ -63,7 +63,8 @@ func (m *machine) revertTo(i *image, reconnects bool) {
 	m.crash()
 	w.orphanSwaps(m)
 	m.disk, m.host, m.notary, m.lostTime = i.disk.copy(), i.host, i.notary, i.lostTime+w.now-i.at
-	m.reverted, m.harmed, m.whole, w.reverted = true, true, nil, true
+	m.reverted, m.whole, w.reverted = true, nil, true
+	m.harm()
 	if m == w.clocks.second { // as at a start, since no peer may have agreed with the image's clock
 		m.skew = 0
 	}

@@ -73,11 +73,14 @@ func (m *machine) askNotary(stamp rollback.Stamp) (rollback.Notarised, notary.Ve
 	return rollback.Notarised{Binding: binding, Digest: request.To}, verdict
 }
 
+// harm notes that a machine, its notary or a copy of it has gone back. Any record that it has opened so far may then refuse it.
+func (m *machine) harm() { m.harmed, m.unharmed = true, nil }
+
 // refused erases the keys, as the voter does. No crash, power cut or failing notary may bring a true disk to that.
 func (m *machine) refused(how string) {
 	w := m.w
 	w.note(how, m.identity)
-	if !m.harmed {
+	if !m.harmed || slices.Contains(m.unharmed, m.newestBinding().Record) {
 		w.fail("liveness", "its notary refuses the true disk of %s", m.identity)
 	}
 	m.disk.keys, m.whole = nil, nil
@@ -96,6 +99,7 @@ func (m *machine) doomed() bool {
 
 func (m *machine) openRecord() (binding notary.Binding) {
 	m.w.fill(binding.Record[:])
+	m.unharmed = append(m.unharmed, binding.Record)
 	binding.Notary = m.notary.decide(m.identity, notary.Request{Cluster: m.w.truth.genesis.ID(), Binding: binding}).Notary
 	return binding
 }
@@ -190,7 +194,8 @@ func (w *world) restoreNotary(m *machine) {
 			return
 		}
 		w.note("notaries restored", m.identity)
-		n.State, m.images, m.notaryWentBack, m.harmed = state, nil, true, true
+		n.State, m.images, m.notaryWentBack = state, nil, true
+		m.harm()
 		if w.oneIn(2) {
 			w.note("sites restored with their notaries", m.identity)
 			w.reboot(m)
