@@ -40,6 +40,10 @@ var notaryBugs = []trial{
 		"case held.Digest.Syncs < r.oldest():", "case false:"), test(simulator, "TestTwoNotariesThatForget")},
 	{breaks("R16", "propose on a new connection before the notary has answered", core+"sync.go",
 		"j.fence = j.needed", ""), test(simulator, "TestALeaderThatGoesBackSaysNothing")},
+	{breaks("R16", "use the journal of a record that refused it", core+"journal.go",
+		"if !disowned {", "if !disowned || true {"), test(simulator, "TestARefusedVoterSendsNoBatch")},
+	{breaks("R16", "give up a journal that was passed over", core+"core.go",
+		" && !c.base.order.next.Before(c.journal.disownedTo)", ""), test(simulator, "TestARefusedVoterKeepsItsJournal")},
 
 	{breaks("R17", "vouch for a key that another notary had", guard+"notary_record.go",
 		" && !slices.Contains(g.record.Unbound, g.listed(g.voter.Seat()))", ""), test(simulator, "TestTwoNotariesThatForget")},

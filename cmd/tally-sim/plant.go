@@ -72,7 +72,7 @@ func (b trial) try(ctx context.Context, seeds int) (verdict string, err error) {
 	}
 	args, caught := []string{"run", "-overlay", overlay, "./cmd/tally-sim", "run", "--faults", string(b.faults), "--seeds", strconv.Itoa(seeds)}, brokenPromise
 	if b.test != "" {
-		args, caught = []string{"test", "-overlay", overlay, "-vet=off", "./" + b.pkg, "-run", b.test}, failedTest
+		args, caught = []string{"test", "-overlay", overlay, "-tags", "slow", "-vet=off", "./" + b.pkg, "-run", b.test}, failedTest
 	}
 	out, err := exec.CommandContext(ctx, "go", args...).CombinedOutput()
 	if match := caught.FindSubmatch(out); match != nil {

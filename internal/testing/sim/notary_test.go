@@ -334,3 +334,71 @@ func TestARefusedVoterOffersNothingOfItsSecondLife(t *testing.T) {
 		t.Errorf("%s %s, with %v", r.Promise, r.Detail, r.Stats)
 	}
 }
+
+// refusedLeader returns a leader, alone, that journaled a proposal and a batch after it went back. It has been refused, and has started again.
+func refusedLeader(t *testing.T) (*bench, *machine, *consensus.Batch) {
+	t.Helper()
+	s := newNotarised(t)
+	leader := s.machines[s.report(a).Leader]
+	image := leader.takeImage()
+	s.pass(time.Second)
+	for _, m := range s.machines {
+		m.halt()
+	}
+	s.pass(time.Second) // until no message of its first life is under way
+	leader.off, image.unread = false, nil
+	leader.notary.downUntil = s.now + 100*ms
+	leader.revertTo(image, true)
+	var second *consensus.Batch
+	leader.step(func(now consensus.Clock) {
+		run := must(verify.NewRun(s.command()))
+		second = leader.core.Submit(now, run, consensus.ChecksumOf(run.Bytes()))
+	})
+	s.pass(50 * ms)
+	if _, records, _ := leader.disk.read(); !slices.Contains(records, consensus.Record(second)) {
+		t.Fatal("its second life journaled no batch, so this tests nothing")
+	}
+	s.pass(time.Second)
+	if leader.process == nil || !leader.core.Disk().Lost {
+		t.Fatalf("it has not been refused:\n%s", s.describe())
+	}
+	return s, leader, second
+}
+
+func TestARefusedVoterSendsNoBatchOfItsSecondLife(t *testing.T) {
+	t.Parallel()
+	s, leader, second := refusedLeader(t)
+	peer := s.machines[(leader.place+1)%verify.Seats]
+	for _, start := range []string{"first", "second"} {
+		need := consensus.Need{Boot: second.Boot, From: second.Number, Through: second.Number}
+		core := leader.clone().core
+		core.Receive(leader.clock(), peer.identity, consensus.Counted{Header: rollback.Header{Count: rollback.Count{Key: 1}}, Message: need})
+		for _, e := range core.Flush(leader.clock()).Messages {
+			if _, batch := e.Message.(*consensus.Batch); batch {
+				t.Errorf("after its %s start it sends %s", start, brief(e.Message))
+			}
+		}
+		leader.crash()
+		s.pass(time.Second)
+	}
+}
+
+// If its peers never come back, a successor is founded on that journal.
+func TestARefusedVoterKeepsItsJournalUntilTheLogHasPassedIt(t *testing.T) {
+	t.Parallel()
+	s, leader, second := refusedLeader(t)
+	kept := func() bool {
+		_, records, _ := leader.disk.read()
+		return slices.Contains(records, consensus.Record(second))
+	}
+	if !kept() {
+		t.Fatal("it has given up its journal")
+	}
+	for _, m := range s.machines {
+		switchOn(m)
+	}
+	s.wantReceipts(5*time.Second, s.machines...)
+	if s.pass(time.Second); kept() {
+		t.Error("it still keeps its old journal")
+	}
+}

@@ -9,6 +9,8 @@ import (
 
 	"tally/internal/consensus"
 	"tally/verify"
+
+	testkit "tally/internal/testing/kit"
 )
 
 // These tests demand progress of two voters while the third stays down, however slow their link or their disks.
@@ -62,6 +64,7 @@ func TestTwoVotersSaveABacklogThatIsSlowToCrossTheirLink(t *testing.T) {
 }
 
 func TestTwoVotersSaveEveryFewSyncsOrRoundTrips(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	for _, slow := range []struct{ syncA, syncB, roundTrip time.Duration }{
 		{syncA: 3 * time.Second, syncB: 3 * time.Second},

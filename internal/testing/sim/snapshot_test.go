@@ -7,6 +7,8 @@ import (
 
 	"tally/internal/consensus"
 	"tally/internal/consensus/rollback"
+
+	testkit "tally/internal/testing/kit"
 )
 
 // snapshotPlay says how much the peer that misses the last slots knows of the time after the snapshot.
@@ -111,6 +113,7 @@ func playSnapshot(seed uint64, play snapshotPlay) Result {
 }
 
 func TestAVoterThatGoesBackWithItsMarkIsFoundOutByAPeer(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	for seed := range uint64(40) {
 		if r := playSnapshot(seed, snapshotPlay{}); r.Promise != "" || r.Stats["snapshots found out"] != 1 {
@@ -149,6 +152,7 @@ func TestAVoterThatGoesBackBesideAPeerThatWasAwayIsFoundOutByALearner(t *testing
 }
 
 func TestAVoterThatGoesBackIsFoundOutByAPeerThatHeardOnlyTheThird(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	for seed := range uint64(20) {
 		if r := playSnapshot(seed, snapshotPlay{indirect: true}); r.Promise != "" || r.Stats["snapshots found out"] != 1 {

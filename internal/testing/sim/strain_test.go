@@ -6,11 +6,14 @@ import (
 	"time"
 
 	"tally/internal/consensus"
+
+	testkit "tally/internal/testing/kit"
 )
 
 func (s *bench) hedges() uint64 { return s.report(a).Hedges + s.report(b).Hedges + s.report(c).Hedges }
 
 func TestDisksThatSlowDownTogetherBringNoHedge(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	s := newBench(t, 12*ms, 22*ms, 28*ms)
 	before := s.hedges()
