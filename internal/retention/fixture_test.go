@@ -138,12 +138,26 @@ func (h *history) check(t *testing.T, s node, from uint64) {
 	if next != size {
 		t.Fatalf("the records end at %d of %d", next, size)
 	}
-	for index := from; index < size; index += 997 {
-		proof, proofErr := s.ProveInclusion(store.EntryTree, index, size)
-		at, found, err := s.Lookup(h.Entries[index].ID)
-		if err != nil || !slices.Equal(proof, h.Tree.Inclusion(index, size)) || h.Entries[index].Kind.FromClient() && (!found || at != index) {
-			t.Fatalf("entry %d is not proved, or not found: %v", index, errors.Join(proofErr, err))
+	for index := from; index < size; index += 1 + (size-from)/23 {
+		h.checkIndex(t, s, index, index+1+(size-index-1)*(index%4)/3)
+	}
+	if got, want := logtest.Must(s.Anchor(size)), h.anchor(size); got.Entries.Root() != want.Entries.Root() || got.Results.Root() != want.Results.Root() {
+		t.Fatalf("the anchor at size %d is wrong", size)
+	}
+}
+
+func (h *history) checkIndex(t *testing.T, s node, index, size uint64) {
+	t.Helper()
+	for tree, want := range map[store.Tree]*logtest.Tree{store.EntryTree: &h.Tree, store.ResultTree: &h.results} {
+		included, err := s.ProveInclusion(tree, index, size)
+		consistent, otherErr := s.ProveConsistency(tree, index, size)
+		if err = errors.Join(err, otherErr); err != nil || !slices.Equal(included, want.Inclusion(index, size)) || !slices.Equal(consistent, want.Consistency(index, size)) {
+			t.Fatalf("tree %d: a proof of %d in %d is wrong: %v", tree, index, size, err)
 		}
+	}
+	e := h.Entries[index]
+	if at, found, err := s.Lookup(e.ID); err != nil || found != e.Kind.FromClient() || found && at != index {
+		t.Fatalf("the id of entry %d is at %d, %v: %v", index, at, found, err)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"tally/internal/storage/archive"
 	"tally/internal/storage/archive/archivetest"
 	"tally/internal/storage/disk"
+	"tally/internal/storage/roots"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"
@@ -128,7 +129,7 @@ func TestCrashAtEveryStepOfPruningAndInstalling(t *testing.T) {
 	t.Parallel()
 	h, fsys, random := forgetfulHistory(100), disk.NewMem(), rand.New(rand.NewPCG(7, 8))
 	o := h.retaining(fsys, h.archived(t))
-	o.SegmentSize = 256 << 10
+	o.SegmentSize, o.Voter = 256<<10, true
 	s := open(t, o)
 	for n := range 40 {
 		testkit.Must(t, h.add(s, n))
@@ -141,6 +142,9 @@ func TestCrashAtEveryStepOfPruningAndInstalling(t *testing.T) {
 			t.Fatalf("before %s of %s: %+v", op, name, left.Status())
 		}
 		h.check(t, left, left.First())
+		if first := left.First(); first > 0 && first%pack == 0 { // A voter's roots are durable before its prune is.
+			logtest.Must(left.PackRoots(t.Context(), roots.Subtree{}, int(first/pack)))
+		}
 		return nil
 	})
 	testkit.Must(t, errors.Join(pruneTo(s, size), s.Install(h.anchor(4*pack+7), h.Handovers)))
@@ -216,19 +220,27 @@ func TestReadsGoOnWhileRetentionDropsTheirData(t *testing.T) {
 
 func TestASmallDiskThatFillsHasACheckpointToPruneTo(t *testing.T) {
 	t.Parallel()
-	h, fsys := forgetfulHistory(100), disk.NewMem()
-	fsys.SetCapacity(3 << 20)
-	s := open(t, h.retaining(fsys, h.archived(t)))
-	n := 0
-	for ; s.upkeep(true) == nil && n < len(h.verified); n++ {
-		testkit.Must(t, h.add(s, n))
-	}
-	_, used := files(t, fsys, testDir)
-	fsys.SetCapacity(used)
-	s.Stage(make([]byte, 64<<10))
-	testkit.WantError(t, s.Sync(), ErrFull)
-	if testkit.Must(t, pruneTo(s, s.Size())); s.First() == 0 {
-		t.Fatalf("%+v", s.Status())
+	h := forgetfulHistory(100)
+	for _, voter := range []bool{false, true} { // A voter has no room for its roots then, and takes them from the archive afterwards.
+		fsys := disk.NewMem()
+		fsys.SetCapacity(3 << 20)
+		o := h.retaining(fsys, h.archived(t))
+		o.Voter = voter
+		s := open(t, o)
+		for n := 0; s.upkeep(true) == nil && n < len(h.verified); n++ {
+			testkit.Must(t, h.add(s, n))
+		}
+		_, used := files(t, fsys, testDir)
+		fsys.SetCapacity(used)
+		s.Stage(make([]byte, 64<<10))
+		testkit.WantError(t, s.Sync(), ErrFull)
+		if testkit.Must(t, pruneTo(s, s.Size())); s.First() == 0 {
+			t.Fatalf("%+v", s.Status())
+		}
+		if voter {
+			logtest.Must(s.fillRoots(&roots.Filler{Files: s.rootFiles()}))
+			logtest.Must(s.PackRoots(t.Context(), roots.Subtree{}, int(s.First()/pack)))
+		}
 	}
 }
 
