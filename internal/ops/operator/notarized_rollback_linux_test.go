@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"tally/client"
 	"tally/internal/consensus"
 	"tally/internal/net/pki"
 	"tally/internal/storage/archive/s3test"
@@ -18,10 +19,9 @@ import (
 	"tally/internal/testing/kit/testcluster"
 )
 
-// Only the voter that is down holds the receipt's entry, so the log must wait for it.
-func TestAVoterThatGoesBackWithItsMemoryForksNothingBesideAPeerThatWasAway(t *testing.T) {
-	t.Parallel()
-	c := startNotarized(t, testcluster.Options{})
+// revertBesideAPeerThatWasAway returns a receipt of voters a and b. Then b is down, and a has gone back to before it.
+func revertBesideAPeerThatWasAway(t *testing.T, c *testcluster.Cluster) client.Receipt {
+	t.Helper()
 	a, b, away := c.Voters[0], c.Voters[1], c.Voters[2]
 	away.Stop()
 	a.Stop()
@@ -33,6 +33,33 @@ func TestAVoterThatGoesBackWithItsMemoryForksNothingBesideAPeerThatWasAway(t *te
 	revert()
 	a.Start()
 	away.Start()
+	return receipt
+}
+
+// docs/promises.md gives this limit. If the faults forked nothing here, the next test would show nothing of notaries.
+func TestWithoutNotariesAVoterThatGoesBackWithItsMemoryForksTheLogBesideAPeerThatWasAway(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	first := revertBesideAPeerThatWasAway(t, c)
+	last := mustSave(t, c, "pay Bob")
+	for last.Index < first.Index {
+		last = mustSave(t, c, "pay Bob")
+	}
+	reader := c.Client("admin", c.Voters[0])
+	c.Await(func() error {
+		found, err := reader.Entry(c.Context(), first.Index, last.Fresh())
+		if err == nil && found.Leaf == first.Leaf {
+			t.Fatal("the first receipt holds")
+		}
+		return err
+	})
+}
+
+// Only the voter that is down holds the receipt's entry, so the log must wait for it.
+func TestAVoterThatGoesBackWithItsMemoryForksNothingBesideAPeerThatWasAway(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	a, b, receipt := c.Voters[0], c.Voters[1], revertBesideAPeerThatWasAway(t, c)
 	a.AwaitOwnAlarm("voter_unproven")
 	mustStayStopped(t, c)
 	c.AwaitFailure(exitVetoed, resume("--no-witnesses", "--without", "b", "--timeout", "3s"), "nothing was resumed")

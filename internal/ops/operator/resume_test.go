@@ -145,7 +145,7 @@ func TestAPowerCutWaitsForTheOperatorAndLosesNothing(t *testing.T) {
 	mustHold(t, c, learner, receipt)
 
 	learner.Stop()
-	c.AwaitFailure(exitVetoed, resume("--timeout", "3s"), "0 of 1 learners", "--no-witnesses")
+	c.MustFail(exitVetoed, resume("--timeout", "3s"), "0 of 1 learners", "--no-witnesses")
 	learner.Start() // It cannot pass its barrier, and is a witness all the same.
 	c.MustRun(resume()...)
 	mustSave(t, c, "pay Bob")

@@ -310,15 +310,17 @@ func (c *Cluster) MustFail(code int, args []string, texts ...string) {
 }
 
 // AwaitFailure is MustFail for a command that gives its reason only when its --timeout ends. On a starved machine
-// that can be before any node has answered, so it is run until it has that reason. It must never succeed.
+// that can be before any node has answered, so it is run again after the exit code for no answer. Any other outcome is final.
 func (c *Cluster) AwaitFailure(code int, args []string, texts ...string) {
 	c.t.Helper()
+	const noAnswer = 3
 	c.Await(func() error {
 		out := c.Run(args...)
-		if out.Code == 0 {
-			c.t.Fatalf("tally %s succeeded:\n%s", strings.Join(args, " "), out.Stdout)
+		err := out.check(code, args, texts)
+		if err != nil && out.Code != noAnswer {
+			c.t.Fatal(err)
 		}
-		return out.check(code, args, texts)
+		return err
 	})
 }
 

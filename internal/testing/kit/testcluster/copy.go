@@ -30,18 +30,23 @@ func (n *Node) VotesMark() string {
 	return logtest.Must(filepath.Glob(filepath.Join(n.MarkDir, "*.votes.mark")))[0]
 }
 
-// CopyWithMemory plays a hypervisor's snapshot of a stopped voter. Its mark comes back through a mapping, which leaves the file's change time alone.
+// CopyWithMemory plays a hypervisor's snapshot of a stopped voter. Its marks come back through a mapping, which leaves a file's change time alone.
 func (n *Node) CopyWithMemory() (revert func()) {
 	t := n.cluster.t
 	t.Helper()
-	putBack, page := RawCopy(t, n.DataDir), logtest.Must(os.ReadFile(n.VotesMark()))
+	putBack, pages := RawCopy(t, n.DataDir), map[string][]byte{}
+	for _, path := range logtest.Must(filepath.Glob(filepath.Join(n.MarkDir, "*.mark"))) {
+		pages[path] = logtest.Must(os.ReadFile(path))
+	}
 	return func() {
 		putBack()
-		file := logtest.Must(os.OpenFile(n.VotesMark(), os.O_RDWR, 0))
-		mapped := logtest.Must(unix.Mmap(int(file.Fd()), 0, len(page), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED))
-		if !bytes.Equal(mapped, page) { // A store that faulted the page in would move that time.
-			copy(mapped, page)
+		for path, page := range pages {
+			file := logtest.Must(os.OpenFile(path, os.O_RDWR, 0))
+			mapped := logtest.Must(unix.Mmap(int(file.Fd()), 0, len(page), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED))
+			if !bytes.Equal(mapped, page) { // A store that faulted the page in would move that time.
+				copy(mapped, page)
+			}
+			testkit.Must(t, errors.Join(unix.Munmap(mapped), file.Close()))
 		}
-		testkit.Must(t, errors.Join(unix.Munmap(mapped), file.Close()))
 	}
 }
