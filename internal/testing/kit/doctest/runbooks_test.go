@@ -21,6 +21,34 @@ func TestTheRunbooksWorkInOrder(t *testing.T) {
 	followRunbooks(t, blocksOf(t, "docs/runbooks.md"), "")
 }
 
+// With notaries that section finds nothing to resume, so this cluster is made as the first section says for none.
+func TestTheRunbooksResumeAClusterWithoutNotaries(t *testing.T) {
+	t.Parallel()
+	const cutPower = `rm loading && wait $load
+for name in a b c; do ssh "${host[$name]}" "systemctl stop && truncate -s 0 $MARKS/${host[$name]}/*"; done
+for name in a b c; do ssh "${host[$name]}" systemctl start; done
+until { tally status || true; } | grep resume_needed; do sleep 0.1; done
+at_the_end() { for receipt in receipt-*.json; do tally verify "$receipt"; done; }
+`
+	notaries := regexp.MustCompile(`( --notary \S+)+`)
+	firstStart := strings.NewReplacer("install_node $name-notary notary && ", "", "tally use bank/users/admin\n", "tally use bank/users/admin\ntally resume --never-restored\n")
+	var blocks []block
+	for _, b := range blocksOf(t, "docs/runbooks.md") {
+		switch b.section {
+		case "three_hosts_from_nothing":
+			blocks = append(blocks, block{b.section, firstStart.Replace(notaries.ReplaceAllString(b.text, " --no-notaries"))})
+		case "add_a_learner":
+			blocks = append(blocks, b)
+		case "resume_after_a_power_cut":
+			blocks = append(blocks, block{b.section, cutPower + b.text})
+		}
+	}
+	if len(blocks) == 0 || !strings.HasPrefix(blocks[len(blocks)-1].text, cutPower) {
+		t.Fatal("the runbooks have no such section")
+	}
+	followRunbooks(t, blocks, "")
+}
+
 // firstVoter matches where the runbooks name one of the first three voters, and not its seat or its notary.
 var firstVoter = regexp.MustCompile(`(host\[|revoke |found bank )([abc])([^-\w])`)
 
