@@ -84,6 +84,9 @@ func (j *judge) verifyAtStart(certificate *x509.Certificate) (Identity, error) {
 	return id, err
 }
 
+// ErrExpired marks a certificate that has run out, by this host's clock.
+var ErrExpired = errors.New("expired")
+
 func (j *judge) checkStanding(certificate *x509.Certificate, now time.Time) error {
 	id, err := IdentityOf(certificate)
 	if err != nil {
@@ -95,8 +98,8 @@ func (j *judge) checkStanding(certificate *x509.Certificate, now time.Time) erro
 	}
 	switch {
 	case now.After(certificate.NotAfter):
-		return fmt.Errorf("the certificate of %s expired on %s, and this host's clock says %s; if that is right, %s",
-			id.Name, certificate.NotAfter.UTC().Format(time.RFC3339), clock, AfterExpiry(certificate))
+		return fmt.Errorf("the certificate of %s %w on %s, and this host's clock says %s; if that is right, %s",
+			id.Name, ErrExpired, certificate.NotAfter.UTC().Format(time.RFC3339), clock, AfterExpiry(certificate))
 	case now.Before(certificate.NotBefore):
 		return fmt.Errorf("this host's clock says %s, over a day before the certificate of %s was issued (%s); set the clock of this host, or of the one that issued it",
 			clock, id.Name, certificate.NotBefore.Add(backdate).UTC().Format(time.RFC3339))

@@ -2,10 +2,12 @@ package operator
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
 	"tally/internal/api/gen/tallyv1"
+	"tally/internal/net/pki"
 )
 
 // notary is a voter's own word on its notary. It is nil if the voter has none, or does not answer.
@@ -42,6 +44,12 @@ func (c *Cluster) listNotaries(guide *tallyv1.NodeStatus, answers map[string]ans
 		}
 		if node.Detail = voter.notaryLacks(); node.Detail != "" && node.State != Unreachable {
 			node.State = Waiting
+		}
+		// Its voter's connection outlives its certificate, and its own alarms can no longer be read.
+		if err := answers[address].err; errors.Is(err, pki.ErrExpired) && node.Detail == "" {
+			node.Detail = "its certificate has expired"
+			c.raise(node.Name, "credential_unusable", fmt.Sprintf("%s stops voting once its connection to this notary ends: %v", voter.Name, err),
+				"Run tally credentials renew "+node.Name+", and copy credential.pem to this node. It needs no restart.")
 		}
 		c.Notaries = append(c.Notaries, node)
 	}

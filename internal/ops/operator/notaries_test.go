@@ -276,6 +276,20 @@ func TestANotaryThatTwoVotersShareRaisesAnAlarm(t *testing.T) {
 	c.AwaitCleared("notary_shared")
 }
 
+func TestANotaryWhoseCertificateHasExpiredRaisesAnAlarmWhileItsVoterStillReachesIt(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	c.MustRun("credentials", "renew", "a-notary", "--dir", c.Dir, "--lifetime", "5s")
+	c.Await(func() error {
+		if out := c.Run("status"); out.Code != exitUnhealthy || !strings.Contains(out.Stdout, "the certificate of a-notary expired") {
+			return errors.New(out.Stdout)
+		}
+		return nil
+	})
+	c.MustRun("credentials", "renew", "a-notary", "--dir", c.Dir)
+	c.MustRun("status", "--wait")
+}
+
 // A notary has no log, so it must have a voter prove that the log lists that voter's own certificate.
 func TestNotariesFollowARotationOfTheCAAndStillEndAPowerCut(t *testing.T) {
 	t.Parallel()

@@ -71,11 +71,12 @@ func (o *Operator) Close() { o.http.CloseIdleConnections() }
 type witness struct {
 	http *http.Client
 	peer pki.Identity
+	err  error // of the request, which the RPC library passes on only as text
 }
 
 func (w *witness) Do(request *http.Request) (*http.Response, error) {
 	response, err := w.http.Do(request)
-	if err == nil {
+	if w.err = err; err == nil {
 		w.peer, _ = pki.IdentityOf(response.TLS.PeerCertificates[0]) // the handshake has checked it
 	}
 	return response, err
@@ -91,6 +92,9 @@ func (o *Operator) Status(ctx context.Context, address string) (*tallyv1.NodeSta
 	defer cancel()
 	client := &witness{http: o.http}
 	response, err := service(client, address).GetStatus(ctx, &tallyv1.GetStatusRequest{})
+	if errors.Is(client.err, pki.ErrExpired) {
+		err = rootCause(client.err)
+	}
 	if err != nil {
 		return nil, explain(address, err)
 	}
