@@ -51,7 +51,7 @@ func (n *node) serveAsNotary(ctx context.Context) (err error) {
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.transport.Serve(ctx, listener, web) })
-	group.Go(func() error { return n.followTrust(ctx) })
+	group.Go(func() error { return n.followTrust(ctx, server) })
 	group.Go(func() error {
 		select {
 		case <-ctx.Done():
@@ -65,10 +65,19 @@ func (n *node) serveAsNotary(ctx context.Context) (err error) {
 	return group.Wait()
 }
 
+// ownRevocation keeps a notary that has been replaced and revoked from vouching for an old copy of its voter, which knows of neither.
+func (n *node) ownRevocation() error {
+	if problem := n.Credentials.Status().Problem; errors.Is(problem, pki.ErrRevoked) {
+		return problem
+	}
+	return nil
+}
+
 // followTrust keeps a notary's credential, revocations and CAs current. It has no log, so it asks the voters for proofs.
-func (n *node) followTrust(ctx context.Context) error {
+func (n *node) followTrust(ctx context.Context, server *remote.Server) error {
 	const patience = 3 * time.Second
 	for refusals := (refusalLog{}); ctx.Err() == nil; wait.Sleep(ctx, pki.ReloadInterval) {
+		server.Refuse(n.ownRevocation())
 		n.checkEdge(refusals)
 		asking, cancel := context.WithTimeout(ctx, patience)
 		err := n.Keeper.Refresh(asking) // tally status shows a notary whose trust is old, or whose certificate nears its end.

@@ -11,6 +11,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tally/internal/net/frame"
@@ -38,6 +39,8 @@ func send(w io.Writer, parts ...[]byte) error {
 type Server struct {
 	Registry *registry.Registry
 
+	refusal atomic.Pointer[error]
+
 	mu      sync.Mutex
 	callers map[*transport.Conn]string
 }
@@ -62,7 +65,13 @@ func (s *Server) Serve(conn *transport.Conn) {
 	}
 }
 
+// Refuse has every later request refused for a cause, or answered again if that is nil.
+func (s *Server) Refuse(cause error) { s.refusal.Store(&cause) }
+
 func (s *Server) answer(voter string, raw []byte) ([]byte, error) {
+	if cause := s.refusal.Load(); cause != nil && *cause != nil {
+		return nil, *cause
+	}
 	if len(raw) == 0 {
 		id, err := s.Registry.ID()
 		return id[:], err

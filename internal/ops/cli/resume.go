@@ -92,7 +92,12 @@ func (a *app) resume(ctx context.Context, r operator.Resumption) error {
 	defer cancel()
 	found, err := o.Resume(ctx, r)
 	if err == nil || found.Disks != nil {
-		err = cmp.Or(err, a.print(found, func(w io.Writer) { printResumed(w, found, err == nil) }))
+		err = cmp.Or(err, a.print(found, func(w io.Writer) {
+			printResumed(w, found, err == nil)
+			if err == nil && len(r.Notaries) > 0 && !r.DryRun {
+				fmt.Fprintln(w, "Revoke the notaries that were replaced, and keep them switched off. They would vouch for copies of their voters from this outage.")
+			}
+		}))
 	}
 	if errors.Is(err, operator.ErrVetoed) {
 		return withExit(exitRefused, err)
